@@ -177,6 +177,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [policy-disowns-an-excess](bug-policy-disowns-an-excess.md) | A second change of policy lost, or brought back, what a length limit had already taken |
 | [policy-without-a-pattern](bug-policy-without-a-pattern.md) | A policy whose pattern was missing or misspelt was accepted, and cut every queue of the vhost |
 | [purge-drops-excess-letters](bug-purge-drops-excess-letters.md) | A purge or a delete dropped messages that a length limit had taken, and that were owed to the dead-letter queue |
+| [removed-node-returns-after-a-waiver](bug-removed-node-returns-after-a-waiver.md) | After `proceed-without`, a node that had rightly been removed came back, and `recover` went on from its stale copies |
+| [recover-overlooks-a-forgotten-node](bug-recover-overlooks-a-forgotten-node.md) | `recover`, straight after `recover --metadata`, emptied or missed queues that a running node held |
 | [all-blocked-misses-queues](bug-all-blocked-misses-queues.md) | `recover --all-blocked` passed over some queues that had lost their majority, and reported success |
 | [recover-overlooks-a-retired-node](bug-recover-overlooks-a-retired-node.md) | `recover` said that no copy was left of queues that a running node held whole |
 | [recover-calls-a-filling-copy-whole](bug-recover-calls-a-filling-copy-whole.md) | `recover` called a copy complete that was still fetching its messages, and `salvage` could not mend the queue |

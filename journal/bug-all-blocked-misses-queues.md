@@ -30,3 +30,5 @@ Lists of queues are held up while forgotten queues are being taken back.
 ## Attack
 
 By an independent tester, at `7114999`. The second half holds, and the first does not, at `7114999`. The scene of the missed deletion converged, in one run. In five blackouts under load during a drain, with one node missing, the command chose no queue, although up to 16 were waiting, and nothing was lost. A list of 4,000 queues that had been taken back took 0.1 s. But the finder's other scene still recovered 24 queues of 36, in 2 runs of 2: their node had joined in the lost entries, and nothing waits for the second that it takes to join again. In that second `--recreate-empty` also made 6 to 11 queues anew, empty, although that running node had all their messages, in 3 runs of 3. Its copies were set aside. The earlier build does that too, and a pause of 4 s avoids it. Both tests fail without the fix.
+
+What that attack found is [fixed separately](bug-recover-overlooks-a-forgotten-node.md).

@@ -33,3 +33,5 @@ The format of the metadata is now 12. A removed node can reappear in `drover sta
 ## Attack
 
 By an independent tester, at `7114999`. Holds, at `7114999`, with one regression. The finder's scene with a removed node kept every message, in one run, and 4,000 forgotten queues were taken back from a drained node and recovered with one command. After a blackout and `proceed-without`, six drains and removals under load each took under a second, and no confirmed message was lost. No deleted queue came back in five runs. But a waiver begins an era too. So with no recovery of the metadata, a node that had rightly been drained or removed became `draining` again when it started on its old disk while all copies of some queue were away, in 3 runs of 3. In the one of them in which `recover --all-blocked --accept-loss` was run, 3 queues of 100 went on from its stale copies: a purged message returned, and two confirmed ones were missing. The earlier build refused those three, and they came back whole. The node stayed removed without the waiver, and when every queue had a copy running. The three tests of the fix fail without it.
+
+The regression is [fixed](bug-removed-node-returns-after-a-waiver.md).

@@ -22,6 +22,8 @@ const (
 	// takes longer is still readmitted, though perhaps under another name.
 	readmitWait = 5 * time.Second
 	waitPoll    = 20 * time.Millisecond
+	// speaksWithin is several times the period at which a node looks for the metadata's leader.
+	speaksWithin = 3 * time.Second
 )
 
 // onForgotten takes a report on a group that the metadata has never declared. It has the copy give the group a record.
@@ -64,10 +66,13 @@ func (tr *tracker) retainStrays() {
 	inOrder := func(a, b meta.Retain) int { return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Node, b.Node)) }
 	for _, stray := range slices.SortedFunc(maps.Keys(tr.strays), inOrder) {
 		if t := tr.tracks.Get(stray.Group); t != nil && tr.mayBeStray(t, stray.Node) {
+			if t.config.Generation <= t.record.Settled {
+				continue // Nothing shows yet that the queue has moved since it settled without this node.
+			}
 			tr.proposer.propose(stray, nil)
 		}
+		delete(tr.strays, stray)
 	}
-	clear(tr.strays)
 }
 
 // checkRemoval covers the time in which a running node's strays and forgotten queues have yet to reopen its drain.
@@ -78,6 +83,44 @@ func (r *roster) checkRemoval(sel meta.Selection) *meta.Error {
 		if selected && r.state.EraStart > 0 && n.State == meta.Drained && r.mesh.Alive(n.ID) && (!n.reported || n.vitals.Copies > 0) {
 			return meta.Errorf(meta.Unsafe, "node %q is running and has not said that it is empty. The metadata has been recovered, so it may hold the only copy of a queue: "+
 				"try again once `drover status` shows it as drained, with no copies", n.Name)
+		}
+	}
+	return nil
+}
+
+// latecomers returns the nodes that are heard to run, and have yet to report their copies. One that joined in lost entries has no record either.
+func (r *roster) latecomers() []ident.Node {
+	return slices.DeleteFunc(r.mesh.Speakers(speaksWithin), func(id ident.Node) bool {
+		n := r.nodes[id]
+		return !r.mesh.Alive(id) || n != nil && n.reported
+	})
+}
+
+// inviteForgotten tells the nodes that joined in lost entries who leads. Every voter and seed that they know may be gone.
+func (r *roster) inviteForgotten() {
+	for _, id := range r.latecomers() {
+		if r.nodes[id] == nil {
+			r.c.send(id, r.pointer())
+		}
+	}
+}
+
+// checkRecovery refuses to recover a queue that lost entries may have moved to a running node which was not asked.
+func (tr *tracker) checkRecovery(c meta.ReserveEra) *meta.Error {
+	t := tr.tracks.Get(c.Group)
+	if t == nil || !tr.state.MayHaveStrayed(t.record) {
+		return nil
+	}
+	if late := tr.roster.latecomers(); len(late) > 0 {
+		return meta.Errorf(meta.Refused, "the node at %s is running and may have a copy, but has yet to report: "+
+			"run the command again once `drover status` shows it as up, or stop it if its log says that it cannot join", tr.mesh.AddrOf(late[0]))
+	}
+	for _, h := range t.holders {
+		n := tr.roster.nodes[h.node]
+		// A copy gives its configuration only once it has missed its leader for a while. One that has none is empty.
+		counts := slices.Contains(t.members(), n.ID) || tr.loop.Now()-n.admittedAt < readmitWait
+		if counts && !n.Down && !slices.Contains(c.Asked, n.ID) {
+			return meta.Errorf(meta.Refused, "node %s has reported a copy meanwhile: run the command again", n.Name)
 		}
 	}
 	return nil
@@ -100,7 +143,8 @@ func (tr *tracker) isReadmitting() bool {
 
 // whenReadmitted calls next once no forgotten queue seems about to get its record. A list would leave it out, and so would a recovery of all that are blocked.
 func (tr *tracker) whenReadmitted(next func()) {
-	if tr.isReadmitting() {
+	awaitsNode := tr.state.EraStart > 0 && tr.loop.Now()-tr.began < readmitWait && len(tr.roster.latecomers()) > 0
+	if awaitsNode || tr.isReadmitting() {
 		tr.after(waitPoll, func() { tr.whenReadmitted(next) })
 	} else {
 		next()

@@ -8,6 +8,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 const (
@@ -56,6 +57,9 @@ func newRoster(t *term, p *proposer) *roster {
 		r.update(meta.NodeChange{New: n})
 	}
 	r.joinedAt = 0
+	if member.Era(t.number) > 0 {
+		t.soon(r.inviteForgotten)
+	}
 	return r
 }
 

@@ -167,6 +167,12 @@ func (a *answerer) do(q asked) {
 		a.tracker.withSeal(c, a.loop.Now()+sealWait, submit)
 	case meta.DeclareQueue:
 		a.tracker.whenNameIsKnown(meta.Name{VHost: c.VHost, Name: c.Name}, complete)
+	case meta.ReserveEra:
+		if err := a.tracker.checkRecovery(c); err != nil {
+			a.refuse(q, err)
+		} else {
+			complete()
+		}
 	case meta.Remove:
 		if err := a.tracker.roster.checkRemoval(c.Selection); err != nil {
 			a.refuse(q, err)

@@ -16,7 +16,7 @@ import (
 )
 
 // format is the first byte of every entry, snapshot and message.
-const format = 12
+const format = 13
 
 // ErrFormat reports data that a newer Drover wrote.
 var ErrFormat = errors.New("the metadata is in a format that this version of Drover does not know: upgrade this node")

@@ -64,6 +64,8 @@ type ReserveEra struct {
 	// Above is the greatest term or version that a surviving copy has.
 	Above  uint64
 	Random uint64
+	// Asked are the nodes that were asked for their copies. Only the controller looks at them.
+	Asked []ident.Node `cbor:",omitempty"`
 }
 
 // BeginEra records that a queue has had a leader in the era of a recovery, or of a waiver.

@@ -33,6 +33,7 @@ type Assessment struct {
 	latest uint64
 	// record is the one whose holders were asked.
 	record *meta.Queue
+	asked  []ident.Node
 }
 
 // order tells a node to start a new era of a group.
@@ -49,7 +50,7 @@ type order struct {
 func (s *Steward) Assess(record *meta.Queue, nodes []ident.Node, done func(Assessment)) {
 	s.Inquire(record.Group, nodes, func(answers []Testimony) {
 		p := assess(s.cluster, record, nodes, answers)
-		p.Group, p.record = record.Group, record
+		p.Group, p.record, p.asked = record.Group, record, nodes
 		done(p)
 	})
 }
@@ -178,7 +179,7 @@ func (s *Steward) chooseEra(p Assessment, by ident.Node, done func(start uint64,
 		done(member.RecoveryEra(p.latest, random), nil)
 		return
 	}
-	reserve := meta.ReserveEra{Group: p.Group, Generation: p.record.Generation, Reserved: p.record.Recovery.Reserved, Node: by, Above: p.latest, Random: random}
+	reserve := meta.ReserveEra{Group: p.Group, Generation: p.record.Generation, Reserved: p.record.Recovery.Reserved, Node: by, Above: p.latest, Random: random, Asked: p.asked}
 	s.feed.Do(reserve, func(r meta.Result, err error) {
 		done(r.EraStart, err)
 	})

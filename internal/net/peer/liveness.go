@@ -199,6 +199,17 @@ func (m *Mesh) HeardAt(n ident.Node) time.Duration {
 	return 0
 }
 
+// Speakers returns, in order, the peers from which a frame has come within d.
+func (m *Mesh) Speakers(d time.Duration) (peers []ident.Node) {
+	for n, k := range m.links {
+		if k.heardAt != 0 && m.loop.Now()-k.heardAt < d {
+			peers = append(peers, n)
+		}
+	}
+	slices.Sort(peers)
+	return peers
+}
+
 // Heard reports whether n has lately completed a round trip.
 func (m *Mesh) Heard(n ident.Node) bool {
 	k, now := m.links[n], m.loop.Now()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/disk/memdisk"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/steward"
@@ -125,6 +126,31 @@ func TestANodeIsNotDrainedWhileItHasAQueueThatLostEntriesMovedThere(t *testing.T
 	})
 }
 
+func TestAQueueThatIsTakenBackFromAnOldCopyIsRecoveredFromItsBest(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		voters, others := r.keepQueuesOff()
+		via := voters[0]
+		r.isolate(via)
+		q := r.declare(others[0], "q")
+		r.client(others[0], q).publish("a")
+		r.RunFor(time.Second)
+		copies, _ := r.holders(q.Group)
+		old, best := copies[0], others[slices.IndexFunc(others, func(n *machine) bool { return !slices.Contains(copies, n) })]
+		r.stop(old)
+		r.do(best, meta.Drain{Selection: named(old)})
+		r.RunFor(20 * time.Second)
+		r.client(best, r.lookUp(best, "q")).publish("b")
+		r.RunFor(2 * time.Second)
+		r.crash(copies[1:]...)
+		r.start(old)
+		r.recoverMetadataFrom(voters)
+		r.RunFor(5 * time.Second)
+		if p := r.assessAsListed(via, "q"); p.Survivor.Node != best.Mesh.Self() {
+			r.Fatalf("the assessment is %+v", p)
+		}
+	})
+}
+
 func TestARemovedNodeWithACopyThatWasReplacedStaysRemovedAfterARecovery(t *testing.T) {
 	eachSeed(t, 9, func(r *rig) {
 		voters, others := r.keepQueuesOff()
@@ -141,5 +167,84 @@ func TestARemovedNodeWithACopyThatWasReplacedStaysRemovedAfterARecovery(t *testi
 		if record, _ := via.Feed.Cluster().Node(copies[0].Mesh.Self()); record.State != meta.Removed || !copies[0].bare() {
 			r.Fatalf("the node is %v, with %d copies", record.State, len(copies[0].Raft.Replicas()))
 		}
+	})
+}
+
+func TestARemovedNodeStaysRemovedAfterAWaiverWhileTheCopiesThatReplacedItAreAway(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		voters, others := r.keepQueuesOff()
+		via, q := voters[0], r.declare(others[0], "q")
+		r.client(via, q).publish("a")
+		r.RunFor(time.Second)
+		copies, _ := r.holders(q.Group)
+		gone := copies[0]
+		r.stop(gone)
+		r.retire(via, gone, true)
+		r.client(via, q).publish("b")
+		away := slices.Concat(voters[3:], except(others, gone))
+		r.crash(except(r.nodes, gone)...)
+		r.start(voters[:3]...)
+		for range 2 {
+			r.RunFor(6 * time.Second)
+			r.proceedWithout(via, away...)
+		}
+		r.RunFor(6 * time.Second)
+		r.start(gone)
+		r.RunFor(15 * time.Second)
+		if record, _ := via.Feed.Cluster().Node(gone.Mesh.Self()); record.State != meta.Removed {
+			r.Fatalf("the node is %v", record.State)
+		}
+	})
+}
+
+// moveToANodeThatIsForgotten leaves the only copy of queue "q" on a node that joined while the first voter was cut off.
+func (r *rig) moveToANodeThatIsForgotten() (voters []*machine, late *machine) {
+	voters, others := r.keepQueuesOff()
+	first := others[0]
+	r.client(first, r.declareOneCopy(first, "q")).publish("a")
+	r.isolate(voters[0])
+	late = &machine{name: "late", disk: memdisk.New()}
+	r.nodes = append(r.nodes, late)
+	r.start(late)
+	r.await("the join", late.Joined)
+	r.do(first, meta.Drain{Selection: named(first)})
+	r.await("the move", first.bare)
+	r.crash(first)
+	return voters, late
+}
+
+func TestARecoveryStraightAfterThatOfTheMetadataAsksANodeThatWasForgotten(t *testing.T) {
+	eachSeed(t, 6, func(r *rig) {
+		voters, late := r.moveToANodeThatIsForgotten()
+		r.declareOneCopy(late, "forgotten")
+		r.crash(voters[1:]...)
+		voters[0].cut = false
+		r.RunFor(5 * time.Second)
+		r.recover(late, r.assess(late, ident.MetaGroup, r.nodes))
+		if p := r.assessAsListed(voters[0], "q"); p.Survivor.Node != late.Mesh.Self() {
+			r.Fatalf("the assessment is %+v", p)
+		}
+		r.assessAsListed(voters[0], "forgotten")
+	})
+}
+
+func TestAQueueIsNotMadeAnewOnceAForgottenNodeThatWasNotAskedIsHeard(t *testing.T) {
+	eachSeed(t, 6, func(r *rig) {
+		voters, late := r.moveToANodeThatIsForgotten()
+		via := voters[0]
+		late.cut = true
+		r.recoverMetadataFrom(voters)
+		r.do(via, meta.SetMaintenance{Selection: named(via)})
+		r.RunFor(5 * time.Second)
+		p := r.assessAsListed(via, "q")
+		late.cut = false
+		for back := r.Now(); r.Now() < back+10*time.Second && !slices.Contains(via.Mesh.Speakers(time.Second), late.Mesh.Self()); {
+			r.RunFor(100 * time.Microsecond)
+		}
+		err := call(r, via, func(done func(error, error)) { via.Steward.Recreate(p, "test", func(err error) { done(err, nil) }) })
+		if err == nil {
+			r.Fatal("the queue was made anew")
+		}
+		r.expectMessages(via, "q", "a")
 	})
 }

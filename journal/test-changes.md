@@ -709,7 +709,6 @@ It requires the rest to be ready after 0.5 s, and the same deliveries after 2.5 
 ## The mover's limit on bytes
 
 `TestRepeatsDoNotPushMessagesOutOfAQueueAtItsLimit` now empties the queue with a limit on bytes before the last run, and not during it. That is weaker, since [part of its fix was undone](bug-migrate-repeats-evict-beside-a-consumer.md). A test that is expected to fail shows the difference. Not yet checked.
-It requires the rest to be ready after 0.5 s, and the same deliveries after 2.5 s in place of 0.5 s. That is weaker, and is the cost of the fix. The fake `stalledReader` has gained two methods that the real gateway has. Not yet checked.
 
 ## A queue that is taken back from an old copy
 

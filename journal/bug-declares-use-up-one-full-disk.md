@@ -6,6 +6,8 @@ Status: open
 
 Found by reading [the fix for full disks](bug-declares-use-up-full-disks.md), and then shown in simulation. One voter of three had 512 KiB free while clients declared 2 MiB of exchanges. A second was then killed, and a queue could not be deleted. Without the declares it can. Nothing is lost.
 
+Seed 81005039 of `Cramped`, at `7114999`, is probably the same bug. A node with a disk of 2 MiB restarted with 49 KiB free, while clients declared and ended queues again and again. It used its last byte, and then stayed down and warned of its disk. The other two served every queue.
+
 ## Cause
 
 The catalog has no bound while a majority of the voters has room, so the full one gets records that it has no room for.

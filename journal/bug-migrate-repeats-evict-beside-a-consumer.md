@@ -5,7 +5,7 @@ Status: open
 ## How it showed
 
 It is what is left of [a loss that an independent tester found](bug-migrate-repeats-evict.md). It needs an interruption that makes repeats, a queue within a window of its limit on bytes, the overflow `drop-head`,
-and somebody at the target who has taken from that queue, and is slower than the mover. Up to a window of the oldest messages is then dropped, or dead-lettered if the queue has an exchange for that.
+and somebody at the target who has taken from that queue, and is slower than the mover. A message that expires there has the same effect as one that is taken. Up to a window of the oldest messages is then dropped, or dead-lettered if the queue has an exchange for that.
 
 ## Cause
 
@@ -28,3 +28,7 @@ Until then, raise the limit at the target by a few windows before the move.
 ## Cost
 
 None.
+
+## Attack
+
+By an independent tester, at `ac0a204`. It is wider than it says, at `7da37a8`, since it needs no consumer. Under `--follow`, one message that expired at the target lifted the guard, and repeats then pushed out 30 messages of 100, in 3 runs of 3. The two runs towards Drover exited with 0. Without the expiring message nothing was lost.

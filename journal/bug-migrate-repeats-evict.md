@@ -35,3 +35,5 @@ By an independent tester, at `4c7ff79`. It mends its case, but brought regressio
 The limit on bytes is now lifted once the target's queue has a consumer, or its count has fallen, and an API that does not answer stops nothing. In the tester's scenes nothing is lost any more, and the move goes on without that node
 (`TestAQueueWithAConsumerIsNotCalledFullByFiguresThatCountProperties`). That leaves [an open bug](bug-migrate-repeats-evict-beside-a-consumer.md).
 The two refusals remain, and lose nothing: a resumed move of very small messages into a queue that nobody consumes can stop far below a limit on bytes, and a run that ends with its target at `max-length` must be repeated.
+
+By an independent tester, at `ac0a204`. The mend holds, at `7da37a8`. With a consumer 100 messages behind, none of 5,000 was lost, in two runs towards Drover and one towards RabbitMQ. Nothing was lost with a consumer that paused, one that subscribed late, or one that kept up, in one run each in both directions. With the node of the HTTP address killed the move went on, in one run. A nearly full queue without a consumer was still refused and lost nothing, in two runs. The new test fails without the mend.

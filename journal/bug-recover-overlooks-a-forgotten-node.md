@@ -28,3 +28,7 @@ A forgotten node from which the leader has heard nothing cannot be told from a d
 ## Cost
 
 The format of the metadata is now 13. A running node that is not allowed to join holds up those recoveries until it is stopped. The refusal gives its address.
+
+## Attack
+
+By an independent tester, at `ac0a204`. Holds, at `ac0a204`. With no pause after the recovery of the metadata, the forgotten node's queues kept every message in 2 runs of 2, and one command recovered 36 queues of 36, in one run. The recovery was not held up by a removed, drained or paused node, by new nodes, or by empty nodes with the names of the dead ones, in seven runs in all. Both tests fail without the fix.

@@ -23,3 +23,7 @@ The node stays removed, and a recovery from its copy is refused, as it was befor
 ## Cost
 
 A true stray reopens its node's drain only once a configuration has been reported, which takes a second for a queue without a leader.
+
+## Attack
+
+By an independent tester, at `ac0a204`. Holds, at `ac0a204`, with a small regression. The removed node stayed removed, and all 100 queues came back whole, in 2 runs of 2. The earlier scene of a removed node that lost entries had admitted kept every message, in one run. But where lost entries had moved queues to a retired node, `recover --all-blocked` within half a second of the recovery of the metadata recovered none of them, in 5 runs of 9, against none of 5 before the fix. It refused 8 to 11 queues, did not list another 3 to 8, and exited with 3. A second command recovered all of them whole, in 3 runs of 3, and with a pause of 4 s one command did, in 2 runs of 2. The test fails without the fix.

@@ -708,8 +708,8 @@ It requires the rest to be ready after 0.5 s, and the same deliveries after 2.5 
 
 ## The mover's limit on bytes
 
-`TestRepeatsDoNotPushMessagesOutOfAQueueAtItsLimit` now empties the queue with a limit on bytes before the last run, and not during it. That is weaker, since [part of its fix was undone](bug-migrate-repeats-evict-beside-a-consumer.md). A test that is expected to fail shows the difference. Not yet checked.
+`TestRepeatsDoNotPushMessagesOutOfAQueueAtItsLimit` now empties the queue with a limit on bytes before the last run, and not during it. That is weaker, since [part of its fix was undone](bug-migrate-repeats-evict-beside-a-consumer.md). A test that is expected to fail shows the difference. [Checked](test-verdicts.md), and found weaker.
 
 ## A queue that is taken back from an old copy
 
-`9545bae` deleted `TestAQueueThatIsTakenBackFromAnOldCopyIsRecoveredFromItsBest` without a record. It passes, and has been restored as it was. Not yet checked.
+`9545bae` deleted `TestAQueueThatIsTakenBackFromAnOldCopyIsRecoveredFromItsBest` without a record. It passes, and has been restored as it was. [Checked](test-verdicts.md).

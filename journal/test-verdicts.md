@@ -294,3 +294,10 @@ Read at `5080a22`.
 Read at `7114999`.
 
 None of the changes that are marked as not yet checked belongs to these fixes. `9545bae` deletes `TestAQueueThatIsTakenBackFromAnOldCopyIsRecoveredFromItsBest`, which the commit before had added. The same commit's journal entry names a test of the controller for that part, and that test fails without the fix.
+
+## The ends of connections, the mover's limit on bytes, and recovery
+
+Read at `ac0a204`.
+
+- `TestRepeatsDoNotPushMessagesOutOfAQueueAtItsLimit`: The old test was not wrong, and the new one is weaker, as its entry says. It no longer shows that a limit on bytes is guarded while somebody takes from the queue. It still checks the refusal, the same deliveries in the same order, and the limit on length beside a consumer. What was given up is listed as an open bug, whose test fails as expected, so the change hides nothing.
+- `TestAQueueThatIsTakenBackFromAnOldCopyIsRecoveredFromItsBest`: It is restored exactly as it was, and passes. No other test in its file has lost or changed a line.

@@ -493,3 +493,17 @@ func TestTheSocketOutlastsAHangUpUntilTheLoopHasBeenTold(t *testing.T) {
 	}
 	c.expectEnd()
 }
+
+// What the kernel takes counts as delivered, though nobody will read it.
+func TestNothingIsWrittenOnceTheClientHasGone(t *testing.T) {
+	r := newRig(t, Options{})
+	r.open()
+	c := r.all()[0]
+	c.outbox.writing.Lock()
+	defer c.outbox.writing.Unlock()
+	c.readerEnded.Store(true) // The socket stays open, as while the reader waits for the writer.
+	defer c.abort()
+	if c.cancel(); c.writeOut(&encoding{bytes: amqp.AppendFrame(nil, amqp.FrameHeartbeat, 0, nil)}, 0) {
+		t.Error("it was written")
+	}
+}

@@ -301,6 +301,9 @@ func (c *conn) writeOut(e *encoding, sentBytes int) (open bool) {
 	defer e.reset()
 	for sentBytes < len(e.bytes) {
 		part := e.bytes[sentBytes:c.awaitWindow(e, sentBytes, min(sentBytes+2*writeBytes, len(e.bytes)))]
+		if c.ctx.Err() != nil { // That ends the wait for the window too, and the socket may still be open.
+			return false
+		}
 		refresh := func(n int) { c.refresh(e, sentBytes+n) }
 		reach := func(n int) { e.reach(sentBytes + n) }
 		if c.sock.SetWriteDeadline(time.Now().Add(writeTimeout)) != nil || socket.WriteFresh(c.sock, part, refresh, reach) != nil {

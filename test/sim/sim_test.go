@@ -66,7 +66,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	runSeeds(t, Run, onceFailed)
 	runSeeds(t, Ambush, []uint64{6599, 4732780, 5359059, 7145413, 9128460, 10939695, 3036790})
 	runSeeds(t, Partial, []uint64{1001958})
-	runSeeds(t, Upgrade, []uint64{34554929, 34555085, 40007959})
+	runSeeds(t, Upgrade, []uint64{34554929, 34555085, 40007959, 82008080})
 }
 
 // onceFailed are explained in journal/bugs.md. A seed takes another course

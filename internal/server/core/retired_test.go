@@ -248,3 +248,20 @@ func TestAQueueIsNotMadeAnewOnceAForgottenNodeThatWasNotAskedIsHeard(t *testing.
 		r.expectMessages(via, "q", "a")
 	})
 }
+
+func TestANodeWhoseEarlierDiskIsLongDeadCanBeRemovedAfterARecovery(t *testing.T) {
+	eachSeed(t, 8, func(r *rig) {
+		voters, others := r.keepQueuesOff()
+		via, spare := voters[0], others[0]
+		r.crash(spare)
+		spare.disk = memdisk.New()
+		r.start(spare)
+		r.await("the new disk joins", spare.Joined)
+		r.drain(via, spare)
+		r.isolate(via)
+		r.recoverMetadataFrom(voters)
+		r.start(voters[1:]...)
+		r.converge(via)
+		r.do(via, meta.Remove{Selection: named(spare)})
+	})
+}

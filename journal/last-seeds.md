@@ -184,6 +184,13 @@ That is 99,500 seeds. The five that failed were stalls or exits, and each was a 
 Two more sweeps ran in the same way, from seeds 71000000 and 72000000. They were 48,440 seeds, over 14 commits from `58260c3` to `ae7e48a`.
 One failed: SickDisks 71010018 at `37202d1`, by [a panic at a start](bug-failed-start-panics.md), which is fixed. None ran after `ae7e48a`.
 
+## The last sweeps
+
+Two more ran from seeds 81000000 and 82000000. They were 38,600 seeds, over the commits from `ca0f816` to `acc69e8`. Two failed:
+
+- Upgrade 82008080 at `7da37a8`, by [a removal that was refused for ever](bug-dead-disk-blocks-a-removal.md), which is fixed.
+- Cramped 81005039 at `7114999`, by a node that used the last byte of its disk. That is probably [an open bug](bug-declares-use-up-one-full-disk.md).
+
 ## Open
 
 - By reading: `drover set-aside list` leaves out a disk that has lost its name, although status warns of its files.

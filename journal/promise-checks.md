@@ -26,6 +26,11 @@ Each run but that of seed 54376 had 8 of a machine's 32 cores, which other work 
 | 2fd16f6 | 702539987 | 27 | 103 | P31 P59 P70 P74 P99; wrongly also P16 P22 | P80 P81 P82 | The first with 113 rows and 68 acts. Other tests shared its cores, and it **was not played to its end.** P101 to P113 held. [See below.](#two-runs-on-a-starved-machine) |
 | ae7e48a | 834321527 | 12 | 113 | none | none | By a seventh checker, beside a full CI run. All 68 acts were played to their end, and all 106 planted violations are caught in its record. Three fixes came after it. |
 | 5f0343e | 337337802 | 14 | 113 | none | none | By an eighth checker, on a busy machine. One fix to expiry came after it, and one to `migrate` was undone. |
+| 16b0e82 | 12953630 | | 112 | P4 | none | The shell that had started the check ended, and its SIGHUP woke a node that was meant to stay paused. |
+| ca0f816 | 31006333 | 22 | 113 | none | none | By a ninth checker. P74 held, though that checker then [broke it by another scene](bug-restart-makes-delays-late.md). |
+| ac0a204 | 220885813 | 16 | 112 | P99 | none | Beside CI and other tests. One queue of `attended` was 22 s behind, where 20 are allowed. Its consumer, with a prefetch of 1, was served throughout, at 2 to 8 messages a second, and confirms took up to a third of a second. The load is the likely cause. |
+| ce0d957 | 36214323 | 2 | | | | Stopped by us without a verdict, for one more fix. |
+| acc69e8 | 619144013 | 11 | 113 | none | none | The final code, on 18 cores, beside CI. It was started by a developer, and the check itself was unchanged. |
 
 Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
 All 80 planted violations are caught in the record of seed 11893. So are the 12 that bear on the mended rules and on P96 to P100, in those of seeds 70727 and 210.

@@ -1,24 +1,30 @@
 # Where we stand
 
-As of 2027-01-06. The present work is on correctness alone. [The index](README.md#bugs) lists every bug as fixed or open, and the README's [known issues](../README.md#known-issues) describe the open ones.
+As of 2027-01-06. [The index](README.md#bugs) lists every bug as fixed or open, and the README's [known issues](../README.md#known-issues) describe the open ones.
 No release has been published, and no earlier data directory can be upgraded in place.
 
-Independent testers found most of the 66 bugs since `58260c3`, on real processes, and many were losses with no fault at all. Few were in replication or moves. Most were in imports, `migrate`, temporary queues, expiry,
-and what a purge or a delete does to letters that are still on disk. **Most attacks on the fixes found more, and about a dozen were regressions, so more are likely.** The promise check found few of them.
+The round of work on correctness has ended. Since `ca0f816`, 33 bugs were fixed, most of them found by independent testers on real processes. Few were in replication or moves. Most were in `migrate`, imports, recovery from old metadata,
+and what a purge or a delete does to letters that are still on disk. **Nearly every attack on the fixes found more, and several regressions lost messages before they were mended or undone, so more bugs are likely.** The promise check found none of them.
 
 ## What to do next
 
-1. **[The renewals of `migrate`](bug-migrate-renewals-crowd-the-login.md)** can crowd a login. One fix lost messages and was undone; a refusal at the start has not been tried.
-2. **[`move-back` after a new death](bug-move-back-after-a-new-death.md)** has a small fix that has not been tried. The other open bugs are stalls, and each has had an attempt.
-3. More testers, on the same parts. Leave time to attack each fix, and each mend of it: every patch of the import and of `migrate` has brought another bug.
-4. Bring the seeds to 200,000. About [148,000](last-seeds.md#beside-the-testers) have run, over many commits.
+1. **[The repeats of `migrate`](bug-migrate-repeats-evict-beside-a-consumer.md)** can still push messages out of a queue at its limit on bytes. It is the one open bug that loses any. One fix was worse, and another is left to try.
+2. The other ten open bugs are stalls or refusals. [Endless methods](bug-endless-methods-escape-a-timeout.md) has had no attempt.
+3. Attack the last mends, which nobody independent has: [the removal of a node](bug-dead-disk-blocks-a-removal.md), and the loads of each priority in [the wait for letters](bug-standstill-drops-letters.md).
+4. Bring the seeds to 200,000. About [186,000](last-seeds.md#the-last-sweeps) have run, over many commits.
 5. Run the long tests on real time 20 times. They have had [2 to 8 runs](repeated-runs.md), and two of them fail on a starved machine.
-6. Play the scenes of overload on a quiet machine, and that of shallow backlogs, and run `make planted`.
+6. Play the scenes of overload on a quiet machine, and that of shallow backlogs, and run `make planted`. None of the other scenes has been played since `37202d1`, except as the promise check has them.
 
 ## Seen, and without a test of its own
 
 Each is a lead: by reading, or seen once.
 
+- Within a second of `recover --metadata`, `recover --all-blocked` refused or left out queues of a retired node, in 5 runs of 9. It exits with 3, and a second run recovers all.
+- A node that recovered metadata has forgotten, and that its leader has not heard at all, looks dead, so `--recreate-empty` can empty queues that it holds. Its copies are then set aside.
+- The mover's guard for `max-length` misses what others publish at the target, a limit that is set during the run, and a RabbitMQ that calls a queue without a leader empty. It does not count the connections that applications hold.
+- An import that stops can leave an exchange partly bound, and any other file that declares it then opens it.
+- The consumers of a false history can still take what its queues hold, while its publishers are blocked.
+- With a fix taken out on purpose, the tests of `rabbit` often died after a failure with Go's "found pointer to free object". That was not traced, and never came with the code as it is.
 - A retry loop that rejects every message stalls on full disks.
 - An import that stops leaves limits lifted until it is repeated, and warns.
 - `migrate` does not renew an idle quorum queue on a RabbitMQ other than 3.10 to 3.13. It drops `cluster_id` and empty properties.
@@ -46,6 +52,10 @@ Each is a lead: by reading, or seen once.
 | `23ea2c7` | passed | In 37 minutes, on a busy machine. |
 | `ae7e48a` | failed | We emptied Go's cache while it was building. |
 | `ad4f32a` | failed | A runbook named a command that none of its scenes runs. |
+| `16b0e82` | stopped | By us, for time, in its last step. No test had failed. |
+| `ca0f816` | passed | A second run, on ten shared cores, was stopped by us. No test had failed. |
+| `10afbbb` | stopped | By us, under the race detector, to run a later commit. No test had failed. |
+| `7da37a8` | stopped | Likewise. `make interop` passed apart. |
 
 ## Targets for speed that were missed
 

@@ -2,4 +2,4 @@
 
 package version
 
-const newest = Ordering
+const newest = Third

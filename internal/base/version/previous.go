@@ -6,4 +6,4 @@
 package version
 
 // newest makes a build for the upgrade test, which knows one version less than this tree does.
-const newest = Ordering - 1
+const newest = Third - 1

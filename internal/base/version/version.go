@@ -20,6 +20,8 @@ const (
 	First Number = iota + 1
 	// Ordering has priorities, delayed messages and the consistent-hash exchange.
 	Ordering
+	// Third has everything that is newer than the first release. docs/internals/upgrades.md lists it.
+	Third
 )
 
 // Supported is what this binary can run.

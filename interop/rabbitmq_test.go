@@ -3,112 +3,14 @@
 package interop
 
 import (
-	"bytes"
-	"flag"
 	"fmt"
-	"math/rand/v2"
-	"net"
-	"net/http"
 	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
-	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
 )
-
-var rabbitServer = flag.String("rabbitmq-server", "/usr/lib/rabbitmq/bin/rabbitmq-server", "the `SCRIPT` that starts a RabbitMQ node as any user")
-
-// freePort looks below the range that the kernel hands to outgoing connections,
-// since RabbitMQ takes seconds to start listening.
-func freePort(t *testing.T) (port int) {
-	eventually(t, "a port is free", func() bool {
-		port = 10000 + rand.IntN(10000)
-		l, err := net.Listen("tcp", fmt.Sprint(":", port))
-		return err == nil && l.Close() == nil
-	})
-	return port
-}
-
-// spawn starts a program with its children, and returns what kills them all.
-func spawn(t *testing.T, cmd *exec.Cmd) (kill func()) {
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	must(t, cmd.Start())
-	kill = func() {
-		if cmd.ProcessState == nil {
-			_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // It may have ended by itself.
-			_ = cmd.Wait()
-		}
-	}
-	t.Cleanup(kill)
-	return kill
-}
-
-// startRabbitMQ starts one node, with ports and a directory of its own.
-func startRabbitMQ(t *testing.T) side {
-	dir, amqpPort, httpPort, epmdPort := t.TempDir(), freePort(t), freePort(t), fmt.Sprint(freePort(t))
-	write := func(name, text string) string {
-		must(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
-		return filepath.Join(dir, name)
-	}
-	config := fmt.Sprintf("listeners.tcp.1 = 127.0.0.1:%d\nmanagement.tcp.ip = 127.0.0.1\nmanagement.tcp.port = %d\n", amqpPort, httpPort)
-	env := []string{
-		"PATH=" + os.Getenv("PATH"), "HOME=" + dir, "LANG=C.UTF-8", "ERL_EPMD_PORT=" + epmdPort,
-		"RABBITMQ_NODENAME=test@localhost", fmt.Sprint("RABBITMQ_DIST_PORT=", freePort(t)),
-		"RABBITMQ_MNESIA_BASE=" + dir, "RABBITMQ_LOG_BASE=" + dir, "RABBITMQ_CONFIG_FILE=" + write("rabbitmq.conf", config),
-		"RABBITMQ_ENABLED_PLUGINS_FILE=" + write("plugins", "[rabbitmq_management]."),
-		"RABBITMQ_SERVER_ADDITIONAL_ERL_ARGS=+S 4:4 +sbwt none +sbwtdcpu none +sbwtdio none -start_epmd false",
-	}
-	output, err := os.Create(filepath.Join(dir, "output"))
-	must(t, err)
-	t.Cleanup(func() {
-		if text, _ := os.ReadFile(output.Name()); t.Failed() {
-			t.Logf("RabbitMQ's output ends:\n%s", text[max(0, len(text)-1500):])
-		}
-		if log, _ := os.ReadFile(filepath.Join(dir, "test@localhost.log")); t.Failed() {
-			complaints := regexp.MustCompile(`.*\[(error|warning)\].*\n`).FindAll(log, -1)
-			complaints = slices.DeleteFunc(complaints, regexp.MustCompile(`Channel error|not_found`).Match) // The tests ask for queues that do not exist yet.
-			t.Logf("RabbitMQ's log complains:\n%.8000s", bytes.Join(complaints, nil))
-		}
-		output.Close()
-	})
-	spawn(t, exec.Command("epmd", "-port", epmdPort, "-address", "127.0.0.1"))
-
-	s := side{api: api(fmt.Sprint("http://guest:guest@127.0.0.1:", httpPort)), urls: []string{fmt.Sprintf("amqp://guest:guest@127.0.0.1:%d/", amqpPort)}}
-	start := func(t *testing.T) (kill func()) {
-		cmd := exec.Command(*rabbitServer)
-		cmd.Env, cmd.Dir, cmd.Stdout, cmd.Stderr = env, dir, output, output
-		kill = spawn(t, cmd)
-		eventually(t, "RabbitMQ serves", func() bool {
-			answer, err := http.Get(string(s.api) + "/api/overview")
-			if err != nil || answer.Body.Close() != nil || answer.StatusCode != http.StatusOK {
-				return false
-			}
-			conn, err := amqp.Dial(s.urls[0])
-			return err == nil && conn.Close() == nil
-		})
-		return kill
-	}
-	kill := start(t)
-	s.killNode = func(t *testing.T) {
-		kill()
-		kill = start(t)
-	}
-	// RabbitMQ answers a declare before it has saved the quorum queue's name, and a kill then loses the whole queue.
-	s.saveQueues = func(t *testing.T) {
-		cmd := exec.Command(filepath.Join(filepath.Dir(*rabbitServer), "rabbitmqctl"), "eval", "[dets:sync(T) || T <- dets:all()], mnesia:sync_log().")
-		cmd.Env = env
-		if out, err := cmd.CombinedOutput(); err != nil {
-			t.Fatalf("saving RabbitMQ's queues: %v\n%s", err, out)
-		}
-	}
-	return s
-}
 
 // TestRabbitMQTakesTheDemandingApplications shows that they ask no more of Drover than RabbitMQ gives.
 func TestRabbitMQTakesTheDemandingApplications(t *testing.T) {

@@ -57,7 +57,6 @@ lint:
 	$(GO) vet ./...
 	$(GO) vet -tags faults ./internal/server/node
 	$(GO) vet -tags interop ./interop
-	$(GO) vet -tags previous ./internal/base/version
 	$(GO) run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
 	$(GO) mod tidy -diff
 

@@ -9,7 +9,7 @@ import "slices"
 // So a queue whose messages set none costs what a plain one does.
 
 // Order is how a queue orders its messages. It is fixed when the queue is declared.
-// The zero value is first in, first out. Any other needs version.Ordering.
+// The zero value is first in, first out. Any other needs orderingFormat.
 type Order struct {
 	// A message counts as having at most MaxPriority, and DefaultPriority if it gives none.
 	MaxPriority, DefaultPriority uint8

@@ -1,17 +1,10 @@
 package runbooks
 
 import (
-	"fmt"
-	"io"
-	"net/http"
-	"strings"
 	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
 )
-
-// orderingVersion is the cluster version that brought priorities, delays and the hash exchange.
-const orderingVersion = 2
 
 var orderingDeclarations = []func(*amqp.Channel) error{
 	func(ch *amqp.Channel) error {
@@ -34,28 +27,6 @@ func (u upgrading) withChannel(use func(*amqp.Channel) error) error {
 	ch, err := conn.Channel()
 	must(u.t, err)
 	return use(ch)
-}
-
-func (u upgrading) expectOrderingRefused() {
-	const advice = "drover upgrade finalize"
-	for _, declare := range orderingDeclarations {
-		u.has(fmt.Sprint(u.withChannel(declare)), "406", advice)
-	}
-	for _, r := range [][3]string{
-		{http.MethodPut, "queues/%2F/ranked", `{"arguments": {"x-max-priority": 9}}`},
-		{http.MethodPut, "exchanges/%2F/shards", `{"type": "x-consistent-hash"}`},
-		{http.MethodPost, "definitions/%2F", `{"exchanges": [{"name": "later", "type": "x-delayed-message", "arguments": {"x-delayed-type": "fanout"}}]}`},
-	} {
-		request, err := http.NewRequestWithContext(u.t.Context(), r[0], u.node("n1").API().URL+"/api/"+r[1], strings.NewReader(r[2]))
-		must(u.t, err)
-		request.Header.Set("Content-Type", "application/json")
-		response, err := http.DefaultClient.Do(request)
-		must(u.t, err)
-		answer, err := io.ReadAll(response.Body)
-		response.Body.Close()
-		must(u.t, err)
-		u.has(string(answer), advice)
-	}
 }
 
 // useOrdering sends two messages through a delay and the hash exchange, to a queue that has priorities. It leaves nothing behind.

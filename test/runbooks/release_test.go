@@ -111,12 +111,9 @@ func (u upgrading) compareStates() {
 	}
 }
 
-// finalize raises the version if the releases differ in that. Its features must be refused until then, and work afterwards.
+// finalize raises the version if the releases differ in that.
 func (u upgrading) finalize() {
 	before := u.version()
-	if before.Active < orderingVersion {
-		u.expectOrderingRefused()
-	}
 	u.setUp("drover upgrade finalize")
 	if after := u.version(); after.Active != before.Newest {
 		u.t.Fatalf("the cluster has version %d after finalizing, and not %d", after.Active, before.Newest)
@@ -149,9 +146,6 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 		raises := u.version().Newest > u.version().Active
 		if raises {
 			u.expectRefusal("drover upgrade finalize", "n3, n5, n7, n8", "Upgrade them first")
-		}
-		if u.version().Active < orderingVersion {
-			u.expectOrderingRefused()
 		}
 		u.compareStates()
 

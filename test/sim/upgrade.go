@@ -15,7 +15,19 @@ import (
 	"github.com/drover-mq/drover/test/lab/history"
 )
 
-var olderBinary = version.Range{Oldest: version.First, Newest: version.First}
+var olderBinary = version.Range{Oldest: version.Second, Newest: version.Second}
+
+// acrossUpgrade has the workloads that begin before the storm, whichever version is active, and go on through the raise.
+var acrossUpgrade = []func(*cluster){
+	func(c *cluster) { c.prioritizeInVain("early") },
+}
+
+// afterUpgrade has the workloads that begin once the new version is active. Add one for each feature that needs it.
+// Each counts in c.busy until it has started, and declares through declareWhenKnown.
+var afterUpgrade = []func(*cluster){
+	func(c *cluster) { c.prioritized("ranked") },
+	func(c *cluster) { c.delayedByExchange("later") },
+}
 
 // upgrade is what the operator has done about releases.
 type upgrade struct {
@@ -33,15 +45,18 @@ func Upgrade(seed uint64, w io.Writer) Result {
 	err := c.play(func() {
 		c.found(c.chooseShape())
 		c.startWorkload()
-		c.prioritizeInVain("early")
+		for _, begin := range acrossUpgrade {
+			begin(c)
+		}
 		c.repeat(pick(c, 200*time.Millisecond, time.Second, 3*time.Second), c.swapBinary)
 		c.repeat(2*time.Second, c.finalize)
 		c.atHeal = append(c.atHeal, c.finishUpgrade)
 		c.busy++
 		c.when(c.isUpgraded, func() {
 			c.busy--
-			c.prioritized("ranked")
-			c.delayedByExchange("later")
+			for _, begin := range afterUpgrade {
+				begin(c)
+			}
 		})
 		c.storm(c.shape.storm)
 		settling = c.settle()
@@ -49,7 +64,7 @@ func Upgrade(seed uint64, w io.Writer) Result {
 	return Result{err, c.trace, c.counts, settling}
 }
 
-func (c *cluster) isUpgraded() bool { return c.metadata.Upgrade.Active >= version.Ordering }
+func (c *cluster) isUpgraded() bool { return c.metadata.Upgrade.Active >= version.Third }
 
 // swapBinary mostly goes forward. It also goes back when that is too late, which must be refused.
 func (c *cluster) swapBinary() {
@@ -129,7 +144,7 @@ func (c *cluster) declareWhenKnown(name string, args amqp.Table, then func(*queu
 	}, func() { then(c.addQueue(name)) })
 }
 
-func knowsUpgrade(n *node) bool { return n.ActiveVersion() >= version.Ordering }
+func knowsUpgrade(n *node) bool { return n.ActiveVersion() >= version.Third }
 
 // violations judges the messages of each priority as if they had a queue to themselves.
 func (q *queue) violations() (found []history.Violation) {

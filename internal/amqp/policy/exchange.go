@@ -7,7 +7,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
-	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // Exchange is an exchange as its client declared it.
@@ -25,14 +24,6 @@ var routingTypes = []string{"direct", "fanout", "headers", "topic", routing.Cons
 // ExchangeTypes lists every type of exchange.
 var ExchangeTypes = append(slices.Clip(routingTypes), routing.Delayed)
 
-// Needs is as for a Queue.
-func (x Exchange) Needs() (feature string, v version.Number) {
-	if x.Type == routing.ConsistentHash || x.Type == routing.Delayed {
-		return "the exchange type " + x.Type, version.Ordering
-	}
-	return "", 0
-}
-
 // RoutingType is the type by which the exchange matches its bindings.
 func (x Exchange) RoutingType() string {
 	if x.Type != routing.Delayed {
@@ -42,9 +33,9 @@ func (x Exchange) RoutingType() string {
 	return name
 }
 
-// Check refuses a declaration that is malformed, or that a cluster of some version cannot honour.
-func (x Exchange) Check(v version.Number) *amqp.Error {
-	if _, needs := x.Needs(); !slices.Contains(ExchangeTypes, x.Type) || needs > v {
+// Check refuses a declaration that is malformed.
+func (x Exchange) Check() *amqp.Error {
+	if !slices.Contains(ExchangeTypes, x.Type) {
 		return amqp.Errorf(amqp.PreconditionFailed, "unknown exchange type '%s'", x.Type)
 	}
 	if x.RoutingType() == routing.Delayed {

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // The keys of a policy. With "x-" before them they are a queue's arguments.
@@ -96,8 +95,8 @@ var (
 )
 
 // argumentRule returns the rule for a queue's argument, or nil if it is ignored.
-func argumentRule(name string, v version.Number) rule {
-	if name == argMaxPriority && v >= version.Ordering {
+func argumentRule(name string) rule {
+	if name == argMaxPriority {
 		return argumentRules[name]
 	}
 	if key, ok := strings.CutPrefix(name, "x-"); ok && sharedRules[key] != nil {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -47,7 +46,7 @@ func TestPrecedence(t *testing.T) {
 		"single active consumer": {table{"x-single-active-consumer": true}, nil, queue.Settings{SingleActiveConsumer: true}},
 	} {
 		q := durable(c.args)
-		if err := q.Check(version.Ordering); err != nil {
+		if err := q.Check(); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 		definition := table{"ha-mode": "all"}
@@ -115,15 +114,15 @@ func TestRefusedDeclarations(t *testing.T) {
 		"x-queue-leader-locator": "far", "x-queue-type": "stream", "x-quorum-initial-group-size": 2,
 		"x-single-active-consumer": "true", "x-max-priority": 256, "x-delayed-retry-min": 5,
 	} {
-		wantRefusal(t, durable(table{name: v}).Check(version.Ordering), "invalid arg '"+name+"' for queue 'q' in vhost '/'")
+		wantRefusal(t, durable(table{name: v}).Check(), "invalid arg '"+name+"' for queue 'q' in vhost '/'")
 	}
 	replicated := table{"x-queue-type": "quorum"}
-	wantRefusal(t, Queue{Args: replicated}.Check(version.Ordering), "invalid property 'non-durable'")
-	wantRefusal(t, Queue{Durable: true, Exclusive: true, Args: replicated}.Check(version.Ordering), "invalid property 'exclusive-owner'")
-	wantRefusal(t, Queue{Durable: true, AutoDelete: true, Args: replicated}.Check(version.Ordering), "invalid property 'auto-delete'")
-	wantRefusal(t, Queue{AutoDelete: true, Args: table{"x-quorum-initial-group-size": 3}}.Check(version.Ordering), "invalid property 'auto-delete'")
-	wantRefusal(t, Exchange{Type: "topic", Args: table{"alternate-exchange": 1}}.Check(version.Ordering), "invalid arg 'alternate-exchange'")
-	if err := durable(table{"x-queue-mode": "lazy", "x-queue-type": "quorum", "mine": []any{}}).Check(version.Ordering); err != nil {
+	wantRefusal(t, Queue{Args: replicated}.Check(), "invalid property 'non-durable'")
+	wantRefusal(t, Queue{Durable: true, Exclusive: true, Args: replicated}.Check(), "invalid property 'exclusive-owner'")
+	wantRefusal(t, Queue{Durable: true, AutoDelete: true, Args: replicated}.Check(), "invalid property 'auto-delete'")
+	wantRefusal(t, Queue{AutoDelete: true, Args: table{"x-quorum-initial-group-size": 3}}.Check(), "invalid property 'auto-delete'")
+	wantRefusal(t, Exchange{Type: "topic", Args: table{"alternate-exchange": 1}}.Check(), "invalid arg 'alternate-exchange'")
+	if err := durable(table{"x-queue-mode": "lazy", "x-queue-type": "quorum", "mine": []any{}}).Check(); err != nil {
 		t.Error(err)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -48,52 +47,27 @@ func (q Queue) Type() string {
 	return quorum
 }
 
-// Needs names what the declaration asks for that the first cluster version lacks, if anything, and the version that has it.
-func (q Queue) Needs() (feature string, v version.Number) {
-	if _, has := q.Args[argMaxPriority]; has {
-		return argMaxPriority, version.Ordering
-	}
-	return "", 0
-}
-
-// Declaration is a Queue or an Exchange.
-type Declaration interface {
-	Needs() (feature string, v version.Number)
-}
-
-// CheckVersion explains why a client cannot have what it declares yet. The metadata would refuse it too,
-// but must do so in the older release's words.
-func CheckVersion(declared Declaration, active version.Number) *amqp.Error {
-	if feature, needs := declared.Needs(); needs > active {
-		return amqp.Errorf(amqp.PreconditionFailed, "%s needs cluster version %d: an operator must run `drover upgrade finalize`", feature, needs)
-	}
-	return nil
-}
-
-// Order says how a queue that is declared under some cluster version orders its messages. A queue
-// that asks to be a quorum queue has the 32 priorities of RabbitMQ 4.3.
-func (q Queue) Order(v version.Number) queue.Order {
-	most, given := amqp.Int(q.Args[argMaxPriority])
-	switch {
-	case v < version.Ordering:
-	case given:
+// Order says how the queue orders its messages. A queue that asks to be a quorum queue has the 32 priorities of RabbitMQ 4.3.
+func (q Queue) Order() queue.Order {
+	if most, given := amqp.Int(q.Args[argMaxPriority]); given {
 		return queue.Order{MaxPriority: uint8(most)}
-	case q.Args[argQueueType] == quorum:
+	}
+	if q.Args[argQueueType] == quorum {
 		return queue.Order{MaxPriority: 31, DefaultPriority: 4}
 	}
 	return queue.Order{}
 }
 
-// Check refuses a declaration that is malformed, or that a cluster of some version cannot honour.
-func (q Queue) Check(v version.Number) *amqp.Error {
+// Check refuses a declaration that is malformed.
+func (q Queue) Check() *amqp.Error {
 	if err := cmp.Or(checkName(q.Name), amqp.CheckArguments(q.Args)); err != nil {
 		return err
 	}
-	if _, has := q.Args[argMaxPriority]; has && q.Args[argQueueType] == quorum && v >= version.Ordering {
+	if _, has := q.Args[argMaxPriority]; has && q.Args[argQueueType] == quorum {
 		return invalidArgument(argMaxPriority, q, errUnsupported)
 	}
 	for _, name := range slices.Sorted(maps.Keys(q.Args)) {
-		if check := argumentRule(name, v); check != nil {
+		if check := argumentRule(name); check != nil {
 			if err := check(q.Args[name]); err != nil {
 				return invalidArgument(name, q, err)
 			}
@@ -126,7 +100,7 @@ func (q Queue) Equivalent(current Queue) *amqp.Error {
 		// A declaration without a type stands for either: what it meant to
 		// RabbitMQ depended on the vhost's default.
 		untyped := name == argQueueType && (received == nil || have == nil)
-		if argumentRule(name, version.First) != nil && !untyped && !amqp.EqualValues(received, have) {
+		if argumentRule(name) != nil && !untyped && !amqp.EqualValues(received, have) {
 			return inequivalent(name, q, received, have)
 		}
 	}

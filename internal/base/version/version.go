@@ -17,15 +17,14 @@ type Number uint8
 
 // The versions.
 const (
-	First Number = iota + 1
-	// Ordering has priorities, delayed messages and the consistent-hash exchange.
-	Ordering
+	// Second is the version of the first release. Version 1 was never released.
+	Second Number = iota + 2
 	// Third has everything that is newer than the first release. docs/internals/upgrades.md lists it.
 	Third
 )
 
 // Supported is what this binary can run.
-var Supported = Range{Oldest: First, Newest: newest}
+var Supported = Range{Oldest: Second, Newest: Third}
 
 // ErrUnsupported reports a cluster, a peer or data of a version outside a binary's range.
 var ErrUnsupported = errors.New("incompatible version")

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/placement"
 )
@@ -99,7 +98,7 @@ func (d *declarer) placeDefinitions(exchanges []*meta.Exchange, queues []*meta.Q
 	var declared []*meta.DeclareQueue
 	var members []*[]ident.Node
 	for _, x := range exchanges {
-		if c := x.DelayDeclaration(); c != nil && d.state.Upgrade.Active >= version.Ordering {
+		if c := x.DelayDeclaration(); c != nil {
 			declared, members = append(declared, c), append(members, &x.InitialMembers)
 		}
 	}
@@ -161,7 +160,7 @@ func (d *declarer) tooFew(c meta.DeclareQueue) bool {
 	if chosen == 0 || chosen >= d.state.Resolve(c).Copies {
 		return false
 	}
-	if c.Declaration().Check(d.state.Upgrade.Active) != nil {
+	if c.Declaration().Check() != nil {
 		return false // It may ask for more than any queue can have, and is about to be refused.
 	}
 	return slices.ContainsFunc(d.state.Nodes(), func(n meta.Node) bool { return !n.Departing() && !slices.Contains(c.InitialMembers, n.ID) })

@@ -104,7 +104,7 @@ func (ls *lessor) routeChanged(change meta.RouteChange) {
 
 func (ls *lessor) pushRoutes() {
 	for _, l := range ls.unsent {
-		msg := meta.Encode(protocol.ToFeed{Routes: l.changes, Raised: ls.raised()})
+		msg := meta.Encode(protocol.ToFeed{Routes: l.changes, Raised: ls.state.Upgrade.Active})
 		l.changes = nil
 		for _, id := range slices.Sorted(maps.Keys(l.holders)) {
 			ls.mesh.Send(id, peer.ToFeed, msg)

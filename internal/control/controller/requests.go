@@ -224,7 +224,7 @@ func (a *answerer) refuse(q asked, err *meta.Error) { a.reply(q, protocol.Reply{
 
 func (a *answerer) reply(q asked, reply protocol.Reply) {
 	reply.ID = q.request.ID
-	a.sendReply(q, meta.Encode(protocol.ToFeed{Reply: &reply, Raised: a.raised()}))
+	a.sendReply(q, meta.Encode(protocol.ToFeed{Reply: &reply, Raised: a.state.Upgrade.Active}))
 }
 
 func (a *answerer) sendReply(q asked, msg []byte) {
@@ -239,7 +239,7 @@ func (a *answerer) sendReply(q asked, msg []byte) {
 // answerOffLoop answers with what build gives, which must read only immutable things.
 func (a *answerer) answerOffLoop(q asked, build func() any, then ...func()) {
 	var msg []byte
-	raised := a.raised()
+	raised := a.state.Upgrade.Active
 	a.offLoop(func() {
 		msg = meta.Encode(protocol.ToFeed{Reply: &protocol.Reply{ID: q.request.ID, Body: meta.Encode(build())}, Raised: raised})
 	}, func() {

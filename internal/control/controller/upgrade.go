@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -50,12 +49,4 @@ func (r *roster) upgradeWaitsFor() string {
 		text += "; these nodes must run a release that knows it, or be drained and removed: " + firstFew(awaited)
 	}
 	return text
-}
-
-// raised is for protocol.ToFeed.
-func (t *term) raised() version.Number {
-	if active := t.state.Upgrade.Active; active > version.First {
-		return active
-	}
-	return 0
 }

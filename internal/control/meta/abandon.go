@@ -30,13 +30,13 @@ func (c Abandon) apply(s *State) (Result, *Error) {
 
 // MayTakeOver reports whether a declaration can have an abandoned queue in place of a new one. A queue cannot change its order.
 func (s *State) MayTakeOver(c DeclareQueue, q *Queue) bool {
-	return q != nil && q.Abandoned && c.Declaration().Exclusive && c.Declaration().Order(s.Upgrade.Active) == q.Settings.Order
+	return q != nil && q.Abandoned && c.Declaration().Exclusive && c.Declaration().Order() == q.Settings.Order
 }
 
 // takeOver gives an abandoned queue a new owner and declaration. The result says that
 // the queue was found, since it may have ended already, and only the queue knows that.
 func (s *State) takeOver(v *vhost, c DeclareQueue, q Queue) (Result, *Error) {
-	if err := c.Declaration().Check(s.Upgrade.Active); err != nil {
+	if err := c.Declaration().Check(); err != nil {
 		return Result{}, invalid(err)
 	}
 	if err := s.checkMatch(c.VHost, c.Match, c.Digest); err != nil {

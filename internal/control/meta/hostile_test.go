@@ -9,7 +9,6 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // Go's stack ends at 1 GB. With a smaller one, a shorter chain shows the same.
@@ -73,14 +72,6 @@ func TestBindingsOfADelayedTopicExchangeWeighAsMuchAsAnyOthers(t *testing.T) {
 	if got, want := weightOfBinding(delayed), weightOfBinding(Exchange{Type: "topic"}); got != want {
 		t.Errorf("the binding weighs %d bytes, want %d", got, want)
 	}
-}
-
-// The state stores these words, so copies under two releases would differ if the words did.
-func TestTheFirstVersionRefusesPrioritiesInItsOwnWords(t *testing.T) {
-	f := newFixture(t, 3)
-	f.Upgrade = Upgrade{version.First, version.First}
-	args := amqp.Table{"x-queue-type": "quorum", "x-max-priority": 5, "x-expires": -1}
-	f.refused(DeclareQueue{VHost: "/", Name: "q", Durable: true, Args: args}, Invalid, "invalid arg 'x-expires'")
 }
 
 func TestAnImportStopsAtAPolicyForWhichThereIsNoRoom(t *testing.T) {

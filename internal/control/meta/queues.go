@@ -139,7 +139,7 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 	if c.Name == "" {
 		return Result{}, Errorf(Invalid, "a queue needs a name")
 	}
-	if err := c.Declaration().Check(s.Upgrade.Active); err != nil {
+	if err := c.Declaration().Check(); err != nil {
 		return Result{}, invalid(err)
 	}
 	if err := s.checkMatch(c.VHost, c.Match, c.Digest); err != nil {
@@ -153,7 +153,7 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 	}
 	s.noteForfeit(v.queues[c.Name])
 	s.deleteQueue(v.queues[c.Name], true)
-	return Result{Changed: true, Queue: s.addQueue(v, c, c.Declaration().Order(s.Upgrade.Active))}, nil
+	return Result{Changed: true, Queue: s.addQueue(v, c, c.Declaration().Order())}, nil
 }
 
 func (s *State) addQueue(v *vhost, c DeclareQueue, order queue.Order) *Queue {

@@ -3,14 +3,13 @@ package meta
 import (
 	"testing"
 
-	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
 )
 
 func olderNode(id int) Node {
 	n := nodeOf(id)
-	n.Versions.Newest = version.First
+	n.Versions.Newest = version.Second
 	return n
 }
 
@@ -51,12 +50,11 @@ func TestFinalizeNeedsEveryNodeUpAndUpgraded(t *testing.T) {
 	if !f.ok(Finalize{By: "ann"}).Changed || f.ok(Finalize{By: "ann"}).Changed || len(f.Audit()) != 1 {
 		t.Error("a repeated finalize must succeed and change nothing")
 	}
-	f.wantVersion(version.First, version.Supported.Newest)
+	f.wantVersion(version.Second, version.Supported.Newest)
 }
 
 func TestRaiseNeedsThePinOfEveryNode(t *testing.T) {
 	f, newest := newOlderFixture(t), version.Supported.Newest
-	ranked := DeclareQueue{VHost: "/", Name: "ranked", Durable: true, Args: amqp.Table{"x-max-priority": int64(5)}, InitialMembers: []ident.Node{1, 2, 3}}
 	raises := func(to version.Number, pinned ...ident.Node) bool { return f.ok(Raise{to, pinned}).Changed }
 	f.upgrade(1, 2, 3)
 	if raises(newest, 1, 2, 3) {
@@ -70,15 +68,13 @@ func TestRaiseNeedsThePinOfEveryNode(t *testing.T) {
 	if raises(newest, 1, 2, 3) || raises(newest, 1, 2, 3, 4) {
 		t.Fatal("a node has joined meanwhile, with the older release")
 	}
-	f.wantVersion(version.First, newest)
-	f.refused(ranked, Invalid, "x-max-priority")
+	f.wantVersion(version.Second, newest)
 
 	f.upgrade(4)
 	if !raises(newest, 1, 2, 3, 4) || raises(newest, 1, 2, 3, 4) {
 		t.Fatal("the version must rise, and only once")
 	}
 	f.wantVersion(newest, newest)
-	f.ok(ranked)
 	if f.from(Origin{}, Join{Node: olderNode(5)}).Err == nil {
 		t.Error("a node with the older release has joined")
 	}

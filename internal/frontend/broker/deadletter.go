@@ -207,7 +207,7 @@ func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.S
 		c.planEnds.Stop()
 		c.b.loop.Defer(c.forgetPlan)
 	}
-	c.handle(to).Forward(m.Payload, m.BodyBytes, c.b.sendable(m.Terms), stamp, func(r queue.Result, err error) {
+	c.handle(to).Forward(m.Payload, m.BodyBytes, m.Terms, stamp, func(r queue.Result, err error) {
 		c.memory.Give(legBytes)
 		if err == session.ErrAbandoned {
 			c.b.metadata.LookupFresh(c.vhost, to.Name, func(*meta.Queue, error) {}) // It corrects the cache, by which the letter is routed again.

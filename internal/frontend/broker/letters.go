@@ -68,7 +68,7 @@ func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error))
 			if !q.Delays() {
 				terms.DelayMillis = queue.MovedBack
 			}
-			ch.b.handle(q).Publish(m, len(m.Body()), ch.b.sendable(terms), confirmFunc(func(err error) {
+			ch.b.handle(q).Publish(m, len(m.Body()), terms, confirmFunc(func(err error) {
 				switch err {
 				case nil:
 					ch.Settle(d.Tag, false, Ack)

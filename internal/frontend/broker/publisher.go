@@ -134,7 +134,7 @@ func (p *publish) giveUp() { p.failed, p.givenUp = true, true }
 func isOutage(err error) bool { return err == session.ErrUnavailable || err == session.ErrNoRoom }
 
 func (p *publish) sendTo(b *Broker, q *session.Queue, among int, m amqp.Message, answer session.Confirmer) {
-	q.PublishAmong(among, m, len(p.message.Body()), b.sendable(p.terms), answer, p.id)
+	q.PublishAmong(among, m, len(p.message.Body()), p.terms, answer, p.id)
 }
 
 // publishPool reuses publishes, and finds one by its tag.

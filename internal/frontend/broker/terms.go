@@ -11,12 +11,12 @@ import (
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 )
 
-// version is the cluster's, as far as this node has heard.
+// version is the cluster's, as far as this node has heard. An answer of the metadata brings news of the version under which it was given.
 func (b *Broker) version() version.Number {
 	if cluster := b.metadata.Cluster(); cluster != nil {
 		return cluster.Upgrade.Active
 	}
-	return version.First
+	return version.Second
 }
 
 // termsOf reads what a message asks of its queues. An expiration that is not valid is none.
@@ -26,15 +26,6 @@ func termsOf(h amqp.Header) (t queue.Terms) {
 	}
 	priority, hasPriority := h.Priority()
 	t.MessagePriority, t.DelayMillis = queue.Priority{Set: hasPriority, Value: priority}, routing.DelayMillis(h)
-	return t
-}
-
-// sendable leaves out what the cluster's version lacks. It must be asked only once the message's queue has been
-// found: the answer that names a queue with priorities or delays also brings news of that version.
-func (b *Broker) sendable(t queue.Terms) queue.Terms {
-	if t.HasOrdering() && b.version() < version.Ordering {
-		return queue.Terms{TTLMillis: t.TTLMillis}
-	}
 	return t
 }
 

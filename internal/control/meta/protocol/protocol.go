@@ -37,7 +37,7 @@ type ToFeed struct {
 	// Stray, with a Refusal, says that the holder of the node's name is running too.
 	// The node remembers that on its disk, and says so with each Subscribe.
 	Stray bool `cbor:"20,keyasint,omitempty"`
-	// Raised, with a Reply or Routes, is the cluster's version unless that is the first. The Update that says so may have
+	// Raised, with a Reply or Routes, is the cluster's version. The Update that says so may have
 	// been lost, and a node must not learn of a queue without learning what its messages may ask of it.
 	Raised version.Number `cbor:"21,keyasint,omitempty"`
 	Rights *Rights        `cbor:"30,keyasint,omitempty"`

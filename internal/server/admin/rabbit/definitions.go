@@ -280,7 +280,7 @@ func (in *importer) leaveOutUnsafe(d, first *meta.Definitions, rest meta.Definit
 // It runs the real import on metadata of its own, and so changes nothing.
 func Rehearse(existing, file map[string]json.RawMessage, active version.Number) (skipped []string, _ error) {
 	const node = 1
-	state := meta.Bootstrap(1, meta.Node{ID: node, Versions: version.Supported}, meta.User{Name: "rehearsal"})
+	state := meta.Bootstrap(1, meta.Node{ID: node, Versions: version.Range{Oldest: active, Newest: active}}, meta.User{Name: "rehearsal"})
 	existing = maps.Clone(existing)
 	left := interimsIn(existing)
 	delete(existing, InterimSection)
@@ -437,12 +437,12 @@ func (in *importer) definitions() (d meta.Definitions) {
 	})
 	section(in, "exchanges", func(x Exchange) error {
 		err := in.place(&x.VHost)
-		return keep(&d.Exchanges, x.record(), cmp.Or(err, checkName(x.Name), checkVersion(exchangeDeclaration(x.record()), in.version)))
+		return keep(&d.Exchanges, x.record(), cmp.Or(err, checkName(x.Name)))
 	})
 	section(in, "queues", func(q declaredQueue) error {
 		err := in.place(&q.VHost)
 		q.Type = cmp.Or(q.Type, impliedType(q.VHost))
-		return keep(&d.Queues, q.record(), cmp.Or(err, checkName(q.Name), checkVersion(declarationOf(q.record()), in.version)))
+		return keep(&d.Queues, q.record(), cmp.Or(err, checkName(q.Name)))
 	})
 	ignoresArguments := map[meta.Name]bool{}
 	for _, x := range d.Exchanges {

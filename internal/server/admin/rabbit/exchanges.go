@@ -118,9 +118,6 @@ func (a *API) putExchange(r *http.Request) (any, error) {
 	if !isAdministrator(r) {
 		return a.putOwnExchange(r, x.record())
 	}
-	if err := checkVersion(exchangeDeclaration(x.record()), a.clusterVersion()); err != nil {
-		return nil, err
-	}
 	result, err := a.Metadata.Do(r.Context(), meta.DeclareExchange{Exchange: x.record()})
 	if err != nil {
 		return nil, err

@@ -235,9 +235,6 @@ func (a *API) putQueue(r *http.Request) (any, error) {
 	if !isAdministrator(r) {
 		return a.declareOnChannel(r, q)
 	}
-	if err := checkVersion(declarationOf(q), a.clusterVersion()); err != nil {
-		return nil, err
-	}
 	result, err := a.Metadata.Do(r.Context(), q.Declaration())
 	if err != nil {
 		return nil, err
@@ -284,14 +281,7 @@ func (a *API) clusterVersion() version.Number {
 	if cluster := a.Metadata.Cluster(); cluster != nil {
 		return cluster.Upgrade.Active
 	}
-	return version.First
-}
-
-func checkVersion(declared policy.Declaration, active version.Number) error {
-	if refusal := policy.CheckVersion(declared, active); refusal != nil {
-		return badRequest("%s", refusal.Text)
-	}
-	return nil
+	return version.Second
 }
 
 func (a *API) deleteQueue(r *http.Request) (any, error) {

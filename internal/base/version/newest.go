@@ -1,5 +1,0 @@
-//go:build !previous
-
-package version
-
-const newest = Third

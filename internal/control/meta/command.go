@@ -117,31 +117,41 @@ type PutUser struct {
 	By   string
 	// KeepsPassword and KeepsTags take those from the user as it is when the command is applied, and not from User.
 	// A copy that the sender had read could undo a revocation. A user that does not exist has no tags, and no password to keep.
-	KeepsPassword, KeepsTags bool `cbor:",omitempty"`
+	KeepsPassword, KeepsTags bool     `cbor:",omitempty"`
+	If                       Expected `cbor:",omitempty"`
 }
 
 // DeleteUser removes a user and its permissions. The last administrator stays.
-type DeleteUser struct{ Name, By string }
+type DeleteUser struct {
+	Name, By string
+	If       Expected `cbor:",omitempty"`
+}
 
 // PutPermission adds or replaces a permission.
 type PutPermission struct {
 	Permission Permission
 	By         string
+	If         Expected `cbor:",omitempty"`
 }
 
 // DeletePermission removes a permission.
-type DeletePermission struct{ User, VHost, By string }
+type DeletePermission struct {
+	User, VHost, By string
+	If              Expected `cbor:",omitempty"`
+}
 
 // PutPolicy adds or replaces a policy. The controller follows it with ApplyPolicies.
 type PutPolicy struct {
 	Policy Policy
 	By     string
+	If     Expected `cbor:",omitempty"`
 }
 
 // DeletePolicy removes a policy. The controller follows it with ApplyPolicies.
 type DeletePolicy struct {
 	VHost, Name, By string
-	Operator        bool `cbor:",omitempty"`
+	Operator        bool     `cbor:",omitempty"`
+	If              Expected `cbor:",omitempty"`
 }
 
 // Import adds definitions to the catalog, and lists what it could not take.

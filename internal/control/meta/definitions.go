@@ -206,7 +206,7 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 		try("user '"+u.Name+"'", PutUser{User: u, By: c.By})
 	}
 	for _, p := range d.Permissions {
-		try(in("permission of", p.User, p.VHost), PutPermission{p, c.By})
+		try(in("permission of", p.User, p.VHost), PutPermission{Permission: p, By: c.By})
 	}
 	for _, p := range d.TopicPermissions {
 		try(in("topic permission of", p.User, p.VHost), PutTopicPermission{p, c.By})
@@ -219,7 +219,7 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 	}
 	for _, p := range d.Policies {
 		// If this one finds no room, the policies that follow may be safe only with this one.
-		if err := try(in("policy", p.Name, p.VHost), PutPolicy{p, c.By}); err != nil && err.Kind == Precondition {
+		if err := try(in("policy", p.Name, p.VHost), PutPolicy{Policy: p, By: c.By}); err != nil && err.Kind == Precondition {
 			return total, err
 		}
 	}

@@ -20,6 +20,7 @@ const (
 	Unsafe                            // it would endanger data, or cannot be carried out
 	Unavailable                       // the metadata did not answer; a command may or may not have been applied
 	Incomplete                        // the command was applied, but is not in force on every node
+	Unexpected                        // the record is not as the command Expected, so nothing was changed
 )
 
 // Error is a refusal, in words meant for the person who asked.

@@ -200,6 +200,9 @@ func (a *asker) forgetBelow(floor uint64) {
 }
 
 func (s *State) run(c Command) Outcome {
+	if err := s.checkCondition(c); err != nil {
+		return Outcome{Err: err}
+	}
 	s.changes = Changes{}
 	before := s.access
 	result, err := c.apply(s)

@@ -159,6 +159,13 @@ func (c *Cluster) SetFaults(f Faults) {
 	c.faults = f
 }
 
+// SetVersion makes a cluster version the active one.
+func (c *Cluster) SetVersion(v version.Number) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.state.Upgrade = meta.Upgrade{Active: v, Target: v}
+}
+
 // SetDown kills or revives nodes.
 func (c *Cluster) SetDown(down bool, names ...string) {
 	c.mu.Lock()

@@ -33,12 +33,11 @@ func (a *API) accessRoutes() []web.Route {
 			return listing(r, each(d.Users, newUser), userName)
 		})),
 		web.Admin("GET /api/users/{name}", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
-			return one(r, "user", each(d.Users, newUser), userName)
+			u, err := pathUser(r, d)
+			return tagged(newUser(u), u.Fingerprint()), err
 		})),
 		web.Admin("PUT /api/users/{name}", a.fromCatalog(a.putUser)),
-		web.Admin("DELETE /api/users/{name}", func(r *http.Request) (any, error) {
-			return a.delete(r, meta.DeleteUser{Name: part(r, "name"), By: by(r)})
-		}),
+		web.Admin("DELETE /api/users/{name}", a.fromCatalog(a.deleteUser)),
 		web.Admin("POST /api/users/bulk-delete", a.deleteUsers),
 
 		web.Admin("GET /api/permissions", a.fromCatalog(listPermissions)),
@@ -46,9 +45,7 @@ func (a *API) accessRoutes() []web.Route {
 		web.Admin("GET /api/users/{name}/permissions", a.fromCatalog(listPermissions)),
 		web.Admin("GET /api/permissions/{vhost}/{name}", a.fromCatalog(getPermission)),
 		web.Admin("PUT /api/permissions/{vhost}/{name}", a.fromCatalog(a.putPermission)),
-		web.Admin("DELETE /api/permissions/{vhost}/{name}", func(r *http.Request) (any, error) {
-			return a.delete(r, meta.DeletePermission{User: part(r, "name"), VHost: part(r, "vhost"), By: by(r)})
-		}),
+		web.Admin("DELETE /api/permissions/{vhost}/{name}", a.fromCatalog(a.deletePermission)),
 	}
 }
 
@@ -146,7 +143,7 @@ func (a *API) putVHost(r *http.Request) (any, error) {
 		return nil, err
 	}
 	answer, err := a.put(r, add, false)
-	if err == nil {
+	if expected, _ := conditionOf(r); err == nil && (expected != meta.Absent || answer == created(true)) {
 		_, err = a.Metadata.Do(r.Context(), meta.LabelVHost{Label: v.label()})
 	}
 	return answer, err
@@ -202,21 +199,37 @@ func (u User) record(exists bool) (record meta.User, err error) {
 	return record, nil
 }
 
+func pathUser(r *http.Request, d *meta.Definitions) (meta.User, error) {
+	return one(r, "user", d.Users, func(u meta.User) string { return u.Name })
+}
+
 func (a *API) putUser(r *http.Request, d *meta.Definitions) (any, error) {
 	var u User
 	if err := read(r, &u); err != nil {
 		return nil, err
 	}
 	u.Name = part(r, "name")
-	_, missing := one(r, "user", d.Users, func(u meta.User) string { return u.Name })
-	record, err := u.record(missing == nil)
+	expected, err := a.expectedUser(r, d)
+	if err != nil {
+		return nil, err
+	}
+	_, missing := pathUser(r, d)
+	record, err := u.record(missing == nil || expected != "") // The metadata's refusal of a condition says more.
 	if err != nil {
 		return nil, err
 	}
 	if u.Password != "" {
 		a.Verifier.NotePassword(u.Name, record.PasswordHash, u.Password)
 	}
-	return a.put(r, meta.PutUser{User: record, By: by(r), KeepsPassword: u.keepsPassword(), KeepsTags: u.Tags == nil}, missing == nil)
+	return a.put(r, meta.PutUser{User: record, By: by(r), KeepsPassword: u.keepsPassword(), KeepsTags: u.Tags == nil, If: expected}, missing == nil)
+}
+
+func (a *API) deleteUser(r *http.Request, d *meta.Definitions) (any, error) {
+	expected, err := a.expectedUser(r, d)
+	if err != nil {
+		return nil, err
+	}
+	return a.delete(r, meta.DeleteUser{Name: part(r, "name"), By: by(r), If: expected})
 }
 
 // deleteUsers passes over users that do not exist, and stops at any other refusal.
@@ -255,7 +268,8 @@ func listPermissions(r *http.Request, d *meta.Definitions) (any, error) {
 }
 
 func getPermission(r *http.Request, d *meta.Definitions) (any, error) {
-	return one(r, "permission for user", each(d.Permissions, newPermission), func(p Permission) string { return p.User })
+	p, err := one(r, "permission for user", d.Permissions, func(p meta.Permission) string { return p.User })
+	return tagged(newPermission(p), p.Fingerprint()), err
 }
 
 func (a *API) putPermission(r *http.Request, d *meta.Definitions) (any, error) {
@@ -264,6 +278,18 @@ func (a *API) putPermission(r *http.Request, d *meta.Definitions) (any, error) {
 		return nil, err
 	}
 	p.User, p.VHost = part(r, "name"), part(r, "vhost")
+	expected, err := a.expectedPermission(r, d)
+	if err != nil {
+		return nil, err
+	}
 	_, missing := getPermission(r, d)
-	return a.put(r, meta.PutPermission{Permission: meta.Permission(p), By: by(r)}, missing == nil)
+	return a.put(r, meta.PutPermission{Permission: meta.Permission(p), By: by(r), If: expected}, missing == nil)
+}
+
+func (a *API) deletePermission(r *http.Request, d *meta.Definitions) (any, error) {
+	expected, err := a.expectedPermission(r, d)
+	if err != nil {
+		return nil, err
+	}
+	return a.delete(r, meta.DeletePermission{User: part(r, "name"), VHost: part(r, "vhost"), By: by(r), If: expected})
 }

@@ -93,7 +93,8 @@ func (ps policies) list(r *http.Request, d *meta.Definitions) (any, error) {
 }
 
 func (ps policies) get(r *http.Request, d *meta.Definitions) (any, error) {
-	return first(converted(ps.each(r, d.VHosts), newPolicy), notFound("policy", part(r, "name")))
+	p, err := first(ps.each(r, d.VHosts), notFound("policy", part(r, "name")))
+	return tagged(newPolicy(p), p.Fingerprint()), err
 }
 
 // each lists those of some vhosts that have the name in the path, if there is one.
@@ -128,12 +129,20 @@ func (ps policies) put(r *http.Request) (any, error) {
 	if isInterim(meta.Policy(p)) {
 		return nil, badRequest("names that begin with '%s' are for the interim policies of an import", meta.InterimPrefix)
 	}
-	result, err := ps.api.Metadata.Do(r.Context(), meta.PutPolicy{Policy: meta.Policy(p), By: by(r)})
+	expected, err := ps.expected(r)
+	if err != nil {
+		return nil, err
+	}
+	result, err := ps.api.Metadata.Do(r.Context(), meta.PutPolicy{Policy: meta.Policy(p), By: by(r), If: expected})
 	return created(!result.Replaced), err
 }
 
 func (ps policies) delete(r *http.Request) (any, error) {
-	return ps.api.delete(r, meta.DeletePolicy{VHost: part(r, "vhost"), Name: part(r, "name"), Operator: ps.operator, By: by(r)})
+	expected, err := ps.expected(r)
+	if err != nil {
+		return nil, err
+	}
+	return ps.api.delete(r, meta.DeletePolicy{VHost: part(r, "vhost"), Name: part(r, "name"), Operator: ps.operator, By: by(r), If: expected})
 }
 
 // parameter is how RabbitMQ holds a vhost's limits and its operator policies.

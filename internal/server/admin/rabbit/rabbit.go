@@ -92,7 +92,7 @@ func notServed(w http.ResponseWriter, r *http.Request) {
 func (a *API) Handler(gate web.Gate) http.Handler {
 	mux := http.NewServeMux()
 	for _, route := range a.Routes() {
-		mux.Handle(route.Pattern, gate.Require(route.Role, withRabbitsNotFound(route.Handler.(web.Func))))
+		mux.Handle(route.Pattern, gate.Require(route.Role, withRabbitsNotFound(refusingOtherConditions(route.Pattern, route.Handler.(web.Func)))))
 	}
 	mux.HandleFunc("/", notServed)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -163,6 +163,7 @@ var codes = map[int]string{
 	http.StatusNotFound:              "not_found",
 	http.StatusMethodNotAllowed:      "method_not_allowed",
 	http.StatusConflict:              "refused",
+	http.StatusPreconditionFailed:    "precondition_failed",
 	http.StatusRequestEntityTooLarge: "too_large",
 	http.StatusInternalServerError:   "internal_error",
 	http.StatusServiceUnavailable:    CodeUnavailable,
@@ -186,6 +187,8 @@ func AsError(err error) *Error {
 		return Errorf(http.StatusNotFound, "%w", err)
 	case meta.Precondition, meta.Refused, meta.Unsafe:
 		return Errorf(http.StatusConflict, "%w", err)
+	case meta.Unexpected:
+		return Errorf(http.StatusPreconditionFailed, "%w", err)
 	case meta.Incomplete: // Not CodeUnavailable, to which the command line adds advice on recovering the metadata.
 		return &Error{Status: http.StatusServiceUnavailable, Code: CodeIncomplete, Reason: err.Error()}
 	}

@@ -1,0 +1,102 @@
+package meta
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+
+	"github.com/drover-mq/drover/internal/base/version"
+)
+
+// Expected makes a command conditional on the record that it would replace or delete. It is Absent, Present,
+// or the record's Fingerprint. The zero value is no condition. Any other needs version.Third.
+type Expected string
+
+// The conditions that are not fingerprints.
+const (
+	Absent  Expected = "absent"
+	Present Expected = "present"
+)
+
+// A fingerprint changes whenever a record's content does. It must be the same on every node and in every release.
+func fingerprint(fields ...string) Expected {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%+q", fields))
+	return Expected(base64.RawURLEncoding.EncodeToString(sum[:18]))
+}
+
+// Fingerprint identifies the user's content, and tells it from an earlier one of the same name.
+func (u User) Fingerprint() Expected {
+	return fingerprint(append([]string{u.Name, u.PasswordHash, fmt.Sprint(u.Serial)}, u.Tags...)...)
+}
+
+// Fingerprint identifies the permission's content.
+func (p Permission) Fingerprint() Expected {
+	return fingerprint(p.User, p.VHost, p.Configure, p.Write, p.Read)
+}
+
+// Fingerprint identifies the policy's content.
+func (p Policy) Fingerprint() Expected {
+	definition, _ := p.Definition.MarshalBinary() // A stored table always encodes.
+	return fingerprint(p.VHost, p.Name, p.Pattern, p.ApplyTo, fmt.Sprint(p.Priority), string(definition))
+}
+
+// check refuses a change unless its record, which what names for people, is as expected.
+func (e Expected) check(what string, exists bool, now func() Expected) *Error {
+	switch {
+	case e == "", e == Absent && !exists, e == Present && exists:
+		return nil
+	case e == Absent:
+		return Errorf(Unexpected, "%s exists already, and was left as it is", what)
+	case !exists:
+		return Errorf(Unexpected, "%s no longer exists", what)
+	case now() != e:
+		return Errorf(Unexpected, "%s has changed since it was read, and was left as it is", what)
+	}
+	return nil
+}
+
+// CheckUser checks the condition against one of some sorted users.
+func (e Expected) CheckUser(users []User, name string) *Error {
+	u, exists := find(users, User{Name: name}, compareUsers)
+	return e.check(fmt.Sprintf("user '%s'", name), exists, u.Fingerprint)
+}
+
+// CheckPermission checks the condition against one of some sorted permissions.
+func (e Expected) CheckPermission(permissions []Permission, user, vhost string) *Error {
+	p, exists := find(permissions, Permission{User: user, VHost: vhost}, comparePermissions)
+	return e.check(fmt.Sprintf("the permission of user '%s' in vhost '%s'", user, vhost), exists, p.Fingerprint)
+}
+
+// CheckPolicy checks the condition against a policy. One that does not exist needs only its names.
+func (e Expected) CheckPolicy(p Policy, exists bool) *Error {
+	return e.check(fmt.Sprintf("%s '%s' in vhost '%s'", kindOfPolicy(p.Operator), p.Name, p.VHost), exists, p.Fingerprint)
+}
+
+// checkCondition ignores a command's condition under an older version, as the binaries of that version do.
+func (s *State) checkCondition(cmd Command) *Error {
+	if s.Upgrade.Active < version.Third {
+		return nil
+	}
+	switch c := cmd.(type) {
+	case PutUser:
+		return c.If.CheckUser(s.access.Users, c.User.Name)
+	case DeleteUser:
+		return c.If.CheckUser(s.access.Users, c.Name)
+	case PutPermission:
+		return c.If.CheckPermission(s.access.Permissions, c.Permission.User, c.Permission.VHost)
+	case DeletePermission:
+		return c.If.CheckPermission(s.access.Permissions, c.User, c.VHost)
+	case PutPolicy:
+		return s.checkPolicy(c.If, c.Policy.VHost, c.Policy.Name, c.Policy.Operator)
+	case DeletePolicy:
+		return s.checkPolicy(c.If, c.VHost, c.Name, c.Operator)
+	}
+	return nil
+}
+
+func (s *State) checkPolicy(e Expected, vhost, name string, operator bool) *Error {
+	if p := s.Policies(vhost).Get(name, operator); p != nil {
+		return e.CheckPolicy(policyRecord(vhost, p), true)
+	}
+	return e.CheckPolicy(Policy{VHost: vhost, Name: name, Operator: operator}, false)
+}

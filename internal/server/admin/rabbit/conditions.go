@@ -1,0 +1,109 @@
+package rabbit
+
+import (
+	"cmp"
+	"net/http"
+	"regexp"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin/web"
+)
+
+// This file serves HTTP's conditional requests. `If-None-Match: *` adds only what does not exist yet, and
+// `If-Match` changes only what still has the ETag that a GET gave. RabbitMQ's tools send neither.
+
+var (
+	entityTag = regexp.MustCompile(`^"[\w-]{24}"$`)
+	// The routes of settings take both conditions. A declaration never replaces anything, so it takes only If-None-Match.
+	settingRoute     = regexp.MustCompile(`^(PUT|DELETE) /api/(users|permissions|policies|operator-policies)/`)
+	declarationRoute = regexp.MustCompile(`^PUT /api/(vhosts|queues|exchanges)/`)
+)
+
+// conditionOf returns the zero value if the request has no condition.
+func conditionOf(r *http.Request) (meta.Expected, error) {
+	match, noneMatch := strings.Join(r.Header.Values("If-Match"), ","), strings.Join(r.Header.Values("If-None-Match"), ",")
+	match = strings.TrimPrefix(match, "W/") // A proxy that compresses answers marks their ETags as weak.
+	switch {
+	case r.Header["If-Match"] == nil && r.Header["If-None-Match"] == nil:
+		return "", nil
+	case match == "" && noneMatch == "*":
+		return meta.Absent, nil
+	case match == "*" && noneMatch == "":
+		return meta.Present, nil
+	case entityTag.MatchString(match) && noneMatch == "":
+		return meta.Expected(strings.Trim(match, `"`)), nil
+	}
+	return "", badRequest("give either If-None-Match: *, or If-Match with * or with one ETag of this API, quotes included")
+}
+
+// refusingOtherConditions refuses a change whose condition its route would ignore.
+func refusingOtherConditions(pattern string, f web.Func) web.Func {
+	if strings.HasPrefix(pattern, "GET ") || settingRoute.MatchString(pattern) {
+		return f
+	}
+	declares := declarationRoute.MatchString(pattern)
+	return func(r *http.Request) (any, error) {
+		expected, err := conditionOf(r)
+		switch {
+		case err != nil:
+			return nil, err
+		case expected == "":
+			return f(r)
+		case expected != meta.Absent || !declares:
+			return nil, badRequest("%s cannot be made to depend on that condition", pattern)
+		}
+		answer, err := f(r)
+		if err == nil && answer != created(true) {
+			return nil, meta.Errorf(meta.Unexpected, "'%s' exists already, and was left as it is", cmp.Or(part(r, "name"), part(r, "vhost")))
+		}
+		return answer, err
+	}
+}
+
+// expected returns the request's condition for its command, with which the metadata checks it atomically.
+// Until the upgrade to version.Third is finalized, no command can carry one. So this node checks it against a
+// fresh read, which misses only a change that commits between that read and the command.
+func (a *API) expected(r *http.Request, checkHere func(meta.Expected) error) (meta.Expected, error) {
+	e, err := conditionOf(r)
+	if err != nil || e == "" || a.clusterVersion() >= version.Third {
+		return e, err
+	}
+	return "", checkHere(e)
+}
+
+// orNil keeps a nil pointer from becoming an error that is not nil.
+func orNil(err *meta.Error) error {
+	if err == nil {
+		return nil
+	}
+	return err
+}
+
+func (a *API) expectedUser(r *http.Request, d *meta.Definitions) (meta.Expected, error) {
+	return a.expected(r, func(e meta.Expected) error { return orNil(e.CheckUser(d.Users, part(r, "name"))) })
+}
+
+func (a *API) expectedPermission(r *http.Request, d *meta.Definitions) (meta.Expected, error) {
+	return a.expected(r, func(e meta.Expected) error {
+		return orNil(e.CheckPermission(d.Permissions, part(r, "name"), part(r, "vhost")))
+	})
+}
+
+func (ps policies) expected(r *http.Request) (meta.Expected, error) {
+	return ps.api.expected(r, func(e meta.Expected) error {
+		for p, err := range ps.each(r, []string{part(r, "vhost")}) {
+			if err != nil {
+				return err
+			}
+			return orNil(e.CheckPolicy(p, true))
+		}
+		return orNil(e.CheckPolicy(meta.Policy{VHost: part(r, "vhost"), Name: part(r, "name"), Operator: ps.operator}, false))
+	})
+}
+
+// tagged is the answer to the GET of one setting.
+func tagged(doc any, fingerprint meta.Expected) web.Answer {
+	return web.Answer{Status: http.StatusOK, Body: doc, Header: map[string]string{"ETag": `"` + string(fingerprint) + `"`}}
+}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -34,12 +35,25 @@ var (
 // door is whether a node takes clients.
 type door struct {
 	shutBecause atomic.Pointer[error]
+	amqpPorts   []*port
+	portFailure string // the last that was logged
 }
 
+// shut closes the AMQP ports for a reason, or opens them if there is none.
 func (n *node) shut(why error) {
-	n.shutBecause.Store(&why)
 	// A node that is joining turns clients away by itself, with a better message.
-	n.gateway.Load().SetAccepting(why == nil || why == errJoining)
+	open := why == nil || why == errJoining
+	n.gateway.Load().SetAccepting(open)
+	for _, p := range n.amqpPorts {
+		if err := p.setListening(open); err != nil && open {
+			why = fmt.Errorf("the node cannot listen for AMQP clients again: %w", err)
+			if n.portFailure != why.Error() {
+				n.portFailure = why.Error()
+				n.config.Log.Error("cannot take clients; stop whatever listens on that port", "error", err)
+			}
+		}
+	}
+	n.shutBecause.Store(&why)
 }
 
 // keepDoor admits, blocks and evicts clients as the core says, until the node stops.

@@ -61,29 +61,33 @@ func (n *node) listen() (closeAll func(), err error) {
 		api.Close()
 		amqp.Close()
 	}
-	for _, port := range []struct {
+	for _, service := range []struct {
 		flag, addr string
+		forClients bool
 		proxies    []netip.Prefix
 		tls        *tls.Config
 		serve      func(net.Listener) error
 	}{
-		{"--amqp", cfg.AMQP, cfg.AMQPProxies, nil, amqp.Serve},
-		{"--amqp-tls", cfg.AMQPTLS, cfg.AMQPProxies, n.amqpTLSConfig(), amqp.Serve},
-		{"--http", cfg.HTTP, cfg.HTTPProxies, n.tlsConfig(), api.Serve},
+		{"--amqp", cfg.AMQP, true, cfg.AMQPProxies, nil, amqp.Serve},
+		{"--amqp-tls", cfg.AMQPTLS, true, cfg.AMQPProxies, n.amqpTLSConfig(), amqp.Serve},
+		{"--http", cfg.HTTP, false, cfg.HTTPProxies, n.tlsConfig(), api.Serve},
 	} {
-		if port.addr == "" {
+		if service.addr == "" {
 			continue
 		}
-		l, err := net.Listen("tcp", port.addr)
+		p, err := listenOn(service.addr)
 		if err != nil {
 			closeAll()
-			return nil, fmt.Errorf("%s: %w", port.flag, err)
+			return nil, fmt.Errorf("%s: %w", service.flag, err)
 		}
-		l = proxy.Listen(l, port.proxies, cfg.Log)
-		if port.tls != nil {
-			l = strangers.ListenTLS(l, port.tls)
+		if service.forClients {
+			n.amqpPorts = append(n.amqpPorts, p)
 		}
-		go port.serve(l) // It ends when its server is closed.
+		l := proxy.Listen(p, service.proxies, cfg.Log)
+		if service.tls != nil {
+			l = strangers.ListenTLS(l, service.tls)
+		}
+		go service.serve(l) // It ends when its server is closed.
 	}
 	return closeAll, nil
 }

@@ -23,8 +23,9 @@ import (
 type local struct{ *node }
 
 func (n local) Ready() error {
-	if why := n.shutBecause.Load(); why != nil && *why == errStopping {
-		return errStopping
+	// The ports open a moment after the reason to close them has gone. They are open while the node joins.
+	if why := n.shutBecause.Load(); why != nil && *why != nil && *why != errJoining {
+		return *why
 	}
 	return cmp.Or(n.unready(), n.impaired())
 }

@@ -1,0 +1,22 @@
+# A drained node accepted TCP connections, and hung up on each.
+
+Status: fixed
+
+## How it showed
+
+An independent check ran seven applications behind a balancer that checks only TCP and picks the least used node. A drained node passed the check and had no
+connections, so it got every new one. Four applications stalled for 15 s or more. RabbitMQ closes its port.
+
+## Fix
+
+The AMQP ports stop listening whenever the node turns clients away: drained, in maintenance, cut off or stopping (`server/node/port.go`).
+
+- **Another program can take the port meanwhile.** The node then fails `/readyz`, logs why, and tries again four times a second. On Linux, `shutdown` on a listening socket would
+  keep the address reserved, but Go's `Accept` does not expect that, and other systems differ.
+- **A node that is still joining keeps its ports open.** Closing them would be the same kind of fix, but the ports follow the node's state by polling. A client that connects straight
+  after `drover init` would then be refused for up to 250 ms. `/readyz` covers this case.
+- `/readyz` used to pass up to 250 ms before a node that had been taken back admitted clients. It now waits for the ports.
+
+## Test
+
+`interop`: `TestANodeThatTakesNoClientsRefusesTCP`.

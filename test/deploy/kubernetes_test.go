@@ -2,10 +2,12 @@
 package deploy_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -85,12 +87,7 @@ func TestARollingUpdateWaitsUntilAPodCanBeSpared(t *testing.T) {
 	}
 	ctx, set := t.Context(), readExample(t)
 	r := start(t, set)
-	preStop := func(pod *cluster.Node) <-chan error {
-		hook, ended := r.Command(ctx, pod, set.Spec.Template.Spec.Containers[0].Lifecycle.PreStop.Exec.Command[1:]...), make(chan error, 1)
-		hook.Env = append(hook.Env, "DROVER_NAME="+pod.Name)
-		go func() { _, err := cluster.Output(hook); ended <- err }()
-		return ended
-	}
+	preStop := func(pod *cluster.Node) <-chan error { return runHook(ctx, r, set, pod) }
 	pods := r.Nodes()
 	must(t, <-preStop(pods[0]))
 	for i, pod := range pods {
@@ -110,6 +107,56 @@ func TestARollingUpdateWaitsUntilAPodCanBeSpared(t *testing.T) {
 		r.Logf("%s could stop %v after the start of %s", next.Name, time.Since(started).Round(time.Millisecond), pod.Name)
 	}
 	judge(t, r)
+}
+
+// TestPodsThatAreDeletedTogetherStopInTurn runs the hook of every pod at once. Each pod restarts when its hook ends.
+func TestPodsThatAreDeletedTogetherStopInTurn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts a real cluster")
+	}
+	ctx, set := t.Context(), readExample(t)
+	r := start(t, set)
+	var (
+		mu   sync.Mutex
+		away = map[*cluster.Node]bool{}
+		pods sync.WaitGroup
+	)
+	note := func(pod *cluster.Node, isAway bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		away[pod] = isAway
+		for other, isToo := range away {
+			if isAway && isToo && other.Rack != pod.Rack { // Any two zones share queues.
+				t.Errorf("%s was let go while %s was away", pod.Name, other.Name)
+			}
+		}
+	}
+	for _, pod := range r.Nodes() {
+		pods.Go(func() {
+			if err := <-runHook(ctx, r, set, pod); err != nil {
+				t.Error(err)
+				return
+			}
+			note(pod, true)
+			if !pod.Terminate(stopPatience) {
+				t.Errorf("%s did not stop within %v", pod.Name, stopPatience)
+			}
+			note(pod, false)
+			if err := errors.Join(pod.Reboot(), pod.Start()); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	pods.Wait()
+	judge(t, r)
+}
+
+// runHook starts the example's preStop hook for a pod.
+func runHook(ctx context.Context, r *rig.Rig, set statefulSet, pod *cluster.Node) <-chan error {
+	hook, ended := r.Command(ctx, pod, set.Spec.Template.Spec.Containers[0].Lifecycle.PreStop.Exec.Command[1:]...), make(chan error, 1)
+	hook.Env = append(hook.Env, "DROVER_NAME="+pod.Name)
+	go func() { _, err := cluster.Output(hook); ended <- err }()
+	return ended
 }
 
 func judge(t *testing.T, r *rig.Rig) {

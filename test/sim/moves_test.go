@@ -66,7 +66,7 @@ func TestAStalledStayerHoldsUpNoMove(t *testing.T) {
 func (s scene) safeToStop(through, n *node) bool {
 	var verdict *meta.StopVerdict
 	through.loop.Post(func() {
-		through.Feed.SafeToStop(named(n), func(v *meta.StopVerdict, _ error) { verdict = cmp.Or(v, &meta.StopVerdict{}) })
+		through.Feed.SafeToStop(meta.StopQuestion{Selection: named(n)}, func(v *meta.StopVerdict, _ error) { verdict = cmp.Or(v, &meta.StopVerdict{}) })
 	})
 	s.await("a verdict", 15*time.Second, func() bool { return verdict != nil })
 	return verdict.Safe

@@ -274,7 +274,7 @@ func TestSafeToStopDoesNotCountACopyThatWaits(t *testing.T) {
 		s.pass(10 * time.Second)
 		var verdict *meta.StopVerdict
 		leader.loop.Post(func() {
-			leader.Feed.SafeToStop(named(leader), func(v *meta.StopVerdict, err error) { verdict = v; s.must(err) })
+			leader.Feed.SafeToStop(meta.StopQuestion{Selection: named(leader)}, func(v *meta.StopVerdict, err error) { verdict = v; s.must(err) })
 		})
 		s.await("a verdict", 5*time.Second, func() bool { return verdict != nil })
 		s.expect(!verdict.Safe, "it is safe to stop %s", leader.name)
@@ -291,7 +291,7 @@ func TestSafeToStopDoesNotCountACopyThatIsBehind(t *testing.T) {
 		safe := func() bool {
 			var verdict *meta.StopVerdict
 			other.loop.Post(func() {
-				other.Feed.SafeToStop(named(other), func(v *meta.StopVerdict, _ error) { verdict = cmp.Or(v, &meta.StopVerdict{}) })
+				other.Feed.SafeToStop(meta.StopQuestion{Selection: named(other)}, func(v *meta.StopVerdict, _ error) { verdict = cmp.Or(v, &meta.StopVerdict{}) })
 			})
 			s.await("a verdict", 15*time.Second, func() bool { return verdict != nil })
 			return verdict.Safe

@@ -53,7 +53,7 @@ func TestBlockedQueuesAreNamedAndResume(t *testing.T) {
 	victim := r.queues(meta.QueueQuery{Name: "q7"}).Queues[0]
 	dead, silent := r.byID[victim.Record.Desired[0]], r.byID[victim.Record.Desired[1]]
 	verdict := must(r, func(done func(*meta.StopVerdict, error)) {
-		r.bystander().feed.SafeToStop(named(dead.name, silent.name), done)
+		r.bystander().feed.SafeToStop(meta.StopQuestion{Selection: named(dead.name, silent.name)}, done)
 	})
 	dead.kill()
 	silent.cut = true

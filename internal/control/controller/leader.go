@@ -27,6 +27,7 @@ type leaderState struct {
 	matcher    *matcher    // matches names against policies
 	inspector  *inspector  // status, queries and warnings
 	census     *census     // what tenants with limits use
+	stopLeases *stopLeases // nodes that were told that they may stop
 	answerer   *answerer   // serves the nodes' requests
 	succession *succession // leaves a node whose clients are busy
 
@@ -49,8 +50,9 @@ func newLeaderState(m *Machine) *leaderState {
 	l.matcher = newMatcher(t, l.proposer, l.lessor)
 	l.inspector = &inspector{term: t, roster: l.roster, tracker: l.tracker, planner: l.planner, matcher: l.matcher, warnings: health.NewMonitor("", t.log)}
 	l.census = newCensus(t, l.tracker)
+	l.stopLeases = newStopLeases(t, l.proposer)
 	l.answerer = &answerer{
-		term: t, proposer: l.proposer, publisher: l.publisher, tracker: l.tracker, revoker: l.revoker,
+		term: t, proposer: l.proposer, publisher: l.publisher, tracker: l.tracker, revoker: l.revoker, stopLeases: l.stopLeases,
 		declarer: l.declarer, lessor: l.lessor, matcher: l.matcher, inspector: l.inspector, census: l.census, open: map[requestKey]struct{}{},
 	}
 	l.succession = &succession{term: t, roster: l.roster, tracker: l.tracker}
@@ -83,6 +85,7 @@ func (l *leaderState) tick() {
 	l.tracker.audit()
 	l.inspector.tick()
 	l.census.tick()
+	l.stopLeases.expire()
 	l.planner.noticeStops()
 	l.advance()
 	l.succession.review()

@@ -36,6 +36,8 @@ type answerer struct {
 	inspector *inspector
 	census    *census
 
+	stopLeases *stopLeases
+
 	open        map[requestKey]struct{}
 	jobs        int
 	awaitingJob []func()
@@ -107,7 +109,7 @@ func (a *answerer) read(q asked) {
 		drain := meta.Drain{Selection: request.Selection, AllowSharedRacks: request.AllowSharedRacks}
 		a.job(q, func() (func() any, *meta.Error) { return a.inspector.preview(drain) })
 	case protocol.SafeToStop:
-		a.job(q, func() (func() any, *meta.Error) { return a.inspector.safeToStop(request.Selection) })
+		a.answerStop(q)
 	case protocol.Catalog, protocol.Definitions:
 		a.job(q, func() (func() any, *meta.Error) {
 			definitions := a.state.FreezeDefinitions(request.Op == protocol.Definitions)
@@ -145,7 +147,7 @@ func (a *answerer) do(q asked) {
 		return
 	}
 	switch cmd.(type) {
-	case meta.Join, meta.SetHealth, meta.Place, meta.Settle, meta.FinishDrain, meta.Rewind, meta.Presume, meta.BeginEra, meta.Overtake, meta.Retain, meta.ApplyPolicies, meta.Raise:
+	case meta.Join, meta.SetHealth, meta.Place, meta.Settle, meta.FinishDrain, meta.Rewind, meta.Presume, meta.BeginEra, meta.Overtake, meta.Retain, meta.ApplyPolicies, meta.Raise, meta.SetStopLease:
 		a.refuse(q, meta.Errorf(meta.Refused, "only the controller may propose %T", cmd))
 		return
 	}
@@ -253,6 +255,11 @@ func (a *answerer) answerOffLoop(q asked, build func() any, then ...func()) {
 // job answers a question that takes a pass over all queues. Prepare gathers the
 // input on the loop, and returns the pass.
 func (a *answerer) job(q asked, prepare func() (func() any, *meta.Error)) {
+	a.startJob(q, prepare, func(build func() any, done func()) { a.answerOffLoop(q, build, done) })
+}
+
+// startJob waits for a job's turn, prepares it, and hands its pass to run, which calls done when that has ended.
+func (a *answerer) startJob(q asked, prepare func() (func() any, *meta.Error), run func(build func() any, done func())) {
 	deadline := a.loop.Now() + jobPatience
 	a.awaitingJob = append(a.awaitingJob, func() {
 		if a.loop.Now() > deadline { // the asker has given up
@@ -261,7 +268,10 @@ func (a *answerer) job(q asked, prepare func() (func() any, *meta.Error)) {
 			a.refuse(q, err)
 		} else {
 			a.jobs++
-			a.answerOffLoop(q, build, func() { a.jobs-- }, a.startJobs)
+			run(build, func() {
+				a.jobs--
+				a.startJobs()
+			})
 		}
 	})
 	a.startJobs()

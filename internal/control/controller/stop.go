@@ -11,20 +11,17 @@ import (
 
 const stopRemedy = "stop fewer nodes at once, or wait until its other copies are back and have caught up, and reach each other without these nodes"
 
-func (in *inspector) safeToStop(sel meta.Selection) (func() any, *meta.Error) {
-	nodes, err := in.state.Select(sel)
-	if err != nil {
-		return nil, err
-	}
+func (in *inspector) safeToStop(nodes []meta.Node) (func() any, *meta.Error) {
 	if !in.roster.isInformed() {
 		return nil, errNewLeader
 	}
 	stopping, names := selected(nodes)
 	stop, views, s := in.foresee(stopping), in.tracker.views(), in.scene()
+	_, leaseholders := selected(slices.DeleteFunc(slices.Clone(in.state.Nodes()), func(n meta.Node) bool { return n.StopLease == 0 || n.Down || stopping[n.ID] }))
 	own := *views[0]
 	own.config = in.group.Config()
 	return func() any {
-		verdict := meta.StopVerdict{Nodes: names, Metadata: stop.halts(&own)}
+		verdict := meta.StopVerdict{Nodes: names, Metadata: stop.halts(&own), Leaseholders: leaseholders}
 		for _, v := range views[1:] {
 			switch {
 			case !stop.halts(v):
@@ -55,13 +52,14 @@ type stop struct {
 
 func (in *inspector) foresee(stopping map[ident.Node]bool) *stop {
 	s := &stop{in.loop.Now(), map[ident.Node]bool{}, map[ident.Node]bool{}, map[[2]ident.Node]bool{}}
+	mayStop := func(id ident.Node) bool { n := in.roster.nodes[id]; return stopping[id] || n != nil && n.StopLease > 0 }
 	for _, record := range in.state.Nodes() {
 		id, n := record.ID, in.roster.nodes[record.ID]
 		alive := in.mesh.Alive(id)
 		s.ending[id] = stopping[id] && (alive || !n.Down)
-		s.reliable[id] = !stopping[id] && alive && !n.Down && n.reported && !n.vitals.Rejoining && !in.roster.isStopping(record)
+		s.reliable[id] = !mayStop(id) && alive && !n.Down && n.reported && !n.vitals.Rejoining && !in.roster.isStopping(record)
 		for _, d := range n.detours {
-			if stopping[d.Relay] && s.reliable[id] {
+			if mayStop(d.Relay) && s.reliable[id] {
 				s.cut[[2]ident.Node{id, d.Peer}], s.cut[[2]ident.Node{d.Peer, id}] = true, true
 			}
 		}

@@ -71,8 +71,8 @@ func (c *Client) PreviewDrain(d meta.Drain, done func(*meta.Preview, error)) {
 }
 
 // SafeToStop says what would lose its majority if some nodes stopped now.
-func (c *Client) SafeToStop(s meta.Selection, done func(*meta.StopVerdict, error)) {
-	ask(c, protocol.Request{Op: protocol.SafeToStop, Selection: s}, callTimeout, done)
+func (c *Client) SafeToStop(q meta.StopQuestion, done func(*meta.StopVerdict, error)) {
+	ask(c, protocol.Request{Op: protocol.SafeToStop, Selection: q.Selection, StopLease: q.Lease}, callTimeout, done)
 }
 
 // Routing returns one part of the exchanges or the bindings.

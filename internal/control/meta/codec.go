@@ -77,6 +77,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[ExpectSeal](), reflect.TypeFor[Abandon](),
 	reflect.TypeFor[NoteRival](),
 	reflect.TypeFor[Retain](),
+	reflect.TypeFor[SetStopLease](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in

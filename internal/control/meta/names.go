@@ -45,6 +45,9 @@ func (c Join) apply(s *State) (Result, *Error) {
 	if err := claim.Versions.Check("the cluster", s.Upgrade.Active); err != nil {
 		return Result{}, Errorf(Refused, "%v", err)
 	}
+	if claim.Boot > n.Boot {
+		n.StopLease = 0
+	}
 	n.ID, n.Name, n.Addr, n.Boot, n.Release, n.Versions = claim.ID, claim.Name, claim.Addr, claim.Boot, claim.Release, claim.Versions
 	n.Down, n.Lost, n.Superseded = false, false, false
 

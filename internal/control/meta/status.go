@@ -248,4 +248,7 @@ type StopVerdict struct {
 	QueuesTotal int       `json:"queues_total"`
 	// Temporary counts the unreplicated queues there. They do not affect Safe.
 	Temporary int `json:"temporary_queues"`
+	// Leased says that the nodes now have a stop lease. Leaseholders are the other nodes that have one, on which the verdict does not rely.
+	Leased       bool     `json:"leased" cbor:",omitempty"`
+	Leaseholders []string `json:"leaseholders" cbor:",omitempty"`
 }

@@ -76,6 +76,8 @@ type Node struct {
 	DeleteSetAside string `cbor:"20,keyasint,omitempty"`
 	// Forfeits counts the exclusive queues that were taken from its connections, which may still be open. It then ends those.
 	Forfeits uint64 `cbor:"41,keyasint,omitempty"`
+	// StopLease, unless it is zero, says that this run was told that it may stop, and for how long that held. See SetStopLease.
+	StopLease time.Duration `cbor:"50,keyasint,omitempty"`
 }
 
 // Departing reports whether an operator has retired the node, or another disk has its name.

@@ -91,7 +91,12 @@ paths:
     post:
       operationId: safeToStop
       summary: Whether every queue keeps a majority if these nodes stop now
-      description: Changes and reserves nothing, and is open to the tag `monitoring`.
+      description: Open to the tag `monitoring`. Without `lease` it changes and reserves nothing.
+      parameters:
+        - name: lease
+          in: query
+          schema: {type: string, example: 90s}
+          description: If the answer is yes, no other verdict relies on these nodes for this long, at most 1h, or until they have restarted. `0s` ends their lease.
       requestBody: {$ref: "#/components/requestBodies/Selection"}
       responses:
         "200": {description: "The verdict, safe or not.", content: {application/json: {schema: {$ref: "#/components/schemas/StopVerdict"}}}}
@@ -637,3 +642,5 @@ components:
         queues_total: {type: integer}
         blockers: {$ref: "#/components/schemas/Blockers"}
         temporary_queues: {type: integer, description: Unreplicated queues there. They do not affect `safe`.}
+        leased: {type: boolean, description: The nodes now have the lease that was asked for. None is given before cluster version 3.}
+        leaseholders: {$ref: "#/components/schemas/Names"}

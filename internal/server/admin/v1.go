@@ -32,7 +32,7 @@ func (s *server) v1() []web.Route {
 		web.Get("/v1/explain", s.explain),
 		web.Get("/v1/audit", s.audit),
 		{Pattern: "GET /v1/openapi.yaml", Role: auth.Monitoring, Handler: http.HandlerFunc(serveOpenAPI)},
-		// These two change nothing, but take the same body as the commands.
+		// These two move nothing, but take the same body as the commands. A stop lease only makes other verdicts stricter.
 		{Pattern: "POST /v1/drain/preview", Role: auth.Monitoring, Handler: web.Func(s.preview)},
 		{Pattern: "POST /v1/safe-to-stop", Role: auth.Monitoring, Handler: web.Func(s.safeToStop)},
 		web.Admin("POST /v1/drain", s.drain),
@@ -287,12 +287,20 @@ func (s *server) safeToStop(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	verdict, err := s.metadata.SafeToStop(r.Context(), sel)
+	question := meta.StopQuestion{Selection: sel}
+	if r.URL.Query().Has("lease") {
+		lease, err := time.ParseDuration(r.URL.Query().Get("lease"))
+		if err != nil || lease < 0 || lease > meta.StopLeaseMax {
+			return nil, web.Errorf(http.StatusBadRequest, "lease must be a duration from 0s to %v, such as 90s", meta.StopLeaseMax)
+		}
+		question.Lease = &lease
+	}
+	verdict, err := s.metadata.SafeToStop(r.Context(), question)
 	if err != nil {
 		return nil, err
 	}
 	doc := StopVerdict{*verdict, groupBlocked(verdict.Queues)}
-	doc.Nodes, doc.Queues = web.List(doc.Nodes), web.List(doc.Queues)
+	doc.Nodes, doc.Queues, doc.Leaseholders = web.List(doc.Nodes), web.List(doc.Queues), web.List(doc.Leaseholders)
 	return doc, nil
 }
 

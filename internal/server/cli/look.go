@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -278,78 +277,6 @@ func yesNo(b bool) string {
 	}
 	return "no"
 }
-
-func safeToStop() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "safe-to-stop NODE... | --rack RACK | --self",
-		Short: "Say whether every queue keeps a majority if these nodes stop now",
-		Long: `Say whether every queue, and the metadata, keeps a majority if these nodes stop now.
-Exits with 0 if so, and with 3 if not. It changes and reserves nothing.`,
-	}
-	// This names the node without a shell. It is off because elsewhere DROVER_NAME need not be the node that is meant. Turn it on in a pod's
-	// hook. The gain was not measured. See journal/six-pods.md.
-	self := cmd.Flags().Bool("self", false, "the node that DROVER_NAME names, for a hook that has no shell")
-	// This holds a pod's stop until its queues can spare it, which a fixed pause of 30 s did not. It is off because it may wait for ever,
-	// even through a wrong password. Turn it on in a preStop hook. The gain was not measured. See journal/six-pods.md.
-	wait := cmd.Flags().Bool("wait", false, "ask until the answer is yes, even while no node answers or the login fails")
-	onNodes(cmd, func(o *operator, sel admin.Selection) error {
-		if *self {
-			sel.Nodes = append(sel.Nodes, os.Getenv(envName("name")))
-		}
-		doc, err := o.askSafeToStop(sel, *wait)
-		if err != nil {
-			return err
-		}
-		err = o.show(doc, func() {
-			o.printf("Safe to stop %s: %s.\n", list(doc.Nodes), yesNo(doc.Safe))
-			if doc.Temporary > 0 {
-				o.printf("%s there: not replicated. An orderly stop ends the exclusive ones, and moves the others.\n", count(doc.Temporary, "temporary queue", "temporary queues"))
-			}
-			printBlockers(o.out, "These would have no majority:", doc.Blockers)
-		})
-		if err != nil || doc.Safe {
-			return err
-		}
-		return exitf(exitRefused, "%s would have no majority. Stop fewer nodes, bring back those that are down, or drain these first", losers(doc))
-	})
-	needsNodes := cmd.Args
-	cmd.Args = func(cmd *cobra.Command, args []string) error {
-		if *self && os.Getenv(envName("name")) != "" {
-			return nil
-		}
-		return needsNodes(cmd, args)
-	}
-	return cmd
-}
-
-// losers says what a verdict finds would have no majority.
-func losers(doc admin.StopVerdict) string {
-	var parts []string
-	if doc.Metadata {
-		parts = append(parts, "the metadata")
-	}
-	if doc.QueuesTotal > 0 {
-		parts = append(parts, count(doc.QueuesTotal, "queue", "queues"))
-	}
-	return strings.Join(parts, " and ")
-}
-
-// askSafeToStop waits through errors too, since Kubernetes stops a pod at once if its hook fails.
-func (o *operator) askSafeToStop(sel admin.Selection, wait bool) (admin.StopVerdict, error) {
-	for said := ""; ; sleep(o.ctx, time.Second) {
-		var doc admin.StopVerdict
-		err := o.post(o.ctx, "/v1/safe-to-stop", sel, &doc)
-		if !wait || doc.Safe || o.ctx.Err() != nil {
-			return doc, err
-		}
-		if why := cmp.Or(err, errNotSafeYet).Error(); why != said {
-			said = why
-			fmt.Fprintln(o.err, "Waiting:", why)
-		}
-	}
-}
-
-var errNotSafeYet = errors.New("the metadata or some queues would have no majority")
 
 func audit() *cobra.Command {
 	return operate(&cobra.Command{

@@ -42,7 +42,8 @@ queue can spare the next nodes. It stops, with exit code 1, if a command fails, 
 another disk or the wrong version, if any other node goes down or restarts, or if a wait times out.
 It is refused, with exit code 3, if the cluster is not fit to begin.
 
-Nothing is stored in the cluster, so interrupting the command ends the roll. Run only one at a time.`,
+Each step takes a stop lease, as ` + "`drover safe-to-stop --wait`" + ` does, so nothing else that asks is let go beside it.
+Nothing more is stored in the cluster, so interrupting the command ends the roll. Run only one at a time.`,
 		Example: `  drover roll --restart 'ssh $HOST sudo systemctl restart drover' --to-version v0.2.0
   drover roll --restart 'ssh $HOST sudo systemctl restart drover' --rack r1 --dry-run`,
 	}
@@ -159,7 +160,7 @@ func (r *roller) plan(sel admin.Selection) (steps [][]meta.NodeStatus, err error
 func (r *roller) choose(nodes []meta.NodeStatus, sel admin.Selection) (racks [][]meta.NodeStatus, err error) {
 	chosen := admin.StopVerdict{StopVerdict: meta.StopVerdict{Nodes: namesOf(nodes)}}
 	if len(sel.Nodes)+len(sel.Racks) > 0 { // The cluster says what that selects, and refuses unknown names.
-		if err := r.post(r.ctx, "/v1/safe-to-stop", sel, &chosen); err != nil {
+		if err := r.post(r.ctx, safeToStopPath, sel, &chosen); err != nil {
 			return nil, err
 		}
 	}
@@ -180,8 +181,8 @@ func (r *roller) choose(nodes []meta.NodeStatus, sel admin.Selection) (racks [][
 	return racks, nil
 }
 
-func (r *roller) verdict(nodes []meta.NodeStatus) (verdict admin.StopVerdict, err error) {
-	err = r.post(r.ctx, "/v1/safe-to-stop", admin.Selection{Nodes: namesOf(nodes)}, &verdict)
+func (r *roller) verdict(path string, nodes []meta.NodeStatus) (verdict admin.StopVerdict, err error) {
+	err = r.post(r.ctx, path, admin.Selection{Nodes: namesOf(nodes)}, &verdict)
 	return verdict, err
 }
 
@@ -189,7 +190,7 @@ func (r *roller) verdict(nodes []meta.NodeStatus) (verdict admin.StopVerdict, er
 // as it is of a copy that has just restarted, and that is no reason to refuse a roll or to split a rack.
 func (r *roller) lastingVerdict(nodes []meta.NodeStatus) (admin.StopVerdict, error) {
 	for asked := 1; ; asked++ {
-		if verdict, err := r.verdict(nodes); err != nil || verdict.Safe || asked == rollVerdictsMax {
+		if verdict, err := r.verdict(safeToStopPath, nodes); err != nil || verdict.Safe || asked == rollVerdictsMax {
 			return verdict, err
 		}
 		sleep(r.ctx, pollEvery)
@@ -204,7 +205,7 @@ func (r *roller) take(step []meta.NodeStatus) error {
 			return why
 		}
 		var err error
-		if verdict, err = r.verdict(step); err != nil {
+		if verdict, err = r.verdict(stopLeasePath(r.timeout+waitedStopLease), step); err != nil {
 			return err.Error()
 		}
 		if !verdict.Safe {
@@ -227,6 +228,7 @@ func (r *roller) take(step []meta.NodeStatus) error {
 	}
 	commands.Wait()
 	if err := errors.Join(failures...); err != nil {
+		r.endLease(step)
 		return err
 	}
 	if err := r.await(r.watch.unsettled); err != nil {
@@ -238,6 +240,13 @@ func (r *roller) take(step []meta.NodeStatus) error {
 		err = r.await(r.watch.unsettled)
 	}
 	return err
+}
+
+// endLease lets other nodes stop although the commands of a step have failed. A restart would have ended the lease.
+func (r *roller) endLease(step []meta.NodeStatus) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), pollPatience)
+	defer cancel()
+	_ = r.post(ctx, stopLeasePath(0), admin.Selection{Nodes: namesOf(step)}, new(admin.StopVerdict)) // If this fails, the lease runs out.
 }
 
 func (r *roller) runCommand(n meta.NodeStatus) error {

@@ -171,7 +171,7 @@ const (
 	Status                    // meta.Status
 	Queues                    // Query: meta.QueueList
 	Preview                   // Selection, AllowSharedRacks: meta.Preview
-	SafeToStop                // Selection: meta.StopVerdict
+	SafeToStop                // Selection, StopLease: meta.StopVerdict
 	Catalog                   // meta.Definitions, without queues, exchanges, bindings and policies
 	Definitions               // meta.Definitions
 	Audit                     // []meta.AuditEntry
@@ -196,7 +196,8 @@ type Request struct {
 	Routing   meta.RoutingQuery `cbor:"13,keyasint,omitzero"`
 	Groups    []ident.Group     `cbor:"15,keyasint,omitempty"`
 
-	AllowSharedRacks bool `cbor:"14,keyasint,omitempty"`
+	AllowSharedRacks bool           `cbor:"14,keyasint,omitempty"`
+	StopLease        *time.Duration `cbor:"50,keyasint,omitempty"`
 }
 
 // CommandBytesMax bounds Request.Command.

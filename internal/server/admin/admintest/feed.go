@@ -214,7 +214,8 @@ func (c *Cluster) PreviewDrain(d meta.Drain, done func(*meta.Preview, error)) {
 	})
 }
 
-func (c *Cluster) SafeToStop(sel meta.Selection, done func(*meta.StopVerdict, error)) {
+func (c *Cluster) SafeToStop(q meta.StopQuestion, done func(*meta.StopVerdict, error)) {
+	sel := q.Selection
 	answer(c, done, func() (*meta.StopVerdict, error) {
 		stopped, err := c.state.Select(sel)
 		if err != nil {

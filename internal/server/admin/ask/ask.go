@@ -20,7 +20,7 @@ type Feed interface {
 	Queues(meta.QueueQuery, func(*meta.QueueList, error))
 	Queue(vhost, name string, done func(*meta.QueueStatus, error))
 	PreviewDrain(meta.Drain, func(*meta.Preview, error))
-	SafeToStop(meta.Selection, func(*meta.StopVerdict, error))
+	SafeToStop(meta.StopQuestion, func(*meta.StopVerdict, error))
 	Routing(meta.RoutingQuery, func(*meta.RoutingPart, error))
 	Definitions(whole bool, done func(*meta.Definitions, error))
 	Audit(func([]meta.AuditEntry, error))
@@ -94,8 +94,8 @@ func (m Metadata) PreviewDrain(ctx context.Context, d meta.Drain) (*meta.Preview
 }
 
 // SafeToStop says what stopping some nodes would make unavailable.
-func (m Metadata) SafeToStop(ctx context.Context, s meta.Selection) (*meta.StopVerdict, error) {
-	return query(ctx, m.Loop, func(done func(*meta.StopVerdict, error)) { m.Feed.SafeToStop(s, done) })
+func (m Metadata) SafeToStop(ctx context.Context, q meta.StopQuestion) (*meta.StopVerdict, error) {
+	return query(ctx, m.Loop, func(done func(*meta.StopVerdict, error)) { m.Feed.SafeToStop(q, done) })
 }
 
 // Definitions returns the catalog: whole, or without queues, exchanges, bindings and policies.

@@ -109,7 +109,7 @@ func (a *API) checkLocalAlarms(r *http.Request) (string, error) {
 }
 
 func (a *API) checkQuorumCritical(r *http.Request) (string, error) {
-	verdict, err := a.Metadata.SafeToStop(r.Context(), meta.Selection{Nodes: []string{a.Node}})
+	verdict, err := a.Metadata.SafeToStop(r.Context(), meta.StopQuestion{Selection: meta.Selection{Nodes: []string{a.Node}}})
 	switch {
 	case err != nil:
 		return err.Error(), nil

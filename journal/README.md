@@ -138,6 +138,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [delete-drops-expired-letters](bug-delete-drops-expired-letters.md) | A delete, an auto-delete or a purge dropped messages whose TTL had already ended |
 | [drain-believes-another-cluster](bug-drain-believes-another-cluster.md) | `drover drain` said "Drained" of a node when another cluster had taken over the address that it asked |
 | [drain-takes-a-redeclared-exchange](bug-drain-takes-a-redeclared-exchange.md) | In a drain, an auto-delete queue took along the auto-delete exchange that its client had just declared again |
+| [drained-node-accepts-tcp](bug-drained-node-accepts-tcp.md) | A drained node accepted TCP connections, and hung up on each |
 | [drill-ends-the-true-cluster](bug-drill-ends-the-true-cluster.md) | One node from a restore drill made every voter of the true cluster set its files aside |
 | [due-message-refused-for-good](bug-due-message-refused-for-good.md) | A delayed message was refused again and again by a full queue, and held up its exchange |
 | [empty-variable-grants-everything](bug-empty-variable-grants-everything.md) | `DROVER_WRITE="" drover permission set` granted every right to write |
@@ -148,6 +149,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [handover-forgets-an-outage](bug-handover-forgets-an-outage.md) | A queue expired early, with its messages, if its first leader after an outage handed over at once |
 | [health-ok-while-a-copy-fills](bug-health-ok-while-a-copy-fills.md) | Health was `ok`, and a copy's lag was 0, while it lacked its messages |
 | [health-ok-while-no-node-is-open](bug-health-ok-while-no-node-is-open.md) | Health was `ok` while every node was in maintenance, and no client could connect |
+| [hooks-stop-a-majority](bug-hooks-stop-a-majority.md) | Two of a queue's three nodes were both told that they may stop |
 | [http-get-mangles-binary-headers](bug-http-get-mangles-binary-headers.md) | A get over HTTP destroyed the binary headers of messages that it acknowledged |
 | [import-without-a-vhost-ends-the-nodes](bug-import-without-a-vhost-ends-the-nodes.md) | An import that did not fit, into a cluster without a vhost, ended the nodes at every start |
 | [lone-segment-costs-the-identity](bug-lone-segment-costs-the-identity.md) | On a disk that was low on room, a power cut and one damaged file could still cost a node its identity |

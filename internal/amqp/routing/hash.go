@@ -65,6 +65,7 @@ type rendezvous struct {
 	fanout
 	candidates []candidate // in the order of fanout.all
 	hash       func(*message) uint64
+	even       bool // the keys are not weights
 }
 
 type candidate struct{ seed, weight uint64 }
@@ -84,10 +85,12 @@ func newRendezvous(args amqp.Table) *rendezvous {
 	case property != nil:
 		r.hash = func(m *message) uint64 { return xxhash.Sum64(property(m.header)) }
 	default:
-		r.hash = func(m *message) uint64 { return xxhash.Sum64String(m.keys[0]) }
+		r.hash = hashKey
 	}
 	return r
 }
+
+func hashKey(m *message) uint64 { return xxhash.Sum64String(m.keys[0]) }
 
 // hashField gives the same for a value however a client has chosen to encode it: a number
 // of any width, and text as a string or as bytes. A missing header is like an empty one.
@@ -120,7 +123,10 @@ func (r *rendezvous) Add(b Binding) {
 	if b.To.Group == 0 {
 		seed = ^seed // An exchange may have the name of a queue.
 	}
-	weight, _ := Weight(b.Key) // The metadata has checked it.
+	weight := uint64(1)
+	if !r.even {
+		weight, _ = Weight(b.Key) // The metadata has checked it.
+	}
 	r.candidates = append(r.candidates, candidate{seed, weight})
 }
 

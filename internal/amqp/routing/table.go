@@ -51,12 +51,18 @@ type Table interface {
 	match(m *message, out []Target) []Target
 }
 
-// NewTable returns an empty table for an exchange of some type and arguments. Any
-// type but fanout, topic, headers and ConsistentHash is direct.
+// NewTable returns an empty table for an exchange of some type and arguments. A
+// type that it does not know is direct.
 func NewTable(exchangeType string, args amqp.Table) Table {
 	switch exchangeType {
 	case ConsistentHash:
 		return newRendezvous(args)
+	case ModulusHash:
+		return newEvenRendezvous(hashKey)
+	case LocalRandom:
+		return newLocalRandom()
+	case FederationUpstream:
+		return newUpstream(args)
 	case "fanout":
 		return &fanout{positions: positions{}}
 	case "topic":

@@ -59,6 +59,7 @@ func (r Route) TooCostly() bool { return r.Steps > StepsMax }
 
 // message is what tables match against.
 type message struct {
+	finder Finder
 	keys   []string
 	header amqp.Header
 	table  amqp.Table
@@ -93,7 +94,7 @@ type Walker struct {
 // Walk routes a message from an exchange. It reports false if the Finder abandoned
 // the walk, or if it was too costly.
 func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (r Route, ok bool) {
-	w.message = message{keys: keys, header: h}
+	w.message = message{finder: f, keys: keys, header: h}
 	w.exchanges = append(w.exchanges[:0], exchange)
 	w.queues = w.queues[:0]
 	defer w.reset()
@@ -110,7 +111,7 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 			w.queues = append(w.queues, x.DelayQueue)
 			continue
 		}
-		_, choosesOne := x.Table.(*rendezvous)
+		_, choosesOne := x.Table.(chooser)
 		if matched := w.visit(x); matched && (x.HasAlternate || choosesOne) {
 			r.HasFallback = true
 		} else if x.HasAlternate {

@@ -77,6 +77,8 @@ type Options struct {
 	Boot ident.Boot
 	// Mesh carries direct replies.
 	Mesh *peer.Mesh
+	// HasCopy reports whether the node has a copy of a queue. It may be nil.
+	HasCopy func(ident.Group) bool
 	// FanOutBytesMax bounds the records of publishes that go to several queues. Zero means a default.
 	FanOutBytesMax int64
 	// StandingBytesMax bounds connections, channels and consumers. Zero means a default.

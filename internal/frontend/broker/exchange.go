@@ -8,6 +8,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
@@ -38,6 +39,14 @@ func (r *router) Add(b meta.Binding) {
 }
 
 func (r *router) Remove(b meta.Binding) { r.Table.Remove(tableEntry(b)) }
+
+// IsLocal implements routing.Locator.
+func (pb *publisher) IsLocal(g ident.Group) bool {
+	return pb.b.opts.HasCopy != nil && pb.b.opts.HasCopy(g)
+}
+
+// IntN implements routing.Locator.
+func (pb *publisher) IntN(n int) int { return pb.b.loop.Rand().IntN(n) }
 
 func tableEntry(b meta.Binding) routing.Binding {
 	return routing.Binding{Key: b.Key, Args: b.Args, To: routing.Target{Name: b.Destination, Group: b.Group}}

@@ -242,7 +242,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 	c.Sessions = session.NewClient(l, c.Mesh, c.Feed, session.Limits{SendingBytes: cfg.Plan.Sending, ReceivingBytes: cfg.Plan.Receiving})
 	c.Sessions.Latency = cfg.Latency
 	c.Broker = broker.New(l, c.Sessions, c.Feed, broker.Options{
-		Node: id.Node, Boot: c.run.Boot(), Mesh: c.Mesh,
+		Node: id.Node, Boot: c.run.Boot(), Mesh: c.Mesh, HasCopy: func(g ident.Group) bool { return c.Raft.Replica(g) != nil },
 		FanOutBytesMax: cfg.Plan.FanOut, StandingBytesMax: cfg.Plan.Standing, ReplyBytesMax: cfg.Plan.Receiving / 2,
 		TxBytesMax: cfg.Plan.Incoming, Health: c.Health, Log: cfg.Log,
 	})

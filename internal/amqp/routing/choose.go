@@ -1,0 +1,64 @@
+package routing
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+// These types of exchange send each message along one of their bindings. They ignore the bindings' keys.
+const (
+	// ModulusHash chooses by the routing key.
+	ModulusHash = "x-modulus-hash"
+	// LocalRandom chooses at random, among the queues on the publisher's node if it has any.
+	LocalRandom = "x-local-random"
+)
+
+// A chooser is a Table that sends each message along only one of its bindings.
+type chooser interface{ choosesOne() }
+
+func (*rendezvous) choosesOne() {}
+
+// newEvenRendezvous gives every binding the same weight.
+func newEvenRendezvous(hash func(*message) uint64) *rendezvous {
+	return &rendezvous{fanout: fanout{positions: positions{}}, hash: hash, even: true}
+}
+
+// A Locator is a Finder that routes each message once, on its publisher's node.
+type Locator interface {
+	// IsLocal reports whether this node has a copy of a queue.
+	IsLocal(ident.Group) bool
+	// IntN returns a random number from 0 to n-1.
+	IntN(n int) int
+}
+
+// localRandom chooses by a hash of the message unless its Finder is a Locator. A dead letter may be routed
+// many times, on any node, and would reach a second queue if the choice changed.
+type localRandom struct{ *rendezvous }
+
+func newLocalRandom() localRandom {
+	return localRandom{newEvenRendezvous(func(m *message) uint64 {
+		m.spend(len(m.header) / bytesPerStep)
+		return hashKey(m) + xxhash.Sum64(m.header)
+	})}
+}
+
+func (r localRandom) match(m *message, out []Target) []Target {
+	node, locates := m.finder.(Locator)
+	if !locates {
+		return r.rendezvous.match(m, out)
+	}
+	if len(r.all) == 0 || !m.spend(len(r.all)*lookupSteps+targetSteps) {
+		return out
+	}
+	before := len(out)
+	for i := range r.all {
+		if to := r.all[i].to; to.Group != 0 && node.IsLocal(to.Group) {
+			out = append(out, to)
+		}
+	}
+	if local := out[before:]; len(local) > 0 {
+		return append(out[:before], local[node.IntN(len(local))])
+	}
+	return append(out, r.all[node.IntN(len(r.all))].to)
+}

@@ -53,6 +53,7 @@ type Channel struct {
 	prefetch  int        // for each consumer that starts from now on
 	limiter   limiter
 	ledger    ledger
+	timeouts  timeouts
 	lastQueue string
 	replyBox  *replyBox // for direct reply-to
 	tx        *transaction

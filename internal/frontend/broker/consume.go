@@ -19,7 +19,8 @@ type consumer struct {
 	ch       *Channel
 	tag      string
 	noAck    bool
-	prefetch int // its own, beside the channel's
+	prefetch int           // its own, beside the channel's
+	timeout  time.Duration // its own, in place of the queue's; zero is none
 	queue    *meta.Queue
 	session  *session.Consumer
 	released bool
@@ -57,17 +58,19 @@ func (ch *Channel) checkConsume(c Consume) *amqp.Error {
 			return amqp.Errorf(amqp.PreconditionFailed, "invalid arg 'x-priority' for queue '%s': must be an integer", c.Queue)
 		}
 	}
-	for _, name := range []string{"x-stream-offset", "x-stream-filter", "x-consumer-timeout"} {
+	for _, name := range []string{"x-stream-offset", "x-stream-filter"} {
 		if _, given := c.Args[name]; given {
 			return amqp.Errorf(amqp.PreconditionFailed, "invalid arg '%s' for queue '%s': is not supported", name, c.Queue)
 		}
 	}
-	return nil
+	_, err := ownTimeout(c)
+	return err
 }
 
 func (ch *Channel) subscription(c Consume, done answer[string]) attempt {
 	priority, _ := amqp.Int(c.Args["x-priority"])
-	o := session.ConsumeOptions{Priority: int(priority), AutoAck: c.NoAck, Exclusive: c.Exclusive}
+	timeout, _ := ownTimeout(c)
+	o := session.ConsumeOptions{Priority: int(priority), AutoAck: c.NoAck, Exclusive: c.Exclusive, OwnTimeout: timeout != 0}
 	return func(q *meta.Queue, failed func(error)) {
 		if ch.closed.begun {
 			done.refuse(errClosed)
@@ -77,7 +80,7 @@ func (ch *Channel) subscription(c Consume, done answer[string]) attempt {
 			done.refuse(err)
 			return
 		}
-		con := &consumer{ch: ch, tag: c.Tag, noAck: c.NoAck, prefetch: ch.prefetch, queue: q}
+		con := &consumer{ch: ch, tag: c.Tag, noAck: c.NoAck, prefetch: ch.prefetch, timeout: timeout, queue: q}
 		o.Prefetch = ch.limiter.prefetchOf(con)
 		ch.addConsumer(con)
 		con.session = ch.taking(q).Consume(o, con, func(err error) {
@@ -216,7 +219,7 @@ func (con *consumer) LastBegun() (last session.Delivery) {
 func (con *consumer) Cancelled(why error) {
 	ch := con.ch
 	if why == session.ErrTimedOut {
-		ch.fail(amqp.Errorf(amqp.PreconditionFailed, "delivery acknowledgement for consumer '%s' of queue '%s' timed out", con.tag, con.queue.Name))
+		ch.fail(con.timedOut())
 		return
 	}
 	ch.removeConsumer(con)
@@ -404,6 +407,7 @@ func (ch *Channel) holdCloseFor(left leftQueues) {
 // successor have later messages before those that the release gives back.
 func (ch *Channel) pauseConsumers() {
 	ch.dropReplyBox()
+	ch.timeouts.timer.Stop()
 	if ch.stopGet != nil {
 		ch.stopGet()
 	}

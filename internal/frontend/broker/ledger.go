@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/chunked"
 	"github.com/drover-mq/drover/internal/queue"
@@ -37,14 +38,15 @@ const requeuedToMax = 256
 type entry struct {
 	tag      uint64
 	delivery session.Delivery
-	consumer *consumer // nil for Get
-	settled  bool      // or in no need of it
+	consumer *consumer     // nil for Get
+	dueAt    time.Duration // when its consumer's own timeout ends, or zero
+	settled  bool          // or in no need of it
 }
 
 func (l *ledger) add(d session.Delivery, con *consumer, noAck bool) (tag uint64) {
 	l.lastTag++
 	d.Payload = nil
-	l.entries.Push(entry{tag: l.lastTag, delivery: d, consumer: con, settled: noAck})
+	l.entries.Push(entry{tag: l.lastTag, delivery: d, consumer: con, dueAt: con.dueAt(), settled: noAck})
 	if con != nil && !noAck {
 		l.prefetched++
 	}

@@ -64,7 +64,7 @@ func (q *Queue) Lagging(lags func() bool) *Queue {
 // noteHoldings keeps track of a consumer that has stopped, for as long as it holds deliveries.
 func (c *Consumer) noteHoldings() {
 	switch a := &c.session.alibi; {
-	case !c.stopped || c.lags == nil && !c.options.AutoAck:
+	case !c.stopped || c.lags == nil && !c.isExempt():
 	case len(c.unsettled) == 0:
 		delete(a.stopped, c)
 	case a.stopped == nil:
@@ -98,9 +98,12 @@ func (s *session) prepareAlibi() {
 	a.spared = string(spared.Encode())
 }
 
-// spareIfLagging also spares a consumer that owes no acks.
+// isExempt reports whether the queue's timeout never applies to the consumer.
+func (c *Consumer) isExempt() bool { return c.options.AutoAck || c.options.OwnTimeout }
+
+// spareIfLagging also spares a consumer that is exempt.
 func (c *Consumer) spareIfLagging(spared queue.Spared) {
-	if c.options.AutoAck || c.lags != nil && c.lags() {
+	if c.isExempt() || c.lags != nil && c.lags() {
 		for number := range c.unsettled {
 			c.spare(number, spared)
 		}

@@ -61,6 +61,8 @@ type ConsumeOptions struct {
 	Prefetch           int // zero is unlimited
 	Priority           int
 	AutoAck, Exclusive bool
+	// OwnTimeout says that the caller times the consumer's deliveries, so the queue's timeout spares them.
+	OwnTimeout bool
 }
 
 // Receiver is given a consumer's messages.

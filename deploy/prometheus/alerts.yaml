@@ -141,6 +141,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Copies on {{ $labels.instance }} hold a history that their queues do not", runbook: "docs/runbooks/warnings.md#copies_diverged"}
 
+      - alert: DroverCopiesFewer
+        expr: max by (job) (drover_warning{code="copies_fewer"}) == 1
+        for: 15m
+        labels: {severity: info}
+        annotations: {summary: "Some queues have fewer copies than they were declared with", runbook: "docs/runbooks/warnings.md#copies_fewer"}
+
       - alert: DroverCopiesLagging
         expr: drover_warning{code="copies_lagging"} == 1
         for: 5m

@@ -23,7 +23,7 @@ func newOrderedQueue(t *testing.T, seed uint64, order Order) *orderedQueue {
 
 func (q *orderedQueue) do(c Command) {
 	q.sent++
-	q.apply(q.now, Op{Kind: Batch, Gateway: 1, First: q.sent, Heard: q.sent - 1, Commands: c.Append(nil), Ordering: true})
+	q.apply(q.now, Op{Kind: Batch, Gateway: 1, First: q.sent, Heard: q.sent - 1, Commands: c.Append(nil), Format: c.Format()})
 }
 
 func (q *orderedQueue) publish(number int, terms Terms) {

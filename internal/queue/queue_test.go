@@ -37,7 +37,7 @@ func randomCommand(rnd *rand.Rand, lastDelivery uint64) Command {
 
 func randomOp(rnd *rand.Rand, q *Queue, index uint64) Op {
 	limit := func() Limit { return Limit{rnd.IntN(4) == 0, rnd.Int64N(30)} }
-	op := Op{Kind: Batch, Gateway: ident.Node(rnd.IntN(3)), First: 1, Ordering: true}
+	op := Op{Kind: Batch, Gateway: ident.Node(rnd.IntN(3)), First: 1, Format: orderingFormat}
 	var lastDelivery uint64
 	if s := q.Session(op.Gateway); s != nil {
 		op.Epoch, op.First, op.Heard, lastDelivery = s.Epoch, s.Applied+1, s.Applied, s.lastDelivery

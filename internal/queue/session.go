@@ -224,7 +224,7 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 			q.endsAtLetter, q.abandoned = q.buried+uint64(q.dead.len()), true
 			return Result{Code: NotEmpty}
 		}
-		return q.sealIf(c.IfUnused, c.IfEmpty)
+		return q.sealIf(c.IfUnused, c.IfEmpty, c.Options&IgnoreUnacked != 0)
 	}
 	return Result{}
 }
@@ -237,14 +237,14 @@ func (q *Queue) inspect() Result {
 	return r
 }
 
-func (q *Queue) sealIf(unused, empty bool) Result {
+func (q *Queue) sealIf(unused, empty, ignoreUnacked bool) Result {
 	ready := q.removable()
 	switch {
 	case unused && len(q.consumers) > 0:
 		return Result{Code: InUse}
 	case unused && q.inUse():
 		return Result{Code: Awaiting}
-	case empty && ready+q.dead.len() > 0, empty && unused && q.unacked > 0:
+	case empty && ready+q.dead.len() > 0, empty && unused && !ignoreUnacked && q.unacked > 0:
 		return Result{Code: NotEmpty}
 	}
 	dropped := ready + q.dead.len()

@@ -20,6 +20,7 @@ var olderBinary = version.Range{Oldest: version.Second, Newest: version.Second}
 // acrossUpgrade has the workloads that begin before the storm, whichever version is active, and go on through the raise.
 var acrossUpgrade = []func(*cluster){
 	func(c *cluster) { c.prioritizeInVain("early") },
+	func(c *cluster) { c.deleteIfIdle("idle") },
 }
 
 // afterUpgrade has the workloads that begin once the new version is active. Add one for each feature that needs it.
@@ -118,6 +119,16 @@ func (c *cluster) prioritizeInVain(name string) {
 	p.header = amqp.Properties{Priority: new(uint8(3)), Headers: amqp.Table{routing.DelayHeader: int64(100)}}.Encode()
 	p.start()
 	c.newConsumer(q).start()
+}
+
+// deleteIfIdle keeps deleting a queue with both conditions, which is another command under each version.
+func (c *cluster) deleteIfIdle(name string) {
+	c.cycle(func(next func()) {
+		c.insist("declare and delete "+name, func(ch *broker.Channel, done func(*amqp.Error)) {
+			ch.DeclareQueue(broker.QueueDeclare{Name: name, Durable: true}, func(broker.QueueInfo, *amqp.Error) {})
+			ch.DeleteQueue(name, true, true, func(_ int, err *amqp.Error) { done(err) })
+		}, next)
+	})
 }
 
 // prioritized has a slow consumer, so that every priority builds up a backlog.

@@ -16,7 +16,7 @@
 //	alternate-exchange                   the argument (which has no "x-")
 //
 // Arguments only: x-single-active-consumer, x-queue-type (quorum or classic)
-// and x-quorum-initial-group-size (1, 3 or 5). A durable queue has three copies
+// and x-quorum-initial-group-size (rounded up to 1, 3 or 5, and at most 5). A durable queue has three copies
 // whatever its type. An exclusive or non-durable one is temporary,
 // and has one. Unlike RabbitMQ there is no default delivery limit or consumer
 // timeout.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // Exchange is an exchange as its client declared it.
@@ -21,8 +22,11 @@ func (x Exchange) String() string { return fmt.Sprintf("exchange '%s' in vhost '
 // routingTypes are the types that have a way to match of their own.
 var routingTypes = []string{"direct", "fanout", "headers", "topic", routing.ConsistentHash}
 
+// thirdTypes are the further ones of version.Third.
+var thirdTypes = []string{routing.ModulusHash, routing.LocalRandom, routing.FederationUpstream}
+
 // ExchangeTypes lists every type of exchange.
-var ExchangeTypes = append(slices.Clip(routingTypes), routing.Delayed)
+var ExchangeTypes = slices.Concat(routingTypes, []string{routing.Delayed}, thirdTypes)
 
 // RoutingType is the type by which the exchange matches its bindings.
 func (x Exchange) RoutingType() string {
@@ -33,15 +37,18 @@ func (x Exchange) RoutingType() string {
 	return name
 }
 
-// Check refuses a declaration that is malformed.
-func (x Exchange) Check() *amqp.Error {
-	if !slices.Contains(ExchangeTypes, x.Type) {
+// Check implements Declaration.
+func (x Exchange) Check(v version.Number) *amqp.Error {
+	routes := func(name string) bool {
+		return slices.Contains(routingTypes, name) || v >= version.Third && slices.Contains(thirdTypes, name)
+	}
+	if x.Type != routing.Delayed && !routes(x.Type) {
 		return amqp.Errorf(amqp.PreconditionFailed, "unknown exchange type '%s'", x.Type)
 	}
 	if x.RoutingType() == routing.Delayed {
 		return amqp.Errorf(amqp.PreconditionFailed, "Invalid argument, '%s' can't be used for '%s'", routing.Delayed, routing.DelayedType)
 	}
-	if x.Type == routing.Delayed && !slices.Contains(routingTypes, x.RoutingType()) {
+	if x.Type == routing.Delayed && !routes(x.RoutingType()) {
 		return amqp.Errorf(amqp.PreconditionFailed, "Invalid argument, '%s' must be an existing exchange type", routing.DelayedType)
 	}
 	if x.RoutingType() == routing.ConsistentHash {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // The keys of a policy. With "x-" before them they are a queue's arguments.
@@ -60,12 +61,7 @@ var sharedRules = map[string]rule{
 var argumentRules = map[string]rule{
 	argQueueType:   oneOf(quorum, classic),
 	argMaxPriority: between(0, math.MaxUint8),
-	argGroupSize: func(v any) error {
-		if n, _ := amqp.Int(v); n != 1 && n != 3 && n != 5 {
-			return errors.New("must be 1, 3 or 5")
-		}
-		return nil
-	},
+	argGroupSize:   between(1, math.MaxInt64),
 	argSingleActive: func(v any) error {
 		if _, ok := v.(bool); !ok {
 			return errors.New("must be a boolean")
@@ -95,7 +91,10 @@ var (
 )
 
 // argumentRule returns the rule for a queue's argument, or nil if it is ignored.
-func argumentRule(name string) rule {
+func argumentRule(name string, v version.Number) rule {
+	if name == argGroupSize && v < version.Third {
+		return exactGroupSize
+	}
 	if name == argMaxPriority {
 		return argumentRules[name]
 	}
@@ -108,6 +107,13 @@ func argumentRule(name string) rule {
 		}
 	}
 	return argumentRules[name]
+}
+
+func exactGroupSize(v any) error {
+	if n, _ := amqp.Int(v); n != 1 && n != 3 && n != 5 {
+		return errors.New("must be 1, 3 or 5")
+	}
+	return nil
 }
 
 func checkPolicyKey(key string, v any) error {

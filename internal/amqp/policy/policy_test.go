@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -46,7 +47,7 @@ func TestPrecedence(t *testing.T) {
 		"single active consumer": {table{"x-single-active-consumer": true}, nil, queue.Settings{SingleActiveConsumer: true}},
 	} {
 		q := durable(c.args)
-		if err := q.Check(); err != nil {
+		if err := q.Check(version.Third); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 		definition := table{"ha-mode": "all"}
@@ -111,18 +112,18 @@ func TestRefusedDeclarations(t *testing.T) {
 		"x-message-ttl": "1000", "x-expires": 0, "x-max-length": -1, "x-max-length-bytes": 1.5,
 		"x-overflow": "drop-tail", "x-dead-letter-exchange": 1, "x-dead-letter-routing-key": "alone",
 		"x-dead-letter-strategy": "twice", "x-delivery-limit": nil, "x-consumer-timeout": int64(millisMax + 1),
-		"x-queue-leader-locator": "far", "x-queue-type": "stream", "x-quorum-initial-group-size": 2,
+		"x-queue-leader-locator": "far", "x-queue-type": "stream", "x-quorum-initial-group-size": 0,
 		"x-single-active-consumer": "true", "x-max-priority": 256, "x-delayed-retry-min": 5,
 	} {
-		wantRefusal(t, durable(table{name: v}).Check(), "invalid arg '"+name+"' for queue 'q' in vhost '/'")
+		wantRefusal(t, durable(table{name: v}).Check(version.Third), "invalid arg '"+name+"' for queue 'q' in vhost '/'")
 	}
 	replicated := table{"x-queue-type": "quorum"}
-	wantRefusal(t, Queue{Args: replicated}.Check(), "invalid property 'non-durable'")
-	wantRefusal(t, Queue{Durable: true, Exclusive: true, Args: replicated}.Check(), "invalid property 'exclusive-owner'")
-	wantRefusal(t, Queue{Durable: true, AutoDelete: true, Args: replicated}.Check(), "invalid property 'auto-delete'")
-	wantRefusal(t, Queue{AutoDelete: true, Args: table{"x-quorum-initial-group-size": 3}}.Check(), "invalid property 'auto-delete'")
-	wantRefusal(t, Exchange{Type: "topic", Args: table{"alternate-exchange": 1}}.Check(), "invalid arg 'alternate-exchange'")
-	if err := durable(table{"x-queue-mode": "lazy", "x-queue-type": "quorum", "mine": []any{}}).Check(); err != nil {
+	wantRefusal(t, Queue{Args: replicated}.Check(version.Third), "invalid property 'non-durable'")
+	wantRefusal(t, Queue{Durable: true, Exclusive: true, Args: replicated}.Check(version.Third), "invalid property 'exclusive-owner'")
+	wantRefusal(t, Queue{Durable: true, AutoDelete: true, Args: replicated}.Check(version.Third), "invalid property 'auto-delete'")
+	wantRefusal(t, Queue{AutoDelete: true, Args: table{"x-quorum-initial-group-size": 3}}.Check(version.Third), "invalid property 'auto-delete'")
+	wantRefusal(t, Exchange{Type: "topic", Args: table{"alternate-exchange": 1}}.Check(version.Third), "invalid arg 'alternate-exchange'")
+	if err := durable(table{"x-queue-mode": "lazy", "x-queue-type": "quorum", "mine": []any{}}).Check(version.Third); err != nil {
 		t.Error(err)
 	}
 }
@@ -148,14 +149,14 @@ func TestRefusedPolicies(t *testing.T) {
 
 func TestEquivalence(t *testing.T) {
 	current := durable(table{"x-message-ttl": int32(5), "x-queue-type": "quorum", "mine": 1})
-	if err := durable(table{"x-message-ttl": int64(5)}).Equivalent(current); err != nil {
+	if err := durable(table{"x-message-ttl": int64(5)}).Equivalent(current, version.Third); err != nil {
 		t.Error(err)
 	}
-	wantRefusal(t, Queue{VHost: "/", Name: "q"}.Equivalent(current),
+	wantRefusal(t, Queue{VHost: "/", Name: "q"}.Equivalent(current, version.Third),
 		"inequivalent arg 'durable' for queue 'q' in vhost '/': received 'false' but current is 'true'")
-	wantRefusal(t, Queue{Durable: true, AutoDelete: true}.Equivalent(current), "'auto_delete'")
-	wantRefusal(t, durable(nil).Equivalent(current), "'x-message-ttl' for queue 'q' in vhost '/': received none but current is '5'")
-	wantRefusal(t, durable(table{"x-message-ttl": 5, "x-queue-type": "classic"}).Equivalent(current), "'x-queue-type'")
+	wantRefusal(t, Queue{Durable: true, AutoDelete: true}.Equivalent(current, version.Third), "'auto_delete'")
+	wantRefusal(t, durable(nil).Equivalent(current, version.Third), "'x-message-ttl' for queue 'q' in vhost '/': received none but current is '5'")
+	wantRefusal(t, durable(table{"x-message-ttl": 5, "x-queue-type": "classic"}).Equivalent(current, version.Third), "'x-queue-type'")
 
 	x := Exchange{Type: "topic"}
 	for field, other := range map[string]Exchange{

@@ -9,10 +9,14 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
-const defaultCopies = 3
+const (
+	defaultCopies = 3
+	copiesMax     = 5
+)
 
 // Queue is a queue as its client declared it.
 type Queue struct {
@@ -58,8 +62,8 @@ func (q Queue) Order() queue.Order {
 	return queue.Order{}
 }
 
-// Check refuses a declaration that is malformed.
-func (q Queue) Check() *amqp.Error {
+// Check implements Declaration.
+func (q Queue) Check(v version.Number) *amqp.Error {
 	if err := cmp.Or(checkName(q.Name), amqp.CheckArguments(q.Args)); err != nil {
 		return err
 	}
@@ -67,7 +71,7 @@ func (q Queue) Check() *amqp.Error {
 		return invalidArgument(argMaxPriority, q, errUnsupported)
 	}
 	for _, name := range slices.Sorted(maps.Keys(q.Args)) {
-		if check := argumentRule(name); check != nil {
+		if check := argumentRule(name, v); check != nil {
 			if err := check(q.Args[name]); err != nil {
 				return invalidArgument(name, q, err)
 			}
@@ -76,8 +80,7 @@ func (q Queue) Check() *amqp.Error {
 	if q.Args["x-"+deadLetterKey] != nil && q.Args["x-"+deadLetterExchange] == nil {
 		return invalidArgument("x-"+deadLetterKey, q, "routing_key_but_no_dlx_defined")
 	}
-	size, _ := amqp.Int(q.Args[argGroupSize])
-	if property := q.classicBecause(); property != "" && (q.Args[argQueueType] == quorum || size > 1 && q.temporary()) {
+	if property := q.classicBecause(); property != "" && (q.Args[argQueueType] == quorum || q.CopiesAsked() > 1 && q.temporary()) {
 		return amqp.Errorf(amqp.PreconditionFailed, "invalid property '%s' for %s", property, q)
 	}
 	return nil
@@ -85,7 +88,7 @@ func (q Queue) Check() *amqp.Error {
 
 // Equivalent refuses a redeclaration that differs from the current queue.
 // Whether the caller may use an exclusive queue is the caller's business.
-func (q Queue) Equivalent(current Queue) *amqp.Error {
+func (q Queue) Equivalent(current Queue, v version.Number) *amqp.Error {
 	// RabbitMQ takes an exclusive queue as transient, whatever was asked for.
 	if q.Durable != current.Durable && !current.Exclusive {
 		return inequivalent("durable", q, q.Durable, current.Durable)
@@ -100,11 +103,19 @@ func (q Queue) Equivalent(current Queue) *amqp.Error {
 		// A declaration without a type stands for either: what it meant to
 		// RabbitMQ depended on the vhost's default.
 		untyped := name == argQueueType && (received == nil || have == nil)
-		if argumentRule(name) != nil && !untyped && !amqp.EqualValues(received, have) {
+		// RabbitMQ does not compare this one, and keeps the first.
+		free := name == "x-"+consumerTimeout && v >= version.Third
+		if argumentRule(name, v) != nil && !untyped && !free && !amqp.EqualValues(received, have) {
 			return inequivalent(name, q, received, have)
 		}
 	}
 	return nil
+}
+
+// CopiesAsked is the group size that the declaration names, or zero.
+func (q Queue) CopiesAsked() int64 {
+	size, _ := amqp.Int(q.Args[argGroupSize])
+	return size
 }
 
 // Resolved is how a queue behaves under its arguments and its policy.
@@ -120,8 +131,8 @@ func (s *Set) Resolve(q Queue, m Match) Resolved {
 	p := s.Apply(m)
 	from := sources{args: q.Args, policy: p.Definition}
 	r := Resolved{Settings: from.settings(q), Copies: defaultCopies, Match: Match{p.Policy, p.OperatorPolicy}}
-	if size, ok := amqp.Int(q.Args[argGroupSize]); ok {
-		r.Copies = int(size)
+	if asked := q.CopiesAsked(); asked > 0 {
+		r.Copies = int(min(asked|1, copiesMax)) // An even number bears no more failures than the odd one below it.
 	}
 	r.Local = cmp.Or(from.policyFirst(leaderLocator), from.policyFirst(masterLocator)) == "client-local"
 	if q.temporary() {

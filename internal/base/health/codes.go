@@ -21,6 +21,8 @@ var (
 
 	CopiesDiverged = define("copies_diverged", Degraded)
 
+	CopiesFewer = define("copies_fewer", OK)
+
 	CopiesLagging = define("copies_lagging", Degraded)
 
 	CopiesMissing = define("copies_missing", Degraded)

@@ -160,7 +160,7 @@ func (d *declarer) tooFew(c meta.DeclareQueue) bool {
 	if chosen == 0 || chosen >= d.state.Resolve(c).Copies {
 		return false
 	}
-	if c.Declaration().Check() != nil {
+	if c.Declaration().Check(d.state.Upgrade.Active) != nil {
 		return false // It may ask for more than any queue can have, and is about to be refused.
 	}
 	return slices.ContainsFunc(d.state.Nodes(), func(n meta.Node) bool { return !n.Departing() && !slices.Contains(c.InitialMembers, n.ID) })

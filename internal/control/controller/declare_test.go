@@ -67,12 +67,33 @@ func TestStatusWarnsWhileTheMetadataHasTooFewVoters(t *testing.T) {
 	}
 }
 
-// RabbitMQ allows seven copies. No choice of nodes is enough for that, and the rest of the import must not wait for one.
-func TestAnImportSkipsAQueueThatAsksForTooManyCopies(t *testing.T) {
+// No choice of nodes is enough for such a queue, and the rest of the import must not wait for one.
+func TestAnImportSkipsAQueueWithAMalformedGroupSize(t *testing.T) {
 	r := newRig(t, 1, 7, 7)
-	q := &meta.Queue{VHost: "/", Name: "q", Durable: true, Args: amqp.Table{"x-quorum-initial-group-size": int64(7)}}
+	q := &meta.Queue{VHost: "/", Name: "q", Durable: true, Args: amqp.Table{"x-quorum-initial-group-size": int64(-7)}}
 	skipped := r.metaLeader().do(meta.Import{Definitions: meta.Definitions{Queues: []*meta.Queue{q}}}).Skipped
-	if len(skipped) != 1 || !strings.Contains(skipped[0], "1, 3 or 5") {
+	if len(skipped) != 1 || !strings.Contains(skipped[0], "at least 1") {
 		t.Errorf("it skipped %q", skipped)
+	}
+}
+
+func TestAQueueGetsTheCopiesThatItAsksForOrAWarning(t *testing.T) {
+	for _, c := range []struct {
+		nodes, asked, gets int
+		warns              bool
+	}{{7, 2, 3, false}, {7, 4, 5, false}, {7, 7, 5, true}, {3, 2, 3, false}, {3, 4, 3, true}, {3, 5, 3, true}} {
+		r := newRig(t, 1, c.nodes, c.nodes)
+		warns := func() bool {
+			return slices.ContainsFunc(r.status().Warnings, func(w health.Warning) bool { return w.Code == health.CopiesFewer })
+		}
+		q := &meta.Queue{VHost: "/", Name: "q", Durable: true, Args: amqp.Table{"x-quorum-initial-group-size": c.asked}}
+		r.metaLeader().do(meta.Import{Definitions: meta.Definitions{Queues: []*meta.Queue{q}}})
+		q = r.metaLeader().do(meta.DeclareQueue{VHost: "/", Name: "q", Durable: true}).Queue
+		if r.converge(5 * time.Second); len(q.Desired) != c.gets || warns() != c.warns {
+			t.Errorf("%+v: it got %d copies, and the warning is %v", c, len(q.Desired), warns())
+		}
+		if r.metaLeader().do(meta.DeleteQueue{Group: q.Group}); warns() {
+			t.Errorf("%+v: the warning outlasts the queue", c)
+		}
 	}
 }

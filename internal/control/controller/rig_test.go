@@ -12,6 +12,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/controller"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -94,7 +95,7 @@ func newRig(t testing.TB, seed uint64, nodes, racks int) *rig {
 	}
 	w.RunFor(time.Second)
 	first := r.hosts[0]
-	self := meta.Node{ID: first.id(), Name: first.name, Rack: first.rack, Addr: first.name, Boot: first.mesh.Boot()}
+	self := meta.Node{ID: first.id(), Name: first.name, Rack: first.rack, Addr: first.name, Boot: first.mesh.Boot(), Versions: version.Supported}
 	r.founding = controller.InitialState(7, self, meta.User{Name: "admin"})
 	first.mesh.SetCluster(7)
 	r.found(ident.MetaGroup, []ident.Node{self.ID})
@@ -136,7 +137,7 @@ func (h *host) start() {
 	h.r.byID[h.id()] = h
 	h.control = controller.New(h.loop, h.mesh, controller.Options{RepairAfter: repairAfter})
 	h.feedLoop = &slowLoop{Loop: h.loop}
-	h.feed = feed.New(h.feedLoop, h.mesh, h.store, feed.Options{Name: cmp.Or(h.claim, h.name), Rack: h.rack, Seeds: []string{"n0", "n1", "n9999"}})
+	h.feed = feed.New(h.feedLoop, h.mesh, h.store, feed.Options{Name: cmp.Or(h.claim, h.name), Rack: h.rack, Versions: version.Supported, Seeds: []string{"n0", "n1", "n9999"}})
 	h.feed.SetRouters(func(meta.Exchange) feed.Router { return keys{} })
 	h.feed.Start(h)
 }

@@ -187,9 +187,9 @@ func newTracker(t *term, roster *roster, proposer *proposer, publisher *publishe
 
 // tally holds sums over all views, which setView keeps current.
 type tally struct {
-	pending, running, unconfirmed, degraded, stranded, sharingRacks, short int
-	bytesLeft                                                              int64
-	totals                                                                 meta.Totals
+	pending, running, unconfirmed, degraded, stranded, sharingRacks, short, fewer int
+	bytesLeft                                                                     int64
+	totals                                                                        meta.Totals
 }
 
 func (t *tally) atRest() bool { return t.pending+t.running == 0 }
@@ -208,6 +208,7 @@ func (t *tally) add(v *view, sign int) {
 	count(&t.degraded, v.degraded)
 	count(&t.stranded, v.stranded)
 	count(&t.short, v.short)
+	count(&t.fewer, v.record.LacksCopies())
 	count(&t.sharingRacks, v.sharesRack)
 	if running {
 		t.bytesLeft += int64(sign) * v.bytesLeft

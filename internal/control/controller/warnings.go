@@ -109,6 +109,8 @@ func (in *inspector) checkWarnings() {
 	w.Set(health.NodeLossIrreparable, in.losses.node != "",
 		"this cluster could not repair the loss of node %s: no other node could be given room for %s", in.losses.node, in.losses.queue)
 	w.Set(health.CopiesMissing, in.tracker.short > 0, "queues with a copy on a node that is down: %d", in.tracker.short)
+	w.Set(health.CopiesFewer, in.tracker.fewer > 0,
+		"queues that have fewer copies than their x-quorum-initial-group-size, since a queue has at most five, each on a node of its own: %d", in.tracker.fewer)
 	w.Set(health.NodeDown, len(down) > 0, "nodes that are down or frozen: %s", firstFew(down))
 	w.Set(health.WrongRack, len(misplaced) > 0, "nodes whose --rack is not their rack, and is ignored: %s", firstFew(misplaced))
 	w.Set(health.RepairHeld, in.roster.repairHeld(), "%d of %d nodes are down, so none is replaced automatically", in.roster.vanished, in.roster.expected)

@@ -36,7 +36,7 @@ func (s *State) MayTakeOver(c DeclareQueue, q *Queue) bool {
 // takeOver gives an abandoned queue a new owner and declaration. The result says that
 // the queue was found, since it may have ended already, and only the queue knows that.
 func (s *State) takeOver(v *vhost, c DeclareQueue, q Queue) (Result, *Error) {
-	if err := c.Declaration().Check(); err != nil {
+	if err := c.Declaration().Check(s.Upgrade.Active); err != nil {
 		return Result{}, invalid(err)
 	}
 	if err := s.checkMatch(c.VHost, c.Match, c.Digest); err != nil {

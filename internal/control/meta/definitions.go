@@ -189,7 +189,7 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 		}
 		r, err := cmd.apply(s)
 		if err == nil {
-			err = conflict(cmd, r)
+			err = s.conflict(cmd, r)
 		}
 		if err != nil {
 			total.Skipped = append(total.Skipped, what+": "+err.Text)
@@ -261,10 +261,10 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 }
 
 // conflict says how a declaration differs from what it found in its place.
-func conflict(cmd Command, r Result) *Error {
+func (s *State) conflict(cmd Command, r Result) *Error {
 	switch c := cmd.(type) {
 	case DeclareQueue:
-		if err := c.Declaration().Equivalent(declaration(r.Queue)); err != nil {
+		if err := c.Declaration().Equivalent(declaration(r.Queue), s.Upgrade.Active); err != nil {
 			return Errorf(Precondition, "%s", err.Text)
 		}
 	case DeclareExchange:

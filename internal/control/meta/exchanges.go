@@ -101,7 +101,7 @@ func (c DeclareExchange) apply(s *State) (r Result, _ *Error) {
 	}
 	x := v.exchanges[e.Name]
 	if x == nil {
-		if err := e.declaration().Check(); err != nil {
+		if err := e.declaration().Check(s.Upgrade.Active); err != nil {
 			return r, invalid(err)
 		}
 		if err := s.checkMatch(e.VHost, c.Match, c.Digest); err != nil {

@@ -94,6 +94,9 @@ func declaration(q *Queue) policy.Queue {
 	return policy.Queue{VHost: q.VHost, Name: q.Name, Durable: q.Durable, Exclusive: q.Exclusive(), AutoDelete: q.AutoDelete, Args: q.Args}
 }
 
+// LacksCopies reports whether the queue is placed on fewer nodes than its declaration asks for.
+func (q *Queue) LacksCopies() bool { return int64(len(q.Desired)) < declaration(q).CopiesAsked() }
+
 func (c DeclareQueue) record() Queue {
 	return Queue{VHost: c.VHost, Name: c.Name, Durable: c.Durable, AutoDelete: c.AutoDelete, Owner: c.Owner, Args: c.Args}
 }
@@ -139,7 +142,7 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 	if c.Name == "" {
 		return Result{}, Errorf(Invalid, "a queue needs a name")
 	}
-	if err := c.Declaration().Check(); err != nil {
+	if err := c.Declaration().Check(s.Upgrade.Active); err != nil {
 		return Result{}, invalid(err)
 	}
 	if err := s.checkMatch(c.VHost, c.Match, c.Digest); err != nil {

@@ -85,7 +85,7 @@ func (ch *Channel) DeclareExchange(d ExchangeDeclare, done func(*amqp.Error)) {
 
 func (ch *Channel) declareExchange(x meta.Exchange, done func(*amqp.Error)) {
 	want := declaredExchange(x)
-	err := cmp.Or(ch.conn.may(auth.Configure, anExchange, x.Name), want.Check())
+	err := cmp.Or(ch.conn.may(auth.Configure, anExchange, x.Name), policy.CheckForClient(want, ch.b.version()))
 	if alternate, ok := x.Args["alternate-exchange"].(string); ok && err == nil {
 		err = cmp.Or(ch.conn.may(auth.Read, anExchange, x.Name), ch.conn.may(auth.Write, anExchange, alternate))
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
@@ -122,6 +123,16 @@ func (ch *Channel) PurgeQueue(name string, done func(messages int, err *amqp.Err
 // As in RabbitMQ, the channel's own consumers hear of it after the answer.
 // Otherwise py-amqp reports their end as a failure of the delete.
 func (ch *Channel) DeleteQueue(name string, ifUnused, ifEmpty bool, done func(messages int, err *amqp.Error)) {
+	ignoreUnacked := ifUnused && ifEmpty && ch.b.version() >= version.Third
+	ch.deleteQueue(name, session.SealOptions{IfUnused: ifUnused, IfEmpty: ifEmpty, IgnoreUnacked: ignoreUnacked}, done)
+}
+
+// DeleteQueueWithCare is DeleteQueue for an operator. With both conditions it also refuses while a client holds a message.
+func (ch *Channel) DeleteQueueWithCare(name string, ifUnused, ifEmpty bool, done func(messages int, err *amqp.Error)) {
+	ch.deleteQueue(name, session.SealOptions{IfUnused: ifUnused, IfEmpty: ifEmpty}, done)
+}
+
+func (ch *Channel) deleteQueue(name string, o session.SealOptions, done func(messages int, err *amqp.Error)) {
 	answered := func(messages int, err *amqp.Error) {
 		done(messages, err)
 		ch.deleting = false
@@ -136,7 +147,7 @@ func (ch *Channel) DeleteQueue(name string, ifUnused, ifEmpty bool, done func(me
 		}
 		refuse := func(err *amqp.Error) { done(0, unlessNotFound(err)) }
 		ch.useQueue(name, auth.Configure, refuse, func(q *meta.Queue, failed func(error)) {
-			ch.seal(q, session.SealOptions{IfUnused: ifUnused, IfEmpty: ifEmpty}, done.refuse, func(dropped int, err error) {
+			ch.seal(q, o, done.refuse, func(dropped int, err error) {
 				if err != nil {
 					failed(err)
 					return

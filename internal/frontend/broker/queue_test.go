@@ -234,8 +234,25 @@ func TestAQueueIsNotBothUnusedAndEmptyWhileAClientHoldsItsMessage(t *testing.T) 
 	poller := r.connect(0)
 	poller.fill("q", nil, "1")
 	held := poller.mustGet("q", false)
-	wantRefusal(t, refusal(r.connect(1).delete("q", true, true)), "406 not empty")
+	deleteWithCare := func(a *app) *amqp.Error {
+		return refusal(call(a, func(done func(int, *amqp.Error)) { a.DeleteQueueWithCare("q", true, true, done) }))
+	}
+	wantRefusal(t, deleteWithCare(r.connect(1)), "406 not empty")
 	poller.Settle(held.Tag, false, Ack)
 	a := r.connect(1)
-	a.ok(refusal(a.delete("q", true, true)))
+	a.ok(deleteWithCare(a))
+}
+
+// aio-pika's queue.delete() sends both conditions by default.
+func TestAClientsDeleteWithBothConditionsCountsOnlyConsumersAndReadyMessages(t *testing.T) {
+	r := newRig(t)
+	poller := r.connect(0)
+	poller.fill("q", nil, "1")
+	wantRefusal(t, refusal(r.connect(1).delete("q", true, true)), "406 not empty")
+	poller.mustGet("q", false)
+	poller.ok(poller.consume(Consume{Queue: "q", Tag: "c"}))
+	wantRefusal(t, refusal(r.connect(1).delete("q", true, true)), "406 in use")
+	poller.do(func(done func(*amqp.Error)) { poller.Cancel("c", done) })
+	poller.ok(refusal(poller.delete("q", true, true)))
+	wantRefusal(t, refusal(r.connect(1).get("q", true)), "404 no queue")
 }

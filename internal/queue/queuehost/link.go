@@ -171,7 +171,7 @@ func (l *leader) accept(k *link, req *protocol.Request, commands []byte) {
 	if !b.urgent {
 		b.commands = bytes.Clone(b.commands) // Lest they pin a whole frame while they wait.
 	}
-	op := queue.Op{Kind: queue.Batch, Gateway: k.gateway, Epoch: k.epoch, First: k.accepted + 1, Heard: req.Heard, Commands: b.commands, Ordering: b.ordering}
+	op := queue.Op{Kind: queue.Batch, Gateway: k.gateway, Epoch: k.epoch, First: k.accepted + 1, Heard: req.Heard, Commands: b.commands, Format: b.format}
 	k.accepted += b.count
 	l.noteClaims(k, &b)
 	if b.joins || len(k.held) > 0 {
@@ -190,7 +190,7 @@ type batch struct {
 	joins        bool // it has a command that must wait at the barrier
 	returns      bool // it may give messages back
 	resumes      bool // it has a Resume
-	ordering     bool // see queue.Op
+	format       byte // see queue.Op
 	usesClaim    bool // it has a Purge or a Seal
 	messageBytes int64
 	claimWait    time.Duration // see claimantWait
@@ -206,11 +206,11 @@ func scan(commands []byte, count, known uint64) (b batch, ok bool) {
 		}
 		if c.Read(r); i >= known {
 			b.count++
+			b.format = max(b.format, c.Format())
 			b.urgent = b.urgent || c.Verb != queue.Credit && (c.Verb != queue.Settle || c.Outcome != queue.Ack)
 			b.resumes = b.resumes || c.Verb == queue.Resume
 			if c.Verb.AddsMessage() {
 				b.messageBytes += messageBytes(&c)
-				b.ordering = b.ordering || c.HasOrdering()
 			}
 			if c.Verb == queue.Claim {
 				b.claimWait = max(b.claimWait, time.Duration(c.N)*time.Millisecond)

@@ -67,7 +67,9 @@ func (q *Queue) Purge(wanted func() bool, done func(dropped int, err error)) {
 // SealOptions say when a queue may be sealed.
 type SealOptions struct {
 	IfUnused, IfEmpty bool
-	Letters           LetterRule
+	// IgnoreUnacked is queue.IgnoreUnacked.
+	IgnoreUnacked bool
+	Letters       LetterRule
 }
 
 // LetterRule says what a Seal does about the dead letters that wait in its queue.
@@ -83,6 +85,9 @@ const (
 // Seal ends the queue for good. One that was sealed already gives ErrGone. wanted is as for Purge.
 func (q *Queue) Seal(o SealOptions, wanted func() bool, done func(dropped int, err error)) {
 	seal := queue.Command{Verb: queue.Seal, IfUnused: o.IfUnused, IfEmpty: o.IfEmpty, KeepsLetters: o.Letters == KeepLetters}
+	if o.IgnoreUnacked {
+		seal.Options = queue.IgnoreUnacked
+	}
 	r := &removal{command: seal, wanted: wanted, done: done}
 	if o.Letters == AwaitLetters {
 		r.letters = new(letterWait)

@@ -89,7 +89,7 @@ func exchanges() *cobra.Command {
 	declare := &cobra.Command{Use: "declare EXCHANGE", Short: "Declare an exchange", Args: exactly("EXCHANGE")}
 	remove := &cobra.Command{Use: "delete EXCHANGE", Short: "Delete an exchange and its bindings", Args: exactly("EXCHANGE")}
 	declareIn, removeIn := vhostFlag(declare), vhostFlag(remove)
-	declare.Flags().StringVar(&x.Type, "type", "direct", "its `TYPE`: direct, fanout, topic, headers, x-consistent-hash or x-delayed-message")
+	declare.Flags().StringVar(&x.Type, "type", "direct", "its `TYPE`: direct, fanout, topic, headers, x-consistent-hash, x-modulus-hash, x-local-random or x-delayed-message")
 	argumentsFlag(declare, &x.Arguments)
 	// This lets a delayed exchange be deleted. It is off because the messages that wait in it are destroyed. Turn it on if nobody needs
 	// them. See journal/bug-delayed-exchange-deleted-unasked.md.

@@ -239,7 +239,7 @@ func (a *API) putQueue(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if differs := declarationOf(q).Equivalent(declarationOf(result.Queue)); differs != nil {
+	if differs := declarationOf(q).Equivalent(declarationOf(result.Queue), version.Third); differs != nil {
 		return nil, badRequest("%s", differs.Text)
 	}
 	// Only the queue knows whether it has ended, and it must hear that it is in use.
@@ -290,7 +290,7 @@ func (a *API) deleteQueue(r *http.Request) (any, error) {
 		return nil, err
 	}
 	return a.dropMessages(r, "delete", func(ch *broker.Channel, done func(int, *amqp.Error)) {
-		ch.DeleteQueue(q.Name, web.Flag(r, "if-unused"), web.Flag(r, "if-empty"), done)
+		ch.DeleteQueueWithCare(q.Name, web.Flag(r, "if-unused"), web.Flag(r, "if-empty"), done)
 	})
 }
 

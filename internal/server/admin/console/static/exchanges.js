@@ -24,7 +24,7 @@ export function exchangesPage(parent) {
 function declare() {
   form("Declare an exchange", [
     vhostField(), { name: "name", label: "Name", required: true, autofocus: true },
-    { name: "type", label: "Type", options: ["direct", "fanout", "topic", "headers", "x-consistent-hash", "x-delayed-message"] },
+    { name: "type", label: "Type", options: ["direct", "fanout", "topic", "headers", "x-consistent-hash", "x-modulus-hash", "x-local-random", "x-delayed-message"] },
     argumentsField('{"alternate-exchange": "unrouted"} or {"x-delayed-type": "direct"}'),
   ], "Declare", ({ vhost, name, ...body }) => api(named`PUT api/exchanges/${vhost}/${name}`, body));
 }

@@ -4,17 +4,15 @@ import (
 	"bytes"
 	"encoding/json"
 	"flag"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/test/built"
 	"github.com/drover-mq/drover/test/lab/cluster"
 	"github.com/drover-mq/drover/test/lab/history"
 )
@@ -29,16 +27,10 @@ func TestMain(m *testing.M) {
 	if flag.Parse(); testing.Short() {
 		return // Every test starts real clusters.
 	}
-	dir, err := os.MkdirTemp("", "drover-interop-")
-	if err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(dir)
-	binary = filepath.Join(dir, "drover")
-	if out, err := exec.Command("go", "build", "-tags", "faults", "-o", binary, "../cmd/drover").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("building the broker: %v\n%s", err, out))
-	}
-	m.Run()
+	built.WithFaults(func(path string) {
+		binary = path
+		m.Run()
+	})
 }
 
 // herd is a running cluster, with a rack for each node.

@@ -2,15 +2,15 @@ package runbooks
 
 import (
 	"flag"
-	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/drover-mq/drover/test/built"
 )
 
 const pages = "../../docs/runbooks/"
@@ -22,16 +22,10 @@ func TestMain(m *testing.M) {
 	if flag.Parse(); testing.Short() {
 		return // Every test starts real clusters.
 	}
-	dir, err := os.MkdirTemp("", "drover-runbooks-")
-	if err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(dir)
-	binary = filepath.Join(dir, "drover")
-	if out, err := exec.Command("go", "build", "-tags", "faults", "-o", binary, "../../cmd/drover").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("building the broker: %v\n%s", err, out))
-	}
-	m.Run()
+	built.WithFaults(func(path string) {
+		binary = path
+		m.Run()
+	})
 }
 
 // page is one runbook, and what has been run of it.

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/drover-mq/drover/test/built"
+)
+
+// binaries are what the jobs run.
+type binaries struct {
+	dir   string
+	tests map[target]string
+	// env is for the jobs. With it, what a test builds for itself is found in Go's cache.
+	env []string
+}
+
+// build compiles with the flags of `make build`, so that each package is compiled once, and once more for the race detector.
+// With -trimpath, Go's cache also serves a copy of the tree in another directory.
+func build(ctx context.Context, jobs []*job, scratch string) (binaries, error) {
+	b := binaries{dir: filepath.Join(scratch, "bin"), tests: map[target]string{}}
+	flags, err := exec.CommandContext(ctx, "go", "env", "GOFLAGS").Output()
+	if err != nil {
+		return b, fmt.Errorf("go env: %w", err)
+	}
+	faults := filepath.Join(b.dir, "drover-faults")
+	b.env = append(os.Environ(), "CGO_ENABLED=0", "GOFLAGS="+strings.TrimSpace(string(flags))+" -trimpath -buildvcs=false", built.FaultsVariable+"="+faults)
+
+	steps := [][]string{{"build", "-tags", "faults", "-o", faults, "./cmd/drover"}, {"build", "-o", os.DevNull, "./cmd/drover"}}
+	// One command builds many test binaries into a directory, unless their flags differ or their names are equal.
+	type group struct {
+		tags   string
+		race   bool
+		number int
+	}
+	stepOf, namesakes := map[group]int{}, map[target]int{}
+	for _, j := range jobs {
+		if j.command != nil || b.tests[j.target] != "" {
+			continue
+		}
+		name := target{path.Base(j.pkg), j.tags, j.race}
+		g := group{j.tags, j.race, namesakes[name]}
+		namesakes[name]++
+		dir := filepath.Join(b.dir, fmt.Sprint(g.tags, "-", g.race, "-", g.number))
+		if _, ok := stepOf[g]; !ok {
+			stepOf[g] = len(steps)
+			steps = append(steps, []string{"test", "-c", "-vet=off", "-tags=" + g.tags, fmt.Sprint("-race=", g.race), "-o", dir + "/"})
+		}
+		steps[stepOf[g]] = append(steps[stepOf[g]], "./"+j.pkg)
+		b.tests[j.target] = filepath.Join(dir, name.pkg+".test")
+	}
+	for _, args := range steps {
+		cmd := exec.CommandContext(ctx, "go", args...)
+		cmd.Env, cmd.Stdout, cmd.Stderr = b.env, os.Stdout, os.Stderr
+		if slices.Contains(args, "-race=true") {
+			cmd.Env = append(slices.Clone(b.env), "CGO_ENABLED=1")
+		}
+		if err := cmd.Run(); err != nil {
+			return b, fmt.Errorf("FAIL\tbuild: %w", err)
+		}
+	}
+	return b, nil
+}

@@ -1,0 +1,88 @@
+package main
+
+import "regexp"
+
+// A new test needs no entry in this file. The rules say only how many cores a test gets, and which skips are accepted.
+
+// A suite is one way to build and run tests.
+type suite string
+
+const (
+	// plain is every test without a build tag. It needs only Go.
+	plain suite = "plain"
+	// race is the short tests under the race detector.
+	race suite = "race"
+	// tagged is every test behind a build tag. These need other people's programs.
+	tagged suite = "tagged"
+	// upgrade is `make upgrade-test`, at a small size.
+	upgrade suite = "upgrade"
+)
+
+var allSuites = []suite{plain, race, tagged, upgrade}
+
+// upgradeCommand judges no time, so it may run beside other jobs.
+var upgradeCommand = []string{"make", "upgrade-test", "QUEUES=60", "RATE=200", "STALL=90s", "LIMIT=10m"}
+
+var (
+	// upgradeTest is run by upgradeCommand, and skips itself otherwise.
+	upgradeTest = test{pkg: "test/runbooks", name: "TestUpgradeFromThePreviousRelease"}
+	// raceSeeds is not short, but a few of its seeds run under the race detector. Each seed has
+	// one goroutine, so they must run at once, and they find only what clusters share.
+	raceSeeds = test{pkg: "test/sim", name: "TestSeeds"}
+)
+
+var (
+	// Most packages under internal/ run on simulated time. They only compute, so a busy core cannot fail them.
+	simulatedPackages = regexp.MustCompile(`^(internal/.*|test/(sim|model|planted|layout|known))$`)
+	// These exceptions use sockets and the real clock.
+	socketPackages = regexp.MustCompile(`^internal/(frontend/gateway|net/(socket|strangers|transport)|server/(admin|cli|node))`)
+)
+
+func simulated(pkg string) bool {
+	return simulatedPackages.MatchString(pkg) && !socketPackages.MatchString(pkg)
+}
+
+// Widths count cores. A job on real time has its cores to itself.
+const (
+	// halfLane is for simulated tests: two such jobs share a lane.
+	halfLane = 1
+	oneLane  = 2
+	// wholeMachine makes a job run alone.
+	wholeMachine = 1 << 20
+)
+
+// widths lists the tests that get more than the default. Each pattern is matched against "package Test", and the first match counts.
+var widths = []struct {
+	tests *regexp.Regexp
+	cores int
+}{
+	// This one judges latency.
+	{regexp.MustCompile(`^interop TestEverydayRequestsWaitForNoDisk$`), wholeMachine},
+	// These run several clusters at once, or attack one.
+	{regexp.MustCompile(`^test/(blackbox TestQuickScenes|lab/chaos |lab/abuse |deploy |runbooks TestUpgrade)`), 4},
+}
+
+// width returns the cores for a test in a suite.
+func width(s suite, t test) int {
+	if s != race {
+		for _, w := range widths {
+			if w.tests.MatchString(t.String()) {
+				return w.cores
+			}
+		}
+	}
+	switch {
+	case simulated(t.pkg):
+		return halfLane
+	case s == tagged || s == upgrade:
+		return 2 * oneLane // RabbitMQ, Java or a browser runs beside the cluster.
+	}
+	return oneLane
+}
+
+// acceptedSkips matches the reasons for which a test may skip itself in a full run. A missing program is not among them.
+var acceptedSkips = regexp.MustCompile(`` +
+	// The test shows an open bug, or is meant for another command.
+	`failed as expected: see journal/|run by |needs -\w|CONTRIBUTING\.md says when` +
+	// The kernel or the user's rights lack something, which CI cannot install.
+	`|this kernel |loop device|loopback address|no shared memory|needs root`)

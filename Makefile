@@ -33,32 +33,35 @@ waiting: ## ten million delayed messages through a drain and a kill; it takes ni
 demo: build ## retire a rack under load, with a node dead
 	bin/drover-lab demo
 
-# Tests on simulated time use every core that they get. Beside them, and beside many of their own kind,
-# the tests on real time would wait for the CPU and the disk, and measure that. So those run afterwards, two packages at a time.
-REAL_TIME = /cmd/|/interop|/internal/(frontend/gateway|net/(socket|strangers|transport)|server/(admin|cli|node))|/test/(blackbox|deploy|lab|power|release|runbooks)
-define in_two_phases
-	$(GO) test $(1) $$($(GO) list ./... | grep -vE '$(REAL_TIME)')
-	$(GO) test $(1) -p 2 $$($(GO) list ./... | grep -E '$(REAL_TIME)')
-endef
+# PKGS and RUN choose tests, as in `make test PKGS=./interop RUN=Drain`. CONTRIBUTING.md describes the suites.
+RUNNER = CGO_ENABLED=0 $(GO) run -trimpath ./test/runner -run '$(value RUN)'
 
-test: ## everything that needs only Go
-	$(call in_two_phases,-timeout 30m)
+test: ## everything that needs only Go; SUITES=all is what CI runs
+	$(RUNNER) -suites $(or $(SUITES),plain) $(PKGS)
 
 race: ## the quick tests under the race detector, which needs a C compiler
-	$(call in_two_phases,-race -short -timeout 30m)
-	$(GO) test -race ./test/sim -run '^TestSeeds$$' -seeds=0:8 # each has one goroutine, so this finds only what clusters share
+	$(RUNNER) -suites race $(PKGS)
 
-interop: ## other people's clients; needs Python, Node, Java, Maven, Debian's rabbitmq-server and chromium, and the ports of `drover dev`
+interop: ## other people's clients; needs Python, Node, Java, Maven, micromamba, Debian's rabbitmq-server and chromium
 	interop/install.sh
-	$(GO) test -tags interop -count=1 -parallel 3 -timeout 20m -run 'OwnSuite|Applications|RabbitMQ|Balancer|Console' -v ./interop
+	$(RUNNER) -suites tagged $(PKGS)
 
-lint:
-	@test -z "$$(gofmt -l .)" || { gofmt -l .; echo "run gofmt -w ."; exit 1; }
+.PHONY: lint-go lint-scripts
+lint: lint-go lint-scripts
+
+# These are the flags of `make build`, so that nothing is compiled twice.
+lint-go: export CGO_ENABLED = 0
+lint-go: export GOFLAGS += -trimpath
+lint-go:
+	@test -z "$$(gofmt -l cmd compare internal interop release test)" || { gofmt -l cmd compare internal interop release test; echo "run gofmt -w on these"; exit 1; }
 	$(GO) vet ./...
 	$(GO) vet -tags faults ./internal/server/node
-	$(GO) vet -tags interop ./interop
+	$(GO) vet -tags interop ./interop/...
 	$(GO) run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
 	$(GO) mod tidy -diff
+
+lint-scripts: ## ruff, mypy, ESLint, TypeScript's checker and ShellCheck; needs Python and Node
+	.ci/lint/run
 
 sim: ## the simulator: one seed with SEED=n, or a range with SEEDS=from:to; STORM=Ambush aims its faults, STORM=PartialPartitions times clients
 	$(GO) test ./test/sim -count=1 -timeout 0 -run '^Test$(or $(STORM),Seeds)$$' $(if $(SEED),-v -seed=$(SEED),-seeds=$(SEEDS))

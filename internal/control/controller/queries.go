@@ -106,6 +106,7 @@ func (s *scene) describe(v *view) meta.QueueStatus {
 		VHost: v.record.VHost, Name: v.record.Name,
 		Desired: s.names(v.record.Desired), Voters: s.names(v.voters()), Learners: s.names(nodesOf(v.config, false)),
 		Bytes: v.bytes, Stats: v.stats, Uncounted: !v.counted, NeverArrived: s.neverArrived,
+		MayHaveStrayed: v.record.UnsettledSince(s.eraStart),
 	}
 	q.PublishRate, q.DeliverRate = v.rates(s.now)
 	if v.leader != 0 {

@@ -34,6 +34,7 @@ type scene struct {
 	// neverArrived is only for a query for one queue: see meta.QueueStatus.
 	neverArrived bool
 	now          time.Duration
+	eraStart     uint64
 	// planned says that a copy still wanted on a departing node has nowhere to go, unless it awaits room.
 	planned                         bool
 	homeless, awaitingRoom, wrecked map[ident.Group]bool
@@ -42,7 +43,7 @@ type scene struct {
 func (in *inspector) scene() *scene {
 	return &scene{
 		Cluster: meta.Cluster{Nodes: slices.Clone(in.state.Nodes()), Moves: in.state.Moves},
-		now:     in.loop.Now(), planned: in.planner.upToDate(),
+		now:     in.loop.Now(), eraStart: in.state.EraStart, planned: in.planner.upToDate(),
 		homeless: in.planner.homeless, awaitingRoom: in.planner.awaitingRoom, wrecked: in.wrecked(),
 	}
 }

@@ -150,8 +150,11 @@ func (c Overtake) apply(s *State) (Result, *Error) {
 }
 
 // MayHaveStrayed reports whether lost entries may have put copies of a queue on nodes that its record does not name.
-func (s *State) MayHaveStrayed(q *Queue) bool {
-	return q.Group != ident.MetaGroup && q.Settled < s.EraStart && s.EraStart <= q.Generation
+func (s *State) MayHaveStrayed(q *Queue) bool { return q.UnsettledSince(s.EraStart) }
+
+// UnsettledSince reports whether the queue was there when an era of the metadata began, and has not settled since.
+func (q *Queue) UnsettledSince(eraStart uint64) bool {
+	return q.Group != ident.MetaGroup && q.Settled < eraStart && eraStart <= q.Generation
 }
 
 func (c Retain) apply(s *State) (Result, *Error) {

@@ -235,6 +235,8 @@ type QueueStatus struct {
 	// NeverArrived says that a temporary queue was moving when its old node went down, and that the new one has since
 	// shown that it cannot carry on. It is given only for a queue that was asked for by name.
 	NeverArrived bool `json:"-" cbor:"never_arrived,omitempty"`
+	// MayHaveStrayed is as in State.MayHaveStrayed.
+	MayHaveStrayed bool `json:"-" cbor:"may_have_strayed,omitempty"`
 }
 
 // StopVerdict says what stopping some nodes now would make unavailable.

@@ -131,7 +131,7 @@ func (s *Service) Work() (w Work) {
 	for _, t := range s.ranked {
 		if t.replica.Filling() {
 			w.Filling++
-		} else {
+		} else if t.damaged() {
 			w.Damaged++
 		}
 		if w.Bytes += t.bytesLeft; t.replica.Votes() {
@@ -149,7 +149,7 @@ func (s *Service) Unrepaired() []ident.Group {
 
 // Damaged returns, in order, the queues whose copy has damage, however lately that was found.
 func (s *Service) Damaged() []ident.Group {
-	return s.queuesWhere(func(t *task) bool { return !t.replica.Filling() })
+	return s.queuesWhere((*task).damaged)
 }
 
 func (s *Service) queuesWhere(matches func(*task) bool) (groups []ident.Group) {

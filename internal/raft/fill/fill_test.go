@@ -31,6 +31,17 @@ func TestAPacedCopyComesOnceAndMostlyFromTheDepartingMember(t *testing.T) {
 	}
 }
 
+func TestACopyThatHasJustBeenFilledIsNotCalledDamaged(t *testing.T) {
+	c := newCluster(t, 1)
+	c.addCopy()
+	c.await("a whole copy without a task", 10*time.Second, func() bool {
+		if c.d.Work().Damaged > 0 || len(c.d.Damaged()) > 0 {
+			t.Fatal("the new copy is called damaged")
+		}
+		return c.d.whole() && len(c.d.ranked) == 0
+	})
+}
+
 func TestASlowMemberIsAskedLess(t *testing.T) {
 	c := newCluster(t, 1)
 	slow := c.c

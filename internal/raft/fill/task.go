@@ -130,9 +130,12 @@ func (t *task) review() (done bool) {
 	return false
 }
 
+// damaged asks the replica itself. A task outlives its work until the next review, and a copy that has just been filled is not damaged.
+func (t *task) damaged() bool { return !t.gone() && !t.replica.Filling() && hasWork(t.replica) }
+
 // unrepaired reports whether the replica has damage that the members do not make good.
 func (t *task) unrepaired() bool {
-	return !t.replica.Filling() && t.rounds > 0 && t.service.loop.Now()-t.progressAt > warnAfter
+	return t.damaged() && t.rounds > 0 && t.service.loop.Now()-t.progressAt > warnAfter
 }
 
 // awaitsRoom reports whether the replica has stopped at an entry that a member has sent, and for which the log had no room.

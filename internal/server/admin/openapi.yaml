@@ -405,6 +405,7 @@ components:
               applied_messages: {type: integer, description: In that copy at `as_of`.}
               unapplied_entries: {type: integer, description: 'Later entries of its log, which `applied_messages` and `as_of` leave out. A recovery keeps them, and each may add or remove many messages.'}
               lacking_bytes: {type: integer, description: 'Roughly how much of its messages is damaged, or was never fetched. If any is, `messages` and `as_of` are left out.'}
+              unknown_copies_possible: {type: boolean, description: 'The metadata has been recovered, and the entries that it lost may have put copies on nodes that it does not know.'}
               as_of: {type: string, format: date-time, description: When the last entry that it has applied was written.}
               missing: {$ref: "#/components/schemas/Names"}
               refusal: {type: string, description: Why it cannot be done.}

@@ -47,6 +47,8 @@ type Recovery struct {
 	LackingBytes int64 `json:"lacking_bytes"`
 	// Missing are the nodes whose copies are given up.
 	Missing []string `json:"missing"`
+	// UnknownCopies says that the metadata has lost entries, which may have put copies on nodes that it does not know.
+	UnknownCopies bool `json:"unknown_copies_possible"`
 	// Refusal says why it cannot be done.
 	Refusal   string `json:"refusal,omitempty"`
 	Recovered bool   `json:"recovered"`
@@ -145,6 +147,7 @@ func (s *server) recoverEach(ctx context.Context, queues []meta.QueueStatus, res
 					result.Refusal = err.Error()
 				}
 				result.VHost, result.Name, result.Missing = q.VHost, q.Name, web.List(result.Missing)
+				result.UnknownCopies = q.MayHaveStrayed
 				results[i] = result
 			})
 		}

@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	devStartPatience = time.Minute
+	devStartPatience    = time.Minute
+	devConvergePatience = 15 * time.Second
 	// devStopPatience is short: when all nodes stop, there is nobody to hand over to.
 	devStopPatience = 2 * time.Second
 )
@@ -100,7 +101,7 @@ func (d *devCluster) run(ctx context.Context) (err error) {
 	} else if err != nil {
 		return err
 	}
-	d.announce(pids)
+	d.announce(pids, d.awaitConvergence(ctx))
 	return d.watch(ctx)
 }
 
@@ -202,7 +203,7 @@ func (d *devCluster) awaitStart(ctx context.Context, secret []byte) error {
 // started reports whether a node is ready, or was taken out of service in an
 // earlier run and so never will be.
 func (d *devCluster) started(ctx context.Context, i int) bool {
-	c, err := newClient("http://guest:guest@"+loopbackAddr(d.httpPort+i), "")
+	c, err := d.client(i)
 	if err != nil {
 		return false
 	}
@@ -218,19 +219,47 @@ func (d *devCluster) started(ctx context.Context, i int) bool {
 	return ok && (n.State != stateActive || n.Maintenance)
 }
 
-func (d *devCluster) announce(pids []int) {
+func (d *devCluster) client(i int) (*client, error) {
+	return newClient("http://guest:guest@"+loopbackAddr(d.httpPort+i), "")
+}
+
+// awaitConvergence reports whether the copies have reached their nodes. Those of a new cluster do at once.
+// An earlier run may have left a long or blocked drain, so the wait is bounded.
+func (d *devCluster) awaitConvergence(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, devConvergePatience)
+	defer cancel()
+	c, err := d.client(0)
+	if err != nil {
+		return false
+	}
+	defer c.http.CloseIdleConnections()
+	for {
+		if status, err := c.briefStatus(ctx); err == nil && status.Converged {
+			return true
+		}
+		if !sleep(ctx, 50*time.Millisecond) {
+			return false
+		}
+	}
+}
+
+func (d *devCluster) announce(pids []int, converged bool) {
+	state := "ready"
+	if !converged {
+		state = "ready for clients, but has not converged: see `drover status`"
+	}
 	t := newTable(d.Stdout, "NODE", "RACK", "AMQP", "HTTP", "PID")
 	for i, pid := range pids {
 		t.row(d.name(i), d.rack(i), loopbackAddr(d.amqpPort+i), loopbackAddr(d.httpPort+i), fmt.Sprint(pid))
 	}
 	t.end()
 	fmt.Fprintf(d.Stdout, `
-The cluster is ready. Its data and logs are in %s. Ctrl-C stops it.
+The cluster is %s. Its data and logs are in %s. Ctrl-C stops it.
 
   clients    amqp://guest:guest@%s/
   console    http://%s/
-  commands   export DROVER_URL=http://guest:guest@%[3]s; drover status
-`, d.dir, loopbackAddr(d.amqpPort), loopbackAddr(d.httpPort))
+  commands   export DROVER_URL=http://guest:guest@%[4]s; drover status
+`, state, d.dir, loopbackAddr(d.amqpPort), loopbackAddr(d.httpPort))
 }
 
 func (d *devCluster) watch(ctx context.Context) error {

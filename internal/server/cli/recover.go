@@ -31,6 +31,11 @@ If you accept the loss:
   - The copies that are given up are erased if their nodes return.
 `
 
+const unknownCopies = `The metadata has been recovered, so %s may have later copies on nodes that it has forgotten, or does not
+know to hold one. Such a node looks dead while it is frozen or cut off. Compare the nodes in ` + "`drover status`" + ` with
+your machines, and bring back any that is missing. After a recovery its copies are only set aside.
+`
+
 const betterWay = "Nothing was changed. Bringing back the missing nodes loses nothing; if they are gone for good, repeat this with --accept-loss"
 
 func (p Program) recover() *cobra.Command {
@@ -165,6 +170,9 @@ func printRecoveries(w io.Writer, queues []admin.Recovery) {
 	}
 	if t.end(); len(queues) > shownMax {
 		fmt.Fprintf(w, "and %s more: --json lists all.\n", number(len(queues)-shownMax))
+	}
+	if n := len(slices.DeleteFunc(queues, func(q admin.Recovery) bool { return !q.UnknownCopies || q.Refusal != "" })); n > 0 {
+		fmt.Fprintf(w, unknownCopies, count(n, "queue", "queues"))
 	}
 	if lacks {
 		fmt.Fprintln(w, "A copy that lacks bytes was still fetching its messages, or is damaged. Those are lost too, however old they are, and `drover salvage` must then give them up.")

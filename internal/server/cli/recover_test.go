@@ -66,3 +66,13 @@ func TestACopyThatLacksMessagesIsNotShownAsComplete(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestARecoveryWarnsOfCopiesOnForgottenNodes(t *testing.T) {
+	for _, possible := range []bool{true, false} {
+		var out strings.Builder
+		printRecoveries(&out, []admin.Recovery{{Name: "q", UnknownCopies: possible}})
+		if strings.Contains(out.String(), "nodes that it has forgotten") != possible {
+			t.Errorf("unknown copies are possible: %v, but it says:\n%s", possible, &out)
+		}
+	}
+}

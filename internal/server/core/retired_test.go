@@ -249,6 +249,18 @@ func TestAQueueIsNotMadeAnewOnceAForgottenNodeThatWasNotAskedIsHeard(t *testing.
 	})
 }
 
+func TestAQueueThatAForgottenNodeMayHoldIsListedAsSuch(t *testing.T) {
+	eachSeed(t, 6, func(r *rig) {
+		voters, late := r.moveToANodeThatIsForgotten()
+		late.cut = true
+		r.recoverMetadataFrom(voters)
+		r.RunFor(5 * time.Second)
+		if q := call(r, voters[0], func(done func(*meta.QueueStatus, error)) { voters[0].Feed.Queue("/", "q", done) }); !q.MayHaveStrayed {
+			r.Error("nothing says that an unknown node may have a copy")
+		}
+	})
+}
+
 func TestANodeWhoseEarlierDiskIsLongDeadCanBeRemovedAfterARecovery(t *testing.T) {
 	eachSeed(t, 8, func(r *rig) {
 		voters, others := r.keepQueuesOff()

@@ -41,6 +41,20 @@ func TestConfirmsAreReadInAnyOrderAndAnyPieces(t *testing.T) {
 	}
 }
 
+func TestAnUnansweredPublishIsSentAgainWithItsTime(t *testing.T) {
+	p, quiet, other := &publisher{engine: &Engine{}, firstTag: 1}, &target{}, &target{}
+	p.enqueue(other, 1)
+	p.enqueue(quiet, 2)
+	p.next(history.Channel{})
+	p.next(history.Channel{})
+	p.confirmed(1, false, true)
+	p.enqueue(other, 3)
+	p.abandon()
+	if want := []job{{quiet, 2}, {other, 3}}; !slices.Equal(p.queued, want) || quiet.waiting.Load() != 1 {
+		t.Errorf("the next publishes are %v, want %v, and %d wait", p.queued, want, quiet.waiting.Load())
+	}
+}
+
 func TestBodiesVouchForEveryByte(t *testing.T) {
 	b, to := newBodies(DefaultSpec()), &target{index: 7}
 	body := b.append(nil, to, 42)

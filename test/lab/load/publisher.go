@@ -39,6 +39,7 @@ type job struct {
 type sent struct {
 	target *target // nil once answered
 	id     uint32
+	due    history.Time
 }
 
 func (p *publisher) poke() {
@@ -135,7 +136,7 @@ func (p *publisher) next(via history.Channel) (*target, uint32) {
 		record.LateMicros = uint32(min((record.Sent - j.due).Microseconds(), math.MaxUint32))
 	}
 	id := j.target.record(record, via)
-	p.sent = append(p.sent, sent{j.target, id})
+	p.sent = append(p.sent, sent{j.target, id, j.due})
 	p.unanswered++
 	return j.target, id
 }
@@ -172,14 +173,22 @@ func (p *publisher) confirmed(tag uint64, multiple, ack bool) {
 	}
 }
 
-// abandon gives up on the publishes of a connection that has closed.
+// abandon gives up on the publishes of a connection that has closed. As an application would, it sends each that had a time
+// again, as a new message that is due at that same time. Otherwise a quiet queue would seem stalled until its next message.
 func (p *publisher) abandon() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	var again []job
 	for _, s := range p.sent {
-		if s.target != nil {
-			s.target.answer(s.id, history.Unanswered, 0)
+		if s.target == nil {
+			continue
 		}
+		if s.due != 0 {
+			s.target.waiting.Add(1)
+			again = append(again, job{s.target, s.due})
+		}
+		s.target.answer(s.id, history.Unanswered, 0)
 	}
+	p.queued = append(again, p.queued...)
 	p.sent, p.firstTag, p.unanswered = nil, 1, 0
 }

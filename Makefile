@@ -20,8 +20,9 @@ release: ## binaries, Debian packages, an OCI image and their checksums, in out/
 .PHONY: roll upgrade-test
 upgrade-test: ## roll from the previous release, or the commit FROM, back, forward again, and finalize, with faults and without
 	release/previous.sh $(FROM)
-	$(GO) test ./test/runbooks -count=1 -v -timeout 30m -run '^TestUpgradeFromThePreviousRelease$$' -upgrade.from=$(CURDIR)/bin/drover-previous \
+	$(GO) test ./test/runbooks -count=1 -v -timeout 30m -run '^TestUpgradeFromThePreviousRelease' -upgrade.from=$(CURDIR)/bin/drover-previous \
 		-roll.nodes=$(or $(NODES),6) -roll.queues=$(or $(QUEUES),600) -roll.rate=$(or $(RATE),2000) -roll.stall=$(or $(STALL),500ms) -roll.limit=$(or $(LIMIT),60s)
+	$(GO) test ./test/release -count=1 -run DataDirector
 
 roll: ## upgrade a cluster under load and go back; clients of other nodes may not wait over 500 ms
 	$(GO) test ./test/runbooks -count=1 -v -run '^TestUpgrade$$/^forward' -roll.stall=500ms -roll.nodes=$(or $(NODES),6) -roll.queues=$(or $(QUEUES),600) -roll.rate=$(or $(RATE),2000)
@@ -79,7 +80,8 @@ blackbox: build faults ## the independent check's scenes for past failures, rest
 	for set in regressions restarts waits rollbacks mistakes fills strains anchors features releases; do $(GO) run ./test/blackbox --set $$set --parallel 8 --seed $(or $(SEED),1) || exit 1; done
 
 promises: build ## every promise, on real processes that fail under load; needs root, and what test/promises/PROMISES.md lists
-	test/promises/check-promises bin/drover $(or $(SEED),1) --out out/promises-$(or $(SEED),1)
+	test/promises/check-promises bin/drover $(or $(SEED),1) --out out/promises-$(or $(SEED),1); defaults=$$?; \
+	test/promises/check-promises bin/drover $(or $(SEED),1) --name-anchors --out out/promises-$(or $(SEED),1)-anchors && exit $$defaults
 
 soak: build faults ## two hours, half of it without restarts
 	bin/drover-lab chaos --soak --duration 1h --seed $(or $(SEED),1) $(SOAK)

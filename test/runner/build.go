@@ -17,6 +17,8 @@ import (
 type binaries struct {
 	dir   string
 	tests map[target]string
+	// previous is the release that the upgrade suite starts from.
+	previous string
 	// env is for the jobs. With it, what a test builds for itself is found in Go's cache.
 	env []string
 }
@@ -32,7 +34,13 @@ func build(ctx context.Context, jobs []*job, scratch string) (binaries, error) {
 	faults := filepath.Join(b.dir, "drover-faults")
 	b.env = append(os.Environ(), "CGO_ENABLED=0", "GOFLAGS="+strings.TrimSpace(string(flags))+" -trimpath -buildvcs=false", built.FaultsVariable+"="+faults)
 
-	steps := [][]string{{"build", "-tags", "faults", "-o", faults, "./cmd/drover"}, {"build", "-o", os.DevNull, "./cmd/drover"}}
+	steps := [][]string{{"go", "build", "-tags", "faults", "-o", faults, "./cmd/drover"}, {"go", "build", "-o", os.DevNull, "./cmd/drover"}}
+	if slices.ContainsFunc(jobs, func(j *job) bool { return j.suite == upgrade }) {
+		steps = append(steps, []string{"release/previous.sh"})
+		if b.previous, err = filepath.Abs("bin/drover-previous"); err != nil {
+			return b, err
+		}
+	}
 	// One command builds many test binaries into a directory, unless their flags differ or their names are equal.
 	type group struct {
 		tags   string
@@ -41,7 +49,7 @@ func build(ctx context.Context, jobs []*job, scratch string) (binaries, error) {
 	}
 	stepOf, namesakes := map[group]int{}, map[target]int{}
 	for _, j := range jobs {
-		if j.command != nil || b.tests[j.target] != "" {
+		if b.tests[j.target] != "" {
 			continue
 		}
 		name := target{path.Base(j.pkg), j.tags, j.race}
@@ -50,13 +58,13 @@ func build(ctx context.Context, jobs []*job, scratch string) (binaries, error) {
 		dir := filepath.Join(b.dir, fmt.Sprint(g.tags, "-", g.race, "-", g.number))
 		if _, ok := stepOf[g]; !ok {
 			stepOf[g] = len(steps)
-			steps = append(steps, []string{"test", "-c", "-vet=off", "-tags=" + g.tags, fmt.Sprint("-race=", g.race), "-o", dir + "/"})
+			steps = append(steps, []string{"go", "test", "-c", "-vet=off", "-tags=" + g.tags, fmt.Sprint("-race=", g.race), "-o", dir + "/"})
 		}
 		steps[stepOf[g]] = append(steps[stepOf[g]], "./"+j.pkg)
 		b.tests[j.target] = filepath.Join(dir, name.pkg+".test")
 	}
 	for _, args := range steps {
-		cmd := exec.CommandContext(ctx, "go", args...)
+		cmd := exec.CommandContext(ctx, args[0], args[1:]...)
 		cmd.Env, cmd.Stdout, cmd.Stderr = b.env, os.Stdout, os.Stderr
 		if slices.Contains(args, "-race=true") {
 			cmd.Env = append(slices.Clone(b.env), "CGO_ENABLED=1")

@@ -73,16 +73,16 @@ func (m machine) run(ctx context.Context, j *job, cores []int) result {
 }
 
 func (m machine) command(ctx context.Context, j *job) *exec.Cmd {
-	args, dir := j.command, "."
-	if args == nil {
-		pattern := "^(" + strings.Join(j.tests, "|") + ")$" + m.subtests
-		args, dir = append([]string{m.binaries.tests[j.target], "-test.v", "-test.paniconexit0", "-test.run=" + pattern}, j.flags...), j.pkg
+	pattern := "^(" + strings.Join(j.tests, "|") + ")$" + m.subtests
+	args := append([]string{m.binaries.tests[j.target], "-test.v", "-test.paniconexit0", "-test.run=" + pattern}, j.flags...)
+	if j.suite == upgrade {
+		args = append(args, "-upgrade.from="+m.binaries.previous)
 	}
 	if m.isolated {
 		args = slices.Concat(isolation, args)
 	}
 	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
-	cmd.Dir, cmd.Env = dir, slices.Clone(m.binaries.env)
+	cmd.Dir, cmd.Env = j.pkg, slices.Clone(m.binaries.env)
 	return cmd
 }
 

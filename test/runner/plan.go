@@ -18,8 +18,8 @@ type job struct {
 	suite suite
 	target
 	tests []string
-	// flags go to the test binary. If command is set, it runs instead of one.
-	flags, command []string
+	// flags go to the test binary.
+	flags []string
 	// short is set if the tests run with -short, where a package's TestMain may run none of them.
 	short bool
 	cores int
@@ -66,13 +66,13 @@ func plan(tests []test, suites []suite, known durations) (jobs []*job) {
 
 // jobFor returns a job for the test alone, or nil if the suite leaves the test out. Tests may share a job unless they start clusters.
 func jobFor(s suite, t test) (j *job, shareable bool) {
-	if t.unbuildable || (t.tags != "") != (s == tagged) || s == upgrade && t != upgradeTest {
+	if home := suiteOf(t); t.unbuildable || s != home && (s != race || home != plain) {
 		return nil, false
 	}
 	j = &job{suite: s, target: target{t.pkg, t.tags, s == race}, tests: []string{t.name}, cores: width(s, t), flags: []string{"-test.timeout=30m"}}
 	switch {
 	case s == upgrade:
-		j.command = upgradeCommand
+		j.flags = append(j.flags, upgradeFlags...)
 	case s == tagged:
 		j.flags = []string{"-test.timeout=20m", "-test.parallel=3"}
 	case s == race && t == raceSeeds:

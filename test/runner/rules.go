@@ -1,6 +1,9 @@
 package main
 
-import "regexp"
+import (
+	"regexp"
+	"strings"
+)
 
 // A new test needs no entry in this file. The rules say only how many cores a test gets, and which skips are accepted.
 
@@ -14,22 +17,29 @@ const (
 	race suite = "race"
 	// tagged is every test behind a build tag. These need other people's programs.
 	tagged suite = "tagged"
-	// upgrade is `make upgrade-test`, at a small size.
+	// upgrade is the rolls of `make upgrade-test`, at a small size.
 	upgrade suite = "upgrade"
 )
 
 var allSuites = []suite{plain, race, tagged, upgrade}
 
-// upgradeCommand judges no time, so it may run beside other jobs.
-var upgradeCommand = []string{"make", "upgrade-test", "QUEUES=60", "RATE=200", "STALL=90s", "LIMIT=10m"}
+// suiteOf returns the suite that a test belongs to. The race suite repeats the plain one.
+func suiteOf(t test) suite {
+	switch {
+	case t.tags != "":
+		return tagged
+	case t.pkg == "test/runbooks" && strings.HasPrefix(t.name, "TestUpgradeFromThePreviousRelease"):
+		return upgrade
+	}
+	return plain
+}
 
-var (
-	// upgradeTest is run by upgradeCommand, and skips itself otherwise.
-	upgradeTest = test{pkg: "test/runbooks", name: "TestUpgradeFromThePreviousRelease"}
-	// raceSeeds is not short, but a few of its seeds run under the race detector. Each seed has
-	// one goroutine, so they must run at once, and they find only what clusters share.
-	raceSeeds = test{pkg: "test/sim", name: "TestSeeds"}
-)
+// upgradeFlags judge no time, so these tests may run beside other jobs.
+var upgradeFlags = []string{"-roll.nodes=6", "-roll.queues=60", "-roll.rate=200", "-roll.stall=90s", "-roll.limit=10m"}
+
+// raceSeeds is not short, but a few of its seeds run under the race detector. Each seed has
+// one goroutine, so they must run at once, and they find only what clusters share.
+var raceSeeds = test{pkg: "test/sim", name: "TestSeeds"}
 
 var (
 	// Most packages under internal/ run on simulated time. They only compute, so a busy core cannot fail them.
@@ -83,6 +93,8 @@ func width(s suite, t test) int {
 // acceptedSkips matches the reasons for which a test may skip itself in a full run. A missing program is not among them.
 var acceptedSkips = regexp.MustCompile(`` +
 	// The test shows an open bug, or is meant for another command.
-	`failed as expected: see journal/|run by |needs -\w|CONTRIBUTING\.md says when` +
+	`failed as expected: see journal/|run by |needs -\w|CONTRIBUTING\.md says when|\.sh runs this` +
+	// A copy of the repository may come without the previous release.
+	`|needs the repository's history` +
 	// The kernel or the user's rights lack something, which CI cannot install.
 	`|this kernel |loop device|loopback address|no shared memory|needs root`)

@@ -62,10 +62,10 @@ func TestThePlanHoldsEveryTestOnce(t *testing.T) {
 	must(t, err)
 	recorded, err := readDurations(filepath.Base(durationsFile))
 	must(t, err)
-	want := map[string]int{durationKey(upgrade, upgradeTest.pkg, upgradeTest.name): 1}
+	want := map[string]int{}
 	for _, found := range tests {
-		if found.tags != "" {
-			want[durationKey(tagged, found.pkg, found.name)] = 1
+		if s := suiteOf(found); s != plain {
+			want[durationKey(s, found.pkg, found.name)] = 1
 		} else if !found.unbuildable {
 			want[durationKey(plain, found.pkg, found.name)], want[durationKey(race, found.pkg, found.name)] = 1, 1
 		}

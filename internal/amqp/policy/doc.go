@@ -18,8 +18,8 @@
 // Arguments only: x-single-active-consumer, x-queue-type (quorum or classic)
 // and x-quorum-initial-group-size (rounded up to 1, 3 or 5, and at most 5). A durable queue has three copies
 // whatever its type. An exclusive or non-durable one is temporary,
-// and has one. Unlike RabbitMQ there is no default delivery limit or consumer
-// timeout.
+// and has one. Where neither an argument nor a policy has a delivery limit or a
+// consumer timeout, the vhost's Defaults apply. A new vhost has none.
 //
 // A dead message always stays until the queues that it is routed to have saved
 // it. The strategy at-least-once also keeps one that is routed to none.

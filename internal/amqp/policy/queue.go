@@ -43,7 +43,7 @@ func (q Queue) classicBecause() string {
 	return ""
 }
 
-// Type is "quorum" or "classic", as the management API shows it.
+// Type is "quorum" or "classic", as policies and the management API see it. An untyped queue counts as a quorum queue.
 func (q Queue) Type() string {
 	if q.Args[argQueueType] == classic || q.classicBecause() != "" {
 		return classic
@@ -56,7 +56,7 @@ func (q Queue) Order() queue.Order {
 	if most, given := amqp.Int(q.Args[argMaxPriority]); given {
 		return queue.Order{MaxPriority: uint8(most)}
 	}
-	if q.Args[argQueueType] == quorum {
+	if q.IsDeclaredQuorum() {
 		return queue.Order{MaxPriority: 31, DefaultPriority: 4}
 	}
 	return queue.Order{}
@@ -129,7 +129,7 @@ type Resolved struct {
 // Resolve combines a checked declaration with the policies that it matched.
 func (s *Set) Resolve(q Queue, m Match) Resolved {
 	p := s.Apply(m)
-	from := sources{args: q.Args, policy: p.Definition}
+	from := sources{args: q.Args, policy: p.Definition, defaults: s.defaultsOf(q)}
 	r := Resolved{Settings: from.settings(q), Copies: defaultCopies, Match: Match{p.Policy, p.OperatorPolicy}}
 	if asked := q.CopiesAsked(); asked > 0 {
 		r.Copies = int(min(asked|1, copiesMax)) // An even number bears no more failures than the odd one below it.
@@ -142,9 +142,10 @@ func (s *Set) Resolve(q Queue, m Match) Resolved {
 	return r
 }
 
-// sources are the two places that a setting can come from.
+// sources are the places that a setting can come from.
 type sources struct {
 	args, policy amqp.Table
+	defaults     Defaults
 }
 
 func (s sources) settings(q Queue) queue.Settings {
@@ -153,8 +154,8 @@ func (s sources) settings(q Queue) queue.Settings {
 		Expires:              time.Duration(s.smaller(expires).N) * time.Millisecond,
 		MaxLength:            s.smaller(maxLength),
 		MaxBytes:             s.smaller(maxLengthBytes),
-		DeliveryLimit:        s.smaller(deliveryLimit),
-		ConsumerTimeout:      time.Duration(s.smaller(consumerTimeout).N) * time.Millisecond,
+		DeliveryLimit:        s.smallerOr(deliveryLimit, s.defaults.DeliveryLimit),
+		ConsumerTimeout:      time.Duration(s.smallerOr(consumerTimeout, s.defaults.ConsumerTimeoutMillis).N) * time.Millisecond,
 		SingleActiveConsumer: q.Args[argSingleActive] == true,
 		AutoDelete:           q.AutoDelete,
 		Transient:            q.temporary(),
@@ -185,6 +186,14 @@ func (s sources) smaller(key string) (limit queue.Limit) {
 		}
 	}
 	return limit
+}
+
+// smallerOr is smaller, unless neither the arguments nor the policy have the key. Then it is the vhost's default.
+func (s sources) smallerOr(key string, byDefault *int64) queue.Limit {
+	if s.args["x-"+key] == nil && s.policy[key] == nil && byDefault != nil && *byDefault != None {
+		return queue.LimitOf(*byDefault)
+	}
+	return s.smaller(key)
 }
 
 func (s sources) argumentOrPolicy(key string) (string, bool) {

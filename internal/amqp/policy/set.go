@@ -8,14 +8,17 @@ import (
 	iradix "github.com/hashicorp/go-immutable-radix/v2"
 )
 
-// Set is the policies of a vhost. It is immutable, and a changed Set shares most of its memory
+// Set is the policies of a vhost, and its defaults. It is immutable, and a changed Set shares most of its memory
 // with the one before. Nil is the empty set.
 type Set struct {
 	byName *iradix.Tree[*Compiled]
 	// byLiteral has each policy under one string that is in every name which it matches, or under "".
 	// A name is tried only against those, so it costs little however many other policies there are.
 	byLiteral *iradix.Tree[[]*Compiled]
+	defaults  Defaults
 }
+
+var noPolicies = &Set{byName: iradix.New[*Compiled](), byLiteral: iradix.New[[]*Compiled]()}
 
 // Match names the policy and the operator policy that apply to a name. Either may be empty.
 type Match struct{ Policy, OperatorPolicy string }
@@ -84,10 +87,7 @@ func (s *Set) named(name string, operator bool) Policy {
 
 // With returns a Set that has a policy, in place of any of the same name.
 func (s *Set) With(p *Compiled) *Set {
-	next := Set{iradix.New[*Compiled](), iradix.New[[]*Compiled]()}
-	if s != nil {
-		next = *s.Without(p.Name, p.Operator)
-	}
+	next := *cmp.Or(s, noPolicies).Without(p.Name, p.Operator)
 	c := *p
 	if literals := c.Matcher.Literals(); len(literals) > 0 {
 		// The rarest literal tells it from the others best: the last of ^app.orders.1234$, for example.
@@ -106,7 +106,7 @@ func (s *Set) Without(name string, operator bool) *Set {
 	if gone == nil {
 		return s
 	}
-	var next Set
+	next := *s
 	next.byName, _, _ = s.byName.Delete(nameKey(name, operator))
 	if rest := slices.DeleteFunc(slices.Clone(s.under(gone.literal)), func(c *Compiled) bool { return c == gone }); len(rest) > 0 {
 		next.byLiteral, _, _ = s.byLiteral.Insert([]byte(gone.literal), rest)

@@ -70,12 +70,16 @@ func (tr *tracker) laggards(cmd meta.Command) (records []*meta.Queue) {
 	name := func(vhost, name string) {
 		policies[meta.Name{VHost: vhost, Name: name}], named[vhost] = true, append(named[vhost], name)
 	}
+	var whole []string // the vhosts of which every queue may have changed
 	switch c := cmd.(type) {
+	case meta.LabelVHost:
+		whole = defaultedVHosts(c.Label)
 	case meta.PutPolicy:
 		name(c.Policy.VHost, c.Policy.Name)
 	case meta.DeletePolicy:
 		name(c.VHost, c.Name)
 	case meta.Import:
+		whole = defaultedVHosts(c.Definitions.VHostLabels...)
 		for _, p := range c.Definitions.Policies {
 			name(p.VHost, p.Name)
 		}
@@ -93,7 +97,7 @@ func (tr *tracker) laggards(cmd meta.Command) (records []*meta.Queue) {
 		isNamed := func(m policy.Match) bool {
 			return policies[meta.Name{VHost: q.VHost, Name: m.Policy}] || policies[meta.Name{VHost: q.VHost, Name: m.OperatorPolicy}]
 		}
-		if l.inherited && slices.ContainsFunc(named[q.VHost], q.MayHaveHad) || queues[meta.Name{VHost: q.VHost, Name: q.Name}] || slices.ContainsFunc(l.matches, isNamed) {
+		if slices.Contains(whole, q.VHost) || l.inherited && slices.ContainsFunc(named[q.VHost], q.MayHaveHad) || queues[meta.Name{VHost: q.VHost, Name: q.Name}] || slices.ContainsFunc(l.matches, isNamed) {
 			records = append(records, q)
 		}
 	}

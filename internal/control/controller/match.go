@@ -180,7 +180,8 @@ func (m *matcher) changed(c meta.PolicyChange) {
 		return // Every name is about to be matched.
 	}
 	switch w := m.work(c.VHost); {
-	case w.all:
+	case w.all || c.All:
+		w.all = true
 	case c.Pattern == nil:
 		w.names = append(w.names, c.Name)
 		w.all = len(w.names) > namesMax
@@ -210,14 +211,17 @@ func (m *matcher) whenMatched(vhosts []string, done func()) {
 	}
 }
 
-// policedVHosts names those in which a command changes policies, or makes names without matching them.
+// policedVHosts names those in which a command changes policies or defaults, or makes names without matching them.
 func policedVHosts(cmd meta.Command) (vhosts []string) {
 	switch c := cmd.(type) {
 	case meta.PutPolicy:
 		return []string{c.Policy.VHost}
 	case meta.DeletePolicy:
 		return []string{c.VHost}
+	case meta.LabelVHost:
+		return defaultedVHosts(c.Label)
 	case meta.Import:
+		vhosts = defaultedVHosts(c.Definitions.VHostLabels...)
 		for _, p := range c.Definitions.Policies {
 			vhosts = append(vhosts, p.VHost)
 		}
@@ -235,6 +239,16 @@ func policedVHosts(cmd meta.Command) (vhosts []string) {
 	}
 	slices.Sort(vhosts)
 	return slices.Compact(vhosts)
+}
+
+// defaultedVHosts names those whose labels set defaults for their queues.
+func defaultedVHosts(labels ...meta.VHostLabel) (vhosts []string) {
+	for _, l := range labels {
+		if l.Defaults != (policy.Defaults{}) {
+			vhosts = append(vhosts, l.Name)
+		}
+	}
+	return vhosts
 }
 
 // round matches some of the declarations that wait, and some of the sweep's names. It commits

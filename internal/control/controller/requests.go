@@ -168,7 +168,10 @@ func (a *answerer) do(q asked) {
 		}
 		a.tracker.withSeal(c, a.loop.Now()+sealWait, submit)
 	case meta.DeclareQueue:
-		a.tracker.whenNameIsKnown(meta.Name{VHost: c.VHost, Name: c.Name}, complete)
+		a.tracker.whenNameIsKnown(meta.Name{VHost: c.VHost, Name: c.Name}, func() {
+			cmd = a.state.Typed(c)
+			complete()
+		})
 	case meta.ReserveEra:
 		if err := a.tracker.checkRecovery(c); err != nil {
 			a.refuse(q, err)

@@ -52,6 +52,8 @@ type DeclareQueue struct {
 	Match          policy.Match  `cbor:",omitzero"`
 	Digest         policy.Digest `cbor:",omitempty"`
 	InitialMembers []ident.Node
+	// DefaultType is what State.Typed has taken the vhost's default type to be, if the queue was untyped.
+	DefaultType *string `cbor:",omitzero"`
 }
 
 // DeleteQueue removes a queue and its bindings. Seal the queue first. It

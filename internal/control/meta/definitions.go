@@ -212,7 +212,7 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 		try(in("topic permission of", p.User, p.VHost), PutTopicPermission{p, c.By})
 	}
 	for _, l := range d.VHostLabels {
-		try("the description of vhost '"+l.Name+"'", LabelVHost{l})
+		try("the description of vhost '"+l.Name+"'", LabelVHost{l, c.By})
 	}
 	for _, p := range d.GlobalParameters {
 		try("global parameter '"+p.Name+"'", SetGlobalParameter{p, c.By})

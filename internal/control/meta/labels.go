@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // These bound what tools may keep in the metadata.
@@ -14,18 +16,21 @@ const (
 	globalParametersMax = 256
 )
 
-// Labels are what people and tools keep in the metadata, and Drover only hands back.
+// Labels are what people and tools keep in the metadata about vhosts and the cluster.
 // The lists are immutable, and in order of name.
 type Labels struct {
 	VHostLabels      []VHostLabel
 	GlobalParameters []GlobalParameter
 }
 
-// VHostLabel describes a vhost.
+// VHostLabel describes a vhost, and has the settings of the vhost as a whole: see defaults.go.
 type VHostLabel struct {
 	Name, Description string
 	Tags              []string
 	DefaultQueueType  string
+	// These need version.Third. Protected refuses the deletion of the vhost.
+	Defaults  policy.Defaults `cbor:",omitzero"`
+	Protected *bool           `cbor:",omitzero"`
 }
 
 // GlobalParameter is a named JSON value.
@@ -40,8 +45,11 @@ func (s *State) ClusterName() string {
 	return p.Value
 }
 
-// LabelVHost replaces a vhost's label. An empty DefaultQueueType keeps the present one.
-type LabelVHost struct{ Label VHostLabel }
+// LabelVHost replaces a vhost's label. A setting that the label leaves empty keeps its value.
+type LabelVHost struct {
+	Label VHostLabel
+	By    string `cbor:",omitempty"`
+}
 
 // SetGlobalParameter adds or replaces a parameter or, if its Value is empty, removes it.
 type SetGlobalParameter struct {
@@ -67,16 +75,25 @@ func (l VHostLabel) Check() *Error {
 	if len(fmt.Sprint(l.Description, l.Tags)) > labelBytesMax {
 		return Errorf(Invalid, "a vhost's description and tags may have at most %d bytes (%w)", labelBytesMax, health.LabelBytes)
 	}
+	if err := l.Defaults.Check(); err != nil {
+		return Errorf(Invalid, "%w", err)
+	}
 	return nil
 }
 
 func (c LabelVHost) apply(s *State) (Result, *Error) {
 	l := c.Label
-	_, err := s.vhost(l.Name)
+	if s.Upgrade.Active < version.Third {
+		l = l.WithoutThird()
+	}
+	v, err := s.vhost(l.Name)
 	if err = cmp.Or(err, l.Check()); err != nil {
 		return Result{}, err
 	}
-	l.DefaultQueueType = cmp.Or(l.DefaultQueueType, s.labels.LabelOf(l.Name).DefaultQueueType)
+	old := s.labels.LabelOf(l.Name)
+	l.DefaultQueueType = cmp.Or(l.DefaultQueueType, old.DefaultQueueType)
+	l.Defaults, l.Protected = l.Defaults.Or(old.Defaults), cmp.Or(l.Protected, old.Protected)
+	s.enact(v, old, l, c.By)
 	s.labels.VHostLabels = with(s.labels.VHostLabels, l, compareVHostLabels)
 	return Result{Changed: true}, nil
 }

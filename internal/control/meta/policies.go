@@ -15,11 +15,12 @@ import (
 // on time would not be the same on every copy. The controller matches off the loop, and commands
 // carry the names of the policies that it found, with their digest.
 
-// PolicyChange says that some of a vhost's names must be matched again: those that Pattern
-// matches or, without one, the queue and the exchange of that Name.
+// PolicyChange says that some of a vhost's names must be matched again: All of them, those that Pattern
+// matches or else the queue and the exchange of that Name.
 type PolicyChange struct {
 	VHost, Name string
 	Pattern     *pattern.Pattern
+	All         bool
 }
 
 // An import gives some queues and exchanges an interim policy, which outranks all others until the import withdraws it.

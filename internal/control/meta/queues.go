@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
@@ -145,7 +146,7 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 	if err := c.Declaration().Check(s.Upgrade.Active); err != nil {
 		return Result{}, invalid(err)
 	}
-	if err := s.checkMatch(c.VHost, c.Match, c.Digest); err != nil {
+	if err := cmp.Or(s.checkType(c), s.checkMatch(c.VHost, c.Match, c.Digest)); err != nil {
 		return Result{}, err
 	}
 	if err := s.checkNewQueue(v, c); err != nil {

@@ -108,6 +108,7 @@ func (s *State) restoreHead(head *snapshotHead) bool {
 	}
 	for _, name := range d.VHosts {
 		s.vhosts[name] = newVHost()
+		s.vhosts[name].policies = s.vhosts[name].policies.WithDefaults(d.LabelOf(name).Defaults)
 	}
 	for _, p := range d.Policies {
 		compiled, err := p.Compile()

@@ -83,6 +83,9 @@ func (c DeleteVHost) apply(s *State) (Result, *Error) {
 	if err != nil {
 		return Result{}, err
 	}
+	if s.labels.LabelOf(c.Name).IsProtected() {
+		return Result{}, Errorf(Precondition, "vhost '%s' is protected from deletion: see `drover vhost unprotect`", c.Name)
+	}
 	if remaining := v.queuesToSeal(); c.QueuesFirst && len(remaining) > 0 {
 		for _, q := range remaining {
 			s.expectSeal(*q)

@@ -109,33 +109,6 @@ func setUser() *cobra.Command {
 	})
 }
 
-func vhosts() *cobra.Command {
-	remove := &cobra.Command{Use: "delete VHOST", Short: "Delete a virtual host, with its queues and their messages", Args: exactly("VHOST")}
-	// This saves deleting a vhost's queues one by one. It is off because their messages are destroyed. Turn it on if nobody needs them. The
-	// gain was not measured. See journal/operator-surface.md.
-	sure := remove.Flags().Bool("delete-queues", false, "go ahead although it has queues (only ever typed)")
-	_ = remove.Flags().SetAnnotation("delete-queues", typedOnly, nil)
-	return parent("vhost", "List, add or delete virtual hosts",
-		lister("vhosts", []string{"VHOST"}, func(v rabbit.VHost) []any { return []any{v.Name} }),
-		operate(&cobra.Command{Use: "add VHOST", Short: "Add a virtual host", Args: exactly("VHOST")},
-			func(o *operator, args []string) error {
-				return o.edit(http.MethodPut, apiPath("vhosts", args[0]), nil,
-					"Saved vhost %q. `drover permission set` lets a user into it.", args[0])
-			}),
-		operate(remove, func(o *operator, args []string) error {
-			var queues struct{ Total int }
-			if err := o.get(o.ctx, "/v1/queues?limit=1&vhost="+url.QueryEscape(args[0]), &queues); err != nil && !refusedWith(err, "not_found") {
-				return err
-			}
-			if queues.Total > 0 && !*sure {
-				return exitf(exitRefused, "vhost %q has %s, whose messages would be lost. Add --delete-queues if you mean that",
-					args[0], count(queues.Total, "queue", "queues"))
-			}
-			return o.remove(apiPath("vhosts", args[0]), "Deleted vhost %q.", args[0])
-		}),
-	)
-}
-
 func permissions() *cobra.Command {
 	var p rabbit.Permission
 	set := &cobra.Command{Use: "set USER", Short: "Say which queues and exchanges a user may use in a vhost", Args: exactly("USER")}
@@ -239,6 +212,9 @@ func (o *operator) printImported(doc rabbit.Imported) {
 		read = append(read, section+" "+number(doc.Read[section]))
 	}
 	o.printf("Read: %s.\n", strings.Join(read, ", "))
+	for _, line := range doc.Notes {
+		o.printf("Note: %s.\n", printable(line))
+	}
 	if len(doc.Skipped) == 0 {
 		o.printf("Everything was taken over.\n")
 		return

@@ -1,7 +1,6 @@
 package rabbit
 
 import (
-	"cmp"
 	"encoding/json"
 	"net/http"
 	"strings"
@@ -28,6 +27,8 @@ func (a *API) accessRoutes() []web.Route {
 		a.look("/api/vhosts/{vhost}", a.fromCatalog(a.getVHost)),
 		web.Admin("PUT /api/vhosts/{vhost}", a.putVHost),
 		web.Admin("DELETE /api/vhosts/{vhost}", a.deleteVHost),
+		web.Admin("POST /api/vhosts/{vhost}/deletion/protection", a.fromCatalog(a.protectVHost)),
+		web.Admin("DELETE /api/vhosts/{vhost}/deletion/protection", a.fromCatalog(a.protectVHost)),
 
 		web.Admin("GET /api/users", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
 			return listing(r, each(d.Users, newUser), userName)
@@ -47,106 +48,6 @@ func (a *API) accessRoutes() []web.Route {
 		web.Admin("PUT /api/permissions/{vhost}/{name}", a.fromCatalog(a.putPermission)),
 		web.Admin("DELETE /api/permissions/{vhost}/{name}", a.fromCatalog(a.deletePermission)),
 	}
-}
-
-func (a *API) deleteVHost(r *http.Request) (any, error) {
-	cmd := meta.DeleteVHost{Name: part(r, "vhost"), By: by(r)}
-	if a.Broker.Broker == nil {
-		return a.delete(r, cmd)
-	}
-	return web.Empty(http.StatusNoContent), a.Broker.DeleteVHost(r.Context(), cmd)
-}
-
-// VHost is a virtual host.
-type VHost struct {
-	Name string `json:"name"`
-	vhostLabel
-	// Metadata repeats the label. An older file of definitions has only this.
-	Metadata vhostLabel  `json:"metadata"`
-	Tracing  bool        `json:"tracing"`
-	Limits   limitValues `json:"limits,omitempty"` // only in a file of definitions
-}
-
-type vhostLabel struct {
-	Description      string `json:"description"`
-	Tags             Tags   `json:"tags"`
-	DefaultQueueType string `json:"default_queue_type,omitempty"`
-}
-
-func vhostsOf(d *meta.Definitions) []VHost {
-	return each(d.VHosts, func(name string) VHost {
-		l := d.LabelOf(name)
-		label := vhostLabel{l.Description, web.List(l.Tags), l.DefaultQueueType}
-		return VHost{Name: name, vhostLabel: label, Metadata: label}
-	})
-}
-
-// shownVHost is a VHost with what a file of definitions leaves out.
-type shownVHost struct {
-	VHost
-	traffic
-	// ClusterState says of each node whether it serves the vhost.
-	ClusterState map[string]string `json:"cluster_state"`
-}
-
-func (a *API) showVHost(v VHost, t traffic) shownVHost {
-	v.DefaultQueueType = cmp.Or(v.DefaultQueueType, "undefined") // as in RabbitMQ
-	doc := shownVHost{v, t, map[string]string{}}
-	for _, n := range a.Metadata.Cluster().Nodes {
-		switch {
-		case n.Hidden():
-		case n.Down:
-			doc.ClusterState[n.Name] = "nodedown"
-		default:
-			doc.ClusterState[n.Name] = "running"
-		}
-	}
-	return doc
-}
-
-func (a *API) getVHost(r *http.Request, d *meta.Definitions) (any, error) {
-	v := vhostsOf(d)[0]
-	sums, err := a.sums(r, v.Name)
-	if err != nil {
-		return nil, err
-	}
-	t, err := a.sampled(r, v.Name, sums[v.Name])
-	return columns[shownVHost](r)(a.showVHost(v, t)), err
-}
-
-func (v VHost) label() meta.VHostLabel {
-	l := meta.VHostLabel{
-		Name: v.Name, Description: cmp.Or(v.Description, v.Metadata.Description), Tags: v.Tags,
-		DefaultQueueType: cmp.Or(v.DefaultQueueType, v.Metadata.DefaultQueueType),
-	}
-	if len(l.Tags) == 0 {
-		l.Tags = v.Metadata.Tags
-	}
-	if l.DefaultQueueType == "undefined" { // as RabbitMQ 3.13 exports none
-		l.DefaultQueueType = ""
-	}
-	return l
-}
-
-// putVHost leaves the label as it is if the request has no body.
-func (a *API) putVHost(r *http.Request) (any, error) {
-	var v *VHost
-	if err := read(r, &v); err != nil {
-		return nil, err
-	}
-	add := meta.PutVHost{Name: part(r, "vhost"), By: by(r)}
-	if v == nil {
-		return a.put(r, add, false)
-	}
-	v.Name = add.Name
-	if err := v.label().Check(); err != nil {
-		return nil, err
-	}
-	answer, err := a.put(r, add, false)
-	if expected, _ := conditionOf(r); err == nil && (expected != meta.Absent || answer == created(true)) {
-		_, err = a.Metadata.Do(r.Context(), meta.LabelVHost{Label: v.label()})
-	}
-	return answer, err
 }
 
 // User is a login. A request gives a Password or a PasswordHash, or neither to

@@ -68,6 +68,8 @@ func (a *API) export(r *http.Request) (any, error) {
 		doc["vhosts"], doc["users"], doc["permissions"] = vhostsOf(d), usersWithLimits(d), each(d.Permissions, newPermission)
 		doc["topic_permissions"] = each(d.TopicPermissions, newTopicPermission)
 		doc["global_parameters"] = each(d.GlobalParameters, newGlobalParameter)
+	} else {
+		doc["metadata"] = vhostsOf(d)[0].Metadata
 	}
 	return doc, nil
 }
@@ -78,6 +80,8 @@ type Imported struct {
 	Read map[string]int `json:"read"`
 	// Skipped says what was not taken over, and why.
 	Skipped []string `json:"skipped"`
+	// Notes say what the import has made of the vhosts' defaults.
+	Notes []string `json:"notes,omitempty"`
 }
 
 // importFile adds to what exists. It is not atomic, but safe to repeat.
@@ -93,10 +97,13 @@ func (a *API) importFile(r *http.Request) (any, error) {
 		}
 		return nil, err
 	}
-	in := importer{sections: sections, vhost: vhost, version: a.clusterVersion(), Imported: Imported{map[string]int{}, []string{}}}
+	in := importer{sections: sections, vhost: vhost, version: a.clusterVersion(), Imported: Imported{Read: map[string]int{}, Skipped: []string{}}}
 	defs := in.definitions()
 	if len(in.Read) == 0 {
 		return nil, badRequest("this is not a definitions file. Make one with `rabbitmqctl export_definitions FILE`")
+	}
+	if err := in.adoptDefaults(&defs, func() (*meta.Definitions, error) { return a.Metadata.Definitions(r.Context(), true) }); err != nil {
+		return nil, err
 	}
 	var incomplete error
 	err = in.run(defs, func() (*meta.Definitions, error) { return a.Metadata.Definitions(r.Context(), true) }, func(batch meta.Import) (meta.Result, error) {
@@ -295,6 +302,9 @@ func Rehearse(existing, file map[string]json.RawMessage, active version.Number) 
 		}
 		in := importer{sections: maps.Clone(sections), version: active, Imported: Imported{Read: map[string]int{}}}
 		defs := in.definitions()
+		if err := in.adoptDefaults(&defs, catalog); err != nil {
+			return nil, err
+		}
 		for _, q := range defs.Queues {
 			q.InitialMembers = []ident.Node{node}
 		}
@@ -333,6 +343,7 @@ type importer struct {
 	spansVHosts bool
 	version     version.Number
 	origin      origin
+	file        fileVHosts
 	// unread stand for the policies that could not be read.
 	unread []meta.Policy
 	// unreadTopics are what could be read of malformed topic permissions. An empty user or vhost may be any.
@@ -362,21 +373,6 @@ func spansVHosts(sections map[string]json.RawMessage) bool {
 	}
 	delete(named, "")
 	return len(named) > 1 || sections["vhosts"] != nil
-}
-
-// impliedTypes returns, for a file in RabbitMQ's format, what RabbitMQ would make of a queue without a type, by vhost.
-// Its older releases export a classic queue so. A file that names no release is taken as a client's declarations are.
-func (in *importer) impliedTypes() func(vhost string) string {
-	if in.sections["rabbit_version"] == nil && in.sections["rabbitmq_version"] == nil {
-		return func(string) string { return "" }
-	}
-	var vhosts []VHost
-	_ = json.Unmarshal(in.sections["vhosts"], &vhosts) // The section's own turn reports that.
-	defaults := map[string]string{}
-	for _, v := range vhosts {
-		defaults[v.Name] = v.label().DefaultQueueType
-	}
-	return func(vhost string) string { return cmp.Or(defaults[vhost], "classic") }
 }
 
 func (in *importer) skip(format string, args ...any) {
@@ -423,7 +419,7 @@ func label(raw json.RawMessage, index int) string {
 }
 
 func (in *importer) definitions() (d meta.Definitions) {
-	impliedType := in.impliedTypes()
+	in.readVHosts()
 	in.origin = originOf(in.sections)
 	in.findUnreadPolicies()
 	if in.vhost == "" {
@@ -441,8 +437,7 @@ func (in *importer) definitions() (d meta.Definitions) {
 	})
 	section(in, "queues", func(q declaredQueue) error {
 		err := in.place(&q.VHost)
-		q.Type = cmp.Or(q.Type, impliedType(q.VHost))
-		return keep(&d.Queues, q.record(), cmp.Or(err, checkName(q.Name)))
+		return keep(&d.Queues, in.queueOf(q), cmp.Or(err, checkName(q.Name)))
 	})
 	ignoresArguments := map[meta.Name]bool{}
 	for _, x := range d.Exchanges {

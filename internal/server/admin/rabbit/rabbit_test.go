@@ -183,7 +183,7 @@ func TestAnImportIntoOneVHostLeavesOutTheOthersItems(t *testing.T) {
 		step{"POST /api/definitions/shop", "{" + items + "}", 200, "'latest' in vhost 'gauges': this is an import into one vhost"},
 		step{"POST /api/definitions/shop", "{" + onlyAStranger + "}", 200, "'samples' in vhost 'gauges'"},
 		step{"GET /api/queues?columns=name,vhost", "", 200, `[{"name":"orders","vhost":"shop"}]`},
-		step{"GET /api/definitions/shop", "", 200, `"bindings":[],"exchanges":[],"parameters":[],"policies":[]`},
+		step{"GET /api/definitions/shop", "", 200, `"bindings":[],"exchanges":[],"metadata":{"description":"","tags":[]},"parameters":[],"policies":[]`},
 	)
 }
 

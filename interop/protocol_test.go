@@ -148,7 +148,7 @@ func testCancelNotification(t *testing.T, a, b client) {
 }
 
 func testPrefetchAndRecover(t *testing.T, a, b client) {
-	b.queue("recovering", nil)
+	b.queue("recovering", table{"x-queue-type": "quorum"})
 	b.send("", "recovering", "1", "2")
 	must(t, a.Qos(1, 0, false))
 	deliveries := a.consume("recovering")

@@ -63,16 +63,21 @@ func (q *Queue) subscribe(s *Session, cmd *Command) Code {
 	c := &consumer{session: s, id: cmd.Consumer, prefetch: cmd.N, priority: cmd.Priority, exclusive: cmd.Exclusive}
 	s.consumers = slices.Insert(s.consumers, at, c)
 
+	q.lineUp(c)
+	return OK
+}
+
+// lineUp puts a consumer behind the others of its priority.
+func (q *Queue) lineUp(c *consumer) {
 	turn := len(q.consumers)
 	for turn > 0 && q.consumers[turn-1].priority < c.priority {
 		turn--
 	}
 	if q.settings.SingleActiveConsumer && len(q.consumers) > 0 {
-		turn = max(turn, 1) // The active consumer stays so until it leaves.
+		turn = max(turn, 1) // The active consumer stays so until it leaves or yields.
 	}
 	q.consumers = slices.Insert(q.consumers, turn, c)
 	q.starved = 0
-	return OK
 }
 
 func (q *Queue) unsubscribe(s *Session, id uint64) {
@@ -101,6 +106,9 @@ func (q *Queue) noteCredit(c *consumer) {
 // it to the back of those with its priority.
 func (q *Queue) takeTurn() *consumer {
 	if q.handover.unsettled > 0 {
+		return nil
+	}
+	if isWaiting := q.yield(); isWaiting {
 		return nil
 	}
 	line := q.consumers

@@ -1,6 +1,8 @@
 package queue
 
 import (
+	"slices"
+
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
 )
@@ -20,6 +22,30 @@ func (q *Queue) beginHandover(c *consumer) {
 	if q.settings.SingleActiveConsumer && c != nil && c.unacked > 0 {
 		q.handover = handover{c.session.Gateway, c.id, c.unacked}
 	}
+}
+
+// yield replaces an active consumer that is outranked, as RabbitMQ's quorum queues do. It reports that nobody may have
+// a message while that consumer still holds some: it may give those back, and its successor must not be led past them.
+//
+// A consumer without credit outranks nobody. After a fence it has none until its client has shown that it is still there.
+func (q *Queue) yield() (isWaiting bool) {
+	if q.settings.activeMode() != oneActiveYields {
+		return false
+	}
+	for i := 1; i < len(q.consumers) && q.consumers[i].priority > q.consumers[0].priority; i++ {
+		active, next := q.consumers[0], q.consumers[i]
+		if !next.hasCredit() {
+			continue
+		}
+		if active.unacked > 0 {
+			return true
+		}
+		q.consumers = slices.Delete(q.consumers, i, i+1)
+		q.consumers[0] = next
+		q.lineUp(active)
+		break
+	}
+	return false
 }
 
 func (h *handover) awaits(s *Session, consumer uint64) bool {

@@ -170,7 +170,7 @@ func parseSettings(w words) *Settings {
 	s := &Settings{
 		MessageTTLMillis: w.limit("ttl"), MaxLength: w.limit("length"), MaxBytes: w.limit("bytes"), DeliveryLimit: w.limit("deliveries"),
 		Expires: time.Duration(w.uint("expires")) * time.Millisecond, ConsumerTimeout: time.Duration(w.uint("timeout")) * time.Millisecond,
-		DeadLetter: w.has("dead-letter"), SingleActiveConsumer: w.has("single"), AutoDelete: w.has("auto-delete"),
+		DeadLetter: w.has("dead-letter"), SingleActiveConsumer: w.has("single"), ActiveYields: w.has("yields"), AutoDelete: w.has("auto-delete"),
 	}
 	if w.has("reject-publish") {
 		s.Overflow = RejectPublish
@@ -199,6 +199,10 @@ func parseCommand(t *testing.T, w words) Command {
 		return c
 	case "credit":
 		return Command{Verb: Credit, Consumer: number(w[1]), N: number(w[2])}
+	case "pause":
+		return Command{Verb: Throttle, Consumer: number(w[1]), N: Paused}
+	case "resume":
+		return Command{Verb: Throttle, Consumer: number(w[1])}
 	case "cancel":
 		return Command{Verb: Cancel, Consumer: number(w[1]), N: w.uint("seen")}
 	case "release":

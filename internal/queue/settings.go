@@ -59,6 +59,8 @@ type Settings struct {
 	DeliveryLimit Limit
 
 	SingleActiveConsumer bool
+	// ActiveYields has the single active consumer make way for one of higher priority: see yield. It needs thirdFormat.
+	ActiveYields bool `cbor:",omitempty"`
 	// ConsumerTimeout is how long a delivery may stay unsettled. Zero is for ever.
 	ConsumerTimeout time.Duration
 	// AutoDelete deletes the queue when its last consumer goes.
@@ -189,6 +191,34 @@ func readLimit(r *wire.Reader) Limit {
 	return Limit{}
 }
 
+// These encode SingleActiveConsumer and ActiveYields.
+const (
+	allActive = iota
+	oneActive
+	oneActiveYields
+)
+
+func (s *Settings) activeMode() byte {
+	switch {
+	case !s.SingleActiveConsumer:
+		return allActive
+	case s.ActiveYields:
+		return oneActiveYields
+	}
+	return oneActive
+}
+
+// format is the oldest format of entry or snapshot that can hold the settings.
+func (s *Settings) format() byte {
+	switch {
+	case s.activeMode() == oneActiveYields:
+		return thirdFormat
+	case s.Order != Order{}:
+		return orderingFormat
+	}
+	return plainFormat
+}
+
 func appendSettings(b []byte, s Settings) []byte {
 	for _, l := range []Limit{s.MessageTTLMillis, s.MaxLength, s.MaxBytes, s.DeliveryLimit} {
 		b = appendLimit(b, l)
@@ -196,7 +226,7 @@ func appendSettings(b []byte, s Settings) []byte {
 	b = wire.Int(wire.Int(b, s.Expires), s.ConsumerTimeout)
 	b = wire.Bool(append(b, byte(s.Overflow)), s.DeadLetter)
 	b = wire.Bool(wire.Bytes(wire.Bytes(b, s.DeadLetterExchange), s.DeadLetterKey), s.ReplacesKey)
-	return wire.Bool(wire.Bool(wire.Bool(wire.Bool(b, s.SingleActiveConsumer), s.AutoDelete), s.KeepUnroutable), s.Transient)
+	return wire.Bool(wire.Bool(wire.Bool(append(b, s.activeMode()), s.AutoDelete), s.KeepUnroutable), s.Transient)
 }
 
 func readSettings(r *wire.Reader) (s Settings) {
@@ -206,7 +236,9 @@ func readSettings(r *wire.Reader) (s Settings) {
 		r.Fail()
 	}
 	s.DeadLetter, s.DeadLetterExchange, s.DeadLetterKey, s.ReplacesKey = r.Bool(), r.Text(), r.Text(), r.Bool()
-	s.SingleActiveConsumer, s.AutoDelete, s.KeepUnroutable, s.Transient = r.Bool(), r.Bool(), r.Bool(), r.Bool()
+	mode := r.Byte()
+	s.SingleActiveConsumer, s.ActiveYields = mode != allActive, mode == oneActiveYields
+	s.AutoDelete, s.KeepUnroutable, s.Transient = r.Bool(), r.Bool(), r.Bool()
 	return s
 }
 

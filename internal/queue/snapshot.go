@@ -20,7 +20,7 @@ type Frozen struct {
 	returned    returned
 	dead, fresh line
 	others      []*furtherLine
-	ordered     bool // it has orderingFormat
+	ordered     bool // it has orderingFormat or a later one
 	losses      losses
 }
 
@@ -34,11 +34,11 @@ type frozenLedger struct {
 func (q *Queue) Freeze() *Frozen {
 	f := &Frozen{returned: q.returned.freeze(), dead: q.dead.freeze(), fresh: q.fresh.freeze(), losses: q.losses}
 	w := messageWriter{b: make([]byte, 0, 64+32*len(q.sessions))}
-	w.b = wire.Bool(wire.Bool(append(w.b, plainFormat), q.configured), q.sealed)
+	w.b = wire.Bool(wire.Bool(append(w.b, q.settings.format()), q.configured), q.sealed)
 	w.b = appendSettings(wire.Uint(w.b, q.revision), q.settings)
-	if f.ordered = q.settings.Order != (Order{}); f.ordered {
+	if f.ordered = w.b[0] >= orderingFormat; f.ordered {
 		w.b = wire.Uint(q.settings.Order.append(w.b), q.diverted)
-		w.b[0], f.others = orderingFormat, q.freezeOthers()
+		f.others = q.freezeOthers()
 	}
 	w.b = wire.Int(wire.Int(wire.Int(w.b, q.nowMillis), q.usedMillis), q.repeatsFromMillis)
 	w.b = wire.Uint(wire.Uint(wire.Uint(w.b, q.published), q.delivered), q.buried)
@@ -238,7 +238,7 @@ func Restore(state []byte) (*Queue, error) {
 	}
 	q.configured, q.sealed = r.Bool(), r.Bool()
 	q.revision, q.settings = r.Uint(), readSettings(r.Reader)
-	if format == orderingFormat {
+	if format >= orderingFormat {
 		q.settings.Order, q.diverted = readOrder(r.Reader), r.Uint()
 	}
 	q.nowMillis, q.usedMillis, q.repeatsFromMillis = r.time(0), r.time(0), r.time(0)
@@ -253,7 +253,7 @@ func Restore(state []byte) (*Queue, error) {
 	r.each(func() { q.putBack(r.delivered()) })
 	r.line(&q.dead)
 	q.readyBodyBytes += r.line(&q.fresh).bodyBytes
-	if format == orderingFormat {
+	if format >= orderingFormat {
 		r.each(r.furtherLine)
 		q.countOthers()
 	}

@@ -394,6 +394,8 @@ class Stage:
 
     def declare(self, queues, arguments=None, stream=True, **traits):
         """The traits tell the judge how the queue is used. Anybody may publish to a stream."""
+        if traits.get("faithful"):  # Its attempts are judged, and an untyped queue shows them only if it has a limit.
+            arguments = {"x-delivery-limit": 10**9} | (arguments or {})
         with self.connect(self.any()) as connection:
             channel = connection.channel()
             for queue in queues:

@@ -121,11 +121,31 @@ func (q *Queue) appendTo(b []byte) ([]byte, error) {
 	b = wire.Int(wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, args), settings), q.Policy), q.OperatorPolicy), q.Copies)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, q.Revision), q.Generation), q.Settled), q.Deleters)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, q.Recovery.Begun), q.Recovery.Reserved), q.Recovery.Node), q.Recovery.Waived)
-	b = wire.Uint(wire.Bool(wire.Uint(b, q.VHostID), q.Renamed), q.FormerPolicies)
+	b = wire.Uint(append(wire.Uint(b, q.VHostID), q.flags()), q.FormerPolicies)
 	for _, revision := range q.SettingsSince {
 		b = wire.Uint(b, revision)
 	}
 	return wire.List(wire.List(wire.List(wire.List(b, q.Desired), q.InitialMembers), q.Leaving), q.InitialRuns), err
+}
+
+// A record's flags share one byte. Cluster version 2 has only the first.
+const (
+	flagRenamed = 1 << iota
+	flagHidesAttempts
+)
+
+func (q *Queue) flags() (flags byte) {
+	if q.Renamed {
+		flags |= flagRenamed
+	}
+	if q.HidesAttempts {
+		flags |= flagHidesAttempts
+	}
+	return flags
+}
+
+func (q *Queue) setFlags(flags byte) {
+	q.Renamed, q.HidesAttempts = flags&flagRenamed != 0, flags&flagHidesAttempts != 0
 }
 
 // UnmarshalBinary reverses MarshalBinary.
@@ -147,7 +167,9 @@ func (q *Queue) read(r *wire.Reader) {
 	q.Policy, q.OperatorPolicy, q.Copies = r.Text(), r.Text(), int(r.Int())
 	q.Revision, q.Generation, q.Settled, q.Deleters = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	q.Recovery = Recovery{r.Uint(), r.Uint(), ident.Node(r.Uint()), r.Uint()}
-	q.VHostID, q.Renamed, q.FormerPolicies = r.Uint(), r.Bool(), r.Uint()
+	q.VHostID = r.Uint()
+	q.setFlags(r.Byte())
+	q.FormerPolicies = r.Uint()
 	for i := range q.SettingsSince {
 		q.SettingsSince[i] = r.Uint()
 	}

@@ -81,3 +81,28 @@ func TestAVHostsSettingsOutliveASnapshotAndANewDescription(t *testing.T) {
 		t.Error("a new vhost of the same name has inherited the limit")
 	}
 }
+
+func TestWhatAnUpgradeMeansForConsumers(t *testing.T) {
+	f := newOlderFixture(t)
+	declare := func(name string, args map[string]any) {
+		c := untyped(name)
+		c.Args = args
+		f.ok(c)
+	}
+	record := func(name string) *Queue { return f.Lookup(Name{"/", name}) }
+	declare("ledger", map[string]any{"x-queue-type": "quorum", "x-single-active-consumer": true})
+	declare("old", map[string]any{"x-single-active-consumer": true})
+	if record("ledger").Settings.ActiveYields {
+		t.Error("a queue has a setting that the older release cannot read")
+	}
+	f.raise()
+	declare("new", nil)
+	f.ok(ApplyPolicies{VHost: "/", Matches: []Matched{{Group: record("ledger").Group}}})
+	f.State = must(Restore(f.Snapshot()))
+	if !record("ledger").Settings.ActiveYields || record("old").Settings.ActiveYields {
+		t.Error("only the quorum queue's consumer must yield")
+	}
+	if !record("old").ShowsAttempts() || record("new").ShowsAttempts() {
+		t.Error("only the older untyped queue must show attempts")
+	}
+}

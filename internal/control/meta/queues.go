@@ -164,6 +164,7 @@ func (s *State) addQueue(v *vhost, c DeclareQueue, order queue.Order) *Queue {
 	q := c.record()
 	q.Settings.Order, q.VHostID = order, s.VHostIDs[c.VHost]
 	q.takeUp(s.Resolve(c))
+	s.takeUpThird(&q)
 	s.noteNewName(v, c.VHost, c.Name)
 	// The initial members start with their placement carried out.
 	q.Group, q.Generation, q.Settled, q.Desired, q.InitialMembers = s.Groups.issue(s.leap), 1, 1, c.InitialMembers, c.InitialMembers

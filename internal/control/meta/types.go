@@ -150,6 +150,9 @@ type Queue struct {
 	VHostID uint64
 	// Renamed says that it was readmitted under a name, or in a vhost, that its applications do not know.
 	Renamed bool
+	// HidesAttempts says that it was declared under version.Third and stayed untyped. Most likely its application expects RabbitMQ's
+	// default, a classic queue, so it adds x-delivery-count only while it has a delivery limit. Older untyped queues always do.
+	HidesAttempts bool
 }
 
 // MayHaveHad reports whether a policy of this name may be, or ever have been, in the queue's Match. Names can share a bit, so only a no is certain.

@@ -82,6 +82,9 @@ func (c Raise) apply(s *State) (Result, *Error) {
 	if c.To != s.Upgrade.Target || c.To == s.Upgrade.Active || slices.ContainsFunc(s.nodes, isUnready) {
 		return Result{}, nil
 	}
+	if s.Upgrade.Active < version.Third && c.To >= version.Third {
+		s.letActiveConsumersYield()
+	}
 	s.Upgrade.Active, s.changes.Cluster = c.To, true
 	return Result{Changed: true}, nil
 }

@@ -63,6 +63,8 @@ type Delivery struct {
 	quarantinedFrom string
 	// These are the values of latestHeader, bccHeader and undoneHeader, or nil.
 	latest, bcc, undone any
+	// isCounted says that x-delivery-count has been added to Message.
+	isCounted bool
 }
 
 // Lease says until when a delivery may be written unflagged.

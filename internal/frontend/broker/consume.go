@@ -240,30 +240,9 @@ func (ch *Channel) reportCancelled() {
 
 // handOver gives a delivery its tag, and its message the form that clients see.
 func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, noAck bool) Delivery {
-	attempts := int(d.Attempts)
-	if isClassic := q.Temporary() || q.AutoDelete; isClassic {
-		attempts = 0
-	}
-	out := asDelivered(d.Payload, attempts)
+	out := asDelivered(q, d.Payload, int(d.Attempts))
 	out.Tag, out.Redelivered, out.Lease = ch.ledger.add(d, con, noAck), d.Redelivered, d.Lease()
 	return out
-}
-
-func asDelivered(payload []byte, attempts int) Delivery {
-	from, stored := amqp.Message(payload).CutQuarantine()
-	m := withoutTrail(stored)
-	var latest, bcc, undone any
-	if len(m) < len(stored) {
-		latest, _ = stored.Header().Field(latestHeader)
-		bcc, _ = stored.Header().Field(bccHeader)
-		undone, _ = stored.Header().Field(undoneHeader)
-	}
-	if attempts > 0 {
-		if h := m.Header().WithField("x-delivery-count", int64(attempts)); len(h) <= amqp.HeaderBytesMax {
-			m = m.WithHeader(h)
-		}
-	}
-	return Delivery{Message: m, quarantinedFrom: string(from), latest: latest, bcc: bcc, undone: undone}
 }
 
 // Get is basic.get. It answers with nil if the queue is empty.

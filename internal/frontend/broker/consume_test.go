@@ -22,7 +22,7 @@ func (a *app) fill(name string, args amqp.Table, bodies ...string) {
 func TestPrefetchAndSettling(t *testing.T) {
 	r := newRig(t)
 	a := r.connect(1)
-	a.fill("q", nil, "1", "2", "3", "4")
+	a.fill("q", amqp.Table{"x-queue-type": "quorum"}, "1", "2", "3", "4")
 	a.do(func(done func(*amqp.Error)) { a.Qos(3, 0, false, done) })
 	a.ok(a.consume(Consume{Queue: "q"}))
 	r.settle()

@@ -57,6 +57,7 @@ const fieldSteps = 25
 type courier struct {
 	b            *Broker
 	vhost, queue string
+	isQuorum     bool
 	// delayedExchange is set if the queue is that exchange's own. Its letters are then messages that are due.
 	delayedExchange string
 	delayQueue      ident.Group
@@ -76,7 +77,7 @@ type courier struct {
 
 // Courier returns what carries the dead letters of q.
 func (b *Broker) Courier(q *meta.Queue) deadletter.Courier {
-	c := &courier{b: b, vhost: q.VHost, queue: q.Name, memory: b.brakes.memory.Holder(q.VHost)}
+	c := &courier{b: b, vhost: q.VHost, queue: q.Name, isQuorum: q.IsDeclaredQuorum(), memory: b.brakes.memory.Holder(q.VHost)}
 	if c.brake = b.newBrake(q.VHost, c.pump); q.Delays() {
 		c.delayedExchange, c.delayQueue = q.Settings.DeadLetterExchange, q.Group
 	}
@@ -100,6 +101,7 @@ func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte, 
 		} else {
 			p, _ := amqp.Message(payload).Properties() // The header was checked when the message came in.
 			c.brake.noteWork(fieldSteps * countValues(p.Headers))
+			c.countRejection(&p, why)
 			m = deadLetter(payload, p, c.queue, s, why, c.b.loop.Wall())
 		}
 		m.Terms, m.FreedBytes = termsOf(amqp.Message(m.Payload).Header()), len(payload)
@@ -380,7 +382,10 @@ func extendTrail(headers amqp.Table, from string, why queue.Reason) (avoid []str
 
 func withoutTrail(m amqp.Message) amqp.Message {
 	if h := m.Header(); bytes.Contains(h, []byte(trailHeader)) {
-		return m.WithHeader(h.WithoutField(trailHeader).WithoutField(copiesHeader).WithoutField(bccHeader).WithoutField(latestHeader).WithoutField(undoneHeader))
+		for _, name := range [...]string{trailHeader, copiesHeader, bccHeader, latestHeader, undoneHeader, rejectionsHeader} {
+			h = h.WithoutField(name)
+		}
+		return m.WithHeader(h)
 	}
 	return m
 }

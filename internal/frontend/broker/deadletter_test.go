@@ -224,7 +224,7 @@ func TestQuarantineShowsALetterOnlyToThoseWhoMayReadItsSource(t *testing.T) {
 	clerk := r.connectAs(1, "clerk")
 	wantStrings(t, "the first letter", bodies([]Delivery{*clerk.mustGet(meta.QuarantineQueue, true)}), "public")
 	const refused = "403 ACCESS_REFUSED - read access to queue 'secret' in vhost '/' refused for user 'clerk'"
-	wantRefusal(t, refusal(clerk.Show(amqp.NewMessage("", "", nil, nil).Quarantined("secret"), 0)), refused)
+	wantRefusal(t, refusal(clerk.Show(r.record(meta.QuarantineQueue), amqp.NewMessage("", "", nil, nil).Quarantined("secret"), 0)), refused)
 	for _, noAck := range []bool{false, true} {
 		wantRefusal(t, refusal(clerk.get(meta.QuarantineQueue, noAck)), refused)
 		clerk.Close(nil)

@@ -27,16 +27,16 @@ func (c *Conn) mayPurge(q *meta.Queue) *amqp.Error {
 	return c.may(auth.Configure, aQueue, q.Name)
 }
 
-// MayRead checks that the user could get a queue's messages, and answers with the queue's name.
-func (ch *Channel) MayRead(name string, done func(string, *amqp.Error)) {
-	operate(ch, done, func(done answer[string]) {
-		ch.useQueue(name, auth.Read, done.refuse, func(q *meta.Queue, _ func(error)) { done(q.Name, nil) })
+// MayRead checks that the user could get a queue's messages, and answers with the queue's record.
+func (ch *Channel) MayRead(name string, done func(*meta.Queue, *amqp.Error)) {
+	operate(ch, done, func(done answer[*meta.Queue]) {
+		ch.useQueue(name, auth.Read, done.refuse, func(q *meta.Queue, _ func(error)) { done(q, nil) })
 	})
 }
 
 // Show gives a message that was browsed the form that a consumer would see, if the user may see it.
-func (ch *Channel) Show(payload []byte, attempts int) (Delivery, *amqp.Error) {
-	d := asDelivered(payload, attempts)
+func (ch *Channel) Show(q *meta.Queue, payload []byte, attempts int) (Delivery, *amqp.Error) {
+	d := asDelivered(q, payload, attempts)
 	return d, ch.conn.maySee(d)
 }
 
@@ -145,7 +145,7 @@ func (f confirmFunc) Confirm(_ uint64, err error) { f(err) }
 // beforeDeath gives a letter the exchange, routing key and expiration that it had in a queue, so
 // that it is treated there as it was the last time. Its deaths stay on record.
 func beforeDeath(d *Delivery, from string) amqp.Message {
-	m := d.Message
+	m := d.uncounted()
 	if d.bcc != nil { // They may be all that routes it if it dies again.
 		if h := m.Header().WithField(bccHeader, d.bcc); len(h) <= amqp.HeaderBytesMax {
 			m = m.WithHeader(h)

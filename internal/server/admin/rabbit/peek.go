@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
 	"github.com/drover-mq/drover/internal/server/admin/ask"
@@ -34,11 +35,11 @@ func (a *API) peek(r *http.Request) (any, error) {
 	}
 	messages := []Message{}
 	err := a.onChannel(r, func(ch *ask.Channel) error {
-		name, err := readableQueue(r, ch)
+		q, err := readableRecord(r, ch)
 		if err != nil {
 			return err
 		}
-		found, err := a.browse(r, name, queuehost.BrowseQuery{
+		found, err := a.browse(r, q.Name, queuehost.BrowseQuery{
 			Count: min(g.Count, getMessagesMax), BodyBytesMax: min(cmp.Or(g.Truncate, peekBodyBytes), getBytesMax),
 		})
 		if err != nil {
@@ -46,7 +47,7 @@ func (a *API) peek(r *http.Request) (any, error) {
 		}
 		for i, m := range found.Messages {
 			d, err := ask.Call(ch, func(ch *broker.Channel, done func(broker.Delivery, *amqp.Error)) {
-				done(ch.Show(m.Payload, m.Attempts))
+				done(ch.Show(q, m.Payload, m.Attempts))
 			})
 			if err != nil {
 				return err
@@ -61,10 +62,18 @@ func (a *API) peek(r *http.Request) (any, error) {
 
 // readableQueue returns the name of the path's queue, if the user may get its messages.
 func readableQueue(r *http.Request, ch *ask.Channel) (string, error) {
-	if err := checkNotDelayed(r); err != nil {
+	q, err := readableRecord(r, ch)
+	if err != nil {
 		return "", err
 	}
-	return ask.Call(ch, func(ch *broker.Channel, done func(string, *amqp.Error)) { ch.MayRead(part(r, "name"), done) })
+	return q.Name, nil
+}
+
+func readableRecord(r *http.Request, ch *ask.Channel) (*meta.Queue, error) {
+	if err := checkNotDelayed(r); err != nil {
+		return nil, err
+	}
+	return ask.Call(ch, func(ch *broker.Channel, done func(*meta.Queue, *amqp.Error)) { ch.MayRead(part(r, "name"), done) })
 }
 
 // browse asks whichever node leads a queue of the path's vhost.

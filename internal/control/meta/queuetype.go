@@ -1,0 +1,36 @@
+package meta
+
+import (
+	"github.com/drover-mq/drover/internal/base/version"
+)
+
+// IsDeclaredQuorum reports whether the queue's arguments make it a quorum queue.
+func (q *Queue) IsDeclaredQuorum() bool { return declaration(q).IsDeclaredQuorum() }
+
+// ShowsAttempts reports whether the queue's redeliveries have the header x-delivery-count.
+func (q *Queue) ShowsAttempts() bool {
+	if declaration(q).IsUntyped() {
+		return !q.HidesAttempts || q.Settings.DeliveryLimit.Set
+	}
+	return q.IsDeclaredQuorum()
+}
+
+// takeUpThird gives a new queue what its type means since version.Third.
+func (s *State) takeUpThird(q *Queue) {
+	if s.Upgrade.Active >= version.Third {
+		q.HidesAttempts, q.Settings.ActiveYields = declaration(q).IsUntyped(), q.mayYield()
+	}
+}
+
+func (q *Queue) mayYield() bool { return q.Settings.SingleActiveConsumer && q.IsDeclaredQuorum() }
+
+// letActiveConsumersYield follows the raise to version.Third. It is for the queues that exist then.
+func (s *State) letActiveConsumersYield() {
+	for _, old := range s.Records() {
+		if old.mayYield() {
+			q := *old
+			q.Settings.ActiveYields = true
+			s.putQueue(q)
+		}
+	}
+}

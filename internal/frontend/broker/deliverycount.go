@@ -1,0 +1,64 @@
+package broker
+
+import (
+	"math"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// The header x-delivery-count follows RabbitMQ 4.2. A classic queue never adds it. A quorum queue shows how often the message
+// has been given back to it. Until that has happened, it shows how often quorum queues have dead-lettered the message as
+// rejected, so the count grows in a retry loop. Only the former counts towards a delivery limit.
+const deliveryCountHeader = "x-delivery-count"
+
+// rejectionsHeader keeps the latter count. Clients never see it. Only version.Third writes it, since an older node would pass it on.
+const rejectionsHeader = trailHeader + "-rejections"
+
+// countRejection precedes the readdressing of a letter.
+func (c *courier) countRejection(p *amqp.Properties, why queue.Reason) {
+	if why != queue.Rejected || !c.isQuorum || c.b.version() < version.Third {
+		return
+	}
+	if p.Headers == nil {
+		p.Headers = amqp.Table{}
+	}
+	p.Headers[rejectionsHeader] = countOfRejections(p.Headers[rejectionsHeader]) + 1
+}
+
+// countOfRejections reads the value of rejectionsHeader, which a client may have written.
+func countOfRejections(v any) int64 {
+	count, _ := amqp.Int(v)
+	return min(max(count, 0), math.MaxInt32)
+}
+
+// asDelivered gives a message of q, which has been given back so many times, the form that clients see.
+func asDelivered(q *meta.Queue, payload []byte, attempts int) Delivery {
+	from, stored := amqp.Message(payload).CutQuarantine()
+	d, count := Delivery{Message: withoutTrail(stored), quarantinedFrom: string(from)}, int64(attempts)
+	if len(d.Message) < len(stored) {
+		d.latest, _ = stored.Header().Field(latestHeader)
+		d.bcc, _ = stored.Header().Field(bccHeader)
+		d.undone, _ = stored.Header().Field(undoneHeader)
+		if count == 0 && q.IsDeclaredQuorum() {
+			rejections, _ := stored.Header().Field(rejectionsHeader)
+			count = countOfRejections(rejections)
+		}
+	}
+	if count > 0 && q.ShowsAttempts() {
+		if h := d.Message.Header().WithField(deliveryCountHeader, count); len(h) <= amqp.HeaderBytesMax {
+			d.Message, d.isCounted = d.Message.WithHeader(h), true
+		}
+	}
+	return d
+}
+
+// uncounted is the message without the count that asDelivered has added.
+func (d *Delivery) uncounted() amqp.Message {
+	if !d.isCounted {
+		return d.Message
+	}
+	return d.Message.WithHeader(d.Message.Header().WithoutField(deliveryCountHeader))
+}

@@ -31,7 +31,7 @@ func build(ctx context.Context, jobs []*job, scratch string) (binaries, error) {
 	if err != nil {
 		return b, fmt.Errorf("go env: %w", err)
 	}
-	faults := filepath.Join(b.dir, "drover-faults")
+	faults := filepath.Join(b.dir, "drover") // Tests put its directory on the PATH.
 	b.env = append(os.Environ(), "CGO_ENABLED=0", "GOFLAGS="+strings.TrimSpace(string(flags))+" -trimpath -buildvcs=false", built.FaultsVariable+"="+faults)
 
 	steps := [][]string{{"go", "build", "-tags", "faults", "-o", faults, "./cmd/drover"}, {"go", "build", "-o", os.DevNull, "./cmd/drover"}}

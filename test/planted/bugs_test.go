@@ -117,6 +117,36 @@ var bugs = []bug{
 		},
 	},
 	{
+		name: "an ack passes the publishes before it",
+		file: "internal/frontend/broker/settle.go",
+		old:  "case s.outcome == queue.Return || st.isOpen():",
+		new:  "case true:",
+		caughtBy: []catcher{
+			{"test/sim", "TestWorkers", `job \d+ is in neither queue`},
+			{"test/sim", "TestAWorkerLosesNoJobWhenItsNodeCrashes", `job \d+ is in neither queue`},
+			{"test/sim", "TestAWorkerLosesNoJobOnAFullDiskWhenItsNodeRestarts", `the worker has taken every job`},
+		},
+	},
+	{
+		name: "an ack counts when its client has gone",
+		file: "internal/frontend/broker/settle.go",
+		old:  "ch.ledger.settle(w.entry, undo)",
+		new:  "_ = undo; ch.ledger.settle(w.entry, w.outcome)",
+		caughtBy: []catcher{
+			{"internal/frontend/broker", "TestJobsComeBackFreeOfChargeIfTheirWorkerGoesInAnOutage", `in: got \[\]`},
+		},
+	},
+	{
+		name: "an unconfirmed publish is given up",
+		file: "internal/frontend/broker/publisher.go",
+		old:  "return p.unconfirmed && pb.client.isConnected()",
+		new:  "return false",
+		caughtBy: []catcher{
+			{"test/sim", "TestAWorkerLosesNoJobWhileTheQueueOfItsResultsIsOut", `the worker's channel was closed`},
+			{"test/sim", "TestAWorkerLosesNoJobWithoutTheMetadata", `the worker's channel was closed`},
+		},
+	},
+	{
 		name: "erase without proof",
 		file: "internal/control/steward/steward.go",
 		old:  "s.follow(w, g)",

@@ -147,6 +147,10 @@ type consumer struct {
 	workMax   time.Duration // how long a message takes
 	// One message in so many is requeued, or rejected. Zero means none.
 	requeues, rejects int
+	// pipeline is set for a worker, which publishes a result before each ack.
+	pipeline *pipeline
+	// steady says that it never hangs up by choice.
+	steady bool
 
 	connection *connection
 	stopped    bool
@@ -191,6 +195,9 @@ func (o *consumer) connect() {
 		c.tell("%s: consumer %d connects to %s", q.Name, s.index, k.node.name)
 		q.Consumers = append(q.Consumers, history.Consumer{Node: k.node.name, Started: c.Now(), Window: window, Shared: o.shared})
 		k.onDelivery, k.onUnheard, k.onEnd = s.receive, s.overhear, s.end
+		if o.pipeline != nil {
+			o.pipeline.takeUp(k)
+		}
 		if o.gets {
 			s.get()
 			return
@@ -328,13 +335,15 @@ func (s *subscription) settle() {
 		outcome = broker.Reject
 		s.noteRejection(d.Message)
 	default:
-		q.fates[d.Message].acked = true
+		if q.fates[d.Message].acked = true; s.pipeline != nil {
+			s.pipeline.publishResult(s.connection, d.Message)
+		}
 	}
 	if !s.autoAck {
 		s.send(func(ch *broker.Channel) { ch.Settle(h.tag, false, outcome) })
 	}
 	switch {
-	case !c.healed && c.oneIn(60):
+	case !c.healed && !s.steady && c.oneIn(60):
 		s.close()
 	case s.gets:
 		s.get()

@@ -20,6 +20,8 @@ type connection struct {
 	vanished bool
 	// toleratesNotFound is for a client whose queue another may delete.
 	toleratesNotFound bool
+	// toleratesDrops is for one that publishes without confirms, and so may have its channel closed for a publish.
+	toleratesDrops bool
 
 	onPublished func(tag uint64, saved bool)
 	onDelivery  func(broker.Delivery)
@@ -102,7 +104,7 @@ func (k *connection) ok(err *amqp.Error) bool {
 	if err != nil && !k.closed {
 		k.c.tell("a client of %s is refused: %v", k.node.name, err)
 		k.c.counts["refusals"]++
-		expected := err.Code == amqp.InternalError || err.Code == amqp.NotFound && k.toleratesNotFound
+		expected := err.Code == amqp.InternalError || err.Code == amqp.NotFound && k.toleratesNotFound || err.Code == amqp.PreconditionFailed && k.toleratesDrops
 		if !expected {
 			k.c.failf("a client of %s was refused: %v", k.node.name, err)
 		}

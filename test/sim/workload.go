@@ -20,6 +20,7 @@ type workload struct {
 	messages   []message
 	publishers []*publisher
 	consumers  []*consumer
+	pipelines  []*pipeline
 	// atHeal start the clients of queues that are left alone until then.
 	atHeal []func()
 	// copiesAsked has the queues whose declaration names a number of copies.
@@ -324,6 +325,11 @@ func (c *cluster) unfinished() string {
 			if s, _ := c.leader(record.Group).Queues.Stats(record.Group); s.Ready+s.Unacked+s.Dead > 0 {
 				return fmt.Sprintf("%s is not empty: %+v", q.Name, s)
 			}
+		}
+	}
+	for _, p := range c.pipelines {
+		if why := p.unfinished(); why != "" {
+			return why
 		}
 	}
 	if c.busy > 0 {

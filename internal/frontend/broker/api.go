@@ -24,7 +24,7 @@ type Sink interface {
 	Cancelled(consumerTag string)
 	// Ping calls answered, on the loop, if the client shows after this call that it is still connected.
 	Ping(answered func())
-	// Failed reports a refused Publish or Settle, or a consumer's timeout. The
+	// Failed reports a refused or dropped Publish, a refused Settle, or a consumer's timeout. The
 	// channel takes no more work, and the caller must Close it.
 	Failed(err *amqp.Error)
 }
@@ -33,6 +33,13 @@ type Sink interface {
 type Lagger interface {
 	// Lags reports whether an acknowledgement may have been waiting for a while, through no fault of the client's.
 	Lags() bool
+}
+
+// A Writer is a Sink that writes to its client some time after it is called. Any other tells its client at once.
+type Writer interface {
+	// AfterWriting calls done, on the loop, once all returns and nacks so far have been written, or cannot be.
+	// It need not do so if the connection ends.
+	AfterWriting(done func(written bool))
 }
 
 // A Mourner is a Sink that tells an outage from a refusal that the application has asked for.

@@ -19,7 +19,7 @@
 // again. An exchange is only used under a lease. "No such thing" is believed
 // only from a lookup that began after the request arrived. When neither the
 // metadata nor the queue can answer, a publish is nacked and any other
-// operation fails with 541, as in RabbitMQ.
+// operation fails with 541, as in RabbitMQ. A publish without confirms waits instead.
 //
 // # Differences from RabbitMQ
 //

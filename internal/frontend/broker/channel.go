@@ -57,12 +57,14 @@ type Channel struct {
 	lastQueue string
 	replyBox  *replyBox // for direct reply-to
 	tx        *transaction
-	postponed *postponement
+	settling  settling
 }
 
 type step struct {
 	operation bool // otherwise a publish
-	run       func()
+	// lastReject is that of settling when an operation was called.
+	lastReject uint64
+	run        func()
 }
 
 // OpenChannel opens a channel. sink may be nil if it never publishes or consumes.
@@ -104,7 +106,7 @@ func operate[T any](ch *Channel, done answer[T], run func(answer[T])) {
 	}
 	ch.waitingOperations++
 	askedAt := ch.b.loop.Now()
-	ch.steps = append(ch.steps, step{operation: true, run: func() {
+	ch.steps = append(ch.steps, step{operation: true, lastReject: ch.settling.lastReject, run: func() {
 		ch.waitingOperations--
 		if ch.err != nil {
 			done.refuse(ch.err)
@@ -151,21 +153,26 @@ func (ch *Channel) restAfterPass(items int, done func()) {
 	ch.b.loop.After(time.Duration(items)*passRest, done)
 }
 
+// mustWait reports whether a step is an operation with publishes or rejects still ahead of it.
+func (ch *Channel) mustWait(s *step) bool {
+	return s.operation && (ch.publisher.resolving() || ch.err == nil && ch.settling.holdsThrough(s.lastReject))
+}
+
 // advance runs the steps whose turn has come.
 func (ch *Channel) advance() {
 	if ch.advancing {
 		return
 	}
 	ch.advancing = true
-	for len(ch.steps) > 0 && !ch.busy && !(ch.steps[0].operation && ch.publisher.resolving()) && ch.conn.mayCheck() {
+	for len(ch.steps) > 0 && !ch.busy && !ch.mustWait(&ch.steps[0]) && ch.conn.mayCheck() {
 		run := ch.steps[0].run
 		ch.steps[0] = step{}
 		ch.steps = ch.steps[1:]
 		run()
-		ch.reviewPostponement()
+		ch.reviewSettlements()
 	}
 	ch.advancing = false
-	if ch.closed.begun && !ch.closed.ended && !ch.busy && len(ch.steps) == 0 && ch.publisher.unanswered == 0 {
+	if ch.closed.begun && !ch.closed.ended && !ch.busy && len(ch.steps) == 0 && ch.publisher.unanswered == 0 && len(ch.settling.waiting) == 0 {
 		ch.releaseAdmission()
 		ch.closed.end()
 		ch.conn.channelFinished(ch)
@@ -176,7 +183,7 @@ func (ch *Channel) advance() {
 func (ch *Channel) fail(err *amqp.Error) {
 	if ch.err == nil {
 		ch.err = err
-		if !ch.closed.begun {
+		if ch.isHeard() {
 			ch.sink.Failed(err)
 		}
 	}
@@ -184,16 +191,17 @@ func (ch *Channel) fail(err *amqp.Error) {
 
 // Close ends the consumers and returns unacknowledged messages to their
 // queues. Earlier publishes still go ahead. done, which may be nil, is called
-// when they have been answered, or after a few seconds.
+// when they have been answered, or after a few seconds. If acks are waiting
+// for those publishes, done waits for the acks without a limit.
 func (ch *Channel) Close(done func()) {
-	if p := ch.postponed; p != nil && done != nil && ch.err == nil {
-		ch.pauseConsumers()
-		p.closes = append(p.closes, done)
-		return
+	if st := &ch.settling; done != nil && len(st.waiting) > 0 && st.grace == nil {
+		st.closers, done = append(st.closers, done), nil
+	} else {
+		ch.stopWaitingToClose()
 	}
 	if ch.closed.begin(ch.b, done) {
 		ch.releaseDeliveries()
 		ch.publisher.abandonIfHeld()
-		ch.advance()
 	}
+	ch.progressed()
 }

@@ -297,24 +297,21 @@ func (ch *Channel) Passed(tag uint64) {
 }
 
 // Settle is basic.ack, basic.nack and basic.reject. An unknown tag is a
-// Sink.Failed. It does not wait for the channel's operations.
+// Sink.Failed. It does not wait for the channel's operations, but an ack
+// or a reject takes effect only after the publishes before it: see settle.go.
 func (ch *Channel) Settle(tag uint64, multiple bool, o Outcome) {
 	if ch.err != nil || ch.closed.begun {
 		return
 	}
 	outcome := [...]queue.Outcome{Ack: queue.Ack, Requeue: queue.Requeue, Reject: queue.Reject, Return: queue.Return}[o]
 	known := ch.ledger.take(tag, multiple, func(e entry) {
-		switch {
-		case ch.tx != nil:
+		if ch.tx != nil {
 			ch.tx.settlements = append(ch.tx.settlements, settlement{e, outcome})
-		case o == Requeue:
-			ch.ledger.settle(ch.ledger.trade(e), outcome)
-		case ch.mayRefuse():
-			ch.postpone(settlement{e, outcome})
-		default:
-			ch.ledger.settle(e, outcome)
+		} else {
+			ch.settle(settlement{e, outcome})
 		}
 	})
+	ch.reviewSettlements()
 	if !known {
 		ch.fail(amqp.Errorf(amqp.PreconditionFailed, "unknown delivery tag %d", tag))
 	}
@@ -404,8 +401,8 @@ func (ch *Channel) releaseDeliveries() {
 	ch.pauseConsumers()
 	ch.unsettle()
 	left, lastSeen := leftQueues{}, ch.lastSeen()
-	if ch.postponed != nil { // Its end brings us back here.
-		ch.giveBackAllButPostponed(lastSeen)
+	if len(ch.settling.waiting) > 0 { // endSettling brings us back here.
+		ch.giveBackUnsettled(lastSeen)
 		return
 	}
 	maps.Copy(left, ch.ledger.requeuedTo)

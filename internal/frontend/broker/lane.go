@@ -29,6 +29,8 @@ type lane struct {
 	era      uint64        // the metadata's, when the name meant group
 	inflight int
 	sealed   bool // group has answered ErrGone
+	// inDoubt says that the next answer is for a letter that group may have taken before it was deleted.
+	inDoubt bool
 
 	waiting []*publish
 	looking bool
@@ -53,7 +55,7 @@ func (pb *publisher) enterLane(p *publish, name string) {
 		p.legs++
 		ln.send(p)
 		return
-	case p.seq <= pb.silentThrough:
+	case !pb.mayAskFor(p):
 		p.giveUp()
 	default:
 		p.legs++
@@ -99,11 +101,24 @@ func (ln *lane) wait(p *publish) {
 	ln.pb.inLanes++
 }
 
+// Keeps implements session.Keeper.
+func (ln *lane) Keeps(id uint64) bool { return ln.pb.Keeps(id) }
+
+// GoneInDoubt implements session.Doubter. Such a letter cannot be sent on to the name's next queue, which might repeat
+// it, so it is nacked. An unconfirmed one fails only if there is a next queue: a requester that has gone must not close its responder's channel.
+func (ln *lane) GoneInDoubt(uint64) { ln.inDoubt = true }
+
 // Confirm implements session.Confirmer.
 func (ln *lane) Confirm(id uint64, err error) {
 	pb := ln.pb
 	p := pb.b.publishes.all[id]
 	ln.inflight--
+	if ln.inDoubt && p.unconfirmed {
+		p.mayBeSaved = true
+	} else if ln.inDoubt {
+		err = session.ErrUnavailable
+	}
+	ln.inDoubt = false
 	if err == session.ErrGone {
 		ln.wait(p)
 		if !ln.sealed {
@@ -138,43 +153,52 @@ func (ln *lane) resolve() {
 		return
 	}
 	ln.looking = true
+	pb.askFor(ln.waiting[0], ln.lookUp)
+}
+
+func (ln *lane) lookUp() {
+	pb := ln.pb
 	asked := pb.lastSeq
 	pb.brake.memory.Force(lookupBytes)
 	pb.b.metadata.LookupFresh(pb.vhost, ln.name, func(q *meta.Queue, err error) {
 		pb.brake.memory.Give(lookupBytes)
 		if ln.looking = false; unanswered(err) {
-			pb.silentThrough, asked = pb.lastSeq, pb.lastSeq
+			pb.silentThrough = pb.lastSeq
 		}
 		ended := ln.resolved(q, err, asked)
 		ln.resolve()
 		for _, p := range ended {
-			if unanswered(err) {
-				p.giveUp()
-			}
 			pb.legEnded(p)
 		}
 		pb.pump()
 	})
 }
 
-// resolved sends the waiting letters if the lookup found a queue. If not, it
-// returns those that the lookup speaks for, which are those up to askedSeq.
+// resolved sends the waiting letters if the lookup found a queue, and returns those that have nowhere to go.
+// A lookup that found none speaks only for the letters up to askedSeq.
 func (ln *lane) resolved(q *meta.Queue, err error, askedSeq uint64) (ended []*publish) {
 	waiting := ln.waiting
+	ln.waiting = nil
+	ln.pb.inLanes -= len(waiting)
 	// Those that came back from a sealed queue joined at the end.
 	slices.SortFunc(waiting, func(a, b *publish) int { return cmp.Compare(a.seq, b.seq) })
 	// While a sealed queue's record is there, no other queue has the name.
-	if err == nil && !q.Abandoned && !(ln.sealed && q.Group == ln.group) {
+	found := err == nil && !q.Abandoned && !(ln.sealed && q.Group == ln.group)
+	if found {
 		ln.aim(q)
-		for _, p := range waiting {
-			ln.send(p)
-		}
-		ln.waiting = nil
-	} else if i := slices.IndexFunc(waiting, func(p *publish) bool { return p.seq > askedSeq }); i >= 0 {
-		ended, ln.waiting = waiting[:i], waiting[i:]
-	} else {
-		ended, ln.waiting = waiting, nil
 	}
-	ln.pb.inLanes -= len(waiting) - len(ln.waiting)
+	for _, p := range waiting {
+		switch {
+		case found && p.unconfirmed && p.mayBeSaved, unanswered(err) && !ln.pb.keeps(p):
+			p.giveUp()
+			ended = append(ended, p)
+		case found:
+			ln.send(p)
+		case unanswered(err) || p.seq > askedSeq:
+			ln.wait(p)
+		default:
+			ended = append(ended, p)
+		}
+	}
 	return ended
 }

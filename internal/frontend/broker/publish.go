@@ -16,37 +16,50 @@ import (
 // In a transaction, Published comes at once and TxCommit tells the result.
 // It checks user-id and expiration, and handles CC, BCC and direct reply-to.
 func (ch *Channel) Publish(m amqp.Message, mandatory bool, tag uint64) {
+	ch.publishInTurn(m, request{tag: tag, mandatory: mandatory})
+}
+
+// PublishUnconfirmed is Publish for a client that will not hear the answer, whose tag is 0. So the message is
+// not given up while its connection lasts, and the channel fails if it is not known to be saved after all.
+// If a queue refuses it, the channel fails only once an ack or a reject follows it.
+func (ch *Channel) PublishUnconfirmed(m amqp.Message, mandatory bool) {
+	ch.publishInTurn(m, request{mandatory: mandatory, unconfirmed: true})
+}
+
+func (ch *Channel) publishInTurn(m amqp.Message, r request) {
+	r.number, r.sizeBytes = ch.settling.addPublish(), len(m)
 	switch {
 	case ch.closed.begun:
-		ch.sink.Published(tag, len(m), false)
+		ch.sink.Published(r.tag, len(m), false)
 	case ch.busy || len(ch.steps) > 0 || !ch.conn.mayCheck():
-		ch.publishLater(m, mandatory, tag)
+		ch.publishLater(m, r)
 	default:
-		ch.publish(m, mandatory, tag)
+		ch.publish(m, r)
 	}
 }
 
-func (ch *Channel) publishLater(m amqp.Message, mandatory bool, tag uint64) {
-	ch.steps = append(ch.steps, step{run: func() { ch.publish(m, mandatory, tag) }})
+func (ch *Channel) publishLater(m amqp.Message, r request) {
+	ch.steps = append(ch.steps, step{run: func() { ch.publish(m, r) }})
 }
 
-func (ch *Channel) publish(m amqp.Message, mandatory bool, tag uint64) {
+func (ch *Channel) publish(m amqp.Message, r request) {
 	var l letter
 	err := ch.err
 	if err == nil {
 		l, err = ch.accept(m)
-		l.tag, l.sizeBytes, l.mandatory = tag, len(m), mandatory
+		l.request = r
 	}
 	if err == nil && ch.tx != nil {
 		err = ch.tx.hold(l, cmp.Or(ch.conn.b.opts.TxBytesMax, 64<<20))
 	}
 	switch {
 	case err != nil:
-		ch.publisher.noteRefused(ch.publisher.lastSeq + 1)
+		ch.settling.drop(r.number)
 		ch.fail(err)
-		ch.sink.Published(tag, len(m), false)
+		ch.sink.Published(r.tag, len(m), false)
 	case ch.tx != nil:
-		ch.sink.Published(tag, len(m), true)
+		ch.settling.resolve(r.number) // The commit keeps its acks behind it.
+		ch.sink.Published(r.tag, len(m), true)
 	default:
 		ch.publisher.publish(l)
 	}
@@ -163,11 +176,14 @@ func (ch *Channel) rejects(err *amqp.Error) { ch.fail(err) }
 
 // answered implements client.
 func (ch *Channel) answered(l letter, f fate) {
-	if f == unroutable && l.mandatory {
+	isSaved, isReturned := f != unsaved && f != givenUp, f == unroutable && l.mandatory
+	if isReturned {
 		ch.sink.Returned(withoutTrail(l.message))
 	}
-	isSaved := f != unsaved && f != givenUp
 	if l.committing {
+		if isReturned {
+			ch.resolveOnceTold(ch.settling.addPublish())
+		}
 		ch.tx.answered(ch, isSaved)
 		return
 	}
@@ -175,11 +191,24 @@ func (ch *Channel) answered(l letter, f fate) {
 		sink.GaveUp()
 	}
 	ch.sink.Published(l.tag, l.sizeBytes, isSaved)
+	switch {
+	case isSaved && !isReturned:
+		ch.settling.resolve(l.number)
+	case isReturned || !l.unconfirmed:
+		ch.resolveOnceTold(l.number)
+	default:
+		if ch.settling.drop(l.number); f == givenUp {
+			ch.failBlamelessly(errDropped)
+		}
+	}
 }
+
+// isConnected implements client.
+func (ch *Channel) isConnected() bool { return !ch.conn.closed.begun }
 
 // progressed implements client.
 func (ch *Channel) progressed() {
-	ch.reviewPostponement()
+	ch.reviewSettlements()
 	if len(ch.steps) > 0 || ch.closed.begun {
 		ch.advance()
 	}

@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -16,8 +15,11 @@ import (
 )
 
 // leaseWaitMax bounds a publish's wait for leases that each run out before the
-// last has come.
+// last has come. It does not apply to a publish that is kept.
 const leaseWaitMax = 30 * time.Second
+
+// askAgainAfter is the pause before a publish that is kept asks the metadata again, since that can fail at once.
+const askAgainAfter = 100 * time.Millisecond
 
 // A letter is a message with all that is needed to publish it.
 type letter struct {
@@ -31,10 +33,17 @@ type letter struct {
 	// only if the exchange is of the type topic, which is not known for certain until it is routed.
 	topicRefusal *amqp.Error
 
-	// These are for the client.
+	request
+}
+
+// A request is what the client needs in order to answer a letter.
+type request struct {
 	tag                   uint64
+	number                uint64 // at the channel's gate
 	sizeBytes             int
 	mandatory, committing bool
+	// unconfirmed says that nobody would hear a nack.
+	unconfirmed bool
 }
 
 // fate is what became of a letter.
@@ -62,6 +71,7 @@ type client interface {
 	held(reason string)
 	// abandoned reports whether it has stopped waiting for answers.
 	abandoned() bool
+	isConnected() bool
 }
 
 // A publisher sends letters to their queues, to each queue in the order given.
@@ -94,11 +104,8 @@ type publisher struct {
 	// exist. A later publish may follow a declare that the answer does not show.
 	missingThrough map[string]uint64
 	// silentThrough is the last publish that had arrived when the metadata failed to
-	// answer. A nack is always safe, so none up to it asks again, and waits do not add up.
+	// answer. A nack is always safe, so none up to it asks again unless it is kept, and waits do not add up.
 	silentThrough uint64
-	// uncheckedThrough is the last publish that joined the line without its exchange being known to take it.
-	// refusedAt is the first that was refused.
-	uncheckedThrough, refusedAt uint64
 
 	// For the walk that is under way.
 	keys    []string
@@ -119,14 +126,15 @@ type publish struct {
 	deadline time.Duration // for its leases
 	place    *place        // in the sequence, if it needs one
 
-	legs          int // queues that have yet to answer
-	chargedLegs   int // those of them that the brake counts
-	saved, failed bool
-	givenUp       bool // for want of an answer, or of room
-	mayBeSaved    bool // by a queue that has been deleted since
-	hasFallback   bool
-	storedBytes   int64 // what it adds to a vhost that has a limit on that
-	reservedBytes int64 // what it counts for there beyond that, if it may be dead-lettered
+	legs           int // queues that have yet to answer
+	chargedLegs    int // those of them that the brake counts
+	saved, failed  bool
+	givenUp        bool // for want of an answer, or of room
+	mayBeSaved     bool // by a queue that has been deleted since
+	hasFallback    bool
+	missedFallback bool
+	storedBytes    int64 // what it adds to a vhost that has a limit on that
+	reservedBytes  int64 // what it counts for there beyond that, if it may be dead-lettered
 }
 
 func (p *publish) giveUp() { p.failed, p.givenUp = true, true }
@@ -161,18 +169,26 @@ func (pool *publishPool) put(p *publish) {
 // resolving reports whether some letter has yet to be handed to its queues.
 func (pb *publisher) resolving() bool { return len(pb.line) > 0 || pb.inLanes > 0 }
 
-// mayRefuse reports whether a letter that waits may yet fail the channel. One in a full vhost could wait for ever, and does not count.
-func (pb *publisher) mayRefuse() bool {
-	return len(pb.line) > 0 && pb.line[0].seq <= pb.uncheckedThrough && !pb.heldForStorage
+// keeps reports whether p must outlast any outage, since its client could not be told to send it again.
+func (pb *publisher) keeps(p *publish) bool { return p.unconfirmed && pb.client.isConnected() }
+
+// Keeps implements session.Keeper.
+func (pb *publisher) Keeps(id uint64) bool { return pb.keeps(pb.b.publishes.all[id]) }
+
+// mayAskFor reports whether p may still wait for the metadata.
+func (pb *publisher) mayAskFor(p *publish) bool { return p.seq > pb.silentThrough || pb.keeps(p) }
+
+// askFor runs ask, after a pause if the metadata has failed to answer while p waited.
+func (pb *publisher) askFor(p *publish, ask func()) {
+	if p.seq > pb.silentThrough {
+		ask()
+	} else {
+		pb.b.loop.After(askAgainAfter, ask)
+	}
 }
 
 // halt fails p and all later letters.
-func (pb *publisher) halt(p *publish) {
-	p.failed, pb.halted = true, true
-	pb.noteRefused(p.seq)
-}
-
-func (pb *publisher) noteRefused(seq uint64) { pb.refusedAt = min(cmp.Or(pb.refusedAt, seq), seq) }
+func (pb *publisher) halt(p *publish) { p.failed, pb.halted = true, true }
 
 func (pb *publisher) publish(l letter) {
 	pb.lastSeq++
@@ -185,11 +201,6 @@ func (pb *publisher) publish(l letter) {
 	}
 	p.deadline = pb.b.loop.Now() + leaseWaitMax
 	pb.line = append(pb.line, p)
-	if exchange := l.message.Exchange(); len(exchange) > 0 {
-		if route, ok := pb.b.metadata.Leased(pb.vhost, view(exchange)); !ok || route.Exchange.Internal || route.Exchange.Unfinished || l.topicRefusal != nil {
-			pb.uncheckedThrough = p.seq
-		}
-	}
 	if len(pb.line) == 1 {
 		pb.pump()
 	}
@@ -210,8 +221,10 @@ func (pb *publisher) pump() {
 			if pb.wanted == "" {
 				break // a lane or the brake is in the way, and pumps when it has cleared
 			}
-			if pb.b.loop.Now() < max(p.deadline, pb.brake.releasedAt+leaseWaitMax) {
-				pb.lease(pb.wanted)
+			if pb.b.loop.Now() < max(p.deadline, pb.brake.releasedAt+leaseWaitMax) || pb.keeps(p) {
+				exchange := pb.wanted
+				pb.leasing = true
+				pb.askFor(p, func() { pb.lease(exchange) })
 				continue
 			}
 			p.giveUp()
@@ -228,7 +241,6 @@ func (pb *publisher) pump() {
 }
 
 func (pb *publisher) lease(exchange string) {
-	pb.leasing = true
 	asked := pb.lastSeq
 	pb.b.metadata.Lease(pb.vhost, exchange, func(_ *feed.Route, err error) {
 		if unanswered(err) {
@@ -399,10 +411,10 @@ func (pb *publisher) Find(name string) (x routing.Exchange, ok bool) {
 			return x, true
 		}
 	} else if pb.missingThrough[name] < p.seq {
-		if p.seq <= pb.silentThrough {
-			p.giveUp()
-		} else {
+		if pb.mayAskFor(p) {
 			pb.wanted = strings.Clone(name)
+		} else {
+			p.giveUp()
 		}
 		return x, false
 	}
@@ -428,14 +440,13 @@ func (pb *publisher) Confirm(id uint64, err error) {
 	case p.hasFallback:
 		// The binding went with the queue, so the message may belong to an alternate
 		// exchange, or to another queue of a hash exchange. It is too late to send it there in order.
-		p.failed = true
+		p.failed, p.missedFallback = true, true
 	}
 	pb.legEnded(p)
 	pb.client.progressed()
 }
 
 // GoneInDoubt implements session.Doubter. A message is confirmed whether it came before the deletion or after.
-// A lane cannot do the same, since its name may mean another queue by now.
 func (pb *publisher) GoneInDoubt(id uint64) { pb.b.publishes.all[id].mayBeSaved = true }
 
 func (pb *publisher) legEnded(p *publish) {
@@ -456,13 +467,13 @@ func (pb *publisher) legEnded(p *publish) {
 
 func (pb *publisher) answer(p *publish) {
 	l, f := p.letter, unroutable
-	if p.givenUp {
+	if p.givenUp || p.unconfirmed && p.missedFallback && !p.saved {
 		f = givenUp
 	} else if p.failed {
 		f = unsaved
 	} else if p.saved {
 		f = saved
-	} else if p.mayBeSaved && p.mandatory { // A return would say that no queue had it.
+	} else if p.mayBeSaved && p.mandatory && !p.unconfirmed { // A return would say that no queue had it.
 		f = unsaved
 	}
 	if p.storedBytes > 0 {

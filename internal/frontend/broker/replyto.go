@@ -161,6 +161,8 @@ func (b *Broker) sendReply(vhost, address string, m amqp.Message, done func(fate
 
 // sendReply makes a reply address one of p's destinations. Each is sent a copy at once,
 // so a message that names many fails when its copies have taken half of replyBytesMax.
+// Without confirms, a reply that its requester does not take counts as one for a requester that has gone.
+// Otherwise any requester could close its responder's channel, again and again.
 func (pb *publisher) sendReply(p *publish, address string) {
 	size := int64(len(p.message))
 	if int64(p.legs-1)*size >= replyBytesMax/2 { // One leg is dispatch's own.
@@ -171,7 +173,7 @@ func (pb *publisher) sendReply(p *publish, address string) {
 	pb.brake.memory.Force(size)
 	pb.b.sendReply(pb.vhost, address, p.message, func(f fate) {
 		pb.brake.memory.Give(size)
-		p.saved, p.failed = p.saved || f == saved, p.failed || f == unsaved
+		p.saved, p.failed = p.saved || f == saved, p.failed || f == unsaved && !p.unconfirmed
 		pb.legEnded(p)
 		pb.client.progressed()
 	})

@@ -48,6 +48,7 @@ type node struct {
 
 	delay     time.Duration // each way
 	cut       bool
+	gone      ident.Group // is said to have been deleted
 	requests  int
 	cache     map[string]*meta.Queue
 	routes    map[string]*feed.Route
@@ -211,7 +212,7 @@ func (r *rig) stored() (total meta.Stored) {
 }
 
 func (n *node) Locate(g ident.Group, done func([]ident.Node, bool)) {
-	n.loop.Post(func() { done([]ident.Node{n.r.nodes[0].mesh.Self()}, false) })
+	n.loop.Post(func() { done([]ident.Node{n.r.nodes[0].mesh.Self()}, g == n.gone) })
 }
 
 func (n *node) CheckSeal(_ ident.Group, _ uint64, done func(bool)) {

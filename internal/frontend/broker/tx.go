@@ -44,7 +44,7 @@ func (tx *transaction) hold(l letter, bytesMax int64) *amqp.Error {
 	if tx.sizeBytes += int64(len(l.message)+len(l.keysIn)) + letterBytes; tx.sizeBytes > bytesMax && len(tx.letters) > 0 {
 		return amqp.Errorf(amqp.PreconditionFailed, "a transaction may hold at most %d MiB under this node's --memory-limit (%w)", bytesMax>>20, health.TransactionBytes)
 	}
-	l.committing = true
+	l.committing, l.unconfirmed = true, false // The commit has an answer.
 	tx.letters = append(tx.letters, l)
 	return nil
 }
@@ -114,11 +114,9 @@ func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 					s.outcome = queue.Return
 				}
 				s.delivery.Committing(false)
-				if s.outcome == queue.Requeue { // Not before now, since a rollback could not undo it.
-					s.entry = ch.ledger.trade(s.entry)
-				}
-				ch.ledger.settle(s.entry, s.outcome)
+				ch.settle(s)
 			}
+			ch.reviewSettlements()
 			ch.b.awaitApplied(left, ch.b.withinCloseWait(func() { done(err) }))
 			ch.limiter.release()
 		}}

@@ -20,6 +20,7 @@ type (
 
 	brokerChannel interface {
 		Publish(m amqp.Message, mandatory bool, tag uint64)
+		PublishUnconfirmed(m amqp.Message, mandatory bool)
 		Settle(tag uint64, multiple bool, o broker.Outcome)
 		Passed(tag uint64)
 		Describe() broker.ChannelState

@@ -61,11 +61,7 @@ func (ch *channel) receive(e *event) {
 	if e.id == idChannelCloseOk { // The client has read all, and may consume again in its next frame.
 		ch.closeBroker()
 	}
-	// Acknowledgements may pass publishes that are held back: they are what frees
-	// the disk. Not so in a transaction, where the order decides what is committed,
-	// nor in an eviction, which drops those publishes: they may be the results of what is acknowledged.
-	first := len(ch.backlog) == 0 || e.isSettlement() && ch.backlogMethods == 0 && !ch.txMode && ch.conn.state != connEvicting
-	if first && ch.canRun(e) {
+	if len(ch.backlog) == 0 && ch.canRun(e) {
 		ch.run(e)
 		return
 	}
@@ -165,15 +161,15 @@ func (ch *channel) endTransaction() {
 }
 
 func (ch *channel) publish(e *event) {
-	var tag uint64 // 0 is not confirmed
-	if ch.confirmMode {
-		tag = ch.confirms.next()
-	}
 	ch.lastID = e.id
 	ch.conn.unanswered++
 	ch.conn.publishing++
 	ch.conn.server.opts.Latency.Observe(latency.Gateway, ch.conn.loop.Now()-e.readAt)
-	ch.broker.Publish(e.message, e.mandatory, tag)
+	if ch.confirmMode {
+		ch.broker.Publish(e.message, e.mandatory, ch.confirms.next())
+	} else {
+		ch.broker.PublishUnconfirmed(e.message, e.mandatory)
+	}
 }
 
 // Published implements broker.Sink.
@@ -210,8 +206,22 @@ func (ch *channel) Published(tag uint64, sizeBytes int, isSaved bool) {
 }
 
 // GaveUp implements broker.Mourner. A close that was waiting for that publish must not be answered as if it had been carried out.
+// Nor must the connection's, if it is too late to fail a channel that has no confirms.
 func (ch *channel) GaveUp() {
-	ch.conn.dropsWork = ch.conn.dropsWork || ch.conn.state == connLeaving
+	isUntold := ch.state >= channelLeaving && !ch.hasFailed && !ch.confirmMode && !ch.txMode
+	ch.conn.dropsWork = ch.conn.dropsWork || ch.conn.state == connLeaving || isUntold
+}
+
+// AfterWriting implements broker.Writer.
+func (ch *channel) AfterWriting(done func(written bool)) {
+	c := ch.conn
+	c.loop.Defer(func() { // The nacks of this turn then go together.
+		if c.flushConfirms(); ch.isOver() {
+			done(false)
+		} else {
+			c.push(output{kind: outMark, written: func() { done(true) }})
+		}
+	})
 }
 
 // failLeaving tells a client that has no confirms that its close has dropped a publish which a full vhost was holding.

@@ -18,7 +18,8 @@
 //
 // A channel runs one method at a time. While the broker works on one, the
 // channel's later events wait in its backlog, and other channels go on. Publishes
-// and acknowledgements do not make it wait.
+// and acknowledgements do not make it wait. While the connection is blocked, a publish
+// waits there too, with all that follows it on its channel.
 //
 // # Back-pressure
 //

@@ -76,7 +76,7 @@ func (e *encoding) addMethod(o *output) {
 		return
 	}
 	flagAt := at + amqp.RedeliveredOffset(e.bytes[at:])
-	e.starts = append(e.starts, start{flagAt, passed{o.passTo, o.tag}})
+	e.starts = append(e.starts, start{flagAt, passed{channel: o.passTo, tag: o.tag}})
 	if mayBeRepeated := o.lease.Holder != nil; mayBeRepeated && !o.redelivered {
 		e.unflagged = append(e.unflagged, unflagged{flagAt, o.lease})
 	}

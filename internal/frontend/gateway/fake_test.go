@@ -110,6 +110,10 @@ func (ch *fakeChannel) Publish(m amqp.Message, mandatory bool, tag uint64) {
 	}
 }
 
+func (ch *fakeChannel) PublishUnconfirmed(m amqp.Message, mandatory bool) {
+	ch.Publish(m, mandatory, 0)
+}
+
 func (ch *fakeChannel) Settle(tag uint64, multiple bool, o broker.Outcome) {
 	ch.record("settle", tag, multiple, o)
 }

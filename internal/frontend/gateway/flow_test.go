@@ -158,36 +158,86 @@ func TestDeliveriesPassBeforeTheirChannelCloses(t *testing.T) {
 	same(t, r.calls()[1:], []string{"passed 1", "close"})
 }
 
-func TestBlockedPublisherCanStillAcknowledge(t *testing.T) {
+// ackAroundAPublish sends acks before and behind a publish on a blocked connection, and one on a channel that only consumes.
+func (r *rig) ackAroundAPublish(c *raw) {
+	c.write(methods(1, &amqp.BasicAck{DeliveryTag: 6}), publish(1, "q", 1), methods(1, &amqp.BasicAck{DeliveryTag: 7}), methods(2, &amqp.BasicAck{DeliveryTag: 8}))
+	r.awaitCall("settle 8 false 0")
+	same(r.t, r.calls(), []string{"settle 6 false 0", "settle 8 false 0"})
+}
+
+func (r *rig) openWithTwoChannels() *raw {
+	c := r.open()
+	c.send(2, &amqp.ChannelOpen{})
+	c.expect(&amqp.ChannelOpenOk{})
+	return c
+}
+
+func TestOnABlockedConnectionOnlyTheAcksBehindAPublishWait(t *testing.T) {
 	r := newRig(t, Options{})
-	c, idle := r.open(), r.open()
+	c, idle := r.openWithTwoChannels(), r.open()
 	r.SetBlocked("low on disk")
-	c.write(publish(1, "q", 1), methods(1, &amqp.BasicAck{DeliveryTag: 7}))
+	r.ackAroundAPublish(c)
 	c.expect(&amqp.ConnectionBlocked{Reason: "low on disk"})
-	r.awaitCall("settle 7 false 0")
 	c.expectSilence()
 	r.SetBlocked("")
 	c.expect(&amqp.ConnectionUnblocked{}, &amqp.BasicAck{DeliveryTag: 1})
+	r.awaitCall("settle 7 false 0")
 	idle.expectSilence()
+}
+
+func TestABlockedConnectionThatEndsDropsTheAcksBehindItsPublishes(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.openWithTwoChannels()
+	r.SetBlocked("low on disk")
+	r.ackAroundAPublish(c)
+	check(t, c.Close())
+	r.awaitEmpty()
+	same(t, r.calls(), []string{"settle 6 false 0", "settle 8 false 0"})
+}
+
+func TestTheBrokerHearsWhenANackHasBeenWritten(t *testing.T) {
+	r := newRig(t, Options{})
+	c, written := r.open(), make(chan bool, 1)
+	nackAndAsk := func() {
+		ch := r.all()[0].channels[1]
+		ch.publish(&event{message: amqp.NewMessage("", "full", nil, nil)})
+		ch.conn.budget.add(itemBytes + int64(len(amqp.NewMessage("", "full", nil, nil))))
+		ch.AfterWriting(func(is bool) { written <- is })
+	}
+	var outbox *outbox
+	r.onLoop(func() { outbox = &r.all()[0].outbox })
+	outbox.writing.Lock() // as when the writer waits for the socket
+	r.onLoop(nackAndAsk)
+	c.expectSilence()
+	same(t, len(written), 0)
+	outbox.writing.Unlock()
+	c.expect(&amqp.BasicNack{DeliveryTag: 1})
+	same(t, <-written, true)
+
+	r.onLoop(func() {
+		nackAndAsk()
+		r.all()[0].channels[1].Failed(errMissing) // That leaves the nack out.
+	})
+	same(t, <-written, false)
 }
 
 func TestABlockedChannelBlocksItsOwnConnectionOnly(t *testing.T) {
 	r := newRig(t, Options{})
-	c := r.open()
+	c := r.openWithTwoChannels()
 	var sink broker.Sink
 	r.onLoop(func() { sink = r.all()[0].channels[1] })
 	other := r.open()
 
 	r.onLoop(func() { sink.Blocked("low on disk (node n3)") })
 	c.expect(&amqp.ConnectionBlocked{Reason: "low on disk (node n3)"})
-	c.write(publish(1, "q", 1), methods(1, &amqp.BasicAck{DeliveryTag: 7}))
-	r.awaitCall("settle 7 false 0")
+	r.ackAroundAPublish(c)
 	other.write(publish(1, "q", 1))
 	other.expect(&amqp.BasicAck{DeliveryTag: 1})
 	c.expectSilence()
 
 	r.onLoop(func() { sink.Blocked("") })
 	c.expect(&amqp.ConnectionUnblocked{}, &amqp.BasicAck{DeliveryTag: 1})
+	r.awaitCall("settle 7 false 0")
 }
 
 // The broker holds back what it has already, and the reader may take no more, so no later publish need come to tell the client.

@@ -27,8 +27,6 @@ type event struct {
 	outcome  broker.Outcome
 }
 
-func (e *event) isSettlement() bool { return e.message == nil && e.method == nil && e.err == nil }
-
 const (
 	// decodedBytesPerByte is about the most that a table grows by being decoded.
 	decodedBytesPerByte = 16

@@ -38,7 +38,8 @@ const (
 	outAck
 	outNack
 	outHeartbeat
-	outEnd // close the socket
+	outMark // nothing, but written is called
+	outEnd  // close the socket
 )
 
 // output is something to send. The writer encodes it, so nothing in it may change.
@@ -53,7 +54,8 @@ type output struct {
 	message     amqp.Message
 	lease       broker.Lease
 	// passTo is told that the delivery with this tag has been written.
-	passTo *channel
+	passTo  *channel
+	written func() // runs on the loop
 }
 
 func (o *output) costBytes() int64 {
@@ -176,10 +178,11 @@ func (o *outbox) take(last bool) *batch[output] {
 	return b
 }
 
-// passed says that a channel's deliveries up to a tag have been written.
+// passed says that a channel's deliveries up to a tag have been written, or else that a mark has been reached.
 type passed struct {
 	channel *channel
 	tag     uint64
+	written func()
 }
 
 // write sends outputs and heartbeats until the connection ends.
@@ -317,11 +320,14 @@ func (c *conn) writeOut(e *encoding, sentBytes int) (open bool) {
 
 type passedList []passed
 
-// passedIn counts and lists the deliveries among outputs that were written.
+// passedIn counts and lists the deliveries, and lists the marks, among outputs that were written.
 func (c *conn) passedIn(written []output) (list passedList) {
 	var delivered uint64
 	for i := range written {
 		o := &written[i]
+		if o.kind == outMark {
+			list = append(list, passed{written: o.written})
+		}
 		if o.passTo == nil {
 			continue
 		}
@@ -330,7 +336,7 @@ func (c *conn) passedIn(written []output) (list passedList) {
 		if last := len(list) - 1; last >= 0 && list[last].channel == o.passTo {
 			list[last].tag = o.tag
 		} else {
-			list = append(list, passed{o.passTo, o.tag})
+			list = append(list, passed{channel: o.passTo, tag: o.tag})
 		}
 	}
 	if delivered > 0 {
@@ -341,6 +347,10 @@ func (c *conn) passedIn(written []output) (list passedList) {
 
 func (list passedList) tell() {
 	for _, p := range list {
-		p.channel.passed(p.tag)
+		if p.written != nil {
+			p.written()
+		} else {
+			p.channel.passed(p.tag)
+		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 type alibi struct {
 	// lastSettle is at least the number of the last Settle.
 	lastSettle uint64
-	// committing has the deliveries that their clients have settled, in transactions whose commits are under way.
+	// committing has the deliveries that their clients have settled, and that wait for a commit or for earlier publishes.
 	committing map[uint64]*Consumer
 	// stopped has the Gets and cancelled consumers that hold deliveries.
 	stopped map[*Consumer]bool
@@ -24,7 +24,7 @@ type alibi struct {
 	freshAt, arrivedAt time.Duration
 }
 
-// Committing says whether the delivery's settlement waits only for a commit. Meanwhile it does not time out.
+// Committing says whether the delivery's settlement waits only for publishes to be saved. Meanwhile it does not time out.
 // The caller says false again before it settles the delivery.
 func (d Delivery) Committing(is bool) {
 	a := &d.consumer.session.alibi

@@ -45,7 +45,7 @@ func (q *Queue) session() *session {
 }
 
 // Confirmer hears, exactly once, what became of a publish: nil,
-// ErrUnavailable, ErrRejected, ErrNoRoom, ErrAbandoned or ErrGone. See also Waiter and Doubter.
+// ErrUnavailable, ErrRejected, ErrNoRoom, ErrAbandoned or ErrGone. See also Waiter, Doubter and Keeper.
 type Confirmer interface {
 	Confirm(tag uint64, err error)
 }
@@ -54,6 +54,17 @@ type Confirmer interface {
 type Doubter interface {
 	// GoneInDoubt says that the publish may have been applied, although ErrGone follows. Any other Confirmer gets ErrUnavailable.
 	GoneInDoubt(tag uint64)
+}
+
+// A Keeper is a Confirmer with publishes that must outlast an outage of any length.
+type Keeper interface {
+	// Keeps is asked each time that a publish would be given up for having waited too long.
+	Keeps(tag uint64) bool
+}
+
+func (p *pending) isKept() bool {
+	keeper, ok := p.confirmer.(Keeper)
+	return ok && keeper.Keeps(p.tag)
 }
 
 // Publish adds a message, and keeps payload until it answers. The caller

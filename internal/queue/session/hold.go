@@ -97,7 +97,7 @@ func (s *session) tell(p *pending, reason string) {
 func (s *session) poll() {
 	h, now := &s.hold, s.client.loop.Now()
 	if now-h.heardAt >= patience {
-		s.failHeld(ErrUnavailable, func(*pending) bool { return true })
+		s.failHeld(ErrUnavailable, func(p *pending) bool { return !p.isKept() })
 	}
 	s.failHeld(ErrNoRoom, func(p *pending) bool {
 		w, ok := p.confirmer.(Waiter)

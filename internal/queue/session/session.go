@@ -438,7 +438,7 @@ func (s *session) tick() {
 		return
 	}
 	if s.pending.len > 0 && now-s.progressAt >= patience {
-		s.giveUp(now, func(p *pending) bool { return now-p.at >= patience })
+		s.giveUp(now, func(p *pending) bool { return now-p.at >= patience && !p.isKept() })
 		s.sending.refund(s.sending.Held()) // What was sent is lost by now, or is on a disk.
 	}
 	if s.leaderless(now) {

@@ -65,7 +65,7 @@ func TestAnAckDoesNotPassARefusedPublishHoweverItsChannelEnds(t *testing.T) {
 	}
 }
 
-// The metadata is out of reach, so the ack of the first job waits for as long as it may. The fourth is on its way at the hang-up.
+// The metadata is out of reach, so the ack of the first job waits for as long as it may, and is then undone. The fourth is on its way at the hang-up.
 func TestAHangUpGivesBackAllButTheAcksThatWait(t *testing.T) {
 	r := newRig(t)
 	a, next := r.connect(1), r.connect(0)
@@ -80,16 +80,16 @@ func TestAHangUpGivesBackAllButTheAcksThatWait(t *testing.T) {
 		r.world.RunFor(10 * time.Microsecond)
 	}
 	a.conn.Close(nil)
-	r.world.RunFor(postponeMax / 4)
+	r.world.RunFor(hangUpGrace / 4)
 	if info := next.mustDeclare(QueueDeclare{Name: "in", Passive: true}); info.Messages != 3 {
 		t.Errorf("%d messages are ready", info.Messages)
 	}
 	next.Consume(Consume{Queue: "in"}, func(string, *amqp.Error) {})
-	r.world.RunFor(postponeMax)
+	r.world.RunFor(hangUpGrace)
 	wantStrings(t, "the first consumer's deliveries", bodies(a.deliveries), "1", "2", "3")
-	wantStrings(t, "deliveries", bodies(next.deliveries), "2*", "3*", "4")
-	r.world.RunFor(2 * postponeMax)
-	wantStrings(t, "deliveries", bodies(next.deliveries), "2*", "3*", "4")
+	wantStrings(t, "deliveries", bodies(next.deliveries), "1*", "2*", "3*", "4")
+	r.world.RunFor(2 * hangUpGrace)
+	wantStrings(t, "deliveries", bodies(next.deliveries), "1*", "2*", "3*", "4")
 	if info := next.mustDeclare(QueueDeclare{Name: "in", Passive: true}); info.Consumers != 1 {
 		t.Errorf("the queue has %d consumers", info.Consumers)
 	}
@@ -107,7 +107,7 @@ func TestAWorkerThatReconnectsDoesNotOvertakeItsUndoneAcks(t *testing.T) {
 				a.ok(a.consume(Consume{Queue: "in"}))
 				next.mustDeclare(QueueDeclare{Name: "in", Passive: true})
 				r.settle()
-				r.nodes[1].delay = postponeMax / 4
+				r.nodes[1].delay = hangUpGrace / 4
 				a.send("missing", "", "result")
 				a.Settle(a.deliveries[0].Tag, false, Ack)
 				a.conn.Close(nil)
@@ -118,7 +118,7 @@ func TestAWorkerThatReconnectsDoesNotOvertakeItsUndoneAcks(t *testing.T) {
 				} else {
 					next.Consume(Consume{Queue: "in"}, func(string, *amqp.Error) {})
 				}
-				r.world.RunFor(2 * postponeMax)
+				r.world.RunFor(2 * hangUpGrace)
 				wantStrings(t, "deliveries", bodies(next.deliveries), want...)
 			})
 		}
@@ -136,7 +136,7 @@ func TestAnAckIsUndoneIfItsClosedChannelNeverGetsToItsPublish(t *testing.T) {
 	a.send("missing", "", "result")
 	a.Settle(job.Tag, false, Ack)
 	a.conn.Close(nil)
-	r.world.RunFor(2 * postponeMax)
+	r.world.RunFor(2 * hangUpGrace)
 	r.wantQueue("in", "1*")
 }
 
@@ -148,26 +148,12 @@ func TestARejectThatWaitsAtAHangUpReachesItsAutoDeleteQueue(t *testing.T) {
 	a.send("", "in", "job")
 	a.ok(a.consume(Consume{Queue: "in"}))
 	r.settle()
-	a.send("amq.fanout", "", "result")
+	a.PublishUnconfirmed(amqp.NewMessage("amq.fanout", "", nil, []byte("result")), false)
 	a.Settle(a.deliveries[0].Tag, false, Reject)
 	a.conn.Close(nil)
 	r.world.RunFor(10 * time.Second)
 	r.wantQueue("dead", "job")
 	wantRefusal(t, refusal(r.connect(0).declare(QueueDeclare{Name: "in", Passive: true})), "404 no queue")
-}
-
-func TestAnAckDoesNotWaitLongForTheMetadata(t *testing.T) {
-	r := newRig(t)
-	a := r.connect(1)
-	a.fill("in", nil, "1", "2")
-	a.qos(1, false)
-	a.ok(a.consume(Consume{Queue: "in"}))
-	r.settle()
-	r.nodes[1].cut = true
-	a.send("amq.fanout", "", "result")
-	a.Settle(a.deliveries[0].Tag, false, Ack)
-	r.world.RunFor(postponeMax + time.Second)
-	wantStrings(t, "deliveries", bodies(a.deliveries), "1", "2")
 }
 
 func TestACommitThatAnExchangeRefusesSendsNothing(t *testing.T) {
@@ -238,9 +224,9 @@ func TestAnAckWaitsForAPublishWhosePermissionHasYetToBeChecked(t *testing.T) {
 			a.Settle(done.Tag, false, Ack)
 			a.send(exchange, "", "result")
 			a.Settle(job.Tag, false, Ack)
-			r.world.RunFor(postponeMax / 2)
-			if a.postponed != nil {
-				t.Error("the acks still wait")
+			r.world.RunFor(hangUpGrace / 2)
+			if len(a.settling.waiting) != len(left) {
+				t.Errorf("%d acks wait", len(a.settling.waiting))
 			}
 			a.Close(nil)
 			r.wantQueue("in", left...)

@@ -1,0 +1,83 @@
+package broker
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A gate keeps a channel's acks and rejects behind the publishes that came before them. It only counts:
+// settle.go says when a publish is resolved, and carries out what passes.
+//
+// Publishes are numbered from 1, and are resolved in any order. One that is dropped is never resolved,
+// so nothing behind it passes.
+type gate struct {
+	lastPublish uint64
+	waiting     []gated // oldest first
+	// unresolved counts the publishes after the last of waiting.
+	unresolved int
+	// firstDropped is zero while no publish has been dropped.
+	firstDropped uint64
+}
+
+type gated struct {
+	settlement
+	after uint64 // the last publish before it
+	// unresolved counts the publishes between it and the settlement before it.
+	unresolved int
+}
+
+// addPublish returns the number of a new publish.
+func (g *gate) addPublish() uint64 {
+	g.lastPublish++
+	g.unresolved++
+	return g.lastPublish
+}
+
+func (g *gate) resolve(publish uint64) {
+	i, _ := slices.BinarySearchFunc(g.waiting, publish, func(w gated, n uint64) int { return cmp.Compare(w.after, n) })
+	if i < len(g.waiting) {
+		g.waiting[i].unresolved--
+	} else {
+		g.unresolved--
+	}
+}
+
+func (g *gate) drop(publish uint64) { g.firstDropped = min(cmp.Or(g.firstDropped, publish), publish) }
+
+// isOpen reports whether a new settlement need not wait.
+func (g *gate) isOpen() bool { return g.unresolved == 0 && len(g.waiting) == 0 }
+
+func (g *gate) hold(s settlement) {
+	g.waiting = append(g.waiting, gated{s, g.lastPublish, g.unresolved})
+	g.unresolved = 0
+}
+
+// pass removes the oldest settlement, if all publishes before it are resolved.
+func (g *gate) pass() (s settlement, ok bool) {
+	if len(g.waiting) == 0 || g.waiting[0].unresolved > 0 {
+		return s, false
+	}
+	s, g.waiting[0] = g.waiting[0].settlement, gated{}
+	g.waiting = g.waiting[1:]
+	return s, true
+}
+
+// holdsThrough reports whether a settlement waits that follows no later publish than the given one.
+func (g *gate) holdsThrough(publish uint64) bool {
+	return len(g.waiting) > 0 && g.waiting[0].after <= publish
+}
+
+// isDoomed reports whether the settlement at an index of waiting can never pass.
+func (g *gate) isDoomed(i int) bool {
+	return g.firstDropped != 0 && g.waiting[i].after >= g.firstDropped
+}
+
+// takeAll removes the settlements that wait. Their publishes still count.
+func (g *gate) takeAll() []gated {
+	taken := g.waiting
+	g.waiting = nil
+	for _, w := range taken {
+		g.unresolved += w.unresolved
+	}
+	return taken
+}

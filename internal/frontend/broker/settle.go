@@ -1,0 +1,206 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// An ack or a reject takes effect only when every publish before it on its channel is resolved. A publish is
+// resolved when its queues have saved it, when it has no route and is not mandatory, or when its nack or its return
+// has been written to the client. Any other end drops it. A settlement behind a dropped publish fails the
+// channel, and its message goes back to its queue. So a worker that publishes a result and acks its job cannot
+// lose both. journal/acks-behind-publishes.md has the alternatives.
+
+// hangUpGrace is how long the settlements of a client that has gone may still wait. Then they are undone, which is
+// always safe. Without it, a worker that acks and exits at once would get the same job again every time.
+const hangUpGrace = 2 * time.Second
+
+var (
+	errDropped = amqp.Errorf(amqp.PreconditionFailed, "a message that was published without confirms is not known to be saved")
+	errRefused = amqp.Errorf(amqp.PreconditionFailed, "an acknowledgement was undone, since a message that was published before it "+
+		"without confirms was not saved: its queue is full or has been deleted")
+)
+
+// settling is a channel's state for that rule.
+type settling struct {
+	gate
+	// lastReject is the last publish before a reject that had to wait. Later operations wait for that
+	// reject, or a delete or a cancel could end its queue before the dead letter was made.
+	lastReject uint64
+	// untold are the publishes whose nacks or returns have yet to be written. The sink has been asked about the first few.
+	untold []uint64
+	asked  int
+
+	// closers have asked for a close, and wait for the settlements however long that takes.
+	closers []func()
+	// grace runs once the channel has closed and its client does not wait. Until it ends, the settlements' queues
+	// serve no new consumer: that may be the same client, which must not overtake an ack that is undone.
+	grace   *loop.Timer
+	decided []func()
+}
+
+// settle carries out a settlement in its turn. One that only gives a message back need not wait.
+func (ch *Channel) settle(s settlement) {
+	switch st := &ch.settling; {
+	case s.outcome == queue.Requeue:
+		ch.ledger.settle(ch.ledger.trade(s.entry), s.outcome)
+	case s.outcome == queue.Return || st.isOpen():
+		ch.ledger.settle(s.entry, s.outcome)
+	case ch.closed.begun: // It is part of a commit that has outlasted its channel.
+		ch.ledger.settle(s.entry, queue.Return)
+	default:
+		s.delivery.Committing(true)
+		if st.hold(s); s.outcome == queue.Reject {
+			st.lastReject = st.lastPublish
+		}
+	}
+}
+
+// isHeard reports whether the client is still there to be told something.
+func (ch *Channel) isHeard() bool { return !ch.closed.begun || len(ch.settling.closers) > 0 }
+
+// resolveOnceTold follows the nack or the return of a publish.
+func (ch *Channel) resolveOnceTold(publish uint64) {
+	st := &ch.settling
+	switch _, buffers := ch.sink.(Writer); {
+	case ch.err != nil || !ch.isHeard():
+		st.drop(publish)
+	case !buffers:
+		st.resolve(publish)
+	default:
+		st.untold = append(st.untold, publish)
+		ch.askIfTold()
+	}
+}
+
+func (ch *Channel) askIfTold() {
+	st := &ch.settling
+	if st.asked > 0 || len(st.untold) == 0 {
+		return
+	}
+	st.asked = len(st.untold)
+	ch.sink.(Writer).AfterWriting(func(written bool) {
+		for _, publish := range st.untold[:st.asked] {
+			if written {
+				st.resolve(publish)
+			} else {
+				st.drop(publish)
+			}
+		}
+		st.untold, st.asked = st.untold[st.asked:], 0
+		ch.askIfTold()
+		ch.progressed()
+	})
+}
+
+// failBlamelessly fails the channel for a publish that a queue did not take. Its deliveries are charged no attempt.
+func (ch *Channel) failBlamelessly(err *amqp.Error) {
+	if ch.err == nil {
+		ch.isBlameless = true
+		ch.fail(err)
+	}
+}
+
+// reviewSettlements carries out the settlements whose turn has come, and undoes those of a closed channel that cannot wait.
+func (ch *Channel) reviewSettlements() {
+	st := &ch.settling
+	if len(st.waiting) == 0 {
+		return
+	}
+	for s, ok := st.pass(); ok; s, ok = st.pass() {
+		s.delivery.Committing(false)
+		ch.ledger.settle(s.entry, s.outcome)
+	}
+	if len(st.waiting) > 0 && st.isDoomed(len(st.waiting)-1) {
+		ch.failBlamelessly(errRefused)
+	}
+	switch {
+	case !ch.closed.begun:
+		if ch.err == nil {
+			ch.limiter.release()
+		}
+	case len(st.waiting) == 0 || st.isDoomed(0):
+		ch.endSettling()
+	case st.grace == nil && (len(st.closers) == 0 || ch.err != nil):
+		ch.beginGrace()
+	}
+}
+
+func (ch *Channel) beginGrace() {
+	st := &ch.settling
+	ch.stopWaitingToClose()
+	if len(st.untold) > 0 {
+		st.drop(slices.Min(st.untold))
+	}
+	if st.isDoomed(0) {
+		ch.endSettling()
+		return
+	}
+	undecided := map[ident.Group]bool{}
+	for _, w := range st.waiting {
+		if g := w.delivery.Group(); !undecided[g] {
+			undecided[g] = true
+			st.decided = append(st.decided, w.delivery.Undecided())
+		}
+	}
+	st.grace = ch.b.loop.After(hangUpGrace, func() {
+		ch.endSettling()
+		ch.advance()
+	})
+}
+
+// endSettling undoes what still waits, and finishes the release of a closed channel's deliveries.
+func (ch *Channel) endSettling() {
+	st := &ch.settling
+	st.grace.Stop()
+	undo := queue.Return
+	if ch.err != nil { // A worker that always publishes to a missing exchange must run into the delivery limit.
+		undo = ch.giveBack()
+	}
+	for _, w := range st.takeAll() {
+		w.delivery.Committing(false)
+		ch.ledger.settle(w.entry, undo)
+	}
+	ch.releaseDeliveries()
+	for _, decided := range st.decided {
+		decided()
+	}
+	st.decided = nil
+	ch.stopWaitingToClose()
+}
+
+// stopWaitingToClose leaves those who asked for the close with the usual bound on its answer.
+func (ch *Channel) stopWaitingToClose() {
+	closers := ch.settling.closers
+	ch.settling.closers = nil
+	for _, done := range closers {
+		ch.closed.begin(ch.b, done)
+	}
+}
+
+// giveBackUnsettled is the part of a close that does not wait for settlements.
+// The consumers stay, paused, lest an auto-delete queue go before a reject has reached it.
+func (ch *Channel) giveBackUnsettled(lastSeen uint64) {
+	for i := range ch.ledger.entries.Len() {
+		e := ch.ledger.entries.At(i)
+		if unwritten := e.consumer != nil && e.consumer.noAck && i >= ch.ledger.passedBefore; unwritten || !e.settled {
+			ch.giveBackOne(*e, lastSeen)
+		}
+	}
+	for _, con := range ch.consumers {
+		con.session.WithholdRest()
+	}
+}
+
+// afterDecisions makes a consume or a get wait for the settlements of this node's clients that have gone.
+func (b *Broker) afterDecisions(take attempt) attempt {
+	return func(q *meta.Queue, failed func(error)) {
+		b.sessions.AfterDecisions(q.Group, func() { take(q, failed) })
+	}
+}

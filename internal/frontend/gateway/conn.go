@@ -412,8 +412,9 @@ func (c *conn) release(done func()) {
 	delivering := c.state == connFailed && c.mayHaveUnsentDeliveries()
 	c.eachChannel((*channel).drop)
 	closeBroker := b.Close
-	if c.eviction != nil || c.isBlameless {
-		closeBroker = b.Evict // our doing must not count against a delivery limit
+	// Our doing must not count against a delivery limit. That includes acks which were dropped behind blocked publishes.
+	if c.eviction != nil || c.isBlameless || c.toldBlocked {
+		closeBroker = b.Evict
 	}
 	c.closeBroker = func() { closeBroker(done) }
 	if c.state != connFailed || !c.backedUp() && !delivering {

@@ -191,8 +191,8 @@ func TestABlockedConnectionThatEndsDropsTheAcksBehindItsPublishes(t *testing.T) 
 	r.SetBlocked("low on disk")
 	r.ackAroundAPublish(c)
 	check(t, c.Close())
-	r.awaitEmpty()
-	same(t, r.calls(), []string{"settle 6 false 0", "settle 8 false 0"})
+	r.awaitCall("evict") // So no attempt is counted.
+	same(t, r.calls(), []string{"settle 6 false 0", "settle 8 false 0", "evict"})
 }
 
 func TestTheBrokerHearsWhenANackHasBeenWritten(t *testing.T) {

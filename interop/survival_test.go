@@ -41,7 +41,7 @@ var features = []feature{
 	{"moves are no attempts", movesAreNoAttempts}, {"at-least-once", atLeastOnce},
 	{"single active consumer", singleActiveConsumer}, {"copies", copies}, {"policy", policy},
 	{"temporary queues", temporaryQueues}, {"global prefetch", globalPrefetch}, {"topic permissions", topicPermissions},
-	{"deaths", deathsAreCounted},
+	{"deaths", deathsAreCounted}, {"yielding", activeConsumerYields}, {"retries", retriesAreCounted}, {"vhost defaults", vhostDefaults},
 	{"consumer timeout", consumerTimeout}, {"queue TTL", queueTTL}, {"message TTL", messageTTL},
 }
 

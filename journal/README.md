@@ -39,6 +39,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [promises-that-conflict](promises-that-conflict.md) | acks in a short cut or on a blocked connection, a dead subscriber's queue, and late expiry: which promise yields, and whether it must or we chose so |
 | [routing](routing.md), [routing-leases](routing-leases.md) | routing on knowledge that may be stale |
 | [hash-exchange](hash-exchange.md) | which hash the exchange `x-consistent-hash` uses, and why not RabbitMQ's |
+| [queue-types](queue-types.md) | what a queue without a type is; a vhost's defaults; two delivery counts; yielding without new state |
 | [priorities-and-delays](priorities-and-delays.md) | how ten million delayed messages wait on disk without being sorted |
 | [relays](relays.md) | going around a broken link; overturns "a one-way link looks like a failure", and the 15 s of `/readyz` in [cut-off-nodes](cut-off-nodes.md) |
 | [overload](overload.md) | a detector that follows the round trips, and a throttle; overturns the fixed 1.25 s, and "what still fails" in [declare-storms](declare-storms.md) |

@@ -145,6 +145,7 @@ type consumer struct {
 	prefetch  int
 	throttles bool          // it keeps changing its channel's global prefetch
 	workMax   time.Duration // how long a message takes
+	args      amqp.Table
 	// One message in so many is requeued, or rejected. Zero means none.
 	requeues, rejects int
 	// pipeline is set for a worker, which publishes a result before each ack.
@@ -208,7 +209,7 @@ func (o *consumer) connect() {
 				ch.DeclareQueue(broker.QueueDeclare{Name: o.name(), Durable: true}, func(_ broker.QueueInfo, err *amqp.Error) { k.ok(err) })
 			}
 			ch.Qos(o.prefetch, 0, o.throttles, func(err *amqp.Error) { k.ok(err) })
-			ch.Consume(broker.Consume{Queue: o.name(), NoAck: o.autoAck}, func(_ string, err *amqp.Error) { k.ok(err) })
+			ch.Consume(broker.Consume{Queue: o.name(), NoAck: o.autoAck, Args: o.args}, func(_ string, err *amqp.Error) { k.ok(err) })
 		})
 	})
 }

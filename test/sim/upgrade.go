@@ -20,6 +20,7 @@ var olderBinary = version.Range{Oldest: version.Second, Newest: version.Second}
 // acrossUpgrade has the workloads that begin before the storm, whichever version is active, and go on through the raise.
 var acrossUpgrade = []func(*cluster){
 	func(c *cluster) { c.prioritizeInVain("early") },
+	func(c *cluster) { c.rankedSingleActive("outranked") },
 	func(c *cluster) { c.deleteIfIdle("idle") },
 }
 
@@ -28,6 +29,7 @@ var acrossUpgrade = []func(*cluster){
 var afterUpgrade = []func(*cluster){
 	func(c *cluster) { c.prioritized("ranked") },
 	func(c *cluster) { c.delayedByExchange("later") },
+	(*cluster).giveDefaults,
 }
 
 // upgrade is what the operator has done about releases.

@@ -151,7 +151,7 @@ type Queue struct {
 	// Renamed says that it was readmitted under a name, or in a vhost, that its applications do not know.
 	Renamed bool
 	// HidesAttempts says that it was declared under version.Third and stayed untyped. Most likely its application expects RabbitMQ's
-	// default, a classic queue, so it adds x-delivery-count only while it has a delivery limit. Older untyped queues always do.
+	// default, a classic queue, so it adds x-delivery-count only if it has a delivery limit. Older untyped queues always do.
 	HidesAttempts bool
 }
 

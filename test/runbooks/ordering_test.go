@@ -20,7 +20,7 @@ var orderingDeclarations = []func(*amqp.Channel) error{
 }
 
 // withChannel uses n1, which always has the new release when it is asked.
-func (u upgrading) withChannel(use func(*amqp.Channel) error) error {
+func (u *upgrading) withChannel(use func(*amqp.Channel) error) error {
 	conn, err := amqp.Dial(u.node("n1").AMQPURL())
 	must(u.t, err)
 	defer conn.Close()
@@ -30,7 +30,7 @@ func (u upgrading) withChannel(use func(*amqp.Channel) error) error {
 }
 
 // useOrdering sends two messages through a delay and the hash exchange, to a queue that has priorities. It leaves nothing behind.
-func (u upgrading) useOrdering() {
+func (u *upgrading) useOrdering() {
 	const delay = 300 * time.Millisecond
 	t := u.t
 	must(t, u.withChannel(func(ch *amqp.Channel) error {

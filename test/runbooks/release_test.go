@@ -1,10 +1,13 @@
 package runbooks
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -24,17 +27,30 @@ var (
 type upgrading struct {
 	*machines
 	older, newer string
+	tenants      []string
 }
 
-func beginUpgrade(t *testing.T, nodes int, amend func(*load.Spec)) upgrading {
+func beginUpgrade(t *testing.T, nodes int, amend func(*load.Spec)) *upgrading {
 	older := *previousRelease
-	s := stageWith(t, nil, cluster.Config{Nodes: nodes, Racks: max(3, nodes/8), RepairAfter: time.Hour, Binary: older}, amend)
+	if older == "" {
+		t.Skip("`make upgrade-test` runs this")
+	}
+	if _, err := os.Stat(older); err != nil {
+		t.Skipf("the previous release was not built, which needs the repository's history: %v", err)
+	}
+	newer := release(t, "next")
+	s := stageWith(t, nil, cluster.Config{Nodes: nodes, Racks: max(3, nodes/8), RepairAfter: time.Hour, Binary: older}, func(spec *load.Spec) {
+		spec.Queues, spec.Delays, spec.Mixed = 30, 3, true
+		amend(spec)
+	})
 	s.begin()
-	return upgrading{newMachines(s), older, release(t, "next")}
+	u := &upgrading{machines: newMachines(s), older: older, newer: newer}
+	u.onboard("n1")
+	return u
 }
 
 // rollTo restarts some nodes, or all, with a binary.
-func (u upgrading) rollTo(path string, nodes ...string) {
+func (u *upgrading) rollTo(path string, nodes ...string) {
 	u.t.Helper()
 	u.install(path)
 	began := time.Now()
@@ -47,7 +63,7 @@ func (u upgrading) rollTo(path string, nodes ...string) {
 
 type clusterVersion struct{ Active, Newest int }
 
-func (u upgrading) version() clusterVersion {
+func (u *upgrading) version() clusterVersion {
 	var doc struct {
 		Version clusterVersion `json:"cluster_version"`
 	}
@@ -56,7 +72,7 @@ func (u upgrading) version() clusterVersion {
 }
 
 // expectRefusal runs a line that must exit with an error, and say some words.
-func (u upgrading) expectRefusal(line string, words ...string) {
+func (u *upgrading) expectRefusal(line string, words ...string) {
 	u.t.Helper()
 	out, err := u.shell(line).CombinedOutput()
 	if err == nil {
@@ -65,14 +81,24 @@ func (u upgrading) expectRefusal(line string, words ...string) {
 	u.has(string(out), words...)
 }
 
-// compareStates waits until each group has been seen at the same entry on a node of each release,
-// if it has copies on both. Their hashes must then be equal.
-func (u upgrading) compareStates() {
+// compareReleases waits until each group that has copies under both releases has been seen at the same entry under each.
+func (u *upgrading) compareReleases() {
+	status := u.status()
+	u.compareStates(func(n *cluster.Node) string { return status.node(n.Name).Version })
+}
+
+// compareStates sorts the running nodes into sides. It waits until each group has been seen at one entry on all sides
+// that have a copy of it, and fails if two copies differ at the same entry.
+func (u *upgrading) compareStates(sideOf func(*cluster.Node) string) {
 	type point struct{ Group, Applied uint64 }
-	type sighting struct{ release, hash string }
-	seen, releasesOf, compared := map[point]sighting{}, map[uint64][]string{}, map[uint64]bool{}
-	u.eventually("every mixed group has been compared", func() bool {
-		status := u.status()
+	type sighting struct{ node, hash string }
+	seen, sidesAt, sidesOf := map[point]sighting{}, map[point][]string{}, map[uint64][]string{}
+	agreeing := map[uint64]int{} // the most sides that were seen at one entry of a group
+	var metadata uint64
+	with := func(sides []string, side string) []string {
+		return slices.Compact(slices.Sorted(slices.Values(append(sides, side))))
+	}
+	u.eventually("the copies of every group have been compared", func() bool {
 		for _, n := range u.Where((*cluster.Node).Running) {
 			var doc struct {
 				Copies []struct {
@@ -82,37 +108,30 @@ func (u upgrading) compareStates() {
 			}
 			must(u.t, n.API().Get(u.t.Context(), "/v1/state-hashes", &doc))
 			for _, c := range doc.Copies {
-				release := status.node(n.Name).Version
-				if !slices.Contains(releasesOf[c.Group], release) {
-					releasesOf[c.Group] = append(releasesOf[c.Group], release)
+				if earlier, met := seen[c.point]; met && earlier.hash != c.SHA256 {
+					u.t.Fatalf("%s differs at entry %d, between %s and %s", cmp.Or(c.Queue, "the metadata"), c.Applied, earlier.node, n.Name)
 				}
-				earlier, met := seen[c.point]
-				if met && earlier.hash != c.SHA256 {
-					u.t.Fatalf("queue %q differs at entry %d, between %s and %s", c.Queue, c.Applied, earlier.release, release)
+				seen[c.point], sidesAt[c.point], sidesOf[c.Group] = sighting{n.Name, c.SHA256}, with(sidesAt[c.point], sideOf(n)), with(sidesOf[c.Group], sideOf(n))
+				if agreeing[c.Group] = max(agreeing[c.Group], len(sidesAt[c.point])); c.Queue == "" {
+					metadata = c.Group
 				}
-				seen[c.point], compared[c.Group] = sighting{release, c.SHA256}, compared[c.Group] || met && earlier.release != release
 			}
 		}
-		for g, releases := range releasesOf {
-			if len(releases) > 1 && !compared[g] {
+		for group, sides := range sidesOf {
+			if agreeing[group] < len(sides) {
 				return false
 			}
 		}
 		return true
 	})
-	mixed := 0
-	for g := range compared {
-		if compared[g] {
-			mixed++
-		}
-	}
-	if u.t.Logf("%d groups have equal states under both releases", mixed); mixed == 0 {
-		u.t.Fatal("no group has copies under both releases")
+	maps.DeleteFunc(agreeing, func(_ uint64, sides int) bool { return sides < 2 })
+	if u.t.Logf("the copies of %d groups have equal states", len(agreeing)); agreeing[metadata] == 0 || len(agreeing) < 2 {
+		u.t.Fatal("that must include the metadata and a queue")
 	}
 }
 
 // finalize raises the version if the releases differ in that.
-func (u upgrading) finalize() {
+func (u *upgrading) finalize() {
 	before := u.version()
 	u.setUp("drover upgrade finalize")
 	if after := u.version(); after.Active != before.Newest {
@@ -122,63 +141,108 @@ func (u upgrading) finalize() {
 	u.useOrdering()
 }
 
+// finishUpgrade checks every message, and then that all copies are alike.
+func (u *upgrading) finishUpgrade() {
+	u.onboard("n1")
+	u.checkTenants()
+	u.finish()
+	u.compareStates(func(n *cluster.Node) string { return n.Name })
+}
+
 func TestUpgradeFromThePreviousRelease(t *testing.T) {
-	if *previousRelease == "" {
-		t.Skip("`make upgrade-test` runs this")
+	u := beginUpgrade(t, *rollNodes, func(spec *load.Spec) {
+		spec.Queues, spec.Rate, spec.Connections = *rollQueues, *rollRate, 2**rollNodes
+		spec.Delays = 0 // Their deliveries are late on purpose.
+		spec.ProbeEvery = max(time.Second, time.Duration(*rollQueues)*time.Millisecond)
+	})
+	u.rollTo(u.newer)
+	u.onboard("n1")
+	u.rollTo(u.older)
+	u.rollTo(u.newer)
+	u.finalize()
+	u.finishUpgrade()
+	u.checkBystanders()
+}
+
+func TestUpgradeFromThePreviousReleaseWithFaults(t *testing.T) {
+	u := beginUpgrade(t, 9, func(*load.Spec) {})
+	u.rollTo(u.newer, "n1", "n2", "n4", "n6", "n9")
+	raises := u.version().Newest > u.version().Active
+	if raises {
+		u.expectRefusal("drover upgrade finalize", "n3, n5, n7, n8", "Upgrade them first")
 	}
+	u.onboard("n2")
+	u.onboard("n3")
+	u.compareReleases()
 
-	t.Run("without faults", func(t *testing.T) {
-		u := beginUpgrade(t, *rollNodes, func(spec *load.Spec) {
-			spec.Queues, spec.Rate, spec.Connections = *rollQueues, *rollRate, 2**rollNodes
-			spec.ProbeEvery = max(time.Second, time.Duration(*rollQueues)*time.Millisecond)
-		})
-		u.rollTo(u.newer)
-		u.rollTo(u.older)
-		u.rollTo(u.newer)
-		u.finalize()
-		u.finish()
-		u.checkBystanders()
-	})
+	// A node of each release is drained, one of them dead, and two more are killed meanwhile.
+	u.node("n8").Kill()
+	u.setUp("drover drain n8 n9 --detach")
+	for path, name := range map[string]string{u.older: "n3", u.newer: "n2"} {
+		u.install(path)
+		u.node(name).Kill()
+		must(t, u.node(name).Start())
+		u.serves()
+	}
+	u.setUp("drover drain n8 n9")
+	must(t, errors.Join(u.node("n2").AwaitListening(t.Context()), u.node("n3").AwaitListening(t.Context())))
+	u.compareReleases()
 
-	t.Run("with faults", func(t *testing.T) {
-		u := beginUpgrade(t, 9, func(spec *load.Spec) { spec.Queues, spec.Delays = 30, 2 })
-		u.rollTo(u.newer, "n1", "n2", "n4", "n6", "n9")
-		raises := u.version().Newest > u.version().Active
-		if raises {
-			u.expectRefusal("drover upgrade finalize", "n3, n5, n7, n8", "Upgrade them first")
-		}
-		u.compareStates()
+	u.rollTo(u.newer)
+	u.rollTo(u.older)
+	u.rollTo(u.newer)
+	if raises {
+		u.expectRefusal("drover upgrade finalize", "these nodes are down", "n8")
+	}
+	u.setUp("drover remove n8")
+	u.finalize()
+	if raises {
+		u.expectOlderRefused()
+	}
+	u.finishUpgrade()
+}
 
-		// A node of each release is drained, one of them dead, and two more are killed meanwhile.
-		u.node("n8").Kill()
-		u.setUp("drover drain n8 n9 --detach")
-		for path, name := range map[string]string{u.older: "n3", u.newer: "n2"} {
-			u.install(path)
-			u.node(name).Kill()
-			must(t, u.node(name).Start())
-			u.serves()
-		}
-		u.setUp("drover drain n8 n9")
-		must(t, errors.Join(u.node("n2").AwaitListening(t.Context()), u.node("n3").AwaitListening(t.Context())))
-		u.compareStates()
+// Every group has a copy on each of the three nodes. A roll of one node leaves it no leaders, so each release
+// in turn follows what the other decides. At last the older one must read what the newer one leaves in a crash.
+func TestUpgradeFromThePreviousReleaseAndBackAfterACrash(t *testing.T) {
+	u := beginUpgrade(t, 3, func(*load.Spec) {})
+	changeThroughBoth := func() {
+		u.onboard("n1")
+		u.onboard("n3")
+		u.compareReleases()
+	}
+	u.rollTo(u.newer, "n1")
+	changeThroughBoth()
+	u.rollTo(u.newer, "n2")
+	u.rollTo(u.older, "n3")
+	changeThroughBoth()
+	u.rollTo(u.newer, "n3")
+	u.onboard("n3")
 
-		u.rollTo(u.newer)
-		u.rollTo(u.older)
-		u.rollTo(u.newer)
-		if raises {
-			u.expectRefusal("drover upgrade finalize", "these nodes are down", "n8")
-		}
-		u.setUp("drover remove n8")
-		u.finalize()
-		if raises {
-			u.expectOlderRefused()
-		}
-		u.finish()
-	})
+	u.crashInto(u.older)
+	u.onboard("n2")
+	u.crashInto(u.newer)
+	u.finalize()
+	u.finishUpgrade()
+}
+
+// crashInto kills every node, and starts them with a binary.
+func (u *upgrading) crashInto(path string) {
+	var exits []func()
+	for _, n := range u.Nodes() {
+		exits = append(exits, n.StartKill())
+	}
+	u.install(path)
+	for i, n := range u.Nodes() {
+		exits[i]()
+		must(u.t, n.Start())
+	}
+	u.awaitWhole(len(u.Nodes()))
+	u.serves()
 }
 
 // expectOlderRefused tries the older release on a pinned disk, and on one that missed the upgrade.
-func (u upgrading) expectOlderRefused() {
+func (u *upgrading) expectOlderRefused() {
 	pinned, missed := u.node("n5"), u.node("n8")
 	u.mayExit = append(u.mayExit, pinned.Name)
 	pinned.Terminate(patience)

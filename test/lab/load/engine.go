@@ -82,6 +82,7 @@ func (e *Engine) planTargets() {
 				q.competing = q.competing || style == 1 || style == 3
 				q.requeues = style == 2 || style == 3 || style == 7
 				q.polled = style == 7
+				q.single = s.Mixed && style == 3
 			}
 		}
 		own += weight(rank) / total
@@ -166,7 +167,7 @@ func (e *Engine) Declare(ctx context.Context) error {
 				if n >= len(e.targets) {
 					break
 				}
-				err = declare(ch, e.targets[n])
+				err = e.declare(ch, e.targets[n])
 			}
 			return err
 		})
@@ -174,23 +175,36 @@ func (e *Engine) Declare(ctx context.Context) error {
 	return group.Wait()
 }
 
-func declare(ch *amqp.Channel, t *target) error {
+// typeArguments returns the arguments that give a target's queues their type.
+func (e *Engine) typeArguments(t *target) amqp.Table {
+	switch turn := t.index % 3; {
+	case !e.spec.Mixed || turn == 0:
+		return amqp.Table{"x-queue-type": "quorum"}
+	case turn == 1:
+		return amqp.Table{}
+	}
+	return amqp.Table{"x-queue-type": "classic"}
+}
+
+func (e *Engine) declare(ch *amqp.Channel, t *target) error {
 	if t.exchange != "" {
 		if err := ch.ExchangeDeclare(t.exchange, "fanout", true, false, false, false, nil); err != nil {
 			return fmt.Errorf("declaring exchange %s: %w", t.exchange, err)
 		}
 	}
 	if t.delay > 0 {
-		_, err := ch.QueueDeclare(t.key, true, false, false, false, amqp.Table{
-			"x-queue-type": "quorum", "x-message-ttl": t.delay.Milliseconds(),
-			"x-dead-letter-exchange": "", "x-dead-letter-routing-key": t.queues[0].name,
-		})
-		if err != nil {
+		args := e.typeArguments(t)
+		args["x-message-ttl"], args["x-dead-letter-exchange"], args["x-dead-letter-routing-key"] = t.delay.Milliseconds(), "", t.queues[0].name
+		if _, err := ch.QueueDeclare(t.key, true, false, false, false, args); err != nil {
 			return fmt.Errorf("declaring %s: %w", t.key, err)
 		}
 	}
 	for _, q := range t.queues {
-		state, err := ch.QueueDeclare(q.name, true, false, false, false, amqp.Table{"x-queue-type": "quorum"})
+		args := e.typeArguments(t)
+		if q.single {
+			args["x-single-active-consumer"] = true
+		}
+		state, err := ch.QueueDeclare(q.name, true, false, false, false, args)
 		switch {
 		case err != nil:
 			return fmt.Errorf("declaring %s: %w", q.name, err)

@@ -32,6 +32,7 @@ type queue struct {
 	competing bool
 	requeues  bool
 	polled    bool
+	single    bool         // it has a single active consumer
 	taken     atomic.Int64 // deliveries of a backlog, those that are held back included
 
 	mu         sync.Mutex

@@ -40,6 +40,9 @@ type Spec struct {
 	// Varied gives one queue in eight competing consumers, one a consumer that
 	// requeues, one both, and one a basic.get poller.
 	Varied bool `yaml:"varied"`
+	// Mixed declares queues in turn as quorum, untyped and classic, where all are quorum queues otherwise.
+	// Half of those that Varied gives competing consumers then have a single active one.
+	Mixed bool `yaml:"mixed"`
 	// Fanouts adds this many fanout exchanges, each with two queues of its own.
 	Fanouts int `yaml:"fanouts"`
 	// Delays adds this many queues whose messages first wait in a delay queue:

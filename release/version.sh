@@ -2,10 +2,10 @@
 # Prints the version of the tree in the current directory or, given "ldflags", the linker
 # flags that put it into a binary. It reads CHANGELOG.md and no tag, since a copy may have none.
 #
-#   v0.2.0                        the commit that added the heading "## v0.2.0", unmodified
-#   v0.2.0+dev.13720bc            a later commit; v0.0.0 stands for no release yet
-#   v0.2.0+dev.13720bc.modified   with changes or files that are not committed
-#   v0.2.0+dev.unknown            a copy without its .git
+#   v0.4.0                        the commit that added the heading "## v0.4.0", unmodified
+#   v0.4.0+dev.13720bc            a later commit; v0.0.0 stands for no release yet
+#   v0.4.0+dev.13720bc.modified   with changes or files that are not committed
+#   v0.4.0+dev.unknown            a copy without its .git
 set -eu
 
 heading=$(grep -m 1 '^## v[0-9]' CHANGELOG.md || echo '## v0.0.0 (none)')

@@ -44,7 +44,7 @@ It is refused, with exit code 3, if the cluster is not fit to begin.
 
 Each step takes a stop lease, as ` + "`drover safe-to-stop --wait`" + ` does, so nothing else that asks is let go beside it.
 Nothing more is stored in the cluster, so interrupting the command ends the roll. Run only one at a time.`,
-		Example: `  drover roll --restart 'ssh $HOST sudo systemctl restart drover' --to-version v0.2.0
+		Example: `  drover roll --restart 'ssh $HOST sudo systemctl restart drover' --to-version v0.4.0
   drover roll --restart 'ssh $HOST sudo systemctl restart drover' --rack r1 --dry-run`,
 	}
 	f := cmd.Flags()

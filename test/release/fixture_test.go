@@ -1,41 +1,99 @@
 package release_test
 
 import (
-	"crypto/sha256"
 	"flag"
 	"fmt"
-	"io/fs"
-	"maps"
-	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
 
+	"github.com/drover-mq/drover/test/built"
 	"github.com/drover-mq/drover/test/lab/cluster"
+	"github.com/drover-mq/drover/test/lab/observe"
 )
 
-// Each release leaves the data directory of a cluster of one in testdata. Every later build must serve it.
-var fixtureOf = flag.String("fixture.of", "", "write testdata/VERSION.tar.gz with the binary of a release")
-
+// A fixture is an archive of a cluster's data directories. Each release leaves two in testdata, and every later
+// build must serve them. write_test.go makes them, and read_test.go checks them. This file has what both must agree on.
+//
+// A fixture that has been released never changes. So do not change these constants, or what message returns.
 const (
-	fixtureUser = "fixture"
-	// The first queue is deep enough to have been spilled to cold files.
-	deepMessages, shallowMessages = 3000, 20
-	// The first few of each were acknowledged, and as many more were given back.
+	stopped = "stopped.tar.gz" // three nodes that were stopped in order
+	killed  = "killed.tar.gz"  // four nodes that were killed while n1 was being drained to n4
+
+	// notesFile lies beside the data directories. It holds notes.
+	notesFile = "notes.json"
+
+	// Both users have their name for a password. The tenant may use only the vhost of the same name.
+	admin, tenant = "fixture", "tenant"
+
+	// Of each backlog, so many messages were acknowledged. As many more were given back, and as many more were with a consumer.
 	taken = 5
+	// perLine messages are enough to have been spilled to cold files. So many have each priority, each delay and each way to die.
+	perLine = 300
+	// roomForLetters is the length limit of the queue "dead". The other letters wait in their source.
+	roomForLetters = 10
+
+	// Messages with briefDelay still wait when the cluster stops. They are due soon, whether or not the outage counts.
+	briefDelay = 25 * time.Second
+	// longWait is both the other delay and the TTL.
+	longWait = 365 * 24 * time.Hour
 )
 
-var fixtureQueues = map[string]int{"deep": deepMessages, "shallow": shallowMessages}
+// backlog is a queue whose messages are in the order of their numbers.
+type backlog struct {
+	name     string
+	messages int
+	args     amqp.Table
+}
+
+var backlogs = []backlog{
+	{"untyped", 3000, nil},
+	{"classic", 3000, amqp.Table{"x-queue-type": "classic"}},
+	{"quorum", 3000, amqp.Table{"x-queue-type": "quorum"}},
+	{"shallow", 20, amqp.Table{"x-queue-type": "quorum"}},
+}
+
+// The messages of these queues have the priorities 1, 2 and 3 in turn.
+const priorities = 3
+
+var ranked = map[string]amqp.Table{"ranked": {"x-max-priority": priorities}, "ranked-quorum": {"x-queue-type": "quorum"}}
+
+// notes say when a fixture was written, and what its release then exported.
+type notes struct {
+	Written     time.Time
+	Definitions map[string]any
+}
+
+// message is the one that has some number in a series.
+func message(series string, number int) amqp.Publishing {
+	return amqp.Publishing{
+		Body:        fmt.Append(nil, series, " ", number, strings.Repeat(".", 200)),
+		ContentType: "text/plain", MessageId: fmt.Sprint(number), DeliveryMode: amqp.Persistent,
+		Headers: amqp.Table{"series": series},
+	}
+}
+
+// patience bounds every wait. A test that passes never uses it up.
+const patience = 90 * time.Second
 
 func check(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func eventually(t *testing.T, try func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		if err := try(); err == nil || time.Now().After(deadline) {
+			check(t, err)
+			return
+		}
 	}
 }
 
@@ -48,164 +106,118 @@ func command(t *testing.T, name string, args ...string) string {
 	return string(out)
 }
 
-func clusterOfOne(t *testing.T, binary string) *cluster.Cluster {
-	c, err := cluster.New(cluster.Config{Nodes: 1, Racks: 1, Binary: binary})
-	check(t, err)
-	t.Cleanup(func() { check(t, c.Close()) })
-	return c
-}
+// thisBuild is the broker of this tree, with a clock that can be set.
+var thisBuild string
 
-func openChannel(t *testing.T, n *cluster.Node) *amqp.Channel {
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
-		conn, err := amqp.Dial("amqp://" + fixtureUser + ":" + fixtureUser + "@" + n.AMQPAddress())
-		if err == nil {
-			t.Cleanup(func() { conn.Close() })
-			ch, err := conn.Channel()
-			check(t, err)
-			check(t, ch.Confirm(false))
-			return ch
-		}
-		if time.Now().After(deadline) {
-			log, _ := os.ReadFile(n.LogPath())
-			t.Fatalf("%v\n%s", err, log)
-		}
+func TestMain(m *testing.M) {
+	if flag.Parse(); testing.Short() {
+		m.Run()
+		return
 	}
+	built.WithFaults(func(path string) {
+		thisBuild = path
+		m.Run()
+	})
 }
 
-func body(queue string, i int) string { return fmt.Sprint(queue, " ", i, strings.Repeat(".", 200)) }
-
-func publish(t *testing.T, ch *amqp.Channel, queue string, i int) {
-	publishAs(t, ch, "amq.direct", queue, i, amqp.Publishing{})
+// site is a cluster that a fixture is written from, or opened on. Clients and operators use n2.
+type site struct {
+	*cluster.Cluster
+	t *testing.T
 }
 
-func publishAs(t *testing.T, ch *amqp.Channel, exchange, queue string, i int, m amqp.Publishing) {
-	m.Body = []byte(body(queue, i))
-	confirm, err := ch.PublishWithDeferredConfirm(exchange, queue, true, false, m)
-	if check(t, err); !confirm.Wait() {
-		t.Fatalf("message %d for %s was nacked", i, queue)
-	}
-}
-
-func put(t *testing.T, n *cluster.Node, path, doc string) {
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, n.API().URL+path, strings.NewReader(doc))
-	check(t, err)
-	request.Header.Set("Content-Type", "application/json")
-	response, err := http.DefaultClient.Do(request)
-	check(t, err)
-	if response.Body.Close(); response.StatusCode >= 300 {
-		t.Fatalf("PUT %s: %s", path, response.Status)
-	}
-}
-
-func TestWriteFixture(t *testing.T) {
-	if *fixtureOf == "" {
-		t.Skip("CONTRIBUTING.md says when to run this")
-	}
-	version := strings.Fields(command(t, *fixtureOf, "version"))[1]
-	writeFixture(t, *fixtureOf, filepath.Join("testdata", version+".tar.gz"))
-}
-
-func writeFixture(t *testing.T, binary, path string) {
-	c := clusterOfOne(t, binary)
-	check(t, c.Form(t.Context()))
-	n := c.Nodes()[0]
-	put(t, n, "/api/users/"+fixtureUser, `{"password": "`+fixtureUser+`", "tags": "monitoring"}`)
-	put(t, n, "/api/permissions/%2F/"+fixtureUser, `{"configure": ".*", "write": ".*", "read": ".*"}`)
-	ch := openChannel(t, n)
-	for queue, messages := range fixtureQueues {
-		_, err := ch.QueueDeclare(queue, true, false, false, false, amqp.Table{"x-queue-type": "quorum"})
-		check(t, err)
-		check(t, ch.QueueBind(queue, queue, "amq.direct", false, nil))
-		for i := range messages {
-			publish(t, ch, queue, i)
-		}
-		for i := range 2 * taken {
-			_, _, err := ch.Get(queue, i < taken)
-			check(t, err)
-		}
-	}
-	writeOrdered(t, ch)
-	check(t, ch.Close())
-	time.Sleep(15 * time.Second) // for the spill
-	n.Terminate(time.Minute)
-	command(t, "tar", "--sparse", "--owner=0", "--group=0", "-czf", path, "-C", n.DataDir(), ".")
-}
-
-func build(t *testing.T) string {
+func newSite(t *testing.T, binary string, nodes int) site {
 	if testing.Short() {
 		t.Skip("it starts real nodes")
 	}
-	binary := filepath.Join(t.TempDir(), "drover")
-	command(t, "go", "build", "-o", binary, "../../cmd/drover")
-	return binary
-}
-
-func nodeOn(t *testing.T, binary, fixture string) *cluster.Node {
-	n, err := clusterOfOne(t, binary).Prepare("n1", "r1")
+	c, err := cluster.New(cluster.Config{Nodes: nodes, Racks: 3, Procs: 2, Binary: binary})
 	check(t, err)
-	check(t, os.MkdirAll(n.DataDir(), 0o700))
-	command(t, "tar", "-xzf", fixture, "-C", n.DataDir())
-	return n
+	t.Cleanup(func() {
+		for _, n := range c.Nodes() {
+			if log, _ := os.ReadFile(n.LogPath()); t.Failed() {
+				t.Logf("the log of %s ends:\n%s", n.Name, log[max(0, len(log)-2000):])
+			}
+		}
+		check(t, c.Close())
+	})
+	return site{c, t}
 }
 
-// hashes has a hash of each file under dir that is not empty.
-func hashes(t *testing.T, dir string) map[string][sha256.Size]byte {
-	found := map[string][sha256.Size]byte{}
-	check(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
+func (s site) entrance() *cluster.Node { return s.Nodes()[1] }
+
+func (s site) api() observe.Client {
+	return observe.Client{URL: fmt.Sprintf("http://%[1]s:%[1]s@%[2]s", admin, s.entrance().HTTPAddress())}
+}
+
+// operate runs a drover command as the fixture's administrator.
+func (s site) operate(args ...string) {
+	s.t.Helper()
+	_, err := cluster.Output(s.Command(s.t.Context(), nil, append(args, "--url", s.api().URL)...))
+	check(s.t, err)
+}
+
+func (s site) dial(user, password, vhost string) (*amqp.Connection, error) {
+	return amqp.DialConfig(fmt.Sprintf("amqp://%s:%s@%s", user, password, s.entrance().AMQPAddress()), amqp.Config{Vhost: vhost})
+}
+
+// channel has a connection of its own, and confirms.
+func (s site) channel(user, vhost string) *amqp.Channel {
+	s.t.Helper()
+	conn, err := s.dial(user, user, vhost)
+	check(s.t, err)
+	s.t.Cleanup(func() { conn.Close() })
+	ch, err := conn.Channel()
+	check(s.t, err)
+	check(s.t, ch.Confirm(false))
+	return ch
+}
+
+// publish sends some messages, and reports whether all were confirmed.
+func (s site) publish(ch *amqp.Channel, exchange, key string, messages ...amqp.Publishing) bool {
+	s.t.Helper()
+	var confirms []*amqp.DeferredConfirmation
+	for _, m := range messages {
+		confirm, err := ch.PublishWithDeferredConfirm(exchange, key, false, false, m)
+		check(s.t, err)
+		confirms = append(confirms, confirm)
+	}
+	for _, confirm := range confirms {
+		if !confirm.Wait() {
+			return false
 		}
-		b, err := os.ReadFile(path)
-		if len(b) > 0 {
-			found[path] = sha256.Sum256(b)
+	}
+	return true
+}
+
+// counts are those of a queue in the vhost "/".
+type counts struct {
+	Ready   int `json:"messages_ready"`
+	Unacked int `json:"messages_unacknowledged"`
+	Letters int `json:"messages_dlx"`
+}
+
+func (s site) awaitCounts(queue string, want counts) {
+	s.t.Helper()
+	eventually(s.t, func() error {
+		var got counts
+		err := s.api().Get(s.t.Context(), "/api/queues/%2F/"+queue, &got)
+		if err == nil && got != want {
+			err = fmt.Errorf("%s has %+v, want %+v", queue, got, want)
 		}
 		return err
-	}))
-	return found
+	})
 }
 
-func TestADataDirectoryFromBeforeTheFirstReleaseIsRefusedAndLeftAlone(t *testing.T) {
-	binary := build(t)
-	for _, name := range []string{"v0.1.0", "v0.2.0"} {
-		t.Run(name, func(t *testing.T) {
-			n := nodeOn(t, binary, "testdata/unpublished/"+name+".tar.gz")
-			before := hashes(t, n.DataDir())
-			check(t, n.Start())
-			for deadline := time.Now().Add(time.Minute); n.Running(); time.Sleep(20 * time.Millisecond) {
-				if time.Now().After(deadline) {
-					t.Fatal("the node runs")
-				}
-			}
-			if log, _ := os.ReadFile(n.LogPath()); !strings.Contains(string(log), "from before the first release") {
-				t.Errorf("the node exited with:\n%s", log)
-			}
-			if !maps.Equal(before, hashes(t, n.DataDir())) {
-				t.Error("the data directory has changed")
-			}
-		})
-	}
-}
-
-func TestEveryReleasesDataDirectoryStillServes(t *testing.T) {
-	binary := build(t)
-	own := filepath.Join(t.TempDir(), "unreleased.tar.gz")
-	writeFixture(t, binary, own)
-	fixtures, _ := filepath.Glob("testdata/*.tar.gz")
-	for _, fixture := range append(fixtures, own) {
-		t.Run(filepath.Base(fixture), func(t *testing.T) {
-			n := nodeOn(t, binary, fixture)
-			check(t, n.Start())
-			ch := openChannel(t, n)
-			for queue, messages := range fixtureQueues {
-				publish(t, ch, queue, messages)
-				for i := taken; i <= messages; i++ {
-					d, _, err := ch.Get(queue, true)
-					if check(t, err); string(d.Body) != body(queue, i) || d.Redelivered != (i < 2*taken) {
-						t.Fatalf("in place of message %d of %s came %.20q, redelivered: %v", i, queue, d.Body, d.Redelivered)
-					}
-				}
-			}
-			readOrdered(t, n, ch)
-		})
+func (s site) receive(deliveries <-chan amqp.Delivery) amqp.Delivery {
+	s.t.Helper()
+	select {
+	case d, open := <-deliveries:
+		if !open {
+			s.t.Fatal("the consumer has ended")
+		}
+		return d
+	case <-time.After(patience):
+		s.t.Fatal("no message came")
+		return amqp.Delivery{}
 	}
 }

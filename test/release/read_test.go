@@ -1,0 +1,266 @@
+package release_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	amqp "github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/test/lab/cluster"
+)
+
+// opening is a way to open a fixture.
+type opening struct {
+	name string
+	// outage is what the nodes' clocks are set to show since the fixture was written, whatever today's date is.
+	outage    time.Duration
+	finalizes bool
+}
+
+var openings = []opening{
+	{"before finalizing", 24 * time.Hour, false},
+	{"after finalizing", 24 * time.Hour, true},
+	{"when all delays and TTLs have ended", 2 * longWait, true},
+}
+
+func TestEveryReleasesDataDirectoryStillServes(t *testing.T) {
+	fixtures, _ := filepath.Glob("testdata/v*/*.tar.gz")
+	if len(fixtures) == 0 {
+		t.Fatal("there is no fixture")
+	}
+	for _, fixture := range fixtures {
+		for _, how := range openings {
+			t.Run(filepath.Base(filepath.Dir(fixture))+" "+filepath.Base(fixture)+" "+how.name, func(t *testing.T) {
+				t.Parallel()
+				readFixture(t, fixture, how)
+			})
+		}
+	}
+}
+
+// This keeps the writer fit for the next release. No long outage can be staged here, since this machine has not rebooted.
+func TestThisBuildsDataDirectoryServes(t *testing.T) {
+	for _, name := range []string{stopped, killed} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fixture := filepath.Join(t.TempDir(), name)
+			writeFixture(t, thisBuild, fixture)
+			readFixture(t, fixture, openings[0])
+		})
+	}
+}
+
+func readFixture(t *testing.T, fixture string, how opening) {
+	inMidDrain, nodes := filepath.Base(fixture) == killed, 3
+	if inMidDrain {
+		nodes++
+	}
+	s := newSite(t, thisBuild, nodes)
+	written := s.open(fixture, how.outage)
+	if how.finalizes {
+		s.finalize()
+	}
+	if inMidDrain {
+		s.operate("moves", "limit", "off")
+		s.operate("drain", "n1", "--timeout", patience.String())
+		s.Nodes()[0].Kill()
+	}
+	s.checkDefinitions(written.Definitions)
+	s.checkTenant()
+
+	ch := s.channel(admin, "/")
+	s.readBacklogs(ch)
+	s.readPriorities(ch)
+	s.readLetters(ch)
+	s.readTimed(ch, how.outage > longWait)
+	for _, crash := range s.Crashes() {
+		t.Error(crash)
+	}
+}
+
+// open starts a fixture's nodes at new addresses, with a new secret.
+func (s site) open(fixture string, outage time.Duration) (written notes) {
+	t := s.t
+	command(t, "tar", "-xzf", fixture, "-C", s.Dir)
+	encoded, err := os.ReadFile(filepath.Join(s.Dir, notesFile))
+	check(t, errors.Join(err, json.Unmarshal(encoded, &written)))
+	clock := cluster.Faults{ClockOffsetMillis: time.Until(written.Written.Add(outage)).Milliseconds()}
+	for i := range s.Config.Nodes {
+		n, err := s.Prepare(fmt.Sprint("n", i+1), fmt.Sprint("r", i%s.Racks+1))
+		check(t, err)
+		check(t, errors.Join(n.Inject(clock), n.Start()))
+	}
+	eventually(t, func() error {
+		status, err := s.api().Status(t.Context())
+		if err == nil && status.Live() < s.Config.Nodes {
+			err = fmt.Errorf("not all nodes are live: %v", status)
+		}
+		return errors.Join(err, s.entrance().API().Ready(t.Context()))
+	})
+	return written
+}
+
+func (s site) finalize() {
+	type status struct {
+		Version struct{ Active, Newest version.Number } `json:"cluster_version"`
+		Nodes   []struct {
+			Newest version.Number `json:"newest_cluster_version"`
+		}
+	}
+	var doc status
+	eventually(s.t, func() error { // Until a node has joined again, the metadata has it down for its old release.
+		err := s.api().Get(s.t.Context(), "/v1/status", &doc)
+		for _, n := range doc.Nodes {
+			if err == nil && n.Newest != version.Supported.Newest {
+				err = fmt.Errorf("a node is known to support only version %d", n.Newest)
+			}
+		}
+		return err
+	})
+	s.operate("upgrade", "finalize")
+	if check(s.t, s.api().Get(s.t.Context(), "/v1/status", &doc)); doc.Version.Active != version.Supported.Newest {
+		s.t.Fatalf("the cluster has version %d after finalizing", doc.Version.Active)
+	}
+}
+
+// checkDefinitions requires the same items as the release exported. A later build may say more about each.
+func (s site) checkDefinitions(want map[string]any) {
+	var got map[string]any
+	check(s.t, s.api().Get(s.t.Context(), "/api/definitions", &got))
+	for _, section := range []string{"vhosts", "users", "permissions", "exchanges", "queues", "bindings", "policies"} {
+		if items, _ := want[section].([]any); len(items) == 0 || !includes(got[section], items) {
+			s.t.Errorf("the %s are\n%v\nand were\n%v", section, got[section], want[section])
+		}
+	}
+}
+
+// includes compares JSON values. The order of a list does not count, nor do keys that only got has.
+func includes(got, want any) bool {
+	switch want := want.(type) {
+	case map[string]any:
+		got, isMap := got.(map[string]any)
+		for key := range want {
+			isMap = isMap && includes(got[key], want[key])
+		}
+		return isMap
+	case []any:
+		got, _ := got.([]any)
+		isMissing := func(item any) bool { return !slices.ContainsFunc(got, func(g any) bool { return includes(g, item) }) }
+		return len(got) == len(want) && !slices.ContainsFunc(want, isMissing)
+	}
+	return got == want
+}
+
+// checkTenant tries the tenant's password, its permissions and its policy, under which its queue is full.
+func (s site) checkTenant() {
+	for _, login := range [][2]string{{"wrong", tenant}, {tenant, "/"}} {
+		if conn, err := s.dial(tenant, login[0], login[1]); err == nil {
+			conn.Close()
+			s.t.Errorf("the tenant has logged in to %q with the password %q", login[1], login[0])
+		}
+	}
+	ch := s.channel(tenant, tenant)
+	if s.publish(ch, "", "own", message("own", 1)) {
+		s.t.Error("the policy no longer limits the tenant's queue")
+	}
+	s.expect(ch, "own", 1, func(int) expected { return expected{series: "own"} })
+	if _, err := ch.QueueDeclare("other", true, false, false, false, nil); err == nil {
+		s.t.Error("the tenant may declare any queue")
+	}
+}
+
+// expected describes a delivery.
+type expected struct {
+	series      string
+	number      int
+	redelivered bool
+	priority    uint8
+	// header, unless it is empty, must have this value.
+	header string
+	value  any
+}
+
+// expect consumes so many messages, checks each, and requires that the queue is empty then.
+func (s site) expect(ch *amqp.Channel, queue string, count int, nth func(int) expected) {
+	t := s.t
+	t.Helper()
+	deliveries, err := ch.Consume(queue, queue, true, false, false, false, nil)
+	check(t, err)
+	for i := range count {
+		d, want := s.receive(deliveries), nth(i)
+		m := message(want.series, want.number)
+		isIntact := string(d.Body) == string(m.Body) && d.ContentType == m.ContentType && d.MessageId == m.MessageId && d.DeliveryMode == m.DeliveryMode && d.Headers["series"] == want.series
+		if !isIntact || d.Redelivered != want.redelivered || d.Priority != want.priority || d.Headers[want.header] != want.value {
+			t.Fatalf("delivery %d of %s is %.20q, redelivered: %v, priority %d, headers %v; want %+v", i, queue, d.Body, d.Redelivered, d.Priority, d.Headers, want)
+		}
+	}
+	check(t, ch.Cancel(queue, false))
+	for d := range deliveries {
+		t.Fatalf("%s has one more message, %.20q", queue, d.Body)
+	}
+	if d, found, err := ch.Get(queue, true); found || err != nil {
+		t.Fatalf("%s has one more message, %.20q: %v", queue, d.Body, err)
+	}
+}
+
+// readBacklogs also declares each queue again as its application would, and adds a message through its binding.
+func (s site) readBacklogs(ch *amqp.Channel) {
+	for _, q := range backlogs {
+		_, err := ch.QueueDeclare(q.name, true, false, false, false, q.args)
+		if check(s.t, err); !s.publish(ch, "amq.direct", q.name, message(q.name, q.messages)) {
+			s.t.Fatalf("%s takes no new message", q.name)
+		}
+		s.awaitCounts(q.name, counts{Ready: q.messages - taken + 1})
+		s.expect(ch, q.name, q.messages-taken+1, func(i int) expected {
+			return expected{series: q.name, number: taken + i, redelivered: i < 2*taken}
+		})
+	}
+}
+
+func (s site) readPriorities(ch *amqp.Channel) {
+	for queue := range ranked {
+		s.expect(ch, queue, priorities*perLine, func(i int) expected {
+			priority := priorities - i/perLine
+			return expected{series: queue, number: i%perLine*priorities + priority - 1, redelivered: i < taken, priority: uint8(priority)}
+		})
+	}
+}
+
+func diedOf(reason, queue string) func(int) expected {
+	return func(i int) expected {
+		return expected{series: queue, number: i, header: "x-first-death-reason", value: reason}
+	}
+}
+
+// readLetters makes room for the letters whose target was full, and a route for those that had none.
+func (s site) readLetters(ch *amqp.Channel) {
+	s.awaitLetters()
+	s.expect(ch, "dead", perLine, diedOf("maxlen", "overflowing"))
+	s.expect(ch, "overflowing", 1, func(int) expected { return expected{series: "overflowing", number: perLine} })
+
+	_, err := ch.QueueDeclare("rescued", true, false, false, false, nil)
+	check(s.t, errors.Join(err, ch.QueueBind("rescued", "stranded", "morgue", false, nil)))
+	s.expect(ch, "rescued", perLine, diedOf("rejected", "stranded"))
+}
+
+// readTimed checks the messages that have a delay or a TTL. Those with longWait must neither be early nor be lost.
+func (s site) readTimed(ch *amqp.Channel, longWaitIsOver bool) {
+	delays := []time.Duration{briefDelay}
+	if longWaitIsOver {
+		delays = append(delays, longWait)
+		s.expect(ch, "expired", perLine, diedOf("expired", "expiring"))
+	} else {
+		s.expect(ch, "expiring", perLine, func(i int) expected { return expected{series: "expiring", number: i} })
+	}
+	s.expect(ch, "due", len(delays)*perLine, func(i int) expected {
+		return expected{series: "due", number: i % perLine, header: "x-delay", value: -delays[i/perLine].Milliseconds()}
+	})
+	s.awaitCounts("amq.delayed.later", counts{Ready: (2 - len(delays)) * perLine})
+}

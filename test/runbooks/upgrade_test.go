@@ -168,7 +168,7 @@ func (s *scene) expectVersions(version string, nodes int) {
 
 func TestUpgrade(t *testing.T) {
 	p := open(t, "upgrade.md")
-	older, newer := release(t, "v0.1.0"), release(t, "v0.2.0")
+	older, newer := release(t, "OLD_VERSION"), release(t, "NEW_VERSION")
 
 	t.Run("forward and back", func(t *testing.T) {
 		s := stageWith(t, p, cluster.Config{Nodes: *rollNodes, Binary: older}, func(spec *load.Spec) {
@@ -177,20 +177,20 @@ func TestUpgrade(t *testing.T) {
 		})
 		s.begin()
 		m := newMachines(s)
-		s.expectVersions("v0.1.0", *rollNodes)
+		s.expectVersions("OLD_VERSION", *rollNodes)
 		m.install(newer)
 		s.run("drover version")
 		s.has(s.run(rollCommand+" --dry-run"), "Step 3 of 3: n3")
-		s.has(s.run(rollCommand+" --to-version v0.2.0 n1"), "Restarted 1 node")
-		s.expectVersions("v0.2.0", 1)
-		s.has(s.run(rollCommand+" --to-version v0.2.0"), "Leaving out n1")
-		s.expectVersions("v0.2.0", *rollNodes)
-		s.has(s.run(rollCommand+" --to-version v0.2.0"), "Restarted 0 nodes")
+		s.has(s.run(rollCommand+" --to-version NEW_VERSION n1"), "Restarted 1 node")
+		s.expectVersions("NEW_VERSION", 1)
+		s.has(s.run(rollCommand+" --to-version NEW_VERSION"), "Leaving out n1")
+		s.expectVersions("NEW_VERSION", *rollNodes)
+		s.has(s.run(rollCommand+" --to-version NEW_VERSION"), "Restarted 0 nodes")
 
 		// With no pause, a rack stops while the two others have only just come back.
 		m.install(older)
-		s.run(rollCommand+" --to-version v0.1.0", "--pause 0")
-		s.expectVersions("v0.1.0", *rollNodes)
+		s.run(rollCommand+" --to-version OLD_VERSION", "--pause 0")
+		s.expectVersions("OLD_VERSION", *rollNodes)
 		s.has(s.run("drover upgrade finalize"), "No node can go back")
 		if got := len(m.restarted()); got != 2**rollNodes {
 			t.Errorf("two rolls of %d nodes took %d restarts", *rollNodes, got)
@@ -204,14 +204,14 @@ func TestUpgrade(t *testing.T) {
 		s.until("drover status", "shared_racks") // A warning from before the roll must not hold it up.
 		m := newMachines(s)
 		m.install(newer)
-		s.has(s.run(rollCommand+" --to-version v0.2.0", "--pause 0"), "Step 4 of 4")
+		s.has(s.run(rollCommand+" --to-version NEW_VERSION", "--pause 0"), "Step 4 of 4")
 		s.finish()
 		m.checkBystanders()
 	})
 
 	t.Run("two nodes", func(t *testing.T) {
 		s := stage(t, p, cluster.Config{Nodes: 2, Binary: older})
-		s.has(s.exits(refused, rollCommand+" --to-version v0.2.0"), p.quotes(t, "would have no majority"))
+		s.has(s.exits(refused, rollCommand+" --to-version NEW_VERSION"), p.quotes(t, "would have no majority"))
 	})
 
 	t.Run("trouble", func(t *testing.T) {
@@ -219,7 +219,7 @@ func TestUpgrade(t *testing.T) {
 		s.env = append(s.env, "DROVER_URL="+s.node("n3").API().URL)
 		m := newMachines(s)
 		// Each roll begins with the rack of n1 and n4, and must go no further.
-		version := "v0.2.0"
+		version := "NEW_VERSION"
 		stops := func(code int, words string, more ...string) {
 			t.Helper()
 			before := len(m.restarted())
@@ -264,7 +264,7 @@ func TestUpgrade(t *testing.T) {
 		})
 		stops(failed, "went down")
 
-		version = "v0.1.0"
+		version = "OLD_VERSION"
 		m.install(older)
 		m.onStop(func(n *cluster.Node) bool { return n.Name != "n4" || n.Wipe() == nil })
 		stops(failed, "came back with another disk")

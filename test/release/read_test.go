@@ -189,12 +189,18 @@ type expected struct {
 
 // expect consumes so many messages, checks each, and requires that the queue is empty then.
 func (s site) expect(ch *amqp.Channel, queue string, count int, nth func(int) expected) {
+	s.t.Helper()
+	s.expectEach(ch, queue, count, func(i int, _ amqp.Delivery) expected { return nth(i) })
+}
+
+func (s site) expectEach(ch *amqp.Channel, queue string, count int, nth func(int, amqp.Delivery) expected) {
 	t := s.t
 	t.Helper()
 	deliveries, err := ch.Consume(queue, queue, true, false, false, false, nil)
 	check(t, err)
 	for i := range count {
-		d, want := s.receive(deliveries), nth(i)
+		d := s.receive(deliveries)
+		want := nth(i, d)
 		m := message(want.series, want.number)
 		isIntact := string(d.Body) == string(m.Body) && d.ContentType == m.ContentType && d.MessageId == m.MessageId && d.DeliveryMode == m.DeliveryMode && d.Headers["series"] == want.series
 		if !isIntact || d.Redelivered != want.redelivered || d.Priority != want.priority || d.Headers[want.header] != want.value {
@@ -259,8 +265,14 @@ func (s site) readTimed(ch *amqp.Channel, longWaitIsOver bool) {
 	} else {
 		s.expect(ch, "expiring", perLine, func(i int) expected { return expected{series: "expiring", number: i} })
 	}
-	s.expect(ch, "due", len(delays)*perLine, func(i int) expected {
-		return expected{series: "due", number: i % perLine, header: "x-delay", value: -delays[i/perLine].Milliseconds()}
+	arrived := map[time.Duration]int{} // Only messages with equal delays keep their order.
+	s.expectEach(ch, "due", len(delays)*perLine, func(_ int, d amqp.Delivery) expected {
+		delay := delays[0]
+		if last := delays[len(delays)-1]; d.Headers["x-delay"] == -last.Milliseconds() {
+			delay = last
+		}
+		arrived[delay]++
+		return expected{series: "due", number: arrived[delay] - 1, header: "x-delay", value: -delay.Milliseconds()}
 	})
 	s.awaitCounts("amq.delayed.later", counts{Ready: (2 - len(delays)) * perLine})
 }

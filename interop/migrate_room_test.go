@@ -4,8 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
-
-	"github.com/drover-mq/drover/test/known"
+	"time"
 )
 
 // The target is as a killed mover leaves it: it has confirmed two messages, which the source still has too.
@@ -40,17 +39,15 @@ func TestRepeatsDoNotPushMessagesOutOfAQueueAtItsLimit(t *testing.T) {
 		}
 		wantEqual(t, "what "+name+" delivers", got, want)
 	}
-	expect("bytes", "abcbc") // A limit on bytes is not guarded while somebody consumes, as the test of that open bug shows.
 	m := startMover(t, from, to, "--follow", "--window", "1")
-	expect("bytes", "de")
+	expect("bytes", "abcbcde")
 	expect("length", "abcbcde")
 	must(t, m.Process.Signal(os.Interrupt))
 	m.finish(t, 0)
 }
 
 // limitedBesideAConsumer moves four messages of one byte into a queue that has three ready. Its consumer holds one, and takes no more.
-func limitedBesideAConsumer(t *testing.T, limit table, wantCode int) (oldest string) {
-	from, to := startLoneDrover(t), startLoneDrover(t)
+func limitedBesideAConsumer(t *testing.T, from, to side, limit table, wantCode int) (oldest string) {
 	old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
 	old.queue("q", limit)
 	moved.queue("q", limit)
@@ -60,21 +57,75 @@ func limitedBesideAConsumer(t *testing.T, limit table, wantCode int) (oldest str
 	deliveries, err := moved.Consume("q", "", false, false, false, false, nil)
 	must(t, err)
 	<-deliveries
-	m := startMover(t, from, to, "--window", "1")
-	if <-m.exited; wantCode >= 0 {
-		m.finish(t, wantCode)
-	}
+	startMover(t, from, to, "--window", "1").finish(t, wantCode)
 	return string(moved.take("q").Body)
 }
 
 func TestAQueueWithAConsumerIsNotCalledFullByFiguresThatCountProperties(t *testing.T) {
 	t.Parallel()
-	wantEqual(t, "the oldest message", limitedBesideAConsumer(t, table{"x-max-length-bytes": 7}, 0), "a")
+	wantEqual(t, "the oldest message", limitedBesideAConsumer(t, startLoneDrover(t), startLoneDrover(t), table{"x-max-length-bytes": 7}, 0), "a")
 }
 
 func TestRepeatsDoNotPushMessagesOutOfAQueueWhoseConsumerHasStalled(t *testing.T) {
-	known.Bug(t, "migrate-repeats-evict-beside-a-consumer", "the oldest message is")
-	if got := limitedBesideAConsumer(t, table{"x-max-length-bytes": 5}, -1); got != "a" {
-		t.Errorf("the oldest message is %s", got)
+	t.Parallel()
+	wantEqual(t, "the oldest message", limitedBesideAConsumer(t, startLoneDrover(t), startLoneDrover(t), table{"x-max-length-bytes": 5}, 1), "a")
+}
+
+// The second message does not fit, and the third would.
+func TestASmallMessageDoesNotPassALargeOneThatAFullQueueHasRefused(t *testing.T) {
+	t.Parallel()
+	for _, overflow := range []string{"drop-head", "reject-publish"} {
+		from, to := startLoneDrover(t), startLoneDrover(t)
+		old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
+		for _, c := range []client{old, moved} {
+			c.queue("q", table{"x-max-length-bytes": 10, "x-overflow": overflow})
+		}
+		moved.send("", "q", "oldest")
+		old.send("", "q", "a", "large", "b")
+		m := startMover(t, from, to, "--follow")
+		eventually(t, "the first has moved", func() bool { state, _ := moved.inspect("q"); return state.Messages > 1 })
+		time.Sleep(time.Second)
+		moved.expect("q", "oldest", "a", "large", "b")
+		must(t, m.Process.Signal(os.Interrupt))
+		m.finish(t, 0)
 	}
+}
+
+// The source allows four attempts, and the target is full for many passes. Then it takes three messages at a time.
+func TestAFullTargetDoesNotWearOutTheMessagesThatWaitForIt(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
+	to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 3}}`, nil)
+	for _, c := range []client{old, moved} {
+		c.queue("q", table{"x-delivery-limit": 3})
+	}
+	letters := strings.Split("abcdefghijklmnopqrstuvwxyz", "")
+	old.send("", "q", letters...)
+	m := startMover(t, from, to, "--follow")
+	time.Sleep(30 * time.Second)
+	moved.expect("q", letters...)
+	must(t, m.Process.Signal(os.Interrupt))
+	m.finish(t, 0)
+}
+
+// Each batch is far over the limit, so most messages are refused many times. None is called a repeat for that.
+func TestAConsumerGetsABacklogThroughASmallLimitOnceAndInOrder(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startDrover(t)
+	s := declareStock(t, from, 1, 100)
+	s.fill(t, from, 0, 2000)
+	to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q", "definition": {"max-length-bytes": 1000}}`, nil)
+	moved := dial(t, to.urls[0])
+	moved.queue(s.queues[0], nil)
+	must(t, moved.Qos(5, 0, false))
+	deliveries := moved.consume(s.queues[0])
+	m := startMover(t, from, to)
+	for n := range 2000 {
+		d := receive(t, deliveries)
+		wantEqual(t, "the mark of a repeat", d.Headers["x-migrate-redelivered"], nil)
+		must(t, s.compare(d, s.queues[0], n, true))
+		must(t, d.Ack(false))
+	}
+	m.finish(t, 0)
 }

@@ -59,8 +59,8 @@ func startDrover(t *testing.T) side {
 
 // account is part of what `drover migrate --json` prints.
 type account struct {
-	Refused, Notes []string
-	Queues         []queueAccount
+	Refused, Obstacles, Notes []string
+	Queues                    []queueAccount
 }
 
 type queueAccount struct {
@@ -498,19 +498,15 @@ func testMigrationSurprises(t *testing.T, from, to side) {
 	eventually(t, "the source has all that did not arrive", func() bool { return s.depth(t, from) >= 5000-arrived })
 }
 
-// The mover's client library drops its connection at a header that nests this deep. Each try costs a delivery attempt.
+// A proxy breaks the mover's connection at every delivery. Each try costs a delivery attempt.
 func TestTheMoverDoesNotWearOutAMessageThatItCannotRead(t *testing.T) {
 	t.Parallel()
 	from, to := startDrover(t), startDrover(t)
 	old := dial(t, from.urls[0])
 	old.queue("q", table{"x-queue-type": "quorum", "x-delivery-limit": int64(10)})
-	deep := table{}
-	for range 40 {
-		deep = table{"k": deep}
-	}
-	old.sendMessage("", "q", amqp.Publishing{Headers: deep})
+	old.send("", "q", "unreadable")
 
-	a := startMover(t, from, to).finish(t, 1)
+	a := startMover(t, (&leaderless{restartAfter: 1, again: 1}).before(t, from), to).finish(t, 1)
 	wantEqual(t, "the queue is reported", a.of("q").Error != "", true)
 	eventually(t, "the message is still at the source", func() bool { state, _ := old.inspect("q"); return state.Messages == 1 })
 }

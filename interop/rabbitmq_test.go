@@ -33,7 +33,7 @@ func TestMigrateWithRabbitMQ(t *testing.T) {
 	t.Run("refusals, and the way back", func(t *testing.T) { testThereAndBack(t, startRabbitMQ(t), startDrover(t)) })
 }
 
-// The target refuses the queue's second message, so the queue fails and waits. The witness has the same expiry, and is declared later.
+// The target has no room for the queue's second message, so the queue fails and waits. The witness has the same expiry, and is declared later.
 func TestRabbitMQKeepsAQuorumQueueThatExpiresWhileTheMoverRuns(t *testing.T) {
 	t.Parallel()
 	from, to := startRabbitMQ(t), startLoneDrover(t)
@@ -54,7 +54,7 @@ func TestRabbitMQKeepsAQuorumQueueThatExpiresWhileTheMoverRuns(t *testing.T) {
 	d, found, err := old.Get("idle", true)
 	must(t, err)
 	wantEqual(t, "the message is left", found, true)
-	wantEqual(t, "its deliveries", d.Headers["x-delivery-count"], any(int64(1)))
+	wantEqual(t, "its deliveries", d.Headers["x-delivery-count"], any(int64(0)))
 }
 
 // After the break a probe moves one message, through the exchange that the rest then needs.

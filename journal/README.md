@@ -119,7 +119,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
 | [dead-subscriber-stops-a-broadcast](bug-dead-subscriber-stops-a-broadcast.md) | A dead subscriber's auto-delete queue stops every publisher of its exchange for a minute |
 | [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
-| [migrate-repeats-evict-beside-a-consumer](bug-migrate-repeats-evict-beside-a-consumer.md) | The repeats of `migrate` can push the oldest messages out of a queue that is at its `max-length-bytes`, and whose consumer is behind |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
 | [restart-forgets-loans](bug-restart-forgets-loans.md) | After a restart on full disks, vhosts that hoard borrow again, and leave the others less room |
 | [declares-use-up-one-full-disk](bug-declares-use-up-one-full-disk.md) | Declares can use up the last room of a single full node, and the metadata then cannot spare another voter |
@@ -154,6 +153,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [http-get-mangles-binary-headers](bug-http-get-mangles-binary-headers.md) | A get over HTTP destroyed the binary headers of messages that it acknowledged |
 | [import-without-a-vhost-ends-the-nodes](bug-import-without-a-vhost-ends-the-nodes.md) | An import that did not fit, into a cluster without a vhost, ended the nodes at every start |
 | [lone-segment-costs-the-identity](bug-lone-segment-costs-the-identity.md) | On a disk that was low on room, a power cut and one damaged file could still cost a node its identity |
+| [migrate-repeats-evict-beside-a-consumer](bug-migrate-repeats-evict-beside-a-consumer.md) | The repeats of `migrate` could push the oldest messages out of a queue that was at its `max-length-bytes`, and whose consumer was behind |
+| [migrate-repeats-classic-queues](bug-migrate-repeats-classic-queues.md) | `migrate` moved some messages of classic queues twice, though nothing had failed |
+| [migrate-lets-a-quorum-queue-expire](bug-migrate-lets-a-quorum-queue-expire.md) | Under `migrate --follow`, a quorum queue with `x-expires` expired at RabbitMQ 4 |
+| [migrate-reorders-by-priority](bug-migrate-reorders-by-priority.md) | `migrate` changed messages' properties, and the order of a quorum queue's backlog |
 | [migrate-blind-without-statistics](bug-migrate-blind-without-statistics.md) | With RabbitMQ's statistics off, `migrate` saw no policy, and let a quorum queue expire at the source |
 | [migrate-deletes-what-it-moved](bug-migrate-deletes-what-it-moved.md) | `migrate` deleted a non-durable queue whose Drover node was stopped, with all that it had moved there |
 | [migrate-follow-gives-up](bug-migrate-follow-gives-up.md) | One restart of a RabbitMQ node made `migrate --follow` give up that node's classic queues for good |

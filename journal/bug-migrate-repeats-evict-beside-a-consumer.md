@@ -1,6 +1,6 @@
-# The repeats of `migrate` can push the oldest messages out of a queue that is at its `max-length-bytes`, and whose consumer is behind.
+# The repeats of `migrate` could push the oldest messages out of a queue that was at its `max-length-bytes`, and whose consumer was behind.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -16,18 +16,36 @@ The mover cannot learn in time how many bytes a consumer has taken. AMQP gives o
 The mover waited for new figures whenever its own upper bound reached the limit. An independent tester found that the source, which has the same limit, then dropped its own head during those waits: up to 2,261 messages of 5,000, with no fault.
 That was worse, so the guard is lifted once anybody consumes.
 
-## What is left to try
+## Fix
 
-Bound the target's bytes by the sizes of the last messages that were sent, as many as it counts. That needs care with priorities, requeues and earlier runs.
-Until then, raise the limit at the target by a few windows before the move.
+The mover was guessing a fact that the queue owns. Now it asks the queue to decide: a moved message has the header `x-drover-move`, which gives it the term `RefuseIfFull`.
+That term already existed for dead letters that an operator moves back, disguised as a delay of -2. It is now a field, with the same encoding.
+Towards Drover the mover keeps no bound on bytes, waits for no figures, and no longer guesses whether somebody consumes.
+
+Refusing alone would have traded the loss for a wrong order. A batch has up to 128 messages in flight, and after a large one is refused a small one may fit, or a consumer may make room.
+
+| option | why not, or why |
+|---|---|
+| One message at a time into a queue with a limit | It is exact, but costs a synced round trip for each message. A source with the same limit drops its own head while the mover is slow, which is how the earlier attempt failed. Not measured. |
+| Batches while an upper bound says that they fit | It keeps all of the guessing, and a resumed run knows no bound. |
+| **The queue refuses the rest of a run** | One bit of replicated state, and two options of a command. It also ends the reordering by `reject-publish` queues that the runbook used to warn of. It needs cluster version 3. |
+
+A nack means "not known to be saved", so the mover would have had to mark each refused message as a possible repeat. Drover therefore also returns a stub for a refusal, which is certain.
+
+A message that the mover gives back to the source loses a delivery attempt, and RabbitMQ 4 drops it after 20. So the mover holds a refused batch for 5 s, and then waits until the target's queue is half as long, and narrows its window to that half.
+
+RabbitMQ cannot be asked to refuse. There the bound on bytes stays, and is no longer lifted for a consumer: the mover sends the part of a batch that surely fits, counts again every 50 ms, and gives up after 12 s.
+A consumer that keeps up empties the queue, which resets the bound. The mover also no longer believes a quorum queue there that was not empty and now says "no messages, no consumers", until the statistics agree.
 
 ## Test
 
-`interop`: `TestRepeatsDoNotPushMessagesOutOfAQueueWhoseConsumerHasStalled` is expected to fail.
+`interop`: `TestRepeatsDoNotPushMessagesOutOfAQueueWhoseConsumerHasStalled`, which was expected to fail, and now also requires the exit code 1; `TestASmallMessageDoesNotPassALargeOneThatAFullQueueHasRefused`;
+`TestAFullTargetDoesNotWearOutTheMessagesThatWaitForIt`; `TestAConsumerGetsABacklogThroughASmallLimitOnceAndInOrder`; `TestRabbitMQ4IsNotSentWhatWouldEvictOrChangeTheOrder`.
+The bytes case of `TestRepeatsDoNotPushMessagesOutOfAQueueAtItsLimit` again consumes while the mover runs. `queue`: `TestAFullQueueRefusesTheRestOfARunAndDropsNothing`.
 
 ## Cost
 
-None.
+A refused message is sent again, body and all. While the mover waits for a slow consumer at the target, a source with the same limit may drop its own oldest messages, as it would with that consumer.
 
 ## Attack
 

@@ -23,8 +23,6 @@ const (
 	// WasDelayed is the delay of a message that has come due. No length limit refuses it: it was confirmed long ago,
 	// and if it waited for one full queue, so would all the other messages of its exchange.
 	WasDelayed = -1
-	// MovedBack is the delay of a dead letter that an operator returns. A queue that is full refuses it, whatever its overflow.
-	MovedBack = -2
 )
 
 // delay takes a new message. The millisecond that has begun does not count, so that it is never early.

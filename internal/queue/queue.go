@@ -57,6 +57,8 @@ type Queue struct {
 	clock       Clock
 	// lastExpiryMillis is the latest expiry that any message has been given.
 	lastExpiryMillis int64
+	// runRefused says that the last message with StartsRun or ContinuesRun was refused.
+	runRefused bool
 	// repeatsFromMillis is when the leases on all revoked deliveries have ended.
 	repeatsFromMillis int64
 
@@ -239,7 +241,11 @@ func (q *Queue) publish(c *Command, index uint64, offset int) Code {
 	full := !q.InGap() && (s.MaxLength.exceededBy(int64(q.ready())+1) || s.MaxBytes.exceededBy(q.readyBodyBytes+int64(c.N)))
 	// A letter that alone exceeds MaxBytes would otherwise wait for ever, and so would all behind it.
 	neverFits := c.Verb == Forward && q.ready() == 0 && !s.MaxLength.exceededBy(1) && !s.MaxBytes.exceededBy(1)
-	if full && (s.Overflow == RejectPublish && c.DelayMillis != WasDelayed && !neverFits || c.DelayMillis == MovedBack) {
+	if c.Options&(StartsRun|ContinuesRun) != 0 {
+		full = full || c.Options&ContinuesRun != 0 && q.runRefused && !q.InGap()
+		q.runRefused = full
+	}
+	if full && (s.Overflow == RejectPublish && c.DelayMillis != WasDelayed && !neverFits || c.RefuseIfFull) {
 		return Full
 	}
 	m := Message{Index: index, Offset: uint32(offset), Length: uint32(len(c.Data)), bodyBytes: uint32(c.N)}

@@ -25,6 +25,9 @@ func randomCommand(rnd *rand.Rand, lastDelivery uint64) Command {
 			c.MessagePriority, c.DelayMillis = Priority{true, uint8(rnd.IntN(5))}, rnd.Int64N(200)
 		}
 		if rnd.IntN(4) == 0 {
+			c.RefuseIfFull, c.DelayMillis, c.Options = true, 0, []Options{0, StartsRun, ContinuesRun}[rnd.IntN(3)]
+		}
+		if rnd.IntN(4) == 0 {
 			c.Verb, c.Stamp = Forward, &Stamp{Source: ident.Group(rnd.IntN(20)), Round: Round{1, rnd.Uint64N(9)}, Number: rnd.Uint64N(3)}
 		}
 	case Settle:
@@ -37,7 +40,7 @@ func randomCommand(rnd *rand.Rand, lastDelivery uint64) Command {
 
 func randomOp(rnd *rand.Rand, q *Queue, index uint64) Op {
 	limit := func() Limit { return Limit{rnd.IntN(4) == 0, rnd.Int64N(30)} }
-	op := Op{Kind: Batch, Gateway: ident.Node(rnd.IntN(3)), First: 1, Format: orderingFormat}
+	op := Op{Kind: Batch, Gateway: ident.Node(rnd.IntN(3)), First: 1, Format: thirdFormat}
 	var lastDelivery uint64
 	if s := q.Session(op.Gateway); s != nil {
 		op.Epoch, op.First, op.Heard, lastDelivery = s.Epoch, s.Applied+1, s.Applied, s.lastDelivery

@@ -34,11 +34,18 @@ type frozenLedger struct {
 func (q *Queue) Freeze() *Frozen {
 	f := &Frozen{returned: q.returned.freeze(), dead: q.dead.freeze(), fresh: q.fresh.freeze(), losses: q.losses}
 	w := messageWriter{b: make([]byte, 0, 64+32*len(q.sessions))}
-	w.b = wire.Bool(wire.Bool(append(w.b, q.settings.format()), q.configured), q.sealed)
+	format := q.settings.format()
+	if q.runRefused {
+		format = thirdFormat
+	}
+	w.b = wire.Bool(wire.Bool(append(w.b, format), q.configured), q.sealed)
 	w.b = appendSettings(wire.Uint(w.b, q.revision), q.settings)
-	if f.ordered = w.b[0] >= orderingFormat; f.ordered {
+	if f.ordered = format >= orderingFormat; f.ordered {
 		w.b = wire.Uint(q.settings.Order.append(w.b), q.diverted)
 		f.others = q.freezeOthers()
+	}
+	if format >= thirdFormat {
+		w.b = wire.Bool(w.b, q.runRefused)
 	}
 	w.b = wire.Int(wire.Int(wire.Int(w.b, q.nowMillis), q.usedMillis), q.repeatsFromMillis)
 	w.b = wire.Uint(wire.Uint(wire.Uint(w.b, q.published), q.delivered), q.buried)
@@ -240,6 +247,9 @@ func Restore(state []byte) (*Queue, error) {
 	q.revision, q.settings = r.Uint(), readSettings(r.Reader)
 	if format >= orderingFormat {
 		q.settings.Order, q.diverted = readOrder(r.Reader), r.Uint()
+	}
+	if format >= thirdFormat {
+		q.runRefused = r.Bool()
 	}
 	q.nowMillis, q.usedMillis, q.repeatsFromMillis = r.time(0), r.time(0), r.time(0)
 	q.published, q.delivered, q.buried = r.Uint(), r.Uint(), r.Uint()

@@ -7,7 +7,6 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
@@ -65,9 +64,7 @@ func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error))
 				return
 			}
 			terms := termsOf(m.Header())
-			if !q.Delays() {
-				terms.DelayMillis = queue.MovedBack
-			}
+			terms.RefuseIfFull = !q.Delays()
 			ch.b.handle(q).Publish(m, len(m.Body()), terms, confirmFunc(func(err error) {
 				switch err {
 				case nil:

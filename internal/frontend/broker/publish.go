@@ -92,6 +92,7 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 		restores := header.HasField(amqp.RestoreField)
 		if ch.conn.impersonates || restores && ch.conn.administers {
 			_, _, l.imported = header.Origin()
+			l.terms = ch.b.termsOfMoved(&l, header)
 		} else if restores {
 			return letter{}, amqp.Errorf(amqp.AccessRefused, "user '%s' needs the tag administrator or impersonator to restore a message with its own exchange and routing key", ch.conn.user)
 		}
@@ -147,7 +148,7 @@ func (l *letter) stored() amqp.Message {
 	}
 	_, _, header, body := l.message.Parts()
 	exchange, key, _ := header.Origin()
-	return amqp.NewMessage(exchange, key, header.WithoutField(amqp.OriginField).WithoutField(amqp.RestoreField), body)
+	return amqp.NewMessage(exchange, key, header.AsFirstPublished(), body)
 }
 
 func (ch *Channel) mayPublish(exchange []byte) *amqp.Error {
@@ -179,6 +180,8 @@ func (ch *Channel) answered(l letter, f fate) {
 	isSaved, isReturned := f != unsaved && f != givenUp, f == unroutable && l.mandatory
 	if isReturned {
 		ch.sink.Returned(withoutTrail(l.message))
+	} else if l.foundFull && l.mandatory {
+		ch.sink.Returned(refusalOf(l.message))
 	}
 	if l.committing {
 		if isReturned {

@@ -29,6 +29,8 @@ type letter struct {
 	terms  queue.Terms
 	// imported says that the message is to be stored under the origin that its header names.
 	imported bool
+	// foundFull says that its terms have RefuseIfFull, and that its queue has refused it for that reason.
+	foundFull bool
 	// topicRefusal is set if the user's topic permission does not cover the letter's keys. It holds
 	// only if the exchange is of the type topic, which is not known for certain until it is routed.
 	topicRefusal *amqp.Error

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,6 +53,9 @@ docs/runbooks/move-from-rabbitmq.md says when to move the clients.`,
 	// This lets publishers move over later than consumers. It is off because the command then never ends by itself. Turn it on while any
 	// publisher still uses the source. The gain was not measured. See journal/migrate.md.
 	f.BoolVar(&m.Follow, "follow", false, "keep moving what arrives at the source, until interrupted")
+	// This moves a backlog with priorities to a broker that ranks them differently, which gains a complete move where the queue would stop.
+	// It is off because the order can change. Turn it on if the queues that the dry run names do not need theirs. See journal/bug-migrate-reorders-by-priority.md.
+	f.BoolVar(&m.AllowReordering, "allow-reordering", false, "move messages even if the target's priorities would put them in another order")
 	f.StringVar(&m.only, "only", "", "move only the messages of queues whose VHOST/NAME matches this `PATTERN`")
 	f.StringVar(&m.skip, "skip", "", "leave the messages of queues whose VHOST/NAME matches this `PATTERN`")
 	f.IntVar(&m.Window, "window", 256, "how many of a queue's messages may be under way")
@@ -70,6 +74,9 @@ docs/runbooks/move-from-rabbitmq.md says when to move the clients.`,
 		}
 		began := time.Now()
 		err = o.watchMigration(job, began)
+		if errors.Is(err, migrate.ErrObstacle) {
+			return &exit{exitRefused, err}
+		}
 		if err == nil && o.ctx.Err() != nil && !m.Follow {
 			err = errors.New("interrupted. Run the same command to go on")
 		}
@@ -198,15 +205,14 @@ func (o *operator) watchMigration(job *migrate.Job, began time.Time) error {
 func (o *operator) concludeDryRun(r migrate.Report) error {
 	t := totalsOf(r)
 	err := o.show(r, func() {
-		table := newTable(o.out, "VHOST", "QUEUE", "MESSAGES", "REMARK")
-		for _, a := range r.Queues {
-			table.row(a.VHost, a.Name, a.Found, remark(a))
-		}
-		table.end()
+		o.printAccounts(r, []string{"MESSAGES"}, func(a migrate.Account) []any { return []any{a.Found} })
 		o.printFindings(r, "The target would refuse:")
 		o.printf("\nThe source has %s in %s. This was a dry run: nothing has changed.\n",
 			count(t.left, "message", "messages"), count(t.queues, "queue", "queues"))
 	})
+	if err == nil && len(r.Obstacles) > 0 {
+		return &exit{exitRefused, migrate.ErrObstacle}
+	}
 	if err == nil && len(r.Refused)+t.failed > 0 {
 		return exitf(exitRefused, "%s would be refused, and %s cannot be read",
 			count(len(r.Refused), "definition", "definitions"), count(t.failed, "queue", "queues"))
@@ -220,11 +226,9 @@ func (o *operator) concludeMigration(r migrate.Report, took time.Duration, failu
 		return failure
 	}
 	err := o.show(r, func() {
-		table := newTable(o.out, "VHOST", "QUEUE", "FOUND", "MOVED", "MAY REPEAT", "EXPIRED OR CONSUMED", "LEFT", "AT TARGET", "REMARK")
-		for _, a := range r.Queues {
-			table.row(a.VHost, a.Name, a.Found, a.Moved, a.Repeats, a.Gone, a.Left, a.AtTarget, remark(a))
-		}
-		table.end()
+		o.printAccounts(r, []string{"FOUND", "MOVED", "MAY REPEAT", "EXPIRED OR CONSUMED", "LEFT", "AT TARGET"}, func(a migrate.Account) []any {
+			return []any{a.Found, a.Moved, a.Repeats, a.Gone, a.Left, a.AtTarget}
+		})
 		o.printFindings(r, "The target has refused:")
 		o.printf("\nMoved %s (%s) in %.1f s. %s of them may be repeats, and have the header %s.\n",
 			count(t.moved, "message", "messages"), size(t.bytes), took.Seconds(), number(t.repeats), migrate.RepeatHeader)
@@ -241,6 +245,31 @@ func (o *operator) concludeMigration(r migrate.Report, took time.Duration, failu
 		return exitf(exitRefused, "%s could not be taken over; the rest was", count(len(r.Refused), "definition", "definitions"))
 	}
 	return nil
+}
+
+// printAccounts prints a row for each queue that has failed, and for some of the others: first those with work left, and then the longest.
+func (o *operator) printAccounts(r migrate.Report, headings []string, figures func(migrate.Account) []any) {
+	const rowsMax = 50
+	urgency := func(a migrate.Account) int {
+		return slices.Index([]bool{a.Error != "", a.Pending(), a.Skipped != "", true}, true)
+	}
+	shown := slices.Clone(r.Queues)
+	if len(shown) > rowsMax {
+		slices.SortStableFunc(shown, func(a, b migrate.Account) int {
+			return cmp.Or(cmp.Compare(urgency(a), urgency(b)), cmp.Compare(b.Found+b.Moved, a.Found+a.Moved))
+		})
+		shown = shown[:max(rowsMax, totalsOf(r).failed)]
+	}
+	table := newTable(o.out, slices.Concat([]string{"VHOST", "QUEUE"}, headings, []string{"REMARK"})...)
+	for _, a := range shown {
+		table.row(slices.Concat([]any{a.VHost, a.Name}, figures(a), []any{remark(a)})...)
+	}
+	table.end()
+	if rest := len(r.Queues) - len(shown); rest > 0 {
+		t := totalsOf(r)
+		o.printf("... and %s more, which --json lists. Of all %s, %s have messages or consumers at the source, and %s are skipped.\n",
+			number(rest), number(len(r.Queues)), number(t.pending), number(len(r.Queues)-t.queues))
+	}
 }
 
 func remark(a migrate.Account) string {
@@ -269,5 +298,6 @@ func (o *operator) printFindings(r migrate.Report, refusedHeading string) {
 		}
 	}
 	section("Notes:", r.Notes)
+	section("--follow refuses to start:", r.Obstacles)
 	section(refusedHeading, r.Refused)
 }

@@ -22,10 +22,9 @@ const ownName = "drover-migrate"
 // ownTag is the only tag of its user.
 const ownTag = "impersonator"
 
-// findTarget learns what the target is, and its AMQP address if none was given.
+// findTarget learns the target's AMQP address, if none was given.
 func (j *Job) findTarget(ctx context.Context) error {
 	var overview struct {
-		Product   string `json:"product_name"`
 		Node      string
 		Listeners []struct {
 			Node, Protocol string
@@ -35,7 +34,6 @@ func (j *Job) findTarget(ctx context.Context) error {
 	if err := j.To.API(ctx, http.MethodGet, "/api/overview", nil, &overview); err != nil {
 		return err
 	}
-	j.toDrover = overview.Product == "Drover"
 	for _, kind := range []struct{ protocol, scheme string }{{"amqp/ssl", "amqps"}, {"amqp", "amqp"}} {
 		for _, l := range overview.Listeners {
 			if len(j.To.URLs) == 0 && l.Protocol == kind.protocol && l.Node == overview.Node {

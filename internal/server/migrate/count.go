@@ -21,7 +21,7 @@ const probeWait = 5 * time.Millisecond
 var (
 	errUncounted = errors.New("the source does not say how many messages the queue has")
 	// errUnreadable ends the probes of a queue, since each may cost its first message a delivery attempt.
-	errUnreadable = errors.New("the mover loses its channel too often when it consumes, perhaps at a header that it cannot read")
+	errUnreadable = errors.New("the mover loses its channel too often when it consumes")
 )
 
 func mayBeMadeUp(state amqp091.Queue) bool { return state.Messages == 0 && state.Consumers == 0 }
@@ -65,7 +65,7 @@ func (w *worker) count(ctx context.Context, q *queue) (state amqp091.Queue, err 
 // probe reports whether a queue is empty, by consuming at most one message. It ends by closing its
 // channel, since RabbitMQ 3 would put a delivery that crosses a cancel at the back of the queue.
 func (w *worker) probe(ctx context.Context, q *queue, in *receiver) (empty bool, _ error) {
-	defer in.Close()
+	defer in.finish()
 	// The second answer comes after any delivery that the first did not count.
 	for answers, began := 0, time.Now(); ctx.Err() == nil && time.Since(began) < releasePatience; {
 		batch, open := in.take(1, probeWait)
@@ -93,7 +93,7 @@ func (w *worker) probe(ctx context.Context, q *queue, in *receiver) (empty bool,
 // A consumer that died with its node may still hold earlier messages, so a message's first delivery waits for
 // that consumer's end, and returns behind them. But a redelivery is the first of those that have returned, and
 // RabbitMQ 3 would return it behind the others. And under a delivery limit of zero, a return would drop the message.
-func (w *worker) settleProbed(ctx context.Context, q *queue, in *receiver, batch []amqp091.Delivery) error {
+func (w *worker) settleProbed(ctx context.Context, q *queue, in *receiver, batch []message) error {
 	alone := false
 	for began := time.Now(); time.Since(began) < releasePatience; time.Sleep(retryEvery / 10) {
 		state, err := look(in.Channel, q.Name)
@@ -104,15 +104,15 @@ func (w *worker) settleProbed(ctx context.Context, q *queue, in *receiver, batch
 			break
 		}
 	}
-	if isFirst := alone && batch[0].Redelivered; !isFirst && !q.dropsReturns {
+	if isFirst := alone && batch[0].mayRepeat; !isFirst && !q.dropsReturns {
 		return nil
 	}
-	if err := in.Cancel(ownName, false); err != nil {
+	if err := in.cancel(); err != nil {
 		return err
 	}
 	out := w.out // A second sender would delete the exchange that both use.
 	if out == nil {
-		out = &sender{link: &w.to, queue: q}
+		out = w.newSender(q)
 		defer out.close()
 	}
 	if err := w.forward(ctx, q, in, batch, out); err != nil {

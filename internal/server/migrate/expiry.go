@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -99,10 +98,12 @@ func (j *Job) restoreExpired(ctx context.Context) error {
 	return j.copyDefinitions(ctx)
 }
 
-// keepAt keeps the queues of one place, over one connection. Each use has a channel of its own.
+// keepAt keeps the queues of one place, over one connection, and a second for AMQP 1.0 if that is needed. Each use has a channel of its own.
 func (j *Job) keepAt(ctx context.Context, b *Broker, queues []*queue) {
 	l := link{broker: b}
 	defer l.close()
+	attacher := newAttacher(b, queues[0].VHost)
+	defer attacher.close()
 	var connecting sync.Mutex
 	keepUsing(ctx, queues, j.usesAt(place{b, queues[0].VHost}), func(q *queue) bool {
 		connecting.Lock()
@@ -117,7 +118,10 @@ func (j *Job) keepAt(ctx context.Context, b *Broker, queues []*queue) {
 		defer ch.Close()
 		state, err := look(ch, q.Name)
 		if err == nil && b == &j.From && q.needsConsumer && state.Consumers == 0 {
-			return consumeNothing(ch, q)
+			if j.fromProduct.atLeast(4, 0) {
+				return consumeNothing(ch, q, func() error { return attacher.attach(ctx, q) })
+			}
+			return consumeNothing(ch, q, func() error { return consumeWithoutCredit(ch, q) })
 		}
 		return err == nil || refused(err)
 	})
@@ -150,38 +154,3 @@ func keepUsing(ctx context.Context, queues []*queue, atOnce int, use func(*queue
 	}
 	using.Wait()
 }
-
-// consumeNothing is a consumer for a moment, without credit, so that RabbitMQ 3 delivers nothing to it.
-// It stays out of a worker's turn, who would take it for an application's.
-func consumeNothing(ch *amqp091.Channel, q *queue) bool {
-	if !q.turn.TryLock() {
-		return false
-	}
-	defer q.turn.Unlock()
-	noCredit := amqp091.Table{"x-credit": amqp091.Table{"credit": int64(0), "drain": false}}
-	if ch.Qos(1, 0, false) != nil {
-		return false
-	}
-	deliveries, err := ch.Consume(q.Name, ownName, false, false, false, false, noCredit)
-	if err != nil || ch.Cancel(ownName, false) != nil {
-		return false
-	}
-	for range deliveries {
-		q.needsConsumer = false // The source has ignored the credit, so each use would cost a delivery attempt.
-	}
-	for began := time.Now(); time.Since(began) < releasePatience; time.Sleep(retryEvery / 10) {
-		if state, err := look(ch, q.Name); err != nil || state.Consumers == 0 {
-			break
-		}
-	}
-	return true
-}
-
-// takesCredit reports whether the source is a RabbitMQ whose quorum queues know x-credit.
-func (j *Job) takesCredit() bool {
-	var major, minor int
-	_, err := fmt.Sscanf(item(j.source).text("rabbit_version"), "%d.%d", &major, &minor)
-	return err == nil && major == 3 && minor >= 10 && !j.fromDrover()
-}
-
-func (j *Job) fromDrover() bool { return item(j.source).text("product_name") == "Drover" }

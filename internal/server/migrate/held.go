@@ -38,12 +38,8 @@ func (j *Job) countHeld(ctx context.Context) error {
 	if slices.ContainsFunc(accounts, Account.Pending) {
 		return nil
 	}
-	age := rabbitMQFiguresAge
-	if j.fromDrover() {
-		age = droverFiguresAge
-	}
 	if slices.ContainsFunc(accounts, func(a Account) bool { return a.Skipped == "" }) {
-		sleep(ctx, age)
+		sleep(ctx, j.fromProduct.figuresAge())
 	}
 	for end := time.Now().Add(heldPatience); ; sleep(ctx, time.Second) {
 		var all []figures

@@ -75,9 +75,12 @@ func (j *Job) sourceLogins() []item {
 func (j *Job) checkRenewalsFit() error {
 	j.sourceUses = map[string]int{}
 	vhosts := 0
-	for at := range j.keptByPlace() {
-		if at.broker == &j.From {
-			vhosts++
+	for at, queues := range j.keptByPlace() {
+		if at.broker != &j.From {
+			continue
+		}
+		if vhosts++; j.fromProduct.atLeast(4, 0) && slices.ContainsFunc(queues, func(q *queue) bool { return q.needsConsumer }) {
+			vhosts++ // for the attacher
 		}
 	}
 	for _, u := range j.sourceLogins() {
@@ -85,7 +88,7 @@ func (j *Job) checkRenewalsFit() error {
 		_ = json.Unmarshal(u["limits"], &limits) // What is no number is no limit.
 		for _, name := range []string{"max-connections", "max-channels"} {
 			if limit, found := limits[name]; found && limit >= 0 && float64(2*vhosts) > limit {
-				return fmt.Errorf("the mover needs a connection and a channel for each vhost with a queue that expires, which makes %d, and the source's login '%s' has a %s of %.0f. "+
+				return fmt.Errorf("the mover needs a connection and a channel for each vhost with a queue that expires, and two if that is a quorum queue of RabbitMQ 4, which makes %d, and the source's login '%s' has a %s of %.0f. "+
 					"Its applications would be locked out: raise the limit to %d, use another login, or move fewer vhosts at a time with --only", vhosts, u.text("name"), name, limit, 2*vhosts)
 			}
 		}

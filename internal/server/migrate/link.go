@@ -14,6 +14,7 @@ import (
 	"github.com/rabbitmq/amqp091-go"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/verbatim"
 )
 
 const (
@@ -51,10 +52,35 @@ type link struct {
 	vhost  string
 	conn   *amqp091.Connection
 	socket net.Conn
+
+	// kept is a channel that serves one queue after another, and keptTag is the tag of its last delivery.
+	kept    *amqp091.Channel
+	keptTag uint64
+	// closableAt is when the broker has surely applied the acknowledgements that were sent on it.
+	closableAt time.Time
 }
 
-// channel opens a channel in a vhost, and first connects if need be.
+// keptChannel returns the link's lasting channel in a vhost.
+func (l *link) keptChannel(vhost string) (_ *amqp091.Channel, err error) {
+	if l.kept == nil || l.kept.IsClosed() || l.vhost != vhost {
+		l.kept, err = l.channel(vhost)
+	}
+	return l.kept, err
+}
+
+// closeKept gives back whatever the lasting channel holds.
+func (l *link) closeKept() {
+	if l.kept != nil && !l.kept.IsClosed() {
+		time.Sleep(time.Until(l.closableAt))
+		_ = l.kept.Close() // If this fails, so has the connection, and the broker takes back what is not acknowledged.
+	}
+	l.kept, l.keptTag = nil, 0
+}
+
+// channel opens a channel in a vhost, and first connects if need be. It takes the place of
+// the lasting one, since each counts against the limits of the vhost and the login.
 func (l *link) channel(vhost string) (*amqp091.Channel, error) {
+	l.closeKept()
 	if l.conn == nil || l.conn.IsClosed() || l.vhost != vhost {
 		l.close()
 		if err := l.connect(vhost); err != nil {
@@ -73,15 +99,11 @@ func (l *link) connect(vhost string) error {
 		if l.broker.ownLogin != nil {
 			u.User = l.broker.ownLogin
 		}
-		config := amqp091.Config{Vhost: vhost, TLSClientConfig: l.broker.TLS.Clone(), Properties: amqp091.NewConnectionProperties()}
+		config := amqp091.Config{Vhost: vhost, TLSClientConfig: l.broker.TLS, Properties: amqp091.NewConnectionProperties()}
 		config.Properties.SetClientConnectionName(ownName)
-		config.Dial = func(network, addr string) (_ net.Conn, err error) {
-			l.socket, err = amqp091.DefaultDial(dialPatience)(network, addr)
-			return l.socket, err
-		}
-		conn, err := amqp091.DialConfig(u.String(), config)
+		conn, socket, err := verbatim.Dial(u.String(), config, dialPatience)
 		if err == nil {
-			l.conn, l.vhost = conn, vhost
+			l.conn, l.socket, l.vhost = conn, socket, vhost
 			return nil
 		}
 		if refused(err) && l.broker.ownLogin == nil {
@@ -98,20 +120,19 @@ func (l *link) connect(vhost string) error {
 
 func (l *link) close() {
 	if l.conn != nil {
+		time.Sleep(time.Until(l.closableAt))
 		_ = l.conn.CloseDeadline(time.Now().Add(dialPatience)) // Whatever counts has been confirmed.
-		l.conn = nil
+		l.conn, l.kept, l.keptTag = nil, nil, 0
 	}
 }
 
 // inspect counts a queue's consumers, and its messages that none of them holds.
 func (l *link) inspect(ctx context.Context, q *queue) (state amqp091.Queue, _ error) {
 	err := retry(ctx, func() error {
-		ch, err := l.channel(q.VHost)
-		if err != nil {
-			return err
+		ch, err := l.keptChannel(q.VHost)
+		if err == nil {
+			state, err = look(ch, q.Name)
 		}
-		defer ch.Close()
-		state, err = look(ch, q.Name)
 		return err
 	})
 	return state, err
@@ -139,7 +160,7 @@ func refused(err error) bool {
 
 // isFinal reports whether err is the mover's own decision to stop.
 func isFinal(err error) bool {
-	return slices.ContainsFunc([]error{errUnreadable, errKilled, errFull, errOverfull}, func(final error) bool { return errors.Is(err, final) })
+	return slices.ContainsFunc([]error{errUnreadable, errKilled, errFull, errOverfull, errReorders}, func(final error) bool { return errors.Is(err, final) })
 }
 
 // retry calls try until it succeeds or is refused, patience runs out, or ctx ends.

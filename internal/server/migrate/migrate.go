@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,6 +24,9 @@ import (
 
 // followEvery is the rest between two passes over the queues, with Config.Follow.
 const followEvery = time.Second
+
+// ErrObstacle is the error of a run that Report.Obstacles keep from starting.
+var ErrObstacle = errors.New("it is not safe to follow this source")
 
 // Config says what to move.
 type Config struct {
@@ -33,12 +37,16 @@ type Config struct {
 	Window, Parallel int
 	// Follow keeps moving what arrives at the source, until the context ends.
 	Follow bool
+	// AllowReordering moves messages that the target may deliver in another order, because of their priorities.
+	AllowReordering bool
 }
 
 // Report is what a migration has found and done so far.
 type Report struct {
 	// Refused lists the definitions that the target does not take.
 	Refused []string `json:"refused"`
+	// Obstacles lists why the mover will not start with Config.Follow.
+	Obstacles []string `json:"obstacles"`
 	// Notes lists what works, but may surprise.
 	Notes  []string  `json:"notes"`
 	Queues []Account `json:"queues"`
@@ -83,10 +91,18 @@ type queue struct {
 	window int
 	// dropsReturns says that its delivery limit is zero.
 	dropsReturns bool
+	// countsDeliveries says that the source writes its count of attempts into the headers of a delivery.
+	countsDeliveries bool
 	// killsRefused says that its overflow is reject-publish-dlx, at either broker.
 	killsRefused bool
-	// room is nil unless the target drops its head at a length limit.
+	// room is nil unless the target would drop a message at a length limit.
 	room *room
+	// pause is nil unless its last move has given messages back, because the target was full.
+	pause *pause
+	// sourceRanking and targetRanking are how each broker orders it by priority.
+	sourceRanking, targetRanking ranking
+	// guardsOrder says that it stops at a message that the target would put in another place.
+	guardsOrder bool
 	// expiry is the shortest time for which either broker keeps it unused, or zero if both do for ever.
 	expiry time.Duration
 	// needsConsumer says that at the source only a consumer renews it, and that one without credit can be had.
@@ -116,7 +132,8 @@ type Job struct {
 	// source is what the source has exported, and definitions what the target is given.
 	source, definitions definitions
 	listed              []listed
-	toDrover            bool
+	// fromProduct and toProduct are what the two brokers are.
+	fromProduct, toProduct product
 	// exactBindings are made over AMQP, and are not among the definitions.
 	exactBindings []rabbit.Binding
 	workers       []*worker
@@ -127,9 +144,11 @@ type Job struct {
 	// sourceUses lowers that at the source, where all vhosts share the limit of one login.
 	sourceUses map[string]int
 
-	mu             sync.Mutex
-	refused, notes []string
-	queues         []*queue
+	mu                        sync.Mutex
+	refused, obstacles, notes []string
+	// importNotes are what the target says of the definitions, or would say.
+	importNotes []string
+	queues      []*queue
 }
 
 // Survey reads both brokers, and changes neither. The job's report then says
@@ -139,7 +158,7 @@ func Survey(ctx context.Context, c Config) (*Job, error) {
 	for i := range c.Parallel {
 		j.workers = append(j.workers, &worker{job: j, from: link{broker: &j.From, next: i}, to: link{broker: &j.To, next: i}})
 	}
-	for _, step := range []func(context.Context) error{j.findTarget, j.readDefinitions, j.checkAddresses, j.listQueues, j.countSource} {
+	for _, step := range []func(context.Context) error{j.findTarget, j.readDefinitions, j.checkAddresses, j.listQueues, j.noteClients, j.countSource} {
 		if err := cmp.Or(step(ctx), ctx.Err()); err != nil {
 			j.Close()
 			return nil, err
@@ -154,6 +173,9 @@ func Survey(ctx context.Context, c Config) (*Job, error) {
 // Run copies the definitions, and moves the messages that each queue holds when its turn comes.
 // When ctx ends, it finishes what is under way, so that nothing is repeated.
 func (j *Job) Run(ctx context.Context) error {
+	if j.Follow && len(j.obstacles) > 0 {
+		return fmt.Errorf("%w: %s", ErrObstacle, strings.Join(j.obstacles, " "))
+	}
 	lock, err := j.lock(ctx)
 	if err != nil {
 		return err
@@ -203,17 +225,19 @@ func (j *Job) Run(ctx context.Context) error {
 
 // Close ends the job's connections.
 func (j *Job) Close() {
+	var closing sync.WaitGroup
 	for _, w := range j.workers {
-		w.from.close()
-		w.to.close()
+		closing.Go(w.from.close)
+		closing.Go(w.to.close)
 	}
+	closing.Wait()
 }
 
 // Report returns the present state, with the queues sorted by name, and then any that were declared during the run.
 func (j *Job) Report() Report {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	r := Report{Refused: append([]string{}, j.refused...), Notes: append([]string{}, j.notes...), Queues: []Account{}}
+	r := Report{Refused: append([]string{}, j.refused...), Obstacles: append([]string{}, j.obstacles...), Notes: append(append([]string{}, j.importNotes...), j.notes...), Queues: []Account{}}
 	for _, q := range j.queues {
 		a := q.Account
 		a.Gone = max(0, a.Found-a.Moved-a.Left)

@@ -9,44 +9,48 @@ import (
 	"net/url"
 	"slices"
 	"time"
-
-	"github.com/rabbitmq/amqp091-go"
 )
 
-// A queue at its length limit drops its head for each new message. Repeats, of this run or of an earlier one,
-// make the target's queue longer than the source's ever was. So the mover sends such a queue only what fits.
+// A queue at its length limit drops its head for each new message. Repeats, of this run or of an earlier one, make
+// the target's queue longer than the source's ever was. Drover refuses a moved message instead (amqp.MoveField).
+// RabbitMQ cannot be asked to, so the mover keeps an upper bound of what such a queue holds, and sends only what surely fits.
+//
+// With either broker, a message that the mover gives back to the source loses a delivery attempt. So it takes no
+// more than fit by their number, and after a refusal it waits until the queue is much shorter.
 
-// countPatience is less than the 3 s after which Drover answers for a silent queue with old counts.
-const countPatience = 2 * time.Second
+const (
+	// roomEvery is how often a batch is offered to a full queue, for refusalPatience.
+	roomEvery       = 50 * time.Millisecond
+	refusalPatience = 5 * time.Second
+	// After these times a broker answers for a silent queue with old counts: Drover after 3 s, and RabbitMQ's quorum queues after 250 ms.
+	countPatience, quorumCountPatience = 2 * time.Second, 200 * time.Millisecond
+)
 
 var (
-	errFull = errors.New("the queue is at its max-length or max-length-bytes, and would drop its oldest messages. Consume from it, or raise the limit and run this again")
+	errFull = errors.New("the queue is at its max-length or max-length-bytes, and would drop its oldest messages or refuse these. Consume from it, or raise the limit and run this again")
 	// errOverfull is for a queue that is not tried again, since each try would cost a delivery attempt.
-	errOverfull = fmt.Errorf("%v. If it is empty, its limit is below one batch: lower --window", errFull)
+	errOverfull = errors.New("the next message does not fit under the queue's max-length-bytes, even when the queue is empty. Raise the limit and run this again")
 )
 
 // load is an amount of messages.
 type load struct{ messages, bytes int64 }
 
-// room is what is known of a queue at the target that drops its head. A nil room is that of any other queue.
+// room is what is known of a queue at the target that has a length limit, and does not simply refuse at it. A nil room is that of any other queue.
 type room struct {
 	// used is no less than what the queue holds, unless others publish to it. All that is sent counts, confirmed or not.
 	limit, used load
 	sentAt      time.Time
-	// needsEmpty says that the next move waits for an empty queue. Sizes are not known before a delivery, and to give one back costs it an attempt.
-	needsEmpty bool
-	// isConsumed lifts the limit on bytes. What consumers have taken shows only in figures that are seconds old, and
-	// while the mover waited for those, the source would drop its own head. See journal/bug-migrate-repeats-evict-beside-a-consumer.md.
-	isConsumed bool
-	// notOurs is the last count, less what had been moved by then. If it falls, somebody takes messages without being a consumer.
-	notOurs int
+	// refuses says that the target checks each message itself, so the bytes need no bound.
+	refuses bool
+	// isQuorum says that it is a quorum queue of RabbitMQ, which is said to be empty while it has no leader.
+	isQuorum bool
 }
 
 // unlimited is out of reach, and far from an overflow.
 const unlimited = math.MaxInt64 / 4
 
-// room takes the queue to be full, until it has been measured.
-func (l listed) room(atDrover bool) *room {
+// room takes the queue's bytes to be at their limit, until it has been measured.
+func (l listed) room(at product) *room {
 	least := func(setting string) int64 {
 		limit := int64(unlimited)
 		for _, v := range l.values(setting) {
@@ -56,14 +60,14 @@ func (l listed) room(atDrover bool) *room {
 		}
 		return limit
 	}
+	r := &room{limit: load{least("max-length"), least("max-length-bytes")}, sentAt: time.Now(), refuses: at.takesMoveField, isQuorum: !at.isDrover && l.Type == "quorum"}
 	drops := func(overflow any) bool { // RabbitMQ's quorum queues lack reject-publish-dlx.
-		return overflow != "reject-publish" && (overflow != "reject-publish-dlx" || !atDrover && l.Type == "quorum")
+		return overflow != "reject-publish" && (overflow != "reject-publish-dlx" || r.isQuorum || r.refuses)
 	}
-	r := &room{limit: load{least("max-length"), least("max-length-bytes")}, sentAt: time.Now()}
 	if r.limit == (load{unlimited, unlimited}) || l.has("overflow") && !slices.ContainsFunc(l.values("overflow"), drops) {
 		return nil
 	}
-	r.used = load{r.limit.messages % unlimited, r.limit.bytes % unlimited}
+	r.used = load{int64(l.Messages), r.limit.bytes % unlimited}
 	return r
 }
 
@@ -75,95 +79,141 @@ func (r *room) quota(messages int) int {
 	return int(max(0, min(int64(messages), r.limit.messages-r.used.messages)))
 }
 
-// take counts a batch as sent, if it fits.
-func (r *room) take(batch []amqp091.Delivery) bool {
-	next := load{r.used.messages + int64(len(batch)), r.used.bytes}
-	for _, d := range batch {
-		next.bytes += int64(len(d.Body))
+// take counts as sent those first messages of a batch that may be, and returns how many they are.
+func (r *room) take(batch []message) int {
+	for i, m := range batch {
+		next := load{r.used.messages + 1, r.used.bytes + int64(len(m.body))}
+		if !r.refuses && (next.messages > r.limit.messages || next.bytes > r.limit.bytes) {
+			return i
+		}
+		r.used = next
 	}
-	if next.messages > r.limit.messages || next.bytes > r.limit.bytes && !r.isConsumed {
-		return false
-	}
-	r.used = next
-	return true
+	return len(batch)
 }
 
-// measure counts the queue's messages, on the sender's open channel.
-func (s *sender) measure() error {
+func (r *room) noteSent() {
+	if r != nil {
+		r.sentAt = time.Now()
+	}
+}
+
+// reserve returns how many of a batch's first messages may be sent, or errFull if none may.
+func (s *sender) reserve(ctx context.Context, batch []message) (int, error) {
+	r := s.queue.room
+	if r == nil {
+		return len(batch), nil
+	}
+	if n := r.take(batch); n > 0 {
+		return n, nil
+	}
+	if _, err := s.measure(ctx); err != nil {
+		return 0, err
+	}
+	if n := r.take(batch); n > 0 {
+		return n, nil
+	}
+	return 0, errFull
+}
+
+// measure counts the queue's ready messages on the sender's open channel, and lowers the bound of its room by what it learns.
+func (s *sender) measure(ctx context.Context) (messages int, _ error) {
 	r, began := s.queue.room, time.Now()
 	state, err := look(s.channel, s.queue.Name)
-	if err != nil {
-		return err
+	if err != nil || r == nil {
+		return state.Messages, err
 	}
-	if time.Since(began) > countPatience {
-		return errors.New("the queue has a length limit, and does not say how full it is: it may lack a majority")
+	if took := time.Since(began); took > countPatience || r.isQuorum && took > quorumCountPatience {
+		return 0, errors.New("the queue has a length limit, and does not say how full it is: it may lack a majority")
 	}
-	if r.used.messages = int64(state.Messages); state.Messages == 0 {
+	isDoubtful := r.isQuorum && mayBeMadeUp(state) && r.used.messages > 0
+	if !isDoubtful {
+		r.used.messages = int64(state.Messages)
+	}
+	if isDoubtful || !r.refuses && r.limit.bytes != unlimited && r.used.messages > 0 {
+		s.readFigures(ctx, isDoubtful)
+	}
+	if r.used.messages == 0 {
 		r.used.bytes = 0
 	}
-	r.noteConsumers(state, s.queue.Moved)
-	return nil
+	return int(r.used.messages), nil
 }
 
-func (r *room) noteConsumers(state amqp091.Queue, moved int) {
-	if state.Consumers > 0 || state.Messages-moved < r.notOurs {
-		r.isConsumed, r.needsEmpty = true, false
+// readFigures lowers the bound by the management API's figures, once those must show all that was sent.
+func (s *sender) readFigures(ctx context.Context, withMessages bool) {
+	q, r := s.queue, s.queue.room
+	if time.Since(r.sentAt) < s.job.toProduct.figuresAge() {
+		return
 	}
-	r.notOurs = state.Messages - moved
+	var figures struct { // Each is nil without statistics.
+		Messages *int64
+		Bytes    *int64 `json:"message_bytes"`
+	}
+	if s.job.To.API(ctx, http.MethodGet, "/api/queues/"+url.PathEscape(q.VHost)+"/"+url.PathEscape(q.Name), nil, &figures) != nil {
+		return // That node may be down, and the bound stands without it.
+	}
+	if figures.Messages != nil && withMessages {
+		r.used.messages = min(r.used.messages, *figures.Messages)
+	}
+	if figures.Bytes != nil {
+		r.used.bytes = min(r.used.bytes, *figures.Bytes)
+	}
+}
+
+// roomPatience is how long the mover holds a batch for which the target has no room.
+func (s *sender) roomPatience() time.Duration {
+	switch r := s.queue.room; {
+	case s.queue.dropsReturns, r == nil && !s.job.Follow:
+		return patience
+	case r != nil && !r.refuses:
+		return s.job.toProduct.figuresAge() + time.Second
+	}
+	return refusalPatience
+}
+
+// pause follows a move that has given messages back. The next one begins when the target's queue has no
+// more than resumeAt messages, and holds about as many at a time as have left it by then.
+type pause struct{ resumeAt, window int }
+
+func (q *queue) windowNow() int {
+	if q.pause != nil {
+		return min(q.window, q.pause.window)
+	}
+	return q.window
 }
 
 // checkRoom comes before the source delivers anything, so that its errFull costs no delivery attempt.
-func (s *sender) checkRoom() error {
-	r := s.queue.room
-	if r == nil {
+func (s *sender) checkRoom(ctx context.Context) error {
+	q := s.queue
+	if q.room == nil && q.pause == nil {
 		return nil
 	}
-	if err := s.measure(); err != nil {
+	messages, err := s.measure(ctx)
+	if err != nil {
 		return err
 	}
-	waitsForEmpty := r.needsEmpty || s.queue.dropsReturns && r.limit.bytes != unlimited && !r.isConsumed
-	if r.quota(1) == 0 || waitsForEmpty && r.used.messages > 0 {
+	// What the source holds fits into an empty queue with the same limit, so none of it has to be given back.
+	needsEmpty := q.dropsReturns && q.room != nil && q.room.limit.bytes != unlimited
+	if q.room.quota(1) == 0 || q.pause != nil && messages > q.pause.resumeAt || needsEmpty && messages > 0 {
 		return errFull
 	}
 	return nil
 }
 
-// reserve makes sure that a batch fits. If it seems not to, it measures again once all that was sent must show.
-func (w *worker) reserve(ctx context.Context, out *sender, batch []amqp091.Delivery) error {
-	q, r := out.queue, out.queue.room
-	if r == nil || r.take(batch) {
-		return nil
-	}
-	if state, err := look(out.channel, q.Name); err == nil { // A consumer may have come during this move.
-		if r.noteConsumers(state, q.Moved); r.take(batch) {
-			return nil
+// conclude gives the error with which a move ends, and sets the queue's pause.
+func (s *sender) conclude(err error, movedAny bool) error {
+	q, last := s.queue, s.queue.pause
+	if !errors.Is(err, errFull) {
+		if q.pause = nil; err == nil && q.Left > 0 && q.room.quota(1) == 0 {
+			return fmt.Errorf("at the target: %w", errFull)
 		}
-	}
-	age := rabbitMQFiguresAge
-	if w.job.toDrover {
-		age = droverFiguresAge
-	}
-	time.Sleep(time.Until(r.sentAt.Add(age)))
-	if err := out.measure(); err != nil {
 		return err
 	}
-	if r.limit.bytes != unlimited && r.used.messages > 0 && !r.isConsumed {
-		var listed struct {
-			Bytes *int64 `json:"message_bytes"` // nil without statistics
-		}
-		if err := w.job.To.API(context.WithoutCancel(ctx), http.MethodGet, "/api/queues/"+url.PathEscape(q.VHost)+"/"+url.PathEscape(q.Name), nil, &listed); err != nil {
-			listed.Bytes = nil // That node may be down, and the bound stands without it.
-		}
-		if listed.Bytes != nil {
-			r.used.bytes = min(r.used.bytes, *listed.Bytes) // Drover's figure includes the properties, which the limit does not.
-		}
+	if !movedAny && last != nil && last.resumeAt == 0 {
+		return fmt.Errorf("at the target: %w", errOverfull)
 	}
-	switch {
-	case r.take(batch):
-		return nil
-	case r.needsEmpty:
-		return errOverfull
+	state, _ := look(s.channel, q.Name) // Without an answer, the pause is the most careful one.
+	if q.pause = (&pause{state.Messages / 2, max(1, state.Messages/2)}); !movedAny && last != nil {
+		q.pause.resumeAt = 0
 	}
-	r.needsEmpty = true
-	return errFull
+	return err
 }

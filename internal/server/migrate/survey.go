@@ -76,7 +76,7 @@ func lacksPolicy(l listed) bool { return l.Policy == nil }
 
 // inferPolicies works out what RabbitMQ lists only with a queue's statistics, which may be off, or not have come yet.
 func inferPolicies(d definitions, queues []listed) {
-	if item(d).text("product_name") == "Drover" || !slices.ContainsFunc(queues, lacksPolicy) {
+	if productOf(d).isDrover || !slices.ContainsFunc(queues, lacksPolicy) {
 		return
 	}
 	governing := rabbit.Governing(d)
@@ -94,6 +94,7 @@ func (j *Job) readDefinitions(ctx context.Context) (err error) {
 	if j.source, j.listed, err = export(ctx, j.From); err != nil {
 		return err
 	}
+	j.fromProduct = productOf(j.source)
 	if left := j.source.items(rabbit.InterimSection); len(left) > 0 {
 		return fmt.Errorf("an import into vhost '%s' of the source has not finished, so its policies are half changed. "+
 			"Finish it or give it up there first: see the warning import_unfinished", left[0].text("vhost"))
@@ -106,13 +107,14 @@ func (j *Job) readDefinitions(ctx context.Context) (err error) {
 	if err := list(ctx, j.To, http.MethodGet, "/api/definitions", nil, &existing); err != nil {
 		return err
 	}
+	j.toProduct = productOf(existing)
 	if err := j.checkOwnNameIsFree(existing); err != nil {
 		return err
 	}
 	j.shareConnections(existing)
 	j.definitions = maps.Clone(j.source)
 	j.keepTargetsOwn()
-	if !j.toDrover {
+	if !j.toProduct.isDrover {
 		j.adaptToRabbitMQ(existing)
 		return nil
 	}
@@ -120,8 +122,10 @@ func (j *Job) readDefinitions(ctx context.Context) (err error) {
 		Version struct{ Active version.Number } `json:"cluster_version"`
 	}
 	err = list(ctx, j.To, http.MethodGet, "/v1/status?brief=true", nil, &status)
-	if err == nil {
+	if j.toProduct.takesMoveField = status.Version.Active >= version.Third; err == nil {
+		j.carryConsumerTimeout(ctx)
 		j.refused, err = rabbit.Rehearse(existing, j.definitions, status.Version.Active)
+		j.importNotes = rabbit.RehearseDefaults(existing, j.definitions, status.Version.Active)
 	}
 	return err
 }
@@ -148,6 +152,7 @@ func (j *Job) keepTargetsOwn() {
 // adaptToRabbitMQ alters what RabbitMQ would misread in Drover's definitions.
 func (j *Job) adaptToRabbitMQ(existing definitions) {
 	j.note("RabbitMQ cannot be asked beforehand what it would refuse. If it refuses a definition, no message is moved.")
+	j.noteLostDefaults()
 	j.leaveHeldBindings(existing)
 	j.setExactBindingsAside()
 	known := map[string]bool{}
@@ -174,14 +179,14 @@ func (j *Job) adaptToRabbitMQ(existing definitions) {
 }
 
 func (j *Job) copyDefinitions(ctx context.Context) error {
-	if !j.toDrover {
+	if !j.toProduct.isDrover {
 		return list(ctx, j.To, http.MethodPost, "/api/definitions", j.definitions, nil)
 	}
 	var answer rabbit.Imported
 	if err := list(ctx, j.To, http.MethodPost, "/api/definitions", j.definitions, &answer); err != nil {
 		return err
 	}
-	j.update(func() { j.refused = answer.Skipped })
+	j.update(func() { j.refused, j.importNotes = answer.Skipped, answer.Notes })
 	return nil
 }
 
@@ -212,7 +217,7 @@ func (j *Job) readTargetsSettings(ctx context.Context) error {
 	if err := list(ctx, j.To, http.MethodGet, "/api/queues", nil, &queues); err != nil {
 		return err
 	}
-	if !j.toDrover && slices.ContainsFunc(queues, lacksPolicy) {
+	if !j.toProduct.isDrover && slices.ContainsFunc(queues, lacksPolicy) {
 		var err error
 		if _, queues, err = export(ctx, j.To); err != nil {
 			return err
@@ -225,7 +230,8 @@ func (j *Job) readTargetsSettings(ctx context.Context) error {
 	for _, q := range j.queues {
 		l := atTarget[[2]string{q.VHost, q.Name}]
 		q.killsRefused, q.expiry = q.killsRefused || l.killsRefused(), l.expiry(q.expiry)
-		q.room = l.room(j.toDrover)
+		q.room, q.targetRanking = l.room(j.toProduct), j.toProduct.ranking(l)
+		q.guardsOrder = !j.toProduct.takesMoveField && !j.AllowReordering
 	}
 	return j.checkRenewalsFit() // More queues may expire at the target.
 }
@@ -284,10 +290,11 @@ func (j *Job) listQueues(context.Context) error {
 	for _, l := range all {
 		q := &queue{Account: Account{VHost: l.VHost, Name: l.Name, Left: l.Messages, Skipped: j.reasonToSkip(l)}, window: j.Window}
 		q.killsRefused, q.expiry = l.killsRefused(), l.expiry(0)
-		q.lossesMax = l.lossesMax()
+		q.lossesMax, q.sourceRanking = l.lossesMax(), j.fromProduct.ranking(l)
+		q.countsDeliveries = l.Type == "quorum" || j.fromProduct.isDrover
 		q.dropsReturns = slices.Contains(l.values("delivery-limit"), any(0.0))
-		if l.Type == "quorum" && q.expiry > 0 && q.Skipped == "" && !j.fromDrover() {
-			if q.needsConsumer = j.takesCredit() && !q.dropsReturns; !q.needsConsumer {
+		if l.Type == "quorum" && q.expiry > 0 && q.Skipped == "" && !j.fromProduct.isDrover {
+			if q.needsConsumer = j.canConsumeNothing(q); !q.needsConsumer {
 				unkept = append(unkept, l.path())
 			}
 		}
@@ -319,7 +326,11 @@ func (j *Job) listQueues(context.Context) error {
 	j.noteQueues(expiring, "The TTL of a moved message starts again")
 	j.noteQueues(delaying, "The TTL of a moved message starts again. If it serves as a delay, use --skip to let it run out at the source")
 	j.noteQueues(fleeting, "Once the mover has ended, a queue that nobody uses expires at the target, with its bindings and the messages that were moved. Keep --follow running until its consumers are at the target")
-	j.noteQueues(unkept, "This RabbitMQ may let a quorum queue without consumers expire while the mover runs. Take its expiry off first")
+	if len(unkept) > 0 {
+		j.obstacles = append(j.obstacles, "The mover cannot keep these quorum queues from expiring at this RabbitMQ once their consumers have left. "+
+			"Give them to --skip, and move them with a single run when their publishers have stopped: "+someOf(unkept)+".")
+	}
+	j.notePriorities(all)
 	j.noteQueues(volatile, "A queue that is not durable has one copy at the target, and can lose what was moved if that node fails")
 	j.noteQueues(limited, "If the mover is killed, what it holds loses a delivery attempt. Raise a low delivery limit first")
 	return j.checkRenewalsFit()
@@ -336,6 +347,8 @@ func (j *Job) reasonToSkip(l listed) string {
 		return "it is a stream"
 	case strings.HasPrefix(l.Name, rabbit.DelayQueuePrefix):
 		return "its messages wait in a delayed exchange, and move once they are due"
+	case strings.HasPrefix(l.Name, mqttQueuePrefix) && !j.fromProduct.isDrover:
+		return "it holds the session of an MQTT subscriber, which cannot connect to Drover"
 	case l.AutoDelete:
 		return "it is auto-delete, and would vanish with its messages if the mover were interrupted"
 	}
@@ -343,11 +356,16 @@ func (j *Job) reasonToSkip(l listed) string {
 }
 
 func (j *Job) noteQueues(names []string, what string) {
+	if len(names) > 0 {
+		j.note("%s: %s.", what, someOf(names))
+	}
+}
+
+// someOf lists the first names, and counts the rest.
+func someOf(names []string) string {
 	const shownMax = 5
 	if len(names) > shownMax {
-		names = append(names[:shownMax], fmt.Sprintf("and %d more", len(names)-shownMax))
+		return fmt.Sprintf("%s, and %d more", strings.Join(names[:shownMax], ", "), len(names)-shownMax)
 	}
-	if len(names) > 0 {
-		j.note("%s: %s.", what, strings.Join(names, ", "))
-	}
+	return strings.Join(names, ", ")
 }

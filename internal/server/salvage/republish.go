@@ -14,8 +14,11 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/amqp/verbatim"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
+
+const dialPatience = 30 * time.Second
 
 // Destination says where Republish sends messages.
 type Destination struct {
@@ -59,7 +62,6 @@ type publisher struct {
 	to           Destination
 	vhost, queue string
 	conn         *amqp091.Connection
-	keeper       *zeroKeeper
 	channel      *amqp091.Channel
 	returned     chan amqp091.Return
 	closed       chan *amqp091.Error
@@ -91,8 +93,6 @@ func (p *publisher) publish(ctx context.Context, m *Message) error {
 	if err != nil {
 		return err
 	}
-	priority, hasPriority := amqp.Header(m.Header).Priority()
-	p.keeper.restores.Store(hasPriority && priority == 0) // The library writes all of a message before it returns.
 	confirm, err := p.channel.PublishWithDeferredConfirmWithContext(ctx, exchange, key, true, false, publishing)
 	if err != nil {
 		return cmp.Or(p.settle(ctx), err) // An earlier message may have closed the channel.
@@ -108,7 +108,7 @@ func (p *publisher) open(vhost, queue string) (err error) {
 	}
 	if p.conn == nil || vhost != p.vhost {
 		p.close()
-		if p.conn, p.keeper, err = dial(p.to.URL, vhost); err != nil {
+		if p.conn, _, err = verbatim.Dial(p.to.URL, amqp091.Config{Vhost: vhost}, dialPatience); err != nil {
 			return err
 		}
 		if p.channel, err = p.conn.Channel(); err != nil {
@@ -188,33 +188,6 @@ func toPublishing(m *Message, unrouted, takesOrigin bool) (amqp091.Publishing, e
 		}
 		p.Headers[amqp.OriginField], p.Headers[amqp.RestoreField] = []any{m.Exchange, m.RoutingKey}, true
 	}
-	var timestamp time.Time
-	if p.Timestamp != 0 {
-		timestamp = time.Unix(int64(p.Timestamp), 0)
-	}
-	priority, _ := amqp.Header(m.Header).Priority()
-	headers, _ := toClientValue(p.Headers).(amqp091.Table)
-	return amqp091.Publishing{
-		Headers: headers, ContentType: p.ContentType, ContentEncoding: p.ContentEncoding, DeliveryMode: p.DeliveryMode,
-		Priority: priority, CorrelationId: p.CorrelationID, ReplyTo: p.ReplyTo, Expiration: p.Expiration,
-		MessageId: p.MessageID, Timestamp: timestamp, Type: p.Type, AppId: p.AppID, Body: m.Body,
-	}, err
-}
-
-func toClientValue(v any) any {
-	switch v := v.(type) {
-	case amqp.Table:
-		table := amqp091.Table{}
-		for key, item := range v {
-			table[key] = toClientValue(item)
-		}
-		return table
-	case []any:
-		for i, item := range v {
-			v[i] = toClientValue(item)
-		}
-	case amqp.Decimal:
-		return amqp091.Decimal(v)
-	}
-	return v
+	p.UserID = ""
+	return verbatim.Publishing(p.Encode(), m.Body), err
 }

@@ -1,0 +1,76 @@
+package verbatim
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"net/url"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+// Dial is amqp091.DialConfig with a limit on the time to connect. It also returns the socket,
+// since only closing that ends a write to a broker that has stopped reading.
+func Dial(address string, config amqp091.Config, patience time.Duration) (_ *amqp091.Connection, socket net.Conn, _ error) {
+	uri, err := amqp091.ParseURI(address)
+	if err != nil {
+		return nil, nil, err
+	}
+	plain, err := url.Parse(address)
+	if err != nil {
+		return nil, nil, err
+	}
+	// The library would put TLS above the rewriter, so it is told of a plain connection.
+	plain.Scheme, plain.Host = "amqp", net.JoinHostPort(uri.Host, strconv.Itoa(uri.Port))
+	secure, err := TLSConfig(uri, config.TLSClientConfig)
+	if err != nil {
+		return nil, nil, err
+	}
+	config.Dial = func(network, addr string) (stream net.Conn, err error) {
+		if socket, err = amqp091.DefaultDial(patience)(network, addr); err != nil {
+			return nil, err
+		}
+		if stream = socket; secure != nil {
+			stream = tls.Client(socket, secure)
+		}
+		return &rewriter{Conn: stream, in: bufio.NewReaderSize(stream, amqp.FrameBytesMax)}, nil
+	}
+	conn, err := amqp091.DialConfig(plain.String(), config)
+	return conn, socket, err
+}
+
+// TLSConfig returns nil unless the scheme is amqps. If no configuration is given, it reads the URL's parameters as the library does.
+func TLSConfig(uri amqp091.URI, given *tls.Config) (*tls.Config, error) {
+	if uri.Scheme != "amqps" {
+		return nil, nil
+	}
+	if given != nil {
+		config := given.Clone()
+		config.ServerName = cmp.Or(config.ServerName, uri.Host)
+		return config, nil
+	}
+	config := &tls.Config{ServerName: cmp.Or(uri.ServerName, uri.Host), MinVersion: tls.VersionTLS12}
+	if uri.CACertFile != "" {
+		authorities, err := os.ReadFile(uri.CACertFile)
+		if err != nil {
+			return nil, err
+		}
+		config.RootCAs = x509.NewCertPool()
+		config.RootCAs.AppendCertsFromPEM(authorities)
+	}
+	if uri.CertFile != "" && uri.KeyFile != "" {
+		certificate, err := tls.LoadX509KeyPair(uri.CertFile, uri.KeyFile)
+		if err != nil {
+			return nil, err
+		}
+		config.Certificates = []tls.Certificate{certificate}
+	}
+	return config, nil
+}

@@ -1,0 +1,92 @@
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+// Drover speaks only AMQP 0-9-1, and knows only the users in its own catalog. The survey names the source's clients that need more.
+
+// mqttQueuePrefix begins the name of the queue that holds an MQTT client's session.
+const mqttQueuePrefix = "mqtt-subscription-"
+
+// connection is a client in the management API.
+type connection struct {
+	Protocol, User, VHost string
+	Mechanism             string `json:"auth_mechanism"`
+	Host                  any    `json:"peer_host"`
+	Name                  string `json:"user_provided_name"`
+}
+
+// problem says why the client cannot simply be pointed at Drover, if it cannot.
+func (c connection) problem(hasPassword map[string]bool) string {
+	switch {
+	case c.Protocol == "":
+		return "" // It has yet to log in.
+	case strings.HasPrefix(c.Protocol, "Direct"):
+		return "These clients run inside RabbitMQ, as shovels and federation links do, and Drover has no such plugins"
+	case c.Protocol != "AMQP 0-9-1":
+		return fmt.Sprintf("These clients speak %s, and cannot connect to Drover", c.Protocol)
+	case c.Mechanism == "EXTERNAL", c.Mechanism == "ANONYMOUS":
+		return fmt.Sprintf("These clients log in by %s, which Drover allows only once it is switched on (docs/operations.md)", c.Mechanism)
+	case c.Mechanism != "" && c.Mechanism != "PLAIN" && c.Mechanism != "AMQPLAIN":
+		return fmt.Sprintf("These clients log in by %s, which Drover lacks", c.Mechanism)
+	case !hasPassword[c.User]:
+		return "RabbitMQ does not keep the passwords of these clients, as with LDAP or OAuth 2, so they need new logins at Drover"
+	}
+	return ""
+}
+
+// noteClients looks at the clients that are connected now, and at the listeners and logins that others may use.
+func (j *Job) noteClients(ctx context.Context) error {
+	if j.fromProduct.isDrover || !j.toProduct.isDrover {
+		return nil
+	}
+	hasPassword := map[string]bool{}
+	for _, u := range j.source.items("users") {
+		hasPassword[u.text("name")] = u.text("password_hash") != ""
+	}
+	var connections []connection
+	if err := list(ctx, j.From, http.MethodGet, "/api/connections", nil, &connections); err != nil {
+		j.note("RabbitMQ does not list its connections, so clients of other protocols may have been missed: %v", err)
+	}
+	affected := map[string][]string{}
+	for _, c := range connections {
+		if problem := c.problem(hasPassword); problem != "" {
+			affected[problem] = append(affected[problem], fmt.Sprintf("%s (user '%s', vhost '%s')", cmp.Or(c.Name, fmt.Sprint(c.Host)), c.User, c.VHost))
+		}
+	}
+	for _, problem := range slices.Sorted(maps.Keys(affected)) {
+		j.noteQueues(slices.Compact(slices.Sorted(slices.Values(affected[problem]))), problem)
+	}
+	return j.noteListeners(ctx)
+}
+
+func (j *Job) noteListeners(ctx context.Context) error {
+	var overview struct{ Listeners []struct{ Protocol string } }
+	if err := j.From.API(ctx, http.MethodGet, "/api/overview", nil, &overview); err != nil {
+		return err
+	}
+	served := []string{"amqp", "amqp/ssl", "clustering", "clustering/ssl", "http", "https", "http/prometheus", "https/prometheus"}
+	others := map[string]bool{}
+	for _, l := range overview.Listeners {
+		if !slices.Contains(served, l.Protocol) {
+			others[l.Protocol] = true
+		}
+	}
+	if len(others) > 0 {
+		j.note("RabbitMQ also listens for %s, which Drover does not. Look for clients that are not connected now.", strings.Join(slices.Sorted(maps.Keys(others)), ", "))
+	}
+	var auth struct {
+		OAuth bool `json:"oauth_enabled"`
+	}
+	if j.From.API(ctx, http.MethodGet, "/api/auth", nil, &auth) == nil && auth.OAuth {
+		j.note("RabbitMQ's management API takes OAuth 2 logins. Drover's needs a user with a password.")
+	}
+	return nil
+}

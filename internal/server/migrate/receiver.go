@@ -1,0 +1,155 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/verbatim"
+)
+
+// ackTransit is how long a channel stays open after an acknowledgement to RabbitMQ. One for a classic queue on
+// another node travels through a helper process there. Every call to the queue, and the news that the channel has
+// closed, go directly and can pass it, and the queue then delivers the messages again. AMQP has no way to learn
+// that an acknowledgement has arrived. See journal/bug-migrate-repeats-classic-queues.md.
+const ackTransit = time.Second
+
+// counters are the headers in which a broker tells a consumer of a message's earlier deliveries.
+var counters = []string{"x-delivery-count", "x-acquired-count"}
+
+// message is a delivery from the source.
+type message struct {
+	// number counts the deliveries to one receiver, from 1.
+	number        uint64
+	exchange, key string
+	header        amqp.Header
+	body          []byte
+	// mayRepeat says that the source has delivered it before, or that the target may have it already.
+	mayRepeat bool
+}
+
+// receiver is the consumer of one queue at the source. It uses the link's lasting channel, which has no other.
+//
+// It is sent at most quota messages, because it keeps the last window of them unacknowledged until
+// it has cancelled. No delivery can then be on its way, which RabbitMQ 3 would put at the back of the queue.
+type receiver struct {
+	*amqp091.Channel
+	link          *link
+	queue         *queue
+	deliveries    <-chan amqp091.Delivery
+	quota, window uint64
+	transit       time.Duration
+	// The target has confirmed every delivery up to confirmed, and the source has been told of those up to acked.
+	confirmed, acked uint64
+}
+
+// consume fails while the queue has another consumer. After a broken connection that is the worker's
+// own old one, which holds earlier messages than any that a new one would get.
+func (w *worker) consume(ctx context.Context, q *queue) (*receiver, error) {
+	state, err := w.count(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	if state.Consumers > 0 {
+		return nil, errors.New("the queue has another consumer")
+	}
+	return w.subscribe(q, q.room.quota(state.Messages))
+}
+
+func (w *worker) subscribe(q *queue, quota int) (*receiver, error) {
+	ch, err := w.from.keptChannel(q.VHost)
+	if err != nil {
+		return nil, err
+	}
+	in := &receiver{Channel: ch, link: &w.from, queue: q, quota: uint64(quota), window: uint64(min(q.windowNow(), quota))}
+	if !w.job.fromProduct.isDrover {
+		in.transit = ackTransit
+	}
+	if in.quota > 0 {
+		err = ch.Qos(int(in.window), 0, false)
+	}
+	if err == nil && in.quota > 0 {
+		in.deliveries, err = ch.Consume(q.Name, ownName, false, false, false, false, nil)
+	}
+	if err != nil {
+		w.from.closeKept()
+		return nil, err
+	}
+	return in, nil
+}
+
+// ack acknowledges all deliveries up to a number. It can fail only with the channel, which the caller notices.
+func (r *receiver) ack(number uint64) {
+	if number > r.acked {
+		r.acked, _ = number, r.Ack(r.link.keptTag+number, true)
+		r.link.closableAt = time.Now().Add(r.transit)
+	}
+}
+
+// cancel ends the consumer, once it has been sent its whole quota.
+func (r *receiver) cancel() error {
+	if r.deliveries == nil {
+		return nil
+	}
+	if r.Cancel(ownName, false) != nil {
+		return errSourceLost
+	}
+	if _, more := <-r.deliveries; !more {
+		r.deliveries = nil
+	}
+	return nil
+}
+
+// finish leaves the channel to the next queue if nothing is outstanding. Otherwise it closes it, which gives the rest back.
+func (r *receiver) finish() {
+	if r.deliveries == nil && r.acked == r.quota {
+		r.link.keptTag += r.acked
+	} else {
+		r.link.closeKept()
+	}
+}
+
+// take returns the deliveries that have arrived, up to a number, and whether more can come.
+// It waits a limited time for the first.
+func (r *receiver) take(most int, wait time.Duration) (batch []message, open bool) {
+	// The client library hands over deliveries one by one, so the next is never ready at once.
+	const gap = time.Millisecond
+	timer := time.NewTimer(wait)
+	defer timer.Stop()
+	for len(batch) < most {
+		select {
+		case d, ok := <-r.deliveries:
+			if !ok {
+				return batch, false
+			}
+			batch = append(batch, r.messageOf(d))
+			timer.Reset(gap)
+		case <-timer.C:
+			return batch, true
+		}
+	}
+	return batch, true
+}
+
+func (r *receiver) messageOf(d amqp091.Delivery) message {
+	header, body := verbatim.Content(d.Body)
+	if r.queue.countsDeliveries {
+		header = withoutCounters(header, d.Redelivered)
+	}
+	return message{number: d.DeliveryTag - r.link.keptTag, exchange: d.Exchange, key: d.RoutingKey, header: header, body: body, mayRepeat: d.Redelivered}
+}
+
+// withoutCounters removes what the source has added to a delivery, which includes the mover's own tries. On a first
+// delivery a broker adds nothing or a zero, so any other value is the publisher's.
+func withoutCounters(h amqp.Header, redelivered bool) amqp.Header {
+	for _, name := range counters {
+		value, found := h.Field(name)
+		if n, isNumber := amqp.Int(value); found && (redelivered || isNumber && n == 0) {
+			h = h.WithoutField(name).WithoutEmptyTable()
+		}
+	}
+	return h
+}

@@ -1,0 +1,161 @@
+package migrate
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/amqp/verbatim"
+)
+
+// sender publishes to one queue of the target, and to no other.
+//
+// Drover lets it name a message's first exchange and routing key. RabbitMQ does not, so there the
+// routing key is kept by publishing through a fanout exchange that leads only to the queue.
+type sender struct {
+	job   *Job
+	link  *link
+	queue *queue
+
+	channel *amqp091.Channel
+	closed  chan *amqp091.Error
+	returns chan amqp091.Return
+	fanout  string // empty for Drover
+}
+
+func (w *worker) newSender(q *queue) *sender { return &sender{job: w.job, link: &w.to, queue: q} }
+
+// open makes sure that there is a channel, and that the queue exists.
+func (s *sender) open() error {
+	if s.channel != nil && !s.channel.IsClosed() {
+		return nil
+	}
+	ch, err := s.link.channel(s.queue.VHost)
+	if err != nil {
+		return err
+	}
+	s.closed = ch.NotifyClose(make(chan *amqp091.Error, 1))
+	s.returns = ch.NotifyReturn(make(chan amqp091.Return, s.queue.window))
+	if _, err := look(ch, s.queue.Name); err != nil {
+		return err
+	}
+	if !s.job.toProduct.isDrover {
+		// The name is the same in each run, so that a later one deletes what a killed one has left.
+		s.fanout = fmt.Sprintf("%s.%x", ownName, sha256.Sum224([]byte(s.queue.Name)))
+		if err := ch.ExchangeDeclare(s.fanout, amqp091.ExchangeFanout, true, false, false, false, nil); err != nil {
+			return err
+		}
+		if err := ch.QueueBind(s.queue.Name, "", s.fanout, false, nil); err != nil {
+			return err
+		}
+	}
+	s.channel = ch
+	return ch.Confirm(false)
+}
+
+func (s *sender) close() {
+	if s.channel == nil {
+		return
+	}
+	if s.fanout != "" {
+		_ = s.channel.ExchangeDelete(s.fanout, false, false) // One that stays does no harm.
+	}
+	_ = s.channel.Close()
+}
+
+// send publishes a batch, and divides it into what was confirmed and the rest. The error says why there is a rest.
+func (s *sender) send(batch []message) (confirmed, rest []message, err error) {
+	// A broker that is short of room stops reading, and only closing the socket ends a write.
+	socket := s.link.socket
+	defer time.AfterFunc(patience, func() { socket.Close() }).Stop()
+	defer s.queue.room.noteSent()
+
+	confirms := make([]*amqp091.DeferredConfirmation, len(batch))
+	for i := 0; i < len(batch) && err == nil; i++ {
+		exchange, key, header := s.address(batch[i], i > 0)
+		confirms[i], err = s.channel.PublishWithDeferredConfirm(exchange, key, true, false, verbatim.Publishing(header, batch[i].body))
+	}
+	for i, m := range batch {
+		if confirms[i] != nil && confirms[i].Wait() {
+			confirmed = append(confirmed, m)
+		} else {
+			rest = append(rest, m)
+		}
+	}
+	full, unroutable := s.countReturns()
+	switch {
+	case unroutable > 0: // A broker confirms a message that it has no queue for, but returns it first.
+		return nil, batch, &amqp091.Error{Code: amqp091.NoRoute, Reason: "the queue has been deleted", Server: true}
+	case len(rest) == 0:
+		return confirmed, nil, nil
+	case full == len(rest):
+		return confirmed, rest, errFull
+	}
+	for i := range rest {
+		rest[i].mayRepeat = true
+	}
+	return confirmed, rest, cmp.Or(s.whyUnconfirmed(), err, errors.New("the queue does not confirm: it may be full, or lack a majority"))
+}
+
+// countReturns takes the messages that the target has returned, and counts them by the reason.
+func (s *sender) countReturns() (full, unroutable int) {
+	for range len(s.returns) {
+		header, _ := verbatim.Content((<-s.returns).Body)
+		if flags, _ := header.Move(); flags&amqp.WasRefused != 0 {
+			full++
+		} else {
+			unroutable++
+		}
+	}
+	return full, unroutable
+}
+
+func (s *sender) whyUnconfirmed() error {
+	select {
+	case reason := <-s.closed:
+		if reason != nil {
+			return reason
+		}
+	default:
+		if s.queue.killsRefused && !s.job.toProduct.takesMoveField && !s.channel.IsClosed() {
+			return errKilled
+		}
+	}
+	return nil
+}
+
+// address returns where to publish a message, and with which properties. It follows another of its batch, or is the first.
+func (s *sender) address(m message, follows bool) (exchange, key string, h amqp.Header) {
+	q, origin := s.queue, []any{m.exchange, m.key}
+	if h = m.header; m.mayRepeat {
+		h = h.WithField(RepeatHeader, true)
+	}
+	sentDirectly := m.exchange == "" && m.key == q.Name && !h.HasField(routing.CC)
+	switch {
+	case s.job.toProduct.takesMoveField:
+		var flags amqp.MoveFlags
+		if follows {
+			flags |= amqp.FollowsLast
+		}
+		if q.sourceRanking != strictly {
+			flags |= amqp.RanksFirst
+		}
+		if !h.HasTable() {
+			flags |= amqp.HadNoTable
+		}
+		return "", q.Name, h.WithField(amqp.OriginField, origin).WithField(amqp.MoveField, int32(flags))
+	case sentDirectly && h.HasField(amqp.OriginField): // The target would believe it from the mover, whoever had set it.
+		return "", q.Name, h.WithoutField(amqp.OriginField)
+	case sentDirectly:
+		return "", q.Name, h
+	case s.fanout != "":
+		return s.fanout, m.key, h.WithField(amqp.OriginField, origin)
+	}
+	return "", q.Name, h.WithField(amqp.OriginField, origin)
+}

@@ -1,0 +1,209 @@
+//go:build interop
+
+package interop
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	amqp10 "github.com/Azure/go-amqp"
+	amqp "github.com/rabbitmq/amqp091-go"
+)
+
+// The tests declare their queues through RabbitMQ's first node, which then has them or leads them.
+
+// otherNodes is the cluster as a mover sees it that cannot reach the first node over AMQP.
+func (c *rabbitCluster) otherNodes() side {
+	s := c.side
+	s.urls = s.urls[1:]
+	return s
+}
+
+func (a account) wantNote(t *testing.T, words ...string) {
+	t.Helper()
+	hasAll := func(note string) bool {
+		return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(note, word) })
+	}
+	if !slices.ContainsFunc(a.Notes, hasAll) {
+		t.Errorf("no note has %q:\n%s", words, strings.Join(a.Notes, "\n"))
+	}
+}
+
+func TestRabbitMQ4AndDroverDeliverTheSameAfterAMove(t *testing.T) {
+	t.Parallel()
+	from := startRabbitMQ4(t, 3)
+	testSameDeliveries(t, from.side, startDrover(t), from.otherNodes().urls)
+}
+
+func TestRabbitMQ3AndDroverDeliverTheSameAfterAMove(t *testing.T) {
+	t.Parallel()
+	from := startRabbitMQ(t)
+	testSameDeliveries(t, from, startLoneDrover(t), from.urls)
+}
+
+// The last acknowledgement of each queue races with whatever follows it, so there are many queues.
+func TestRabbitMQ4ClassicQueuesOfAnotherNodeMoveOnce(t *testing.T) {
+	t.Parallel()
+	from, to := startRabbitMQ4(t, 3), startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	var s stock
+	for i := range 600 {
+		s.queues = append(s.queues, fmt.Sprint("q", i))
+		old.queue(s.queues[i], table{"x-queue-type": "classic"})
+		must(t, old.QueueBind(s.queues[i], "", "amq.fanout", false, nil))
+	}
+	bodies := []string{"a", "b", "c", "d", "e"}
+	old.send("amq.fanout", "", bodies...)
+	startMover(t, from.otherNodes(), to).finish(t, 0)
+	wantEqual(t, "messages left at the source", s.depth(t, from.side), 0)
+	moved := dial(t, to.urls[0])
+	for _, queue := range s.queues {
+		wantEqual(t, "the headers of the last", len(moved.expect(queue, bodies...).Headers), 0)
+	}
+}
+
+// One queue is empty. The other waits for room at the target, and would drop a message that it delivered in vain.
+// The witness has the same expiry, and is declared later.
+func TestRabbitMQ4KeepsQuorumQueuesThatExpireWhileTheMoverFollows(t *testing.T) {
+	t.Parallel()
+	from, to := startRabbitMQ4(t, 3), startLoneDrover(t)
+	args := table{"x-expires": int32(15_000), "x-delivery-limit": int32(0), "x-max-length": int32(2)}
+	old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
+	const empty, waiting = "empty / ü+%", "waiting"
+	moved.queue(waiting, args)
+	moved.send("", waiting, "a", "b")
+	old.queue(empty, args)
+	old.queue(waiting, args)
+	old.send("", empty, "first")
+	old.send("", waiting, "c", "d")
+	m := startMover(t, from.otherNodes(), to, "--follow")
+	eventually(t, "the first has moved", func() bool { state, _ := moved.inspect(empty); return state.Messages == 1 })
+	old.queue("witness", args)
+	time.Sleep(20 * time.Second)
+	eventually(t, "the witness has expired", func() bool { return from.api.try(t, "GET /api/queues/%2F/witness", "", nil) == 404 })
+	time.Sleep(6 * time.Second) // Each queue looks at its expiry every five seconds.
+	old.send("", empty, "late")
+	moved.expect(empty, "first", "late")
+	last := moved.expect(waiting, "a", "b", "c", "d")
+	wantEqual(t, "the headers of a message that has waited", len(last.Headers), 0)
+	must(t, m.Process.Signal(os.Interrupt))
+	m.finish(t, 0)
+}
+
+func TestRabbitMQ4DefaultsAreCarriedOver(t *testing.T) {
+	t.Parallel()
+	from, to := startRabbitMQ4(t, 3, "consumer_timeout = 7200000"), startLoneDrover(t)
+	from.api.do(t, "PUT /api/vhosts/shop", "", nil)
+	from.api.do(t, "POST /api/vhosts/shop/deletion/protection", "", nil)
+	old := dial(t, from.urls[0])
+	for _, name := range []string{"parked", "busy"} {
+		old.queue(name, nil)
+	}
+	old.queue("jobs", table{"x-dead-letter-exchange": "", "x-dead-letter-routing-key": "parked"})
+	old.consume("busy")
+	eventually(t, "the consumer is listed", func() bool {
+		var consumers []any
+		return from.api.try(t, "GET /api/consumers", "", &consumers) == 200 && len(consumers) == 1
+	})
+	for _, args := range [][]string{{"--dry-run"}, {"--skip", "busy"}} {
+		a := startMover(t, from.otherNodes(), to, args...).finish(t, 0)
+		a.wantNote(t, "'/'", "delivery limit of 20", "7200000 ms")
+		a.wantNote(t, "'shop'", "protected from deletion")
+		a.wantNote(t, "strictly by priority", "/jobs")
+	}
+	wantEqual(t, "deleting the vhost is refused", to.api.try(t, "DELETE /api/vhosts/shop", "", nil) >= 400, true)
+	var vhost struct {
+		Timeout int `json:"default_consumer_timeout"`
+	}
+	to.api.do(t, "GET /api/vhosts/%2F", "", &vhost)
+	wantEqual(t, "the consumer timeout", vhost.Timeout, 7200000)
+
+	untilParked := func(c client) (deliveries int) {
+		c.send("", "jobs", "poison")
+		for jobs, parked := c.consume("jobs"), c.consume("parked"); deliveries < 100; deliveries++ {
+			select {
+			case d := <-jobs:
+				must(t, d.Reject(true))
+			case <-parked:
+				return deliveries
+			}
+		}
+		return deliveries
+	}
+	wantEqual(t, "the deliveries of a bad message", untilParked(dial(t, to.urls[0])), untilParked(old))
+}
+
+func TestRabbitMQ4ClientsThatCannotMoveAreNamed(t *testing.T) {
+	t.Parallel()
+	mqtt, stomp, stream := fmt.Sprint("127.0.0.1:", freePort(t)), fmt.Sprint("127.0.0.1:", freePort(t)), fmt.Sprint("127.0.0.1:", freePort(t))
+	from, to := startRabbitMQ4(t, 1, "rabbitmq_mqtt", "rabbitmq_stomp", "rabbitmq_stream",
+		"mqtt.listeners.tcp.1 = "+mqtt, "stomp.listeners.tcp.1 = "+stomp, "stream.listeners.tcp.1 = "+stream), startLoneDrover(t)
+	talk := func(address string, requests ...string) {
+		socket, err := net.Dial("tcp", address)
+		must(t, err)
+		t.Cleanup(func() { socket.Close() })
+		for _, request := range requests {
+			must(t, errorOf(socket.Write([]byte(request))))
+			must(t, errorOf(socket.Read(make([]byte, 1000))))
+		}
+	}
+	// An MQTT 3.1.1 client "s" logs in with a lasting session, and subscribes to "t" at least once.
+	talk(mqtt, "\x10\x1b\x00\x04MQTT\x04\xc0\x00\x00\x00\x01s\x00\x05guest\x00\x05guest", "\x82\x06\x00\x01\x00\x01t\x01")
+	talk(stomp, "CONNECT\naccept-version:1.2\nlogin:guest\npasscode:guest\n\n\x00")
+	newer, err := amqp10.Dial(t.Context(), from.urls[0], nil)
+	must(t, err)
+	defer newer.Close()
+	from.api.do(t, "PUT /api/users/outsider", `{"password": "correct-horse", "tags": ""}`, nil)
+	from.api.do(t, "PUT /api/permissions/%2F/outsider", `{"configure": ".*", "write": ".*", "read": ".*"}`, nil)
+	awaitLogin(t, as(from.urls[0], "outsider", "correct-horse", "/"))
+	from.nodes[0].ctl(t, "clear_password", "outsider") // It now looks like a user whose password a directory keeps.
+	eventually(t, "the connections are listed", func() bool {
+		var connections []struct{ Protocol string }
+		return from.api.try(t, "GET /api/connections", "", &connections) == 200 && len(connections) == 4
+	})
+
+	plan := startMover(t, from.side, to, "--dry-run").finish(t, 0)
+	for _, protocol := range []string{"MQTT", "STOMP", "AMQP 1-0"} {
+		plan.wantNote(t, "speak "+protocol, "127.0.0.1", "guest")
+	}
+	plan.wantNote(t, "also listens for mqtt, stomp, stream")
+	plan.wantNote(t, "new logins", "outsider")
+	wantEqual(t, "the MQTT session is left", strings.Contains(plan.of("mqtt-subscription-sqos1").Skipped, "MQTT"), true)
+}
+
+func TestRabbitMQ4IsNotSentWhatWouldEvictOrChangeTheOrder(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startRabbitMQ4(t, 3).side
+	old := dial(t, from.urls[0])
+	old.queue("ranked", nil)
+	old.sendMessage("", "ranked", amqp.Publishing{Priority: 9, Body: []byte("urgent")})
+	old.send("", "ranked", "usual")
+	const passwordRefused = 3
+	startMover(t, from, to, "--dry-run").finish(t, passwordRefused).wantNote(t, "--allow-reordering", "/ranked")
+	stopped := startMover(t, from, to).finish(t, 1).of("ranked")
+	wantEqual(t, "without consent", fmt.Sprint(stopped.Left, strings.Contains(stopped.Error, "--allow-reordering")), "2 true")
+	startMover(t, from, to, "--allow-reordering").finish(t, 0)
+	dial(t, to.urls[0]).expect("ranked", "urgent", "usual")
+
+	wantEqual(t, "the oldest message", limitedBesideAConsumer(t, from, to, table{"x-max-length-bytes": 5}, 1), "a")
+}
+
+func TestRabbitMQ4MoveOutlivesTheMoverAndATargetNode(t *testing.T) {
+	t.Parallel()
+	testInterruptedMigration(t, startRabbitMQ4(t, 3).side, startDrover(t), moverDies, targetNodeDies)
+}
+
+func TestRabbitMQ4MoveOutlivesASourceNode(t *testing.T) {
+	t.Parallel()
+	testInterruptedMigration(t, startRabbitMQ4(t, 3).side, startDrover(t), sourceNodeDies)
+}
+
+func TestRabbitMQ4CutOver(t *testing.T) {
+	t.Parallel()
+	testCutOver(t, startRabbitMQ4(t, 3).side, startDrover(t))
+}

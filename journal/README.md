@@ -268,6 +268,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [moved-queue-is-forfeit](bug-moved-queue-is-forfeit.md) | A non-durable queue that had just moved was deleted, because its old node died while its new one was silent |
 | [three-untrue-reports](bug-three-untrue-reports.md) | Status called a filled copy damaged, the lab overstated stalls, and `drover dev` was ready too soon |
 | [two-histories-confirm-in-silence](bug-two-histories-confirm-in-silence.md) | Restored voters went on confirming beside the true cluster, with no warning, after a later member had reached them |
+| [two-histories-repeat-unflagged](bug-two-histories-repeat-unflagged.md) | Under `two_histories`, consumers got acknowledged messages again, unflagged |
 | [unseen-message-charged](bug-unseen-message-charged.md) | A message that no client had been sent was charged an attempt, and dropped at its delivery limit |
 | [timeout-still-counts-outage](bug-timeout-still-counts-outage.md) | A consumer that had acked in time still timed out, behind publishes, in a commit, or after a pause and an election |
 | [handover-in-a-short-cut](bug-handover-in-a-short-cut.md) | A single active consumer's successor got later messages first, if a short fault fell between a cancel and a close |

@@ -241,7 +241,8 @@ func (ch *Channel) reportCancelled() {
 // handOver gives a delivery its tag, and its message the form that clients see.
 func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, noAck bool) Delivery {
 	out := asDelivered(q, d.Payload, int(d.Attempts))
-	out.Tag, out.Redelivered, out.Lease = ch.ledger.add(d, con, noAck), d.Redelivered, d.Lease()
+	out.Tag, out.Lease = ch.ledger.add(d, con, noAck), d.Lease()
+	out.Redelivered = d.Redelivered || ch.b.tenants.hasRivals // The other history may have delivered it.
 	return out
 }
 

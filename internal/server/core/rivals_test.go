@@ -130,6 +130,27 @@ func TestAHistoryThatMeetsAMemberOfAnotherConfirmsNothingUntilAnOperatorChooses(
 	}
 }
 
+// The other history may have delivered the same messages, and had them acknowledged.
+func TestEveryDeliveryIsFlaggedWhileThereAreTwoHistories(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		f := newBlindFork(r, 1, (*fork).pause)
+		via, member := f.restored[0], f.later[0]
+		isFlagged := func() bool {
+			return call(r, via, func(done func(*broker.Delivery, error)) {
+				conn, _ := via.Broker.Connect("admin", "/", func(*amqp.Error) {})
+				conn.OpenChannel(new(sentMessage)).Get("q", true, func(d *broker.Delivery, _ *amqp.Error) { done(d, nil) })
+			}).Redelivered
+		}
+		if isFlagged() {
+			r.Fatal("a first delivery is flagged before the histories have met")
+		}
+		r.start(member)
+		if f.pause(); !isFlagged() {
+			r.Error("a delivery is not flagged")
+		}
+	})
+}
+
 // The later nodes have a leader, so they never ask the restored ones to let them join.
 func TestRestoredVotersDoNotConfirmBesideTheTrueCluster(t *testing.T) {
 	eachSeed(t, 3, func(r *rig) {

@@ -38,6 +38,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [delayed-acks](delayed-acks.md) | one entry a message, against eager acks and commit notices |
 | [promises-that-conflict](promises-that-conflict.md) | acks in a short cut or on a blocked connection, a dead subscriber's queue, and late expiry: which promise yields, and whether it must or we chose so |
 | [routing](routing.md), [routing-leases](routing-leases.md) | routing on knowledge that may be stale |
+| [import-hold](import-hold.md) | one hold on a vhost in place of an import's interim policies; overturns the fixes of most `bug-import-*` entries |
 | [hash-exchange](hash-exchange.md) | which hash the exchange `x-consistent-hash` uses, and why not RabbitMQ's |
 | [queue-types](queue-types.md) | what a queue without a type is; a vhost's defaults; two delivery counts; yielding without new state |
 | [priorities-and-delays](priorities-and-delays.md) | how ten million delayed messages wait on disk without being sorted |
@@ -175,6 +176,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [idle-leader-misses-an-outage](bug-idle-leader-misses-an-outage.md) | On a slow network, an outage counted towards the expiry of an idle queue |
 | [refused-commit-is-partly-sent](bug-refused-commit-is-partly-sent.md) | A commit that a limit of routing refused was carried out in part |
 | [reply-addresses-fill-a-link](bug-reply-addresses-fill-a-link.md) | Direct reply addresses in `CC` let one user fill a link between nodes |
+| [stopped-import-lifts-limits](bug-stopped-import-lifts-limits.md) | An import that stopped left queues without any limit while health was `ok`, and a second file opened its partly bound exchange |
 | [import-opens-a-partly-bound-exchange](bug-import-opens-a-partly-bound-exchange.md) | An import let publishers reach an exchange that it had only partly bound |
 | [imports-act-on-each-others-leftovers](bug-imports-act-on-each-others-leftovers.md) | Two imports of different policies at once could put a queue under a wrong limit |
 | [pauses-in-turn-expire-a-queue](bug-pauses-in-turn-expire-a-queue.md) | A queue expired a few seconds early when its nodes were paused in turn |

@@ -15,7 +15,7 @@ The check for [misplaced policies](bug-import-misplaces-policies.md) worked out 
 
 ## Fix
 
-For a file that RabbitMQ wrote, that check uses RabbitMQ's rule ([rabbit/applicable.go](../internal/server/admin/rabbit/applicable.go)). So the import leaves such a policy out, and the mover fails the queue if the target has it anyway.
+For a file that RabbitMQ wrote, that check uses RabbitMQ's rule ([rabbit/applicable.go](../internal/server/admin/imports/applicable.go)). So the import leaves such a policy out, and the mover fails the queue if the target has it anyway.
 That also holds for a policy that drops nothing itself, but would displace one with a dead-letter exchange or an overflow.
 The mover also fails a queue that has a TTL or a limit among its arguments, if the target lacks the policy that gives it one of those two.
 A tie counts in the same way, if the choice could cost messages. That also holds when RabbitMQ is the target.

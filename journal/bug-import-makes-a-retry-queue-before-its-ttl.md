@@ -20,7 +20,7 @@ The import looked for a safe order of the file's own policies. A policy may be s
 
 ## Fix
 
-An import keeps one rule ([rabbit/interim.go](../internal/server/admin/rabbit/interim.go)). **Each queue and exchange is under the policies that it had, or under those that it is to end with, which lack their limits at first.**
+An import keeps one rule (`rabbit/interim.go`). **Each queue and exchange is under the policies that it had, or under those that it is to end with, which lack their limits at first.**
 Nothing that exists is changed until the routes of dead letters are complete. Where the file's policies cannot do that, the import gives the queue or the exchange an interim policy.
 That is a copy of its final one, for that name alone, which outranks all others. The order is now this.
 

@@ -13,7 +13,7 @@ An import set its policies first, and waited until they were in force. The queue
 
 ## Fix
 
-An import has two stages ([rabbit/fallback.go](../internal/server/admin/rabbit/fallback.go)). The first makes everything that can be reached from a dead-letter exchange that the file or the cluster names, or from a policy's alternate exchange.
+An import has two stages (`rabbit/fallback.go`). The first makes everything that can be reached from a dead-letter exchange that the file or the cluster names, or from a policy's alternate exchange.
 The second sets the policies, and makes the rest. So a new queue with a TTL of its own does not exist before its route either.
 
 If a part of such a route is refused, the policies that would make a queue shed messages into it are left out, and listed.

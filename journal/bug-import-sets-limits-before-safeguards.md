@@ -19,7 +19,7 @@ Besides, every imported queue began without a policy, and was matched a moment l
 
 ## Fix
 
-A safeguard is a dead-letter route, an overflow or an alternate exchange ([rabbit/safeguards.go](../internal/server/admin/rabbit/safeguards.go)). An import now goes in this order.
+A safeguard is a dead-letter route, an overflow or an alternate exchange (`rabbit/safeguards.go`). An import now goes in this order.
 
 1. The policies of new queues that take dead letters, without their limits.
 2. The routes of dead letters.

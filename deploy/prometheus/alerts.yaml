@@ -198,7 +198,7 @@ groups:
         expr: max by (job) (drover_warning{code="import_unfinished"}) == 1
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "An import of definitions has left interim policies", runbook: "docs/runbooks/warnings.md#import_unfinished"}
+        annotations: {summary: "An import of definitions has not finished, and holds a vhost", runbook: "docs/runbooks/warnings.md#import_unfinished"}
 
       - alert: DroverLinkBroken
         expr: drover_warning{code="link_broken"} == 1

@@ -1,6 +1,8 @@
 package runbooks
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -111,15 +113,48 @@ func (u *upgrading) logIn(via, tenant string) (*amqp.Connection, *amqp.Channel) 
 	return conn, ch
 }
 
-// post imports definitions, of which nothing may be left out.
+// post imports definitions, of which nothing may be left out. An upgraded node must refuse them until the upgrade is finalized,
+// and is then given the same items one by one.
 func (u *upgrading) post(via, path, definitions string) {
 	u.t.Helper()
-	client := http.Client{Timeout: 2 * time.Minute}
-	response, err := client.Post(u.node(via).API().URL+path, "application/json", strings.NewReader(definitions))
+	status, answer := u.request(via, http.MethodPost, path, definitions)
+	if v := u.version(); v.Active < v.Newest && status == http.StatusConflict && strings.Contains(answer, "drover upgrade finalize") {
+		u.putEach(via, definitions)
+	} else if status >= 300 || !strings.Contains(answer, `"skipped":[]`) {
+		u.t.Fatalf("%s answers an import with %d: %s", via, status, answer)
+	}
+}
+
+func (u *upgrading) putEach(via, definitions string) {
+	var sections map[string][]json.RawMessage
+	must(u.t, json.Unmarshal([]byte(definitions), &sections))
+	for _, section := range []string{"vhosts", "users", "permissions", "exchanges", "queues", "bindings", "policies"} {
+		for _, body := range sections[section] {
+			item := struct{ VHost, Name, User, Source, Destination string }{VHost: "%2F"}
+			must(u.t, json.Unmarshal(body, &item))
+			method, path := http.MethodPut, item.VHost+"/"+cmp.Or(item.Name, item.User)
+			switch section {
+			case "vhosts", "users":
+				path = item.Name
+			case "bindings":
+				method, path = http.MethodPost, item.VHost+"/e/"+item.Source+"/q/"+item.Destination
+			}
+			if status, answer := u.request(via, method, "/api/"+section+"/"+path, string(body)); status >= 300 {
+				u.t.Fatalf("%s answers %s with %d: %s", via, body, status, answer)
+			}
+		}
+	}
+}
+
+func (u *upgrading) request(via, method, path, body string) (status int, answer string) {
+	u.t.Helper()
+	request, err := http.NewRequest(method, u.node(via).API().URL+path, strings.NewReader(body))
+	must(u.t, err)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := (&http.Client{Timeout: 2 * time.Minute}).Do(request)
 	must(u.t, err)
 	defer response.Body.Close()
-	answer, err := io.ReadAll(response.Body)
-	if must(u.t, err); response.StatusCode >= 300 || !strings.Contains(string(answer), `"skipped":[]`) {
-		u.t.Fatalf("%s answers an import with %s: %s", via, response.Status, answer)
-	}
+	text, err := io.ReadAll(response.Body)
+	must(u.t, err)
+	return response.StatusCode, string(text)
 }

@@ -39,6 +39,8 @@ func TestUpgrade(t *testing.T) { runChosenSeeds(t, Upgrade) }
 
 func TestLifetimes(t *testing.T) { runChosenSeeds(t, Lifetimes) }
 
+func TestImports(t *testing.T) { runChosenSeeds(t, Imports) }
+
 func TestPartialPartitions(t *testing.T) { runChosenSeeds(t, Partial) }
 
 func runChosenSeeds(t *testing.T, play player) {

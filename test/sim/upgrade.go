@@ -30,6 +30,7 @@ var afterUpgrade = []func(*cluster){
 	func(c *cluster) { c.prioritized("ranked") },
 	func(c *cluster) { c.delayedByExchange("later") },
 	(*cluster).giveDefaults,
+	func(c *cluster) { c.imported("imported") },
 }
 
 // upgrade is what the operator has done about releases.

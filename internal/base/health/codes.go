@@ -39,7 +39,7 @@ var (
 
 	DiskSlow = define("disk_slow", Degraded)
 
-	ImportUnfinished = define("import_unfinished", OK)
+	ImportUnfinished = define("import_unfinished", Degraded)
 
 	LinkBroken = define("link_broken", Degraded)
 

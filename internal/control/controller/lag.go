@@ -78,6 +78,10 @@ func (tr *tracker) laggards(cmd meta.Command) (records []*meta.Queue) {
 		name(c.Policy.VHost, c.Policy.Name)
 	case meta.DeletePolicy:
 		name(c.VHost, c.Name)
+	case meta.CommitImport:
+		return tr.laggardsIn(func(vhost string) bool {
+			return tr.state.Hold(vhost).SetsPolicies() && slices.Contains(c.VHosts, vhost)
+		})
 	case meta.Import:
 		whole = defaultedVHosts(c.Definitions.VHostLabels...)
 		for _, p := range c.Definitions.Policies {
@@ -101,7 +105,20 @@ func (tr *tracker) laggards(cmd meta.Command) (records []*meta.Queue) {
 			records = append(records, q)
 		}
 	}
-	slices.SortFunc(records, func(a, b *meta.Queue) int { return cmp.Compare(a.Group, b.Group) })
+	slices.SortFunc(records, byGroup)
+	return records
+}
+
+func byGroup(a, b *meta.Queue) int { return cmp.Compare(a.Group, b.Group) }
+
+// laggardsIn is laggards for any change in some vhosts.
+func (tr *tracker) laggardsIn(isChosen func(vhost string) bool) (records []*meta.Queue) {
+	for g := range tr.lags {
+		if q := tr.tracks.Get(g).record; isChosen(q.VHost) {
+			records = append(records, q)
+		}
+	}
+	slices.SortFunc(records, byGroup)
 	return records
 }
 
@@ -139,23 +156,29 @@ func (tr *tracker) islandMayServe() bool {
 // whenInForce calls done once the queues and exchanges follow the policies that a command has changed, or with an error that says which may not.
 func (a *answerer) whenInForce(cmd meta.Command, done func(*meta.Error)) {
 	vhosts := policedVHosts(cmd)
-	if len(vhosts) == 0 || !a.state.HadPolicies {
+	if c, ok := cmd.(meta.Import); ok && c.Ticket != 0 { // Its commit waits for those.
+		vhosts = slices.DeleteFunc(vhosts, func(vhost string) bool { return a.state.Hold(vhost).Active() })
+	}
+	if _, commits := cmd.(meta.CommitImport); len(vhosts) == 0 || !a.state.HadPolicies && !commits {
 		done(nil)
 		return
 	}
 	deadline := a.loop.Now() + policyPatienceMax
 	timer := a.after(policyPatienceMax, func() {
-		done(meta.Errorf(meta.Incomplete, "the change is saved, but has not reached all queues yet, and the rest still act on their old settings. It has once `drover status` says converged"))
+		done(cmp.Or(a.whyHeld(vhosts),
+			meta.Errorf(meta.Incomplete, "the change is saved, but has not reached all queues yet, and the rest still act on their old settings. It has once `drover status` says converged")))
 	})
-	a.matcher.whenMatched(vhosts, func() {
-		if timer.Pending() {
-			timer.Stop()
-			a.awaitQueues(a.tracker.laggards(cmd), a.loop.Now()+policyPatience, deadline, done)
+	a.whenUnheld(vhosts, timer, func(err *meta.Error) {
+		timer.Stop()
+		if err != nil {
+			done(err)
+			return
 		}
+		a.awaitQueues(a.tracker.laggards(cmd), a.loop.Now()+policyPatience, deadline, done)
 	})
 }
 
-// outranked says that a policy which was set or deleted by hand may have no effect yet, because of an import's interim policies.
+// outranked says that a policy which was set or deleted by hand may have no effect yet, because of interim policies that an import of the first release has left.
 func (a *answerer) outranked(cmd meta.Command) *meta.Error {
 	var vhost, name string
 	switch c := cmd.(type) {
@@ -168,7 +191,7 @@ func (a *answerer) outranked(cmd meta.Command) *meta.Error {
 		return nil
 	}
 	return meta.Errorf(meta.Incomplete, "the change is saved, but some queues or exchanges do not follow it, since they are under the interim policies "+
-		"of an import into vhost '%s' that has not finished. %s", vhost, meta.InterimAdvice)
+		"of an import into vhost '%s' that has not finished. %s", vhost, meta.HoldAdvice)
 }
 
 // awaitQueues gives up at quietUntil unless the first of the queues has reported by then, and in any case at the deadline.
@@ -188,6 +211,11 @@ func (a *answerer) awaitQueues(records []*meta.Queue, quietUntil, deadline time.
 }
 
 func unapplied(records []*meta.Queue) *meta.Error {
+	return meta.Errorf(meta.Incomplete, "the change is saved, but these queues have not confirmed it, and may still act on their old settings: %s. "+
+		"Each takes it up once it has a majority and hears the metadata. All have once `drover status` says converged", nameQueues(records))
+}
+
+func nameQueues(records []*meta.Queue) string {
 	var names []string
 	for _, q := range records[:min(len(records), laggardsNamed)] {
 		names = append(names, fmt.Sprintf("'%s' in vhost '%s'", q.Name, q.VHost))
@@ -195,6 +223,5 @@ func unapplied(records []*meta.Queue) *meta.Error {
 	if more := len(records) - len(names); more > 0 {
 		names = append(names, fmt.Sprintf("and %d more", more))
 	}
-	return meta.Errorf(meta.Incomplete, "the change is saved, but these queues have not confirmed it, and may still act on their old settings: %s. "+
-		"Each takes it up once it has a majority and hears the metadata. All have once `drover status` says converged", strings.Join(names, ", "))
+	return strings.Join(names, ", ")
 }

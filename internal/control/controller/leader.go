@@ -29,6 +29,7 @@ type leaderState struct {
 	census     *census     // what tenants with limits use
 	stopLeases *stopLeases // nodes that were told that they may stop
 	answerer   *answerer   // serves the nodes' requests
+	releaser   *releaser   // takes the holds of imports to their end
 	succession *succession // leaves a node whose clients are busy
 
 	advanceScheduled bool
@@ -55,10 +56,14 @@ func newLeaderState(m *Machine) *leaderState {
 		term: t, proposer: l.proposer, publisher: l.publisher, tracker: l.tracker, revoker: l.revoker, stopLeases: l.stopLeases,
 		declarer: l.declarer, lessor: l.lessor, matcher: l.matcher, inspector: l.inspector, census: l.census, open: map[requestKey]struct{}{},
 	}
+	l.releaser = &releaser{answerer: l.answerer}
 	l.succession = &succession{term: t, roster: l.roster, tracker: l.tracker}
 	l.log.Info("leading the metadata", "term", t.number, "nodes", len(l.roster.nodes), "queues", l.tracker.tracks.Len()-1)
 	for _, deletion := range t.state.Deserted() {
 		l.proposer.propose(deletion, nil)
+	}
+	for _, vhost := range t.state.HeldVHosts() {
+		l.releaser.entered(vhost, nil)
 	}
 	l.soon(l.tick)
 	return l
@@ -156,6 +161,9 @@ func (l *leaderState) applied(nonce uint64, outcomes []meta.Outcome) {
 		}
 		for _, change := range out.Changes.Policies {
 			l.matcher.changed(change)
+		}
+		for _, vhost := range out.Changes.Holds {
+			l.releaser.entered(vhost, out.Changes.Routes)
 		}
 		for _, deletion := range out.Changes.Deserted {
 			l.proposer.propose(deletion, nil)

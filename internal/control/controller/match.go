@@ -30,6 +30,8 @@ type matcher struct {
 	// vhosts are those with work to do. Each has one round under way at most, so costly
 	// patterns take one core and delay only their own vhost.
 	vhosts map[string]*matching
+	// heldBack has, by vhost, the names that a hold may have kept from their final settings. With more than namesMax it stands for all.
+	heldBack map[string][]string
 	// No sweep starts until the entries of earlier leaders have been applied.
 	catchingUp, caughtUp bool
 }
@@ -44,6 +46,8 @@ type matching struct {
 	patterns []*pattern.Pattern
 	all      bool
 	waiting  []func()
+	// resumes says that the hold has entered a phase which allows more.
+	resumes bool
 
 	sweep *meta.Sweep
 	// These follow the end of the sweep.
@@ -53,14 +57,16 @@ type matching struct {
 
 // declaration is a command that waits for its policies.
 type declaration struct {
-	cmd      meta.Command
-	deadline time.Duration
-	dropped  func()
-	next     func(meta.Command)
+	cmd meta.Command
+	// isImported has it matched against the policies that the vhost's import will leave.
+	isImported bool
+	deadline   time.Duration
+	dropped    func()
+	next       func(meta.Command)
 }
 
 func newMatcher(t *term, proposer *proposer, lessor *lessor) *matcher {
-	m := &matcher{term: t, proposer: proposer, lessor: lessor, vhosts: map[string]*matching{}}
+	m := &matcher{term: t, proposer: proposer, lessor: lessor, vhosts: map[string]*matching{}, heldBack: map[string][]string{}}
 	if t.state.HadPolicies {
 		m.catchUp()
 	}
@@ -123,8 +129,13 @@ func (m *matcher) withMatch(cmd meta.Command, dropped func(), next func(meta.Com
 		next(cmd)
 		return
 	}
+	m.enlist(vhost, declaration{cmd: cmd, dropped: dropped, next: next})
+}
+
+func (m *matcher) enlist(vhost string, d declaration) {
 	w := m.work(vhost)
-	w.declarations = append(w.declarations, &declaration{cmd, m.loop.Now() + jobPatience, dropped, next})
+	d.deadline = m.loop.Now() + jobPatience
+	w.declarations = append(w.declarations, &d)
 }
 
 // withMatches matches the queues of an import, so that none is ever without its policies.
@@ -142,22 +153,25 @@ func (m *matcher) withMatches(c meta.Import, dropped func(), next func(meta.Comm
 		}
 	}
 	for i, q := range c.Definitions.Queues {
-		if q == nil || m.state.Policies(q.VHost).Len() == 0 {
+		if q == nil || m.state.PoliciesAfterImport(q.VHost).Len() == 0 {
 			continue
 		}
 		if left++; c.Matches == nil {
 			c.Matches = make([]meta.Matched, len(c.Definitions.Queues))
 		}
-		m.withMatch(q.Declaration(), drop, func(cmd meta.Command) {
+		m.enlist(q.VHost, declaration{cmd: q.Declaration(), isImported: c.Ticket != 0, dropped: drop, next: func(cmd meta.Command) {
 			found := cmd.(meta.DeclareQueue)
 			c.Matches[i] = meta.Matched{Match: found.Match, Digest: found.Digest}
 			matched()
-		})
+		}})
 	}
 	matched()
 }
 
-func (d *declaration) match(policies *policy.Set) (steps int) {
+func (d *declaration) match(policies, afterImport *policy.Set) (steps int) {
+	if d.isImported {
+		policies = afterImport
+	}
 	switch c := d.cmd.(type) {
 	case meta.DeclareQueue:
 		c.Match, steps = policies.MatchQueue(c.Declaration())
@@ -220,6 +234,10 @@ func policedVHosts(cmd meta.Command) (vhosts []string) {
 		return []string{c.VHost}
 	case meta.LabelVHost:
 		return defaultedVHosts(c.Label)
+	case meta.CommitImport:
+		return c.VHosts
+	case meta.ReleaseHold:
+		return c.VHosts
 	case meta.Import:
 		vhosts = defaultedVHosts(c.Definitions.VHostLabels...)
 		for _, p := range c.Definitions.Policies {
@@ -266,11 +284,12 @@ func (m *matcher) round(w *matching) {
 		return
 	}
 	policies, declarations, sweep, matchesMax := m.state.Policies(w.vhost), w.declarations, w.sweep, m.proposer.groupsPerEntry()
+	afterImport := m.state.PoliciesAfterImport(w.vhost)
 	var found []meta.Matched
 	matched := 0
 	m.offLoop(func() {
 		for steps := 0; matched < len(declarations) && steps < matchStepsMax; matched++ {
-			steps += declarations[matched].match(policies)
+			steps += declarations[matched].match(policies, afterImport)
 		}
 		if sweep != nil {
 			found = sweep.Next(policies, matchesMax, matchStepsMax)
@@ -292,8 +311,28 @@ func (m *matcher) round(w *matching) {
 	})
 }
 
+// resume has the names that a hold has kept back matched again.
+func (m *matcher) resume(vhost string) { m.work(vhost).resumes = true }
+
+// holdBack follows the end of a sweep. So each phase of a hold goes over only the names that the one before has left.
+func (m *matcher) holdBack(w *matching) {
+	names := m.heldBack[w.vhost]
+	if w.sweep != nil {
+		names = append(names, w.sweep.Differed...)
+	}
+	names = names[:min(len(names), namesMax+1)]
+	delete(m.heldBack, w.vhost)
+	if w.resumes {
+		w.names = append(w.names, names...)
+		w.all, w.resumes = w.all || len(w.names) > namesMax, false
+	} else if len(names) > 0 && m.state.Hold(w.vhost).Active() {
+		m.heldBack[w.vhost] = names
+	}
+}
+
 // nextSweep answers those who waited for the last sweep, and begins one over all that has changed since.
 func (m *matcher) nextSweep(w *matching) {
+	m.holdBack(w)
 	for _, answer := range w.answers {
 		m.lessor.whenKnown(w.rerouted, answer)
 	}

@@ -147,7 +147,7 @@ func (a *answerer) do(q asked) {
 		return
 	}
 	switch cmd.(type) {
-	case meta.Join, meta.SetHealth, meta.Place, meta.Settle, meta.FinishDrain, meta.Rewind, meta.Presume, meta.BeginEra, meta.Overtake, meta.Retain, meta.ApplyPolicies, meta.Raise, meta.SetStopLease:
+	case meta.Join, meta.SetHealth, meta.Place, meta.Settle, meta.FinishDrain, meta.Rewind, meta.Presume, meta.BeginEra, meta.Overtake, meta.Retain, meta.ApplyPolicies, meta.AdvanceHold, meta.Raise, meta.SetStopLease:
 		a.refuse(q, meta.Errorf(meta.Refused, "only the controller may propose %T", cmd))
 		return
 	}
@@ -178,6 +178,12 @@ func (a *answerer) do(q asked) {
 		} else {
 			complete()
 		}
+	case meta.BeginImport, meta.CommitImport, meta.ReleaseHold:
+		if err := meta.CheckHolds(a.state.Upgrade.Active); err != nil {
+			a.refuse(q, err)
+		} else {
+			complete()
+		}
 	case meta.Remove:
 		if err := a.tracker.roster.checkRemoval(c.Selection); err != nil {
 			a.refuse(q, err)
@@ -200,8 +206,9 @@ func (a *answerer) enforce(q asked, cmd meta.Command, out meta.Outcome) {
 // applied answers a command once it has taken effect.
 func (a *answerer) applied(q asked, cmd meta.Command, out meta.Outcome) {
 	// A deletion that finds no policy may repeat one that has yet to reach the queues.
-	_, deletesPolicy := cmd.(meta.DeletePolicy)
-	if out.Err != nil && (!deletesPolicy || out.Err.Kind != meta.NotFound) {
+	// Under a hold that cannot be told, and the answer must not say that anything is saved.
+	deletion, deletesPolicy := cmd.(meta.DeletePolicy)
+	if out.Err != nil && (!deletesPolicy || out.Err.Kind != meta.NotFound || a.state.Hold(deletion.VHost).Active()) {
 		a.refuse(q, out.Err)
 		return
 	}

@@ -195,7 +195,8 @@ func (in *inspector) waiting() (why []string) {
 	if !in.planner.planned() {
 		why = append(why, "a plan is being made")
 	}
-	if in.matcher.applying() || len(in.tracker.lags) > 0 {
+	isReleasing := func(vhost string) bool { return in.state.Hold(vhost).Phase != meta.Building }
+	if in.matcher.applying() || len(in.tracker.lags) > 0 || slices.ContainsFunc(in.state.HeldVHosts(), isReleasing) {
 		why = append(why, "policies are being applied")
 	}
 	if text := in.roster.upgradeWaitsFor(); text != "" {

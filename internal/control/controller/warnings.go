@@ -122,12 +122,9 @@ func (in *inspector) checkWarnings() {
 	readmitted := in.state.ReadmittedSince(in.loop.Wall().Add(-bindingsWarningLasts))
 	w.Set(health.BindingsLost, readmitted > 0, "queues that the metadata had forgotten, and has taken back in the last day without their bindings: %d. "+
 		"Messages that needed those are dropped as unroutable until they are declared again; `drover audit` names the queues", readmitted)
-	importing := slices.DeleteFunc(slices.Clone(in.state.Access().VHosts), func(vhost string) bool { return !in.state.HasInterims(vhost) })
-	if binding := slices.DeleteFunc(slices.Clone(in.state.Access().VHosts), func(vhost string) bool { return !in.state.HasUnfinishedExchanges(vhost) }); len(importing) == 0 {
-		w.Set(health.ImportUnfinished, len(binding) > 0, "vhosts in which an import has not finished, so that some new exchanges refuse publishers: %s. If it has stopped, repeat it", firstFew(binding))
-	} else {
-		w.Set(health.ImportUnfinished, true, "vhosts in which an import has not finished, so that limits may be missing, and its interim policies outrank all others: %s. %s", firstFew(importing), meta.InterimAdvice)
-	}
+	importing := slices.DeleteFunc(slices.Clone(in.state.Access().VHosts), func(vhost string) bool { return !in.state.ImportIsUnfinished(vhost) })
+	w.Set(health.ImportUnfinished, len(importing) > 0, "vhosts that an import has not finished with, so that changes of policies wait and new exchanges refuse publishers: %s. "+
+		"If it waits for queues that are down, it ends once they are back. If it has stopped: %s", firstFew(importing), meta.HoldAdvice)
 	slow := in.roster.slowDisks()
 	w.Set(health.DiskSlow, len(slow) > 0, "disks that are far slower than the others, so that their nodes hand over their leaders: %s", firstFew(slow))
 	w.Set(health.Quarantine, len(quarantining) > 0,

@@ -24,6 +24,8 @@ type Cluster struct {
 	// RoutesDueMillis is the end of the latest RerouteWait.
 	RoutesDueMillis int64
 	Rivals          Rivals
+	// Held names, in order, the vhosts that an import holds.
+	Held []string
 	// Access is never nil. It is a new pointer only when its content may have changed.
 	*Access
 	// Operators are the users with a tag, as this node's disk remembers them. They are set
@@ -48,6 +50,12 @@ func (c *Cluster) Node(id ident.Node) (Node, bool) {
 		return Node{}, false
 	}
 	return c.Nodes[i], true
+}
+
+// IsHeld reports whether an import holds a vhost.
+func (c *Cluster) IsHeld(vhost string) bool {
+	_, found := slices.BinarySearch(c.Held, vhost)
+	return found
 }
 
 // HasNode is Node for every frame that arrives. It copies no record.

@@ -78,6 +78,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[NoteRival](),
 	reflect.TypeFor[Retain](),
 	reflect.TypeFor[SetStopLease](),
+	reflect.TypeFor[BeginImport](), reflect.TypeFor[CommitImport](), reflect.TypeFor[AdvanceHold](), reflect.TypeFor[ReleaseHold](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in

@@ -39,6 +39,9 @@ type Result struct {
 	Revoked bool `cbor:"40,keyasint,omitempty"`
 	// Remaining are queues that must be deleted before their vhost is.
 	Remaining []*Queue `cbor:"32,keyasint,omitempty"`
+	// Ticket answers a BeginImport. Opened names some of the exchanges that a ReleaseHold has opened without all of their bindings.
+	Ticket uint64   `cbor:"70,keyasint,omitempty"`
+	Opened []string `cbor:"71,keyasint,omitempty"`
 }
 
 // DeclareQueue makes a queue, or returns the one that has the name. The name
@@ -162,6 +165,11 @@ type Import struct {
 	By          string
 	// Matches has the policies of each of the queues, if the controller has found any.
 	Matches []Matched `cbor:",omitempty"`
+	// Ticket is from BeginImport. With it, policies are staged and new exchanges are Held. Without it, each item takes effect at once.
+	Ticket uint64 `cbor:",omitempty"`
+
+	// Only the first release sends the rest: see oldimports.go.
+
 	// Withdrawn are policies that the import needed only for a while. It is no error if one is gone.
 	Withdrawn []DeletePolicy `cbor:",omitempty"`
 	// Needs is the room that the policies of this and of the following commands will take. Unless there is that much, nothing changes.

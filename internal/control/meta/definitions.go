@@ -39,17 +39,8 @@ func (c Import) split(itemsMax int) []Import {
 	splitRoutes(&parts, itemsMax, d.Exchanges, d.Bindings)
 	split(&parts, itemsMax, d.Limits, func(v []Limit) Definitions { return Definitions{Limits: v} }) // Late, lest they refuse a queue.
 	split(&parts, itemsMax, d.Permissions, func(v []Permission) Definitions { return Definitions{Permissions: v} })
-	for chunk := range slices.Chunk(c.Withdrawn, itemsMax) {
-		parts = append(parts, Import{Withdrawn: chunk})
-	}
-	if len(parts) == 0 && c.Plan != nil && c.Plan.Ends {
-		parts = []Import{{}}
-	}
 	for i := range parts {
-		parts[i].By, parts[i].Admitted, parts[i].Plan = c.By, c.Admitted, c.Plan
-	}
-	if len(parts) > 0 {
-		parts[0].Needs = c.Needs
+		parts[i].By, parts[i].Ticket = c.By, c.Ticket
 	}
 	return parts
 }
@@ -121,73 +112,18 @@ func markUnfinished(parts []Import) {
 	}
 }
 
-func (v *vhost) countIfUnfinished(x *exchange, change int) {
-	if x.Unfinished {
-		v.unfinished += change
-	}
-}
-
-// HasUnfinishedExchanges reports whether an import has yet to bind some exchange of a vhost.
-func (s *State) HasUnfinishedExchanges(vhost string) bool {
-	v := s.vhosts[vhost]
-	return v != nil && v.unfinished > 0
-}
-
 // Declaration returns the command that would declare a queue like q on its InitialMembers.
 func (q *Queue) Declaration() DeclareQueue {
 	return DeclareQueue{VHost: q.VHost, Name: q.Name, Durable: q.Durable, AutoDelete: q.AutoDelete, Args: q.Args, InitialMembers: q.InitialMembers}
 }
 
-// Need is what the policies of an import add to a vhost's part of the catalog, at most.
-type Need struct {
-	_                                       struct{} `cbor:",toarray"`
-	VHost                                   string
-	RecordBytes, EncodedBytes, ImprintBytes int64
-}
-
-// Add counts p, which takes the place of old unless that is the zero Policy.
-func (n *Need) Add(p, old Policy) {
-	compiled, err := p.Compile()
-	if err != nil {
-		return
-	}
-	var was weight
-	if replaced, err := old.Compile(); err == nil {
-		if was = policyWeight(replaced); !outgrows(compiled, replaced) && imprintBytes(compiled) <= imprintBytes(replaced) {
-			return
-		}
-	}
-	w := policyWeight(compiled)
-	n.RecordBytes += max(w.recordBytes-was.recordBytes, 0)
-	n.EncodedBytes += max(w.encodedBytes-was.encodedBytes, 0)
-	n.ImprintBytes = max(n.ImprintBytes, imprintBytes(compiled))
-}
-
-// checkNeeds refuses an import whose policies would not all fit. It changes nothing.
-func (s *State) checkNeeds(needs []Need) *Error {
-	var others weight
-	for _, n := range needs {
-		v := cmp.Or(s.vhosts[n.VHost], new(vhost))
-		own := weight{recordBytes: n.RecordBytes, encodedBytes: n.EncodedBytes + v.weight.subjects*max(n.ImprintBytes-v.imprints.largest, 0)}
-		if err := s.checkRoomFor(v, n.VHost, own, others); err != nil {
-			return Errorf(Precondition, "nothing was imported. The file's policies, with the interim ones that keep each queue from a wrong limit meanwhile, "+
-				"need %d KiB more in vhost '%s', and %w", n.RecordBytes>>10+1, n.VHost, err)
-		}
-		others.recordBytes, others.encodedBytes = others.recordBytes+own.recordBytes, others.encodedBytes+own.encodedBytes
-	}
-	return nil
-}
-
 func (c Import) apply(s *State) (total Result, _ *Error) {
-	if err := cmp.Or(s.checkOtherImports(c), s.checkNeeds(c.Needs)); err != nil {
+	if err := cmp.Or(c.admit(s), s.checkOtherImports(c), s.checkNeeds(c.Needs)); err != nil {
 		return total, err
 	}
 	defer s.noteImport(c)
 	try := func(what string, cmd Command) *Error {
-		if put, ok := cmd.(PutPolicy); ok && c.Admitted {
-			cmd = admittedPolicy{put}
-		}
-		r, err := cmd.apply(s)
+		r, err := c.under(cmd).apply(s)
 		if err == nil {
 			err = s.conflict(cmd, r)
 		}
@@ -225,15 +161,14 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 	}
 	for _, x := range d.Exchanges {
 		if x.Unfinished {
-			r, _ := DeclareExchange{Exchange: x}.apply(s) // The command that finishes it reports any refusal.
+			r, _ := c.under(DeclareExchange{Exchange: x}).apply(s) // The command that finishes it reports any refusal.
 			total.Changed = total.Changed || r.Changed
 			continue
 		}
 		try(in("exchange", x.Name, x.VHost), DeclareExchange{Exchange: x})
-		if made := s.exchange(Name{x.VHost, x.Name}); made != nil && made.Unfinished {
-			s.vhosts[x.VHost].countIfUnfinished(made, -1)
-			made.Unfinished, total.Changed = false, true
-			s.rerouted(made, nil, false)
+		if made := s.exchange(Name{x.VHost, x.Name}); made != nil && made.Unfinished && made.Held == (c.Ticket != 0) {
+			s.mark(made, false, made.Held)
+			total.Changed = true
 		}
 	}
 	for i, q := range d.Queues {
@@ -291,6 +226,9 @@ func (s *State) FreezeDefinitions(whole bool) func() *Definitions {
 	}
 	c := s.catalog()
 	c.ImportsAsOf = s.Imports
+	for _, vhost := range s.HeldVHosts() {
+		c.Held = append(c.Held, s.Holds[vhost].Claim)
+	}
 	if s.queues.Len() > 0 {
 		c.Queues = s.Records()[1:]
 	}

@@ -85,7 +85,7 @@ func (s *State) addExchange(v *vhost, e Exchange) *exchange {
 	s.Routes++
 	x := &exchange{Exchange: e, version: s.Routes, serials: map[bindingID]uint64{}}
 	v.exchanges[e.Name] = x
-	v.countIfUnfinished(x, 1)
+	v.countIfClosed(x, 1)
 	s.weigh(v, e.weight(), +1)
 	return x
 }
@@ -149,7 +149,7 @@ func (s *State) deleteExchange(v *vhost, x *exchange) {
 // dropExchange leaves the bindings that lead to x for the caller to remove.
 func (s *State) dropExchange(v *vhost, x *exchange) {
 	delete(v.exchanges, x.Name)
-	v.countIfUnfinished(x, -1)
+	v.countIfClosed(x, -1)
 	s.deleteQueue(x.DelayQueue, false)
 	s.weigh(v, x.weight(), -1)
 	for b := range x.bindings.All() {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp/pattern"
 	"github.com/drover-mq/drover/internal/amqp/policy"
@@ -23,32 +22,6 @@ type PolicyChange struct {
 	All         bool
 }
 
-// An import gives some queues and exchanges an interim policy, which outranks all others until the import withdraws it.
-const (
-	InterimPrefix = "drover.import."
-	// MarkerPattern matches nothing. An interim policy that has it only says that the import has set some policies without their limits.
-	MarkerPattern = ".^"
-	InterimAdvice = "Let it finish, or repeat it with the same file. To give it up, set the policies that you want, and then delete those named " + InterimPrefix + "*"
-)
-
-// HasInterims reports whether an import into a vhost is under way, or has stopped, with interim policies set.
-func (s *State) HasInterims(vhost string) bool {
-	for p := range s.Policies(vhost).After(InterimPrefix, false) {
-		return strings.HasPrefix(p.Name, InterimPrefix)
-	}
-	return false
-}
-
-// IsOutranked is HasInterims without the marker, which governs nothing.
-func (s *State) IsOutranked(vhost string) bool {
-	for p := range s.Policies(vhost).After(InterimPrefix, false) {
-		if isInterim := strings.HasPrefix(p.Name, InterimPrefix); !isInterim || p.Pattern != MarkerPattern {
-			return isInterim
-		}
-	}
-	return false
-}
-
 // Compile says why a policy cannot be accepted, if it cannot.
 func (p Policy) Compile() (*policy.Compiled, error) {
 	return policy.Policy{Name: p.Name, Pattern: p.Pattern, ApplyTo: p.ApplyTo, Priority: p.Priority, Definition: p.Definition, Operator: p.Operator}.Compile()
@@ -65,40 +38,51 @@ func outgrows(p, old *policy.Compiled) bool {
 	return p.Matcher.MemoryBytes() > old.Matcher.MemoryBytes() || policyWeight(p).encodedBytes > policyWeight(old).encodedBytes
 }
 
-// admittedPolicy is one of an import that has been found to fit.
-type admittedPolicy struct{ PutPolicy }
-
-func (c admittedPolicy) apply(s *State) (Result, *Error) { return c.put(s, true) }
-
-func (c PutPolicy) apply(s *State) (Result, *Error) { return c.put(s, false) }
-
-func (c PutPolicy) put(s *State, isAdmitted bool) (Result, *Error) {
-	p := c.Policy
-	v, err := s.vhost(p.VHost)
+func (c PutPolicy) apply(s *State) (Result, *Error) {
+	v, compiled, err := s.compile(c.Policy)
+	if err == nil {
+		err = s.checkRoomForPolicy(v, c.Policy.VHost, compiled)
+	}
 	if err != nil {
 		return Result{}, err
 	}
+	return s.setPolicy(v, c.Policy.VHost, compiled, c.By), nil
+}
+
+func (s *State) compile(p Policy) (*vhost, *policy.Compiled, *Error) {
+	v, err := s.vhost(p.VHost)
+	if err != nil {
+		return nil, nil, err
+	}
 	compiled, wrong := p.Compile()
 	if wrong != nil {
-		return Result{}, Errorf(Invalid, "%w", wrong)
+		return nil, nil, Errorf(Invalid, "%w", wrong)
 	}
+	return v, compiled, nil
+}
+
+// checkRoomForPolicy lets even a full catalog replace a policy by one that is no larger.
+func (s *State) checkRoomForPolicy(v *vhost, vhost string, p *policy.Compiled) *Error {
 	old := v.policies.Get(p.Name, p.Operator)
-	imprinted := v.weight.subjects * max(imprintBytes(compiled)-v.imprints.largest, 0)
-	if !isAdmitted && (old == nil || imprinted > 0 || outgrows(compiled, old)) {
-		if err := s.checkRoomFor(v, p.VHost, weight{encodedBytes: imprinted}, weight{}); err != nil {
-			return Result{}, err
-		}
+	imprinted := v.weight.subjects * max(imprintBytes(p)-v.imprints.largest, 0)
+	if old != nil && imprinted == 0 && !outgrows(p, old) {
+		return nil
 	}
+	return s.checkRoomFor(v, vhost, weight{encodedBytes: imprinted}, weight{})
+}
+
+func (s *State) setPolicy(v *vhost, vhost string, p *policy.Compiled, by string) Result {
+	old := v.policies.Get(p.Name, p.Operator)
 	if old != nil {
 		s.removePolicy(v, old)
-		s.notePattern(p.VHost, old.Matcher)
+		s.notePattern(vhost, old.Matcher)
 	}
-	s.addPolicy(v, compiled)
-	s.notePattern(p.VHost, compiled.Matcher)
+	s.addPolicy(v, p)
+	s.notePattern(vhost, p.Matcher)
 	s.HadPolicies = true
-	s.note(c.By, fmt.Sprintf("set %s %.255q in vhost %q: pattern %.200q, priority %d, %v",
-		kindOfPolicy(p.Operator), p.Name, p.VHost, p.Pattern, p.Priority, p.Definition), nil)
-	return Result{Changed: true, Replaced: old != nil}, nil
+	s.note(by, fmt.Sprintf("set %s %.255q in vhost %q: pattern %.200q, priority %d, %v",
+		kindOfPolicy(p.Operator), p.Name, vhost, p.Pattern, p.Priority, p.Definition), nil)
+	return Result{Changed: true, Replaced: old != nil}
 }
 
 func (c DeletePolicy) apply(s *State) (Result, *Error) {
@@ -156,18 +140,22 @@ func (c ApplyPolicies) apply(s *State) (r Result, _ *Error) {
 	if err != nil {
 		return r, err
 	}
+	phase := s.Holds[c.VHost].Phase
 	for _, m := range c.Matches {
 		if s.checkMatch(c.VHost, m.Match, m.Digest) != nil {
 			continue // That change has another sweep go over the names of its old pattern.
 		}
 		if old := v.records.Get(m.Group); old != nil {
-			if q := *old; q.takeUp(v.policies.Resolve(declaration(old), m.Match)) {
+			q := *old
+			if changed, _ := q.follow(v.policies.Resolve(declaration(old), m.Match), phase); changed {
 				s.putQueue(q)
 				r.Changed = true
 			}
-		} else if x := v.exchanges[m.Exchange]; x != nil && x.takeUp(v.policies, m.Match) {
-			s.rerouted(x, nil, false)
-			r.Changed = true
+		} else if x := v.exchanges[m.Exchange]; x != nil {
+			if changed, _ := x.follow(v.policies, m.Match, phase); changed {
+				s.rerouted(x, nil, false)
+				r.Changed = true
+			}
 		}
 	}
 	return r, nil
@@ -235,11 +223,14 @@ type Sweep struct {
 	sorted    bool
 	// A name is passed over unless one of these matches it, or there are none.
 	filters []*pattern.Pattern
+	phase   HoldPhase
+	// Differed has the names that were found short of their final settings. Under a hold they may still be so.
+	Differed []string
 }
 
 // SweepNames returns a Sweep over the queues and exchanges that have one of these names.
 func (s *State) SweepNames(vhost string, names []string) *Sweep {
-	w := new(Sweep)
+	w := &Sweep{phase: s.Holds[vhost].Phase}
 	for _, name := range names {
 		if q := s.Lookup(Name{vhost, name}); q != nil {
 			w.queues = append(w.queues, q)
@@ -253,7 +244,7 @@ func (s *State) SweepNames(vhost string, names []string) *Sweep {
 
 // SweepVHost returns a Sweep over the names that any of the patterns matches or, without patterns, over all.
 func (s *State) SweepVHost(vhost string, patterns ...*pattern.Pattern) *Sweep {
-	w := &Sweep{filters: patterns}
+	w := &Sweep{filters: patterns, phase: s.Holds[vhost].Phase}
 	if v := s.vhosts[vhost]; v != nil {
 		w.queues, w.exchanges = v.records.Values(), make([]Exchange, 0, len(v.exchanges))
 		for _, x := range v.exchanges {
@@ -283,7 +274,12 @@ func (w *Sweep) Next(policies *policy.Set, matchesMax, stepsMax int) (found []Ma
 	for ; len(w.exchanges) > 0 && hasRoom(); w.exchanges = w.exchanges[1:] {
 		if x := w.exchanges[0]; wanted(x.Name) {
 			m, took := policies.MatchExchange(x.Name)
-			if steps += took; x.takeUp(policies, m) {
+			steps += took
+			changed, differed := x.follow(policies, m, w.phase)
+			if differed {
+				w.Differed = append(w.Differed, x.Name)
+			}
+			if changed {
 				found = append(found, Matched{Exchange: x.Name, Match: m, Digest: policies.Digest(m)})
 			}
 		}
@@ -292,7 +288,12 @@ func (w *Sweep) Next(policies *policy.Set, matchesMax, stepsMax int) (found []Ma
 		if wanted(w.queues[0].Name) {
 			q := *w.queues[0]
 			m, took := policies.MatchQueue(declaration(&q))
-			if steps += took; q.takeUp(policies.Resolve(declaration(&q), m)) {
+			steps += took
+			changed, differed := q.follow(policies.Resolve(declaration(&q), m), w.phase)
+			if differed {
+				w.Differed = append(w.Differed, q.Name)
+			}
+			if changed {
 				found = append(found, Matched{Group: q.Group, Match: m, Digest: policies.Digest(m)})
 			}
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/trust"
 
+	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
 )
@@ -23,6 +24,7 @@ type snapshotHead struct {
 	Audit, Logins []AuditEntry
 	Registrations map[ident.Node]trust.Registration
 	AccessRevoked uint64
+	Staged        []Policy `cbor:",omitempty"`
 }
 
 const typicalRecordBytes = 128
@@ -40,11 +42,11 @@ func (s *State) Freeze() *Frozen {
 	catalog := s.catalog()
 	head := snapshotHead{
 		s.counters, slices.Clone(s.nodes), s.access.Version, Definitions{}, nil, maps.Clone(s.askers),
-		slices.Clone(s.audit), slices.Clone(s.logins), maps.Clone(s.registrations), s.access.Revoked,
+		slices.Clone(s.audit), slices.Clone(s.logins), maps.Clone(s.registrations), s.access.Revoked, s.stagedPolicies(),
 	}
 	head.Counters.Groups.Issued = slices.Clone(s.Groups.Issued)
 	head.Counters.LastEras, head.Counters.VHostIDs = maps.Clone(s.LastEras), maps.Clone(s.VHostIDs)
-	head.Counters.LastImports = maps.Clone(s.LastImports)
+	head.Counters.LastImports, head.Counters.Holds = maps.Clone(s.LastImports), maps.Clone(s.Holds)
 	for id, a := range s.askers {
 		head.Askers[id] = &asker{a.Boot, a.Floor, maps.Clone(a.Outcomes)}
 	}
@@ -110,22 +112,34 @@ func (s *State) restoreHead(head *snapshotHead) bool {
 		s.vhosts[name] = newVHost()
 		s.vhosts[name].policies = s.vhosts[name].policies.WithDefaults(d.LabelOf(name).Defaults)
 	}
-	for _, p := range d.Policies {
-		compiled, err := p.Compile()
-		if err != nil || s.vhosts[p.VHost] == nil {
+	if !s.restorePolicies(d.Policies, s.addPolicy) || !s.restorePolicies(head.Staged, s.addStaged) {
+		return false
+	}
+	for name := range s.Holds {
+		if s.vhosts[name] == nil {
 			return false
 		}
-		s.addPolicy(s.vhosts[p.VHost], compiled)
 	}
 	for i, e := range d.Exchanges {
 		if s.vhosts[e.VHost] == nil || i >= len(head.Versions) {
 			return false
 		}
 		s.vhosts[e.VHost].exchanges[e.Name] = &exchange{Exchange: e, version: head.Versions[i], serials: map[bindingID]uint64{}}
-		s.vhosts[e.VHost].countIfUnfinished(s.vhosts[e.VHost].exchanges[e.Name], 1)
+		s.vhosts[e.VHost].countIfClosed(s.vhosts[e.VHost].exchanges[e.Name], 1)
 		s.weigh(s.vhosts[e.VHost], e.weight(), +1)
 	}
 	return s.Groups.NextGroup > ident.MetaGroup
+}
+
+func (s *State) restorePolicies(policies []Policy, add func(*vhost, *policy.Compiled)) bool {
+	for _, p := range policies {
+		v, compiled, err := s.compile(p)
+		if err != nil {
+			return false
+		}
+		add(v, compiled)
+	}
+	return true
 }
 
 func (s *State) restoreRecords(r *wire.Reader) bool {

@@ -67,7 +67,10 @@ type counters struct {
 	// Stage is the greatest Entry.Stage.
 	Stage  uint64 `cbor:",omitempty"`
 	Rivals Rivals `cbor:",omitempty"`
-	// Imports grows with each policy that an import sets or withdraws. LastImports is by vhost: see imports.go.
+	// Holds is by vhost. HoldSteps issues their tickets and steps. Both need version.Third.
+	Holds     map[string]Hold `cbor:",omitempty"`
+	HoldSteps uint64          `cbor:",omitempty"`
+	// Imports grows with each policy that an import of the first release sets or withdraws. LastImports is by vhost: see oldimports.go.
 	Imports     uint64                `cbor:",omitempty"`
 	LastImports map[string]lastImport `cbor:",omitempty"`
 }
@@ -97,7 +100,9 @@ type Changes struct {
 	Policies []PolicyChange
 	// Deserted are for the controller to propose. They finish the deletion of auto-delete exchanges.
 	Deserted []DeleteExchange
-	// Cluster says that Access, Moves, Upgrade or RoutesDueMillis changed.
+	// Holds names the vhosts whose hold has entered a phase.
+	Holds []string
+	// Cluster says that Access, Moves, Upgrade, RoutesDueMillis or a hold changed.
 	Cluster bool
 }
 

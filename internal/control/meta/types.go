@@ -223,6 +223,8 @@ type Exchange struct {
 	Doomed bool `cbor:",omitempty"`
 	// Unfinished says that the import which made it has more bindings for it. Publishers are refused until then. Only an import sets it.
 	Unfinished bool `cbor:",omitempty"`
+	// Held says that the import which holds the vhost has made it. Publishers are refused until the hold opens it. Commands must not set it.
+	Held bool `cbor:",omitempty"`
 	// Redeclared says that an auto-delete exchange has been declared since its last new binding: see removal.go. Commands must not set it.
 	Redeclared bool `cbor:",omitempty"`
 	// DesertedAt is the AsOf of the last deletion by auto-delete that was left to a later command. Commands must not set it.
@@ -282,8 +284,9 @@ type Definitions struct {
 	// Queues need only VHost, Name, Durable, AutoDelete and Args to be imported.
 	Queues   []*Queue
 	Bindings []Binding
-	// ImportsAsOf is only in a whole catalog that has been read: see ImportPlan.
-	ImportsAsOf uint64 `cbor:",omitempty"`
+	// Held has the claim on each vhost that is held. It and ImportsAsOf are only in a whole catalog that has been read. See ImportPlan for the latter.
+	Held        []Claim `cbor:",omitempty"`
+	ImportsAsOf uint64  `cbor:",omitempty"`
 }
 
 // Report is what one copy of a group says about itself. Unless it is Leading or

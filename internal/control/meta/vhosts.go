@@ -20,8 +20,9 @@ type vhost struct {
 	policies  *policy.Set
 	weight    weight
 	imprints  imprints
-	// unfinished counts the exchanges that are Unfinished.
-	unfinished int
+	staged    staging
+	// closed counts the exchanges that are Closed.
+	closed int
 }
 
 func newVHost() *vhost {
@@ -104,6 +105,7 @@ func (c DeleteVHost) apply(s *State) (Result, *Error) {
 	delete(s.vhosts, c.Name)
 	delete(s.VHostIDs, c.Name)
 	delete(s.LastImports, c.Name)
+	delete(s.Holds, c.Name)
 	s.revokeAccess(func(a *Access) {
 		a.VHosts = without(a.VHosts, func(name string) bool { return name == c.Name })
 		a.Permissions = without(a.Permissions, func(p Permission) bool { return p.VHost == c.Name })

@@ -136,10 +136,10 @@ func countValues(v any) int {
 	return count
 }
 
-// Keeps applies meta.RerouteWait and meta.RebindWait.
+// Keeps applies meta.RerouteWait, the hold of an import and meta.RebindWait.
 func (c *courier) Keeps() (unroutable, all bool) {
 	cluster := c.b.metadata.Cluster()
-	return cluster != nil && c.b.loop.Wall().UnixMilli() < cluster.RoutesDueMillis, c.rebinding
+	return cluster != nil && (c.b.loop.Wall().UnixMilli() < cluster.RoutesDueMillis || cluster.IsHeld(c.vhost)), c.rebinding
 }
 
 func (c *courier) Tenant() string { return c.vhost }

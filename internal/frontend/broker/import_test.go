@@ -56,3 +56,21 @@ func TestAnImportedExchangeTakesNoMessageUntilItHasAllItsBindings(t *testing.T) 
 		})
 	}
 }
+
+func TestNothingIsConfirmedIntoAPartlyBoundExchangeByWayOfAnother(t *testing.T) {
+	r := newRig(t)
+	a, tx := r.connect(1), r.connect(0)
+	a.durable("q", nil)
+	x := meta.Exchange{VHost: "/", Name: "x", Type: "fanout", Durable: true, Unfinished: true}
+	bindings := []meta.Binding{{VHost: "/", Source: "x", Destination: "q"}, {VHost: "/", Source: "amq.fanout", Destination: "x", ToExchange: true}}
+	if _, err := r.apply(meta.Import{Definitions: meta.Definitions{Exchanges: []meta.Exchange{x}, Bindings: bindings}}); err != nil {
+		t.Fatal(err)
+	}
+	a.send("amq.fanout", "", "too soon")
+	a.send("", "q", "elsewhere")
+	r.settle()
+	a.wantConfirms("-+")
+	tx.do(tx.TxSelect)
+	tx.send("amq.fanout", "", "too soon")
+	wantRefusal(t, tx.try(tx.TxCommit), "404 import")
+}

@@ -113,6 +113,8 @@ type publisher struct {
 	keys    []string
 	walking *publish
 	wanted  string // the exchange at which it stopped
+	// metUnfinished says that it has passed an exchange which an import has yet to bind in full. The publish is then not confirmed.
+	metUnfinished bool
 }
 
 // start makes a zero publisher ready, where it is.
@@ -285,6 +287,7 @@ func (pb *publisher) dispatch(p *publish) bool {
 		if len(pb.lanes) > 0 && slices.ContainsFunc(route.Queues, pb.wouldOvertake) {
 			return false
 		}
+		p.failed = p.failed || pb.metUnfinished
 	}
 	if err := pb.exceeded(&p.letter, &route, moreKeys); err != nil {
 		pb.halt(p)
@@ -380,7 +383,7 @@ func (pb *publisher) dispatchByName(p *publish, key string, moreKeys []string, r
 
 func (pb *publisher) walk(p *publish, exchange, key string, moreKeys []string, h amqp.Header) (routing.Route, bool) {
 	pb.keys = append(append(pb.keys[:0], key), moreKeys...)
-	pb.walking, pb.wanted = p, ""
+	pb.walking, pb.wanted, pb.metUnfinished = p, "", false
 	route, complete := pb.b.walker.Walk(exchange, pb.keys, h, pb)
 	clear(pb.keys)
 	return route, complete
@@ -391,10 +394,14 @@ func (l *letter) refusalAt(first *feed.Route) *amqp.Error {
 	switch x := &first.Exchange; {
 	case l.topicRefusal != nil && isTopic(first):
 		return l.topicRefusal
-	case x.Unfinished:
-		return amqp.Errorf(amqp.NotFound, "exchange '%s' in vhost '%s' is still being bound by an import of definitions; if that has stopped, repeat it", x.Name, x.VHost)
+	case x.Closed():
+		return stillImported(x)
 	}
 	return nil
+}
+
+func stillImported(x *meta.Exchange) *amqp.Error {
+	return amqp.Errorf(amqp.NotFound, "exchange '%s' in vhost '%s' is still being made by an import of definitions; if that has stopped, repeat it", x.Name, x.VHost)
 }
 
 // Find implements routing.Finder. It stops a walk by failing the publish, or by
@@ -409,6 +416,7 @@ func (pb *publisher) Find(name string) (x routing.Exchange, ok bool) {
 			pb.client.rejects(err)
 			return x, false
 		}
+		pb.metUnfinished = pb.metUnfinished || leased.Exchange.Unfinished
 		if !leased.Exchange.Internal {
 			return x, true
 		}

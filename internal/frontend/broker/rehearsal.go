@@ -1,8 +1,10 @@
 package broker
 
 import (
+	"cmp"
 	"strings"
 
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/control/feed"
 )
@@ -17,6 +19,8 @@ type rehearsal struct {
 	// routes has the exchanges that it has had to ask for. One that is missing is nil.
 	routes map[string]*feed.Route
 	wanted string // the exchange at which the last walk stopped
+	// unfinished is set once a walk has passed an exchange which an import has yet to bind in full.
+	unfinished *amqp.Error
 }
 
 func (tx *transaction) rehearse(ch *Channel, letters []letter) {
@@ -77,7 +81,7 @@ func (r *rehearsal) refuses(l *letter) bool {
 	moreKeys := l.moreKeys()
 	route, _ := r.ch.b.walker.Walk(view(exchange), append([]string{view(key)}, moreKeys...), header, r)
 	r.brake.noteWork(route.Steps + len(moreKeys)*keySteps)
-	err := r.ch.publisher.exceeded(l, &route, moreKeys)
+	err := cmp.Or(r.unfinished, r.ch.publisher.exceeded(l, &route, moreKeys))
 	if err != nil {
 		r.ch.rejects(err)
 	}
@@ -99,6 +103,9 @@ func (r *rehearsal) Find(name string) (routing.Exchange, bool) {
 	route, known := r.route(name)
 	if route == nil {
 		return routing.Exchange{}, known
+	}
+	if route.Exchange.Unfinished {
+		r.unfinished = stillImported(&route.Exchange)
 	}
 	return route.Router.(*router).Exchange, known
 }

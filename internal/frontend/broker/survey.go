@@ -38,19 +38,21 @@ type survey struct {
 	wantedExchange string
 	wantedQueues   []string
 	steps          int // of routing, in the last try
+	// metClosed says that the last try reached an exchange which an import has yet to open. The letter then waits, with those behind it.
+	metClosed bool
 }
 
 func (s *survey) try() {
 	if !s.brake.allows() {
 		return
 	}
-	s.wantedExchange, s.wantedQueues, s.steps = "", nil, 0
+	s.wantedExchange, s.wantedQueues, s.steps, s.metClosed = "", nil, 0, false
 	routes := [][]deadletter.Target{} // Nil would say that the metadata has not answered.
 	s.rebinding = s.awaitsBindings()
 	copies, growthBytes := 0, int64(0)
 	for i := 0; i < len(s.messages) && copies < s.copiesMax && s.steps < routing.StepsMax && s.wantedExchange == ""; i++ {
 		targets := s.routeOrQuarantine(&s.messages[i])
-		if len(targets) == 0 && s.rebinding || s.mustWaitForRoom(&s.messages[i], len(targets), growthBytes) {
+		if s.metClosed || len(targets) == 0 && s.rebinding || s.mustWaitForRoom(&s.messages[i], len(targets), growthBytes) {
 			break
 		}
 		if _, limited := s.storageLimit(); limited {
@@ -176,6 +178,7 @@ func (s *survey) route(m *deadletter.Message) (targets []deadletter.Target, retu
 // and takes a missing one as empty.
 func (s *survey) Find(name string) (routing.Exchange, bool) {
 	if leased, ok := s.b.metadata.Leased(s.vhost, name); ok {
+		s.metClosed = s.metClosed || leased.Exchange.Closed()
 		return leased.Router.(*router).Exchange, true
 	}
 	missing := slices.Contains(s.missingExchanges, name)

@@ -143,6 +143,7 @@ func definitions() *cobra.Command {
 		Long: `Add the definitions in a file that RabbitMQ or Drover exported, and list what was not taken over.
 It deletes nothing and is safe to repeat. Users, permissions and policies of the same name are replaced.
 With --only-vhost it takes that vhost's part of a whole cluster's file, or all of a file that was exported from one vhost.
+It holds each vhost that it changes until it has finished. If it stops, repeat it with the same file, or see "drover definitions release".
 It exits with 3 if anything was left out.`,
 		Args: exactly("FILE"),
 	}
@@ -161,10 +162,9 @@ It exits with 3 if anything was left out.`,
 				return err
 			}
 			var sections map[string]json.RawMessage
-			if json.Unmarshal(doc, &sections) == nil && sections[rabbit.InterimSection] != nil {
-				fmt.Fprintln(o.cmd.ErrOrStderr(), "An import has not finished, so the policies in this file are half changed. Export again once it has: see `drover status`.")
-			} else if sections[rabbit.UnboundSection] != nil {
-				fmt.Fprintln(o.cmd.ErrOrStderr(), "An import has not finished, so this file lacks some bindings. Export again once it has: see `drover status`.")
+			_ = json.Unmarshal(doc, &sections) // printJSON reports that.
+			if vhost, effect := rabbit.UnfinishedIn(sections); vhost != "" {
+				fmt.Fprintf(o.cmd.ErrOrStderr(), "An import into vhost %q has not finished, so %s. Export again once it has: see `drover status`.\n", vhost, printable(effect))
 			}
 			return printJSON(o.out, doc)
 		}),
@@ -183,7 +183,31 @@ It exits with 3 if anything was left out.`,
 			}
 			return err
 		}),
+		releaseHold(),
 	)
+}
+
+func releaseHold() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "release VHOST",
+		Short: "Give up an import that has not finished, and end its hold on a vhost",
+		Long: `Give up an import that has not finished, and end its hold on a vhost. It is safer to repeat the import with the same file.
+What the import has made stays. Its exchanges then take messages with the bindings that they have, and dead letters without a route are dropped again.
+If it had not yet set its policies, they are discarded, and its queues come under those that the vhost has.`,
+		Args: exactly("VHOST"),
+	}
+	return operate(cmd, func(o *operator, args []string) error {
+		var doc rabbit.Released
+		if err := o.call(o.ctx, http.MethodDelete, apiPath("definitions", args[0], "hold"), nil, &doc); err != nil {
+			return err
+		}
+		return o.show(doc, func() {
+			o.printf("No import holds vhost %q now.\n", args[0])
+			for _, name := range doc.Opened {
+				o.printf("  Exchange %q takes messages, and lacks some of the file's bindings.\n", name)
+			}
+		})
+	})
 }
 
 func readDefinitions(path string, r io.Reader) (file json.RawMessage, err error) {

@@ -220,7 +220,7 @@ func TestAPolicyCommandSaysThatAnImportsInterimPoliciesOutrankIt(t *testing.T) {
 		r.do(via, meta.Import{Definitions: meta.Definitions{Policies: []meta.Policy{interim}}})
 		for _, cmd := range []meta.Command{meta.DeletePolicy{VHost: "/", Name: "p"}, policyForQ(amqp.Table{"max-length": int32(9)})} {
 			_, err := attempt(r, via, func(done func(meta.Result, error)) { via.Feed.Do(cmd, done) })
-			if meta.KindOf(err) != meta.Incomplete || !strings.Contains(err.Error(), meta.InterimAdvice) {
+			if meta.KindOf(err) != meta.Incomplete || !strings.Contains(err.Error(), meta.HoldAdvice) {
 				r.Errorf("the answer to %T was: %v", cmd, err)
 			}
 		}

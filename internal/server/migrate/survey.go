@@ -95,13 +95,9 @@ func (j *Job) readDefinitions(ctx context.Context) (err error) {
 		return err
 	}
 	j.fromProduct = productOf(j.source)
-	if left := j.source.items(rabbit.InterimSection); len(left) > 0 {
-		return fmt.Errorf("an import into vhost '%s' of the source has not finished, so its policies are half changed. "+
-			"Finish it or give it up there first: see the warning import_unfinished", left[0].text("vhost"))
-	}
-	if left := j.source.items(rabbit.UnboundSection); len(left) > 0 {
-		return fmt.Errorf("an import into vhost '%s' of the source has not finished, so exchange '%s' lacks some bindings. "+
-			"Finish it there first: see the warning import_unfinished", left[0].text("vhost"), left[0].text("name"))
+	if vhost, effect := rabbit.UnfinishedIn(j.source); vhost != "" {
+		return fmt.Errorf("an import into vhost '%s' of the source has not finished, so %s. "+
+			"Finish it or give it up there first: see the warning import_unfinished", vhost, effect)
 	}
 	var existing definitions
 	if err := list(ctx, j.To, http.MethodGet, "/api/definitions", nil, &existing); err != nil {

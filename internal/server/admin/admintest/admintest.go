@@ -9,7 +9,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -77,6 +76,8 @@ type Faults struct {
 	Leaderless bool
 	// Lagging answers each import of policies as if a queue had not confirmed them.
 	Lagging bool
+	// LosesCommits stops each import just before its commit.
+	LosesCommits bool
 	// Uncounted says that no queue's figures are known.
 	Uncounted bool
 	// OldDisks says that every queue is without a leader, and waits for an old disk.
@@ -192,22 +193,7 @@ func (c *Cluster) Step(n int) {
 }
 
 func (c *Cluster) apply(cmd meta.Command) (meta.Result, error) {
-	encoded, err := meta.EncodeCommand(cmd)
-	if err != nil {
-		return meta.Result{}, err
-	}
-	outcomes, err := c.state.Apply(meta.Entry{Time: time.Now(), Requests: []meta.Request{{Command: encoded}}})
-	if err != nil {
-		return meta.Result{}, err
-	}
-	if outcomes[0].Err != nil {
-		return meta.Result{}, outcomes[0].Err
-	}
-	for _, change := range outcomes[0].Changes.Policies { // as the controller would
-		found := c.state.SweepVHost(change.VHost).Next(c.state.Policies(change.VHost), math.MaxInt, math.MaxInt)
-		c.must(meta.ApplyPolicies{VHost: change.VHost, Matches: found})
-	}
-	return outcomes[0].Result, nil
+	return c.state.Perform(meta.Entry{Time: time.Now()}, cmd)
 }
 
 func (c *Cluster) must(cmd meta.Command) {

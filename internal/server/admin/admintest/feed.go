@@ -50,6 +50,10 @@ func (c *Cluster) Do(cmd meta.Command, done func(meta.Result, error)) {
 		case meta.DeclareQueue:
 			given.InitialMembers = first
 			cmd = given
+		case meta.CommitImport:
+			if c.faults.LosesCommits {
+				return meta.Result{}, meta.Errorf(meta.Unavailable, "the metadata has no leader")
+			}
 		case meta.Import:
 			for _, q := range given.Definitions.Queues {
 				q.InitialMembers = first
@@ -58,7 +62,7 @@ func (c *Cluster) Do(cmd meta.Command, done func(meta.Result, error)) {
 		result, err := c.apply(cmd)
 		departing := slices.DeleteFunc(slices.Clone(c.state.Nodes()), func(n meta.Node) bool { return !n.Departing() })
 		c.must(meta.Place{Placements: c.plan(departing)})
-		if batch, ok := cmd.(meta.Import); ok && c.faults.Lagging && len(batch.Definitions.Policies) > 0 {
+		if _, commits := cmd.(meta.CommitImport); commits && c.faults.Lagging {
 			return meta.Result{}, meta.Errorf(meta.Incomplete, "the change is saved")
 		}
 		return result, err

@@ -9,12 +9,13 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/amqp/routing"
-	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin/imports"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
@@ -30,18 +31,20 @@ func (a *API) definitionRoutes() []web.Route {
 		web.Admin("GET /api/definitions/{vhost}", a.export),
 		web.Admin("POST /api/definitions", a.importFile),
 		web.Admin("POST /api/definitions/{vhost}", a.importFile),
+		web.Admin("DELETE /api/definitions/{vhost}/hold", a.release),
 	}
 }
 
 // export leaves out exclusive and server-named queues, which belong to their clients, and the
-// exchanges that every vhost has. It lists the interim policies of imports apart.
+// exchanges that every vhost has. It says if an import has not finished.
 func (a *API) export(r *http.Request) (any, error) {
 	d, err := a.definitionsIn(r, true)
 	if err != nil {
 		return nil, err
 	}
-	interims := where(d.Policies, isInterim)
-	d = withoutInterims(d)
+	doc := object{"rabbit_version": apiVersion, "product_name": "Drover", "product_version": a.Version}
+	noteUnfinished(doc, d)
+	d = imports.WithoutInterims(d)
 	queues := where(d.Queues, func(q *meta.Queue) bool { return !q.Exclusive() && !strings.HasPrefix(q.Name, "amq.") })
 	exported := map[meta.Name]bool{}
 	for _, q := range queues {
@@ -50,20 +53,9 @@ func (a *API) export(r *http.Request) (any, error) {
 	bindings := where(d.Bindings, func(b meta.Binding) bool {
 		return b.ToExchange || exported[meta.Name{VHost: b.VHost, Name: b.Destination}]
 	})
-	doc := object{
-		"rabbit_version": apiVersion, "product_name": "Drover", "product_version": a.Version,
-		"parameters": parametersOf(d),
-		"policies":   policiesIn(d, false),
-		"exchanges":  each(where(d.Exchanges, func(x meta.Exchange) bool { return !strings.HasPrefix(x.Name, "amq.") }), newExchange),
-		"queues":     each(queues, newDeclaredQueue),
-		"bindings":   each(bindings, newExportedBinding),
-	}
-	if len(interims) > 0 {
-		doc[InterimSection] = each(interims, newInterimNote)
-	}
-	if unfinished := where(d.Exchanges, func(x meta.Exchange) bool { return x.Unfinished }); len(unfinished) > 0 {
-		doc[UnboundSection] = each(unfinished, func(x meta.Exchange) object { return object{"vhost": x.VHost, "name": x.Name} })
-	}
+	doc["parameters"], doc["policies"] = parametersOf(d), policiesIn(d, false)
+	doc["exchanges"] = each(where(d.Exchanges, func(x meta.Exchange) bool { return !strings.HasPrefix(x.Name, "amq.") }), newExchange)
+	doc["queues"], doc["bindings"] = each(queues, newDeclaredQueue), each(bindings, newExportedBinding)
 	if part(r, "vhost") == "" {
 		doc["vhosts"], doc["users"], doc["permissions"] = vhostsOf(d), usersWithLimits(d), each(d.Permissions, newPermission)
 		doc["topic_permissions"] = each(d.TopicPermissions, newTopicPermission)
@@ -102,149 +94,32 @@ func (a *API) importFile(r *http.Request) (any, error) {
 	if len(in.Read) == 0 {
 		return nil, badRequest("this is not a definitions file. Make one with `rabbitmqctl export_definitions FILE`")
 	}
-	if err := in.adoptDefaults(&defs, func() (*meta.Definitions, error) { return a.Metadata.Definitions(r.Context(), true) }); err != nil {
-		return nil, err
-	}
-	var incomplete error
-	err = in.run(defs, func() (*meta.Definitions, error) { return a.Metadata.Definitions(r.Context(), true) }, func(batch meta.Import) (meta.Result, error) {
-		batch.By = by(r)
-		result, err := a.Metadata.Do(r.Context(), batch)
-		if meta.KindOf(err) == meta.Incomplete {
-			// Such an answer does not say what was skipped, so the policies that follow must allow for anything.
-			result.Skipped = append(result.Skipped, perhapsMore)
-			incomplete, err = err, nil
-		}
-		return result, err
+	err = in.run(defs, imports.Cluster{
+		Version: in.version, By: by(r),
+		Catalog: func() (*meta.Definitions, error) { return a.Metadata.Definitions(r.Context(), true) },
+		Do:      func(cmd meta.Command) (meta.Result, error) { return a.Metadata.Do(r.Context(), cmd) },
+		Pause: func() error {
+			time.Sleep(turnPoll)
+			return r.Context().Err()
+		},
 	})
-	if refused, ok := err.(refusal); ok {
-		return nil, refused.error
-	}
-	if errors.Is(err, errUnconfirmed) {
-		return nil, meta.Errorf(meta.Incomplete, "%v. The import has %v. %s", incomplete, err, in.skippedSoFar())
-	}
 	if err != nil {
-		return nil, fmt.Errorf("the import stopped part of the way, and is safe to repeat: %w", err)
-	}
-	if incomplete != nil {
-		return nil, meta.Errorf(meta.Incomplete, "%v. %s", incomplete, in.skippedSoFar())
+		return nil, err
 	}
 	return in.Imported, nil
 }
 
-// perhapsMore stands for what a batch has skipped, if its answer does not say.
-const perhapsMore = "perhaps more"
+// turnPoll is how often an import asks for a vhost that another file's import holds.
+const turnPoll = 100 * time.Millisecond
 
-// skippedSoFar is for an error, which takes the place of the list.
-func (in *importer) skippedSoFar() string {
-	const shownMax, advice = 20, "Repeat the import then, for the whole list of what was not taken over"
-	known := where(in.Skipped, func(line string) bool { return line != perhapsMore })
-	if len(known) == 0 {
-		return advice
-	}
-	return fmt.Sprintf("%s. It has at least %d, beginning with: %s", advice, len(known), strings.Join(known[:min(len(known), shownMax)], "; "))
-}
-
-// sender gives an import's commands to do, and lists what they skip.
-type sender struct {
-	in     *importer
-	do     func(meta.Import) (meta.Result, error)
-	listed map[string]bool // A policy may be sent, and refused, in several stages.
-	// unconfirmed says that some queue may not yet follow a policy that it was sent.
-	unconfirmed bool
-	// needs go with the first command, which changes nothing unless they fit. No policy is refused for want of room after that.
-	needs []meta.Need
-	plan  *meta.ImportPlan
-	// hasSetPolicies says that other imports may be waiting for its end.
-	hasSetPolicies bool
-}
-
-func (s *sender) send(stages ...meta.Import) error {
-	for _, stage := range stages {
-		for _, batch := range stage.Split() {
-			batch.Admitted, batch.Plan, batch.Needs, s.needs = true, s.plan, s.needs, nil
-			result, err := s.do(batch)
-			if len(batch.Needs) > 0 && meta.KindOf(err) == meta.Precondition {
-				return refusal{err}
-			}
-			s.hasSetPolicies = s.hasSetPolicies || len(batch.Definitions.Policies)+len(batch.Withdrawn) > 0
-			if err != nil {
-				return err
-			}
-			d := batch.Definitions
-			for _, line := range slices.DeleteFunc(slices.Clone(result.Skipped), skippedMarker.MatchString) {
-				s.unconfirmed = s.unconfirmed || line == perhapsMore && len(d.Policies)+len(d.Exchanges)+len(d.Queues) > 0
-				if len(d.Policies) == 0 || !s.listed[line] {
-					s.listed[line], s.in.Skipped = true, append(s.in.Skipped, line)
-				}
-			}
-		}
-	}
-	return nil
-}
-
-// end lets imports of other policies in, given how this one has ended. If it has been cut off, they wait a little longer.
-func (s *sender) end(err error) {
-	isCutOff := err != nil && meta.KindOf(err) != meta.Precondition && !errors.Is(err, errUnconfirmed)
-	if s.hasSetPolicies && !isCutOff {
-		_, _ = s.do(meta.Import{Plan: &meta.ImportPlan{Policies: s.plan.Policies, Ends: true}})
-	}
-}
-
-func settingOf(policies ...[]meta.Policy) meta.Import {
-	return meta.Import{Definitions: meta.Definitions{Policies: slices.Concat(policies...)}}
-}
-
-var errUnconfirmed = errors.New("stopped before its limits and its remaining queues, since a limit could drop messages until then")
-
-// run imports d in stages, by the commands that it gives to do. It reads the catalog only for the sake of policies.
-func (in *importer) run(d meta.Definitions, catalog func() (*meta.Definitions, error), do func(meta.Import) (meta.Result, error)) (err error) {
-	out, existing := sender{in: in, do: do, listed: map[string]bool{}}, new(meta.Definitions)
-	if len(d.Policies) > 0 {
-		if existing, err = catalog(); err != nil {
-			return err
-		}
-	}
-	t, err := newTransition(&d, existing)
-	if err != nil {
+// run imports what has been read.
+func (in *importer) run(d meta.Definitions, c imports.Cluster) (err error) {
+	if err := in.adoptDefaults(&d, c.Catalog); err != nil {
 		return err
 	}
-	out.plan = &meta.ImportPlan{Policies: t.fingerprint(), AsOf: existing.ImportsAsOf}
-	defer func() { out.end(err) }()
-	existing = withoutInterims(existing)
-	first, rest := stages(d, existing)
-	var early, interims []meta.Policy
-	if len(d.Policies) > 0 {
-		kept := in.likelyKept(d, existing)
-		if len(first.Queues)+len(first.Exchanges) > 0 {
-			early, interims = t.beforeRoutes(kept, &first)
-		}
-		if out.needs, err = t.foresee(kept, existing.Policies); err != nil {
-			return refusal{meta.Errorf(meta.Precondition, "nothing was imported: %v", err)}
-		}
-	}
-	first.Policies = slices.Concat(t.markers(early, d.Policies), interims, early)
-	if err := out.send(meta.Import{Definitions: first}); err != nil {
-		return err
-	}
-	if err := in.leaveOutUnsafe(&d, &first, rest, existing, catalog); err != nil {
-		return err
-	}
-	disarmed := in.noteHalfSet(early, d.Policies)
-	interims, keepTTL := t.afterRoutes(d.Policies)
-	if err := checkInterims(interims); err != nil {
-		return meta.Errorf(meta.Precondition, "%v", err)
-	}
-	safeguards, limits := safeguardsFirst(d.Policies, existing.Policies, keepTTL, t.isShared)
-	if err := out.send(settingOf(t.markers(safeguards, limits), interims, disarmed, safeguards)); err != nil {
-		return err
-	}
-	old := policiesByName(existing.Policies)
-	isNewLimit := func(p meta.Policy) bool { return drops(p) && !isRefused(p) && !isSame(p, old[nameOfPolicy(p)]) }
-	if out.unconfirmed && (len(t.interims) > 0 || slices.ContainsFunc(limits, isNewLimit)) {
-		return errUnconfirmed
-	}
-	rest.Policies, rest.Permissions = nil, in.confined(d)
-	return out.send(settingOf(limits), meta.Import{Withdrawn: t.withdrawals()}, meta.Import{Definitions: rest})
+	d.Permissions = in.confined(d)
+	in.Skipped, err = imports.Run(c, imports.File{Definitions: d, Origin: in.origin, Unread: in.unread, Skipped: in.Skipped})
+	return err
 }
 
 // confined returns the permissions of d, without those that lack a topic permission. A user who has none for an exchange may use every key.
@@ -267,72 +142,6 @@ func (in *importer) confined(d meta.Definitions) []meta.Permission {
 	})
 }
 
-// leaveOutUnsafe takes the stranded and the misplaced policies out of d, once the first stage has shown what is refused.
-func (in *importer) leaveOutUnsafe(d, first *meta.Definitions, rest meta.Definitions, existing *meta.Definitions, catalog func() (*meta.Definitions, error)) error {
-	var stranded map[policyName]string
-	if slices.ContainsFunc(d.Policies, drops) && (len(in.Skipped) > 0 || slices.ContainsFunc(d.Policies, isRefused) || in.mayMisplace(d.Policies)) {
-		made, err := catalog()
-		if err != nil {
-			return err
-		}
-		stranded = in.findStranded(*d, first, rest, existing, withoutInterims(made))
-	}
-	if len(stranded) > 0 || in.mayMisplace(d.Policies) {
-		in.skipMisplaced(d, existing, stranded)
-	}
-	return nil
-}
-
-// Rehearse returns what an import of file would skip, in a cluster of some version that has exported existing.
-// It runs the real import on metadata of its own, and so changes nothing.
-func Rehearse(existing, file map[string]json.RawMessage, active version.Number) (skipped []string, _ error) {
-	const node = 1
-	state := meta.Bootstrap(1, meta.Node{ID: node, Versions: version.Range{Oldest: active, Newest: active}}, meta.User{Name: "rehearsal"})
-	existing = maps.Clone(existing)
-	left := interimsIn(existing)
-	delete(existing, InterimSection)
-	delete(existing, UnboundSection)
-	for turn, sections := range []map[string]json.RawMessage{existing, file} {
-		catalog := func() (*meta.Definitions, error) {
-			d := state.Definitions(true)
-			if turn > 0 {
-				d.Policies = append(d.Policies, left...)
-			}
-			return d, nil
-		}
-		in := importer{sections: maps.Clone(sections), version: active, Imported: Imported{Read: map[string]int{}}}
-		defs := in.definitions()
-		if err := in.adoptDefaults(&defs, catalog); err != nil {
-			return nil, err
-		}
-		for _, q := range defs.Queues {
-			q.InitialMembers = []ident.Node{node}
-		}
-		for i := range defs.Exchanges {
-			defs.Exchanges[i].InitialMembers = []ident.Node{node}
-		}
-		err := in.run(defs, catalog, func(batch meta.Import) (meta.Result, error) {
-			command, err := meta.EncodeCommand(batch)
-			if err != nil {
-				return meta.Result{}, err
-			}
-			outcomes, err := state.Apply(meta.Entry{Requests: []meta.Request{{Command: command}}})
-			if err != nil {
-				return meta.Result{}, err
-			}
-			if refusal := outcomes[0].Err; refusal != nil {
-				return meta.Result{}, refusal
-			}
-			return outcomes[0].Result, nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		skipped = in.Skipped
-	}
-	return skipped, nil
-}
-
 // importer reads a definitions file, and notes whatever it leaves behind.
 type importer struct {
 	Imported
@@ -342,7 +151,7 @@ type importer struct {
 	// spansVHosts says that the file is of a whole cluster, or of several vhosts.
 	spansVHosts bool
 	version     version.Number
-	origin      origin
+	origin      imports.Origin
 	file        fileVHosts
 	// unread stand for the policies that could not be read.
 	unread []meta.Policy
@@ -420,7 +229,7 @@ func label(raw json.RawMessage, index int) string {
 
 func (in *importer) definitions() (d meta.Definitions) {
 	in.readVHosts()
-	in.origin = originOf(in.sections)
+	in.origin = imports.OriginOf(in.sections)
 	in.findUnreadPolicies()
 	if in.vhost == "" {
 		in.access(&d)
@@ -460,12 +269,11 @@ func (in *importer) definitions() (d meta.Definitions) {
 		}
 		return p.addTo(&d)
 	})
-	for _, p := range where(d.Policies, isInterim) {
+	for _, p := range where(d.Policies, imports.IsInterim) {
 		in.skip("policy '%s' in vhost '%s': such names are for the interim policies of an import", p.Name, p.VHost)
 		in.unread = append(in.unread, p)
 	}
-	d.Policies = slices.DeleteFunc(d.Policies, isInterim)
-	slices.SortStableFunc(d.Policies, byRank)
+	d.Policies = slices.DeleteFunc(d.Policies, imports.IsInterim)
 	in.skipRest()
 	return d
 }
@@ -511,13 +319,9 @@ func (in *importer) access(d *meta.Definitions) {
 // skipRest lists every item of the sections that remain. What is not a list only describes the file.
 func (in *importer) skipRest() {
 	for _, name := range slices.Sorted(maps.Keys(in.sections)) {
-		reason := "Drover does not know this section"
+		reason := cmp.Or(unfinishedReasons[name], "Drover does not know this section")
 		if slices.Contains([]string{"vhosts", "users", "permissions", "topic_permissions", "global_parameters"}, name) {
 			reason = errOtherVHost.Error()
-		} else if name == InterimSection {
-			reason = "the file was exported in the middle of an import, and may lack the policy that this one stood for"
-		} else if name == UnboundSection {
-			reason = "the file was exported in the middle of an import, and lacks some bindings of this exchange"
 		}
 		var items []json.RawMessage
 		_ = json.Unmarshal(in.sections[name], &items)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin/imports"
 )
 
 // RabbitMQ's export writes an argument without a value as "undefined", and bytes that are not UTF-8 in words.
@@ -108,7 +109,7 @@ func throughJSON(args amqp.Table) (read amqp.Table) {
 func ExactBindings(sections map[string]json.RawMessage) map[int]Binding {
 	var items []json.RawMessage
 	_ = json.Unmarshal(sections["bindings"], &items) // What cannot be read is the target's to refuse.
-	in, found := importer{origin: originOf(sections)}, map[int]Binding{}
+	in, found := importer{origin: imports.OriginOf(sections)}, map[int]Binding{}
 	for i, raw := range items {
 		var b exportedBinding
 		if json.Unmarshal(raw, &b) != nil {
@@ -131,7 +132,7 @@ func HeldBindings(file, existing map[string]json.RawMessage) map[int]bool {
 	visit := func(sections map[string]json.RawMessage, take func(place int, r route, args amqp.Table)) {
 		var items []json.RawMessage
 		_ = json.Unmarshal(sections["bindings"], &items) // What cannot be read is not held.
-		in := importer{origin: originOf(sections)}
+		in := importer{origin: imports.OriginOf(sections)}
 		for i, raw := range items {
 			if b := new(exportedBinding); json.Unmarshal(raw, b) == nil && len(b.Arguments) > 0 {
 				take(i, route{b.VHost, b.Source, b.Destination, b.DestinationType, b.exact().RoutingKey}, in.argumentsOf(*b))
@@ -161,7 +162,7 @@ func (in *importer) argumentsOf(b exportedBinding) amqp.Table {
 		}
 		return in.unmangled(v)
 	}).(amqp.Table)
-	if hasFraction && in.origin.isRabbitMQ {
+	if hasFraction && in.origin.IsRabbitMQ {
 		in.skip("binding from '%s' to '%s' in vhost '%s': an argument with a fraction was taken as a floating-point number. If it is a decimal, bind again over AMQP",
 			b.Source, b.Destination, b.VHost)
 	}
@@ -173,7 +174,7 @@ func (in *importer) unmangled(v any) any {
 	if !isText {
 		return v
 	}
-	if text == "undefined" && in.origin.isRabbitMQ {
+	if text == "undefined" && in.origin.IsRabbitMQ {
 		return nil
 	}
 	if encoded, found := strings.CutPrefix(text, notUTF8Prefix); found {

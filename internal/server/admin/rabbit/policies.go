@@ -10,6 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin/imports"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
@@ -126,8 +127,8 @@ func (ps policies) put(r *http.Request) (any, error) {
 		return nil, err
 	}
 	p.VHost, p.Name, p.Operator = part(r, "vhost"), part(r, "name"), ps.operator
-	if isInterim(meta.Policy(p)) {
-		return nil, badRequest("names that begin with '%s' are for the interim policies of an import", meta.InterimPrefix)
+	if imports.IsInterim(meta.Policy(p)) {
+		return nil, badRequest("names that begin with '%s' are reserved for the interim policies of the first release's imports", meta.InterimPrefix)
 	}
 	expected, err := ps.expected(r)
 	if err != nil {

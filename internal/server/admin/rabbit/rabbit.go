@@ -201,6 +201,7 @@ func narrow(d *meta.Definitions, keep func(vhost string) bool) *meta.Definitions
 		Users:            d.Users,
 		Permissions:      where(d.Permissions, func(p meta.Permission) bool { return keep(p.VHost) }),
 		TopicPermissions: where(d.TopicPermissions, func(p meta.TopicPermission) bool { return keep(p.VHost) }),
+		Held:             where(d.Held, func(c meta.Claim) bool { return keep(c.VHost) }),
 		Policies:         where(d.Policies, func(p meta.Policy) bool { return keep(p.VHost) }),
 		Exchanges:        where(d.Exchanges, func(x meta.Exchange) bool { return keep(x.VHost) }),
 		Queues:           where(d.Queues, func(q *meta.Queue) bool { return keep(q.VHost) }),

@@ -268,16 +268,6 @@ func TestAnImportLeavesOutAPolicyThatWouldDropAnotherQueuesMessages(t *testing.T
 	}
 }
 
-func TestAnImportSetsThePoliciesThatOutrankOthersFirst(t *testing.T) {
-	c := admintest.New(t, 3, 1, 0)
-	importFile(t, c, `{"policies": [{"vhost": "/", "name": "all", "pattern": "", "definition": {"max-length": 1}},
-		{"vhost": "/", "name": "exception", "pattern": "^orders", "priority": 1, "definition": {"max-length": 9999}}]}`)
-	audit := c.Call(admintest.Administrator, "GET", "/v1/audit", "").Body.String()
-	if _, later, _ := strings.Cut(audit, `policy \"exception\"`); !strings.Contains(later, `policy \"all\"`) {
-		t.Errorf("the audit is %s", audit)
-	}
-}
-
 func TestWhatToolsAskFor(t *testing.T) {
 	c := admintest.New(t, 3, 1, 3)
 	const connection = "10.0.0.9:4000%20-%3E%2010.0.0.1:5672"
@@ -410,17 +400,36 @@ func TestAnImportThatIsNotYetInForceStillSaysWhatItSkipped(t *testing.T) {
 	play(t, c, step{"POST /api/definitions", file, 503, "queue 'log'"}, step{"POST /api/definitions", file, 503, "Repeat the import"})
 }
 
-func TestAnImportWithdrawsItsInterimPoliciesAndAnExportOmitsThem(t *testing.T) {
-	const file = `{"queues": [{"vhost": "/", "name": "q.retry", "durable": true}],
-		"policies": [{"vhost": "/", "name": "retry", "pattern": "^q", "definition": {"message-ttl": 9, "dead-letter-exchange": "", "dead-letter-routing-key": "q.retry"}}]}`
-	const interim = "GET /api/policies/%2F/drover.import.d8175bd6.queue.q.retry"
-	c := admintest.New(t, 3, 1, 0)
-	play(t, c, step{"PUT /api/queues/%2F/q.old", `{"durable": true}`, 201, ""})
-	c.SetFaults(admintest.Faults{Lagging: true})
-	play(t, c, step{"POST /api/definitions", file, 503, "stopped before its limits"}, step{interim, "", 200, "message-ttl"}, step{"GET /api/definitions", "", 200, `"policies":[]`})
-	c.SetFaults(admintest.Faults{})
-	play(t, c, step{"POST /api/definitions", strings.Replace(file, "9", "8", 1), 409, "has not finished"}, step{"GET /api/definitions", "", 200, `"unfinished_import":[{`})
-	play(t, c, step{"POST /api/definitions", file, 200, ""}, step{interim, "", 404, ""}, step{"GET /api/queues/%2F/q.retry", "", 200, `"policy":"retry"`})
+func TestAStoppedImportShowsInAnExportUntilItIsRepeatedOrReleased(t *testing.T) {
+	const file = `{"queues": [{"vhost": "/", "name": "q.retry", "durable": true}], "exchanges": [{"vhost": "/", "name": "x", "type": "direct"}],
+		"policies": [{"vhost": "/", "name": "retry", "pattern": "^q", "definition": {"message-ttl": 9}}]}`
+	export := func(c *admintest.Cluster) (sections map[string]json.RawMessage) {
+		_ = json.Unmarshal(c.Call(admintest.Administrator, "GET", "/api/definitions/%2F", "").Body.Bytes(), &sections)
+		return sections
+	}
+	for _, end := range [][]step{
+		{{"POST /api/definitions", file, 200, ""}, {"GET /api/queues/%2F/q.retry", "", 200, `"policy":"retry"`}, {"DELETE /api/definitions/%2F/hold", "", 200, `"was_held":false`}},
+		{{"DELETE /api/definitions/%2F/hold", "", 200, `{"was_held":true,"opened":[]}`}, {"GET /api/queues/%2F/q.retry", "", 200, `"effective_policy_definition":{}`}},
+	} {
+		c := admintest.New(t, 3, 1, 0)
+		c.SetFaults(admintest.Faults{LosesCommits: true})
+		play(t, c, step{"POST /api/definitions", file, 503, "safe to repeat"}, step{"GET /api/definitions", "", 200, `"policies":[]`}, step{"DELETE /api/definitions/nope/hold", "", 404, ""})
+		c.SetFaults(admintest.Faults{})
+		if vhost, _ := rabbit.UnfinishedIn(export(c)); vhost != "/" {
+			t.Error("the export does not say that the import has stopped")
+		}
+		for text, isRefused := range map[string]bool{file: false, strings.Replace(file, "9", "8", 1): true} {
+			var sections map[string]json.RawMessage
+			_ = json.Unmarshal([]byte(text), &sections)
+			if _, err := rabbit.Rehearse(export(c), sections, version.Supported.Newest); (err != nil) != isRefused {
+				t.Errorf("the rehearsal of %s ends with %v", text, err)
+			}
+		}
+		play(t, c, end...)
+		if vhost, _ := rabbit.UnfinishedIn(export(c)); vhost != "" {
+			t.Error("the export still says that the import has stopped")
+		}
+	}
 }
 
 func TestASlipThatWouldDropMessagesIsRefused(t *testing.T) {
@@ -452,7 +461,7 @@ func TestAnImportGivesNoPermissionWithoutTheTopicPermissionThatNarrowsIt(t *test
 	}
 }
 
-func TestOnlyAnImportMaySetAnInterimPolicy(t *testing.T) {
+func TestNobodyMaySetAnInterimPolicy(t *testing.T) {
 	const body = `{"pattern": "", "definition": {"max-length": 10}}`
 	play(t, admintest.New(t, 3, 1, 0), step{"PUT /api/policies/%2F/drover.import.x", body, 400, "interim"}, step{"PUT /api/operator-policies/%2F/drover.import.x", body, 400, "interim"})
 }

@@ -12,20 +12,21 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin/imports"
 )
 
 // An import gives each vhost of a file the defaults that its queues had at their origin. RabbitMQ has some that no export mentions.
 
 // implied returns those defaults.
-func (o origin) implied() (l meta.VHostLabel) {
-	if !o.isRabbitMQ {
+func implied(o imports.Origin) (l meta.VHostLabel) {
+	if !o.IsRabbitMQ {
 		return l
 	}
 	l.DefaultQueueType = "classic"
-	if !o.isBefore(3, 9) {
+	if !o.IsBefore(3, 9) {
 		l.Defaults.ConsumerTimeoutMillis = new((30 * time.Minute).Milliseconds())
 	}
-	if !o.isBefore(4, 0) {
+	if !o.IsBefore(4, 0) {
 		l.Defaults.DeliveryLimit = new(int64(20))
 	}
 	return l
@@ -69,7 +70,7 @@ func (in *importer) queueOf(d declaredQueue) *meta.Queue {
 	case in.version < version.Third:
 	case d.Type == "":
 		in.file.untyped = append(in.file.untyped, q)
-	case in.origin.isRabbitMQ: // Drover calls an untyped queue a quorum queue, and that one stays untyped.
+	case in.origin.IsRabbitMQ: // Drover calls an untyped queue a quorum queue, and that one stays untyped.
 		q.Args = declarationOf(q).WithType(d.Type).Args
 	}
 	return q
@@ -77,7 +78,7 @@ func (in *importer) queueOf(d declaredQueue) *meta.Queue {
 
 // adoptDefaults completes the labels and the types in d, and notes the defaults that follow.
 func (in *importer) adoptDefaults(d *meta.Definitions, catalog func() (*meta.Definitions, error)) error {
-	if !in.origin.isRabbitMQ && len(in.file.labels)+len(in.file.untyped) == 0 {
+	if !in.origin.IsRabbitMQ && len(in.file.labels)+len(in.file.untyped) == 0 {
 		return nil
 	}
 	existing, err := catalog()
@@ -106,7 +107,7 @@ func (in *importer) labelsFor(d, existing *meta.Definitions) map[string]meta.VHo
 	fills := func(vhost string) {
 		_, done := labels[vhost]
 		l, stated := in.file.labels[vhost]
-		if _, exists := slices.BinarySearch(existing.VHosts, vhost); !done && exists && (stated || in.origin.isRabbitMQ) {
+		if _, exists := slices.BinarySearch(existing.VHosts, vhost); !done && exists && (stated || in.origin.IsRabbitMQ) {
 			present := existing.LabelOf(vhost)
 			l.Name, l.Description, l.Tags = vhost, present.Description, present.Tags
 			labels[vhost] = l
@@ -140,7 +141,7 @@ func (in *importer) completed(l, present meta.VHostLabel, isShared bool, notes v
 	if !l.IsProtected() {
 		l.Protected = nil // An import removes nothing.
 	}
-	implied, stated := in.origin.implied(), l.Defaults.Or(present.Defaults)
+	implied, stated := implied(in.origin), l.Defaults.Or(present.Defaults)
 	wanted, isMentioned := stated.Or(implied.Defaults), l.Defaults.Or(implied.Defaults) != policy.Defaults{}
 	if in.version < version.Third {
 		const needs = "cluster version 3 is needed for %v. Run `drover upgrade finalize`, and repeat the import"
@@ -198,14 +199,10 @@ func (n vhostNotes) lines() (lines []string) {
 
 // RehearseDefaults returns the Notes of an import of file, in a cluster of some version that has exported existing.
 func RehearseDefaults(existing, file map[string]json.RawMessage, active version.Number) []string {
-	read := func(sections map[string]json.RawMessage) (*importer, *meta.Definitions) {
-		in := &importer{sections: maps.Clone(sections), version: active, Imported: Imported{Read: map[string]int{}}}
-		return in, new(in.definitions())
-	}
-	_, present := read(existing)
+	_, present := readSections(existing, active)
 	slices.Sort(present.VHosts)
 	slices.SortFunc(present.VHostLabels, func(a, b meta.VHostLabel) int { return cmp.Compare(a.Name, b.Name) })
-	in, d := read(file)
-	_ = in.adoptDefaults(d, func() (*meta.Definitions, error) { return present, nil }) // Only the catalog can fail.
+	in, d := readSections(file, active)
+	_ = in.adoptDefaults(&d, func() (*meta.Definitions, error) { return &present, nil }) // Only the catalog can fail.
 	return in.Notes
 }

@@ -1,16 +1,12 @@
-package rabbit
+package imports
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/policy"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -43,67 +39,23 @@ func isRefused(p meta.Policy) bool {
 // mayMisplace spares most imports the matching of every queue.
 func (in *importer) mayMisplace(policies []meta.Policy) bool {
 	isDoubtful := func(p meta.Policy) bool {
-		return p.ApplyTo == "classic_queues" || p.ApplyTo == "quorum_queues" || in.origin.applyTo(p) != p.ApplyTo
+		return p.ApplyTo == "classic_queues" || p.ApplyTo == "quorum_queues" || in.Origin.applyTo(p) != p.ApplyTo
 	}
-	mayTie := in.origin.isRabbitMQ && len(policies) > 1
+	mayTie := in.Origin.IsRabbitMQ && len(policies) > 1
 	matters := slices.ContainsFunc(policies, drops) || slices.ContainsFunc(policies, saves)
-	return len(in.unread) > 0 || slices.ContainsFunc(policies, isRefused) || matters && (mayTie || slices.ContainsFunc(policies, isDoubtful))
+	return len(in.Unread) > 0 || slices.ContainsFunc(policies, isRefused) || matters && (mayTie || slices.ContainsFunc(policies, isDoubtful))
 }
-
-// findUnreadPolicies takes each policy that is malformed to be meant for every queue of its vhost, ahead of all others, and to save messages.
-// It takes the interim policies that an export lists for what they are: signs of a policy that the file may lack.
-func (in *importer) findUnreadPolicies() {
-	for _, p := range interimsIn(in.sections) {
-		in.unread = append(in.unread, meta.Policy{VHost: cmp.Or(in.vhost, p.VHost), Name: p.Name, Pattern: p.Pattern, ApplyTo: p.ApplyTo, Priority: math.MaxInt32,
-			Operator: p.Operator, Definition: amqp.Table{"overflow": "reject-publish"}})
-	}
-	for _, name := range []string{"policies", "parameters"} {
-		var items []json.RawMessage
-		_ = json.Unmarshal(in.sections[name], &items) // The section's own turn reports that, and each item.
-		for _, raw := range items {
-			var p parameter
-			_ = json.Unmarshal(raw, &p)
-			isOperators := p.Component == operatorPolicyComponent
-			if isOperators {
-				raw = p.Value
-			}
-			if (isOperators || name == "policies") && json.Unmarshal(raw, new(Policy)) != nil {
-				in.unread = append(in.unread, meta.Policy{VHost: cmp.Or(in.vhost, p.VHost), Name: p.Name, Priority: math.MaxInt32, Operator: isOperators,
-					Definition: amqp.Table{"overflow": "reject-publish"}})
-			}
-		}
-	}
-}
-
-// byRank orders policies so that none governs a queue only until one that outranks it has been imported.
-// Those of operators rank apart, and come last.
-func byRank(a, b meta.Policy) int {
-	turn := func(p meta.Policy) int {
-		if p.Operator {
-			return 1
-		}
-		return 0
-	}
-	return cmp.Or(cmp.Compare(turn(a), turn(b)), cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.Name, b.Name))
-}
-
-type policyName struct {
-	vhost, name string
-	operator    bool
-}
-
-func nameOfPolicy(p meta.Policy) policyName { return policyName{p.VHost, p.Name, p.Operator} }
 
 // side is the policies and the queues of a source or a target.
 type side struct {
-	origin   origin
+	origin   Origin
 	policies map[string]*policy.Set // by vhost
 	dropping map[policyName]bool
 	saving   map[policyName]bool
 	queues   map[meta.Name]policy.Queue
 }
 
-func newSide(o origin, policies []meta.Policy, queues []*meta.Queue) side {
+func newSide(o Origin, policies []meta.Policy, queues []*meta.Queue) side {
 	s := side{o, map[string]*policy.Set{}, map[policyName]bool{}, map[policyName]bool{}, map[meta.Name]policy.Queue{}}
 	for _, p := range policies {
 		p.ApplyTo, s.saving[nameOfPolicy(p)] = o.applyTo(p), saves(p)
@@ -149,7 +101,7 @@ func (s side) passesOver(p policyName, q policy.Queue) bool {
 func (s side) rivals(governor policyName, q policy.Queue) (found []policyName) {
 	rest := s.policies[q.VHost]
 	own := rest.Get(governor.name, governor.operator)
-	for p := governor; s.origin.isRabbitMQ && own != nil; found = append(found, p) {
+	for p := governor; s.origin.IsRabbitMQ && own != nil; found = append(found, p) {
 		rest = rest.Without(p.name, p.operator)
 		m, _ := rest.MatchQueue(q)
 		if p.name = m.Policy; p.operator {
@@ -186,10 +138,10 @@ type misplacement struct {
 
 // sources returns the ways in which a file's policies may govern its queues. Our knowledge of RabbitMQ's rule may be wrong for
 // a release, so a policy must also be in its place if the source applies all that Drover would.
-func sources(o origin, policies []meta.Policy, queues []*meta.Queue) []side {
+func sources(o Origin, policies []meta.Policy, queues []*meta.Queue) []side {
 	all := []side{newSide(o, policies, queues)}
 	if slices.ContainsFunc(policies, func(p meta.Policy) bool { return o.applyTo(p) != p.ApplyTo }) {
-		all = append(all, newSide(origin{}, policies, queues))
+		all = append(all, newSide(Origin{}, policies, queues))
 	}
 	return all
 }
@@ -240,8 +192,8 @@ func misplacementsFrom(source, target side) (found []misplacement) {
 
 // skipMisplaced takes the stranded policies out of d, and then the misplaced and the uncovering ones. The queues that exist keep their types.
 func (in *importer) skipMisplaced(d *meta.Definitions, existing *meta.Definitions, stranded map[policyName]string) {
-	source := sources(in.origin, slices.Concat(d.Policies, in.unread), slices.Concat(existing.Queues, d.Queues))
-	target := newSide(origin{}, slices.DeleteFunc(slices.Clone(d.Policies), isRefused), slices.Concat(d.Queues, existing.Queues))
+	source := sources(in.Origin, slices.Concat(d.Policies, in.Unread), slices.Concat(existing.Queues, d.Queues))
+	target := newSide(Origin{}, slices.DeleteFunc(slices.Clone(d.Policies), isRefused), slices.Concat(d.Queues, existing.Queues))
 	skipped, old := map[policyName]bool{}, policiesByName(existing.Policies)
 	leaveOut := func(p policyName, victim, why string) {
 		if !skipped[p] {
@@ -264,7 +216,7 @@ func (in *importer) skipMisplaced(d *meta.Definitions, existing *meta.Definition
 			leaveOut(m.policy, "queue '"+m.queue.Name+"'", m.why)
 		}
 		if kept := where(d.Policies, func(p meta.Policy) bool { return !skipped[nameOfPolicy(p)] && !isRefused(p) }); len(skipped) == before {
-			eachUncovering(existing, slices.Concat(d.Policies, in.unread), kept, leaveOut)
+			eachUncovering(existing, slices.Concat(d.Policies, in.Unread), kept, leaveOut)
 		}
 	}
 	d.Policies = slices.DeleteFunc(d.Policies, func(p meta.Policy) bool { return skipped[nameOfPolicy(p)] })
@@ -303,10 +255,8 @@ func eachUncovering(existing *meta.Definitions, all, kept []meta.Policy, visit f
 
 // Governing returns a function that gives the definitions of the policies that may govern a queue of an export, operator policies included.
 // There are more than two if priorities tie. named is the queue's policy, if the broker says which that is.
-func Governing(sections map[string]json.RawMessage) func(vhost, queue, named string) []amqp.Table {
-	in := importer{sections: maps.Clone(sections), version: version.Supported.Newest, Imported: Imported{Read: map[string]int{}}}
-	d := in.definitions()
-	s, byName := newSide(in.origin, d.Policies, d.Queues), policiesByName(d.Policies)
+func Governing(d File) func(vhost, queue, named string) []amqp.Table {
+	s, byName := newSide(d.Origin, d.Policies, d.Queues), policiesByName(d.Policies)
 	return func(vhost, queue, named string) (found []amqp.Table) {
 		q, exists := s.queues[meta.Name{VHost: vhost, Name: queue}]
 		if !exists { // It is newer than the export.
@@ -329,14 +279,9 @@ func Governing(sections map[string]json.RawMessage) func(vhost, queue, named str
 
 // Endangered compares the definitions of two brokers. It says, by vhost and name, which
 // queues of the target could drop messages under a misplaced policy, or for want of one that saves them, and why.
-func Endangered(source, target map[string]json.RawMessage) map[[2]string]string {
-	read := func(sections map[string]json.RawMessage) []side {
-		in := importer{sections: maps.Clone(sections), version: version.Supported.Newest, Imported: Imported{Read: map[string]int{}}}
-		d := in.definitions()
-		return sources(in.origin, d.Policies, d.Queues)
-	}
+func Endangered(source, target File) map[[2]string]string {
 	reasons := map[[2]string]string{}
-	from, to := read(source), read(target)[0]
+	from, to := sources(source.Origin, source.Policies, source.Queues), newSide(target.Origin, target.Policies, target.Queues)
 	for name, actual := range to.queues {
 		meant, exists := from[0].queues[name]
 		if !exists || !hasLimit(actual.Args) {
@@ -344,7 +289,7 @@ func Endangered(source, target map[string]json.RawMessage) map[[2]string]string 
 		}
 		for _, s := range from {
 			own := s.governors(meant)[0]
-			// A policy that was left out may be at the target without its limits: see beforeRoutes.
+			// The first release may have set a policy without its limits, and then left it out.
 			if _, has := to.saving[own]; s.saving[own] && (!has || s.dropping[own] && !to.dropping[own]) {
 				reasons[[2]string{name.VHost, name.Name}] = fmt.Sprintf("its arguments could drop its messages, since the target lacks its policy '%s'", own.name)
 			}

@@ -1,4 +1,4 @@
-package rabbit
+package imports
 
 import (
 	"slices"
@@ -7,8 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
-// A fallback route leads from a dead-letter exchange, or an alternate exchange, to its queues. A policy takes effect at once on
-// the queues that exist, and what they shed is dropped if it has no route. So an import makes the fallback routes first.
+// A policy is stranded if it would make a queue shed messages into a route of which some part was refused.
 
 // A stop is an exchange or a queue on a route. The exchange without a name leads to every queue of its vhost.
 type stop struct {
@@ -63,45 +62,8 @@ func reach(pending []stop, next map[stop][]stop) map[stop]bool {
 	return reached
 }
 
-// fallbackStops returns the stops of every fallback route that any of the definitions name.
-func fallbackStops(all ...*meta.Definitions) map[stop]bool {
-	var first []stop
-	note := func(vhost string, args, policy amqp.Table) {
-		if s, ok := letterStop(vhost, args, policy); ok {
-			first = append(first, s)
-		}
-		if alternate, ok := policy["alternate-exchange"].(string); ok {
-			first = append(first, stop{vhost, alternate, true})
-		}
-	}
-	next := map[stop][]stop{}
-	for _, d := range all {
-		for _, p := range d.Policies {
-			note(p.VHost, nil, p.Definition)
-		}
-		for _, q := range d.Queues {
-			note(q.VHost, q.Args, nil)
-		}
-		eachLeg(d, func(from, to stop) { next[from] = append(next[from], to) })
-	}
-	return reach(first, next)
-}
-
-// stages divides a file. The first part has its vhosts, its users and the like, and its fallback routes.
-// Permissions are in the second, so that nobody is let in to publish before the bindings exist.
-func stages(d meta.Definitions, existing *meta.Definitions) (first, rest meta.Definitions) {
-	isFallback := fallbackStops(&d, existing)
-	first, rest = d, meta.Definitions{Policies: d.Policies, Limits: d.Limits, Permissions: d.Permissions}
-	first.Policies, first.Limits, first.Permissions = nil, nil, nil
-	first.Exchanges, rest.Exchanges = divide(d.Exchanges, stopOfExchange, isFallback)
-	first.Queues, rest.Queues = divide(d.Queues, stopOfQueue, isFallback)
-	first.Bindings, rest.Bindings = divide(d.Bindings, sourceOf, isFallback)
-	first.Bindings = shedLast(first.Bindings, first.Queues, slices.Concat(existing.Policies, d.Policies))
-	rest.Bindings = downstreamFirst(rest.Bindings, &d)
-	return first, rest
-}
-
-// downstreamFirst puts the bindings of each exchange together, and behind those of the exchanges that it leads to. An exchange is made with its first binding.
+// downstreamFirst puts the bindings of each exchange together, and behind those of the exchanges that it leads to.
+// So the publishers of an exchange that exists do not reach a new one before that has all its bindings.
 func downstreamFirst(bindings []meta.Binding, d *meta.Definitions) (ordered []meta.Binding) {
 	next, from, seen := map[stop][]stop{}, map[stop][]meta.Binding{}, map[stop]bool{}
 	eachLeg(d, func(from, to stop) {
@@ -126,31 +88,6 @@ func downstreamFirst(bindings []meta.Binding, d *meta.Definitions) (ordered []me
 		visit(sourceOf(b))
 	}
 	return ordered
-}
-
-// shedLast puts the bindings to queues that have a TTL or a limit behind the others, which their letters may need at once.
-func shedLast(bindings []meta.Binding, queues []*meta.Queue, policies []meta.Policy) []meta.Binding {
-	if len(bindings) == 0 {
-		return nil
-	}
-	final, sheds := newSide(origin{}, policies, nil), map[stop]bool{}
-	for _, q := range queues {
-		governors := final.governors(declarationOf(q))
-		sheds[stopOfQueue(q)] = hasLimit(q.Args) || final.dropping[governors[0]] || final.dropping[governors[1]]
-	}
-	last, others := divide(bindings, destinationOf, sheds)
-	return append(others, last...)
-}
-
-func divide[T any](items []T, stopOf func(T) stop, chosen map[stop]bool) (in, out []T) {
-	for _, item := range items {
-		if chosen[stopOf(item)] {
-			in = append(in, item)
-		} else {
-			out = append(out, item)
-		}
-	}
-	return in, out
 }
 
 // brokenStops returns those from which a message could need an exchange, a queue or a binding that was wanted, and has not been made.
@@ -178,7 +115,7 @@ func brokenStops(wanted, made *meta.Definitions, policies []meta.Policy, absent 
 		}
 	}
 	givers := slices.DeleteFunc(slices.Concat(made.Policies, policies), func(p meta.Policy) bool { return p.Definition["alternate-exchange"] == nil })
-	byName, matching := map[policyName]meta.Policy{}, newSide(origin{}, givers, nil)
+	byName, matching := map[policyName]meta.Policy{}, newSide(Origin{}, givers, nil)
 	for _, p := range givers {
 		byName[nameOfPolicy(p)] = p
 	}
@@ -192,7 +129,7 @@ func brokenStops(wanted, made *meta.Definitions, policies []meta.Policy, absent 
 		}
 	}
 	all := slices.Concat(made.Policies, policies)
-	byName, matching = policiesByName(all), newSide(origin{}, all, nil)
+	byName, matching = policiesByName(all), newSide(Origin{}, all, nil)
 	now := newRules(made.Policies)
 	for _, q := range made.Queues {
 		governors := matching.governors(declarationOf(q))
@@ -215,14 +152,14 @@ func brokenStops(wanted, made *meta.Definitions, policies []meta.Policy, absent 
 }
 
 // findStranded repeats stranding, since each policy that is left out may break another route.
-func (in *importer) findStranded(d meta.Definitions, first *meta.Definitions, rest meta.Definitions, existing, made *meta.Definitions) (stranded map[policyName]string) {
+func (in *importer) findStranded(d meta.Definitions, existing, made *meta.Definitions) (stranded map[policyName]string) {
 	absent := map[policyName]bool{}
-	for _, p := range slices.Concat(in.unread, where(d.Policies, isRefused)) {
+	for _, p := range slices.Concat(in.Unread, where(d.Policies, isRefused)) {
 		absent[nameOfPolicy(p)] = true
 	}
 	for before := -1; len(absent) > before; {
-		before, stranded = len(absent), stranding(rest, made, brokenStops(first, made, slices.Concat(d.Policies, in.unread), absent))
-		trial, kept := importer{origin: in.origin, unread: in.unread}, meta.Definitions{Policies: slices.Clone(d.Policies), Queues: d.Queues}
+		before, stranded = len(absent), stranding(d, made, brokenStops(&d, made, slices.Concat(d.Policies, in.Unread), absent))
+		trial, kept := in.trial(), meta.Definitions{Policies: slices.Clone(d.Policies), Queues: d.Queues}
 		if len(stranded) > 0 || trial.mayMisplace(d.Policies) {
 			trial.skipMisplaced(&kept, existing, stranded)
 		}
@@ -243,7 +180,7 @@ func stranding(d meta.Definitions, made *meta.Definitions, broken map[stop]bool)
 	for _, p := range policies {
 		definitions[nameOfPolicy(p)] = p.Definition
 	}
-	target, found := newSide(origin{}, policies, nil), map[policyName]string{}
+	target, found := newSide(Origin{}, policies, nil), map[policyName]string{}
 	for _, q := range slices.Concat(made.Queues, d.Queues) {
 		governors := target.governors(declarationOf(q))
 		if s, ok := letterStop(q.VHost, q.Args, definitions[governors[0]]); !ok || !broken[s] {

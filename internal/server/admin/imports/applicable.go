@@ -1,4 +1,4 @@
-package rabbit
+package imports
 
 import (
 	"cmp"
@@ -19,36 +19,38 @@ var (
 	notForQuorum       = []string{"queue-mode", "queue-master-locator", "ha-mode", "ha-params", "ha-sync-mode", "ha-promote-on-shutdown", "ha-promote-on-failure"}
 )
 
-// An origin is the broker that wrote a file. The zero value is Drover, or nobody.
-type origin struct {
-	isRabbitMQ   bool
+// An Origin is the broker that wrote a file. The zero value is Drover, or nobody.
+type Origin struct {
+	IsRabbitMQ   bool
 	major, minor int
 }
 
-func originOf(sections map[string]json.RawMessage) (o origin) {
+// OriginOf reads the sections of a file.
+func OriginOf(sections map[string]json.RawMessage) (o Origin) {
 	text := func(name string) (s string) {
 		_ = json.Unmarshal(sections[name], &s) // Anything but a string names nothing.
 		return s
 	}
 	release := cmp.Or(text("rabbitmq_version"), text("rabbit_version"))
-	o.isRabbitMQ = release != "" && text("product_name") != "Drover"
+	o.IsRabbitMQ = release != "" && text("product_name") != "Drover"
 	_, _ = fmt.Sscanf(release, "%d.%d", &o.major, &o.minor) // A release that cannot be read counts as an old one.
 	return o
 }
 
-func (o origin) isBefore(major, minor int) bool {
+// IsBefore reports whether the broker is older than a release.
+func (o Origin) IsBefore(major, minor int) bool {
 	return cmp.Or(cmp.Compare(o.major, major), cmp.Compare(o.minor, minor)) < 0
 }
 
 // applyTo returns the apply-to with which a policy would govern, in Drover, the queues that it governs at its origin.
-func (o origin) applyTo(p meta.Policy) string {
-	if !o.isRabbitMQ || p.ApplyTo == "exchanges" || p.ApplyTo == "streams" {
+func (o Origin) applyTo(p meta.Policy) string {
+	if !o.IsRabbitMQ || p.ApplyTo == "exchanges" || p.ApplyTo == "streams" {
 		return p.ApplyTo
 	}
 	has := func(key string) bool { return p.Definition[key] != nil }
 	skipsClassic := p.ApplyTo == "quorum_queues" || slices.ContainsFunc(notForClassic, has) ||
-		!o.isBefore(3, 11) && slices.ContainsFunc(notForLaterClassic, has) || o.isBefore(4, 0) && has("queue-leader-locator")
-	skipsQuorum := p.ApplyTo == "classic_queues" || slices.ContainsFunc(notForQuorum, has) || o.isBefore(3, 10) && has("message-ttl")
+		!o.IsBefore(3, 11) && slices.ContainsFunc(notForLaterClassic, has) || o.IsBefore(4, 0) && has("queue-leader-locator")
+	skipsQuorum := p.ApplyTo == "classic_queues" || slices.ContainsFunc(notForQuorum, has) || o.IsBefore(3, 10) && has("message-ttl")
 	switch {
 	case skipsClassic && skipsQuorum:
 		return "exchanges"

@@ -1,0 +1,189 @@
+package meta
+
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp/policy"
+)
+
+// This file applies the commands of an import that holds its vhosts: see hold.go.
+
+// staging is the policies that an import will set when it commits.
+type staging struct {
+	policies *policy.Set
+	// merged caches the vhost's policies as they would then be. It was made from base.
+	merged, base *policy.Set
+}
+
+// stage checks a policy as PutPolicy does, and keeps it for the commit. It takes its room in the catalog at once.
+func (s *State) stage(p Policy) *Error {
+	v, compiled, err := s.compile(p)
+	if err != nil {
+		return err
+	}
+	staged := v.staged.policies.Get(p.Name, p.Operator)
+	if isSamePolicy(compiled, staged) || staged == nil && isSamePolicy(compiled, v.policies.Get(p.Name, p.Operator)) {
+		return nil
+	}
+	if err := s.checkRoomForPolicy(v, p.VHost, compiled); err != nil {
+		return err
+	}
+	if staged != nil { // The file has two of one name.
+		s.weighPolicy(v, staged, -1)
+	}
+	s.reopen(p.VHost)
+	s.addStaged(v, compiled)
+	s.HadPolicies = true
+	return nil
+}
+
+func isSamePolicy(p, other *policy.Compiled) bool {
+	return other != nil && p.Pattern == other.Pattern && p.ApplyTo == other.ApplyTo && p.Priority == other.Priority && p.Definition.Equal(other.Definition)
+}
+
+func (s *State) addStaged(v *vhost, p *policy.Compiled) {
+	v.staged = staging{policies: v.staged.policies.With(p)}
+	s.weighPolicy(v, p, +1)
+}
+
+// unstage takes out the staged policies, and returns them.
+func (s *State) unstage(v *vhost) *policy.Set {
+	staged := v.staged.policies
+	for p := range staged.All {
+		s.weighPolicy(v, p, -1)
+	}
+	v.staged = staging{}
+	return staged
+}
+
+// stagedPolicies lists those of all vhosts.
+func (s *State) stagedPolicies() (all []Policy) {
+	for _, vhost := range s.HeldVHosts() {
+		for p := range s.vhosts[vhost].staged.policies.All {
+			all = append(all, policyRecord(vhost, p))
+		}
+	}
+	return all
+}
+
+// PoliciesAfterImport is Policies with the staged ones in place of their namesakes.
+func (s *State) PoliciesAfterImport(vhost string) *policy.Set {
+	v := s.vhosts[vhost]
+	if v == nil || v.staged.policies.Len() == 0 {
+		return s.Policies(vhost)
+	}
+	if st := &v.staged; st.merged == nil || st.base != v.policies {
+		st.merged, st.base = v.policies, v.policies
+		for p := range st.policies.All {
+			st.merged = st.merged.With(p)
+		}
+	}
+	return v.staged.merged
+}
+
+// stagedPolicy is a PutPolicy of such an import.
+type stagedPolicy struct{ PutPolicy }
+
+func (c stagedPolicy) apply(s *State) (Result, *Error) { return Result{}, s.stage(c.Policy) }
+
+// heldQueue is a DeclareQueue of such an import. The queue starts under its final policies: a retry queue
+// that took one message without its TTL would keep that, and all that follow, for ever.
+type heldQueue struct{ DeclareQueue }
+
+func (c heldQueue) apply(s *State) (Result, *Error) {
+	if v := s.vhosts[c.VHost]; v != nil {
+		defer func(own *policy.Set) { v.policies = own }(v.policies)
+		v.policies = s.PoliciesAfterImport(c.VHost)
+	}
+	return c.DeclareQueue.apply(s)
+}
+
+// heldExchange is a DeclareExchange of such an import. A new exchange starts closed.
+type heldExchange struct{ DeclareExchange }
+
+func (c heldExchange) apply(s *State) (Result, *Error) {
+	r, err := c.DeclareExchange.apply(s)
+	if r.Changed {
+		x := s.exchange(Name{c.Exchange.VHost, c.Exchange.Name})
+		s.reopen(x.VHost)
+		s.mark(x, x.Unfinished, true)
+	}
+	return r, err
+}
+
+// heldBinding is a Bind of such an import. An import under version.Second made an exchange together with its first binding.
+// So only a file that has that binding is taken for its repeat, and finishes the exchange.
+type heldBinding struct{ Bind }
+
+func (c heldBinding) apply(s *State) (Result, *Error) {
+	if x := s.exchange(Name{c.Binding.VHost, c.Binding.Source}); x != nil && x.Unfinished && !x.Held {
+		for first := range x.bindings.All() {
+			if first.id() == c.Binding.id() {
+				s.reopen(x.VHost)
+				s.mark(x, true, true)
+			}
+			break
+		}
+	}
+	return c.Bind.apply(s)
+}
+
+// under returns the form that one of the import's items takes.
+func (c Import) under(cmd Command) Command {
+	if put, ok := cmd.(PutPolicy); ok && c.Admitted {
+		return admittedPolicy{put}
+	}
+	if c.Ticket == 0 {
+		return cmd
+	}
+	switch cmd := cmd.(type) {
+	case PutPolicy:
+		return stagedPolicy{cmd}
+	case DeclareQueue:
+		return heldQueue{cmd}
+	case DeclareExchange:
+		return heldExchange{cmd}
+	case Bind:
+		return heldBinding{cmd}
+	}
+	return cmd
+}
+
+// admit checks the command's ticket, if it has one, and notes where it builds.
+func (c Import) admit(s *State) *Error {
+	if c.Ticket == 0 {
+		return nil
+	}
+	built := c.Definitions.routedVHosts()
+	vhosts := slices.Clone(built)
+	for _, p := range c.Definitions.Policies {
+		vhosts = append(vhosts, p.VHost)
+	}
+	if err := s.checkTicket(c.Ticket, vhosts); err != nil {
+		return err
+	}
+	for _, vhost := range built {
+		if h, exists := s.Holds[vhost]; exists {
+			h.Built = true
+			s.Holds[vhost] = h
+		}
+	}
+	return nil
+}
+
+// routedVHosts names, in order, the vhosts of the queues, exchanges and bindings.
+func (d *Definitions) routedVHosts() (vhosts []string) {
+	for _, q := range d.Queues {
+		if q != nil {
+			vhosts = append(vhosts, q.VHost)
+		}
+	}
+	for _, x := range d.Exchanges {
+		vhosts = append(vhosts, x.VHost)
+	}
+	for _, b := range d.Bindings {
+		vhosts = append(vhosts, b.VHost)
+	}
+	slices.Sort(vhosts)
+	return slices.Compact(vhosts)
+}

@@ -1,0 +1,244 @@
+// Package imports adds a file's definitions to a running cluster, under a hold on its vhosts (see meta.HoldPhase).
+//
+// The hold makes the order of the changes safe. This package decides what to send, and leaves out the policies that would
+// drop messages because something else in the file was refused, or means something else here. It knows nothing of HTTP.
+package imports
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// File is what could be read of a file of definitions.
+type File struct {
+	meta.Definitions
+	Origin Origin
+	// Unread stand for the policies that could not be read.
+	Unread []meta.Policy
+	// Skipped says what is not taken over, and why.
+	Skipped []string
+}
+
+// Cluster is what an import needs of its target.
+type Cluster struct {
+	Version version.Number
+	// By names who imports, for the audit list.
+	By string
+	// Catalog reads all definitions.
+	Catalog func() (*meta.Definitions, error)
+	Do      func(meta.Command) (meta.Result, error)
+	// Pause comes before each further request for a vhost that another file's import holds.
+	Pause func() error
+}
+
+// importer is one run of an import.
+type importer struct {
+	File
+	cluster Cluster
+	vhosts  []string
+	ticket  uint64
+	// incomplete is the last answer which said that a command was applied but is not in force yet. Such an answer does not list what was skipped.
+	incomplete error
+}
+
+// Run imports a file, and returns its Skipped with whatever else was not taken over. It is safe to repeat. If it
+// stops with an error, the vhosts stay held, unless the error says that nothing was imported or that the change is saved.
+func Run(c Cluster, f File) (skipped []string, _ error) {
+	in := &importer{File: f, cluster: c}
+	err := in.run()
+	if refused, ok := errors.AsType[refusal](err); ok {
+		return nil, meta.Errorf(meta.Precondition, "nothing was imported: %w", refused.error)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the import stopped part of the way, and is safe to repeat: %w", err)
+	}
+	if in.incomplete != nil {
+		return nil, meta.Errorf(meta.Incomplete, "%v. %s", in.incomplete, in.skippedSoFar())
+	}
+	return in.Skipped, nil
+}
+
+// refusal is an error that comes before any change, other than a new and empty vhost.
+type refusal struct{ error }
+
+func (in *importer) run() (err error) {
+	d := in.Definitions
+	slices.SortStableFunc(d.Policies, byRank)
+	if err := in.hold(claimsOf(&d)); err != nil {
+		return err
+	}
+	existing := new(meta.Definitions)
+	if len(d.Policies) > 0 {
+		if existing, err = in.catalog(); err != nil {
+			return err
+		}
+	}
+	d.Policies = lastOfEachName(d.Policies)
+	staged := in.likelyKept(d, existing)
+	if err := in.stage(staged); err != nil {
+		return err
+	}
+
+	// Limits are late lest they refuse a queue, and permissions so that nobody is let in before the bindings exist.
+	first := d
+	first.VHosts, first.Policies, first.Limits, first.Permissions = nil, nil, nil, nil
+	first.Bindings = downstreamFirst(d.Bindings, &d)
+	if err := in.send(first); err != nil {
+		return err
+	}
+	if err := in.leaveOutUnsafe(&d, existing); err != nil {
+		return err
+	}
+	if err := in.send(meta.Definitions{Policies: lacking(d.Policies, staged), Limits: d.Limits, Permissions: d.Permissions}); err != nil {
+		return err
+	}
+	return in.commit(lacking(in.Policies, d.Policies))
+}
+
+// hold makes the file's vhosts, and waits for its turn at those that it changes.
+func (in *importer) hold(claims []meta.Claim) error {
+	if err := meta.CheckHolds(in.cluster.Version); err != nil && len(claims) > 0 {
+		return refusal{err}
+	}
+	if err := in.send(meta.Definitions{VHosts: in.VHosts}); err != nil || len(claims) == 0 {
+		return err
+	}
+	for _, claim := range claims {
+		in.vhosts = append(in.vhosts, claim.VHost)
+	}
+	for {
+		result, err := in.cluster.Do(meta.BeginImport{Claims: claims, By: in.cluster.By})
+		if meta.KindOf(err) == meta.Precondition {
+			return refusal{err}
+		}
+		if in.ticket = result.Ticket; err != nil || in.ticket != 0 {
+			return err
+		}
+		if err := in.cluster.Pause(); err != nil {
+			return err
+		}
+	}
+}
+
+// stage sends the policies. If there is no room for them, it gives up the holds that are not yet needed.
+func (in *importer) stage(policies []meta.Policy) error {
+	err := in.send(meta.Definitions{Policies: policies})
+	if meta.KindOf(err) != meta.Precondition {
+		return err
+	}
+	if _, failed := in.cluster.Do(meta.ReleaseHold{VHosts: in.vhosts, Ticket: in.ticket}); failed != nil && meta.KindOf(failed) != meta.Incomplete {
+		return err
+	}
+	return refusal{err}
+}
+
+func (in *importer) commit(leftOut []meta.Policy) error {
+	if in.ticket == 0 {
+		return nil
+	}
+	commit := meta.CommitImport{VHosts: in.vhosts, Ticket: in.ticket, By: in.cluster.By}
+	for _, p := range leftOut {
+		commit.Without = append(commit.Without, meta.PolicyName{VHost: p.VHost, Name: p.Name, Operator: p.Operator})
+	}
+	return in.do(commit)
+}
+
+func (in *importer) send(d meta.Definitions) error {
+	for _, batch := range (meta.Import{Definitions: d, By: in.cluster.By, Ticket: in.ticket}).Split() {
+		if err := in.do(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (in *importer) do(cmd meta.Command) error {
+	result, err := in.cluster.Do(cmd)
+	in.Skipped = append(in.Skipped, result.Skipped...)
+	if meta.KindOf(err) == meta.Incomplete {
+		in.incomplete, err = err, nil
+	}
+	return err
+}
+
+// catalog leaves out interim policies. The commit deletes those that stand for the file's own.
+func (in *importer) catalog() (*meta.Definitions, error) {
+	d, err := in.cluster.Catalog()
+	if err != nil {
+		return nil, err
+	}
+	return WithoutInterims(d), nil
+}
+
+// likelyKept returns the policies of d that will be set, unless a part of a route is refused.
+func (in *importer) likelyKept(d meta.Definitions, existing *meta.Definitions) []meta.Policy {
+	d.Policies = slices.Clone(d.Policies)
+	if trial := in.trial(); trial.mayMisplace(d.Policies) {
+		trial.skipMisplaced(&d, existing, nil)
+	}
+	return slices.DeleteFunc(d.Policies, isRefused)
+}
+
+// trial returns an importer that judges policies as this one does, and lists them apart.
+func (in *importer) trial() *importer {
+	return &importer{File: File{Origin: in.Origin, Unread: in.Unread}}
+}
+
+// leaveOutUnsafe takes the stranded and the misplaced policies out of d, once the routes have shown what is refused.
+func (in *importer) leaveOutUnsafe(d, existing *meta.Definitions) error {
+	var stranded map[policyName]string
+	mayLackRoute := len(in.Skipped) > 0 || in.incomplete != nil || in.mayMisplace(d.Policies)
+	if mayLackRoute && slices.ContainsFunc(d.Policies, drops) {
+		made, err := in.catalog()
+		if err != nil {
+			return err
+		}
+		stranded = in.findStranded(*d, existing, made)
+	}
+	if len(stranded) > 0 || in.mayMisplace(d.Policies) {
+		in.skipMisplaced(d, existing, stranded)
+	}
+	return nil
+}
+
+func (in *importer) skip(format string, args ...any) {
+	in.Skipped = append(in.Skipped, fmt.Sprintf(format, args...))
+}
+
+// skippedSoFar is for an error, which takes the place of the list.
+func (in *importer) skippedSoFar() string {
+	const shownMax, advice = 20, "Repeat the import then, for the whole list of what was not taken over"
+	if len(in.Skipped) == 0 {
+		return advice
+	}
+	return fmt.Sprintf("%s. It has at least %d, beginning with: %s", advice, len(in.Skipped), strings.Join(in.Skipped[:min(len(in.Skipped), shownMax)], "; "))
+}
+
+// byRank orders policies as the first release does, since the names of its interim policies depend on that.
+func byRank(a, b meta.Policy) int {
+	turn := func(p meta.Policy) int {
+		if p.Operator {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(turn(a), turn(b)), cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.Name, b.Name))
+}
+
+// lastOfEachName returns the policies that no later one replaces.
+func lastOfEachName(policies []meta.Policy) []meta.Policy {
+	last := policiesByName(where(policies, func(p meta.Policy) bool { return !isRefused(p) }))
+	return where(policies, func(p meta.Policy) bool { return isSame(p, last[nameOfPolicy(p)]) || isRefused(p) })
+}
+
+// lacking returns those of some policies whose names the others lack.
+func lacking(policies, others []meta.Policy) []meta.Policy {
+	byName := policiesByName(others)
+	return where(policies, func(p meta.Policy) bool { _, has := byName[nameOfPolicy(p)]; return !has })
+}

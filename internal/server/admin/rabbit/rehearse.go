@@ -1,0 +1,75 @@
+package rabbit
+
+import (
+	"encoding/json"
+	"maps"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin/imports"
+)
+
+// This file judges files of definitions without a cluster, for `drover migrate`.
+
+func readSections(sections map[string]json.RawMessage, active version.Number) (*importer, meta.Definitions) {
+	in := &importer{sections: maps.Clone(sections), version: active, Imported: Imported{Read: map[string]int{}}}
+	return in, in.definitions()
+}
+
+// ReadFile returns what an import would make of the sections of a file, apart from the defaults of its vhosts.
+func ReadFile(sections map[string]json.RawMessage) imports.File {
+	in, d := readSections(sections, version.Supported.Newest)
+	return imports.File{Definitions: d, Origin: in.origin, Unread: in.unread, Skipped: in.Skipped}
+}
+
+// Governing is imports.Governing for an export.
+func Governing(sections map[string]json.RawMessage) func(vhost, queue, named string) []amqp.Table {
+	return imports.Governing(ReadFile(sections))
+}
+
+// Endangered is imports.Endangered for two exports.
+func Endangered(source, target map[string]json.RawMessage) map[[2]string]string {
+	return imports.Endangered(ReadFile(source), ReadFile(target))
+}
+
+// rehearsalNode is the only node of a rehearsal's metadata.
+const rehearsalNode = 1
+
+// Rehearse returns what an import of file would skip, in a cluster of some version that has exported existing.
+// It runs the real import on metadata of its own, and so changes nothing.
+func Rehearse(existing, file map[string]json.RawMessage, active version.Number) (skipped []string, _ error) {
+	state := meta.Bootstrap(1, meta.Node{ID: rehearsalNode, Versions: version.Supported}, meta.User{Name: "rehearsal"})
+	finished := maps.Clone(existing)
+	maps.DeleteFunc(finished, func(name string, _ json.RawMessage) bool { return unfinishedReasons[name] != "" })
+	if _, err := rehearseOn(state, finished, version.Supported.Newest); err != nil {
+		return nil, err
+	}
+	// Whatever import the export shows has stopped long ago. Only the names of what it has left matter, so a refusal here is of no account.
+	for _, p := range interimsIn(existing) {
+		p.Definition = amqp.Table{"queue-mode": "default"}
+		_, _ = state.Perform(meta.Entry{}, meta.PutPolicy{Policy: p})
+	}
+	var held []heldNote
+	_ = json.Unmarshal(existing[heldSection], &held)
+	_, _ = state.Perform(meta.Entry{}, meta.BeginImport{Claims: each(held, func(n heldNote) meta.Claim { return meta.Claim{VHost: n.Name, File: n.File} })})
+	return rehearseOn(state, file, active)
+}
+
+func rehearseOn(state *meta.State, sections map[string]json.RawMessage, active version.Number) (skipped []string, _ error) {
+	in, d := readSections(sections, active)
+	for _, q := range d.Queues {
+		q.InitialMembers = []ident.Node{rehearsalNode}
+	}
+	for i := range d.Exchanges {
+		d.Exchanges[i].InitialMembers = []ident.Node{rehearsalNode}
+	}
+	err := in.run(d, imports.Cluster{
+		Version: active,
+		Catalog: func() (*meta.Definitions, error) { return state.Definitions(true), nil },
+		Do:      func(cmd meta.Command) (meta.Result, error) { return state.Perform(meta.Entry{Time: time.Now()}, cmd) },
+	})
+	return in.Skipped, err
+}

@@ -1,0 +1,67 @@
+# One hold on a vhost, in place of an import's interim policies
+
+## The problem
+
+An import is many commands. It looked for a safe order of its file's policies, and invented interim ones where there was none. Nineteen `bug-*import*` entries each added a rule to that.
+It was still wrong: the order needed each changed policy to be without its limits for a while, so [an import that stopped left them lifted](bug-stopped-import-lifts-limits.md).
+The root cause was that a queue's settings followed the policies at once. The only way to control the queues was to bend the policies.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Keep the interim policies, and give them the looser of the two limits | It mends one scene. It keeps a policy for each queue, which once filled a catalog with 4,412 of them, and the refusal of names that are not UTF-8. Not built. |
+| Apply the whole file in one entry | A file may have 128 MiB, and an entry is applied in one turn. The queues would still take up their settings in any order. Not built. |
+| A hold that freezes the queues, while the file's policies go straight into the vhost | The first design. A stop between two commands leaves half of the policies. A queue that a client declares then falls to a wrong limit, an export is half changed, and giving up has nothing safe to go back to. A policy whose route turns out to be refused must be taken back. Not built. |
+| The same hold, with the policies staged until one commit | **Chosen.** The vhost has the old policies or the new. Giving up discards the staged ones. A stranded policy is just not committed. It costs a second set of policies in the snapshot. |
+| Stage the policies, and freeze nothing | An operator's edits would work during a hold. But the import's own queues need their final policies from the start, so each would need a mark in its record. Not built. |
+
+[docs/internals/imports.md](../docs/internals/imports.md) describes the result.
+
+## Wrong guesses
+
+- **Two steps seemed enough:** loosen, wait, tighten. They are not. Queue A's letters move from X to Y, and X gets a low limit. If X tightens before A has switched, X drops letters that both the old and the new state keep.
+  If A switches in the first step, Y may still have its old low limit. So there are three: loosen, reroute, tighten.
+- **Permissions were to follow the commit.** An importer that died in between would have left them missing, with no hold and no warning. They now precede it. New exchanges still refuse publishers then.
+- **Nothing was to expire as unused during a hold.** That would be a limit looser than both the old and the new one, and no scene needed it: a queue expires only when its old or its final settings say so. It was left out.
+- **A partly bound exchange was to count as missing** for a publish that reaches it through another. But a binding that matches keeps a message from the first exchange's alternate, so that would drop what the old state kept.
+  Bindings now go downstream first, as before, and a publish that meets such an exchange all the same is routed and nacked.
+- **Deleting a missing policy during a hold** was answered with "the change is saved", as in [an earlier bug](bug-interim-names-mislead-policy-commands.md). A new test found it.
+
+## Who finishes
+
+The controller ends a committed hold, and not the importer. So a queue that is down delays the new limits, and no operator has to come back. A new leader begins the phase again, since all that it needs is in the records.
+A phase matches only the names that the last one left unfinished, or all of them if those are more than 10,000.
+
+Imports of one file share a hold, since several copies of an application often import at their start. Another file waits for its turn instead of being refused, since [refusals once failed two thirds of unrelated imports](bug-stopped-import-strips-limits-in-silence.md).
+
+## Under the older cluster version
+
+Such an import is refused until the upgrade is finalized. The alternative was to keep both designs. The metadata keeps the old commands, since a node of the first release may send them during a roll.
+That release did not record whose exchange was unfinished. It made each with its first binding, so a file that has that binding counts as the repeat. Another file that happens to have it would open the exchange too.
+
+## What it costs
+
+- Health is `degraded` during any import of more than access, even a sound one.
+- A hold that has stopped keeps every other file out of its vhost, keeps edits of policies from its queues, and makes unroutable dead letters wait, until an operator acts.
+- An import with policies waits for every queue of the vhost that lags behind its settings, and not only for those that its own policies concern. It answers after 15 s instead of 5 s if one is down.
+- The commit sets all changed policies in one turn, and the opening of the new exchanges is one turn too.
+- An existing exchange still routes by the bindings that it has so far, into queues with their old limits.
+
+## Tests replaced
+
+The old tests judged the order of the policies that an import sent. The new rig in `imports` runs the real metadata, and judges each queue's actual settings after every entry. It stops each import after each command, restores a snapshot, and repeats the import.
+
+| old | now |
+|---|---|
+| `TestAnImportMakesTheRouteOfDeadLettersBeforeWhatNeedsIt`, `TestAnImportSetsNoLimitUntilTheSafeguardsOfItsRouteAreInForce`, `TestNothingFallsToALowerPolicyInTheMiddleOfAnImport`, `TestARepeatedImportLiftsNoLimit`, `TestANewDeadLetterQueueIsNeverWithoutItsPolicy`, `TestAPolicyThatRedirectsLettersIsNotSetBeforeTheirNewRoute`, `TestAnOperatorsLimitIsLiftedBeforeItsSafeguardGoes`, `TestALonePolicyGivesItsQueuesTheirSafeguardBeforeItsLimit`, `TestALimitIsRaisedBeforeLettersAreShedIntoItsQueue`, `TestAnImportSetsThePoliciesThatOutrankOthersFirst`, and the three about a TTL | scenes of `TestNoMomentOfAnImportDropsWhatBothEndsKeep` |
+| `TestAQueueIsOnlyEverUnderItsOldPolicyOrItsFinalOne`, `TestAnImportThatStopsWithALimitLiftedLeavesASign` | that rig, and 1,600 seeds of `TestAQueueHasNoLimitAndLosesNoRouteUnlessTheFileMeansIt` |
+| `TestAnImportSetsNoLimitWhileASafeguardIsUnconfirmed` | `core`: `TestAHoldWaitsForAQueueThatIsDownAndThenEndsByItself` |
+| `TestANewRetryQueueIsBoundAfterTheRouteOfItsLetters` | `core`: `TestDeadLettersWaitForTheRoutesOfAnImportThatHasStopped` |
+| `TestAnImportWhoseInterimPoliciesDoNotFitChangesNothing`, `TestAFullCatalogDoesNotKeepAnImportFromPuttingItsLimitsBack` | `TestAnImportWhosePoliciesDoNotFitChangesNothing`, `TestAFullCatalogDoesNotKeepAnImportFromChangingItsLimits` |
+| `TestAnImportThatCannotSetAnInterimPolicyChangesNothing` | `TestAQueueWhoseNameIsNotUTF8KeepsItsExemption`: that file is now taken |
+| `TestAnotherFileDoesNotWithdrawTheInterimPoliciesOfAnImportThatStopped` | `TestAnotherFileIsRefusedWhileAnImportHasStopped`, `TestARepeatFinishesAnImportThatTheFirstReleaseLeft` |
+| `TestAMarkerKeepsNoOtherFileOut`, `TestAnImportThatWasCutOffHoldsUpOthersOnlyForAWhile` | **Reversed on purpose:** a stopped import now keeps other files out until it is repeated or released |
+| `TestAMarkerOutranksNothing`, `TestAnEarlyPolicyThatIsLeftOutLosesItsTTL`, `TestAnImportSaysThatAPolicyWhichIsLeftOutWasSetWithoutItsLimits` | No policy is half set any more. `TestAnImportLeavesOutThePolicyOfANewQueueOnABrokenRoute` has the last scene |
+| The upgrade tests in `test/runbooks` imported through either release before finalizing | An upgraded node may refuse that, and is then given the same items one by one. The checks of the tenants are unchanged |
+| `TestAnImportWithdrawsItsInterimPoliciesAndAnExportOmitsThem` | `TestAStoppedImportShowsInAnExportUntilItIsRepeatedOrReleased` |

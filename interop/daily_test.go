@@ -88,11 +88,11 @@ func TestDailyWork(t *testing.T) {
 		eventually(t, "all are there", func() bool { q, _ := c.inspect("mine.dead"); return q.Messages == 4 })
 		type counts struct{ Moved, Left int }
 		var got counts
-		team.do(t, "POST /api/queues/%2F/mine.dead/move-back", "", &got)
+		team.do(t, "POST /api/queues/%2F/mine.dead/move-back", `{"pass_others": true}`, &got)
 		wantEqual(t, "by the team", got, counts{1, 3})
 		c.expect("mine.work", "mine.work")
 		c.expect("foreign")
-		admin.do(t, "POST /api/queues/%2F/mine.dead/move-back", "", &got)
+		admin.do(t, "POST /api/queues/%2F/mine.dead/move-back", `{"pass_others": true}`, &got)
 		wantEqual(t, "by an administrator", got, counts{1, 2})
 		c.expect("foreign", "foreign")
 		c.expect("mine.other")

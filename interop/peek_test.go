@@ -183,7 +183,7 @@ func TestLettersThatAMoveBackLeavesDoNotTimeOut(t *testing.T) {
 	c := dial(t, h.node(0).AMQPURL())
 	c.queue("dead", table{"x-consumer-timeout": 1, "x-delivery-limit": 0})
 	c.sendNumbered("", "dead", 2000, 10) // None has died anywhere, so all are held until the end.
-	apiOf(h.node(0)).do(t, "POST /api/queues/%2F/dead/move-back", "", nil)
+	apiOf(h.node(0)).do(t, "POST /api/queues/%2F/dead/move-back", `{"pass_others": true}`, nil)
 	q, err := c.inspect("dead")
 	must(t, err)
 	wantEqual(t, "the letters that are left", q.Messages, 2000)

@@ -3,7 +3,9 @@ package amqp
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"math"
+	"strconv"
 	"time"
 )
 
@@ -50,10 +52,14 @@ func toJSON(v any) any {
 	case time.Time:
 		return v.Unix()
 	case Decimal:
-		return float64(v.Value) / math.Pow10(int(v.Scale))
+		f, _ := strconv.ParseFloat(fmt.Sprintf("%de-%d", v.Value, v.Scale), 64) // Its ten digits always fit.
+		return f
 	case float64:
 		if math.IsNaN(v) || math.IsInf(v, 0) {
 			return nil // JSON has no such numbers, and one odd argument must not break a listing
+		}
+		if v == math.Trunc(v) && math.Abs(v) < 1e21 { // Go would write it as an integer, and it would be read as one.
+			return json.Number(strconv.FormatFloat(v, 'f', -1, 64) + ".0")
 		}
 	}
 	return v

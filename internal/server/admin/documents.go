@@ -21,6 +21,8 @@ type Status struct {
 type Preview struct {
 	meta.Preview
 	Blockers []Blocker `json:"blockers"`
+	// MovesPaused says that the drain would wait until moves are resumed.
+	MovesPaused bool `json:"moves_paused"`
 }
 
 // StopVerdict is the document of POST /v1/safe-to-stop.

@@ -233,7 +233,8 @@ paths:
       summary: Move a queue's dead letters back to the queues in which they last died
       description: |
         Takes the tag `management`, and the permissions to read this queue and to write to each letter's queue and exchange.
-        It answers when all have been tried. An interruption loses none, and may leave one in both queues.
+        It stops before the first message that is no dead letter, and when the client hangs up. An interruption loses none, and may leave one in both queues.
+        With `Accept: application/x-ndjson`, the answer has a line `{"progress": MovedBack}` after each letter, and then `{"done": MovedBack}` or `{"failed": Error}`.
       parameters: [{$ref: "#/components/parameters/VHost"}, {$ref: "#/components/parameters/QueueName"}]
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/MoveBackRequest"}}}}
       responses:
@@ -275,10 +276,13 @@ components:
       type: object
       properties:
         count: {type: integer, minimum: 0, description: "How many of the first messages to try. 0, the default, is all."}
+        pass_others: {type: boolean, description: "Go past messages that are no dead letters. They are counted as left, and flagged as redelivered."}
     MovedBack:
       type: object
       properties:
         moved: {type: integer}
+        total: {type: integer, description: The most that would be tried.}
+        untouched: {type: integer, description: "The ready messages from the first that is no dead letter, if the move stopped there."}
         left: {type: integer, description: "Those whose queues are unknown, gone, full or not the user's to write to, or no longer dead-letter to the exchange that the messages came through. They keep their places, and are flagged as redelivered."}
     Names: {type: array, items: {type: string}}
     BlockedQueues: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Blocked"}}
@@ -615,6 +619,7 @@ components:
         queues: {type: integer}
         copies: {type: integer}
         bytes: {type: integer}
+        moves_paused: {type: boolean, description: The drain would wait until moves are resumed.}
         begun: {type: boolean, description: None of the nodes is still active.}
         estimated_seconds: {type: number, description: A rough guide.}
         fits: {type: boolean, description: False if no node has room for some copies. The drain would be refused.}

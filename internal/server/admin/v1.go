@@ -258,7 +258,7 @@ func (s *server) preview(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	doc := Preview{*preview, groupBlocked(preview.Blocked)}
+	doc := Preview{*preview, groupBlocked(preview.Blocked), s.metadata.Cluster().MovesPaused}
 	doc.SharedRacks = web.List(doc.SharedRacks)
 	doc.Draining, doc.Nodes, doc.Blocked = web.List(doc.Draining), web.List(doc.Nodes), web.List(doc.Blocked)
 	return doc, nil

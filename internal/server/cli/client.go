@@ -95,17 +95,35 @@ func (c *client) call(ctx context.Context, method, path string, body, doc any) e
 		ctx, cancel = context.WithTimeout(ctx, callPatience)
 		defer cancel()
 	}
+	resp, err := c.send(ctx, method, path, body, "application/json")
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	answer, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return c.unreachable(err)
+	}
+	if doc != nil && json.Unmarshal(answer, doc) != nil {
+		return fmt.Errorf("%s does not answer as Drover does. Check that the URL has a node's --http port", c.host)
+	}
+	return nil
+}
+
+// send returns an answer that is no refusal. The caller must close its body.
+func (c *client) send(ctx context.Context, method, path string, body any, accept string) (*http.Response, error) {
 	var sent bytes.Buffer
 	if body != nil {
 		if err := json.NewEncoder(&sent).Encode(body); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	req, err := http.NewRequestWithContext(ctx, method, c.base+path, &sent)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set("Accept", accept)
 	if id := c.cluster.Load(); id != nil {
 		req.Header.Set(admin.ClusterHeader, *id)
 	}
@@ -115,23 +133,20 @@ func (c *client) call(ctx context.Context, method, path string, body, doc any) e
 	}
 	resp, err := c.http.Do(req)
 	if err != nil {
-		return c.unreachable(err)
+		return nil, c.unreachable(err)
 	}
-	defer resp.Body.Close()
 	if id := resp.Header.Get(admin.ClusterHeader); id != "" {
 		c.cluster.CompareAndSwap(nil, &id)
 	}
+	if resp.StatusCode < http.StatusMultipleChoices {
+		return resp, nil
+	}
+	defer resp.Body.Close()
 	answer, err := io.ReadAll(resp.Body)
 	if err != nil {
-		return c.unreachable(err)
+		return nil, c.unreachable(err)
 	}
-	if resp.StatusCode >= 300 {
-		return c.refusal(resp, answer)
-	}
-	if doc != nil && json.Unmarshal(answer, doc) != nil {
-		return fmt.Errorf("%s does not answer as Drover does. Check that the URL has a node's --http port", c.host)
-	}
-	return nil
+	return nil, c.refusal(resp, answer)
 }
 
 func (c *client) unreachable(err error) error {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"net/http"
 	"net/url"
 	"time"
@@ -103,7 +102,7 @@ func policies() *cobra.Command {
 			})
 		}),
 		operate(set, func(o *operator, args []string) error {
-			if err := json.Unmarshal([]byte(args[2]), &p.Definition); err != nil {
+			if err := (jsonFlag{&p.Definition}).Set(args[2]); err != nil {
 				return exitf(exitUsage, `the definition must be JSON, like '{"max-length": 10000}': %v`, err)
 			}
 			p.Pattern = args[1]

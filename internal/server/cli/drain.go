@@ -218,7 +218,9 @@ func (o *operator) printPreview(doc admin.Preview) {
 			count(doc.SharedRacksTotal, "queue", "queues"), strings.Join(names, ", "))
 	}
 	printBlockers(o.out, "It would wait for:", doc.Blockers)
-	if len(doc.Blockers) == 0 && doc.SharedRacksTotal == 0 {
+	if doc.MovesPaused {
+		o.printf("Moves are paused, so it would wait for `drover moves resume`.\n")
+	} else if doc.Fits && len(doc.Blockers) == 0 && doc.SharedRacksTotal == 0 {
 		o.printf("Nothing would block it.\n")
 	}
 	o.printf("This was a dry run: nothing has changed.\n")

@@ -1,18 +1,17 @@
 package cli
 
 import (
-	"context"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
-	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
-	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
@@ -29,6 +28,9 @@ Without --exchange, the routing key is the name of a queue. A message that reach
 	exchange := cmd.Flags().String("exchange", "amq.default", "the `EXCHANGE`")
 	cmd.Flags().Var(jsonFlag{&m.Properties}, "properties", "the message's properties, as `JSON`")
 	return operate(cmd, func(o *operator, args []string) (err error) {
+		if !utf8.ValidString(args[0]) {
+			return exitf(exitUsage, "the routing key %q is not UTF-8, which the HTTP API cannot carry", args[0])
+		}
 		body := []byte(args[1])
 		if args[1] == "-" { // The node refuses what is longer than this.
 			if body, err = io.ReadAll(io.LimitReader(cmd.InOrStdin(), web.BodyBytesMax)); err != nil {
@@ -84,58 +86,6 @@ func (o *operator) printMessage(position int, m rabbit.Message) {
 	o.printf("\n   %s\n   %s\n", printable(jsonText(m.Properties)), printable(m.Payload))
 }
 
-// moveBackPatience is long because letters are moved one at a time.
-const moveBackPatience = 24 * time.Hour
-
-func moveBack() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "move-back QUEUE", Short: "Move a queue's dead letters back to the queues in which they died", Args: exactly("QUEUE"),
-		Long: `Move the dead letters in a queue back to the queues in which they last died, in order, and with the
-exchange, routing key and expiration that they had there. They are then delivered or expire like new
-messages, so first mend what killed them. An interruption loses none, and may leave one in both queues.`,
-	}
-	vhost := vhostFlag(cmd)
-	most := cmd.Flags().Int("count", 0, "try only the first so many (0 is all)")
-	return operate(cmd, func(o *operator, args []string) error {
-		doc, err := o.moveBack(*vhost, args[0], *most)
-		if err != nil {
-			return err
-		}
-		return o.showMovedBack(doc, "Left %s, whose queues are unknown, gone, full or not yours to write to, or no longer dead-letter to the exchange that the messages came through.\n")
-	})
-}
-
-func quarantine() *cobra.Command {
-	cmd := &cobra.Command{Use: "move-back", Short: `The same as "drover move-back ` + meta.QuarantineQueue + `"`, Args: cobra.NoArgs}
-	vhost := vhostFlag(cmd)
-	return parent("quarantine", "Deal with dead letters that could not be passed on", operate(cmd, func(o *operator, _ []string) error {
-		if err := o.get(o.ctx, apiPath("vhosts", *vhost), nil); err != nil {
-			return err
-		}
-		doc, err := o.moveBack(*vhost, meta.QuarantineQueue, 0)
-		if err != nil && !refusedWith(err, rabbit.CodeNotFound) { // The queue is declared only when the first letter needs it.
-			return err
-		}
-		return o.showMovedBack(doc, "Left %s in quarantine, whose queues are gone or full.\n")
-	}))
-}
-
-func (o *operator) moveBack(vhost, queue string, most int) (doc rabbit.MovedBack, err error) {
-	ctx, cancel := context.WithTimeout(o.ctx, moveBackPatience)
-	defer cancel()
-	err = o.call(ctx, http.MethodPost, apiPath("queues", vhost, queue, "move-back"), rabbit.MoveBackRequest{Count: most}, &doc)
-	return doc, err
-}
-
-func (o *operator) showMovedBack(doc rabbit.MovedBack, leftFormat string) error {
-	return o.show(doc, func() {
-		o.printf("Moved %s back.\n", count(doc.Moved, "message", "messages"))
-		if doc.Left > 0 {
-			o.printf(leftFormat, count(doc.Left, "message", "messages"))
-		}
-	})
-}
-
 func vhostFlag(cmd *cobra.Command) *string { return cmd.Flags().String("vhost", "/", "the `VHOST`") }
 
 // jsonFlag decodes a flag's value into a document.
@@ -145,6 +95,9 @@ func (jsonFlag) String() string { return "" }
 func (jsonFlag) Type() string   { return "json" }
 
 func (f jsonFlag) Set(text string) error {
+	if err := amqp.CheckJSON([]byte(text)); err != nil {
+		return err
+	}
 	d := json.NewDecoder(strings.NewReader(text))
 	d.DisallowUnknownFields()
 	return d.Decode(f.doc)

@@ -1,43 +1,12 @@
 // An operator's day in the console, in Chromium, beside an application that uses amqplib.
-// It needs CONSOLE_URL, with an administrator's login, and AMQP_URL. It leaves pictures in SCREENSHOTS, if that is set.
 
 const assert = require("node:assert/strict");
-const { execFileSync } = require("node:child_process");
 const amqp = require("amqplib");
-const { chromium } = require("playwright-core");
+const { admin, click, logIn, newTab, page, picture, play, row, see, submit, visit } = require("./browser.js");
 
-const admin = new URL(process.env.CONSOLE_URL);
 const HOSTILE = `<img src=x onerror=alert(1)> a/b?c#d %2F é`;
-let page;
 
-const click = (name, within = page) => within.getByRole("button", { name, exact: true }).click();
-const visit = (name) => page.getByRole("link", { name, exact: true }).click();
-const see = (text, within = page) => within.getByText(text).filter({ visible: true }).first().waitFor();
-const row = (text) => page.getByRole("row").filter({ hasText: text });
-const dialog = () => page.getByRole("dialog");
-const picture = (name) => process.env.SCREENSHOTS && page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png`, fullPage: true });
 const firstQueueIs = (name) => page.locator("tbody tr:first-child a").filter({ hasText: name }).waitFor();
-
-/** Fills in the open form, by the start of each label, and submits it. */
-async function submit(action, fields = {}, outcome) {
-  for (const [label, value] of Object.entries(fields)) {
-    const field = dialog().getByLabel(new RegExp(`^${label}`));
-    await ((await field.evaluate((e) => e.tagName)) === "SELECT" ? field.selectOption(value) : field.fill(value));
-  }
-  await click(action, dialog());
-  if (outcome) {
-    await see(outcome, dialog());
-    await picture("dialog");
-    await dialog().getByRole("button", { name: /^(Close|Cancel)$/ }).click();
-  }
-  await dialog().waitFor({ state: "hidden" });
-}
-
-async function logIn(user, password) {
-  await page.getByLabel("User", { exact: true }).fill(user);
-  await page.getByLabel("Password").fill(password);
-  await click("Log in");
-}
 
 async function anAdministratorLetsATeamIn() {
   await page.goto(admin.origin);
@@ -218,8 +187,7 @@ async function anUpgradeAwaitsFinalizing() {
 }
 
 async function aDeletedUserIsLoggedOut() {
-  const team = page;
-  page = await page.context().newPage();
+  const team = await newTab();
   await page.goto(admin.href); // with the login in it
   await visit("Access");
   await click("Delete…", row("policymaker"));
@@ -229,19 +197,4 @@ async function aDeletedUserIsLoggedOut() {
   await team.getByLabel("Password").waitFor();
 }
 
-(async () => {
-  const browser = await chromium.launch({ executablePath: execFileSync("which", ["chromium"]).toString().trim() });
-  const context = await browser.newContext({ viewport: { width: 1400, height: 800 } }), errors = [];
-  context.on("weberror", (e) => errors.push(e.error())).on("dialog", (d) => errors.push(d.message()));
-  page = await context.newPage();
-  for (const scene of [anAdministratorLetsATeamIn, theTeamDeclaresItsQueues, theTeamFindsAndMendsABacklog, theTeamDelaysAMessage, aDeletedUserIsLoggedOut]) {
-    await scene();
-    assert.deepEqual(errors, []);
-    console.log("done:", scene.name);
-  }
-  await browser.close();
-})().catch(async (error) => {
-  console.error(error, "\nThe page says:\n", await page?.locator("body").innerText());
-  await picture("failure");
-  process.exit(1);
-});
+play(anAdministratorLetsATeamIn, theTeamDeclaresItsQueues, theTeamFindsAndMendsABacklog, theTeamDelaysAMessage, aDeletedUserIsLoggedOut);

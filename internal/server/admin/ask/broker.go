@@ -1,6 +1,7 @@
 package ask
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -166,9 +167,14 @@ type sink struct {
 
 func (s *sink) Published(_ uint64, _ int, saved bool) {
 	if !saved && s.refusal == nil {
-		s.refusal = amqp.Errorf(amqp.InternalError, "the message is not known to be saved")
+		s.refusal = amqp.Errorf(amqp.PreconditionFailed, "the message was not confirmed. A queue on its route is probably at its limit of length or bytes, and any other may have taken it")
 	}
 	s.published(!s.returned, s.refusal)
+}
+
+// GaveUp implements broker.Mourner.
+func (s *sink) GaveUp() {
+	s.refusal = cmp.Or(s.refusal, amqp.Errorf(amqp.InternalError, "the message is not known to be saved: a queue or the metadata did not answer, or had no room"))
 }
 
 func (s *sink) Returned(amqp.Message)  { s.returned = true }

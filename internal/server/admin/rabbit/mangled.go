@@ -115,9 +115,13 @@ func ExactBindings(sections map[string]json.RawMessage) map[int]Binding {
 		if json.Unmarshal(raw, &b) != nil {
 			continue
 		}
-		exact, hasVoid := in.argumentsOf(b), false
-		mapValues(exact, func(v any) any { hasVoid = hasVoid || v == nil; return v })
-		if hasVoid || b.RawKey != nil || !bytes.Equal(wireOf(exact), wireOf(b.Arguments)) {
+		exact, isFragile := in.argumentsOf(b), false
+		mapValues(exact, func(v any) any {
+			f, isFloat := v.(float64)
+			isFragile = isFragile || v == nil || isFloat && f == math.Trunc(f) // Many JSON libraries turn 2.0 into 2.
+			return v
+		})
+		if isFragile || b.RawKey != nil || !bytes.Equal(wireOf(exact), wireOf(b.Arguments)) {
 			b.Arguments = exact
 			found[i] = b.exact()
 		}

@@ -2,6 +2,8 @@ package rabbit
 
 import (
 	"encoding/base64"
+	"fmt"
+	"math"
 	"net/http"
 	"unicode/utf8"
 
@@ -151,7 +153,7 @@ func (m *Message) spellOutBinaries() {
 	}
 }
 
-// withBinariesSpelled also spells out the names of fields, which could otherwise collide.
+// withBinariesSpelled also spells out the names of fields, which could otherwise collide, and the numbers that JSON lacks.
 func withBinariesSpelled(v any) any {
 	switch v := v.(type) {
 	case amqp.Table:
@@ -162,6 +164,12 @@ func withBinariesSpelled(v any) any {
 		return table
 	case []any:
 		return each(v, withBinariesSpelled)
+	case float32:
+		return withBinariesSpelled(float64(v))
+	case float64:
+		if math.IsNaN(v) || math.IsInf(v, 0) {
+			return fmt.Sprint(v)
+		}
 	}
 	return spelledIfBinary(v)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/queue/queuehost"
 	"github.com/drover-mq/drover/internal/server/admin/ask"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
@@ -16,15 +17,22 @@ import (
 // MoveBackRequest says how many of a queue's first messages to try. Zero is all.
 type MoveBackRequest struct {
 	Count int `json:"count"`
+	// PassOthers reaches the dead letters that wait behind other messages. It is off because those messages are then held
+	// and flagged as redelivered. Turn it on for a queue that has both kinds. See journal/bug-console-changes-messages.md.
+	PassOthers bool `json:"pass_others,omitempty"`
 }
 
 // MovedBack counts the messages that were tried. broker.Channel.MoveBack says which are left.
 type MovedBack struct {
 	Moved int `json:"moved"`
 	Left  int `json:"left"`
+	// Untouched counts the ready messages from the first that is no dead letter, if the move stopped there.
+	Untouched int `json:"untouched,omitempty"`
+	// Total is the most that the move will try.
+	Total int `json:"total,omitempty"`
 }
 
-// moveBack returns a queue's dead letters to the queues in which they died. RabbitMQ has no such endpoint.
+// moveBack returns a queue's dead letters to the queues in which they died. It stops when its client hangs up. RabbitMQ has no such endpoint.
 func (a *API) moveBack(r *http.Request) (any, error) {
 	var req MoveBackRequest
 	if err := web.ReadStrict(r, &req); err != nil {
@@ -33,27 +41,42 @@ func (a *API) moveBack(r *http.Request) (any, error) {
 	if req.Count < 0 {
 		return nil, badRequest("count must not be negative")
 	}
-	var doc MovedBack
-	err := a.onChannel(r, func(ch *ask.Channel) error {
-		name, err := readableQueue(r, ch)
-		if err != nil {
-			return err
-		}
-		return doc.moveFrom(ch, name, cmp.Or(req.Count, math.MaxInt))
+	m := letterMove{api: a, request: r, asked: req}
+	// A missing queue is refused here, where the answer still gets RabbitMQ's form.
+	err := a.onChannel(r, func(ch *ask.Channel) (err error) {
+		m.queue, err = readableQueue(r, ch)
+		return err
 	})
-	if doc.Moved > 0 { // It is audited even if it was cut short.
-		action := fmt.Sprintf("move dead letters back from queue %q in vhost %q; moved: %d", part(r, "name"), part(r, "vhost"), doc.Moved)
-		_, noteErr := a.Metadata.Do(web.Regardless(r.Context()), meta.Note{By: by(r), Action: action})
-		err = cmp.Or(err, noteErr)
+	if err != nil {
+		return nil, err
 	}
-	return doc, err
+	return web.WithProgress(r, func(report func(MovedBack)) (MovedBack, error) {
+		err := a.onChannel(r, func(ch *ask.Channel) error { return m.run(ch, report) })
+		if m.Moved > 0 { // It is audited even if it was cut short.
+			action := fmt.Sprintf("move dead letters back from queue %q in vhost %q; moved: %d", part(r, "name"), part(r, "vhost"), m.Moved)
+			_, noteErr := a.Metadata.Do(web.Regardless(r.Context()), meta.Note{By: by(r), Action: action})
+			err = cmp.Or(err, noteErr)
+		}
+		return m.MovedBack, err
+	})
 }
 
-// moveFrom tries no more letters than there were at first, since those that it moves may die again.
+// letterMove is one move of dead letters. Taking a message flags it, so it browses ahead, and takes only what was a dead letter.
+type letterMove struct {
+	MovedBack
+	api     *API
+	request *http.Request
+	asked   MoveBackRequest
+	queue   string
+	// lettersAhead counts the first ready messages that are known to be dead letters.
+	lettersAhead int
+}
+
+// run tries no more letters than there were at first, since those that it moves may die again.
 // It holds the ones that are left until the end, so that it meets each once.
-func (doc *MovedBack) moveFrom(ch *ask.Channel, queue string, most int) error {
-	for tried := 0; tried < most; tried++ {
-		d, err := ch.Get(queue)
+func (m *letterMove) run(ch *ask.Channel, report func(MovedBack)) error {
+	for tried, most := 0, cmp.Or(m.asked.Count, math.MaxInt); tried < most; tried++ {
+		d, err := m.next(ch, most-tried)
 		if err != nil {
 			return err
 		}
@@ -62,16 +85,44 @@ func (doc *MovedBack) moveFrom(ch *ask.Channel, queue string, most int) error {
 		}
 		if tried == 0 {
 			most = min(most, 1+d.Remaining)
+			m.Total = most
 		}
 		moved, err := ask.Call(ch, func(ch *broker.Channel, done func(bool, *amqp.Error)) { ch.MoveBack(d, done) })
 		switch {
 		case err != nil:
 			return err
 		case moved:
-			doc.Moved++
+			m.Moved++
 		default:
-			doc.Left++
+			m.Left++
+		}
+		report(m.MovedBack)
+	}
+	return ch.SettleAll(m.queue, broker.Return)
+}
+
+// next takes the next message that may be tried, or returns nil.
+func (m *letterMove) next(ch *ask.Channel, wanted int) (*broker.Delivery, error) {
+	if m.asked.PassOthers || m.queue == meta.QuarantineQueue { // No application consumes the quarantine.
+		return ch.Get(m.queue)
+	}
+	if m.lettersAhead == 0 {
+		found, err := m.api.browse(m.request, m.queue, queuehost.BrowseQuery{Count: min(wanted, getMessagesMax)})
+		if err != nil {
+			return nil, err
+		}
+		for m.lettersAhead < len(found.Messages) && broker.IsDeadLetter(found.Messages[m.lettersAhead].Payload, m.queue) {
+			m.lettersAhead++
+		}
+		if m.lettersAhead == 0 {
+			m.Untouched = found.Ready
+			return nil, nil
 		}
 	}
-	return ch.SettleAll(queue, broker.Return)
+	m.lettersAhead--
+	d, err := ch.Get(m.queue)
+	if d != nil && !d.IsDeadLetter() { // A consumer has taken letters since the browse.
+		m.lettersAhead = 0
+	}
+	return d, err
 }

@@ -143,6 +143,9 @@ func read(r *http.Request, doc any) error {
 	if err := web.Read(r, web.BodyBytesMax, &fields); err != nil || fields == nil {
 		return err
 	}
+	if err := checkExact(fields); err != nil {
+		return err
+	}
 	for _, key := range quotedKeys {
 		if text, err := strconv.Unquote(string(fields[key])); err == nil && json.Valid([]byte(text)) {
 			fields[key] = json.RawMessage(text)

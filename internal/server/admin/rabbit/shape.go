@@ -1,6 +1,7 @@
 package rabbit
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"strings"
@@ -12,7 +13,9 @@ import (
 // generic returns a document as a client would decode it.
 func generic(doc any) (o object) {
 	text, _ := json.Marshal(doc) // It is about to be sent, so it encodes.
-	_ = json.Unmarshal(text, &o)
+	d := json.NewDecoder(bytes.NewReader(text))
+	d.UseNumber() // or large integers would be rounded
+	_ = d.Decode(&o)
 	return o
 }
 

@@ -36,7 +36,7 @@ func Get(path string, f Func) Route { return Route{"GET " + path, auth.Monitorin
 // Admin is a route for administrators alone.
 func Admin(pattern string, f Func) Route { return Route{pattern, auth.Administrator, f} }
 
-// Func is a handler that returns a JSON document, an Empty, an Answer or a Stream.
+// Func is a handler that returns a JSON document, an Empty, an Answer, a Stream, or an http.HandlerFunc that writes the answer.
 type Func func(*http.Request) (any, error)
 
 // Empty is a response that has only a status code.
@@ -64,6 +64,9 @@ func (f Func) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		a = Answer{Status: int(doc)}
 	case Answer:
 		a = doc
+	case http.HandlerFunc:
+		doc(w, r)
+		return
 	case Stream:
 		doc.write(w)
 		return

@@ -1,6 +1,6 @@
 // A line over time.
 
-import { card, duration, h, number, rate } from "./common.js";
+import { card, clock, h, number, rate } from "./common.js";
 
 const SPAN_MIN_MS = 10_000;
 const LEFT = 48, BOTTOM = 20, TOP = 6;
@@ -18,27 +18,51 @@ function ceiling(value) {
   return [2, 4, 6, 8, 10].map((n) => n * unit).find((top) => top >= value);
 }
 
-export function drawChart(parent, samples, valueOf, tone, format) {
+/**
+ * Splits samples into runs that may be joined by a line.
+ * @param {{at: number, value?: number}[]} points
+ * @param {number} gapMs
+ * @returns {{at: number, value: number}[][]}
+ */
+function runsOf(points, gapMs) {
+  const runs = [];
+  for (const [i, point] of points.entries()) {
+    if (point.value === undefined) continue;
+    if (points[i - 1]?.value === undefined || point.at - points[i - 1].at > gapMs) runs.push([]);
+    runs.at(-1).push(point);
+  }
+  return runs;
+}
+
+/** Leaves a gap where valueOf gives undefined, and between samples that are more than gapMs apart. */
+export function drawChart(parent, samples, valueOf, tone, format, gapMs) {
   const width = parent.clientWidth, height = parent.clientHeight, floor = height - BOTTOM;
-  const now = samples.at(-1).at;
-  const span = Math.max(SPAN_MIN_MS, now - samples[0].at);
-  const top = ceiling(Math.max(...samples.map(valueOf)));
-  const x = (at) => width - ((now - at) / span) * (width - LEFT);
+  const end = samples.at(-1).at, latest = valueOf(samples.at(-1));
+  const span = Math.max(SPAN_MIN_MS, end - samples[0].at);
+  const runs = runsOf(samples.map((s) => ({ at: s.at, value: valueOf(s) })), gapMs);
+  const top = ceiling(Math.max(...runs.flat().map((p) => p.value)));
+  const x = (at) => width - ((end - at) / span) * (width - LEFT);
   const y = (value) => floor - (value / top) * (floor - TOP);
-  const points = samples.map((s) => `${x(s.at).toFixed(1)},${y(valueOf(s)).toFixed(1)}`).join(" ");
-  parent.replaceChildren(svg("svg", { width, height, class: tone, role: "img", "aria-label": `Now ${format(valueOf(samples.at(-1)))}` },
+  parent.replaceChildren(svg("svg", { width, height, class: tone, role: "img", "aria-label": `Latest: ${latest === undefined ? "none" : format(latest)}` },
     ...[0, top / 2, top].flatMap((value) => [
       svg("line", { x1: LEFT, x2: width, y1: y(value), y2: y(value) }),
       svg("text", { x: LEFT - 8, y: y(value) + 4, "text-anchor": "end" }, format(value)),
     ]),
-    svg("text", { x: LEFT, y: height - 2 }, `${duration(span / 1000)} ago`),
-    svg("text", { x: width, y: height - 2, "text-anchor": "end" }, "now"),
-    svg("polygon", { class: "area", points: `${x(samples[0].at)},${floor} ${points} ${width},${floor}` }),
-    svg("polyline", { class: "trace", points })));
+    svg("text", { x: LEFT, y: height - 2 }, clock(end - span)),
+    svg("text", { x: width, y: height - 2, "text-anchor": "end" }, clock(end)),
+    ...runs.flatMap((run) => {
+      const points = [run[0], ...run].map((p) => `${x(p.at).toFixed(1)},${y(p.value).toFixed(1)}`).join(" "); // A lone sample is a dot.
+      return [
+        svg("polygon", { class: "area", points: `${x(run[0].at)},${floor} ${points} ${x(run.at(-1).at)},${floor}` }),
+        svg("polyline", { class: "trace", points }),
+      ];
+    })));
 }
 
 /** Asks a node for the samples that it has of the last ten minutes. */
 export const SAMPLES = "lengths_age=600&lengths_incr=5&msg_rates_age=600&msg_rates_incr=5";
+
+const SAMPLE_GAP_MS = 12_000; // more than two of those steps
 
 const short = new Intl.NumberFormat("en", { notation: "compact" }).format;
 
@@ -50,7 +74,8 @@ function ratesOf(samples) {
   return samples.map((s, i) => {
     const rise = Math.max(0, s.sample - highest);
     highest += rise;
-    return { at: s.timestamp, value: s.rate || (rise && (1000 * rise) / (s.timestamp - samples[i - 1].timestamp)) };
+    const sinceMs = s.timestamp - samples[i - 1]?.timestamp; // After a gap, nobody knows when the counter rose.
+    return { at: s.timestamp, value: s.rate || (sinceMs <= SAMPLE_GAP_MS ? (1000 * rise) / sinceMs : 0) };
   });
 }
 
@@ -67,7 +92,7 @@ export function trafficCharts() {
         }
         const points = pointsOf(samples.toReversed());
         now.textContent = format(points.at(-1).value);
-        drawChart(chart, points, (p) => p.value, tone, short);
+        drawChart(chart, points, (p) => p.value, tone, short, SAMPLE_GAP_MS);
       },
     };
   });

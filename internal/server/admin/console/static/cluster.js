@@ -1,38 +1,39 @@
 // The cluster's page, and the health that every page shows.
 
-import { $, api, count, duration, failure, figure, h, number, show, size, sum } from "./common.js";
+import { statusAge } from "./age.js";
+import { api } from "./api.js";
+import { $, count, duration, failure, figure, h, number, show, size, sum } from "./common.js";
 import { drawChart } from "./chart.js";
-import { blocker, command, queueLink } from "./dialogs.js";
+import { command } from "./dialogs.js";
 import { drawRacks } from "./racks.js";
+import { drawRisks, refreshRisks } from "./risks.js";
 
+const STATUS_MS = 1000;
+const STATUS_MOVING_MS = 500;
+const GAP_MS = 4000; // Two statuses that are further apart are not joined by a line.
 const HISTORY_MS = 10 * 60_000;
 const RATE_MS = 5000;
 
 let history = []; // since the login
-let degraded = [];
-let calm = true;
 
-/** Returns whether copies are moving. */
+/** Returns the pause until the next status, which is shorter while the page shows copies that are moving. */
 export async function refreshStatus() {
   try {
     const status = await api("GET v1/status?brief=true");
-    calm = status.converged && status.health === "ok";
+    const pauseMs = status.converged || $("cluster").hidden ? STATUS_MS : STATUS_MOVING_MS;
     draw(status);
-    return !status.converged;
+    statusAge.heard(pauseMs);
+    return pauseMs;
   } catch (error) {
-    document.body.classList.add("stale");
-    setHealth("bad", "No answer");
+    statusAge.failed();
     show($("notices"), error.warnings?.map(warning) ?? failure(error));
+    return STATUS_MS;
   }
 }
 
 export function clusterPage() {
   $("cluster").hidden = false;
-  return async () => {
-    // A list takes the metadata leader a pass over all queues, so it is not asked for without a reason. refreshStatus shows a failure.
-    const list = calm ? { queues: [] } : await api("GET v1/queues?troubled=true&limit=200").catch(() => null);
-    degraded = list?.queues.filter((q) => q.state === "degraded") ?? degraded;
-  };
+  return refreshRisks;
 }
 
 function draw(status) {
@@ -41,13 +42,12 @@ function draw(status) {
   // A large plan is committed in parts. The copies that a draining node is still meant to have are yet to be planned.
   const left = planned + sum(status.nodes, (n) => (n.state === "draining" ? n.desired : 0));
   history = [...history.filter((s) => now - s.at < HISTORY_MS), { at: now, left, moved: left ? Math.max(0, status.moves.total - planned) : 0, p99: status.confirm_p99_ms }];
-  document.body.classList.remove("stale");
   drawHeader(status);
   if ($("cluster").hidden) return;
   drawFigures(status, left);
   drawRacks(status);
-  drawChart($("progress"), history, (s) => s.left, "busy", number);
-  drawChart($("latency"), history, (s) => s.p99, "active", (ms) => `${+ms.toFixed(1)} ms`);
+  drawChart($("progress"), history, (s) => s.left, "busy", number, GAP_MS);
+  drawChart($("latency"), history, (s) => s.p99 || undefined, "active", (ms) => `${+ms.toFixed(1)} ms`, GAP_MS);
   drawRisks(status);
 }
 
@@ -100,7 +100,7 @@ function drawFigures(status, left) {
   const first = recent.findLast((s) => !s.left) ?? recent[0];
   const { moved } = last;
   const rate = first === last ? 0 : Math.max(0, (moved - first.moved) / ((last.at - first.at) / 1000));
-  const ending = status.blocked_total ? "some are blocked" : rate ? `about ${duration(left / rate)} to go` : "no progress just now";
+  const ending = moves.paused ? "moves are paused" : status.blocked_total ? "some are blocked" : rate ? `about ${duration(left / rate)} to go` : "no progress just now";
   show($("figures"),
     figure("Nodes live", `${number(live)} / ${number(nodes.length)}`, `in ${count(new Set(nodes.map((n) => n.rack)).size, "rack")}, cluster version ${status.cluster_version.active}`),
     figure("Queues", number(status.queues), `${count(sum(nodes, (n) => n.copies), "copy", "copies")}, ${size(sum(nodes, (n) => n.bytes))}`),
@@ -110,19 +110,4 @@ function drawFigures(status, left) {
          : figure("Queues moved", "–", status.waiting?.[0] ?? "nothing to move"),
     figure("Queues moved a second", left ? number(rate) : "–", left ? ending : "at rest"),
     figure("Confirm p99", status.confirm_p99_ms ? `${status.confirm_p99_ms.toFixed(1)} ms` : "–", count(sum(nodes, (n) => n.clients), "client")));
-}
-
-function drawRisks(status) {
-  const down = status.nodes.filter((n) => !n.live && n.desired + n.leaving > 0);
-  const copies = count(sum(down, (n) => n.desired + n.leaving), "copy is", "copies are");
-  const risks = status.blockers.map(blocker);
-  if (down.length) {
-    risks.push(h("div.notice.busy",
-      h("h3", `${copies} on nodes that are down`),
-      h("p", `${down.slice(0, 10).map((n) => n.name).join(", ")}${down.length > 10 ? " and others" : ""}. Their queues can bear fewer further failures.`),
-      h("p.names.quiet", degraded.slice(0, 5).map(queueLink))));
-  } else if (degraded.length) {
-    risks.push(h("div.notice.busy", h("h3", "Short of live copies"), h("p.names.quiet", degraded.slice(0, 10).map(queueLink))));
-  }
-  show($("risks"), risks.length ? risks : h("p.calm", "No queue is blocked or short of copies."));
 }

@@ -1,30 +1,6 @@
-// What every part of the console uses: the API, building elements, and formats.
+// What every part of the console uses: paths, building elements, and formats.
 
-// The login is kept for this tab alone, and sent with every request, so any node behind a load balancer will do.
-export const login = {
-  save(user, password) {
-    sessionStorage.login = btoa(String.fromCharCode(...new TextEncoder().encode(`${user}:${password}`)));
-  },
-  exists: () => "login" in sessionStorage,
-  forget: () => sessionStorage.clear(),
-};
-
-/** Calls the API with a request such as "GET v1/status". Throws an Error that a person can read. */
-export async function api(request, body, patienceMs = 35_000) {
-  const [method, path] = request.split(" ");
-  // Not relative to the page's own URL, which may hold a login that fetch refuses.
-  const response = await fetch(new URL(path, location.origin + location.pathname), {
-    method, body: body && JSON.stringify(body), signal: AbortSignal.timeout(patienceMs),
-    headers: { "Content-Type": "application/json", Authorization: `Basic ${sessionStorage.login}`, "X-Requested-With": "console" },
-  }).catch(() => {
-    throw new Error("This node does not answer. Any other node serves the same console.");
-  });
-  const doc = await response.json().catch(() => null);
-  if (response.ok && (doc || method !== "GET")) return doc;
-  if (doc?.error === "not_authorized") dispatchEvent(new Event("refused")); // A permission that is missing has another code.
-  const reason = response.headers.get("Drover-Reason")?.slice(1, -1) ?? doc?.reason ?? `The node answered ${response.status}.`;
-  throw Object.assign(new Error(reason), { warnings: doc?.warnings });
-}
+import { readable } from "./json.js";
 
 /** Builds a request from a template, each of whose values is one part of the path. */
 export function named(texts, ...names) {
@@ -65,11 +41,11 @@ export function table(headings, rows, drawHeading = (text) => text) {
 export const button = (spec, text, onclick) => h(`button.${spec}`, { type: "button", onclick }, text);
 export const card = (title, tools, ...body) => h("section.card", h("div.title", h("h2", title), tools), ...body);
 export const figure = (label, value, note, tone = "") => h(`div.card.figure.${tone}`, h("span", label), h("strong", value), h("span", note));
-export const failure = (error) => h("p.notice.bad", error.message);
+export const failure = (error) => h("div.notice.bad", h("p", error.message), error.details);
 
 /** Shows a table of arguments or properties. */
 export const pairs = (object) => Object.entries(object ?? {}).map(([key, value]) =>
-  h("span.pair", h("span.quiet", `${key} `), typeof value === "string" ? value : JSON.stringify(value)));
+  h("span.pair", h("span.quiet", `${key} `), readable(value)));
 
 export const rate = (n) => (n && Math.abs(n) < 10 ? n.toFixed(1) : number(n));
 /** The API leaves out a figure that is not known. */
@@ -77,6 +53,8 @@ export const number = (n) => (n === undefined ? "?" : Math.round(n).toLocaleStri
 export const oldest = (q) => (q.messages_ready === undefined ? "?" : q.messages_ready ? duration(q.oldest_message_seconds) : "–");
 export const count = (n, one, many = one + "s") => `${number(n)} ${n === 1 ? one : many}`;
 export const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
+/** @type {(unixMs: number) => string} */
+export const clock = (unixMs) => new Date(unixMs).toLocaleTimeString();
 export const byName = new Intl.Collator("en", { numeric: true }).compare;
 
 export function size(bytes) {

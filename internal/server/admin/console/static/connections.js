@@ -1,6 +1,6 @@
 // The AMQP connections of all nodes.
 
-import { api, button, duration, h, inVHost, named, number } from "./common.js";
+import { button, duration, h, inVHost, named, number } from "./common.js";
 import { form } from "./dialogs.js";
 import { list, pagesOf, wrapped } from "./list.js";
 
@@ -33,10 +33,10 @@ const REASON = { name: "reason", label: "What the client is told", value: "close
 const CONSEQUENCE = "Messages that are not yet acknowledged go back to their queues. Most clients reconnect at once.";
 
 export function closeConnection(name) {
-  form(`Close ${name}?`, [CONSEQUENCE, REASON], "Close it", (why) => api(named`DELETE api/connections/${name}` + `?${new URLSearchParams(why)}`));
+  form(`Close ${name}?`, [CONSEQUENCE, REASON], "Close it", (why, { send }) => send(named`DELETE api/connections/${name}` + `?${new URLSearchParams(why)}`));
 }
 
 function closeAll(value) {
   form("Close all of a user's connections", [CONSEQUENCE, { name: "user", label: "User", value, required: true }, REASON], "Close them",
-    ({ user, ...why }) => api(named`DELETE api/connections/username/${user}` + `?${new URLSearchParams(why)}`));
+    ({ user, ...why }, { send }) => send(named`DELETE api/connections/username/${user}` + `?${new URLSearchParams(why)}`));
 }

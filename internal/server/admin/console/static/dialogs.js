@@ -1,6 +1,8 @@
 // What opens over the page: a drain's preview, a queue's explanation, a confirmation, a form.
 
-import { $, api, button, byName, byRack, count, duration, failure, h, number, size, sum, table } from "./common.js";
+import { api } from "./api.js";
+import { $, button, byName, byRack, clock, count, duration, failure, h, number, size, sum, table } from "./common.js";
+import { Verbatim } from "./json.js";
 
 const dialog = $("dialog");
 let opened = 0; // numbers the dialogs, so that a slow answer cannot fill a later one
@@ -13,7 +15,7 @@ function open(title, body, ...buttons) {
 }
 
 /** Opens a dialog at once, and lets fill redraw it when the answer has come. */
-async function openFor(title, request, fill) {
+export async function openFor(title, request, fill) {
   open(title, [h("p.quiet", "Asking the cluster…")]);
   const mine = opened, current = () => dialog.open && opened === mine;
   try {
@@ -33,10 +35,15 @@ export async function command(request, body, question) {
 
 /**
  * Asks for some values, and passes them to submit by name. If that returns a text, it is shown as the result.
- * A field is a text, or {name, label} and any of: options, json, lines, mustBe and an input's own properties.
+ * A field is a paragraph's content, or {name, label} and any of: options, json, lines, mustBe and an input's own properties.
+ * submit also gets {send, signal, report}. Closing the dialog aborts the signal, and with it what send, which is like api, has under way.
+ * report shows progress.
  */
 export function form(title, fields, action, submit) {
   const inputs = new Map(fields.filter((f) => f?.name).map((f) => [f, input(f)]));
+  // An input drops line ends, so a field that was not edited gives the value that it was given.
+  const untouched = new Map([...inputs].map(([f, field]) => [f, field.value]));
+  const textOf = (f, field) => (field.value === untouched.get(f) ? f.value ?? field.value : field.value);
   const problem = h("div"), go = h("button.primary", action);
   const element = h("form",
     fields.map((f) => (f?.name ? h("label", h("span.quiet", f.label), inputs.get(f)) : f && h("p", f))),
@@ -45,22 +52,27 @@ export function form(title, fields, action, submit) {
   element.onsubmit = async (event) => {
     event.preventDefault();
     go.disabled = true;
-    problem.replaceChildren(h("p.quiet", "Working…"));
+    const stopper = new AbortController(), { signal } = stopper, stop = () => stopper.abort();
+    const send = (request, body, options) => api(request, body, { ...options, signal });
+    const report = (...content) => problem.replaceChildren(h("p.quiet", content));
+    report("Working…");
+    dialog.addEventListener("close", stop);
     try {
-      const result = await submit(Object.fromEntries([...inputs].map(([f, field]) => [f.name, valueOf(f, field.value)])));
-      dispatchEvent(new Event("changed"));
+      const result = await submit(Object.fromEntries([...inputs].map(([f, field]) => [f.name, valueOf(f, textOf(f, field))])), { send, signal, report });
       if (opened === mine) typeof result === "string" ? open(title, [h("p.notice.good", result)]) : dialog.close();
     } catch (error) {
       problem.replaceChildren(failure(error));
       if (!dialog.open) open(title, [failure(error)]);
     }
+    dialog.removeEventListener("close", stop);
+    dispatchEvent(new Event("changed"));
     go.disabled = false;
   };
   dialog.replaceChildren(h("h2", title), element);
   if (!dialog.open) dialog.showModal();
 }
 
-function input({ label, options, json, lines, mustBe, ...properties }) {
+function input({ options, json, lines, ...properties }) {
   if (options) return Object.assign(h("select", options.map((option) => h("option", { value: option }, option))), properties);
   if (json || lines) return h("textarea", { rows: lines ?? 3, spellcheck: false, ...properties });
   return h("input", { type: "text", autocomplete: "off", ...properties });
@@ -69,10 +81,11 @@ function input({ label, options, json, lines, mustBe, ...properties }) {
 function valueOf({ label, json, mustBe }, text) {
   if (mustBe !== undefined && text !== mustBe) throw new Error(`To go ahead, type ${mustBe}.`);
   try {
-    return json ? JSON.parse(text.trim() || "{}") : text;
-  } catch (error) {
-    throw new Error(`${label}: ${error.message}`);
+    if (json) JSON.parse(text.trim() || "{}");
+  } catch (cause) {
+    throw new Error(`${label}: ${cause.message}`, { cause });
   }
+  return json ? new Verbatim(text.trim() || "{}") : text;
 }
 
 /** The field of a form that destroys messages. */
@@ -97,11 +110,13 @@ export function previewDrain(selection) {
     const typed = h("input", { type: "text", autocomplete: "off", oninput: () => (go.disabled = typed.value !== word || !preview.fits) });
     open(title, [
       h("p", `Retiring ${preview.draining.toSorted(byName).join(", ")} would move `,
-        h("b", count(preview.copies, "copy", "copies")), ` of ${count(preview.queues, "queue")}, `, h("b", size(preview.bytes)), ` in all, in about ${duration(preview.estimated_seconds)}.`),
+        h("b", count(preview.copies, "copy", "copies")), ` of ${count(preview.queues, "queue")}, `, h("b", size(preview.bytes)), ` in all, in about ${duration(preview.estimated_seconds)}${preview.moves_paused ? " once moves are resumed" : ""}.`),
       !preview.fits && h("p.notice.bad", `It does not fit: the other nodes lack room for ${size(preview.missing_bytes)}.`),
       sharing > 0 && h("p.notice.bad", `${count(sharing, "queue")} would have a majority in one rack, and stop if it failed.`),
       balance(preview.nodes),
-      preview.blockers.length ? preview.blockers.map(blocker) : h("p.notice.good", "Nothing would block it."),
+      preview.moves_paused && h("p.notice.bad", "Moves are paused, so the drain would wait until they are resumed."),
+      preview.blockers.map(blocker),
+      preview.fits && !preview.moves_paused && !preview.blockers.length && h("p.notice.good", "Nothing would block it."),
       h("label.admin", "To confirm, type ", h("b", word), " here: ", typed),
     ], go);
     typed.focus();
@@ -146,6 +161,6 @@ export function explain(vhost, name) {
     table(["Node", "Rack", "Role", "Desired", "#Term", "#Last entry", "#Lag"], copies.map((c) => [
       c.node, c.rack, c.role, c.desired ? "yes" : "no", ...(c.answered ? [c.term, c.last_index, c.lag].map(number) : ["", "", "no answer"]),
     ])),
-    recent.length > 0 && table(["Recently", ""], recent.map((e) => [new Date(e.time).toLocaleTimeString(), e.text])),
+    recent.length > 0 && table(["Recently", ""], recent.map((e) => [clock(Date.parse(e.time)), e.text])),
   ]));
 }

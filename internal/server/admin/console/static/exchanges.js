@@ -1,11 +1,12 @@
 // The list of exchanges, and publishing.
 
-import { api, button, inVHost, named, pairs } from "./common.js";
+import { IF_NEW } from "./api.js";
+import { button, inVHost, named, pairs } from "./common.js";
 import { argumentsField, form, vhostField } from "./dialogs.js";
-import { list, pagesOf, quietPage, wrapped } from "./list.js";
+import { list, listsPage, pagesOf, wrapped } from "./list.js";
 
 export function exchangesPage(parent) {
-  return quietPage(parent, list({
+  return listsPage(parent, list({
     title: "Exchanges", tools: [button("manage", "Declare an exchange…", declare)],
     load: pagesOf(() => `GET api/exchanges${inVHost()}`),
     columns: [
@@ -26,20 +27,22 @@ function declare() {
     vhostField(), { name: "name", label: "Name", required: true, autofocus: true },
     { name: "type", label: "Type", options: ["direct", "fanout", "topic", "headers", "x-consistent-hash", "x-modulus-hash", "x-local-random", "x-delayed-message"] },
     argumentsField('{"alternate-exchange": "unrouted"} or {"x-delayed-type": "direct"}'),
-  ], "Declare", ({ vhost, name, ...body }) => api(named`PUT api/exchanges/${vhost}/${name}`, body));
+  ], "Declare", ({ vhost, name, ...body }, { send }) => send(named`PUT api/exchanges/${vhost}/${name}`, body, IF_NEW));
 }
 
 function remove(x) {
-  form(`Delete ${x.name}?`, [x.type === "x-delayed-message" ? "Its bindings go with it, and the messages that wait in it are dropped for good." : "Its bindings go with it."], "Delete", () => api(named`DELETE api/exchanges/${x.vhost}/${x.name}`));
+  form(`Delete ${x.name}?`, [x.type === "x-delayed-message" ? "Its bindings go with it, and the messages that wait in it are dropped for good." : "Its bindings go with it."], "Delete",
+    (_, { send }) => send(named`DELETE api/exchanges/${x.vhost}/${x.name}`));
 }
 
 export function publish(vhost, exchange, key) {
   form(`Publish to ${exchange || "the default exchange"}`, [
     { name: "routing_key", label: "Routing key", value: key },
     { name: "payload", label: "Body", lines: 6, autofocus: key !== "" },
+    { name: "payload_encoding", label: "Encoding: base64 is for a binary body", options: ["string", "base64"] },
     { name: "properties", label: "Properties, as JSON", json: true, placeholder: '{"content_type": "application/json", "headers": {"by": "ann"}}' },
-  ], "Publish", async (message) => {
-    const { routed } = await api(named`POST api/exchanges/${vhost}/${exchange || "amq.default"}/publish`, { ...message, payload_encoding: "string" });
+  ], "Publish", async (message, { send }) => {
+    const { routed } = await send(named`POST api/exchanges/${vhost}/${exchange || "amq.default"}/publish`, message);
     if (!routed) throw new Error("The message was dropped: that key leads to no queue.");
     return "The message is saved.";
   });

@@ -1,6 +1,7 @@
 // A list that the server searches, sorts and pages, so that the browser holds a few rows however many there are.
 
-import { api, button, card, failure, h, number, show, table } from "./common.js";
+import { api } from "./api.js";
+import { button, card, failure, h, number, show, table } from "./common.js";
 
 const PAGE = 25;
 const TYPING_MS = 200;
@@ -42,7 +43,10 @@ export function list({ title, searchBy = "name", sort = "", tools = [], columns,
     const request = ++asked;
     const { items, total, error } = await (async () => load(view))().catch((error) => ({ error }));
     if (request !== asked) return;
-    if (error) return show(rows, failure(error));
+    if (error) {
+      show(range);
+      return show(rows, failure(error));
+    }
     if (view.offset && view.offset >= total) return turnTo((Math.ceil(total / PAGE) - 1) * PAGE);
     show(range, total ? `${number(view.offset + 1)}–${number(view.offset + items.length)} of ${number(total)}` : "");
     previous.disabled = view.offset === 0;
@@ -61,10 +65,10 @@ export const pagesOf = (request) => async ({ search, sort, descending, offset, l
   return { items, total: filtered_count };
 };
 
-/** Makes a page of lists that change only when somebody changes them. */
-export function quietPage(parent, ...lists) {
+/** Makes a page of lists. */
+export function listsPage(parent, ...lists) {
   parent.append(...lists.map((l) => l.element));
-  return async (whole) => whole && Promise.all(lists.map((l) => l.refresh()));
+  return () => Promise.all(lists.map((l) => l.refresh()));
 }
 
 export const wrapped = (...content) => h("span.wrap", ...content);

@@ -1,7 +1,9 @@
 // Logs in, opens the page that the address names, and refreshes it while it is in view.
 
-import { $, api, failure, h, login, show } from "./common.js";
 import { accessPage } from "./access.js";
+import { pageAge, statusAge } from "./age.js";
+import { api, login } from "./api.js";
+import { $, failure, h, show } from "./common.js";
 import { clusterPage, refreshStatus } from "./cluster.js";
 import { connectionsPage } from "./connections.js";
 import { exchangesPage } from "./exchanges.js";
@@ -9,8 +11,6 @@ import { policiesPage } from "./policies.js";
 import { queuePage } from "./queue.js";
 import { queuesPage } from "./queues.js";
 
-const STATUS_MS = 1000;
-const STATUS_MOVING_MS = 500;
 const PAGE_MS = 3000; // a list costs the metadata leader a pass over its queues
 const REST_FACTOR = 10; // a slow answer comes from a large or busy cluster, which is then asked less often
 
@@ -22,6 +22,7 @@ const PAGES = {
 };
 
 let may = {};
+let pagePauseMs = PAGE_MS;
 let refreshPage = async () => {};
 
 function openPage() {
@@ -33,14 +34,19 @@ function openPage() {
   $("cluster").hidden = true;
   $("page").replaceChildren();
   refreshPage = PAGES[name]($("page"), Object.fromEntries(new URLSearchParams(query)));
+  pageAge.reset();
   refresh(true);
   if (name === "cluster") refreshStatus();
 }
 
 async function refresh(whole) {
-  const mine = refreshPage;
+  const mine = refreshPage, began = Date.now();
   const error = await mine(whole).then(() => null, (error) => error);
-  if (mine === refreshPage) show($("problem"), error && failure(error));
+  if (mine !== refreshPage) return;
+  if (!whole) pagePauseMs = Math.max(PAGE_MS, REST_FACTOR * Math.min(Date.now() - began, PAGE_MS));
+  show($("problem"), error && failure(error));
+  if (error) pageAge.failed();
+  else pageAge.heard(pagePauseMs);
 }
 
 /** Calls step for as long as the user is logged in, and not while the tab is hidden. It returns the pause. */
@@ -60,6 +66,7 @@ async function listVHosts() {
 }
 
 async function enter() {
+  if (!JSON.rawJSON) throw new Error("This browser would round large numbers. The console needs Chrome 123, Firefox 135, Safari 18.4 or a later one.");
   const { name, tags } = await api("GET api/whoami");
   const any = (...wanted) => ["administrator", ...wanted].some((tag) => tags.includes(tag));
   may = { admin: any(), monitor: any("monitoring"), manage: any("management", "policymaker"), policy: any("policymaker") };
@@ -75,11 +82,13 @@ async function enter() {
   onhashchange = $("vhost").onchange = openPage;
   openPage();
   listVHosts();
-  if (may.monitor) repeat(async () => ((await refreshStatus()) && !$("cluster").hidden ? STATUS_MOVING_MS : STATUS_MS));
+  if (may.monitor) {
+    statusAge.reset();
+    repeat(refreshStatus);
+  }
   repeat(async () => {
-    const began = Date.now();
     await Promise.all([refresh(false), $("vhost").length === 1 && listVHosts()]);
-    return Math.max(PAGE_MS, Math.min(REST_FACTOR * (Date.now() - began), REST_FACTOR * PAGE_MS));
+    return pagePauseMs;
   }, PAGE_MS);
 }
 

@@ -1,15 +1,17 @@
 // One queue: its traffic, messages, consumers, bindings and settings, and what can be done to it.
 
-import { api, button, byName, card, count, failure, figure, h, named, number, oldest, pairs, show, size, table } from "./common.js";
+import { api } from "./api.js";
+import { button, byName, card, clock, count, failure, figure, h, named, number, oldest, pairs, show, size, table } from "./common.js";
 import { SAMPLES, trafficCharts } from "./chart.js";
 import { closeConnection } from "./connections.js";
 import { argumentsField, explain, form, typeToConfirm } from "./dialogs.js";
 import { publish } from "./exchanges.js";
 import { wrapped } from "./list.js";
+import { moveBack } from "./moveback.js";
 
 const ROWS_MAX = 100;
 const BODY_BYTES = 10_000;
-const MOVE_BACK_MS = 24 * 3600_000; // letters are moved one at a time
+const BINDINGS_MS = 30_000; // Listing them takes a pass over all bindings of the vhost.
 
 /** Returns the exchange whose messages wait in a queue, if there is one. */
 const delayedExchange = (queue) => queue.match(/^amq\.delayed\.(.+)/s)?.[1];
@@ -17,7 +19,8 @@ const delayedExchange = (queue) => queue.match(/^amq\.delayed\.(.+)/s)?.[1];
 export function queuePage(parent, { vhost = "/", name = "" }) {
   const at = () => named`api/queues/${vhost}/${name}`;
   const [figures, messages, consumers, bindings, settings] = [h("section.figures"), h("div"), h("div.scroll"), h("div.scroll"), h("div.scroll")];
-  const charts = trafficCharts();
+  const charts = trafficCharts(), bindingsAsOf = h("span.quiet");
+  let bindingsListedAt = 0;
   const howMany = h("select", { ariaLabel: "How many messages" }, ["10", "100", "1000"].map((n) => h("option", { value: n }, `the first ${n}`)));
 
   const actions = delayedExchange(name) ? [] : [
@@ -28,9 +31,11 @@ export function queuePage(parent, { vhost = "/", name = "" }) {
   ];
 
   async function peek() {
+    const wanted = +howMany.value;
+    messages.replaceChildren(h("p.quiet", "Asking the queue…"));
     try {
-      const found = await api(`POST ${at()}/peek`, { count: +howMany.value, truncate: BODY_BYTES });
-      messages.replaceChildren(...(found.length ? found.map(message) : [h("p.quiet", "No message is ready.")]));
+      const found = await api(`POST ${at()}/peek`, { count: wanted, truncate: BODY_BYTES });
+      messages.replaceChildren(extent(found, wanted), ...found.map(message));
     } catch (error) {
       messages.replaceChildren(failure(error));
     }
@@ -44,7 +49,7 @@ export function queuePage(parent, { vhost = "/", name = "" }) {
     ...(delayedExchange(name) ? [] : [
       h("div.manage", card("Messages", [button("", "Look at", peek), howMany, h("span.quiet", "Looking changes neither their order nor their flags.")], messages)),
       card("Consumers", [], consumers),
-      card("Bindings", [button("manage", "Bind…", () => bind(vhost, name))], bindings),
+      card("Bindings", [button("manage", "Bind…", () => bind(vhost, name)), h("span.gap"), bindingsAsOf], bindings),
     ]),
     card("Settings", [], settings));
 
@@ -55,7 +60,10 @@ export function queuePage(parent, { vhost = "/", name = "" }) {
     charts.draw(q, q.message_stats);
     show(consumers, consumerTable(q));
     show(settings, settingTable(q));
-    if (whole || !bindings.firstChild) show(bindings, bindingTable(await api(`GET ${at()}/bindings`)));
+    if (!whole && Date.now() - bindingsListedAt < BINDINGS_MS) return;
+    show(bindings, bindingTable(await api(`GET ${at()}/bindings`)));
+    bindingsListedAt = Date.now();
+    show(bindingsAsOf, `as of ${clock(bindingsListedAt)}`);
   };
 }
 
@@ -75,6 +83,21 @@ function summary(q) {
     figure("Consumers", number(q.consumers), neglected ? "nobody takes these messages" : "on all nodes", neglected ? "busy" : ""),
     leader,
   ];
+}
+
+/**
+ * Says how much of the queue a peek shows.
+ * @param {{message_count: number}[]} found
+ * @param {number} wanted
+ * @returns {HTMLElement}
+ */
+function extent(found, wanted) {
+  const asOf = `as of ${clock(Date.now())}`;
+  if (!found.length) return h("p.quiet", `No message is ready, ${asOf}.`);
+  const ready = found.length + found.at(-1).message_count;
+  const text = `The first ${number(found.length)} of ${count(ready, "ready message")}, ${asOf}.`;
+  if (found.length >= Math.min(wanted, ready)) return h("p.quiet", text);
+  return h("p.notice.busy", `${text} That is fewer than you asked for: a look ends at 4 MiB, or at a message that was just consumed or cannot be read.`);
 }
 
 function message(m, i) {
@@ -123,31 +146,21 @@ function settingTable(q) {
 function bind(vhost, name) {
   form(`Bind ${name}`, [
     { name: "source", label: "From exchange", required: true }, { name: "routing_key", label: "Routing key" }, argumentsField('{"x-match": "any"}'),
-  ], "Bind", ({ source, ...body }) => api(named`POST api/bindings/${vhost}/e/${source}/q/${name}`, body));
+  ], "Bind", ({ source, ...body }, { send }) => send(named`POST api/bindings/${vhost}/e/${source}/q/${name}`, body));
 }
 
 function unbind(b) {
   form(`Unbind ${b.destination} from ${b.source}?`, [`Its routing key is "${b.routing_key}".`], "Unbind",
-    () => api(named`DELETE api/bindings/${b.vhost}/e/${b.source}/q/${b.destination}/${b.properties_key}`));
-}
-
-function moveBack(at, name) {
-  form(`Move the dead letters in ${name} back`, [
-    "Each goes to the end of the queue in which it last died, with the exchange and routing key that it had there. First mend what killed them.",
-    { name: "most", label: "How many", type: "number", min: 1, placeholder: "all" },
-  ], "Move back", async ({ most }) => {
-    const { moved, left } = await api(`POST ${at()}/move-back`, { count: +most }, MOVE_BACK_MS);
-    return `Moved ${count(moved, "message")} back.` + (left ? ` Left ${number(left)}, whose queues are unknown, gone, full or not yours to write to, or no longer dead-letter to the exchange that the messages came through.` : "");
-  });
+    (_, { send }) => send(named`DELETE api/bindings/${b.vhost}/e/${b.source}/q/${b.destination}/${b.properties_key}`));
 }
 
 function purge(at, name) {
-  form(`Purge ${name}`, ["Its ready messages are dropped for good.", typeToConfirm(name)], "Purge", () => api(`DELETE ${at()}/contents`));
+  form(`Purge ${name}`, ["Its ready messages are dropped for good.", typeToConfirm(name)], "Purge", (_, { send }) => send(`DELETE ${at()}/contents`));
 }
 
 function remove(at, name) {
-  form(`Delete ${name}`, ["Its messages are dropped for good, and its consumers are cancelled.", typeToConfirm(name)], "Delete", async () => {
-    await api(`DELETE ${at()}`);
+  form(`Delete ${name}`, ["Its messages are dropped for good, and its consumers are cancelled.", typeToConfirm(name)], "Delete", async (_, { send }) => {
+    await send(`DELETE ${at()}`);
     location.hash = "queues";
   });
 }

@@ -1,6 +1,7 @@
 // The list of queues, at first with the deepest on top, under the traffic of them all.
 
-import { $, api, button, h, inVHost, named, number, oldest, rate, size } from "./common.js";
+import { api, IF_NEW } from "./api.js";
+import { $, button, h, inVHost, named, number, oldest, rate, size } from "./common.js";
 import { SAMPLES, trafficCharts } from "./chart.js";
 import { argumentsField, form, members, vhostField } from "./dialogs.js";
 import { list, wrapped } from "./list.js";
@@ -51,8 +52,8 @@ function declare() {
   form("Declare a durable queue", [
     vhostField(), { name: "name", label: "Name", required: true, autofocus: true },
     argumentsField('{"x-dead-letter-exchange": "failed", "x-message-ttl": 60000}'),
-  ], "Declare", async (q) => {
-    await api(named`PUT api/queues/${q.vhost}/${q.name}`, { arguments: q.arguments });
+  ], "Declare", async (q, { send }) => {
+    await send(named`PUT api/queues/${q.vhost}/${q.name}`, { arguments: q.arguments }, IF_NEW);
     location.hash = queueAddress(q);
   });
 }

@@ -1,0 +1,14 @@
+package broker
+
+// IsDeadLetter reports whether a message that Get has taken came to its queue by dying in another. Only such a one can move back.
+func (d *Delivery) IsDeadLetter() bool {
+	death, _ := d.lastDeath()
+	return death != nil || d.quarantinedFrom != ""
+}
+
+// IsDeadLetter is Delivery.IsDeadLetter for a message that was browsed in a queue. Any goroutine may call it.
+func IsDeadLetter(payload []byte, queue string) bool {
+	d := asDelivered(payload, 0)
+	d.gotFrom = queue
+	return d.IsDeadLetter()
+}

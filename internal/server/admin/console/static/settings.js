@@ -1,0 +1,54 @@
+// Forms that edit or delete a user, a permission or a policy. Each shows the setting as it is when the
+// form opens, and the node refuses the change if the setting is no longer that.
+
+import { call } from "./api.js";
+import { button, h } from "./common.js";
+import { form, openFor } from "./dialogs.js";
+
+/**
+ * @typedef {object} Setting
+ * @property {() => string} path
+ * @property {(doc: any) => (Node | string)[]} describe
+ */
+
+/**
+ * @param {string} title
+ * @param {Setting} setting
+ * @param {(doc: any) => object[]} fieldsOf
+ * @param {(values: any, doc: any) => Record<string, unknown>} bodyOf
+ */
+export function editSetting(title, setting, fieldsOf, bodyOf = (values) => values) {
+  change(title, setting, { fieldsOf, bodyOf, action: "Save", method: "PUT", insist: "Replace that with mine" });
+}
+
+/**
+ * @param {string} title
+ * @param {Setting} setting
+ * @param {string} action
+ * @param {string} [consequence]
+ */
+export function deleteSetting(title, setting, action, consequence) {
+  const fieldsOf = (doc) => [setting.describe(doc), consequence];
+  change(title, setting, { fieldsOf, bodyOf: () => undefined, action, method: "DELETE", insist: `${action} it all the same` });
+}
+
+/**
+ * @param {string} title
+ * @param {Setting} setting
+ * @param {{fieldsOf: Function, bodyOf: Function, action: string, method: string, insist: string}} how
+ */
+function change(title, { path, describe }, { fieldsOf, bodyOf, action, method, insist }) {
+  const read = async () => call(`GET ${path()}`);
+  openFor(title, read(), ({ doc, etag }) => form(title, fieldsOf(doc), action, async (values, { send }) => {
+    try {
+      await send(`${method} ${path()}`, bodyOf(values, doc), { headers: { "If-Match": etag } });
+    } catch (error) {
+      const now = error.status === 412 && (await read().catch(() => null));
+      const overrule = ({ target }) => {
+        etag = now.etag;
+        target.form.requestSubmit();
+      };
+      throw Object.assign(error, { details: now && [h("p", "It is now: ", describe(now.doc)), h("p", button("", insist, overrule))] });
+    }
+  }));
+}

@@ -1,0 +1,21 @@
+//go:build interop
+
+package interop
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestTheConsoleChangesOnlyWhatItIsAskedTo(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 3)
+	browse(t, "exact.js", "CONSOLE_URL="+h.node(0).API().URL, "AMQP_URL="+h.node(1).AMQPURL())
+}
+
+func TestTheConsoleShowsWhatIsKnown(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 4)
+	own, other := h.node(1), h.node(3)
+	browse(t, "faults.js", "CONSOLE_URL="+own.API().URL, fmt.Sprint("OWN_PID=", own.PID()), fmt.Sprint("OTHER_PID=", other.PID()), "OTHER_NAME="+other.Name)
+}

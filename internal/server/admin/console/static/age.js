@@ -7,14 +7,14 @@ const TICK_MS = 500;
 
 /** Something that is fetched again and again. */
 class Source {
-  /** @type {number | undefined} when what is shown arrived */
-  heardAt;
+  /** When what is shown arrived, or zero. */
+  heardAt = 0;
   /** When the next answer is late. */
   dueAt = Infinity;
 
   /** Notes that nothing is shown yet, and that the first request goes out. */
   reset() {
-    this.heardAt = undefined;
+    this.heardAt = 0;
     this.dueAt = Date.now() + GRACE_MS;
   }
 
@@ -43,15 +43,15 @@ class Source {
 export const statusAge = new Source(), pageAge = new Source();
 
 function drawAge() {
-  const shown = $("cluster").hidden ? pageAge : statusAge;
+  const shown = $("cluster")?.hidden ? pageAge : statusAge;
   document.body.classList.toggle("stale", shown.isStale);
   document.body.classList.toggle("stale-status", statusAge.isStale);
   if (statusAge.isStale) {
-    $("health").className = "pill bad";
+    $("health")?.setAttribute("class", "pill bad");
     show($("health"), statusAge.heardAt ? `No answer for ${statusAge.age}` : "No answer");
   }
-  show($("as-of"), shown.heardAt && `as of ${clock(shown.heardAt)}`);
-  show($("age"), shown.isStale && shown.heardAt && h("p.notice.bad", `What you see is ${shown.age} old, and may no longer be so. If this lasts, open the console of another node.`));
+  show($("as-of"), shown.heardAt > 0 && `as of ${clock(shown.heardAt)}`);
+  show($("age"), shown.isStale && shown.heardAt > 0 && h("p.notice.bad", `What you see is ${shown.age} old, and may no longer be so. If this lasts, open the console of another node.`));
 }
 
 setInterval(drawAge, TICK_MS);

@@ -6,6 +6,7 @@ const PATIENCE_MS = 35_000;
 
 // The login is kept for this tab alone, and sent with every request, so any node behind a load balancer will do.
 export const login = {
+  /** @type {(user: string, password: string) => void} */
   save(user, password) {
     sessionStorage.login = btoa(String.fromCharCode(...new TextEncoder().encode(`${user}:${password}`)));
   },
@@ -77,12 +78,12 @@ export const api = async (request, body, options) => (await call(request, body, 
  */
 export async function follow(request, body, signal, report) {
   const last = await exchange(request, body, { signal, headers: { Accept: "application/x-ndjson" } }, async (response) => {
-    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+    const reader = (response.body ?? new ReadableStream()).pipeThrough(new TextDecoderStream()).getReader();
     for (let rest = ""; ;) {
       const { value, done } = await reader.read();
       if (done) throw new Error("The answer broke off.");
       const texts = (rest + value).split("\n");
-      rest = texts.pop();
+      rest = texts.pop() ?? "";
       for (const line of texts.slice(-2).map(parse)) {
         if (!line.progress) return line;
         report(line.progress);

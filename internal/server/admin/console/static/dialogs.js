@@ -14,7 +14,13 @@ function open(title, body, ...buttons) {
   if (!dialog.open) dialog.showModal();
 }
 
-/** Opens a dialog at once, and lets fill redraw it when the answer has come. */
+/**
+ * Opens a dialog at once, and lets fill redraw it when the answer has come.
+ * @template T
+ * @param {string} title
+ * @param {Promise<T>} request
+ * @param {(answer: T) => void} fill
+ */
 export async function openFor(title, request, fill) {
   open(title, [h("p.quiet", "Asking the cluster…")]);
   const mine = opened, current = () => dialog.open && opened === mine;
@@ -38,6 +44,10 @@ export async function command(request, body, question) {
  * A field is a paragraph's content, or {name, label} and any of: options, json, lines, mustBe and an input's own properties.
  * submit also gets {send, signal, report}. Closing the dialog aborts the signal, and with it what send, which is like api, has under way.
  * report shows progress.
+ * @param {string} title
+ * @param {any[]} fields
+ * @param {string} action
+ * @param {(values: any, tools: {send: typeof api, signal: AbortSignal, report: (...content: unknown[]) => void}) => unknown} submit
  */
 export function form(title, fields, action, submit) {
   const inputs = new Map(fields.filter((f) => f?.name).map((f) => [f, input(f)]));

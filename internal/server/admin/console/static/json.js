@@ -1,5 +1,8 @@
 // JSON without JavaScript's numbers, which round 1234567890123456789 and turn 1.0 into 1.
 
+/** @type {any} TypeScript does not know yet that JSON gives access to the text of numbers. */
+const json = JSON;
+
 /** JSON that is shown and sent as it was written. */
 export class Verbatim {
   /** @param {string} text valid JSON */
@@ -17,7 +20,7 @@ export class Verbatim {
 
   /** Only a number can be part of a larger value. */
   toJSON() {
-    return JSON.rawJSON(this.text);
+    return json.rawJSON(this.text);
   }
 }
 
@@ -26,8 +29,10 @@ export class Verbatim {
  * @param {string} text
  * @returns {any}
  */
-export const parse = (text) => JSON.parse(text, (_, value, { source }) =>
-  (typeof value === "number" && /^-?\d+(\.0)?$/.test(source) && source !== String(value) ? new Verbatim(source) : value));
+export const parse = (text) => json.parse(text, revive);
+
+/** @type {(key: string, value: unknown, context: {source: string}) => unknown} */
+const revive = (_, value, { source }) => (typeof value === "number" && /^-?\d+(\.0)?$/.test(source) && source !== String(value) ? new Verbatim(source) : value);
 
 /**
  * Writes the body of a request. The node then checks each Verbatim, and refuses what it cannot keep exactly.

@@ -28,7 +28,7 @@ export function moveBack(at, name) {
     } catch (error) {
       const done = `At least ${count(moved, "message")} went back, and the rest stay in ${name}.`;
       if (signal.aborted) return `Stopped. ${done}`;
-      throw Object.assign(error, { details: moved > 0 && [h("p", done)] });
+      throw Object.assign(/** @type {Error} */ (error), { details: moved > 0 && [h("p", done)] });
     }
   });
 }

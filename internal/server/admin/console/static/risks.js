@@ -1,35 +1,38 @@
 // The queues that are blocked, or short of live copies.
 
 import { api } from "./api.js";
-import { $, count, h, number, show, sum } from "./common.js";
+import { $, count, h, number, show } from "./common.js";
 import { blocker, queueLink } from "./dialogs.js";
 
 const NAMES_MAX = 5;
 const NODES_LISTED_MAX = 3; // Each list takes the metadata leader a pass over all queues.
 
-/** @typedef {{queues: object[], total: number}} Listed */
+/** @typedef {{queues: {vhost: string, name: string, state: string}[], total: number}} Listed */
 
 /** @type {any} */
 let status;
-/** @type {Map<string, Listed>} by node that is down, or under "" those that are short of copies for another reason */
+/** @type {Map<string, Listed | undefined>} by node that is down, or under "" those that are short of copies for another reason */
 let listed = new Map();
 
-const downNodes = () => status?.nodes.filter((n) => !n.live && n.desired + n.leaving > 0) ?? [];
+/** @type {() => {name: string, desired: number, leaving: number}[]} */
+const downNodes = () => status?.nodes.filter((/** @type {any} */ n) => !n.live && n.desired + n.leaving > 0) ?? [];
 
 /** Lists the queues that the latest status gives a reason to look for. */
 export async function refreshRisks() {
   if (!status) return;
   const down = downNodes().slice(0, NODES_LISTED_MAX).map((n) => n.name);
   const asked = down.length || (status.converged && status.health === "ok") ? down : [""];
-  const lists = await Promise.all(asked.map((node) => list(node).then((found) => [[node, found]], () => []))); // The status shows a failure.
-  listed = new Map(lists.flat());
+  const lists = await Promise.all(asked.map((node) => list(node).catch(() => undefined))); // The status shows a failure.
+  listed = new Map(asked.map((node, i) => [node, lists[i]]));
   draw();
 }
 
 /** @type {(node: string) => Promise<Listed>} A queue beside a dead node may be in any state, so this does not go by that. */
 async function list(node) {
-  if (node) return api(`GET v1/queues?${new URLSearchParams({ node, limit: NAMES_MAX })}`);
-  const queues = (await api("GET v1/queues?troubled=true&limit=200")).queues.filter((q) => q.state === "degraded");
+  if (node) return api(`GET v1/queues?${new URLSearchParams({ node, limit: String(NAMES_MAX) })}`);
+  /** @type {Listed} */
+  const troubled = await api("GET v1/queues?troubled=true&limit=200");
+  const queues = troubled.queues.filter((q) => q.state === "degraded");
   return { queues: queues.slice(0, NAMES_MAX), total: queues.length };
 }
 
@@ -50,7 +53,7 @@ function draw() {
   const down = downNodes(), risks = status.blockers.map(blocker);
   if (down.length) {
     risks.push(h("div.notice.busy",
-      h("h3", `${count(sum(down, (n) => n.desired + n.leaving), "copy is", "copies are")} on nodes that are down`),
+      h("h3", `${count(down.reduce((copies, n) => copies + n.desired + n.leaving, 0), "copy is", "copies are")} on nodes that are down`),
       h("p", "Their queues can bear fewer further failures."),
       down.slice(0, NODES_LISTED_MAX).map((n) => h("p.names.quiet", h("b", `${n.name}:`), names(listed.get(n.name)))),
       down.length > NODES_LISTED_MAX && h("p.quiet", `and ${count(down.length - NODES_LISTED_MAX, "other node")}`)));

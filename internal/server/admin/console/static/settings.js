@@ -28,7 +28,7 @@ export function editSetting(title, setting, fieldsOf, bodyOf = (values) => value
  * @param {string} [consequence]
  */
 export function deleteSetting(title, setting, action, consequence) {
-  const fieldsOf = (doc) => [setting.describe(doc), consequence];
+  const fieldsOf = (/** @type {unknown} */ doc) => [setting.describe(doc), consequence];
   change(title, setting, { fieldsOf, bodyOf: () => undefined, action, method: "DELETE", insist: `${action} it all the same` });
 }
 
@@ -41,14 +41,15 @@ function change(title, { path, describe }, { fieldsOf, bodyOf, action, method, i
   const read = async () => call(`GET ${path()}`);
   openFor(title, read(), ({ doc, etag }) => form(title, fieldsOf(doc), action, async (values, { send }) => {
     try {
-      await send(`${method} ${path()}`, bodyOf(values, doc), { headers: { "If-Match": etag } });
-    } catch (error) {
+      await send(`${method} ${path()}`, bodyOf(values, doc), { headers: { "If-Match": etag ?? "" } });
+    } catch (/** @type {any} */ error) {
       const now = error.status === 412 && (await read().catch(() => null));
-      const overrule = ({ target }) => {
+      if (!now) throw error;
+      const overrule = button("", insist, () => {
         etag = now.etag;
-        target.form.requestSubmit();
-      };
-      throw Object.assign(error, { details: now && [h("p", "It is now: ", describe(now.doc)), h("p", button("", insist, overrule))] });
+        overrule.form.requestSubmit();
+      });
+      throw Object.assign(error, { details: [h("p", "It is now: ", describe(now.doc)), h("p", overrule)] });
     }
   }));
 }

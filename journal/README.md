@@ -131,6 +131,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | fixed | |
 |---|---|
 | [backup-of-the-first-node-lacks-messages](bug-backup-of-the-first-node-lacks-messages.md) | A queue that was restored from "the backup of any node" lacked confirmed messages, and nothing said so |
+| [console-overwrites-settings](bug-console-overwrites-settings.md) | The console replaced users, permissions and policies without a word |
+| [console-changes-messages](bug-console-changes-messages.md) | The console rounded numbers and dropped properties, and moving dead letters back flagged other messages |
+| [console-shows-what-is-not-so](bug-console-shows-what-is-not-so.md) | The console stayed green on a frozen node, and drew lines across time that was not sampled |
 | [close-ok-drops-the-rest](bug-close-ok-drops-the-rest.md) | A close was answered with a clean close-ok after 10 s, and what still waited was dropped |
 | [auto-delete-queue-goes-too-soon](bug-auto-delete-queue-goes-too-soon.md) | A non-durable auto-delete queue was deleted after 20 s, before its node had been given up |
 | [close-charges-the-unwritten](bug-close-charges-the-unwritten.md) | A close or a consumer timeout counted an attempt for messages that were never written, and so could drop them |

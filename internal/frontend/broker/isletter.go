@@ -1,5 +1,7 @@
 package broker
 
+import "github.com/drover-mq/drover/internal/control/meta"
+
 // IsDeadLetter reports whether a message that Get has taken came to its queue by dying in another. Only such a one can move back.
 func (d *Delivery) IsDeadLetter() bool {
 	death, _ := d.lastDeath()
@@ -7,8 +9,8 @@ func (d *Delivery) IsDeadLetter() bool {
 }
 
 // IsDeadLetter is Delivery.IsDeadLetter for a message that was browsed in a queue. Any goroutine may call it.
-func IsDeadLetter(payload []byte, queue string) bool {
-	d := asDelivered(payload, 0)
-	d.gotFrom = queue
+func IsDeadLetter(q *meta.Queue, payload []byte) bool {
+	d := asDelivered(q, payload, 0)
+	d.gotFrom = q.Name
 	return d.IsDeadLetter()
 }

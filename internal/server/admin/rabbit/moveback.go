@@ -44,7 +44,7 @@ func (a *API) moveBack(r *http.Request) (any, error) {
 	m := letterMove{api: a, request: r, asked: req}
 	// A missing queue is refused here, where the answer still gets RabbitMQ's form.
 	err := a.onChannel(r, func(ch *ask.Channel) (err error) {
-		m.queue, err = readableQueue(r, ch)
+		m.queue, err = readableRecord(r, ch)
 		return err
 	})
 	if err != nil {
@@ -67,7 +67,7 @@ type letterMove struct {
 	api     *API
 	request *http.Request
 	asked   MoveBackRequest
-	queue   string
+	queue   *meta.Queue
 	// lettersAhead counts the first ready messages that are known to be dead letters.
 	lettersAhead int
 }
@@ -98,20 +98,20 @@ func (m *letterMove) run(ch *ask.Channel, report func(MovedBack)) error {
 		}
 		report(m.MovedBack)
 	}
-	return ch.SettleAll(m.queue, broker.Return)
+	return ch.SettleAll(m.queue.Name, broker.Return)
 }
 
 // next takes the next message that may be tried, or returns nil.
 func (m *letterMove) next(ch *ask.Channel, wanted int) (*broker.Delivery, error) {
-	if m.asked.PassOthers || m.queue == meta.QuarantineQueue { // No application consumes the quarantine.
-		return ch.Get(m.queue)
+	if m.asked.PassOthers || m.queue.Name == meta.QuarantineQueue { // No application consumes the quarantine.
+		return ch.Get(m.queue.Name)
 	}
 	if m.lettersAhead == 0 {
-		found, err := m.api.browse(m.request, m.queue, queuehost.BrowseQuery{Count: min(wanted, getMessagesMax)})
+		found, err := m.api.browse(m.request, m.queue.Name, queuehost.BrowseQuery{Count: min(wanted, getMessagesMax)})
 		if err != nil {
 			return nil, err
 		}
-		for m.lettersAhead < len(found.Messages) && broker.IsDeadLetter(found.Messages[m.lettersAhead].Payload, m.queue) {
+		for m.lettersAhead < len(found.Messages) && broker.IsDeadLetter(m.queue, found.Messages[m.lettersAhead].Payload) {
 			m.lettersAhead++
 		}
 		if m.lettersAhead == 0 {
@@ -120,7 +120,7 @@ func (m *letterMove) next(ch *ask.Channel, wanted int) (*broker.Delivery, error)
 		}
 	}
 	m.lettersAhead--
-	d, err := ch.Get(m.queue)
+	d, err := ch.Get(m.queue.Name)
 	if d != nil && !d.IsDeadLetter() { // A consumer has taken letters since the browse.
 		m.lettersAhead = 0
 	}

@@ -60,15 +60,7 @@ func (a *API) peek(r *http.Request) (any, error) {
 	return messages, err
 }
 
-// readableQueue returns the name of the path's queue, if the user may get its messages.
-func readableQueue(r *http.Request, ch *ask.Channel) (string, error) {
-	q, err := readableRecord(r, ch)
-	if err != nil {
-		return "", err
-	}
-	return q.Name, nil
-}
-
+// readableRecord returns the path's queue, if the user may get its messages.
 func readableRecord(r *http.Request, ch *ask.Channel) (*meta.Queue, error) {
 	if err := checkNotDelayed(r); err != nil {
 		return nil, err

@@ -71,9 +71,6 @@ func TestBlockedDrainSaysWhyAndFinishesUnaided(t *testing.T) {
 	c := admintest.New(t, 4, 2, 40)
 	c.SetDown(true, "n3", "n4")
 	sh := scripted(t, c, pass, pass, func() { c.Step(100) })
-	sh.run("moves pause").expect(0)
-	sh.run("drain --rack r4 --dry-run").expect(0, "Moves are paused, so it would wait")
-	sh.run("moves resume").expect(0)
 	sh.run("drain --rack r4 --dry-run").expect(0, "30 copies of 30 queues, 30 MiB", "would wait for", "nothing has changed")
 	sh.run("drain --rack r4 --timeout 200ms").expect(exitTimedOut, "10 of 10 copies left",
 		"Blocked: 10 queues: a majority of the copies is unreachable (n3, n4)", "q0001, q0002", "and 5 more", "Remedy: Bring back", "goes on")
@@ -173,4 +170,11 @@ func TestWrapKeepsRowsWithinTheTerminal(t *testing.T) {
 			t.Errorf("%q is too wide", row)
 		}
 	}
+}
+
+func TestADryRunSaysThatMovesArePaused(t *testing.T) {
+	sh := scripted(t, admintest.New(t, 4, 2, 4))
+	sh.run("drain n4 --dry-run").expect(0, "Nothing would block it")
+	sh.run("moves pause").expect(0)
+	sh.run("drain n4 --dry-run").expect(0, "Moves are paused, so it would wait")
 }

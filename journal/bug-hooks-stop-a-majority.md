@@ -28,3 +28,12 @@ The lease is one field of the node's record. A verdict treats a leaseholder as i
 ## Tests
 
 `sim`: `TestOneOfThreeNodesThatAskTogetherGetsAStopLease`, `TestAStopLeaseEnds` and `TestAStopLeaseOutlivesTheMetadatasLeader`. `deploy`: `TestPodsThatAreDeletedTogetherStopInTurn`.
+
+## Attack
+
+An independent check had three real nodes ask for their leases at once, 40 times. Exactly one got a yes each time. A lease outlived a kill of both other nodes, ended on time, ended with a restart, and made `roll` refuse.
+
+It found two ways to lose a lease. Both are fixed.
+
+- **A short lease replaced a long one.** After leases of 10 minutes and of 1 s for one node, a second node was told 3 s later that it may stop. A roll that deletes pods asks twice in this way. The longer one is now kept: `TestAShortStopLeaseDoesNotCutALongOneShort`.
+- **The tag `monitoring` could end anybody's lease,** with `lease=0s`. That now needs `administrator`: `TestWhoMayDoWhat`. If a roll with a lesser login fails, its lease runs out by itself.

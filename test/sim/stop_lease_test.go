@@ -76,3 +76,17 @@ func TestAStopLeaseOutlivesTheMetadatasLeader(t *testing.T) {
 		s.expect(len(s.askLease(time.Minute, former)) == 1, "the lease never ends")
 	})
 }
+
+// That happens when a roll's command deletes a pod, whose hook then asks too.
+func TestAShortStopLeaseDoesNotCutALongOneShort(t *testing.T) {
+	stage(t, 3, 3, 3, func(s scene) {
+		_, followers := s.copies()
+		holder, other := followers[0], followers[1]
+		s.expect(len(s.askLease(time.Minute, holder)) == 1, "the first node got no lease")
+		s.expect(len(s.askLease(time.Second, holder)) == 1, "the holder is refused when it asks again")
+		s.pass(50 * time.Second)
+		s.expect(!s.safeToStop(other, other), "it is safe to stop a second node")
+		s.pass(15 * time.Second)
+		s.expect(s.safeToStop(other, other), "the lease still holds")
+	})
+}

@@ -53,6 +53,16 @@ func (l *stopLeases) set(c meta.SetStopLease, asOf int, done func()) bool {
 	return true
 }
 
+// outlasting returns how long a new lease must last, if it is not to cut short one that these nodes have.
+func (l *stopLeases) outlasting(asked time.Duration, nodes []ident.Node) time.Duration {
+	for _, id := range nodes {
+		if n, _ := l.state.Node(id); n.StopLease > 0 {
+			asked = max(asked, l.ends[id]-l.loop.Now())
+		}
+	}
+	return asked
+}
+
 // expire ends the leases of nodes that have not stopped in time.
 func (l *stopLeases) expire() {
 	var over []ident.Node
@@ -90,7 +100,9 @@ func (a *answerer) answerStop(q asked) {
 				a.answer(q, verdict)
 				return
 			}
-			change.Lasts, verdict.Leased = *lease, *lease > 0
+			if verdict.Leased = *lease > 0; verdict.Leased {
+				change.Lasts = a.stopLeases.outlasting(*lease, change.Nodes)
+			}
 			if !a.stopLeases.set(change, asOf, func() { a.answer(q, verdict) }) {
 				a.proposer.barrier(func() { a.answerStop(q) })
 			}

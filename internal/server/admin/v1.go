@@ -293,6 +293,9 @@ func (s *server) safeToStop(r *http.Request) (any, error) {
 		if err != nil || lease < 0 || lease > meta.StopLeaseMax {
 			return nil, web.Errorf(http.StatusBadRequest, "lease must be a duration from 0s to %v, such as 90s", meta.StopLeaseMax)
 		}
+		if lease == 0 && auth.RoleOf(web.User(r).Tags) < auth.Administrator { // The lease may be another's.
+			return nil, web.Errorf(http.StatusForbidden, "only a user with the tag administrator may end a stop lease")
+		}
 		question.Lease = &lease
 	}
 	verdict, err := s.metadata.SafeToStop(r.Context(), question)

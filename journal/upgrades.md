@@ -40,4 +40,11 @@ Three things went wrong while the fixtures were made.
 - The reader expected a delay of 25 s to arrive wholly before one of a year, when both had ended during the outage. Once those messages were in cold files, the later ones began after 128 of the earlier.
   Only equal delays are promised their order, so the reader now checks each delay's messages by themselves. The broker was not changed.
 
+Two bugs were planted, to see that the tests can fail.
+
+| planted | result |
+|---|---|
+| New queues get a field of version 3 under version 2 | The scene with three nodes fails after 31 s: the metadata's hashes differ between the releases. |
+| Two kinds of a queue's entry swap their numbers, in the writer and the reader alike | The stopped archive delivers a delayed message twice, and the test fails. The killed archive does not notice. |
+
 On three busy cores each scene of the roll takes 40 to 60 s, and one opening of a fixture 9 to 14 s.

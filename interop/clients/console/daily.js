@@ -2,11 +2,11 @@
 
 const assert = require("node:assert/strict");
 const amqp = require("amqplib");
-const { admin, click, logIn, newTab, page, picture, play, row, see, submit, visit } = require("./browser.js");
+const { admin, click, dialog, logIn, newTab, page, picture, play, row, see, submit, visit } = require("./browser.js");
 
 const HOSTILE = `<img src=x onerror=alert(1)> a/b?c#d %2F é`;
 
-const firstQueueIs = (name) => page.locator("tbody tr:first-child a").filter({ hasText: name }).waitFor();
+const firstQueueIs = (name) => page.locator("#page tbody tr:first-child a").filter({ hasText: name }).waitFor();
 
 async function anAdministratorLetsATeamIn() {
   await page.goto(admin.origin);
@@ -15,6 +15,7 @@ async function anAdministratorLetsATeamIn() {
   await picture("login");
   await logIn(admin.username, decodeURIComponent(admin.password));
   await see("Nodes live");
+  await see("Published a second");
   await anUpgradeAwaitsFinalizing();
   await click("Pause moves");
   await see("Moves are paused");
@@ -80,6 +81,16 @@ async function theTeamDeclaresItsQueues() {
   await submit("Save", { Definition: '{"max-length": 5000}' });
   await see("5000");
   await picture("policies");
+  await click("Queues…");
+  await see("1–1 of 1", dialog());
+  await see("orders", dialog());
+  await picture("policy-queues");
+  await click("Close");
+  await visit("Exchanges");
+  await click("Bindings…", row("events"));
+  await see("order.#", dialog());
+  await picture("exchange-bindings");
+  await click("Close");
 }
 
 async function theTeamFindsAndMendsABacklog() {
@@ -127,6 +138,9 @@ async function theTeamFindsAndMendsABacklog() {
   await picture("queue");
 
   await visit("Connections");
+  await page.getByLabel("Search Connections").fill("nobody");
+  await see("Nothing matches");
+  await page.getByLabel("Search Connections").fill("der work");
   await row("order worker").waitFor();
   await picture("connections");
   await click("Close…", row("order worker"));

@@ -141,7 +141,11 @@ func (a *API) listConnections(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return listing(r, each(found, newConnection), func(c Connection) string { return c.Name })
+	search := r.URL.Query().Get("search")
+	matches := func(c Connection) bool {
+		return strings.Contains(c.Name, search) || strings.Contains(c.GivenName, search)
+	}
+	return listing(r, where(each(found, newConnection), matches), func(c Connection) string { return c.Name })
 }
 
 func (a *API) getConnection(r *http.Request) (any, error) {

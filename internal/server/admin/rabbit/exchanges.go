@@ -245,7 +245,7 @@ func (a *API) queueBindings(r *http.Request, d *meta.Definitions) (any, error) {
 func (a *API) bindings(sourcePart string, match func(*http.Request, meta.Binding) bool) web.Func {
 	return a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
 		found := filtered(a.eachBinding(r, d.VHosts, part(r, sourcePart)), func(b meta.Binding) bool { return match(r, b) })
-		return streamOf(converted(found, newBinding)), nil
+		return streaming(r, converted(found, newBinding), func(b Binding) string { return b.Destination })
 	})
 }
 

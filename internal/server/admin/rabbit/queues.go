@@ -175,8 +175,12 @@ func (a *API) listQueues(r *http.Request) (any, error) {
 	query := meta.QueueQuery{VHost: vhost, Search: p.text, Sort: queueSorts[field]}
 	query.Reverse = query.Sort != "" && !web.Flag(r, "sort_reverse")
 	sortedThere := field == "" || query.Sort != ""
-	if p.page == 0 || p.pattern != nil || !sortedThere {
-		return streaming(r, converted(a.EachQueue(r, meta.QueueQuery{VHost: vhost}), describe), func(q Queue) string { return q.Name })
+	own, operators := r.URL.Query().Get("policy"), r.URL.Query().Get("operator_policy")
+	if p.page == 0 || p.pattern != nil || !sortedThere || own != "" || operators != "" {
+		follows := func(q Queue) bool {
+			return (own == "" || q.Policy == own) && (operators == "" || q.OperatorPolicy == operators)
+		}
+		return streaming(r, filtered(converted(a.EachQueue(r, meta.QueueQuery{VHost: vhost}), describe), follows), func(q Queue) string { return q.Name })
 	}
 	query.Offset, query.Limit = p.offset(), p.size
 	list, err := a.Queues(r, query)

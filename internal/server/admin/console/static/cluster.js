@@ -3,7 +3,7 @@
 import { statusAge } from "./age.js";
 import { api } from "./api.js";
 import { $, count, duration, failure, figure, h, number, show, size, sum } from "./common.js";
-import { drawChart } from "./chart.js";
+import { drawChart, SAMPLES, trafficCharts } from "./chart.js";
 import { command } from "./dialogs.js";
 import { drawRacks } from "./racks.js";
 import { drawRisks, refreshRisks } from "./risks.js";
@@ -33,7 +33,13 @@ export async function refreshStatus() {
 
 export function clusterPage() {
   $("cluster").hidden = false;
-  return refreshRisks;
+  const charts = trafficCharts();
+  $("traffic").replaceChildren(charts.element);
+  const refreshTraffic = async () => {
+    const doc = await api(`GET api/overview?${SAMPLES}`).catch(() => ({})); // refreshStatus shows a failure.
+    charts.draw(doc.queue_totals ?? {}, doc.message_stats);
+  };
+  return () => Promise.all([refreshRisks(), refreshTraffic()]);
 }
 
 function draw(status) {

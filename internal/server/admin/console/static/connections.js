@@ -7,11 +7,11 @@ import { list, pagesOf, wrapped } from "./list.js";
 export function connectionsPage(parent) {
   const user = h("input", { type: "search", placeholder: "Only this user", ariaLabel: "Only this user", onchange: () => connections.rewind() });
   const connections = list({
-    title: "Connections", searchBy: "address", tools: [user, button("manage", "Close a user's…", () => closeAll(user.value))],
+    title: "Connections", searchBy: "client or address", tools: [user, button("manage", "Close a user's…", () => closeAll(user.value))],
     load: pagesOf(() => {
       if (user.value) return named`GET api/connections/username/${user.value}`;
       return inVHost() ? `GET api/vhosts${inVHost()}/connections` : "GET api/connections";
-    }),
+    }, {}, "search"),
     columns: [
       ["Connection", (c) => c.name, "name"],
       ["Client", (c) => wrapped(c.user_provided_name ?? h("span.quiet", c.client_properties?.product)), "user_provided_name"],

@@ -7,9 +7,9 @@ import { Verbatim } from "./json.js";
 const dialog = $("dialog");
 let opened = 0; // numbers the dialogs, so that a slow answer cannot fill a later one
 
-function open(title, body, ...buttons) {
+export function open(title, body, ...buttons) {
   opened++;
-  dialog.replaceChildren(h("h2", title), ...body.flat().filter(Boolean),
+  dialog.replaceChildren(...[title && h("h2", title), ...body.flat()].filter(Boolean),
     h("div.actions", h("button", { onclick: () => dialog.close() }, buttons.length ? "Cancel" : "Close"), buttons));
   if (!dialog.open) dialog.showModal();
 }

@@ -4,6 +4,7 @@ import { IF_NEW } from "./api.js";
 import { button, inVHost, named, pairs } from "./common.js";
 import { argumentsField, form, vhostField } from "./dialogs.js";
 import { list, listsPage, pagesOf, wrapped } from "./list.js";
+import { showBindingsOf } from "./related.js";
 
 export function exchangesPage(parent) {
   return listsPage(parent, list({
@@ -15,6 +16,7 @@ export function exchangesPage(parent) {
       ["Type", (x) => [x.type, x.internal && ", internal", x.auto_delete && ", auto-delete"]],
       ["Arguments", (x) => wrapped(pairs(x.arguments))],
       ["#", (x) => [
+        x.name && button("", "Bindings…", () => showBindingsOf(x)),
         x.name && !x.name.startsWith("amq.") && button("manage", "Delete…", () => remove(x)),
         button("manage", "Publish…", () => publish(x.vhost, x.name, "")),
       ]],

@@ -58,9 +58,9 @@ export function list({ title, searchBy = "name", sort = "", tools = [], columns,
   return { element: card(title, [search, ...tools, h("span.gap"), range, previous, next], rows), refresh, rewind: () => turnTo(0) };
 }
 
-/** Makes the load of a list under api/. */
-export const pagesOf = (request) => async ({ search, sort, descending, offset, limit }) => {
-  const query = new URLSearchParams({ name: search, sort, sort_reverse: descending, page: offset / limit + 1, page_size: limit });
+/** Makes the load of a list under api/. It passes the search as searchKey, and filters with every request. */
+export const pagesOf = (request, filters = {}, searchKey = "name") => async ({ search, sort, descending, offset, limit }) => {
+  const query = new URLSearchParams({ ...filters, [searchKey]: search, sort, sort_reverse: descending, page: offset / limit + 1, page_size: limit });
   const { items, filtered_count } = await api(`${request()}?${query}`);
   return { items, total: filtered_count };
 };

@@ -5,12 +5,13 @@ import { button, h, inVHost, named, pairs } from "./common.js";
 import { form, vhostField } from "./dialogs.js";
 import { Verbatim } from "./json.js";
 import { list, listsPage, pagesOf, wrapped } from "./list.js";
+import { showQueuesOf } from "./related.js";
 import { deleteSetting, editSetting } from "./settings.js";
 
 export function policiesPage(parent) {
   return listsPage(parent,
-    policyList("Policies", { noun: "policy", collection: "policies", may: "policy" }),
-    policyList("Operator policies", { noun: "operator policy", collection: "operator-policies", may: "admin" }));
+    policyList("Policies", { noun: "policy", collection: "policies", key: "policy", may: "policy" }),
+    policyList("Operator policies", { noun: "operator policy", collection: "operator-policies", key: "operator_policy", may: "admin" }));
 }
 
 function policyList(title, kind) {
@@ -25,6 +26,7 @@ function policyList(title, kind) {
       ["#Priority", (p) => String(p.priority)],
       ["Definition", (p) => wrapped(pairs(p.definition))],
       ["#", (p) => [
+        p["apply-to"] !== "exchanges" && button("", "Queues…", () => showQueuesOf(p, kind.key)),
         button(kind.may, "Edit…", () => editSetting(`Edit ${kind.noun} ${p.name}`, policy(kind, p), fields, body)),
         button(kind.may, "Delete…", () => deleteSetting(`Delete ${kind.noun} ${p.name}?`, policy(kind, p), "Delete", `It is in vhost ${p.vhost}.`)),
       ]],

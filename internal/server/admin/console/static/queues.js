@@ -6,7 +6,7 @@ import { SAMPLES, trafficCharts } from "./chart.js";
 import { argumentsField, form, members, vhostField } from "./dialogs.js";
 import { list, wrapped } from "./list.js";
 
-const queueAddress = ({ vhost, name }) => `#queue?${new URLSearchParams({ vhost, name })}`;
+export const queueAddress = ({ vhost, name }) => `#queue?${new URLSearchParams({ vhost, name })}`;
 
 const open = (q) => wrapped(h("a", { href: queueAddress(q) }, q.name));
 

@@ -130,8 +130,8 @@ var bugs = []bug{
 	{
 		name: "an ack counts when its client has gone",
 		file: "internal/frontend/broker/settle.go",
-		old:  "ch.ledger.settle(w.entry, undo)",
-		new:  "_ = undo; ch.ledger.settle(w.entry, w.outcome)",
+		old:  "ch.ledger.settlePostponed(w.entry, undo)",
+		new:  "_ = undo; ch.ledger.settlePostponed(w.entry, w.outcome)",
 		caughtBy: []catcher{
 			{"internal/frontend/broker", "TestJobsComeBackFreeOfChargeIfTheirWorkerGoesInAnOutage", `in: got \[\]`},
 		},

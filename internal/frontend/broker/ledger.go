@@ -173,6 +173,19 @@ func (l *ledger) settle(e entry, o queue.Outcome) {
 	e.delivery.Settle(o)
 }
 
+// postpone frees the prefetch of a delivery that take has given out, and whose settlement has to wait.
+func (l *ledger) postpone(e entry) {
+	if e.consumer != nil {
+		l.prefetched--
+	}
+	e.delivery.Postponed(true)
+}
+
+func (l *ledger) settlePostponed(e entry, o queue.Outcome) {
+	e.delivery.Postponed(false)
+	e.delivery.Settle(o)
+}
+
 // restore undoes take, for deliveries whose transaction was rolled back.
 func (l *ledger) restore(taken []settlement) {
 	l.tags = nil // It may have passed them over.

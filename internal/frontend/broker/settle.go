@@ -55,7 +55,7 @@ func (ch *Channel) settle(s settlement) {
 	case ch.closed.begun: // It is part of a commit that has outlasted its channel.
 		ch.ledger.settle(s.entry, queue.Return)
 	default:
-		s.delivery.Committing(true)
+		ch.ledger.postpone(s.entry)
 		if st.hold(s); s.outcome == queue.Reject {
 			st.lastReject = st.lastPublish
 		}
@@ -114,17 +114,13 @@ func (ch *Channel) reviewSettlements() {
 		return
 	}
 	for s, ok := st.pass(); ok; s, ok = st.pass() {
-		s.delivery.Committing(false)
-		ch.ledger.settle(s.entry, s.outcome)
+		ch.ledger.settlePostponed(s.entry, s.outcome)
 	}
 	if len(st.waiting) > 0 && st.isDoomed(len(st.waiting)-1) {
 		ch.failBlamelessly(errRefused)
 	}
 	switch {
 	case !ch.closed.begun:
-		if ch.err == nil {
-			ch.limiter.release()
-		}
 	case len(st.waiting) == 0 || st.isDoomed(0):
 		ch.endSettling()
 	case st.grace == nil && (len(st.closers) == 0 || ch.err != nil):
@@ -164,8 +160,7 @@ func (ch *Channel) endSettling() {
 		undo = ch.giveBack()
 	}
 	for _, w := range st.takeAll() {
-		w.delivery.Committing(false)
-		ch.ledger.settle(w.entry, undo)
+		ch.ledger.settlePostponed(w.entry, undo)
 	}
 	ch.releaseDeliveries()
 	for _, decided := range st.decided {

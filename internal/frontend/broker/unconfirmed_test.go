@@ -306,3 +306,84 @@ func TestAnAckThatWaitsAtAFenceRepeatsItsJobAndLosesNone(t *testing.T) {
 	r.world.RunFor(hangUpGrace)
 	r.wantQueue("in", "1*")
 }
+
+func numbered(count int) (bodies []string) {
+	for i := range count {
+		bodies = append(bodies, fmt.Sprint(i+1))
+	}
+	return bodies
+}
+
+func TestAWorkerGetsItsNextJobsWhileItsAcksWaitButOnlyOnePrefetchMore(t *testing.T) {
+	for _, isGlobal := range []bool{false, true} {
+		r := newRig(t)
+		w := newLaborer(r, 2, nil, nil, numbered(10)...)
+		if isGlobal {
+			w.qos(2, true)
+		}
+		resume := r.stall("out")
+		for tag, delivered := range []int{3, 4, 4, 4} {
+			w.finish("", uint64(tag+1))
+			r.settle()
+			wantStrings(t, "deliveries", bodies(w.deliveries), numbered(delivered)...)
+		}
+		resume()
+		r.settle()
+		wantStrings(t, "deliveries", bodies(w.deliveries), numbered(6)...)
+		w.wantUnacked(2)
+	}
+}
+
+func TestAWorkerNeverHoldsMoreThanItsPrefetchNorWaitsForAJob(t *testing.T) {
+	const jobs = 300
+	for _, prefetch := range []int{1, 2, 7} {
+		r := newRig(t)
+		w := newLaborer(r, prefetch, nil, nil, numbered(jobs)...)
+		random, resume := r.world.Rand(), func() {}
+		for settled := 0; settled < jobs; {
+			if held := len(w.deliveries) - settled; held > prefetch {
+				t.Fatalf("it holds %d of %d", held, prefetch)
+			} else if held == 0 {
+				if resume(); !r.world.RunUntil(50*time.Millisecond, func() bool { return len(w.deliveries) > settled }) {
+					t.Fatalf("with a prefetch of %d, job %d waits for company", prefetch, settled+1)
+				}
+				continue
+			}
+			switch random.IntN(8) {
+			case 0:
+				resume = r.stall("out")
+			case 1:
+				resume()
+			case 2:
+				r.world.RunFor(time.Duration(random.Int64N(int64(time.Second))))
+			case 3:
+				settled++
+				w.Settle(uint64(settled), false, Ack)
+			default:
+				settled++
+				w.finish("", uint64(settled))
+			}
+			r.world.RunFor(time.Duration(random.Int64N(int64(3 * time.Millisecond))))
+		}
+		resume()
+		r.settle()
+		w.wantUnacked(0)
+	}
+}
+
+func TestASlowWorkersLoansMakeNoEntriesOfTheirOwn(t *testing.T) {
+	r := newRig(t)
+	w, producer := newLaborer(r, 1, nil, nil), r.connect(0)
+	in := r.groups[r.record("in").Group]
+	before := len(in.log)
+	for tag := range uint64(50) {
+		producer.send("", "in", "job")
+		r.world.RunFor(100 * time.Millisecond)
+		w.finish("", tag+1)
+		r.world.RunFor(100 * time.Millisecond)
+	}
+	w.ok(w.failed)
+	if entries := len(in.log) - before; entries > 55 {
+		t.Errorf("50 jobs made %d entries", entries)
+	}
+}

@@ -186,7 +186,7 @@ func (l *leader) accept(k *link, req *protocol.Request, commands []byte) {
 type batch struct {
 	commands     []byte
 	count        uint64
-	urgent       bool // it has more than acks and credit
+	urgent       bool // it has more than acks, credit and prefetch counts
 	joins        bool // it has a command that must wait at the barrier
 	returns      bool // it may give messages back
 	resumes      bool // it has a Resume
@@ -194,6 +194,11 @@ type batch struct {
 	usesClaim    bool // it has a Purge or a Seal
 	messageBytes int64
 	claimWait    time.Duration // see claimantWait
+}
+
+// onlyGivesRoom reports whether a command matters only once a message is ready, and so can wait for company.
+func onlyGivesRoom(c *queue.Command) bool {
+	return c.Verb == queue.Credit || c.Verb == queue.Settle && c.Outcome == queue.Ack || c.Verb == queue.Throttle && c.N != queue.Paused
 }
 
 // scan checks a request's commands, and leaves out the first few.
@@ -207,7 +212,7 @@ func scan(commands []byte, count, known uint64) (b batch, ok bool) {
 		if c.Read(r); i >= known {
 			b.count++
 			b.format = max(b.format, c.Format())
-			b.urgent = b.urgent || c.Verb != queue.Credit && (c.Verb != queue.Settle || c.Outcome != queue.Ack)
+			b.urgent = b.urgent || !onlyGivesRoom(&c)
 			b.resumes = b.resumes || c.Verb == queue.Resume
 			if c.Verb.AddsMessage() {
 				b.messageBytes += messageBytes(&c)

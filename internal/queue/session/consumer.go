@@ -54,6 +54,8 @@ type consumption struct {
 	// settleCommands counts those that were submitted.
 	settleCommands uint64
 	settleNow      bool
+	// borrowers are the consumers whose loans are due for a review.
+	borrowers []*Consumer
 }
 
 // ConsumeOptions describe a consumer.
@@ -101,6 +103,7 @@ type Consumer struct {
 	// still the session's settleCommands.
 	heldAcks int
 	heldIn   uint64
+	loan     loan
 
 	// A Get has these in place of a Receiver.
 	got    func(*Delivery, int, error)
@@ -179,16 +182,30 @@ func (d Delivery) Settle(o queue.Outcome) {
 		c.heldIn, c.heldAcks = s.settleCommands, 0
 	}
 	c.heldAcks++
-	if o != queue.Ack || c.shortOfPrefetch() {
+	if o != queue.Ack {
 		s.hurrySettlements()
 	}
+	c.hurryIfShort()
 }
 
-// shortOfPrefetch reports whether acks are held back while the queue sees
-// more than half of the consumer's prefetch in use.
-func (c *Consumer) shortOfPrefetch() bool {
-	return c.options.Prefetch > 0 && c.heldAcks > 0 && c.heldIn == c.session.settleCommands &&
-		2*(len(c.unsettled)+c.heldAcks) > c.options.Prefetch
+// hurryIfShort tells the queue at once of the room that the consumer has, by acks or by a
+// loan, if the queue sees more than half of its prefetch in use.
+func (c *Consumer) hurryIfShort() {
+	if c.options.Prefetch <= 0 {
+		return
+	}
+	heldAcks := 0
+	if c.heldIn == c.session.settleCommands {
+		heldAcks = c.heldAcks
+	}
+	gain, inUse := heldAcks+c.loanMax()-c.loan.lent, len(c.unsettled)+heldAcks-c.loan.lent
+	if gain <= 0 || 2*inUse <= c.options.Prefetch {
+		return
+	}
+	if c.loanMax() != c.loan.lent {
+		c.reviewLoanSoon()
+	}
+	c.session.hurrySettlements()
 }
 
 func (s *session) addSettlement(number uint64, o queue.Outcome) {
@@ -212,6 +229,7 @@ func (s *session) hurrySettlements() {
 
 func (s *session) submitSettlements() {
 	s.settleNow = false
+	s.reviewLoans()
 	b := &s.settlements
 	if b.count == 0 {
 		return
@@ -418,9 +436,7 @@ func (c *Consumer) deliver(in *protocol.Delivery) {
 	}
 	c.unsettled[s.voided+in.Number] = queue.Cost(len(in.Payload))
 	s.unsettled++
-	if c.shortOfPrefetch() {
-		s.hurrySettlements()
-	}
+	c.hurryIfShort()
 	d := Delivery{
 		Payload: in.Payload, Redelivered: in.Redelivered, Attempts: int(in.Attempts),
 		consumer: c, number: s.voided + in.Number, cost: queue.Cost(len(in.Payload)), serial: in.Serial,

@@ -200,6 +200,8 @@ func (c *Consumer) allowance() uint64 {
 		return queue.Paused
 	case count == 0:
 		return 0
+	case c.void == 0:
+		return uint64(count + c.loan.lent)
 	}
 	return uint64(count - c.void)
 }

@@ -11,12 +11,13 @@ func (c *Consumer) SetPrefetch(count int, done func()) (sent bool) {
 	if c.stopped || c.session.closed {
 		return false
 	}
+	s := c.session
+	s.submitSettlements() // That may change the loan.
 	c.options.Prefetch = count
-	p := pending{Command: queue.Command{Verb: queue.Throttle, Consumer: c.id, N: c.allowance()}, lasting: true}
-	if done != nil {
-		p.done = func(queue.Result, error) { done() }
+	s.push(pending{Command: queue.Command{Verb: queue.Throttle, Consumer: c.id, N: c.allowance()}, lasting: true})
+	if done != nil { // By itself, a Throttle may wait for company at the leader.
+		s.ask(queue.Command{Verb: queue.Skip}, func(queue.Result, error) { done() })
 	}
-	c.session.submit(p)
 	return true
 }
 

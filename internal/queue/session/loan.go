@@ -1,0 +1,52 @@
+package session
+
+import "github.com/drover-mq/drover/internal/queue"
+
+// A settlement may have to wait at the gateway until earlier publishes are saved. If the consumer's next delivery
+// waited for it too, each job would take two commits in turn. So the session lends the consumer the prefetch that
+// those deliveries take, up to as much again as it has. Its client never holds more than it asked for.
+//
+// Invariant: at each command, the loan is at most the number of the consumer's deliveries that its client has settled
+// and the queue has not. So it shrinks ahead of a Settle. A steady worker's loan stays as it is, and needs no command.
+type loan struct {
+	postponed int // deliveries whose settlements wait
+	lent      int // as the queue has been told
+	isDue     bool
+}
+
+// Postponed says whether the client has settled the delivery, and that waits for publishes to be saved. Meanwhile
+// it does not time out, and makes room for another. The caller says false again before it settles the delivery.
+func (d Delivery) Postponed(is bool) {
+	d.Committing(is)
+	c := d.consumer
+	if is {
+		c.loan.postponed++
+		c.hurryIfShort()
+	} else if c.loan.postponed--; c.loan.lent > c.loan.postponed {
+		c.reviewLoanSoon()
+	}
+}
+
+// loanMax is what the consumer may borrow once the settlements that wait for company have been submitted.
+func (c *Consumer) loanMax() int { return max(min(c.loan.postponed, c.options.Prefetch), 0) }
+
+// reviewLoanSoon has the loan set to loanMax when the session next submits its settlements.
+func (c *Consumer) reviewLoanSoon() {
+	if !c.loan.isDue {
+		c.loan.isDue = true
+		c.session.borrowers = append(c.session.borrowers, c)
+	}
+}
+
+// reviewLoans precedes the Settle that is about to be submitted, if any.
+func (s *session) reviewLoans() {
+	for _, c := range s.borrowers {
+		before := c.allowance()
+		c.loan.lent, c.loan.isDue = c.loanMax(), false
+		if n := c.allowance(); n != before && !c.stopped && !s.closed {
+			s.push(pending{Command: queue.Command{Verb: queue.Throttle, Consumer: c.id, N: n}, lasting: true})
+		}
+	}
+	clear(s.borrowers)
+	s.borrowers = s.borrowers[:0]
+}

@@ -36,6 +36,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [one-loop](one-loop.md) | batching by turns, Raft without ticks, snapshots that are pulled; the last is overturned by [filling](../docs/internals/filling.md) |
 | [sessions](sessions.md) | why an election or a move is invisible to clients; its 1.25 s is overturned by [overload](overload.md) |
 | [delayed-acks](delayed-acks.md) | one entry a message, against eager acks and commit notices |
+| [acks-behind-publishes](acks-behind-publishes.md) | an ack waits until the publishes before it are saved; lending prefetch to hide that wait |
 | [promises-that-conflict](promises-that-conflict.md) | acks in a short cut or on a blocked connection, a dead subscriber's queue, and late expiry: which promise yields, and whether it must or we chose so |
 | [routing](routing.md), [routing-leases](routing-leases.md) | routing on knowledge that may be stale |
 | [import-hold](import-hold.md) | one hold on a vhost in place of an import's interim policies; overturns the fixes of most `bug-import-*` entries |

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+The postponement that is described here still lost jobs in an outage, and has been replaced by [one rule for all publishes](acks-behind-publishes.md).
+
 ## How it showed
 
 Found by an independent tester of clients. A worker took a job, published its result and acked, on one channel and without waiting for a confirm. At an orderly stop of its node, up to 138 jobs were

@@ -25,6 +25,8 @@ The argument covers only cuts that outlast the limits of 2 to 3 s. **For a cut o
 
 ## An ack behind a publish that waits
 
+**Both decisions below were reversed.** They lost jobs in ordinary outages, and the first was no impossibility, since channels that only consume can still empty a disk. [Acks now wait](acks-behind-publishes.md).
+
 A worker publishes a result and acks its job, on one channel and without a confirm. The ack should count only if the publish is taken.
 
 **On a blocked connection** the documents have always promised that acks go on, and that a full disk or `max-stored-bytes` takes no more. If the connection then ends, the ack has counted and the publish cannot be stored.

@@ -33,22 +33,6 @@ Each run but that of seed 54376 had 8 of a machine's 32 cores, which other work 
 | acc69e8 | 619144013 | 11 | 113 | none | none | The final code, on 18 cores, beside CI. It was started by a developer, and the check itself was unchanged. |
 | 0a47ee5 | 229833200 | 25, and 3 | 111 | P31 P94 | none | **The first with the default flags.** [See below.](#the-default-flags) It had six cores, which other tests shared. Two acts were cut short at 25 minutes, and broke nothing when they were played whole. |
 
-## The default flags
-
-Every run before `0a47ee5` gave each node an `--anchor-dir`, so it said nothing of a cluster that is started as the README shows. The default flags are now the check's default,
-and `--name-anchors` is a second run. No row, rule or act was changed. Each node finds its default directory by `CACHE_DIRECTORY`, as under systemd, so nodes do not share one.
-
-One act of 68 broke two rows. In `metadata-recovery`, four of nine nodes die for good, the metadata is recovered, and then the power fails before those four have been drained.
-
-| row | what the record shows |
-|---|---|
-| P94 | 27 of 31 queues confirmed nothing through any node for 60 s. The status said that their copies wait for the four dead nodes. |
-| P31 | 297 confirmed messages in those queues were not delivered before the act ended. The check counts them neither as kept nor as lost. |
-
-This is [the known wait after a blackout beside a dead node](bug-restored-machine-keeps-its-receipt.md#cost). As a control, the same act and seed were played with `--name-anchors`,
-and P94 held. `metadata-runbook`, in which the dead nodes are drained before the power fails, broke nothing with the defaults, and neither did any storm.
-So `make promises` fails until that wait is mended. The whole second run was not played this time.
-
 Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
 All 80 planted violations are caught in the record of seed 11893. So are the 12 that bear on the mended rules and on P96 to P100, in those of seeds 70727 and 210.
 
@@ -80,6 +64,22 @@ What the run at a1aa6af found. It was made once.
   That is the one exception that N5 allows, but `erased` does not apply it. The rule should excuse only copies that an operator gave up. The act ended at that wait, so the rest of its storm was not played.
 
 `HELD` speaks only of these acts. Other bugs are open, and have tests of their own. The planted violations were not tried on this record.
+
+### The default flags
+
+Every run before `0a47ee5` gave each node an `--anchor-dir`, so it said nothing of a cluster that is started as the README shows. The default flags are now the check's default,
+and `--name-anchors` is a second run. No row, rule or act was changed. Each node finds its default directory by `CACHE_DIRECTORY`, as under systemd, so nodes do not share one.
+
+One act of 68 broke two rows. In `metadata-recovery`, four of nine nodes die for good, the metadata is recovered, and then the power fails before those four have been drained.
+
+| row | what the record shows |
+|---|---|
+| P94 | 27 of 31 queues confirmed nothing through any node for 60 s. The status said that their copies wait for the four dead nodes. |
+| P31 | 297 confirmed messages in those queues were not delivered before the act ended. The check counts them neither as kept nor as lost. |
+
+This is [the known wait after a blackout beside a dead node](bug-restored-machine-keeps-its-receipt.md#cost). As a control, the same act and seed were played with `--name-anchors`,
+and P94 held. `metadata-runbook`, in which the dead nodes are drained before the power fails, broke nothing with the defaults, and neither did any storm.
+So `make promises` fails until that wait is mended. The whole second run was not played this time.
 
 ### Two runs on a starved machine
 

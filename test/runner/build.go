@@ -58,11 +58,12 @@ func build(ctx context.Context, jobs []*job, scratch string) (binaries, error) {
 		dir := filepath.Join(b.dir, fmt.Sprint(g.tags, "-", g.race, "-", g.number))
 		if _, ok := stepOf[g]; !ok {
 			stepOf[g] = len(steps)
-			steps = append(steps, []string{"go", "test", "-c", "-vet=off", "-tags=" + g.tags, fmt.Sprint("-race=", g.race), "-o", dir + "/"})
+			steps = append(steps, []string{"go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-tags=" + g.tags, fmt.Sprint("-race=", g.race), "-o", dir + "/"})
 		}
 		steps[stepOf[g]] = append(steps[stepOf[g]], "./"+j.pkg)
 		b.tests[j.target] = filepath.Join(dir, name.pkg+".test")
 	}
+	steps = append(steps, []string{"sync"}) // Otherwise the first jobs would wait in fsync while the binaries reach the disk.
 	for _, args := range steps {
 		cmd := exec.CommandContext(ctx, args[0], args[1:]...)
 		cmd.Env, cmd.Stdout, cmd.Stderr = b.env, os.Stdout, os.Stderr

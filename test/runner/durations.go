@@ -51,9 +51,9 @@ func (d durations) update(results []result) durations {
 			key := durationKey(r.job.suite, r.job.pkg, name)
 			delete(d, key)
 			if len(r.job.tests) == 1 {
-				d[key] = r.wall.Seconds() // This includes parallel subtests, which the test's own time does not.
-			} else if o := r.outcomes[name]; o != nil && o.seconds >= 2 {
-				d[key] = o.seconds
+				d[key] = r.wall.Seconds()
+			} else if seconds := r.work(name); seconds >= 2 {
+				d[key] = seconds
 			}
 		}
 	}

@@ -61,7 +61,7 @@ const (
 	wholeMachine = 1 << 20
 )
 
-// widths lists the tests that get more than the default. Each pattern is matched against "package Test", and the first match counts.
+// widths lists the tests that do not get the default. Each pattern is matched against "package Test", and the first match counts.
 var widths = []struct {
 	tests *regexp.Regexp
 	cores int
@@ -69,7 +69,9 @@ var widths = []struct {
 	// This one judges latency.
 	{regexp.MustCompile(`^interop TestEverydayRequestsWaitForNoDisk$`), wholeMachine},
 	// These run several clusters at once, or attack one.
-	{regexp.MustCompile(`^test/(blackbox TestQuickScenes|lab/chaos |lab/abuse |deploy |runbooks TestUpgrade)`), 4},
+	{regexp.MustCompile(`^test/(blackbox TestQuickScenes|lab/chaos |lab/abuse |deploy TestA(Pod|Rolling)|runbooks TestUpgrade)`), 4},
+	// These have a build tag, but use less than one core.
+	{regexp.MustCompile(`^interop Test(ClientsOwnSuite|ApplicationsOfCelery55|AStalePassword|RabbitMQ[A-Z]|HowFast|Salvaged|Provisioning)`), oneLane},
 }
 
 // width returns the cores for a test in a suite.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"maps"
+	"path"
 	"regexp"
 	"slices"
 	"strconv"
@@ -86,4 +87,18 @@ func (t transcript) failures() string {
 		}
 	}
 	return text.String()
+}
+
+// work returns the seconds that a test took. Its own figure leaves out subtests that ran in parallel.
+func (t transcript) work(name string) (seconds float64) {
+	if o := t.outcomes[name]; o != nil {
+		seconds = o.seconds
+	}
+	subtests := 0.0
+	for other := range t.outcomes {
+		if path.Dir(other) == name {
+			subtests += t.work(other)
+		}
+	}
+	return max(seconds, subtests)
 }

@@ -3,9 +3,12 @@
 package interop
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +16,8 @@ import (
 
 	amqp10 "github.com/Azure/go-amqp"
 	amqp "github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/test/lab/cluster"
 )
 
 // The tests declare their queues through RabbitMQ's first node, which then has them or leads them.
@@ -206,4 +211,57 @@ func TestRabbitMQ4MoveOutlivesASourceNode(t *testing.T) {
 func TestRabbitMQ4CutOver(t *testing.T) {
 	t.Parallel()
 	testCutOver(t, startRabbitMQ4(t, 3).side, startDrover(t))
+}
+
+// The proxy stops lying at the first consumer, which shows whether there was one.
+func TestRabbitMQ4EmptyClassicQueuesAreSummedUpAndNotProbed(t *testing.T) {
+	t.Parallel()
+	from, to := startRabbitMQ4(t, 1).side, startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	for i := range 200 {
+		old.queue(fmt.Sprint("q", i), table{"x-queue-type": "classic"})
+	}
+	proxy := &leaderless{lying: true}
+	startMover(t, proxy.before(t, from), to).finish(t, 0)
+	proxy.mu.Lock()
+	defer proxy.mu.Unlock()
+	wantEqual(t, "no queue had a consumer", proxy.lying, true)
+
+	old.send("", "q99", "waiting")
+	plan := startMover(t, from, to, "--dry-run", "--json=false")
+	<-plan.exited
+	lines := strings.Split(plan.out.String(), "\n")
+	if len(lines) > 70 || len(lines) < 50 || !strings.Contains(lines[1], "q99") || !strings.Contains(plan.out.String(), "150 more") {
+		t.Errorf("the dry run says:\n%s%s", &plan.out, &plan.log)
+	}
+}
+
+// Both brokers have the same certificate. The queue outlasts its expiry only if the renewals, over AMQP 1.0, use TLS too.
+func TestRabbitMQ4IsFollowedOverTLS(t *testing.T) {
+	t.Parallel()
+	target := startClusterWith(t, cluster.Config{Nodes: 1, TLS: true})
+	certificate := filepath.Join(target.Dir, "certificate.pem")
+	host, _, err := net.SplitHostPort(target.node(0).AMQPAddress())
+	must(t, err)
+	secure := fmt.Sprint(host, ":", freePort(t))
+	from := startRabbitMQ4(t, 1, "listeners.ssl.1 = "+secure, "loopback_users = none", "ssl_options.verify = verify_none", "ssl_options.fail_if_no_peer_cert = false",
+		"ssl_options.cacertfile = "+certificate, "ssl_options.certfile = "+certificate, "ssl_options.keyfile = "+certificate).side
+	old := dial(t, from.urls[0])
+	old.queue("q", table{"x-expires": int32(10_000)})
+	from.urls = []string{"amqps://guest:guest@" + secure}
+	m := startMover(t, from, side{api: apiOf(target.node(0))}, "--follow", "--ca-file", certificate)
+	time.Sleep(25 * time.Second)
+	old.send("", "q", "late")
+	eventually(t, "the message has left", func() bool { state, err := old.inspect("q"); must(t, err); return state.Messages == 0 })
+	must(t, m.Process.Signal(os.Interrupt))
+	m.finish(t, 0)
+
+	text, err := os.ReadFile(certificate)
+	must(t, err)
+	trust := &tls.Config{RootCAs: x509.NewCertPool()}
+	trust.RootCAs.AppendCertsFromPEM(text)
+	conn, err := amqp.DialTLS(target.node(0).AMQPURL(), trust)
+	must(t, err)
+	defer conn.Close()
+	client{t: t, conn: conn}.another().expect("q", "late")
 }

@@ -264,15 +264,23 @@ func (s stock) compare(d amqp.Delivery, queue string, n int, keepsExchange bool)
 	return nil
 }
 
-// TestMigrateBetweenDrovers needs only Go. TestMigrateWithRabbitMQ plays the same scenes with RabbitMQ at either end.
+// TestMigrateBetweenDrovers needs only Go. rabbitmq_test.go plays the same scenes with RabbitMQ at either end.
 func TestMigrateBetweenDrovers(t *testing.T) {
 	t.Parallel()
 	testMigrations(t, startDrover, startDrover)
 }
 
-func testMigrations(t *testing.T, source, target func(*testing.T) side) {
+func TestMigrateBetweenDroversUnderFaults(t *testing.T) {
+	t.Parallel()
+	testMigrationsUnderFaults(t, startDrover, startDrover)
+}
+
+func testMigrationsUnderFaults(t *testing.T, source, target func(*testing.T) side) {
 	t.Run("the mover and a target node die", func(t *testing.T) { testInterruptedMigration(t, source(t), target(t), moverDies, targetNodeDies) })
 	t.Run("a source node dies", func(t *testing.T) { testInterruptedMigration(t, source(t), target(t), sourceNodeDies) })
+}
+
+func testMigrations(t *testing.T, source, target func(*testing.T) side) {
 	t.Run("cut-over", func(t *testing.T) { testCutOver(t, source(t), target(t)) })
 	t.Run("obstacles", func(t *testing.T) { testMigrationObstacles(t, source(t), target(t)) })
 	t.Run("expiry and deletion", func(t *testing.T) { testMigrationSurprises(t, source(t), target(t)) })

@@ -26,11 +26,44 @@ func TestRabbitMQHasTheSamePriorities(t *testing.T) {
 	testMaxPriority(t, dial(t, rabbit.urls[0]), dial(t, rabbit.urls[0]))
 }
 
-func TestMigrateWithRabbitMQ(t *testing.T) {
+func TestMigrateFromRabbitMQUnderFaults(t *testing.T) {
 	t.Parallel()
-	t.Run("in", func(t *testing.T) { testMigrations(t, startRabbitMQ, startDrover) })
-	t.Run("out", func(t *testing.T) { testMigrations(t, startDrover, startRabbitMQ) })
-	t.Run("refusals, and the way back", func(t *testing.T) { testThereAndBack(t, startRabbitMQ(t), startDrover(t)) })
+	testMigrationsUnderFaults(t, startRabbitMQ, startDrover)
+}
+
+func TestMigrateFromRabbitMQ(t *testing.T) {
+	t.Parallel()
+	testMigrations(t, startRabbitMQ, startDrover)
+}
+
+func TestMigrateToRabbitMQUnderFaults(t *testing.T) {
+	t.Parallel()
+	testMigrationsUnderFaults(t, startDrover, startRabbitMQ)
+}
+
+func TestMigrateToRabbitMQ(t *testing.T) {
+	t.Parallel()
+	testMigrations(t, startDrover, startRabbitMQ)
+}
+
+func TestMigrateFromRabbitMQAndBack(t *testing.T) {
+	t.Parallel()
+	testThereAndBack(t, startRabbitMQ(t), startDrover(t))
+}
+
+// RabbitMQ 3 might ignore x-credit, and a single delivery would then drop a message.
+func TestRabbitMQ3IsNotFollowedIfAQueueCannotBeKept(t *testing.T) {
+	t.Parallel()
+	from, to := startRabbitMQ(t), startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	old.queue("brief", table{"x-expires": int32(600_000), "x-delivery-limit": int32(0)})
+	old.send("", "brief", "m")
+	plan := startMover(t, from, to, "--dry-run").finish(t, 3)
+	wantEqual(t, "the queue is named", strings.Contains(fmt.Sprint(plan.Obstacles), "/brief"), true)
+	startMover(t, from, to, "--follow").finish(t, 3)
+	wantEqual(t, "the queue at the target", to.api.try(t, "GET /api/queues/%2F/brief", "", nil), 404)
+	startMover(t, from, to).finish(t, 0)
+	dial(t, to.urls[0]).expect("brief", "m")
 }
 
 // The target has no room for the queue's second message, so the queue fails and waits. The witness has the same expiry, and is declared later.

@@ -105,6 +105,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [compatibility](compatibility.md) | what real clients found |
 | [everyday-requests](everyday-requests.md) | RPC, reads and prefetch beside RabbitMQ; overturns "a global prefetch applies to each consumer" and reply queues |
 | [clients-own-suites](clients-own-suites.md) | logins without a password; what other clients' tests found; a non-durable queue on a dead node |
+| [migrate-cut-over](migrate-cut-over.md) | why the last run of `migrate` takes 30 s for 12,000 empty queues, where it took 100 |
 | [migrate](migrate.md) | moving in from a live RabbitMQ with no state of its own; what a cancelled consumer and a crashed classic queue do |
 | [releases](releases.md) | reproducible files without a container engine; a version that needs no tag |
 | [rolling-restarts](rolling-restarts.md) | `drover roll`, and two ways in which a stop skipped its handovers |

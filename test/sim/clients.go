@@ -25,6 +25,7 @@ type message struct {
 type publisher struct {
 	c             *cluster
 	exchange, key string
+	user          string
 	header        amqp.Header
 	queues        []*queue
 	suits         func(*node) bool
@@ -48,7 +49,7 @@ func (p *publisher) connect() {
 		for _, q := range p.queues {
 			q.Channels = append(q.Channels, history.Channel{Node: k.node.name, Opened: c.Now()})
 		}
-		k.onPublished = p.answered
+		k.onPublished, k.user = p.answered, p.user
 		k.onEnd = func() {
 			if p.connection = nil; !p.stopped {
 				p.connect()

@@ -16,6 +16,8 @@ type connection struct {
 	conn    *broker.Conn
 	channel *broker.Channel
 	closed  bool
+	// user, if it is set at once, is who the connection logs in as. Otherwise it is trusted.
+	user string
 	// vanished says that the node has yet to learn that it is closed.
 	vanished bool
 	// toleratesNotFound is for a client whose queue another may delete.
@@ -46,7 +48,7 @@ func (c *cluster) connect(suits func(*node) bool, then func(*connection)) {
 	k := &connection{c: c, node: n, process: n.process}
 	n.connections = append(n.connections, k)
 	k.process.loop.Post(func() {
-		k.conn = k.process.Broker.ConnectTrusted("/")
+		k.conn = k.logIn()
 		k.channel = k.conn.OpenChannel(k)
 	})
 	then(k)

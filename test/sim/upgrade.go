@@ -22,6 +22,7 @@ var acrossUpgrade = []func(*cluster){
 	func(c *cluster) { c.prioritizeInVain("early") },
 	func(c *cluster) { c.rankedSingleActive("outranked") },
 	func(c *cluster) { c.deleteIfIdle("idle") },
+	func(c *cluster) { c.moveInto("narrow") },
 }
 
 // afterUpgrade has the workloads that begin once the new version is active. Add one for each feature that needs it.

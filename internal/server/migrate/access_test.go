@@ -113,7 +113,7 @@ func TestOnlyAQueueThatFoundNoConnectionLeftIsTriedAgain(t *testing.T) {
 func TestDroversFiguresAreBelievedOnlyOnceTheyFollowTheLastCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		counted := time.Now()
-		j := &Job{source: definitions{"product_name": []byte(`"Drover"`)}, queues: []*queue{{Account: Account{Name: "q"}}}}
+		j := &Job{fromProduct: product{isDrover: true}, queues: []*queue{{Account: Account{Name: "q"}}}}
 		j.From.API = func(_ context.Context, _, _ string, _, doc any) error {
 			if time.Since(counted) <= 5*time.Second {
 				return json.Unmarshal([]byte(`[{"name": "q", "messages": 0}]`), doc)

@@ -34,7 +34,7 @@ func isEmptyToItsConsumer(state amqp091.Queue) bool {
 func (w *worker) count(ctx context.Context, q *queue) (state amqp091.Queue, err error) {
 	lostProbes := 0
 	err = retry(ctx, func() error {
-		if state, err = w.from.inspect(ctx, q); err != nil || state.Consumers > 0 || state.Messages > 0 && !q.lostSource {
+		if state, err = w.from.inspect(ctx, q); err != nil || state.Consumers > 0 || (state.Messages > 0 || q.countsTruly) && !q.lostSource {
 			return err
 		}
 		in, err := w.subscribe(q, 1)

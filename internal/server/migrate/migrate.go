@@ -91,6 +91,8 @@ type queue struct {
 	window int
 	// dropsReturns says that its delivery limit is zero.
 	dropsReturns bool
+	// countsTruly says that it is a classic queue of RabbitMQ, which answers for itself or not at all, and so needs no probe.
+	countsTruly bool
 	// countsDeliveries says that the source writes its count of attempts into the headers of a delivery.
 	countsDeliveries bool
 	// killsRefused says that its overflow is reject-publish-dlx, at either broker.
@@ -294,9 +296,9 @@ func (j *Job) countTarget(ctx context.Context) error {
 }
 
 // moveAll begins with the queues that expire, and then the longest, which would otherwise decide the end alone.
-// A queue that is said to be empty has its turn too, unless a later pass will count it again.
+// A queue that is said to be empty has its turn too, unless that is sure or a later pass will count it again.
 func (j *Job) moveAll(ctx context.Context) error {
-	movable := slices.DeleteFunc(slices.Clone(j.queues), func(q *queue) bool { return q.Left == 0 && j.Follow || q.Consumers > 0 })
+	movable := slices.DeleteFunc(slices.Clone(j.queues), func(q *queue) bool { return q.Left == 0 && (j.Follow || q.countsTruly) || q.Consumers > 0 })
 	slices.SortStableFunc(movable, func(a, b *queue) int {
 		return cmp.Or(cmp.Compare(min(b.expiry, 1), min(a.expiry, 1)), cmp.Compare(b.Left, a.Left))
 	})

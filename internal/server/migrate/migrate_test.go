@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/internal/amqp"
 )
 
 // JSON shows each byte that is not UTF-8 as U+FFFD, which another queue may really have in its name.
@@ -72,5 +74,35 @@ func TestASourceWithAnUnfinishedImportIsRefused(t *testing.T) {
 	j.From, j.To = broker(`{"unfinished_import": [{"vhost": "v"}]}`), broker(`{}`)
 	if err := j.readDefinitions(t.Context()); err == nil || !strings.Contains(err.Error(), "vhost 'v' of the source has not finished") {
 		t.Errorf("the answer is %v", err)
+	}
+}
+
+// Such a node would take the mover's header for the publisher's, and make room for the message by dropping another.
+func TestADroverWhoseUpgradeIsNotFinalizedIsRefusedAsTheTarget(t *testing.T) {
+	answers := map[string]string{"/api/definitions": `{"product_name": "Drover"}`, "/api/queues": `[]`, "/v1/status?brief=true": `{"cluster_version": {"active": 2}}`}
+	j := new(Job)
+	j.From.API = func(_ context.Context, _, path string, _, doc any) error {
+		return json.Unmarshal([]byte(answers[path]), doc)
+	}
+	j.To.API = j.From.API
+	if err := j.readDefinitions(t.Context()); err == nil || !strings.Contains(err.Error(), "cluster version 2, and could drop") {
+		t.Errorf("the answer is %v", err)
+	}
+}
+
+func TestOnlyTheCountersThatTheSourceHasAddedAreRemoved(t *testing.T) {
+	for _, scene := range []struct {
+		headers, want amqp.Table
+		redelivered   bool
+	}{
+		{amqp.Table{"x-delivery-count": int64(2), "x-acquired-count": int64(3), "own": "kept"}, amqp.Table{"own": "kept"}, true},
+		{amqp.Table{"x-acquired-count": int64(3)}, nil, true},
+		{amqp.Table{"x-delivery-count": int64(0)}, nil, false},
+		{amqp.Table{"x-delivery-count": int64(7)}, amqp.Table{"x-delivery-count": int64(7)}, false},
+	} {
+		got := withoutCounters(amqp.Properties{Headers: scene.headers, AppID: "a"}.Encode(), scene.redelivered)
+		if want := (amqp.Properties{Headers: scene.want, AppID: "a"}).Encode(); string(got) != string(want) {
+			t.Errorf("%v became %q", scene.headers, got)
+		}
 	}
 }

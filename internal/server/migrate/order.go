@@ -7,7 +7,7 @@ import (
 
 // The mover takes a queue's messages in the order in which the source delivers them. A target that ranks them by
 // priority in another way would deliver them in another order. Drover can be told to keep the order (amqp.RanksFirst).
-// With any other target the mover stops at the first message that could change its place, unless the operator consents.
+// With RabbitMQ as the target the mover stops at the first message that could change its place, unless the operator consents.
 
 // ranking is how a queue orders messages by their priorities.
 type ranking int
@@ -76,7 +76,7 @@ func (j *Job) notePriorities(all []listed) {
 			differing = append(differing, l.path())
 		}
 	}
-	if j.toProduct.takesMoveField {
+	if j.toProduct.isDrover {
 		j.noteQueues(differing, "These queues will deliver strictly by priority, from 31 down to 0, which the source does not. "+
 			"Moved messages keep the source's order, and go before those that are published at the target")
 	} else {

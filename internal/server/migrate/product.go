@@ -10,8 +10,6 @@ type product struct {
 	isDrover bool
 	// major and minor are RabbitMQ's version.
 	major, minor int
-	// takesMoveField says that it is a Drover whose every node honours amqp.MoveField.
-	takesMoveField bool
 }
 
 // productOf reads a broker's export.

@@ -60,7 +60,7 @@ func (l listed) room(at product) *room {
 		}
 		return limit
 	}
-	r := &room{limit: load{least("max-length"), least("max-length-bytes")}, sentAt: time.Now(), refuses: at.takesMoveField, isQuorum: !at.isDrover && l.Type == "quorum"}
+	r := &room{limit: load{least("max-length"), least("max-length-bytes")}, sentAt: time.Now(), refuses: at.isDrover, isQuorum: !at.isDrover && l.Type == "quorum"}
 	drops := func(overflow any) bool { // RabbitMQ's quorum queues lack reject-publish-dlx.
 		return overflow != "reject-publish" && (overflow != "reject-publish-dlx" || r.isQuorum || r.refuses)
 	}

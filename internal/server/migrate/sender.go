@@ -123,7 +123,7 @@ func (s *sender) whyUnconfirmed() error {
 			return reason
 		}
 	default:
-		if s.queue.killsRefused && !s.job.toProduct.takesMoveField && !s.channel.IsClosed() {
+		if s.queue.killsRefused && !s.job.toProduct.isDrover && !s.channel.IsClosed() {
 			return errKilled
 		}
 	}
@@ -138,7 +138,7 @@ func (s *sender) address(m message, follows bool) (exchange, key string, h amqp.
 	}
 	sentDirectly := m.exchange == "" && m.key == q.Name && !h.HasField(routing.CC)
 	switch {
-	case s.job.toProduct.takesMoveField:
+	case s.job.toProduct.isDrover:
 		var flags amqp.MoveFlags
 		if follows {
 			flags |= amqp.FollowsLast
@@ -150,12 +150,10 @@ func (s *sender) address(m message, follows bool) (exchange, key string, h amqp.
 			flags |= amqp.HadNoTable
 		}
 		return "", q.Name, h.WithField(amqp.OriginField, origin).WithField(amqp.MoveField, int32(flags))
-	case sentDirectly && h.HasField(amqp.OriginField): // The target would believe it from the mover, whoever had set it.
+	case sentDirectly && h.HasField(amqp.OriginField): // Applications would believe it, whoever had set it.
 		return "", q.Name, h.WithoutField(amqp.OriginField)
 	case sentDirectly:
 		return "", q.Name, h
-	case s.fanout != "":
-		return s.fanout, m.key, h.WithField(amqp.OriginField, origin)
 	}
-	return "", q.Name, h.WithField(amqp.OriginField, origin)
+	return s.fanout, m.key, h.WithField(amqp.OriginField, origin)
 }

@@ -117,12 +117,15 @@ func (j *Job) readDefinitions(ctx context.Context) (err error) {
 	var status struct {
 		Version struct{ Active version.Number } `json:"cluster_version"`
 	}
-	err = list(ctx, j.To, http.MethodGet, "/v1/status?brief=true", nil, &status)
-	if j.toProduct.takesMoveField = status.Version.Active >= version.Third; err == nil {
-		j.carryConsumerTimeout(ctx)
-		j.refused, err = rabbit.Rehearse(existing, j.definitions, status.Version.Active)
-		j.importNotes = rabbit.RehearseDefaults(existing, j.definitions, status.Version.Active)
+	if err := list(ctx, j.To, http.MethodGet, "/v1/status?brief=true", nil, &status); err != nil {
+		return err
 	}
+	if status.Version.Active < version.Third { // Its nodes may not know amqp.MoveField.
+		return fmt.Errorf("the target has cluster version %d, and could drop or reorder what is moved. Upgrade it, and run `drover upgrade finalize` first", status.Version.Active)
+	}
+	j.carryConsumerTimeout(ctx)
+	j.importNotes = rabbit.RehearseDefaults(existing, j.definitions, status.Version.Active)
+	j.refused, err = rabbit.Rehearse(existing, j.definitions, status.Version.Active)
 	return err
 }
 
@@ -227,7 +230,7 @@ func (j *Job) readTargetsSettings(ctx context.Context) error {
 		l := atTarget[[2]string{q.VHost, q.Name}]
 		q.killsRefused, q.expiry = q.killsRefused || l.killsRefused(), l.expiry(q.expiry)
 		q.room, q.targetRanking = l.room(j.toProduct), j.toProduct.ranking(l)
-		q.guardsOrder = !j.toProduct.takesMoveField && !j.AllowReordering
+		q.guardsOrder = !j.toProduct.isDrover && !j.AllowReordering
 	}
 	return j.checkRenewalsFit() // More queues may expire at the target.
 }
@@ -287,6 +290,7 @@ func (j *Job) listQueues(context.Context) error {
 		q := &queue{Account: Account{VHost: l.VHost, Name: l.Name, Left: l.Messages, Skipped: j.reasonToSkip(l)}, window: j.Window}
 		q.killsRefused, q.expiry = l.killsRefused(), l.expiry(0)
 		q.lossesMax, q.sourceRanking = l.lossesMax(), j.fromProduct.ranking(l)
+		q.countsTruly = l.Type == "classic" && !j.fromProduct.isDrover
 		q.countsDeliveries = l.Type == "quorum" || j.fromProduct.isDrover
 		q.dropsReturns = slices.Contains(l.values("delivery-limit"), any(0.0))
 		if l.Type == "quorum" && q.expiry > 0 && q.Skipped == "" && !j.fromProduct.isDrover {

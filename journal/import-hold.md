@@ -40,6 +40,22 @@ Imports of one file share a hold, since several copies of an application often i
 Such an import is refused until the upgrade is finalized. The alternative was to keep both designs. The metadata keeps the old commands, since a node of the first release may send them during a roll.
 That release did not record whose exchange was unfinished. It made each with its first binding, so a file that has that binding counts as the repeat. Another file that happens to have it would open the exchange too.
 
+## Measurements
+
+One node on three cores of a busy machine, in turn with `4debcfc`, three runs each. The file has 100,000 queues, as many bindings, 100 exchanges and one policy for all queues. The noise is larger than any difference in the first row.
+
+| seconds | `4debcfc` | the hold |
+|---|---|---|
+| the first import, until it is answered | 28.7, 35.6, 42.5 | 28.9, 40.3, 38.5 |
+| a second file that lowers the policy's limit, until the cluster has converged | 28.0, 22.6, 24.6 | 15.7, 22.0, 16.8 |
+
+The second file changes each queue once, where it used to change each twice. It was answered with 503 after the usual 15 s in two old runs and one new run.
+
+On three real nodes, `4debcfc` was stopped with an interim policy and a partly bound exchange. After the upgrade and a repeat of the file, it had the file's policy alone and all 40,000 bindings.
+
+The simulator's `Imports` passed 400 seeds, with 8,121 imports that stopped. At first it also passed with the wait for the queues taken out: dead letters need several round trips, and lost no race against a queue's new settings.
+It now cuts off the target's copies as the hold begins, and checks the order in the committed entries. Without the wait, 9 of 60 seeds fail.
+
 ## What it costs
 
 - Health is `degraded` during any import of more than access, even a sound one.

@@ -14,7 +14,10 @@ import (
 
 // Imports is Run with operators who import files of definitions during the storm.
 func Imports(seed uint64, w io.Writer) Result {
-	return run(seed, w, func(c *cluster) { c.imported("imported") })
+	return run(seed, w, func(c *cluster) {
+		c.imported("imported")
+		c.await("the first import", 5*time.Minute, func() bool { return c.onMetadata != nil })
+	})
 }
 
 // imported has a queue whose backlog is shed by a file's policy, through a new exchange, into a queue whose old limit the file lifts.
@@ -50,7 +53,31 @@ func (c *cluster) imported(name string) {
 		for _, d := range []meta.Definitions{file, file, other} {
 			c.importUntilDone(d, func() {})
 		}
+		c.watchImport(source, q)
 	})
+}
+
+// watchImport cuts off most copies of the target as the file's hold begins, in half of the runs.
+// It requires that the source gets its limit only after the target has committed the lifting of its own.
+func (c *cluster) watchImport(source string, target *queue) {
+	strikes := c.oneIn(2)
+	c.onMetadata = func() {
+		record := c.recordOf(target)
+		if strikes && c.metadata.PoliciesAfterImport("/").Get(source, false) != nil {
+			strikes = false
+			c.After(0, func() {
+				if voters := c.voters(record.Group); !c.calm && len(voters) > 1 {
+					partitionOf(func(*cluster) []*node { return voters[1:] })(c)
+				}
+			})
+		}
+		if !c.metadata.Lookup(meta.Name{VHost: "/", Name: source}).Settings.MaxLength.Set {
+			return
+		}
+		if settings, _, _ := c.groups[record.Group].state.Settings(); settings.MaxLength.N == 0 {
+			c.failf("%s sheds its messages while %s still has its old limit", source, target.Name)
+		}
+	}
 }
 
 // importUntilDone imports a file through any node, a little later. It repeats the import until that has succeeded.

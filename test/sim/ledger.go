@@ -33,6 +33,8 @@ type ledger struct {
 	metadata *meta.State
 	// onEvent, if set, is told of each step in the life of a group.
 	onEvent func(g ident.Group, event string)
+	// onMetadata, if set, follows each entry of the metadata group.
+	onMetadata func()
 	// onReserves, if set, is told when a group gets reserves.
 	onReserves func(member.Config)
 	commits    int
@@ -206,6 +208,9 @@ func (w *watcher) committed(index uint64, data []byte) {
 	c.must(err)
 	for _, o := range outcomes {
 		c.tellChanges(o.Changes)
+	}
+	if c.onMetadata != nil {
+		c.onMetadata()
 	}
 }
 

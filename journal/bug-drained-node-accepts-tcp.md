@@ -20,3 +20,8 @@ The AMQP ports stop listening whenever the node turns clients away: drained, in 
 ## Test
 
 `interop`: `TestANodeThatTakesNoClientsRefusesTCP`.
+
+## Attack
+
+An independent check probed the plain port and the TLS port, each with and without a PROXY header, through 11 rounds of maintenance, a kill in maintenance and a drain. All four refused TCP within a second, and all four served again afterwards.
+While another program held the TLS port the plain one served, and the TLS port came back within a second of being freed. For a moment after `drover maintenance off` has returned, connections are still refused, so a script should wait for `/readyz`.

@@ -79,3 +79,13 @@ and the old quorum queue began to yield at the raise. The simulated upgrade has 
 
 Three tests read the header on an untyped queue without a limit. `TestPrefetchAndSettling` and interop's `testPrefetchAndRecover` now declare a quorum queue.
 The queues whose attempts `test/promises` judges now have a limit of a billion, or that check would pass without looking.
+
+## Attack
+
+An independent check made 27 queues on three real nodes of the first release: nine kinds of arguments, in vhosts with no default type, `classic` and `quorum`, each with a policy for either type.
+It compared their types, arguments and policies after a roll, after finalizing, after importing the old and the new export, and after restoring each into empty vhosts. None changed.
+All 270 redeclares, over AMQP and HTTP, passed. No message was dropped at 24 requeues, so an export of Drover's implies no limit of 20. An old quorum queue's consumer yielded, and the message that it gave back went to its successor first.
+
+One thing does change. An export does not say that an untyped queue is from before the upgrade, so such a queue loses `x-delivery-count` when it is restored from a file. No message is lost, and a delivery limit brings the header back.
+
+It then took out 18 parts of the change, one at a time. The tests caught 17. Nothing noticed if a queue that the metadata had forgotten came back showing its attempts, which `TestAQueueThatWasForgottenComesBackWithWhatItsTypeMeant` now does.

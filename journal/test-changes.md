@@ -713,3 +713,30 @@ It requires the rest to be ready after 0.5 s, and the same deliveries after 2.5 
 ## A queue that is taken back from an old copy
 
 `9545bae` deleted `TestAQueueThatIsTakenBackFromAnOldCopyIsRecoveredFromItsBest` without a record. It passes, and has been restored as it was. [Checked](test-verdicts.md).
+
+## Changes since v0.3.0
+
+An independent check read each of these diffs beside the test that it replaced. "Read" means that it did not take the fix out to see the test fail.
+
+| change | verdict |
+|---|---|
+| `TestAHangUpGivesBackAllButTheAcksThatWait` now expects the waiting ack to be undone | Meant, by [promise 7](acks-behind-publishes.md). The times are the same. Read. |
+| `TestAnAckDoesNotWaitLongForTheMetadata` was deleted | Meant: it required the ack to pass its publish. `TestAResultAndItsAckOutlastAnOutageOfAnyLength` requires the opposite in the same scene. Read. |
+| `TestBlockedPublisherCanStillAcknowledge` and `TestABlockedChannelBlocksItsOwnConnectionOnly` now require the ack behind a publish to wait | Meant, and stricter about order. But the first was the only guard that a worker can empty a full disk or vhost, and nothing took its place. On real nodes that worker then [stopped for good](acks-behind-publishes.md#attack). |
+| `TestARejectThatWaitsAtAHangUpReachesItsAutoDeleteQueue` publishes without confirms | As strict. Its publish has no route, and the old helper made it mandatory, which now needs a client to tell. Read. |
+| `TestAnAckWaitsForAPublishWhosePermissionHasYetToBeChecked` counts the acks that wait | As strict. The queue's contents are checked as before. Read. |
+| `TestPrefetchAndSettling` and `testPrefetchAndRecover` use a quorum queue | As strict. `TestWhichQueuesShowADeliveryCount` has the untyped queues, and fails if an old one loses the header. |
+| The `faithful` queues of `test/promises` have a delivery limit of a billion | As strict, and needed. The only other test that requires the header to be absent, `movesAreNoAttempts`, has a limit already, so none now passes without looking. Read. |
+| `TestAnImportIntoOneVHostLeavesOutTheOthersItems` expects the key `metadata` | As strict. Read. |
+| `TestAQueueIsNotBothUnusedAndEmptyWhileAClientHoldsItsMessage` and the delete in `sim` use the operator's delete | As strict for that delete. The client's has a new test with the meant behaviour. Read. |
+| `TestAnImportSkipsAQueueWithAMalformedGroupSize` uses -7 for 7, and `TestRefusedDeclarations` 0 for 2 | Meant. The sizes 2 and 7 moved to `TestAQueueGetsTheCopiesThatItAsksForOrAWarning`. Read. |
+| The controller's rig runs the supported versions, not version 0 | Sound. Read. |
+| The two tests of repeats at a queue's limit in `migrate` | Stricter. One is no longer expected to fail, and the other again consumes while the mover runs. Read. |
+| `TestTheMoverDoesNotWearOutAMessageThatItCannotRead` breaks the connection with a proxy | The same assertions, with another cause. Read. |
+| `TestRabbitMQKeepsAQuorumQueueThatExpiresWhileTheMoverRuns` expects 0 deliveries, not 1 | Stricter. Read. |
+| The import tests in [the table of the hold](import-hold.md#tests-replaced) | As strict, and mostly stricter: they judge real settings after every entry, on 1,600 seeds in place of 600. Two are reversed on purpose. The exact order of what an import makes is no longer pinned. The scenes of `fallback_test.go`, `order_test.go` and `rivals_test.go` were compared. Of the other four deleted files, only the names of the tests were. |
+| `TestDailyWork` and `TestLettersThatAMoveBackLeavesDoNotTimeOut` send `pass_others` | Meant. The assertions are the same. Read. |
+| `TestTheFirstVersionRefusesPrioritiesInItsOwnWords`, `expectOrderingRefused`, and two lines of `TestRaiseNeedsThePinOfEveryNode` were deleted | Meant, since cluster version 1 has gone. The pins are checked as before. Read. |
+| `TestUpgradeFromThePreviousRelease` was split in three | Stricter: the real release, more kinds of queue, and states compared on all nodes. It now skips if that release was not built. Read. |
+| The fixtures in `test/release` were rewritten | Wider: several nodes, a stop and a kill, letters and definitions. Only the list of checks was compared, not each assertion. |
+| `test/promises` gives nodes the default flags | Stricter. The former setting is still there, as `--name-anchors`. Read. |

@@ -106,3 +106,19 @@ func TestWhatAnUpgradeMeansForConsumers(t *testing.T) {
 		t.Error("only the older untyped queue must show attempts")
 	}
 }
+
+func TestAQueueThatWasForgottenComesBackWithWhatItsTypeMeant(t *testing.T) {
+	f := newFixture(t, 3)
+	before := f.Snapshot()
+	ledger := untyped("ledger")
+	ledger.Args = map[string]any{"x-queue-type": "quorum", "x-single-active-consumer": true}
+	forgotten := []*Queue{f.ok(untyped("plain")).Queue, f.ok(ledger).Queue}
+	f.State = must(Restore(before))
+	f.ok(Rewind{EraStart: 1 << 40})
+	for _, q := range forgotten {
+		f.ok(Readmit{Queue: q})
+	}
+	if f.Lookup(Name{"/", "plain"}).ShowsAttempts() || !f.Lookup(Name{"/", "ledger"}).Settings.ActiveYields {
+		t.Error("the untyped queue must still hide attempts, and the quorum queue's consumer must still yield")
+	}
+}

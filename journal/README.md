@@ -123,6 +123,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [dead-subscriber-stops-a-broadcast](bug-dead-subscriber-stops-a-broadcast.md) | A dead subscriber's auto-delete queue stops every publisher of its exchange for a minute |
 | [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
+| [workers-cannot-empty-what-is-full](bug-workers-cannot-empty-what-is-full.md) | A worker's acks wait for its results, and those wait for the room that the acks would free |
+| [dead-requester-stalls-its-responder](bug-dead-requester-stalls-its-responder.md) | A reply to a queue on a dead node holds up the responder's later acks |
 | [restart-forgets-loans](bug-restart-forgets-loans.md) | After a restart on full disks, vhosts that hoard borrow again, and leave the others less room |
 | [declares-use-up-one-full-disk](bug-declares-use-up-one-full-disk.md) | Declares can use up the last room of a single full node, and the metadata then cannot spare another voter |
 | [endless-methods-escape-a-timeout](bug-endless-methods-escape-a-timeout.md) | A client that sends methods without end escapes its consumer timeout |

@@ -130,15 +130,14 @@ type publish struct {
 	deadline time.Duration // for its leases
 	place    *place        // in the sequence, if it needs one
 
-	legs           int // queues that have yet to answer
-	chargedLegs    int // those of them that the brake counts
-	saved, failed  bool
-	givenUp        bool // for want of an answer, or of room
-	mayBeSaved     bool // by a queue that has been deleted since
-	hasFallback    bool
-	missedFallback bool
-	storedBytes    int64 // what it adds to a vhost that has a limit on that
-	reservedBytes  int64 // what it counts for there beyond that, if it may be dead-lettered
+	legs          int // queues that have yet to answer
+	chargedLegs   int // those of them that the brake counts
+	saved, failed bool
+	givenUp       bool // for want of an answer, or of room
+	mayBeSaved    bool // by a queue that has been deleted since
+	hasFallback   bool
+	storedBytes   int64 // what it adds to a vhost that has a limit on that
+	reservedBytes int64 // what it counts for there beyond that, if it may be dead-lettered
 }
 
 func (p *publish) giveUp() { p.failed, p.givenUp = true, true }
@@ -450,7 +449,7 @@ func (pb *publisher) Confirm(id uint64, err error) {
 	case p.hasFallback:
 		// The binding went with the queue, so the message may belong to an alternate
 		// exchange, or to another queue of a hash exchange. It is too late to send it there in order.
-		p.failed, p.missedFallback = true, true
+		p.failed = true
 	}
 	pb.legEnded(p)
 	pb.client.progressed()
@@ -477,7 +476,7 @@ func (pb *publisher) legEnded(p *publish) {
 
 func (pb *publisher) answer(p *publish) {
 	l, f := p.letter, unroutable
-	if p.givenUp || p.unconfirmed && p.missedFallback && !p.saved {
+	if p.givenUp {
 		f = givenUp
 	} else if p.failed {
 		f = unsaved

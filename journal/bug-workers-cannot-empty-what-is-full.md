@@ -1,0 +1,29 @@
+# Workers cannot empty a vhost or a disk that their jobs have filled.
+
+Status: open
+
+## How it showed
+
+An independent check let a producer fill the queue `jobs` until it was blocked. Then a worker without confirms published a result of two bytes for each job, and acked the job. Another client consumed the results.
+
+| three real nodes | v0.3.0 | with [promise 7](acks-behind-publishes.md) |
+|---|---|---|
+| `max-stored-bytes` of 4 MiB, 600 jobs of 10 kB | all done | one prefetch, and then nothing |
+| disks of 400 MB, default flags, 5,000 jobs of 100 kB | all done | one prefetch, and then nothing |
+
+Nothing is lost. But nothing ends the wait either, except an operator who raises the limit, adds space or takes jobs away.
+
+## Cause
+
+The result waits for room, the ack waits for the result, and only the ack frees room. In v0.3.0 the ack passed the result, which is how it lost jobs. A worker that waits for confirms has always stopped here.
+
+## Options
+
+Dead letters met the same cycle, and have an answer for each limit. Neither has been built for results.
+
+- **A vhost:** letters may take it past its limit, by a bounded amount. A channel could earn such room by the bytes of the deliveries that it holds. The gateway would then have to block channels, not connections. It needs a cap, since a client can give a delivery back.
+- **A disk:** a queue that holds under 1 MiB takes letters past the alarm. One that also has a consumer could take publishes. That needs no new message between nodes, but many such queues could use up the room that other vhosts borrow.
+
+## Test
+
+`broker`: `TestAWorkerEmptiesTheVHostThatItsJobsHaveFilled`, which is expected to fail. The case of the disks has no test yet.

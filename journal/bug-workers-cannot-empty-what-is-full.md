@@ -19,10 +19,18 @@ The result waits for room, the ack waits for the result, and only the ack frees 
 
 ## Options
 
-Dead letters met the same cycle, and have an answer for each limit. Neither has been built for results.
+Dead letters met the same cycle, and have an answer for each limit. Neither is in use for results.
 
 - **A vhost:** letters may take it past its limit, by a bounded amount. A channel could earn such room by the bytes of the deliveries that it holds. The gateway would then have to block channels, not connections. It needs a cap, since a client can give a delivery back.
 - **A disk:** a queue that holds under 1 MiB takes letters past the alarm. One that also has a consumer could take publishes. That needs no new message between nodes, but many such queues could use up the room that other vhosts borrow.
+
+The second was tried, as one condition in `leader.refusal`, ahead of the loan:
+
+    if stats := l.state.Stats(); stats.Consumers > 0 && stats.Bytes+int64(l.waitingBytes)+aheadBytes+bytes < lettersPastAlarmBytes {
+        return ""
+    }
+
+All 5,000 jobs were then done, in one run. It was not kept, since nobody has tested what it costs other vhosts. It also keeps `TestAWorkerLosesNoJobOnAFullDiskWhenItsNodeRestarts` from staging a blocked worker.
 
 ## Test
 

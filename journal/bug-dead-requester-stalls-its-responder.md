@@ -20,7 +20,10 @@ The reply is kept until its queue answers or is deleted, and [every later ack wa
 
 ## Options
 
-A publish for a temporary queue on a node that is down could count as one for a queue that has gone, as a direct reply does. But a non-durable queue comes back if its node restarts in time, and would then lack a result whose job was acked. That needs a decision about promise 7.
+A publish for a temporary queue on a node that is down could count as one for a queue that has gone, as a direct reply does. But a non-durable queue comes back if its node restarts in time, and would then lack a result whose job was acked. That would break promise 7, and so would a milder form, which keeps the reply
+and only lets the ack pass. A failure may cost time, and never a right answer, so both were turned down.
+
+The wait is long only because such a queue outlives its node for so long. Once a temporary queue ends with its node's lease, the reply is unroutable within seconds. That also ends the stall of a broadcast.
 
 ## Test
 

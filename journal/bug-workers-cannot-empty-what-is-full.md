@@ -32,6 +32,11 @@ The second was tried, as one condition in `leader.refusal`, ahead of the loan:
 
 All 5,000 jobs were then done, in one run. It was not kept, since nobody has tested what it costs other vhosts. It also keeps `TestAWorkerLosesNoJobOnAFullDiskWhenItsNodeRestarts` from staging a blocked worker.
 
+## Decision
+
+The wait stays for now. RabbitMQ blocks the same worker, and a channel that only consumes still empties the disk. Both options would add one more place that decides about room, and seven do already.
+The planned single ledger of room is where a result should be charged against the job that its ack will free.
+
 ## Test
 
 `broker`: `TestAWorkerEmptiesTheVHostThatItsJobsHaveFilled`, which is expected to fail. The case of the disks has no test yet.

@@ -45,7 +45,66 @@ The ping that fenced consumers use would prove more, but takes at least 25 ms.
 
 ## What it costs
 
-To be measured.
+With the rule alone, a job takes two commits in turn: the result's, and then the ack's, which makes room for the next job. Before, the two ran side by side.
+
+The promise concerns only the ack, so the next job need not wait. While an ack waits, the session **lends** its consumer one more of prefetch, up to as much again as it has (`session/loan.go`).
+The client never holds more than it asked for. The loan is the existing command `Throttle`. A steady worker's loan does not change, since each ack goes to the queue as the next one begins to wait.
+An ack that has passed goes at once if that gives a short consumer room. Otherwise it waits for company like any other, and nothing waits for it.
+
+**On simulated time,** in jobs a second. Three nodes with links of up to 0.5 ms and disks of up to 1 ms, a backlog, and a worker that takes no time. Seeds 0, 1 and 2, with the rule or the loan taken out by an overlay:
+
+| | prefetch 1 | prefetch 100 |
+|---|---|---|
+| acks do not wait | 540, 542, 540 | 25,599, 26,420, 27,774 |
+| the rule alone | 299, 301, 298 | 20,877, 20,209, 20,681 |
+| **the rule and the loan** | **506, 504, 494** | **26,429, 25,727, 24,821** |
+
+So the rule alone costs 45% and 22%, and with the loan 7% and 3%. What is left is probably that a job waits for the slower of two commits.
+
+**On real processes,** three nodes and the worker on three cores, the builds in turn. Other work kept the machine's load at 70 to 115 and shared its disk, so runs of one build differ by a factor of up to three.
+
+    go test ./interop -run XXX -bench 'Worker/prefetch=1$' -benchtime 2000x -worker.binary BUILD
+    go test ./interop -run XXX -bench 'Worker/prefetch=100' -benchtime 50000x -worker.binary BUILD
+
+| series | build | prefetch 1 | prefetch 100 |
+|---|---|---|---|
+| 1, with 3,000 and 100,000 jobs | `4debcfc` | 233, 407, 216 | 11,482, 9,294, 7,517 |
+| | the rule alone | 170, 225, 142 | 6,207, 6,909, 5,987 |
+| 2 | `4debcfc` | 492, 287, 454 | 13,305, 8,733, 10,338 |
+| | the rule alone | 280, 101, 201 | 8,138, 5,853, 4,742 |
+| | the rule and the loan | 385, 407, 266 | 9,434, 11,275, 5,300 |
+| 3 | `4debcfc` | 133, 328, 447, 374, 364 | 7,121, 5,397, 9,203, 12,336, 13,650 |
+| | the rule and the loan | 216, 214, 403, 362, 404 | 8,505, 10,179, 11,533, 12,066, 12,724 |
+
+The rule alone was slower in all twelve pairs. With the loan, the medians of eight runs are 373 against 369 at prefetch 1, and 10,727 against 9,771 at 100. That difference is within the noise, which could hide a cost of 20%.
+
+A `Throttle` used to make an entry at once, so a slow worker's loans would have added two entries to each job. The leader now lets it wait for company, like an ack, unless a message is ready. A caller that waits for its answer sends a `Skip` behind it.
+An older leader still logs it at once, and an older gateway may get its answer 500 ms late. Neither changes what is logged or applied.
+
+**Not built:** to subscribe with twice the prefetch, and keep the surplus at the gateway. It needs no command, but a busy worker with a prefetch of 1 would keep a job from an idle one.
+
+## What went wrong
+
+The first loan sent its `Throttle` ahead of the next `Settle`, whether it grew or shrank. If a worker requeued one job and acked another in the same turn, a later job took the room before the requeued one was back.
+Seed 7102547 of `TestWorkers` found that, one of 3,000. A loan now grows only behind the `Settle` (`TestALoanDoesNotLetALaterJobPassOneThatWasRequeued`).
+
+We had expected that a waiting ack should be sent the moment it passes. With the loan that would only add a second entry to each job.
+
+## How it is checked
+
+The independent check's three scenes now lose 0 of 550, 0 of 300 and 0 of 500, and the worker sees no error in the first two. `test/sim/workers_test.go` has each of them, and a crash of the worker's node.
+With the rule taken out, 10 of the first 60 seeds of `TestWorkers` lose a job. `test/planted` keeps that bug and two more.
+
+These tests held the old behaviour:
+
+| test | now |
+|---|---|
+| `gateway`: `TestBlockedPublisherCanStillAcknowledge` | `TestOnABlockedConnectionOnlyTheAcksBehindAPublishWait` and `TestABlockedConnectionThatEndsDropsTheAcksBehindItsPublishes` |
+| `gateway`: `TestABlockedChannelBlocksItsOwnConnectionOnly` | The ack behind the publish must wait for the unblock. One before it, and one on another channel, must not. |
+| `broker`: `TestAnAckDoesNotWaitLongForTheMetadata` | `TestAResultAndItsAckOutlastAnOutageOfAnyLength` and `TestOnlyTheAcksBehindAStalledPublishWait` |
+| `broker`: `TestAHangUpGivesBackAllButTheAcksThatWait` | The ack counted after 2 s. Its job must now come again, flagged and first. |
+| `broker`: `TestARejectThatWaitsAtAHangUpReachesItsAutoDeleteQueue` | Its publish is no longer mandatory, since a return that nobody reads now undoes the reject. |
+| `broker`: `TestAnAckWaitsForAPublishWhosePermissionHasYetToBeChecked` | Exactly the ack behind a refused publish must still be held. What the queue must have is unchanged. |
 
 ## Attack
 

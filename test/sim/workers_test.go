@@ -10,6 +10,9 @@ import (
 
 func TestWorkers(t *testing.T) { runChosenSeeds(t, Workers) }
 
+// journal/acks-behind-publishes.md explains this seed.
+func TestWorkersSeedThatOnceFailed(t *testing.T) { runSeeds(t, Workers, []uint64{7102547}) }
+
 const sceneJobs = 200
 
 // work starts a worker on a backlog of jobs in the scene's queue, and returns once it is well under way.

@@ -387,3 +387,14 @@ func TestASlowWorkersLoansMakeNoEntriesOfTheirOwn(t *testing.T) {
 		t.Errorf("50 jobs made %d entries", entries)
 	}
 }
+
+func TestALoanDoesNotLetALaterJobPassOneThatWasRequeued(t *testing.T) {
+	r := newRig(t)
+	w := newLaborer(r, 2, nil, nil, numbered(4)...)
+	r.nodes[1].loop.Post(func() {
+		w.Settle(1, false, Requeue)
+		w.finish("", 2)
+	})
+	r.settle()
+	wantStrings(t, "deliveries", bodies(w.deliveries), "1", "2", "1*", "3")
+}

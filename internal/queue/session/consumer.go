@@ -229,15 +229,14 @@ func (s *session) hurrySettlements() {
 
 func (s *session) submitSettlements() {
 	s.settleNow = false
-	s.reviewLoans()
-	b := &s.settlements
-	if b.count == 0 {
-		return
+	s.shrinkLoans()
+	if b := &s.settlements; b.count > 0 {
+		s.client.stats.Unanswered--
+		s.push(pending{Command: queue.Command{Verb: queue.Settle, Outcome: b.outcome, Data: b.data}, lasting: true})
+		b.data, b.last, b.count = nil, 0, 0
+		s.settleCommands++
 	}
-	s.client.stats.Unanswered--
-	s.push(pending{Command: queue.Command{Verb: queue.Settle, Outcome: b.outcome, Data: b.data}, lasting: true})
-	b.data, b.last, b.count = nil, 0, 0
-	s.settleCommands++
+	s.growLoans()
 }
 
 // Cancel stops deliveries at once. Those already made can still be settled.

@@ -7,7 +7,8 @@ import "github.com/drover-mq/drover/internal/queue"
 // those deliveries take, up to as much again as it has. Its client never holds more than it asked for.
 //
 // Invariant: at each command, the loan is at most the number of the consumer's deliveries that its client has settled
-// and the queue has not. So it shrinks ahead of a Settle. A steady worker's loan stays as it is, and needs no command.
+// and the queue has not. So it shrinks ahead of a Settle. It grows only behind one, or a later message could pass one that is
+// being requeued. A steady worker's loan stays as it is, and needs no command.
 type loan struct {
 	postponed int // deliveries whose settlements wait
 	lent      int // as the queue has been told
@@ -38,15 +39,27 @@ func (c *Consumer) reviewLoanSoon() {
 	}
 }
 
-// reviewLoans precedes the Settle that is about to be submitted, if any.
-func (s *session) reviewLoans() {
+// shrinkLoans precedes the Settle that is about to be submitted, if any.
+func (s *session) shrinkLoans() {
 	for _, c := range s.borrowers {
-		before := c.allowance()
-		c.loan.lent, c.loan.isDue = c.loanMax(), false
-		if n := c.allowance(); n != before && !c.stopped && !s.closed {
-			s.push(pending{Command: queue.Command{Verb: queue.Throttle, Consumer: c.id, N: n}, lasting: true})
-		}
+		c.lend(min(c.loan.lent, c.loanMax()))
+	}
+}
+
+// growLoans follows it.
+func (s *session) growLoans() {
+	for _, c := range s.borrowers {
+		c.lend(c.loanMax())
+		c.loan.isDue = false
 	}
 	clear(s.borrowers)
 	s.borrowers = s.borrowers[:0]
+}
+
+func (c *Consumer) lend(count int) {
+	before := c.allowance()
+	c.loan.lent = count
+	if n := c.allowance(); n != before && !c.stopped && !c.session.closed {
+		c.session.push(pending{Command: queue.Command{Verb: queue.Throttle, Consumer: c.id, N: n}, lasting: true})
+	}
 }

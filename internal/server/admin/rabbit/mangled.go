@@ -40,6 +40,23 @@ func mapValues(v any, change func(any) any) any {
 	return change(v)
 }
 
+// hasValue reports whether a table has a value that matches, at any depth.
+func hasValue(args amqp.Table, matches func(any) bool) (found bool) {
+	mapValues(args, func(v any) any {
+		found = found || matches(v)
+		return v
+	})
+	return found
+}
+
+func isVoid(v any) bool { return v == nil }
+
+// isWholeFloat matches a number such as 2.0, which many JSON libraries turn into the integer 2.
+func isWholeFloat(v any) bool {
+	f, isFloat := v.(float64)
+	return isFloat && f == math.Trunc(f)
+}
+
 // spelledOut returns a binding's arguments with words for the values that JSON would change.
 func spelledOut(args amqp.Table) amqp.Table {
 	return mapValues(args, func(v any) any {
@@ -88,7 +105,8 @@ func newExportedBinding(b meta.Binding) exportedBinding {
 		return doc
 	}
 	wire, read := wireOf(b.Args), throughJSON(doc.Arguments)
-	if unspelled := mapValues(read, new(importer).unmangled).(amqp.Table); !bytes.Equal(wire, wireOf(read)) || !bytes.Equal(wire, wireOf(unspelled)) {
+	unspelled := mapValues(read, new(importer).unmangled).(amqp.Table)
+	if hasValue(b.Args, isWholeFloat) || !bytes.Equal(wire, wireOf(read)) || !bytes.Equal(wire, wireOf(unspelled)) {
 		doc.Wire = wire
 	}
 	return doc
@@ -115,13 +133,8 @@ func ExactBindings(sections map[string]json.RawMessage) map[int]Binding {
 		if json.Unmarshal(raw, &b) != nil {
 			continue
 		}
-		exact, isFragile := in.argumentsOf(b), false
-		mapValues(exact, func(v any) any {
-			f, isFloat := v.(float64)
-			isFragile = isFragile || v == nil || isFloat && f == math.Trunc(f) // Many JSON libraries turn 2.0 into 2.
-			return v
-		})
-		if isFragile || b.RawKey != nil || !bytes.Equal(wireOf(exact), wireOf(b.Arguments)) {
+		exact := in.argumentsOf(b)
+		if hasValue(exact, isVoid) || hasValue(exact, isWholeFloat) || b.RawKey != nil || !bytes.Equal(wireOf(exact), wireOf(b.Arguments)) {
 			b.Arguments = exact
 			found[i] = b.exact()
 		}

@@ -83,6 +83,12 @@ func ExportHash(stored string) (algorithm, passwordHash string) {
 	return bcryptAlgorithm, base64.StdEncoding.EncodeToString([]byte(stored))
 }
 
+// IsHashOf reports whether an exported hash is that of a password. It is for tools: a login goes through a Verifier.
+func IsHashOf(algorithm, passwordHash, password string) bool {
+	stored, err := ImportHash(algorithm, passwordHash)
+	return err == nil && matches(stored, password)
+}
+
 // costly reports whether a stored hash is one of bcrypt.
 func costly(stored string) bool { return stored != "" && !strings.Contains(stored, ":") }
 

@@ -80,7 +80,8 @@ func (tr *tracker) laggards(cmd meta.Command) (records []*meta.Queue) {
 		name(c.VHost, c.Name)
 	case meta.CommitImport:
 		return tr.laggardsIn(func(vhost string) bool {
-			return tr.state.Hold(vhost).SetsPolicies() && slices.Contains(c.VHosts, vhost)
+			_, setsDefaults := c.Defaults[vhost]
+			return (setsDefaults || tr.state.Hold(vhost).SetsPolicies()) && slices.Contains(c.VHosts, vhost)
 		})
 	case meta.Import:
 		whole = defaultedVHosts(c.Definitions.VHostLabels...)

@@ -82,7 +82,9 @@ type CommitImport struct {
 	VHosts  []string
 	Ticket  uint64
 	Without []PolicyName
-	By      string
+	// Defaults has the file's defaults for those of the VHosts that get any. A delivery limit among them may rely on a policy's dead-letter exchange.
+	Defaults map[string]policy.Defaults `cbor:",omitempty"`
+	By       string
 }
 
 // PolicyName identifies a policy.
@@ -207,6 +209,11 @@ func (c CommitImport) apply(s *State) (Result, *Error) {
 		isLeftOut[p] = true
 	}
 	for _, vhost := range c.VHosts {
+		if label := s.labels.LabelOf(vhost); s.vhosts[vhost] != nil && !c.Defaults[vhost].Or(label.Defaults).Equal(label.Defaults) {
+			s.reopen(vhost)
+			label.Defaults = c.Defaults[vhost]
+			_, _ = LabelVHost{label, c.By}.apply(s) // The importer sends only valid ones here.
+		}
 		h := s.Holds[vhost]
 		if h.Phase != Building {
 			continue

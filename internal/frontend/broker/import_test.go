@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -73,4 +74,35 @@ func TestNothingIsConfirmedIntoAPartlyBoundExchangeByWayOfAnother(t *testing.T) 
 	tx.do(tx.TxSelect)
 	tx.send("amq.fanout", "", "too soon")
 	wantRefusal(t, tx.try(tx.TxCommit), "404 import")
+}
+
+// The policy that gives "inner" an alternate is still staged, and the new binding keeps messages from the alternate of "front".
+func TestAMessageThatANewBindingKeepsFromAnAlternateIsNotConfirmed(t *testing.T) {
+	for _, innerExists := range []bool{false, true} {
+		r := newRig(t)
+		a, tx := r.connect(1), r.connect(0)
+		a.ok(a.exchange(ExchangeDeclare{Name: "front", Type: "fanout", Durable: true, Args: amqp.Table{"alternate-exchange": "amq.fanout"}}))
+		if innerExists {
+			a.ok(a.exchange(ExchangeDeclare{Name: "inner", Type: "direct", Durable: true}))
+		}
+		a.durable("q", nil)
+		begun, err := r.apply(meta.BeginImport{Claims: []meta.Claim{{VHost: "/", File: "f"}}})
+		if err == nil {
+			_, err = r.apply(meta.Import{Ticket: begun.Ticket, Definitions: meta.Definitions{
+				Exchanges: []meta.Exchange{{VHost: "/", Name: "inner", Type: "direct", Durable: true}},
+				Bindings:  []meta.Binding{{VHost: "/", Source: "inner", Destination: "q", Key: "k"}, {VHost: "/", Source: "front", Destination: "inner", ToExchange: true}},
+			}})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		a.send("front", "other", "for an alternate")
+		a.send("front", "k", "routed")
+		a.send("amq.direct", "", "unroutable, as ever")
+		r.settle()
+		a.wantConfirms("-++")
+		tx.do(tx.TxSelect)
+		tx.send("front", "other", "for an alternate")
+		wantRefusal(t, tx.try(tx.TxCommit), "404 import")
+	}
 }

@@ -113,8 +113,7 @@ type publisher struct {
 	keys    []string
 	walking *publish
 	wanted  string // the exchange at which it stopped
-	// metUnfinished says that it has passed an exchange which an import has yet to bind in full. The publish is then not confirmed.
-	metUnfinished bool
+	met     importMarks
 }
 
 // start makes a zero publisher ready, where it is.
@@ -286,7 +285,7 @@ func (pb *publisher) dispatch(p *publish) bool {
 		if len(pb.lanes) > 0 && slices.ContainsFunc(route.Queues, pb.wouldOvertake) {
 			return false
 		}
-		p.failed = p.failed || pb.metUnfinished
+		p.failed = p.failed || pb.met.forbid(&route, pb.b, pb.vhost)
 	}
 	if err := pb.exceeded(&p.letter, &route, moreKeys); err != nil {
 		pb.halt(p)
@@ -382,7 +381,7 @@ func (pb *publisher) dispatchByName(p *publish, key string, moreKeys []string, r
 
 func (pb *publisher) walk(p *publish, exchange, key string, moreKeys []string, h amqp.Header) (routing.Route, bool) {
 	pb.keys = append(append(pb.keys[:0], key), moreKeys...)
-	pb.walking, pb.wanted, pb.metUnfinished = p, "", false
+	pb.walking, pb.wanted, pb.met = p, "", importMarks{}
 	route, complete := pb.b.walker.Walk(exchange, pb.keys, h, pb)
 	clear(pb.keys)
 	return route, complete
@@ -415,7 +414,7 @@ func (pb *publisher) Find(name string) (x routing.Exchange, ok bool) {
 			pb.client.rejects(err)
 			return x, false
 		}
-		pb.metUnfinished = pb.metUnfinished || leased.Exchange.Unfinished
+		pb.met.note(&leased.Exchange)
 		if !leased.Exchange.Internal {
 			return x, true
 		}

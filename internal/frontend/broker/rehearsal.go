@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"cmp"
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -19,8 +18,7 @@ type rehearsal struct {
 	// routes has the exchanges that it has had to ask for. One that is missing is nil.
 	routes map[string]*feed.Route
 	wanted string // the exchange at which the last walk stopped
-	// unfinished is set once a walk has passed an exchange which an import has yet to bind in full.
-	unfinished *amqp.Error
+	met    importMarks
 }
 
 func (tx *transaction) rehearse(ch *Channel, letters []letter) {
@@ -79,9 +77,13 @@ func (r *rehearsal) refuses(l *letter) bool {
 		}
 	}
 	moreKeys := l.moreKeys()
-	route, _ := r.ch.b.walker.Walk(view(exchange), append([]string{view(key)}, moreKeys...), header, r)
+	r.met = importMarks{}
+	route, complete := r.ch.b.walker.Walk(view(exchange), append([]string{view(key)}, moreKeys...), header, r)
 	r.brake.noteWork(route.Steps + len(moreKeys)*keySteps)
-	err := cmp.Or(r.unfinished, r.ch.publisher.exceeded(l, &route, moreKeys))
+	err := r.ch.publisher.exceeded(l, &route, moreKeys)
+	if vhost := r.ch.conn.vhost; complete && r.met.forbid(&route, r.ch.b, vhost) {
+		err = amqp.Errorf(amqp.NotFound, "the route from exchange '%s' in vhost '%s' is still being made by an import of definitions; if that has stopped, repeat it", exchange, vhost)
+	}
 	if err != nil {
 		r.ch.rejects(err)
 	}
@@ -104,9 +106,7 @@ func (r *rehearsal) Find(name string) (routing.Exchange, bool) {
 	if route == nil {
 		return routing.Exchange{}, known
 	}
-	if route.Exchange.Unfinished {
-		r.unfinished = stillImported(&route.Exchange)
-	}
+	r.met.note(&route.Exchange)
 	return route.Router.(*router).Exchange, known
 }
 

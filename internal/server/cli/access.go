@@ -61,54 +61,6 @@ func lister[T any](collection string, heading []string, row func(T) []any) *cobr
 	})
 }
 
-func users() *cobra.Command {
-	return parent("user", "List, add, change or delete users",
-		lister("users", []string{"USER", "TAGS"}, func(u rabbit.User) []any { return []any{u.Name, []string(u.Tags)} }),
-		setUser(),
-		operate(&cobra.Command{Use: "delete USER", Short: "Delete a user and its permissions", Args: exactly("USER")},
-			func(o *operator, args []string) error {
-				return o.remove(apiPath("users", args[0]), "Deleted user %q.", args[0])
-			}),
-	)
-}
-
-func setUser() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "set USER", Aliases: []string{"add"}, Short: "Add a user, or change its password or role", Args: exactly("USER"),
-	}
-	passwordFile := cmd.Flags().String("password-file", "", "a `FILE` with the password, or - for standard input (only ever typed)")
-	// This leaves no password to guess or leak. It is off because the user then needs a node with --cert-login or --anonymous-user. Turn it
-	// on for such users. The gain was not measured. See journal/clients-own-suites.md.
-	noPassword := cmd.Flags().Bool("no-password", false, "give it no password, so that it logs in only by certificate or as the anonymous user (only ever typed)")
-	_ = cmd.Flags().SetAnnotation("no-password", typedOnly, nil)
-	role := cmd.Flags().String("role", "", "its `ROLE` over HTTP: administrator, monitoring (read only), management or policymaker (its own vhosts), or none, which a new user has")
-	// DROVER_PASSWORD_FILE is the first administrator's, for `drover init`.
-	_ = cmd.Flags().SetAnnotation("password-file", typedOnly, nil)
-	return operate(cmd, func(o *operator, args []string) (err error) {
-		tags, known := map[string]rabbit.Tags{"": nil, "none": {}, "monitoring": {"monitoring"}, "administrator": {"administrator"},
-			"management": {"management"}, "policymaker": {"policymaker"}}[*role]
-		if !known {
-			return exitf(exitUsage, "--role is administrator, monitoring, management, policymaker or none, not %q", *role)
-		}
-		user := rabbit.User{Name: args[0], Tags: tags}
-		switch {
-		case *noPassword && *passwordFile != "":
-			return exitf(exitUsage, "give --password-file or --no-password, not both")
-		case *noPassword:
-			user.PasswordHash = new("")
-		case *passwordFile == "" && *role == "":
-			return exitf(exitUsage, "give --password-file, --role or both; or --no-password")
-		}
-		if *passwordFile != "" {
-			if user.Password, err = readPassword(*passwordFile, o.cmd.InOrStdin()); err != nil {
-				return err
-			}
-		}
-		return o.edit(http.MethodPut, apiPath("users", args[0]), user,
-			"Saved user %q. `drover permission set` gives a user access over AMQP.", args[0])
-	})
-}
-
 func permissions() *cobra.Command {
 	var p rabbit.Permission
 	set := &cobra.Command{Use: "set USER", Short: "Say which queues and exchanges a user may use in a vhost", Args: exactly("USER")}

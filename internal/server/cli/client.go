@@ -124,6 +124,9 @@ func (c *client) send(ctx context.Context, method, path string, body any, accept
 	}
 	req.Header.Set("Content-Type", "application/json")
 	req.Header.Set("Accept", accept)
+	if _, isConditional := body.(newUser); isConditional {
+		req.Header.Set("If-None-Match", "*")
+	}
 	if id := c.cluster.Load(); id != nil {
 		req.Header.Set(admin.ClusterHeader, *id)
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
@@ -89,6 +90,8 @@ func (in *importer) run() (err error) {
 	first := d
 	first.VHosts, first.Policies, first.Limits, first.Permissions = nil, nil, nil, nil
 	first.Bindings = downstreamFirst(d.Bindings, &d)
+	var defaults map[string]policy.Defaults
+	first.VHostLabels, defaults = withoutDefaults(d.VHostLabels, in.vhosts)
 	if err := in.send(first); err != nil {
 		return err
 	}
@@ -98,7 +101,9 @@ func (in *importer) run() (err error) {
 	if err := in.send(meta.Definitions{Policies: lacking(d.Policies, staged), Limits: d.Limits, Permissions: d.Permissions}); err != nil {
 		return err
 	}
-	return in.commit(lacking(in.Policies, d.Policies))
+	leftOut := lacking(in.Policies, d.Policies)
+	in.leaveOutDeliveryLimits(defaults, existing, slices.Concat(leftOut, where(d.Policies, isRefused), in.Unread))
+	return in.commit(leftOut, defaults)
 }
 
 // hold makes the file's vhosts, and waits for its turn at those that it changes.
@@ -138,11 +143,11 @@ func (in *importer) stage(policies []meta.Policy) error {
 	return refusal{err}
 }
 
-func (in *importer) commit(leftOut []meta.Policy) error {
+func (in *importer) commit(leftOut []meta.Policy, defaults map[string]policy.Defaults) error {
 	if in.ticket == 0 {
 		return nil
 	}
-	commit := meta.CommitImport{VHosts: in.vhosts, Ticket: in.ticket, By: in.cluster.By}
+	commit := meta.CommitImport{VHosts: in.vhosts, Ticket: in.ticket, Defaults: defaults, By: in.cluster.By}
 	for _, p := range leftOut {
 		commit.Without = append(commit.Without, meta.PolicyName{VHost: p.VHost, Name: p.Name, Operator: p.Operator})
 	}

@@ -83,6 +83,22 @@ func userName(u User) string { return u.Name }
 
 func (u User) keepsPassword() bool { return u.Password == "" && u.PasswordHash == nil }
 
+// Caveat says why u cannot log in as its tags suggest, or is empty. Such a user is saved all the same, as in RabbitMQ.
+func (u User) Caveat() string {
+	switch hasRole := auth.RoleOf(u.Tags) != auth.None; {
+	case hasRole && strings.Contains(u.Name, ":"):
+		return "a user whose name has a colon can log in only over AMQP, so its role has no effect"
+	case hasRole && u.Password == "" && u.PasswordHash != nil && *u.PasswordHash == "":
+		return "a user without a password cannot log in over HTTP, so its role has no effect"
+	case !hasRole && len(u.Tags) > 0 && !auth.MayImpersonate(u.Tags):
+		return "none of the user's tags is a role, so it can log in only over AMQP. The roles are management, policymaker, monitoring and administrator"
+	}
+	return ""
+}
+
+// warningHeader carries the Caveat of a user who has been saved. RabbitMQ's answer has no body to say it in.
+const warningHeader = "Drover-Warning"
+
 // record returns what u gives of a user. Only one that exists can do without a password.
 func (u User) record(exists bool) (record meta.User, err error) {
 	record = meta.User{Name: u.Name, Tags: u.Tags}
@@ -122,7 +138,11 @@ func (a *API) putUser(r *http.Request, d *meta.Definitions) (any, error) {
 	if u.Password != "" {
 		a.Verifier.NotePassword(u.Name, record.PasswordHash, u.Password)
 	}
-	return a.put(r, meta.PutUser{User: record, By: by(r), KeepsPassword: u.keepsPassword(), KeepsTags: u.Tags == nil, If: expected}, missing == nil)
+	answer, err := a.put(r, meta.PutUser{User: record, By: by(r), KeepsPassword: u.keepsPassword(), KeepsTags: u.Tags == nil, If: expected}, missing == nil)
+	if status, ok := answer.(web.Empty); ok && u.Caveat() != "" {
+		answer = web.Answer{Status: int(status), Header: map[string]string{warningHeader: u.Caveat()}}
+	}
+	return answer, err
 }
 
 func (a *API) deleteUser(r *http.Request, d *meta.Definitions) (any, error) {

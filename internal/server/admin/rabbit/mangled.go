@@ -106,7 +106,7 @@ func newExportedBinding(b meta.Binding) exportedBinding {
 	}
 	wire, read := wireOf(b.Args), throughJSON(doc.Arguments)
 	unspelled := mapValues(read, new(importer).unmangled).(amqp.Table)
-	if hasValue(b.Args, isWholeFloat) || !bytes.Equal(wire, wireOf(read)) || !bytes.Equal(wire, wireOf(unspelled)) {
+	if !bytes.Equal(wire, wireOf(read)) || !bytes.Equal(wire, wireOf(unspelled)) {
 		doc.Wire = wire
 	}
 	return doc
@@ -117,10 +117,16 @@ func wireOf(args amqp.Table) []byte {
 	return wire
 }
 
+// throughJSON returns what is left of a table once a tool has read and written it.
 func throughJSON(args amqp.Table) (read amqp.Table) {
 	text, _ := json.Marshal(args)
 	_ = json.Unmarshal(text, &read) // If a key has grown too long, the result differs, which is what callers ask.
-	return read
+	return mapValues(read, func(v any) any {
+		if f, isFloat := v.(float64); isFloat && f == float64(int64(f)) {
+			return int64(f)
+		}
+		return v
+	}).(amqp.Table)
 }
 
 // ExactBindings returns, by their places in a file, the bindings that RabbitMQ would not import with the key and arguments that their clients gave them.

@@ -61,3 +61,19 @@ func (o Origin) applyTo(p meta.Policy) string {
 	}
 	return p.ApplyTo
 }
+
+// narrow keeps policies that drop messages away from the queues that their origin would spare, but that have yet to be declared.
+// None of them may be misplaced, so no queue that exists changes its policy. No apply-to names exchanges and
+// only one type of queue, so a policy that covers exchanges stays as it is if that could change an alternate exchange.
+func (o Origin) narrow(policies, existing []meta.Policy) {
+	givesAlternate := func(p meta.Policy) bool { return p.Definition["alternate-exchange"] != nil }
+	exchangesMatter := map[string]bool{}
+	for _, p := range slices.Concat(policies, existing) {
+		exchangesMatter[p.VHost] = exchangesMatter[p.VHost] || givesAlternate(p)
+	}
+	for i, p := range policies {
+		if coversExchanges := p.ApplyTo == "" || p.ApplyTo == "all"; drops(p) && !(coversExchanges && exchangesMatter[p.VHost]) {
+			policies[i].ApplyTo = o.applyTo(p)
+		}
+	}
+}

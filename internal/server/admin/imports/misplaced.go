@@ -220,6 +220,7 @@ func (in *importer) skipMisplaced(d *meta.Definitions, existing *meta.Definition
 		}
 	}
 	d.Policies = slices.DeleteFunc(d.Policies, func(p meta.Policy) bool { return skipped[nameOfPolicy(p)] })
+	in.Origin.narrow(d.Policies, existing.Policies)
 }
 
 // eachUncovering visits those of a file's kept policies that would harm a queue or an exchange which exists, for want of the others.

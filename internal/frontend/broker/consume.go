@@ -407,6 +407,7 @@ func (ch *Channel) releaseDeliveries() {
 		return
 	}
 	maps.Copy(left, ch.ledger.requeuedTo)
+	ch.giveBackTogether(lastSeen)
 	for e := range ch.ledger.entries.All {
 		if e.consumer != nil && e.tag > lastSeen {
 			e.consumer.holdsUnseen = true
@@ -440,6 +441,22 @@ func (ch *Channel) releaseDeliveries() {
 	}
 	ch.holdCloseFor(left)
 	ch.consumers, ch.byTag = nil, nil
+}
+
+// giveBackTogether returns what the client has seen in one command for each queue, if more than one consumer holds any of it.
+// A queue delivers after each command, so a release for each consumer would repeat the messages out of order.
+func (ch *Channel) giveBackTogether(lastSeen uint64) {
+	var seen []entry
+	for e := range ch.ledger.entries.All {
+		if !e.settled && e.tag <= lastSeen {
+			seen = append(seen, e)
+		}
+	}
+	if slices.ContainsFunc(seen, func(e entry) bool { return e.consumer != seen[0].consumer }) {
+		for _, e := range seen {
+			ch.giveBackOne(e, lastSeen)
+		}
+	}
 }
 
 func (ch *Channel) lastSeen() uint64 {

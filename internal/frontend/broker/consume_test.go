@@ -355,3 +355,20 @@ func TestAConsumerThatIsSparedDoesNotStopTheTimeoutsOfOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestAClosingChannelGivesBackWhatItsConsumersHoldInTheQueuesOrder(t *testing.T) {
+	r := newRig(t)
+	leaver, successor := r.connect(1), r.connect(0)
+	leaver.durable("q", nil)
+	for _, tag := range []string{"a", "b"} {
+		leaver.ok(leaver.consume(Consume{Queue: "q", Tag: tag}))
+	}
+	for _, body := range []string{"1", "2", "3", "4"} {
+		leaver.send("", "q", body)
+	}
+	r.settle()
+	successor.ok(successor.consume(Consume{Queue: "q"}))
+	leaver.Close(nil)
+	r.settle()
+	wantStrings(t, "the repeats", bodies(successor.deliveries), "1*", "2*", "3*", "4*")
+}

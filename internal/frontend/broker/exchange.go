@@ -168,7 +168,7 @@ func (ch *Channel) DeleteExchange(name string, ifUnused bool, done func(*amqp.Er
 func (ch *Channel) Bind(b Binding, done func(*amqp.Error)) {
 	ch.perform(done, func(done func(*amqp.Error)) {
 		binding, err := ch.checkBinding(b)
-		if err = cmp.Or(err, routing.CheckArgs(b.Args)); err != nil {
+		if err = cmp.Or(err, amqp.CheckArguments(b.Args)); err != nil { // The metadata checks x-match, if the exchange reads it.
 			done(err)
 			return
 		}

@@ -243,6 +243,13 @@ func TestAQueueIsNotBothUnusedAndEmptyWhileAClientHoldsItsMessage(t *testing.T) 
 	a.ok(deleteWithCare(a))
 }
 
+func TestOnlyAHeadersExchangeChecksXMatch(t *testing.T) {
+	a := newRig(t).connect(1)
+	a.durable("q", nil)
+	a.ok(a.bind(Binding{Source: "amq.direct", Destination: "q", Args: amqp.Table{"x-match": "some"}}))
+	wantRefusal(t, a.bind(Binding{Source: "amq.match", Destination: "q", Args: amqp.Table{"x-match": "some"}}), "406 Invalid x-match field value")
+}
+
 // aio-pika's queue.delete() sends both conditions by default.
 func TestAClientsDeleteWithBothConditionsCountsOnlyConsumersAndReadyMessages(t *testing.T) {
 	r := newRig(t)

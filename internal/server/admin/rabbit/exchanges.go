@@ -275,9 +275,6 @@ func (a *API) postBinding(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if refusal := routing.CheckArgs(record.Args); refusal != nil {
-		return nil, badRequest("%s", refusal.Text)
-	}
 	location := url.PathEscape(b.Destination) + "/" + url.PathEscape(propertiesKey(record))
 	answer := web.Answer{Status: http.StatusCreated, Header: map[string]string{"Location": location}}
 	return answer, a.changeBinding(r, record, meta.Bind{Binding: record}, (*broker.Channel).Bind)

@@ -103,6 +103,8 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [slow-routes-and-stuck-drains](slow-routes-and-stuck-drains.md) | what five failing seeds were: relays, room for a drain, and two disks of one machine as voters |
 | [test-changes](test-changes.md), [test-verdicts](test-verdicts.md) | every change to a fault test, judged by someone else |
 | [compatibility](compatibility.md) | what real clients found |
+| [differential-test](differential-test.md) | seeded scripts on Drover and RabbitMQ 4.2.5, and what they found |
+| [refusals-that-stopped-applications](refusals-that-stopped-applications.md) | deletes with both conditions, a consumer's timeout, group sizes, and three types of exchange |
 | [everyday-requests](everyday-requests.md) | RPC, reads and prefetch beside RabbitMQ; overturns "a global prefetch applies to each consumer" and reply queues |
 | [clients-own-suites](clients-own-suites.md) | logins without a password; what other clients' tests found; a non-durable queue on a dead node |
 | [migrate-cut-over](migrate-cut-over.md) | why the last run of `migrate` takes 30 s for 12,000 empty queues, where it took 100 |

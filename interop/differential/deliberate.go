@@ -69,12 +69,25 @@ var Deliberate = []Known{
 		Name: "A method with two faults may get the other's code",
 		blurs: func(g *game, e *event) {
 			ours, theirs := g.drover.refusal().code(), g.rabbit.refusal().code()
-			if e.kind == "closed" && amqp.NotFound <= theirs && theirs < ours && ours <= amqp.PreconditionFailed {
+			lookedUpFirst := theirs >= amqp.NotFound || theirs == amqp.AccessRefused && ours == amqp.PreconditionFailed
+			if e.kind == "closed" && lookedUpFirst && theirs < ours && ours <= amqp.PreconditionFailed {
 				delete(e.fields, "code")
 			}
 		},
 		explains: func(g *game, s Step, ours, _ event) bool {
 			return s.Verb == "unbind" && ours.code() == amqp.ResourceLocked
+		},
+	},
+	{
+		Name:    "A passive declare without a name asks about the channel's last queue",
+		refusal: regexp.MustCompile(`no queue '' in vhost`),
+	},
+	{
+		Name: "A single active consumer goes on if the one that outranked it leaves",
+		explains: func(g *game, s Step, ours, theirs event) bool {
+			wasActive := func(d delivery) bool { return strings.HasSuffix(ours.stream, " "+d.consumer) }
+			return ours.kind == "delivery" && theirs.kind == "has" && g.isQuorum(ours.queue) && g.isSingleActive(ours.queue) &&
+				slices.Contains([]string{"cancel", "close", "disconnect"}, s.Verb) && slices.ContainsFunc(g.rabbit.unsettled(), wasActive)
 		},
 	},
 	{
@@ -97,7 +110,7 @@ var Deliberate = []Known{
 			if g.mentions("max-length") && ours.kind == "has" && g.leftTogether(g.isQuorum) {
 				return true // The limit has dropped another one.
 			}
-			if s.Verb == "recover" && ours.fields["redelivered"] == true && theirs.fields["redelivered"] == false {
+			if s.Verb == "recover" && ours.fields["redelivered"] == true && theirs.kind == "delivery" && ours.body() != theirs.body() {
 				return true
 			}
 			wasGivenBack := func(e event) bool { return g.isQuorum(g.rabbit.deliveredBy[e.body()]) }

@@ -265,3 +265,16 @@ func TestRabbitMQ4IsFollowedOverTLS(t *testing.T) {
 	defer conn.Close()
 	client{t: t, conn: conn}.another().expect("q", "late")
 }
+
+// To stop at the first message would give it back, with all the others that the mover holds.
+func TestRabbitMQ4GuardOfTheOrderCostsNoLastAttempt(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startRabbitMQ4(t, 1).side
+	old := dial(t, from.urls[0])
+	old.queue("q", table{"x-delivery-limit": 0})
+	old.sendMessage("", "q", amqp.Publishing{Priority: 9, Body: []byte("urgent")})
+	old.send("", "q", "a", "b")
+	wantEqual(t, "the advice", strings.Contains(startMover(t, from, to).finish(t, 1).of("q").Error, "--allow-reordering"), true)
+	startMover(t, from, to, "--allow-reordering").finish(t, 0)
+	dial(t, to.urls[0]).expect("q", "urgent", "a", "b")
+}

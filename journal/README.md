@@ -185,6 +185,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [idle-leader-misses-an-outage](bug-idle-leader-misses-an-outage.md) | On a slow network, an outage counted towards the expiry of an idle queue |
 | [refused-commit-is-partly-sent](bug-refused-commit-is-partly-sent.md) | A commit that a limit of routing refused was carried out in part |
 | [reply-addresses-fill-a-link](bug-reply-addresses-fill-a-link.md) | Direct reply addresses in `CC` let one user fill a link between nodes |
+| [migrate-spends-the-last-attempt](bug-migrate-spends-the-last-attempt.md) | `migrate` dropped messages at the source when it gave them back under a low delivery limit |
 | [import-bypasses-an-alternate](bug-import-bypasses-an-alternate.md) | An import confirmed and dropped messages that an alternate exchange kept both before and after it |
 | [import-sets-a-default-limit-alone](bug-import-sets-a-default-limit-alone.md) | An import could set a vhost's default delivery limit without the policy that keeps what it sheds |
 | [user-add-replaces-a-user](bug-user-add-replaces-a-user.md) | `drover user add` replaced a user's password and role without a word |

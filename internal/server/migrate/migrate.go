@@ -91,6 +91,8 @@ type queue struct {
 	window int
 	// dropsReturns says that its delivery limit is zero.
 	dropsReturns bool
+	// isFragile says that its delivery limit is below fewAttempts.
+	isFragile bool
 	// countsTruly says that it is a classic queue of RabbitMQ, which answers for itself or not at all, and so needs no probe.
 	countsTruly bool
 	// countsDeliveries says that the source writes its count of attempts into the headers of a delivery.

@@ -41,6 +41,9 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 	if state, err := w.count(ctx, q); err != nil || state.Messages == 0 || state.Consumers > 0 {
 		return err
 	}
+	if q.isFragile && q.stopsAtPriority() {
+		return errMayReorder
+	}
 	// The target comes first, so that the source delivers nothing that has nowhere to go.
 	out := w.newSender(q)
 	w.out = out

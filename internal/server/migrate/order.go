@@ -27,6 +27,9 @@ const usualPriority = 4
 var errReorders = errors.New("the next message has a priority, by which the target's queue would deliver in another order than the source's. " +
 	"Run this again with --allow-reordering if that does not matter, or consume the queue at the source")
 
+var errMayReorder = errors.New("the target ranks priorities differently, and to stop at a message that has one would cost attempts that the queue's delivery limit does not leave. " +
+	"Run this again with --allow-reordering if the order does not matter or no message has a priority, or raise the limit to 3")
+
 func (p product) ranking(l listed) ranking {
 	isQuorum := l.Type == "quorum"
 	if p.isDrover {
@@ -46,9 +49,13 @@ func (r ranking) reorders(source ranking) bool {
 	return r == inTwoClasses || r == strictly && source != strictly
 }
 
+func (q *queue) stopsAtPriority() bool {
+	return q.guardsOrder && q.targetRanking.reorders(q.sourceRanking)
+}
+
 // mayReorderAfter returns how many of a batch's first messages keep their order at the target, or errReorders if none does.
 func (q *queue) mayReorderAfter(batch []message) (int, error) {
-	if !q.guardsOrder || !q.targetRanking.reorders(q.sourceRanking) {
+	if !q.stopsAtPriority() || q.dropsReturns { // Only a probe has such a queue's message here, and must not give it back.
 		return len(batch), nil
 	}
 	switch n := slices.IndexFunc(batch, func(m message) bool {

@@ -35,7 +35,7 @@ var (
 // load is an amount of messages.
 type load struct{ messages, bytes int64 }
 
-// room is what is known of a queue at the target that has a length limit, and does not simply refuse at it. A nil room is that of any other queue.
+// room is what is known of a queue at the target that has a length limit, and does not simply refuse at it or has a fragile source. A nil room is that of any other queue.
 type room struct {
 	// used is no less than what the queue holds, unless others publish to it. All that is sent counts, confirmed or not.
 	limit, used load
@@ -49,22 +49,24 @@ type room struct {
 // unlimited is out of reach, and far from an overflow.
 const unlimited = math.MaxInt64 / 4
 
-// room takes the queue's bytes to be at their limit, until it has been measured.
-func (l listed) room(at product) *room {
-	least := func(setting string) int64 {
-		limit := int64(unlimited)
-		for _, v := range l.values(setting) {
-			if n, ok := v.(float64); ok && n >= 0 && n < float64(limit) {
-				limit = int64(n)
-			}
+// least returns the lowest of some values that are limits, or unlimited.
+func least(values []any) int64 {
+	limit := int64(unlimited)
+	for _, v := range values {
+		if n, ok := v.(float64); ok && n >= 0 && n < float64(limit) {
+			limit = int64(n)
 		}
-		return limit
 	}
-	r := &room{limit: load{least("max-length"), least("max-length-bytes")}, sentAt: time.Now(), refuses: at.isDrover, isQuorum: !at.isDrover && l.Type == "quorum"}
+	return limit
+}
+
+// room takes the queue's bytes to be at their limit, until it has been measured. For a fragile source even a refusal must be avoided.
+func (l listed) room(at product, isFragile bool) *room {
+	r := &room{limit: load{least(l.values("max-length")), least(l.values("max-length-bytes"))}, sentAt: time.Now(), refuses: at.isDrover, isQuorum: !at.isDrover && l.Type == "quorum"}
 	drops := func(overflow any) bool { // RabbitMQ's quorum queues lack reject-publish-dlx.
 		return overflow != "reject-publish" && (overflow != "reject-publish-dlx" || r.isQuorum || r.refuses)
 	}
-	if r.limit == (load{unlimited, unlimited}) || l.has("overflow") && !slices.ContainsFunc(l.values("overflow"), drops) {
+	if r.limit == (load{unlimited, unlimited}) || !isFragile && l.has("overflow") && !slices.ContainsFunc(l.values("overflow"), drops) {
 		return nil
 	}
 	r.used = load{int64(l.Messages), r.limit.bytes % unlimited}
@@ -138,19 +140,26 @@ func (s *sender) measure(ctx context.Context) (messages int, _ error) {
 	return int(r.used.messages), nil
 }
 
+// targetFigures are the management API's counts of a queue. Each is nil without statistics.
+type targetFigures struct {
+	Messages *int64
+	Bytes    *int64 `json:"message_bytes"`
+}
+
+func (s *sender) figures(ctx context.Context) (f targetFigures) {
+	if s.job.To.API(ctx, http.MethodGet, "/api/queues/"+url.PathEscape(s.queue.VHost)+"/"+url.PathEscape(s.queue.Name), nil, &f) != nil {
+		return targetFigures{} // That node may be down, and the mover can do without.
+	}
+	return f
+}
+
 // readFigures lowers the bound by the management API's figures, once those must show all that was sent.
 func (s *sender) readFigures(ctx context.Context, withMessages bool) {
-	q, r := s.queue, s.queue.room
+	r := s.queue.room
 	if time.Since(r.sentAt) < s.job.toProduct.figuresAge() {
 		return
 	}
-	var figures struct { // Each is nil without statistics.
-		Messages *int64
-		Bytes    *int64 `json:"message_bytes"`
-	}
-	if s.job.To.API(ctx, http.MethodGet, "/api/queues/"+url.PathEscape(q.VHost)+"/"+url.PathEscape(q.Name), nil, &figures) != nil {
-		return // That node may be down, and the bound stands without it.
-	}
+	figures := s.figures(ctx)
 	if figures.Messages != nil && withMessages {
 		r.used.messages = min(r.used.messages, *figures.Messages)
 	}
@@ -192,11 +201,17 @@ func (s *sender) checkRoom(ctx context.Context) error {
 		return err
 	}
 	// What the source holds fits into an empty queue with the same limit, so none of it has to be given back.
-	needsEmpty := q.dropsReturns && q.room != nil && q.room.limit.bytes != unlimited
-	if q.room.quota(1) == 0 || q.pause != nil && messages > q.pause.resumeAt || needsEmpty && messages > 0 {
+	mayRefuse := q.isFragile && q.room != nil && q.room.limit.bytes != unlimited && messages > 0
+	if q.room.quota(1) == 0 || q.pause != nil && messages > q.pause.resumeAt || mayRefuse && (q.dropsReturns || !s.isHalfEmpty(ctx, messages)) {
 		return errFull
 	}
 	return nil
+}
+
+// isHalfEmpty reports whether figures that show all of a queue's messages put it under half of its limit on bytes. Each refusal then follows much progress.
+func (s *sender) isHalfEmpty(ctx context.Context, messages int) bool {
+	f := s.figures(ctx)
+	return f.Messages != nil && f.Bytes != nil && *f.Messages >= int64(messages) && *f.Bytes <= s.queue.room.limit.bytes/2
 }
 
 // conclude gives the error with which a move ends, and sets the queue's pause.

@@ -229,7 +229,7 @@ func (j *Job) readTargetsSettings(ctx context.Context) error {
 	for _, q := range j.queues {
 		l := atTarget[[2]string{q.VHost, q.Name}]
 		q.killsRefused, q.expiry = q.killsRefused || l.killsRefused(), l.expiry(q.expiry)
-		q.room, q.targetRanking = l.room(j.toProduct), j.toProduct.ranking(l)
+		q.room, q.targetRanking = l.room(j.toProduct, q.isFragile), j.toProduct.ranking(l)
 		q.guardsOrder = !j.toProduct.isDrover && !j.AllowReordering
 	}
 	return j.checkRenewalsFit() // More queues may expire at the target.
@@ -246,6 +246,7 @@ type listed struct {
 	Arguments         map[string]any
 	Policy            any `json:"effective_policy_definition"` // Some versions give an empty one as a list.
 	PolicyName        any `json:"policy"`
+	DeliveryLimit     any `json:"delivery_limit"` // It may be the vhost's default, or a word for none.
 	// inferred takes the place of a missing Policy. It has each definition that may apply.
 	inferred []map[string]any
 }
@@ -266,16 +267,16 @@ func (l listed) killsRefused() bool {
 	return slices.Contains(l.values("overflow"), any("reject-publish-dlx"))
 }
 
-// lossesMax leaves a message half of its delivery attempts.
-func (l listed) lossesMax() int {
-	most := lossesMax
-	for _, v := range l.values("delivery-limit") {
-		if limit, _ := v.(float64); limit >= 0 && limit < 2*lossesMax {
-			most = min(most, max(int(limit)/2, 1))
-		}
-	}
-	return most
+// fewAttempts is the delivery limit below which the mover takes no message that it may have to give back.
+const fewAttempts = 3
+
+// deliveryLimit returns the lowest that the queue may have, or unlimited.
+func (l listed) deliveryLimit() int64 {
+	return least(append(l.values("delivery-limit"), l.DeliveryLimit))
 }
+
+// lossesMax leaves a message half of its delivery attempts.
+func (l listed) lossesMax() int { return int(min(lossesMax, max(l.deliveryLimit()/2, 1))) }
 
 func (j *Job) listQueues(context.Context) error {
 	// An exclusive queue ends with its connection, and no other may even count it.
@@ -292,7 +293,7 @@ func (j *Job) listQueues(context.Context) error {
 		q.lossesMax, q.sourceRanking = l.lossesMax(), j.fromProduct.ranking(l)
 		q.countsTruly = l.Type == "classic" && !j.fromProduct.isDrover
 		q.countsDeliveries = l.Type == "quorum" || j.fromProduct.isDrover
-		q.dropsReturns = slices.Contains(l.values("delivery-limit"), any(0.0))
+		q.dropsReturns, q.isFragile = l.deliveryLimit() == 0, l.deliveryLimit() < fewAttempts
 		if l.Type == "quorum" && q.expiry > 0 && q.Skipped == "" && !j.fromProduct.isDrover {
 			if q.needsConsumer = j.canConsumeNothing(q); !q.needsConsumer {
 				unkept = append(unkept, l.path())
@@ -319,7 +320,7 @@ func (j *Job) listQueues(context.Context) error {
 		if l.Durable != nil && !*l.Durable {
 			volatile = append(volatile, l.path())
 		}
-		if l.has("delivery-limit") {
+		if l.has("delivery-limit") || q.isFragile {
 			limited = append(limited, l.path())
 		}
 	}

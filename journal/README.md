@@ -101,7 +101,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [race-detector](race-detector.md) | why CI crashed and was slow under the race detector, and a leak in the gateway that it found |
 | [upgrades](upgrades.md) | one active version, pins, and where a queue takes its rules from |
 | [slow-routes-and-stuck-drains](slow-routes-and-stuck-drains.md) | what five failing seeds were: relays, room for a drain, and two disks of one machine as voters |
-| [test-changes](test-changes.md), [test-verdicts](test-verdicts.md) | every change to a fault test, judged by someone else |
+| [test-changes](test-changes.md), [test-verdicts](test-verdicts.md), [test-changes-imports](test-changes-imports.md) | every change to a fault test, judged by someone else |
 | [compatibility](compatibility.md) | what real clients found |
 | [differential-test](differential-test.md) | seeded scripts on Drover and RabbitMQ 4.2.5, and what they found |
 | [refusals-that-stopped-applications](refusals-that-stopped-applications.md) | deletes with both conditions, a consumer's timeout, group sizes, and three types of exchange |
@@ -123,6 +123,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 |---|---|
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
 | [dead-subscriber-stops-a-broadcast](bug-dead-subscriber-stops-a-broadcast.md) | A dead subscriber's auto-delete queue stops every publisher of its exchange for a minute |
+| [import-binds-before-it-raises-a-limit](bug-import-binds-before-it-raises-a-limit.md) | An import can send new messages to a full queue before it raises that queue's limit |
+| [first-binding-opens-an-old-exchange](bug-first-binding-opens-an-old-exchange.md) | Another file can open an exchange that an import of the first release left partly bound |
 | [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
 | [workers-cannot-empty-what-is-full](bug-workers-cannot-empty-what-is-full.md) | A worker's acks wait for its results, and those wait for the room that the acks would free |

@@ -31,3 +31,9 @@ The node always stopped on a hang-up: Cancel had only closed the dialog. Now clo
 
 These held the old default of going past other messages. They now send `pass_others`, and assert the same as before:
 `TestLettersThatAMoveBackLeavesDoNotTimeOut`, and the scene about dead letters in `TestDailyWork`.
+
+## Attack
+
+An independent check published 20 odd sets of properties over HTTP, on real nodes. Ten were refused. No header value changed. A `delivery_mode` or `timestamp` of 0, an empty `message_id` and empty headers were read back as absent,
+and of two properties that differ only in case the last one won. Those were not mended.
+A move of 1,504 dead letters, two of them of 15 MB, stopped before the two ordinary messages behind them, and the first of those was not flagged.

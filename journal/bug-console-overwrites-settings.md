@@ -18,3 +18,8 @@ for as long as an operator keeps the way back open. So the node checks the condi
 
 **Tests.** `TestAConditionalCommandChangesOnlyWhatItExpects`, `TestOfManyEditsOfOneVersionOnlyOneIsSaved`, and the browser's scenes in `interop/clients/console/exact.js`.
 The simulator has no conditional commands: they add no message, and its recoveries rewind the metadata, which a check of "set only once" would have to excuse.
+
+## Attack
+
+An independent check raced six conditional writes through three real nodes, 105 times: new policies, users, vhosts, queues and exchanges, and edits of policies and users. Each race had one winner and five answers of 412.
+A refused `PUT` left a vhost's description and defaults alone. The check mended [`drover user add`](bug-user-add-replaces-a-user.md).

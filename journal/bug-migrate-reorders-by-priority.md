@@ -45,3 +45,8 @@ The rule looks at single messages and not at differences between them, since a s
 ## Cost
 
 One more copy of each published frame in the mover.
+
+## Attack
+
+In [the same runs under kills](bug-migrate-repeats-evict-beside-a-consumer.md#attack), a quorum queue, a classic queue and a priority queue had random priorities from 0 to 9. Each queue was compared with a twin that was consumed at the source.
+No message was out of place, and none differed in its body, priority, expiration or decoded headers. The stop before a reordering [could drop messages](bug-migrate-spends-the-last-attempt.md), which is mended.

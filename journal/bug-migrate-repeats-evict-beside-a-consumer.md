@@ -50,3 +50,9 @@ A refused message is sent again, body and all. While the mover waits for a slow 
 ## Attack
 
 By an independent tester, at `ac0a204`. It is wider than it says, at `7da37a8`, since it needs no consumer. Under `--follow`, one message that expired at the target lifted the guard, and repeats then pushed out 30 messages of 100, in 3 runs of 3. The two runs towards Drover exited with 0. Without the expiring message nothing was lost.
+
+## Attack
+
+An independent check moved 9 queues of 1,500 messages into three nodes, once from a three-node RabbitMQ 4.2.5 and once from three nodes of v0.3.0. Five queues were exactly at their limit, by count or by bytes,
+under each overflow. Each run had four kills of the mover, one of a target node and one of a source node. All 27,000 messages arrived. The 243 repeats were all marked, and none pushed a message out.
+It found [losses under a low delivery limit](bug-migrate-spends-the-last-attempt.md), which are mended.

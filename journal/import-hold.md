@@ -64,6 +64,20 @@ It now cuts off the target's copies as the hold begins, and checks the order in 
 - The commit sets all changed policies in one turn, and the opening of the new exchanges is one turn too.
 - An existing exchange still routes by the bindings that it has so far, into queues with their old limits.
 
+## Attack
+
+An independent check found two losses, both mended: [a bypassed alternate](bug-import-bypasses-an-alternate.md) and [a default limit without its policy](bug-import-sets-a-default-limit-alone.md).
+[Two](bug-import-binds-before-it-raises-a-limit.md) [others](bug-first-binding-opens-an-old-exchange.md) are open. With the fixes, it ran five real nodes with the default flags:
+
+- 54 imports each turned six queues' dead letters to a new exchange and queue, lowered the limit of the old one, and changed the default delivery limit. Four clients published, and one declared 121 queues.
+  Faults struck at a random moment, which was sometimes after the import's end: 8 hang-ups, 12 kills of a node (at least 9 of them the metadata's leader), 11 kills of two nodes,
+  8 releases, 8 policies set by hand, 4 rival files and 3 copies of the same file. All 23,413 confirmed messages were found, once each. Every repeat succeeded, and health ended `ok`.
+- The real v0.3.0 left an import stopped, once with its limits lifted and once among 30,000 bindings. After the roll, health was `degraded`, and both the import and a release were refused until `finalize`.
+  Another file then mended nothing and broke nothing, and the repeat ended with the right limit and all bindings.
+
+It did not mend three small things. A released import can still set its users, limits and permissions, since those commands name no held vhost.
+An import rounds an argument of more than 64 bits, which `PUT` refuses. And a `migrate` that is killed while it imports cannot repeat "the same file" once its source has changed, so its runbook now names the release.
+
 ## Tests replaced
 
 The old tests judged the order of the policies that an import sent. The new rig in `imports` runs the real metadata, and judges each queue's actual settings after every entry. It stops each import after each command, restores a snapshot, and repeats the import.

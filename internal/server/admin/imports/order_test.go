@@ -77,6 +77,10 @@ func TestNoMomentOfAnImportDropsWhatBothEndsKeep(t *testing.T) {
 			appQueues + policyList(forQueues("dead", "^dead", 0, `'max-length': 100`)),
 			policyList(forQueues("cap", "^app", 9, `'max-length': 1, 'dead-letter-exchange': '', 'dead-letter-routing-key': 'dead'`), fillers(5), forQueues("dead", "^dead", 0, `'max-length': 1000000`)),
 		},
+		"letters that turn to a queue whose limit is raised": {
+			appQueues + policyList(forQueues("dead", "^dead", 0, `'max-length': 100`), forQueues("cap", "^app", 0, `'max-length': 1, 'dead-letter-exchange': 'old'`)),
+			policyList(forQueues("cap", "^app", 0, `'max-length': 1, 'dead-letter-exchange': '', 'dead-letter-routing-key': 'dead'`), forQueues("dead", "^dead", 0, `'max-length': 1000000`)),
+		},
 
 		"a changed TTL":                     {oldRetry, newRoute + policyList(retry("p", "^overflow", 0, 600))},
 		"a TTL from another policy":         {oldRetry, newRoute + policyList(retry("q", "^overflow", 1, 500))},

@@ -278,3 +278,21 @@ func TestRabbitMQ4GuardOfTheOrderCostsNoLastAttempt(t *testing.T) {
 	startMover(t, from, to, "--allow-reordering").finish(t, 0)
 	dial(t, to.urls[0]).expect("q", "urgent", "a", "b")
 }
+
+// RabbitMQ's figures still show the queue as full when the run begins.
+func TestRabbitMQ4QueueThatWasJustEmptiedIsNotCalledFull(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startRabbitMQ4(t, 1).side
+	old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
+	for _, c := range []client{old, moved} {
+		c.queue("q", table{"x-max-length": int32(2)})
+		c.send("", "q", "a", "b")
+	}
+	eventually(t, "the figures have both messages", func() bool {
+		var figures struct{ Messages int }
+		return to.api.try(t, "GET /api/queues/%2F/q", "", &figures) == 200 && figures.Messages == 2
+	})
+	must(t, errorOf(moved.QueuePurge("q", false)))
+	const passwordRefused = 3
+	wantEqual(t, "messages moved", startMover(t, from, to).finish(t, passwordRefused).of("q").Moved, 2)
+}

@@ -56,3 +56,6 @@ By an independent tester, at `ac0a204`. It is wider than it says, at `7da37a8`, 
 An independent check moved 9 queues of 1,500 messages into three nodes, once from a three-node RabbitMQ 4.2.5 and once from three nodes of v0.3.0. Five queues were exactly at their limit, by count or by bytes,
 under each overflow. Each run had four kills of the mover, one of a target node and one of a source node. All 27,000 messages arrived. The 243 repeats were all marked, and none pushed a message out.
 It found [losses under a low delivery limit](bug-migrate-spends-the-last-attempt.md), which are mended.
+
+Another check found that a run towards RabbitMQ called a quorum queue full for 11 s after it had been emptied. The mover rightly doubts a count of 0, but did not wait for the figures that settle it.
+A single run now does, as `TestRabbitMQ4QueueThatWasJustEmptiedIsNotCalledFull` shows.

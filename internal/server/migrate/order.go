@@ -85,7 +85,7 @@ func (j *Job) notePriorities(all []listed) {
 	}
 	if j.toProduct.isDrover {
 		j.noteQueues(differing, "These queues will deliver strictly by priority, from 31 down to 0, which the source does not. "+
-			"Moved messages keep the source's order, and go before those that are published at the target")
+			"Moved messages keep the source's order, and go before those that the target already has, or is sent later")
 	} else {
 		j.noteQueues(differing, "The target ranks priorities differently in these queues. "+
 			"Where that could change the order, a queue stops at its first message with such a priority, unless you give --allow-reordering")

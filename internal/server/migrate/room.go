@@ -44,6 +44,8 @@ type room struct {
 	refuses bool
 	// isQuorum says that it is a quorum queue of RabbitMQ, which is said to be empty while it has no leader.
 	isQuorum bool
+	// isDoubted says that it was last called empty, and that no figures have borne that out.
+	isDoubted bool
 }
 
 // unlimited is out of reach, and far from an overflow.
@@ -134,7 +136,7 @@ func (s *sender) measure(ctx context.Context) (messages int, _ error) {
 	if isDoubtful || !r.refuses && r.limit.bytes != unlimited && r.used.messages > 0 {
 		s.readFigures(ctx, isDoubtful)
 	}
-	if r.used.messages == 0 {
+	if r.isDoubted = isDoubtful && r.used.messages > 0; r.used.messages == 0 {
 		r.used.bytes = 0
 	}
 	return int(r.used.messages), nil
@@ -197,6 +199,10 @@ func (s *sender) checkRoom(ctx context.Context) error {
 		return nil
 	}
 	messages, err := s.measure(ctx)
+	// A single run has no later pass, so it waits for figures that can show a queue which has just been emptied.
+	if r := q.room; err == nil && r != nil && r.isDoubted && !s.job.Follow && sleep(ctx, time.Until(r.sentAt.Add(s.job.toProduct.figuresAge()))) {
+		messages, err = s.measure(ctx)
+	}
 	if err != nil {
 		return err
 	}

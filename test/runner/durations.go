@@ -50,7 +50,9 @@ func (d durations) update(results []result) durations {
 		for _, name := range r.job.tests {
 			key := durationKey(r.job.suite, r.job.pkg, name)
 			delete(d, key)
-			if len(r.job.tests) == 1 {
+			if len(r.job.tests) == 1 && r.job.cores == halfLane {
+				d[key] = r.cpu.Seconds() // Its wall time depends on the job beside it.
+			} else if len(r.job.tests) == 1 {
 				d[key] = r.wall.Seconds()
 			} else if seconds := r.work(name); seconds >= 2 {
 				d[key] = seconds

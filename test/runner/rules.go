@@ -66,12 +66,12 @@ var widths = []struct {
 	tests *regexp.Regexp
 	cores int
 }{
-	// This one judges latency.
-	{regexp.MustCompile(`^interop TestEverydayRequestsWaitForNoDisk$`), wholeMachine},
+	// These judge latency.
+	{regexp.MustCompile(`^interop Test(EverydayRequestsWaitForNoDisk|AStalePasswordBehindABalancer)`), wholeMachine},
 	// These run several clusters at once, or attack one.
 	{regexp.MustCompile(`^test/(blackbox TestQuickScenes|lab/chaos |lab/abuse |deploy TestA(Pod|Rolling)|runbooks TestUpgrade)`), 4},
 	// These have a build tag, but use less than one core.
-	{regexp.MustCompile(`^interop Test(ClientsOwnSuite|ApplicationsOfCelery55|AStalePassword|RabbitMQ[A-Z]|HowFast|Salvaged|Provisioning)`), oneLane},
+	{regexp.MustCompile(`^interop Test(ClientsOwnSuite|ApplicationsOfCelery55|RabbitMQ(Has|Keeps|IsGiven|Admin)|HowFast|Salvaged|Provisioning)`), oneLane},
 }
 
 // width returns the cores for a test in a suite.

@@ -99,6 +99,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [policies](policies.md) | matching off the loop, and lookahead without backtracking; overturns the bounds on policies in [hostile-check](hostile-check.md) |
 | [ordinary-applications](ordinary-applications.md) | each limit beside RabbitMQ, what a refusal now does, and the quarantine; overturns the bound of 1,000 copies in [limits](limits.md) |
 | [race-detector](race-detector.md) | why CI crashed and was slow under the race detector, and a leak in the gateway that it found |
+| [ci-lanes](ci-lanes.md) | tests split into jobs with cores and a network of their own, and where the time goes |
 | [upgrades](upgrades.md) | one active version, pins, and where a queue takes its rules from |
 | [slow-routes-and-stuck-drains](slow-routes-and-stuck-drains.md) | what five failing seeds were: relays, room for a drain, and two disks of one machine as voters |
 | [test-changes](test-changes.md), [test-verdicts](test-verdicts.md), [test-changes-imports](test-changes-imports.md) | every change to a fault test, judged by someone else |

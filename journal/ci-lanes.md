@@ -1,0 +1,56 @@
+# CI in lanes
+
+## The problem
+
+`.ci/run` took 48 minutes on 32 cores. Its stages ran in series, and most tests on real time only wait, so most cores were idle.
+Nothing checked that every test ran: the pattern of `make interop` left out `TestSalvagedMessagesCanBePublishedAgain` and `TestHowFastTheSourceDelivers`.
+
+## The design
+
+[test/runner](../test/runner/main.go) reads the tests from the source, builds each test binary once, and splits the tests into jobs by name.
+No test's timeout, seed or workload changed. The cores of the process's affinity are paired into lanes. A job on real time has one or two lanes to itself,
+two simulated jobs share a lane, and the two tests that judge latency have the whole machine.
+
+- **Processes, not `t.Parallel`.** Splitting by name needs no edit to a rig, keeps tests of allocations alone in their process, and lets one list order all suites.
+- **The source, not `go test -list`.** That command omits files behind an unknown build tag, which are the ones that get forgotten.
+- **A lane of two cores, also for simulated jobs.** On one core the race detector's tests would lose their true parallelism.
+- **A list of accepted reasons to skip,** and not a list of programs. A new way to say that a program is missing then fails by default.
+- **One set of build flags.** Everything uses `-trimpath` and no cgo, as `make build` does, but for the race detector. `-trimpath` also lets Go's cache serve a fresh clone in another directory.
+
+## Numbers
+
+These come from one whole run on 32 cores, with warm package caches. Other work kept the load average between 55 and 316, so wall times are too long, those of simulated jobs by half.
+The run took 1,389 s: 38 s to fetch, build and lint, 58 s to build the tests, and the rest for 614 jobs, which used 13,100 s of CPU.
+
+| Jobs | Count | Wall time, s | CPU, s |
+|---|---|---|---|
+| simulated, under the race detector | 236 | 13,139 | 7,472 |
+| simulated | 158 | 5,752 | 2,728 |
+| real time, on two cores | 190 | 2,991 | 1,228 |
+| real time, on four cores | 29 | 1,886 | 1,667 |
+| alone | 1 | 6 | 2 |
+
+The CPU figures leave out a RabbitMQ that is still dying when its job ends.
+The real scheduler, replayed on these times with the CPU time for simulated jobs, needs 803 s on 32 cores. With the build that is about 900 s.
+**No run on a quiet machine has checked this.** A new machine also installs packages: `interop/install.sh` took 94 s with cold caches.
+
+## What was tried
+
+| Option | Result |
+|---|---|
+| Wide jobs first, then the longest | 785 to 816 s in five replays, four of them with times varied by 25%. The sum of the work is 803 s, so the order wastes nothing. Chosen. |
+| Only the longest first | 821 to 857 s. Lanes stand empty while a wide job waits for its second one. |
+| No table of durations | Batches of 80 tests of `core` had not ended after 15 minutes under the race detector. |
+| `GOGC=400` for simulated jobs | 12% and 22% less CPU in two plain samples, and none under the race detector, which is three quarters of the work. About 2% of a run, so it was left out. |
+| Splitting `TestMigrateWithRabbitMQ` | It took 450 s, and is now five tests. The longest job left is 350 s, in `core` under the race detector. |
+
+Not tried: jobs on real time hold about 13,500 core-seconds and use 2,900. Simulated jobs could take the rest under `SCHED_IDLE`, which would bring the jobs' time toward the 410 s that the CPU needs.
+That is the largest gain left. It needs several runs on a quiet machine, to show that it starves neither kind.
+
+## Wrong guesses
+
+- The race detector was expected to cost about as much as the plain tests. It is 57% of all CPU time. A profile shows the detector's own reads and writes, and nothing of ours to mend.
+- Tests that start clusters were expected to be the bulk. Most take under 10 s.
+- `TestAStalePasswordBehindABalancerThroughADrain` uses under half a core, so it got one lane. It allows a client one second to come back, and took three on two cores that other work also used.
+  It had always run alone, because it does not call `t.Parallel`. It runs alone again. Mean CPU use says little about what a test needs.
+- The shared broker was first called `drover-faults`. The runbooks' tests put its directory on the `PATH`, and call `drover`.

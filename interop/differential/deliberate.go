@@ -107,14 +107,14 @@ var Deliberate = []Known{
 	{
 		Name: "A message that is given back returns to its place",
 		explains: func(g *game, s Step, ours, theirs event) bool {
-			if g.mentions("max-length") && ours.kind == "has" && g.leftTogether(g.isQuorum) {
+			goesToTheBack := g.mentions(`delivery-limit":-1`) && slices.ContainsFunc(slices.Collect(maps.Values(g.rabbit.deliveredBy)), g.isQuorum)
+			if g.mentions("max-length") && ours.kind == "has" && (goesToTheBack || g.leftTogether(g.isQuorum)) {
 				return true // The limit has dropped another one.
 			}
 			if s.Verb == "recover" && ours.fields["redelivered"] == true && theirs.kind == "delivery" && ours.body() != theirs.body() {
 				return true
 			}
 			wasGivenBack := func(e event) bool { return g.isQuorum(g.rabbit.deliveredBy[e.body()]) }
-			goesToTheBack := g.mentions(`delivery-limit":-1`) && slices.ContainsFunc(slices.Collect(maps.Values(g.rabbit.deliveredBy)), g.isQuorum)
 			return ours.body() != theirs.body() && (wasGivenBack(ours) && wasGivenBack(theirs) || goesToTheBack)
 		},
 	},

@@ -51,6 +51,7 @@ func TestWarnings(t *testing.T) {
 	s.has(s.run("drover audit"), "drain")
 	s.fill["VHOST"] = "/"
 	s.run("drover quarantine move-back --vhost VHOST")
+	s.has(s.run("drover definitions release VHOST"), "No import holds")
 
 	// The section on diverged copies only mentions these. Their own pages play them in full.
 	s.has(s.exits(refused, "drover proceed-without", "n6"), "No copy is waiting")

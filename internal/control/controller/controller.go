@@ -40,7 +40,9 @@ type Options struct {
 	CatalogBytesMax int64
 	// RefusalToGrow, if set, says why a cluster of one node must not take another, at the given address, or returns "".
 	RefusalToGrow func(joiner string) string
-	Log           *slog.Logger
+	// OnMove, if set, is called for each move that this node directs as the leader.
+	OnMove func()
+	Log    *slog.Logger
 }
 
 // Group is this node's copy of the metadata group, as *multiraft.Replica provides it.

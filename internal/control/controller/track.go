@@ -250,6 +250,9 @@ func (tr *tracker) addTrack(v view) *track {
 }
 
 func (tr *tracker) countMove() {
+	if tr.c.opts.OnMove != nil {
+		tr.c.opts.OnMove()
+	}
 	if tr.movesTotal++; tr.movesTotal == 1 {
 		tr.movesBegan = tr.loop.Now()
 	}

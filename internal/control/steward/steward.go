@@ -54,7 +54,9 @@ type Queues interface {
 // Options configure a Steward.
 type Options struct {
 	// MovesMax bounds how many moves the node leads at once.
-	MovesMax  int
+	MovesMax int
+	// OnMove, if set, is called for each move that the node hears that it will take part in.
+	OnMove    func()
 	Scheduler *sched.Scheduler
 	Health    *health.Monitor
 	Log       *slog.Logger
@@ -78,6 +80,7 @@ type Steward struct {
 	feed   Feed
 	queues Queues
 	log    *slog.Logger
+	onMove func()
 
 	groups map[ident.Group]*group
 	dirty  []*group
@@ -119,7 +122,7 @@ type group struct {
 
 // New returns a steward. The host's OnChange must lead to Changed.
 func New(l loop.Loop, mesh *peer.Mesh, host *multiraft.Host, feed Feed, queues Queues, o Options) *Steward {
-	s := &Steward{loop: l, mesh: mesh, host: host, feed: feed, queues: queues, log: o.Log, groups: map[ident.Group]*group{}}
+	s := &Steward{loop: l, mesh: mesh, host: host, feed: feed, queues: queues, log: o.Log, onMove: o.OnMove, groups: map[ident.Group]*group{}}
 	s.admission, s.health = newAdmission(mesh.Self(), o, s.touch), o.Health
 	loop.Every(l, stepPeriod, s.reviewRunning)
 	s.desk = inquiry.New(l, mesh, peer.Steward, s.answer)
@@ -150,6 +153,9 @@ func (s *Steward) Placed(q *meta.Queue) {
 	}
 	if w.record == nil || w.record.Generation != q.Generation {
 		w.changedAt = s.loop.Now()
+		if q.Settled != q.Generation && s.onMove != nil {
+			s.onMove()
+		}
 	}
 	w.record = q
 	if q.Group != ident.MetaGroup {

@@ -89,6 +89,8 @@ type Config struct {
 	Clients func() int
 	// OnStart is called on the loop once the fields of Core are set.
 	OnStart func()
+	// OnMove, if set, is called on the loop for each move that the node is about to take part in, or to direct.
+	OnMove func()
 	// OnFatal is called on the loop when the node must stop.
 	OnFatal func(error)
 	// Observe, if set, wraps the machine of each copy, for the simulator to watch.
@@ -236,8 +238,8 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 	c.Feed.OnCluster(c.followUpgrade)
 	c.founding = registrar.NewFounding(l, c.Mesh, c.Log, cfg.Seeds, c.knowsOfCluster)
 	c.controller = controller.New(l, c.Mesh, controller.Options{
-		RefusalToGrow: c.refusalToGrow,
-		RepairAfter:   cfg.RepairAfter, Neighbours: cfg.Neighbours, CatalogBytesMax: cfg.Plan.Catalog, Log: cfg.Log,
+		RefusalToGrow: c.refusalToGrow, OnMove: cfg.OnMove,
+		RepairAfter: cfg.RepairAfter, Neighbours: cfg.Neighbours, CatalogBytesMax: cfg.Plan.Catalog, Log: cfg.Log,
 	})
 	c.Sessions = session.NewClient(l, c.Mesh, c.Feed, session.Limits{SendingBytes: cfg.Plan.Sending, ReceivingBytes: cfg.Plan.Receiving})
 	c.Sessions.Latency = cfg.Latency
@@ -265,7 +267,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 		Volatile: c.Queues.Volatile,
 		Cold:     c.Cold,
 	})
-	c.Steward = steward.New(l, c.Mesh, c.Raft, c.Feed, c.Queues, steward.Options{MovesMax: cfg.MovesMax, Scheduler: c.Scheduler, Health: c.Health, Log: cfg.Log})
+	c.Steward = steward.New(l, c.Mesh, c.Raft, c.Feed, c.Queues, steward.Options{MovesMax: cfg.MovesMax, OnMove: cfg.OnMove, Scheduler: c.Scheduler, Health: c.Health, Log: cfg.Log})
 	if err := c.Raft.Start(); err != nil {
 		return err
 	}

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	pacePeriod = time.Second
+	// The heap may outgrow what is live by headroomBytes, or by headroomPercent
+	// if that is more. Go's rule, to double, collects a small heap several times
+	// a second, and lets a backlog's index cost twice its size.
+	headroomBytes   = 40 << 20
+	headroomPercent = 40
+	// A node that allocates fast gets a heap of up to busyHeapBytesMax, to collect
+	// only once in busyPeriods. A collection slows every client for as long as it lasts.
+	busyHeapBytesMax = 400 << 20
+	busyPeriods      = 2
+	// goHeapMinBytes is the runtime's least heap at 100%. It scales with the percentage.
+	goHeapMinBytes = 4 << 20
+)
+
+// A drain makes every node allocate at the same moment. Left alone they would all collect at
+// the same moment too, and no queue would have a majority of copies that are not slowed. So the
+// heap gets an allowance for the garbage of the moves that a node has heard of, and each node
+// collects that garbage at a random time. See journal/drain-collector.md.
+const (
+	// bytesPerMove is about what each node that takes part in a move allocates for it.
+	bytesPerMove = 64 << 10
+	// The allowance is at most allowanceLives times what is live, and one part in allowanceParts of the memory limit.
+	allowanceLives = 4
+	allowanceParts = 8
+	// allowancePeriods is for how many periods an allowance lasts, on average.
+	allowancePeriods = 16
+)
+
+// collector sets how often the process collects garbage.
+type collector struct {
+	limitBytes int64
+	// moves counts those that the allowance is for, and news wakes run when that has grown.
+	moves atomic.Uint64
+	news  chan struct{}
+}
+
+func newCollector(limitBytes int64) *collector {
+	return &collector{limitBytes: limitBytes, news: make(chan struct{}, 1)}
+}
+
+// expectMove never blocks.
+func (c *collector) expectMove() {
+	const movesPerWake = 32
+	if c.moves.Add(1)%movesPerWake == 0 {
+		select {
+		case c.news <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// goal is the size of the heap at which to collect, given what is live and what was allocated in the last period.
+func (c *collector) goal(live, allocated uint64) uint64 {
+	usual := max(live+headroomBytes, live+live*headroomPercent/100, min(live+allocated*busyPeriods, busyHeapBytesMax))
+	return usual + min(c.moves.Load()*bytesPerMove, max(live, headroomBytes)*allowanceLives, uint64(c.limitBytes)/allowanceParts)
+}
+
+// run does nothing if the operator has set GOGC.
+func (c *collector) run(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	periods := time.NewTicker(pacePeriod)
+	defer periods.Stop()
+	var total, allocated uint64
+	for current := 100; ; {
+		live := max(liveHeapBytes(), goHeapMinBytes)
+		if want := int(100 * (c.goal(live, allocated) - live) / live); 4*want < 3*current || 4*want > 5*current { // Setting it stops the world.
+			current = want
+			debug.SetGCPercent(want)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.news:
+		case <-periods.C:
+			before := total
+			total = readMetric("/gc/heap/allocs:bytes")
+			allocated = total - before
+			if moves := c.moves.Load(); moves > 0 && rand.N(allowancePeriods) == 0 {
+				// Collect first. With the heap beyond its goal, the loop would have to do much of the marking.
+				runtime.GC()
+				c.moves.Add(-moves)
+			}
+		}
+	}
+}

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -250,6 +251,24 @@ func (in *inspector) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
 	return s
 }
 
+// suspected yields the groups that may be blocked. A stranded one is among them only once
+// a plan has failed to place it, so a plan that is under way costs nothing here.
+func (in *inspector) suspected(yield func(*track) bool) {
+	for _, t := range in.tracker.suspects {
+		if !yield(t) {
+			return
+		}
+	}
+	if in.planner.upToDate() {
+		maps.Values(in.tracker.unplaced)(yield)
+	}
+}
+
+// isSuspected reports whether suspected yields a group.
+func (in *inspector) isSuspected(t *track) bool {
+	return t.suspect() || t.stranded && in.planner.upToDate()
+}
+
 // status costs the loop a pass over the nodes and the suspect groups. It
 // returns the rest of the work.
 func (in *inspector) status() func() any {
@@ -279,16 +298,16 @@ func (in *inspector) status() func() any {
 		}
 	}
 	scene, suspects := in.scene(), make([]*view, 0, len(in.tracker.suspects))
-	for _, t := range in.tracker.suspects {
+	for t := range in.suspected {
 		suspects = append(suspects, t.view)
 	}
 	for g := range in.planner.homeless {
-		if t := in.tracker.tracks.Get(g); t != nil && !t.suspect() {
+		if t := in.tracker.tracks.Get(g); t != nil && !in.isSuspected(t) {
 			suspects = append(suspects, t.view)
 		}
 	}
 	for g := range scene.wrecked {
-		if t := in.tracker.tracks.Get(g); !t.suspect() && !in.planner.homeless[g] {
+		if t := in.tracker.tracks.Get(g); !in.isSuspected(t) && !in.planner.homeless[g] {
 			suspects = append(suspects, t.view)
 		}
 	}

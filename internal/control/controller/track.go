@@ -110,9 +110,9 @@ func (v *view) unavailable(now time.Duration) bool {
 	return v.outage != 0 || v.leaderlessSince != 0 && now-v.leaderlessSince >= leaderlessLimit || v.reason == reconcile.NoMajority
 }
 
-// suspect reports whether the group is blocked, or may soon be found to be.
+// suspect reports whether the group is blocked, or may soon be found to be. One that is only stranded is not: see suspected.
 func (v *view) suspect() bool {
-	return v.outage != 0 || v.leaderlessSince != 0 || v.stranded || v.full || v.reason.Blocked()
+	return v.outage != 0 || v.leaderlessSince != 0 || v.full || v.reason.Blocked()
 }
 
 // newFor is less than the time for which a client's close waits for the record of its queue to go.
@@ -154,6 +154,8 @@ type tracker struct {
 
 	tracks   meta.Ordered[ident.Group, track]
 	suspects map[ident.Group]*track
+	// unplaced has the groups that are stranded, and not among the suspects. A drain begins by putting all of its groups here.
+	unplaced map[ident.Group]*track
 	// interrupted has the temporary queues that were moving when one of their nodes went down.
 	interrupted map[ident.Group]*track
 	// lags has the queues that are not known to have applied their settings.
@@ -177,8 +179,9 @@ type tracker struct {
 }
 
 func newTracker(t *term, roster *roster, proposer *proposer, publisher *publisher) *tracker {
-	r := &tracker{term: t, roster: roster, proposer: proposer, publisher: publisher, suspects: map[ident.Group]*track{}, interrupted: map[ident.Group]*track{},
-		lags: map[ident.Group]*lag{}, forgotten: map[ident.Group]map[ident.Node]meta.Report{}, strays: map[meta.Retain]struct{}{}}
+	r := &tracker{term: t, roster: roster, proposer: proposer, publisher: publisher, suspects: map[ident.Group]*track{}, unplaced: map[ident.Group]*track{},
+		interrupted: map[ident.Group]*track{},
+		lags:        map[ident.Group]*lag{}, forgotten: map[ident.Group]map[ident.Node]meta.Report{}, strays: map[meta.Retain]struct{}{}}
 	for _, q := range t.state.Records() {
 		r.addTrack(view{record: q})
 	}
@@ -271,6 +274,11 @@ func (tr *tracker) setView(t *track, v view) {
 		tr.suspects[v.record.Group] = t
 	} else {
 		delete(tr.suspects, v.record.Group)
+	}
+	if v.stranded && !v.suspect() {
+		tr.unplaced[v.record.Group] = t
+	} else {
+		delete(tr.unplaced, v.record.Group)
 	}
 	if q := v.record; q.Temporary() && v.pending() && slices.ContainsFunc(q.Holders(), tr.roster.isDown) {
 		tr.interrupted[q.Group] = t
@@ -435,6 +443,7 @@ func (tr *tracker) dropTrack(change meta.QueueChange) {
 	tr.add(t.view, -1)
 	tr.tracks.Delete(g)
 	delete(tr.suspects, g)
+	delete(tr.unplaced, g)
 	delete(tr.interrupted, g)
 	delete(tr.lags, g)
 	for _, id := range t.audience(change) {

@@ -88,7 +88,7 @@ func (in *inspector) checkWarnings() {
 		}
 	}
 	unavailable, stuck := 0, 0
-	for _, t := range in.tracker.suspects {
+	for t := range in.suspected {
 		switch {
 		case t.unavailable(in.loop.Now()):
 			unavailable++

@@ -126,7 +126,11 @@ func (s *Steward) take(w *group, g *multiraft.Replica, step reconcile.Step) {
 	if confirmed != step && step.Change.Op != member.AddLearner {
 		w.reason, w.reasonNode = reconcile.Unconfirmed, confirmed.Node
 		for _, n := range ask {
-			s.mesh.AnsweredSince(n, s.loop.Now())
+			s.mesh.WhenAnswered(n, func() {
+				if s.groups[w.id] == w {
+					s.touch(w)
+				}
+			})
 		}
 		g.Probe()
 		return

@@ -60,6 +60,10 @@ func (m *Mesh) takeEcho(k *link, h *header, now time.Duration) {
 		k.answered(now)
 	}
 	k.echo = h.echo
+	for len(k.awaiting) > 0 && k.awaiting[0].since <= k.echo {
+		m.loop.Defer(k.awaiting[0].call)
+		k.awaiting = k.awaiting[1:]
+	}
 	if k.route.observe(h.echo, h.receipt, now) {
 		m.activate(k)
 		m.ask(k)
@@ -71,7 +75,7 @@ func (m *Mesh) setDown(k *link, down bool) {
 		return
 	}
 	now := m.loop.Now()
-	k.down, k.since, k.lastRedial = down, now, now
+	k.down, k.since, k.lastRedial, k.awaiting = down, now, now, nil
 	if !down {
 		k.keepUntil = min(k.keepUntil, now+silenceLimit)
 		m.opts.Log.Debug("peer is up", "peer", k.addr)

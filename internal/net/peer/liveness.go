@@ -70,6 +70,8 @@ type health struct {
 	lastRedial time.Duration
 	scoutedAt  time.Duration
 
+	awaiting []awaited // see WhenAnswered, in order of time
+
 	delay    delay
 	theirLag time.Duration
 }
@@ -296,6 +298,21 @@ func (m *Mesh) AnsweredSince(n ident.Node, t time.Duration) bool {
 		m.ask(k)
 	}
 	return false
+}
+
+// awaited is a call that waits for a round trip which began at since or later.
+type awaited struct {
+	since time.Duration
+	call  func()
+}
+
+// WhenAnswered asks n for a round trip, and calls f once that has ended. It never does if n is or goes down first.
+func (m *Mesh) WhenAnswered(n ident.Node, f func()) {
+	if m.AnsweredSince(n, m.loop.Now()) {
+		m.loop.Defer(f)
+	} else if k := m.link(n); !k.down {
+		k.awaiting = append(k.awaiting, awaited{m.loop.Now(), f})
+	}
 }
 
 // HeardSince is AnsweredSince without the question.

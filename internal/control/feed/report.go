@@ -14,9 +14,6 @@ import (
 
 const (
 	reportDelay = 40 * time.Millisecond
-	// departingDelay is how often a departing node looks whether it is empty yet:
-	// the end of a drain waits for that.
-	departingDelay = 100 * time.Millisecond
 	// syncPeriod is the mean time between reports of every group.
 	syncPeriod = time.Minute
 	// vitalsPeriod is the longest time between two reports. Each carries the node's clock.
@@ -31,7 +28,6 @@ const (
 type reporter struct {
 	changed      map[ident.Group]struct{}
 	reportTimer  *loop.Timer
-	emptyTimer   *loop.Timer
 	nextSync     time.Duration
 	sentVitals   meta.Vitals
 	sentWarnings []health.Warning
@@ -86,9 +82,6 @@ func (c *Client) reportChanged() {
 		groups := slices.Sorted(maps.Keys(c.changed))
 		c.changed = map[ident.Group]struct{}{}
 		c.sendReports(groups, false)
-	}
-	if departing && !vitals.Empty && !c.emptyTimer.Pending() {
-		c.emptyTimer = c.loop.After(departingDelay, c.reportChanged)
 	}
 }
 

@@ -257,7 +257,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 		NewMachine:      c.newMachine,
 		Decode:          decodeState,
 		AddsMessages:    queue.AddsMessages,
-		OnChange:        func(g ident.Group) { c.Steward.Changed(g) },
+		OnChange:        c.copyChanged,
 		OnCommit:        func(took time.Duration) { cfg.Latency.Observe(latency.Quorum, took) },
 		OnHoles:         c.holesFound,
 		Disk:            c.run,

@@ -63,13 +63,32 @@ func (c *Core) tidy() {
 	}
 	c.joined.Store(true)
 	c.mergeTombstones()
-	self, _ := c.Self()
-	if self.Departing() && c.bare() && c.expungedAt <= c.Log.Position() && !c.expunging {
-		// An erased copy is only a tombstone. Its bytes are still in the log's files.
-		c.expunging = true
-		covers := c.Log.Position() + 1
-		c.Log.Expunge(func() { c.expunging, c.expungedAt = false, covers })
+	c.vacate()
+}
+
+// copyChanged is the host's OnChange.
+func (c *Core) copyChanged(g ident.Group) {
+	if c.Steward.Changed(g); c.bare() {
+		c.loop.Defer(c.vacate)
 	}
+}
+
+// vacate cleans the files of a departing node that has no copy left, and says when they are clean. The end of a drain waits for that.
+func (c *Core) vacate() {
+	if self, _ := c.Self(); !c.Feed.Synced() || !self.Departing() || !c.bare() || c.expunging {
+		return
+	}
+	if c.expungedAt > c.Log.Position() {
+		c.Feed.VitalsChanged()
+		return
+	}
+	// An erased copy is only a tombstone. Its bytes are still in the log's files.
+	c.expunging = true
+	covers := c.Log.Position() + 1
+	c.Log.Expunge(func() {
+		c.expunging, c.expungedAt = false, covers
+		c.Feed.VitalsChanged()
+	})
 }
 
 // mergeTombstones keeps deleted queues from leaving something behind for ever. The replica IDs of a recovery are

@@ -37,8 +37,22 @@ The most noticeable difference that stays is the order of repeats. A quorum queu
 ## Wrong guesses
 
 - I expected dead-letter headers and loops to give the most differences. They gave two small ones. Most came from RabbitMQ's two types disagreeing with each other, where Drover can follow only one.
-- I took RabbitMQ for deterministic once it is quiet. After a `basic.recover` with a backlog, its classic queue sometimes delivers a new message before the repeats. One seed differed in two plays of five.
+- I took RabbitMQ for deterministic once it is quiet. After a `basic.recover` with a backlog, its classic queue sometimes delivers a new message before the repeats. So it does after a requeue under a global prefetch. Such seeds differ in some plays and not in others.
 - The first generator gave most consumers the same priority. Whose turn comes next is nobody's promise, and those scripts ended early. Now three scripts in four rank their consumers.
+
+## How it converged
+
+Each row is a run of fresh seeds, after the differences of the row before had been mended or listed. Three cores play 400 seeds, about 20,000 steps, in three minutes.
+
+| seeds | unexplained |
+|---|---|
+| 240 | 12 |
+| 300 | 12 |
+| 400 | 4 |
+| 400 | 1 |
+| 400 | 4 |
+
+The last nine were RabbitMQ's own races and corner cases, or known differences in a new guise. In none did Drover lose a message that no limit had asked it to drop. Expect a new range of seeds to show one or two more.
 
 ## Limits
 

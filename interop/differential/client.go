@@ -41,9 +41,9 @@ type channel struct {
 	// held are the unsettled deliveries, by tag. uncommitted are those that a rollback would bring back.
 	held, uncommitted []delivery
 	// unsent has the routing keys of the publishes that wait for a commit.
-	unsent         []string
-	sharesPrefetch bool
-	getNeedsAck    bool
+	unsent      []string
+	qos         Step // the last
+	getNeedsAck bool
 }
 
 type delivery struct {

@@ -152,13 +152,20 @@ var Deliberate = []Known{
 		},
 	},
 	{
-		Name: "A global prefetch counts only consumers that ack",
+		Name: "A prefetch counts only consumers that ack",
 		avoids: func(g *game, s Step) bool {
 			ch := g.rabbit.channels[s.Channel]
 			if ch == nil || s.Verb != "qos" {
-				return ch != nil && ch.sharesPrefetch && s.Verb == "consume" && s.has("no-ack")
+				return ch != nil && s.Verb == "consume" && s.has("no-ack") && (ch.qos.has("global") || ch.qos.Verb != "" && g.isQuorum(s.word(0)))
 			}
 			return s.has("global") && (len(ch.held)+len(ch.uncommitted)+len(ch.consumers) > 0)
+		},
+	},
+	{
+		Name: "Under a global prefetch, a message is back before its room is used",
+		explains: func(g *game, s Step, ours, theirs event) bool {
+			ch := g.rabbit.channels[s.Channel]
+			return ch != nil && ch.qos.has("global") && (s.has("requeue") || s.Verb == "commit") && ours.kind == "delivery" && theirs.kind == "delivery"
 		},
 	},
 	{

@@ -61,6 +61,8 @@ type Pair struct {
 const (
 	// shortTTL is the TTL that runs out within a step, in milliseconds. Any other in a script is zero, or outlasts it.
 	shortTTL = 77
+	// handoverWait outlasts the time for which Drover keeps the successor of a single active consumer waiting.
+	handoverWait = 600 * time.Millisecond
 	// catchUpWait is how much longer a step waits while the brokers differ. Drover may hold back an ack for half a second.
 	catchUpWait = 1500 * time.Millisecond
 )
@@ -192,6 +194,9 @@ func (g *game) take(s Step) error {
 	quiet := g.quiet
 	if g.mentions(strconv.Itoa(shortTTL)) {
 		quiet += 2 * shortTTL * time.Millisecond
+	}
+	if s.Verb == "cancel" && g.mentions("x-single-active-consumer") {
+		quiet += handoverWait
 	}
 	inDrover, inRabbit := g.pick(s)
 	g.drover.events, g.rabbit.events = nil, nil

@@ -140,7 +140,7 @@ func (ch *channel) prepare(s Step) {
 	case "consume":
 		ch.queueOf[s.word(1)], ch.consumers[s.word(1)] = s.word(0), s
 	case "qos":
-		ch.sharesPrefetch = s.has("global")
+		ch.qos = s
 	case "recover":
 		ch.held = nil
 	case "commit":

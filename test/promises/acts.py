@@ -13,7 +13,7 @@ import pika
 from harness import PASSWORD, MiB, Node, names, need, wait_for
 from judge import DEADLINE
 from stage import MAGIC, Unsettled
-from workloads import features, mishaps, straight
+from workloads import features, mishaps, straight, workers
 
 ACTS = {}
 
@@ -380,6 +380,7 @@ def storm(s, nodes, racks, seconds=300, applications=None):
         features(s, scale=1)
         mishaps(s)
         workload(s)
+    workers(s)
     end, snapshots = time.time() + seconds, set()
     while time.time() < end:
         if nodes > 3:

@@ -9,6 +9,7 @@ import pika
 
 from acts import act, begin_drain, damaged, end_drain, inflict
 from harness import PASSWORD, MiB, names, need, wait_for
+from stage import COUNTED
 from workloads import DELAYS, ranked, straight
 
 RABBIT = "10.77.0.100"
@@ -142,8 +143,8 @@ def exchanges(s):
 def daily(s, count=3000):
     """Peeks at deep queues, and dead letters that are moved back, through a drain, a kill and a power cut."""
     s.boot(4, 4)
-    s.fill(s.declare(["deep"], stream=False, single=True), count, size=500)
-    s.fill(s.declare(["ranked"], {"x-max-priority": 9}, stream=False, single=True, ranks=[0, 9]), count, size=500, routes=ranked("ranked", 0, 1, 5, 9))
+    s.fill(s.declare(["deep"], COUNTED, stream=False, single=True), count, size=500)
+    s.fill(s.declare(["ranked"], COUNTED | {"x-max-priority": 9}, stream=False, single=True, ranks=[0, 9]), count, size=500, routes=ranked("ranked", 0, 1, 5, 9))
     work = s.declare(names(2, "work"), {"x-dead-letter-exchange": "", "x-dead-letter-routing-key": "failed"}, stream=False, single=True, copied="move-back")
     with s.connect(s.any()) as connection:
         channel = connection.channel()

@@ -320,6 +320,10 @@ def timeouts(s, timeout=3):
     s.lab.env["DROVER_REPAIR_AFTER"] = "10m"
     s.boot(5, 5)
     punctual(s, timeout)
+    s.fill(s.declare(["control"], stream=False, faithful=True), 1)
+    for _ in range(2):
+        s.order("consume", queue="control", settle="requeue", limit=20)
+    s.record("given-back", q="control")
     s.rest()
     for i, faults in enumerate(s.r.sample([["kill", "kill"], ["pause", "pause"], ["kill"], ["pause", "kill"], ["isolate"], ["blackout"], ["term", "power"]], 7)):
         for fault, node in zip(faults, s.r.sample(s.members(), 2)):
@@ -419,8 +423,20 @@ def subscribers(s):
                     s.expect("count-after-close", "the count at another node once a message has been given back", watcher.length("given-back"), 1)
         with Client(s, s.r.choice(others)) as c:
             need(c.channel.basic_get("given-back")[0], "staging: the message was not there")
-            s.expect("held-not-deleted", "the refusal of a delete, if unused and empty, of a queue whose message is held",
-                     ending(lambda: watcher.channel.queue_delete("given-back", if_unused=True, if_empty=True)), 406)
+            for node in s.members():
+                s.expect("held-not-deleted", "the answer to a delete over HTTP, if unused and empty, of a queue whose message is held",
+                         node.http("/api/queues/%2F/given-back?if-unused=true&if-empty=true", "DELETE", timeout=40)[0], 400)
+                s.expect("held-not-deleted", "`drover queue delete` deletes that queue", s.cli("queue", "delete", "given-back", at=node) == 0, False)
+        s.expect("held-not-deleted", "its message is there once it is given back", wait_for(lambda: watcher.length("given-back") == 1, 10), True)
+        s.expect("held-not-deleted", "the refusal of a delete over AMQP, if unused and empty, once the message is ready",
+                 ending(lambda: watcher.channel.queue_delete("given-back", if_unused=True, if_empty=True)), 406)
+    with Client(s, steady) as c:
+        c.channel.confirm_delivery()
+        c.channel.queue_declare("fetched", durable=True)
+        c.channel.basic_publish("", "fetched", b"held")
+        need(c.channel.basic_get("fetched")[0], "staging: the message was not there")
+        s.expect("held-amqp-delete", "the refusal of a delete over AMQP, if unused and empty, of a queue whose message is held",
+                 ending(lambda: c.channel.queue_delete("fetched", if_unused=True, if_empty=True)), None)
 
 
 # The operator's smaller tools
@@ -472,6 +488,15 @@ def move_back(s):
         s.cli("move-back", "twice-dead", timeout=60)
         method, properties, _ = get("twice")
         s.expect("move-back-address", "the key and the expiration of a letter that died twice", [method.routing_key, properties.expiration], ["twice-corrected", None])
+        declare("mixed")
+        for i in range(2):
+            c.basic_publish("", "mixed", f"letter{i}")
+            need(reject("mixed", 2 * i + 1), "staging: a letter did not arrive")
+            c.basic_publish("", "mixed-dead", f"other{i}")
+        for flags, wanted in ([], ["letter0"]), (["--pass-others"], ["letter1"]):
+            s.cli("move-back", "mixed-dead", *flags, timeout=60)
+            s.expect("move-back-stops", f"what move-back {flags} takes from letters and other messages by turns", take_all(c, "mixed"), wanted)
+        s.expect("move-back-stops", "what stays", take_all(c, "mixed-dead"), names(2, "other"))
 
 
 def revocations(s):

@@ -485,6 +485,54 @@ def a_timeout_of_a_punctual_consumer(j, events, r):
     return change(j.end[r.choice([e["s"] for e in j.kind["subscribe"] if e["q"].startswith("punctual") and j.end[e["s"]]["how"] == "closed"])], events, code=406)
 
 
+# Workers without confirms, and guards
+
+def plant_lost_work(rule, act):
+    def lose(j, events, r):
+        strains = [e for e in j.kind["strain"] if e["rule"] == rule] or [{"t0": 0, "t": NEVER}]
+        job, tries = r.choice([(job, tries) for job, tries in j.results().items() if j.messages[job].saved() and tries[-1].nacked == NEVER
+                               and any(e["t0"] < tries[0].sent < e["t"] for e in strains)])
+        ids, staff = {m.id for m in tries}, {m.session for m in tries}
+        return [e for e in events if not (e["e"] in ("deliver", "settle") and (
+            e["id"] in ids and e["q"] == tries[0].to[-1] or e["id"] == job and e["s"] not in staff))]
+    PLANTS[f"a job that is lost with its result, under {rule}"] = lose, rule, act
+
+
+for place in [("work-lost", "storm-3"), ("work-outage", "workers-outage"), ("work-metadata", "workers-metadata"), ("work-full", "workers-full"),
+              ("work-crash", "workers-crash")]:
+    plant_lost_work(*place)
+
+
+@plant("unconfirmed-kept", act="workers-outage")
+def a_result_that_is_given_up_in_an_outage(j, events, r):
+    strain, rest = j.kind["strain"][0], j.kind["rest"][-1]
+    m = r.choice([m for tries in j.results().values() for m in tries if strain["t0"] < m.sent < strain["t"] and j.end[m.session]["t"] > rest["t"] + 5])
+    return without(events, {"q": m.to[0], "id": m.id})
+
+
+@plant("work-order", act="workers-crash")
+def a_job_whose_ack_was_undone_comes_late(j, events, r):
+    story = j.story[r.choice([q for q, traits in j.traits.items() if "jobs" in traits])]
+    found = [d for d in story if d["e"] == "deliver" and j.messages[d["id"]].saved()]
+    b = r.choice([b for a, b in zip(found, found[1:]) if a["s"] != b["s"]])
+    return events + [{**found[0], "s": b["s"], "flag": True, "t": b["t"] + 1e-6}]
+
+
+@plant("attempts", act="timeouts")
+def a_queue_that_shows_no_attempts(j, events, r):
+    return [{**e, "attempts": 0} if e["e"] == "deliver" else e for e in events]
+
+
+plant_loss("hold-bindings", "held", "repeated-a")
+
+for place in [("full-own-channel", "workers-full"), ("hold-policies", "held"), ("hold-reported", "held"), ("hold-turns", "held"), ("hold-ends", "held"),
+              ("lease-exclusive", "leases"), ("lease-ends", "leases"), ("port-closed", "ports"), ("port-open", "ports"), ("migrate-fits", "migrate-exact"),
+              ("migrate-exact", "migrate-exact"), ("conditional", "vhost-settings"), ("vhost-protected", "vhost-settings"), ("vhost-limit", "vhost-settings"),
+              ("own-timeout", "vhost-settings"), ("one-queue", "vhost-settings"), ("yield", "vhost-settings"),
+              ("move-back-stops", "small-tools"), ("held-not-deleted", "subscribers"), ("held-amqp-delete", "subscribers")]:
+    plant_answer(*place)
+
+
 def attempt(job):
     """Returns the rules' findings for the act with this plant in it, or as it is."""
     folder, name, place = job

@@ -21,6 +21,7 @@ from judge import DEADLINE, unrest
 
 warnings.simplefilter("ignore", DeprecationWarning)
 MAGIC = "WITNESS:"  # with which every body starts
+COUNTED = {"x-delivery-limit": 10**9}  # for queues whose attempts are judged: an untyped one shows them only if it has a limit
 
 
 class Unsettled(Exception):
@@ -394,8 +395,8 @@ class Stage:
 
     def declare(self, queues, arguments=None, stream=True, **traits):
         """The traits tell the judge how the queue is used. Anybody may publish to a stream."""
-        if traits.get("faithful"):  # Its attempts are judged, and an untyped queue shows them only if it has a limit.
-            arguments = {"x-delivery-limit": 10**9} | (arguments or {})
+        if traits.get("faithful"):
+            arguments = COUNTED | (arguments or {})
         with self.connect(self.any()) as connection:
             channel = connection.channel()
             for queue in queues:

@@ -74,6 +74,35 @@ def mishaps(s):
     threading.Thread(target=revoke_users, args=[s], daemon=True).start()
 
 
+def job_queue(s, name, arguments=None, **traits):
+    """Declares a queue whose messages workers turn into results."""
+    return s.declare([name], arguments, stream=False, jobs=True, **traits)[0]
+
+
+def workers(s):
+    """Workers that publish a result, do not wait for it, and ack their job. Results go straight, to two queues, with confirms, and to a full queue."""
+    plain, left, right, confirmed = s.declare(names(4, "results"), stream=False)
+    s.declare(["results-full"], {"x-max-length": 10, "x-overflow": "reject-publish"}, stream=False, cap=10)
+    with s.connect(s.any()) as connection:
+        channel = connection.channel()
+        channel.exchange_declare("results", "fanout", durable=True)
+        for queue in left, right:
+            channel.queue_bind(queue, "results")
+    kinds = [(job_queue(s, "jobs-plain", single=True), [{"key": plain, "to": [plain], "optional": True}], [{"leave": 0.01}]),
+             (job_queue(s, "jobs-faithful", single=True, faithful=True), straight(plain), [{}]),
+             (job_queue(s, "jobs-fanned"), [{"exchange": "results", "key": "", "to": [left, right], "optional": True}],
+              [{"leave": 0.02, "abrupt": True}, {"impatient": True, "count": 5}]),
+             (job_queue(s, "jobs-confirmed"), straight(confirmed), [{"confirms": True, "leave": 0.01, "abrupt": True}]),
+             (job_queue(s, "jobs-refused"), straight("results-full"), [{"leave": 0.01}])]
+    for queue, routes, staff in kinds:
+        s.order("publisher", group="load", routes=straight(queue), rate=8, size=[20, 200], window=16, bursty=True, impatient=True)
+        for fields in staff:
+            s.order("worker", group="load", queue=queue, routes=routes, prefetch=10, size=[20, 3000], rate=25, **fields)
+    for queue in plain, left, confirmed:
+        s.order("consumer", group="load", queue=queue, prefetch=20)
+    s.order("consumer", group="load", queue="results-full", prefetch=2, rate=10, bursty=True)
+
+
 def add_user(node, user):
     return all(node.http(path, "PUT", body, timeout=40)[0] in (200, 201, 204) for path, body in [
         (f"/api/users/{user}", {"password": PASSWORD, "tags": ""}), (f"/api/permissions/%2F/{user}", dict.fromkeys(("configure", "write", "read"), ".*"))])

@@ -437,17 +437,23 @@ type route struct {
 	Among         []string // for a hash exchange: it must reach one of these queues
 	Via           string   // the queue that saves it, if it reaches the others only from there
 	Arguments     table    // for a declare
+	Optional      bool     // it is not mandatory
+	Job           string   // the message of which it is the result
 }
 
 func straight(queue string) route { return route{Key: queue, To: []string{queue}} }
 
 var messages atomic.Int64
 
-// publish sends a mandatory message.
+// publish sends a message, which is mandatory unless its route is optional.
 func (s *session) publish(r route, size int) string {
 	id := "m" + strconv.FormatInt(messages.Add(1), 10)
 	content := body(id, size)
-	b := method(basicPublish, uint16(0), r.Exchange, r.Key, byte(1))
+	mandatory := byte(1)
+	if r.Optional {
+		mandatory = 0
+	}
+	b := method(basicPublish, uint16(0), r.Exchange, r.Key, mandatory)
 	e := event{"s": s.number, "id": id, "to": append([]string{}, r.To...), "size": size}
 	flags, headers, priority := uint16(0x30A0), r.Headers, any(nil)
 	if r.Priority != nil {
@@ -462,6 +468,9 @@ func (s *session) publish(r route, size int) string {
 	}
 	if r.Among != nil {
 		e["among"] = r.Among
+	}
+	if r.Job != "" {
+		e["job"] = r.Job
 	}
 	if r.Via != "" {
 		e["via"] = r.Via

@@ -14,7 +14,7 @@ var applications = map[string]func(order) any{
 	"publisher": publisher, "consumer": consumer, "ledger": ledger, "router": router, "lifecycle": lifecycle,
 	"publish": publish, "probe": probe, "take": take, "consume": consume, "sweep": sweep, "ask": ask,
 	"abandoner": abandoner, "tenant": tenant, "founder": founder, "orphaner": orphaner, "hasty": hasty, "adopted": adoptedQueues,
-	"batcher": batcher, "service": service,
+	"batcher": batcher, "service": service, "worker": jobWorker,
 }
 
 func (o order) going() bool { return sleep(o.stop, 0) }

@@ -45,6 +45,7 @@ type order struct {
 	Limit     float64 // seconds
 	Bursty    bool
 	Tx        bool
+	Confirms  bool // a worker asks for confirms, and does not wait for them
 	Impatient bool
 	Abrupt    bool
 	Exclusive bool    // of a consumer

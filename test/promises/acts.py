@@ -270,6 +270,7 @@ def failed_starts(s):
 def changes(s, half, seconds=330, applications=workload):
     """Nodes are drained and added by turns. Each kind of fault strikes in the middle of each, at the departing node, a target or another."""
     s.boot(7, 4)
+    workers(s)
     before = applications(s)["queues"]
     half = s.r.randrange(2) if half is None else half
     drains = [("drain", fault, role) for fault in FAULTS[half::2] for role in ("mover", "target", "other")]

@@ -45,6 +45,7 @@ def stop_an_import(s, name, fault):
     s.declare([capped], stream=False, single=True, cap=30)
     change_policy(s, s.any(), capped, f"^{capped}$", {"max-length": 20, "overflow": "reject-publish"})
     s.fill(s.declare([f"{name}-shed"], stream=False, spills=f"{name}-dead", rule="import-keeps"), 300)
+    foresee(s, f"{name}-dead", spilled=f"{name}-shed", once="spilled")
     path.write_text(json.dumps(wide_file(name)))
     s.order("publisher", group=name, routes=straight(capped, f"{name}-shed"), rate=60, size=[20, 20], window=16)
     node = s.any()
@@ -72,7 +73,6 @@ def held(s):
     s.boot(4, 4)
     traffic(s)
     path = stop_an_import(s, "repeated", s.r.choice(["kill", "power"]))
-    foresee(s, "repeated-dead", spilled="repeated-shed", once="spilled")
     for queue in "repeated-a", "repeated-z":
         foresee(s, queue, rule="hold-bindings")
     for node in s.members():
@@ -105,7 +105,6 @@ def held(s):
              [code, wait_for(lambda: not is_warned(s), 15), limits_of(s, "released")], [0, True, [20, None]])
     s.expect("hold-turns", "the exit code for another file after the release", s.cli("definitions", "import", str(other), timeout=90), 0)
     s.order("stop", group="released", limit=15)
-    foresee(s, "released-dead", spilled="released-shed", once="spilled")
     s.rest()
 
 
@@ -329,9 +328,11 @@ def migrate_exact(s):
             put(target, f"{way}-{kind}", arguments, own)
         s.expect("migrate-fits", f"migrate {way} exits with 0 though its messages do not fit", move(source, target, f"{way}-") == 0, False)
         found = {kind: take(target, f"{way}-{kind}") for kind in limits}
+        time.sleep(11 * (way == "out"))  # RabbitMQ's statistics may be this old, and the mover sends only what surely fits.
         s.expect("migrate-fits", f"the exit code of migrate {way}, once there is room", move(source, target, f"{way}-"), 0)
         for kind, first in found.items():
-            s.expect("migrate-fits", f"what {way}-{kind} delivered", first + take(target, f"{way}-{kind}"), own + moved)
+            wanted = moved[:20] + own + moved[20:] if (way, kind) == ("in", "quorum") else own + moved  # There the moved ones rank first.
+            s.expect("migrate-fits", f"what {way}-{kind} delivered", first + take(target, f"{way}-{kind}"), wanted)
         put(source, f"odd-{way}", {}, ["odd"], lambda _: ODD)
         code = move(source, target, f"odd-{way}")
         with Client(s, target) as c:

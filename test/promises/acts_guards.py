@@ -8,7 +8,7 @@ import time
 import pika
 from acts import act, end_drain, inflict
 from acts_features import RABBIT, RabbitMQ, take_all
-from acts_settings import DONE, change_policy, foresee, policy, together, traffic
+from acts_settings import DONE, bind, change_policy, foresee, policy, together, traffic
 from client import Client, ending
 from harness import PASSWORD, names, need, wait_for
 from workloads import straight
@@ -105,6 +105,24 @@ def held(s):
              [code, wait_for(lambda: not is_warned(s), 15), limits_of(s, "released")], [0, True, [20, None]])
     s.expect("hold-turns", "the exit code for another file after the release", s.cli("definitions", "import", str(other), timeout=90), 0)
     s.order("stop", group="released", limit=15)
+    s.rest()
+
+
+@act("import-binds", load=0.2)
+def import_binds(s):
+    """A file raises a queue's limit, and binds it to an exchange that exists and is being published to."""
+    s.boot(3, 3)
+    s.declare(["small"], stream=False, rule="import-keeps")
+    change_policy(s, s.any(), "small", "^small$", {"max-length": 5})
+    file, path = wide_file("events"), s.lab.work / "events.json"
+    file["policies"] = [policy("small", {"max-length": 100_000})]
+    file["bindings"][0] |= {"destination": "small", "routing_key": "small"}
+    path.write_text(json.dumps(file))
+    bind(s, "events", "direct", {})
+    route = {"exchange": "events", "key": "small", "to": ["small"], "changing": True}
+    s.order("publisher", group="load", routes=[route], rate=200, size=[20, 20], window=16)
+    s.expect("import-listed", "the exit code of an import that raises a limit", s.cli("definitions", "import", str(path)), 0)
+    time.sleep(1)
     s.rest()
 
 
@@ -328,7 +346,6 @@ def migrate_exact(s):
             put(target, f"{way}-{kind}", arguments, own)
         s.expect("migrate-fits", f"migrate {way} exits with 0 though its messages do not fit", move(source, target, f"{way}-") == 0, False)
         found = {kind: take(target, f"{way}-{kind}") for kind in limits}
-        time.sleep(11 * (way == "out"))  # RabbitMQ's statistics may be this old, and the mover sends only what surely fits.
         s.expect("migrate-fits", f"the exit code of migrate {way}, once there is room", move(source, target, f"{way}-"), 0)
         for kind, first in found.items():
             wanted = moved[:20] + own + moved[20:] if (way, kind) == ("in", "quorum") else own + moved  # There the moved ones rank first.

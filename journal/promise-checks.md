@@ -182,6 +182,63 @@ Six of its verdicts were taken for faults of the new acts, which were changed be
 | P83 | A peek in the middle of a change of leader showed the right first 343 of 1,000. Only a peek at rest must now show all that were asked for. |
 | P84 | The act deleted the policy that gave the source its dead-letter exchange. `move-back` then leaves the letters where they are, which the documents did not say. |
 
+## The seventh promise, and the guards
+
+An independent check added P114 to P132 and ten acts, for what is promised since v0.3.0. Workers without confirms also run in every storm and in the acts `changes-*`.
+The new acts are light: by their loads they add about half a minute to a whole run on 8 cores. That is an estimate, since no whole run was made.
+
+A result has an identity of its own and names its job, so the old rules for phantoms and repeats apply to it too. Giving it the job's identity was simpler,
+but a result may repeat, and those rules would have had to skip its queue. A job counts as kept if its result reached every queue that it was for,
+if the last reader still found the job, or if the last result was nacked. A worker's own ack proves nothing.
+
+All runs had the default flags and six cores, which they shared with each other and with other tests. The load average was between 50 and 150.
+
+| commit | seed | acts | broken | notes |
+|---|---|---|---|---|
+| f494f3e | 522744196 | `migrate-in` `migrate-out` `roll` `imports` `policies` `daily` `small-tools` `timeouts` `blameless` `subscribers` `operator` `full` | P1 P111 | The check was unchanged. Both come from one delete over AMQP, whose meaning has changed. See below. |
+| f494f3e | 558663903 | | | The witness did not build, so nothing was played. |
+| f494f3e | 41598342 | `storm-3`, the four `workers-*` | none | |
+| f494f3e | 216626088 | `storm-combined` `held` `leases` `ports` `vhost-settings` `migrate-exact` `subscribers` `small-tools` | P124 | Nothing was lost. See below. |
+| 95912fb | 402329997 | `storm-8` `storm-recovered` `storm-timeouts` `daily` `timeouts` `vhost-settings` | none | |
+| 95912fb | 368780160 | `migrate-exact` | none | With a wait of 11 s that has since been taken out again. |
+| 95912fb | 19269630 | `changes-1` `changes-combined` `storm-features` `storm-large` | none | |
+| 6107610 | 618020568 | `storm-3`, the four `workers-*`, `held` `leases` `ports` `vhost-settings` `migrate-exact` `imports` `policies` `full` `subscribers` `small-tools` `blameless` | none | `migrate-exact` still had that wait. |
+| 6107610 | 365467134 | `import-binds` | **P1 P104** | 497 confirmed messages were lost, by [an open bug](bug-import-binds-before-it-raises-a-limit.md). |
+| 6107610 | 232626729 | `import-binds`, with a limit that was high from the start | none | A control. |
+| 8ea7032 | 27410635 | `migrate-exact` `migrate-in` `migrate-out` `roll` `operator` | none | Without that wait. |
+| 4debcfc | 175308705 | the four `workers-*` | P114 P115 P116 | To show that the rules can fail. It lost 2,162 jobs without the results' queue, 1,387 without the metadata, and 61 on full disks. It lost none in `workers-crash`. |
+| 4debcfc | 467963312 | `storm-3` `held` `leases` `ports` `small-tools` `subscribers` | P114 P119 P121 P122 P123 P129 P130; wrongly also P96 P104 | It lost 517 jobs in the storm. Two acts stopped at a command that it lacks. `held` then left a queue of dead letters unread, which is mended. |
+| 4debcfc | 402299850 | `import-binds` | none | 323 messages reached the queue during the import, and all were kept. **So that loss is a regression.** |
+
+The 29 new planted violations are caught, each at three places. P117, P118, P120, P125 to P128, P131, P132 and the rule `work-crash` have been seen to break only that way.
+
+P124 broke for two reasons:
+
+- **A run of `migrate` towards RabbitMQ called an empty quorum queue full,** just after it had been emptied. That was a real fault, and a863513 mends it. Until then the act waited 11 s for RabbitMQ's statistics.
+- **Moved messages passed those that a quorum queue at Drover already had.** The runbook says that they all rank first, so the act was wrong. It now requires exactly that order.
+
+### Rows and acts that were changed
+
+| | change | reason |
+|---|---|---|
+| P111 | The delete that must be refused while a message is held now goes over HTTP and through the command, at every node. The message must then still be there, and a delete over AMQP must be refused once it is ready. | The customer decided that over AMQP the two flags mean what they do in RabbitMQ. So P111 is narrower than it was, and P130 holds the new behaviour. |
+| P24, P107 | A developer gave the queues with the trait `faithful` a delivery limit of 10^9. That stands. `timeouts` now also gives a message back to such a queue, and requires that the count shows. | An untyped queue shows its count only under a limit, and without the edit `attempts` could not have failed. No act comes near that limit. Nothing would have noticed if the header had gone. |
+| P83 | The queues at which `daily` peeks have that limit too. | They had lost the header, so half of `peek-trace` could no longer fail. |
+| P30, P59 | Only their sources point to the new rows. Their words, rules and acts are unchanged. | Neither is superseded. A nack exists only with confirms, and the consumer in `full` never published. P115, P116 and P118 cover the other cases. |
+
+No act depended on an ack that passes a blocked publish or counts after 2 s, on interim policies, or on a `move-back` that passes other messages. `imports` passes unchanged under the hold.
+
+### The replaced tests of upgrades
+
+These were judged by reading the changes. They were not run.
+
+- **The tests of cluster version 1** went with that version, rightly. But `expectOrderingRefused` showed on real nodes that new features are refused before finalizing, and nothing does that for version 3.
+  `post` in `changes_test.go` accepts an import whether it is refused or not. Only unit tests require those refusals.
+- **`TestUpgradeFromThePreviousRelease`** is stricter. Its faults and limits are the same, and the metadata's hashes must now agree too. It skips itself if the previous binary is missing, where it failed before. CI accepts that skip.
+- **The fixtures** are stricter: they are written by the real release, on clusters, and one in the middle of a drain. They no longer have a cluster of one node, and their longest delay is one year, where it was ten.
+- **Order within each delay** is all that P75 promises. The reader still checks every message, its header and the total.
+- **`TestUpgrade`** has only new names.
+
 ## The reproductions of the known bugs
 
 Each bug that was known before these fixes came with scenes: scripts, not kept in this repository, that stage it on real processes. An independent check played them once each on 8a24d8d,

@@ -27,7 +27,7 @@ The test prints how often each was used, and a unit test requires a row in docs/
 | A closing channel gave back each consumer's messages by a command of its own, and the queue delivered after each. With two consumers, a successor got 1, 3, 2, 4. | Mended: what the client has seen goes back in one command. Two channels of one connection still go back in turn, as in RabbitMQ. |
 | RabbitMQ skips a whole policy for a queue whose type lacks one of its keys. So `{"max-length": 1, "delivery-limit": 3}` drops messages of a classic queue only here. A written script showed it. | Mended for imports, which now narrow `apply-to`. See below. |
 | A bad `x-match` was refused on exchanges that never read it. | Mended, by deleting the check. The metadata already had the right one. |
-| Some 25 smaller ones | Deliberate, and in docs/compatibility.md. In most, Drover accepts more or keeps more. |
+| About thirty smaller ones | Deliberate, and in docs/compatibility.md. In most, Drover accepts more or keeps more. |
 
 **Why a policy that is set by hand still applies.** The released documents say that Drover applies such a policy. A user who relies on that has, say, `delivery-limit` beside `dead-letter-exchange` for classic queues.
 To skip the policy would take the dead-letter exchange from those queues, and drop their rejected messages. Either rule loses messages for somebody. An import knows that a policy was written for RabbitMQ, so it is the one place that can choose.
@@ -51,8 +51,9 @@ Each row is a run of fresh seeds, after the differences of the row before had be
 | 400 | 4 |
 | 400 | 1 |
 | 400 | 4 |
+| 400 | 3 |
 
-The last nine were RabbitMQ's own races and corner cases, or known differences in a new guise. In none did Drover lose a message that no limit had asked it to drop. Expect a new range of seeds to show one or two more.
+The last twelve were RabbitMQ's own races and corner cases, or known differences in a new guise. In none did Drover lose a message that no limit had asked it to drop. Expect a new range of seeds to show one or two more.
 
 ## Limits
 

@@ -111,7 +111,7 @@ var Deliberate = []Known{
 			if g.mentions("max-length") && ours.kind == "has" && (goesToTheBack || g.leftTogether(g.isQuorum)) {
 				return true // The limit has dropped another one.
 			}
-			if s.Verb == "recover" && ours.fields["redelivered"] == true && theirs.kind == "delivery" && ours.body() != theirs.body() {
+			if (s.Verb == "recover" || s.has("multiple") && g.spansConsumers()) && ours.fields["redelivered"] == true && theirs.kind == "delivery" && ours.body() != theirs.body() {
 				return true
 			}
 			wasGivenBack := func(e event) bool { return g.isQuorum(g.rabbit.deliveredBy[e.body()]) }
@@ -138,7 +138,8 @@ var Deliberate = []Known{
 	{
 		Name: "A commit routes its messages",
 		explains: func(g *game, s Step, _, _ event) bool {
-			return s.Verb == "commit" && g.rabbit.refusal().code() == amqp.ResourceError
+			lostItsQueue := g.rabbit.refusal().code() == amqp.ResourceError || g.mentions("delete") && strings.Contains(g.rabbit.refusal().remark, "partial tx")
+			return s.Verb == "commit" && lostItsQueue
 		},
 		avoids: func(g *game, s Step) bool {
 			_, exists := g.rabbit.queues[s.word(1)]
@@ -192,6 +193,13 @@ var Deliberate = []Known{
 		Name: "An auto-delete queue takes back its messages before it ends",
 		explains: func(g *game, s Step, ours, theirs event) bool {
 			return (s.Verb == "close" || s.Verb == "disconnect") && g.mentions("auto-delete") && g.mentions("dead-letter") && (ours.ready() > theirs.ready() || ours.isLetter())
+		},
+	},
+	{
+		Name: "A closing channel is given nothing more",
+		explains: func(g *game, s Step, ours, theirs event) bool {
+			closes := s.Verb == "close" || s.Verb == "disconnect"
+			return closes && g.isQuorum(ours.queue) && g.mentions("delivery-limit") && ours.queue == theirs.queue && ours.ready() > theirs.ready()
 		},
 	},
 	{

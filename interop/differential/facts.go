@@ -112,6 +112,12 @@ func (g *game) leftTogether(isOfQueue func(string) bool) bool {
 	return len(slices.DeleteFunc(left, func(d delivery) bool { return !isOfQueue(d.queue) })) > 1
 }
 
+// spansConsumers reports whether the current step has parted with the deliveries of more than one consumer.
+func (g *game) spansConsumers() bool {
+	left := g.partings[len(g.partings)-1].all
+	return slices.ContainsFunc(left, func(d delivery) bool { return d.consumer != left[0].consumer })
+}
+
 func (g *game) wereRejectedTogether(a, b string) bool {
 	return slices.ContainsFunc(g.partings, func(p parting) bool {
 		has := func(body string) bool {

@@ -125,7 +125,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 |---|---|
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
 | [dead-subscriber-stops-a-broadcast](bug-dead-subscriber-stops-a-broadcast.md) | A dead subscriber's auto-delete queue stops every publisher of its exchange for a minute |
-| [import-binds-before-it-raises-a-limit](bug-import-binds-before-it-raises-a-limit.md) | An import can send new messages to a full queue before it raises that queue's limit |
 | [first-binding-opens-an-old-exchange](bug-first-binding-opens-an-old-exchange.md) | Another file can open an exchange that an import of the first release left partly bound |
 | [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
@@ -165,6 +164,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [health-ok-while-no-node-is-open](bug-health-ok-while-no-node-is-open.md) | Health was `ok` while every node was in maintenance, and no client could connect |
 | [hooks-stop-a-majority](bug-hooks-stop-a-majority.md) | Two of a queue's three nodes were both told that they may stop |
 | [http-get-mangles-binary-headers](bug-http-get-mangles-binary-headers.md) | A get over HTTP destroyed the binary headers of messages that it acknowledged |
+| [import-binds-before-it-raises-a-limit](bug-import-binds-before-it-raises-a-limit.md) | An import sent new messages to a full queue before it raised that queue's limit |
 | [import-without-a-vhost-ends-the-nodes](bug-import-without-a-vhost-ends-the-nodes.md) | An import that did not fit, into a cluster without a vhost, ended the nodes at every start |
 | [lone-segment-costs-the-identity](bug-lone-segment-costs-the-identity.md) | On a disk that was low on room, a power cut and one damaged file could still cost a node its identity |
 | [migrate-repeats-evict-beside-a-consumer](bug-migrate-repeats-evict-beside-a-consumer.md) | The repeats of `migrate` could push the oldest messages out of a queue that was at its `max-length-bytes`, and whose consumer was behind |

@@ -22,8 +22,9 @@ The first release set such a policy before the bindings. Its test of that order 
 
 ## Test
 
-`broker`: `TestAMessageThatANewBindingKeepsFromAnAlternateIsNotConfirmed`. `interop`: `TestAnImportConfirmsNothingThatBothAlternatesWouldHaveKept`, which is the scene above.
+`broker`: `TestANewBindingKeepsNoMessageFromAnAlternateUntilItIsOpened`. `interop`: `TestAnImportConfirmsNothingThatBothAlternatesWouldHaveKept`, which is the scene above.
 
 ## Cost
 
-During any hold, such a message is nacked even if it would have been unroutable anyway. A message that also reaches a queue by another way is still confirmed, and neither alternate gets its copy.
+During any hold, such a message is nacked even if it would have been unroutable anyway. A message that also reached a queue by another way was still confirmed, and neither alternate got its copy.
+[Staged bindings](bug-import-binds-before-it-raises-a-limit.md) have since closed that gap, and replaced the rule about alternates.

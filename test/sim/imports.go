@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -40,6 +41,7 @@ func (c *cluster) imported(name string) {
 		file.Bindings = append(file.Bindings, meta.Binding{VHost: "/", Source: spill, Destination: name, Key: fmt.Sprint(i)})
 	}
 	file.Bindings = append(file.Bindings, meta.Binding{VHost: "/", Source: spill, Destination: name, Key: source})
+	file.Bindings = append(file.Bindings, meta.Binding{VHost: "/", Source: "amq.direct", Destination: name, Key: name}) // for watchImport
 	other := meta.Definitions{Policies: []meta.Policy{policy(name+"-other", amqp.Table{"max-length": int64(1)})}}
 
 	c.importUntilDone(old, func() {
@@ -58,7 +60,7 @@ func (c *cluster) imported(name string) {
 }
 
 // watchImport cuts off most copies of the target as the file's hold begins, in half of the runs.
-// It requires that the source gets its limit only after the target has committed the lifting of its own.
+// It requires that the source gets its limit, and the target a binding in force, only after the target has committed the lifting of its own.
 func (c *cluster) watchImport(source string, target *queue) {
 	strikes := c.oneIn(2)
 	c.onMetadata = func() {
@@ -71,11 +73,12 @@ func (c *cluster) watchImport(source string, target *queue) {
 				}
 			})
 		}
-		if !c.metadata.Lookup(meta.Name{VHost: "/", Name: source}).Settings.MaxLength.Set {
+		isBound := slices.ContainsFunc(c.metadata.BindingsInForce(meta.Name{VHost: "/", Name: "amq.direct"}), func(b *meta.Binding) bool { return b.Group == record.Group })
+		if !isBound && !c.metadata.Lookup(meta.Name{VHost: "/", Name: source}).Settings.MaxLength.Set {
 			return
 		}
 		if settings, _, _ := c.groups[record.Group].state.Settings(); settings.MaxLength.N == 0 {
-			c.failf("%s sheds its messages while %s still has its old limit", source, target.Name)
+			c.failf("%s sheds its messages, or a new binding routes, while %s still has its old limit", source, target.Name)
 		}
 	}
 }

@@ -24,8 +24,8 @@ type Cluster struct {
 	// RoutesDueMillis is the end of the latest RerouteWait.
 	RoutesDueMillis int64
 	Rivals          Rivals
-	// Held names, in order, the vhosts that an import holds.
-	Held []string
+	// Held names, in order, the vhosts that an import holds. Paused are those of them in which every dead letter waits.
+	Held, Paused []string
 	// Access is never nil. It is a new pointer only when its content may have changed.
 	*Access
 	// Operators are the users with a tag, as this node's disk remembers them. They are set
@@ -55,6 +55,12 @@ func (c *Cluster) Node(id ident.Node) (Node, bool) {
 // IsHeld reports whether an import holds a vhost.
 func (c *Cluster) IsHeld(vhost string) bool {
 	_, found := slices.BinarySearch(c.Held, vhost)
+	return found
+}
+
+// IsPaused reports whether an import keeps all dead letters of a vhost waiting.
+func (c *Cluster) IsPaused(vhost string) bool {
+	_, found := slices.BinarySearch(c.Paused, vhost)
 	return found
 }
 

@@ -165,8 +165,11 @@ type Import struct {
 	By          string
 	// Matches has the policies of each of the queues, if the controller has found any.
 	Matches []Matched `cbor:",omitempty"`
-	// Ticket is from BeginImport. With it, policies are staged and new exchanges are Held. Without it, each item takes effect at once.
+	// Ticket is from BeginImport. With it, policies and bindings are staged and new exchanges are Held. Without it, each item takes effect at once.
 	Ticket uint64 `cbor:",omitempty"`
+	// PausesLetters names held vhosts in which a queue evicts messages that it will keep under the staged policies.
+	// A new queue, or a new dead-letter exchange, could send it more, so all dead letters wait until it has its new settings.
+	PausesLetters []string `cbor:",omitempty"`
 
 	// Only the first release sends the rest: see oldimports.go.
 

@@ -29,6 +29,9 @@ func (c Import) Refine() []Import {
 func (c Import) split(itemsMax int) []Import {
 	d := c.Definitions
 	var parts []Import
+	for vhosts := range slices.Chunk(c.PausesLetters, itemsMax) {
+		parts = append(parts, Import{PausesLetters: vhosts})
+	}
 	split(&parts, itemsMax, d.VHosts, func(v []string) Definitions { return Definitions{VHosts: v} })
 	split(&parts, itemsMax, d.Users, func(v []User) Definitions { return Definitions{Users: v} })
 	split(&parts, itemsMax, d.TopicPermissions, func(v []TopicPermission) Definitions { return Definitions{TopicPermissions: v} })

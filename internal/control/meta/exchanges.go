@@ -76,6 +76,9 @@ func (s *State) ExchangeCount() (n int) {
 }
 
 func (s *State) rerouted(x *exchange, b *Binding, removed bool) {
+	if b != nil && x.stages(b) { // No holder of a lease has it.
+		return
+	}
 	s.Routes++
 	s.changes.Routes = append(s.changes.Routes, RouteChange{Name{x.VHost, x.Name}, x.version, s.Routes, b, removed})
 	x.version = s.Routes
@@ -161,8 +164,11 @@ func (s *State) dropExchange(v *vhost, x *exchange) {
 	s.rerouted(x, nil, true)
 }
 
-func (c Bind) apply(s *State) (Result, *Error) {
-	b := c.Binding
+func (c Bind) apply(s *State) (Result, *Error) { return s.bind(c.Binding, false) }
+
+// bind stages a new binding if it is imported. Anyone else who asks for a staged binding puts it in force.
+func (s *State) bind(b Binding, isImported bool) (Result, *Error) {
+	b.Stage = 0
 	v, err := s.vhost(b.VHost)
 	if err != nil {
 		return Result{}, err
@@ -188,13 +194,22 @@ func (c Bind) apply(s *State) (Result, *Error) {
 		}
 	}
 	if serial := x.serials[b.id()]; serial != 0 {
-		b.Args = x.bindings.Get(serial).Args // Routing tables know it by those bytes.
+		old := x.bindings.Get(serial)
+		b.Args = old.Args // Routing tables know it by those bytes.
 		s.askFor(v, &b)
+		if x.stages(old) && isImported {
+			b.Stage = old.Stage
+		} else if x.stages(old) {
+			s.rerouted(x, &b, false)
+		}
 		x.bindings.Put(serial, &b)
 		return Result{}, nil
 	}
 	if err := s.checkNewBinding(v, x, &b); err != nil {
 		return Result{}, err
+	}
+	if isImported {
+		b.Stage = s.stageOf(x)
 	}
 	s.askFor(v, &b)
 	s.link(v, x, &b)

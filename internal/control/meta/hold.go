@@ -19,16 +19,20 @@ import (
 // HoldPhase is how far an import into a vhost has come. In every phase but Unheld, a dead letter without a route waits.
 type HoldPhase uint8
 
-// The phases. The importer ends Building. The controller ends the next two, once the vhost's queues have confirmed their settings.
+// The phases. The importer ends Building. The controller ends the others, once the vhost's queues and the holders of leases have confirmed the change.
 const (
 	Unheld HoldPhase = iota
 	// Building stages the file's policies. They govern only the queues that the import makes.
-	// All other queues and exchanges keep their settings, and the exchanges that it makes refuse publishers.
+	// All other queues and exchanges keep their settings, the exchanges that it makes refuse publishers, and its bindings route nothing.
 	Building
 	// Loosening has the new policies. Each queue takes the looser of its old and new limits, and keeps its route for dead letters.
 	Loosening
-	// Rerouting opens the new exchanges, and switches to the new dead-letter and alternate exchanges.
+	// Rerouting switches to the new dead-letter exchanges, and gives each exchange that has no alternate its new one.
 	Rerouting
+	// Opening puts the new exchanges and bindings in force. It is left out if there are none.
+	Opening
+	// Diverting switches from old alternate exchanges to new ones. It is left out if the file has no policies.
+	Diverting
 )
 
 // importPatience is how long after its last command an import still counts as under way. No guarantee depends on it.
@@ -57,6 +61,8 @@ type Hold struct {
 	HeardMillis int64
 	// Built says that queues, exchanges or bindings may have been made.
 	Built bool
+	// PausesLetters is as in Import. It counts only until Rerouting.
+	PausesLetters bool `cbor:",omitempty"`
 }
 
 // Active reports whether the vhost is held.
@@ -93,13 +99,14 @@ type PolicyName struct {
 	Operator    bool
 }
 
-// AdvanceHold ends Loosening or Rerouting. It comes only from the controller, and is ignored unless the hold is still at Step.
+// AdvanceHold ends a phase after Building. It comes only from the controller, and is ignored unless the hold is still at Step.
 type AdvanceHold struct {
 	VHost string
 	Step  uint64
 }
 
-// ReleaseHold ends a hold at once. It discards the staged policies, and opens the new exchanges with the bindings that they have.
+// ReleaseHold ends a hold at once. It opens the new exchanges with the bindings that they have.
+// Before the commit it discards the staged policies, and the staged bindings of the other exchanges.
 // With a Ticket it comes from an import that was refused, and ends only those of its holds under which nothing was built.
 type ReleaseHold struct {
 	VHosts []string
@@ -111,9 +118,16 @@ type ReleaseHold struct {
 func (s *State) Hold(vhost string) Hold { return s.Holds[vhost] }
 
 // HeldVHosts returns, in order, the vhosts that are held.
-func (s *State) HeldVHosts() (vhosts []string) {
+func (s *State) HeldVHosts() []string { return s.vhostsWhoseHold(Hold.Active) }
+
+// PausedVHosts returns, in order, those in which every dead letter waits for the queues' looser limits.
+func (s *State) PausedVHosts() []string {
+	return s.vhostsWhoseHold(func(h Hold) bool { return h.PausesLetters && (h.Phase == Building || h.Phase == Loosening) })
+}
+
+func (s *State) vhostsWhoseHold(is func(Hold) bool) (vhosts []string) {
 	for name, h := range s.Holds {
-		if h.Active() {
+		if is(h) {
 			vhosts = append(vhosts, name)
 		}
 	}
@@ -166,7 +180,7 @@ func (c BeginImport) apply(s *State) (Result, *Error) {
 		if h.Active() {
 			s.Holds[claim.VHost] = h
 		} else {
-			h.Built = false
+			h.Built, h.PausesLetters = false, false
 			s.enter(h, Building)
 		}
 	}
@@ -237,12 +251,23 @@ func (c AdvanceHold) apply(s *State) (Result, *Error) {
 	case h.Step != c.Step:
 		return Result{}, nil
 	case h.Phase == Loosening:
-		s.openExchanges(s.vhosts[c.VHost], func(x *exchange) bool { return x.Held })
 		s.enter(h, Rerouting)
-	case h.Phase == Rerouting:
+	case h.Phase == Rerouting && s.openRoutes(s.vhosts[c.VHost]):
+		s.enter(h, Opening)
+	case (h.Phase == Rerouting || h.Phase == Opening) && h.SetsPolicies():
+		s.enter(h, Diverting)
+	case h.Phase >= Rerouting:
 		s.enter(h, Unheld)
 	}
 	return Result{Changed: true}, nil
+}
+
+// openRoutes puts the import's exchanges and bindings in force, and reports whether it had any.
+func (s *State) openRoutes(v *vhost) bool {
+	before := s.Routes
+	s.openExchanges(v, func(x *exchange) bool { return x.Held })
+	s.endStages(v, func(*exchange) bool { return true })
+	return s.Routes != before
 }
 
 func (c ReleaseHold) apply(s *State) (r Result, _ *Error) {
@@ -255,6 +280,7 @@ func (c ReleaseHold) apply(s *State) (r Result, _ *Error) {
 		if c.Ticket == 0 {
 			s.note(c.By, fmt.Sprintf("release vhost %q from an import that had not finished", vhost), nil)
 			s.deleteInterims(vhost, InterimPrefix, c.By)
+			s.endStages(v, func(x *exchange) bool { return h.Phase != Building || x.Closed() })
 			r.Opened = append(r.Opened, s.openExchanges(v, func(*exchange) bool { return true })...)
 		}
 		s.unstage(v)
@@ -317,7 +343,7 @@ func (q *Queue) follow(r policy.Resolved, phase HoldPhase) (changed, differed bo
 		return false, differs
 	case phase == Loosening:
 		r.Settings = q.Settings.LoosenedTo(final.Settings)
-	case phase == Rerouting:
+	case phase >= Rerouting:
 		r.Settings = final.Settings.LoosenedTo(q.Settings)
 	}
 	return q.takeUp(r), true
@@ -327,7 +353,7 @@ func (q *Queue) follow(r policy.Resolved, phase HoldPhase) (changed, differed bo
 func (e *Exchange) follow(policies *policy.Set, m policy.Match, phase HoldPhase) (changed, differed bool) {
 	final := *e
 	differs := final.takeUp(policies, m)
-	if phase == Unheld || e.Held || phase == Rerouting && final.HasAlternate {
+	if phase == Unheld || e.Held || final.HasAlternate && (phase == Diverting || phase >= Rerouting && !e.HasAlternate) {
 		*e = final
 		return differs, differs
 	}

@@ -125,7 +125,7 @@ func (c heldBinding) apply(s *State) (Result, *Error) {
 			break
 		}
 	}
-	return c.Bind.apply(s)
+	return s.bind(c.Binding, true)
 }
 
 // under returns the form that one of the import's items takes.
@@ -155,7 +155,7 @@ func (c Import) admit(s *State) *Error {
 		return nil
 	}
 	built := c.Definitions.routedVHosts()
-	vhosts := slices.Clone(built)
+	vhosts := slices.Concat(built, c.PausesLetters)
 	for _, p := range c.Definitions.Policies {
 		vhosts = append(vhosts, p.VHost)
 	}
@@ -166,6 +166,12 @@ func (c Import) admit(s *State) *Error {
 		if h, exists := s.Holds[vhost]; exists {
 			h.Built = true
 			s.Holds[vhost] = h
+		}
+	}
+	for _, vhost := range c.PausesLetters {
+		if h, exists := s.Holds[vhost]; exists {
+			h.PausesLetters = true
+			s.Holds[vhost], s.changes.Cluster = h, true
 		}
 	}
 	return nil

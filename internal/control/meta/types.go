@@ -225,6 +225,8 @@ type Exchange struct {
 	Unfinished bool `cbor:",omitempty"`
 	// Held says that the import which holds the vhost has made it. Publishers are refused until the hold opens it. Commands must not set it.
 	Held bool `cbor:",omitempty"`
+	// Stage, here and in a Binding, is as in stagedbindings.go. Commands must not set it.
+	Stage uint64 `cbor:",omitempty"`
 	// Redeclared says that an auto-delete exchange has been declared since its last new binding: see removal.go. Commands must not set it.
 	Redeclared bool `cbor:",omitempty"`
 	// DesertedAt is the AsOf of the last deletion by auto-delete that was left to a later command. Commands must not set it.
@@ -242,6 +244,7 @@ type Binding struct {
 	Key        string      `cbor:"6,keyasint,omitempty"`
 	Args       amqp.Table  `cbor:"7,keyasint,omitzero"`
 	AskedForAt uint64      `cbor:"8,keyasint,omitempty"`
+	Stage      uint64      `cbor:"9,keyasint,omitempty"`
 }
 
 // User is a login.

@@ -76,8 +76,8 @@ func TestNothingIsConfirmedIntoAPartlyBoundExchangeByWayOfAnother(t *testing.T) 
 	wantRefusal(t, tx.try(tx.TxCommit), "404 import")
 }
 
-// The policy that gives "inner" an alternate is still staged, and the new binding keeps messages from the alternate of "front".
-func TestAMessageThatANewBindingKeepsFromAnAlternateIsNotConfirmed(t *testing.T) {
+// The policy that gives "inner" an alternate is still staged, so the new binding must not keep messages from the alternate of "front".
+func TestANewBindingKeepsNoMessageFromAnAlternateUntilItIsOpened(t *testing.T) {
 	for _, innerExists := range []bool{false, true} {
 		r := newRig(t)
 		a, tx := r.connect(1), r.connect(0)
@@ -96,13 +96,21 @@ func TestAMessageThatANewBindingKeepsFromAnAlternateIsNotConfirmed(t *testing.T)
 		if err != nil {
 			t.Fatal(err)
 		}
-		a.send("front", "other", "for an alternate")
-		a.send("front", "k", "routed")
+		a.send("front", "other", "reaches no queue")
 		a.send("amq.direct", "", "unroutable, as ever")
 		r.settle()
-		a.wantConfirms("-++")
+		a.wantConfirms("-+")
 		tx.do(tx.TxSelect)
-		tx.send("front", "other", "for an alternate")
+		tx.send("front", "other", "reaches no queue")
 		wantRefusal(t, tx.try(tx.TxCommit), "404 import")
+		a.durable("kept", nil)
+		if _, err := r.apply(meta.Bind{Binding: meta.Binding{VHost: "/", Source: "amq.fanout", Destination: "kept"}}); err != nil {
+			t.Fatal(err)
+		}
+		b := r.connect(1)
+		b.send("front", "k", "for the alternate")
+		r.settle()
+		b.wantConfirms("+")
+		r.wantQueue("kept", "for the alternate")
 	}
 }

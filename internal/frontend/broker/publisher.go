@@ -285,7 +285,7 @@ func (pb *publisher) dispatch(p *publish) bool {
 		if len(pb.lanes) > 0 && slices.ContainsFunc(route.Queues, pb.wouldOvertake) {
 			return false
 		}
-		p.failed = p.failed || pb.met.forbid(&route, pb.b, pb.vhost)
+		p.failed = p.failed || pb.met.forbid(&route)
 	}
 	if err := pb.exceeded(&p.letter, &route, moreKeys); err != nil {
 		pb.halt(p)

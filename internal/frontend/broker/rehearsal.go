@@ -81,7 +81,7 @@ func (r *rehearsal) refuses(l *letter) bool {
 	route, complete := r.ch.b.walker.Walk(view(exchange), append([]string{view(key)}, moreKeys...), header, r)
 	r.brake.noteWork(route.Steps + len(moreKeys)*keySteps)
 	err := r.ch.publisher.exceeded(l, &route, moreKeys)
-	if vhost := r.ch.conn.vhost; complete && r.met.forbid(&route, r.ch.b, vhost) {
+	if vhost := r.ch.conn.vhost; complete && r.met.forbid(&route) {
 		err = amqp.Errorf(amqp.NotFound, "the route from exchange '%s' in vhost '%s' is still being made by an import of definitions; if that has stopped, repeat it", exchange, vhost)
 	}
 	if err != nil {

@@ -38,7 +38,7 @@ type survey struct {
 	wantedExchange string
 	wantedQueues   []string
 	steps          int // of routing, in the last try
-	// metClosed says that the last try reached an exchange which an import has yet to open. The letter then waits, with those behind it.
+	// metClosed says that the last try reached an exchange or bindings which an import has yet to open. The letter then waits, with those behind it.
 	metClosed bool
 }
 
@@ -49,6 +49,10 @@ func (s *survey) try() {
 	s.wantedExchange, s.wantedQueues, s.steps, s.metClosed = "", nil, 0, false
 	routes := [][]deadletter.Target{} // Nil would say that the metadata has not answered.
 	s.rebinding = s.awaitsBindings()
+	if cluster := s.b.metadata.Cluster(); cluster != nil && cluster.IsPaused(s.vhost) && s.delayedExchange == "" {
+		s.done(routes)
+		return
+	}
 	copies, growthBytes := 0, int64(0)
 	for i := 0; i < len(s.messages) && copies < s.copiesMax && s.steps < routing.StepsMax && s.wantedExchange == ""; i++ {
 		targets := s.routeOrQuarantine(&s.messages[i])
@@ -178,7 +182,7 @@ func (s *survey) route(m *deadletter.Message) (targets []deadletter.Target, retu
 // and takes a missing one as empty.
 func (s *survey) Find(name string) (routing.Exchange, bool) {
 	if leased, ok := s.b.metadata.Leased(s.vhost, name); ok {
-		s.metClosed = s.metClosed || leased.Exchange.Closed()
+		s.metClosed = s.metClosed || leased.Exchange.Closed() || leased.Exchange.AwaitsImport() && s.delayedExchange == ""
 		return leased.Router.(*router).Exchange, true
 	}
 	missing := slices.Contains(s.missingExchanges, name)

@@ -188,3 +188,24 @@ func TestDeadLettersWaitForTheRoutesOfAnImportThatHasStopped(t *testing.T) {
 		})
 	}
 }
+
+// The new queue sheds all that it is given into "q", which is full until the import has raised its limit.
+func TestDeadLettersEvictNothingFromAQueueWhoseLimitAnImportRaises(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		q, via, _ := r.limitedQueue(amqp.Table{"max-length": int32(2)})
+		r.client(via, q).publish("a", "b")
+		sheds := amqp.Table{"x-max-length": int32(0), "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "q"}
+		file := meta.Definitions{
+			Policies: []meta.Policy{policyForQ(amqp.Table{"max-length": int32(9)}).Policy},
+			Queues:   []*meta.Queue{{VHost: "/", Name: "new", Durable: true, Args: sheds}},
+		}
+		if err := r.load(via, file, stopAtCommit); !errors.Is(err, errImportStopped) {
+			r.Fatal(err)
+		}
+		r.client(via, r.declare(via, "new")).publish("c", "d", "e")
+		r.RunFor(time.Minute)
+		r.must(r.load(via, file, undisturbed))
+		r.RunFor(time.Minute)
+		r.expectReady(via, q, 5)
+	})
+}

@@ -122,7 +122,7 @@ type ClusterChange struct {
 	// RoutesDueMillis is as in meta.Cluster.
 	RoutesDueMillis int64       `cbor:",omitempty"`
 	Rivals          meta.Rivals `cbor:",omitempty"`
-	Held            []string    `cbor:",omitempty"`
+	Held, Paused    []string    `cbor:",omitempty"`
 }
 
 // Removal is a committed Config that may prove the receiver's replica removed.

@@ -85,6 +85,9 @@ func (in *importer) run() (err error) {
 	if err := in.stage(staged); err != nil {
 		return err
 	}
+	if err := in.pauseLetters(existing, staged); err != nil {
+		return err
+	}
 
 	// Limits are late lest they refuse a queue, and permissions so that nobody is let in before the bindings exist.
 	first := d

@@ -53,7 +53,13 @@ Each row is a run of fresh seeds, after the differences of the row before had be
 | 400 | 4 |
 | 400 | 3 |
 
-The last twelve were RabbitMQ's own races and corner cases, or known differences in a new guise. In none did Drover lose a message that no limit had asked it to drop. Expect a new range of seeds to show one or two more.
+The last twelve were RabbitMQ's own races and corner cases, or known differences in a new guise. In none did Drover lose a message that no limit had asked it to drop.
+
+A last run of 250 seeds showed three more, which the list does not know yet, so those seeds fail:
+
+- 6032: a delivery that a global prefetch had held was given back, and came flagged after a later one. docs/compatibility.md says so under "Prefetch".
+- 6118: Drover expires the first message of each priority, and RabbitMQ only the first of the queue. It says so under "Priorities".
+- 6005: a policy with a length limit, and dead letters that return to the same queue, left two ready messages here and three in RabbitMQ. The cause has not been found.
 
 ## Limits
 

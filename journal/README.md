@@ -125,7 +125,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 |---|---|
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
 | [dead-subscriber-stops-a-broadcast](bug-dead-subscriber-stops-a-broadcast.md) | A dead subscriber's auto-delete queue stops every publisher of its exchange for a minute |
-| [first-binding-opens-an-old-exchange](bug-first-binding-opens-an-old-exchange.md) | Another file can open an exchange that an import of the first release left partly bound |
 | [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
 | [workers-cannot-empty-what-is-full](bug-workers-cannot-empty-what-is-full.md) | A worker's acks wait for its results, and those wait for the room that the acks would free |
@@ -158,6 +157,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [exclusive-refused-after-a-kill](bug-exclusive-refused-after-a-kill.md) | A client that reconnected within half a second of its node's death was refused its own exclusive queue |
 | [export-mangles-a-binary-key](bug-export-mangles-a-binary-key.md) | An export changed a routing key that was not UTF-8, so the restored cluster dropped messages with that key |
 | [failed-start-panics](bug-failed-start-panics.md) | A start that failed on a read error ended in a panic |
+| [first-binding-opens-an-old-exchange](bug-first-binding-opens-an-old-exchange.md) | Another file opened an exchange that an import of the first release had left partly bound |
 | [forgotten-route-drops-letters](bug-forgotten-route-drops-letters.md) | After a recovery of the metadata, dead letters were dropped before their exchange could be declared again |
 | [handover-forgets-an-outage](bug-handover-forgets-an-outage.md) | A queue expired early, with its messages, if its first leader after an outage handed over at once |
 | [health-ok-while-a-copy-fills](bug-health-ok-while-a-copy-fills.md) | Health was `ok`, and a copy's lag was 0, while it lacked its messages |

@@ -38,7 +38,7 @@ Imports of one file share a hold, since several copies of an application often i
 ## Under the older cluster version
 
 Such an import is refused until the upgrade is finalized. The alternative was to keep both designs. The metadata keeps the old commands, since a node of the first release may send them during a roll.
-That release did not record whose exchange was unfinished. It made each with its first binding, so a file that has that binding counts as the repeat. Another file that happens to have it would open the exchange too.
+That release did not record whose exchange was unfinished. It made each with its first binding, so a file that has that binding counts as the repeat. Another file that happened to have it opened the exchange too, which [was mended later](bug-first-binding-opens-an-old-exchange.md).
 
 ## Measurements
 

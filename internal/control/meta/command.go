@@ -40,8 +40,10 @@ type Result struct {
 	// Remaining are queues that must be deleted before their vhost is.
 	Remaining []*Queue `cbor:"32,keyasint,omitempty"`
 	// Ticket answers a BeginImport. Opened names some of the exchanges that a ReleaseHold has opened without all of their bindings.
-	Ticket uint64   `cbor:"70,keyasint,omitempty"`
-	Opened []string `cbor:"71,keyasint,omitempty"`
+	// MeetsAbandoned says that one of the claimed vhosts may have an exchange that the first release left partly bound.
+	Ticket         uint64   `cbor:"70,keyasint,omitempty"`
+	Opened         []string `cbor:"71,keyasint,omitempty"`
+	MeetsAbandoned bool     `cbor:"72,keyasint,omitempty"`
 }
 
 // DeclareQueue makes a queue, or returns the one that has the name. The name
@@ -170,6 +172,8 @@ type Import struct {
 	// PausesLetters names held vhosts in which a queue evicts messages that it will keep under the staged policies.
 	// A new queue, or a new dead-letter exchange, could send it more, so all dead letters wait until it has its new settings.
 	PausesLetters []string `cbor:",omitempty"`
+	// Adopts names exchanges that the first release left partly bound, and that this import will finish and open.
+	Adopts []Name `cbor:",omitempty"`
 
 	// Only the first release sends the rest: see oldimports.go.
 

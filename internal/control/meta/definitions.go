@@ -32,6 +32,9 @@ func (c Import) split(itemsMax int) []Import {
 	for vhosts := range slices.Chunk(c.PausesLetters, itemsMax) {
 		parts = append(parts, Import{PausesLetters: vhosts})
 	}
+	for exchanges := range slices.Chunk(c.Adopts, itemsMax) {
+		parts = append(parts, Import{Adopts: exchanges})
+	}
 	split(&parts, itemsMax, d.VHosts, func(v []string) Definitions { return Definitions{VHosts: v} })
 	split(&parts, itemsMax, d.Users, func(v []User) Definitions { return Definitions{Users: v} })
 	split(&parts, itemsMax, d.TopicPermissions, func(v []TopicPermission) Definitions { return Definitions{TopicPermissions: v} })

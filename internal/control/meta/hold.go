@@ -184,7 +184,8 @@ func (c BeginImport) apply(s *State) (Result, *Error) {
 			s.enter(h, Building)
 		}
 	}
-	return Result{Changed: true, Ticket: ticket}, nil
+	hasClosed := func(claim Claim) bool { return s.vhosts[claim.VHost].closed > 0 }
+	return Result{Changed: true, Ticket: ticket, MeetsAbandoned: slices.ContainsFunc(claims, hasClosed)}, nil
 }
 
 // checkTicket refuses a command for a vhost whose hold has been released since the ticket was given. It notes a sign of life otherwise.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
 )
 
 // The first release imports without a hold: it orders the file's policies, and gives some queues interim ones meanwhile.
@@ -154,4 +156,47 @@ func (s *State) noteImport(c Import) {
 			s.LastImports[vhost] = last
 		}
 	}
+}
+
+// isAbandoned reports whether an import without a hold has left the exchange partly bound.
+func (e *Exchange) isAbandoned() bool { return e.Unfinished && !e.Held }
+
+// Finishes sorts the abandoned exchanges from which a file has bindings. That release did not record whose they were. The file
+// may be the same only if it has every binding that was made, and more. An application's binding to a temporary queue does not count.
+func (d *Definitions) Finishes(existing *Definitions) (finished, others []Name) {
+	wanted := map[Name]map[bindingID]bool{}
+	for _, x := range existing.Exchanges {
+		if x.isAbandoned() {
+			wanted[Name{x.VHost, x.Name}] = map[bindingID]bool{}
+		}
+	}
+	for _, b := range d.Bindings {
+		if ids := wanted[Name{b.VHost, b.Source}]; ids != nil {
+			ids[b.id()] = true
+		}
+	}
+	isTemporary := map[ident.Group]bool{}
+	for _, q := range existing.Queues {
+		isTemporary[q.Group] = !q.Durable && q.AutoDelete || declaration(q).Exclusive
+	}
+	made, isStrange := map[Name]int{}, map[Name]bool{}
+	for _, b := range existing.Bindings {
+		switch source := (Name{b.VHost, b.Source}); {
+		case wanted[source] == nil:
+		case wanted[source][b.id()]:
+			made[source]++
+		case !isTemporary[b.Group]:
+			isStrange[source] = true
+		}
+	}
+	for _, x := range existing.Exchanges {
+		switch name := (Name{x.VHost, x.Name}); {
+		case len(wanted[name]) == 0:
+		case isStrange[name] || made[name] == 0 || made[name] == len(wanted[name]):
+			others = append(others, name)
+		default:
+			finished = append(finished, name)
+		}
+	}
+	return finished, others
 }

@@ -111,22 +111,10 @@ func (c heldExchange) apply(s *State) (Result, *Error) {
 	return r, err
 }
 
-// heldBinding is a Bind of such an import. An import under version.Second made an exchange together with its first binding.
-// So only a file that has that binding is taken for its repeat, and finishes the exchange.
+// heldBinding is a Bind of such an import.
 type heldBinding struct{ Bind }
 
-func (c heldBinding) apply(s *State) (Result, *Error) {
-	if x := s.exchange(Name{c.Binding.VHost, c.Binding.Source}); x != nil && x.Unfinished && !x.Held {
-		for first := range x.bindings.All() {
-			if first.id() == c.Binding.id() {
-				s.reopen(x.VHost)
-				s.mark(x, true, true)
-			}
-			break
-		}
-	}
-	return s.bind(c.Binding, true)
-}
+func (c heldBinding) apply(s *State) (Result, *Error) { return s.bind(c.Binding, true) }
 
 // under returns the form that one of the import's items takes.
 func (c Import) under(cmd Command) Command {
@@ -159,8 +147,18 @@ func (c Import) admit(s *State) *Error {
 	for _, p := range c.Definitions.Policies {
 		vhosts = append(vhosts, p.VHost)
 	}
+	for _, x := range c.Adopts {
+		vhosts = append(vhosts, x.VHost)
+	}
 	if err := s.checkTicket(c.Ticket, vhosts); err != nil {
 		return err
+	}
+	for _, name := range c.Adopts {
+		if x := s.exchange(name); x != nil && x.isAbandoned() {
+			s.reopen(x.VHost)
+			s.mark(x, true, true)
+			built = append(built, x.VHost)
+		}
 	}
 	for _, vhost := range built {
 		if h, exists := s.Holds[vhost]; exists {

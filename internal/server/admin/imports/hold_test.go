@@ -12,6 +12,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/server/admin/imports"
 )
 
 func numbered(step int) string {
@@ -255,5 +256,27 @@ func TestAReleaseClearsAwayWhatTheFirstReleaseLeft(t *testing.T) {
 	r.mustDo(meta.PutPolicy{Policy: r.read(narrowedFile).Policies[2]})
 	if r.mustDo(meta.ReleaseHold{VHosts: []string{"/"}}); r.ImportIsUnfinished("/") || r.settings("app.billing").MaxLength != queue.LimitOf(1000000) {
 		t.Errorf("it leaves %+v", r.picture())
+	}
+}
+
+// The first release has made 499 bindings.
+func TestOnlyItsOwnFileOpensAnExchangeThatTheFirstReleaseLeft(t *testing.T) {
+	t.Parallel()
+	for _, other := range []string{boundExchange(1), boundExchange(499), strings.Replace(boundExchange(1200), "'k7'", "'another'", 1)} {
+		r := newRig(t, appQueues+policyList(generalLimit, wideExemption))
+		r.leaveAsFirstRelease()
+		r.look = func() {}
+		for _, p := range r.Definitions(true).Policies { // Interim policies would keep the other file out.
+			if imports.IsInterim(p) {
+				r.mustDo(meta.DeletePolicy{VHost: "/", Name: p.Name})
+			}
+		}
+		skipped, err := r.run(other, func() error { return nil })
+		if x := r.exchange("x"); !x.Closed() {
+			t.Fatalf("the exchange is open with %d bindings", r.picture().bindings["x"])
+		}
+		if err != nil || len(skipped) != 1 || !strings.Contains(skipped[0], "stays closed") {
+			t.Errorf("the import says %v, %v", skipped, err)
+		}
 	}
 }

@@ -44,6 +44,8 @@ type importer struct {
 	cluster Cluster
 	vhosts  []string
 	ticket  uint64
+	// meetsAbandoned is as in meta.Result.
+	meetsAbandoned bool
 	// incomplete is the last answer which said that a command was applied but is not in force yet. Such an answer does not list what was skipped.
 	incomplete error
 }
@@ -75,7 +77,7 @@ func (in *importer) run() (err error) {
 		return err
 	}
 	existing := new(meta.Definitions)
-	if len(d.Policies) > 0 {
+	if len(d.Policies) > 0 || in.meetsAbandoned {
 		if existing, err = in.catalog(); err != nil {
 			return err
 		}
@@ -86,6 +88,9 @@ func (in *importer) run() (err error) {
 		return err
 	}
 	if err := in.pauseLetters(existing, staged); err != nil {
+		return err
+	}
+	if err := in.adopt(&d, existing); err != nil {
 		return err
 	}
 
@@ -125,7 +130,7 @@ func (in *importer) hold(claims []meta.Claim) error {
 		if meta.KindOf(err) == meta.Precondition {
 			return refusal{err}
 		}
-		if in.ticket = result.Ticket; err != nil || in.ticket != 0 {
+		if in.ticket, in.meetsAbandoned = result.Ticket, result.MeetsAbandoned; err != nil || in.ticket != 0 {
 			return err
 		}
 		if err := in.cluster.Pause(); err != nil {
@@ -144,6 +149,21 @@ func (in *importer) stage(policies []meta.Policy) error {
 		return err
 	}
 	return refusal{err}
+}
+
+// adopt takes over the exchanges that the first release left partly bound, if this may be the file that it was importing.
+func (in *importer) adopt(d, existing *meta.Definitions) error {
+	if !in.meetsAbandoned {
+		return nil
+	}
+	finished, others := d.Finishes(existing)
+	for _, x := range others {
+		in.skip("exchange '%s' in vhost '%s' stays closed: an import of the first release left it partly bound, and this file does not continue its bindings. %s", x.Name, x.VHost, meta.HoldAdvice)
+	}
+	if len(finished) == 0 {
+		return nil
+	}
+	return in.do(meta.Import{Ticket: in.ticket, Adopts: finished, By: in.cluster.By})
 }
 
 func (in *importer) commit(leftOut []meta.Policy, defaults map[string]policy.Defaults) error {

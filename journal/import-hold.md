@@ -74,8 +74,10 @@ An independent check found two losses, both mended: [a bypassed alternate](bug-i
 - The real v0.3.0 left an import stopped, once with its limits lifted and once among 30,000 bindings. After the roll, health was `degraded`, and both the import and a release were refused until `finalize`.
   Another file then mended nothing and broke nothing, and the repeat ended with the right limit and all bindings.
 
-It did not mend three small things. A released import can still set its users, limits and permissions, since those commands name no held vhost.
-An import rounds an argument of more than 64 bits, which `PUT` refuses. And a `migrate` that is killed while it imports cannot repeat "the same file" once its source has changed, so its runbook now names the release.
+It found three small things too. A released import could still set its users, limits and permissions, since those commands named no held vhost. Each now names the first 100, and those that it concerns.
+To name all would make every command of a file with 10,000 vhosts too large for an entry. An import rounded an integer of more than 64 bits, which `PUT` refuses. It now leaves that item out,
+unless the digits are those of a float, which is how the first release exports 1e19. The tests are `TestAReleasedImportSetsNoUserLimitOrPermission` and `TestAnIntegerThatWouldBeRoundedIsNotImported`.
+And a `migrate` that is killed while it imports cannot repeat "the same file" once its source has changed, so its runbook now names the release.
 
 ## Tests replaced
 

@@ -94,3 +94,25 @@ func significantDigits(number string) string {
 	mantissa, _, _ := strings.Cut(strings.ToLower(number), "e")
 	return strings.Trim(strings.Replace(mantissa, ".", "", 1), "-0")
 }
+
+// longDigits finds every integer of more than 64 bits.
+var longDigits = regexp.MustCompile(`[0-9]{19}`)
+
+// CheckJSONIntegers refuses valid JSON with an integer that a Table would round. Unlike CheckJSON
+// it takes one that is a float's digits, since the first release exports large floats in that form.
+func CheckJSONIntegers(text []byte) error {
+	if !longDigits.Match(text) {
+		return nil
+	}
+	d := json.NewDecoder(bytes.NewReader(text))
+	d.UseNumber()
+	for token, end := d.Token(); end == nil; token, end = d.Token() {
+		n, _ := token.(json.Number)
+		if n != "" && !strings.ContainsAny(string(n), ".eE") && checkJSONNumber(string(n)+".0") != nil {
+			if err := checkJSONNumber(string(n)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -169,6 +169,8 @@ type Import struct {
 	Matches []Matched `cbor:",omitempty"`
 	// Ticket is from BeginImport. With it, policies and bindings are staged and new exchanges are Held. Without it, each item takes effect at once.
 	Ticket uint64 `cbor:",omitempty"`
+	// Holds names vhosts that the import must still hold, besides those of its policies, queues and routes.
+	Holds []string `cbor:",omitempty"`
 	// PausesLetters names held vhosts in which a queue evicts messages that it will keep under the staged policies.
 	// A new queue, or a new dead-letter exchange, could send it more, so all dead letters wait until it has its new settings.
 	PausesLetters []string `cbor:",omitempty"`

@@ -46,7 +46,7 @@ func (c Import) split(itemsMax int) []Import {
 	split(&parts, itemsMax, d.Limits, func(v []Limit) Definitions { return Definitions{Limits: v} }) // Late, lest they refuse a queue.
 	split(&parts, itemsMax, d.Permissions, func(v []Permission) Definitions { return Definitions{Permissions: v} })
 	for i := range parts {
-		parts[i].By, parts[i].Ticket = c.By, c.Ticket
+		parts[i].By, parts[i].Ticket, parts[i].Holds = c.By, c.Ticket, parts[i].Definitions.concerned(c.Holds)
 	}
 	return parts
 }

@@ -143,7 +143,7 @@ func (c Import) admit(s *State) *Error {
 		return nil
 	}
 	built := c.Definitions.routedVHosts()
-	vhosts := slices.Concat(built, c.PausesLetters)
+	vhosts := slices.Concat(built, c.Holds, c.PausesLetters)
 	for _, p := range c.Definitions.Policies {
 		vhosts = append(vhosts, p.VHost)
 	}
@@ -190,4 +190,31 @@ func (d *Definitions) routedVHosts() (vhosts []string) {
 	}
 	slices.Sort(vhosts)
 	return slices.Compact(vhosts)
+}
+
+// witnessesMax bounds the vhosts whose release stops a command that concerns none of them, such as one with users.
+const witnessesMax = 100
+
+// concerned returns the first of some sorted vhosts, and the others whose access, limits or labels d sets.
+func (d *Definitions) concerned(held []string) []string {
+	named := map[string]bool{}
+	for _, p := range d.Permissions {
+		named[p.VHost] = true
+	}
+	for _, p := range d.TopicPermissions {
+		named[p.VHost] = true
+	}
+	for _, l := range d.Limits {
+		named[l.Tenant.VHost] = true
+	}
+	for _, l := range d.VHostLabels {
+		named[l.Name] = true
+	}
+	vhosts := slices.Clone(held[:min(len(held), witnessesMax)])
+	for _, vhost := range sortedKeys(named) {
+		if i, isHeld := slices.BinarySearch(held, vhost); isHeld && i >= witnessesMax {
+			vhosts = append(vhosts, vhost)
+		}
+	}
+	return vhosts
 }

@@ -280,3 +280,43 @@ func TestOnlyItsOwnFileOpensAnExchangeThatTheFirstReleaseLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestAReleasedImportSetsNoUserLimitOrPermission(t *testing.T) {
+	t.Parallel()
+	const file = `'users': [{'name': 'ann', 'password_hash': ''}], 'permissions': [{'user': 'ann', 'write': '.*'}], 'queues': [{'name': 'q', 'durable': true}],
+		'topic_permissions': [{'user': 'ann', 'exchange': 'amq.topic', 'write': 'a', 'read': 'a'}],
+		'parameters': [{'component': 'vhost-limits', 'name': 'limits', 'value': {'max-queues': 5}}]`
+	for turn := 2; ; turn++ {
+		r, commands := newRig(t, ""), 0
+		var released *meta.Access
+		_, err := r.run(file, func() error {
+			if commands++; commands == turn {
+				r.mustDo(meta.ReleaseHold{VHosts: []string{"/"}})
+				released = r.Access()
+			}
+			return nil
+		})
+		if released == nil {
+			if err != nil || len(r.Access().Limits) != 1 {
+				t.Errorf("undisturbed, it ends with %v and %+v", err, r.Access())
+			}
+			return
+		}
+		if err == nil || r.Access().Version != released.Version {
+			t.Errorf("released before command %d, it ends with %v, and changes %+v to %+v", turn, err, released, r.Access())
+		}
+	}
+}
+
+func TestAnIntegerThatWouldBeRoundedIsNotImported(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, "")
+	queue := func(name, n string) string {
+		return `{'name': '` + name + `', 'durable': true, 'arguments': {'n': [` + n + `]}}`
+	}
+	skipped, err := r.run(`'queues': [`+queue("rounded", "18446744073709551617")+", "+queue("largest", "9223372036854775807")+", "+
+		queue("float", "10000000000000000000")+", "+queue("text", "'18446744073709551617'")+"]", func() error { return nil })
+	if _, has := r.picture().queues["rounded"]; err != nil || has || len(r.picture().queues) != 3 || len(skipped) != 1 || !strings.Contains(skipped[0], "64-bit") {
+		t.Errorf("it says %v, %v, and makes %v", skipped, err, r.picture().queues)
+	}
+}

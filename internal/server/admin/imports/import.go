@@ -178,7 +178,7 @@ func (in *importer) commit(leftOut []meta.Policy, defaults map[string]policy.Def
 }
 
 func (in *importer) send(d meta.Definitions) error {
-	for _, batch := range (meta.Import{Definitions: d, By: in.cluster.By, Ticket: in.ticket}).Split() {
+	for _, batch := range (meta.Import{Definitions: d, By: in.cluster.By, Ticket: in.ticket, Holds: in.vhosts}).Split() {
 		if err := in.do(batch); err != nil {
 			return err
 		}

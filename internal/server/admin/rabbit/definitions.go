@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/version"
@@ -203,7 +204,7 @@ func section[T any](in *importer, name string, take func(T) error) {
 	in.Read[name] = len(items)
 	for i, raw := range items {
 		var item T
-		err := json.Unmarshal(raw, &item)
+		err := readItem(raw, &item)
 		if err == nil {
 			err = take(item)
 		}
@@ -211,6 +212,10 @@ func section[T any](in *importer, name string, take func(T) error) {
 			in.skip("%s, %s: %v", name, label(raw, i), err)
 		}
 	}
+}
+
+func readItem(raw json.RawMessage, item any) error {
+	return cmp.Or(json.Unmarshal(raw, item), amqp.CheckJSONIntegers(raw))
 }
 
 // label names an item without quoting it, since it may hold a password.
@@ -302,7 +307,7 @@ func (in *importer) access(d *meta.Definitions) {
 		in.unreadTopics = []topicPermission{{}}
 	}
 	for _, raw := range topics {
-		if p := (topicPermission{}); json.Unmarshal(raw, &p) != nil {
+		if p := (topicPermission{}); readItem(raw, &p) != nil {
 			in.unreadTopics = append(in.unreadTopics, p)
 		}
 	}

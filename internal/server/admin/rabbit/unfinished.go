@@ -127,7 +127,7 @@ func (in *importer) findUnreadPolicies() {
 			if isOperators {
 				raw = p.Value
 			}
-			if (isOperators || name == "policies") && json.Unmarshal(raw, new(Policy)) != nil {
+			if (isOperators || name == "policies") && readItem(raw, new(Policy)) != nil {
 				in.unread = append(in.unread, meta.Policy{VHost: cmp.Or(in.vhost, p.VHost), Name: p.Name, Priority: math.MaxInt32, Operator: isOperators,
 					Definition: amqp.Table{"overflow": "reject-publish"}})
 			}

@@ -1,7 +1,11 @@
 package interop
 
 import (
+	"fmt"
+	"os"
+	"strings"
 	"testing"
+	"time"
 )
 
 // Each run ends at a full target, and tells the operator to run it again. No run may cost a waiting message its last attempt.
@@ -54,4 +58,51 @@ func TestALowDeliveryLimitDoesNotKeepMessagesFromATargetWithRoom(t *testing.T) {
 		return to.api.try(t, "GET /api/queues/%2F/q", "", &figures) == 200 && figures.Messages == 1
 	})
 	wantEqual(t, "messages at the target", startMover(t, from, to).finish(t, 0).of("q").AtTarget, 2)
+}
+
+// The mover cannot foresee these refusals. Under a limit of 0 the target's limit is lowered while it runs. An interrupt comes while it waits.
+func TestAMessageOnItsLastAttemptIsKeptUntilTheTargetHasRoom(t *testing.T) {
+	t.Parallel()
+	for _, limit := range []int{0, 3} {
+		t.Run(fmt.Sprint(limit), func(t *testing.T) {
+			t.Parallel()
+			from, to := startLoneDrover(t), startLoneDrover(t)
+			old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
+			limitBytes := func(n int) {
+				to.api.do(t, "PUT /api/policies/%2F/small", fmt.Sprintf(`{"pattern": "^q$", "definition": {"max-length-bytes": %d}}`, n), nil)
+			}
+			old.queue("q", table{"x-delivery-limit": limit})
+			moved.queue("q", table{"x-delivery-limit": limit})
+			var m *mover
+			if limit == 0 {
+				limitBytes(100)
+				old.send("", "q", "first")
+				m = startMover(t, from, to, "--follow")
+				eventually(t, "the mover runs", func() bool { _, ok, err := moved.Get("q", true); return err == nil && ok })
+			}
+			limitBytes(1)
+			old.send("", "q", "worn")
+			for range limit {
+				eventually(t, "the message is given back", func() bool {
+					d, ok, err := old.Get("q", false)
+					return err == nil && ok && d.Nack(false, true) == nil
+				})
+			}
+			if m == nil {
+				m = startMover(t, from, to, "--follow")
+			}
+			eventually(t, "the mover has the message", func() bool {
+				state, err := old.inspect("q")
+				return err == nil && state.Messages == 0 && state.Consumers == 1
+			})
+			time.Sleep(8 * time.Second) // beyond its patience with a refusal
+			must(t, m.Process.Signal(os.Interrupt))
+			time.Sleep(3 * time.Second)
+			limitBytes(100)
+			moved.expect("q", "worn")
+			if m.finish(t, 0); !strings.Contains(m.log.String(), "last delivery attempt") {
+				t.Errorf("the mover has not said why it waits:\n%s", &m.log)
+			}
+		})
+	}
 }

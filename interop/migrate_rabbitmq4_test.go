@@ -296,3 +296,22 @@ func TestRabbitMQ4QueueThatWasJustEmptiedIsNotCalledFull(t *testing.T) {
 	const passwordRefused = 3
 	wantEqual(t, "messages moved", startMover(t, from, to).finish(t, passwordRefused).of("q").Moved, 2)
 }
+
+func TestRabbitMQ4BacklogThatCannotFitIsNotTakenUnderADeliveryLimitOfZero(t *testing.T) {
+	t.Parallel()
+	from, to := startRabbitMQ4(t, 1).side, startLoneDrover(t)
+	to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 2}}`, nil)
+	old := dial(t, from.urls[0])
+	old.queue("q", table{"x-queue-type": "quorum", "x-delivery-limit": 0})
+	old.send("", "q", "a", "b", "c", "d")
+	eventually(t, "the source's figures have the messages", func() bool {
+		var figures struct {
+			Bytes int `json:"message_bytes"`
+		}
+		return from.api.try(t, "GET /api/queues/%2F/q", "", &figures) == 200 && figures.Bytes == 4
+	})
+	if reason := startMover(t, from, to).finish(t, 1).of("q").Error; !strings.Contains(reason, "delivery limit of 0") {
+		t.Errorf("the queue fails with %q", reason)
+	}
+	old.expect("q", "a", "b", "c", "d")
+}

@@ -23,13 +23,26 @@ The guard of the order was a new reason to give messages back, and took no care 
 The mover reads the limit that the broker lists too. Under a limit below 3 it takes only what fits, whatever the target's overflow, and asks for `--allow-reordering` before it takes anything.
 
 The first version waited for an empty target under any such limit. That would have kept a killed mover from resuming into a queue with a generous `max-length-bytes`,
-so under a limit of 1 or 2, half empty is enough. To hold a message on its last attempt until there is room was not built: it blocks a worker, and an interrupt loses the message all the same.
+so under a limit of 1 or 2, half empty is enough.
+
+## A target that fills during the move
+
+That left a loss. A source cannot show a message's size without delivering it, so a target could fill by bytes while the mover held a window of messages.
+Enough runs against a full target also wore out a limit of 3 or more.
+
+| option | verdict |
+|---|---|
+| Take a message only when it surely fits | No message surely fits, and others may publish to the target |
+| Refuse by the source's figures | Built for a limit of 0, since it spares the wait below. It is not enough, because the figures are seconds old. Only RabbitMQ's serve: Drover's `message_bytes` said 33 for three bodies of a byte, which refused a backlog that fitted |
+| Publish the held messages to the source again | It changes their order, and can evict others there. Not built |
+| Keep a message that is on its last attempt, through an interrupt too, and say so | **Chosen.** The count in the delivery tells which those are, under any limit. It was first rejected because an interrupt would lose the message, but only a kill has to |
+
+Under a limit of 0 and a length limit the window is 1, so that the source's consumer timeout can take only the message that the mover has in hand, and still sends.
 
 ## Test
 
-`interop`: `TestRunsAgainstAFullTargetDoNotWearOutMessages`, `TestRabbitMQ4GuardOfTheOrderCostsNoLastAttempt` and `TestALowDeliveryLimitDoesNotKeepMessagesFromATargetWithRoom`.
+`interop`: `TestAMessageOnItsLastAttemptIsKeptUntilTheTargetHasRoom`, `TestRabbitMQ4BacklogThatCannotFitIsNotTakenUnderADeliveryLimitOfZero`, `TestRunsAgainstAFullTargetDoNotWearOutMessages`, `TestRabbitMQ4GuardOfTheOrderCostsNoLastAttempt` and `TestALowDeliveryLimitDoesNotKeepMessagesFromATargetWithRoom`.
 
 ## Cost
 
-A source cannot show a message's size without delivering it. So a target that fills up by bytes during a move still costs the waiting messages an attempt, as a kill does,
-and so does each run against a full target under a limit of 3 or more. The runbook says to raise a low limit first.
+A kept message blocks its worker, the next round of `--follow`, and an orderly stop, until the operator makes room. A kill, or a broken connection to the source, still costs an attempt.

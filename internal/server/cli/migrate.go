@@ -151,6 +151,8 @@ type migrationTotals struct {
 	queues, pending, consumed, failed int
 	moved, repeats, left              int
 	bytes                             int64
+	// kept tells of the queues that the mover cannot leave yet.
+	kept string
 }
 
 func totalsOf(r migrate.Report) (t migrationTotals) {
@@ -167,6 +169,9 @@ func totalsOf(r migrate.Report) (t migrationTotals) {
 		}
 		if a.Error != "" {
 			t.failed++
+		}
+		if a.KeptFor != "" {
+			t.kept += fmt.Sprintf("\n  Queue %q of vhost %q has a message on its last delivery attempt, which is lost if this command is killed. It waits, since %s.", a.Name, a.VHost, a.KeptFor)
 		}
 	}
 	return t
@@ -196,7 +201,7 @@ func (o *operator) watchMigration(job *migrate.Job, began time.Time) error {
 			if t.failed > 0 {
 				line += fmt.Sprintf("; %s FAILED", number(t.failed))
 			}
-			fmt.Fprintln(o.err, line)
+			fmt.Fprintln(o.err, line+t.kept)
 			last, lastAt = t, now
 		}
 	}

@@ -75,6 +75,8 @@ type Account struct {
 	// Uncounted says that the source does not tell. Both are found out only if nothing else is left in any queue.
 	Held      int  `json:"held"`
 	Uncounted bool `json:"uncounted,omitempty"`
+	// KeptFor, while the mover keeps a message that the source would drop if it went back, says why the target does not take it.
+	KeptFor string `json:"-"`
 	// Skipped says why the queue is left alone on purpose, and Error why it could not be moved.
 	Skipped string `json:"skipped,omitempty"`
 	Error   string `json:"error,omitempty"`
@@ -89,6 +91,8 @@ func (a Account) Pending() bool {
 type queue struct {
 	Account
 	window int
+	// deliveryLimit is the lowest that it may have at the source, or unlimited.
+	deliveryLimit int64
 	// dropsReturns says that its delivery limit is zero.
 	dropsReturns bool
 	// isFragile says that its delivery limit is below fewAttempts.

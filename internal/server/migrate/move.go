@@ -133,7 +133,7 @@ func (w *worker) pump(ctx context.Context, q *queue, in *receiver, out *sender) 
 func (w *worker) forward(ctx context.Context, q *queue, in *receiver, batch []message, out *sender) error {
 	last := batch[len(batch)-1].number
 	// sendSome reports whether the target has confirmed anything.
-	sendSome := func() (bool, error) {
+	sendSome := func(ctx context.Context) (bool, error) {
 		if err := out.open(); err != nil {
 			return false, err
 		}
@@ -151,9 +151,9 @@ func (w *worker) forward(ctx context.Context, q *queue, in *receiver, batch []me
 		}
 		return len(confirmed) > 0, err
 	}
-	return retry(ctx, func() error {
+	sendAll := func(ctx context.Context) error {
 		for waitingSince := time.Now(); len(batch) > 0; {
-			progressed, err := sendSome()
+			progressed, err := sendSome(ctx)
 			if progressed && !w.job.Follow { // With Follow, the other queues wait for this pass to end.
 				waitingSince = time.Now()
 			}
@@ -166,7 +166,12 @@ func (w *worker) forward(ctx context.Context, q *queue, in *receiver, batch []me
 			}
 		}
 		return nil
-	})
+	}
+	err := retry(ctx, func() error { return sendAll(ctx) })
+	if q.mustKeep(batch) {
+		return out.keep(ctx, err, sendAll)
+	}
+	return err
 }
 
 func (q *queue) count(moved []message) {

@@ -29,6 +29,8 @@ type message struct {
 	body          []byte
 	// mayRepeat says that the source has delivered it before, or that the target may have it already.
 	mayRepeat bool
+	// isLast says that this is its last delivery attempt.
+	isLast bool
 }
 
 // receiver is the consumer of one queue at the source. It uses the link's lasting channel, which has no other.
@@ -136,10 +138,15 @@ func (r *receiver) take(most int, wait time.Duration) (batch []message, open boo
 
 func (r *receiver) messageOf(d amqp091.Delivery) message {
 	header, body := verbatim.Content(d.Body)
+	var returns int64
+	if value, _ := header.Field(counters[0]); d.Redelivered {
+		returns, _ = amqp.Int(value)
+	}
 	if r.queue.countsDeliveries {
 		header = withoutCounters(header, d.Redelivered)
 	}
-	return message{number: d.DeliveryTag - r.link.keptTag, exchange: d.Exchange, key: d.RoutingKey, header: header, body: body, mayRepeat: d.Redelivered}
+	return message{number: d.DeliveryTag - r.link.keptTag, exchange: d.Exchange, key: d.RoutingKey, header: header, body: body, mayRepeat: d.Redelivered,
+		isLast: returns >= r.queue.deliveryLimit}
 }
 
 // withoutCounters removes what the source has added to a delivery, which includes the mover's own tries. On a first

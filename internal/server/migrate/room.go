@@ -62,9 +62,13 @@ func least(values []any) int64 {
 	return limit
 }
 
+func (l listed) lengthLimit() load {
+	return load{least(l.values("max-length")), least(l.values("max-length-bytes"))}
+}
+
 // room takes the queue's bytes to be at their limit, until it has been measured. For a fragile source even a refusal must be avoided.
 func (l listed) room(at product, isFragile bool) *room {
-	r := &room{limit: load{least(l.values("max-length")), least(l.values("max-length-bytes"))}, sentAt: time.Now(), refuses: at.isDrover, isQuorum: !at.isDrover && l.Type == "quorum"}
+	r := &room{limit: l.lengthLimit(), sentAt: time.Now(), refuses: at.isDrover, isQuorum: !at.isDrover && l.Type == "quorum"}
 	drops := func(overflow any) bool { // RabbitMQ's quorum queues lack reject-publish-dlx.
 		return overflow != "reject-publish" && (overflow != "reject-publish-dlx" || r.isQuorum || r.refuses)
 	}
@@ -148,8 +152,12 @@ type targetFigures struct {
 	Bytes    *int64 `json:"message_bytes"`
 }
 
+func (q *queue) apiPath() string {
+	return "/api/queues/" + url.PathEscape(q.VHost) + "/" + url.PathEscape(q.Name)
+}
+
 func (s *sender) figures(ctx context.Context) (f targetFigures) {
-	if s.job.To.API(ctx, http.MethodGet, "/api/queues/"+url.PathEscape(s.queue.VHost)+"/"+url.PathEscape(s.queue.Name), nil, &f) != nil {
+	if s.job.To.API(ctx, http.MethodGet, s.queue.apiPath(), nil, &f) != nil {
 		return targetFigures{} // That node may be down, and the mover can do without.
 	}
 	return f
@@ -173,7 +181,7 @@ func (s *sender) readFigures(ctx context.Context, withMessages bool) {
 // roomPatience is how long the mover holds a batch for which the target has no room.
 func (s *sender) roomPatience() time.Duration {
 	switch r := s.queue.room; {
-	case s.queue.dropsReturns, r == nil && !s.job.Follow:
+	case r == nil && !s.job.Follow:
 		return patience
 	case r != nil && !r.refuses:
 		return s.job.toProduct.figuresAge() + time.Second
@@ -186,6 +194,9 @@ func (s *sender) roomPatience() time.Duration {
 type pause struct{ resumeAt, window int }
 
 func (q *queue) windowNow() int {
+	if q.dropsReturns && q.room != nil { // A message that is kept must be the only one that the source's consumer timeout can take.
+		return 1
+	}
 	if q.pause != nil {
 		return min(q.window, q.pause.window)
 	}
@@ -211,7 +222,7 @@ func (s *sender) checkRoom(ctx context.Context) error {
 	if q.room.quota(1) == 0 || q.pause != nil && messages > q.pause.resumeAt || mayRefuse && (q.dropsReturns || !s.isHalfEmpty(ctx, messages)) {
 		return errFull
 	}
-	return nil
+	return s.checkBacklog(ctx)
 }
 
 // isHalfEmpty reports whether figures that show all of a queue's messages put it under half of its limit on bytes. Each refusal then follows much progress.

@@ -293,7 +293,8 @@ func (j *Job) listQueues(context.Context) error {
 		q.lossesMax, q.sourceRanking = l.lossesMax(), j.fromProduct.ranking(l)
 		q.countsTruly = l.Type == "classic" && !j.fromProduct.isDrover
 		q.countsDeliveries = l.Type == "quorum" || j.fromProduct.isDrover
-		q.dropsReturns, q.isFragile = l.deliveryLimit() == 0, l.deliveryLimit() < fewAttempts
+		q.deliveryLimit = l.deliveryLimit()
+		q.dropsReturns, q.isFragile = q.deliveryLimit == 0, q.deliveryLimit < fewAttempts
 		if l.Type == "quorum" && q.expiry > 0 && q.Skipped == "" && !j.fromProduct.isDrover {
 			if q.needsConsumer = j.canConsumeNothing(q); !q.needsConsumer {
 				unkept = append(unkept, l.path())

@@ -162,6 +162,9 @@ func (e *Engine) Declare(ctx context.Context) error {
 			defer l.close()
 			defer context.AfterFunc(ctx, l.close)()
 			ch, err := l.Channel()
+			for n := 0; n < e.spec.BoundTo && err == nil; n++ {
+				err = ch.ExchangeDeclare(e.spec.directExchange(n), "direct", true, false, false, false, nil)
+			}
 			for err == nil {
 				n := int(next.Add(1)) - 1
 				if n >= len(e.targets) {
@@ -211,9 +214,12 @@ func (e *Engine) declare(ch *amqp.Channel, t *target) error {
 		case state.Messages > 0:
 			return fmt.Errorf("%s holds %d messages from an earlier run: choose another prefix", q.name, state.Messages)
 		case t.exchange != "":
-			if err := ch.QueueBind(q.name, "", t.exchange, false, nil); err != nil {
-				return fmt.Errorf("binding %s: %w", q.name, err)
-			}
+			err = ch.QueueBind(q.name, "", t.exchange, false, nil)
+		case e.spec.BoundTo > 0:
+			err = ch.QueueBind(q.name, q.name, e.spec.directExchange(t.index), false, nil)
+		}
+		if err != nil {
+			return fmt.Errorf("binding %s: %w", q.name, err)
 		}
 	}
 	return nil

@@ -45,6 +45,8 @@ type Spec struct {
 	Mixed bool `yaml:"mixed"`
 	// Fanouts adds this many fanout exchanges, each with two queues of its own.
 	Fanouts int `yaml:"fanouts"`
+	// BoundTo, unless it is zero, gives every queue a binding from one of this many direct exchanges. No message takes those.
+	BoundTo int `yaml:"bound_to"`
 	// Delays adds this many queues whose messages first wait in a delay queue:
 	// one with a TTL, which dead-letters to them.
 	Delays int `yaml:"delays"`
@@ -104,6 +106,11 @@ func (s Spec) Validate() error {
 
 // QueueName names the queue of the given rank; rank 0 is the busiest.
 func (s Spec) QueueName(rank int) string { return fmt.Sprintf("%s-%06d", s.Prefix, rank) }
+
+// directExchange names the exchange from which BoundTo binds the queue of the given rank.
+func (s Spec) directExchange(rank int) string {
+	return fmt.Sprintf("%s-direct-%d", s.Prefix, rank%s.BoundTo)
+}
 
 // BacklogRank is the rank of the nth queue with a backlog. The first and
 // largest is the tenth busiest, so that it is being written while it moves.

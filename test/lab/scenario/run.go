@@ -145,7 +145,7 @@ func (r *run) prepare(ctx context.Context) error {
 	r.Logf("watch it in the console, at %s/", r.Nodes()[0].API().URL)
 	r.stopWatchingDisks = r.watchDisks(ctx)
 	empty := r.Usage()
-	if err := r.Declare(ctx); err != nil {
+	if err := r.declare(ctx); err != nil {
 		return err
 	}
 	if err := r.idle(ctx, empty); err != nil {
@@ -163,6 +163,26 @@ func (r *run) prepare(ctx context.Context) error {
 		}
 	}
 	return r.survey(ctx)
+}
+
+// declare declares the queues, and reports the CPU that each has cost all nodes, and the metadata's leader.
+func (r *run) declare(ctx context.Context) (err error) {
+	if r.before, err = r.Nodes()[0].API().Status(ctx); err != nil {
+		return err
+	}
+	leaderCPU := func() (total time.Duration) {
+		for _, n := range r.Where(func(n *cluster.Node) bool { return n.Name == r.before.MetadataLeader }) {
+			total += n.Usage().CPU
+		}
+		return total
+	}
+	r.profile(ctx, "declare", moveProfileLength)
+	all, leader := r.Usage().CPU, leaderCPU()
+	err = r.Declare(ctx)
+	queues := float64(len(r.Engine.QueueNames()))
+	r.figures["declare_cpu_ms_per_queue"] = (r.Usage().CPU - all).Seconds() * 1000 / queues
+	r.figures["declare_meta_cpu_ms_per_queue"] = (leaderCPU() - leader).Seconds() * 1000 / queues
+	return err
 }
 
 // survey waits until metadata knows every queue's members, and notes them.

@@ -1,0 +1,137 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/net/peer/memnet"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+const deskNodes, deskRacks = 48, 6
+
+// desk is one real controller, to which a test hands entries and reports. The other nodes are only records, so a
+// catalog can be far larger than in the rig. It is the controller's Group, and commits nothing that is proposed.
+type desk struct {
+	t       testing.TB
+	world   *virtual.World
+	m       *Machine
+	nodes   []ident.Node
+	leading bool
+	// timed runs each piece of work that the loop does.
+	timed func(turn func())
+}
+
+// deskLoop passes the controller's timers through desk.timed.
+type deskLoop struct {
+	loop.Loop
+	d *desk
+}
+
+func (l deskLoop) After(d time.Duration, f func()) *loop.Timer {
+	return l.Loop.After(d, func() { l.d.timed(f) })
+}
+
+func newDesk(t testing.TB) *desk {
+	d := &desk{t: t, world: virtual.NewWorld(1), timed: func(turn func()) { turn() }}
+	l := d.world.NewLoop()
+	mesh, _ := memnet.New(d.world).Mesh(l, memnet.NewStore(), 0, peer.Options{Addr: "n0"})
+	d.world.RunFor(time.Second)
+	d.m = New(deskLoop{l, d}, mesh, Options{}).Machine(d)
+	for i := range deskNodes {
+		n := meta.Node{ID: ident.Node(d.world.Rand().Uint64()), Name: fmt.Sprint("n", i), Rack: fmt.Sprint("r", i%deskRacks), Boot: 1, Versions: version.Supported}
+		if n.Addr = n.Name; i == 0 {
+			n.ID = mesh.Self()
+			d.m.Restore(meta.Bootstrap(7, n, meta.User{Name: "admin"}))
+		} else {
+			d.apply(meta.Join{Node: n})
+		}
+		d.nodes = append(d.nodes, n.ID)
+	}
+	return d
+}
+
+func (d *desk) Config() member.Config  { return member.Initial(d.nodes[:1]) }
+func (d *desk) Term() uint64           { return 1 }
+func (d *desk) IsUpToDate() bool       { return true }
+func (d *desk) Leading() bool          { return d.leading }
+func (d *desk) Leader() ident.Node     { return 0 }
+func (d *desk) Propose([]byte) error   { return nil }
+func (d *desk) Poke()                  {}
+func (d *desk) HandOver(ident.Replica) {}
+
+func (d *desk) apply(cmds ...meta.Command) {
+	entry := meta.Entry{Leap: 1 << 42}
+	for _, c := range cmds {
+		entry.Requests = append(entry.Requests, meta.Request{Command: encode(c)})
+	}
+	data := meta.Encode(entry)
+	d.timed(func() { d.m.Apply(1, data) })
+}
+
+// declare adds queues with a binding each. Most have one of a few sets of arguments, and one in a hundred has its own.
+func (d *desk) declare(count int) {
+	const exchanges, perEntry = 16, 100
+	for i := range exchanges {
+		d.apply(meta.DeclareExchange{Exchange: meta.Exchange{VHost: "/", Name: fmt.Sprint("events-", i), Type: "direct", Durable: true}})
+	}
+	var cmds []meta.Command
+	for i, random := 0, d.world.Rand(); i < count; i++ {
+		name, args := fmt.Sprintf("tenant-%07d.inbox", i), amqp.Table{"x-queue-type": "quorum"}
+		if i%10 == 0 {
+			args["x-message-ttl"], args["x-dead-letter-exchange"] = 1000<<(i%7), "dead"
+		}
+		if i%100 == 0 {
+			args["x-dead-letter-routing-key"] = name
+		}
+		var members []ident.Node
+		for _, rack := range random.Perm(deskRacks)[:3] {
+			members = append(members, d.nodes[rack+deskRacks*random.IntN(deskNodes/deskRacks)])
+		}
+		cmds = append(cmds, meta.DeclareQueue{VHost: "/", Name: name, Durable: true, Args: args, InitialMembers: members},
+			meta.Bind{Binding: meta.Binding{VHost: "/", Source: fmt.Sprint("events-", i%exchanges), Destination: name, Key: fmt.Sprint("tenant.", i)}})
+		if len(cmds) == 2*perEntry || i == count-1 {
+			d.apply(cmds...)
+			cmds = cmds[:0]
+		}
+	}
+	if got := len(d.m.state.Records()) - 1; got != count {
+		d.t.Fatalf("%d of %d queues were declared", got, count)
+	}
+}
+
+// lead begins a term, and returns when the leader serves.
+func (d *desk) lead() {
+	d.leading = true
+	d.timed(d.m.LeaderChanged)
+}
+
+// reportAll has each node report all of its copies, as settled and led by the preferred leader.
+func (d *desk) reportAll() {
+	const perBatch = 1000
+	for _, id := range d.nodes {
+		n, held, sent := d.m.leader.roster.nodes[id], d.m.state.Held(id), 0
+		for part := range slices.Chunk(held, perBatch) {
+			batch := protocol.Reports{First: sent == 0, Last: sent+len(part) == len(held)}
+			for _, g := range part {
+				q := d.m.state.Record(g)
+				place := slices.Index(q.Desired, id)
+				batch.Groups = protocol.AppendReport(batch.Groups, &meta.Report{
+					Group: g, Replica: ident.Replica(1 + place), Revision: q.Revision, Leading: place == 0, Term: 1, Config: q.InitialConfig(), Settled: true,
+				})
+			}
+			d.timed(func() { d.m.leader.tracker.onReports(n, &batch) })
+			sent += len(part)
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package controller
+
+import (
+	"flag"
+	"runtime"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/placement"
+)
+
+var benchQueues = flag.Int("queues", 1_000_000, "the size of BenchmarkMillionQueues")
+
+// cpuTime runs work, and returns what that has cost its own thread. Other work on the machine hardly changes it.
+func cpuTime(work func()) time.Duration {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	now := func() time.Duration {
+		var t unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t)
+		return time.Duration(t.Nano())
+	}
+	began := now()
+	work()
+	return now() - began
+}
+
+func heapBytes() float64 {
+	runtime.GC()
+	var m runtime.MemStats
+	runtime.ReadMemStats(&m)
+	return float64(m.HeapAlloc)
+}
+
+// BenchmarkMillionQueues shows what a voter and the leader pay for a catalog of a million queues on 48 nodes, each with
+// a binding. A figure with "turn" in its name is the longest time for which that work holds the loop.
+func BenchmarkMillionQueues(b *testing.B) {
+	queues := float64(*benchQueues)
+	report := func(unit string, d time.Duration) { b.ReportMetric(d.Seconds()*1e3, unit) }
+	for b.Loop() {
+		empty := heapBytes()
+		d := newDesk(b)
+		var turns turnTimes
+		d.timed = turns.add
+		d.declare(*benchQueues)
+		b.ReportMetric(turns.total.Seconds()*1e6/queues, "apply-us/queue")
+		report("apply-turn-ms", turns.longest)
+		voter := heapBytes()
+		b.ReportMetric((voter-empty)/queues, "voter-B/queue")
+
+		var frozen *meta.Frozen
+		var snapshot []byte
+		report("freeze-turn-ms", cpuTime(func() { frozen = d.m.state.Freeze() }))
+		report("encode-ms", cpuTime(func() { snapshot = frozen.Encode() }))
+		b.ReportMetric(float64(len(snapshot))/queues, "snapshot-B/queue")
+		report("restore-ms", cpuTime(func() {
+			if _, err := meta.Restore(snapshot); err != nil {
+				b.Fatal(err)
+			}
+		}))
+		frozen, snapshot = nil, nil
+
+		phase := func(name string, work func()) {
+			runtime.GC()
+			turns = turnTimes{}
+			work()
+			report(name+"-ms", turns.total)
+			report(name+"-turn-ms", turns.longest)
+		}
+		phase("takeover", d.lead)
+		phase("first-reports", d.reportAll)
+		b.ReportMetric((heapBytes()-voter)/queues, "leader-B/queue")
+		phase("later-reports", d.reportAll)
+
+		l := d.m.leader
+		query := func(name string, prepare func() func() any) {
+			var pass func() any
+			report(name+"-turn-ms", cpuTime(func() { pass = prepare() }))
+			report(name+"-ms", cpuTime(func() { pass() }))
+		}
+		list := func(q meta.QueueQuery) func() func() any {
+			return func() func() any { pass, _ := l.inspector.listQueues(q); return pass }
+		}
+		query("status", l.inspector.status)
+		query("page", list(meta.QueueQuery{Limit: 100, Sort: "messages"}))
+		query("sums", list(meta.QueueQuery{Sums: true}))
+		query("plan", func() func() any {
+			input := l.tracker.survey()
+			return func() any { return input.plan(placement.Carry, placement.Options{}) }
+		})
+		d.apply(meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: 1 << 40}})
+		report("census-turn-ms", cpuTime(func() { l.census.storedBytes() }))
+		phase("node-down", func() { d.apply(meta.SetHealth{Node: d.nodes[7], Down: true}) })
+		phase("node-sick", func() { d.apply(meta.SetHealth{Node: d.nodes[8], Sick: true}) })
+		phase("drain", func() { d.apply(meta.Drain{Selection: meta.Selection{Racks: []string{"r5"}}}) })
+		d.m.Close()
+		phase("rewind", func() { d.apply(meta.Rewind{EraStart: 1 << 50}) })
+	}
+}
+
+type turnTimes struct{ total, longest time.Duration }
+
+func (t *turnTimes) add(turn func()) {
+	took := cpuTime(turn)
+	t.total, t.longest = t.total+took, max(t.longest, took)
+}

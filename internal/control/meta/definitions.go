@@ -235,17 +235,22 @@ func (s *State) FreezeDefinitions(whole bool) func() *Definitions {
 	for _, vhost := range s.HeldVHosts() {
 		c.Held = append(c.Held, s.Holds[vhost].Claim)
 	}
-	if s.queues.Len() > 0 {
-		c.Queues = s.Records()[1:]
+	records := s.FreezeRecords()
+	return func() *Definitions {
+		d := c.complete()
+		if records.Len() > 0 {
+			d.Queues = records.Values()[1:]
+		}
+		return d
 	}
-	return c.complete
 }
 
 // catalog is Definitions with the bindings and policies apart, so that they need not be copied yet.
 type catalog struct {
 	Definitions
-	bindings []*Binding
-	policies PolicySets
+	bindings     []*Ordered[uint64, Binding] // for each of Exchanges
+	bindingCount int
+	policies     PolicySets
 }
 
 // administered leaves out what tenants make.
@@ -265,15 +270,25 @@ func (s *State) catalog() *catalog {
 		for _, name := range sortedKeys(v.exchanges) {
 			x := v.exchanges[name]
 			c.Exchanges = append(c.Exchanges, x.Exchange)
-			c.bindings = slices.AppendSeq(slices.Grow(c.bindings, x.bindings.Len()), x.bindings.All())
+			c.bindings, c.bindingCount = append(c.bindings, x.bindings.Freeze()), c.bindingCount+x.bindings.Len()
 		}
 	}
 	return c
 }
 
 func (c *catalog) complete() *Definitions {
+	d := c.withoutBindings()
+	d.Bindings = slices.Grow(d.Bindings, c.bindingCount)
+	for _, bindings := range c.bindings {
+		for b := range bindings.All() {
+			d.Bindings = append(d.Bindings, *b)
+		}
+	}
+	return d
+}
+
+func (c *catalog) withoutBindings() *Definitions {
 	d := c.Definitions
-	d.Bindings = copyBindings(c.bindings)
 	for _, vhost := range d.VHosts {
 		for p := range c.policies[vhost].All {
 			d.Policies = append(d.Policies, policyRecord(vhost, p))
@@ -284,12 +299,4 @@ func (c *catalog) complete() *Definitions {
 
 func policyRecord(vhost string, p *policy.Compiled) Policy {
 	return Policy{vhost, p.Name, p.Pattern, p.ApplyTo, p.Priority, p.Definition, p.Operator}
-}
-
-func copyBindings(bindings []*Binding) (copies []Binding) {
-	copies = slices.Grow(copies, len(bindings))
-	for _, b := range bindings {
-		copies = append(copies, *b)
-	}
-	return copies
 }

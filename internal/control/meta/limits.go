@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -213,6 +214,14 @@ func (q *Queue) weight() weight {
 		encodedBytes: encodedBytes(encodedQueueBytes, q.Args, q.VHost, q.Name, q.OperatorPolicy), subjects: 1,
 	}
 }
+
+// weighsAs reports whether a later revision of a record is sure to have the same weight. A move changes none.
+func (q *Queue) weighsAs(next *Queue) bool {
+	return q.Copies == next.Copies && q.Match == next.Match && q.Settings.Order == next.Settings.Order && identity(q.Args) == identity(next.Args)
+}
+
+// identity is the same for two tables only if they are one object.
+func identity(t amqp.Table) uintptr { return reflect.ValueOf(t).Pointer() }
 
 func (e *Exchange) weight() weight {
 	return weight{

@@ -11,25 +11,30 @@ import (
 
 // holding indexes the records that name one node.
 type holding struct {
-	groups           map[ident.Group]struct{} // in Desired or Leaving
-	owned            map[ident.Group]struct{} // exclusive to one of its connections
+	groups           Ordered[ident.Group, Queue] // in Desired or Leaving
+	owned            Ordered[ident.Group, Queue] // exclusive to one of its connections
 	desired, leaving int
 }
 
 func (s *State) holding(n ident.Node) *holding {
 	h := s.holdings[n]
 	if h == nil {
-		h = &holding{groups: map[ident.Group]struct{}{}, owned: map[ident.Group]struct{}{}}
+		h = new(holding)
 		s.holdings[n] = h
 	}
 	return h
 }
 
 // Held returns, in order, the groups that have a node in Desired or Leaving.
-func (s *State) Held(n ident.Node) []ident.Group { return sortedKeys(s.holding(n).groups) }
+func (s *State) Held(n ident.Node) []ident.Group { return s.holding(n).groups.IDs() }
+
+// FreezeHeld returns the records of those groups, as a copy that the caller may change.
+func (s *State) FreezeHeld(n ident.Node) *Ordered[ident.Group, Queue] {
+	return s.holding(n).groups.Freeze()
+}
 
 // Owned returns, in order, the exclusive queues of a node's connections.
-func (s *State) Owned(n ident.Node) []ident.Group { return sortedKeys(s.holding(n).owned) }
+func (s *State) Owned(n ident.Node) []ident.Group { return s.holding(n).owned.IDs() }
 
 // Load counts the records that have a node in Desired, and in Leaving.
 func (s *State) Load(n ident.Node) (desired, leaving int) {
@@ -37,33 +42,53 @@ func (s *State) Load(n ident.Node) (desired, leaving int) {
 	return h.desired, h.leaving
 }
 
-// index adds a record to the indexes, or with a sign of -1 takes it out.
-func (s *State) index(q *Queue, sign int) {
-	mark := func(set map[ident.Group]struct{}) {
-		if sign > 0 {
-			set[q.Group] = struct{}{}
-		} else {
-			delete(set, q.Group)
+// index replaces a record in the indexes. Either may be nil. The cost follows what has changed.
+func (s *State) index(old, q *Queue) {
+	if old != nil {
+		s.countHolders(old, -1)
+		for _, n := range old.Holders() {
+			if q == nil || !slices.Contains(q.Desired, n) && !slices.Contains(q.Leaving, n) {
+				s.holding(n).groups.Delete(old.Group)
+			}
+		}
+		if old.Exclusive() {
+			s.holding(old.Owner.Node).owned.Delete(old.Group)
 		}
 	}
-	for i, n := range q.Holders() {
-		h := s.holding(n)
-		mark(h.groups)
-		if i < len(q.Desired) {
-			h.desired += sign
-		} else {
-			h.leaving += sign
+	if q != nil {
+		s.countHolders(q, +1)
+		for _, n := range q.Holders() {
+			s.holding(n).groups.Put(q.Group, q)
+		}
+		if q.Exclusive() {
+			s.holding(q.Owner.Node).owned.Put(q.Group, q)
 		}
 	}
-	if q.Exclusive() {
-		mark(s.holding(q.Owner.Node).owned)
+	if cmp.Or(q, old).Group == ident.MetaGroup {
+		return
 	}
-	if q.Group != ident.MetaGroup {
+	if old == nil || q == nil || !old.weighsAs(q) {
+		s.weighQueue(old, -1)
+		s.weighQueue(q, +1)
+	}
+	if q != nil {
+		s.vhosts[q.VHost].records.Put(q.Group, q)
+	}
+}
+
+func (s *State) countHolders(q *Queue, sign int) {
+	for _, n := range q.Desired {
+		s.holding(n).desired += sign
+	}
+	for _, n := range q.Leaving {
+		s.holding(n).leaving += sign
+	}
+}
+
+func (s *State) weighQueue(q *Queue, sign int) {
+	if q != nil {
 		s.queuesWith[q.Copies] += sign
 		s.weigh(s.vhosts[q.VHost], q.weight(), int64(sign))
-		if sign > 0 {
-			s.vhosts[q.VHost].records.Put(q.Group, q)
-		}
 	}
 }
 
@@ -71,14 +96,13 @@ func (s *State) index(q *Queue, sign int) {
 func (s *State) putQueue(q Queue) *Queue {
 	old := s.queues.Get(q.Group)
 	if old != nil {
-		s.index(old, -1)
 		q.FormerPolicies |= lostPolicy(old.Policy, q.Policy) | lostPolicy(old.OperatorPolicy, q.OperatorPolicy)
 	}
 	if q.Revision++; old != nil && old.Settings != q.Settings {
 		q.SettingsSince = old.SettingsSince.After(q.Revision, old.Settings, q.Settings)
 	}
 	s.queues.Put(q.Group, &q)
-	s.index(&q, +1)
+	s.index(old, &q)
 	s.changes.Queues = append(s.changes.Queues, QueueChange{old, &q})
 	return &q
 }
@@ -255,7 +279,7 @@ func (s *State) deleteQueue(g ident.Group, late bool) bool {
 		}
 		s.LastEras[g] = eraStart
 	}
-	s.index(q, -1)
+	s.index(q, nil)
 	s.changes.Queues = append(s.changes.Queues, QueueChange{Old: q})
 	return true
 }

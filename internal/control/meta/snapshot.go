@@ -34,10 +34,10 @@ const typicalRecordBytes = 128
 type Frozen struct {
 	head    snapshotHead // without its Catalog
 	catalog *catalog
-	records []*Queue
+	records *Ordered[ident.Group, Queue]
 }
 
-// Freeze costs a pointer for each queue and binding, and copies the rest.
+// Freeze shares the queues and bindings, and copies the rest.
 func (s *State) Freeze() *Frozen {
 	catalog := s.catalog()
 	head := snapshotHead{
@@ -53,12 +53,12 @@ func (s *State) Freeze() *Frozen {
 	for _, e := range catalog.Exchanges {
 		head.Versions = append(head.Versions, s.exchange(Name{e.VHost, e.Name}).version)
 	}
-	return &Frozen{head, catalog, s.Records()}
+	return &Frozen{head, catalog, s.FreezeRecords()}
 }
 
 // RoughBytes guesses the size of the snapshot.
 func (f *Frozen) RoughBytes() int {
-	items := len(f.records) + len(f.catalog.bindings) + len(f.head.Nodes) + len(f.catalog.Exchanges)
+	items := f.records.Len() + f.catalog.bindingCount + len(f.head.Nodes) + len(f.catalog.Exchanges)
 	for _, policies := range f.catalog.policies {
 		items += policies.Len()
 	}
@@ -70,7 +70,7 @@ func (f *Frozen) Encode() []byte {
 	head := f.head
 	head.Catalog = *f.catalog.complete()
 	b := wire.Bytes(make([]byte, 0, f.RoughBytes()), Encode(head))
-	for _, q := range f.records {
+	for q := range f.records.All() {
 		b = must(q.appendTo(b))
 	}
 	return b
@@ -155,7 +155,7 @@ func (s *State) restoreRecords(r *wire.Reader) bool {
 			s.vhosts[q.VHost].queues[q.Name] = q.Group
 		}
 		s.queues.Put(q.Group, q)
-		s.index(q, +1)
+		s.index(nil, q)
 	}
 	return r.Err() == nil
 }

@@ -230,4 +230,7 @@ func (s *State) Record(g ident.Group) *Queue { return s.queues.Get(g) }
 // Records returns every record in order of group, the metadata group's first.
 func (s *State) Records() []*Queue { return s.queues.Values() }
 
+// FreezeRecords returns every record, as a copy that any goroutine may have.
+func (s *State) FreezeRecords() *Ordered[ident.Group, Queue] { return s.queues.Freeze() }
+
 func sortedKeys[K cmp.Ordered, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }

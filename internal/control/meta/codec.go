@@ -12,7 +12,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
-	"github.com/drover-mq/drover/internal/queue"
 )
 
 // format is the first byte of every entry, snapshot and message.
@@ -108,14 +107,11 @@ func DecodeCommand(b []byte) (Command, error) {
 }
 
 // MarshalBinary encodes a record by hand: a snapshot holds one for every queue.
-func (q *Queue) MarshalBinary() ([]byte, error) { return q.appendTo(make([]byte, 0, 192)) }
+func (q *Queue) MarshalBinary() ([]byte, error) { return q.appendTo(make([]byte, 0, 512)) }
 
 func (q *Queue) appendTo(b []byte) ([]byte, error) {
 	args, err := q.Args.MarshalBinary()
-	var settings []byte
-	if q.Settings != (queue.Settings{}) {
-		settings = must(encoding.Marshal(q.Settings))
-	}
+	settings := encodeSettings(q.Settings)
 	b = wire.Bytes(wire.Bytes(wire.Uint(b, q.Group), q.VHost), q.Name)
 	b = wire.Bool(wire.Bool(b, q.Durable), q.AutoDelete)
 	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, q.Owner.Node), q.Owner.Boot), q.Owner.Connection), q.Abandoned)
@@ -159,10 +155,9 @@ func (q *Queue) UnmarshalBinary(b []byte) error {
 func (q *Queue) read(r *wire.Reader) {
 	*q = Queue{Group: ident.Group(r.Uint()), VHost: r.Text(), Name: r.Text(), Durable: r.Bool(), AutoDelete: r.Bool()}
 	q.Owner, q.Abandoned = Owner{ident.Node(r.Uint()), ident.Boot(r.Uint()), r.Uint()}, r.Bool()
-	if q.Args.UnmarshalBinary(slices.Clone(r.Bytes())) != nil {
-		r.Fail()
-	}
-	if b := r.Bytes(); len(b) > 0 && decoding.Unmarshal(b, &q.Settings) != nil {
+	var argsErr, settingsErr error
+	q.Args, argsErr = decodeArguments(r.Bytes())
+	if q.Settings, settingsErr = decodeSettings(r.Bytes()); argsErr != nil || settingsErr != nil {
 		r.Fail()
 	}
 	q.Policy, q.OperatorPolicy, q.Copies = r.Text(), r.Text(), int(r.Int())

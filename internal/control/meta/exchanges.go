@@ -15,7 +15,6 @@ type exchange struct {
 	// exchanges of one name ever share a version.
 	version  uint64
 	bindings Ordered[uint64, Binding]
-	serials  map[bindingID]uint64
 }
 
 type destination struct {
@@ -86,7 +85,7 @@ func (s *State) rerouted(x *exchange, b *Binding, removed bool) {
 
 func (s *State) addExchange(v *vhost, e Exchange) *exchange {
 	s.Routes++
-	x := &exchange{Exchange: e, version: s.Routes, serials: map[bindingID]uint64{}}
+	x := &exchange{Exchange: e, version: s.Routes}
 	v.exchanges[e.Name] = x
 	v.countIfClosed(x, 1)
 	s.weigh(v, e.weight(), +1)
@@ -157,9 +156,7 @@ func (s *State) dropExchange(v *vhost, x *exchange) {
 	s.weigh(v, x.weight(), -1)
 	for b := range x.bindings.All() {
 		s.weigh(v, b.weight(x), -1)
-	}
-	for id := range x.serials {
-		v.dropInbound(id)
+		v.dropInbound(b.id())
 	}
 	s.rerouted(x, nil, true)
 }
@@ -193,7 +190,7 @@ func (s *State) bind(b Binding, isImported bool) (Result, *Error) {
 			return Result{}, invalid(err)
 		}
 	}
-	if serial := x.serials[b.id()]; serial != 0 {
+	if serial := v.serial(b.id()); serial != 0 {
 		old := x.bindings.Get(serial)
 		b.Args = old.Args // Routing tables know it by those bytes.
 		s.askFor(v, &b)
@@ -243,31 +240,20 @@ func NoExchange(n Name) *Error {
 
 // link stores a new binding.
 func (s *State) link(v *vhost, x *exchange, b *Binding) {
-	id := b.id()
+	b.VHost, b.Source, b.Args = x.VHost, x.Name, shareArguments(b.Args) // They are equal, and now take no memory of their own.
 	s.weigh(v, b.weight(x), +1)
 	s.nextBinding++
-	x.serials[id] = s.nextBinding
 	x.bindings.Put(s.nextBinding, b)
-	if v.inbound[id.to] == nil {
-		v.inbound[id.to] = map[bindingID]struct{}{}
-	}
-	v.inbound[id.to][id] = struct{}{}
-}
-
-func (v *vhost) dropInbound(id bindingID) {
-	delete(v.inbound[id.to], id)
-	if len(v.inbound[id.to]) == 0 {
-		delete(v.inbound, id.to)
-	}
+	v.addInbound(b, s.nextBinding)
 }
 
 func (c Unbind) apply(s *State) (Result, *Error) {
 	v, id := s.vhosts[c.Binding.VHost], c.Binding.id()
 	x := s.exchange(Name{c.Binding.VHost, id.source})
-	if x == nil || x.serials[id] == 0 {
+	if x == nil || v.serial(id) == 0 {
 		return Result{}, nil
 	}
-	if overtaken(c.AsOf, x.bindings.Get(x.serials[id]).AskedForAt) {
+	if overtaken(c.AsOf, x.bindings.Get(v.serial(id)).AskedForAt) {
 		return Result{OvertakenAt: s.Routes}, nil
 	}
 	s.rerouted(x, s.unlink(v, x, id), true)
@@ -286,11 +272,11 @@ func (s *State) Removals(cmd Command) int {
 	switch c := cmd.(type) {
 	case DeleteQueue:
 		if q := s.Record(c.Group); q != nil && s.vhosts[q.VHost] != nil {
-			return len(s.vhosts[q.VHost].inbound[destination{name: q.Name}])
+			return s.vhosts[q.VHost].inbound[destination{name: q.Name}].len()
 		}
 	case DeleteExchange:
 		if x := s.exchange(Name{c.VHost, c.Name}); x != nil {
-			return x.bindings.Len() + len(s.vhosts[c.VHost].inbound[destination{c.Name, true}])
+			return x.bindings.Len() + s.vhosts[c.VHost].inbound[destination{c.Name, true}].len()
 		}
 	}
 	return 0
@@ -302,7 +288,7 @@ func (s *State) dropIfDeserted(v *vhost, x *exchange) bool {
 	if !x.AutoDelete || x.bindings.Len() > 0 {
 		return false
 	}
-	inbound := len(v.inbound[destination{x.Name, true}])
+	inbound := v.inbound[destination{x.Name, true}].len()
 	if s.cascaded+inbound > RemovalsPerEntry {
 		x.DesertedAt = s.Routes
 		s.changes.Deserted = append(s.changes.Deserted, x.desertion())
@@ -334,11 +320,10 @@ func (s *State) Deserted() (due []DeleteExchange) {
 
 // unlink undoes link, and returns the binding.
 func (s *State) unlink(v *vhost, x *exchange, id bindingID) *Binding {
-	serial := x.serials[id]
+	serial := v.serial(id)
 	b := x.bindings.Get(serial)
 	s.weigh(v, b.weight(x), -1)
 	x.bindings.Delete(serial)
-	delete(x.serials, id)
 	v.dropInbound(id)
 	return b
 }
@@ -349,7 +334,7 @@ func (s *State) unlink(v *vhost, x *exchange, id bindingID) *Binding {
 func (s *State) unbindAll(v *vhost, to destination, late bool) {
 	for gone := []destination{to}; len(gone) > 0; gone = gone[1:] {
 		bySource := map[string][]bindingID{}
-		for id := range v.inbound[gone[0]] {
+		for id := range v.inbound[gone[0]].ids() {
 			bySource[id.source] = append(bySource[id.source], id)
 		}
 		for _, source := range sortedKeys(bySource) {

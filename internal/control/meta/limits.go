@@ -352,7 +352,7 @@ func (s *State) checkNewBinding(v *vhost, from *exchange, b *Binding) *Error {
 	switch {
 	case from.bindings.Len() >= bindingsPerExchangeMax:
 		return Errorf(Precondition, "exchange '%s' in vhost '%s' has %d bindings already (%w)", b.Source, b.VHost, bindingsPerExchangeMax, health.Bindings)
-	case len(v.inbound[destination{b.Destination, b.ToExchange}]) >= bindingsPerDestinationMax:
+	case v.inbound[destination{b.Destination, b.ToExchange}].len() >= bindingsPerDestinationMax:
 		return Errorf(Precondition, "%d bindings lead to '%s' in vhost '%s' already (%w)", bindingsPerDestinationMax, b.Destination, b.VHost, health.Bindings)
 	}
 	return s.checkRoom(v, b.VHost)

@@ -186,6 +186,7 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 
 func (s *State) addQueue(v *vhost, c DeclareQueue, order queue.Order) *Queue {
 	q := c.record()
+	q.Args = shareArguments(q.Args)
 	q.Settings.Order, q.VHostID = order, s.VHostIDs[c.VHost]
 	q.takeUp(s.Resolve(c))
 	s.takeUpThird(&q)

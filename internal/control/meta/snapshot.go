@@ -124,7 +124,7 @@ func (s *State) restoreHead(head *snapshotHead) bool {
 		if s.vhosts[e.VHost] == nil || i >= len(head.Versions) {
 			return false
 		}
-		s.vhosts[e.VHost].exchanges[e.Name] = &exchange{Exchange: e, version: head.Versions[i], serials: map[bindingID]uint64{}}
+		s.vhosts[e.VHost].exchanges[e.Name] = &exchange{Exchange: e, version: head.Versions[i]}
 		s.vhosts[e.VHost].countIfClosed(s.vhosts[e.VHost].exchanges[e.Name], 1)
 		s.weigh(s.vhosts[e.VHost], e.weight(), +1)
 	}

@@ -15,7 +15,7 @@ import (
 type vhost struct {
 	queues    map[string]ident.Group
 	exchanges map[string]*exchange
-	inbound   map[destination]map[bindingID]struct{}
+	inbound   map[destination]inbound
 	records   Ordered[ident.Group, Queue]
 	policies  *policy.Set
 	weight    weight
@@ -29,7 +29,7 @@ func newVHost() *vhost {
 	return &vhost{
 		queues:    map[string]ident.Group{},
 		exchanges: map[string]*exchange{},
-		inbound:   map[destination]map[bindingID]struct{}{},
+		inbound:   map[destination]inbound{},
 		imprints:  imprints{counts: map[int64]int{}},
 	}
 }

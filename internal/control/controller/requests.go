@@ -112,7 +112,7 @@ func (a *answerer) read(q asked) {
 		a.answerStop(q)
 	case protocol.Catalog, protocol.Definitions:
 		a.job(q, func() (func() any, *meta.Error) {
-			definitions := a.state.FreezeDefinitions(request.Op == protocol.Definitions)
+			definitions := a.state.PackDefinitions(request.Op == protocol.Definitions)
 			return func() any { return definitions() }, nil
 		})
 	case protocol.Routing:

@@ -86,7 +86,17 @@ func (c *Client) Definitions(whole bool, done func(*meta.Definitions, error)) {
 	if whole {
 		op = protocol.Definitions
 	}
-	ask(c, protocol.Request{Op: op}, callTimeout, done)
+	ask(c, protocol.Request{Op: op}, callTimeout, func(d *meta.Definitions, err error) {
+		if err != nil || d.Packed == nil {
+			done(d, err)
+			return
+		}
+		c.loop.Go(func() {
+			if err = d.Unpack(); err != nil {
+				d = nil
+			}
+		}, func() { done(d, err) })
+	})
 }
 
 // Audit lists the latest operators' commands, oldest first.

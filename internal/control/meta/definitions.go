@@ -223,25 +223,32 @@ func (e Exchange) declaration() policy.Exchange {
 // Definitions returns the catalog, with queues and bindings in the order they were made. Unless
 // whole is set it leaves out what tenants make: queues, exchanges, bindings and policies. It shares only
 // immutable parts with the state.
-func (s *State) Definitions(whole bool) *Definitions { return s.FreezeDefinitions(whole)() }
+func (s *State) Definitions(whole bool) *Definitions { return s.freezeDefinitions(whole, false)() }
 
-// FreezeDefinitions is Definitions in two steps. The second does the copying, on any goroutine.
-func (s *State) FreezeDefinitions(whole bool) func() *Definitions {
+// PackDefinitions is Definitions for another node, in two steps. The second does the copying, on any goroutine.
+// The result is packed if snapshots are, so that it fits in a frame as they do.
+func (s *State) PackDefinitions(whole bool) func() *Definitions {
+	return s.freezeDefinitions(whole, s.Upgrade.packs())
+}
+
+func (s *State) freezeDefinitions(whole, packed bool) func() *Definitions {
 	if !whole {
 		return s.administered().complete
 	}
-	c := s.catalog()
+	c, records := s.catalog(), s.FreezeRecords()
 	c.ImportsAsOf = s.Imports
 	for _, vhost := range s.HeldVHosts() {
 		c.Held = append(c.Held, s.Holds[vhost].Claim)
 	}
-	records := s.FreezeRecords()
 	return func() *Definitions {
-		d := c.complete()
-		if records.Len() > 0 {
-			d.Queues = records.Values()[1:]
+		if packed {
+			c.Packed = c.appendPacked(nil, records)
+			return c.withoutBindings()
 		}
-		return d
+		if records.Len() > 0 {
+			c.Queues = records.Values()[1:]
+		}
+		return c.complete()
 	}
 }
 

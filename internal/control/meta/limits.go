@@ -11,6 +11,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -175,14 +176,20 @@ const (
 	// What a snapshot takes for a queue, and for anything else, beyond names and arguments.
 	encodedQueueBytes = 384
 	encodedItemBytes  = 96
+	// The same in a packed snapshot, for a queue that shares nothing with any other, and for a binding.
+	packedQueueBytes   = 128
+	packedBindingBytes = 32
+
+	// queuesMax is the size for which the metadata's leader is built, with some room to spare.
+	queuesMax = 1_200_000
 )
 
 // weight is what some of the catalog takes in memory. A voter holds all of its
 // records, and about its share of its queues' copies.
 type weight struct {
 	recordBytes, copies int64
-	// encodedBytes is what it takes in a snapshot.
-	encodedBytes int64
+	// encodedBytes is what it takes in entries, and in a snapshot that is not packed. One that is packed takes savedBytes less.
+	encodedBytes, savedBytes int64
 	// subjects counts the queues and exchanges, to which policies may apply.
 	subjects int64
 }
@@ -212,7 +219,33 @@ func (q *Queue) weight() weight {
 	return weight{
 		recordBytes: queueBytes + int64(len(q.Name)) + argumentsWeight(q.Args), copies: times * int64(q.Copies),
 		encodedBytes: encodedBytes(encodedQueueBytes, q.Args, q.VHost, q.Name, q.OperatorPolicy), subjects: 1,
+		savedBytes: encodedQueueBytes - packedQueueBytes - deadLetterBytes(q.Args),
 	}
+}
+
+// deadLetterBytes is how much of a queue's arguments its settings repeat.
+func deadLetterBytes(args amqp.Table) int64 {
+	exchange, _ := args["x-dead-letter-exchange"].(string)
+	key, _ := args["x-dead-letter-routing-key"].(string)
+	return int64(len(exchange) + len(key))
+}
+
+// countArguments counts a queue in or out of those in its vhost that have some arguments. It returns what
+// that saves, since a packed snapshot has them once for all of those queues.
+func (v *vhost) countArguments(args amqp.Table, sign int) (savedBytes int64) {
+	bytes := args.EncodedBytesMax()
+	if len(args) == 0 || bytes > sharedBytesMax {
+		return 0
+	}
+	key := string(must(args.MarshalBinary()))
+	before := v.arguments[key]
+	if v.arguments[key] = before + sign; before+sign == 0 {
+		delete(v.arguments, key)
+	}
+	if min(before, before+sign) == 0 {
+		return 0
+	}
+	return bytes
 }
 
 // weighsAs reports whether a later revision of a record is sure to have the same weight. A move changes none.
@@ -236,7 +269,11 @@ func (b *Binding) weight(from *exchange) weight {
 	if from.declaration().RoutingType() == "topic" {
 		bytes += topicWordBytes * int64(strings.Count(b.Key, "."))
 	}
-	return weight{recordBytes: bytes, encodedBytes: encodedBytes(encodedItemBytes, b.Args, b.VHost, b.Source, b.Destination, b.Key)}
+	encoded, packed := encodedBytes(encodedItemBytes, b.Args, b.VHost, b.Source, b.Destination, b.Key), encodedBytes(packedBindingBytes, b.Args, b.Key)
+	if b.ToExchange {
+		packed += int64(len(b.Destination))
+	}
+	return weight{recordBytes: bytes, encodedBytes: encoded, savedBytes: encoded - packed}
 }
 
 // policyWeight allows for the longest name of a vhost, which a compiled policy does not have.
@@ -250,6 +287,7 @@ func (s *State) weigh(v *vhost, w weight, sign int64) {
 		total.recordBytes += sign * w.recordBytes
 		total.copies += sign * w.copies
 		total.encodedBytes += sign * (w.encodedBytes + w.subjects*v.imprints.largest)
+		total.savedBytes += sign * w.savedBytes
 		total.subjects += sign * w.subjects
 	}
 }
@@ -285,6 +323,14 @@ func (s *State) weighPolicy(v *vhost, p *policy.Compiled, sign int) {
 	s.weigh(v, weight{encodedBytes: v.weight.subjects * (im.largest - before)}, +1)
 }
 
+// snapshotWeight is what some of the catalog takes in a snapshot under the active version.
+func (s *State) snapshotWeight(w weight) int64 {
+	if s.Upgrade.packs() {
+		return w.encodedBytes - w.savedBytes
+	}
+	return w.encodedBytes
+}
+
 // checkRoom refuses to add to a catalog that has reached one of its bounds.
 func (s *State) checkRoom(v *vhost, name string) *Error {
 	return s.checkRoomFor(v, name, weight{}, weight{})
@@ -300,7 +346,7 @@ func (s *State) checkRoomFor(v *vhost, name string, added, others weight) *Error
 		return Errorf(Precondition, "the cluster has no room for more queues, exchanges, bindings or policies: node %s is low on disk. "+
 			"Consume, purge or delete a backlog, or enlarge the disk (%w)", (&Cluster{Nodes: s.nodes}).NodeName(full.Node), health.CatalogDisk)
 	}
-	if !fits(snapshotBytesMax) {
+	if total, own = s.snapshotWeight(s.weight), s.snapshotWeight(v.weight); !fits(snapshotBytesMax) {
 		return Errorf(Precondition, "the cluster has no room for more queues, exchanges, bindings or policies: with their arguments they take %d MiB "+
 			"of the metadata, %d MiB of it for vhost '%s'. Delete some (%w)", total>>20, own>>20, name, health.CatalogMemory)
 	}
@@ -344,6 +390,10 @@ func (s *State) checkNewQueue(v *vhost, c DeclareQueue) *Error {
 	limit, bounded := s.access.Limit(Tenant{VHost: c.VHost}, MaxQueues)
 	if _, replaces := v.queues[c.Name]; bounded && !replaces && int64(len(v.queues)) >= limit {
 		return Errorf(Precondition, "cannot declare queue '%s': queue limit in vhost '%s' (%d) is reached (%w)", c.Name, c.VHost, limit, health.MaxQueues)
+	}
+	if all := s.queues.Len() - 1; s.Upgrade.Active >= version.Third && !s.mayGrow(int64(all), int64(len(v.queues)), queuesMax) {
+		return Errorf(Precondition, "cannot declare queue '%s': the cluster has %d queues, %d of them in vhost '%s', and is limited to %d. Delete some (%w)",
+			c.Name, all, len(v.queues), c.VHost, queuesMax, health.CatalogMemory)
 	}
 	return s.checkRoom(v, c.VHost)
 }

@@ -88,7 +88,9 @@ func (s *State) countHolders(q *Queue, sign int) {
 func (s *State) weighQueue(q *Queue, sign int) {
 	if q != nil {
 		s.queuesWith[q.Copies] += sign
-		s.weigh(s.vhosts[q.VHost], q.weight(), int64(sign))
+		v, w := s.vhosts[q.VHost], q.weight()
+		w.savedBytes += v.countArguments(q.Args, sign)
+		s.weigh(v, w, int64(sign))
 	}
 }
 

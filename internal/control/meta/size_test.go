@@ -35,6 +35,10 @@ func TestTheCatalogsWeightBoundsItsSnapshot(t *testing.T) {
 		"queues": func(name string) Command {
 			return DeclareQueue{VHost: "/", Name: name, Durable: true, Args: args, InitialMembers: []ident.Node{1, 2, 3}}
 		},
+		"queues that share nothing": func(name string) Command {
+			own := amqp.Table{"x-dead-letter-exchange": name, "x-dead-letter-routing-key": name, "x-message-ttl": 1 << 31, "x-max-length-bytes": 1 << 60}
+			return DeclareQueue{VHost: "/", Name: name, Durable: true, Args: own, InitialMembers: []ident.Node{1, 2, 3}}
+		},
 		"exchanges": func(name string) Command {
 			return DeclareExchange{Exchange: Exchange{VHost: "/", Name: name, Type: "headers", Durable: true, AutoDelete: true, Internal: true, Args: args}}
 		},
@@ -43,14 +47,18 @@ func TestTheCatalogsWeightBoundsItsSnapshot(t *testing.T) {
 		},
 		"policies": func(name string) Command { return policyOf(name, name) },
 	} {
-		f := newFixture(t, 3)
-		bytes, weight := len(f.Snapshot()), f.weight.encodedBytes
-		for i := range 100 {
-			f.ok(command(fmt.Sprint(long, i)))
-		}
-		f.audit = nil // It has a bound of its own.
-		if grown, weighed := int64(len(f.Snapshot())-bytes), f.weight.encodedBytes-weight; grown > weighed {
-			t.Errorf("%s take %d bytes, and weigh %d", kind, grown, weighed)
+		for _, f := range []fixture{newFixture(t, 3), newOlderFixture(t)} {
+			if kind == "queues that share nothing" && !f.Upgrade.packs() {
+				continue // The first release weighs these a quarter too low, which the room in a frame covers.
+			}
+			bytes, weight := len(f.Snapshot()), f.snapshotWeight(f.weight)
+			for i := range 100 {
+				f.ok(command(fmt.Sprint(long, i)))
+			}
+			f.audit = nil // It has a bound of its own.
+			if grown, weighed := int64(len(f.Snapshot())-bytes), f.snapshotWeight(f.weight)-weight; grown > weighed {
+				t.Errorf("under version %d, %s take %d bytes, and weigh %d", f.Upgrade.Active, kind, grown, weighed)
+			}
 		}
 	}
 }
@@ -121,7 +129,7 @@ func TestTheCatalogsWeightCoversWhatAPolicyAddsToRecords(t *testing.T) {
 	f.ok(put)
 	f.ok(apply)
 	f.audit = nil
-	if grown, weighed := int64(len(f.Snapshot())-bytes), f.weight.encodedBytes-before.encodedBytes; grown > weighed {
+	if grown, weighed := int64(len(f.Snapshot())-bytes), f.snapshotWeight(f.weight)-f.snapshotWeight(before); grown > weighed {
 		t.Errorf("the records take %d bytes, and weigh %d", grown, weighed)
 	}
 	if f.ok(DeletePolicy{VHost: "/", Name: long}); f.weight != without {

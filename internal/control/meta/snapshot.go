@@ -12,7 +12,8 @@ import (
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
-// A snapshot is a length-prefixed snapshotHead, and then each record in order.
+// A snapshot is a length-prefixed snapshotHead, and then each record in order. From version.Third on,
+// the head has no bindings, and the rest is as in packed.go.
 type snapshotHead struct {
 	Counters      counters
 	Nodes         []Node
@@ -68,6 +69,10 @@ func (f *Frozen) RoughBytes() int {
 // Encode returns the snapshot. Equal states give equal bytes.
 func (f *Frozen) Encode() []byte {
 	head := f.head
+	if head.Counters.Upgrade.packs() {
+		head.Catalog = *f.catalog.withoutBindings()
+		return f.catalog.appendPacked(wire.Bytes(nil, Encode(head)), f.records)
+	}
 	head.Catalog = *f.catalog.complete()
 	b := wire.Bytes(make([]byte, 0, f.RoughBytes()), Encode(head))
 	for q := range f.records.All() {
@@ -90,7 +95,7 @@ func Restore(snapshot []byte) (*State, error) {
 	if err := Decode(r.Bytes(), &head); err != nil {
 		return nil, fmt.Errorf("metadata snapshot: %w", err)
 	}
-	if !s.restoreHead(&head) || !s.restoreRecords(r) || !s.restoreBindings(head.Catalog.Bindings) {
+	if !s.restoreHead(&head) || !s.restoreRest(r, &head) {
 		return nil, fmt.Errorf("metadata snapshot: %w", wire.ErrMalformed)
 	}
 	return s, nil
@@ -142,31 +147,59 @@ func (s *State) restorePolicies(policies []Policy, add func(*vhost, *policy.Comp
 	return true
 }
 
-func (s *State) restoreRecords(r *wire.Reader) bool {
-	for last := ident.Group(0); r.Len() > 0; {
-		q := new(Queue)
-		if q.read(r); q.Group <= last || s.Forgot(q.Group) {
+func (s *State) restoreRest(r *wire.Reader, head *snapshotHead) bool {
+	records, bindings := head.readRest(r)
+	if r.Err() != nil {
+		return false
+	}
+	var last ident.Group
+	for _, q := range records {
+		if !s.restoreRecord(q, last) {
 			return false
 		}
-		if last = q.Group; q.Group != ident.MetaGroup {
-			if s.vhosts[q.VHost] == nil {
-				return false
-			}
-			s.vhosts[q.VHost].queues[q.Name] = q.Group
-		}
-		s.queues.Put(q.Group, q)
-		s.index(nil, q)
+		last = q.Group
 	}
-	return r.Err() == nil
+	return s.restoreBindings(bindings)
 }
 
-func (s *State) restoreBindings(bindings []Binding) bool {
+func (h *snapshotHead) readRest(r *wire.Reader) (records []*Queue, bindings []*Binding) {
+	if h.Counters.Upgrade.packs() {
+		return unpack(r, h.Catalog.Exchanges)
+	}
+	for r.Len() > 0 {
+		q := new(Queue)
+		q.read(r)
+		records = append(records, q)
+	}
+	for _, b := range h.Catalog.Bindings {
+		bindings = append(bindings, &b)
+	}
+	return records, bindings
+}
+
+// restoreRecord adds the record that follows that of a group.
+func (s *State) restoreRecord(q *Queue, last ident.Group) bool {
+	if q.Group <= last || s.Forgot(q.Group) {
+		return false
+	}
+	if q.Group != ident.MetaGroup {
+		if s.vhosts[q.VHost] == nil {
+			return false
+		}
+		s.vhosts[q.VHost].queues[q.Name] = q.Group
+	}
+	s.queues.Put(q.Group, q)
+	s.index(nil, q)
+	return true
+}
+
+func (s *State) restoreBindings(bindings []*Binding) bool {
 	for _, b := range bindings {
 		x := s.exchange(Name{b.VHost, b.Source})
 		if x == nil {
 			return false
 		}
-		s.link(s.vhosts[b.VHost], x, &b)
+		s.link(s.vhosts[b.VHost], x, b)
 	}
 	return true
 }

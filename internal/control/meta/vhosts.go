@@ -17,6 +17,7 @@ type vhost struct {
 	exchanges map[string]*exchange
 	inbound   map[destination]inbound
 	records   Ordered[ident.Group, Queue]
+	arguments map[string]int // see countArguments
 	policies  *policy.Set
 	weight    weight
 	imprints  imprints
@@ -30,6 +31,7 @@ func newVHost() *vhost {
 		queues:    map[string]ident.Group{},
 		exchanges: map[string]*exchange{},
 		inbound:   map[destination]inbound{},
+		arguments: map[string]int{},
 		imprints:  imprints{counts: map[int64]int{}},
 	}
 }

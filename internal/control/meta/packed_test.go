@@ -1,0 +1,151 @@
+package meta
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/base/wire"
+)
+
+// fillAtRandom sets every field that v has, so a field that is added later is checked too.
+func fillAtRandom(r *rand.Rand, v reflect.Value) {
+	switch v.Kind() {
+	case reflect.Bool:
+		v.SetBool(r.IntN(2) == 0)
+	case reflect.String:
+		v.SetString(fmt.Sprint(r.Uint32()))
+	case reflect.Map:
+		v.Set(reflect.ValueOf(amqp.Table{"n": r.Int64N(3)}))
+	case reflect.Struct:
+		for i := range v.NumField() {
+			fillAtRandom(r, v.Field(i))
+		}
+	case reflect.Slice, reflect.Array:
+		if v.Kind() == reflect.Slice {
+			v.Set(reflect.MakeSlice(v.Type(), 2, 2))
+		}
+		for i := range v.Len() {
+			fillAtRandom(r, v.Index(i))
+		}
+	default:
+		if v.CanInt() {
+			v.SetInt(int64(r.Uint64()))
+		} else {
+			v.SetUint(r.Uint64())
+		}
+	}
+}
+
+func TestPackingKeepsEveryFieldOfRecordsAndBindings(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 0))
+	var records Ordered[ident.Group, Queue]
+	var bindings Ordered[uint64, Binding]
+	for i := range uint64(100) {
+		q, b := new(Queue), new(Binding)
+		fillAtRandom(r, reflect.ValueOf(q).Elem())
+		fillAtRandom(r, reflect.ValueOf(b).Elem())
+		if b.VHost, b.Source = "/", "x"; i%2 == 0 {
+			b.Group, b.Destination = q.Group, q.Name
+		}
+		records.Put(q.Group, q)
+		bindings.Put(i, b)
+	}
+	in := wire.NewReader((&catalog{bindings: []*Ordered[uint64, Binding]{&bindings}}).appendPacked(nil, &records))
+	gotRecords, gotBindings := unpack(in, []Exchange{{VHost: "/", Name: "x"}})
+	if in.Err() != nil || !reflect.DeepEqual(gotRecords, records.Values()) || !reflect.DeepEqual(gotBindings, bindings.Values()) {
+		t.Errorf("they came back changed (%v)", in.Err())
+	}
+}
+
+// The state goes through a snapshot of each format, and its catalog must be the same to any node that asks.
+func TestSnapshotsAndCatalogsArePackedOnlyFromTheThirdVersionOn(t *testing.T) {
+	r, f := rand.New(rand.NewPCG(2, 0)), newOlderFixture(t)
+	for range 600 {
+		f.from(Origin{}, randomCommand(r, f.State))
+	}
+	want := Encode(f.Definitions(true))
+	for _, active := range []version.Number{version.Second, version.Third} {
+		f.Upgrade.Active = active
+		snapshot := f.Snapshot()
+		if inFull := must(f.Record(ident.MetaGroup).MarshalBinary()); bytes.Contains(snapshot, inFull) != (active == version.Second) {
+			t.Errorf("under version %d, the snapshot has the wrong format", active)
+		}
+		f.State = must(Restore(snapshot))
+		var sent Definitions
+		if err := Decode(Encode(f.PackDefinitions(true)()), &sent); err != nil || (sent.Packed == nil) != (active == version.Second) {
+			t.Fatalf("under version %d, the catalog has %d packed bytes (%v)", active, len(sent.Packed), err)
+		}
+		if err := sent.Unpack(); err != nil || !bytes.Equal(Encode(sent), want) {
+			t.Errorf("under version %d, the catalog has changed (%v)", active, err)
+		}
+	}
+}
+
+func TestACutOrDamagedSnapshotCausesNoPanic(t *testing.T) {
+	r, f := rand.New(rand.NewPCG(3, 0)), newFixture(t, 6)
+	f.declareBound(20)
+	snapshot := f.Snapshot()
+	rest := wire.NewReader(snapshot)
+	rest.Bytes()
+	for at := len(snapshot) - rest.Len(); at < len(snapshot); at++ {
+		if _, err := Restore(snapshot[:at]); err == nil {
+			t.Errorf("%d of %d bytes were taken for a snapshot", at, len(snapshot))
+		}
+		damaged := slices.Clone(snapshot)
+		damaged[at] = byte(r.Uint32())
+		if s, err := Restore(damaged); err == nil { // It is the log's checksums that find most damage.
+			s.Snapshot()
+		}
+	}
+}
+
+// declareBound declares queues with a binding each. A name and its key have 80 bytes together.
+func (f fixture) declareBound(count int) {
+	for i := range count {
+		name := fmt.Sprintf("%040d", i)
+		f.ok(DeclareQueue{VHost: "/", Name: name, Durable: true, Args: amqp.Table{"x-queue-type": "quorum", "x-message-ttl": i % 7}, InitialMembers: []ident.Node{1, 2, 3}})
+		f.ok(Bind{Binding{VHost: "/", Source: "amq.direct", Destination: name, Key: name}})
+	}
+}
+
+func TestAMillionBoundQueuesFitInTheCatalog(t *testing.T) {
+	const sample = 1000
+	f := newFixture(t, 3)
+	empty := f.weight
+	f.declareBound(sample)
+	if bytes := (f.snapshotWeight(f.weight) - f.snapshotWeight(empty)) * 1_000_000 / sample; bytes > snapshotBytesMax {
+		t.Errorf("a million would weigh %d MiB", bytes>>20)
+	}
+	if restored := must(Restore(f.Snapshot())); restored.weight != f.weight {
+		t.Errorf("the catalog weighs %+v, and %+v after a snapshot", f.weight, restored.weight)
+	}
+	for _, q := range f.Records()[1:] {
+		f.ok(DeleteQueue{Group: q.Group})
+	}
+	if f.weight != empty || len(f.vhosts["/"].arguments) > 0 {
+		t.Errorf("the catalog weighs %+v without its queues, and weighed %+v", f.weight, empty)
+	}
+}
+
+func TestADeclarePastTheLimitOnQueuesIsRefused(t *testing.T) {
+	f := newFixture(t, 3)
+	f.ok(PutVHost{Name: "other"})
+	v, declare := f.vhosts["/"], func(vhost, name string) Command {
+		return DeclareQueue{VHost: vhost, Name: name, Durable: true, InitialMembers: []ident.Node{1, 2, 3}}
+	}
+	for i := range queuesMax - 1 { // These are only counted.
+		v.queues[fmt.Sprint(i)] = 0
+	}
+	f.queues.len += queuesMax - 1
+	f.ok(declare("/", "last"))
+	f.refused(declare("/", "one more"), Precondition, "the cluster has 1200000 queues, 1200000 of them in vhost '/', and is limited to 1200000")
+	f.ok(declare("/", "last"))
+	f.ok(declare("other", "in the margin"))
+}

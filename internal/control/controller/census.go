@@ -12,8 +12,6 @@ import (
 const (
 	// countLasts is how long a node's count of its clients is believed. It sends one every second.
 	countLasts = 5 * time.Second
-	// storedReuse is how long one pass over the queues serves.
-	storedReuse = 500 * time.Millisecond
 )
 
 // census adds up what the tenants that have limits use on all nodes. It is soft state:
@@ -24,9 +22,6 @@ type census struct {
 
 	counts map[ident.Node]nodeCount
 	totals map[meta.Tenant]meta.Usage // the sum of counts
-
-	stored   map[string]meta.Stored // by vhost, for those with a limit on it
-	storedAt time.Duration
 }
 
 type nodeCount struct {
@@ -85,26 +80,16 @@ func (c *census) tick() {
 	}
 }
 
-// storedBytes keeps the queues' statistics fresh for as long as some vhost has a limit on them.
+// storedBytes returns what the vhosts store that have a limit on it. It keeps the queues' statistics fresh for as long as there is one.
 func (c *census) storedBytes() map[string]meta.Stored {
-	if c.storedAt != 0 && c.loop.Now()-c.storedAt < storedReuse {
-		return c.stored
-	}
-	c.stored, c.storedAt = map[string]meta.Stored{}, c.loop.Now()
+	stored := map[string]meta.Stored{}
 	for _, l := range c.state.Access().Limits {
 		if l.Kind == meta.MaxStoredBytes && l.Value >= 0 {
-			c.stored[l.Tenant.VHost] = meta.Stored{}
+			stored[l.Tenant.VHost] = c.tracker.stored[l.Tenant.VHost]
 		}
 	}
-	if len(c.stored) == 0 {
-		return c.stored
+	if len(stored) > 0 {
+		c.tracker.refresh()
 	}
-	c.tracker.refresh()
-	for t := range c.tracker.tracks.All() {
-		if stored, limited := c.stored[t.record.VHost]; limited {
-			stored.Add(t.record.Settings, t.stats)
-			c.stored[t.record.VHost] = stored
-		}
-	}
-	return c.stored
+	return stored
 }

@@ -11,7 +11,7 @@
 //
 // Its loop also serves queues and heartbeats. So an event costs what it touches,
 // totals are kept up as things change, and whatever needs a pass over all queues
-// takes a slice of immutable views and does the pass off the loop.
+// takes a frozen list of immutable views and does the pass off the loop.
 package controller
 
 import (
@@ -134,6 +134,9 @@ func (c *Controller) Machine(g Group) *Machine {
 func (m *Machine) Apply(index uint64, data []byte) {
 	if len(data) == 0 {
 		return
+	}
+	if m.leader != nil {
+		m.leader.finishLoading()
 	}
 	var entry meta.Entry
 	var outcomes []meta.Outcome

@@ -114,6 +114,11 @@ func (d *desk) declare(count int) {
 func (d *desk) lead() {
 	d.leading = true
 	d.timed(d.m.LeaderChanged)
+	d.finishParts()
+}
+
+func (d *desk) finishParts() {
+	d.world.RunUntil(time.Second, func() bool { l := d.m.leader; return l == nil || !l.loading && l.tracker.assessed() })
 }
 
 // reportAll has each node report all of its copies, as settled and led by the preferred leader.

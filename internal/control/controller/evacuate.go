@@ -55,7 +55,7 @@ func (s survey) evacuate(changes []meta.Placement) []meta.Placement {
 		}
 	}
 	placer := placement.NewPlacer(s.nodes, queues, placement.Options{Neighbours: s.neighbours})
-	for _, v := range s.views[1:] {
+	for _, v := range s.views.ofQueues() {
 		if q := v.record; changed[q.Group] == nil && slices.ContainsFunc(s.stopping, q.MovesFromStopping) {
 			if to, found := placer.Rehome(v.bytes); found {
 				changes = append(changes, meta.Placement{Group: q.Group, Generation: q.Generation, Desired: []ident.Node{to}})

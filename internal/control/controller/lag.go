@@ -146,7 +146,7 @@ func (a *answerer) needsNoWait(q *meta.Queue) bool {
 // have the majority of a replicated queue, or are half of the nodes that one of them polls: see isolation in package core.
 func (tr *tracker) islandMayServe() bool {
 	const polledMin = 8
-	for _, t := range tr.suspects {
+	for t := range tr.suspects.All() {
 		if t.outage != 0 && t.record.Copies > 1 {
 			return true
 		}

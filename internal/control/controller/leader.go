@@ -33,6 +33,7 @@ type leaderState struct {
 	succession *succession // leaves a node whose clients are busy
 
 	advanceScheduled bool
+	nextToLoad       ident.Group
 }
 
 func newLeaderState(m *Machine) *leaderState {
@@ -43,6 +44,7 @@ func newLeaderState(m *Machine) *leaderState {
 	l.revoker = &revoker{term: t, roster: l.roster}
 	l.lobby = &lobby{term: t, publisher: l.publisher}
 	l.tracker = newTracker(t, l.roster, l.proposer, l.publisher)
+	l.tracker.caughtUp = l.advanceSoon
 	l.declarer = &declarer{term: t, roster: l.roster, tracker: l.tracker, placerStale: true}
 	l.planner = &planner{
 		term: t, roster: l.roster, tracker: l.tracker, proposer: l.proposer, wanted: true,
@@ -58,15 +60,23 @@ func newLeaderState(m *Machine) *leaderState {
 	}
 	l.releaser = &releaser{answerer: l.answerer}
 	l.succession = &succession{term: t, roster: l.roster, tracker: l.tracker}
-	l.log.Info("leading the metadata", "term", t.number, "nodes", len(l.roster.nodes), "queues", l.tracker.tracks.Len()-1)
-	for _, deletion := range t.state.Deserted() {
+	l.loadPart()
+	return l
+}
+
+// serve begins the work of the term.
+func (l *leaderState) serve() {
+	l.log.Info("leading the metadata", "term", l.number, "nodes", len(l.roster.nodes), "queues", l.tracker.tracks.Len()-1)
+	for _, deletion := range l.state.Deserted() {
 		l.proposer.propose(deletion, nil)
 	}
-	for _, vhost := range t.state.HeldVHosts() {
+	for _, vhost := range l.state.HeldVHosts() {
 		l.releaser.entered(vhost, nil)
 	}
 	l.soon(l.tick)
-	return l
+	if len(l.proposer.backlog) > 0 {
+		l.proposer.scheduleEntry()
+	}
 }
 
 func (l *leaderState) end() {
@@ -98,7 +108,9 @@ func (l *leaderState) tick() {
 
 // advance takes the next step towards convergence, if there is one to take.
 func (l *leaderState) advance() {
-	l.planner.plan()
+	if l.tracker.assessed() {
+		l.planner.plan()
+	}
 	l.roster.finishDrains()
 	l.roster.finishUpgrade()
 	l.planner.noteProgress()
@@ -115,6 +127,9 @@ func (l *leaderState) advanceSoon() {
 }
 
 func (l *leaderState) receive(from ident.Node, msg *protocol.ToController) {
+	if l.loading {
+		return // The first tick invites the node.
+	}
 	if msg.Subscribe != nil {
 		l.roster.onSubscribe(from, msg, l.lobby.enter)
 		return

@@ -67,6 +67,7 @@ func BenchmarkMillionQueues(b *testing.B) {
 			runtime.GC()
 			turns = turnTimes{}
 			work()
+			d.finishParts()
 			report(name+"-ms", turns.total)
 			report(name+"-turn-ms", turns.longest)
 		}

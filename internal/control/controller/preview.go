@@ -83,7 +83,7 @@ func (f *forecast) complete(input survey, p plan) meta.Preview {
 		moved[change.Group] = change.Desired
 	}
 	f.Fits = true
-	for _, v := range input.views {
+	for v := range input.views.All() {
 		desired, moves := moved[v.record.Group]
 		if !moves {
 			desired = v.record.Desired

@@ -71,7 +71,7 @@ func (pr *proposer) barrier(read func()) {
 }
 
 func (pr *proposer) scheduleEntry() {
-	if !pr.scheduled && pr.inFlight == nil {
+	if !pr.scheduled && pr.inFlight == nil && !pr.loading {
 		pr.scheduled = true
 		pr.soon(pr.proposeEntry)
 	}

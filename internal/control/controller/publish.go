@@ -46,7 +46,7 @@ type stream struct {
 	acked, lastGroupsSeq uint64
 	news                 protocol.Update
 	// missing is, during a report of all groups, those not yet mentioned.
-	missing  map[ident.Group]struct{}
+	missing  *meta.Ordered[ident.Group, meta.Queue]
 	reported bool
 }
 

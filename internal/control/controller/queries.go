@@ -14,17 +14,23 @@ import (
 // that runs off the loop.
 
 func (in *inspector) listQueues(q meta.QueueQuery) (func() any, *meta.Error) {
-	var views []*view
+	candidates := frozenViews{new(meta.Ordered[ident.Group, view])}
 	s := in.scene()
 	if q.VHost == "" || q.Name == "" {
-		views = in.tracker.views()[1:]
+		candidates = in.tracker.freezeViews()
 	} else if record := in.state.Lookup(meta.Name{VHost: q.VHost, Name: q.Name}); record != nil {
 		v := in.tracker.tracks.Get(record.Group).view
-		views, s.neverArrived = append(views, v), record.Temporary() && v.pending() && v.leader == 0 && in.tracker.cannotCarryOn(v, record.Desired[0])
+		candidates.Put(record.Group, v)
+		s.neverArrived = record.Temporary() && v.pending() && v.leader == 0 && in.tracker.cannotCarryOn(v, record.Desired[0])
 	}
 	s.policies = in.state.PolicySets()
 	return func() any {
-		views = slices.DeleteFunc(views, func(v *view) bool { return !s.matches(v, &q) })
+		views := make([]*view, 0, candidates.Len())
+		for _, v := range candidates.ofQueues() {
+			if s.matches(v, &q) {
+				views = append(views, v)
+			}
+		}
 		list := meta.QueueList{Total: len(views)}
 		switch {
 		case q.Sums:

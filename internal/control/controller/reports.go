@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -37,19 +36,18 @@ func (tr *tracker) onReports(n *node, batch *protocol.Reports) {
 	n.warnings, n.detours, n.accessVersion = batch.Warnings, batch.Detours, batch.AccessVersion
 	n.clock.sample(batch.WallMillis, tr.loop.Now())
 	if batch.First {
-		n.missing = map[ident.Group]struct{}{}
-		for _, g := range tr.state.Held(n.ID) {
-			n.missing[g] = struct{}{}
-		}
+		n.missing = tr.state.FreezeHeld(n.ID)
 	}
 	for in := wire.NewReader(batch.Groups); in.Len() > 0; {
 		if report := protocol.ReadReport(in); in.Err() == nil {
-			delete(n.missing, report.Group)
+			if n.missing != nil {
+				n.missing.Delete(report.Group)
+			}
 			tr.onReport(n, &report, n.missing != nil)
 		}
 	}
 	if batch.Last && n.missing != nil {
-		for _, g := range slices.Sorted(maps.Keys(n.missing)) {
+		for _, g := range n.missing.IDs() {
 			tr.onReport(n, &meta.Report{Group: g}, true)
 		}
 		n.missing, n.reported = nil, true
@@ -181,15 +179,10 @@ func (tr *tracker) audit() {
 		tr.refresh()
 	}
 	tr.unconfirmedBefore = tr.unconfirmed
-	var forfeit []ident.Group
-	for g, t := range tr.suspects {
+	for t := range tr.suspects.All() {
 		// It was moving when its node died, and nobody is left to say how far it got.
 		if t.leaderlessSince != 0 && now-t.leaderlessSince >= leaderlessLimit && tr.forfeit(t.view, t.record.Holders()) {
-			forfeit = append(forfeit, g)
+			tr.delete(t)
 		}
-	}
-	slices.Sort(forfeit)
-	for _, g := range forfeit {
-		tr.delete(tr.suspects[g])
 	}
 }

@@ -17,7 +17,7 @@ const (
 	bulkBytesMin = 256 << 10
 	// refreshWait is how long a query gives leaders to answer a refresh.
 	refreshWait = 100 * time.Millisecond
-	// jobsMax bounds the queries that hold a slice of all views at once.
+	// jobsMax bounds the queries that pass over all views at once.
 	jobsMax = 2
 	// jobPatience is how long a feed waits for an answer, and so a query for its turn.
 	jobPatience = 10 * time.Second

@@ -3,7 +3,6 @@ package controller
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -254,13 +253,13 @@ func (in *inspector) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
 // suspected yields the groups that may be blocked. A stranded one is among them only once
 // a plan has failed to place it, so a plan that is under way costs nothing here.
 func (in *inspector) suspected(yield func(*track) bool) {
-	for _, t := range in.tracker.suspects {
+	for t := range in.tracker.suspects.All() {
 		if !yield(t) {
 			return
 		}
 	}
 	if in.planner.upToDate() {
-		maps.Values(in.tracker.unplaced)(yield)
+		in.tracker.unplaced.All()(yield)
 	}
 }
 
@@ -297,7 +296,7 @@ func (in *inspector) status() func() any {
 			s.FormerNodes = append(s.FormerNodes, meta.Keeper{Name: record.Name, SetAside: files.SetAside, SetAsideTotal: files.SetAsideTotal})
 		}
 	}
-	scene, suspects := in.scene(), make([]*view, 0, len(in.tracker.suspects))
+	scene, suspects := in.scene(), make([]*view, 0, in.tracker.suspects.Len())
 	for t := range in.suspected {
 		suspects = append(suspects, t.view)
 	}

@@ -16,13 +16,13 @@ func (in *inspector) safeToStop(nodes []meta.Node) (func() any, *meta.Error) {
 		return nil, errNewLeader
 	}
 	stopping, names := selected(nodes)
-	stop, views, s := in.foresee(stopping), in.tracker.views(), in.scene()
+	stop, views, s := in.foresee(stopping), in.tracker.freezeViews(), in.scene()
 	_, leaseholders := selected(slices.DeleteFunc(slices.Clone(in.state.Nodes()), func(n meta.Node) bool { return n.StopLease == 0 || n.Down || stopping[n.ID] }))
-	own := *views[0]
+	own := *views.Get(ident.MetaGroup)
 	own.config = in.group.Config()
 	return func() any {
 		verdict := meta.StopVerdict{Nodes: names, Metadata: stop.halts(&own), Leaseholders: leaseholders}
-		for _, v := range views[1:] {
+		for _, v := range views.ofQueues() {
 			switch {
 			case !stop.halts(v):
 			case v.record.Temporary():

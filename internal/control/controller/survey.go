@@ -64,13 +64,13 @@ func (r *roster) spareCopies(n *node) int {
 // survey is the planner's input. Its methods may run off the loop.
 type survey struct {
 	nodes      []placement.Node // in order of ID
-	views      []*view          // in order of group, the metadata's first
+	views      frozenViews
 	neighbours int
 	stopping   []ident.Node
 }
 
 func (tr *tracker) survey() survey {
-	s := survey{views: tr.views(), neighbours: tr.c.opts.Neighbours}
+	s := survey{views: tr.freezeViews(), neighbours: tr.c.opts.Neighbours}
 	spared := (&meta.Cluster{Nodes: tr.state.Nodes(), Leader: tr.mesh.Self()}).Spared()
 	for _, record := range tr.state.Nodes() {
 		n := tr.roster.nodes[record.ID].place()
@@ -85,8 +85,8 @@ func (tr *tracker) survey() survey {
 }
 
 func (s survey) queues() []placement.Queue {
-	queues := make([]placement.Queue, 0, len(s.views))
-	for _, v := range s.views[1:] {
+	queues := make([]placement.Queue, 0, s.views.Len())
+	for _, v := range s.views.ofQueues() {
 		q := placement.Queue{
 			Group: v.record.Group, Copies: v.record.Copies, Desired: v.record.Desired, Moving: v.pending(),
 			Leader: v.leader, Bytes: v.bytes, GrowthBytes: v.growthBytes, Load: float64(v.load),
@@ -116,10 +116,7 @@ func (s survey) awaiting(v *view) []ident.Node {
 	})
 }
 
-func (s survey) view(g ident.Group) *view {
-	i, _ := slices.BinarySearchFunc(s.views, g, func(v *view, g ident.Group) int { return cmp.Compare(v.record.Group, g) })
-	return s.views[i]
-}
+func (s survey) view(g ident.Group) *view { return s.views.Get(g) }
 
 // plan is a placement.Result in the metadata's terms.
 type plan struct {
@@ -130,7 +127,7 @@ type plan struct {
 
 // plan takes placement.Carry for the next step, or placement.Forecast for all steps to the end.
 func (s survey) plan(place func([]placement.Node, []placement.Queue, placement.Options) placement.Result, o placement.Options) (p plan) {
-	if own, voters := s.views[0].record, s.metaVoters(); len(voters) > 0 && !slices.Equal(voters, own.Desired) {
+	if own, voters := s.view(ident.MetaGroup).record, s.metaVoters(); len(voters) > 0 && !slices.Equal(voters, own.Desired) {
 		p.changes = append(p.changes, meta.Placement{Group: ident.MetaGroup, Generation: own.Generation, Desired: voters})
 	}
 	p.Result = place(s.nodes, s.queues(), o)
@@ -142,7 +139,7 @@ func (s survey) plan(place func([]placement.Node, []placement.Queue, placement.O
 }
 
 func (s survey) metaVoters() []ident.Node {
-	own, nodes := s.views[0], slices.Clone(s.nodes)
+	own, nodes := s.view(ident.MetaGroup), slices.Clone(s.nodes)
 	for i := range nodes {
 		nodes[i].Full = nodes[i].Full || nodes[i].ID == own.cramped()
 	}

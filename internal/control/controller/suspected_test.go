@@ -12,7 +12,7 @@ import (
 
 func TestQueuesThatOnlyAwaitAPlanCostStatusNothing(t *testing.T) {
 	tr := &tracker{
-		term: &term{loop: virtual.NewWorld(1).NewLoop()}, suspects: map[ident.Group]*track{}, unplaced: map[ident.Group]*track{},
+		term:   &term{loop: virtual.NewWorld(1).NewLoop()},
 		roster: &roster{nodes: map[ident.Node]*node{1: {Node: meta.Node{ID: 1, State: meta.Draining}}}},
 	}
 	add := func(g ident.Group, reason reconcile.Reason) {

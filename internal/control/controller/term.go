@@ -19,11 +19,13 @@ type term struct {
 	number uint64
 	began  time.Duration
 	ended  bool
+	// loading says that some records have no track yet: see loadPart.
+	loading bool
 }
 
 func newTerm(m *Machine) *term {
 	c := m.c
-	return &term{Machine: m, loop: c.loop, mesh: c.mesh, log: c.opts.Log, number: m.group.Term(), began: c.loop.Now()}
+	return &term{Machine: m, loop: c.loop, mesh: c.mesh, log: c.opts.Log, number: m.group.Term(), began: c.loop.Now(), loading: true}
 }
 
 // current reports whether this node still leads in this term.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -152,10 +153,15 @@ type tracker struct {
 	proposer  *proposer
 	publisher *publisher
 
-	tracks   meta.Ordered[ident.Group, track]
-	suspects map[ident.Group]*track
+	tracks meta.Ordered[ident.Group, track]
+	// views has the view of each track, so that all can be frozen at once.
+	views meta.Ordered[ident.Group, view]
+	// unassessed are the groups whose views may be behind their nodes. caughtUp is called when later turns have seen to them.
+	unassessed [][]ident.Group
+	caughtUp   func()
+	suspects   meta.Ordered[ident.Group, track]
 	// unplaced has the groups that are stranded, and not among the suspects. A drain begins by putting all of its groups here.
-	unplaced map[ident.Group]*track
+	unplaced meta.Ordered[ident.Group, track]
 	// interrupted has the temporary queues that were moving when one of their nodes went down.
 	interrupted map[ident.Group]*track
 	// lags has the queues that are not known to have applied their settings.
@@ -179,13 +185,10 @@ type tracker struct {
 }
 
 func newTracker(t *term, roster *roster, proposer *proposer, publisher *publisher) *tracker {
-	r := &tracker{term: t, roster: roster, proposer: proposer, publisher: publisher, suspects: map[ident.Group]*track{}, unplaced: map[ident.Group]*track{},
-		interrupted: map[ident.Group]*track{},
-		lags:        map[ident.Group]*lag{}, forgotten: map[ident.Group]map[ident.Node]meta.Report{}, strays: map[meta.Retain]struct{}{}}
-	for _, q := range t.state.Records() {
-		r.addTrack(view{record: q})
+	return &tracker{
+		term: t, roster: roster, proposer: proposer, publisher: publisher, interrupted: map[ident.Group]*track{}, tally: tally{stored: map[string]meta.Stored{}},
+		lags: map[ident.Group]*lag{}, forgotten: map[ident.Group]map[ident.Node]meta.Report{}, strays: map[meta.Retain]struct{}{},
 	}
-	return r
 }
 
 // tally holds sums over all views, which setView keeps current.
@@ -193,6 +196,7 @@ type tally struct {
 	pending, running, unconfirmed, degraded, stranded, sharingRacks, short, fewer int
 	bytesLeft                                                                     int64
 	totals                                                                        meta.Totals
+	stored                                                                        map[string]meta.Stored // by vhost
 }
 
 func (t *tally) atRest() bool { return t.pending+t.running == 0 }
@@ -224,6 +228,13 @@ func (t *tally) add(v *view, sign int) {
 	t.totals.Ready += int64(sign * v.stats.Ready)
 	t.totals.Unacked += int64(sign * v.stats.Unacked)
 	t.totals.Consumers += int64(sign * v.stats.Consumers)
+	var own meta.Stored
+	if own.Add(v.record.Settings, v.stats); own != (meta.Stored{}) {
+		sum := t.stored[v.record.VHost].Plus(own, int64(sign))
+		if t.stored[v.record.VHost] = sum; sum == (meta.Stored{}) {
+			delete(t.stored, v.record.VHost)
+		}
+	}
 }
 
 // newcomers returns those of desired that do not vote yet.
@@ -232,14 +243,15 @@ func (v *view) newcomers(desired []ident.Node) []ident.Node {
 	return slices.DeleteFunc(slices.Clone(desired), func(n ident.Node) bool { return slices.Contains(voters, n) })
 }
 
-// views returns every view in order of group, the metadata group's first.
-func (tr *tracker) views() []*view {
-	views := make([]*view, 0, tr.tracks.Len())
-	for t := range tr.tracks.All() {
-		views = append(views, t.view)
-	}
-	return views
+// frozenViews has every view as it once was. Any goroutine may read it.
+type frozenViews struct {
+	*meta.Ordered[ident.Group, view]
 }
+
+func (tr *tracker) freezeViews() frozenViews { return frozenViews{tr.views.Freeze()} }
+
+// ofQueues leaves out the metadata's own view.
+func (f frozenViews) ofQueues() iter.Seq2[ident.Group, *view] { return f.From(ident.MetaGroup + 1) }
 
 func (tr *tracker) addTrack(v view) *track {
 	t := &track{}
@@ -269,16 +281,17 @@ func (tr *tracker) setView(t *track, v view) {
 		tr.resumed = tr.resumed || t.mayBeWaiting() && !v.mayBeWaiting() && (v.stranded || v.degraded)
 	}
 	t.view = &v
+	tr.views.Put(v.record.Group, &v)
 	tr.add(&v, +1)
 	if v.suspect() {
-		tr.suspects[v.record.Group] = t
+		tr.suspects.Put(v.record.Group, t)
 	} else {
-		delete(tr.suspects, v.record.Group)
+		tr.suspects.Delete(v.record.Group)
 	}
 	if v.stranded && !v.suspect() {
-		tr.unplaced[v.record.Group] = t
+		tr.unplaced.Put(v.record.Group, t)
 	} else {
-		delete(tr.unplaced, v.record.Group)
+		tr.unplaced.Delete(v.record.Group)
 	}
 	if q := v.record; q.Temporary() && v.pending() && slices.ContainsFunc(q.Holders(), tr.roster.isDown) {
 		tr.interrupted[q.Group] = t
@@ -303,12 +316,14 @@ func (tr *tracker) assess(v *view) {
 		v.waits = slices.DeleteFunc(slices.Clone(v.waits), func(w wait) bool { return tr.roster.isDown(w.node) })
 	}
 	v.degraded, v.stranded, v.full, v.outage = false, false, false, 0
+	desired := make([]*node, 0, meta.VotersMax)
 	for _, id := range v.record.Desired {
 		n := tr.roster.nodes[id]
+		desired = append(desired, n)
 		v.degraded, v.stranded = v.degraded || n.Down, v.stranded || n.Unwanted()
 		v.full = v.full || isFull(n.Node)
 	}
-	v.sharesRack = v.record.Group != ident.MetaGroup && majorityInOneRack(v.record.Desired, func(id ident.Node) string { return tr.roster.nodes[id].Rack })
+	v.sharesRack = v.record.Group != ident.MetaGroup && majorityInOneRack(desired, func(n *node) string { return n.Rack })
 	voters, live := v.voters(), 0
 	for _, id := range voters {
 		if !tr.roster.isDown(id) {
@@ -331,7 +346,7 @@ func (tr *tracker) assess(v *view) {
 
 // majorityInOneRack reports whether a replicated group on these nodes would lose
 // its majority with one rack.
-func majorityInOneRack(nodes []ident.Node, rackOf func(ident.Node) string) bool {
+func majorityInOneRack[N any](nodes []N, rackOf func(N) string) bool {
 	for _, id := range nodes {
 		rack, together := rackOf(id), 0
 		for _, other := range nodes {
@@ -344,13 +359,6 @@ func majorityInOneRack(nodes []ident.Node, rackOf func(ident.Node) string) bool 
 		}
 	}
 	return false
-}
-
-func (tr *tracker) reassess(groups []ident.Group) {
-	for _, g := range groups {
-		t := tr.tracks.Get(g)
-		tr.setView(t, *t.view)
-	}
 }
 
 // forfeit reports whether q is a temporary queue whose owner, or whose only
@@ -442,8 +450,9 @@ func (tr *tracker) dropTrack(change meta.QueueChange) {
 	t := tr.tracks.Get(g)
 	tr.add(t.view, -1)
 	tr.tracks.Delete(g)
-	delete(tr.suspects, g)
-	delete(tr.unplaced, g)
+	tr.views.Delete(g)
+	tr.suspects.Delete(g)
+	tr.unplaced.Delete(g)
 	delete(tr.interrupted, g)
 	delete(tr.lags, g)
 	for _, id := range t.audience(change) {

@@ -108,6 +108,14 @@ func (s *Stored) Add(settings queue.Settings, stats queue.Stats) {
 	}
 }
 
+// Plus returns the sum of two, or with a sign of -1 their difference.
+func (s Stored) Plus(o Stored, sign int64) Stored {
+	return Stored{
+		Bytes: s.Bytes + sign*o.Bytes, MortalQueues: s.MortalQueues + sign*o.MortalQueues,
+		MortalBytes: s.MortalBytes + sign*o.MortalBytes, ReservedBytes: s.ReservedBytes + sign*o.ReservedBytes,
+	}
+}
+
 // SetLimit adds or replaces a limit or, with Clear, removes it.
 type SetLimit struct {
 	Limit Limit

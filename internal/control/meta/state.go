@@ -2,6 +2,7 @@ package meta
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -229,6 +230,9 @@ func (s *State) Record(g ident.Group) *Queue { return s.queues.Get(g) }
 
 // Records returns every record in order of group, the metadata group's first.
 func (s *State) Records() []*Queue { return s.queues.Values() }
+
+// RecordsFrom yields the records from a group's on, in order.
+func (s *State) RecordsFrom(g ident.Group) iter.Seq2[ident.Group, *Queue] { return s.queues.From(g) }
 
 // FreezeRecords returns every record, as a copy that any goroutine may have.
 func (s *State) FreezeRecords() *Ordered[ident.Group, Queue] { return s.queues.Freeze() }

@@ -8,7 +8,7 @@ import (
 
 // Two jobs of the leader visit very many groups: making the tracks when a term begins, and assessing them again when
 // nodes change. For a million queues each takes seconds, in which the leader would send no heartbeat and be voted out.
-// So each does one part at once, which is all there is in most clusters, and the rest in later turns.
+// So each does one part at once, which is all there is in most clusters, and the rest in later turns. See journal/a-million-queues.md.
 
 const (
 	// partGroups take a few milliseconds.

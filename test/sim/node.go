@@ -14,6 +14,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
 	"github.com/drover-mq/drover/internal/net/transport"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
@@ -263,9 +264,12 @@ type tracer struct {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func (t tracer) Send(addr string, lane transport.Lane, frame, body []byte) {
+func (t tracer) Send(addr string, lane transport.Lane, frame []byte, splices []wire.Splice) {
 	c := t.c
 	c.scratch = append(binary.AppendVarint(c.scratch[:0], int64(c.Now())), addr...)
 	c.trace = crc32.Update(crc32.Update(c.trace, castagnoli, c.scratch), castagnoli, frame)
-	t.Port.Send(addr, lane, frame, body)
+	for _, s := range splices {
+		c.trace = crc32.Update(c.trace, castagnoli, s.Data)
+	}
+	t.Port.Send(addr, lane, frame, splices)
 }

@@ -67,12 +67,12 @@ func (p *pace) gap() time.Duration {
 // holds reports whether k's frame must wait for its gap, and sees to it that it leaves then.
 func (m *Mesh) holds(k *link) bool {
 	gap := k.pace.gap()
-	if gap == 0 || len(k.out) >= heldBytesMax {
+	if gap == 0 || k.outBytes() >= heldBytesMax {
 		return false
 	}
 	wait := k.lastSent + gap - m.loop.Now()
 	if wait > 0 && !k.pace.timer.Pending() {
-		k.pace.timer = m.loop.After(wait, func() { m.sendFrame(k, nil) })
+		k.pace.timer = m.loop.After(wait, func() { m.sendFrame(k) })
 	}
 	return wait > 0
 }
@@ -81,7 +81,7 @@ func (m *Mesh) holds(k *link) bool {
 // leaves with the next frame that is going there anyway, or at the next tick.
 func (m *Mesh) SendUnhurried(to ident.Node, kind Kind, parts ...[]byte) {
 	k := m.links[to]
-	if k == nil || !k.active || len(k.out) >= heldBytesMax {
+	if k == nil || !k.active || k.outBytes() >= heldBytesMax {
 		m.Send(to, kind, parts...)
 		return
 	}

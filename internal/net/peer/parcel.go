@@ -119,7 +119,8 @@ func (m *Mesh) shipParcel(k *link) {
 		m.loop.Go(func() { msg = joinInSteps(slices.Concat(parts...), first.body) }, func() { m.receiveParcelStep(m.Self(), msg) })
 		return
 	}
-	m.transmit(k.route.relay, k, transport.Bulk, m.header(k), appendStart(m.buffer(), parcelStep, parts, len(first.body)), first.body)
+	buf := appendStart(m.buffer(), parcelStep, parts, len(first.body))
+	m.transmit(k.route.relay, k, transport.Bulk, m.header(k), buf, []wire.Splice{{At: len(buf), Data: first.body}})
 }
 
 // joinInSteps copies a little at a time. One copy cannot be interrupted, and the collector would stop the loop to wait for it.

@@ -72,8 +72,8 @@ func (e Event) OfLink() bool { return e == Down || e == Up || e == Reset || e ==
 
 // Network sends frames. What it receives goes to [Mesh.Receive] and [Mesh.Broken].
 type Network interface {
-	// Send copies frame. If body is not nil, it is the rest of the frame, and never changes.
-	Send(addr string, lane transport.Lane, frame, body []byte)
+	// Send copies frame and the list of its splices. It may keep their data for a while.
+	Send(addr string, lane transport.Lane, frame []byte, splices []wire.Splice)
 	Drop(addr string)
 }
 
@@ -179,6 +179,8 @@ type link struct {
 	dirty, ridden  bool   // it is in those lists of the Mesh
 	sent, received uint64 // frame numbers
 	sawGap         bool
+	splices        []wire.Splice // belong in out
+	splicedBytes   int
 
 	marks   marks
 	vouched bool // we have checked the marks that it holds of ours
@@ -282,29 +284,10 @@ func (m *Mesh) Send(to ident.Node, kind Kind, parts ...[]byte) {
 	m.SendWithBody(to, kind, nil, parts...)
 }
 
-// SendWithBody is Send for a message that ends with body. That must never change, since a large one is not copied.
+// SendWithBody is Send for a message that ends with body. That must never change, since it is not copied.
 func (m *Mesh) SendWithBody(to ident.Node, kind Kind, body []byte, parts ...[]byte) {
 	if k := m.linkOrSelf(to); !m.takenAsParcel(k, kind, body, parts) {
 		m.enqueue(k, kind, body, parts...)
-	}
-}
-
-// enqueue puts a message in k's next frame.
-func (m *Mesh) enqueue(k *link, kind Kind, body []byte, parts ...[]byte) {
-	if k == &m.self {
-		if body != nil {
-			parts = append(slices.Clip(parts), body)
-		}
-		msg := slices.Concat(parts...)
-		m.loop.Defer(func() { m.deliver(m.Self(), kind, msg) })
-		return
-	}
-	m.use(k)
-	m.greet(k)
-	if k.out = appendStart(k.out, kind, parts, len(body)); len(body) >= LargeBytes {
-		m.sendFrame(k, body)
-	} else if k.out = append(k.out, body...); len(k.out) >= frameBytesMax {
-		m.sendFrame(k, nil)
 	}
 }
 
@@ -358,13 +341,13 @@ func (m *Mesh) flush() {
 	for _, k := range m.dirty {
 		k.dirty = false
 		if k.out != nil && !m.holds(k) {
-			m.sendFrame(k, nil)
+			m.sendFrame(k)
 		}
 	}
 	m.dirty = m.dirty[:0]
 }
 
-func (m *Mesh) sendFrame(k *link, body []byte) {
+func (m *Mesh) sendFrame(k *link) {
 	k.pace.timer.Stop()
 	h := m.header(k)
 	k.sent++
@@ -372,18 +355,20 @@ func (m *Mesh) sendFrame(k *link, body []byte) {
 	if k.sawGap {
 		h.flags |= flagSawGap
 	}
-	m.transmit(k.route.relay, k, transport.Main, h, k.out, body)
+	m.transmit(k.route.relay, k, transport.Main, h, k.out, k.splices)
+	clear(k.splices)
+	k.splices, k.splicedBytes = k.splices[:0], 0
 	k.out, k.sawGap, k.asking, k.lastSent = nil, false, false, h.stamp
 }
 
 // transmit puts h in the room that buffer left for it, and sends the frame to k
-// through relay, or directly if that is zero.
-func (m *Mesh) transmit(relay ident.Node, k *link, lane transport.Lane, h header, buf, body []byte) {
+// through relay, or directly if that is zero. It uses up both buf and its splices.
+func (m *Mesh) transmit(relay ident.Node, k *link, lane transport.Lane, h header, buf []byte, splices []wire.Splice) {
 	var scratch [headerBytesMax]byte
 	head := h.append(scratch[:0])
 	frame := buf[headerBytesMax-len(head):]
 	copy(frame, head)
-	m.sendVia(relay, k, lane, frame, body)
+	m.sendVia(relay, k, lane, frame, shift(splices, len(frame)-len(buf)))
 	m.recycle(buf)
 }
 

@@ -43,20 +43,20 @@ func readEnvelope(kind uint8, r *wire.Reader) envelope {
 }
 
 // sendVia sends a plain frame to k through relay, or directly if that is zero.
-func (m *Mesh) sendVia(relay ident.Node, k *link, lane transport.Lane, frame, body []byte) {
+func (m *Mesh) sendVia(relay ident.Node, k *link, lane transport.Lane, frame []byte, splices []wire.Splice) {
 	switch {
 	case k.addr == "" || m.silenced:
 	case relay == 0:
-		m.net.Send(k.addr, lane, frame, body)
+		m.net.Send(k.addr, lane, frame, splices)
 	default:
-		m.sendWrapped(m.AddrOf(relay), envelope{frameToRelay, lane, relay, k.node, []byte(k.addr)}, frame, body)
+		m.sendWrapped(m.AddrOf(relay), envelope{frameToRelay, lane, relay, k.node, []byte(k.addr)}, frame, splices)
 	}
 }
 
-func (m *Mesh) sendWrapped(addr string, e envelope, frame, body []byte) {
+func (m *Mesh) sendWrapped(addr string, e envelope, frame []byte, splices []wire.Splice) {
 	if addr != "" {
 		buf := append(e.append(m.buffer()[:0]), frame...)
-		m.net.Send(addr, e.lane, buf, body)
+		m.net.Send(addr, e.lane, buf, shift(splices, len(buf)-len(frame)))
 		m.recycle(buf)
 	}
 }
@@ -66,15 +66,15 @@ func (m *Mesh) sendWrapped(addr string, e envelope, frame, body []byte) {
 // the first relay may do so, which rules out loops.
 func (m *Mesh) pass(e envelope, frame []byte) {
 	m.relayedBytes += uint64(len(frame))
-	var body []byte
+	var splices []wire.Splice
 	if len(frame) >= LargeBytes {
-		frame, body = nil, frame
+		frame, splices = nil, []wire.Splice{{Data: frame}}
 	}
 	if k := m.links[e.node]; k != nil && k.route.relay != 0 && e.first == m.Self() {
-		m.sendWrapped(m.AddrOf(k.route.relay), e, frame, body)
+		m.sendWrapped(m.AddrOf(k.route.relay), e, frame, splices)
 		return
 	}
-	m.sendWrapped(string(e.addr), envelope{relayedFrame, e.lane, e.first, m.Self(), m.addr}, frame, body)
+	m.sendWrapped(string(e.addr), envelope{relayedFrame, e.lane, e.first, m.Self(), m.addr}, frame, splices)
 }
 
 // RelayedBytes counts what this node has passed on for others.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
 	"github.com/drover-mq/drover/internal/net/transport"
@@ -13,8 +14,10 @@ import (
 // scales is a network that only weighs the buffer of the last frame.
 type scales struct{ bufferBytes int }
 
-func (s *scales) Send(_ string, _ transport.Lane, frame, _ []byte) { s.bufferBytes = cap(frame) }
-func (s *scales) Drop(string)                                      {}
+func (s *scales) Send(_ string, _ transport.Lane, frame []byte, _ []wire.Splice) {
+	s.bufferBytes = cap(frame)
+}
+func (s *scales) Drop(string) {}
 
 func TestABufferThatALargeFrameStretchedIsLetGo(t *testing.T) {
 	const largeBytes = 1 << 20

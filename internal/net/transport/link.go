@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/drover-mq/drover/internal/base/wire"
 )
 
 // Why a connection ended.
@@ -42,25 +44,29 @@ type link struct {
 	busy        bool                    // frames taken from the queue are being written
 	hangUp      context.CancelCauseFunc // nil unless connected
 	retired     bool
+	// flowing says that the link is connected, and its writer has not had to wait for the socket since
+	// it last took the queue. Only then may batches borrow.
+	flowing bool
 	// idle is the connection while its writer waits with nothing to do. Then a
 	// small frame is written by its sender, which saves waking a thread.
 	idle *conn
 }
 
 // enqueue reports false if the link has retired.
-func (l *link) enqueue(frame, body []byte) bool {
+func (l *link) enqueue(frame []byte, splices []wire.Splice) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.retired {
 		return false
 	}
 	l.idleSweeps = 0
-	if l.idle != nil && body == nil && len(frame) <= writeNowBytes {
-		l.writeNow(frame)
+	size := len(frame) + wire.SplicedBytes(splices)
+	if l.idle != nil && size <= writeNowBytes {
+		l.writeNow(frame, splices)
 		return true
 	}
 	l.idle = nil
-	switch size, limit := len(frame)+len(body), l.t.limits.queuedBytes; {
+	switch limit := l.t.limits.queuedBytes; {
 	case size > limit/2 && size <= MaxFrameBytes && !l.giant:
 		l.giant = true
 	case l.queuedBytes+size < limit:
@@ -72,16 +78,24 @@ func (l *link) enqueue(frame, body []byte) bool {
 	if len(l.queue) == 0 {
 		l.signal()
 	}
-	if len(l.queue) == 0 || body != nil || !l.queue[len(l.queue)-1].hasRoom(frame) {
-		l.queue = append(l.queue, newBatch(len(frame)))
+	if len(splices) > 0 && size > recordBytesMax {
+		b := newBatch(len(frame))
+		if b.borrow(frame, splices); !l.flowing {
+			b.own()
+		}
+		l.queue = append(l.queue, b)
+		return true
 	}
-	l.queue[len(l.queue)-1].add(frame, body)
+	if len(l.queue) == 0 || !l.queue[len(l.queue)-1].hasRoom(size) {
+		l.queue = append(l.queue, newBatch(size))
+	}
+	l.queue[len(l.queue)-1].add(frame, splices)
 	return true
 }
 
-func (l *link) writeNow(frame []byte) {
+func (l *link) writeNow(frame []byte, splices []wire.Splice) {
 	b := newBatch(len(frame))
-	b.add(frame, nil)
+	b.add(frame, splices)
 	if !l.idle.tryWrite(b) {
 		// An empty batch has the writer send what is left.
 		l.idle, l.queue = nil, append(l.queue, &batch{})
@@ -248,6 +262,7 @@ func (l *link) connect() (time.Duration, error) {
 		hangUp(errClosed)
 	})
 	if err = l.pump(ctx, c); err == nil {
+		l.setHangUp(hangUp) // Nothing is written from now on.
 		finishing.Store(true)
 		err = finish(ctx, c)
 	}
@@ -260,6 +275,15 @@ func (l *link) setHangUp(f context.CancelCauseFunc) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.hangUp, l.busy, l.idle = f, false, nil
+	l.stopFlowing()
+}
+
+// stopFlowing needs the lock.
+func (l *link) stopFlowing() {
+	l.flowing = false
+	for _, b := range l.queue {
+		b.own()
+	}
 }
 
 // pump writes what is queued until that fails, or returns nil if the link is idle.
@@ -271,7 +295,7 @@ func (l *link) pump(ctx context.Context, c conn) error {
 		err, idle := ctx.Err(), l.idleSweeps > idleSweeps
 		if err == nil {
 			taken, l.queue = l.queue, taken
-			l.queuedBytes, l.giant, l.busy = 0, false, len(taken) > 0
+			l.queuedBytes, l.giant, l.busy, l.flowing = 0, false, len(taken) > 0, true
 		}
 		if l.idle = nil; err == nil && !l.busy && !idle {
 			l.idle = &c
@@ -294,7 +318,17 @@ func (l *link) pump(ctx context.Context, c conn) error {
 }
 
 func (l *link) write(c conn, taken []*batch) error {
-	size, err := c.write(taken)
+	size, err := c.write(taken, func(written int) {
+		for _, b := range taken[:written] {
+			clear(b.splices)
+		}
+		for _, b := range taken[written:] {
+			b.own()
+		}
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.stopFlowing()
+	})
 	l.t.sentBytes.Add(uint64(size))
 	l.t.writes.Add(1)
 	for _, b := range taken {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -165,41 +166,45 @@ func (c *corked) cork() {
 	}
 }
 
-// tryUncork is uncork without waiting. If it fails, the rest stays corked.
-func (c *corked) tryUncork() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	held := *c.held
-	if *c.held = held[:copy(held, held[c.raw.TryWrite(held):])]; len(*c.held) > 0 {
-		return false
-	}
-	corks.Put(c.held)
-	c.held = nil
-	return true
-}
-
 func (c *corked) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.held == nil {
 		return c.Conn.Write(p)
 	}
-	if *c.held = append(*c.held, p...); len(*c.held) < corkBytes {
-		return len(p), nil
+	*c.held = append(*c.held, p...)
+	return len(p), nil
+}
+
+// tryFlush writes what the socket takes without waiting, and reports whether that was all.
+// It leaves the records alone unless there are at least so many bytes of them.
+func (c *corked) tryFlush(bytesMin int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	held := *c.held
+	if len(held) < bytesMin {
+		return true
 	}
-	return len(p), c.flush()
+	*c.held = held[:copy(held, held[c.raw.TryWrite(held):])]
+	return len(*c.held) == 0
+}
+
+func (c *corked) flush() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.writeHeld()
 }
 
 func (c *corked) uncork() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	err := c.flush()
+	err := c.writeHeld()
 	corks.Put(c.held)
 	c.held = nil
 	return err
 }
 
-func (c *corked) flush() (err error) {
+func (c *corked) writeHeld() (err error) {
 	if len(*c.held) > 0 {
 		_, err = c.Conn.Write(*c.held)
 		*c.held = (*c.held)[:0]
@@ -207,17 +212,50 @@ func (c *corked) flush() (err error) {
 	return err
 }
 
-// write sends batches, in one system call unless they are very large.
-func (c conn) write(batches []*batch) (size int, err error) {
+// recordBytesMax is the most that one TLS record holds.
+const recordBytesMax = 16 << 10
+
+// recordBuffers gather small parts into whole TLS records.
+var recordBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordBytesMax) }}
+
+// write sends batches, in one system call unless they are very large. Before it waits for
+// the socket it calls beforeWait with the number of batches that it is done with. That may replace
+// the data of the others' splices with copies.
+func (c conn) write(batches []*batch, beforeWait func(written int)) (size int, err error) {
 	c.socket.cork()
-	for i := 0; i < len(batches) && err == nil; i++ {
-		var n int
-		n, err = c.Write(batches[i].bytes)
-		size += n
-		if body := batches[i].body; body != nil && err == nil {
-			n, err = c.Write(body)
-			size += n
+	w := recordBuffers.Get().(*bufio.Writer) // It keeps its first error for Flush.
+	w.Reset(c.Conn)
+	written := 0
+	// put takes a pointer, since beforeWait may replace the part.
+	put := func(part *[]byte) {
+		for at := 0; at < len(*part) && err == nil; {
+			var n int
+			n, err = w.Write((*part)[at:min(at+corkBytes, len(*part))])
+			at, size = at+n, size+n
+			if err == nil && w.Buffered() <= n && !c.socket.tryFlush(corkBytes) {
+				beforeWait(written)
+				err = c.socket.flush()
+			}
 		}
+	}
+	for ; written < len(batches); written++ {
+		b, at := batches[written], 0
+		for i := range b.splices {
+			between := b.bytes[at:b.splices[i].At]
+			put(&between)
+			put(&b.splices[i].Data)
+			at = b.splices[i].At
+		}
+		rest := b.bytes[at:]
+		put(&rest)
+	}
+	if err == nil {
+		err = w.Flush()
+	}
+	w.Reset(nil)
+	recordBuffers.Put(w)
+	if !c.socket.tryFlush(0) {
+		beforeWait(written)
 	}
 	return size, errors.Join(err, c.socket.uncork())
 }
@@ -227,5 +265,5 @@ func (c conn) write(batches []*batch) (size int, err error) {
 func (c conn) tryWrite(b *batch) bool {
 	c.socket.cork()
 	_, _ = c.Write(b.bytes) // A corked write cannot fail.
-	return c.socket.tryUncork()
+	return c.socket.tryFlush(0) && c.socket.uncork() == nil
 }

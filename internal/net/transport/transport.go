@@ -37,6 +37,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/socket"
 	"github.com/drover-mq/drover/internal/net/strangers"
 )
@@ -196,14 +197,16 @@ func listen(o Options, limits limits) (*Transport, error) {
 // Send queues a copy of frame. It never blocks. If the link's queue is full, or
 // the frame is over MaxFrameBytes, the frame is lost and Broken says so.
 func (t *Transport) Send(addr string, lane Lane, frame []byte) {
-	t.SendWithBody(addr, lane, frame, nil)
+	t.SendSpliced(addr, lane, frame, nil)
 }
 
-// SendWithBody is Send for a frame that ends with body, which is not copied and so must never change.
-func (t *Transport) SendWithBody(addr string, lane Lane, frame, body []byte) {
+// SendSpliced is Send for a frame with parts that need not be copied, and so must never change.
+// A part keeps alive the whole buffer that it lies in, and nothing bounds that. So a link keeps
+// references only while its socket takes all that it is given. Otherwise it copies all but the very large.
+func (t *Transport) SendSpliced(addr string, lane Lane, frame []byte, splices []wire.Splice) {
 	for {
 		// A link refuses only if it has just retired, and then the next is new.
-		if l := t.link(route{addr, lane}); l == nil || l.enqueue(frame, body) {
+		if l := t.link(route{addr, lane}); l == nil || l.enqueue(frame, splices) {
 			return
 		}
 	}

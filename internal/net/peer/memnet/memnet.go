@@ -3,6 +3,7 @@
 package memnet
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/transport"
 )
@@ -77,13 +79,15 @@ func (p *Port) Close() { p.closed = true }
 // Drop implements peer.Network.
 func (p *Port) Drop(string) {}
 
-// Send implements peer.Network.
-func (p *Port) Send(addr string, lane transport.Lane, frame, body []byte) {
+// Send implements peer.Network. It panics if the data of a splice changes before the frame arrives,
+// since a real network may read it that late.
+func (p *Port) Send(addr string, lane transport.Lane, frame []byte, splices []wire.Splice) {
 	n := p.net
 	if p.closed || n.NoRelays && peer.IsRelayed(frame) || n.Lose != nil && n.Lose(p.addr, addr) {
 		return
 	}
-	frame = slices.Concat(frame, body)
+	frame = wire.AppendSpliced(make([]byte, 0, len(frame)+wire.SplicedBytes(splices)), frame, splices)
+	splices = slices.Clone(splices)
 	r := route{p.addr, addr, lane}
 	p.sentBy = max(p.sentBy, n.world.Now())
 	if n.BytesPerSecond > 0 {
@@ -91,12 +95,23 @@ func (p *Port) Send(addr string, lane transport.Lane, frame, body []byte) {
 	}
 	n.arrival[r] = max(n.arrival[r], p.sentBy+n.Delay(p.addr, addr))
 	n.world.After(n.arrival[r]-n.world.Now(), func() {
+		checkUnchanged(frame, splices)
 		if to := n.ports[addr]; to != nil && !to.closed {
 			to.post(func(r Receiver) { r.Receive(frame) })
 		} else {
 			p.post(func(r Receiver) { r.Broken(addr, true) })
 		}
 	})
+}
+
+func checkUnchanged(joined []byte, splices []wire.Splice) {
+	before := 0
+	for _, s := range splices {
+		if !bytes.HasPrefix(joined[before+s.At:], s.Data) {
+			panic("memnet: data changed after it was sent by reference")
+		}
+		before += len(s.Data)
+	}
 }
 
 func (p *Port) post(f func(Receiver)) {

@@ -124,6 +124,7 @@ type Host struct {
 	touched []ident.Node // by the entry being applied
 	touch   func(ident.Node)
 	scratch []byte
+	splices []wire.Splice // empty, and kept for its room
 }
 
 type configuration struct {
@@ -321,10 +322,13 @@ func (h *Host) begin(k protocol.Kind, g ident.Group, e queue.Epoch) []byte {
 	return protocol.Header{Kind: k, Group: g, Epoch: e}.Append(h.scratch[:0])
 }
 
-func (h *Host) send(gateway ident.Node, msg []byte) { h.sendWithBody(gateway, msg, nil) }
+func (h *Host) send(gateway ident.Node, msg []byte) { h.sendSpliced(gateway, msg, nil) }
 
-func (h *Host) sendWithBody(gateway ident.Node, msg, body []byte) {
-	h.mesh.SendWithBody(gateway, peer.ToGateway, body, msg)
+func (h *Host) sendSpliced(gateway ident.Node, msg []byte, splices []wire.Splice) {
+	h.mesh.SendSpliced(gateway, peer.ToGateway, nil, msg, splices)
+	if clear(splices); splices != nil {
+		h.splices = splices[:0]
+	}
 	if cap(msg) <= 4*updateBytes {
 		h.scratch = msg
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
-	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
@@ -308,12 +307,12 @@ func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
 		u.Members = l.voters()
 	}
 	head := u.Append(l.host.begin(protocol.KindUpdate, l.id, k.epoch))
-	msg, body, more := l.appendDeliveries(head, k, s)
+	msg, splices, more := l.appendDeliveries(head, k, s)
 	delivers := len(msg) > len(head)
 	if !delivers && !k.owed && now == k.told {
 		return false
 	}
-	l.host.sendWithBody(k.gateway, msg, body)
+	l.host.sendSpliced(k.gateway, msg, splices)
 	k.owed, k.resend, k.told, k.toldVersion = false, 0, now, version
 	if delivers || u.Probe != 0 {
 		k.sentAt = l.now()
@@ -325,15 +324,15 @@ func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
 	return more
 }
 
-// appendDeliveries stops at a large payload, and returns that as body instead of copying it.
-func (l *leader) appendDeliveries(msg []byte, k *link, s *queue.Session) (_, body []byte, more bool) {
+// appendDeliveries returns all but small payloads as splices, instead of copying them.
+func (l *leader) appendDeliveries(msg []byte, k *link, s *queue.Session) (_ []byte, splices []wire.Splice, more bool) {
 	if !k.synced || k.paused {
 		return msg, nil, false
 	}
-	full := len(msg) + updateBytes
+	full, splices := len(msg)+updateBytes, l.host.splices
 	for d := range s.Deliveries(k.sent) {
 		if len(msg) >= full || k.unseenBytes >= unseenBytesMax {
-			return msg, nil, true
+			return msg, splices, true
 		}
 		if d.Redelivered && !l.mayRepeat(k, s, d) {
 			break
@@ -351,12 +350,14 @@ func (l *leader) appendDeliveries(msg []byte, k *link, s *queue.Session) (_, bod
 		out := protocol.Delivery{Number: d.Number, Consumer: d.Consumer, Serial: d.Serial(), Attempts: d.Attempts, Redelivered: d.Redelivered, Payload: payload}
 		k.sent = d.Number
 		k.unseenBytes += l.host.unseenCost(payload)
-		if len(payload) >= peer.LargeBytes {
-			return out.AppendHead(msg), payload, true
+		if len(payload) < wire.SpliceBytesMin {
+			msg = out.Append(msg)
+			continue
 		}
-		msg = out.Append(msg)
+		msg, full = out.AppendHead(msg), full-len(payload)
+		splices = append(splices, wire.Splice{At: len(msg), Data: payload})
 	}
-	return msg, nil, false
+	return msg, splices, false
 }
 
 // unseenCost is what a delivery counts towards unseenBytesMax.

@@ -92,6 +92,7 @@ type Client struct {
 	dirty    []*session // those with something to send in this turn
 	flushAll func()
 	scratch  []byte
+	splices  []wire.Splice // empty, and kept for its room
 
 	stats     Stats
 	latencies *hdrhistogram.WindowedHistogram // of confirms, in microseconds

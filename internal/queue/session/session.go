@@ -191,21 +191,21 @@ func (s *session) canSend() bool {
 func (s *session) sendRequest() {
 	c := s.client
 	req := protocol.Request{First: s.nextNumber()}
-	commands := c.scratch[:0]
-	var body []byte // of a large message, which ends the request
-	for ; s.canSend() && len(commands) < requestBytes && body == nil; s.sent++ {
-		p, before := s.pending.at(s.sent), len(commands)
+	commands, splices, splicedBytes := c.scratch[:0], c.splices, 0
+	for ; s.canSend() && len(commands)+splicedBytes < requestBytes; s.sent++ {
+		p, before := s.pending.at(s.sent), len(commands)+splicedBytes
 		s.withdrawIfUnwanted(p)
 		p.paidForEntry = p.wide && req.Count == 0
 		if !s.payToSend(p) {
 			break
 		}
-		if p.Verb.AddsMessage() && len(p.Data) >= peer.LargeBytes {
-			commands, body = p.AppendHead(commands), p.Data
+		if p.Verb.AddsMessage() && len(p.Data) >= wire.SpliceBytesMin {
+			commands, splicedBytes = p.AppendHead(commands), splicedBytes+len(p.Data)
+			splices = append(splices, wire.Splice{At: len(commands), Data: p.Data})
 		} else {
 			commands = p.Append(commands)
 		}
-		p.sentBytes = int32(len(commands) + len(body) - before)
+		p.sentBytes = int32(len(commands) + splicedBytes - before)
 		p.sends++
 		s.sentBytes += int(p.sentBytes)
 		req.Count++
@@ -221,14 +221,16 @@ func (s *session) sendRequest() {
 		s.owed = protocol.Request{Answer: s.owed.Answer - owed.Answer}
 	}
 	if req != (protocol.Request{First: req.First}) {
-		s.send(s.leader, req, commands, body)
+		s.send(s.leader, req, commands, splices)
 	}
+	clear(splices)
+	c.splices = splices[:0]
 }
 
 func (s *session) nextNumber() uint64 { return s.applied + 1 + uint64(s.sent) }
 
-// send takes commands that lie at the start of the client's scratch buffer, and continue in body.
-func (s *session) send(to ident.Node, req protocol.Request, commands, body []byte) {
+// send takes commands that lie at the start of the client's scratch buffer, and the bodies that belong among them.
+func (s *session) send(to ident.Node, req protocol.Request, commands []byte, splices []wire.Splice) {
 	req.Round, req.Heard, req.Seen, req.Term = s.round, s.applied, s.seen, s.term
 	req.Paused, req.SentAt = s.receiving.Waiting(), s.client.loop.Now()
 	if s.unsettled > 0 {
@@ -236,10 +238,10 @@ func (s *session) send(to ident.Node, req protocol.Request, commands, body []byt
 		req.FreshAfter, req.FreshAt = s.alibi.freshAfter, s.alibi.freshAt
 	}
 	b := req.Append(protocol.Header{Kind: protocol.KindRequest, Group: s.group, Epoch: s.epoch}.Append(commands))
-	if s.unhurried && body == nil {
+	if s.unhurried && len(splices) == 0 {
 		s.client.mesh.SendUnhurried(to, peer.ToQueue, b[len(commands):], b[:len(commands)])
 	} else {
-		s.client.mesh.SendWithBody(to, peer.ToQueue, body, b[len(commands):], b[:len(commands)])
+		s.client.mesh.SendSpliced(to, peer.ToQueue, b[len(commands):], b[:len(commands)], splices)
 	}
 	if cap(b) <= 4*requestBytes {
 		s.client.scratch = b

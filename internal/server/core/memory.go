@@ -55,9 +55,10 @@ func MemoryBytesFor(messageBytes int64) int64 {
 }
 
 // CacheBytesFor sizes the log's cache. An entry that does not fit is read back from disk, on the loop.
-func CacheBytesFor(messageBytes int64) int {
+// So it holds the largest messages, and as far as the limit allows, what a busy node writes in half a second.
+func CacheBytesFor(messageBytes, limitBytes int64) int {
 	if messageBytes <= usualMessageBytes {
-		return 2 * usualMessageBytes
+		return int(min(max(limitBytes/32, 2*usualMessageBytes), 6*usualMessageBytes))
 	}
 	return int(6 * messageBytes)
 }

@@ -20,6 +20,15 @@ func (m *Mesh) SendSpliced(to ident.Node, kind Kind, head, rest []byte, splices 
 	}
 }
 
+// SendWithBodies is Send for a message that ends with bodies. They must never change, since they are not copied.
+func (m *Mesh) SendWithBodies(to ident.Node, kind Kind, head []byte, bodies [][]byte) {
+	splices := make([]wire.Splice, 0, 16)
+	for _, body := range bodies {
+		splices = append(splices, wire.Splice{At: len(head), Data: body})
+	}
+	m.SendSpliced(to, kind, nil, head, splices)
+}
+
 // enqueue puts a message in k's next frame.
 func (m *Mesh) enqueue(k *link, kind Kind, body []byte, parts ...[]byte) {
 	if len(body) < wire.SpliceBytesMin {

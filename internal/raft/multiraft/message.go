@@ -86,7 +86,7 @@ func (h *Host) sendAtEase(e envelope, head []byte, unhurried bool) {
 	case unhurried:
 		h.mesh.SendSoon(e.node, peer.Raft, h.parts...)
 	case last > 0: // An entry's data never changes.
-		h.mesh.SendWithBody(e.node, peer.Raft, h.parts[last], h.parts[:last]...)
+		h.mesh.SendWithBodies(e.node, peer.Raft, head, h.parts[1:])
 	default:
 		h.mesh.Send(e.node, peer.Raft, head)
 	}

@@ -1,5 +1,7 @@
 package amqp
 
+import "github.com/drover-mq/drover/internal/base/wire"
+
 // Message is a published message in one allocation. It is what queues store,
 // and it is never changed once it has been handed on.
 //
@@ -34,7 +36,7 @@ func StartMessage(exchange, routingKey []byte, header Header, bodyBytes int) Mes
 	if len(header) == 0 {
 		header = Header{0, 0}
 	}
-	b := make([]byte, 0, MessageBytes(len(exchange)+len(routingKey), header, bodyBytes))
+	b := wire.Uncleared(MessageBytes(len(exchange)+len(routingKey), header, bodyBytes))
 	b = appendShort(append(b, messageVersion), exchange)
 	return appendLong(appendShort(b, routingKey), []byte(header))
 }

@@ -30,3 +30,19 @@ func TestSplicedMessagesArriveWholeAndInOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestSplicedMessagesCrossARelay(t *testing.T) {
+	w, nodes := group(3, 3)
+	a, b := nodes[0], nodes[1]
+	w.cut("0>1", "1>0")
+	w.RunFor(3 * time.Second)
+	for _, size := range []int{wire.SpliceBytesMin, peer.LargeBytes} {
+		var got string
+		b.Handle(peer.Raft, func(_ ident.Node, msg []byte) { got = string(msg) })
+		x := strings.Repeat("x", size)
+		a.SendSpliced(b.Self(), peer.Raft, []byte("sA"), []byte("12"), []wire.Splice{{At: 1, Data: []byte(x)}})
+		if w.RunFor(time.Second); got != "sA1"+x+"2" {
+			t.Errorf("with a body of %d bytes, %d arrived, and differ from those sent", size, len(got))
+		}
+	}
+}

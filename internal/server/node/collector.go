@@ -17,9 +17,11 @@ const (
 	// a second, and lets a backlog's index cost twice its size.
 	headroomBytes   = 40 << 20
 	headroomPercent = 40
-	// A node that allocates fast gets a heap of up to busyHeapBytesMax, to collect
-	// only once in busyPeriods. A collection slows every client for as long as it lasts.
-	busyHeapBytesMax = 400 << 20
+	// A node that allocates fast gets a heap of up to one part in busyHeapParts of the memory limit, within
+	// these bounds, to collect only once in busyPeriods. A collection slows every client for as long as it lasts.
+	busyHeapParts    = 8
+	busyHeapBytesMin = 400 << 20
+	busyHeapBytesMax = 2 << 30
 	busyPeriods      = 2
 	// goHeapMinBytes is the runtime's least heap at 100%. It scales with the percentage.
 	goHeapMinBytes = 4 << 20
@@ -64,7 +66,8 @@ func (c *collector) expectMove() {
 
 // goal is the size of the heap at which to collect, given what is live and what was allocated in the last period.
 func (c *collector) goal(live, allocated uint64) uint64 {
-	usual := max(live+headroomBytes, live+live*headroomPercent/100, min(live+allocated*busyPeriods, busyHeapBytesMax))
+	busyHeapBytes := uint64(min(max(c.limitBytes/busyHeapParts, busyHeapBytesMin), busyHeapBytesMax))
+	usual := max(live+headroomBytes, live+live*headroomPercent/100, min(live+allocated*busyPeriods, busyHeapBytes))
 	return usual + min(c.moves.Load()*bytesPerMove, max(live, headroomBytes)*allowanceLives, uint64(c.limitBytes)/allowanceParts)
 }
 

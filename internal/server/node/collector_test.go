@@ -22,3 +22,14 @@ func TestMovesRaiseTheHeapsGoalWithinBounds(t *testing.T) {
 		t.Errorf("a node with little memory is allowed %d bytes", got)
 	}
 }
+
+func TestABusyHeapFollowsTheMemoryLimit(t *testing.T) {
+	const liveMiB = 200
+	for _, c := range []struct{ limitMiB, allocatedMiB, wantMiB uint64 }{
+		{1 << 10, 2000, 400}, {8 << 10, 2000, 1 << 10}, {128 << 10, 2000, 2 << 10}, {128 << 10, 300, 800}, {128 << 10, 0, 280},
+	} {
+		if got := newCollector(int64(c.limitMiB<<20)).goal(liveMiB<<20, c.allocatedMiB<<20); got != c.wantMiB<<20 {
+			t.Errorf("%+v: got %d MiB", c, got>>20)
+		}
+	}
+}

@@ -1,0 +1,59 @@
+# Fewer copies of a body, and a heap that follows the memory limit
+
+**Problem.** At `4debcfc` a saturated message of 1 KiB cost 22 to 39 µs of CPU on three nodes, against a floor of about 7 µs for its sockets, TLS, checksums and writes.
+Copying and clearing took 39% of the loop with one queue, and 62% with bodies of 100 KiB. A body was copied up to 14 times on the loops. With 10,000 uneven queues
+the collector took 43% of all CPU, because a busy heap was capped at 400 MiB. Five prototypes had together given 1.2 to 1.85 times the rate, and each had a flaw.
+
+## What was done
+
+**Bodies reach the transport by reference.** A message for a peer was copied into the sender's scratch buffer, then into the mesh's frame, and then into the transport's batch, all on the loop.
+Now data of 512 bytes or more travels beside those buffers as a `wire.Splice`, and the link's writer gathers it into TLS records. The bytes on the wire are the same.
+
+A splice keeps alive the whole buffer that it lies in, which may be a chunk of the log's cache of 16 MiB. A link's queue counts only the splice's own bytes, so a paused peer could have kept gigabytes alive.
+
+| way to bound that | verdict |
+|---|---|
+| charge the queue for the whole buffer | A slice does not tell which buffer it lies in, so every caller would have to. |
+| copy whatever has waited 20 ms | It needs a timer, and a lock on the batches that are being written. |
+| have the writer join each frame before it writes | It does not cover the frames that wait in the queue. |
+| **copy when the socket refuses bytes** | Chosen. The writer tries each write without waiting. If it must wait, it first copies all that the link has borrowed, and senders copy until it takes the queue again. A link that is not connected never borrows. |
+
+So a stalled link costs what it did before, plus the one buffer that its writer is in the middle of. Splices of 1 MiB or more are never copied, as before.
+The prototype gave the simulator the old path. Now `peer.Network` has only the new one, and `memnet` panics if a splice's data changes before its frame arrives.
+
+**Buffers that are about to be filled are not cleared** (`wire.Uncleared`): the log's chunks, received batches, entries, messages to the node itself, and a client's message.
+All but received batches grow only by `append`, so old memory cannot get inside their length. The log used to extend its chunk over a header that it filled in later, and now appends zeros.
+A received batch is handed on only after all of it has been read. A header alone may now allocate 768 KiB and not 64, so that a full frame is read into one buffer.
+
+**The log** takes the rest of its segment as one chunk once batches reach 256 KiB, so that few open batches have to move. The prototype did so for a single large record too, which let a moved backlog share a chunk
+with recent entries, and `TestAMovedBacklogDoesNotLingerInTheCache` rightly failed. The log also sums a batch in the same pass as its records, and its cache is 1/32 of the memory limit, from 32 to 96 MiB.
+
+**A busy heap** may reach an eighth of the memory limit, from 400 MiB to 2 GiB. A node with a limit of 3 GiB or less is as before, and so is one that allocates little.
+
+## What each change gains
+
+Three nodes and the lab shared three cores of an overloaded machine, with the data in memory, so the rates mean nothing and the CPU is noisy.
+The figures are messages for each second of the brokers' CPU, one for each run. Each row adds to the one above.
+
+| | 12 queues, 100 KiB | 1,000 queues, 1 KiB | most memory of a node, at 100 KiB |
+|---|---|---|---|
+| before | 491, 451, 502 | 19,500, 17,200, 19,700 | 545 MiB |
+| no clearing in the log, entries and received batches | 508, 473 | 18,300, 18,200 | 519 MiB |
+| splices | 576, 537 | 19,900 | 582 MiB |
+| the log's chunks, cache and sums; all entries of an append spliced; no clearing of messages | 709 | 18,500 | 497 MiB |
+| the larger heap | 618 | 20,600 | 1,259 MiB |
+| huge pages, which were not kept | 459 | 21,400 | 910 MiB |
+
+## What was left out
+
+- **Ageing a fast log by time.** The prototype kept over 1 GiB of log, failed `TestDiskUseStaysLevel`, and alone was slower on disk. It was not tried again.
+- **Huge pages for the heap.** Go has no way to ask for them, so the prototype allocates a large range, marks it and frees it. The kernel may then fill pages that the runtime believes it has given back,
+  which the memory limit does not see, and a fault may wait for compaction.
+- **The cost of an entry.** On six nodes with 1,500 queues at 1,500 messages a second, system calls took 28% of the CPU, and Go's scheduler 17%. All of `multiraft`'s processing took 6.5%, and copying under 1%.
+  So none of this helps `steady` or the latency at light load. Those need fewer packets and fewer wakings of threads: see [polling](polling.md) and [fewer-packets](fewer-packets.md).
+
+## What remains
+
+A body is still copied on the loops into the entry, into each copy's log, and into a message that a node sends to itself. Off the loops it is copied three times for TLS on the way out, and once on the way in.
+It is also summed three times on each copy: for its record, its batch and the lineage. Those sums were 14% of the CPU with bodies of 100 KiB, before the first two shared a pass.
+The batch's sum could be derived from its records' by combining CRCs, with no change of format.

@@ -29,6 +29,8 @@ A received batch is handed on only after all of it has been read. A header alone
 with recent entries, and `TestAMovedBacklogDoesNotLingerInTheCache` rightly failed. The log also sums a batch in the same pass as its records, and its cache is 1/32 of the memory limit, from 32 to 96 MiB.
 
 **A busy heap** may reach an eighth of the memory limit, from 400 MiB to 2 GiB. A node with a limit of 3 GiB or less is as before, and so is one that allocates little.
+The first version stopped there, and that was a mistake. With bodies of 100 KiB it doubled a node's memory and made p99 worse, probably by page faults, and it saved nothing, since a heap
+without pointers is cheap to collect. So beyond 400 MiB the heap now gets only 16 bytes of garbage for each byte that a collection must scan.
 
 ## What each change gains
 
@@ -43,6 +45,23 @@ The figures are messages for each second of the brokers' CPU, one for each run. 
 | the log's chunks, cache and sums; all entries of an append spliced; no clearing of messages | 709 | 18,500 | 497 MiB |
 | the larger heap | 618 | 20,600 | 1,259 MiB |
 | huge pages, which were not kept | 459 | 21,400 | 910 MiB |
+
+Then `4debcfc` and all of this ran in turn on the same three cores, with `gomaxprocs: 2` and 4 s of steady load. The comparison also includes the other changes since that commit.
+Every message was checked. The first three runs of `4debcfc` alternated with the heap's first version, and the last two with its final one.
+
+| | `4debcfc` | with the heap's first version | as it is |
+|---|---|---|---|
+| 100 KiB: messages for a second of CPU | 456, 490, 460; 476, 437 | 543, 399, 630 | 597, 591, 607 |
+| 100 KiB: a second | 628, 1,160, 1,103; 1,152, 1,073 | 1,298, 911, 1,476 | 1,414, 1,414, 1,422 |
+| 100 KiB: confirm p99, ms | 549, 369, 305; 356, 354 | 541, 770, 311 | 242, 257, 270 |
+| 100 KiB: most memory of a node, MiB | 509, 565, 517; 579, 513 | 1,116, 978, 1,257 | 579, 533, 532 |
+| one queue: messages for a second of CPU | 35,200, 32,600, 37,000 | 40,600, 36,900, 37,500 | not run |
+| 1,000 queues: the same | 18,600, 18,700, 20,000 | 21,700, 19,400, 20,000 | not run |
+| 500 a second: the same | 613, 599, 620 | 609, 577, 587 | not run |
+| 500 a second: confirm p50, ms | 1.91, 2.30, 1.80 | 2.16, 2.48, 2.24 | not run |
+
+So a large message takes 0.77 times the CPU, and one of 1 KiB about 0.93 times. The aim was 0.6. Light load may have become slightly worse, but the ranges overlap.
+**Nothing here has been measured on a quiet machine, or with 10,000 uneven queues.** For those, the only evidence is the prototype's: the larger heap alone took a message from 124 to 86 µs.
 
 ## What was left out
 

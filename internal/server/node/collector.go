@@ -23,6 +23,9 @@ const (
 	busyHeapBytesMin = 400 << 20
 	busyHeapBytesMax = 2 << 30
 	busyPeriods      = 2
+	// Beyond busyHeapBytesMin it gets at most this much garbage for each byte that a collection must scan.
+	// Bodies hold no pointers, so a heap of them is cheap to collect, and a larger one would only cost page faults.
+	garbagePerScannedByte = 16
 	// goHeapMinBytes is the runtime's least heap at 100%. It scales with the percentage.
 	goHeapMinBytes = 4 << 20
 )
@@ -44,6 +47,8 @@ const (
 // collector sets how often the process collects garbage.
 type collector struct {
 	limitBytes int64
+	// scannedBytes is the part of the heap that may hold pointers.
+	scannedBytes uint64
 	// moves counts those that the allowance is for, and news wakes run when that has grown.
 	moves atomic.Uint64
 	news  chan struct{}
@@ -66,7 +71,7 @@ func (c *collector) expectMove() {
 
 // goal is the size of the heap at which to collect, given what is live and what was allocated in the last period.
 func (c *collector) goal(live, allocated uint64) uint64 {
-	busyHeapBytes := uint64(min(max(c.limitBytes/busyHeapParts, busyHeapBytesMin), busyHeapBytesMax))
+	busyHeapBytes := max(busyHeapBytesMin, min(live+c.scannedBytes*garbagePerScannedByte, uint64(c.limitBytes)/busyHeapParts, busyHeapBytesMax))
 	usual := max(live+headroomBytes, live+live*headroomPercent/100, min(live+allocated*busyPeriods, busyHeapBytes))
 	return usual + min(c.moves.Load()*bytesPerMove, max(live, headroomBytes)*allowanceLives, uint64(c.limitBytes)/allowanceParts)
 }
@@ -92,7 +97,7 @@ func (c *collector) run(ctx context.Context) {
 		case <-periods.C:
 			before := total
 			total = readMetric("/gc/heap/allocs:bytes")
-			allocated = total - before
+			allocated, c.scannedBytes = total-before, readMetric("/gc/scan/heap:bytes")
 			if moves := c.moves.Load(); moves > 0 && rand.N(allowancePeriods) == 0 {
 				// Collect first. With the heap beyond its goal, the loop would have to do much of the marking.
 				runtime.GC()

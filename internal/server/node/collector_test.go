@@ -25,10 +25,13 @@ func TestMovesRaiseTheHeapsGoalWithinBounds(t *testing.T) {
 
 func TestABusyHeapFollowsTheMemoryLimit(t *testing.T) {
 	const liveMiB = 200
-	for _, c := range []struct{ limitMiB, allocatedMiB, wantMiB uint64 }{
-		{1 << 10, 2000, 400}, {8 << 10, 2000, 1 << 10}, {128 << 10, 2000, 2 << 10}, {128 << 10, 300, 800}, {128 << 10, 0, 280},
+	for _, c := range []struct{ limitMiB, scannedMiB, allocatedMiB, wantMiB uint64 }{
+		{1 << 10, 150, 2000, 400}, {8 << 10, 150, 2000, 1 << 10}, {128 << 10, 150, 2000, 2 << 10},
+		{128 << 10, 150, 300, 800}, {128 << 10, 150, 0, 280}, {128 << 10, 5, 2000, 400}, {128 << 10, 50, 2000, 1000},
 	} {
-		if got := newCollector(int64(c.limitMiB<<20)).goal(liveMiB<<20, c.allocatedMiB<<20); got != c.wantMiB<<20 {
+		pacer := newCollector(int64(c.limitMiB << 20))
+		pacer.scannedBytes = c.scannedMiB << 20
+		if got := pacer.goal(liveMiB<<20, c.allocatedMiB<<20); got != c.wantMiB<<20 {
 			t.Errorf("%+v: got %d MiB", c, got>>20)
 		}
 	}

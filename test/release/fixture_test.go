@@ -16,13 +16,14 @@ import (
 	"github.com/drover-mq/drover/test/lab/observe"
 )
 
-// A fixture is an archive of a cluster's data directories. Each release leaves two in testdata, and every later
+// A fixture is an archive of a cluster's data directories. Each release leaves three in testdata, and every later
 // build must serve them. write_test.go makes them, and read_test.go checks them. This file has what both must agree on.
 //
 // A fixture that has been released never changes. So do not change these constants, or what message returns.
 const (
 	stopped = "stopped.tar.gz" // three nodes that were stopped in order
 	killed  = "killed.tar.gz"  // four nodes that were killed while n1 was being drained to n4
+	alone   = "alone.tar.gz"   // one node that was stopped in order, which also has messages with longestDelay
 
 	// notesFile lies beside the data directories. It holds notes.
 	notesFile = "notes.json"
@@ -41,7 +42,12 @@ const (
 	briefDelay = 25 * time.Second
 	// longWait is both the other delay and the TTL.
 	longWait = 365 * 24 * time.Hour
+	// longestDelay is that of the messages in the exchange "much-later". Its milliseconds need 39 bits.
+	longestDelay = 10 * longWait
 )
+
+// nodesOf has the size of each fixture's cluster.
+var nodesOf = map[string]int{stopped: 3, killed: 4, alone: 1}
 
 // backlog is a queue whose messages are in the order of their numbers.
 type backlog struct {
@@ -120,7 +126,7 @@ func TestMain(m *testing.M) {
 	})
 }
 
-// site is a cluster that a fixture is written from, or opened on. Clients and operators use n2.
+// site is a cluster that a fixture is written from, or opened on. Clients and operators use n2, or the only node.
 type site struct {
 	*cluster.Cluster
 	t *testing.T
@@ -143,7 +149,7 @@ func newSite(t *testing.T, binary string, nodes int) site {
 	return site{c, t}
 }
 
-func (s site) entrance() *cluster.Node { return s.Nodes()[1] }
+func (s site) entrance() *cluster.Node { return s.Nodes()[min(1, len(s.Nodes())-1)] }
 
 func (s site) api() observe.Client {
 	return observe.Client{URL: fmt.Sprintf("http://%[1]s:%[1]s@%[2]s", admin, s.entrance().HTTPAddress())}

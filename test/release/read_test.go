@@ -27,8 +27,10 @@ type opening struct {
 var openings = []opening{
 	{"before finalizing", 24 * time.Hour, false},
 	{"after finalizing", 24 * time.Hour, true},
-	{"when all delays and TTLs have ended", 2 * longWait, true},
+	{"when the delays and TTLs of a year have ended", 2 * longWait, true},
 }
+
+var afterTheLongestDelay = opening{"when the delay of ten years has ended", longestDelay + longWait, true}
 
 func TestEveryReleasesDataDirectoryStillServes(t *testing.T) {
 	fixtures, _ := filepath.Glob("testdata/v*/*.tar.gz")
@@ -36,7 +38,11 @@ func TestEveryReleasesDataDirectoryStillServes(t *testing.T) {
 		t.Fatal("there is no fixture")
 	}
 	for _, fixture := range fixtures {
-		for _, how := range openings {
+		ways := openings
+		if filepath.Base(fixture) == alone {
+			ways = append(slices.Clip(ways), afterTheLongestDelay)
+		}
+		for _, how := range ways {
 			t.Run(filepath.Base(filepath.Dir(fixture))+" "+filepath.Base(fixture)+" "+how.name, func(t *testing.T) {
 				t.Parallel()
 				readFixture(t, fixture, how)
@@ -47,7 +53,7 @@ func TestEveryReleasesDataDirectoryStillServes(t *testing.T) {
 
 // This keeps the writer fit for the next release. No long outage can be staged here, since this machine has not rebooted.
 func TestThisBuildsDataDirectoryServes(t *testing.T) {
-	for _, name := range []string{stopped, killed} {
+	for name := range nodesOf {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			fixture := filepath.Join(t.TempDir(), name)
@@ -58,16 +64,13 @@ func TestThisBuildsDataDirectoryServes(t *testing.T) {
 }
 
 func readFixture(t *testing.T, fixture string, how opening) {
-	inMidDrain, nodes := filepath.Base(fixture) == killed, 3
-	if inMidDrain {
-		nodes++
-	}
-	s := newSite(t, thisBuild, nodes)
+	name := filepath.Base(fixture)
+	s := newSite(t, thisBuild, nodesOf[name])
 	written := s.open(fixture, how.outage)
 	if how.finalizes {
 		s.finalize()
 	}
-	if inMidDrain {
+	if name == killed {
 		s.operate("moves", "limit", "off")
 		s.operate("drain", "n1", "--timeout", patience.String())
 		s.Nodes()[0].Kill()
@@ -80,6 +83,9 @@ func readFixture(t *testing.T, fixture string, how opening) {
 	s.readPriorities(ch)
 	s.readLetters(ch)
 	s.readTimed(ch, how.outage > longWait)
+	if name == alone {
+		s.readLongestDelay(ch, how.outage > longestDelay)
+	}
 	for _, crash := range s.Crashes() {
 		t.Error(crash)
 	}
@@ -275,4 +281,15 @@ func (s site) readTimed(ch *amqp.Channel, longWaitIsOver bool) {
 		return expected{series: "due", number: arrived[delay] - 1, header: "x-delay", value: -delay.Milliseconds()}
 	})
 	s.awaitCounts("amq.delayed.later", counts{Ready: (2 - len(delays)) * perLine})
+}
+
+func (s site) readLongestDelay(ch *amqp.Channel, isOver bool) {
+	due := 0
+	if isOver {
+		due = perLine
+	}
+	s.awaitCounts("amq.delayed.much-later", counts{Ready: perLine - due})
+	s.expect(ch, "distant", due, func(i int) expected {
+		return expected{series: "distant", number: i, header: "x-delay", value: -longestDelay.Milliseconds()}
+	})
 }

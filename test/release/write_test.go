@@ -72,13 +72,13 @@ func TestWriteFixtures(t *testing.T) {
 	if *fixturesOf == "" {
 		t.Skip("release/fixtures.sh runs this")
 	}
-	for _, name := range []string{stopped, killed} {
+	for name := range nodesOf {
 		writeFixture(t, *fixturesOf, filepath.Join(*fixturesDir, name))
 	}
 }
 
 func writeFixture(t *testing.T, binary, path string) {
-	s := newSite(t, binary, 3)
+	s := newSite(t, binary, min(nodesOf[filepath.Base(path)], 3))
 	check(t, s.Form(t.Context()))
 	file := filepath.Join(s.Dir, "definitions.json")
 	check(t, os.WriteFile(file, fmt.Appendf(nil, definitions, roomForLetters, longWait.Milliseconds()), 0o600))
@@ -92,6 +92,9 @@ func writeFixture(t *testing.T, binary, path string) {
 	s.writeSeries(s.channel(tenant, tenant), "", "own", 1, func(int, *amqp.Publishing) {})
 	for _, delay := range []time.Duration{longWait, briefDelay} {
 		s.writeSeries(ch, "later", "due", perLine, func(_ int, m *amqp.Publishing) { m.Headers["x-delay"] = delay.Milliseconds() })
+	}
+	if filepath.Base(path) == alone {
+		s.writeLongestDelay(ch)
 	}
 	var n notes
 	check(t, s.api().Get(t.Context(), "/api/definitions", &n.Definitions))
@@ -168,6 +171,14 @@ func (s site) writePriorities(ch *amqp.Channel) {
 		check(s.t, s.get(ch, queue, taken).Nack(true, true))
 		s.awaitCounts(queue, counts{Ready: priorities * perLine})
 	}
+}
+
+func (s site) writeLongestDelay(ch *amqp.Channel) {
+	_, err := ch.QueueDeclare("distant", true, false, false, false, nil)
+	check(s.t, err)
+	check(s.t, ch.ExchangeDeclare("much-later", "x-delayed-message", true, false, false, false, amqp.Table{"x-delayed-type": "direct"}))
+	check(s.t, ch.QueueBind("distant", "distant", "much-later", false, nil))
+	s.writeSeries(ch, "much-later", "distant", perLine, func(_ int, m *amqp.Publishing) { m.Headers["x-delay"] = longestDelay.Milliseconds() })
 }
 
 func (s site) writeLetters(ch *amqp.Channel) {

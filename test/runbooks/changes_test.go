@@ -10,6 +10,8 @@ import (
 	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // queueTypes has the arguments for each way to declare a durable queue's type.
@@ -117,12 +119,23 @@ func (u *upgrading) logIn(via, tenant string) (*amqp.Connection, *amqp.Channel) 
 // and is then given the same items one by one.
 func (u *upgrading) post(via, path, definitions string) {
 	u.t.Helper()
+	_, overview := u.request(via, http.MethodGet, "/api/overview", "")
+	mustRefuse := strings.Contains(overview, `"product_version":"`+nextRelease+`"`) && u.version().Active < int(version.Third)
+	_, before := u.request(via, http.MethodGet, "/api/policies", "")
 	status, answer := u.request(via, http.MethodPost, path, definitions)
-	if v := u.version(); v.Active < v.Newest && status == http.StatusConflict && strings.Contains(answer, "drover upgrade finalize") {
-		u.putEach(via, definitions)
-	} else if status >= 300 || !strings.Contains(answer, `"skipped":[]`) {
-		u.t.Fatalf("%s answers an import with %d: %s", via, status, answer)
+	if !mustRefuse {
+		if status >= 300 || !strings.Contains(answer, `"skipped":[]`) {
+			u.t.Fatalf("%s answers an import with %d: %s", via, status, answer)
+		}
+		return
 	}
+	if status != http.StatusConflict || !strings.Contains(answer, "drover upgrade finalize") {
+		u.t.Fatalf("%s must refuse an import until the upgrade is finalized, and answers with %d: %s", via, status, answer)
+	}
+	if _, after := u.request(via, http.MethodGet, "/api/policies", ""); after != before {
+		u.t.Fatalf("a refused import has changed the policies from %s to %s", before, after)
+	}
+	u.putEach(via, definitions)
 }
 
 func (u *upgrading) putEach(via, definitions string) {

@@ -23,6 +23,9 @@ var (
 	rollLimit       = flag.Duration("roll.limit", 10*patience, "how long one roll without pauses may take")
 )
 
+// nextRelease is what this tree calls itself in an upgrade.
+const nextRelease = "next"
+
 // upgrading is a cluster under load, which began on the previous release.
 type upgrading struct {
 	*machines
@@ -38,7 +41,7 @@ func beginUpgrade(t *testing.T, nodes int, amend func(*load.Spec)) *upgrading {
 	if _, err := os.Stat(older); err != nil {
 		t.Skipf("the previous release was not built, which needs the repository's history: %v", err)
 	}
-	newer := release(t, "next")
+	newer := release(t, nextRelease)
 	s := stageWith(t, nil, cluster.Config{Nodes: nodes, Racks: max(3, nodes/8), RepairAfter: time.Hour, Binary: older}, func(spec *load.Spec) {
 		spec.Queues, spec.Delays, spec.Mixed = 30, 3, true
 		amend(spec)

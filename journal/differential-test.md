@@ -55,11 +55,23 @@ Each row is a run of fresh seeds, after the differences of the row before had be
 
 The last twelve were RabbitMQ's own races and corner cases, or known differences in a new guise. In none did Drover lose a message that no limit had asked it to drop.
 
-A last run of 250 seeds showed three more, which the list does not know yet, so those seeds fail:
+A last run of 250 seeds showed three more. The list does not know the first two yet, so those seeds fail:
 
 - 6032: a delivery that a global prefetch had held was given back, and came flagged after a later one. docs/compatibility.md says so under "Prefetch".
 - 6118: Drover expires the first message of each priority, and RabbitMQ only the first of the queue. It says so under "Priorities".
-- 6005: a policy with a length limit, and dead letters that return to the same queue, left two ready messages here and three in RabbitMQ. The cause has not been found.
+- 6005: a policy with a length limit, and dead letters that return to the same queue, left two ready messages here and three in RabbitMQ. It is explained below.
+
+### Seed 6005 is no loss
+
+A closing channel gave back six messages, of which the fourth had the expiration 0. A policy then set `max-length` 3. A second queue on the dead-letter exchange showed what died:
+
+| | dropped for the limit | expired | left |
+|---|---|---|---|
+| Drover | the first three | the fourth, which had come to the head | the last two |
+| RabbitMQ | the third, second and fourth, in the order in which they had come back | none | the first and the last two |
+
+Without the expiration both keep three. So Drover drops only a message whose time has run out, and the cause is the known order of repeats. That the letters return to their own queue was a wrong lead: both brokers drop such a loop.
+The same cause can work the other way: after a close, RabbitMQ expired a message that Drover kept behind an older one.
 
 ## Limits
 

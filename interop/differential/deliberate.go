@@ -111,6 +111,9 @@ var Deliberate = []Known{
 			if g.mentions("max-length") && ours.kind == "has" && (goesToTheBack || g.leftTogether(g.isQuorum)) {
 				return true // The limit has dropped another one.
 			}
+			if g.mentions("expiration") && ours.kind == "has" && strings.HasSuffix(s.Verb, "policies") && g.mentions("max-length") && g.everLeftTogether(ours.queue) && g.isQuorum(ours.queue) {
+				return true // The new limit has brought another one to the head, and only one of the two has expired.
+			}
 			if (s.Verb == "recover" || s.has("multiple") && g.spansConsumers()) && ours.fields["redelivered"] == true && theirs.kind == "delivery" && ours.body() != theirs.body() {
 				return true
 			}

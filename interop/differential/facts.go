@@ -112,6 +112,14 @@ func (g *game) leftTogether(isOfQueue func(string) bool) bool {
 	return len(slices.DeleteFunc(left, func(d delivery) bool { return !isOfQueue(d.queue) })) > 1
 }
 
+// everLeftTogether reports whether any step has parted with two deliveries of a queue.
+func (g *game) everLeftTogether(queue string) bool {
+	return slices.ContainsFunc(g.partings, func(p parting) bool {
+		first := slices.IndexFunc(p.all, from(queue))
+		return first >= 0 && slices.ContainsFunc(p.all[first+1:], from(queue))
+	})
+}
+
 // spansConsumers reports whether the current step has parted with the deliveries of more than one consumer.
 func (g *game) spansConsumers() bool {
 	left := g.partings[len(g.partings)-1].all

@@ -24,7 +24,7 @@ const hangUpGrace = 2 * time.Second
 var (
 	errDropped = amqp.Errorf(amqp.PreconditionFailed, "a message that was published without confirms is not known to be saved")
 	errRefused = amqp.Errorf(amqp.PreconditionFailed, "an acknowledgement was undone, since a message that was published before it "+
-		"without confirms was not saved: its queue is full or has been deleted")
+		"without confirms was not saved: its queue is full or has been deleted, or an import has yet to open its route")
 )
 
 // settling is a channel's state for that rule.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	amqp "github.com/rabbitmq/amqp091-go"
 )
 
 // Each run ends at a full target, and tells the operator to run it again. No run may cost a waiting message its last attempt.
@@ -103,6 +105,66 @@ func TestAMessageOnItsLastAttemptIsKeptUntilTheTargetHasRoom(t *testing.T) {
 			if m.finish(t, 0); !strings.Contains(m.log.String(), "last delivery attempt") {
 				t.Errorf("the mover has not said why it waits:\n%s", &m.log)
 			}
+		})
+	}
+}
+
+// wornBehindFresh makes a queue whose last messages are on their last attempt. They are in the mover's first window, but not in its first batch.
+func wornBehindFresh(t *testing.T, url string, priority uint8) (messages int) {
+	const fresh, worn, limit = 200, 20, 3
+	c := dial(t, url)
+	c.queue("q", table{"x-queue-type": "quorum", "x-delivery-limit": limit})
+	for range fresh + worn {
+		must(t, c.Publish("", "q", false, false, amqp.Publishing{Body: []byte("body"), Priority: priority}))
+	}
+	get := func(count int) (last amqp.Delivery) {
+		eventually(t, "the messages are ready", func() bool {
+			state, err := c.inspect("q")
+			return err == nil && state.Messages >= count
+		})
+		for range count {
+			d, _, err := c.Get("q", false)
+			must(t, err)
+			last = d
+		}
+		return last
+	}
+	lastFresh := get(fresh)
+	for range limit {
+		last := get(worn)
+		for i := range uint64(worn) {
+			must(t, c.Reject(last.DeliveryTag-i, true))
+		}
+	}
+	must(t, lastFresh.Nack(true, true))
+	eventually(t, "all have gone back", func() bool {
+		state, err := c.inspect("q")
+		return err == nil && state.Messages == fresh+worn
+	})
+	return fresh + worn
+}
+
+func TestALastAttemptBehindARefusedBatchIsKept(t *testing.T) {
+	t.Parallel()
+	for name, deletes := range map[string]bool{"the target is full": false, "its queue is deleted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			from, to := startLoneDrover(t), startLoneDrover(t)
+			old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
+			messages := wornBehindFresh(t, from.urls[0], 0)
+			to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 1}}`, nil)
+			m := startMover(t, from, to)
+			eventually(t, "the mover has the messages", func() bool {
+				state, err := old.inspect("q")
+				return err == nil && state.Messages == 0 && state.Consumers == 1
+			})
+			if deletes {
+				must(t, errorOf(moved.QueueDelete("q", false, false, false)))
+			}
+			time.Sleep(8 * time.Second) // beyond its patience with a refusal
+			to.api.do(t, "DELETE /api/policies/%2F/small", "", nil)
+			moved.queue("q", table{"x-queue-type": "quorum", "x-delivery-limit": 3})
+			wantEqual(t, "messages at the target", m.finish(t, 0).of("q").AtTarget, messages)
 		})
 	}
 }

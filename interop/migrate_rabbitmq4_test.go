@@ -315,3 +315,10 @@ func TestRabbitMQ4BacklogThatCannotFitIsNotTakenUnderADeliveryLimitOfZero(t *tes
 	}
 	old.expect("q", "a", "b", "c", "d")
 }
+
+func TestRabbitMQ4GuardOfTheOrderCostsNoLastAttemptBehindItsBatch(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startRabbitMQ4(t, 1).side
+	messages := wornBehindFresh(t, from.urls[0], 9)
+	wantEqual(t, "messages at the target", startMover(t, from, to).finish(t, 3).of("q").AtTarget, messages) // RabbitMQ refuses the hash of a password.
+}

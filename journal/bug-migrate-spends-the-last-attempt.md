@@ -39,7 +39,20 @@ Enough runs against a full target also wore out a limit of 3 or more.
 
 Under a limit of 0 and a length limit the window is 1, so that the source's consumer timeout can take only the message that the mover has in hand, and still sends.
 
+## Last attempts behind the batch
+
+A second independent check lost messages in two more scenes.
+
+| scene | lost | fix |
+|---|---|---|
+| A limit of 3, with 200 fresh messages and then 20 on their last attempt. The target is full by bytes | 20 | The mover judged only the half of its window that it was sending. Before it gives up, or stops for a priority, it now reads the other half too. That adds a second to a failure |
+| A limit of 0, and the target's queue is deleted during the move | the window | A missing queue counted as final. The mover now waits until it is declared again |
+
+Two gaps are left, which were found by reading. Any other refusal with an error still gives the window back. And the last ack of a failed move makes room for deliveries that the mover never sees, and returns.
+
 ## Test
+
+`interop`: `TestALastAttemptBehindARefusedBatchIsKept` and `TestRabbitMQ4GuardOfTheOrderCostsNoLastAttemptBehindItsBatch` are for those scenes.
 
 `interop`: `TestAMessageOnItsLastAttemptIsKeptUntilTheTargetHasRoom`, `TestRabbitMQ4BacklogThatCannotFitIsNotTakenUnderADeliveryLimitOfZero`, `TestRunsAgainstAFullTargetDoNotWearOutMessages`, `TestRabbitMQ4GuardOfTheOrderCostsNoLastAttempt` and `TestALowDeliveryLimitDoesNotKeepMessagesFromATargetWithRoom`.
 

@@ -7,10 +7,26 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/rabbitmq/amqp091-go"
 )
 
 // The source drops a message that is given back on its last delivery attempt. So the mover keeps such a
 // message until the target has it, even if it is interrupted. See journal/bug-migrate-spends-the-last-attempt.md.
+
+func (m message) isOnLastAttempt() bool { return m.isLast }
+
+// holdsLast reports whether a delivery that has not been taken yet is on its last attempt. It waits for those that are on their way.
+func (r *receiver) holdsLast() bool {
+	for r.queue.deliveryLimit != unlimited && r.deliveries != nil && !slices.ContainsFunc(r.ahead, message.isOnLastAttempt) {
+		more, _ := r.receive(int(r.window), idleAfter)
+		if len(more) == 0 {
+			break
+		}
+		r.ahead = append(r.ahead, more...)
+	}
+	return slices.ContainsFunc(r.ahead, message.isOnLastAttempt)
+}
 
 // mustKeep reports whether the source might drop a part of a batch, or of the deliveries behind it, if they went back.
 func (q *queue) mustKeep(batch []message) bool {
@@ -19,7 +35,12 @@ func (q *queue) mustKeep(batch []message) bool {
 
 // mayPass reports whether the target may take later what it has not taken now.
 func mayPass(err error) bool {
-	return errors.Is(err, errFull) || err != nil && !refused(err) && !isFinal(err)
+	return errors.Is(err, errFull) || lacksQueue(err) || err != nil && !refused(err) && !isFinal(err)
+}
+
+func lacksQueue(err error) bool {
+	e, ok := errors.AsType[*amqp091.Error](err)
+	return ok && e.Server && (e.Code == amqp091.NoRoute || e.Code == amqp091.NotFound)
 }
 
 // keep repeats an offer that has failed, for as long as that may help. It tells the operator why it does not stop.
@@ -30,6 +51,9 @@ func (s *sender) keep(ctx context.Context, err error, offer func(context.Context
 		reason := err.Error()
 		if errors.Is(err, errFull) {
 			reason = "the target's queue is full. Consume from it, or raise its limit"
+		} else if lacksQueue(err) {
+			reason = "the target lacks the queue. Declare it again, or bring its node back"
+			s.close() // A new queue needs a new binding.
 		}
 		s.job.update(func() { s.queue.KeptFor = reason })
 		time.Sleep(retryEvery)

@@ -138,6 +138,9 @@ func (w *worker) forward(ctx context.Context, q *queue, in *receiver, batch []me
 			return false, err
 		}
 		n, err := q.mayReorderAfter(batch)
+		if err != nil && in.holdsLast() { // To stop would drop that one.
+			n, err = len(batch), nil
+		}
 		if err == nil {
 			n, err = out.reserve(ctx, batch[:n])
 		}
@@ -168,7 +171,7 @@ func (w *worker) forward(ctx context.Context, q *queue, in *receiver, batch []me
 		return nil
 	}
 	err := retry(ctx, func() error { return sendAll(ctx) })
-	if q.mustKeep(batch) {
+	if mayPass(err) && (q.mustKeep(batch) || in.holdsLast()) {
 		return out.keep(ctx, err, sendAll)
 	}
 	return err

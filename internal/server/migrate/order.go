@@ -55,7 +55,7 @@ func (q *queue) stopsAtPriority() bool {
 
 // mayReorderAfter returns how many of a batch's first messages keep their order at the target, or errReorders if none does.
 func (q *queue) mayReorderAfter(batch []message) (int, error) {
-	if !q.stopsAtPriority() || slices.ContainsFunc(batch, func(m message) bool { return m.isLast }) { // To stop would drop that one.
+	if !q.stopsAtPriority() || slices.ContainsFunc(batch, message.isOnLastAttempt) { // To stop would drop that one.
 		return len(batch), nil
 	}
 	switch n := slices.IndexFunc(batch, func(m message) bool {

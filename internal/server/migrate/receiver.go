@@ -46,6 +46,8 @@ type receiver struct {
 	transit       time.Duration
 	// The target has confirmed every delivery up to confirmed, and the source has been told of those up to acked.
 	confirmed, acked uint64
+	// ahead has the deliveries that holdsLast has looked at, and take has yet to return.
+	ahead []message
 }
 
 // consume fails while the queue has another consumer. After a broken connection that is the worker's
@@ -117,6 +119,14 @@ func (r *receiver) finish() {
 // take returns the deliveries that have arrived, up to a number, and whether more can come.
 // It waits a limited time for the first.
 func (r *receiver) take(most int, wait time.Duration) (batch []message, open bool) {
+	if n := min(most, len(r.ahead)); n > 0 {
+		batch, r.ahead = r.ahead[:n:n], r.ahead[n:]
+		return batch, true
+	}
+	return r.receive(most, wait)
+}
+
+func (r *receiver) receive(most int, wait time.Duration) (batch []message, open bool) {
 	// The client library hands over deliveries one by one, so the next is never ready at once.
 	const gap = time.Millisecond
 	timer := time.NewTimer(wait)

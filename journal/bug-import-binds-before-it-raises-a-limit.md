@@ -44,3 +44,6 @@ which requires the same nack and refusal, and that the old alternate gets the me
 
 A hold has up to two more phases. A queue that is down now delays the new bindings of old exchanges too, if the file has policies. While an exchange has staged bindings,
 it nacks what it cannot route, and dead letters that pass it wait. A binding takes 8 more bytes of memory.
+
+An independent check measured what that refusal does to a worker without confirms whose results have no subscriber, before or after the file. An import of 0.1 s closed its channel once.
+A stopped one closed it 759 times in 12 s, always on the same job, which lost no delivery attempt. To spare it, a node would have to know the staged bindings, and refuse only what they will route. That was not built.

@@ -73,6 +73,11 @@ A closing channel gave back six messages, of which the fourth had the expiration
 Without the expiration both keep three. So Drover drops only a message whose time has run out, and the cause is the known order of repeats. That the letters return to their own queue was a wrong lead: both brokers drop such a loop.
 The same cause can work the other way: after a close, RabbitMQ expired a message that Drover kept behind an older one.
 
+## Whether a race of RabbitMQ's can fail the default seeds
+
+An independent check played the seeds 0 to 59 three times, and ten times more the 25 of them that have a `basic.recover` or a global prefetch, on three cores of an overloaded machine.
+No play differed, not even at the brisk pace. A failure needs a difference at both paces, and the two known races have rules.
+
 ## Limits
 
 The scripts have no faults, no concurrent steps and one RabbitMQ node. They leave out permissions, consumer timeouts, priorities on quorum queues, and the exchanges that choose one queue.

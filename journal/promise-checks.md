@@ -239,6 +239,8 @@ These were judged by reading the changes. They were not run.
 - **Order within each delay** is all that P75 promises. The reader still checks every message, its header and the total.
 - **`TestUpgrade`** has only new names.
 
+`post` has since been made to require the refusal, and a fixture of one node with a delay of ten years has been added.
+
 ## The reproductions of the known bugs
 
 Each bug that was known before these fixes came with scenes: scripts, not kept in this repository, that stage it on real processes. An independent check played them once each on 8a24d8d,

@@ -740,3 +740,14 @@ An independent check read each of these diffs beside the test that it replaced. 
 | `TestUpgradeFromThePreviousRelease` was split in three | Stricter: the real release, more kinds of queue, and states compared on all nodes. It now skips if that release was not built. Read. |
 | The fixtures in `test/release` were rewritten | Wider: several nodes, a stop and a kill, letters and definitions. Only the list of checks was compared, not each assertion. |
 | `test/promises` gives nodes the default flags | Stricter. The former setting is still there, as `--name-anchors`. Read. |
+
+A second independent check judged these.
+
+| change | verdict |
+|---|---|
+| The operator's delete in `broker` and `sim`, the group sizes -7 and 0, and the version of the controller's rig | It agrees with the verdicts above. On real nodes the command refused a queue with a held message, a delete over AMQP took it, and the sizes 0 and -1 were refused. |
+| P111 holds only for an operator's delete | Narrower, and meant. That delete is tried at every node in both ways, and P130 requires the new answer over AMQP. The act takes any failure of the command for a refusal, but then requires that the message is there. Read. |
+| `TestANewBindingKeepsNoMessageFromAnAlternateUntilItIsOpened` | As strict. The nack and the 404 stay. The confirm through the new binding had to go, and the test now requires the message in the old alternate's queue. Read. |
+| `TestAQueueGetsItsHigherLimitBeforeItsNewBinding` counts bindings in force | Sound, since leases are granted from the same list. On real nodes such an import lost nothing under load, also when the importer's node was killed. |
+
+That check also made `post` in the upgrade tests require that an upgraded node refuses an import until the upgrade is finalized, and changes no policy. Before, it accepted either answer.

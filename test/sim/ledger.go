@@ -304,6 +304,7 @@ func (c *cluster) afterTurn(p *process) {
 	for _, w := range p.copies {
 		if !w.erased {
 			w.check()
+			c.lull(w)
 		}
 		if w.dropped {
 			w.reviewBodies(dataDropped)

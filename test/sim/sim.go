@@ -21,6 +21,7 @@
 //	go test ./test/sim -run Lifetimes -seeds=0:10000 queues that are purged, deleted and left to end while they hold messages (lifetimes.go)
 //	go test ./test/sim -run Workers -seeds=0:10000   workers that publish a result without confirms, and then ack (workers.go)
 //	go test ./test/sim -run Imports -seeds=0:10000   imports of definitions that race, stop and are repeated (imports.go)
+//	go test ./test/sim -run Sleeping -seeds=0:10000  each storm twice, to show that dormant copies change no frame (dormant.go)
 //	go test ./test/sim -run Upgrade -seeds=0:10000   two releases in one storm, and then priorities and delays (upgrade.go)
 package sim
 
@@ -88,6 +89,7 @@ type cluster struct {
 	workload
 	operator
 	upgrade
+	drowse
 
 	story   io.Writer
 	trace   uint32
@@ -116,7 +118,7 @@ func newCluster(seed uint64, story io.Writer) *cluster {
 	c.disks = map[ident.Node]*identity{}
 	c.anchors = map[string]*memnet.Anchor{}
 	c.advised = map[string][2]time.Duration{}
-	c.ledger, c.weather = newLedger(), newWeather()
+	c.ledger, c.weather, c.drowse = newLedger(), newWeather(), newDrowse(seed)
 	c.net.Delay, c.net.Lose = c.frameDelay, c.frameLost
 	return c
 }

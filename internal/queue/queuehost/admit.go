@@ -65,7 +65,7 @@ func (l *leader) refusal(k *link, verb queue.Verb, aheadBytes, bytes int64) stri
 	entryShare := bytes + int64(min(l.waitingBytes, entryBytes))
 	if verb == queue.Forward {
 		// Letters do not borrow. Those of a chain's first hop could take all that is lent, and only its last hop repays.
-		pastAlarm := l.state.Stats().Bytes+int64(l.waitingBytes)+aheadBytes < lettersPastAlarmBytes
+		pastAlarm := l.state().Stats().Bytes+int64(l.waitingBytes)+aheadBytes < lettersPastAlarmBytes
 		return disks.Refusal(l.id, config, aheadBytes, entryShare, pastAlarm)
 	}
 	refusal := disks.Refusal(l.id, config, aheadBytes, entryShare, false)
@@ -82,7 +82,7 @@ func (l *leader) refusal(k *link, verb queue.Verb, aheadBytes, bytes int64) stri
 // An empty queue never waits, since nothing would end that. The catalog counts its lines.
 func (l *leader) crowdsMemory() bool {
 	all, bound := l.host.further, l.host.options.FurtherBytesMax
-	return bound > 0 && all.bytes >= bound && l.furtherBytes >= bound/all.copies && l.state.Stats().Ready > 0
+	return bound > 0 && all.bytes >= bound && l.furtherBytes >= bound/all.copies && l.state().Stats().Ready > 0
 }
 
 func (l *leader) deferSome(k *link, b *batch) {

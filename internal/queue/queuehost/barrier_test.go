@@ -263,7 +263,7 @@ func TestAWithheldMessageIsNotChargedByAReleaseBehindTheBarrier(t *testing.T) {
 // A leader that lost its majority for a moment takes a second sending of commands that it had already proposed.
 func TestAGiveBackLeavesOutCommandsThatHaveApplied(t *testing.T) {
 	w, c := holding(t, queue.Settings{})
-	s := w.nodes[0].machine.state.Session(w.nodes[3].mesh.Self())
+	s := w.nodes[0].machine.state().Session(w.nodes[3].mesh.Self())
 	withhold := queue.Command{Verb: queue.Withhold, Consumer: 1}
 	w.nodes[0].machine.leader.add(queue.Op{Kind: queue.GiveBack, Gateway: s.Gateway, Epoch: s.Epoch, First: s.Applied, Commands: withhold.Append(nil)}, true)
 	w.RunFor(time.Second)

@@ -62,7 +62,7 @@ func (l *leader) fetch(b *bodies, messages iter.Seq[*queue.Message], then func()
 			then()
 		}
 	}
-	if s, _, _ := l.state.Settings(); s.Order.Delays {
+	if s, _, _ := l.state().Settings(); s.Order.Delays {
 		l.gather(b, messages, finish)
 		return
 	}

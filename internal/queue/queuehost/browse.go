@@ -52,8 +52,8 @@ func (h *Host) Browse(q BrowseQuery, done func(Browsed)) {
 		return
 	}
 	h.browsing = true
-	b := &browse{leader: m.leader, query: q, cursor: m.state.Cursor(), done: done}
-	b.found.Ready = m.state.Stats().Ready
+	b := &browse{leader: m.leader, query: q, cursor: m.state().Cursor(), done: done}
+	b.found.Ready = m.state().Stats().Ready
 	b.step()
 }
 

@@ -50,9 +50,9 @@ func TestABrowseShowsWhatWouldBeDeliveredAndChangesNothing(t *testing.T) {
 		}
 
 		entries := len(w.log)
-		before, _, _ := w.leader.machine.state.Freeze().Encode()
+		before, _, _ := w.leader.machine.state().Freeze().Encode()
 		seen := w.browse(100)
-		after, _, _ := w.leader.machine.state.Freeze().Encode()
+		after, _, _ := w.leader.machine.state().Freeze().Encode()
 		if len(w.log) != entries || !bytes.Equal(before, after) || seen.Ready != 31 || len(seen.Messages) != 31 {
 			t.Fatalf("seed %d: %d new entries; saw %d of %d", seed, len(w.log)-entries, len(seen.Messages), seen.Ready)
 		}

@@ -38,8 +38,8 @@ func (h *Host) Figures(g ident.Group) (s queue.Stats, current bool) {
 	if m == nil {
 		return s, true
 	}
-	s = m.state.Stats()
-	s.Ready, s.OldestUnixMillis = m.state.Length(), m.state.OldestUnixMillis()
+	s = m.state().Stats()
+	s.Ready, s.OldestUnixMillis = m.state().Length(), m.state().OldestUnixMillis()
 	l := m.leader
 	if l == nil || s.Unacked == 0 {
 		return s, true
@@ -59,7 +59,7 @@ func (l *leader) beginCensus() {
 	c, h := &l.census, l.host
 	h.probes++
 	c.id, c.began, c.awaited, c.sum = h.probes, l.now(), nil, 0
-	for _, s := range l.state.Sessions() {
+	for _, s := range l.state().Sessions() {
 		if s.Unsettled() > 0 {
 			c.awaited = append(c.awaited, s.Gateway)
 			h.send(s.Gateway, protocol.Census{ID: c.id}.Append(h.begin(protocol.KindCensus, l.id, s.Epoch)))
@@ -83,8 +83,8 @@ func (l *leader) counted(gateway ident.Node, epoch queue.Epoch, answer protocol.
 	if len(c.awaited) > 0 {
 		return
 	}
-	stats, wasShown := l.state.Stats(), c.ended != 0
-	c.ended, c.ready, c.unacked = l.now(), l.state.Length(), c.sum
+	stats, wasShown := l.state().Stats(), c.ended != 0
+	c.ended, c.ready, c.unacked = l.now(), l.state().Length(), c.sum
 	if c.unacked >= stats.Unacked {
 		c.ended = 0
 	}

@@ -63,7 +63,7 @@ func (c *clock) offsetOf(millis int64) time.Duration {
 
 // applied follows a change of the state.
 func (c *clock) applied() {
-	state := c.copy.state
+	state := c.copy.state()
 	lowerBound := c.offsetOf(state.NowMillis())
 	if term := state.Clock().Term; term > c.term || !c.started {
 		// That leader may have started behind our reading. If we kept it, the
@@ -86,13 +86,13 @@ func (c *clock) following() bool {
 
 // refresh asks for a reading if a follower needs one, and has not just asked.
 func (c *clock) refresh() {
-	if c.copy.leader == nil && c.copy.state.Timed() && c.loopNow() >= c.askAt {
+	if c.copy.leader == nil && c.copy.timed() && c.loopNow() >= c.askAt {
 		c.askAt = c.loopNow() + retryAfter
 		c.tell(c.others(), true)
 	}
 }
 
-func (c *clock) wantsReading() bool { return c.accuracy != protocol.Exact && c.copy.state.Timed() }
+func (c *clock) wantsReading() bool { return c.accuracy != protocol.Exact && c.copy.timed() }
 
 // reached follows the repair of a link, on which a question may have been lost.
 func (c *clock) reached(n ident.Node) {
@@ -140,7 +140,7 @@ func (c *clock) receive(from ident.Node, t protocol.Time) {
 }
 
 func (c *clock) set(offset time.Duration, term uint64) {
-	c.offset = max(offset, c.offsetOf(c.copy.state.NowMillis()))
+	c.offset = max(offset, c.offsetOf(c.copy.state().NowMillis()))
 	c.term, c.accuracy, c.started = term, protocol.Exact, true
 	c.askAt = c.loopNow() + readingLasts
 }
@@ -249,7 +249,7 @@ func (t *takeover) finish(term uint64) bool {
 	if t.done {
 		return true
 	}
-	c, state := t.clock, t.clock.copy.state
+	c, state := t.clock, t.clock.copy.state()
 	mayHearBetter := t.accuracy != protocol.Exact && slices.ContainsFunc(t.awaited, c.copy.host.mesh.Alive)
 	if mayHearBetter && c.loopNow() < t.until {
 		return false

@@ -174,8 +174,9 @@ func New(l loop.Loop, mesh *peer.Mesh, o Options) *Host {
 
 // Machine starts a copy.
 func (h *Host) Machine(g Replica) *Machine {
-	m := &Machine{host: h, group: g, id: g.GroupID(), state: new(queue.Queue), wanted: h.early[g.GroupID()], wasOnDisk: !h.hasStarted}
-	m.clock.copy, m.state.Spilled, m.state.Revoked = m, m.spill, m.leases.revoked
+	m := &Machine{host: h, group: g, id: g.GroupID(), wanted: h.early[g.GroupID()], wasOnDisk: !h.hasStarted}
+	m.clock.copy = m
+	m.take(new(queue.Queue))
 	delete(h.early, m.id)
 	h.machines[m.id] = m
 	return m
@@ -209,7 +210,7 @@ func (h *Host) Outrun(g ident.Group, revision uint64, s queue.Settings) uint64 {
 	if m == nil {
 		return 0
 	}
-	own, reached, _ := m.state.Settings()
+	own, reached, _ := m.state().Settings()
 	s.Order = own.Order // It never changes.
 	if reached > revision || reached == revision && own != s.LoosenedTo(own) {
 		return reached
@@ -224,8 +225,8 @@ func (h *Host) Lags(g ident.Group, since uint64) bool {
 	if m == nil || m.isGivenUp() {
 		return true
 	}
-	_, revision, _ := m.state.Settings()
-	return revision < since && !m.state.Sealed()
+	_, revision, _ := m.state().Settings()
+	return revision < since && !m.state().Sealed()
 }
 
 // SetEra follows Configure, and says where the queue's latest recovery began.
@@ -246,7 +247,7 @@ func (h *Host) Forget(g ident.Group) { delete(h.early, g) }
 // Stats describes the local copy, if there is one.
 func (h *Host) Stats(g ident.Group) (queue.Stats, bool) {
 	if m := h.machines[g]; m != nil {
-		return m.state.Stats(), true
+		return m.stats(), true
 	}
 	return queue.Stats{}, false
 }
@@ -255,7 +256,7 @@ func (h *Host) Stats(g ident.Group) (queue.Stats, bool) {
 // Unix time, or zero.
 func (h *Host) AppliedMillis(g ident.Group) int64 {
 	if m := h.machines[g]; m != nil {
-		return m.state.NowMillis() + m.state.Clock().WallAheadMillis
+		return m.state().NowMillis() + m.state().Clock().WallAheadMillis
 	}
 	return 0
 }
@@ -269,7 +270,7 @@ func (h *Host) Volatile(g ident.Group) bool {
 // IsSealed reports whether there is a local copy that is sealed.
 func (h *Host) IsSealed(g ident.Group) bool {
 	m := h.machines[g]
-	return m != nil && m.state.Sealed()
+	return m != nil && m.state().Sealed()
 }
 
 func (h *Host) receive(from ident.Node, msg []byte) {

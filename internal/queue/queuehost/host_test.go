@@ -280,7 +280,7 @@ func TestSealTellsEveryone(t *testing.T) {
 		w.nodes[4].queue.Seal(session.SealOptions{IfUnused: ifUnused}, always, func(n int, err error) { answers = append(answers, n, err) })
 	}
 	var p publisher
-	claimed := func() bool { return w.leader.machine.state.Session(w.nodes[4].mesh.Self()) != nil }
+	claimed := func() bool { return w.leader.machine.state().Session(w.nodes[4].mesh.Self()) != nil }
 	w.await("the proposal of the seals", 10*ms, func() bool { return claimed() && len(w.proposed) > 0 })
 	p.send(w.nodes[4], 1, 0)
 	w.RunFor(10 * ms)

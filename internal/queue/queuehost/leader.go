@@ -86,7 +86,7 @@ func newLeader(m *Machine, askers []asker) *leader {
 	l.stepNow = l.step
 	l.takeover = m.clock.beginTakeover()
 	// A volatile copy that has restarted may have applied entries that its disk never got.
-	if m.volatile() && !m.metLeader || m.state.InGap() {
+	if m.volatile() && !m.metLeader || m.state().InGap() {
 		m.rewoundTerm = l.term
 		l.add(queue.Op{Kind: queue.Rewind, First: l.term}, true)
 	}
@@ -97,7 +97,7 @@ func newLeader(m *Machine, askers []asker) *leader {
 	} else if l.now() < max(m.reopenUntil, m.host.reopenUntil) {
 		l.reopen()
 	}
-	for _, s := range m.state.Sessions() {
+	for _, s := range m.state().Sessions() {
 		if s.Watched() {
 			l.probe(l.link(s.Gateway, s.Epoch))
 		}
@@ -133,7 +133,7 @@ func (l *leader) applied(bytes int, touched []ident.Node) {
 		l.inFlightBytes = 0
 	}
 	for _, gateway := range touched {
-		if s := l.state.Session(gateway); s.Watched() {
+		if s := l.state().Session(gateway); s.Watched() {
 			l.link(gateway, s.Epoch)
 		}
 		if k := l.find(gateway); k != nil {
@@ -148,7 +148,7 @@ func (l *leader) step() {
 	if l.deposed() {
 		return
 	}
-	if l.state.Sealed() {
+	if l.state().Sealed() {
 		l.finish()
 		return
 	}
@@ -217,7 +217,7 @@ func (l *leader) propose() {
 		return
 	}
 	// Ready messages may be waiting for the credit that acks bring.
-	l.urgent = l.urgent || len(l.ops) > 0 && l.state.Stats().Ready > 0
+	l.urgent = l.urgent || len(l.ops) > 0 && l.state().Stats().Ready > 0
 	for l.urgent && !l.deposed() {
 		l.reopenIfOverdue()
 		l.stamp()
@@ -257,7 +257,7 @@ func (l *leader) mayGrow() bool {
 		return true
 	case l.inFlight == 0 || lag < busyLag || l.now() >= until:
 		return false
-	case l.state.Stats().Ready > 0 && l.state.Stats().Consumers > 0:
+	case l.state().Stats().Ready > 0 && l.state().Stats().Consumers > 0:
 		return false // They are waiting for the credit that acks bring.
 	default:
 		l.wakeBy(until)
@@ -269,7 +269,7 @@ func (l *leader) mayGrow() bool {
 // the queue has any. A revision that changes nothing, as each move brings,
 // gets no entry of its own.
 func (l *leader) configure() bool {
-	settings, revision, configured := l.state.Settings()
+	settings, revision, configured := l.state().Settings()
 	if p := l.proposed; p != nil && (!configured || p.revision > revision) {
 		settings, revision, configured = p.settings, p.revision, true
 	}
@@ -295,14 +295,14 @@ func (l *leader) configure() bool {
 // pages are loaded. They wait for no more messages than the queue had, since publishers may go on. The wait has no
 // time limit, since a disk that stands still may come back. A salvage ends it if a page is lost.
 func (l *leader) shedsFirst(next *queue.Settings) bool {
-	if !l.state.WouldDisown(next) {
+	if !l.state().WouldDisown(next) {
 		l.shedsThrough = 0
 		return false
 	}
 	if l.shedsThrough == 0 {
-		l.shedsThrough, l.shedsSince = l.state.Died()+uint64(l.state.Stats().Ready), l.now()
+		l.shedsThrough, l.shedsSince = l.state().Died()+uint64(l.state().Stats().Ready), l.now()
 	}
-	return l.state.Died() < l.shedsThrough && (l.now()-l.shedsSince < outrunPatience || !l.isOutrun())
+	return l.state().Died() < l.shedsThrough && (l.now()-l.shedsSince < outrunPatience || !l.isOutrun())
 }
 
 // reviewLag tells when changed settings have been applied, since the answer to a policy's change waits for that.
@@ -316,7 +316,7 @@ func (l *leader) reviewLag() {
 
 // watchExpiry sets the timer if the queue's deadline has come closer.
 func (l *leader) watchExpiry() {
-	if due := l.state.Deadline(); due < l.expiryMillis {
+	if due := l.state().Deadline(); due < l.expiryMillis {
 		l.expiryMillis = due
 		millis := min(due-l.clock.nowMillis(), time.Hour.Milliseconds())
 		l.wakeBy(l.now() + time.Duration(max(millis, 0))*time.Millisecond + expiryGrain)
@@ -343,7 +343,7 @@ func (l *leader) tick() {
 		l.wakeBy(l.lazyUntil)
 	}
 	l.expiryMillis = queue.Never
-	if l.inFlight == 0 && l.state.Deadline() <= l.clock.nowMillis() {
+	if l.inFlight == 0 && l.state().Deadline() <= l.clock.nowMillis() {
 		l.urgent = true
 	}
 	for _, k := range l.links {

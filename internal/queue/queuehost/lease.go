@@ -78,13 +78,13 @@ func (l *leader) nextLeaseMillis() int64 {
 
 // proposedAt is when the last entry applied was proposed, if that was by this leader.
 func (l *leader) proposedAt() (_ time.Duration, known bool) {
-	return time.Duration(l.state.NowMillis())*time.Millisecond - l.clock.offset, l.takeover.done && l.state.Clock().Term == l.term
+	return time.Duration(l.state().NowMillis())*time.Millisecond - l.clock.offset, l.takeover.done && l.state().Clock().Term == l.term
 }
 
 // leaseEnd is for an update to k, and so on its gateway's clock. It is zero if there is no lease.
 func (l *leader) leaseEnd(k *link) time.Duration {
 	at, known := l.proposedAt()
-	end := at + leaseLength(l.state) - leaseMargin
+	end := at + leaseLength(l.state()) - leaseMargin
 	if !known || !k.spoke || end < k.clock.heardAt {
 		return 0
 	}

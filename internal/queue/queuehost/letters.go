@@ -21,7 +21,7 @@ func (l *leader) passLetters() {
 	if l.deposed() {
 		return
 	}
-	if l.state.Stats().Dead == 0 {
+	if l.state().Stats().Dead == 0 {
 		l.letters.close()
 		l.letters = nil
 		return
@@ -38,7 +38,7 @@ func (l *leader) passLetters() {
 	l.letters.forwarder.Step(l.now())
 }
 
-func (t *letters) State() *queue.Queue { return t.leader.state }
+func (t *letters) State() *queue.Queue { return t.leader.state() }
 func (t *letters) Propose(op queue.Op) { t.leader.add(op, true) }
 func (t *letters) StepSoon()           { t.leader.stepSoon() }
 

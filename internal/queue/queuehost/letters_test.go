@@ -186,14 +186,14 @@ func TestASalvageLetsNoLetterTakeAnothersPlace(t *testing.T) {
 		p.send(w.nodes[3], 1, 0)
 		w.await("the confirm", time.Second, p.answered)
 		p.send(w.nodes[3], 30, 0)
-		w.await("their deaths", time.Second, func() bool { return w.leader.machine.state.Stats().Dead == p.sent })
+		w.await("their deaths", time.Second, func() bool { return w.leader.machine.state().Stats().Dead == p.sent })
 		var loss queue.Loss
-		for _, m := range w.leader.machine.state.Dead(0) {
+		for _, m := range w.leader.machine.state().Dead(0) {
 			loss.Holes = queue.Holes{Entries: []uint64{m.Index}, Bytes: cold.SetOf(m.Piece().Extent)}
 			break
 		}
 		w.leader.loop.After(time.Duration(seed)*ms/2, func() { w.leader.host.GiveUp(group, 0, &loss, func(bool) {}) })
-		w.await("the salvage", time.Second, func() bool { return w.leader.machine.state.Stats().Dead == p.sent-1 })
+		w.await("the salvage", time.Second, func() bool { return w.leader.machine.state().Stats().Dead == p.sent-1 })
 		w.targets.fickle = false
 		target := w.targets.add("target", queue.Settings{})
 		w.awaitEmpty(&p)

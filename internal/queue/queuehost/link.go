@@ -92,7 +92,7 @@ func (l *leader) link(gateway ident.Node, epoch queue.Epoch) *link {
 	if linked && l.links[i].epoch == epoch {
 		return l.links[i]
 	}
-	s := l.state.Session(gateway)
+	s := l.state().Session(gateway)
 	if linked && epoch.Compare(l.links[i].epoch) < 0 || s != nil && epoch.Compare(s.Epoch) < 0 {
 		return nil
 	}

@@ -54,7 +54,7 @@ func (l *leader) borrow(vhost string, bytes int64) string {
 
 // heldBytes is what the queue stores, and what its leader has let in and not yet applied.
 func (m *Machine) heldBytes() int64 {
-	s := m.state.Stats()
+	s := m.state().Stats()
 	bytes := s.Bytes + messageOverheadBytes*int64(s.Ready+s.Unacked+s.Dead)
 	if l := m.leader; l != nil {
 		bytes += int64(l.waitingBytes + l.inFlightBytes)

@@ -11,7 +11,7 @@ func (h *Host) Exposure(g ident.Group, holes queue.Holes) (_ queue.Exposure, lea
 	if m == nil || m.leader == nil {
 		return queue.Exposure{}, false
 	}
-	return m.state.Exposure(holes), true
+	return m.state().Exposure(holes), true
 }
 
 // GiveUp has a queue that this node leads drop the messages that no copy can read. It tells
@@ -26,7 +26,7 @@ func (h *Host) GiveUp(g ident.Group, revision uint64, loss *queue.Loss, done fun
 	l.add(queue.Op{Kind: queue.GiveUp, Revision: revision, Loss: loss}, true)
 	var check func()
 	check = func() {
-		if applied := m.state.LossRevision() > revision; applied || l.deposed() || m.state.Sealed() {
+		if applied := m.state().LossRevision() > revision; applied || l.deposed() || m.state().Sealed() {
 			done(applied)
 			return
 		}

@@ -26,10 +26,12 @@ const (
 
 // Machine is one copy of a queue, and a multiraft.Machine.
 type Machine struct {
-	host   *Host
-	group  Replica
-	id     ident.Group
-	state  *queue.Queue
+	host  *Host
+	group Replica
+	id    ident.Group
+	// One of live and folded is the replicated state. See Machine.state.
+	live   *queue.Queue
+	folded *folded
 	wanted *configuration // nil until the host is told
 	leader *leader        // nil unless this copy leads
 	clock  clock
@@ -60,20 +62,20 @@ type asker struct {
 // Apply implements multiraft.Machine.
 func (m *Machine) Apply(index uint64, data []byte) {
 	h := m.host
-	h.touched, m.state.Touched = h.touched[:0], nil
+	h.touched, m.state().Touched = h.touched[:0], nil
 	if m.leader != nil {
-		m.state.Touched = h.touch
+		m.state().Touched = h.touch
 	}
-	if err := m.state.Apply(index, data); errors.Is(err, version.ErrUnsupported) {
+	if err := m.state().Apply(index, data); errors.Is(err, version.ErrUnsupported) {
 		// To skip it would set this copy apart from the others. The disk's pin and the handshake should have kept it away.
 		panic(fmt.Sprintf("group %d: %v; run a newer release", m.id, err))
 	} else if err != nil {
 		h.options.Log.Error("queue entry is unreadable", "group", m.id, "error", err)
 	}
-	m.noteAssigned(m.state.Stats().Unacked)
-	m.noteFurther(m.state.FurtherMemoryBytes())
+	m.noteAssigned(m.state().Stats().Unacked)
+	m.noteFurther(m.state().FurtherMemoryBytes())
 	m.clock.applied()
-	m.leases.applied(m.state, h.loop.Now())
+	m.leases.applied(m.state(), h.loop.Now())
 	if m.leader != nil {
 		m.leader.applied(len(data), h.touched)
 	}
@@ -93,12 +95,12 @@ func (m *Machine) noteFurther(bytes int64) {
 
 // Snapshot implements multiraft.Machine.
 func (m *Machine) Snapshot() (roughBytes int, encode func() (state []byte, live []uint64, blocks cold.Set)) {
-	f := m.state.Freeze()
+	f := m.state().Freeze()
 	return f.RoughBytes(), f.Encode
 }
 
 // LiveBytes implements multiraft.Machine.
-func (m *Machine) LiveBytes() int64 { return m.state.Stats().Bytes }
+func (m *Machine) LiveBytes() int64 { return m.stats().Bytes }
 
 func (m *Machine) spill(page *cold.Spill) {
 	queue.SumHead(m.id, page.Head)
@@ -107,11 +109,10 @@ func (m *Machine) spill(page *cold.Spill) {
 
 // Restore implements multiraft.Machine. It takes what queue.Restore gave.
 func (m *Machine) Restore(state any) {
-	m.state = state.(*queue.Queue)
-	m.state.Spilled, m.state.Revoked = m.spill, m.leases.revoked
-	m.leases.restored(m.state, m.host.loop.Now())
-	m.noteAssigned(m.state.Stats().Unacked)
-	m.noteFurther(m.state.FurtherMemoryBytes())
+	m.take(state.(*queue.Queue))
+	m.leases.restored(m.state(), m.host.loop.Now())
+	m.noteAssigned(m.state().Stats().Unacked)
+	m.noteFurther(m.state().FurtherMemoryBytes())
 	m.clock.applied()
 	m.reviewLoan()
 }
@@ -137,12 +138,12 @@ func (m *Machine) LeaderChanged() {
 
 // volatile reports whether the queue may lose its last entries in a crash.
 func (m *Machine) volatile() bool {
-	s, _, _ := m.state.Settings()
+	s, _, _ := m.state().Settings()
 	return s.Transient
 }
 
 // firstValidTerm is the least that a session must have heard for its numbers to hold.
-func (m *Machine) firstValidTerm() uint64 { return max(m.rewoundTerm, m.state.RewoundTerm()) }
+func (m *Machine) firstValidTerm() uint64 { return max(m.rewoundTerm, m.state().RewoundTerm()) }
 
 // Close implements multiraft.Machine.
 func (m *Machine) Close() {
@@ -194,7 +195,7 @@ func (m *Machine) request(gateway ident.Node, epoch queue.Epoch, req *protocol.R
 	switch {
 	case m.mayTellSeal():
 		m.tellSealed(gateway, epoch)
-	case m.state.Sealed() && m.leader != nil || m.isGivenUp():
+	case m.state().Sealed() && m.leader != nil || m.isGivenUp():
 		m.host.redirect(gateway, m.id, epoch, &protocol.Redirect{First: req.First, Count: req.Count})
 	case req.Count > 0 && req.Term != 0 && (member.Era(req.Term) < member.Era(m.group.Term()) || req.Term < m.firstValidTerm()):
 		// They were numbered before entries were lost. Refused, they are not in doubt, and
@@ -225,7 +226,7 @@ func (m *Machine) isGivenUp() bool { return m.wanted != nil && m.group.Term() < 
 // has been away cannot know that until it has had both the queue's record and a leader.
 // One that has lost its leader for longer than an election may have been given up meanwhile.
 func (m *Machine) mayTellSeal() bool {
-	return m.state.Sealed() && m.metLeader && m.leaderless.until(m.host.loop.Now()) < outageMin && m.wanted != nil && !m.isGivenUp()
+	return m.state().Sealed() && m.metLeader && m.leaderless.until(m.host.loop.Now()) < outageMin && m.wanted != nil && !m.isGivenUp()
 }
 
 // tellSealed needs no leader: nothing changes after a seal.
@@ -239,7 +240,7 @@ func (m *Machine) tellSealed(gateway ident.Node, epoch queue.Epoch) {
 var unopened queue.Session
 
 func (m *Machine) session(gateway ident.Node, epoch queue.Epoch) *queue.Session {
-	if s := m.state.Session(gateway); s != nil && s.Epoch == epoch {
+	if s := m.state().Session(gateway); s != nil && s.Epoch == epoch {
 		return s
 	}
 	return &unopened

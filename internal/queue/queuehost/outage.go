@@ -44,7 +44,7 @@ func (s *leaderless) until(now time.Duration) time.Duration {
 
 // reopen has the next entry start the wait for the queue's expiry again, if it has one.
 func (l *leader) reopen() {
-	settings, _, _ := l.state.Settings()
+	settings, _, _ := l.state().Settings()
 	if settings.Expires > 0 && !slices.ContainsFunc(l.ops, func(op queue.Op) bool { return op.Kind == queue.Reopen }) {
 		l.addFirst(queue.Op{Kind: queue.Reopen})
 		l.urgent = true
@@ -53,15 +53,15 @@ func (l *leader) reopen() {
 
 // reopenIfOverdue catches an outage through which this copy went on leading, as when its machine was frozen.
 func (l *leader) reopenIfOverdue() {
-	settings, _, _ := l.state.Settings()
-	if settings.Expires > 0 && (l.isCutOff || l.clock.nowMillis()-outageMin.Milliseconds() >= l.state.Deadline()) {
+	settings, _, _ := l.state().Settings()
+	if settings.Expires > 0 && (l.isCutOff || l.clock.nowMillis()-outageMin.Milliseconds() >= l.state().Deadline()) {
 		l.reopen()
 	}
 }
 
 // watchMajority lists a leader for reviewMajorities, if its queue can expire.
 func (l *leader) watchMajority() {
-	if settings, _, _ := l.state.Settings(); settings.Expires > 0 && !l.isListed && l.host.options.Refresh != nil {
+	if l.expires() && !l.isListed && l.host.options.Refresh != nil {
 		l.isListed, l.host.expiring = true, append(l.host.expiring, l)
 	}
 }
@@ -115,7 +115,7 @@ func (h *Host) reopenAll() {
 	h.reopenUntil = h.loop.Now() + reopenWindow
 	var led []*leader
 	for _, m := range h.machines {
-		if settings, _, _ := m.state.Settings(); m.leader != nil && settings.Expires > 0 {
+		if m.leader != nil && m.expires() {
 			led = append(led, m.leader)
 		}
 	}
@@ -142,8 +142,8 @@ func (l *leader) awaitsRecord() bool {
 		return false
 	}
 	// A transient queue's dead letters wait for no disk, and the answer does. So it asks before it has any.
-	settings, _, _ := l.state.Settings()
-	mayDrop := l.state.MayDrop()
+	settings, _, _ := l.state().Settings()
+	mayDrop := l.state().MayDrop()
 	if d.asked != until && (mayDrop || settings.Transient && settings.DeadLetter) {
 		d.asked = until
 		h.options.Refresh(l.id, func() {

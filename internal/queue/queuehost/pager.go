@@ -91,7 +91,7 @@ func (ps *pagers) of(id queue.LineID) *pager {
 }
 
 func (l *leader) page() {
-	for id, line := range l.state.LinesToPage(spillMessages, l.host.options.SpillBytes) {
+	for id, line := range l.state().LinesToPage(spillMessages, l.host.options.SpillBytes) {
 		l.spillIfDue(id, &line)
 		l.loadIfDue(id, &line)
 	}
@@ -114,7 +114,7 @@ func (l *leader) spillIfDue(id queue.LineID, line *queue.LineStats) {
 		p.mark, p.markedAt = line.End, l.now()
 	}
 	hurryAt, after := hurryWithout*o.SpillBytes, o.SpillAfter
-	switch s, _, _ := l.state.Settings(); {
+	switch s, _, _ := l.state().Settings(); {
 	case line.Middle.Len() > 0:
 		hurryAt = hurryWithBacklog * o.SpillBytes
 	case id == queue.DeadLine && s.Order.Delays:
@@ -124,7 +124,7 @@ func (l *leader) spillIfDue(id queue.LineID, line *queue.LineStats) {
 		l.wakeBy(due)
 		return
 	}
-	spillBytes := max(o.SpillBytes, l.state.Stats().Bytes/spillShare)
+	spillBytes := max(o.SpillBytes, l.state().Stats().Bytes/spillShare)
 	step := uint64(min(max(spillBytes/messageBytes, 1), spillMessagesMax))
 	step = min(step, max(spillMessages, (line.End-line.HeadFrom)/spillShare))
 	for from < line.End {
@@ -162,8 +162,8 @@ func (l *leader) loadIfDue(id queue.LineID, line *queue.LineStats) {
 
 // rewritingLags reports whether many messages that have died, or have gone on to wait in another line, are still to be written there.
 func (l *leader) rewritingLags() bool {
-	rewritten := l.state.Line(queue.DeadLine).Middle
-	if s, _, _ := l.state.Settings(); s.Order.Delays {
+	rewritten := l.state().Line(queue.DeadLine).Middle
+	if s, _, _ := l.state().Settings(); s.Order.Delays {
 		rewritten = cold.Extent{To: cold.AddressMax}
 	}
 	return l.group.PendingBytes(rewritten) > pendingMax*l.host.options.SpillBytes
@@ -180,7 +180,7 @@ func (l *leader) headWanted(id queue.LineID, line *queue.LineStats) uint64 {
 	}
 	least := max(spillBytes/headMinDivisor, 1)
 	if id == queue.DeadLine {
-		least = uint64(l.state.DeadAtHand())
+		least = uint64(l.state().DeadAtHand())
 	}
 	return max(least, min(line.HeadFrom-p.headFrom[0], spillBytes/headMaxDivisor))
 }

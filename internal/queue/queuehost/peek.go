@@ -36,7 +36,7 @@ func (m *Machine) peek(gateway ident.Node, epoch queue.Epoch, req protocol.Peek)
 		m.answer(&p)
 		return
 	}
-	stats := m.state.Stats()
+	stats := m.state().Stats()
 	p.counts.Known, p.counts.Ready, p.counts.Consumers = true, uint64(stats.Ready), uint64(stats.Consumers)
 	if len(p.awaited) == 0 {
 		m.answer(&p)
@@ -63,15 +63,15 @@ func (m *Machine) electors() (nodes []ident.Node) {
 // canAnswer reports whether an Inspect or a Get would change nothing, and would see
 // the state as it is.
 func (l *leader) canAnswer(gateway ident.Node, epoch queue.Epoch, req protocol.Peek) bool {
-	settings, revision, configured := l.state.Settings()
-	countsAsUse := settings.Expires > 0 || l.state.Ending()
+	settings, revision, configured := l.state().Settings()
+	countsAsUse := settings.Expires > 0 || l.state().Ending()
 	hasNewSettings := l.wanted != nil && l.wanted.over(settings, revision, configured) != settings
-	if !configured || hasNewSettings || countsAsUse || l.state.Sealed() || l.state.HasExcess() || l.state.ClaimedAgainst(gateway) ||
-		!l.takeover.done || l.state.Deadline() <= l.clock.nowMillis() {
+	if !configured || hasNewSettings || countsAsUse || l.state().Sealed() || l.state().HasExcess() || l.state().ClaimedAgainst(gateway) ||
+		!l.takeover.done || l.state().Deadline() <= l.clock.nowMillis() {
 		return false
 	}
 	// Any command ends the gateway's earlier session, and gives back what that holds.
-	if s := l.state.Session(gateway); s != nil && s.Epoch != epoch && s.Busy() {
+	if s := l.state().Session(gateway); s != nil && s.Epoch != epoch && s.Busy() {
 		return false
 	}
 	if !req.ForGet {
@@ -79,8 +79,8 @@ func (l *leader) canAnswer(gateway ident.Node, epoch queue.Epoch, req protocol.P
 	}
 	// A Get first has other gateways show that they live, and give back what they must.
 	holdsMessages := func(s *queue.Session) bool { return s.Gateway != gateway && s.Unsettled() > 0 }
-	stats := l.state.Stats()
-	return stats.Ready == 0 && (stats.Unacked == 0 || !slices.ContainsFunc(l.state.Sessions(), holdsMessages))
+	stats := l.state().Stats()
+	return stats.Ready == 0 && (stats.Unacked == 0 || !slices.ContainsFunc(l.state().Sessions(), holdsMessages))
 }
 
 func (m *Machine) answer(p *peek) {

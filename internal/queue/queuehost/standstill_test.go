@@ -39,7 +39,7 @@ func TestADiskThatStandsStillDoesNotEndTheWaitForDeadLetters(t *testing.T) {
 				if got := to.state.Stats().Ready; got != messages-kept || name != "policy" && err != wantErr {
 					t.Errorf("%d were dead-lettered, and the answer was %v", got, err)
 				}
-				if s, _, _ := w.leader.machine.state.Settings(); name == "policy" && s.DeadLetter {
+				if s, _, _ := w.leader.machine.state().Settings(); name == "policy" && s.DeadLetter {
 					t.Error("the new settings are not in force")
 				}
 			})
@@ -58,7 +58,7 @@ func TestAConsumerThatOutrunsTheDiskHoldsUpNoRemoval(t *testing.T) {
 				n.host.Configure(group, 2, queue.Since{}.After(2, queue.Settings{DeadLetter: true}, queue.Settings{}), queue.Settings{})
 			}
 			w.After(12*time.Second, func() {
-				if s, _, _ := w.leader.machine.state.Settings(); !s.DeadLetter {
+				if s, _, _ := w.leader.machine.state().Settings(); !s.DeadLetter {
 					done(w.stats().Ready, nil)
 				}
 			})

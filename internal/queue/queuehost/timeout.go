@@ -40,13 +40,13 @@ func (o *overdue) noteAnswer(req *protocol.Request, previous uint64) {
 }
 
 func (l *leader) consumerTimeout() time.Duration {
-	settings, _, _ := l.state.Settings()
+	settings, _, _ := l.state().Settings()
 	return settings.ConsumerTimeout
 }
 
 // reviewTimeouts takes the next step towards timing out k's overdue deliveries, or sets the timer.
 func (l *leader) reviewTimeouts(k *link, s *queue.Session) {
-	o, due := &k.overdue, l.state.SettleDeadline(s)
+	o, due := &k.overdue, l.state().SettleDeadline(s)
 	if due == queue.Never || !l.busy(k) || !holdsAnyThrough(s, max(k.sent, k.seen), nil) {
 		o.probe = 0
 		return

@@ -15,6 +15,7 @@
 //	filling      counting for less while bodies are missing        filling.go
 //	lineage      noticing that its history is not the leader's     lineage.go
 //
+// An idle replica drops most of its memory until it is next needed (dormant.go).
 // Snapshots travel outside Raft's library (offer.go). A large state is
 // encoded and decoded off the loop (snapshot.go).
 package multiraft
@@ -125,6 +126,7 @@ type Host struct {
 	// The audit has reached sorted[audited], and may go on by auditCredit/auditRounds.
 	audited, auditCredit int
 	idleCursor           int // see checkpointIdle
+	lulled               int // see lullIdle
 
 	processFunc func()
 	head        []byte // scratch for encoding
@@ -390,6 +392,7 @@ const (
 
 func (h *Host) audit() {
 	h.checkpointIdle()
+	h.lullIdle()
 	h.auditCredit += min(len(h.sorted), auditGroupsMax*auditRounds)
 	for ; h.auditCredit >= auditRounds && len(h.sorted) > 0; h.auditCredit -= auditRounds {
 		h.audited = (h.audited + 1) % len(h.sorted)

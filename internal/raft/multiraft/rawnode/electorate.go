@@ -16,6 +16,7 @@ import (
 // Reserves are a joint configuration to the library, which can leave one only for the side after it. A leader
 // would commit by that side alone on its way to anything else. So it steps down first, and should stand again.
 func (n *Node) SetElectorate(c member.Config) (deposed bool) {
+	n.raw() // It must wake with the electorate that it fell asleep with.
 	n.EndCaretaking()
 	from := n.electorate
 	n.electorate = c
@@ -46,21 +47,21 @@ func (n *Node) enter(from, to member.Config) {
 
 func (n *Node) enterJoint(from, before, after member.Config) {
 	n.change(changesBetween(from, before))
-	n.raw.ApplyConfChange(raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit, Changes: changesBetween(before, after)})
+	n.raw().ApplyConfChange(raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit, Changes: changesBetween(before, after)})
 }
 
 // change applies several changes through a joint configuration, which it leaves at once.
 // In between a leader counts both electorates, so it never commits under a mixture.
 func (n *Node) change(changes []raftpb.ConfChangeSingle) {
 	if len(changes) > 0 {
-		n.raw.ApplyConfChange(raftpb.ConfChangeV2{Changes: changes})
+		n.raw().ApplyConfChange(raftpb.ConfChangeV2{Changes: changes})
 	}
 	if len(changes) > 1 {
 		n.leaveJoint()
 	}
 }
 
-func (n *Node) leaveJoint() { n.raw.ApplyConfChange(raftpb.ConfChangeV2{}) }
+func (n *Node) leaveJoint() { n.raw().ApplyConfChange(raftpb.ConfChangeV2{}) }
 
 // BeginCaretaking lets a follower that is a learner campaign and lead. To win or to
 // commit, it needs itself and a majority of the voters, which it does not count towards.

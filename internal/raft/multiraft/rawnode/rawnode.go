@@ -42,19 +42,32 @@ type Config struct {
 // Node is one replica's Raft state machine. It writes asynchronously: see
 // raft.Config.AsyncStorageWrites.
 type Node struct {
-	id  uint64
-	raw *raft.RawNode
+	id uint64
+	// live is nil while the node is dormant, and rest is then its status. See dormant.go.
+	live   *raft.RawNode
+	rest   raft.BasicStatus
+	log    Log
+	logger logger
 	// electorate is whose votes and acknowledgements count.
 	electorate member.Config
 	caretaking bool
 }
 
-// New returns a follower.
+// New returns a follower. It is dormant unless it has entries to apply.
 func New(c Config) *Node {
+	n := &Node{id: uint64(c.ID), log: c.Log, logger: logger{c.Logger, c.Group}, electorate: c.Electorate}
+	n.rest = raft.BasicStatus{ID: n.id, HardState: c.HardState, Applied: c.Applied}
+	if last, _ := c.Log.LastIndex(); c.Applied != c.HardState.Commit || c.Applied > last {
+		n.wake()
+	}
+	return n
+}
+
+// start makes the library's state machine, as a follower without a leader.
+func (n *Node) start(log Log, hard raftpb.HardState, applied uint64) *storage {
+	s := &storage{log, hard, confState(n.electorate)}
 	raw, err := raft.NewRawNode(&raft.Config{
-		ID: uint64(c.ID), Applied: c.Applied,
-		Storage:       storage{c.Log, c.HardState, confState(c.Electorate)},
-		Logger:        logger{c.Logger, c.Group},
+		ID: n.id, Applied: applied, Storage: s, Logger: &n.logger,
 		HeartbeatTick: 1, ElectionTick: 2, // Required, but it is never ticked.
 		AsyncStorageWrites:        true,
 		PreVote:                   true,
@@ -70,53 +83,59 @@ func New(c Config) *Node {
 		DisableConfChangeValidation: true,
 	})
 	if err != nil {
-		panic(fmt.Sprintf("group %d: %v", c.Group, err))
+		panic(fmt.Sprintf("group %d: %v", n.logger.group, err))
 	}
-	return &Node{id: uint64(c.ID), raw: raw, electorate: c.Electorate}
+	n.live = raw
+	return s
 }
 
 // Status is current at once, where Ready tells of a change only later.
-func (n *Node) Status() raft.BasicStatus { return n.raw.BasicStatus() }
+func (n *Node) Status() raft.BasicStatus {
+	if n.Dormant() {
+		return n.rest
+	}
+	return n.live.BasicStatus()
+}
 
 // HasReady reports whether there is work for the caller.
-func (n *Node) HasReady() bool { return n.raw.HasReady() }
+func (n *Node) HasReady() bool { return !n.Dormant() && n.live.HasReady() }
 
 // Ready returns that work. Messages for which Spurious holds must be dropped.
-func (n *Node) Ready() raft.Ready { return n.raw.Ready() }
+func (n *Node) Ready() raft.Ready { return n.raw().Ready() }
 
 // Step takes a message from another member, or a response from the caller's storage.
 // The library panics on some that no correct member could have sent.
 func (n *Node) Step(m raftpb.Message) {
-	_ = n.raw.Step(m) // It refuses only answers from former members.
+	_ = n.raw().Step(m) // It refuses only answers from former members.
 }
 
 // Propose appends an entry to a leader's log.
-func (n *Node) Propose(data []byte) error { return n.raw.Propose(data) }
+func (n *Node) Propose(data []byte) error { return n.raw().Propose(data) }
 
 // ProposeChange appends a membership change. The library only orders it: the change
 // takes effect when the caller applies it and calls SetElectorate.
 func (n *Node) ProposeChange(ch member.Change) error {
-	return n.raw.ProposeConfChange(raftpb.ConfChange{Context: ch.Append(nil)})
+	return n.raw().ProposeConfChange(raftpb.ConfChange{Context: ch.Append(nil)})
 }
 
 // Campaign starts a pre-vote, if this replica votes.
-func (n *Node) Campaign() { _ = n.raw.Campaign() }
+func (n *Node) Campaign() { _ = n.raw().Campaign() }
 
 // ForgetLeader makes a follower leaderless, in the same term.
-func (n *Node) ForgetLeader() { _ = n.raw.ForgetLeader() }
+func (n *Node) ForgetLeader() { _ = n.raw().ForgetLeader() }
 
 // Transfer has a leader pass leadership on once the transferee has its whole log.
-func (n *Node) Transfer(to ident.Replica) { n.raw.TransferLeader(uint64(to)) }
+func (n *Node) Transfer(to ident.Replica) { n.raw().TransferLeader(uint64(to)) }
 
 // CancelTransfer calls that off, which the library would do only on a tick.
-func (n *Node) CancelTransfer() { n.raw.TransferLeader(n.id) }
+func (n *Node) CancelTransfer() { n.raw().TransferLeader(n.id) }
 
 // ReportUnreachable has a leader probe a follower before it sends more.
-func (n *Node) ReportUnreachable(r ident.Replica) { n.raw.ReportUnreachable(uint64(r)) }
+func (n *Node) ReportUnreachable(r ident.Replica) { n.raw().ReportUnreachable(uint64(r)) }
 
 // EachProgress visits a leader's record of each member, in order of ID.
 func (n *Node) EachProgress(visit func(ident.Replica, tracker.Progress)) {
-	n.raw.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { visit(ident.Replica(id), p) })
+	n.raw().WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { visit(ident.Replica(id), p) })
 }
 
 // synthetic marks the heartbeats that this package makes up. The library copies it
@@ -181,11 +200,11 @@ type storage struct {
 	conf raftpb.ConfState
 }
 
-func (s storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
+func (s *storage) InitialState() (raftpb.HardState, raftpb.ConfState, error) {
 	return s.hard, s.conf, nil
 }
 
 // Snapshot never obliges. The leader's caller sees the need in EachProgress, and sends one.
-func (s storage) Snapshot() (raftpb.Snapshot, error) {
+func (s *storage) Snapshot() (raftpb.Snapshot, error) {
 	return raftpb.Snapshot{}, raft.ErrSnapshotTemporarilyUnavailable
 }

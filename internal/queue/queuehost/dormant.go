@@ -1,0 +1,91 @@
+package queuehost
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// foldedBytesMax keeps waking under some tens of microseconds. It is a few hundred messages outside cold files.
+const foldedBytesMax = 2 << 10
+
+// folded is the state of an idle copy, as its snapshot. That is a tenth of the size, and has no pointers for the collector to follow.
+// A snapshot has all that decides what a queue does next, since new copies are made from one. See journal/dormant-copies.md.
+type folded struct {
+	snapshot []byte
+	// These are asked of all copies every so often, which must not wake them.
+	stats          queue.Stats
+	timed, expires bool
+}
+
+// state returns the replicated state, and wakes the copy for that. What it points to may be kept only until the end of the turn.
+func (m *Machine) state() *queue.Queue {
+	if m.live == nil {
+		m.wake()
+	}
+	return m.live
+}
+
+func (m *Machine) wake() {
+	q, err := queue.Restore(m.folded.snapshot)
+	if err != nil {
+		panic(fmt.Sprintf("group %d cannot read its own state: %v", m.id, err))
+	}
+	m.take(q)
+}
+
+func (m *Machine) take(q *queue.Queue) {
+	q.Spilled, q.Revoked = m.spill, m.leases.revoked
+	m.live, m.folded = q, nil
+}
+
+// Sleep implements multiraft.Sleeper.
+func (m *Machine) Sleep() {
+	if m.live == nil || m.furtherBytes > 0 || m.leader != nil && !m.leader.rest() {
+		return
+	}
+	frozen := m.live.Freeze()
+	if frozen.RoughBytes() > foldedBytesMax {
+		return
+	}
+	snapshot, _, _ := frozen.Encode()
+	m.live, m.folded = nil, &folded{bytes.Clone(snapshot), m.stats(), m.timed(), m.expires()}
+}
+
+// Dormant reports whether a local copy has folded its state.
+func (h *Host) Dormant(g ident.Group) bool { return h.machines[g] != nil && h.machines[g].live == nil }
+
+// rest lets go of a leader's empty buffers, and reports whether it has nothing under way that may point into the state.
+// Its timer may be set: that is how messages and queues expire on time.
+func (l *leader) rest() bool {
+	if l.stepping || len(l.ops)+len(l.dirty)+len(l.barrier)+l.inFlight > 0 || l.letters != nil || l.stats().Unacked > 0 {
+		return false
+	}
+	l.ops, l.dirty, l.barrier = nil, nil, nil
+	return true
+}
+
+func (m *Machine) stats() queue.Stats {
+	if m.live == nil {
+		return m.folded.stats
+	}
+	return m.live.Stats()
+}
+
+func (m *Machine) timed() bool {
+	if m.live == nil {
+		return m.folded.timed
+	}
+	return m.live.Timed()
+}
+
+// expires reports whether the queue ends when it is left unused.
+func (m *Machine) expires() bool {
+	if m.live == nil {
+		return m.folded.expires
+	}
+	settings, _, _ := m.live.Settings()
+	return settings.Expires > 0
+}

@@ -1,0 +1,62 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+)
+
+// dormantAfter is how long a group must have applied nothing before its copies sleep. Waking
+// costs about as much as one message, so this only keeps that cost away from steady traffic.
+const dormantAfter = 20 * time.Second
+
+// Sleeper is a Machine that can do with less memory while its group is idle.
+type Sleeper interface {
+	// Sleep may be called between any two events. The machine wakes by itself, and must behave as if it had not slept.
+	Sleep()
+}
+
+// Sleep has the copy drop what it can make again, as far as it is at rest. Whatever needs that makes it
+// again at once, so a copy may sleep between any two events, and nothing else can tell that it did.
+func (r *Replica) Sleep() {
+	if r.stopped() || r.dirty || len(r.unsynced) > 0 {
+		return
+	}
+	r.raft.Sleep()
+	r.unsynced = nil
+	dropIfSpent(&r.election.timer)
+	dropIfSpent(&r.rejoin.timer)
+	if r.lead != nil {
+		dropIfSpent(&r.lead.timer)
+	}
+	if m, ok := r.machine.(Sleeper); ok {
+		m.Sleep()
+	}
+}
+
+// Dormant reports whether the copy has dropped its Raft state machine.
+func (r *Replica) Dormant() bool { return r.raft.Dormant() }
+
+func dropIfSpent(t **loop.Timer) {
+	if !(*t).Pending() {
+		*t = nil
+	}
+}
+
+// lullIdle puts the idle copies to sleep. Each audit looks at its share of them, so a busy copy pays nothing for this.
+func (h *Host) lullIdle() {
+	if h.lulled >= len(h.sorted) {
+		h.lulled = 0
+	}
+	share := h.sorted[h.lulled:min(h.lulled+len(h.sorted)/auditRounds+1, len(h.sorted))]
+	h.lulled += len(share)
+	loop.InParts(h.loop, slices.Clone(share), func(part []*Replica, _ bool) {
+		for _, r := range part {
+			if r.id != ident.MetaGroup && h.loop.Now()-r.appliedAt >= dormantAfter {
+				r.Sleep()
+			}
+		}
+	})
+}

@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"math/rand/v2"
+
+	"github.com/drover-mq/drover/internal/raft/multiraft"
+)
+
+// drowse puts copies to sleep at the ends of turns, however busy they are. That must change nothing,
+// so it draws on randomness of its own, and a seed sends the same frames with it and without.
+type drowse struct {
+	whim *rand.Rand
+	// sleepOneIn is the chance that a copy is told to sleep after a turn of its node. Zero leaves it to the node.
+	sleepOneIn int
+}
+
+func newDrowse(seed uint64) drowse {
+	return drowse{rand.New(rand.NewPCG(seed, 0)), []int{30, 300, 3000}[seed%3]}
+}
+
+func (c *cluster) lull(w *watcher) {
+	if c.sleepOneIn == 0 || c.whim.IntN(c.sleepOneIn) != 0 {
+		return
+	}
+	g, queues := w.group, w.node.Queues
+	raftSlept, stateSlept := g.Dormant(), queues.Dormant(g.GroupID())
+	g.Sleep()
+	role := "followers"
+	if g.Leading() {
+		role = "leaders"
+	}
+	if !raftSlept && g.Dormant() {
+		c.counts[role+" that dropped their Raft"]++
+	}
+	if !stateSlept && queues.Dormant(g.GroupID()) {
+		c.counts[role+" that folded their state"]++
+	}
+}
+
+// Sleep implements multiraft.Sleeper.
+func (w *watcher) Sleep() {
+	if m, ok := w.Machine.(multiraft.Sleeper); ok {
+		m.Sleep()
+	}
+}

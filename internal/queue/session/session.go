@@ -458,6 +458,7 @@ func (s *session) tick() {
 		// Events report almost every loss. This catches the rest, such as a
 		// fence by a leader that could not reach us and then was replaced.
 		s.lose()
+		s.pending = ring{} // It is empty, and the consumers may keep the session for months.
 		s.usedAt, s.triedAt = now, now
 		s.hello(s.leader, false)
 	case s.unsettled == 0 && s.settlements.count == 0:

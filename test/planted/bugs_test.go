@@ -155,4 +155,42 @@ var bugs = []bug{
 			{"test/sim", "TestSeeds", `erased without committed proof`},
 		},
 	},
+	{
+		name: "a dormant leader forgets that a follower is behind",
+		file: "internal/raft/multiraft/rawnode/dormant.go",
+		old:  "atRest && p.Match == last && p.State == tracker.StateReplicate && !p.IsPaused()",
+		new:  "atRest && p.Match <= last",
+		caughtBy: []catcher{
+			{"internal/raft/multiraft/rawnode", "TestAGroupThatSleepsWheneverItCanDoesWhatOneThatNeverSleepsDoes", `the groups differ`},
+			{"test/sim", "TestSleepingChangesNoFrame", `seed \d+: `},
+		},
+	},
+	{
+		name: "a dormant follower forgets its vote",
+		file: "internal/raft/multiraft/rawnode/dormant.go",
+		old:  "n.live, n.rest = nil, status",
+		new:  "if n.live, n.rest = nil, status; status.RaftState == raft.StateFollower { n.rest.Vote = raft.None }",
+		caughtBy: []catcher{
+			{"internal/raft/multiraft/rawnode", "TestAGroupThatSleepsWheneverItCanDoesWhatOneThatNeverSleepsDoes", `the groups differ`},
+			{"test/sim", "TestSleepingChangesNoFrame", `seed \d+: `},
+		},
+	},
+	{
+		name: "a dormant queue forgets that it has timers",
+		file: "internal/queue/queuehost/dormant.go",
+		old:  "return m.folded.timed",
+		new:  "return false",
+		caughtBy: []catcher{
+			{"test/sim", "TestSleepingChangesNoFrame", `seed \d+: `},
+		},
+	},
+	{
+		name: "a queue wakes deaf to revoked deliveries",
+		file: "internal/queue/queuehost/dormant.go",
+		old:  "\tm.take(q)\n",
+		new:  "\tm.take(q); q.Revoked = nil\n",
+		caughtBy: []catcher{
+			{"test/sim", "TestSleepingChangesNoFrame", `seed \d+: `},
+		},
+	},
 }

@@ -1,0 +1,80 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+)
+
+// dormant counts the copies of a queue that have dropped both their Raft and their state.
+func (r *rig) dormant(g ident.Group) (copies int) {
+	holders, _ := r.holders(g)
+	for _, n := range holders {
+		if n.Raft.Replica(g).Dormant() && n.Queues.Dormant(g) {
+			copies++
+		}
+	}
+	return copies
+}
+
+func (r *rig) awaitSleep(queues ...*meta.Queue) {
+	r.Helper()
+	for _, q := range queues {
+		r.await("all copies of "+q.Name.Name+" are dormant", func() bool { return r.dormant(q.Group) == 3 })
+	}
+}
+
+func TestIdleCopiesSleepAndServeAsBefore(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		backlog, subscribed := r.declare(r.nodes[0], "backlog"), r.declare(r.nodes[0], "subscribed")
+		producer, consumer := r.client(r.nodes[0], backlog), r.client(r.nodes[1], subscribed)
+		producer.publish("1", "2", "3")
+		consumer.consume()
+		r.awaitSleep(backlog, subscribed)
+
+		r.RunFor(5 * time.Minute)
+		for range 120 {
+			if r.RunFor(time.Second); r.dormant(backlog.Group) != 3 {
+				r.Fatal("a copy has woken for nothing")
+			}
+		}
+
+		r.awaitSleep(subscribed)
+		term, last := r.nodes[0].Raft.Replica(subscribed.Group).Term(), r.nodes[0].Raft.Replica(subscribed.Group).LastIndex()
+		consumer.publish("first")
+		consumer.expect("first")
+		if g := r.nodes[0].Raft.Replica(subscribed.Group); g.Term() != term || g.LastIndex() != last+1 {
+			r.Errorf("the message took %d terms and %d entries", g.Term()-term, g.LastIndex()-last)
+		}
+
+		r.crash(r.nodes[2])
+		taker := r.client(r.nodes[1], backlog)
+		taker.consume()
+		taker.expect("1", "2", "3")
+	})
+}
+
+func TestTheMessagesOfADormantQueueExpireOnTime(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		const ttl = 3 * time.Minute
+		q := r.declarer(r.nodes[0]).create(broker.QueueDeclare{Name: "q", Durable: true, Args: amqp.Table{"x-message-ttl": ttl.Milliseconds()}})
+		r.client(r.nodes[0], q).publish("1")
+		due := r.Now() + ttl
+		r.awaitSleep(q)
+		for _, step := range []struct {
+			at    time.Duration
+			ready int
+		}{{due - time.Second, 1}, {due + 2*time.Second, 0}} {
+			r.RunFor(step.at - r.Now())
+			for _, n := range r.nodes {
+				if stats, _ := n.Queues.Stats(q.Group); stats.Ready != step.ready {
+					r.Fatalf("%v from the expiry, %s has %d messages", r.Now()-due, n.name, stats.Ready)
+				}
+			}
+		}
+	})
+}

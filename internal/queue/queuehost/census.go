@@ -38,8 +38,7 @@ func (h *Host) Figures(g ident.Group) (s queue.Stats, current bool) {
 	if m == nil {
 		return s, true
 	}
-	s = m.state().Stats()
-	s.Ready, s.OldestUnixMillis = m.state().Length(), m.state().OldestUnixMillis()
+	s = m.figures()
 	l := m.leader
 	if l == nil || s.Unacked == 0 {
 		return s, true

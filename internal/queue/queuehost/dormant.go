@@ -16,8 +16,11 @@ const foldedBytesMax = 2 << 10
 type folded struct {
 	snapshot []byte
 	// These are asked of all copies every so often, which must not wake them.
-	stats          queue.Stats
-	timed, expires bool
+	figures                   queue.Stats
+	ready                     int // which is not the length that people are shown
+	settings                  *queue.Settings
+	revision                  uint64
+	configured, sealed, timed bool
 }
 
 // state returns the replicated state, and wakes the copy for that. What it points to may be kept only until the end of the turn.
@@ -51,7 +54,12 @@ func (m *Machine) Sleep() {
 		return
 	}
 	snapshot, _, _ := frozen.Encode()
-	m.live, m.folded = nil, &folded{bytes.Clone(snapshot), m.stats(), m.timed(), m.expires()}
+	settings, revision, configured := m.settings()
+	f := &folded{bytes.Clone(snapshot), m.figures(), m.stats().Ready, &settings, revision, configured, m.sealed(), m.timed()}
+	if m.wanted != nil && m.wanted.settings == settings {
+		f.settings = &m.wanted.settings // They never change, so one copy will do.
+	}
+	m.live, m.folded = nil, f
 }
 
 // Dormant reports whether a local copy has folded its state.
@@ -68,10 +76,22 @@ func (l *leader) rest() bool {
 }
 
 func (m *Machine) stats() queue.Stats {
-	if m.live == nil {
-		return m.folded.stats
+	if m.live != nil {
+		return m.live.Stats()
 	}
-	return m.live.Stats()
+	s := m.folded.figures
+	s.Ready, s.OldestUnixMillis = m.folded.ready, 0
+	return s
+}
+
+// figures are the stats as people are shown them.
+func (m *Machine) figures() queue.Stats {
+	if m.live == nil {
+		return m.folded.figures
+	}
+	s := m.live.Stats()
+	s.Ready, s.OldestUnixMillis = m.live.Length(), m.live.OldestUnixMillis()
+	return s
 }
 
 func (m *Machine) timed() bool {
@@ -81,11 +101,16 @@ func (m *Machine) timed() bool {
 	return m.live.Timed()
 }
 
-// expires reports whether the queue ends when it is left unused.
-func (m *Machine) expires() bool {
+func (m *Machine) sealed() bool {
 	if m.live == nil {
-		return m.folded.expires
+		return m.folded.sealed
 	}
-	settings, _, _ := m.live.Settings()
-	return settings.Expires > 0
+	return m.live.Sealed()
+}
+
+func (m *Machine) settings() (s queue.Settings, revision uint64, configured bool) {
+	if f := m.folded; f != nil {
+		return *f.settings, f.revision, f.configured
+	}
+	return m.live.Settings()
 }

@@ -210,7 +210,7 @@ func (h *Host) Outrun(g ident.Group, revision uint64, s queue.Settings) uint64 {
 	if m == nil {
 		return 0
 	}
-	own, reached, _ := m.state().Settings()
+	own, reached, _ := m.settings()
 	s.Order = own.Order // It never changes.
 	if reached > revision || reached == revision && own != s.LoosenedTo(own) {
 		return reached
@@ -225,8 +225,8 @@ func (h *Host) Lags(g ident.Group, since uint64) bool {
 	if m == nil || m.isGivenUp() {
 		return true
 	}
-	_, revision, _ := m.state().Settings()
-	return revision < since && !m.state().Sealed()
+	_, revision, _ := m.settings()
+	return revision < since && !m.sealed()
 }
 
 // SetEra follows Configure, and says where the queue's latest recovery began.
@@ -270,7 +270,7 @@ func (h *Host) Volatile(g ident.Group) bool {
 // IsSealed reports whether there is a local copy that is sealed.
 func (h *Host) IsSealed(g ident.Group) bool {
 	m := h.machines[g]
-	return m != nil && m.state().Sealed()
+	return m != nil && m.sealed()
 }
 
 func (h *Host) receive(from ident.Node, msg []byte) {

@@ -138,7 +138,7 @@ func (m *Machine) LeaderChanged() {
 
 // volatile reports whether the queue may lose its last entries in a crash.
 func (m *Machine) volatile() bool {
-	s, _, _ := m.state().Settings()
+	s, _, _ := m.settings()
 	return s.Transient
 }
 
@@ -195,7 +195,7 @@ func (m *Machine) request(gateway ident.Node, epoch queue.Epoch, req *protocol.R
 	switch {
 	case m.mayTellSeal():
 		m.tellSealed(gateway, epoch)
-	case m.state().Sealed() && m.leader != nil || m.isGivenUp():
+	case m.sealed() && m.leader != nil || m.isGivenUp():
 		m.host.redirect(gateway, m.id, epoch, &protocol.Redirect{First: req.First, Count: req.Count})
 	case req.Count > 0 && req.Term != 0 && (member.Era(req.Term) < member.Era(m.group.Term()) || req.Term < m.firstValidTerm()):
 		// They were numbered before entries were lost. Refused, they are not in doubt, and
@@ -226,7 +226,7 @@ func (m *Machine) isGivenUp() bool { return m.wanted != nil && m.group.Term() < 
 // has been away cannot know that until it has had both the queue's record and a leader.
 // One that has lost its leader for longer than an election may have been given up meanwhile.
 func (m *Machine) mayTellSeal() bool {
-	return m.state().Sealed() && m.metLeader && m.leaderless.until(m.host.loop.Now()) < outageMin && m.wanted != nil && !m.isGivenUp()
+	return m.sealed() && m.metLeader && m.leaderless.until(m.host.loop.Now()) < outageMin && m.wanted != nil && !m.isGivenUp()
 }
 
 // tellSealed needs no leader: nothing changes after a seal.

@@ -61,7 +61,7 @@ func (l *leader) reopenIfOverdue() {
 
 // watchMajority lists a leader for reviewMajorities, if its queue can expire.
 func (l *leader) watchMajority() {
-	if l.expires() && !l.isListed && l.host.options.Refresh != nil {
+	if settings, _, _ := l.settings(); settings.Expires > 0 && !l.isListed && l.host.options.Refresh != nil {
 		l.isListed, l.host.expiring = true, append(l.host.expiring, l)
 	}
 }
@@ -115,7 +115,7 @@ func (h *Host) reopenAll() {
 	h.reopenUntil = h.loop.Now() + reopenWindow
 	var led []*leader
 	for _, m := range h.machines {
-		if m.leader != nil && m.expires() {
+		if settings, _, _ := m.settings(); m.leader != nil && settings.Expires > 0 {
 			led = append(led, m.leader)
 		}
 	}

@@ -24,7 +24,7 @@ func (r *rig) dormant(g ident.Group) (copies int) {
 func (r *rig) awaitSleep(queues ...*meta.Queue) {
 	r.Helper()
 	for _, q := range queues {
-		r.await("all copies of "+q.Name.Name+" are dormant", func() bool { return r.dormant(q.Group) == 3 })
+		r.await("all copies of "+q.Name+" are dormant", func() bool { return r.dormant(q.Group) == 3 })
 	}
 }
 

@@ -82,7 +82,7 @@ func heapByOwner() map[string][2]int64 {
 
 func TestAccountForIdleCopies(t *testing.T) {
 	if *idleQueues == 0 {
-		t.Skip("run with -idle=3000 -v")
+		t.Skip("run by go test -run AccountForIdle -idle=900 -v")
 	}
 	runtime.MemProfileRate = 1
 	for _, kind := range []struct {

@@ -58,6 +58,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [limits](limits.md) | one kind of account for all that a client can cost; overturns "back-pressure is one number" in [gateway](gateway.md); partly overturned by [hostile-check](hostile-check.md) and [logins](logins.md) |
 | [cpu](cpu.md) | waking threads, and fresh memory |
 | [polling](polling.md) | one thread reads all the peers, in rounds; its idle cost is overturned by [idle-and-saturated](idle-and-saturated.md) |
+| [dormant-copies](dormant-copies.md) | where an idle copy's bytes go; sleeping that changes no frame; who is elected first; the design of flat records and bulk steps |
 | [idle-and-saturated](idle-and-saturated.md) | an idle node's cost was wake-ups and not scans; entries that grow while the loop lags |
 
 | disks | |

@@ -33,8 +33,8 @@ only one gateway holds counts a third. Resident memory is up to twice the live h
 | spent timers | 64 | 69 | 101 | 0 |
 | **all** | **8,634** | **9,726** | **10,899** | **6,027** |
 | objects | 57 | 68 | 76 | 32 |
-| **all, after stage 1** | **6,027** | **6,460** | **CONSUMER** | |
-| objects, after stage 1 | 32 | 35 | OBJECTS | |
+| **all, after stage 1** | **6,027** | **6,460** | **7,312** | |
+| objects, after stage 1 | 32 | 35 | 39 | |
 
 We expected a few leaks. There were only two, and both small: a leader's empty list of operations (640 bytes), and an idle session's empty line of commands (768 bytes).
 The rest is a dozen owners with a struct each. So no diet reaches 3 KB, and stage 3 is needed.
@@ -76,9 +76,12 @@ randomness of their own, so their seeds kept their stories. Four planted bugs sh
 **What went wrong.** At first no leader stayed asleep. The steward asks each for its settings and its figures every so often, and that woke it. The folded state now answers those itself,
 and `TestIdleCopiesSleepAndServeAsBefore` fails if anything wakes an idle copy. A gateway's check on its consumers still wakes the leader's queue, but not its Raft, once a minute.
 
-**What waking costs.** WAKE
+**What waking costs.** To sleep and wake a group of five took 49 µs of CPU on the leader and 24 µs on a follower, on a loaded machine (`BenchmarkSleepAndWake`). It takes no simulated time, entry or message.
+That is nothing beside one sync, but much if 20,000 leaders wake in one turn. They did, when a follower's node died, because each was told that it is unreachable. We found that by reading, before any run showed it.
+A dormant leader now only notes whom it has to probe, and ignores an answer to a heartbeat from a member that lacks nothing.
 
-**What stays awake.** A leader with a member that is down or behind, until that is repaired. And a restart of one node still wakes every group that it is in, since each leader probes it.
+**What stays awake.** A leader with a member that is behind, as after an election without it. And a node that returns, or a link that is reset, still wakes
+the followers that are sent a heartbeat and the leaders that must probe. Nothing paces that, so it now costs a wake more for each such copy. The roll call of stage 4 is the cure.
 
 ## Stage 2: who is elected first
 
@@ -88,7 +91,10 @@ A node starts 64 campaigns every 10 ms, and those of groups that had applied an 
 A gateway's question alone is no sign of a waiting client, because every session with a consumer asks when its leader's node dies. To infer it from the queue's sessions fails when a
 publisher and a consumer share a gateway. So the question has a flag, under cluster version 3, and a session that gets a command in mid-search asks again at once.
 
-BENCH
+In `TestAnIdleQueueThatAClientWaitsForGetsItsLeaderFirst`, 800 queues with a consumer each lose their leader, and the last of them gets a publish. Its confirm came after 771 of the elections without the flag, and after 165 with it.
+
+`scenarios/dense-lose-node.yaml` plays this on real processes. With 60,000 queues, all six runs on a quiet 32-core machine (three before this work, three after) were cut off by our own limit of 90 s, and gave no figures.
+With 9,000 queues on three cores of an overloaded machine, one run with both stages stalled for 23 s, and queues with a live leader for 11 s. No promise was broken. We have no such run of the older code, and do not know how much of that was the machine.
 
 We considered electing for idle queues only on demand. Then a second failure would find groups that had not noticed the first, repairs would need the elections anyway, and status could not tell
 an idle queue from a broken one. Stage 4 makes them cheap instead.

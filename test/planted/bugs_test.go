@@ -158,7 +158,7 @@ var bugs = []bug{
 	{
 		name: "a dormant leader forgets that a follower is behind",
 		file: "internal/raft/multiraft/rawnode/dormant.go",
-		old:  "atRest && p.Match == last && p.State == tracker.StateReplicate && !p.IsPaused()",
+		old:  "atRest && p.Match == last && !p.IsPaused()",
 		new:  "atRest && p.Match <= last",
 		caughtBy: []catcher{
 			{"internal/raft/multiraft/rawnode", "TestAGroupThatSleepsWheneverItCanDoesWhatOneThatNeverSleepsDoes", `the groups differ`},
@@ -168,8 +168,8 @@ var bugs = []bug{
 	{
 		name: "a dormant follower forgets its vote",
 		file: "internal/raft/multiraft/rawnode/dormant.go",
-		old:  "n.live, n.rest = nil, status",
-		new:  "if n.live, n.rest = nil, status; status.RaftState == raft.StateFollower { n.rest.Vote = raft.None }",
+		old:  "n.live, n.rest, n.probed = nil, status, probed",
+		new:  "if n.live, n.rest, n.probed = nil, status, probed; status.RaftState == raft.StateFollower { n.rest.Vote = raft.None }",
 		caughtBy: []catcher{
 			{"internal/raft/multiraft/rawnode", "TestAGroupThatSleepsWheneverItCanDoesWhatOneThatNeverSleepsDoes", `the groups differ`},
 			{"test/sim", "TestSleepingChangesNoFrame", `seed \d+: `},

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -51,8 +52,12 @@ func TestIdleCopiesSleepAndServeAsBefore(t *testing.T) {
 			r.Errorf("the message took %d terms and %d entries", g.Term()-term, g.LastIndex()-last)
 		}
 
-		r.crash(r.nodes[2])
-		taker := r.client(r.nodes[1], backlog)
+		leader := r.nodes[slices.IndexFunc(r.nodes, func(n *machine) bool { return n.Raft.Replica(backlog.Group).Leading() })]
+		r.crash(except(r.nodes, leader)[0])
+		if r.RunFor(5 * time.Second); !leader.Raft.Replica(backlog.Group).Dormant() {
+			r.Error("the death of a follower has woken the leader")
+		}
+		taker := r.client(leader, backlog)
 		taker.consume()
 		taker.expect("1", "2", "3")
 	})

@@ -2,12 +2,14 @@ package rawnode
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 // The library's state machine is some twenty objects. At rest they say no more than the node's status, its
@@ -26,19 +28,32 @@ func (n *Node) Sleep() {
 		return
 	}
 	status := n.Status()
-	atRest := status.RaftState == raft.StateFollower || status.RaftState == raft.StateLeader && n.leadsAtRest(status)
+	atRest := status.RaftState == raft.StateFollower
+	var probed []ident.Replica
+	if status.RaftState == raft.StateLeader {
+		last, _ := n.log.LastIndex()
+		atRest = status.Commit == last && status.LeadTransferee == raft.None
+		n.EachProgress(func(id ident.Replica, p tracker.Progress) {
+			atRest = atRest && p.Match == last && !p.IsPaused()
+			if p.State == tracker.StateProbe {
+				probed = append(probed, id)
+			}
+		})
+	}
 	if atRest && status.Applied == status.Commit {
-		n.live, n.rest = nil, status
+		n.live, n.rest, n.probed = nil, status, probed
 	}
 }
 
-func (n *Node) leadsAtRest(status raft.BasicStatus) bool {
-	last, _ := n.log.LastIndex()
-	atRest := status.Commit == last && status.LeadTransferee == raft.None
-	n.EachProgress(func(_ ident.Replica, p tracker.Progress) {
-		atRest = atRest && p.Match == last && p.State == tracker.StateReplicate && !p.IsPaused()
-	})
-	return atRest
+func (n *Node) leadsDormant() bool { return n.Dormant() && n.rest.RaftState == raft.StateLeader }
+
+// progressAtRest is what a dormant leader knows of a member.
+func (n *Node) progressAtRest(m member.Member) tracker.Progress {
+	p := tracker.Progress{Match: n.rest.Commit, Next: n.rest.Commit + 1, State: tracker.StateReplicate, RecentActive: true, IsLearner: !m.Voter}
+	if slices.Contains(n.probed, m.Replica) {
+		p.State = tracker.StateProbe
+	}
+	return p
 }
 
 // raw returns the library's state machine, and wakes the node for that.
@@ -80,6 +95,9 @@ func (n *Node) resumeLeading(term, last uint64) {
 	s.Log = n.log
 	n.Step(raftpb.Message{Type: raftpb.MsgStorageAppendResp, From: raft.LocalAppendThread, Term: term, Index: last, LogTerm: term})
 	n.Step(raftpb.Message{Type: raftpb.MsgStorageApplyResp, From: raft.LocalApplyThread, Entries: []raftpb.Entry{{Index: last}}})
+	for _, id := range n.probed {
+		n.ReportUnreachable(id)
+	}
 }
 
 // emptyLog has nothing after a snapshot.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 )
@@ -28,6 +29,10 @@ func (g *group) whim(random *rand.Rand) {
 		n.ForgetLeader()
 	case 7:
 		n.CancelTransfer()
+	case 8:
+		if uint64(other) != id {
+			n.Step(raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: uint64(other), Term: n.Status().Term})
+		}
 	default:
 		for id := uint64(1); id <= 5; id++ {
 			_ = g.nodes[id].Propose([]byte("x"))

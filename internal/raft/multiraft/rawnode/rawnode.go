@@ -10,6 +10,7 @@ package rawnode
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -43,9 +44,10 @@ type Config struct {
 // raft.Config.AsyncStorageWrites.
 type Node struct {
 	id uint64
-	// live is nil while the node is dormant, and rest is then its status. See dormant.go.
+	// live is nil while the node is dormant. Then rest is its status, and probed the members that it has to probe if it leads. See dormant.go.
 	live   *raft.RawNode
 	rest   raft.BasicStatus
+	probed []ident.Replica
 	log    Log
 	logger logger
 	// electorate is whose votes and acknowledgements count.
@@ -106,6 +108,9 @@ func (n *Node) Ready() raft.Ready { return n.raw().Ready() }
 // Step takes a message from another member, or a response from the caller's storage.
 // The library panics on some that no correct member could have sent.
 func (n *Node) Step(m raftpb.Message) {
+	if n.leadsDormant() && m.Type == raftpb.MsgHeartbeatResp && m.Term == n.rest.Term && !slices.Contains(n.probed, ident.Replica(m.From)) {
+		return // That member lacks nothing, so the library would do nothing.
+	}
 	_ = n.raw().Step(m) // It refuses only answers from former members.
 }
 
@@ -131,10 +136,22 @@ func (n *Node) Transfer(to ident.Replica) { n.raw().TransferLeader(uint64(to)) }
 func (n *Node) CancelTransfer() { n.raw().TransferLeader(n.id) }
 
 // ReportUnreachable has a leader probe a follower before it sends more.
-func (n *Node) ReportUnreachable(r ident.Replica) { n.raw().ReportUnreachable(uint64(r)) }
+func (n *Node) ReportUnreachable(r ident.Replica) {
+	if !n.leadsDormant() {
+		n.raw().ReportUnreachable(uint64(r))
+	} else if !slices.Contains(n.probed, r) {
+		n.probed = append(n.probed, r) // A dead node would otherwise wake thousands of leaders in one turn.
+	}
+}
 
 // EachProgress visits a leader's record of each member, in order of ID.
 func (n *Node) EachProgress(visit func(ident.Replica, tracker.Progress)) {
+	if n.leadsDormant() {
+		for _, m := range n.electorate.Members {
+			visit(m.Replica, n.progressAtRest(m))
+		}
+		return
+	}
 	n.raw().WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { visit(ident.Replica(id), p) })
 }
 

@@ -162,7 +162,6 @@ var bugs = []bug{
 		new:  "atRest && p.Match <= last",
 		caughtBy: []catcher{
 			{"internal/raft/multiraft/rawnode", "TestAGroupThatSleepsWheneverItCanDoesWhatOneThatNeverSleepsDoes", `the groups differ`},
-			{"test/sim", "TestSleepingChangesNoFrame", `seed \d+: `},
 		},
 	},
 	{

@@ -71,7 +71,8 @@ A leader with unsettled deliveries or dead letters stays awake, because its read
 So sleeping is a step that changes no state of the model, and the model needs nothing new. What must be shown is that the code is so, and the simulator can show that exactly:
 `TestSleepingChangesNoFrame` plays a storm twice, once with every copy told to sleep after every turn, and the checksums of all frames and their times must be equal.
 They were, in 174 storms at the first attempt. In 24 of those, leaders dropped their Raft 18,370 times and followers 76,208 times. All other storms and scenes now sleep at random, from
-randomness of their own, so their seeds kept their stories. Four planted bugs show that the tests would notice.
+randomness of their own, so their seeds kept their stories. The comparison catches three planted bugs in 15, 11 and 7 of 15 storms: a follower that forgets its vote, a queue that forgets its timers, and one that wakes deaf to revoked deliveries.
+A fourth, a leader that forgets that a follower is behind, makes a storm spin for ever. A quicker comparison of five bare Raft nodes catches that.
 
 **What went wrong.** At first no leader stayed asleep. The steward asks each for its settings and its figures every so often, and that woke it. The folded state now answers those itself,
 and `TestIdleCopiesSleepAndServeAsBefore` fails if anything wakes an idle copy. A gateway's check on its consumers still wakes the leader's queue, but not its Raft, once a minute.
@@ -95,6 +96,15 @@ In `TestAnIdleQueueThatAClientWaitsForGetsItsLeaderFirst`, 800 queues with a con
 
 `scenarios/dense-lose-node.yaml` plays this on real processes. With 60,000 queues, all six runs on a quiet 32-core machine (three before this work, three after) were cut off by our own limit of 90 s, and gave no figures.
 With 9,000 queues on three cores of an overloaded machine, one run with both stages stalled for 23 s, and queues with a live leader for 11 s. No promise was broken. We have no such run of the older code, and do not know how much of that was the machine.
+
+Three nodes on simulated time, with 9,000 dormant queues and a consumer on each, show where the CPU goes (one run, on a loaded machine, all nodes together):
+
+| | CPU | waking Raft | the steward | receiving frames |
+|---|---|---|---|---|
+| 3.4 s after a node stops; 3,000 elections | 1.7 s | 7% | 17% | 15% |
+| 4 s after it starts again | 4.2 s | 8% | 17% | 25% |
+
+The profiles are flat. At that rate a restart of one of three full nodes costs them about 30 s of CPU, so the target of 5 s needs stages 3 and 4.
 
 We considered electing for idle queues only on demand. Then a second failure would find groups that had not noticed the first, repairs would need the elections anyway, and status could not tell
 an idle queue from a broken one. Stage 4 makes them cheap instead.

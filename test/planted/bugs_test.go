@@ -161,7 +161,7 @@ var bugs = []bug{
 		old:  "atRest && p.Match == last && !p.IsPaused()",
 		new:  "atRest && p.Match <= last",
 		caughtBy: []catcher{
-			{"internal/raft/multiraft/rawnode", "TestAGroupThatSleepsWheneverItCanDoesWhatOneThatNeverSleepsDoes", `the groups differ`},
+			{"internal/raft/multiraft/rawnode", "TestAGroupThatSleepsWheneverItCanDoesWhatOneThatNeverSleepsDoes", `the groups differ|never settles`},
 		},
 	},
 	{

@@ -56,6 +56,9 @@ func (g *group) settle() {
 			for g.nodes[id].HasReady() {
 				busy = true
 				g.handle(id, g.nodes[id].Ready())
+				if len(g.sent) > 10_000 {
+					g.Fatal("the group never settles")
+				}
 			}
 		}
 	}

@@ -49,7 +49,9 @@ func (r *rig) populate(queues, messages int, consumed bool) {
 				})
 			}
 			for m := range messages {
-				c.node.loop.Post(func() { c.channel.Publish(amqp.NewMessage("", name, nil, make([]byte, 100)), false, uint64(i*messages+m+1)) })
+				c.node.loop.Post(func() {
+					c.channel.Publish(amqp.NewMessage("", name, nil, make([]byte, 100)), false, uint64(i*messages+m+1))
+				})
 			}
 		}
 		r.await("the confirms", func() bool { return c.confirmed == perChannel*messages })

@@ -84,6 +84,7 @@ func newBlindFork(r *rig, later int, between func(*fork)) *fork {
 	}
 	between(f)
 	r.crash(r.nodes...)
+	r.RunFor(time.Second) // A frame that is still on its way has a mark, and would expose a restored disk.
 	restore()
 	r.start(f.restored...)
 	f.reboot(2)

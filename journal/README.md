@@ -15,6 +15,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [answer-or-waiver](answer-or-waiver.md) | recovery with fewer inputs and states, and the events that now wait |
 | [single-server-changes](single-server-changes.md) | the order of steps in a move, and its exhaustive check |
 | [reserves](reserves.md) | how a queue survives a lost disk in the one step that it has two voters; its witnesses are overturned by [rejoining](rejoining.md) |
+| [drain-deadline](drain-deadline.md) | one deadline for all nodes' moves, and how the rate of moves sets the p99; overturns "a common deadline" in [headline-tail](headline-tail.md) |
 | [drain-collector](drain-collector.md) | why nodes no longer collect garbage together in a drain |
 | [pacing](pacing.md) | a rate beat a window; the metadata leader was the rest of the tail; its rates are overturned by [the scheduler](../docs/internals/scheduler.md) |
 | [snapshots-off-the-loop](snapshots-off-the-loop.md) | freeze on the loop, encode and decode off it; its staging of bodies is overturned by [filling](../docs/internals/filling.md) |

@@ -26,4 +26,4 @@ With 12,000 queues on 48 nodes, nothing that we could measure. These are runs of
 | those and one deadline | 1.78 | 85 |
 | the same without the allowance | 1.79 | 58 |
 
-At that size a heap is small, and the tail is that of the metadata leader's loop. We kept the allowance for larger heaps, on the strength of the earlier trial.
+A later pair of runs had 1.73 s and 66 ms with it, and 1.68 s and 63 ms without. At that size a heap is small, and the tail is that of the metadata leader's loop. We kept the allowance for larger heaps, on the strength of the earlier trial.

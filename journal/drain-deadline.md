@@ -1,0 +1,71 @@
+# One deadline for a drain
+
+**The deadline, and the cheaper records and reports, were built and measured but are not merged yet.** Cheap status and the events are.
+
+**Problem.** With 12,000 queues on 48 nodes, a move took 52 ms and first waited 635 ms for its turn. Every node paced itself by its own commit times, and
+nearly all fell to their least rate. Departing nodes lead 2.5 times as many moves as the others. So the others hurried for a second, which clients felt,
+and then the departing ones went on alone for two more.
+
+All figures are from `scenarios/drain-rack.yaml` on a quiet 32-core machine, with 5 s of steady load first, and are single runs unless several are given.
+"p99" is that of the staying nodes' clients in the worst 5 s. No run had a violation. The brokers use 17 cores under steady load and never got more than 21 or 22, so there are about four to spare.
+
+## The design
+
+The metadata's leader keeps one level for the cluster, by the same rule as a node's, from the commit times that come with every report. It counts the moves that it
+has placed, takes off what should have started at that level, and stamps the time that is left on every update of the feed. A node starts its own moves evenly over that time.
+This needs no timer and no further message, because settlements keep updates flowing throughout a drain.
+
+| option | why not |
+|---|---|
+| A deadline from the spare cores that nodes report | Nodes that share a machine would each count the same cores, and the scarce thing may be a disk or a link. Clients' delay covers all three. |
+| Each node weighs its moves by its share, and keeps its own level | A departing node gives up its busy queues first. It then has no signal, and would go at the highest rate. |
+| The time left is that for all moves still pending | Blocked moves would keep the deadline a fixed time ahead, and the last of the others would never be due. |
+| The leader commits placements at the pace | A gentle drain would have no complete plan for minutes, and could not say which queues have nowhere to go. |
+
+## What each change gains
+
+| | done, s | p99, ms | steady p99, ms |
+|---|---|---|---|
+| before | 3.00, 3.00, 2.58 | 120, 62, 58 | 12.5, 10.8, 10.6 |
+| [the collector's allowance](drain-collector.md), cheap status, and events in place of timers | 2.83 | 56 | 11.1 |
+| and one deadline, whose level began at 1 and stayed above 0.5 | 1.78 | 85 | 11.4 |
+| and records that are encoded once, with fewer reports | 1.73; 3.89 while the host took back a tenth of the CPU | 66; 195 | 12.6; 35.3 |
+
+So the deadline by itself takes a third off the time, at about the same p99. The first three were not measured one by one.
+
+**Records.** In a drain of 30,000 queues, 1.25 s of the 2.76 s that the metadata leader's loop worked went on encoding records, eight times for each move. They are now encoded twice.
+We did not send changes of placement as deltas. After a recovery of the metadata a node can hold a record of the same revision and other content, which a whole record mends and a delta does not.
+
+## What did not help
+
+| | done, s | p99, ms |
+|---|---|---|
+| 600 placements in an entry, and not 150 | 1.47 | 135 |
+| the same, and no gap between a link's frames | 1.41 | 210 |
+| 400 in an entry with cheap records, at a fixed level of 1 | 1.59 | 483 |
+| 150 in an entry with cheap records, and no gap | 1.65 | 72 |
+
+**We had expected larger entries to be a plain gain.** They save 0.3 s, and the p99 was higher in each run. Entries stay at 150.
+
+## The rate sets the p99
+
+| fixed level | moves a second | done, s | p99 over steady | mean commit time over its usual value |
+|---|---|---|---|---|
+| 0.1 | 960 | 6.8 | 1.6 | 1.8 at first, and 1.05 once the plan was committed |
+| 0.25 | 2,400 | 3.1 | 3.1 | 2.0, on a busy host |
+| 0.3 | 2,880 | 2.6 | 3.6 | 1.9, and then 1.45 |
+| 1, falling to 0.5 | 4,800 | 1.7 | 5.1 | 2.0 to 2.9 |
+
+**On this machine no pace gives both 1.5 s and 1.5 times the steady p99.** That takes 5,000 moves a second, and clients feel 2,400. A move must cost about a quarter of today's CPU,
+which needs placement groups and dormant copies.
+
+With 100,000 queues one profiled run took 21.8 s, with a p99 of 709 ms against 18.9. The floor asks for 7,000 moves a second there, so the level decides nothing.
+In its first 4 s the metadata's leader spent 0.96 s on collecting garbage, 0.67 on planning, 0.59 on encoding a snapshot for a new voter, 0.40 on reports and 0.38 on applied entries.
+
+## Two trials that are not finished
+
+**A level that begins at 0.125,** rises by 60% at each review until clients first feel it, and may fall back to 0.125. It should hold the p99 on this machine at the price of 4 to 5 s.
+Its one benchmark gave no figures, because the host withheld more than half of the CPU from both builds. That benchmark was also the only one of `add-rack`, `drain-rack-dead` and `drain-rack-backlog`.
+
+**Settling the last moves at once,** and having an empty node answer at once, saved 30 ms in one simulated drain and nothing in another. Three simulated tests then failed, so it was left out.
+In the one that we traced, the planner knew a queue's size as 1.5 MiB when it had 2.1, and placed a copy where it did not fit. The move then stayed blocked for lack of room, and no plan took it back.

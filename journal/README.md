@@ -195,6 +195,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [reply-addresses-fill-a-link](bug-reply-addresses-fill-a-link.md) | Direct reply addresses in `CC` let one user fill a link between nodes |
 | [migrate-spends-the-last-attempt](bug-migrate-spends-the-last-attempt.md) | `migrate` dropped messages at the source when it gave them back under a low delivery limit |
 | [import-bypasses-an-alternate](bug-import-bypasses-an-alternate.md) | An import confirmed and dropped messages that an alternate exchange kept both before and after it |
+| [import-sheds-into-a-partly-bound-route](bug-import-sheds-into-a-partly-bound-route.md) | An import set a limit although some bindings of its dead-letter route had been refused |
 | [import-sets-a-default-limit-alone](bug-import-sets-a-default-limit-alone.md) | An import could set a vhost's default delivery limit without the policy that keeps what it sheds |
 | [user-add-replaces-a-user](bug-user-add-replaces-a-user.md) | `drover user add` replaced a user's password and role without a word |
 | [stopped-import-lifts-limits](bug-stopped-import-lifts-limits.md) | An import that stopped left queues without any limit while health was `ok`, and a second file opened its partly bound exchange |

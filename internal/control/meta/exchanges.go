@@ -33,6 +33,19 @@ func (b *Binding) id() bindingID {
 	return bindingID{b.Source, destination{b.Destination, b.ToExchange}, b.Key, string(must(routing.PlainArgs(b.Args).MarshalBinary()))}
 }
 
+// Lacks returns those of some bindings that d does not have.
+func (d *Definitions) Lacks(bindings []Binding) []Binding {
+	type inVHost struct {
+		vhost string
+		bindingID
+	}
+	has := make(map[inVHost]bool, len(d.Bindings))
+	for _, b := range d.Bindings {
+		has[inVHost{b.VHost, b.id()}] = true
+	}
+	return without(bindings, func(b Binding) bool { return has[inVHost{b.VHost, b.id()}] })
+}
+
 // RouteChange takes an exchange from one version to the next. Without a
 // Binding it says only that whatever was known of the exchange is void.
 type RouteChange struct {

@@ -105,6 +105,9 @@ func brokenStops(wanted, made *meta.Definitions, policies []meta.Policy, absent 
 			broken = append(broken, to)
 		}
 	})
+	for _, b := range made.Lacks(wanted.Bindings) { // Its ends may be joined under another key.
+		broken = append(broken, sourceOf(b))
+	}
 	types := map[stop]string{}
 	for _, x := range made.Exchanges {
 		types[stopOfExchange(x)] = x.Type

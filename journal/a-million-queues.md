@@ -90,3 +90,9 @@ of the leader's loop for each. **That target is not met, and nothing here comes 
 ## Tests that changed
 
 `TestTheCatalogsWeightBoundsItsSnapshot` and `TestTheCatalogsWeightCoversWhatAPolicyAddsToRecords` compare a packed snapshot with the packed weight, which is smaller. The former now runs under both versions.
+
+## Attack
+
+An independent check made 9,800 random declares, binds, unbinds and deletes on real processes, with chunks of 4 records and parts of 3 groups, and ended with 2,613 queues and 2,446 bindings.
+The cluster went from the first release to this one, back, and forward again after a kill of all nodes. It was then finalized and restarted, had a disk emptied, and had two of its three nodes replaced.
+At each of ten stops, every node's export had exactly the queues and bindings of the client's own model. No restart changed an export. Nothing was tried at a large size.

@@ -76,3 +76,11 @@ So a large message takes 0.77 times the CPU, and one of 1 KiB about 0.93 times. 
 A body is still copied on the loops into the entry, into each copy's log, and into a message that a node sends to itself. Off the loops it is copied three times for TLS on the way out, and once on the way in.
 It is also summed three times on each copy: for its record, its batch and the lineage. Those sums were 14% of the CPU with bodies of 100 KiB, before the first two shared a pass.
 The batch's sum could be derived from its records' by combining CRCs, with no change of format.
+
+## Attack
+
+An independent check followed each buffer that is now passed by reference, and found none that is reused or changed. Six runs of real processes then checked 144,622 confirmed messages byte for byte, without a violation.
+Each had a pause, the drain of a dead node, a link that was cut one way, a power cut of all nodes and an emptied disk.
+Ordinary bodies had 600 bytes to 30 KiB, and a few had 2 to 24 MiB, so some travelled as parcels.
+Two runs had `--memory-limit 256MiB`, and no node passed 190 MiB in the first of them. One mixed this build with the first release. One ran under the race detector, which reported nothing.
+With uncleared memory filled with a pattern, the [runs on sleeping copies](dormant-copies.md#attack) passed too, and the files that were left by their pika run held no trace of it.

@@ -157,3 +157,19 @@ its record. If the guard holds, it changes the record directly. If not, or if th
 - **Consumers and time.** A new leader must greet the gateways with consumers, and take over the clock of a queue with timers. Greetings are one list for each gateway. A queue with timers wakes.
 
 A prototype that moved flat records through the real log, without sockets or failures, cost 49 µs for a copy in waves of 256, and 119 µs in waves of 16. So the steps need placement groups, which make the waves.
+
+## Attack
+
+An independent check read the change, and then ran real processes on a loaded machine, so it judged answers and not times. It found no fault in sleeping.
+Most runs used a *harsh build*: every copy at rest sleeps at each audit, uncleared memory is filled with a pattern, the catalog's chunks hold 4 records, and the leader's parts 3 groups.
+Those builds also had the order of elections and the deadline for drains, which were not merged.
+
+| What was tried | Build | Result |
+|---|---|---|
+| `chaos`, 9 seeds, 5 of them with 200 quiet queues and mostly faults of disks and restarts | harsh | 181,866 confirmed messages, no violation |
+| `chaos`, 4 seeds | as merged | 78,284, no violation |
+| `chaos`, 3 seeds, in which nodes change between the first release and this one as they restart | harsh | 61,781, no violation |
+| 1,500 queues, most of them idle with consumers, through a repair, a pause, the drain of a dead node and a power cut of all, with 35 s or more of rest before each. Two runs | ordinary | 24,929, no violation |
+| A pika client with TTLs, `x-expires`, delays, priorities, length limits, unacked gets and idle consumers. Faults struck shortly before the deadlines: none, a kill, a pause, the drain of a dead node, an orderly restart, a power cut of all | harsh | 810 checks held. No letter came early, or over 0.33 s late |
+
+The loss in seed 15 was [the importer's](bug-import-sheds-into-a-partly-bound-route.md), and that seed now passes with the order of elections.

@@ -60,8 +60,30 @@ Every message was checked. The first three runs of `4debcfc` alternated with the
 | 500 a second: the same | 613, 599, 620 | 609, 577, 587 | not run |
 | 500 a second: confirm p50, ms | 1.91, 2.30, 1.80 | 2.16, 2.48, 2.24 | not run |
 
-So a large message takes 0.77 times the CPU, and one of 1 KiB about 0.93 times. The aim was 0.6. Light load may have become slightly worse, but the ranges overlap.
-**Nothing here has been measured on a quiet machine, or with 10,000 uneven queues.** For those, the only evidence is the prototype's: the larger heap alone took a message from 124 to 86 µs.
+So a large message takes 0.77 times the CPU, and one of 1 KiB about 0.93 times. The aim was 0.6. 
+Light load was run three more times: 700, 639 and 648 messages for a second of CPU before, and 603, 590 and 621 after, with a p50 of 1.67, 1.68 and 1.81 ms before, and 2.35, 1.70 and 2.02 after.
+**So it was slightly worse in all six pairs.** That is not traced, and may come from another change since `4debcfc`.
+
+Last, `4debcfc` and `ffd1cd4` ran in turn on a 32-core machine, for 4 s after 2 s of warming up. It was meant to be quiet, but its host took 184 s of CPU from the second new run, and about 50 s from each third run.
+
+| | `4debcfc` | `ffd1cd4` |
+|---|---|---|
+| one queue: thousands a second | 175, 238, 119 | 293, 102, 189 |
+| messages for a second of CPU | 23,500, 33,100, 25,300 | 36,100, 23,500, 28,200 |
+| 1,000 queues: thousands a second | 153, 147, 132 | 133, 93, 158 |
+| messages for a second of CPU | 24,300, 23,800, 22,500 | 21,800, 15,900, 26,500 |
+| confirm p99, ms | 283, 270, 311 | 684, 416, 305 |
+| most memory of a node, MiB | 782, 781, 801 | 1,667, 860, 1,141 |
+| 12 queues, 100 KiB: a second | 3,963, 4,410, 4,028 | 5,334, 3,626, 5,132 |
+| messages for a second of CPU | 533, 573, 533 | 624, 520, 652 |
+| 10,000 queues, Zipf 1.1, 71,000 a second offered: thousands delivered | 51, 47, 47 | 65, 54, 63 |
+| messages for a second of CPU | 5,350, 5,150, 5,350 | 10,260, 8,850, 9,950 |
+| confirm p50, ms | 1,020, 1,090, 897 | 346, 918, 385 |
+| confirm p99, ms | 2,023, 2,327, 3,260 | 725, 1,565, 717 |
+| most memory of a node, MiB | 618, 657, 656 | 1,573, 1,445, 1,598 |
+
+The uneven queues clearly gain. **With 1,000 even queues the median is worse, even in the undisturbed first run.** The guess is that so short a run mostly times the page faults of a heap that is still growing.
+A longer run, with and without the larger heap, would tell.
 
 ## What was left out
 

@@ -51,6 +51,6 @@ That is the largest gain left. It needs several runs on a quiet machine, to show
 
 - The race detector was expected to cost about as much as the plain tests. It is 57% of all CPU time. A profile shows the detector's own reads and writes, and nothing of ours to mend.
 - Tests that start clusters were expected to be the bulk. Most take under 10 s.
-- `TestAStalePasswordBehindABalancerThroughADrain` uses under half a core, so it got one lane. It allows a client one second to come back, and took three on two cores that other work also used.
-  It had always run alone, because it does not call `t.Parallel`. It runs alone again. Mean CPU use says little about what a test needs.
+- `TestAStalePasswordBehindABalancerThroughADrain` uses under half a core, so it got one lane. It allows a client one second to come back, and took three.
+  We blamed the cores, and it runs alone again, as it always had. The cause was [a regression](bug-drained-node-accepts-tcp.md), which showed when it failed alone too.
 - The shared broker was first called `drover-faults`. The runbooks' tests put its directory on the `PATH`, and call `drover`.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,9 @@ const (
 	doorPeriod = 250 * time.Millisecond
 	// evictOver spreads the reconnections of a retired node's clients.
 	evictOver = 10 * time.Second
+	// portsCloseAfter lets a load balancer that follows /readyz drop the node first. HAProxy would
+	// try a closed port again for three seconds, while a client that is hung up on comes back at once.
+	portsCloseAfter = time.Second
 	// A node that has not joined after joinPatience says so, every joinReminder.
 	joinPatience = 3 * time.Second
 	joinReminder = time.Minute
@@ -36,24 +40,37 @@ var (
 type door struct {
 	shutBecause atomic.Pointer[error]
 	amqpPorts   []*port
-	portFailure string // the last that was logged
+	openAt      time.Time // when it last took clients
+	portFailure string    // the last that was logged
 }
 
-// shut closes the AMQP ports for a reason, or opens them if there is none.
+// shut turns clients away for a reason, and soon closes the AMQP ports. It opens them if there is no reason.
 func (n *node) shut(why error) {
 	// A node that is joining turns clients away by itself, with a better message.
 	open := why == nil || why == errJoining
 	n.gateway.Load().SetAccepting(open)
-	for _, p := range n.amqpPorts {
-		if err := p.setListening(open); err != nil && open {
-			why = fmt.Errorf("the node cannot listen for AMQP clients again: %w", err)
-			if n.portFailure != why.Error() {
-				n.portFailure = why.Error()
-				n.config.Log.Error("cannot take clients; stop whatever listens on that port", "error", err)
-			}
+	if open {
+		n.openAt = time.Now()
+		why = cmp.Or(n.openPorts(), why)
+	} else if time.Since(n.openAt) > doorPeriod+portsCloseAfter {
+		for _, p := range n.amqpPorts {
+			_ = p.setListening(false) // It no longer listens, whatever the error.
 		}
 	}
 	n.shutBecause.Store(&why)
+}
+
+func (n *node) openPorts() error {
+	for _, p := range n.amqpPorts {
+		if err := p.setListening(true); err != nil {
+			if n.portFailure != err.Error() {
+				n.portFailure = err.Error()
+				n.config.Log.Error("cannot take clients; stop whatever listens on that port", "error", err)
+			}
+			return fmt.Errorf("the node cannot listen for AMQP clients again: %w", err)
+		}
+	}
+	return nil
 }
 
 // keepDoor admits, blocks and evicts clients as the core says, until the node stops.

@@ -2,13 +2,19 @@ package interop
 
 import (
 	"fmt"
+	"net"
+	"net/url"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/test/lab/cluster"
 )
+
+const riskLast = "--allow-last-attempts"
 
 // Each run ends at a full target, and tells the operator to run it again. No run may cost a waiting message its last attempt.
 func TestRunsAgainstAFullTargetDoNotWearOutMessages(t *testing.T) {
@@ -33,7 +39,7 @@ func TestRunsAgainstAFullTargetDoNotWearOutMessages(t *testing.T) {
 			moved.send("", "q", "1", "2", "3")
 			old.send("", "q", "a", "b", "c")
 			for range 2 {
-				startMover(t, from, to).finish(t, 1)
+				startMover(t, from, to, riskLast).finish(t, 1)
 				state, err := old.inspect("q")
 				must(t, err)
 				if state.Messages != 3 {
@@ -41,7 +47,7 @@ func TestRunsAgainstAFullTargetDoNotWearOutMessages(t *testing.T) {
 				}
 			}
 			moved.expect("q", "1", "2", "3")
-			startMover(t, from, to).finish(t, 0)
+			startMover(t, from, to, riskLast).finish(t, 0)
 			moved.expect("q", "a", "b", "c")
 		})
 	}
@@ -79,24 +85,16 @@ func TestAMessageOnItsLastAttemptIsKeptUntilTheTargetHasRoom(t *testing.T) {
 			if limit == 0 {
 				limitBytes(100)
 				old.send("", "q", "first")
-				m = startMover(t, from, to, "--follow")
+				m = startMover(t, from, to, "--follow", riskLast)
 				eventually(t, "the mover runs", func() bool { _, ok, err := moved.Get("q", true); return err == nil && ok })
 			}
 			limitBytes(1)
 			old.send("", "q", "worn")
-			for range limit {
-				eventually(t, "the message is given back", func() bool {
-					d, ok, err := old.Get("q", false)
-					return err == nil && ok && d.Nack(false, true) == nil
-				})
-			}
+			wear(t, old, limit)
 			if m == nil {
 				m = startMover(t, from, to, "--follow")
 			}
-			eventually(t, "the mover has the message", func() bool {
-				state, err := old.inspect("q")
-				return err == nil && state.Messages == 0 && state.Consumers == 1
-			})
+			awaitTaken(t, old)
 			time.Sleep(8 * time.Second) // beyond its patience with a refusal
 			must(t, m.Process.Signal(os.Interrupt))
 			time.Sleep(3 * time.Second)
@@ -130,13 +128,16 @@ func wornBehindFresh(t *testing.T, url string, priority uint8) (messages int) {
 		return last
 	}
 	lastFresh := get(fresh)
-	for range limit {
+	for round := range limit {
 		last := get(worn)
+		if round == limit-1 { // RabbitMQ delivers them in the order of their return.
+			must(t, lastFresh.Nack(true, true))
+			eventually(t, "the fresh ones have gone back", func() bool { state, _ := c.inspect("q"); return state.Messages == fresh })
+		}
 		for i := range uint64(worn) {
 			must(t, c.Reject(last.DeliveryTag-i, true))
 		}
 	}
-	must(t, lastFresh.Nack(true, true))
 	eventually(t, "all have gone back", func() bool {
 		state, err := c.inspect("q")
 		return err == nil && state.Messages == fresh+worn
@@ -154,10 +155,7 @@ func TestALastAttemptBehindARefusedBatchIsKept(t *testing.T) {
 			messages := wornBehindFresh(t, from.urls[0], 0)
 			to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 1}}`, nil)
 			m := startMover(t, from, to)
-			eventually(t, "the mover has the messages", func() bool {
-				state, err := old.inspect("q")
-				return err == nil && state.Messages == 0 && state.Consumers == 1
-			})
+			awaitTaken(t, old)
 			if deletes {
 				must(t, errorOf(moved.QueueDelete("q", false, false, false)))
 			}
@@ -167,4 +165,146 @@ func TestALastAttemptBehindARefusedBatchIsKept(t *testing.T) {
 			wantEqual(t, "messages at the target", m.finish(t, 0).of("q").AtTarget, messages)
 		})
 	}
+}
+
+// wear gives the first message of the queue "q" back so many times.
+func wear(t *testing.T, c client, times int) {
+	for range times {
+		eventually(t, "the message is given back", func() bool {
+			d, ok, err := c.Get("q", false)
+			return err == nil && ok && d.Nack(false, true) == nil
+		})
+	}
+}
+
+func awaitTaken(t *testing.T, old client) {
+	eventually(t, "the mover has the messages", func() bool {
+		state, err := old.inspect("q")
+		return err == nil && state.Messages == 0 && state.Consumers == 1
+	})
+}
+
+// The target takes the first message, and closes the channel at the second. A classic queue does not say how often it has delivered a message.
+func TestALastAttemptThatTheTargetRefusesWithAnErrorIsKept(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"quorum", "classic"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			from, node := startLoneDrover(t), startClusterWith(t, cluster.Config{Nodes: 1, Args: []string{"--max-message-size", "1MiB"}}).node(0)
+			to := side{api: apiOf(node), urls: []string{node.AMQPURL()}, drover: true}
+			old := dial(t, from.urls[0])
+			from.api.do(t, "PUT /api/policies/%2F/few", `{"pattern": "^q$", "definition": {"delivery-limit": 3}}`, nil)
+			old.queue("q", table{"x-queue-type": kind})
+			old.send("", "q", "small", strings.Repeat("x", 2<<20))
+			small := old.take("q")
+			wear(t, old, 3)
+			must(t, small.Nack(false, true))
+			m := startMover(t, from, to)
+			select {
+			case <-m.exited:
+				state, _ := old.inspect("q")
+				t.Fatalf("the mover has ended, and the source has %d of 2 messages:\n%s", state.Messages, &m.out)
+			case <-time.After(8 * time.Second):
+			}
+			if state, err := dial(t, to.urls[0]).inspect("q"); err != nil || state.Messages < 1 || state.Messages > 2 {
+				t.Errorf("the target has %d copies of the small message, where one refusal may repeat it once (%v)", state.Messages, err)
+			}
+			// The operator follows the mover's advice.
+			from.api.do(t, "DELETE /api/policies/%2F/few", "", nil)
+			time.Sleep(2 * time.Second)
+			must(t, m.Process.Kill())
+			if <-m.exited; !strings.Contains(m.log.String(), "last delivery attempt") || !strings.Contains(m.log.String(), "406") {
+				t.Errorf("the mover has not said why it waits:\n%s", &m.log)
+			}
+			eventually(t, "the source has both", func() bool { state, _ := old.inspect("q"); return state.Messages == 2 })
+		})
+	}
+}
+
+func TestALastAttemptIsKeptUntilTheMoverMayPublishAgain(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	messages := wornBehindFresh(t, from.urls[0], 0)
+	permit := func(write string) { // This fails if the mover has ended, which finish reports.
+		to.api.try(t, "PUT /api/permissions/%2F/drover-migrate", `{"configure": ".*", "read": ".*", "write": "`+write+`"}`, nil)
+	}
+	to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 1}}`, nil)
+	m := startMover(t, from, to)
+	awaitTaken(t, old)
+	permit("^$")
+	time.Sleep(4 * time.Second)
+	permit(".*")
+	to.api.do(t, "DELETE /api/policies/%2F/small", "", nil)
+	wantEqual(t, "messages at the target", m.finish(t, 0).of("q").AtTarget, messages)
+}
+
+// The source drops the worn messages when the connection ends, so the mover has their only copies.
+func TestLastAttemptsInHandAreMovedAfterTheSourceHasTakenThemBack(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	messages := wornBehindFresh(t, from.urls[0], 0)
+	to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 1}}`, nil)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer l.Close()
+	u, _ := url.Parse(from.urls[0])
+	connections := make(chan net.Conn, 1000)
+	go func(address string) {
+		for client, err := l.Accept(); err == nil; client, err = l.Accept() {
+			connections <- client
+			go new(leaderless).forward(client, address)
+		}
+	}(u.Host)
+	old := dial(t, from.urls[0])
+	u.Host = l.Addr().String()
+	from.urls = []string{u.String()}
+	m := startMover(t, from, to)
+	awaitTaken(t, old)
+	time.Sleep(8 * time.Second) // beyond its patience with a refusal
+	for range len(connections) {
+		(<-connections).Close()
+	}
+	const fresh = 200
+	eventually(t, "the source has taken them back", func() bool { state, _ := old.inspect("q"); return state.Messages == fresh })
+	to.api.do(t, "DELETE /api/policies/%2F/small", "", nil)
+	wantEqual(t, "messages at the target", m.finish(t, 1).of("q").AtTarget, messages) // Under this limit, one lost consumer fails the queue.
+}
+
+// lastAckAdmitsNothing has the target take 50 messages. To acknowledge those would make room in the window for the worn ones.
+func lastAckAdmitsNothing(t *testing.T, from side) {
+	to := startLoneDrover(t)
+	messages := wornBehindFresh(t, from.urls[0], 0)
+	to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 200}}`, nil)
+	a := startMover(t, from, to, "--window", "200").finish(t, 1).of("q")
+	state, err := dial(t, from.urls[0]).inspect("q")
+	must(t, err)
+	wantEqual(t, "messages at the target and at the source", [2]int{a.AtTarget, state.Messages}, [2]int{50, messages - 50})
+}
+
+func TestTheLastAckOfAFailedMoveAdmitsNoDelivery(t *testing.T) {
+	t.Parallel()
+	lastAckAdmitsNothing(t, startLoneDrover(t))
+}
+
+func TestAQueueThatOneCrashWouldEmptyIsMovedOnlyWithConsent(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
+	for name, args := range map[string]table{
+		"q":      {"x-delivery-limit": 0},
+		"caught": {"x-delivery-limit": 0, "x-dead-letter-exchange": "amq.fanout"},
+		"one":    {"x-delivery-limit": 1},
+	} {
+		old.queue(name, args)
+		old.send("", name, "m")
+	}
+	for _, a := range []account{startMover(t, from, to, "--dry-run").finish(t, 3), startMover(t, from, to).finish(t, 1)} {
+		wantEqual(t, "the advice", strings.Contains(a.of("q").Error, riskLast), true)
+	}
+	moved.expect("caught", "m")
+	moved.expect("one", "m")
+	moved.expect("q")
+	startMover(t, from, to, riskLast).finish(t, 0)
+	moved.expect("q", "m")
 }

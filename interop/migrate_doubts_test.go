@@ -128,7 +128,7 @@ func TestTheMoverDoubtsASourceThatSaysItIsEmpty(t *testing.T) {
 			old.queue("q", scene.args)
 			must(t, old.QueueBind("q", "q.*", "orders", false, nil))
 			s.fill(t, from, 0, scene.messages)
-			startMover(t, scene.proxy.before(t, from), to, "--window", "8").finish(t, 0)
+			startMover(t, scene.proxy.before(t, from), to, "--window", "8", riskLast).finish(t, 0)
 			wantEqual(t, "messages left at the source", s.depth(t, from), 0)
 			s.check(t, to, scene.messages)
 		})

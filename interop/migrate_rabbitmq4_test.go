@@ -86,7 +86,7 @@ func TestRabbitMQ4KeepsQuorumQueuesThatExpireWhileTheMoverFollows(t *testing.T) 
 	old.queue(waiting, args)
 	old.send("", empty, "first")
 	old.send("", waiting, "c", "d")
-	m := startMover(t, from.otherNodes(), to, "--follow")
+	m := startMover(t, from.otherNodes(), to, "--follow", riskLast)
 	eventually(t, "the first has moved", func() bool { state, _ := moved.inspect(empty); return state.Messages == 1 })
 	old.queue("witness", args)
 	time.Sleep(20 * time.Second)
@@ -274,8 +274,8 @@ func TestRabbitMQ4GuardOfTheOrderCostsNoLastAttempt(t *testing.T) {
 	old.queue("q", table{"x-delivery-limit": 0})
 	old.sendMessage("", "q", amqp.Publishing{Priority: 9, Body: []byte("urgent")})
 	old.send("", "q", "a", "b")
-	wantEqual(t, "the advice", strings.Contains(startMover(t, from, to).finish(t, 1).of("q").Error, "--allow-reordering"), true)
-	startMover(t, from, to, "--allow-reordering").finish(t, 0)
+	wantEqual(t, "the advice", strings.Contains(startMover(t, from, to, riskLast).finish(t, 1).of("q").Error, "--allow-reordering"), true)
+	startMover(t, from, to, "--allow-reordering", riskLast).finish(t, 0)
 	dial(t, to.urls[0]).expect("q", "urgent", "a", "b")
 }
 
@@ -310,7 +310,7 @@ func TestRabbitMQ4BacklogThatCannotFitIsNotTakenUnderADeliveryLimitOfZero(t *tes
 		}
 		return from.api.try(t, "GET /api/queues/%2F/q", "", &figures) == 200 && figures.Bytes == 4
 	})
-	if reason := startMover(t, from, to).finish(t, 1).of("q").Error; !strings.Contains(reason, "delivery limit of 0") {
+	if reason := startMover(t, from, to, riskLast).finish(t, 1).of("q").Error; !strings.Contains(reason, "delivery limit of 0") {
 		t.Errorf("the queue fails with %q", reason)
 	}
 	old.expect("q", "a", "b", "c", "d")
@@ -321,4 +321,9 @@ func TestRabbitMQ4GuardOfTheOrderCostsNoLastAttemptBehindItsBatch(t *testing.T) 
 	from, to := startLoneDrover(t), startRabbitMQ4(t, 1).side
 	messages := wornBehindFresh(t, from.urls[0], 9)
 	wantEqual(t, "messages at the target", startMover(t, from, to).finish(t, 3).of("q").AtTarget, messages) // RabbitMQ refuses the hash of a password.
+}
+
+func TestRabbitMQ4LastAckOfAFailedMoveAdmitsNoDelivery(t *testing.T) {
+	t.Parallel()
+	lastAckAdmitsNothing(t, startRabbitMQ4(t, 1).side)
 }

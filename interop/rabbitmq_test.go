@@ -58,11 +58,11 @@ func TestRabbitMQ3IsNotFollowedIfAQueueCannotBeKept(t *testing.T) {
 	old := dial(t, from.urls[0])
 	old.queue("brief", table{"x-expires": int32(600_000), "x-delivery-limit": int32(0)})
 	old.send("", "brief", "m")
-	plan := startMover(t, from, to, "--dry-run").finish(t, 3)
+	plan := startMover(t, from, to, "--dry-run", riskLast).finish(t, 3)
 	wantEqual(t, "the queue is named", strings.Contains(fmt.Sprint(plan.Obstacles), "/brief"), true)
-	startMover(t, from, to, "--follow").finish(t, 3)
+	startMover(t, from, to, "--follow", riskLast).finish(t, 3)
 	wantEqual(t, "the queue at the target", to.api.try(t, "GET /api/queues/%2F/brief", "", nil), 404)
-	startMover(t, from, to).finish(t, 0)
+	startMover(t, from, to, riskLast).finish(t, 0)
 	dial(t, to.urls[0]).expect("brief", "m")
 }
 

@@ -48,14 +48,39 @@ A second independent check lost messages in two more scenes.
 | A limit of 3, with 200 fresh messages and then 20 on their last attempt. The target is full by bytes | 20 | The mover judged only the half of its window that it was sending. Before it gives up, or stops for a priority, it now reads the other half too. That adds a second to a failure |
 | A limit of 0, and the target's queue is deleted during the move | the window | A missing queue counted as final. The mover now waits until it is declared again |
 
-Two gaps are left, which were found by reading. Any other refusal with an error still gives the window back. And the last ack of a failed move makes room for deliveries that the mover never sees, and returns.
+## One rule for every way out
+
+That check also found two gaps by reading. Tests confirmed them, and a review of each place where the mover lets go of a delivery found more.
+
+| scene | lost | fix |
+|---|---|---|
+| The target refuses with an error, for a message's size or for a permission | every last attempt in hand | The list of errors that may pass is gone. The mover waits after any error, for as long as it holds a last attempt |
+| A move from RabbitMQ fails after 50 messages. Their ack admits the worn ones behind the window, and the close returns them | 20 | Under a delivery limit, the mover reads its window, cancels, and reads what crossed the cancel, before it decides to stop. An idle move and a probe end in the same way. From Drover this scene lost nothing, since the close came before the deliveries |
+| A classic queue of Drover has a limit, but does not show the count | 1 of 2 | A redelivery without a count may be the last |
+| The connection to the source breaks while the mover waits, with last attempts behind its batch | 20 | It has their only copies, so it sends them before it gives up |
+
+A probe also gave back a last attempt if another consumer was counted. That, and a message that arrives just as a probe or an idle move ends, were mended without a test.
+
+A kept batch is offered one message at a time. An error closes the channel before the earlier messages are confirmed, so each offer of the whole batch would repeat them.
+The first draft waited until the batch was through. It would have waited for ever at the guard of the order, once the last attempt had moved.
+
+| option against a kill | verdict |
+|---|---|
+| Lift the source's limit while the mover runs | A policy cannot raise an argument, it would replace the queue's own policy, and a killed mover would leave it behind |
+| Have a Drover source not count the mover's attempts | It changes what nodes apply, and does nothing for RabbitMQ, the usual source. Not built |
+| Fail a queue with a limit of 0 and no dead-letter exchange, unless `--allow-last-attempts` is given | **Chosen.** Only there does one kill drop messages that no application has failed on. Under a higher limit, a message is at risk only once it has used up its other attempts |
+
+The tests that move a queue with a limit of 0 now give that flag, and assert what they did. `wornBehindFresh` returns the fresh messages first, so that RabbitMQ has the same order.
 
 ## Test
 
-`interop`: `TestALastAttemptBehindARefusedBatchIsKept` and `TestRabbitMQ4GuardOfTheOrderCostsNoLastAttemptBehindItsBatch` are for those scenes.
+`interop`: `TestALastAttemptThatTheTargetRefusesWithAnErrorIsKept`, `TestALastAttemptIsKeptUntilTheMoverMayPublishAgain`, `TestRabbitMQ4LastAckOfAFailedMoveAdmitsNoDelivery`,
+`TestLastAttemptsInHandAreMovedAfterTheSourceHasTakenThemBack` and `TestAQueueThatOneCrashWouldEmptyIsMovedOnlyWithConsent` are for the last section.
+
+`interop`: `TestALastAttemptBehindARefusedBatchIsKept` and `TestRabbitMQ4GuardOfTheOrderCostsNoLastAttemptBehindItsBatch` are for the one before it.
 
 `interop`: `TestAMessageOnItsLastAttemptIsKeptUntilTheTargetHasRoom`, `TestRabbitMQ4BacklogThatCannotFitIsNotTakenUnderADeliveryLimitOfZero`, `TestRunsAgainstAFullTargetDoNotWearOutMessages`, `TestRabbitMQ4GuardOfTheOrderCostsNoLastAttempt` and `TestALowDeliveryLimitDoesNotKeepMessagesFromATargetWithRoom`.
 
 ## Cost
 
-A kept message blocks its worker, the next round of `--follow`, and an orderly stop, until the operator makes room. A kill, or a broken connection to the source, still costs an attempt.
+A kept message blocks its worker, the next round of `--follow`, and an orderly stop, until the operator mends the cause. A kill, or a broken connection to the source, still costs an attempt.

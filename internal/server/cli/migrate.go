@@ -56,6 +56,9 @@ docs/runbooks/move-from-rabbitmq.md says when to move the clients.`,
 	// This moves a backlog with priorities to a broker that ranks them differently, which gains a complete move where the queue would stop.
 	// It is off because the order can change. Turn it on if the queues that the dry run names do not need theirs. See journal/bug-migrate-reorders-by-priority.md.
 	f.BoolVar(&m.AllowReordering, "allow-reordering", false, "move messages even if the target's priorities would put them in another order")
+	// This gains the move of a queue with a delivery limit of 0 and no dead-letter exchange. It is off because a kill of the mover then loses a window
+	// of messages. Turn it on if the queue's settings cannot be changed, and that risk is acceptable. See journal/bug-migrate-spends-the-last-attempt.md.
+	f.BoolVar(&m.AllowLastAttempts, "allow-last-attempts", false, "move a queue with a delivery limit of 0 and no dead-letter exchange, although a crash would lose messages")
 	f.StringVar(&m.only, "only", "", "move only the messages of queues whose VHOST/NAME matches this `PATTERN`")
 	f.StringVar(&m.skip, "skip", "", "leave the messages of queues whose VHOST/NAME matches this `PATTERN`")
 	f.IntVar(&m.Window, "window", 256, "how many of a queue's messages may be under way")
@@ -171,7 +174,7 @@ func totalsOf(r migrate.Report) (t migrationTotals) {
 			t.failed++
 		}
 		if a.KeptFor != "" {
-			t.kept += fmt.Sprintf("\n  Queue %q of vhost %q has a message on its last delivery attempt, which is lost if this command is killed. It waits, since %s.", a.Name, a.VHost, a.KeptFor)
+			t.kept += fmt.Sprintf("\n  Queue %q of vhost %q has a message that may be on its last delivery attempt, and is then lost if this command is killed. It waits, since %s.", a.Name, a.VHost, a.KeptFor)
 		}
 	}
 	return t
@@ -219,7 +222,7 @@ func (o *operator) concludeDryRun(r migrate.Report) error {
 		return &exit{exitRefused, migrate.ErrObstacle}
 	}
 	if err == nil && len(r.Refused)+t.failed > 0 {
-		return exitf(exitRefused, "%s would be refused, and %s cannot be read",
+		return exitf(exitRefused, "%s would be refused, and %s cannot be moved",
 			count(len(r.Refused), "definition", "definitions"), count(t.failed, "queue", "queues"))
 	}
 	return err

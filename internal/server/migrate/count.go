@@ -64,8 +64,14 @@ func (w *worker) count(ctx context.Context, q *queue) (state amqp091.Queue, err 
 
 // probe reports whether a queue is empty, by consuming at most one message. It ends by closing its
 // channel, since RabbitMQ 3 would put a delivery that crosses a cancel at the back of the queue.
-func (w *worker) probe(ctx context.Context, q *queue, in *receiver) (empty bool, _ error) {
+func (w *worker) probe(ctx context.Context, q *queue, in *receiver) (empty bool, err error) {
 	defer in.finish()
+	defer func() { // Under a delivery limit of zero, the close would drop a message that has just arrived.
+		if err == nil && q.dropsReturns && in.cancel() == nil && len(in.ahead) > 0 {
+			batch, _ := in.take(1, 0)
+			empty, err = false, w.moveProbed(ctx, q, in, batch)
+		}
+	}()
 	// The second answer comes after any delivery that the first did not count.
 	for answers, began := 0, time.Now(); ctx.Err() == nil && time.Since(began) < releasePatience; {
 		batch, open := in.take(1, probeWait)
@@ -92,7 +98,7 @@ func (w *worker) probe(ctx context.Context, q *queue, in *receiver) (empty bool,
 //
 // A consumer that died with its node may still hold earlier messages, so a message's first delivery waits for
 // that consumer's end, and returns behind them. But a redelivery is the first of those that have returned, and
-// RabbitMQ 3 would return it behind the others. And under a delivery limit of zero, a return would drop the message.
+// RabbitMQ 3 would return it behind the others. And a return would drop a message that is on its last attempt.
 func (w *worker) settleProbed(ctx context.Context, q *queue, in *receiver, batch []message) error {
 	alone := false
 	for began := time.Now(); time.Since(began) < releasePatience; time.Sleep(retryEvery / 10) {
@@ -104,12 +110,16 @@ func (w *worker) settleProbed(ctx context.Context, q *queue, in *receiver, batch
 			break
 		}
 	}
-	if isFirst := alone && batch[0].mayRepeat; !isFirst && !q.dropsReturns {
+	if isFirst := alone && batch[0].mayRepeat; !isFirst && !batch[0].isLast {
 		return nil
 	}
 	if err := in.cancel(); err != nil {
 		return err
 	}
+	return w.moveProbed(ctx, q, in, batch)
+}
+
+func (w *worker) moveProbed(ctx context.Context, q *queue, in *receiver, batch []message) error {
 	out := w.out // A second sender would delete the exchange that both use.
 	if out == nil {
 		out = w.newSender(q)

@@ -14,28 +14,38 @@ import (
 // The source drops a message that is given back on its last delivery attempt. So the mover keeps such a
 // message until the target has it, even if it is interrupted. See journal/bug-migrate-spends-the-last-attempt.md.
 
+// A kept message is offered less often if each offer sends a large body in vain, or makes a dead letter.
+const refusedEvery, killedEvery = 2 * time.Second, 30 * time.Second
+
+// unguarded fails a queue whose every delivery is a last attempt, and which has nowhere to put what comes back.
+const unguarded = "its delivery limit is 0 and it has no dead-letter exchange, so the source would drop all that the mover holds if the mover or its connection failed. " +
+	"Raise the limit or add a dead-letter exchange at the source, or accept that risk with --allow-last-attempts"
+
 func (m message) isOnLastAttempt() bool { return m.isLast }
 
-// holdsLast reports whether a delivery that has not been taken yet is on its last attempt. It waits for those that are on their way.
-func (r *receiver) holdsLast() bool {
-	for r.queue.deliveryLimit != unlimited && r.deliveries != nil && !slices.ContainsFunc(r.ahead, message.isOnLastAttempt) {
-		more, _ := r.receive(int(r.window), idleAfter)
+// mustKeep reports whether the source might drop a part of a batch, or of the deliveries behind it, if they went back.
+// If not, it has cancelled the consumer, so that no acknowledgement can admit a delivery which it has not seen.
+func (r *receiver) mustKeep(batch []message) bool {
+	if r.queue.deliveryLimit == unlimited {
+		return false
+	}
+	// Those on their way come first, since RabbitMQ 3 would put one that crosses a cancel at the back of the queue.
+	for r.deliveries != nil && r.received < r.acked+r.window {
+		more, _ := r.receive(int(r.acked+r.window-r.received), idleAfter)
 		if len(more) == 0 {
 			break
 		}
 		r.ahead = append(r.ahead, more...)
 	}
-	return slices.ContainsFunc(r.ahead, message.isOnLastAttempt)
+	if !r.holdsLast(batch) {
+		_ = r.cancel() // If this fails, the source has taken everything back already.
+	}
+	return r.holdsLast(batch)
 }
 
-// mustKeep reports whether the source might drop a part of a batch, or of the deliveries behind it, if they went back.
-func (q *queue) mustKeep(batch []message) bool {
-	return slices.ContainsFunc(batch, func(m message) bool { return m.isLast || q.isFragile && m.mayRepeat })
-}
-
-// mayPass reports whether the target may take later what it has not taken now.
-func mayPass(err error) bool {
-	return errors.Is(err, errFull) || lacksQueue(err) || err != nil && !refused(err) && !isFinal(err)
+func (r *receiver) holdsLast(batch []message) bool {
+	return slices.ContainsFunc(r.ahead, message.isOnLastAttempt) ||
+		slices.ContainsFunc(batch, func(m message) bool { return m.isLast || r.queue.isFragile && m.mayRepeat })
 }
 
 func lacksQueue(err error) bool {
@@ -43,20 +53,25 @@ func lacksQueue(err error) bool {
 	return ok && e.Server && (e.Code == amqp091.NoRoute || e.Code == amqp091.NotFound)
 }
 
-// keep repeats an offer that has failed, for as long as that may help. It tells the operator why it does not stop.
-func (s *sender) keep(ctx context.Context, err error, offer func(context.Context) error) error {
+// keep repeats an offer that has failed, whatever the error, for as long as it must. It tells the operator why it does not stop.
+func (s *sender) keep(ctx context.Context, err error, must func(error) bool, offer func(context.Context) error) error {
 	ctx = context.WithoutCancel(ctx)
 	defer s.job.update(func() { s.queue.KeptFor = "" })
-	for ; mayPass(err); err = offer(ctx) {
-		reason := err.Error()
-		if errors.Is(err, errFull) {
+	for ; must(err); err = offer(ctx) {
+		reason, rest := err.Error(), retryEvery
+		switch {
+		case errors.Is(err, errFull):
 			reason = "the target's queue is full. Consume from it, or raise its limit"
-		} else if lacksQueue(err) {
+		case errors.Is(err, errKilled):
+			rest = killedEvery
+		case lacksQueue(err):
 			reason = "the target lacks the queue. Declare it again, or bring its node back"
 			s.close() // A new queue needs a new binding.
+		case refused(err):
+			reason, rest = "the target refuses a message: "+reason+". Mend that, or lift the source's delivery limit before you kill this command", refusedEvery
 		}
 		s.job.update(func() { s.queue.KeptFor = reason })
-		time.Sleep(retryEvery)
+		time.Sleep(rest)
 		s.rereadLimit(ctx)
 	}
 	return err

@@ -39,6 +39,8 @@ type Config struct {
 	Follow bool
 	// AllowReordering moves messages that the target may deliver in another order, because of their priorities.
 	AllowReordering bool
+	// AllowLastAttempts moves the queues that would drop whatever a killed mover has held.
+	AllowLastAttempts bool
 }
 
 // Report is what a migration has found and done so far.

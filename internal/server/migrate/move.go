@@ -106,6 +106,9 @@ func (w *worker) pump(ctx context.Context, q *queue, in *receiver, out *sender) 
 		batch, open := in.take(max(1, q.windowNow()/2), idleAfter)
 		switch {
 		case !open || in.IsClosed():
+			if batch, in.ahead = slices.Concat(batch, in.ahead), nil; slices.ContainsFunc(batch, message.isOnLastAttempt) {
+				_ = w.forward(ctx, q, in, batch, out) // The mover may have the only copy. This does not fail while it has a last attempt.
+			}
 			return errSourceLost
 		case len(batch) > 0:
 			if err := w.forward(ctx, q, in, batch, out); err != nil {
@@ -116,9 +119,11 @@ func (w *worker) pump(ctx context.Context, q *queue, in *receiver, out *sender) 
 			}
 			in.ack(min(in.confirmed, in.quota-in.window))
 			lastMoved, seenEmpty = time.Now(), false
-		case seenEmpty || ctx.Err() != nil:
-			return nil // The rest has expired, or another consumer has it.
-		case time.Since(lastMoved) > patience:
+		case seenEmpty || ctx.Err() != nil || in.deliveries == nil:
+			if !in.mustKeep(nil) {
+				return nil // The rest has expired, or is left to another consumer or a later move.
+			}
+		case time.Since(lastMoved) > patience && !in.mustKeep(nil):
 			return fmt.Errorf("the source has delivered nothing for %v", patience)
 		default:
 			state, err := look(in.Channel, q.Name)
@@ -131,18 +136,18 @@ func (w *worker) pump(ctx context.Context, q *queue, in *receiver, out *sender) 
 // forward publishes a batch until the target has confirmed all of it. It keeps the
 // deliveries while it tries again, since giving them back would cost them a delivery attempt.
 func (w *worker) forward(ctx context.Context, q *queue, in *receiver, batch []message, out *sender) error {
-	last := batch[len(batch)-1].number
+	last, most := batch[len(batch)-1].number, len(batch)
 	// sendSome reports whether the target has confirmed anything.
 	sendSome := func(ctx context.Context) (bool, error) {
 		if err := out.open(); err != nil {
 			return false, err
 		}
 		n, err := q.mayReorderAfter(batch)
-		if err != nil && in.holdsLast() { // To stop would drop that one.
+		if err != nil && in.mustKeep(nil) { // To stop would drop that one.
 			n, err = len(batch), nil
 		}
 		if err == nil {
-			n, err = out.reserve(ctx, batch[:n])
+			n, err = out.reserve(ctx, batch[:min(n, most)])
 		}
 		if err != nil {
 			return false, err
@@ -171,10 +176,13 @@ func (w *worker) forward(ctx context.Context, q *queue, in *receiver, batch []me
 		return nil
 	}
 	err := retry(ctx, func() error { return sendAll(ctx) })
-	if mayPass(err) && (q.mustKeep(batch) || in.holdsLast()) {
-		return out.keep(ctx, err, sendAll)
+	// errReorders comes only when no last attempt is in hand.
+	mustKeep := func(err error) bool { return err != nil && !errors.Is(err, errReorders) && in.mustKeep(batch) }
+	if !mustKeep(err) {
+		return err
 	}
-	return err
+	most = 1 // A refusal can leave the messages before its cause unconfirmed, and each offer would repeat them.
+	return out.keep(ctx, err, mustKeep, sendAll)
 }
 
 func (q *queue) count(moved []message) {

@@ -29,7 +29,7 @@ type message struct {
 	body          []byte
 	// mayRepeat says that the source has delivered it before, or that the target may have it already.
 	mayRepeat bool
-	// isLast says that this is its last delivery attempt.
+	// isLast says that this may be its last delivery attempt.
 	isLast bool
 }
 
@@ -46,7 +46,9 @@ type receiver struct {
 	transit       time.Duration
 	// The target has confirmed every delivery up to confirmed, and the source has been told of those up to acked.
 	confirmed, acked uint64
-	// ahead has the deliveries that holdsLast has looked at, and take has yet to return.
+	// received is the number of the latest delivery.
+	received uint64
+	// ahead has the deliveries that mustKeep or cancel has read, and take has yet to return.
 	ahead []message
 }
 
@@ -93,7 +95,7 @@ func (r *receiver) ack(number uint64) {
 	}
 }
 
-// cancel ends the consumer, once it has been sent its whole quota.
+// cancel ends the consumer, and reads what it was still sent.
 func (r *receiver) cancel() error {
 	if r.deliveries == nil {
 		return nil
@@ -101,9 +103,10 @@ func (r *receiver) cancel() error {
 	if r.Cancel(ownName, false) != nil {
 		return errSourceLost
 	}
-	if _, more := <-r.deliveries; !more {
-		r.deliveries = nil
+	for d := range r.deliveries {
+		r.ahead = append(r.ahead, r.messageOf(d))
 	}
+	r.deliveries = nil
 	return nil
 }
 
@@ -149,13 +152,16 @@ func (r *receiver) receive(most int, wait time.Duration) (batch []message, open 
 func (r *receiver) messageOf(d amqp091.Delivery) message {
 	header, body := verbatim.Content(d.Body)
 	var returns int64
-	if value, _ := header.Field(counters[0]); d.Redelivered {
+	if value, isCounted := header.Field(counters[0]); d.Redelivered && isCounted {
 		returns, _ = amqp.Int(value)
+	} else if d.Redelivered && r.queue.countsDeliveries { // Drover's classic queues have a limit, and do not show the count.
+		returns = unlimited - 1
 	}
+	r.received = d.DeliveryTag - r.link.keptTag
 	if r.queue.countsDeliveries {
 		header = withoutCounters(header, d.Redelivered)
 	}
-	return message{number: d.DeliveryTag - r.link.keptTag, exchange: d.Exchange, key: d.RoutingKey, header: header, body: body, mayRepeat: d.Redelivered,
+	return message{number: r.received, exchange: d.Exchange, key: d.RoutingKey, header: header, body: body, mayRepeat: d.Redelivered,
 		isLast: returns >= r.queue.deliveryLimit}
 }
 

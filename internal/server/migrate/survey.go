@@ -303,6 +303,9 @@ func (j *Job) listQueues(context.Context) error {
 		if q.Skipped == "" && namesakes[[2]string{l.VHost, l.Name}] > 1 { // One would be counted twice, and the other never.
 			q.Error = "the source lists several queues under this name, so some name is not UTF-8"
 		}
+		if q.Skipped == "" && q.dropsReturns && q.countsDeliveries && !l.has("dead-letter-exchange") && !j.AllowLastAttempts {
+			q.Error = unguarded
+		}
 		if l.Bytes > 0 {
 			q.window = min(j.Window, max(1, l.Messages*windowBytes/l.Bytes))
 		}

@@ -19,3 +19,5 @@ The first guess was a stale lease on the exchange, since the metadata's leader l
 
 The importer also compares each wanted binding by its key and arguments, as the metadata tells bindings apart. A missing one breaks its exchange's route, so the policy is left out and listed.
 `TestALimitIsLeftOutUntilEveryBindingOfItsRouteIsMade` fails without this, and the seed passes with it.
+
+A binding that was refused while the file was read, as for a malformed `x-match`, never reached that comparison. It now breaks its exchange's route too (`TestALimitIsLeftOutIfABindingOfItsRouteCannotBeRead`).

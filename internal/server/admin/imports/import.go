@@ -22,6 +22,8 @@ type File struct {
 	Origin Origin
 	// Unread stand for the policies that could not be read.
 	Unread []meta.Policy
+	// PartlyBound are the exchanges that have a binding which could not be read.
+	PartlyBound []meta.Name
 	// Skipped says what is not taken over, and why.
 	Skipped []string
 }

@@ -93,7 +93,7 @@ func downstreamFirst(bindings []meta.Binding, d *meta.Definitions) (ordered []me
 // brokenStops returns those from which a message could need an exchange, a queue or a binding that was wanted, and has not been made.
 // An exchange is broken too if the policy that gives it an alternate is absent, and so is a limited queue without the policy that saves its messages,
 // and a queue that keeps an old limit for want of its new policy.
-func brokenStops(wanted, made *meta.Definitions, policies []meta.Policy, absent map[policyName]bool) map[stop]bool {
+func (in *importer) brokenStops(wanted, made *meta.Definitions, policies []meta.Policy, absent map[policyName]bool) map[stop]bool {
 	has, before := map[[2]stop]bool{}, map[stop][]stop{}
 	eachLeg(made, func(from, to stop) { has[[2]stop{from, to}], before[to] = true, append(before[to], from) })
 	var broken []stop
@@ -107,6 +107,9 @@ func brokenStops(wanted, made *meta.Definitions, policies []meta.Policy, absent 
 	})
 	for _, b := range made.Lacks(wanted.Bindings) { // Its ends may be joined under another key.
 		broken = append(broken, sourceOf(b))
+	}
+	for _, x := range in.PartlyBound {
+		broken = append(broken, stop{x.VHost, x.Name, true})
 	}
 	types := map[stop]string{}
 	for _, x := range made.Exchanges {
@@ -161,7 +164,7 @@ func (in *importer) findStranded(d meta.Definitions, existing, made *meta.Defini
 		absent[nameOfPolicy(p)] = true
 	}
 	for before := -1; len(absent) > before; {
-		before, stranded = len(absent), stranding(d, made, brokenStops(&d, made, slices.Concat(d.Policies, in.Unread), absent))
+		before, stranded = len(absent), stranding(d, made, in.brokenStops(&d, made, slices.Concat(d.Policies, in.Unread), absent))
 		trial, kept := in.trial(), meta.Definitions{Policies: slices.Clone(d.Policies), Queues: d.Queues}
 		if len(stranded) > 0 || trial.mayMisplace(d.Policies) {
 			trial.skipMisplaced(&kept, existing, stranded)

@@ -130,6 +130,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
 | [dead-subscriber-stops-a-broadcast](bug-dead-subscriber-stops-a-broadcast.md) | A dead subscriber's auto-delete queue stops every publisher of its exchange for a minute |
 | [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
+| [plan-places-a-copy-that-does-not-fit](bug-plan-places-a-copy-that-does-not-fit.md) | A plan places a copy where it does not fit, and status does not say that room is missing |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
 | [workers-cannot-empty-what-is-full](bug-workers-cannot-empty-what-is-full.md) | A worker's acks wait for its results, and those wait for the room that the acks would free |
 | [dead-requester-stalls-its-responder](bug-dead-requester-stalls-its-responder.md) | A reply to a queue on a dead node holds up the responder's later acks |

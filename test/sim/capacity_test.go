@@ -15,6 +15,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/server/core"
+	"github.com/drover-mq/drover/test/known"
 	"github.com/drover-mq/drover/test/lab/history"
 )
 
@@ -64,7 +65,7 @@ func stageRoundsOnSmallDisks(t *testing.T, rounds, nodes int, script func(scene)
 			c.settle()
 		})
 		if err != nil {
-			t.Errorf("seed %d: %v", seed, err)
+			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
 }
@@ -359,8 +360,16 @@ func TestHoldingNeedsNoMetadataMajority(t *testing.T) {
 	})
 }
 
-func TestADrainThatDoesNotFitWaitsAndSaysSo(t *testing.T) {
-	stageOnSmallDisks(t, 4, func(s scene) {
+func TestADrainThatDoesNotFitWaitsAndSaysSo(t *testing.T) { drainWhatDoesNotFit(t, 1) }
+
+// About one seed in fifty shows this.
+func TestADrainThatDoesNotFitAlwaysSaysSo(t *testing.T) {
+	known.Bug(t, "plan-places-a-copy-that-does-not-fit", "no_room")
+	drainWhatDoesNotFit(t, 100)
+}
+
+func drainWhatDoesNotFit(t *testing.T, rounds int) {
+	stageRoundsOnSmallDisks(t, rounds, 4, func(s scene) {
 		undo := s.occupy(s.bystander(), 3500<<10)
 		s.hoard(s.queue, 2<<20)
 		s.pass(3 * time.Second)

@@ -171,6 +171,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [http-get-mangles-binary-headers](bug-http-get-mangles-binary-headers.md) | A get over HTTP destroyed the binary headers of messages that it acknowledged |
 | [import-binds-before-it-raises-a-limit](bug-import-binds-before-it-raises-a-limit.md) | An import sent new messages to a full queue before it raised that queue's limit |
 | [import-without-a-vhost-ends-the-nodes](bug-import-without-a-vhost-ends-the-nodes.md) | An import that did not fit, into a cluster without a vhost, ended the nodes at every start |
+| [last-ack-overtaken](bug-last-ack-overtaken.md) | A client that reconnected elsewhere got a repeat of its last acked message after later ones |
 | [lone-segment-costs-the-identity](bug-lone-segment-costs-the-identity.md) | On a disk that was low on room, a power cut and one damaged file could still cost a node its identity |
 | [migrate-repeats-evict-beside-a-consumer](bug-migrate-repeats-evict-beside-a-consumer.md) | The repeats of `migrate` could push the oldest messages out of a queue that was at its `max-length-bytes`, and whose consumer was behind |
 | [migrate-repeats-classic-queues](bug-migrate-repeats-classic-queues.md) | `migrate` moved some messages of classic queues twice, though nothing had failed |

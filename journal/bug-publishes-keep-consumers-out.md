@@ -17,7 +17,7 @@ which is small under [overload](overload.md). With steady publishing one always 
 
 ## Fix
 
-- An answer waits only for the commands that give something back, such as a requeue or a cancel, and only for those made before the probe came.
+- An answer waits only for the commands that give something back, such as a requeue or a cancel, and only for those made before the probe came. It has since come to wait for [the acks of gets and cancelled consumers](bug-last-ack-overtaken.md) too.
 - If such a command is behind waiting publishes, and the session has made no progress for a second, those are sent beyond the account and the window.
 
 Sending the command ahead of the publishes was rejected. A client may publish a message again and then reject the first, and that order must hold.

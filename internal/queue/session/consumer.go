@@ -50,6 +50,8 @@ type consumption struct {
 		count   int
 		outcome queue.Outcome
 		due     time.Duration
+		// parting says that one of them is a Get's or a cancelled consumer's: see probe.go.
+		parting bool
 	}
 	// settleCommands counts those that were submitted.
 	settleCommands uint64
@@ -178,6 +180,7 @@ func (d Delivery) Settle(o queue.Outcome) {
 		return
 	}
 	s.addSettlement(d.number-s.voided, o)
+	s.settlements.parting = s.settlements.parting || c.stopped
 	if c.heldIn != s.settleCommands {
 		c.heldIn, c.heldAcks = s.settleCommands, 0
 	}
@@ -232,8 +235,8 @@ func (s *session) submitSettlements() {
 	s.shrinkLoans()
 	if b := &s.settlements; b.count > 0 {
 		s.client.stats.Unanswered--
-		s.push(pending{Command: queue.Command{Verb: queue.Settle, Outcome: b.outcome, Data: b.data}, lasting: true})
-		b.data, b.last, b.count = nil, 0, 0
+		s.push(pending{Command: queue.Command{Verb: queue.Settle, Outcome: b.outcome, Data: b.data}, lasting: true, parting: b.parting})
+		b.data, b.last, b.count, b.parting = nil, 0, 0, false
 		s.settleCommands++
 	}
 	s.growLoans()

@@ -8,8 +8,12 @@ import (
 )
 
 // A leader holds a new consumer at a barrier until the gateways have answered a probe. An answer vouches that the
-// leader has all that the gateway's clients had given back by then. It vouches for no publish or ack, since on a
-// busy node some are always waiting for their turn.
+// leader has all that the gateway's clients had given back by then. It vouches for no publish, nor for the acks of
+// a running consumer, since on a busy node some are always waiting for their turn.
+//
+// It does vouch for the acks of a client that may have left. If those were lost, their messages would reach its next
+// consumer after later ones. A running consumer's are ahead of its Release. A Get or a cancelled consumer that has
+// settled everything sends no Release, so its acks are marked as parting.
 
 // answerProbe tells the leader that the gateway lives, behind all that its clients have given back.
 func (s *session) answerProbe(probe uint64) {

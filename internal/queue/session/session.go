@@ -42,6 +42,8 @@ type pending struct {
 	// lasting marks a command that must apply however late: without it the
 	// queue would hold messages or consumers for this gateway for ever.
 	lasting bool
+	// parting marks a Settle that may be its client's last command, with no Cancel or Release behind it.
+	parting bool
 	// wanted, if set, is asked before each sending.
 	wanted func() bool
 	// wide marks one copy of a message that goes to over WideQueues. If it begins a request,
@@ -77,7 +79,7 @@ type session struct {
 	peeks []*peek
 	// checkingSeal says that a copy has told of a seal, and the Directory has yet to say whether it stands.
 	checkingSeal bool
-	// lastReturn is at least the number of the last command that gives something back, and
+	// lastReturn is at least the number of the last command that gives something back or is parting, and
 	// vouchedThrough what it was when owed.Answer was asked for.
 	lastReturn, vouchedThrough uint64
 	// undecided puts off the answers to probes.
@@ -130,7 +132,7 @@ func (s *session) push(p pending) {
 		s.wakeBy(s.chaseAt())
 	}
 	s.pending.push(p)
-	if p.givesBack() {
+	if p.givesBack() || p.parting {
 		s.lastReturn = s.applied + uint64(s.pending.len)
 	}
 	if p.Verb == queue.Settle {

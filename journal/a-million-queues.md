@@ -96,3 +96,20 @@ of the leader's loop for each. **That target is not met, and nothing here comes 
 An independent check made 9,800 random declares, binds, unbinds and deletes on real processes, with chunks of 4 records and parts of 3 groups, and ended with 2,613 queues and 2,446 bindings.
 The cluster went from the first release to this one, back, and forward again after a kill of all nodes. It was then finalized and restarted, had a disk emptied, and had two of its three nodes replaced.
 At each of ten stops, every node's export had exactly the queues and bindings of the client's own model. No restart changed an export. Nothing was tried at a large size.
+
+## Traps
+
+- A new field of `Queue`, `Settings` or `Binding` must go into packed.go too. `TestPackingKeepsEveryFieldOfRecordsAndBindings` fails until it does.
+- `Args` of a record or binding are shared across the process. Never write to them.
+- While `term.loading`, the leader takes no message and proposes nothing. While `!tracker.assessed()`, tallies lag and no plan starts. The simulator's clusters are smaller than one part, so only parts_test.go reaches those states.
+- `weight.encodedBytes` must stay exactly as released, since version 2 decides by it. Version 3 subtracts `savedBytes`.
+
+## What placement groups should do
+
+- Keep `Desired`, `Leaving`, `Generation` and `Settled` out of a grouped queue's record, or a plan is still 500,000 new records of 450 bytes. The group has its members as an `Ordered`; `holdings` then index groups, not queues.
+- A queue's generation must never go back when it changes group or gets its own placement. Take generations from one counter for the cluster; `Rewind` then moves that counter and a few thousand groups.
+- Give a track only to a group, and to a queue that is an exception (busy, deep, blocked, leaderless). `tally` is already a sum of views, so a group's view can count with a weight. That deletes parts.go.
+- Let a node report for each group: copies, leaders, how many are settled at generation G, and an order-free hash of the IDs that it holds. Exchange IDs only on a mismatch; that replaces `missing` and the sync in each minute.
+  A count alone cannot show a forgotten or deleted queue.
+- Pages and sums need each queue's statistics. Have leaders send them only when they change, and keep them in a flat array without pointers; an idle queue's are zero and need no entry.
+- Make the group part of the profile in packed.go. `InitialMembers` and `InitialRuns` are the largest remaining part of a record, and can be shared by all queues born in one generation of a group.

@@ -173,3 +173,19 @@ Those builds also had the order of elections and the deadline for drains, which 
 | A pika client with TTLs, `x-expires`, delays, priorities, length limits, unacked gets and idle consumers. Faults struck shortly before the deadlines: none, a kill, a pause, the drain of a dead node, an orderly restart, a power cut of all | harsh | 810 checks held. No letter came early, or over 0.33 s late |
 
 The loss in seed 15 was [the importer's](bug-import-sheds-into-a-partly-bound-route.md), and that seed now passes with the order of elections.
+
+## What comes next
+
+1. Get real figures: `scenarios/dense-lose-node.yaml`, before and after. With 60,000 queues a run takes over 90 s on 32 cores, so set the timeout to match, and print partial output.
+2. Idle consumers' sessions search as eagerly as publishers do when a leader dies (session/search.go: a hello to every member, again after 250 ms, and a `Locate` at the metadata from the second try). The new leader greets them anyway. Suspected, not shown, to feed the stall on dense nodes.
+3. The steward's periodic walks (`eachLed`, `Review`, full reports) and `Host.peerChanged` touch every copy. They must read records before stage 3 can gain anything. Do it with placement groups.
+4. `checkpointIdle` writes 8 checkpoints a second, which is two hours for a full node. A dormant start needs them.
+5. Stage 3, then the roll call of stage 4 (no write, so the easiest), then votes and appends.
+
+## Traps
+
+- Anything that asks every copy a question must not call `Machine.state()` or a waking method of `rawnode.Node`. Add the answer to `folded`. `TestIdleCopiesSleepAndServeAsBefore` catches it.
+- Keep no pointer into `Machine.state()` across turns, unless `leader.rest` knows of it.
+- `Replica` is 1,016 bytes, and one more word takes it into the next size class.
+- `TestSleepingChangesNoFrame` is the proof for any invisible change. Sleeping must never use the loop's randomness or timers.
+- A planted leader that forgets a follower makes a storm spin, so only the quick test is named for it.

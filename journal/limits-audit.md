@@ -74,7 +74,7 @@ A verdict says "run" if the case was staged on real processes for this page. The
 | Other seeds never came to rest, and nobody had traced them. | fixed: [each has been traced](last-seeds.md#those-seeds-traced) |
 | A busy queue's follower stayed behind, and deep queues never moved. | [fixed](bug-drains-that-never-finish.md) |
 | Five minutes do not cover more bytes than can be copied, paused moves, or a node that is down. | no exception |
-| Among 1,000 nodes, overload outlasts its cause by 47 s, and a lone relay is slow to find. | no exception: these are [missed targets](where-we-stand.md#targets-for-speed-that-were-missed). Neither was run again |
+| Among 1,000 nodes, overload outlasts its cause by 47 s, and a lone relay is slow to find. | no exception: these are [missed targets](first-release.md#targets-for-speed-that-were-missed). Neither was run again |
 | Stalls of a second or so, and nacks on a starved machine, were never traced. | no exception. The check finds no nack in a move |
 | Bytes of moved copies remain on a node that stays, and deleted files are not overwritten. | no exception: promise 5 speaks of removed nodes |
 | Set-aside files stay on a removed node. | impossible to keep promises 1 and 5 both. They [are listed](bug-set-aside-files-hidden-or-deleted.md), and the check requires that |

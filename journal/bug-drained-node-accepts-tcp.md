@@ -13,6 +13,7 @@ The AMQP ports stop listening whenever the node turns clients away: drained, in 
 
 - **The ports close a second after `/readyz` fails.** At first they closed at once, and `TestAStalePasswordBehindABalancerThroughADrain` failed in two whole runs: a client was away for 3 s.
   HAProxy had not yet noticed the failed check, and tries a refused connection three more times, a second apart. The first failure was wrongly put down to a busy machine.
+  That delay at first left the ports of a stopping node open, which the promise check caught (P123).
 - **Another program can take the port meanwhile.** The node then fails `/readyz`, logs why, and tries again four times a second. On Linux, `shutdown` on a listening socket would
   keep the address reserved, but Go's `Accept` does not expect that, and other systems differ.
 - **A node that is still joining keeps its ports open.** Closing them would be the same kind of fix, but the ports follow the node's state by polling. A client that connects straight

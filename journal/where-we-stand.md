@@ -27,6 +27,7 @@ Each is a lead: by reading, or seen once.
 - Killed clients without heartbeats keep their connections while their publishes wait in an outage.
 - A stopped import that binds an existing exchange closes, on every job, the channel of a worker whose results have no subscriber.
 - The cut-over of `migrate` with 12,000 empty queues takes 32 s, where 10 are wanted. It waits 11 s for RabbitMQ's statistics.
+- `letReturnsPass` lets held settlements pass the barrier without the throttle that shrinks a loan of prefetch, so a worker might briefly get more than its prefetch.
 - With 9,000 queues on overloaded cores, a paused node once stalled clients for 23 s. There is no baseline for that.
 - Within a second of `recover --metadata`, `recover --all-blocked` refused or left out queues of a retired node, in 5 runs of 9. It exits with 3, and a second run recovers all.
 - A node that recovered metadata has forgotten, and that its leader has not heard at all, looks dead, so `--recreate-empty` can empty queues that it holds. Its copies are then set aside.
@@ -43,4 +44,4 @@ Each is a lead: by reading, or seen once.
 
 ## CI
 
-CIRUNS
+[The runner](ci-lanes.md#numbers) has the times of the whole runs, and the cause of each failure. Five passes in a row in under 900 s are wanted.

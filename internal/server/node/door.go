@@ -53,11 +53,15 @@ func (n *node) shut(why error) {
 		n.openAt = time.Now()
 		why = cmp.Or(n.openPorts(), why)
 	} else if time.Since(n.openAt) > doorPeriod+portsCloseAfter {
-		for _, p := range n.amqpPorts {
-			_ = p.setListening(false) // It no longer listens, whatever the error.
-		}
+		n.closePorts()
 	}
 	n.shutBecause.Store(&why)
+}
+
+func (n *node) closePorts() {
+	for _, p := range n.amqpPorts {
+		_ = p.setListening(false) // It no longer listens, whatever the error.
+	}
 }
 
 func (n *node) openPorts() error {

@@ -12,7 +12,7 @@ Those are mended too, but **each new check of those two areas has found more, so
 3. **[One deadline for a drain](drain-deadline.md)** is built and not merged. Measure its cautious form, and the three scenarios that it has not run.
 4. **One ledger of disk room.** [Cells](unmerged/README.md) are built and wait for it. It should also end [the workers that cannot empty a full vhost](bug-workers-cannot-empty-what-is-full.md), and the other stalls on full disks.
 5. **A temporary queue should end with its node's lease.** That ends [the stall of a responder](bug-dead-requester-stalls-its-responder.md). This stall and the workers' are new since the release, and are the price of the seventh promise.
-6. **Trace the cost at light load,** which [may have risen](bodies-by-reference.md#what-each-change-gains).
+6. **Memory under load [has risen](figures-after-the-release.md):** it doubles at saturation with 1,000 even queues, for no gain there. The larger heap halves the CPU with 10,000 uneven ones, so its rule should be narrowed.
 7. **CI:** see below. The largest gain left is [to let simulated tests use the idle cycles of the other lanes](ci-lanes.md#what-was-tried).
 8. Give the bugs a folder of their own, rewrite the README's figures, and make one page of the two on performance.
 

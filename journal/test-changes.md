@@ -751,3 +751,16 @@ A second independent check judged these.
 | `TestAQueueGetsItsHigherLimitBeforeItsNewBinding` counts bindings in force | Sound, since leases are granted from the same list. On real nodes such an import lost nothing under load, also when the importer's node was killed. |
 
 That check also made `post` in the upgrade tests require that an upgraded node refuses an import until the upgrade is finalized, and changes no policy. Before, it accepted either answer.
+
+A third independent check judged these, up to e70084b.
+
+| change | verdict |
+|---|---|
+| `newBlindFork` in `core` waits 1 s between the crash and the start on restored disks (191332d) | The old staging was wrong, and the new one is as strict. The simulated network hands a frame that is under way to whatever process has the address by then. So the first history could disprove a restored disk, which is right, but these scenes are about disks that nothing disproves. No node runs during that second, and no assertion, limit or seed has changed. `newFork` and `TestVotersThatHaveForgottenAMemberStopWhenTheyMeetIt` still restart at once. Read. |
+| `TestTheCatalogsWeightBoundsItsSnapshot` compares with `snapshotWeight` | Stricter. That is the figure that the bound uses, and it is lower for a packed snapshot. The four old cases also run under version 2, against the old weight. The new case, of queues that share nothing, is skipped under version 2, whose weight is too low for it and cannot change. Even a third more than the 320 MiB that the bound and its margin allow fits in a frame of 512 MiB, but no test shows that. Read. |
+| `TestTheCatalogsWeightCoversWhatAPolicyAddsToRecords` compares with `snapshotWeight` | Right for version 3, but **narrower.** It now sees only a packed snapshot, in which its 100 queues share one copy of the policy's name and settings. So only its exchanges still bear on the weight, and nothing checks this for the snapshot that version 2 writes. It should run under both versions, as the test above does. Read. |
+| The lab sends a publish again if its connection closed without an answer (d03344b) | As strict about every message, and the load is a little heavier after a reconnection. The repeat has a number of its own, so it excuses no loss, duplicate or reordering. The first attempt stays unanswered, counts as infinitely slow, and still fails a roll if its node was not restarting. The repeat counts in no class of staying clients. **`stall_ms` can only fall,** since the repeat's confirm ends a stall that the queue's next message ended before. A queue that confirms nothing still shows in full. No scenario's limit changed, but figures from before and after cannot be compared. Read. |
+| Copies sleep at random in every storm of `sim` | Stricter. The choice has randomness of its own, and `TestSleepingChangesNoFrame` requires the same frames with it and without. Read. |
+| The file that `sim` imports has one more binding, and the trace covers bodies that are sent by reference | Stricter. The old condition of `watchImport` stays, beside the new one. Read. |
+| The two tests in `open_test.go` of `imports` have moved, and are no longer expected to fail | Stricter. The one about an old exchange tries three files for one, and requires a report. The other is judged above. Read. |
+| The other changes to Go tests, `test/sim`, `test/planted` and `test/lab` between 8ea7032 and e70084b | They add tests, a fixture, a figure or four planted bugs, or follow a new signature. None loosens a limit, timing, workload or seed. Every changed or deleted line was read, and the new test files were not. |

@@ -32,6 +32,7 @@ Each run but that of seed 54376 had 8 of a machine's 32 cores, which other work 
 | ce0d957 | 36214323 | 2 | | | | Stopped by us without a verdict, for one more fix. |
 | acc69e8 | 619144013 | 11 | 113 | none | none | The final code, on 18 cores, beside CI. It was started by a developer, and the check itself was unchanged. |
 | 0a47ee5 | 229833200 | 25, and 3 | 111 | P31 P94 | none | **The first with the default flags.** [See below.](#the-default-flags) It had six cores, which other tests shared. Two acts were cut short at 25 minutes, and broke nothing when they were played whole. |
+| e70084b | 582075 | 20 | 129 | P31 P94 **P123** | none | The first whole run with 132 rows and 78 acts, by an independent check, with the default flags. All acts were played to their end. [See below.](#the-run-after-the-speed-work) |
 
 Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
 All 80 planted violations are caught in the record of seed 11893. So are the 12 that bear on the mended rules and on P96 to P100, in those of seeds 70727 and 210.
@@ -80,6 +81,24 @@ One act of 68 broke two rows. In `metadata-recovery`, four of nine nodes die for
 This is [the known wait after a blackout beside a dead node](bug-restored-machine-keeps-its-receipt.md#cost). As a control, the same act and seed were played with `--name-anchors`,
 and P94 held. `metadata-runbook`, in which the dead nodes are drained before the power fails, broke nothing with the defaults, and neither did any storm.
 So `make promises` fails until that wait is mended. The whole second run was not played this time.
+
+### The run after the speed work
+
+The run at e70084b had 8 cores, while CI used the others. The load average was between 35 and 280. For its last five minutes it shared its cores with the run of seed 909869. No row, rule, act or limit was changed.
+
+- **P31 and P94** broke only in `metadata-recovery`, with the same figures as [above](#the-default-flags): 27 of 31 queues waited, with 297 confirmed messages that count neither as kept nor as lost.
+- **P123 broke by a regression in e70084b itself.** A node listened on its AMQP port for all 10 s of its stop. That commit closes the ports only at a later look at the node's state, and a stopping node no longer looks.
+  It had also taken the word "stopping" out of the manual, though not out of the row. Nothing was lost. 1205c17 mends it, and adds no test in Go, so the act `ports` is what guards that fix.
+
+Four fixes came after e70084b: to `migrate` (83d1f19), to imports (ca635f8), to the order of deliveries (fd63eb4), and that one. Acts that bear on them were then played once each, on the same cores and with the default flags.
+
+| commit | seed | acts | held | broken | not exercised | load average |
+|---|---|---|---|---|---|---|
+| 1205c17 | 909869 | `ports` `migrate-in` `migrate-out` `migrate-exact` `storm-3` `short-cuts` `workers-crash` | 50, with P123 | none | 82 | 30 to 280 |
+| 1205c17 | 637397 | `imports` `import-binds` `get-after-crash` `polling` `thaw` `subscribers` `daily` `roll` | 46 | none | 86 | 20 to 35 |
+
+**The whole check has not been run on 1205c17.** The acts broke nothing at e70084b that the first three fixes mend, so these runs show only that those did no harm.
+The run with `--name-anchors` was not played, and the planted violations were not tried on these records.
 
 ### Two runs on a starved machine
 

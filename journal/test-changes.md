@@ -752,15 +752,17 @@ A second independent check judged these.
 
 That check also made `post` in the upgrade tests require that an upgraded node refuses an import until the upgrade is finalized, and changes no policy. Before, it accepted either answer.
 
-A third independent check judged these, up to e70084b.
+A third independent check judged these, up to 1205c17.
 
 | change | verdict |
 |---|---|
 | `newBlindFork` in `core` waits 1 s between the crash and the start on restored disks (191332d) | The old staging was wrong, and the new one is as strict. The simulated network hands a frame that is under way to whatever process has the address by then. So the first history could disprove a restored disk, which is right, but these scenes are about disks that nothing disproves. No node runs during that second, and no assertion, limit or seed has changed. `newFork` and `TestVotersThatHaveForgottenAMemberStopWhenTheyMeetIt` still restart at once. Read. |
 | `TestTheCatalogsWeightBoundsItsSnapshot` compares with `snapshotWeight` | Stricter. That is the figure that the bound uses, and it is lower for a packed snapshot. The four old cases also run under version 2, against the old weight. The new case, of queues that share nothing, is skipped under version 2, whose weight is too low for it and cannot change. Even a third more than the 320 MiB that the bound and its margin allow fits in a frame of 512 MiB, but no test shows that. Read. |
-| `TestTheCatalogsWeightCoversWhatAPolicyAddsToRecords` compares with `snapshotWeight` | Right for version 3, but **narrower.** It now sees only a packed snapshot, in which its 100 queues share one copy of the policy's name and settings. So only its exchanges still bear on the weight, and nothing checks this for the snapshot that version 2 writes. It should run under both versions, as the test above does. Read. |
+| `TestTheCatalogsWeightCoversWhatAPolicyAddsToRecords` compares with `snapshotWeight` | Right for version 3, but **narrower.** It now sees only a packed snapshot, in which its 100 queues share one copy of the policy's name and settings. So only its exchanges still bear on the weight, and nothing checks this for the snapshot that version 2 writes. With a policy's share of the weight cut to a third, it still passes. Under `newOlderFixture` it fails with that bug and passes without, so the product is right, and the test should run under both versions. That has not been done. |
 | The lab sends a publish again if its connection closed without an answer (d03344b) | As strict about every message, and the load is a little heavier after a reconnection. The repeat has a number of its own, so it excuses no loss, duplicate or reordering. The first attempt stays unanswered, counts as infinitely slow, and still fails a roll if its node was not restarting. The repeat counts in no class of staying clients. **`stall_ms` can only fall,** since the repeat's confirm ends a stall that the queue's next message ended before. A queue that confirms nothing still shows in full. No scenario's limit changed, but figures from before and after cannot be compared. Read. |
 | Copies sleep at random in every storm of `sim` | Stricter. The choice has randomness of its own, and `TestSleepingChangesNoFrame` requires the same frames with it and without. Read. |
 | The file that `sim` imports has one more binding, and the trace covers bodies that are sent by reference | Stricter. The old condition of `watchImport` stays, beside the new one. Read. |
 | The two tests in `open_test.go` of `imports` have moved, and are no longer expected to fail | Stricter. The one about an old exchange tries three files for one, and requires a report. The other is judged above. Read. |
 | The other changes to Go tests, `test/sim`, `test/planted` and `test/lab` between 8ea7032 and e70084b | They add tests, a fixture, a figure or four planted bugs, or follow a new signature. None loosens a limit, timing, workload or seed. Every changed or deleted line was read, and the new test files were not. |
+| Seven tests of `migrate` pass `--allow-last-attempts`, and `wornBehindFresh` gives its fresh messages back before the last return of the worn ones (83d1f19) | Meant, since a queue with a delivery limit of 0 now moves only with that flag. Their assertions are the same, and `TestAQueueThatOneCrashWouldEmptyIsMovedOnlyWithConsent` requires the refusal without it. The fixture makes the same messages with the same counts. Read. |
+| `stageRoundsOnSmallDisks` in `sim` stops at the first seed that fails (5f9b7c7) | As strict. `TestADrainThatDoesNotFitWaitsAndSaysSo` keeps its seeds and steps, and a new test with more seeds is expected to fail. Read. |

@@ -766,3 +766,5 @@ A third independent check judged these, up to 1205c17.
 | The other changes to Go tests, `test/sim`, `test/planted` and `test/lab` between 8ea7032 and e70084b | They add tests, a fixture, a figure or four planted bugs, or follow a new signature. None loosens a limit, timing, workload or seed. Every changed or deleted line was read, and the new test files were not. |
 | Seven tests of `migrate` pass `--allow-last-attempts`, and `wornBehindFresh` gives its fresh messages back before the last return of the worn ones (83d1f19) | Meant, since a queue with a delivery limit of 0 now moves only with that flag. Their assertions are the same, and `TestAQueueThatOneCrashWouldEmptyIsMovedOnlyWithConsent` requires the refusal without it. The fixture makes the same messages with the same counts. Read. |
 | `stageRoundsOnSmallDisks` in `sim` stops at the first seed that fails (5f9b7c7) | As strict. `TestADrainThatDoesNotFitWaitsAndSaysSo` keeps its seeds and steps, and a new test with more seeds is expected to fail. Read. |
+
+After that verdict, `TestTheCatalogsWeightCoversWhatAPolicyAddsToRecords` runs under both cluster versions.

@@ -114,8 +114,13 @@ func TestTwoVHostsThatFillTheCatalogDoNotStopAThird(t *testing.T) {
 
 // A policy's name and settings are copied into every record that it applies to.
 func TestTheCatalogsWeightCoversWhatAPolicyAddsToRecords(t *testing.T) {
+	t.Run("version 2", func(t *testing.T) { weighWhatAPolicyAdds(t, newOlderFixture(t)) })
+	t.Run("version 3", func(t *testing.T) { weighWhatAPolicyAdds(t, newFixture(t, 3)) })
+}
+
+func weighWhatAPolicyAdds(t *testing.T, f fixture) {
 	const count = 100
-	f, long := newFixture(t, 3), strings.Repeat("n", 255)
+	long := strings.Repeat("n", 255)
 	bytes, before := len(f.Snapshot()), f.weight
 	apply := ApplyPolicies{VHost: "/"}
 	for i := range count {

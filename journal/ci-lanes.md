@@ -34,6 +34,11 @@ The CPU figures leave out a RabbitMQ that is still dying when its job ends.
 The real scheduler, replayed on these times with the CPU time for simulated jobs, needs 803 s on 32 cores. With the build that is about 900 s.
 **No run on a quiet machine has checked this.** A new machine also installs packages: `interop/install.sh` took 94 s with cold caches.
 
+| whole run | cores | time | result |
+|---|---|---|---|
+| `039226b` | 32, shared | 1,389 s | Three failures: a closed port made HAProxy wait, an export lost a whole float, and a runbook's new command had no scene. All are mended. |
+| `049204c` | 20, beside other work | 1,243 s | One failure, the closed port again, which the first run had blamed on load. |
+
 ## What was tried
 
 | Option | Result |

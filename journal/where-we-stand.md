@@ -45,3 +45,13 @@ Each is a lead: by reading, or seen once.
 ## CI
 
 [The runner](ci-lanes.md#numbers) has the times of the whole runs, and the cause of each failure. Five passes in a row in under 900 s are wanted.
+
+## The last checks
+
+- [The promise check](promise-checks.md) ran whole at `e70084b`, and held 129 of 132 rows. P123 was then mended, and 15 acts were played again. P31 and P94 are the known wait after a blackout.
+- The black-box scenes of earlier bugs and their controls, at `1205c17` on a busy machine: 166 of 169 passed.
+  - 200 nodes on four cores took 16 s to serve, where 10 are allowed. On a quiet machine that took under a second, as at `4debcfc`.
+  - A crowd of consumers made another vhost wait 2.6 s, where 2 are allowed. `4debcfc` took 3.6 s.
+  - One scene could not stage its wait. It could not at `4debcfc` either, for another reason.
+- The scenes of power cuts, at `5f9b7c7`: 34 of 35 passed. In the other, the cut kept a write that was never synced, so it proved nothing. It passed when it was staged again, at `1205c17`.
+- The last code passed 890 fresh seeds of four storms. Some thousands more ran on earlier commits, where three failures were traced and mended.

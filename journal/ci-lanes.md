@@ -32,12 +32,13 @@ The run took 1,389 s: 38 s to fetch, build and lint, 58 s to build the tests, an
 
 The CPU figures leave out a RabbitMQ that is still dying when its job ends.
 The real scheduler, replayed on these times with the CPU time for simulated jobs, needs 803 s on 32 cores. With the build that is about 900 s.
-**No run on a quiet machine has checked this.** A new machine also installs packages: `interop/install.sh` took 94 s with cold caches.
+A new machine also installs packages: `interop/install.sh` took 94 s with cold caches.
 
 | whole run | cores | time | result |
 |---|---|---|---|
 | `039226b` | 32, shared | 1,389 s | Three failures: a closed port made HAProxy wait, an export lost a whole float, and a runbook's new command had no scene. All are mended. |
 | `049204c` | 20, beside other work | 1,243 s | One failure, the closed port again, which the first run had blamed on load. |
+| `97464dd` | 32, quiet | 778 s | Passed, with 3,325 tests. This is the first of the five. |
 
 ## What was tried
 

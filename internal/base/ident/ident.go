@@ -11,7 +11,7 @@ import (
 // Cluster is drawn at random by `drover init`.
 type Cluster uint64
 
-// Node is one data directory's life in a cluster, drawn at random when the
+// Node is one cell's life in a cluster (machine.go), drawn at random when its
 // directory is first used. A machine that returns with an empty disk keeps its
 // name but is a new Node.
 type Node uint64

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -34,7 +35,13 @@ const claimPatience = 3 * time.Second
 // a Join. That is also the only way for a node to stop being Down.
 func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit func(*node)) {
 	claim := *msg.Subscribe
-	claim = meta.Node{ID: from, Name: claim.Name, Rack: claim.Rack, Addr: claim.Addr, Boot: claim.Boot, Release: claim.Release, Versions: claim.Versions}
+	claim = meta.Node{ID: from, Name: claim.Name, Rack: claim.Rack, Addr: claim.Addr, Boot: claim.Boot, Release: claim.Release, Versions: claim.Versions, Cell: claim.Cell, LastCell: claim.LastCell}
+	if !claim.IsFirst() {
+		claim.Rack = "" // The first cell speaks for the machine.
+	}
+	if r.state.Upgrade.Active < version.Third {
+		claim.LastCell = 0
+	}
 	n := r.nodes[from]
 	if n == nil && msg.Joined && msg.Era >= member.Era(r.number) {
 		r.c.send(from, protocol.ToFeed{Refusal: otherHistory})
@@ -94,9 +101,12 @@ func (r *roster) noteDispute(claim meta.Node) {
 	n.disputedUntil = now + disputeLasts
 }
 
-// refusalToGrow says why a new node cannot join, if it cannot.
+// refusalToGrow says why a new machine cannot join, if it cannot. The founder's own cells are no growth.
 func (r *roster) refusalToGrow(claim meta.Node) string {
-	if r.nodes[claim.ID] != nil || len(r.nodes) > 1 || r.c.opts.RefusalToGrow == nil {
+	if r.nodes[claim.ID] != nil || !claim.IsFirst() || r.c.opts.RefusalToGrow == nil {
+		return ""
+	}
+	if len(meta.Machines(r.state.Nodes(), meta.Node.IsFirst)) > 1 {
 		return ""
 	}
 	refusal := r.c.opts.RefusalToGrow(claim.Addr)
@@ -111,7 +121,7 @@ func (r *roster) refusalToGrow(claim meta.Node) string {
 // The network may deliver the claim of a dead process after its successor has joined.
 func (r *roster) joinIfRunning(c meta.Join, claimedAt time.Duration, admit func(*node)) {
 	id := c.Node.ID
-	switch holder, held := r.state.Holder(c.Node.Name); {
+	switch holder, held := r.state.Incumbent(c.Node); {
 	case r.joining[id] != c.Node:
 	case !held || holder.ID == id || r.mesh.AnsweredSince(id, claimedAt):
 		r.join(c, admit)
@@ -142,7 +152,10 @@ func (r *roster) join(c meta.Join, admit func(*node)) {
 
 // claimOf is what a node said of itself when it last joined.
 func claimOf(n meta.Node) meta.Node {
-	return meta.Node{ID: n.ID, Name: n.Name, Rack: cmp.Or(n.ClaimedRack, n.Rack), Addr: n.Addr, Boot: n.Boot, Release: n.Release, Versions: n.Versions}
+	if !n.IsFirst() {
+		n.Rack = ""
+	}
+	return meta.Node{ID: n.ID, Name: n.Name, Rack: cmp.Or(n.ClaimedRack, n.Rack), Addr: n.Addr, Boot: n.Boot, Release: n.Release, Versions: n.Versions, Cell: n.Cell, LastCell: n.LastCell}
 }
 
 // runningNamesake reports whether another disk holds the claimed name, and has
@@ -151,7 +164,7 @@ func claimOf(n meta.Node) meta.Node {
 func (r *roster) runningNamesake(claim meta.Node) (holder meta.Node, running bool) {
 	holder, held := r.state.Holder(claim.Name)
 	known, _ := r.state.Node(claim.ID)
-	if !held || holder.ID == claim.ID || holder.Addr == claim.Addr || known.State == meta.Removed {
+	if !held || !claim.IsFirst() || holder.ID == claim.ID || holder.Addr == claim.Addr || known.State == meta.Removed {
 		return holder, false
 	}
 	since, seen := r.claimedAt[claim.ID]
@@ -165,6 +178,8 @@ func (r *roster) runningNamesake(claim meta.Node) (holder meta.Node, running boo
 
 func (r *roster) logJoin(n meta.Node, first bool) {
 	switch {
+	case !n.IsFirst():
+		r.log.Debug("cell joined", "node", n.Name, "cell", n.Cell)
 	case n.State == meta.Removed:
 		r.log.Warn("a removed node is running, and stays removed; `drover admit` takes it back", "node", n.Name, "address", n.Addr)
 	case n.Superseded:

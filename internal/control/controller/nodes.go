@@ -275,10 +275,11 @@ func (n *node) empty() bool {
 
 func (r *roster) finishDrains() {
 	for _, record := range r.state.Nodes() {
-		if record.State != meta.Draining || record.Superseded {
+		if record.State != meta.Draining || record.Superseded || !record.IsFirst() {
 			continue
 		}
-		if n := r.nodes[record.ID]; !n.busy && (n.Down || n.empty()) && r.state.Vacated(n.ID) {
+		mayHoldCopies := func(cell meta.Node) bool { return !cell.Down && !r.nodes[cell.ID].empty() }
+		if n := r.nodes[record.ID]; !n.busy && !slices.ContainsFunc(r.state.CellsOf(record), mayHoldCopies) && r.state.Vacated(n.ID) {
 			r.proposeFor(n, meta.FinishDrain{Node: n.ID})
 		}
 	}

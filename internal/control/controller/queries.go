@@ -133,5 +133,5 @@ func selected(nodes []meta.Node) (ids map[ident.Node]bool, names []string) {
 		ids[n.ID], names = true, append(names, n.Name)
 	}
 	slices.SortFunc(names, compareNames)
-	return ids, names
+	return ids, slices.Compact(names)
 }

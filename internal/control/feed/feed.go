@@ -44,6 +44,8 @@ type Store interface {
 type Options struct {
 	Name, Rack, Release string
 	Versions            version.Range
+	// Cell and LastCell are as in meta.Node.
+	Cell, LastCell ident.Cell
 	// Seeds are addresses to ask for the cluster. They may be dead, or our own.
 	Seeds []string
 	// Disproofs, if set, returns protocol.ToController.Disproofs.

@@ -87,6 +87,7 @@ func (c *Client) sendSeeds(msg []byte) {
 func (c *Client) subscribe(to ident.Node) {
 	if to != 0 {
 		self := meta.Node{Name: c.opts.Name, Rack: c.opts.Rack, Addr: c.mesh.Addr(), Boot: c.mesh.Boot(), Release: c.opts.Release, Versions: c.opts.Versions}
+		self.Cell, self.LastCell = c.opts.Cell, c.opts.LastCell
 		c.send(to, protocol.ToController{
 			Subscribe: &self, Stray: c.stray, Joined: c.Cluster() != nil, Era: c.JoinedEra(), Disproofs: c.opts.Disproofs(),
 		})
@@ -241,6 +242,7 @@ func (c *Client) setStray(stray bool) {
 // checkOwnRecord tells the operator where the cluster has overruled this node's flags.
 func (c *Client) checkOwnRecord() {
 	switch self, _ := c.Cluster().Node(c.mesh.Self()); {
+	case !self.IsFirst(): // The first cell speaks for the machine.
 	case self.State == meta.Removed:
 		c.opts.Log.Warn("this name was removed from the cluster, so the node takes no copies and no clients; to use it again, run `drover admit " + self.Name + "`")
 	case self.Superseded:

@@ -239,7 +239,7 @@ type SetMoves struct {
 // The commands below come only from the controller.
 
 // Join adds a node, or notes a new run of one. Only the ID, Name, Rack, Addr,
-// Boot, Release and Versions of Node count.
+// Boot, Release, Versions, Cell and LastCell of Node count.
 type Join struct {
 	Node Node
 	// Stray says that this disk once ran at the same time as the holder of its name.

@@ -3,6 +3,8 @@ package meta
 import (
 	"cmp"
 	"slices"
+
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // A name outlives its disks. At most one disk holds it at a time; those that held
@@ -24,9 +26,9 @@ func (s *State) nodesWhere(match func(Node) bool) []Node {
 	return found
 }
 
-// Holder returns the disk that has a name now. A removed name has none.
+// Holder returns the first cell of the machine that has a name now. A removed name has none.
 func (s *State) Holder(name string) (Node, bool) {
-	i := slices.IndexFunc(s.nodes, func(n Node) bool { return n.Name == name && !n.Hidden() })
+	i := slices.IndexFunc(s.nodes, func(n Node) bool { return n.Name == name && n.IsFirst() && !n.Hidden() })
 	if i < 0 {
 		return Node{}, false
 	}
@@ -45,11 +47,21 @@ func (c Join) apply(s *State) (Result, *Error) {
 	if err := claim.Versions.Check("the cluster", s.Upgrade.Active); err != nil {
 		return Result{}, Errorf(Refused, "%v", err)
 	}
+	if known && claim.Cell != n.Cell {
+		return Result{}, Errorf(Refused, "the files of cell %d of node %q have been moved to the directory of cell %d: move them back", n.Cell, n.Name, claim.Cell)
+	}
 	if claim.Boot > n.Boot {
 		n.StopLease = 0
 	}
 	n.ID, n.Name, n.Addr, n.Boot, n.Release, n.Versions = claim.ID, claim.Name, claim.Addr, claim.Boot, claim.Release, claim.Versions
-	n.Down, n.Lost, n.Superseded = false, false, false
+	n.Down, n.Lost, n.Superseded, n.Cell = false, false, false, claim.Cell
+	if !n.IsFirst() {
+		return s.joinFurtherCell(n)
+	}
+	if s.Upgrade.Active >= version.Third {
+		n.LastCell = claim.LastCell
+	}
+	defer s.alignCells(n.Name)
 
 	holder, held := s.Holder(n.Name)
 	switch {
@@ -127,7 +139,7 @@ func (s *State) vacant(name string) bool {
 }
 
 func (s *State) setVacant(name string, vacant bool) (changed bool) {
-	for _, n := range s.nodesWhere(func(n Node) bool { return n.Name == name }) {
+	for _, n := range s.nodesWhere(func(n Node) bool { return n.Name == name && n.IsFirst() }) {
 		n.Vacant = vacant
 		changed = s.putNode(n) || changed
 	}
@@ -153,6 +165,7 @@ func (c Admit) apply(s *State) (Result, *Error) {
 	r := Result{Nodes: c.Nodes}
 	for _, name := range c.Nodes {
 		r.Changed = s.admit(name) || r.Changed
+		s.alignCells(name)
 	}
 	if r.Changed {
 		s.note(c.By, "admit", c.Nodes)
@@ -161,7 +174,7 @@ func (c Admit) apply(s *State) (Result, *Error) {
 }
 
 func (s *State) running(name string) []Node {
-	return s.nodesWhere(func(n Node) bool { return n.Name == name && !n.Down })
+	return s.nodesWhere(func(n Node) bool { return n.Name == name && n.IsFirst() && !n.Down })
 }
 
 // admit accepts the node that runs under a name as it is. If none does, it accepts

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,7 +38,7 @@ func (c SetHealth) apply(s *State) (Result, *Error) {
 	n.Down, n.Full, n.Sick = c.Down, c.Full, c.Sick
 	n.Lost = c.Down && (n.Lost || c.Lost && !n.Maintenance)
 	changed := s.putNode(n)
-	if !n.Down && !n.Hidden() {
+	if n.IsFirst() && !n.Down && !n.Hidden() {
 		s.setVacant(n.Name, false) // The holder is back, so nobody is to replace it.
 	}
 	return Result{Changed: changed}, nil
@@ -46,7 +47,7 @@ func (c SetHealth) apply(s *State) (Result, *Error) {
 // Empty reports whether the selection names nothing.
 func (sel Selection) Empty() bool { return len(sel.Nodes)+len(sel.Racks) == 0 }
 
-// Select returns the nodes that a selection names, in order of name.
+// Select returns every cell of the machines that a selection names, in order of name.
 func (s *State) Select(sel Selection) ([]Node, *Error) {
 	if sel.Empty() {
 		return nil, Errorf(Invalid, "name at least one node, or a rack")
@@ -54,12 +55,12 @@ func (s *State) Select(sel Selection) ([]Node, *Error) {
 	var found []Node
 	var names, racks []string
 	for _, n := range s.nodes {
-		if n.Hidden() {
+		if n.Hidden() || !n.IsFirst() {
 			continue
 		}
 		names, racks = append(names, n.Name), append(racks, n.Rack)
 		if slices.Contains(sel.Racks, n.Rack) || slices.Contains(sel.Nodes, n.Name) {
-			found = append(found, n)
+			found = append(found, s.CellsOf(n)...)
 		}
 	}
 	for _, rack := range sel.Racks {
@@ -72,7 +73,7 @@ func (s *State) Select(sel Selection) ([]Node, *Error) {
 			return nil, Errorf(NotFound, "there is no node %q; the nodes are %s", name, nearest(name, names))
 		}
 	}
-	slices.SortFunc(found, func(a, b Node) int { return strings.Compare(a.Name, b.Name) })
+	slices.SortFunc(found, func(a, b Node) int { return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(a.Cell, b.Cell)) })
 	return found, nil
 }
 
@@ -96,17 +97,10 @@ func (s *State) CheckDrain(sel Selection) ([]Node, *Error) {
 	}
 	staying := 0
 	for _, n := range s.nodes {
-		if !n.Unwanted() {
+		if n.IsFirst() && !n.Unwanted() && !slices.Contains(nodes, n) {
 			staying++
 		}
 	}
-	leaving := 0
-	for _, n := range nodes {
-		if !n.Unwanted() {
-			leaving++
-		}
-	}
-	staying -= leaving
 	if staying == 0 {
 		return nil, Errorf(Unsafe, "the drain would leave no working node: add nodes first")
 	}
@@ -186,6 +180,9 @@ func (c SetMaintenance) apply(s *State) (Result, *Error) {
 // editNodes carries out an operator's command on nodes and on their former disks.
 func (s *State) editNodes(nodes []Node, by, action string, edit func(*Node)) (r Result) {
 	for _, current := range nodes {
+		if !current.IsFirst() {
+			continue // It is among the namesakes of its first cell.
+		}
 		r.Nodes = append(r.Nodes, current.Name)
 		for _, n := range s.namesakes(current.Name) {
 			edit(&n)
@@ -238,7 +235,7 @@ func (s *State) Vacated(id ident.Node) bool {
 
 func (c FinishDrain) apply(s *State) (Result, *Error) {
 	n, _ := s.Node(c.Node)
-	if n.State != Draining || !s.Vacated(n.ID) {
+	if !n.IsFirst() || n.State != Draining || !s.Vacated(n.ID) {
 		return Result{}, nil
 	}
 	for _, n := range s.namesakes(n.Name) {

@@ -177,6 +177,10 @@ func (s *State) reopenDrain(id ident.Node) {
 	if n.State < Drained {
 		return
 	}
+	if !n.IsFirst() {
+		n, _ = s.firstCell(n)
+	}
+	defer s.alignCells(n.Name)
 	if n.State == Removed {
 		holder, held := s.Holder(n.Name)
 		if n.State, n.Superseded = Drained, held; held {

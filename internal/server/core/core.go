@@ -56,6 +56,10 @@ var (
 // Config describes a node. Zero values mean defaults, where there are any.
 type Config struct {
 	Name, Rack, Addr string
+	// Cell is this node's number on its machine, and Addr the machine's address. The first cell tells the
+	// cluster that cells up to LastCell are wanted. Machine is that of the other cells on the disk, or zero if there are none.
+	Cell, LastCell ident.Cell
+	Machine        ident.Machine
 	// Release is the version of the binary, for status to show.
 	Release string
 	// Versions are the cluster versions that it supports. Only the simulator pretends to an older binary.
@@ -177,7 +181,7 @@ func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) 
 }
 
 func beginRun(l loop.Loop, log *wal.Log, cfg Config) (peer.Identity, *trust.Disk, error) {
-	id, err := peer.Identify(log, cfg.Name, l.Rand())
+	id, err := peer.Identify(log, cfg.Name, cfg.Machine, l.Rand())
 	if err != nil {
 		return id, nil, err
 	}
@@ -226,14 +230,14 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 	l, cfg := c.loop, c.config
 	c.startedAt = l.Now()
 	c.Mesh = peer.New(l, net, c.Log, peer.Options{
-		Identity: id, Disk: c.run, Addr: cfg.Addr, Latency: cfg.Latency, Log: cfg.Log, OnForeign: c.turnedAway,
+		Identity: id, Disk: c.run, Addr: cfg.Cell.Address(cfg.Addr), Latency: cfg.Latency, Log: cfg.Log, OnForeign: c.turnedAway,
 		Ride: ride, Room: c.roomForMessages, Burst: c.Log.BurstBytes, Largest: c.largestWrite,
 		OnOldDisk: c.exposed, Admits: c.admits, UnsyncedBytes: func() int64 { return c.Log.Stats().PendingBytes },
 	})
 	c.synced()
 	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{
 		Name: cfg.Name, Rack: cfg.Rack, Release: cfg.Release, Versions: cfg.Versions, Seeds: cfg.Seeds, Disproofs: c.aside.disproofs,
-		Latency: cfg.Latency, Health: c.Health, Log: cfg.Log,
+		Cell: cfg.Cell, LastCell: cfg.LastCell, Latency: cfg.Latency, Health: c.Health, Log: cfg.Log,
 	})
 	c.Feed.OnCluster(c.followUpgrade)
 	c.founding = registrar.NewFounding(l, c.Mesh, c.Log, cfg.Seeds, c.knowsOfCluster)
@@ -323,7 +327,7 @@ func (c *Core) metadataHolders() []ident.Node {
 	}
 	// One or two founders can have made any other node a voter without asking a third.
 	for _, n := range slices.Concat(cluster.Nodes, c.controller.Nodes()) {
-		if !n.Departing() {
+		if n.IsFirst() && !n.Departing() {
 			nodes = append(nodes, n.ID)
 		}
 	}
@@ -452,6 +456,10 @@ func (c *Core) knowsOfCluster() bool { return c.Feed.Known() || c.Raft.Replica(i
 
 // Joined reports whether the node has had the feed in this run. Any goroutine may ask.
 func (c *Core) Joined() bool { return c.joined.Load() }
+
+// MayAddCells reports whether cells that are not on the disk yet may start beside this one. Until then a machine is one node,
+// so an older release can open its disk, and no sibling takes part in founding a cluster. Any goroutine may ask.
+func (c *Core) MayAddCells() bool { return c.Joined() && c.ActiveVersion() >= version.Third }
 
 // Self is what the metadata says of this node. Any goroutine may ask.
 func (c *Core) Self() (meta.Node, bool) {

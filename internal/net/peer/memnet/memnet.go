@@ -208,7 +208,7 @@ type Log interface {
 // Begin starts a run of the node whose disk is s, named after its address. It returns o
 // with the Identity and the Disk filled in.
 func (n *Net) Begin(l loop.Loop, s Log, o peer.Options) (peer.Options, *trust.Disk) {
-	id, err := peer.Identify(s, o.Addr, l.Rand())
+	id, err := peer.Identify(s, o.Addr, 0, l.Rand())
 	if err != nil {
 		panic(err)
 	}

@@ -1,0 +1,99 @@
+package meta
+
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
+)
+
+// A machine's first cell speaks for it. Only that cell holds a name (names.go), and it says how many cells the machine
+// wants. The records of the other cells follow from it, in alignCells, so a name passes between whole machines.
+
+// IsFirst reports whether n is the first cell of its machine.
+func (n Node) IsFirst() bool { return n.Cell == ident.FirstCell }
+
+// Machines returns the machines of the nodes that match.
+func Machines(nodes []Node, match func(Node) bool) ident.Machines {
+	machines := ident.Machines{}
+	for _, n := range nodes {
+		if match(n) {
+			machines.Add(n.ID)
+		}
+	}
+	return machines
+}
+
+// firstCell returns the record that speaks for n's machine. There are several if that cell has been replaced.
+func (s *State) firstCell(n Node) (first Node, found bool) {
+	for _, o := range s.nodes {
+		if !o.IsFirst() || o.ID.Machine() != n.ID.Machine() || o.Name != n.Name {
+			continue
+		}
+		if !found || first.Hidden() && !o.Hidden() || first.State == Removed && o.State != Removed {
+			first, found = o, true
+		}
+	}
+	return first, found
+}
+
+// Incumbent returns the disk that a claim would take the place of: the holder of its name or, for a further cell, of its number.
+func (s *State) Incumbent(claim Node) (Node, bool) {
+	if claim.IsFirst() {
+		return s.Holder(claim.Name)
+	}
+	i := slices.IndexFunc(s.nodes, func(n Node) bool {
+		return n.ID.Machine() == claim.ID.Machine() && n.Cell == claim.Cell && !n.Replaced
+	})
+	if i < 0 {
+		return Node{}, false
+	}
+	return s.nodes[i], true
+}
+
+// joinFurtherCell finishes the Join of a cell that is not the first. n is its record, with what it has claimed.
+func (s *State) joinFurtherCell(n Node) (Result, *Error) {
+	first, found := s.firstCell(n)
+	switch {
+	case s.Upgrade.Active < version.Third:
+		return Result{}, Errorf(Refused, "a node runs only one cell until the upgrade is finalized")
+	case !found:
+		return Result{}, Errorf(Refused, "cell %d of node %q waits for its first cell to join", n.Cell, n.Name)
+	}
+	// A copy of the data directory that runs somewhere else must not displace the cell that runs beside the first.
+	incumbent, taken := s.Incumbent(n)
+	taken = taken && incumbent.ID != n.ID
+	n.Replaced = taken && n.Addr != n.Cell.Address(first.Addr)
+	if taken && !n.Replaced {
+		incumbent.Replaced, incumbent.Down = true, true
+		s.putNode(incumbent.following(first))
+	}
+	return Result{Changed: s.putNode(n.following(first))}, nil
+}
+
+// following returns the record of a further cell, with what it takes from its machine's first.
+func (n Node) following(first Node) Node {
+	n.State, n.Maintenance, n.Rack, n.MayShareRacks = first.State, first.Maintenance, first.Rack, first.MayShareRacks
+	n.Superseded = first.Superseded || n.Replaced || n.Cell > first.LastCell
+	return n
+}
+
+// alignCells brings the further cells of the machines that have or had a name into line with their first cells.
+func (s *State) alignCells(name string) {
+	for _, n := range s.nodesWhere(func(n Node) bool { return n.Name == name && !n.IsFirst() }) {
+		first, _ := s.firstCell(n)
+		if first.Superseded && !n.Superseded {
+			n.Down = n.Down || first.Down
+		}
+		s.putNode(n.following(first))
+	}
+}
+
+// CellsOf returns the cells that may be running on the machine of a first cell, in order of ID.
+// That includes those which it no longer wants, since they vote until their copies have moved.
+func (s *State) CellsOf(first Node) []Node {
+	return s.nodesWhere(func(n Node) bool {
+		isFurther := !n.IsFirst() && n.ID.IsSibling(first.ID) && n.Name == first.Name
+		return n.ID == first.ID || isFurther && !(n.Superseded && n.Down)
+	})
+}

@@ -154,7 +154,7 @@ func (d *declarer) placeOnLiveNodes(queues []*meta.DeclareQueue, asker ident.Nod
 }
 
 // tooFew reports whether a queue would start with fewer copies than it asks for, although more
-// nodes are meant to hold copies. The Placer may be from before some of them joined.
+// machines are meant to hold copies. The Placer may be from before some of them joined.
 func (d *declarer) tooFew(c meta.DeclareQueue) bool {
 	chosen := len(c.InitialMembers)
 	if chosen == 0 || chosen >= d.state.Resolve(c).Copies {
@@ -163,7 +163,9 @@ func (d *declarer) tooFew(c meta.DeclareQueue) bool {
 	if c.Declaration().Check(d.state.Upgrade.Active) != nil {
 		return false // It may ask for more than any queue can have, and is about to be refused.
 	}
-	return slices.ContainsFunc(d.state.Nodes(), func(n meta.Node) bool { return !n.Departing() && !slices.Contains(c.InitialMembers, n.ID) })
+	return slices.ContainsFunc(d.state.Nodes(), func(n meta.Node) bool {
+		return !n.Departing() && !slices.Contains(c.InitialMembers, n.ID) && !slices.ContainsFunc(c.InitialMembers, n.ID.IsSibling)
+	})
 }
 
 // answered reports whether a majority of the nodes has been heard since a time. The others

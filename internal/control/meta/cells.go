@@ -13,6 +13,11 @@ import (
 // IsFirst reports whether n is the first cell of its machine.
 func (n Node) IsFirst() bool { return n.Cell == ident.FirstCell }
 
+func (s *State) isFurtherCell(id ident.Node) bool {
+	n, _ := s.Node(id)
+	return !n.IsFirst()
+}
+
 // Machines returns the machines of the nodes that match.
 func Machines(nodes []Node, match func(Node) bool) ident.Machines {
 	machines := ident.Machines{}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -206,8 +207,12 @@ func (s *State) addQueue(v *vhost, c DeclareQueue, order queue.Order) *Queue {
 // canTake reports whether nodes is a set that a group may be placed on. Once a
 // node is Drained nothing new may name it: that is what makes "drained" final.
 // Only lost entries can have broken that rule: see reopenDrain.
+// Nor may a node be added beside another cell of its machine.
 func (s *State) canTake(nodes, already []ident.Node) bool {
 	for i, id := range nodes {
+		if s.Upgrade.Active >= version.Third && !slices.Contains(already, id) && slices.ContainsFunc(nodes, id.IsSibling) {
+			return false
+		}
 		n, known := s.Node(id)
 		if !known || slices.Contains(nodes[:i], id) || n.State >= Drained && !slices.Contains(already, id) {
 			return false
@@ -291,6 +296,9 @@ func (c Place) apply(s *State) (r Result, _ *Error) {
 	for _, p := range c.Placements {
 		old := s.queues.Get(p.Group)
 		if old == nil || old.Generation != p.Generation || slices.Equal(old.Desired, p.Desired) || !s.canTake(p.Desired, old.Desired) {
+			continue
+		}
+		if p.Group == ident.MetaGroup && slices.ContainsFunc(p.Desired, s.isFurtherCell) {
 			continue
 		}
 		q := *old

@@ -91,7 +91,7 @@ func (b *balancer) move(queue int32, from, to index) {
 
 // canMove reports whether q's copy could move without harm to racks, disks or the spread of traffic.
 func (b *balancer) canMove(q *queue, from, to index) bool {
-	if !q.members.has(from) || q.members.has(to) {
+	if !q.members.has(from) {
 		return false
 	}
 	return b.welcomes(q, from, to) && (!b.hot(q) || b.overload(&b.nodes[to], b.loadOn(q, from)) == 0)
@@ -221,7 +221,7 @@ func (b *balancer) shed(from index) (moved bool) {
 			break
 		}
 		if q := &b.queues[i]; q.members.has(from) {
-			to := b.choose(q, q.members.without(from))
+			to := b.choose(q, from, q.members.without(from))
 			if to != none && !b.nodes[to].overShare() && b.canMove(q, from, to) {
 				b.move(i, from, to)
 				moved = true

@@ -22,6 +22,7 @@ const arrivalWeight = 3
 type choice struct {
 	*cluster
 	queue  *queue
+	from   index // whose place it takes, or none
 	others set
 	unit   float64 // copies in a node's share, for pricing
 
@@ -31,11 +32,11 @@ type choice struct {
 	penalized bool // best is over its share, its level or its load
 }
 
-// choose returns the best node to hold a copy of q beside others, or none. It never
-// returns a member of q, or a node without room.
-func (c *cluster) choose(q *queue, others set) index {
+// choose returns the best node to hold a copy of q beside others, in from's place, or none.
+// It never returns a node that q does not admit, or one without room.
+func (c *cluster) choose(q *queue, from index, others set) index {
 	c.draws++
-	ch := choice{cluster: c, queue: q, others: others, unit: max(c.meanCopies, 50), best: none, crowding: math.MaxInt}
+	ch := choice{cluster: c, queue: q, from: from, others: others, unit: max(c.meanCopies, 50), best: none, crowding: math.MaxInt}
 	for _, n := range q.holders.all() {
 		// A closed node may keep what it holds.
 		if h := &c.nodes[n]; !h.evacuating() && !h.Down {
@@ -70,7 +71,7 @@ func (ch *choice) searchNearby() bool {
 		}
 	}
 	ch.weighSpare()
-	return ch.best != none && !ch.penalized && ch.crowding <= ch.leastCrowding(ch.queue, &ch.others)
+	return ch.best != none && !ch.penalized && ch.crowding <= ch.leastCrowding(ch.queue, ch.from, &ch.others)
 }
 
 // weighSpare offers one nearly empty node. Offering the same one until it is
@@ -97,7 +98,7 @@ func (ch *choice) weighIfOpen(n index) {
 func (ch *choice) weigh(i index) {
 	n := &ch.nodes[i]
 	crowding := ch.inRack(&ch.others, n.rack)
-	if crowding > ch.crowding || ch.queue.members.has(i) || crowding > 0 && ch.others.has(i) || !ch.hasRoom(i, ch.queue) {
+	if crowding > ch.crowding || !ch.admits(ch.queue, ch.from, i, &ch.others) || !ch.hasRoom(i, ch.queue) {
 		return
 	}
 	penalty := ch.penalty(n)
@@ -162,12 +163,14 @@ func (c *cluster) large(q *queue) bool {
 func (q *queue) bulky() bool { return q.bytes >= 1<<20 }
 
 // leastCrowding returns the fewest of others that share a rack with any open node
-// that is not a member of q, whether or not it has room.
-func (c *cluster) leastCrowding(q *queue, others *set) int {
+// that could take from's copy of q, whether or not it has room.
+func (c *cluster) leastCrowding(q *queue, from index, others *set) int {
 	least := math.MaxInt
 	for rack, free := range c.racks {
 		for _, m := range q.members.all() {
-			free -= count(c.nodes[m].rack == rack && c.nodes[m].open())
+			if c.nodes[m].rack == rack {
+				free -= c.barredBy(q, from, m)
+			}
 		}
 		if free > 0 {
 			if least = min(least, c.inRack(others, rack)); least == 0 {

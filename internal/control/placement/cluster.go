@@ -47,6 +47,9 @@ type node struct {
 	weight  float64 // its disk over the mean of the open nodes' disks
 	share   float64 // of copies; for open nodes only
 
+	hasSiblings bool
+	openCells   int // on its machine, itself included
+
 	bytes, growth int64
 	arrivingBytes int64   // the part of bytes that it has yet to receive
 	leavingBytes  int64   // of the copies that it holds and is to lose
@@ -119,6 +122,7 @@ func newCluster(nodes []Node, queues []Queue, o Options) *cluster {
 	for i := range c.nodes {
 		c.nodes[i].countUnlisted()
 	}
+	c.countCells()
 	c.setWeights()
 	c.setLevels()
 	c.setMedianLoad()
@@ -179,7 +183,7 @@ func (c *cluster) addNodes(nodes []Node) (staying int) {
 		c.nodes[i].Node, c.nodes[i].load = n, n.ClientLoad
 	}
 	slices.SortFunc(c.nodes, func(a, b node) int {
-		return cmp.Or(count(a.Departing)-count(b.Departing), cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(count(a.Departing)-count(b.Departing), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.ID, b.ID))
 	})
 	c.byID = make(map[ident.Node]index, len(nodes))
 	racks := map[string]int{}
@@ -337,7 +341,7 @@ func (c *cluster) keepsRacks(q *queue, from, to index) bool {
 // welcomes reports whether a move that is merely nice to have does no harm to racks or disks.
 func (c *cluster) welcomes(q *queue, from, to index) bool {
 	n := &c.nodes[to]
-	return n.open() && c.keepsRacks(q, from, to) && c.hasRoom(to, q) && c.overfill(n, q) == 0
+	return n.open() && c.admits(q, from, to, &set{}) && c.keepsRacks(q, from, to) && c.hasRoom(to, q) && c.overfill(n, q) == 0
 }
 
 // setShares works out each open node's fair share of copies. That follows its

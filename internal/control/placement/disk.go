@@ -168,8 +168,8 @@ func (c *cluster) shedBytesOf(from index, queues []*queue) {
 // shedCopy moves q's copy if the receiver ends up clearly less full than the donor was.
 // So each move lowers the fuller of the two, and no copy can go back and forth.
 func (c *cluster) shedCopy(q *queue, from index) {
-	to := c.choose(q, q.members.without(from))
-	if to == none || !c.nodes[to].open() || !c.keepsRacks(q, from, to) {
+	to := c.choose(q, from, q.members.without(from))
+	if to == none || c.areSiblings(from, to) || !c.nodes[to].open() || !c.keepsRacks(q, from, to) {
 		return
 	}
 	donor := &c.nodes[from]

@@ -1,7 +1,7 @@
 // Package placement decides which nodes should hold each queue. It is pure and
 // deterministic, and knows nothing of how a copy is moved.
 //
-// In order of importance, it
+// It never puts two copies of a queue on one machine (machine.go). In order of importance, it also
 //
 //  1. sends no copy to a node that lacks the room for it;
 //  2. keeps copies off departing and full nodes, but never shrinks a queue to do so.
@@ -37,6 +37,8 @@ const maxCopies = 5
 type Node struct {
 	ID         ident.Node
 	Name, Rack string
+	// Cell is its number on its machine.
+	Cell ident.Cell
 	// Lost says that a Departing node was not retired: it may yet come back.
 	Lost bool
 	// Draining says that a Departing node is not done yet, so that it may still be an initial member.

@@ -39,7 +39,7 @@ func (p *Placer) Rehome(bytes int64) (id ident.Node, found bool) {
 	}
 	to := c.survey()
 	if !c.nodes[to].slight(&q) && !c.hasRoom(to, &q) {
-		to = c.choose(&q, set{})
+		to = c.choose(&q, none, set{})
 	}
 	if to == none {
 		return 0, false
@@ -63,7 +63,7 @@ func (c *cluster) place(copies int, first ident.Node) set {
 	} else if lightest := c.survey(); !known || !c.nodes[leader].open() {
 		leader = lightest
 	}
-	for n := leader; n != none; n = c.choose(&q, q.members) {
+	for n := leader; n != none; n = c.choose(&q, none, q.members) {
 		if c.join(&q, n); q.members.size == q.copies {
 			break
 		}
@@ -113,7 +113,7 @@ func (c *cluster) survey() index {
 func (c *cluster) bestStopgap(q *queue) index {
 	best, least := none, math.MaxInt
 	for i := range c.nodes {
-		if n := &c.nodes[i]; (!n.Departing || n.Lost) && !q.members.has(index(i)) {
+		if n := &c.nodes[i]; (!n.Departing || n.Lost) && c.admits(q, none, index(i), &set{}) {
 			if cost := (count(n.Down)+count(n.Lost))<<26 + count(n.Full)<<25 + c.inRack(&q.members, n.rack)<<20 + n.copies; cost < least {
 				best, least = index(i), cost
 			}
@@ -127,14 +127,14 @@ func (c *cluster) bestStopgap(q *queue) index {
 func (c *cluster) lightestDraining(q *queue) index {
 	best := none
 	for i := range c.nodes {
-		if n := &c.nodes[i]; n.Draining && !n.Down && !q.members.has(index(i)) && (best == none || n.copies < c.nodes[best].copies) {
+		if n := &c.nodes[i]; n.Draining && !n.Down && c.admits(q, none, index(i), &set{}) && (best == none || n.copies < c.nodes[best].copies) {
 			best = index(i)
 		}
 	}
 	return best
 }
 
-// MetaVoters returns the nodes that should vote in the metadata group: five if
+// MetaVoters returns the first cells that should vote in the metadata group: five if
 // there are that many, else three, else all there are. They are spread over
 // racks and otherwise differ from current as little as possible.
 //
@@ -142,6 +142,7 @@ func (c *cluster) lightestDraining(q *queue) index {
 // is moving its actual voters should follow, repeats allowed: as with a queue,
 // a voter that is down is replaced early only if another is leaving.
 func MetaVoters(nodes []Node, current []ident.Node) []ident.Node {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Cell != ident.FirstCell })
 	usable, expected := 0, 0
 	for _, n := range nodes {
 		expected += count(!n.Departing || n.Lost)
@@ -149,7 +150,6 @@ func MetaVoters(nodes []Node, current []ident.Node) []ident.Node {
 	}
 	// A dead third voter is better than none: with two, either one is fatal.
 	meta := Queue{Copies: max(MetaSize(usable), min(expected, 3)), Desired: current, Holders: current}
-	nodes = slices.Clone(nodes)
 	for i := range nodes {
 		nodes[i].DiskBytes = 0 // The metadata is small, so any node that is not Full can take it.
 	}

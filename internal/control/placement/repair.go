@@ -42,6 +42,9 @@ func (c *cluster) repair() {
 	var jobs []job
 	for i := range c.queues {
 		q := &c.queues[i]
+		for m := c.doubled(q); m != none; m = c.doubled(q) {
+			c.leave(q, m)
+		}
 		for q.members.size > q.copies {
 			c.leave(q, c.leastNeeded(q))
 		}
@@ -91,7 +94,7 @@ func (c *cluster) unfit(q *queue) (unfit set) {
 	}
 	for _, m := range q.members.all() {
 		arrivesWithoutRoom := c.nodes[m].overcommitted() && !q.holders.has(m) && !c.nodes[m].slight(q)
-		if departing(m) || arrivesWithoutRoom || m == q.cramped {
+		if departing(m) || arrivesWithoutRoom || m == q.cramped || c.isOutOfReach(q, m) {
 			unfit.add(m)
 		}
 	}
@@ -105,7 +108,7 @@ func (c *cluster) mend(q *queue) {
 		fit = fit.without(m)
 	}
 	for _, from := range unfit.all() {
-		to := c.choose(q, fit)
+		to := c.choose(q, from, fit)
 		if to != none && !c.waitsForRoom(q, from, to, &fit) {
 			c.replace(q, from, to)
 			fit.add(to)
@@ -117,7 +120,7 @@ func (c *cluster) mend(q *queue) {
 		c.redirects = c.redirects || !q.holders.has(from) && !q.members.has(from) && !mayWait
 	}
 	for all := q.members; all.size < q.copies; {
-		if to := c.choose(q, all); to != none {
+		if to := c.choose(q, none, all); to != none {
 			c.join(q, to)
 			all.add(to)
 		} else if !c.awaitRoom(q, none, &all) {
@@ -130,7 +133,7 @@ func (c *cluster) mend(q *queue) {
 // it makes room and adds the node to others, or else notes that the queue is homeless.
 // It reports whether it made room.
 func (c *cluster) awaitRoom(q *queue, from index, others *set) bool {
-	if c.leastCrowdingGivenRoom(q, others) == math.MaxInt {
+	if c.leastCrowdingGivenRoom(q, from, others) == math.MaxInt {
 		return false
 	}
 	to := c.makeRoom(q, from, others)
@@ -147,7 +150,7 @@ func (c *cluster) awaitRoom(q *queue, from index, others *set) bool {
 // and there is no other. A leader holds publishers back only for copies that stay.
 func (c *cluster) callOff(q *queue, target index) {
 	for _, n := range c.full {
-		if !q.holders.has(target) && q.members.has(target) && q.holders.has(n) && !q.members.has(n) {
+		if !q.holders.has(target) && q.members.has(target) && q.holders.has(n) && c.admits(q, target, n, &set{}) {
 			c.replace(q, target, n)
 		}
 	}
@@ -163,14 +166,14 @@ func (c *cluster) waitsForRoom(q *queue, from, to index, others *set) bool {
 	}
 	n := &c.nodes[from]
 	return !n.Down && !n.Full && !n.MayShareRacks && !q.holders.has(to) &&
-		!c.keepsRacks(q, from, to) && crowding > c.leastCrowdingGivenRoom(q, others)
+		!c.keepsRacks(q, from, to) && crowding > c.leastCrowdingGivenRoom(q, from, others)
 }
 
 // leastCrowdingGivenRoom is leastCrowding, with the full nodes counted in.
-func (c *cluster) leastCrowdingGivenRoom(q *queue, others *set) int {
-	least := c.leastCrowding(q, others)
+func (c *cluster) leastCrowdingGivenRoom(q *queue, from index, others *set) int {
+	least := c.leastCrowding(q, from, others)
 	for _, n := range c.full {
-		if !q.members.has(n) {
+		if c.admits(q, from, n, &set{}) {
 			least = min(least, c.inRack(others, c.nodes[n].rack))
 		}
 	}
@@ -203,10 +206,10 @@ func (c *cluster) spreadOverRacks() {
 				break
 			}
 			others := q.members.without(from)
-			if c.leastCrowding(q, &others) >= crowding {
+			if c.leastCrowding(q, from, &others) >= crowding {
 				break
 			}
-			to := c.choose(q, others)
+			to := c.choose(q, from, others)
 			if to == none || c.inRack(&others, c.nodes[to].rack) >= crowding {
 				c.noteCrowded(q, &others, crowding)
 				break
@@ -220,7 +223,7 @@ func (c *cluster) spreadOverRacks() {
 func (c *cluster) noteCrowded(q *queue, others *set, crowding int) {
 	for _, i := range c.open {
 		n := &c.nodes[i]
-		n.crowded = n.crowded || c.inRack(others, n.rack) < crowding && !q.members.has(i)
+		n.crowded = n.crowded || c.inRack(others, n.rack) < crowding && c.admits(q, none, i, others)
 	}
 }
 

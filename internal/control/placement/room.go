@@ -158,7 +158,7 @@ func (r *roomMaker) targets(q *queue, from index, others *set) (targets []target
 	r.stepsLeft -= len(r.open)
 	for _, i := range r.open {
 		n := &r.nodes[i]
-		if n.slack()+n.bytes >= q.bytes && !q.members.has(i) && !others.has(i) && i != q.cramped && !r.waitsForRoom(q, from, i, others) {
+		if n.slack()+n.bytes >= q.bytes && r.admits(q, from, i, others) && i != q.cramped && !r.waitsForRoom(q, from, i, others) {
 			targets = append(targets, target{i, r.inRack(others, n.rack)})
 		}
 	}
@@ -258,7 +258,7 @@ func (r *roomMaker) destination(q *queue, from index, roomiest []index, steps *i
 		if r.nodes[to].slack() < q.bytes {
 			break
 		}
-		if !r.cleared[to] && !q.members.has(to) && r.keepsRacks(q, from, to) {
+		if !r.cleared[to] && r.admits(q, none, to, &set{}) && r.keepsRacks(q, from, to) {
 			return at
 		}
 	}

@@ -163,7 +163,7 @@ func (c *cluster) copyTarget(q *queue, from index) index {
 	if q.bytes > trafficBytesMax || !q.members.has(from) || slices.ContainsFunc(q.members.all(), func(n index) bool { return !q.holders.has(n) }) {
 		return none
 	}
-	to := c.choose(q, q.members.without(from))
+	to := c.choose(q, from, q.members.without(from))
 	if to == none || !c.welcomes(q, from, to) || !c.relieves(from, to, c.loadOn(q, from)) || c.nodes[to].Spared && c.leaderOf(q) == from {
 		return none
 	}

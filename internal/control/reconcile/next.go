@@ -68,12 +68,14 @@ func (g *group) leaveEven() Step {
 		}
 	}
 	switch {
-	case g.promotable > 0:
-		return g.change(member.Promote, g.first(replica.promotable))
+	case g.first(g.mayJoin).exists():
+		return g.change(member.Promote, g.first(g.mayJoin))
 	case surplus && down.exists():
 		// A voter died between a promotion and its demotion. Demoting the leaver
 		// now would make the loss of margin permanent; this wins it back.
 		return g.change(member.Demote, down)
+	case !surplus && g.promotable > 0:
+		return g.yieldToSibling()
 	}
 	return s
 }
@@ -82,8 +84,8 @@ func (g *group) leaveEven() Step {
 func (g *group) leaveOdd() Step {
 	if r := g.first(replica.deadWeight); r.exists() {
 		// Until its replacement is ready the dead voter stays: it may come back.
-		if g.promotable > 0 {
-			return g.replace(replica.deadWeight)
+		if s := g.replace(replica.deadWeight); s.Action == Change {
+			return s
 		}
 		if g.complete() {
 			return g.change(member.Demote, r)
@@ -103,8 +105,11 @@ func (g *group) leaveOdd() Step {
 		return g.regroup(next)
 	case come == 1 && g.voters > 1 && !stayerDown:
 		return g.replace(replica.leaver)
-	case g.promotable > 0 && short < 2:
-		return g.change(member.Promote, g.first(replica.promotable))
+	case g.voters == 1 && g.first(g.awaitsSibling).exists():
+		heir := g.first(g.awaitsSibling)
+		return g.regroup(g.those(func(r replica) bool { return r == heir }))
+	case g.first(g.mayJoin).exists() && short < 2:
+		return g.change(member.Promote, g.first(g.mayJoin))
 	case short < 0 && g.complete():
 		return g.shrink()
 	}
@@ -196,6 +201,9 @@ func (g *group) obstacle() Step {
 		if r := g.on(n); !r.Voter && !r.up {
 			return wait(TargetDown, n)
 		}
+	}
+	if r := g.first(g.awaitsSibling); r.exists() && !g.first(replica.downStayer).exists() {
+		return wait(SharedMachine, r.Node)
 	}
 	return wait(MemberDown, g.first(replica.downStayer).Node)
 }

@@ -24,7 +24,8 @@
 // a rack, although the three before and the three after would both go on. So one
 // voter replaces another by way of reserves (reserves.go), with which exactly
 // those sets can decide that can both before and after. A change of size, or of
-// several voters, goes by way of reserves too (regroup.go).
+// several voters, goes by way of reserves too (regroup.go). No step gives one
+// machine two votes (machines.go).
 package reconcile
 
 import (
@@ -56,7 +57,7 @@ type View struct {
 	Health []Health
 	Leader ident.Replica
 
-	// Desired names one to five distinct nodes. The first is the preferred leader.
+	// Desired names one to five nodes, on distinct machines. The first is the preferred leader.
 	Desired    []ident.Node
 	Generation uint64
 
@@ -79,6 +80,9 @@ func Next(v View) Step {
 		return wait(NoMajority, cmp.Or(g.first(replica.downVoter), g.first(replica.downElector)).Node)
 	}
 	s := g.choose()
+	if doublesUp(v.Config, s) {
+		return wait(SharedMachine, s.Node)
+	}
 	acts := s.Action == Change || s.Action == Transfer
 	if (acts || v.Config.HasReserves()) && !g.majority(replica.isReady) {
 		return wait(Unconfirmed, g.first(replica.silentElector).Node)

@@ -24,15 +24,16 @@ func (g *group) awaitsLearner() bool {
 // nextVoters returns the odd number of members that is nearest to the desired ones. Leavers
 // make up the number while a desired node has no copy, or if an even number is desired.
 func (g *group) nextVoters() (next member.Set) {
+	chosen := slices.DeleteFunc(slices.Clone(g.replicas), func(r replica) bool { return !r.Voter && !r.promotable() })
+	slices.SortStableFunc(chosen, func(a, b replica) int { return g.claim(b) - g.claim(a) })
+	chosen = onePerMachine(chosen)
 	size := len(g.Desired) | 1
 	if size > g.voters {
-		size = (min(len(g.Desired), g.voters+g.promotable) - 1) | 1
+		size = (min(len(g.Desired), len(chosen)) - 1) | 1
 	} else if g.wantedVoters+g.promotable < len(g.Desired) {
 		size = g.voters
 	}
-	chosen := slices.DeleteFunc(slices.Clone(g.replicas), func(r replica) bool { return !r.Voter && !r.promotable() })
-	slices.SortStableFunc(chosen, func(a, b replica) int { return g.claim(b) - g.claim(a) })
-	return g.those(func(r replica) bool { return slices.Contains(chosen[:size], r) })
+	return g.those(func(r replica) bool { return slices.Contains(chosen[:min(size, len(chosen))], r) })
 }
 
 // claim ranks the members for a place among the next voters: those that stay, those that come, and those that leave.

@@ -18,7 +18,7 @@ func (g *group) replace(leaves func(replica) bool) (s Step) {
 	least := math.MaxInt
 	for _, successor := range g.replicas {
 		for _, r := range g.replicas {
-			if !successor.promotable() || !leaves(r) {
+			if !g.mayReplace(r, successor) || !leaves(r) {
 				continue
 			}
 			// A silent voter goes before one that answers. The leader goes last, so that it hands over only once,
@@ -65,7 +65,7 @@ func (g *group) endReserves() Step {
 	if r := g.first(replica.readyReserve); r.exists() {
 		return g.change(member.Promote, r)
 	}
-	if r := g.first(replica.promotable); r.exists() {
+	if r := g.first(g.mayJoin); r.exists() {
 		return g.giveWay(r)
 	}
 	return Step{}

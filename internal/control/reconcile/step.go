@@ -58,7 +58,7 @@ func (s Step) String() string {
 // nodes, so new ones go at the end.
 type Reason uint8
 
-// Next gives the first six. The others are for whoever runs it, or audits it.
+// Next gives the first six, and SharedMachine. The others are for whoever runs it, or audits it.
 const (
 	CatchingUp Reason = iota + 1
 	Unconfirmed
@@ -78,6 +78,7 @@ const (
 	Stalled
 	Filling
 	NoLeader
+	SharedMachine
 )
 
 type explanation struct {
@@ -116,6 +117,8 @@ var explanations = [...]explanation{
 		"See that node's log and its warnings. If it stays so, restart or drain that node.", true},
 	Filling: {"the majority needs a copy that is still fetching its messages",
 		"The queue carries on when it has them, or when the copy that is down returns. If neither can happen, see `drover recover`.", true},
+	SharedMachine: {"a copy cannot move to another cell of its machine, since that machine would confirm alone meanwhile",
+		"Add a node, or start that one with as many cells as it had.", true},
 	Unregistered: {"a restarted copy is rejoining", unaided, false},
 	Halted: {"a copy was stopped after a fault",
 		"Restart its node, whose log gives the cause. If it stops again, drain that node.", true},

@@ -1,0 +1,80 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+// Racks are a preference, but machines are a rule: a group never has two members on one. Every copy that
+// is added or moved is first put to admits. So a group has fewer copies than it asks for if machines are too few.
+
+// admits reports whether a copy of q may go to a node, beside others. It takes from's place, unless that is none.
+// Others are the members that are sure to stay, and the nodes that are promised a copy.
+func (c *cluster) admits(q *queue, from, to index, others *set) bool {
+	if q.members.has(to) || others.has(to) {
+		return false
+	}
+	if !c.nodes[to].hasSiblings {
+		return true
+	}
+	bars := func(m index) bool { return c.areSiblings(m, to) && (m != from || !c.siblingHelps(q, from)) }
+	return !slices.ContainsFunc(q.members.all(), bars) && !slices.ContainsFunc(others.all(), bars) && !c.strandsPair(q, from, to)
+}
+
+func (c *cluster) areSiblings(a, b index) bool { return c.nodes[a].ID.IsSibling(c.nodes[b].ID) }
+
+// siblingHelps reports whether q's copy could gain by a move to another cell of its machine. They share a disk.
+func (c *cluster) siblingHelps(q *queue, from index) bool {
+	return !c.nodes[from].Full && from != q.cramped && !c.strandsPair(q, from, from)
+}
+
+// strandsPair reports whether a move would ask a group of two for a copy on a machine where it has a live one.
+// Two voters cannot swap one of them in a single step, and either order of two steps leaves a majority on one machine.
+func (c *cluster) strandsPair(q *queue, from, to index) bool {
+	if from == none || q.members.size != 2 || q.holders.has(to) && from != to {
+		return false
+	}
+	return slices.ContainsFunc(q.holders.all(), func(h index) bool {
+		return !c.nodes[h].Down && c.nodes[h].ID.Machine() == c.nodes[to].ID.Machine()
+	})
+}
+
+// isOutOfReach reports whether m is a member that q can never move to. Its size may have changed since m was chosen.
+func (c *cluster) isOutOfReach(q *queue, m index) bool {
+	return c.nodes[m].hasSiblings && !q.holders.has(m) && c.strandsPair(q, m, m)
+}
+
+// doubled returns a member that shares a machine with an earlier one, or none. Only a recovery leaves a group so.
+func (c *cluster) doubled(q *queue) index {
+	for i, m := range q.members.all() {
+		if c.nodes[m].hasSiblings && slices.ContainsFunc(q.members.all()[:i], func(o index) bool { return c.areSiblings(o, m) }) {
+			return m
+		}
+	}
+	return none
+}
+
+// barredBy counts the open nodes that member m keeps a copy from, itself included.
+func (c *cluster) barredBy(q *queue, from, m index) int {
+	if m == from && c.siblingHelps(q, from) {
+		return count(c.nodes[m].open())
+	}
+	return c.nodes[m].openCells
+}
+
+// countCells tells each node about the other cells of its machine.
+func (c *cluster) countCells() {
+	type cells struct{ all, open int }
+	machines := make(map[ident.Machine]cells, len(c.nodes))
+	for i := range c.nodes {
+		n := &c.nodes[i]
+		m := machines[n.ID.Machine()]
+		machines[n.ID.Machine()] = cells{m.all + 1, m.open + count(n.open())}
+	}
+	for i := range c.nodes {
+		n := &c.nodes[i]
+		m := machines[n.ID.Machine()]
+		n.hasSiblings, n.openCells = m.all > 1, m.open
+	}
+}

@@ -42,7 +42,7 @@ type roster struct {
 	claimedAt map[ident.Node]time.Duration
 	// informed is set for good once every node has reported or been given up on.
 	informed bool
-	// Repair is held while vanished of expected nodes are down.
+	// Repair is held while vanished of expected machines are down.
 	vanished, expected int
 	repairResumes      time.Duration
 	refusedToGrow      bool          // that has been logged in this term
@@ -233,7 +233,7 @@ func (r *roster) checkMassFailure() {
 	was := r.repairHeld()
 	r.vanished, r.expected = 0, 0
 	for _, n := range r.state.Nodes() {
-		if !n.Unwanted() {
+		if n.IsFirst() && !n.Unwanted() {
 			r.expected++
 			if n.Down || !r.mesh.Alive(n.ID) {
 				r.vanished++

@@ -12,8 +12,8 @@ import (
 const (
 	// revocationPatience is how long the answer to a revocation waits for the nodes. It is less than a feed waits for an answer.
 	revocationPatience = 8 * time.Second
-	// A node that may be cut off asks 32 nodes, itself perhaps included, and serves on if it hears half of them (package core).
-	// Once it knows of 250 it asks fewer, down to eight. So this many nodes together are sure to find out that they are cut off.
+	// A node that may be cut off asks 32 machines, itself perhaps included, and serves on if it hears half of them (package core).
+	// Once it knows of 250 it asks fewer, down to eight. So this many machines together are sure to find out that they are cut off.
 	strandedMax        = 15
 	strandedMaxIfLarge = 3
 	// largeAbove leaves a margin for the nodes that they remember, and the metadata does not.
@@ -97,32 +97,31 @@ func (rv *revoker) willStopServing(nodes []*node) bool {
 	if len(rv.state.Nodes()) > largeAbove {
 		most = strandedMaxIfLarge
 	}
-	if len(nodes) > most || len(nodes) >= rv.others(nodes) || slices.ContainsFunc(nodes, answers) {
+	apart := ident.Machines{}
+	for _, n := range nodes {
+		apart.Add(n.ID)
+	}
+	if len(apart) > most || len(apart) >= rv.others(apart) || slices.ContainsFunc(nodes, answers) {
 		return false
 	}
-	if len(nodes) == 1 {
+	if len(apart) == 1 {
 		return true
 	}
-	held := map[ident.Group]bool{}
+	heldOn := map[ident.Group]ident.Machine{}
 	for _, n := range nodes {
 		for _, g := range rv.state.Held(n.ID) {
-			if held[g] && g != ident.MetaGroup {
+			if on, held := heldOn[g]; held && on != n.ID.Machine() && g != ident.MetaGroup {
 				return false
 			}
-			held[g] = true
+			heldOn[g] = n.ID.Machine()
 		}
 	}
 	return true
 }
 
-// others counts the nodes that are meant to be there, apart from some.
-func (rv *revoker) others(nodes []*node) (count int) {
-	for _, n := range rv.roster.nodes {
-		if !n.Unwanted() && !slices.Contains(nodes, n) {
-			count++
-		}
-	}
-	return count
+// others counts the machines that are meant to be there, apart from some.
+func (rv *revoker) others(apart ident.Machines) int {
+	return len(meta.Machines(rv.state.Nodes(), func(n meta.Node) bool { return !n.Unwanted() && !apart[n.ID.Machine()] }))
 }
 
 func unreached(nodes []*node) *meta.Error {
@@ -131,6 +130,7 @@ func unreached(nodes []*node) *meta.Error {
 		names = append(names, n.Name)
 	}
 	slices.Sort(names)
+	names = slices.Compact(names)
 	return meta.Errorf(meta.Incomplete, "the change is saved, but these nodes have not confirmed it, and may still serve clients under the old rights: %s. "+
 		"Stop them, or restore their network. They take up the change before anything else when they return", strings.Join(names, ", "))
 }

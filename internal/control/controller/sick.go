@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A disk is slow if its syncs take slowFactor times as long as the median node's, and at
+// A disk is slow if its syncs take slowFactor times as long as the median machine's, and at
 // least slowMin. It stays so until they take half of that. A cluster whose disks are all
 // slow has nowhere better to put its leaders, and so has no slow disk.
 const (
@@ -18,7 +18,7 @@ const (
 func (r *roster) checkDisks() {
 	var times []time.Duration
 	for _, record := range r.state.Nodes() {
-		if n := r.nodes[record.ID]; !n.Down && n.vitals.SyncTime > 0 {
+		if n := r.nodes[record.ID]; n.IsFirst() && !n.Down && n.vitals.SyncTime > 0 {
 			times = append(times, n.vitals.SyncTime)
 		}
 	}

@@ -75,7 +75,7 @@ func (in *inspector) checkWarnings() {
 	var down, misplaced []string
 	racks, isOpen := map[string]bool{}, false
 	for _, n := range in.state.Nodes() {
-		if n.Hidden() {
+		if n.Hidden() || !n.IsFirst() {
 			continue
 		}
 		racks[n.Rack] = true
@@ -200,9 +200,12 @@ func (in *inspector) irreparableRack() (name, lack string) {
 		if place.DiskBytes == 0 {
 			return "", "" // Not all nodes have reported to this leader.
 		}
-		r := racks[n.Rack]
-		racks[n.Rack] = rack{r.nodes + 1, r.bytes + place.HeldBytes, r.room + room}
-		all = rack{all.nodes + 1, all.bytes + place.HeldBytes, all.room + room}
+		r, machines := racks[n.Rack], 0
+		if n.IsFirst() {
+			machines = 1
+		}
+		racks[n.Rack] = rack{r.nodes + machines, r.bytes + place.HeldBytes, r.room + room}
+		all = rack{all.nodes + machines, all.bytes + place.HeldBytes, all.room + room}
 	}
 	// The smallest cluster can repair no loss, and needs no reminder of it.
 	if len(racks) < 2 || all.nodes <= defaultCopies {
@@ -225,7 +228,7 @@ func (in *inspector) irreparableRack() (name, lack string) {
 func (in *inspector) skewedClocks() (skewed []string) {
 	var nodes []*node
 	for _, record := range in.state.Nodes() {
-		if n := in.roster.nodes[record.ID]; !n.Down && n.clock.known() {
+		if n := in.roster.nodes[record.ID]; n.IsFirst() && !n.Down && n.clock.known() {
 			nodes = append(nodes, n)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
@@ -204,6 +205,15 @@ func (c *Client) onUpdate(from ident.Node, u *protocol.Update) {
 		c.reportLedInTurn()
 	}
 	c.reportSoon() // the vitals may have changed
+	if hasCluster && c.hasCellsToClaim() {
+		c.follow(from, u.Term)
+	}
+}
+
+// hasCellsToClaim reports whether the node must join again, because it last did so before machines could have cells.
+func (c *Client) hasCellsToClaim() bool {
+	self, known := c.Cluster().Node(c.mesh.Self())
+	return known && self.IsFirst() && self.LastCell != c.opts.LastCell && c.Cluster().Upgrade.Active >= version.Third
 }
 
 // isForEarlierRun reports whether a stream answers the claim of a run that has ended since. This one has yet to join.

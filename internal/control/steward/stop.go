@@ -22,7 +22,9 @@ func (s *Steward) temporaries() (held []*meta.Queue) {
 // otherwise wait for its return. Those of its own connections end, and the controller moves the rest if another node can take them.
 func (s *Steward) TemporariesLeft() (n int) {
 	self := s.mesh.Self()
-	stays := func(o meta.Node) bool { return o.ID != self && !o.Down && s.mesh.Alive(o.ID) && !s.mesh.Resting(o.ID) }
+	stays := func(o meta.Node) bool {
+		return o.ID.Machine() != self.Machine() && !o.Down && s.mesh.Alive(o.ID) && !s.mesh.Resting(o.ID)
+	}
 	if s.cluster == nil || !slices.ContainsFunc(s.cluster.Nodes, stays) {
 		return 0
 	}
@@ -73,7 +75,7 @@ type StopVerdict struct {
 // Check must be called often, since it sees progress only then.
 func (w *StopWait) Check() StopVerdict {
 	s := w.s
-	if s.cluster == nil || len(s.cluster.Nodes) == 1 {
+	if s.cluster == nil || len(meta.Machines(s.cluster.Nodes, meta.Node.IsFirst)) == 1 {
 		return StopVerdict{Over: true} // No other node has publishers.
 	}
 	held, now := s.temporaries(), s.loop.Now()

@@ -130,7 +130,7 @@ func (m *Mesh) listRelays(now time.Duration) []*link {
 	}
 	s.listedAt, s.relays = now, s.relays[:0]
 	for _, k := range m.known {
-		if k.mayRelay(now) {
+		if k.mayRelay(now) && !k.node.IsSibling(m.Self()) { // A sibling has the same routes as this node.
 			s.relays = append(s.relays, k)
 		}
 	}
@@ -166,7 +166,9 @@ func (k *link) mayRelay(now time.Duration) bool {
 // Those that have answered lately come first, since they need no new connection.
 func (m *Mesh) scout(now time.Duration) {
 	s, calls := &m.searcher, 0
-	isIdle := func(k *link) bool { return !k.active && k.addr != "" && !k.mayRelay(now) && !k.scoutedLately(now) }
+	isIdle := func(k *link) bool {
+		return !k.active && k.addr != "" && !k.mayRelay(now) && !k.scoutedLately(now) && !k.node.IsSibling(m.Self())
+	}
 	call := func(k *link) {
 		calls, k.scoutedAt = calls+1, now
 		m.probe(0, k, flagAsking)

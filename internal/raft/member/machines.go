@@ -10,6 +10,12 @@ func (c Config) SiblingsVoteTogether() bool {
 	})
 }
 
+// SpansMachines reports whether the voters and reserves are on more than one machine.
+func (c Config) SpansMachines() bool {
+	electors := c.Electors()
+	return electors > 2 || electors == 2 && !c.hasSiblings(func(a, b Member) bool { return a.MayVote() && b.MayVote() })
+}
+
 func (c Config) hasSiblings(match func(a, b Member) bool) bool {
 	for i, a := range c.Members {
 		for _, b := range c.Members[:i] {

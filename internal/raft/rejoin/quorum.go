@@ -25,7 +25,7 @@ type tally struct {
 	configs []member.Config
 	// givenUp are the members that an operator left behind when the group's era began.
 	givenUp []member.Member
-	// failuresMax is how many replicas may have lost synced writes at one time.
+	// failuresMax is how many machines may have lost synced writes at one time.
 	failuresMax int
 }
 
@@ -110,7 +110,7 @@ func (t *tally) count() outcome {
 		if !t.isExcused(m) && !t.isShunned(m) {
 			o.unanswered = o.unanswered || !answered
 			// A learner may have led as a caretaker, and left the group before its disk went back.
-			mayHaveFailedToo := t.failuresMax > 1 || !t.isVoter(m.Node)
+			mayHaveFailedToo := t.failuresMax > 1 || !t.isVoter(m.Node) || m.Node.IsSibling(t.self.Node)
 			o.unaccounted = o.unaccounted || !answered || a.Erased || a.Trust != trust.Sound && mayHaveFailedToo
 		}
 		o.term = max(o.term, a.Term)
@@ -150,11 +150,11 @@ func (t *tally) quorumsOf(c member.Config) [][]member.Member {
 // decision only if each member of it that answered has lost writes too.
 func (t *tally) cover(quorum []member.Member, o *outcome) {
 	var silent, old []ident.Node
-	// suspects counts the replicas that are merely doubted. For the quorum to hide a
-	// decision, all of them must have failed unnoticed.
-	suspects := 0
+	// suspects are the nodes of the replicas that are merely doubted. For the quorum to hide a
+	// decision, all of them must have failed unnoticed. Cells of one machine fail as one, so they count once.
+	var suspects []ident.Node
 	if t.view.Own.Trust != trust.Old {
-		suspects++ // This replica is one, whether or not it is in the quorum.
+		suspects = append(suspects, t.self.Node) // This replica is one, whether or not it is in the quorum.
 	}
 	for _, m := range quorum {
 		switch level, answered := t.levelOf(m); {
@@ -164,14 +164,14 @@ func (t *tally) cover(quorum []member.Member, o *outcome) {
 			return
 		case level == trust.Old:
 			old = append(old, m.Node)
-		case m.Replica != t.self.Replica:
-			suspects++
+		case m.Replica != t.self.Replica && !slices.ContainsFunc(suspects, m.Node.IsSibling):
+			suspects = append(suspects, m.Node)
 		}
 	}
 	switch {
 	case t.isSelfAndExcused(quorum):
 		// It has decided nothing that this disk has forgotten and no answer shows.
-	case len(silent) == 0 && len(old) < len(quorum), suspects > t.failuresMax:
+	case len(silent) == 0 && len(old) < len(quorum), len(suspects) > t.failuresMax:
 		o.needsHolders = true // More would have failed together than any promise covers.
 	case len(silent) > 0:
 		t.await(silent, o)

@@ -459,7 +459,10 @@ func (c *Core) Joined() bool { return c.joined.Load() }
 
 // MayAddCells reports whether cells that are not on the disk yet may start beside this one. Until then a machine is one node,
 // so an older release can open its disk, and no sibling takes part in founding a cluster. Any goroutine may ask.
-func (c *Core) MayAddCells() bool { return c.Joined() && c.ActiveVersion() >= version.Third }
+func (c *Core) MayAddCells() bool {
+	self, _ := c.Self()
+	return c.Joined() && c.ActiveVersion() >= version.Third && self.LastCell == c.config.LastCell
+}
 
 // Self is what the metadata says of this node. Any goroutine may ask.
 func (c *Core) Self() (meta.Node, bool) {

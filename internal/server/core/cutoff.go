@@ -30,7 +30,7 @@ const (
 //   - It hears no majority of the metadata voters.
 //   - It hears no majority of any replicated queue that it holds. From inside, a
 //     partition looks like the death of the rest, and then survivors must go on.
-//   - It hears fewer than half of the nodes. One that holds nothing can still be
+//   - It hears fewer than half of the machines. One that holds nothing can still be
 //     a gateway to queues that work.
 //
 // To a queue, the clients have merely left. But the metadata leader counts on the verdict when it reports a
@@ -101,18 +101,18 @@ func count(nodes []ident.Node, present func(ident.Node) bool) (count int) {
 	return count
 }
 
-// hasMajority is false for a group with one voter, or else a single temporary
+// hasMajority is false for a group that votes on one machine, or else a single temporary
 // queue would hold all of a node's clients.
 func hasMajority(g *multiraft.Replica, present func(ident.Node) bool) bool {
 	config := g.Config()
-	return config.Electors() > 1 && config.Majority(func(m member.Member) bool { return present(m.Node) })
+	return config.SpansMachines() && config.Majority(func(m member.Member) bool { return present(m.Node) })
 }
 
-// sample draws the nodes to poll from those that are meant to be there.
+// sample draws the nodes to poll from those that are meant to be there. It takes one cell of a machine, since siblings always hear each other.
 func (c *Core) sample(cluster *meta.Cluster) (nodes []ident.Node) {
 	size := max(pollMax/int(c.Mesh.SizeStrain()), pollMin)
 	for _, i := range c.loop.Rand().Perm(len(cluster.Nodes)) {
-		if n := cluster.Nodes[i]; !n.Unwanted() && len(nodes) < size {
+		if n := cluster.Nodes[i]; n.IsFirst() && !n.Unwanted() && len(nodes) < size {
 			nodes = append(nodes, n.ID)
 		}
 	}

@@ -12,25 +12,25 @@ import (
 
 // Ambush is Run, with faults aimed at the one step in which a group has reserves.
 // That lasts a round trip, so chance alone finds it in one run of many thousands.
-func Ambush(seed uint64, w io.Writer) Result {
-	return run(seed, w, func(c *cluster) {
-		c.repeat(6*time.Second, c.retireWhileAway)
-		c.ambushReserves()
-	})
+func Ambush(seed uint64, w io.Writer) Result { return run(seed, w, (*cluster).ambush) }
+
+func (c *cluster) ambush() {
+	c.repeat(6*time.Second, c.retireWhileAway)
+	c.ambushReserves()
 }
 
 // Regroups is Ambush, with queues of three and five copies and several nodes that leave or return at once.
 // So groups move more than one copy in a step, and grow and shrink with the cluster.
-func Regroups(seed uint64, w io.Writer) Result {
-	return run(seed, w, func(c *cluster) {
-		c.copiesAsked = map[string]int{"five": 5}
-		q := c.declareNow("five", amqp.Table{"x-quorum-initial-group-size": int64(5)})
-		c.newPublisher(q).start()
-		c.newConsumer(q).start()
-		c.repeat(5*time.Second, c.turnOver)
-		c.ambushReserves()
-		c.atHeal = append(c.atHeal, c.keepFiveNodes)
-	})
+func Regroups(seed uint64, w io.Writer) Result { return run(seed, w, (*cluster).regroups) }
+
+func (c *cluster) regroups() {
+	c.copiesAsked = map[string]int{"five": 5}
+	q := c.declareNow("five", amqp.Table{"x-quorum-initial-group-size": int64(5)})
+	c.newPublisher(q).start()
+	c.newConsumer(q).start()
+	c.repeat(5*time.Second, c.turnOver)
+	c.ambushReserves()
+	c.atHeal = append(c.atHeal, c.keepFiveNodes)
 }
 
 func (c *cluster) ambushReserves() {
@@ -47,20 +47,21 @@ func (c *cluster) ambushReserves() {
 	}
 }
 
+// staying returns the first cell of each machine that works.
 func (c *cluster) staying() []*node {
-	return c.where(func(n *node) bool { return !n.scrapped && !c.departing(n) })
+	return c.where(func(n *node) bool { return n.isFirst() && !n.scrapped && !c.departing(n) })
 }
 
 // turnOver drains several nodes with one command, or takes back all that are drained, or adds two.
 func (c *cluster) turnOver() {
-	switch staying, gone := c.staying(), c.where(c.departing); {
+	switch staying, gone := c.staying(), c.where(c.retired); {
 	case c.calm:
 	case len(staying) >= 5 && !c.oneIn(4):
 		c.rand.Shuffle(len(staying), func(i, j int) { staying[i], staying[j] = staying[j], staying[i] })
 		c.order(meta.Drain{Selection: named(staying[:min(2+c.rand.IntN(3), len(staying)-3)]...)})
 	case len(gone) >= 2:
 		c.order(meta.Undrain{Selection: named(gone...)})
-	case len(c.nodes) < 10:
+	case len(c.machines()) < 10:
 		c.tell("OPERATOR: adds %s and %s", c.addNode().name, c.addNode().name)
 	}
 }
@@ -79,13 +80,13 @@ func (c *cluster) retireWhileAway() {
 	}
 	staying := c.staying()
 	if len(staying) <= 3 {
-		if n := c.any(c.departing); n != nil {
+		if n := c.any(c.retired); n != nil {
 			c.order(meta.Undrain{Selection: named(n)})
 		}
 		return
 	}
 	n := pick(c, staying...)
-	others := slices.DeleteFunc(slices.Clone(c.nodes), func(o *node) bool { return o == n })
+	others := slices.DeleteFunc(slices.Clone(c.nodes), func(o *node) bool { return o.sharesHost(n) })
 	c.mendAfter(c.between(time.Second, 5*time.Second), c.sever([]*node{n}, others))
 	c.After(c.between(0, 2*time.Second), func() {
 		if !c.healed {
@@ -119,19 +120,19 @@ func (c *cluster) waylay(n *node) {
 // one returns on an old disk, and the only other copy of what that forgot is away, often for
 // longer than any timeout. One time in three, an empty disk runs under that one's name meanwhile.
 // It may come in the middle of a move, or of any other fault.
-func Blackout(seed uint64, w io.Writer) Result {
-	return run(seed, w, func(c *cluster) {
-		c.shape.outageMax = pick(c, 45*time.Second, 45*time.Second, 150*time.Second)
-		c.shape.storm /= 2
-		if seed%2 == 1 {
-			c.After(c.shape.storm/2, c.blackoutBesideADeadNode)
-		}
-		c.After(c.between(0, c.shape.storm/2), func() {
-			c.repeat(400*time.Millisecond, func() {
-				if c.counts[blackoutCount] == 0 && !c.calm {
-					pick(c, (*cluster).blackoutAndOldDisk, (*cluster).blackoutAndOldDisk, (*cluster).blackoutAndStandIn)(c)
-				}
-			})
+func Blackout(seed uint64, w io.Writer) Result { return run(seed, w, (*cluster).blackouts) }
+
+func (c *cluster) blackouts() {
+	c.shape.outageMax = pick(c, 45*time.Second, 45*time.Second, 150*time.Second)
+	c.shape.storm /= 2
+	if c.seed%2 == 1 {
+		c.After(c.shape.storm/2, c.blackoutBesideADeadNode)
+	}
+	c.After(c.between(0, c.shape.storm/2), func() {
+		c.repeat(400*time.Millisecond, func() {
+			if c.counts[blackoutCount] == 0 && !c.calm {
+				pick(c, (*cluster).blackoutAndOldDisk, (*cluster).blackoutAndOldDisk, (*cluster).blackoutAndStandIn)(c)
+			}
 		})
 	})
 }

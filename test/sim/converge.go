@@ -99,12 +99,16 @@ func (c *cluster) nodeUnrest(n *node) string {
 	switch {
 	case m.State == meta.Draining:
 		return "is still draining"
-	case n.scrapped:
+	case n.scrapped, n.isAbsent():
 		return ""
+	case !n.isFirst() && n.identity == nil && c.nameless(n):
+		return "" // Its first cell may never join.
 	case n.running() && c.nameless(n):
 		m.ID = n.Mesh.Self() // It need not have joined, but must give up its copies.
 	case !n.running() || !n.Joined() || !joined || m.ID != n.Mesh.Self():
 		return "has not joined"
+	case n.isFirst() && len(n.cells) <= int(n.lastCell):
+		return "has not started all its cells"
 	case m.Down || m.Full || m.Maintenance:
 		return fmt.Sprintf("is taken for %+v", m)
 	case n.Fill.Work().Filling > 0:
@@ -126,8 +130,7 @@ func (c *cluster) groupUnrest(q *meta.Queue) string {
 	}
 	lead := leader.Raft.Replica(q.Group)
 	config := lead.Config()
-	working := c.where(func(n *node) bool { return !n.scrapped && !c.departing(n) })
-	want := min(q.Copies, len(working))
+	want := min(q.Copies, len(c.staying()))
 	if q.Group == ident.MetaGroup && want == 4 {
 		want = 3 // A fourth voter would bear no more failures.
 	}
@@ -168,7 +171,7 @@ func (c *cluster) inventory() *history.Inventory {
 	}
 	for _, n := range c.nodes {
 		inv.Racks[n.name], inv.Gone[n.name] = n.rack, n.scrapped || c.departing(n)
-		if n.scrapped {
+		if n.scrapped || !n.running() && !n.isFirst() {
 			continue
 		}
 		inv.Replicas[n.name] = nil

@@ -23,21 +23,27 @@ func (c *cluster) expendable(n *node) bool {
 	return !n.scrapped && n.identity != nil && !c.healed && c.bearsLossOf(n)
 }
 
+// bearsLossOf counts the cells of one machine as one copy, as the first promise does.
 func (c *cluster) bearsLossOf(n *node) bool {
-	otherFailed := func(id ident.Node) bool { return id != n.identity.id && c.disks[id].failed }
+	isHere := func(id ident.Node) bool { return c.disks[id].failsWith(n.identity) }
+	otherFailed := func(id ident.Node) bool { return !isHere(id) && c.disks[id].failed }
 	for _, q := range c.metadata.Records() {
 		config, holders := c.membership(q)
-		if !slices.ContainsFunc(config.Members, func(m member.Member) bool { return m.Node == n.identity.id }) {
+		if !slices.ContainsFunc(config.Members, func(m member.Member) bool { return isHere(m.Node) }) {
 			continue // A place that is only planned is no copy.
 		}
-		slices.Sort(holders)
-		failed := slices.DeleteFunc(slices.Compact(holders), func(id ident.Node) bool { return !otherFailed(id) })
+		var failed []*identity
+		for _, id := range holders {
+			if otherFailed(id) && !slices.ContainsFunc(failed, c.disks[id].failsWith) {
+				failed = append(failed, c.disks[id])
+			}
+		}
 		if 1+len(failed) > lossesBorne(config, q.Desired) {
 			return false
 		}
 	}
 	return !slices.ContainsFunc(c.declaring, func(d declaration) bool {
-		return slices.Contains(d.initialMembers, n.identity.id) && slices.ContainsFunc(d.initialMembers, otherFailed)
+		return slices.ContainsFunc(d.initialMembers, isHere) && slices.ContainsFunc(d.initialMembers, otherFailed)
 	})
 }
 
@@ -65,9 +71,14 @@ func lossesBorne(config member.Config, desired []ident.Node) int {
 	return min(1, (config.Voters()-1)/2)
 }
 
+// condemn counts a machine's whole disk as failed.
 func (c *cluster) condemn(n *node) {
-	n.identity.damaged, n.identity.failed = true, true
-	c.awaitMending(n.identity, n.process)
+	for _, cell := range n.cells {
+		if cell.identity != nil {
+			cell.identity.damaged, cell.identity.failed = true, true
+			c.awaitMending(cell.identity, cell.process)
+		}
+	}
 }
 
 // awaitMending notes when a disk that has kept its identity is whole again.
@@ -101,15 +112,21 @@ func (c *cluster) caughtUp(n *node) bool {
 	return true
 }
 
-// replaceDisk gives a halted node another disk.
-func (c *cluster) replaceDisk(n *node, d *memdisk.Disk) {
+// replaceDisk gives a halted machine another disk, with a part for each of its first few cells. The other cells are gone from it.
+func (c *cluster) replaceDisk(n *node, parts ...*memdisk.Disk) {
 	c.reap(n)
 	c.condemn(n)
-	n.disk, n.asideUnsynced = d, false
-	if n.harmedAt != 0 {
-		n.harmedAt = c.Now() // The other disk may have damage that was never found.
+	for i, cell := range n.cells {
+		if cell.asideUnsynced = false; i < len(parts) {
+			cell.disk = parts[i]
+		} else {
+			cell.disk, cell.identity = c.newDisk(0), nil
+		}
+		if cell.harmedAt != 0 {
+			cell.harmedAt = c.Now() // The other disk may have damage that was never found.
+		}
 	}
-	d.SetFull(n.full)
+	n.setFull(n.full)
 }
 
 func (c *cluster) emptyDisk() bool { return c.emptyDiskOf(c.any(c.expendable)) }
@@ -119,8 +136,8 @@ func (c *cluster) emptyDiskOf(n *node) bool {
 		return false
 	}
 	c.tell("%s gets an empty disk", n.name)
-	c.replaceDisk(n, c.newDisk(slices.Index(c.nodes, n)))
-	n.identity = nil
+	c.replaceDisk(n, c.newDisk(slices.Index(c.machines(), n.first())))
+	n.first().identity = nil
 	return true
 }
 
@@ -136,30 +153,50 @@ func (c *cluster) scrapOf(n *node) bool {
 	return true
 }
 
-// snapshot is a copy of a disk.
+// snapshot is a copy of a machine's disk: that of its first cell, and those of the further ones.
 type snapshot struct {
 	of      *identity
 	disk    *memdisk.Disk
 	takenAt time.Duration
+	further []snapshot
+}
+
+func (c *cluster) copyDisk(n *node) snapshot {
+	s := snapshot{of: n.first().identity, disk: n.first().disk.Clone(), takenAt: c.Now()}
+	for _, cell := range n.cells[1:] {
+		s.further = append(s.further, snapshot{of: cell.identity, disk: cell.disk.Clone()})
+	}
+	return s
+}
+
+func (s snapshot) parts() []*memdisk.Disk {
+	parts := []*memdisk.Disk{s.disk}
+	for _, cell := range s.further {
+		parts = append(parts, cell.disk)
+	}
+	return parts
 }
 
 func (c *cluster) snapshotOf(n *node) snapshot {
-	s := snapshot{n.identity, n.disk.Clone(), c.Now()}
+	s := c.copyDisk(n)
 	if c.oneIn(2) {
-		s.disk.Crash(c.rand) // as a snapshot of the block device would be
+		for _, part := range s.parts() {
+			part.Crash(c.rand) // as a snapshot of the block device would be
+		}
 	}
 	return s
 }
 
 // restorable reports whether the promises hold if a snapshot is restored now.
 func (c *cluster) restorable(s snapshot) bool {
-	return s.of != nil && s.of.node.identity == s.of && c.expendable(s.of.node)
+	isStale := func(s snapshot) bool { return s.of == nil || s.of.node.identity != s.of }
+	return !isStale(s) && !slices.ContainsFunc(s.further, isStale) && c.expendable(s.of.node)
 }
 
 // restore gives a halted node its snapshot.
 func (c *cluster) restore(s snapshot) {
 	c.tell("%s gets its disk of %v", s.of.node.name, s.takenAt)
-	c.replaceDisk(s.of.node, s.disk)
+	c.replaceDisk(s.of.node, s.parts()...)
 }
 
 // oldDisk copies the disk of a node, running or not, and later restarts it on the copy.
@@ -187,7 +224,7 @@ func (c *cluster) foundersFirstDisk() bool {
 		return false
 	}
 	if c.oneIn(2) {
-		c.blackout(c.any(func(n *node) bool { return n != s.of.node }))
+		c.blackout(c.any(func(n *node) bool { return !n.sharesHost(s.of.node) }))
 	}
 	c.crash(s.of.node, c.anyStop())
 	s.disk = s.disk.Clone()
@@ -247,7 +284,7 @@ func (c *cluster) blackoutAndOldDiskThen(then func(late *node)) bool {
 	laggards := followers[len(followers)-len(followers)/2:]
 	g, old := leader.Raft.Replica(id), c.snapshotOf(followers[0])
 	last, notBefore := g.LastIndex(), c.Now()+c.between(0, pick(c, 0, 0, 100*time.Millisecond, 5*time.Second))
-	mend := c.sever(laggards, c.where(func(n *node) bool { return !slices.Contains(laggards, n) }))
+	mend := c.sever(laggards, c.where(func(n *node) bool { return !slices.ContainsFunc(laggards, n.sharesHost) }))
 	var look func()
 	look = func() {
 		committed := g.Applied() > last
@@ -304,9 +341,10 @@ func (c *cluster) blackout(late *node) {
 
 func (c *cluster) stopAll(stop func(*cluster, *node), late *node, awayMax, lateMax time.Duration) {
 	c.tell("every node stops, and %s will be late", namesOf(listed(late)))
-	for _, n := range c.where(func(n *node) bool { return !n.halted }) {
+	isUp := func(n *node) bool { return !n.halted }
+	for _, n := range c.where(func(n *node) bool { return n.isFirst() && slices.ContainsFunc(n.cells, isUp) }) {
 		away := c.between(0, pick(c, time.Second, awayMax))
-		if n == late {
+		if late != nil && n.sharesHost(late) {
 			away = c.between(3*time.Second, lateMax)
 		}
 		stop(c, n)

@@ -13,7 +13,7 @@ func TestALateMarkDoesNotFailASoundCopy(t *testing.T) {
 		first, second, witness := followers[0], followers[1], s.bystander()
 		s.confirm(s.queue, leader, 1, 5*time.Second)
 		s.kill(first)
-		old := snapshot{first.identity, first.disk.Clone(), s.Now()}
+		old := s.copyDisk(first)
 		mend := s.isolate(first, witness)
 		first.elsewhere = true
 		s.start(first)
@@ -26,7 +26,7 @@ func TestALateMarkDoesNotFailASoundCopy(t *testing.T) {
 		s.start(first)
 		s.await("the first copy is whole", 30*time.Second, func() bool { return !first.identity.failed })
 
-		old = snapshot{second.identity, second.disk.Clone(), s.Now()}
+		old = s.copyDisk(second)
 		s.confirm(s.queue, leader, 1, 5*time.Second)
 		s.kill(second)
 		s.restore(old)

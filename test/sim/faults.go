@@ -28,8 +28,7 @@ func newWeather() weather { return weather{cuts: map[[2]string]int{}} }
 
 // ailments are what is wrong with one machine.
 type ailments struct {
-	sickness
-	lostPower, paused, full bool
+	paused, full bool
 	// elsewhere says that its disk is in a second machine, with a memory of its own.
 	elsewhere    bool
 	stalledUntil time.Duration
@@ -38,6 +37,12 @@ type ailments struct {
 }
 
 func (c *cluster) frameLost(from, to string) bool {
+	if c.hasCells {
+		isOneCell := from == to
+		if from, to = ident.MachineAddress(from), ident.MachineAddress(to); from == to && !isOneCell {
+			return false // Siblings pass their frames in memory.
+		}
+	}
 	return len(c.cuts) > 0 && c.cuts[[2]string{from, to}] > 0 || c.lossPercent > 0 && c.rand.IntN(100) < c.lossPercent
 }
 
@@ -65,7 +70,7 @@ var faults = []fault{
 	{"power loss", crashOf((*cluster).cutPower, (*cluster).oneNode)},
 	{"power loss of a rack", crashOf((*cluster).cutPower, (*cluster).oneRack)},
 	{"power loss of the metadata majority", crashOf((*cluster).cutPower, (*cluster).metadataMajority)},
-	{"power loss of all", crashOf((*cluster).cutPower, func(c *cluster) []*node { return c.nodes })},
+	{"power loss of all", crashOf((*cluster).cutPower, func(c *cluster) []*node { return c.machines() })},
 	{"crash in a write", (*cluster).crashInWrite},
 	{"crash in a cold write", (*cluster).crashInColdWrite},
 	{"crash in a move", (*cluster).crashInMove},
@@ -75,7 +80,7 @@ var faults = []fault{
 	{"isolate a rack", partitionOf((*cluster).oneRack)},
 	{"isolate the metadata leader", partitionOf((*cluster).metadataLeader)},
 	{"isolate a copy that is moving", partitionOf((*cluster).mover)},
-	{"split", partitionOf(func(c *cluster) []*node { return c.where(func(*node) bool { return c.oneIn(2) }) })},
+	{"split", partitionOf(func(c *cluster) []*node { return c.where(func(n *node) bool { return n.isFirst() && c.oneIn(2) }) })},
 	{"cut one link", (*cluster).cutLink},
 	{"partial partition", (*cluster).partialPartition},
 	{"lose frames", (*cluster).loseFrames},
@@ -95,7 +100,7 @@ var faults = []fault{
 	{"stand-in after a blackout", (*cluster).blackoutAndStandIn},
 	{"failed starts", (*cluster).failedStarts},
 	{"the founder's first disk", (*cluster).foundersFirstDisk},
-	{"orderly stop of all", crashOf((*cluster).stopInOrder, func(c *cluster) []*node { return c.where((*node).running) })},
+	{"orderly stop of all", crashOf((*cluster).stopInOrder, func(c *cluster) []*node { return c.where((*node).runsFirst) })},
 	{"damaged files", (*cluster).harmDisk},
 	{"failing reads", (*cluster).failReads},
 	{"failing writes", (*cluster).failWrites},
@@ -178,7 +183,7 @@ func (c *cluster) metadataLeader() []*node { return listed(c.leader(ident.MetaGr
 
 func (c *cluster) oneRack() []*node {
 	rack := pick(c, c.nodes...).rack
-	return c.where(func(n *node) bool { return n.rack == rack })
+	return c.where(func(n *node) bool { return n.isFirst() && n.rack == rack })
 }
 
 func (c *cluster) metadataMajority() []*node {
@@ -214,8 +219,9 @@ func (c *cluster) crash(n *node, stop func(*cluster, *node)) bool {
 	if c.healed || n.scrapped {
 		return false
 	}
+	n = n.first()
 	c.tell("%s stops", n.name)
-	running, p := !n.halted, n.process
+	running, p := slices.ContainsFunc(n.cells, func(o *node) bool { return !o.halted }), n.process
 	if stop(c, n); running {
 		c.mendLater(func() {
 			if n.process == p {
@@ -270,7 +276,9 @@ func (c *cluster) restartInOrder() bool {
 	}
 	p := n.process
 	c.tell("%s hands over", n.name)
-	p.loop.Post(p.StepDown)
+	for _, cell := range n.runningCells() {
+		cell.loop.Post(cell.StepDown)
+	}
 	c.mendAfter(500*time.Millisecond, func() {
 		if !p.halted {
 			c.stopInOrder(n)
@@ -282,14 +290,19 @@ func (c *cluster) restartInOrder() bool {
 
 func (c *cluster) stopInOrder(n *node) {
 	c.tell("%s stops in order", n.name)
+	open := slices.DeleteFunc(slices.Clone(n.cells), func(o *node) bool { return o.halted && o != n || o.Core == nil })
 	c.kill(n)
 	c.reap(n)
-	// A log that has to replace its file cannot finish while that file cannot be read, and says so.
-	if err := n.Close(); !n.full && n.writeErrorOneIn == 0 && (n.readErrorOneIn == 0 || !errors.Is(err, syscall.EIO)) {
-		c.must(err)
+	for _, n := range open {
+		// A log that has to replace its file cannot finish while that file cannot be read, and says so.
+		if err := n.Close(); !n.full && n.writeErrorOneIn == 0 && (n.readErrorOneIn == 0 || !errors.Is(err, syscall.EIO)) {
+			c.must(err)
+		}
 	}
-	if c.oneIn(2) {
-		clear(c.memory(n)) // The machine reboots too.
+	if c.oneIn(2) { // The machine reboots too.
+		for _, cell := range n.cells {
+			clear(c.memory(cell))
+		}
 	}
 }
 
@@ -298,14 +311,20 @@ func (c *cluster) pause() bool {
 	if n == nil {
 		return false
 	}
-	p := n.process
 	c.tell("%s pauses", n.name)
 	n.paused = true
-	p.loop.Pause()
+	var runs []*process
+	for _, cell := range n.cells {
+		runs = append(runs, cell.process)
+		cell.loop.Pause()
+	}
 	c.mendLater(func() {
-		if n.paused = false; !p.halted {
-			c.tell("%s resumes", n.name)
-			p.loop.Resume()
+		n.paused = false
+		for _, p := range runs {
+			if !p.halted {
+				c.tell("%s resumes", n.name)
+				p.loop.Resume()
+			}
 		}
 	})
 	return true
@@ -314,7 +333,7 @@ func (c *cluster) pause() bool {
 func partitionOf(side func(*cluster) []*node) func(*cluster) bool {
 	return func(c *cluster) bool {
 		inside := side(c)
-		outside := c.where(func(n *node) bool { return !slices.Contains(inside, n) })
+		outside := c.where(func(n *node) bool { return !slices.ContainsFunc(inside, n.sharesHost) })
 		switch c.rand.IntN(4) {
 		case 0:
 			c.mendLater(c.cut(inside, outside))
@@ -338,7 +357,7 @@ func (c *cluster) cut(from, to []*node) (mend func()) {
 	var links [][2]string
 	for _, a := range from {
 		for _, b := range to {
-			links = append(links, [2]string{a.addr, b.addr})
+			links = append(links, [2]string{a.first().addr, b.first().addr})
 		}
 	}
 	change := func(by int) {
@@ -411,18 +430,16 @@ func (c *cluster) fillDisk() bool {
 		return false
 	}
 	c.tell("the disk of %s is full", n.name)
-	n.full = true
-	n.disk.SetFull(true)
-	c.mendLater(func() {
-		n.full = false
-		n.disk.SetFull(false)
-	})
+	n.setFull(true)
+	c.mendLater(func() { n.setFull(false) })
 	return true
 }
 
 func (c *cluster) jumpClock() bool {
 	n := pick(c, c.nodes...)
 	n.clockError = pick(c, time.Second, time.Minute, 24*time.Hour) * time.Duration(pick(c, -1, 1))
-	n.loop.WallOffset = n.clockError
+	for _, cell := range n.cells {
+		cell.loop.WallOffset = n.clockError
+	}
 	return true
 }

@@ -420,6 +420,7 @@ func (w *watcher) checkConfig() {
 		w.failf("jumped from version %d to %s", known, w.c.describe(config))
 	default:
 		w.c.tell("  group %d: %s", w.group.GroupID(), w.c.describe(config))
+		w.checkMachines(config)
 		if known > 0 {
 			w.checkChange(a.config(), config)
 		}

@@ -140,8 +140,7 @@ func TestALateJoinFromAWipedDiskDoesNotKeepItsSuccessorOut(t *testing.T) {
 	stage(t, 4, 6, 6, func(s scene) {
 		wiped := s.any(func(n *node) bool { return !slices.Contains(s.voters(ident.MetaGroup), n) })
 		wiped.loop.Pause()
-		successor := &node{name: "successor", claim: wiped.claim, addr: wiped.addr, rack: wiped.rack, disk: memdisk.New()}
-		s.nodes = append(s.nodes, successor)
+		successor := s.newMachine("successor", wiped.claim, wiped.addr, wiped.rack)
 		s.start(successor)
 		s.await("the successor takes the name", backWithin, func() bool { return s.nameless(wiped) })
 		s.pass(time.Second)

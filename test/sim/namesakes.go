@@ -13,20 +13,20 @@ import (
 
 // standIn starts an empty disk under the name of n, which has stopped. The story calls it n+.
 func (c *cluster) standIn(n *node, sameAddress bool) *node {
-	name := fmt.Sprint(n.name, "+", len(c.nodes))
-	other := &node{name: name, claim: n.claim, addr: name, rack: n.rack, disk: c.newDisk(len(c.nodes))}
+	n = n.first()
+	name := fmt.Sprint(n.name, "+", len(c.machines()))
+	other := c.newMachine(name, n.claim, name, n.rack)
 	if c.reap(n); sameAddress {
 		other.addr = n.addr
 	}
 	c.tell("%s starts at %s, under the name of %s", other.name, other.addr, n.name)
-	c.nodes = append(c.nodes, other)
 	c.start(other)
 	return other
 }
 
 // mayStandIn bounds the number of machines, as operate does.
 func (c *cluster) mayStandIn(n *node) bool {
-	return n != nil && !n.shelved && !c.healed && len(c.nodes) < c.shape.nodes+4
+	return n != nil && !n.shelved && !c.healed && len(c.machines()) < c.shape.nodes+4
 }
 
 // unmount boots a stopped machine without its volume. mount boots it again, with the volume.
@@ -56,7 +56,7 @@ func (c *cluster) unmount(n *node) (mount func()) {
 }
 
 // ownsAddress is false for the directory under a mount point.
-func (n *node) ownsAddress() bool { return n.addr == n.name }
+func (n *node) ownsAddress() bool { return n.first().addr == n.first().name }
 
 func (c *cluster) unmountedVolume() bool {
 	n := c.any(func(n *node) bool { return n.running() && n.ownsAddress() })
@@ -124,7 +124,7 @@ func (c *cluster) failStarts(n *node, count int) {
 // failedStarts stops a few nodes. Their starts then fail at once, or after a few turns.
 func (c *cluster) failedStarts() (struck bool) {
 	stop := pick(c, (*cluster).kill, (*cluster).cutPower, (*cluster).stopInOrder)
-	for _, n := range c.where(func(n *node) bool { return n.running() && !n.paused && c.oneIn(2) }) {
+	for _, n := range c.where(func(n *node) bool { return n.runsFirst() && !n.paused && c.oneIn(2) }) {
 		if !c.crash(n, stop) {
 			continue
 		}

@@ -22,26 +22,25 @@ import (
 	"github.com/drover-mq/drover/internal/server/core"
 )
 
-// node is a machine with a disk in it.
+// node is one cell of a machine, with its part of the disk.
 type node struct {
+	*host
+	cell     ident.Cell
 	*process // the latest run
 	// name is what the story calls it. claim is its --name, and addr its address. The three
 	// are the same, unless it stands in for another: see namesakes.go.
 	name, claim, addr string
 	rack              string
 	disk              *memdisk.Disk
-	identity          *identity // of the disk, once a run has started on it
-	disks             int       // how many identities it has had
-	// scrapped says that the machine is gone for good, and shelved that it cannot start for now.
-	scrapped, shelved bool
+	identity          *identity     // of the disk, once a run has started on it
+	disks             int           // how many identities it has had
 	startedAt         time.Duration // of the latest run
 	// asideUnsynced says that a power cut may bring back the log that was last set aside.
 	asideUnsynced bool
 	// suspicion is what its attempts to start have seen of unreadable blocks, since one last succeeded.
 	suspicion wal.Suspicion
-	// older says that its binary knows only the first cluster version: see upgrade.go.
-	older bool
-	ailments
+	lostPower bool
+	sickness
 }
 
 // identity is one ident.Node.
@@ -49,11 +48,17 @@ type identity struct {
 	id   ident.Node
 	name string
 	node *node
+	life int // of its machine
 	// damaged says that the disk was ever emptied, corrupted or put back in time, and
 	// failed that it has not been made whole since.
 	damaged, failed bool
 	// rotten says that a scene has destroyed bodies on it. Only the audit of bodies excuses that.
 	rotten bool
+}
+
+// failsWith reports whether two identities are, or were, in one data directory.
+func (d *identity) failsWith(other *identity) bool {
+	return d.node.sharesHost(other.node) && d.life == other.life
 }
 
 // process is one run of a node.
@@ -62,7 +67,7 @@ type process struct {
 	loop            *virtual.Loop
 	port            *memnet.Port
 	started, halted bool
-	older           bool // as its node was when it began
+	ranOlder        bool // as its machine was when it began
 	copies          []*watcher
 	connections     []*connection
 }
@@ -87,23 +92,31 @@ func (c *cluster) any(match func(*node) bool) *node {
 }
 
 func (c *cluster) addNode() *node {
-	i := len(c.nodes)
+	i := len(c.machines())
 	name := fmt.Sprint("n", i)
-	n := &node{name: name, claim: name, addr: name, rack: fmt.Sprint("r", i%c.shape.racks), disk: c.newDisk(i), older: c.installsOlder}
-	c.nodes = append(c.nodes, n)
+	n := c.newMachine(name, name, name, fmt.Sprint("r", i%c.shape.racks))
+	n.older = c.installsOlder
 	c.start(n)
 	return n
 }
 
-// start runs a node, as package node does, unless it is running already.
+// start runs the cells of n's machine, as package node does, unless they are running already.
 func (c *cluster) start(n *node) {
+	if first := n.first(); first.running() {
+		c.startFurtherCells(first, first.process)
+	} else {
+		c.startCell(first)
+	}
+}
+
+func (c *cluster) startCell(n *node) {
 	if n.scrapped || n.shelved || n.process != nil && !n.halted {
 		return
 	}
-	c.reap(n)
-	n.startedAt = c.Now()
+	c.reapCell(n)
+	n.addr, n.startedAt = n.cell.Address(n.first().addr), c.Now()
 	n.disk.SetFlaky(func(op memdisk.Op) error { return c.diskError(n, op) })
-	p := &process{loop: c.NewLoop(), older: n.older}
+	p := &process{loop: c.NewLoop(), ranOlder: n.older}
 	n.process, p.port = p, c.net.Listen(p.loop, n.addr)
 	p.loop.WallOffset = n.clockError
 	p.loop.WorkDelay = func() time.Duration { return c.workDelay(n) }
@@ -114,6 +127,9 @@ func (c *cluster) start(n *node) {
 	config.OnStart = func() {
 		p.started, p.port.Receiver, n.asideUnsynced, n.suspicion = true, p.Mesh, false, wal.Suspicion{}
 		c.identify(n)
+		if n.isFirst() && c.hasCells {
+			c.After(0, func() { c.startFurtherCells(n, p) })
+		}
 	}
 	config.OnFatal = func(err error) { c.After(0, func() { c.exit(n, p, err) }) }
 	var err error
@@ -125,9 +141,10 @@ func (c *cluster) start(n *node) {
 // configOf is a node's command line.
 func (c *cluster) configOf(n *node) core.Config {
 	config := c.shape.config
-	config.Name, config.Rack, config.Addr, config.Seeds = n.claim, n.rack, n.addr, []string{"n0", "n1", "n2"}
-	if len(c.nodes) > c.shape.nodes {
-		for _, other := range c.nodes { // The first three may all be gone by now.
+	config.Name, config.Rack, config.Addr, config.Seeds = n.claim, n.rack, n.first().addr, []string{"n0", "n1", "n2"}
+	config.Cell, config.LastCell, config.Machine = n.cell, n.lastCell, n.machineOnDisk()
+	if machines := c.machines(); len(machines) > c.shape.nodes {
+		for _, other := range machines { // The first three may all be gone by now.
 			if !slices.Contains(config.Seeds, other.addr) {
 				config.Seeds = append(config.Seeds, other.addr)
 			}
@@ -162,7 +179,10 @@ func (c *cluster) anchor(n *node) *memnet.Anchor {
 func (c *cluster) identify(n *node) {
 	id := n.Mesh.Self()
 	if c.disks[id] == nil {
-		c.disks[id] = &identity{id: id, name: n.name + strings.Repeat("'", n.disks), node: n}
+		if n.machineOnDisk() == 0 {
+			n.lives++
+		}
+		c.disks[id] = &identity{id: id, name: n.name + strings.Repeat("'", n.disks), node: n, life: n.lives}
 		n.disks++
 	}
 	n.identity = c.disks[id]
@@ -172,14 +192,14 @@ func (c *cluster) identify(n *node) {
 	c.tell("%s has started, as %v", n.identity.name, id)
 }
 
-// exit stops a node that has given up, and restarts it if it had cause.
+// exit stops a cell that has given up, and restarts it if it had cause.
 func (c *cluster) exit(n *node, p *process, cause error) {
 	if p.halted {
 		return
 	}
 	c.tell("%s exits: %v", n.name, cause)
-	c.kill(n)
-	c.reap(n)
+	c.killCell(n)
+	c.reapCell(n)
 	switch {
 	case errors.Is(cause, core.ErrUntrustedDisk) && (n.identity != nil && n.identity.damaged || n.readErrorOneIn > 0 ||
 		n.identity == nil && n.asideUnsynced):
@@ -199,7 +219,7 @@ func (c *cluster) exit(n *node, p *process, cause error) {
 		n.scrapped = true
 	case errors.Is(cause, core.ErrDiskRefuses) && (n.identity == nil || n.identity.damaged || n.writeErrorOneIn > 0):
 		c.After(time.Second, func() { c.start(n) })
-	case errors.Is(cause, version.ErrUnsupported) && n.process.older && c.finalizing:
+	case errors.Is(cause, version.ErrUnsupported) && n.process.ranOlder && c.finalizing:
 		c.counts["older binaries refused"]++
 		n.older = false
 		c.After(time.Second, func() { c.start(n) })
@@ -231,20 +251,34 @@ func (c *cluster) halt(n *node) {
 	}
 }
 
-// kill ends a process. Its port refuses frames, and its unsynced writes survive.
+// kill ends a machine's process. Its port refuses frames, and its unsynced writes survive.
 func (c *cluster) kill(n *node) {
+	for _, cell := range n.cells {
+		c.killCell(cell)
+	}
+}
+
+func (c *cluster) killCell(n *node) {
 	c.halt(n)
 	n.port.Close()
 }
 
 // cutPower makes a machine vanish without a word.
 func (c *cluster) cutPower(n *node) {
-	c.halt(n)
-	n.lostPower = true
+	for _, cell := range n.cells {
+		c.halt(cell)
+		cell.lostPower = true
+	}
 }
 
-// reap leaves the disk of a halted node as its next run will find it.
+// reap leaves the disk of a halted machine as its next run will find it.
 func (c *cluster) reap(n *node) {
+	for _, cell := range n.cells {
+		c.reapCell(cell)
+	}
+}
+
+func (c *cluster) reapCell(n *node) {
 	if n.process != nil {
 		n.loop.Kill()
 	}

@@ -31,12 +31,16 @@ func named(nodes ...*node) (s meta.Selection) {
 	return s
 }
 
-// record is what the metadata says of the disk that holds a machine's name.
+// record is what the metadata says of the disk that holds a machine's name, or a further cell's number.
 func (c *cluster) record(n *node) (meta.Node, bool) {
+	if !n.isFirst() {
+		first, _ := c.record(n.first())
+		return c.metadata.Incumbent(meta.Node{ID: first.ID, Cell: n.cell})
+	}
 	if holder, held := c.metadata.Holder(n.claim); held {
 		return holder, true // A removed disk may have had the name before.
 	}
-	i := slices.IndexFunc(c.metadata.Nodes(), func(m meta.Node) bool { return m.Name == n.claim && !m.Superseded })
+	i := slices.IndexFunc(c.metadata.Nodes(), func(m meta.Node) bool { return m.Name == n.claim && m.IsFirst() && !m.Superseded })
 	if i < 0 {
 		return meta.Node{}, false
 	}
@@ -45,13 +49,16 @@ func (c *cluster) record(n *node) (meta.Node, bool) {
 
 func (c *cluster) departing(n *node) bool {
 	m, _ := c.record(n)
-	return m.Departing() || c.nameless(n)
+	return m.Departing() || c.nameless(n) || n.isSpare()
 }
+
+// retired reports whether n is the first cell of a machine that is departing.
+func (c *cluster) retired(n *node) bool { return n.isFirst() && c.departing(n) }
 
 // nameless reports whether another machine holds the name that n claims.
 func (c *cluster) nameless(n *node) bool {
-	m, held := c.record(n)
-	return held && c.disks[m.ID].node != n
+	m, held := c.record(n.first())
+	return held && c.disks[m.ID].node != n.first()
 }
 
 func (c *cluster) operate() {
@@ -66,11 +73,11 @@ func (c *cluster) operate() {
 	case 3, 4:
 		c.order(meta.Drain{Selection: meta.Selection{Racks: []string{n.rack}}})
 	case 5, 6:
-		if n = c.any(c.departing); n != nil {
+		if n = c.any(c.retired); n != nil {
 			c.order(meta.Undrain{Selection: named(n)})
 		}
 	case 7, 8:
-		if len(c.nodes) < c.shape.nodes+3 {
+		if len(c.machines()) < c.shape.nodes+3 {
 			c.tell("OPERATOR: adds %s", c.addNode().name)
 		}
 	default:
@@ -83,8 +90,7 @@ func (c *cluster) operate() {
 // it ends maintenance, retires machines that were scrapped together, deletes what retired or full nodes have set aside,
 // and those on which status asks for room, and sees that there are machines enough for three copies.
 func (c *cluster) lookAfter() {
-	working := c.where(func(n *node) bool { return !n.scrapped && !c.departing(n) })
-	if len(working) < 3 {
+	if len(c.staying()) < 3 {
 		c.tell("OPERATOR: adds %s", c.addNode().name)
 	}
 	for _, n := range c.nodes {
@@ -92,7 +98,7 @@ func (c *cluster) lookAfter() {
 			c.order(meta.SetMaintenance{Selection: named(n)})
 		}
 		// When several are down at once, none is replaced unasked.
-		if m, joined := c.record(n); n.scrapped && joined && !c.nameless(n) && !m.Unwanted() && len(c.where(func(n *node) bool { return n.scrapped })) > 1 {
+		if m, joined := c.record(n); n.scrapped && joined && !c.nameless(n) && !m.Unwanted() && len(c.where(func(n *node) bool { return n.isFirst() && n.scrapped })) > 1 {
 			c.order(meta.Drain{Selection: named(n)})
 		}
 		if n.running() && (c.departing(n) || n.DiskFull() || slices.Contains(c.crowded, n.claim)) && c.mayHaveSetAside() {

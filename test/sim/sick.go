@@ -106,7 +106,7 @@ func (n *node) namesRuinedFile(complaint error) bool {
 	})
 }
 
-// sickness is what is wrong with a machine's disk.
+// sickness is what is wrong with a cell's part of the disk.
 type sickness struct {
 	readErrorOneIn, writeErrorOneIn int
 	harmedAt                        time.Duration
@@ -118,8 +118,6 @@ var sickFaults = []func(*cluster) bool{
 }
 
 // Sick plays one seed as Run does, with sick disks as well.
-func Sick(seed uint64, w io.Writer) Result {
-	return run(seed, w, func(c *cluster) {
-		c.repeat(4*time.Second, func() { pick(c, sickFaults...)(c) })
-	})
-}
+func Sick(seed uint64, w io.Writer) Result { return run(seed, w, (*cluster).sicken) }
+
+func (c *cluster) sicken() { c.repeat(4*time.Second, func() { pick(c, sickFaults...)(c) }) }

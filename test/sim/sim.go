@@ -22,6 +22,7 @@
 //	go test ./test/sim -run Workers -seeds=0:10000   workers that publish a result without confirms, and then ack (workers.go)
 //	go test ./test/sim -run Imports -seeds=0:10000   imports of definitions that race, stop and are repeated (imports.go)
 //	go test ./test/sim -run Sleeping -seeds=0:10000  each storm twice, to show that dormant copies change no frame (dormant.go)
+//	go test ./test/sim -run Cells -seeds=0:10000     several of those storms, on machines of one to three cells (cells.go)
 //	go test ./test/sim -run Upgrade -seeds=0:10000   two releases in one storm, and then priorities and delays (upgrade.go)
 package sim
 
@@ -57,7 +58,10 @@ func Run(seed uint64, w io.Writer) Result { return run(seed, w, func(*cluster) {
 
 // run has prepare add to the storm.
 func run(seed uint64, w io.Writer, prepare func(*cluster)) Result {
-	c := newCluster(seed, w)
+	return newCluster(seed, w).run(prepare)
+}
+
+func (c *cluster) run(prepare func(*cluster)) Result {
 	var settling time.Duration
 	err := c.play(func() {
 		c.found(c.chooseShape())
@@ -72,11 +76,14 @@ func run(seed uint64, w io.Writer, prepare func(*cluster)) Result {
 // cluster is one simulated world.
 type cluster struct {
 	*virtual.World
+	seed  uint64
 	rand  *rand.Rand
 	net   *memnet.Net
 	shape shape
-	nodes []*node
-	disks map[ident.Node]*identity
+	nodes []*node // every cell
+	// hasCells lets machines run several: see cells.go.
+	hasCells bool
+	disks    map[ident.Node]*identity
 	// anchored gives machines an anchor, and leaves only the founder in --join. Storms go without,
 	// so that their old disks are as hard to notice as can be.
 	anchored bool
@@ -114,7 +121,7 @@ type shape struct {
 
 func newCluster(seed uint64, story io.Writer) *cluster {
 	w := virtual.NewWorld(seed)
-	c := &cluster{World: w, rand: w.Rand(), net: memnet.New(w), story: story, counts: map[string]int{}}
+	c := &cluster{World: w, seed: seed, rand: w.Rand(), net: memnet.New(w), story: story, counts: map[string]int{}}
 	c.disks = map[ident.Node]*identity{}
 	c.anchors = map[string]*memnet.Anchor{}
 	c.advised = map[string][2]time.Duration{}
@@ -165,7 +172,7 @@ func (c *cluster) found(s shape) {
 	first.loop.Post(func() {
 		first.Init(meta.User{Name: "admin"}, func(_ bool, err error) {
 			c.must(err)
-			c.founding = snapshot{first.identity, first.disk.Clone(), c.Now()}
+			c.founding = c.copyDisk(first)
 		})
 	})
 	c.awaitNo(time.Minute, c.unrest)

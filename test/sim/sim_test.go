@@ -35,6 +35,8 @@ func TestAmbush(t *testing.T)   { runChosenSeeds(t, Ambush) }
 
 func TestRegroups(t *testing.T) { runChosenSeeds(t, Regroups) }
 
+func TestCells(t *testing.T) { runChosenSeeds(t, Cells) }
+
 func TestUpgrade(t *testing.T) { runChosenSeeds(t, Upgrade) }
 
 func TestLifetimes(t *testing.T) { runChosenSeeds(t, Lifetimes) }

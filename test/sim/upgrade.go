@@ -94,7 +94,7 @@ func (c *cluster) finalize() {
 
 func (c *cluster) finishUpgrade() {
 	c.installsOlder = false
-	for _, n := range c.where(func(n *node) bool { return n.older || n.process.older }) {
+	for _, n := range c.where(func(n *node) bool { return n.older || n.process.ranOlder }) {
 		c.install(n, false)
 	}
 	if !c.isUpgraded() {

@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// cellsMax is the most cells that a machine of the Cells storm runs.
+const cellsMax = 3
+
+// host is a machine. Whatever stops it, cuts it off, or replaces or fills its disk does so to all its cells.
+type host struct {
+	// cells are in order of number. A further cell is listed from its first start.
+	cells []*node
+	// lastCell is the highest that its command line asks for.
+	lastCell ident.Cell
+	// lives counts the data directories that it has begun from nothing.
+	lives int
+	// scrapped says that it is gone for good, and shelved that it cannot start for now.
+	scrapped, shelved bool
+	// older says that its binary knows only the first cluster version: see upgrade.go.
+	older bool
+	ailments
+}
+
+// Cells plays one of the other storms on machines that run one to three cells, and change that number between starts.
+func Cells(seed uint64, w io.Writer) Result {
+	c := newCluster(seed, w)
+	c.hasCells = true
+	storms := []func(*cluster){func(*cluster) {}, (*cluster).ambush, (*cluster).regroups, (*cluster).blackouts, (*cluster).sicken}
+	return c.run(func(c *cluster) {
+		c.repeat(pick(c, 2*time.Second, 8*time.Second), c.changeCells)
+		storms[seed%uint64(len(storms))](c)
+	})
+}
+
+// newMachine adds a machine that has not started yet, and returns its first cell.
+func (c *cluster) newMachine(name, claim, addr, rack string) *node {
+	n := &node{host: &host{}, name: name, claim: claim, addr: addr, rack: rack, disk: c.newDisk(len(c.machines()))}
+	n.cells, c.nodes = []*node{n}, append(c.nodes, n)
+	if c.hasCells {
+		n.lastCell = ident.Cell(c.rand.IntN(cellsMax))
+	}
+	return n
+}
+
+func (n *node) isFirst() bool { return n.cell == ident.FirstCell }
+func (n *node) first() *node  { return n.cells[0] }
+
+func (n *node) runsFirst() bool { return n.isFirst() && n.running() }
+
+func (n *node) sharesHost(other *node) bool { return n.host == other.host }
+
+func (h *host) runningCells() []*node {
+	return slices.DeleteFunc(slices.Clone(h.cells), func(n *node) bool { return !n.running() })
+}
+
+func (h *host) setFull(full bool) {
+	h.full = full
+	for _, n := range h.cells {
+		n.disk.SetFull(full)
+	}
+}
+
+// machines returns the first cell of each.
+func (c *cluster) machines() []*node { return c.where((*node).isFirst) }
+
+// machineOnDisk returns the machine that n's siblings are cells of, or zero if none has an identity.
+func (n *node) machineOnDisk() ident.Machine {
+	for _, o := range n.cells {
+		if o != n && o.identity != nil {
+			return o.identity.id.Machine()
+		}
+	}
+	return 0
+}
+
+// startFurtherCells does what a process does once its first cell runs. It starts every
+// cell that it finds on the disk, and then the new ones as soon as the cluster allows them.
+func (c *cluster) startFurtherCells(first *node, p *process) {
+	if p.halted {
+		return
+	}
+	mayAdd, isWaiting := p.MayAddCells() && !first.paused, false
+	for number := ident.Cell(1); number <= first.lastCell || int(number) < len(first.cells); number++ {
+		isOnDisk := int(number) < len(first.cells) && first.cells[number].identity != nil
+		switch {
+		case first.paused, !isOnDisk && number <= first.lastCell && !mayAdd:
+			isWaiting = true
+		case int(number) == len(first.cells):
+			n := &node{host: first.host, cell: number, name: number.Address(first.name), claim: first.claim, rack: first.rack, disk: c.newDisk(0)}
+			n.disk.SetFull(n.full)
+			first.cells, c.nodes = append(first.cells, n), append(c.nodes, n)
+			fallthrough
+		case isOnDisk || number <= first.lastCell:
+			c.startCell(first.cells[number])
+		}
+	}
+	if isWaiting {
+		c.After(50*time.Millisecond, func() { c.startFurtherCells(first, p) })
+	}
+}
+
+// isSpare reports whether n is a cell that its machine no longer wants.
+func (n *node) isSpare() bool { return n.cell > n.lastCell }
+
+// isAbsent reports whether n is a cell that is neither wanted nor on the disk.
+func (n *node) isAbsent() bool { return n.isSpare() && n.identity == nil && n.halted }
+
+// changeCells restarts a machine with another number of cells.
+func (c *cluster) changeCells() {
+	n := c.any(func(n *node) bool { return n.runsFirst() && !n.paused })
+	if n == nil || c.calm {
+		return
+	}
+	c.crash(n, pick(c, (*cluster).kill, (*cluster).stopInOrder))
+	n.lastCell = ident.Cell(c.rand.IntN(cellsMax))
+	c.tell("OPERATOR: %s is to have %d cells", n.name, n.lastCell+1)
+	c.counts["changes of the number of cells"]++
+}
+
+// checkMachines requires that no confirm can rest on one machine, unless the group has only one copy.
+// It goes by where the cells really run, and not by what their IDs say.
+func (w *watcher) checkMachines(config member.Config) {
+	together := func(a, b member.Member) bool {
+		x, y := w.c.disks[a.Node], w.c.disks[b.Node]
+		return x != y && x.failsWith(y)
+	}
+	for i, a := range config.Members {
+		for _, b := range config.Members[:i] {
+			if !together(a, b) {
+				continue
+			}
+			if a.Reserve && b.Reserve {
+				w.c.counts[fmt.Sprintf("moves between siblings, with %d voters", config.Size(member.After))]++
+			}
+			sameSide := func(s member.Side) bool { return a.VotesOn(s) && b.VotesOn(s) }
+			if slices.ContainsFunc([]member.Side{member.Before, member.After}, sameSide) {
+				w.failf("a confirm may rest on one machine: %s", w.c.describe(config))
+			}
+		}
+		if w.group.GroupID() == ident.MetaGroup && !w.c.disks[a.Node].node.isFirst() {
+			w.failf("the metadata has a copy on %s", w.c.name(a.Node))
+		}
+	}
+}

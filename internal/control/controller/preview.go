@@ -77,6 +77,16 @@ func (f *forecast) node(id ident.Node) *nodeForecast {
 	return f.nodes[id]
 }
 
+// machine adds up the forecasts of a machine's cells.
+func (f *forecast) machine(first ident.Node, further []ident.Node) *nodeForecast {
+	sum := *f.node(first)
+	for _, id := range further {
+		cell := f.node(id)
+		sum = nodeForecast{sum.before + cell.before, sum.after + cell.after, sum.arriving + cell.arriving, sum.arrivingBytes + cell.arrivingBytes}
+	}
+	return &sum
+}
+
 func (f *forecast) complete(input survey, p plan) meta.Preview {
 	moved := map[ident.Group][]ident.Node{}
 	for _, change := range p.changes {
@@ -94,9 +104,10 @@ func (f *forecast) complete(input survey, p plan) meta.Preview {
 		}
 	}
 	var longest float64
+	further := furtherCells(f.scene.Nodes)
 	for _, n := range input.nodes {
-		if record, _ := f.scene.Node(n.ID); !record.Hidden() {
-			counts := f.node(n.ID)
+		if record, _ := f.scene.Node(n.ID); record.IsFirst() && !record.Hidden() {
+			counts := f.machine(n.ID, further[n.ID.Machine()])
 			f.Nodes = append(f.Nodes, meta.NodePreview{
 				Name: n.Name, Rack: n.Rack, Before: counts.before, After: counts.after, DiskBytes: n.DiskBytes, UsedBytesAfter: p.UsedBytes[n.ID],
 			})

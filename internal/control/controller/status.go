@@ -223,7 +223,7 @@ func (in *inspector) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
 		Name: n.Name, Rack: n.Rack, Live: !n.Down && in.mesh.Alive(n.ID), State: n.State.String(),
 		MetadataVoter: slices.Contains(voters, n.ID), Copies: n.vitals.Copies, Bytes: n.vitals.Bytes,
 		DiskBytes: n.vitals.DiskBytes, DiskFreeBytes: n.vitals.DiskFreeBytes, Version: n.Release, Run: n.Boot,
-		ID: n.ID.String(), Addr: n.Addr, ClaimedRack: n.ClaimedRack, Lost: n.Lost, Maintenance: n.Maintenance, Full: n.Full,
+		Cells: 1, ID: n.ID.String(), Addr: n.Addr, ClaimedRack: n.ClaimedRack, Lost: n.Lost, Maintenance: n.Maintenance, Full: n.Full,
 	}
 	s.Sick, s.NewestVersion, s.Unreported = n.Sick, n.Versions.Newest, !n.hasVitals
 	if n.vitals.Storage != nil {
@@ -288,9 +288,16 @@ func (in *inspector) status() func() any {
 			"they will not be replaced unless you drain them", in.roster.vanished, in.roster.expected)
 	}
 	voters := in.voters()
+	further := furtherCells(in.state.Nodes())
 	for _, record := range in.state.Nodes() {
+		if slices.Contains(further[record.ID.Machine()], record.ID) {
+			continue
+		}
 		if !record.Hidden() {
 			n := in.nodeStatus(in.roster.nodes[record.ID], voters)
+			for _, id := range further[record.ID.Machine()] {
+				n.AddCell(in.nodeStatus(in.roster.nodes[id], voters))
+			}
 			s.Nodes, s.ConfirmP99Millis = append(s.Nodes, n), max(s.ConfirmP99Millis, n.ConfirmP99Millis)
 		} else if files := in.roster.nodes[record.ID].vitals.Storage; !record.Down && files != nil && files.SetAsideTotal > 0 {
 			s.FormerNodes = append(s.FormerNodes, meta.Keeper{Name: record.Name, SetAside: files.SetAside, SetAsideTotal: files.SetAsideTotal})

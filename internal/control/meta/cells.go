@@ -94,11 +94,13 @@ func (s *State) alignCells(name string) {
 	}
 }
 
-// CellsOf returns the cells that may be running on the machine of a first cell, in order of ID.
-// That includes those which it no longer wants, since they vote until their copies have moved.
+// MayRunBesideFirst reports whether n is a further cell that its machine may be running.
+// That includes one which it no longer wants, since that votes until its copies have moved.
+func (n Node) MayRunBesideFirst() bool { return !n.IsFirst() && (!n.Superseded || !n.Down) }
+
+// CellsOf returns a first cell and those that may run beside it, in order of ID.
 func (s *State) CellsOf(first Node) []Node {
 	return s.nodesWhere(func(n Node) bool {
-		isFurther := !n.IsFirst() && n.ID.IsSibling(first.ID) && n.Name == first.Name
-		return n.ID == first.ID || isFurther && !(n.Superseded && n.Down)
+		return n.ID == first.ID || n.MayRunBesideFirst() && n.ID.IsSibling(first.ID) && n.Name == first.Name
 	})
 }

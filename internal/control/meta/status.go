@@ -87,6 +87,8 @@ type NodeStatus struct {
 	ID      string `json:"id"`
 	Addr    string `json:"address"`
 	Clients int    `json:"clients"`
+	// Cells counts the event loops that the node runs. The figures here are for all of them together.
+	Cells int `json:"cells"`
 	// ClaimedRack is the rack that it was started with, if that is not Rack.
 	ClaimedRack string `json:"claimed_rack,omitempty"`
 	// Desired counts the copies wanted here, and Leaving those still to move away.
@@ -100,6 +102,20 @@ type NodeStatus struct {
 	Sick bool `json:"disk_sick,omitempty"`
 	// Storage is what the node last said.
 	Storage
+}
+
+// AddCell makes the status of a machine's first cell include that of another. The machine is as unwell as its worst cell.
+func (s *NodeStatus) AddCell(cell NodeStatus) {
+	s.Cells++
+	s.Copies, s.Leaders, s.Bytes, s.Clients = s.Copies+cell.Copies, s.Leaders+cell.Leaders, s.Bytes+cell.Bytes, s.Clients+cell.Clients
+	s.Desired, s.Leaving = s.Desired+cell.Desired, s.Leaving+cell.Leaving
+	s.Live, s.Unreported, s.Full, s.Sick = s.Live && cell.Live, s.Unreported || cell.Unreported, s.Full || cell.Full, s.Sick || cell.Sick
+	s.ConfirmP99Millis = max(s.ConfirmP99Millis, cell.ConfirmP99Millis)
+	s.Failing, s.Faults, s.DamagedCopies = s.Failing || cell.Failing, s.Faults+cell.Faults, s.DamagedCopies+cell.DamagedCopies
+	s.SetAside, s.SetAsideTotal = slices.Concat(s.SetAside, cell.SetAside), s.SetAsideTotal+cell.SetAsideTotal
+	if cell.ScrubbedAt.Before(s.ScrubbedAt) {
+		s.ScrubbedAt = cell.ScrubbedAt
+	}
 }
 
 // Keeper is a node that keeps set-aside files. A former node may share its name with another.

@@ -14,6 +14,34 @@ type catcher struct{ pkg, test, says string }
 
 var bugs = []bug{
 	{
+		name: "cells of one machine count as machines",
+		file: "internal/base/ident/machine.go",
+		old:  "return n != other && n.Machine() == other.Machine() }",
+		new:  "return false }",
+		caughtBy: []catcher{
+			{"test/sim", "TestAnyMachineOfThreeMayFail", `a confirm may rest on one machine`},
+			{"test/sim", "TestCells", `a confirm may rest on one machine`},
+		},
+	},
+	{
+		name: "a newcomer joins the voters beside its sibling",
+		file: "internal/control/reconcile/machines.go",
+		old:  "return r.promotable() && !g.siblingVoter(r).exists() }",
+		new:  "return r.promotable() }",
+		caughtBy: []catcher{
+			{"internal/control/reconcile", "TestNoStepGivesAMachineTwoVotes", `gives a machine two votes`},
+		},
+	},
+	{
+		name: "siblings in doubt count as two failures",
+		file: "internal/raft/rejoin/quorum.go",
+		old:  " && !slices.ContainsFunc(suspects, m.Node.IsSibling):",
+		new:  ":",
+		caughtBy: []catcher{
+			{"internal/raft/rejoin", "TestSiblingsInDoubtAreOneFailure", `it waits for`},
+		},
+	},
+	{
 		name: "confirm before sync",
 		file: "internal/raft/multiraft/replica.go",
 		old:  "case wrote:\n\t\tr.unsynced = append(r.unsynced, responses)",

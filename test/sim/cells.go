@@ -31,7 +31,10 @@ type host struct {
 // Cells plays one of the other storms on machines that run one to three cells, and change that number between starts.
 func Cells(seed uint64, w io.Writer) Result {
 	c := newCluster(seed, w)
-	c.hasCells = true
+	c.drawLastCell = func() ident.Cell { return ident.Cell(c.rand.IntN(cellsMax)) }
+	if seed%7 == 6 {
+		return c.runUpgrade()
+	}
 	storms := []func(*cluster){func(*cluster) {}, (*cluster).ambush, (*cluster).regroups, (*cluster).blackouts, (*cluster).sicken}
 	return c.run(func(c *cluster) {
 		c.repeat(pick(c, 2*time.Second, 8*time.Second), c.changeCells)
@@ -39,12 +42,14 @@ func Cells(seed uint64, w io.Writer) Result {
 	})
 }
 
+func (c *cluster) hasCells() bool { return c.drawLastCell != nil }
+
 // newMachine adds a machine that has not started yet, and returns its first cell.
 func (c *cluster) newMachine(name, claim, addr, rack string) *node {
 	n := &node{host: &host{}, name: name, claim: claim, addr: addr, rack: rack, disk: c.newDisk(len(c.machines()))}
 	n.cells, c.nodes = []*node{n}, append(c.nodes, n)
-	if c.hasCells {
-		n.lastCell = ident.Cell(c.rand.IntN(cellsMax))
+	if c.hasCells() {
+		n.lastCell = c.drawLastCell()
 	}
 	return n
 }
@@ -119,7 +124,7 @@ func (c *cluster) changeCells() {
 		return
 	}
 	c.crash(n, pick(c, (*cluster).kill, (*cluster).stopInOrder))
-	n.lastCell = ident.Cell(c.rand.IntN(cellsMax))
+	n.lastCell = c.drawLastCell()
 	c.tell("OPERATOR: %s is to have %d cells", n.name, n.lastCell+1)
 	c.counts["changes of the number of cells"]++
 }

@@ -107,7 +107,7 @@ func (c *cluster) nodeUnrest(n *node) string {
 		m.ID = n.Mesh.Self() // It need not have joined, but must give up its copies.
 	case !n.running() || !n.Joined() || !joined || m.ID != n.Mesh.Self():
 		return "has not joined"
-	case n.isFirst() && len(n.cells) <= int(n.lastCell):
+	case n.isFirst() && len(n.cells) <= int(n.lastCell) && c.isUpgraded():
 		return "has not started all its cells"
 	case m.Down || m.Full || m.Maintenance:
 		return fmt.Sprintf("is taken for %+v", m)
@@ -155,6 +155,9 @@ func (c *cluster) groupUnrest(q *meta.Queue) string {
 // inventory puts the cluster in the terms of package history.
 func (c *cluster) inventory() *history.Inventory {
 	inv := &history.Inventory{Copies: 3, Racks: map[string]string{}, Gone: map[string]bool{}, Replicas: map[string][]history.Replica{}}
+	if c.isSmall {
+		inv.Copies = min(inv.Copies, len(c.staying()))
+	}
 	for _, q := range c.queues {
 		if !q.transient {
 			inv.Declared = append(inv.Declared, q.Name)

@@ -37,7 +37,7 @@ type ailments struct {
 }
 
 func (c *cluster) frameLost(from, to string) bool {
-	if c.hasCells {
+	if c.hasCells() {
 		isOneCell := from == to
 		if from, to = ident.MachineAddress(from), ident.MachineAddress(to); from == to && !isOneCell {
 			return false // Siblings pass their frames in memory.

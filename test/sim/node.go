@@ -127,7 +127,7 @@ func (c *cluster) startCell(n *node) {
 	config.OnStart = func() {
 		p.started, p.port.Receiver, n.asideUnsynced, n.suspicion = true, p.Mesh, false, wal.Suspicion{}
 		c.identify(n)
-		if n.isFirst() && c.hasCells {
+		if n.isFirst() && c.hasCells() {
 			c.After(0, func() { c.startFurtherCells(n, p) })
 		}
 	}
@@ -142,6 +142,9 @@ func (c *cluster) startCell(n *node) {
 func (c *cluster) configOf(n *node) core.Config {
 	config := c.shape.config
 	config.Name, config.Rack, config.Addr, config.Seeds = n.claim, n.rack, n.first().addr, []string{"n0", "n1", "n2"}
+	if c.isSmall {
+		config.Seeds = config.Seeds[:c.shape.nodes]
+	}
 	config.Cell, config.LastCell, config.Machine = n.cell, n.lastCell, n.machineOnDisk()
 	if machines := c.machines(); len(machines) > c.shape.nodes {
 		for _, other := range machines { // The first three may all be gone by now.
@@ -152,7 +155,7 @@ func (c *cluster) configOf(n *node) core.Config {
 	}
 	config.Memory, config.Suspicion = c.memory(n), &n.suspicion
 	if n.older {
-		config.Versions = olderBinary
+		config.Versions, config.LastCell = olderBinary, 0
 	}
 	config.Anchor = c.anchor(n)
 	if c.anchored && c.founding.disk != nil { // The founder's first run names others, or its cluster would not grow.

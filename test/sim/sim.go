@@ -81,9 +81,11 @@ type cluster struct {
 	net   *memnet.Net
 	shape shape
 	nodes []*node // every cell
-	// hasCells lets machines run several: see cells.go.
-	hasCells bool
-	disks    map[ident.Node]*identity
+	// drawLastCell, if set, lets machines run several cells: see cells.go.
+	drawLastCell func() ident.Cell
+	// isSmall says that a scene begins with too few machines for three copies.
+	isSmall bool
+	disks   map[ident.Node]*identity
 	// anchored gives machines an anchor, and leaves only the founder in --join. Storms go without,
 	// so that their old disks are as hard to notice as can be.
 	anchored bool

@@ -43,8 +43,9 @@ type upgrade struct {
 // Upgrade is Run on a cluster that begins with the older binary. During the storm an operator swaps binaries,
 // in both directions, and keeps trying to finalize. Once that succeeds, applications use what is new.
 // In half of the seeds the cluster begins with the newer binary, so that they meet the whole storm.
-func Upgrade(seed uint64, w io.Writer) Result {
-	c := newCluster(seed, w)
+func Upgrade(seed uint64, w io.Writer) Result { return newCluster(seed, w).runUpgrade() }
+
+func (c *cluster) runUpgrade() Result {
 	c.installsOlder = c.oneIn(2)
 	var settling time.Duration
 	err := c.play(func() {
@@ -94,7 +95,7 @@ func (c *cluster) finalize() {
 
 func (c *cluster) finishUpgrade() {
 	c.installsOlder = false
-	for _, n := range c.where(func(n *node) bool { return n.older || n.process.ranOlder }) {
+	for _, n := range c.where(func(n *node) bool { return n.isFirst() && (n.older || n.ranOlder) }) {
 		c.install(n, false)
 	}
 	if !c.isUpgraded() {

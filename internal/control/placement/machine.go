@@ -18,7 +18,8 @@ func (c *cluster) admits(q *queue, from, to index, others *set) bool {
 	if !c.nodes[to].hasSiblings {
 		return true
 	}
-	bars := func(m index) bool { return c.areSiblings(m, to) && (m != from || !c.siblingHelps(q, from)) }
+	mayFollow := from != none && (q.holders.has(to) || c.siblingHelps(q, from))
+	bars := func(m index) bool { return c.areSiblings(m, to) && (m != from || !mayFollow) }
 	return !slices.ContainsFunc(q.members.all(), bars) && !slices.ContainsFunc(others.all(), bars) && !c.strandsPair(q, from, to)
 }
 

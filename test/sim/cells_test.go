@@ -31,7 +31,8 @@ func TestOneMachineIsNotAClusterOfThree(t *testing.T) {
 		second := s.addNode()
 		s.pass(10 * time.Second)
 		s.expect(!second.Joined(), "the cluster grew, although its founder's --join names no other machine")
-		s.restartWithCells(s.nodes[0], 3)
+		s.kill(s.nodes[0]) // After a reboot, a sole voter would wait for the node that it has refused.
+		s.start(s.nodes[0])
 		s.await("the queue has two copies", time.Minute, func() bool { return s.config().Voters() == 2 })
 		s.addNode()
 	}, withCells(3), func(c *cluster) { c.isSmall = true })

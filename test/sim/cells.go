@@ -93,7 +93,7 @@ func (c *cluster) startFurtherCells(first *node, p *process) {
 	}
 	mayAdd, isWaiting := p.MayAddCells() && !first.paused, false
 	for number := ident.Cell(1); number <= first.lastCell || int(number) < len(first.cells); number++ {
-		isOnDisk := int(number) < len(first.cells) && first.cells[number].identity != nil
+		isOnDisk := int(number) < len(first.cells) && first.cells[number].hasDirectory
 		switch {
 		case first.paused, !isOnDisk && number <= first.lastCell && !mayAdd:
 			isWaiting = true
@@ -111,11 +111,24 @@ func (c *cluster) startFurtherCells(first *node, p *process) {
 	}
 }
 
+// restartCell starts a cell that has given up. Its siblings may have too, and each has its own next attempt.
+func (c *cluster) restartCell(n *node) {
+	switch {
+	case n.isFirst():
+		c.startCell(n)
+	case !n.hasDirectory: // The disk has been replaced meanwhile.
+	case n.first().running() && n.paused:
+		c.After(time.Second, func() { c.restartCell(n) })
+	case n.first().running():
+		c.startCell(n)
+	}
+}
+
 // isSpare reports whether n is a cell that its machine no longer wants.
 func (n *node) isSpare() bool { return n.cell > n.lastCell }
 
 // isAbsent reports whether n is a cell that is neither wanted nor on the disk.
-func (n *node) isAbsent() bool { return n.isSpare() && n.identity == nil && n.halted }
+func (n *node) isAbsent() bool { return n.isSpare() && !n.hasDirectory }
 
 // changeCells restarts a machine with another number of cells.
 func (c *cluster) changeCells() {

@@ -40,6 +40,8 @@ type node struct {
 	// suspicion is what its attempts to start have seen of unreadable blocks, since one last succeeded.
 	suspicion wal.Suspicion
 	lostPower bool
+	// hasDirectory says that the cell is on its machine's disk, even if only as set-aside files.
+	hasDirectory bool
 	sickness
 }
 
@@ -114,7 +116,7 @@ func (c *cluster) startCell(n *node) {
 		return
 	}
 	c.reapCell(n)
-	n.addr, n.startedAt = n.cell.Address(n.first().addr), c.Now()
+	n.addr, n.startedAt, n.hasDirectory = n.cell.Address(n.first().addr), c.Now(), true
 	n.disk.SetFlaky(func(op memdisk.Op) error { return c.diskError(n, op) })
 	p := &process{loop: c.NewLoop(), ranOlder: n.older}
 	n.process, p.port = p, c.net.Listen(p.loop, n.addr)
@@ -212,20 +214,20 @@ func (c *cluster) exit(n *node, p *process, cause error) {
 			n.asideUnsynced = err != nil
 			n.identity = nil
 		}
-		c.After(time.Millisecond, func() { c.start(n) })
+		c.After(time.Millisecond, func() { c.restartCell(n) })
 	case errors.Is(cause, core.ErrOldDisk) && n.identity.damaged:
 		c.counts["old disks exposed by a peer"]++
-		c.After(time.Millisecond, func() { c.start(n) })
+		c.After(time.Millisecond, func() { c.restartCell(n) })
 	case errors.Is(cause, core.ErrDiskRefuses) && c.healed && n.namesRuinedFile(cause):
 		c.tell("OPERATOR: treats %s as a dead machine, as the runbook says", n.name)
 		c.counts["disks given up as unreadable"]++
 		n.scrapped = true
 	case errors.Is(cause, core.ErrDiskRefuses) && (n.identity == nil || n.identity.damaged || n.writeErrorOneIn > 0):
-		c.After(time.Second, func() { c.start(n) })
+		c.After(time.Second, func() { c.restartCell(n) })
 	case errors.Is(cause, version.ErrUnsupported) && n.process.ranOlder && c.finalizing:
 		c.counts["older binaries refused"]++
 		n.older = false
-		c.After(time.Second, func() { c.start(n) })
+		c.After(time.Second, func() { c.restartCell(n) })
 	default:
 		c.failf("%s exited: %v", n.name, cause)
 	}

@@ -25,6 +25,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [cold-files](cold-files.md) | backlogs leave the log for files with replicated addresses, and Pebble lost; overturns where [shared-log](shared-log.md) keeps them; its transfers and their rate are overturned by [filling](../docs/internals/filling.md) |
 | [many-small-messages](many-small-messages.md) | 128 messages are spilled however small; millions of unacknowledged ones are kept in chunks |
 | [silent-stalls](silent-stalls.md) | a stall that was the lab's error, six that were real, and the pace of repair, which is overturned by [the scheduler](../docs/internals/scheduler.md) |
+| [cells](cells.md) | several event loops on a machine, and why no confirm rests on one machine |
 | [placement](placement.md) | few neighbours, without losing balance; [capacity](capacity.md) adds disks and traffic |
 | [capacity](capacity.md) | placing by disk and by load, and holding only the publishers concerned; adds bytes and traffic to [placement](placement.md), which counts only copies; partly overturned by [calm-balancer](calm-balancer.md) and [making-room](making-room.md), and its room for transfers and its count of failing seeds by [filling](../docs/internals/filling.md) |
 | [making-room](making-room.md) | smaller copies make way for one that fits nowhere, with no stored plan; a dry run that follows the drain's own plans |

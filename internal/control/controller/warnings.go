@@ -75,7 +75,7 @@ func (in *inspector) checkWarnings() {
 	var down, misplaced []string
 	racks, isOpen := map[string]bool{}, false
 	for _, n := range in.state.Nodes() {
-		if n.Hidden() || !n.IsFirst() {
+		if n.Hidden() {
 			continue
 		}
 		racks[n.Rack] = true
@@ -83,7 +83,7 @@ func (in *inspector) checkWarnings() {
 		if n.ClaimedRack != "" {
 			misplaced = append(misplaced, fmt.Sprintf("%s (%s, not %s)", n.Name, n.ClaimedRack, n.Rack))
 		}
-		if n.Down && n.State == meta.Active && !n.Maintenance {
+		if n.Down && n.State == meta.Active && !n.Maintenance && !slices.Contains(down, n.Name) {
 			down = append(down, n.Name)
 		}
 	}

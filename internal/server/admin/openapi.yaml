@@ -465,6 +465,7 @@ components:
         id: {type: string, description: The identity of its disk.}
         address: {type: string}
         clients: {type: integer}
+        cells: {type: integer, description: "The event loops that the node runs. Its figures are for all of them together."}
         claimed_rack: {type: string, description: "The --rack that it was started with, if that is not its rack."}
         desired: {type: integer, description: Copies wanted here.}
         leaving: {type: integer, description: Copies still to move away.}

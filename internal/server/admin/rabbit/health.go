@@ -113,7 +113,7 @@ func (a *API) checkQuorumCritical(r *http.Request) (string, error) {
 	switch {
 	case err != nil:
 		return err.Error(), nil
-	case verdict.Safe || len(a.Metadata.Cluster().Nodes) == 1:
+	case verdict.Safe || len(meta.Machines(a.Metadata.Cluster().Nodes, meta.Node.IsFirst)) == 1:
 		return "", nil
 	}
 	return "the metadata or some queues would lose their majority if this node stopped", nil

@@ -69,7 +69,7 @@ func (a *API) showVHost(v VHost, t traffic) shownVHost {
 	doc := shownVHost{v, t, map[string]string{}}
 	for _, n := range a.Metadata.Cluster().Nodes {
 		switch {
-		case n.Hidden():
+		case n.Hidden(), !n.IsFirst():
 		case n.Down:
 			doc.ClusterState[n.Name] = "nodedown"
 		default:

@@ -1,12 +1,28 @@
 package sim
 
 import (
+	"flag"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
 )
+
+func TestLetterStorms(t *testing.T) { runFewSeeds(t, Letters, 6) }
+
+// runFewSeeds is runChosenSeeds for a costly storm.
+func runFewSeeds(t *testing.T, play player, count int) {
+	if *oneSeed >= 0 || *seedRange != flag.Lookup("seeds").DefValue {
+		runChosenSeeds(t, play)
+		return
+	}
+	seeds := make([]uint64, count)
+	for i := range seeds {
+		seeds[i] = uint64(i)
+	}
+	runSeeds(t, play, seeds)
+}
 
 // delayQueue puts a busy delay queue in front of the scene's queue, and returns its group.
 func (s scene) delayQueue(ttl time.Duration) ident.Group {

@@ -54,9 +54,7 @@ func (c *cluster) runUpgrade() Result {
 		for _, begin := range acrossUpgrade {
 			begin(c)
 		}
-		c.repeat(pick(c, 200*time.Millisecond, time.Second, 3*time.Second), c.swapBinary)
-		c.repeat(2*time.Second, c.finalize)
-		c.atHeal = append(c.atHeal, c.finishUpgrade)
+		c.rollAndFinalize()
 		c.busy++
 		c.when(c.isUpgraded, func() {
 			c.busy--
@@ -68,6 +66,12 @@ func (c *cluster) runUpgrade() Result {
 		settling = c.settle()
 	})
 	return Result{err, c.trace, c.counts, settling}
+}
+
+func (c *cluster) rollAndFinalize() {
+	c.repeat(pick(c, 200*time.Millisecond, time.Second, 3*time.Second), c.swapBinary)
+	c.repeat(2*time.Second, c.finalize)
+	c.atHeal = append(c.atHeal, c.finishUpgrade)
 }
 
 func (c *cluster) isUpgraded() bool { return c.metadata.Upgrade.Active >= version.Third }
@@ -164,21 +168,29 @@ func knowsUpgrade(n *node) bool { return n.ActiveVersion() >= version.Third }
 
 // violations judges the messages of each priority as if they had a queue to themselves.
 func (q *queue) violations() (found []history.Violation) {
+	if q.mayBeLate {
+		return q.lateViolations()
+	}
 	if q.priorities == nil {
 		return q.Check()
 	}
 	for _, priority := range slices.Compact(slices.Sorted(slices.Values(q.priorities))) {
-		part := q.Queue
-		part.Publishes = slices.Clone(q.Publishes)
-		for id := range part.Publishes {
-			if q.priorities[id] != priority {
-				part.Publishes[id].Outcome = history.Unsent
-			}
-		}
-		part.Deliveries = slices.DeleteFunc(slices.Clone(q.Deliveries), func(d history.Delivery) bool { return q.priorities[d.Message] != priority })
-		found = append(found, part.Check()...)
+		found = append(found, q.checkOnly(func(id uint32) bool { return q.priorities[id] == priority })...)
 	}
 	return found
+}
+
+// checkOnly judges some messages as if the others had never been sent.
+func (q *queue) checkOnly(counts func(id uint32) bool) []history.Violation {
+	part := q.Queue
+	part.Publishes = slices.Clone(q.Publishes)
+	for id := range part.Publishes {
+		if !counts(uint32(id)) {
+			part.Publishes[id].Outcome = history.Unsent
+		}
+	}
+	part.Deliveries = slices.DeleteFunc(slices.Clone(q.Deliveries), func(d history.Delivery) bool { return !counts(d.Message) })
+	return part.Check()
 }
 
 // delayedByExchange has one delayed exchange, through which each of three queues gets messages with a delay of its own.

@@ -32,7 +32,7 @@ func (c *cluster) newPipeline(jobs, results *queue, exchange string) *pipeline {
 	if exchange != "" {
 		c.fanoutTo(exchange, results)
 	}
-	c.pipelines = append(c.pipelines, p)
+	c.audits = append(c.audits, p.unfinished)
 	return p
 }
 

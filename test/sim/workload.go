@@ -20,7 +20,8 @@ type workload struct {
 	messages   []message
 	publishers []*publisher
 	consumers  []*consumer
-	pipelines  []*pipeline
+	// audits each name a message that has yet to arrive somewhere, if there is one.
+	audits []func() string
 	// atHeal start the clients of queues that are left alone until then.
 	atHeal []func()
 	// copiesAsked has the queues whose declaration names a number of copies.
@@ -49,6 +50,8 @@ type queue struct {
 	unsynced bool
 	// unordered says that this is the history of two queues.
 	unordered bool
+	// mayBeLate says that it takes over the letters of other targets, which may come after later ones if they are flagged.
+	mayBeLate bool
 	// priorities has that of each publish, if the queue honours them.
 	priorities []uint8
 	binding    struct {
@@ -327,8 +330,8 @@ func (c *cluster) unfinished() string {
 			}
 		}
 	}
-	for _, p := range c.pipelines {
-		if why := p.unfinished(); why != "" {
+	for _, audit := range c.audits {
+		if why := audit(); why != "" {
 			return why
 		}
 	}

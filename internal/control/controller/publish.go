@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -143,8 +144,14 @@ func (p *publisher) tell(id ident.Node, add func(*protocol.Update)) {
 	}
 }
 
-func (p *publisher) tellRecord(id ident.Node, q *meta.Queue) {
-	p.tell(id, func(u *protocol.Update) { u.Records = append(u.Records, q) })
+func (p *publisher) tellRecord(q *meta.Queue, nodes ...ident.Node) {
+	encoded, err := q.MarshalBinary()
+	if err != nil {
+		panic(fmt.Sprintf("controller: the record of group %d does not encode: %v", q.Group, err))
+	}
+	for _, id := range nodes {
+		p.tell(id, func(u *protocol.Update) { u.Records = append(u.Records, encoded) })
+	}
 }
 
 func (p *publisher) tellDeleted(id ident.Node, g ident.Group) {

@@ -78,7 +78,7 @@ func (tr *tracker) onReport(n *node, report *meta.Report, syncing bool) {
 	}
 	// Otherwise an old revision means only that the new one is on its way.
 	if report.Revision < t.record.Revision && (syncing || report.Replica != 0 && (!known || report.Revision == 0)) {
-		tr.publisher.tellRecord(n.ID, t.record)
+		tr.publisher.tellRecord(t.record, n.ID)
 	}
 	tr.noteFollows(t, report)
 	t.sealedUnseen = t.sealedUnseen || report.Sealed && report.Leading && t.leader == 0 && tr.loop.Now() >= t.newUntil

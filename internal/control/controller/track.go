@@ -422,9 +422,7 @@ func (tr *tracker) recordChanged(change meta.QueueChange) (replan bool) {
 		replan = q.Copies != t.record.Copies
 		tr.reviseTrack(t, q)
 	}
-	for _, id := range t.audience(change) {
-		tr.publisher.tellRecord(id, q)
-	}
+	tr.publisher.tellRecord(q, t.audience(change)...)
 	tr.recall(q.Group)
 	return replan
 }

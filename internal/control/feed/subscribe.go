@@ -222,8 +222,8 @@ func (c *Client) isForEarlierRun(whole *protocol.ClusterChange) bool {
 }
 
 func (c *Client) applyGroups(u *protocol.Update) {
-	for _, q := range u.Records {
-		if q != nil {
+	for _, encoded := range u.Records {
+		if q := new(meta.Queue); q.UnmarshalBinary(encoded) == nil {
 			c.refreshCached(q)
 			c.local.Placed(q)
 		}

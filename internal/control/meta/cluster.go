@@ -45,7 +45,7 @@ type Moves struct {
 
 // Node returns the node with the given ID.
 func (c *Cluster) Node(id ident.Node) (Node, bool) {
-	i, ok := slices.BinarySearchFunc(c.Nodes, id, compareNodeID)
+	i, ok := searchNodes(c.Nodes, id)
 	if !ok {
 		return Node{}, false
 	}
@@ -66,8 +66,14 @@ func (c *Cluster) IsPaused(vhost string) bool {
 
 // HasNode is Node for every frame that arrives. It copies no record.
 func (c *Cluster) HasNode(id ident.Node) bool {
-	i := sort.Search(len(c.Nodes), func(i int) bool { return c.Nodes[i].ID >= id })
-	return i < len(c.Nodes) && c.Nodes[i].ID == id
+	_, found := searchNodes(c.Nodes, id)
+	return found
+}
+
+// searchNodes does without slices.BinarySearchFunc, which would copy a record for each comparison.
+func searchNodes(nodes []Node, id ident.Node) (i int, found bool) {
+	i = sort.Search(len(nodes), func(i int) bool { return nodes[i].ID >= id })
+	return i, i < len(nodes) && nodes[i].ID == id
 }
 
 // NodeName returns a node's name, or its ID as text if it has none.

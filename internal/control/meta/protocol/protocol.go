@@ -92,10 +92,11 @@ type Update struct {
 	Stream uint64 `cbor:"2,keyasint"`
 	Seq    uint64 `cbor:"3,keyasint"`
 	// Cluster is an encoded ClusterChange, so that all nodes share one encoding.
-	Cluster []byte        `cbor:"4,keyasint,omitempty"`
-	Removed []Removal     `cbor:"5,keyasint,omitempty"`
-	Records []*meta.Queue `cbor:"6,keyasint,omitempty"`
-	Deleted []Deletion    `cbor:"7,keyasint,omitempty"`
+	Cluster []byte    `cbor:"4,keyasint,omitempty"`
+	Removed []Removal `cbor:"5,keyasint,omitempty"`
+	// Records are each what meta.Queue.MarshalBinary gave, so that all who are told of a change share one encoding.
+	Records [][]byte   `cbor:"6,keyasint,omitempty"`
+	Deleted []Deletion `cbor:"7,keyasint,omitempty"`
 	// Refresh asks for a report of every group that the node leads.
 	Refresh bool `cbor:"8,keyasint,omitempty"`
 	// Forgotten asks for a meta.Readmit of each of these groups.

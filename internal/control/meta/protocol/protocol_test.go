@@ -33,7 +33,7 @@ func FuzzDecode(f *testing.F) {
 	report := AppendReport(nil, &leaderReport)
 	f.Add(report)
 	f.Add(meta.Encode(ToController{Reports: &Reports{Groups: report}, Request: &Request{Op: Do}}))
-	f.Add(meta.Encode(ToFeed{Update: &Update{Records: []*meta.Queue{{Name: "q"}}, Removed: []Removal{{Config: leaderReport.Config}}}}))
+	f.Add(meta.Encode(ToFeed{Update: &Update{Records: [][]byte{{1}}, Removed: []Removal{{Config: leaderReport.Config}}}}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		ReadReport(wire.NewReader(b))
 		for _, v := range []any{new(ToFeed), new(ToController), new(ClusterChange), new(Grant), new(meta.Entry)} {

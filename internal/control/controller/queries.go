@@ -99,6 +99,8 @@ func (s *scene) state(v *view) (state, reason string) {
 	switch {
 	case v.moving && v.leaderlessSince == 0:
 		return "moving", v.reason.String()
+	case v.pending() && v.leaderlessSince == 0 && v.settled && v.config.Generation != v.record.Generation:
+		return "pending", reconcile.Queued.String() // Its leader does not report that.
 	case v.pending() || !v.confirmed():
 		return "pending", v.reason.String()
 	case v.degraded:

@@ -109,6 +109,12 @@ func (s *Steward) reportIfChanged(w *group, g *multiraft.Replica) {
 		// The steps of a healthy move follow each other in milliseconds.
 		now.version, now.reason, now.reasonNode = 0, 0, 0
 	}
+	if before := w.reported; w.queued && before.settled && before.reason == 0 && w.record != nil && w.record.Settled != w.record.Generation {
+		// The metadata knows that a queue which it has placed anew is no longer settled, and so waits for its turn.
+		if before.settled, before.reason, before.bytesLeft16MiB = false, reconcile.Queued, now.bytesLeft16MiB; before == now {
+			w.reported = now
+		}
+	}
 	// A copy without its record asks for it by reporting.
 	if now != w.reported || w.record == nil {
 		w.reported = now

@@ -5,13 +5,10 @@ import (
 	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
-
-	"github.com/drover-mq/drover/test/known"
 )
 
 // The responder has no confirms. Three requests of the dead requester are ahead of the live one's.
 func TestAResponderGoesOnWhenARequestersNodeDies(t *testing.T) {
-	known.Bug(t, "dead-requester-stalls-its-responder", "the live requester has no reply")
 	h := startCluster(t, 3)
 	live, doomed := dial(t, h.node(0).AMQPURL()), dial(t, h.node(2).AMQPURL())
 	live.queue("requests", nil)

@@ -44,6 +44,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [bodies-by-reference](bodies-by-reference.md) | fewer copies of a body, why a stalled link copies after all, and a heap that follows the memory limit |
 | [sessions](sessions.md) | why an election or a move is invisible to clients; its 1.25 s is overturned by [overload](overload.md) |
 | [delayed-acks](delayed-acks.md) | one entry a message, against eager acks and commit notices |
+| [subscribers-lease](subscribers-lease.md) | a subscriber's temporary queue ends with its node's lease, unless a consumer elsewhere renews it |
 | [acks-behind-publishes](acks-behind-publishes.md) | an ack waits until the publishes before it are saved; lending prefetch to hide that wait |
 | [promises-that-conflict](promises-that-conflict.md) | acks in a short cut or on a blocked connection, a dead subscriber's queue, and late expiry: which promise yields, and whether it must or we chose so |
 | [routing](routing.md), [routing-leases](routing-leases.md) | routing on knowledge that may be stale |
@@ -132,12 +133,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | open | |
 |---|---|
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
-| [dead-subscriber-stops-a-broadcast](bug-dead-subscriber-stops-a-broadcast.md) | A dead subscriber's auto-delete queue stops every publisher of its exchange for a minute |
 | [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
 | [plan-places-a-copy-that-does-not-fit](bug-plan-places-a-copy-that-does-not-fit.md) | A plan places a copy where it does not fit, and status does not say that room is missing |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
 | [workers-cannot-empty-what-is-full](bug-workers-cannot-empty-what-is-full.md) | A worker's acks wait for its results, and those wait for the room that the acks would free |
-| [dead-requester-stalls-its-responder](bug-dead-requester-stalls-its-responder.md) | A reply to a queue on a dead node holds up the responder's later acks |
 | [restart-forgets-loans](bug-restart-forgets-loans.md) | After a restart on full disks, vhosts that hoard borrow again, and leave the others less room |
 | [declares-use-up-one-full-disk](bug-declares-use-up-one-full-disk.md) | Declares can use up the last room of a single full node, and the metadata then cannot spare another voter |
 | [endless-methods-escape-a-timeout](bug-endless-methods-escape-a-timeout.md) | A client that sends methods without end escapes its consumer timeout |
@@ -147,6 +146,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [dead-requester-stalls-its-responder](bug-dead-requester-stalls-its-responder.md) | A reply to a queue on a dead node held up the responder's later acks for a minute |
+| [dead-subscriber-stops-a-broadcast](bug-dead-subscriber-stops-a-broadcast.md) | A dead subscriber's auto-delete queue stopped every publisher of its exchange for a minute |
 | [backup-of-the-first-node-lacks-messages](bug-backup-of-the-first-node-lacks-messages.md) | A queue that was restored from "the backup of any node" lacked confirmed messages, and nothing said so |
 | [console-overwrites-settings](bug-console-overwrites-settings.md) | The console replaced users, permissions and policies without a word |
 | [console-changes-messages](bug-console-changes-messages.md) | The console rounded numbers and dropped properties, and moving dead letters back flagged other messages |

@@ -13,7 +13,7 @@ That fix took a refusal to mean that the queue's consumers had gone. They may be
 
 ## Fix
 
-A refusal no longer shortens the wait, which is `--repair-after`.
+A refusal no longer shortens the wait, which is `--repair-after`. Since then, [a lease](subscribers-lease.md) has shortened it for a queue that no other node consumes from.
 
 ## Test
 
@@ -21,7 +21,7 @@ A refusal no longer shortens the wait, which is `--repair-after`.
 
 ## Cost
 
-After a node's process has been killed, the publishers of such a queue wait for 60 s and not 24, and are nacked meanwhile, as they always were after a power cut. So that bug is open again.
+After a node's process has been killed, the publishers of such a queue wait for 60 s and not 24, and are nacked meanwhile, as they always were after a power cut. So that bug was open again.
 The promises allow a nack while a queue has no majority, and do not allow the loss.
 
 ## Attack

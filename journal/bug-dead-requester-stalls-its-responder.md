@@ -1,6 +1,6 @@
-# A requester whose node dies stalls its responder.
+# A requester whose node died stalled its responder.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -23,8 +23,12 @@ The reply is kept until its queue answers or is deleted, and [every later ack wa
 A publish for a temporary queue on a node that is down could count as one for a queue that has gone, as a direct reply does. But a non-durable queue comes back if its node restarts in time, and would then lack a result whose job was acked. That would break promise 7, and so would a milder form, which keeps the reply
 and only lets the ack pass. A failure may cost time, and never a right answer, so both were turned down.
 
-The wait is long only because such a queue outlives its node for so long. Once a temporary queue ends with its node's lease, the reply is unroutable within seconds. That also ends the stall of a broadcast.
+## Fix
+
+The wait was long only because such a queue outlived its node for so long. An auto-delete reply queue now [ends with its node's lease](subscribers-lease.md), so the reply is unroutable after 11 s. Promise 7 is unchanged.
+
+A non-durable queue that is neither exclusive nor auto-delete is promised to come back with its node. A reply to it still waits until it is declared again or its node is given up, as a publish to any queue without a majority does.
 
 ## Test
 
-`interop`: `TestAResponderGoesOnWhenARequestersNodeDies`, which is expected to fail.
+`interop`: `TestAResponderGoesOnWhenARequestersNodeDies`.

@@ -1,6 +1,6 @@
 # A dead subscriber's auto-delete queue stopped every publisher of its exchange.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -13,20 +13,18 @@ A non-durable queue went only when it was declared again, or when its node was g
 
 ## Fix
 
-Only the wait without end is fixed. A non-durable auto-delete queue goes once its node has been down for `--repair-after`, whether or not repair is held back.
+The queue [ends with its node's lease](subscribers-lease.md), after 10 s, as an exclusive queue does. One publish waits for 11 s, and none is nacked.
 
-For a while it went once its node had refused connections for 10 s, and then for 20 s. That [lost queues which were promised to come back](bug-auto-delete-queue-goes-too-soon.md), and was undone.
-So publishers still wait for a minute, and are nacked after 30 s of it. They lose nothing that was confirmed. An exclusive queue, a declare of the name, or a lower `--repair-after` ends the wait sooner.
-
-What is left to try: the metadata could be told that all of a queue's consumers are on its own node, and that this node's process has ended. Such a queue would end at the node's return anyway. A refused connection shows neither.
+There were two earlier forms. The queue first went once its node had refused connections for 10 s, and then for 20 s. That [lost queues whose consumers were on other nodes](bug-auto-delete-queue-goes-too-soon.md), and was undone.
+It then went after `--repair-after`, whether or not repair was held back. That bound still holds for a queue whose lease is renewed.
 
 ## Test
 
-`core`: `TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast` is expected to fail. `TestADeadSubscribersAutoDeleteQueueGoesThoughRepairIsHeldBack` guards the part that is fixed.
+`core`: `TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast` and `TestADeadSubscribersAutoDeleteQueueGoesThoughRepairIsHeldBack`.
 
 ## Cost
 
-While repair is held back, such a queue no longer comes back with a node that has been down for `--repair-after`. RabbitMQ deletes it at once.
+Such a queue does not outlast a failure of its node of more than 10 s. RabbitMQ deletes it at once.
 
 ## Attack
 

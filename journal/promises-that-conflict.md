@@ -41,7 +41,7 @@ To store the results after all would let any client pass the limit, by 1 MiB for
 A non-durable queue was promised to last until its node is given up, and a publish is confirmed only once all its queues have it. While several nodes are down, none is given up.
 So one subscriber's queue stopped an exchange without end, with its durable queues, in a cluster of five that was meant to ride out two failures. Nothing tells whether that node will return.
 An auto-delete queue therefore goes after `--repair-after` even then, which is when it would have gone had its node failed alone.
-**That is a choice, and it weakens the earlier promise.** The queue could be kept, and its exchange left to wait until the node returns or an operator acts. [The wait until then](bug-dead-subscriber-stops-a-broadcast.md) is an open bug.
+**That is a choice, and it weakens the earlier promise.** The queue could be kept, and its exchange left to wait until the node returns or an operator acts. It now goes sooner, [with its node's lease](subscribers-lease.md), unless another node consumes from it.
 
 ## Late expiry
 

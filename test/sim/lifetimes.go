@@ -21,6 +21,7 @@ func Lifetimes(seed uint64, w io.Writer) Result {
 		of("deleted").deletes()
 		of("auto-delete").autoDeletes()
 		of("expiring").expiries()
+		of("subscribed").subscriptions()
 	})
 }
 
@@ -70,6 +71,38 @@ func (l *lifetime) deletes() {
 func (l *lifetime) autoDeletes() {
 	l.declaration.AutoDelete = true
 	l.repeat(l.declare, l.publish, l.linger, l.drain, l.publish, l.forfeit, l.subscribeAndLeave, l.awaitEnd)
+}
+
+// subscriptions has a subscriber's queue, which may end with its node's lease. Its subscriber must then be told.
+func (l *lifetime) subscriptions() {
+	l.declaration.Durable, l.declaration.AutoDelete = false, true
+	l.repeat(l.listen)
+	l.queue.unsynced, l.c.copiesAsked = true, map[string]int{l.declaration.Name: 1}
+}
+
+// listen declares the queue and consumes from it, until it is cancelled, or until the cluster has healed with the queue in it.
+// So a subscriber that is never told of its queue's end keeps the run from settling.
+func (l *lifetime) listen(next func()) {
+	c := l.c
+	c.connect(nil, func(k *connection) {
+		k.toleratesNotFound, k.onEnd = true, next
+		k.onCancel = func() {
+			c.counts["lifetimes: subscribers cancelled"]++
+			k.abandon()
+		}
+		subscribed := func(_ string, err *amqp.Error) {
+			if k.ok(err) {
+				c.when(func() bool { return k.closed || c.healed && c.recordOf(l.queue) != nil }, k.abandon)
+			}
+		}
+		k.send(func(ch *broker.Channel) {
+			ch.DeclareQueue(l.declaration, func(_ broker.QueueInfo, err *amqp.Error) {
+				if k.ok(err) {
+					ch.Consume(broker.Consume{Queue: l.declaration.Name}, subscribed)
+				}
+			})
+		})
+	})
 }
 
 // expiries has a queue that must go, but not before its time.

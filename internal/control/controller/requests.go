@@ -68,6 +68,9 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 	case protocol.Census:
 		a.answer(q, a.census.exchange(n.ID, request.Usage))
 	case protocol.Locate:
+		if request.Consumed {
+			a.tracker.renewLease(request.Group)
+		}
 		a.answer(q, a.tracker.locate(request.Group))
 	case protocol.LookupFresh:
 		a.tracker.whenNameIsKnown(request.Name, func() { a.proposer.barrier(func() { a.read(q) }) })

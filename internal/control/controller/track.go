@@ -139,6 +139,8 @@ type track struct {
 	amending int
 	// follows is the latest revision of the record whose settings the queue is known to have applied.
 	follows uint64
+	// consumedUntil is when the lease that another node's consumers have renewed runs out: see temporary.go.
+	consumedUntil time.Duration
 }
 
 type holder struct {
@@ -359,24 +361,6 @@ func majorityInOneRack[N any](nodes []N, rackOf func(N) string) bool {
 		}
 	}
 	return false
-}
-
-// forfeit reports whether q is a temporary queue whose owner, or whose only
-// copy, is not coming back. To wait for such a queue would block a drain.
-func (tr *tracker) forfeit(v *view, holders []ident.Node) bool {
-	q := v.record
-	if !q.Temporary() {
-		return false
-	}
-	if owner := tr.roster.nodes[q.Owner.Node]; owner != nil && !q.Abandoned && (owner.abandoned || owner.Lost || owner.Boot > q.Owner.Boot) {
-		return true
-	}
-	isGone := func(id ident.Node) bool {
-		n := tr.roster.nodes[id]
-		return n != nil && n.Down && (n.Unwanted() && !tr.roster.mayHavePaused(n) || q.AutoDelete && !q.Durable && tr.roster.hasLeft(n))
-	}
-	mayHaveIt := func(id ident.Node) bool { return !isGone(id) && !tr.cannotCarryOn(v, id) }
-	return slices.ContainsFunc(holders, isGone) && (!v.pending() || !slices.ContainsFunc(q.Holders(), mayHaveIt))
 }
 
 func (tr *tracker) delete(t *track) {

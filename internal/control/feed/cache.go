@@ -122,7 +122,8 @@ func (c *Client) confirmAbsence(q *meta.Queue, notFound error, done func(error))
 
 // Locate says which nodes may hold a group, the likely leader first. Gone is
 // committed proof of deletion. No nodes and not gone means "don't know".
-func (c *Client) Locate(g ident.Group, done func(nodes []ident.Node, gone bool)) {
+// isConsumed says that this node has a consumer of the group, which renews the lease of a temporary queue.
+func (c *Client) Locate(g ident.Group, isConsumed bool, done func(nodes []ident.Node, gone bool)) {
 	var known []ident.Node
 	if entry := c.byGroup[g]; entry != nil {
 		known = entry.record.Holders()
@@ -132,7 +133,7 @@ func (c *Client) Locate(g ident.Group, done func(nodes []ident.Node, gone bool))
 			return
 		}
 	}
-	ask(c, protocol.Request{Op: protocol.Locate, Group: g}, locateTimeout, func(l *protocol.Location, err error) {
+	ask(c, protocol.Request{Op: protocol.Locate, Group: g, Consumed: isConsumed}, locateTimeout, func(l *protocol.Location, err error) {
 		if err != nil {
 			done(known, false)
 			return

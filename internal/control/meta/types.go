@@ -181,6 +181,9 @@ func (q *Queue) Exclusive() bool { return q.Owner != Owner{} }
 // Temporary reports whether the queue has one copy and dies with it.
 func (q *Queue) Temporary() bool { return q.Exclusive() || !q.Durable }
 
+// Leased reports whether the queue is of the kind that subscribers declare, and so ends with its node's lease as an exclusive queue does.
+func (q *Queue) Leased() bool { return q.AutoDelete && !q.Durable }
+
 // EndsWith reports whether the queue is exclusive to a connection of n.
 func (q *Queue) EndsWith(n ident.Node) bool {
 	return q.Exclusive() && q.Owner.Node == n && !q.Abandoned

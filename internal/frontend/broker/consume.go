@@ -223,6 +223,9 @@ func (con *consumer) Cancelled(why error) {
 		return
 	}
 	ch.removeConsumer(con)
+	if con.outlivedLease() {
+		ch.conn.revoke("auto-delete queue '" + con.queue.Name + "' was deleted while its node was out of reach")
+	}
 	ch.cancelled = append(ch.cancelled, con.tag)
 	if !ch.deleting {
 		ch.reportCancelled()

@@ -79,6 +79,12 @@ func (c *Conn) endIfForfeit(name string) {
 	})
 }
 
+// outlivedLease reports whether the consumer's queue ended with this node's lease. Its connection must then end too,
+// for the same reason as in noteForfeits: many clients do nothing when a consumer is cancelled.
+func (con *consumer) outlivedLease() bool {
+	return con.queue.Leased() && !con.queue.Exclusive() && con.session.QueueVanished() && slices.Contains(con.queue.Holders(), con.ch.b.opts.Node)
+}
+
 // discard deletes an exclusive queue, if it is this connection's, and keeps
 // trying until it is gone, or waits only for its dead letters.
 func (c *Conn) discard(name string) {

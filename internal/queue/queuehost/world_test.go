@@ -199,7 +199,7 @@ func (n *node) restart() {
 	}
 }
 
-func (n *node) Locate(_ ident.Group, done func([]ident.Node, bool)) {
+func (n *node) Locate(_ ident.Group, _ bool, done func([]ident.Node, bool)) {
 	n.loop.After(time.Millisecond, func() { done(n.w.members(), n.w.deleted) })
 }
 

@@ -212,7 +212,7 @@ func (s *session) askAround(now time.Duration, doubt bool) {
 func (s *session) locate() {
 	if now := s.client.loop.Now(); now >= s.locateAt {
 		s.locateAt = now + locatePatience
-		s.client.dir.Locate(s.group, s.relocate)
+		s.client.dir.Locate(s.group, len(s.consumers) > 0, s.relocate)
 	}
 }
 

@@ -57,6 +57,8 @@ type session struct {
 	epoch  queue.Epoch
 	closed bool
 	dirty  bool
+	// vanished says that it was closed because the queue's record had gone, without word of a seal.
+	vanished bool
 	// unhurried says that all this turn has to send is acks whose delay has run out.
 	unhurried bool
 	timer     *loop.Timer
@@ -396,6 +398,7 @@ func (s *session) leaderless(now time.Duration) bool {
 func (s *session) close(sealed bool) {
 	s.submitSettlements()
 	s.forget()
+	s.vanished = !sealed
 	now := s.client.loop.Now()
 	for inDoubt := !sealed; s.pending.len > 0; {
 		p, err := s.pending.pop(), ErrGone

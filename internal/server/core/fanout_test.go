@@ -7,7 +7,6 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // broadcaster publishes to amq.fanout.
@@ -82,38 +81,6 @@ func TestAStopHoldsUpNoPublisherWhenATemporaryQueueCannotMove(t *testing.T) {
 		began := r.Now()
 		if b.broadcast(false); !b.saved || r.Now()-began > 3*time.Second {
 			r.Errorf("the publisher waited for %v; confirmed: %v", r.Now()-began, b.saved)
-		}
-	})
-}
-
-func TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast(t *testing.T) {
-	known.Bug(t, "dead-subscriber-stops-a-broadcast", "confirmed is false")
-	eachSeed(t, 3, func(r *rig) {
-		others := except(r.nodes, r.metadataLeader())
-		away, b := others[0], r.broadcaster(others[1])
-		r.declarer(away).subscribe(broker.QueueDeclare{Name: "q", AutoDelete: true})
-		b.subscribe(broker.QueueDeclare{Name: "orders", Durable: true})
-		b.broadcast(false)
-		r.crash(away)
-		began := r.Now()
-		if b.broadcast(false); !b.saved || r.Now()-began < 20*time.Second { // For so long it may be a firewall that refuses.
-			r.Errorf("after %v, confirmed is %v", r.Now()-began, b.saved)
-		}
-	})
-}
-
-func TestAnAutoDeleteQueueComesBackWithANodeThatHasNotBeenGivenUp(t *testing.T) {
-	eachSeed(t, 3, func(r *rig) {
-		here := r.metadataLeader()
-		away, b := except(r.nodes, here)[0], r.broadcaster(here)
-		r.declarer(away).subscribe(broker.QueueDeclare{Name: "q", AutoDelete: true})
-		b.broadcast(false)
-		r.stop(away)
-		r.RunFor(50 * time.Second)
-		r.start(away)
-		r.converge(here)
-		if got := call(r, here, here.Feed.Status).Queues; got != 1 {
-			r.Errorf("there are %d queues", got)
 		}
 	})
 }

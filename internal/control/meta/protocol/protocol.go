@@ -168,7 +168,7 @@ const (
 	Do          Op = iota + 1 // Command, Floor: meta.Result
 	_                         // not in use
 	LookupFresh               // Name: meta.Queue
-	Locate                    // Group: Location
+	Locate                    // Group, Consumed: Location
 	Lease                     // Name, Version: Grant
 	Status                    // meta.Status
 	Queues                    // Query: meta.QueueList
@@ -200,6 +200,8 @@ type Request struct {
 
 	AllowSharedRacks bool           `cbor:"14,keyasint,omitempty"`
 	StopLease        *time.Duration `cbor:"50,keyasint,omitempty"`
+	// Consumed says that the asker has a consumer of Group.
+	Consumed bool `cbor:"61,keyasint,omitempty"`
 }
 
 // CommandBytesMax bounds Request.Command.

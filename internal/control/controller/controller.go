@@ -34,6 +34,9 @@ type Options struct {
 	// RepairAfter is how long a node may be down before its copies are replaced.
 	// Zero means a minute.
 	RepairAfter time.Duration
+	// AbsentAfter is how long a voter of the metadata may be down before it is replaced.
+	// Zero means 3 s, which outlasts the restart of a process.
+	AbsentAfter time.Duration
 	// Neighbours is as in placement.Options.
 	Neighbours int
 	// CatalogBytesMax is as in meta.Entry.
@@ -71,6 +74,7 @@ type Controller struct {
 // New returns a controller that does nothing until its node has a Machine.
 func New(l loop.Loop, mesh *peer.Mesh, opts Options) *Controller {
 	opts.RepairAfter = cmp.Or(opts.RepairAfter, time.Minute)
+	opts.AbsentAfter = cmp.Or(opts.AbsentAfter, 3*time.Second)
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
 	c := &Controller{loop: l, mesh: mesh, opts: opts}
 	mesh.Handle(peer.ToController, c.receive)

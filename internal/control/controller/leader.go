@@ -92,6 +92,9 @@ func (l *leaderState) tick() {
 		l.tracker.reassess(l.state.Owned(id))
 		l.tracker.reassess(l.state.Held(id))
 	}
+	if l.roster.noteAbsences() {
+		l.planner.wanted = true
+	}
 	l.publisher.checkVoters()
 	l.lessor.check()
 	l.revoker.check()

@@ -25,7 +25,7 @@ func (n *node) place() placement.Node {
 	p, v := placeOf(n.Node), &n.vitals
 	p.DiskBytes, p.ReserveBytes, p.ClientLoad = v.DiskBytes, v.DiskReserveBytes, float64(v.ClientLoad)
 	p.OtherBytes, p.FreeingBytes, p.HeldBytes = otherBytes(v)-n.freeing.bytes, n.freeing.bytes, v.Bytes+v.MissingBytes
-	p.LogGrowthBytes = v.LogGrowthBytes
+	p.LogGrowthBytes, p.Absent = v.LogGrowthBytes, n.absent
 	return p
 }
 

@@ -52,6 +52,8 @@ type Node struct {
 	// Down nodes are unreachable now. They take no copies, and keep theirs unless
 	// they are also Departing, in which case theirs are replaced first.
 	Down bool
+	// Absent nodes have been Down for some seconds. They keep their queues, and lose their vote in the metadata.
+	Absent bool
 	// Closed nodes are in maintenance. They keep their copies and take none.
 	Closed bool
 	// Full nodes are past their disk alarm. Their copies cannot take messages, so

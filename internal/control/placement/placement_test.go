@@ -14,11 +14,11 @@ import (
 )
 
 // parseNodes reads nodes such as "A1 B2x": a letter, a rack, and any of x for
-// departing, d for down, c for closed, f for full and s for MayShareRacks.
+// departing, d for down, a for absent, c for closed, f for full and s for MayShareRacks.
 func parseNodes(s string) (nodes []Node) {
 	for f := range strings.FieldsSeq(s) {
 		has := func(flag string) bool { return strings.Contains(f[2:], flag) }
-		nodes = append(nodes, Node{ID: ident.Node(f[0]), Name: f[:1], Rack: f[1:2], Departing: has("x"), Down: has("d"), Closed: has("c"),
+		nodes = append(nodes, Node{ID: ident.Node(f[0]), Name: f[:1], Rack: f[1:2], Departing: has("x"), Down: has("d") || has("a"), Absent: has("a"), Closed: has("c"),
 			Full: has("f"), MayShareRacks: has("s")})
 	}
 	return nodes
@@ -119,6 +119,14 @@ func TestMetaVoters(t *testing.T) {
 		{"A1 B1 C2 D3 E4 F5", "ACD", "ACDEF"},
 		{"A1 B2 C3 D3d E4x", "ABCDE", "ABC"},
 		{"A1 B2 C3 D4 E5d F5", "ABCDE", "ABCDE"},
+		{"A1 B2 C3 D4 E5a F5", "ABCDE", "ABCDF"},
+		{"A1a B2 C3 D1", "ABC", "BCD"},
+		{"A1a B2 C3", "ABC", "ABC"},
+		{"A1a B2 C3 D1 E2", "ABCDE", "ABCDE"},
+		{"A1a B2 C3 D1a E2", "ABCDE", "BCE"},
+		{"A1a B2 C3 D1a E2 F3", "ABCDE", "BCDEF"},
+		{"A1a B2 C3 D1a E2 F3 G1a H2", "ABCDE", "BCEFH"},
+		{"A1 B2 C3 E2c F3 H2c", "BCEFH", "ACEFH"},
 		{"A1 B2 C3 D4x E5d F5 G4", "ABCDE", "ABCFG"},
 		{"A1 B2 C3 D4x E5d F5 G4", "ABCEGABCDE", "ABCFG"},
 	} {

@@ -68,7 +68,7 @@ func (s *Steward) move(w *group, g *multiraft.Replica) {
 	urgent := w.id == ident.MetaGroup || step.Action == reconcile.Transfer && s.mesh.Full(s.mesh.Self())
 	flees := w.id != ident.MetaGroup && w.record.Temporary() && s.mesh.Resting(s.mesh.Self()) // See TemporariesLeft.
 	verdict, why, node := situation{
-		step: step, settled: reconcile.Settled(view), halted: haltedNode(g), paused: s.throttle().MovesPaused && !flees,
+		step: step, settled: reconcile.Settled(view), halted: haltedNode(g), paused: s.throttle().MovesPaused && !flees && w.id != ident.MetaGroup,
 		admitted: w.admitted, urgent: urgent,
 		handedOverLately: s.handedOverLately(w, g),
 	}.decide()

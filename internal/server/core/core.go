@@ -67,6 +67,8 @@ type Config struct {
 	Seeds    []string
 
 	RepairAfter time.Duration
+	// AbsentAfter is as in controller.Options. Only tests set it.
+	AbsentAfter time.Duration
 	Neighbours  int
 	MovesMax    int
 
@@ -243,7 +245,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 	c.founding = registrar.NewFounding(l, c.Mesh, c.Log, cfg.Seeds, c.knowsOfCluster)
 	c.controller = controller.New(l, c.Mesh, controller.Options{
 		RefusalToGrow: c.refusalToGrow, OnMove: cfg.OnMove,
-		RepairAfter: cfg.RepairAfter, Neighbours: cfg.Neighbours, CatalogBytesMax: cfg.Plan.Catalog, Log: cfg.Log,
+		RepairAfter: cfg.RepairAfter, AbsentAfter: cfg.AbsentAfter, Neighbours: cfg.Neighbours, CatalogBytesMax: cfg.Plan.Catalog, Log: cfg.Log,
 	})
 	c.Sessions = session.NewClient(l, c.Mesh, c.Feed, session.Limits{SendingBytes: cfg.Plan.Sending, ReceivingBytes: cfg.Plan.Receiving})
 	c.Sessions.Latency = cfg.Latency

@@ -186,7 +186,7 @@ func TestAQueueWithNoCopyLeftStartsAgainEmpty(t *testing.T) {
 }
 
 func TestMetadataThatWentBackInTimeHarmsNoQueue(t *testing.T) {
-	eachSeed(t, 12, func(r *rig) {
+	eachSeedWithFixedSeats(t, 12, func(r *rig) {
 		voters, others := r.holders(ident.MetaGroup)
 		survivor, lost, via := voters[0], voters[1:], others[0]
 		if p := r.assess(via, ident.MetaGroup, r.nodes); p.Refusal == "" {

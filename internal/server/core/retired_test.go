@@ -58,8 +58,8 @@ func (r *rig) retire(via, n *machine, removed bool) (undo meta.Command) {
 }
 
 func eachRetirement(t *testing.T, size int, test func(r *rig, removed bool)) {
-	t.Run("drained", func(t *testing.T) { eachSeed(t, size, func(r *rig) { test(r, false) }) })
-	t.Run("removed", func(t *testing.T) { eachSeed(t, size, func(r *rig) { test(r, true) }) })
+	t.Run("drained", func(t *testing.T) { eachSeedWithFixedSeats(t, size, func(r *rig) { test(r, false) }) })
+	t.Run("removed", func(t *testing.T) { eachSeedWithFixedSeats(t, size, func(r *rig) { test(r, true) }) })
 }
 
 func TestForgottenQueuesAreTakenBackFromANodeWhoseReturnWasForgottenToo(t *testing.T) {
@@ -127,7 +127,7 @@ func TestANodeIsNotDrainedWhileItHasAQueueThatLostEntriesMovedThere(t *testing.T
 }
 
 func TestAQueueThatIsTakenBackFromAnOldCopyIsRecoveredFromItsBest(t *testing.T) {
-	eachSeed(t, 9, func(r *rig) {
+	eachSeedWithFixedSeats(t, 9, func(r *rig) {
 		voters, others := r.keepQueuesOff()
 		via := voters[0]
 		r.isolate(via)
@@ -152,7 +152,7 @@ func TestAQueueThatIsTakenBackFromAnOldCopyIsRecoveredFromItsBest(t *testing.T) 
 }
 
 func TestARemovedNodeWithACopyThatWasReplacedStaysRemovedAfterARecovery(t *testing.T) {
-	eachSeed(t, 9, func(r *rig) {
+	eachSeedWithFixedSeats(t, 9, func(r *rig) {
 		voters, others := r.keepQueuesOff()
 		via, q := voters[0], r.declare(others[0], "q")
 		r.client(via, q).publish("a")
@@ -171,7 +171,7 @@ func TestARemovedNodeWithACopyThatWasReplacedStaysRemovedAfterARecovery(t *testi
 }
 
 func TestARemovedNodeStaysRemovedAfterAWaiverWhileTheCopiesThatReplacedItAreAway(t *testing.T) {
-	eachSeed(t, 9, func(r *rig) {
+	eachSeedWithFixedSeats(t, 9, func(r *rig) {
 		voters, others := r.keepQueuesOff()
 		via, q := voters[0], r.declare(others[0], "q")
 		r.client(via, q).publish("a")
@@ -214,7 +214,7 @@ func (r *rig) moveToANodeThatIsForgotten() (voters []*machine, late *machine) {
 }
 
 func TestARecoveryStraightAfterThatOfTheMetadataAsksANodeThatWasForgotten(t *testing.T) {
-	eachSeed(t, 6, func(r *rig) {
+	eachSeedWithFixedSeats(t, 6, func(r *rig) {
 		voters, late := r.moveToANodeThatIsForgotten()
 		r.declareOneCopy(late, "forgotten")
 		r.crash(voters[1:]...)
@@ -229,7 +229,7 @@ func TestARecoveryStraightAfterThatOfTheMetadataAsksANodeThatWasForgotten(t *tes
 }
 
 func TestAQueueIsNotMadeAnewOnceAForgottenNodeThatWasNotAskedIsHeard(t *testing.T) {
-	eachSeed(t, 6, func(r *rig) {
+	eachSeedWithFixedSeats(t, 6, func(r *rig) {
 		voters, late := r.moveToANodeThatIsForgotten()
 		via := voters[0]
 		late.cut = true
@@ -250,7 +250,7 @@ func TestAQueueIsNotMadeAnewOnceAForgottenNodeThatWasNotAskedIsHeard(t *testing.
 }
 
 func TestAQueueThatAForgottenNodeMayHoldIsListedAsSuch(t *testing.T) {
-	eachSeed(t, 6, func(r *rig) {
+	eachSeedWithFixedSeats(t, 6, func(r *rig) {
 		voters, late := r.moveToANodeThatIsForgotten()
 		late.cut = true
 		r.recoverMetadataFrom(voters)
@@ -262,7 +262,7 @@ func TestAQueueThatAForgottenNodeMayHoldIsListedAsSuch(t *testing.T) {
 }
 
 func TestANodeWhoseEarlierDiskIsLongDeadCanBeRemovedAfterARecovery(t *testing.T) {
-	eachSeed(t, 8, func(r *rig) {
+	eachSeedWithFixedSeats(t, 8, func(r *rig) {
 		voters, others := r.keepQueuesOff()
 		via, spare := voters[0], others[0]
 		r.crash(spare)

@@ -25,6 +25,8 @@ type rig struct {
 	nodes []*machine
 	// seeds are the --join of every machine whose flags do not change it.
 	seeds []string
+	// flags are those of every machine.
+	flags []func(*Config)
 	// island names the nodes that reach only each other.
 	island map[string]bool
 }
@@ -42,11 +44,11 @@ type machine struct {
 	running, cut bool
 }
 
-func eachSeed(t *testing.T, size int, test func(*rig)) {
+func eachSeed(t *testing.T, size int, test func(*rig), flags ...func(*Config)) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			test(newRig(t, seed, size))
+			test(newRig(t, seed, size, flags...))
 		})
 	}
 }
@@ -62,8 +64,14 @@ func newWorld(t *testing.T, seed uint64) *rig {
 	return r
 }
 
-func newRig(t *testing.T, seed uint64, size int) *rig {
+// eachSeedWithFixedSeats is for scenes in which a voter of the metadata must fall behind, and not be replaced meanwhile.
+func eachSeedWithFixedSeats(t *testing.T, size int, test func(*rig)) {
+	eachSeed(t, size, test, func(c *Config) { c.AbsentAfter = time.Hour })
+}
+
+func newRig(t *testing.T, seed uint64, size int, flags ...func(*Config)) *rig {
 	r := newWorld(t, seed)
+	r.flags = flags
 	r.seeds = []string{"n0", "n1"}[:min(size, 2)]
 	for i := range size {
 		r.nodes = append(r.nodes, &machine{name: fmt.Sprint("n", i), disk: memdisk.New()})
@@ -92,6 +100,9 @@ func (r *rig) start(nodes ...*machine) {
 		config := Config{
 			Name: n.name, Rack: n.name, Addr: n.name, Seeds: r.seeds, RepairAfter: time.Hour, SegmentBytes: 64 << 10, Anchor: n.anchor,
 			OnStart: func() { n.running, n.port.Receiver = true, n.Mesh }, OnFatal: r.must, Log: slog.New(slog.DiscardHandler),
+		}
+		for _, set := range r.flags {
+			set(&config)
 		}
 		if n.flags != nil {
 			n.flags(&config)

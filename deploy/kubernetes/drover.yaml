@@ -72,6 +72,9 @@ spec:
             - name: DROVER_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             # Kubernetes 1.35 and later copy this label from the machine to the pod.
+            - name: DROVER_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+            # A pod is not told its rack, so each zone counts as one.
             - name: DROVER_RACK
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - {name: DROVER_ADVERTISE, value: "$(DROVER_NAME).drover-peers:7672"}

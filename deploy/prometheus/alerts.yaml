@@ -32,9 +32,9 @@ groups:
 
       - alert: DroverNodeDown
         expr: >-
-          max by (job, node, rack) (drover_cluster_node_live) == 0
-          and max by (job, node, rack) (drover_cluster_node_active) == 1
-          unless max by (job, node, rack) (drover_cluster_node_maintenance) == 1
+          max by (job, node, zone, rack) (drover_cluster_node_live) == 0
+          and max by (job, node, zone, rack) (drover_cluster_node_active) == 1
+          unless max by (job, node, zone, rack) (drover_cluster_node_maintenance) == 1
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -318,6 +318,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Some queues would lose their majority with one rack", runbook: "docs/runbooks/warnings.md#shared_racks"}
 
+      - alert: DroverSharedZones
+        expr: max by (job) (drover_warning{code="shared_zones"}) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Some queues would lose their majority with one zone", runbook: "docs/runbooks/warnings.md#shared_zones"}
+
       - alert: DroverTwoHistories
         expr: max by (job) (drover_warning{code="two_histories"}) == 1
         labels: {severity: critical}
@@ -333,4 +339,4 @@ groups:
         expr: max by (job) (drover_warning{code="wrong_rack"}) == 1
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "A node was started with another rack than its own", runbook: "docs/runbooks/warnings.md#wrong_rack"}
+        annotations: {summary: "A node was started with another rack or zone than its own", runbook: "docs/runbooks/warnings.md#wrong_rack"}

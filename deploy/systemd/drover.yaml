@@ -1,5 +1,6 @@
-# The keys are the flags of `drover serve`. Only name and rack differ from machine to machine.
+# The keys are the flags of `drover serve`. Only name, zone and rack differ from machine to machine.
 name: n1
+# zone: z1
 rack: r1
 join: [n1.example.net:7672, n2.example.net:7672, n3.example.net:7672]
 

@@ -81,6 +81,8 @@ var (
 
 	SharedRacks = define("shared_racks", Degraded)
 
+	SharedZones = define("shared_zones", Degraded)
+
 	TwoHistories = define("two_histories", Critical)
 
 	VHostFull = define("vhost_full", Degraded)

@@ -81,7 +81,7 @@ func (r *roster) checkRemoval(sel meta.Selection) *meta.Error {
 	for _, record := range r.state.Nodes() {
 		n := r.nodes[record.ID]
 		runs := r.mesh.Alive(n.ID) && (!n.Down || slices.Contains(speakers, n.ID)) // A peer that nobody watches counts as alive.
-		selected := slices.Contains(sel.Nodes, n.Name) || slices.Contains(sel.Racks, n.Rack)
+		selected := sel.Has(n.Name, n.Site())
 		if selected && r.state.EraStart > 0 && n.State == meta.Drained && runs && (!n.reported || n.vitals.Copies > 0) {
 			return meta.Errorf(meta.Unsafe, "node %q is running and has not said that it is empty. The metadata has been recovered, so it may hold the only copy of a queue: "+
 				"try again once `drover status` shows it as drained, with no copies", n.Name)

@@ -35,14 +35,17 @@ const claimPatience = 3 * time.Second
 // a Join. That is also the only way for a node to stop being Down.
 func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit func(*node)) {
 	claim := *msg.Subscribe
-	claim = meta.Node{ID: from, Name: claim.Name, Rack: claim.Rack, Addr: claim.Addr, Boot: claim.Boot, Release: claim.Release, Versions: claim.Versions, Cell: claim.Cell, LastCell: claim.LastCell}
+	claim = meta.Node{ID: from, Name: claim.Name, Zone: claim.Zone, Rack: claim.Rack, Addr: claim.Addr, Boot: claim.Boot, Release: claim.Release, Versions: claim.Versions, Cell: claim.Cell, LastCell: claim.LastCell}
 	if !claim.IsFirst() {
-		claim.Rack = "" // The first cell speaks for the machine.
+		claim.Zone, claim.Rack = "", "" // The first cell speaks for the machine.
 	}
 	if r.state.Upgrade.Active < version.Third {
-		claim.LastCell = 0
+		claim.LastCell, claim.Zone = 0, ""
 	}
 	n := r.nodes[from]
+	if n != nil && claim.IsFirst() {
+		claim.Zone = cmp.Or(claim.Zone, n.Zone)
+	}
 	if n == nil && msg.Joined && msg.Era >= member.Era(r.number) {
 		r.c.send(from, protocol.ToFeed{Refusal: otherHistory})
 		return
@@ -153,9 +156,9 @@ func (r *roster) join(c meta.Join, admit func(*node)) {
 // claimOf is what a node said of itself when it last joined.
 func claimOf(n meta.Node) meta.Node {
 	if !n.IsFirst() {
-		n.Rack = ""
+		n.Zone, n.Rack = "", ""
 	}
-	return meta.Node{ID: n.ID, Name: n.Name, Rack: cmp.Or(n.ClaimedRack, n.Rack), Addr: n.Addr, Boot: n.Boot, Release: n.Release, Versions: n.Versions, Cell: n.Cell, LastCell: n.LastCell}
+	return meta.Node{ID: n.ID, Name: n.Name, Zone: n.ClaimedSite().Zone, Rack: n.ClaimedSite().Rack, Addr: n.Addr, Boot: n.Boot, Release: n.Release, Versions: n.Versions, Cell: n.Cell, LastCell: n.LastCell}
 }
 
 // runningNamesake reports whether another disk holds the claimed name, and has

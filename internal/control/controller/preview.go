@@ -37,7 +37,7 @@ func (in *inspector) preview(drain meta.Drain) (func() any, *meta.Error) {
 				n.Departing, n.Lost, n.Draining, n.MayShareRacks = after.Departing, after.Lost, after.Draining, after.MayShareRacks
 			}
 		}
-		f := forecast{scene: s, leaving: leaving, nodes: map[ident.Node]*nodeForecast{}}
+		f := forecast{scene: s, hasZones: hasSeveralZones(s.Nodes), leaving: leaving, nodes: map[ident.Node]*nodeForecast{}}
 		f.Draining = names
 		f.Begun = !slices.ContainsFunc(nodes, func(n meta.Node) bool { return n.State == meta.Active })
 		return f.complete(input, input.plan(placement.Forecast, o))
@@ -59,9 +59,10 @@ func (in *inspector) preview(drain meta.Drain) (func() any, *meta.Error) {
 // forecast builds a Preview, off the loop.
 type forecast struct {
 	meta.Preview
-	scene   *scene
-	leaving map[ident.Node]bool
-	nodes   map[ident.Node]*nodeForecast
+	scene    *scene
+	hasZones bool
+	leaving  map[ident.Node]bool
+	nodes    map[ident.Node]*nodeForecast
 }
 
 type nodeForecast struct {
@@ -109,7 +110,7 @@ func (f *forecast) complete(input survey, p plan) meta.Preview {
 		if record, _ := f.scene.Node(n.ID); record.IsFirst() && !record.Hidden() {
 			counts := f.machine(n.ID, further[n.ID.Machine()])
 			f.Nodes = append(f.Nodes, meta.NodePreview{
-				Name: n.Name, Rack: n.Rack, Before: counts.before, After: counts.after, DiskBytes: n.DiskBytes, UsedBytesAfter: p.UsedBytes[n.ID],
+				Name: n.Name, Zone: n.Zone, Rack: n.Rack, Before: counts.before, After: counts.after, DiskBytes: n.DiskBytes, UsedBytesAfter: p.UsedBytes[n.ID],
 			})
 			longest = max(longest, f.seconds(counts))
 		}
@@ -151,9 +152,15 @@ func (f *forecast) addQueue(v *view, desired []ident.Node, moves bool) {
 	for _, id := range desired {
 		f.node(id).after++
 	}
-	rackOf := func(id ident.Node) string { n, _ := f.scene.Node(id); return n.Rack }
+	siteOf := func(id ident.Node) meta.Site { n, _ := f.scene.Node(id); return n.Site() }
 	byThisDrain := moves && slices.ContainsFunc(v.record.Desired, func(id ident.Node) bool { return f.leaving[id] })
-	if byThisDrain && !v.sharesRack && majorityInOneRack(desired, rackOf) {
+	if !byThisDrain {
+		return
+	}
+	if exposed := exposureOf(desired, siteOf); exposed.zone && !v.exposed.zone && f.hasZones {
+		f.SharedZones = true
+		f.SharedRacks = append(f.SharedRacks, blockedBy(v, "a majority of its copies would be in one zone", "Add nodes in another zone first.", nil))
+	} else if exposed.rack && !v.exposed.rack {
 		f.SharedRacks = append(f.SharedRacks, blockedBy(v, "a majority of its copies would be in one rack", "Add nodes in another rack first.", nil))
 	}
 }

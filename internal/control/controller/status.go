@@ -220,10 +220,10 @@ func millis(d time.Duration) float64 { return float64(d) / float64(time.Millisec
 
 func (in *inspector) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
 	s := meta.NodeStatus{
-		Name: n.Name, Rack: n.Rack, Live: !n.Down && in.mesh.Alive(n.ID), State: n.State.String(),
+		Name: n.Name, Zone: n.Zone, Rack: n.Rack, Live: !n.Down && in.mesh.Alive(n.ID), State: n.State.String(),
 		MetadataVoter: slices.Contains(voters, n.ID), Copies: n.vitals.Copies, Bytes: n.vitals.Bytes,
 		DiskBytes: n.vitals.DiskBytes, DiskFreeBytes: n.vitals.DiskFreeBytes, Version: n.Release, Run: n.Boot,
-		Cells: 1, ID: n.ID.String(), Addr: n.Addr, ClaimedRack: n.ClaimedRack, Lost: n.Lost, Maintenance: n.Maintenance, Full: n.Full,
+		Cells: 1, ID: n.ID.String(), Addr: n.Addr, ClaimedZone: n.ClaimedZone, ClaimedRack: n.ClaimedRack, Lost: n.Lost, Maintenance: n.Maintenance, Full: n.Full,
 	}
 	s.Sick, s.NewestVersion, s.Unreported = n.Sick, n.Versions.Newest, !n.hasVitals
 	if n.vitals.Storage != nil {

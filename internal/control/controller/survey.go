@@ -14,7 +14,7 @@ import (
 // placeOf is what a node's record means for placement.
 func placeOf(n meta.Node) placement.Node {
 	return placement.Node{
-		ID: n.ID, Name: n.Name, Rack: n.Rack, Cell: n.Cell, Down: n.Down, Closed: n.Maintenance, Full: n.Full,
+		ID: n.ID, Name: n.Name, Zone: n.Zone, Rack: n.Rack, Cell: n.Cell, Down: n.Down, Closed: n.Maintenance, Full: n.Full,
 		Departing: n.Unwanted(), Lost: n.Lost && !n.Departing(),
 		Draining: n.State == meta.Draining && !n.Superseded, MayShareRacks: n.MayShareRacks,
 	}

@@ -46,7 +46,7 @@ type view struct {
 	stranded        bool             // a copy is wanted on a node that must lose it
 	full            bool             // a copy is wanted on a node that is up and full
 	short           bool             // a queue's voter is down
-	sharesRack      bool             // one rack has a majority of several desired copies
+	exposed         exposure         // of its desired copies
 }
 
 // wait says that the copy on a node cannot rejoin without some others.
@@ -195,10 +195,10 @@ func newTracker(t *term, roster *roster, proposer *proposer, publisher *publishe
 
 // tally holds sums over all views, which setView keeps current.
 type tally struct {
-	pending, running, unconfirmed, degraded, stranded, sharingRacks, short, fewer int
-	bytesLeft                                                                     int64
-	totals                                                                        meta.Totals
-	stored                                                                        map[string]meta.Stored // by vhost
+	pending, running, unconfirmed, degraded, stranded, sharingRacks, sharingZones, short, fewer int
+	bytesLeft                                                                                   int64
+	totals                                                                                      meta.Totals
+	stored                                                                                      map[string]meta.Stored // by vhost
 }
 
 func (t *tally) atRest() bool { return t.pending+t.running == 0 }
@@ -218,7 +218,8 @@ func (t *tally) add(v *view, sign int) {
 	count(&t.stranded, v.stranded)
 	count(&t.short, v.short)
 	count(&t.fewer, v.record.LacksCopies())
-	count(&t.sharingRacks, v.sharesRack)
+	count(&t.sharingRacks, v.exposed.rack)
+	count(&t.sharingZones, v.exposed.zone)
 	if running {
 		t.bytesLeft += int64(sign) * v.bytesLeft
 	} else if v.pending() {
@@ -325,7 +326,9 @@ func (tr *tracker) assess(v *view) {
 		v.degraded, v.stranded = v.degraded || n.Down, v.stranded || n.Unwanted()
 		v.full = v.full || isFull(n.Node)
 	}
-	v.sharesRack = v.record.Group != ident.MetaGroup && majorityInOneRack(desired, func(n *node) string { return n.Rack })
+	if v.record.Group != ident.MetaGroup {
+		v.exposed = exposureOf(desired, func(n *node) meta.Site { return meta.Site{Zone: n.Zone, Rack: n.Rack} })
+	}
 	voters, live := v.voters(), 0
 	for _, id := range voters {
 		if !tr.roster.isDown(id) {
@@ -344,23 +347,6 @@ func (tr *tracker) assess(v *view) {
 			v.outage = reconcile.NoMajority
 		}
 	}
-}
-
-// majorityInOneRack reports whether a replicated group on these nodes would lose
-// its majority with one rack.
-func majorityInOneRack[N any](nodes []N, rackOf func(N) string) bool {
-	for _, id := range nodes {
-		rack, together := rackOf(id), 0
-		for _, other := range nodes {
-			if rackOf(other) == rack {
-				together++
-			}
-		}
-		if together > 1 && 2*together >= len(nodes) {
-			return true
-		}
-	}
-	return false
 }
 
 func (tr *tracker) delete(t *track) {

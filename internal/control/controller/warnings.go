@@ -73,15 +73,15 @@ func (in *inspector) checkLosses() {
 func (in *inspector) checkWarnings() {
 	in.warningsChecked = in.loop.Now()
 	var down, misplaced []string
-	racks, isOpen := map[string]bool{}, false
+	racks, isOpen := map[meta.Site]bool{}, false
 	for _, n := range in.state.Nodes() {
 		if n.Hidden() {
 			continue
 		}
-		racks[n.Rack] = true
+		racks[n.Site()] = true
 		isOpen = isOpen || !n.Down && !n.Maintenance && !n.Superseded && n.State < meta.Drained
-		if n.ClaimedRack != "" {
-			misplaced = append(misplaced, fmt.Sprintf("%s (%s, not %s)", n.Name, n.ClaimedRack, n.Rack))
+		if n.ClaimedSite() != n.Site() {
+			misplaced = append(misplaced, fmt.Sprintf("%s (%s, not %s)", n.Name, n.ClaimedSite(), n.Site()))
 		}
 		if n.Down && n.State == meta.Active && !n.Maintenance && !slices.Contains(down, n.Name) {
 			down = append(down, n.Name)
@@ -112,11 +112,12 @@ func (in *inspector) checkWarnings() {
 	w.Set(health.CopiesFewer, in.tracker.fewer > 0,
 		"queues that have fewer copies than their x-quorum-initial-group-size, since a queue has at most five, each on a node of its own: %d", in.tracker.fewer)
 	w.Set(health.NodeDown, len(down) > 0, "nodes that are down or frozen: %s", firstFew(down))
-	w.Set(health.WrongRack, len(misplaced) > 0, "nodes whose --rack is not their rack, and is ignored: %s", firstFew(misplaced))
+	w.Set(health.WrongRack, len(misplaced) > 0, "nodes whose --rack or --zone is not their own, and is ignored: %s", firstFew(misplaced))
 	w.Set(health.RepairHeld, in.roster.repairHeld(), "%d of %d nodes are down, so none is replaced automatically", in.roster.vanished, in.roster.expected)
 	// With a single rack the operator has not asked for rack safety.
 	w.Set(health.SharedRacks, in.tracker.sharingRacks > 0 && len(racks) > 1,
 		"queues that have a majority of their copies in one rack, and would stop if it failed: %d%s", in.tracker.sharingRacks, in.adviceOnRacks())
+	in.warnOfSharedZones()
 	in.warnOfFewVoters()
 	in.warnOfWrecks()
 	readmitted := in.state.ReadmittedSince(in.loop.Wall().Add(-bindingsWarningLasts))
@@ -200,11 +201,11 @@ func (in *inspector) irreparableRack() (name, lack string) {
 		if place.DiskBytes == 0 {
 			return "", "" // Not all nodes have reported to this leader.
 		}
-		r, machines := racks[n.Rack], 0
+		r, machines := racks[n.Site().String()], 0
 		if n.IsFirst() {
 			machines = 1
 		}
-		racks[n.Rack] = rack{r.nodes + machines, r.bytes + place.HeldBytes, r.room + room}
+		racks[n.Site().String()] = rack{r.nodes + machines, r.bytes + place.HeldBytes, r.room + room}
 		all = rack{all.nodes + machines, all.bytes + place.HeldBytes, all.room + room}
 	}
 	// The smallest cluster can repair no loss, and needs no reminder of it.

@@ -42,8 +42,8 @@ type Store interface {
 
 // Options describe the node.
 type Options struct {
-	Name, Rack, Release string
-	Versions            version.Range
+	Name, Zone, Rack, Release string
+	Versions                  version.Range
 	// Cell and LastCell are as in meta.Node.
 	Cell, LastCell ident.Cell
 	// Seeds are addresses to ask for the cluster. They may be dead, or our own.

@@ -87,7 +87,7 @@ func (c *Client) sendSeeds(msg []byte) {
 
 func (c *Client) subscribe(to ident.Node) {
 	if to != 0 {
-		self := meta.Node{Name: c.opts.Name, Rack: c.opts.Rack, Addr: c.mesh.Addr(), Boot: c.mesh.Boot(), Release: c.opts.Release, Versions: c.opts.Versions}
+		self := meta.Node{Name: c.opts.Name, Zone: c.opts.Zone, Rack: c.opts.Rack, Addr: c.mesh.Addr(), Boot: c.mesh.Boot(), Release: c.opts.Release, Versions: c.opts.Versions}
 		self.Cell, self.LastCell = c.opts.Cell, c.opts.LastCell
 		c.send(to, protocol.ToController{
 			Subscribe: &self, Stray: c.stray, Joined: c.Cluster() != nil, Era: c.JoinedEra(), Disproofs: c.opts.Disproofs(),
@@ -205,15 +205,16 @@ func (c *Client) onUpdate(from ident.Node, u *protocol.Update) {
 		c.reportLedInTurn()
 	}
 	c.reportSoon() // the vitals may have changed
-	if hasCluster && c.hasCellsToClaim() {
+	if hasCluster && c.hasMoreToClaim() {
 		c.follow(from, u.Term)
 	}
 }
 
-// hasCellsToClaim reports whether the node must join again, because it last did so before machines could have cells.
-func (c *Client) hasCellsToClaim() bool {
+// hasMoreToClaim reports whether the node must join again, because it last did so before machines could have cells and zones.
+func (c *Client) hasMoreToClaim() bool {
 	self, known := c.Cluster().Node(c.mesh.Self())
-	return known && self.IsFirst() && self.LastCell != c.opts.LastCell && c.Cluster().Upgrade.Active >= version.Third
+	lacksZone := self.Zone == "" && c.opts.Zone != "" && !self.Superseded
+	return known && self.IsFirst() && (self.LastCell != c.opts.LastCell || lacksZone) && c.Cluster().Upgrade.Active >= version.Third
 }
 
 // isForEarlierRun reports whether a stream answers the claim of a run that has ended since. This one has yet to join.
@@ -258,6 +259,9 @@ func (c *Client) checkOwnRecord() {
 	case self.Superseded:
 		c.opts.Log.Warn("another disk has this name now, so the node gives up its copies and takes no clients; " +
 			"to use this one instead, stop the other and run `drover admit " + self.Name + "`")
+	case self.ClaimedZone != "":
+		c.opts.Log.Warn("--zone is not this node's zone, and is ignored; if the node has moved, run `drover admit "+self.Name+"`",
+			"zone", self.Zone, "started_with", self.ClaimedZone)
 	case self.ClaimedRack != "":
 		c.opts.Log.Warn("--rack is not this node's rack, and is ignored; if the node has moved, run `drover admit "+self.Name+"`",
 			"rack", self.Rack, "started_with", self.ClaimedRack)

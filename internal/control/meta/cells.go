@@ -79,6 +79,7 @@ func (s *State) joinFurtherCell(n Node) (Result, *Error) {
 // following returns the record of a further cell, with what it takes from its machine's first.
 func (n Node) following(first Node) Node {
 	n.State, n.Maintenance, n.Rack, n.MayShareRacks = first.State, first.Maintenance, first.Rack, first.MayShareRacks
+	n.Zone = first.Zone
 	n.Superseded = first.Superseded || n.Replaced || n.Cell > first.LastCell
 	return n
 }

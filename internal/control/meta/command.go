@@ -189,15 +189,17 @@ type Import struct {
 	Plan *ImportPlan `cbor:",omitempty"`
 }
 
-// Selection names nodes: those in Nodes, and all of each of Racks.
+// Selection names nodes: those in Nodes, and all of each of Racks, or else of each of Zones. With both, it names those racks of those zones.
 type Selection struct {
 	Nodes, Racks []string
+	// Zones needs version.Third.
+	Zones []string `cbor:",omitempty"`
 }
 
 // Drain retires nodes.
 type Drain struct {
 	Selection
-	// AllowSharedRacks lets copies share a rack when the other racks lack room.
+	// AllowSharedRacks lets copies share a zone or a rack when the others lack room.
 	AllowSharedRacks bool
 	By               string
 }
@@ -238,7 +240,7 @@ type SetMoves struct {
 
 // The commands below come only from the controller.
 
-// Join adds a node, or notes a new run of one. Only the ID, Name, Rack, Addr,
+// Join adds a node, or notes a new run of one. Only the ID, Name, Zone, Rack, Addr,
 // Boot, Release, Versions, Cell and LastCell of Node count.
 type Join struct {
 	Node Node

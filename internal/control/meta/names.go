@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/version"
@@ -60,6 +59,8 @@ func (c Join) apply(s *State) (Result, *Error) {
 	}
 	if s.Upgrade.Active >= version.Third {
 		n.LastCell = claim.LastCell
+	} else {
+		claim.Zone = ""
 	}
 	defer s.alignCells(n.Name)
 
@@ -68,14 +69,15 @@ func (c Join) apply(s *State) (Result, *Error) {
 	case held && (holder.ID == n.ID || n.State == Removed):
 		// The holder itself, or a removed disk whose name has since been given to another.
 	case held && c.mayReplace(holder) == nil:
-		s.succeed(&n, holder, claim.Rack)
+		s.succeed(&n, holder, claim.Site())
 	case held && known:
 		n.Superseded = true
 		return Result{Changed: s.putNode(n)}, nil
 	case held:
 		return Result{}, c.mayReplace(holder)
 	case s.vacant(n.Name):
-		n.State, n.Maintenance, n.Rack = Active, false, claim.Rack
+		n.State, n.Maintenance = Active, false
+		n.moveTo(claim.Site())
 	case known || s.onlyRemoved(func(old Node) bool { return old.Name == n.Name }):
 		// It joins all the same, to be told that it may erase its files.
 		n.State = Removed
@@ -85,10 +87,7 @@ func (c Join) apply(s *State) (Result, *Error) {
 	}
 	s.displace(n)
 	n.Vacant = n.Vacant && n.State == Removed
-	n.Rack, n.ClaimedRack = cmp.Or(n.Rack, claim.Rack), ""
-	if claim.Rack != n.Rack {
-		n.ClaimedRack = claim.Rack
-	}
+	n.claim(claim.Site())
 	return Result{Changed: s.putNode(n)}, nil
 }
 
@@ -102,10 +101,11 @@ func (s *State) displace(n Node) {
 }
 
 // succeed passes a name, and what an operator has said of it, from its holder to n.
-func (s *State) succeed(n *Node, holder Node, claimedRack string) {
-	n.State, n.Maintenance, n.Rack, n.Superseded = holder.State, holder.Maintenance, holder.Rack, false
+func (s *State) succeed(n *Node, holder Node, claimed Site) {
+	n.State, n.Maintenance, n.Superseded = holder.State, holder.Maintenance, false
+	n.moveTo(holder.Site())
 	if holder.Addr != n.Addr {
-		n.Rack = claimedRack // It is another machine, which may well stand elsewhere.
+		n.moveTo(claimed) // It is another machine, which may well stand elsewhere.
 	}
 	holder.Superseded, holder.Down = true, true
 	s.putNode(holder)
@@ -147,7 +147,7 @@ func (s *State) setVacant(name string, vacant bool) (changed bool) {
 }
 
 func (c Admit) apply(s *State) (Result, *Error) {
-	if len(c.Racks) > 0 || len(c.Nodes) == 0 {
+	if len(c.Racks)+len(c.Zones) > 0 || len(c.Nodes) == 0 {
 		return Result{}, Errorf(Invalid, "name each node that is to be admitted")
 	}
 	for _, name := range c.Nodes {
@@ -184,16 +184,17 @@ func (s *State) admit(name string) (changed bool) {
 	holder, held := s.Holder(name)
 	switch {
 	case held && !holder.Down:
-		holder.Rack, holder.ClaimedRack = cmp.Or(holder.ClaimedRack, holder.Rack), ""
+		holder.acceptClaim()
 		changed = s.putNode(holder)
 	case held && len(running) == 1 && running[0].Superseded:
 		n := running[0]
-		s.succeed(&n, holder, cmp.Or(n.ClaimedRack, n.Rack))
+		s.succeed(&n, holder, n.ClaimedSite())
 		changed = s.putNode(n)
 	case !held && len(running) == 1:
 		n := running[0]
 		n.Superseded = false
-		n.State, n.Maintenance, n.Rack, n.ClaimedRack = Active, false, cmp.Or(n.ClaimedRack, n.Rack), ""
+		n.State, n.Maintenance = Active, false
+		n.acceptClaim()
 		changed = s.putNode(n)
 	default:
 		return s.setVacant(name, true)

@@ -21,7 +21,7 @@ func (s *State) putNode(n Node) bool {
 	}
 	s.nodes[i] = n
 	s.changes.Nodes = append(s.changes.Nodes, NodeChange{old, n})
-	hasRoom := n.Open() && (!found || !old.Open() || old.Rack != n.Rack)
+	hasRoom := n.Open() && (!found || !old.Open() || old.Site() != n.Site())
 	// Evening out in mid-drain would move copies that the rest of the drain is about to make up for.
 	endsDrain := old.State == Draining && n.State == Drained && !slices.ContainsFunc(s.nodes, func(o Node) bool { return o.State == Draining })
 	if hasRoom || endsDrain {
@@ -45,7 +45,7 @@ func (c SetHealth) apply(s *State) (Result, *Error) {
 }
 
 // Empty reports whether the selection names nothing.
-func (sel Selection) Empty() bool { return len(sel.Nodes)+len(sel.Racks) == 0 }
+func (sel Selection) Empty() bool { return len(sel.Nodes)+len(sel.Racks)+len(sel.Zones) == 0 }
 
 // Select returns every cell of the machines that a selection names, in order of name.
 func (s *State) Select(sel Selection) ([]Node, *Error) {
@@ -53,20 +53,19 @@ func (s *State) Select(sel Selection) ([]Node, *Error) {
 		return nil, Errorf(Invalid, "name at least one node, or a rack")
 	}
 	var found []Node
-	var names, racks []string
+	var names []string
+	var sites []Site
 	for _, n := range s.nodes {
 		if n.Hidden() || !n.IsFirst() {
 			continue
 		}
-		names, racks = append(names, n.Name), append(racks, n.Rack)
-		if slices.Contains(sel.Racks, n.Rack) || slices.Contains(sel.Nodes, n.Name) {
+		names, sites = append(names, n.Name), append(sites, n.Site())
+		if sel.Has(n.Name, n.Site()) {
 			found = append(found, s.CellsOf(n)...)
 		}
 	}
-	for _, rack := range sel.Racks {
-		if !slices.Contains(racks, rack) {
-			return nil, Errorf(NotFound, "there is no rack %q; the racks are %s", rack, nearest(rack, racks))
-		}
+	if err := sel.checkSites(sites); err != nil {
+		return nil, err
 	}
 	for _, name := range sel.Nodes {
 		if !slices.Contains(names, name) {
@@ -139,7 +138,11 @@ func (c Remove) apply(s *State) (Result, *Error) {
 	// Removing again what was removed is a success.
 	sel := Selection{
 		Nodes: without(c.Nodes, func(name string) bool { return s.onlyRemoved(func(n Node) bool { return n.Name == name }) }),
-		Racks: without(c.Racks, func(rack string) bool { return s.onlyRemoved(func(n Node) bool { return n.Rack == rack }) }),
+		Racks: without(c.Racks, func(rack string) bool { return s.wereRemoved(Selection{Racks: []string{rack}, Zones: c.Zones}) }),
+		Zones: without(c.Zones, func(zone string) bool { return s.wereRemoved(Selection{Racks: c.Racks, Zones: []string{zone}}) }),
+	}
+	if len(c.Racks) > 0 && len(c.Zones) > 0 && (len(sel.Racks) == 0) != (len(sel.Zones) == 0) {
+		sel.Racks, sel.Zones = c.Racks, c.Zones // One of them names nothing. Alone, it would name more than was asked for.
 	}
 	if sel.Empty() && !c.Empty() {
 		return Result{}, nil
@@ -157,6 +160,10 @@ func (c Remove) apply(s *State) (Result, *Error) {
 		s.setVacant(n.Name, false)
 	}
 	return s.editNodes(nodes, c.By, "remove", func(n *Node) { n.State = Removed }), nil
+}
+
+func (s *State) wereRemoved(sel Selection) bool {
+	return s.onlyRemoved(func(n Node) bool { return sel.Has(n.Name, n.Site()) })
 }
 
 // onlyRemoved reports whether some nodes match, and all of them were removed.

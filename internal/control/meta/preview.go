@@ -16,9 +16,10 @@ type Preview struct {
 	Fits         bool  `json:"fits"`
 	MissingBytes int64 `json:"missing_bytes"`
 	// SharedRacks lists at most BlockedMax of the SharedRacksTotal queues that
-	// would have a majority in one rack, and do not now.
+	// would have a majority in one rack or zone, and do not now. SharedZones says that for some it is a zone.
 	SharedRacks      []Blocked     `json:"shared_racks"`
 	SharedRacksTotal int           `json:"shared_racks_total"`
+	SharedZones      bool          `json:"shared_zones,omitempty"`
 	Nodes            []NodePreview `json:"nodes"`
 	Blocked          []Blocked     `json:"blocked"`
 }
@@ -27,6 +28,7 @@ type Preview struct {
 type NodePreview struct {
 	Name   string `json:"name"`
 	Rack   string `json:"rack"`
+	Zone   string `json:"zone,omitempty"`
 	Before int    `json:"copies_before"`
 	After  int    `json:"copies_after"`
 	// DiskBytes is zero if the node has not reported it.
@@ -44,8 +46,16 @@ func (p *Preview) Refusal(allowSharedRacks bool) *Error {
 		return Errorf(Unsafe, "the drain does not fit: the other nodes lack room for %s of its copies. Add nodes, or consume or purge backlogs, first",
 			humanize.IBytes(uint64(p.MissingBytes)))
 	case p.SharedRacksTotal > 0 && !allowSharedRacks:
-		return Errorf(Unsafe, "the drain would leave %d queues with a majority of their copies in one rack, whose failure would stop them. "+
-			"Add nodes in another rack first, or accept that with --allow-shared-racks", p.SharedRacksTotal)
+		return Errorf(Unsafe, "the drain would leave %d queues with a majority of their copies in one %s, whose failure would stop them. "+
+			"Add nodes in another %[2]s first, or accept that with --allow-shared-racks", p.SharedRacksTotal, p.Shared())
 	}
 	return nil
+}
+
+// Shared is the word for what the queues in SharedRacks would have their majority in.
+func (p *Preview) Shared() string {
+	if p.SharedZones {
+		return "zone"
+	}
+	return "rack"
 }

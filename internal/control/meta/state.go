@@ -10,6 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/trust"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // State is the metadata state machine. What its methods return must not be changed.
@@ -134,7 +135,10 @@ const VotersMax = 5
 func Bootstrap(cluster ident.Cluster, self Node, admin User) *State {
 	s := NewState()
 	s.Cluster = cluster
-	s.putNode(Node{ID: self.ID, Name: self.Name, Rack: self.Rack, Addr: self.Addr, Boot: self.Boot, Release: self.Release, Versions: self.Versions})
+	if self.Versions.Newest < version.Third {
+		self.Zone = ""
+	}
+	s.putNode(Node{ID: self.ID, Name: self.Name, Zone: self.Zone, Rack: self.Rack, Addr: self.Addr, Boot: self.Boot, Release: self.Release, Versions: self.Versions})
 	s.Upgrade = Upgrade{self.Versions.Newest, self.Versions.Newest}
 	only := []ident.Node{self.ID}
 	s.putQueue(Queue{Group: ident.MetaGroup, Durable: true, Copies: VotersMax, Generation: 1, Settled: 1, Desired: only, InitialMembers: only})

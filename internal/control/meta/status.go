@@ -66,6 +66,7 @@ type Totals struct {
 type NodeStatus struct {
 	Name          string `json:"name"`
 	Rack          string `json:"rack"`
+	Zone          string `json:"zone,omitempty"`
 	Live          bool   `json:"live"`
 	State         string `json:"state"`
 	MetadataVoter bool   `json:"metadata_voter"`
@@ -91,6 +92,8 @@ type NodeStatus struct {
 	Cells int `json:"cells"`
 	// ClaimedRack is the rack that it was started with, if that is not Rack.
 	ClaimedRack string `json:"claimed_rack,omitempty"`
+	// ClaimedZone is the zone that it was started with, if that is not Zone.
+	ClaimedZone string `json:"claimed_zone,omitempty"`
 	// Desired counts the copies wanted here, and Leaving those still to move away.
 	Desired          int     `json:"desired"`
 	Leaving          int     `json:"leaving"`

@@ -64,6 +64,9 @@ type Node struct {
 	Vacant bool `cbor:"22,keyasint,omitempty"`
 	// ClaimedRack is the rack that it was started with, if that is not Rack.
 	ClaimedRack string `cbor:"23,keyasint,omitempty"`
+	// Zone is that of its rack, if it has one, and ClaimedZone is like ClaimedRack. Both need version.Third.
+	Zone        string `cbor:"70,keyasint,omitempty"`
+	ClaimedZone string `cbor:"71,keyasint,omitempty"`
 	// Maintenance asks it to hand over leaders and clients, and holds off repair.
 	Maintenance bool `cbor:"10,keyasint,omitempty"`
 	// Full says that its disk is past its alarm, so that its copies are replaced where there is room.

@@ -27,7 +27,7 @@ type choice struct {
 	unit   float64 // copies in a node's share, for pricing
 
 	best      index
-	crowding  int // others in best's rack
+	crowding  int // of best, as sharing gives it
 	cost      float64
 	penalized bool // best is over its share, its level or its load
 }
@@ -82,7 +82,7 @@ func (ch *choice) weighSpare() {
 		ch.spares = ch.spares[1:]
 	}
 	for _, n := range ch.spares {
-		if usable(n) && ch.inRack(&ch.others, ch.nodes[n].rack) <= ch.crowding {
+		if usable(n) && ch.sharing(&ch.others, ch.nodes[n].rack) <= ch.crowding {
 			ch.weigh(n)
 			return
 		}
@@ -97,7 +97,7 @@ func (ch *choice) weighIfOpen(n index) {
 
 func (ch *choice) weigh(i index) {
 	n := &ch.nodes[i]
-	crowding := ch.inRack(&ch.others, n.rack)
+	crowding := ch.sharing(&ch.others, n.rack)
 	if crowding > ch.crowding || !ch.admits(ch.queue, ch.from, i, &ch.others) || !ch.hasRoom(i, ch.queue) {
 		return
 	}
@@ -162,7 +162,7 @@ func (c *cluster) large(q *queue) bool {
 // bulky reports whether a move of q takes time for its bytes, and not only for its steps.
 func (q *queue) bulky() bool { return q.bytes >= 1<<20 }
 
-// leastCrowding returns the fewest of others that share a rack with any open node
+// leastCrowding returns the least sharing between others and any open node
 // that could take from's copy of q, whether or not it has room.
 func (c *cluster) leastCrowding(q *queue, from index, others *set) int {
 	least := math.MaxInt
@@ -173,7 +173,7 @@ func (c *cluster) leastCrowding(q *queue, from index, others *set) int {
 			}
 		}
 		if free > 0 {
-			if least = min(least, c.inRack(others, rack)); least == 0 {
+			if least = min(least, c.sharing(others, rack)); least == 0 {
 				break
 			}
 		}

@@ -92,6 +92,7 @@ type cluster struct {
 	open   []index // the nodes that take copies
 	full   []index // those that would, if they had room
 	racks  []int   // how many of those each rack has
+	zoneOf []int   // by rack
 	links  *graph  // nil if neighbours are unbounded
 	input  []Queue
 	queues []queue
@@ -186,14 +187,10 @@ func (c *cluster) addNodes(nodes []Node) (staying int) {
 		return cmp.Or(count(a.Departing)-count(b.Departing), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.ID, b.ID))
 	})
 	c.byID = make(map[ident.Node]index, len(nodes))
-	racks := map[string]int{}
+	c.numberDomains()
 	for i := range c.nodes {
 		n := &c.nodes[i]
-		if _, known := racks[n.Rack]; !known {
-			racks[n.Rack] = len(c.racks)
-			c.racks = append(c.racks, 0)
-		}
-		c.byID[n.ID], n.rack = index(i), racks[n.Rack]
+		c.byID[n.ID] = index(i)
 		staying += count(!n.Departing)
 		if n.open() {
 			c.open = append(c.open, index(i))
@@ -210,8 +207,7 @@ func (c *cluster) find(id ident.Node) index {
 	if !known {
 		n = index(len(c.nodes))
 		c.byID[id] = n
-		c.nodes = append(c.nodes, node{Node: Node{ID: id, Departing: true, Down: true}, rack: len(c.racks)})
-		c.racks = append(c.racks, 0)
+		c.nodes = append(c.nodes, node{Node: Node{ID: id, Departing: true, Down: true}, rack: c.addRack()})
 	}
 	return n
 }
@@ -324,18 +320,10 @@ func (c *cluster) steady(q *queue) bool {
 	return true
 }
 
-// inRack counts the nodes of s that are in a rack.
-func (c *cluster) inRack(s *set, rack int) (n int) {
-	for _, m := range s.all() {
-		n += count(c.nodes[m].rack == rack)
-	}
-	return n
-}
-
-// keepsRacks reports whether q's copy could move without harm to its spread over racks.
+// keepsRacks reports whether q's copy could move without harm to its spread over zones and racks.
 func (c *cluster) keepsRacks(q *queue, from, to index) bool {
 	others := q.members.without(from)
-	return c.inRack(&others, c.nodes[to].rack) <= c.inRack(&others, c.nodes[from].rack)
+	return c.sharing(&others, c.nodes[to].rack) <= c.sharing(&others, c.nodes[from].rack)
 }
 
 // welcomes reports whether a move that is merely nice to have does no harm to racks or disks.
@@ -345,45 +333,42 @@ func (c *cluster) welcomes(q *queue, from, to index) bool {
 }
 
 // setShares works out each open node's fair share of copies. That follows its
-// weight, unless racks forbid it: with three racks and three copies each rack
+// weight, unless zones or racks forbid it: with three of them and three copies each
 // holds a third, however small its disks are.
 func (c *cluster) setShares() {
-	racks := 0
-	for _, size := range c.racks {
-		racks += count(size > 0)
-	}
-	if racks == 0 {
+	domainOf, domains := c.widestDomains()
+	if domains == 0 {
 		return
 	}
-	var total, least, most float64 // copies in all, and in any one rack
+	var total, least, most float64 // copies in all, and in any one domain
 	for i := range c.queues {
 		copies := min(int(c.queues[i].copies), len(c.open))
 		total += float64(copies)
-		least += float64(copies / racks)
-		most += float64((copies + racks - 1) / racks)
+		least += float64(copies / domains)
+		most += float64((copies + domains - 1) / domains)
 	}
-	// A rack's pinned copies are on nodes that neither take copies nor give them up.
+	// A domain's pinned copies are on nodes that neither take copies nor give them up.
 	pinned, weights, lightest := make([]float64, len(c.racks)), make([]float64, len(c.racks)), 1.0
 	for i := range c.nodes {
 		if n := &c.nodes[i]; n.open() {
-			weights[n.rack] += n.weight
+			weights[domainOf[n.rack]] += n.weight
 			lightest = min(lightest, n.weight)
 		} else if !n.evacuating() {
-			pinned[n.rack] += float64(n.copies)
+			pinned[domainOf[n.rack]] += float64(n.copies)
 			total -= float64(n.copies)
 		}
 	}
-	held := func(rack int, level float64) float64 {
-		if c.racks[rack] == 0 {
+	held := func(domain int, level float64) float64 {
+		if weights[domain] == 0 {
 			return 0
 		}
-		return max(min(level*weights[rack], most-pinned[rack]), least-pinned[rack], 0)
+		return max(min(level*weights[domain], most-pinned[domain]), least-pinned[domain], 0)
 	}
 	low, high := 0.0, float64(len(c.queues))/lightest
-	for range 40 { // Raise the level until the racks hold everything.
+	for range 40 { // Raise the level until the domains hold everything.
 		level, sum := (low+high)/2, 0.0
-		for rack := range c.racks {
-			sum += held(rack, level)
+		for domain := range c.racks {
+			sum += held(domain, level)
 		}
 		if sum < total {
 			low = level
@@ -393,7 +378,7 @@ func (c *cluster) setShares() {
 	}
 	for _, i := range c.open {
 		n := &c.nodes[i]
-		n.share = held(n.rack, high) * n.weight / weights[n.rack]
+		n.share = held(domainOf[n.rack], high) * n.weight / weights[domainOf[n.rack]]
 	}
 	c.meanCopies = max(total, 0) / float64(len(c.open))
 }

@@ -6,7 +6,7 @@
 //  1. sends no copy to a node that lacks the room for it;
 //  2. keeps copies off departing and full nodes, but never shrinks a queue to do so.
 //     If such a copy fits nowhere, others move first to make room (room.go);
-//  3. puts a queue's copies in distinct racks, or as evenly as racks allow;
+//  3. puts a queue's copies in distinct zones and then racks, or as evenly as those allow (domain.go);
 //  4. keeps every disk about as full as the cluster (disk.go);
 //  5. keeps every node about as busy as the median one (traffic.go);
 //  6. keeps every node within about a tenth of its share of copies, which
@@ -37,6 +37,8 @@ const maxCopies = 5
 type Node struct {
 	ID         ident.Node
 	Name, Rack string
+	// Zone is that of its rack, if it has one.
+	Zone string
 	// Cell is its number on its machine.
 	Cell ident.Cell
 	// Lost says that a Departing node was not retired: it may yet come back.

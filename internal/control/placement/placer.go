@@ -114,7 +114,7 @@ func (c *cluster) bestStopgap(q *queue) index {
 	best, least := none, math.MaxInt
 	for i := range c.nodes {
 		if n := &c.nodes[i]; (!n.Departing || n.Lost) && c.admits(q, none, index(i), &set{}) {
-			if cost := (count(n.Down)+count(n.Lost))<<26 + count(n.Full)<<25 + c.inRack(&q.members, n.rack)<<20 + n.copies; cost < least {
+			if cost := (count(n.Down)+count(n.Lost))<<26 + count(n.Full)<<25 + c.sharing(&q.members, n.rack)<<20 + n.copies; cost < least {
 				best, least = index(i), cost
 			}
 		}
@@ -136,7 +136,7 @@ func (c *cluster) lightestDraining(q *queue) index {
 
 // MetaVoters returns the first cells that should vote in the metadata group: five if
 // there are that many, else three, else all there are. They are spread over
-// racks and otherwise differ from current as little as possible.
+// zones and racks, and otherwise differ from current as little as possible.
 //
 // Current is the desired voters so far, preferred leader first. While the group
 // is moving its actual voters should follow, repeats allowed: as with a queue,

@@ -157,16 +157,16 @@ func (c *cluster) callOff(q *queue, target index) {
 }
 
 // waitsForRoom reports whether a copy should stay where it is, because a move to a node
-// would put its queue's majority in one rack, and another rack lacks only room. A copy
+// would put its queue's majority in one zone or rack, and another lacks only room. A copy
 // that is missing, down or out of room does not wait: a shared rack is better than no copy.
 func (c *cluster) waitsForRoom(q *queue, from, to index, others *set) bool {
-	crowding := c.inRack(others, c.nodes[to].rack)
-	if crowding == 0 || 2*(crowding+1) < int(q.copies) || from == none || from == q.cramped {
+	crowding := c.sharing(others, c.nodes[to].rack)
+	if crowding == 0 || from == none || from == q.cramped {
 		return false
 	}
 	n := &c.nodes[from]
 	return !n.Down && !n.Full && !n.MayShareRacks && !q.holders.has(to) &&
-		!c.keepsRacks(q, from, to) && crowding > c.leastCrowdingGivenRoom(q, from, others)
+		c.gathersMajority(q, from, to, others) && crowding > c.leastCrowdingGivenRoom(q, from, others)
 }
 
 // leastCrowdingGivenRoom is leastCrowding, with the full nodes counted in.
@@ -174,7 +174,7 @@ func (c *cluster) leastCrowdingGivenRoom(q *queue, from index, others *set) int 
 	least := c.leastCrowding(q, from, others)
 	for _, n := range c.full {
 		if c.admits(q, from, n, &set{}) {
-			least = min(least, c.inRack(others, c.nodes[n].rack))
+			least = min(least, c.sharing(others, c.nodes[n].rack))
 		}
 	}
 	return least
@@ -188,7 +188,7 @@ func (c *cluster) leastNeeded(q *queue) index {
 			count(a.Departing)-count(b.Departing),
 			count(a.Down)-count(b.Down),
 			count(a.Full)-count(b.Full),
-			c.inRack(&q.members, a.rack)-c.inRack(&q.members, b.rack),
+			c.sharing(&q.members, a.rack)-c.sharing(&q.members, b.rack),
 			count(q.holders.has(j))-count(q.holders.has(i)),
 			a.copies-b.copies,
 			slices.Index(q.members.all(), i)-slices.Index(q.members.all(), j),
@@ -210,7 +210,7 @@ func (c *cluster) spreadOverRacks() {
 				break
 			}
 			to := c.choose(q, from, others)
-			if to == none || c.inRack(&others, c.nodes[to].rack) >= crowding {
+			if to == none || c.sharing(&others, c.nodes[to].rack) >= crowding {
 				c.noteCrowded(q, &others, crowding)
 				break
 			}
@@ -223,16 +223,16 @@ func (c *cluster) spreadOverRacks() {
 func (c *cluster) noteCrowded(q *queue, others *set, crowding int) {
 	for _, i := range c.open {
 		n := &c.nodes[i]
-		n.crowded = n.crowded || c.inRack(others, n.rack) < crowding && c.admits(q, none, i, others)
+		n.crowded = n.crowded || c.sharing(others, n.rack) < crowding && c.admits(q, none, i, others)
 	}
 }
 
-// mostCrowded returns the open member that shares its rack with most others,
-// and their number. Among equals it is the one that is best moved.
+// mostCrowded returns the open member that shares most with the others,
+// and how much. Among equals it is the one that is best moved.
 func (c *cluster) mostCrowded(q *queue) (worst index, crowding int) {
 	for _, m := range q.members.all() {
 		n := &c.nodes[m]
-		others := c.inRack(&q.members, n.rack) - 1
+		others := c.sharing(&q.members, n.rack) - (zoneWeight + 1)
 		if others == 0 || others < crowding || !n.open() {
 			continue
 		}

@@ -151,7 +151,7 @@ func (c *cluster) hopeless() bool {
 // target is a node that could hold a copy if it held nothing else.
 type target struct {
 	node     index
-	crowding int // the queue's other copies in its rack
+	crowding int // with the queue's other copies, as sharing gives it
 }
 
 func (r *roomMaker) targets(q *queue, from index, others *set) (targets []target) {
@@ -159,7 +159,7 @@ func (r *roomMaker) targets(q *queue, from index, others *set) (targets []target
 	for _, i := range r.open {
 		n := &r.nodes[i]
 		if n.slack()+n.bytes >= q.bytes && r.admits(q, from, i, others) && i != q.cramped && !r.waitsForRoom(q, from, i, others) {
-			targets = append(targets, target{i, r.inRack(others, n.rack)})
+			targets = append(targets, target{i, r.sharing(others, n.rack)})
 		}
 	}
 	return targets

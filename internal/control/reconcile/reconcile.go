@@ -46,8 +46,8 @@ type Health struct {
 	Lost bool
 	// NoRoom says that the member cannot catch up, since its disk is too full.
 	NoRoom bool
-	// Rack is that of its node.
-	Rack string
+	// Zone and Rack are those of its node.
+	Zone, Rack string
 }
 
 // View is a group as its leader sees it.
@@ -119,7 +119,7 @@ type replica struct {
 	up     bool // live, and not lost
 	ready  bool // up, answering and caught up
 	noRoom bool
-	rack   string
+	rack   string // see domainOf
 }
 
 func (r replica) exists() bool        { return r.Replica != 0 }
@@ -152,7 +152,7 @@ func survey(v View, buf []replica) group {
 	for i, m := range v.Config.Members {
 		h := v.Health[i]
 		lost := h.Lost || v.displaced(i)
-		r := replica{Member: m, wanted: !lost && slices.Contains(v.Desired, m.Node), up: h.Live && !lost, noRoom: h.NoRoom, rack: h.Rack}
+		r := replica{Member: m, wanted: !lost && slices.Contains(v.Desired, m.Node), up: h.Live && !lost, noRoom: h.NoRoom, rack: v.domainOf(h)}
 		r.ready = r.up && h.Ready
 		if m.Replica == v.Leader {
 			r.up, r.ready = true, true

@@ -99,3 +99,13 @@ func (g *group) giveWay(learner replica) Step {
 func (g *group) removable(r replica) bool {
 	return r.strayLearner() && (!r.Reserve || g.Config.IsSwap() && g.complete() && g.readyVoters >= quorum(g.voters))
 }
+
+// domainOf names what a member fails with: its zone if the group is in several, or else its rack.
+func (v *View) domainOf(h Health) string {
+	for _, other := range v.Health {
+		if h.Zone != "" && other.Zone != "" && other.Zone != h.Zone {
+			return h.Zone
+		}
+	}
+	return h.Rack
+}

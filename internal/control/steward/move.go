@@ -191,7 +191,7 @@ func (s *Steward) view(w *group, g *multiraft.Replica, assumeFresh bool) reconci
 		}
 		// A new disk can take a node's name before the old one has been silent for long enough to seem dead.
 		live := h.Live && !(node.Superseded && node.Down)
-		v.Health[i] = reconcile.Health{Live: live, Lost: h.Lost, Ready: live && h.CaughtUp && (h.Fresh || assumeFresh), NoRoom: h.NoRoom, Rack: node.Rack}
+		v.Health[i] = reconcile.Health{Live: live, Lost: h.Lost, Ready: live && h.CaughtUp && (h.Fresh || assumeFresh), NoRoom: h.NoRoom, Zone: node.Zone, Rack: node.Rack}
 	}
 	return v
 }

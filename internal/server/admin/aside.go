@@ -41,7 +41,7 @@ func (s *server) deleteSetAside(r *http.Request) (any, error) {
 // remove refuses a live node that has set-aside files. A removed node must hold
 // no data, and such files are deleted only when an operator names them.
 func (s *server) remove(r *http.Request) (any, error) {
-	sel, err := readSelection(r)
+	sel, err := s.readSelection(r)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +50,7 @@ func (s *server) remove(r *http.Request) (any, error) {
 		return nil, err
 	}
 	for _, n := range status.Nodes {
-		selected := slices.Contains(sel.Nodes, n.Name) || slices.Contains(sel.Racks, n.Rack)
+		selected := sel.Has(n.Name, n.Site())
 		if selected && n.Live && n.SetAsideTotal > 0 {
 			return nil, web.Errorf(http.StatusConflict, "node %q still has files that were set aside, which may be the only copy of some messages. "+
 				"Move them out of its data directory, or run `drover set-aside delete %[1]s --all`", n.Name)

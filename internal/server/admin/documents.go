@@ -135,6 +135,7 @@ type Explained struct {
 type ExplainedCopy struct {
 	Node      string `json:"node"`
 	Rack      string `json:"rack"`
+	Zone      string `json:"zone,omitempty"`
 	Role      string `json:"role"`
 	Desired   bool   `json:"desired"`
 	Answered  bool   `json:"answered"`
@@ -151,11 +152,13 @@ type ExplainedEvent struct {
 	Text string    `json:"text"`
 }
 
-// Selection is the body of a request about nodes: those named, and all of Rack and of Racks.
+// Selection is the body of a request about nodes: see meta.Selection. Rack adds to Racks, and Zone to Zones.
 type Selection struct {
 	Nodes []string `json:"nodes,omitempty"`
 	Rack  string   `json:"rack,omitempty"`
 	Racks []string `json:"racks,omitempty"`
+	Zone  string   `json:"zone,omitempty"`
+	Zones []string `json:"zones,omitempty"`
 }
 
 // DrainRequest is the body of POST /v1/drain.

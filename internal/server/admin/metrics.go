@@ -184,8 +184,12 @@ func (r *reading) addCluster(s *meta.Status) {
 }
 
 func (r *reading) addNodes(nodes []meta.NodeStatus) {
+	hasZones := slices.ContainsFunc(nodes, func(n meta.NodeStatus) bool { return n.Zone != "" })
 	for _, n := range nodes {
 		labels := prometheus.Labels{"node": n.Name, "rack": n.Rack}
+		if hasZones {
+			labels["zone"] = n.Zone
+		}
 		for _, m := range []Measurement{
 			{"live", "Whether the metadata leader hears from the node.", bit(n.Live)},
 			{"active", "Whether the node is neither draining nor drained.", bit(n.State == meta.Active.String())},

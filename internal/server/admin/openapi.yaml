@@ -308,11 +308,13 @@ components:
     Selection:
       type: object
       additionalProperties: false
-      description: The nodes named, and all of each rack named. At least one node or rack is needed.
+      description: The nodes named, and all of each rack or zone named. With both racks and zones, it is those racks of those zones. At least one name is needed.
       properties:
         nodes: {$ref: "#/components/schemas/Names"}
         rack: {type: string}
+        zone: {type: string}
         racks: {$ref: "#/components/schemas/Names"}
+        zones: {$ref: "#/components/schemas/Names"}
     DrainRequest:
       type: object
       additionalProperties: false
@@ -320,8 +322,10 @@ components:
       properties:
         nodes: {$ref: "#/components/schemas/Names"}
         rack: {type: string}
+        zone: {type: string}
         racks: {$ref: "#/components/schemas/Names"}
-        allow_shared_racks: {type: boolean, description: Accept that some queues end with a majority of their copies in one rack.}
+        zones: {$ref: "#/components/schemas/Names"}
+        allow_shared_racks: {type: boolean, description: Accept that some queues end with a majority of their copies in one rack or zone.}
     MovesRequest:
       type: object
       additionalProperties: false
@@ -450,6 +454,7 @@ components:
       properties:
         name: {type: string}
         rack: {type: string}
+        zone: {type: string}
         live: {type: boolean}
         state: {type: string, enum: [active, draining, drained]}
         metadata_voter: {type: boolean}
@@ -467,6 +472,7 @@ components:
         clients: {type: integer}
         cells: {type: integer, description: "The event loops that the node runs. Its figures are for all of them together."}
         claimed_rack: {type: string, description: "The --rack that it was started with, if that is not its rack."}
+        claimed_zone: {type: string, description: "The --zone that it was started with, if that is not its zone."}
         desired: {type: integer, description: Copies wanted here.}
         leaving: {type: integer, description: Copies still to move away.}
         lost: {type: boolean, description: "Dead past the grace period, and being replaced."}
@@ -590,6 +596,7 @@ components:
       properties:
         node: {type: string}
         rack: {type: string}
+        zone: {type: string}
         role: {type: string, enum: [leader, follower, learner, none]}
         desired: {type: boolean}
         answered: {type: boolean, description: The numbers mean nothing without it.}
@@ -625,8 +632,9 @@ components:
         estimated_seconds: {type: number, description: A rough guide.}
         fits: {type: boolean, description: False if no node has room for some copies. The drain would be refused.}
         missing_bytes: {type: integer, description: The size of those copies.}
-        shared_racks: {$ref: "#/components/schemas/BlockedQueues", description: "The queues that would have a majority in one rack, and do not now."}
+        shared_racks: {$ref: "#/components/schemas/BlockedQueues", description: "The queues that would have a majority in one rack or zone, and do not now."}
         shared_racks_total: {type: integer}
+        shared_zones: {type: boolean, description: Some of those queues would have a majority in one zone.}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodePreview"}}
         blocked: {$ref: "#/components/schemas/BlockedQueues"}
         blockers: {$ref: "#/components/schemas/Blockers"}
@@ -635,6 +643,7 @@ components:
       properties:
         name: {type: string}
         rack: {type: string}
+        zone: {type: string}
         copies_before: {type: integer}
         copies_after: {type: integer}
         disk_bytes: {type: integer, description: 0 if the node has not reported it.}

@@ -15,6 +15,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/sched"
+	clusterversion "github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/reconcile"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -212,7 +213,7 @@ func newExplained(q meta.QueueStatus, told Explanation, cluster *meta.Cluster) E
 	for _, c := range told.Copies {
 		node, _ := cluster.Node(c.Node)
 		doc.Copies = append(doc.Copies, ExplainedCopy{
-			Node: cluster.NodeName(c.Node), Rack: node.Rack, Role: c.role(told.Leader),
+			Node: cluster.NodeName(c.Node), Zone: node.Zone, Rack: node.Rack, Role: c.role(told.Leader),
 			Desired: slices.Contains(q.Record.Desired, c.Node), Answered: c.Answered,
 			Term: c.Term, LastIndex: c.LastIndex, Lag: c.Lag, LackingBytes: c.LackingBytes,
 		})
@@ -240,17 +241,17 @@ func (s *server) audit(r *http.Request) (any, error) {
 	return Audit{web.List(entries)}, err
 }
 
-func readDrain(r *http.Request) (meta.Drain, error) {
+func (s *server) readDrain(r *http.Request) (meta.Drain, error) {
 	var req DrainRequest
 	if err := web.ReadStrict(r, &req); err != nil {
 		return meta.Drain{}, err
 	}
-	sel, err := req.resolve()
+	sel, err := s.resolve(req.Selection)
 	return meta.Drain{Selection: sel, AllowSharedRacks: req.AllowSharedRacks, By: requester(r)}, err
 }
 
 func (s *server) preview(r *http.Request) (any, error) {
-	drain, err := readDrain(r)
+	drain, err := s.readDrain(r)
 	if err != nil {
 		return nil, err
 	}
@@ -267,7 +268,7 @@ func (s *server) preview(r *http.Request) (any, error) {
 // drain refuses what its preview shows to be unwise. The cluster may change between
 // the two, which is harmless: a drain that stops fitting waits.
 func (s *server) drain(r *http.Request) (any, error) {
-	drain, err := readDrain(r)
+	drain, err := s.readDrain(r)
 	if err != nil {
 		return nil, err
 	}
@@ -283,7 +284,7 @@ func (s *server) drain(r *http.Request) (any, error) {
 }
 
 func (s *server) safeToStop(r *http.Request) (any, error) {
-	sel, err := readSelection(r)
+	sel, err := s.readSelection(r)
 	if err != nil {
 		return nil, err
 	}
@@ -307,21 +308,28 @@ func (s *server) safeToStop(r *http.Request) (any, error) {
 	return doc, nil
 }
 
-func readSelection(r *http.Request) (meta.Selection, error) {
+func (s *server) readSelection(r *http.Request) (meta.Selection, error) {
 	var body Selection
 	if err := web.ReadStrict(r, &body); err != nil {
 		return meta.Selection{}, err
 	}
-	return body.resolve()
+	return s.resolve(body)
 }
 
-func (body Selection) resolve() (meta.Selection, error) {
-	sel := meta.Selection{Nodes: body.Nodes, Racks: body.Racks}
+func (s *server) resolve(body Selection) (meta.Selection, error) {
+	sel := meta.Selection{Nodes: body.Nodes, Racks: body.Racks, Zones: body.Zones}
 	if body.Rack != "" {
 		sel.Racks = append(sel.Racks, body.Rack)
 	}
+	if body.Zone != "" {
+		sel.Zones = append(sel.Zones, body.Zone)
+	}
+	// A leader of the older release would ignore the zones, and so act on other nodes than were meant.
+	if cluster := s.metadata.Cluster(); len(sel.Zones) > 0 && (cluster == nil || cluster.Upgrade.Active < clusterversion.Third) {
+		return sel, meta.NoZones(sel.Zones[0])
+	}
 	if sel.Empty() {
-		return sel, web.Errorf(http.StatusBadRequest, `say which nodes: {"nodes": ["n1"]} or {"racks": ["r1"]}`)
+		return sel, web.Errorf(http.StatusBadRequest, `say which nodes: {"nodes": ["n1"]}, {"racks": ["r1"]} or {"zones": ["z1"]}`)
 	}
 	return sel, nil
 }
@@ -329,7 +337,7 @@ func (body Selection) resolve() (meta.Selection, error) {
 // onNodes makes the handler of a command that takes a Selection.
 func (s *server) onNodes(command func(sel meta.Selection, by string) meta.Command) web.Func {
 	return func(r *http.Request) (any, error) {
-		sel, err := readSelection(r)
+		sel, err := s.readSelection(r)
 		if err != nil {
 			return nil, err
 		}

@@ -17,21 +17,26 @@ import (
 	"github.com/drover-mq/drover/internal/server/admin"
 )
 
-// onNodes is operate for a command that takes NODE... or --rack.
+// onNodes is operate for a command that takes NODE..., --rack or --zone.
 func onNodes(cmd *cobra.Command, run func(*operator, admin.Selection) error) *cobra.Command {
 	racks := cmd.Flags().StringSlice("rack", nil, "all nodes of this `RACK`; repeat it for several (never read from DROVER_RACK or --config)")
-	// On a node's own machine DROVER_RACK says where that node is. Read here, it
+	zones := cmd.Flags().StringSlice("zone", nil, "all nodes of this `ZONE` or, with --rack, of those racks in it (never read from DROVER_ZONE or --config)")
+	// On a node's own machine DROVER_RACK and DROVER_ZONE say where that node is. Read here, they
 	// would turn `drover drain n1` into the retirement of a whole rack.
 	_ = cmd.Flags().SetAnnotation("rack", typedOnly, nil)
+	_ = cmd.Flags().SetAnnotation("zone", typedOnly, nil)
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
-		if len(args) == 0 && len(*racks) == 0 {
-			return exitf(exitUsage, "%s needs some nodes, or --rack. `drover status` lists them", cmd.Name())
+		if len(args) == 0 && len(*racks) == 0 && len(*zones) == 0 {
+			return exitf(exitUsage, "%s needs some nodes, or --rack or --zone. `drover status` lists them", cmd.Name())
 		}
 		return nil
 	}
 	cmd.ValidArgsFunction = complete(func(n meta.NodeStatus) string { return n.Name })
 	_ = cmd.RegisterFlagCompletionFunc("rack", complete(func(n meta.NodeStatus) string { return n.Rack }))
-	return operate(cmd, func(o *operator, args []string) error { return run(o, admin.Selection{Nodes: args, Racks: *racks}) })
+	_ = cmd.RegisterFlagCompletionFunc("zone", complete(func(n meta.NodeStatus) string { return n.Zone }))
+	return operate(cmd, func(o *operator, args []string) error {
+		return run(o, admin.Selection{Nodes: args, Racks: *racks, Zones: *zones})
+	})
 }
 
 // complete offers the shell a word for each node, if a cluster answers quickly.
@@ -75,13 +80,13 @@ func simply(path, before, after string) func(*operator, admin.Selection) error {
 
 func undrain() *cobra.Command {
 	return onNodes(&cobra.Command{
-		Use: "undrain NODE... | --rack RACK", Short: "Cancel a drain, or take drained nodes back",
+		Use: "undrain NODE... | --rack RACK | --zone ZONE", Short: "Cancel a drain, or take drained nodes back",
 	}, simply("/v1/undrain", "Active again: ", ". `drover status` shows copies returning."))
 }
 
 func remove() *cobra.Command {
 	return onNodes(&cobra.Command{
-		Use: "remove NODE... | --rack RACK", Short: "Forget drained nodes",
+		Use: "remove NODE... | --rack RACK | --zone ZONE", Short: "Forget drained nodes",
 	}, simply("/v1/remove", "Removed ", "."))
 }
 
@@ -92,7 +97,7 @@ func admit() *cobra.Command {
 
   - one under a name that was removed. It may be running already, or start later
   - a machine at a new address, in place of the one of that name that is down
-  - a running node that was started with another --rack than before`,
+  - a running node that was started with another --rack or --zone than before`,
 	}, func(o *operator, names []string) error {
 		return simply("/v1/admit", "Admitted ", ". `drover status` shows each once it runs.")(o, admin.Selection{Nodes: names})
 	})
@@ -101,10 +106,10 @@ func admit() *cobra.Command {
 func maintenance() *cobra.Command {
 	return parent("maintenance", "Prepare nodes for a short absence, without moving copies",
 		onNodes(&cobra.Command{
-			Use: "on NODE... | --rack RACK", Short: "Hand over leaders and clients, keep the copies, and hold off repair",
+			Use: "on NODE... | --rack RACK | --zone ZONE", Short: "Hand over leaders and clients, keep the copies, and hold off repair",
 		}, simply("/v1/maintenance/on", "In maintenance: ", ". Leaders and clients are moving away. Ask `drover safe-to-stop` before you stop a node.")),
 		onNodes(&cobra.Command{
-			Use: "off NODE... | --rack RACK", Short: "Take leaders and clients again",
+			Use: "off NODE... | --rack RACK | --zone ZONE", Short: "Take leaders and clients again",
 		}, simply("/v1/maintenance/off", "Out of maintenance: ", ".")),
 	)
 }

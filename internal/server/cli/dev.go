@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 const (
@@ -31,7 +33,7 @@ const (
 type devCluster struct {
 	markDir string // empty for the default
 	Program
-	nodes, racks                 int
+	nodes, racks, zones          int
 	dir                          string
 	amqpPort, httpPort, peerPort int
 
@@ -58,6 +60,7 @@ Kill a node to see what happens: the others go on. They all stop with this comma
 	f.SortFlags = false
 	f.IntVar(&d.nodes, "nodes", 3, "how many nodes")
 	f.IntVar(&d.racks, "racks", 3, "how many racks to spread them over")
+	f.IntVar(&d.zones, "zones", 0, "how many zones to spread the racks over")
 	f.StringVar(&d.dir, "dir", "", "a `DIR` that keeps data and logs between runs (default: a temporary one)")
 	f.IntVar(&d.amqpPort, "amqp-port", 5672, "the first node's AMQP port; the others count up from it")
 	f.IntVar(&d.httpPort, "http-port", 15672, "likewise for HTTP")
@@ -66,8 +69,8 @@ Kill a node to see what happens: the others go on. They all stop with this comma
 }
 
 func (d *devCluster) run(ctx context.Context) (err error) {
-	if d.nodes < 1 || d.nodes > 1000 || d.racks < 1 {
-		return exitf(exitUsage, "--nodes must be from 1 to 1000, and --racks at least 1")
+	if d.nodes < 1 || d.nodes > 1000 || d.racks < 1 || d.zones < 0 || d.zones > d.racks {
+		return exitf(exitUsage, "--nodes must be from 1 to 1000, --racks at least 1, and --zones from 0 to --racks")
 	}
 	if err := d.checkPorts(); err != nil {
 		return err
@@ -108,7 +111,6 @@ func (d *devCluster) run(ctx context.Context) (err error) {
 func loopbackAddr(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
 func (d *devCluster) name(i int) string    { return fmt.Sprintf("n%d", i+1) }
-func (d *devCluster) rack(i int) string    { return fmt.Sprintf("r%d", i%d.racks+1) }
 func (d *devCluster) logPath(i int) string { return filepath.Join(d.dir, d.name(i)+".log") }
 func (d *devCluster) secretPath() string   { return filepath.Join(d.dir, "secret") }
 
@@ -157,7 +159,7 @@ func (d *devCluster) start(ctx context.Context, i int) (int, error) {
 		seeds = append(seeds, loopbackAddr(d.peerPort+seed))
 	}
 	child := exec.CommandContext(ctx, self, "serve", "--stop-with-stdin", "--mark-dir", d.markDir, "--anchor-dir", filepath.Join(d.dir, "anchors"),
-		"--name", d.name(i), "--rack", d.rack(i), "--data", filepath.Join(d.dir, d.name(i)),
+		"--name", d.name(i), "--zone", d.site(i).Zone, "--rack", d.site(i).Rack, "--data", filepath.Join(d.dir, d.name(i)),
 		"--secret-file", d.secretPath(), "--join", strings.Join(seeds, ","), "--anonymous-user", "guest",
 		"--amqp", loopbackAddr(d.amqpPort+i), "--http", loopbackAddr(d.httpPort+i),
 		"--peer", loopbackAddr(d.peerPort+i), "--advertise", loopbackAddr(d.peerPort+i))
@@ -248,9 +250,9 @@ func (d *devCluster) announce(pids []int, converged bool) {
 	if !converged {
 		state = "ready for clients, but has not converged: see `drover status`"
 	}
-	t := newTable(d.Stdout, "NODE", "RACK", "AMQP", "HTTP", "PID")
+	t := newTable(d.Stdout, "NODE", rackHeading(d.zones > 0), "AMQP", "HTTP", "PID")
 	for i, pid := range pids {
-		t.row(d.name(i), d.rack(i), loopbackAddr(d.amqpPort+i), loopbackAddr(d.httpPort+i), fmt.Sprint(pid))
+		t.row(d.name(i), d.site(i), loopbackAddr(d.amqpPort+i), loopbackAddr(d.httpPort+i), fmt.Sprint(pid))
 	}
 	t.end()
 	fmt.Fprintf(d.Stdout, `
@@ -293,4 +295,13 @@ func tail(path string) string {
 	_, _ = f.Seek(-tailBytes, io.SeekEnd) // It fails on a shorter file, which is then read whole.
 	text, _ := io.ReadAll(io.LimitReader(f, tailBytes))
 	return strings.TrimSpace(string(text))
+}
+
+// site deals the nodes in turn to the racks, and those to the zones.
+func (d *devCluster) site(i int) meta.Site {
+	site := meta.Site{Rack: fmt.Sprint("r", i%d.racks+1)}
+	if d.zones > 0 {
+		site.Zone = fmt.Sprint("z", i%d.racks%d.zones+1)
+	}
+	return site
 }

@@ -38,24 +38,24 @@ func drain() *cobra.Command {
 	var dryRun, detach, allowSharedRacks bool
 	var timeout time.Duration
 	cmd := &cobra.Command{
-		Use:   "drain NODE... | --rack RACK",
+		Use:   "drain NODE... | --rack RACK | --zone ZONE",
 		Short: "Retire nodes, dead or alive",
 		Long: `Retire nodes, dead or alive: move every copy off them, then send their clients elsewhere.
 It waits, showing progress. Once it exits with 0, the nodes can be switched off.
 
 It is refused, with exit code 3, if the other nodes lack room for the copies, or if some queues
-would lose their rack safety. A dry run exits in the same way.
+would get a majority in one rack or zone. A dry run exits in the same way.
 
 The cluster does the work. Interrupting this command does not cancel the drain, and running
 it again resumes watching. "drover undrain" cancels it.`,
-		Example: "  drover drain --rack r3 --dry-run\n  drover drain --rack r3\n  drover drain n7 n8 --timeout 10m",
+		Example: "  drover drain --rack r3 --dry-run\n  drover drain --rack r3\n  drover drain --zone z2\n  drover drain n7 n8 --timeout 10m",
 	}
 	// This shows beforehand whether a drain fits: all 65,076 random drains and losses that were forecast to fit did finish. It is off because
 	// it drains nothing. Turn it on before any large drain. See journal/making-room.md.
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show whether it fits, what would move and what would block; change nothing")
 	// This lets a drain finish with too few racks. It is off because one rack's failure can then stop a queue. Turn it on if the nodes must
 	// go before another rack can be added. The gain was not measured. See journal/making-room.md.
-	cmd.Flags().BoolVar(&allowSharedRacks, "allow-shared-racks", false, "go ahead even if some queues end with a majority of their copies in one rack")
+	cmd.Flags().BoolVar(&allowSharedRacks, "allow-shared-racks", false, "go ahead even if some queues end with a majority of their copies in one rack or zone")
 	// This frees the caller at once, and makes the drain no faster. It is off so that exit code 0 means that the nodes can be switched off.
 	// Turn it on if something else watches the drain. The gain was not measured. See journal/operator-surface.md.
 	cmd.Flags().BoolVar(&detach, "detach", false, "exit as soon as the drain is accepted")
@@ -214,8 +214,8 @@ func (o *operator) printPreview(doc admin.Preview) {
 		for _, q := range doc.SharedRacks[:min(len(doc.SharedRacks), 5)] {
 			names = append(names, admin.QueueName{VHost: q.VHost, Name: q.Queue}.String())
 		}
-		o.printf("%s would have a majority in one rack, and stop if it failed: %s (--json lists more).\n",
-			count(doc.SharedRacksTotal, "queue", "queues"), strings.Join(names, ", "))
+		o.printf("%s would have a majority in one %s, and stop if it failed: %s (--json lists more).\n",
+			count(doc.SharedRacksTotal, "queue", "queues"), doc.Shared(), strings.Join(names, ", "))
 	}
 	printBlockers(o.out, "It would wait for:", doc.Blockers)
 	if doc.MovesPaused {
@@ -243,13 +243,15 @@ func fullestAfter(doc admin.Preview) (text string) {
 // printBalance sums by rack, so that it fits a screen at any size of cluster.
 func (o *operator) printBalance(nodes []meta.NodePreview) {
 	var racks []string
+	hasZones := false
 	before, after := map[string][]int{}, map[string][]int{}
 	for _, n := range nodes {
-		racks = append(racks, n.Rack)
-		before[n.Rack], after[n.Rack] = append(before[n.Rack], n.Before), append(after[n.Rack], n.After)
+		rack := meta.Site{Zone: n.Zone, Rack: n.Rack}.String()
+		racks, hasZones = append(racks, rack), hasZones || n.Zone != ""
+		before[rack], after[rack] = append(before[rack], n.Before), append(after[rack], n.After)
 	}
 	slices.Sort(racks)
-	t := newTable(o.out, "RACK", "NODES", "COPIES NOW", "ON EACH", "COPIES AFTER", "ON EACH")
+	t := newTable(o.out, rackHeading(hasZones), "NODES", "COPIES NOW", "ON EACH", "COPIES AFTER", "ON EACH")
 	for _, r := range slices.Compact(racks) {
 		t.row(r, len(before[r]), sum(before[r]), spread(before[r]), sum(after[r]), spread(after[r]))
 	}

@@ -51,21 +51,38 @@ func (o *operator) printHealth(verdict health.Severity, warnings []health.Warnin
 	o.printf("\n")
 }
 
+// rackHeading is that of a column of meta.Sites.
+func rackHeading(hasZones bool) string {
+	if hasZones {
+		return "ZONE/RACK"
+	}
+	return "RACK"
+}
+
 func (o *operator) printStatus(s admin.Status) {
 	o.printHealth(s.Health, s.Warnings)
-	live, racks := 0, map[string]bool{}
-	t := newTable(o.out, "NODE", "RACK", "HEALTH", "STATE", "COPIES", "LEADERS", "SIZE", "DISK", "SCRUBBED", "CLIENTS", "VERSION", "NOTES")
-	slices.SortStableFunc(s.Nodes, func(a, b meta.NodeStatus) int { return cmp.Compare(a.Rack, b.Rack) })
+	live, racks, zones := 0, map[meta.Site]bool{}, map[string]bool{}
+	for _, n := range s.Nodes {
+		if racks[n.Site()] = true; n.Zone != "" {
+			zones[n.Zone] = true
+		}
+	}
+	where := count(len(racks), "rack", "racks")
+	if len(zones) > 0 {
+		where += " of " + count(len(zones), "zone", "zones")
+	}
+	t := newTable(o.out, "NODE", rackHeading(len(zones) > 0), "HEALTH", "STATE", "COPIES", "LEADERS", "SIZE", "DISK", "SCRUBBED", "CLIENTS", "VERSION", "NOTES")
+	slices.SortStableFunc(s.Nodes, func(a, b meta.NodeStatus) int { return cmp.Compare(a.Site().String(), b.Site().String()) })
 	for _, n := range s.Nodes {
 		health := "DOWN"
-		if racks[n.Rack] = true; n.Live {
+		if n.Live {
 			health = "live"
 			live++
 		}
-		t.row(n.Name, n.Rack, health, n.State, n.Copies, n.Leaders, stored(n), diskUse(n), scrubbed(n), n.Clients, n.Version, nodeNotes(n, s.MetadataLeader))
+		t.row(n.Name, n.Site(), health, n.State, n.Copies, n.Leaders, stored(n), diskUse(n), scrubbed(n), n.Clients, n.Version, nodeNotes(n, s.MetadataLeader))
 	}
 	t.end()
-	o.printf("\n%d of %s live in %s; %s holding %s.\n", live, count(len(s.Nodes), "node", "nodes"), count(len(racks), "rack", "racks"),
+	o.printf("\n%d of %s live in %s; %s holding %s.\n", live, count(len(s.Nodes), "node", "nodes"), where,
 		count(s.Queues, "queue", "queues"), count(int(s.Totals.Ready+s.Totals.Unacked), "message", "messages"))
 	if s.Totals.Uncounted > 0 {
 		o.printf("That leaves out the messages of %s, whose number is not known.\n", count(s.Totals.Uncounted, "queue", "queues"))
@@ -115,6 +132,7 @@ func nodeNotes(n meta.NodeStatus, metadataLeader string) string {
 	}
 	note(n.Name == metadataLeader, "metadata leader")
 	note(n.Name != metadataLeader && n.MetadataVoter, "metadata voter")
+	note(n.ClaimedZone != "", "started with --zone "+n.ClaimedZone+": correct that, or `drover admit "+n.Name+"`")
 	note(n.ClaimedRack != "", "started with --rack "+n.ClaimedRack+": correct that, or `drover admit "+n.Name+"`")
 	note(n.Maintenance, "in maintenance")
 	note(n.Full, "disk nearly full")
@@ -250,16 +268,20 @@ func (o *operator) printExplained(doc admin.Explained) {
 	}
 	t.end()
 	o.printf("\n")
-	t = newTable(o.out, "NODE", "RACK", "ROLE", "DESIRED", "TERM", "LAST ENTRY", "LAG")
+	hasZones := false
+	for _, c := range doc.Copies {
+		hasZones = hasZones || c.Zone != ""
+	}
+	t = newTable(o.out, "NODE", rackHeading(hasZones), "ROLE", "DESIRED", "TERM", "LAST ENTRY", "LAG")
 	for _, c := range doc.Copies {
 		var lag any = c.Lag
 		if c.LackingBytes > 0 {
 			lag = fmt.Sprintf("%d, and %s of messages", c.Lag, size(c.LackingBytes))
 		}
-		if c.Answered {
-			t.row(c.Node, c.Rack, c.Role, yesNo(c.Desired), c.Term, c.LastIndex, lag)
+		if site := (meta.Site{Zone: c.Zone, Rack: c.Rack}); c.Answered {
+			t.row(c.Node, site, c.Role, yesNo(c.Desired), c.Term, c.LastIndex, lag)
 		} else {
-			t.row(c.Node, c.Rack, c.Role, yesNo(c.Desired), "", "", "no answer")
+			t.row(c.Node, site, c.Role, yesNo(c.Desired), "", "", "no answer")
 		}
 	}
 	t.end()

@@ -29,12 +29,12 @@ const rollVerdictsMax = 30
 func roll() *cobra.Command {
 	var r roller
 	cmd := &cobra.Command{
-		Use:   "roll --restart COMMAND [NODE... | --rack RACK]",
+		Use:   "roll --restart COMMAND [NODE... | --rack RACK | --zone ZONE]",
 		Short: "Restart the nodes a rack at a time, and stop at the first sign of trouble",
 		Long: `Restart all nodes, or the named ones, a rack at a time. A rack that the cluster cannot spare
 whole is restarted a node at a time. No copy moves, and only a restarting node's own clients reconnect.
 
-COMMAND is run here by sh, once for each node, with $NODE, $RACK and $HOST (the host of its peer
+COMMAND is run here by sh, once for each node, with $NODE, $ZONE, $RACK and $HOST (the host of its peer
 address) set. It must stop the node with SIGTERM and start it again, but need not wait for it.
 
 The roll goes on only once the nodes are back, the cluster has converged with no new warning, and every
@@ -96,7 +96,7 @@ func (r *roller) run(sel admin.Selection) error {
 		return err
 	}
 	for i, step := range steps {
-		r.tell("Step %d of %d: %s, in rack %s.", i+1, len(steps), list(namesOf(step)), step[0].Rack)
+		r.tell("Step %d of %d: %s, in rack %s.", i+1, len(steps), list(namesOf(step)), step[0].Site())
 		if r.dryRun {
 			continue
 		}
@@ -159,13 +159,13 @@ func (r *roller) plan(sel admin.Selection) (steps [][]meta.NodeStatus, err error
 // choose returns the nodes to restart, by rack.
 func (r *roller) choose(nodes []meta.NodeStatus, sel admin.Selection) (racks [][]meta.NodeStatus, err error) {
 	chosen := admin.StopVerdict{StopVerdict: meta.StopVerdict{Nodes: namesOf(nodes)}}
-	if len(sel.Nodes)+len(sel.Racks) > 0 { // The cluster says what that selects, and refuses unknown names.
+	if len(sel.Nodes)+len(sel.Racks)+len(sel.Zones) > 0 { // The cluster says what that selects, and refuses unknown names.
 		if err := r.post(r.ctx, safeToStopPath, sel, &chosen); err != nil {
 			return nil, err
 		}
 	}
 	for _, n := range nodes {
-		rack := slices.IndexFunc(racks, func(rack []meta.NodeStatus) bool { return rack[0].Rack == n.Rack })
+		rack := slices.IndexFunc(racks, func(rack []meta.NodeStatus) bool { return rack[0].Site() == n.Site() })
 		switch {
 		case !slices.Contains(chosen.Nodes, n.Name):
 		case !n.Live:
@@ -255,7 +255,7 @@ func (r *roller) runCommand(n meta.NodeStatus) error {
 	host, _, _ := net.SplitHostPort(n.Addr)
 	cmd := exec.CommandContext(ctx, "sh", "-c", r.restart)
 	// These have no prefix, since a drover that the command runs would take DROVER_RACK for a flag.
-	cmd.Env = append(os.Environ(), "NODE="+n.Name, "RACK="+n.Rack, "HOST="+host)
+	cmd.Env = append(os.Environ(), "NODE="+n.Name, "ZONE="+n.Zone, "RACK="+n.Rack, "HOST="+host)
 	cmd.Stdout, cmd.Stderr = r.err, r.err
 	if err := cmd.Run(); err != nil {
 		return fmt.Errorf("the command for %s failed: %w", n.Name, cmp.Or(ctx.Err(), err))

@@ -33,7 +33,7 @@ func (p Program) serve() *cobra.Command {
 		stopWithStdin                                             bool
 	)
 	cmd := &cobra.Command{
-		Use:   "serve --name NAME --rack RACK --data DIR --secret-file FILE --join HOST:PORT[,...]",
+		Use:   "serve --name NAME [--zone ZONE] --rack RACK --data DIR --secret-file FILE --join HOST:PORT[,...]",
 		Short: "Run a node",
 		Long: `Run a node. The same line serves for its first start, a restart, and a start on an empty disk.
 A new cluster waits for "drover init". A node that joins takes its share of copies unasked.
@@ -41,6 +41,9 @@ On SIGTERM or an interrupt it hands over its leaders and clients, then stops.
 On SIGHUP it reads its certificates and its secret again.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if cfg.Rack == "" && cfg.Zone != "" {
+				_ = cmd.Flags().Set("rack", cfg.Zone) // Any text is a valid string.
+			}
 			if err := require(cmd, "name", "rack", "data", "secret-file", "join"); err != nil {
 				return err
 			}
@@ -83,7 +86,8 @@ On SIGHUP it reads its certificates and its secret again.`,
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringVar(&cfg.Name, "name", "", "this node's `NAME`, unique in the cluster")
-	f.StringVar(&cfg.Rack, "rack", "", "the `RACK` or zone that it fails with; copies are spread over racks")
+	f.StringVar(&cfg.Rack, "rack", "", "the `RACK` that it fails with; copies are spread over racks (default: its --zone)")
+	f.StringVar(&cfg.Zone, "zone", "", "the `ZONE` that its rack is in; copies are spread over zones first")
 	f.StringVar(&cfg.DataDir, "data", "", "its data `DIR`, made if missing")
 	f.StringVar(&secretFile, "secret-file", "", "a `FILE` with the secret that all nodes share; during a rotation, FILE.other has a second")
 	f.StringSliceVar(&cfg.Join, "join", nil, "some nodes' peer addresses, as `HOST:PORT,...`; may include itself and dead nodes")

@@ -26,7 +26,7 @@ func stopLeasePath(lasts time.Duration) string {
 
 func safeToStop() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "safe-to-stop NODE... | --rack RACK | --self",
+		Use:   "safe-to-stop NODE... | --rack RACK | --zone ZONE | --self",
 		Short: "Say whether every queue keeps a majority if these nodes stop now",
 		Long: `Say whether every queue, and the metadata, keeps a majority if these nodes stop now.
 Exits with 0 if so, and with 3 if not. By itself it reserves nothing.

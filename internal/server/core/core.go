@@ -55,7 +55,7 @@ var (
 
 // Config describes a node. Zero values mean defaults, where there are any.
 type Config struct {
-	Name, Rack, Addr string
+	Name, Zone, Rack, Addr string
 	// Cell is this node's number on its machine, and Addr the machine's address. The first cell tells the
 	// cluster that cells up to LastCell are wanted. Machine is that of the other cells on the disk, or zero if there are none.
 	Cell, LastCell ident.Cell
@@ -238,7 +238,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 	})
 	c.synced()
 	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{
-		Name: cfg.Name, Rack: cfg.Rack, Release: cfg.Release, Versions: cfg.Versions, Seeds: cfg.Seeds, Disproofs: c.aside.disproofs,
+		Name: cfg.Name, Zone: cfg.Zone, Rack: cfg.Rack, Release: cfg.Release, Versions: cfg.Versions, Seeds: cfg.Seeds, Disproofs: c.aside.disproofs,
 		Cell: cfg.Cell, LastCell: cfg.LastCell, Latency: cfg.Latency, Health: c.Health, Log: cfg.Log,
 	})
 	c.Feed.OnCluster(c.followUpgrade)
@@ -436,7 +436,7 @@ func (c *Core) Init(admin meta.User, done func(bootstrapped bool, err error)) {
 
 func (c *Core) found(admin meta.User, done func(bootstrapped bool, err error)) {
 	cluster := ident.Cluster(c.loop.Rand().Uint64() | 1)
-	self := meta.Node{ID: c.Mesh.Self(), Name: c.config.Name, Rack: c.config.Rack, Addr: c.config.Addr, Boot: c.Mesh.Boot(), Release: c.config.Release, Versions: c.config.Versions}
+	self := meta.Node{ID: c.Mesh.Self(), Name: c.config.Name, Zone: c.config.Zone, Rack: c.config.Rack, Addr: c.config.Addr, Boot: c.Mesh.Boot(), Release: c.config.Release, Versions: c.config.Versions}
 	initial := member.Initial([]ident.Node{self.ID})
 	initial.Members[0].AddedIn = self.Boot
 	if err := c.Raft.Bootstrap(ident.MetaGroup, multiraft.Label{}, initial, controller.InitialState(cluster, self, admin)); err != nil {

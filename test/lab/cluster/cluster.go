@@ -47,6 +47,9 @@ type Config struct {
 	Procs       int           `yaml:"gomaxprocs"`   // 0 gives each node twice its share of the cores
 	Args        []string      `yaml:"args"`         // added to `drover serve`
 	Env         []string      `yaml:"env"`
+	// Zones is how many zones the racks are dealt to. ZoneRoundTrip is added between those, by Proxies.
+	Zones         int           `yaml:"zones"`
+	ZoneRoundTrip time.Duration `yaml:"zone_round_trip"`
 	// CPUs, such as "0,1", confines all nodes together to those processors. It needs taskset.
 	CPUs string `yaml:"cpus"`
 	// Disks are dealt in turn to the nodes of each rack. They need a drover built with `-tags faults`.
@@ -90,8 +93,9 @@ func New(config Config) (*Cluster, error) {
 	if cores := runtime.NumCPU(); config.Procs == 0 {
 		config.Procs = min(cores, max(2, 2*cores/config.Nodes))
 	}
+	config.Proxies = config.Proxies || config.ZoneRoundTrip > 0
 	c := &Cluster{Config: config, Dir: dir, password: rand.Text()}
-	c.network.changed = make(chan struct{})
+	c.network.changed, c.network.delayOn = make(chan struct{}), c.delayOn
 	err = errors.Join(c.claimAddresses(),
 		os.WriteFile(filepath.Join(dir, "secret"), []byte(rand.Text()+rand.Text()), 0o600),
 		os.WriteFile(filepath.Join(dir, "password"), []byte(c.password), 0o600))
@@ -170,7 +174,8 @@ func (c *Cluster) Add(rack string) (*Node, error) {
 
 // Prepare gives a node the next address, and does not start it. It must not be called concurrently.
 func (c *Cluster) Prepare(name, rack string) (*Node, error) {
-	n := &Node{Name: name, Rack: rack, cluster: c, ip: c.ip(len(c.Nodes()))}
+	n := &Node{Name: name, cluster: c, ip: c.ip(len(c.Nodes()))}
+	n.Zone, n.Rack = c.siteOf(rack)
 	if c.Proxies {
 		if err := c.network.serve(n.ip); err != nil {
 			return nil, err
@@ -266,9 +271,9 @@ func Output(cmd *exec.Cmd) ([]byte, error) {
 
 // Inventory asks one node for the metadata, and each reachable node for its own copies.
 func (c *Cluster) Inventory(ctx context.Context, via *Node, reachable []*Node) (*history.Inventory, error) {
-	inv := &history.Inventory{Copies: min(3, len(c.Nodes())), Racks: map[string]string{}, Replicas: map[string][]history.Replica{}}
+	inv := &history.Inventory{Copies: min(3, len(c.Nodes())), Zones: map[string]string{}, Racks: map[string]string{}, Replicas: map[string][]history.Replica{}}
 	for _, n := range c.Nodes() {
-		inv.Racks[n.Name] = n.Rack
+		inv.Zones[n.Name], inv.Racks[n.Name] = n.Zone, n.Rack
 	}
 	var group errgroup.Group
 	var mu sync.Mutex

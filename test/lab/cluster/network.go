@@ -15,7 +15,8 @@ import (
 // network is the proxies in front of the nodes' peer ports. A cut is silent, as
 // a pulled cable is: nothing is reset, and bytes wait for the heal.
 type network struct {
-	cuts atomic.Pointer[map[route]bool] // replaced, never changed, as every read consults it
+	cuts    atomic.Pointer[map[route]bool] // replaced, never changed, as every read consults it
+	delayOn func(route) time.Duration
 
 	mu      sync.Mutex
 	changed chan struct{} // closed and replaced at each heal
@@ -160,6 +161,7 @@ func (w *network) swallow(caller net.Conn, r route) {
 const handshakeBytes = 800
 
 func (w *network) copy(to, from net.Conn, r, ofFrames route) {
+	to = withDelay(to, w.delayOn(r))
 	defer to.Close()
 	for buffer, total := make([]byte, 32<<10), 0; ; {
 		n, err := from.Read(buffer)

@@ -27,7 +27,7 @@ const (
 
 // Node is one name and one data directory, and the process that now serves them.
 type Node struct {
-	Name, Rack string
+	Name, Zone, Rack string
 	// Flags, such as "--data", replace or add to those that Start gives.
 	Flags map[string]string
 
@@ -87,6 +87,9 @@ func (n *Node) Start() error {
 	args := []string{"serve", "--name", n.Name, "--rack", n.Rack, "--data", n.DataDir(),
 		"--secret-file", filepath.Join(c.Dir, "secret"), "--join", c.seeds(), "--advertise", c.advertised(n.ip),
 		"--amqp", n.address(amqpPort), "--http", n.address(httpPort), "--peer", n.address(peerPort)}
+	if n.Zone != "" {
+		args = append(args, "--zone", n.Zone)
+	}
 	if c.RepairAfter > 0 {
 		args = append(args, "--repair-after", c.RepairAfter.String())
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"path"
 	"slices"
 	"time"
 
@@ -98,9 +99,9 @@ func (g Goal) claimed(status observe.Status) bool {
 
 // verify compares metadata with every reachable node's own account.
 func (g Goal) verify(ctx context.Context, status observe.Status, r *report.Report) []history.Violation {
-	inv := history.Inventory{Copies: copies, Gone: g.Gone, Racks: map[string]string{}}
+	inv := history.Inventory{Copies: copies, Gone: g.Gone, Zones: map[string]string{}, Racks: map[string]string{}}
 	for _, n := range status.Nodes {
-		inv.Racks[n.Name] = n.Rack
+		inv.Zones[n.Name], inv.Racks[n.Name] = n.Zone, path.Join(n.Zone, n.Rack)
 	}
 	var err error
 	if inv.Queues, err = g.Nodes[0].Queues(ctx); err == nil {

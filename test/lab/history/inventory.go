@@ -37,6 +37,7 @@ type Inventory struct {
 	Copies   int      // how many each must have
 	Queues   []Placement
 	Racks    map[string]string    // by node, for every node
+	Zones    map[string]string    // likewise, if they have zones
 	Gone     map[string]bool      // drained or replaced nodes, which must hold nothing
 	Replicas map[string][]Replica // by node, for the reachable ones only
 }
@@ -45,10 +46,10 @@ type Inventory struct {
 func (inv *Inventory) Check() []Violation {
 	var found []Violation
 	byName := make(map[string]Placement, len(inv.Queues))
-	racks := inv.racksInUse()
+	racks, zones := inv.inUse(inv.Racks), inv.inUse(inv.Zones)
 	for _, q := range inv.Queues {
 		byName[q.Name] = q
-		found = append(found, inv.checkPlacement(q, racks)...)
+		found = append(found, inv.checkPlacement(q, racks, zones)...)
 	}
 	for _, name := range inv.Declared {
 		if _, ok := byName[name]; !ok {
@@ -79,22 +80,25 @@ func (inv *Inventory) Check() []Violation {
 	return found
 }
 
-func (inv *Inventory) racksInUse() int {
-	racks := map[string]bool{}
-	for node, rack := range inv.Racks {
+// inUse counts the racks, or the zones, that have a node which is not gone.
+func (inv *Inventory) inUse(byNode map[string]string) int {
+	used := map[string]bool{}
+	for node, domain := range byNode {
 		if !inv.Gone[node] {
-			racks[rack] = true
+			used[domain] = true
 		}
 	}
-	return len(racks)
+	return len(used)
 }
 
-func (inv *Inventory) checkPlacement(q Placement, racksInUse int) []Violation {
+func (inv *Inventory) checkPlacement(q Placement, racksInUse, zonesInUse int) []Violation {
+	zones := map[string]bool{}
 	var racks []string
 	for _, node := range q.Voters {
 		if inv.Gone[node] {
 			return []Violation{Violationf(NotConverged, q.Name, "departed node %s is among the voters %v", node, q.Voters)}
 		}
+		zones[inv.Zones[node]] = true
 		if !slices.Contains(racks, inv.Racks[node]) {
 			racks = append(racks, inv.Racks[node])
 		}
@@ -107,6 +111,8 @@ func (inv *Inventory) checkPlacement(q Placement, racksInUse int) []Violation {
 		return []Violation{Violationf(NotConverged, q.Name, "voters %v and learners %v, desired %v", q.Voters, q.Learners, q.Desired)}
 	case len(racks) < min(copies, racksInUse):
 		return []Violation{Violationf(NotConverged, q.Name, "voters %v share racks %v", q.Voters, racks)}
+	case len(zones) < min(copies, zonesInUse):
+		return []Violation{Violationf(NotConverged, q.Name, "voters %v are in only %d zones", q.Voters, len(zones))}
 	}
 	return nil
 }

@@ -50,6 +50,7 @@ type Status struct {
 type Node struct {
 	Name          string `json:"name"`
 	Rack          string `json:"rack"`
+	Zone          string `json:"zone"`
 	Live          bool   `json:"live"`
 	State         string `json:"state"`
 	MetadataVoter bool   `json:"metadata_voter"`

@@ -112,8 +112,11 @@ func (r *run) play(ctx context.Context, e Event) error {
 	return actions[e.Do].do(r, ctx, step{e, nodes})
 }
 
-// arguments names a whole rack as an operator would.
+// arguments names a whole rack or zone as an operator would.
 func (s step) arguments() []string {
+	if zone := s.nodes[0].Zone; len(s.Nodes) == 1 && s.Nodes[0] == zone {
+		return []string{s.Do, "--zone", zone}
+	}
 	if rack := s.nodes[0].Rack; len(s.Nodes) == 1 && (s.Nodes[0] == rack || s.Nodes[0] == backlogRack) {
 		return []string{s.Do, "--rack", rack}
 	}

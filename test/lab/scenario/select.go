@@ -40,7 +40,9 @@ func (r *run) selectNodes(ctx context.Context, selectors []string) ([]*cluster.N
 
 func (r *run) selectAll(ctx context.Context, name string) ([]*cluster.Node, error) {
 	named := func(name string) []*cluster.Node {
-		return r.Where(func(n *cluster.Node) bool { return name == n.Name || name == n.Rack || name == "all" })
+		return r.Where(func(n *cluster.Node) bool {
+			return name == n.Name || name == n.Rack || name == n.Zone && name != "" || name == "all"
+		})
 	}
 	switch spec := r.scenario.Load; name {
 	case "metadata-leader":

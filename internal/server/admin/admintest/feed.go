@@ -128,7 +128,7 @@ func (c *Cluster) Status(done func(*meta.Status, error)) {
 		s.Moves.Pace = c.state.Moves.MovePace.String()
 		for _, n := range c.state.Nodes() {
 			if desired, leaving := c.state.Load(n.ID); !n.Hidden() {
-				s.Nodes = append(s.Nodes, meta.NodeStatus{Name: n.Name, Rack: n.Rack, Live: !n.Down, State: n.State.String(),
+				s.Nodes = append(s.Nodes, meta.NodeStatus{Name: n.Name, Zone: n.Zone, Rack: n.Rack, Live: !n.Down, State: n.State.String(),
 					MetadataVoter: n.ID == 1, Maintenance: n.Maintenance, Desired: desired, Leaving: leaving,
 					Copies: copies[n.ID], Leaders: copies[n.ID] / 3, Bytes: int64(copies[n.ID]) * QueueBytes})
 			}
@@ -209,7 +209,7 @@ func (c *Cluster) PreviewDrain(d meta.Drain, done func(*meta.Preview, error)) {
 		}
 		for _, n := range c.state.Nodes() {
 			before, _ := c.state.Load(n.ID)
-			p.Nodes = append(p.Nodes, meta.NodePreview{Name: n.Name, Rack: n.Rack, Before: before, After: before + change[n.ID]})
+			p.Nodes = append(p.Nodes, meta.NodePreview{Name: n.Name, Zone: n.Zone, Rack: n.Rack, Before: before, After: before + change[n.ID]})
 		}
 		for _, n := range leaving {
 			p.Draining = append(p.Draining, n.Name)

@@ -5,7 +5,7 @@ import { api } from "./api.js";
 import { $, count, duration, failure, figure, h, number, show, size, sum } from "./common.js";
 import { drawChart, SAMPLES, trafficCharts } from "./chart.js";
 import { command } from "./dialogs.js";
-import { drawRacks } from "./racks.js";
+import { domains, drawRacks } from "./racks.js";
 import { drawRisks, refreshRisks } from "./risks.js";
 
 const STATUS_MS = 1000;
@@ -108,7 +108,7 @@ function drawFigures(status, left) {
   const rate = first === last ? 0 : Math.max(0, (moved - first.moved) / ((last.at - first.at) / 1000));
   const ending = moves.paused ? "moves are paused" : status.blocked_total ? "some are blocked" : rate ? `about ${duration(left / rate)} to go` : "no progress just now";
   show($("figures"),
-    figure("Nodes live", `${number(live)} / ${number(nodes.length)}`, `in ${count(new Set(nodes.map((n) => n.rack)).size, "rack")}, cluster version ${status.cluster_version.active}`),
+    figure("Nodes live", `${number(live)} / ${number(nodes.length)}`, `in ${domains(nodes)}, cluster version ${status.cluster_version.active}`),
     figure("Queues", number(status.queues), `${count(sum(nodes, (n) => n.copies), "copy", "copies")}, ${size(sum(nodes, (n) => n.bytes))}`),
     figure("Messages held", number(totals.messages_ready + totals.messages_unacknowledged),
       totals.queues_uncounted ? `without ${count(totals.queues_uncounted, "queue")} not counted` : count(totals.consumers, "consumer")),

@@ -70,8 +70,11 @@ export function duration(seconds) {
   return seconds < 172_800 ? `${Math.round(seconds / 3600)} h` : `${Math.round(seconds / 86_400)} days`;
 }
 
-/** Groups nodes by rack, both in order of name. */
+/** Names a rack, after its zone if it has one. */
+export const rackName = ({ zone, rack }) => (zone ? `${zone}/${rack}` : rack);
+
+/** Groups nodes by rackName, both in order of name. */
 export function byRack(nodes) {
-  const sorted = nodes.toSorted((a, b) => byName(a.rack, b.rack) || byName(a.name, b.name));
-  return [...Map.groupBy(sorted, (node) => node.rack)];
+  const sorted = nodes.toSorted((a, b) => byName(rackName(a), rackName(b)) || byName(a.name, b.name));
+  return [...Map.groupBy(sorted, rackName)];
 }

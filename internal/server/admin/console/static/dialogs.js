@@ -1,7 +1,7 @@
 // What opens over the page: a drain's preview, a queue's explanation, a confirmation, a form.
 
 import { api } from "./api.js";
-import { $, button, byName, byRack, clock, count, duration, failure, h, number, size, sum, table } from "./common.js";
+import { $, button, byName, byRack, clock, count, duration, failure, h, number, rackName, size, sum, table } from "./common.js";
 import { Verbatim } from "./json.js";
 
 const dialog = $("dialog");
@@ -110,19 +110,19 @@ export function vhostField(value = $("vhost").value) {
 export const argumentsField = (placeholder) => ({ name: "arguments", label: "Arguments, as JSON", json: true, placeholder });
 
 export function previewDrain(selection) {
-  const title = selection.rack ? `Drain rack ${selection.rack}` : `Drain ${count(selection.nodes.length, "node")}`;
+  const title = selection.rack ? `Drain rack ${rackName(selection)}` : selection.zone ? `Drain zone ${selection.zone}` : `Drain ${count(selection.nodes.length, "node")}`;
   openFor(title, api("POST v1/drain/preview", selection), (preview) => {
-    const word = selection.rack ?? "drain";
+    const word = selection.rack ?? selection.zone ?? "drain";
     // It drains the nodes that were shown, not whatever the rack holds by the time of the click.
     const sharing = preview.shared_racks_total;
     const start = () => command("POST v1/drain", { nodes: preview.draining, allow_shared_racks: sharing > 0 });
-    const go = h("button.primary.admin", { disabled: true, onclick: start }, sharing ? "Drain, and share racks" : "Start the drain");
+    const go = h("button.primary.admin", { disabled: true, onclick: start }, sharing ? `Drain, and share ${preview.shared_zones ? "zones" : "racks"}` : "Start the drain");
     const typed = h("input", { type: "text", autocomplete: "off", oninput: () => (go.disabled = typed.value !== word || !preview.fits) });
     open(title, [
       h("p", `Retiring ${preview.draining.toSorted(byName).join(", ")} would move `,
         h("b", count(preview.copies, "copy", "copies")), ` of ${count(preview.queues, "queue")}, `, h("b", size(preview.bytes)), ` in all, in about ${duration(preview.estimated_seconds)}${preview.moves_paused ? " once moves are resumed" : ""}.`),
       !preview.fits && h("p.notice.bad", `It does not fit: the other nodes lack room for ${size(preview.missing_bytes)}.`),
-      sharing > 0 && h("p.notice.bad", `${count(sharing, "queue")} would have a majority in one rack, and stop if it failed.`),
+      sharing > 0 && h("p.notice.bad", `${count(sharing, "queue")} would have a majority in one ${preview.shared_zones ? "zone" : "rack"}, and stop if it failed.`),
       balance(preview.nodes),
       preview.moves_paused && h("p.notice.bad", "Moves are paused, so the drain would wait until they are resumed."),
       preview.blockers.map(blocker),
@@ -169,7 +169,7 @@ export function explain(vhost, name) {
     h("p", h(`span.pill.${queue.state}`, queue.state), " ", members(queue), " ", queue.reason),
     next && h("p", h("b", "Next: "), next),
     table(["Node", "Rack", "Role", "Desired", "#Term", "#Last entry", "#Lag"], copies.map((c) => [
-      c.node, c.rack, c.role, c.desired ? "yes" : "no", ...(c.answered ? [c.term, c.last_index, c.lag].map(number) : ["", "", "no answer"]),
+      c.node, rackName(c), c.role, c.desired ? "yes" : "no", ...(c.answered ? [c.term, c.last_index, c.lag].map(number) : ["", "", "no answer"]),
     ])),
     recent.length > 0 && table(["Recently", ""], recent.map((e) => [clock(Date.parse(e.time)), e.text])),
   ]));

@@ -1,6 +1,6 @@
-// Racks, their nodes, and what an operator can do to them.
+// Zones, racks, their nodes, and what an operator can do to them.
 
-import { $, byRack, count, h, number, show, size, sum } from "./common.js";
+import { $, byRack, count, h, number, rackName, show, size, sum } from "./common.js";
 import { command, previewDrain } from "./dialogs.js";
 import { flow } from "./flow.js";
 
@@ -10,6 +10,7 @@ const FILL_PERCENT_MAX = 74; // leaves room for the number
 // Tiles last from one status to the next, so that their bars can slide.
 let tiles = new Map();
 let rackViews = new Map();
+let zoneTitles = new Map();
 let layout = "";
 let latest = null;
 const selected = new Set();
@@ -24,9 +25,16 @@ export function drawRacks(status) {
     drawRack(rack, nodes);
     for (const node of nodes) drawNode(node, most);
   }
+  for (const [zone, title] of zoneTitles) drawTitle(title, `Zone ${zone}`, { zone }, status.nodes.filter((n) => n.zone === zone));
   drawSelection();
   const change = (n) => ({ tile: tiles.get(n.name), copies: n.copies - (before.get(n.name) ?? n.copies) });
   if (!status.converged) flow(status.nodes.map(change));
+}
+
+/** Says how many racks and zones some nodes are in. */
+export function domains(nodes) {
+  const zones = new Set(nodes.map((n) => n.zone).filter(Boolean)).size;
+  return count(new Set(nodes.map(rackName)).size, "rack") + (zones ? ` of ${count(zones, "zone")}` : "");
 }
 
 function build(racks) {
@@ -37,19 +45,28 @@ function build(racks) {
   rackViews = new Map(racks.map(([rack, nodes]) => [rack, h("div", h("div.title"), h("div.nodes", nodes.map((n) => tiles.get(n.name))))]));
   for (const name of selected) if (!tiles.has(name)) selected.delete(name);
   $("racks").classList.toggle("dense", tiles.size > DENSE_NODES);
-  $("racks").replaceChildren(...rackViews.values());
+  zoneTitles = new Map();
+  $("racks").replaceChildren();
+  for (const [zone, within] of Map.groupBy(racks.toSorted(([, [a]], [, [b]]) => Boolean(a.zone) - Boolean(b.zone)), ([, nodes]) => nodes[0].zone)) {
+    if (zone) $("racks").append(zoneTitles.set(zone, h("div.title.zone")).get(zone));
+    $("racks").append(...within.map(([rack]) => rackViews.get(rack)));
+  }
 }
 
 function drawRack(rack, nodes) {
   const view = rackViews.get(rack);
   const retired = nodes.every((n) => n.state !== "active");
   view.className = `rack ${retired && nodes.some((n) => n.state === "draining") ? "draining" : ""}`;
-  const title = view.firstChild;
-  if (!title.firstChild) title.append(h("h3", rack), h("span.quiet.gap"), h("span"));
+  drawTitle(view.firstChild, nodes[0].rack, { rack: nodes[0].rack, zone: nodes[0].zone }, nodes);
+}
+
+function drawTitle(title, heading, selection, nodes) {
+  const name = selection.rack ? `rack ${rackName(selection)}` : `zone ${selection.zone}`;
+  if (!title.firstChild) title.append(h("h3", heading), h("span.quiet.gap"), h("span"));
   show(title.children[1], count(sum(nodes, (n) => n.copies), "copy", "copies"));
-  show(title.children[2], retired
-    ? h("button.admin", { onclick: () => command("POST v1/undrain", { rack }, `Take rack ${rack} back? Copies will move onto it again.`) }, "Undrain")
-    : h("button", { onclick: () => previewDrain({ rack }) }, "Drain…"));
+  show(title.children[2], nodes.every((n) => n.state !== "active")
+    ? h("button.admin", { onclick: () => command("POST v1/undrain", selection, `Take ${name} back? Copies will move onto it again.`) }, "Undrain")
+    : h("button", { onclick: () => previewDrain(selection) }, "Drain…"));
 }
 
 function condition(node) {

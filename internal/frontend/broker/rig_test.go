@@ -145,6 +145,7 @@ func (g *group) Term() uint64          { return max(g.term, 1) }
 func (g *group) Leading() bool         { return true }
 func (g *group) Leader() ident.Node    { return g.node.mesh.Self() }
 func (g *group) Poke()                 {}
+func (g *group) Hasten(bool)           {}
 
 func (g *group) Cached(index uint64) ([]byte, bool)                  { return g.log[index-1], true }
 func (g *group) Fetch([]uint64, int, func(data [][]byte, err error)) { panic("all is cached") }

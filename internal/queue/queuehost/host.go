@@ -85,6 +85,7 @@ type Replica interface {
 	ReadCold(e cold.Extent, done func(data []byte, err error))
 	PendingBytes(within cold.Extent) int64
 	Poke()
+	Hasten(clientWaits bool)
 }
 
 // Host runs a node's queues.

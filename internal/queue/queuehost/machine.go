@@ -207,6 +207,7 @@ func (m *Machine) request(gateway ident.Node, epoch queue.Epoch, req *protocol.R
 		m.askers = slices.DeleteFunc(m.askers, func(a asker) bool { return a.gateway == gateway })
 		m.askers = append(m.askers, asker{gateway, epoch, m.host.loop.Now()})
 		m.refuse(gateway, epoch, req)
+		m.group.Hasten(req.Count > 0 || req.Waits)
 		if req.Doubt {
 			m.group.Poke()
 		}

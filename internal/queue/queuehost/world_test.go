@@ -213,6 +213,7 @@ func (n *node) Term() uint64          { return n.term }
 func (n *node) Leading() bool         { return n.believes == n.mesh.Self() }
 func (n *node) Leader() ident.Node    { return n.believes }
 func (n *node) Poke()                 {}
+func (n *node) Hasten(bool)           {}
 
 func (n *node) Propose(data []byte) error {
 	w, term := n.w, n.term

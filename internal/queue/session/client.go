@@ -30,6 +30,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
@@ -77,6 +78,8 @@ type Directory interface {
 type Client struct {
 	// Latency may be set before the client is used.
 	Latency *latency.Recorder
+	// Version, if it is set by then, returns the active cluster version.
+	Version func() version.Number
 
 	loop       loop.Loop
 	mesh       *peer.Mesh

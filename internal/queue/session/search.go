@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
@@ -43,6 +44,7 @@ type search struct {
 	triedAt, locateAt time.Duration
 	doubt             bool // whether the leader fell silent, rather than refused
 	metCopy, metNone  bool
+	saidWaits         bool // in the last try
 	rumour            rumour
 }
 
@@ -153,7 +155,7 @@ func (s *session) seek() {
 	if !s.needsLeader() {
 		return
 	}
-	if s.triedAt == 0 || now >= s.triedAt+s.pause() {
+	if s.triedAt == 0 || now >= s.triedAt+s.pause() || s.metCopy && s.waits() && !s.saidWaits {
 		s.askAround(now, s.doubt || s.tries > 0 && s.metCopy)
 	}
 	s.wakeBy(s.triedAt + s.pause())
@@ -203,7 +205,7 @@ func (s *session) askAround(now time.Duration, doubt bool) {
 		s.hello(n, doubt)
 	}
 	s.tries++
-	s.triedAt, s.rumour = now, rumour{}
+	s.triedAt, s.rumour, s.saidWaits = now, rumour{}, s.waits()
 	if s.tries > 1 || len(nodes) == 0 {
 		s.locate()
 	}
@@ -244,5 +246,10 @@ func (s *session) awaitsAnswer() bool {
 // no doubt about what may have applied.
 func (s *session) hello(n ident.Node, doubt bool) {
 	s.client.mesh.Doubt(n)
-	s.send(n, protocol.Request{First: s.nextNumber(), Hello: true, Doubt: doubt}, s.client.scratch[:0], nil)
+	s.send(n, protocol.Request{First: s.nextNumber(), Hello: true, Doubt: doubt, Waits: s.waits()}, s.client.scratch[:0], nil)
+}
+
+// waits reports whether to tell the copies that more than idle consumers wait for a leader. They then elect one sooner.
+func (s *session) waits() bool {
+	return s.pending.len > 0 && s.client.Version != nil && s.client.Version() >= version.Third
 }

@@ -32,15 +32,18 @@ const (
 type election struct {
 	r        *Replica
 	timer    *loop.Timer // the next campaign
-	queued   bool        // that waits for its turn in the host's pacer
 	failures int         // campaigns since there was a leader
+	queued   bool        // the next waits for its turn in the host's pacer
 
-	ignoredAt   time.Duration // when it last ignored a pre-vote
-	pokedAt     time.Duration
-	yieldedAt   time.Duration // when it last saw a handover begin, or a vote asked for
-	heardLeader bool          // since the last audit
-	caretook    bool          // it has stood as caretaker since another member last led
+	heardLeader bool // since the last audit
+	caretook    bool // it has stood as caretaker since another member last led
 
+	asked   urgency // by gateways, the last of them at askedAt
+	askedAt time.Duration
+
+	ignoredAt     time.Duration // when it last ignored a pre-vote
+	pokedAt       time.Duration
+	yieldedAt     time.Duration // when it last saw a handover begin, or a vote asked for
 	abstainsUntil time.Duration // see leaderState.abstain
 }
 

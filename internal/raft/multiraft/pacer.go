@@ -11,35 +11,82 @@ const (
 	// campaignBurst campaigns may start every campaignPace.
 	campaignBurst = 64
 	campaignPace  = 10 * time.Millisecond
-	// busyWindow is how lately a group must have applied an entry to go first.
+	// busyWindow is how lately a group must have applied an entry, or have been asked for, to go before others.
 	busyWindow = 5 * time.Second
+)
+
+// urgency is how much a group needs a leader.
+type urgency uint8
+
+const (
+	unused     urgency = iota
+	subscribed         // it has idle consumers
+	busy               // it has applied an entry lately
+	awaited            // a client waits for its answer
+	urgencies
 )
 
 // campaignPacer spreads out the thousands of campaigns that one dead node sets off,
 // and starts first those of the groups that clients are waiting for.
 type campaignPacer struct {
-	loop       loop.Loop
-	busy, idle []*Replica
-	started    int // in this burst
-	timer      *loop.Timer
+	loop loop.Loop
+	// A replica that becomes more urgent while it waits is in several lines. The first turn that it gets counts.
+	lines   [urgencies][]*Replica
+	started int // in this burst
+	timer   *loop.Timer
+}
+
+// Hasten says that a gateway is looking for the group's leader, and whether a client is sure to be
+// waiting for that. If the group needs an election, now or in a moment, that goes before those of idle groups.
+func (r *Replica) Hasten(clientWaits bool) {
+	el, before := &r.election, r.election.urgency()
+	if el.now()-el.askedAt >= busyWindow {
+		el.asked = unused
+	}
+	if el.asked, el.askedAt = max(el.asked, subscribed), el.now(); clientWaits {
+		el.asked = awaited
+	}
+	if el.queued && el.urgency() > before {
+		r.host.campaigns.line(r)
+	}
+}
+
+func (el *election) urgency() (u urgency) {
+	r := el.r
+	if r.id == ident.MetaGroup {
+		return awaited
+	}
+	if r.appliedAt != 0 && el.now()-r.appliedAt < busyWindow {
+		u = busy
+	}
+	if el.now()-el.askedAt < busyWindow {
+		u = max(u, el.asked)
+	}
+	return u
 }
 
 func (p *campaignPacer) add(r *Replica) {
-	recentlyActive := r.appliedAt != 0 && p.loop.Now()-r.appliedAt < busyWindow
-	if recentlyActive || r.id == ident.MetaGroup {
-		p.busy = append(p.busy, r)
-	} else {
-		p.idle = append(p.idle, r)
-	}
+	p.line(r)
 	p.run()
 }
 
+func (p *campaignPacer) line(r *Replica) {
+	u := r.election.urgency()
+	p.lines[u] = append(p.lines[u], r)
+}
+
 func (p *campaignPacer) run() {
-	for _, list := range []*[]*Replica{&p.busy, &p.idle} {
-		for ; len(*list) > 0 && p.started < campaignBurst; p.started++ {
-			r := (*list)[0]
-			*list = (*list)[1:]
-			r.election.campaign()
+	for u := len(p.lines) - 1; u >= 0; u-- {
+		line := &p.lines[u]
+		for len(*line) > 0 && p.started < campaignBurst {
+			r := (*line)[0]
+			if *line = (*line)[1:]; len(*line) == 0 {
+				*line = nil
+			}
+			if r.election.queued {
+				p.started++
+				r.election.campaign()
+			}
 		}
 	}
 	if p.started > 0 && !p.timer.Pending() {

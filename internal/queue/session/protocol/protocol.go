@@ -91,6 +91,9 @@ type Request struct {
 	// Paused says that the gateway has no room for deliveries, and drops any that come.
 	// It holds until a Request says otherwise.
 	Paused bool
+	// Waits says that the gateway has commands to send once it has found the leader. It
+	// needs version.Third, and only a Request without commands has room for it.
+	Waits bool
 }
 
 // Append encodes q.
@@ -102,16 +105,22 @@ func (q *Request) Append(b []byte) []byte {
 	for _, v := range [...]uint64{q.FreshAfter, uint64(q.FreshAt), q.Term, uint64(q.SentAt)} {
 		b = wire.Uint(b, v)
 	}
-	return wire.Bool(wire.Bool(wire.Bool(wire.Bool(b, q.Hello), q.Doubt), q.Rewind), q.Paused)
+	b = wire.Bool(wire.Bool(wire.Bool(wire.Bool(b, q.Hello), q.Doubt), q.Rewind), q.Paused)
+	if q.Waits && q.Count == 0 {
+		b = wire.Bool(b, true)
+	}
+	return b
 }
 
 // ReadRequest decodes what Append wrote.
 func ReadRequest(r *wire.Reader) Request {
-	return Request{
+	q := Request{
 		r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), string(r.Bytes()),
 		r.Uint(), time.Duration(r.Uint()), r.Uint(), time.Duration(r.Uint()),
-		r.Bool(), r.Bool(), r.Bool(), r.Bool(),
+		r.Bool(), r.Bool(), r.Bool(), r.Bool(), false,
 	}
+	q.Waits = q.Count == 0 && r.Len() > 0 && r.Bool()
+	return q
 }
 
 // Update is followed by deliveries. Since they never travel without it, a

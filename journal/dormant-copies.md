@@ -87,7 +87,7 @@ the followers that are sent a heartbeat and the leaders that must probe. Nothing
 ## Stage 2: who is elected first (held back)
 
 The code, the test and the scenario that this section names are on the branch `dormant-elections`. Its extra questions redraw the simulator's stories, and seed 15 of `TestUpgrade` then ends with a
-confirmed message that was never consumed, in the workload of imports. It stays off the main line until that is explained.
+confirmed message that was never consumed, in the workload of imports. It fails alike with no sleeping. While a disk is full, an import skips the binding that its dead letters need, and still commits the policy that sheds them. This stage waits until that is mended.
 
 A node starts 64 campaigns every 10 ms, and those of groups that had applied an entry within 5 s went first. But a publish to a queue that had been idle waited behind all other idle queues:
 10,000 for each survivor, if one of three full nodes dies. Now there are four lines: a client waits; lately busy; has idle consumers; the rest. A group moves up while it waits.

@@ -3,7 +3,7 @@
 **Problem.** The target is 62,500 copies on a node, most of them idle. An idle copy should take 3 KB, a restarted node should serve within 5 s, a silent node's busy
 queues should confirm within 1.5 s, and moving an idle copy should cost 0.25 ms of CPU. It took 15.7 KB resident and 2 ms, because every copy was a live Raft group.
 
-This entry has the whole design. **Stage 1 is in the product. Stage 2 is written and held back, stages 3 and 4 are not built, and none of those targets is shown to be met yet.**
+This entry has the whole design. **Stages 1 and 2 are in the product, stages 3 and 4 are not built, and none of those targets is shown to be met yet.**
 
 | stage | | changes a protocol |
 |---|---|---|
@@ -84,10 +84,7 @@ A dormant leader now only notes whom it has to probe, and ignores an answer to a
 **What stays awake.** A leader with a member that is behind, as after an election without it. And a node that returns, or a link that is reset, still wakes
 the followers that are sent a heartbeat and the leaders that must probe. Nothing paces that, so it now costs a wake more for each such copy. The roll call of stage 4 is the cure.
 
-## Stage 2: who is elected first (held back)
-
-The code, the test and the scenario that this section names are on the branch `dormant-elections`. Its extra questions redraw the simulator's stories, and seed 15 of `TestUpgrade` then ends with a
-confirmed message that was never consumed, in the workload of imports. It fails alike with no sleeping. While a disk is full, an import skips the binding that its dead letters need, and still commits the policy that sheds them. This stage waits until that is mended.
+## Stage 2: who is elected first
 
 A node starts 64 campaigns every 10 ms, and those of groups that had applied an entry within 5 s went first. But a publish to a queue that had been idle waited behind all other idle queues:
 10,000 for each survivor, if one of three full nodes dies. Now there are four lines: a client waits; lately busy; has idle consumers; the rest. A group moves up while it waits.

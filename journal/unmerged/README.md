@@ -7,7 +7,6 @@ Each file is a series for `git am -3`. None is part of the product, since none i
 | `cells.patch` | `e70084b` | Several cells on a machine, with `--cells`, the simulator's storm and `journal/cells.md`. Four cells gave 2.2 times the rate, at 1.35 to 1.5 times the CPU for a message. | One ledger of disk room, the model, an independent check of its change to rejoining, and all documents. |
 | `drain-deadline.patch` | `049204c` | [One deadline for a drain](../drain-deadline.md). A rack took 1.8 s in place of 3.0. | Its p99 does not hold. `add-rack`, `drain-rack-dead` and `drain-rack-backlog` were not measured. |
 | `drain-cautious.patch` | after the deadline | A drain begins slowly, and speeds up while clients feel nothing. | Any measurement. |
-| `wanted-elections.patch` | `049204c` | When a node dies, [the queues that clients wait for are elected first](../dormant-copies.md). | A run of all simulated tests. The loss that held it back is [mended](../bug-import-sheds-into-a-partly-bound-route.md). |
 
 ## What to know before going on with cells
 

@@ -1,9 +1,11 @@
-# A million queues with a binding each, on 48 nodes. A tenth of them hold messages, and a rack is retired.
-# The lab gives every other queue a consumer, which is more than most real clusters of this size have.
-# It needs a machine with 128 GiB. `--set queues=N` runs it at another size, together with a smaller backlog.
+# A million queues with a binding each, on 48 nodes, of which a rack is retired. A tenth of the queues
+# hold messages, another tenth have a consumer, and 10,000 of those are busy. It needs a machine with 128 GiB.
+# For another size, set queues, unused_queues, busy_queues and backlog.queues.
 nodes: 48
 racks: 6
-queues: 1000000
+queues: 200000
+unused_queues: 800000
+busy_queues: 10000
 bound_to: 16
 args: [--memory-limit, 16GiB]
 rate: 12000

@@ -51,12 +51,12 @@ func (s *session) subscribeAll() error {
 	if err := ch.Qos(s.engine.spec.Prefetch, 0, false); err != nil {
 		return err
 	}
-	if err := s.subscribe(ch, false); err != nil {
+	if err := s.subscribe(); err != nil {
 		return err
 	}
 	select {
 	case <-s.engine.backlogs.released:
-		if err := s.subscribe(ch, true); err != nil {
+		if err := s.subscribeToBacklogs(ch); err != nil {
 			return err
 		}
 	case <-s.ctx.Done():
@@ -65,19 +65,38 @@ func (s *session) subscribeAll() error {
 	return nil
 }
 
-// subscribe starts consuming the queues that have a backlog, or those that have none.
-func (s *session) subscribe(ch *amqp.Channel, backlogged bool) error {
+// subscribe starts consuming the queues that have no backlog. It waits for
+// no answer, since a queue without a majority must not hold up the next.
+func (s *session) subscribe() error {
+	d := &direct{session: s, byTag: map[string]*subscription{}}
+	var frames []byte
 	for i, q := range s.queues {
-		if (q.target.backlog > 0) != backlogged {
+		switch {
+		case q.target.backlog > 0:
+		case q.polled:
+			sub := s.newSubscription(q)
+			s.readers.Go(func() { s.stop(sub.poll()) })
+		default:
+			d.byTag[consumerTag(i)] = s.newSubscription(q)
+			frames = appendConsume(frames, q.name, consumerTag(i))
+		}
+	}
+	s.link.socket.setTaker(d.take)
+	return s.link.socket.send(frames)
+}
+
+// subscribeToBacklogs does so for the others. Their consumers pause, so each has a goroutine.
+func (s *session) subscribeToBacklogs(ch *amqp.Channel) error {
+	for i, q := range s.queues {
+		if q.target.backlog == 0 {
 			continue
 		}
-		sub := &subscription{session: s, queue: q, index: -1, started: s.engine.Now()}
+		sub := s.newSubscription(q)
 		if q.polled {
 			s.readers.Go(func() { s.stop(sub.poll()) })
 			continue
 		}
-		// No waiting for the answer: a queue without a majority must not hold up the next.
-		deliveries, err := ch.Consume(q.name, fmt.Sprint("c", i), false, false, false, true, nil)
+		deliveries, err := ch.Consume(q.name, consumerTag(i), false, false, false, true, nil)
 		if err != nil {
 			return err
 		}
@@ -86,11 +105,21 @@ func (s *session) subscribe(ch *amqp.Channel, backlogged bool) error {
 				sub.receive(&d)
 			}
 			if !ch.IsClosed() {
-				s.stop(fmt.Errorf("%s cancelled the consumer of %s", s.link.endpoint.Name, q.name))
+				sub.cancelled()
 			}
 		})
 	}
 	return nil
+}
+
+func consumerTag(i int) string { return fmt.Sprint("c", i) }
+
+func (s *session) newSubscription(q *queue) *subscription {
+	return &subscription{session: s, queue: q, index: -1, started: s.engine.Now()}
+}
+
+func (s *subscription) cancelled() {
+	s.stop(fmt.Errorf("%s cancelled the consumer of %s", s.link.endpoint.Name, s.queue.name))
 }
 
 type subscription struct {
@@ -121,11 +150,20 @@ func (s *subscription) poll() error {
 
 // receive records a delivery and answers it. An answer that fails ends the session anyway.
 func (s *subscription) receive(d *amqp.Delivery) {
-	q, e := s.queue, s.engine
-	if q.target.backlog > 0 {
-		e.paceBacklog(s.ctx, q)
+	if s.queue.target.backlog > 0 {
+		s.engine.paceBacklog(s.ctx, s.queue)
 	}
-	id, intact := e.bodies.identify(d.Body, q.target)
+	if s.record(d.Body, d.Redelivered) {
+		d.Nack(false, true)
+	} else {
+		d.Ack(false)
+	}
+}
+
+// record notes a delivery, and reports whether to requeue it.
+func (s *subscription) record(body []byte, redelivered bool) bool {
+	q, e := s.queue, s.engine
+	id, intact := e.bodies.identify(body, q.target)
 	requeue := intact && q.requeues && rand.IntN(requeueOneIn) == 0
 	q.mu.Lock()
 	if s.index < 0 {
@@ -136,7 +174,7 @@ func (s *subscription) receive(d *amqp.Delivery) {
 		q.longestGap = max(q.longestGap, e.Now()-q.deliveries.at(last).At)
 	}
 	if intact {
-		q.deliveries.append(history.Delivery{At: e.Now(), Message: id, Consumer: uint16(s.index), Redelivered: d.Redelivered, Requeued: requeue})
+		q.deliveries.append(history.Delivery{At: e.Now(), Message: id, Consumer: uint16(s.index), Redelivered: redelivered, Requeued: requeue})
 	} else {
 		q.garbled++
 	}
@@ -145,11 +183,7 @@ func (s *subscription) receive(d *amqp.Delivery) {
 	}
 	q.mu.Unlock()
 	e.delivered.Add(1)
-	if requeue {
-		d.Nack(false, true)
-	} else {
-		d.Ack(false)
-	}
+	return requeue
 }
 
 func (s *subscription) describe() history.Consumer {

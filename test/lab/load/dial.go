@@ -62,7 +62,7 @@ type link struct {
 	endpoint *Endpoint
 }
 
-func (e *Engine) dial(to *Endpoint, timeout time.Duration, onConfirm func(tag uint64, multiple, ack bool)) (*link, error) {
+func (e *Engine) dial(to *Endpoint, timeout time.Duration) (*link, error) {
 	uri, err := amqp.ParseURI(to.URL)
 	if err != nil {
 		return nil, fmt.Errorf("the URL of %s is not an AMQP URL", to.Name) // err would quote the password
@@ -81,7 +81,7 @@ func (e *Engine) dial(to *Endpoint, timeout time.Duration, onConfirm func(tag ui
 			if secure {
 				conn = tls.Client(conn, &tls.Config{ServerName: uri.Host})
 			}
-			l.socket = newSocket(conn, onConfirm, func() { e.blocked.Add(1) })
+			l.socket = newSocket(conn, func() { e.blocked.Add(1) })
 			return l.socket, nil
 		},
 	})
@@ -105,10 +105,10 @@ func (l *link) close() {
 
 // stayConnected calls serve with one connection after another until ctx ends.
 // Logging in is costly for a broker, so only so many clients do it at once.
-func (e *Engine) stayConnected(ctx context.Context, to *Endpoint, onConfirm func(uint64, bool, bool), serve func(*link) error) {
+func (e *Engine) stayConnected(ctx context.Context, to *Endpoint, serve func(*link) error) {
 	for ctx.Err() == nil {
 		e.dialing <- struct{}{}
-		l, err := e.dial(to, dialTimeout, onConfirm)
+		l, err := e.dial(to, dialTimeout)
 		<-e.dialing
 		if err == nil {
 			e.connected.Add(1)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -61,12 +60,12 @@ func New(spec Spec, nodes []*Endpoint) *Engine {
 
 func (e *Engine) planTargets() {
 	s := e.spec
-	weight := func(rank int) float64 { return math.Pow(float64(rank+1), -s.Zipf) }
-	var total, own float64
-	for rank := range s.Queues + s.Fanouts + s.Delays {
-		total += weight(rank)
-	}
 	backlog := s.backlogMessages()
+	weights := s.weights(backlog)
+	var total, own float64
+	for _, w := range weights {
+		total += w
+	}
 	for rank := s.Shard; rank < s.Queues+s.Fanouts+s.Delays; rank += s.Shards {
 		name := s.QueueName(rank)
 		t := &target{index: rank, key: name, backlog: backlog[rank], queues: []*queue{{name: name}}}
@@ -85,7 +84,7 @@ func (e *Engine) planTargets() {
 				q.single = s.Mixed && style == 3
 			}
 		}
-		own += weight(rank) / total
+		own += weights[rank] / total
 		e.targets, e.weights, e.queues = append(e.targets, t), append(e.weights, own), append(e.queues, t.queues...)
 	}
 }
@@ -138,7 +137,18 @@ func (e *Engine) QueueNames() []string {
 			names = append(names, t.key)
 		}
 	}
+	for n := range e.spec.ownUnused() {
+		names = append(names, e.unused(n).key)
+	}
 	return names
+}
+
+// unused describes the nth of this shard's unused queues. Nothing is kept for them.
+func (e *Engine) unused(n int) *target {
+	s := e.spec
+	rank := s.Queues + s.Fanouts + s.Delays + s.Shard + n*s.Shards
+	name := s.QueueName(rank)
+	return &target{index: rank, key: name, queues: []*queue{{name: name}}}
 }
 
 // Counts is a running total of what clients have seen.
@@ -153,9 +163,9 @@ func (e *Engine) Counts() Counts {
 func (e *Engine) Declare(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var next atomic.Int64
-	for i := range min(declarersMax, 2*len(e.publishers), len(e.targets)) {
+	for i := range min(declarersMax, 2*len(e.publishers), len(e.targets)+e.spec.ownUnused()) {
 		group.Go(func() error {
-			l, err := e.dial(e.endpoints.nth(e.spec.Shard*declarersMax+i), soleDialTimeout, nil)
+			l, err := e.dial(e.endpoints.nth(e.spec.Shard*declarersMax+i), soleDialTimeout)
 			if err != nil {
 				return err
 			}
@@ -167,10 +177,14 @@ func (e *Engine) Declare(ctx context.Context) error {
 			}
 			for err == nil {
 				n := int(next.Add(1)) - 1
-				if n >= len(e.targets) {
-					break
+				switch {
+				case n < len(e.targets):
+					err = e.declare(ch, e.targets[n])
+				case n < len(e.targets)+e.spec.ownUnused():
+					err = e.declare(ch, e.unused(n-len(e.targets)))
+				default:
+					return nil
 				}
-				err = e.declare(ch, e.targets[n])
 			}
 			return err
 		})
@@ -233,7 +247,7 @@ func (e *Engine) Connect(ctx context.Context) error {
 	for i, p := range e.publishers {
 		c, node := e.consumers[i], e.endpoints.nth(offset+i)
 		e.clients.Go(func() { p.run(life, node) })
-		e.clients.Go(func() { e.stayConnected(life, node, nil, c.serve) })
+		e.clients.Go(func() { e.stayConnected(life, node, c.serve) })
 	}
 	want := int64(2 * len(e.publishers))
 	if !e.await(ctx, connectPatience, func() bool { return e.connected.Load() == want }) {

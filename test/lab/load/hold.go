@@ -14,7 +14,7 @@ import (
 // consumers must not have started.
 func (e *Engine) HoldBacklog(ctx context.Context, length time.Duration) (held int, err error) {
 	q := e.targets[e.spec.BacklogRank(0)].queues[0]
-	l, err := e.dial(e.endpoints.nth(0), soleDialTimeout, nil)
+	l, err := e.dial(e.endpoints.nth(0), soleDialTimeout)
 	if err != nil {
 		return 0, err
 	}

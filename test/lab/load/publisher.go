@@ -14,6 +14,9 @@ import (
 // queuedMax bounds the publishes that wait in one client; later ones count as never sent.
 const queuedMax = 1 << 20
 
+// writeBytes is how much a publisher gathers for one write, if so much is due.
+const writeBytes = 128 << 10
+
 // publisher is a connection with one channel in confirm mode.
 type publisher struct {
 	engine  *Engine
@@ -77,7 +80,7 @@ func (p *publisher) idle() bool {
 }
 
 func (p *publisher) run(ctx context.Context, first *Endpoint) {
-	p.engine.stayConnected(ctx, first, p.confirmed, p.serve)
+	p.engine.stayConnected(ctx, first, p.serve)
 	for _, j := range p.queued {
 		j.target.record(history.Publish{Sent: j.due, Outcome: history.Unsent}, history.Channel{})
 	}
@@ -91,27 +94,42 @@ func (p *publisher) serve(l *link) error {
 		return err
 	}
 	closed := ch.NotifyClose(make(chan *amqp.Error, 1))
+	l.socket.setTaker(p.take)
 	if err := ch.Confirm(false); err != nil {
 		return err
 	}
 	via := history.Channel{Node: l.endpoint.Name, Opened: p.engine.Now()}
-	var body []byte
+	var body, frames []byte
 	for !ch.IsClosed() {
-		t, id := p.next(via)
-		if t == nil {
-			select {
-			case <-p.wake:
-			case reason := <-closed:
-				return fmt.Errorf("%s closed a publisher: %v", l.endpoint.Name, reason)
+		for frames = frames[:0]; len(frames) < writeBytes; {
+			t, id := p.next(via)
+			if t == nil {
+				break
+			}
+			body = p.engine.bodies.append(body[:0], t, id)
+			frames = appendPublish(frames, t.exchange, t.key, body, l.Config.FrameSize)
+		}
+		if len(frames) > 0 {
+			if err := l.socket.send(frames); err != nil {
+				return err
 			}
 			continue
 		}
-		body = p.engine.bodies.append(body[:0], t, id)
-		if err := ch.Publish(t.exchange, t.key, false, false, amqp.Publishing{DeliveryMode: amqp.Persistent, Body: body}); err != nil {
-			return err
+		select {
+		case <-p.wake:
+		case reason := <-closed:
+			return fmt.Errorf("%s closed a publisher: %v", l.endpoint.Name, reason)
 		}
 	}
 	return amqp.ErrClosed
+}
+
+// take is the socket's taker.
+func (p *publisher) take(f *frame) (taken bool, _ error) {
+	if taken = f.method == basicAck || f.method == basicNack; taken {
+		p.confirmed(f.uint64(), f.firstFlag(), f.method == basicAck)
+	}
+	return taken, nil
 }
 
 // next records the next publish as sent, and returns it; or nil if there is none.

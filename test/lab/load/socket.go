@@ -2,25 +2,33 @@ package load
 
 import (
 	"bufio"
-	"encoding/binary"
+	"errors"
+	"io"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
-// socket sits under amqp091-go and mends two things that would spoil a measurement.
+// socket sits under amqp091-go, and keeps from it the frames that the lab reads itself (frames.go).
 //
-// The library makes a system call for every publish and ack; socket gathers
-// whatever is written while its last write is in progress. And the library
-// reports confirms in publishing order, so one stalled queue would make every
-// queue on the channel look stalled; socket reads them off the wire as they come.
+// Confirms are among those for a second reason: the library reports them in publishing order, so one stalled
+// queue would make every queue on the channel look stalled. What the library still writes
+// is gathered while the last write is in progress.
 type socket struct {
 	net.Conn
-	reader    *bufio.Reader
-	onConfirm func(tag uint64, multiple, ack bool)
 	onBlocked func()
+	taker     atomic.Pointer[taker]
 
-	frame     [frameHeaderBytes + confirmBytes]byte // the start of the frame being read
-	frameRead int
+	// These belong to the goroutine that reads.
+	reader   *bufio.Reader
+	buffer   []byte
+	frame    frame
+	unpassed []byte // the rest of a frame for the library
+	passedAt time.Time
+	// answers are sent before the socket is next read, and before the library is given anything.
+	answers []byte
 
 	mu      sync.Mutex
 	changed sync.Cond
@@ -28,64 +36,96 @@ type socket struct {
 	err     error
 }
 
-const (
-	frameHeaderBytes = 7
-	confirmBytes     = 13 // class, method, tag, flags
-	unsentBytesMax   = 256 << 10
+// taker is shown every frame, and says whether to keep it from the library.
+type taker func(*frame) (taken bool, err error)
 
-	frameMethod       = 1
-	connectionBlocked = 10<<16 | 60
-	basicAck          = 60<<16 | 80
-	basicNack         = 60<<16 | 120
+const (
+	unsentBytesMax = 256 << 10
+	// signOfLifePeriod is how often the library is given a heartbeat in place of the frames that it does not see.
+	signOfLifePeriod = 250 * time.Millisecond
 )
 
-func newSocket(conn net.Conn, onConfirm func(tag uint64, multiple, ack bool), onBlocked func()) *socket {
-	s := &socket{Conn: conn, reader: bufio.NewReaderSize(conn, 32<<10), onConfirm: onConfirm, onBlocked: onBlocked}
+var (
+	heartbeat    = []byte{frameHeartbeat, 0, 0, 0, 0, 0, 0, frameEnd}
+	errMalformed = errors.New("the broker sent a malformed frame")
+)
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+func newSocket(conn net.Conn, onBlocked func()) *socket {
+	s := &socket{Conn: conn, onBlocked: onBlocked}
+	s.reader = bufio.NewReaderSize(readerFunc(func(p []byte) (int, error) {
+		s.answer()
+		return conn.Read(p)
+	}), 32<<10)
 	s.changed.L = &s.mu
 	go s.flush()
 	return s
 }
 
+func (s *socket) setTaker(take taker) { s.taker.Store(&take) }
+
+// send writes whole frames, in the caller's goroutine. They never land inside one of the
+// library's, since those are all small enough for it to write at once.
+func (s *socket) send(frames []byte) error {
+	_, err := s.Conn.Write(frames)
+	return err
+}
+
+func (s *socket) answer() {
+	if len(s.answers) > 0 {
+		_ = s.send(s.answers) // What has arrived must still be read, and then a read fails too.
+		s.answers = s.answers[:0]
+	}
+}
+
 func (s *socket) Read(p []byte) (int, error) {
-	n, err := s.reader.Read(p)
-	s.scan(p[:n])
+	for len(s.unpassed) == 0 {
+		if err := s.readFrame(); err != nil {
+			// The library cannot shut down while one of its writers waits for a silent peer.
+			s.fail(err)
+			return 0, err
+		}
+	}
+	s.answer()
+	n := copy(p, s.unpassed)
+	s.unpassed, s.passedAt = s.unpassed[n:], time.Now()
+	return n, nil
+}
+
+func (s *socket) readFrame() error {
+	header, err := s.reader.Peek(frameHeaderBytes)
 	if err != nil {
-		// The library cannot shut down while one of its writers waits for a silent peer.
-		s.fail(err)
+		return err
 	}
-	return n, err
-}
-
-// scan follows the frame boundaries in the bytes that the library is about to parse.
-func (s *socket) scan(p []byte) {
-	for len(p) > 0 {
-		length := frameHeaderBytes
-		if s.frameRead >= frameHeaderBytes {
-			length += int(binary.BigEndian.Uint32(s.frame[3:])) + 1
-		}
-		n := min(len(p), length-s.frameRead)
-		if s.frameRead < len(s.frame) {
-			copy(s.frame[s.frameRead:], p[:n])
-		}
-		s.frameRead, p = s.frameRead+n, p[n:]
-		if s.frameRead == length && length > frameHeaderBytes {
-			s.frameRead = 0
-			if s.frame[0] == frameMethod {
-				s.method(s.frame[frameHeaderBytes:])
-			}
-		}
+	size := frameHeaderBytes + int(be.Uint32(header[3:])) + 1
+	if size > frameBytesMax {
+		return errMalformed
 	}
-}
-
-func (s *socket) method(m []byte) {
-	switch id := binary.BigEndian.Uint32(m); id {
-	case connectionBlocked:
+	s.buffer = slices.Grow(s.buffer[:0], size)[:size]
+	if _, err := io.ReadFull(s.reader, s.buffer); err != nil {
+		return err
+	}
+	if s.frame = parseFrame(s.buffer); s.buffer[size-1] != frameEnd {
+		return errMalformed
+	}
+	var taken bool
+	if take := s.taker.Load(); s.frame.method == connectionBlocked {
 		s.onBlocked()
-	case basicAck, basicNack:
-		if s.onConfirm != nil {
-			s.onConfirm(binary.BigEndian.Uint64(m[4:]), m[12]&1 != 0, id == basicAck)
-		}
+	} else if take != nil {
+		taken, err = (*take)(&s.frame)
 	}
+	switch {
+	case s.frame.short:
+		return errMalformed
+	case !taken:
+		s.unpassed = s.buffer
+	case time.Since(s.passedAt) >= signOfLifePeriod:
+		s.unpassed = heartbeat
+	}
+	return err
 }
 
 func (s *socket) Write(p []byte) (int, error) {

@@ -1,4 +1,4 @@
-// Package load drives any AMQP 0-9-1 broker with rabbitmq/amqp091-go, and
+// Package load drives any AMQP 0-9-1 broker with rabbitmq/amqp091-go and a few frames of its own (frames.go), and
 // records every publish and delivery for package history to judge.
 //
 // An [Engine] is used in this order: Declare, Connect, Probe, Fill, Run, Finish,
@@ -47,6 +47,10 @@ type Spec struct {
 	Fanouts int `yaml:"fanouts"`
 	// BoundTo, unless it is zero, gives every queue a binding from one of this many direct exchanges. No message takes those.
 	BoundTo int `yaml:"bound_to"`
+	// Unused adds this many queues that are declared and bound like the others, but have no publisher and no consumer.
+	Unused int `yaml:"unused_queues"`
+	// Busy, unless it is zero, gives the whole rate to this many queues: the first that have no fixed backlog. The rest are only probed.
+	Busy int `yaml:"busy_queues"`
 	// Delays adds this many queues whose messages first wait in a delay queue:
 	// one with a TTL, which dead-letters to them.
 	Delays int `yaml:"delays"`
@@ -94,6 +98,8 @@ func (s Spec) Validate() error {
 		return errors.New("a shard is I/N with 0 <= I < N")
 	case s.Queues < s.Shards:
 		return errors.New("every shard needs a queue")
+	case s.Unused < 0 || s.Busy < 0 || s.Busy > s.Queues-s.Backlog.Queues:
+		return errors.New("unused_queues must not be negative, and busy_queues must be between 0 and the number of queues without a backlog")
 	case s.Publishers < 1 || s.Consumers < 1 || s.Prefetch < 1 || s.Prefetch > math.MaxUint16:
 		return errors.New("publishers and consumers must be positive, and prefetch from 1 to 65535")
 	case min(s.Size, s.backlogSize()) < headerBytes || s.LargeOneIn > 0 && s.LargeSize < headerBytes:
@@ -106,6 +112,21 @@ func (s Spec) Validate() error {
 
 // QueueName names the queue of the given rank; rank 0 is the busiest.
 func (s Spec) QueueName(rank int) string { return fmt.Sprintf("%s-%06d", s.Prefix, rank) }
+
+// ownUnused counts this shard's unused queues.
+func (s Spec) ownUnused() int { return (s.Unused + s.Shards - 1 - s.Shard) / s.Shards }
+
+// weights returns the open loop's relative rates, by rank.
+func (s Spec) weights(backlog map[int]int) []float64 {
+	weights, busy := make([]float64, s.Queues+s.Fanouts+s.Delays), 0
+	for rank := range weights {
+		if s.Busy == 0 || busy < s.Busy && (backlog[rank] == 0 || !s.Backlog.Fixed) {
+			busy++
+			weights[rank] = math.Pow(float64(busy), -s.Zipf)
+		}
+	}
+	return weights
+}
 
 // directExchange names the exchange from which BoundTo binds the queue of the given rank.
 func (s Spec) directExchange(rank int) string {

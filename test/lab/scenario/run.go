@@ -218,7 +218,7 @@ func (r *run) idle(ctx context.Context, empty cluster.Usage) error {
 		return err
 	}
 	used, err := r.measure(ctx, "idle", func() error { return rig.Sleep(ctx, r.scenario.Idle) })
-	r.figures["idle_bytes_per_copy"] = float64(used.RSSBytes-empty.RSSBytes) / float64(r.copies()*r.scenario.Load.Queues)
+	r.figures["idle_bytes_per_copy"] = float64(used.RSSBytes-empty.RSSBytes) / float64(r.copies()*(r.scenario.Load.Queues+r.scenario.Load.Unused))
 	r.figures["idle_node_cores"] = r.figures["idle_cores"] / float64(r.Config.Nodes)
 	r.figures["idle_node_rss_mib"] = r.figures["idle_rss_mib"] / float64(r.Config.Nodes)
 	return err

@@ -5,10 +5,19 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/drover-mq/drover/internal/base/thread"
 )
 
 // Sync skips the timestamps, so that overwriting needs no journal commit.
-func (f osFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }
+func (f osFile) Sync() error {
+	return f.call("fdatasync", func(fd int) error {
+		if errno := thread.Block(unix.SYS_FDATASYNC, uintptr(fd), 0, 0); errno != 0 {
+			return errno
+		}
+		return nil
+	})
+}
 
 func (f osFile) Allocate(size int64) error {
 	err := f.call("fallocate", func(fd int) error { return unix.Fallocate(fd, 0, 0, size) })

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/latency"
+	"github.com/drover-mq/drover/internal/base/thread"
 )
 
 // Real is the Loop of a running node. Its inbox has no bound of its own: each
@@ -18,17 +19,19 @@ type Real struct {
 	// Latency may be set before the loop is used.
 	Latency *latency.Recorder
 
-	start time.Time
-	work  sync.WaitGroup
+	start  time.Time
+	work   sync.WaitGroup
+	worker worker
 
 	// These belong to the holder of the baton.
 	Turn
-	timers  Timers
-	rand    *rand.Rand
-	events  []func()
-	alarm   *time.Timer
-	alarmAt time.Duration // zero if it is not set
-	lag     time.Duration
+	timers   Timers
+	rand     *rand.Rand
+	events   []func()
+	setAlarm func(time.Duration)
+	alarmAt  time.Duration // zero if it is not set
+	lag      time.Duration
+	load     load
 
 	mu       sync.Mutex
 	inbox    []func()
@@ -46,9 +49,30 @@ func NewReal() *Real {
 		baton: make(chan struct{}, 1),
 	}
 	r.baton <- struct{}{}
-	rung := func() { r.alarmAt = 0 }
-	r.alarm = time.AfterFunc(time.Hour, func() { r.Do(rung) })
+	r.worker.wake = thread.NewSignal()
 	return r
+}
+
+// UseAlarm has the loop woken for its timers by another alarm than the runtime's. It must be called before Run.
+func (r *Real) UseAlarm(newAlarm func(ring func()) (set func(time.Duration))) {
+	rung := func() { r.alarmAt = 0 }
+	r.setAlarm = newAlarm(func() { r.Do(rung) })
+}
+
+// loadPeriod is the time over which a loop's load is measured.
+const loadPeriod = 20 * time.Millisecond
+
+// load says whether a loop spent more than half of the last period in turns.
+type load struct {
+	heavy         bool
+	since, worked time.Duration
+}
+
+func (l *load) addTurn(began, ended time.Duration) {
+	l.worked += ended - began
+	if period := ended - l.since; period >= loadPeriod {
+		*l = load{heavy: 2*l.worked > period, since: ended}
+	}
 }
 
 // Now implements Loop.
@@ -71,10 +95,16 @@ func (r *Real) Within(d time.Duration, f func()) { r.timers.Add((r.Now() + d).Tr
 
 // Go implements Loop.
 func (r *Real) Go(work, done func()) {
-	r.work.Go(func() {
+	r.work.Add(1)
+	if r.worker.offer(work, done) {
+		r.worker.started.Do(func() { go r.runWorker() })
+		return
+	}
+	go func() {
 		work()
 		r.Do(done)
-	})
+		r.work.Done()
+	}()
 }
 
 // Post implements Loop.
@@ -91,13 +121,14 @@ func (r *Real) Do(f func()) {
 	}
 }
 
-// Gather calls f, and makes one turn of all that f gives to Do.
+// Gather calls f, and makes one turn of all that f gives to Do. The caller takes that turn itself,
+// unless the loop is heavily loaded. Then the caller is of more use in preparing the next events meanwhile.
 func (r *Real) Gather(f func()) {
 	r.mu.Lock()
 	wasIdle := r.idle
 	r.idle = false
 	r.mu.Unlock()
-	if f(); wasIdle && r.takeTurn() {
+	if f(); wasIdle && (r.load.heavy || r.takeTurn()) {
 		r.baton <- struct{}{}
 	}
 }
@@ -121,17 +152,19 @@ func (r *Real) takeTurn() (more bool) {
 	r.events, r.inbox = r.inbox, r.events
 	events, postedAt := len(r.events), r.postedAt
 	r.mu.Unlock()
+	began := r.Now()
 	drain(&r.events)
 	r.timers.Fire(r.Now())
 	r.Finish()
 	now := r.Now()
+	r.load.addTurn(began, now)
 	if events > 0 {
 		r.lag = now - postedAt
 	}
 	r.Latency.ObserveMany(latency.Loop, now-postedAt, events)
 	if due, ok := r.timers.Next(); ok && (r.alarmAt == 0 || due < r.alarmAt) {
 		r.alarmAt = due
-		r.alarm.Reset(due - now)
+		r.setAlarm(due - now)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -142,8 +175,17 @@ func (r *Real) takeTurn() (more bool) {
 // Run takes turns until ctx ends, then waits for the work that Go started. It
 // keeps the baton, so no turn follows.
 func (r *Real) Run(ctx context.Context) {
+	if r.setAlarm == nil {
+		var timer *time.Timer
+		r.UseAlarm(func(ring func()) func(time.Duration) {
+			timer = time.AfterFunc(time.Hour, ring)
+			return func(d time.Duration) { timer.Reset(d) }
+		})
+		defer timer.Stop()
+	}
+	r.worker.free.Store(true)
+	defer r.worker.offer(nil, nil)
 	defer r.work.Wait()
-	defer r.alarm.Stop()
 	for {
 		select {
 		case <-r.baton:

@@ -41,3 +41,30 @@ func TestChoresShareTheirWakeUpsAndAreNeverLate(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkThatBlocksHoldsUpNoOther(t *testing.T) {
+	r := NewReal()
+	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	defer cancel()
+	release, done := make(chan struct{}), 0
+	var next func()
+	next = func() {
+		if done++; done < 100 {
+			r.Go(func() {}, next)
+		} else {
+			cancel()
+		}
+	}
+	r.Post(func() {
+		r.Go(func() {
+			select {
+			case <-release:
+			case <-ctx.Done():
+			}
+		}, next)
+		r.Go(func() {}, func() { close(release) })
+	})
+	if r.Run(ctx); done != 100 {
+		t.Errorf("%d pieces of work were done", done)
+	}
+}

@@ -13,7 +13,7 @@ const recordBytes = 16 << 10
 
 // WriteFresh writes all of p. Just before each part goes to the kernel, it tells refresh how
 // much has been written, and refresh may change the rest. An ordinary Write could wait for room
-// for any length of time, and then send what is no longer true. c must not belong to a Poller.
+// for any length of time, and then send what is no longer true.
 //
 // reach is told how much of p the peer can have: before each part the most, and after it what did go.
 func WriteFresh(c net.Conn, p []byte, refresh, reach func(writtenBytes int)) error {

@@ -13,13 +13,17 @@ import (
 
 func newPoller(t *testing.T) (p *Poller, crowdedRounds *atomic.Int64) {
 	crowdedRounds = new(atomic.Int64)
+	var started atomic.Pointer[Poller]
 	p, err := NewPoller(func(round func()) {
-		crowdedRounds.Add(1)
+		if started.Load().crowded {
+			crowdedRounds.Add(1)
+		}
 		round()
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
+	started.Store(p)
 	t.Cleanup(func() { p.Close() })
 	return p, crowdedRounds
 }

@@ -2,6 +2,11 @@
 
 package socket
 
+import (
+	"math"
+	"time"
+)
+
 // Poller needs Linux. Elsewhere each connection is read by its own goroutine.
 type Poller struct{}
 
@@ -16,4 +21,13 @@ func (*Poller) Serve(c *Conn, read func()) error {
 	defer c.Close()
 	read()
 	return nil
+}
+
+// Adopt leaves c to the runtime.
+func (*Poller) Adopt(*Conn) error { return nil }
+
+// Alarm returns a function that sets when ring is next called.
+func (*Poller) Alarm(ring func()) (set func(time.Duration)) {
+	timer := time.AfterFunc(math.MaxInt64, ring)
+	return func(d time.Duration) { timer.Reset(d) }
 }

@@ -17,7 +17,7 @@ type Progress struct {
 }
 
 // ProgressOf asks about the socket beneath c, and does not wait. Not every kernel knows, and none does before the
-// first acknowledgement. c must not belong to a Poller.
+// first acknowledgement.
 func ProgressOf(c net.Conn) (p Progress, known bool) {
 	control(c, func(fd int) { p = progressOf(fd) })
 	return p, p.AcknowledgedBytes > 0

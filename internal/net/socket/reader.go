@@ -1,17 +1,12 @@
 package socket
 
 import (
-	"errors"
 	"io"
 	"iter"
-	"net"
 	"os"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // shareBytes is what a reader may take at a time on the poller's thread. With
@@ -43,33 +38,18 @@ type reader struct {
 	hungUp atomic.Bool
 	resume func() (pause, bool)
 	home   chan struct{} // has Serve's goroutine resume it
+	isLink bool          // it comes from a peer
 	window int64         // the poller's, when it last had something to read
 
 	// These belong to whoever has resumed it.
-	yield         func(pause) bool
-	sharing       bool // the poller's thread
-	drained       bool // the last read left nothing
-	readBytes     int
-	acksDelayedAt time.Time
-
-	mu sync.Mutex
-	fd int // -1 once closed
-}
-
-// takeOver hides c's socket from the runtime, which would wake for each arrival.
-func takeOver(c *Conn) (*reader, error) {
-	r := &reader{home: make(chan struct{}, 1)}
-	var dupErr error
-	err := c.raw.Control(func(fd uintptr) { r.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	if err != nil || dupErr != nil {
-		return nil, errors.Join(err, dupErr, c.Close())
-	}
-	c.reader.Store(r)
-	if err := c.TCPConn.Close(); err != nil { // Somebody else was first.
-		r.close()
-		return nil, err
-	}
-	return r, nil
+	yield             func(pause) bool
+	sharing           bool // the poller's thread
+	drained           bool // the last read left nothing
+	readBytes         int
+	acksDelayedAt     time.Time
+	heavy             bool // it took more than shareBytes before it last waited, and is likely to again
+	deadline, timerAt time.Time
+	timer             *time.Timer
 }
 
 func (r *reader) serve(read func()) {
@@ -81,9 +61,12 @@ func (r *reader) serve(read func()) {
 	for r.drive(false) {
 		<-r.home
 	}
+	if r.timer != nil {
+		r.timer.Stop()
+	}
 }
 
-// ready is the poller's news of an arrival.
+// ready is the news of an arrival, or of another reason to look. Only the poller may offer to share its thread.
 func (r *reader) ready(hungUp, share bool) {
 	if hungUp {
 		r.hungUp.Store(true)
@@ -92,7 +75,7 @@ func (r *reader) ready(hungUp, share bool) {
 		return
 	}
 	r.state.Store(running) // It is about to read all that has arrived.
-	if share {
+	if share && !r.heavy {
 		r.drive(true)
 	} else {
 		r.home <- struct{}{}
@@ -101,7 +84,7 @@ func (r *reader) ready(hungUp, share bool) {
 
 // drive resumes the reader until it parks or goes home, and reports false at its end.
 func (r *reader) drive(sharing bool) bool {
-	r.sharing, r.readBytes = sharing, 0
+	r.sharing = sharing
 	for {
 		switch why, alive := r.resume(); {
 		case !alive:
@@ -122,29 +105,55 @@ func (r *reader) unshare() {
 	}
 }
 
-func (r *reader) read(p []byte) (int, error) {
+func (a *adopted) read(p []byte) (n int, err error) {
 	// A short read needs no other to show that it took everything. But the end
 	// of the stream may have come with it, and is announced only once.
-	if r.drained && !r.hungUp.Load() {
-		r.yield(forBytes)
+	if a.drained && !a.hungUp.Load() {
+		a.awaitBytes()
 	}
-	r.delayAcks()
-	n, errno := read(uintptr(r.fd), p)
-	for errno == syscall.EAGAIN {
-		r.yield(forBytes)
-		n, errno = read(uintptr(r.fd), p)
+	var errno syscall.Errno
+	try := func(fd uintptr) {
+		a.delayAcks(fd)
+		n, errno = read(fd, p)
+	}
+	for err = a.Control(try); err == nil && errno == syscall.EAGAIN; err = a.Control(try) {
+		if !a.awaitBytes() {
+			return 0, os.ErrDeadlineExceeded
+		}
 	}
 	switch {
+	case err != nil:
+		return 0, err
 	case errno != 0:
 		return 0, os.NewSyscallError("read", errno)
 	case n == 0:
 		return 0, io.EOF
 	}
-	r.drained = n < len(p)
-	if r.readBytes += n; r.readBytes > shareBytes {
-		r.unshare()
+	a.drained = n < len(p)
+	if a.readBytes += n; a.readBytes > shareBytes {
+		a.unshare()
 	}
 	return n, nil
+}
+
+// awaitBytes waits until there may be some, and reports false at once if the deadline has passed.
+// A deadline is put off before nearly every read, so the timer is left to ring early.
+func (r *reader) awaitBytes() bool {
+	if !r.deadline.IsZero() {
+		left := time.Until(r.deadline)
+		switch {
+		case left <= 0:
+			return false
+		case r.timer == nil:
+			r.timer, r.timerAt = time.AfterFunc(left, func() { r.ready(false, false) }), r.deadline
+		case r.deadline.Before(r.timerAt) || time.Until(r.timerAt) <= 0:
+			r.timerAt = r.deadline
+			r.timer.Reset(left)
+		}
+	}
+	r.heavy, r.readBytes = r.readBytes > shareBytes, 0
+	r.yield(forBytes)
+	return true
 }
 
 // delayAcks has the kernel acknowledge every other segment, and not each as it is read.
@@ -152,35 +161,9 @@ func (r *reader) read(p []byte) (int, error) {
 // Linux does so by itself on a connection that answers what it reads. A link carries data
 // one way, so each frame would cost a second packet. The kernel forgets the setting whenever an
 // acknowledgement has waited for its timer, so it is renewed that often.
-func (r *reader) delayAcks() {
-	if now := time.Now(); now.Sub(r.acksDelayedAt) >= ackTimer {
-		r.acksDelayedAt = now
-		turnOffQuickAcks(r.fd)
+func (r *reader) delayAcks(fd uintptr) {
+	if r.isLink && time.Since(r.acksDelayedAt) >= ackTimer {
+		r.acksDelayedAt = time.Now()
+		turnOffQuickAcks(int(fd))
 	}
-}
-
-func (r *reader) write(p []byte) (int, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if n, _ := write(uintptr(r.fd), p); n < len(p) {
-		return max(n, 0), io.ErrShortWrite
-	}
-	return len(p), nil
-}
-
-// shutdown wakes the reader to find the end of the stream.
-func (r *reader) shutdown() error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.fd < 0 {
-		return net.ErrClosed
-	}
-	return unix.Shutdown(r.fd, unix.SHUT_RDWR)
-}
-
-func (r *reader) close() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	unix.Close(r.fd)
-	r.fd = -1
 }

@@ -15,6 +15,7 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // Conn is a TCP connection. As with any other, one goroutine may read while
@@ -23,7 +24,7 @@ type Conn struct {
 	*net.TCPConn
 	raw     syscall.RawConn
 	in, out call
-	reader  atomic.Pointer[reader] // set once a Poller has taken the socket over
+	adopted atomic.Pointer[adopted] // set once a Poller has taken the socket over
 
 	// Proxied sets these.
 	remote, local net.Addr
@@ -78,8 +79,8 @@ func (c *Conn) Read(p []byte) (int, error) {
 		c.unread = c.unread[n:]
 		return n, nil
 	}
-	if r := c.reader.Load(); r != nil {
-		return r.read(p)
+	if a := c.adopted.Load(); a != nil {
+		return a.read(p)
 	}
 	c.in.buffer = p
 	err := c.raw.Read(c.in.try)
@@ -96,14 +97,14 @@ func (c *Conn) Read(p []byte) (int, error) {
 }
 
 func (c *Conn) Write(p []byte) (int, error) {
-	if r := c.reader.Load(); r != nil && len(p) > 0 {
-		return r.write(p)
+	if a := c.adopted.Load(); a != nil && len(p) > 0 {
+		return a.writeNow(p)
 	}
 	return c.TCPConn.Write(p)
 }
 
 // TryWrite writes as much of p as it can without waiting. It leaves any error
-// for the Write of the rest to find. c must not belong to a Poller.
+// for the Write of the rest to find.
 func (c *Conn) TryWrite(p []byte) int {
 	if len(p) == 0 {
 		return 0
@@ -115,7 +116,7 @@ func (c *Conn) TryWrite(p []byte) int {
 // writeOnce makes one system call, which does not wait.
 func (c *Conn) writeOnce(p []byte) (int, error) {
 	c.out.buffer = p
-	err := c.raw.Write(c.out.try)
+	err := c.rawConn().Write(c.out.try)
 	c.out.buffer = nil
 	switch {
 	case err != nil:
@@ -126,11 +127,49 @@ func (c *Conn) writeOnce(p []byte) (int, error) {
 	return c.out.n, nil
 }
 
-// Unshare moves the function given to Poller.Serve off the poller's thread, until
+func (c *Conn) rawConn() syscall.RawConn {
+	if a := c.adopted.Load(); a != nil {
+		return a
+	}
+	return c.raw
+}
+
+// SyscallConn implements syscall.Conn.
+func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.rawConn(), nil }
+
+// SetReadDeadline implements net.Conn. Once a Poller has c, only its reader may call it.
+func (c *Conn) SetReadDeadline(t time.Time) error {
+	if a := c.adopted.Load(); a != nil {
+		a.deadline = t
+		return nil
+	}
+	return c.TCPConn.SetReadDeadline(t)
+}
+
+// SetWriteDeadline implements net.Conn.
+func (c *Conn) SetWriteDeadline(t time.Time) error {
+	if a := c.adopted.Load(); a != nil {
+		a.setWriteDeadline(t)
+		return nil
+	}
+	return c.TCPConn.SetWriteDeadline(t)
+}
+
+// Serve calls read, which makes all of c's reads from now on. If a Poller has adopted c, read mostly
+// runs on the poller's thread. So it may block only in c.Read, or after c.Unshare.
+func (c *Conn) Serve(read func()) {
+	if a := c.adopted.Load(); a != nil {
+		a.serve(read)
+	} else {
+		read()
+	}
+}
+
+// Unshare moves the function given to Serve off the poller's thread, until
 // it next waits for bytes. Only that function may call it.
 func (c *Conn) Unshare() {
-	if r := c.reader.Load(); r != nil {
-		r.unshare()
+	if a := c.adopted.Load(); a != nil {
+		a.unshare()
 	}
 }
 
@@ -140,11 +179,11 @@ func (c *Conn) Abort() error {
 	return c.Close()
 }
 
-// Close also ends the reads of a Poller.Serve.
+// Close also ends the reads of a Serve.
 func (c *Conn) Close() error {
 	err := c.TCPConn.Close()
-	if r := c.reader.Load(); r != nil {
-		return r.shutdown()
+	if a := c.adopted.Load(); a != nil {
+		return a.close()
 	}
 	return err
 }

@@ -37,7 +37,7 @@ type Window struct {
 	pauses  int       // since then
 }
 
-// WindowOf needs a connection whose other end is reading, as it is in a handshake. c must not belong to a Poller.
+// WindowOf needs a connection whose other end is reading, as it is in a handshake.
 func WindowOf(c net.Conn) Window {
 	_, secure := c.(*tls.Conn)
 	w := Window{conn: c, secure: secure}

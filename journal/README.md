@@ -137,7 +137,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 |---|---|
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
 | [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
-| [plan-places-a-copy-that-does-not-fit](bug-plan-places-a-copy-that-does-not-fit.md) | A plan places a copy where it does not fit, and status does not say that room is missing |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
 | [workers-cannot-empty-what-is-full](bug-workers-cannot-empty-what-is-full.md) | A worker's acks wait for its results, and those wait for the room that the acks would free |
 | [restart-forgets-loans](bug-restart-forgets-loans.md) | After a restart on full disks, vhosts that hoard borrow again, and leave the others less room |
@@ -161,6 +160,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [close-ok-while-publishes-wait](bug-close-ok-while-publishes-wait.md) | A close got a clean close-ok while its publishes waited for a queue without a majority, and they were then dropped |
 | [dead-disk-blocks-a-removal](bug-dead-disk-blocks-a-removal.md) | After a recovery or a waiver, a node whose disk had once been replaced could never be removed |
 | [delete-drops-expired-letters](bug-delete-drops-expired-letters.md) | A delete, an auto-delete or a purge dropped messages whose TTL had already ended |
+| [plan-places-a-copy-that-does-not-fit](bug-plan-places-a-copy-that-does-not-fit.md) | A plan places a copy where it does not fit, and status does not say that room is missing |
 | [drain-believes-another-cluster](bug-drain-believes-another-cluster.md) | `drover drain` said "Drained" of a node when another cluster had taken over the address that it asked |
 | [drain-takes-a-redeclared-exchange](bug-drain-takes-a-redeclared-exchange.md) | In a drain, an auto-delete queue took along the auto-delete exchange that its client had just declared again |
 | [drained-node-accepts-tcp](bug-drained-node-accepts-tcp.md) | A drained node accepted TCP connections, and hung up on each |

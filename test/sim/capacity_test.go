@@ -15,7 +15,6 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/server/core"
-	"github.com/drover-mq/drover/test/known"
 	"github.com/drover-mq/drover/test/lab/history"
 )
 
@@ -362,10 +361,38 @@ func TestHoldingNeedsNoMetadataMajority(t *testing.T) {
 
 func TestADrainThatDoesNotFitWaitsAndSaysSo(t *testing.T) { drainWhatDoesNotFit(t, 1) }
 
-// About one seed in fifty shows this.
+// In about one seed in fifty, the plan uses a size that is out of date. The next test stages that.
 func TestADrainThatDoesNotFitAlwaysSaysSo(t *testing.T) {
-	known.Bug(t, "plan-places-a-copy-that-does-not-fit", "no_room")
+	if *seedRange == flag.Lookup("seeds").DefValue {
+		t.Skip("needs -flag seeds, since it plays 300 of them")
+	}
 	drainWhatDoesNotFit(t, 100)
+}
+
+// The drain begins before the metadata has heard of the backlog.
+func TestAMoveThatWasPlannedByAnOldSizeIsTakenBack(t *testing.T) {
+	reached := 0
+	stageRoundsOnSmallDisks(t, 2, 4, func(s scene) {
+		target := s.bystander()
+		undo := s.occupy(target, 3500<<10)
+		s.pass(3 * time.Second)
+		s.hoard(s.queue, 5<<19)
+		leaving, _ := s.copies()
+		s.drain(leaving)
+		if s.within(time.Second, func() bool { return slices.Contains(s.recordOf(s.queue).Desired, target.Mesh.Self()) }) {
+			reached++
+		}
+
+		s.pass(5 * time.Second)
+		status := s.awaitWarning(health.NoRoom)
+		s.expect(status.Blocked[0].Reason == meta.NoDiskRoom, "blocked are %+v", status.Blocked)
+		s.confirm(s.queue, leaving, 5, time.Second)
+		undo()
+		s.awaitDrained(leaving, 20*time.Second)
+	})
+	if reached == 0 {
+		t.Error("in no seed was the copy placed")
+	}
 }
 
 func drainWhatDoesNotFit(t *testing.T, rounds int) {

@@ -146,11 +146,12 @@ func (c *cluster) awaitRoom(q *queue, from index, others *set) bool {
 	return true
 }
 
-// callOff gives a copy back to the full node that holds it, when its target is unfit
-// and there is no other. A leader holds publishers back only for copies that stay.
+// callOff gives a copy back to the full or draining node that holds it, when its target is unfit and there is no other.
+// A leader holds publishers back only for a full copy that stays, and a drain's target reserves room for as long as the move stands.
 func (c *cluster) callOff(q *queue, target index) {
-	for _, n := range c.full {
-		if !q.holders.has(target) && q.members.has(target) && q.holders.has(n) && c.admits(q, target, n, &set{}) {
+	for _, n := range q.holders.all() {
+		takesBack := slices.Contains(c.full, n) || c.nodes[n].Draining && !c.nodes[target].Down && !c.nodes[target].Departing
+		if takesBack && !q.holders.has(target) && q.members.has(target) && c.admits(q, target, n, &set{}) {
 			c.replace(q, target, n)
 		}
 	}

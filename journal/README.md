@@ -46,6 +46,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [bodies-by-reference](bodies-by-reference.md) | fewer copies of a body, why a stalled link copies after all, and a heap that follows the memory limit |
 | [sessions](sessions.md) | why an election or a move is invisible to clients; its 1.25 s is overturned by [overload](overload.md) |
 | [delayed-acks](delayed-acks.md) | one entry a message, against eager acks and commit notices |
+| [timeouts-in-the-gateway](timeouts-in-the-gateway.md) | a channel times out its own deliveries; what a cluster of two releases still needs |
 | [subscribers-lease](subscribers-lease.md) | a subscriber's temporary queue ends with its node's lease, unless a consumer elsewhere renews it |
 | [acks-behind-publishes](acks-behind-publishes.md) | an ack waits until the publishes before it are saved; lending prefetch to hide that wait |
 | [promises-that-conflict](promises-that-conflict.md) | acks in a short cut or on a blocked connection, a dead subscriber's queue, and late expiry: which promise yields, and whether it must or we chose so |
@@ -141,13 +142,13 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [workers-cannot-empty-what-is-full](bug-workers-cannot-empty-what-is-full.md) | A worker's acks wait for its results, and those wait for the room that the acks would free |
 | [restart-forgets-loans](bug-restart-forgets-loans.md) | After a restart on full disks, vhosts that hoard borrow again, and leave the others less room |
 | [declares-use-up-one-full-disk](bug-declares-use-up-one-full-disk.md) | Declares can use up the last room of a single full node, and the metadata then cannot spare another voter |
-| [endless-methods-escape-a-timeout](bug-endless-methods-escape-a-timeout.md) | A client that sends methods without end escapes its consumer timeout |
 | [one-vhost-fills-the-disks](bug-one-vhost-fills-the-disks.md) | The letters of a vhost without `max-stored-bytes` can take the last room on full disks, and so stop the publishers of every other vhost |
 | [retries-stall-a-full-vhost](bug-retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
 | [traffic-hides-a-refused-letter](bug-traffic-hides-a-refused-letter.md) | A delete is refused if one dead letter is turned away while others keep leaving |
 
 | fixed | |
 |---|---|
+| [endless-methods-escape-a-timeout](bug-endless-methods-escape-a-timeout.md) | A client that sent methods without end escaped its consumer timeout |
 | [dead-requester-stalls-its-responder](bug-dead-requester-stalls-its-responder.md) | A reply to a queue on a dead node held up the responder's later acks for a minute |
 | [dead-subscriber-stops-a-broadcast](bug-dead-subscriber-stops-a-broadcast.md) | A dead subscriber's auto-delete queue stopped every publisher of its exchange for a minute |
 | [backup-of-the-first-node-lacks-messages](bug-backup-of-the-first-node-lacks-messages.md) | A queue that was restored from "the backup of any node" lacked confirmed messages, and nothing said so |

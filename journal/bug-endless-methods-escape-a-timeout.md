@@ -1,6 +1,6 @@
-# A client that sends methods without end escapes its consumer timeout.
+# A client that sent methods without end escaped its consumer timeout.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -11,15 +11,15 @@ They come back when it stops or disconnects. Nothing is lost. A client that only
 
 A delivery does not time out while its node is behind with what the client has sent, since an ack may be among that. This client keeps its node behind for ever.
 
-## What is left to try
+## Fix
 
-No fix has been built. To look for an ack among the waiting methods is not enough, since it may be unread behind them. A time limit would bring back the false timeouts in outages, which dead-letter messages that were acked.
-The node could note how much the client had sent when a timeout fell due, and spare the delivery only until it has served that much. Until then, close such a connection.
+To look for an ack among the waiting methods is not enough, since it may be unread behind them. A time limit would bring back the false timeouts in outages, which dead-letter messages that were acked.
+So the node notes how much the client can have sent when a timeout falls due, and spares the delivery only until it has served that much. See [timeouts-in-the-gateway.md](timeouts-in-the-gateway.md).
 
 ## Test
 
-`gateway`: `TestMethodsWithoutEndDoNotSpareAConsumerItsTimeout` is expected to fail.
+`gateway`: `TestMethodsWithoutEndDoNotSpareAConsumerItsTimeout`.
 
 ## Cost
 
-None.
+Such a client still times out late, by as long as its node takes to serve what both ends of its socket can buffer.

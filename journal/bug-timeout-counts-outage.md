@@ -13,6 +13,8 @@ Any entry that was made after the deadline timed the delivery out. That came bef
 
 ## Fix
 
+This fix and its tests have since been replaced: [timeouts belong to the gateway](timeouts-in-the-gateway.md).
+
 Time alone no longer ends a delivery. At the deadline the leader probes the gateway, which sends its acks ahead of its answer. Only after those does the leader propose a `TimeOut`, and only for deliveries that the gateway has seen.
 A gateway that does not answer is fenced. For a delivery that reaches its gateway 2 s late or more, the leader proposes a `Postpone`, which starts its timeout again.
 

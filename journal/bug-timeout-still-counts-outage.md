@@ -19,6 +19,8 @@ scenes its channel was closed with 406 and the message was dead-lettered, in 3 r
 
 ## Fix
 
+This fix and its tests have since been replaced: [timeouts belong to the gateway](timeouts-in-the-gateway.md).
+
 The gateway knows all three, and now says them (`session/alibi.go`). Its answer names its last `Settle`, sent or not, and the `TimeOut` waits behind that. Later acks do not put it off.
 The answer also names each consumer's first delivery whose commit has been asked for, and the `TimeOut` stops short of that for that consumer. Each request says when deliveries last began to arrive after a lull,
 and a new leader postpones those if that was 2 s late or more. After the node has stood still for a second, all that it holds counts as newly arrived, since it may not have been written.

@@ -80,7 +80,7 @@ func (q *Queue) restartTimers(s *Settings) {
 	}
 	if s.ConsumerTimeout != q.settings.ConsumerTimeout {
 		for _, session := range q.sessions {
-			q.touch(session) // Its SettleDeadline changes.
+			q.touch(session) // Its gateway must be told.
 		}
 	}
 }

@@ -24,9 +24,6 @@ func (s Spared) Covers(d *Delivery) bool {
 	return has && d.Number >= first
 }
 
-// AddUnwritten says that no client can have seen a consumer's deliveries from number on.
-func (s Spared) AddUnwritten(consumer, number uint64) { s.Add(^consumer, number) }
-
 // outcome is how d goes back at a timeout.
 func (s Spared) outcome(d *Delivery) Outcome {
 	if first, has := s[^d.Consumer]; has && d.Number >= first || s.Covers(d) {
@@ -57,4 +54,10 @@ func (s *Session) firstUnspared(after uint64, spared Spared) *Delivery {
 		}
 	}
 	return nil
+}
+
+// HoldsAnyThrough reports whether a TimeOut with these arguments could take anything back.
+func (s *Session) HoldsAnyThrough(number uint64, spared Spared) bool {
+	d := s.firstUnspared(0, spared)
+	return d != nil && d.Number <= number
 }

@@ -29,6 +29,8 @@ type connection struct {
 	onDelivery  func(broker.Delivery)
 	// onCancel is set by a client whose queue may end under it.
 	onCancel func()
+	// onTimeout is set by a consumer that does nothing else to fail its channel.
+	onTimeout func()
 	// onUnheard is given the deliveries that come after the close.
 	onUnheard func(broker.Delivery)
 	// onEnd follows a refusal, a close or the death of the node.
@@ -180,4 +182,9 @@ func (k *connection) Ping(answered func()) {
 }
 
 // Failed implements broker.Sink.
-func (k *connection) Failed(err *amqp.Error) { k.ok(err) }
+func (k *connection) Failed(err *amqp.Error) {
+	if k.onTimeout != nil && err.Code == amqp.PreconditionFailed && !k.closed {
+		k.onTimeout()
+	}
+	k.ok(err)
+}

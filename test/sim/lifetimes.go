@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"io"
 	"time"
 
@@ -22,6 +23,7 @@ func Lifetimes(seed uint64, w io.Writer) Result {
 		of("auto-delete").autoDeletes()
 		of("expiring").expiries()
 		of("subscribed").subscriptions()
+		of("impatient").timeouts()
 	})
 }
 
@@ -103,6 +105,34 @@ func (l *lifetime) listen(next func()) {
 			})
 		})
 	})
+}
+
+// timeouts has a consumer that acks nothing. It must time out, but not before its time, and its messages must reach another.
+func (l *lifetime) timeouts() {
+	timeout := pick(l.c, 500*time.Millisecond, 3*time.Second)
+	l.declaration.Args = amqp.Table{"x-consumer-timeout": timeout.Milliseconds()}
+	l.repeat(l.declare, l.publish, l.hang(timeout), l.drain, l.sweep)
+}
+
+func (l *lifetime) hang(timeout time.Duration) step {
+	c := l.c
+	return func(next func()) {
+		c.connect(nil, func(k *connection) {
+			var gotAt time.Duration
+			k.onEnd = next
+			k.onDelivery = func(broker.Delivery) { gotAt = cmp.Or(gotAt, k.process.loop.Now()) }
+			k.onTimeout = func() {
+				if held := k.process.loop.Now() - gotAt; gotAt == 0 || held < timeout {
+					c.failf("a consumer on %s timed out after %v, of %v", k.node.name, held, timeout)
+				}
+				c.counts["lifetimes: consumers timed out"]++
+				k.abandon()
+			}
+			k.send(func(ch *broker.Channel) {
+				ch.Consume(broker.Consume{Queue: l.declaration.Name}, func(_ string, err *amqp.Error) { k.ok(err) })
+			})
+		})
+	}
 }
 
 // expiries has a queue that must go, but not before its time.

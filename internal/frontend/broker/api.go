@@ -31,8 +31,9 @@ type Sink interface {
 
 // A Lagger is a Sink that can fall behind with what its client sends.
 type Lagger interface {
-	// Lags reports whether an acknowledgement may have been waiting for a while, through no fault of the client's.
-	Lags() bool
+	// MarkInput returns a function that reports whether the channel has been given every settlement that the client has sent by now.
+	// It is called every so often until it says so.
+	MarkInput() (isServed func() bool)
 }
 
 // A Writer is a Sink that writes to its client some time after it is called. Any other tells its client at once.

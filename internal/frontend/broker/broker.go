@@ -103,7 +103,8 @@ type Broker struct {
 
 	conns    map[uint64]*Conn
 	lastConn uint64
-	forfeits uint64 // see meta.Node
+	forfeits uint64      // see meta.Node
+	retiming *loop.Timer // see timeoutChanged
 
 	access *meta.Access
 	// permissions are compiled from access when first needed. A long pattern takes milliseconds,
@@ -145,6 +146,7 @@ func New(l loop.Loop, sessions *session.Client, metadata Metadata, o Options) *B
 	b.tenants = tenants{b: b, all: make(map[meta.Tenant]*tenant)}
 	metadata.SetRouters(newRouter)
 	metadata.OnCluster(b.clusterChanged)
+	sessions.TimeoutChanged = b.timeoutChanged
 	return b
 }
 

@@ -70,7 +70,7 @@ func (ch *Channel) checkConsume(c Consume) *amqp.Error {
 func (ch *Channel) subscription(c Consume, done answer[string]) attempt {
 	priority, _ := amqp.Int(c.Args["x-priority"])
 	timeout, _ := ownTimeout(c)
-	o := session.ConsumeOptions{Priority: int(priority), AutoAck: c.NoAck, Exclusive: c.Exclusive, OwnTimeout: timeout != 0}
+	o := session.ConsumeOptions{Priority: int(priority), AutoAck: c.NoAck, Exclusive: c.Exclusive}
 	return func(q *meta.Queue, failed func(error)) {
 		if ch.closed.begun {
 			done.refuse(errClosed)
@@ -96,11 +96,7 @@ func (ch *Channel) subscription(c Consume, done answer[string]) attempt {
 
 // taking returns a handle for the operation that is running, through which it takes messages.
 func (ch *Channel) taking(q *meta.Queue) *session.Queue {
-	handle := ch.b.handle(q).Pinging(ch.ping).Late(ch.b.loop.Now() - ch.askedAt)
-	if sink, canLag := ch.sink.(Lagger); canLag {
-		handle.Lagging(sink.Lags)
-	}
-	return handle
+	return ch.b.handle(q).Pinging(ch.ping).Late(ch.b.loop.Now() - ch.askedAt).LookingUpTimeout(ch.b.timeoutOf(q))
 }
 
 func (ch *Channel) ping(answered func()) { ch.sink.Ping(answered) }
@@ -186,10 +182,11 @@ func (con *consumer) Deliver(d session.Delivery) { con.ch.limiter.admit(con, d) 
 
 func (con *consumer) send(d session.Delivery) {
 	ch := con.ch
-	if adopted := !con.noAck && (ch.ledger.adopt(d, con) || ch.tx.adopt(&ch.ledger, d, con)); adopted {
+	now := ch.watch(d, con)
+	if adopted := !con.noAck && (ch.ledger.adopt(d, con, now) || ch.tx.adopt(&ch.ledger, d, con, now)); adopted {
 		return
 	}
-	out := ch.handOver(d, con.queue, con, con.noAck)
+	out := ch.handOver(d, con.queue, con, con.noAck, now)
 	out.ConsumerTag = con.tag
 	if err := ch.conn.maySee(out); err != nil {
 		ch.fail(err)
@@ -200,28 +197,9 @@ func (con *consumer) send(d session.Delivery) {
 	}
 }
 
-// LastBegun implements session.Witness.
-func (con *consumer) LastBegun() (last session.Delivery) {
-	sink, knows := con.ch.sink.(Witness)
-	if !knows {
-		return last
-	}
-	l, begun := &con.ch.ledger, sink.LastBegun()
-	for i := l.passedBefore; i < l.entries.Len() && l.entries.At(i).tag <= begun; i++ {
-		if e := l.entries.At(i); e.consumer == con {
-			last = e.delivery
-		}
-	}
-	return last
-}
-
 // Cancelled implements session.Receiver.
-func (con *consumer) Cancelled(why error) {
+func (con *consumer) Cancelled(error) {
 	ch := con.ch
-	if why == session.ErrTimedOut {
-		ch.fail(con.timedOut())
-		return
-	}
 	ch.removeConsumer(con)
 	if con.outlivedLease() {
 		ch.conn.revoke("auto-delete queue '" + con.queue.Name + "' was deleted while its node was out of reach")
@@ -242,9 +220,9 @@ func (ch *Channel) reportCancelled() {
 }
 
 // handOver gives a delivery its tag, and its message the form that clients see.
-func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, noAck bool) Delivery {
+func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, noAck bool, now time.Duration) Delivery {
 	out := asDelivered(q, d.Payload, int(d.Attempts))
-	out.Tag, out.Lease = ch.ledger.add(d, con, noAck), d.Lease()
+	out.Tag, out.Lease = ch.ledger.add(d, con, noAck, now), d.Lease()
 	out.Redelivered = d.Redelivered || ch.b.tenants.hasRivals // The other history may have delivered it.
 	return out
 }
@@ -270,12 +248,13 @@ func (ch *Channel) getFrom(q *meta.Queue, noAck bool, done answer[*Delivery], fa
 			done(nil, nil)
 			return
 		}
-		if adopted := !noAck && (ch.ledger.adopt(*d, nil) || ch.tx.adopt(&ch.ledger, *d, nil)); adopted {
+		now := ch.watch(*d, nil)
+		if adopted := !noAck && (ch.ledger.adopt(*d, nil, now) || ch.tx.adopt(&ch.ledger, *d, nil, now)); adopted {
 			ch.askedAt = ch.b.loop.Now() // Or each of a long run of these would wait for a ping.
 			ch.getFrom(q, noAck, done, failed)
 			return
 		}
-		out := ch.handOver(*d, q, nil, noAck)
+		out := ch.handOver(*d, q, nil, noAck, now)
 		out.Remaining, out.gotFrom = ready, q.Name
 		if err := ch.conn.maySee(out); err != nil {
 			done.refuse(err) // The channel closes, and gives it back.

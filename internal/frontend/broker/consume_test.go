@@ -124,7 +124,7 @@ func TestLedgerAgreesWithASet(t *testing.T) {
 		switch n := random.IntN(20); {
 		case n < 8:
 			noAck := n == 0
-			if tag := l.add(session.Delivery{}, nil, noAck); !noAck {
+			if tag := l.add(session.Delivery{}, nil, noAck, 0); !noAck {
 				unsettled[tag] = true
 			}
 		case n < 10:
@@ -304,7 +304,7 @@ type laggingApp struct {
 	lags bool
 }
 
-func (a *laggingApp) Lags() bool { return a.lags }
+func (a *laggingApp) MarkInput() func() bool { return func() bool { return !a.lags } }
 
 func TestADeliveryDoesNotTimeOutWhileItsNodeIsBehindWithItsClient(t *testing.T) {
 	for name, take := range map[string]func(*app){

@@ -39,14 +39,14 @@ type entry struct {
 	tag      uint64
 	delivery session.Delivery
 	consumer *consumer     // nil for Get
-	dueAt    time.Duration // when its consumer's own timeout ends, or zero
+	handedAt time.Duration // to the sink
 	settled  bool          // or in no need of it
 }
 
-func (l *ledger) add(d session.Delivery, con *consumer, noAck bool) (tag uint64) {
+func (l *ledger) add(d session.Delivery, con *consumer, noAck bool, now time.Duration) (tag uint64) {
 	l.lastTag++
 	d.Payload = nil
-	l.entries.Push(entry{tag: l.lastTag, delivery: d, consumer: con, dueAt: con.dueAt(), settled: noAck})
+	l.entries.Push(entry{tag: l.lastTag, delivery: d, consumer: con, handedAt: now, settled: noAck})
 	if con != nil && !noAck {
 		l.prefetched++
 	}
@@ -55,7 +55,7 @@ func (l *ledger) add(d session.Delivery, con *consumer, noAck bool) (tag uint64)
 
 // adopt reports whether the client still holds d's message, from before a fence. That tag then stands
 // for d, so the client does not get the message twice, and what it decides about it counts.
-func (l *ledger) adopt(d session.Delivery, con *consumer) bool {
+func (l *ledger) adopt(d session.Delivery, con *consumer, now time.Duration) bool {
 	if !d.MayRepeat() {
 		return false
 	}
@@ -75,7 +75,7 @@ func (l *ledger) adopt(d session.Delivery, con *consumer) bool {
 	}
 	e.delivery.Settle(queue.Ack) // The queue has taken it back, so this only frees its room.
 	d.Payload = nil
-	e.delivery = d
+	e.delivery, e.handedAt = d, now
 	return true
 }
 

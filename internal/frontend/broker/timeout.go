@@ -1,22 +1,29 @@
 package broker
 
 import (
-	"math"
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session"
 )
 
-// argConsumerTimeout, on a consumer, takes the place of its queue's timeout. The channel enforces it, and the
-// queue spares that consumer's deliveries (session.ConsumeOptions.OwnTimeout).
+// A channel times out its own deliveries, since only it knows when its client got them. A timeout counts a delivery attempt,
+// so it must be the application's doing. When one falls due, the channel first serves all that its client had sent by then.
+// What is still unsettled goes back by ordinary commands. journal/timeouts-in-the-gateway.md has the alternatives.
+
+// argConsumerTimeout, on a consumer, takes the place of its queue's timeout.
 const argConsumerTimeout = "x-consumer-timeout"
 
 const (
 	// timeoutMillisMax is ten years, as for a queue.
 	timeoutMillisMax = 315_360_000_000
-	// timeoutGrace is the least time between two checks. A delivery must be overdue at two in a row, so that
-	// a node which has stood still first reads the acks that came meanwhile.
+	// timeoutGrace is the least time between two checks. A delivery must be overdue at two, so that an ack on its way to the loop counts.
 	timeoutGrace = 250 * time.Millisecond
 )
 
@@ -30,65 +37,151 @@ func ownTimeout(c Consume) (time.Duration, *amqp.Error) {
 	return time.Duration(millis) * time.Millisecond, nil
 }
 
-// timeouts watches the deliveries of a channel's consumers that have timeouts of their own.
+// timeouts watches a channel's deliveries.
 type timeouts struct {
 	timer   *loop.Timer
 	checkAt time.Duration
-	// suspect is the tag of the first delivery that was overdue at the last check, or zero.
-	suspect uint64
+	// isServed is set while some delivery is overdue. It reports whether all that the client had sent by markedAt has been served.
+	isServed func() bool
+	markedAt time.Duration
 }
 
-// dueAt is when a delivery that this consumer gets now will time out, or zero. It makes sure of a check by then.
-func (con *consumer) dueAt() time.Duration {
-	if con == nil || con.timeout == 0 || con.noAck {
-		return 0
+// deadline is when the delivery times out, or zero.
+func (e *entry) deadline() time.Duration {
+	if e.consumer == nil {
+		return e.delivery.Deadline(e.handedAt, 0)
 	}
-	due := con.ch.b.loop.Now() + con.timeout
-	if t := &con.ch.timeouts; !t.timer.Pending() || t.suspect == 0 && due+timeoutGrace < t.checkAt {
-		con.ch.checkTimeoutsAt(due)
-	}
-	return due
+	return e.delivery.Deadline(e.handedAt, e.consumer.timeout)
 }
 
-func (ch *Channel) checkTimeoutsAt(at time.Duration) {
-	now, t := ch.b.loop.Now(), &ch.timeouts
-	t.timer.Stop()
-	t.checkAt = max(at, now+timeoutGrace+time.Duration(ch.ledger.entries.Len())*passRest)
-	t.timer = ch.b.loop.After(t.checkAt-now, ch.checkTimeouts)
+// watch makes sure of a check by the deadline of a delivery that is handed over now. It returns the time.
+func (ch *Channel) watch(d session.Delivery, con *consumer) (handedAt time.Duration) {
+	e := entry{delivery: d, consumer: con, handedAt: ch.b.loop.Now()}
+	ch.checkTimeoutsBy(e.deadline())
+	return e.handedAt
+}
+
+// checkTimeoutsBy does nothing for a time of zero.
+func (ch *Channel) checkTimeoutsBy(at time.Duration) {
+	t := &ch.timeouts
+	if at == 0 || t.timer.Pending() && t.checkAt <= at {
+		return
+	}
+	now := ch.b.loop.Now()
+	at = max(at, now+timeoutGrace+time.Duration(ch.ledger.entries.Len())*passRest)
+	if !t.timer.Pending() || at < t.checkAt {
+		t.timer.Stop()
+		t.timer, t.checkAt = ch.b.loop.After(at-now, ch.checkTimeouts), at
+	}
+}
+
+// timeoutChanged has every channel look at its deliveries again. One policy may change thousands of queues, so it waits for the rest.
+func (b *Broker) timeoutChanged() {
+	if b.retiming.Pending() {
+		return
+	}
+	b.retiming = b.loop.After(timeoutGrace, func() {
+		for _, id := range slices.Sorted(maps.Keys(b.conns)) {
+			for _, ch := range b.conns[id].channels {
+				if ch.ledger.lastTag > 0 {
+					ch.checkTimeoutsBy(b.loop.Now())
+				}
+			}
+		}
+	})
+}
+
+// timeoutOf returns a function that asks the metadata for a queue's consumer timeout.
+func (b *Broker) timeoutOf(q *meta.Queue) func(done func(time.Duration)) {
+	return func(done func(time.Duration)) {
+		b.metadata.LookupFresh(q.VHost, q.Name, func(fresh *meta.Queue, err error) {
+			if err == nil && fresh.Group == q.Group {
+				done(max(fresh.Settings.ConsumerTimeout, 0))
+			}
+		})
+	}
+}
+
+// undecided yields the deliveries that the client has yet to settle, or whose settlements it has yet to commit.
+func (ch *Channel) undecided(yield func(entry) bool) {
+	if ch.tx != nil {
+		for _, s := range ch.tx.settlements[ch.tx.committing:] {
+			if !yield(s.entry) {
+				return
+			}
+		}
+	}
+	for e := range ch.ledger.entries.All {
+		if !e.settled && !yield(e) {
+			return
+		}
+	}
 }
 
 func (ch *Channel) checkTimeouts() {
-	if ch.err != nil || ch.closed.begun {
+	if ch.closed.begun {
 		return
 	}
-	var late entry
-	now, next := ch.b.loop.Now(), time.Duration(math.MaxInt64)
-	for e := range ch.ledger.entries.All {
-		if e.dueAt != 0 && !e.settled {
-			if next = min(next, e.dueAt); e.dueAt <= now && late.tag == 0 {
-				late = e
-			}
+	t, now := &ch.timeouts, ch.b.loop.Now()
+	if t.isServed != nil && t.isServed() {
+		t.isServed = nil
+		ch.timeOut(t.markedAt)
+	}
+	var next time.Duration
+	for e := range ch.undecided {
+		due := e.deadline()
+		if due == 0 {
+			continue
+		}
+		next = min(cmp.Or(next, due), due)
+		if due <= now && t.isServed == nil && !e.delivery.InOutage() {
+			t.isServed, t.markedAt = ch.markInput(), now
 		}
 	}
-	if ch.tx != nil { // A rollback would make these unsettled again.
-		for _, s := range ch.tx.settlements {
-			if s.dueAt != 0 {
-				next = min(next, s.dueAt)
-			}
-		}
-	}
-	if sink, canLag := ch.sink.(Lagger); canLag && sink.Lags() {
-		late = entry{}
-	}
-	if late.tag != 0 && late.tag == ch.timeouts.suspect {
-		ch.fail(late.consumer.timedOut())
-		return
-	}
-	if ch.timeouts.suspect = late.tag; next != math.MaxInt64 {
-		ch.checkTimeoutsAt(next)
-	}
+	ch.checkTimeoutsBy(next)
 }
 
-func (con *consumer) timedOut() *amqp.Error {
-	return amqp.Errorf(amqp.PreconditionFailed, "delivery acknowledgement for consumer '%s' of queue '%s' timed out", con.tag, con.queue.Name)
+func (ch *Channel) markInput() (isServed func() bool) {
+	if sink, canLag := ch.sink.(Lagger); canLag {
+		return sink.MarkInput()
+	}
+	return always
+}
+
+// timeOut gives back the deliveries that were overdue at some time. It does not leave that to the
+// channel's close, which waits for a client that does not read.
+//
+// A consumer that is running, or has its own timeout, loses all that it holds, and its channel fails.
+// An attempt counts for what the client can have seen, and for each consumer's oldest delivery, which may be what has stopped it.
+func (ch *Channel) timeOut(overdueAt time.Duration) {
+	lastBegun := ch.ledger.lastTag
+	if sink, knows := ch.sink.(Witness); knows {
+		lastBegun = sink.LastBegun()
+	}
+	var ended []*consumer
+	ends := map[*consumer]bool{} // has each consumer that is late
+	for _, e := range slices.SortedFunc(ch.undecided, func(a, b entry) int { return cmp.Compare(a.tag, b.tag) }) {
+		con, due := e.consumer, e.deadline()
+		if isLate := due != 0 && due <= overdueAt && !e.delivery.InOutage(); !isLate && !ends[con] {
+			continue
+		}
+		_, hasOlder := ends[con]
+		if con != nil && !hasOlder {
+			ends[con] = con.timeout != 0 || ch.byTag[con.tag] == con
+			if ends[con] {
+				ended = append(ended, con)
+				con.session.SetPrefetch(queue.Paused, nil)
+			}
+		}
+		if hasOlder && e.tag > lastBegun {
+			e.delivery.Settle(queue.Return)
+		} else {
+			e.delivery.Settle(queue.Requeue)
+		}
+	}
+	for _, con := range ended {
+		ch.limiter.forget(con)
+		con.session.Release(queue.Return)
+		ch.fail(amqp.Errorf(amqp.PreconditionFailed, "delivery acknowledgement for consumer '%s' of queue '%s' timed out", con.tag, con.queue.Name))
+	}
 }

@@ -58,11 +58,11 @@ func TestAConsumersTimeoutWaitsForItsNodeAndOutlastsARollback(t *testing.T) {
 	a.do(a.TxSelect)
 	a.ok(a.consume(timed(1000)))
 	r.world.RunFor(10 * time.Second)
-	a.lags = false
 	a.Settle(1, false, Ack)
 	r.world.RunFor(10 * time.Second)
 	a.ok(a.failed)
 	a.TxRollback(func(*amqp.Error) {})
+	a.lags = false
 	r.settle()
 	wantRefusal(t, a.failed, "406 timed out")
 }

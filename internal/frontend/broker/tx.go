@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"time"
+
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/queue"
@@ -25,7 +27,7 @@ type transaction struct {
 	// byMessage finds the first indexed of those. It is built only after a fence.
 	byMessage map[session.MessageID]int
 	indexed   int
-	// committing counts the first of those, for which a commit has been asked.
+	// committing counts the first of those, for which a commit has been asked. They do not time out, however long it takes.
 	committing int
 
 	// For the commit that is under way.
@@ -50,7 +52,7 @@ func (tx *transaction) hold(l letter, bytesMax int64) *amqp.Error {
 }
 
 // adopt is ledger.adopt for what has been settled and not committed, since a rollback makes that the client's again.
-func (tx *transaction) adopt(l *ledger, d session.Delivery, con *consumer) bool {
+func (tx *transaction) adopt(l *ledger, d session.Delivery, con *consumer, now time.Duration) bool {
 	if tx == nil || !d.MayRepeat() {
 		return false
 	}
@@ -69,11 +71,9 @@ func (tx *transaction) adopt(l *ledger, d session.Delivery, con *consumer) bool 
 		return false
 	}
 	d.Passed()
-	s.delivery.Committing(false)
 	s.delivery.Settle(queue.Ack) // The queue has taken it back, so this only frees its room.
 	d.Payload = nil
-	s.delivery = d
-	d.Committing(i < tx.committing)
+	s.delivery, s.handedAt = d, now
 	return true
 }
 
@@ -92,7 +92,7 @@ func (ch *Channel) TxSelect(done func(*amqp.Error)) {
 // publishes its result in one transaction cannot lose both.
 func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 	if ch.tx != nil { // The commit may have to wait for its turn.
-		ch.tx.spareFromTimeout()
+		ch.tx.committing = len(ch.tx.settlements)
 	}
 	ch.perform(done, func(done func(*amqp.Error)) {
 		tx := ch.tx
@@ -100,7 +100,6 @@ func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 			done(errNotTransactional)
 			return
 		}
-		tx.spareFromTimeout()
 		letters, settlements := tx.letters, tx.settlements
 		*tx = transaction{unanswered: len(letters) + 1, done: func(err *amqp.Error) {
 			left := leftQueues{}
@@ -113,7 +112,6 @@ func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 				if err != nil {
 					s.outcome = queue.Return
 				}
-				s.delivery.Committing(false)
 				ch.settle(s)
 			}
 			ch.reviewSettlements()
@@ -128,13 +126,6 @@ func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 func (tx *transaction) refuse(ch *Channel) {
 	tx.unanswered = 1
 	tx.answered(ch, false)
-}
-
-// spareFromTimeout follows a request to commit. The application has then done its part, however long the commit takes.
-func (tx *transaction) spareFromTimeout() {
-	for ; tx.committing < len(tx.settlements); tx.committing++ {
-		tx.settlements[tx.committing].delivery.Committing(true)
-	}
 }
 
 // publish takes several turns for a large transaction. The channel runs nothing else meanwhile.
@@ -182,9 +173,6 @@ func (ch *Channel) TxRollback(done func(*amqp.Error)) {
 // unsettle makes the deliveries settled in this transaction unacknowledged again.
 func (ch *Channel) unsettle() {
 	if ch.tx != nil {
-		for _, s := range ch.tx.settlements[:ch.tx.committing] {
-			s.delivery.Committing(false)
-		}
 		ch.ledger.restore(ch.tx.settlements)
 		ch.tx.settlements, ch.tx.byMessage, ch.tx.indexed, ch.tx.committing = nil, nil, 0, 0
 	}

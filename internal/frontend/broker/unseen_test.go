@@ -15,7 +15,6 @@ type stalledReader struct {
 
 func (s stalledReader) LastSeen() uint64  { return s.begunTag }
 func (s stalledReader) LastBegun() uint64 { return s.begunTag }
-func (s stalledReader) Lags() bool        { return false }
 
 func TestACloseCountsAnAttemptOnlyForWhatTheClientCanHaveSeen(t *testing.T) {
 	for name, take := range map[string]func(*app){

@@ -27,6 +27,8 @@ const (
 	pollPeriod = 250 * time.Millisecond
 	// catchUpTime is what a reader that has had a long wait gets for the input that has piled up.
 	catchUpTime = 2 * time.Second
+	// clientBufferBytes is the most that Linux takes from a client, by default, while its reader here has stopped.
+	clientBufferBytes = 4 << 20
 )
 
 // accounts are what all connections share. A tenant is a user in a vhost.

@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/net/socket"
 )
 
 type channelState uint8
@@ -324,11 +325,28 @@ func (ch *channel) Cancelled(consumerTag string) {
 // Ping implements broker.Sink.
 func (ch *channel) Ping(answered func()) { ch.conn.pinger.ping(answered) }
 
-// Lags implements broker.Lagger. A backlog that waits only for the client to read does not count.
-func (ch *channel) Lags() bool {
+// MarkInput implements broker.Lagger. Input that waits only for the client to read counts as served.
+func (ch *channel) MarkInput() (isServed func() bool) {
 	c := ch.conn
-	heldUp := ch.backlogMethods > 0 && (ch.busy || c.blocked()) && c.loop.Now()-ch.backlog[0].readAt >= pollPeriod
-	return heldUp || c.budget.stalledLately() && (c.unanswered > 0 || !c.backedUp())
+	arrivedBytes := socket.UnreadBytes(c.sock) + c.readBytes.Load()
+	var readBy time.Duration // when the reader had all that counts, or zero
+	var grace time.Duration  // for what it has only just read
+	return func() bool {
+		now, readBytes := c.loop.Now(), c.readBytes.Load()
+		isBehind := c.budget.stalledLately() || readBytes < arrivedBytes && socket.UnreadBytes(c.sock) > 0
+		switch {
+		case readBy != 0:
+		case !isBehind || c.unanswered == 0 && c.backedUp():
+			readBy = now + grace
+		case readBytes >= arrivedBytes+clientBufferBytes:
+			readBy = now + catchUpTime
+		default:
+			grace = pollPeriod
+			return false
+		}
+		isHeldUp := ch.backlogMethods > 0 && (ch.busy || c.blocked()) && ch.backlog[0].readAt <= readBy
+		return now >= readBy && !isHeldUp
+	}
 }
 
 // LastSeen implements broker.Witness.

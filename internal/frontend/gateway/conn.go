@@ -60,6 +60,7 @@ type conn struct {
 	budget         budget
 	outbox         outbox
 	unwrittenBytes atomic.Int64 // of deliveries
+	readBytes      atomic.Int64 // since the handshake
 	vhostBlocked   atomic.Pointer[string]
 
 	// The rest belongs to the loop.

@@ -9,12 +9,12 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/frontend/broker"
-	"github.com/drover-mq/drover/test/known"
 )
 
 var heartbeat = amqp.AppendFrame(nil, amqp.FrameHeartbeat, 0, nil)
@@ -449,16 +449,16 @@ func TestAChannelLagsWhileAnAckWaitsForTheBroker(t *testing.T) {
 	} {
 		r := newRig(t, Options{ConnectionBytesMax: 128 << 10})
 		c := r.open()
-		lags := func() (is bool) {
-			r.onLoop(func() { is = r.broker.sinks[0].(broker.Lagger).Lags() })
-			return is
-		}
 		c.write(ahead)
 		eventually(t, "the stall", func() bool { return r.stalled() == 1 })
 		c.send(1, &amqp.BasicAck{DeliveryTag: 9})
-		eventually(t, "the lag of an ack "+name, lags)
+		var isServed func() bool
+		eventually(t, "the lag of an ack "+name, func() bool {
+			isServed = r.markInput()
+			return !isServed()
+		})
 		r.onLoop(r.broker.resume)
-		eventually(t, "the end of the lag", func() bool { return !lags() })
+		eventually(t, "the end of the lag", isServed)
 	}
 }
 
@@ -482,25 +482,47 @@ func TestACloseWaitsForAPublishThatItsQueueHasNotAnswered(t *testing.T) {
 	}
 }
 
-// The client sends methods faster than the broker serves them, and more than its node reads ahead, and no ack. Its deliveries do not time out while it lags.
-func TestMethodsWithoutEndDoNotSpareAConsumerItsTimeout(t *testing.T) {
-	known.Bug(t, "endless-methods-escape-a-timeout", "the channel has lagged throughout")
-	r := newRig(t, Options{ConnectionBytesMax: 128 << 10})
-	c, method := r.open(), methods(1, &amqp.QueueDeclare{Queue: "slow", NoWait: true})
-	lags := func() (is bool) {
-		r.onLoop(func() { is = r.broker.sinks[0].(broker.Lagger).Lags() })
+// markInput is MarkInput of the first channel, for use off the loop.
+func (r *rig) markInput() func() bool {
+	var isServed func() bool
+	r.onLoop(func() { isServed = r.broker.sinks[0].(broker.Lagger).MarkInput() })
+	return func() (is bool) {
+		r.onLoop(func() { is = isServed() })
 		return is
 	}
-	c.write(bytes.Repeat(method, 1000))
-	eventually(t, "the lag", lags)
-	for range 300 {
-		c.write(method)
-		r.onLoop(r.broker.resume)
-		if time.Sleep(10 * time.Millisecond); !lags() {
-			return
+}
+
+// The client sends methods faster than the broker serves them, so every buffer stays full. The broker
+// stops now and then, so that the reader keeps stalling. Only what was sent before the mark may put off a timeout.
+func TestMethodsWithoutEndDoNotSpareAConsumerItsTimeout(t *testing.T) {
+	r := newRig(t, Options{ConnectionBytesMax: 128 << 10})
+	c, method := r.open(), methods(1, &amqp.QueueDeclare{Queue: "slow", NoWait: true, Arguments: amqp.Table{"padding": string(make([]byte, 3900))}})
+	var sent atomic.Int64
+	go func() {
+		for _, err := c.Conn.Write(method); err == nil; _, err = c.Conn.Write(method) {
+			sent.Add(1)
+		}
+	}()
+	budget := &r.all()[0].budget
+	eventually(t, "a stalled reader", budget.stalledLately)
+	sentBefore, isServed := sent.Load(), r.markInput()
+	var served int64
+	for began, stoppedAt := time.Now(), time.Now(); !isServed(); {
+		r.onLoop(func() {
+			served += int64(len(r.broker.stalled))
+			r.broker.resume()
+		})
+		if time.Since(stoppedAt) > pollPeriod {
+			time.Sleep(2 * pollPeriod)
+			stoppedAt = time.Now()
+		}
+		if time.Since(began) > 50*time.Second {
+			t.Fatal("the channel has lagged throughout")
 		}
 	}
-	t.Error("the channel has lagged throughout")
+	if served < sentBefore {
+		t.Errorf("only %d of the %d methods before the mark were served", served, sentBefore)
+	}
 }
 
 func TestACloseSaysThatAPublishWasGivenUpWhileItWaited(t *testing.T) {

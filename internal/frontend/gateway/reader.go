@@ -80,9 +80,11 @@ func (r *reader) run() error {
 		if !r.payForFrame(needBytes) {
 			return nil
 		}
+		keptBytes := len(r.in.unread)
 		if err := r.in.fill(needBytes, 2*c.terms.heartbeat); err != nil {
 			return err
 		}
+		c.readBytes.Add(int64(len(r.in.unread) - keptBytes))
 	}
 }
 

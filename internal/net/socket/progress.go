@@ -23,6 +23,12 @@ func ProgressOf(c net.Conn) (p Progress, known bool) {
 	return p, p.AcknowledgedBytes > 0
 }
 
+// UnreadBytes says how much has arrived at the socket beneath c, and has yet to be read. It is zero where the kernel does not tell.
+func UnreadBytes(c net.Conn) (n int64) {
+	control(c, func(fd int) { n = unreadBytes(fd) })
+	return n
+}
+
 // HastenKeepAlive has the kernel probe the other end after a second of silence, until undo is called.
 // It does nothing where ProgressOf could not show the answer.
 func HastenKeepAlive(c net.Conn) (undo func()) {

@@ -266,13 +266,6 @@ func TestSlowReaderHoldsOneWindow(t *testing.T) {
 	w.await("an empty queue", 3*time.Second, func() bool { return w.stats().Bytes == 0 && c.has(201)() })
 }
 
-func TestConsumerTimeout(t *testing.T) {
-	w, c := holding(t, queue.Settings{ConsumerTimeout: time.Minute})
-	w.await("a timeout", 61*time.Second, func() bool { return c.ended == session.ErrTimedOut })
-	w.RunFor(3 * time.Second)
-	want(t, []any{w.stats().Ready, w.leader.machine.leader.timer.Pending()}, "[3 false]")
-}
-
 func TestSealTellsEveryone(t *testing.T) {
 	w, c := holding(t, queue.Settings{})
 	var answers []any

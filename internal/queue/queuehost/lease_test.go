@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
+	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
 
 // mayWrite reports whether the node could write a delivery unflagged just now.
@@ -37,6 +38,7 @@ func TestALeaseEndsBeforeItsMessageIsRepeated(t *testing.T) {
 		for _, slowness := range []time.Duration{0, time.Second} {
 			t.Run(fmt.Sprint(name, " ", slowness), func(t *testing.T) {
 				w := newWorld(t, 1, queue.Settings{ConsumerTimeout: 20 * time.Second})
+				w.ageGateways(func(*protocol.Request) {})
 				w.slowness = slowness
 				var p publisher
 				first := w.nodes[3].consume(session.ConsumeOptions{Prefetch: 1}, false)
@@ -119,6 +121,7 @@ func TestDeliveriesComeWithALeaseWhetherTheQueueIsIdleOrSlow(t *testing.T) {
 // Its timeout is shorter than a lease.
 func TestTheWaitForLeasesNeitherStarvesAConsumerNorTimesItOut(t *testing.T) {
 	w := newWorld(t, 1, queue.Settings{ConsumerTimeout: 500 * ms})
+	w.ageGateways(func(*protocol.Request) {})
 	var p publisher
 	p.send(w.nodes[5], 100, 0)
 	w.await("confirms", time.Second, p.answered)

@@ -64,7 +64,7 @@ type link struct {
 	// toldVersion is that of the last members told.
 	toldVersion uint64
 
-	overdue overdue
+	sweep sweep
 	fate
 }
 
@@ -72,6 +72,7 @@ type link struct {
 type news struct {
 	applied, fences uint64
 	timedOut        int
+	timeout         time.Duration
 	noRoom          bool
 }
 
@@ -131,12 +132,12 @@ func (l *leader) request(gateway ident.Node, epoch queue.Epoch, req *protocol.Re
 		k.owed, k.toldVersion = true, 0
 	}
 	l.noteHearing(k, req)
-	l.postponeIfLate(k, req)
+	k.sweep.noteRequest(req)
 	l.noteSeen(k, req)
 	k.vouched = max(k.vouched, req.Vouched)
 	l.accept(k, req, commands)
 	if k.accepted >= req.Vouched && req.Answer > k.answered && req.Answer <= k.probed {
-		k.overdue.noteAnswer(req, k.answered)
+		k.sweep.noteAnswer(req)
 		k.answered, k.unseenBytes = req.Answer, 0
 	}
 	l.mark(k)
@@ -233,7 +234,7 @@ func (l *leader) serve(k *link) {
 		s := l.session(k.gateway, k.epoch)
 		for l.sendUpdate(k, s) {
 		}
-		l.reviewTimeouts(k, s)
+		l.sweepTimeouts(k, s)
 		for more := k.owed; more; { // That may have added a probe.
 			more = l.sendUpdate(k, s)
 		}
@@ -290,7 +291,7 @@ func (l *leader) settleReads(k *link) {
 // sendUpdate reports whether another may be needed.
 func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
 	u := protocol.Update{
-		Term: l.term, Applied: s.Applied, Fences: s.Fences, Results: s.Results, TimedOut: s.TimedOut,
+		Term: l.term, Applied: s.Applied, Fences: s.Fences, Results: s.Results, TimedOut: s.TimedOut, ConsumerTimeout: l.consumerTimeout(),
 		Resend: k.resend, Previous: k.sent, RewoundTerm: l.firstValidTerm(),
 		LeaseEnd: l.leaseEnd(k), RevokedThrough: s.RevokedThrough, FencedThrough: s.FencedThrough,
 		LettersRefused: l.letters != nil && l.letters.forwarder.Refused(l.now()), Outrun: l.isOutrun(),
@@ -298,9 +299,9 @@ func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
 	if s.Deferring {
 		u.NoRoom = l.refusal(k, k.deferredVerb, 0, k.deferredBytes)
 	}
-	now := news{s.Applied, s.Fences, len(s.TimedOut), u.NoRoom != ""}
+	now := news{s.Applied, s.Fences, len(s.TimedOut), u.ConsumerTimeout, u.NoRoom != ""}
 	if k.probed > k.answered {
-		u.Probe, u.Overdue = k.probed, k.overdue.probe != 0
+		u.Probe, u.Overdue = k.probed, k.sweep.probe != 0
 	}
 	version := l.group.Config().Version
 	if version != k.toldVersion {

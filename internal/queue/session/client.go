@@ -60,8 +60,6 @@ var (
 	ErrAwaited = fmt.Errorf("%w on nodes that are out of reach", ErrInUse)
 	// ErrLettersWait refuses a Purge or a Seal that would drop dead letters, which may only be waiting for a disk or another node.
 	ErrLettersWait = errors.New("queue has dead letters to pass on")
-	// ErrTimedOut ends a consumer, whose deliveries the queue has taken back.
-	ErrTimedOut = errors.New("delivery was not settled in time")
 )
 
 // Directory says where a queue's copies should be, preferred leader first.
@@ -80,6 +78,8 @@ type Client struct {
 	Latency *latency.Recorder
 	// Version, if it is set by then, returns the active cluster version.
 	Version func() version.Number
+	// TimeoutChanged, if set, is called when the Deadline of some delivery has changed.
+	TimeoutChanged func()
 
 	loop       loop.Loop
 	mesh       *peer.Mesh

@@ -65,15 +65,12 @@ type ConsumeOptions struct {
 	Prefetch           int // zero is unlimited
 	Priority           int
 	AutoAck, Exclusive bool
-	// OwnTimeout says that the caller times the consumer's deliveries, so the queue's timeout spares them.
-	OwnTimeout bool
 }
 
 // Receiver is given a consumer's messages.
 type Receiver interface {
 	Deliver(Delivery)
-	// Cancelled says that the queue ended the consumer: ErrGone, ErrTimedOut
-	// or ErrExclusive.
+	// Cancelled says that the queue ended the consumer: ErrGone or ErrExclusive.
 	Cancelled(error)
 }
 
@@ -84,7 +81,6 @@ type Consumer struct {
 	options ConsumeOptions
 	to      Receiver
 	ping    Ping
-	lags    func() bool // see Queue.Lagging
 	// started says that the queue has applied its Consume or Get.
 	started, stopped bool
 	// suspended says that it gets nothing, because its client has not been heard since a late start, or the last of its restarts.
@@ -163,7 +159,6 @@ func (d Delivery) Settle(o queue.Outcome) {
 	if len(c.unsettled) == before {
 		return
 	}
-	c.noteHoldings()
 	if o != queue.Ack {
 		c.noteReturned(d.number)
 	}
@@ -280,7 +275,6 @@ func (c *Consumer) Release(o queue.Outcome) {
 	c.noteReturned(math.MaxUint64)
 	s.unsettled -= len(c.unsettled)
 	c.unsettled, c.void = nil, 0
-	c.noteHoldings()
 	s.submit(pending{Command: queue.Command{Verb: queue.Release, Consumer: c.id, N: s.seen, Outcome: o}, lasting: true})
 }
 
@@ -296,7 +290,6 @@ func (c *Consumer) stop() bool {
 	i, _ := s.findConsumer(c.id)
 	s.consumers = slices.Delete(s.consumers, i, i+1)
 	c.stopped = true
-	c.noteHoldings()
 	return true
 }
 
@@ -399,15 +392,12 @@ func (s *session) accept(previous uint64, deliveries *wire.Reader) bool {
 		return true
 	}
 	defer s.receiving.refund(size)
-	now := s.client.loop.Now()
-	s.noteStandstill(now)
 	for deliveries.Len() > 0 {
 		d := protocol.ReadDelivery(deliveries)
 		if deliveries.Err() != nil || d.Number <= s.seen {
 			continue
 		}
 		to := s.recipient(d.Consumer)
-		s.noteArrival(now)
 		s.seen = d.Number
 		s.client.stats.Delivered++
 		if to != nil {
@@ -467,11 +457,6 @@ func (s *session) askRewind(probed bool) {
 
 // notice learns of consumers that the queue has ended.
 func (s *session) notice(u *protocol.Update) {
-	for _, id := range u.TimedOut {
-		if i, ok := s.findConsumer(id); ok && s.consumers[i].started {
-			s.consumers[i].end(ErrTimedOut)
-		}
-	}
 	if u.Fences > s.fences {
 		s.fences = u.Fences
 		s.fenced(u.FencedThrough)

@@ -70,7 +70,7 @@ func (s *session) startOver() {
 	s.voidThrough = s.voided
 	s.lease.revokedThrough.Store(s.voided)
 	s.lease.end.Store(0) // The entries that it rested on may be lost.
-	s.hold.last, s.alibi = 0, alibi{committing: s.alibi.committing, stopped: s.alibi.stopped}
+	s.hold.last = 0
 	s.applied, s.numbered, s.seen, s.fences = 0, 0, 0, 0
 
 	var failed []pending

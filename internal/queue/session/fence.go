@@ -164,7 +164,6 @@ func (c *Consumer) getAgain() {
 func (c *Consumer) renewGet(askedAt time.Duration) *Consumer {
 	c.again = c.session.newGet(c.options, c.ping, askedAt, c.got)
 	c.got = func(*Delivery, int, error) {}
-	c.again.lags = c.lags
 	c.again.giveUpIfUnheard()
 	return c.again
 }

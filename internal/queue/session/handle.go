@@ -16,9 +16,10 @@ type Queue struct {
 	hint   []ident.Node
 	tenant string
 	ping   Ping
-	lags   func() bool
-	lateBy time.Duration
-	last   *session
+
+	lookUpTimeout func(done func(time.Duration))
+	lateBy        time.Duration
+	last          *session
 }
 
 // Queue returns a handle, which is cheap, needs no closing, and may be kept
@@ -101,7 +102,8 @@ func (q *Queue) Stalled() bool {
 func (q *Queue) Consume(o ConsumeOptions, to Receiver, done func(error)) *Consumer {
 	s := q.session()
 	c := s.newConsumer(o, q.ping)
-	c.to, c.lags, c.suspended, c.askedAt = to, q.lags, q.isLate(), q.client.loop.Now()
+	s.timeout.lookUp = q.lookUpTimeout
+	c.to, c.suspended, c.askedAt = to, q.isLate(), q.client.loop.Now()
 	s.ask(c.subscription(), func(_ queue.Result, err error) {
 		// A late answer can come before the timer that would have noticed the wait.
 		if err == nil && !c.suspended && !c.stopped && q.client.loop.Now()-c.askedAt >= retryAfter {
@@ -151,7 +153,8 @@ func (q *Queue) Get(autoAck bool, done func(d *Delivery, ready int, err error)) 
 
 func (q *Queue) take(autoAck bool, done func(*Delivery, int, error)) *Consumer {
 	c := q.session().newGet(ConsumeOptions{AutoAck: autoAck}, q.ping, q.client.loop.Now(), done)
-	if c.lags = q.lags; q.isLate() {
+	c.session.timeout.lookUp = q.lookUpTimeout
+	if q.isLate() {
 		c.giveUpIfUnheard()
 		c.askWhenHeard()
 	} else {

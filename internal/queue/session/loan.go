@@ -16,9 +16,8 @@ type loan struct {
 }
 
 // Postponed says whether the client has settled the delivery, and that waits for publishes to be saved. Meanwhile
-// it does not time out, and makes room for another. The caller says false again before it settles the delivery.
+// it makes room for another. The caller says false again before it settles the delivery.
 func (d Delivery) Postponed(is bool) {
-	d.Committing(is)
 	c := d.consumer
 	if is {
 		c.loan.postponed++

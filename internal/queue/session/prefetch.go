@@ -36,7 +36,6 @@ func (c *Consumer) Withhold(first Delivery) {
 		}
 	}
 	c.refund(chargedBytes)
-	c.noteHoldings()
 	c.options.Prefetch = queue.Paused
 	c.recall(first.number - 1)
 }

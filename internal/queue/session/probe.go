@@ -84,7 +84,6 @@ func (s *session) oweAnswer(probe uint64) {
 		return
 	}
 	s.submitSettlements()
-	s.prepareAlibi()
 	s.owed.Answer, s.vouchedThrough, s.overdrafts = probe, s.lastReturn, 0
 	s.flushSoon()
 }

@@ -93,7 +93,7 @@ type session struct {
 	lettersRefused     bool // as the last Update said
 	outrun             bool // likewise
 	lease              lease
-	alibi              alibi
+	timeout            timeout
 	sending, receiving purse
 
 	search
@@ -136,9 +136,6 @@ func (s *session) push(p pending) {
 	s.pending.push(p)
 	if p.givesBack() || p.parting {
 		s.lastReturn = s.applied + uint64(s.pending.len)
-	}
-	if p.Verb == queue.Settle {
-		s.alibi.lastSettle = s.applied + uint64(s.pending.len)
 	}
 	s.client.stats.Unanswered++
 	s.flushSoon()
@@ -220,7 +217,7 @@ func (s *session) sendRequest() {
 		req.Answer, req.Hello, req.Rewind = owed.Answer, owed.Hello, owed.Rewind
 		if req.Answer != 0 {
 			req.Vouched = min(s.vouchedThrough, s.nextNumber()-1)
-			req.Settled, req.Spared = s.alibi.settled, s.alibi.spared
+			req.Settled = protocol.OwnsTimeouts
 		}
 		s.owed = protocol.Request{Answer: s.owed.Answer - owed.Answer}
 	}
@@ -237,10 +234,6 @@ func (s *session) nextNumber() uint64 { return s.applied + 1 + uint64(s.sent) }
 func (s *session) send(to ident.Node, req protocol.Request, commands []byte, splices []wire.Splice) {
 	req.Round, req.Heard, req.Seen, req.Term = s.round, s.applied, s.seen, s.term
 	req.Paused, req.SentAt = s.receiving.Waiting(), s.client.loop.Now()
-	if s.unsettled > 0 {
-		s.noteStandstill(req.SentAt)
-		req.FreshAfter, req.FreshAt = s.alibi.freshAfter, s.alibi.freshAt
-	}
 	b := req.Append(protocol.Header{Kind: protocol.KindRequest, Group: s.group, Epoch: s.epoch}.Append(commands))
 	if s.unhurried && len(splices) == 0 {
 		s.client.mesh.SendUnhurried(to, peer.ToQueue, b[len(commands):], b[:len(commands)])
@@ -273,6 +266,9 @@ func (s *session) update(from ident.Node, u *protocol.Update, deliveries *wire.R
 		return
 	}
 	current := s.heardFromLeader(from, u)
+	if current {
+		s.noteTimeout(u)
+	}
 	s.extendLease(u)
 	s.lettersRefused, s.outrun = current && u.LettersRefused, current && u.Outrun
 	s.advance(u.Applied, u.Results)
@@ -287,7 +283,6 @@ func (s *session) update(from ident.Node, u *protocol.Update, deliveries *wire.R
 		s.resend()
 	}
 	if current && u.Probe != 0 {
-		s.alibi.asked = u.Overdue
 		s.answerProbe(u.Probe)
 	}
 }

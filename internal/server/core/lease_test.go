@@ -14,10 +14,12 @@ type listener struct {
 	broker.Sink
 	of             *declarer
 	got, cancelled int
+	failed         *amqp.Error
 }
 
 func (l *listener) Deliver(broker.Delivery) { l.got++ }
 func (l *listener) Cancelled(string)        { l.cancelled++ }
+func (l *listener) Failed(err *amqp.Error)  { l.failed = err }
 func (l *listener) Ping(answered func())    { answered() }
 
 func (r *rig) listen(n *machine) *listener {
@@ -141,10 +143,7 @@ func TestAnAutoDeleteQueueOnADeadNodeGoesOnceItsOtherConsumersHaveLeft(t *testin
 func TestASubscriberIsDisconnectedOnlyIfItsQueueEndedWithTheLease(t *testing.T) {
 	pause := func(length time.Duration, which func(r *rig) []*machine) func(*rig, *broadcaster) {
 		return func(r *rig, _ *broadcaster) {
-			for _, n := range which(r) {
-				n.loop.Pause()
-				r.After(length, n.loop.Resume)
-			}
+			r.pauseFor(length, which(r)...)
 			r.RunFor(length)
 		}
 	}

@@ -71,8 +71,8 @@ type Request struct {
 	// Answer repeats an Update.Probe. It counts once the leader has the commands through Vouched,
 	// which include all that the gateway's clients had given back when the probe came.
 	Answer, Vouched uint64
-	// Settled and Spared go with an Answer, and are as of when the probe came. Settled is at least the number of the last Settle,
-	// which may be unsent. Spared is an encoded queue.Spared: the deliveries that clients may have settled, and be waiting for the gateway.
+	// Settled, with an Answer, is OwnsTimeouts. A gateway of v0.3.0 sends the number of its last Settle instead, and also the next three fields.
+	// Spared is an encoded queue.Spared: the deliveries that its clients may have settled.
 	Settled uint64
 	Spared  string
 	// The deliveries after FreshAfter count as having reached the gateway no earlier than FreshAt, by its clock. Zero says nothing.
@@ -143,7 +143,9 @@ type Update struct {
 	Resend uint64
 	// Probe, if not zero, asks for a Request with this Answer.
 	Probe uint64
-	// Overdue says that a consumer timeout waits for that answer, which must then have Request.Spared.
+	// ConsumerTimeout is the queue's, which the gateway enforces. A leader of v0.3.0 leaves it out.
+	ConsumerTimeout time.Duration
+	// Overdue says that the leader would time out deliveries itself, unless the answer to Probe forbids that.
 	Overdue bool
 	// Members are the queue's voters, if the gateway may not know them.
 	Members []ident.Node
@@ -169,17 +171,19 @@ func (u *Update) Append(b []byte) []byte {
 		b = wire.Bool(b, v)
 	}
 	b = queue.AppendResults(wire.Bytes(b, u.NoRoom), u.Results)
-	return appendList(appendList(b, u.TimedOut), u.Members)
+	return appendList(appendList(b, joinTimeout(u.TimedOut, u.ConsumerTimeout)), u.Members)
 }
 
 // ReadUpdate decodes what Append wrote.
 func ReadUpdate(r *wire.Reader) Update {
-	return Update{
+	u := Update{
 		Term: r.Uint(), Applied: r.Uint(), Fences: r.Uint(), Resend: r.Uint(), Probe: r.Uint(), Previous: r.Uint(),
 		RewoundTerm: r.Uint(), LeaseEnd: time.Duration(r.Uint()), RevokedThrough: r.Uint(), FencedThrough: r.Uint(),
 		Overdue: r.Bool(), Sealed: r.Bool(), LettersRefused: r.Bool(), Outrun: r.Bool(), NoRoom: string(r.Bytes()),
 		Results: queue.ReadResults(r), TimedOut: readList[uint64](r), Members: readList[ident.Node](r),
 	}
+	u.TimedOut, u.ConsumerTimeout = splitTimeout(u.TimedOut)
+	return u
 }
 
 // Delivery is one message for one consumer.

@@ -183,8 +183,8 @@ func (*sink) Blocked(string)           {}
 func (*sink) Deliver(broker.Delivery)  {}
 func (*sink) Cancelled(string)         {}
 
-// Lags implements broker.Lagger. It is the node that holds the messages, so no consumer timeout may count an attempt.
-func (*sink) Lags() bool { return true }
+// MarkInput implements broker.Lagger. It is the node that holds the messages, so no consumer timeout may count an attempt.
+func (*sink) MarkInput() func() bool { return func() bool { return false } }
 
 // Ping is answered at once: a request that has ended closes its channel.
 func (*sink) Ping(answered func()) { answered() }

@@ -51,6 +51,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [acks-behind-publishes](acks-behind-publishes.md) | an ack waits until the publishes before it are saved; lending prefetch to hide that wait |
 | [promises-that-conflict](promises-that-conflict.md) | acks in a short cut or on a blocked connection, a dead subscriber's queue, and late expiry: which promise yields, and whether it must or we chose so |
 | [routing](routing.md), [routing-leases](routing-leases.md) | routing on knowledge that may be stale |
+| [leases-across-leaders](leases-across-leaders.md) | a new leader takes the leases over; overturns the wait after a change of leader in [routing-leases](routing-leases.md) |
 | [import-hold](import-hold.md) | one hold on a vhost in place of an import's interim policies; overturns the fixes of most `bug-import-*` entries |
 | [hash-exchange](hash-exchange.md) | which hash the exchange `x-consistent-hash` uses, and why not RabbitMQ's |
 | [queue-types](queue-types.md) | what a queue without a type is; a vhost's defaults; two delivery counts; yielding without new state |

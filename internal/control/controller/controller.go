@@ -123,6 +123,8 @@ type Machine struct {
 	group  Group
 	state  *meta.State
 	leader *leaderState // nil unless leading
+
+	leaseLog leaseLog
 }
 
 // Machine returns the state machine for a new copy of the metadata group.
@@ -146,6 +148,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	var outcomes []meta.Outcome
 	err := meta.Decode(data, &entry)
 	if err == nil {
+		m.leaseLog.readNote(m.state, &entry, m.c.loop.Now())
 		outcomes, err = m.state.Apply(entry)
 	}
 	if err != nil {
@@ -153,6 +156,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 		// program. To skip the entry would be to diverge.
 		panic(fmt.Sprintf("metadata entry %d: %v", index, err))
 	}
+	m.leaseLog.addChanges(m.state, outcomes)
 	if m.leader != nil && !m.leader.current() {
 		m.stepDown()
 	}
@@ -174,6 +178,7 @@ func (m *Machine) LiveBytes() int64 { return 0 }
 func (m *Machine) Restore(state any) {
 	m.stepDown()
 	m.state = state.(*meta.State)
+	m.leaseLog.restore(m.state, m.c.loop.Now())
 }
 
 // LeaderChanged implements multiraft.Machine.

@@ -38,7 +38,8 @@ type leaderState struct {
 
 func newLeaderState(m *Machine) *leaderState {
 	t := newTerm(m)
-	l := &leaderState{term: t, proposer: &proposer{term: t}, lessor: newLessor(t)}
+	l := &leaderState{term: t, lessor: newLessor(t)}
+	l.proposer = &proposer{term: t, leaseNote: l.lessor.note}
 	l.roster = newRoster(t, l.proposer)
 	l.publisher = newPublisher(t, l.roster)
 	l.revoker = &revoker{term: t, roster: l.roster}
@@ -97,6 +98,9 @@ func (l *leaderState) tick() {
 	}
 	l.publisher.checkVoters()
 	l.lessor.check()
+	if l.proposer.inFlight == nil && l.lessor.noteIsStale() {
+		l.proposer.barrier(func() {})
+	}
 	l.revoker.check()
 	l.tracker.checkInterrupted()
 	l.tracker.retainStrays()
@@ -138,6 +142,9 @@ func (l *leaderState) receive(from ident.Node, msg *protocol.ToController) {
 		return
 	}
 	l.lessor.onRouteAcks(from, msg.RouteAcks)
+	if msg.Leases != nil {
+		l.lessor.onLeases(from, msg.Leases)
+	}
 	n := l.roster.nodes[from]
 	switch {
 	case n != nil && !n.watched:

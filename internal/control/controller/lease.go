@@ -20,8 +20,13 @@ const leaseHold = protocol.LeasePeriod + protocol.LeasePeriod/20
 type lessor struct {
 	*term
 	leases map[meta.Name]*lease
-	// oldLeasesEnd is when the leases of earlier leaders, which we cannot know, have run out.
+	// oldLeasesEnd is when the leases of earlier leaders have run out. Until then the nodes in unheard may have some
+	// that we do not know of, and answers wait in awaitingOld. If unheard is nil, any node may. See inherit.go.
 	oldLeasesEnd time.Duration
+	unheard      map[ident.Node]bool
+	awaitingOld  []func()
+	// mayHoldUntil is when each node's last lease runs out.
+	mayHoldUntil map[ident.Node]time.Duration
 	// unsent have changes to push, and awaited have answers waiting on them.
 	unsent, awaited []*lease
 	checkScheduled  bool
@@ -29,10 +34,8 @@ type lessor struct {
 }
 
 func newLessor(t *term) *lessor {
-	r := &lessor{term: t, leases: map[meta.Name]*lease{}}
-	if t.state.Leased {
-		r.oldLeasesEnd = t.began + leaseHold
-	}
+	r := &lessor{term: t, leases: map[meta.Name]*lease{}, mayHoldUntil: map[ident.Node]time.Duration{}}
+	r.inherit()
 	return r
 }
 
@@ -67,11 +70,7 @@ func (ls *lessor) grant(to ident.Node, name meta.Name, has uint64) protocol.Repl
 	if version == 0 {
 		return protocol.Reply{Err: meta.NoExchange(name)}
 	}
-	l, now := ls.leases[name], ls.loop.Now()
-	if l == nil {
-		l = &lease{holders: map[ident.Node]*tenancy{}, version: version}
-		ls.leases[name] = l
-	}
+	l, now := ls.leaseOn(name, version), ls.loop.Now()
 	t := l.holders[to]
 	if t == nil || t.expires <= now {
 		t = &tenancy{acked: version}
@@ -85,6 +84,14 @@ func (ls *lessor) grant(to ident.Node, name meta.Name, has uint64) protocol.Repl
 		l.grant = meta.Encode(protocol.Grant{Version: version, Exchange: &exchange, Bindings: ls.state.BindingsInForce(name)})
 	}
 	return protocol.Reply{Body: l.grant}
+}
+
+// leaseOn returns the lease of an exchange that has the given version now.
+func (ls *lessor) leaseOn(name meta.Name, version uint64) *lease {
+	if ls.leases[name] == nil {
+		ls.leases[name] = &lease{holders: map[ident.Node]*tenancy{}, version: version}
+	}
+	return ls.leases[name]
 }
 
 func (ls *lessor) routeChanged(change meta.RouteChange) {
@@ -128,12 +135,12 @@ func (ls *lessor) onRouteAcks(from ident.Node, acks []protocol.RouteAck) {
 // rerouted returns the exchanges whose holders must know of a command before it
 // is answered. A repeated command changes nothing, but the first may still be
 // waiting for them.
-func rerouted(cmd meta.Command, out meta.Outcome) (names []meta.Name) {
+func (ls *lessor) rerouted(cmd meta.Command, out meta.Outcome) (names []meta.Name) {
 	switch c := cmd.(type) {
 	case meta.Bind:
-		names = append(names, meta.Name{VHost: c.Binding.VHost, Name: c.Binding.Source})
+		names = ls.unsettled(&c.Binding)
 	case meta.Unbind:
-		names = append(names, meta.Name{VHost: c.Binding.VHost, Name: c.Binding.Source})
+		names = ls.unsettled(&c.Binding)
 	case meta.DeleteExchange:
 		names = append(names, meta.Name{VHost: c.VHost, Name: c.Name})
 	case meta.Import:
@@ -147,6 +154,14 @@ func rerouted(cmd meta.Command, out meta.Outcome) (names []meta.Name) {
 	return slices.Compact(names)
 }
 
+// unsettled returns the exchange of a binding that is not settled, or else nothing.
+func (ls *lessor) unsettled(b *meta.Binding) []meta.Name {
+	if ls.isSettled(b) {
+		return nil
+	}
+	return []meta.Name{routeOf(b).exchange}
+}
+
 // whenKnown calls done once nobody can route by an older state of the exchanges.
 func (ls *lessor) whenKnown(names []meta.Name, done func()) {
 	now, left := ls.loop.Now(), 1
@@ -156,9 +171,9 @@ func (ls *lessor) whenKnown(names []meta.Name, done func()) {
 			done()
 		}
 	}
-	if len(names) > 0 && now < ls.oldLeasesEnd {
+	if len(names) > 0 && ls.hasUnknownLeases() {
 		left++
-		ls.after(ls.oldLeasesEnd-now, step)
+		ls.awaitingOld = append(ls.awaitingOld, func() { ls.awaitTakenOver(names, step) })
 	}
 	for _, name := range names {
 		if l := ls.leases[name]; l != nil && l.known(now) < l.version {
@@ -170,6 +185,15 @@ func (ls *lessor) whenKnown(names []meta.Name, done func()) {
 		}
 	}
 	step()
+}
+
+// awaitTakenOver is whenKnown for the holders that have only just listed their leases, unless those have run out.
+func (ls *lessor) awaitTakenOver(names []meta.Name, done func()) {
+	if ls.loop.Now() >= ls.oldLeasesEnd {
+		done()
+	} else {
+		ls.whenKnown(names, done)
+	}
 }
 
 // known returns the version that every holder has acknowledged.
@@ -185,6 +209,12 @@ func (l *lease) known(now time.Duration) uint64 {
 
 func (ls *lessor) check() {
 	ls.checkScheduled = false
+	if waiting := ls.awaitingOld; !ls.hasUnknownLeases() {
+		ls.awaitingOld = nil
+		for _, resume := range waiting {
+			resume()
+		}
+	}
 	now := ls.loop.Now()
 	ls.awaited = slices.DeleteFunc(ls.awaited, func(l *lease) bool {
 		known := l.known(now)

@@ -305,7 +305,7 @@ func (m *matcher) round(w *matching) {
 		}
 		cmd := meta.ApplyPolicies{VHost: w.vhost, Matches: found}
 		m.proposer.propose(cmd, func(out meta.Outcome) {
-			w.rerouted = append(w.rerouted, rerouted(cmd, out)...)
+			w.rerouted = append(w.rerouted, m.lessor.rerouted(cmd, out)...)
 			m.round(w)
 		})
 	})

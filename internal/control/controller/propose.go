@@ -31,6 +31,7 @@ type proposer struct {
 	leap        uint64 // see meta.Entry
 	inFlight    *batch
 	scheduled   bool
+	leaseNote   func() *meta.LeaseNote
 }
 
 type proposal struct {
@@ -109,7 +110,7 @@ func (pr *proposer) proposeEntry() {
 		size += len(pr.backlog[i].request.Command)
 		removals += pr.backlog[i].removals
 	}
-	entry.Stage = member.Stage(pr.number)
+	entry.Stage, entry.Leases = member.Stage(pr.number), pr.leaseNote()
 	count := len(entry.Requests)
 	if count > 0 {
 		pr.leap = cmp.Or(pr.leap, entry.Nonce)

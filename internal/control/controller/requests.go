@@ -80,8 +80,11 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 			a.tracker.refresh()
 		}
 		a.after(max(0, a.tracker.refreshed+refreshWait-a.loop.Now()), func() { a.proposer.barrier(func() { a.read(q) }) })
+	case protocol.Lease:
+		a.proposer.leasing = true
+		a.lessor.expect(n.ID)
+		fallthrough
 	default:
-		a.proposer.leasing = a.proposer.leasing || request.Op == protocol.Lease
 		a.proposer.barrier(func() { a.read(q) })
 	}
 }
@@ -220,7 +223,7 @@ func (a *answerer) applied(q asked, cmd meta.Command, out meta.Outcome) {
 			err = cmp.Or(a.outranked(cmd), err)
 		}
 		err = cmp.Or(err, out.Err)
-		a.lessor.whenKnown(rerouted(cmd, out), func() {
+		a.lessor.whenKnown(a.lessor.rerouted(cmd, out), func() {
 			// The asker must see what it did. Its updates go first, on the same link.
 			if a.publisher.sentAccess != a.state.Access() || out.Changes.Cluster || len(out.Result.Nodes) > 0 {
 				a.publisher.flushCluster()

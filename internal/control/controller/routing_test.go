@@ -109,7 +109,7 @@ func TestNewLeaderWaitsOutLeasesOnlyIfThereWereAny(t *testing.T) {
 	if took := bindAfterFailover("a"); took > time.Second {
 		t.Errorf("without leases: %v", took)
 	}
-	h.lease()
+	r.metaLeader().lease()
 	if took := bindAfterFailover("b"); took < protocol.LeasePeriod {
 		t.Errorf("with leases: %v", took)
 	}

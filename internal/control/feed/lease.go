@@ -37,6 +37,9 @@ type leases struct {
 	newRouter func(meta.Exchange) Router
 	// turnWeight is that of the changes made to Routers in this turn.
 	turnWeight int
+	// mayHoldUntil is when the last lease that was asked for runs out. leasesEnded is set by EndLeases.
+	mayHoldUntil time.Duration
+	leasesEnded  bool
 }
 
 type lease struct {
@@ -84,7 +87,7 @@ func (c *Client) SetRouters(newRouter func(meta.Exchange) Router) { c.newRouter 
 func (c *Client) Leased(vhost, name string) (*Route, bool) {
 	key, now := meta.Name{VHost: vhost, Name: name}, c.loop.Now()
 	l := c.routes[key]
-	if l == nil || !l.valid(now) {
+	if l == nil || !l.valid(now) || c.leasesEnded {
 		return nil, false
 	}
 	if now-l.granted > renewAfter && !l.asking {
@@ -100,6 +103,10 @@ func (c *Client) Lease(vhost, name string, done func(*Route, error)) {
 		done(r, nil)
 		return
 	}
+	if c.leasesEnded {
+		done(nil, errStopping)
+		return
+	}
 	key := meta.Name{VHost: vhost, Name: name}
 	l := c.routes[key]
 	if l == nil {
@@ -113,7 +120,7 @@ func (c *Client) Lease(vhost, name string, done func(*Route, error)) {
 
 func (c *Client) askLease(key meta.Name, l *lease, deadline time.Duration) {
 	asked, asking := c.loop.Now(), len(l.waiters)
-	l.asking = true
+	l.asking, c.mayHoldUntil = true, asked+protocol.LeasePeriod
 	ask(c, protocol.Request{Op: protocol.Lease, Name: key, Version: l.version}, deadline-asked, func(g *protocol.Grant, err error) {
 		finish := func(served int) {
 			l.asking, l.early = false, nil
@@ -138,6 +145,9 @@ func (c *Client) askLease(key meta.Name, l *lease, deadline time.Duration) {
 // serveWaiters answers the first count waiters, and asks again for the others.
 func (c *Client) serveWaiters(key meta.Name, l *lease, count int, err error, deadline time.Duration) {
 	now := c.loop.Now()
+	if c.leasesEnded {
+		err = errStopping
+	}
 	if err == nil && !l.valid(now) {
 		if count > 0 && now < deadline {
 			c.askLease(key, l, deadline)

@@ -199,6 +199,7 @@ func (c *Client) onUpdate(from ident.Node, u *protocol.Update) {
 		c.complaint = ""
 		c.setStray(false)
 		c.checkOwnRecord()
+		c.reportLeases()
 		c.reportAll()
 		c.resendAll()
 	} else if u.Refresh {

@@ -192,6 +192,8 @@ type Entry struct {
 	Stage uint64 `cbor:"17,keyasint,omitempty"`
 	// FullDisk bounds the catalog while the metadata depends on disks that are full.
 	FullDisk FullDisk `cbor:"18,keyasint,omitzero"`
+	// Leases is nil if the leader cannot say who has leases.
+	Leases *LeaseNote `cbor:"70,keyasint,omitempty"`
 }
 
 // FullDisk is the node that has the least room, and how large a catalog it can afford. The zero value is no bound.

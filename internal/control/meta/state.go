@@ -57,6 +57,8 @@ type counters struct {
 	Routes uint64
 	// Leased says that some leader may have granted a lease.
 	Leased bool
+	// Leases is that of the last entry.
+	Leases *LeaseNote `cbor:",omitempty"`
 	// HadPolicies says that there has been a policy, which some leader may not have finished applying.
 	HadPolicies bool `cbor:",omitempty"`
 	// BalanceAsked counts the reasons there have been to even out the copies.
@@ -163,7 +165,7 @@ func (s *State) Apply(e Entry) ([]Outcome, error) {
 			return nil, err
 		}
 	}
-	s.now, s.Leased = e.Time.UTC(), s.Leased || e.Leasing
+	s.now, s.Leased, s.Leases = e.Time.UTC(), s.Leased || e.Leasing, e.Leases
 	s.catalogBytesMax, s.fullDisk, s.leap, s.cascaded = e.CatalogBytesMax, e.FullDisk, e.Leap, 0
 	if e.Stage > s.Stage {
 		s.Stage = e.Stage

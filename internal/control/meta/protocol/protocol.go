@@ -50,13 +50,14 @@ type Rights struct {
 	Access  *meta.Access
 }
 
-// ToController is a message of kind peer.ToController. One of the first four fields is set.
+// ToController is a message of kind peer.ToController. One of the first five fields is set.
 type ToController struct {
 	// Subscribe carries the sender's name, rack, address, boot, release and versions.
 	Subscribe *meta.Node `cbor:"1,keyasint,omitempty"`
 	Reports   *Reports   `cbor:"2,keyasint,omitempty"`
 	Request   *Request   `cbor:"3,keyasint,omitempty"`
 	RouteAcks []RouteAck `cbor:"4,keyasint,omitempty"`
+	Leases    *Leases    `cbor:"70,keyasint,omitempty"`
 	Stray     bool       `cbor:"20,keyasint,omitempty"`
 	// Joined, with Subscribe, says that the sender has been let in before, and Era is the metadata's latest then.
 	Joined bool   `cbor:"21,keyasint,omitempty"`

@@ -1,7 +1,5 @@
 # Cells: several event loops on one machine
 
-**State:** the rules and the simulator are merged. A real process still runs one cell, and what follows about `--cells` describes the unmerged series.
-
 ## The problem
 
 One loop caps a node. Three nodes saturate at 113,000 to 160,000 messages a second, and leave most of 32 cores idle.
@@ -51,8 +49,8 @@ A further cell lives in `cell-N-MACHINE/`. The machine is in the name so that a 
 | One cell's files are set aside | It is born again on the same machine, and replaces its former self. Its siblings keep their identities, also if it is the first cell. |
 | Directories of two machines are mixed | The process refuses to start, and says so. |
 | A copy of the directory runs elsewhere | Its cells have the same IDs, and the later run wins, as today. A cell that it has made anew displaces nobody, since its address is not the first cell's. |
-| `--cells` is raised | The new cells start once the first has joined, and take their share like any new node. |
-| `--cells` is lowered | Every cell on the disk still starts, since it votes. Those past the number are superseded, so they take no clients and their copies move. |
+| `--cells` is raised | The new cells start once the first has joined, and take their part of the machine's copies. |
+| `--cells` is lowered | Every cell on the disk still starts, since it votes. Those past the number are *surplus*: see decision 6. |
 | Cluster version 2 is active | Only cell 0 runs, and its record has no new field. After the upgrade it joins again to claim its cells. |
 
 A cell's address is its machine's, with `/N`. Each cell has its own `Transport`, so frames cross no shared lock. The first cell's listener hands a connection over after the handshake.
@@ -71,7 +69,7 @@ Desired members on distinct machines are not enough, because the way there matte
 | 4 | Demote A1, and then promote A2. Three voters bear as many failures as four. |
 | 2 | **It is not done.** To promote first gives A a majority, and to demote first lets B confirm alone. |
 
-Placement never asks a pair for that move, and calls it off if the group has shrunk to two meanwhile. So a cluster of two machines cannot lower `--cells` until it has a third, and status shows those queues as blocked.
+Placement never asks a pair for that move, and calls it off if the group has shrunk to two meanwhile. So such a queue stays on its cell until it has a third copy.
 The mend is joint consensus between two even sides. `member` allows only odd ones, and `rejoin` and the model assume that, so it is a change of its own.
 
 ## Rejoining: the trap that was on no list
@@ -80,95 +78,111 @@ A restarted copy stops waiting for a quorum once more of its members are in doub
 In a move between siblings, {A1, A2, B} is a quorum. If machine A is restored while B is away, A1 and A2 are two suspects, so they would have stopped waiting for B, which alone has what the three committed.
 That loses a confirmed message after one failure. Suspects are now counted by machine, and a sibling's answer is not taken as proof that it has not failed too.
 
-I found this by reading. The storms would hardly have: the reserves last for one entry. `TestSiblingsInDoubtAreOneFailure` holds it. **The model has no machines yet, and must get them.**
+I found this by reading. `TestSiblingsInDoubtAreOneFailure` holds it.
+
+**The model later showed that I had overstated the danger.** Its `siblings` scenes count a machine's cells as one failure, and pass with the change. But with either half of the change taken out, the two scenes in which both
+siblings forget, and 12,000 random walks, pass too. A copy that finds too many suspects does not stop waiting: it waits for every holder instead, and B is one.
+The change stays, since it states the rule where it belongs, and does not rest on the list of holders being up to date.
+
+## Decision 4: placement chooses machines, and cells afterwards
+
+At first every cell was a node to the planner. A machine of three cells then got three shares, its free room counted three times, and links grew with the square of the cells.
+
+| option | for | against |
+|---|---|---|
+| Each cell sees its own bytes and 1/N of the free space | No change in placement. | A queue larger than 1/N of the free space could never move, so a drain that fits would be refused. |
+| Nodes point to a shared record of the disk | Exact. | Weights, shares, the making of room and the graph of links must each learn of machines, and so must every later rule. |
+| **Merge a machine's cells into one node, and choose the cell in a last pass** | The rest of the planner is unchanged, and its cost follows the machines. | Cells need their own small balancing. |
+
+A cell that is down or replaced without its siblings stays a node of its own, under the older rules in `machine.go`. A machine takes no copies while one of its cells is expected back.
+Otherwise the first cell to return from a restart would look like a machine with a quarter of its share.
+
+A copy prefers the cell number that its queue's other copies have, unless that cell has a tenth of a share more than the emptiest. With equal machines over 90% of queues are on like cells, so a cell replicates with one cell of each neighbour.
+Sessions still go from any cell to any other. Only copies of up to 32 MiB move between cells, so that finalizing an upgrade does not copy every backlog on its own disk.
+Busy queues that share a cell part once that has lasted for two minutes, as between machines.
+
+## Decision 5: the first cell is left to the metadata
+
+A first cell that has siblings is *bare*: placement and the dealing of connections pass it over. A new cell for the metadata would have moved one group and not thousands.
+But founding, `--join` and the waits of a sole voter would all have had to be argued again. `--cells` counts the bare cell, so `--cells 2` is one loop for the metadata and one for all else.
+
+A bare cell holds no queue, so it found itself cut off whenever the metadata had no majority, and closed the ports of a machine whose queues still worked. Cells now share that finding (`core.Siblings`).
+
+Does it pay on small machines? `drain-rack` has 48 nodes with `GOMAXPROCS=2`. These are three runs of each in turn, with 4 s of steady load, on a quiet 32-core machine whose host was starved during the first.
+
+| | confirm p99 in the drain, ms | steady p99, ms | drain, s | cores, steady | memory, MiB |
+|---|---|---|---|---|---|
+| one cell each | 169, 46, 59 | 24, 16, 17 | 3.4, 2.8, 2.7 | 17.4, 17.3, 17.6 | 3756, 3755, 3921 |
+| two cells each | 95, 44, 48 | 23, 15, 15 | 3.4, 2.9, 2.9 | 17.6, 18.4, 18.7 | 4415, 4379, 4395 |
+| two on the metadata leader only | 93, 47, 38 | 29, 15, 15 | 3.2, 3.1, 2.7 | 16.9, 17.4, 17.2 | 3770, 3698, 3664 |
+
+By the medians the loop takes a fifth off the drain's p99, but the ranges overlap. On every node it costs 17% more memory and 6% more CPU, and on the leader alone nothing that shows.
+So in a cluster of 16 machines or more, a voter takes a second cell however small it is. It does so only while it is nearly empty and nothing is down or draining.
+A voter that is chosen in the middle of a drain would otherwise move all its copies just when that hurts most.
+
+## Decision 6: a cell that is not wanted is only bare
+
+At first such a cell was superseded, like a replaced disk. That gave `Superseded` two meanings, and on two machines status showed its queues as blocked for ever. That will not do for a number which changes by itself.
+It is now an ordinary member that takes nothing new, and gives up what can move. When no record names it, the metadata retires it. It deletes its directory once it has erased its last copy, on the usual proof.
+
+## Decision 7: the number follows the cores, once there is work
+
+Three nodes and the load share 32 cores, with 1,000 saturated queues of 1 KiB messages, for 4 s. Each figure is one run. The host was busy during all but those in bold.
+
+| cells for queues | thousands a second | messages for a CPU second, in thousands | cores for each node |
+|---|---|---|---|
+| 1 | 141, **163** | 23.6, **27.2** | 2.0 |
+| 2 | 195 | 17.3 | 3.7 |
+| 3 | 284 | 19.1 | 5.0 |
+| 4 | 223, 249, **338** | 14.8, 15.7, **20.3** | 5.0 to 5.6 |
+| 6 | 237 | 10.3 | 5.8 |
+| 1, with `GOMAXPROCS=4` on 16 cores | 154 | 26.1 | 2.0 |
+| 2, likewise | 238 | 25.6 | 3.1 |
+
+A saturated cell keeps 1.4 to 2 cores busy, two cells pay on four processors, and six gain nothing on a share of eleven. So the rule is one cell for 2.5 cores, rounded.
+
+But cells that are not needed are not free. With ten queues and 2,000 messages a second, five cells on each of three nodes had the same latency as one (p50 2.0 ms, p99 3.4 ms),
+and took 22% more CPU. Idle, they took 254 MiB against 134, and 0.125 cores against 0.05. So a node starts with one cell, and takes the others when some node of its cluster has over 128 copies,
+1,000 connections or a busy loop. The price is that the first queues move once, and that connections which were there before stay on the first cell.
+
+`GOMAXPROCS` says nothing of the other nodes on a machine, and 48 of them would each take eight cells. Counting the cluster's loopback addresses would be wrong for nodes that are pinned to their own cores, and for network namespaces.
+So a node counts the `drover serve` processes whose affinity overlaps its own. It cannot see those in other containers.
 
 ## Every place that counts or names nodes
 
-| place | rule | built |
-|---|---|---|
-| `meta`: `Holder`, `running`, `setVacant`, `admit` | First cells only. The others follow. | yes |
-| `meta`: `Select`, `editNodes` | A name selects all cells in one entry, with those that are no longer wanted but still vote. It is listed once. | yes |
-| `meta.CheckDrain` | Counts machines. | yes |
-| `meta.FinishDrain`, `controller.finishDrains` | The machine is drained when every cell is empty or down. | yes |
-| `meta.reopenDrain` | Reopens the whole machine. | yes |
-| `meta.canTake`, `Place` | Refuse siblings, and a further cell in the metadata. | yes |
-| `meta.checkMemory`, `Cluster.Spared` | Count cells, since they are about one loop's load. | unchanged |
-| `meta`: `Finalize`, `Raise` | Count cells: each has a disk to pin. The messages may repeat a name. | unchanged |
-| `meta.DeleteSetAside` | Goes to every cell of the name. The directories' names are random, so only the right cell acts. | unchanged |
-| `meta.SetStopLease`, `controller/stop.go` | Use `Select`, so they cover all cells. A lease ends with a cell's run, and should end with the first cell's. | partly |
-| `controller.refusalToGrow` | Counts machines. The founder's own cells are no growth. | yes |
-| `controller.joinIfRunning`, `runningNamesake` | A further cell contends for its number, and not for the name. | yes |
-| `controller.checkMassFailure` | Counts machines. | yes |
-| `controller.checkHealth` | Each cell is down, lost, full or sick by itself. Full and sick should be the machine's. | with the ledger |
-| `controller.checkDisks`, `skewedClocks` | One sample for a machine. | yes |
-| `controller.tooFew` | A sibling of a member is no further node. | yes |
-| `controller/revoke.go` | Counts machines, as `core/cutoff.go` does. `largeAbove` counts cells, as the mesh's strain does. | yes |
-| `controller/warnings.go` | A machine is named once if any of its cells is down. Irreparable racks count machines, but their room is counted once for each cell. | partly |
-| `controller`: status, preview | One row for a machine. The preview's used bytes are the first cell's. Lists of names in `blocked` and `queues` can repeat one in a move between siblings. | partly |
-| `controller.isStopping` | By cell. All cells stop at once, so a temporary queue could go to a sibling only in the moment between. | no |
-| `placement`: `weigh`, `welcomes`, `targets`, `destination`, `callOff`, `bestStopgap`, `lightestDraining` | Go through `admits`. | yes |
-| `placement.leastCrowding` | Does not count a member's siblings as free nodes, or a copy would wait for room that cannot help. | yes |
-| `placement`: `shedCopy`, full and cramped nodes | A sibling has the same disk, so it is no relief. | yes |
-| `placement.MetaVoters` | First cells only. | yes |
-| `placement`: weights, shares, room, `suspects` | Must be by machine. Today a machine of three cells gets three shares, and its free room counts three times. | with the ledger |
-| `placement/graph.go` | Links grow with the square of the cells. Lay one ring for each cell number, so that like cells are neighbours. | no |
-| `reconcile` | Decision 3. | yes |
-| `rejoin` | Suspects by machine. | yes |
-| `core.metadataHolders` | First cells only. | yes |
-| `core/cutoff.go` | Polls one cell of each machine. A group that votes on one machine is no company. | yes |
-| `core.canServe`, `Sessions.ReachesALeader` | A sibling's sole copy counts as a leader that is reached. It only steers new clients. | no |
-| `registrar.Founding` | Only first cells have addresses in `--join`, and no new cell starts before its first has joined. | yes |
-| `registrar`: `proceed-without` | A name means those of its cells that are awaited or silent. | unchanged |
-| `steward/stop.go` | A stopping node waits only if another machine stays. | yes |
-| `steward.Recreate` | Picks any open cell for one copy. | unchanged |
-| `steward/room.go`, `peer/room.go` | Windows are for each cell, and should be shares of the machine's. | with the ledger |
-| `peer/search.go` | A sibling is no relay and no scout. A sibling of the target is of little use either. | partly |
-| `peer`: size strain, marks | By cell. A sibling's memory of a mark is only further evidence. | unchanged |
-| `node`: ports, TLS, secrets, collector, password checks, latency | One for the process. Connections are dealt to the cells in turn. | yes |
-| `node`: memory plan, connection limit | Divided among the cells. The catalog's part is the first cell's. | yes |
-| `node`: `/v1/replicas`, state hashes, metrics, health checks, `inspect`, salvage | Cover all cells. Refusals and warnings in `/metrics` are only the first cell's. | partly |
-| `gateway`, `broker`: limits for a user or a vhost on a node, and strangers | Are now for each cell, so they multiply. They need one account for the process. | no |
-| `x-local-random`, local placement | "Local" is the cell. It should be the machine. | no |
-| `admin/rabbit`: `health.go`, `vhosts.go` | Count and list machines. | yes |
-| `admin/rabbit/clients.go`, `node/clients.go`, `node/recover.go` | Ask every cell. A list of silent nodes can repeat a name. | unchanged |
-| `cli`: `roll`, `aside`, `wreck`, `recover`; the runbooks for backups and disks | Go by status, so they see machines. The paths of a further cell's set-aside files lack its directory. Not tried with cells. | no |
-| `test/model`, `test/blackbox`, `test/power` | Need machines of several cells. | no |
-
-## Designed, and not built
-
-**One ledger of disk room.** Each log takes all free space for its own, so cells together can overshoot the alarm, and a drain that does not fit can be accepted. That is why `--cells` is 1 by default.
-The ledger belongs to the process, and `core.Config` gets a handle to it. It has the one measurement of free space, the system account, the vhosts' floors and the reservations of moves, keyed by group and not by cell.
-A cell draws a *grant* of a few segments from it under a lock, and spends that on its own loop without one. So the hot path stays free of locks, the sum of the grants never exceeds the disk, and the simulator stays deterministic.
-Each cell keeps its own reserve segments, so that it can turn its log over when the disk is full; the number of cells must therefore be bounded by the disk's size too.
-A move between siblings reserves like any other, since both copies exist for a while. The first cell reports the disk, and `Full` and `Sick` follow it as the rack does.
-In `placement`, the fields for bytes, room and weight move from `node` to a `machine` that nodes point to, and a machine's share of copies is split evenly among its open cells.
-The simulator then needs one capacity for a machine's disks: today they fill together only when another program takes the room.
-
-**Zones.** Failure domains nest: zone, rack, machine. The machine is a rule and lives in the ID. Zone and rack are preferences, can change, and live in the first cell's record.
-`Zone` joins `Rack` in `following`, in the claim and in `admit`. In `placement`, crowding becomes a pair, members in the zone and then members in the rack, compared in that order; a rack's key includes its zone.
-`inRack`, `keepsRacks`, `leastCrowding` and `setShares` are the four places that compute it. `reconcile.crowds` compares the same pair. `admits` does not change.
-
-**The metadata's own loop.** The metadata stays on cell 0, and that cell is left *bare* when its machine has others: placement treats it as departing for queues alone, and the dealer passes it over.
-The alternative, a new cell for the metadata, would move one group and not thousands. But founding, `--join` and the waits of a sole voter would all have to be argued again.
-The price of a bare first cell is that an upgraded machine copies its queues to its siblings once, at the pace of balancing, and that groups of two stay where they are.
-`--cells` then counts the cells for queues. Whether a machine of two cores gains from a bare cell must be measured.
-
-**The number of cells** should follow `GOMAXPROCS`. Three cells cost 38% more CPU than one at a moderate load, and a saturated cell keeps 1.4 to 2 cores busy. So the first guess is a quarter of the cores, from 1 to 8.
-A cell that is empty and not wanted should stop, and its directory should be deleted. Today it runs idle. Siblings should pass frames in memory; today they use TCP and TLS on the machine's own address.
+| place | rule |
+|---|---|
+| `meta`: names, `Select`, `CheckDrain`, `FinishDrain`, `reopenDrain`, `checkMemory` | By machine. |
+| `meta.canTake`, `Place` | Refuse siblings, and a further cell in the metadata. |
+| `meta`: stop leases | A further cell has its first cell's, so the lease ends with that cell's run. |
+| `meta`: `Finalize`, `Raise`, `Cluster.Spared` | Count cells, since each has a disk to pin and a loop. Messages name a machine once. |
+| `controller`: growth, mass failure, revocations, `tooFew`, clocks, warnings, status, preview | By machine. A list names a machine once. |
+| `controller.checkDisks` | One sample for a machine, and not the bare cell's. A slow or failing disk makes every cell sick. |
+| `controller`: down, lost, stopping | By cell. One cell that is stopping closes its machine to placement. |
+| `placement`, `reconcile`, `rejoin` | Decisions 3 and 4. |
+| `core/cutoff.go` | Polls one cell of each machine. One cell's company counts for a sibling that knows the same revocations. A sibling is no leader that is reached. |
+| `core/history.go` | A second history condemns every cell. I had missed this: only the first cell set its files aside, although the others' queues may have clashing IDs too. |
+| `registrar` | Only first cells found a cluster. A name means those of its cells that are awaited. |
+| `steward/stop.go`, the stop of the process | A node waits only if another machine stays. No cell stops before all have handed over, since its sole copies serve its siblings' clients. |
+| `peer/search.go` | A sibling is no relay and no scout. A sibling of the target may still be tried, which wastes a probe. |
+| `gateway` | Connections and strangers are bounded for the process. Accounts of memory are divided. |
+| `broker` | Limits for users and vhosts count over the cluster, so they never multiplied. What a node may send past `max-stored-bytes` did, and is now summed. `x-local-random` means the machine. |
+| `--moves-max`, `--scrub-rate`, `drover moves limit` | Divided among the cells; the last among those that are fetching. |
+| metrics, health checks, `/v1/replicas`, `inspect`, `salvage`, `recover` | Cover all cells. Set-aside files go to the data directory itself, so every documented path holds. |
 
 ## Checks
 
-The simulator's `Cells` storm plays the ordinary, ambush, regrouping, blackout, sick-disk and upgrade storms on machines of one to three cells, and changes the number between starts.
+The simulator's `Cells` storm plays the ordinary, ambush, regrouping, blackout, sick-disk and upgrade storms on machines of one to four cells, and changes the number between starts.
 Kills, power cuts, pauses, cuts, stalls, full disks, empty disks and restores strike a machine's cells together. Damage and errors of reads and writes strike one cell, which also makes cells restart and be born again singly.
 Its limit on destroyed copies counts a machine's cells as one, so it destroys both reserves of a move between siblings at once.
 Each new configuration is checked against where the cells really run, and not against their IDs. Three planted bugs show that the checks notice.
 
-Seeds 600 to 1199 pass with the simulator as it is now. Seeds 0 to 599 passed on earlier states of it.
+Seed 59 later found a fault in placement. A first cell died while its disk was full, and was born again. Its record stayed `Full`, and a sibling is no relief for a full disk, so on three machines the metadata kept the dead voter for ever.
 
 On real processes, `TestMachinesChangeTheirCellsUnderLoad` goes from one cell to three and back, through a first cell that has lost its log, and a kill with a reboot.
 `scenarios/cells-smoke.yaml` drains a dead and a live machine. Two runs of `drover-lab chaos --serve-args=--cells=3` passed. The roll from the released binary passes with one cell. Cells after that roll, and a power cut, have been tried only in the simulator.
 
-The storm found no fault in the product, and two in my model of the process. A cell that failed to start restarted its siblings too, so two such cells doubled their attempts each second, and seed 609 never ended.
+At first the storm found no fault in the product, and two in my model of the process. A cell that failed to start restarted its siblings too, so two such cells doubled their attempts each second, and seed 609 never ended.
 And the simulator did not start an unwanted cell whose directory held only set-aside files, so nobody could delete them (seed 619). The real process starts every directory, and now the simulator does.
 
 Two of my own scenes were wrong at first. A scene with one queue passed with the planted bug in it, so it now has thirty.

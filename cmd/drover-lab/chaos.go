@@ -42,6 +42,7 @@ func chaosCommand() *cobra.Command {
 	flags.IntVar(&parallel, "parallel", 1, "how many at once")
 	flags.IntVar(&config.Nodes, "nodes", config.Nodes, "nodes at the start")
 	flags.IntVar(&config.Racks, "racks", config.Racks, "racks")
+	flags.StringSliceVar(&config.Args, "serve-args", nil, "more arguments for `drover serve`, such as --cells=3")
 	flags.IntVar(&config.Queues, "queues", config.Queues, "queues")
 	flags.IntVar(&config.Fanouts, "fanouts", config.Fanouts, "fanout exchanges, with two more queues each")
 	flags.IntVar(&config.Delays, "delays", config.Delays, "more queues, each fed by a delay queue's dead letters")

@@ -8,10 +8,12 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/wal"
+	"github.com/drover-mq/drover/internal/server/core"
 )
 
 // cellsMax is the most cells that a machine of the Cells storm runs.
-const cellsMax = 3
+const cellsMax = 4
 
 // host is a machine. Whatever stops it, cuts it off, or replaces or fills its disk does so to all its cells.
 type host struct {
@@ -19,6 +21,7 @@ type host struct {
 	cells []*node
 	// lastCell is the highest that its command line asks for.
 	lastCell ident.Cell
+	siblings core.Siblings
 	// lives counts the data directories that it has begun from nothing.
 	lives int
 	// scrapped says that it is gone for good, and shelved that it cannot start for now.
@@ -28,7 +31,7 @@ type host struct {
 	ailments
 }
 
-// Cells plays one of the other storms on machines that run one to three cells, and change that number between starts.
+// Cells plays one of the other storms on machines that run one to four cells, and change that number between starts.
 func Cells(seed uint64, w io.Writer) Result {
 	c := newCluster(seed, w)
 	c.drawLastCell = func() ident.Cell { return ident.Cell(c.rand.IntN(cellsMax)) }
@@ -91,7 +94,8 @@ func (c *cluster) startFurtherCells(first *node, p *process) {
 	if p.halted {
 		return
 	}
-	mayAdd, isWaiting := p.MayAddCells() && !first.paused, false
+	allowed, known := p.CellsToRun()
+	mayAdd, isWaiting := known && allowed == first.lastCell && !first.paused, false
 	for number := ident.Cell(1); number <= first.lastCell || int(number) < len(first.cells); number++ {
 		isOnDisk := int(number) < len(first.cells) && first.cells[number].hasDirectory
 		switch {
@@ -121,6 +125,33 @@ func (c *cluster) restartCell(n *node) {
 		c.After(time.Second, func() { c.restartCell(n) })
 	case n.first().running():
 		c.startCell(n)
+	}
+}
+
+// deleteCell removes the directory of a cell that has retired. The ledger does not excuse anything that goes with it.
+func (c *cluster) deleteCell(n *node) {
+	if aside := wal.ListAside(n.disk); len(aside) > 0 {
+		c.failf("%s retired with set-aside files: %v", n.name, aside)
+	}
+	c.counts["cells deleted"]++
+	n.disk, n.identity, n.hasDirectory = c.newDisk(0), nil, false
+	n.disk.SetFull(n.full)
+	if first := n.first(); first.running() {
+		c.startFurtherCells(first, first.process)
+	}
+}
+
+// setSiblingsAside does what a process does when its first cell's metadata has been disproved.
+func (c *cluster) setSiblingsAside(first *node, cause error) {
+	for _, n := range first.cells[1:] {
+		if n.identity != nil {
+			c.killCell(n)
+			c.reapCell(n)
+			if err := core.SetAside(n.disk, n.loop, cause); err != nil {
+				c.failf("%s cannot set its files aside: %v", n.name, err)
+			}
+			n.identity = nil
+		}
 	}
 }
 

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/control/reconcile"
 )
 
 func withCells(count int) func(*cluster) {
@@ -58,28 +56,66 @@ func TestCopiesMoveBetweenSiblingsWhenTheNumberOfCellsChanges(t *testing.T) {
 		n := s.nodes[1]
 		held := func(cell int) int { return len(n.cells[cell].Raft.Replicas()) }
 		s.restartWithCells(n, 3)
-		s.await("the new cells take their share", time.Minute, func() bool {
-			return len(n.runningCells()) == 3 && held(1) >= 10 && held(2) >= 10
+		s.await("the new cells take all the queues", time.Minute, func() bool {
+			return len(n.runningCells()) == 3 && held(0) == 1 && held(1) >= 25 && held(2) >= 25
 		})
 		s.restartWithCells(n, 1)
-		s.await("they give it back", time.Minute, func() bool { return len(n.runningCells()) == 3 && held(1)+held(2) == 0 })
+		s.await("they give them back, and are deleted", time.Minute, func() bool { return n.cells[1].isAbsent() && n.cells[2].isAbsent() })
+		s.restartWithCells(n, 2)
+		s.await("a new cell takes a deleted one's number", time.Minute, func() bool { return len(n.runningCells()) == 2 && held(0) == 1 })
 	}, withCells(1))
 }
 
+func TestOneMachineChangesItsCells(t *testing.T) {
+	stage(t, 2, 1, 1, func(s scene) {
+		n := s.nodes[0]
+		s.declareThrough(n, 10)
+		s.confirm(s.queue, n, 5, 10*time.Second)
+		s.restartWithCells(n, 1)
+		s.await("its further cells are deleted", time.Minute, func() bool { return n.cells[1].isAbsent() && n.cells[2].isAbsent() })
+		s.traffic()
+		s.addNode()
+		s.kill(n) // Its --join now names another machine.
+		s.start(n)
+	}, withCells(3), func(c *cluster) { c.isSmall = true })
+}
+
+// Two voters cannot move between siblings. That must not look like trouble.
 func TestTwoMachinesKeepACellUntilAThirdComes(t *testing.T) {
 	stage(t, 2, 2, 1, func(s scene) {
 		s.declareThrough(s.nodes[0], 10)
 		s.awaitRest(time.Minute)
-		n := s.nodes[1]
+		n := s.machines()[1]
 		s.restartWithCells(n, 1)
 		s.pass(20 * time.Second)
 		s.confirm(s.queue, s.nodes[0], 5, 10*time.Second)
 		status := s.status()
-		isWrong := func(b meta.Blocked) bool { return b.Reason == reconcile.NoMajority.String() }
-		s.expect(!status.Converged && len(status.Blocked) > 0 && !slices.ContainsFunc(status.Blocked, isWrong), "status shows %+v", status.Blocked)
+		s.expect(status.Converged && len(status.Blocked) == 0 && n.cells[1].running(), "status shows %+v and %v", status.Blocked, status.Waiting)
 		s.addNode()
+		s.await("the cell is deleted", time.Minute, n.cells[1].isAbsent)
 		s.traffic()
 	}, withCells(2), func(c *cluster) { c.isSmall = true })
+}
+
+// The first cells have no queues, and would by themselves find that they are cut off.
+func TestSurvivorsServeWhileAnyCellHearsAMajority(t *testing.T) {
+	stage(t, 2, 7, 7, func(s scene) {
+		var survivors []*node
+		for _, m := range s.config().Members[:2] {
+			survivors = append(survivors, s.disks[m.Node].node.first())
+		}
+		others := slices.DeleteFunc(s.machines(), func(n *node) bool { return slices.Contains(survivors, n) })
+		for _, n := range others {
+			s.kill(n)
+		}
+		s.pass(30 * time.Second)
+		for _, cell := range slices.Concat(survivors[0].cells, survivors[1].cells) {
+			s.expect(!cell.CutOff() && !cell.ServesNobody(), "%s turns its clients away", cell.name)
+		}
+		for _, n := range others {
+			s.start(n)
+		}
+	}, withCells(3))
 }
 
 // Its own cells are half of all there are.

@@ -39,7 +39,8 @@ type ailments struct {
 func (c *cluster) frameLost(from, to string) bool {
 	if c.hasCells() {
 		isOneCell := from == to
-		if from, to = ident.MachineAddress(from), ident.MachineAddress(to); from == to && !isOneCell {
+		from, _ = ident.SplitAddress(from)
+		if to, _ = ident.SplitAddress(to); from == to && !isOneCell {
 			return false // Siblings pass their frames in memory.
 		}
 	}

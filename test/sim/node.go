@@ -147,7 +147,8 @@ func (c *cluster) configOf(n *node) core.Config {
 	if c.isSmall {
 		config.Seeds = config.Seeds[:c.shape.nodes]
 	}
-	config.Cell, config.LastCell, config.Machine = n.cell, n.lastCell, n.machineOnDisk()
+	lastCell := n.lastCell
+	config.Cell, config.Machine, config.Siblings, config.LastCell = n.cell, n.machineOnDisk(), &n.siblings, func() ident.Cell { return lastCell }
 	if machines := c.machines(); len(machines) > c.shape.nodes {
 		for _, other := range machines { // The first three may all be gone by now.
 			if !slices.Contains(config.Seeds, other.addr) {
@@ -157,7 +158,7 @@ func (c *cluster) configOf(n *node) core.Config {
 	}
 	config.Memory, config.Suspicion = c.memory(n), &n.suspicion
 	if n.older {
-		config.Versions, config.LastCell = olderBinary, 0
+		config.Versions, config.LastCell = olderBinary, nil
 	}
 	config.Anchor = c.anchor(n)
 	if c.anchored && c.founding.disk != nil { // The founder's first run names others, or its cluster would not grow.
@@ -209,12 +210,17 @@ func (c *cluster) exit(n *node, p *process, cause error) {
 	case errors.Is(cause, core.ErrUntrustedDisk) && (n.identity != nil && n.identity.damaged || n.readErrorOneIn > 0 ||
 		n.identity == nil && n.asideUnsynced):
 		c.counts["damaged disks caught"]++
+		if core.CondemnsMachine(cause) {
+			c.setSiblingsAside(n, cause)
+		}
 		err := core.SetAside(n.disk, p.loop, cause) // If the disk refuses, the next start comes here again.
 		if _, gone := n.disk.List("wal"); gone != nil {
 			n.asideUnsynced = err != nil
 			n.identity = nil
 		}
 		c.After(time.Millisecond, func() { c.restartCell(n) })
+	case errors.Is(cause, core.ErrCellRetired):
+		c.deleteCell(n)
 	case errors.Is(cause, core.ErrOldDisk) && n.identity.damaged:
 		c.counts["old disks exposed by a peer"]++
 		c.After(time.Millisecond, func() { c.restartCell(n) })

@@ -34,6 +34,9 @@ func named(nodes ...*node) (s meta.Selection) {
 // record is what the metadata says of the disk that holds a machine's name, or a further cell's number.
 func (c *cluster) record(n *node) (meta.Node, bool) {
 	if !n.isFirst() {
+		if n.isSpare() && n.identity != nil { // It may have given up its number, and still run for its set-aside files.
+			return c.metadata.Node(n.identity.id)
+		}
 		first, _ := c.record(n.first())
 		return c.metadata.Incumbent(meta.Node{ID: first.ID, Cell: n.cell})
 	}
@@ -49,7 +52,7 @@ func (c *cluster) record(n *node) (meta.Node, bool) {
 
 func (c *cluster) departing(n *node) bool {
 	m, _ := c.record(n)
-	return m.Departing() || c.nameless(n) || n.isSpare()
+	return m.Departing() || c.nameless(n) || n.isAbsent()
 }
 
 // retired reports whether n is the first cell of a machine that is departing.

@@ -47,6 +47,7 @@ type Monitor struct {
 	raised   map[Code]map[string]string // the message of each subject; no inner map is empty
 	list     []Warning                  // what Warnings last returned, or nil if that is out of date
 	refusals map[Limit]refusals
+	siblings func() []*Monitor
 }
 
 // NewMonitor returns the monitor of the named node, or of the whole cluster if

@@ -51,8 +51,15 @@ func (c Cell) Address(machine string) string {
 	return machine + "/" + strconv.Itoa(int(c))
 }
 
-// MachineAddress reverses Cell.Address.
-func MachineAddress(cell string) string {
-	machine, _, _ := strings.Cut(cell, "/")
-	return machine
+// SplitAddress reverses Cell.Address.
+func SplitAddress(addr string) (machine string, cell Cell) {
+	machine, suffix, isFurther := strings.Cut(addr, "/")
+	if !isFurther {
+		return addr, FirstCell
+	}
+	number, err := strconv.ParseUint(suffix, 10, 8)
+	if err != nil {
+		return addr, FirstCell
+	}
+	return machine, Cell(number)
 }

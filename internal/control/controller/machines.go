@@ -1,6 +1,9 @@
 package controller
 
 import (
+	"slices"
+	"time"
+
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
@@ -15,4 +18,23 @@ func furtherCells(nodes []meta.Node) map[ident.Machine][]ident.Node {
 		}
 	}
 	return further
+}
+
+// cellsWait bounds the wait for the further cells of a machine that has just joined.
+const cellsWait = 2 * time.Second
+
+// awaitsCells reports whether some cells are about to join. A plan would give their share to their siblings.
+func (r *roster) awaitsCells() bool {
+	return r.loop.Now()-r.joinedAt < cellsWait && slices.ContainsFunc(r.state.Nodes(), func(n meta.Node) bool {
+		return n.LastCell > 0 && n.Open() && len(r.state.CellsOf(n)) <= int(n.LastCell)
+	})
+}
+
+// retireCells lets a machine do without the cells that it no longer wants, once no record names them.
+func (r *roster) retireCells() {
+	for _, record := range r.state.Nodes() {
+		if n := r.nodes[record.ID]; !n.busy && r.state.MayRetire(record) {
+			r.proposeFor(n, meta.FinishDrain{Node: n.ID})
+		}
+	}
 }

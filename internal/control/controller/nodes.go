@@ -117,10 +117,11 @@ type node struct {
 	vitals    meta.Vitals
 	hasVitals bool
 	freeing   freeing
-	slow      bool // see checkDisks
-	warnings  []health.Warning
-	detours   []protocol.Detour
-	clock     clock
+	// slow and failing are about its machine's disk: see checkDisks.
+	slow, failing bool
+	warnings      []health.Warning
+	detours       []protocol.Detour
+	clock         clock
 }
 
 // update takes a change of a node's record, and reports whether it matters to placement.
@@ -156,6 +157,8 @@ func (r *roster) update(change meta.NodeChange) (replan bool) {
 
 func (r *roster) logNode(old, n meta.Node) {
 	switch {
+	case !n.IsFirst():
+		r.log.Debug("cell has changed", "node", n.Name, "cell", n.Cell, "down", n.Down, "lost", n.Lost, "superseded", n.Superseded)
 	case n.State != old.State:
 		r.log.Info("node is "+n.State.String(), "node", n.Name)
 	case n.Superseded && !old.Superseded:
@@ -276,6 +279,7 @@ func (n *node) empty() bool {
 }
 
 func (r *roster) finishDrains() {
+	r.retireCells()
 	for _, record := range r.state.Nodes() {
 		if record.State != meta.Draining || record.Superseded || !record.IsFirst() {
 			continue

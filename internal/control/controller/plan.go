@@ -104,7 +104,8 @@ func (p *planner) noteImbalances(found []placement.Imbalance) {
 
 func (p *planner) awaitingLull() bool {
 	now := p.loop.Now()
-	if p.roster.joinedAt == 0 || now-p.roster.joinedAt >= joinLull || p.tracker.stranded+p.tracker.degraded > 0 {
+	isCalm := now-p.roster.joinedAt >= joinLull || p.tracker.stranded+p.tracker.degraded > 0
+	if p.roster.joinedAt == 0 || isCalm && !p.roster.awaitsCells() {
 		return false
 	}
 	if p.lullAwaited == 0 {
@@ -125,9 +126,13 @@ func (p *planner) options(needed bool) placement.Options {
 // hasEmptyNode reports whether a node has yet to get its share. It takes bytes at once. After a
 // drain or a node's return, they move only for an imbalance that lasts, as at any other time.
 func (p *planner) hasEmptyNode() bool {
-	return slices.ContainsFunc(p.state.Nodes(), func(n meta.Node) bool {
+	copies := map[ident.Machine]int{}
+	for _, n := range p.state.Nodes() {
 		desired, _ := p.state.Load(n.ID)
-		return n.Open() && desired <= 1 // It may have been given the metadata's copy already.
+		copies[n.ID.Machine()] += desired
+	}
+	return slices.ContainsFunc(p.state.Nodes(), func(n meta.Node) bool {
+		return n.Open() && copies[n.ID.Machine()] <= 1 // It may have been given the metadata's copy already.
 	})
 }
 

@@ -1,9 +1,13 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
 )
 
 // A disk is slow if its syncs take slowFactor times as long as the median machine's, and at
@@ -14,39 +18,48 @@ const (
 	slowMin    = 50 * time.Millisecond
 )
 
-// checkDisks compares the nodes' sync times.
+// checkDisks compares the machines' sync times. What one cell finds out about its disk holds for its siblings.
 func (r *roster) checkDisks() {
-	var times []time.Duration
+	syncTimes, failing := map[ident.Machine]time.Duration{}, ident.Machines{}
 	for _, record := range r.state.Nodes() {
-		if n := r.nodes[record.ID]; n.IsFirst() && !n.Down && n.vitals.SyncTime > 0 {
-			times = append(times, n.vitals.SyncTime)
+		n, machine := r.nodes[record.ID], record.ID.Machine()
+		if !n.Down && !n.IsBare() && n.vitals.SyncTime > 0 { // A bare cell syncs so rarely that its figure may be old.
+			syncTimes[machine] = max(syncTimes[machine], n.vitals.SyncTime)
+		}
+		if !n.Down && n.isFailing() {
+			failing.Add(n.ID)
 		}
 	}
-	if len(times) == 0 {
-		return
-	}
-	slices.Sort(times)
-	limit := max(slowFactor*times[(len(times)-1)/2], slowMin)
+	times := slices.Sorted(maps.Values(syncTimes))
 	for _, record := range r.state.Nodes() {
 		n := r.nodes[record.ID]
-		n.slow = n.vitals.SyncTime >= limit || (n.slow || n.Sick) && n.vitals.SyncTime >= limit/2
+		if n.failing = failing[n.ID.Machine()]; len(times) > 0 {
+			took, limit := cmp.Or(syncTimes[n.ID.Machine()], n.vitals.SyncTime), max(slowFactor*times[(len(times)-1)/2], slowMin)
+			n.slow = took >= limit || (n.slow || n.Sick) && took >= limit/2
+		}
 	}
 }
+
+func (n *node) isFailing() bool { return n.vitals.Storage != nil && n.vitals.Storage.Failing }
 
 // sick reports whether the node should lead nothing, on account of its disk.
 func (n *node) sick() bool {
 	if !n.hasVitals {
 		return n.Sick
 	}
-	return n.slow || n.vitals.Storage != nil && n.vitals.Storage.Failing
+	return n.slow || n.failing || n.isFailing()
 }
 
 // slowDisks describes the nodes that are up, and whose disks are slow.
 func (r *roster) slowDisks() (slow []string) {
+	syncTimes := map[string]time.Duration{}
 	for _, record := range r.state.Nodes() {
 		if n := r.nodes[record.ID]; n.slow && !n.Down && !n.Hidden() {
-			slow = append(slow, fmt.Sprintf("%s (%v a sync)", n.Name, n.vitals.SyncTime.Round(time.Millisecond)))
+			syncTimes[n.Name] = max(syncTimes[n.Name], n.vitals.SyncTime)
 		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(syncTimes)) {
+		slow = append(slow, fmt.Sprintf("%s (%v a sync)", name, syncTimes[name].Round(time.Millisecond)))
 	}
 	return slow
 }

@@ -48,18 +48,23 @@ func (in *inspector) scene() *scene {
 	}
 }
 
+// names lists a machine once, although two of its cells are members while a copy moves between them.
 func (s *scene) names(ids []ident.Node) []string {
-	names := make([]string, len(ids))
+	names := make([]string, 0, len(ids))
 	for i, id := range ids {
-		names[i] = s.NodeName(id)
+		if !slices.ContainsFunc(ids[:i], id.IsSibling) {
+			names = append(names, s.NodeName(id))
+		}
 	}
 	return names
 }
 
 // those names the nodes among ids that match.
 func (s *scene) those(ids []ident.Node, match func(meta.Node) bool) (names []string) {
+	listed := ident.Machines{}
 	for _, id := range ids {
-		if n, ok := s.Node(id); ok && match(n) {
+		if n, ok := s.Node(id); ok && match(n) && !listed[id.Machine()] {
+			listed.Add(id)
 			names = append(names, n.Name)
 		}
 	}
@@ -179,15 +184,15 @@ func (in *inspector) waiting() (why []string) {
 			why = append(why, fmt.Sprintf("%s: %d", what, count))
 		}
 	}
-	draining, erasing, damaged, spare := 0, 0, 0, 0
+	draining, erasing, damaged, spare := ident.Machines{}, ident.Machines{}, 0, 0
 	for _, n := range in.roster.nodes {
 		if n.vitals.Storage != nil && !n.Down {
 			damaged += n.vitals.Storage.DamagedCopies
 		}
 		if n.State == meta.Draining && !n.Superseded {
-			draining++
+			draining.Add(n.ID)
 		} else if n.Departing() && !n.Down && !n.empty() {
-			erasing++
+			erasing.Add(n.ID)
 		} else if !n.Down && in.tracker.unconfirmed == 0 { // Until then, a copy that is leaving is not yet spare.
 			spare += in.roster.spareCopies(n)
 		}
@@ -205,8 +210,8 @@ func (in *inspector) waiting() (why []string) {
 	say(len(in.state.Rivals.Open()), "nodes from another history of this cluster, about which an operator must decide")
 	say(in.roster.unreported(), "nodes that have yet to report")
 	say(len(in.roster.joining), "nodes joining")
-	say(draining, "nodes draining")
-	say(erasing, "drained nodes still erasing copies")
+	say(len(draining), "nodes draining")
+	say(len(erasing), "drained nodes still erasing copies")
 	say(spare, "spare copies still to be erased")
 	say(len(in.planner.awaitingRoom), "queues for which room is being made")
 	say(damaged, "damaged copies being repaired")

@@ -14,7 +14,7 @@ import (
 // placeOf is what a node's record means for placement.
 func placeOf(n meta.Node) placement.Node {
 	return placement.Node{
-		ID: n.ID, Name: n.Name, Zone: n.Zone, Rack: n.Rack, Cell: n.Cell, Down: n.Down, Closed: n.Maintenance, Full: n.Full,
+		ID: n.ID, Name: n.Name, Zone: n.Zone, Rack: n.Rack, Cell: n.Cell, Bare: n.IsBare(), Down: n.Down, Closed: n.Maintenance, Full: n.Full,
 		Departing: n.Unwanted(), Lost: n.Lost && !n.Departing(),
 		Draining: n.State == meta.Draining && !n.Superseded, MayShareRacks: n.MayShareRacks,
 	}
@@ -25,7 +25,9 @@ func (n *node) place() placement.Node {
 	p, v := placeOf(n.Node), &n.vitals
 	p.DiskBytes, p.ReserveBytes, p.ClientLoad = v.DiskBytes, v.DiskReserveBytes, float64(v.ClientLoad)
 	p.OtherBytes, p.FreeingBytes, p.HeldBytes = otherBytes(v)-n.freeing.bytes, n.freeing.bytes, v.Bytes+v.MissingBytes
-	p.LogGrowthBytes, p.Absent = v.LogGrowthBytes, n.absent
+	if p.UnfetchedBytes, p.Absent = v.MissingBytes, n.absent; !p.Bare {
+		p.LogGrowthBytes = v.LogGrowthBytes
+	}
 	return p
 }
 

@@ -191,22 +191,22 @@ func (in *inspector) irreparableRack() (name, lack string) {
 	}
 	var all rack
 	racks := map[string]rack{}
+	var cells []placement.Node
 	for _, record := range in.state.Nodes() {
-		n := in.roster.nodes[record.ID]
-		if n.Unwanted() {
-			continue
+		if !record.Unwanted() {
+			cells = append(cells, in.roster.nodes[record.ID].place())
+			cells[len(cells)-1].Down = false
 		}
-		place := n.place()
+	}
+	for _, place := range placement.Machines(cells) {
 		room := max(place.RoomBytes()-place.HeldBytes, 0)
 		if place.DiskBytes == 0 {
 			return "", "" // Not all nodes have reported to this leader.
 		}
-		r, machines := racks[n.Site().String()], 0
-		if n.IsFirst() {
-			machines = 1
-		}
-		racks[n.Site().String()] = rack{r.nodes + machines, r.bytes + place.HeldBytes, r.room + room}
-		all = rack{all.nodes + machines, all.bytes + place.HeldBytes, all.room + room}
+		site := in.roster.nodes[place.ID].Site().String()
+		r := racks[site]
+		racks[site] = rack{r.nodes + 1, r.bytes + place.HeldBytes, r.room + room}
+		all = rack{all.nodes + 1, all.bytes + place.HeldBytes, all.room + room}
 	}
 	// The smallest cluster can repair no loss, and needs no reminder of it.
 	if len(racks) < 2 || all.nodes <= defaultCopies {
@@ -261,7 +261,7 @@ func (c clock) offset() time.Duration { return max(c.last, c.previous) }
 func firstFew(names []string) string {
 	const shown = 5
 	slices.SortFunc(names, compareNames)
-	if len(names) <= shown {
+	if names = slices.Compact(names); len(names) <= shown {
 		return strings.Join(names, ", ")
 	}
 	return fmt.Sprintf("%s and %d more", strings.Join(names[:shown], ", "), len(names)-shown)

@@ -44,8 +44,9 @@ type Store interface {
 type Options struct {
 	Name, Zone, Rack, Release string
 	Versions                  version.Range
-	// Cell and LastCell are as in meta.Node.
-	Cell, LastCell ident.Cell
+	// Cell, and LastCell if it is set, are as in meta.Node.
+	Cell     ident.Cell
+	LastCell func() ident.Cell
 	// Seeds are addresses to ask for the cluster. They may be dead, or our own.
 	Seeds []string
 	// Disproofs, if set, returns protocol.ToController.Disproofs.
@@ -110,6 +111,9 @@ type Client struct {
 // New returns a Client that knows what the store remembers. It sends nothing until Start.
 func New(l loop.Loop, mesh *peer.Mesh, store Store, opts Options) *Client {
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
+	if opts.LastCell == nil {
+		opts.LastCell = func() ident.Cell { return ident.FirstCell }
+	}
 	if opts.Disproofs == nil {
 		opts.Disproofs = func() []protocol.Disproof { return nil }
 	}

@@ -88,7 +88,7 @@ func (c *Client) sendSeeds(msg []byte) {
 func (c *Client) subscribe(to ident.Node) {
 	if to != 0 {
 		self := meta.Node{Name: c.opts.Name, Zone: c.opts.Zone, Rack: c.opts.Rack, Addr: c.mesh.Addr(), Boot: c.mesh.Boot(), Release: c.opts.Release, Versions: c.opts.Versions}
-		self.Cell, self.LastCell = c.opts.Cell, c.opts.LastCell
+		self.Cell, self.LastCell = c.opts.Cell, c.opts.LastCell()
 		c.send(to, protocol.ToController{
 			Subscribe: &self, Stray: c.stray, Joined: c.Cluster() != nil, Era: c.JoinedEra(), Disproofs: c.opts.Disproofs(),
 		})
@@ -211,11 +211,18 @@ func (c *Client) onUpdate(from ident.Node, u *protocol.Update) {
 	}
 }
 
-// hasMoreToClaim reports whether the node must join again, because it last did so before machines could have cells and zones.
+// ReviewClaim has the node join again if Options.LastCell has changed.
+func (c *Client) ReviewClaim() {
+	if c.Connected() && c.hasMoreToClaim() {
+		c.follow(c.leader, c.term)
+	}
+}
+
+// hasMoreToClaim reports whether the node must join again, because it wants another number of cells, or last joined before machines could have zones.
 func (c *Client) hasMoreToClaim() bool {
 	self, known := c.Cluster().Node(c.mesh.Self())
 	lacksZone := self.Zone == "" && c.opts.Zone != "" && !self.Superseded
-	return known && self.IsFirst() && (self.LastCell != c.opts.LastCell || lacksZone) && c.Cluster().Upgrade.Active >= version.Third
+	return known && self.IsFirst() && (self.LastCell != c.opts.LastCell() || lacksZone) && c.Cluster().Upgrade.Active >= version.Third
 }
 
 // isForEarlierRun reports whether a stream answers the claim of a run that has ended since. This one has yet to join.

@@ -13,6 +13,19 @@ import (
 // IsFirst reports whether n is the first cell of its machine.
 func (n Node) IsFirst() bool { return n.Cell == ident.FirstCell }
 
+// IsBare reports whether n should have no queues and no clients. A first cell that has siblings is kept for the metadata.
+// A bare cell is a member like any other for the copies that it still has, and some of those may never move.
+func (n Node) IsBare() bool { return n.LastCell > 0 || n.Surplus }
+
+// MayRetire reports whether n is a surplus cell that no record names any more. FinishDrain then takes its number.
+func (s *State) MayRetire(n Node) bool {
+	if !n.Surplus || n.Superseded {
+		return false
+	}
+	desired, leaving := s.Load(n.ID)
+	return desired+leaving == 0
+}
+
 func (s *State) isFurtherCell(id ident.Node) bool {
 	n, _ := s.Node(id)
 	return !n.IsFirst()
@@ -79,8 +92,8 @@ func (s *State) joinFurtherCell(n Node) (Result, *Error) {
 // following returns the record of a further cell, with what it takes from its machine's first.
 func (n Node) following(first Node) Node {
 	n.State, n.Maintenance, n.Rack, n.MayShareRacks = first.State, first.Maintenance, first.Rack, first.MayShareRacks
-	n.Zone = first.Zone
-	n.Superseded = first.Superseded || n.Replaced || n.Cell > first.LastCell
+	n.Superseded, n.Surplus = first.Superseded || n.Replaced, n.Cell > first.LastCell
+	n.Zone, n.StopLease = first.Zone, first.StopLease
 	return n
 }
 

@@ -97,13 +97,32 @@ func TestFewerCellsRetireTheRestAndMoreTakeThemBack(t *testing.T) {
 	f := newFixture(t, 3)
 	cells := f.joinWithCells(nodeOf(2), 3)
 	f.joinWithCells(nodeOf(2), 2)
-	f.wantAll(cells[:2], "open", Node.Open)
-	f.wantAll(cells[2:], "departing and up", func(n Node) bool { return n.Departing() && !n.Down })
-	if selected, _ := f.Select(named("n2")); len(selected) != 3 {
+	f.wantAll(cells, "open", Node.Open)
+	f.wantAll([]Node{cells[0], cells[2]}, "bare", Node.IsBare)
+	q := f.declare("q", 1, cells[2].ID, 3)
+	for _, cell := range cells {
+		f.ok(FinishDrain{cell.ID})
+	}
+	if selected, _ := f.Select(named("n2")); len(selected) != 3 || f.node(cells[2].ID).Replaced {
 		t.Errorf("a stop of the machine would be judged without a cell that still votes: %+v", selected)
 	}
+	f.ok(DeleteQueue{Group: q.Group})
+	f.ok(FinishDrain{cells[2].ID})
+	f.wantAll(cells[2:], "retired", func(n Node) bool { return n.Replaced && n.Departing() })
+	f.joinWithCells(nodeOf(2), 3)
+	f.wantAll(cells[1:], "in use", func(n Node) bool { return n.Open() && !n.IsBare() })
+}
+
+func TestAStopLeaseEndsWithTheFirstCellsRun(t *testing.T) {
+	f := newFixture(t, 3)
+	cells := f.joinWithCells(nodeOf(2), 2)
+	f.ok(SetStopLease{Nodes: []ident.Node{cells[0].ID, cells[1].ID}, Lasts: StopLeaseMax})
+	cells[1].Boot++
+	f.ok(Join{Node: cells[1]})
+	f.wantAll(cells, "leased", func(n Node) bool { return n.StopLease > 0 })
+	cells[0].Boot++
 	f.ok(Join{Node: cells[0]})
-	f.wantAll(cells, "open", Node.Open)
+	f.wantAll(cells, "free", func(n Node) bool { return n.StopLease == 0 })
 }
 
 func TestAnOperatorRetiresAndAdmitsWholeMachines(t *testing.T) {

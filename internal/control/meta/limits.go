@@ -379,7 +379,7 @@ func (s *State) checkMemory(v *vhost, name string, addedBytes, othersBytes int64
 	}
 	nodes := 0
 	for _, n := range s.nodes {
-		if !n.Unwanted() {
+		if n.IsFirst() && !n.Unwanted() {
 			nodes++
 		}
 	}

@@ -242,6 +242,10 @@ func (s *State) Vacated(id ident.Node) bool {
 
 func (c FinishDrain) apply(s *State) (Result, *Error) {
 	n, _ := s.Node(c.Node)
+	if s.MayRetire(n) {
+		n.Replaced, n.Superseded = true, true
+		return Result{Changed: s.putNode(n)}, nil
+	}
 	if !n.IsFirst() || n.State != Draining || !s.Vacated(n.ID) {
 		return Result{}, nil
 	}

@@ -57,7 +57,7 @@ type Node struct {
 	Down bool `cbor:"7,keyasint,omitempty"`
 	// Lost says that it stayed Down past the grace period, and is being replaced.
 	Lost bool `cbor:"8,keyasint,omitempty"`
-	// Superseded says that another disk has its name now, or that its machine no longer wants this cell. If it runs all the same, it
+	// Superseded says that another disk has its name now, or that it is a cell which was Replaced. If it runs all the same, it
 	// takes part in its groups until they have moved, and serves no client.
 	Superseded bool `cbor:"9,keyasint,omitempty"`
 	// Vacant says that an operator has admitted the next disk to come under its name.
@@ -82,10 +82,12 @@ type Node struct {
 	// StopLease, unless it is zero, says that this run was told that it may stop, and for how long that held. See SetStopLease.
 	StopLease time.Duration `cbor:"50,keyasint,omitempty"`
 	// Cell is its number on its machine. A first cell's LastCell is the highest number that its machine wants to have copies.
-	// Replaced says that another disk has a further cell's number now. All three need version.Third: see cells.go.
+	// A Surplus cell is past that number. Replaced says that a further cell has given up its number, to another disk or
+	// because it was surplus and empty. All four need version.Third: see cells.go.
 	Cell     ident.Cell `cbor:"60,keyasint,omitempty"`
 	LastCell ident.Cell `cbor:"61,keyasint,omitempty"`
 	Replaced bool       `cbor:"62,keyasint,omitempty"`
+	Surplus  bool       `cbor:"63,keyasint,omitempty"`
 }
 
 // Departing reports whether an operator has retired the node, or another disk has its name.

@@ -69,7 +69,8 @@ func (s *State) namesForUpgrade(match func(Node) bool) string {
 	for _, n := range s.nodesWhere(func(n Node) bool { return n.CountsForUpgrade() && match(n) }) {
 		names = append(names, n.Name)
 	}
-	if slices.Sort(names); len(names) > namesMax {
+	slices.Sort(names)
+	if names = slices.Compact(names); len(names) > namesMax {
 		names = append(names[:namesMax], fmt.Sprintf("and %d more", len(names)-namesMax))
 	}
 	return strings.Join(names, ", ")

@@ -47,8 +47,10 @@ type node struct {
 	weight  float64 // its disk over the mean of the open nodes' disks
 	share   float64 // of copies; for open nodes only
 
-	hasSiblings bool
-	openCells   int // on its machine, itself included
+	cells          []cell // in order of number
+	hasUnevenCells bool
+	hasSiblings    bool // other nodes are on its machine
+	openCells      int  // the open nodes on its machine, itself included
 
 	bytes, growth int64
 	arrivingBytes int64   // the part of bytes that it has yet to receive
@@ -105,6 +107,7 @@ type cluster struct {
 	changed      bool // some queue's members have, since this was cleared
 	redirects    bool // as in Result
 	makingRoom   bool
+	hasCells     bool       // some node has several
 	room         *roomMaker // nil until a copy fits nowhere
 	spares       []index    // nearly empty nodes, in the order to fill them
 	draws        uint64     // seeds the breaking of ties
@@ -179,10 +182,8 @@ func (c *cluster) setWeights() {
 // addNodes indexes the nodes in an order that does not depend on the caller's.
 // Those that stay come first, and it returns their number.
 func (c *cluster) addNodes(nodes []Node) (staying int) {
-	c.nodes = make([]node, len(nodes))
-	for i, n := range nodes {
-		c.nodes[i].Node, c.nodes[i].load = n, n.ClientLoad
-	}
+	c.nodes = mergeCells(nodes)
+	c.hasCells = len(c.nodes) < len(nodes)
 	slices.SortFunc(c.nodes, func(a, b node) int {
 		return cmp.Or(count(a.Departing)-count(b.Departing), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.ID, b.ID))
 	})
@@ -190,7 +191,9 @@ func (c *cluster) addNodes(nodes []Node) (staying int) {
 	c.numberDomains()
 	for i := range c.nodes {
 		n := &c.nodes[i]
-		c.byID[n.ID] = index(i)
+		for _, k := range n.cells {
+			c.byID[k.id] = index(i)
+		}
 		staying += count(!n.Departing)
 		if n.open() {
 			c.open = append(c.open, index(i))
@@ -207,12 +210,14 @@ func (c *cluster) find(id ident.Node) index {
 	if !known {
 		n = index(len(c.nodes))
 		c.byID[id] = n
-		c.nodes = append(c.nodes, node{Node: Node{ID: id, Departing: true, Down: true}, rack: c.addRack()})
+		c.nodes = append(c.nodes, node{Node: Node{ID: id, Departing: true, Down: true}, cells: []cell{{id: id}}, rack: c.addRack()})
 	}
 	return n
 }
 
-func (c *cluster) is(n index, id ident.Node) bool { return c.nodes[n].ID == id }
+func (c *cluster) is(n index, id ident.Node) bool {
+	return c.nodes[n].cellAmong([]ident.Node{id}) != nil
+}
 
 func (c *cluster) ids(s set) []ident.Node {
 	ids := make([]ident.Node, s.size)

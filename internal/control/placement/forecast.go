@@ -122,8 +122,11 @@ func Irreparable(nodes []Node, queues []Queue, o Options, first ident.Node) (_ L
 			return Loss{}, id
 		}
 		after := slices.Clone(nodes)
-		n := &after[slices.IndexFunc(after, func(n Node) bool { return n.ID == id })]
-		n.Departing, n.Lost, n.Down = true, true, true
+		for j := range after {
+			if n := &after[j]; n.ID.Machine() == id.Machine() {
+				n.Departing, n.Lost, n.Down = true, true, true
+			}
+		}
 		if q := largestLeftOn(id, queues, Forecast(after, queues, o)); q != nil {
 			return Loss{id, q.Group}, id
 		}
@@ -139,7 +142,8 @@ func largestLeftOn(lost ident.Node, queues []Queue, r Result) (largest *Queue) {
 		homeless[g] = true
 	}
 	for _, q := range settled(queues, r.Moves) {
-		if homeless[q.Group] && len(q.Desired) > 2 && slices.Contains(q.Desired, lost) && (largest == nil || q.Bytes > largest.Bytes) {
+		isLeft := slices.ContainsFunc(q.Desired, func(id ident.Node) bool { return id.Machine() == lost.Machine() })
+		if homeless[q.Group] && len(q.Desired) > 2 && isLeft && (largest == nil || q.Bytes > largest.Bytes) {
 			largest = new(q)
 		}
 	}

@@ -27,7 +27,8 @@ func (c *cluster) areSiblings(a, b index) bool { return c.nodes[a].ID.IsSibling(
 
 // siblingHelps reports whether q's copy could gain by a move to another cell of its machine. They share a disk.
 func (c *cluster) siblingHelps(q *queue, from index) bool {
-	return !c.nodes[from].Full && from != q.cramped && !c.strandsPair(q, from, from)
+	isFull := c.nodes[from].Full && !c.nodes[from].Down // A cell that is gone may have been full long ago.
+	return !isFull && from != q.cramped && !c.strandsPair(q, from, from)
 }
 
 // strandsPair reports whether a move would ask a group of two for a copy on a machine where it has a live one.

@@ -44,6 +44,7 @@ func TestAMachineHasOneCopy(t *testing.T) {
 		{"a cell that is not wanted gives its copy to its sibling", "A1 a1x B2 C3", "aBC", "", "ABC"},
 		{"and no other copy takes that place", "A1 a1x B2xd C3", "aBC", "", "ABC"},
 		{"a full disk is not relieved by a sibling", "A1f a1 B2 C3", "ABC", "", "ABC"},
+		{"a cell that was full when it died is replaced by its sibling", "A1fxd a1 B2 C3", "ABC", "", "aBC"},
 		{"two voters cannot swap siblings", "A1 a1x B2", "aB", "", "aB"},
 		{"so such a move is called off", "A1 a1 B2", "AB", "aB", "aB"},
 		{"siblings that a recovery left together are parted", "A1 a1 B2 C3", "AaB", "", "ABC"},

@@ -1,7 +1,8 @@
 // Package placement decides which nodes should hold each queue. It is pure and
 // deterministic, and knows nothing of how a copy is moved.
 //
-// It never puts two copies of a queue on one machine (machine.go). In order of importance, it also
+// It chooses machines, and then a cell on each (cells.go). It never puts two copies of a queue on one machine (machine.go).
+// In order of importance, it also
 //
 //  1. sends no copy to a node that lacks the room for it;
 //  2. keeps copies off departing and full nodes, but never shrinks a queue to do so.
@@ -39,8 +40,9 @@ type Node struct {
 	Name, Rack string
 	// Zone is that of its rack, if it has one.
 	Zone string
-	// Cell is its number on its machine.
+	// Cell is its number on its machine. A Bare cell leaves the copies to its siblings, as far as they can be moved.
 	Cell ident.Cell
+	Bare bool
 	// Lost says that a Departing node was not retired: it may yet come back.
 	Lost bool
 	// Draining says that a Departing node is not done yet, so that it may still be an initial member.
@@ -72,6 +74,8 @@ type Node struct {
 	// says that some of those copies are no longer wanted, so that the excess will go.
 	HeldBytes int64
 	Erasing   bool
+	// UnfetchedBytes is the part of HeldBytes that is not on the disk yet.
+	UnfetchedBytes int64
 	// FreeingBytes have been erased, but are not yet free. They are in none of the other figures.
 	FreeingBytes int64
 	// LogGrowthBytes is how much more its log will take once it is busy. Only Forecast counts it.
@@ -149,6 +153,7 @@ type Resource uint8
 const (
 	Bytes Resource = iota
 	Load
+	CellLoad // against its siblings
 )
 
 // Result is a plan.
@@ -204,7 +209,7 @@ func (c *cluster) plan(o Options) Result {
 	if o.Traffic {
 		r.SpreadTraffic = c.spreadTraffic(o.Lasting)
 	}
-	r.Moves, r.Imbalances = c.moves(), c.imbalances()
+	r.Moves, r.Imbalances = c.moves(o), c.imbalances()
 	for i := range c.queues {
 		if q := &c.queues[i]; (q.touched || q.waiting) && c.short(q) {
 			r.urgent = true
@@ -233,23 +238,23 @@ func (c *cluster) imbalances() (found []Imbalance) {
 		if c.tooBusy(n) {
 			found = append(found, Imbalance{n.ID, Load})
 		}
+		found = append(found, n.busyCells()...)
 	}
 	return found
 }
 
 // moves lists the queues that have changed.
-func (c *cluster) moves() []Move {
+func (c *cluster) moves(o Options) []Move {
 	type change struct{ queue, danger int }
 	var changes []change
-	for i := range c.queues {
-		if q := &c.queues[i]; q.touched && !slices.EqualFunc(q.members.all(), c.input[i].Desired, c.is) {
-			changes = append(changes, change{i, c.danger(q)})
-		}
+	desired := c.chooseCells(o)
+	for i := range desired {
+		changes = append(changes, change{i, c.danger(&c.queues[i])})
 	}
 	slices.SortFunc(changes, func(a, b change) int { return cmp.Or(b.danger-a.danger, a.queue-b.queue) })
 	moves := make([]Move, len(changes))
 	for i, ch := range changes {
-		moves[i] = Move{c.input[ch.queue].Group, c.ids(c.queues[ch.queue].members)}
+		moves[i] = Move{c.input[ch.queue].Group, desired[ch.queue]}
 	}
 	return moves
 }

@@ -17,6 +17,7 @@ type Placer struct {
 // to its arguments.
 func NewPlacer(nodes []Node, queues []Queue, o Options) *Placer {
 	c := newCluster(nodes, queues, o)
+	c.countKeptCells()
 	c.input, c.queues = nil, nil
 	return &Placer{c}
 }
@@ -27,7 +28,7 @@ func NewPlacer(nodes []Node, queues []Queue, o Options) *Placer {
 // and then down ones, even if those are the majority. The caller must then wait for them.
 // If every node is full, the queue is placed all the same: its vhost may not be the one that filled them. See meta.FullDisk for the bound.
 func (p *Placer) Place(copies int, first ident.Node) []ident.Node {
-	return p.c.ids(p.c.place(copies, first))
+	return p.c.cellsOfNew(p.c.place(copies, first), first)
 }
 
 // Rehome returns an open node that has room for the only copy of a queue, if there
@@ -45,7 +46,7 @@ func (p *Placer) Rehome(bytes int64) (id ident.Node, found bool) {
 		return 0, false
 	}
 	c.join(&q, to)
-	return c.nodes[to].ID, true
+	return c.cellsOfNew(q.members, 0)[0], true
 }
 
 func (c *cluster) place(copies int, first ident.Node) set {

@@ -77,7 +77,10 @@ type Options struct {
 	Boot ident.Boot
 	// Mesh carries direct replies.
 	Mesh *peer.Mesh
-	// HasCopy reports whether the node has a copy of a queue. It may be nil.
+	// Cell is the node's number on its machine. Unreported, which may be nil, is shared with the other cells.
+	Cell       ident.Cell
+	Unreported *Unreported
+	// HasCopy reports whether the node's machine has a copy of a queue. It may be nil.
 	HasCopy func(ident.Group) bool
 	// FanOutBytesMax bounds the records of publishes that go to several queues. Zero means a default.
 	FanOutBytesMax int64

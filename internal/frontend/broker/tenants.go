@@ -270,7 +270,14 @@ func (s *unreported) total() int64 {
 // reviewStorage blocks or unblocks a vhost's publishers on this node.
 func (ts *tenants) reviewStorage(t *tenant) {
 	t.limitBytes, t.bounded = ts.limit(t, meta.MaxStoredBytes)
-	isFull := t.bounded && t.others.Stored.Bytes+t.published.total()+t.reservedForDeaths() >= t.limitBytes
+	var sentBytes int64
+	if t.bounded {
+		sentBytes = t.published.total() + t.reservedForDeaths()
+	}
+	if t.User == "" {
+		sentBytes = ts.b.opts.Unreported.sum(t.VHost, ts.b.opts.Cell, sentBytes)
+	}
+	isFull := t.bounded && t.others.Stored.Bytes+sentBytes >= t.limitBytes
 	if isFull == (t.full != "") {
 		return
 	}

@@ -175,7 +175,7 @@ func (c *conn) open(done func()) {
 		}
 		done()
 	}
-	if s.open.Load() >= int64(s.opts.ConnectionsMax) {
+	if s.allOpen.Load() >= int64(s.opts.ConnectionsMax) {
 		answer(amqp.Errorf(amqp.NotAllowed, "connection refused: node connection limit (%d) is reached (%w)", s.opts.ConnectionsMax, health.NodeConnections))
 		return
 	}
@@ -190,6 +190,7 @@ func (c *conn) open(done func()) {
 	}
 	c.broker = b
 	s.open.Add(1)
+	s.allOpen.Add(1)
 	b.NotifyBlocked(c.setVHostBlocked)
 	b.Admit(answer)
 }
@@ -410,6 +411,7 @@ func (c *conn) release(done func()) {
 	c.eachChannel((*channel).noteEnding) // First, since the writer is about to write all that waits for the window.
 	c.stopServing()
 	c.server.open.Add(-1)
+	c.server.allOpen.Add(-1)
 	delivering := c.state == connFailed && c.mayHaveUnsentDeliveries()
 	c.eachChannel((*channel).drop)
 	closeBroker := b.Close

@@ -66,6 +66,8 @@ type Options struct {
 	// CloseTimeout bounds each wait of a closing connection: for the broker to finish,
 	// and for the client to answer. The default is 10 s.
 	CloseTimeout time.Duration
+	// Beside, if set, is a server on another loop of this process. The bounds on connections and strangers are then those of both together.
+	Beside *Server
 	// Latency and Health may be nil.
 	Latency *latency.Recorder
 	Health  *health.Monitor
@@ -99,12 +101,10 @@ type Server struct {
 	refusing      atomic.Bool
 	blockedReason atomic.Pointer[string]
 
-	accounts   accounts
-	lender     lender
-	processors chan struct{} // one token for each busy reader that is parsing
-	strangers  *strangers.Lobby
-	// Clients decide how often there is something to log or to shed.
-	logLines, sheds *rate.Limiter
+	accounts accounts
+	lender   lender
+	sheds    *rate.Limiter // Clients decide how often there is something to shed.
+	*process
 
 	open, channels       atomic.Int64
 	published, delivered atomic.Uint64
@@ -116,15 +116,31 @@ type Server struct {
 	conns     map[*conn]struct{} // those still in their handshake included
 }
 
+// process is what the servers of one process share.
+type process struct {
+	processors chan struct{} // one token for each busy reader that is parsing
+	strangers  *strangers.Lobby
+	logLines   *rate.Limiter // Clients decide how often there is something to log.
+	// allOpen and allSockets add up the servers' open and conns.
+	allOpen, allSockets atomic.Int64
+}
+
 // New returns a server that accepts clients as soon as it has a listener.
 func New(o Options) *Server {
 	o = o.withDefaults()
 	s := &Server{
 		opts: o, connect: connectTo(o.Broker), conns: map[*conn]struct{}{},
-		lender:     make(lender, o.NodeBytesMax/4/largeBufferBytes),
-		processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
-		strangers:  strangers.NewLobby(int(o.NodeBytesMax/strangerBytes)+spareSockets/4, strangersMax, o.HandshakeGrace),
-		logLines:   rate.NewLimiter(10, 200), sheds: rate.NewLimiter(10, 1),
+		lender: make(lender, o.NodeBytesMax/4/largeBufferBytes),
+		sheds:  rate.NewLimiter(10, 1),
+	}
+	if o.Beside != nil {
+		s.process = o.Beside.process
+	} else {
+		s.process = &process{
+			processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+			strangers:  strangers.NewLobby(int(o.NodeBytesMax/strangerBytes)+spareSockets/4, strangersMax, o.HandshakeGrace),
+			logLines:   rate.NewLimiter(10, 200),
+		}
 	}
 	s.accounts.memory = fair.NewAccount(o.NodeBytesMax, min(lightBytes, o.NodeBytesMax/16))
 	s.accounts.turn = fair.NewAccount(turnBytesMax, turnBytesMax/256)
@@ -175,7 +191,7 @@ func (s *Server) Serve(l net.Listener) error {
 		sock, err := l.Accept()
 		switch {
 		case err == nil:
-			s.admit(sock)
+			s.Admit(sock)
 			continue
 		case errors.Is(err, net.ErrClosed):
 			return s.unlessClosed(err)
@@ -206,19 +222,20 @@ const (
 	strangerBytes = 96 << 10
 )
 
-// admit starts a connection, or hangs up without a word. A client may take a refusal
+// Admit starts a connection, or hangs up without a word. A client may take a refusal
 // during the handshake for a wrong password, and then never try again.
-func (s *Server) admit(sock net.Conn) {
+func (s *Server) Admit(sock net.Conn) {
 	cluster := s.opts.Cluster()
 	ready := !s.refusing.Load() && cluster != nil && len(cluster.Users) > 0
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.closed || !ready || len(s.conns) >= s.opts.ConnectionsMax+spareSockets+strangersMax {
+	if s.closed || !ready || int(s.allSockets.Load()) >= s.opts.ConnectionsMax+spareSockets+strangersMax {
 		strangers.HangUp(sock)
 		return
 	}
 	c := newConn(s, sock)
 	s.conns[c] = struct{}{}
+	s.allSockets.Add(1)
 	stranger := s.strangers.Enter(c.info.PeerAddr, func() {
 		s.opts.Health.Refused(health.Strangers, "a connection from "+c.info.PeerAddr+" was closed before its login, to make room for another")
 		c.abort()
@@ -228,6 +245,7 @@ func (s *Server) admit(sock net.Conn) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.conns, c)
+		s.allSockets.Add(-1)
 	})
 }
 
@@ -236,6 +254,16 @@ func (s *Server) all() []*conn {
 	defer s.mu.Unlock()
 	return slices.Collect(maps.Keys(s.conns))
 }
+
+// Sockets counts the server's connections, those in their handshake included.
+func (s *Server) Sockets() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.conns)
+}
+
+// Accepting reports what SetAccepting last said.
+func (s *Server) Accepting() bool { return !s.refusing.Load() }
 
 // SetAccepting says whether to take new clients. Those already there stay.
 func (s *Server) SetAccepting(accepting bool) { s.refusing.Store(!accepting) }

@@ -107,6 +107,8 @@ type Options struct {
 	// Admits, if set, is asked about each frame from a member of this node's cluster, and is told whether
 	// it knew this disk, as a member, before it went back in time. If it says no, this node falls silent for the rest of its run.
 	Admits func(n ident.Node, knewLostRun bool) bool
+	// Shuns, if set, is asked in the same way. If it says yes, only that frame is ignored.
+	Shuns func(n ident.Node, knewLostRun bool) bool
 	// OnForeign reports a frame from a node of another cluster.
 	OnForeign func(addr string, cluster ident.Cluster)
 	// Latency may be nil.
@@ -452,7 +454,11 @@ func (m *Mesh) admit(h *header, e envelope) bool {
 	if h.to != 0 && !m.exchangeMarks(k, h) {
 		return false
 	}
-	if isMember := h.cluster != 0 && h.cluster == m.Cluster(); isMember && m.opts.Admits != nil && !m.opts.Admits(k.node, k.knewLostRun) {
+	isMember := h.cluster != 0 && h.cluster == m.Cluster()
+	if isMember && m.opts.Shuns != nil && m.opts.Shuns(k.node, k.knewLostRun) {
+		return false
+	}
+	if isMember && m.opts.Admits != nil && !m.opts.Admits(k.node, k.knewLostRun) {
 		m.silenced = true
 		return false
 	}

@@ -67,11 +67,17 @@ func (t *Transport) serve(raw net.Conn, stranger *strangers.Ticket) {
 	switch h.why {
 	case forCall:
 		t.answer(ctx, c)
-	case forFrames:
+	case forFrames, forSharer:
+		to, leave := t.enter(h.sharer)
+		if to == nil {
+			return
+		}
+		defer leave()
+		defer context.AfterFunc(to.ctx, hangUp)()
 		in := &inbound{hangUp: hangUp, ended: make(chan struct{}), room: make(chan struct{}, 1)}
-		t.takeOver(h.link, in)
-		defer t.release(h.link, in)
-		if err := t.poller.Serve(sock, func() { t.receive(ctx, c, sock, in) }); err != nil && !errors.Is(err, net.ErrClosed) {
+		to.takeOver(h.link, in)
+		defer to.release(h.link, in)
+		if err := to.poller.Serve(sock, func() { to.receive(ctx, c, sock, in) }); err != nil && !errors.Is(err, net.ErrClosed) {
 			t.warn("cannot read a peer's link", "error", err)
 		}
 	}

@@ -226,7 +226,12 @@ func (l *link) dial() (conn, error) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(l.t.ctx, max(dialTimeout, l.t.limits.handshake))
 	defer cancel()
-	c, err := dial(ctx, &l.t.dialer, l.t.keys.Load(), l.addr, hello{forFrames, l.id(), l.t.opts.Versions()})
+	addr, sharer := splitAddress(l.addr)
+	h := hello{forFrames, l.id(), l.t.opts.Versions(), sharer}
+	if sharer != 0 {
+		h.why = forSharer
+	}
+	c, err := dial(ctx, &l.t.dialer, l.t.keys.Load(), addr, h)
 	l.timedOut = err != nil && time.Since(began) >= dialTimeout
 	return c, err
 }

@@ -29,6 +29,7 @@ type purpose uint8
 const (
 	forFrames purpose = iota + 1
 	forCall
+	forSharer // as forFrames, and one more byte follows the hello: see cells.go
 )
 
 // hello is what a dialer says first.
@@ -37,12 +38,21 @@ type hello struct {
 	// link is the same for each connection of one link.
 	link     uint64
 	versions version.Range
+	sharer   uint8
 }
 
 const (
 	helloBytes    = 1 + 1 + 8 + versionsBytes
 	versionsBytes = 2
 )
+
+func (h hello) encode() []byte {
+	b := appendVersions(binary.BigEndian.AppendUint64([]byte{handshakeFormat, byte(h.why)}, h.link), h.versions)
+	if h.why == forSharer {
+		b = append(b, h.sharer)
+	}
+	return b
+}
 
 func appendVersions(b []byte, versions version.Range) []byte {
 	return append(b, byte(versions.Oldest), byte(versions.Newest))
@@ -95,7 +105,7 @@ func (c *conn) greet(keys *keyring, h hello) error {
 		return err
 	}
 	// If the listener has refused us this may fail, and the read then says why.
-	_, _ = c.Write(appendVersions(binary.BigEndian.AppendUint64([]byte{handshakeFormat, byte(h.why)}, h.link), h.versions))
+	_, _ = c.Write(h.encode())
 	var reply [1 + ed25519.SignatureSize]byte
 	if _, err := io.ReadFull(c, reply[:]); err != nil {
 		// The listener checks our key first, so its alert is all we see of a wrong secret.
@@ -129,6 +139,10 @@ func welcome(c *tls.Conn, keys *keyring, versions version.Range) (hello, error) 
 		_, err = io.ReadFull(c, b[1:])
 	}
 	h := hello{why: purpose(b[1]), link: binary.BigEndian.Uint64(b[2:]), versions: readVersions(b[10:])}
+	if err == nil && h.why == forSharer {
+		_, err = io.ReadFull(c, b[:1])
+		h.sharer = b[0]
+	}
 	return h, cmp.Or(err, checkVersions(versions, h.versions))
 }
 

@@ -6,7 +6,7 @@
 // whose ends both prove the secret (see keyring). The sender dials it in the background
 // at the first Send, and closes it after a minute without one.
 //
-//	dialer    hello   format:u8 purpose:u8 link:u64 oldest:u8 newest:u8
+//	dialer    hello   format:u8 purpose:u8 link:u64 oldest:u8 newest:u8 [sharer:u8]
 //	listener  reply   format:u8 signature:64 oldest:u8 newest:u8
 //	dialer    batch*  size:u32 (length:uvarint frame)+
 //	dialer    TLS close_notify
@@ -121,7 +121,7 @@ type Transport struct {
 	limits    limits
 	keys      atomic.Pointer[keyring]
 	strangers *strangers.Room // connections that have yet to authenticate
-	listener  net.Listener
+	listener  net.Listener    // nil for one that shares another's
 	poller    *socket.Poller
 	dialer    net.Dialer
 	redials   chan struct{}
@@ -137,6 +137,7 @@ type Transport struct {
 
 	inMu          sync.Mutex
 	incoming      map[uint64]*inbound
+	sharers       map[uint8]*Transport
 	authenticated map[*proof]func() // how to hang up each link, in either direction
 	warned        map[string]time.Time
 
@@ -153,6 +154,21 @@ type route struct {
 func Listen(o Options) (*Transport, error) { return listen(o, defaultLimits) }
 
 func listen(o Options, limits limits) (*Transport, error) {
+	t, err := newTransport(o, limits)
+	if err != nil {
+		return nil, err
+	}
+	if t.listener, err = net.Listen("tcp", o.Listen); err != nil {
+		return nil, errors.Join(fmt.Errorf("listening for peers: %w", err), t.Close())
+	}
+	if local := t.listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
+		t.dialer.LocalAddr, t.dialer.Control = &net.TCPAddr{IP: local.IP, Zone: local.Zone}, choosePortLate
+	}
+	t.wg.Go(t.accept)
+	return t, nil
+}
+
+func newTransport(o Options, limits limits) (*Transport, error) {
 	if o.Handler == nil {
 		return nil, errors.New("transport: no handler")
 	}
@@ -169,27 +185,19 @@ func listen(o Options, limits limits) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener, err := net.Listen("tcp", o.Listen)
-	if err != nil {
-		return nil, fmt.Errorf("listening for peers: %w", err)
-	}
 	poller, err := socket.NewPoller(o.Gather)
 	if err != nil {
-		return nil, errors.Join(err, listener.Close())
+		return nil, err
 	}
 	t := &Transport{
-		opts: o, limits: limits, strangers: strangers.NewRoom(limits.unauthenticated), listener: listener, poller: poller,
+		opts: o, limits: limits, strangers: strangers.NewRoom(limits.unauthenticated), poller: poller,
 		salt: rand.Uint64(), redials: make(chan struct{}, redialsMax),
 		outgoing: map[route]*link{}, incoming: map[uint64]*inbound{}, warned: map[string]time.Time{},
-		authenticated: map[*proof]func(){},
+		authenticated: map[*proof]func(){}, sharers: map[uint8]*Transport{},
 	}
 	t.keys.Store(keys)
-	if local := listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
-		t.dialer = net.Dialer{LocalAddr: &net.TCPAddr{IP: local.IP, Zone: local.Zone}, Control: choosePortLate}
-	}
 	t.dialer.Timeout = dialTimeout
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.wg.Go(t.accept)
 	t.wg.Go(t.sweep)
 	return t, nil
 }
@@ -261,7 +269,10 @@ func (t *Transport) Close() error {
 	t.closed, t.outgoing = true, nil
 	t.mu.Unlock()
 	t.cancel()
-	err := t.listener.Close()
+	var err error
+	if t.listener != nil {
+		err = t.listener.Close()
+	}
 	t.wg.Wait()
 	if again {
 		return nil

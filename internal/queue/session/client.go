@@ -146,10 +146,10 @@ func (c *Client) Stats() Stats {
 	return s
 }
 
-// ReachesALeader reports whether some session has a leader on another node that is alive.
+// ReachesALeader reports whether some session has a leader on another machine that is alive.
 func (c *Client) ReachesALeader() bool {
 	for _, s := range c.sessions {
-		if s.found && s.leader != c.mesh.Self() && c.mesh.Alive(s.leader) {
+		if s.found && s.leader.Machine() != c.mesh.Self().Machine() && c.mesh.Alive(s.leader) {
 			return true
 		}
 	}

@@ -31,6 +31,9 @@ type Aside struct {
 	Reason string
 }
 
+// IsAside reports whether a path is that of a set-aside directory, or in one.
+func IsAside(name string) bool { return strings.HasPrefix(name, asidePrefix) }
+
 func newAsideName(l loop.Loop) string { return asideName(l.Wall(), l.Rand().Uint32()) }
 
 func asideName(now time.Time, random uint32) string {
@@ -69,7 +72,7 @@ func writeReason(d disk.FS, dir, reason string) error {
 func ListAside(d disk.FS) (list []Aside) {
 	names, _ := d.List(".")
 	for _, name := range names {
-		if strings.HasPrefix(name, asidePrefix) {
+		if IsAside(name) {
 			list = append(list, describeAside(d, name))
 		}
 	}

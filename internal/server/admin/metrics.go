@@ -105,9 +105,9 @@ func (s *server) measure() (r reading) {
 	r.addLatency(s.latency)
 	for _, limit := range health.Limits() {
 		r.add("refusals_total", "Requests of this node's clients that a limit has refused.",
-			float64(s.health.Refusals(limit)), prometheus.Labels{"limit": string(limit)})
+			float64(s.health.MachineRefusals(limit)), prometheus.Labels{"limit": string(limit)})
 	}
-	warnings := s.health.Warnings()
+	warnings := s.health.MachineWarnings()
 	if leading {
 		// A node that is cut off still remembers itself as the leader.
 		status, err := s.metadata.Status(ctx)

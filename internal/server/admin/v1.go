@@ -76,8 +76,8 @@ func (s *server) status(r *http.Request) (any, error) {
 		return nil, s.noStatus(cmp.Or(s.metadataWaits(), err))
 	}
 	doc := Status{*status, groupBlocked(status.Blocked)}
-	doc.AddWarnings(s.health.Warnings()) // The leader may not have heard the latest.
-	if web.Flag(r, "brief") {            // for those who poll: the groups say the same in far fewer bytes
+	doc.AddWarnings(s.health.MachineWarnings()) // The leader may not have heard the latest.
+	if web.Flag(r, "brief") {                   // for those who poll: the groups say the same in far fewer bytes
 		doc.Blocked = nil
 	}
 	doc.Nodes, doc.Blocked = web.List(doc.Nodes), web.List(doc.Blocked)
@@ -88,7 +88,7 @@ func (s *server) status(r *http.Request) (any, error) {
 func (s *server) noStatus(err error) error {
 	refusal := *web.AsError(err)
 	silence := health.Warning{Code: health.NoMetadata, Severity: health.Critical, Message: s.name + ": " + refusal.Reason + ". " + meta.NoLeaderRemedy, Nodes: []string{s.name}}
-	refusal.Health, refusal.Warnings = health.Critical, health.Merge(append([]health.Warning{silence}, s.health.Warnings()...))
+	refusal.Health, refusal.Warnings = health.Critical, health.Merge(append([]health.Warning{silence}, s.health.MachineWarnings()...))
 	return &refusal
 }
 

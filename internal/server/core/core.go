@@ -56,10 +56,13 @@ var (
 // Config describes a node. Zero values mean defaults, where there are any.
 type Config struct {
 	Name, Zone, Rack, Addr string
-	// Cell is this node's number on its machine, and Addr the machine's address. The first cell tells the
-	// cluster that cells up to LastCell are wanted. Machine is that of the other cells on the disk, or zero if there are none.
-	Cell, LastCell ident.Cell
-	Machine        ident.Machine
+	// Cell is this node's number on its machine, and Addr the machine's address. Machine is that of the other cells
+	// on the disk, or zero if there are none. Siblings is the same for all of them.
+	Cell     ident.Cell
+	Machine  ident.Machine
+	Siblings *Siblings
+	// LastCell, if set, is called on a first cell's loop. It returns the highest cell that the machine wants to run.
+	LastCell func() ident.Cell
 	// Release is the version of the binary, for status to show.
 	Release string
 	// Versions are the cluster versions that it supports. Only the simulator pretends to an older binary.
@@ -135,8 +138,10 @@ type Core struct {
 	startedAt      time.Duration
 	joined         atomic.Bool
 	wasFull        bool
+	wasUseless     bool // see checkRetired
 	clientMessages steward.Rate
 	checkup        checkup
+	asSibling      *sibling // nil on a machine of one cell
 	janitor
 	isolation
 }
@@ -146,6 +151,10 @@ type Core struct {
 func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) {
 	cfg.Latency = cmp.Or(cfg.Latency, new(latency.Recorder))
 	cfg.Versions = cmp.Or(cfg.Versions, version.Supported)
+	cfg.Siblings = cmp.Or(cfg.Siblings, new(Siblings))
+	if cfg.LastCell == nil || cfg.Cell != ident.FirstCell {
+		cfg.LastCell = func() ident.Cell { return ident.FirstCell }
+	}
 	monitor := health.NewMonitor(cfg.Name, cfg.Log)
 	diagnosis := scrub.NewDiagnosis(l, cfg.Log)
 	var c *Core
@@ -234,7 +243,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 	c.Mesh = peer.New(l, net, c.Log, peer.Options{
 		Identity: id, Disk: c.run, Addr: cfg.Cell.Address(cfg.Addr), Latency: cfg.Latency, Log: cfg.Log, OnForeign: c.turnedAway,
 		Ride: ride, Room: c.roomForMessages, Burst: c.Log.BurstBytes, Largest: c.largestWrite,
-		OnOldDisk: c.exposed, Admits: c.admits, UnsyncedBytes: func() int64 { return c.Log.Stats().PendingBytes },
+		OnOldDisk: c.exposed, Admits: c.admits, Shuns: c.shuns, UnsyncedBytes: func() int64 { return c.Log.Stats().PendingBytes },
 	})
 	c.synced()
 	c.Feed = feed.New(l, c.Mesh, c.Log, feed.Options{
@@ -250,7 +259,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 	c.Sessions = session.NewClient(l, c.Mesh, c.Feed, session.Limits{SendingBytes: cfg.Plan.Sending, ReceivingBytes: cfg.Plan.Receiving})
 	c.Sessions.Latency = cfg.Latency
 	c.Broker = broker.New(l, c.Sessions, c.Feed, broker.Options{
-		Node: id.Node, Boot: c.run.Boot(), Mesh: c.Mesh, HasCopy: func(g ident.Group) bool { return c.Raft.Replica(g) != nil },
+		Node: id.Node, Boot: c.run.Boot(), Mesh: c.Mesh, HasCopy: c.machineHasCopy, Cell: cfg.Cell, Unreported: &cfg.Siblings.unreported,
 		FanOutBytesMax: cfg.Plan.FanOut, StandingBytesMax: cfg.Plan.Standing, ReplyBytesMax: cfg.Plan.Receiving / 2,
 		TxBytesMax: cfg.Plan.Incoming, Health: c.Health, Log: cfg.Log,
 	})
@@ -278,6 +287,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 		return err
 	}
 	c.Fill = fill.New(l, c.Mesh, c.Log, c.Raft, fill.Options{Departing: c.departing, ChunkBlocks: cfg.ChunkBlocks, Scheduler: c.Scheduler, Health: c.Health, Log: cfg.Log})
+	c.Feed.OnCluster(c.joinSiblings)
 	c.Feed.OnCluster(c.setPace)
 	c.setPace(c.Feed.Cluster())
 	c.Scrub = scrub.New(l, c.Scheduler, c.Log, cfg.ScrubRate, c.Cold.Verifier())
@@ -286,6 +296,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 		Name: cfg.Name, Seeds: cfg.Seeds, OnSeed: c.reconsiderMetadata, Anchor: cfg.Anchor, Receipt: c.run.Receipt(), Health: c.Health, Log: cfg.Log,
 	})
 	c.Feed.Start(inventory{c.Steward, c})
+	c.joinSiblings(nil)
 	c.founding.Probe()
 	c.reviewStorage()
 	loop.Every(l, storagePeriod, c.reviewStorage)
@@ -295,6 +306,9 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 		c.checkIsolation()
 		c.checkDisk()
 		c.checkLinks()
+		if c.asSibling != nil {
+			c.setPace(c.Feed.Cluster())
+		}
 		c.checkup.run(l.Now(), c.Feed.Connected() || !c.Feed.Known())
 	})
 	return nil
@@ -458,13 +472,6 @@ func (c *Core) knowsOfCluster() bool { return c.Feed.Known() || c.Raft.Replica(i
 
 // Joined reports whether the node has had the feed in this run. Any goroutine may ask.
 func (c *Core) Joined() bool { return c.joined.Load() }
-
-// MayAddCells reports whether cells that are not on the disk yet may start beside this one. Until then a machine is one node,
-// so an older release can open its disk, and no sibling takes part in founding a cluster. Any goroutine may ask.
-func (c *Core) MayAddCells() bool {
-	self, _ := c.Self()
-	return c.Joined() && c.ActiveVersion() >= version.Third && self.LastCell == c.config.LastCell
-}
 
 // Self is what the metadata says of this node. Any goroutine may ask.
 func (c *Core) Self() (meta.Node, bool) {

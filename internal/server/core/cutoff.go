@@ -41,6 +41,8 @@ type isolation struct {
 	polled   []ident.Node // watched while they are listed here
 	cutOff   atomic.Bool
 	useless  atomic.Bool
+	// A machine's queues are spread over its cells, so what one cell finds holds for all.
+	company, reach hearsay
 }
 
 // ServesNobody reports whether no client of this node could be served just now. It
@@ -55,8 +57,20 @@ func (c *Core) canServe(cluster *meta.Cluster) bool {
 		return false
 	}
 	reachesMajority := func(g *multiraft.Replica) bool { return hasMajority(g, c.Mesh.Alive) }
-	return 2*count(cluster.Voters, c.Mesh.Alive) > len(cluster.Voters) ||
+	reaches := 2*count(cluster.Voters, c.Mesh.Alive) > len(cluster.Voters) ||
 		slices.ContainsFunc(c.Raft.Replicas(), reachesMajority) || c.Sessions.ReachesALeader()
+	return c.reach.share(&c.config.Siblings.reach, reaches) || reaches
+}
+
+// hasCompany reports whether the machine hears a majority of the metadata or of some queue.
+// A sibling's company counts only if this cell knows of every revocation that the sibling has learned from it.
+func (c *Core) hasCompany(cluster *meta.Cluster) bool {
+	hearsMajority := func(g *multiraft.Replica) bool { return hasMajority(g, c.Mesh.Heard) }
+	hears, siblings := 2*c.heard(cluster.Voters) > len(cluster.Voters) || slices.ContainsFunc(c.Raft.Replicas(), hearsMajority), c.config.Siblings
+	if hears {
+		siblings.revoked.Store(cluster.Revoked)
+	}
+	return c.company.share(&siblings.company, hears) && cluster.Version >= siblings.revoked.Load() || hears
 }
 
 // CutOff reports whether the node has been out of touch with its cluster for so
@@ -67,8 +81,7 @@ func (c *Core) CutOff() bool { return c.cutOff.Load() }
 func (c *Core) checkIsolation() {
 	cluster := c.Feed.Cluster()
 	c.useless.Store(c.Joined() && !c.canServe(cluster))
-	hearsMajority := func(g *multiraft.Replica) bool { return hasMajority(g, c.Mesh.Heard) }
-	if !c.Joined() || 2*c.heard(cluster.Voters) > len(cluster.Voters) || slices.ContainsFunc(c.Raft.Replicas(), hearsMajority) {
+	if !c.Joined() || c.hasCompany(cluster) {
 		c.aloneFor = 0
 		c.poll(nil)
 	} else if c.aloneFor += tidyPeriod; c.aloneFor >= pollAfter {

@@ -1,11 +1,13 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 // A disproof is kept in the name of the directory that it caused to be set aside. So it is saved in the
@@ -40,6 +42,23 @@ func (c *Core) admits(n ident.Node, knewLostRun bool) bool {
 	}
 	return true
 }
+
+// shuns makes a further cell ignore a member that may be about to disprove its first cell's metadata, and with it this cell's queues.
+// The conditions are those of Controller.IsDisprovedBy. A member that has only just joined is soon in the feed.
+func (c *Core) shuns(n ident.Node, knewLostRun bool) bool {
+	if c.config.Cell == ident.FirstCell || !c.Feed.Synced() {
+		return false
+	}
+	cluster := c.Feed.Cluster()
+	if wouldKnow := knewLostRun || len(cluster.Voters) == 1 && c.Feed.Connected(); !wouldKnow {
+		return false
+	}
+	_, known := cluster.Node(n)
+	return !known && !n.IsSibling(c.Mesh.Self()) && member.Era(c.Feed.HighestTerm()) == 0
+}
+
+// CondemnsMachine reports whether the error of a first cell means that the files of all its siblings must be set aside too.
+func CondemnsMachine(err error) bool { return errors.As(err, new(disproved)) }
 
 // disproofs are those that ended the node's earlier disks.
 func (k *asideKeeper) disproofs() (found []protocol.Disproof) {

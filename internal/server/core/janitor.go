@@ -68,6 +68,7 @@ func (c *Core) tidy() {
 
 // copyChanged is the host's OnChange.
 func (c *Core) copyChanged(g ident.Group) {
+	c.noteCopy(g)
 	if c.Steward.Changed(g); c.bare() {
 		c.loop.Defer(c.vacate)
 	}

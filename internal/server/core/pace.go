@@ -28,7 +28,7 @@ func (c *Core) clientDelays() sched.Delays {
 func (c *Core) setPace(cluster *meta.Cluster) {
 	if cluster != nil {
 		c.Scheduler.SetPace(cluster.MovePace)
-		c.Fill.Limit(cluster.MoveBytesPerSecond)
+		c.Fill.Limit(c.shareMoveLimit(cluster.MoveBytesPerSecond))
 	}
 }
 

@@ -15,6 +15,7 @@ const storagePeriod = time.Second
 // reviewStorage brings up to date what the node says about its disk.
 func (c *Core) reviewStorage() {
 	self, _ := c.Self()
+	c.checkRetired(self)
 	c.aside.refresh(self.DeleteSetAside)
 	c.aside.review(self.DeleteSetAside, c.Raft.Unsaved())
 	c.Disk.Observe(c.Log.Stats())

@@ -44,7 +44,7 @@ func (n local) Clients(ctx context.Context, q gateway.Query) (rabbit.Clients, er
 			awaited++
 			n.clientsDesk.Ask(other.ID, q, clientsPatience, func(list []gateway.Connection, ok bool) {
 				found.Connections = append(found.Connections, list...)
-				if !ok {
+				if !ok && !slices.Contains(found.Silent, other.Name) {
 					found.Silent = append(found.Silent, other.Name)
 				}
 				answered()

@@ -118,7 +118,9 @@ func (n *node) keepCredentials() {
 func (n *node) reload() {
 	secrets, err := n.readSecrets()
 	if err == nil {
-		err = n.peers.SetSecrets(secrets)
+		for _, cell := range n.cells() {
+			err = errors.Join(err, cell.peers.SetSecrets(secrets))
+		}
 	}
 	err = errors.Join(err, n.loadCertificate(), n.loadClientCAs())
 	n.core.Health.Set(health.ReloadFailed, err != nil, "%v", err)

@@ -101,7 +101,7 @@ func (n *node) keepDoor(ctx context.Context) {
 			// Not gradually, as nobody here is being served; and each time, for those who were just coming in.
 			gateway.Expel("this node is cut off from its cluster; connect to another")
 		}
-		if why == errJoining && time.Now().After(remindAt) {
+		if why == errJoining && n.first == nil && time.Now().After(remindAt) {
 			remindAt = time.Now().Add(joinReminder)
 			n.config.Log.Warn("taking no clients yet", "reason", web.NotJoined(n.core.Feed.Cluster()).Reason, "join", n.config.Join)
 		}
@@ -137,6 +137,13 @@ func (n *node) impaired() error {
 	return nil
 }
 
+func (n *node) anyImpaired() (why error) {
+	for _, cell := range n.cells() {
+		why = cmp.Or(why, cell.impaired())
+	}
+	return why
+}
+
 func (n *node) unready() error {
 	self, known := n.core.Self()
 	switch {
@@ -144,7 +151,7 @@ func (n *node) unready() error {
 		return errRetired
 	case self.Maintenance:
 		return errMaintenance
-	case !known || !n.core.Joined():
+	case !known || !n.core.Joined() || n.first == nil && !n.siblings.haveJoined():
 		return errJoining
 	case n.core.CutOff():
 		return errCutOff
@@ -154,7 +161,10 @@ func (n *node) unready() error {
 
 // pressure says why all of this node's publishers must wait, if they must.
 func (n *node) pressure() string {
-	if n.memory.check(n.config.MemoryBytes, n.core.Health) {
+	if n.first == nil {
+		n.siblings.lowOnMemory.Store(n.memory.check(n.config.MemoryBytes, n.core.Health))
+	}
+	if n.siblings.lowOnMemory.Load() {
 		return "low on memory"
 	}
 	return ""

@@ -36,7 +36,14 @@ func Salvage(dir string, filter salvage.Filter, emit func(*salvage.Message) erro
 		return nil, err
 	}
 	defer lock.Close()
-	return salvage.Read(disk.OS(dir), 0, filter, emit)
+	dirs, err := everyCellDir(dir)
+	var all []salvage.Tally
+	for i := 0; i < len(dirs) && err == nil; i++ {
+		var tallies []salvage.Tally
+		tallies, err = salvage.Read(disk.OS(dirs[i]), 0, filter, emit)
+		all = append(all, tallies...)
+	}
+	return all, err
 }
 
 // Inspect lists the queue copies in a stopped node's data directory, or in a set-aside one.
@@ -46,25 +53,41 @@ func Inspect(dir string) (admin.Replicas, error) {
 		return admin.Replicas{}, err
 	}
 	defer lock.Close()
+	dirs, err := everyCellDir(dir)
+	if err != nil {
+		return admin.Replicas{}, err
+	}
+	var copies []steward.Copy
+	var cluster meta.Cluster
+	for _, dir := range dirs {
+		held, nodes, err := inspectCell(dir)
+		if err != nil {
+			return admin.Replicas{}, err
+		}
+		copies, cluster.Nodes = append(copies, held...), meta.MergeNodes(cluster.Nodes, nodes)
+	}
+	return admin.NewReplicas(copies, cluster.NodeName), nil
+}
+
+// inspectCell returns the copies in one cell's directory, and the nodes that it knows of.
+func inspectCell(dir string) (copies []steward.Copy, _ []meta.Node, _ error) {
 	log, err := wal.OpenReadOnly(disk.OS(dir))
 	if errors.Is(err, wal.ErrCorrupt) {
-		return admin.Replicas{}, fmt.Errorf("%w, so its copies cannot be listed. --salvage may still find messages", err)
+		return nil, nil, fmt.Errorf("%w, so its copies cannot be listed. --salvage may still find messages", err)
 	} else if err != nil {
-		return admin.Replicas{}, err
+		return nil, nil, err
 	}
 	defer log.Close()
 
-	var copies []steward.Copy
 	for _, s := range log.Streams() {
 		stored, err := multiraft.Describe(s)
 		if err != nil {
-			return admin.Replicas{}, err
+			return nil, nil, err
 		}
 		if stored.Group != ident.MetaGroup {
 			copies = append(copies, steward.Describe(stored, s.Bytes()))
 		}
 	}
 	nodes, err := feed.StoredNodes(log)
-	cluster := meta.Cluster{Nodes: nodes}
-	return admin.NewReplicas(copies, cluster.NodeName), err
+	return copies, nodes, err
 }

@@ -12,13 +12,13 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/proxy"
 	"github.com/drover-mq/drover/internal/net/strangers"
 	"github.com/drover-mq/drover/internal/server/admin"
 	"github.com/drover-mq/drover/internal/server/admin/web"
-	"github.com/drover-mq/drover/internal/server/core"
 )
 
 // Clients must not be able to use up the process's file descriptors: a log
@@ -34,27 +34,45 @@ func amqpConnectionsAllowed() int {
 	return int(min(amqpConnectionsMax, files.Cur/2))
 }
 
-// listen starts the servers that clients and operators reach.
+// openGateway starts the cell's AMQP server, which has no port yet.
+func (n *node) openGateway() *gateway.Server {
+	cfg := n.config
+	var first *gateway.Server
+	if n.first != nil {
+		first = n.first.gateway.Load()
+	}
+	amqp := gateway.New(gateway.Options{
+		Loop: n.loop, Latency: n.latency, Broker: n.core.Broker, Cluster: n.core.Feed.Cluster, Verifier: n.verifier, Health: n.core.Health,
+		Node: cfg.Name, Version: admin.Version(), Product: cfg.Product, Log: cfg.Log, ConnectionsMax: amqpConnectionsAllowed(),
+		NodeBytesMax: n.memoryPlan().Incoming, MessageBytesMax: int(cfg.MessageBytes),
+		CertificateName: cfg.CertificateName, AnonymousUser: cfg.AnonymousUser, Beside: first,
+	})
+	n.gateway.Store(amqp)
+	n.loop.Post(func() { n.openClientsDesk(amqp) })
+	n.loop.Post(n.openBrowseDesk)
+	return amqp
+}
+
+// listen starts the servers that clients and operators reach. Only the first cell has ports.
 func (n *node) listen() (closeAll func(), err error) {
+	if n.first != nil {
+		amqp := n.openGateway()
+		return func() { amqp.Close() }, nil
+	}
 	cfg := n.config
 	if err := errors.Join(n.loadCertificate(), n.loadClientCAs()); err != nil {
 		return nil, err
 	}
 	verifier := auth.NewVerifier()
+	n.verifier = verifier
+	n.core.Health.SetSiblings(n.siblingMonitors)
 	go n.auditLogins(verifier)
 	n.loop.Post(func() { n.shareLogins(verifier) })
-	amqp := gateway.New(gateway.Options{
-		Loop: n.loop, Latency: &n.latency, Broker: n.core.Broker, Cluster: n.core.Feed.Cluster, Verifier: verifier, Health: n.core.Health,
-		Node: cfg.Name, Version: admin.Version(), Product: cfg.Product, Log: cfg.Log, ConnectionsMax: amqpConnectionsAllowed(),
-		NodeBytesMax: core.PlanMemory(cfg.MemoryBytes).Incoming, MessageBytesMax: int(cfg.MessageBytes),
-		CertificateName: cfg.CertificateName, AnonymousUser: cfg.AnonymousUser,
-	})
-	n.gateway.Store(amqp)
-	n.loop.Post(func() { n.openClientsDesk(amqp) })
-	n.loop.Post(n.openBrowseDesk)
+	amqp := n.openGateway()
+	serveAMQP := func(l net.Listener) error { return amqp.Serve(&dealer{Listener: l, first: n}) }
 	api := web.NewServer(admin.New(admin.Options{
 		Name: cfg.Name, Loop: n.loop, Feed: n.core.Feed, Broker: n.core.Broker, Local: local{n}, Health: n.core.Health,
-		Latency: &n.latency, Stuck: n.watchdog.stuck, CutOff: n.core.CutOff, MemoryBytes: cfg.MemoryBytes, Verifier: verifier, Log: cfg.Log,
+		Latency: n.latency, Stuck: n.anyCellIsStuck, CutOff: n.core.CutOff, MemoryBytes: cfg.MemoryBytes, Verifier: verifier, Log: cfg.Log,
 	}), cfg.MemoryBytes)
 	api.ErrorLog = slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug)
 	closeAll = func() {
@@ -68,8 +86,8 @@ func (n *node) listen() (closeAll func(), err error) {
 		tls        *tls.Config
 		serve      func(net.Listener) error
 	}{
-		{"--amqp", cfg.AMQP, true, cfg.AMQPProxies, nil, amqp.Serve},
-		{"--amqp-tls", cfg.AMQPTLS, true, cfg.AMQPProxies, n.amqpTLSConfig(), amqp.Serve},
+		{"--amqp", cfg.AMQP, true, cfg.AMQPProxies, nil, serveAMQP},
+		{"--amqp-tls", cfg.AMQPTLS, true, cfg.AMQPProxies, n.amqpTLSConfig(), serveAMQP},
 		{"--http", cfg.HTTP, false, cfg.HTTPProxies, n.tlsConfig(), api.Serve},
 	} {
 		if service.addr == "" {
@@ -94,8 +112,8 @@ func (n *node) listen() (closeAll func(), err error) {
 
 // advertised is the address at which other nodes are told to reach this one.
 func advertised(cfg Config) (string, error) {
-	if len(cfg.Advertise) > peer.AddrBytesMax {
-		return "", fmt.Errorf("--advertise is longer than %d bytes", peer.AddrBytesMax)
+	if len(ident.Cell(CellsMax).Address(cfg.Advertise)) > peer.AddrBytesMax {
+		return "", fmt.Errorf("--advertise is longer than %d bytes", peer.AddrBytesMax-len(ident.Cell(CellsMax).Address("")))
 	}
 	if cfg.Advertise != "" {
 		return cfg.Advertise, nil

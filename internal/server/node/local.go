@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -27,15 +28,19 @@ func (n local) Ready() error {
 	if why := n.shutBecause.Load(); why != nil && *why != nil && *why != errJoining {
 		return *why
 	}
-	return cmp.Or(n.unready(), n.impaired())
+	return cmp.Or(n.unready(), n.anyImpaired())
 }
 
 func (n local) Inventory(ctx context.Context) ([]steward.Copy, error) {
-	return onLoop(ctx, n.node, n.core.Steward.Inventory)
+	return fromEveryCell(n.node, func(cell *node) ([]steward.Copy, error) { return onLoop(ctx, cell, cell.core.Steward.Inventory) })
 }
 
-// StateHashes freezes one copy in each turn of the loop, and encodes it off the loop.
-func (n local) StateHashes(ctx context.Context) (hashes []admin.StateHash, err error) {
+func (n local) StateHashes(ctx context.Context) ([]admin.StateHash, error) {
+	return fromEveryCell(n.node, func(cell *node) ([]admin.StateHash, error) { return local{cell}.stateHashes(ctx) })
+}
+
+// stateHashes freezes one copy in each turn of the loop, and encodes it off the loop.
+func (n local) stateHashes(ctx context.Context) (hashes []admin.StateHash, err error) {
 	replicas, err := onLoop(ctx, n.node, func() []*multiraft.Replica { return slices.Clone(n.core.Raft.Replicas()) })
 	for _, r := range replicas {
 		var h admin.StateHash
@@ -117,7 +122,30 @@ func describe(s reconcile.Step, cluster *meta.Cluster) string {
 	return text + " on node " + cluster.NodeName(s.Node)
 }
 
-func (n local) Measure(ctx context.Context) ([]admin.Measurement, error) {
+// Measure adds up the figures of the cells, apart from those in notAdded.
+func (n local) Measure(ctx context.Context) (list []admin.Measurement, err error) {
+	all, err := fromEveryCell(n.node, func(cell *node) ([]admin.Measurement, error) { return local{cell}.measure(ctx) })
+	for _, m := range all {
+		i := slices.IndexFunc(list, func(o admin.Measurement) bool { return o.Name == m.Name })
+		switch combine := notAdded[m.Name]; {
+		case i < 0:
+			list = append(list, m)
+		case combine != nil:
+			list[i].Value = combine(list[i].Value, m.Value)
+		default:
+			list[i].Value += m.Value
+		}
+	}
+	return list, err
+}
+
+// notAdded says how to combine the figures that the cells share, or of which the worst counts.
+var notAdded = map[string]func(a, b float64) float64{
+	"background_level": math.Min, "scrub_finished_timestamp_seconds": math.Min, "disk_free_bytes": math.Min, "disk_size_bytes": math.Max,
+	"log_last_sync_seconds": math.Max, "memory_limit_bytes": math.Max, "secrets_accepted": math.Max, "cut_off": math.Max,
+}
+
+func (n local) measure(ctx context.Context) ([]admin.Measurement, error) {
 	return onLoop(ctx, n.node, func() (list []admin.Measurement) {
 		add := func(name, help string, value float64) {
 			list = append(list, admin.Measurement{Name: name, Help: help, Value: value})

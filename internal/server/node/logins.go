@@ -40,7 +40,7 @@ func (n *node) shareLogins(verifier *auth.Verifier) {
 		nodes := n.core.Feed.Cluster().Nodes
 		for range min(len(nodes), askedMax) {
 			next = (next + 1) % len(nodes)
-			if other := nodes[next]; !other.Hidden() && !other.Down && other.ID != mesh.Self() {
+			if other := nodes[next]; other.IsFirst() && !other.Hidden() && !other.Down && other.ID != mesh.Self() {
 				desk.Ask(other.ID, wanted, clientsPatience, func(known []auth.RightLogin, _ bool) { verifier.Learn(known) })
 			}
 		}

@@ -28,6 +28,10 @@ func TestANodeStopsWhenToldToWhileItsFirstSyncFails(t *testing.T) {
 			return Secrets{Own: []byte("a secret that is long enough for a test")}, nil
 		},
 	}}
+	n.dir = t.TempDir()
+	if err := n.prepareFirst(fs); err != nil {
+		t.Fatal(err)
+	}
 	ended := make(chan error, 1)
 	go func() { ended <- n.run(ctx, n.loop, fs) }()
 	select {

@@ -97,5 +97,6 @@ func recovery(p steward.Assessment, cluster *meta.Cluster) admin.Recovery {
 		r.Missing = append(r.Missing, cluster.NodeName(id))
 	}
 	slices.Sort(r.Missing)
+	r.Missing = slices.Compact(r.Missing)
 	return r
 }

@@ -45,6 +45,7 @@ var errNotConverged = errors.New("the cluster did not converge")
 
 // Config describes one run.
 type Config struct {
+	Args                 []string // added to `drover serve`
 	Seed                 uint64
 	Nodes, Racks, Queues int
 	Rate                 float64
@@ -121,6 +122,7 @@ type run struct {
 func Run(ctx context.Context, config Config) (_ *report.Report, kept string, _ error) {
 	var story bytes.Buffer
 	base, err := rig.New(fmt.Sprint("seed ", config.Seed), cluster.Config{
+		Args:  config.Args,
 		Nodes: config.Nodes, Racks: config.Racks, RepairAfter: repairAfter,
 		Binary: config.Binary, Parent: config.Dir, Proxies: true, Env: []string{"DROVER_SCRUB_RATE=64MiB/s"},
 	}, io.MultiWriter(&story, config.Log))

@@ -95,14 +95,14 @@ func (a *API) checkAlarms(r *http.Request) (string, error) {
 	if a.hasTwoHistories() {
 		return "an alarm is in effect: " + string(health.TwoHistories), nil
 	}
-	return alarm(slices.Concat(a.Health.Warnings(), s.Warnings)), nil
+	return alarm(slices.Concat(a.Health.MachineWarnings(), s.Warnings)), nil
 }
 
 func (a *API) hasTwoHistories() bool { return len(a.Metadata.Cluster().Rivals.Open()) > 0 }
 
 // checkLocalAlarms is what load balancers ask, so it also fails on a node that takes no clients.
 func (a *API) checkLocalAlarms(r *http.Request) (string, error) {
-	if failure := alarm(a.Health.Warnings()); failure != "" {
+	if failure := alarm(a.Health.MachineWarnings()); failure != "" {
 		return failure, nil
 	}
 	return a.checkReady(r)

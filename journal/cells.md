@@ -81,7 +81,7 @@ That loses a confirmed message after one failure. Suspects are now counted by ma
 I found this by reading. `TestSiblingsInDoubtAreOneFailure` holds it.
 
 **The model later showed that I had overstated the danger.** Its `siblings` scenes count a machine's cells as one failure, and pass with the change. But with either half of the change taken out, the two scenes in which both
-siblings forget, and 12,000 random walks, pass too. A copy that finds too many suspects does not stop waiting: it waits for every holder instead, and B is one.
+siblings forget pass too. A copy that finds too many suspects does not stop waiting: it waits for every holder instead, and B is one.
 The change stays, since it states the rule where it belongs, and does not rest on the list of holders being up to date.
 
 ## Decision 4: placement chooses machines, and cells afterwards

@@ -16,6 +16,9 @@ const movedPastASuspension = "suspend A D, copy-disk A, copy-disk C, campaign C,
 const leftBehind = "copy-disk A, copy-disk C, change A 0, append A B 1, append A D 1, change A 1, append A C 2, change A 2, append A C 3, " +
 	"restore C, ask C D, append A D 3, change A 3, append A D 4"
 
+// siblingsForget has the reserves C and D commit an entry with A, and then restores their machine.
+const siblingsForget = "copy-disk C, copy-disk D, propose A, append A C 2, append A D 2, restore C, restore D"
+
 // twoMove replaces B and C by D and E, or goes back.
 var twoMove = Changes{Regroup(A, D, E), Regroup(A, B, C)}
 
@@ -194,6 +197,24 @@ var groupScenes = []groupScene{
 		Prologue: pairWithReserves + ", change A 1, copy-disk A, append A B 2, tell A C", Budget: Budget{PowerCuts: 1},
 	}},
 
+	{"siblings/both forget what they committed", large, Scene{
+		Voters: 3, Learners: 1, Siblings: Siblings{D: C}, QuickDisks: true, Changes: Changes{Reserve(C, D)}, Candidates: []Node{B, C},
+		Prologue: pairWithReserves + ", " + siblingsForget, Budget: Budget{Campaigns: 1},
+	}},
+	{"siblings/both forget that one has led", small, Scene{
+		Voters: 3, Learners: 1, Siblings: Siblings{D: C}, QuickDisks: true, Changes: Changes{Reserve(C, D)}, Candidates: []Node{B},
+		Prologue: pairWithReserves + ", copy-disk C, copy-disk D, campaign D, request-vote D C, request-vote D A, append D C 2, append D A 2, restore C, restore D",
+		Budget:   Budget{Campaigns: 1},
+	}},
+	{"siblings/old disks among reserves", large, Scene{
+		Voters: 3, Learners: 1, Siblings: Siblings{D: C}, QuickDisks: true, Changes: Changes{Reserve(C, D)}, Candidates: []Node{B, D},
+		Prologue: pairWithReserves + ", copy-disk C, copy-disk D", Budget: Budget{Campaigns: 1, Proposals: 1},
+	}},
+	{"siblings/old disks in a move", large, Scene{
+		Voters: 3, Learners: 1, Siblings: Siblings{D: C}, QuickDisks: true, Changes: Changes{Reserve(C, D), Promote(D)},
+		Prologue: "copy-disk C, copy-disk D", Budget: Budget{Reconfigurations: 2},
+	}},
+
 	{"regroup/one grows to three", large, Scene{
 		Voters: 1, Learners: 2, QuickDisks: true, Changes: Changes{Regroup(A, B, C), Regroup(A)}, Budget: Budget{Reconfigurations: 2, Campaigns: 1, OldDisks: 1},
 	}},
@@ -250,6 +271,15 @@ func walkScenes() []groupScene {
 		}},
 		{name: "reserves", scene: Scene{
 			Voters: 3, Learners: 2, Changes: Changes{Reserve(C, D), Reserve(D, E), Promote(C), Promote(D), Promote(E), Remove(C), Remove(D)}, Budget: faults,
+		}},
+		{name: "siblings", scene: Scene{
+			Voters: 3, Learners: 1, Siblings: Siblings{D: C}, Victims: []Node{C, D}, Changes: Changes{Reserve(C, D), Promote(C), Promote(D), Remove(C)}, Budget: faults,
+		}},
+		{name: "siblings among five", scene: Scene{
+			Voters: 5, Learners: 1, Siblings: Siblings{F: E}, TwoFail: true, Victims: []Node{A, E, F}, Changes: Changes{Reserve(E, F), Promote(F), Remove(E)}, Budget: faults,
+		}},
+		{name: "siblings on every machine", scene: Scene{
+			Voters: 3, Learners: 3, Siblings: Siblings{D: A, E: B, F: C}, Victims: []Node{A, D}, Changes: Changes{Regroup(A, B, C), Regroup(D, E, F)}, Budget: faults,
 		}},
 		{name: "reserves of five", scene: Scene{
 			Voters: 5, Learners: 1, TwoFail: true, Changes: Changes{Reserve(E, F), Reserve(A, F), Promote(A), Promote(E), Promote(F), Remove(E)}, Budget: faults,

@@ -52,8 +52,8 @@ func (cs *configs) add(sc *Scene, c member.Config, prior configID, changes int) 
 		ch.Version, ch.Generation = c.Version, c.Generation
 		next, err := c.Apply(ch)
 		addsAnother := ch.Op == member.AddLearner && nodeOf(ch.Node).Replica() != c.NextReplica
-		isAlone := next.Electors() < min(2, sc.Voters) // One voter can survive no fault.
-		if err != nil || changes < 0 || addsAnother || isAlone {
+		isAlone := next.Electors() < min(2, sc.Voters)                                          // One voter can survive no fault.
+		if err != nil || changes < 0 || addsAnother || isAlone || next.SiblingsVoteTogether() { // Package reconcile takes no such step.
 			return 0
 		}
 		return cs.add(sc, next, id, changes)

@@ -71,7 +71,7 @@ func (m *Model) mayDamage(n Node) bool {
 	for o := range m.nodes {
 		hasCopy = hasCopy || o != n && committed.shared(&m.replicas[o].disk.log) == committed.length
 	}
-	return m.victims.has(n) && failed.size() <= 1+when(m.scene.TwoFail, 1) && hasCopy
+	return m.victims.has(n) && m.scene.Siblings.machines(failed).size() <= 1+when(m.scene.TwoFail, 1) && hasCopy
 }
 
 func (m *Model) recovered(n Node) { m.damaged &^= only(n) }

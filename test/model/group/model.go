@@ -58,7 +58,7 @@ func newShared(sc Scene) *shared {
 }
 
 func (sh *shared) newModel() *Model {
-	return &Model{shared: sh, rejoiner: rejoiner{configs: sh.configs, all: sh.states, results: map[call]result{}}}
+	return &Model{shared: sh, rejoiner: rejoiner{siblings: sh.scene.Siblings, configs: sh.configs, all: sh.states, results: map[call]result{}}}
 }
 
 // Search visits every state of the scene.

@@ -61,7 +61,7 @@ func (d *digest) add(path string, v reflect.Value, fence uint64) {
 	switch {
 	case v.IsZero():
 	case v.Type() == reflect.TypeFor[ident.Replica](), v.Type() == reflect.TypeFor[ident.Node]():
-		d.about[v.Uint()-1] += maphash.String(seed, path)
+		d.about[nodeOf(ident.Node(v.Uint()))] += maphash.String(seed, path)
 	case v.Type() == reflect.TypeFor[member.Member]():
 		d.add(path, v.FieldByName("Node"), fence)
 	case v.Kind() == reflect.Pointer:
@@ -135,10 +135,11 @@ type result struct {
 
 // rejoiner makes one goroutine's calls to package rejoin.
 type rejoiner struct {
-	configs configs
-	all     *rejoinStates
-	list    []*rejoinState // a prefix of all.list
-	results map[call]result
+	configs  configs
+	siblings Siblings
+	all      *rejoinStates
+	list     []*rejoinState // a prefix of all.list
+	results  map[call]result
 }
 
 func (j *rejoiner) state(id rejoinID) *rejoinState {
@@ -168,19 +169,19 @@ func (j *rejoiner) invoke(s *rejoin.State, c call) (term uint64) {
 	switch c.method {
 	case start:
 		s.Reset(rejoin.Starting)
-		s.Start(c.node.Replica(), c.node.id(), c.answer.level)
+		s.Start(c.node.Replica(), j.siblings.id(c.node), c.answer.level)
 	case diverge:
 		s.Reset(rejoin.Diverged)
 	case hear:
-		from := member.Member{Replica: c.node.Replica(), Node: c.node.id()}
+		from := member.Member{Replica: c.node.Replica(), Node: j.siblings.id(c.node)}
 		s.Meet(from)
 		s.Hear(from, j.real(c.answer))
 	case advance:
 		return s.Advance(rejoin.View{
-			Own: j.real(c.answer), Excused: c.excused.ids(), Testaments: realTestaments(c.testaments), Holders: c.holders.ids(), Patient: c.patient,
+			Own: j.real(c.answer), Excused: j.siblings.ids(c.excused), Testaments: j.realTestaments(c.testaments), Holders: j.siblings.ids(c.holders), Patient: c.patient,
 		})
 	case waive:
-		s.Waive(c.node.id())
+		s.Waive(j.siblings.id(c.node))
 	case askAgain:
 		s.AskAgain()
 	case stopAsking:
@@ -193,29 +194,22 @@ func (j *rejoiner) invoke(s *rejoin.State, c call) (term uint64) {
 
 func (j *rejoiner) real(a answer) rejoin.Answer {
 	return rejoin.Answer{
-		Trust: a.level, Term: a.term.real(), Last: a.last.real(), Erased: a.erased, Excused: a.excused.ids(),
+		Trust: a.level, Term: a.term.real(), Last: a.last.real(), Erased: a.erased, Excused: j.siblings.ids(a.excused),
 		Prior: j.configs[a.prior].Config, Config: j.configs[a.config].Config, Pending: j.configs[a.pending].Config,
 	}
 }
 
-func realTestaments(testaments [nodesMax]testament) (heeded []rejoin.Testament) {
+func (j *rejoiner) realTestaments(testaments [nodesMax]testament) (heeded []rejoin.Testament) {
 	for n, t := range testaments {
 		if t.heeded {
-			heeded = append(heeded, rejoin.Testament{Standing: trust.Standing{By: Node(n).id()}, Term: t.term.real(), Last: t.last.real()})
+			heeded = append(heeded, rejoin.Testament{Standing: trust.Standing{By: j.siblings.id(Node(n))}, Term: t.term.real(), Last: t.last.real()})
 		}
 	}
 	return heeded
 }
 
 func doubtOf(level trust.Level, excused set) trust.Doubt {
-	return trust.Doubt{Level: level, Excused: excused.ids()}
-}
-
-func (s set) ids() (nodes []ident.Node) {
-	for n := range s.all() {
-		nodes = append(nodes, n.id())
-	}
-	return nodes
+	return trust.Doubt{Level: level, Excused: Siblings{}.ids(excused)}
 }
 
 func setOf(nodes []ident.Node) (s set) {

@@ -48,7 +48,7 @@ func (m *Model) questionFor(n, to Node) message {
 		return message{}
 	}
 	contacts, fence := state.Questions()
-	isContact := slices.ContainsFunc(contacts, func(c member.Member) bool { return c.Node == to.id() })
+	isContact := slices.ContainsFunc(contacts, func(c member.Member) bool { return nodeOf(c.Node) == to })
 	if member.Era(fence) >= erasMax {
 		return message{} // Only a group that is beyond repair gets so far.
 	}

@@ -22,14 +22,15 @@ type Scene struct {
 	// Voters, and then Learners, are the first nodes. One more may be added by a change.
 	Voters, Learners int
 	// Unborn are those of them whose replica has yet to be created.
-	Unborn []Node
+	Unborn   []Node
+	Siblings Siblings
 	// Changes are those that a leader may propose, in any order that member.Config allows.
 	Changes Changes
 	// Prologue is a trace that is played first. It costs nothing of the Budget.
 	Prologue string
 	Budget
 
-	// TwoFail lets two replicas have lost synced writes at one time, as a group of five
+	// TwoFail lets two machines have lost synced writes at one time, as a group of five
 	// must survive. Those that have left the group do not count.
 	TwoFail bool
 	// Victims are the nodes that may lose synced writes. Nil means all.
@@ -89,7 +90,7 @@ func (b *Budget) items() [16]*uint8 {
 func (sc *Scene) Start() member.Config {
 	var nodes []ident.Node
 	for n := range Node(sc.Voters + sc.Learners) {
-		nodes = append(nodes, n.id())
+		nodes = append(nodes, sc.Siblings.id(n))
 	}
 	c := member.Initial(nodes)
 	for i := sc.Voters; i < len(nodes); i++ {

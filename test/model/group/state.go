@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"iter"
 	"math/bits"
 
@@ -38,7 +39,7 @@ func (n Node) Replica() ident.Replica { return ident.Replica(n + 1) }
 
 func (n Node) id() ident.Node { return ident.Node(n + 1) }
 
-func nodeOf[ID ident.Node | ident.Replica](id ID) Node { return Node(id - 1) }
+func nodeOf[ID ident.Node | ident.Replica](id ID) Node { return Node(cmp.Or(id>>32, id) - 1) }
 
 // set has a bit for each node.
 type set uint8

@@ -154,7 +154,7 @@ func (c *cluster) groupUnrest(q *meta.Queue) string {
 
 // inventory puts the cluster in the terms of package history.
 func (c *cluster) inventory() *history.Inventory {
-	inv := &history.Inventory{Copies: 3, Racks: map[string]string{}, Gone: map[string]bool{}, Replicas: map[string][]history.Replica{}}
+	inv := &history.Inventory{Copies: 3, Zones: map[string]string{}, Racks: map[string]string{}, Gone: map[string]bool{}, Replicas: map[string][]history.Replica{}}
 	if c.isSmall {
 		inv.Copies = min(inv.Copies, len(c.staying()))
 	}
@@ -173,6 +173,9 @@ func (c *cluster) inventory() *history.Inventory {
 		inv.Queues = append(inv.Queues, history.Placement{Name: q.Name, Desired: machines(q.Desired), Voters: namesOf(c.voters(q.Group)), Copies: c.copiesAsked[q.Name]})
 	}
 	for _, n := range c.nodes {
+		if c.isUpgraded() {
+			inv.Zones[n.name] = c.zoneOfRack[n.rack]
+		}
 		inv.Racks[n.name], inv.Gone[n.name] = n.rack, n.scrapped || c.departing(n)
 		if n.scrapped || !n.running() && !n.isFirst() {
 			continue

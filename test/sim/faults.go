@@ -47,8 +47,8 @@ func (c *cluster) frameLost(from, to string) bool {
 	return len(c.cuts) > 0 && c.cuts[[2]string{from, to}] > 0 || c.lossPercent > 0 && c.rand.IntN(100) < c.lossPercent
 }
 
-func (c *cluster) frameDelay(_, _ string) time.Duration {
-	d := c.between(c.shape.netDelay/4, c.shape.netDelay)
+func (c *cluster) frameDelay(from, to string) time.Duration {
+	d := c.between(c.shape.netDelay/4, c.shape.netDelay) + c.zoneDelay(from, to)
 	if c.jitter > 0 && c.oneIn(10) {
 		d += c.between(0, c.jitter)
 	}

@@ -143,6 +143,9 @@ func (c *cluster) startCell(n *node) {
 // configOf is a node's command line.
 func (c *cluster) configOf(n *node) core.Config {
 	config := c.shape.config
+	if config.Zone = c.zoneOfRack[n.rack]; config.Zone != "" {
+		c.zoneAt[n.addr] = config.Zone
+	}
 	config.Name, config.Rack, config.Addr, config.Seeds = n.claim, n.rack, n.first().addr, []string{"n0", "n1", "n2"}
 	if c.isSmall {
 		config.Seeds = config.Seeds[:c.shape.nodes]

@@ -25,6 +25,7 @@
 //	go test ./test/sim -run Sleeping -seeds=0:10000  each storm twice, to show that dormant copies change no frame (dormant.go)
 //	go test ./test/sim -run Cells -seeds=0:10000     several of those storms, on machines of one to three cells (cells.go)
 //	go test ./test/sim -run Upgrade -seeds=0:10000   two releases in one storm, and then priorities and delays (upgrade.go)
+//	go test ./test/sim -run TestZones -seeds=0:10000 three zones some way apart, which fail as a whole too (zones.go)
 package sim
 
 import (
@@ -100,6 +101,7 @@ type cluster struct {
 	operator
 	upgrade
 	drowse
+	zoning
 
 	story   io.Writer
 	trace   uint32

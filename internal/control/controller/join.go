@@ -25,7 +25,7 @@ const disprovedHistory = "this node has set its files aside because they were fr
 const undecidedHistory = "the cluster has two histories, and takes no new node until an operator has chosen one: see `drover status`. " +
 	"If the other is the one to keep, stop every node of this one, and then restart this node"
 
-// disputeLasts is how long a refusal with disprovedHistory counts. A node that runs repeats its claim sooner.
+// disputeLasts is how long a claim that was refused counts. A node that runs repeats its claim sooner.
 const disputeLasts = 30 * time.Second
 
 // claimPatience is how long a disk that claims the name of another has to show that it runs.
@@ -144,6 +144,9 @@ func (r *roster) join(c meta.Join, admit func(*node)) {
 		}
 		delete(r.joining, from)
 		if out.Err != nil {
+			if holder, held := r.state.Holder(claim.Name); held && holder.Down && first && claim.IsFirst() && !c.Stray {
+				r.nodes[holder.ID].awaitedUntil = r.loop.Now() + disputeLasts
+			}
 			r.c.send(from, protocol.ToFeed{Refusal: out.Err.Text})
 			return
 		}

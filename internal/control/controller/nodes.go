@@ -42,13 +42,13 @@ type roster struct {
 	claimedAt map[ident.Node]time.Duration
 	// informed is set for good once every node has reported or been given up on.
 	informed bool
-	// Repair is held while vanished of expected machines are down.
-	vanished, expected int
-	repairResumes      time.Duration
-	refusedToGrow      bool          // that has been logged in this term
-	raising            bool          // a Raise is on its way
-	joinedAt           time.Duration // when a new node last joined in this term
-	evictsUntil        time.Duration // until when some node may be sending its clients away
+	// Repair is held while vanished of expected machines are down. New machines have joined for relieved of them.
+	vanished, expected, relieved int
+	repairResumes                time.Duration
+	refusedToGrow                bool          // that has been logged in this term
+	raising                      bool          // a Raise is on its way
+	joinedAt                     time.Duration // when a new node last joined in this term
+	evictsUntil                  time.Duration // until when some node may be sending its clients away
 }
 
 func newRoster(t *term, p *proposer) *roster {
@@ -107,6 +107,7 @@ type node struct {
 	admittedAt         time.Duration
 	questionedAt       time.Duration // when it was last asked, as a founder, whether it lives
 	disputedUntil      time.Duration // see noteDispute
+	awaitedUntil       time.Duration // until when another machine is known to wait for its name
 
 	// accessVersion is that of the rights which it last said it enforces.
 	accessVersion uint64
@@ -216,7 +217,8 @@ func (r *roster) checkHealth(n *node) {
 	if n.hasVitals {
 		next.Full = n.vitals.Full
 	}
-	if n.Down && !n.Maintenance && now-n.downSince >= r.c.opts.RepairAfter && !r.repairHeld() && now >= max(r.repairResumes, n.disputedUntil) {
+	held := (r.repairHeld() || now < r.repairResumes) && now >= n.awaitedUntil
+	if n.Down && !n.Maintenance && now-n.downSince >= r.c.opts.RepairAfter && !held && now >= n.disputedUntil {
 		next.Lost = true
 	}
 	_, joining := r.joining[n.ID]
@@ -232,16 +234,22 @@ func (r *roster) proposeFor(n *node, cmd meta.Command) {
 
 // repairHeld reports whether so many nodes have vanished that a partition or a
 // power cut is likelier than their death, and replacing them would be a storm.
-func (r *roster) repairHeld() bool { return r.vanished > 1 && 4*r.vanished > r.expected }
+// Whoever has started new machines for half of them wants them replaced.
+func (r *roster) repairHeld() bool {
+	return r.vanished > 1 && 4*r.vanished > r.expected && 2*r.relieved < r.vanished
+}
 
 func (r *roster) checkMassFailure() {
 	was := r.repairHeld()
-	r.vanished, r.expected = 0, 0
+	r.vanished, r.expected, r.relieved = 0, 0, 0
 	for _, n := range r.state.Nodes() {
 		if n.IsFirst() && !n.Unwanted() {
 			r.expected++
 			if n.Down || !r.mesh.Alive(n.ID) {
 				r.vanished++
+			}
+			if n.Relieved {
+				r.relieved++
 			}
 		}
 	}

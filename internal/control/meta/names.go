@@ -54,6 +54,7 @@ func (c Join) apply(s *State) (Result, *Error) {
 	}
 	n.ID, n.Name, n.Addr, n.Boot, n.Release, n.Versions = claim.ID, claim.Name, claim.Addr, claim.Boot, claim.Release, claim.Versions
 	n.Down, n.Lost, n.Superseded, n.Cell = false, false, false, claim.Cell
+	n.Relieved = false
 	if !n.IsFirst() {
 		return s.joinFurtherCell(n)
 	}
@@ -84,6 +85,9 @@ func (c Join) apply(s *State) (Result, *Error) {
 	}
 	if n.State != Removed {
 		s.setVacant(n.Name, false)
+	}
+	if !known && !held && n.State == Active {
+		s.relieveOne()
 	}
 	s.displace(n)
 	n.Vacant = n.Vacant && n.State == Removed

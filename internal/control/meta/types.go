@@ -57,6 +57,8 @@ type Node struct {
 	Down bool `cbor:"7,keyasint,omitempty"`
 	// Lost says that it stayed Down past the grace period, and is being replaced.
 	Lost bool `cbor:"8,keyasint,omitempty"`
+	// Relieved says that it is Down, and that a new machine has joined since, presumably in its place. It needs version.Third.
+	Relieved bool `cbor:"72,keyasint,omitempty"`
 	// Superseded says that another disk has its name now, or that it is a cell which was Replaced. If it runs all the same, it
 	// takes part in its groups until they have moved, and serves no client.
 	Superseded bool `cbor:"9,keyasint,omitempty"`

@@ -3,6 +3,8 @@ package meta
 import (
 	"cmp"
 	"slices"
+
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // Site is where a node stands. A rack is named within its zone. The zone is optional, and needs version.Third.
@@ -90,3 +92,13 @@ func NoZones(zone string) *Error {
 
 // Site is where the cluster has the node.
 func (n NodeStatus) Site() Site { return Site{n.Zone, n.Rack} }
+
+// relieveOne counts a new machine against one that is down, if there is any. That lets a repair go ahead that was held back.
+func (s *State) relieveOne() {
+	i := slices.IndexFunc(s.nodes, func(n Node) bool { return n.IsFirst() && n.Down && !n.Unwanted() && !n.Maintenance && !n.Relieved })
+	if i >= 0 && s.Upgrade.Active >= version.Third {
+		n := s.nodes[i]
+		n.Relieved = true
+		s.putNode(n)
+	}
+}

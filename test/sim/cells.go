@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/disk/memdisk"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/wal"
@@ -33,8 +34,7 @@ type host struct {
 
 // Cells plays one of the other storms on machines that run one to four cells, and change that number between starts.
 func Cells(seed uint64, w io.Writer) Result {
-	c := newCluster(seed, w)
-	c.drawLastCell = func() ident.Cell { return ident.Cell(c.rand.IntN(cellsMax)) }
+	c := newCellCluster(seed, w)
 	if seed%7 == 6 {
 		return c.runUpgrade()
 	}
@@ -43,6 +43,27 @@ func Cells(seed uint64, w io.Writer) Result {
 		c.repeat(pick(c, 2*time.Second, 8*time.Second), c.changeCells)
 		storms[seed%uint64(len(storms))](c)
 	})
+}
+
+// SharedDisks plays the Cramped and Drains storms on machines whose cells share one small disk.
+func SharedDisks(seed uint64, w io.Writer) Result {
+	if seed%3 == 2 { // Cramped would choose disks that are too small for several logs.
+		return newCellCluster(seed, w).runDrains(seed / 3)
+	}
+	return newCellCluster(seed, w).runCramped(seed)
+}
+
+func newCellCluster(seed uint64, w io.Writer) *cluster {
+	c := newCluster(seed, w)
+	c.drawLastCell = func() ident.Cell { return ident.Cell(c.rand.IntN(cellsMax)) }
+	return c
+}
+
+func (h *host) cellDisks() (disks []*memdisk.Disk) {
+	for _, n := range h.cells {
+		disks = append(disks, n.disk)
+	}
+	return disks
 }
 
 func (c *cluster) hasCells() bool { return c.drawLastCell != nil }
@@ -102,7 +123,7 @@ func (c *cluster) startFurtherCells(first *node, p *process) {
 		case first.paused, !isOnDisk && number <= first.lastCell && !mayAdd:
 			isWaiting = true
 		case int(number) == len(first.cells):
-			n := &node{host: first.host, cell: number, name: number.Address(first.name), claim: first.claim, rack: first.rack, disk: c.newDisk(0)}
+			n := &node{host: first.host, cell: number, name: number.Address(first.name), claim: first.claim, rack: first.rack, disk: memdisk.New()}
 			n.disk.SetFull(n.full)
 			first.cells, c.nodes = append(first.cells, n), append(c.nodes, n)
 			fallthrough
@@ -134,7 +155,7 @@ func (c *cluster) deleteCell(n *node) {
 		c.failf("%s retired with set-aside files: %v", n.name, aside)
 	}
 	c.counts["cells deleted"]++
-	n.disk, n.identity, n.hasDirectory = c.newDisk(0), nil, false
+	n.disk, n.identity, n.hasDirectory = memdisk.New(), nil, false
 	n.disk.SetFull(n.full)
 	if first := n.first(); first.running() {
 		c.startFurtherCells(first, first.process)

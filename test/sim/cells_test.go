@@ -143,3 +143,5 @@ func TestOneDeadMachineOfManyCellsIsNoMassFailure(t *testing.T) {
 		})
 	}, withCells(1))
 }
+
+func TestCellsOnSmallDisks(t *testing.T) { runChosenSeeds(t, SharedDisks) }

@@ -9,8 +9,9 @@ import (
 )
 
 // Cramped is Run on small disks of different sizes, which backlogs fill during the storm.
-func Cramped(seed uint64, w io.Writer) Result {
-	c := newCluster(seed, w)
+func Cramped(seed uint64, w io.Writer) Result { return newCluster(seed, w).runCramped(seed) }
+
+func (c *cluster) runCramped(seed uint64) Result {
 	var settling time.Duration
 	err := c.play(func() {
 		s := c.chooseShape()

@@ -120,7 +120,7 @@ func (c *cluster) replaceDisk(n *node, parts ...*memdisk.Disk) {
 		if cell.asideUnsynced = false; i < len(parts) {
 			cell.disk = parts[i]
 		} else {
-			cell.disk, cell.identity, cell.hasDirectory = c.newDisk(0), nil, false
+			cell.disk, cell.identity, cell.hasDirectory = memdisk.New(), nil, false
 		}
 		if cell.harmedAt != 0 {
 			cell.harmedAt = c.Now() // The other disk may have damage that was never found.

@@ -20,8 +20,9 @@ const (
 // queues' sizes, copies and inflow, how full the disks are, a limit on moves, and the faults
 // that strike in mid-move. Unlike after a storm, the queues keep their backlogs and their
 // traffic until the drain is done, since an empty queue is always easy to move.
-func Drains(seed uint64, w io.Writer) Result {
-	c := newCluster(seed, w)
+func Drains(seed uint64, w io.Writer) Result { return newCluster(seed, w).runDrains(seed) }
+
+func (c *cluster) runDrains(seed uint64) Result {
 	var took time.Duration
 	err := c.play(func() {
 		s := c.chooseShape()

@@ -117,6 +117,9 @@ func (c *cluster) startCell(n *node) {
 	}
 	c.reapCell(n)
 	n.addr, n.startedAt, n.hasDirectory = n.cell.Address(n.first().addr), c.Now(), true
+	if c.hasCells() {
+		n.disk.Share(n.first().disk, n.cellDisks)
+	}
 	n.disk.SetFlaky(func(op memdisk.Op) error { return c.diskError(n, op) })
 	p := &process{loop: c.NewLoop(), ranOlder: n.older}
 	n.process, p.port = p, c.net.Listen(p.loop, n.addr)

@@ -29,6 +29,7 @@ type Survey struct {
 // disk that has had it, and that is awaited or silent. A silent one counts even if nothing waits
 // for it yet, since the copies that now wait for the metadata will need the waiver next.
 // So does a running one that is named together with a disk that the metadata waits for: until that wait ends, nobody can tell that it is old too.
+// That includes the other cells of an old machine.
 // It refuses to give up the answer of a disk that is running.
 func (s Survey) Waivable(known []meta.Node, names []string) (disks []ident.Node, _ error) {
 	var untried []ident.Node
@@ -45,9 +46,12 @@ func (s Survey) Waivable(known []meta.Node, names []string) (disks []ident.Node,
 		}
 		isMeant := slices.ContainsFunc(named, s.isAwaitedOrSilent)
 		for _, n := range named {
+			sharesItsDisk := func(o ident.Node) bool {
+				return o.IsSibling(n) && s.isAwaitedOrSilent(o) && slices.Contains(s.Running, o)
+			}
 			if s.isAwaitedOrSilent(n) {
 				disks = append(disks, n)
-			} else if !isMeant && slices.Contains(s.Running, n) {
+			} else if (!isMeant || slices.ContainsFunc(named, sharesItsDisk)) && slices.Contains(s.Running, n) {
 				untried = append(untried, n)
 			}
 		}

@@ -31,3 +31,17 @@ func TestARunningNodeThatNothingAwaitsIsWaivedOnlyWhileTheMetadataWaits(t *testi
 		}
 	}
 }
+
+// After a restore the metadata waits only for first cells. The queues on their siblings will wait next.
+func TestAWaiverCoversEveryCellOfARestoredMachine(t *testing.T) {
+	first, second := ident.Node(1), ident.NewNode(1, 1<<32)
+	known := []meta.Node{{ID: first, Name: "n1"}, {ID: second, Name: "n1", Cell: 1}}
+	s := Survey{Waits: map[ident.Node]Wait{first: {Metadata: true}}, Running: []ident.Node{first, second}}
+	if disks, err := s.Waivable(known, []string{"n1"}); err != nil || len(disks) != 2 {
+		t.Errorf("got %v, %v", disks, err)
+	}
+	s.Running = s.Running[1:] // The first cell's files have been set aside.
+	if disks, err := s.Waivable(known, []string{"n1"}); err != nil || !slices.Equal(disks, []ident.Node{first}) {
+		t.Errorf("for a cell that is gone, got %v, %v", disks, err)
+	}
+}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -64,15 +65,18 @@ func (s *server) proceedWithout(r *http.Request) (any, error) {
 
 func proceeding(cluster *meta.Cluster, survey registrar.Survey, named []string, proceeded bool) Proceeding {
 	doc := Proceeding{Proceeded: proceeded, Awaited: []Awaited{}, Unreached: []string{}}
+	machines := map[ident.Machine]Awaited{}
 	for n, wait := range survey.Waits {
-		doc.Awaited = append(doc.Awaited, Awaited{Node: survey.Names[n], Copies: wait.Queues, Metadata: wait.Metadata})
+		sum := machines[n.Machine()]
+		machines[n.Machine()] = Awaited{Node: survey.Names[n], Copies: sum.Copies + wait.Queues, Metadata: sum.Metadata || wait.Metadata}
 	}
+	doc.Awaited = slices.AppendSeq(doc.Awaited, maps.Values(machines))
 	for _, rival := range survey.Rivals {
 		doc.Awaited = append(doc.Awaited, Awaited{Node: rival.ID.String(), OtherHistory: true})
 	}
 	slices.SortFunc(doc.Awaited, func(a, b Awaited) int { return strings.Compare(a.Node, b.Node) })
 	for _, n := range survey.Silent {
-		if name := cluster.NodeName(n); !slices.Contains(named, name) {
+		if name := cluster.NodeName(n); !slices.Contains(named, name) && !slices.Contains(doc.Unreached, name) {
 			doc.Unreached = append(doc.Unreached, name)
 		}
 	}

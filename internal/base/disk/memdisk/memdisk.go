@@ -26,6 +26,7 @@ type Disk struct {
 	crashes   int // files opened before a crash are dead after it
 	full      bool
 	capacity  int64
+	sharers   func() []*Disk
 	intercept func(Op, string) error
 	flaky     func(Op) error
 }

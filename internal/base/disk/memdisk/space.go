@@ -15,6 +15,10 @@ func (d *Disk) SetCapacity(bytes int64) {
 	d.capacity = bytes
 }
 
+// Share makes d one of several directories on the disk that has the capacity of first. All returns
+// them, with d among them. They may then be used by only one goroutine at a time.
+func (d *Disk) Share(first *Disk, all func() []*Disk) { d.capacity, d.sharers = first.capacity, all }
+
 // SetFull has another program take all free room, and all that is freed later.
 // Every call that needs more fails with disk.ErrFull. Room that a file already has
 // can still be written.
@@ -41,7 +45,14 @@ func (d *Disk) free() int64 {
 	case d.capacity == 0:
 		return defaultCapacityBytes
 	}
-	return max(0, d.capacity-d.root.ownedBytes(d.root.counted+1))
+	free, disks := d.capacity, []*Disk{d}
+	if d.sharers != nil {
+		disks = d.sharers()
+	}
+	for _, o := range disks {
+		free -= o.root.ownedBytes(o.root.counted + 1)
+	}
+	return max(free, 0)
 }
 
 // ownedBytes counts a file once, however many names it has.

@@ -198,7 +198,8 @@ func (s *scene) cutPower(nodes ...*cluster.Node) {
 
 func (s *scene) hasColdFiles(n *cluster.Node) bool {
 	files, _ := os.ReadDir(filepath.Join(n.DataDir(), "wal", "cold"))
-	return len(files) > 0
+	further, _ := filepath.Glob(filepath.Join(n.DataDir(), "cell-*", "wal", "cold", "*"))
+	return len(files)+len(further) > 0
 }
 
 // finish stops publishing, starts the consumers of the backlogs, and judges every stream.

@@ -201,7 +201,7 @@ func filesThatAreSetAside(t *testing.T, p *page) {
 	n := s.node("n3")
 	s.awaitCold(n, load.Marker)
 	n.Kill()
-	s.setUp("for f in n3/wal/*.log n3/wal/*.catalog; do head -c 65536 /dev/urandom > $f; done")
+	s.setUp("for f in $(find n3 -name '*.log' -o -name '*.catalog'); do head -c 65536 /dev/urandom > $f; done")
 	must(t, n.Start())
 	s.until("drover set-aside list", "n3", "set-aside-")
 	dir := setAside(n)[0]

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -220,8 +219,9 @@ func (o *orders) finish(victim, lost int) {
 func (s *scene) rot(n *cluster.Node, dir, text string) {
 	s.t.Helper()
 	flipped := 0
-	must(s.t, filepath.WalkDir(filepath.Join(n.DataDir(), dir), func(path string, _ fs.DirEntry, _ error) error {
-		data, _ := os.ReadFile(path) // It may be a directory, or have just been deleted.
+	must(s.t, n.EachFileIn(dir, func(name string, _ *os.File) error {
+		path := filepath.Join(n.DataDir(), name)
+		data, _ := os.ReadFile(path) // It may just have been deleted.
 		at := bytes.Index(data, []byte(text))
 		if at < 0 {
 			return nil
@@ -245,7 +245,8 @@ func (s *scene) awaitCold(n *cluster.Node, text string) {
 	s.t.Helper()
 	s.eventually(n.Name+" has "+text+" in a cold file", func() bool {
 		files, _ := filepath.Glob(filepath.Join(n.DataDir(), "wal", "cold", "*"))
-		return slices.ContainsFunc(files, func(path string) bool {
+		further, _ := filepath.Glob(filepath.Join(n.DataDir(), "cell-*", "wal", "cold", "*"))
+		return slices.ContainsFunc(append(files, further...), func(path string) bool {
 			data, _ := os.ReadFile(path)
 			return bytes.Contains(data, []byte(text))
 		})

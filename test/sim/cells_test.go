@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -144,4 +145,10 @@ func TestOneDeadMachineOfManyCellsIsNoMassFailure(t *testing.T) {
 	}, withCells(1))
 }
 
-func TestCellsOnSmallDisks(t *testing.T) { runChosenSeeds(t, SharedDisks) }
+func TestCellsOnSmallDisks(t *testing.T) {
+	if *oneSeed < 0 && *seedRange == flag.Lookup("seeds").DefValue {
+		runSeeds(t, SharedDisks, []uint64{0, 1, 2, 3, 4, 5})
+		return
+	}
+	runChosenSeeds(t, SharedDisks)
+}

@@ -140,7 +140,7 @@ func (c *cluster) crowdDisks() {
 		return
 	}
 	least := pick(c, 40, 70, 80, 85)
-	for _, n := range c.nodes {
+	for _, n := range c.machines() {
 		percent := least + c.rand.IntN(91-least)
 		free, total, _ := n.disk.Space()
 		if extra := free - total*int64(100-percent)/100; extra > 0 {

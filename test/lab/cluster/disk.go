@@ -78,7 +78,7 @@ func (n *Node) Restore() error {
 // Corrupt kills the node and inverts one written byte in each file of its log.
 func (n *Node) Corrupt(random *rand.Rand) error {
 	n.Kill()
-	return eachFile(filepath.Join(n.DataDir(), "wal"), func(_ string, f *os.File) error {
+	return n.EachFileIn("wal", func(_ string, f *os.File) error {
 		data, err := io.ReadAll(f)
 		written := len(bytes.TrimRight(data, "\x00"))
 		if err != nil || written == 0 {
@@ -87,6 +87,17 @@ func (n *Node) Corrupt(random *rand.Rand) error {
 		data[random.IntN(written)] ^= 0xff
 		return os.WriteFile(f.Name(), data, 0o600)
 	})
+}
+
+// EachFileIn visits the files under a directory, such as wal/cold, of each of the node's cells. Their names are from the data directory.
+func (n *Node) EachFileIn(dir string, visit func(name string, f *os.File) error) error {
+	cells, err := fs.Glob(os.DirFS(n.DataDir()), "cell-*")
+	for _, cell := range append(cells, ".") {
+		err = errors.Join(err, eachFile(filepath.Join(n.DataDir(), cell, dir), func(name string, f *os.File) error {
+			return visit(filepath.Join(cell, dir, name), f)
+		}))
+	}
+	return err
 }
 
 // DeleteSetAside deletes the node's set-aside directories by hand.

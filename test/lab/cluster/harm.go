@@ -32,10 +32,9 @@ const harmBytesMax = 64 << 10
 // Inflict damages a file that the node uses, at a byte drawn from all that it has written,
 // and returns the file's name. The node may be running.
 func (n *Node) Inflict(h Harm, random *rand.Rand) (name string, err error) {
-	dir := filepath.Join(n.DataDir(), "wal")
 	var chosen []byte
 	total := 0
-	err = eachFile(dir, func(candidate string, f *os.File) error {
+	err = n.EachFileIn("wal", func(candidate string, f *os.File) error {
 		data, err := io.ReadAll(f)
 		data = bytes.TrimRight(data, "\x00")
 		total += len(data)
@@ -47,7 +46,7 @@ func (n *Node) Inflict(h Harm, random *rand.Rand) (name string, err error) {
 	if err != nil || name == "" {
 		return name, err
 	}
-	err = inflict(h, filepath.Join(dir, name), chosen, random)
+	err = inflict(h, filepath.Join(n.DataDir(), name), chosen, random)
 	if errors.Is(err, fs.ErrNotExist) {
 		return name, nil // The node has just deleted or renamed it.
 	}
@@ -58,7 +57,7 @@ func (n *Node) Inflict(h Harm, random *rand.Rand) (name string, err error) {
 // mark of that block. It reports whether it did. The node may be running.
 func (n *Node) FlipBitInBlock(holding, mark []byte, nth int) (flipped bool, err error) {
 	const blockBytes = 4 << 10
-	err = eachFile(filepath.Join(n.DataDir(), "wal", "cold"), func(_ string, f *os.File) error {
+	err = n.EachFileIn("wal/cold", func(_ string, f *os.File) error {
 		data, err := io.ReadAll(f)
 		at := bytes.Index(data, holding)
 		if err != nil || at < 0 {

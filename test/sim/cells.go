@@ -59,6 +59,15 @@ func newCellCluster(seed uint64, w io.Writer) *cluster {
 	return c
 }
 
+// furtherLogsBytes is added to a small disk for the spare files of the further cells' logs. A real cell makes its files smaller instead.
+func (c *cluster) furtherLogsBytes() int64 {
+	const segmentsOfAnEmptyLog = 4
+	if !c.hasCells() {
+		return 0
+	}
+	return int64((cellsMax - 1) * segmentsOfAnEmptyLog * c.shape.config.SegmentBytes)
+}
+
 func (h *host) cellDisks() (disks []*memdisk.Disk) {
 	for _, n := range h.cells {
 		disks = append(disks, n.disk)

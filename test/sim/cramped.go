@@ -39,7 +39,7 @@ func (c *cluster) newDisk(index int) *memdisk.Disk {
 	d := memdisk.New()
 	if sizes := c.shape.diskBytes; len(sizes) > 0 {
 		size := sizes[(index+index/c.shape.racks)%len(sizes)]
-		d.SetCapacity(size)
+		d.SetCapacity(size + c.furtherLogsBytes())
 		c.addOtherFile(d, "ballast", int64(c.shape.otherPart*float64(size)))
 	}
 	return d

@@ -11,15 +11,15 @@ import (
 // host:port/N names the one that Share made with that number. Each dials and reads its own links, so frames pass no lock of another's.
 
 // Share starts a Transport that is reached through t's port, with a number from 1 up. It must be closed before t.
-// Of its options, Listen and Answer are not used.
+// Of its options, Listen, Secrets and Answer are not used: it always has the secrets of t.
 func (t *Transport) Share(number uint8, o Options) (*Transport, error) {
-	shared, err := newTransport(o, t.limits)
+	t.inMu.Lock()
+	defer t.inMu.Unlock()
+	shared, err := newTransport(o, t.keys.Load(), t.limits)
 	if err != nil {
 		return nil, err
 	}
 	shared.dialer = t.dialer
-	t.inMu.Lock()
-	defer t.inMu.Unlock()
 	if old := t.sharers[number]; number == 0 || old != nil && old.ctx.Err() == nil {
 		return nil, errors.Join(fmt.Errorf("transport: number %d is in use", number), shared.Close())
 	}

@@ -120,6 +120,11 @@ func (t *Transport) SetSecrets(s Secrets) error {
 	if err != nil {
 		return err
 	}
+	t.setKeys(k)
+	return nil
+}
+
+func (t *Transport) setKeys(k *keyring) {
 	t.keys.Store(k)
 	t.inMu.Lock()
 	defer t.inMu.Unlock()
@@ -128,7 +133,9 @@ func (t *Transport) SetSecrets(s Secrets) error {
 			hangUp()
 		}
 	}
-	return nil
+	for _, sharer := range t.sharers {
+		sharer.setKeys(k)
+	}
 }
 
 // proof is how a connection's peer was authenticated.

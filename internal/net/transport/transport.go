@@ -154,7 +154,11 @@ type route struct {
 func Listen(o Options) (*Transport, error) { return listen(o, defaultLimits) }
 
 func listen(o Options, limits limits) (*Transport, error) {
-	t, err := newTransport(o, limits)
+	keys, err := newKeyring(o.Secrets)
+	if err != nil {
+		return nil, err
+	}
+	t, err := newTransport(o, keys, limits)
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +172,7 @@ func listen(o Options, limits limits) (*Transport, error) {
 	return t, nil
 }
 
-func newTransport(o Options, limits limits) (*Transport, error) {
+func newTransport(o Options, keys *keyring, limits limits) (*Transport, error) {
 	if o.Handler == nil {
 		return nil, errors.New("transport: no handler")
 	}
@@ -180,10 +184,6 @@ func newTransport(o Options, limits limits) (*Transport, error) {
 	}
 	if o.Versions == nil {
 		o.Versions = func() version.Range { return version.Supported }
-	}
-	keys, err := newKeyring(o.Secrets)
-	if err != nil {
-		return nil, err
 	}
 	poller, err := socket.NewPoller(o.Gather)
 	if err != nil {

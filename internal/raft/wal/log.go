@@ -44,6 +44,8 @@ type Options struct {
 	// SegmentBytes is the size of a file, 16 MiB by default and less on a disk
 	// under 1 GiB. A larger record gets a larger file.
 	SegmentBytes int
+	// LogsOnDisk, if it is more than one, has that default go by this log's part of the disk.
+	LogsOnDisk int
 	// CacheBytes bounds the recent writes kept in memory, 32 MiB by default.
 	CacheBytes int
 	// Identified says whether a log that has lost records is still worth opening.
@@ -117,7 +119,7 @@ type value struct {
 
 func newLog(fs disk.FS, lp loop.Loop, o Options) *Log {
 	free, total, _ := fs.Space() // If this fails, the disk counts as full until it is measured.
-	o.SegmentBytes = min(cmp.Or(o.SegmentBytes, segmentBytesFor(total)), segmentBytesMax)
+	o.SegmentBytes = min(cmp.Or(o.SegmentBytes, segmentBytesFor(total/int64(max(o.LogsOnDisk, 1)))), segmentBytesMax)
 	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
 	l := &Log{
 		fs: fs, dir: directory, loop: lp, options: o,

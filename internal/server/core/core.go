@@ -61,6 +61,8 @@ type Config struct {
 	Cell     ident.Cell
 	Machine  ident.Machine
 	Siblings *Siblings
+	// LogsOnDisk is as in wal.Options.
+	LogsOnDisk int
 	// LastCell, if set, is called on a first cell's loop. It returns the highest cell that the machine wants to run.
 	LastCell func() ident.Cell
 	// Release is the version of the binary, for status to show.
@@ -159,7 +161,7 @@ func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) 
 	diagnosis := scrub.NewDiagnosis(l, cfg.Log)
 	var c *Core
 	log, err := wal.Open(fs, l, wal.Options{
-		SegmentBytes: cfg.SegmentBytes, CacheBytes: cfg.CacheBytes, Ride: ride, Latency: cfg.Latency, Suspicion: cfg.Suspicion,
+		SegmentBytes: cfg.SegmentBytes, LogsOnDisk: cfg.LogsOnDisk, CacheBytes: cfg.CacheBytes, Ride: ride, Latency: cfg.Latency, Suspicion: cfg.Suspicion,
 		OnFault:    diagnosis.Fault,
 		OnDamage:   func(s *wal.Stream) { c.holesFound(s.Group()) },
 		Identified: func(log *wal.Log) bool { return peer.HasIdentity(log) },

@@ -193,7 +193,9 @@ func (n *node) siblingMonitors() (monitors []*health.Monitor) {
 }
 
 // shareOf divides a limit that an operator sets for a whole node, in the same way as its memory.
-func (n *node) shareOf(limit int64) int64 { return max(limit/(n.config.MemoryBytes/n.memoryBytes), 1) }
+func (n *node) shareOf(limit int64) int64 { return max(limit/int64(n.shares()), 1) }
+
+func (n *node) shares() int { return int(n.config.MemoryBytes / n.memoryBytes) }
 
 // memoryPlan divides the cell's share. Only a first cell holds the catalog.
 func (n *node) memoryPlan() core.MemoryPlan {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,24 @@ const (
 	// lossNotice is how long after a frame for a sibling was lost that the mesh is told, once for all that were lost meanwhile.
 	lossNotice = 50 * time.Millisecond
 )
+
+// openTransport gives a first cell the peer port, and any other a share of it.
+func (n *node) openTransport() (_ *transport.Transport, err error) {
+	options := transport.Options{
+		Listen: n.config.Peer, Handler: network{n}, Gather: n.loop.Gather, Answer: n.answer, Versions: n.versions, Log: n.config.Log,
+	}
+	if n.first != nil {
+		return n.first.peers.Share(uint8(n.cell), options)
+	}
+	if options.Secrets, err = n.readSecrets(); err != nil {
+		return nil, err
+	}
+	t, err := transport.Listen(options)
+	if err != nil {
+		return nil, fmt.Errorf("--peer: %w", err)
+	}
+	return t, nil
+}
 
 // network joins the mesh, on the loop, to the transport's goroutines and to the loops of its siblings.
 // Frames between siblings never touch a socket, so a machine need not be able to reach its own advertised address.

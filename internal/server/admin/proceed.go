@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/server/admin/web"

@@ -149,7 +149,7 @@ func (c *cluster) groupUnrest(q *meta.Queue) string {
 			return "has not caught up on " + n.name
 		}
 	}
-	return ""
+	return c.recordUnrest(q)
 }
 
 // inventory puts the cluster in the terms of package history.

@@ -218,7 +218,11 @@ func (c *cluster) tellChanges(changes meta.Changes) {
 	for _, n := range changes.Nodes {
 		c.tell("  metadata: %s is %v, down %t, lost %t", c.name(n.New.ID), n.New.State, n.New.Down, n.New.Lost)
 	}
-	for _, q := range changes.Queues {
+	var queues []meta.QueueChange
+	for _, change := range changes.Queues {
+		queues = append(queues, c.changedQueues(change)...)
+	}
+	for _, q := range queues {
 		switch {
 		case q.New == nil:
 			c.tell("  metadata: group %d is deleted", q.Old.Group)

@@ -24,6 +24,7 @@
 //	go test ./test/sim -run Imports -seeds=0:10000   imports of definitions that race, stop and are repeated (imports.go)
 //	go test ./test/sim -run Sleeping -seeds=0:10000  each storm twice, to show that dormant copies change no frame (dormant.go)
 //	go test ./test/sim -run Cells -seeds=0:10000     several of those storms, on machines of one to three cells (cells.go)
+//	go test ./test/sim -run PlacementGroups -seeds=0:10000  several of them, with queues that share placements (groups.go)
 //	go test ./test/sim -run Upgrade -seeds=0:10000   two releases in one storm, and then priorities and delays (upgrade.go)
 //	go test ./test/sim -run TestZones -seeds=0:10000 three zones some way apart, which fail as a whole too (zones.go)
 package sim
@@ -102,6 +103,7 @@ type cluster struct {
 	upgrade
 	drowse
 	zoning
+	grouping
 
 	story   io.Writer
 	trace   uint32
@@ -166,6 +168,7 @@ func (c *cluster) chooseShape() shape {
 // found starts the nodes, and returns when they have all joined.
 func (c *cluster) found(s shape) {
 	s.outageMax = max(s.outageMax, shortOutageMax)
+	s.config.PlacementGroups = c.placementGroups
 	c.shape = s
 	c.tell("%d nodes in %d racks, network %v, disks %v, repair after %v",
 		s.nodes, s.racks, s.netDelay, s.diskDelay, s.config.RepairAfter)

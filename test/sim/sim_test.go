@@ -37,6 +37,8 @@ func TestRegroups(t *testing.T) { runChosenSeeds(t, Regroups) }
 
 func TestCells(t *testing.T) { runChosenSeeds(t, Cells) }
 
+func TestPlacementGroups(t *testing.T) { runChosenSeeds(t, Groups) }
+
 func TestUpgrade(t *testing.T) { runChosenSeeds(t, Upgrade) }
 
 func TestLifetimes(t *testing.T) { runChosenSeeds(t, Lifetimes) }

@@ -45,13 +45,13 @@ type upgrade struct {
 // In half of the seeds the cluster begins with the newer binary, so that they meet the whole storm.
 func Upgrade(seed uint64, w io.Writer) Result { return newCluster(seed, w).runUpgrade() }
 
-func (c *cluster) runUpgrade() Result {
+func (c *cluster) runUpgrade(more ...func(*cluster)) Result {
 	c.installsOlder = c.oneIn(2)
 	var settling time.Duration
 	err := c.play(func() {
 		c.found(c.chooseShape())
 		c.startWorkload()
-		for _, begin := range acrossUpgrade {
+		for _, begin := range slices.Concat(acrossUpgrade, more) {
 			begin(c)
 		}
 		c.rollAndFinalize()

@@ -39,6 +39,8 @@ type Options struct {
 	AbsentAfter time.Duration
 	// Neighbours is as in placement.Options.
 	Neighbours int
+	// PlacementGroups, unless it is zero, replaces the least number of placement groups. Tests set it so that a few queues share them.
+	PlacementGroups int
 	// CatalogBytesMax is as in meta.Entry.
 	CatalogBytesMax int64
 	// RefusalToGrow, if set, says why a cluster of one node must not take another, at the given address, or returns "".

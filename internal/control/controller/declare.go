@@ -36,7 +36,7 @@ type declarer struct {
 // queueDeleted retires the Placer once it counts too many copies that are gone.
 func (d *declarer) queueDeleted() {
 	d.deletedSince++
-	if d.deletedSince > 64+d.tracker.tracks.Len()/20 {
+	if d.deletedSince > 64+d.state.QueueCount()/20 {
 		d.placerStale = true
 	}
 }
@@ -203,6 +203,9 @@ func (d *declarer) initialMembers(c meta.DeclareQueue, asker ident.Node) []ident
 		return nil
 	}
 	resolved := d.state.Resolve(c)
+	if c.MayJoinGroup() && !resolved.Local {
+		return d.placer.PlaceInGroup(resolved.Copies, d.groupSizeMax())
+	}
 	if !resolved.Local {
 		asker = 0
 	}

@@ -24,7 +24,7 @@ func (p *planner) noticeStops() {
 			continue
 		}
 		stopping = append(stopping, n.ID)
-		mustMove := func(g ident.Group) bool { return p.state.Record(g).MovesFromStopping(n.ID) }
+		mustMove := func(g ident.Group) bool { q := p.state.Record(g); return q != nil && q.MovesFromStopping(n.ID) }
 		isDue := !slices.Contains(p.stopping, n.ID) || p.loop.Now()-p.plannedAt >= evacuateAgain
 		if isDue && slices.ContainsFunc(p.state.Held(n.ID), mustMove) {
 			p.wanted = true
@@ -55,7 +55,7 @@ func (s survey) evacuate(changes []meta.Placement) []meta.Placement {
 		}
 	}
 	placer := placement.NewPlacer(s.nodes, queues, placement.Options{Neighbours: s.neighbours})
-	for _, v := range s.views.ofQueues() {
+	for _, v := range s.views.trackedQueues() {
 		if q := v.record; changed[q.Group] == nil && slices.ContainsFunc(s.stopping, q.MovesFromStopping) {
 			if to, found := placer.Rehome(v.bytes); found {
 				changes = append(changes, meta.Placement{Group: q.Group, Generation: q.Generation, Desired: []ident.Node{to}})

@@ -167,13 +167,22 @@ func (tr *tracker) followLeader(t *track, report *meta.Report) {
 	}
 }
 
-// amendments returns the commands that give a record what its leader's report shows it to lack.
-func amendments(q *meta.Queue, report *meta.Report) (commands []meta.Command) {
+// beginsEra returns the command for an era that a leader's report shows and its record lacks, or nil.
+func beginsEra(q *meta.Queue, report *meta.Report) meta.Command {
 	known := q.Recovery
 	if start := member.EraStart(report.Config.Version); start == known.Reserved && start > known.Begun {
-		commands = append(commands, meta.BeginEra{Group: q.Group, Start: start})
-	} else if start := member.EraStart(report.Term); start > max(known.Begun, known.Waived) && !q.Temporary() && q.Group != ident.MetaGroup {
-		commands = append(commands, meta.BeginEra{Group: q.Group, Start: start, Waiver: true})
+		return meta.BeginEra{Group: q.Group, Start: start}
+	}
+	if start := member.EraStart(report.Term); start > max(known.Begun, known.Waived) && !q.Temporary() && q.Group != ident.MetaGroup {
+		return meta.BeginEra{Group: q.Group, Start: start, Waiver: true}
+	}
+	return nil
+}
+
+// amendments returns the commands that give a record what its leader's report shows it to lack.
+func amendments(q *meta.Queue, report *meta.Report) (commands []meta.Command) {
+	if begin := beginsEra(q, report); begin != nil {
+		commands = append(commands, begin)
 	}
 	reached := report.Config.Generation
 	if report.Revision >= q.Revision { // No newer record is on its way there.
@@ -189,11 +198,10 @@ func amendments(q *meta.Queue, report *meta.Report) (commands []meta.Command) {
 // that was given up. So a queue that has had a recovery or a waiver waits, until a deadline, for its leader to report the seal too.
 func (tr *tracker) withSeal(c meta.DeleteQueue, deadline time.Duration, next func(meta.Command)) {
 	c.SealedIn = 0
-	t := tr.tracks.Get(c.Group)
-	if t != nil {
+	if t := tr.tracks.Get(c.Group); t != nil {
 		c.SealedIn = t.sealedIn
 	}
-	if t == nil || t.record.AcceptsSeal(c.SealedIn) || tr.loop.Now() >= deadline {
+	if q := tr.state.Record(c.Group); q == nil || q.AcceptsSeal(c.SealedIn) || tr.loop.Now() >= deadline {
 		next(c)
 		return
 	}

@@ -27,7 +27,9 @@ func (r *releaser) entered(vhost string, routes []meta.RouteChange) {
 		exchanges = append(exchanges, change.Exchange)
 	}
 	r.whenMatched([]string{vhost}, func() {
-		r.lessor.whenKnown(exchanges, func() { r.advance(hold, r.awaited(hold)) })
+		r.lessor.whenKnown(exchanges, func() {
+			r.tracker.whenAllAreKnown(func() { r.advance(hold, r.awaited(hold)) })
+		})
 	})
 }
 

@@ -123,7 +123,7 @@ func (tr *tracker) laggardsIn(isChosen func(vhost string) bool) (records []*meta
 	return records
 }
 
-// hasApplied reports whether a queue has applied the settings of a record or of a later one, or is gone.
+// hasApplied reports whether a queue has applied the settings of a record or of a later one, or is gone. One that has not keeps its track.
 func (tr *tracker) hasApplied(q *meta.Queue) bool {
 	t := tr.tracks.Get(q.Group)
 	return t == nil || t.follows >= q.SettingsSince.Latest()
@@ -175,7 +175,7 @@ func (a *answerer) whenInForce(cmd meta.Command, done func(*meta.Error)) {
 			done(err)
 			return
 		}
-		a.awaitQueues(a.tracker.laggards(cmd), a.loop.Now()+policyPatience, deadline, done)
+		a.tracker.whenAllAreKnown(func() { a.awaitQueues(a.tracker.laggards(cmd), a.loop.Now()+policyPatience, deadline, done) })
 	})
 }
 

@@ -67,7 +67,7 @@ func newLeaderState(m *Machine) *leaderState {
 
 // serve begins the work of the term.
 func (l *leaderState) serve() {
-	l.log.Info("leading the metadata", "term", l.number, "nodes", len(l.roster.nodes), "queues", l.tracker.tracks.Len()-1)
+	l.log.Info("leading the metadata", "term", l.number, "nodes", len(l.roster.nodes), "queues", l.state.QueueCount())
 	for _, deletion := range l.state.Deserted() {
 		l.proposer.propose(deletion, nil)
 	}
@@ -115,7 +115,8 @@ func (l *leaderState) tick() {
 
 // advance takes the next step towards convergence, if there is one to take.
 func (l *leaderState) advance() {
-	if l.tracker.assessed() {
+	l.tracker.trackUnheard()
+	if l.tracker.assessed() && l.tracker.knowsAll() {
 		l.planner.plan()
 	}
 	l.roster.finishDrains()

@@ -271,6 +271,16 @@ func (r *roster) isInformed() bool {
 	return r.informed
 }
 
+// awaitsReports reports whether a new leader can expect to hear more soon. Unlike isInformed, it also waits for a long report that is under way.
+func (r *roster) awaitsReports() bool {
+	now := r.loop.Now()
+	isReporting := func(record meta.Node) bool {
+		n := r.nodes[record.ID]
+		return !n.reported && n.missing != nil && now-n.reportedAt < syncPatience
+	}
+	return now-r.began < 2*reportsWait && (!r.isInformed() || slices.ContainsFunc(r.state.Nodes(), isReporting))
+}
+
 // unreported counts the nodes that are not Down, but not known to be well either.
 func (r *roster) unreported() (count int) {
 	for _, n := range r.nodes {

@@ -6,9 +6,10 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 )
 
-// Two jobs of the leader visit very many groups: making the tracks when a term begins, and assessing them again when
-// nodes change. For a million queues each takes seconds, in which the leader would send no heartbeat and be voted out.
-// So each does one part at once, which is all there is in most clusters, and the rest in later turns. See journal/a-million-queues.md.
+// Two jobs of the leader may visit very many tracks: making them when a term begins, and assessing them again when nodes change.
+// Placement groups spare most queues a track, but not those that are temporary or in trouble. For a million tracks each job
+// takes seconds, in which the leader would send no heartbeat and be voted out. So each does one part at once,
+// which is all there is in most clusters, and the rest in later turns. See journal/a-million-queues.md.
 
 const (
 	// partGroups take a few milliseconds.
@@ -24,13 +25,18 @@ func (l *leaderState) loadPart() {
 		return
 	}
 	left := partGroups
-	for g, q := range l.state.RecordsFrom(l.nextToLoad) {
+	for g, q := range l.state.PlacementsFrom(l.nextToLoad) {
 		if left--; left < 0 {
 			l.nextToLoad = g
 			l.after(partPause, l.loadPart)
 			return
 		}
-		l.tracker.addTrack(view{record: q})
+		if q.IsPlacementGroup() {
+			l.tracker.addGroup(q, l.state.PlacementGroup(g).Len())
+			l.tracker.unheard = append(l.tracker.unheard, g)
+		} else {
+			l.tracker.addQueue(view{record: q})
+		}
 	}
 	l.loading = false
 	l.serve()
@@ -40,6 +46,39 @@ func (l *leaderState) loadPart() {
 func (l *leaderState) finishLoading() {
 	for l.loading {
 		l.loadPart()
+	}
+}
+
+// trackUnheard makes tracks for the members of placement groups that no node has reported to a new leader,
+// once the nodes have had their say. Those queues may be in trouble.
+func (tr *tracker) trackUnheard() {
+	if tr.knowsAll() || tr.unheardTimer.Pending() || tr.roster.awaitsReports() {
+		return
+	}
+	for left := partGroups; left > 0 && len(tr.unheard) > 0; tr.unheard = tr.unheard[1:] {
+		if g := tr.groups.Get(tr.unheard[0]); g != nil && g.unheard() > 0 {
+			left -= g.size
+			for q := range tr.state.PlacementGroup(tr.unheard[0]).Members() {
+				if g.rows.Get(q.Group) == nil {
+					tr.trackOf(q)
+				}
+			}
+		}
+	}
+	if !tr.knowsAll() {
+		tr.unheardTimer = tr.after(partPause, tr.caughtUp)
+	}
+}
+
+// knowsAll reports whether every queue has a track or a row. Until then, sums and lists would leave some out.
+func (tr *tracker) knowsAll() bool { return len(tr.unheard) == 0 }
+
+// whenAllAreKnown calls next once knowsAll holds.
+func (tr *tracker) whenAllAreKnown(next func()) {
+	if tr.knowsAll() {
+		next()
+	} else {
+		tr.after(waitPoll, func() { tr.whenAllAreKnown(next) })
 	}
 }
 
@@ -55,13 +94,15 @@ func (tr *tracker) reassess(groups []ident.Group) {
 
 func (tr *tracker) reassessPart() {
 	groups := tr.unassessed[0]
-	part := groups[:min(len(groups), partGroups)]
-	for _, g := range part {
-		if t := tr.tracks.Get(g); t != nil { // It may have been deleted meanwhile.
+	for left := partGroups; left > 0 && len(groups) > 0; left, groups = left-1, groups[1:] {
+		if t := tr.tracks.Get(groups[0]); t != nil { // It may have been deleted meanwhile.
 			tr.setView(t, *t.view)
+		} else if g := tr.groups.Get(groups[0]); g != nil {
+			left -= tr.reassessGroup(g)
 		}
 	}
-	if tr.unassessed[0] = groups[len(part):]; len(part) == len(groups) {
+	tr.unassessed[0] = groups
+	if len(groups) == 0 {
 		tr.unassessed[0], tr.unassessed = nil, tr.unassessed[1:]
 	}
 	if !tr.assessed() {

@@ -51,7 +51,7 @@ func TestAPlanWaitsUntilTheQueuesOfAChangedNodeAreAssessed(t *testing.T) {
 	if d.finishParts(); l.tracker.degraded != len(held)-1 || !l.planner.running {
 		t.Errorf("%d of %d queues were assessed, and a plan is running: %v", l.tracker.degraded, len(held)-1, l.planner.running)
 	}
-	if frozen := l.tracker.freezeViews(); frozen.Len() != l.tracker.tracks.Len() || !frozen.Get(held[len(held)-2]).degraded || frozen.Get(ident.MetaGroup) == nil {
+	if frozen := l.tracker.freezeViews().tracked; frozen.Len() != l.tracker.tracks.Len() || !frozen.Get(held[len(held)-2]).degraded || frozen.Get(ident.MetaGroup) == nil {
 		t.Error("the frozen views are not those of the tracks")
 	}
 }

@@ -17,12 +17,14 @@ const (
 	joinWaitMax = 10 * time.Second
 
 	// Disks and traffic change without any entry, so the planner also reviews the
-	// cluster: every second up to 25,000 queues, and every 10 s at 250,000.
+	// cluster: every second up to 25,000 placements, and every 10 s at 250,000.
 	reviewMin      = time.Second
 	reviewPerQueue = 40 * time.Microsecond
 	// imbalanceLasts is how long a node must have been too full or too busy, at every
 	// review, before copies move for that. A new leader counts from its first review.
 	imbalanceLasts = 2 * time.Minute
+	// regroupPause is several times as long as it takes to apply one command that regroups queues.
+	regroupPause = 10 * time.Millisecond
 )
 
 // planner runs one plan at a time, each on a state that holds all of the last.
@@ -79,7 +81,7 @@ func (p *planner) reviewDue() bool {
 }
 
 func (p *planner) reviewPeriod() time.Duration {
-	return max(reviewMin, reviewPerQueue*time.Duration(p.tracker.tracks.Len()))
+	return max(reviewMin, reviewPerQueue*time.Duration(p.state.Placements()))
 }
 
 // lasting returns the imbalances that are old enough, at some time, for copies to move.
@@ -153,16 +155,22 @@ func (p *planner) plan() {
 	p.tracker.resumed = false
 	input, placementsMax := p.tracker.survey(), p.proposer.groupsPerEntry()
 	var made plan
-	var commands [][]byte
+	var commands, regrouping [][]byte
 	p.offLoop(func() {
 		made = input.plan(placement.Carry, o)
 		made.changes = slices.DeleteFunc(input.evacuate(made.changes), func(c meta.Placement) bool {
-			return c.Group != ident.MetaGroup && input.view(c.Group).mayBeWaiting()
+			v := input.view(c.Group)
+			return c.Group != ident.MetaGroup && v != nil && v.mayBeWaiting()
 		})
 		if len(made.Waiting) > 0 {
 			balanced = 0 // Nothing is evened out while room is being made.
 		}
-		commands = encodePlan(made.changes, balanced, placementsMax)
+		separations := encodeRegrouping(input.separate(&made), nil, placementsMax)
+		commands = append(separations, encodePlan(made.changes, balanced, placementsMax)...)
+		if len(commands) == 0 {
+			leaving, joining := input.regroup(&made)
+			regrouping = encodeRegrouping(leaving, joining, placementsMax)
+		}
 	}, func() {
 		p.homeless, p.awaitingRoom, p.missingBytes, p.crowded = made.homeless, made.awaitingRoom, made.MissingBytes, made.Crowded
 		p.noteImbalances(made.Imbalances)
@@ -170,7 +178,12 @@ func (p *planner) plan() {
 			p.log.Info("planned moves", "groups", len(made.changes), "cause", cause(p.needed, o, made))
 			p.needed = true
 		}
-		p.commit(commands)
+		if len(regrouping) > 0 {
+			p.needed = false
+			p.regroup(regrouping)
+		} else {
+			p.commit(commands)
+		}
 	})
 }
 
@@ -197,6 +210,29 @@ func encodePlan(changes []meta.Placement, balanced uint64, placementsMax int) (c
 		commands = append(commands, encode(meta.Place{Placements: changes, Balanced: balanced}))
 	}
 	return commands
+}
+
+func encodeRegrouping(leaving, joining []ident.Group, queuesMax int) (commands [][]byte) {
+	for part := range slices.Chunk(leaving, queuesMax) {
+		commands = append(commands, encode(meta.UngroupQueues{Queues: part}))
+	}
+	for part := range slices.Chunk(joining, queuesMax) {
+		commands = append(commands, encode(meta.GroupQueues{Queues: part}))
+	}
+	return commands
+}
+
+// regroup is commit for work that nobody waits for. It pauses between commands, and gives way to a plan that is needed.
+func (p *planner) regroup(commands [][]byte) {
+	if len(commands) == 0 || !p.planned() {
+		p.tracker.demandChangedAt = p.loop.Now() // The next review goes on with it.
+		p.placed()
+		p.commit(nil)
+		return
+	}
+	p.proposer.submit(proposal{request: meta.Request{Command: commands[0]}, done: func(meta.Outcome) {
+		p.after(regroupPause, func() { p.regroup(commands[1:]) })
+	}})
 }
 
 // commit submits one command at a time, so that others pass between them.

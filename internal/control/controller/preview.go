@@ -23,7 +23,7 @@ func (in *inspector) preview(drain meta.Drain) (func() any, *meta.Error) {
 	if err != nil {
 		return nil, err
 	}
-	if !in.roster.isInformed() {
+	if !in.roster.isInformed() || !in.tracker.knowsAll() {
 		return nil, errNewLeader
 	}
 	leaving, names := selected(nodes)
@@ -94,15 +94,18 @@ func (f *forecast) complete(input survey, p plan) meta.Preview {
 		moved[change.Group] = change.Desired
 	}
 	f.Fits = true
-	for v := range input.views.All() {
-		desired, moves := moved[v.record.Group]
+	outcome := func(v alike) (desired []ident.Node, moves bool) {
+		desired, moves = moved[v.record.PlacedAs()]
 		if !moves {
 			desired = v.record.Desired
 		}
-		f.addObstacle(v, desired, p.homeless[v.record.Group])
-		if v.record.Group != ident.MetaGroup {
-			f.addQueue(v, desired, moves)
-		}
+		f.addObstacle(v, desired, p.homeless[v.record.PlacedAs()])
+		return desired, moves
+	}
+	outcome(single(input.view(ident.MetaGroup)))
+	for v := range input.views.allAlike {
+		desired, moves := outcome(v)
+		f.addQueues(v, desired, moves)
 	}
 	var longest float64
 	further := furtherCells(f.scene.Nodes)
@@ -123,34 +126,34 @@ func (f *forecast) complete(input survey, p plan) meta.Preview {
 }
 
 // addObstacle notes what would keep a group from leaving the selected nodes.
-func (f *forecast) addObstacle(v *view, desired []ident.Node, homeless bool) {
+func (f *forecast) addObstacle(v alike, desired []ident.Node, homeless bool) {
 	isLeaving := func(n meta.Node) bool { return f.leaving[n.ID] }
 	switch stuck := f.scene.those(desired, isLeaving); {
 	case len(stuck) > 0 && homeless:
 		f.Fits, f.MissingBytes = false, f.MissingBytes+int64(len(stuck))*v.bytes
-		f.Blocked = append(f.Blocked, blockedHomeless(v, stuck))
+		f.Blocked = v.appendBlocked(f.Blocked, blockedHomeless(v.view, stuck))
 	case len(stuck) > 0:
-		f.Blocked = append(f.Blocked, blockedStranded(v, stuck))
+		f.Blocked = v.appendBlocked(f.Blocked, blockedStranded(v.view, stuck))
 	case !v.record.Temporary() && len(f.scene.those(v.record.Holders(), isLeaving)) > 0:
-		if b, is := f.scene.leaderless(v); is {
-			f.Blocked = append(f.Blocked, b)
+		if b, is := f.scene.leaderless(v.view); is {
+			f.Blocked = v.appendBlocked(f.Blocked, b)
 		}
 	}
 }
 
-func (f *forecast) addQueue(v *view, desired []ident.Node, moves bool) {
+func (f *forecast) addQueues(v alike, desired []ident.Node, moves bool) {
 	if newcomers := v.newcomers(desired); len(newcomers) > 0 && (moves || v.pending()) {
-		f.Queues, f.Copies, f.Bytes = f.Queues+1, f.Copies+len(newcomers), f.Bytes+int64(len(newcomers))*v.bytes
+		f.Queues, f.Copies, f.Bytes = f.Queues+v.queues, f.Copies+v.queues*len(newcomers), f.Bytes+int64(len(newcomers))*v.bytes
 		for _, id := range newcomers {
-			f.node(id).arriving++
+			f.node(id).arriving += v.queues
 			f.node(id).arrivingBytes += v.bytes
 		}
 	}
 	for _, id := range v.voters() {
-		f.node(id).before++
+		f.node(id).before += v.queues
 	}
 	for _, id := range desired {
-		f.node(id).after++
+		f.node(id).after += v.queues
 	}
 	siteOf := func(id ident.Node) meta.Site { n, _ := f.scene.Node(id); return n.Site() }
 	byThisDrain := moves && slices.ContainsFunc(v.record.Desired, func(id ident.Node) bool { return f.leaving[id] })
@@ -159,9 +162,9 @@ func (f *forecast) addQueue(v *view, desired []ident.Node, moves bool) {
 	}
 	if exposed := exposureOf(desired, siteOf); exposed.zone && !v.exposed.zone && f.hasZones {
 		f.SharedZones = true
-		f.SharedRacks = append(f.SharedRacks, blockedBy(v, "a majority of its copies would be in one zone", "Add nodes in another zone first.", nil))
+		f.SharedRacks = v.appendBlocked(f.SharedRacks, blockedBy(v.view, "a majority of its copies would be in one zone", "Add nodes in another zone first.", nil))
 	} else if exposed.rack && !v.exposed.rack {
-		f.SharedRacks = append(f.SharedRacks, blockedBy(v, "a majority of its copies would be in one rack", "Add nodes in another rack first.", nil))
+		f.SharedRacks = v.appendBlocked(f.SharedRacks, blockedBy(v.view, "a majority of its copies would be in one rack", "Add nodes in another rack first.", nil))
 	}
 }
 

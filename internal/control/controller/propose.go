@@ -114,7 +114,7 @@ func (pr *proposer) proposeEntry() {
 	count := len(entry.Requests)
 	if count > 0 {
 		pr.leap = cmp.Or(pr.leap, entry.Nonce)
-		entry.Leap, entry.FullDisk = pr.leap, pr.fullDisk()
+		entry.Leap, entry.FullDisk, entry.GroupSizeMax = pr.leap, pr.fullDisk(), pr.groupSizeMax()
 	}
 	pr.inFlight = &batch{entry.Nonce, slices.Clone(pr.backlog[:count]), pr.readers}
 	clear(pr.backlog[:count])

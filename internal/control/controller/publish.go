@@ -49,12 +49,14 @@ type stream struct {
 	// missing is, during a report of all groups, those not yet mentioned.
 	missing  *meta.Ordered[ident.Group, meta.Queue]
 	reported bool
+	// owed are the placement groups whose members it is waiting for.
+	owed []ident.Group
 }
 
 func (s *stream) subscribed() bool { return s.id != 0 }
 
 func (s *stream) hasNews() bool {
-	return len(s.news.Records)+len(s.news.Removed)+len(s.news.Deleted)+len(s.news.Forgotten) > 0
+	return len(s.news.Records)+len(s.news.Removed)+len(s.news.Deleted)+len(s.news.Forgotten)+len(s.news.Groups) > 0
 }
 
 func (p *publisher) openStream(n *node) {
@@ -152,6 +154,22 @@ func (p *publisher) tellRecord(q *meta.Queue, nodes ...ident.Node) {
 	for _, id := range nodes {
 		p.tell(id, func(u *protocol.Update) { u.Records = append(u.Records, encoded) })
 	}
+}
+
+// tellGroup sends a placement group as it is after the whole entry, since a node takes it after all of that entry's records.
+func (p *publisher) tellGroup(id ident.Node, group ident.Group) {
+	if g := p.state.PlacementGroup(group); g != nil {
+		p.tell(id, func(u *protocol.Update) {
+			u.Groups = append(u.Groups, protocol.GroupChange{Record: g.Record, Checksum: g.Checksum()})
+		})
+	}
+}
+
+func (p *publisher) sendMembers(n *node, m *protocol.GroupMembers) {
+	p.flushCluster()
+	p.flushNode(n)
+	p.sendUpdate(n, protocol.Update{Members: m})
+	n.lastGroupsSeq = n.seq
 }
 
 func (p *publisher) tellDeleted(id ident.Node, g ident.Group) {

@@ -14,47 +14,69 @@ import (
 // that runs off the loop.
 
 func (in *inspector) listQueues(q meta.QueueQuery) (func() any, *meta.Error) {
-	candidates := frozenViews{new(meta.Ordered[ident.Group, view])}
+	if l := in.listings.resume(q.Cursor, in.loop.Now()); l != nil && q.Part {
+		return func() any { return l.part(&q) }, nil
+	}
+	candidates := frozenViews{tracked: new(meta.Ordered[ident.Group, view])}
 	s := in.scene()
 	if q.VHost == "" || q.Name == "" {
 		candidates = in.tracker.freezeViews()
 	} else if record := in.state.Lookup(meta.Name{VHost: q.VHost, Name: q.Name}); record != nil {
-		v := in.tracker.tracks.Get(record.Group).view
-		candidates.Put(record.Group, v)
+		v := in.tracker.viewOf(record.Group)
+		candidates.tracked.Put(record.Group, v)
 		s.neverArrived = record.Temporary() && v.pending() && v.leader == 0 && in.tracker.cannotCarryOn(v, record.Desired[0])
 	}
 	s.policies = in.state.PolicySets()
+	if q.Part && !q.Sums {
+		l := in.listings.begin(in.number, s)
+		return func() any {
+			l.sort(s.matching(candidates, &q))
+			return l.part(&q)
+		}, nil
+	}
 	return func() any {
-		views := make([]*view, 0, candidates.Len())
-		for _, v := range candidates.ofQueues() {
-			if s.matches(v, &q) {
-				views = append(views, v)
-			}
-		}
-		list := meta.QueueList{Total: len(views)}
-		switch {
-		case q.Sums:
-			list.Sums = meta.SumQueues(views, s.rank)
-		case q.Part:
-			list.Queues = s.describeAll(meta.FirstQueues(views, meta.PartItems, meta.QueueQuery{}, s.rank), q.Brief, meta.PartBytes)
-		default:
-			list.Queues = s.describeAll(meta.PageOfQueues(views, q, s.rank), q.Brief, math.MaxInt64)
+		queues := s.matching(candidates, &q)
+		list := meta.QueueList{Total: len(queues)}
+		if q.Sums {
+			list.Sums = meta.SumQueues(queues, s.rank)
+		} else {
+			list.Queues = s.describeAll(meta.PageOfQueues(queues, q, s.rank), q.Brief, math.MaxInt64)
 		}
 		return list
 	}, nil
 }
 
-func (s *scene) rank(v *view) meta.Rank {
-	r := meta.Rank{VHost: v.record.VHost, Name: v.record.Name, Stats: v.stats, Uncounted: !v.counted}
-	r.PublishRate, r.DeliverRate = v.rates(s.now)
+// matching returns the queues that a query selects.
+func (s *scene) matching(candidates frozenViews, q *meta.QueueQuery) (found []listed) {
+	for queues := range candidates.allAlike {
+		if q.Node != "" && !slices.Contains(s.names(queues.members()), q.Node) {
+			continue
+		}
+		isCalm := q.Troubled && s.isSettled(queues.view)
+		if isCalm && len(s.wrecked) == 0 {
+			continue
+		}
+		for queue := range queues.each {
+			if record := queue.record(); hasName(record, q) && (!isCalm || s.wrecked[record.Group]) {
+				found = append(found, queue)
+			}
+		}
+	}
+	return found
+}
+
+func (s *scene) rank(q listed) meta.Rank {
+	record, f := q.record(), q.figures()
+	r := meta.Rank{VHost: record.VHost, Name: record.Name, Stats: f.stats, Uncounted: !f.counted}
+	r.PublishRate, r.DeliverRate = f.rates(s.now)
 	return r
 }
 
 // describeAll stops after the queue whose arguments and policies take the list to bytesMax.
-func (s *scene) describeAll(views []*view, brief bool, bytesMax int64) []meta.QueueStatus {
-	queues := make([]meta.QueueStatus, 0, len(views))
-	for bytes := int64(0); len(queues) < len(views) && bytes < bytesMax; {
-		v := views[len(queues)]
+func (s *scene) describeAll(list []listed, brief bool, bytesMax int64) []meta.QueueStatus {
+	queues := make([]meta.QueueStatus, 0, len(list))
+	for bytes := int64(0); len(queues) < len(list) && bytes < bytesMax; {
+		v := list[len(queues)].view()
 		q := s.describe(v)
 		if !brief {
 			q.Record, q.Members, q.Policies = v.record, v.members(), s.policies.Apply(v.record)
@@ -76,20 +98,15 @@ func (v *view) members() []ident.Node {
 	return nodes
 }
 
-func (s *scene) matches(v *view, q *meta.QueueQuery) bool {
-	record := v.record
+func hasName(record *meta.Queue, q *meta.QueueQuery) bool {
 	_, isListed := slices.BinarySearch(q.VHosts, record.VHost)
-	switch {
-	case len(q.VHosts) > 0 && !isListed, q.VHost != "" && record.VHost != q.VHost, q.Name != "" && record.Name != q.Name,
-		!strings.Contains(record.Name, q.Search),
-		q.Part && (record.VHost < q.After.VHost || record.VHost == q.After.VHost && record.Name <= q.After.Name),
-		q.Node != "" && !slices.Contains(s.names(v.members()), q.Node):
-		return false
-	case q.Troubled:
-		state, _ := s.state(v)
-		return state != "settled"
-	}
-	return true
+	return (len(q.VHosts) == 0 || isListed) && (q.VHost == "" || record.VHost == q.VHost) && (q.Name == "" || record.Name == q.Name) &&
+		strings.Contains(record.Name, q.Search)
+}
+
+func (s *scene) isSettled(v *view) bool {
+	state, _ := s.state(v)
+	return state == "settled"
 }
 
 func (s *scene) state(v *view) (state, reason string) {

@@ -38,6 +38,7 @@ func (tr *tracker) onReports(n *node, batch *protocol.Reports) {
 	if batch.First {
 		n.missing = tr.state.FreezeHeld(n.ID)
 	}
+	tr.onSummaries(n, batch.Summaries, batch.First)
 	for in := wire.NewReader(batch.Groups); in.Len() > 0; {
 		if report := protocol.ReadReport(in); in.Err() == nil {
 			if n.missing != nil {
@@ -60,6 +61,14 @@ func (tr *tracker) onReports(n *node, batch *protocol.Reports) {
 func (tr *tracker) onReport(n *node, report *meta.Report, syncing bool) {
 	t := tr.tracks.Get(report.Group)
 	if t == nil {
+		if q := tr.state.Member(report.Group); q != nil {
+			if tr.absorb(n, q, report) {
+				return
+			}
+			t = tr.trackOf(q)
+		}
+	}
+	if t == nil {
 		if tr.state.Deleted(report.Group) && (syncing || report.Replica != 0) {
 			tr.publisher.tellDeleted(n.ID, report.Group)
 		} else if tr.state.Forgot(report.Group) && report.Replica != 0 {
@@ -77,7 +86,8 @@ func (tr *tracker) onReport(n *node, report *meta.Report, syncing bool) {
 		}
 	}
 	// Otherwise an old revision means only that the new one is on its way.
-	if report.Revision < t.record.Revision && (syncing || report.Replica != 0 && (!known || report.Revision == 0)) {
+	isSummarized := t.record.IsGrouped() && t.record.IsHeldBy(n.ID)
+	if report.Revision < t.record.Revision && !isSummarized && (syncing || report.Replica != 0 && (!known || report.Revision == 0)) {
 		tr.publisher.tellRecord(t.record, n.ID)
 	}
 	tr.noteFollows(t, report)
@@ -96,7 +106,9 @@ func (tr *tracker) onReport(n *node, report *meta.Report, syncing bool) {
 	if report.Leading && t.leader == n.ID {
 		tr.followLeader(t, report)
 	}
-	if t.pending() && t.confirmed() && t.settling != t.record.Generation {
+	if t.record.IsGrouped() {
+		tr.fold(t)
+	} else if t.pending() && t.confirmed() && t.settling != t.record.Generation {
 		t.settling = t.record.Generation
 		tr.proposer.settle(meta.Settlement{Group: report.Group, Generation: t.settling})
 	}
@@ -106,7 +118,7 @@ func (tr *tracker) onReport(n *node, report *meta.Report, syncing bool) {
 // A leader's report replaces everything. A follower's can only bring a newer
 // configuration, or say that the follower no longer leads, or whom it waits for.
 func (tr *tracker) believe(t *track, from ident.Node, report *meta.Report) {
-	leads := report.Leading && report.Term >= t.term && report.Config.Version >= max(t.config.Version, 1)
+	leads := t.isOvertakenBy(report)
 	newer := report.Config.Version > t.config.Version
 	isFrom := func(w wait) bool { return w.node == from }
 	awaits := len(report.Awaited) > 0
@@ -122,44 +134,54 @@ func (tr *tracker) believe(t *track, from ident.Node, report *meta.Report) {
 		v.config, v.settled = report.Config, false
 	}
 	if leads {
-		v.leader, v.term, v.settled, v.moving = from, report.Term, report.Settled, report.Moving
-		v.reason, v.reasonNode, v.behind = report.Reason, report.ReasonNode, report.Behind
-		v.bytes, v.bytesLeft, v.stats, v.counted = report.Bytes, report.BytesLeft, report.Stats, true
-		if report.Load != meta.UnknownLoad { // Otherwise the last leader's figures are the best there are.
-			v.growthBytes, v.load = report.GrowthBytes, report.Load
-		}
-		t.sample(&v, tr.loop.Now())
+		v.takeFromLeader(from, report, tr.loop.Now())
 	} else if v.leader == from {
 		v.leader = 0
 	}
 	tr.setView(t, v)
 }
 
-func (t *track) sample(v *view, now time.Duration) {
-	span := min(now-v.sampled, rateSpanMax)
-	if v.sampled != 0 && span < rateSpanMin {
+// isOvertakenBy reports whether a report is from a leader, and no older than the view.
+func (v *view) isOvertakenBy(report *meta.Report) bool {
+	return report.Leading && report.Term >= v.term && report.Config.Version >= max(v.config.Version, 1)
+}
+
+// takeFromLeader takes all of such a report but its configuration.
+func (v *view) takeFromLeader(from ident.Node, report *meta.Report, now time.Duration) {
+	v.leader, v.term, v.settled, v.moving = from, report.Term, report.Settled, report.Moving
+	v.reason, v.reasonNode, v.behind = report.Reason, report.ReasonNode, report.Behind
+	v.bytes, v.bytesLeft, v.stats, v.counted = report.Bytes, report.BytesLeft, report.Stats, true
+	if report.Load != meta.UnknownLoad { // Otherwise the last leader's figures are the best there are.
+		v.growthBytes, v.load = report.GrowthBytes, report.Load
+	}
+	v.sample(now)
+}
+
+func (f *figures) sample(now time.Duration) {
+	span := min(now-f.sampled, rateSpanMax)
+	if f.sampled != 0 && span < rateSpanMin {
 		return
 	}
-	if v.sampled != 0 && v.stats.Published >= t.published && v.stats.Delivered >= t.delivered {
-		v.publishRate = float64(v.stats.Published-t.published) / span.Seconds()
-		v.deliverRate = float64(v.stats.Delivered-t.delivered) / span.Seconds()
+	if f.sampled != 0 && f.stats.Published >= f.published && f.stats.Delivered >= f.delivered {
+		f.publishRate = float64(f.stats.Published-f.published) / span.Seconds()
+		f.deliverRate = float64(f.stats.Delivered-f.delivered) / span.Seconds()
 	}
-	v.sampled, t.published, t.delivered = now, v.stats.Published, v.stats.Delivered
+	f.sampled, f.published, f.delivered = now, f.stats.Published, f.stats.Delivered
 }
 
 // rates returns the messages published and delivered a second.
-func (v *view) rates(now time.Duration) (publish, deliver float64) {
-	if now-v.sampled > rateSpanMax {
+func (f *figures) rates(now time.Duration) (publish, deliver float64) {
+	if now-f.sampled > rateSpanMax {
 		return 0, 0
 	}
-	return v.publishRate, v.deliverRate
+	return f.publishRate, f.deliverRate
 }
 
 // refresh asks every queue's leader to report, unless that was done lately. An
 // idle cluster that nobody looks at never pays for statistics.
 func (tr *tracker) refresh() {
 	now := tr.loop.Now()
-	if tr.refreshed == 0 || now-tr.refreshed >= max(refreshMin, refreshPerQueue*time.Duration(tr.tracks.Len())) {
+	if tr.refreshed == 0 || now-tr.refreshed >= max(refreshMin, refreshPerQueue*time.Duration(tr.state.QueueCount())) {
 		tr.refreshed = now
 		tr.publisher.broadcast(protocol.Update{Refresh: true})
 	}

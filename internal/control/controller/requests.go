@@ -76,7 +76,7 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 		a.tracker.whenNameIsKnown(request.Name, func() { a.proposer.barrier(func() { a.read(q) }) })
 	case protocol.Queues, protocol.SafeToStop:
 		// A refresh has every queue report, which takes the loop of each node, and above all this one's.
-		if request.Op == protocol.SafeToStop || !request.Query.Sums && a.tracker.tracks.Len() <= freshQueuesMax {
+		if request.Op == protocol.SafeToStop || !request.Query.Sums && a.state.QueueCount() < freshQueuesMax {
 			a.tracker.refresh()
 		}
 		a.after(max(0, a.tracker.refreshed+refreshWait-a.loop.Now()), func() { a.proposer.barrier(func() { a.read(q) }) })
@@ -140,7 +140,7 @@ func (a *answerer) read(q asked) {
 // knows of no warning and no count, and would describe any cluster as healthy.
 func (a *answerer) whenInformed(answer func()) {
 	if a.tracker.roster.isInformed() || a.loop.Now()-a.began > reportsWait {
-		answer()
+		a.tracker.whenAllAreKnown(answer)
 	} else {
 		a.after(refreshWait, func() { a.whenInformed(answer) })
 	}
@@ -153,7 +153,8 @@ func (a *answerer) do(q asked) {
 		return
 	}
 	switch cmd.(type) {
-	case meta.Join, meta.SetHealth, meta.Place, meta.Settle, meta.FinishDrain, meta.Rewind, meta.Presume, meta.BeginEra, meta.Overtake, meta.Retain, meta.ApplyPolicies, meta.AdvanceHold, meta.Raise, meta.SetStopLease:
+	case meta.Join, meta.SetHealth, meta.Place, meta.Settle, meta.FinishDrain, meta.Rewind, meta.Presume, meta.BeginEra, meta.Overtake, meta.Retain, meta.ApplyPolicies, meta.AdvanceHold, meta.Raise, meta.SetStopLease,
+		meta.GroupQueues, meta.UngroupQueues:
 		a.refuse(q, meta.Errorf(meta.Refused, "only the controller may propose %T", cmd))
 		return
 	}

@@ -25,6 +25,7 @@ type inspector struct {
 	warnings        *health.Monitor
 	warningsChecked time.Duration
 	losses          lossCheck
+	listings        listings
 }
 
 // scene is what it takes to describe a view. Its methods may run off the loop.
@@ -161,9 +162,9 @@ func (s *scene) blocked(v *view) (meta.Blocked, bool) {
 	case v.full && s.planned:
 		return blockedBy(v, meta.DiskFull, "Consume or purge backlogs, enlarge the disk, or add nodes. Consumers are served meanwhile.",
 			s.those(v.record.Desired, isFull)), true
-	case s.homeless[v.record.Group]:
+	case s.homeless[v.record.PlacedAs()]:
 		return blockedHomeless(v, s.those(v.record.Desired, meta.Node.Unwanted)), true
-	case v.stranded && s.planned && !v.mayBeWaiting() && !s.awaitingRoom[v.record.Group]:
+	case v.stranded && s.planned && !v.mayBeWaiting() && !s.awaitingRoom[v.record.PlacedAs()]:
 		return blockedStranded(v, s.those(v.record.Desired, meta.Node.Unwanted)), true
 	}
 	return meta.Blocked{}, false
@@ -268,9 +269,26 @@ func (in *inspector) suspected(yield func(*track) bool) {
 	}
 }
 
-// isSuspected reports whether suspected yields a group.
-func (in *inspector) isSuspected(t *track) bool {
-	return t.suspect() || t.stranded && in.planner.upToDate()
+// strandedClasses is suspected for the queues that have no tracks. None of those is suspect for another reason.
+func (in *inspector) strandedClasses(yield func(alike) bool) {
+	if in.tracker.stranded == 0 || !in.planner.upToDate() {
+		return
+	}
+	for g := range in.tracker.groups.All() {
+		if !slices.ContainsFunc(g.classes, func(c class) bool { return c.queues > 0 && c.view.stranded }) {
+			continue
+		}
+		for queues := range g.freeze().allAlike {
+			if !yield(queues) {
+				return
+			}
+		}
+	}
+}
+
+// isSuspected reports whether suspected or strandedClasses yields a queue.
+func (in *inspector) isSuspected(v *view) bool {
+	return v.suspect() || v.stranded && in.planner.upToDate()
 }
 
 // status costs the loop a pass over the nodes and the suspect groups. It
@@ -284,7 +302,7 @@ func (in *inspector) status() func() any {
 			Paused: in.state.Moves.MovesPaused, BytesPerSecond: in.state.Moves.MoveBytesPerSecond, Pace: in.state.Moves.MovePace.String(),
 		},
 		Version: meta.VersionStatus{Active: in.state.Upgrade.Active, Target: in.state.Upgrade.Target, Newest: in.state.NewestVersion()},
-		Waiting: in.waiting(), Queues: in.tracker.tracks.Len() - 1, Totals: in.tracker.totals,
+		Waiting: in.waiting(), Queues: in.state.QueueCount(), Totals: in.tracker.totals,
 	}
 	s.Whole = in.planner.planned() && in.roster.unreported()+in.tracker.unconfirmed+in.tracker.degraded+in.tracker.stranded == 0
 	s.Totals.Exchanges = in.state.ExchangeCount()
@@ -308,26 +326,26 @@ func (in *inspector) status() func() any {
 			s.FormerNodes = append(s.FormerNodes, meta.Keeper{Name: record.Name, SetAside: files.SetAside, SetAsideTotal: files.SetAsideTotal})
 		}
 	}
-	scene, suspects := in.scene(), make([]*view, 0, in.tracker.suspects.Len())
+	scene, suspects := in.scene(), slices.AppendSeq(make([]alike, 0, in.tracker.suspects.Len()), in.strandedClasses)
 	for t := range in.suspected {
-		suspects = append(suspects, t.view)
+		suspects = append(suspects, single(t.view))
 	}
 	for g := range in.planner.homeless {
-		if t := in.tracker.tracks.Get(g); t != nil && !in.isSuspected(t) {
-			suspects = append(suspects, t.view)
+		if v := in.tracker.viewOf(g); v != nil && !in.isSuspected(v) {
+			suspects = append(suspects, single(v))
 		}
 	}
 	for g := range scene.wrecked {
-		if t := in.tracker.tracks.Get(g); !in.isSuspected(t) && !in.planner.homeless[g] {
-			suspects = append(suspects, t.view)
+		if v := in.tracker.viewOf(g); !in.isSuspected(v) && !in.planner.homeless[g] {
+			suspects = append(suspects, single(v))
 		}
 	}
 	warnings := in.allWarnings()
 	return func() any {
 		s.AddWarnings(warnings)
-		for _, v := range suspects {
-			if b, ok := scene.blocked(v); ok {
-				s.Blocked = append(s.Blocked, b)
+		for _, queues := range suspects {
+			if b, ok := scene.blocked(queues.view); ok {
+				s.Blocked = queues.appendBlocked(s.Blocked, b)
 			}
 		}
 		s.BlockedTotal, s.Blocked = len(s.Blocked), firstBlocked(s.Blocked)

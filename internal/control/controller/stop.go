@@ -12,24 +12,24 @@ import (
 const stopRemedy = "stop fewer nodes at once, or wait until its other copies are back and have caught up, and reach each other without these nodes"
 
 func (in *inspector) safeToStop(nodes []meta.Node) (func() any, *meta.Error) {
-	if !in.roster.isInformed() {
+	if !in.roster.isInformed() || !in.tracker.knowsAll() {
 		return nil, errNewLeader
 	}
 	stopping, names := selected(nodes)
 	stop, views, s := in.foresee(stopping), in.tracker.freezeViews(), in.scene()
 	_, leaseholders := selected(slices.DeleteFunc(slices.Clone(in.state.Nodes()), func(n meta.Node) bool { return n.StopLease == 0 || n.Down || stopping[n.ID] }))
-	own := *views.Get(ident.MetaGroup)
+	own := *views.tracked.Get(ident.MetaGroup)
 	own.config = in.group.Config()
 	return func() any {
 		verdict := meta.StopVerdict{Nodes: names, Metadata: stop.halts(&own), Leaseholders: leaseholders}
-		for _, v := range views.ofQueues() {
-			switch {
+		for queues := range views.allAlike {
+			switch v := queues.view; {
 			case !stop.halts(v):
 			case v.record.Temporary():
 				verdict.Temporary++
 			default:
 				gone := s.those(v.possibleVoters(), func(n meta.Node) bool { return !stop.leavesReady(v, n.ID) })
-				verdict.Queues = append(verdict.Queues, blockedBy(v, "would lose its majority", stopRemedy, gone))
+				verdict.Queues = queues.appendBlocked(verdict.Queues, blockedBy(v, "would lose its majority", stopRemedy, gone))
 			}
 		}
 		verdict.QueuesTotal, verdict.Queues = len(verdict.Queues), firstBlocked(verdict.Queues)

@@ -69,10 +69,12 @@ type survey struct {
 	views      frozenViews
 	neighbours int
 	stopping   []ident.Node
+
+	groupsWanted, groupSizeMax int
 }
 
 func (tr *tracker) survey() survey {
-	s := survey{views: tr.freezeViews(), neighbours: tr.c.opts.Neighbours}
+	s := survey{views: tr.freezeViews(), neighbours: tr.c.opts.Neighbours, groupsWanted: tr.groupsWanted(), groupSizeMax: tr.groupSizeMax()}
 	spared := (&meta.Cluster{Nodes: tr.state.Nodes(), Leader: tr.mesh.Self()}).Spared()
 	for _, record := range tr.state.Nodes() {
 		n := tr.roster.nodes[record.ID].place()
@@ -87,17 +89,23 @@ func (tr *tracker) survey() survey {
 }
 
 func (s survey) queues() []placement.Queue {
-	queues := make([]placement.Queue, 0, s.views.Len())
-	for _, v := range s.views.ofQueues() {
+	queues := make([]placement.Queue, 0, s.views.tracked.Len()+len(s.views.groups))
+	for _, v := range s.views.trackedQueues() {
+		if v.record.IsGrouped() {
+			continue
+		}
 		q := placement.Queue{
 			Group: v.record.Group, Copies: v.record.Copies, Desired: v.record.Desired, Moving: v.pending(),
 			Leader: v.leader, Bytes: v.bytes, GrowthBytes: v.growthBytes, Load: float64(v.load),
-			Blocked: v.outage != 0 || v.mayBeWaiting() || v.reason.Blocked() && v.reason != reconcile.Paused, Cramped: v.cramped(),
+			Blocked: v.cannotMove(), Cramped: v.cramped(), Joinable: len(s.views.groups) < s.groupsWanted && v.record.MayJoinGroup(),
 		}
 		if q.Moving {
-			q.Holders, q.Awaited = v.voters(), len(s.awaiting(v)) > 0
+			q.Holders, q.Awaited = v.voters(), len(s.awaiting(v.record)) > 0
 		}
 		queues = append(queues, q)
+	}
+	for _, g := range s.groups() {
+		queues = append(queues, s.asQueue(g))
 	}
 	return queues
 }
@@ -111,14 +119,43 @@ func (v *view) cramped() ident.Node {
 }
 
 // awaiting returns the departing nodes that are not done until a group settles.
-func (s survey) awaiting(v *view) []ident.Node {
-	return slices.DeleteFunc(slices.Clone(v.record.Leaving), func(id ident.Node) bool {
+func (s survey) awaiting(q *meta.Queue) []ident.Node {
+	return slices.DeleteFunc(slices.Clone(q.Leaving), func(id ident.Node) bool {
 		i, found := slices.BinarySearchFunc(s.nodes, id, func(n placement.Node, id ident.Node) int { return cmp.Compare(n.ID, id) })
 		return !found || !s.nodes[i].Departing
 	})
 }
 
-func (s survey) view(g ident.Group) *view { return s.views.Get(g) }
+// view returns nil for a placement group.
+func (s survey) view(g ident.Group) *view { return s.views.tracked.Get(g) }
+
+func (s survey) group(id ident.Group) *frozenGroup {
+	i, _ := slices.BinarySearchFunc(s.views.groups, id, func(g *frozenGroup, id ident.Group) int { return cmp.Compare(g.record.Group, id) })
+	return s.views.groups[i]
+}
+
+// record returns that of one of the survey's queues, which may be a placement group.
+func (s survey) record(id ident.Group) *meta.Queue {
+	if v := s.view(id); v != nil {
+		return v.record
+	}
+	return s.group(id).record
+}
+
+// largest returns the view of the largest queue that is placed under an ID, or nil if none has been heard of.
+func (s survey) largest(id ident.Group) (largest *view) {
+	for queues := range s.views.allAlike {
+		if queues.record.PlacedAs() != id {
+			continue
+		}
+		for q := range queues.each {
+			if largest == nil || q.figures().bytes > largest.bytes {
+				largest = q.view()
+			}
+		}
+	}
+	return largest
+}
 
 // plan is a placement.Result in the metadata's terms.
 type plan struct {
@@ -134,7 +171,7 @@ func (s survey) plan(place func([]placement.Node, []placement.Queue, placement.O
 	}
 	p.Result = place(s.nodes, s.queues(), o)
 	for _, m := range p.Moves {
-		p.changes = append(p.changes, meta.Placement{Group: m.Group, Generation: s.view(m.Group).record.Generation, Desired: m.Desired})
+		p.changes = append(p.changes, meta.Placement{Group: m.Group, Generation: s.record(m.Group).Generation, Desired: m.Desired})
 	}
 	p.homeless, p.awaitingRoom = setOf(p.Homeless), setOf(p.Waiting)
 	return p
@@ -146,7 +183,7 @@ func (s survey) metaVoters() []ident.Node {
 		nodes[i].Full = nodes[i].Full || nodes[i].ID == own.cramped()
 	}
 	if own.pending() {
-		return placement.MetaVoters(nodes, slices.Concat(own.record.Desired, own.voters(), s.awaiting(own)))
+		return placement.MetaVoters(nodes, slices.Concat(own.record.Desired, own.voters(), s.awaiting(own.record)))
 	}
 	return placement.MetaVoters(nodes, own.record.Desired)
 }

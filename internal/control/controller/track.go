@@ -1,11 +1,12 @@
 package controller
 
 import (
-	"iter"
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/control/reconcile"
@@ -21,21 +22,14 @@ const leaderlessLimit = 5 * time.Second
 type view struct {
 	record *meta.Queue
 
-	leader            ident.Node
-	term              uint64
-	config            member.Config // zero if unknown
-	settled, moving   bool
-	behind            []ident.Node
-	reason            reconcile.Reason
-	reasonNode        ident.Node
-	bytes, bytesLeft  int64
-	growthBytes, load int64
-	stats             queue.Stats
-	// counted says that stats are known: in this term of the metadata, the queue was declared or a leader has reported.
-	counted bool
-	// The rates were measured at sampled. Read them through rates.
-	publishRate, deliverRate float64
-	sampled                  time.Duration
+	leader          ident.Node
+	term            uint64
+	config          member.Config // zero if unknown
+	settled, moving bool
+	behind          []ident.Node
+	reason          reconcile.Reason
+	reasonNode      ident.Node
+	figures
 	// waits has the copies that cannot rejoin, while the group has no leader.
 	waits []wait
 
@@ -46,7 +40,28 @@ type view struct {
 	stranded        bool             // a copy is wanted on a node that must lose it
 	full            bool             // a copy is wanted on a node that is up and full
 	short           bool             // a queue's voter is down
+	arriving        int8             // the desired nodes that do not vote yet, while it is pending
 	exposed         exposure         // of its desired copies
+}
+
+// figures are the numbers in a queue's reports.
+type figures struct {
+	demand
+	stats queue.Stats
+	// counted says that stats are known: in this term of the metadata, the queue was declared or a leader has reported.
+	counted bool
+	// The rates were measured at sampled, when the counters were at published and delivered. Read them through rates.
+	publishRate, deliverRate float64
+	sampled                  time.Duration
+	published, delivered     uint64
+}
+
+// demand is what a queue asks of the nodes that hold it, or the sum for some queues.
+type demand struct{ bytes, bytesLeft, growthBytes, load int64 }
+
+func (d demand) plus(o demand, sign int) demand {
+	s := int64(sign)
+	return demand{d.bytes + s*o.bytes, d.bytesLeft + s*o.bytesLeft, d.growthBytes + s*o.growthBytes, d.load + s*o.load}
 }
 
 // wait says that the copy on a node cannot rejoin without some others.
@@ -124,11 +139,9 @@ type track struct {
 	*view
 	// holders have reported a copy. They are told of changes even if the record
 	// no longer names them.
-	holders []holder
-	// published and delivered are the counters as they were at the view's sampled.
-	published, delivered uint64
-	settling             uint64 // the last generation for which a Settle was proposed
-	deleting             bool
+	holders  []holder
+	settling uint64 // the last generation for which a Settle was proposed
+	deleting bool
 	// sealedIn is the term of a leader that has reported the queue sealed, or zero.
 	sealedIn uint64
 	// sealedUnseen says that the seal was the first news of that leader, and so may be old.
@@ -155,7 +168,15 @@ type tracker struct {
 	proposer  *proposer
 	publisher *publisher
 
+	// tracks lacks most members of placement groups: see trackOf and viewOf.
 	tracks meta.Ordered[ident.Group, track]
+	groups meta.Ordered[ident.Group, groupTrack]
+	// unheard are the placement groups that may have members which nobody has reported in this term.
+	unheard      []ident.Group
+	unheardTimer *loop.Timer
+	// owedNodes wait, in turn, for the members of placement groups.
+	owedNodes    []*node
+	membersTimer *loop.Timer
 	// views has the view of each track, so that all can be frozen at once.
 	views meta.Ordered[ident.Group, view]
 	// unassessed are the groups whose views may be behind their nodes. caughtUp is called when later turns have seen to them.
@@ -204,9 +225,18 @@ type tally struct {
 func (t *tally) atRest() bool { return t.pending+t.running == 0 }
 
 func (t *tally) add(v *view, sign int) {
+	t.addQueues(v, 1, v.demand, sign)
+	t.addFigures(v.record, &v.figures, sign)
+	if v.record.LacksCopies() { // Such a queue is in no placement group.
+		t.fewer += sign
+	}
+}
+
+// addQueues counts some queues that share a view and have the given demand in all.
+func (t *tally) addQueues(v *view, queues int, sum demand, sign int) {
 	count := func(n *int, is bool) {
 		if is {
-			*n += sign
+			*n += sign * queues
 		}
 	}
 	running := v.moving && v.leaderlessSince == 0
@@ -217,25 +247,27 @@ func (t *tally) add(v *view, sign int) {
 	count(&t.degraded, v.degraded)
 	count(&t.stranded, v.stranded)
 	count(&t.short, v.short)
-	count(&t.fewer, v.record.LacksCopies())
 	count(&t.sharingRacks, v.exposed.rack)
 	count(&t.sharingZones, v.exposed.zone)
-	if running {
-		t.bytesLeft += int64(sign) * v.bytesLeft
-	} else if v.pending() {
-		t.bytesLeft += int64(sign) * max(v.bytesLeft, v.bytes*int64(len(v.newcomers(v.record.Desired))))
+	if v.pending() && !running {
+		t.bytesLeft += int64(sign) * max(sum.bytesLeft, sum.bytes*int64(v.arriving))
 	} else if v.leaderlessSince == 0 { // A voter may be fetching its messages.
-		t.bytesLeft += int64(sign) * v.bytesLeft
+		t.bytesLeft += int64(sign) * sum.bytesLeft
 	}
-	count(&t.totals.Uncounted, !v.counted && v.record.Group != ident.MetaGroup)
-	t.totals.Ready += int64(sign * v.stats.Ready)
-	t.totals.Unacked += int64(sign * v.stats.Unacked)
-	t.totals.Consumers += int64(sign * v.stats.Consumers)
+}
+
+func (t *tally) addFigures(q *meta.Queue, f *figures, sign int) {
+	if !f.counted && q.Group != ident.MetaGroup {
+		t.totals.Uncounted += sign
+	}
+	t.totals.Ready += int64(sign * f.stats.Ready)
+	t.totals.Unacked += int64(sign * f.stats.Unacked)
+	t.totals.Consumers += int64(sign * f.stats.Consumers)
 	var own meta.Stored
-	if own.Add(v.record.Settings, v.stats); own != (meta.Stored{}) {
-		sum := t.stored[v.record.VHost].Plus(own, int64(sign))
-		if t.stored[v.record.VHost] = sum; sum == (meta.Stored{}) {
-			delete(t.stored, v.record.VHost)
+	if own.Add(q.Settings, f.stats); own != (meta.Stored{}) {
+		sum := t.stored[q.VHost].Plus(own, int64(sign))
+		if t.stored[q.VHost] = sum; sum == (meta.Stored{}) {
+			delete(t.stored, q.VHost)
 		}
 	}
 }
@@ -246,40 +278,40 @@ func (v *view) newcomers(desired []ident.Node) []ident.Node {
 	return slices.DeleteFunc(slices.Clone(desired), func(n ident.Node) bool { return slices.Contains(voters, n) })
 }
 
-// frozenViews has every view as it once was. Any goroutine may read it.
-type frozenViews struct {
-	*meta.Ordered[ident.Group, view]
-}
-
-func (tr *tracker) freezeViews() frozenViews { return frozenViews{tr.views.Freeze()} }
-
-// ofQueues leaves out the metadata's own view.
-func (f frozenViews) ofQueues() iter.Seq2[ident.Group, *view] { return f.From(ident.MetaGroup + 1) }
-
-func (tr *tracker) addTrack(v view) *track {
-	t := &track{}
+func (tr *tracker) addTrack(t *track, v view) {
 	tr.tracks.Put(v.record.Group, t)
 	tr.setView(t, v)
 	tr.noteLag(t, nil)
+}
+
+// addQueue makes the track of a queue that is new, or new to this leader.
+func (tr *tracker) addQueue(v view) *track {
+	t := new(track)
+	tr.addTrack(t, v)
 	if t.pending() {
-		tr.countMove()
+		tr.countMoves(1)
 	}
 	return t
 }
 
-func (tr *tracker) countMove() {
+// countMoves notes that a placement of so many queues has begun to move.
+func (tr *tracker) countMoves(queues int) {
 	if tr.c.opts.OnMove != nil {
 		tr.c.opts.OnMove()
 	}
-	if tr.movesTotal++; tr.movesTotal == 1 {
+	if tr.movesTotal == 0 {
 		tr.movesBegan = tr.loop.Now()
 	}
+	tr.movesTotal += queues
 }
 
 // setView is the only way that a view changes.
 func (tr *tracker) setView(t *track, v view) {
 	tr.assess(&v)
-	if t.view != nil {
+	if t.view == nil {
+		tr.noteMembership(t, nil, v.record)
+	} else {
+		tr.noteMembership(t, t.record, v.record)
 		tr.add(t.view, -1)
 		tr.resumed = tr.resumed || t.mayBeWaiting() && !v.mayBeWaiting() && (v.stranded || v.degraded)
 	}
@@ -312,8 +344,8 @@ func (tr *tracker) assess(v *view) {
 	}
 	if v.leader != 0 {
 		v.leaderlessSince = 0
-	} else if v.leaderlessSince == 0 {
-		v.leaderlessSince, v.reason, v.publishRate, v.deliverRate = tr.loop.Now(), 0, 0, 0
+	} else {
+		v.leaderlessSince, v.reason, v.publishRate, v.deliverRate = cmp.Or(v.leaderlessSince, tr.loop.Now()), 0, 0, 0
 	}
 	if len(v.waits) > 0 {
 		v.waits = slices.DeleteFunc(slices.Clone(v.waits), func(w wait) bool { return tr.roster.isDown(w.node) })
@@ -328,6 +360,10 @@ func (tr *tracker) assess(v *view) {
 	}
 	if v.record.Group != ident.MetaGroup {
 		v.exposed = exposureOf(desired, func(n *node) meta.Site { return meta.Site{Zone: n.Zone, Rack: n.Rack} })
+	}
+	v.arriving = 0
+	if v.pending() {
+		v.arriving = int8(len(v.newcomers(v.record.Desired)))
 	}
 	voters, live := v.voters(), 0
 	for _, id := range voters {
@@ -375,24 +411,36 @@ func (t *track) audience(change meta.QueueChange) []ident.Node {
 // recordChanged takes a change of a queue's record, and tells the nodes concerned.
 // It reports whether the queue needs a new plan.
 func (tr *tracker) recordChanged(change meta.QueueChange) (replan bool) {
+	if cmp.Or(change.New, change.Old).IsPlacementGroup() {
+		tr.groupChanged(change)
+		return false
+	}
+	tr.resize(change.Old, -1)
+	tr.resize(change.New, +1)
+	if change.Old.IsGrouped() { // The other members may have waited only for this one.
+		defer tr.settleGroup(tr.groups.Get(change.Old.Shared.Group))
+	}
 	if change.New == nil {
 		tr.dropTrack(change)
 		return false
 	}
 	q := change.New
-	t := tr.tracks.Get(q.Group)
-	if t == nil {
-		t = tr.addTrack(view{record: q, counted: len(q.InitialMembers) > 0}) // One that is taken back has none, and is not empty.
+	var t *track
+	if change.Old == nil {
+		t = tr.addQueue(view{record: q, figures: figures{counted: len(q.InitialMembers) > 0}}) // One that is taken back has none, and is not empty.
 		if t.counted {
 			t.newUntil = tr.loop.Now() + newFor
 		}
 		// Its initial members were chosen a moment ago, and may have been overtaken by events.
 		replan = t.stranded || t.degraded || len(q.Desired) < min(q.Copies, tr.roster.expected)
 	} else {
-		replan = q.Copies != t.record.Copies
+		t = tr.trackOf(change.Old)
+		hasLeftGroup := change.Old.IsGrouped() && !q.IsGrouped()
+		replan = q.Copies != t.record.Copies || hasLeftGroup && (t.stranded || t.suspect())
 		tr.reviseTrack(t, q)
 	}
 	tr.publisher.tellRecord(q, t.audience(change)...)
+	tr.fold(t)
 	tr.recall(q.Group)
 	return replan
 }
@@ -403,7 +451,7 @@ func (tr *tracker) reviseTrack(t *track, q *meta.Queue) {
 	tr.setView(t, next)
 	tr.noteLag(t, old.record)
 	if t.pending() && !old.pending() {
-		tr.countMove()
+		tr.countMoves(1)
 	}
 	if old.pending() && !t.pending() && t.config.Version != 0 {
 		// A copy that came and went between two reports is known to no one else.
@@ -414,8 +462,16 @@ func (tr *tracker) reviseTrack(t *track, q *meta.Queue) {
 }
 
 func (tr *tracker) dropTrack(change meta.QueueChange) {
-	g := change.Old.Group
-	t := tr.tracks.Get(g)
+	t := tr.trackOf(change.Old)
+	tr.removeTrack(t)
+	for _, id := range t.audience(change) {
+		tr.publisher.tellDeleted(id, change.Old.Group)
+	}
+}
+
+func (tr *tracker) removeTrack(t *track) {
+	g := t.record.Group
+	tr.noteMembership(t, t.record, nil)
 	tr.add(t.view, -1)
 	tr.tracks.Delete(g)
 	tr.views.Delete(g)
@@ -423,13 +479,10 @@ func (tr *tracker) dropTrack(change meta.QueueChange) {
 	tr.unplaced.Delete(g)
 	delete(tr.interrupted, g)
 	delete(tr.lags, g)
-	for _, id := range t.audience(change) {
-		tr.publisher.tellDeleted(id, g)
-	}
 }
 
 func (tr *tracker) locate(g ident.Group) protocol.Location {
-	t := tr.tracks.Get(g)
+	t := tr.viewOf(g)
 	if t == nil {
 		return protocol.Location{Gone: tr.state.Deleted(g)}
 	}

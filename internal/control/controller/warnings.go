@@ -34,6 +34,7 @@ func (in *inspector) tick() {
 		in.checkWarnings()
 	}
 	in.checkLosses()
+	in.listings.expire(in.loop.Now())
 }
 
 // lossCheck is the search for a node whose loss could not be repaired.
@@ -56,12 +57,15 @@ func (in *inspector) checkLosses() {
 	c.running, c.began = true, now
 	input, next := in.tracker.survey(), c.next
 	var loss placement.Loss
+	var v *view
 	in.offLoop(func() {
 		loss, next = placement.Irreparable(input.nodes, input.queues(), placement.Options{Neighbours: input.neighbours}, next)
+		if loss.Node != 0 {
+			v = input.largest(loss.Group)
+		}
 	}, func() {
 		*c = lossCheck{began: c.began, next: next}
-		if loss.Node != 0 {
-			v := input.view(loss.Group)
+		if v != nil {
 			c.node = in.roster.nodes[loss.Node].Name
 			c.queue = fmt.Sprintf("queue %s in vhost %s (%s)", v.record.Name, v.record.VHost, humanize.IBytes(uint64(v.bytes)))
 		}
@@ -92,8 +96,13 @@ func (in *inspector) checkWarnings() {
 		switch {
 		case t.unavailable(in.loop.Now()):
 			unavailable++
-		case t.reason.Blocked() && t.reason != reconcile.Paused, t.stranded && in.planner.planned() && !in.planner.awaitingRoom[t.record.Group]:
+		case t.reason.Blocked() && t.reason != reconcile.Paused, t.stranded && in.planner.planned() && !in.planner.awaitingRoom[t.record.PlacedAs()]:
 			stuck++
+		}
+	}
+	for queues := range in.strandedClasses {
+		if in.planner.planned() && !in.planner.awaitingRoom[queues.record.Group] {
+			stuck += queues.queues
 		}
 	}
 	skewed, quarantining := in.skewedClocks(), in.vhostsWithQuarantine()
@@ -161,7 +170,7 @@ func (in *inspector) vhostsWithQuarantine() (vhosts []string) {
 		if q == nil {
 			continue
 		}
-		if stats := in.tracker.tracks.Get(q.Group).stats; stats.Ready+stats.Unacked > 0 {
+		if stats := in.tracker.viewOf(q.Group).stats; stats.Ready+stats.Unacked > 0 {
 			vhosts = append(vhosts, vhost)
 		}
 	}

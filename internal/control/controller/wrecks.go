@@ -23,7 +23,7 @@ func (in *inspector) wrecked() map[ident.Group]bool {
 			continue
 		}
 		for _, g := range n.vitals.Storage.Unrepaired {
-			if t := in.tracker.tracks.Get(g); t != nil && (t.leader == id || !in.hasSoundLeader(t.view)) {
+			if v := in.tracker.viewOf(g); v != nil && (v.leader == id || !in.hasSoundLeader(v)) {
 				wrecked[g] = true
 			}
 		}
@@ -46,7 +46,7 @@ func (in *inspector) warnOfWrecks() {
 		in.warnings.Clear(health.QueuesWrecked, "")
 		return
 	}
-	t := in.tracker.tracks.Get(wrecked[0])
+	t := in.tracker.viewOf(wrecked[0])
 	first, remedy := t.record, meta.WreckRemedy(t.record.VHost, t.record.Name)
 	if t.awaitsMajority() {
 		remedy = meta.LeaderlessWreckRemedy(first.VHost, first.Name)

@@ -60,7 +60,7 @@ type Options struct {
 
 // Local is the node's own inventory of copies.
 type Local interface {
-	// Groups lists the groups that the node has a copy of, in a repeatable order.
+	// Groups lists the groups that the node has a copy of, in a repeatable order. The caller may change the list.
 	Groups() []ident.Group
 	Report(ident.Group) (meta.Report, bool)
 	// Vitals is called several times a second, and must be cheap.
@@ -103,6 +103,7 @@ type Client struct {
 
 	subscription
 	reporter
+	placementGroups
 	calls
 	cache
 	leases
@@ -118,7 +119,7 @@ func New(l loop.Loop, mesh *peer.Mesh, store Store, opts Options) *Client {
 		opts.Disproofs = func() []protocol.Disproof { return nil }
 	}
 	c := &Client{loop: l, mesh: mesh, store: store, opts: opts}
-	c.changed = map[ident.Group]struct{}{}
+	c.changed, c.groupOf = map[ident.Group]struct{}{}, map[ident.Group]*meta.PlacementGroup{}
 	c.byName, c.byGroup = map[meta.Name]*cached{}, map[ident.Group]*cached{}
 	c.sent = fair.NewAccount(sentMax/2, 1)
 	c.routes = map[meta.Name]*lease{}

@@ -40,7 +40,7 @@ func (c *Client) gatherQueues(q meta.QueueQuery, queues []meta.QueueStatus, done
 				return
 			}
 			last := queues[len(queues)-1]
-			q.After = meta.Name{VHost: last.VHost, Name: last.Name}
+			q.After, q.Cursor = meta.Name{VHost: last.VHost, Name: last.Name}, part.Cursor
 			c.gatherQueues(q, queues, done)
 		})
 	})

@@ -96,7 +96,7 @@ func (c *Client) reportAll() {
 	c.nextSync = c.loop.Now() + syncPeriod/2 + time.Duration(c.loop.Rand().Int64N(int64(syncPeriod)))
 	c.changed = map[ident.Group]struct{}{}
 	c.syncs++
-	c.sendReports(c.local.Groups(), true)
+	c.sendReports(c.inventory(), true)
 }
 
 // reportLedInTurn keeps a large cluster from answering a refresh all at once.
@@ -129,17 +129,17 @@ func (c *Client) sendReports(groups []ident.Group, all bool) {
 	stream, syncs, first := c.stream, c.syncs, true
 	loop.InParts(c.loop, groups, func(part []ident.Group, last bool) {
 		if c.subscribed() && c.stream == stream && c.syncs == syncs {
-			c.sendPart(part, all && first, all && last)
+			c.sendPart(part, all, all && first, all && last)
 		}
 		first = false
 	})
 }
 
-func (c *Client) sendPart(groups []ident.Group, first, last bool) {
+func (c *Client) sendPart(groups []ident.Group, all, first, last bool) {
 	c.sentVitals, c.sentWarnings, c.sentDetours = c.local.Vitals(), c.opts.Health.Warnings(), c.detours()
 	c.sentSeq, c.sentAt, c.sentAccess = c.seq, c.loop.Now(), c.Cluster().Version
 	batch := protocol.Reports{
-		Stream: c.stream, Seq: c.seq, First: first, AccessVersion: c.sentAccess,
+		Stream: c.stream, Seq: c.seq, First: first, AccessVersion: c.sentAccess, Summaries: c.takeSummaries(first),
 		Vitals: c.sentVitals, Warnings: c.sentWarnings, WallMillis: c.loop.Wall().UnixMilli(), Detours: c.sentDetours,
 	}
 	for _, g := range groups {
@@ -148,6 +148,9 @@ func (c *Client) sendPart(groups []ident.Group, first, last bool) {
 			r = meta.Report{}
 		}
 		r.Group = g
+		if all && c.isSummarized(&r) {
+			continue
+		}
 		if batch.Groups = protocol.AppendReport(batch.Groups, &r); len(batch.Groups) > reportBatchBytes {
 			c.send(c.leader, protocol.ToController{Reports: &batch})
 			batch.First, batch.Groups = false, batch.Groups[:0]

@@ -233,8 +233,7 @@ func (c *Client) isForEarlierRun(whole *protocol.ClusterChange) bool {
 func (c *Client) applyGroups(u *protocol.Update) {
 	for _, encoded := range u.Records {
 		if q := new(meta.Queue); q.UnmarshalBinary(encoded) == nil {
-			c.refreshCached(q)
-			c.local.Placed(q)
+			c.takeRecord(q)
 		}
 	}
 	for _, r := range u.Removed {
@@ -244,10 +243,22 @@ func (c *Client) applyGroups(u *protocol.Update) {
 	}
 	for _, d := range u.Deleted {
 		c.Forget(d.Group)
+		c.dropMember(d.Group)
 		c.local.Deleted(d.Group, d.EraStart)
 	}
 	for _, g := range u.Forgotten {
 		c.local.Forgotten(g)
+	}
+	for _, change := range u.Groups {
+		if change.Record != nil {
+			c.takeGroup(change)
+		}
+	}
+	if u.Members != nil {
+		c.takeMembers(u.Members)
+	}
+	if len(c.doubted) > 0 {
+		c.sendReports(nil, false)
 	}
 }
 

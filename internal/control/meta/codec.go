@@ -78,6 +78,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[Retain](),
 	reflect.TypeFor[SetStopLease](),
 	reflect.TypeFor[BeginImport](), reflect.TypeFor[CommitImport](), reflect.TypeFor[AdvanceHold](), reflect.TypeFor[ReleaseHold](),
+	reflect.TypeFor[GroupQueues](), reflect.TypeFor[UngroupQueues](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in
@@ -118,7 +119,11 @@ func (q *Queue) appendTo(b []byte) ([]byte, error) {
 	b = wire.Int(wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, args), settings), q.Policy), q.OperatorPolicy), q.Copies)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, q.Revision), q.Generation), q.Settled), q.Deleters)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, q.Recovery.Begun), q.Recovery.Reserved), q.Recovery.Node), q.Recovery.Waived)
-	b = wire.Uint(append(wire.Uint(b, q.VHostID), q.flags()), q.FormerPolicies)
+	b = append(wire.Uint(b, q.VHostID), q.flags())
+	if q.Shared.Group != 0 {
+		b = wire.Uint(wire.Uint(wire.Uint(b, q.Shared.Group), q.Shared.Revision), q.Shared.Generation)
+	}
+	b = wire.Uint(b, q.FormerPolicies)
 	for _, revision := range q.SettingsSince {
 		b = wire.Uint(b, revision)
 	}
@@ -129,6 +134,7 @@ func (q *Queue) appendTo(b []byte) ([]byte, error) {
 const (
 	flagRenamed = 1 << iota
 	flagHidesAttempts
+	flagShared
 )
 
 func (q *Queue) flags() (flags byte) {
@@ -137,6 +143,9 @@ func (q *Queue) flags() (flags byte) {
 	}
 	if q.HidesAttempts {
 		flags |= flagHidesAttempts
+	}
+	if q.Shared.Group != 0 {
+		flags |= flagShared
 	}
 	return flags
 }
@@ -164,7 +173,11 @@ func (q *Queue) read(r *wire.Reader) {
 	q.Revision, q.Generation, q.Settled, q.Deleters = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	q.Recovery = Recovery{r.Uint(), r.Uint(), ident.Node(r.Uint()), r.Uint()}
 	q.VHostID = r.Uint()
-	q.setFlags(r.Byte())
+	flags := r.Byte()
+	q.setFlags(flags)
+	if flags&flagShared != 0 {
+		q.Shared = Shared{ident.Group(r.Uint()), r.Uint(), r.Uint()}
+	}
 	q.FormerPolicies = r.Uint()
 	for i := range q.SettingsSince {
 		q.SettingsSince[i] = r.Uint()
@@ -194,6 +207,8 @@ type Entry struct {
 	FullDisk FullDisk `cbor:"18,keyasint,omitzero"`
 	// Leases is nil if the leader cannot say who has leases.
 	Leases *LeaseNote `cbor:"70,keyasint,omitempty"`
+	// GroupSizeMax is how many queues a placement group may grow to. Below 2, no queue joins one.
+	GroupSizeMax int `cbor:"40,keyasint,omitempty"`
 }
 
 // FullDisk is the node that has the least room, and how large a catalog it can afford. The zero value is no bound.

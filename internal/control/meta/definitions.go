@@ -235,7 +235,7 @@ func (s *State) freezeDefinitions(whole, packed bool) func() *Definitions {
 	if !whole {
 		return s.administered().complete
 	}
-	c, records := s.catalog(), s.FreezeRecords()
+	c, records := s.catalog(), s.queues.Freeze()
 	c.ImportsAsOf = s.Imports
 	for _, vhost := range s.HeldVHosts() {
 		c.Held = append(c.Held, s.Holds[vhost].Claim)

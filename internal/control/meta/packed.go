@@ -14,7 +14,7 @@ import (
 // From version.Third on, what follows a snapshot's head is packed: a count and the records, and then a count
 // and the bindings for each exchange of the head. So is a whole catalog that a node asks for. See journal/a-million-queues.md.
 //
-// Nodes, arguments and profiles are written once. A profile is the part of a record that many queues have in common.
+// Nodes, placement groups, arguments and profiles are written once. A profile is the part of a record that many queues have in common.
 // A reference to one is a zero and its bytes, or else its number, counted from 1 in the order of their first use.
 // IDs and counters that grow along the list are written as differences.
 
@@ -51,15 +51,15 @@ func follow[T any](r *wire.Reader, known *[]T, decode func(*wire.Reader) T) (val
 
 // packer writes the packed part of a snapshot.
 type packer struct {
-	records                    *Ordered[ident.Group, Queue]
-	nodes, arguments, profiles dictionary
+	records                            *Ordered[ident.Group, Queue]
+	nodes, groups, arguments, profiles dictionary
 	// tables spares encoding a shared table again.
 	tables  map[uintptr][]byte
 	scratch []byte
 }
 
 func (c *catalog) appendPacked(b []byte, records *Ordered[ident.Group, Queue]) []byte {
-	p := packer{records: records, nodes: dictionary{}, arguments: dictionary{}, profiles: dictionary{}, tables: map[uintptr][]byte{}}
+	p := packer{records: records, nodes: dictionary{}, groups: dictionary{}, arguments: dictionary{}, profiles: dictionary{}, tables: map[uintptr][]byte{}}
 	b = wire.Count(b, records.Len())
 	var last ident.Group
 	for q := range records.All() {
@@ -102,6 +102,10 @@ func (p *packer) appendRecord(b []byte, q *Queue) []byte {
 	b = wire.Count(b, len(q.InitialRuns))
 	for _, run := range q.InitialRuns {
 		b = wire.Uint(b, run)
+	}
+	if b = wire.Bool(b, q.Shared.Group != 0); q.Shared.Group != 0 {
+		p.scratch = wire.Uint(p.scratch[:0], q.Shared.Group)
+		b = wire.Uint(wire.Uint(p.groups.refer(b, p.scratch), q.Shared.Revision), q.Shared.Generation)
 	}
 	return b
 }
@@ -179,6 +183,7 @@ type unpacker struct {
 	*wire.Reader
 	records   Ordered[ident.Group, Queue]
 	nodes     []ident.Node
+	groups    []ident.Group
 	arguments []amqp.Table
 	profiles  []*Queue
 }
@@ -221,6 +226,22 @@ func (d *Definitions) Unpack() error {
 	return nil
 }
 
+// PackMembers encodes the records of a placement group's members.
+func (g *PlacementGroup) PackMembers() []byte { return new(catalog).appendPacked(nil, &g.members) }
+
+// UnpackGroup reverses PackMembers.
+func UnpackGroup(record *Queue, packed []byte) (*PlacementGroup, error) {
+	r, g := wire.NewReader(packed), &PlacementGroup{Record: record}
+	members, _ := unpack(r, nil)
+	if r.Err() != nil {
+		return nil, r.Err()
+	}
+	for _, q := range members {
+		g.Put(q)
+	}
+	return g, nil
+}
+
 func (u *unpacker) table() amqp.Table {
 	return follow(u.Reader, &u.arguments, func(in *wire.Reader) amqp.Table {
 		t, err := decodeArguments(in.Take(in.Len()))
@@ -261,6 +282,9 @@ func (u *unpacker) record(g ident.Group) *Queue {
 	}
 	if q.InitialRuns = readEach(u.Reader, func() ident.Boot { return ident.Boot(u.Uint()) }); len(q.InitialRuns) > len(q.InitialMembers) {
 		u.Fail()
+	}
+	if u.Bool() {
+		q.Shared = Shared{follow(u.Reader, &u.groups, func(in *wire.Reader) ident.Group { return ident.Group(in.Uint()) }), u.Uint(), u.Uint()}
 	}
 	return &q
 }

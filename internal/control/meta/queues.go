@@ -12,7 +12,7 @@ import (
 
 // holding indexes the records that name one node.
 type holding struct {
-	groups           Ordered[ident.Group, Queue] // in Desired or Leaving
+	groups           Ordered[ident.Group, Queue] // the placements that have it in Desired or Leaving
 	owned            Ordered[ident.Group, Queue] // exclusive to one of its connections
 	desired, leaving int
 }
@@ -26,10 +26,10 @@ func (s *State) holding(n ident.Node) *holding {
 	return h
 }
 
-// Held returns, in order, the groups that have a node in Desired or Leaving.
+// Held returns, in order, the IDs of the records that have a node in Desired or Leaving. A placement group stands for its members.
 func (s *State) Held(n ident.Node) []ident.Group { return s.holding(n).groups.IDs() }
 
-// FreezeHeld returns the records of those groups, as a copy that the caller may change.
+// FreezeHeld returns those records, as a copy that the caller may change.
 func (s *State) FreezeHeld(n ident.Node) *Ordered[ident.Group, Queue] {
 	return s.holding(n).groups.Freeze()
 }
@@ -43,27 +43,45 @@ func (s *State) Load(n ident.Node) (desired, leaving int) {
 	return h.desired, h.leaving
 }
 
-// index replaces a record in the indexes. Either may be nil. The cost follows what has changed.
-func (s *State) index(old, q *Queue) {
+// indexPlacement replaces the record of a placement that so many queues have. Either may be nil.
+func (s *State) indexPlacement(old, q *Queue, queues int) {
 	if old != nil {
-		s.countHolders(old, -1)
+		s.countHolders(old, -queues)
 		for _, n := range old.Holders() {
-			if q == nil || !slices.Contains(q.Desired, n) && !slices.Contains(q.Leaving, n) {
+			if q == nil || !q.IsHeldBy(n) {
 				s.holding(n).groups.Delete(old.Group)
 			}
 		}
-		if old.Exclusive() {
-			s.holding(old.Owner.Node).owned.Delete(old.Group)
+		if q == nil {
+			s.placements.Delete(old.Group)
 		}
 	}
 	if q != nil {
-		s.countHolders(q, +1)
+		s.countHolders(q, +queues)
 		for _, n := range q.Holders() {
 			s.holding(n).groups.Put(q.Group, q)
 		}
-		if q.Exclusive() {
-			s.holding(q.Owner.Node).owned.Put(q.Group, q)
-		}
+		s.placements.Put(q.Group, q)
+	}
+}
+
+// unlessGrouped returns nil for a member of a placement group.
+func unlessGrouped(q *Queue) *Queue {
+	if q.IsGrouped() {
+		return nil
+	}
+	return q
+}
+
+// index replaces a record in the indexes. Either may be nil. The cost follows what has changed.
+func (s *State) index(old, q *Queue) {
+	s.indexPlacement(unlessGrouped(old), unlessGrouped(q), 1)
+	s.indexMember(old, q)
+	if old != nil && old.Exclusive() {
+		s.holding(old.Owner.Node).owned.Delete(old.Group)
+	}
+	if q != nil && q.Exclusive() {
+		s.holding(q.Owner.Node).owned.Put(q.Group, q)
 	}
 	if cmp.Or(q, old).Group == ident.MetaGroup {
 		return
@@ -97,7 +115,11 @@ func (s *State) weighQueue(q *Queue, sign int) {
 
 // putQueue publishes the next revision of a record.
 func (s *State) putQueue(q Queue) *Queue {
-	old := s.queues.Get(q.Group)
+	old := s.Record(q.Group)
+	q = *s.placed(&q)
+	if old.IsGrouped() && (q.Generation != old.Generation || q.Settled != old.Settled || q.Copies != old.Copies) {
+		q.Shared = Shared{}
+	}
 	if old != nil {
 		q.FormerPolicies |= lostPolicy(old.Policy, q.Policy) | lostPolicy(old.OperatorPolicy, q.OperatorPolicy)
 	}
@@ -107,13 +129,14 @@ func (s *State) putQueue(q Queue) *Queue {
 	s.queues.Put(q.Group, &q)
 	s.index(old, &q)
 	s.changes.Queues = append(s.changes.Queues, QueueChange{old, &q})
+	s.dropEmptyGroup(old)
 	return &q
 }
 
 // Lookup returns the record of the queue with the given name, or nil.
 func (s *State) Lookup(name Name) *Queue {
 	if v := s.vhosts[name.VHost]; v != nil {
-		return s.queues.Get(v.queues[name.Name])
+		return s.Record(v.queues[name.Name])
 	}
 	return nil
 }
@@ -201,6 +224,7 @@ func (s *State) addQueue(v *vhost, c DeclareQueue, order queue.Order) *Queue {
 		q.InitialRuns = append(q.InitialRuns, n.Boot)
 	}
 	v.queues[q.Name] = q.Group
+	s.joinGroup(&q)
 	return s.putQueue(q)
 }
 
@@ -268,7 +292,7 @@ func (s *State) expectSeal(q Queue) {
 }
 
 func (s *State) deleteQueue(g ident.Group, late bool) bool {
-	q := s.queues.Get(g)
+	q := s.Record(g)
 	if q == nil || g == ident.MetaGroup {
 		return false
 	}
@@ -289,12 +313,13 @@ func (s *State) deleteQueue(g ident.Group, late bool) bool {
 	}
 	s.index(q, nil)
 	s.changes.Queues = append(s.changes.Queues, QueueChange{Old: q})
+	s.dropEmptyGroup(q)
 	return true
 }
 
 func (c Place) apply(s *State) (r Result, _ *Error) {
 	for _, p := range c.Placements {
-		old := s.queues.Get(p.Group)
+		old := s.placement(p.Group)
 		if old == nil || old.Generation != p.Generation || slices.Equal(old.Desired, p.Desired) || !s.canTake(p.Desired, old.Desired) {
 			continue
 		}
@@ -303,7 +328,7 @@ func (c Place) apply(s *State) (r Result, _ *Error) {
 		}
 		q := *old
 		q.place(p.Desired)
-		s.putQueue(q)
+		s.putPlacement(q)
 		r.Changed = true
 	}
 	s.BalanceDone = max(s.BalanceDone, min(c.Balanced, s.BalanceAsked))
@@ -319,10 +344,10 @@ func (q *Queue) place(desired []ident.Node) {
 
 func (c Settle) apply(s *State) (r Result, _ *Error) {
 	for _, done := range c.Groups {
-		if old := s.queues.Get(done.Group); old != nil && old.Generation == done.Generation && old.Settled != done.Generation {
+		if old := s.placement(done.Group); old != nil && old.Generation == done.Generation && old.Settled != done.Generation {
 			q := *old
 			q.Settled, q.Leaving = q.Generation, nil
-			s.putQueue(q)
+			s.putPlacement(q)
 			r.Changed = true
 		}
 	}

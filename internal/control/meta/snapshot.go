@@ -20,12 +20,13 @@ type snapshotHead struct {
 	AccessVersion uint64
 	Catalog       Definitions // without queues
 	// Versions has one item for each of Catalog.Exchanges.
-	Versions      []uint64
-	Askers        map[ident.Node]*asker
-	Audit, Logins []AuditEntry
-	Registrations map[ident.Node]trust.Registration
-	AccessRevoked uint64
-	Staged        []Policy `cbor:",omitempty"`
+	Versions        []uint64
+	Askers          map[ident.Node]*asker
+	Audit, Logins   []AuditEntry
+	Registrations   map[ident.Node]trust.Registration
+	AccessRevoked   uint64
+	Staged          []Policy `cbor:",omitempty"`
+	PlacementGroups []*Queue `cbor:",omitempty"`
 }
 
 const typicalRecordBytes = 128
@@ -43,7 +44,7 @@ func (s *State) Freeze() *Frozen {
 	catalog := s.catalog()
 	head := snapshotHead{
 		s.counters, slices.Clone(s.nodes), s.access.Version, Definitions{}, nil, maps.Clone(s.askers),
-		slices.Clone(s.audit), slices.Clone(s.logins), maps.Clone(s.registrations), s.access.Revoked, s.stagedPolicies(),
+		slices.Clone(s.audit), slices.Clone(s.logins), maps.Clone(s.registrations), s.access.Revoked, s.stagedPolicies(), s.groupRecords(),
 	}
 	head.Counters.Groups.Issued = slices.Clone(s.Groups.Issued)
 	head.Counters.LastEras, head.Counters.VHostIDs = maps.Clone(s.LastEras), maps.Clone(s.VHostIDs)
@@ -54,7 +55,7 @@ func (s *State) Freeze() *Frozen {
 	for _, e := range catalog.Exchanges {
 		head.Versions = append(head.Versions, s.exchange(Name{e.VHost, e.Name}).version)
 	}
-	return &Frozen{head, catalog, s.FreezeRecords()}
+	return &Frozen{head, catalog, s.queues.Freeze()}
 }
 
 // RoughBytes guesses the size of the snapshot.
@@ -133,7 +134,7 @@ func (s *State) restoreHead(head *snapshotHead) bool {
 		s.vhosts[e.VHost].countIfClosed(s.vhosts[e.VHost].exchanges[e.Name], 1)
 		s.weigh(s.vhosts[e.VHost], e.weight(), +1)
 	}
-	return s.Groups.NextGroup > ident.MetaGroup
+	return s.Groups.NextGroup > ident.MetaGroup && s.restoreGroups(head.PlacementGroups)
 }
 
 func (s *State) restorePolicies(policies []Policy, add func(*vhost, *policy.Compiled)) bool {
@@ -179,7 +180,7 @@ func (h *snapshotHead) readRest(r *wire.Reader) (records []*Queue, bindings []*B
 
 // restoreRecord adds the record that follows that of a group.
 func (s *State) restoreRecord(q *Queue, last ident.Group) bool {
-	if q.Group <= last || s.Forgot(q.Group) {
+	if q.Group <= last || s.Forgot(q.Group) || s.groups[q.Group] != nil || q.Shared.Group != 0 && s.groups[q.Shared.Group] == nil {
 		return false
 	}
 	if q.Group != ident.MetaGroup {

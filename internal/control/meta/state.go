@@ -2,7 +2,6 @@ package meta
 
 import (
 	"cmp"
-	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -20,12 +19,15 @@ type State struct {
 	access        *Access
 	vhosts        map[string]*vhost
 	queues        Ordered[ident.Group, Queue] // MetaGroup included
+	groups        map[ident.Group]*PlacementGroup
 	askers        map[ident.Node]*asker
 	audit, logins []AuditEntry
 	registrations map[ident.Node]trust.Registration
 	labels        Labels
 
 	// Indexes, which Restore rebuilds.
+	placements  Ordered[ident.Group, Queue] // the placement groups, and the queues that are in none
+	alike       map[placementKey][]*PlacementGroup
 	holdings    map[ident.Node]*holding
 	queuesWith  map[int]int // by Queue.Copies
 	nextBinding uint64
@@ -36,6 +38,7 @@ type State struct {
 	catalogBytesMax int64
 	fullDisk        FullDisk
 	leap            uint64
+	groupSizeMax    int
 	cascaded        int // the bindings that auto-delete has removed in this entry
 	changes         Changes
 
@@ -113,7 +116,7 @@ type Changes struct {
 // NodeChange is a node before and after. Old is zero for a new one.
 type NodeChange struct{ Old, New Node }
 
-// QueueChange is a record before and after. Either may be nil.
+// QueueChange is a record before and after. Either may be nil. The change of a placement group stands for those of its members.
 type QueueChange struct{ Old, New *Queue }
 
 // NewState returns the state of a copy that has had no snapshot yet.
@@ -124,6 +127,8 @@ func NewState() *State {
 		vhosts:        map[string]*vhost{},
 		askers:        map[ident.Node]*asker{},
 		registrations: map[ident.Node]trust.Registration{},
+		groups:        map[ident.Group]*PlacementGroup{},
+		alike:         map[placementKey][]*PlacementGroup{},
 		holdings:      map[ident.Node]*holding{},
 		queuesWith:    map[int]int{},
 	}
@@ -167,6 +172,7 @@ func (s *State) Apply(e Entry) ([]Outcome, error) {
 	}
 	s.now, s.Leased, s.Leases = e.Time.UTC(), s.Leased || e.Leasing, e.Leases
 	s.catalogBytesMax, s.fullDisk, s.leap, s.cascaded = e.CatalogBytesMax, e.FullDisk, e.Leap, 0
+	s.groupSizeMax = e.GroupSizeMax
 	if e.Stage > s.Stage {
 		s.Stage = e.Stage
 		s.rewindRegistrations()
@@ -231,16 +237,19 @@ func (s *State) Node(id ident.Node) (Node, bool) { return (&Cluster{Nodes: s.nod
 // Access returns the virtual hosts, users and permissions.
 func (s *State) Access() *Access { return s.access }
 
-// Record returns a group's record, or nil.
-func (s *State) Record(g ident.Group) *Queue { return s.queues.Get(g) }
+// Record returns the record of a queue or of the metadata group, or nil.
+func (s *State) Record(g ident.Group) *Queue { return s.placed(s.queues.Get(g)) }
 
-// Records returns every record in order of group, the metadata group's first.
-func (s *State) Records() []*Queue { return s.queues.Values() }
+// Records returns every such record in order of group, the metadata group's first.
+func (s *State) Records() []*Queue {
+	records := s.queues.Values()
+	for i, q := range records {
+		records[i] = s.placed(q)
+	}
+	return records
+}
 
-// RecordsFrom yields the records from a group's on, in order.
-func (s *State) RecordsFrom(g ident.Group) iter.Seq2[ident.Group, *Queue] { return s.queues.From(g) }
-
-// FreezeRecords returns every record, as a copy that any goroutine may have.
-func (s *State) FreezeRecords() *Ordered[ident.Group, Queue] { return s.queues.Freeze() }
+// QueueCount counts the queues.
+func (s *State) QueueCount() int { return max(s.queues.Len()-1, 0) }
 
 func sortedKeys[K cmp.Ordered, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }

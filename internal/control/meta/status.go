@@ -210,6 +210,8 @@ type QueueQuery struct {
 	// PartItems. The answer's Total then counts the matches that follow After.
 	Part  bool
 	After Name
+	// Cursor is that of the previous part. It saves the leader from sorting the list again.
+	Cursor uint64 `cbor:",omitempty"`
 	// Sums asks instead for the matches added up, as they were last reported.
 	Sums bool
 	// Brief leaves out each queue's Record, Policies and Members, which are most of the cost of a list.
@@ -221,6 +223,8 @@ type QueueList struct {
 	Queues []QueueStatus `json:"queues"`
 	// Total counts the matches on all pages.
 	Total int `json:"total"`
+	// Cursor is for the query of the next part.
+	Cursor uint64 `json:"-" cbor:"cursor,omitempty"`
 	// Sums has each vhost in which a queue matches, if that was asked for.
 	Sums map[string]Sum `json:"-" cbor:"sums,omitempty"`
 }

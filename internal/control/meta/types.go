@@ -120,8 +120,8 @@ type Owner struct {
 	Connection uint64
 }
 
-// Queue is the record of one declaration of a queue. The metadata group has one
-// too, without a name.
+// Queue is the record of one declaration of a queue. The metadata group and each
+// placement group have one too, without a name.
 type Queue struct {
 	Group      ident.Group
 	VHost      string
@@ -153,7 +153,9 @@ type Queue struct {
 	// InitialRuns has the run of each that had last joined then. See member.Member.AddedIn.
 	InitialRuns []ident.Boot
 	// Leaving were once desired. It is cleared when the generation settles.
-	Leaving  []ident.Node
+	Leaving []ident.Node
+	// Shared names the placement group that decides the fields from Generation to Leaving, if there is one.
+	Shared   Shared
 	Recovery Recovery
 	// Deleters counts the deletes that may have sent the queue a seal: see ExpectSeal. The deletion of its vhost
 	// counts too, and so does an expiry that was taken away, which the queue may have heard of too late.
@@ -204,6 +206,11 @@ func (q *Queue) MovesFromStopping(n ident.Node) bool {
 // MayHaveEnded reports whether only the queue itself can say that it still exists. The record outlives a seal of which the metadata has not heard.
 func (q *Queue) MayHaveEnded() bool {
 	return !q.Temporary() && (q.Deleters > 0 || q.AutoDelete || q.Settings.Expires > 0)
+}
+
+// IsHeldBy reports whether a node is among the Holders.
+func (q *Queue) IsHeldBy(n ident.Node) bool {
+	return slices.Contains(q.Desired, n) || slices.Contains(q.Leaving, n)
 }
 
 // Holders returns Desired, then Leaving.

@@ -89,7 +89,7 @@ func (c DeleteVHost) apply(s *State) (Result, *Error) {
 	if s.labels.LabelOf(c.Name).IsProtected() {
 		return Result{}, Errorf(Precondition, "vhost '%s' is protected from deletion: see `drover vhost unprotect`", c.Name)
 	}
-	if remaining := v.queuesToSeal(); c.QueuesFirst && len(remaining) > 0 {
+	if remaining := s.queuesToSeal(v); c.QueuesFirst && len(remaining) > 0 {
 		for _, q := range remaining {
 			s.expectSeal(*q)
 		}
@@ -123,13 +123,13 @@ func (c DeleteVHost) apply(s *State) (Result, *Error) {
 const remainingMax = 512
 
 // queuesToSeal leaves out a delayed exchange's own queue, which takes nothing once the leases on that exchange have ended.
-func (v *vhost) queuesToSeal() (queues []*Queue) {
+func (s *State) queuesToSeal(v *vhost) (queues []*Queue) {
 	for q := range v.records.All() {
 		if len(queues) == remainingMax {
 			break
 		}
 		if !q.Temporary() && !q.Delays() {
-			queues = append(queues, q)
+			queues = append(queues, s.placed(q))
 		}
 	}
 	return queues

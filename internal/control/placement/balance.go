@@ -91,7 +91,9 @@ func (b *balancer) move(queue int32, from, to index) {
 
 // canMove reports whether q's copy could move without harm to racks, disks or the spread of traffic.
 func (b *balancer) canMove(q *queue, from, to index) bool {
-	if !q.members.has(from) {
+	// A placement group must not overshoot, or it would go back and forth.
+	overshoots := q.others > 0 && b.nodes[from].excess()-b.nodes[to].excess() <= float64(q.weight())+0.01
+	if !q.members.has(from) || overshoots {
 		return false
 	}
 	return b.welcomes(q, from, to) && (!b.hot(q) || b.overload(&b.nodes[to], b.loadOn(q, from)) == 0)
@@ -234,7 +236,7 @@ func (b *balancer) shed(from index) (moved bool) {
 // balanceLeaders evens out preferred leaders around every pair of nodes that
 // share a queue and lead very different numbers.
 func (c *cluster) balanceLeaders() {
-	tolerance := max(len(c.queues)/max(len(c.open), 1)/5, 2*noise)
+	tolerance := max(c.weight/max(len(c.open), 1)/5, 2*noise)
 	uneven := make([]bool, len(c.nodes))
 	for {
 		clear(uneven)
@@ -260,7 +262,7 @@ func (c *cluster) balanceLeaders() {
 
 // lightestMember returns the open member of q that leads least, and how many
 // fewer queues it leads than q's preferred leader, if that is open too.
-// A hot queue has none: its leader is chosen by load.
+// A hot queue has none: its leader is chosen by load. A gap that the change would not narrow counts as zero.
 func (c *cluster) lightestMember(q *queue) (lightest index, gap int) {
 	if q.members.size == 0 || !c.nodes[q.members.nodes[0]].open() || c.hot(q) {
 		return none, 0
@@ -269,5 +271,6 @@ func (c *cluster) lightestMember(q *queue) (lightest index, gap int) {
 		a, b := &c.nodes[i], &c.nodes[j]
 		return cmp.Or(count(b.open())-count(a.open()), a.leaders-b.leaders)
 	})
-	return lightest, c.nodes[q.members.nodes[0]].leaders - c.nodes[lightest].leaders
+	gap = c.nodes[q.members.nodes[0]].leaders - c.nodes[lightest].leaders
+	return lightest, gap * count(gap > q.weight())
 }

@@ -128,8 +128,8 @@ type memberCells [maxCopies]*cell
 
 // occupy adds the copy of q's member number i to a cell, or with a delta of -1 takes it away.
 func (c *cluster) occupy(k *cell, q *queue, i, delta int) {
-	k.copies += delta
-	k.leaders += delta * count(i == 0)
+	k.copies += delta * q.weight()
+	k.leaders += delta * q.weight() * count(i == 0)
 	k.load += float64(delta) * c.loadOn(q, q.members.nodes[i])
 }
 
@@ -246,7 +246,7 @@ func (c *cluster) reconsiderCell(q *queue, i int, cells *memberCells, lasting ma
 	}
 	to := c.bestCell(q, i, cells)
 	evensLoad := isBusy && n.cellLevels().tooBusy(from) && to.load+c.loadOn(q, m) < from.load*(1-loadGap)
-	evensCopies := isCrowded && float64(from.copies) > n.cellLevels().share && to.copies+1 < from.copies
+	evensCopies := isCrowded && float64(from.copies) > n.cellLevels().share && to.copies+q.weight() < from.copies
 	if from.bare || evensLoad || evensCopies {
 		c.occupy(from, q, i, -1)
 		c.occupy(to, q, i, +1)

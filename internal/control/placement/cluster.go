@@ -75,6 +75,7 @@ type queue struct {
 	bytes, growth    int64
 	load             float64
 	copies           int32
+	others           int32 // the queues that it stands for, beyond one
 	number           int32 // its position in the input
 	cramped          index // or none
 	blocked          bool
@@ -84,6 +85,8 @@ type queue struct {
 	touched          bool // members may differ from the input
 	homeless         bool
 }
+
+func (q *queue) weight() int { return 1 + int(q.others) }
 
 func (q *queue) soonBytes() int64 { return q.bytes + q.growth }
 
@@ -98,6 +101,7 @@ type cluster struct {
 	links  *graph  // nil if neighbours are unbounded
 	input  []Queue
 	queues []queue
+	weight int // of all queues
 
 	meanCopies   float64 // for an open node
 	meanBytes    float64
@@ -136,6 +140,8 @@ func newCluster(nodes []Node, queues []Queue, o Options) *cluster {
 func (c *cluster) addQueue(q *queue, in *Queue) {
 	q.bytes, q.growth, q.moving, q.awaited = max(in.Bytes, 0), max(in.GrowthBytes, 0), in.Moving, in.Awaited
 	q.copies = int32(min(max(cmp.Or(in.Copies, len(in.Desired)), 1), maxCopies))
+	q.others = int32(max(in.Weight-1, 0))
+	c.weight += q.weight()
 	for _, id := range in.Desired {
 		c.join(q, c.find(id))
 	}
@@ -234,7 +240,7 @@ func (c *cluster) join(q *queue, n index) {
 	}
 	c.bear(q, -1)
 	c.account(q, n, +1)
-	c.nodes[n].leaders += count(q.members.size == 0)
+	c.nodes[n].leaders += q.weight() * count(q.members.size == 0)
 	q.members.add(n)
 	c.bear(q, +1)
 }
@@ -247,9 +253,9 @@ func (c *cluster) leave(q *queue, n index) {
 	c.bear(q, +1)
 	c.account(q, n, -1)
 	if led {
-		c.nodes[n].leaders--
+		c.nodes[n].leaders -= q.weight()
 		if q.members.size > 0 {
-			c.nodes[q.members.nodes[0]].leaders++
+			c.nodes[q.members.nodes[0]].leaders += q.weight()
 		}
 	}
 }
@@ -257,7 +263,7 @@ func (c *cluster) leave(q *queue, n index) {
 // account adds a copy of q to n's sums, or takes one away. q.members must not include n.
 func (c *cluster) account(q *queue, n index, delta int) {
 	q.touched, c.changed = true, true
-	c.nodes[n].copies += delta
+	c.nodes[n].copies += delta * q.weight()
 	c.nodes[n].bytes += int64(delta) * q.bytes
 	c.nodes[n].growth += int64(delta) * q.growth
 	if q.holders.has(n) {
@@ -288,8 +294,8 @@ func (c *cluster) replace(q *queue, from, to index) {
 // lead makes member n the preferred leader of q.
 func (c *cluster) lead(q *queue, n index) {
 	members := q.members.all()
-	c.nodes[members[0]].leaders--
-	c.nodes[n].leaders++
+	c.nodes[members[0]].leaders -= q.weight()
+	c.nodes[n].leaders += q.weight()
 	i := slices.Index(members, n)
 	c.bear(q, -1)
 	members[0], members[i] = n, members[0]
@@ -305,8 +311,9 @@ func (c *cluster) elect(q *queue) {
 	}
 	best, fewest := none, 0
 	for i, m := range q.members.all() {
-		if n := &c.nodes[m]; n.open() && (best == none || n.leaders-count(i == 0) < fewest) {
-			best, fewest = m, n.leaders-count(i == 0)
+		n := &c.nodes[m]
+		if leaders := n.leaders - q.weight()*count(i == 0); n.open() && (best == none || leaders < fewest) {
+			best, fewest = m, leaders
 		}
 	}
 	if best != none {
@@ -348,9 +355,10 @@ func (c *cluster) setShares() {
 	var total, least, most float64 // copies in all, and in any one domain
 	for i := range c.queues {
 		copies := min(int(c.queues[i].copies), len(c.open))
-		total += float64(copies)
-		least += float64(copies / domains)
-		most += float64((copies + domains - 1) / domains)
+		weight := float64(c.queues[i].weight())
+		total += weight * float64(copies)
+		least += weight * float64(copies/domains)
+		most += weight * float64((copies+domains-1)/domains)
 	}
 	// A domain's pinned copies are on nodes that neither take copies nor give them up.
 	pinned, weights, lightest := make([]float64, len(c.racks)), make([]float64, len(c.racks)), 1.0
@@ -369,7 +377,7 @@ func (c *cluster) setShares() {
 		}
 		return max(min(level*weights[domain], most-pinned[domain]), least-pinned[domain], 0)
 	}
-	low, high := 0.0, float64(len(c.queues))/lightest
+	low, high := 0.0, float64(c.weight)/lightest
 	for range 40 { // Raise the level until the domains hold everything.
 		level, sum := (low+high)/2, 0.0
 		for domain := range c.racks {

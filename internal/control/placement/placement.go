@@ -92,10 +92,14 @@ func (n *Node) expectedBack() bool { return n.Down && !n.Departing }
 // keeps them for its grace period, however full it was.
 func (n *Node) evacuating() bool { return n.Departing || n.Full && !n.Down }
 
-// Queue is a group to be placed.
+// Queue is a queue to be placed, or a placement group with the sums of its members.
 type Queue struct {
-	Group  ident.Group
-	Copies int // 1 to 5; zero means as many as Desired has
+	Group ident.Group
+	// Weight is how many queues it stands for. Zero means one.
+	Weight int
+	// Joinable says that Placer.PlaceInGroup may give new queues the same nodes.
+	Joinable bool
+	Copies   int // 1 to 5; zero means as many as Desired has
 	// Desired is the placement so far. The first is the preferred leader.
 	Desired []ident.Node
 	// Holders are the voters now, as far as is known. Nil means Desired.

@@ -10,7 +10,8 @@ import (
 // Placer places new queues. Making one takes a pass over all queues; using it
 // takes microseconds. It is not safe for concurrent use.
 type Placer struct {
-	c *cluster
+	c        *cluster
+	joinable map[index][]joinable // by preferred leader
 }
 
 // NewPlacer returns a Placer for a cluster as it is now. It keeps no reference
@@ -18,8 +19,14 @@ type Placer struct {
 func NewPlacer(nodes []Node, queues []Queue, o Options) *Placer {
 	c := newCluster(nodes, queues, o)
 	c.countKeptCells()
+	p := &Placer{c, map[index][]joinable{}}
+	for i := range c.queues {
+		if q := &c.queues[i]; queues[i].Joinable && !q.moving {
+			p.offer(slices.Clone(queues[i].Desired), int(q.copies), q.weight())
+		}
+	}
 	c.input, c.queues = nil, nil
-	return &Placer{c}
+	return p
 }
 
 // Place returns the nodes for a new queue, preferred leader first, and counts

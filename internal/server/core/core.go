@@ -75,7 +75,9 @@ type Config struct {
 	// AbsentAfter is as in controller.Options. Only tests set it.
 	AbsentAfter time.Duration
 	Neighbours  int
-	MovesMax    int
+	// PlacementGroups is as in controller.Options.
+	PlacementGroups int
+	MovesMax        int
 
 	SegmentBytes, CacheBytes int
 	CheckpointBytes          int64
@@ -256,7 +258,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 	c.founding = registrar.NewFounding(l, c.Mesh, c.Log, cfg.Seeds, c.knowsOfCluster)
 	c.controller = controller.New(l, c.Mesh, controller.Options{
 		RefusalToGrow: c.refusalToGrow, OnMove: cfg.OnMove,
-		RepairAfter: cfg.RepairAfter, AbsentAfter: cfg.AbsentAfter, Neighbours: cfg.Neighbours, CatalogBytesMax: cfg.Plan.Catalog, Log: cfg.Log,
+		RepairAfter: cfg.RepairAfter, AbsentAfter: cfg.AbsentAfter, Neighbours: cfg.Neighbours, PlacementGroups: cfg.PlacementGroups, CatalogBytesMax: cfg.Plan.Catalog, Log: cfg.Log,
 	})
 	c.Sessions = session.NewClient(l, c.Mesh, c.Feed, session.Limits{SendingBytes: cfg.Plan.Sending, ReceivingBytes: cfg.Plan.Receiving})
 	c.Sessions.Latency = cfg.Latency

@@ -102,6 +102,9 @@ type Update struct {
 	Refresh bool `cbor:"8,keyasint,omitempty"`
 	// Forgotten asks for a meta.Readmit of each of these groups.
 	Forgotten []ident.Group `cbor:"15,keyasint,omitempty"`
+	// Groups apply after Records and Deleted.
+	Groups  []GroupChange `cbor:"40,keyasint,omitempty"`
+	Members *GroupMembers `cbor:"41,keyasint,omitempty"`
 }
 
 // Deletion is committed proof that a queue is gone. It does not cover what copies hold that
@@ -156,6 +159,8 @@ type Reports struct {
 	Detours []Detour `cbor:"9,keyasint,omitempty"`
 	// AccessVersion is that of the rights which the node enforces.
 	AccessVersion uint64 `cbor:"30,keyasint,omitempty"`
+	// Summaries, with First, are those of all the node's placement groups. They stand for the members' copies that simply follow a leader.
+	Summaries []GroupSummary `cbor:"40,keyasint,omitempty"`
 }
 
 // Detour says that a node reaches Peer only through Relay.

@@ -1,0 +1,138 @@
+package controller
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// frozenViews has all that was once known of every queue. Any goroutine may read it.
+type frozenViews struct {
+	// tracked has the views of the tracks, the metadata's own first.
+	tracked *meta.Ordered[ident.Group, view]
+	groups  []*frozenGroup
+}
+
+// frozenGroup is a groupTrack as it once was, without its tracks.
+type frozenGroup struct {
+	record  *meta.Queue
+	size    int
+	rows    *meta.Ordered[ident.Group, row]
+	classes []class
+}
+
+func (tr *tracker) freezeViews() frozenViews {
+	f := frozenViews{tr.views.Freeze(), make([]*frozenGroup, 0, tr.groups.Len())}
+	for g := range tr.groups.All() {
+		f.groups = append(f.groups, g.freeze())
+	}
+	return f
+}
+
+func (g *groupTrack) freeze() *frozenGroup {
+	if g.frozen == nil {
+		g.frozen = &frozenGroup{g.record, g.size, g.rows.Freeze(), slices.Clone(g.classes)}
+	}
+	return g.frozen
+}
+
+// trackedQueues yields the views of the queues that have tracks.
+func (f frozenViews) trackedQueues() iter.Seq2[ident.Group, *view] {
+	return f.tracked.From(ident.MetaGroup + 1)
+}
+
+// alike is some queues of which the same is known: a class, or a single queue that has a track.
+type alike struct {
+	// view has the sum of their demands.
+	*view
+	queues int
+	group  *frozenGroup // nil for a single queue
+	class  int
+}
+
+func single(v *view) alike { return alike{view: v, queues: 1} }
+
+// allAlike covers every queue. It costs what the tracks and the classes do, however many rows there are.
+func (f frozenViews) allAlike(yield func(alike) bool) {
+	for _, v := range f.trackedQueues() {
+		if !yield(single(v)) {
+			return
+		}
+	}
+	for _, g := range f.groups {
+		for a := range g.allAlike {
+			if !yield(a) {
+				return
+			}
+		}
+	}
+}
+
+func (g *frozenGroup) allAlike(yield func(alike) bool) {
+	for i, c := range g.classes {
+		if c.queues == 0 {
+			continue
+		}
+		sum := *c.view
+		sum.demand = c.demand
+		if !yield(alike{&sum, c.queues, g, i}) {
+			return
+		}
+	}
+}
+
+// each yields the queues one by one.
+func (a alike) each(yield func(listed) bool) {
+	if a.group == nil {
+		yield(listed{shared: a.view})
+		return
+	}
+	for r := range a.group.rows.All() {
+		if r.class == a.class && !yield(listed{a.view, r}) {
+			return
+		}
+	}
+}
+
+// appendBlocked adds to a list an item like b for each of the queues.
+func (a alike) appendBlocked(list []meta.Blocked, b meta.Blocked) []meta.Blocked {
+	if a.group == nil {
+		return append(list, b)
+	}
+	for q := range a.each {
+		b.VHost, b.Queue = q.record().VHost, q.record().Name
+		list = append(list, b)
+	}
+	return list
+}
+
+// listed is one queue in a list. Its whole view is put together only if it is needed.
+type listed struct {
+	// shared is the queue's own view, or else that of its class.
+	shared *view
+	row    *row
+}
+
+// record may be behind the queue's placement group.
+func (q listed) record() *meta.Queue {
+	if q.row == nil {
+		return q.shared.record
+	}
+	return q.row.record
+}
+
+func (q listed) figures() *figures {
+	if q.row == nil {
+		return &q.shared.figures
+	}
+	return &q.row.figures
+}
+
+func (q listed) view() *view {
+	if q.row == nil {
+		return q.shared
+	}
+	return new(q.row.view(q.shared))
+}

@@ -1,0 +1,86 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+)
+
+// A node sums up each of its placement groups in a revision and a checksum. If those are wrong, it is sent all of the
+// group's members. That is how it learns of a group that is moving to it, and how it catches up after a restart or a lost message.
+
+const (
+	// membersPerTurn take about a millisecond to pack. membersPause leaves the loop to others for about as long.
+	membersPerTurn = 768
+	membersPause   = 500 * time.Microsecond
+)
+
+// onSummaries takes some of a node's summaries, or all that it has.
+func (tr *tracker) onSummaries(n *node, summaries []protocol.GroupSummary, all bool) {
+	for _, s := range summaries {
+		if s != protocol.Summarize(s.Group, tr.state.PlacementGroup(s.Group)) {
+			tr.oweMembers(n, s.Group)
+		}
+		if all {
+			n.missing.Delete(s.Group)
+		}
+	}
+	if !all {
+		return
+	}
+	for g := range tr.groups.All() {
+		if !g.record.IsHeldBy(n.ID) {
+			continue
+		}
+		if n.missing.Get(g.record.Group) != nil {
+			n.missing.Delete(g.record.Group)
+			tr.oweMembers(n, g.record.Group)
+		}
+		for t := range g.tracks.All() { // If the node does not say this again, it no longer holds.
+			if t.leader == n.ID || slices.ContainsFunc(t.waits, func(w wait) bool { return w.node == n.ID }) {
+				n.missing.Put(t.record.Group, t.record)
+			}
+		}
+	}
+}
+
+func (tr *tracker) oweMembers(n *node, group ident.Group) {
+	if !slices.Contains(n.owed, group) {
+		n.owed = append(n.owed, group)
+	}
+	if !slices.Contains(tr.owedNodes, n) {
+		tr.owedNodes = append(tr.owedNodes, n)
+	}
+	if !tr.membersTimer.Pending() {
+		tr.membersTimer = tr.after(0, tr.sendMembersPart)
+	}
+}
+
+// sendMembersPart serves the nodes in turn, one group at a time.
+func (tr *tracker) sendMembersPart() {
+	for left := membersPerTurn; left > 0 && len(tr.owedNodes) > 0; {
+		n := tr.owedNodes[0]
+		tr.owedNodes = tr.owedNodes[1:]
+		if len(n.owed) > 0 { // A new subscription starts with none.
+			left -= tr.sendMembers(n, n.owed[0])
+			n.owed, tr.owedNodes = n.owed[1:], append(tr.owedNodes, n)
+		}
+	}
+	if len(tr.owedNodes) > 0 {
+		tr.membersTimer = tr.after(membersPause, tr.sendMembersPart)
+	}
+}
+
+// sendMembers returns its cost, in members.
+func (tr *tracker) sendMembers(n *node, id ident.Group) int {
+	const messageCost = 16
+	g, leads := new(meta.PlacementGroup), false
+	if known := tr.groups.Get(id); known != nil {
+		g, leads = tr.state.PlacementGroup(id), known.isLedBy(n.ID)
+	}
+	tr.publisher.sendMembers(n, &protocol.GroupMembers{Group: id, Record: g.Record, Packed: g.PackMembers(), Leads: leads})
+	return messageCost + g.Len()
+}

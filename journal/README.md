@@ -37,6 +37,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [metadata-feed](metadata-feed.md) | a node's cost follows what it hosts |
 | [scale](scale.md) | what broke first at each size; partly overturned by [packets](packets.md) |
 | [declare-storms](declare-storms.md) | a question that was asked more often the slower its answer came; its "what still fails" is overturned by [overload](overload.md) |
+| [placement-groups](placement-groups.md) | queues share their desired placement; why leaders still report each queue |
 | [a-million-queues](a-million-queues.md) | what a million records cost the metadata; why snapshots are packed and not cut into parts |
 | earlier figures: [one machine](figures-one-machine.md), [backlogs](figures-backlogs.md), [many machines](figures-many-machines.md) | what each earlier commit measured, with its failed runs |
 | [baseline](baseline.md) | the first whole version, and its figures |

@@ -106,6 +106,8 @@ At each of ten stops, every node's export had exactly the queues and bindings of
 
 ## What placement groups should do
 
+This was our advice before they were built. [placement-groups](placement-groups.md) says which parts were taken.
+
 - Keep `Desired`, `Leaving`, `Generation` and `Settled` out of a grouped queue's record, or a plan is still 500,000 new records of 450 bytes. The group has its members as an `Ordered`; `holdings` then index groups, not queues.
 - A queue's generation must never go back when it changes group or gets its own placement. Take generations from one counter for the cluster; `Rewind` then moves that counter and a few thousand groups.
 - Give a track only to a group, and to a queue that is an exception (busy, deep, blocked, leaderless). `tally` is already a sum of views, so a group's view can count with a weight. That deletes parts.go.

@@ -14,6 +14,43 @@ type catcher struct{ pkg, test, says string }
 
 var bugs = []bug{
 	{
+		name: "a node follows a placement group whose members it does not know",
+		file: "internal/control/feed/groups.go",
+		old:  "g == nil || g.Checksum() != change.Checksum",
+		new:  "g == nil",
+		caughtBy: []catcher{
+			{"internal/control/feed", "TestNoPlacementIsDerivedForAQueueThatMayHaveLeftItsGroup", `was never committed`},
+		},
+	},
+	{
+		name: "a placement group settles before all of its members have",
+		file: "internal/control/controller/groups.go",
+		old:  "return c.queues > 0 && !c.view.confirmed() })",
+		new:  "return false })",
+		caughtBy: []catcher{
+			{"test/sim", "TestPlacementGroups", `has settled, and its queue has not`},
+		},
+	},
+	{
+		name: "a member takes the generation of its placement group",
+		file: "internal/control/meta/groups.go",
+		old:  "next.Generation += group.Generation - q.Shared.Generation",
+		new:  "next.Generation = group.Generation",
+		caughtBy: []catcher{
+			{"internal/control/meta", "TestAGroupsPlacementMeansWhatItWouldForEachMember", `step \d+`},
+		},
+	},
+	{
+		name: "a new leader overlooks the members that nobody reports",
+		file: "internal/control/controller/parts.go",
+		old:  "g != nil && g.unheard() > 0",
+		new:  "g != nil && g.unheard() < 0",
+		caughtBy: []catcher{
+			{"internal/control/controller", "TestTroubleIsReportedForEachMember", `a new leader's status lists 0`},
+			{"internal/server/core", "TestANewLeaderKnowsThatAnUnheardMemberLacksAPolicy", `the answer is <nil>`},
+		},
+	},
+	{
 		name: "cells of one machine count as machines",
 		file: "internal/base/ident/machine.go",
 		old:  "return n != other && n.Machine() == other.Machine() }",

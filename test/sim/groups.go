@@ -103,6 +103,11 @@ func (c *cluster) noteRecord(change meta.QueueChange) {
 		return
 	}
 	c.records.Put(change.New.Group, change.New)
+	if q := change.New; q.IsGrouped() && change.Old != nil && q.Settled != change.Old.Settled {
+		if a := c.groups[q.Group]; a == nil || a.config().Generation != q.Generation {
+			c.failf("the record of group %d has settled, and its queue has not", q.Group)
+		}
+	}
 	if c.placements != nil {
 		c.placements[revision{change.New.Group, change.New.Revision}] = change.New
 	}

@@ -37,7 +37,14 @@ func TestRegroups(t *testing.T) { runChosenSeeds(t, Regroups) }
 
 func TestCells(t *testing.T) { runChosenSeeds(t, Cells) }
 
-func TestPlacementGroups(t *testing.T) { runChosenSeeds(t, Groups) }
+// TestPlacementGroups runs few seeds unless it is asked for more, since each has many queues.
+func TestPlacementGroups(t *testing.T) {
+	if *oneSeed < 0 && *seedRange == flag.Lookup("seeds").DefValue {
+		runSeeds(t, Groups, []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13})
+		return
+	}
+	runChosenSeeds(t, Groups)
+}
 
 func TestUpgrade(t *testing.T) { runChosenSeeds(t, Upgrade) }
 

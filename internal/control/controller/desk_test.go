@@ -28,6 +28,8 @@ type desk struct {
 	m       *Machine
 	nodes   []ident.Node
 	leading bool
+	// placements, unless it is zero, is how many placement groups declare fills.
+	placements int
 	// timed runs each piece of work that the loop does.
 	timed func(turn func())
 }
@@ -72,6 +74,9 @@ func (d *desk) HandOver(ident.Replica) {}
 
 func (d *desk) apply(cmds ...meta.Command) {
 	entry := meta.Entry{Leap: 1 << 42}
+	if d.placements > 0 {
+		entry.GroupSizeMax = groupSizeCap
+	}
 	for _, c := range cmds {
 		entry.Requests = append(entry.Requests, meta.Request{Command: encode(c)})
 	}
@@ -86,6 +91,7 @@ func (d *desk) declare(count int) {
 		d.apply(meta.DeclareExchange{Exchange: meta.Exchange{VHost: "/", Name: fmt.Sprint("events-", i), Type: "direct", Durable: true}})
 	}
 	var cmds []meta.Command
+	var shared [][]ident.Node
 	for i, random := 0, d.world.Rand(); i < count; i++ {
 		name, args := fmt.Sprintf("tenant-%07d.inbox", i), amqp.Table{"x-queue-type": "quorum"}
 		if i%10 == 0 {
@@ -97,6 +103,11 @@ func (d *desk) declare(count int) {
 		var members []ident.Node
 		for _, rack := range random.Perm(deskRacks)[:3] {
 			members = append(members, d.nodes[rack+deskRacks*random.IntN(deskNodes/deskRacks)])
+		}
+		if len(shared) < d.placements {
+			shared = append(shared, members)
+		} else if d.placements > 0 {
+			members = shared[i%d.placements]
 		}
 		cmds = append(cmds, meta.DeclareQueue{VHost: "/", Name: name, Durable: true, Args: args, InitialMembers: members},
 			meta.Bind{Binding: meta.Binding{VHost: "/", Source: fmt.Sprint("events-", i%exchanges), Destination: name, Key: fmt.Sprint("tenant.", i)}})
@@ -121,22 +132,57 @@ func (d *desk) finishParts() {
 	d.world.RunUntil(time.Second, func() bool { l := d.m.leader; return l == nil || !l.loading && l.tracker.assessed() })
 }
 
+// held returns the current records of a node's copies, and the summaries of its placement groups.
+func (d *desk) held(id ident.Node) (records []*meta.Queue, summaries []protocol.GroupSummary) {
+	for _, placed := range d.m.state.Held(id) {
+		g := d.m.state.PlacementGroup(placed)
+		if g == nil {
+			records = append(records, d.m.state.Record(placed))
+			continue
+		}
+		summaries = append(summaries, protocol.Summarize(placed, g))
+		for q := range g.Members() {
+			if g.Record.Desired[0] == id {
+				records = append(records, q.Follow(g.Record))
+			}
+		}
+	}
+	return records, summaries
+}
+
 // reportAll has each node report all of its copies, as settled and led by the preferred leader.
 func (d *desk) reportAll() {
-	const perBatch = 1000
 	for _, id := range d.nodes {
-		n, held, sent := d.m.leader.roster.nodes[id], d.m.state.Held(id), 0
-		for part := range slices.Chunk(held, perBatch) {
-			batch := protocol.Reports{First: sent == 0, Last: sent+len(part) == len(held)}
-			for _, g := range part {
-				q := d.m.state.Record(g)
-				place := slices.Index(q.Desired, id)
-				batch.Groups = protocol.AppendReport(batch.Groups, &meta.Report{
-					Group: g, Replica: ident.Replica(1 + place), Revision: q.Revision, Leading: place == 0, Term: 1, Config: q.InitialConfig(), Settled: true,
-				})
-			}
-			d.timed(func() { d.m.leader.tracker.onReports(n, &batch) })
-			sent += len(part)
+		records, summaries := d.held(id)
+		d.report(id, records, protocol.Reports{First: true, Last: true, Summaries: summaries})
+	}
+}
+
+// reportMoves has the leaders report that their queues have moved.
+func (d *desk) reportMoves() {
+	for _, id := range d.nodes {
+		records, _ := d.held(id)
+		d.report(id, slices.DeleteFunc(records, func(q *meta.Queue) bool { return q.Settled == q.Generation || q.Desired[0] != id }), protocol.Reports{})
+	}
+}
+
+// report divides some reports into batches.
+func (d *desk) report(id ident.Node, records []*meta.Queue, whole protocol.Reports) {
+	const perBatch = 1000
+	sent := 0
+	for part := range slices.Chunk(records, perBatch) {
+		batch := protocol.Reports{Last: whole.Last && sent+len(part) == len(records)}
+		if sent == 0 {
+			batch.First, batch.Summaries = whole.First, whole.Summaries
 		}
+		for _, q := range part {
+			place, config := slices.Index(q.Desired, id), member.Initial(q.Desired)
+			config.Version, config.Generation = q.Generation, q.Generation
+			batch.Groups = protocol.AppendReport(batch.Groups, &meta.Report{
+				Group: q.Group, Replica: ident.Replica(1 + place), Revision: q.Revision, Leading: place == 0, Term: 1, Config: config, Settled: true,
+			})
+		}
+		d.timed(func() { d.m.leader.tracker.onReports(d.m.leader.roster.nodes[id], &batch) })
+		sent += len(part)
 	}
 }

@@ -3,6 +3,7 @@ package controller
 import (
 	"flag"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +13,10 @@ import (
 	"github.com/drover-mq/drover/internal/control/placement"
 )
 
-var benchQueues = flag.Int("queues", 1_000_000, "the size of BenchmarkMillionQueues")
+var (
+	benchQueues = flag.Int("queues", 1_000_000, "the size of BenchmarkMillionQueues")
+	benchGroups = flag.Int("groups", 2*groupsPerNode*deskNodes, "its placement groups, or 0 for none")
+)
 
 // cpuTime runs work, and returns what that has cost its own thread. Other work on the machine hardly changes it.
 func cpuTime(work func()) time.Duration {
@@ -44,7 +48,7 @@ func BenchmarkMillionQueues(b *testing.B) {
 		empty := heapBytes()
 		d := newDesk(b)
 		var turns turnTimes
-		d.timed = turns.add
+		d.timed, d.placements = turns.add, *benchGroups
 		d.declare(*benchQueues)
 		b.ReportMetric(turns.total.Seconds()*1e6/queues, "apply-us/queue")
 		report("apply-turn-ms", turns.longest)
@@ -97,6 +101,29 @@ func BenchmarkMillionQueues(b *testing.B) {
 		phase("node-down", func() { d.apply(meta.SetHealth{Node: d.nodes[7], Down: true}) })
 		phase("node-sick", func() { d.apply(meta.SetHealth{Node: d.nodes[8], Sick: true}) })
 		phase("drain", func() { d.apply(meta.Drain{Selection: meta.Selection{Racks: []string{"r5"}}}) })
+		changes := l.tracker.survey().plan(placement.Carry, placement.Options{}).changes
+		phase("drain-place", func() {
+			for part := range slices.Chunk(changes, l.proposer.groupsPerEntry()) {
+				d.apply(meta.Place{Placements: part})
+			}
+		})
+		phase("drain-members", func() {
+			for _, c := range changes {
+				if g := l.state.PlacementGroup(c.Group); g != nil {
+					d.timed(func() { g.PackMembers() })
+				}
+			}
+		})
+		phase("drain-reports", d.reportMoves)
+		phase("drain-settle", func() {
+			for part := range slices.Chunk(changes, l.proposer.groupsPerEntry()) {
+				var settle meta.Settle
+				for _, c := range part {
+					settle.Groups = append(settle.Groups, meta.Settlement{Group: c.Group, Generation: c.Generation + 1})
+				}
+				d.apply(settle)
+			}
+		})
 		d.m.Close()
 		phase("rewind", func() { d.apply(meta.Rewind{EraStart: 1 << 50}) })
 	}

@@ -47,7 +47,12 @@ func (in *inspector) listQueues(q meta.QueueQuery) (func() any, *meta.Error) {
 }
 
 // matching returns the queues that a query selects.
-func (s *scene) matching(candidates frozenViews, q *meta.QueueQuery) (found []listed) {
+func (s *scene) matching(candidates frozenViews, q *meta.QueueQuery) []listed {
+	count := candidates.tracked.Len()
+	for _, g := range candidates.groups {
+		count += g.rows.Len()
+	}
+	found := make([]listed, 0, count)
 	for queues := range candidates.allAlike {
 		if q.Node != "" && !slices.Contains(s.names(queues.members()), q.Node) {
 			continue
@@ -101,7 +106,7 @@ func (v *view) members() []ident.Node {
 func hasName(record *meta.Queue, q *meta.QueueQuery) bool {
 	_, isListed := slices.BinarySearch(q.VHosts, record.VHost)
 	return (len(q.VHosts) == 0 || isListed) && (q.VHost == "" || record.VHost == q.VHost) && (q.Name == "" || record.Name == q.Name) &&
-		strings.Contains(record.Name, q.Search)
+		(q.Search == "" || strings.Contains(record.Name, q.Search))
 }
 
 func (s *scene) isSettled(v *view) bool {

@@ -196,7 +196,9 @@ func (c Config) Append(b []byte) []byte {
 func ReadConfig(r *wire.Reader) Config {
 	c := Config{Version: r.Uint(), Generation: r.Uint(), NextReplica: ident.Replica(r.Uint())}
 	var last ident.Replica
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+	count := r.Count()
+	c.Members = slices.Grow(c.Members, min(count, 8))
+	for ; count > 0 && r.Err() == nil; count-- {
 		m := Member{Replica: ident.Replica(r.Uint()), Node: ident.Node(r.Fixed())}
 		role := r.Byte()
 		m.Voter, m.Reserve, m.Incoming = role == roleVoter, role >= roleOutgoing, role == roleIncoming

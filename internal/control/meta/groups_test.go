@@ -1,0 +1,131 @@
+package meta
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+// grouping applies a command as a leader would propose it that wants groups of four.
+func (f fixture) grouping(c Command) Outcome {
+	return must(f.Apply(Entry{GroupSizeMax: 4, Requests: []Request{{Command: must(EncodeCommand(c))}}}))[0]
+}
+
+func declarationOn(name string, nodes ...ident.Node) DeclareQueue {
+	return DeclareQueue{VHost: "/", Name: name, Durable: true, InitialMembers: nodes}
+}
+
+// One state has placement groups. The other has none, and gets each command for a group once for every member.
+func TestAGroupsPlacementMeansWhatItWouldForEachMember(t *testing.T) {
+	for seed := range uint64(4) {
+		r, grouped, single := rand.New(rand.NewPCG(seed, 0)), newFixture(t, 5), newFixture(t, 5)
+		restored, sharedMoves := newFixture(t, 5), 0
+		apply := func(c Command) { grouped.grouping(c); restored.grouping(c) }
+		for step := range 1000 {
+			name := Name{"/", fmt.Sprint("q", r.IntN(30))}
+			nodes := []ident.Node{ident.Node(1 + r.IntN(2)), 3, ident.Node(4 + r.IntN(2))}
+			q := grouped.Lookup(name)
+			if q == nil {
+				apply(declarationOn(name.Name, nodes...))
+				single.declare(name.Name, nodes...)
+				continue
+			}
+			place := func(q *Queue) Command {
+				return Place{Placements: []Placement{{Group: q.Group, Generation: q.Generation, Desired: nodes}}}
+			}
+			settle := func(q *Queue) Command { return Settle{[]Settlement{{Group: q.Group, Generation: q.Generation}}} }
+			commands := []func(*Queue) Command{
+				place, settle, settle,
+				func(q *Queue) Command { return DeleteQueue{Group: q.Group} },
+				func(q *Queue) Command { return ExpectSeal{Group: q.Group} },
+				func(q *Queue) Command { return Overtake{q.Group, q.Generation + 1} },
+			}
+			switch kind := r.IntN(8); {
+			case kind < 3 && q.IsGrouped():
+				g, command := grouped.PlacementGroup(q.Shared.Group), commands[kind]
+				for member := range g.Members() {
+					single.ok(command(single.Lookup(Name{"/", member.Name})))
+				}
+				sharedMoves += min(g.Len()-1, 1)
+				apply(command(g.Record))
+			case kind == 3:
+				apply(UngroupQueues{[]ident.Group{q.Group}})
+			case kind < 6:
+				apply(GroupQueues{[]ident.Group{q.Group}})
+			default:
+				command := commands[r.IntN(len(commands))]
+				apply(command(q))
+				single.ok(command(single.Lookup(name)))
+			}
+			if now := grouped.Lookup(name); now != nil && now.Generation != q.Generation && now.Revision <= q.Revision {
+				t.Fatalf("seed %d, step %d: the placement has changed, and the revision has not grown", seed, step)
+			}
+			if got, want := placementsOf(grouped.State), placementsOf(single.State); !slices.Equal(got, want) || !slices.Equal(placementsOf(restored.State), want) {
+				t.Fatalf("seed %d, step %d:\n got %q\nwant %q", seed, step, got, want)
+			}
+			if !bytes.Equal(grouped.Snapshot(), restored.Snapshot()) {
+				t.Fatalf("seed %d, step %d: a restored state has taken another course", seed, step)
+			}
+			restored.State = must(Restore(restored.Snapshot()))
+		}
+		if sharedMoves < 50 {
+			t.Errorf("seed %d: only %d commands were for several members", seed, sharedMoves)
+		}
+	}
+}
+
+func placementsOf(s *State) (lines []string) {
+	for _, q := range s.Records() {
+		lines = append(lines, fmt.Sprint(q.Name, " ", q.Generation, q.Settled, q.Desired, q.Leaving, q.Deleters))
+	}
+	for _, n := range s.Nodes() {
+		desired, leaving := s.Load(n.ID)
+		lines = append(lines, fmt.Sprint(n.Name, " ", desired, leaving, len(s.Held(n.ID)) > 0))
+	}
+	return lines
+}
+
+func TestWhichQueuesJoinGroups(t *testing.T) {
+	f, older := newFixture(t, 3), newOlderFixture(t)
+	if q := older.grouping(declarationOn("q", 1)).Result.Queue; q.IsGrouped() {
+		t.Error("a queue has joined a group before the upgrade was finalized")
+	}
+	for name, edit := range map[string]func(*DeclareQueue){
+		"durable":     func(*DeclareQueue) {},
+		"transient":   func(c *DeclareQueue) { c.Durable = false },
+		"exclusive":   func(c *DeclareQueue) { c.Owner = Owner{1, 1, 1} },
+		"auto-delete": func(c *DeclareQueue) { c.AutoDelete = true },
+		"short": func(c *DeclareQueue) {
+			c.Args = amqp.Table{"x-queue-type": "quorum", "x-quorum-initial-group-size": int32(5)}
+		},
+	} {
+		c := declarationOn(name, 1, 2, 3)
+		edit(&c)
+		if q := f.grouping(c).Result.Queue; q.IsGrouped() != (name == "durable") {
+			t.Errorf("the %s queue is in a group: %t", name, q.IsGrouped())
+		}
+	}
+}
+
+func TestAGroupEndsWithItsLastMemberAndWithARewind(t *testing.T) {
+	f := newFixture(t, 3)
+	for i := range 5 {
+		f.grouping(declarationOn(fmt.Sprint("q", i), 1, 2, 3))
+	}
+	if f.Placements() != 3 {
+		t.Fatalf("five queues and the metadata have %d placements", f.Placements())
+	}
+	f.ok(DeleteQueue{Group: f.Lookup(Name{"/", "q4"}).Group})
+	if len(f.groups) != 1 {
+		t.Fatalf("%d groups are left", len(f.groups))
+	}
+	f.ok(Rewind{EraStart: 1 << 40})
+	if q := f.Lookup(Name{"/", "q0"}); len(f.groups)+len(f.alike) > 0 || !f.MayHaveStrayed(q) {
+		t.Errorf("%d groups are left, and a member has %+v", len(f.groups), q)
+	}
+}

@@ -1,0 +1,68 @@
+# Placement groups
+
+**Problem.** Retiring a rack of a cluster with 100,000 queues took 25 to 32 s. A timeline showed that committing the plan took most of that: 334 entries of 150 placements, one after another.
+For each move the metadata leader's loop spent about 160 µs on applying entries and encoding records, and 45 µs on reports. At a million queues a new leader needed 9 s of its loop for reports.
+[The design](../docs/internals/placement-groups.md) says what was built. This entry says why.
+
+## What it gains
+
+`scenarios/100k-drain-rack.yaml` on a quiet 32-core machine, with only this change between the builds. These are single runs with the profiler on, and neither had a violation.
+
+| | before | with groups |
+|---|---|---|
+| the drain is done, s | 24.5 | 8.8 |
+| p99 before it; in its worst 5 s, ms | 41; 831 | 26; 528 |
+| the metadata leader's memory in the drain, MiB | 1,600 | 606 |
+| declaring the queues, s | 15.8 | 13.6 |
+| balance | 1.00 | 1.00 |
+
+`BenchmarkMillionQueues` drives one controller with a million queues on 48 nodes, and `-groups 0` gives each queue its own placement. The figures are CPU time, from one run each on an overloaded machine.
+
+| ms | own placements | 3,072 groups |
+|---|---|---|
+| a rack's drain: assessing the queues | 1,544 | 32 |
+| its placements and settlements | 8,067 | 61 |
+| packing records for the new holders | not measured | 970 |
+| one report of each move | 2,181 | 1,710 |
+| an empty plan, off the loop | 852 | 16 |
+| the start of a term | 1,257 | 2 |
+| the first report of all copies | 9,715 | 3,651 |
+| a page of queues, off the loop | 668 | 1,022 |
+| `Rewind` | 1,700 | 7,463 |
+| the leader's heap beyond a voter's, bytes for each queue | 647 | 198 |
+
+## Decisions
+
+**A group's command means the same command for each member.** The other way was to keep placement out of a member's record, and teach the steward, recovery, rejoining and the API about groups.
+Deriving records costs each holder two small allocations for each move, and none of that code changed. One test compares a state with groups against one without, command by command.
+
+**Generations are relative.** With one counter for the cluster, a queue would take a new generation when it joined or left. Its leader would then log an entry, and wake an idle queue.
+A new queue must also start at generation 1. So a member keeps its own generation, and notes the group's beside it.
+
+**Leaders still report each queue.** We had planned reports of counts and hashes alone, and worked that out on paper only. Two things spoke against it. Lists and metrics need each queue's figures, and in a real cluster
+few are all zero, so a new leader needs a row for each queue anyway. And counts from several nodes overlap during a handover, so totals, quotas and `safe-to-stop` would have been estimates.
+Instead followers are a checksum, and an ordinary report of a leader takes a short path to a row. That is about 3 µs, of the 250 that a move may cost.
+
+**Trouble gives a member a track, and not its own placement.** Taking every troubled queue out of its group would need no second representation. But a power cut makes a million queues leaderless,
+and would then cost a million changes of records just when the metadata is weakest. A member leaves only when its placement must differ.
+
+**New holders ask for the members.** Records could travel with each queue's snapshot, but then Raft would carry metadata, and a restart would still need another way. One request serves a move, a restart and a lost message.
+
+**Old queues join where they are.** Moving them into 3,072 groups would move nearly every copy. The price is more groups: at 48 nodes we estimate up to 20,000.
+
+**A plan is about ten entries, and not one.** The bound of 150 placements stayed, because one entry of 1,500 would hold the leader's loop for ten times as long.
+
+**Small clusters have no groups,** so they are placed exactly as before. **Queues that are declared in a row go to different groups.** Filling one group at a time would batch their first syncs,
+but would put all partitions of an application on one leader.
+
+## Checks
+
+The simulator's `Groups` storm plays the other storms with few groups, and requires every record that a node holds to be one that was committed.
+We also ran the tests of `controller` and `core` once in a scratch build that puts every durable queue into a group of up to four. Three failed. One expects that no ID follows a queue's, one that
+30 queues are balanced without a move, and one that a certain schedule occurs in its seeds. We took those for effects of that build, and did not trace the last two.
+
+## Traps
+
+- `tracker.tracks` lacks most queues. Use `viewOf` for one queue and `allAlike` for all, and wait for `knowsAll` before judging the whole cluster.
+- Stored records of members may be behind their group. `State.Record` and `Lookup` are current; snapshots, exports and `vhost.records` are not.
+- `State.Held` has the IDs of groups, for which `Record` is nil.

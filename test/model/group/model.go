@@ -53,7 +53,7 @@ func newShared(sc Scene) *shared {
 	cs := newConfigs(&sc)
 	return &shared{
 		scene: sc, prologue: prologue, nodes: Node(sc.Nodes()), victims: orAll(sc.Victims), candidates: orAll(sc.Candidates),
-		configs: cs, kinds: cs.kinds(orAll(sc.Victims), orAll(sc.Candidates)), states: newRejoinStates(), healed: search.NewSet(),
+		configs: cs, kinds: sc.Siblings.distinguish(cs.kinds(orAll(sc.Victims), orAll(sc.Candidates))), states: newRejoinStates(), healed: search.NewSet(),
 	}
 }
 

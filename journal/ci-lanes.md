@@ -38,7 +38,8 @@ A new machine also installs packages: `interop/install.sh` took 94 s with cold c
 |---|---|---|---|
 | `039226b` | 32, shared | 1,389 s | Three failures: a closed port made HAProxy wait, an export lost a whole float, and a runbook's new command had no scene. All are mended. |
 | `049204c` | 20, beside other work | 1,243 s | One failure, the closed port again, which the first run had blamed on load. |
-| `97464dd` | 32, quiet | 778 s | Passed, with 3,325 tests. This is the first of the five. |
+| `97464dd` | 32, quiet | 778 s | Passed, with 3,325 tests. |
+| `d7c5f4a` | 32, another machine | 1,321 s | The same code failed. One test of `migrate` hung for its 20 minutes, since [the size of a batch depended on the scheduler](bug-migrate-spends-the-last-attempt.md#the-size-of-a-batch-depended-on-the-scheduler). |
 
 ## What was tried
 

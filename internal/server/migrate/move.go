@@ -15,6 +15,8 @@ const (
 
 	// idleAfter is how long a worker waits for a delivery before it asks whether the queue is empty.
 	idleAfter = time.Second
+	// batchMax is half of the deliveries that RabbitMQ lets a consumer of a quorum queue hold, whatever it asks for.
+	batchMax = 1000
 	// fruitlessMax bounds the consumers in a row that are lost before they move anything.
 	// Each costs a delivery attempt, and RabbitMQ 4 drops a message after 20.
 	fruitlessMax = 3
@@ -103,7 +105,7 @@ func (q *queue) noteLoss() (isLast bool) {
 func (w *worker) pump(ctx context.Context, q *queue, in *receiver, out *sender) error {
 	defer func() { in.ack(in.confirmed) }()
 	for lastMoved, seenEmpty := time.Now(), false; in.confirmed < in.quota; {
-		batch, open := in.take(max(1, q.windowNow()/2), idleAfter)
+		batch, open := in.take(min(max(1, q.windowNow()/2), batchMax), idleAfter)
 		switch {
 		case !open || in.IsClosed():
 			if batch, in.ahead = slices.Concat(batch, in.ahead), nil; slices.ContainsFunc(batch, message.isOnLastAttempt) {

@@ -119,8 +119,8 @@ func (r *receiver) finish() {
 	}
 }
 
-// take returns the deliveries that have arrived, up to a number, and whether more can come.
-// It waits a limited time for the first.
+// take returns the deliveries that the window admits, up to a number, and whether more can come.
+// It waits a limited time for each, since the rest may have expired.
 func (r *receiver) take(most int, wait time.Duration) (batch []message, open bool) {
 	if n := min(most, len(r.ahead)); n > 0 {
 		batch, r.ahead = r.ahead[:n:n], r.ahead[n:]
@@ -130,18 +130,16 @@ func (r *receiver) take(most int, wait time.Duration) (batch []message, open boo
 }
 
 func (r *receiver) receive(most int, wait time.Duration) (batch []message, open bool) {
-	// The client library hands over deliveries one by one, so the next is never ready at once.
-	const gap = time.Millisecond
 	timer := time.NewTimer(wait)
 	defer timer.Stop()
-	for len(batch) < most {
+	for len(batch) == 0 || len(batch) < most && r.received < r.acked+r.window {
 		select {
 		case d, ok := <-r.deliveries:
 			if !ok {
 				return batch, false
 			}
 			batch = append(batch, r.messageOf(d))
-			timer.Reset(gap)
+			timer.Reset(wait)
 		case <-timer.C:
 			return batch, true
 		}

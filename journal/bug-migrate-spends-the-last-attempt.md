@@ -76,7 +76,7 @@ The tests that move a queue with a limit of 0 now give that flag, and assert wha
 
 `TestRabbitMQ4LastAckOfAFailedMoveAdmitsNoDelivery` hung in one whole run of CI, and then in 4 of 10 runs on busy cores. A batch ended at the first gap of 1 ms between two deliveries.
 If the first had 50 messages or fewer, the target took all of it, and its ack let the worn messages in. The mover then kept those until the target had room, as it must, and the test never made room.
-Nothing was lost. But the mover knows how many deliveries are due, so it now waits for them, and the gap is gone. The test is unchanged, and the wait for a mover has a bound that prints its log.
+Nothing was lost. But the mover knows how many deliveries are due, so it now waits for them, and the gap is gone. The test is unchanged, and its scene then passed 100 times of 100 on those cores. The wait for a mover has a bound that prints its log.
 
 ## Test
 

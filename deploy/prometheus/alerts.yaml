@@ -206,6 +206,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} reaches some nodes only through another", runbook: "docs/runbooks/warnings.md#link_broken"}
 
+      - alert: DroverLinksSlow
+        expr: drover_warning{code="links_slow"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The network link of {{ $labels.instance }} is lossy, capped or full", runbook: "docs/runbooks/warnings.md#links_slow"}
+
       - alert: DroverMemoryLow
         expr: drover_warning{code="memory_low"} == 1
         for: 1m

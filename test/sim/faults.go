@@ -16,6 +16,7 @@ type weather struct {
 	// lossPercent of all frames vanish, and any may be held up by up to jitter.
 	lossPercent int
 	jitter      time.Duration
+	badLinks    map[string]badLink // by address
 	// mends end the faults that are in force, in the order these began.
 	mends  []func()
 	healed bool
@@ -24,7 +25,7 @@ type weather struct {
 	lastMend time.Duration
 }
 
-func newWeather() weather { return weather{cuts: map[[2]string]int{}} }
+func newWeather() weather { return weather{cuts: map[[2]string]int{}, badLinks: map[string]badLink{}} }
 
 // ailments are what is wrong with one machine.
 type ailments struct {
@@ -48,7 +49,7 @@ func (c *cluster) frameLost(from, to string) bool {
 }
 
 func (c *cluster) frameDelay(from, to string) time.Duration {
-	d := c.between(c.shape.netDelay/4, c.shape.netDelay) + c.zoneDelay(from, to)
+	d := c.between(c.shape.netDelay/4, c.shape.netDelay) + c.zoneDelay(from, to) + c.linkDelay(from, to)
 	if c.jitter > 0 && c.oneIn(10) {
 		d += c.between(0, c.jitter)
 	}

@@ -133,7 +133,7 @@ func newCluster(seed uint64, story io.Writer) *cluster {
 	c.anchors = map[string]*memnet.Anchor{}
 	c.advised = map[string][2]time.Duration{}
 	c.ledger, c.weather, c.drowse = newLedger(), newWeather(), newDrowse(seed)
-	c.net.Delay, c.net.Lose = c.frameDelay, c.frameLost
+	c.net.Delay, c.net.Lose, c.net.Rate = c.frameDelay, c.frameLost, c.linkRate
 	return c
 }
 

@@ -43,6 +43,8 @@ var (
 
 	LinkBroken = define("link_broken", Degraded)
 
+	LinksSlow = define("links_slow", Degraded)
+
 	MemoryLow = define("memory_low", Critical)
 
 	MetadataVotersFew = define("metadata_voters_few", Degraded)

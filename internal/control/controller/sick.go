@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 )
 
@@ -42,12 +43,20 @@ func (r *roster) checkDisks() {
 
 func (n *node) isFailing() bool { return n.vitals.Storage != nil && n.vitals.Storage.Failing }
 
-// sick reports whether the node should lead nothing, on account of its disk.
+// sick reports whether the node should lead nothing, on account of its disk or its links.
 func (n *node) sick() bool {
 	if !n.hasVitals {
 		return n.Sick
 	}
+	return n.hasSickDisk() || n.hasSlowLinks()
+}
+
+func (n *node) hasSickDisk() bool {
 	return n.slow || n.failing || n.isFailing()
+}
+
+func (n *node) hasSlowLinks() bool {
+	return slices.ContainsFunc(n.warnings, func(w health.Warning) bool { return w.Code == health.LinksSlow })
 }
 
 // slowDisks describes the nodes that are up, and whose disks are slow.

@@ -103,6 +103,8 @@ type NodeStatus struct {
 	ConfirmP99Millis float64 `json:"confirm_p99_ms"`
 	// Sick says that its disk is failing or slow, so that it leads no queue that another node can.
 	Sick bool `json:"disk_sick,omitempty"`
+	// LinksSlow says the same of its network link.
+	LinksSlow bool `json:"links_slow,omitempty"`
 	// Storage is what the node last said.
 	Storage
 }

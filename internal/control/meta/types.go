@@ -75,7 +75,7 @@ type Node struct {
 	Full bool `cbor:"11,keyasint,omitempty"`
 	// MayShareRacks says that its drain was allowed to put two copies of a queue in one rack.
 	MayShareRacks bool `cbor:"30,keyasint,omitempty"`
-	// Sick says that its disk is failing or slow, so that others lead its queues.
+	// Sick says that its disk or its links are bad, so that others lead its queues.
 	Sick bool `cbor:"21,keyasint,omitempty"`
 	// DeleteSetAside names, with spaces between, the directories that an operator last told it to delete.
 	DeleteSetAside string `cbor:"20,keyasint,omitempty"`

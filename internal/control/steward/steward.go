@@ -333,6 +333,9 @@ func (s *Steward) clusterChanged(c *meta.Cluster) {
 	if before == nil || before.Moves != c.Moves || before.Spared() != c.Spared() || !slices.Equal(resting(before), resting(c)) {
 		s.Review()
 	}
+	if before != nil && slices.ContainsFunc(before.Nodes, func(n meta.Node) bool { return n.Sick }) {
+		s.peerChanged(0, peer.Up) // Its own word that it is well comes later than the metadata's.
+	}
 }
 
 // resting lists the nodes that should lead nothing.

@@ -58,7 +58,7 @@ func (m *Mesh) step(k *link, now time.Duration) time.Duration {
 // a question on a timer should add it, or else slowness would bring more questions.
 func (m *Mesh) Slack(n ident.Node) time.Duration {
 	slack := m.lag.allowance()
-	if k := m.links[n]; k != nil && !k.down {
+	if k := m.links[n]; k != nil && !k.down && k.sickSince == 0 {
 		slack = max(slack, min(lagFactor*k.theirLag, swampedWaitMax))
 	}
 	return slack

@@ -18,7 +18,7 @@ func (m *Mesh) hear(k *link, h *header, via ident.Node) {
 	if k.arrivals.note(h.stamp, via, now) {
 		k.resting, k.theirLag = h.flags&flagResting != 0, h.receipt.lag
 		k.window.room, k.window.largest = h.room, h.largest
-		k.sick = h.flags&flagSick != 0
+		m.noteSickness(k, h.flags&flagSick != 0, now)
 	}
 	if h.flags&flagWatching != 0 {
 		if now >= k.keepUntil && k.watchers == 0 {
@@ -44,7 +44,9 @@ func (m *Mesh) hear(k *link, h *header, via ident.Node) {
 func (m *Mesh) takeEcho(k *link, h *header, now time.Duration) {
 	roundTrip := max(now-h.echo-h.receipt.held, 0)
 	if h.echo > k.echo {
-		k.pace.note(now, roundTrip)
+		if k.pace.note(now, roundTrip); m.isUnexplained(k, k.pace.excess, now) {
+			k.slowTrips.note(h.echo, now)
+		}
 	}
 	if h.echo > k.echo && roundTrip < max(roundTripMax, m.lag.allowance()) {
 		// An answer that comes just after the verdict shows that it was hasty. One that
@@ -95,6 +97,7 @@ func (m *Mesh) tick() {
 	// standstill their answers may also be waiting unread, so the count starts again.
 	late := now - m.lastTick - tickPeriod
 	m.lastTick = now
+	m.reviewOwnLinks(now, late)
 	if now >= m.nextBeat {
 		m.nextBeat = max(m.nextBeat+beatPeriod, now+beatPeriod/2)
 		m.beat(now)

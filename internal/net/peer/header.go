@@ -20,7 +20,7 @@ const (
 	flagSawGap                 // the sender missed a frame of the receiver's
 	flagTurnedAway             // the receiver belongs to another cluster
 	flagAsking                 // send one frame in answer
-	flagSick                   // the sender's disk is failing or slow
+	flagSick                   // the sender's disk or its links are bad
 )
 
 // header opens every frame. Messages follow it, each a kind, a length and bytes.
@@ -62,7 +62,7 @@ func (m *Mesh) header(k *link) header {
 	if m.Stalled() {
 		h.flags |= flagStalled
 	}
-	if m.sick {
+	if m.Sick(m.Self()) {
 		h.flags |= flagSick
 	}
 	if m.resting {

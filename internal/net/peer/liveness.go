@@ -50,7 +50,7 @@ type health struct {
 	active         bool
 	down           bool
 	refused        bool // nothing has listened at its address since it was last heard
-	resting, sick  bool
+	resting        bool
 	strangeAgainAt time.Duration
 	knewLostRun    bool // see Options.Admits
 	idle           bool // see idle.go
@@ -72,8 +72,10 @@ type health struct {
 
 	awaiting []awaited // see WhenAnswered, in order of time
 
-	delay    delay
-	theirLag time.Duration
+	delay     delay
+	theirLag  time.Duration
+	slowTrips slowTrips
+	sickSince time.Duration
 }
 
 // Watch starts heartbeats with n, until as many calls of Unwatch.
@@ -233,15 +235,6 @@ func (m *Mesh) Rest() {
 	for _, k := range m.active {
 		m.greet(k)
 	}
-}
-
-// SetSick tells the peers whether this node's disk is failing or slow.
-func (m *Mesh) SetSick(sick bool) { m.sick = sick }
-
-// Sick reports whether n has said so. Others are then better to read from.
-func (m *Mesh) Sick(n ident.Node) bool {
-	k := m.links[n]
-	return k != nil && k.sick
 }
 
 // Resting reports whether n has said that it is about to stop.

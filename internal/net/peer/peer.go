@@ -65,6 +65,7 @@ const (
 	Rebooted                  // it has lost all that was not on its disk
 	Stranger                  // it is in a cluster and spoke to us, who are in none
 	Vouched                   // it has found nothing wrong with our disk
+	Sickened                  // it says that its disk or its links are bad
 )
 
 // OfLink reports whether the event bears on the messages exchanged with the peer.
@@ -168,7 +169,8 @@ type Mesh struct {
 	marksChanged       bool
 	silenced           bool
 	metCluster         bool
-	resting, sick      bool
+	resting            bool
+	sickness           sickness
 }
 
 // link is what this node knows of one other.

@@ -189,7 +189,11 @@ func (s *session) chaseAt() time.Duration {
 	if s.guessing() {
 		return s.progressAt + max(guessPatience, s.client.mesh.Lag())
 	}
-	return max(s.progressAt, s.triedAt) + s.client.mesh.Strain().Stretch(retryAfter) + s.client.mesh.Slack(s.leader)
+	patience := retryAfter
+	if s.client.mesh.Sick(s.leader) { // Its successor may not know of this session.
+		patience = backoff.Policy{First: searchPause, Most: retryAfter}.Pause(s.tries - 1)
+	}
+	return max(s.progressAt, s.triedAt) + s.client.mesh.Strain().Stretch(patience) + s.client.mesh.Slack(s.leader)
 }
 
 // guessing reports whether the session has only its hint to go by, and has asked nobody.

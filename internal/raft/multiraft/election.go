@@ -57,7 +57,7 @@ func (el *election) won() {
 // review runs whenever a replica that takes part, and does not lead, has changed.
 func (el *election) review(hasLeader bool) {
 	switch {
-	case hasLeader:
+	case hasLeader && !el.challenges():
 		el.won()
 		el.caretook = false
 		el.r.raft.EndCaretaking()
@@ -118,7 +118,7 @@ func (el *election) campaign() {
 	defer r.surviveCorruption()
 	r.process()
 	el.queued = false
-	if !el.leaderless() {
+	if !el.leaderless() && !el.challenges() {
 		return
 	}
 	el.failures++
@@ -190,7 +190,7 @@ func (el *election) admitPreVote(e envelope, term uint64, theirs rejoin.EntryID)
 	case r.lead != nil:
 		r.lead.wake()
 		return false
-	case r.liveLeader() != 0:
+	case r.liveLeader() != 0 && !el.doubtsLeader():
 		el.ignoredAt = el.now()
 		r.Poke()
 		return false

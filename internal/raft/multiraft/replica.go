@@ -454,7 +454,9 @@ func (r *Replica) inReach(n ident.Node) bool {
 
 // peerChanged takes news of the node of a member.
 func (r *Replica) peerChanged(f *remote, e peer.Event) {
-	r.touch()
+	if r.touch(); e == peer.Sickened {
+		return
+	}
 	r.rejoin.peerChanged(f.Node, e)
 	switch {
 	case e == peer.Vouched, !r.takesPart():

@@ -50,7 +50,7 @@ func (c *checkup) run(now time.Duration, hasMetadata bool) {
 	c.monitor.Set(health.NoMetadata, c.withoutMetadata >= noMetadataAfter, "cannot reach a metadata leader, so declarations, drains and repairs wait. %s", meta.NoLeaderRemedy)
 }
 
-// checkLinks warns of broken links. Relays hide them from clients, so nothing else would show them.
+// checkLinks warns of broken and slow links. Relays and elections hide them from clients, so nothing else would show them.
 func (c *Core) checkLinks() {
 	const shownMax = 8
 	var names []string
@@ -60,6 +60,7 @@ func (c *Core) checkLinks() {
 		}
 	}
 	slices.Sort(names)
+	c.Health.Set(health.LinksSlow, c.Mesh.LinksAreSlow(), "its network link is far slower than the others', so it hands over its leaders. The link may be lossy, capped or full")
 	c.Health.Set(health.LinkBroken, len(names) > 0, "nodes that it reaches only through another: %d (%s)",
 		len(names), strings.Join(names[:min(len(names), shownMax)], ", "))
 }

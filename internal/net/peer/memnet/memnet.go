@@ -25,6 +25,9 @@ type Net struct {
 	Lose func(from, to string) bool
 	// BytesPerSecond, if set, is what each port can send. The rest waits in one line.
 	BytesPerSecond int
+	// Rate, if set, gives the bytes a second that one connection carries, or zero for any number.
+	// A frame that would wait for backlogMax is lost, as one is that does not fit a real link's queue.
+	Rate func(from, to string) int
 	// NoRelays loses every relayed frame, so that a cut between two nodes parts them.
 	NoRelays bool
 
@@ -33,6 +36,8 @@ type Net struct {
 	memories map[string]Memory
 	arrival  map[route]time.Duration
 }
+
+const backlogMax = 10 * time.Second
 
 type route struct {
 	from, to string
@@ -93,6 +98,9 @@ func (p *Port) Send(addr string, lane transport.Lane, frame []byte, splices []wi
 	if n.BytesPerSecond > 0 {
 		p.sentBy += time.Duration(len(frame)) * time.Second / time.Duration(n.BytesPerSecond)
 	}
+	if n.Rate != nil && !n.occupy(r, len(frame)) {
+		return
+	}
 	n.arrival[r] = max(n.arrival[r], p.sentBy+n.Delay(p.addr, addr))
 	n.world.After(n.arrival[r]-n.world.Now(), func() {
 		checkUnchanged(frame, splices)
@@ -102,6 +110,19 @@ func (p *Port) Send(addr string, lane transport.Lane, frame []byte, splices []wi
 			p.post(func(r Receiver) { r.Broken(addr, true) })
 		}
 	})
+}
+
+// occupy gives a frame its time on a capped connection, and reports false if there is no room for it.
+func (n *Net) occupy(r route, size int) bool {
+	rate, now := n.Rate(r.from, r.to), n.world.Now()
+	if rate == 0 {
+		return true
+	}
+	if n.arrival[r]-now > backlogMax {
+		return false
+	}
+	n.arrival[r] = max(n.arrival[r], now) + time.Duration(size)*time.Second/time.Duration(rate)
+	return true
 }
 
 func checkUnchanged(joined []byte, splices []wire.Splice) {

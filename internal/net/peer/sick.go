@@ -1,0 +1,156 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/backoff"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/net/transport"
+)
+
+// A node whose network link is lossy, capped or full still answers, so nobody takes it for dead, and the queues that
+// it leads would crawl. Only that node can tell its link from its own long turns, so it judges itself, and says so in
+// every header. See journal/sick-links.md.
+
+const (
+	// A round trip is slow if it waits for slowTripMin, which is just under TCP's shortest retransmission timeout.
+	slowTripMin = 150 * time.Millisecond
+	// A link counts as slow for slowTripMemory after one.
+	slowTripMemory = 3 * time.Second
+	// relapseMemory is how long a node must stay well for its earlier spells to be forgotten.
+	relapseMemory = 10 * time.Minute
+)
+
+// convalescence is how long a verdict outlasts its evidence. A capped link seems well once its node leads nothing.
+var convalescence = backoff.Policy{First: 10 * time.Second, Most: 2 * time.Minute}
+
+// slowTrips is a link's latest run of slow round trips.
+type slowTrips struct {
+	firstEnd, lastEnd time.Duration
+	bursts            int
+	// recurs says that no single cut explains them. One cut holds up each direction once, and nothing that is sent after it.
+	recurs bool
+}
+
+func (s *slowTrips) note(sentAt, now time.Duration) {
+	if !s.isRecent(now) {
+		*s = slowTrips{firstEnd: now}
+	}
+	if now-s.lastEnd >= slowTripMin { // Those that waited together end together, and count as one.
+		s.lastEnd, s.bursts = now, s.bursts+1
+		s.recurs = s.recurs || s.bursts > 2 || sentAt >= s.firstEnd
+	}
+}
+
+func (s *slowTrips) isRecent(now time.Duration) bool {
+	return s.lastEnd != 0 && now-s.lastEnd < slowTripMemory
+}
+
+// sickness is what a node knows to be wrong with itself.
+type sickness struct {
+	// given is the argument of SetSick.
+	given, linksAreSlow bool
+	until               time.Duration
+	relapses            int
+	// lateness is how long this node has lately kept its own timers waiting.
+	lateness delay
+}
+
+// isUnexplained reports whether a wait on k is long, and is due neither to the load on either node nor to the end of an outage.
+func (m *Mesh) isUnexplained(k *link, wait, now time.Duration) bool {
+	if wait < max(slowTripMin, lagFactor*k.theirLag) {
+		return false
+	}
+	busy := max(m.sickness.lateness.value(now), now-m.lastTick-tickPeriod, m.loop.Lag())
+	wasOut := now-k.downAt > answerWaitMax && k.down || k.since-k.downAt > answerWaitMax && now-k.since < slowTripMemory
+	return wait >= 2*busy && !wasOut
+}
+
+// trouble says whether k is slow, and whether that recurs. A wait that has not ended counts too, since TCP may take seconds to end it.
+func (m *Mesh) trouble(k *link, now time.Duration) (isSlow, recurs bool) {
+	waits := k.asked && m.isUnexplained(k, now-k.quietSince-beatPeriod-m.spread(k), now)
+	if k.slowTrips.isRecent(now) {
+		return true, k.slowTrips.recurs || waits
+	}
+	// A cut would have had its verdict by now, had slow round trips not put that off.
+	return waits && !k.down, waits && !k.down && k.watchers > 0 && now-k.quietSince > 2*silenceLimit
+}
+
+// reviewOwnLinks runs at each tick, which came late by that much.
+func (m *Mesh) reviewOwnLinks(now, late time.Duration) {
+	s := &m.sickness
+	s.lateness.note(now, max(late, m.loop.Lag()))
+	switch isWorst := m.hasWorstLinks(now); {
+	case !isWorst:
+		s.linksAreSlow = now < s.until
+		return
+	case !s.linksAreSlow:
+		if s.relapses++; s.until == 0 || now-s.until > relapseMemory {
+			s.relapses = 0
+		}
+		s.linksAreSlow = true
+		m.announceSickness()
+	}
+	s.until = now + convalescence.Pause(s.relapses)
+}
+
+// hasWorstLinks reports whether most links to healthy peers are slow. If most peers are
+// sick too, the fault is the whole network's, and there is nowhere better to lead from.
+func (m *Mesh) hasWorstLinks(now time.Duration) bool {
+	var healthy, slow, recurring, sick int
+	for _, k := range m.active {
+		switch isSlow, recurs := m.trouble(k, now); {
+		case !isSlow && (k.down || k.idle || m.inCrowd(k)): // It has too few round trips to tell.
+		case k.sickSince != 0:
+			sick++
+		case recurs:
+			healthy, slow, recurring = healthy+1, slow+1, recurring+1
+		case isSlow:
+			healthy, slow = healthy+1, slow+1
+		default:
+			healthy++
+		}
+	}
+	return recurring >= 2 && 2*slow > healthy && sick < healthy
+}
+
+// announceSickness uses the bulk lane too, since the main one may be seconds behind.
+func (m *Mesh) announceSickness() {
+	for _, k := range m.active {
+		if k.watchers > k.loose && !k.down {
+			m.transmit(k.route.relay, k, transport.Bulk, m.header(k), m.buffer(), nil)
+			m.greet(k)
+		}
+	}
+}
+
+func (m *Mesh) noteSickness(k *link, isSick bool, now time.Duration) {
+	if !isSick {
+		k.sickSince = 0
+	} else if k.sickSince == 0 {
+		k.sickSince = now
+		m.emit(k, Sickened)
+	}
+}
+
+// LinksAreSlow reports whether this node's links are far worse than its peers', or lately were.
+func (m *Mesh) LinksAreSlow() bool { return m.sickness.linksAreSlow }
+
+// SetSick tells the peers whether this node is sick for a reason that the mesh cannot see, such as its disk.
+func (m *Mesh) SetSick(sick bool) { m.sickness.given = sick }
+
+// Sick reports whether n says that its disk or its links are bad. Others are then better to read from, and to follow.
+func (m *Mesh) Sick(n ident.Node) bool {
+	if n == m.Self() {
+		return m.sickness.given || m.sickness.linksAreSlow
+	}
+	return m.SickSince(n) != 0
+}
+
+// SickSince is when this node heard that the peer n is sick, or zero if it is not.
+func (m *Mesh) SickSince(n ident.Node) time.Duration {
+	if k := m.links[n]; k != nil {
+		return k.sickSince
+	}
+	return 0
+}

@@ -100,6 +100,7 @@ func (m *Mesh) hasWorstLinks(now time.Duration) bool {
 	var healthy, slow, recurring, sick int
 	for _, k := range m.active {
 		switch isSlow, recurs := m.trouble(k, now); {
+		case k.node.IsSibling(m.Self()):
 		case !isSlow && (k.down || k.idle || m.inCrowd(k)): // It has too few round trips to tell.
 		case k.sickSince != 0:
 			sick++

@@ -1,0 +1,46 @@
+# A node with a bad link
+
+## The problem
+
+A dead node cost its queues 0.8 s. One that lost 20% of its packets cost them 6 to 11 s, again and again. If the metadata's leader had its link capped, publishes were nacked on every node.
+An independent stress test found both, and RabbitMQ served through both.
+
+The detector caused it. It grows more patient as round trips grow slower, so that [overload](overload.md) starts no elections. So the worse the link, the more firmly its node kept its leaders.
+
+## The options
+
+| option | why not, or why |
+|---|---|
+| The node says that it is dead, as one with a stalled disk does | It would lose its votes, so one real death beside it would stop queues that have a running majority. A capped link also seems well as soon as nothing is sent to it. |
+| Each peer judges the node, by comparing its link with the others | A peer cannot tell a slow link from a long turn. The metadata's leader has long turns because it leads, and its successor would have longer ones, so the metadata would go round in circles. Two followers would also have to agree. |
+| Ask the kernel, through `TCP_INFO` | It tells loss from load exactly. But it sees nothing behind a proxy, and little of a fault in one direction. |
+| A lane of its own for control traffic | It mends the leases, and leaves the queues of that node crawling. Under loss it stalls like any other connection. |
+| **The node judges itself** | It alone knows how late its own loop is. Headers already had a flag for a sick disk, and the metadata already kept leaders off such a node. So nothing new is sent or stored. |
+
+A hand-over needs several round trips on the bad link, and holds publishes meanwhile. So the healthy followers of a busy group hold an ordinary election instead. Safety is Raft's, and the model already lets any voter stand at any time.
+They leave a leader alone that was chosen after its node fell sick. Otherwise they would fight with a steward that has nowhere better to put it.
+
+## What was tried
+
+Five real nodes in network namespaces, with 30 queues. One node loses 20% of its packets each way. The figure is the longest wait for a confirm in each run. The machine was overloaded by other work throughout.
+
+| evidence that a node needs on most of its links | runs, s |
+|---|---|
+| none is enough (the first release, measured by the stress test) | 6.5, 8.7, 11.1 |
+| three slow round trips in 4 s | 2.2, 2.3, 2.7, 3.1, 3.3, 3.3, 7.5 |
+| one, and on two links a second that began after the first had ended | 1.2, 1.3, 1.6, 2.8, 4.0, 7.8 |
+| **the same, but a wait that has not ended counts, and so does a link that was briefly down** | 0.9, 1.0, 1.0, 1.0, 1.0, 1.1, 1.3, 1.3, 1.3, 1.4, 1.5, 1.6 |
+
+The last two rows had 15 s of loss in each run, and the others 40 s.
+
+My wrong guess was to wait for finished round trips. The simulator agreed with it, at 0.8 to 1.5 s, because its losses are independent. Real TCP shrinks its window to one packet, and then doubles its timeout,
+so on the worst links no round trip ends for seconds. Those are the runs in which the verdict is needed most.
+
+With the metadata leader's link capped at 10 Mbit/s under 36, queues without a copy there had no nack, and waited 0.6 and 1.6 s at most. Before, they had 9 to 12 nacks and waited 10 s.
+
+## What it costs, and what is left
+
+- A link that is full of useful traffic looks like a capped one. The node of one very busy queue may therefore give its leaders up, and the next leader likewise. That stops when half of a node's peers are sick, and each relapse doubles the time until it leads again.
+- A constant delay counts for a minute at most. After that it is distance, as between zones.
+- Clients of the sick node stay slow.
+- On links that carry only heartbeats the verdict takes 1.5 to 5 s in the simulator, since there are few round trips to judge by.

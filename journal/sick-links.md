@@ -36,6 +36,9 @@ The last two rows had 15 s of loss in each run, and the others 40 s.
 My wrong guess was to wait for finished round trips. The simulator agreed with it, at 0.8 to 1.5 s, because its losses are independent. Real TCP shrinks its window to one packet, and then doubles its timeout,
 so on the worst links no round trip ends for seconds. Those are the runs in which the verdict is needed most.
 
+At first any wait of 150 ms counted. The simulated test of a network at twice its capacity then saw 58 campaigns, because the node with most clients had a line of 200 ms before the others had any.
+Elections gain nothing there. So a line that keeps moving now counts only from 500 ms, and one that stands still from 150.
+
 With the metadata leader's link capped at 10 Mbit/s under 36, queues without a copy there had no nack, and waited 0.6 and 1.6 s at most. Before, they had 9 to 12 nacks and waited 10 s.
 
 ## What it costs, and what is left

@@ -44,9 +44,8 @@ func (m *Mesh) hear(k *link, h *header, via ident.Node) {
 func (m *Mesh) takeEcho(k *link, h *header, now time.Duration) {
 	roundTrip := max(now-h.echo-h.receipt.held, 0)
 	if h.echo > k.echo {
-		if k.pace.note(now, roundTrip); m.isUnexplained(k, k.pace.excess, now) {
-			k.slowTrips.note(h.echo, now)
-		}
+		k.pace.note(now, roundTrip)
+		m.noteTrip(k, h.echo, now)
 	}
 	if h.echo > k.echo && roundTrip < max(roundTripMax, m.lag.allowance()) {
 		// An answer that comes just after the verdict shows that it was hasty. One that

@@ -15,6 +15,8 @@ import (
 const (
 	// A round trip is slow if it waits for slowTripMin, which is just under TCP's shortest retransmission timeout.
 	slowTripMin = 150 * time.Millisecond
+	// In a line that keeps moving it must wait for slowLineMin. The throttle on publishes keeps a busy node's line shorter than that.
+	slowLineMin = 500 * time.Millisecond
 	// A link counts as slow for slowTripMemory after one.
 	slowTripMemory = 3 * time.Second
 	// relapseMemory is how long a node must stay well for its earlier spells to be forgotten.
@@ -64,6 +66,13 @@ func (m *Mesh) isUnexplained(k *link, wait, now time.Duration) bool {
 	busy := max(m.sickness.lateness.value(now), now-m.lastTick-tickPeriod, m.loop.Lag())
 	wasOut := now-k.downAt > answerWaitMax && k.down || k.since-k.downAt > answerWaitMax && now-k.since < slowTripMemory
 	return wait >= 2*busy && !wasOut
+}
+
+func (m *Mesh) noteTrip(k *link, sentAt, now time.Duration) {
+	stoodStill := now-k.progressAt >= slowTripMin
+	if (stoodStill || k.pace.excess >= slowLineMin) && m.isUnexplained(k, k.pace.excess, now) {
+		k.slowTrips.note(sentAt, now)
+	}
 }
 
 // trouble says whether k is slow, and whether that recurs. A wait that has not ended counts too, since TCP may take seconds to end it.

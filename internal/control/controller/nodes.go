@@ -118,11 +118,11 @@ type node struct {
 	vitals    meta.Vitals
 	hasVitals bool
 	freeing   freeing
-	// slow and failing are about its machine's disk: see checkDisks.
-	slow, failing bool
-	warnings      []health.Warning
-	detours       []protocol.Detour
-	clock         clock
+	// slow and failing are about its machine's disk, and linksSlow about its network: see checkDisks.
+	slow, failing, linksSlow bool
+	warnings                 []health.Warning
+	detours                  []protocol.Detour
+	clock                    clock
 }
 
 // update takes a change of a node's record, and reports whether it matters to placement.

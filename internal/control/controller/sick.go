@@ -19,9 +19,9 @@ const (
 	slowMin    = 50 * time.Millisecond
 )
 
-// checkDisks compares the machines' sync times. What one cell finds out about its disk holds for its siblings.
+// checkDisks compares the machines' sync times. What one cell finds out about its disk or its links holds for its siblings.
 func (r *roster) checkDisks() {
-	syncTimes, failing := map[ident.Machine]time.Duration{}, ident.Machines{}
+	syncTimes, failing, linksSlow := map[ident.Machine]time.Duration{}, ident.Machines{}, ident.Machines{}
 	for _, record := range r.state.Nodes() {
 		n, machine := r.nodes[record.ID], record.ID.Machine()
 		if !n.Down && !n.IsBare() && n.vitals.SyncTime > 0 { // A bare cell syncs so rarely that its figure may be old.
@@ -30,10 +30,14 @@ func (r *roster) checkDisks() {
 		if !n.Down && n.isFailing() {
 			failing.Add(n.ID)
 		}
+		if !n.Down && slices.ContainsFunc(n.warnings, func(w health.Warning) bool { return w.Code == health.LinksSlow }) {
+			linksSlow.Add(n.ID)
+		}
 	}
 	times := slices.Sorted(maps.Values(syncTimes))
 	for _, record := range r.state.Nodes() {
 		n := r.nodes[record.ID]
+		n.linksSlow = linksSlow[n.ID.Machine()]
 		if n.failing = failing[n.ID.Machine()]; len(times) > 0 {
 			took, limit := cmp.Or(syncTimes[n.ID.Machine()], n.vitals.SyncTime), max(slowFactor*times[(len(times)-1)/2], slowMin)
 			n.slow = took >= limit || (n.slow || n.Sick) && took >= limit/2
@@ -48,15 +52,11 @@ func (n *node) sick() bool {
 	if !n.hasVitals {
 		return n.Sick
 	}
-	return n.hasSickDisk() || n.hasSlowLinks()
+	return n.hasSickDisk() || n.linksSlow
 }
 
 func (n *node) hasSickDisk() bool {
 	return n.slow || n.failing || n.isFailing()
-}
-
-func (n *node) hasSlowLinks() bool {
-	return slices.ContainsFunc(n.warnings, func(w health.Warning) bool { return w.Code == health.LinksSlow })
 }
 
 // slowDisks describes the nodes that are up, and whose disks are slow.

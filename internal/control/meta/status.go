@@ -116,6 +116,7 @@ func (s *NodeStatus) AddCell(cell NodeStatus) {
 	s.Desired, s.Leaving = s.Desired+cell.Desired, s.Leaving+cell.Leaving
 	s.Live, s.Unreported, s.Full, s.Sick = s.Live && cell.Live, s.Unreported || cell.Unreported, s.Full || cell.Full, s.Sick || cell.Sick
 	s.ConfirmP99Millis = max(s.ConfirmP99Millis, cell.ConfirmP99Millis)
+	s.LinksSlow = s.LinksSlow || cell.LinksSlow
 	s.Failing, s.Faults, s.DamagedCopies = s.Failing || cell.Failing, s.Faults+cell.Faults, s.DamagedCopies+cell.DamagedCopies
 	s.SetAside, s.SetAsideTotal = slices.Concat(s.SetAside, cell.SetAside), s.SetAsideTotal+cell.SetAsideTotal
 	if cell.ScrubbedAt.Before(s.ScrubbedAt) {

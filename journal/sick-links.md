@@ -45,5 +45,6 @@ With the metadata leader's link capped at 10 Mbit/s under 36, queues without a c
 
 - A link that is full of useful traffic looks like a capped one. The node of one very busy queue may therefore give its leaders up, and the next leader likewise. That stops when half of a node's peers are sick, and each relapse doubles the time until it leads again.
 - A constant delay counts for a minute at most. After that it is distance, as between zones.
-- Clients of the sick node stay slow.
+- Clients of the sick node stay slow. A link that carries far less than its copies need falls ever further behind, and its node is then reported as down.
+- In two further runs of 40 s with the final rule, at a load average over 100, the longest waits were 1.8 and 4.0 s. A node whose own loop is late needs more evidence.
 - On links that carry only heartbeats the verdict takes 1.5 to 5 s in the simulator, since there are few round trips to judge by.

@@ -48,10 +48,11 @@ func TestANodeWithABadLinkLosesItsLeadersAndIsReported(t *testing.T) {
 			stage(t, 8, 5, 5, func(s scene) {
 				sick, followers := s.copies()
 				s.After(time.Second, func() { s.spoilLink(sick, link, 25*time.Second) })
-				first, later := s.slowestConfirm(s.bystander(), 10*time.Second), s.slowestConfirm(followers[0], 10*time.Second)
+				first := s.slowestConfirm(s.bystander(), 10*time.Second)
+				s.await("it is reported", 10*time.Second, func() bool { return s.reportsSlowLinksOf(sick) })
+				later := s.slowestConfirm(followers[0], 10*time.Second)
 				s.expect(first < 3*time.Second && later < 100*time.Millisecond, "confirms took up to %v at first, and %v later", first, later)
 				s.expect(s.leader(ident.MetaGroup) != sick, "it still leads the metadata")
-				s.await("it is reported", 10*time.Second, func() bool { return s.reportsSlowLinksOf(sick) })
 				s.await("it leads again", 2*time.Minute, func() bool { return s.leader(s.group) == sick })
 				s.newConsumer(s.queue).start()
 			})

@@ -91,6 +91,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [tiny-disks](tiny-disks.md) | what the log may accept, withdrawing entries that no majority has room for, and bursts on a crowded disk |
 | [recovery](recovery.md) | going on from a minority; its order by the clock is overturned by [era-order](era-order.md) |
 | [dead-letters](dead-letters.md) | dead letters that arrive once; overturns the documented limit that they may come twice |
+| [letter-cursors](letter-cursors.md) | a cursor for each target of dead letters; overturns the one round that all targets shared |
 | [queue-time](queue-time.md) | a clock for TTLs that nobody can set |
 
 | checking, and people | |
@@ -143,12 +144,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
 | [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
+| [plan-places-a-copy-that-does-not-fit](bug-plan-places-a-copy-that-does-not-fit.md) | A plan places a copy where it does not fit, and status does not say that room is missing |
 | [workers-cannot-empty-what-is-full](bug-workers-cannot-empty-what-is-full.md) | A worker's acks wait for its results, and those wait for the room that the acks would free |
 | [restart-forgets-loans](bug-restart-forgets-loans.md) | After a restart on full disks, vhosts that hoard borrow again, and leave the others less room |
 | [declares-use-up-one-full-disk](bug-declares-use-up-one-full-disk.md) | Declares can use up the last room of a single full node, and the metadata then cannot spare another voter |
 | [one-vhost-fills-the-disks](bug-one-vhost-fills-the-disks.md) | The letters of a vhost without `max-stored-bytes` can take the last room on full disks, and so stop the publishers of every other vhost |
 | [retries-stall-a-full-vhost](bug-retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
-| [traffic-hides-a-refused-letter](bug-traffic-hides-a-refused-letter.md) | A delete is refused if one dead letter is turned away while others keep leaving |
 
 | fixed | |
 |---|---|
@@ -201,6 +202,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [move-back-after-a-new-death](bug-move-back-after-a-new-death.md) | A new death forgot which deaths were undone, so `move-back` could go forward |
 | [move-back-into-the-same-queue](bug-move-back-into-the-same-queue.md) | `move-back` moved letters into the queue that they were in |
 | [move-back-wears-out-what-it-leaves](bug-move-back-wears-out-what-it-leaves.md) | `move-back` wore out the letters that it said it had left |
+| [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
 | [pause-expires-a-queue](bug-pause-expires-a-queue.md) | A pause of its nodes made a queue expire early, with its messages |
 | [reconnect-overtakes-a-hang-up](bug-reconnect-overtakes-a-hang-up.md) | A worker that reconnected within a millisecond of its hang-up could overtake its unacked messages |
 | [short-lived-queue-leaves-its-exchange](bug-short-lived-queue-leaves-its-exchange.md) | With no fault, an auto-delete exchange could outlive a queue that had lasted only moments |
@@ -212,6 +214,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [import-bypasses-an-alternate](bug-import-bypasses-an-alternate.md) | An import confirmed and dropped messages that an alternate exchange kept both before and after it |
 | [import-sheds-into-a-partly-bound-route](bug-import-sheds-into-a-partly-bound-route.md) | An import set a limit although some bindings of its dead-letter route had been refused |
 | [import-sets-a-default-limit-alone](bug-import-sets-a-default-limit-alone.md) | An import could set a vhost's default delivery limit without the policy that keeps what it sheds |
+| [traffic-hides-a-refused-letter](bug-traffic-hides-a-refused-letter.md) | A delete is refused if one dead letter is turned away while others keep leaving |
 | [user-add-replaces-a-user](bug-user-add-replaces-a-user.md) | `drover user add` replaced a user's password and role without a word |
 | [stopped-import-lifts-limits](bug-stopped-import-lifts-limits.md) | An import that stopped left queues without any limit while health was `ok`, and a second file opened its partly bound exchange |
 | [import-opens-a-partly-bound-exchange](bug-import-opens-a-partly-bound-exchange.md) | An import let publishers reach an exchange that it had only partly bound |

@@ -13,7 +13,7 @@ Before sending, the queue looked only for the last letter, and took the others t
 
 ## Fix
 
-It looks for each of them ([deadletter/shipment.go](../internal/queue/deadletter/shipment.go)).
+It looks for each of them (then `deadletter/shipment.go`, which [cursors](letter-cursors.md) have since replaced).
 
 ## Test
 

@@ -14,7 +14,7 @@ And a target with `reject-publish` refused whatever would take it past its limit
 
 ## Fix
 
-While there are later letters, one that waits is kept without its body ([deadletter/outline.go](../internal/queue/deadletter/outline.go)). Every round still routes all the earlier letters at the same instant as the later ones, so the order is kept as before.
+While there are later letters, one that waits is kept without its body (then `deadletter/outline.go`, which [cursors](letter-cursors.md) have since replaced). Every round still routes all the earlier letters at the same instant as the later ones, so the order is kept as before.
 A body is read again when its letter is sent. Full targets take turns for that, and a target whose turn it is not gets no later letter either.
 
 A target that has no ready message takes a letter that exceeds its `x-max-length-bytes`, unless that limit is zero.

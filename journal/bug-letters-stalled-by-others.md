@@ -13,7 +13,7 @@ A queue kept its letters in memory for as long as it waited for their target, an
 ## Fix
 
 A session gives dead letters back after 2 s without a leader. Their queue then frees its memory, and only *knocks*, with an empty letter, until the target answers
-([deadletter/shipment.go](../internal/queue/deadletter/shipment.go)). Other queues on the node see that the target is stalled, and knock from the start.
+(then `deadletter/shipment.go`, which [cursors](letter-cursors.md) have since replaced). Other queues on the node see that the target is stalled, and knock from the start.
 
 ## Test
 

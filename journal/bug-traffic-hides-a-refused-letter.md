@@ -1,6 +1,6 @@
 # A delete is refused if one dead letter is turned away while others keep leaving.
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -14,14 +14,15 @@ Each round that passes a letter on wipes out the refusal, and the stuck letter h
 
 In `5080a22` the refusal outlasted such rounds. An independent tester found that a delete then dropped up to 602 of 800 older letters that were still on their way. That is worse, so it was undone.
 
-## What is left to try
+## Fix
 
-Count the refusal only in a round that had caught up with the letters. Until then, stop the queue's publishers, or give that letter a route, and delete again.
+Each target has [a cursor](letter-cursors.md) with its own refusal. The leader says that letters are turned away only if every letter that had died a few seconds ago has left, has no route, or waits for a target
+that has refused it and has taken nothing for 8 s. A delete waits for 10 s before it asks, so that covers every letter that it waits for.
 
 ## Test
 
-`queuehost`: `TestADeleteGoesAheadIfTheOldestLetterIsTurnedAwayWhileOthersLeave` is expected to fail.
+`queuehost`: `TestADeleteGoesAheadIfTheOldestLetterIsTurnedAwayWhileOthersLeave`. `TestADeleteDropsNoLetterThatIsOnItsWayBehindOneThatIsTurnedAway` guards against the loss of the first attempt.
 
 ## Cost
 
-None.
+The stuck letter still hides the others' progress. If those that had died before the delete need more than 20 s to leave, it is refused with 541, and must be repeated.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
 // This file holds the replicated state that makes a dead letter arrive once:
@@ -18,18 +19,55 @@ type Outbox struct {
 	// Version counts the changes. A Bury applies only to the version that its
 	// leader saw, so of two that were proposed in parallel only one does.
 	Version uint64
-	// Plan belongs to package deadletter. It is replaced, never changed.
+	// Plan belongs to package deadletter. It is replaced or appended to, never changed.
 	Plan []byte
 }
 
 // Outbox returns the queue's outbox.
 func (q *Queue) Outbox() Outbox { return q.outbox }
 
-// replan forgets the dead messages below a position, and replaces the plan for the rest.
-func (q *Queue) replan(buryBelow uint64, plan []byte) {
-	q.bury(buryBelow)
-	q.outbox = Outbox{q.outbox.Version + 1, bytes.Clone(plan)}
+// HasCursors reports whether the outbox's plan came from an Amend, and not from a Bury.
+func (q *Queue) HasCursors() bool { return q.hasCursors }
+
+// replan applies a Bury or an Amend.
+func (q *Queue) replan(op *Op) {
+	if op.Revision != q.outbox.Version {
+		return
+	}
+	q.bury(op.First)
+	q.outbox.Version++
+	switch q.hasCursors = op.Kind == Amend && q.dead.len() > 0; {
+	case op.Kind == Amend && !q.hasCursors:
+		q.outbox.Plan = nil
+	case op.Heard > 0:
+		q.outbox.Plan = append(q.outbox.Plan, op.Commands...)
+	default:
+		q.outbox.Plan = bytes.Clone(op.Commands)
+	}
 }
+
+// DeadAreFixed reports whether a plan may name the dead messages that are not at hand. It may not while
+// their pages have messages that were given up, since the others change their positions as those are loaded.
+func (q *Queue) DeadAreFixed() bool { return q.hasCursors && !q.deadPagesHaveLosses() }
+
+func (q *Queue) deadPagesHaveLosses() bool {
+	return len(q.losses.bytes) > 0 && Holes{Bytes: q.losses.bytes}.Touch(cold.Piece{Extent: q.dead.middle.Extent})
+}
+
+// DeadAt returns the dead message at a position, or nil if it is in a page, or behind pages and not fixed.
+func (q *Queue) DeadAt(position uint64) *Message {
+	l, i := &q.dead, position-q.buried
+	if i < uint64(l.head.len) {
+		return l.head.at(int(i))
+	}
+	if i -= uint64(l.head.len + l.middle.count); i < uint64(l.tail.len) && (l.middle.count == 0 || q.DeadAreFixed()) {
+		return l.tail.at(int(i))
+	}
+	return nil
+}
+
+// ReadDeadPage is ReadPage for a page of dead messages. It flags them as a Load would.
+func (q *Queue) ReadDeadPage(head []byte) (Page, []Message) { return q.dead.readPage(head) }
 
 // keepLetterSettings precedes a change of settings. Letters that wait keep their route if the new settings have none.
 func (q *Queue) keepLetterSettings(next *Settings) {
@@ -200,6 +238,7 @@ func (in *inbox) makeRoom() {
 const (
 	hasFormerSettings = 1 << iota
 	isAbandoned
+	planHasCursors // needs thirdFormat
 )
 
 func (q *Queue) appendLetterState(b []byte) []byte {
@@ -209,6 +248,9 @@ func (q *Queue) appendLetterState(b []byte) []byte {
 	}
 	if q.abandoned {
 		flags |= isAbandoned
+	}
+	if q.hasCursors {
+		flags |= planHasCursors
 	}
 	if b = append(wire.Uint(b, q.endsAtLetter), flags); q.formerSettings != nil {
 		b = appendSettings(b, *q.formerSettings)
@@ -227,9 +269,10 @@ func (q *Queue) appendLetterState(b []byte) []byte {
 func (q *Queue) readLetterState(r *wire.Reader) {
 	q.endsAtLetter = r.Uint()
 	flags := r.Byte()
-	if flags > hasFormerSettings|isAbandoned {
+	if flags > hasFormerSettings|isAbandoned|planHasCursors {
 		r.Fail()
 	}
+	q.hasCursors = flags&planHasCursors != 0
 	if q.abandoned = flags&isAbandoned != 0; flags&hasFormerSettings != 0 {
 		q.formerSettings = new(readSettings(r))
 	}

@@ -61,7 +61,7 @@ func (q *Queue) Lines(yield func(LineID) bool) {
 // DeadAtHand is how many dead messages a Spill leaves at hand. One that Dead has
 // yielded among the first so many is therefore never hidden again.
 //
-// It bounds a round of package deadletter, which takes two commits however few it carries.
+// It bounds a parcel of package deadletter, which takes two commits however few it carries.
 // A queue of delays passes on all its traffic that way, so it keeps more.
 func (q *Queue) DeadAtHand() int {
 	if q.settings.Order.Delays {
@@ -200,16 +200,23 @@ func (l *line) spillPage(limit int) (*cold.Spill, int) {
 // load moves the middle's first page to the head. It ignores any other, which a
 // purge has dropped or an earlier leader has loaded.
 func (l *line) load(head []byte) {
-	page, messages := ReadPage(head)
+	page, messages := l.readPage(head)
 	if len(messages) == 0 || page.From != l.middle.From || page.To > l.middle.To || len(messages) > l.middle.count {
 		return
 	}
 	for _, m := range messages {
-		m.Redelivered = m.Redelivered || page.From < l.middle.flaggedBelow
 		l.head.push(m)
 		l.middle.add(&m, -1)
 	}
 	l.middle.From = page.To
+}
+
+func (l *line) readPage(head []byte) (Page, []Message) {
+	page, messages := ReadPage(head)
+	for i := range messages {
+		messages[i].Redelivered = messages[i].Redelivered || page.From < l.middle.flaggedBelow
+	}
+	return page, messages
 }
 
 // line returns an empty one, which is not kept, for a line that the queue does not have.

@@ -120,7 +120,7 @@ func (q *Queue) giveUp(revision uint64, loss *Loss) {
 	}
 	q.dropDelivered(loss.Holes)
 	q.losses.bytes = q.losses.bytes.Union(loss.Bytes)
-	deadBefore := q.dead.head.len + q.dead.tail.len
+	deadBefore, shiftsCursors := q.dead.head.len+q.dead.tail.len, q.hasCursors && loss.Touch(cold.Piece{Extent: q.dead.middle.Extent})
 	for id := range q.Lines {
 		l, pages := q.line(id), *loss.PagesOf(id)
 		l.middle.totals = totals{l.middle.count - pages.Messages, l.middle.bytes - pages.Bytes, l.middle.bodyBytes - pages.BodyBytes}
@@ -132,13 +132,13 @@ func (q *Queue) giveUp(revision uint64, loss *Loss) {
 	}
 	q.passLostPages()
 	q.countOthers()
-	if q.dead.head.len+q.dead.tail.len < deadBefore {
+	if q.dead.head.len+q.dead.tail.len < deadBefore || shiftsCursors {
 		// A plan names letters by position, and the positions have changed. Its letters may have arrived.
 		if len(q.outbox.Plan) > 0 {
 			q.dead.flagAll()
 			q.rewoundTerm = max(q.rewoundTerm, 1) // So the flags are passed on. No session has heard a lower term.
 		}
-		q.replan(q.buried, nil)
+		q.outbox = Outbox{Version: q.outbox.Version + 1}
 	}
 }
 

@@ -89,6 +89,8 @@ type Queue struct {
 	// abandoned says that its owner has left, and that it takes no messages until it is declared again.
 	// A crash may lose that declare, so a Consume or a Get, which only an owner can send, ends it too.
 	abandoned bool
+	// hasCursors says that the outbox's plan came from an Amend, and so may name any dead message.
+	hasCursors bool
 	// formerSettings, if set, are the last that had a dead-letter exchange.
 	formerSettings *Settings
 
@@ -175,10 +177,8 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 		}
 	case Configure:
 		q.configure(op.Revision, op.Settings)
-	case Bury:
-		if op.Revision == q.outbox.Version {
-			q.replan(op.First, op.Commands)
-		}
+	case Bury, Amend:
+		q.replan(op)
 	case SetClock:
 		q.clock = op.Clock
 	case Reopen:

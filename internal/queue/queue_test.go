@@ -49,7 +49,7 @@ func randomOp(rnd *rand.Rand, q *Queue, index uint64) Op {
 	case 0:
 		op.Kind = Fence
 	case 1:
-		op.Kind, op.First, op.Revision = Bury, q.buried+rnd.Uint64N(9), q.outbox.Version+rnd.Uint64N(2)
+		op.Kind, op.First, op.Revision = []OpKind{Bury, Amend}[q.outbox.Version%2], q.buried+rnd.Uint64N(9), q.outbox.Version+rnd.Uint64N(2)
 	case 2:
 		op.Epoch.Counter, op.First = op.Epoch.Counter+1, 1
 	case 3:

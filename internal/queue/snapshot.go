@@ -35,7 +35,7 @@ func (q *Queue) Freeze() *Frozen {
 	f := &Frozen{returned: q.returned.freeze(), dead: q.dead.freeze(), fresh: q.fresh.freeze(), losses: q.losses}
 	w := messageWriter{b: make([]byte, 0, 64+32*len(q.sessions))}
 	format := q.settings.format()
-	if q.runRefused {
+	if q.hasCursors || q.runRefused {
 		format = thirdFormat
 	}
 	w.b = wire.Bool(wire.Bool(append(w.b, format), q.configured), q.sealed)

@@ -1,6 +1,6 @@
 // Package planted shows that the test suite catches the bugs that matter most.
 //
-// Each bug in bugs_test.go and rules_test.go is a small replacement in one source file. It is
+// Each bug is a small replacement in one source file. It is
 // made in a temporary copy and shown to the compiler with -overlay, so the tree
 // is never changed and no binary has a switch for it. The tests that the bug
 // names must then fail, and for the reason that it names.
@@ -30,7 +30,7 @@ const root = "../.."
 
 // TestEveryBugStillApplies keeps the list from rotting when code or tests are renamed.
 func TestEveryBugStillApplies(t *testing.T) {
-	for _, b := range slices.Concat(bugs, ruleBugs) {
+	for _, b := range slices.Concat(bugs, letterBugs, ruleBugs) {
 		t.Run(b.name, func(t *testing.T) {
 			b.mutate(t)
 			for _, c := range b.caughtBy {
@@ -46,7 +46,7 @@ func TestEveryBugIsCaught(t *testing.T) {
 	if !*plant {
 		t.Skip("run by make planted")
 	}
-	for _, b := range slices.Concat(bugs, ruleBugs) {
+	for _, b := range slices.Concat(bugs, letterBugs, ruleBugs) {
 		t.Run(b.name, func(t *testing.T) {
 			overlay := b.overlay(t)
 			for _, c := range b.caughtBy {

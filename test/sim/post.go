@@ -59,7 +59,7 @@ func (c *cluster) consumeQuickly(q *queue) {
 	o.start()
 }
 
-// letterTree fans letters out to a sound target, to one that is full until the heal, and to a chain that fans out again.
+// letterTree fans letters out to a sound target, to one that is full until the others have all theirs, and to a chain that fans out again.
 func (c *cluster) letterTree(name string) {
 	sound, full := c.declareNow(name, nil), c.declareNow(name+"-full", refusingAt(100))
 	left, right := c.declareNow(name+"-left", nil), c.declareNow(name+"-right", refusingAt(50))
@@ -73,7 +73,11 @@ func (c *cluster) letterTree(name string) {
 	for _, q := range []*queue{sound, left, right} {
 		c.consumeQuickly(q)
 	}
-	c.atHeal = append(c.atHeal, func() { c.consumeQuickly(full) })
+	// The others must not need it to be consumed, unless the letters that wait for it may fill the disks.
+	othersAreDone := func() bool {
+		return len(c.shape.diskBytes) > 0 || max(sound.outstanding(), left.outstanding(), right.outstanding()) < 0
+	}
+	c.atHeal = append(c.atHeal, func() { c.when(othersAreDone, func() { c.consumeQuickly(full) }) })
 }
 
 // replacedTargets sends letters with two keys through one source. One key always leads to a sound queue. The other leads in
@@ -122,7 +126,7 @@ func (c *cluster) replacedTargets(name string) {
 
 // lateViolations lets a message be out of order only if its first delivery was flagged. Every other rule holds for all messages.
 func (q *queue) lateViolations() []history.Violation {
-	found := slices.DeleteFunc(q.Check(), func(v history.Violation) bool { return v.Rule == history.Reordered })
+	found := slices.DeleteFunc(q.Check(), func(v history.Violation) bool { return v.Rule == history.Reordered || v.Rule == history.Overtaken })
 	isOnTime := map[uint32]bool{}
 	for _, d := range q.Deliveries {
 		isOnTime[d.Message] = isOnTime[d.Message] || !d.Redelivered

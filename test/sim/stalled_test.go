@@ -7,7 +7,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/frontend/broker"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // lonelyQueue declares a queue with one copy, and returns the node that has it.
@@ -83,7 +82,6 @@ func TestATargetThatIsDownHoldsUpOnlyItsOwnSources(t *testing.T) {
 }
 
 func TestATargetThatIsDownHoldsUpNoOtherTargetOfADelayedExchange(t *testing.T) {
-	known.Bug(t, "one-target-holds-up-its-source", "not within 1m0s: the message for the sound queue")
 	stage(t, 1, 3, 3, func(s scene) {
 		_, victim := s.lonelyQueue("failed")
 		sound := s.any(func(n *node) bool { return n != victim })

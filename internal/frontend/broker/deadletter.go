@@ -9,7 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
@@ -61,15 +61,10 @@ type courier struct {
 	// delayedExchange is set if the queue is that exchange's own. Its letters are then messages that are due.
 	delayedExchange string
 	delayQueue      ident.Group
-	// rebinding says that the last round was routed while that exchange awaited its bindings.
-	rebinding bool
-	// memory counts the letters that are on their way, against the brake of later rounds.
+	// memory counts the letters that are on their way, against the brake of later batches.
 	memory fair.Holder
-	// plannedBytes is the part of memory that is for a round which has yet to be sent.
-	plannedBytes int64
-	// plannedGrowth is what that round will add to the bytes that the vhost stores, if those have a limit.
-	plannedGrowth int64
-	planEnds      *loop.Timer
+	// bindings is what its routes have rested on.
+	bindings bindingsSeen
 	// brake charges for readdressing letters. waiting is what it holds back.
 	brake   brake
 	waiting []func()
@@ -136,42 +131,37 @@ func countValues(v any) int {
 	return count
 }
 
-// Keeps applies meta.RerouteWait, the hold of an import and meta.RebindWait.
-func (c *courier) Keeps() (unroutable, all bool) {
-	cluster := c.b.metadata.Cluster()
-	return cluster != nil && (c.b.loop.Wall().UnixMilli() < cluster.RoutesDueMillis || cluster.IsHeld(c.vhost)), c.rebinding
-}
+func (c *courier) Tenant() string          { return c.vhost }
+func (c *courier) Version() version.Number { return c.b.version() }
 
-func (c *courier) Tenant() string { return c.vhost }
-
-func (c *courier) Route(messages []deadletter.Message, copiesMax int, done func([][]deadletter.Target)) {
-	c.forgetPlan() // If the last one was not sent, this round must not wait for it.
+func (c *courier) Route(messages []deadletter.Message, copiesMax int, done func(deadletter.Routes)) {
 	s := &survey{
-		courier: c, messages: messages, copiesMax: copiesMax, done: done,
+		courier: c, messages: messages, copiesMax: copiesMax, answer: done,
 		deadline: c.b.loop.Now() + leaseWaitMax,
 	}
 	s.brake = c.b.newBrake(c.vhost, s.try)
 	s.try()
 }
 
-// notePlan charges for a round's further copies until they are sent. The plan is committed in
-// between, and any number of queues could be routed meanwhile. It may never be sent at all.
-func (c *courier) notePlan(copies int, growthBytes int64) {
-	if copies = max(copies, 0); copies == 0 && growthBytes == 0 {
-		return
-	}
-	c.plannedGrowth += growthBytes
+// Charge covers a copy from its routing to its answer. Its parcel is committed in between, and any number of queues could be routed meanwhile.
+func (c *courier) Charge(m *deadletter.Message) (growthBytes int64) {
+	growthBytes = c.limitedGrowth(m)
+	c.memory.Force(legBytes)
 	c.noteGrowth(growthBytes, 0)
-	c.plannedBytes += int64(copies) * legBytes
-	c.memory.Force(int64(copies) * legBytes)
-	c.planEnds.Stop()
-	c.planEnds = c.b.loop.After(time.Second, c.forgetPlan)
+	return growthBytes
 }
 
-func (c *courier) forgetPlan() {
-	c.memory.Give(c.plannedBytes)
-	c.noteGrowth(-c.plannedGrowth, 0)
-	c.plannedBytes, c.plannedGrowth = 0, 0
+func (c *courier) Refund(growthBytes int64) {
+	c.memory.Give(legBytes)
+	c.noteGrowth(-growthBytes, 0)
+}
+
+// limitedGrowth is what one copy adds to the bytes that the vhost stores, if those have a limit.
+func (c *courier) limitedGrowth(m *deadletter.Message) int64 {
+	if _, limited := c.storageLimit(); limited {
+		return growthOf(m, 1)
+	}
+	return 0
 }
 
 func (c *courier) Multiply(m deadletter.Message, targets int) deadletter.Message {
@@ -199,26 +189,14 @@ func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.S
 	if to.Name == meta.QuarantineQueue {
 		m.Payload, m.Terms = amqp.Message(m.Payload).Quarantined(c.queue), queue.Terms{}
 	}
-	c.memory.Force(legBytes)
-	var growthBytes int64
-	if _, limited := c.storageLimit(); limited {
-		growthBytes = growthOf(&m, 1)
-	}
-	c.noteGrowth(growthBytes, 0)
-	if c.planEnds.Pending() { // The whole round is sent in this turn.
-		c.planEnds.Stop()
-		c.b.loop.Defer(c.forgetPlan)
-	}
+	growthBytes := c.limitedGrowth(&m)
 	c.handle(to).Forward(m.Payload, m.BodyBytes, m.Terms, stamp, func(r queue.Result, err error) {
-		c.memory.Give(legBytes)
 		if err == session.ErrAbandoned {
 			c.b.metadata.LookupFresh(c.vhost, to.Name, func(*meta.Queue, error) {}) // It corrects the cache, by which the letter is routed again.
 		}
 		answer := answerOf(r, err)
 		if answer.Verdict == deadletter.Taken {
-			c.noteGrowth(-growthBytes, growthBytes)
-		} else {
-			c.noteGrowth(-growthBytes, 0)
+			c.noteGrowth(0, growthBytes)
 		}
 		done(answer)
 	})

@@ -24,6 +24,7 @@ type router struct {
 	bindingsDueMillis int64
 	// added counts the bindings that it has been given. If that equals redeclaredAt-1, the metadata has had a declare since the last.
 	added, redeclaredAt uint64
+	removed             uint64
 }
 
 func newRouter(x meta.Exchange) feed.Router {
@@ -38,7 +39,10 @@ func (r *router) Add(b meta.Binding) {
 	r.Table.Add(tableEntry(b))
 }
 
-func (r *router) Remove(b meta.Binding) { r.Table.Remove(tableEntry(b)) }
+func (r *router) Remove(b meta.Binding) {
+	r.removed++
+	r.Table.Remove(tableEntry(b))
+}
 
 // IsLocal implements routing.Locator.
 func (pb *publisher) IsLocal(g ident.Group) bool {

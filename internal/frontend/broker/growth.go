@@ -45,9 +45,9 @@ func growthOf(m *deadletter.Message, targets int) int64 {
 	return max(int64(m.Bytes())*int64(targets)-int64(m.FreedBytes), 0)
 }
 
-// onlyMoves reports whether a letter goes to one queue, and is mostly body. However often such letters die, they at most double.
+// onlyMoves reports whether a letter leaves its source for one queue, and is mostly body. However often such letters die, they at most double.
 func onlyMoves(m *deadletter.Message, targets int) bool {
-	return targets <= 1 && m.Bytes() <= 2*m.BodyBytes
+	return targets <= 1 && m.FreedBytes > 0 && m.Bytes() <= 2*m.BodyBytes
 }
 
 // mustWaitForRoom reports whether a letter does not fit now, behind others of its round that add aheadBytes.
@@ -87,7 +87,7 @@ func (c *courier) couldNeverFit(m *deadletter.Message, targets int) bool {
 
 // noteGrowth changes what this node's letters are about to add to the vhost, and adds to what they have lately added.
 func (c *courier) noteGrowth(sendingBytes, savedBytes int64) {
-	if sendingBytes != 0 {
+	if sendingBytes != 0 || savedBytes != 0 {
 		letters := &c.tenant().letters
 		letters.sendingBytes += sendingBytes
 		letters.recentBytes[0] += savedBytes

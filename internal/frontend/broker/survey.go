@@ -13,7 +13,7 @@ import (
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 )
 
-// A survey routes a round of dead letters by the bindings of one instant. If an
+// A survey routes a batch of dead letters by the bindings of one instant. If an
 // earlier letter could see older bindings than a later one, it could be kept for
 // want of a route while the later one went ahead.
 //
@@ -27,7 +27,7 @@ type survey struct {
 	brake     brake
 	messages  []deadletter.Message
 	copiesMax int
-	done      func([][]deadletter.Target)
+	answer    func(deadletter.Routes)
 	deadline  time.Duration
 
 	// These hold what the metadata has said. A queue that is missing is nil.
@@ -40,6 +40,15 @@ type survey struct {
 	steps          int // of routing, in the last try
 	// metClosed says that the last try reached an exchange or bindings which an import has yet to open. The letter then waits, with those behind it.
 	metClosed bool
+	// rebinding says that the queue's delayed exchange awaited its bindings in the last try.
+	rebinding bool
+}
+
+// done applies meta.RerouteWait, the hold of an import and meta.RebindWait.
+func (s *survey) done(targets [][]deadletter.Target) {
+	cluster := s.b.metadata.Cluster()
+	keeps := cluster != nil && (s.b.loop.Wall().UnixMilli() < cluster.RoutesDueMillis || cluster.IsHeld(s.vhost))
+	s.answer(deadletter.Routes{Targets: targets, Changed: s.bindings.takeChange(), KeepsUnroutable: keeps, KeepsAll: s.rebinding})
 }
 
 func (s *survey) try() {
@@ -71,7 +80,6 @@ func (s *survey) try() {
 		// A queue outlives its exchange only if a recovery of the metadata has forgotten that. The messages wait until it is declared again.
 		s.done(routes[:0])
 	case s.wantedExchange == "" && len(s.wantedQueues) == 0:
-		s.notePlan(copies-len(routes), growthBytes)
 		s.done(routes)
 	case s.b.loop.Now() >= s.deadline:
 		s.done(nil)
@@ -171,7 +179,8 @@ func (s *survey) route(m *deadletter.Message) (targets []deadletter.Target, retu
 		add(t.Name, t.Group)
 	}
 	for i := 0; route.ByName && i < len(keys); i++ {
-		if q := s.record(keys[i]); q != nil {
+		q := s.record(keys[i])
+		if s.bindings.noteQueue(keys[i], q); q != nil {
 			add(q.Name, q.Group)
 		}
 	}
@@ -183,8 +192,10 @@ func (s *survey) route(m *deadletter.Message) (targets []deadletter.Target, retu
 func (s *survey) Find(name string) (routing.Exchange, bool) {
 	if leased, ok := s.b.metadata.Leased(s.vhost, name); ok {
 		s.metClosed = s.metClosed || leased.Exchange.Closed() || leased.Exchange.AwaitsImport() && s.delayedExchange == ""
+		s.bindings.noteExchange(name, leased.Router.(*router))
 		return leased.Router.(*router).Exchange, true
 	}
+	s.bindings.noteExchange(name, nil)
 	missing := slices.Contains(s.missingExchanges, name)
 	if !missing {
 		s.wantedExchange = strings.Clone(name)

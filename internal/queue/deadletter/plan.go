@@ -1,141 +1,170 @@
 package deadletter
 
 import (
-	"cmp"
+	"maps"
 	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
-// plan is what a queue's outbox holds: the letters that have been routed and
-// are not finished, and the round in which they are being sent, if any.
+const (
+	// planBytesMax is the size of a plan at which no further letters are routed.
+	planBytesMax = 4 << 20
+	// cursorsMax is how many cursors a plan may have before it forgets those that have no letters.
+	cursorsMax = 4096
+)
+
+// plan is what a queue's outbox holds: where the letters that have been routed must still go.
 type plan struct {
-	round queue.Round
-	// next is the first position that was never routed. A dead message below it
-	// is finished unless it is among letters.
+	// next is the first position that was never routed. A letter below it is finished unless it is kept, or some cursor has it.
 	next    uint64
-	letters []letter // by position
-	parcels []parcel // none between rounds
+	cursors []*cursor
+	byGroup map[ident.Group]*cursor
+	// had says which unfinished letters each queue has taken. It goes by name, so that a queue
+	// which is deleted and declared again does not get them twice.
+	had map[string]*set
+	// kept are the letters that wait for a route. Some queue may have taken those in doubt.
+	kept, doubt set
+	// forgottenBelow is the greatest takenBelow of the cursors that were dropped. New ones begin with it.
+	forgottenBelow uint64
+	// The nth of pagePositions is that of the first letter in the page at the nth of pageBlocks: see pages.go.
+	pagePositions, pageBlocks set
+
+	// isChanged says that a parcel has been made or settled since the last proposal. routed counts the letters whose targets have changed.
+	isChanged bool
+	routed    int
+	// wholeBytes is its size, and wholeWaiting what waiting gave, when it was last written whole.
+	wholeBytes   int
+	wholeWaiting uint64
 }
 
-// letter is a dead message that is not finished.
-type letter struct {
-	position uint64
-	// takenBy names the queues that have it. A name, not a group, so that a queue
-	// which is deleted and declared again does not get it twice.
-	takenBy []string
-	// inDoubt says that some other queue may have taken it.
-	inDoubt bool
-	// stays says that it is not finished even if this round's targets all take it.
-	stays bool
-}
+func newPlan() *plan { return &plan{byGroup: map[ident.Group]*cursor{}, had: map[string]*set{}} }
 
-// parcel is what a round sends to one target.
-type parcel struct {
-	Target
-	ticket uint64
-	// letters are indexes into the plan's, ascending.
-	letters []uint64
-}
-
-// outcome is a target's final word on a parcel.
-type outcome struct {
-	// taken is how many of the first letters it has.
-	taken int
-	// inDoubt says that it may have had the others too, and cannot tell any more.
-	inDoubt bool
-}
-
-// settled returns the plan that is left once the round's parcels have had their outcomes.
-func (p *plan) settled(outcomes []outcome) plan {
-	letters := slices.Clone(p.letters)
-	for i, parcel := range p.parcels {
-		for n, index := range parcel.letters {
-			l := &letters[index]
-			if n < outcomes[i].taken {
-				l.takenBy = append(slices.Clip(l.takenBy), parcel.Name)
-			} else {
-				l.stays, l.inDoubt = true, l.inDoubt || outcomes[i].inDoubt
-			}
-		}
+func (p *plan) cursor(t Target) *cursor {
+	c := p.byGroup[t.Group]
+	if c == nil {
+		c = &cursor{Target: t, takenBelow: p.forgottenBelow, keepsUp: true}
+		p.byGroup[t.Group], p.cursors = c, append(p.cursors, c)
 	}
-	return plan{next: p.next, letters: slices.DeleteFunc(letters, func(l letter) bool { return !l.stays })}
+	return c
+}
+
+func (p *plan) hadBy(name string) *set {
+	if p.had[name] == nil {
+		p.had[name] = new(set)
+	}
+	return p.had[name]
 }
 
 // finishedBelow is the position below which the queue may forget its dead.
 func (p *plan) finishedBelow() uint64 {
-	if len(p.letters) > 0 {
-		return p.letters[0].position
+	lowest := min(p.next, p.kept.first())
+	for _, c := range p.cursors {
+		lowest = min(lowest, c.first())
 	}
-	return p.next
+	return lowest
 }
 
-// unfinished returns the letter at a position, and whether it has yet to be sent anywhere.
-func (p *plan) unfinished(position uint64) (letter, bool) {
-	if position >= p.next {
-		return letter{position: position}, true
+// prune forgets what is finished, and returns the positions of the other letters. The plan must then be written whole.
+func (p *plan) prune() *roaring64.Bitmap {
+	unfinished, lowest, isCrowded := p.kept.Clone(), p.finishedBelow(), len(p.cursors) > cursorsMax
+	p.cursors = slices.DeleteFunc(p.cursors, func(c *cursor) bool {
+		if c.first() != none || c.isHeir || c.takenBelow > lowest && !isCrowded {
+			unfinished.Or(&c.owed.Bitmap)
+			unfinished.AddMany(c.parcel)
+			return false
+		}
+		p.forgottenBelow = max(p.forgottenBelow, c.takenBelow)
+		delete(p.byGroup, c.Group)
+		return true
+	})
+	p.doubt.And(unfinished)
+	maps.DeleteFunc(p.had, func(_ string, had *set) bool {
+		had.And(unfinished)
+		return had.IsEmpty()
+	})
+	for passed := p.pagePositions.Rank(lowest); passed > 1; passed-- {
+		p.pagePositions.Remove(p.pagePositions.first())
+		p.pageBlocks.Remove(p.pageBlocks.first())
 	}
-	i, ok := slices.BinarySearchFunc(p.letters, position, func(l letter, position uint64) int { return cmp.Compare(l.position, position) })
-	if !ok {
-		return letter{}, false
-	}
-	return p.letters[i], true
+	return unfinished
 }
 
-// encode spells each name once, since a letter for a large fan-out can have many.
-func (p *plan) encode() []byte {
-	if len(p.letters) == 0 {
-		return nil // The queue has forgotten all that is finished.
+// amend returns how much of the stored plan to keep, and a record to append to that. The first record has the whole
+// plan, and each later one some changes. They are replaced by one once they have doubled the size, or may have made room in a full plan.
+func (p *plan) amend(storedBytes int) (keptBytes uint64, record []byte) {
+	mayHaveRoom := p.wholeBytes >= planBytesMax && p.waiting() <= p.wholeWaiting/8*7
+	isWhole := storedBytes >= 2*p.wholeBytes || mayHaveRoom
+	if isWhole {
+		p.prune()
 	}
-	b := wire.Uint(wire.Uint(wire.Uint(nil, p.round.Term), p.round.Count), p.next)
-	b = wire.Count(b, len(p.letters))
-	numbers := make(map[string]int)
-	for _, l := range p.letters {
-		b = wire.Bool(wire.Bool(wire.Uint(b, p.next-l.position), l.inDoubt), l.stays)
-		b = wire.Count(b, len(l.takenBy))
-		for _, name := range l.takenBy {
-			number, spelled := numbers[name]
-			if spelled {
-				b = wire.Count(b, number)
-				continue
-			}
-			b = wire.Bytes(wire.Count(b, len(numbers)), name)
-			numbers[name] = len(numbers)
+	b := wire.Uint(wire.Uint(nil, p.next), p.forgottenBelow)
+	for _, s := range p.sets() {
+		b = s.append(b, isWhole)
+	}
+	for _, c := range p.cursors {
+		if isWhole || c.isChanged || !c.owed.flipped.IsEmpty() {
+			b = wire.Uint(wire.Bytes(wire.Bool(b, true), c.Name), c.Group)
+			b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.round.Term), c.round.Count), c.ticket), c.takenBelow)
+			b, c.isChanged = c.owed.append(wire.Ascending(b, c.parcel), isWhole), false
 		}
 	}
-	b = wire.Count(b, len(p.parcels))
-	for _, c := range p.parcels {
-		b = wire.Ascending(wire.Uint(wire.Uint(wire.Bytes(b, c.Name), c.Group), c.ticket), c.letters)
+	b = wire.Bool(b, false)
+	for _, name := range slices.Sorted(maps.Keys(p.had)) {
+		if had := p.had[name]; isWhole || !had.flipped.IsEmpty() {
+			b = had.append(wire.Bytes(wire.Bool(b, true), name), isWhole)
+		}
 	}
-	return b
+	if b = wire.Bool(b, false); isWhole {
+		p.wholeBytes, p.wholeWaiting, storedBytes = len(b), p.waiting(), 0
+	}
+	return uint64(storedBytes), b
 }
 
-func decodePlan(b []byte) (plan, error) {
-	if len(b) == 0 {
-		return plan{}, nil
+func (p *plan) sets() [4]*set { return [...]*set{&p.kept, &p.doubt, &p.pagePositions, &p.pageBlocks} }
+
+// waiting counts the letters that are kept or owed, once for each target.
+func (p *plan) waiting() uint64 {
+	count := p.kept.GetCardinality()
+	for _, c := range p.cursors {
+		count += c.owed.GetCardinality()
 	}
-	r := wire.NewReader(b)
-	p := plan{round: queue.Round{Term: r.Uint(), Count: r.Uint()}, next: r.Uint()}
-	var names []string
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		l := letter{position: p.next - r.Uint(), inDoubt: r.Bool(), stays: r.Bool()}
-		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-			number := min(r.Uint(), uint64(len(names)))
-			if number == uint64(len(names)) {
-				names = append(names, r.Text())
-			}
-			l.takenBy = append(l.takenBy, names[number])
-		}
-		p.letters = append(p.letters, l)
+	return count
+}
+
+// readPlan returns a queue's plan. An unreadable one is like none, except that every letter is flagged.
+func readPlan(q *queue.Queue) *plan {
+	p, r, oldest := newPlan(), wire.NewReader(q.Outbox().Plan), q.Line(queue.DeadLine).HeadFrom
+	if !q.HasCursors() && r.Len() > 0 {
+		p.readRound(r)
 	}
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		target := Target{Name: r.Text(), Group: ident.Group(r.Uint())}
-		p.parcels = append(p.parcels, parcel{target, r.Uint(), r.Ascending(0, uint64(len(p.letters)-1))})
+	for r.Len() > 0 && r.Err() == nil {
+		p.readRecord(r)
 	}
 	if r.Err() != nil {
-		return plan{}, r.Err()
+		p = newPlan()
+		p.doubt.AddRange(oldest, q.Died())
 	}
-	return p, nil
+	p.next = max(p.next, oldest)
+	return p
+}
+
+func (p *plan) readRecord(r *wire.Reader) {
+	p.next, p.forgottenBelow = r.Uint(), r.Uint()
+	for _, s := range p.sets() {
+		s.read(r)
+	}
+	for r.Bool() {
+		c := p.cursor(Target{Name: r.Text(), Group: ident.Group(r.Uint())})
+		c.round, c.ticket, c.takenBelow = queue.Round{Term: r.Uint(), Count: r.Uint()}, r.Uint(), r.Uint()
+		c.parcel = r.Ascending(0, none)
+		c.owed.read(r)
+	}
+	for r.Bool() {
+		p.hadBy(r.Text()).read(r)
+	}
 }

@@ -28,6 +28,8 @@ type bodies struct {
 	gathered map[cold.Piece][]byte
 	at       time.Duration
 	fetching bool
+	// areScattered says that reading ahead of one message would not find the next.
+	areScattered bool
 }
 
 func (b *bodies) drop() { b.indexes, b.entries, b.cold, b.gathered = nil, nil, coldRead{}, nil }
@@ -62,7 +64,7 @@ func (l *leader) fetch(b *bodies, messages iter.Seq[*queue.Message], then func()
 			then()
 		}
 	}
-	if s, _, _ := l.state().Settings(); s.Order.Delays {
+	if s, _, _ := l.state().Settings(); s.Order.Delays || b.areScattered {
 		l.gather(b, messages, finish)
 		return
 	}
@@ -90,7 +92,7 @@ func (l *leader) fetch(b *bodies, messages iter.Seq[*queue.Message], then func()
 	})
 }
 
-// gather is for messages that have come due. Those are shuffled from many lines, so reading ahead of the first would not find the next.
+// gather is for messages that lie scattered, such as those that have come due in many lines.
 func (l *leader) gather(b *bodies, messages iter.Seq[*queue.Message], finish func()) {
 	var pieces []cold.Piece
 	bytes := 0

@@ -110,8 +110,6 @@ type Host struct {
 
 	// These bound the bodies in memory that are on their way to gateways, and to dead-letter targets.
 	reads, letters *fair.Account
-	// outlines bounds what is kept of letters that wait, without their bodies.
-	outlines *fair.Account
 
 	// readAheadLeft is how much more the leaders may keep of cold files unasked.
 	readAheadLeft int64
@@ -153,7 +151,7 @@ func New(l loop.Loop, mesh *peer.Mesh, o Options) *Host {
 	o.SpillBytes, o.SpillAfter = cmp.Or(o.SpillBytes, 128<<10), cmp.Or(o.SpillAfter, 2*time.Second)
 	h := &Host{
 		loop: l, mesh: mesh, options: o,
-		reads: newReadAccount(o.ReadBytesMax), letters: newReadAccount(o.ReadBytesMax), outlines: newReadAccount(o.ReadBytesMax / 2),
+		reads: newReadAccount(o.ReadBytesMax), letters: newReadAccount(o.ReadBytesMax),
 		machines: make(map[ident.Group]*Machine),
 		early:    make(map[ident.Group]*configuration),
 		loans:    loans{borrowers: make(map[ident.Group]*Machine), owedBytes: make(map[string]int64)},

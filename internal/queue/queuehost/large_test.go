@@ -42,8 +42,8 @@ func TestLargeLettersThatWaitHoldUpNoOtherTarget(t *testing.T) {
 			}
 			spare.consume()
 			want(t, spare.got[:c.count], numbers(c.count))
-			if held := w.leader.host.outlines.Held(); held != 0 {
-				t.Errorf("outlines still take %d bytes", held)
+			if held := w.leader.host.letters.Held(); held != 0 {
+				t.Errorf("letters still take %d bytes", held)
 			}
 		})
 	}

@@ -7,34 +7,36 @@ import (
 	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
+	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
 // letters is the deadletter.Source through which a Forwarder sees its leader.
 type letters struct {
-	leader           *leader
-	forwarder        *deadletter.Forwarder
-	bodies           bodies
-	memory, outlines fair.Holder
+	leader    *leader
+	forwarder *deadletter.Forwarder
+	bodies    bodies
+	memory    fair.Holder
 }
 
 func (l *leader) passLetters() {
 	if l.deposed() {
 		return
 	}
-	if l.state().Stats().Dead == 0 {
-		l.letters.close()
-		l.letters = nil
+	hasLetters := l.state().Stats().Dead > 0
+	if hasLetters && l.letters != nil && l.letters.forwarder.Step(l.now()) {
 		return
 	}
-	if l.letters == nil {
-		courier := l.host.options.Courier(l.id)
-		if courier == nil {
-			l.wakeBy(l.now() + retryAfter/4)
-			return
-		}
-		l.letters = &letters{leader: l, memory: l.host.letters.Holder(courier.Tenant()), outlines: l.host.outlines.Holder(courier.Tenant())}
-		l.letters.forwarder = deadletter.NewForwarder(l.id, l.term, l.letters, courier)
+	l.letters.close()
+	if l.letters = nil; !hasLetters {
+		return
 	}
+	courier := l.host.options.Courier(l.id)
+	if courier == nil {
+		l.wakeBy(l.now() + retryAfter/4)
+		return
+	}
+	l.letters = &letters{leader: l, memory: l.host.letters.Holder(courier.Tenant())}
+	l.letters.forwarder = deadletter.NewForwarder(l.id, l.term, l.letters, courier)
 	l.letters.forwarder.Step(l.now())
 }
 
@@ -46,31 +48,35 @@ func (t *letters) StepBy(at time.Duration) { t.leader.wakeBy(at) }
 
 func (t *letters) Payload(m *queue.Message) ([]byte, bool) { return t.leader.payload(&t.bodies, m) }
 
-func (t *letters) Fetch(messages iter.Seq[*queue.Message]) {
+func (t *letters) Fetch(messages iter.Seq[*queue.Message], areScattered bool) {
+	t.bodies.areScattered = areScattered
 	t.leader.fetch(&t.bodies, messages, t.leader.stepSoon)
 }
 
-func (t *letters) Reserve(bytes int) int {
-	if t.memory.Held() == 0 && !t.memory.Waiting() && !t.memory.Take(int64(bytes)) {
-		t.memory.Wait(int64(bytes), t.leader.stepSoon)
-	}
-	return int(t.memory.Held())
+func (t *letters) ReadPage(address uint64, done func(head []byte)) {
+	t.leader.readPageHead(cold.Extent{From: address, To: address + cold.BlockBytes}, func(_ queue.Page, head []byte) { done(head) })
 }
 
-func (t *letters) Borrow(bytes int) bool { return t.outlines.Take(int64(bytes)) }
-func (t *letters) GiveBack(bytes int)    { t.outlines.Give(int64(bytes)) }
+func (t *letters) Reserve(bytes int, granted func()) {
+	if t.memory.Take(int64(bytes)) {
+		granted()
+	} else {
+		t.memory.Wait(int64(bytes), granted)
+	}
+}
+
+func (t *letters) GiveBack(bytes int) {
+	if t.leader.host.letters.Spent() && int64(bytes) >= t.memory.Held() {
+		t.bodies.drop()
+	}
+	t.memory.Give(int64(bytes))
+}
+
+func (t *letters) Release() { t.memory.Reset() }
 
 // close may be called on nil.
 func (t *letters) close() {
 	if t != nil {
-		t.Release()
-		t.outlines.Reset()
+		t.forwarder.Close()
 	}
-}
-
-func (t *letters) Release() {
-	if t.leader.host.letters.Spent() {
-		t.bodies.drop()
-	}
-	t.memory.Reset()
 }

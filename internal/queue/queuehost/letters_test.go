@@ -1,12 +1,14 @@
 package queuehost
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 	"github.com/drover-mq/drover/internal/raft/cold"
@@ -21,6 +23,7 @@ type targets struct {
 	delayMax  time.Duration
 	lostOneIn int
 	sendings  int
+	version   version.Number // zero is the newest
 	// fickle has letters wait to be readdressed, and targets seem stalled now and then.
 	fickle bool
 	// matches, if set, says whether a bound target gets a letter.
@@ -77,7 +80,11 @@ func (t *target) consume() {
 	}
 }
 
-type courier struct{ *node }
+type courier struct {
+	*node
+	// bindings describes those of the last Route.
+	bindings *string
+}
 
 func (c courier) Readdress(_ queue.Settings, _ queue.Reason, payload []byte, done func(deadletter.Message)) {
 	m := deadletter.Message{Payload: payload, BodyBytes: max(len(payload)-8, 0)} // It is routed by its number.
@@ -88,7 +95,11 @@ func (c courier) Readdress(_ queue.Settings, _ queue.Reason, payload []byte, don
 	done(m)
 }
 
-func (c courier) Keeps() (unroutable, all bool) { return false, false }
+func (c courier) Version() version.Number { return cmp.Or(c.w.targets.version, version.Third) }
+
+func (c courier) Charge(*deadletter.Message) int64 { return 0 }
+
+func (c courier) Refund(int64) {}
 
 func (c courier) Tenant() string { return "" }
 
@@ -104,14 +115,16 @@ func (c courier) Knock(to deadletter.Target, stamp queue.Stamp, done func(deadle
 
 func (c courier) Forget(deadletter.Target) {}
 
-func (c courier) Route(messages []deadletter.Message, _ int, done func([][]deadletter.Target)) {
+func (c courier) Route(messages []deadletter.Message, _ int, done func(deadletter.Routes)) {
 	ts, routes := &c.w.targets, make([][]deadletter.Target, len(messages))
 	for i, m := range messages {
 		routes[i] = slices.DeleteFunc(slices.Clone(ts.bound), func(t deadletter.Target) bool {
 			return ts.matches != nil && !ts.matches(ts.all[t.Group], idOf(m.Payload))
 		})
 	}
-	done(routes)
+	before := *c.bindings
+	*c.bindings = fmt.Sprintf("%v %p", ts.bound, ts.matches)
+	done(deadletter.Routes{Targets: routes, Changed: before != "" && before != *c.bindings})
 }
 
 func (c courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.Stamp, done func(deadletter.Answer)) {

@@ -157,7 +157,16 @@ func (l *leader) loadIfDue(id queue.LineID, line *queue.LineStats) {
 		return
 	}
 	p.reading, p.readAt = true, l.now()
-	l.readPageHead(id, cold.Extent{From: next, To: next + cold.BlockBytes})
+	l.readPageHead(cold.Extent{From: next, To: next + cold.BlockBytes}, func(page queue.Page, head []byte) {
+		if p.reading = false; head == nil {
+			return
+		}
+		p.loads = append(p.loads, page)
+		l.add(queue.Op{Kind: queue.Load, Line: id, Commands: head}, true)
+		if p.loadedAt = l.now(); id != queue.DeadLine {
+			l.noteLoad()
+		}
+	})
 }
 
 // rewritingLags reports whether many messages that have died, or have gone on to wait in another line, are still to be written there.
@@ -185,12 +194,11 @@ func (l *leader) headWanted(id queue.LineID, line *queue.LineStats) uint64 {
 	return max(least, min(line.HeadFrom-p.headFrom[0], spillBytes/headMaxDivisor))
 }
 
-// readPageHead proposes the Load of the page that starts e. It reads again if the
-// head turns out longer than e.
-func (l *leader) readPageHead(id queue.LineID, e cold.Extent) {
-	p := l.pagers.of(id)
-	finish := func() {
-		p.reading = false
+// readPageHead reads the head of the page that starts e, or gives nil, and is followed by a step.
+// It reads again if the head turns out longer than e.
+func (l *leader) readPageHead(e cold.Extent, done func(_ queue.Page, head []byte)) {
+	finish := func(page queue.Page, head []byte) {
+		done(page, head)
 		l.stepSoon()
 	}
 	l.group.ReadCold(e, func(data []byte, err error) {
@@ -200,16 +208,11 @@ func (l *leader) readPageHead(id queue.LineID, e cold.Extent) {
 		case !ok || page.From != e.From || uint64(len(data)) < e.Len():
 			// The page was purged meanwhile, or is damaged and about to be repaired.
 			l.host.options.Log.Debug("reading a page failed", "group", l.id, "address", e.From, "error", err)
-			l.host.loop.After(fetchPause, finish)
+			l.host.loop.After(fetchPause, func() { finish(page, nil) })
 		case len(data) < page.HeadBytes:
-			l.readPageHead(id, cold.Extent{From: e.From, To: e.From + uint64(page.HeadBytes)})
+			l.readPageHead(cold.Extent{From: e.From, To: e.From + uint64(page.HeadBytes)}, done)
 		default:
-			p.loads = append(p.loads, page)
-			l.add(queue.Op{Kind: queue.Load, Line: id, Commands: data[:page.HeadBytes]}, true)
-			if p.loadedAt = l.now(); id != queue.DeadLine {
-				l.noteLoad()
-			}
-			finish()
+			finish(page, data[:page.HeadBytes])
 		}
 	})
 }

@@ -198,17 +198,35 @@ func countDistinct(t *testing.T, all []*target) int {
 	return len(arrived)
 }
 
-// This is why the sound target must wait. Had it taken its own letters meanwhile, it would get the older ones after them.
-func TestASoundTargetThatTakesOverFromOneThatIsDownGetsAllLettersInOrder(t *testing.T) {
-	w, p := newDelayQueue(t, 1), new(publisher)
-	down, sound := w.targets.addStalled("down", true), w.targets.add("sound", queue.Settings{})
-	w.targets.matches = func(t *target, id int) bool { return (t == down) == (id%2 == 0) }
-	p.send(w.nodes[3], 1, 0)
-	w.RunFor(time.Second)
-	p.send(w.nodes[3], many-1, 0)
-	w.RunFor(30 * time.Second)
-	w.targets.remove(down)
-	w.targets.matches = func(t *target, _ int) bool { return t == sound }
-	w.awaitEmpty(p)
-	wantAllInOrder(t, sound, many)
+// The sound target has taken its own letters meanwhile, so it gets the older ones after them.
+func TestASoundTargetThatTakesOverFromOneThatIsDownGetsThoseLettersLateAndFlagged(t *testing.T) {
+	for _, elects := range []bool{false, true} {
+		w, p := newDelayQueue(t, 1), new(publisher)
+		down, sound := w.targets.addStalled("down", true), w.targets.add("sound", queue.Settings{})
+		w.targets.matches = func(t *target, id int) bool { return (t == down) == (id%2 == 0) }
+		p.send(w.nodes[3], 1, 0)
+		w.RunFor(time.Second)
+		p.send(w.nodes[3], many-1, 0)
+		w.RunFor(30 * time.Second)
+		var all []string
+		for id := 1; id < many; id += 2 {
+			all = append(all, fmt.Sprint(id))
+		}
+		sound.consume()
+		want(t, sound.got, fmt.Sprint(all))
+
+		if elects {
+			w.elect(w.nodes[1])
+		}
+		w.targets.remove(down)
+		w.targets.matches = func(t *target, _ int) bool { return t == sound }
+		w.awaitEmpty(p)
+		p.send(w.nodes[3], 1, 0)
+		w.awaitEmpty(p)
+		for id := 0; id < many; id += 2 {
+			all = append(all, fmt.Sprint(id, "*"))
+		}
+		sound.consume()
+		want(t, sound.got, fmt.Sprint(append(all, fmt.Sprint(many))))
+	}
 }

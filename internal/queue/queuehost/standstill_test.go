@@ -9,7 +9,6 @@ import (
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 	"github.com/drover-mq/drover/internal/raft/cold"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // A limit has taken most of a backlog, whose pages then cannot be read for a while.
@@ -91,7 +90,6 @@ func TestAConsumerThatOutrunsTheDiskHoldsUpNoRemoval(t *testing.T) {
 }
 
 func TestADeleteGoesAheadIfTheOldestLetterIsTurnedAwayWhileOthersLeave(t *testing.T) {
-	known.Bug(t, "traffic-hides-a-refused-letter", "with a route false: no answer")
 	for _, hasRoute := range []bool{false, true} {
 		w, p := newWorld(t, 1, queue.Settings{DeadLetter: true, KeepUnroutable: true, MaxLength: queue.LimitOf(0)}), new(publisher)
 		full, other := w.targets.addStalled("full", false), w.targets.add("other", queue.Settings{})

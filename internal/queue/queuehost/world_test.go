@@ -166,7 +166,7 @@ func (n *node) boot() {
 		Disks:      w,
 		SpillBytes: w.spillBytes, SpillAfter: 50 * time.Millisecond,
 		Changed: func(ident.Group) { w.sealedSaid++ },
-		Courier: func(ident.Group) deadletter.Courier { return courier{n} },
+		Courier: func(ident.Group) deadletter.Courier { return courier{n, new(string)} },
 	})
 }
 
@@ -292,7 +292,11 @@ type publisher struct {
 func (p *publisher) send(n *node, count, padBytes int) {
 	for range count {
 		payload := append(fmt.Appendf(nil, "%08d", p.sent), make([]byte, padBytes)...)
-		n.queue.Publish(payload, len(payload), queue.Terms{}, p, uint64(p.sent))
+		bodyBytes := len(payload)
+		if n.w.settings.KeepUnroutable { // It may be routed without its body, so its number stands for its headers.
+			bodyBytes = padBytes
+		}
+		n.queue.Publish(payload, bodyBytes, queue.Terms{}, p, uint64(p.sent))
 		p.sent++
 	}
 }

@@ -232,11 +232,56 @@ var bugs = []bug{
 	{
 		name: "a dormant follower forgets its vote",
 		file: "internal/raft/multiraft/rawnode/dormant.go",
-		old:  "n.live, n.rest, n.probed = nil, status, probed",
-		new:  "if n.live, n.rest, n.probed = nil, status, probed; status.RaftState == raft.StateFollower { n.rest.Vote = raft.None }",
+		old:  "n.live, n.status, n.probed = nil, status, probed",
+		new:  "if n.live, n.status, n.probed = nil, status, probed; status.RaftState == raft.StateFollower { n.status.Vote = raft.None }",
 		caughtBy: []catcher{
 			{"internal/raft/multiraft/rawnode", "TestAGroupThatSleepsWheneverItCanDoesWhatOneThatNeverSleepsDoes", `the groups differ`},
 			{"test/sim", "TestSleepingChangesNoFrame", `seed \d+: `},
+		},
+	},
+	{
+		name: "the fast path votes twice in a term",
+		file: "internal/raft/multiraft/rawnode/fastpath.go",
+		old:  "s.Vote == raft.None && s.Lead == raft.None",
+		new:  "s.Lead == raft.None",
+		caughtBy: []catcher{
+			{"internal/raft/multiraft/rawnode", "TestTheFastPathDoesExactlyWhatTheLibraryDoes", `differs from the library|and woke as`},
+		},
+	},
+	{
+		name: "the fast path appends to a log that differs",
+		file: "internal/raft/multiraft/rawnode/fastpath.go",
+		old:  "m.Index == f.last() && m.LogTerm == f.term(m.Index)\n",
+		new:  "m.Index == f.last()\n",
+		caughtBy: []catcher{
+			{"internal/raft/multiraft/rawnode", "TestTheFastPathDoesExactlyWhatTheLibraryDoes", `differs from the library|and woke as`},
+		},
+	},
+	{
+		name: "the fast path commits by one side of a joint configuration",
+		file: "internal/raft/multiraft/rawnode/fastlead.go",
+		old:  "if f.electorate.Majority(",
+		new:  "if f.electorate.Only(member.After).Majority(",
+		caughtBy: []catcher{
+			{"internal/raft/multiraft/rawnode", "TestTheFastPathDoesExactlyWhatTheLibraryDoes", `differs from the library|and woke as`},
+		},
+	},
+	{
+		name: "the fast path applies what it has not synced",
+		file: "internal/raft/multiraft/rawnode/fastpath.go",
+		old:  "return min(f.status.Commit, f.stable)",
+		new:  "return f.status.Commit",
+		caughtBy: []catcher{
+			{"internal/raft/multiraft/rawnode", "TestTheFastPathDoesExactlyWhatTheLibraryDoes", `differs from the library|and woke as`},
+		},
+	},
+	{
+		name: "a copy that wakes in mid-step repeats its output",
+		file: "internal/raft/multiraft/rawnode/tape.go",
+		old:  "if in.thenReady {",
+		new:  "if in.thenReady && in.kind != raftpb.MsgHeartbeat {",
+		caughtBy: []catcher{
+			{"internal/raft/multiraft/rawnode", "TestTheFastPathDoesExactlyWhatTheLibraryDoes", `differs from the library|and woke as`},
 		},
 	},
 	{

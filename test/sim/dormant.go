@@ -6,20 +6,28 @@ import (
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 )
 
-// drowse puts copies to sleep at the ends of turns, however busy they are. That must change nothing,
+// drowse puts copies to sleep at the ends of turns, however busy they are, and wakes them in the middle of steps.
+// That must change nothing,
 // so it draws on randomness of its own, and a seed sends the same frames with it and without.
 type drowse struct {
 	whim *rand.Rand
 	// sleepOneIn is the chance that a copy is told to sleep after a turn of its node. Zero leaves it to the node.
 	sleepOneIn int
+	// wakeOneIn is the same for waking.
+	wakeOneIn int
 }
 
 func newDrowse(seed uint64) drowse {
-	return drowse{rand.New(rand.NewPCG(seed, 0)), []int{30, 300, 3000}[seed%3]}
+	return drowse{rand.New(rand.NewPCG(seed, 0)), []int{30, 300, 3000}[seed%3], []int{0, 30, 300, 3000, 0}[seed%5]}
 }
 
+func (d drowse) byChance(oneIn int) bool { return oneIn != 0 && d.whim.IntN(oneIn) == 0 }
+
 func (c *cluster) lull(w *watcher) {
-	if c.sleepOneIn == 0 || c.whim.IntN(c.sleepOneIn) != 0 {
+	if c.byChance(c.wakeOneIn) {
+		w.group.Wake()
+	}
+	if !c.byChance(c.sleepOneIn) {
 		return
 	}
 	g, queues := w.group, w.node.Queues

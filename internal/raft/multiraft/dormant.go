@@ -36,6 +36,13 @@ func (r *Replica) Sleep() {
 	}
 }
 
+// Wake makes the Raft library's state machine again. Only tests need to, since a copy wakes by itself.
+func (r *Replica) Wake() {
+	if !r.stopped() {
+		r.raft.Wake()
+	}
+}
+
 // Dormant reports whether the copy has dropped its Raft state machine.
 func (r *Replica) Dormant() bool { return r.raft.Dormant() }
 

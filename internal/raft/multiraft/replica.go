@@ -252,6 +252,7 @@ func (r *Replica) process() {
 		}
 	}
 	r.dirty = false
+	r.raft.Rest()
 	switch {
 	case r.stopped():
 	case r.Config().Removed(r.replica):
@@ -294,6 +295,7 @@ func (r *Replica) handle(rd raft.Ready) {
 		// both have lost power.
 		r.afterSync(voteRequests, false)
 	}
+	rawnode.Recycle(rd.Messages)
 }
 
 // followRole keeps r.lead in step with Raft's role.
@@ -378,6 +380,7 @@ func (r *Replica) release(responses []raftpb.Message) {
 			r.sendRaft(m)
 		}
 	}
+	rawnode.Recycle(responses)
 }
 
 func (r *Replica) apply(entries []raftpb.Entry) {

@@ -9,12 +9,11 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 // The library's state machine is some twenty objects. At rest they say no more than the node's status, its
-// electorate and its log do. So a node at rest can drop them, and makes them again when it is next given
-// anything. Nothing is written or sent either way, and no caller can tell. See journal/dormant-copies.md.
+// electorate and its log do. So a node at rest can drop them. It then takes ordinary steps by itself (fastpath.go), and makes
+// them again for anything else. Nothing is written or sent either way, and no caller can tell. See journal/dormant-copies.md.
 
 // Dormant reports whether the node has dropped the library's state machine.
 func (n *Node) Dormant() bool { return n.live == nil }
@@ -24,6 +23,9 @@ func (n *Node) Dormant() bool { return n.live == nil }
 // A follower is at rest when it has applied all that it knows to be committed. A leader is
 // when, besides, every member has acknowledged all of its log, and no handover is under way.
 func (n *Node) Sleep() {
+	if n.Rest(); n.fast != nil {
+		n.fast.unpin()
+	}
 	if n.Dormant() || n.HasReady() || n.caretaking || n.electorate.HasReserves() {
 		return
 	}
@@ -41,40 +43,89 @@ func (n *Node) Sleep() {
 		})
 	}
 	if atRest && status.Applied == status.Commit {
-		n.live, n.rest, n.probed = nil, status, probed
+		n.live, n.status, n.probed = nil, status, probed
 	}
 }
 
-func (n *Node) leadsDormant() bool { return n.Dormant() && n.rest.RaftState == raft.StateLeader }
-
-// progressAtRest is what a dormant leader knows of a member.
-func (n *Node) progressAtRest(m member.Member) tracker.Progress {
-	p := tracker.Progress{Match: n.rest.Commit, Next: n.rest.Commit + 1, State: tracker.StateReplicate, RecentActive: true, IsLearner: !m.Voter}
-	if slices.Contains(n.probed, m.Replica) {
-		p.State = tracker.StateProbe
+// Rest drops the fast path of a dormant node that is at rest. It is cheap, and should follow each spell of work.
+func (n *Node) Rest() {
+	f := n.fast
+	if f == nil || !f.atRest() {
+		return
 	}
-	return p
+	n.fast, n.probed = nil, n.probed[:0]
+	for _, p := range f.peers {
+		if p.probing && f.leads() {
+			n.probed = append(n.probed, ident.Replica(p.id))
+		}
+	}
+	f.recycle()
+}
+
+func (n *Node) leadsAtRest() bool {
+	return n.Dormant() && n.fast == nil && n.status.RaftState == raft.StateLeader
+}
+
+// peerAtRest is what a leader at rest knows of a member.
+func (n *Node) peerAtRest(r ident.Replica) peer {
+	last := n.status.Commit
+	return peer{id: uint64(r), match: last, next: last + 1, told: last, probing: slices.Contains(n.probed, r)}
+}
+
+// fastPath returns that of a dormant node, or nil. One can begin only from a log that is all applied.
+func (n *Node) fastPath() *fastPath {
+	if n.fast != nil || !n.Dormant() {
+		return n.fast
+	}
+	last, _ := n.log.LastIndex()
+	lastTerm, err := n.log.Term(last)
+	if err != nil || last != n.status.Applied {
+		return nil
+	}
+	f := sparePaths.Get().(*fastPath)
+	f.Node, f.rest, f.restElectorate, f.base, f.baseTerm = n, n.status, n.electorate, last, lastTerm
+	f.written, f.stable, f.applying, f.toldHard, f.toldSoft = last, last, last, n.status.HardState, n.status.SoftState
+	for _, m := range n.electorate.Members {
+		f.peers = append(f.peers, n.peerAtRest(m.Replica))
+	}
+	n.fast = f
+	return f
 }
 
 // raw returns the library's state machine, and wakes the node for that.
 func (n *Node) raw() *raft.RawNode {
-	if n.Dormant() {
-		n.wake()
-	}
+	n.Wake()
 	return n.live
 }
 
-func (n *Node) wake() {
-	rest := n.rest
+// Wake makes the library's state machine again, if the node is dormant. It may be called at any time.
+func (n *Node) Wake() {
+	if !n.Dormant() {
+		return
+	}
+	// The fast path is not recycled, since the caller may be in the middle of its last Ready.
+	if f := n.fast; f != nil {
+		n.fast = nil
+		f.replay(n)
+	} else {
+		n.resume(n.status, n.log)
+	}
+	if woken := n.Status(); woken != n.status {
+		panic(fmt.Sprintf("group %d: slept as %+v, and woke as %+v", n.logger.group, n.status, woken))
+	}
+}
+
+// resume makes the library's state machine for a node at rest.
+func (n *Node) resume(rest raft.BasicStatus, log Log) *storage {
 	if rest.RaftState == raft.StateLeader {
-		n.resumeLeading(rest.Term, rest.Commit)
-	} else if n.start(n.log, rest.HardState, rest.Applied); rest.Lead != raft.None {
+		return n.resumeLeading(log, rest.Term, rest.Commit)
+	}
+	s := n.start(log, rest.HardState, rest.Applied)
+	if rest.Lead != raft.None {
 		n.Follow(ident.Replica(rest.Lead), rest.Term, rest.Commit)
 		n.live.Ready() // The caller knows of that leader.
 	}
-	if woken := n.Status(); woken.SoftState != rest.SoftState || woken.Term != rest.Term || woken.Vote != rest.Vote {
-		panic(fmt.Sprintf("group %d: fell asleep as %+v, and woke as %+v", n.logger.group, rest, woken))
-	}
+	return s
 }
 
 // resumeLeading makes a leader of term whose members all have its log, which ends at last.
@@ -83,7 +134,7 @@ func (n *Node) wake() {
 // that ends one entry early, and is told again of the votes and the acknowledgements that this replica did get.
 // Its empty entry has the index and the term of the real last entry, which then takes its place.
 // Whatever it asks to write or to send meanwhile is dropped.
-func (n *Node) resumeLeading(term, last uint64) {
+func (n *Node) resumeLeading(log Log, term, last uint64) *storage {
 	s := n.start(emptyLog{last - 1, term - 1}, raftpb.HardState{Term: term - 1, Commit: last - 1}, last-1)
 	n.Step(raftpb.Message{Type: raftpb.MsgTimeoutNow})
 	for _, t := range []raftpb.MessageType{raftpb.MsgVoteResp, raftpb.MsgAppResp} {
@@ -92,12 +143,13 @@ func (n *Node) resumeLeading(term, last uint64) {
 		}
 	}
 	n.live.Ready()
-	s.Log = n.log
+	s.Log = log
 	n.Step(raftpb.Message{Type: raftpb.MsgStorageAppendResp, From: raft.LocalAppendThread, Term: term, Index: last, LogTerm: term})
 	n.Step(raftpb.Message{Type: raftpb.MsgStorageApplyResp, From: raft.LocalApplyThread, Entries: []raftpb.Entry{{Index: last}}})
 	for _, id := range n.probed {
 		n.ReportUnreachable(id)
 	}
+	return s
 }
 
 // emptyLog has nothing after a snapshot.

@@ -45,6 +45,9 @@ func TestAGroupThatSleepsWheneverItCanDoesWhatOneThatNeverSleepsDoes(t *testing.
 	slept := map[raft.StateType]int{}
 	for seed := range uint64(100) {
 		awake, drowsy := newGroup(t), newGroup(t)
+		for _, n := range awake.nodes {
+			n.Wake()
+		}
 		first, second := rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 0))
 		for step := range 100 {
 			awake.sent, drowsy.sent = nil, nil
@@ -78,7 +81,7 @@ func BenchmarkSleepAndWake(b *testing.B) {
 				if n.Sleep(); !n.Dormant() {
 					b.Fatal("it does not sleep")
 				}
-				n.wake()
+				n.Wake()
 			}
 		})
 	}

@@ -16,7 +16,11 @@ import (
 // Reserves are a joint configuration to the library, which can leave one only for the side after it. A leader
 // would commit by that side alone on its way to anything else. So it steps down first, and should stand again.
 func (n *Node) SetElectorate(c member.Config) (deposed bool) {
-	n.raw() // It must wake with the electorate that it fell asleep with.
+	if f := n.fastPath(); f != nil && f.admitsElectorate(c) {
+		f.setElectorate(c)
+		return false
+	}
+	n.Wake() // It must wake with the electorate that it fell asleep with.
 	n.EndCaretaking()
 	from := n.electorate
 	n.electorate = c

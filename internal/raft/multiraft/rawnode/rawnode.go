@@ -44,9 +44,11 @@ type Config struct {
 // raft.Config.AsyncStorageWrites.
 type Node struct {
 	id uint64
-	// live is nil while the node is dormant. Then rest is its status, and probed the members that it has to probe if it leads. See dormant.go.
+	// live is nil while the node is dormant (dormant.go). Then it keeps its own status, and fast is nil while it is at rest.
 	live   *raft.RawNode
-	rest   raft.BasicStatus
+	status raft.BasicStatus
+	fast   *fastPath
+	// probed are the members that a dormant leader had to probe when it came to rest.
 	probed []ident.Replica
 	log    Log
 	logger logger
@@ -58,9 +60,9 @@ type Node struct {
 // New returns a follower. It is dormant unless it has entries to apply.
 func New(c Config) *Node {
 	n := &Node{id: uint64(c.ID), log: c.Log, logger: logger{c.Logger, c.Group}, electorate: c.Electorate}
-	n.rest = raft.BasicStatus{ID: n.id, HardState: c.HardState, Applied: c.Applied}
+	n.status = raft.BasicStatus{ID: n.id, HardState: c.HardState, Applied: c.Applied}
 	if last, _ := c.Log.LastIndex(); c.Applied != c.HardState.Commit || c.Applied > last {
-		n.wake()
+		n.Wake()
 	}
 	return n
 }
@@ -94,65 +96,111 @@ func (n *Node) start(log Log, hard raftpb.HardState, applied uint64) *storage {
 // Status is current at once, where Ready tells of a change only later.
 func (n *Node) Status() raft.BasicStatus {
 	if n.Dormant() {
-		return n.rest
+		return n.status
 	}
 	return n.live.BasicStatus()
 }
 
 // HasReady reports whether there is work for the caller.
-func (n *Node) HasReady() bool { return !n.Dormant() && n.live.HasReady() }
+func (n *Node) HasReady() bool {
+	if n.Dormant() {
+		return n.fast != nil && n.fast.hasReady()
+	}
+	return n.live.HasReady()
+}
 
-// Ready returns that work. Messages for which Spurious holds must be dropped.
-func (n *Node) Ready() raft.Ready { return n.raw().Ready() }
+// Ready returns that work, as states and messages. Those for which Spurious holds must be dropped.
+// The soft state and the lists of entries are valid until the next Rest or Sleep.
+func (n *Node) Ready() raft.Ready {
+	if n.fast != nil {
+		return n.fast.ready()
+	}
+	return n.raw().Ready()
+}
+
+// give has the fast path take an input if it can, and otherwise the library.
+func (n *Node) give(m *raftpb.Message) error {
+	if f := n.fastPath(); f != nil && f.admits(m) {
+		f.step(m)
+		return nil
+	}
+	return n.giveLibrary(m)
+}
+
+func (n *Node) giveLibrary(m *raftpb.Message) error {
+	switch raw := n.raw(); m.Type {
+	case raftpb.MsgHup:
+		return raw.Campaign()
+	case raftpb.MsgUnreachable:
+		raw.ReportUnreachable(m.From)
+		return nil
+	default:
+		return raw.Step(*m)
+	}
+}
 
 // Step takes a message from another member, or a response from the caller's storage.
 // The library panics on some that no correct member could have sent.
 func (n *Node) Step(m raftpb.Message) {
-	if n.leadsDormant() && m.Type == raftpb.MsgHeartbeatResp && m.Term == n.rest.Term && !slices.Contains(n.probed, ident.Replica(m.From)) {
+	if n.leadsAtRest() && m.Type == raftpb.MsgHeartbeatResp && m.Term == n.status.Term && !slices.Contains(n.probed, ident.Replica(m.From)) {
 		return // That member lacks nothing, so the library would do nothing.
 	}
-	_ = n.raw().Step(m) // It refuses only answers from former members.
+	_ = n.give(&m) // It refuses only answers from former members.
 }
 
 // Propose appends an entry to a leader's log.
-func (n *Node) Propose(data []byte) error { return n.raw().Propose(data) }
+func (n *Node) Propose(data []byte) error { return n.propose(raftpb.Entry{Data: data}) }
 
 // ProposeChange appends a membership change. The library only orders it: the change
 // takes effect when the caller applies it and calls SetElectorate.
 func (n *Node) ProposeChange(ch member.Change) error {
-	return n.raw().ProposeConfChange(raftpb.ConfChange{Context: ch.Append(nil)})
+	data, err := (&raftpb.ConfChange{Context: ch.Append(make([]byte, 0, 64))}).Marshal()
+	if err != nil {
+		return err
+	}
+	return n.propose(raftpb.Entry{Type: raftpb.EntryConfChange, Data: data})
+}
+
+func (n *Node) propose(e raftpb.Entry) error {
+	return n.give(&raftpb.Message{Type: raftpb.MsgProp, From: n.id, Entries: []raftpb.Entry{e}})
 }
 
 // Campaign starts a pre-vote, if this replica votes.
-func (n *Node) Campaign() { _ = n.raw().Campaign() }
+func (n *Node) Campaign() { n.Step(raftpb.Message{Type: raftpb.MsgHup}) }
 
 // ForgetLeader makes a follower leaderless, in the same term.
-func (n *Node) ForgetLeader() { _ = n.raw().ForgetLeader() }
+func (n *Node) ForgetLeader() { n.Step(raftpb.Message{Type: raftpb.MsgForgetLeader}) }
 
 // Transfer has a leader pass leadership on once the transferee has its whole log.
-func (n *Node) Transfer(to ident.Replica) { n.raw().TransferLeader(uint64(to)) }
+func (n *Node) Transfer(to ident.Replica) {
+	n.Step(raftpb.Message{Type: raftpb.MsgTransferLeader, From: uint64(to)})
+}
 
 // CancelTransfer calls that off, which the library would do only on a tick.
-func (n *Node) CancelTransfer() { n.raw().TransferLeader(n.id) }
+func (n *Node) CancelTransfer() { n.Transfer(ident.Replica(n.id)) }
 
 // ReportUnreachable has a leader probe a follower before it sends more.
 func (n *Node) ReportUnreachable(r ident.Replica) {
-	if !n.leadsDormant() {
-		n.raw().ReportUnreachable(uint64(r))
-	} else if !slices.Contains(n.probed, r) {
-		n.probed = append(n.probed, r) // A dead node would otherwise wake thousands of leaders in one turn.
+	if !n.leadsAtRest() {
+		n.Step(raftpb.Message{Type: raftpb.MsgUnreachable, From: uint64(r)})
+	} else if _, isMember := n.electorate.Find(r); isMember && !slices.Contains(n.probed, r) {
+		n.probed = append(n.probed, r) // A dead node would otherwise stir thousands of leaders in one turn.
 	}
 }
 
-// EachProgress visits a leader's record of each member, in order of ID.
+// EachProgress visits a leader's record of each member, in order of ID. It has the indexes, the state and the pause.
 func (n *Node) EachProgress(visit func(ident.Replica, tracker.Progress)) {
-	if n.leadsDormant() {
-		for _, m := range n.electorate.Members {
-			visit(m.Replica, n.progressAtRest(m))
-		}
+	if !n.Dormant() || n.status.RaftState != raft.StateLeader {
+		n.raw().WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { visit(ident.Replica(id), p) })
 		return
 	}
-	n.raw().WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { visit(ident.Replica(id), p) })
+	for i, m := range n.electorate.Members {
+		p := n.peerAtRest(m.Replica)
+		if n.fast != nil {
+			p = n.fast.peers[i]
+		}
+		visit(m.Replica, p.progress())
+	}
 }
 
 // synthetic marks the heartbeats that this package makes up. The library copies it

@@ -99,7 +99,7 @@ func (s *Steward) testify(id ident.Group) *Testimony {
 	} else if w.reason != 0 {
 		t.Next = reconcile.Step{Action: reconcile.Wait, Reason: w.reason, Node: w.reasonNode}
 	} else if t.Leading && w.record != nil {
-		t.Next = reconcile.Next(s.view(w, g, true))
+		t.Next = reconcile.Next(s.view(w, g))
 	}
 	return t
 }

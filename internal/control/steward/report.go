@@ -1,6 +1,8 @@
 package steward
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -31,6 +33,7 @@ func (s *Steward) Groups() []ident.Group {
 	for i, g := range s.host.Replicas() {
 		ids[i] = g.GroupID()
 	}
+	slices.Sort(ids)
 	return ids
 }
 
@@ -46,6 +49,8 @@ func (s *Steward) Report(id ident.Group) (meta.Report, bool) {
 	r.Stats, w.statsAt = stats, 0
 	if current {
 		w.statsAt = g.Applied()
+	} else if r.Leading {
+		s.enlist(w)
 	}
 	w.meter.reported = w.meter.demand(r.Bytes)
 	r.GrowthBytes, r.Load = w.meter.reported.growthBytes, w.meter.reported.load
@@ -77,7 +82,7 @@ func (s *Steward) report(w *group, g *multiraft.Replica) meta.Report {
 		return r
 	}
 	r.Outrun = outrun
-	view := s.view(w, g, true)
+	view := s.view(w, g)
 	r.Settled = reconcile.Settled(view)
 	r.Moving = !r.Settled && !w.queued && !r.Reason.Blocked()
 	for i, m := range r.Config.Members {
@@ -93,7 +98,18 @@ func (s *Steward) report(w *group, g *multiraft.Replica) meta.Report {
 	return r
 }
 
+// hasNoNews is a quick test for the two commonest cases: a copy goes on following, or a step of a reported move is in flight.
+func (w *group) hasNoNews(g *multiraft.Replica) bool {
+	if !g.Leading() {
+		return w.record != nil && w.leaderlessAt == 0 && w.reported == summary{sent: true}
+	}
+	return g.Changing() && w.reported.moving && w.reported.term == g.Term() && w.progress.stalled == 0
+}
+
 func (s *Steward) reportIfChanged(w *group, g *multiraft.Replica) {
+	if w.hasNoNews(g) {
+		return
+	}
 	r := s.report(w, g)
 	now := summary{sent: w.record != nil, leading: r.Leading, leaderless: r.Leaderless}
 	if r.Leading || r.Leaderless {
@@ -123,9 +139,9 @@ func (s *Steward) reportIfChanged(w *group, g *multiraft.Replica) {
 }
 
 func (s *Steward) refreshStats() {
-	s.eachLed(func(g *multiraft.Replica) {
-		if s.group(g.GroupID()).statsAt != g.Applied() {
-			s.feed.Changed(g.GroupID())
+	s.eachActive(func(w *group, g *multiraft.Replica) {
+		if w.statsAt != g.Applied() {
+			s.feed.Changed(w.id)
 		}
 	}, nil)
 }
@@ -153,6 +169,7 @@ func (s *Steward) Inventory() []Copy {
 		}
 		list = append(list, r)
 	}
+	slices.SortFunc(list, func(a, b Copy) int { return cmp.Compare(a.Group, b.Group) })
 	return list
 }
 

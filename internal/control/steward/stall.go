@@ -39,8 +39,7 @@ type position struct {
 // check, or its bodies, and notices groups that have stalled.
 func (s *Steward) checkProgress() {
 	lagging := map[ident.Node]int{}
-	s.eachLed(func(g *multiraft.Replica) {
-		w := s.group(g.GroupID())
+	s.eachActive(func(w *group, g *multiraft.Replica) {
 		for _, m := range g.Config().Members {
 			h := g.Health(m.Replica)
 			hadTime := s.mesh.Since(m.Node) >= lagPeriod

@@ -89,6 +89,9 @@ type Steward struct {
 	cluster  *meta.Cluster
 	recheck  *loop.Timer
 
+	active []*group // see active.go
+	viewed viewed
+
 	admission *admission
 	stats     Stats
 	health    *health.Monitor
@@ -101,6 +104,7 @@ type group struct {
 	record *meta.Queue // nil until the feed brings it
 
 	dirty, troubled  bool
+	active, listed   bool // It may still be in Steward.active when it is active no more.
 	admitted, queued bool
 	class            sched.Class // if queued
 	readmitting      bool
@@ -129,6 +133,7 @@ func New(l loop.Loop, mesh *peer.Mesh, host *multiraft.Host, feed Feed, queues Q
 	mesh.Subscribe(s.peerChanged)
 	feed.OnCluster(s.clusterChanged)
 	s.cluster = feed.Cluster()
+	host.OnStir(s.stirred)
 	loop.Every(l, reviewPeriod, s.reviewTroubled)
 	loop.Every(l, protocol.StatsPeriod, s.refreshStats)
 	loop.Every(l, meterPeriod, s.measure)
@@ -174,7 +179,7 @@ func (s *Steward) Placed(q *meta.Queue) {
 // to be tried again.
 func (s *Steward) bootstrap(w *group) (later bool) {
 	q := w.record
-	if q.Group == ident.MetaGroup || !s.wanted(w) {
+	if q.Group == ident.MetaGroup || s.host.Replica(q.Group) != nil || !slices.Contains(q.InitialMembers, s.mesh.Self()) || !s.wanted(w) {
 		return false
 	}
 	err := s.host.Bootstrap(q.Group, labelOf(q), q.InitialConfig(), nil)
@@ -257,6 +262,7 @@ func (s *Steward) tend(w *group) {
 		return
 	case g.Leading():
 		w.leaderlessAt = 0
+		s.enlist(w)
 		s.move(w, g)
 	default:
 		s.admission.release(w)
@@ -310,19 +316,11 @@ func (s *Steward) reviewTroubled() {
 
 // Review has every group that this node leads looked at again.
 func (s *Steward) Review() {
-	s.eachLed(func(g *multiraft.Replica) { s.Changed(g.GroupID()) }, nil)
-}
-
-// eachLed calls f for each copy that leads, over several turns if there are many, and then done unless that is nil.
-func (s *Steward) eachLed(f func(*multiraft.Replica), done func()) {
-	loop.InParts(s.loop, slices.Clone(s.host.Replicas()), func(part []*multiraft.Replica, last bool) {
+	loop.InParts(s.loop, slices.Clone(s.host.Replicas()), func(part []*multiraft.Replica, _ bool) {
 		for _, g := range part {
 			if g.Leading() { // One that has been erased meanwhile does not.
-				f(g)
+				s.Changed(g.GroupID())
 			}
-		}
-		if last && done != nil {
-			done()
 		}
 	})
 }

@@ -17,6 +17,8 @@ const (
 	smoothing = 1.0 / 6
 	// samplesMin is how many a meter needs before it is believed.
 	samplesMin = 3
+	// stillLoad counts as none. One message decays to it in some ten seconds.
+	stillLoad = 0.05
 	// growthHorizon is how far ahead a queue's growth is forecast: about as long
 	// as it takes to plan a move and carry it out.
 	growthHorizon = 10 * time.Second
@@ -82,17 +84,25 @@ func (m *meter) demand(bytes int64) demand {
 	return demand{bytes, int64(growth * growthHorizon.Seconds()), int64(m.work.PerSecond)}
 }
 
-// measure samples the queues that this node leads, and reports those whose demand has changed.
+// isStill reports whether further samples of an idle queue would change nothing.
+func (m *meter) isStill() bool {
+	return float64(m.work.samples) >= 1/smoothing && m.work.latest == 0 && m.work.PerSecond < stillLoad
+}
+
+// measure samples the active queues that this node leads, and reports those whose demand has changed.
 func (s *Steward) measure() {
-	s.eachLed(func(g *multiraft.Replica) {
-		if g.GroupID() == ident.MetaGroup {
+	s.eachActive(func(w *group, g *multiraft.Replica) {
+		if w.id == ident.MetaGroup {
 			return
 		}
-		stats, _ := s.queues.Stats(g.GroupID())
-		m := &s.group(g.GroupID()).meter
+		stats, _ := s.queues.Stats(w.id)
+		m := &w.meter
 		m.sample(g.Applied(), stats)
 		if m.demand(g.Bytes()).differs(m.reported) {
-			s.feed.Changed(g.GroupID())
+			s.feed.Changed(w.id)
+		} else if w.isIdle(g) {
+			w.active, w.progress = false, progress{applied: g.Applied()}
+			m.work.PerSecond, m.backlog.PerSecond = 0, 0
 		}
 	}, nil)
 }

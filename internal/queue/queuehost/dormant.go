@@ -15,6 +15,7 @@ const foldedBytesMax = 2 << 10
 // A snapshot has all that decides what a queue does next, since new copies are made from one. See journal/dormant-copies.md.
 type folded struct {
 	snapshot []byte
+	bodiless bool // it refers to no entry and to no cold block
 	// These are asked of all copies every so often, which must not wake them.
 	figures                   queue.Stats
 	ready                     int // which is not the length that people are shown
@@ -53,9 +54,9 @@ func (m *Machine) Sleep() {
 	if frozen.RoughBytes() > foldedBytesMax {
 		return
 	}
-	snapshot, _, _ := frozen.Encode()
+	snapshot, live, blocks := frozen.Encode()
 	settings, revision, configured := m.settings()
-	f := &folded{bytes.Clone(snapshot), m.figures(), m.stats().Ready, &settings, revision, configured, m.sealed(), m.timed()}
+	f := &folded{bytes.Clone(snapshot), len(live)+len(blocks) == 0, m.figures(), m.stats().Ready, &settings, revision, configured, m.sealed(), m.timed()}
 	if m.wanted != nil && m.wanted.settings == settings {
 		f.settings = &m.wanted.settings // They never change, so one copy will do.
 	}
@@ -113,4 +114,13 @@ func (m *Machine) settings() (s queue.Settings, revision uint64, configured bool
 		return *f.settings, f.revision, f.configured
 	}
 	return m.live.Settings()
+}
+
+// restsWith reports whether a folded copy has applied these settings, and a later revision of its record changes nothing else.
+func (m *Machine) restsWith(revision uint64, since queue.Since, s *queue.Settings) bool {
+	f, w := m.folded, m.wanted
+	if f == nil || w == nil || revision <= w.revision {
+		return false
+	}
+	return f.configured && f.revision >= since.Latest() && f.settings == &w.settings && w.since == since && w.settings == *s
 }

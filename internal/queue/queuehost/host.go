@@ -184,7 +184,12 @@ func (h *Host) Machine(g Replica) *Machine {
 // Configure gives a queue's settings, before or after Machine, and the revisions since which its record has had
 // them. They take effect through the log. A queue that never had any serves nothing.
 func (h *Host) Configure(g ident.Group, revision uint64, since queue.Since, s queue.Settings) {
-	m, next := h.machines[g], &configuration{revision: revision, since: since, settings: s}
+	m := h.machines[g]
+	if m != nil && m.restsWith(revision, since, &s) {
+		m.wanted.revision = revision // Each move brings two new revisions.
+		return
+	}
+	next := &configuration{revision: revision, since: since, settings: s}
 	switch {
 	case m == nil:
 		h.early[g] = newer(h.early[g], next)

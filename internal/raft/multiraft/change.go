@@ -1,7 +1,10 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -50,6 +53,9 @@ func (r *Replica) wakeLeader() {
 	}
 }
 
+// Quiet reports whether a leader's next entry will call Host.OnStir.
+func (r *Replica) Quiet() bool { return r.lead == nil || !r.lead.owesNotice }
+
 // Changing reports whether a membership change is waiting to be applied.
 func (r *Replica) Changing() bool { return r.lead != nil && r.lead.changing }
 
@@ -64,6 +70,30 @@ func (r *Replica) Change(ch member.Change) error {
 		return ErrNotLeader
 	}
 	return r.lead.change(ch)
+}
+
+// Spare has a leader send no changes of members to one that is about to be removed, if all members are well. That
+// one then needs only the proof of its removal. To Raft those appends are late or lost, so nothing can become unsafe.
+// They are sent after all as soon as there is another kind of entry, or a step lasts until the next round.
+func (r *Replica) Spare(id ident.Replica) {
+	isUnwell := func(f *remote) bool { return !f.caughtUp || !r.members.present(f) }
+	isOther := func(m member.Member) bool { return m.Replica != id }
+	f := r.members.remote(id)
+	if f != nil && f.match == r.LastIndex() && r.Config().Majority(isOther) && !slices.ContainsFunc(r.members.remotes, isUnwell) {
+		f.spared = true
+	}
+}
+
+// stopSparing sends a member the entries that it was spared. If they cannot be read, it catches up as after any loss.
+func (l *leaderState) stopSparing(f *remote) {
+	r, spared := l.r, f.spared
+	if f.spared = false; !spared || f.match == r.LastIndex() {
+		return
+	}
+	if entries, err := r.stream.Entries(f.match+1, r.LastIndex()+1, inlineBytesMax); err == nil {
+		term, _ := r.stream.Term(f.match)
+		r.sendRaft(&raftpb.Message{Type: raftpb.MsgApp, To: uint64(f.Replica), Term: r.hard.Term, Index: f.match, LogTerm: term, Entries: entries, Commit: r.hard.Commit})
+	}
 }
 
 // HandOver passes leadership to another voter, or to a reserve.

@@ -27,6 +27,7 @@ type checkpoints struct {
 	shedding       bool  // it should keep no log for followers
 	filledBytes    int64 // of cold blocks, since the last checkpoint
 	spilledBytes   int64 // likewise
+	liveBytes      int64 // the machine's, as of the last entry
 	peakBytes      int64 // the most that was live since the last checkpoint
 	// saving is being encoded. It is the only one, so nothing that it refers to
 	// is released before it is written.
@@ -38,7 +39,7 @@ type checkpoints struct {
 
 func (r *Replica) checkpointIfDue() {
 	r.reviewFilling()
-	liveBytes := r.machine.LiveBytes()
+	liveBytes := r.liveBytes
 	r.peakBytes = max(r.peakBytes, liveBytes)
 	if r.saving != nil || !r.worthCheckpoint(liveBytes) {
 		return
@@ -183,9 +184,9 @@ const (
 // It passes over a group with a member out of reach, which would then need a snapshot.
 func (h *Host) checkpointIdle() {
 	asked := 0
-	for range min(len(h.sorted), idleLooksMax) {
-		h.idleCursor = (h.idleCursor + 1) % len(h.sorted)
-		r := h.sorted[h.idleCursor]
+	for range min(len(h.all), idleLooksMax) {
+		h.idleCursor = (h.idleCursor + 1) % len(h.all)
+		r := h.all[h.idleCursor]
 		r.reviewAbsence()
 		absent := func(f *remote) bool { return !r.members.present(f) }
 		if h.loop.Now()-r.appliedAt < idleAfter || slices.ContainsFunc(r.members.remotes, absent) {
@@ -214,7 +215,7 @@ func (r *Replica) shedKeptLog() (asked bool) {
 
 // CheckpointAll is for a node that is about to stop, and has the same purpose as checkpointIdle.
 func (h *Host) CheckpointAll() {
-	for _, r := range h.sorted {
+	for _, r := range h.all {
 		r.askForCheckpoint()
 	}
 }

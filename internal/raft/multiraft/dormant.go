@@ -54,10 +54,10 @@ func dropIfSpent(t **loop.Timer) {
 
 // lullIdle puts the idle copies to sleep. Each audit looks at its share of them, so a busy copy pays nothing for this.
 func (h *Host) lullIdle() {
-	if h.lulled >= len(h.sorted) {
+	if h.lulled >= len(h.all) {
 		h.lulled = 0
 	}
-	share := h.sorted[h.lulled:min(h.lulled+len(h.sorted)/auditRounds+1, len(h.sorted))]
+	share := h.all[h.lulled:min(h.lulled+len(h.all)/auditRounds+1, len(h.all))]
 	h.lulled += len(share)
 	loop.InParts(h.loop, slices.Clone(share), func(part []*Replica, _ bool) {
 		for _, r := range part {

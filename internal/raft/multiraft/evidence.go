@@ -64,7 +64,7 @@ func (h *Host) Distrust(id ident.Group) {
 // this casts on the queues' replicas.
 func (ev *Evidence) Judge(registered trust.Registration) trust.Doubt {
 	return ev.disk.Judge(registered, func(yield func(ident.Group, ident.Boot) bool) {
-		for _, r := range ev.host.sorted {
+		for _, r := range ev.host.all {
 			if self, _ := r.Config().Find(r.replica); !yield(r.id, self.AddedIn) {
 				return
 			}
@@ -75,7 +75,7 @@ func (ev *Evidence) Judge(registered trust.Registration) trust.Doubt {
 // Confirm says that the metadata has registered this run.
 func (ev *Evidence) Confirm() {
 	ev.confirmed = true
-	for _, r := range ev.host.sorted {
+	for _, r := range ev.host.all {
 		r.touch()
 	}
 	for _, p := range ev.postponed {
@@ -152,7 +152,7 @@ func (ev *Evidence) Waive(n ident.Node) {
 	if !slices.Contains(ev.waived, n) {
 		ev.waived = append(ev.waived, n)
 	}
-	for _, r := range ev.host.sorted {
+	for _, r := range ev.host.all {
 		r.Waive(n)
 	}
 }

@@ -113,7 +113,7 @@ type Host struct {
 	opts Options
 
 	groups  map[ident.Group]*Replica
-	sorted  []*Replica
+	all     []*Replica         // each at its Replica.place
 	leading int                // how many of them lead
 	shared  map[ident.Node]int // how many members of our groups each node holds
 	dirty   []*Replica
@@ -123,11 +123,12 @@ type Host struct {
 	campaigns campaignPacer
 	decoding  map[ident.Group]*offered // the large snapshots that are being decoded
 	owing     []*leaderState           // leaders that hold back commit notices
-	// The audit has reached sorted[audited], and may go on by auditCredit/auditRounds.
+	// The audit has reached all[audited], and may go on by auditCredit/auditRounds.
 	audited, auditCredit int
 	idleCursor           int // see checkpointIdle
 	lulled               int // see lullIdle
 
+	onStir      func(ident.Group)
 	processFunc func()
 	head        []byte // scratch for encoding
 	parts       [][]byte
@@ -169,7 +170,7 @@ func (h *Host) Start() (err error) {
 		r.restore(d)
 		h.add(r)
 	}
-	for _, r := range slices.Clone(h.sorted) {
+	for _, r := range slices.Clone(h.all) {
 		if h.evidence.disk.Diverged(r.id) {
 			r.process() // It stops before anybody can take it for a source.
 		}
@@ -191,7 +192,7 @@ func (h *Host) Start() (err error) {
 // Stop writes what an orderly stop should leave on the disk. Commit indexes otherwise wait
 // for the next entry, and a copy can defend only those entries that it knows to be committed.
 func (h *Host) Stop() {
-	for _, r := range h.sorted {
+	for _, r := range h.all {
 		if !r.stopped() && r.hard.Commit > r.stream.HardState().Commit {
 			r.stream.Append(r.hard, nil)
 		}
@@ -201,11 +202,14 @@ func (h *Host) Stop() {
 // Replica returns this node's copy of a group, or nil.
 func (h *Host) Replica(id ident.Group) *Replica { return h.groups[id] }
 
-// Replicas returns the copies in order of ID. The slice is the host's own.
-func (h *Host) Replicas() []*Replica { return h.sorted }
+// Replicas returns the copies, in an order that only their history decides. The slice is the host's own.
+func (h *Host) Replicas() []*Replica { return h.all }
 
 // Leading counts the copies that lead.
 func (h *Host) Leading() int { return h.leading }
+
+// OnStir has f called when a leader here applies an entry after a quiet spell. It must not call back into the group.
+func (h *Host) OnStir(f func(ident.Group)) { h.onStir = f }
 
 // Stats returns the counters.
 func (h *Host) Stats() Stats { return h.stats }
@@ -244,12 +248,16 @@ func (h *Host) create(id ident.Group, replica ident.Replica, d decoded, term uin
 func (h *Host) add(r *Replica) {
 	r.startRaft()
 	h.groups[r.id] = r
-	i, _ := slices.BinarySearchFunc(h.sorted, r.id, byID)
-	h.sorted = slices.Insert(h.sorted, i, r)
+	r.place, h.all = int32(len(h.all)), append(h.all, r)
 	r.touch()
 }
 
-func byID(r *Replica, id ident.Group) int { return cmp.Compare(r.id, id) }
+func (h *Host) remove(r *Replica) {
+	delete(h.groups, r.id)
+	last := len(h.all) - 1
+	h.all[r.place], h.all[last].place = h.all[last], r.place
+	h.all = slices.Delete(h.all, last, last+1)
+}
 
 // Erase deletes this node's copy of a group. The caller has committed proof
 // that the group, or this member of it, is gone.
@@ -265,9 +273,7 @@ func (h *Host) Erase(id ident.Group) {
 	}
 	r.stream.Erase()
 	r.cold.Erase()
-	delete(h.groups, id)
-	i, _ := slices.BinarySearchFunc(h.sorted, id, byID)
-	h.sorted = slices.Delete(h.sorted, i, i+1)
+	h.remove(r)
 	r.machine.Close()
 	r.members.set(member.Config{}, member.Config{})
 }
@@ -340,7 +346,7 @@ func (h *Host) peerChanged(n ident.Node, e peer.Event) {
 	if h.shared[n] == 0 {
 		return
 	}
-	for _, r := range h.sorted {
+	for _, r := range h.all {
 		for _, f := range r.members.remotes {
 			if f.Node == n && !r.stopped() {
 				r.peerChanged(f, e)
@@ -369,6 +375,9 @@ func (h *Host) unwatch(n ident.Node) {
 
 // oweNotice has a leader tell its followers what is committed, if its group goes quiet.
 func (h *Host) oweNotice(l *leaderState) {
+	if h.onStir != nil {
+		h.onStir(l.r.id)
+	}
 	h.owing = append(h.owing, l)
 	if len(h.owing) == 1 {
 		h.loop.After(noticeDelay, h.payNotices)
@@ -393,9 +402,9 @@ const (
 func (h *Host) audit() {
 	h.checkpointIdle()
 	h.lullIdle()
-	h.auditCredit += min(len(h.sorted), auditGroupsMax*auditRounds)
-	for ; h.auditCredit >= auditRounds && len(h.sorted) > 0; h.auditCredit -= auditRounds {
-		h.audited = (h.audited + 1) % len(h.sorted)
-		h.sorted[h.audited].election.audit()
+	h.auditCredit += min(len(h.all), auditGroupsMax*auditRounds)
+	for ; h.auditCredit >= auditRounds && len(h.all) > 0; h.auditCredit -= auditRounds {
+		h.audited = (h.audited + 1) % len(h.all)
+		h.all[h.audited].election.audit()
 	}
 }

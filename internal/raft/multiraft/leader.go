@@ -35,7 +35,9 @@ const (
 // caught up.
 type leaderState struct {
 	r     *Replica
-	timer *loop.Timer // the next round
+	timer *loop.Timer // for the next round
+	// The timer fires at timerAt, which may be before roundAt: each step of a move puts the round off.
+	timerAt, roundAt time.Duration
 
 	wokeAt     time.Duration // zero while quiesced
 	prompt     bool          // while awake, it sends appends that carry only the commit index
@@ -75,6 +77,7 @@ type progress struct {
 	targetSet time.Duration
 	caughtUp  bool
 	missing   bool // it has yet to be created
+	spared    bool // it is sent no changes of members; see Replica.Spare
 	lost      bool // it was erased, or has diverged
 	backlog   Backlog
 	offer     *offer
@@ -194,14 +197,21 @@ func (l *leaderState) renewTargets() {
 }
 
 func (l *leaderState) roundIn(d time.Duration) {
+	if l.roundAt = l.now() + d; l.timer.Pending() && l.timerAt <= l.roundAt {
+		return
+	}
 	l.timer.Stop()
-	l.timer = l.r.host.loop.After(d, l.round)
+	l.timer, l.timerAt = l.r.host.loop.After(d, l.round), l.roundAt
 }
 
 func (l *leaderState) setTarget(f *remote) { f.target, f.targetSet = l.r.LastIndex(), l.now() }
 
 func (l *leaderState) round() {
 	r := l.r
+	if wait := l.roundAt - l.now(); wait > 0 {
+		l.roundIn(wait)
+		return
+	}
 	r.process()
 	if r.lead != l {
 		return
@@ -243,6 +253,7 @@ func (l *leaderState) round() {
 
 // tend is one follower's part of a round. It reports whether the follower needs no more.
 func (l *leaderState) tend(f *remote, p tracker.Progress) (settled bool) {
+	l.stopSparing(f)
 	if f.match < f.target && l.now()-f.targetSet > lagMax {
 		l.setCaughtUp(f, false)
 	}
@@ -407,7 +418,10 @@ func (l *leaderState) admitAppend(m *raftpb.Message) bool {
 		return false
 	case len(m.Entries) == 0 && !l.prompt && f.caughtUp && f.Replica != l.transferee:
 		return false // It would carry only the commit index.
+	case f.spared && (len(m.Entries) == 0 || l.r.isMove(m.Entries)):
+		return false
 	}
+	l.stopSparing(f)
 	l.withhold(f, m)
 	m.Commit = min(m.Commit, l.commit())
 	f.told = max(f.told, min(m.Commit, m.Index+uint64(len(m.Entries))))
@@ -476,6 +490,7 @@ func (l *leaderState) handOver(to ident.Replica) {
 	l.watch()
 	// The queue is closed from now on, so what the transferee still lacks must not dawdle.
 	if f := l.r.members.remote(to); f != nil && f.match < l.r.LastIndex() {
+		l.stopSparing(f)
 		l.r.hurry()
 		l.sendCommit(kindRaft, f)
 	}

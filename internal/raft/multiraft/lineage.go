@@ -199,7 +199,7 @@ type Unsaved struct {
 
 // Unsaved returns those copies. A name stands for one state of one copy, since an order may come late.
 func (h *Host) Unsaved() (list []Unsaved) {
-	for _, r := range h.sorted {
+	for _, r := range h.all {
 		if done := r.whenAside; done != nil {
 			list = append(list, Unsaved{wal.Aside{
 				Name:   fmt.Sprintf("set-aside-in-place-%d-%d-%d-%d", r.id, r.replica, r.LastTerm(), r.LastIndex()),

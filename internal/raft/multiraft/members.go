@@ -126,6 +126,7 @@ func (ms *membership) apply(ch member.Change) {
 func (ms *membership) set(prior, c member.Config) {
 	h := ms.r.host
 	ms.prior, ms.config, ms.pendingAt = prior, c, rejoin.EntryID{}
+	ms.remotes = slices.Grow(ms.remotes, max(len(c.Members)-1-len(ms.remotes), 0))
 	for _, m := range c.Members {
 		if f := ms.remote(m.Replica); f != nil {
 			f.Member = m

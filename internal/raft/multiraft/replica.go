@@ -60,9 +60,10 @@ type Replica struct {
 	leading bool
 	leader  ident.Node
 
-	noRoom       bool // see NoteRoom
-	settingAside bool // an export is under way
-	dirty        bool // it is in Host.dirty, or is being processed
+	noRoom       bool  // see NoteRoom
+	settingAside bool  // an export is under way
+	dirty        bool  // it is in Host.dirty, or is being processed
+	place        int32 // in Host.all
 
 	whenAside func() // follows an export that has failed so far
 
@@ -403,7 +404,7 @@ func (r *Replica) apply(entries []raftpb.Entry) {
 			r.machine.Apply(e.Index, e.Data)
 		}
 	}
-	r.appliedAt = r.host.loop.Now()
+	r.appliedAt, r.liveBytes = r.host.loop.Now(), r.machine.LiveBytes()
 	if r.lead != nil {
 		r.lead.applied()
 	}

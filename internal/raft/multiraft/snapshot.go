@@ -175,7 +175,8 @@ func (r *Replica) restore(d decoded) {
 		r.fill = &filling{}
 	}
 	r.machine.Restore(d.state)
-	r.peakBytes = r.machine.LiveBytes() // The log that follows may free it all in one step.
+	r.liveBytes = r.machine.LiveBytes()
+	r.peakBytes = r.liveBytes // The log that follows may free it all in one step.
 	r.cold.Open(coldOwner{r}, d.image.manifest)
 	r.label, r.applied, r.appliedTerm = d.image.label, d.Index, d.Term
 	r.checkpointed, r.saving = d.Index, nil

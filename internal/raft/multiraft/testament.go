@@ -31,7 +31,7 @@ type bequest struct {
 // Testify has each replica leave a testament for the node of a suspension, which Suspend has begun in an earlier turn.
 func (ev *Evidence) Testify(s trust.Suspension) {
 	ev.testifying[s.Node] = s.Seq
-	for _, r := range ev.host.sorted {
+	for _, r := range ev.host.all {
 		if slices.ContainsFunc(r.Config().Members, func(m member.Member) bool { return m.Node == s.Node }) {
 			r.rejoin.testify()
 		}
@@ -84,7 +84,7 @@ func (j *rejoiner) receiveTestament(e envelope, in *wire.Reader) {
 // saveBequests stores the testaments for nodes that are away. One that is lost costs only a wait, so nothing waits for the sync.
 func (ev *Evidence) saveBequests() {
 	var data []byte
-	for _, r := range ev.host.sorted {
+	for _, r := range ev.host.all {
 		for _, b := range r.rejoin.bequests {
 			if len(data) < bequestsBytesMax && !ev.host.mesh.Heard(b.to) {
 				data = b.Append(wire.Fixed(wire.Uint(data, r.id), b.to))

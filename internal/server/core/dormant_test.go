@@ -83,3 +83,46 @@ func TestTheMessagesOfADormantQueueExpireOnTime(t *testing.T) {
 		}
 	})
 }
+
+func TestIdleQueuesMoveWithoutWakingAndInFewMessages(t *testing.T) {
+	t.Parallel()
+	r := newCostRig(t, 6, 6, 120)
+	before := r.tally(0)
+	moves := r.emptyRack()
+	if each := int(r.tally(0).messages-before.messages) / moves; each > 29 {
+		t.Errorf("a move took %d messages", each)
+	}
+	for _, n := range r.nodes {
+		for _, g := range n.Raft.Replicas() {
+			if g.GroupID() != ident.MetaGroup && !g.Dormant() {
+				t.Errorf("%v has woken on %s", g.Label(), n.name)
+			}
+		}
+	}
+}
+
+// The leaver is sent none of the move's entries, and is needed when the other follower dies.
+func TestASparedLeaverCatchesUpWhenItIsNeeded(t *testing.T) {
+	eachSeed(t, 4, func(r *rig) {
+		q := r.declare(r.nodes[0], "q")
+		r.client(r.nodes[0], q).publish("1")
+		r.awaitSleep(q)
+		holders, _ := r.holders(q.Group)
+		leader := holders[slices.IndexFunc(holders, func(n *machine) bool { return n.Raft.Replica(q.Group).Leading() })]
+		leaver, stayer, g := except(holders, leader)[0], except(holders, leader)[1], leader.Raft.Replica(q.Group)
+		leader.loop.Post(func() {
+			leader.Feed.Do(meta.Drain{Selection: meta.Selection{Nodes: []string{leaver.name}}}, func(meta.Result, error) {})
+		})
+		r.RunUntil(time.Minute, func() bool { return g.Config().HasReserves() })
+		if behind := g.Applied() - leaver.Raft.Replica(q.Group).LastIndex(); behind != 2 {
+			r.Fatalf("the leaver is %d entries behind", behind)
+		}
+		r.crash(stayer)
+		began, c := r.Now(), r.client(leader, q)
+		if c.publish("2"); r.Now()-began > time.Second {
+			r.Errorf("the confirm took %v", r.Now()-began)
+		}
+		c.consume()
+		c.expect("1", "2")
+	})
+}

@@ -31,7 +31,13 @@ type applicant struct {
 	liveCopies int
 	bytes      int64
 	target     ident.Node
+	// route is the same for light queues that move between the same nodes, and zero for other queues.
+	route ident.Node
 }
+
+// convoyMax is how many moves with one route start together, so that each of their steps takes one frame for each
+// member, and one sync. A step of so many keeps a loop busy for well under a millisecond.
+const convoyMax = 32
 
 func newAdmission(self ident.Node, o Options, start func(*group)) *admission {
 	a := &admission{start: start, self: self, runningMax: cmp.Or(o.MovesMax, DefaultMovesMax)}
@@ -79,17 +85,21 @@ func (a *admission) Start(c sched.Class) (sched.Cost, bool) {
 	if !a.sorted[c] {
 		a.sorted[c] = true
 		slices.SortStableFunc(a.waiting[c], func(x, y applicant) int {
-			return cmp.Or(cmp.Compare(x.liveCopies, y.liveCopies), cmp.Compare(y.bytes>>20, x.bytes>>20), cmp.Compare(x.target-a.self, y.target-a.self))
+			return cmp.Or(cmp.Compare(x.liveCopies, y.liveCopies), cmp.Compare(y.bytes>>20, x.bytes>>20), cmp.Compare(x.target-a.self, y.target-a.self), cmp.Compare(x.route, y.route))
 		})
 	}
-	for len(a.waiting[c]) > 0 && len(a.running) < a.runningMax {
-		w := a.waiting[c][0].group
+	started, route := 0, ident.Node(0)
+	for len(a.waiting[c]) > 0 && len(a.running) < a.runningMax && started < convoyMax {
+		w := a.waiting[c][0]
+		if started > 0 && (route == 0 || w.route != route) {
+			break
+		}
 		if a.waiting[c] = a.waiting[c][1:]; w.queued && w.class == c {
 			w.queued, w.admitted = false, true
-			a.running = append(a.running, w)
-			a.start(w)
-			return sched.Steps(1), true
+			a.running = append(a.running, w.group)
+			a.start(w.group)
+			started, route = started+1, w.route
 		}
 	}
-	return 0, false
+	return sched.Steps(started), started > 0
 }

@@ -28,7 +28,7 @@ func newDoorway(t *testing.T, movesMax int) *doorway {
 
 func (d *doorway) apply(id ident.Group, c sched.Class, liveCopies int, bytes int64, target ident.Node) *group {
 	g := &group{id: id}
-	d.enqueue(c, applicant{g, liveCopies, bytes, target})
+	d.enqueue(c, applicant{g, liveCopies, bytes, target, 0})
 	return g
 }
 
@@ -63,8 +63,8 @@ func TestAQueueThatLosesACopyOvertakesThoseThatWait(t *testing.T) {
 	d.apply(2, sched.Drain, 3, 0, 6)
 	late := d.apply(3, sched.Drain, 3, 0, 6)
 	d.RunFor(time.Second)
-	d.enqueue(sched.Repair, applicant{late, 2, 0, 6})
-	d.enqueue(sched.Balance, applicant{late, 2, 0, 6})
+	d.enqueue(sched.Repair, applicant{late, 2, 0, 6, 0})
+	d.enqueue(sched.Balance, applicant{late, 2, 0, 6, 0})
 	d.expect(1, 3, 2)
 }
 
@@ -73,7 +73,7 @@ func TestAMoveThatIsWithdrawnDoesNotStart(t *testing.T) {
 	d.release(d.apply(1, sched.Drain, 3, 0, 6))
 	again := d.apply(2, sched.Drain, 3, 0, 6)
 	d.release(again)
-	d.enqueue(sched.Drain, applicant{again, 3, 0, 6})
+	d.enqueue(sched.Drain, applicant{again, 3, 0, 6, 0})
 	d.expect(2)
 }
 
@@ -81,7 +81,7 @@ func TestAMoveThatWaitsAgainHasOnlyItsNewClass(t *testing.T) {
 	d := newDoorway(t, 1)
 	repaired := d.apply(2, sched.Repair, 2, 0, 6)
 	d.release(repaired)
-	d.enqueue(sched.Balance, applicant{repaired, 3, 0, 6})
+	d.enqueue(sched.Balance, applicant{repaired, 3, 0, 6, 0})
 	d.apply(1, sched.Drain, 3, 0, 6)
 	d.expect(1, 2)
 }
@@ -95,4 +95,17 @@ func TestNoMoreMovesRunThanAreAllowed(t *testing.T) {
 		t.Errorf("%d have started", len(d.started))
 	}
 	d.expect(0, 1, 2, 3, 4)
+}
+
+func TestLightMovesWithOneRouteStartTogether(t *testing.T) {
+	d := newDoorway(t, 100)
+	for id, route := range []ident.Node{7, 0, 8, 7, 0, 8, 7} {
+		d.enqueue(sched.Drain, applicant{&group{id: ident.Group(id)}, 3, 0, 6, route})
+	}
+	for _, together := range [][]ident.Group{{1}, {4}, {0, 3, 6}, {2, 5}} {
+		d.started = nil
+		if cost, _ := d.Start(sched.Drain); !slices.Equal(d.started, together) || cost != sched.Steps(len(together)) {
+			t.Errorf("%v started for %v, and not %v", d.started, cost, together)
+		}
+	}
 }

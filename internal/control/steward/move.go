@@ -84,7 +84,7 @@ func (s *Steward) move(w *group, g *multiraft.Replica) {
 	case enqueued:
 		live := reconcile.LiveCopies(view) - s.fullVoters(view.Config)
 		w.reason, w.reasonNode = reconcile.Queued, 0
-		s.admission.enqueue(s.classOf(view.Config, step, live), applicant{w, live, g.Bytes(), step.Node})
+		s.admission.enqueue(s.classOf(view.Config, step, live), applicant{w, live, g.Bytes(), step.Node, w.route(g)})
 	case proceeds:
 		s.take(w, g, view, step)
 	}
@@ -159,6 +159,17 @@ func (s *Steward) ask(w *group, nodes []ident.Node) {
 // isLight reports whether a queue's move is likely to be over in a few round trips, and before its next message.
 func (w *group) isLight(g *multiraft.Replica) bool {
 	return w.id != ident.MetaGroup && g.Dormant() && w.meter.work.PerSecond < lightLoad && g.Bytes() < lightBytes
+}
+
+// route is as in applicant. The IDs of nodes are random, so a simple hash will do.
+func (w *group) route(g *multiraft.Replica) (hash ident.Node) {
+	if !w.isLight(g) {
+		return 0
+	}
+	for _, n := range w.record.Desired {
+		hash = 31*hash + n
+	}
+	return hash
 }
 
 // soleLeaver returns the member that is being replaced, if the move is of one copy.

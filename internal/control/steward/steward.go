@@ -192,7 +192,7 @@ func (s *Steward) bootstrap(w *group) (later bool) {
 // wanted reports whether the record counts on this node. An initial member that is already
 // leaving counts too: without it the group might never have a majority to move.
 func (s *Steward) wanted(w *group) bool {
-	return w.record != nil && slices.Contains(w.record.Holders(), s.mesh.Self())
+	return w.record != nil && (slices.Contains(w.record.Desired, s.mesh.Self()) || slices.Contains(w.record.Leaving, s.mesh.Self()))
 }
 
 // Record returns the record of a group that this node holds, if it has come.

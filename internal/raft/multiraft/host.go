@@ -128,6 +128,8 @@ type Host struct {
 	idleCursor           int // see checkpointIdle
 	lulled               int // see lullIdle
 
+	asideFailed bool // in this run; until then Unsaved need not look
+
 	onStir      func(ident.Group)
 	processFunc func()
 	head        []byte // scratch for encoding

@@ -173,7 +173,7 @@ func (r *Replica) setAside(export func(reason string, done func(name string, err
 	export("it may hold messages that its group has lost", func(name string, err error) {
 		if err != nil {
 			h.opts.Log.Warn("cannot set a copy aside, so it stays as it is", "queue", r.label, "cause", err)
-			r.whenAside = done
+			r.whenAside, h.asideFailed = done, true
 			h.loop.After(setAsideRetry, func() {
 				if r.settingAside = false; r.whenAside != nil && h.groups[r.id] == r {
 					r.setAside(export, done)
@@ -199,6 +199,9 @@ type Unsaved struct {
 
 // Unsaved returns those copies. A name stands for one state of one copy, since an order may come late.
 func (h *Host) Unsaved() (list []Unsaved) {
+	if !h.asideFailed {
+		return nil
+	}
 	for _, r := range h.all {
 		if done := r.whenAside; done != nil {
 			list = append(list, Unsaved{wal.Aside{

@@ -53,6 +53,21 @@ func (r *rig) profileFile(name string) *os.File {
 	return f
 }
 
+// timeTurns lists, from now on, the turns that take over 20 ms of real time: the node, the simulated time and the length.
+func (r *rig) timeTurns() *[]string {
+	var long []string
+	began, last := r.Now(), time.Now()
+	for _, n := range r.nodes {
+		n.loop.AfterTurn = func() {
+			if took := time.Since(last); took > 20*time.Millisecond {
+				long = append(long, fmt.Sprintf("%s@%v:%v", n.name, (r.Now()-began).Round(time.Millisecond), took.Round(time.Millisecond)))
+			}
+			last = time.Now()
+		}
+	}
+	return &long
+}
+
 // measure logs what an event costs all nodes together, for each of the units that it returns.
 func (r *rig) measure(unit string, event func() (units int)) {
 	var frames uint64
@@ -63,7 +78,7 @@ func (r *rig) measure(unit string, event func() (units int)) {
 		r.must(pprof.WriteHeapProfile(r.profileFile(unit + ".before")))
 		r.must(pprof.StartCPUProfile(r.profileFile(unit + ".cpu")))
 	}
-	a := r.tally(0)
+	a, turns := r.tally(0), r.timeTurns()
 	units := event()
 	b := r.tally(frames)
 	if r.net.Lose = lose; *costProfiles != "" {
@@ -75,6 +90,7 @@ func (r *rig) measure(unit string, event func() (units int)) {
 	r.Logf("%-8s %6d in %6v; each: %4d µs, %4.0f allocations, %5.1f KB, %4.1f messages, %5.2f frames, %4.2f syncs, %4.0f bytes of log",
 		unit, units, (b.clock - a.clock).Round(10*time.Millisecond), (b.cpu-a.cpu).Microseconds()/int64(units), each(a.allocations, b.allocations), each(a.bytes, b.bytes)/1000,
 		each(a.messages, b.messages), each(a.frames, b.frames), each(a.syncs, b.syncs), each(a.logBytes, b.logBytes))
+	r.Logf("%-8s long turns: %v", unit, *turns)
 }
 
 // newCostRig returns a cluster whose queues are dormant. A tenth of them have a consumer, and another tenth hold three messages.
@@ -187,8 +203,11 @@ func TestCostOfLosingADenseNode(t *testing.T) {
 		return lost.Raft.Leading()
 	})
 	r.RunFor(time.Minute)
-	r.measure("restart", func() int {
+	r.measure("start", func() int {
 		r.start(lost)
+		return *costQueues
+	})
+	r.measure("rejoin", func() int {
 		r.await("its copies have rejoined", lost.Raft.Evidence().Settled)
 		r.RunFor(time.Second)
 		return *costQueues

@@ -70,6 +70,9 @@ const (
 	stepPeriod = 250 * time.Millisecond
 	// reviewPeriod is how often groups that wait for something are looked at.
 	reviewPeriod = time.Second
+	// Up to tendBurst groups are looked at in one turn, which takes about a millisecond. The next follow after tendPace.
+	tendBurst = 256
+	tendPace  = 2 * time.Millisecond
 )
 
 // Steward is used only on the loop.
@@ -218,7 +221,7 @@ func (s *Steward) Deleted(id ident.Group, eraStart uint64) {
 // Removed takes a committed configuration that may lack this node's copy.
 func (s *Steward) Removed(id ident.Group, c member.Config) { s.host.EraseIfRemoved(id, c) }
 
-// Changed has a group looked at in this turn.
+// Changed has a group looked at soon, which is in this turn unless very many wait.
 func (s *Steward) Changed(id ident.Group) { s.touch(s.group(id)) }
 
 func (s *Steward) touch(w *group) {
@@ -231,14 +234,20 @@ func (s *Steward) touch(w *group) {
 	}
 }
 
+// tendAll takes several turns over many groups. Those that wait cost no more if they change again.
 func (s *Steward) tendAll() {
-	for i := 0; i < len(s.dirty); i++ {
+	i := 0
+	for ; i < len(s.dirty) && i < tendBurst; i++ {
 		w := s.dirty[i]
 		w.dirty = false
 		s.tend(w)
 	}
-	clear(s.dirty)
-	s.dirty = s.dirty[:0]
+	if clear(s.dirty[:i]); i == len(s.dirty) {
+		s.dirty = s.dirty[:0]
+		return
+	}
+	s.dirty = s.dirty[i:]
+	s.loop.After(tendPace, s.tendAll)
 }
 
 func (s *Steward) tend(w *group) {

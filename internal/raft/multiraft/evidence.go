@@ -72,16 +72,19 @@ func (ev *Evidence) Judge(registered trust.Registration) trust.Doubt {
 	})
 }
 
-// Confirm says that the metadata has registered this run.
+// Confirm says that the metadata has registered this run. Many copies start over several turns, and any that is needed sooner starts then.
 func (ev *Evidence) Confirm() {
 	ev.confirmed = true
-	for _, r := range ev.host.all {
-		r.touch()
-	}
+	ev.host.inParts((*Replica).touch)
 	for _, p := range ev.postponed {
 		ev.host.receiveQuestion(p.envelope, p.question)
 	}
 	ev.postponed = nil
+}
+
+// isDueToStart reports whether Confirm has yet to reach a queue's replica.
+func (r *Replica) isDueToStart() bool {
+	return r.Status() == rejoin.Starting && r.host.evidence.confirmed && r.id != ident.MetaGroup && !r.dirty
 }
 
 type postponed struct {

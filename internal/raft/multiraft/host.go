@@ -123,6 +123,7 @@ type Host struct {
 	campaigns campaignPacer
 	decoding  map[ident.Group]*offered // the large snapshots that are being decoded
 	owing     []*leaderState           // leaders that hold back commit notices
+	untold    []untold                 // see tellIdle
 	// The audit has reached all[audited], and may go on by auditCredit/auditRounds.
 	audited, auditCredit int
 	idleCursor           int // see checkpointIdle
@@ -341,23 +342,15 @@ func (h *Host) process() {
 	h.log.CaughtUp()
 }
 
-func (h *Host) peerChanged(n ident.Node, e peer.Event) {
-	if r := h.groups[ident.MetaGroup]; r != nil && e == peer.Vouched {
-		r.touch()
-	}
-	if h.shared[n] == 0 {
-		return
-	}
-	for _, r := range h.all {
-		for _, f := range r.members.remotes {
-			if f.Node == n && !r.stopped() {
-				r.peerChanged(f, e)
+// inParts visits the copies that are running, over several turns if there are many.
+func (h *Host) inParts(visit func(*Replica)) {
+	loop.InParts(h.loop, slices.Clone(h.all), func(part []*Replica, _ bool) {
+		for _, r := range part {
+			if !r.stopped() {
+				visit(r)
 			}
 		}
-		if r.members.newcomer.Node == n && !r.stopped() && r.lead == nil {
-			r.peerChanged(&remote{Member: r.members.newcomer}, e)
-		}
-	}
+	})
 }
 
 func (h *Host) watch(n ident.Node) {

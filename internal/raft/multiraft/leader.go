@@ -77,6 +77,7 @@ type progress struct {
 	targetSet time.Duration
 	caughtUp  bool
 	missing   bool // it has yet to be created
+	untold    bool // it is in Host.untold
 	spared    bool // it is sent no changes of members; see Replica.Spare
 	lost      bool // it was erased, or has diverged
 	backlog   Backlog

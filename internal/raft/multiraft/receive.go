@@ -19,6 +19,9 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 	if r != nil && r.replica != e.to {
 		r = nil
 	}
+	if r != nil && r.isDueToStart() {
+		r.process()
+	}
 	switch {
 	case e.kind == kindRemoved:
 		if c := member.ReadConfig(in); in.Err() == nil {

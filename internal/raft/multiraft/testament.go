@@ -31,11 +31,11 @@ type bequest struct {
 // Testify has each replica leave a testament for the node of a suspension, which Suspend has begun in an earlier turn.
 func (ev *Evidence) Testify(s trust.Suspension) {
 	ev.testifying[s.Node] = s.Seq
-	for _, r := range ev.host.all {
-		if slices.ContainsFunc(r.Config().Members, func(m member.Member) bool { return m.Node == s.Node }) {
+	ev.host.inParts(func(r *Replica) {
+		if r.IsMember(s.Node) {
 			r.rejoin.testify()
 		}
-	}
+	})
 }
 
 // HeedTestaments takes the suspensions of this node that the metadata had in force when it judged this run.

@@ -158,7 +158,7 @@ func (s *Steward) ask(w *group, nodes []ident.Node) {
 
 // isLight reports whether a queue's move is likely to be over in a few round trips, and before its next message.
 func (w *group) isLight(g *multiraft.Replica) bool {
-	return w.id != ident.MetaGroup && g.Dormant() && w.meter.work.PerSecond < lightLoad && g.Bytes() < lightBytes
+	return w.id != ident.MetaGroup && w.meter.work.PerSecond < lightLoad && g.Bytes() < lightBytes
 }
 
 // route is as in applicant. The IDs of nodes are random, so a simple hash will do.

@@ -116,11 +116,11 @@ func (m *Machine) settings() (s queue.Settings, revision uint64, configured bool
 	return m.live.Settings()
 }
 
-// restsWith reports whether a folded copy has applied these settings, and a later revision of its record changes nothing else.
+// restsWith reports whether a copy has applied these settings, and a later revision of its record changes nothing else.
 func (m *Machine) restsWith(revision uint64, since queue.Since, s *queue.Settings) bool {
-	f, w := m.folded, m.wanted
-	if f == nil || w == nil || revision <= w.revision {
+	if w := m.wanted; w == nil || revision <= w.revision || w.since != since || w.settings != *s {
 		return false
 	}
-	return f.configured && f.revision >= since.Latest() && f.settings == &w.settings && w.since == since && w.settings == *s
+	own, reached, configured := m.settings()
+	return configured && reached >= since.Latest() && own == *s
 }

@@ -81,7 +81,7 @@ type Store struct {
 	options Options
 	stats   Stats
 
-	spaces []*Space // in order of name
+	spaces map[Name]*Space
 	swept  bool
 	// recipeBytes is the memory of all their recipes.
 	recipeBytes int
@@ -95,7 +95,7 @@ type Store struct {
 
 // New returns the store on a disk. It reads no file.
 func New(fs disk.FS, l loop.Loop, log Log, o Options) *Store {
-	st := &Store{loop: l, log: log, options: o, files: newFiles(fs, o.FileBlocks), class: sched.Housekeeping}
+	st := &Store{loop: l, log: log, options: o, files: newFiles(fs, o.FileBlocks), class: sched.Housekeeping, spaces: map[Name]*Space{}}
 	if o.Scheduler != nil {
 		st.lane = o.Scheduler.Add(st)
 	}
@@ -109,23 +109,36 @@ func newFiles(fs disk.FS, fileBlocks int) *files {
 // Space returns a space, which is empty if it is new. The caller must Open it, and
 // must not use it after Erase.
 func (st *Store) Space(n Name) *Space {
-	i, found := st.search(n)
-	if !found {
-		st.spaces = slices.Insert(st.spaces, i, &Space{store: st, name: n})
-	}
-	st.spaces[i].claimed = true
-	return st.spaces[i]
+	s, _ := st.find(n)
+	s.claimed = true
+	return s
 }
 
-func (st *Store) search(n Name) (int, bool) {
-	return slices.BinarySearchFunc(st.spaces, n, func(s *Space, n Name) int { return s.name.compare(n) })
+// find adds an empty space if none is known by that name.
+func (st *Store) find(n Name) (s *Space, known bool) {
+	if s, known = st.spaces[n]; !known {
+		s = &Space{store: st, name: n}
+		st.spaces[n] = s
+	}
+	return s, known
+}
+
+// inOrder returns the spaces that match, in order of name.
+func (st *Store) inOrder(match func(*Space) bool) (spaces []*Space) {
+	for _, s := range st.spaces {
+		if match(s) {
+			spaces = append(spaces, s)
+		}
+	}
+	slices.SortFunc(spaces, func(a, b *Space) int { return a.name.compare(b.name) })
+	return spaces
 }
 
 // forgetIfUnused drops a space that nobody has claimed, once its files are gone.
 func (st *Store) forgetIfUnused(s *Space) {
 	unused := st.swept && !s.claimed && !s.busy && len(s.released)+len(s.untidy) == 0
-	if i, found := st.search(s.name); unused && found && st.spaces[i] == s {
-		st.spaces = slices.Delete(st.spaces, i, i+1)
+	if unused && st.spaces[s.name] == s {
+		delete(st.spaces, s.name)
 	}
 }
 
@@ -150,7 +163,7 @@ func (st *Store) Sweep() {
 			st.reviewFiles(n, found[n])
 		}
 		st.swept = true
-		for _, s := range slices.Clone(st.spaces) {
+		for _, s := range st.inOrder(func(*Space) bool { return true }) {
 			s.markDamaged(expected[s.name].Minus(found[s.name]), errors.New("a file is missing"))
 			s.work()
 		}
@@ -160,11 +173,7 @@ func (st *Store) Sweep() {
 // reviewFiles has all that is dead in a space's files freed. If the log has lost its
 // record of the replica, they may be the last copy of something, and are set aside.
 func (st *Store) reviewFiles(n Name, files Set) {
-	i, known := st.search(n)
-	if !known {
-		st.spaces = slices.Insert(st.spaces, i, &Space{store: st, name: n})
-	}
-	s := st.spaces[i]
+	s, known := st.find(n)
 	if known || n.Replica <= st.log.Erased(n.Group) {
 		s.untidy = s.untidy.Union(files.Minus(s.stored))
 	} else {
@@ -234,10 +243,8 @@ type stretch struct {
 // block and goes round, so that a node which never runs for a whole pass still checks all of its disk in time.
 func (st *Store) planPass() (pass []stretch) {
 	var total uint64
-	for _, s := range st.spaces {
-		if len(s.stored) > 0 {
-			pass, total = append(pass, stretch{s, s.stored}), total+s.stored.Len()
-		}
+	for _, s := range st.inOrder(func(s *Space) bool { return len(s.stored) > 0 }) {
+		pass, total = append(pass, stretch{s, s.stored}), total+s.stored.Len()
 	}
 	if total == 0 {
 		return nil

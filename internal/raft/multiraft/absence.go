@@ -74,7 +74,7 @@ func (r *Replica) sourcesOf(d *decoded) (held cold.Replaced) {
 
 // mayDropReplaced reports whether a checkpoint would now let go of what a snapshot replaced.
 func (r *Replica) mayDropReplaced() bool {
-	return r.cold.KeepsReplaced() && len(r.cold.Unvouched()) == 0
+	return r.hadReplaced && r.cold.KeepsReplaced() && len(r.cold.Unvouched()) == 0
 }
 
 // SetReplacedAside copies what a snapshot replaced to where an operator can salvage it, and then lets go of it.

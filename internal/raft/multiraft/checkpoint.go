@@ -25,6 +25,7 @@ type checkpoints struct {
 	checkpointDue  bool  // the log wants its space back
 	checkpointSoon bool  // some entries or holes are needed no more
 	shedding       bool  // it should keep no log for followers
+	hadReplaced    bool  // its last snapshot replaced something that had to be kept
 	filledBytes    int64 // of cold blocks, since the last checkpoint
 	spilledBytes   int64 // likewise
 	liveBytes      int64 // the machine's, as of the last entry

@@ -76,7 +76,8 @@ type Options struct {
 	// Decode reads the state in a snapshot. It may be called off the loop.
 	Decode func(id ident.Group, state []byte) (any, error)
 	// OnChange follows a change of a group's leader, members or their health,
-	// and its creation and erasure. It must not call back into the group.
+	// and its creation and erasure. A queue's copy that follows a leader is silent about members.
+	// It must not call back into the group.
 	OnChange func(ident.Group)
 	// OnCommit samples the time from proposing an entry to applying it.
 	OnCommit func(time.Duration)

@@ -147,7 +147,9 @@ func (ms *membership) set(prior, c member.Config) {
 	if ms.r.id == ident.MetaGroup && ms.r.takesPart() {
 		h.log.Sync(h.evidence.disk.Anchor)
 	}
-	ms.r.changed()
+	if ms.r.lead != nil || ms.r.leader == 0 || ms.r.id == ident.MetaGroup {
+		ms.r.changed()
+	}
 }
 
 // meet notes a sender, if it is newer than our configuration. It may be the

@@ -402,9 +402,10 @@ func (r *Replica) apply(entries []raftpb.Entry) {
 			r.members.apply(decodeChange(e.Data))
 		} else if len(e.Data) > 0 {
 			r.machine.Apply(e.Index, e.Data)
+			r.liveBytes = r.machine.LiveBytes()
 		}
 	}
-	r.appliedAt, r.liveBytes = r.host.loop.Now(), r.machine.LiveBytes()
+	r.appliedAt = r.host.loop.Now()
 	if r.lead != nil {
 		r.lead.applied()
 	}

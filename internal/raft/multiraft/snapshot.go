@@ -179,7 +179,7 @@ func (r *Replica) restore(d decoded) {
 	r.peakBytes = r.liveBytes // The log that follows may free it all in one step.
 	r.cold.Open(coldOwner{r}, d.image.manifest)
 	r.label, r.applied, r.appliedTerm = d.image.label, d.Index, d.Term
-	r.checkpointed, r.saving = d.Index, nil
+	r.checkpointed, r.saving, r.hadReplaced = d.Index, nil, r.cold.KeepsReplaced()
 	r.lineage, r.respilledAt = d.image.lineage, d.image.respilledAt
 	r.members.set(d.image.prior, d.image.config)
 	if len(d.image.manifest.Recipes) > 0 {

@@ -14,7 +14,7 @@ const listLength = 7
 
 var (
 	spareLists = sync.Pool{New: func() any { return new([listLength]raftpb.Message) }}
-	sparePaths = sync.Pool{New: func() any { return new(fastPath) }}
+	sparePaths = sync.Pool{New: func() any { return newFastPath() }}
 )
 
 // grow adds an empty message to a list.
@@ -32,6 +32,18 @@ func Recycle(list []raftpb.Message) {
 		clear(list)
 		spareLists.Put((*[listLength]raftpb.Message)(list[:listLength]))
 	}
+}
+
+// newFastPath begins with its lists beside it in memory. A step's time goes mostly to misses of the cache.
+func newFastPath() *fastPath {
+	b := new(struct {
+		fastPath
+		peerRoom  [4]peer
+		entryRoom [4]raftpb.Entry
+		inputRoom [16]input
+	})
+	b.peers, b.entries, b.inputs = b.peerRoom[:0], b.entryRoom[:0], b.inputRoom[:0]
+	return &b.fastPath
 }
 
 func (f *fastPath) recycle() {

@@ -14,8 +14,9 @@ const foldedBytesMax = 2 << 10
 // folded is the state of an idle copy, as its snapshot. That is a tenth of the size, and has no pointers for the collector to follow.
 // A snapshot has all that decides what a queue does next, since new copies are made from one. See journal/dormant-copies.md.
 type folded struct {
-	snapshot []byte
-	bodiless bool // it refers to no entry and to no cold block
+	snapshot   []byte
+	roughBytes int32
+	bodiless   bool // it refers to no entry and to no cold block
 	// These are asked of all copies every so often, which must not wake them.
 	figures                   queue.Stats
 	ready                     int // which is not the length that people are shown
@@ -56,7 +57,7 @@ func (m *Machine) Sleep() {
 	}
 	snapshot, live, blocks := frozen.Encode()
 	settings, revision, configured := m.settings()
-	f := &folded{bytes.Clone(snapshot), len(live)+len(blocks) == 0, m.figures(), m.stats().Ready, &settings, revision, configured, m.sealed(), m.timed()}
+	f := &folded{bytes.Clone(snapshot), int32(frozen.RoughBytes()), len(live)+len(blocks) == 0, m.figures(), m.stats().Ready, &settings, revision, configured, m.sealed(), m.timed()}
 	if m.wanted != nil && m.wanted.settings == settings {
 		f.settings = &m.wanted.settings // They never change, so one copy will do.
 	}

@@ -96,7 +96,7 @@ func (m *Machine) noteFurther(bytes int64) {
 // Snapshot implements multiraft.Machine.
 func (m *Machine) Snapshot() (roughBytes int, encode func() (state []byte, live []uint64, blocks cold.Set)) {
 	if f := m.folded; f != nil && f.bodiless {
-		return len(f.snapshot), func() ([]byte, []uint64, cold.Set) { return f.snapshot, nil, nil }
+		return int(f.roughBytes), func() ([]byte, []uint64, cold.Set) { return f.snapshot, nil, nil }
 	}
 	f := m.state().Freeze()
 	return f.RoughBytes(), f.Encode

@@ -15,6 +15,11 @@ func (s storage) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 	return s.g.readEntries(lo, hi, maxBytes)
 }
 
+func (s storage) Cached(index uint64) bool {
+	_, cached := s.g.stream.Cached(index)
+	return cached
+}
+
 func (s storage) Term(i uint64) (uint64, error) { return s.g.stream.Term(i) }
 func (s storage) FirstIndex() (uint64, error)   { return s.g.stream.FirstIndex(), nil }
 func (s storage) LastIndex() (uint64, error)    { return s.g.stream.LastIndex(), nil }

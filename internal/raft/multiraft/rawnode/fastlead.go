@@ -48,6 +48,17 @@ func (f *fastPath) takeOffice() {
 	f.propose(raftpb.Entry{})
 }
 
+// maySendAfter reports whether a leader may hand out all entries that an input can make it send.
+func (f *fastPath) maySendAfter(m *raftpb.Message) bool {
+	return !slices.ContainsFunc(f.peers, func(p peer) bool {
+		sent := p.next - 1
+		if p.id == m.From && m.Type == raftpb.MsgAppResp && p.probing {
+			sent = m.Index
+		}
+		return p.id != f.id && (!p.paused || p.id == m.From) && !f.mayHandOut(sent, f.last())
+	})
+}
+
 // lead takes an input that concerns only a leader. from is nil unless a member is named.
 func (f *fastPath) lead(m *raftpb.Message, from *peer) {
 	switch {
@@ -152,7 +163,10 @@ func (f *fastPath) admitsElectorate(c member.Config) bool {
 	}
 	self, _ := c.Find(ident.Replica(f.id))
 	stays := self.VotesOn(member.Before) && (!f.electorate.HasReserves() || slices.EqualFunc(f.electorate.Members, c.Members, endsUpAs))
-	return stays && f.status.Commit == f.last() && f.last() > f.base && f.status.LeadTransferee == raft.None
+	if !stays || f.last() == f.base || !f.mayHandOut(f.last()-1, f.last()) || !f.maySendAfter(&raftpb.Message{}) {
+		return false
+	}
+	return f.status.Commit == f.last() && f.status.LeadTransferee == raft.None
 }
 
 // endsUpAs reports whether next is what a member becomes when its group leaves for the side after.

@@ -37,7 +37,7 @@ func (f *fastPath) leads() bool { return f.status.RaftState == raft.StateLeader 
 // admits reports whether the fast path can take an input. It changes nothing.
 func (f *fastPath) admits(m *raftpb.Message) bool {
 	s := &f.status
-	if m.Reject || !f.hasRoom() {
+	if m.Reject || !f.hasRoom() || f.leads() && !f.maySendAfter(m) {
 		return false
 	}
 	fromLeader := m.Term > s.Term || m.Term == s.Term && !f.leads()
@@ -77,6 +77,17 @@ func (f *fastPath) hasRoom() bool {
 		}
 	}
 	return len(f.inputs) < inputsMax
+}
+
+// mayHandOut is false if the library would read some of the entries after one, up to another, from the disk. That
+// read may fail or find damage, so it is left to the library.
+func (f *fastPath) mayHandOut(after, upTo uint64) bool {
+	for index := after + 1; index <= min(upTo, f.stable); index++ {
+		if !f.log.Cached(index) {
+			return false
+		}
+	}
+	return true
 }
 
 // step takes an input that it admits.

@@ -19,13 +19,21 @@ import (
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
-var histories = flag.Uint64("histories", 300, "how many random histories to compare the fast path with the library in")
+var histories = flag.Uint64("histories", 500, "how many random histories to compare the fast path with the library in")
+
+// testLog has the entries after evicted in its cache.
+type testLog struct {
+	*raft.MemoryStorage
+	evicted uint64
+}
+
+func (l *testLog) Cached(index uint64) bool { return index > l.evicted }
 
 // twin is one replica twice. One node never sleeps, and the other does whenever it can. Both get the same inputs.
 type twin struct {
 	id            uint64
 	awake, drowsy *Node
-	log           *raft.MemoryStorage
+	log           *testLog
 	config        member.Config
 	hard          raftpb.HardState
 	applied       uint64
@@ -53,7 +61,7 @@ func newTwins(t *testing.T, seed uint64, voters int) *twins {
 }
 
 func (g *twins) create(c member.Config, index, term uint64) *twin {
-	w := &twin{id: uint64(len(g.all) + 1), log: raft.NewMemoryStorage(), config: c, applied: index, hard: raftpb.HardState{Term: term, Commit: index}}
+	w := &twin{id: uint64(len(g.all) + 1), log: &testLog{MemoryStorage: raft.NewMemoryStorage()}, config: c, applied: index, hard: raftpb.HardState{Term: term, Commit: index}}
 	_ = w.log.ApplySnapshot(raftpb.Snapshot{Metadata: raftpb.SnapshotMetadata{Index: index, Term: term}})
 	g.all = append(g.all, w)
 	w.restart()
@@ -272,13 +280,18 @@ func (g *twins) govern(w *twin) {
 // disturb has something go wrong.
 func (g *twins) disturb(w *twin) {
 	other, term := g.anybody(), w.awake.Status().Term
-	switch kind := g.random.IntN(16); {
+	switch kind := g.random.IntN(17); {
 	case kind < 6:
 		g.do(w, []func(*Node){(*Node).Campaign, (*Node).ForgetLeader, (*Node).StepDown, (*Node).Abstain, (*Node).Wake, func(n *Node) { n.RaiseTerm(term + 1) }}[kind])
 	case kind == 6:
 		w.restart()
 	case kind == 7:
 		_ = w.log.Compact(w.applied)
+	case kind == 8:
+		w.log.evicted, _ = w.log.LastIndex()
+	case kind == 16 && uint64(other) != w.id:
+		last, _ := w.log.LastIndex() // A later leader has another entry there.
+		g.step(raftpb.Message{Type: raftpb.MsgApp, From: uint64(other), To: w.id, Term: term + 2, Index: last, LogTerm: term + 1})
 	case kind < 11 && uint64(other) != w.id:
 		g.do(w, func(n *Node) { n.ReportUnreachable(other) })
 	case len(g.network) == 0:

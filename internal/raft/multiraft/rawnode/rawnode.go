@@ -28,10 +28,16 @@ type Log interface {
 	LastIndex() (uint64, error)
 }
 
+// CachedLog also tells which entries it has in memory.
+type CachedLog interface {
+	Log
+	Cached(index uint64) bool
+}
+
 // Config is what a Node starts from.
 type Config struct {
 	ID         ident.Replica
-	Log        Log
+	Log        CachedLog
 	HardState  raftpb.HardState
 	Applied    uint64
 	Electorate member.Config
@@ -50,7 +56,7 @@ type Node struct {
 	fast   *fastPath
 	// probed are the members that a dormant leader had to probe when it came to rest.
 	probed []ident.Replica
-	log    Log
+	log    CachedLog
 	logger logger
 	// electorate is whose votes and acknowledgements count.
 	electorate member.Config
@@ -112,8 +118,8 @@ func (n *Node) HasReady() bool {
 // Ready returns that work, as states and messages. Those for which Spurious holds must be dropped.
 // The soft state and the lists of entries are valid until the next Rest or Sleep.
 func (n *Node) Ready() raft.Ready {
-	if n.fast != nil {
-		return n.fast.ready()
+	if f := n.fast; f != nil && f.mayHandOut(f.applying, f.applicable()) {
+		return f.ready()
 	}
 	return n.raw().Ready()
 }

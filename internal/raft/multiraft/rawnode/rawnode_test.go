@@ -34,7 +34,7 @@ func newGroup(t *testing.T) *group {
 	for id := uint64(1); id <= 5; id++ {
 		g.logs[id] = raft.NewMemoryStorage()
 		g.nodes[id] = New(Config{
-			ID: ident.Replica(id), Log: g.logs[id], HardState: raftpb.HardState{Term: 1}, Electorate: g.config, Logger: slog.New(slog.DiscardHandler),
+			ID: ident.Replica(id), Log: &testLog{MemoryStorage: g.logs[id]}, HardState: raftpb.HardState{Term: 1}, Electorate: g.config, Logger: slog.New(slog.DiscardHandler),
 		})
 	}
 	return g
@@ -158,7 +158,7 @@ func TestAbstainSpendsOneVote(t *testing.T) {
 func TestFollowCommitsWithoutAnAnswer(t *testing.T) {
 	g := newGroup(t)
 	_ = g.logs[2].Append([]raftpb.Entry{{Index: 1, Term: 1}, {Index: 2, Term: 1}})
-	g.nodes[2] = New(Config{ID: 2, Log: g.logs[2], HardState: raftpb.HardState{Term: 1}, Electorate: g.config})
+	g.nodes[2] = New(Config{ID: 2, Log: &testLog{MemoryStorage: g.logs[2]}, HardState: raftpb.HardState{Term: 1}, Electorate: g.config})
 	g.nodes[2].Follow(3, 1, 2)
 	g.settle()
 	g.expect(g.stored[2].Commit == 2 && g.nodes[2].Status().Lead == 3 && len(g.sent) == 0, "it follows 3, quietly")

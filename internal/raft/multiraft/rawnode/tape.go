@@ -68,10 +68,8 @@ func dataBytes(entries []raftpb.Entry) (sum int) {
 	return sum
 }
 
-// fits is false for an entry of a type that the log may not give back as it took it, such as one that came without its data.
 func (t *tape) fits(entries []raftpb.Entry) bool {
-	isSpecial := func(e raftpb.Entry) bool { return e.Type != raftpb.EntryNormal && e.Type != raftpb.EntryConfChange }
-	return !slices.ContainsFunc(entries, isSpecial) && len(t.entries)+len(entries) <= entriesMax && t.entryBytes+dataBytes(entries) <= entryBytesMax
+	return len(t.entries)+len(entries) <= entriesMax && t.entryBytes+dataBytes(entries) <= entryBytesMax
 }
 
 func (t *tape) extend(entries []raftpb.Entry) {

@@ -8,6 +8,11 @@ type Delays struct {
 	Count uint64
 }
 
+// meanSince is zero if nothing has been added.
+func (d Delays) meanSince(before Delays) time.Duration {
+	return (d.Sum - before.Sum) / time.Duration(max(d.Count-before.Count, 1))
+}
+
 const (
 	// slack is a rise in delay that never counts. Without it a very fast disk would make
 	// scheduling noise look like overload.
@@ -38,10 +43,7 @@ type level struct {
 func (l *level) reset(t terms) { l.rate = t.start }
 
 func (l *level) review(t terms, total Delays, elapsed time.Duration) {
-	var mean time.Duration // stays zero, which is good, if there is nobody to disturb
-	if count := total.Count - l.seen.Count; count > 0 {
-		mean = (total.Sum - l.seen.Sum) / time.Duration(count)
-	}
+	mean := total.meanSince(l.seen) // It is zero, which is good, if there is nobody to disturb.
 	light, wanted := l.used < lightRate*Cost(elapsed.Seconds()), l.wanted
 	l.seen, l.used, l.wanted = total, 0, false
 	if l.usual == 0 {

@@ -8,6 +8,8 @@
 //   - What clients can spare beyond that goes to the most urgent class that has work. One signal
 //     says how much that is: their delay on this node, against its usual value (level.go).
 //
+// Moves have a rate of their own, which is found for the whole cluster (share.go).
+//
 // Work that has had to wait starts in waves, so that its frames and syncs are shared.
 package sched
 
@@ -83,6 +85,7 @@ type Scheduler struct {
 	delays func() Delays
 	pace   Pace
 	level  level
+	share  share
 	lanes  []*Lane
 	turn   [Classes]int // of lanes
 
@@ -113,9 +116,12 @@ func (b *bucket) fill(elapsed time.Duration) {
 func New(l loop.Loop, delays func() Delays) *Scheduler {
 	s := &Scheduler{loop: l, delays: delays, reviewedAt: l.Now()}
 	s.level.reset(s.pace.terms())
-	s.dispatchFunc = s.dispatch
+	s.dispatchFunc, s.share = s.dispatch, share{scheduler: s, pool: alone{}}
 	s.setRates()
-	loop.Every(l, restPeriod, s.reviewIfDue)
+	loop.Every(l, restPeriod, func() {
+		s.reviewIfDue()
+		s.share.confirms.learn()
+	})
 	return s
 }
 
@@ -124,6 +130,7 @@ func (s *Scheduler) SetPace(p Pace) {
 	if p != s.pace {
 		s.pace = p
 		s.level.reset(p.terms())
+		s.share.rate = 0
 		s.setRates()
 	}
 }
@@ -132,11 +139,13 @@ func (s *Scheduler) SetPace(p Pace) {
 type Stats struct {
 	// Level is the rate that clients are thought to leave.
 	Level Cost
-	Spent [Classes]Cost
+	// MoveRate is the rate at which this node may start moves, or last could.
+	MoveRate Cost
+	Spent    [Classes]Cost
 }
 
 // Stats returns the present figures.
-func (s *Scheduler) Stats() Stats { return Stats{s.level.rate, s.spent} }
+func (s *Scheduler) Stats() Stats { return Stats{s.level.rate, s.share.rate, s.spent} }
 
 // Lane is a source's place in a scheduler.
 type Lane struct {
@@ -174,7 +183,11 @@ func (l *Lane) Wake() {
 // Charge adds to the cost of a piece that has begun.
 func (l *Lane) Charge(c Class, cost Cost) {
 	s, from := l.scheduler, &l.scheduler.spare
-	if s.floors[c].credit > 0 && s.spare.credit <= 0 || s.spare.rate == 0 {
+	if l == s.share.lane {
+		from = &s.share.bucket
+		s.share.used += cost
+	}
+	if l.hasFloor(c) && (s.floors[c].credit > 0 && from.credit <= 0 || from.rate == 0) {
 		from = &s.floors[c]
 	}
 	from.credit -= cost
@@ -183,12 +196,16 @@ func (l *Lane) Charge(c Class, cost Cost) {
 	s.level.used += cost
 }
 
+// hasFloor is false for the moves that no message's safety waits for. They go only as fast as clients can bear.
+func (l *Lane) hasFloor(c Class) bool { return l != l.scheduler.share.lane || c < Drain }
+
 func (s *Scheduler) dispatch() {
 	s.deferred = false
 	s.reviewIfDue()
 	elapsed := s.loop.Now() - s.filledAt
 	s.filledAt += elapsed
 	s.spare.fill(elapsed)
+	s.share.fill(elapsed)
 	for _, l := range s.lanes {
 		l.limit.fill(elapsed)
 	}
@@ -204,15 +221,22 @@ func (s *Scheduler) dispatch() {
 
 // serve starts what the class has credit for, and reports whether more may be waiting.
 func (s *Scheduler) serve(c Class) (waiting bool) {
+	starved := -1
 	for passed := 0; passed < len(s.lanes); passed++ {
 		l := s.lanes[s.turn[c]]
+		spare, wanted := &s.spare, &s.level.wanted
+		if l == s.share.lane {
+			spare, wanted = &s.share.bucket, &s.share.wanted
+		}
 		switch {
 		case l.dry[c]:
 		case l.limit.rate > 0 && l.limit.credit <= 0:
 			waiting = true
-		case s.floors[c].credit <= 0 && s.spare.credit <= 0:
-			s.level.wanted = true
-			return true // It keeps its turn.
+		case spare.credit <= 0 && (s.floors[c].credit <= 0 || !l.hasFloor(c)):
+			*wanted, waiting = true, true
+			if starved < 0 && l.hasFloor(c) {
+				starved = s.turn[c]
+			}
 		default:
 			l.dry[c] = true // Unless it wakes meanwhile.
 			if cost, started := l.source.Start(c); started {
@@ -221,6 +245,9 @@ func (s *Scheduler) serve(c Class) (waiting bool) {
 			}
 		}
 		s.turn[c] = (s.turn[c] + 1) % len(s.lanes)
+	}
+	if starved >= 0 {
+		s.turn[c] = starved // It keeps its turn.
 	}
 	return waiting
 }
@@ -234,7 +261,9 @@ func (s *Scheduler) reviewIfDue() {
 	var backlog Backlog
 	for _, l := range s.lanes {
 		for c, cost := range l.source.Backlog() {
-			backlog[c] += cost
+			if l.hasFloor(Class(c)) {
+				backlog[c] += cost
+			}
 		}
 	}
 	for c, cost := range backlog {

@@ -41,7 +41,7 @@ const convoyMax = 32
 
 func newAdmission(self ident.Node, o Options, start func(*group)) *admission {
 	a := &admission{start: start, self: self, runningMax: cmp.Or(o.MovesMax, DefaultMovesMax)}
-	a.lane = o.Scheduler.Add(a)
+	a.lane = o.Scheduler.AddMoves(a)
 	return a
 }
 

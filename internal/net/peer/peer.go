@@ -33,7 +33,7 @@ import (
 // Kind says which part of a node a message is for.
 type Kind uint8
 
-// The kinds. Only Raft, and those from ToController on, pass to or from a node that has not joined.
+// The kinds. Only Raft, and those from ToController to Founding, pass to or from a node that has not joined.
 const (
 	Raft Kind = iota
 	Fill
@@ -50,7 +50,8 @@ const (
 	Browse
 	Logins
 	Founding
-	parcelStep // the mesh's own, and the last
+	parcelStep // the mesh's own
+	Pace       // needs version.Third; its messages must be too small for a parcel
 	kinds
 )
 

@@ -6,6 +6,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/sched"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/pacer"
 )
 
 // ride is how long a frame or a write that no client waits for may wait for one that a client causes.
@@ -19,9 +20,18 @@ const unspilledBytesMax = 128 << 20
 const hurriedBytesMax = 4 << 20
 
 // clientDelays is the scheduler's signal: how long the entries that this node proposes take to commit.
-func (c *Core) clientDelays() sched.Delays {
-	sum, count := c.config.Latency.Total(latency.Quorum)
+func (c *Core) clientDelays() sched.Delays { return c.delays(latency.Quorum) }
+
+func (c *Core) delays(stage latency.Stage) sched.Delays {
+	sum, count := c.config.Latency.Total(stage)
 	return sched.Delays{Sum: sum, Count: count}
+}
+
+// startPacing has the scheduler follow the operator's settings, and pace moves together with the other nodes.
+func (c *Core) startPacing() {
+	c.Scheduler.Join(pacer.New(c.loop, c.Mesh, c.Scheduler, c.Feed.Cluster), func() sched.Delays { return c.delays(latency.Confirm) })
+	c.Feed.OnCluster(c.setPace)
+	c.setPace(c.Feed.Cluster())
 }
 
 // setPace applies the operator's settings.

@@ -1,0 +1,169 @@
+package sched
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/loop/virtual"
+)
+
+// fleet is a cluster whose clients are slowed in proportion to the moves that it has lately started.
+type fleet struct {
+	*virtual.World
+	moves   []*work
+	tallies []Tally
+	// bearable is the moves a second that slow clients by as much as the balanced pace tolerates.
+	bearable float64
+	// base is a confirm's time while nothing moves.
+	base time.Duration
+	// rate is the recent moves a second, and peak the highest that it has been.
+	rate, peak float64
+}
+
+type member struct {
+	*fleet
+	index int
+}
+
+func (m member) Nodes() int { return len(m.moves) }
+
+func (m member) Exchange(own Tally, _ time.Duration, done func(Tally)) {
+	m.tallies[m.index] = own
+	var sum Tally
+	for _, t := range m.tallies {
+		sum = sum.Plus(t)
+	}
+	done(sum)
+}
+
+// newFleet gives clients to every other node.
+func newFleet(p Pace, nodes int, bearable float64) *fleet {
+	const tick, lag = 10 * time.Millisecond, 60 * time.Millisecond
+	f := &fleet{World: virtual.NewWorld(1), tallies: make([]Tally, nodes), bearable: bearable, base: usualDelay}
+	var total Delays
+	for i := range nodes {
+		n := &node{World: f.World, Scheduler: New(f.NewLoop(), func() Delays { return Delays{} })}
+		n.SetPace(p)
+		n.Join(member{f, i}, func() Delays { return [2]Delays{1: total}[i%2] })
+		w := &work{n: n, piece: Steps(1)}
+		w.Lane = n.AddMoves(unbounded{w})
+		f.moves = append(f.moves, w)
+	}
+	var l loop.Loop = f.NewLoop()
+	var confirm func()
+	seen := 0
+	confirm = func() {
+		started := -seen
+		for _, w := range f.moves {
+			started += w.done
+		}
+		seen += started
+		f.rate += (float64(started)/tick.Seconds() - f.rate) * float64(tick) / float64(lag)
+		f.peak = max(f.peak, f.rate)
+		total = Delays{total.Sum + 5*time.Duration(float64(f.base)*(1+Balanced.terms().tolerance*f.rate/f.bearable)), total.Count + 5}
+		l.After(tick, confirm)
+	}
+	l.Post(confirm)
+	f.RunFor(7 * time.Second)
+	return f
+}
+
+type unbounded struct{ *work }
+
+func (u unbounded) Backlog() (b Backlog) {
+	b[u.class] = Steps(u.left)
+	return b
+}
+
+// order gives the nodes so many moves on average, and every sixth node three times as many as the others.
+func (f *fleet) order(c Class, each int) (total float64) {
+	for i, w := range f.moves {
+		if w.class, w.left = c, each*3/4; i%6 == 0 {
+			w.left *= 3
+		}
+		total += float64(w.left)
+		w.Wake()
+	}
+	return total
+}
+
+// finish returns how long the first node took, and the last.
+func (f *fleet) finish() (first, last time.Duration) {
+	began := f.Now()
+	f.RunUntil(10*time.Minute, func() bool { return slices.ContainsFunc(f.moves, (*work).finished) })
+	first = f.Now() - began
+	f.RunUntil(10*time.Minute, func() bool { return !slices.ContainsFunc(f.moves, func(w *work) bool { return w.left > 0 }) })
+	return first, f.Now() - began
+}
+
+func TestMovesFindTheRateThatClientsCanBearAndEndTogether(t *testing.T) {
+	for _, c := range []struct {
+		nodes, each int
+		bearable    float64
+	}{{48, 125, 4000}, {48, 125, 1500}, {48, 10_000, 30_000}, {6, 500, 600}, {6, 20_000, 5000}, {120, 400, 10_000}} {
+		f := newFleet(Balanced, c.nodes, c.bearable)
+		ideal := f.order(Drain, c.each) / c.bearable
+		first, last := f.finish()
+		if last.Seconds() > 1.1*ideal+0.5 || first < last*7/10 || f.peak > 1.6*c.bearable {
+			t.Errorf("%+v: the nodes took %v to %v, against an ideal of %.1f s, and the rate reached %.0f", c, first, last, ideal, f.peak)
+		}
+	}
+}
+
+func TestMovesGoOnWhenSomethingElseSlowsClients(t *testing.T) {
+	f := newFleet(Balanced, 48, 10_000)
+	ideal := f.order(Drain, 2000) / f.bearable
+	f.RunFor(time.Second)
+	f.base *= 5
+	if f.RunFor(time.Second); f.rate > f.bearable/10 {
+		t.Errorf("%.0f moves a second start although clients suffer", f.rate)
+	}
+	if _, last := f.finish(); last.Seconds() > ideal+2 {
+		t.Errorf("the rest took %v, and all of it could have been done in %.1f s", last, ideal)
+	}
+}
+
+func TestAStallBeforeADrainIsNotTakenAsUsual(t *testing.T) {
+	f := newFleet(Balanced, 48, 3000)
+	f.base = time.Second
+	f.RunFor(time.Second)
+	f.base = usualDelay
+	f.RunFor(time.Second)
+	f.order(Drain, 200)
+	if f.finish(); f.peak > 1.6*f.bearable {
+		t.Errorf("the rate reached %.0f", f.peak)
+	}
+}
+
+func TestThePaceOrdersDrainsButDoesNotSlowRepairs(t *testing.T) {
+	took := func(p Pace, c Class) time.Duration {
+		f := newFleet(p, 12, 1000)
+		f.order(c, 300)
+		_, last := f.finish()
+		return last
+	}
+	if gentle, balanced, urgent := took(Gentle, Drain), took(Balanced, Drain), took(Urgent, Drain); gentle < 2*balanced || balanced < 2*urgent {
+		t.Errorf("a drain takes %v, %v and %v", gentle, balanced, urgent)
+	}
+	if gentle, balanced := took(Gentle, Repair), took(Balanced, Repair); gentle > balanced*21/20 {
+		t.Errorf("repairs take %v, and %v when gentle", balanced, gentle)
+	}
+}
+
+func TestRepairsKeepTheirFloorWhileClientsSuffer(t *testing.T) {
+	f := newFleet(Balanced, 12, 1)
+	f.order(Repair, 500)
+	if _, last := f.finish(); last > Balanced.floor(Repair).patience*11/10 {
+		t.Errorf("they took %v", last)
+	}
+}
+
+func TestAFewMovesStartAtOnce(t *testing.T) {
+	f := newFleet(Balanced, 4, 100)
+	f.order(Drain, 3)
+	if _, last := f.finish(); last >= wave {
+		t.Errorf("they took %v", last)
+	}
+}

@@ -44,6 +44,8 @@ type budget struct {
 	server *Server
 	done   <-chan struct{}
 	wake   chan struct{}
+	// beforeWait is called before the reader waits.
+	beforeWait func()
 
 	// These are guarded by accounts.mu.
 	memory, turn fair.Holder
@@ -171,6 +173,7 @@ func (b *budget) await(h *fair.Holder, try func() bool) bool {
 		if starved {
 			b.server.shed()
 		}
+		b.beforeWait()
 		open := b.sleep(poll.C)
 		mu.Lock()
 		if time.Since(began) >= pollPeriod {

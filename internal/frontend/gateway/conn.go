@@ -91,6 +91,7 @@ func newConn(s *Server, sock net.Conn) *conn {
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.serving, c.stopServing = context.WithCancel(c.ctx)
 	c.budget.server, c.budget.done, c.budget.wake = s, c.ctx.Done(), make(chan struct{}, 1)
+	c.budget.beforeWait = c.leavePoller
 	c.outbox.wake = make(chan struct{}, 1)
 	c.flushFunc, c.pinger.conn = c.flush, c
 	_, secure := sock.(*tls.Conn)
@@ -109,6 +110,10 @@ func (c *conn) serve(stranger *strangers.Ticket) {
 		return
 	}
 	strangers.Allow(c.sock, strangers.Unrationed)
+	if err := c.joinPoller(); err != nil {
+		c.server.logLimited(slog.LevelWarn, "cannot read an AMQP client", "connection", c.info.Name, "error", err)
+		return
+	}
 	in.lender = c.server.lender
 	c.budget.join(c.tenant())
 	c.outbox.window = socket.WindowOf(c.sock)
@@ -125,7 +130,7 @@ func (c *conn) serve(stranger *strangers.Ticket) {
 	case <-opened:
 	case <-c.ctx.Done():
 	}
-	if err := newReader(c, in).run(); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
+	if err := c.readAll(in); err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
 		c.server.logLimited(slog.LevelInfo, "lost an AMQP client", "connection", c.info.Name, "user", c.info.User, "error", err)
 	}
 	// The socket is closed last. A client that saw that could subscribe elsewhere, and overtake what the loop still held for it.

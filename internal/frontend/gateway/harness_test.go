@@ -21,6 +21,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/net/socket"
 )
 
 // patience bounds waits for what must happen. It is no speed target.
@@ -71,7 +72,12 @@ type rig struct {
 func newRig(t testing.TB, o Options) *rig {
 	l := loop.NewReal()
 	ctx, stop := context.WithCancel(context.Background())
-	go l.Run(ctx)
+	o.Poller = must(socket.NewPoller(l.Gather))
+	l.UseAlarm(o.Poller.Alarm)
+	go func() {
+		l.Run(ctx)
+		o.Poller.Close()
+	}()
 
 	digest := sha256.Sum256([]byte("saltsecret")) // a cheap hash, as RabbitMQ makes them
 	hash := must(auth.ImportHash("", base64.StdEncoding.EncodeToString(append([]byte("salt"), digest[:]...))))

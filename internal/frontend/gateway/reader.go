@@ -93,6 +93,7 @@ func (r *reader) run() error {
 // leave the loop and every quiet client waiting behind each of them in turn.
 func (r *reader) takeProcessor() {
 	if r.in.filled || r.contents.heldBytes > 0 {
+		r.conn.leavePoller()
 		r.conn.server.processors <- struct{}{}
 		r.hasProcessor = true
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/net/socket"
 	"github.com/drover-mq/drover/internal/net/strangers"
 )
 
@@ -68,6 +69,8 @@ type Options struct {
 	CloseTimeout time.Duration
 	// Beside, if set, is a server on another loop of this process. The bounds on connections and strangers are then those of both together.
 	Beside *Server
+	// Poller, unless it is nil, reads the connections without TLS. It should be the one that wakes Loop.
+	Poller *socket.Poller
 	// Latency and Health may be nil.
 	Latency *latency.Recorder
 	Health  *health.Monitor

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"sync/atomic"
 	"time"
 )
@@ -23,9 +24,9 @@ const (
 	busyHeapBytesMin = 400 << 20
 	busyHeapBytesMax = 2 << 30
 	busyPeriods      = 2
-	// Beyond busyHeapBytesMin it gets at most this much garbage for each byte that a collection must scan.
-	// Bodies hold no pointers, so a heap of them is cheap to collect, and a larger one would only cost page faults.
-	garbagePerScannedByte = 16
+	// Beyond busyHeapBytesMin it grows only until collecting takes this part of the CPU that all else
+	// does. So memory is spent only where it can gain more than that. See journal/bodies-by-reference.md.
+	collectingPart = 0.06
 	// goHeapMinBytes is the runtime's least heap at 100%. It scales with the percentage.
 	goHeapMinBytes = 4 << 20
 )
@@ -47,8 +48,9 @@ const (
 // collector sets how often the process collects garbage.
 type collector struct {
 	limitBytes int64
-	// scannedBytes is the part of the heap that may hold pointers.
-	scannedBytes uint64
+	// usefulBytes is the garbage between collections at which they would take collectingPart.
+	usefulBytes uint64
+	used        cpuSeconds
 	// moves counts those that the allowance is for, and news wakes run when that has grown.
 	moves atomic.Uint64
 	news  chan struct{}
@@ -69,9 +71,27 @@ func (c *collector) expectMove() {
 	}
 }
 
+// cpuSeconds are running totals, which the runtime brings up to date at the end of each collection.
+type cpuSeconds struct{ collecting, other float64 }
+
+func readCPU() cpuSeconds {
+	samples := []metrics.Sample{{Name: "/cpu/classes/gc/total:cpu-seconds"}, {Name: "/cpu/classes/user:cpu-seconds"}}
+	metrics.Read(samples)
+	return cpuSeconds{samples[0].Value.Float64(), samples[1].Value.Float64()}
+}
+
+// weigh sets usefulBytes by what the latest collections have cost, with so much garbage between them.
+func (c *collector) weigh(used cpuSeconds, garbageBytes uint64) {
+	if used.other > c.used.other {
+		part := (used.collecting - c.used.collecting) / (used.other - c.used.other)
+		useful := uint64(min(float64(garbageBytes)*part/collectingPart, busyHeapBytesMax))
+		c.usefulBytes, c.used = max(useful, c.usefulBytes/4*3), used // One cheap collection does not take it all back.
+	}
+}
+
 // goal is the size of the heap at which to collect, given what is live and what was allocated in the last period.
 func (c *collector) goal(live, allocated uint64) uint64 {
-	busyHeapBytes := max(busyHeapBytesMin, min(live+c.scannedBytes*garbagePerScannedByte, uint64(c.limitBytes)/busyHeapParts, busyHeapBytesMax))
+	busyHeapBytes := max(busyHeapBytesMin, min(live+c.usefulBytes, uint64(c.limitBytes)/busyHeapParts, busyHeapBytesMax))
 	usual := max(live+headroomBytes, live+live*headroomPercent/100, min(live+allocated*busyPeriods, busyHeapBytes))
 	return usual + min(c.moves.Load()*bytesPerMove, max(live, headroomBytes)*allowanceLives, uint64(c.limitBytes)/allowanceParts)
 }
@@ -97,7 +117,8 @@ func (c *collector) run(ctx context.Context) {
 		case <-periods.C:
 			before := total
 			total = readMetric("/gc/heap/allocs:bytes")
-			allocated, c.scannedBytes = total-before, readMetric("/gc/scan/heap:bytes")
+			allocated = total - before
+			c.weigh(readCPU(), live*uint64(current)/100)
 			if moves := c.moves.Load(); moves > 0 && rand.N(allowancePeriods) == 0 {
 				// Collect first. With the heap beyond its goal, the loop would have to do much of the marking.
 				runtime.GC()

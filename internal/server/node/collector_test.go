@@ -23,14 +23,19 @@ func TestMovesRaiseTheHeapsGoalWithinBounds(t *testing.T) {
 	}
 }
 
-func TestABusyHeapFollowsTheMemoryLimit(t *testing.T) {
-	const liveMiB = 200
-	for _, c := range []struct{ limitMiB, scannedMiB, allocatedMiB, wantMiB uint64 }{
-		{1 << 10, 150, 2000, 400}, {8 << 10, 150, 2000, 1 << 10}, {128 << 10, 150, 2000, 2 << 10},
-		{128 << 10, 150, 300, 800}, {128 << 10, 150, 0, 280}, {128 << 10, 5, 2000, 400}, {128 << 10, 50, 2000, 1000},
+func TestABusyHeapFollowsTheMemoryLimitAndTheCostOfCollecting(t *testing.T) {
+	const liveMiB, garbageMiB = 200, 200
+	for _, c := range []struct {
+		limitMiB, allocatedMiB, wantMiB uint64
+		cost                            float64 // as a multiple of collectingPart
+	}{
+		{1 << 10, 2000, 400, 12}, {8 << 10, 2000, 1 << 10, 12}, {128 << 10, 2000, 2 << 10, 12}, {128 << 10, 300, 800, 12},
+		{128 << 10, 0, 280, 12}, {128 << 10, 2000, 400, 0.25}, {128 << 10, 2000, 400, 1}, {128 << 10, 2000, 1000, 4},
 	} {
 		pacer := newCollector(int64(c.limitMiB << 20))
-		pacer.scannedBytes = c.scannedMiB << 20
+		for range 2 { // A period without a collection changes nothing.
+			pacer.weigh(cpuSeconds{c.cost * collectingPart, 1}, garbageMiB<<20)
+		}
 		if got := pacer.goal(liveMiB<<20, c.allocatedMiB<<20); got != c.wantMiB<<20 {
 			t.Errorf("%+v: got %d MiB", c, got>>20)
 		}

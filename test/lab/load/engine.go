@@ -229,6 +229,8 @@ func (e *Engine) declare(ch *amqp.Channel, t *target) error {
 			return fmt.Errorf("%s holds %d messages from an earlier run: choose another prefix", q.name, state.Messages)
 		case t.exchange != "":
 			err = ch.QueueBind(q.name, "", t.exchange, false, nil)
+		case e.spec.BoundTo > 0 && len(t.publishers) == 0:
+			err = ch.QueueBind(q.name, unusedKey, e.spec.directExchange(t.index), false, nil)
 		case e.spec.BoundTo > 0:
 			err = ch.QueueBind(q.name, q.name, e.spec.directExchange(t.index), false, nil)
 		}

@@ -45,7 +45,7 @@ type Spec struct {
 	Mixed bool `yaml:"mixed"`
 	// Fanouts adds this many fanout exchanges, each with two queues of its own.
 	Fanouts int `yaml:"fanouts"`
-	// BoundTo, unless it is zero, gives every queue a binding from one of this many direct exchanges. No message takes those.
+	// BoundTo, unless it is zero, gives every queue a binding from one of this many direct exchanges. Only Burst uses those.
 	BoundTo int `yaml:"bound_to"`
 	// Unused adds this many queues that are declared and bound like the others, but have no publisher and no consumer.
 	Unused int `yaml:"unused_queues"`

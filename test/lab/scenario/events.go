@@ -54,6 +54,7 @@ var actions = map[string]struct {
 	"refill":          {false, (*run).refill},
 	"cycle":           {false, (*run).cycle},
 	"hold":            {false, (*run).hold},
+	"burst":           {false, (*run).burst},
 	"set-rate":        {false, (*run).setRate},
 	"limit-moves":     {false, (*run).limitMoves},
 	"occupy":          {true, (*run).occupy},

@@ -55,6 +55,15 @@ func (r *run) hold(ctx context.Context, s step) error {
 	return err
 }
 
+func (r *run) burst(ctx context.Context, s step) error {
+	r.Notef("a connection sends to every unused queue at once, every %v", s.Every)
+	took, err := r.Engine.Burst(ctx, s.Every, s.For)
+	if slices.Sort(took); len(took) > 0 {
+		r.figures["burst_ms"] = took[len(took)/2].Seconds() * 1000
+	}
+	return err
+}
+
 func (r *run) setRate(_ context.Context, s step) error {
 	r.Notef("the load becomes %.0f messages a second", s.Rate)
 	r.Engine.SetRate(s.Rate)

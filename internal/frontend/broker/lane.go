@@ -93,7 +93,7 @@ func (ln *lane) aim(q *meta.Queue) {
 
 func (ln *lane) send(p *publish) {
 	ln.inflight++
-	p.sendTo(ln.pb.b, &ln.queue, 1, p.stored(), ln)
+	p.sendTo(ln.pb, &ln.queue, 1, p.stored(), ln)
 }
 
 func (ln *lane) wait(p *publish) {

@@ -109,6 +109,8 @@ type publisher struct {
 	// answer. A nack is always safe, so none up to it asks again unless it is kept, and waits do not add up.
 	silentThrough uint64
 
+	sender session.Sender
+
 	// For the walk that is under way.
 	keys    []string
 	walking *publish
@@ -143,8 +145,8 @@ func (p *publish) giveUp() { p.failed, p.givenUp = true, true }
 
 func isOutage(err error) bool { return err == session.ErrUnavailable || err == session.ErrNoRoom }
 
-func (p *publish) sendTo(b *Broker, q *session.Queue, among int, m amqp.Message, answer session.Confirmer) {
-	q.PublishAmong(among, m, len(p.message.Body()), p.terms, answer, p.id)
+func (p *publish) sendTo(pb *publisher, q *session.Queue, among int, m amqp.Message, answer session.Confirmer) {
+	pb.sender.Send(q, func() { q.PublishAmong(among, m, len(p.message.Body()), p.terms, answer, p.id) })
 }
 
 // publishPool reuses publishes, and finds one by its tag.
@@ -298,7 +300,7 @@ func (pb *publisher) dispatch(p *publish) bool {
 		m := p.stored()
 		p.legs++
 		pb.sequence.enter(p, t.Name, only)
-		p.sendTo(pb.b, pb.b.sessions.Queue(t.Group, nil).Of(pb.vhost), len(route.Queues), m, pb)
+		p.sendTo(pb, pb.b.sessions.Queue(t.Group, nil).Of(pb.vhost), len(route.Queues), m, pb)
 	}
 	if route.ByName {
 		pb.dispatchByName(p, view(key), moreKeys, route.Queues)

@@ -130,7 +130,7 @@ func (s *session) sendingGranted() {
 }
 
 // awaitsItsTurn reports whether the queue is silent only because nothing could be sent to it.
-func (s *session) awaitsItsTurn() bool { return s.sent == 0 && s.sending.Waiting() }
+func (s *session) awaitsItsTurn() bool { return s.sent == 0 && (s.sending.Waiting() || s.wake.waits) }
 
 // unsend forgets the cost of what was sent, which is lost or is about to be sent again.
 func (s *session) unsend() {

@@ -89,6 +89,7 @@ type session struct {
 	// overdrafts counts the further windows that it may send for the sake of that answer.
 	overdrafts int
 
+	wake               wake
 	hold               hold
 	lettersRefused     bool // as the last Update said
 	outrun             bool // likewise
@@ -144,7 +145,7 @@ func (s *session) push(p pending) {
 // flushSoon has all that this turn gives the session sent together.
 func (s *session) flushSoon() {
 	s.unhurried = false
-	if s.dirty {
+	if s.dirty || s.waitsForSender() {
 		return
 	}
 	s.dirty = true
@@ -299,6 +300,7 @@ func (s *session) advance(applied uint64, results []queue.Result) {
 	}
 	now := s.client.loop.Now()
 	s.progressAt = now
+	s.endWake()
 	for s.applied < applied {
 		p := s.pending.pop()
 		s.client.stats.Unanswered--

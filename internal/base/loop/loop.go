@@ -71,10 +71,13 @@ const (
 
 // InParts calls f with each part of a list: the first at once, and each other after a pause,
 // so that events are handled between them. An empty list is one part. The list must not change.
-func InParts[T any](l Loop, list []T, f func(part []T, last bool)) {
-	n := min(len(list), partItems)
+func InParts[T any](l Loop, list []T, f func(part []T, last bool)) { InPartsOf(partItems, l, list, f) }
+
+// InPartsOf is InParts for items that take so long that a turn should have fewer. The pauses are shorter in proportion.
+func InPartsOf[T any](items int, l Loop, list []T, f func(part []T, last bool)) {
+	n := min(len(list), items)
 	if f(list[:n], n == len(list)); n < len(list) {
-		l.After(partPause, func() { InParts(l, list[n:], f) })
+		l.After(partPause*time.Duration(items)/partItems, func() { InPartsOf(items, l, list[n:], f) })
 	}
 }
 

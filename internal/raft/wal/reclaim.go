@@ -94,7 +94,7 @@ func (l *Log) review() {
 	}
 	if l.askDue && l.onReclaim != nil {
 		l.askDue = false
-		loop.InParts(l.loop, l.streamsWhere(l.shouldCheckpoint), l.askForCheckpoints)
+		loop.InPartsOf(checkpointsPerTurn, l.loop, l.streamsWhere(l.shouldCheckpoint), l.askForCheckpoints)
 	}
 	l.reviewDue = false
 	l.retireEmpty()
@@ -106,6 +106,9 @@ func (l *Log) review() {
 		l.Sync(newEvacuation(l, s).step) // The segment's own last batch may be unwritten.
 	}
 }
+
+// checkpointsPerTurn take a few milliseconds.
+const checkpointsPerTurn = 64
 
 func (l *Log) askForCheckpoints(streams []*Stream, _ bool) {
 	for _, s := range streams {

@@ -177,6 +177,7 @@ func (n local) measure(ctx context.Context) ([]admin.Measurement, error) {
 		add("led_moves_waiting", "Moves that wait for admission here.", float64(moves.Waiting))
 		background := c.Scheduler.Stats()
 		add("background_level", "The rate of background work that clients are thought to leave. 1 is 200 moves or 64 MiB a second.", float64(background.Level))
+		add("move_rate", "The moves a second that this node may start, or last could.", float64(background.MoveRate/sched.Steps(1)))
 		for class, spent := range background.Spent {
 			add("background_"+sched.Class(class).String()+"_seconds_total", "Background work of that class, in seconds at level 1.", float64(spent))
 		}

@@ -85,6 +85,23 @@ Last, `4debcfc` and `ffd1cd4` ran in turn on a 32-core machine, for 4 s after 2 
 The uneven queues clearly gain. **With 1,000 even queues the median is worse, even in the undisturbed first run.** The guess is that so short a run mostly times the page faults of a heap that is still growing.
 A longer run, with and without the larger heap, would tell.
 
+## A narrower rule for the larger heap
+
+With 1,000 even queues the larger heap [doubled memory and gained nothing](figures-after-the-release.md). Sixteen bytes for each scanned byte was a guess at what collecting costs, and the runtime measures that.
+So beyond 400 MiB a heap now grows only until collecting takes 6% of the CPU that all else does. These are single runs of 6 s on a quiet 32-core machine. Memory is that of all three nodes.
+
+| | 16 bytes for each scanned | 6% of the CPU |
+|---|---|---|
+| 1,000 even queues: thousands a second | 174 | 171 |
+| cores | 5.58 | 5.92 |
+| memory, MiB | 2,820 | 1,674 |
+| 10,000 queues, Zipf 1.1, 61,000 a second offered: thousands delivered | 60.1 | 54.4 |
+| cores | 4.89 | 4.96 |
+| memory, MiB | 3,668 | 3,123 |
+| confirm p99, ms | 516 | 983 |
+
+The uneven case was worse, so the allowance now falls by at most a quarter at each collection.
+
 ## What was left out
 
 - **Ageing a fast log by time.** The prototype kept over 1 GiB of log, failed `TestDiskUseStaysLevel`, and alone was slower on disk. It was not tried again.

@@ -1,6 +1,7 @@
 # One deadline for a drain
 
-**The deadline, and the cheaper records and reports, were built and measured but are not merged yet.** Cheap status and the events are.
+**The first design below lost, and [the second](#the-second-design-one-rate-found-from-confirms) is in the product.** The first's code is on the branches `old-drain` and `drain-cautious`.
+Its cheaper records and reports were merged.
 
 **Problem.** With 12,000 queues on 48 nodes, a move took 52 ms and first waited 635 ms for its turn. Every node paced itself by its own commit times, and
 nearly all fell to their least rate. Departing nodes lead 2.5 times as many moves as the others. So the others hurried for a second, which clients felt,
@@ -9,7 +10,7 @@ and then the departing ones went on alone for two more.
 All figures are from `scenarios/drain-rack.yaml` on a quiet 32-core machine, with 5 s of steady load first, and are single runs unless several are given.
 "p99" is that of the staying nodes' clients in the worst 5 s. No run had a violation. The brokers use 17 cores under steady load and never got more than 21 or 22, so there are about four to spare.
 
-## The design
+## The first design
 
 The metadata's leader keeps one level for the cluster, by the same rule as a node's, from the commit times that come with every report. It counts the moves that it
 has placed, takes off what should have started at that level, and stamps the time that is left on every update of the feed. A node starts its own moves evenly over that time.
@@ -62,10 +63,55 @@ which needs placement groups and dormant copies.
 With 100,000 queues one profiled run took 21.8 s, with a p99 of 709 ms against 18.9. The floor asks for 7,000 moves a second there, so the level decides nothing.
 In its first 4 s the metadata's leader spent 0.96 s on collecting garbage, 0.67 on planning, 0.59 on encoding a snapshot for a new voter, 0.40 on reports and 0.38 on applied entries.
 
-## Two trials that are not finished
+## Two trials that were not finished
 
 **A level that begins at 0.125,** rises by 60% at each review until clients first feel it, and may fall back to 0.125. It should hold the p99 on this machine at the price of 4 to 5 s.
 Its one benchmark gave no figures, because the host withheld more than half of the CPU from both builds. That benchmark was also the only one of `add-rack`, `drain-rack-dead` and `drain-rack-backlog`.
 
 **Settling the last moves at once,** and having an empty node answer at once, saved 30 ms in one simulated drain and nothing in another. Three simulated tests then failed, so it was left out.
 In the one that we traced, the planner knew a queue's size as 1.5 MiB when it had 2.1, and placed a copy where it did not fit. The move then stayed blocked for lack of room, and no plan took it back.
+
+## What the slowest confirms wait for
+
+We traced every turn over 2.5 ms, every sync over 3 ms and every collection on all 48 nodes, and laid the slowest 1% of the staying clients' confirms over them. A confirm was charged to whatever covered a third of its wait.
+These runs had each node's own level, on a quiet 32-core machine, after 5 s of steady load.
+
+| | done, s | p99, ms | steady p99, ms | behind the metadata leader's long turns | of the busiest queue |
+|---|---|---|---|---|---|
+| `drain-rack` | 3.08 | 55 | 15.4 | 92% | 86% |
+| `drain-rack` | 3.19 | 79 | 15.6 | 100% | 93% |
+| the same with the disks in memory | 3.10 | 87 | 7.8 | 100% | 93% |
+| `add-rack` | 2.83 | 102 | 14.7 | 69% | 67% |
+
+Three runs of `drain-rack` without the trace took 3.04, 2.98 and 3.13 s, at 110, 49 and 57 ms.
+
+**So the tail that we had tried to cure by pacing was one loop's.** The busiest queue has 15% of the traffic, and its publisher is a client of the metadata's leader. In 1.2 s that loop had about 50 long turns that applied entries, of up to 40 ms,
+and 35 that handled reports and requests, of up to 46 ms. Collections explained 2% at most, and syncs, changes of leader and the lab's own lateness nothing.
+Beneath that tail the rate does matter: the median confirm rose from 7 ms to about 18 while all nodes moved at once, and to 10 while only the departing ones did.
+
+The trace also showed a flaw that both levels share. They learn the usual delay as a running mean, which begins at the first delay seen. After a burst, such as the lab's first message to every queue, it should stay too high for many seconds.
+We found that by reading, and did not measure it.
+
+## The second design: one rate, found from confirms
+
+[The scheduler's page](../docs/internals/scheduler.md#one-rate-for-all-moves) has the rule. It keeps the first design's aim, that all nodes finish together, and differs in these ways.
+
+| first design | second | why |
+|---|---|---|
+| The controller keeps the level, counts moves, and stamps the feed | The metadata's leader only adds up what nodes say, in messages of their own | It needs no state and no stream of settlements, and does not depend on how plans are made. |
+| The signal is commit time | It is confirm time at the gateways | That includes the two further hops, and the loop that the client is on. |
+| A floor of 100 to 400 moves a second for a node | None but for repairs. A cluster that stays slow at a tiny rate learns that as usual | A floor is wrong by a factor of eight as soon as a move's cost changes by that much. |
+| Up or down by a quarter, from a high start | In proportion to what is left of the tolerance, from a low start | The first 0.2 s at too high a rate are enough to spoil a p99. |
+| The usual delay is a running mean | It is the median of five seconds | One stall teaches it nothing. |
+
+In a model where clients slow in proportion to the rate, it takes at most a tenth and 0.5 s longer than the best fixed rate, for 6 to 120 nodes and 600 to 30,000 moves a second (`TestMovesFindTheRateThatClientsCanBearAndEndTogether`).
+
+**Its first benchmark was mostly spoilt,** because the host withheld a fifth of the CPU. The two runs with an ordinary steady p99 were these. The second had 14 s of steady load first.
+
+| | done, s | p99, ms | steady p99, ms |
+|---|---|---|---|
+| one rate | 4.34 | 42 | 22.1 |
+| each node's own level | 3.10 | 34 | 13.0 |
+
+In four more the steady p99 was 400 to 1,200 ms, and one rate took 10.8, 5.9, 10.6 and 13.3 s. A run with 100,000 queues did not end within its 100 s.
+So on a machine that stalls by itself, a drain is now several times slower than on a sound one, since each stall takes the rate to its least.

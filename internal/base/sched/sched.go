@@ -120,7 +120,7 @@ func New(l loop.Loop, delays func() Delays) *Scheduler {
 	s.setRates()
 	loop.Every(l, restPeriod, func() {
 		s.reviewIfDue()
-		s.share.confirms.learn()
+		s.share.learn()
 	})
 	return s
 }

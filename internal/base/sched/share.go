@@ -23,8 +23,11 @@ const (
 	// A whole cluster begins at the first level of startNodes nodes, but each node at startPartMin of that level at least.
 	startNodes   = 4
 	startPartMin = 0.2
-	// probePart is the part of its first rate that a cluster keeps, in order to find out whether its moves are what slows clients.
-	probePart = 0.25
+	// A cluster keeps keptPart of its mean rate over about the last keptPeriods, and probePart of its first rate.
+	// Clients have borne that mean, so if much less does not relieve them, the cause is likely to be a stall that passes.
+	keptPart    = 0.5
+	keptPeriods = 20
+	probePart   = 0.25
 	// priorConfirms is how many confirms of the usual speed are added to those that were timed, so that one slow confirm proves little.
 	priorConfirms = 8
 )
@@ -67,6 +70,8 @@ type share struct {
 	lane      *Lane
 	pool      Pool
 	confirms  confirms
+	// borne is the mean rate that the pool has lately had, for each of its nodes, and best is the highest that it has been.
+	borne, best Cost
 	// Since the last review so much was used, and more was or was not wanted.
 	used   Cost
 	wanted bool
@@ -75,10 +80,8 @@ type share struct {
 	reviewedAt, activeAt time.Duration
 }
 
-// Join has the moves paced together with those of other nodes, by the times of their clients' confirms.
-func (s *Scheduler) Join(pool Pool, confirms func() Delays) {
-	s.share.pool, s.share.confirms.total = pool, confirms
-}
+// Join has the moves paced together with those of other nodes.
+func (s *Scheduler) Join(pool Pool) { s.share.pool = pool }
 
 // AddMoves is Add for the one source that starts moves.
 func (s *Scheduler) AddMoves(source Source) *Lane {
@@ -88,6 +91,13 @@ func (s *Scheduler) AddMoves(source Source) *Lane {
 
 // Attend has this node tell the pool once how its clients fare, even if it has no moves.
 func (s *Scheduler) Attend() { s.share.reviewSoon() }
+
+// StepsAtOnce is the most moves that should start as one piece. What a larger piece does
+// to clients would not tell whether they can bear the rate.
+func (l *Lane) StepsAtOnce() int {
+	sh := &l.scheduler.share
+	return 1 + int(max(sh.rate, sh.terms().start)*Cost(2*sh.period().Seconds())/Steps(1))
+}
 
 func (sh *share) backlog() (sum Cost, repairs bool) {
 	if sh.lane == nil {
@@ -112,7 +122,7 @@ func (sh *share) terms() terms {
 }
 
 func (sh *share) period() time.Duration {
-	return min(max(sharePeriod, periodPerNode*time.Duration(sh.pool.Nodes()), confirmsPerPeriod*sh.confirms.usual()), sharePeriodMax)
+	return min(max(sharePeriod, periodPerNode*time.Duration(sh.pool.Nodes()), confirmsPerPeriod*sh.confirms.usual), sharePeriodMax)
 }
 
 // fill gives credit. It also begins a run of moves, if one has come.
@@ -130,7 +140,17 @@ func (sh *share) fill(elapsed time.Duration) {
 	sh.bucket.fill(elapsed)
 }
 
-func (sh *share) restart() { sh.rate, sh.confirms.disturbed = sh.terms().start, true }
+func (sh *share) restart() {
+	sh.rate = sh.terms().start
+	sh.borne, sh.best, sh.confirms.disturbed = sh.rate, sh.rate, true
+}
+
+// learn ends a rest period.
+func (sh *share) learn() {
+	if sh.confirms.learn() {
+		sh.best = sh.borne
+	}
+}
 
 func (sh *share) reviewSoon() {
 	if !sh.reviewing {
@@ -164,13 +184,16 @@ func (sh *share) review() {
 func (sh *share) follow(own, sum Tally) {
 	t := sh.terms()
 	felt := max(sum.Excess, 0) / float64(sum.Confirms+priorConfirms) / t.tolerance
-	factor, least := Cost(max(math.Pow(riseMax, 1-felt), fallMax)), t.start*probePart
+	factor, least := Cost(max(math.Pow(riseMax, 1-felt), fallMax)), max(sh.borne*keptPart, t.start*probePart)
 	all, allLeast := sum.Rate*factor, least*Cost(sum.Nodes)
 	if own.Nodes == 0 || sum.Backlog < own.Backlog {
 		sh.rate = max(sh.rate*min(factor, 1), least)
 	} else {
 		sh.rate = min(max(max(all, allLeast)*own.Backlog/sum.Backlog, floorMin), t.most)
 	}
-	sh.confirms.disturbed = sh.confirms.disturbed || all > allLeast
-	sh.confirms.probed = sh.confirms.probed || sum.Nodes > 0
+	sh.confirms.disturbed = sh.confirms.disturbed || all > sh.best*keptPart*Cost(sum.Nodes)
+	if sum.Nodes > 0 {
+		sh.borne += (sum.Rate/Cost(sum.Nodes) - sh.borne) / keptPeriods
+		sh.best, sh.confirms.probed = max(sh.best, sh.borne), true
+	}
 }

@@ -42,11 +42,10 @@ func (m member) Exchange(own Tally, _ time.Duration, done func(Tally)) {
 func newFleet(p Pace, nodes int, bearable float64) *fleet {
 	const tick, lag = 10 * time.Millisecond, 60 * time.Millisecond
 	f := &fleet{World: virtual.NewWorld(1), tallies: make([]Tally, nodes), bearable: bearable, base: usualDelay}
-	var total Delays
 	for i := range nodes {
 		n := &node{World: f.World, Scheduler: New(f.NewLoop(), func() Delays { return Delays{} })}
 		n.SetPace(p)
-		n.Join(member{f, i}, func() Delays { return [2]Delays{1: total}[i%2] })
+		n.Join(member{f, i})
 		w := &work{n: n, piece: Steps(1)}
 		w.Lane = n.AddMoves(unbounded{w})
 		f.moves = append(f.moves, w)
@@ -62,7 +61,9 @@ func newFleet(p Pace, nodes int, bearable float64) *fleet {
 		seen += started
 		f.rate += (float64(started)/tick.Seconds() - f.rate) * float64(tick) / float64(lag)
 		f.peak = max(f.peak, f.rate)
-		total = Delays{total.Sum + 5*time.Duration(float64(f.base)*(1+Balanced.terms().tolerance*f.rate/f.bearable)), total.Count + 5}
+		for i := range 5 * len(f.moves) / 2 {
+			f.moves[2*i%len(f.moves)].n.Confirmed(time.Duration(float64(f.base) * (1 + Balanced.terms().tolerance*f.rate/f.bearable)))
+		}
 		l.After(tick, confirm)
 	}
 	l.Post(confirm)
@@ -117,11 +118,24 @@ func TestMovesGoOnWhenSomethingElseSlowsClients(t *testing.T) {
 	ideal := f.order(Drain, 2000) / f.bearable
 	f.RunFor(time.Second)
 	f.base *= 5
-	if f.RunFor(time.Second); f.rate > f.bearable/10 {
+	if f.RunFor(time.Second); f.rate > f.bearable/2 {
 		t.Errorf("%.0f moves a second start although clients suffer", f.rate)
 	}
-	if _, last := f.finish(); last.Seconds() > ideal+2 {
+	if _, last := f.finish(); last.Seconds() > ideal/keptPart {
 		t.Errorf("the rest took %v, and all of it could have been done in %.1f s", last, ideal)
+	}
+}
+
+func TestStallsThatPassDoNotBringMovesToAStandstill(t *testing.T) {
+	f := newFleet(Balanced, 48, 10_000)
+	ideal := f.order(Drain, 2000) / f.bearable
+	f.RunFor(time.Second)
+	loop.Every(f.NewLoop(), time.Second, func() {
+		f.base = 30 * usualDelay
+		f.After(300*time.Millisecond, func() { f.base = usualDelay })
+	})
+	if _, last := f.finish(); last.Seconds() > 1.8*ideal {
+		t.Errorf("the moves took %v, and could have been done in %.1f s without the stalls", last, ideal)
 	}
 }
 

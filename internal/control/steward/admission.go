@@ -88,8 +88,8 @@ func (a *admission) Start(c sched.Class) (sched.Cost, bool) {
 			return cmp.Or(cmp.Compare(x.liveCopies, y.liveCopies), cmp.Compare(y.bytes>>20, x.bytes>>20), cmp.Compare(x.target-a.self, y.target-a.self), cmp.Compare(x.route, y.route))
 		})
 	}
-	started, route := 0, ident.Node(0)
-	for len(a.waiting[c]) > 0 && len(a.running) < a.runningMax && started < convoyMax {
+	started, most, route := 0, min(convoyMax, a.lane.StepsAtOnce()), ident.Node(0)
+	for len(a.waiting[c]) > 0 && len(a.running) < a.runningMax && started < most {
 		w := a.waiting[c][0]
 		if started > 0 && (route == 0 || w.route != route) {
 			break

@@ -76,6 +76,8 @@ type Directory interface {
 type Client struct {
 	// Latency may be set before the client is used.
 	Latency *latency.Recorder
+	// OnConfirm, if it is set by then, is told how long each confirm took.
+	OnConfirm func(time.Duration)
 	// Version, if it is set by then, returns the active cluster version.
 	Version func() version.Number
 	// TimeoutChanged, if set, is called when the Deadline of some delivery has changed.
@@ -160,6 +162,9 @@ func (c *Client) ReachesALeader() bool {
 func (c *Client) confirmed(now, took time.Duration) {
 	c.stats.Confirmed++
 	c.Latency.Observe(latency.Confirm, took)
+	if c.OnConfirm != nil {
+		c.OnConfirm(took)
+	}
 	c.rotate(now)
 	_ = c.latencies.Current.RecordValue(min(took, patience).Microseconds()) // It is in range.
 }

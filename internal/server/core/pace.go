@@ -20,16 +20,15 @@ const unspilledBytesMax = 128 << 20
 const hurriedBytesMax = 4 << 20
 
 // clientDelays is the scheduler's signal: how long the entries that this node proposes take to commit.
-func (c *Core) clientDelays() sched.Delays { return c.delays(latency.Quorum) }
-
-func (c *Core) delays(stage latency.Stage) sched.Delays {
-	sum, count := c.config.Latency.Total(stage)
+func (c *Core) clientDelays() sched.Delays {
+	sum, count := c.config.Latency.Total(latency.Quorum)
 	return sched.Delays{Sum: sum, Count: count}
 }
 
 // startPacing has the scheduler follow the operator's settings, and pace moves together with the other nodes.
 func (c *Core) startPacing() {
-	c.Scheduler.Join(pacer.New(c.loop, c.Mesh, c.Scheduler, c.Feed.Cluster), func() sched.Delays { return c.delays(latency.Confirm) })
+	c.Scheduler.Join(pacer.New(c.loop, c.Mesh, c.Scheduler, c.Feed.Cluster))
+	c.Sessions.OnConfirm = c.Scheduler.Confirmed
 	c.Feed.OnCluster(c.setPace)
 	c.setPace(c.Feed.Cluster())
 }

@@ -182,7 +182,7 @@ func (d *desk) report(id ident.Node, records []*meta.Queue, whole protocol.Repor
 				Group: q.Group, Replica: ident.Replica(1 + place), Revision: q.Revision, Leading: place == 0, Term: 1, Config: config, Settled: true,
 			})
 		}
-		d.timed(func() { d.m.leader.tracker.onReports(d.m.leader.roster.nodes[id], &batch) })
+		d.timed(func() { d.m.leader.tracker.onReports(d.m.leader.roster.nodes[id], &batch, d.m.leader.loop.Now()) })
 		sent += len(part)
 	}
 }

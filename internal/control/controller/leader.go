@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
@@ -19,6 +20,7 @@ type leaderState struct {
 	roster     *roster     // the nodes and their health
 	publisher  *publisher  // sends updates to the nodes
 	lobby      *lobby      // starts their subscriptions, a few at a time
+	inbox      *inbox      // takes their reports, a few in each turn
 	tracker    *tracker    // the groups, as their leaders last reported them
 	planner    *planner    // decides where copies are wanted
 	declarer   *declarer   // places new queues
@@ -43,6 +45,7 @@ func newLeaderState(m *Machine) *leaderState {
 	l.roster = newRoster(t, l.proposer)
 	l.publisher = newPublisher(t, l.roster)
 	l.revoker = &revoker{term: t, roster: l.roster}
+	l.inbox = &inbox{term: t, take: l.takeReports}
 	l.lobby = &lobby{term: t, publisher: l.publisher}
 	l.tracker = newTracker(t, l.roster, l.proposer, l.publisher)
 	l.tracker.caughtUp = l.advanceSoon
@@ -67,7 +70,7 @@ func newLeaderState(m *Machine) *leaderState {
 
 // serve begins the work of the term.
 func (l *leaderState) serve() {
-	l.log.Info("leading the metadata", "term", l.number, "nodes", len(l.roster.nodes), "queues", l.state.QueueCount())
+	l.log.Info("leading the metadata", "term", l.number, "nodes", len(l.roster.nodes), "queues", l.state.QueueCount(), "placements", l.state.Placements()-1)
 	for _, deletion := range l.state.Deserted() {
 		l.proposer.propose(deletion, nil)
 	}
@@ -115,13 +118,25 @@ func (l *leaderState) tick() {
 
 // advance takes the next step towards convergence, if there is one to take.
 func (l *leaderState) advance() {
-	l.tracker.trackUnheard()
+	if !l.tracker.knowsAll() && !l.awaitsReports() {
+		l.tracker.trackUnheard()
+	}
 	if l.tracker.assessed() && l.tracker.knowsAll() {
 		l.planner.plan()
 	}
 	l.roster.finishDrains()
 	l.roster.finishUpgrade()
 	l.planner.noteProgress()
+}
+
+// awaitsReports reports whether a new leader can expect to hear more soon. Unlike isInformed, it also waits for long reports that are under way.
+func (l *leaderState) awaitsReports() bool {
+	now := l.loop.Now()
+	isReporting := func(record meta.Node) bool {
+		n := l.roster.nodes[record.ID]
+		return n.subscribed() && !n.reported && (!l.inbox.isEmpty() || n.missing != nil && now-n.reportedAt < syncPatience)
+	}
+	return now-l.began < 3*reportsWait && (!l.roster.isInformed() || slices.ContainsFunc(l.state.Nodes(), isReporting))
 }
 
 func (l *leaderState) advanceSoon() {
@@ -151,21 +166,28 @@ func (l *leaderState) receive(from ident.Node, msg *protocol.ToController) {
 	case n != nil && !n.watched:
 		l.c.send(from, l.pointer()) // It has lost its name while it ran, and must join again.
 	case n == nil || !n.subscribed(): // it will be invited
-	case msg.Reports != nil && msg.Reports.Stream == n.id:
-		l.declarer.vitalsChanging(n, &msg.Reports.Vitals)
-		known := n.accessVersion
-		l.tracker.onReports(n, msg.Reports)
-		if n.accessVersion != known {
-			l.revoker.check()
-		}
-		if msg.Reports.Last {
-			l.lobby.admit()
-		}
-		if msg.Reports.Last || n.Departing() {
-			l.advanceSoon()
-		}
+	case msg.Reports != nil:
+		l.inbox.add(n, msg.Reports)
 	case msg.Request != nil:
 		l.answerer.onRequest(n, msg.Request)
+	}
+}
+
+func (l *leaderState) takeReports(n *node, batch *protocol.Reports, arrivedAt time.Duration) {
+	if !n.subscribed() || batch.Stream != n.id {
+		return
+	}
+	l.declarer.vitalsChanging(n, &batch.Vitals)
+	known := n.accessVersion
+	l.tracker.onReports(n, batch, arrivedAt)
+	if n.accessVersion != known {
+		l.revoker.check()
+	}
+	if batch.Last {
+		l.lobby.admit()
+	}
+	if batch.Last || n.Departing() {
+		l.advanceSoon()
 	}
 }
 

@@ -112,7 +112,7 @@ type node struct {
 	// accessVersion is that of the rights which it last said it enforces.
 	accessVersion uint64
 
-	// reportedAt is when a batch of its reports was last taken in, and refreshedAt when it alone was last asked for one.
+	// reportedAt is when the last batch of its reports that was taken had arrived, and refreshedAt when it alone was last asked for one.
 	reportedAt, refreshedAt time.Duration
 
 	vitals    meta.Vitals
@@ -269,16 +269,6 @@ func (r *roster) isInformed() bool {
 		r.informed = r.unreported() == 0 || waitedEnough
 	}
 	return r.informed
-}
-
-// awaitsReports reports whether a new leader can expect to hear more soon. Unlike isInformed, it also waits for a long report that is under way.
-func (r *roster) awaitsReports() bool {
-	now := r.loop.Now()
-	isReporting := func(record meta.Node) bool {
-		n := r.nodes[record.ID]
-		return !n.reported && n.missing != nil && now-n.reportedAt < syncPatience
-	}
-	return now-r.began < 2*reportsWait && (!r.isInformed() || slices.ContainsFunc(r.state.Nodes(), isReporting))
 }
 
 // unreported counts the nodes that are not Down, but not known to be well either.

@@ -52,7 +52,7 @@ func (l *leaderState) finishLoading() {
 // trackUnheard makes tracks for the members of placement groups that no node has reported to a new leader,
 // once the nodes have had their say. Those queues may be in trouble.
 func (tr *tracker) trackUnheard() {
-	if tr.knowsAll() || tr.unheardTimer.Pending() || tr.roster.awaitsReports() {
+	if tr.unheardTimer.Pending() {
 		return
 	}
 	for left := partGroups; left > 0 && len(tr.unheard) > 0; tr.unheard = tr.unheard[1:] {

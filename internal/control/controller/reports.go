@@ -26,7 +26,7 @@ const (
 )
 
 // onReports takes a batch of a node's reports, from its present subscription.
-func (tr *tracker) onReports(n *node, batch *protocol.Reports) {
+func (tr *tracker) onReports(n *node, batch *protocol.Reports, arrivedAt time.Duration) {
 	if len(batch.Groups) > 0 || batch.Vitals.DiskFreeBytes != n.vitals.DiskFreeBytes || batch.Vitals.ClientLoad != n.vitals.ClientLoad ||
 		batch.Vitals.MissingBytes != n.vitals.MissingBytes {
 		tr.demandChangedAt = tr.loop.Now()
@@ -34,7 +34,7 @@ func (tr *tracker) onReports(n *node, batch *protocol.Reports) {
 	n.freeing.update(&n.vitals, &batch.Vitals, tr.loop.Now())
 	n.acked, n.vitals, n.hasVitals = batch.Seq, batch.Vitals, true
 	n.warnings, n.detours, n.accessVersion = batch.Warnings, batch.Detours, batch.AccessVersion
-	n.clock.sample(batch.WallMillis, tr.loop.Now())
+	n.clock.sample(batch.WallMillis, arrivedAt)
 	if batch.First {
 		n.missing = tr.state.FreezeHeld(n.ID)
 	}
@@ -53,7 +53,7 @@ func (tr *tracker) onReports(n *node, batch *protocol.Reports) {
 		}
 		n.missing, n.reported = nil, true
 	}
-	n.reportedAt = tr.loop.Now()
+	n.reportedAt = arrivedAt
 }
 
 // onReport takes one copy's report, and sends its node any record or removal that it

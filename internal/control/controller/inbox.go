@@ -1,0 +1,63 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+)
+
+const (
+	// reportBytesPerTurn take a few milliseconds.
+	reportBytesPerTurn = 64 << 10
+	// inboxBytesMax is more than one report of every queue takes. Beyond it, batches are taken as they come, which slows their senders.
+	inboxBytesMax = 192 << 20
+)
+
+// inbox spreads a flood of reports over many turns. All nodes report to a new leader at once, far faster than it can take that in.
+// Commands and heartbeats share their links, and would otherwise wait for seconds behind the reports.
+type inbox struct {
+	*term
+	take func(from *node, batch *protocol.Reports, arrivedAt time.Duration)
+
+	waiting                  []reportBatch
+	waitingBytes, takenBytes int // the latter in this turn
+}
+
+type reportBatch struct {
+	from      *node
+	arrivedAt time.Duration
+	*protocol.Reports
+}
+
+func (in *inbox) isEmpty() bool { return len(in.waiting) == 0 }
+
+// add has a batch taken, in this turn or a later one. Batches keep their order.
+func (in *inbox) add(from *node, batch *protocol.Reports) {
+	wasEmpty := in.isEmpty()
+	in.waiting, in.waitingBytes = append(in.waiting, reportBatch{from, in.loop.Now(), batch}), in.waitingBytes+len(batch.Groups)
+	if wasEmpty {
+		in.takePart()
+	}
+	for in.waitingBytes > inboxBytesMax && len(in.waiting) > 1 {
+		in.takeFirst()
+	}
+}
+
+func (in *inbox) takePart() {
+	for !in.isEmpty() && in.takenBytes < reportBytesPerTurn {
+		in.takeFirst()
+	}
+	if !in.isEmpty() {
+		in.after(partPause, in.takePart)
+	}
+}
+
+func (in *inbox) takeFirst() {
+	batch := in.waiting[0]
+	if in.takenBytes == 0 {
+		in.loop.Finally(func() { in.takenBytes = 0 })
+	}
+	in.waiting[0], in.waiting = reportBatch{}, in.waiting[1:]
+	in.waitingBytes, in.takenBytes = in.waitingBytes-len(batch.Groups), in.takenBytes+len(batch.Groups)
+	in.take(batch.from, batch.Reports, batch.arrivedAt)
+}

@@ -1,0 +1,56 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+)
+
+func TestAFloodOfReportsIsTakenInOrderOverSeveralTurns(t *testing.T) {
+	world, taken := virtual.NewWorld(1), uint64(0)
+	in := &inbox{term: &term{loop: world.NewLoop()}, take: func(_ *node, batch *protocol.Reports, _ time.Duration) {
+		if batch.Seq != taken {
+			t.Fatalf("batch %d was taken as number %d", batch.Seq, taken)
+		}
+		taken++
+	}}
+	in.loop.Post(func() {
+		for seq := range uint64(100) {
+			in.add(nil, &protocol.Reports{Seq: seq, Groups: make([]byte, reportBytesPerTurn/4)})
+		}
+		if taken != 4 {
+			t.Errorf("the first turn took %d batches", taken)
+		}
+	})
+	if world.RunFor(time.Second); taken != 100 || !in.isEmpty() || in.waitingBytes != 0 {
+		t.Errorf("%d batches were taken, and %d bytes wait", taken, in.waitingBytes)
+	}
+}
+
+func TestALongListIsSortedOnceAndSurvivesTheLossOfItsCursor(t *testing.T) {
+	const queues = 2*meta.PartItems + 10
+	d := newDesk(t)
+	d.declare(queues)
+	d.lead()
+	in := d.m.leader.inspector
+	for _, keepsCursor := range []bool{true, false} {
+		q, listed, before := meta.QueueQuery{Part: true, Brief: true}, 0, in.listings.begun
+		for listed < queues {
+			pass, _ := in.listQueues(q)
+			part := pass().(meta.QueueList)
+			if part.Total != queues-listed || part.Queues[0].Name <= q.After.Name {
+				t.Fatalf("after %d queues, a part begins with %s and says that %d are left", listed, part.Queues[0].Name, part.Total)
+			}
+			listed, q.After = listed+len(part.Queues), meta.Name{VHost: "/", Name: part.Queues[len(part.Queues)-1].Name}
+			if keepsCursor {
+				q.Cursor = part.Cursor
+			}
+		}
+		if sorts := in.listings.begun - before; (sorts == 1) != keepsCursor {
+			t.Errorf("the list was sorted %d times", sorts)
+		}
+	}
+}

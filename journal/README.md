@@ -49,6 +49,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [sessions](sessions.md) | why an election or a move is invisible to clients; its 1.25 s is overturned by [overload](overload.md) |
 | [delayed-acks](delayed-acks.md) | one entry a message, against eager acks and commit notices |
 | [timeouts-in-the-gateway](timeouts-in-the-gateway.md) | a channel times out its own deliveries; what a cluster of two releases still needs |
+| [one-resolver](one-resolver.md) | one resumable walk through the exchanges, for publishes, commits and dead letters |
 | [subscribers-lease](subscribers-lease.md) | a subscriber's temporary queue ends with its node's lease, unless a consumer elsewhere renews it |
 | [acks-behind-publishes](acks-behind-publishes.md) | an ack waits until the publishes before it are saved; lending prefetch to hide that wait |
 | [promises-that-conflict](promises-that-conflict.md) | acks in a short cut or on a blocked connection, a dead subscriber's queue, and late expiry: which promise yields, and whether it must or we chose so |

@@ -94,7 +94,7 @@ type Walker struct {
 // Walk routes a message from an exchange. It reports false if the Finder abandoned
 // the walk, or if it was too costly.
 func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (r Route, ok bool) {
-	w.message = message{finder: f, keys: keys, header: h}
+	w.message.finder, w.message.keys, w.message.header = f, keys, h // The last walk has cleared the rest.
 	w.exchanges = append(w.exchanges[:0], exchange)
 	w.queues = w.queues[:0]
 	defer w.reset()

@@ -9,10 +9,13 @@ import (
 type importMarks struct {
 	// unfinished says that an exchange lacked some of its bindings, and awaited that one or its new bindings had yet to be opened.
 	unfinished, awaited bool
+	// closed says that an exchange took no publishes yet.
+	closed bool
 }
 
 func (m *importMarks) note(x *meta.Exchange) {
 	m.unfinished, m.awaited = m.unfinished || x.Unfinished, m.awaited || x.AwaitsImport()
+	m.closed = m.closed || x.Closed()
 }
 
 // forbid reports whether a publish with this route must not be confirmed.

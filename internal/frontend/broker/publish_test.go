@@ -328,3 +328,22 @@ func TestOnlyAnOutageGivesAPublishUp(t *testing.T) {
 		t.Errorf("%d were given up", a.givenUp)
 	}
 }
+
+// With an exchange that has no bindings, this measures routing alone.
+func BenchmarkPublish(b *testing.B) {
+	for name, exchange := range map[string]string{"default": "", "bound": "amq.topic", "unbound": "amq.direct"} {
+		b.Run(name, func(b *testing.B) {
+			r := newRig(b)
+			a := r.connect(1)
+			a.durable("q", amqp.Table{"x-max-length": 1})
+			a.ok(a.bind(Binding{Source: "amq.topic", Destination: "q", Key: "*"}))
+			sink := new(countingSink)
+			ch, m := a.conn.OpenChannel(sink), amqp.NewMessage(exchange, "q", nil, []byte("body"))
+			for sent := 1; b.Loop(); sent++ {
+				if ch.Publish(m, false, 0); sent%2000 == 0 {
+					r.world.RunUntil(time.Minute, func() bool { return sink.saved == sent })
+				}
+			}
+		})
+	}
+}

@@ -2,7 +2,6 @@ package broker
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -83,8 +82,7 @@ type client interface {
 // One whose exchange has no lease could be for any queue, so it waits in line
 // and all later letters wait behind it. So does one that the brake holds back.
 type publisher struct {
-	b              *Broker
-	vhost          string
+	resolver
 	client         client
 	brake          brake
 	tenant         *tenant // the vhost
@@ -102,25 +100,17 @@ type publisher struct {
 
 	line             []*publish
 	leasing, pumping bool
-	// missingThrough says, by seq, for which of those now in line an exchange does not
-	// exist. A later publish may follow a declare that the answer does not show.
-	missingThrough map[string]uint64
 	// silentThrough is the last publish that had arrived when the metadata failed to
 	// answer. A nack is always safe, so none up to it asks again unless it is kept, and waits do not add up.
 	silentThrough uint64
 
 	sender session.Sender
-
-	// For the walk that is under way.
-	keys    []string
-	walking *publish
-	wanted  string // the exchange at which it stopped
-	met     importMarks
 }
 
 // start makes a zero publisher ready, where it is.
 func (pb *publisher) start(b *Broker, vhost *tenant, c client) {
-	pb.b, pb.vhost, pb.tenant, pb.client, pb.brake = b, vhost.VHost, vhost, c, b.newBrake(vhost.VHost, pb.pump)
+	pb.resolver = resolver{b: b, vhost: vhost.VHost, finder: pb}
+	pb.tenant, pb.client, pb.brake = vhost, c, b.newBrake(vhost.VHost, pb.pump)
 }
 
 // A publish is a letter on its way.
@@ -226,9 +216,8 @@ func (pb *publisher) pump() {
 				break // a lane or the brake is in the way, and pumps when it has cleared
 			}
 			if pb.b.loop.Now() < max(p.deadline, pb.brake.releasedAt+leaseWaitMax) || pb.keeps(p) {
-				exchange := pb.wanted
 				pb.leasing = true
-				pb.askFor(p, func() { pb.lease(exchange) })
+				pb.askFor(p, pb.leaseAndPump)
 				continue
 			}
 			p.giveUp()
@@ -244,26 +233,18 @@ func (pb *publisher) pump() {
 	pb.client.progressed()
 }
 
-func (pb *publisher) lease(exchange string) {
-	asked := pb.lastSeq
-	pb.b.metadata.Lease(pb.vhost, exchange, func(_ *feed.Route, err error) {
-		if unanswered(err) {
+func (pb *publisher) leaseAndPump() {
+	pb.lease(pb.lastSeq, func(isAnswered bool) {
+		if !isAnswered {
 			pb.silentThrough = pb.lastSeq
-		} else if err != nil {
-			if pb.missingThrough == nil {
-				pb.missingThrough = make(map[string]uint64)
-			}
-			pb.missingThrough[exchange] = asked
 		}
 		pb.leasing = false
 		pb.pump()
 	})
 }
 
-func unanswered(err error) bool { return err != nil && meta.KindOf(err) != meta.NotFound }
-
 // dispatch hands p to all of its queues, or fails it. If it returns false it
-// has done neither, and p must wait: for a lease on pb.wanted, or else for a lane
+// has done neither, and p must wait: for the lease that its resolver wants, or else for a lane
 // or the brake.
 func (pb *publisher) dispatch(p *publish) bool {
 	if pb.halted {
@@ -274,26 +255,21 @@ func (pb *publisher) dispatch(p *publish) bool {
 		pb.wanted = ""
 		return false
 	}
-	exchange, key, header, _ := p.message.Parts()
-	route, moreKeys := routing.Route{ByName: true}, p.moreKeys()
-	pb.brake.noteWork(len(moreKeys) * keySteps)
-	if len(exchange) > 0 {
-		var complete bool
-		route, complete = pb.walk(p, view(exchange), view(key), moreKeys, header)
-		pb.brake.noteWork(route.Steps)
-		if !complete && !route.TooCostly() {
-			return p.failed
-		}
-		if len(pb.lanes) > 0 && slices.ContainsFunc(route.Queues, pb.wouldOvertake) {
-			return false
-		}
-		p.failed = p.failed || pb.met.forbid(&route)
-	}
-	if err := pb.exceeded(&p.letter, &route, moreKeys); err != nil {
+	var route letterRoute
+	if mayGo := pb.route(&p.letter, p.seq, &pb.brake, &route); !mayGo {
 		pb.halt(p)
-		pb.client.rejects(err)
 		return true
 	}
+	if pb.wanted != "" {
+		if !pb.mayAskFor(p) {
+			p.giveUp()
+		}
+		return p.failed
+	}
+	if len(pb.lanes) > 0 && slices.ContainsFunc(route.Queues, pb.wouldOvertake) {
+		return false
+	}
+	p.failed = p.failed || pb.met.forbid(&route.Route)
 	p.hasFallback = route.HasFallback
 	only := len(route.Queues) == 1 && !route.ByName
 	for _, t := range route.Queues {
@@ -303,11 +279,48 @@ func (pb *publisher) dispatch(p *publish) bool {
 		p.sendTo(pb, pb.b.sessions.Queue(t.Group, nil).Of(pb.vhost), len(route.Queues), m, pb)
 	}
 	if route.ByName {
-		pb.dispatchByName(p, view(key), moreKeys, route.Queues)
+		pb.dispatchByName(p, route.key, route.moreKeys, route.Queues)
 	}
 	p.keysIn = nil         // It can take as much as the message.
 	pb.charge(p, p.legs-1) // One leg is dispatch's own.
 	return true
+}
+
+// A letterRoute is a route, with the keys that led to it.
+type letterRoute struct {
+	routing.Route
+	key      string
+	moreKeys []string
+}
+
+// route fills in a zero route, unless the resolver then wants a lease, and charges k for the work.
+// It reports false, and tells the client, if the letter must be refused.
+func (pb *publisher) route(l *letter, seq uint64, k *brake, route *letterRoute) (mayGo bool) {
+	exchange, key, header, _ := l.message.Parts()
+	r := &pb.resolver
+	route.key, route.moreKeys = view(key), l.moreKeys()
+	if len(exchange) == 0 {
+		route.ByName, r.trail = true, trail{}
+	} else {
+		r.walk(seq, view(exchange), route.key, route.moreKeys, header, &route.Route)
+	}
+	k.noteWork(route.Steps + len(route.moreKeys)*keySteps)
+	var err *amqp.Error
+	if r.entrance != nil {
+		err = l.refusalAt(r.entrance)
+	}
+	if err == nil && r.hasBegun && (r.entrance == nil || r.entrance.Exchange.Internal) {
+		pb.client.refuse(view(exchange), r.entrance != nil)
+		return false
+	}
+	if err == nil {
+		err = pb.exceeded(l, &route.Route, route.moreKeys)
+	}
+	if err != nil {
+		pb.client.rejects(err)
+	}
+	r.entrance = nil // An idle channel must not keep a deleted exchange's bindings in memory.
+	return err == nil
 }
 
 // exceeded returns the limit that a letter exceeds by its route, if any.
@@ -381,14 +394,6 @@ func (pb *publisher) dispatchByName(p *publish, key string, moreKeys []string, r
 	}
 }
 
-func (pb *publisher) walk(p *publish, exchange, key string, moreKeys []string, h amqp.Header) (routing.Route, bool) {
-	pb.keys = append(append(pb.keys[:0], key), moreKeys...)
-	pb.walking, pb.wanted, pb.met = p, "", importMarks{}
-	route, complete := pb.b.walker.Walk(exchange, pb.keys, h, pb)
-	clear(pb.keys)
-	return route, complete
-}
-
 // refusalAt says why an exchange would not take the letter from its publisher, unless that is for being internal.
 func (l *letter) refusalAt(first *feed.Route) *amqp.Error {
 	switch x := &first.Exchange; {
@@ -402,39 +407,6 @@ func (l *letter) refusalAt(first *feed.Route) *amqp.Error {
 
 func stillImported(x *meta.Exchange) *amqp.Error {
 	return amqp.Errorf(amqp.NotFound, "exchange '%s' in vhost '%s' is still being made by an import of definitions; if that has stopped, repeat it", x.Name, x.VHost)
-}
-
-// Find implements routing.Finder. It stops a walk by failing the publish, or by
-// saying what is wanted.
-func (pb *publisher) Find(name string) (x routing.Exchange, ok bool) {
-	p := pb.walking
-	leased, ok := pb.b.metadata.Leased(pb.vhost, name)
-	if ok {
-		x = leased.Router.(*router).Exchange
-		if err := p.refusalAt(leased); err != nil && name == view(p.message.Exchange()) {
-			pb.halt(p)
-			pb.client.rejects(err)
-			return x, false
-		}
-		pb.met.note(&leased.Exchange)
-		if !leased.Exchange.Internal {
-			return x, true
-		}
-	} else if pb.missingThrough[name] < p.seq {
-		if pb.mayAskFor(p) {
-			pb.wanted = strings.Clone(name)
-		} else {
-			p.giveUp()
-		}
-		return x, false
-	}
-	// It is internal or missing, which is wrong only where a walk starts.
-	if name == view(p.message.Exchange()) {
-		pb.client.refuse(name, ok)
-		pb.halt(p)
-		return x, false
-	}
-	return x, true
 }
 
 // Confirm implements session.Confirmer, for the queues reached by a binding.

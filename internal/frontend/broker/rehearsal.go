@@ -1,29 +1,28 @@
 package broker
 
 import (
-	"strings"
+	"cmp"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/amqp/routing"
-	"github.com/drover-mq/drover/internal/control/feed"
 )
 
 // A rehearsal routes a transaction's letters without sending them, so that a commit which one of them refuses sends nothing.
+// It uses the resolver of its channel's publisher, which has no letter in line during an operation.
 type rehearsal struct {
 	tx      *transaction
 	ch      *Channel
 	brake   brake
 	letters []letter
 	next    int
-	// routes has the exchanges that it has had to ask for. One that is missing is nil.
-	routes map[string]*feed.Route
-	wanted string // the exchange at which the last walk stopped
-	met    importMarks
+	// deadline ends the next letter's wait for leases. It is zero until that has begun.
+	deadline time.Duration
 }
 
 func (tx *transaction) rehearse(ch *Channel, letters []letter) {
-	r := &rehearsal{tx: tx, ch: ch, letters: letters, routes: map[string]*feed.Route{}}
+	r := &rehearsal{tx: tx, ch: ch, letters: letters}
 	r.brake = ch.b.newBrake(ch.conn.vhost, r.resume)
+	ch.publisher.missingThrough = nil // It is about earlier letters.
 	r.run()
 }
 
@@ -44,15 +43,10 @@ func (r *rehearsal) run() {
 		if !r.brake.allows() {
 			return
 		}
-		r.wanted = ""
-		switch refused := r.refuses(l); {
-		case refused:
-			r.tx.refuse(r.ch)
-			return
-		case r.wanted != "":
-			r.lease(r.wanted)
+		if passes := r.try(l); !passes {
 			return
 		}
+		r.deadline = 0
 	}
 	if r.next < len(r.letters) {
 		r.ch.b.loop.After(workPeriod, r.resume)
@@ -61,62 +55,33 @@ func (r *rehearsal) run() {
 	r.tx.publish(r.ch, r.letters)
 }
 
-// refuses fails the channel if it reports true. It sets r.wanted if it cannot tell yet.
-func (r *rehearsal) refuses(l *letter) bool {
-	exchange, key, header, _ := l.message.Parts()
-	if name := view(exchange); name != "" {
-		switch first, known := r.route(name); {
-		case !known:
+// try reports whether a letter may be sent. If not, it has refused the commit, or will resume the rehearsal.
+func (r *rehearsal) try(l *letter) (passes bool) {
+	pb, now := &r.ch.publisher, r.ch.b.loop.Now()
+	lastSeq := pb.lastSeq + uint64(len(r.letters))
+	var route letterRoute
+	switch mayGo := pb.route(l, lastSeq, &r.brake, &route); {
+	case !mayGo:
+	case pb.wanted != "":
+		r.deadline = cmp.Or(r.deadline, now+leaseWaitMax)
+		if now < max(r.deadline, r.brake.releasedAt+leaseWaitMax) {
+			pb.lease(lastSeq, r.leased)
 			return false
-		case first != nil && l.refusalAt(first) != nil:
-			r.ch.rejects(l.refusalAt(first))
-			return true
-		case first == nil || first.Exchange.Internal:
-			r.ch.refuse(name, first != nil)
-			return true
 		}
+	case pb.met.forbid(&route.Route):
+		r.ch.rejects(amqp.Errorf(amqp.NotFound, "the route from exchange '%s' in vhost '%s' is still being made by an import of definitions; "+
+			"if that has stopped, repeat it", l.message.Exchange(), pb.vhost))
+	default:
+		return true
 	}
-	moreKeys := l.moreKeys()
-	r.met = importMarks{}
-	route, complete := r.ch.b.walker.Walk(view(exchange), append([]string{view(key)}, moreKeys...), header, r)
-	r.brake.noteWork(route.Steps + len(moreKeys)*keySteps)
-	err := r.ch.publisher.exceeded(l, &route, moreKeys)
-	if vhost := r.ch.conn.vhost; complete && r.met.forbid(&route) {
-		err = amqp.Errorf(amqp.NotFound, "the route from exchange '%s' in vhost '%s' is still being made by an import of definitions; if that has stopped, repeat it", exchange, vhost)
-	}
-	if err != nil {
-		r.ch.rejects(err)
-	}
-	return err != nil
+	r.tx.refuse(r.ch)
+	return false
 }
 
-func (r *rehearsal) route(name string) (route *feed.Route, known bool) {
-	if route, known = r.routes[name]; !known {
-		route, known = r.ch.b.metadata.Leased(r.ch.conn.vhost, name)
-	}
-	if !known {
-		r.wanted = strings.Clone(name)
-	}
-	return route, known
-}
-
-// Find implements routing.Finder.
-func (r *rehearsal) Find(name string) (routing.Exchange, bool) {
-	route, known := r.route(name)
-	if route == nil {
-		return routing.Exchange{}, known
-	}
-	r.met.note(&route.Exchange)
-	return route.Router.(*router).Exchange, known
-}
-
-func (r *rehearsal) lease(name string) {
-	r.ch.b.metadata.Lease(r.ch.conn.vhost, name, func(route *feed.Route, err error) {
-		if unanswered(err) {
-			r.tx.refuse(r.ch)
-			return
-		}
-		r.routes[name] = route
+func (r *rehearsal) leased(isAnswered bool) {
+	if isAnswered {
 		r.resume()
-	})
+	} else {
+		r.tx.refuse(r.ch)
+	}
 }

@@ -8,10 +8,12 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 )
+
+// wholeSurvey is the resolver's number for all of a survey's letters, since they all came before its first question.
+const wholeSurvey = 1
 
 // A survey routes a batch of dead letters by the bindings of one instant. If an
 // earlier letter could see older bindings than a later one, it could be kept for
@@ -30,14 +32,13 @@ type survey struct {
 	answer    func(deadletter.Routes)
 	deadline  time.Duration
 
-	// These hold what the metadata has said. A queue that is missing is nil.
-	missingExchanges []string
-	queues           map[string]*meta.Queue
+	resolver resolver
+	// queues has what the metadata has said. One that is missing is nil.
+	queues map[string]*meta.Queue
 
-	// These hold what the last try lacked.
-	wantedExchange string
-	wantedQueues   []string
-	steps          int // of routing, in the last try
+	// wantedQueues are those that the last try lacked.
+	wantedQueues []string
+	steps        int // of routing, in the last try
 	// metClosed says that the last try reached an exchange or bindings which an import has yet to open. The letter then waits, with those behind it.
 	metClosed bool
 	// rebinding says that the queue's delayed exchange awaited its bindings in the last try.
@@ -55,7 +56,7 @@ func (s *survey) try() {
 	if !s.brake.allows() {
 		return
 	}
-	s.wantedExchange, s.wantedQueues, s.steps, s.metClosed = "", nil, 0, false
+	s.resolver.wanted, s.wantedQueues, s.steps, s.metClosed = "", nil, 0, false
 	routes := [][]deadletter.Target{} // Nil would say that the metadata has not answered.
 	s.rebinding = s.awaitsBindings()
 	if cluster := s.b.metadata.Cluster(); cluster != nil && cluster.IsPaused(s.vhost) && s.delayedExchange == "" {
@@ -63,7 +64,7 @@ func (s *survey) try() {
 		return
 	}
 	copies, growthBytes := 0, int64(0)
-	for i := 0; i < len(s.messages) && copies < s.copiesMax && s.steps < routing.StepsMax && s.wantedExchange == ""; i++ {
+	for i := 0; i < len(s.messages) && copies < s.copiesMax && s.steps < routing.StepsMax && s.resolver.wanted == ""; i++ {
 		targets := s.routeOrQuarantine(&s.messages[i])
 		if s.metClosed || len(targets) == 0 && s.rebinding || s.mustWaitForRoom(&s.messages[i], len(targets), growthBytes) {
 			break
@@ -76,15 +77,15 @@ func (s *survey) try() {
 	}
 	s.brake.noteWork(s.steps + copies*legSteps)
 	switch {
-	case slices.Contains(s.missingExchanges, s.delayedExchange):
+	case s.resolver.missingThrough[s.delayedExchange] == wholeSurvey:
 		// A queue outlives its exchange only if a recovery of the metadata has forgotten that. The messages wait until it is declared again.
 		s.done(routes[:0])
-	case s.wantedExchange == "" && len(s.wantedQueues) == 0:
+	case s.resolver.wanted == "" && len(s.wantedQueues) == 0:
 		s.done(routes)
 	case s.b.loop.Now() >= s.deadline:
 		s.done(nil)
-	case s.wantedExchange != "":
-		s.lease(s.wantedExchange)
+	case s.resolver.wanted != "":
+		s.resolver.lease(wholeSurvey, s.resume)
 	default:
 		s.lookUp(s.wantedQueues)
 	}
@@ -156,7 +157,10 @@ func (b *Broker) noteQuarantine(c *courier, reason string) {
 func (s *survey) route(m *deadletter.Message) (targets []deadletter.Target, returns int, tooCostly bool) {
 	_, key, header, _ := amqp.Message(m.Payload).Parts()
 	keys := append([]string{view(key)}, m.MoreKeys...)
-	route, _ := s.b.walker.Walk(s.firstExchange(m.Payload), keys, header, s)
+	var route routing.Route
+	s.resolver.walk(wholeSurvey, s.firstExchange(m.Payload), view(key), m.MoreKeys, header, &route)
+	met := s.resolver.met
+	s.metClosed = s.metClosed || met.closed || met.awaited && s.delayedExchange == ""
 	s.steps += route.Steps + len(m.Avoid)
 	if route.ByName && len(m.MoreKeys) > routing.NamesMax {
 		return nil, 0, true
@@ -187,22 +191,6 @@ func (s *survey) route(m *deadletter.Message) (targets []deadletter.Target, retu
 	return targets, returns, route.TooCostly()
 }
 
-// Find implements routing.Finder. It lets dead letters into internal exchanges,
-// and takes a missing one as empty.
-func (s *survey) Find(name string) (routing.Exchange, bool) {
-	if leased, ok := s.b.metadata.Leased(s.vhost, name); ok {
-		s.metClosed = s.metClosed || leased.Exchange.Closed() || leased.Exchange.AwaitsImport() && s.delayedExchange == ""
-		s.bindings.noteExchange(name, leased.Router.(*router))
-		return leased.Router.(*router).Exchange, true
-	}
-	s.bindings.noteExchange(name, nil)
-	missing := slices.Contains(s.missingExchanges, name)
-	if !missing {
-		s.wantedExchange = strings.Clone(name)
-	}
-	return routing.Exchange{}, missing
-}
-
 // record may give a record that is out of date. Its queue then refuses the letter,
 // which is routed again.
 func (s *survey) record(name string) *meta.Queue {
@@ -216,17 +204,12 @@ func (s *survey) record(name string) *meta.Queue {
 	return q
 }
 
-func (s *survey) lease(exchange string) {
-	s.b.metadata.Lease(s.vhost, exchange, func(_ *feed.Route, err error) {
-		if unanswered(err) {
-			s.done(nil)
-			return
-		}
-		if err != nil {
-			s.missingExchanges = append(s.missingExchanges, exchange)
-		}
+func (s *survey) resume(isAnswered bool) {
+	if isAnswered {
 		s.try()
-	})
+	} else {
+		s.done(nil)
+	}
 }
 
 func (s *survey) lookUp(names []string) {
@@ -245,12 +228,8 @@ func (s *survey) lookUp(names []string) {
 			}
 			s.queues[name], failed = q, failed || unanswered(err)
 			awaited--
-			switch {
-			case awaited > 0:
-			case failed:
-				s.done(nil)
-			default:
-				s.try()
+			if awaited == 0 {
+				s.resume(!failed)
 			}
 		})
 	}

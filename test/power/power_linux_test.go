@@ -283,3 +283,28 @@ func TestAPowerCutJustAfterARestoreLosesNothing(t *testing.T) {
 	s.flow()
 	s.finish(backlog)
 }
+
+// The full target's cursor stays at the start of the line, and the other's goes on through pages that it must find again after each fault.
+func TestLettersPassAFullTargetThroughAKillADrainAndPowerCuts(t *testing.T) {
+	t.Parallel()
+	s := newScene(t)
+	sound, full := &stream{queue: "sound", diesIn: "source"}, &stream{queue: "full", diesIn: "source", lengthMax: 100}
+	s.publish(sound, full)
+	s.connect(sound.consume)
+	nodes := s.Nodes()
+	pass := func() {
+		s.flow()
+		s.eventually("the sound target has its letters", func() bool { return len(sound.missing()) == 0 })
+	}
+	pass()
+	pass()
+	nodes[0].Kill()
+	pass()
+	must(t, nodes[0].Start())
+	s.cutPower(nodes...)
+	pass()
+	s.add("n4", nodes[2].Rack)
+	s.operate("drain", nodes[2].Name, "--timeout", "10s")
+	pass()
+	s.finish(full)
+}

@@ -27,6 +27,9 @@ type stream struct {
 	// A stream is plain, or has so many priorities, or goes through a delayed exchange.
 	priorities int
 	delayed    bool
+	// diesIn names a queue from which its messages come as dead letters. With lengthMax, its own refuses more than so many.
+	diesIn    string
+	lengthMax int
 
 	mu         sync.Mutex
 	sendBelow  int
@@ -63,10 +66,21 @@ func (s *stream) declare(t *testing.T, ch *amqp.Channel) {
 	if s.priorities > 0 {
 		queueArguments["x-max-priority"] = s.priorities
 	}
+	if s.lengthMax > 0 {
+		queueArguments["x-max-length"], queueArguments["x-overflow"] = s.lengthMax, "reject-publish"
+	}
 	must(t, ch.ExchangeDeclare(s.queue, kind, true, false, false, false, exchangeArguments))
-	_, err := ch.QueueDeclare(s.queue, true, false, false, false, queueArguments)
-	must(t, err)
-	must(t, ch.QueueBind(s.queue, "", s.queue, false, nil))
+	declare := func(queue, exchange string, arguments amqp.Table) {
+		_, err := ch.QueueDeclare(queue, true, false, false, false, arguments)
+		must(t, err)
+		must(t, ch.QueueBind(queue, s.queue, exchange, false, nil))
+	}
+	exchange := s.queue
+	if s.diesIn != "" {
+		exchange = "amq.direct"
+		declare(s.diesIn, s.queue, amqp.Table{"x-max-length": 0, "x-dead-letter-exchange": exchange})
+	}
+	declare(s.queue, exchange, queueArguments)
 }
 
 // stayConnected gives use a channel on one node after another, until ctx ends.
@@ -109,7 +123,7 @@ func (s *stream) publish(ch *amqp.Channel) {
 		}
 		unanswered <- struct{}{}
 		var answer *amqp.DeferredConfirmation
-		if answer, err = ch.PublishWithDeferredConfirm(s.queue, "", false, false, m); err != nil {
+		if answer, err = ch.PublishWithDeferredConfirm(s.queue, s.queue, false, false, m); err != nil {
 			return
 		}
 		answers.Go(func() {

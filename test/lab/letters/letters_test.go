@@ -139,13 +139,14 @@ func (o *office) expect(name string, first, step int) {
 
 // measure reports how long it takes from begin until each target has so many letters.
 func (o *office) measure(b *testing.B, targets, each int, begin func()) {
-	began := time.Now()
+	began, before := time.Now(), o.cluster.Usage()
 	begin()
 	for i := range targets {
 		o.await("the letters", func() bool { return o.length(fmt.Sprint("t", i)) >= each })
 	}
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(time.Since(began).Seconds(), "s")
+	b.ReportMetric((o.cluster.Usage().CPU - before.CPU).Seconds(), "CPU-s")
 	var peak int64
 	for _, n := range o.running() {
 		peak = max(peak, n.PeakRSSBytes())
@@ -158,7 +159,7 @@ func BenchmarkBacklog(b *testing.B) {
 	for _, c := range []struct {
 		name                   string
 		letters, targets, keys int
-	}{{"one", 500_000, 1, 1}, {"spread", 100_000, 1000, 1000}, {"fanout", 300, 1000, 1}} {
+	}{{"one", 200_000, 1, 1}, {"spread", 50_000, 1000, 1000}, {"fanout", 100, 1000, 1}} {
 		b.Run(c.name, func(b *testing.B) {
 			o := newOffice(b, *broker)
 			o.declareSource()

@@ -45,12 +45,28 @@ Its bound is 4 MiB, which is at least two million scattered letters, 30 million 
 - We guessed that this would take fewer lines than rounds did. The package grew from 918 lines to about 1,540. Rounds, outlines and the broker's timer for planned copies are gone.
   Reading the line in many places, committing changes, keeping an heir's order and the old format are all new.
 
+## Speed and memory
+
+`test/lab/letters` ran three nodes with 1 GiB each, and the client, on three cores of a loaded machine. The two binaries took turns. Bodies were 256 bytes, and every letter was checked for its order and its flag.
+The new binary also has other work since the release, so the differences are not due to cursors alone.
+
+| scene | `4debcfc`, seconds | cursors, seconds | largest node in the worst run, MiB |
+|---|---|---|---|
+| 200,000 letters for one target | 7.6, 6.5, 6.6 | 9.0, 5.6, 5.5 | 460 before, 463 after |
+| 50,000 letters spread over 1,000 targets | 4.9, 5.3, 6.4 | 2.8, 1.8, 4.5 | 326, 387 |
+| 100 letters for each of the same 1,000 targets | 3.6, 3.6, 3.6 | 3.5, 2.8, 3.3 | 495, 302 |
+| a million letters for a dead target and a million for a sound one, from the dead one's restart; one run | 57.8 | 41.6 | 543, 537 |
+
+In the last scene, the sound target had 512 letters when publishing ended, and now has 433,271. The publisher outruns one leader, which spends over half of its time for letters on rewriting their headers.
+
+`TestLettersPassBetweenReleases` kills and swaps nodes 15 times between the two binaries and then finalizes. All 320,000 letters reached both targets once and in order.
+
 ## Tests that were replaced
 
 `TestASoundTargetThatTakesOverFromOneThatIsDownGetsAllLettersInOrder` passed only because the sound target waited. `TestASoundTargetThatTakesOverFromOneThatIsDownGetsThoseLettersLateAndFlagged` has the same scene, with and without an election.
 It requires the exact sequence: the target's own letters unflagged while the other is down, then the others in order and flagged, then a new one unflagged.
 
-In the storm, the queue that takes over another's letters may get them late if they are flagged. In `large_test.go`, the check that outlines take no memory in the end now looks at the memory of all letters.
+In the storm, the queue that takes over another's letters may get them late if they are flagged. Its check at first excused only the rule `reordered`, and 19 of 61 seeds failed on `overtaken`, which is the name for a flagged late delivery. Both are now excused for flagged letters alone. In `large_test.go`, the check that outlines take no memory in the end now looks at the memory of all letters.
 The publisher of those tests no longer counts a message's number as body, since a large letter is now routed again without its body being read.
 
 ## What it costs

@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+)
+
+// Nobody publishes, but the source keeps every letter behind the one that has no route.
+func TestARetryLoopBehindALetterThatWaitsLeavesTheDisksRoomToDeleteItsQueue(t *testing.T) {
+	stageOnSmallDisks(t, 3, func(s scene) {
+		owner := &guest{scene: s, connection: s.connectTo("/", s.nodes[1]), vhost: "/"}
+		owner.declare("work", toExchange("amq.direct"), false)
+		s.perform(s.nodes[0], "the bind", time.Minute, func(ch *broker.Channel, done func(*amqp.Error)) {
+			ch.Bind(broker.Binding{Source: "amq.direct", Destination: "work", Key: "retry"}, done)
+		})
+		s.publishUnjudged(s.nodes[0], amqp.NewMessage("", "work", nil, nil), 1)
+		s.publishUnjudged(s.nodes[0], amqp.NewMessage("amq.direct", "retry", nil, make([]byte, 1000)), 20)
+		owner.consume("work", math.MaxInt)
+		s.pass(time.Minute)
+		s.perform(s.nodes[0], "the delete", 15*time.Second, func(ch *broker.Channel, done func(*amqp.Error)) {
+			ch.DeleteQueue("work", false, false, func(_ int, err *amqp.Error) { done(err) })
+		})
+		s.confirm(s.queue, s.nodes[0], 1, time.Minute)
+	})
+}

@@ -29,19 +29,17 @@ func (c *Client) gatherQueues(q meta.QueueQuery, queues []meta.QueueStatus, done
 			done(nil, err)
 			return
 		}
-		more := len(part.Queues) < part.Total
+		next := part.Next(q)
 		c.loop.Go(func() {
-			if queues = append(queues, part.Queues...); !more {
+			if queues = append(queues, part.Queues...); next == nil {
 				queues = meta.PageOfQueues(queues, q, meta.RankOf)
 			}
 		}, func() {
-			if !more {
+			if next == nil {
 				done(&meta.QueueList{Queues: queues, Total: len(queues)}, nil)
 				return
 			}
-			last := queues[len(queues)-1]
-			q.After, q.Cursor = meta.Name{VHost: last.VHost, Name: last.Name}, part.Cursor
-			c.gatherQueues(q, queues, done)
+			c.gatherQueues(*next, queues, done)
 		})
 	})
 }

@@ -40,6 +40,19 @@ func (v *vhost) serial(id bindingID) uint64 {
 	return in.many[id]
 }
 
+// sourcesOf returns copies of the exchanges that lead to a destination, with only the bindings that do.
+func (v *vhost) sourcesOf(to destination) map[string]*exchange {
+	sources := map[string]*exchange{}
+	for id := range v.inbound[to].ids() {
+		x, serial := v.exchanges[id.source], v.serial(id)
+		if sources[x.Name] == nil {
+			sources[x.Name] = &exchange{Exchange: x.Exchange}
+		}
+		sources[x.Name].bindings.Put(serial, x.bindings.Get(serial))
+	}
+	return sources
+}
+
 func (v *vhost) addInbound(b *Binding, serial uint64) {
 	to := destination{b.Destination, b.ToExchange}
 	switch in := v.inbound[to]; {

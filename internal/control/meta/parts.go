@@ -23,6 +23,8 @@ type RoutingQuery struct {
 	// Exchange, if not empty, selects those of that name. Policy does the same for policies.
 	Exchange, Policy   string
 	Bindings, Policies bool
+	// Queue, with Bindings, allows the answer to leave out those that lead elsewhere.
+	Queue string `cbor:",omitempty"`
 	// The part begins after this exchange or policy, or after this binding of the exchange.
 	After         Name
 	AfterSerial   uint64
@@ -119,6 +121,10 @@ func (p *partBuilder) count(exchange Name, serial uint64, args amqp.Table) {
 // exchangesFor returns those of a vhost that a query selects, from its After on.
 func (s *State) exchangesFor(q *RoutingQuery, vhost string) (found []*exchange) {
 	all, names := s.vhosts[vhost].exchanges, []string{q.Exchange}
+	// A queue with more bindings than fit in one part would be gathered again for each.
+	if to := (destination{name: q.Queue}); q.Bindings && q.Queue != "" && s.vhosts[vhost].inbound[to].len() < PartItems {
+		all = s.vhosts[vhost].sourcesOf(to)
+	}
 	if q.Exchange == "" {
 		names = sortedKeys(all)
 	}

@@ -232,6 +232,16 @@ type QueueList struct {
 	Sums map[string]Sum `json:"-" cbor:"sums,omitempty"`
 }
 
+// Next returns the query for the part after this one, which q has asked for, or nil if this is the last.
+func (part *QueueList) Next(q QueueQuery) *QueueQuery {
+	if len(part.Queues) >= part.Total {
+		return nil
+	}
+	last := part.Queues[len(part.Queues)-1]
+	q.After, q.Cursor = Name{VHost: last.VHost, Name: last.Name}, part.Cursor
+	return &q
+}
+
 // QueueStatus is a queue's record beside its leader's last report.
 type QueueStatus struct {
 	VHost    string   `json:"vhost"`

@@ -18,12 +18,7 @@ func (m Metadata) EachQueue(ctx context.Context, q meta.QueueQuery) iter.Seq2[me
 		if err != nil {
 			return nil, nil, err
 		}
-		if len(part.Queues) == part.Total {
-			return part.Queues, nil, nil
-		}
-		last := part.Queues[len(part.Queues)-1]
-		q.After = meta.Name{VHost: last.VHost, Name: last.Name}
-		return part.Queues, &q, nil
+		return part.Queues, part.Next(q), nil
 	})
 }
 

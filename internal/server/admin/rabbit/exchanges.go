@@ -218,16 +218,17 @@ func defaultBinding(q *meta.Queue) Binding {
 }
 
 // eachBinding lists those in some vhosts that start at an exchange, or with "" at any.
-func (a *API) eachBinding(r *http.Request, vhosts []string, source string) list[meta.Binding] {
+// If a queue is named, it may leave out those that lead elsewhere.
+func (a *API) eachBinding(r *http.Request, vhosts []string, source, queue string) list[meta.Binding] {
 	if len(vhosts) == 0 {
 		return listOf[meta.Binding](nil)
 	}
-	return a.Metadata.EachBinding(r.Context(), meta.RoutingQuery{VHosts: vhosts, Exchange: source})
+	return a.Metadata.EachBinding(r.Context(), meta.RoutingQuery{VHosts: vhosts, Exchange: source, Queue: queue})
 }
 
 func (a *API) allBindings(r *http.Request, d *meta.Definitions) (any, error) {
 	defaults := converted(a.EachQueue(r, meta.QueueQuery{VHost: part(r, "vhost")}), func(q meta.QueueStatus) Binding { return defaultBinding(q.Record) })
-	made := converted(a.eachBinding(r, d.VHosts, ""), newBinding)
+	made := converted(a.eachBinding(r, d.VHosts, "", ""), newBinding)
 	return streaming(r, concat(defaults, made), func(b Binding) string { return b.Destination })
 }
 
@@ -236,7 +237,7 @@ func (a *API) queueBindings(r *http.Request, d *meta.Definitions) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	made := filtered(a.eachBinding(r, d.VHosts, ""), func(b meta.Binding) bool { return !b.ToExchange && b.Destination == q.Name })
+	made := filtered(a.eachBinding(r, d.VHosts, "", q.Name), func(b meta.Binding) bool { return !b.ToExchange && b.Destination == q.Name })
 	return streamOf(concat(listOf([]Binding{defaultBinding(q.Record)}), converted(made, newBinding))), nil
 }
 
@@ -244,7 +245,7 @@ func (a *API) queueBindings(r *http.Request, d *meta.Definitions) (any, error) {
 // their source, sourcePart is that wildcard.
 func (a *API) bindings(sourcePart string, match func(*http.Request, meta.Binding) bool) web.Func {
 	return a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
-		found := filtered(a.eachBinding(r, d.VHosts, part(r, sourcePart)), func(b meta.Binding) bool { return match(r, b) })
+		found := filtered(a.eachBinding(r, d.VHosts, part(r, sourcePart), pathDestinationQueue(r)), func(b meta.Binding) bool { return match(r, b) })
 		return streaming(r, converted(found, newBinding), func(b Binding) string { return b.Destination })
 	})
 }
@@ -253,13 +254,21 @@ func pathDestinationType(r *http.Request) string {
 	return map[string]string{"q": "queue", "e": "exchange"}[part(r, "kind")]
 }
 
+// pathDestinationQueue returns "" unless the path's destination is a queue.
+func pathDestinationQueue(r *http.Request) string {
+	if part(r, "kind") != "q" {
+		return ""
+	}
+	return part(r, "destination")
+}
+
 // joins reports whether b leads from the path's source to its destination.
 func joins(r *http.Request, b meta.Binding) bool {
 	return b.Source == part(r, "source") && b.Destination == part(r, "destination") && newBinding(b).DestinationType == pathDestinationType(r)
 }
 
 func (a *API) pathBinding(r *http.Request, d *meta.Definitions) (meta.Binding, error) {
-	return first(filtered(a.eachBinding(r, d.VHosts, part(r, "source")), func(b meta.Binding) bool {
+	return first(filtered(a.eachBinding(r, d.VHosts, part(r, "source"), pathDestinationQueue(r)), func(b meta.Binding) bool {
 		// Clients differ on whether to escape the key, which is escaped already, once more.
 		return joins(r, b) && (propertiesKey(b) == part(r, "name") || propertiesKey(b) == r.PathValue("name"))
 	}), notFound("binding", part(r, "name")))

@@ -55,11 +55,37 @@ and would then cost a million changes of records just when the metadata is weake
 **Small clusters have no groups,** so they are placed exactly as before. **Queues that are declared in a row go to different groups.** Filling one group at a time would batch their first syncs,
 but would put all partitions of an application on one leader.
 
+## The rest of the catalog
+
+We did not time these three changes alone.
+
+- **A list of all queues** was quadratic, because each part of 5,000 took a pass over all of them. The leader now sorts once, and keeps the list under a cursor. Our first fix missed the API's own loop over the parts, so both now share `QueueList.Next`.
+- **One queue's bindings,** which the console's page of a queue shows, were found by fetching every binding of the vhost. They now come from the index of inbound bindings.
+- **Reports wait in an inbox,** of which a turn takes 64 KiB. By their pace, 48 nodes offer a new leader about five times what it can take, and commands and heartbeats would have queued behind that.
+  A batch counts as of its arrival. Otherwise an old one could pass for a node's word after another had died, and forfeit a temporary queue.
+
+## Wrong guesses
+
+- That a leader's report would cost under 1 µs. It is about 3: a third each for decoding, for finding the record, which is two cache misses, and for the row.
+- That lists would be no slower. Going through the queues group by group loses the order in which their records lie in memory.
+
 ## Checks
 
 The simulator's `Groups` storm plays the other storms with few groups, and requires every record that a node holds to be one that was committed.
 We also ran the tests of `controller` and `core` once in a scratch build that puts every durable queue into a group of up to four. Three failed. One expects that no ID follows a queue's, one that
 30 queues are balanced without a move, and one that a certain schedule occurs in its seeds. We took those for effects of that build, and did not trace the last two.
+
+On real processes, six nodes of the first release with 4,000 queues were rolled and finalized. They formed 296 groups. No queue changed its voters or its preferred leader, and the copies on the node that we asked applied no entry.
+Another cluster, with 3,000 queues under load, went through a drain in which the metadata leader was killed, a power cut of all nodes in mid-move, and an emptied disk, with no violation.
+
+Six nodes with 60,000 copies each retired one of their number in 72 s, with no violation. That was on four cores of an overloaded machine. Clients stalled for up to 12 s, and some turns and syncs took 3 s. We did not find out how much of that was the machine.
+
+## What is next
+
+- **A new leader's first status** waits for one report of each queue, which is 3.7 s of CPU at a million. Reports that named their group could skip the search for the record, and share one encoded configuration.
+- **`Rewind`** takes every queue out of its group, in one turn, so that recovery works exactly as before. The queues join again in the background. To move only the groups' generations, `MayHaveStrayed` would have to work without a track.
+- **Groups never merge.** After an upgrade, or when most queues have been deleted, there are more than the planner needs.
+- **The dry run places whole groups.** It may refuse a drain that would just fit queue by queue.
 
 ## Traps
 

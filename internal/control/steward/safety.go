@@ -22,7 +22,7 @@ const (
 	riskySilenceMax = 250 * time.Millisecond
 	// transfereeSilenceMax is the oldest that counts for a handover, from the voter that is to lead.
 	transfereeSilenceMax = 50 * time.Millisecond
-	// learnerTripMax is how long ago the last round trip to a learner's node may have begun.
+	// learnerTripMax is how long ago the last round trip to a learner's node may have begun, beyond what two of those take.
 	learnerTripMax = 1500 * time.Millisecond
 )
 

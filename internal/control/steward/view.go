@@ -100,7 +100,7 @@ func (s *Steward) evidence(w *group, v reconcile.View) evidence {
 	for i, m := range v.Config.Members {
 		seen.evidence = append(seen.evidence, memberEvidence{
 			silence: seen.members[i].Silence, owing: seen.members[i].Owing,
-			tripIsRecent: s.mesh.HeardSince(m.Node, now-learnerTripMax), tripSinceChange: s.mesh.HeardSince(m.Node, w.changedAt),
+			tripIsRecent: s.mesh.HeardSince(m.Node, now-learnerTripMax-2*s.mesh.RoundTrip(m.Node)), tripSinceChange: s.mesh.HeardSince(m.Node, w.changedAt),
 			nodeDown: !s.mesh.Alive(m.Node), downFor: s.mesh.Since(m.Node),
 		})
 	}

@@ -64,6 +64,15 @@ func (m *Mesh) Slack(n ident.Node) time.Duration {
 	return slack
 }
 
+// RoundTrip is how long the latest round trip to n took, or zero if that says nothing of the link.
+func (m *Mesh) RoundTrip(n ident.Node) time.Duration {
+	k := m.links[n]
+	if k == nil {
+		return 0
+	}
+	return min(k.pace.excess+min(k.pace.floor, k.pace.lastFloor), k.delay.value(m.loop.Now()))
+}
+
 // Strain is for whoever repeats something on a timer.
 func (m *Mesh) Strain() backoff.Strain { return m.strain }
 

@@ -69,18 +69,20 @@ func (el *election) review(hasLeader bool) {
 
 // delay lets one voter stand at once, and the others in turn.
 func (el *election) delay() time.Duration {
+	slack := el.r.slack()
+	gap := campaignGap + slack
 	switch {
 	case el.failures > 0:
-		wait := el.r.host.mesh.Strain().Stretch(backoff.Policy{First: campaignGap, Most: campaignWaitMax}.Pause(el.failures - 1))
+		wait := el.r.host.mesh.Strain().Stretch(backoff.Policy{First: campaignGap, Most: campaignWaitMax}.Pause(el.failures-1)) + slack
 		return wait + time.Duration(el.r.host.loop.Rand().Int64N(int64(wait)))
-	case el.r.soft.Lead == raft.None && el.yieldedAt != 0 && el.now()-el.yieldedAt < handoverLimit:
-		return handoverLimit + time.Duration(el.rank())*campaignGap // On slow disks that election needs as long.
+	case el.r.soft.Lead == raft.None && el.yieldedAt != 0 && el.now()-el.yieldedAt < handoverLimit+slack:
+		return handoverLimit + slack + time.Duration(el.rank())*gap // On slow disks that election needs as long.
 	case el.r.soft.Lead == raft.None:
-		return campaignGap + time.Duration(el.rank())*campaignGap // An election may be under way.
+		return gap + time.Duration(el.rank())*gap // An election may be under way.
 	case el.ignoredAt != 0 && el.now()-el.ignoredAt < campaignWaitMax:
 		return 0 // Another saw the failure first, and only waits for us.
 	}
-	return time.Duration(el.rank()) * campaignGap
+	return time.Duration(el.rank()) * gap
 }
 
 // rank is this replica's turn among the live voters. It differs between groups,
@@ -208,7 +210,7 @@ func (el *election) admitPreVote(e envelope, term uint64, theirs rejoin.EntryID)
 	// With this, no candidate is ever more than one term ahead of a quorum. A replica
 	// that rejoins relies on that to bound the terms in which it may have voted.
 	r.raft.RaiseTerm(term - 1)
-	el.campaignIn(2*campaignGap + el.delay())
+	el.campaignIn(2*campaignGap + r.slack() + el.delay())
 	return true
 }
 

@@ -235,7 +235,7 @@ func (l *leaderState) round() {
 		l.abstain()
 		return
 	}
-	if l.transferee != 0 && l.now()-l.handoverAt > handoverLimit {
+	if l.transferee != 0 && r.isOverdue(l.now()-l.handoverAt, handoverLimit) {
 		l.cancelHandover()
 	}
 	quiet := l.transferee == 0 && !l.changing
@@ -255,14 +255,14 @@ func (l *leaderState) round() {
 // tend is one follower's part of a round. It reports whether the follower needs no more.
 func (l *leaderState) tend(f *remote, p tracker.Progress) (settled bool) {
 	l.stopSparing(f)
-	if f.match < f.target && l.now()-f.targetSet > lagMax {
+	if f.match < f.target && l.r.isOverdue(l.now()-f.targetSet, lagMax) {
 		l.setCaughtUp(f, false)
 	}
 	compactedAway := p.Next < l.r.stream.FirstIndex() && f.answered != 0
 	// A full disk refuses entries, and so never learns that the messages which fill it are dead.
 	refusing := f.refuses() && f.match < l.r.applied && l.now()-max(f.advanced, f.targetSet) > offerPatience
 	if f.missing || compactedAway || refusing {
-		l.r.makeOffer(f, offerPatience)
+		l.r.makeOffer(f, offerPatience+l.r.slack())
 	}
 	settled = f.caughtUp && f.match >= f.target && f.answered >= l.wokeAt && p.State == tracker.StateReplicate
 	if !settled {
@@ -317,7 +317,7 @@ func (l *leaderState) acknowledged(f *remote, m *raftMessage) bool {
 		f.offer = nil
 	}
 	if !f.caughtUp && !f.backlog.Filling && f.match > 0 && f.match >= f.target {
-		if f.match >= r.hard.Commit || now-f.targetSet <= lagMax {
+		if f.match >= r.hard.Commit || !r.isOverdue(now-f.targetSet, lagMax) {
 			l.setCaughtUp(f, true)
 		} else {
 			l.setTarget(f)

@@ -48,3 +48,26 @@ With the metadata leader's link capped at 10 Mbit/s under 36, queues without a c
 - Clients of the sick node stay slow. A link that carries far less than its copies need falls ever further behind, and its node is then reported as down.
 - In two further runs of 40 s with the final rule, at a load average over 100, the longest waits were 1.8 and 4.0 s. A node whose own loop is late needs more evidence.
 - On links that carry only heartbeats the verdict takes 1.5 to 5 s in the simulator, since there are few round trips to judge by.
+
+## When every link is slow
+
+A stress test had seen a drain beside a dead node not end under overload. `scenarios/drain-overloaded.yaml` shows it: six nodes share two cores, and 48 publishers each keep 8,192 messages unconfirmed.
+Turns then take 0.3 to 2 s. I expected control traffic to be stuck behind queue data, but the metadata kept working. What stopped was every wait that had a fixed length:
+
+- A candidate stood again after 2 to 4 s, and an election needed longer than that. Dozens of queues had no leader for a minute.
+- A hand-over was given up after 0.4 s.
+- A learner was promoted only within 1.5 s of the start of a round trip to it, which no round trip could meet.
+
+All of these now grow with the round trips. On simulated time, a drain then takes 26 to 30 round trips whether one lasts 0.6 or 2 s. Before, at 2 s, the elections had not ended after 90 s.
+These are single runs on real processes, on cores that other work used too:
+
+| | drain ended within 60 s | nacks | queues that were ever blocked |
+|---|---|---|---|
+| the first release | no | 3,251 | 48 |
+| just before this change | no | 27,680 | 38 |
+| waits follow the latest round trip | no | 877 | 24 |
+| and both nodes' lag, since one round trip can be lucky | no | 0 | 3 |
+| and the throttle on publishes also follows the node's own turns | 45.5 s | 0 | 2 |
+
+Single queues still waited over 40 s for a confirm in the last run. Their connections had 8,192 messages each in line, but I have not shown that this is the only cause.
+Control traffic has no lane of its own. The waits were in the loops, where a lane would not have helped.

@@ -64,13 +64,14 @@ func (m *Mesh) Slack(n ident.Node) time.Duration {
 	return slack
 }
 
-// RoundTrip is how long the latest round trip to n took, or zero if that says nothing of the link.
+// RoundTrip is how long a round trip to n can be expected to take, by the latest one and by the lag of both nodes.
 func (m *Mesh) RoundTrip(n ident.Node) time.Duration {
 	k := m.links[n]
 	if k == nil {
 		return 0
 	}
-	return min(k.pace.excess+min(k.pace.floor, k.pace.lastFloor), k.delay.value(m.loop.Now()))
+	latest := min(k.pace.excess+min(k.pace.floor, k.pace.lastFloor), k.delay.value(m.loop.Now()))
+	return max(latest, m.lag.value, k.theirLag)
 }
 
 // Strain is for whoever repeats something on a timer.

@@ -131,7 +131,7 @@ func NewClient(l loop.Loop, mesh *peer.Mesh, dir Directory, limits Limits) *Clie
 	c.sending, c.receiving = limits.accounts()
 	t := &throttle{account: c.sending, limit: limits.sendingBytes(), limitMax: limits.sendingBytes()}
 	loop.Every(l, throttlePeriod, func() {
-		t.adjust(l.Now(), mesh.Lag())
+		t.adjust(l.Now(), max(mesh.Lag(), t.lastingLag(l.Lag())))
 		c.thaw.note(l.Now())
 	})
 	c.flushAll = c.flush

@@ -28,6 +28,14 @@ type throttle struct {
 	limit, limitMax int64
 	// holdUntil is when the last cut will show in the round trips.
 	holdUntil time.Duration
+	turnLag   time.Duration
+}
+
+// lastingLag takes the loop's lag, and returns as much of it as the last period had too.
+// A round trip leaves out the rest of the turn that it ends in, so it hides much of that.
+func (t *throttle) lastingLag(turnLag time.Duration) (lasting time.Duration) {
+	lasting, t.turnLag = min(t.turnLag, turnLag), turnLag
+	return lasting
 }
 
 // adjust runs every throttlePeriod.

@@ -15,4 +15,6 @@ func (r *Replica) slack() time.Duration {
 }
 
 // isOverdue reports whether a wait for other members has lasted longer than its usual limit and the slack.
-func (r *Replica) isOverdue(wait, limit time.Duration) bool { return wait > limit && wait > limit+r.slack() }
+func (r *Replica) isOverdue(wait, limit time.Duration) bool {
+	return wait > limit && wait > limit+r.slack()
+}

@@ -131,7 +131,7 @@ On SIGHUP it reads its certificates and its secret again.`,
 	// backup. See journal/rejoining.md.
 	f.BoolVar(&cfg.TrustDisks, "trust-disks-never-roll-back", false, "after a power cut, do not wait for silent nodes; a disk that is restored from a snapshot can then lose confirmed messages")
 	f.IntVar(&cfg.Neighbours, "neighbours", 0, "about how many nodes each node shares queues with (0 lets Drover choose)")
-	f.IntVar(&cfg.Cells, "cells", 1, "how many event loops to run; of several, the first has only the metadata (0 lets Drover choose, by the cores)")
+	f.IntVar(&cfg.Cells, "cells", 0, "how many event loops to run; of several, the first has only the metadata (0 lets Drover choose, by the cores)")
 	f.IntVar(&cfg.MovesMax, "moves-max", steward.DefaultMovesMax, "how many moves this node leads at once, at most")
 	f.Var(rateFlag{&cfg.ScrubRate}, "scrub-rate", "the `RATE` at which the node reads its files to find damage (default 8MiB/s)")
 	f.StringVar(&logLevel, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")

@@ -6,13 +6,13 @@ func TestTransportsShareAPort(t *testing.T) {
 	sender, owner, second := start(t), start(t), new(peer)
 	share := func() {
 		var err error
-		if second.Transport, err = owner.Share(2, Options{Secrets: Secrets{Own: secret}, Handler: second}); err != nil {
+		if second.Transport, err = owner.Share(2, Options{Handler: second}); err != nil {
 			t.Fatal(err)
 		}
 	}
 	share()
 	defer func() { second.Close() }()
-	if _, err := owner.Share(2, Options{Secrets: Secrets{Own: secret}, Handler: second}); err == nil {
+	if _, err := owner.Share(2, Options{Handler: second}); err == nil {
 		t.Error("two transports have one number")
 	}
 	sender.Send(owner.Addr()+"/2", Main, numbered(2, 10))

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path"
 	"strings"
 	"time"
@@ -29,6 +30,12 @@ type Aside struct {
 	Name   string
 	Bytes  int64
 	Reason string
+}
+
+// Exists reports whether a disk may have a log, apart from those that were set aside.
+func Exists(d disk.FS) bool {
+	_, err := d.List(directory)
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // IsAside reports whether a path is that of a set-aside directory, or in one.

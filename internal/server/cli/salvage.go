@@ -24,7 +24,8 @@ func (p Program) salvageTo(path, dir string, filter salvage.Filter, asJSON bool)
 	}
 	buffered := bufio.NewWriter(f)
 	lines := json.NewEncoder(buffered)
-	tallies, err := node.Salvage(dir, filter, func(m *salvage.Message) error { return lines.Encode(m) })
+	tallies, err := node.Salvage(dir, filter, func(m *salvage.Message) error { return lines.Encode(m) },
+		func(err error) { fmt.Fprintln(p.Stderr, "Nothing can be salvaged from", err) })
 	if err = errors.Join(err, buffered.Flush(), f.Sync(), f.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}

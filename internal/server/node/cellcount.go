@@ -97,7 +97,8 @@ type cellClaim struct {
 	hasWork bool // on this machine
 }
 
-func newCellClaim(cfg Config, onDisk cellDirs, diskBytes int64) cellClaim {
+// newCellClaim is a variable, so that a test can pretend to a large machine.
+var newCellClaim = func(cfg Config, onDisk cellDirs, diskBytes int64) cellClaim {
 	return cellClaim{
 		means: means{
 			processors: givenProcessors, cores: runtime.NumCPU(), cellsOnDisk: 1 + len(onDisk.paths),

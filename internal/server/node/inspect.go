@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -30,20 +31,38 @@ func lockStopped(dir string) (io.Closer, error) {
 }
 
 // Salvage reads the messages in a stopped node's data directory, or in a set-aside one.
-func Salvage(dir string, filter salvage.Filter, emit func(*salvage.Message) error) ([]salvage.Tally, error) {
+// It tells skip of each cell in which nothing can be read, and goes on with the others.
+func Salvage(dir string, filter salvage.Filter, emit func(*salvage.Message) error, skip func(error)) ([]salvage.Tally, error) {
 	lock, err := lockStopped(dir)
 	if err != nil {
 		return nil, err
 	}
 	defer lock.Close()
-	dirs, err := everyCellDir(dir)
+	dirs, err := cellDirsWithLogs(dir)
+	if err != nil {
+		return nil, err
+	}
 	var all []salvage.Tally
-	for i := 0; i < len(dirs) && err == nil; i++ {
-		var tallies []salvage.Tally
-		tallies, err = salvage.Read(disk.OS(dirs[i]), 0, filter, emit)
+	for _, cell := range dirs {
+		tallies, err := salvage.Read(disk.OS(cell), 0, filter, emit)
+		if errors.Is(err, wal.ErrCorrupt) && len(dirs) > 1 {
+			skip(fmt.Errorf("%s: %w", cell, err))
+		} else if err != nil {
+			return nil, err
+		}
 		all = append(all, tallies...)
 	}
-	return all, err
+	return all, nil
+}
+
+// cellDirsWithLogs leaves out the cells that have yet to make a log, or have just set it aside, unless all have.
+func cellDirsWithLogs(dataDir string) ([]string, error) {
+	dirs, err := everyCellDir(dataDir)
+	dirs = slices.DeleteFunc(dirs, func(dir string) bool { return !wal.Exists(disk.OS(dir)) })
+	if len(dirs) == 0 {
+		return []string{dataDir}, err
+	}
+	return dirs, err
 }
 
 // Inspect lists the queue copies in a stopped node's data directory, or in a set-aside one.
@@ -53,7 +72,7 @@ func Inspect(dir string) (admin.Replicas, error) {
 		return admin.Replicas{}, err
 	}
 	defer lock.Close()
-	dirs, err := everyCellDir(dir)
+	dirs, err := cellDirsWithLogs(dir)
 	if err != nil {
 		return admin.Replicas{}, err
 	}

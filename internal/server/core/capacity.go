@@ -22,10 +22,13 @@ func (c *Core) roomForMessages() int64 {
 	if room.Low {
 		return 0
 	}
-	return room.AboveLowBytes + c.Log.LowMarkBytes()/4 + 1
+	return (room.AboveLowBytes+c.Log.LowMarkBytes()/4)/c.cellsOnDisk() + 1
 }
 
-func (c *Core) largestWrite() int64 { return c.Log.Room().LargestBytes() }
+func (c *Core) largestWrite() int64 { return c.Log.Room().LargestBytes() / c.cellsOnDisk() }
+
+// cellsOnDisk counts this cell, and its siblings that have queues. Each sees all the free space, and offers only its part of that.
+func (c *Core) cellsOnDisk() int64 { return 1 + c.siblingsWithQueues }
 
 // disks implements queuehost.Disks.
 type disks struct{ *Core }

@@ -132,20 +132,21 @@ type Core struct {
 	Sessions  *session.Client
 	Broker    *broker.Broker
 
-	loop           loop.Loop
-	run            *trust.Disk
-	pin            pin
-	aside          *asideKeeper
-	config         Config
-	controller     *controller.Controller
-	founding       *registrar.Founding
-	startedAt      time.Duration
-	joined         atomic.Bool
-	wasFull        bool
-	wasUseless     bool // see checkRetired
-	clientMessages steward.Rate
-	checkup        checkup
-	asSibling      *sibling // nil on a machine of one cell
+	loop               loop.Loop
+	run                *trust.Disk
+	pin                pin
+	aside              *asideKeeper
+	config             Config
+	controller         *controller.Controller
+	founding           *registrar.Founding
+	startedAt          time.Duration
+	joined             atomic.Bool
+	wasFull            bool
+	wasUseless         bool // see checkRetired
+	clientMessages     steward.Rate
+	checkup            checkup
+	asSibling          *sibling // nil on a machine of one cell
+	siblingsWithQueues int64
 	janitor
 	isolation
 }
@@ -309,9 +310,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 		c.checkIsolation()
 		c.checkDisk()
 		c.checkLinks()
-		if c.asSibling != nil {
-			c.setPace(c.Feed.Cluster())
-		}
+		c.reviewShares()
 		c.checkup.run(l.Now(), c.Feed.Connected() || !c.Feed.Known())
 	})
 	return nil

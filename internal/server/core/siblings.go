@@ -88,6 +88,18 @@ func (c *Core) countSiblings(match func(*sibling) bool) (n int) {
 	return n
 }
 
+// reviewShares runs every tidyPeriod.
+func (c *Core) reviewShares() {
+	if c.asSibling == nil {
+		return
+	}
+	c.setPace(c.Feed.Cluster())
+	c.siblingsWithQueues = int64(c.countSiblings(func(s *sibling) bool {
+		_, hasMetadata := s.copies[ident.MetaGroup]
+		return len(s.copies) > 1 || len(s.copies) == 1 && !hasMetadata
+	}))
+}
+
 // shareMoveLimit divides the operator's limit among the cells that have something to fetch.
 func (c *Core) shareMoveLimit(bytesPerSecond int64) int64 {
 	if c.asSibling == nil || bytesPerSecond == 0 {

@@ -85,9 +85,13 @@ func TestQueueWithoutAMajority(t *testing.T) {
 	wantEqual(t, "the connection is closed", getter.conn.IsClosed(), true)
 }
 
-func TestANodeThatIsCutOffLetsItsClientsGo(t *testing.T) {
+func TestANodeThatIsCutOffLetsItsClientsGo(t *testing.T) { cutOffANode(t) }
+
+func TestEveryCellOfANodeThatIsCutOffLetsItsClientsGo(t *testing.T) { cutOffANode(t, "--cells=3") }
+
+func cutOffANode(t *testing.T, args ...string) {
 	t.Parallel()
-	h := startClusterWith(t, cluster.Config{Nodes: 3, Proxies: true})
+	h := startClusterWith(t, cluster.Config{Nodes: 3, Proxies: true, Args: args})
 	lonely := h.node(0)
 	stranded, bystander := dial(t, lonely.AMQPURL()), dial(t, h.node(1).AMQPURL())
 	closed := stranded.conn.NotifyClose(make(chan *amqp.Error, 1))

@@ -180,7 +180,15 @@ Each new configuration is checked against where the cells really run, and not ag
 Seed 59 later found a fault in placement. A first cell died while its disk was full, and was born again. Its record stayed `Full`, and a sibling is no relief for a full disk, so on three machines the metadata kept the dead voter for ever.
 
 On real processes, `TestMachinesChangeTheirCellsUnderLoad` goes from one cell to three and back, through a first cell that has lost its log, and a kill with a reboot.
-`scenarios/cells-smoke.yaml` drains a dead and a live machine. Two runs of `drover-lab chaos --serve-args=--cells=3` passed. The roll from the released binary passes with one cell. Cells after that roll, and a power cut, have been tried only in the simulator.
+`scenarios/cells-smoke.yaml` drains a dead and a live machine. Two runs of `drover-lab chaos --serve-args=--cells=3` passed.
+
+I also ran the runbooks, the power cuts, `test/deploy`, `test/blackbox`, `test/lab` and `interop` on a build in which every node has three cells. That found three faults which the simulator could not:
+
+- After a whole cluster was restored, `proceed-without` covered only the first cells, and the queues then waited for the others.
+- Each cell read the secret's file by itself. So a warning about that file outlived a reload, and a cell that started later could have had another secret than its machine.
+- Cells find that they are cut off at different moments, and a client that one had sent away got in at another. The machine now has one verdict.
+
+The model's two large `siblings` scenes have 19 and 9 million states. The `SharedDisks` storm gives a machine's cells one small disk. Its first failures were disks that four empty logs filled, so a real cell now sizes its files by its part of the disk.
 
 At first the storm found no fault in the product, and two in my model of the process. A cell that failed to start restarted its siblings too, so two such cells doubled their attempts each second, and seed 609 never ended.
 And the simulator did not start an unwanted cell whose directory held only set-aside files, so nobody could delete them (seed 619). The real process starts every directory, and now the simulator does.
@@ -191,6 +199,7 @@ The scene now restarts the process without a reboot. By my reading cells play no
 
 ## What it gains
 
+This was the first measurement, before the bare cell, like cells and frames in memory.
 Three nodes on a quiet 32-core machine, 1,000 evenly loaded queues, saturated for 6 s, on one disk, with every message checked. The commit before cells and this one ran in turn, three times.
 Each figure is a run, in order. The host was busy during the first round.
 
@@ -206,5 +215,31 @@ Each figure is a run, in order. The host was busy during the first round.
 By the medians, one cell is no slower than before, two give 1.7 times the rate, and four give 2.2 times at both sizes. The targets of 2.5 and 4 times are against the first release, which was not in this comparison.
 
 **My guess that a message would cost the same CPU was wrong.** It costs 1.25 times as much with two cells, and 1.35 to 1.5 times with four. Nodes and load together used 25 of the 32 cores then, so shared cores may explain a part.
-The same 48 connections and 1,000 queues also make smaller batches on more links, and siblings talk through TLS. I have no profile that separates these. Like-numbered neighbours and frames in memory are the first things to try.
-Uneven traffic, light load and small machines have not been measured, so the rule for the number of cells is still a guess.
+
+This is the default against the first release, in turn, with three nodes on the same machine, 4 s of load and every message checked. It includes all other work since that release.
+The default took four cells for queues, except with ten queues. The host was busy during the first and third runs of the new build.
+
+| | first release | now | by the medians |
+|---|---|---|---|
+| 1,000 queues, 1 KiB: thousands a second | 128, 142, 158 | 352, 413, 338 | 2.5 times |
+| the same: thousands for a CPU second | 23.4, 25.3, 27.7 | 16.9, 19.9, 18.3 | 1.4 times the CPU |
+| 100 B: thousands a second | 249, 238, 250 | 635, 607, 557 | 2.4 times |
+| the same: thousands for a CPU second | 64, 61, 64 | 36, 35, 33 | 1.9 times the CPU |
+| 10,000 queues, Zipf 1.1, 81,000 offered: thousands delivered a second | 47, 52, 46 | 81, 81, 81 | it keeps up |
+| the same: confirm p99, ms | 5964, 4112, 5800 | 72, 62, 77 | |
+| ten queues, 2,000 a second: confirm p50, ms | 1.84, 1.78, 1.94 | 1.60, 1.66, 2.00 | 0.9 times |
+| the same: cores | 2.7, 2.6, 2.7 | 1.8, 1.8, 2.0 | 0.7 times |
+| the same, idle: MiB | 130, 130, 130 | 134, 138, 138 | 1.06 times |
+
+Cells that start on demand are as fast as `--cells 5` from the start, which gave 340, 415 and 371 thousand. Declaring the queues takes 0.34 s in place of 0.22, which is what the first release takes.
+
+### Why a message costs more CPU, and what limits the rate
+
+The aim was 0.6 times the CPU for a saturated message, and 4 times the rate at 100 B. Neither is met.
+
+- **Spare processors cost a fifth.** The same five cells with `GOMAXPROCS=5` in place of 21 gave 404, 414 and 387 thousand a second, at 23.5, 24.4 and 22.7 thousand for a CPU second. That is 1.07 times the first release's CPU.
+  Two cells with `GOMAXPROCS=4` cost the same as one. My guess is that Go spends idle processors on spinning and on marking. I did not make a node lower its own `GOMAXPROCS`, having measured only these two points.
+- **At 1 KiB the one disk is probably the limit.** Three copies of 413,000 messages are 1.27 GB a second, which is the most that three writers got from such a disk.
+- **Like cells and frames in memory did not close the gap.** Four cells cost 1.34 times the CPU of one afterwards, and 1.35 to 1.5 times before. I did not measure either by itself.
+- **The profile is flat.** System calls are 17 to 20%, copying 9 to 11%, AES 4 to 6% and checksums 2 to 4%. No function of Drover's own has 1.5%.
+- At 100 B the entry is the cost. An entry waits for company only while its loop lags, so I expect four quick loops to make smaller entries of the same window than one slow loop. I did not count them. That is the next thing to try.

@@ -183,6 +183,11 @@ func (n *node) anyCellIsStuck() bool {
 	return slices.ContainsFunc(n.cells(), func(cell *node) bool { return cell.watchdog.stuck() })
 }
 
+// anyCellIsCutOff gives the machine one verdict, although its cells find out at different moments.
+func (n *node) anyCellIsCutOff() bool {
+	return slices.ContainsFunc(n.cells(), func(cell *node) bool { return cell.core.CutOff() })
+}
+
 func (n *node) siblingMonitors() (monitors []*health.Monitor) {
 	for _, cell := range n.cells() {
 		if cell != n {

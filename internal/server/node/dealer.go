@@ -5,6 +5,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/drover-mq/drover/internal/net/strangers"
 )
 
 // dealer is the first cell's AMQP listener. It passes each connection to the cell that has fewest, and returns only the first cell's own.
@@ -20,6 +22,10 @@ func (d *dealer) Accept() (net.Conn, error) {
 		conn, err := d.Listener.Accept()
 		if err != nil {
 			return nil, err
+		}
+		if d.first.anyCellIsCutOff() { // The other cells may not have shut their doors yet.
+			strangers.HangUp(conn)
+			continue
 		}
 		d.awaitCells()
 		to := d.next()

@@ -153,7 +153,7 @@ func (n *node) unready() error {
 		return errMaintenance
 	case !known || !n.core.Joined() || n.first == nil && !n.siblings.haveJoined():
 		return errJoining
-	case n.core.CutOff():
+	case n.anyCellIsCutOff():
 		return errCutOff
 	}
 	return nil

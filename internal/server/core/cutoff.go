@@ -62,15 +62,20 @@ func (c *Core) canServe(cluster *meta.Cluster) bool {
 	return c.reach.share(&c.config.Siblings.reach, reaches) || reaches
 }
 
-// hasCompany reports whether the machine hears a majority of the metadata or of some queue.
+// hasCompany reports whether the machine hears a majority of the metadata or of some queue, or a sibling hears half of the machines.
 // A sibling's company counts only if this cell knows of every revocation that the sibling has learned from it.
 func (c *Core) hasCompany(cluster *meta.Cluster) bool {
 	hearsMajority := func(g *multiraft.Replica) bool { return hasMajority(g, c.Mesh.Heard) }
 	hears, siblings := 2*c.heard(cluster.Voters) > len(cluster.Voters) || slices.ContainsFunc(c.Raft.Replicas(), hearsMajority), c.config.Siblings
-	if hears {
+	isInTouch := hears || c.hearsHalfOfPolled()
+	if isInTouch {
 		siblings.revoked.Store(cluster.Revoked)
 	}
-	return c.company.share(&siblings.company, hears) && cluster.Version >= siblings.revoked.Load() || hears
+	return c.company.share(&siblings.company, isInTouch) && cluster.Version >= siblings.revoked.Load() || hears
+}
+
+func (c *Core) hearsHalfOfPolled() bool {
+	return len(c.polled) > 0 && 2*c.heard(c.polled) >= len(c.polled)
 }
 
 // CutOff reports whether the node has been out of touch with its cluster for so

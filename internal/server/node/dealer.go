@@ -23,7 +23,7 @@ func (d *dealer) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if d.first.anyCellIsCutOff() { // The other cells may not have shut their doors yet.
+		if !d.first.gateway.Load().Accepting() || d.first.anyCellIsCutOff() { // The cells' doors open and shut at different moments.
 			strangers.HangUp(conn)
 			continue
 		}

@@ -1,7 +1,9 @@
-# Three nodes hold 30,000 copies each, and one falls silent. Each queue has a consumer, and most are idle.
+# Three nodes hold 62,500 copies each, and one falls silent. A tenth of the queues have a consumer, and 1% are busy.
 nodes: 3
 racks: 3
-queues: 30000
+queues: 6250
+unused_queues: 56250
+busy_queues: 625
 rate: 3000
 connections: 240
 probe_every: 30s

@@ -143,3 +143,17 @@ func TestATransfereeIsNotPutOffByTheVoteThatElectsIt(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyThatHasFoundALeaderTakesNoTurnToCampaign(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		c.commit(1, 10)
+		c.RunFor(time.Second)
+		follower := c.nodes[1].group()
+		follower.election.queued = true
+		if pacer := &follower.host.campaigns; follower.Leading() || pacer.started != 0 {
+			c.Fatal("the scene is not set")
+		} else if pacer.add(follower); pacer.started != 0 || follower.election.queued {
+			c.Errorf("it has used %d turns, or still waits", pacer.started)
+		}
+	})
+}

@@ -17,6 +17,8 @@ const (
 	// liftPeriod is long enough for a caretaker's slowest retry.
 	liftPeriod   = 3 * campaignWaitMax
 	postponedMax = 1 << 16
+	// flushPausePerThousand is some thirty times what it takes to encode so many doubts.
+	flushPausePerThousand = 10 * time.Millisecond
 )
 
 // Evidence applies what package trust knows about the disk to a host's replicas. Package
@@ -136,10 +138,16 @@ func (ev *Evidence) clear(id ident.Group) {
 	}
 }
 
+// flush writes all doubts that remain. While they are many it pauses in proportion, or a rejoin would cost their square.
 func (ev *Evidence) flush() {
-	if ev.flushing = ev.disk.Flush(); ev.flushing {
-		ev.host.log.Sync(ev.flush)
+	if ev.flushing = ev.disk.Flush(); !ev.flushing {
+		return
 	}
+	again := ev.flush
+	if thousands := len(slices.Collect(ev.disk.InDoubt())) / 1000; thousands > 0 {
+		again = func() { ev.host.loop.After(time.Duration(thousands)*flushPausePerThousand, ev.flush) }
+	}
+	ev.host.log.Sync(again)
 }
 
 // SetMetadataVoters names them as the metadata's leader last did.

@@ -295,7 +295,7 @@ func (l *leaderState) acknowledged(f *remote, m *raftMessage) bool {
 		l.forgetMatches()
 		return false
 	}
-	if l.wokeAt != 0 && (f.answered <= l.wokeAt || now-f.answered > freshMax) {
+	if l.wokeAt != 0 && !l.changing && (f.answered <= l.wokeAt || now-f.answered > freshMax) {
 		r.changed()
 	}
 	f.answered, f.missing = now, false

@@ -86,9 +86,12 @@ func (p *campaignPacer) run() {
 			if *line = (*line)[1:]; len(*line) == 0 {
 				*line = nil
 			}
-			if r.election.queued {
+			// Most followers in the line have a leader by their turn, and must not use it up.
+			if el := &r.election; el.queued && r.leader != 0 && !r.dirty && !el.leaderless() && !el.challenges() {
+				el.queued = false
+			} else if el.queued {
 				p.started++
-				r.election.campaign()
+				el.campaign()
 			}
 		}
 	}

@@ -213,3 +213,18 @@ func TestCostOfLosingADenseNode(t *testing.T) {
 		return *costQueues
 	})
 }
+
+func TestCostOfRestartingAllDenseNodes(t *testing.T) {
+	if *costQueues == 0 {
+		t.Skip("run by go test -run CostOf -cost=20000 -v")
+	}
+	r := newCostRig(t, 3, 3, *costQueues)
+	r.stop(r.nodes...)
+	r.measure("blackout", func() int {
+		r.start(r.nodes...)
+		r.await("all are led", func() bool { return r.leaders() == *costQueues+1 })
+		r.converge(r.nodes[0])
+		return *costQueues
+	})
+	t.Logf("campaigns on the first node: %d", r.nodes[0].Raft.Stats().Campaigns)
+}

@@ -126,3 +126,19 @@ func TestASparedLeaverCatchesUpWhenItIsNeeded(t *testing.T) {
 		c.expect("1", "2")
 	})
 }
+
+func TestAQueueThatWasIdleIsMeasuredAgain(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		q := r.declare(r.nodes[0], "q")
+		c := r.client(r.nodes[0], q)
+		r.awaitSleep(q)
+		leader := r.nodes[slices.IndexFunc(r.nodes, func(n *machine) bool { return n.Raft.Replica(q.Group).Leading() })]
+		for range 400 {
+			c.send("x")
+			r.RunFor(10 * time.Millisecond)
+		}
+		if report, _ := leader.Steward.Report(q.Group); report.Load < 20 {
+			r.Errorf("100 messages a second are measured as a load of %d", report.Load)
+		}
+	})
+}

@@ -39,3 +39,47 @@ func TestAnIdleQueueThatAClientWaitsForGetsItsLeaderFirst(t *testing.T) {
 	}
 	r.await("the other elections", func() bool { return leaders() == before+orphans })
 }
+
+// watchBursts notes the most messages that the copies on one of some nodes send in one turn.
+func watchBursts(nodes ...*machine) (most *uint64) {
+	most = new(uint64)
+	for _, n := range nodes {
+		sent := n.Raft.Stats().Messages
+		n.loop.AfterTurn = func() { *most, sent = max(*most, n.Raft.Stats().Messages-sent), n.Raft.Stats().Messages }
+	}
+	return most
+}
+
+func TestDenseNodesTakeAReturnAndABlackoutInTheirStride(t *testing.T) {
+	t.Parallel()
+	queues := 4000
+	if testing.Short() {
+		queues = 1200
+	}
+	r := newCostRig(t, 3, 3, queues)
+	away, others := r.nodes[2], r.nodes[:2]
+	away.cut = true
+	r.RunFor(20 * time.Second)
+	burst := watchBursts(others...)
+	away.cut = false
+	if r.converge(others[0]); *burst > 1000 {
+		t.Errorf("a node's return made another send %d messages in one turn", *burst)
+	}
+
+	r.crash(r.nodes...)
+	r.start(r.nodes...)
+	r.await("the first election", func() bool { return r.leaders() > 1 })
+	began := r.Now()
+	r.await("the other elections", func() bool { return r.leaders() == queues+1 })
+	if took := r.Now() - began; took > time.Second {
+		t.Errorf("the elections took %v", took)
+	}
+	r.converge(others[0])
+	c := r.client(others[0], call(r, others[0], func(done func(*meta.Queue, error)) {
+		others[0].Feed.LookupFresh("/", fmt.Sprint("queue-", queues-5), done)
+	}))
+	c.consume()
+	if r.RunFor(time.Second); len(c.got) != 3 {
+		t.Errorf("the last queue with messages has %d of them", len(c.got))
+	}
+}

@@ -3,7 +3,7 @@
 **Problem.** The target is 62,500 copies on a node, most of them idle. An idle copy should take 3 KB, a restarted node should serve within 5 s, a silent node's busy
 queues should confirm within 1.5 s, and moving an idle copy should cost 0.25 ms of CPU. It took 15.7 KB resident and 2 ms, because every copy was a live Raft group.
 
-This entry has the whole design. **Stages 1 and 2 are in the product, stages 3 and 4 are not built, and none of those targets is shown to be met yet.**
+This entry has the first design. **Stages 1 and 2 are in the product, and stage 3 is not built.** In place of stage 4 we built [a fast path that needs no new protocol](cheap-moves.md), and that entry has the present figures.
 
 | stage | | changes a protocol |
 |---|---|---|
@@ -130,7 +130,7 @@ Those walks, and the pointers that closures hold, are the real work. The simulat
 
 A restart then builds records straight from checkpoints, and keeps doubt as one fact about the disk. That needs a checkpoint at the last entry of nearly every idle copy. Today only 8 a second are written, which is two hours for a full node.
 
-## Stage 4: bulk steps (not built)
+## Stage 4: bulk steps (replaced)
 
 A bulk message is one step, and a list of `(group, from, to, term, index, hash, version of the configuration)`. **It is defined as the list of ordinary messages that it abbreviates.** For each item the receiver checks a guard against
 its record. If the guard holds, it changes the record directly. If not, or if the copy is awake, it gives that copy the ordinary message. Answers are gathered in the same way.
@@ -173,16 +173,13 @@ The loss in seed 15 was [the importer's](bug-import-sheds-into-a-partly-bound-ro
 
 ## What comes next
 
-1. Get real figures: `scenarios/dense-lose-node.yaml`, before and after. With 60,000 queues a run takes over 90 s on 32 cores, so set the timeout to match, and print partial output.
-2. Idle consumers' sessions search as eagerly as publishers do when a leader dies (session/search.go: a hello to every member, again after 250 ms, and a `Locate` at the metadata from the second try). The new leader greets them anyway. Suspected, not shown, to feed the stall on dense nodes.
-3. The steward's periodic walks (`eachLed`, `Review`, full reports) and `Host.peerChanged` touch every copy. They must read records before stage 3 can gain anything. Do it with placement groups.
-4. `checkpointIdle` writes 8 checkpoints a second, which is two hours for a full node. A dormant start needs them.
-5. Stage 3, then the roll call of stage 4 (no write, so the easiest), then votes and appends.
+1. Stage 3. It is what both the memory and [the cost of a move](cheap-moves.md#what-limits-each-target) wait for. The steward's periodic walks no longer touch idle copies. The full reports and `Host.peerChanged` still do.
+2. `checkpointIdle` writes 8 checkpoints a second, which is two hours for a full node. A dormant start needs them.
+3. Idle consumers' sessions search as eagerly as publishers do when a leader dies (session/search.go: a hello to every member, again after 250 ms, and a `Locate` at the metadata from the second try). The new leader greets them anyway. Suspected, not shown, to feed the stall on dense nodes.
 
 ## Traps
 
 - Anything that asks every copy a question must not call `Machine.state()` or a waking method of `rawnode.Node`. Add the answer to `folded`. `TestIdleCopiesSleepAndServeAsBefore` catches it.
 - Keep no pointer into `Machine.state()` across turns, unless `leader.rest` knows of it.
-- `Replica` is 1,016 bytes, and one more word takes it into the next size class.
 - `TestSleepingChangesNoFrame` is the proof for any invisible change. Sleeping must never use the loop's randomness or timers.
 - A planted leader that forgets a follower makes a storm spin, so only the quick test is named for it.

@@ -469,6 +469,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [waits-for-a-retired-node](bug-waits-for-a-retired-node.md) | After a power cut, a queue of one copy waited for a node that had long been removed |
 | [waived-copy-deletes-queue](bug-waived-copy-deletes-queue.md) | A copy that `drover proceed-without` had given up deleted the living queue when it came back |
 | [waiver-ignored-for-an-erased-copy](bug-waiver-ignored-for-an-erased-copy.md) | `drover proceed-without` succeeded and changed nothing for a running node that had erased its copy, though status advised it |
+| [uncounted-answer-called-an-old-disk](bug-uncounted-answer-called-an-old-disk.md) | After a blackout, status said for some seconds that sound disks were old or damaged |
 | [waiver-for-a-running-node](bug-waiver-for-a-running-node.md) | Status advised `drover proceed-without` for a node that was running, and the command accepted it |
 | [waiver-misses-a-new-copy](bug-waiver-misses-a-new-copy.md) | A queue that was being declared during `drover proceed-without` needed the command again |
 | [wreck-shown-as-settled](bug-wreck-shown-as-settled.md) | Status said that a queue was wrecked, and `explain` then said that it was settled |

@@ -283,6 +283,10 @@ func (s *Steward) tend(w *group) {
 
 // follow notes why a copy that does not lead has no leader, if it has none.
 func (s *Steward) follow(w *group, g *multiraft.Replica) {
+	if g.HasUncountedAnswers() {
+		s.trouble(w)
+		return // A node that is awaited although it has answered would be taken for an old disk.
+	}
 	w.reason, w.reasonNode = 0, 0
 	if g.Leader() != 0 {
 		w.leaderlessAt = 0

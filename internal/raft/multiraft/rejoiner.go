@@ -79,6 +79,11 @@ func (j *rejoiner) running() (nodes []ident.Node) {
 	return nodes
 }
 
+// HasUncountedAnswers reports whether Awaited is out of date until the end of this turn. OnChange then follows.
+func (r *Replica) HasUncountedAnswers() bool {
+	return r.dirty && r.rejoin.stale && r.rejoin.Inquiring()
+}
+
 // AwaitsAnswer reports whether some of those have yet to answer.
 func (r *Replica) AwaitsAnswer() bool { return slices.ContainsFunc(r.Awaited(), r.rejoin.Silent) }
 

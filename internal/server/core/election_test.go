@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/reconcile"
 )
 
 // Every queue has a consumer, so gateways ask for the leaders of all of them.
@@ -81,5 +82,29 @@ func TestDenseNodesTakeAReturnAndABlackoutInTheirStride(t *testing.T) {
 	c.consume()
 	if r.RunFor(time.Second); len(c.got) != 3 {
 		t.Errorf("the last queue with messages has %d of them", len(c.got))
+	}
+}
+
+// On a slow node, answers and the steward's timer share a turn, so the steward sees answers that have yet to be counted.
+func TestASlowNodeCallsNoDiskOldAfterABlackout(t *testing.T) {
+	t.Parallel()
+	const queues = 1500
+	r := newCostRig(t, 3, 3, queues)
+	r.crash(r.nodes...)
+	r.start(r.nodes...)
+	slow := r.nodes[1]
+	for deadline := r.Now() + time.Minute; r.leaders() <= queues; {
+		if r.Now() > deadline {
+			t.Fatal("some queues have no leader")
+		}
+		slow.loop.Pause()
+		r.RunFor(3 * time.Millisecond)
+		slow.loop.Resume()
+		r.RunFor(50 * time.Microsecond)
+		for _, g := range slow.Raft.Replicas() {
+			if report, _ := slow.Steward.Report(g.GroupID()); report.Reason == reconcile.OldDisks {
+				t.Fatalf("%v is said to wait for this reason: %v", g.Label(), report.Reason)
+			}
+		}
 	}
 }

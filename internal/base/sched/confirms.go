@@ -18,8 +18,6 @@ type confirms struct {
 	total, tallied, learnt Delays
 	means                  []time.Duration // of the last rest periods that moves did not disturb
 	usual                  time.Duration   // zero until it is known
-	// In this rest period, moves have gone at over half of their best rate, or have been held back at all.
-	disturbed, probed bool
 }
 
 // Confirmed takes the time that a client of this node has waited for a confirm.
@@ -42,17 +40,20 @@ func (c *confirms) since(mark *Delays) (mean time.Duration, count uint64) {
 	return mark.meanSince(before), mark.Count - before.Count
 }
 
-// learn ends a rest period, and reports whether it has forgotten the earlier ones.
-func (c *confirms) learn() (afresh bool) {
-	if mean, count := c.since(&c.learnt); count > 0 && (!c.disturbed || c.usual == 0) {
-		if afresh = c.probed; afresh { // Moves have slowed down by half, and it has not helped. So something else has changed what is usual.
-			c.means = nil
-		}
+// learn takes the rest period that has ended as a usual one.
+func (c *confirms) learn() {
+	if mean, count := c.since(&c.learnt); count > 0 {
 		c.means = append(c.means[max(len(c.means)+1-usualPeriods, 0):], mean)
 		c.usual = slices.Sorted(slices.Values(c.means))[len(c.means)/2]
 	}
-	c.disturbed, c.probed = false, false
-	return afresh
+}
+
+// skip passes over it, unless nothing else is known.
+func (c *confirms) skip() {
+	if c.usual == 0 {
+		c.learn()
+	}
+	c.learnt = c.total
 }
 
 // tally describes the confirms since it was last called.

@@ -27,7 +27,7 @@ const (
 	// Clients have borne that mean, so if much less does not relieve them, the cause is likely to be a stall that passes.
 	keptPart    = 0.5
 	keptPeriods = 20
-	probePart   = 0.25
+	probePart   = 0.5
 	// priorConfirms is how many confirms of the usual speed are added to those that were timed, so that one slow confirm proves little.
 	priorConfirms = 8
 )
@@ -72,6 +72,10 @@ type share struct {
 	confirms  confirms
 	// borne is the mean rate that the pool has lately had, for each of its nodes, and best is the highest that it has been.
 	borne, best Cost
+	// In this rest period a run of moves has or has not begun, and the pool has stated so many rates, with that sum.
+	began   bool
+	rates   int
+	rateSum Cost
 	// Since the last review so much was used, and more was or was not wanted.
 	used   Cost
 	wanted bool
@@ -142,14 +146,22 @@ func (sh *share) fill(elapsed time.Duration) {
 
 func (sh *share) restart() {
 	sh.rate = sh.terms().start
-	sh.borne, sh.best, sh.confirms.disturbed = sh.rate, sh.rate, true
+	sh.borne, sh.best, sh.began = sh.rate, sh.rate, true
 }
 
 // learn ends a rest period.
 func (sh *share) learn() {
-	if sh.confirms.learn() {
-		sh.best = sh.borne
+	switch {
+	case !sh.began && sh.rates == 0:
+		sh.confirms.learn()
+	case !sh.began && sh.rateSum/Cost(sh.rates) < max(sh.best*keptPart, sh.terms().start*probePart*riseMax):
+		// Slowing down has not helped, so something else has changed what is usual.
+		sh.confirms.means, sh.best = nil, sh.borne
+		sh.confirms.learn()
+	default:
+		sh.confirms.skip()
 	}
+	sh.began, sh.rates, sh.rateSum = false, 0, 0
 }
 
 func (sh *share) reviewSoon() {
@@ -164,7 +176,7 @@ func (sh *share) review() {
 	l, own, period := sh.scheduler.loop, sh.confirms.tally(), sh.period()
 	backlog, _ := sh.backlog()
 	if backlog > 0 && sh.wanted {
-		own.Nodes, own.Rate, own.Backlog = 1, sh.rate, backlog
+		own.Nodes, own.Rate, own.Backlog = 1, sh.rate, backlog-min(sh.credit, 0)
 	} else { // A rate that is not used has not been shown to be harmless.
 		sh.rate = min(sh.rate, max(2*sh.used/Cost((l.Now()-sh.reviewedAt).Seconds()), sh.terms().start))
 	}
@@ -191,9 +203,8 @@ func (sh *share) follow(own, sum Tally) {
 	} else {
 		sh.rate = min(max(max(all, allLeast)*own.Backlog/sum.Backlog, floorMin), t.most)
 	}
-	sh.confirms.disturbed = sh.confirms.disturbed || all > sh.best*keptPart*Cost(sum.Nodes)
 	if sum.Nodes > 0 {
 		sh.borne += (sum.Rate/Cost(sum.Nodes) - sh.borne) / keptPeriods
-		sh.best, sh.confirms.probed = max(sh.best, sh.borne), true
+		sh.best, sh.rates, sh.rateSum = max(sh.best, sh.borne), sh.rates+1, sh.rateSum+sum.Rate/Cost(sum.Nodes)
 	}
 }

@@ -126,6 +126,19 @@ func TestMovesGoOnWhenSomethingElseSlowsClients(t *testing.T) {
 	}
 }
 
+func TestMovesDoNotStayAtTheirLeastRateWhenClientsAreSlowedAgain(t *testing.T) {
+	f := newFleet(Balanced, 48, 10_000)
+	f.order(Drain, 10_000)
+	f.RunFor(wave)
+	first := 48 * float64(f.moves[0].n.Stats().MoveRate/Steps(1))
+	for range 3 {
+		f.base *= 2
+		if f.RunFor(5 * time.Second); f.rate < first {
+			t.Errorf("with confirms of %v, %.0f moves start in a second, and at first %.0f did", f.base, f.rate, first)
+		}
+	}
+}
+
 func TestStallsThatPassDoNotBringMovesToAStandstill(t *testing.T) {
 	f := newFleet(Balanced, 48, 10_000)
 	ideal := f.order(Drain, 2000) / f.bearable

@@ -41,6 +41,7 @@ type run struct {
 	tasks      sync.WaitGroup // the watcher and drain commands
 	profiling  sync.WaitGroup
 	stagesLock sync.Mutex
+	lastScrape func() map[string]map[string]float64
 	abort      context.CancelCauseFunc
 
 	harm       timeline.Harm
@@ -232,7 +233,10 @@ func (r *run) measure(ctx context.Context, name string, step func() error) (clus
 		}
 		return total
 	}
-	first := r.scrape(ctx)
+	first := r.lastScrape // The move follows the steady load at once.
+	if name != "move" {
+		first = r.scrape(ctx)
+	}
 	began, before, leaderBefore, labBefore := time.Now(), r.Usage(), leader(), cluster.ProcessUsage(os.Getpid())
 	err := step()
 	used, seconds := r.Usage(), time.Since(began).Seconds()
@@ -244,6 +248,7 @@ func (r *run) measure(ctx context.Context, name string, step func() error) (clus
 	if name != "idle" {
 		r.figures[name+"_lab_cores"] = (cluster.ProcessUsage(os.Getpid()).CPU - labBefore.CPU).Seconds() / seconds
 		last := r.scrape(ctx)
+		r.lastScrape = last
 		r.profiling.Go(func() {
 			r.stagesLock.Lock()
 			defer r.stagesLock.Unlock()
@@ -253,6 +258,9 @@ func (r *run) measure(ctx context.Context, name string, step func() error) (clus
 	return used, err
 }
 
+// scrapeSpread is the time over which the nodes are scraped. On one machine, to scrape all at once stalls their clients.
+const scrapeSpread = 200 * time.Millisecond
+
 // scrape starts to read the metrics of the nodes that are awake, so that a slow one delays
 // no event. The function that it returns waits for them.
 func (r *run) scrape(ctx context.Context) func() map[string]map[string]float64 {
@@ -261,7 +269,11 @@ func (r *run) scrape(ctx context.Context) func() map[string]map[string]float64 {
 	readings := make([]map[string]float64, len(nodes))
 	var reading sync.WaitGroup
 	for i, n := range nodes {
-		reading.Go(func() { readings[i], _ = n.API().Metrics(ctx) })
+		reading.Go(func() {
+			if rig.Sleep(ctx, scrapeSpread*time.Duration(i)/time.Duration(len(nodes))) == nil {
+				readings[i], _ = n.API().Metrics(ctx)
+			}
+		})
 	}
 	return func() map[string]map[string]float64 {
 		defer cancel()

@@ -23,3 +23,8 @@ These are single runs on a quiet 32-core machine, with eight bursts each. The st
 **The burst pays for it,** by taking about twice as long. We kept 128 and not 48 because a burst takes a round trip for each part, and round trips between zones are several times as long as here.
 
 The log also asks for 64 checkpoints in a turn, where it asked for 1,000. That was not measured alone.
+
+## What did not help
+
+Separate publishes still delay light connections more than a fanout does. We guessed at the gateway's own turn, which may hold 4 MiB of one connection's frames, and limited a connection to 256 KiB (branch `drain-connection-turn`).
+In one run each, the light p99 was 41 ms with that limit and 35 without, and the bursts took 139 and 144 ms. So it was left out. The first burst also looks up all of its queues in the metadata, which nothing bounds; that is the next suspect.

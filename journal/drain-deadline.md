@@ -115,3 +115,43 @@ In a model where clients slow in proportion to the rate, it takes at most a tent
 
 In four more the steady p99 was 400 to 1,200 ms, and one rate took 10.8, 5.9, 10.6 and 13.3 s. A run with 100,000 queues did not end within its 100 s.
 So on a machine that stalls by itself, a drain is now several times slower than on a sound one, since each stall takes the rate to its least.
+
+A second benchmark was starved too (steady p99 of 19 to 305 ms). In it `drain-rack` took 2.8 and 10.0 s, 2.5 s with twice the tolerance, 4.6 s with no gap between frames, and 7.0 s with each node's own level.
+`add-rack` took 3.2 s, `drain-rack-dead` 6.6 s, and 100,000 queues 24.4 s. Its traces of the rate led to three changes, which were not measured one by one.
+
+- **Each confirm is clipped,** and not a node's mean. One wait for an election had made all of that node's confirms in the period count as slow.
+- **The rate keeps half of its recent mean,** so a passing stall does not take it to its least.
+- **A convoy is at most two periods' worth of moves.** Otherwise 48 nodes would each start 32 in the first instant.
+
+The second has a price. When something else slows clients for good, the rate may settle at only half of what they could bear. The model then took 16.8 s for work of 9.6 s, and we widened that test's bound from 2 s over the ideal to twice the ideal.
+
+### With placement groups and cheap moves
+
+Single runs on a 32-core machine, after 5 s of steady load. None had a violation. In the first series the host took 3 to 15% of the CPU, and in the second at most 2%.
+
+| series | scenario and pace | done, s | p99, ms | steady p99, ms | ratio |
+|---|---|---|---|---|---|
+| first | `drain-rack` | 5.06, 8.64, 5.12 | 36, 26, 20 | 16.3, 11.6, 13.6 | 2.2, 2.3, 1.4 |
+| | the same, with no gap between frames | 3.46 | 30 | 57 | |
+| | the same, with each node's own level | 1.67 | 62 | 39 | |
+| | `add-rack`; `drain-rack-dead` | 1.86; 3.04 | 43; 68 | 45; 44 | |
+| | `100k-drain-rack` | not within the run's 70 s | | | |
+| second | `drain-rack` | 2.91, 4.34, 2.44 | 22.3, 20.5, 20.5 | 12.1, 12.9, 10.9 | 1.8, 1.6, 1.9 |
+| | the same, with each node's own level | 1.65 | 23.9 | 11.6 | 2.1 |
+| | `add-rack` | 6.45 | 14.8 | 10.2 | 1.45 |
+| | `drain-rack-dead`, for queues with a majority | 2.67 | 19.7 | 10.4 | 1.9 |
+| | `100k-drain-rack` | 13.0 | 62.5 | 18.4 | 3.4 |
+
+The first series found a bug. Once the usual delay had been learnt afresh at the least rate, it could never be learnt again, so the rate could stay there for good.
+The second series learnt afresh whenever the rate stayed under its first. In the model that overran clusters which cannot bear their first rate, so the product does it only near the least rate. That last form was not run on this machine.
+
+**The aim of 1.5 s at 1.5 times is missed, and at 12,000 queues one rate is slower than each node's own level, for a p99 that is only a little better.** We kept it because a time counts only if the p99 holds, and because the old floors ignore what a move costs.
+After its first 0.2 s, the quickest of its drains had a median confirm of 8 ms and a p99 of 14 to 19 ms in each fifth of a second. Under each node's level those were 8 to 11 and 18 to 26. `drover moves pace urgent` makes the other trade.
+
+What the traces show is left:
+
+- **The first 0.2 s have a p99 of 30 to 50 ms at any pace.** The metadata leader has turns of up to 12 ms then, and 37 to 60% of a drain's slowest 1% still wait for that loop. The lab also scraped every node twice in that instant.
+  It now scrapes once, spread over 0.2 s. That was not measured.
+- **Clients bear 3,000 to 5,000 moves a second on this machine,** with 12,000 queues and with 100,000. Their mean wait is then 30% longer. A drain of 1.5 s needs about 5,000 from the start.
+- **A straggler.** In the run of 4.34 s all moves but one were done after about 2.7 s, and that one stayed pending. One run of 5.1 s was also quiet for its second half. The cause is not traced, and neither is that of `add-rack`'s 6.45 s.
+- With 100,000 queues, 30% of the slowest 1% were sent late by the lab itself.

@@ -41,6 +41,9 @@ Four nodes on one machine, with pika, a fanout that also has a durable queue, an
 | pause of 20 s | another | 20.0 s | gets every message |
 | drain, or orderly stop | another | 0.2 s | gets every message |
 
+An independent check repeated the pause with `--cells 3`. Two of four consumers on the paused node got only `basic.cancel`, because their connections were on another cell than the queue.
+The rule compared cells, and now compares machines (`TestAnAutoDeleteQueueThatEndsWithItsLeaseDropsTheConsumersOnEveryCell`).
+
 ## Cost
 
 A queue that has yet to get its first consumer also ends after 10 s, with its messages. To the other nodes it looks like one whose subscriber has died.

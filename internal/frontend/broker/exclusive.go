@@ -79,10 +79,11 @@ func (c *Conn) endIfForfeit(name string) {
 	})
 }
 
-// outlivedLease reports whether the consumer's queue ended with this node's lease. Its connection must then end too,
+// outlivedLease reports whether the consumer's queue ended with this machine's lease. Its connection must then end too,
 // for the same reason as in noteForfeits: many clients do nothing when a consumer is cancelled.
 func (con *consumer) outlivedLease() bool {
-	return con.queue.Leased() && !con.queue.Exclusive() && con.session.QueueVanished() && slices.Contains(con.queue.Holders(), con.ch.b.opts.Node)
+	isHere := func(id ident.Node) bool { return id.Machine() == con.ch.b.opts.Node.Machine() }
+	return con.queue.Leased() && !con.queue.Exclusive() && con.session.QueueVanished() && slices.ContainsFunc(con.queue.Holders(), isHere)
 }
 
 // discard deletes an exclusive queue, if it is this connection's, and keeps

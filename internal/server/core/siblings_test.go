@@ -10,25 +10,45 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 )
 
-// addCell restarts a node with two cells, and returns the second.
-func (r *rig) addCell(first *machine) *machine {
+// addCells restarts a node with so many further cells, and returns those.
+func (r *rig) addCells(first *machine, count ident.Cell) (cells []*machine) {
 	r.stop(first)
-	first.flags = func(c *Config) { c.LastCell = func() ident.Cell { return 1 } }
+	first.flags = func(c *Config) { c.LastCell = func() ident.Cell { return count } }
 	r.start(first)
 	r.await("the first cell joins", first.Joined)
 	on := first.Mesh.Self().Machine()
-	cell := &machine{name: first.name + "/1", disk: memdisk.New()}
-	cell.flags = func(c *Config) { c.Name, c.Addr, c.Cell, c.Machine = first.name, first.name, 1, on }
-	r.start(cell)
-	r.await("the second cell joins", cell.Joined)
-	return cell
+	for number := ident.Cell(1); number <= count; number++ {
+		cell := &machine{name: number.Address(first.name), disk: memdisk.New()}
+		cell.flags = func(c *Config) { c.Name, c.Addr, c.Cell, c.Machine = first.name, first.name, number, on }
+		r.start(cell)
+		r.await("a further cell joins", cell.Joined)
+		cells = append(cells, cell)
+	}
+	return cells
+}
+
+func TestAnAutoDeleteQueueThatEndsWithItsLeaseDropsTheConsumersOnEveryCell(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		first := r.nodes[2]
+		cells := r.addCells(first, 2)
+		r.leasedQueue(cells[0])
+		listeners := []*listener{r.listen(cells[0]), r.listen(cells[1])}
+		r.RunFor(5 * time.Second)
+		r.pauseFor(15*time.Second, first, cells[0], cells[1])
+		r.RunFor(20 * time.Second)
+		for i, l := range listeners {
+			if l.of.ended == nil {
+				r.Errorf("the connection on cell %d stays open, after %d cancels", i+1, l.cancelled)
+			}
+		}
+	})
 }
 
 // The queues of a second history may have the IDs of others, on whichever cell they are. Only the first cell can find that out.
 func TestASecondHistoryCondemnsEveryCellOfItsMachine(t *testing.T) {
 	r := newRig(t, 0, 3)
 	first := r.nodes[0]
-	cell := r.addCell(first)
+	cell := r.addCells(first, 1)[0]
 	restored := append(r.nodes[:3:3], cell)
 	restore := backUp(restored...)
 	member := r.add(nil)

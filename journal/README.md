@@ -90,6 +90,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [random-drains](random-drains.md) | auditing that every owed body is on a majority; drains that keep their backlogs; what the two found |
 | [wrecked-queues](wrecked-queues.md) | giving up unreadable messages in the queue's own log, instead of exporting and deleting the queue |
 | [played-runbooks](played-runbooks.md) | tests run each runbook's own text under load, and what that found |
+| [room-ledger](room-ledger.md) | one ledger of a machine's disk: reservations for drains, floors for vhosts, and room for a worker's results |
 | [full-disks](full-disks.md) | spare files, retried writes and slow disks; overturns "a failed sync stops the node" |
 | [tiny-disks](tiny-disks.md) | what the log may accept, withdrawing entries that no majority has room for, and bursts on a crowded disk |
 | [recovery](recovery.md) | going on from a minority; its order by the clock is overturned by [era-order](era-order.md) |
@@ -144,14 +145,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [drain-outgrows-unreserved-room](bug-drain-outgrows-unreserved-room.md) | An accepted drain can still run out of room, if a queue grows while room is being made for it, or amid faults |
 | [blackout-waits-for-a-dead-learner](bug-blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
-| [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
 | [one-target-holds-up-its-source](bug-one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
 | [plan-places-a-copy-that-does-not-fit](bug-plan-places-a-copy-that-does-not-fit.md) | A plan places a copy where it does not fit, and status does not say that room is missing |
-| [workers-cannot-empty-what-is-full](bug-workers-cannot-empty-what-is-full.md) | A worker's acks wait for its results, and those wait for the room that the acks would free |
-| [restart-forgets-loans](bug-restart-forgets-loans.md) | After a restart on full disks, vhosts that hoard borrow again, and leave the others less room |
-| [declares-use-up-one-full-disk](bug-declares-use-up-one-full-disk.md) | Declares can use up the last room of a single full node, and the metadata then cannot spare another voter |
-| [one-vhost-fills-the-disks](bug-one-vhost-fills-the-disks.md) | The letters of a vhost without `max-stored-bytes` can take the last room on full disks, and so stop the publishers of every other vhost |
 | [retries-stall-a-full-vhost](bug-retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
 
 | fixed | |
@@ -166,6 +163,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [close-ok-drops-the-rest](bug-close-ok-drops-the-rest.md) | A close was answered with a clean close-ok after 10 s, and what still waited was dropped |
 | [auto-delete-queue-goes-too-soon](bug-auto-delete-queue-goes-too-soon.md) | A non-durable auto-delete queue was deleted after 20 s, before its node had been given up |
 | [close-charges-the-unwritten](bug-close-charges-the-unwritten.md) | A close or a consumer timeout counted an attempt for messages that were never written, and so could drop them |
+| [declares-use-up-one-full-disk](bug-declares-use-up-one-full-disk.md) | Declares can use up the last room of a single full node, and the metadata then cannot spare another voter |
+| [restart-forgets-loans](bug-restart-forgets-loans.md) | After a restart on full disks, vhosts that hoard borrow again, and leave the others less room |
+| [one-vhost-fills-the-disks](bug-one-vhost-fills-the-disks.md) | The letters of a vhost without `max-stored-bytes` can take the last room on full disks, and so stop the publishers of every other vhost |
+| [workers-cannot-empty-what-is-full](bug-workers-cannot-empty-what-is-full.md) | A worker's acks wait for its results, and those wait for the room that the acks would free |
+| [drain-runs-out-of-room](bug-drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
 | [close-ok-while-publishes-wait](bug-close-ok-while-publishes-wait.md) | A close got a clean close-ok while its publishes waited for a queue without a majority, and they were then dropped |
 | [dead-disk-blocks-a-removal](bug-dead-disk-blocks-a-removal.md) | After a recovery or a waiver, a node whose disk had once been replaced could never be removed |
 | [delete-drops-expired-letters](bug-delete-drops-expired-letters.md) | A delete, an auto-delete or a purge dropped messages whose TTL had already ended |

@@ -1,6 +1,8 @@
 # Declares can use up the last room of a single full node, and the metadata then cannot spare another voter.
 
-Status: open
+Status: fixed
+
+The bound now also applies while a voter is full and fewer than three machines have room, and the leader refuses a new queue or exchange before it logs it: see [the ledger](room-ledger.md). The test below passes unchanged. The rest of this entry is from when the bug was open.
 
 ## How it showed
 

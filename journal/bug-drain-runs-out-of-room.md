@@ -1,6 +1,8 @@
 # A drain that was accepted does not end if its queues outgrow the room that it was to use
 
-Status: open
+Status: fixed
+
+A drain's target now reserves the room in [the ledger](room-ledger.md), and publishers are held before they take it. The test below passes unchanged, and the storm `GrowingDrains` is new. It shows [what is still open](bug-drain-outgrows-unreserved-room.md). The rest of this entry is from when the bug was open.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # A vhost without `max-stored-bytes` could fill the disks, and so stop the publishers of every other vhost
 
-Status: open
+Status: fixed
+
+Letters now stay within a floor of their vhost in [the ledger](room-ledger.md), which has replaced the loans. The last test below passes unchanged. The rest of this entry is from when the bug was open.
 
 It is fixed for what a vhost publishes. Its dead and delayed letters can still take the room that the others borrow.
 
@@ -16,7 +18,7 @@ A disk's alarm held the publishers of every queue that could not leave that disk
 
 ## Fix
 
-In a cluster with several vhosts, each may borrow some of the room that the alarm keeps back ([queuehost/loan.go](../internal/queue/queuehost/loan.go)). Its debt is what its queues have grown by since the alarm began, so consuming repays it.
+In a cluster with several vhosts, each may borrow some of the room that the alarm keeps back (`queuehost/loan.go`). Its debt is what its queues have grown by since the alarm began, so consuming repays it.
 A leader lends a vhost a sixteenth of what the disk has free. Since that is always a part of what is left, some room remains for the next vhost.
 The log's surplus spare files count as room too, since on a disk of 1 GiB or less they can take nearly all that the alarm keeps back.
 If every node is full, a new queue is placed on full nodes, [while the catalog is small](bug-declares-use-up-full-disks.md).

@@ -1,6 +1,8 @@
 # After a restart on full disks, vhosts that hoard borrow again, and leave the others less room.
 
-Status: open
+Status: fixed
+
+There are no loans any more. The floors of [the ledger](room-ledger.md) are derived from what the copies hold. The test below passes unchanged. The rest of this entry is from when the bug was open.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # Workers cannot empty a vhost or a disk that their jobs have filled.
 
-Status: open
+Status: fixed
+
+A worker's results now use their vhost's floor on a full disk, and a bounded advance in a full vhost: see [the ledger](room-ledger.md). Acks still wait for them. The test below passes unchanged, and `TestAWorkerEmptiesTheDisksThatItsJobsHaveFilled` is new. The rest of this entry is from when the bug was open.
 
 ## How it showed
 

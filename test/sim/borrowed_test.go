@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
-	"github.com/drover-mq/drover/test/known"
 )
 
 func (s scene) restartAll() {
@@ -55,7 +55,6 @@ func TestHoardersBorrowOnlyOnce(t *testing.T) {
 }
 
 func TestHoardersDoNotBorrowAgainAfterARestart(t *testing.T) {
-	known.Bug(t, "restart-forgets-loans", "not within 1m0s: the bystander's confirm")
 	stageOnSmallDisks(t, 3, func(s scene) { hoardTwice(s, s.restartAll) })
 }
 
@@ -85,6 +84,20 @@ func deleteBesideAFullAndADeadNode(t *testing.T, declares int) {
 func TestAQueueIsDeletedBesideAFullAndADeadNode(t *testing.T) { deleteBesideAFullAndADeadNode(t, 0) }
 
 func TestDeclaresLeaveASingleFullNodeTheRoomToVote(t *testing.T) {
-	known.Bug(t, "declares-use-up-one-full-disk", "not within 1m0s: the delete")
 	deleteBesideAFullAndADeadNode(t, 250)
+}
+
+// The cluster has one vhost, and nobody consumes the results until all jobs are done.
+func TestAWorkerEmptiesTheDisksThatItsJobsHaveFilled(t *testing.T) {
+	stageOnSmallDisks(t, 3, func(s scene) {
+		p := s.newPipeline(s.queue, s.declareNow("results", nil), "")
+		s.flood(s.nodes[0], 11<<20, "", s.queue)
+		s.await("the alarm", time.Minute, func() bool { return slices.ContainsFunc(s.nodes, (*node).DiskFull) })
+		s.pass(3 * time.Second)
+		o := p.newWorker()
+		o.workMax, o.gets, o.prefetch = time.Millisecond, false, 20
+		o.start()
+		s.awaitConsumed(s.queue, len(s.queue.Publishes))
+		p.collect()
+	})
 }

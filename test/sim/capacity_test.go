@@ -27,6 +27,13 @@ func TestCramped(t *testing.T) {
 	runChosenSeeds(t, Cramped)
 }
 
+func TestGrowingDrains(t *testing.T) {
+	if *oneSeed < 0 && *seedRange == flag.Lookup("seeds").DefValue {
+		t.Skip("needs -flag seeds, since some show journal/bug-drain-outgrows-unreserved-room.md")
+	}
+	runChosenSeeds(t, GrowingDrains)
+}
+
 const (
 	// A small disk has about 9 MiB free, and its alarm starts at 1.6.
 	smallDisk  = 32 << 20

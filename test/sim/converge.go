@@ -31,10 +31,26 @@ func (c *cluster) settle() time.Duration {
 	settling := c.Now() - start
 	c.checkHistory()
 	c.awaitNoColdFiles()
+	c.awaitNo(c.Now()+time.Minute, c.imbalance)
 	for _, n := range c.where((*node).running) {
 		c.countCold(n.process)
 	}
 	return settling
+}
+
+// imbalance names a node at rest whose ledger of disk room does not balance.
+func (c *cluster) imbalance() string {
+	const unmeasuredBytes = 16 << 10 // Small files change between two measurements.
+	for _, n := range c.where((*node).running) {
+		if counted, held := n.Queues.AuditRoom(); counted != held {
+			return fmt.Sprintf("the floors of %s count %d bytes, and its copies hold %d", n.name, counted, held)
+		}
+		free, _, _ := n.disk.Space()
+		if b := n.Log.Ledger().Balance(); b.BookedBytes != 0 || b.ReservedBytes != 0 || max(b.FreeBytes-free, free-b.FreeBytes) > unmeasuredBytes {
+			return fmt.Sprintf("the ledger of %s is %+v, and its disk has %d bytes free", n.name, *b, free)
+		}
+	}
+	return ""
 }
 
 func (c *cluster) awaitRest(limit time.Duration) {

@@ -22,12 +22,17 @@ const (
 // traffic until the drain is done, since an empty queue is always easy to move.
 func Drains(seed uint64, w io.Writer) Result { return newCluster(seed, w).runDrains(seed) }
 
-func (c *cluster) runDrains(seed uint64) Result {
+// GrowingDrains is Drains on small disks, with publishers that begin to fill them once the drain is accepted.
+func GrowingDrains(seed uint64, w io.Writer) Result { return newCluster(seed, w).playDrain(seed, true) }
+
+func (c *cluster) runDrains(seed uint64) Result { return c.playDrain(seed, false) }
+
+func (c *cluster) playDrain(seed uint64, grows bool) Result {
 	var took time.Duration
 	err := c.play(func() {
 		s := c.chooseShape()
 		s.nodes, s.outageMax = pick(c, 4, 5, 6, 6, 7, 9), shortOutageMax
-		if c.oneIn(2) {
+		if c.oneIn(2) || grows {
 			s.diskBytes, s.config.SegmentBytes = []int64{drainDiskBytes}, 128<<10
 		}
 		c.found(s)
@@ -37,12 +42,24 @@ func (c *cluster) runDrains(seed uint64) Result {
 			c.order(meta.SetMoves{BytesPerSecond: &limit})
 		}
 		if leaving := c.requestDrain(); leaving != nil {
+			if grows {
+				c.growBacklogs()
+			}
 			c.disturbDrain()
 			took = c.awaitDrain(leaving)
 		}
 		c.settle()
 	})
 	return Result{err, c.trace, c.counts, took}
+}
+
+// growBacklogs publishes to some queues, faster than they are consumed, until the heal.
+func (c *cluster) growBacklogs() {
+	for range pick(c, 1, 2, 4) {
+		p := c.newPublisher(pick(c, c.queues...))
+		p.gapMax, p.bodyBytesMax = pick(c, 30*time.Millisecond, 100*time.Millisecond), 16<<10
+		p.start()
+	}
 }
 
 // startStocks declares the queues, and returns once each has its backlog.

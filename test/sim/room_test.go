@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/core"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // tighten gives the scene's queue 4 MiB, and twelve others 512 KiB each. It then leaves
@@ -74,22 +75,45 @@ func (s scene) drainWhereNothingFits(dead bool) {
 
 func TestRoomIsMadeForALargeQueue(t *testing.T) {
 	for seed := range uint64(8) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			c := newCluster(seed, nil)
-			err := c.play(func() {
-				c.found(shape{
-					nodes: 9, racks: 9, netDelay: 500 * time.Microsecond, diskDelay: time.Millisecond, diskBytes: []int64{smallDisk},
-					config: core.Config{SegmentBytes: 128 << 10, CacheBytes: 16 << 10, CheckpointBytes: 4 << 10},
-				})
-				q := c.declareNow("q", nil)
-				c.awaitRest(time.Minute)
-				scene{c, q, c.recordOf(q).Group}.drainWhereNothingFits(seed%2 == 1)
-				c.settle()
-			})
-			if err != nil {
-				t.Error(err)
-			}
-		})
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { stageTight(t, seed, func(s scene) { s.drainWhereNothingFits(seed%2 == 1) }) })
 	}
+}
+
+func stageTight(t *testing.T, seed uint64, script func(scene)) {
+	t.Parallel()
+	c := newCluster(seed, nil)
+	err := c.play(func() {
+		c.found(shape{
+			nodes: 9, racks: 9, netDelay: 500 * time.Microsecond, diskDelay: time.Millisecond, diskBytes: []int64{smallDisk},
+			config: core.Config{SegmentBytes: 128 << 10, CacheBytes: 16 << 10, CheckpointBytes: 4 << 10},
+		})
+		q := c.declareNow("q", nil)
+		c.awaitRest(time.Minute)
+		script(scene{c, q, c.recordOf(q).Group})
+		c.settle()
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// The large queue has no target until others have made room for it, and grows before that.
+func TestAnAcceptedDrainEndsThoughAQueueGrowsWhileRoomIsMade(t *testing.T) {
+	known.Bug(t, "drain-outgrows-unreserved-room", "not within 5m0s: n[0-9] is drained")
+	stageTight(t, 0, func(s scene) {
+		queues := s.tighten()
+		_, followers := s.copies()
+		for _, n := range s.voters(s.group) {
+			s.must(n.disk.Remove("other"))
+		}
+		s.order(meta.SetMoves{Paused: new(true)})
+		s.must(s.tryDrain(meta.Drain{Selection: named(followers[0])}))
+		s.flood(s.nodes[0], 8<<20, "", s.queue)
+		s.pass(10 * time.Second)
+		s.order(meta.SetMoves{Paused: new(false)})
+		s.awaitDrained(followers[0], 5*time.Minute)
+		for _, q := range queues {
+			s.consume(q, followers[1])
+		}
+	})
 }

@@ -13,12 +13,10 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/server/core"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // The backlog grows after the drain is accepted, and before its copy has moved. The five minutes begin when the pause ends.
 func TestAnAcceptedDrainEndsThoughItsQueueGrowsMeanwhile(t *testing.T) {
-	known.Bug(t, "drain-runs-out-of-room", "not within 5m0s: n[0-9] is drained")
 	stageCrowded(t, 4, core.Config{}, func(s scene) {
 		undo := s.occupy(s.bystander(), 8<<20)
 		s.hoard(s.queue, 256<<10)
@@ -146,7 +144,6 @@ func (s scene) passTraffic() {
 
 // The hoarder has many queues, and its messages expire into a fanout, whose letters may pass the alarm.
 func TestAVHostWhoseLettersFanOutOnFullDisksDoesNotStopAnother(t *testing.T) {
-	known.Bug(t, "one-vhost-fills-the-disks", "not within 1m0s: 700 messages are consumed")
 	stageOnSmallDisks(t, 3, func(s scene) {
 		hoarder := s.newGuest("hoarder")
 		for i := range 20 {

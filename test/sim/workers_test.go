@@ -101,7 +101,7 @@ func TestAWorkerLosesNoJobOnAFullDiskWhenItsNodeRestarts(t *testing.T) {
 		home, full := s.nodes[0], s.nodes[2]
 		p := s.newPipeline(s.queue, s.declareNow("results", nil), "")
 		s.work(p, home)
-		free := s.occupy(full, 1<<20)
+		free := s.occupy(full, 0) // With any room left, its results would use the floor.
 		s.await("the worker is blocked", time.Minute, func() bool { return s.counts["channels blocked"] > 0 })
 		s.pass(30 * time.Second)
 		s.expect(len(p.jobs.Deliveries) < sceneJobs, "the worker has taken every job")

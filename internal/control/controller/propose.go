@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -122,25 +123,38 @@ func (pr *proposer) proposeEntry() {
 	pr.offer(meta.Encode(entry))
 }
 
-// fullDisk keeps the catalog out of the room that acks, deletes and elections need. Its records stay live,
-// and a disk holds each several times: in entries, in two snapshots, and in the copies of queues. So on full
-// disks it may grow only while all of it is a small part of what is still free.
-//
-// There is no bound while a majority of the voters has room, so that one full disk stops no declaration.
+// fullDisk keeps the catalog within what full disks can afford. There is no bound while the metadata can do without
+// them, so that one full disk in a larger cluster stops no declaration.
 func (pr *proposer) fullDisk() (least meta.FullDisk) {
-	const catalogCover = 4 // The largest write is half of the free space.
-	if pr.group.Config().Majority(func(m member.Member) bool { return pr.mesh.Alive(m.Node) && !pr.mesh.Full(m.Node) }) {
+	isFull := func(n ident.Node) bool { return pr.mesh.Alive(n) && pr.mesh.Full(n) }
+	config, nodes := pr.group.Config(), pr.state.Nodes()
+	if !slices.ContainsFunc(config.Members, func(m member.Member) bool { return isFull(m.Node) }) || !pr.needsFullDisks(config, nodes) {
 		return least
 	}
-	for _, n := range pr.state.Nodes() {
-		if !pr.mesh.Alive(n.ID) || !pr.mesh.Full(n.ID) {
+	for _, n := range nodes {
+		if !isFull(n.ID) {
 			continue
 		}
-		if bytes := pr.mesh.LargestBytes(n.ID) / catalogCover; least.Node == 0 || bytes < least.CatalogBytesMax {
+		bytes := pr.mesh.Room(n.ID).CatalogBytes(pr.c.opts.SegmentBytes)
+		if least.Node == 0 || bytes < least.CatalogBytesMax {
 			least = meta.FullDisk{Node: n.ID, CatalogBytesMax: bytes}
 		}
 	}
 	return least
+}
+
+// needsFullDisks reports whether the metadata's majority includes a full disk now, or would after one more failure
+// even if every machine that has room were a voter.
+func (pr *proposer) needsFullDisks(config member.Config, nodes []meta.Node) bool {
+	const smallestSafeGroup = 3
+	hasRoom := func(n ident.Node) bool { return pr.mesh.Alive(n) && !pr.mesh.Full(n) }
+	machines := 0
+	for _, n := range nodes {
+		if n.IsFirst() && !n.Unwanted() && !n.Down && hasRoom(n.ID) {
+			machines++
+		}
+	}
+	return machines < smallestSafeGroup || !config.Majority(func(m member.Member) bool { return hasRoom(m.Node) })
 }
 
 // offer proposes an entry, and retries until Raft takes it. If the group has

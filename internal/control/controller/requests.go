@@ -161,7 +161,11 @@ func (a *answerer) do(q asked) {
 	origin := meta.Origin{Node: q.from.ID, Boot: q.from.Boot, Seq: q.request.ID, Floor: q.request.Floor}
 	dropped := func() { delete(a.open, q.key()) }
 	submit := func(cmd meta.Command) {
-		done := func(out meta.Outcome) { a.enforce(q, cmd, out) }
+		if err := a.state.CheckDisk(cmd, a.proposer.fullDisk()); err != nil {
+			a.refuse(q, err)
+			return
+		}
+		done := func(out meta.Outcome) { a.whenReserved(cmd, func() { a.enforce(q, cmd, out) }) }
 		a.proposer.submit(proposal{meta.Request{Origin: origin, Command: encode(cmd)}, done, a.state.Removals(cmd)})
 	}
 	complete := func() {

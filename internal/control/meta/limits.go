@@ -351,8 +351,7 @@ func (s *State) checkRoomFor(v *vhost, name string, added, others weight) *Error
 		return s.mayGrow(total+added.encodedBytes+others.encodedBytes, own+added.encodedBytes, limit)
 	}
 	if full := s.fullDisk; full.Node != 0 && !fits(full.CatalogBytesMax) {
-		return Errorf(Precondition, "the cluster has no room for more queues, exchanges, bindings or policies: node %s is low on disk. "+
-			"Consume, purge or delete a backlog, or enlarge the disk (%w)", (&Cluster{Nodes: s.nodes}).NodeName(full.Node), health.CatalogDisk)
+		return s.lowOnDisk(full)
 	}
 	if total, own = s.snapshotWeight(s.weight), s.snapshotWeight(v.weight); !fits(snapshotBytesMax) {
 		return Errorf(Precondition, "the cluster has no room for more queues, exchanges, bindings or policies: with their arguments they take %d MiB "+

@@ -49,6 +49,9 @@ type Event struct {
 type question struct {
 	Group ident.Group
 	Order *order
+	// Reserver asks that ReserveBytes be kept for the queues that it leads. The first release ignores both.
+	Reserver     ident.Node `cbor:",omitempty"`
+	ReserveBytes int64      `cbor:",omitempty"`
 }
 
 // Inquire asks nodes about their copies of a group. Those that do not answer
@@ -69,6 +72,9 @@ func (s *Steward) inquire(q question, nodes []ident.Node, wait time.Duration, do
 }
 
 func (s *Steward) answer(q question, reply func(Testimony)) {
+	if q.Reserver != 0 {
+		s.reserved.grant(q.Reserver, claim{q.ReserveBytes, s.loop.Now()})
+	}
 	if q.Order != nil {
 		s.obey(q.Group, q.Order, func(t *Testimony) { reply(*t) })
 		return

@@ -17,6 +17,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/room"
 	"github.com/drover-mq/drover/internal/base/sched"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
@@ -55,6 +56,8 @@ type Queues interface {
 type Options struct {
 	// MovesMax bounds how many moves the node leads at once.
 	MovesMax int
+	// Room is where the node reserves room for the copies that a drain will bring it.
+	Room *room.Account
 	// OnMove, if set, is called for each move that the node hears that it will take part in.
 	OnMove    func()
 	Scheduler *sched.Scheduler
@@ -96,6 +99,7 @@ type Steward struct {
 	viewed viewed
 
 	admission *admission
+	reserved  *reservations
 	stats     Stats
 	health    *health.Monitor
 	desk      *inquiry.Desk[question, Testimony]
@@ -133,6 +137,7 @@ func New(l loop.Loop, mesh *peer.Mesh, host *multiraft.Host, feed Feed, queues Q
 	s.admission, s.health = newAdmission(mesh.Self(), o, s.touch), o.Health
 	loop.Every(l, stepPeriod, s.reviewRunning)
 	s.desk = inquiry.New(l, mesh, peer.Steward, s.answer)
+	s.reserved = s.newReservations(o.Room)
 	mesh.Subscribe(s.peerChanged)
 	feed.OnCluster(s.clusterChanged)
 	s.cluster = feed.Cluster()
@@ -252,6 +257,7 @@ func (s *Steward) tendAll() {
 
 func (s *Steward) tend(w *group) {
 	g := s.host.Replica(w.id)
+	s.reserve(w, g, 0)
 	switch {
 	case g == nil:
 		s.admission.release(w)
@@ -325,6 +331,7 @@ func (s *Steward) reviewTroubled() {
 		}
 	}
 	s.troubled = nil
+	s.reserved.review(s.loop.Now())
 }
 
 // Review has every group that this node leads looked at again.

@@ -96,6 +96,7 @@ func (s *Steward) measure() {
 			return
 		}
 		stats, _ := s.queues.Stats(w.id)
+		s.reserve(w, g, 0) // Consumers may have made it smaller.
 		m := &w.meter
 		m.sample(g.Applied(), stats)
 		if m.demand(g.Bytes()).differs(m.reported) {

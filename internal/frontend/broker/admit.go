@@ -53,7 +53,7 @@ func (c *Conn) releaseAdmission() {
 // Like a Sink, f must not call back.
 func (c *Conn) NotifyBlocked(f func(reason string)) {
 	c.blocked = f
-	f(c.b.tenants.whyHeld(c.vhostTenant))
+	c.tellBlocked()
 }
 
 // Admit is Conn.Admit for a channel. It must be the channel's first operation.

@@ -8,7 +8,6 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue/session"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // Subscribers come and go, and their queues with them. The exchange has an alternate, which might have taken the message.
@@ -32,7 +31,6 @@ func TestASubscriberThatLeavesDoesNotCloseAChannelThatOnlyPublishes(t *testing.T
 
 // Its jobs fill the vhost, and each result is far smaller than its job.
 func TestAWorkerEmptiesTheVHostThatItsJobsHaveFilled(t *testing.T) {
-	known.Bug(t, "workers-cannot-empty-what-is-full", "the vhost is still full")
 	r := newRig(t)
 	job := strings.Repeat("j", storedMax/2)
 	w := newLaborer(r, 1, nil, nil, job, job, job)

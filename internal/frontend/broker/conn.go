@@ -36,6 +36,8 @@ type Conn struct {
 	admitted                bool
 	standing                fair.Holder
 	blocked                 func(reason string)
+	// hasWorker says that a channel has had a delivery to acknowledge, and hasHeldPublish that one waits for its vhost.
+	hasWorker, hasHeldPublish bool
 
 	channels []*Channel // open, or closed with work left
 	// exclusive holds the queues that may be this connection's. The group is

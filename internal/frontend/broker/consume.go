@@ -222,6 +222,9 @@ func (ch *Channel) reportCancelled() {
 // handOver gives a delivery its tag, and its message the form that clients see.
 func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, noAck bool, now time.Duration) Delivery {
 	out := asDelivered(q, d.Payload, int(d.Attempts))
+	if !noAck {
+		ch.noteJob(len(d.Payload))
+	}
 	out.Tag, out.Lease = ch.ledger.add(d, con, noAck, now), d.Lease()
 	out.Redelivered = d.Redelivered || ch.b.tenants.hasRivals // The other history may have delivered it.
 	return out

@@ -9,6 +9,8 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/queue"
 )
 
 // Publish routes m, which must not change afterwards, and answers with
@@ -48,6 +50,9 @@ func (ch *Channel) publish(m amqp.Message, r request) {
 	if err == nil {
 		l, err = ch.accept(m)
 		l.request = r
+	}
+	if ch.publisher.jobs.isWorker && ch.b.version() >= version.Third {
+		l.terms.Options |= queue.FromWorker
 	}
 	if err == nil && ch.tx != nil {
 		err = ch.tx.hold(l, cmp.Or(ch.conn.b.opts.TxBytesMax, 64<<20))

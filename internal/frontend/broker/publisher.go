@@ -70,6 +70,8 @@ type client interface {
 	// held says why some of its letters have begun to wait for disk space, or with
 	// no reason, that none does any more.
 	held(reason string)
+	// awaitsStorage says that a letter has begun to wait for its vhost.
+	awaitsStorage()
 	// abandoned reports whether it has stopped waiting for answers.
 	abandoned() bool
 	isConnected() bool
@@ -87,6 +89,7 @@ type publisher struct {
 	brake          brake
 	tenant         *tenant // the vhost
 	heldForStorage bool
+	jobs           jobs
 
 	lastSeq    uint64
 	unanswered int
@@ -251,7 +254,7 @@ func (pb *publisher) dispatch(p *publish) bool {
 		p.failed = true
 		return true
 	}
-	if !pb.hasStorage() || !pb.brake.allows() {
+	if !pb.hasStorage(p) || !pb.brake.allows() {
 		pb.wanted = ""
 		return false
 	}
@@ -351,16 +354,19 @@ func (pb *publisher) charge(p *publish, queues int) {
 		p.reservedBytes = int64(max(meta.MortalBytesMin-len(p.message), 0) * queues)
 		pb.tenant.published.sendingBytes += p.storedBytes
 		pb.tenant.reserved.sendingBytes += p.reservedBytes
+		pb.tenant.advance.usedBytes += p.storedBytes
+		pb.jobs.earnedBytes = max(pb.jobs.earnedBytes-p.storedBytes, 0)
 		pb.b.tenants.reviewStorage(pb.tenant)
 	}
 }
 
 // hasStorage reports whether the vhost may store more. If not, pump is called when it may.
-func (pb *publisher) hasStorage() bool {
-	isHeld := pb.b.tenants.whyHeld(pb.tenant) != ""
+func (pb *publisher) hasStorage(p *publish) bool {
+	isHeld := pb.b.tenants.whyHeld(pb.tenant) != "" && (pb.heldForStorage || !pb.mayAdvance(p))
 	if isHeld && !pb.heldForStorage {
 		pb.heldForStorage = true
 		pb.tenant.held = append(pb.tenant.held, pb)
+		pb.client.awaitsStorage()
 	}
 	return !isHeld
 }

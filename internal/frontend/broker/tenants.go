@@ -223,6 +223,7 @@ func (ts *tenants) learn(others []meta.Usage) {
 		t := ts.get(u.Tenant)
 		t.others, t.counted = u, true
 		ts.reviewStorage(t)
+		ts.reviewAdvance(t)
 	}
 }
 
@@ -238,8 +239,9 @@ type storage struct {
 	// reserved is what the former count for beyond their size, if they may be dead-lettered.
 	published, reserved, letters unreported
 	// full says why publishers are held, or is empty.
-	full string
-	held []*publisher
+	full    string
+	held    []*publisher
+	advance advance
 }
 
 // unreported is what this node has added to a vhost, and the leader's figure may lack.
@@ -281,7 +283,7 @@ func (ts *tenants) reviewStorage(t *tenant) {
 	if isFull == (t.full != "") {
 		return
 	}
-	t.full = ""
+	t.full, t.advance = "", newAdvance()
 	if isFull {
 		t.full = fmt.Sprintf("vhost '%s' has reached its limit of %d stored bytes", t.VHost, t.limitBytes)
 		if t.reservedForDeaths() > 0 {
@@ -323,8 +325,9 @@ func (ts *tenants) announce(t *tenant) {
 		ts.b.loop.Defer(pb.pump)
 	}
 	for _, id := range slices.Sorted(maps.Keys(ts.b.conns)) {
-		if c := ts.b.conns[id]; c.vhostTenant == t && c.blocked != nil {
-			c.blocked(ts.whyHeld(t))
+		if c := ts.b.conns[id]; c.vhostTenant == t {
+			c.hasHeldPublish = false
+			c.tellBlocked()
 		}
 	}
 }

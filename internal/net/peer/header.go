@@ -34,8 +34,8 @@ type header struct {
 	boot    ident.Boot
 	mark    ident.Mark
 	stamp   time.Duration
-	room    room
-	largest room
+	room    figure
+	largest figure
 
 	// What the sender knows of the receiver.
 	echoBoot  ident.Boot
@@ -47,9 +47,10 @@ type header struct {
 
 func (m *Mesh) header(k *link) header {
 	now := m.loop.Now()
+	window, largest := m.ownFigures()
 	h := header{
 		cluster: m.Cluster(), from: m.Self(), to: k.node, addr: m.addr,
-		boot: m.Boot(), mark: m.opts.Disk.Mark(), stamp: now, room: m.ownRoom(), largest: m.ownLargest(),
+		boot: m.Boot(), mark: m.opts.Disk.Mark(), stamp: now, room: window, largest: largest,
 		echoBoot: k.boot, echo: k.arrivals.stamp, echoMarks: k.marks.toEcho(),
 		receipt: k.arrivals.receipt(now, m.lag.value),
 	}
@@ -90,8 +91,8 @@ func readHeader(r *wire.Reader) header {
 		cluster: ident.Cluster(r.Fixed()), from: ident.Node(r.Fixed()), to: ident.Node(r.Fixed()),
 		addr: r.Bytes(), number: r.Uint(),
 		boot: ident.Boot(r.Uint()), mark: readMark(r), stamp: time.Duration(r.Int()),
-		room:     room(r.Uint()),
-		largest:  room(r.Uint()),
+		room:     figure(r.Uint()),
+		largest:  figure(r.Uint()),
 		echoBoot: ident.Boot(r.Uint()), echo: time.Duration(r.Int()), echoMarks: marks{readMark(r), readMark(r), readMark(r)},
 		receipt: readReceipt(r),
 	}

@@ -26,6 +26,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/room"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/transport"
 )
@@ -97,13 +98,9 @@ type Options struct {
 	// OnOldDisk reports proof that this disk has lost synced writes. The mesh
 	// is silent from then on. The caller syncs the store, and begins another run.
 	OnOldDisk func(exposer ident.Node)
-	// Room returns how many bytes of new messages this node's disk may be sent: see
-	// room.go. It is called for every frame. Nil means any number.
-	Room func() int64
-	// Burst, if set, bounds each peer's share of that.
-	Burst func() int64
-	// Largest returns the size of the largest single write that the disk can be sent. Nil means any.
-	Largest func() int64
+	// Room returns what each of so many senders may send towards this node's disk: see
+	// room.go. It is called for every frame. Nil means anything.
+	Room func(senders int) room.Offer
 	// UnsyncedBytes returns how much waits for the disk. Nil means nothing.
 	UnsyncedBytes func() int64
 	// Admits, if set, is asked about each frame from a member of this node's cluster, and is told whether

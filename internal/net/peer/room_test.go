@@ -4,28 +4,29 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/room"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
 )
 
 func TestAPeerSaysHowLargeAWriteItCanTake(t *testing.T) {
 	w, a, _ := pair()
-	b, _ := w.net.Mesh(w.NewLoop(), memnet.NewStore(), 1, peer.Options{Addr: "c", Largest: func() int64 { return 1 << 20 }})
+	b, _ := w.net.Mesh(w.NewLoop(), memnet.NewStore(), 1, peer.Options{Addr: "c", Room: func(int) room.Offer { return room.Offer{WindowBytes: 1, LargestBytes: 1 << 20} }})
 	a.Learn(b.Self(), "c")
 	a.Watch(b.Self())
 	w.RunFor(time.Second)
-	if !a.Fits(b.Self(), 1<<20) || a.Fits(b.Self(), 1<<20+1) {
+	if o := a.Room(b.Self()); !o.Admits(room.Request{Bytes: 1 << 20}) || o.Admits(room.Request{Bytes: 1<<20 + 1}) {
 		t.Fatal("exactly 1 MiB should fit")
 	}
 }
 
 func TestAPeersRoomIsAWindowThatRoundTripsReopen(t *testing.T) {
 	w, a, _ := pair()
-	room := int64(2 << 20)
-	b, _ := w.net.Mesh(w.NewLoop(), memnet.NewStore(), 1, peer.Options{Addr: "c", Room: func() int64 { return room }})
+	offer := room.Offer{WindowBytes: 1 << 20, LargestBytes: 1 << 30}
+	b, _ := w.net.Mesh(w.NewLoop(), memnet.NewStore(), 1, peer.Options{Addr: "c", Room: func(int) room.Offer { return offer }})
 	a.Learn(b.Self(), "c")
 	a.Watch(b.Self())
-	hasRoom := func() bool { return a.HasRoom(b.Self(), 0) }
+	hasRoom := func() bool { return a.Room(b.Self()).Admits(room.Request{}) }
 	w.RunFor(time.Second)
 
 	a.Charge(b.Self(), 1<<19)
@@ -40,7 +41,13 @@ func TestAPeersRoomIsAWindowThatRoundTripsReopen(t *testing.T) {
 		t.Fatal("the window stayed shut")
 	}
 
-	room = 0
+	offer.Level, offer.WindowBytes = room.Reserved, 0
+	w.RunFor(time.Second)
+	if hasRoom() || a.Full(b.Self()) || a.Room(b.Self()).Level != room.Reserved {
+		t.Fatal("a reservation should close the window, and raise no alarm")
+	}
+
+	offer.Level = room.Full
 	w.RunFor(time.Second)
 	if hasRoom() || !a.Full(b.Self()) || !b.Full(b.Self()) {
 		t.Fatal("a full disk went unnoticed")

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/room"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -11,16 +12,14 @@ import (
 
 // Disks keeps account of the room on the disks of a queue's copies.
 type Disks interface {
-	// Refusal says, in words for clients, why a new message of some size must wait, if
-	// others that are not charged yet go ahead of it. It is empty if it need not.
-	// With pastAlarm, the message may use the room that a disk's alarm keeps back.
-	Refusal(g ident.Group, config member.Config, aheadBytes, bytes int64, pastAlarm bool) string
+	// Refusal says, in words for clients, why a new message must wait. It is empty if it need not.
+	Refusal(g ident.Group, config member.Config, r room.Request) string
 	// Charge counts the bytes of messages that are about to be proposed.
 	Charge(g ident.Group, config member.Config, bytes int64)
-	// Alarmed reports whether the disk of some live copy has its alarm on.
-	Alarmed(config member.Config) bool
-	// VHost returns a queue's vhost, and whether the cluster has others.
-	VHost(g ident.Group) (name string, hasOthers bool)
+	// VHost returns that of a copy which has a state.
+	VHost(Replica) string
+	// HasSeveralVHosts reports whether one vhost may have filled the disks of another.
+	HasSeveralVHosts() bool
 }
 
 // admit turns a batch's messages into Defer commands, from the first for which the queue's disks, or
@@ -31,7 +30,7 @@ func (l *leader) admit(k *link, b *batch) {
 	if b.messageBytes == 0 {
 		return
 	}
-	if k.deferring || l.refusal(k, queue.Publish, b.messageBytes, 0) != "" {
+	if k.deferring || l.refusal(k, b.messageBytes, applicant{}) != "" {
 		l.deferSome(k, b)
 	}
 	if disks := l.host.options.Disks; disks != nil && b.messageBytes > 0 {
@@ -46,11 +45,13 @@ const roomPause = 100 * time.Millisecond
 // awaitsRoom reports whether k's gateway was last told that there is none, and is still asking.
 func (l *leader) awaitsRoom(k *link) bool { return k.told.noRoom && l.now()-k.heardAt < retryAfter }
 
-// lettersPastAlarmBytes is how much a queue may hold, and still take dead or delayed letters while a disk's alarm is on.
-// Those may be what fills the disk, and nobody can consume them where they are. Their source then frees as much.
-const lettersPastAlarmBytes = 1 << 20
+// applicant is a message that needs room.
+type applicant struct {
+	bytes              int64
+	isLetter, isResult bool
+}
 
-func (l *leader) refusal(k *link, verb queue.Verb, aheadBytes, bytes int64) string {
+func (l *leader) refusal(k *link, aheadBytes int64, a applicant) string {
 	if l.yieldsToAClaim(k) {
 		return "a queue is being purged or deleted"
 	}
@@ -62,19 +63,68 @@ func (l *leader) refusal(k *link, verb queue.Verb, aheadBytes, bytes int64) stri
 		return ""
 	}
 	// It may share an entry with those that wait already.
-	entryShare := bytes + int64(min(l.waitingBytes, entryBytes))
-	if verb == queue.Forward {
-		// Letters do not borrow. Those of a chain's first hop could take all that is lent, and only its last hop repays.
-		pastAlarm := l.state().Stats().Bytes+int64(l.waitingBytes)+aheadBytes < lettersPastAlarmBytes
-		return disks.Refusal(l.id, config, aheadBytes, entryShare, pastAlarm)
+	r := room.Request{AheadBytes: aheadBytes, Bytes: a.bytes + int64(min(l.waitingBytes, entryBytes))}
+	if disks.Refusal(l.id, config, r) == "" {
+		return ""
 	}
-	refusal := disks.Refusal(l.id, config, aheadBytes, entryShare, false)
-	if refusal == "" {
-		l.endLoan()
-	} else if vhost, hasOthers := disks.VHost(l.id); hasOthers && disks.Alarmed(config) && disks.Refusal(l.id, config, aheadBytes, entryShare, true) == "" {
-		return l.borrow(vhost, aheadBytes+bytes)
+	// Letters and results are how a backlog is worked off, so they may always use the floor.
+	r.Through, r.CoverBytes = room.Reserved, l.cover(aheadBytes+a.bytes, a.isLetter)
+	if a.isLetter || a.isResult || disks.HasSeveralVHosts() {
+		r.Through = room.Full
 	}
-	return refusal
+	return disks.Refusal(l.id, config, r)
+}
+
+// cover is Holding.Cover, but lets a queue that is too large for the floor take what its consumers have freed while it waited.
+// A new leader forgets that, which only makes it stricter.
+func (l *leader) cover(bytes int64, isLetter bool) int64 {
+	held := l.heldBytes()
+	if l.now()-l.peakAt >= interestLasts {
+		l.peakBytes = 0
+	}
+	// The peak falls with the queue, or it could take back room that others have long been using.
+	l.peakBytes, l.peakAt = min(max(l.peakBytes, held), 2*held), l.now()
+	if held+bytes <= l.peakBytes {
+		return 0
+	}
+	l.joinFloors()
+	l.recount()
+	return l.holding.Cover(bytes, isLetter)
+}
+
+// messageOverheadBytes is roughly what a message takes on disk beyond its own size.
+const messageOverheadBytes = 64
+
+// heldBytes is what the queue stores, and what its leader has let in and not yet applied.
+func (m *Machine) heldBytes() int64 {
+	s := m.stats()
+	bytes := s.Bytes + messageOverheadBytes*int64(s.Ready+s.Unacked+s.Dead)
+	if l := m.leader; l != nil {
+		bytes += int64(l.waitingBytes + l.inFlightBytes)
+	}
+	return bytes
+}
+
+// recount follows each change of heldBytes.
+func (m *Machine) recount() {
+	if held := m.heldBytes(); m.holding.Joined() || held > 0 && m.host.options.Disks != nil {
+		m.joinFloors()
+		m.holding.Set(held, m.stats().Consumers > 0)
+	}
+}
+
+func (m *Machine) joinFloors() {
+	if h := m.host; !m.holding.Joined() {
+		m.holding = h.floors.Join(h.options.Disks.VHost(m.group))
+	}
+}
+
+// AuditRoom returns what the vhosts' floors have counted, and what the copies hold. The two are equal on a node at rest.
+func (h *Host) AuditRoom() (countedBytes, heldBytes int64) {
+	for _, m := range h.machines {
+		heldBytes += m.heldBytes()
+	}
+	return h.floors.Bytes(), heldBytes
 }
 
 // crowdsMemory reports whether the node's further lines have reached their bound, and this queue has more than an equal share.
@@ -92,8 +142,9 @@ func (l *leader) deferSome(k *link, b *batch) {
 		if c.Read(r); !c.Verb.AddsMessage() {
 			continue
 		}
-		if !k.deferring && l.refusal(k, c.Verb, b.messageBytes, messageBytes(&c)) != "" {
-			k.deferring, k.deferredVerb, k.deferredBytes = true, c.Verb, messageBytes(&c)
+		a := applicant{messageBytes(&c), c.Verb == queue.Forward, c.Options&queue.FromWorker != 0}
+		if !k.deferring && l.refusal(k, b.messageBytes, a) != "" {
+			k.deferring, k.deferred = true, a
 		}
 		// Once one message is deferred the queue refuses the rest, so their bodies need not be logged.
 		if k.deferring {

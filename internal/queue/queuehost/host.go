@@ -23,6 +23,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/room"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
@@ -94,7 +95,7 @@ type Host struct {
 	assigned int
 	// further is the memory of the lines for priorities and delays, and how many copies have any.
 	further struct{ bytes, copies int64 }
-	loans   loans
+	floors  room.Floors
 	// expiring has the leaders of queues that can expire.
 	expiring []*leader
 	// hasStarted is set after the turn in which the node opens its copies.
@@ -154,7 +155,6 @@ func New(l loop.Loop, mesh *peer.Mesh, o Options) *Host {
 		reads: newReadAccount(o.ReadBytesMax), letters: newReadAccount(o.ReadBytesMax),
 		machines: make(map[ident.Group]*Machine),
 		early:    make(map[ident.Group]*configuration),
-		loans:    loans{borrowers: make(map[ident.Group]*Machine), owedBytes: make(map[string]int64)},
 	}
 	l.Defer(func() { h.hasStarted = true })
 	h.readAheadLeft = cmp.Or(o.ReadBytesMax, defaultReadBytesMax) / 4

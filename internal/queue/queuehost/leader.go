@@ -35,6 +35,11 @@ const (
 // leader is one spell of leading a queue.
 type leader struct {
 	*Machine
+
+	// peakBytes is the most that the queue has held while it was short of disk room, which it last was at peakAt.
+	peakBytes int64
+	peakAt    time.Duration
+
 	term    uint64
 	links   []*link // by gateway
 	dirty   []*link // those that the next step looks at

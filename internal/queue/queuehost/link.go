@@ -41,8 +41,7 @@ type link struct {
 	// deferring says that this leader has deferred a message, and seen no Resume since.
 	deferring bool
 	// These describe the message that began it.
-	deferredVerb  queue.Verb
-	deferredBytes int64
+	deferred applicant
 
 	// Deliveries start once the gateway has said what it has seen.
 	synced      bool
@@ -179,7 +178,7 @@ func (l *leader) accept(k *link, req *protocol.Request, commands []byte) {
 	} else {
 		l.add(op, b.urgent)
 	}
-	l.reviewLoan()
+	l.recount()
 }
 
 // batch is the new part of a request.
@@ -297,7 +296,7 @@ func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
 		LettersRefused: l.letters != nil && l.letters.forwarder.Refused(l.now()), Outrun: l.isOutrun(),
 	}
 	if s.Deferring {
-		u.NoRoom = l.refusal(k, k.deferredVerb, 0, k.deferredBytes)
+		u.NoRoom = l.refusal(k, 0, k.deferred)
 	}
 	now := news{s.Applied, s.Fences, len(s.TimedOut), u.ConsumerTimeout, u.NoRoom != ""}
 	if k.probed > k.answered {

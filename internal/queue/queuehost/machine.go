@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/room"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
@@ -50,7 +51,7 @@ type Machine struct {
 	wasOnDisk   bool // when the node started, so that it is not a new copy
 	// furtherBytes is its part of the host's.
 	furtherBytes int64
-	loan         *loan // nil unless it has let messages in past a disk's alarm
+	holding      room.Holding
 }
 
 type asker struct {
@@ -79,7 +80,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	if m.leader != nil {
 		m.leader.applied(len(data), h.touched)
 	}
-	m.reviewLoan()
+	m.recount()
 }
 
 func (m *Machine) noteAssigned(deliveries int) {
@@ -117,7 +118,7 @@ func (m *Machine) Restore(state any) {
 	m.noteAssigned(m.state().Stats().Unacked)
 	m.noteFurther(m.state().FurtherMemoryBytes())
 	m.clock.applied()
-	m.reviewLoan()
+	m.recount()
 }
 
 // LeaderChanged implements multiraft.Machine.
@@ -152,8 +153,8 @@ func (m *Machine) firstValidTerm() uint64 { return max(m.rewoundTerm, m.state().
 func (m *Machine) Close() {
 	m.noteAssigned(0)
 	m.noteFurther(0)
-	m.endLoan()
 	m.stepDown()
+	m.host.floors.Leave(&m.holding)
 	for _, a := range m.takeAskers() {
 		if m.mayTellSeal() {
 			m.tellSealed(a.gateway, a.epoch)
@@ -176,6 +177,7 @@ func (m *Machine) stepDown() {
 		return
 	}
 	m.leader = nil
+	m.recount()
 	l.timer.Stop()
 	l.releaseReads()
 	for _, k := range l.links {

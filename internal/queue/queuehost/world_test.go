@@ -10,6 +10,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/base/room"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
 	"github.com/drover-mq/drover/internal/queue"
@@ -359,12 +360,12 @@ func (w *world) exchange(gateway *node, k protocol.Kind, rest []byte) {
 
 func (w *world) Charge(ident.Group, member.Config, int64) {}
 
-func (w *world) Alarmed(member.Config) bool { return w.noRoom }
+func (w *world) VHost(Replica) string { return "/" }
 
-func (w *world) VHost(ident.Group) (string, bool) { return "/", false }
+func (w *world) HasSeveralVHosts() bool { return false }
 
-func (w *world) Refusal(_ ident.Group, _ member.Config, aheadBytes, _ int64, _ bool) string {
-	if w.noRoom || w.windowBytes > 0 && aheadBytes >= w.windowBytes {
+func (w *world) Refusal(_ ident.Group, _ member.Config, r room.Request) string {
+	if w.noRoom || w.windowBytes > 0 && r.AheadBytes >= w.windowBytes {
 		return "low on disk"
 	}
 	return ""

@@ -11,6 +11,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/room"
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
@@ -65,6 +66,8 @@ type Options struct {
 	// OnSynced is given Position after each batch is synced, before any Sync
 	// callback that waited for that batch runs.
 	OnSynced func(position uint64)
+	// Room is the log's account in the machine's ledger, which Close closes. Nil means a ledger of its own.
+	Room *room.Account
 	// Latency may be nil.
 	Latency *latency.Recorder
 }
@@ -131,6 +134,8 @@ func newLog(fs disk.FS, lp loop.Loop, o Options) *Log {
 		l.stopped = errClosed
 	}
 	l.cataloguer.log = l
+	l.space.ledger = cmp.Or(o.Room, new(room.Ledger).Open(0))
+	l.space.ledger.SetSystemBytes(reserveSegments * int64(o.SegmentBytes))
 	l.setSpace(free, total)
 	l.bindCallbacks()
 	return l
@@ -180,6 +185,7 @@ func (l *Log) Close() error {
 		l.ticker.Stop()
 		err = l.writeRemainder()
 	}
+	l.space.ledger.Close()
 	return errors.Join(err, l.closeFiles())
 }
 

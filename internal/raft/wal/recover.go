@@ -39,7 +39,7 @@ type recovery struct {
 
 func (l *Log) recover() error {
 	r := &recovery{log: l, replay: newReplay(l), faults: map[uint32]error{}}
-	l.space.measuring = true // Files that are found take no new room.
+	l.space.measuring, l.space.recovering = true, true
 	err := r.run()
 	l.space.measuring = false
 	if errors.Is(err, ErrCorrupt) && r.ioErr != nil && l.loop != nil && l.faultsMayPass() {
@@ -91,8 +91,7 @@ func (r *recovery) run() error {
 	if r.replay.lost && l.options.Identified != nil && !l.options.Identified(l) {
 		return corrupt("the records that say whose it is are lost")
 	}
-	l.space.grownBytes, l.space.low = 0, false
-	l.reviewLow()
+	l.space.recovering = false
 	if l.loop != nil {
 		r.settle()
 	}

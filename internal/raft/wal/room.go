@@ -3,17 +3,14 @@ package wal
 import (
 	"math"
 	"slices"
+
+	"github.com/drover-mq/drover/internal/base/room"
 )
 
 const (
-	// A disk is low on room with less than lowBytesMax free, or a lowShare-th of a
-	// smaller one.
-	lowBytesMax = 1 << 30
-	lowShare    = 20
-
 	// A disk is crowded with less than crowdedBytesMax free, or half of a smaller one. Another
 	// program could write that much before the log has measured the disk again.
-	crowdedBytesMax = 4 * lowBytesMax
+	crowdedBytesMax = 4 << 30
 
 	// reserveSegments are never given to message bodies. One becomes the head, and the other
 	// takes over while the head is freed.
@@ -112,18 +109,16 @@ func (l *Log) Expect(bytes int) { l.space.expectedBytes += int64(bytes) }
 // CaughtUp says that each record which was expected has been written, or never will be.
 func (l *Log) CaughtUp() { l.space.expectedBytes = 0 }
 
-// space is the part of a Log that follows how full the disk is.
+// space is the log's link to the machine's ledger.
 type space struct {
-	// grownBytes is how much the node's files have grown since Stats.FreeBytes was measured.
-	grownBytes int64
-	// bookedBytes are on their way to files other than the log's.
-	bookedBytes int64
-	// twiceBytes are the part of those two that the last measurement has probably seen too.
-	twiceBytes int64
+	ledger *room.Account
+	// unmeasuredBytes is what this log has spent since it last began to measure the disk.
+	unmeasuredBytes int64
 	// expectedBytes are on their way to the log.
 	expectedBytes int64
-	low           bool
-	measuring     bool
+	// low is the ledger's alarm, as the log last saw it.
+	low                   bool
+	measuring, recovering bool
 }
 
 // segmentBytesFor keeps the spare files to a small part of a small disk.
@@ -137,16 +132,25 @@ func segmentBytesFor(diskBytes int64) int {
 // Room returns how much room there is now.
 func (l *Log) Room() Room {
 	size := int64(l.options.SegmentBytes)
+	balance := l.space.ledger.Balance()
 	r := Room{PendingBytes: l.stats.PendingBytes, segmentBytes: size}
 	r.spareBytes, r.looseBytes = l.unclaimed()
-	r.FreeBytes = max(0, min(l.freeBytes()-r.PendingBytes, r.looseBytes))
-	r.Low = l.space.low || r.looseBytes < l.LowMarkBytes() // Writes that fit the files at hand take no free space.
+	r.FreeBytes = max(0, min(balance.FreeBytes-r.PendingBytes, r.looseBytes))
+	r.Low = balance.Low || r.looseBytes < balance.LowMarkBytes // Writes that fit the files at hand take no free space.
 	if !r.Low {
-		r.AboveLowBytes = max(0, r.FreeBytes-l.LowMarkBytes())
+		r.AboveLowBytes = max(0, r.FreeBytes-balance.LowMarkBytes)
 	}
 	r.headBytes, r.expectedBytes = max(0, size-int64(l.head().usedBytes)), l.space.expectedBytes
 	r.crowded = l.crowded()
 	return r
+}
+
+// Offer returns what each of so many senders may send towards the disk.
+func (l *Log) Offer(senders int) room.Offer {
+	r := l.Room()
+	return l.space.ledger.Balance().Offer(room.Log{
+		Low: r.Low, AboveLowBytes: r.AboveLowBytes, LargestBytes: r.LargestBytes(), BurstBytes: l.BurstBytes(), GrowthBytes: l.GrowthBytes(),
+	}, senders)
 }
 
 // unclaimed returns the spare files and the free space that will be left once all that is pending is written.
@@ -193,9 +197,7 @@ func (l *Log) crowded() bool { return l.freeBytes() <= min(l.stats.TotalBytes/2,
 
 // LowMarkBytes is the free space under which the disk is Low. It is always Low before
 // the log needs its reserve, since only then are segments freed as soon as they end.
-func (l *Log) LowMarkBytes() int64 {
-	return max(min(lowBytesMax, l.stats.TotalBytes/lowShare), reserveSegments*int64(l.options.SegmentBytes))
-}
+func (l *Log) LowMarkBytes() int64 { return l.space.ledger.Balance().LowMarkBytes }
 
 // GrowthBytes is how much more room the log will take under steady traffic, with no more that is
 // live. It then has the segments that are too young to be freed, its head, the next, and its spare files.
@@ -205,33 +207,32 @@ func (l *Log) GrowthBytes() int64 {
 	return max(int64(copyAge+2+sparesMax)-(l.stats.DiskBytes-l.stats.LiveBytes)/size, 0) * size
 }
 
-func (l *Log) freeBytes() int64 {
-	return max(0, l.stats.FreeBytes-max(0, l.space.grownBytes+l.space.bookedBytes-l.space.twiceBytes))
-}
+func (l *Log) freeBytes() int64 { return l.space.ledger.Balance().FreeBytes }
 
-// noteGrowth follows a change in the size of the log's files. What is freed counts
-// as room only once it is measured, since another program may take it first.
+// SegmentBytes returns the size of the log's files.
+func (l *Log) SegmentBytes() int64 { return int64(l.options.SegmentBytes) }
+
+// Ledger returns the log's account in the machine's ledger.
+func (l *Log) Ledger() *room.Account { return l.space.ledger }
+
+// noteGrowth follows a change in the size of the log's files. Those that recovery finds take no new room.
 func (l *Log) noteGrowth(bytes int) {
 	l.stats.DiskBytes += int64(bytes)
-	if bytes > 0 {
+	if bytes > 0 && !l.space.recovering {
 		l.Spend(int64(bytes))
 	}
 }
 
-// Book takes room for a write beside the log, from when it is decided until release is
-// called. So the log is the node's one ledger, and no room is promised twice.
-func (l *Log) Book(bytes int64) (release func()) {
-	l.space.bookedBytes += bytes
-	return func() { l.space.bookedBytes -= bytes }
-}
+// Book takes room for a write beside the log, from when it is decided until release is called.
+func (l *Log) Book(bytes int64) (release func()) { return l.space.ledger.Book(bytes) }
 
-// Spend counts bytes that were just written to the disk, by the log or beside it, until the
-// next measurement shows them. It measures early when much has been written, since other
-// programs, and other nodes on the same disk, may be writing as fast.
+// Spend counts bytes that were just written to the disk, by the log or beside it. It measures
+// early when much has been written, since other programs may be writing as fast.
 func (l *Log) Spend(bytes int64) {
-	l.space.grownBytes += bytes
+	l.space.ledger.Spend(bytes)
+	l.space.unmeasuredBytes += bytes
 	l.reviewLow()
-	if l.space.grownBytes >= int64(l.options.SegmentBytes) {
+	if l.space.unmeasuredBytes >= int64(l.options.SegmentBytes) {
 		l.measureSpace()
 	}
 }
@@ -240,34 +241,31 @@ func (l *Log) measureSpace() {
 	if l.space.measuring || l.stopped != nil {
 		return
 	}
-	l.space.measuring = true
-	counted := l.space.grownBytes
-	var free, total int64
+	l.space.measuring, l.space.unmeasuredBytes = true, 0
+	m := l.space.ledger.BeginMeasurement()
 	var err error
-	l.loop.Go(func() { free, total, err = l.fs.Space() }, func() {
+	l.loop.Go(func() { m.FreeBytes, m.TotalBytes, err = l.fs.Space() }, func() {
 		l.space.measuring = false
 		if err == nil {
-			// The measurement may have seen any part of the writes that were under way. So the ledger
-			// keeps its own figure if that would explain the measurement, and else takes the nearest that would.
-			before := l.freeBytes()
-			l.space.grownBytes -= counted
-			underWay := l.space.grownBytes + l.space.bookedBytes
-			l.space.twiceBytes = min(max(before-(free-underWay), 0), underWay)
-			l.setSpace(free, total)
+			l.measured(m)
 		}
 	})
 }
 
 func (l *Log) setSpace(free, total int64) {
-	l.stats.FreeBytes, l.stats.TotalBytes = free, total
+	m := l.space.ledger.BeginMeasurement()
+	m.FreeBytes, m.TotalBytes = free, total
+	l.measured(m)
+}
+
+func (l *Log) measured(m room.Measurement) {
+	l.stats.FreeBytes, l.stats.TotalBytes = m.FreeBytes, m.TotalBytes
+	l.space.ledger.Measured(m)
 	l.reviewLow()
 }
 
 func (l *Log) reviewLow() {
-	mark, was := l.LowMarkBytes(), l.space.low
-	if was {
-		mark += mark / 8
-	}
-	l.space.low = l.freeBytes() < mark
+	was := l.space.low
+	l.space.low = l.space.ledger.Balance().Low
 	l.askDue = l.askDue || l.space.low && !was
 }

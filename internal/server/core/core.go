@@ -132,21 +132,20 @@ type Core struct {
 	Sessions  *session.Client
 	Broker    *broker.Broker
 
-	loop               loop.Loop
-	run                *trust.Disk
-	pin                pin
-	aside              *asideKeeper
-	config             Config
-	controller         *controller.Controller
-	founding           *registrar.Founding
-	startedAt          time.Duration
-	joined             atomic.Bool
-	wasFull            bool
-	wasUseless         bool // see checkRetired
-	clientMessages     steward.Rate
-	checkup            checkup
-	asSibling          *sibling // nil on a machine of one cell
-	siblingsWithQueues int64
+	loop           loop.Loop
+	run            *trust.Disk
+	pin            pin
+	aside          *asideKeeper
+	config         Config
+	controller     *controller.Controller
+	founding       *registrar.Founding
+	startedAt      time.Duration
+	joined         atomic.Bool
+	wasFull        bool
+	wasUseless     bool // see checkRetired
+	clientMessages steward.Rate
+	checkup        checkup
+	asSibling      *sibling // nil on a machine of one cell
 	janitor
 	isolation
 }
@@ -168,6 +167,7 @@ func Open(l loop.Loop, fs disk.FS, net peer.Network, cfg Config) (*Core, error) 
 		OnFault:    diagnosis.Fault,
 		OnDamage:   func(s *wal.Stream) { c.holesFound(s.Group()) },
 		Identified: func(log *wal.Log) bool { return peer.HasIdentity(log) },
+		Room:       cfg.Siblings.ledger.Open(cfg.Cell),
 		Repeated:   peer.IdentityKey,
 		OnSynced:   func(uint64) { c.synced() },
 	})
@@ -247,7 +247,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 	c.startedAt = l.Now()
 	c.Mesh = peer.New(l, net, c.Log, peer.Options{
 		Identity: id, Disk: c.run, Addr: cfg.Cell.Address(cfg.Addr), Latency: cfg.Latency, Log: cfg.Log, OnForeign: c.turnedAway,
-		Ride: ride, Room: c.roomForMessages, Burst: c.Log.BurstBytes, Largest: c.largestWrite,
+		Ride: ride, Room: c.Log.Offer,
 		OnOldDisk: c.exposed, Admits: c.admits, Shuns: c.shuns, UnsyncedBytes: func() int64 { return c.Log.Stats().PendingBytes },
 	})
 	c.synced()
@@ -258,7 +258,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 	c.Feed.OnCluster(c.followUpgrade)
 	c.founding = registrar.NewFounding(l, c.Mesh, c.Log, cfg.Seeds, c.knowsOfCluster)
 	c.controller = controller.New(l, c.Mesh, controller.Options{
-		RefusalToGrow: c.refusalToGrow, OnMove: cfg.OnMove,
+		RefusalToGrow: c.refusalToGrow, SegmentBytes: c.Log.SegmentBytes(), OnMove: cfg.OnMove,
 		RepairAfter: cfg.RepairAfter, AbsentAfter: cfg.AbsentAfter, Neighbours: cfg.Neighbours, PlacementGroups: cfg.PlacementGroups, CatalogBytesMax: cfg.Plan.Catalog, Log: cfg.Log,
 	})
 	c.Sessions = session.NewClient(l, c.Mesh, c.Feed, session.Limits{SendingBytes: cfg.Plan.Sending, ReceivingBytes: cfg.Plan.Receiving})
@@ -287,7 +287,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 		Volatile: c.Queues.Volatile,
 		Cold:     c.Cold,
 	})
-	c.Steward = steward.New(l, c.Mesh, c.Raft, c.Feed, c.Queues, steward.Options{MovesMax: cfg.MovesMax, OnMove: cfg.OnMove, Scheduler: c.Scheduler, Health: c.Health, Log: cfg.Log})
+	c.Steward = steward.New(l, c.Mesh, c.Raft, c.Feed, c.Queues, steward.Options{Room: c.Log.Ledger(), MovesMax: cfg.MovesMax, OnMove: cfg.OnMove, Scheduler: c.Scheduler, Health: c.Health, Log: cfg.Log})
 	if err := c.Raft.Start(); err != nil {
 		return err
 	}

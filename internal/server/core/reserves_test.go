@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/room"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -24,7 +25,9 @@ func TestAMessageWaitsForAReserveThatHasNoRoom(t *testing.T) {
 	config.Members[3].Voter, config.Members[4].Voter = false, false
 	inStep, err := config.Apply(member.Change{Op: member.Regroup, Voters: 0b11001, Version: 1, Generation: 1})
 	r.must(err)
-	lacking := func(c member.Config) ident.Node { return leader.Steward.LacksRoom(q.Group, c, 0, 1<<10, false) }
+	lacking := func(c member.Config) ident.Node {
+		return leader.Steward.LacksRoom(q.Group, c, room.Request{Bytes: 1 << 10})
+	}
 	if r.RunFor(5 * time.Second); lacking(inStep) != 0 {
 		t.Fatal("a message waits while all have room")
 	}

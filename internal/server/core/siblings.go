@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/room"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
@@ -21,6 +22,7 @@ type Siblings struct {
 	// revoked is meta.Access.Revoked, as known to the last cell that had company.
 	revoked    atomic.Uint64
 	unreported broker.Unreported
+	ledger     room.Ledger
 
 	mu    sync.RWMutex
 	cells map[ident.Cell]*sibling
@@ -94,10 +96,6 @@ func (c *Core) reviewShares() {
 		return
 	}
 	c.setPace(c.Feed.Cluster())
-	c.siblingsWithQueues = int64(c.countSiblings(func(s *sibling) bool {
-		_, hasMetadata := s.copies[ident.MetaGroup]
-		return len(s.copies) > 1 || len(s.copies) == 1 && !hasMetadata
-	}))
 }
 
 // shareMoveLimit divides the operator's limit among the cells that have something to fetch.

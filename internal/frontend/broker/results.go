@@ -1,0 +1,81 @@
+package broker
+
+import (
+	"math"
+	"slices"
+)
+
+// A worker's ack waits for the result that it has published, and only that ack frees the room of its job. So a
+// vhost at its max-stored-bytes lets results in ahead of the room, for as long as that makes the vhost smaller.
+// On full disks they use the vhost's floor instead: see queue.FromWorker.
+
+const (
+	// resultSlackBytes is how much larger than its job a result may be.
+	resultSlackBytes = 4 << 10
+	// An advance is this part of the vhost's limit, for each node.
+	advanceShare = 4
+)
+
+// jobs are what a channel has been given to acknowledge.
+type jobs struct {
+	isWorker bool
+	// earnedBytes is the size of those deliveries, less what it has published since its vhost has had a limit.
+	earnedBytes int64
+}
+
+// advance is what this node has let results add to a vhost that is full.
+type advance struct {
+	usedBytes int64
+	// renewsBelow is what the vhost stored at the last renewal.
+	renewsBelow int64
+}
+
+// newAdvance may be renewed once in any case, since the figure that made the vhost full may still be rising.
+func newAdvance() advance { return advance{renewsBelow: math.MaxInt64} }
+
+func (t *tenant) hasAdvance() bool { return t.advance.usedBytes < t.limitBytes/advanceShare }
+
+// reviewAdvance follows each census.
+func (ts *tenants) reviewAdvance(t *tenant) {
+	if stored := t.others.Stored.Bytes; !t.hasAdvance() && stored < t.advance.renewsBelow {
+		t.advance = advance{renewsBelow: stored}
+	}
+	if slices.ContainsFunc(t.held, func(pb *publisher) bool { return len(pb.line) > 0 && pb.mayAdvance(pb.line[0]) }) {
+		ts.announce(t)
+	}
+}
+
+// mayAdvance reports whether a publish may enter a vhost that is full.
+func (pb *publisher) mayAdvance(p *publish) bool {
+	return !pb.b.tenants.hasRivals && pb.tenant.hasAdvance() && int64(len(p.message)) <= pb.jobs.earnedBytes
+}
+
+// noteJob follows a delivery that needs an ack.
+func (ch *Channel) noteJob(bytes int) {
+	w := &ch.publisher.jobs
+	w.isWorker, w.earnedBytes = true, w.earnedBytes+int64(bytes)+resultSlackBytes
+	if c := ch.conn; !c.hasWorker {
+		c.hasWorker = true
+		c.tellBlocked()
+	}
+}
+
+// tellBlocked leaves a worker's connection open until one of its own publishes has to wait.
+func (c *Conn) tellBlocked() {
+	ts := &c.b.tenants
+	switch {
+	case c.blocked == nil:
+	case c.hasWorker && !c.hasHeldPublish && !ts.hasRivals:
+		c.blocked("")
+	default:
+		c.blocked(ts.whyHeld(c.vhostTenant))
+	}
+}
+
+// awaitsStorage implements client.
+func (ch *Channel) awaitsStorage() {
+	ch.conn.hasHeldPublish = true
+	if ch.conn.hasWorker {
+		ch.conn.tellBlocked()
+	}
+}

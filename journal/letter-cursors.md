@@ -42,6 +42,9 @@ Its bound is 4 MiB, which is at least two million scattered letters, 30 million 
   (`TestAQueueWhoseLettersFindNoRoomCanBeDeleted`). Routes alone are now committed once for a window of letters.
 - The old window also stopped a retry loop behind a stuck letter. Without it, the source kept each lap, and a vhost passed three times its `max-stored-bytes` with nobody publishing.
   A letter that is four windows behind the lowest cursor now counts as freeing nothing (`TestARetryLoopBehindALetterThatWaitsDoesNotGrowWithoutBound`).
+- To route again as a cursor reads needs every exchange to choose the same queue again. An independent check found that `x-local-random` did not. It hashed the headers, and the time in `x-death` is that of the reading.
+  So letters that waited for over a second moved between its queues, late and flagged, and behind two such exchanges some reached two queues of one. To leave `x-death` out of the hash would send all letters with equal
+  properties to one queue. It now hashes the letter's position (`TestALetterKeepsTheQueueThatLocalRandomChoseForIt`).
 - We guessed that this would take fewer lines than rounds did. The package grew from 918 lines to about 1,540. Rounds, outlines and the broker's timer for planned copies are gone.
   Reading the line in many places, committing changes, keeping an heir's order and the old format are all new.
 

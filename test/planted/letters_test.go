@@ -32,7 +32,7 @@ var letterBugs = []bug{
 	{
 		name: "letters that come late are not flagged",
 		file: "internal/queue/deadletter/cursor.go",
-		old:  "l.position < c.takenBelow || ",
+		old:  "l.Position < c.takenBelow || ",
 		new:  "",
 		caughtBy: []catcher{
 			{"test/sim", "TestLetterStorms", `reordered`},

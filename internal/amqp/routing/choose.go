@@ -1,8 +1,6 @@
 package routing
 
 import (
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/drover-mq/drover/internal/base/ident"
 )
 
@@ -32,14 +30,22 @@ type Locator interface {
 	IntN(n int) int
 }
 
-// localRandom chooses by a hash of the message unless its Finder is a Locator. A dead letter may be routed
-// many times, on any node, and would reach a second queue if the choice changed.
+// A Repeater is a Finder that may route one message many times, on any node, as happens to a dead letter.
+type Repeater interface {
+	// Position tells the message from others. Its headers cannot, since the time in x-death differs between walks.
+	Position() uint64
+}
+
+// localRandom chooses by a hash unless its Finder is a Locator. A Repeater's message would reach a second queue if the choice changed.
 type localRandom struct{ *rendezvous }
 
 func newLocalRandom() localRandom {
 	return localRandom{newEvenRendezvous(func(m *message) uint64 {
-		m.spend(len(m.header) / bytesPerStep)
-		return hashKey(m) + xxhash.Sum64(m.header)
+		hash := hashKey(m)
+		if r, repeats := m.finder.(Repeater); repeats {
+			hash += r.Position()
+		}
+		return hash
 	})}
 }
 

@@ -139,7 +139,7 @@ func (c *courier) Route(messages []deadletter.Message, copiesMax int, done func(
 		courier: c, messages: messages, copiesMax: copiesMax, answer: done,
 		deadline: c.b.loop.Now() + leaseWaitMax,
 	}
-	s.resolver = resolver{b: c.b, vhost: c.vhost, finder: &s.resolver, seen: &c.bindings}
+	s.resolver = resolver{b: c.b, vhost: c.vhost, finder: s, seen: &c.bindings}
 	s.brake = c.b.newBrake(c.vhost, s.try)
 	s.try()
 }

@@ -16,7 +16,7 @@ import (
 type resolver struct {
 	b     *Broker
 	vhost string
-	// finder is the resolver itself, or a routing.Locator that embeds it.
+	// finder is the routing.Locator or routing.Repeater whose Find is the resolver's.
 	finder routing.Finder
 	// seen, if set, is told of each exchange that a walk reaches.
 	seen *bindingsSeen

@@ -40,3 +40,29 @@ func TestARetryLoopBehindALetterThatWaitsDoesNotGrowWithoutBound(t *testing.T) {
 		t.Errorf("only %d messages came round once the letter had a route", count)
 	}
 }
+
+// A letter is routed again each time that it is read, and the time in its x-death is then a later one.
+func TestALetterKeepsTheQueueThatLocalRandomChoseForIt(t *testing.T) {
+	const count = 100
+	r := newRig(t)
+	a := r.connect(1)
+	a.ok(a.exchange(ExchangeDeclare{Name: "any", Type: "x-local-random"}))
+	a.durable("source", amqp.Table{"x-dead-letter-exchange": "any", "x-max-length": int64(0)})
+	a.durable("sound", nil)
+	a.durable("narrow", amqp.Table{"x-max-length": int64(1), "x-overflow": "reject-publish"})
+	for _, name := range []string{"sound", "narrow"} {
+		a.ok(a.bind(Binding{Source: "any", Destination: name}))
+	}
+	for range count {
+		a.send("", "source", "the same")
+	}
+	r.world.RunFor(time.Minute)
+	share := r.ready("sound")
+	if share < count/4 || share > count*3/4 {
+		t.Fatalf("the sound queue has %d of %d letters", share, count)
+	}
+	a.ok(a.consume(Consume{Queue: "narrow", NoAck: true}))
+	if r.world.RunFor(time.Minute); r.ready("sound") != share || len(a.deliveries) != count-share {
+		t.Errorf("the sound queue had %d letters and now has %d, and the other got %d", share, r.ready("sound"), len(a.deliveries))
+	}
+}

@@ -33,6 +33,7 @@ type survey struct {
 	deadline  time.Duration
 
 	resolver resolver
+	position uint64 // of the letter that is being routed
 	// queues has what the metadata has said. One that is missing is nil.
 	queues map[string]*meta.Queue
 
@@ -158,6 +159,7 @@ func (s *survey) route(m *deadletter.Message) (targets []deadletter.Target, retu
 	_, key, header, _ := amqp.Message(m.Payload).Parts()
 	keys := append([]string{view(key)}, m.MoreKeys...)
 	var route routing.Route
+	s.position = m.Position
 	s.resolver.walk(wholeSurvey, s.firstExchange(m.Payload), view(key), m.MoreKeys, header, &route)
 	met := s.resolver.met
 	s.metClosed = s.metClosed || met.closed || met.awaited && s.delayedExchange == ""
@@ -190,6 +192,10 @@ func (s *survey) route(m *deadletter.Message) (targets []deadletter.Target, retu
 	}
 	return targets, returns, route.TooCostly()
 }
+
+// Find and Position implement routing.Repeater.
+func (s *survey) Find(name string) (routing.Exchange, bool) { return s.resolver.Find(name) }
+func (s *survey) Position() uint64                          { return s.position }
 
 // record may give a record that is out of date. Its queue then refuses the letter,
 // which is routed again.

@@ -53,7 +53,6 @@ const (
 // letter is a dead message in memory. The batch that read it and the cursors that will send it share it.
 type letter struct {
 	Message
-	position uint64
 	// weight is the size of all the copies that are about to be sent.
 	memoryBytes, weight, users int
 }
@@ -74,7 +73,7 @@ func (c *copies) end() uint64 {
 	if len(c.all) == 0 {
 		return 0
 	}
-	return c.all[len(c.all)-1].position + 1
+	return c.all[len(c.all)-1].Position + 1
 }
 
 func (c *copies) cut(count int) (first copies) {
@@ -128,7 +127,7 @@ func (f *Forwarder) stepLoader() {
 	}
 	messages, lowest := make([]Message, len(b.letters)), f.plan.finishedBelow()
 	for i, l := range b.letters {
-		if b.purpose == toSend && l.position >= lowest+batchesUnderWay*uint64(f.loader.lettersAtHand) {
+		if b.purpose == toSend && l.Position >= lowest+batchesUnderWay*uint64(f.loader.lettersAtHand) {
 			l.FreedBytes = 0
 		}
 		messages[i] = l.Message
@@ -314,13 +313,14 @@ func memoryBytes(m *queue.Message) int {
 // readdress makes the batch's next letter.
 func (f *Forwarder) readdress(b *batch, m *queue.Message, payload []byte, omittedBytes int) {
 	state := f.source.State()
-	l := &letter{position: b.positions[len(b.letters)], memoryBytes: memoryBytes(m), users: 1}
+	l, position := &letter{memoryBytes: memoryBytes(m), users: 1}, b.positions[len(b.letters)]
 	if m.Redelivered && state.RewoundTerm() != 0 { // A crash may have taken the plan in which it was sent.
-		f.plan.doubt.put(l.position, true)
+		f.plan.doubt.put(position, true)
 	}
 	b.isWaiting = true
 	f.courier.Readdress(state.LetterSettings(), m.Reason, payload, func(readdressed Message) {
 		l.Message = readdressed
+		l.Position = position
 		l.omittedBytes, l.BodyBytes, l.FreedBytes = omittedBytes, l.BodyBytes+omittedBytes, l.FreedBytes+omittedBytes
 		b.letters, b.spareBytes, b.isWaiting = append(b.letters, l), b.spareBytes-l.memoryBytes, false
 		f.source.StepSoon()

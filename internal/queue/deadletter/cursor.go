@@ -135,10 +135,10 @@ func (f *Forwarder) room(c *cursor) int {
 func (f *Forwarder) pack(c *cursor, round queue.Round) {
 	var parcel []uint64
 	for _, l := range c.loaded.all {
-		if !f.mayPack(c, l.position) {
+		if !f.mayPack(c, l.Position) {
 			break
 		}
-		parcel = append(parcel, l.position)
+		parcel = append(parcel, l.Position)
 	}
 	if len(parcel) == 0 {
 		return
@@ -199,7 +199,7 @@ func (f *Forwarder) send(c *cursor) {
 	c.answers, c.awaited = make([]Answer, len(c.packed.all)), len(c.packed.all)
 	askedAt := f.now
 	for i, l := range c.packed.all {
-		isFlagged := l.position < c.takenBelow || f.plan.doubt.Contains(l.position)
+		isFlagged := l.Position < c.takenBelow || f.plan.doubt.Contains(l.Position)
 		stamp := queue.Stamp{Source: f.group, Round: c.round, Number: uint64(c.from + i + 1), Ticket: c.ticket, Redelivered: isFlagged}
 		f.courier.Send(c.Target, l.Message, stamp, func(a Answer) {
 			c.note(a, askedAt)

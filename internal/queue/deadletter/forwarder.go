@@ -68,7 +68,8 @@ type Target struct {
 // Message is a dead message, readdressed for its dead-letter exchange.
 type Message struct {
 	Payload   []byte
-	BodyBytes int // the end of Payload
+	BodyBytes int    // the end of Payload
+	Position  uint64 // in its queue's line of dead messages
 	// omittedBytes are those of a body that was not read, because the letter is only being routed.
 	omittedBytes int
 	// FreedBytes is what its own queue frees once it has left, which is nothing if it is far behind a letter that waits.

@@ -86,7 +86,7 @@ func (f *Forwarder) takeRoutes(b *batch, routes Routes) {
 // route enters one letter's targets in the plan. A letter that has been routed before goes to further queues only if it
 // was kept, or has lost a target. For each set that loses a letter in that way, shrunk gets the first such position.
 func (f *Forwarder) route(l *letter, s standing, targets []Target, routes *Routes, shrunk map[*set]uint64) {
-	p, position := f.plan, l.position
+	p, position := f.plan, l.Position
 	isNew, wasKept := position >= p.next, p.kept.Contains(position)
 	noteLoss := func(from *set) {
 		if _, ok := shrunk[from]; !ok {

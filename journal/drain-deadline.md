@@ -153,5 +153,7 @@ What the traces show is left:
 - **The first 0.2 s have a p99 of 30 to 50 ms at any pace.** The metadata leader has turns of up to 12 ms then, and 37 to 60% of a drain's slowest 1% still wait for that loop. The lab also scraped every node twice in that instant.
   It now scrapes once, spread over 0.2 s. That was not measured.
 - **Clients bear 3,000 to 5,000 moves a second on this machine,** with 12,000 queues and with 100,000. Their mean wait is then 30% longer. A drain of 1.5 s needs about 5,000 from the start.
-- **A straggler.** In the run of 4.34 s all moves but one were done after about 2.7 s, and that one stayed pending. One run of 5.1 s was also quiet for its second half. The cause is not traced, and neither is that of `add-rack`'s 6.45 s.
+- **A straggler.** In the run of 4.34 s all moves but one were done after about 2.7 s, and that one stayed pending. One run of 5.1 s was also quiet for its second half. A smaller run showed one such queue: a busy one, on its desired nodes and with its desired leader.
+  A queue that leaves a placement group after its own move, but before the group has settled, was settled only by its next report, which a busy queue sends after 3 s. It is now settled at once.
+  A test shows that bug. That it caused those two runs, or `add-rack`'s 6.45 s, is our inference.
 - With 100,000 queues, 30% of the slowest 1% were sent late by the lab itself.

@@ -106,11 +106,16 @@ func (tr *tracker) onReport(n *node, report *meta.Report, syncing bool) {
 	if report.Leading && t.leader == n.ID {
 		tr.followLeader(t, report)
 	}
+	tr.settle(t)
+}
+
+// settle records the end of a queue's move, if it has ended. A member of a placement group waits for the others.
+func (tr *tracker) settle(t *track) {
 	if t.record.IsGrouped() {
 		tr.fold(t)
 	} else if t.pending() && t.confirmed() && t.settling != t.record.Generation {
 		t.settling = t.record.Generation
-		tr.proposer.settle(meta.Settlement{Group: report.Group, Generation: t.settling})
+		tr.proposer.settle(meta.Settlement{Group: t.record.Group, Generation: t.settling})
 	}
 }
 

@@ -51,6 +51,10 @@ type group struct {
 	term   uint64
 	// stopped says that its copies elect nobody, although their nodes run.
 	stopped bool
+	// waits says that its move never gets its turn.
+	waits bool
+	// terse says that its copies, as real ones, do not report merely because a record has come.
+	terse bool
 	// These are what its leader reports. Its size is 100 bytes more.
 	bytes, growthBytes, load int64
 	cramped                  ident.Node
@@ -212,7 +216,7 @@ func (r *rig) elect(g *group) {
 
 func (r *rig) move(g *group) {
 	q := g.leader.records[g.id]
-	if q == nil || q.Generation <= g.config.Generation {
+	if q == nil || g.waits || q.Generation <= g.config.Generation {
 		return
 	}
 	next := member.Config{Version: g.config.Version + 1, Generation: q.Generation, NextReplica: g.config.NextReplica}
@@ -342,7 +346,9 @@ func (h *host) Placed(q *meta.Queue) {
 	if g := h.r.byNum[q.Group]; g.config.Version == 1 && slices.Contains(q.InitialMembers, h.id()) {
 		h.copies[q.Group] = ident.Replica(1 + slices.Index(q.InitialMembers, h.id()))
 	}
-	h.feed.Changed(q.Group)
+	if !h.r.byNum[q.Group].terse {
+		h.feed.Changed(q.Group)
+	}
 }
 
 func (h *host) Deleted(id ident.Group, _ uint64) {

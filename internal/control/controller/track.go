@@ -440,7 +440,7 @@ func (tr *tracker) recordChanged(change meta.QueueChange) (replan bool) {
 		tr.reviseTrack(t, q)
 	}
 	tr.publisher.tellRecord(q, t.audience(change)...)
-	tr.fold(t)
+	tr.settle(t) // One that has just left its placement group may have moved already.
 	tr.recall(q.Group)
 	return replan
 }

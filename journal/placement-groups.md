@@ -31,6 +31,12 @@ For each move the metadata leader's loop spent about 160 µs on applying entries
 | `Rewind` | 1,700 | 7,463 |
 | the leader's heap beyond a voter's, bytes for each queue | 647 | 198 |
 
+## A million queues on real processes
+
+The first run of `scenarios/million.yaml` had not declared its queues when we stopped it, after 390 s. The machine's host was starved: its processors waited for 5,600 s, and ran for 4,600.
+By then the metadata leader had used 338 s of CPU, and all nodes 4,150 s. In the first 4 s, a quarter of the leader's time went into sending frames, and a fifth into applying entries.
+Declares are not batched: each of the lab's connections waits for one before it sends the next. Even at the 7,350 a second of the smaller scenario, which has no bindings, a million would take 136 s. **The target of 120 s is not met.**
+
 ## Decisions
 
 **A group's command means the same command for each member.** The other way was to keep placement out of a member's record, and teach the steward, recovery, rejoining and the API about groups.

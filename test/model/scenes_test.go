@@ -263,7 +263,14 @@ func walkScenes() []groupScene {
 	}
 	waiver := faults
 	waiver.Waivers, waiver.SecondRounds, waiver.Reconfigurations = 1, 1, 2
+	stops := faults
+	stops.Stops, stops.Suspensions, stops.Testaments = 3, 0, 0
 	return []groupScene{
+		{name: "witnesses", scene: Scene{Voters: 3, Learners: 1, Witnesses: true, Budget: stops}},
+		{name: "witnesses in a move", scene: Scene{
+			Voters: 3, Learners: 2, Witnesses: true, Budget: stops,
+			Changes: Changes{Reserve(C, D), Reserve(A, D), Promote(D), Demote(C), Remove(C), Regroup(A, B, C, D, E)},
+		}},
 		{name: "three", scene: Scene{Voters: 3, Learners: 1, Budget: faults}},
 		{name: "five", scene: Scene{Voters: 5, TwoFail: true, Budget: faults}},
 		{name: "move", scene: Scene{

@@ -190,6 +190,31 @@ var ruleBugs = []bug{
 		caughtBy: []catcher{replayed("FenceAnErasedMember", lost), searched("move/an_erased_caretaker", "is lost")},
 	},
 	{
+		name: "a sound disk does not ask its witness", file: multiraftDir + "rejoiner.go",
+		old: "level = max(level, trust.Doubted) //", new: "//",
+		caughtBy: []catcher{{"test/sim", "TestARestartedProcessAsksItsWitnessFirst", "served without the witness"}},
+	},
+	{
+		name: "a witness forgets who has asked", file: rejoinDir + "witness.go",
+		old: " && a.Earlier <= w.NamedBy", new: "",
+		caughtBy: []catcher{{"test/model", "TestWitnesses/a_stop_and", "got .*is lost"}},
+	},
+	{
+		name: "a witness that has restarted still attests", file: rejoinDir + "witness.go",
+		old: "w.Boot == boot && ", new: "",
+		caughtBy: []catcher{{"test/model", "TestWitnesses/a_stop_and", "got .*is lost"}},
+	},
+	{
+		name: "a witness attests after a change of members", file: rejoinDir + "witness.go",
+		old: " && h.newestVersion() <= v.Own.newestVersion()", new: "",
+		caughtBy: []catcher{{"test/model", "TestAWitnessThatHasLeftTheGroupAttestsNothing", "is lost"}},
+	},
+	{
+		name: "a witness attests a damaged disk", file: rejoinDir + "witness.go",
+		old: " && v.Own.Trust != trust.Old", new: "",
+		caughtBy: []catcher{{"test/model", "TestWitnesses/a_torn", "got .*is lost"}},
+	},
+	{
 		name: "a testament that nobody has reached", file: rejoinDir + "quorum.go",
 		old: "answered && a.reaches(testament)", new: "answered && a.Term > 0",
 		caughtBy: []catcher{searched("three/a_testament$", "is lost")},

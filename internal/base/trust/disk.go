@@ -312,6 +312,9 @@ func (d *Disk) Clear(g ident.Group) {
 	d.unsaved = d.unsaved || d.doubts[g].Level != Sound
 	delete(d.doubts, g)
 	delete(d.diverged, g)
+	if g == ident.MetaGroup && d.witness.Node != 0 {
+		d.witness, d.unsaved = Witness{}, true
+	}
 }
 
 // Flush writes what has been cleared, and reports whether there was anything.

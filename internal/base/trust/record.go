@@ -11,6 +11,9 @@ import (
 
 const recordKey = "trust"
 
+// witnessTag is no group's ID. It ends the list of doubts, if a witness follows.
+const witnessTag ident.Group = 0
+
 // record is the stored part of a Disk.
 type record struct {
 	boot    ident.Boot
@@ -31,6 +34,7 @@ type record struct {
 
 	doubts   map[ident.Group]Doubt
 	diverged map[ident.Group]bool
+	witness  Witness
 }
 
 // verdict is the last call of Judge.
@@ -69,6 +73,9 @@ func (r *record) encode() []byte {
 		b = wire.List(wire.Uint(b, doubt.Level), doubt.Excused)
 		previous = doubt
 	}
+	if r.witness.Node != 0 {
+		b = r.witness.Append(wire.Uint(b, witnessTag))
+	}
 	return b
 }
 
@@ -90,6 +97,10 @@ func decodeRecord(b []byte) (record, error) {
 	var doubt Doubt
 	for in.Len() > 0 {
 		g := ident.Group(in.Uint())
+		if g == witnessTag {
+			r.witness = ReadWitness(in)
+			break
+		}
 		if diverged := in.Bool(); diverged {
 			r.diverged[g] = true
 		}

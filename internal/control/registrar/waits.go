@@ -210,14 +210,16 @@ func describe(subject string, waits map[ident.Node]Wait, nameOf map[ident.Node]s
 		}
 	}
 	names, why := silent, "which may hold confirmed writes that the others lack. Start them on the disks that they had, since another disk under the same name does not end the wait; if that cannot be done,"
+	risk := "That loses nothing unless a running node's disk was restored from a backup or snapshot, or is damaged; then it loses what only the missing nodes have"
 	if len(silent) == 0 {
+		risk = "That loses whatever was confirmed and is on none of the disks that now run"
 		names, why = old, "whose disks are old or damaged, or whose copies have moved to nodes that are away, so that confirmed writes may be missing. "+
 			"Start any node that is down, and put the current disks back if you have them. If the wait goes on,"
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)
-	return fmt.Sprintf("%s for %s, %s see `drover proceed-without %s`",
-		subject, strings.Join(names, ", "), why, strings.Join(names, " "))
+	return fmt.Sprintf("%s for %s, %s see `drover proceed-without %s`. %s",
+		subject, strings.Join(names, ", "), why, strings.Join(names, " "), risk)
 }
 
 // describeDue gives no command, since no waiver applies to a node that runs.

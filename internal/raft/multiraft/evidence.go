@@ -45,6 +45,8 @@ type Evidence struct {
 	bequestsTimer *loop.Timer
 	// waived are the nodes that an operator has given up in this run.
 	waived []ident.Node
+	// askers are the runs whose questions about the metadata this run has answered.
+	askers map[ident.Node]rejoin.Askers
 }
 
 // Evidence returns the host's.
@@ -123,7 +125,9 @@ func (ev *Evidence) hasVerdict(r *Replica) bool {
 // levelOf is what a replica says of itself.
 func (ev *Evidence) levelOf(r *Replica) trust.Level {
 	level := ev.disk.Of(r.id).Level
-	if !r.Status().TakesPart() && !ev.hasVerdict(r) {
+	// A later run on another machine need only have asked the witness, so no other voter can vouch for the mark.
+	witness := ev.witnessOf(r.id).Node
+	if !r.Status().TakesPart() && !ev.hasVerdict(r) || witness != 0 && !ev.host.mesh.Vouched(witness) {
 		return max(level, trust.Doubted)
 	}
 	return level
@@ -286,8 +290,11 @@ func (ev *Evidence) Settled() bool {
 	return settled
 }
 
-// eachDoubted visits the replicas that are in doubt, in no order.
+// eachDoubted visits the replicas that are in doubt or have a witness to ask, in no order.
 func (ev *Evidence) eachDoubted(visit func(*Replica)) {
+	if r := ev.host.groups[ident.MetaGroup]; r != nil && ev.disk.Witness().Node != 0 && ev.disk.Of(r.id).Level == trust.Sound {
+		visit(r)
+	}
 	for id := range ev.disk.InDoubt() {
 		if r := ev.host.groups[id]; r != nil {
 			visit(r)

@@ -134,7 +134,11 @@ func (j *rejoiner) review() {
 
 func (j *rejoiner) start() {
 	r, disk := j.r, j.r.host.evidence.disk
-	j.Start(r.replica, r.host.mesh.Self(), disk.Of(r.id).Level)
+	level := disk.Of(r.id).Level
+	if r.host.evidence.witnessOf(r.id).Node != 0 {
+		level = max(level, trust.Doubted) // Even a sound disk must ask it.
+	}
+	j.Start(r.replica, r.host.mesh.Self(), level)
 	j.nonce = 0
 	r.changed()
 	if j.Status() == rejoin.Active && r.hard.Term > 1 && !disk.IsNew() {
@@ -163,6 +167,7 @@ func (j *rejoiner) advance() {
 	term := j.Advance(rejoin.View{
 		Own: j.answer(), Excused: r.host.evidence.disk.Of(r.id).Excused, Testaments: j.inherited, Holders: r.host.opts.Holders(r.id),
 		Patient: j.patient(), Running: j.running(), Random: j.nonce >> 1, Vouches: r.id == ident.MetaGroup,
+		Witness: r.host.evidence.witnessOf(r.id).Node,
 	})
 	r.changed()
 	if term == 0 {
@@ -195,7 +200,7 @@ func (j *rejoiner) askOne(m member.Member) {
 	r := j.r
 	if r.host.mesh.Alive(m.Node) {
 		e := envelope{kindQuestion, r.id, r.replica, m.Replica, r.hard.Term, m.Node}
-		r.host.send(e, question{j.nonce, j.fence, !j.Status().TakesPart()}.append(r.host.begin(e)))
+		r.host.send(e, question{j.nonce, j.fence, !j.Status().TakesPart(), r.host.evidence.witnessOf(r.id)}.append(r.host.begin(e)))
 	}
 }
 
@@ -263,14 +268,16 @@ type question struct {
 	fence uint64 // the term that it must enter first, or zero
 	// silent says that the asker takes no part in the group meanwhile.
 	silent bool
+	// witness is the one that the asker's disk names. Only then can the answer end with rejoin.Answer.Attests.
+	witness trust.Witness
 }
 
 func (q question) append(b []byte) []byte {
-	return wire.Bool(wire.Uint(wire.Fixed(b, q.nonce), q.fence), q.silent)
+	return q.witness.Append(wire.Bool(wire.Uint(wire.Fixed(b, q.nonce), q.fence), q.silent))
 }
 
 func readQuestion(in *wire.Reader) question {
-	q := question{in.Fixed(), in.Uint(), in.Bool()}
+	q := question{in.Fixed(), in.Uint(), in.Bool(), trust.ReadWitness(in)}
 	if q.fence >= counterMax {
 		in.Fail()
 	}
@@ -351,7 +358,11 @@ func (j *rejoiner) receiveAnswer(e envelope, in *wire.Reader) {
 		j.r.touch()
 		return
 	}
-	j.inherit(in)
+	if j.r.id != ident.MetaGroup {
+		j.inherit(in)
+	} else if in.Len() > 0 {
+		a.Attests = in.Bool()
+	}
 	j.Hear(member.Member{Replica: e.from, Node: e.node}, a)
 	j.r.Reconsider()
 }
@@ -362,9 +373,13 @@ func (h *Host) answer(e envelope, q question, a rejoin.Answer, testaments ...rej
 		// If the asker's disk is later put back to before this run, we must be able to say so.
 		h.mesh.SaveMarks()
 	}
+	attests := h.evidence.noteAsker(e, q)
 	h.log.Sync(func() {
 		reply := e.reply(kindAnswer, a.Term)
 		b := a.Append(wire.Fixed(h.begin(reply), q.nonce))
+		if attests {
+			b = wire.Bool(b, true)
+		}
 		for _, t := range testaments {
 			b = t.Append(b)
 		}

@@ -37,6 +37,8 @@ type Answer struct {
 	Prior, Config, Pending member.Config
 	// Erased says that the node has deleted the replica for good. The rest is zero.
 	Erased bool
+	// Attests is Askers.Attests, if the member is the asker's witness. Append leaves it out.
+	Attests bool
 }
 
 // Blank is the answer for a replica that its node does not have, or must not use.

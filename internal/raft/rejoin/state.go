@@ -57,6 +57,8 @@ type View struct {
 	Excused []ident.Node
 	// Testaments are those whose suspensions are known to have held until this replica restarted.
 	Testaments []Testament
+	// Witness is the node that the disk names as its trust.Witness, or zero.
+	Witness ident.Node
 	// Holders are the nodes on which the metadata says that the group has, had or is to
 	// have a replica. It is nil for as long as the metadata has not said.
 	Holders []ident.Node
@@ -193,6 +195,11 @@ func (s *State) Advance(v View) (term uint64) {
 	q := s.inquiry
 	if q == nil {
 		return 0
+	}
+	if q.isWitnessed(v) {
+		s.status.become(CatchingUp)
+		s.floor, s.inquiry = EntryID{}, nil
+		return v.Own.Term
 	}
 	o := newTally(s.self, v, q.answers, s.waived, q.fence).count()
 	for _, m := range o.members {

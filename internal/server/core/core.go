@@ -224,11 +224,17 @@ func (c *Core) synced() {
 
 // Close notes an orderly stop, and closes the disk. The loop must have stopped.
 func (c *Core) Close() error {
-	if c.Registrar != nil {
-		c.Raft.Stop()
-		c.run.Stop()
+	if c.Registrar == nil {
+		return c.Log.Close()
 	}
-	return c.Log.Close()
+	c.Raft.Stop()
+	named := c.ActiveVersion() >= version.Third && !c.config.TrustDisk && c.Raft.Evidence().NameWitness()
+	c.run.Stop()
+	err := c.Log.Close()
+	if named && err == nil {
+		c.run.Synced()
+	}
+	return err
 }
 
 // blameDisk says of a failure to start whether the disk may yet work, or holds nothing that can be trusted.

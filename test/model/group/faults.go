@@ -33,6 +33,8 @@ func (m *Model) fault(s Step) bool {
 		return wasAway
 	case Suspend:
 		return spend(&left.Suspensions, func() bool { return m.suspend(n, s.Peer) })
+	case Stop:
+		return spend(&left.Stops, func() bool { return m.stop(n, s.Peer) })
 	case Testify:
 		return spend(&left.Testaments, func() bool { return m.testify(n, s.Peer) })
 	}
@@ -42,6 +44,7 @@ func (m *Model) fault(s Step) bool {
 // restart loses all but n's disk, and starts it again under a verdict.
 func (m *Model) restart(n Node, verdict trust.Level, excused set) bool {
 	m.resume(n)
+	m.boots[n] += when(m.scene.Witnesses, uint8(1))
 	for i := range m.testaments {
 		if t := &m.testaments[i]; t.heir.has(n) {
 			t.heeded = t.standing

@@ -69,21 +69,22 @@ func (h *history) hash() uint64 {
 }
 
 func (s store) hash() uint64 {
-	s.vote, s.excused = 0, 0
+	s.vote, s.excused, s.witness.node = 0, 0, 0
 	return maphash.Comparable(seed, s)
 }
 
 func (m *Model) addReplica(g *graph, s *State, n Node) {
 	r := &s.replicas[n]
 	d := &m.rejoiner.state(r.rejoin).digest
-	small := uint64(r.known)<<32 | uint64(r.role)<<24 | when(s.left.Campaigns > 0, uint64(s.reached[n])<<16) | when(r.caretaker, uint64(1<<8)) | bitsOf(n, s.damaged, s.away)
+	small := uint64(s.boots[n])<<40 | uint64(r.known)<<32 | uint64(r.role)<<24 | when(s.left.Campaigns > 0, uint64(s.reached[n])<<16) | when(r.caretaker, uint64(1<<8)) | bitsOf(n, s.damaged, s.away)
 	h := r.store.hash()
 	if r.disk != r.store {
 		h = mix(h, r.disk.hash())
 	}
 	g.nodes[n] = mix(mix(h, small), m.kinds[n]+d.common)
 	for o := range m.nodes {
-		g.pairs[n][o] = d.about[o] + uint64(r.match[o])<<8 + bitsOf(o, r.vote, r.disk.vote, r.excused, r.disk.excused, r.votes, r.suspended)
+		g.pairs[n][o] = d.about[o] + uint64(r.match[o])<<8 + bitsOf(o, r.vote, r.disk.vote, r.excused, r.disk.excused, r.votes, r.suspended, r.witness.node)
+		g.pairs[n][o] += uint64(r.askers[o].latest)<<16 + uint64(r.askers[o].earlier)<<24
 	}
 	if t := s.testaments[n]; t.standing || t.heeded {
 		for heir := range t.heir.all() {
@@ -97,7 +98,7 @@ func (g *graph) addSavedDisk(d *savedDisk) {
 	for n := range d.of.all() {
 		h := d.disk.hash()
 		for o := range Node(nodesMax) {
-			g.pairs[n][o] += mix(h, bitsOf(o, d.disk.vote, d.disk.excused, d.suspended))
+			g.pairs[n][o] += mix(h, bitsOf(o, d.disk.vote, d.disk.excused, d.suspended, d.disk.witness.node))
 		}
 	}
 }

@@ -23,7 +23,7 @@ func (m *Model) Check(s *State) error {
 	}
 	before := m.State
 	defer func() { m.State, m.err = before, nil }()
-	m.State = State{replicas: s.replicas, damaged: s.damaged, history: s.history}
+	m.State = State{replicas: s.replicas, boots: s.boots, damaged: s.damaged, history: s.history}
 	for n := range m.nodes {
 		m.resume(n)
 	}

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"fmt"
 	"hash/maphash"
 	"reflect"
@@ -100,7 +101,7 @@ type answer struct {
 	term                   term
 	last                   position
 	prior, config, pending configID
-	erased                 bool
+	erased, attests        bool
 	excused                set
 }
 
@@ -124,6 +125,7 @@ type call struct {
 	method           method
 	node             Node
 	excused, holders set
+	witness          set
 	patient          bool
 	testaments       [nodesMax]testament
 }
@@ -178,7 +180,8 @@ func (j *rejoiner) invoke(s *rejoin.State, c call) (term uint64) {
 		s.Hear(from, j.real(c.answer))
 	case advance:
 		return s.Advance(rejoin.View{
-			Own: j.real(c.answer), Excused: j.siblings.ids(c.excused), Testaments: j.realTestaments(c.testaments), Holders: j.siblings.ids(c.holders), Patient: c.patient,
+			Witness: cmp.Or(j.siblings.ids(c.witness)...),
+			Own:     j.real(c.answer), Excused: j.siblings.ids(c.excused), Testaments: j.realTestaments(c.testaments), Holders: j.siblings.ids(c.holders), Patient: c.patient,
 		})
 	case waive:
 		s.Waive(j.siblings.id(c.node))
@@ -194,7 +197,7 @@ func (j *rejoiner) invoke(s *rejoin.State, c call) (term uint64) {
 
 func (j *rejoiner) real(a answer) rejoin.Answer {
 	return rejoin.Answer{
-		Trust: a.level, Term: a.term.real(), Last: a.last.real(), Erased: a.erased, Excused: j.siblings.ids(a.excused),
+		Trust: a.level, Term: a.term.real(), Last: a.last.real(), Erased: a.erased, Attests: a.attests, Excused: j.siblings.ids(a.excused),
 		Prior: j.configs[a.prior].Config, Config: j.configs[a.config].Config, Pending: j.configs[a.pending].Config,
 	}
 }

@@ -26,7 +26,8 @@ func (m *Model) start(n Node) {
 	if r.diverged {
 		m.rejoiner.do(r, call{method: diverge})
 	} else {
-		m.rejoiner.do(r, call{method: start, node: n, answer: answer{level: r.level}})
+		level := max(r.level, when(r.witness.node != 0 && m.keeps(WitnessFirst), trust.Doubted))
+		m.rejoiner.do(r, call{method: start, node: n, answer: answer{level: level}})
 	}
 	m.forgetAnswers(n)
 	m.advance(n, true)
@@ -57,6 +58,7 @@ func (m *Model) questionFor(n, to Node) message {
 
 func (m *Model) answerQuestion(q *message) message {
 	n, r, fence := q.to, &m.replicas[q.to], q.term
+	attests := !m.away.has(n) && m.noteAsker(n, q.from)
 	blank := answer{level: rejoin.Blank(0).Trust, term: fence}
 	switch {
 	case m.away.has(n): // The disk in its place has nothing.
@@ -79,6 +81,7 @@ func (m *Model) answerQuestion(q *message) message {
 		return m.answerQuestion(q)
 	}
 	a := m.describe(n)
+	a.attests = attests
 	a.term, a.level = max(a.term, fence), when(m.keeps(HonestAnswers), a.level)
 	return message{kind: kindAnswer, answer: a}
 }
@@ -128,7 +131,7 @@ func (m *Model) advance(n Node, patient bool) bool {
 		return false
 	}
 	r := &m.replicas[n]
-	c := call{method: advance, answer: m.describe(n), excused: r.excused, holders: m.holders(n), patient: patient}
+	c := call{method: advance, answer: m.describe(n), excused: r.excused, holders: m.holders(n), patient: patient, witness: r.witness.node}
 	for by, t := range m.testaments {
 		c.testaments[by] = when(t.heir.has(n), t)
 	}
@@ -156,7 +159,7 @@ func (m *Model) reach(n Node) {
 	r := &m.replicas[n]
 	m.rejoiner.do(r, call{method: reach, answer: answer{last: m.counted(n, CountByCommit)}})
 	if m.rejoinOf(n).Status() == rejoin.Active {
-		r.level, r.excused = trust.Sound, 0
+		r.level, r.excused, r.witness = trust.Sound, 0, witness{}
 		if r.fills() && m.keeps(CommitBeforeTrust) {
 			m.write(n)
 		}

@@ -69,6 +69,12 @@ const (
 	FillingStays
 	// CommitBeforeTrust: it stores the commit index with which it has reached its floor.
 	CommitBeforeTrust
+	// WitnessFirst: even a sound disk asks the witness that it names, before it takes part.
+	WitnessFirst
+	// WitnessRemembers: the witness attests a stop only to the first run that asks.
+	WitnessRemembers
+	// WitnessStaysUp: and only if it has not restarted since.
+	WitnessStaysUp
 
 	// The remaining rules prevent dead ends.
 

@@ -51,6 +51,8 @@ type Scene struct {
 	Spills bool
 	// NoRoom keeps every replica from fetching. A majority of whole ones must then do without them.
 	NoRoom bool
+	// Witnesses tells a node's runs apart, which Stop needs.
+	Witnesses bool
 	// Heals also checks that no state is a dead end. See heal.go.
 	Heals bool
 	// Without are the rules that are taken out.
@@ -76,13 +78,15 @@ type Budget struct {
 	Suspensions, Testaments, Waivers uint8
 	// Offers are snapshots for replicas that exist.
 	Offers uint8
+	// Stops are orderly, and name a witness.
+	Stops uint8
 }
 
-func (b *Budget) items() [16]*uint8 {
+func (b *Budget) items() [17]*uint8 {
 	return [...]*uint8{
 		&b.Campaigns, &b.Proposals, &b.Reconfigurations, &b.StepDowns, &b.Late, &b.SecondRounds,
 		&b.Crashes, &b.PowerCuts, &b.OldDisks, &b.TornDisks, &b.EmptyDisks, &b.ShelvedDisks, &b.Suspensions, &b.Waivers, &b.Offers,
-		&b.Testaments,
+		&b.Testaments, &b.Stops,
 	}
 }
 

@@ -157,6 +157,7 @@ type store struct {
 	holes    bodies
 	vote     set // at most one
 	excused  set
+	witness  witness
 }
 
 type role uint8
@@ -179,6 +180,7 @@ type replica struct {
 	votes     set
 	match     [nodesMax]uint8
 	suspended set
+	askers    [nodesMax]askers
 	rejoin    rejoinID
 }
 
@@ -219,6 +221,8 @@ type State struct {
 	saved    [disksMax]savedDisk
 	// testaments has the last that each node has left.
 	testaments [nodesMax]testament
+	// boots counts each node's restarts, if the scene has witnesses.
+	boots [nodesMax]uint8
 	// reached is the highest term that each node has ever been in.
 	reached [nodesMax]term
 	// damaged have lost synced writes, and have yet to catch up.

@@ -79,3 +79,11 @@ And a witness could attest a disk that was known to be damaged.
 
 The model has a counter-example for each of the three rules, and its scenes and random walks call the real decision. `make planted` takes the three rules out of the real code.
 The simulator has a storm, `TestWitnesses`, and plays every cell of the manual's table. Its machines keep receipts, which the default flags do not, so that test clears them.
+
+## Two related reports
+
+**`--repair-after` started again with each leader of the metadata.** That was real: a change of leader 40 s after a death put repair off until about 100 s. Each voter now notes when it applied the entry that marked the node down.
+A new leader still gives the node 15 s, since it may have returned while there was no leader. A voter that has restarted or has only just got its seat still counts from the beginning.
+
+**A lone founder that reboots with one newcomer in its `--join` waits.** That is real too, and stays. The same two disks would be seen if the founder's had been restored, and the other's volume were unmounted.
+`proceed-without` ends the wait, and so does a second newcomer. The refusal that sends operators there now says to start two.

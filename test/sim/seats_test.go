@@ -73,3 +73,19 @@ func TestNothingHoldsADeadVoterInItsSeat(t *testing.T) {
 		})
 	}
 }
+
+func TestAChangeOfTheMetadatasLeaderDoesNotPutOffRepair(t *testing.T) {
+	stage(t, 3, 5, 5, func(s scene) {
+		dead := s.any(func(n *node) bool { return n != s.leader(ident.MetaGroup) })
+		s.cutPower(dead)
+		s.pass(40 * time.Second)
+		leader := s.leader(ident.MetaGroup)
+		s.kill(leader)
+		s.pass(2 * time.Second)
+		s.start(leader)
+		s.await("the dead node is given up", 25*time.Second, func() bool {
+			record, _ := s.record(dead)
+			return record.Lost
+		})
+	})
+}

@@ -1,5 +1,27 @@
 package controller
 
+import "github.com/drover-mq/drover/internal/control/meta"
+
+// noteOutages runs on every voter, so that the time until repair does not start again with each leader.
+func (m *Machine) noteOutages(outcomes []meta.Outcome) {
+	for i := range outcomes {
+		for _, change := range outcomes[i].Changes.Nodes {
+			if !change.New.Down {
+				delete(m.markedDownAt, change.New.ID)
+			} else if !change.Old.Down {
+				m.markedDownAt[change.New.ID] = m.c.loop.Now()
+			}
+		}
+	}
+}
+
+// isDueForRepair takes a node that is down. It may have returned while there was no leader, so each term gives it some grace.
+func (r *roster) isDueForRepair(n *node) bool {
+	now, after := r.loop.Now(), r.c.opts.RepairAfter
+	markedAt, known := r.markedDownAt[n.ID]
+	return now-n.downSince >= after || known && now-markedAt >= after && now-n.downSince >= stragglerWait
+}
+
 // noteAbsences marks the nodes that lose their seat among the metadata's voters, and reports whether that has changed.
 // Nothing that holds back the repair of queues keeps a seat: see journal/metadata-seats.md. Only a dispute does,
 // since a second history must not make good the voters that it loses.

@@ -129,6 +129,8 @@ type Machine struct {
 	leader *leaderState // nil unless leading
 
 	leaseLog leaseLog
+	// markedDownAt is when this copy applied the entry by which each node is down.
+	markedDownAt map[ident.Node]time.Duration
 }
 
 // Machine returns the state machine for a new copy of the metadata group.
@@ -136,7 +138,7 @@ func (c *Controller) Machine(g Group) *Machine {
 	if c.machine != nil {
 		c.machine.Close()
 	}
-	c.machine = &Machine{c: c, group: g, state: meta.NewState()}
+	c.machine = &Machine{c: c, group: g, state: meta.NewState(), markedDownAt: map[ident.Node]time.Duration{}}
 	return c.machine
 }
 
@@ -161,6 +163,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 		panic(fmt.Sprintf("metadata entry %d: %v", index, err))
 	}
 	m.leaseLog.addChanges(m.state, outcomes)
+	m.noteOutages(outcomes)
 	if m.leader != nil && !m.leader.current() {
 		m.stepDown()
 	}
@@ -182,6 +185,7 @@ func (m *Machine) LiveBytes() int64 { return 0 }
 func (m *Machine) Restore(state any) {
 	m.stepDown()
 	m.state = state.(*meta.State)
+	clear(m.markedDownAt)
 	m.leaseLog.restore(m.state, m.c.loop.Now())
 }
 

@@ -218,7 +218,7 @@ func (r *roster) checkHealth(n *node) {
 		next.Full = n.vitals.Full
 	}
 	held := (r.repairHeld() || now < r.repairResumes) && now >= n.awaitedUntil
-	if n.Down && !n.Maintenance && now-n.downSince >= r.c.opts.RepairAfter && !held && now >= n.disputedUntil {
+	if n.Down && !n.Maintenance && r.isDueForRepair(n) && !held && now >= n.disputedUntil {
 		next.Lost = true
 	}
 	_, joining := r.joining[n.ID]

@@ -365,7 +365,7 @@ func (c *Core) refusalToGrow(joiner string) string {
 		return ""
 	}
 	return fmt.Sprintf("the cluster's only node, %s, has no other node in its --join that has answered, so on a new or an old disk it could begin a second cluster: "+
-		"restart it with a --join that names other nodes too, start one of those, and keep them there", c.config.Name)
+		"restart it with a --join that names other nodes too, start one of those (two, if its machine reboots or its pod is replaced), and keep them there", c.config.Name)
 }
 
 func (c *Core) reconsiderMetadata() {

@@ -165,6 +165,22 @@ func TestARebootedFounderGoesOnOnceTwoNewcomersHaveAnswered(t *testing.T) {
 	})
 }
 
+// One newcomer may be a member that has lost its disk, so only an operator can say that the founder's disk is current.
+func TestARebootedFounderWithOneNewcomerGoesOnByAWaiver(t *testing.T) {
+	eachSeed(t, 1, func(r *rig) {
+		founder := r.nodes[0]
+		r.stop(founder)
+		founder.flags = joining("n0", "n1")
+		r.start(founder)
+		second := r.add(nil)
+		if r.RunFor(10 * time.Second); second.Joined() {
+			r.Fatal("the founder has not waited")
+		}
+		r.proceedWithoutNamed(founder, "n1")
+		r.await("the newcomer joins", second.Joined)
+	})
+}
+
 func TestAPowerCutBeforeTheLastSeedHasJoinedNeedsNoOperator(t *testing.T) {
 	for seed := range uint64(12) {
 		r := newWorld(t, seed)

@@ -77,7 +77,9 @@ And a witness could attest a disk that was known to be damaged.
 
 ## How we know
 
-The model has a counter-example for each of the three rules, and its scenes and random walks call the real decision. `make planted` takes the three rules out of the real code.
+The model has a counter-example for each of the three rules, and its scenes and random walks call the real decision. `make planted` plants five bugs in it.
+Four of those show only in the model: in the simulator's scene of a cold backup, the witness's marks expose the disk first. One rule has no test: a mark counts only once the witness has checked it.
+The first scenes were far too large. One with a free move and an election passed 20 GB without ending, so the move is now its prologue, and the random walks have the rest.
 The simulator has a storm, `TestWitnesses`, and plays every cell of the manual's table. Its machines keep receipts, which the default flags do not, so that test clears them.
 
 ## Two related reports

@@ -197,12 +197,12 @@ var ruleBugs = []bug{
 	{
 		name: "a witness forgets who has asked", file: rejoinDir + "witness.go",
 		old: " && a.Earlier <= w.NamedBy", new: "",
-		caughtBy: []catcher{{"test/model", "TestWitnesses/a_stop_and", "got .*is lost"}},
+		caughtBy: []catcher{{"test/model", "TestWitnesses/a_stop_and_an_old_disk", "got .*is lost"}},
 	},
 	{
 		name: "a witness that has restarted still attests", file: rejoinDir + "witness.go",
 		old: "w.Boot == boot && ", new: "",
-		caughtBy: []catcher{{"test/model", "TestWitnesses/a_stop_and", "got .*is lost"}},
+		caughtBy: []catcher{{"test/model", "TestWitnesses/a_stop_and_an_old_disk", "got .*is lost"}},
 	},
 	{
 		name: "a witness attests after a change of members", file: rejoinDir + "witness.go",
@@ -212,7 +212,7 @@ var ruleBugs = []bug{
 	{
 		name: "a witness attests a damaged disk", file: rejoinDir + "witness.go",
 		old: " && v.Own.Trust != trust.Old", new: "",
-		caughtBy: []catcher{{"test/model", "TestWitnesses/a_torn", "got .*is lost"}},
+		caughtBy: []catcher{{"test/model", "TestWitnesses/a_torn_disk", "got .*is lost"}},
 	},
 	{
 		name: "a testament that nobody has reached", file: rejoinDir + "quorum.go",

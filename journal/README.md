@@ -475,6 +475,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [uncounted-answer-called-an-old-disk](bug-uncounted-answer-called-an-old-disk.md) | After a blackout, status said for some seconds that sound disks were old or damaged |
 | [waiver-for-a-running-node](bug-waiver-for-a-running-node.md) | Status advised `drover proceed-without` for a node that was running, and the command accepted it |
 | [waiver-misses-a-new-copy](bug-waiver-misses-a-new-copy.md) | A queue that was being declared during `drover proceed-without` needed the command again |
+| [census-missed-returned-messages](bug-census-missed-returned-messages.md) | A queue was shown as empty for some seconds after its consumer had reconnected |
 | [wreck-shown-as-settled](bug-wreck-shown-as-settled.md) | Status said that a queue was wrecked, and `explain` then said that it was settled |
 
 ## Targets that the first round missed

@@ -342,3 +342,28 @@ func TestFiguresLeaveOutAcksThatAreOnTheirWay(t *testing.T) {
 	figures, _ := w.leader.host.Figures(group)
 	want(t, []int{w.stats().Unacked, figures.Unacked}, "[10 3]")
 }
+
+func TestFiguresCountMessagesThatAreOnTheirWayBack(t *testing.T) {
+	for name, giveBack := range map[string]func(*consumer){
+		"a close": func(c *consumer) { c.Release(queue.Requeue) },
+		"a requeue": func(c *consumer) {
+			for _, d := range c.got {
+				d.Settle(queue.Requeue)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, queue.Settings{})
+			c := w.nodes[4].consume(session.ConsumeOptions{}, false)
+			new(publisher).send(w.nodes[3], 10, 0)
+			w.await("deliveries", time.Second, c.has(10))
+			w.nodes[3].consume(session.ConsumeOptions{}, false)
+			w.RunFor(100 * ms)
+			w.leader.host.Figures(group)
+			giveBack(c)
+			w.RunFor(time.Second)
+			figures, _ := w.leader.host.Figures(group)
+			want(t, figures.Ready+figures.Unacked, "10")
+		})
+	}
+}

@@ -219,7 +219,7 @@ func (c *Client) receive(from ident.Node, msg []byte) {
 		}
 	case protocol.KindCensus:
 		census := protocol.ReadCensus(r)
-		if r.Err() == nil && s != nil {
+		if r.Err() == nil && s != nil && !s.isGivingBack() { // The leader would take those messages for acknowledged.
 			census.Unsettled, census.Seen = uint64(s.unsettled), s.seen
 			c.mesh.Send(from, peer.ToQueue, census.Append(h.Append(c.scratch[:0])))
 		}

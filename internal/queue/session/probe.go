@@ -110,6 +110,11 @@ func (s *session) overdrawIfStuck() {
 	s.sendingGranted()
 }
 
+// isGivingBack reports whether the queue may have yet to apply a command that gives something back.
+func (s *session) isGivingBack() bool {
+	return s.lastReturn > s.applied || s.settlements.count > 0 && s.settlements.outcome != queue.Ack
+}
+
 // givesBack reports whether a command ends or pauses a consumer, or returns a message.
 func (p *pending) givesBack() bool {
 	switch p.Verb {

@@ -170,6 +170,13 @@ So a node counts the `drover serve` processes whose affinity overlaps its own. I
 | `--moves-max`, `--scrub-rate`, `drover moves limit` | Divided among the cells; the last among those that are fetching. |
 | metrics, health checks, `/v1/replicas`, `inspect`, `salvage`, `recover` | Cover all cells. Set-aside files go to the data directory itself, so every documented path holds. |
 
+## What is left
+
+- **The disk has no one ledger.** Each log measures the free space after every segment, and offers its peers only its part of it. A move reserves room only on its own cell, although placement counts it for the machine.
+- A connection cannot change its cell. Those that were open before a node took more cells share the metadata's loop until they close.
+- A small node that becomes a voter while it has copies keeps one cell. So after the first voters have been replaced, the metadata leader of small machines has clients again.
+- A first cell that started alone keeps accounts for the whole memory limit until the next start. With its siblings' accounts that is twice the plan, and only the memory alarm bounds it.
+
 ## Checks
 
 The simulator's `Cells` storm plays the ordinary, ambush, regrouping, blackout, sick-disk and upgrade storms on machines of one to four cells, and changes the number between starts.
@@ -177,7 +184,9 @@ Kills, power cuts, pauses, cuts, stalls, full disks, empty disks and restores st
 Its limit on destroyed copies counts a machine's cells as one, so it destroys both reserves of a move between siblings at once.
 Each new configuration is checked against where the cells really run, and not against their IDs. Three planted bugs show that the checks notice.
 
-Seed 59 later found a fault in placement. A first cell died while its disk was full, and was born again. Its record stayed `Full`, and a sibling is no relief for a full disk, so on three machines the metadata kept the dead voter for ever.
+Seeds 500 to 699 of this storm and of `SharedDisks` pass, and seeds 200 to 499 of this one passed a little earlier.
+
+Seed 59 found a fault in placement. A first cell died while its disk was full, and was born again. Its record stayed `Full`, and a sibling is no relief for a full disk, so on three machines the metadata kept the dead voter for ever.
 
 On real processes, `TestMachinesChangeTheirCellsUnderLoad` goes from one cell to three and back, through a first cell that has lost its log, and a kill with a reboot.
 `scenarios/cells-smoke.yaml` drains a dead and a live machine. Two runs of `drover-lab chaos --serve-args=--cells=3` passed.

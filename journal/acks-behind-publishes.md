@@ -118,8 +118,8 @@ An independent check ran pika against real nodes, and v0.3.0 beside them where t
 | Consumer timeouts of 3 s, on the queue and on the consumer, while the acks were held for 25 s | None fired. |
 | The loan of prefetch: 24 workers that settle out of order, half of them through pauses | None held more than its prefetch, stalled or got a repeat. |
 | 12 publishers to a queue that is out, under a memory limit of 512 MiB | About 100 MiB were used, and other clients went on. Six that had no heartbeats and were killed kept their connections for the remaining minute. In v0.3.0 those went within 50 s. |
-| A backlog that fills a vhost or the disks | [Workers stop for good.](bug-workers-cannot-empty-what-is-full.md) |
-| A requester whose node dies | [Its responder stalls for up to a minute.](bug-dead-requester-stalls-its-responder.md) |
+| A backlog that fills a vhost or the disks | [Workers stop for good.](bugs/workers-cannot-empty-what-is-full.md) |
+| A requester whose node dies | [Its responder stalls for up to a minute.](bugs/dead-requester-stalls-its-responder.md) |
 | A publisher to a hash exchange, or one with an alternate, whose subscribers come and go | Its channel was closed with 406, 132 times for 119 subscribers, and never in v0.3.0. Fixed: that now needs an ack to follow, as after a full queue's refusal. `TestASubscriberThatLeavesDoesNotCloseAChannelThatOnlyPublishes` |
 
 It tried no power cut, and no worker in a drain.

@@ -39,7 +39,7 @@ A new machine also installs packages: `interop/install.sh` took 94 s with cold c
 | `039226b` | 32, shared | 1,389 s | Three failures: a closed port made HAProxy wait, an export lost a whole float, and a runbook's new command had no scene. All are mended. |
 | `049204c` | 20, beside other work | 1,243 s | One failure, the closed port again, which the first run had blamed on load. |
 | `97464dd` | 32, quiet | 778 s | Passed, with 3,325 tests. |
-| `d7c5f4a` | 32, another machine | 1,321 s | The same code failed. One test of `migrate` hung for its 20 minutes, since [the size of a batch depended on the scheduler](bug-migrate-spends-the-last-attempt.md#the-size-of-a-batch-depended-on-the-scheduler). |
+| `d7c5f4a` | 32, another machine | 1,321 s | The same code failed. One test of `migrate` hung for its 20 minutes, since [the size of a batch depended on the scheduler](bugs/migrate-spends-the-last-attempt.md#the-size-of-a-batch-depended-on-the-scheduler). |
 
 ## What was tried
 
@@ -59,5 +59,5 @@ That is the largest gain left. It needs several runs on a quiet machine, to show
 - The race detector was expected to cost about as much as the plain tests. It is 57% of all CPU time. A profile shows the detector's own reads and writes, and nothing of ours to mend.
 - Tests that start clusters were expected to be the bulk. Most take under 10 s.
 - `TestAStalePasswordBehindABalancerThroughADrain` uses under half a core, so it got one lane. It allows a client one second to come back, and took three.
-  We blamed the cores, and it runs alone again, as it always had. The cause was [a regression](bug-drained-node-accepts-tcp.md), which showed when it failed alone too.
+  We blamed the cores, and it runs alone again, as it always had. The cause was [a regression](bugs/drained-node-accepts-tcp.md), which showed when it failed alone too.
 - The shared broker was first called `drover-faults`. The runbooks' tests put its directory on the `PATH`, and call `drover`.

@@ -169,7 +169,7 @@ Those builds also had the order of elections and the deadline for drains, which 
 | 1,500 queues, most of them idle with consumers, through a repair, a pause, the drain of a dead node and a power cut of all, with 35 s or more of rest before each. Two runs | ordinary | 24,929, no violation |
 | A pika client with TTLs, `x-expires`, delays, priorities, length limits, unacked gets and idle consumers. Faults struck shortly before the deadlines: none, a kill, a pause, the drain of a dead node, an orderly restart, a power cut of all | harsh | 810 checks held. No letter came early, or over 0.33 s late |
 
-The loss in seed 15 was [the importer's](bug-import-sheds-into-a-partly-bound-route.md), and that seed now passes with the order of elections.
+The loss in seed 15 was [the importer's](bugs/import-sheds-into-a-partly-bound-route.md), and that seed now passes with the order of elections.
 
 ## What comes next
 

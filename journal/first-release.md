@@ -9,8 +9,8 @@ These are the runs of CI and the missed targets at `4debcfc`, on 2027-01-06.
 | commit | result | cause |
 |---|---|---|
 | `7f1db28`, `16b2880` | passed | |
-| `928eb7d` | failed | A real bug: [a publisher was not told that it was blocked](bug-publisher-held-in-silence.md). |
-| `858eb14` | failed | A real bug: [a first delivery was flagged](bug-first-delivery-flagged-needlessly.md). |
+| `928eb7d` | failed | A real bug: [a publisher was not told that it was blocked](bugs/publisher-held-in-silence.md). |
+| `858eb14` | failed | A real bug: [a first delivery was flagged](bugs/first-delivery-flagged-needlessly.md). |
 | `6a83c7e` | passed | Beside the promise check. |
 | `58260c3` | passed, and failed once | [The whole machine stood still](repeated-runs.md#the-runs-that-we-gave-up) during the second run. |
 | `f25eda3` | failed | The linter found an unused value. |

@@ -182,10 +182,10 @@ This one read the PROXY protocol, logins by certificate, the console, peeking, m
 | what | result |
 |---|---|
 | the PROXY header, certificates, the console, peek, salvage, `upgrade finalize` | Nothing found, by reading. `TestEveryRouteAdmitsOnlyTheRolesThatItShould` and `TestNoRouteShowsATeamAnothersVHost` call every route as every role. |
-| moving a forged dead letter back | [It escaped a topic permission](bug-move-back-escapes-topic-permission.md). |
-| sorted lists and pages of large arguments | [1,098 MiB, and a confirm of 30 s](bug-lists-fill-memory.md). Now 846 MiB and 0.3 s, of which the catalog had taken 789 MiB before. |
+| moving a forged dead letter back | [It escaped a topic permission](bugs/move-back-escapes-topic-permission.md). |
+| sorted lists and pages of large arguments | [1,098 MiB, and a confirm of 30 s](bugs/lists-fill-memory.md). Now 846 MiB and 0.3 s, of which the catalog had taken 789 MiB before. |
 | listing beside 4,350 policies of 30 KB | 798 MiB and 0.1 s, after the same fix. We have no figure from before it. |
-| deleting a chain of 472,000 auto-delete exchanges | [8.4 s](bug-mass-deletion-freezes-voters.md). Now 0.6 s. |
+| deleting a chain of 472,000 auto-delete exchanges | [8.4 s](bugs/mass-deletion-freezes-voters.md). Now 0.6 s. |
 | a requeue of 5.6 million messages, at a limit of 8 GiB | 0.7 s. Unchanged. |
 
 ## A sixth attack
@@ -200,12 +200,12 @@ The roles were no tag, `management`, `policymaker`, `monitoring` and `impersonat
 | `migrate` with an untrusted certificate at each of its four addresses | Refused, and no message left the source. No error showed a password. |
 | a tenant's messages with 26 odd headers, among them `CC`, `BCC` and `x-drover-origin`, each also given twice | None reached another queue or kept a forged exchange. One was refused when it was published. Four failed their own queues, and stayed at the source. |
 | a header that fills its frame | The mover tried it again for two minutes, which would hold up every other queue's next round of `--follow`. It now gives up at once (`TestAFrameThatTheTargetRefusesIsNotSentAgain`). |
-| a tenant's queue names | Control characters are quoted. [One that was not UTF-8 was missed](bug-migrate-misses-a-namesake.md). |
+| a tenant's queue names | Control characters are quoted. [One that was not UTF-8 was missed](bugs/migrate-misses-a-namesake.md). |
 | a tenant's queue named `drover-migrate` | It keeps the mover from starting. The error now says to name another vhost in `--from`. |
 | the requests behind the console's actions: 760, by each role, against queues and a vhost that were not theirs | All refused. |
 | 13 logins by certificate or through the PROXY protocol | Only the sound ones got in. |
 
-The mover's client library cannot read two of those headers. Under a delivery limit [that lost the message](bug-migrate-wears-out-a-message.md), which is mended.
+The mover's client library cannot read two of those headers. Under a delivery limit [that lost the message](bugs/migrate-wears-out-a-message.md), which is mended.
 
 ## Verdicts on the tests that changed since 5234f1b
 

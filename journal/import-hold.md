@@ -3,7 +3,7 @@
 ## The problem
 
 An import is many commands. It looked for a safe order of its file's policies, and invented interim ones where there was none. Nineteen `bug-*import*` entries each added a rule to that.
-It was still wrong: the order needed each changed policy to be without its limits for a while, so [an import that stopped left them lifted](bug-stopped-import-lifts-limits.md).
+It was still wrong: the order needed each changed policy to be without its limits for a while, so [an import that stopped left them lifted](bugs/stopped-import-lifts-limits.md).
 The root cause was that a queue's settings followed the policies at once. The only way to control the queues was to bend the policies.
 
 ## Options
@@ -26,19 +26,19 @@ The root cause was that a queue's settings followed the policies at once. The on
 - **Nothing was to expire as unused during a hold.** That would be a limit looser than both the old and the new one, and no scene needed it: a queue expires only when its old or its final settings say so. It was left out.
 - **A partly bound exchange was to count as missing** for a publish that reaches it through another. But a binding that matches keeps a message from the first exchange's alternate, so that would drop what the old state kept.
   Bindings now go downstream first, as before, and a publish that meets such an exchange all the same is routed and nacked.
-- **Deleting a missing policy during a hold** was answered with "the change is saved", as in [an earlier bug](bug-interim-names-mislead-policy-commands.md). A new test found it.
+- **Deleting a missing policy during a hold** was answered with "the change is saved", as in [an earlier bug](bugs/interim-names-mislead-policy-commands.md). A new test found it.
 
 ## Who finishes
 
 The controller ends a committed hold, and not the importer. So a queue that is down delays the new limits, and no operator has to come back. A new leader begins the phase again, since all that it needs is in the records.
 A phase matches only the names that the last one left unfinished, or all of them if those are more than 10,000.
 
-Imports of one file share a hold, since several copies of an application often import at their start. Another file waits for its turn instead of being refused, since [refusals once failed two thirds of unrelated imports](bug-stopped-import-strips-limits-in-silence.md).
+Imports of one file share a hold, since several copies of an application often import at their start. Another file waits for its turn instead of being refused, since [refusals once failed two thirds of unrelated imports](bugs/stopped-import-strips-limits-in-silence.md).
 
 ## Under the older cluster version
 
 Such an import is refused until the upgrade is finalized. The alternative was to keep both designs. The metadata keeps the old commands, since a node of the first release may send them during a roll.
-That release did not record whose exchange was unfinished. It made each with its first binding, so a file that has that binding counts as the repeat. Another file that happened to have it opened the exchange too, which [was mended later](bug-first-binding-opens-an-old-exchange.md).
+That release did not record whose exchange was unfinished. It made each with its first binding, so a file that has that binding counts as the repeat. Another file that happened to have it opened the exchange too, which [was mended later](bugs/first-binding-opens-an-old-exchange.md).
 
 ## Measurements
 
@@ -65,8 +65,8 @@ It now cuts off the target's copies as the hold begins, and checks the order in 
 
 ## Attack
 
-An independent check found two losses, both mended: [a bypassed alternate](bug-import-bypasses-an-alternate.md) and [a default limit without its policy](bug-import-sets-a-default-limit-alone.md).
-[Two](bug-import-binds-before-it-raises-a-limit.md) [others](bug-first-binding-opens-an-old-exchange.md) were left for later. With the fixes, it ran five real nodes with the default flags:
+An independent check found two losses, both mended: [a bypassed alternate](bugs/import-bypasses-an-alternate.md) and [a default limit without its policy](bugs/import-sets-a-default-limit-alone.md).
+[Two](bugs/import-binds-before-it-raises-a-limit.md) [others](bugs/first-binding-opens-an-old-exchange.md) were left for later. With the fixes, it ran five real nodes with the default flags:
 
 - 54 imports each turned six queues' dead letters to a new exchange and queue, lowered the limit of the old one, and changed the default delivery limit. Four clients published, and one declared 121 queues.
   Faults struck at a random moment, which was sometimes after the import's end: 8 hang-ups, 12 kills of a node (at least 9 of them the metadata's leader), 11 kills of two nodes,

@@ -88,15 +88,15 @@ Two more were found alongside.
 
 Batches that had not ended when their machines were needed gave no verdict: 3,800 Seeds, 30,400 Upgrade and 30,400 Cramped in the first, and about 4,300 in the later ones. No seed lost a message.
 
-- **G, [since mended](bug-metadata-voter-waits-for-old-voters.md).** The metadata had lost two disks of five, or one of a pair, and needed every other voter. One of those had restarted with an outdated configuration. It waits for a majority of *that* to vouch for its disk
+- **G, [since mended](bugs/metadata-voter-waits-for-old-voters.md).** The metadata had lost two disks of five, or one of a pair, and needed every other voter. One of those had restarted with an outdated configuration. It waits for a majority of *that* to vouch for its disk
   (`Evidence.hasVerdict`), and those are gone. We read this from the three final states. The cure would let a newer configuration from a peer count too, but an old disk can name an old one, so it needs the model first.
 - **H, mended.** A sick node and one that wrongly thought itself in maintenance handed the metadata back and forth 20,000 times, and so neither got news. We had let a group that comes back be handed over again at once.
 - **I, open.** The drain was accepted on disks with almost no room, and then a target had none. Status says so. See below for where the room went.
-- **J, open.** Two of three copies call their disks old, and status advises a waiver. The simulated operator does not agree that a majority has failed, and does nothing. [The operator is right](bug-late-mark-of-a-forgotten-run.md).
+- **J, open.** Two of three copies call their disks old, and status advises a waiver. The simulated operator does not agree that a majority has failed, and does nothing. [The operator is right](bugs/late-mark-of-a-forgotten-run.md).
 - **K, mended.** A node that had missed the news of a finalized upgrade left delays and priorities out of its commands, so messages came early or out of order.
   Our first cure was a special case for delays, and the next batch found the priorities. Now every answer from the metadata carries the version.
 
-The three `Cramped` seeds have since been traced. 34563473 is [a full voter that refuses old entries](bug-full-voter-refuses-old-entries.md), and 34567457 [a copy that cannot be set aside](bug-no-room-to-set-a-copy-aside.md).
+The three `Cramped` seeds have since been traced. 34563473 is [a full voter that refuses old entries](bugs/full-voter-refuses-old-entries.md), and 34567457 [a copy that cannot be set aside](bugs/no-room-to-set-a-copy-aside.md).
 In 34562738 a promotion made four voters, of which two were filling and had no room to finish, so that no majority could commit.
 
 ## Those seeds, traced
@@ -105,15 +105,15 @@ Each was played again at `c0b141e`.
 
 | seeds | cause | state |
 |---|---|---|
-| Seeds 20365676, Ambush 20371545, SickDisks 20434086 | G | [mended](bug-metadata-voter-waits-for-old-voters.md) |
-| SickDisks 9001015, at `5234f1b` | A copy of the metadata had stopped before a move, and asked only voters that had left. | [mended before](bug-stopped-metadata-copy-asks-old-voters.md) |
-| Ambush 39082754 | J | [open](bug-late-mark-of-a-forgotten-run.md) |
-| Cramped 34562738 | A move had four voters, and two of them had no room to fill. | A replacement [no longer has four](bug-rack-dies-in-drain.md). Nor does [a change of size](bug-steps-between-sizes.md). |
-| Cramped 34563473 | One voter is gone, and another's disk is quite full. | [mended](bug-full-voter-refuses-old-entries.md) |
-| Cramped 34567457 | A diverged copy has no room to be set aside. | [mended](bug-no-room-to-set-a-copy-aside.md) |
+| Seeds 20365676, Ambush 20371545, SickDisks 20434086 | G | [mended](bugs/metadata-voter-waits-for-old-voters.md) |
+| SickDisks 9001015, at `5234f1b` | A copy of the metadata had stopped before a move, and asked only voters that had left. | [mended before](bugs/stopped-metadata-copy-asks-old-voters.md) |
+| Ambush 39082754 | J | [open](bugs/late-mark-of-a-forgotten-run.md) |
+| Cramped 34562738 | A move had four voters, and two of them had no room to fill. | A replacement [no longer has four](bugs/rack-dies-in-drain.md). Nor does [a change of size](bugs/steps-between-sizes.md). |
+| Cramped 34563473 | One voter is gone, and another's disk is quite full. | [mended](bugs/full-voter-refuses-old-entries.md) |
+| Cramped 34567457 | A diverged copy has no room to be set aside. | [mended](bugs/no-room-to-set-a-copy-aside.md) |
 | Upgrade 40009170 | The simulator took a node for its removed namesake. The metadata was quiet. | [the simulator is mended](test-changes.md) |
 | Drains 20325933 (I) | A queue on the target grew from 1.4 to 3.2 MB of cold files after the drain began, while its messages stayed at about 1.1 MB. Its backlog came in a burst, and was replaced by a trickle. We suspect the padding of many small spills. | The drain waits, and status names the queue and the lack of room, as [promised](../docs/capacity.md). Not changed. |
-| Drains 20353700, 20201515, 20293131 (I) | In the first, one queue's cold files also fill the target. In the other two the planner began one move again and again, so room was never made. | The first is not changed, and status names the lack of room. The other two are [mended](bug-move-begun-again-and-again.md). |
+| Drains 20353700, 20201515, 20293131 (I) | In the first, one queue's cold files also fill the target. In the other two the planner began one move again and again, so room was never made. | The first is not changed, and status names the lack of room. The other two are [mended](bugs/move-begun-again-and-again.md). |
 
 Cramped 9000002, 9000038, 9000047, 9000128, 9000176 and 9000227 failed at `5234f1b` and pass at `c0b141e`. They take another course there, so that shows little.
 
@@ -152,10 +152,10 @@ Each kind's seeds count up from the round's first, which is a multiple of 1,000.
 
 That is 14,804 seeds, and none lost a message or gave a wrong answer.
 
-- **M.** The simulator did not know that a node now [waits for a log file that it cannot read](bug-passing-read-errors.md). Both nodes did as documented, and no message was lost. [The simulator is changed](test-changes.md#the-simulator-and-log-files-that-cannot-be-read), and both pass with that change alone.
+- **M.** The simulator did not know that a node now [waits for a log file that it cannot read](bugs/passing-read-errors.md). Both nodes did as documented, and no message was lost. [The simulator is changed](test-changes.md#the-simulator-and-log-files-that-cannot-be-read), and both pass with that change alone.
 - **I, again.** The drain was accepted though it would leave four disks 89 to 92% full. One reached its alarm, and status names the lack of room. The metadata was given 71 placements as alarms came and went.
-  The seed also fails without [the planner's last fix](bug-move-begun-again-and-again.md). One queue had nearly doubled on disk, which is [since mended](bug-backlog-grows-on-disk.md).
-- **N, [since mended](bug-shared-racks-name-no-cause.md).** The only node of the third rack had 471 KiB free, which is above its alarm but within the margin that moves keep. So queues stayed on two racks, which the simulator's check of racks does not excuse.
+  The seed also fails without [the planner's last fix](bugs/move-begun-again-and-again.md). One queue had nearly doubled on disk, which is [since mended](bugs/backlog-grows-on-disk.md).
+- **N, [since mended](bugs/shared-racks-name-no-cause.md).** The only node of the third rack had 471 KiB free, which is above its alarm but within the margin that moves keep. So queues stayed on two racks, which the simulator's check of racks does not excuse.
 
 A variant of Ambush, which is not in the tree, mostly drained running nodes, struck more members at each step, and gave half of the queues five copies. Two of its 3,400 seeds failed. One was M.
 The other ran out of time as the last of 1,000 letters passed through a queue of length two. Its first 200 seeds were run before it was mended: 32 failed, by its own redeclares, or, as far as we looked, for want of a fifth node.
@@ -167,12 +167,12 @@ Each round begins 1,000 further on.
 
 | commit | seeds | failed |
 |---|---|---|
-| `8c08065` | 19,400 | SickDisks 63002077 ([files that share a name](bug-two-unreadable-files-share-a-name.md)), Ambush 62004075 ([a dead member](bug-dead-member-called-old.md)) |
+| `8c08065` | 19,400 | SickDisks 63002077 ([files that share a name](bugs/two-unreadable-files-share-a-name.md)), Ambush 62004075 ([a dead member](bugs/dead-member-called-old.md)) |
 | `f1cb345` | 10,720 | 0 |
 | `bd95808` | 5,060 | 0 |
 | `57976e6` | 11,460 | 0 |
-| `534d172` | 9,590 | SickDisks 63012272 ([a slow start](bug-start-waits-for-each-bad-file.md)) |
-| `58cf711` | 11,610 | Regroups 63015107 ([a lagging voter](bug-lagging-voter-sets-itself-aside.md)), Upgrade 63015098 ([a join](bug-join-answered-to-the-next-run.md)) |
+| `534d172` | 9,590 | SickDisks 63012272 ([a slow start](bugs/start-waits-for-each-bad-file.md)) |
+| `58cf711` | 11,610 | Regroups 63015107 ([a lagging voter](bugs/lagging-voter-sets-itself-aside.md)), Upgrade 63015098 ([a join](bugs/join-answered-to-the-next-run.md)) |
 | `858eb14` | 10,260 | 0 |
 | `08f4121` | 7,640 | 0 |
 | `6a83c7e` | 13,760 | 0 |
@@ -182,14 +182,14 @@ That is 99,500 seeds. The five that failed were stalls or exits, and each was a 
 ## Beside the next testers
 
 Two more sweeps ran in the same way, from seeds 71000000 and 72000000. They were 48,440 seeds, over 14 commits from `58260c3` to `ae7e48a`.
-One failed: SickDisks 71010018 at `37202d1`, by [a panic at a start](bug-failed-start-panics.md), which is fixed. None ran after `ae7e48a`.
+One failed: SickDisks 71010018 at `37202d1`, by [a panic at a start](bugs/failed-start-panics.md), which is fixed. None ran after `ae7e48a`.
 
 ## The last sweeps
 
 Two more ran from seeds 81000000 and 82000000. They were 38,600 seeds, over the commits from `ca0f816` to `acc69e8`. Two failed:
 
-- Upgrade 82008080 at `7da37a8`, by [a removal that was refused for ever](bug-dead-disk-blocks-a-removal.md), which is fixed.
-- Cramped 81005039 at `7114999`, by a node that used the last byte of its disk. That is probably [an open bug](bug-declares-use-up-one-full-disk.md).
+- Upgrade 82008080 at `7da37a8`, by [a removal that was refused for ever](bugs/dead-disk-blocks-a-removal.md), which is fixed.
+- Cramped 81005039 at `7114999`, by a node that used the last byte of its disk. That is probably [an open bug](bugs/declares-use-up-one-full-disk.md).
 
 ## Open
 

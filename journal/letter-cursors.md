@@ -1,8 +1,8 @@
 # A cursor for each target of dead letters
 
 **The problem.** A queue passed on its dead or delayed letters in [one round at a time](dead-letters.md), from a window of 1,024. So
-[a target that was down held up the others](bug-one-target-holds-up-its-source.md), and [one target's progress hid another's refusal](bug-traffic-hides-a-refused-letter.md).
-Both bugs had been fixed once, and both fixes [lost](bug-sidings-lose-letters.md) [letters](bug-standstill-drops-letters.md).
+[a target that was down held up the others](bugs/one-target-holds-up-its-source.md), and [one target's progress hid another's refusal](bugs/traffic-hides-a-refused-letter.md).
+Both bugs had been fixed once, and both fixes [lost](bugs/sidings-lose-letters.md) [letters](bugs/standstill-drops-letters.md).
 
 **The simulator came first.** `TestLetterStorms` has trees of fan-outs, retry loops, and targets that are replaced, on disks that fill and across an upgrade. The old code passed its first 60 seeds.
 The storm now also requires that the sound targets get everything while a full one is not consumed. `test/planted/letters_test.go` has nine bugs that it or the tests of `queuehost` must catch.

@@ -61,7 +61,7 @@ Five nodes were put through 20,000 each of three cycles, and their heap profiles
 and use an exclusive queue. Connections left nothing, and goroutines did not grow.
 
 - **A tombstone** stays for each queue of which a node has ever erased a copy: 53 bytes of heap, and a record of about a dozen bytes. It keeps a late message from reviving
-  the copy. Moving the same queue again adds none. A million deleted queues cost a cluster 160 MB in all. [They are merged now.](bug-tombstones-grow-for-ever.md)
+  the copy. Moving the same queue again adds none. A million deleted queues cost a cluster 160 MB in all. [They are merged now.](bugs/tombstones-grow-for-ever.md)
 - **A session record** stays in a queue for each node that has ever used it, so that no duplicate is late enough to apply twice. Reconnecting or restarting adds none;
   replacing a node's disk does. That is from reading the code: we did not measure it.
 

@@ -74,6 +74,6 @@ Twice a storm on an overloaded machine had ended with a backlog unread. We looke
 |---|---|
 | Five storms of [the promise check](promise-checks.md), each with all its nodes and clients on one busy core: seeds 7118 to 7120 just before c66dee4, and 7218 and 7219 at 59ef3fd | No promise was broken. |
 | `TestNoConsumerStallsOnceStarvationEnds`, which is new: 6,000 seeds just before c66dee4 | Six failed, each because one of the test's own delays outlasted its wait. It now waits for them. |
-| Reading the way of credit, prefetch, pings, fences and cold reads | [Waiting publishes kept new consumers out](bug-publishes-keep-consumers-out.md), and [a consumer could be overtaken](bug-overtaken-behind-a-full-window.md). Both are fixed. |
+| Reading the way of credit, prefetch, pings, fences and cold reads | [Waiting publishes kept new consumers out](bugs/publishes-keep-consumers-out.md), and [a consumer could be overtaken](bugs/overtaken-behind-a-full-window.md). Both are fixed. |
 
 The first of those stalls ends when publishing does, or after 30 s. So it can leave a large backlog, but does not explain one that stays unread for longer after the publishers have stopped.

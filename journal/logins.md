@@ -27,7 +27,7 @@ Only the last was built.
 **The price is that guessing is no longer slow.** If a right password is always answered at once, a guesser can take silence for a no, so nothing can limit its rate
 except the pace of handshakes that any address gets. RabbitMQ has no limit either. SECURITY.md no longer promises one.
 
-That was wrong for attempts at one user, which are [now paced](bug-passwords-guessed-quickly.md).
+That was wrong for attempts at one user, which are [now paced](bugs/passwords-guessed-quickly.md).
 
 One case still waited: a user's first login on a node, while new wrong passwords for that user keep coming from the same address. [Other nodes now help](#a-crowd-at-one-address) with that.
 

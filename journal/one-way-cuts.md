@@ -1,6 +1,6 @@
 # A blocked peer port, and why each direction has its own connection again
 
-**Problem.** An outside test of [unflagged repeats](bug-unflagged-repeats.md) blocks the peer ports between a consumer's node and the others, publishes, and lets a second consumer ack all.
+**Problem.** An outside test of [unflagged repeats](bugs/unflagged-repeats.md) blocks the peer ports between a consumer's node and the others, publishes, and lets a second consumer ack all.
 Only then does it read the first consumer's socket, and it counts every unflagged delivery there as a repeat. At `7f1db28` its cut of 1.5 s failed 6 runs of 10, and its cut of 12 s failed 7.
 
 **What it counted.** Two nodes [shared one connection](fewer-packets.md), and a rule for a destination port drops only what the dialer sends. If the consumer's node was the dialer, it went on hearing the
@@ -18,9 +18,9 @@ queue's leader for one TCP window. It wrote those deliveries at once and under a
 `TestAGatewayThatHearsButCannotAnswerWritesNothingUnflaggedAfterARepeat` shows it.
 
 **Cost.** Twice as many sockets between nodes, and about twice as many bare acknowledgements, as at `5234f1b`. The handshake has a new format. Three nodes on one machine, in three runs in turn, with this and
-[the wait for a client's window](bug-kernel-sends-after-a-repeat.md), moved 238, 245 and 248 thousand messages a second through one queue, against 157, 254 and 249. Through 1,000 queues they moved 154, 145 and 151, against 154, 145 and 160.
+[the wait for a client's window](bugs/kernel-sends-after-a-repeat.md), moved 238, 245 and 248 thousand messages a second through one queue, against 157, 254 and 249. Through 1,000 queues they moved 154, 145 and 151, against 154, 145 and 160.
 We did not measure it on separate machines, where packets cost most.
 
 ## Attack
 
-By an independent tester, at `8c08065`. 8 minutes of one-way cuts in either direction (port, reject, every packet), with 62,938 confirmed messages, showed no loss, gap, reordering or unflagged repeat. But a node whose peer port is blocked now stalls the queues that it had consumers of, and healthy nodes' publishes are nacked; 7f1db28 did not ([its entry](bug-deaf-node-stalls-queues.md)).
+By an independent tester, at `8c08065`. 8 minutes of one-way cuts in either direction (port, reject, every packet), with 62,938 confirmed messages, showed no loss, gap, reordering or unflagged repeat. But a node whose peer port is blocked now stalls the queues that it had consumers of, and healthy nodes' publishes are nacked; 7f1db28 did not ([its entry](bugs/deaf-node-stalls-queues.md)).

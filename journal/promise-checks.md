@@ -18,16 +18,16 @@ Each run but that of seed 54376 had 8 of a machine's 32 cores, which other work 
 | 7f1db28 | 86206 | 12 | 93 | P31 P94 | none | By a third checker. Both broke in `metadata-recovery`, as before. P94 also broke wrongly in `after-recovery`, whose rule [has since been mended](test-changes.md#two-faults-of-the-promise-check). Nothing was lost. |
 | f97ff81 | 70727 | 17 | 99 | none | none | The first with features in combination: 99 rows and 58 acts. It came after the fix for the wait after a blackout. |
 | 1469c76 | 87555 | 17 | 100 | none | none | 100 rows and 60 acts, all of which were staged. |
-| 8c08065 | 6668364 | not noted | 99 | P35 | none | By a fourth checker. One node stopped in order, on a signal that the check had not sent. Other work on the machine sent a SIGTERM to a stale process number within seconds of that, which is the likely cause and is not proved. That act alone then held. **P24 held only because no act tried** [this](bug-outage-elsewhere-counts-an-attempt.md) or [this](bug-timeout-counts-outage.md). |
+| 8c08065 | 6668364 | not noted | 99 | P35 | none | By a fourth checker. One node stopped in order, on a signal that the check had not sent. Other work on the machine sent a SIGTERM to a stale process number within seconds of that, which is the likely cause and is not proved. That act alone then held. **P24 held only because no act tried** [this](bugs/outage-elsewhere-counts-an-attempt.md) or [this](bugs/timeout-counts-outage.md). |
 | 3dd5a69 | 7452 | 18 | 100 | none | none | Started by a developer, to catch regressions early. |
-| 6a83c7e | 456875186 | 18 | 100 | none | none | **After the last fixes,** by a fifth checker, beside a full CI run. Its nodes name an `--anchor-dir`: [without one, P31 and P94 do not hold](bug-restored-machine-keeps-its-receipt.md) after a blackout beside a dead node. |
+| 6a83c7e | 456875186 | 18 | 100 | none | none | **After the last fixes,** by a fifth checker, beside a full CI run. Its nodes name an `--anchor-dir`: [without one, P31 and P94 do not hold](bugs/restored-machine-keeps-its-receipt.md) after a blackout beside a dead node. |
 | 58260c3 | 628498319 | 26 | 97 | P34 P74; wrongly also P16 | none | By a sixth checker, beside a full CI run. The whole machine stood still three times, once for 102 s. [See below.](#two-runs-on-a-starved-machine) |
-| 58260c3 | 80807526 | not noted | 95 | P1 P2 P8 P83 P85 | none | By an independent tester, in two halves, on a starved machine. Two real bugs, both fixed: [salvage](bug-salvage-gives-up-a-page-for-a-body.md) and [a peek](bug-peek-cut-short.md). |
+| 58260c3 | 80807526 | not noted | 95 | P1 P2 P8 P83 P85 | none | By an independent tester, in two halves, on a starved machine. Two real bugs, both fixed: [salvage](bugs/salvage-gives-up-a-page-for-a-body.md) and [a peek](bugs/peek-cut-short.md). |
 | 2fd16f6 | 702539987 | 27 | 103 | P31 P59 P70 P74 P99; wrongly also P16 P22 | P80 P81 P82 | The first with 113 rows and 68 acts. Other tests shared its cores, and it **was not played to its end.** P101 to P113 held. [See below.](#two-runs-on-a-starved-machine) |
 | ae7e48a | 834321527 | 12 | 113 | none | none | By a seventh checker, beside a full CI run. All 68 acts were played to their end, and all 106 planted violations are caught in its record. Three fixes came after it. |
 | 5f0343e | 337337802 | 14 | 113 | none | none | By an eighth checker, on a busy machine. One fix to expiry came after it, and one to `migrate` was undone. |
 | 16b0e82 | 12953630 | | 112 | P4 | none | The shell that had started the check ended, and its SIGHUP woke a node that was meant to stay paused. |
-| ca0f816 | 31006333 | 22 | 113 | none | none | By a ninth checker. P74 held, though that checker then [broke it by another scene](bug-restart-makes-delays-late.md). |
+| ca0f816 | 31006333 | 22 | 113 | none | none | By a ninth checker. P74 held, though that checker then [broke it by another scene](bugs/restart-makes-delays-late.md). |
 | ac0a204 | 220885813 | 16 | 112 | P99 | none | Beside CI and other tests. One queue of `attended` was 22 s behind, where 20 are allowed. Its consumer, with a prefetch of 1, was served throughout, at 2 to 8 messages a second, and confirms took up to a third of a second. The load is the likely cause. |
 | ce0d957 | 36214323 | 2 | | | | Stopped by us without a verdict, for one more fix. |
 | acc69e8 | 619144013 | 11 | 113 | none | none | The final code, on 18 cores, beside CI. It was started by a developer, and the check itself was unchanged. |
@@ -53,11 +53,11 @@ What was broken later:
 - **P80 at a0cb991 and a0d569b.** After RabbitMQ was killed, the mover passed 8 messages that the restarted queue still held for its old consumer.
 - **P12 at a0d569b.** After a waiver, a channel held one message under two tags, and giving back the older did nothing.
 - **P31 and P94 at a0d569b.** After `recover --metadata` and a blackout, 27 of 31 queues waited for nodes that had been dead for 30 s. They had gone on at a0cb991.
-  That wait is the cost of a fix, and is [an open bug](bug-blackout-waits-for-long-dead-nodes.md). For a while the act drained those nodes first, which hid it. That has been undone.
+  That wait is the cost of a fix, and is [an open bug](bugs/blackout-waits-for-long-dead-nodes.md). For a while the act drained those nodes first, which hid it. That has been undone.
 
 What the run at a1aa6af found. It was made once.
 
-- **P31 and P94 are really broken,** in `metadata-recovery`, by [the open bug](bug-blackout-waits-for-long-dead-nodes.md). 27 of 31 queues waited after the blackout.
+- **P31 and P94 are really broken,** in `metadata-recovery`, by [the open bug](bugs/blackout-waits-for-long-dead-nodes.md). 27 of 31 queues waited after the blackout.
   Their 297 confirmed messages were never delivered, so they count neither as kept nor as lost. No other message was missing.
 - **P94 was also called broken in `after-recovery`, by a fault of the act.** It starts two `recover` commands on purpose, and requires the first to exit with 0. The second won, and recovered all 57 queues.
   The first was rightly refused, and every queue then served. The act should require that one of the two succeeds.
@@ -78,7 +78,7 @@ One act of 68 broke two rows. In `metadata-recovery`, four of nine nodes die for
 | P94 | 27 of 31 queues confirmed nothing through any node for 60 s. The status said that their copies wait for the four dead nodes. |
 | P31 | 297 confirmed messages in those queues were not delivered before the act ended. The check counts them neither as kept nor as lost. |
 
-This is [the known wait after a blackout beside a dead node](bug-restored-machine-keeps-its-receipt.md#cost). As a control, the same act and seed were played with `--name-anchors`,
+This is [the known wait after a blackout beside a dead node](bugs/restored-machine-keeps-its-receipt.md#cost). As a control, the same act and seed were played with `--name-anchors`,
 and P94 held. `metadata-runbook`, in which the dead nodes are drained before the power fails, broke nothing with the defaults, and neither did any storm.
 So `make promises` fails until that wait is mended. The whole second run was not played this time.
 
@@ -168,7 +168,7 @@ These were made while the acts for P61, P69, P70 and P71 to P100 were being writ
 | 47b1c88 | 108, 109 | `waivers-features` `migrate-in` `slow-consumers` | none | |
 | 45f5c7a | 110 | `migrate-in` `migrate-out` `waivers` `back-up` `founding` `after-recovery` `given-up` `full` | none | |
 | 1eece31 | 4711 | `storm-recovered` `waivers-features` `metadata-recovery` `back-up` | wrongly P5 | Reported by another check. A removed node kept copies that `recover` had given up, which N5 allows and the rule `erased` does not. |
-| c671408 | 111 | `roll` `back-up` `metadata-recovery` `metadata-runbook` | P31 P94 | With the eased acts restored. Only `metadata-recovery` broke anything, by [the open bug](bug-blackout-waits-for-long-dead-nodes.md). |
+| c671408 | 111 | `roll` `back-up` `metadata-recovery` `metadata-runbook` | P31 P94 | With the eased acts restored. Only `metadata-recovery` broke anything, by [the open bug](bugs/blackout-waits-for-long-dead-nodes.md). |
 | 7f1db28 | 54376 | `salvage-stays` | none | The old rule `erased` calls P5 broken in this record. |
 | 7f1db28 | 201 | `storm-combined` | wrongly P1 P2 P10 P25 | [Faults of the new act](test-changes.md#two-faults-of-the-promise-check). |
 | 7f1db28 | 202 | `moves-combined` `storm-large` | none | |
@@ -222,7 +222,7 @@ All runs had the default flags and six cores, which they shared with each other 
 | 95912fb | 368780160 | `migrate-exact` | none | With a wait of 11 s that has since been taken out again. |
 | 95912fb | 19269630 | `changes-1` `changes-combined` `storm-features` `storm-large` | none | |
 | 6107610 | 618020568 | `storm-3`, the four `workers-*`, `held` `leases` `ports` `vhost-settings` `migrate-exact` `imports` `policies` `full` `subscribers` `small-tools` `blameless` | none | `migrate-exact` still had that wait. |
-| 6107610 | 365467134 | `import-binds` | **P1 P104** | 497 confirmed messages were lost, by [an open bug](bug-import-binds-before-it-raises-a-limit.md). |
+| 6107610 | 365467134 | `import-binds` | **P1 P104** | 497 confirmed messages were lost, by [an open bug](bugs/import-binds-before-it-raises-a-limit.md). |
 | 6107610 | 232626729 | `import-binds`, with a limit that was high from the start | none | A control. |
 | 8ea7032 | 27410635 | `migrate-exact` `migrate-in` `migrate-out` `roll` `operator` | none | Without that wait. |
 | 4debcfc | 175308705 | the four `workers-*` | P114 P115 P116 | To show that the rules can fail. It lost 2,162 jobs without the results' queue, 1,387 without the metadata, and 61 on full disks. It lost none in `workers-crash`. |
@@ -274,7 +274,7 @@ on 8 cores, while a full CI run shared the machine. Those that hunt a race are m
 - **The control with a long cut failed,** as it does on c0b141e: 20 of 40 messages seemed to come again unflagged. The scene is wrong. Its cut leaks in one direction, and it does not look at when a message arrived.
   In six runs that did look, every unflagged delivery came before the second consumer had subscribed. With a cut in both directions it passed three times of three, and the scene with the short cut twice of twice.
 - **The control of the late join could not be staged,** twice. The scene blocks the connections that a node has dialled, and since two nodes share one, that node had dialled none. It passed once on c0b141e.
-- Dead letters that grow made a vhost store 8 MiB under a limit of 2 MiB. The scene allows five times the limit, and [several nodes can pass the bound together](bug-letters-fill-the-disks.md).
+- Dead letters that grow made a vhost store 8 MiB under a limit of 2 MiB. The scene allows five times the limit, and [several nodes can pass the bound together](bugs/letters-fill-the-disks.md).
 
 The other groups were not played: random storms, power cuts, overload, large backlogs and ordinary applications.
 
@@ -287,4 +287,4 @@ Each was played once, by a developer, on a busy machine.
 | 57976e6 | lost messages, wrong answers, outages, security and their controls | 167 of 169 | Beside 32,000 consumers with a global prefetch, a bystander waited 2.2 s, and 2 s are allowed. Three more runs gave 1.3 to 1.6 s, and `16b2880` 1.3 to 1.5 s, so the margin is thin on both. One scene could not be staged, and passed [with its staging mended](test-changes.md#the-fixes-for-what-the-testers-found). |
 | 3dd5a69 | power cuts, old, damaged and full disks, hostile clients, random storms | 91 of 96 | Five storms ended with queues that waited. [load-scenes](load-scenes.md) says why. |
 | 379a45d | lost messages, wrong answers, outages, security and their controls | 167 of 169 | The advice during a wait could not be staged as written, as before. The control of overload, which wants 12 cores to itself, shared 11 with a CI run, and took 34 s where 10 are allowed. It was not played again. |
-| 37202d1 | power cuts, old, damaged and full disks, hostile clients | 71 of 72 | One run with damage ended with queues that waited, by [a real bug](bug-one-file-costs-the-identity.md). |
+| 37202d1 | power cuts, old, damaged and full disks, hostile clients | 71 of 72 | One run with damage ended with queues that waited, by [a real bug](bugs/one-file-costs-the-identity.md). |

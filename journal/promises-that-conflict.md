@@ -1,7 +1,7 @@
 # Promises that exclude each other
 
-Some limits were written into the documents after `58260c3`. We tried to take each out again. [Attempts for unwritten messages](bug-close-charges-the-unwritten.md), [acks at a hang-up](bug-ack-passes-a-dropped-publish.md)
-and [the early end of an auto-delete queue](bug-auto-delete-queue-goes-too-soon.md) are fixed. These remain.
+Some limits were written into the documents after `58260c3`. We tried to take each out again. [Attempts for unwritten messages](bugs/close-charges-the-unwritten.md), [acks at a hang-up](bugs/ack-passes-a-dropped-publish.md)
+and [the early end of an auto-delete queue](bugs/auto-delete-queue-goes-too-soon.md) are fixed. These remain.
 
 An independent tester judged the arguments. Only two show an impossibility: a cut that outlasts the limits of 2 to 3 s, and a blocked connection. The shorter cut, the ack without the metadata and the dead subscriber's queue are choices.
 
@@ -46,4 +46,4 @@ An auto-delete queue therefore goes after `--repair-after` even then, which is w
 ## Late expiry
 
 The wait for `x-expires` may start again after a restart or a pause of the leader's node. That breaks no earlier promise. Neither `5234f1b` nor `58260c3` says how soon an unused queue goes, only that one in use does not,
-and that an outage does not count. A node that has stood still cannot know whether the queue's other nodes did, so it [assumes an outage](bug-pause-expires-a-queue.md).
+and that an outage does not count. A node that has stood still cannot know whether the queue's other nodes did, so it [assumes an outage](bugs/pause-expires-a-queue.md).

@@ -56,9 +56,9 @@ The sums are 3,674 for a, 3,759 for b, 3,623 for c, 4,143 for d, 3,818 for e and
 - **b is chosen.** It is the only one that loses nothing, and it costs one small write for each stop, however many copies the node has. It adds a mechanism and removes none, which we had hoped to avoid.
 
 Two more were only reasoned through. A suspension that cannot be lifted without the third copy's consent would ride out what d does with no change of members, and would lose Y in the same way.
-Trusting suspensions after a blackout would give both X and Y, and [has lost messages before](bug-restored-machine-keeps-its-receipt.md).
+Trusting suspensions after a blackout would give both X and Y, and [has lost messages before](bugs/restored-machine-keeps-its-receipt.md).
 
-So cases 2 and 3 stay, and so does [the wait for a dead learner](bug-blackout-waits-for-a-dead-learner.md). The warning now says what `proceed-without` would risk.
+So cases 2 and 3 stay, and so does [the wait for a dead learner](bugs/blackout-waits-for-a-dead-learner.md). The warning now says what `proceed-without` would risk.
 
 ## The witness
 

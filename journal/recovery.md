@@ -81,5 +81,5 @@ themselves when started. Nothing was lost only because no survivor happened to b
 - If the missing nodes are running behind a partition, they go on confirming, and that is erased later.
   They can also do so if they are started while no copy of the new era can be reached.
 
-Group IDs, seals and gateways' caches have since changed: see [old metadata](bug-old-metadata-erases-queues.md),
-[given-up copies](bug-given-up-copy-deletes-queue.md) and [forgotten queues](bug-confirms-into-a-forgotten-queue.md).
+Group IDs, seals and gateways' caches have since changed: see [old metadata](bugs/old-metadata-erases-queues.md),
+[given-up copies](bugs/given-up-copy-deletes-queue.md) and [forgotten queues](bugs/confirms-into-a-forgotten-queue.md).

@@ -4,7 +4,7 @@ An independent check ran real applications on both brokers, and found five thing
 
 ## A delete with both conditions
 
-aio-pika sends `if-unused` and `if-empty` by default. [An earlier fix](bug-delete-drops-held-messages.md) had made that pair count unacknowledged messages, for the sake of
+aio-pika sends `if-unused` and `if-empty` by default. [An earlier fix](bugs/delete-drops-held-messages.md) had made that pair count unacknowledged messages, for the sake of
 `drover queue delete`, and so broke every such client that deletes a queue while it holds a message. One command had two meanings.
 
 | option | why not |

@@ -92,6 +92,6 @@ expose an outdated stop. Its price is that a stopped voter cannot start while tw
 
 ## What is left
 
-- B loses power, A dies *while B is down*, and B returns. The queue waited for A, until [testaments](bug-waits-for-a-node-that-died-later.md) were added.
+- B loses power, A dies *while B is down*, and B returns. The queue waited for A, until [testaments](bugs/waits-for-a-node-that-died-later.md) were added.
 - Vote requests now wait for the candidate's own sync, which adds one sync to every election and handover.
 - After `proceed-without`, every message of the queues concerned is flagged, although usually nothing was lost.

@@ -34,4 +34,4 @@ The test `TestACopyThatAdoptsACheckpointKeepsTheOnlySoundCopyOfAMessage` shows t
 | It fetches the blocks before it adopts. | It needs room twice, and stays stopped if a block is lost, while `drover salvage` needs a leader. Its sound entry would still reach no consumer. |
 | It sets its entries aside first. | An ordinary repair would leave files that only an operator may delete. |
 
-A cure must rebuild a block from entries. For that, some copy would have to remember what each spill was made of until every member has written it. That has [since been built](bug-snapshot-frees-the-only-sound-copy.md).
+A cure must rebuild a block from entries. For that, some copy would have to remember what each spill was made of until every member has written it. That has [since been built](bugs/snapshot-frees-the-only-sound-copy.md).

@@ -20,17 +20,17 @@ On 2027-01-06 we ran them shuffled, side by side, each in its own network namesp
 | `make upgrade-test` | `58260c3`; `80bb16a` | 1; 4 | 1; 0 | 4 |
 | `test/deploy` | mended; `80bb16a` | 1; 1 | 0 | |
 | `test/runbooks`, `test/blackbox`, `test/power`, `test/release`, `test/lab/chaos` | `58260c3`; `80bb16a` | 1; 1 each | 0 | |
-| `TestOneSoundCopyOfEachMessageIsEnough`, which is simulated | `58260c3` | 3,000 seeds | 0 | Its 11 failures were from before [a fix](bug-catalog-synced-late.md). |
+| `TestOneSoundCopyOfEachMessageIsEnough`, which is simulated | `58260c3` | 3,000 seeds | 0 | Its 11 failures were from before [a fix](bugs/catalog-synced-late.md). |
 
 ## Causes
 
-1. **A bug:** [the first dead letter of a new queue waited for a disk](bug-first-dead-letter-waits-for-the-disk.md). Fixed.
+1. **A bug:** [the first dead letter of a new queue waited for a disk](bugs/first-dead-letter-waits-for-the-disk.md). Fixed.
 2. `broadcast-many` allowed no flag on a first delivery. In the run that we traced, the node had waited a second for each flagged client, and the clients' own kernels showed bytes lying unread for 0.4 to 1 s.
    The guarantees call for the flag then. The node now counts such flags, and the act allows exactly those. A flag for a lease that a starved node cannot renew would still fail it; we saw none.
 3. `costly-to-match` needs seconds of processor, and got the documented 503 when that took over 15 s. It now takes that answer, and still checks the policy's effect.
 4. Three tests used a node that they had just restarted, before it listened: the upgrade's, `TestAPodIsReplacedBesideADeadNode` and `TestANonDurableQueueIsDeclaredAnewOnceItsNodeIsDown`. They now wait for it.
    To find the rest of that kind, we made every node start 4 s late. The upgrade, `interop`, `runbooks`, `deploy`, `power`, `release` and `blackbox` then passed once each.
-5. `TestFeaturesOutliveTheirLeader/stopped` failed every time after [a fix](bug-stop-leaves-a-queue-that-cannot-move.md) had changed what a stop does. It now expects that.
+5. `TestFeaturesOutliveTheirLeader/stopped` failed every time after [a fix](bugs/stop-leaves-a-queue-that-cannot-move.md) had changed what a stop does. It now expects that.
 6. **Not mended:** `TestEverydayRequestsWaitForNoDisk` allows an RPC 200 ms, and one took 242. Beside the rest of its package under that load, RPCs took up to 204 ms with no slow disk at all, and otherwise about 2 ms. We found no wait for a disk, and no test as strict that needs no clock.
 7. **Not mended:** `TestLargeMessagesBesideSmallOnes` gave up on a delivery after its nodes had kept standing still for seconds. The likely cause is a publish that was rightly nacked after 30 s, which the test did not report.
    With nodes paused at random, each run that gave up so had such a nack. The test now reports one.

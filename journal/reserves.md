@@ -80,5 +80,5 @@ The simulator later found the same gap among the metadata's five. One voter's di
 that one, and lost its own disk before it could promote the successor. Two of four voters were left, for good, although only two of five disks had failed.
 Five have no reserves, and need none: by way of six they bear any two losses. So they now always promote first.
 
-Since then every replacement goes by way of reserves, in groups of five too, and the stalls under "What is left" are mended: see [the bug](bug-rack-dies-in-drain.md).
-Later still, the library came to count both sides itself, and reserves to serve [any change of voters](bug-steps-between-sizes.md).
+Since then every replacement goes by way of reserves, in groups of five too, and the stalls under "What is left" are mended: see [the bug](bugs/rack-dies-in-drain.md).
+Later still, the library came to count both sides itself, and reserves to serve [any change of voters](bugs/steps-between-sizes.md).

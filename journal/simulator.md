@@ -105,4 +105,4 @@ The scene makes a few bytes unreadable, but a start reads in blocks of 4 KiB, as
 With a start that reads around bad sectors byte by byte, as a trial, all 1,500 passed.
 
 That was only half of the cause. In each seed that we traced, a power cut had also torn the catalog, which would have named the neighbour, 3 to 5 s after it was written.
-That is [mended](bug-catalog-synced-late.md), and the test is unchanged. At `58260c3` it passed seeds 0 to 2,999.
+That is [mended](bugs/catalog-synced-late.md), and the test is unchanged. At `58260c3` it passed seeds 0 to 2,999.

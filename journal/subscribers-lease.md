@@ -3,7 +3,7 @@
 ## The problem
 
 A publish is confirmed once all its queues have it, and an ack waits for the publishes before it. So a non-durable auto-delete queue on a dead node
-[stopped a broadcast](bug-dead-subscriber-stops-a-broadcast.md) and [a responder](bug-dead-requester-stalls-its-responder.md) for 61 s. An exclusive queue, which serves the same purpose, stopped them for 11 s.
+[stopped a broadcast](bugs/dead-subscriber-stops-a-broadcast.md) and [a responder](bugs/dead-requester-stalls-its-responder.md) for 61 s. An exclusive queue, which serves the same purpose, stopped them for 11 s.
 
 The difference was that an auto-delete queue may have consumers on other nodes. Only the queue knew that, and it was on the dead node.
 
@@ -13,7 +13,7 @@ Only the last was built.
 
 | option | why not |
 |---|---|
-| End every such queue after 10 s | A pause of 15 s would delete a shared work queue with its backlog, under healthy consumers. [That had been tried and undone.](bug-auto-delete-queue-goes-too-soon.md) |
+| End every such queue after 10 s | A pause of 15 s would delete a shared work queue with its backlog, under healthy consumers. [That had been tried and undone.](bugs/auto-delete-queue-goes-too-soon.md) |
 | The queue's leader reports that all its consumers are local | Reports are not stored. On three nodes the dead node leads the metadata one time in three, and takes the reports with it. |
 | Commit that fact to the metadata | It costs an entry for each subscription. A consume would have to wait for the metadata, or the fact could be wrong at the crash. |
 | Ask the nodes that are alive | Chosen. |

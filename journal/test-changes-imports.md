@@ -11,7 +11,7 @@ The scenes that it ran caught eight. The first and the last needed the tests tha
 
 | old test | verdict |
 |---|---|
-| `TestAnImportMakesTheRouteOfDeadLettersBeforeWhatNeedsIt` | **Weaker in one scene.** It also held that a policy's alternate exchange is in force before traffic is led to it. Nothing did any more, and [messages were lost](bug-import-bypasses-an-alternate.md). Two new tests hold it. The other scenes are as strict |
+| `TestAnImportMakesTheRouteOfDeadLettersBeforeWhatNeedsIt` | **Weaker in one scene.** It also held that a policy's alternate exchange is in force before traffic is led to it. Nothing did any more, and [messages were lost](bugs/import-bypasses-an-alternate.md). Two new tests hold it. The other scenes are as strict |
 | `TestAnImportThatWasCutOffHoldsUpOthersOnlyForAWhile`, and the refusals in `TestImportsOfDifferentPoliciesDoNotActOnEachOthersLeftovers` and `TestAnImportWhoseInterimPoliciesDoNotFitChangesNothing` | **Weaker.** The reversal is right for new imports. But the metadata must still refuse the first release's commands as that release does, and those refusals had lost their tests. `TestTheFirstReleasesImportsAreRefusedAsItRefusesThem` now has them |
 | `TestALimitIsRaisedBeforeLettersAreShedIntoItsQueue` | As strict. But no scene failed when Loosening was taken out, so "letters that turn to a queue whose limit is raised" was added, which does |
 | The other tests of order, and those about a TTL | Stricter. They judged the policies between batches. The rig judges each queue's settings after each entry, stops after every command, and restores a snapshot |

@@ -250,7 +250,7 @@ The last test could pass by chance, but so can the design: `TestMetadataFromABac
 
 An independent check found both as strict. The first asserted the bug, and its old fault now has the stricter check. The second only waits for a node to be ready.
 
-- `TestARetryThatCannotCopyTheFileReportsTheDamage` failed every read of a file, and required the log to replace it, which is [the bug](bug-passing-read-errors.md). It now uses a bad sector, with the same check.
+- `TestARetryThatCannotCopyTheFileReportsTheDamage` failed every read of a file, and required the log to replace it, which is [the bug](bugs/passing-read-errors.md). It now uses a bad sector, with the same check.
   Its old fault moved to `TestARunningLogDoesNotReplaceAFileThatItCannotRead`, which requires that nothing is lost.
 - In `test/runbooks`, `channel` waits until n1 is ready before it connects. `TestASickDisk/dead_letters` may just have restarted that node, and once in 40 runs was refused. No fault, limit or check changed.
 
@@ -260,13 +260,13 @@ An independent check found all of these justified. The two tests in `broker` sti
 had lost its only case, so one with `x-queue-type: quorum` was added. The test of metrics never looked at how a name is escaped, so it is as strict.
 
 `TestSealTellsEveryone`, `TestBindingToASealedQueue` and `TestAHashExchangeConfirmsNothingIntoADeletedQueue` called `Seal` and then published at once, counting on the
-seal to go first. A seal now [follows a claim](bug-late-purge-or-delete.md), so they publish once it has been proposed or applied. What they expect is unchanged.
+seal to go first. A seal now [follows a claim](bugs/late-purge-or-delete.md), so they publish once it has been proposed or applied. What they expect is unchanged.
 
-The last step of `queue/testdata/returns.txt` required that waiting letters are dropped when their queue loses its dead-letter exchange, which [was the bug](bug-letters-die-with-their-queue.md). It now requires that they stay.
+The last step of `queue/testdata/returns.txt` required that waiting letters are dropped when their queue loses its dead-letter exchange, which [was the bug](bugs/letters-die-with-their-queue.md). It now requires that they stay.
 
-In `policy`, `TestCopies` and `TestRefusedDeclarations` required that a durable auto-delete queue has one copy, which [was the bug](bug-queue-in-use-is-deleted.md). It must now have three, and the refusal is asked of one that is not durable.
+In `policy`, `TestCopies` and `TestRefusedDeclarations` required that a durable auto-delete queue has one copy, which [was the bug](bugs/queue-in-use-is-deleted.md). It must now have three, and the refusal is asked of one that is not durable.
 
-`TestMetricsOfQueuesAreBounded` declared two names that end in a line end, which [is now refused](bug-line-end-in-a-name.md). They end in a backslash, which a label must escape too.
+`TestMetricsOfQueuesAreBounded` declared two names that end in a line end, which [is now refused](bugs/line-end-in-a-name.md). They end in a backslash, which a label must escape too.
 
 ## The promise check is extended
 
@@ -288,9 +288,9 @@ A second independent check judged those changes, and the six that [promise-check
 
 | change | verdict |
 |---|---|
-| `metadata-recovery` finishes the runbook before its blackout | **Weakened; restored.** The old act was right. A majority of each queue's copies was back, and the guarantees of c0b141e listed no wait for a node that had been dead for 30 s. A fix added that wait, and the guarantees were changed to fit. It is [an open bug](bug-blackout-waits-for-long-dead-nodes.md). The new form stays beside the old, as `metadata-runbook`. |
-| `roll` waits until a dry run succeeds | **Weakened; restored.** The refusal came on a converged cluster, and was [a real bug](bug-roll-refused-by-a-passing-doubt.md), though not one of P89. The wait would hide its return. The dry run is now required after the last roll. |
-| `back-up` syncs the files that it has restored | **Weakened; restored.** The act followed the runbook, which has no such step, and had found [a real bug](bug-unsynced-data-directory.md). With the sync it no longer guarded that fix. |
+| `metadata-recovery` finishes the runbook before its blackout | **Weakened; restored.** The old act was right. A majority of each queue's copies was back, and the guarantees of c0b141e listed no wait for a node that had been dead for 30 s. A fix added that wait, and the guarantees were changed to fit. It is [an open bug](bugs/blackout-waits-for-long-dead-nodes.md). The new form stays beside the old, as `metadata-runbook`. |
+| `roll` waits until a dry run succeeds | **Weakened; restored.** The refusal came on a converged cluster, and was [a real bug](bugs/roll-refused-by-a-passing-doubt.md), though not one of P89. The wait would hide its return. The dry run is now required after the last roll. |
+| `back-up` syncs the files that it has restored | **Weakened; restored.** The act followed the runbook, which has no such step, and had found [a real bug](bugs/unsynced-data-directory.md). With the sync it no longer guarded that fix. |
 | `daily` keeps the source's dead-letter exchange until the letters are back | **The act was right by the documents of its time, which have since been narrowed.** It is not restored: `move-back` refuses on purpose, because `x-death` can be forged, and the letters stay where they are. No act checks that refusal. |
 | `rotation` waits 10 s before its power cut | Sound. In the failed record, the publish was sent 5 ms before the judged span ended and was delivered 11 ms later. Its node lost power 77 ms after it was sent. The limit stands. A power cut no longer follows the rotation at once, which no rule was about. |
 | `dead` reads the placement just before its first kill | Sound, by reading; the failed record was not kept. The rule and its 40 s are the same, and are applied to where the copies really were. |
@@ -306,11 +306,11 @@ A second independent check judged those changes, and the six that [promise-check
 
 An independent check found that the old test asserted the bug, and that the new one is as strict: it still names the exact nodes.
 
-- `TestPlace` expected a queue of one copy when two nodes of three are down. That was [the bug](bug-founded-on-one-disk.md), and it now expects all three.
+- `TestPlace` expected a queue of one copy when two nodes of three are down. That was [the bug](bugs/founded-on-one-disk.md), and it now expects all three.
 
 ## Every replacement by way of reserves
 
-[The bug](bug-rack-dies-in-drain.md) was the step with four voters, which these tests expected or aimed at. An independent check found each change below as strict as what it replaced, or stricter.
+[The bug](bugs/rack-dies-in-drain.md) was the step with four voters, which these tests expected or aimed at. An independent check found each change below as strict as what it replaced, or stricter.
 
 - `TestMoves` lists the new steps, and names the successor in each demotion. The two tests in `expected_test.go` asked for the old order, and `survival_test.go` replaces them.
 - `TestEveryState` lets a reserve lead, counts the margin with reserves as the worse of before and after, and requires the successor to be ready.
@@ -339,10 +339,10 @@ An independent check found, by reading, that the old look-up was wrong and the n
 
 An independent check found the old tests wrong, and the new ones **weaker for the guessed user at the guessers' address, as they must be, and as strict for everybody else.** No bound on guesses can let a right password pass
 at once. The crowds are unchanged, and each new limit is the length of the line. It found two gaps, and closed both. The 21 s hid whether a hinted login waits for two hashes or 400, so `TestAHintedLoginPassesTheGuessesThatWaitForAHash`
-holds it to two again; both tests fail without hints. And every client in these tests waits for ever, which hid that one with a timeout [never got in](bug-passwords-guessed-quickly.md#attack).
+holds it to two again; both tests fail without hints. And every client in these tests waits for ever, which hid that one with a timeout [never got in](bugs/passwords-guessed-quickly.md#attack).
 
 Each test required that a right password be accepted at once while the same user is being guessed at from the same address.
-That is [the bug](bug-passwords-guessed-quickly.md): it lets a guesser take silence for a no.
+That is [the bug](bugs/passwords-guessed-quickly.md): it lets a guesser take silence for a no.
 
 | change | reason |
 |---|---|
@@ -357,7 +357,7 @@ A nack now fails it, and with no pause between tasks it passed 11 runs of 11. Th
 
 | change | what was wrong, and the counts |
 |---|---|
-| `TestMigrateWithRabbitMQ` has RabbitMQ save its tables once the queues are declared | [RabbitMQ alone loses a queue](bug-test-kills-rabbitmq-too-soon.md) that it has just made. The kills come at the same points of the move, and the checks are the same. |
+| `TestMigrateWithRabbitMQ` has RabbitMQ save its tables once the queues are declared | [RabbitMQ alone loses a queue](bugs/test-kills-rabbitmq-too-soon.md) that it has just made. The kills come at the same points of the move, and the checks are the same. |
 | `TestEitherEndCanDropASharedConnection` sends one more frame each way before it drops | An end that had sent everything on its own connection had not borrowed the other yet, and rightly heard of no break. It failed 9 of 200 runs before, and none of 400 after. |
 | `TestASharedConnectionThatIsIdleClosesQuietly` also waits until both links are freed | A frame that is sent just as an idle connection ends may be lost, and is then reported. With that moment stretched to 50 ms, it failed 23 of 40 runs before, and none of 40 after. |
 | `TestACrowdFromOneAddressWaitsForPlaces` gives handshakes an hour's grace | It needed 400 logins to end within the usual second, and failed 2 of 60 runs on a busy machine. The new `TestAHandshakeIsSafeFromItsOwnOriginForASecond` checks that second exactly, on a false clock. |
@@ -372,14 +372,14 @@ An independent check found, by reading, that the first two required their bugs. 
 
 | change | reason |
 |---|---|
-| `queuehost`'s `TestFalselyFencedGatewayResubscribes` | It required four unacked deliveries under a prefetch of 2, which is [the bug](bug-prefetch-after-fence.md). It has the same fault and the same 2 s to subscribe again. It now requires each repeat only after an ack, and none before. |
-| `queue`'s `testdata/seal.txt` | It required an auto-delete queue to go while a fenced consumer was unaccounted for, which is [the bug](bug-pause-deletes-queue.md). The queue must now stay, and go at the `Dismiss`. |
+| `queuehost`'s `TestFalselyFencedGatewayResubscribes` | It required four unacked deliveries under a prefetch of 2, which is [the bug](bugs/prefetch-after-fence.md). It has the same fault and the same 2 s to subscribe again. It now requires each repeat only after an ack, and none before. |
+| `queue`'s `testdata/seal.txt` | It required an auto-delete queue to go while a fenced consumer was unaccounted for, which is [the bug](bugs/pause-deletes-queue.md). The queue must now stay, and go at the `Dismiss`. |
 | The lab no longer counts a consumer as shared for a minute after it left an open connection | Stricter: an excuse is gone. |
 | `sim` judges every empty get against the committed state, and the flag of a delivery to a closed connection. A client's close can be lost | Stricter. The older rules stay, and nothing more is drawn from the seed. |
 
 ### The short cut that was only half a cut
 
-The scene that first showed [unflagged repeats](bug-unflagged-repeats.md), which is not in this tree, dropped only packets *to* a peer port. Two nodes now share one connection, so that
+The scene that first showed [unflagged repeats](bugs/unflagged-repeats.md), which is not in this tree, dropped only packets *to* a peer port. Two nodes now share one connection, so that
 leaves one direction open, and the scene failed after the fix. Its cut now drops packets from that port too.
 
 An independent check found that the old staging was wrong, and the new one as strict. It kept the one-way cut, and looked into the first consumer's socket just before the second subscribed.
@@ -403,7 +403,7 @@ read that message again. A reader now stays after the last round. Every check is
 They now run the packages on simulated time first, and the others two at a time. The same tests run, with the same limits.
 
 An independent check found that it drops no test and changes no limit, seed or workload: the two lists are complements, of 60 and 32 packages, the flags are the same, and a failure in either phase fails the target.
-**It is kinder in one way.** The tests on real time no longer meet a starved machine by accident, and that had shown real bugs, such as [the refused roll](bug-roll-refused-by-a-passing-doubt.md).
+**It is kinder in one way.** The tests on real time no longer meet a starved machine by accident, and that had shown real bugs, such as [the refused roll](bugs/roll-refused-by-a-passing-doubt.md).
 No promise is made about times on such a machine, and the load was no part of any test, so the change stands. A test that has failed under load still needs its cause found.
 
 ## The storm of lifetimes, and early TTLs
@@ -415,10 +415,10 @@ It does change the timing: the script now publishes while the node is still down
 With both changes a seed may make other choices than before, so a pass of those two seeds would not by itself show the cause.
 
 The excuse only gained a condition, so it covers no case that it did not cover before. **It is still wider than the fix.** It covers two wrong clocks of three after a cold start, even if the right one was in reach.
-So the storms would not notice the return of [that bug](bug-ttl-ends-early.md), and `TestWrongClocksEndNoTTLEarlyWhileOneInReachIsRight` has to guard it.
+So the storms would not notice the return of [that bug](bugs/ttl-ends-early.md), and `TestWrongClocksEndNoTTLEarlyWhileOneInReachIsRight` has to guard it.
 
 - `TestLifetimes` failed on seeds 700476 and 701187, of 1,200, with a queue that was not empty. Its script waited for a node to answer or to restart, and that node had been scrapped. It now also goes on once the node has stopped. No check has changed.
-- It repeated a declare that took over 3 s, which hid [a bug](bug-declare-of-a-queue-that-is-ending.md). It now believes every answer, which is stricter.
+- It repeated a declare that took over 3 s, which hid [a bug](bugs/declare-of-a-queue-that-is-ending.md). It now believes every answer, which is stricter.
 - The excuse for an early delay now also needs a leader that was elected since the publish, while it and another voter had known no leader since they started. That is stricter: it leaves out a rolling restart.
 
 ## Refusing what was never published, and the order of CI
@@ -436,7 +436,7 @@ Judged by an independent check.
 ## The simulator and log files that cannot be read
 
 An independent check read both, and found them eased by exactly the stated cost of that fix: no check of messages has changed. The second seed no longer reaches its case, so it could not see that one run.
-Both tests still required what was [the bug](bug-passing-read-errors.md): that a node goes on without a file that it cannot read.
+Both tests still required what was [the bug](bugs/passing-read-errors.md): that a node goes on without a file that it cannot read.
 
 - In SickDisks 52003042 a node stopped in order while every read failed and its newest file had been deleted, and it reported the error. That is now accepted, but only for EIO, and only while reads are being made to fail.
 - In SickDisks 52006011 a file was truncated, and bad sectors covered both ends of what was left. The node waited for it, and its copies were repaired elsewhere. After the heal the operator now treats
@@ -451,7 +451,7 @@ in the section above, which say so. It read the changes to existing tests from `
 |---|---|
 | A nack fails Celery's client (96ad801) | Stricter. The loop that sent a nacked task again is gone, and the 60 s for each task stand. |
 | The simulator lets a group of five lose two disks while it has reserves (59706a4) | Stricter. The old bound of one was too kind to four voters with reserves. Every other group keeps its bound. |
-| `roll`, `back-up` and `metadata-recovery` are restored (184407d) | Stricter than the eased forms. The wait before each roll and the sync are gone, and the blackout again comes before the runbook is finished. So `metadata-recovery` breaks two promises for as long as [its bug](bug-blackout-waits-for-long-dead-nodes.md) is open. |
+| `roll`, `back-up` and `metadata-recovery` are restored (184407d) | Stricter than the eased forms. The wait before each roll and the sync are gone, and the blackout again comes before the runbook is finished. So `metadata-recovery` breaks two promises for as long as [its bug](bugs/blackout-waits-for-long-dead-nodes.md) is open. |
 | `TestACopyThatAdoptsACheckpointKeepsTheOnlySoundCopyOfAMessage` is no longer expected to fail (f833f5f) | Stricter. Its body is the same, and must now pass. The mark went to a new test, of a nearly full disk. |
 | `TestCountsThatAreNotKnownAreNotShownAsZero` forbids three more figures (417cdde) | Stricter. It still forbids the first. |
 | The metadata's random commands include `ExpectSeal`, and `TestRefusedDeclarations` has one more case (4ed18b1) | Wider. No command or case was taken out, though a seed now draws other commands. |
@@ -461,7 +461,7 @@ in the section above, which say so. It read the changes to existing tests from `
 
 ## No cluster grows until its founder names another node
 
-These tests grew a cluster from a founder whose `--join` named only itself, which [was the bug](bug-init-with-only-itself-to-ask.md). Only their staging has changed.
+These tests grew a cluster from a founder whose `--join` named only itself, which [was the bug](bugs/init-with-only-itself-to-ask.md). Only their staging has changed.
 
 | change | why it is as strict |
 |---|---|
@@ -474,7 +474,7 @@ These tests grew a cluster from a founder whose `--join` named only itself, whic
 ## A delete with `if-unused` beside a node that refuses connections
 
 The case `if unused` of `TestADeleteOrAPurgeSeesWhatADeadGatewayHeld` killed the consumer's node, and required the delete to succeed within 2 s. To the queue that looks the same as a firewall
-before a node whose consumer is still connected, so it required [the bug](bug-if-unused-after-fence.md). The node now restarts too, and the limit and the answer are unchanged.
+before a node whose consumer is still connected, so it required [the bug](bugs/if-unused-after-fence.md). The node now restarts too, and the limit and the answer are unchanged.
 `TestAQueueIsUnusedOnceItsConsumerCannotComeBack` has the node that stays dead, and requires both the refusal and its end. `testdata/returns.txt` shows the awaited consumer, and
 `deleteIfUnused` accepts the more exact error that wraps `ErrInUse`.
 
@@ -512,8 +512,8 @@ A second queue's policy is still deleted, and has every limit but the TTL. `deep
 
 | change | why it is as strict |
 |---|---|
-| In `trust`, "a kill after a rewind" expects a doubted queue | Stricter. It required a sound one, which [was the bug](bug-stale-mark-beside-old-metadata.md). |
-| `TestARunThatIsShownItsFutureEndsAndTheNextOutranksIt` has four cases for two | One of the two required [the other bug](bug-late-mark-of-a-forgotten-run.md): an old queue, after a run that had never registered. It now requires a doubted one. Two new cases require an old one if that run had registered, or if there was no verdict yet. |
+| In `trust`, "a kill after a rewind" expects a doubted queue | Stricter. It required a sound one, which [was the bug](bugs/stale-mark-beside-old-metadata.md). |
+| `TestARunThatIsShownItsFutureEndsAndTheNextOutranksIt` has four cases for two | One of the two required [the other bug](bugs/late-mark-of-a-forgotten-run.md): an old queue, after a run that had never registered. It now requires a doubted one. Two new cases require an old one if that run had registered, or if there was no verdict yet. |
 | `TestALateMarkDoesNotFailASoundCopy` is no longer expected to fail | Its body is the same. |
 
 ## Connections are no longer shared
@@ -524,7 +524,7 @@ A second queue's policy is still deleted, and has every limit but the TTL. `deep
 
 ## Reserves for any change of voters
 
-These follow [the fix](bug-steps-between-sizes.md), and [have been checked](test-verdicts.md).
+These follow [the fix](bugs/steps-between-sizes.md), and [have been checked](test-verdicts.md).
 
 | change | reason |
 |---|---|
@@ -546,9 +546,9 @@ These [have been checked](test-verdicts.md).
 |---|---|
 | The operator also deletes the set-aside files of a node on which `shared_racks` asks for room | It did so only for a node past its alarm. It still acts only on what status prints, and only in a run that gave cause to set files aside. No check has changed. |
 | The audit of bodies passes over messages in the state `replaced` | Salvage now also reads what a snapshot replaced. The audit counts exactly what it counted before. |
-| The simulator's nodes wait 30 s for a few unreadable blocks, as real ones now do | It follows [the fix](bug-passing-read-errors.md). No limit or check has changed. |
+| The simulator's nodes wait 30 s for a few unreadable blocks, as real ones now do | It follows [the fix](bugs/passing-read-errors.md). No limit or check has changed. |
 | The salvage in `core`'s tests first has the copies set aside what a snapshot replaced | It follows the command, and fails if a copy cannot. |
-| `TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries` is no longer expected to fail, and has an operator | Its faults, limit and assertion are the same. The operator runs the waiver that status prints, since [no safe fix does without one](bug-full-voter-refuses-old-entries.md). |
+| `TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries` is no longer expected to fail, and has an operator | Its faults, limit and assertion are the same. The operator runs the waiver that status prints, since [no safe fix does without one](bugs/full-voter-refuses-old-entries.md). |
 | `TestADivergedCopyIsSetAsideOnADiskWithNoRoom` is no longer expected to fail | It required erasure with no operator on a disk that cannot even make a directory, which could only lose the messages. It now requires the copy to be listed and kept, and then erased within the same minute once it is deleted, or once there is room to move it. |
 | The operator's deletion includes the copies that are listed as `set-aside-in-place-…` | So does `drover set-aside delete --all`. |
 
@@ -556,74 +556,74 @@ These [have been checked](test-verdicts.md).
 
 The model's random walks may also leave two testaments. They are wider, and no fault or check was taken out, though each walk takes another course.
 
-`TestEveryState` forbade a fence that was thought needless. It now allows one if some copy is in doubt while a learner is being added, or in a group of four voters. To forbid those [was a bug](bug-old-disks-around-a-removal.md).
+`TestEveryState` forbade a fence that was thought needless. It now allows one if some copy is in doubt while a learner is being added, or in a group of four voters. To forbid those [was a bug](bugs/old-disks-around-a-removal.md).
 Its checks of safety are unchanged.
 
 ## The fixes for what the testers found
 
 [test-verdicts.md](test-verdicts.md) has the independent verdicts on these.
 
-Sidings [lost letters, and were taken out](bug-sidings-lose-letters.md), and the tests that came with them went too: `siding_test.go` in `queue` and `queuehost`, and `TestASidingOutlastsMovesAndCrashesOfItsQueue`.
+Sidings [lost letters, and were taken out](bugs/sidings-lose-letters.md), and the tests that came with them went too: `siding_test.go` in `queue` and `queuehost`, and `TestASidingOutlastsMovesAndCrashesOfItsQueue`.
 `TestATargetThatIsDownHoldsUpNoOtherTargetOfADelayedExchange` is expected to fail again, with the same steps and limits. The other tests of `queue` are as they were before sidings.
 
-`meta`'s `state_test.go` names the field in one `Readmit`, which has gained [a digest](bug-edited-policy-limits-old-matches.md). Nothing else in it changed.
+`meta`'s `state_test.go` names the field in one `Readmit`, which has gained [a digest](bugs/edited-policy-limits-old-matches.md). Nothing else in it changed.
 
 `TestAQueueFollowsThePoliciesOfMetadataFromABackup` sets a policy while all copies of its queue are down. It required success, and now requires
-[the answer that names the queue](bug-policy-answered-too-soon.md). Its faults and its check of the messages are unchanged.
+[the answer that names the queue](bugs/policy-answered-too-soon.md). Its faults and its check of the messages are unchanged.
 
 Since no waiver applies to a node that is heard, the model's counter-examples with one had stopped short on real replicas, and passed without reaching their case. So two planted bugs about a kept tail went uncaught.
 The replay now cuts the waived node off until a step needs it. That is stricter: no check has changed, they pass, and both planted bugs are caught again.
 
 | change | reason |
 |---|---|
-| The helper `newAnchor` of `internal/server/node` makes an anchor that keeps receipts | It stands for a named `--anchor-dir`, since [the default one keeps none now](bug-restored-machine-keeps-its-receipt.md). No assertion has changed. |
-| Three callers in `queuehost`'s tests pass `queue.Since{}` to `Configure`, where they passed 0 | The argument's [type has changed](bug-one-limit-brings-back-the-others.md), and its value is still zero. |
-| `TestScripts` and `randomHistory` of `internal/queue` end each entry with a `TimeOut` for every session. The scripts' `deadline` includes `SettleDeadline` | [Time alone no longer ends a delivery](bug-timeout-counts-outage.md). No script, expected output or seed has changed. |
-| `TestOnlyConsumersWhosePrefetchFitsASocketCrowdOthers` is now `TestConsumersCrowdOthersNearTheLimitWhateverTheirPrefetch`, and expects all three consumers to crowd others near the limit | It required the exemption that [was the bug](bug-large-prefetch-starves-others.md). Its steps and its other expectations are unchanged. |
-| The rig of `broker` gives each entry of the metadata its time | So does the controller, and [the wait](bug-forgotten-delays-dropped-before-the-bind.md) is counted from it. No assertion has changed. |
-| The test of TLS in `interop/access_test.go` also republishes a message | That command [now sets up TLS itself](bug-republish-stops-and-reorders.md). Nothing was taken out. |
+| The helper `newAnchor` of `internal/server/node` makes an anchor that keeps receipts | It stands for a named `--anchor-dir`, since [the default one keeps none now](bugs/restored-machine-keeps-its-receipt.md). No assertion has changed. |
+| Three callers in `queuehost`'s tests pass `queue.Since{}` to `Configure`, where they passed 0 | The argument's [type has changed](bugs/one-limit-brings-back-the-others.md), and its value is still zero. |
+| `TestScripts` and `randomHistory` of `internal/queue` end each entry with a `TimeOut` for every session. The scripts' `deadline` includes `SettleDeadline` | [Time alone no longer ends a delivery](bugs/timeout-counts-outage.md). No script, expected output or seed has changed. |
+| `TestOnlyConsumersWhosePrefetchFitsASocketCrowdOthers` is now `TestConsumersCrowdOthersNearTheLimitWhateverTheirPrefetch`, and expects all three consumers to crowd others near the limit | It required the exemption that [was the bug](bugs/large-prefetch-starves-others.md). Its steps and its other expectations are unchanged. |
+| The rig of `broker` gives each entry of the metadata its time | So does the controller, and [the wait](bugs/forgotten-delays-dropped-before-the-bind.md) is counted from it. No assertion has changed. |
+| The test of TLS in `interop/access_test.go` also republishes a message | That command [now sets up TLS itself](bugs/republish-stops-and-reorders.md). Nothing was taken out. |
 | `TestACopyThatKeepsAskingInMidStepLetsARecoveryThrough` needs its case in half of its seeds, and no longer in each | In about one seed of twenty the group leaves the step before its nodes die, and keeps a leader. Any change of the random numbers could move such a seed among the twelve. It passes 600 seeds, and without the fix all twelve fail. |
 | The helper `declarer` in `internal/server/core/temporary_test.go` keeps its connection | A new test evicts it. No existing test does anything else than before. |
 | `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` has a second case | The first has only gained a queue that keeps two IDs apart. |
-| `TestAnImportSetsThePoliciesOfExchangesFirstAndThoseOfOperatorsLast` is replaced by `TestAnImportSetsNoLimitUntilTheSafeguardsOfItsRouteAreInForce` | It fixed one order of names, which [was itself unsafe](bug-import-sets-limits-before-safeguards.md). The new test has both of its cases, across real batches, and asks that the safeguard come a whole batch before the limit. |
-| `TestAPolicyThatRedirectsLettersIsNotSetBeforeTheirNewRoute` no longer expects a refusal, the helper `momentsOf` applies withdrawals, and `TestANewRetryQueueHasItsTTLThoughItSharesItsPolicyWithAQueueThatHasNone` is no longer expected to fail | [Checked](test-verdicts.md). The refused file [now has a safe order](bug-import-makes-a-retry-queue-before-its-ttl.md), and is held to both of the test's other checks. |
-| `TestAStopHoldsUpNoPublisherWhenATemporaryQueueCannotMove` is no longer expected to fail | [Checked](test-verdicts.md). Its case is [fixed](bug-stop-leaves-a-queue-that-cannot-move.md). Nothing else in it has changed. |
-| The proxy `leaderless`, in `interop`, can break its connection more than once | [A new test](bug-migrate-wears-out-a-message.md) needs that. The scenes that used it before are unchanged. |
-| `TestRetriesThatFanOutGetThroughAVHostThatTheyFill` is no longer expected to fail | Its case is [fixed](bug-first-deaths-take-all-the-room.md). Nothing else in it has changed. A new test is expected to fail for [what is left](bug-retries-stall-a-full-vhost.md). |
-| `TestAPolicyCommandDoesNotWaitForTheTemporaryQueueOfADeadNode` requires a refusal 5 s after a process has ended, and success after 25 s | It required success at 5 s, which [lost messages behind a firewall](bug-policy-answered-too-soon.md). That case now has the steps of the silent one. |
+| `TestAnImportSetsThePoliciesOfExchangesFirstAndThoseOfOperatorsLast` is replaced by `TestAnImportSetsNoLimitUntilTheSafeguardsOfItsRouteAreInForce` | It fixed one order of names, which [was itself unsafe](bugs/import-sets-limits-before-safeguards.md). The new test has both of its cases, across real batches, and asks that the safeguard come a whole batch before the limit. |
+| `TestAPolicyThatRedirectsLettersIsNotSetBeforeTheirNewRoute` no longer expects a refusal, the helper `momentsOf` applies withdrawals, and `TestANewRetryQueueHasItsTTLThoughItSharesItsPolicyWithAQueueThatHasNone` is no longer expected to fail | [Checked](test-verdicts.md). The refused file [now has a safe order](bugs/import-makes-a-retry-queue-before-its-ttl.md), and is held to both of the test's other checks. |
+| `TestAStopHoldsUpNoPublisherWhenATemporaryQueueCannotMove` is no longer expected to fail | [Checked](test-verdicts.md). Its case is [fixed](bugs/stop-leaves-a-queue-that-cannot-move.md). Nothing else in it has changed. |
+| The proxy `leaderless`, in `interop`, can break its connection more than once | [A new test](bugs/migrate-wears-out-a-message.md) needs that. The scenes that used it before are unchanged. |
+| `TestRetriesThatFanOutGetThroughAVHostThatTheyFill` is no longer expected to fail | Its case is [fixed](bugs/first-deaths-take-all-the-room.md). Nothing else in it has changed. A new test is expected to fail for [what is left](bugs/retries-stall-a-full-vhost.md). |
+| `TestAPolicyCommandDoesNotWaitForTheTemporaryQueueOfADeadNode` requires a refusal 5 s after a process has ended, and success after 25 s | It required success at 5 s, which [lost messages behind a firewall](bugs/policy-answered-too-soon.md). That case now has the steps of the silent one. |
 | The idle client of `TestAClientIsToldOfAFullVHostThatHoldsWhatItHasSent` has a declare under way, and the test of forgotten delays has a third case | Stricter. Both fail without their fixes. |
-| The scene of advice during a wait, which is not in this repository, cuts the second node's power 0.3 s after the first's, and not 5 s | [After 5 s nothing waits any more](bug-waits-for-a-node-that-died-later.md), so it could not be staged. Its checks are the same. |
+| The scene of advice during a wait, which is not in this repository, cuts the second node's power 0.3 s after the first's, and not 5 s | [After 5 s nothing waits any more](bugs/waits-for-a-node-that-died-later.md), so it could not be staged. Its checks are the same. |
 
 ## Vhosts share the room behind a disk's alarm
 
 | change | why | checked |
 |---|---|---|
-| `TestAVHostThatFillsTheDisksDoesNotStopAnother` is no longer expected to fail | Its bug is [fixed](bug-one-vhost-fills-the-disks.md). Nothing else in it has changed. | [checked](test-verdicts.md) |
+| `TestAVHostThatFillsTheDisksDoesNotStopAnother` is no longer expected to fail | Its bug is [fixed](bugs/one-vhost-fills-the-disks.md). Nothing else in it has changed. | [checked](test-verdicts.md) |
 | The simulated disks of `queuehost`'s tests have two more methods | The interface has grown. They report one vhost, so those tests do what they did. | [checked](test-verdicts.md) |
-| `TestAVHostWhoseLettersFanOutOnFullDisksDoesNotStopAnother` is now expected to fail | The part of the fix that it showed [stalled chains of letters](bug-empty-vhost-stalls-letters.md), and was undone. Nothing else in it has changed. | [checked](test-verdicts.md) |
+| `TestAVHostWhoseLettersFanOutOnFullDisksDoesNotStopAnother` is now expected to fail | The part of the fix that it showed [stalled chains of letters](bugs/empty-vhost-stalls-letters.md), and was undone. Nothing else in it has changed. | [checked](test-verdicts.md) |
 | `TestAVHostGoesOnWhileTheOnlyRoomLeftIsInSpareFiles` publishes until each log has a surplus file, before another program takes the rest of the disk | The test was wrong. It assumed that file, which exists only while the head is over half full, and an unrelated change had moved the head. With no free byte and no surplus, publishers are rightly held. Its limits are the same, and it still fails if spare files do not count. | [checked](test-verdicts.md) |
 ## An ack in an eviction
 
-`TestEvictionFollowsOutstandingConfirms` required an ack to pass a publish that the eviction drops, which [was a bug](bug-ack-passes-a-dropped-publish.md). It now requires an ack before that publish to apply, and one behind it not to. [Checked](test-verdicts.md).
+`TestEvictionFollowsOutstandingConfirms` required an ack to pass a publish that the eviction drops, which [was a bug](bugs/ack-passes-a-dropped-publish.md). It now requires an ack before that publish to apply, and one behind it not to. [Checked](test-verdicts.md).
 ## A second history
 ## A second history, and what a recovery forgets
 
 | change | reason |
 |---|---|
-| `TestASecondHistoryEndsThoughItsVotersAreDisprovedOneByOne` is no longer expected to fail. A disproved node now calls `SetAside`, where the test gave it a new disk. It runs 12 seeds of three sizes, with automatic repair, and asks that no restored node follow a leader. [Checked](test-verdicts.md) | The new disk stood for what a real node does, and [the fix](bug-second-history-outlasts-its-disproof.md) keeps the proof with the files that are set aside. It fails in every seed without the fix. |
-| `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` binds a second queue a minute after the others. [Checked](test-verdicts.md) | Stricter: that queue must get [the backlog too](bug-forgotten-delays-dropped-before-the-bind.md). An independent check found that the first queue's messages were then checked a minute later than before, which was looser. The last wait is now a minute shorter, as that check proposed, so they are checked when they used to be. |
+| `TestASecondHistoryEndsThoughItsVotersAreDisprovedOneByOne` is no longer expected to fail. A disproved node now calls `SetAside`, where the test gave it a new disk. It runs 12 seeds of three sizes, with automatic repair, and asks that no restored node follow a leader. [Checked](test-verdicts.md) | The new disk stood for what a real node does, and [the fix](bugs/second-history-outlasts-its-disproof.md) keeps the proof with the files that are set aside. It fails in every seed without the fix. |
+| `TestDelayedMessagesWaitForTheBindingsOfAnExchangeThatWasForgotten` binds a second queue a minute after the others. [Checked](test-verdicts.md) | Stricter: that queue must get [the backlog too](bugs/forgotten-delays-dropped-before-the-bind.md). An independent check found that the first queue's messages were then checked a minute later than before, which was looser. The last wait is now a minute shorter, as that check proposed, so they are checked when they used to be. |
 | `TestADisprovedNodeJoinsTheTrueHistory` reboots the restored machines three times first, since `ba8fe04`. The same reboots in `TestASecondHistoryIsDisprovedThoughItsMachinesHaveRebootedSince` moved into a helper | Stricter, as an independent check confirmed. It also found that this row and the next were missing. |
 | `TestARecoveryGivesNoCountThatLeavesOutEntries` asks for an absent count where it asked for null, since `ba8fe04`. [Checked](test-verdicts.md) | The API now leaves out a count that is not known. That change also dropped the check that a known count is 0, which is now back. |
-| The courier of `queuehost`'s tests has the new method `Keeps`, and keeps nothing. [Checked](test-verdicts.md) | The [interface has changed](bug-forgotten-route-drops-letters.md). No assertion has. |
+| The courier of `queuehost`'s tests has the new method `Keeps`, and keeps nothing. [Checked](test-verdicts.md) | The [interface has changed](bugs/forgotten-route-drops-letters.md). No assertion has. |
 | The large message of `TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding` and of `TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries` has at least 1 MiB. [Checked](test-verdicts.md) | The staging was wrong. Both need a message that no spare file of the log holds, but drew its size from 0 to 2 MiB. A new member's earlier write moved the random numbers, seed 0 drew 445,233 bytes, and that fitted a spare file of 512 KiB. So no entry was withheld, and the first test failed for having missed its case. Seeds, limits and checks are unchanged. |
 
 ## Letters that wait are kept without their bodies
 
 | change | why | checked |
 |---|---|---|
-| The courier of `queuehost`'s tests says how much of a letter is body | [New tests](bug-large-letters-stop-other-targets.md) need that. The letters of the older tests have no body, so those do what they did. | [checked](test-verdicts.md) |
-| `TestAnImportMakesTheRouteOfDeadLettersBeforeWhatNeedsIt` expects queues before exchanges, and outside the routes of dead letters the bindings of a later exchange first. [Checked](test-verdicts.md) | [The order has changed](bug-import-lets-publishers-in-early.md). It is still compared whole, and each route still comes before the policy that needs it. |
-| `TestAnImportWithdrawsItsInterimPoliciesAndAnExportOmitsThem` has the digest in the interim policy's name, and two more steps. `play` in `order_test.go` passes over a policy with the key `federation-upstream`. [Checked](test-verdicts.md) | [The name has changed](bug-stopped-import-outranks-in-silence.md). The new random imports need refused policies; any other refusal still fails the test. |
+| The courier of `queuehost`'s tests says how much of a letter is body | [New tests](bugs/large-letters-stop-other-targets.md) need that. The letters of the older tests have no body, so those do what they did. | [checked](test-verdicts.md) |
+| `TestAnImportMakesTheRouteOfDeadLettersBeforeWhatNeedsIt` expects queues before exchanges, and outside the routes of dead letters the bindings of a later exchange first. [Checked](test-verdicts.md) | [The order has changed](bugs/import-lets-publishers-in-early.md). It is still compared whole, and each route still comes before the policy that needs it. |
+| `TestAnImportWithdrawsItsInterimPoliciesAndAnExportOmitsThem` has the digest in the interim policy's name, and two more steps. `play` in `order_test.go` passes over a policy with the key `federation-upstream`. [Checked](test-verdicts.md) | [The name has changed](bugs/stopped-import-outranks-in-silence.md). The new random imports need refused policies; any other refusal still fails the test. |
 
 ## Tests that took a quick machine for granted
 
@@ -638,12 +638,12 @@ Each failed in [the repeated runs](repeated-runs.md). No workload or seed has ch
 | `TestANonDurableQueueIsDeclaredAnewOnceItsNodeIsDown` waits until the restarted node listens, before it looks for the queue that was left alone | A declare rightly deletes that queue while its node is stopped. | [checked](test-verdicts.md) |
 | `TestAPodIsReplacedBesideADeadNode` begins its second once the pod listens, too | For four pods of five the probe had waited for that. The fifth shares no queue with the dead node, so its second had to cover the start of its process. It no longer does. | [checked](test-verdicts.md) |
 | `TestLargeMessagesBesideSmallOnes` says so if a message was not confirmed, even when it gives up on a delivery first | It only adds to what a failure says. | [checked](test-verdicts.md) |
-| `TestFeaturesOutliveTheirLeader/stopped` expects the non-durable queue to keep its message, where it expected the queue to be gone | [An orderly stop now moves it while moves are paused](bug-stop-leaves-a-queue-that-cannot-move.md), so the test failed every time. Stricter. The case of a kill is unchanged. | [checked](test-verdicts.md) |
+| `TestFeaturesOutliveTheirLeader/stopped` expects the non-durable queue to keep its message, where it expected the queue to be gone | [An orderly stop now moves it while moves are paused](bugs/stop-leaves-a-queue-that-cannot-move.md), so the test failed every time. Stricter. The case of a kill is unchanged. | [checked](test-verdicts.md) |
 ## A copy that just fits
 
 | change | reason |
 |---|---|
-| `TestACopyThatJustFitsRaisesNoAlarmWhileItIsFilled` runs 30 seeds, its former one among them. [Checked](test-verdicts.md) | Stricter. Its one seed had hidden [a bug](bug-false-alarm-on-a-target.md#the-second-fix) that showed in more than half of all seeds. |
+| `TestACopyThatJustFitsRaisesNoAlarmWhileItIsFilled` runs 30 seeds, its former one among them. [Checked](test-verdicts.md) | Stricter. Its one seed had hidden [a bug](bugs/false-alarm-on-a-target.md#the-second-fix) that showed in more than half of all seeds. |
 
 ## The promise check tries policies, imports and timeouts
 
@@ -662,13 +662,13 @@ and the test of a letter that is moved back has three deaths for two. [Checked](
 
 | change | why | checked |
 |---|---|---|
-| `TestReturnedMessagesComeOutOldestFirst` reads the heap's capacity from `r.ranks[0].heap` | [The field has moved](bug-returned-message-outlives-its-ttl.md). The workload and the limit are the same. | [checked](test-verdicts.md) |
+| `TestReturnedMessagesComeOutOldestFirst` reads the heap's capacity from `r.ranks[0].heap` | [The field has moved](bugs/returned-message-outlives-its-ttl.md). The workload and the limit are the same. | [checked](test-verdicts.md) |
 
 ## A stop waits only for progress
 
 | change | why | checked |
 |---|---|---|
-| `TestAStoppingNodeKnowsWhetherItsTemporaryQueuesAreGettingAway` has moved to `stopwait_test.go`, and asks `StopWait` where it asked `TemporariesMoving` | [That count is gone](bug-stop-leaves-a-queue-that-cannot-move.md#attack). The workload, times and seeds are the same. It is stricter: the wait must hold at every moment of the first 15 s, and the queue must get away even if its first target dies. | [checked](test-verdicts.md) |
+| `TestAStoppingNodeKnowsWhetherItsTemporaryQueuesAreGettingAway` has moved to `stopwait_test.go`, and asks `StopWait` where it asked `TemporariesMoving` | [That count is gone](bugs/stop-leaves-a-queue-that-cannot-move.md#attack). The workload, times and seeds are the same. It is stricter: the wait must hold at every moment of the first 15 s, and the queue must get away even if its first target dies. | [checked](test-verdicts.md) |
 
 ## An outage, and a slow client
 
@@ -678,37 +678,37 @@ and the test of a letter that is moved back has three deaths for two. [Checked](
 ## A case that few seeds reach
 
 `TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding` has 18 seeds, its former 3 among them, and its limits and checks are unchanged. It requires some seed to reach its case, which 4 of the 18 did before
-[the identity was repeated in each segment](bug-one-file-costs-the-identity.md), and 2 do since. Neither of those is among the first 3, so it failed for having missed its case. [Checked](test-verdicts.md).
+[the identity was repeated in each segment](bugs/one-file-costs-the-identity.md), and 2 do since. Neither of those is among the first 3, so it failed for having missed its case. [Checked](test-verdicts.md).
 
 
 ## A fix that was undone, and a further argument
 
-`TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast` is unchanged, but is now expected to fail, since [its fix lost queues](bug-auto-delete-queue-goes-too-soon.md) and was undone.
+`TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast` is unchanged, but is now expected to fail, since [its fix lost queues](bugs/auto-delete-queue-goes-too-soon.md) and was undone.
 `TestWriteFreshSendsNoByteFromBeforeItsLastRefresh` passes a second callback, which does nothing. Both are [checked](test-verdicts.md).
-`TestRenewalsDoNotCrowdTheSourcesLogin` counted the connections of [a fix that was undone](bug-migrate-renewals-crowd-the-login.md), and was expected to fail for a while. It now requires the refusal that took that fix's place. [Checked](test-verdicts.md).
+`TestRenewalsDoNotCrowdTheSourcesLogin` counted the connections of [a fix that was undone](bugs/migrate-renewals-crowd-the-login.md), and was expected to fail for a while. It now requires the refusal that took that fix's place. [Checked](test-verdicts.md).
 
 ## Backups
 
-`TestEveryMessageIsSalvagedInOrder` passes over the two [new fields](bug-backup-of-the-first-node-lacks-messages.md) of a tally, and checks the others as before. `TestBackUp` runs the runbook's new line for the export, and then lets it fail once. [Checked](test-verdicts.md). `TestASlipThatWouldDropMessagesIsRefused` has only gained steps.
+`TestEveryMessageIsSalvagedInOrder` passes over the two [new fields](bugs/backup-of-the-first-node-lacks-messages.md) of a tally, and checks the others as before. `TestBackUp` runs the runbook's new line for the export, and then lets it fail once. [Checked](test-verdicts.md). `TestASlipThatWouldDropMessagesIsRefused` has only gained steps.
 
 ## A delete drops only letters that are turned away
 
-`TestOnlyAPlainDeleteDropsLettersThatAreStuck` and `TestAnAbandonedExclusiveQueueCanBeDeleted` required a delete to drop letters whose target was only silent, which [was a bug](bug-standstill-drops-letters.md).
+`TestOnlyAPlainDeleteDropsLettersThatAreStuck` and `TestAnAbandonedExclusiveQueueCanBeDeleted` required a delete to drop letters whose target was only silent, which [was a bug](bugs/standstill-drops-letters.md).
 Their letters now have no route or a full target. The first also checks the count and the time, and the silent target has a test of its own. [Checked](test-verdicts.md).
 
 ## Two imports at once
 
 The helper `smallCatalog.do` in `rabbit` now calls `doWithin` with its former bound, so that a new test can have a larger catalog.
-`TestAMarkerKeepsNoOtherFileOut` lets 30 s pass before the other file, since an import that is cut off [now keeps others out for that long](bug-imports-act-on-each-others-leftovers.md). That is weaker, and is the cost of the fix. [Checked](test-verdicts.md), and found weaker.
+`TestAMarkerKeepsNoOtherFileOut` lets 30 s pass before the other file, since an import that is cut off [now keeps others out for that long](bugs/imports-act-on-each-others-leftovers.md). That is weaker, and is the cost of the fix. [Checked](test-verdicts.md), and found weaker.
 
 ## A worker does not overtake its undone acks
 
-`TestAHangUpGivesBackAtOnceAllButTheAcksThatWait` required a new consumer to be served before the postponed ack was decided, which [reordered messages](bug-ack-passes-a-dropped-publish.md). It is now `TestAHangUpGivesBackAllButTheAcksThatWait`.
+`TestAHangUpGivesBackAtOnceAllButTheAcksThatWait` required a new consumer to be served before the postponed ack was decided, which [reordered messages](bugs/ack-passes-a-dropped-publish.md). It is now `TestAHangUpGivesBackAllButTheAcksThatWait`.
 It requires the rest to be ready after 0.5 s, and the same deliveries after 2.5 s in place of 0.5 s. That is weaker, and is the cost of the fix. The fake `stalledReader` has gained two methods that the real gateway has. [Checked](test-verdicts.md).
 
 ## The mover's limit on bytes
 
-`TestRepeatsDoNotPushMessagesOutOfAQueueAtItsLimit` now empties the queue with a limit on bytes before the last run, and not during it. That is weaker, since [part of its fix was undone](bug-migrate-repeats-evict-beside-a-consumer.md). A test that is expected to fail shows the difference. [Checked](test-verdicts.md), and found weaker.
+`TestRepeatsDoNotPushMessagesOutOfAQueueAtItsLimit` now empties the queue with a limit on bytes before the last run, and not during it. That is weaker, since [part of its fix was undone](bugs/migrate-repeats-evict-beside-a-consumer.md). A test that is expected to fail shows the difference. [Checked](test-verdicts.md), and found weaker.
 
 ## A queue that is taken back from an old copy
 

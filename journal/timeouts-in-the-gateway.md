@@ -2,9 +2,9 @@
 
 ## The problem
 
-The queue's leader timed deliveries out, but only the gateway knew when it had written one, and whether an ack was waiting. [Two](bug-timeout-counts-outage.md) [fixes](bug-timeout-still-counts-outage.md)
+The queue's leader timed deliveries out, but only the gateway knew when it had written one, and whether an ack was waiting. [Two](bugs/timeout-counts-outage.md) [fixes](bugs/timeout-still-counts-outage.md)
 had the gateway tell the leader more and more of that: its last ack, the deliveries to spare, and when they had arrived. A consumer's own `x-consumer-timeout` had a second mechanism, in the channel.
-Both asked whether the node was behind with the client just then, so [a client that kept it behind never timed out](bug-endless-methods-escape-a-timeout.md).
+Both asked whether the node was behind with the client just then, so [a client that kept it behind never timed out](bugs/endless-methods-escape-a-timeout.md).
 
 ## The design
 

@@ -1,6 +1,6 @@
 # Where we stand
 
-As of 2027-01-08. `4debcfc` is the first release, and every later commit [upgrades from it](upgrades.md). [The index](README.md#bugs) lists every bug as fixed or open, and the README's [known issues](../README.md#known-issues) describe the open ones.
+As of 2027-01-08. `4debcfc` is the first release, and every later commit [upgrades from it](upgrades.md). [The index](bugs/README.md) lists every bug as fixed or open, and the README's [known issues](../README.md#known-issues) describe the open ones.
 
 The losses and wrong answers that were known at that release are mended. Independent testers then found about ten more ways to lose messages, all in imports and `migrate`, and several came from the fixes themselves.
 Those are mended too, but **each new check of those two areas has found more, so more are likely.** Work on a million queues and on cells has begun, and has met none of its targets yet.
@@ -10,8 +10,8 @@ Those are mended too, but **each new check of those two areas has found more, so
 1. **Placement groups.** They are the next step of the main job, and the only cure for a new metadata leader's three million reports. [A million queues](a-million-queues.md#what-placement-groups-should-do) says what they should do.
 2. **Dormant copies:** merge [the order of elections](unmerged/README.md), and then build [the flat record and the bulk steps](dormant-copies.md#what-comes-next). A move must cost about a quarter of today's CPU before a drain can be both quick and unfelt.
 3. **[One deadline for a drain](drain-deadline.md)** is built and not merged. Measure its cautious form, and the three scenarios that it has not run.
-4. **One ledger of disk room.** [Cells](unmerged/README.md) are built and wait for it. It should also end [the workers that cannot empty a full vhost](bug-workers-cannot-empty-what-is-full.md), and the other stalls on full disks.
-5. **A temporary queue should end with its node's lease.** That ends [the stall of a responder](bug-dead-requester-stalls-its-responder.md). This stall and the workers' are new since the release, and are the price of the seventh promise.
+4. **One ledger of disk room.** [Cells](unmerged/README.md) are built and wait for it. It should also end [the workers that cannot empty a full vhost](bugs/workers-cannot-empty-what-is-full.md), and the other stalls on full disks.
+5. **A temporary queue should end with its node's lease.** That ends [the stall of a responder](bugs/dead-requester-stalls-its-responder.md). This stall and the workers' are new since the release, and are the price of the seventh promise.
 6. **Memory under load [has risen](figures-after-the-release.md):** it doubles at saturation with 1,000 even queues, for no gain there. The larger heap halves the CPU with 10,000 uneven ones, so its rule should be narrowed.
 7. **CI:** see below. The largest gain left is [to let simulated tests use the idle cycles of the other lanes](ci-lanes.md#what-was-tried).
 8. Give the bugs a folder of their own, rewrite the README's figures, and make one page of the two on performance.
@@ -35,7 +35,7 @@ Each is a lead: by reading, or seen once.
 - With a fix taken out on purpose, the tests of `rabbit` often died after a failure with Go's "found pointer to free object". That was not traced, and never came with the code as it is.
 - A retry loop that rejects every message stalls on full disks.
 - On starved cores: delayed messages were 10 to 14 s late after a drain, one consumer of a deep queue got 2 messages a second, and 1,035 connections at once made a node nack other clients. None came again.
-- A node lost [its identity](bug-one-file-costs-the-identity.md) in 8 runs of 22 at `37202d1`, and in 1 of 23 at `58260c3`. That is fixed, but the difference is not explained.
+- A node lost [its identity](bugs/one-file-costs-the-identity.md) in 8 runs of 22 at `37202d1`, and in 1 of 23 at `58260c3`. That is fixed, but the difference is not explained.
 - Restored voters that the true cluster has drained may follow its leader before any mark disproves them. They then stop serving, but did not all set their files aside (3 runs of 4). What becomes of the messages that they had confirmed meanwhile was not checked.
 - A delay of under 2 s counts towards a consumer timeout. Four workers took 193 s over 30,000 messages each under a timeout.
 - A node that loses only large packets flaps, and health is sometimes `ok` meanwhile.

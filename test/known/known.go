@@ -14,7 +14,7 @@ import (
 // showing is set in the process that runs a marked test for real. Set it by hand to see a bug.
 const showing = "DROVER_SHOW_KNOWN_BUGS"
 
-// Bug marks the calling test as one that shows the open bug described in journal/bug-NAME.md.
+// Bug marks the calling test as one that shows the open bug described in journal/bugs/NAME.md.
 // It must be the first statement of a top-level test.
 //
 // It runs the test in a process of its own, and ends the calling test. That is skipped if the
@@ -29,9 +29,9 @@ func Bug(t *testing.T, name, symptom string) {
 	cmd.Env = append(os.Environ(), showing+"=1")
 	output, err := cmd.CombinedOutput()
 	if err := judge(regexp.MustCompile(symptom), string(output), err); err != nil {
-		t.Fatalf("this test should show the bug in journal/bug-%s.md, but %v:\n%s", name, err, output)
+		t.Fatalf("this test should show the bug in journal/bugs/%s.md, but %v:\n%s", name, err, output)
 	}
-	t.Skipf("failed as expected: see journal/bug-%s.md", name)
+	t.Skipf("failed as expected: see journal/bugs/%s.md", name)
 }
 
 // judge says why a test that ended with this output and error did not show the symptom.

@@ -96,18 +96,18 @@ func TestEveryBugIsIndexedAndEveryOpenOneIsShown(t *testing.T) {
 			tests.WriteString(read(t, file))
 		}
 	}
-	index := read(t, root+"/journal/README.md")
+	index := read(t, root+"/journal/bugs/README.md")
 	_, known, _ := strings.Cut(read(t, root+"/README.md"), "## Known issues")
 	known, _, _ = strings.Cut(known, "\n###")
-	entries, _ := filepath.Glob(root + "/journal/bug-*.md")
+	entries, _ := filepath.Glob(root + "/journal/bugs/[^R]*.md")
 	for _, entry := range entries {
 		file := filepath.Base(entry)
-		name := strings.TrimSuffix(strings.TrimPrefix(file, "bug-"), ".md")
+		name := strings.TrimSuffix(file, ".md")
 		open := strings.Contains(read(t, entry), "\nStatus: open\n")
 		if !strings.Contains(index, "("+file+")") {
 			t.Errorf("the journal's index lacks %s", file)
 		}
-		if listed := strings.Contains(known, file); listed != open {
+		if listed := strings.Contains(known, "bugs/"+file); listed != open {
 			t.Errorf("%s is open: %v; the README lists it: %v", file, open, listed)
 		}
 		if marked := strings.Contains(tests.String(), `known.Bug(t, "`+name+`"`); marked != open {
@@ -118,7 +118,7 @@ func TestEveryBugIsIndexedAndEveryOpenOneIsShown(t *testing.T) {
 
 func TestLinksLeadSomewhere(t *testing.T) {
 	link := regexp.MustCompile(`\]\(([^):#]+)[#)]`)
-	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "deploy/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/*/*.md", "deploy/*.md"} {
 		pages, _ := filepath.Glob(filepath.Join(root, pattern))
 		for _, page := range pages {
 			for _, m := range link.FindAllStringSubmatch(read(t, page), -1) {

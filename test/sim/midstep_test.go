@@ -16,7 +16,7 @@ import (
 )
 
 // everySet leaves no set of members untried. It is off because it is slower; neither that nor the gain was measured. Turn it on after
-// changing the steps of a move. See journal/bug-steps-between-sizes.md.
+// changing the steps of a move. See journal/bugs/steps-between-sizes.md.
 var everySet = flag.Bool("every-set", false, "strike every set of a group's members in mid-step, and not a sample")
 
 // midStep is a change that goes by way of reserves.

@@ -18,7 +18,7 @@ import (
 // LimitKind is what a Limit counts. The names are RabbitMQ's, but for MaxStoredBytes.
 // A limit keeps one tenant from using up what all share; that gain was not measured. None is set by default, because any figure would
 // refuse some ordinary application. Set them, MaxStoredBytes above all, on every vhost or user that you do not trust. See
-// journal/limits.md and journal/bug-letters-fill-the-disks.md.
+// journal/limits.md and journal/bugs/letters-fill-the-disks.md.
 type LimitKind string
 
 // The kinds of limit. Each counts over the whole cluster.

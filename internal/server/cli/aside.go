@@ -73,7 +73,7 @@ func deleteSetAside() *cobra.Command {
 "drover inspect" can look into one first.`,
 	}
 	// This saves naming each directory. It is off because they may hold the only copy of confirmed messages. Turn it on once all have been
-	// salvaged or given up. The gain was not measured. See journal/bug-set-aside-files-hidden-or-deleted.md.
+	// salvaged or given up. The gain was not measured. See journal/bugs/set-aside-files-hidden-or-deleted.md.
 	all := cmd.Flags().Bool("all", false, "all that are listed for the node (never read from DROVER_ALL or --config)")
 	_ = cmd.Flags().SetAnnotation("all", typedOnly, nil)
 	cmd.Args = func(_ *cobra.Command, args []string) error {

@@ -54,10 +54,10 @@ docs/runbooks/move-from-rabbitmq.md says when to move the clients.`,
 	// publisher still uses the source. The gain was not measured. See journal/migrate.md.
 	f.BoolVar(&m.Follow, "follow", false, "keep moving what arrives at the source, until interrupted")
 	// This moves a backlog with priorities to a broker that ranks them differently, which gains a complete move where the queue would stop.
-	// It is off because the order can change. Turn it on if the queues that the dry run names do not need theirs. See journal/bug-migrate-reorders-by-priority.md.
+	// It is off because the order can change. Turn it on if the queues that the dry run names do not need theirs. See journal/bugs/migrate-reorders-by-priority.md.
 	f.BoolVar(&m.AllowReordering, "allow-reordering", false, "move messages even if the target's priorities would put them in another order")
 	// This gains the move of a queue with a delivery limit of 0 and no dead-letter exchange. It is off because a kill of the mover then loses a window
-	// of messages. Turn it on if the queue's settings cannot be changed, and that risk is acceptable. See journal/bug-migrate-spends-the-last-attempt.md.
+	// of messages. Turn it on if the queue's settings cannot be changed, and that risk is acceptable. See journal/bugs/migrate-spends-the-last-attempt.md.
 	f.BoolVar(&m.AllowLastAttempts, "allow-last-attempts", false, "move a queue with a delivery limit of 0 and no dead-letter exchange, although a crash would lose messages")
 	f.StringVar(&m.only, "only", "", "move only the messages of queues whose VHOST/NAME matches this `PATTERN`")
 	f.StringVar(&m.skip, "skip", "", "leave the messages of queues whose VHOST/NAME matches this `PATTERN`")

@@ -71,7 +71,7 @@ func (p Program) republish() *cobra.Command {
 	cmd.Flags().StringVar(&to.URL, "amqp-url", "", "where to publish, as an AMQP `URL`")
 	cmd.Flags().StringVar(&to.Queue, "queue", "", "send all to this `QUEUE`, in the URL's vhost, and not each to its own")
 	// A window of 256 is many times as fast. It is off because messages can pass one that is refused, and --skip then repeats them.
-	// Turn it on if the queues have no limit that refuses, or if order and repeats do not matter. See journal/bug-republish-passes-a-refusal.md.
+	// Turn it on if the queues have no limit that refuses, or if order and repeats do not matter. See journal/bugs/republish-passes-a-refusal.md.
 	cmd.Flags().IntVar(&to.Window, "window", 1, "send `N` messages before waiting for their confirms; above 1, a refusal can reorder and repeat them")
 	cmd.Flags().IntVar(&skip, "skip", 0, "leave out the first `N` messages")
 	return cmd

@@ -115,7 +115,7 @@ On SIGHUP it reads its certificates and its secret again.`,
 	f.StringVar(&cfg.AnonymousUser, "anonymous-user", "", "let AMQP clients log in without credentials (SASL ANONYMOUS), as this `USER`")
 	// With these two lists a node sees each client's own address. Without them a balancer's clients share a guesser's pace: their logins as
 	// that user take 1 s, and up to 21 s behind a thousand guessers. They are empty because a listed address can claim to be anybody, and is
-	// refused without the header. List the balancers that send one. See journal/logins.md and journal/bug-passwords-guessed-quickly.md.
+	// refused without the header. List the balancers that send one. See journal/logins.md and journal/bugs/passwords-guessed-quickly.md.
 	f.StringSliceVar(&amqpProxies, "amqp-proxies", nil, "load balancers, as `IP[/BITS],...`, whose AMQP connections begin with a PROXY header")
 	f.StringSliceVar(&httpProxies, "http-proxies", nil, "load balancers, as `IP[/BITS],...`, whose HTTP connections begin with a PROXY header")
 	f.StringVar(&cfg.Product, "product-name", "Drover", "the `NAME` that AMQP clients are told; some behave differently for RabbitMQ")

@@ -92,7 +92,7 @@ func exchanges() *cobra.Command {
 	declare.Flags().StringVar(&x.Type, "type", "direct", "its `TYPE`: direct, fanout, topic, headers, x-consistent-hash, x-modulus-hash, x-local-random or x-delayed-message")
 	argumentsFlag(declare, &x.Arguments)
 	// This lets a delayed exchange be deleted. It is off because the messages that wait in it are destroyed. Turn it on if nobody needs
-	// them. See journal/bug-delayed-exchange-deleted-unasked.md.
+	// them. See journal/bugs/delayed-exchange-deleted-unasked.md.
 	force := remove.Flags().Bool("force", false, "go ahead although it is a delayed exchange, and destroy the messages that wait in it (only ever typed)")
 	_ = remove.Flags().SetAnnotation("force", typedOnly, nil)
 	return parent("exchange", "List, declare or delete exchanges",

@@ -12,7 +12,7 @@ import (
 )
 
 // The source drops a message that is given back on its last delivery attempt. So the mover keeps such a
-// message until the target has it, even if it is interrupted. See journal/bug-migrate-spends-the-last-attempt.md.
+// message until the target has it, even if it is interrupted. See journal/bugs/migrate-spends-the-last-attempt.md.
 
 // A kept message is offered less often if each offer sends a large body in vain, or makes a dead letter.
 const refusedEvery, killedEvery = 2 * time.Second, 30 * time.Second

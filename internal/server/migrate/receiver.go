@@ -14,7 +14,7 @@ import (
 // ackTransit is how long a channel stays open after an acknowledgement to RabbitMQ. One for a classic queue on
 // another node travels through a helper process there. Every call to the queue, and the news that the channel has
 // closed, go directly and can pass it, and the queue then delivers the messages again. AMQP has no way to learn
-// that an acknowledgement has arrived. See journal/bug-migrate-repeats-classic-queues.md.
+// that an acknowledgement has arrived. See journal/bugs/migrate-repeats-classic-queues.md.
 const ackTransit = time.Second
 
 // counters are the headers in which a broker tells a consumer of a message's earlier deliveries.

@@ -22,7 +22,7 @@ type anchorDir struct {
 	// It is off by default, because a snapshot
 	// of the machine restores the default directory, and a stale receipt can lose messages, which a stale mark cannot.
 	// An operator turns it on by naming an --anchor-dir, and should do so if there is a place that is never restored
-	// with the data. See journal/bug-restored-machine-keeps-its-receipt.md.
+	// with the data. See journal/bugs/restored-machine-keeps-its-receipt.md.
 	keepsReceipts bool
 	log           *slog.Logger
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A vhost's default delivery limit drops messages unless a dead-letter exchange keeps them, and that often comes from a policy.
-// So the defaults take effect with the policies, or not at all. See journal/bug-import-sets-a-default-limit-alone.md.
+// So the defaults take effect with the policies, or not at all. See journal/bugs/import-sets-a-default-limit-alone.md.
 
 // withoutDefaults takes the defaults out of the labels of some sorted vhosts. An invalid label stays whole, for the metadata to refuse.
 func withoutDefaults(labels []meta.VHostLabel, held []string) (rest []meta.VHostLabel, defaults map[string]policy.Defaults) {

@@ -35,7 +35,7 @@ var (
 	narrowedFile  = policyList(generalLimit, forQueues("important", "^app.orders", 10, `'dead-letter-exchange': 'dlx'`), forQueues("billing", "^app.billing", 5, `'max-length': 1000000`))
 )
 
-// Each of these once dropped or stranded messages: see journal/bug-import-*.md.
+// Each of these once dropped or stranded messages: see journal/bugs/import-*.md.
 func TestNoMomentOfAnImportDropsWhatBothEndsKeep(t *testing.T) {
 	t.Parallel()
 	const ordersAndHop = `'queues': [{'name': 'orders', 'durable': true}, {'name': 'hop', 'durable': true, 'arguments': {'x-max-length': 1}}], 'exchanges': [{'name': 'spill', 'type': 'direct'}]`

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-// Only the last of many bindings between the same two ends would route the letters. See journal/bug-import-sheds-into-a-partly-bound-route.md.
+// Only the last of many bindings between the same two ends would route the letters. See journal/bugs/import-sheds-into-a-partly-bound-route.md.
 func TestALimitIsLeftOutUntilEveryBindingOfItsRouteIsMade(t *testing.T) {
 	for name, binding := range map[string]string{"keys": `'routing_key': 'k%d'`, "arguments": `'arguments': {'k': %d}`} {
 		t.Run(name, func(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 type MoveBackRequest struct {
 	Count int `json:"count"`
 	// PassOthers reaches the dead letters that wait behind other messages. It is off because those messages are then held
-	// and flagged as redelivered. Turn it on for a queue that has both kinds. See journal/bug-console-changes-messages.md.
+	// and flagged as redelivered. Turn it on for a queue that has both kinds. See journal/bugs/console-changes-messages.md.
 	PassOthers bool `json:"pass_others,omitempty"`
 }
 

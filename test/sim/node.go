@@ -249,6 +249,9 @@ var errHalted = errors.New("the process has ended")
 
 // halt ends a run. The disk work that it has under way gets a few calls further.
 func (c *cluster) halt(n *node) {
+	if n.process != nil && n.Core != nil {
+		n.Log.Ledger().Close() // A real ledger ends with its process, but the simulator keeps a machine's across runs.
+	}
 	p := n.process
 	if p.halted {
 		return

@@ -172,7 +172,6 @@ So a node counts the `drover serve` processes whose affinity overlaps its own. I
 
 ## What is left
 
-- **The disk has no one ledger.** Each log measures the free space after every segment, and offers its peers only its part of it. A move reserves room only on its own cell, although placement counts it for the machine.
 - A connection cannot change its cell. Those that were open before a node took more cells share the metadata's loop until they close.
 - A small node that becomes a voter while it has copies keeps one cell. So after the first voters have been replaced, the metadata leader of small machines has clients again.
 - A first cell that started alone keeps accounts for the whole memory limit until the next start. With its siblings' accounts that is twice the plan, and only the memory alarm bounds it.
@@ -196,6 +195,8 @@ I also ran the runbooks, the power cuts, `test/deploy`, `test/blackbox`, `test/l
 - After a whole cluster was restored, `proceed-without` covered only the first cells, and the queues then waited for the others.
 - Each cell read the secret's file by itself. So a warning about that file outlived a reload, and a cell that started later could have had another secret than its machine.
 - Cells find that they are cut off at different moments, and a client that one had sent away got in at another. The machine now has one verdict.
+
+One run of the independent check of the promises, with three cells on every node and before they shared a ledger of disk room, held 67 promises and broke none. Three have no rule there, and one of its 26 acts was cut short.
 
 The model's two large `siblings` scenes have 19 and 9 million states. The `SharedDisks` storm gives a machine's cells one small disk. Its first failures were disks that four empty logs filled, so a real cell now sizes its files by its part of the disk.
 

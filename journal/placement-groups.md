@@ -35,7 +35,21 @@ For each move the metadata leader's loop spent about 160 µs on applying entries
 
 The first run of `scenarios/million.yaml` had not declared its queues when we stopped it, after 390 s. The machine's host was starved: its processors waited for 5,600 s, and ran for 4,600.
 By then the metadata leader had used 338 s of CPU, and all nodes 4,150 s. In the first 4 s, a quarter of the leader's time went into sending frames, and a fifth into applying entries.
-Declares are not batched: each of the lab's connections waits for one before it sends the next. Even at the 7,350 a second of the smaller scenario, which has no bindings, a million would take 136 s. **The target of 120 s is not met.**
+Declares are not batched: each of the lab's connections waits for one before it sends the next.
+
+On a quiet 32-core machine, the first 26 s of a second run made 82,000 queues, so we ran the scenario at a quarter of its size instead. This is one run, with no violation.
+
+| 250,000 queues with a binding each, on 48 nodes | |
+|---|---|
+| declared, s | 62 |
+| CPU for each: on the metadata leader; on all nodes, ms | 0.285; 3.6 |
+| status; `/metrics`; one queue's bindings, ms | 8; 9; 7 |
+| a page of queues by name; by messages, ms | 331; 201 |
+| the overview; the list of vhosts; `/metrics/queues`, ms | 225; 213; 243 |
+| a rack is retired, with 124,000 moves, s | 29 |
+| p99 before it; during it; in its worst 5 s, ms | 12; 38; 153 |
+
+By extrapolation, a million take 250 s to declare, which is limited by the metadata leader's core. **The target of 120 s is not met.** A page would take 0.8 to 1.3 s.
 
 ## Decisions
 

@@ -768,3 +768,45 @@ A third independent check judged these, up to 1205c17.
 | `stageRoundsOnSmallDisks` in `sim` stops at the first seed that fails (5f9b7c7) | As strict. `TestADrainThatDoesNotFitWaitsAndSaysSo` keeps its seeds and steps, and a new test with more seeds is expected to fail. Read. |
 
 After that verdict, `TestTheCatalogsWeightCoversWhatAPolicyAddsToRecords` runs under both cluster versions.
+
+## Cells, zones, placement groups and the ledger of room
+
+An independent check read every changed or deleted line of the existing tests, the simulator, the model, the planted bugs, the scenarios and the lab from d7c5f4a to 343912e. It read new test files only where they replace old ones.
+No storm lost a seed or a kind of fault, and no rule about loss was eased. These are **weaker than before:**
+
+| change | verdict |
+|---|---|
+| `TestASoundTargetThatTakesOverFromOneThatIsDown...` expects the dead target's letters late and flagged, where it expected all in order | The test is as exact, and also tries an election. But **the promise is narrower:** a letter that is routed again may now come after later ones. That is the price of [a cursor for each target](letter-cursors.md), and the guarantees say so. P18 of the promise check still demands order, and no act stages this case. |
+| `lateViolations` in `sim` excuses `Reordered` and `Overtaken` in the queue that inherits letters | It follows from that. The second excuse was added after seeds had failed, but both rules describe the same late letter. Unflagged messages are still judged by every rule, and all by those for loss and repeats. It excuses any message that came only flagged, which is more than the inherited letters. |
+| The consumer timeouts moved from `queuehost` to `core` | Stricter in most scenes: whole nodes, twelve seeds, and a bound of 0.6 s for 1.4 s. **Two bounds are looser,** 0.6 s for 0.2 and 0.25 s, since a timeout now comes 250 ms after its deadline. **Two scenes have no successor** for today's gateway: an ack behind a full window in an outage, and acks that always wait. The leader's path for older gateways, which runs during an upgrade, has two tests where it had ten. |
+| `TestAConsumersTimeoutWaitsForItsNodeAndOutlastsARollback` lags until the rollback | **Narrower, and meant.** An ack in an open transaction used to stop a consumer's own timeout, and no longer does. |
+| `TestADrainThatDoesNotFitAlwaysSaysSo` is no longer expected to fail, but is skipped without `-seeds` | Its seeds and checks are the same, but **CI no longer runs it.** `TestAMoveThatWasPlannedByAnOldSizeIsTakenBack` stages the one known cause. It passed once with `-seeds` on 65980e6. |
+| `scenarios/million.yaml` | **A much lighter load:** 800,000 of its queues have no client, and the rate goes to 10,000. Before, every queue without a backlog had a consumer. Its limits are the same. Its figures must be given with that workload. |
+| `scenarios/dense-lose-node.yaml` | It is new, and went from 60,000 queues with a consumer each, by way of 30,000, to 62,500 of which a tenth have one. That too is **lighter for each queue.** |
+| The lab encodes publishes and decodes most deliveries itself | As strict for every rule of its judge. The frames agree with the specification, messages are still persistent, and the body, the flag and the requeue go through the same code. Confirms were already read off the wire. But **nothing parses these deliveries' properties, exchange and key any more,** so the lab would miss malformed ones. It never compared them, and `interop` and the promise check do. Its clients cost less and note a delivery sooner, so two builds can be compared only under the same lab. |
+
+These are as strict, or stricter:
+
+| change | verdict |
+|---|---|
+| The two tests of a dead subscriber's auto-delete queue | They hold a behaviour that was replaced on purpose. The new ones bound the wait on both sides, and have six scenes for two. |
+| `TestNewLeaderWaitsOutLeasesOnlyIfThereWereAny` gives the lease to the leader that is killed | As strict for the wait that remains. A running holder is now asked, and `TestNoStaleRouteAcrossManyLeaders` is the test for that. |
+| The tests of recovery in `core` set `AbsentAfter` to an hour | The staging needs a stale voter, and the steps, seeds and checks are the same. They no longer run with the default, so they say nothing about a recovery just after seats have moved. |
+| `TestMethodsWithoutEndDoNotSpareAConsumerItsTimeout` | It was expected to fail. It now floods without end, and also requires that all before the mark was served. Its bound is 50 s of real time, where it was about 3 s, so it shows that the wait ends and not that it is short. |
+| `TestAWorkerLosesNoJobOnAFullDiskWhenItsNodeRestarts` leaves no room, where it left 1 MiB | Harsher, with the same checks. It still requires that the worker is blocked. |
+| The simulator's and the model's limits on destroyed copies count a machine's cells as one | Stricter with cells, and the same without. Faults that picked nodes now pick machines. Small disks grow only by the logs of further cells. |
+| `TestSleepingChangesNoFrame` and its twin in `rawnode` wake the reference | Stricter, since the reference would otherwise take the fast path too. |
+| The collector's test | It follows a new rule, with the same goals and one more case. |
+| Eight other tests are no longer expected to fail | Stricter. Their steps are unchanged. |
+| The inventory checks zones, and every storm ends with a balanced ledger of room | Stricter. |
+| The lab spreads its scrapes over 200 ms, and leaves one out at the start of a move | No verdict depends on it. It takes a disturbance out of the latencies, which is one more reason to compare only under the same lab. |
+| The rest | They follow new names and signatures, look in every cell's directory, or add cases. No planted bug was removed. |
+
+### Rejoining counts suspects by machine
+
+[The argument](cells.md#rejoining-the-trap-that-was-on-no-list) holds, as its last paragraph corrects it. Without siblings the code decides exactly as before, since no node is its own sibling.
+With them there can only be fewer suspects, so a copy waits for a quorum's silent members where it used to wait for the holders instead. That wait ends with a sound answer, which covers the quorum,
+or with doubtful answers or a waiver, after which it waits for the holders as before. The other half only makes a copy more cautious.
+A sibling's sound answer still covers a quorum. That is right as long as each cell proves its own files current, and a cell must never take that from a sibling.
+
+The loss that the section first describes would have needed a stale list of holders as well. The model passes without either half, so only `TestSiblingsInDoubtAreOneFailure` is known to guard the change. This verdict comes from reading `rejoin/quorum.go`.

@@ -532,6 +532,28 @@ for place in [("full-own-channel", "workers-full"), ("hold-policies", "held"), (
               ("move-back-stops", "small-tools"), ("held-not-deleted", "subscribers"), ("held-amqp-delete", "subscribers")]:
     plant_answer(*place)
 
+for place in [("subscriber-ends", "subscriber-lease"), ("subscriber-told", "subscriber-lease"), ("subscriber-kept", "subscriber-lease"),
+              ("targets-apart", "targets"), ("zones-apart", "zone"), ("zone-reboot", "zone"), ("lossy-reported", "lossy"), ("lossy-leaders", "lossy"),
+              ("groups-drain", "groups")]:
+    plant_answer(*place)
+
+for place in [("cells-lost", "cells", "q"), ("targets-lost", "targets", "dying"), ("lossy-lost", "lossy", "q"), ("groups-lost", "groups", "q")]:
+    plant_loss(*place)
+
+
+@plant("one-machine", act="cells")
+def a_confirm_by_a_machine_that_is_alone(j, events, r):
+    e = r.choice(j.kind["alone"])
+    m = r.choice([m for m in j.messages.values() if e["t0"] < m.sent < e["t"] - 1 and j.node[m.session] == e["node"] and m.saved()])
+    return change(next(c for c in j.kind["confirm"] if c["id"] == m.id), events, t=m.sent + 0.01)
+
+
+@plant("cells-apart", act="cells")
+def two_voters_on_one_machine(j, events, r):
+    voters = r.choice(list(r.choice(j.kind["rest"])["survey"]["queues"].values()))["voters"]
+    voters[0] = voters[1]
+    return events
+
 
 def attempt(job):
     """Returns the rules' findings for the act with this plant in it, or as it is."""

@@ -1,4 +1,5 @@
 """One cluster, its faults, and the record of all that is done to it and seen of it. Runs inside an act's namespaces."""
+import collections
 import fcntl
 import itertools
 import json
@@ -38,6 +39,7 @@ class Stage:
         self.others, self.churn, self.delaying, self.tools = {}, [], [], Path(witness).parent
         self.paused, self.severed, self.retired, self.removed, self.held_bodies = set(), set(), set(), set(), set()
         self.given_up = {}  # node: the queues whose copies there the operator gave up
+        self.doubled = {}  # node: the queues of which it last listed several copies
         self.throttled = self.ending = self.over = False
         # A connection keeps its owner's mark, so a cut also stops what the kernel sends for a socket that was closed.
         self.nft("table ip owners { chain out { type filter hook output priority -1; }; }")
@@ -175,11 +177,14 @@ class Stage:
         self.cut([(a, b) for a in side for b in self.members() if b not in side], both)
         self.severed = set(side)
 
-    def impair(self, nodes, rule):
-        """Applies a rule of nftables to the packets that other nodes send to these."""
+    def impair(self, nodes, rule, both=False):
+        """Applies a rule of nftables to the packets that other nodes send to these; and to those that these send, if both.
+
+        It acts on arrival. TCP is told of a packet that is dropped on its way out, and sends it again at once."""
         self.heal()
         rules = "".join(f"ip daddr {n.ip} tcp dport 7672 {rule}; ct mark {n.gid} tcp sport 7672 {rule}; " for n in nodes)
-        self.nft("table ip cut { chain out { type filter hook output priority 0; " + rules + "}; }")
+        rules += both * "".join(f"ip saddr {n.ip} tcp sport 7672 {rule}; ct mark {n.gid} tcp dport 7672 {rule}; " for n in nodes)
+        self.nft("table ip cut { chain arrivals { type filter hook input priority 0; " + rules + "}; }")
         self.severed = {None}
         self.record("cut", links=[], nodes=[n.name for n in nodes], rule=rule)
 
@@ -301,7 +306,9 @@ class Stage:
     def replicas(self, node, timeout=3):
         code, body = node.http("/v1/replicas", timeout=timeout)
         if code == 200:
-            copies = {r["queue"]: [r["role"], r["voters"], r["applied"]] for r in json.loads(body)["replicas"]}
+            listed = sorted(json.loads(body)["replicas"], key=lambda r: r["role"] == "leader")  # Of two cells' copies, the leader's counts.
+            copies = {r["queue"]: [r["role"], r["voters"], r["applied"]] for r in listed}
+            self.doubled[node.name] = [q for (_, q), count in collections.Counter((r.get("vhost"), r["queue"]) for r in listed).items() if count > 1]
             self.record("replicas", node=node.name, copies=copies)
             return copies
 
@@ -340,6 +347,7 @@ class Stage:
         return {"converged": bool(status and status["converged"]), "queues": queues, "states": states,
                 "racks": {n.name: n.rack for n in running}, "wanted": {q: o["copies"] for q, o in self.queues.items() if "copies" in o},
                 "replicas": {n.name: self.replicas(n) for n in running}, "bodies": {n.name: self.bodies(n) for n in left},
+                "doubled": {n.name: self.doubled.get(n.name, []) for n in running},
                 "aside": {n.name: self.set_aside(n, status) for n in left if status}, "held": sorted(self.held_bodies)}
 
     def set_aside(self, node, status):

@@ -778,7 +778,7 @@ No storm lost a seed or a kind of fault, and no rule about loss was eased. These
 |---|---|
 | `TestASoundTargetThatTakesOverFromOneThatIsDown...` expects the dead target's letters late and flagged, where it expected all in order | The test is as exact, and also tries an election. But **the promise is narrower:** a letter that is routed again may now come after later ones. That is the price of [a cursor for each target](letter-cursors.md), and the guarantees say so. P18 of the promise check still demands order, and no act stages this case. |
 | `lateViolations` in `sim` excuses `Reordered` and `Overtaken` in the queue that inherits letters | It follows from that. The second excuse was added after seeds had failed, but both rules describe the same late letter. Unflagged messages are still judged by every rule, and all by those for loss and repeats. It excuses any message that came only flagged, which is more than the inherited letters. |
-| The consumer timeouts moved from `queuehost` to `core` | Stricter in most scenes: whole nodes, twelve seeds, and a bound of 0.6 s for 1.4 s. **Two bounds are looser,** 0.6 s for 0.2 and 0.25 s, since a timeout now comes 250 ms after its deadline. **Two scenes have no successor** for today's gateway: an ack behind a full window in an outage, and acks that always wait. The leader's path for older gateways, which runs during an upgrade, has two tests where it had ten. |
+| The consumer timeouts moved from `queuehost` to `core` | Stricter in most scenes: whole nodes, twelve seeds, and a bound of 0.6 s for 1.4 s. **Two bounds are looser,** 0.6 s for 0.2 and 0.25 s, since a timeout now comes 250 ms after its deadline. Two scenes had no successor for today's gateway. The ack behind a full window in an outage is now restored in `core`, without its slow disk, and passes. **That of acks which always wait is still missing.** The leader's path for older gateways, which runs during an upgrade, has two tests where it had ten. |
 | `TestAConsumersTimeoutWaitsForItsNodeAndOutlastsARollback` lags until the rollback | **Narrower, and meant.** An ack in an open transaction used to stop a consumer's own timeout, and no longer does. |
 | `TestADrainThatDoesNotFitAlwaysSaysSo` is no longer expected to fail, but is skipped without `-seeds` | Its seeds and checks are the same, but **CI no longer runs it.** `TestAMoveThatWasPlannedByAnOldSizeIsTakenBack` stages the one known cause. It passed once with `-seeds` on 65980e6. |
 | `scenarios/million.yaml` | **A much lighter load:** 800,000 of its queues have no client, and the rate goes to 10,000. Before, every queue without a backlog had a consumer. Its limits are the same. Its figures must be given with that workload. |

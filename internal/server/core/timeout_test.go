@@ -184,3 +184,23 @@ func TestAPolicyChangesTheTimeoutOfADeliveryWithoutOtherTraffic(t *testing.T) {
 		})
 	}
 }
+
+// The publishes fill the session's window, so the ack reaches the leader long after the outage has ended.
+func TestAnAckBehindPublishesThatAnOutageHeldUpIsNotTimedOut(t *testing.T) {
+	r := newRig(t, 0, 5)
+	d := r.dawdler(threeSeconds())
+	d.take()
+	r.pauseFor(6*time.Second, d.copies...)
+	flooder := r.client(d.node, d.q)
+	for range 600 {
+		flooder.send(string(make([]byte, 64<<10)))
+	}
+	d.ack()
+	r.await("the next delivery", func() bool { return d.got > 1 || d.failed != nil })
+	if r.RunFor(2500 * time.Millisecond); d.failed != nil {
+		t.Fatal(d.failed)
+	}
+	if s, _ := r.leaderOf(d.q.Group).Queues.Stats(d.q.Group); s.Ready+s.Unacked != 600 {
+		t.Errorf("the queue has %+v", s)
+	}
+}

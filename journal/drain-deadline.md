@@ -157,3 +157,17 @@ What the traces show is left:
   A queue that leaves a placement group after its own move, but before the group has settled, was settled only by its next report, which a busy queue sends after 3 s. It is now settled at once.
   A test shows that bug. That it caused those two runs, or `add-rack`'s 6.45 s, is our inference.
 - With 100,000 queues, 30% of the slowest 1% were sent late by the lab itself.
+
+### `f1e36c27` against `4debcfc`
+
+This has the pace's last form, the spread scrape and the mended settlement, together with everything else in that commit. The builds ran in turn on a quiet 32-core machine, both under the newer lab,
+with `--set steady=5s --set settle=0s`. No run had a violation.
+
+| | done, s | p99, ms | steady p99, ms | ratio | steady cores |
+|---|---|---|---|---|---|
+| `drain-rack`, `4debcfc` | 3.05, 2.81, 2.94 | 96, 59, 63 | 11.7, 13.2, 11.6 | 8.2, 4.5, 5.4 | 16.7, 17.0, 16.7 |
+| `drain-rack` | 2.62, 2.28, 2.39 | 17.2, 15.9, 14.7 | 10.4, 9.6, 9.5 | 1.65, 1.65, 1.54 | 14.3, 14.3, 13.9 |
+| `add-rack` | 3.57, 3.37 | 15.6, 14.3 | 10.5, 9.5 | 1.48, 1.51 | 14.4, 14.4 |
+| `drain-rack-dead`, for queues with a majority | 2.80 | 14.8 | 9.0 | 1.65 | 13.8 |
+
+The p99 is near its aim, and the time is not. `add-rack` is slower than the [2.8 s of `4debcfc`](figures-after-the-release.md).

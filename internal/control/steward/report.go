@@ -45,6 +45,9 @@ func (s *Steward) Report(id ident.Group) (meta.Report, bool) {
 	}
 	w := s.group(id)
 	r := s.report(w, g)
+	if len(r.Awaited) > 0 {
+		w.reported.leaderless = true // The metadata believes in the wait until it hears of its end.
+	}
 	stats, current := s.queues.Figures(id)
 	r.Stats, w.statsAt = stats, 0
 	if current {

@@ -11,7 +11,6 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [where-we-stand](where-we-stand.md) | what to do next, what was seen, and which targets were missed |
 | [figures-after-the-release](figures-after-the-release.md) | `049204c` in turn with `4debcfc`: moves are felt less, and memory under load is worse |
 | [first-release](first-release.md) | the runs of CI, and the targets that were missed, at `4debcfc` |
-| [unmerged](unmerged/README.md) | work that is built and not merged: cells, one deadline for a drain, and the order of elections |
 | [scheduler](scheduler.md) | one scheduler, its two candidate signals, and what makes a move cheap |
 | [headline-tail](headline-tail.md) | whose clients feel a drain, and why going slowly did not help them; overturns the pace of 15 s, and "what we would try next", in [scheduler](scheduler.md) |
 | [holes](holes.md) | a new copy follows the log first, and why a filling copy counts only for what is committed |

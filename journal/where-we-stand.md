@@ -2,26 +2,37 @@
 
 As of 2027-01-08. `4debcfc` is the first release, and every later commit [upgrades from it](upgrades.md). [The index](bugs/README.md) lists every bug as fixed or open, and the README's [known issues](../README.md#known-issues) describe the open ones.
 
-The losses and wrong answers that were known at that release are mended. Independent testers then found about ten more ways to lose messages, all in imports and `migrate`, and several came from the fixes themselves.
-Those are mended too, but **each new check of those two areas has found more, so more are likely.** Work on a million queues and on cells has begun, and has met none of its targets yet.
+No loss is known. Each independent check of imports and `migrate` has found another, though, and their last mends have had none.
+
+[Placement groups](placement-groups.md), [cheaper moves](cheap-moves.md), [cells](cells.md), [zones](zones.md), [sick links](sick-links.md), [cursors for letters](letter-cursors.md) and [a ledger of disk room](room-ledger.md) are in the product.
+Clients now feel a drain far less than at the release, but most targets for time and CPU are missed. [The figures](../docs/performance.md) say which.
+The redesigns that were meant to delete code added about 1,500 lines.
 
 ## What to do next
 
-1. **Placement groups.** They are the next step of the main job, and the only cure for a new metadata leader's three million reports. [A million queues](a-million-queues.md#what-placement-groups-should-do) says what they should do.
-2. **Dormant copies:** merge [the order of elections](unmerged/README.md), and then build [the flat record and the bulk steps](dormant-copies.md#what-comes-next). A move must cost about a quarter of today's CPU before a drain can be both quick and unfelt.
-3. **[One deadline for a drain](drain-deadline.md)** is built and not merged. Measure its cautious form, and the three scenarios that it has not run.
-4. **One ledger of disk room.** [Cells](unmerged/README.md) are built and wait for it. It should also end [the workers that cannot empty a full vhost](bugs/workers-cannot-empty-what-is-full.md), and the other stalls on full disks.
-5. **A temporary queue should end with its node's lease.** That ends [the stall of a responder](bugs/dead-requester-stalls-its-responder.md). This stall and the workers' are new since the release, and are the price of the seventh promise.
-6. **Memory under load [has risen](figures-after-the-release.md):** it doubles at saturation with 1,000 even queues, for no gain there. The larger heap halves the CPU with 10,000 uneven ones, so its rule should be narrowed.
-7. **CI:** see below. The largest gain left is [to let simulated tests use the idle cycles of the other lanes](ci-lanes.md#what-was-tried).
-8. Give the bugs a folder of their own, rewrite the README's figures, and make one page of the two on performance.
+1. **A million queues have never run on real processes.** Declares are not batched, and the metadata leader's core limits them to about 4,000 a second with a binding each. A rack of 250,000 queues took 29 s.
+2. **A move costs 0.6 ms of CPU, and that sets the time of an unfelt drain.** Clients bear 3,000 to 5,000 moves a second on 32 cores. [The flat record](cheap-moves.md#what-limits-each-target), or half as many steps, is next. It is also the way to 3 KB for a copy, and to a quicker restart.
+3. **Half of the slowest confirms in a drain still wait for the metadata leader's loop.** A small voter gets a loop for the metadata only while it is empty, and only if no node is down, drained or removed. Clients that connected before a node took more cells stay on that loop.
+4. **Six nodes of 60,000 copies stalled clients for 12 s in a drain,** on four overloaded cores. Run that on a quiet machine.
+5. **A saturated message costs 1.4 to 1.9 times the release's CPU with cells,** where 0.6 is wanted. With a `GOMAXPROCS` of 5 in place of 21, the rate held at a fifth less.
+6. **Room:** an accepted drain [can still run out](bugs/drain-outgrows-unreserved-room.md), in 4 of 90 seeds, of which three are not traced. The log, Raft, the planner and `max-stored-bytes` still have rules of their own.
+7. **A blackout beside a dead node still waits for an operator.** [The comparison](rebooting-beside-a-dead-node.md) shows what the design that ends this would cost.
+8. The quicker detector, riding out a short cut, and a crowd of 32,000 consumers on one channel have not been tried.
+9. **CI:** see below. The largest gain left is [to let simulated tests use the idle cycles of the other lanes](ci-lanes.md#what-was-tried).
 
 ## Seen, and without a test of its own
 
 Each is a lead: by reading, or seen once.
 
-- A lone founder that has refused a second node, and is then rebooted with that node in `--join`, waits for it for good. This was seen only in the simulator, with cells.
-- `/v1/queues` without a page is quadratic in the number of queues, and the lab uses it. `scenarios/million.yaml` has run only with 3,000 queues.
+- A first cell that started alone keeps its whole plan of memory until the node restarts, so only the memory alarm bounds the sum of the cells.
+- At a million queues a recovery of the metadata takes one turn of 7.5 s, a page of queues 1 s of CPU, and a new leader's first status 3.7 s.
+- Two tests of `controller` and `core` failed in a build that forced placement groups on every cluster. They were not traced.
+- After the loss of a zone at 13,000 messages a second, the p99 of deliveries was 5 to 6 s.
+- Under heavy overload, single queues waited 40 s for a confirm during a drain.
+- A new binding waits up to 5.25 s after the death of a node that had its exchange.
+- A reply to a non-durable queue that is neither exclusive nor auto-delete stalls its responder for a minute if that queue's node dies.
+- Simulated machines keep receipts, which the default flags do not, so most simulated blackouts are more hopeful than real ones.
+- The hand-over of routing leases to a new metadata leader is not in the model.
 - A policy that is set by hand applies to a queue for which RabbitMQ would skip it. The first release documents that, so it was kept. Seeds 6032 and 6118 of the differential test show documented differences that its list lacks.
 - Until an upgrade is finalized, the console's check against a stale edit is not atomic. Deleting a vhost, a queue or an exchange has no such check.
 - Killed clients without heartbeats keep their connections while their publishes wait in an outage.
@@ -37,7 +48,6 @@ Each is a lead: by reading, or seen once.
 - On starved cores: delayed messages were 10 to 14 s late after a drain, one consumer of a deep queue got 2 messages a second, and 1,035 connections at once made a node nack other clients. None came again.
 - A node lost [its identity](bugs/one-file-costs-the-identity.md) in 8 runs of 22 at `37202d1`, and in 1 of 23 at `58260c3`. That is fixed, but the difference is not explained.
 - Restored voters that the true cluster has drained may follow its leader before any mark disproves them. They then stop serving, but did not all set their files aside (3 runs of 4). What becomes of the messages that they had confirmed meanwhile was not checked.
-- A delay of under 2 s counts towards a consumer timeout. Four workers took 193 s over 30,000 messages each under a timeout.
 - A node that loses only large packets flaps, and health is sometimes `ok` meanwhile.
 - The stages of the metadata's terms, anchors, and the entries that a leader withholds from a full voter are not in the model.
 - Nothing was run under systemd, Docker or Kubernetes.

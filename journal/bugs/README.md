@@ -5,6 +5,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | open | |
 |---|---|
 | [blackout-waits-for-a-dead-learner](blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
+| [crash-when-a-peer-falls-silent-in-mid-turn](crash-when-a-peer-falls-silent-in-mid-turn.md) | A node that was short of CPU could crash while its copies rejoined |
 | [drain-outgrows-unreserved-room](drain-outgrows-unreserved-room.md) | An accepted drain can still run out of room, if a queue grows while room is being made for it, or amid faults |
 | [ended-wait-never-reported](ended-wait-never-reported.md) | `drover safe-to-stop` refused for a minute because of a wait that had ended |
 | [retries-stall-a-full-vhost](retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |

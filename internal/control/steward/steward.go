@@ -304,7 +304,7 @@ func (s *Steward) follow(w *group, g *multiraft.Replica) {
 	switch awaited := g.Awaited(); {
 	case len(awaited) > 0 && w.record != nil && w.record.Temporary():
 		g.Waive(awaited[0]) // It has one copy and no promise, so there is nothing to wait for.
-	case g.AwaitsAnswer():
+	case slices.ContainsFunc(awaited, g.AwaitsAnswer):
 		w.reason, w.reasonNode = reconcile.Rejoining, awaited[0]
 	case len(awaited) > 0:
 		w.reason, w.reasonNode = reconcile.OldDisks, awaited[0]

@@ -84,8 +84,8 @@ func (r *Replica) HasUncountedAnswers() bool {
 	return r.dirty && r.rejoin.stale && r.rejoin.Inquiring()
 }
 
-// AwaitsAnswer reports whether some of those have yet to answer.
-func (r *Replica) AwaitsAnswer() bool { return slices.ContainsFunc(r.Awaited(), r.rejoin.Silent) }
+// AwaitsAnswer reports whether a node that Awaited has returned has yet to answer.
+func (r *Replica) AwaitsAnswer(n ident.Node) bool { return r.rejoin.Silent(n) }
 
 // Waive has the copy go on without n, if it has yet to rejoin, at the risk of loss.
 func (r *Replica) Waive(n ident.Node) {

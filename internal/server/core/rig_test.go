@@ -42,6 +42,8 @@ type machine struct {
 	loop         *virtual.Loop
 	port         *memnet.Port
 	running, cut bool
+
+	preemption *preemption // may be nil
 }
 
 func eachSeed(t *testing.T, size int, test func(*rig), flags ...func(*Config)) {
@@ -108,7 +110,7 @@ func (r *rig) start(nodes ...*machine) {
 			n.flags(&config)
 		}
 		var err error
-		n.Core, err = Open(n.loop, n.disk, n.port, config)
+		n.Core, err = Open(n.clock(), n.disk, n.port, config)
 		r.must(err)
 		r.await("a start", func() bool { return n.running })
 	}

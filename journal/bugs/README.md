@@ -8,6 +8,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [crash-when-a-peer-falls-silent-in-mid-turn](crash-when-a-peer-falls-silent-in-mid-turn.md) | A node that was short of CPU could crash while its copies rejoined |
 | [drain-outgrows-unreserved-room](drain-outgrows-unreserved-room.md) | An accepted drain can still run out of room, if a queue grows while room is being made for it, or amid faults |
 | [ended-wait-never-reported](ended-wait-never-reported.md) | `drover safe-to-stop` refused for a minute because of a wait that had ended |
+| [first-to-fail-returns-alone](first-to-fail-returns-alone.md) | If nodes fail in turn and only the first return, every queue can wait although its majority runs |
 | [retries-stall-a-full-vhost](retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
 
 | fixed | |
@@ -288,6 +289,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [set-aside-files-hidden-or-deleted](set-aside-files-hidden-or-deleted.md) | Files that were kept for salvage were not listed on a removed node, and `scale-down.sh` deleted them |
 | [shared-racks-name-no-cause](shared-racks-name-no-cause.md) | Queues stayed on two racks beside a node of the third, and status did not say that it lacked room |
 | [short-lived-queue-leaves-its-exchange](short-lived-queue-leaves-its-exchange.md) | With no fault, an auto-delete exchange could outlive a queue that had lasted only moments |
+| [shrunken-metadata-forks](shrunken-metadata-forks.md) | Two restored machines of five began a second history of the metadata, and confirmed messages were dropped |
 | [sick-disk-runbook-deletes-messages](sick-disk-runbook-deletes-messages.md) | The runbook for a sick disk had the operator delete confirmed messages |
 | [sidings-lose-letters](sidings-lose-letters.md) | Dead letters were lost, or arrived out of order, when a target that was down or full was replaced |
 | [silent-seed-lets-a-founder-grow](silent-seed-lets-a-founder-grow.md) | A founder that named only itself grew its cluster while that name did not resolve, so that its replacement could found a second one |

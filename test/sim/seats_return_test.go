@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/test/known"
+)
+
+// unseatARack kills the rack with the most voters of the metadata, and waits for as long as it takes them to lose their seats.
+func (s scene) unseatARack() (rack, others []*node) {
+	rack, _ = s.fullestRack()
+	for _, n := range rack {
+		s.kill(n)
+	}
+	s.pass(seatsWithin)
+	return rack, s.where((*node).running)
+}
+
+// Two voters of five fail, which is no majority. But on their snapshots they are two of three.
+func TestTwoMachinesRestoredToWhenTheMetadataHadShrunkBeginNoSecondHistory(t *testing.T) {
+	stage(t, 4, 5, 3, func(s scene) {
+		rack, others := s.unseatARack()
+		// The laggard has a copy of the queue, so that only one of the queue's copies is restored.
+		laggard := s.any(func(n *node) bool { return n.running() && slices.Contains(s.voters(s.group), n) })
+		restored := slices.DeleteFunc(others, func(n *node) bool { return n == laggard })
+		backups := []snapshot{s.snapshotOf(restored[0]), s.snapshotOf(restored[1])}
+		s.kill(laggard)
+		for _, n := range rack {
+			s.start(n)
+		}
+		s.await("the metadata has five voters again", seatsWithin, func() bool { return len(s.voters(ident.MetaGroup)) == 5 })
+		s.expectService(backWithin)
+		for _, n := range rack {
+			s.kill(n)
+		}
+		for i, n := range restored {
+			s.cutPower(n)
+			s.restore(backups[i])
+		}
+		for _, n := range append(restored, laggard) {
+			s.start(n)
+		}
+		s.pass(20 * time.Second)
+		s.expect(s.leader(ident.MetaGroup) == nil, "the old voters have elected a leader")
+		s.startAll(nil)
+		s.expectServiceThrough(rack[0], time.Minute)
+		s.newConsumer(s.queue).start()
+	})
+}
+
+func TestTwoRacksFailInTurnAndOnlyTheFirstReturns(t *testing.T) {
+	known.Bug(t, "first-to-fail-returns-alone", "not within 3s: ")
+	for _, nodes := range []int{5, 9} {
+		stage(t, 1, nodes, 3, func(s scene) {
+			first, _ := s.unseatARack()
+			s.unseatARack()
+			for _, n := range first {
+				s.start(n)
+			}
+			s.expectService(backWithin)
+		})
+	}
+}
+
+func TestAStoppedVoterGoesOnWithTheNodeThatReturnedOnceItsWitnessHasDied(t *testing.T) {
+	known.Bug(t, "first-to-fail-returns-alone", "not within 3s: ")
+	stage(t, 1, 3, 3, func(s scene) {
+		returning, stopping, witness := s.besideADeadNode((*cluster).kill)
+		stops["stopped"](s.cluster, stopping)
+		s.start(returning)
+		s.pass(10 * time.Second)
+		s.cutPower(witness)
+		s.start(stopping)
+		s.expectService(backWithin)
+	})
+}

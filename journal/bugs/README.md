@@ -6,6 +6,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 |---|---|
 | [blackout-waits-for-a-dead-learner](blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
 | [crash-when-a-peer-falls-silent-in-mid-turn](crash-when-a-peer-falls-silent-in-mid-turn.md) | A node that was short of CPU could crash while its copies rejoined |
+| [blocked-publisher-hides-the-floor](blocked-publisher-hides-the-floor.md) | On full disks with one vhost, letters and workers' results wait behind a blocked publisher of the same queue and node |
 | [drain-outgrows-unreserved-room](drain-outgrows-unreserved-room.md) | An accepted drain can still run out of room, if a queue grows while room is being made for it, or amid faults |
 | [ended-wait-never-reported](ended-wait-never-reported.md) | `drover safe-to-stop` refused for a minute because of a wait that had ended |
 | [first-to-fail-returns-alone](first-to-fail-returns-alone.md) | If nodes fail in turn and only the first return, every queue can wait although its majority runs |
@@ -109,6 +110,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [hanging-up-escapes-bounds](hanging-up-escapes-bounds.md) | A user who hung up on each HTTP request could take a node past its memory limit |
 | [health-ok-while-a-copy-fills](health-ok-while-a-copy-fills.md) | Health was `ok`, and a copy's lag was 0, while it lacked its messages |
 | [health-ok-while-no-node-is-open](health-ok-while-no-node-is-open.md) | Health was `ok` while every node was in maintenance, and no client could connect |
+| [hold-outlives-its-message](hold-outlives-its-message.md) | On full disks, letters and workers' results stopped for good after an election |
 | [hooks-stop-a-majority](hooks-stop-a-majority.md) | Two of a queue's three nodes were both told that they may stop |
 | [http-declare-is-no-use](http-declare-is-no-use.md) | An administrator's declare over HTTP did not count as a use, so the queue expired with its messages |
 | [http-get-drops-what-it-acknowledged](http-get-drops-what-it-acknowledged.md) | An HTTP get acknowledged its messages, and then answered 503 without them |

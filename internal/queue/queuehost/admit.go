@@ -51,6 +51,15 @@ type applicant struct {
 	isLetter, isResult bool
 }
 
+// awaiting returns the message for which k's gateway needs room. If an earlier leader deferred it, it may be of any kind.
+// It then counts as the kind that gets in most easily, so that the gateway sends it again and this leader can judge it.
+func (k *link) awaiting() applicant {
+	if !k.deferring {
+		return applicant{isLetter: true}
+	}
+	return k.deferred
+}
+
 func (l *leader) refusal(k *link, aheadBytes int64, a applicant) string {
 	if l.yieldsToAClaim(k) {
 		return "a queue is being purged or deleted"

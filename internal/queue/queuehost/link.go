@@ -296,7 +296,7 @@ func (l *leader) sendUpdate(k *link, s *queue.Session) (more bool) {
 		LettersRefused: l.letters != nil && l.letters.forwarder.Refused(l.now()), Outrun: l.isOutrun(),
 	}
 	if s.Deferring {
-		u.NoRoom = l.refusal(k, 0, k.deferred)
+		u.NoRoom = l.refusal(k, 0, k.awaiting())
 	}
 	now := news{s.Applied, s.Fences, len(s.TimedOut), u.ConsumerTimeout, u.NoRoom != ""}
 	if k.probed > k.answered {

@@ -48,6 +48,7 @@ type world struct {
 	readsStall  func(cold.Extent) bool // if set, says which of them
 	readPause   time.Duration          // added to each of those reads
 	noRoom      bool
+	onlyFloors  bool  // the disks are full, but take what may use a floor
 	windowBytes int64 // if set, how much of one batch the disks take
 	sealedSaid  int
 	targets     targets
@@ -365,7 +366,7 @@ func (w *world) VHost(Replica) string { return "/" }
 func (w *world) HasSeveralVHosts() bool { return false }
 
 func (w *world) Refusal(_ ident.Group, _ member.Config, r room.Request) string {
-	if w.noRoom || w.windowBytes > 0 && r.AheadBytes >= w.windowBytes {
+	if w.noRoom || w.onlyFloors && r.Through < room.Full || w.windowBytes > 0 && r.AheadBytes >= w.windowBytes {
 		return "low on disk"
 	}
 	return ""

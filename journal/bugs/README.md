@@ -26,6 +26,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [backup-of-the-first-node-lacks-messages](backup-of-the-first-node-lacks-messages.md) | A queue that was restored from "the backup of any node" lacked confirmed messages, and nothing said so |
 | [bindings-lost-in-silence](bindings-lost-in-silence.md) | Status did not say that queues had been taken back without their bindings, although messages for them were being dropped |
 | [blackout-waits-for-long-dead-nodes](blackout-waits-for-long-dead-nodes.md) | After a blackout, a queue waited for a node that had died long before, although two of its three copies were back |
+| [blocked-publisher-hides-the-floor](blocked-publisher-hides-the-floor.md) | On full disks with one vhost, letters and workers' results wait behind a blocked publisher of the same queue and node |
 | [catalog-synced-late](catalog-synced-late.md) | On a nearly idle node, a bad sector and a power cut could cost records that were up to 10 s old |
 | [census-missed-returned-messages](census-missed-returned-messages.md) | A queue was shown as empty for some seconds after its consumer had reconnected |
 | [close-charges-the-unwritten](close-charges-the-unwritten.md) | A close or a consumer timeout counted an attempt for messages that were never written, and so could drop them |

@@ -19,11 +19,11 @@ We first guessed that cells had divided the largest write too finely, and then t
 A leader that does not know the message judges as for a letter. The session then sends it again, and the leader sees what it is.
 To store the kind of message in the queue's state would need a new format.
 
-The price is that an election sends held publishes once more, and their connections are unblocked for 1.5 s.
+Six further runs all passed. The price is that an election sends held publishes once more, and their connections are unblocked for 1.5 s.
 
 ## What is left
 
-[A held publish](blocked-publisher-hides-the-floor.md) still holds them up. And a letter that is larger than half of the free space waits, as in `4debcfc`: with letters of 12 MB on those disks, neither build moved one.
+[A held publish](blocked-publisher-hides-the-floor.md) held them up too. A letter that is larger than half of the free space waits, as in `4debcfc`: with letters of 12 MB on those disks, neither build moved one.
 
 ## Test
 

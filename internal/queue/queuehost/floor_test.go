@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // floorUsers send a message that may use its vhost's floor, and return whether it has been saved.
@@ -45,12 +45,13 @@ func TestAHeldMessageUsesItsFloorUnderTheNextLeader(t *testing.T) {
 }
 
 func TestAMessageUsesItsFloorBesideABlockedPublisher(t *testing.T) {
-	known.Bug(t, "blocked-publisher-hides-the-floor", "took more than 1m0s")
 	for name, send := range floorUsers {
 		w, p := newWorld(t, 1, queue.Settings{}), new(waiter)
-		w.onlyFloors = true
+		w.onlyFloors, w.nodes[3].client.Version = true, func() version.Number { return version.Third }
 		p.send(w.nodes[3], 1)
 		w.await("the hold", 5*time.Second, func() bool { return p.held == 1 })
-		w.await(name, time.Minute, send(w.nodes[3]))
+		w.await(name, 5*time.Second, send(w.nodes[3]))
+		p.send(w.nodes[3], 1)
+		w.await("the next hold", 5*time.Second, func() bool { return p.held == 1 && len(p.answers) == 1 })
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -50,6 +51,8 @@ type hold struct {
 	// reason is the last that the leader gave, and told says that Waiters have heard it.
 	reason string
 	told   bool
+	// hasFloorUser says that a message which may use its vhost's floor has come since shareFloor.
+	hasFloorUser bool
 
 	began, heardAt, pause time.Duration
 	timer                 *loop.Timer
@@ -78,7 +81,7 @@ func (s *session) keep(list *[]pending, p pending) {
 		h.began, h.heardAt, h.pause, h.told = now, now, pollPauseMin, false
 	}
 	p.sends, p.sentBytes = 0, 0
-	*list = append(*list, p)
+	*list, h.hasFloorUser = append(*list, p), h.hasFloorUser || p.mayUseFloor()
 	s.tell(&p, h.reason)
 	s.usedAt = now
 	if !h.timer.Pending() {
@@ -143,12 +146,36 @@ func (s *session) failHeld(err error, match func(*pending) bool) {
 	}
 }
 
+func (p *pending) mayUseFloor() bool {
+	return p.Verb == queue.Forward || p.Options&queue.FromWorker != 0
+}
+
+// shareFloor gives the publishes ahead of a letter or a worker's result its right to the floor. They would otherwise wait
+// for room that only it can free. It reports whether the first message has gained that, so that the leader must judge it again.
+func (s *session) shareFloor() (isFirstChanged bool) {
+	h := &s.hold
+	if !h.hasFloorUser || s.client.Version == nil || s.client.Version() < version.Third {
+		return false
+	}
+	h.hasFloorUser = false
+	isAhead := false
+	for _, list := range [][]pending{h.unsent, h.refused} {
+		for i := range slices.Backward(list) {
+			isAhead = isAhead || list[i].mayUseFloor()
+			if isFirstChanged = isAhead && !list[i].mayUseFloor(); isFirstChanged {
+				list[i].Options |= queue.FromWorker
+			}
+		}
+	}
+	return isFirstChanged
+}
+
 // reviewHold takes the leader's word on whether it has room, and ends the hold if it can.
 func (s *session) reviewHold(noRoom string) {
 	h := &s.hold
 	h.heardAt = s.client.loop.Now()
 	h.reason = cmp.Or(noRoom, h.reason)
-	if !h.on || noRoom != "" || s.applied < h.last {
+	if !h.on || s.applied < h.last || noRoom != "" && !s.shareFloor() {
 		return
 	}
 	h.timer.Stop()

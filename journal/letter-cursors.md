@@ -45,6 +45,8 @@ Its bound is 4 MiB, which is at least two million scattered letters, 30 million 
 - To route again as a cursor reads needs every exchange to choose the same queue again. An independent check found that `x-local-random` did not. It hashed the headers, and the time in `x-death` is that of the reading.
   So letters that waited for over a second moved between its queues, late and flagged, and behind two such exchanges some reached two queues of one. To leave `x-death` out of the hash would send all letters with equal
   properties to one queue. It now hashes the letter's position (`TestALetterKeepsTheQueueThatLocalRandomChoseForIt`).
+- A queue that took another's place waited only 8 s for the verdict on that one's parcel. In seed 2 of `TestPlacementGroups` a queue was deleted and declared again, and the metadata was down for longer, so a letter came late and flagged.
+  The limit is for targets that are down. One whose name has passed to a new queue is deleted, so that wait now has no limit (`TestARedeclaredTargetGetsItsLettersInOrderHoweverLateTheOldOnesVerdict`).
 - We guessed that this would take fewer lines than rounds did. The package grew from 918 lines to about 1,540. Rounds, outlines and the broker's timer for planned copies are gone.
   Reading the line in many places, committing changes, keeping an heir's order and the old format are all new.
 

@@ -96,6 +96,8 @@ type shipment struct {
 	refusal Answer
 	// unboundAt, unless it is zero, is when one of the letters was found to lead here no more.
 	unboundAt time.Duration
+	// isRedeclared says that it led to another queue of this name. So this one is deleted, and the metadata will give that verdict.
+	isRedeclared bool
 }
 
 func (c *cursor) first() uint64 {

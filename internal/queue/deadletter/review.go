@@ -92,12 +92,12 @@ func (f *Forwarder) noteRouted(routed []uint64, shrunk map[*set]uint64) {
 	f.setBarrier()
 }
 
-// setBarrier has heirs wait for the parcel of a target that was unbound, but not for ever, since that may be down.
+// setBarrier has heirs wait for the parcel of a target that was unbound, but not for long if that may be down.
 func (f *Forwarder) setBarrier() {
 	r := &f.review
 	r.barrier = r.due.first()
 	for _, c := range f.plan.cursors {
-		if c.unboundAt != 0 && (f.now < c.unboundAt+refusalLasts || c.isFinal()) {
+		if c.unboundAt != 0 && (f.now < c.unboundAt+refusalLasts || c.isFinal() || c.isRedeclared) {
 			r.barrier = min(r.barrier, c.parcel[0])
 		}
 	}

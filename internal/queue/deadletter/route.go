@@ -112,6 +112,9 @@ func (f *Forwarder) route(l *letter, s standing, targets []Target, routes *Route
 			c.unboundAt = f.now
 			noteLoss(&c.owed)
 		}
+		if c.routed != l && !c.isRedeclared {
+			c.isRedeclared = slices.ContainsFunc(targets, func(t Target) bool { return t.Name == c.Name })
+		}
 	}
 	isOpen := isNew || wasKept || lost > 0 || f.inRounds && !isPinned && len(s.owedTo)+len(s.packedBy) > 0
 	for _, t := range targets {

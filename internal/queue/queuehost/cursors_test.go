@@ -70,6 +70,26 @@ func TestAQueueThatIsBoundBesideAStalledTargetGetsNoneOfItsOldLetters(t *testing
 	}
 }
 
+// The old queue gives no verdict for a minute, as when the metadata is down.
+func TestARedeclaredTargetGetsItsLettersInOrderHoweverLateTheOldOnesVerdict(t *testing.T) {
+	w, p := newDelayQueue(t, 1), new(publisher)
+	old := w.targets.addStalled("q", true)
+	p.send(w.nodes[3], 1, 0)
+	w.RunFor(time.Second)
+	w.targets.bound = nil
+	redeclared := w.targets.add("q", queue.Settings{})
+	p.send(w.nodes[3], 2, 0)
+	w.RunFor(time.Minute)
+	if count := redeclared.state.Stats().Ready; count > 0 {
+		t.Errorf("%d letters have passed the first", count)
+	}
+	old.resume()
+	w.awaitEmpty(p)
+	old.consume()
+	redeclared.consume()
+	want(t, append(old.got, redeclared.got...), numbers(3))
+}
+
 // The first letter may have reached the target, so it must go nowhere else.
 func TestASpareNeedNotWaitForATargetThatIsUnboundWhileItIsDown(t *testing.T) {
 	w, p := newDelayQueue(t, 1), new(publisher)

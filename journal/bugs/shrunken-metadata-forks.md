@@ -20,11 +20,15 @@ and the metadata's holders were only the voters that those disks remembered. The
 
 ## The fix
 
-Three voters in a cluster that should have five now take as holders all nodes that are neither leaving nor given up for lost.
-Holders are awaited only if some quorum has no sound answer, so one reboot beside a dead rack still needs nobody.
-If two of the three reboot together, the metadata now waits for the dead rack, as it does in the released version.
+The group no longer shrinks beside absent voters. They are replaced if a node is free, and otherwise keep their seats.
+The price is that five nodes, two of which are down, wait after one more reboot, as the released version does. In return they go on again when a second rack fails and the first returns.
 
-Not to shrink at all would also end the loss, but one reboot beside a dead rack would then stop five nodes again.
+The first fix kept the shrinking, and had three voters without a sound answer wait for the unseated nodes too. That ended the loss on real processes, but it added a rule, and left the wait after a second rack.
 
-`TestTwoMachinesRestoredToWhenTheMetadataHadShrunkBeginNoSecondHistory` plays it. Its first version started n1 and n4 up to 4 s apart. The first of them could then take n5's seat,
+## Tests
+
+`TestOneRackOfThreeIsDownAndAnotherVoterReboots` no longer plays five nodes. `TestFiveNodesWaitForADeadRackAfterAnotherReboot` and `TestFiveNodesGoOnWhenTheFirstOfTwoFailedRacksReturns` take that place.
+One row of `TestMetaVoters` now expects five voters.
+
+`TestTwoMachinesRestoredToWhenARackWasDownBeginNoSecondHistory` plays it. Its first version started n1 and n4 up to 4 s apart. The first of them could then take n5's seat,
 and the group stayed at three voters. The two restored ones were then a true majority, and rightly waited for an operator. So the test now requires five voters.

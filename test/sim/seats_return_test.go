@@ -19,8 +19,8 @@ func (s scene) unseatARack() (rack, others []*node) {
 	return rack, s.where((*node).running)
 }
 
-// Two voters of five fail, which is no majority. But on their snapshots they are two of three.
-func TestTwoMachinesRestoredToWhenTheMetadataHadShrunkBeginNoSecondHistory(t *testing.T) {
+// Two voters of five fail, which is no majority. Had the group shrunk beside the dead rack, they would be two of three on their snapshots.
+func TestTwoMachinesRestoredToWhenARackWasDownBeginNoSecondHistory(t *testing.T) {
 	stage(t, 4, 5, 3, func(s scene) {
 		rack, others := s.unseatARack()
 		// The laggard has a copy of the queue, so that only one of the queue's copies is restored.
@@ -51,18 +51,36 @@ func TestTwoMachinesRestoredToWhenTheMetadataHadShrunkBeginNoSecondHistory(t *te
 	})
 }
 
+func (s scene) twoRacksFailAndTheFirstReturns() {
+	first, _ := s.unseatARack()
+	s.unseatARack()
+	for _, n := range first {
+		s.start(n)
+	}
+	s.expectService(backWithin)
+	s.newConsumer(s.queue).start()
+}
+
+func TestFiveNodesGoOnWhenTheFirstOfTwoFailedRacksReturns(t *testing.T) {
+	stage(t, 3, 5, 3, scene.twoRacksFailAndTheFirstReturns)
+}
+
 func TestTwoRacksFailInTurnAndOnlyTheFirstReturns(t *testing.T) {
 	known.Bug(t, "first-to-fail-returns-alone", "not within 3s: ")
-	for _, nodes := range []int{5, 9} {
-		stage(t, 1, nodes, 3, func(s scene) {
-			first, _ := s.unseatARack()
-			s.unseatARack()
-			for _, n := range first {
-				s.start(n)
-			}
-			s.expectService(backWithin)
-		})
-	}
+	stage(t, 1, 9, 3, scene.twoRacksFailAndTheFirstReturns)
+}
+
+func TestFiveNodesWaitForADeadRackAfterAnotherReboot(t *testing.T) {
+	stage(t, 3, 5, 3, func(s scene) {
+		_, others := s.unseatARack()
+		stops["stopped and rebooted"](s.cluster, others[0])
+		s.start(others[0])
+		s.pass(10 * time.Second)
+		s.expect(s.leader(ident.MetaGroup) == nil, "the rebooted voter went on with two answers")
+		s.startAll(nil)
+		s.expectService(backWithin)
+		s.newConsumer(s.queue).start()
+	})
 }
 
 func TestAStoppedVoterGoesOnWithTheNodeThatReturnedOnceItsWitnessHasDied(t *testing.T) {
@@ -75,5 +93,6 @@ func TestAStoppedVoterGoesOnWithTheNodeThatReturnedOnceItsWitnessHasDied(t *test
 		s.cutPower(witness)
 		s.start(stopping)
 		s.expectService(backWithin)
+		s.newConsumer(s.queue).start()
 	})
 }

@@ -26,7 +26,7 @@ func (s scene) fullestRack() (nodes []*node, voters int) {
 
 func TestOneRackOfThreeIsDownAndAnotherVoterReboots(t *testing.T) {
 	for _, name := range []string{"stopped and rebooted", "without power"} {
-		ordinary(t, name, []int{5, 6, 9}, func(s scene) {
+		ordinary(t, name, []int{6, 9}, func(s scene) {
 			rack, _ := s.fullestRack()
 			for _, n := range rack {
 				s.cutPower(n)

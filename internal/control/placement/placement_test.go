@@ -123,7 +123,7 @@ func TestMetaVoters(t *testing.T) {
 		{"A1a B2 C3 D1", "ABC", "BCD"},
 		{"A1a B2 C3", "ABC", "ABC"},
 		{"A1a B2 C3 D1 E2", "ABCDE", "ABCDE"},
-		{"A1a B2 C3 D1a E2", "ABCDE", "BCE"},
+		{"A1a B2 C3 D1a E2", "ABCDE", "ABCDE"},
 		{"A1a B2 C3 D1a E2 F3", "ABCDE", "BCDEF"},
 		{"A1a B2 C3 D1a E2 F3 G1a H2", "ABCDE", "BCEFH"},
 		{"A1 B2 C3 E2c F3 H2c", "BCEFH", "ACEFH"},

@@ -156,12 +156,8 @@ func MetaVoters(nodes []Node, current []ident.Node) []ident.Node {
 		expected += count(!n.Departing || n.Lost)
 		usable += count(n.open() || !n.Departing && slices.Contains(current, n.ID))
 	}
-	size := MetaSize(usable)
-	if present := usable - absentVoters(nodes, current); present == 3 {
-		size = present // Three of three can lose one more, and three of five cannot.
-	}
 	// A dead third voter is better than none: with two, either one is fatal.
-	meta := Queue{Copies: max(size, min(expected, 3)), Desired: current, Holders: current}
+	meta := Queue{Copies: max(MetaSize(usable), min(expected, 3)), Desired: current, Holders: current}
 	for i := range nodes {
 		nodes[i].DiskBytes = 0 // The metadata is small, so any node that is not Full can take it.
 		nodes[i].Departing = nodes[i].Departing || nodes[i].Absent
@@ -170,13 +166,6 @@ func MetaVoters(nodes []Node, current []ident.Node) []ident.Node {
 	c.repair()
 	c.spreadOverRacks()
 	return c.ids(c.queues[0].members)
-}
-
-func absentVoters(nodes []Node, current []ident.Node) (absent int) {
-	for _, n := range nodes {
-		absent += count(n.Absent && !n.Departing && slices.Contains(current, n.ID))
-	}
-	return absent
 }
 
 // MetaSize is how many voters the metadata should have among so many nodes.

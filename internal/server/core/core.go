@@ -25,7 +25,6 @@ import (
 	"github.com/drover-mq/drover/internal/control/controller"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/control/placement"
 	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/control/steward"
 	"github.com/drover-mq/drover/internal/control/wreck"
@@ -347,25 +346,16 @@ func (c *Core) holders(g ident.Group) []ident.Node {
 func (c *Core) metadataHolders() []ident.Node {
 	cluster := cmp.Or(c.Feed.Cluster(), new(meta.Cluster))
 	nodes := append([]ident.Node{c.Mesh.Self()}, cluster.Voters...)
-	allBut := func(skip func(meta.Node) bool) (ids []ident.Node) {
-		for _, n := range slices.Concat(cluster.Nodes, c.controller.Nodes()) {
-			if n.IsFirst() && !skip(n) {
-				ids = append(ids, n.ID)
-			}
+	if c.Raft.Replica(ident.MetaGroup).Config().Electors() > 2 {
+		return nodes
+	}
+	// One or two founders can have made any other node a voter without asking a third.
+	for _, n := range slices.Concat(cluster.Nodes, c.controller.Nodes()) {
+		if n.IsFirst() && !n.Departing() {
+			nodes = append(nodes, n.ID)
 		}
-		slices.Sort(ids)
-		return slices.Compact(ids)
 	}
-	electors := c.Raft.Replica(ident.MetaGroup).Config().Electors()
-	if electors < 3 {
-		// One or two founders can have made any other node a voter without asking a third.
-		return slices.Concat(nodes, allBut(meta.Node.Departing), c.Registrar.Waits.SeedNodes())
-	}
-	if wanted := allBut(meta.Node.Unwanted); electors == 3 && placement.MetaSize(len(wanted)) > electors {
-		// The group has shrunk beside absent nodes. It can have grown again since, and two of five are no majority.
-		return append(nodes, wanted...)
-	}
-	return nodes
+	return append(nodes, c.Registrar.Waits.SeedNodes()...)
 }
 
 // refusalToGrow says why a cluster of this one node must not take a second, if it must not. Were the machine later

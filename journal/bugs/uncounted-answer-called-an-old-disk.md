@@ -11,3 +11,21 @@ The steward used to look again in the same turn. Since it looks at [only 256 gro
 **Fix.** The steward keeps a copy's last reason while that copy has uncounted answers.
 
 `Evidence.Waits` reads the same two facts. By reading, a timer in that gap can make one of its samples wrong. We have not seen that happen.
+
+## A second cause
+
+An independent check still saw the message after that fix, and after the power cut of a single node in a drain. 4debcfc shows it too.
+In each case that we read in a debugging log, the only answer so far came from the node that the queue had left, and said that its copy was erased.
+The other members were running, and their answers would have explained that. They were left out of the list because they were due, so status blamed the one node that remained, and advised `drover proceed-without` for it.
+
+Now a node that has answered is not named while another's answer is due. Only what is reported has changed, and not whom a copy waits for.
+`TestANodeThatHasLeftIsNotBlamedWhileOtherAnswersAreDue` fails without that.
+Its first version was wrong for one seed, in which the other members paused before they were ever heard. Such members count as away, and the test now expects the wait to be named there.
+
+## A third cause
+
+Real processes still showed the message. A report has the reason from the steward's last look, but the awaited nodes of the moment at which it is made.
+The controller took any wait for an old disk unless its reason said that an answer was missing. In an earlier log, only 18 of about 2,300 reported waits had claimed an old disk.
+Now status speaks of old disks only if a copy does (`TestDisksAreCalledOldOnlyIfACopySaysSo`).
+
+With both changes, none of five power cuts in mid-move showed the message. One of two returns of a single old disk still did, for some seconds, and named two healthy nodes. That case is not traced.

@@ -117,7 +117,10 @@ func (s *scene) blockedWrecked(v *view) meta.Blocked {
 // blockedWaiting names every disk that some copy waits for, and the command that ends the wait.
 func (s *scene) blockedWaiting(v *view) meta.Blocked {
 	var awaited []ident.Node
-	reason := reconcile.OldDisks
+	reason := reconcile.Rejoining
+	if slices.ContainsFunc(v.waits, func(w wait) bool { return w.reason == reconcile.OldDisks }) {
+		reason = reconcile.OldDisks
+	}
 	for _, w := range v.waits {
 		if w.reason == reconcile.Filling {
 			return blockedFor(v, w.reason, s.names(w.awaited))

@@ -59,9 +59,15 @@ func (r *Replica) takesPart() bool { return r.Status().TakesPart() }
 
 // Awaited returns the nodes without which the copy cannot rejoin, and which an operator may
 // have to start or give up. It includes this node if its own disk is an old one and no other
-// copy can stand in for it. It leaves out those whose answers are due.
+// copy can stand in for it. It leaves out those whose answers are due. While there are such, it also
+// leaves out those that have answered, since the next answer may show that they have merely left the group.
 func (r *Replica) Awaited() []ident.Node {
-	return slices.DeleteFunc(slices.Clone(r.rejoin.Awaited()), r.rejoin.isDue)
+	all := r.rejoin.Awaited()
+	awaited := slices.DeleteFunc(slices.Clone(all), r.rejoin.isDue)
+	if len(awaited) == len(all) {
+		return awaited
+	}
+	return slices.DeleteFunc(awaited, func(n ident.Node) bool { return !r.rejoin.Silent(n) })
 }
 
 // isDue reports whether n is running, and has yet to answer. It may itself be waiting for the

@@ -16,7 +16,7 @@ The redesigns that were meant to delete code added about 1,500 lines.
 4. **Six nodes of 60,000 copies stalled clients for 12 s in a drain,** on four overloaded cores. Run that on a quiet machine.
 5. **A saturated message costs 1.4 to 1.9 times the release's CPU with cells,** where 0.6 is wanted. With a `GOMAXPROCS` of 5 in place of 21, the rate held at a fifth less.
 6. **Room:** an accepted drain [can still run out](bugs/drain-outgrows-unreserved-room.md), in 4 of 90 seeds, of which three are not traced. The log, Raft, the planner and `max-stored-bytes` still have rules of their own.
-7. **A blackout beside a dead node still waits for an operator.** [The comparison](rebooting-beside-a-dead-node.md) shows what the design that ends this would cost.
+7. **A blackout beside a dead node still waits for an operator.** [The comparison](rebooting-beside-a-dead-node.md) shows what the design that ends this would cost. The two mends for reboots have [a price of their own](bugs/first-to-fail-returns-alone.md): two sequences of failures that the release rode out now wait.
 8. The quicker detector, riding out a short cut, and a crowd of 32,000 consumers on one channel have not been tried.
 9. **CI:** see below. The largest gain left is [to let simulated tests use the idle cycles of the other lanes](ci-lanes.md#what-was-tried).
 
@@ -24,6 +24,9 @@ The redesigns that were meant to delete code added about 1,500 lines.
 
 Each is a lead: by reading, or seen once.
 
+- When one node returned with an old disk in the middle of a move, status once named healthy nodes as having old disks, for some seconds. That was not traced.
+- A dead letter that is larger than half of a full disk's free space never moves, and status can be `ok` meanwhile. The release does the same.
+- A panic in a turn that runs in a connection's coroutine prints only the stack of `iter.Pull`.
 - A first cell that started alone keeps its whole plan of memory until the node restarts, so only the memory alarm bounds the sum of the cells.
 - At a million queues a recovery of the metadata takes one turn of 7.5 s, a page of queues 1 s of CPU, and a new leader's first status 3.7 s.
 - Two tests of `controller` and `core` failed in a build that forced placement groups on every cluster. They were not traced.

@@ -9,7 +9,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | the main job | |
 |---|---|
 | [where-we-stand](where-we-stand.md) | what to do next, what was seen, and which targets were missed |
-| [figures-after-the-release](figures-after-the-release.md) | `049204c` in turn with `4debcfc`: moves are felt less, and memory under load is worse |
+| [figures-after-the-release](figures-after-the-release.md) | `049204c` and `dcc3eb0` in turn with `4debcfc`: moves are felt less, and memory under load is worse |
 | [first-release](first-release.md) | the runs of CI, and the targets that were missed, at `4debcfc` |
 | [scheduler](scheduler.md) | one scheduler, its two candidate signals, and what makes a move cheap |
 | [headline-tail](headline-tail.md) | whose clients feel a drain, and why going slowly did not help them; overturns the pace of 15 s, and "what we would try next", in [scheduler](scheduler.md) |
@@ -39,7 +39,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [declare-storms](declare-storms.md) | a question that was asked more often the slower its answer came; its "what still fails" is overturned by [overload](overload.md) |
 | [placement-groups](placement-groups.md) | queues share their desired placement; why leaders still report each queue |
 | [a-million-queues](a-million-queues.md) | what a million records cost the metadata; why snapshots are packed and not cut into parts |
-| earlier figures: [one machine](figures-one-machine.md), [backlogs](figures-backlogs.md), [many machines](figures-many-machines.md) | what each earlier commit measured, with its failed runs |
+| earlier figures: [one machine](figures-one-machine.md), [backlogs](figures-backlogs.md), [many machines](figures-many-machines.md), [around the first release](figures-before-the-release.md) | what each earlier commit measured, with its failed runs |
 | [baseline](baseline.md) | the first whole version, and its figures |
 
 | the way of a message | |

@@ -6,6 +6,8 @@
 **Memory under load is worse:** twice as much at saturation with 1,000 queues, and 10 to 12% more during a drain. No gain in rate or in CPU for a message is shown.
 None of the 54 runs had a violation, and all exited with 0. No run was dropped or repeated.
 
+[The last part](#a-later-commit-with-one-lab-for-both) repeats the comparison for `dcc3eb0`.
+
 ## Method
 
 The two commits ran in turn, the old one first, three times each and with no warm-up round. Each was driven by its own lab. (The new lab sends a publish again if its connection closed
@@ -115,3 +117,92 @@ A difference counts only if the new median lies outside the old range. With thre
 - **The idle figure is not that of dormant copies.** It is taken 10 s after the declares, and a copy [sleeps](dormant-copies.md) only after 20 s or more without work.
 
 Not measured: `saturate-1000-queues` and the full `steady` on a quiet machine, and idle copies once they sleep. The lab gives no p99 for staying clients before a drain, so that of all clients stands in.
+
+## A later commit, with one lab for both
+
+`dcc3eb0` has placement groups, cheap moves, one rate for all moves, and cells. It ran in turn with `4debcfc` in two more series, and its lab drove both. None of the 48 runs that ended had a violation.
+
+**Better:** a drain's p99 is about a quarter of what it was, 100,000 queues drain 2.5 times as fast, 1,000 queues carry 2.5 times the rate, and a steady message takes 15% less CPU.
+**Worse:** a saturated message on 1,000 queues takes 1.5 times the CPU, with 1.8 times the memory, and the drain of 100,000 queues takes 23% more memory.
+At 12,000 queues moves are not clearly quicker, and their time varies more. After the third series we thought that `drain-rack` was a fifth slower, but the fourth did not bear that out.
+
+    ../new/bin/drover-lab run scenarios/NAME.yaml --drover $PWD/bin/drover --json o.json --set settle=0s --set steady=5s    # in each tree in turn
+
+| share of the CPUs' time spent waiting for the host | `4debcfc` | `dcc3eb0` |
+|---|---|---|
+| third series | **7.7%, 28.3%,** 2.0% | 3.4%, **9.5%,** 1.5% |
+| fourth series | 2.2%, 0.2%, 0.4% | 0.1%, 0.5%, 0.1% |
+
+### Fourth series: a quiet machine
+
+The p99 of a move, and the steady one before it, are those of the worst 5 s. For lack of time, the last two scenarios ran only at the new commit.
+Our time limit ended the one run of `drain-rack-backlog` after 25 s, while it was still filling its backlog. No staying client had a nack; in `drain-rack-dead`, no queue with a leader had one.
+
+| scenario | figure | `4debcfc` | `dcc3eb0` |
+|---|---|---|---|
+| `100k-drain-rack` | declared, s | 17.5, 13.1, 13.8 | 10.5, 10.0, 10.3 |
+| | done, s | 28.1, 23.6, 23.2 | 9.61, 11.87, 9.34 |
+| | p99, ms | 602, 254, 276 | 66.0, 143, 74.2 |
+| | steady p99, ms | 24.6, 15.4, 16.5 | 13.6, 14.6, 13.9 |
+| | longest stall of staying clients, ms | 1,088, 571, 383 | 171, 228, 178 |
+| | messages per CPU-second | 691, 712, 708 | 832, 856, 855 |
+| | idle: KB for a copy | 16.1, 16.2, 15.7 | 12.2, 12.6, 11.9 |
+| | idle: cores | 0.95, 0.98, 1.01 | 0.84, 0.85, 0.80 |
+| | memory before, MiB | 8,729, 8,869, 8,875 | 8,262, 8,315, 8,166 |
+| | memory in the move, MiB | 10,079, 10,224, 10,409 | **12,050, 12,795, 12,585** |
+| | the most of one node, MiB | 731, 752, 826 | 864, 798, 824 |
+| `saturate-1-queue` | thousands a second | 258, 280, 300 | 308, 295, 304 |
+| | p99, ms | 39.7, 38.4, 34.3 | 32.6, 36.1, 35.1 |
+| | thousands per CPU-second | 45.5, 49.9, 50.4 | 50.1, 49.8, 50.8 |
+| | memory, MiB | 1,410, 1,180, 1,608 | 1,376, 1,474, 1,504 |
+| | the most of one node, MiB | 570, 642, 771 | 926, 708, 659 |
+| `saturate-1000-queues` | thousands a second | 149, 167, 166 | 420, 402, 430 |
+| | p99, ms | 285, 257, 247 | 99.3, 106, 98.3 |
+| | thousands per CPU-second | 26.6, 29.7, 29.7 | **19.8, 19.5, 20.4** |
+| | memory, MiB | 1,355, 1,311, 1,415 | **2,631, 2,483, 2,494** |
+| | the most of one node, MiB | 752, 642, 619 | **1,599, 1,274, 1,502** |
+| `drain-rack` | done, s | 3.14, 3.04, 2.83 | 2.19, 3.61, 2.28 |
+| | p99, ms | 77.3, 59.9, 62.7 | 16.6, 26.5, 15.9 |
+| | steady p99, ms | 15.1, 11.4, 13.2 | 10.4, 41.2, 9.6 |
+| | longest stall of staying clients, ms | 122, 103, 147 | 44, 71, 40 |
+| | messages per CPU-second | 779, 809, 781 | 921, 924, 972 |
+| | memory before, MiB | 3,837, 3,829, 3,828 | 3,746, 3,695, 3,724 |
+| | memory in the move, MiB | 4,415, 4,346, 4,390 | 4,250, 4,486, 4,279 |
+| | the most of one node, MiB | 356, 411, 358 | 322, 429, 334 |
+| `drain-rack-dead` | done for queues with a majority; for all, s | | 3.56, 2.63, 2.35; 5.07, 4.27, 3.97 |
+| | p99; steady p99, ms | | 15.7, 19.7, 15.3; 9.3, 15.6, 10.0 |
+| | longest stall with a majority, ms | | 824, 830, 818 |
+| | messages per CPU-second | | 926, 902, 931 |
+| | memory in the move, MiB | | 4,698, 4,732, 4,536 |
+| `add-rack` | done, s | | 4.57, 2.66, 3.06 |
+| | p99; steady p99, ms | | 14.8, 18.8, 15.2; 9.0, 11.3, 9.7 |
+| | longest stall, ms | | 48, 48, 39 |
+| | messages per CPU-second | | 964, 891, 929 |
+| | memory in the move, MiB | | 5,021, 4,729, 4,772 |
+
+### Third series: a busy host
+
+The host starved the old commit more, so the last round is the fairest pair. By our mistake the steady p99 was not kept, and the steady median stands in.
+
+| scenario | figure | `4debcfc` | `dcc3eb0` |
+|---|---|---|---|
+| `drain-rack` | done, s | 2.89, 10.1, 3.20 | 3.56, 1.34, 3.83 |
+| | p99, ms | 141, 1,090, 94.7 | 24.2, 25.5, 18.7 |
+| | steady p50, ms | 12.1, 234, 7.68 | 6.85, 9.98, 6.05 |
+| | messages per CPU-second | 843, 1,017, 779 | 904, 881, 916 |
+| | memory in the move, MiB | 4,517, 5,023, 4,436 | 4,622, 4,294, 4,606 |
+| | the most of one node, MiB | 311, 273, 342 | 434, 350, 392 |
+| `drain-rack-dead` | done for queues with a majority, s | 3.09, 4.31, 3.09 | 2.40, 2.55, 3.09 |
+| | all done, s | 4.79, 6.53, 4.78 | 4.02, 4.24, 4.61 |
+| | p99, ms | 86.0, 209, 50.9 | 20.5, 47.9, 21.0 |
+| | steady p50, ms | 9.60, 14.3, 6.56 | 6.37, 15.6, 7.10 |
+| | longest stall with a majority, ms | 1,192, 1,615, 942 | 828, 876, 840 |
+| | messages per CPU-second | 798, 781, 797 | 920, 863, 916 |
+| | memory in the move, MiB | 4,559, 4,635, 4,530 | 4,605, 4,687, 4,685 |
+| | the most of one node, MiB | 331, 309, 378 | 337, 443, 411 |
+| `add-rack` | done, s | 2.72, 3.60, 2.54 | 2.23, 3.47, 2.40 |
+| | p99, ms | 67.1, 168, 89.6 | 20.6, 29.3, 15.7 |
+| | steady p50, ms | 6.94, 14.9, 6.14 | 7.49, 10.4, 6.05 |
+| | messages per CPU-second | 770, 767, 796 | 899, 870, 929 |
+| | memory in the move, MiB | 4,848, 4,918, 4,838 | 4,694, 4,865, 4,692 |
+| | the most of one node, MiB | 380, 365, 373 | 352, 327, 389 |

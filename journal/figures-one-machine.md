@@ -4,7 +4,7 @@
 
 A rack is retired in about half the time that it took at `5234f1b` on one machine, and in about three quarters on 48. **Clients still feel it: the targets for p99 are missed,
 and so is half the CPU for a message.**
-See also [deep backlogs](figures-backlogs.md), whose figures replace those for backlogs here, [real machines, up to 1,000 nodes](figures-many-machines.md), and [RabbitMQ and NATS JetStream](../docs/performance-peers.md).
+See also [deep backlogs](figures-backlogs.md), whose figures replace those for backlogs here, [real machines, up to 1,000 nodes](figures-many-machines.md), and [RabbitMQ and NATS JetStream](figures-before-the-release.md#beside-rabbitmq-and-nats-jetstream).
 
 Unless a row says otherwise: 48 processes in 6 racks, 12,000 queues, 12,000 msg/s (Zipf 1.1, open loop) and probes, 1 KiB bodies,
 three copies, sync before confirm, TLS between nodes. [lab.md](../docs/lab.md) defines the figures.

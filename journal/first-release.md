@@ -24,7 +24,7 @@ These are the runs of CI and the missed targets at `4debcfc`, on 2027-01-06.
 
 ## Targets for speed that were missed
 
-These were measured before the fixes, which [cost no speed that we can measure](../docs/performance.md#what-the-fixes-cost).
+These were measured before the fixes, which [cost no speed that we can measure](figures-before-the-release.md#what-the-fixes-cost).
 
 | | target | measured |
 |---|---|---|

@@ -21,7 +21,7 @@ One run each, on 48 virtual machines of 2 cores. Runs of one binary differ by a 
 | two runs on the way | 19.6; 16.9 | 117, 248; 146, 258 |
 | with all of them, profiled, on disks that seemed 91% full | 17.2 | 124, 442 |
 
-The figures of the finished code are in [performance.md](../docs/performance.md).
+The figures of the finished code are in [figures-before-the-release](figures-before-the-release.md).
 
 ## On one machine
 

@@ -802,6 +802,10 @@ These are as strict, or stricter:
 | The lab spreads its scrapes over 200 ms, and leaves one out at the start of a move | No verdict depends on it. It takes a disturbance out of the latencies, which is one more reason to compare only under the same lab. |
 | The rest | They follow new names and signatures, look in every cell's directory, or add cases. No planted bug was removed. |
 
+From 343912e to a42a1a0 the changes were read more quickly. They add tests, close a halted cell's ledger in the simulator or follow the bugs' new folder, with one exception.
+**`TestOneRackOfThreeIsDownAndAnotherVoterReboots` has lost its case of five nodes,** and `TestMetaVoters` no longer expects five voters to shrink to three. That shrinking [could begin a second history](bugs/shrunken-metadata-forks.md), and was taken out.
+The manual now promises that reboot only from six nodes up, and `TestFiveNodesWaitForADeadRackAfterAnotherReboot` requires the wait. So the promise is narrower, and the tests hold it exactly.
+
 ### Rejoining counts suspects by machine
 
 [The argument](cells.md#rejoining-the-trap-that-was-on-no-list) holds, as its last paragraph corrects it. Without siblings the code decides exactly as before, since no node is its own sibling.
@@ -809,4 +813,4 @@ With them there can only be fewer suspects, so a copy waits for a quorum's silen
 or with doubtful answers or a waiver, after which it waits for the holders as before. The other half only makes a copy more cautious.
 A sibling's sound answer still covers a quorum. That is right as long as each cell proves its own files current, and a cell must never take that from a sibling.
 
-The loss that the section first describes would have needed a stale list of holders as well. The model passes without either half, so only `TestSiblingsInDoubtAreOneFailure` is known to guard the change. This verdict comes from reading `rejoin/quorum.go`.
+The loss that the section first describes would have needed a stale list of holders as well. The model passes without either half, so only `TestSiblingsInDoubtAreOneFailure` is known to guard the change. This verdict comes from reading `rejoin/quorum.go` at 65980e6. It does not cover the witnesses of an orderly reboot, which came later.

@@ -33,7 +33,7 @@ Each run but that of seed 54376 had 8 of a machine's 32 cores, which other work 
 | acc69e8 | 619144013 | 11 | 113 | none | none | The final code, on 18 cores, beside CI. It was started by a developer, and the check itself was unchanged. |
 | 0a47ee5 | 229833200 | 25, and 3 | 111 | P31 P94 | none | **The first with the default flags.** [See below.](#the-default-flags) It had six cores, which other tests shared. Two acts were cut short at 25 minutes, and broke nothing when they were played whole. |
 | e70084b | 582075 | 20 | 129 | P31 P94 **P123** | none | The first whole run with 132 rows and 78 acts, by an independent check, with the default flags. All acts were played to their end. [See below.](#the-run-after-the-speed-work) |
-| 1559d02 | 864941560 | 20 | 139 | P31 P94 | none | The first with 141 rows and 84 acts, by an independent check, with the default flags. All acts were played to their end. Six fixes came after it. [See below.](#cells-zones-and-placement-groups) |
+| 1559d02 | 864941560 | 20 | 139 | P31 P94 | none | The first with 141 rows and 84 acts, by an independent check, with the default flags. All acts were played to their end. Eight fixes came after it. [See below.](#cells-zones-and-placement-groups) |
 
 Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
 All 80 planted violations are caught in the record of seed 11893. So are the 12 that bear on the mended rules and on P96 to P100, in those of seeds 70727 and 210.
@@ -279,7 +279,9 @@ These are all the other runs. The first five had three cores, which they shared 
 | 65980e6 | 48965852 | default | `lossy` `subscriber-lease` | 11 | wrongly P140 | With a fifth of the packets dropped each way. A subscriber's queue went after 10.6 to 11.6 s. |
 | 65980e6 | 723498959 | default | `lossy` `flaky` | 27 | none | The first in which packets were dropped on arrival. |
 | dcc3eb0 | 349862964 | 3 | `full` `workers-full` `returning` `sick-disks` `rot` `wreck` `back-up` `given-up` `died-later` | 31 | none | |
-| a42a1a0 | 442799800 | 3 | `storm-8` `storm-3` `changes-2` `storm-features` `storm-combined` `zone` `thaw` `workers-crash` `cells` `targets` `short-cuts` `waivers` `get-after-crash` `after-recovery` `unmounted` `workers-full` `full` `groups` `deep-combined` | 64 | none | After the six fixes. It had 8 cores, which it shared with the end of the whole run. |
+| a42a1a0 | 442799800 | 3 | `storm-8` `storm-3` `changes-2` `storm-features` `storm-combined` `zone` `thaw` `workers-crash` `cells` `targets` `short-cuts` `waivers` `get-after-crash` `after-recovery` `unmounted` `workers-full` `full` `groups` `deep-combined` | 64 | none | After seven of the eight fixes. It had 8 cores, which it shared with the end of the whole run. |
+| a42a1a0 | 240892070 | default | `zone` `targets` `died-later` `full` `workers-full` `workers-metadata` `metadata-runbook` `spare` `growing` `recover` | 49 | none | |
+| 3a25de0 | 110949616 | default | `unmounted` `given-up` `zone` `died-later` |  | | After the eighth, 3b15896. It had no verdict when this was written. |
 
 **The check had never really lost a packet.** `lossy` found no warning, and my first guess was that a tenth was too little. But with a fifth dropped each way, the slowest confirm took 48 ms.
 The firewall dropped packets on their way out, where TCP is told and sends them again at once. They are now dropped on arrival. The warning then came, and the slowest confirm took 0.8 s.

@@ -281,7 +281,12 @@ These are all the other runs. The first five had three cores, which they shared 
 | dcc3eb0 | 349862964 | 3 | `full` `workers-full` `returning` `sick-disks` `rot` `wreck` `back-up` `given-up` `died-later` | 31 | none | |
 | a42a1a0 | 442799800 | 3 | `storm-8` `storm-3` `changes-2` `storm-features` `storm-combined` `zone` `thaw` `workers-crash` `cells` `targets` `short-cuts` `waivers` `get-after-crash` `after-recovery` `unmounted` `workers-full` `full` `groups` `deep-combined` | 64 | none | After seven of the eight fixes. It had 8 cores, which it shared with the end of the whole run. |
 | a42a1a0 | 240892070 | default | `zone` `targets` `died-later` `full` `workers-full` `workers-metadata` `metadata-runbook` `spare` `growing` `recover` | 49 | none | |
-| 3a25de0 | 110949616 | default | `unmounted` `given-up` `zone` `died-later` |  | | After the eighth, 3b15896. It had no verdict when this was written. |
+| 3a25de0 | 110949616 | default | `unmounted` `given-up` `zone` `died-later` | 31 | **P139** | After the eighth, 3b15896. See below. |
+
+**P139 broke in one of the five runs of `zone`, and that is open.** With one zone away, n6, n5 and n3 rebooted or lost power in turn. The act goes on as soon as every queue confirms and a declare succeeds,
+so each fault came about half a second after the last machine had started. After the third, the metadata had no leader, and 32 queues confirmed nothing for 45 s. All went on 2 s after the zone returned.
+The copies waited for n4, which was dead and still had the fifth vote, since only four nodes were left. By its log n5 had not finished rejoining when n3 failed, so two voters were in doubt together.
+The runbook promises this for "any one machine", and does not say how long to wait before the next. The act was neither changed nor played again. Whether 3b15896 plays a part was not tried.
 
 **The check had never really lost a packet.** `lossy` found no warning, and my first guess was that a tenth was too little. But with a fifth dropped each way, the slowest confirm took 48 ms.
 The firewall dropped packets on their way out, where TCP is told and sends them again at once. They are now dropped on arrival. The warning then came, and the slowest confirm took 0.8 s.

@@ -61,10 +61,12 @@ Each is a lead: by reading, or seen once.
 
 ## The last checks
 
-- [The promise check](promise-checks.md) ran whole at `e70084b`, and held 129 of 132 rows. P123 was then mended, and 15 acts were played again. P31 and P94 are the known wait after a blackout.
-- The black-box scenes of earlier bugs and their controls, at `1205c17` on a busy machine: 166 of 169 passed.
-  - 200 nodes on four cores took 16 s to serve, where 10 are allowed. On a quiet machine that took under a second, as at `4debcfc`.
-  - A crowd of consumers made another vhost wait 2.6 s, where 2 are allowed. `4debcfc` took 3.6 s.
-  - One scene could not stage its wait. It could not at `4debcfc` either, for another reason.
-- The scenes of power cuts, at `5f9b7c7`: 34 of 35 passed. In the other, the cut kept a write that was never synced, so it proved nothing. It passed when it was staged again, at `1205c17`.
-- The last code passed 890 fresh seeds of four storms. Some thousands more ran on earlier commits, where three failures were traced and mended.
+- [The promise check](promise-checks.md) ran whole at `1559d02`, and held 139 of 141 rows. P31 and P94 are the known wait after a blackout. Eight fixes followed, and only some acts were played after them.
+  P139 then [broke in one run of five](bugs/quick-reboots-beside-a-dead-zone.md). With three cells on each machine, 19 acts held.
+- Three independent testers attacked the redesigns on real processes. They found one loss, [from shrinking the metadata's voters](bugs/first-to-fail-returns-alone.md), and that change was taken out. They also mended a crash, six wrong answers and two standstills.
+- [The review of changed tests](test-changes.md) found some that are weaker, above all those of consumer timeouts. It did not cover the last changes to the tests of seats and of blaming old disks.
+- The black-box scenes of earlier bugs and of power cuts, with their controls, at `1559d02` on an overloaded machine: 191 of 195 passed.
+  - 200 nodes on four cores took 102 s to serve, where 10 are allowed.
+  - A crowd of consumers made another vhost wait 2.6 s, and 4.9 s in its control, where 2 are allowed.
+  - One scene could not stage its wait, as at `4debcfc`.
+- About 5,000 fresh seeds ran on the redesigns, most of them on the commit that brought each. Few ran on the last code.

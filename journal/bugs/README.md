@@ -10,6 +10,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [drain-outgrows-unreserved-room](drain-outgrows-unreserved-room.md) | An accepted drain can still run out of room, if a queue grows while room is being made for it, or amid faults |
 | [ended-wait-never-reported](ended-wait-never-reported.md) | `drover safe-to-stop` refused for a minute because of a wait that had ended |
 | [first-to-fail-returns-alone](first-to-fail-returns-alone.md) | If nodes fail in turn and only the first return, every queue can wait although its majority runs |
+| [quick-reboots-beside-a-dead-zone](quick-reboots-beside-a-dead-zone.md) | With a zone down, machines that reboot in quick turn can leave every queue waiting |
 | [retries-stall-a-full-vhost](retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
 
 | fixed | |

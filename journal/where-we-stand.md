@@ -2,7 +2,7 @@
 
 As of 2027-01-08. `4debcfc` is the first release, and every later commit [upgrades from it](upgrades.md). [The index](bugs/README.md) lists every bug as fixed or open, and the README's [known issues](../README.md#known-issues) describe the open ones.
 
-No loss is known. Each independent check of imports and `migrate` has found another, though, and their last mends have had none.
+No loss is known. One wrong answer is: [status can briefly blame healthy disks](bugs/uncounted-answer-called-an-old-disk.md) when a node returns with an old one. It has no test yet, and comes first. Each independent check of imports and `migrate` has found another, though, and their last mends have had none.
 
 [Placement groups](placement-groups.md), [cheaper moves](cheap-moves.md), [cells](cells.md), [zones](zones.md), [sick links](sick-links.md), [cursors for letters](letter-cursors.md) and [a ledger of disk room](room-ledger.md) are in the product.
 Clients now feel a drain far less than at the release, but most targets for time and CPU are missed. [The figures](../docs/performance.md) say which.
@@ -63,7 +63,7 @@ Each is a lead: by reading, or seen once.
 
 - [The promise check](promise-checks.md) ran whole at `1559d02`, and held 139 of 141 rows. P31 and P94 are the known wait after a blackout. Eight fixes followed, and only some acts were played after them.
   P139 then [broke in one run of five](bugs/quick-reboots-beside-a-dead-zone.md). With three cells on each machine, 19 acts held.
-- Three independent testers attacked the redesigns on real processes. They found one loss, [from shrinking the metadata's voters](bugs/first-to-fail-returns-alone.md), and that change was taken out. They also mended a crash, six wrong answers and two standstills.
+- Three independent testers attacked the redesigns on real processes. They found one loss, [from shrinking the metadata's voters](bugs/shrunken-metadata-forks.md), and that change was taken out. They also mended a crash, six wrong answers and two standstills.
 - [The review of changed tests](test-changes.md) found some that are weaker, above all those of consumer timeouts. It did not cover the last changes to the tests of seats and of blaming old disks.
 - The black-box scenes of earlier bugs and of power cuts, with their controls, at `1559d02` on an overloaded machine: 191 of 195 passed.
   - 200 nodes on four cores took 102 s to serve, where 10 are allowed.

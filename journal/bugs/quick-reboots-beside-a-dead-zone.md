@@ -15,7 +15,7 @@ The simulator shows it when the second fault comes 20 ms after the start. With 5
 
 ## What would mend it
 
-The window closes only if a node serves nothing until its copy of the metadata has rejoined, which would lengthen every restart. [Shrinking the voters to three](first-to-fail-returns-alone.md) lost messages. Neither is built.
+The window closes only if a node serves nothing until its copy of the metadata has rejoined, which would lengthen every restart. [Shrinking the voters to three](shrunken-metadata-forks.md) lost messages.
 
 ## Test
 

@@ -40,6 +40,7 @@ A new machine also installs packages: `interop/install.sh` took 94 s with cold c
 | `049204c` | 20, beside other work | 1,243 s | One failure, the closed port again, which the first run had blamed on load. |
 | `97464dd` | 32, quiet | 778 s | Passed, with 3,325 tests. |
 | `d7c5f4a` | 32, another machine | 1,321 s | The same code failed. One test of `migrate` hung for its 20 minutes, since [the size of a batch depended on the scheduler](bugs/migrate-spends-the-last-attempt.md#the-size-of-a-batch-depended-on-the-scheduler). |
+| `3b15896` | 24, beside other work | 1,153 s | Passed, with 3,627 tests and 14,667 s of CPU. |
 
 ## What was tried
 

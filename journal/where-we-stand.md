@@ -66,7 +66,7 @@ Each is a lead: by reading, or seen once.
 - Three independent testers attacked the redesigns on real processes. They found one loss, [from shrinking the metadata's voters](bugs/shrunken-metadata-forks.md), and that change was taken out. They also mended a crash, six wrong answers and two standstills.
 - [The review of changed tests](test-changes.md) found some that are weaker, above all those of consumer timeouts. It did not cover the last changes to the tests of seats and of blaming old disks.
 - The black-box scenes of earlier bugs and of power cuts, with their controls, at `1559d02` on an overloaded machine: 191 of 195 passed.
-  - 200 nodes on four cores took 102 s to serve, where 10 are allowed.
+  - 200 nodes on four cores took 102 s to serve, where 10 are allowed. On a quieter machine the last code took 4 s. The code before the redesigns took under one, so idle nodes may cost more now.
   - A crowd of consumers made another vhost wait 2.6 s, and 4.9 s in its control, where 2 are allowed.
   - One scene could not stage its wait, as at `4debcfc`.
 - About 5,000 fresh seeds ran on the redesigns, most of them on the commit that brought each. Few ran on the last code.

@@ -92,6 +92,9 @@ type Queue struct {
 	abandoned bool
 	// isTallying says that the entry which is being applied adds to the tally.
 	isTallying bool
+	// isFourth says that the queue follows the rules of version.Fourth. Its first entry in fourthFormat sets that for good,
+	// since a later leader may not have heard of the version yet.
+	isFourth bool
 	// formerSettings, if set, are the last that had a dead-letter exchange.
 	formerSettings *Settings
 
@@ -113,6 +116,7 @@ func (q *Queue) Apply(index uint64, entry []byte) error {
 		return nil
 	}
 	q.isTallying = entry[0] >= thirdFormat
+	q.isFourth = q.isFourth || entry[0] >= fourthFormat
 	q.nowMillis = min(max(q.nowMillis, r.Int()), millisMax)
 	q.forgetIDs()
 	q.routeLettersFirst(*r)

@@ -43,6 +43,9 @@ func (q *Queue) Freeze() *Frozen {
 	if q.dead.hasCursors || q.results != nil || q.runRefused || q.tally != (tally{}) || q.work != nil {
 		format = thirdFormat
 	}
+	if q.isFourth {
+		format = fourthFormat
+	}
 	w.b = wire.Bool(wire.Bool(append(w.b, format), q.configured), q.sealed)
 	w.b = appendSettings(wire.Uint(w.b, q.revision), q.settings)
 	if f.ordered = format >= orderingFormat; f.ordered {
@@ -275,6 +278,7 @@ func Restore(state []byte) (*Queue, error) {
 	if err := checkFormat(format); err != nil {
 		return nil, fmt.Errorf("queue snapshot: %w", err)
 	}
+	q.isFourth = format >= fourthFormat
 	q.configured, q.sealed = r.Bool(), r.Bool()
 	q.revision, q.settings = r.Uint(), readSettings(r.Reader)
 	if format >= orderingFormat {

@@ -6,9 +6,6 @@ import "github.com/drover-mq/drover/internal/base/wire"
 // that format are counted, and all copies begin at the same one. See journal/counts-of-acks.md.
 type tally struct{ acks, redeliveries uint64 }
 
-// CountIn makes an entry add to the counts of acks and redeliveries. The entry then needs version.Third.
-func CountIn(entry []byte) { entry[0] = max(entry[0], thirdFormat) }
-
 func (t tally) append(b []byte) []byte { return wire.Uint(wire.Uint(b, t.acks), t.redeliveries) }
 
 func readTally(r *wire.Reader) tally { return tally{r.Uint(), r.Uint()} }

@@ -18,7 +18,7 @@ func TestAcksAndRedeliveriesAreCountedOnlyInEntriesOfTheThirdVersion(t *testing.
 		for i, c := range commands {
 			entry := EncodeEntry(1, []Op{{Kind: Batch, Gateway: 1, First: uint64(i + 1), Commands: c.Append(nil)}})
 			if active == version.Third {
-				CountIn(entry)
+				PutUnder(active, entry)
 			}
 			if err := applyTwice(t, q, uint64(i+1), entry); err != nil {
 				t.Fatal(err)

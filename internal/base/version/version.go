@@ -19,12 +19,14 @@ type Number uint8
 const (
 	// Second is the version of the first release. Version 1 was never released.
 	Second Number = iota + 2
-	// Third has everything that is newer than the first release. docs/internals/upgrades.md lists it.
+	// Third is the version of v0.4.0. docs/internals/upgrades.md lists what each version brings.
 	Third
+	// Fourth has everything that is newer than v0.4.0.
+	Fourth
 )
 
 // Supported is what this binary can run.
-var Supported = Range{Oldest: Second, Newest: Third}
+var Supported = Range{Oldest: Second, Newest: Fourth}
 
 // ErrUnsupported reports a cluster, a peer or data of a version outside a binary's range.
 var ErrUnsupported = errors.New("incompatible version")

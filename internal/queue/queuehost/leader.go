@@ -6,7 +6,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -264,8 +263,8 @@ func (l *leader) propose() {
 // proposeFirst makes an entry of the first ops, which have some size, and reports whether Raft took it.
 func (l *leader) proposeFirst(n, size int) bool {
 	entry := queue.EncodeEntry(l.clock.nowMillis(), l.ops[:n])
-	if active := l.host.options.Version; active != nil && active() >= version.Third {
-		queue.CountIn(entry)
+	if active := l.host.options.Version; active != nil {
+		queue.PutUnder(active(), entry)
 	}
 	l.inFlight, l.inFlightBytes = l.inFlight+1, l.inFlightBytes+len(entry)
 	if l.group.Propose(entry) != nil {

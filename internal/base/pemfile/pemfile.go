@@ -1,0 +1,89 @@
+// Package pemfile reads users' certificates and keys. Unlike the standard library, it skips no part of a file that it cannot use.
+package pemfile
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/base/text"
+)
+
+// Blocks returns every block of a file, which must have one. Text between blocks is a comment.
+func Blocks(path string) ([]*pem.Block, error) {
+	content, err := text.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var blocks []*pem.Block
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, block)
+	}
+	switch meant := max(bytes.Count(content, []byte("--BEGIN ")), bytes.Count(content, []byte("--END "))); {
+	case meant == 0:
+		return nil, fmt.Errorf("%s has no PEM certificate or key", path)
+	case meant > len(blocks):
+		return nil, fmt.Errorf("%s has %d PEM blocks, of which %d are damaged: each needs its BEGIN and END on lines of their own, and only base64 between them",
+			path, meant, meant-len(blocks))
+	}
+	return blocks, nil
+}
+
+// Certificates returns every certificate of a file, which must have one. Keys and revocation lists may stand beside them.
+func Certificates(path string) ([]*x509.Certificate, error) {
+	blocks, err := Blocks(path)
+	if err != nil {
+		return nil, err
+	}
+	var certificates []*x509.Certificate
+	for i, block := range blocks {
+		if !strings.HasSuffix(block.Type, "CERTIFICATE") {
+			continue
+		}
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s: block %d (%s) cannot be used: %w", path, i+1, block.Type, err)
+		}
+		certificates = append(certificates, certificate)
+	}
+	if len(certificates) == 0 {
+		return nil, fmt.Errorf("%s has no PEM certificate", path)
+	}
+	return certificates, nil
+}
+
+// Authorities returns a pool with every certificate of a file.
+func Authorities(path string) (*x509.CertPool, error) {
+	certificates, err := Certificates(path)
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
+	}
+	return pool, nil
+}
+
+// KeyPair returns a chain of certificates with its private key.
+func KeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
+	chain, chainErr := normalized(certificatePath)
+	key, keyErr := normalized(keyPath)
+	if err := errors.Join(chainErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(chain, key)
+}
+
+func normalized(path string) ([]byte, error) {
+	blocks, err := Blocks(path)
+	var content []byte
+	for _, block := range blocks {
+		content = append(content, pem.EncodeToMemory(block)...)
+	}
+	return content, err
+}

@@ -359,6 +359,9 @@ func (ch *channel) MarkInput() (isServed func() bool) {
 		grace = pollPeriod
 	}
 	return func() bool {
+		if ch.state == channelEnded { // Its backlog was dropped, and may have had an ack. The close decides about its deliveries.
+			return false
+		}
 		now, readBytes := c.loop.Now(), c.readBytes.Load()
 		isInReader := c.postedBytes.Load() < min(readBytes, arrivedBytes)
 		isBehind := isInReader || c.budget.stalledLately() || readBytes < arrivedBytes && socket.UnreadBytes(c.sock) > 0
@@ -495,7 +498,8 @@ func (ch *channel) confirmLeaving() {
 func (ch *channel) drop() {
 	ch.noteEnding()
 	rest, methods := ch.backlog, ch.backlogMethods
-	ch.state, ch.broker, ch.backlog, ch.confirms = channelEnded, nil, nil, confirms{}
+	ch.backlog, ch.backlogMethods = nil, 0
+	ch.state, ch.broker, ch.confirms = channelEnded, nil, confirms{}
 	c := ch.conn
 	ch.Blocked("")
 	if ch.session != nil {

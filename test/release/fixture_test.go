@@ -25,6 +25,9 @@ const (
 	killed  = "killed.tar.gz"  // four nodes that were killed while n1 was being drained to n4
 	alone   = "alone.tar.gz"   // one node that was stopped in order, which also has messages with longestDelay
 
+	// backupFile is an archive of a backup, which was taken of the first fixture's cluster. v0.3.0 has none.
+	backupFile = "backup.tgz"
+
 	// notesFile lies beside the data directories. It holds notes.
 	notesFile = "notes.json"
 
@@ -72,6 +75,8 @@ var ranked = map[string]amqp.Table{"ranked": {"x-max-priority": priorities}, "ra
 type notes struct {
 	Written     time.Time
 	Definitions map[string]any
+	// HasWork says that it has what work_test.go writes, which v0.3.0 could not.
+	HasWork bool
 }
 
 // message is the one that has some number in a series.
@@ -130,6 +135,8 @@ func TestMain(m *testing.M) {
 type site struct {
 	*cluster.Cluster
 	t *testing.T
+	// isRestored says that its messages come from a backup, so that any may be flagged.
+	isRestored bool
 }
 
 func newSite(t *testing.T, binary string, nodes int) site {
@@ -146,7 +153,7 @@ func newSite(t *testing.T, binary string, nodes int) site {
 		}
 		check(t, c.Close())
 	})
-	return site{c, t}
+	return site{Cluster: c, t: t}
 }
 
 func (s site) entrance() *cluster.Node { return s.Nodes()[min(1, len(s.Nodes())-1)] }

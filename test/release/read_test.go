@@ -59,6 +59,9 @@ func TestThisBuildsDataDirectoryServes(t *testing.T) {
 			fixture := filepath.Join(t.TempDir(), name)
 			writeFixture(t, thisBuild, fixture)
 			readFixture(t, fixture, openings[0])
+			if name == stopped {
+				readBackup(t, filepath.Join(filepath.Dir(fixture), backupFile))
+			}
 		})
 	}
 }
@@ -75,6 +78,37 @@ func readFixture(t *testing.T, fixture string, how opening) {
 		s.operate("drain", "n1", "--timeout", patience.String())
 		s.Nodes()[0].Kill()
 	}
+	s.readAll(written, how.outage)
+	if name == alone {
+		s.readLongestDelay(s.channel(admin, "/"), how.outage > longestDelay)
+	}
+	for _, crash := range s.Crashes() {
+		t.Error(crash)
+	}
+}
+
+func TestEveryReleasesBackupRestoresWhole(t *testing.T) {
+	backups, _ := filepath.Glob("testdata/v*/" + backupFile)
+	if len(backups) == 0 {
+		t.Fatal("there is no backup")
+	}
+	for _, backup := range backups {
+		t.Run(filepath.Base(filepath.Dir(backup)), func(t *testing.T) { readBackup(t, backup) })
+	}
+}
+
+func readBackup(t *testing.T, backup string) {
+	s := newSite(t, thisBuild, 3)
+	s.isRestored = true
+	written := s.unpack(backup)
+	check(t, s.Form(t.Context()))
+	_, err := cluster.Output(s.Command(t.Context(), s.entrance(), "restore", filepath.Join(s.Dir, "backup")))
+	check(t, err)
+	s.readAll(written, 0)
+}
+
+// readAll takes every message, some time after the fixture was written.
+func (s site) readAll(written notes, outage time.Duration) {
 	s.checkDefinitions(written.Definitions)
 	s.checkTenant()
 
@@ -82,21 +116,23 @@ func readFixture(t *testing.T, fixture string, how opening) {
 	s.readBacklogs(ch)
 	s.readPriorities(ch)
 	s.readLetters(ch)
-	s.readTimed(ch, how.outage > longWait)
-	if name == alone {
-		s.readLongestDelay(ch, how.outage > longestDelay)
-	}
-	for _, crash := range s.Crashes() {
-		t.Error(crash)
+	// A restored delay ends at its time of day, while a restored TTL goes on from what was left.
+	s.readTimed(ch, outage > longWait || s.isRestored && time.Since(written.Written) > longWait, outage > longWait)
+	if written.HasWork {
+		s.readWork(outage > longWait)
 	}
 }
 
-// open starts a fixture's nodes at new addresses, with a new secret.
-func (s site) open(fixture string, outage time.Duration) (written notes) {
-	t := s.t
-	command(t, "tar", "-xzf", fixture, "-C", s.Dir)
+func (s site) unpack(archive string) (written notes) {
+	command(s.t, "tar", "-xzf", archive, "-C", s.Dir)
 	encoded, err := os.ReadFile(filepath.Join(s.Dir, notesFile))
-	check(t, errors.Join(err, json.Unmarshal(encoded, &written)))
+	check(s.t, errors.Join(err, json.Unmarshal(encoded, &written)))
+	return written
+}
+
+// open starts a fixture's nodes at new addresses, with a new secret.
+func (s site) open(fixture string, outage time.Duration) notes {
+	t, written := s.t, s.unpack(fixture)
 	clock := cluster.Faults{ClockOffsetMillis: time.Until(written.Written.Add(outage)).Milliseconds()}
 	for i := range s.Config.Nodes {
 		n, err := s.Prepare(fmt.Sprint("n", i+1), fmt.Sprint("r", i%s.Racks+1))
@@ -207,6 +243,7 @@ func (s site) expectEach(ch *amqp.Channel, queue string, count int, nth func(int
 	for i := range count {
 		d := s.receive(deliveries)
 		want := nth(i, d)
+		want.redelivered = want.redelivered || s.isRestored && d.Redelivered
 		m := message(want.series, want.number)
 		isIntact := string(d.Body) == string(m.Body) && d.ContentType == m.ContentType && d.MessageId == m.MessageId && d.DeliveryMode == m.DeliveryMode && d.Headers["series"] == want.series
 		if !isIntact || d.Redelivered != want.redelivered || d.Priority != want.priority || d.Headers[want.header] != want.value {
@@ -263,10 +300,12 @@ func (s site) readLetters(ch *amqp.Channel) {
 }
 
 // readTimed checks the messages that have a delay or a TTL. Those with longWait must neither be early nor be lost.
-func (s site) readTimed(ch *amqp.Channel, longWaitIsOver bool) {
+func (s site) readTimed(ch *amqp.Channel, delayIsOver, ttlIsOver bool) {
 	delays := []time.Duration{briefDelay}
-	if longWaitIsOver {
+	if delayIsOver {
 		delays = append(delays, longWait)
+	}
+	if ttlIsOver {
 		s.expect(ch, "expired", perLine, diedOf("expired", "expiring"))
 	} else {
 		s.expect(ch, "expiring", perLine, func(i int) expected { return expected{series: "expiring", number: i} })

@@ -96,22 +96,33 @@ func writeFixture(t *testing.T, binary, path string) {
 	if filepath.Base(path) == alone {
 		s.writeLongestDelay(ch)
 	}
-	var n notes
+	s.writeWork()
+	n := notes{HasWork: true}
 	check(t, s.api().Get(t.Context(), "/api/definitions", &n.Definitions))
 	for _, node := range s.Nodes() {
 		s.awaitColdFiles(node, longQueues)
 	}
 
+	if filepath.Base(path) == stopped {
+		s.operate("backup", filepath.Join(s.Dir, "backup"))
+		s.archive(filepath.Join(filepath.Dir(path), backupFile), n, "backup")
+	}
 	if filepath.Base(path) == killed {
 		s.killInMidDrain()
 	} else {
 		s.stopInOrder()
 	}
+	s.archive(path, n, cluster.Names(s.Nodes())...)
+}
+
+// archive packs some of the site's folders, with notes.
+func (s site) archive(path string, n notes, folders ...string) {
+	t := s.t
 	n.Written = time.Now()
 	encoded, err := json.Marshal(n)
 	check(t, err)
 	check(t, os.WriteFile(filepath.Join(s.Dir, notesFile), encoded, 0o600))
-	command(t, "tar", append([]string{"--sparse", "--owner=0", "--group=0", "-czf", path, "-C", s.Dir, notesFile}, cluster.Names(s.Nodes())...)...)
+	command(t, "tar", append([]string{"--sparse", "--owner=0", "--group=0", "-czf", path, "-C", s.Dir, notesFile}, folders...)...)
 }
 
 // writeSeries publishes messages whose series is named after their routing key.

@@ -30,6 +30,7 @@ type upgrading struct {
 	*machines
 	older, newer string
 	tenants      []string
+	stirs        uint64
 }
 
 func beginUpgrade(t *testing.T, nodes int, amend func(*load.Spec)) *upgrading {
@@ -48,6 +49,7 @@ func beginUpgrade(t *testing.T, nodes int, amend func(*load.Spec)) *upgrading {
 	s.begin()
 	u := &upgrading{machines: newMachines(s), older: older, newer: newer}
 	u.onboard("n1")
+	u.stir("n1")
 	return u
 }
 
@@ -86,6 +88,16 @@ func (u *upgrading) expectRefusal(line string, words ...string) {
 // compareReleases waits until each group that has copies under both releases has been seen at the same entry under each.
 func (u *upgrading) compareReleases() {
 	status := u.status()
+	stirred := map[string]bool{}
+	for _, n := range status.Nodes {
+		if !stirred[n.Version] && n.Live && n.State == "active" && u.node(n.Name).Running() {
+			stirred[n.Version] = true
+			u.stir(n.Name)
+		}
+	}
+	if len(stirred) < 2 {
+		u.t.Fatalf("the live nodes run only %v", stirred)
+	}
 	u.compareStates(func(n *cluster.Node) string { return status.node(n.Name).Version })
 }
 
@@ -134,6 +146,7 @@ func (u *upgrading) finalize() {
 func (u *upgrading) finishUpgrade() {
 	u.onboard("n1")
 	u.checkTenants()
+	u.stir("n1")
 	u.finish()
 	u.compareStates(func(n *cluster.Node) string { return n.Name })
 }

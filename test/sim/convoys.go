@@ -71,7 +71,7 @@ func (c *cluster) countSeats(p *process) {
 	if now.Seats == p.counted.Seats && now.Stragglers == p.counted.Stragglers {
 		return
 	}
-	if !c.isUpgraded() {
+	if !c.isUnderThird() {
 		c.failf("a convoy was formed under cluster version %d", c.metadata.Upgrade.Active)
 	}
 	c.counts[fmt.Sprint("seats in convoys, taken together: ", now.Seats > p.counted.Seats+1)] += int(now.Seats - p.counted.Seats)

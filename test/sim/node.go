@@ -166,7 +166,7 @@ func (c *cluster) configOf(n *node) core.Config {
 	}
 	config.Memory, config.Suspicion = c.memory(n), &n.suspicion
 	if n.older {
-		config.Versions, config.LastCell = olderBinary, nil
+		c.makeOlder(&config)
 	}
 	config.Anchor = c.anchor(n)
 	if c.anchored && c.founding.disk != nil { // The founder's first run names others, or its cluster would not grow.

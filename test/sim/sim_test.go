@@ -48,6 +48,8 @@ func TestPlacementGroups(t *testing.T) {
 
 func TestUpgrade(t *testing.T) { runChosenSeeds(t, Upgrade) }
 
+func TestUpgradeFromThird(t *testing.T) { runChosenSeeds(t, UpgradeFromThird) }
+
 func TestLifetimes(t *testing.T) { runChosenSeeds(t, Lifetimes) }
 
 func TestImports(t *testing.T) { runChosenSeeds(t, Imports) }

@@ -12,10 +12,9 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	machine "github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/server/core"
 	"github.com/drover-mq/drover/test/lab/history"
 )
-
-var olderBinary = version.Range{Oldest: version.Second, Newest: version.Second}
 
 // acrossUpgrade has the workloads that begin before the storm, whichever version is active, and go on through the raise.
 var acrossUpgrade = []func(*cluster){
@@ -25,9 +24,12 @@ var acrossUpgrade = []func(*cluster){
 	func(c *cluster) { c.moveInto("narrow") },
 }
 
-// afterUpgrade has the workloads that begin once the new version is active. Add one for each feature that needs it.
+// afterUpgrade has the workloads that begin once the newest version is active. Add one for each feature that needs it.
+var afterUpgrade []func(*cluster)
+
+// underThird has the workloads that begin once version.Third is active, and go on through any later raise.
 // Each counts in c.busy until it has started, and declares through declareWhenKnown.
-var afterUpgrade = []func(*cluster){
+var underThird = []func(*cluster){
 	func(c *cluster) { c.prioritized("ranked") },
 	func(c *cluster) { c.delayedByExchange("later") },
 	(*cluster).giveDefaults,
@@ -41,6 +43,8 @@ var afterUpgrade = []func(*cluster){
 type upgrade struct {
 	// installsOlder says which binary a new machine gets, and finalizing that she has asked to finalize.
 	installsOlder, finalizing bool
+	// olderIsThird says that the older binary is that of v0.4.0, and not of v0.3.0.
+	olderIsThird bool
 }
 
 // Upgrade is Run on a cluster that begins with the older binary. During the storm an operator swaps binaries,
@@ -48,8 +52,34 @@ type upgrade struct {
 // In half of the seeds the cluster begins with the newer binary, so that they meet the whole storm.
 func Upgrade(seed uint64, w io.Writer) Result { return newCluster(seed, w).runUpgrade() }
 
+// UpgradeFromThird is Upgrade on a cluster that always begins with v0.4.0, whose features are in use all along.
+func UpgradeFromThird(seed uint64, w io.Writer) Result {
+	c := newCluster(seed, w)
+	c.olderIsThird = true
+	return c.runUpgrade()
+}
+
+// makeOlder limits a node to what the older binary knows.
+func (c *cluster) makeOlder(config *core.Config) {
+	config.Versions = version.Range{Oldest: version.Second, Newest: version.Third}
+	if !c.olderIsThird {
+		config.Versions.Newest, config.LastCell = version.Second, nil
+	}
+}
+
+// beginUnder starts some workloads once a version is active.
+func (c *cluster) beginUnder(active version.Number, workloads []func(*cluster)) {
+	c.busy++
+	c.when(func() bool { return c.metadata.Upgrade.Active >= active }, func() {
+		c.busy--
+		for _, begin := range workloads {
+			begin(c)
+		}
+	})
+}
+
 func (c *cluster) runUpgrade(more ...func(*cluster)) Result {
-	c.installsOlder = c.oneIn(2)
+	c.installsOlder = c.olderIsThird || c.oneIn(2)
 	var settling time.Duration
 	err := c.play(func() {
 		c.found(c.chooseShape())
@@ -58,13 +88,12 @@ func (c *cluster) runUpgrade(more ...func(*cluster)) Result {
 			begin(c)
 		}
 		c.rollAndFinalize()
-		c.busy++
-		c.when(c.isUpgraded, func() {
-			c.busy--
-			for _, begin := range afterUpgrade {
-				begin(c)
-			}
-		})
+		if c.olderIsThird {
+			c.beginUnder(version.Third, underThird)
+			c.beginUnder(version.Supported.Newest, afterUpgrade)
+		} else {
+			c.beginUnder(version.Supported.Newest, slices.Concat(underThird, afterUpgrade))
+		}
 		c.storm(c.shape.storm)
 		settling = c.settle()
 	})
@@ -77,7 +106,9 @@ func (c *cluster) rollAndFinalize() {
 	c.atHeal = append(c.atHeal, c.finishUpgrade)
 }
 
-func (c *cluster) isUpgraded() bool { return c.metadata.Upgrade.Active >= version.Third }
+func (c *cluster) isUpgraded() bool { return c.metadata.Upgrade.Active == version.Supported.Newest }
+
+func (c *cluster) isUnderThird() bool { return c.metadata.Upgrade.Active >= version.Third }
 
 // swapBinary mostly goes forward. It also goes back when that is too late, which must be refused.
 func (c *cluster) swapBinary() {

@@ -62,11 +62,15 @@ func Authorities(path string) (*x509.CertPool, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool := x509.NewCertPool()
-	for _, certificate := range certificates {
-		pool.AddCert(certificate)
+	return Trust(x509.NewCertPool(), certificates), nil
+}
+
+// Trust adds some authorities to a pool, and returns that.
+func Trust(pool *x509.CertPool, authorities []*x509.Certificate) *x509.CertPool {
+	for _, authority := range authorities {
+		pool.AddCert(authority)
 	}
-	return pool, nil
+	return pool
 }
 
 // KeyPair returns a chain of certificates with its private key.

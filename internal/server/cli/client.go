@@ -13,7 +13,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"os"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -21,6 +20,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/drover-mq/drover/internal/base/pemfile"
 	"github.com/drover-mq/drover/internal/server/admin"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 	"github.com/drover-mq/drover/internal/server/node"
@@ -48,8 +48,8 @@ type client struct {
 	// token is nil unless the client may log in with one. saved is set if that comes from `drover login`.
 	token tokenSource
 	saved *savedLogin
-	// authorities is the text of the --ca-file.
-	authorities []byte
+	// authorities are those of the --ca-file.
+	authorities []*x509.Certificate
 	// cluster is that of the first node that answered. A node of any other refuses the later requests.
 	cluster atomic.Pointer[string]
 }
@@ -66,18 +66,15 @@ func newClient(rawURL, caFile string) (*client, error) {
 		Proxy:       http.ProxyFromEnvironment,
 		DialContext: (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
 	}
-	var pem []byte
+	var authorities []*x509.Certificate
 	if caFile != "" {
-		if pem, err = os.ReadFile(caFile); err != nil {
+		if authorities, err = pemfile.Certificates(caFile); err != nil {
 			return nil, fmt.Errorf("cannot read the --ca-file: %w", err)
 		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(pem) {
-			return nil, fmt.Errorf("%s holds no PEM certificate", caFile)
-		}
+		transport.TLSClientConfig = &tls.Config{RootCAs: pemfile.Trust(x509.NewCertPool(), authorities)}
 	}
 	return &client{
-		base: u.Scheme + "://" + u.Host + strings.TrimRight(u.Path, "/"), host: u.Host, login: u.User, form: urlForm, authorities: pem,
+		base: u.Scheme + "://" + u.Host + strings.TrimRight(u.Path, "/"), host: u.Host, login: u.User, form: urlForm, authorities: authorities,
 		http: &http.Client{
 			Transport:     transport,
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

@@ -68,16 +68,17 @@ func (o *operator) signOn(offer oauth.Client) (s session, err error) {
 	case offer.Device == "":
 		return s, errors.New("the provider does not offer the device authorization grant. Get a token in another way, and use --token-file")
 	}
-	s = session{ClientID: offer.CommandLineID, TokenURL: offer.Token}
+	s = session{ClientID: offer.CommandLineID, TokenURL: offer.Token, TokenParams: offer.TokenParams}
 	config := s.config()
 	config.Endpoint.DeviceAuthURL, config.Scopes = offer.Device, strings.Fields(offer.Scopes)
 	ctx := context.WithValue(o.ctx, oauth2.HTTPClient, o.saved.provider)
-	device, err := config.DeviceAuth(ctx, asOptions(offer.AuthorizationParams)...)
+	verifier := oauth2.GenerateVerifier() // A provider that enforces PKCE for the console's client does so for this grant too.
+	device, err := config.DeviceAuth(ctx, append(asOptions(offer.AuthorizationParams), oauth2.S256ChallengeOption(verifier))...)
 	if err != nil {
 		return s, fmt.Errorf("cannot begin a login at the provider: %w", err)
 	}
 	fmt.Fprintf(o.err, "Open %q in a browser, and enter the code %q.\n", device.VerificationURI, device.UserCode)
-	if s.Token, err = config.DeviceAccessToken(ctx, device, asOptions(offer.TokenParams)...); err != nil {
+	if s.Token, err = config.DeviceAccessToken(ctx, device, append(asOptions(offer.TokenParams), oauth2.VerifierOption(verifier))...); err != nil {
 		return s, fmt.Errorf("the login was not completed: %w", err)
 	}
 	return s, nil

@@ -17,10 +17,15 @@ import (
 	"time"
 
 	"golang.org/x/oauth2"
+	"golang.org/x/oauth2/clientcredentials"
+
+	"github.com/go-jose/go-jose/v4/jwt"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/amqp/auth/oauth"
 	"github.com/drover-mq/drover/internal/base/disk"
+	"github.com/drover-mq/drover/internal/base/pemfile"
+	"github.com/drover-mq/drover/internal/base/text"
 )
 
 // providerPatience bounds a request to the single sign-on provider.
@@ -53,10 +58,16 @@ func tokenIn(path string) tokenSource {
 			return "", fmt.Errorf("cannot read the --token-file: %w", err)
 		}
 		defer f.Close()
-		text, err := io.ReadAll(io.LimitReader(f, 2*auth.TokenBytesMax))
-		words := strings.Fields(string(text))
-		if err != nil || len(words) != 1 || len(words[0]) > auth.TokenBytesMax {
-			return "", errors.Join(fmt.Errorf("%s should hold one access token of at most %d bytes, and nothing else", path, auth.TokenBytesMax), err)
+		saved, err := io.ReadAll(io.LimitReader(f, 4*auth.TokenBytesMax))
+		if err == nil {
+			saved, err = text.Decode(path, saved)
+		}
+		if err != nil {
+			return "", fmt.Errorf("cannot read the --token-file: %w", err)
+		}
+		words := strings.Fields(string(saved))
+		if len(words) != 1 || len(words[0]) > auth.TokenBytesMax {
+			return "", fmt.Errorf("%s should hold one access token of at most %d bytes, and nothing else", path, auth.TokenBytesMax)
 		}
 		return words[0], nil
 	}
@@ -68,9 +79,33 @@ func tokenIn(path string) tokenSource {
 
 // session is what `drover login` saves.
 type session struct {
-	ClientID string        `json:"client_id"`
-	TokenURL string        `json:"token_endpoint"`
-	Token    *oauth2.Token `json:"token"`
+	ClientID    string            `json:"client_id"`
+	TokenURL    string            `json:"token_endpoint"`
+	TokenParams map[string]string `json:"token_params,omitempty"`
+	Token       *oauth2.Token     `json:"token"`
+}
+
+// refreshed asks for a new token. The library's own refresh cannot send TokenParams, but its other grant takes any.
+func (s session) refreshed(ctx context.Context) (*oauth2.Token, error) {
+	if s.Token.RefreshToken == "" {
+		return nil, errors.New("the provider gave no refresh token")
+	}
+	params := url.Values{}
+	for name, value := range s.TokenParams {
+		params.Set(name, value)
+	}
+	params.Set("grant_type", "refresh_token")
+	params.Set("refresh_token", s.Token.RefreshToken)
+	return (&clientcredentials.Config{ClientID: s.ClientID, TokenURL: s.TokenURL, AuthStyle: oauth2.AuthStyleInParams, EndpointParams: params}).Token(ctx)
+}
+
+// claimedExpiry is the time in a token's claim exp, or zero. The nodes check the signature.
+func claimedExpiry(accessToken string) time.Time {
+	var claims jwt.Claims
+	if token, err := jwt.ParseSigned(accessToken, oauth.Algorithms); err != nil || token.UnsafeClaimsWithoutVerification(&claims) != nil {
+		return time.Time{}
+	}
+	return claims.Expiry.Time()
 }
 
 func (s session) config() *oauth2.Config {
@@ -93,7 +128,7 @@ func (c *client) savedLogin() (*savedLogin, error) {
 		if authorities, err = x509.SystemCertPool(); err != nil {
 			return nil, err
 		}
-		authorities.AppendCertsFromPEM(c.authorities)
+		pemfile.Trust(authorities, c.authorities)
 	}
 	provider := oauth.HTTPClient(authorities)
 	provider.Timeout = providerPatience
@@ -129,12 +164,12 @@ func (l *savedLogin) token(ctx context.Context) (string, error) {
 // renew must be called under the lock. Another command may have renewed the token by then.
 func (l *savedLogin) renew(ctx context.Context) (*oauth2.Token, error) {
 	s, err := l.read()
-	if err != nil {
-		return nil, err
+	if err != nil || s.Token.Valid() {
+		return s.Token, err
 	}
 	// An interrupt must not lose the answer, since the old refresh token may be spent.
 	ctx = context.WithValue(context.WithoutCancel(ctx), oauth2.HTTPClient, l.provider)
-	if s.Token, err = s.config().TokenSource(ctx, s.Token).Token(); err != nil {
+	if s.Token, err = s.refreshed(ctx); err != nil {
 		return nil, err
 	}
 	return s.Token, l.write(s)
@@ -158,22 +193,25 @@ func (l *savedLogin) locked(ctx context.Context, f func() error) error {
 }
 
 func (l *savedLogin) read() (s session, _ error) {
-	text, err := os.ReadFile(l.path())
+	saved, err := os.ReadFile(l.path())
 	if err != nil {
 		return s, err
 	}
-	if json.Unmarshal(text, &s) != nil || s.Token == nil {
+	if json.Unmarshal(saved, &s) != nil || s.Token == nil {
 		return s, fmt.Errorf("%s is damaged", l.path())
+	}
+	if s.Token.Expiry.IsZero() { // A provider need not send expires_in.
+		s.Token.Expiry = claimedExpiry(s.Token.AccessToken)
 	}
 	return s, nil
 }
 
 func (l *savedLogin) write(s session) error {
-	text, err := json.Marshal(s)
+	saved, err := json.Marshal(s)
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(l.path()+".new", text, 0o600); err != nil {
+	if err := os.WriteFile(l.path()+".new", saved, 0o600); err != nil {
 		return err
 	}
 	return os.Rename(l.path()+".new", l.path())

@@ -5,11 +5,11 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"sync/atomic"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/pemfile"
 	"github.com/drover-mq/drover/internal/net/transport"
 )
 
@@ -47,7 +47,7 @@ func (n *node) loadCertificate() error {
 	if n.config.TLSCert == "" {
 		return nil
 	}
-	certificate, err := tls.LoadX509KeyPair(n.config.TLSCert, n.config.TLSKey)
+	certificate, err := pemfile.KeyPair(n.config.TLSCert, n.config.TLSKey)
 	if err != nil {
 		return fmt.Errorf("--tls-cert and --tls-key: %w", err)
 	}
@@ -59,13 +59,9 @@ func (n *node) loadClientCAs() error {
 	if n.config.ClientCA == "" {
 		return nil
 	}
-	text, err := os.ReadFile(n.config.ClientCA)
+	pool, err := pemfile.Authorities(n.config.ClientCA)
 	if err != nil {
 		return fmt.Errorf("--tls-client-ca: %w", err)
-	}
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(text) {
-		return fmt.Errorf("--tls-client-ca: %s has no PEM certificate", n.config.ClientCA)
 	}
 	n.clientCAs.Store(pool)
 	return nil
@@ -136,7 +132,7 @@ func (n *node) takeRenewal() {
 	if current == nil {
 		return
 	}
-	renewed, err := tls.LoadX509KeyPair(n.config.TLSCert, n.config.TLSKey)
+	renewed, err := pemfile.KeyPair(n.config.TLSCert, n.config.TLSKey)
 	if err == nil && renewed.Leaf.NotAfter.After(current.Leaf.NotAfter) && renewed.Leaf.NotBefore.Before(time.Now()) && isInLastThird(current.Leaf) {
 		n.certificate.Store(&renewed)
 		n.config.Log.Info("loaded a renewed certificate", "expires", renewed.Leaf.NotAfter)

@@ -14,7 +14,14 @@ func (n *node) startSignOn(verifier *auth.Verifier) *oauth.Provider {
 	}
 	provider := oauth.New(n.config.OAuth)
 	verifier.Tokens = provider
-	go provider.Run(n.alive, func(err error) {
+	var told map[string]string
+	go provider.Run(n.alive, func(err error, unusable map[string]string) {
+		for id, why := range unusable {
+			if told[id] != why {
+				n.config.Log.Warn("a key of the single sign-on provider verifies no token", "kid", id, "reason", why)
+			}
+		}
+		told = unusable
 		n.loop.Post(func() {
 			n.core.Health.Set(health.ProviderUnreachable, err != nil, "cannot fetch the keys of the single sign-on provider: %v", err)
 		})

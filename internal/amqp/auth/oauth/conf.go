@@ -6,15 +6,22 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/drover-mq/drover/internal/base/text"
 )
 
 var (
-	// confLine is KEY = VALUE. The value may be in quotes, and a comment may follow it.
-	confLine = regexp.MustCompile(`^(\S+?)\s*=\s*(?:'(.*?)'|"(.*?)"|(.*?))(?:\s+#.*)?$`)
-	ownLine  = regexp.MustCompile(`^(auth_oauth|management\.oauth|drover\.)`)
+	// confLine is KEY = VALUE. The value may be in quotes, and a comment may follow it after a space.
+	// RabbitMQ also ends a value at a # without that space, where a routing key's wildcard may be meant. That is refused.
+	confLine = regexp.MustCompile(`^([^\s=#]+)\s*=\s*(?:'([^']*)'|"([^"]*)"|([^\s#'"][^#]*?))(?:\s+#.*)?$`)
+	// ownLine also matches near misses, so that they are refused and not skipped.
+	ownLine     = regexp.MustCompile(`(?i)^[^#=.]*(oauth|drover\.|management\.oauth)`)
+	includeLine = regexp.MustCompile(`^include\s+([^\s#=][^#]*?)(?:\s+#.*)?$`)
+	globQuoter  = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`)
 )
 
 // conf holds the lines about single sign-on from a file in the format of rabbitmq.conf. It collects all errors for finish.
@@ -24,19 +31,61 @@ type conf struct {
 	errs   []error
 }
 
-func parseConf(text string) *conf {
+func readConf(path string) (*conf, error) {
 	c := &conf{values: map[string]string{}, used: map[string]bool{}}
-	for i, line := range strings.Split(text, "\n") {
-		if line = strings.TrimSpace(line); !ownLine.MatchString(line) {
-			continue
+	return c, c.read(path, 0)
+}
+
+// read takes in a file that so many others have included in turn.
+func (c *conf) read(path string, depth int) error {
+	content, err := text.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	for i, line := range strings.Split(string(content), "\n") {
+		line = strings.TrimSpace(line)
+		if m := includeLine.FindStringSubmatch(line); m != nil {
+			err = c.include(filepath.Dir(path), m[1], depth+1)
+		} else if ownLine.MatchString(line) {
+			err = c.set(line)
 		}
-		if m := confLine.FindStringSubmatch(line); m != nil {
-			c.values[m[1]] = m[2] + m[3] + m[4]
-		} else {
-			c.failf("line %d is not KEY = VALUE", i+1)
+		if err != nil {
+			return fmt.Errorf("%s, line %d: %w", path, i+1, err)
 		}
 	}
-	return c
+	return nil
+}
+
+func (c *conf) set(line string) error {
+	m := confLine.FindStringSubmatch(line)
+	if m == nil {
+		return errors.New("it is not KEY = VALUE. Put a space before a comment, and quotes around a value that is empty or has a #")
+	}
+	if _, isSet := c.values[m[1]]; isSet {
+		return fmt.Errorf("%s is set twice", m[1])
+	}
+	c.values[m[1]] = m[2] + m[3] + m[4]
+	return nil
+}
+
+func (c *conf) include(dir, pattern string, depth int) error {
+	const depthMax = 8
+	if depth > depthMax {
+		return errors.New("the files include each other")
+	}
+	if !filepath.IsAbs(pattern) {
+		pattern = filepath.Join(globQuoter.Replace(dir), pattern)
+	}
+	paths, err := filepath.Glob(pattern)
+	if len(paths) == 0 {
+		return cmp.Or(err, fmt.Errorf("there is no file %s to include", pattern))
+	}
+	for _, path := range paths {
+		if err := c.read(path, depth); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *conf) failf(format string, args ...any) {
@@ -116,7 +165,7 @@ func (c *conf) sections(prefix string) []string {
 func (c *conf) finish() error {
 	for _, key := range slices.Sorted(maps.Keys(c.values)) {
 		if !c.used[key] {
-			c.failf("%s is not a setting that Drover has (see docs/single-sign-on.md)", key)
+			c.failf("%+q is not a setting that Drover has (see docs/single-sign-on.md)", key)
 		}
 	}
 	return errors.Join(c.errs...)

@@ -53,6 +53,9 @@ func (p *Provider) Check(ctx context.Context, text string) (*auth.Token, error) 
 	case known.failure != nil && len(p.candidates(signed, known)) == 0:
 		return nil, auth.ErrNoKeys
 	}
+	if why, isListed := known.unusable[signed.Signatures[0].Header.KeyID]; isListed && len(p.candidates(signed, known)) == 0 {
+		return nil, refusef("", "names a key of the provider that cannot be used: %s", why)
+	}
 	return nil, refusef("", "is not signed with any of the provider's keys")
 }
 

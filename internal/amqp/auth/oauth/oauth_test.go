@@ -79,7 +79,7 @@ func newRig(t *testing.T, settings string) *rig {
 	r := &rig{Provider: New(must(ReadSettings(file(t, settings)))), key: newKey("first")}
 	r.list(r.key)
 	r.http.Transport = r
-	go r.Run(t.Context(), func(err error) { r.warns.Store(err != nil) })
+	go r.Run(t.Context(), func(err error, _ map[string]string) { r.warns.Store(err != nil) })
 	synctest.Wait()
 	return r
 }
@@ -222,10 +222,10 @@ func TestKeysOutlastAnOutageButNotTheirWithdrawal(t *testing.T) {
 			t.Error("an unknown key got a verdict:", err)
 		}
 
-		r.list()
+		r.listed.Store(claims{"error": "maintenance"})
 		r.hangs.Store(false)
 		time.Sleep(fetchPeriod)
-		wantError(t, "after an empty list", token.Lapsed(time.Now()), "")
+		wantError(t, "after an answer that is no list", token.Lapsed(time.Now()), "")
 		r.list(r.key)
 		time.Sleep(fetchPeriod)
 		if r.warns.Load() {
@@ -276,13 +276,13 @@ func TestBadSettingsAreRefused(t *testing.T) {
 		"auth_oauth2.resource_server_id = mq":                 "set auth_oauth2.issuer",
 		usual + "auth_oauth2.verify_aud":                      "line 3",
 		usual + "auth_oauth2.verify_aud = no":                 "true or false",
-		usual + "auth_oauth2.isuer = https://idp.test":        "isuer is not a setting",
+		usual + "auth_oauth2.isuer = https://idp.test":        `isuer" is not a setting`,
 		usual + "auth_oauth2.oauth_providers.b.issuer = x":    "is not a setting",
 		usual + "auth_oauth2.jwks_uri = http://idp.test":      "must be an https:// URL",
 		usual + "auth_oauth2.algorithms.1 = HS256":            "is not one of",
 		usual + "auth_oauth2.https.verify = verify_none":      "always verifies",
 		usual + "auth_oauth2.scope_aliases.1.alias = a":       "N.alias and N.scope",
-		usual + "auth_oauth2.signing_keys.k = " + file(t, ""): "no PEM public key",
+		usual + "auth_oauth2.signing_keys.k = " + file(t, ""): "no PEM certificate or key",
 		usual + "management.oauth_enabled = true":             "needs management.oauth_client_id",
 		usual + "management.oauth_client_secret = s":          "Register a public client",
 	} {

@@ -3,7 +3,6 @@ package oauth
 import (
 	"cmp"
 	"context"
-	"crypto"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -12,8 +11,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"github.com/go-jose/go-jose/v4"
 )
 
 const (
@@ -32,15 +29,12 @@ type endpoints struct {
 	LoginEndpoints
 }
 
-type signingKey struct {
-	jose.JSONWebKey
-	thumbprint string
-}
-
 // knowledge is what a node knows of the provider after a fetch. It never changes.
 type knowledge struct {
 	endpoints endpoints
 	keys      []signingKey
+	// unusable says, by their IDs, why other keys of the provider's set verify nothing.
+	unusable map[string]string
 	// failure is that of the latest fetch. The rest is then from an earlier one.
 	failure error
 }
@@ -70,13 +64,13 @@ func New(s *Settings) *Provider {
 		settings: s, http: HTTPClient(s.authorities),
 		processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), wanted: make(chan struct{}, 1),
 	}
-	p.known.Store(&knowledge{keys: signingKeys(s.fixedKeys)})
+	p.known.Store(&knowledge{keys: s.fixedKeys})
 	p.nextFetch.Store(new(make(chan struct{})))
 	return p
 }
 
-// Run keeps the keys up to date until ctx ends. It reports the outcome of each fetch.
-func (p *Provider) Run(ctx context.Context, report func(error)) {
+// Run keeps the keys up to date until ctx ends. It reports the outcome of each fetch, and why some keys are unusable.
+func (p *Provider) Run(ctx context.Context, report func(failure error, unusable map[string]string)) {
 	defer p.http.CloseIdleConnections()
 	for p.settings.fetches() && ctx.Err() == nil {
 		spaced := time.After(fetchSpacing)
@@ -88,7 +82,7 @@ func (p *Provider) Run(ctx context.Context, report func(error)) {
 		if ctx.Err() != nil {
 			return
 		}
-		if report(known.failure); known.failure == nil {
+		if report(known.failure, known.unusable); known.failure == nil {
 			select {
 			case <-time.After(fetchPeriod):
 			case <-p.wanted:
@@ -129,17 +123,11 @@ func (p *Provider) fetch(ctx context.Context, k *knowledge) error {
 	if err := p.get(ctx, address, &set); err != nil {
 		return err
 	}
-	var listed []jose.JSONWebKey
-	for _, text := range set.Keys {
-		if key := (jose.JSONWebKey{}); key.UnmarshalJSON(text) == nil { // RFC 7517 says to skip keys of unknown types.
-			listed = append(listed, key)
-		}
+	if set.Keys == nil { // An empty list withdraws every key. Any other answer is not the provider's.
+		return fmt.Errorf("%s answered without a list of keys", address)
 	}
-	fetched := signingKeys(listed)
-	if len(fetched) == 0 {
-		return fmt.Errorf("%s lists no public key for signatures", address)
-	}
-	k.keys = slices.Concat(signingKeys(p.settings.fixedKeys), fetched)
+	k.keys, k.unusable = readKeySet(set.Keys)
+	k.keys = slices.Concat(p.settings.fixedKeys, k.keys)
 	return undiscovered
 }
 
@@ -156,15 +144,6 @@ func (p *Provider) discover(ctx context.Context, k *knowledge) error {
 	}
 	k.endpoints = found
 	return nil
-}
-
-func signingKeys(all []jose.JSONWebKey) (keys []signingKey) {
-	for _, key := range all {
-		if thumbprint, err := key.Thumbprint(crypto.SHA256); err == nil && key.IsPublic() && key.Use != "enc" {
-			keys = append(keys, signingKey{key, string(thumbprint)})
-		}
-	}
-	return keys
 }
 
 func (p *Provider) get(ctx context.Context, address string, doc any) error {

@@ -4,19 +4,19 @@ import (
 	"cmp"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"maps"
 	"net/url"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/go-jose/go-jose/v4"
+
+	"github.com/drover-mq/drover/internal/base/pemfile"
 )
 
-// algorithms are those with a public key. With a shared secret, whoever can check a token can also make one.
-var algorithms = []jose.SignatureAlgorithm{
+// Algorithms are those with a public key. With a shared secret, whoever can check a token can also make one.
+var Algorithms = []jose.SignatureAlgorithm{
 	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512, jose.EdDSA,
 }
 
@@ -28,7 +28,7 @@ type Settings struct {
 	// endpoints override the discovered ones.
 	endpoints   endpoints
 	authorities *x509.CertPool // nil for the system's
-	fixedKeys   []jose.JSONWebKey
+	fixedKeys   []signingKey
 	defaultKey  string
 	algorithms  []jose.SignatureAlgorithm
 
@@ -41,11 +41,11 @@ type Settings struct {
 // ReadSettings reads a file in the format of rabbitmq.conf, and the files that it names.
 // It refuses a setting of single sign-on that Drover would not honour, and skips all others.
 func ReadSettings(path string) (*Settings, error) {
-	text, err := os.ReadFile(path)
+	c, err := readConf(path)
 	if err != nil {
 		return nil, err
 	}
-	c, s := parseConf(string(text)), new(Settings)
+	s := new(Settings)
 	s.readProvider(c)
 	s.readTLS(c)
 	s.readKeys(c)
@@ -82,9 +82,9 @@ func (s *Settings) readProvider(c *conf) {
 func (s *Settings) readTLS(c *conf) {
 	const prefix = "auth_oauth2.https."
 	if path := c.text(prefix+"cacertfile", ""); path != "" {
-		text, err := os.ReadFile(path)
-		if s.authorities = x509.NewCertPool(); !s.authorities.AppendCertsFromPEM(text) {
-			c.failf("%scacertfile: %w", prefix, cmp.Or(err, errors.New("it holds no PEM certificate")))
+		var err error
+		if s.authorities, err = pemfile.Authorities(path); err != nil {
+			c.failf("%scacertfile: %w", prefix, err)
 		}
 	}
 	const verifies = "Drover always verifies the provider's certificate. Name its authority in " + prefix + "cacertfile"
@@ -96,35 +96,40 @@ func (s *Settings) readTLS(c *conf) {
 
 func (s *Settings) readKeys(c *conf) {
 	for id, path := range c.each("auth_oauth2.signing_keys.") {
-		key, err := readPublicKey(path)
-		if err != nil {
+		public, unread := readPublicKey(path)
+		key, unusable := newSigningKey(jose.JSONWebKey{KeyID: id, Key: public})
+		if err := cmp.Or(unread, unusable); err != nil {
 			c.failf("auth_oauth2.signing_keys.%s: %w", id, err)
 		}
-		s.fixedKeys = append(s.fixedKeys, jose.JSONWebKey{KeyID: id, Key: key})
+		s.fixedKeys = append(s.fixedKeys, key)
 	}
 	if len(s.fixedKeys) == 0 && !s.fetches() {
 		c.failf("set auth_oauth2.issuer, auth_oauth2.jwks_uri or auth_oauth2.signing_keys.ID")
 	}
 	s.defaultKey = c.text("auth_oauth2.default_key", "")
 	for _, name := range c.each("auth_oauth2.algorithms.") {
-		if !slices.Contains(algorithms, jose.SignatureAlgorithm(name)) {
-			c.failf("auth_oauth2.algorithms: %q is not one of %v", name, algorithms)
+		if !slices.Contains(Algorithms, jose.SignatureAlgorithm(name)) {
+			c.failf("auth_oauth2.algorithms: %q is not one of %v", name, Algorithms)
 		}
 		s.algorithms = append(s.algorithms, jose.SignatureAlgorithm(name))
 	}
 	if s.algorithms == nil {
-		s.algorithms = algorithms
+		s.algorithms = Algorithms
 	}
 }
 
 func (s *Settings) fetches() bool { return s.discoveryURL != "" || s.endpoints.Keys != "" }
 
 func readPublicKey(path string) (any, error) {
-	text, err := os.ReadFile(path)
+	blocks, err := pemfile.Blocks(path)
 	if err != nil {
 		return nil, err
 	}
-	switch block, _ := pem.Decode(text); cmp.Or(block, &pem.Block{}).Type {
+	// Further certificates are the first one's chain.
+	if slices.ContainsFunc(blocks[1:], func(b *pem.Block) bool { return strings.HasSuffix(b.Type, "PUBLIC KEY") }) {
+		return nil, fmt.Errorf("%s holds several keys: give each a file and an ID of its own", path)
+	}
+	switch block := blocks[0]; block.Type {
 	case "PUBLIC KEY":
 		return x509.ParsePKIXPublicKey(block.Bytes)
 	case "RSA PUBLIC KEY":

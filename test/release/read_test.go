@@ -102,7 +102,7 @@ func readBackup(t *testing.T, backup string) {
 	s.isRestored = true
 	written := s.unpack(backup)
 	check(t, s.Form(t.Context()))
-	_, err := cluster.Output(s.Command(t.Context(), s.entrance(), "restore", filepath.Join(s.Dir, "backup")))
+	_, err := cluster.Output(s.Command(t.Context(), s.entrance(), "restore", filepath.Join(s.Dir, "backup"), "--overwrite-definitions")) // The new cluster has its own administrator.
 	check(t, err)
 	s.readAll(written, 0)
 }

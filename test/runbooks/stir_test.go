@@ -13,10 +13,10 @@ import (
 var stirred = map[string]amqp.Table{
 	"stirred-dead":   {"x-max-length": 30, "x-group-header": "key"},
 	"stirred-keys":   {"x-group-header": "key", "x-max-length": 12, "x-delivery-limit": 2, "x-crash-blames": "oldest"},
-	"stirred-pauses": {"x-delayed-retry-type": "all", "x-delayed-retry-min": 20, "x-delayed-retry-multiplier": 10, "x-max-length": 12, "x-delivery-limit": 4},
+	"stirred-pauses": {"x-delayed-retry-type": "all", "x-delayed-retry-min": 20, "x-delayed-retry-multiplier": 10, "x-max-priority": 3, "x-max-length": 12, "x-delivery-limit": 4},
 	"stirred-once":   {"x-message-deduplication": true, "x-message-deduplication-size": 20, "x-max-length": 12},
 	"stirred-all": {
-		"x-group-header": "key", "x-group-prefetch": 2, "x-max-priority": 3, "x-delayed-retry-type": "failed", "x-delayed-retry-min": 30,
+		"x-group-header": "key", "x-group-prefetch": 2, "x-delayed-retry-type": "failed", "x-delayed-retry-min": 30,
 		"x-message-deduplication": true, "x-max-length": 20, "x-message-ttl": 2000, "x-delivery-limit": 3,
 	},
 }

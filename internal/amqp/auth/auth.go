@@ -14,6 +14,7 @@ package auth
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp/pattern"
 )
@@ -71,6 +72,8 @@ type Permission struct {
 // A matcher is a local user's regular expression, or the wildcard patterns of a token's scopes.
 type matcher interface {
 	Matches(name string) bool
+	// MatchesAll may miss an unusual way to say so.
+	MatchesAll() bool
 	Effort(name string) int
 }
 
@@ -95,6 +98,14 @@ func Compile(configure, write, read string) (*Permission, error) {
 // The default exchange goes by the name "amq.default".
 func (p *Permission) Allows(a Access, name string) bool {
 	return p.HasPattern(a) && p.patterns[a].Matches(name)
+}
+
+// AllowsAll reports whether every name is known to be allowed.
+func (p *Permission) AllowsAll(a Access) bool { return p.HasPattern(a) && p.patterns[a].MatchesAll() }
+
+// HasTopicWildcard reports whether a name could be a pattern if it became part of a binding's key.
+func HasTopicWildcard(name string) bool {
+	return slices.ContainsFunc(strings.Split(name, "."), func(word string) bool { return word == "#" || word == "*" })
 }
 
 // HasPattern reports whether any name might be allowed.

@@ -97,14 +97,20 @@ func matches(stored, password string) bool {
 		return len(password) <= passwordBytesMax && bcrypt.CompareHashAndPassword([]byte(stored), []byte(password)) == nil
 	}
 	algorithm, encoded, _ := strings.Cut(stored, ":")
-	return matchesRabbit(algorithm, encoded, password)
+	return password != "" && matchesRabbit(algorithm, encoded, password)
+}
+
+// HasPassword reports whether some password can match a stored hash. RabbitMQ also hashes the empty one, which never logs in.
+func HasPassword(stored string) bool {
+	algorithm, encoded, _ := strings.Cut(stored, ":")
+	return stored != "" && !matchesRabbit(algorithm, encoded, "")
 }
 
 // matchesRabbit checks base64(salt + digest(salt + password)).
 func matchesRabbit(algorithm, encoded, password string) bool {
 	digest, known := rabbitDigests[algorithm]
 	raw, err := base64.StdEncoding.DecodeString(encoded)
-	if !known || err != nil || len(raw) < saltBytes || password == "" {
+	if !known || err != nil || len(raw) < saltBytes {
 		return false
 	}
 	h := digest()

@@ -73,6 +73,10 @@ func (a anyOf) Matches(name string) bool {
 	return slices.ContainsFunc(a, func(w wildcard) bool { return w.matches(name) })
 }
 
+func (a anyOf) MatchesAll() bool { return slices.ContainsFunc(a, wildcard.matchesAll) }
+
+func (w wildcard) matchesAll() bool { return w.text != "" && strings.Trim(w.text, "*") == "" }
+
 // Effort counts a search for a literal at about 16 bytes for one instruction of a regular expression.
 func (a anyOf) Effort(name string) (effort int) {
 	for _, w := range a {

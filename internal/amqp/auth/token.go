@@ -42,6 +42,8 @@ type Token struct {
 	Name    string
 	Tags    []string
 	Expires time.Time
+	// LimitsKeys says that a scope lets the holder publish with some routing keys, and not with all.
+	LimitsKeys bool
 
 	scopes       []scope
 	keyIsTrusted func() bool
@@ -56,6 +58,7 @@ func NewToken(name string, scopes []string, expires time.Time, keyIsTrusted func
 			t.Tags = append(t.Tags, tag)
 		} else if s, ok := parseScope(text); ok {
 			t.scopes = append(t.scopes, s)
+			t.LimitsKeys = t.LimitsKeys || s.access == Write && s.key.literals != nil && !s.key.matchesAll()
 		}
 	}
 	return t
@@ -101,7 +104,8 @@ func (t *Token) Permission(vhost string) *Permission {
 // As in RabbitMQ, a scope without a third part allows none.
 func (t *Token) TopicPermission(vhost, exchange string) *Permission {
 	return t.collect(vhost, func(s scope) (wildcard, bool) {
-		return s.key, s.key.literals != nil && s.name.in(vhost).matches(exchange)
+		isWidened := s.access == Read && strings.Contains(s.key.text, VHostVariable) && HasTopicWildcard(vhost)
+		return s.key, s.key.literals != nil && !isWidened && s.name.in(vhost).matches(exchange)
 	})
 }
 

@@ -35,6 +35,7 @@ const (
 )
 
 var (
+	anything    = regexp.MustCompile(`^\^?(\.\*\$?|\(\.\*\)\$?)?$`)
 	ignoresCase = regexp.MustCompile(`\(\?[a-zA-Z-]*i`)
 	// wideRange finds the end of every range that reaches beyond U+01FF, and some harmless text too.
 	wideRange = regexp.MustCompile(`-\\?(?:[^\x00-\x{1FF}]|x\{)`)
@@ -46,6 +47,7 @@ var (
 type Pattern struct {
 	matches    func(name string) bool // nil if the pattern is just one whole name
 	literals   []string
+	matchesAll bool
 	size       int
 	complexity int // size, with each literal as one instruction
 }
@@ -68,7 +70,7 @@ func Compile(text string) (*Pattern, error) {
 	if complexity > complexityMax {
 		return nil, tooComplex(complexity)
 	}
-	p := &Pattern{literals: requiredLiterals(tree), size: size + programSize(tree, true), complexity: complexity}
+	p := &Pattern{literals: requiredLiterals(tree), size: size + programSize(tree, true), complexity: complexity, matchesAll: anything.MatchString(text)}
 	switch {
 	case isWholeName(tree) && len(p.literals) == 1: // It needs no program, which would take kilobytes.
 	case marked != text:
@@ -94,6 +96,9 @@ func (p *Pattern) Matches(name string) bool {
 	}
 	return p.matches(name)
 }
+
+// MatchesAll reports whether the pattern is one of the usual ways to match every name, such as .* or ^.
+func (p *Pattern) MatchesAll() bool { return p.matchesAll }
 
 // Only returns the name that a pattern such as ^orders$ spells out.
 func (p *Pattern) Only() (name string, ok bool) {

@@ -13,7 +13,7 @@ import (
 func (f fixture) raise() {
 	f.upgrade(1, 2, 3)
 	f.ok(Finalize{})
-	f.ok(Raise{version.Third, []ident.Node{1, 2, 3}})
+	f.ok(Raise{version.Supported.Newest, []ident.Node{1, 2, 3}})
 }
 
 func untyped(name string) DeclareQueue {

@@ -189,11 +189,23 @@ func TestPolicyReachesExistingQueues(t *testing.T) {
 	}
 }
 
+func TestAnAdministratorWhoCanLogInStays(t *testing.T) {
+	f, tags := newFixture(t, 1), []string{"administrator"}
+	f.ok(PutUser{User: User{Name: "admin", Tags: tags, PasswordHash: "hash"}})
+	f.ok(PutUser{User: User{Name: "by-certificate", Tags: tags}})
+	f.refused(PutUser{User: User{Name: "admin", Tags: tags}}, Unsafe, "last administrator who can log in")
+	ofNothing := "rabbit_password_hashing_md5:AAAAAPHT/4RDKXcyhi3yHcTlcmI="
+	f.refused(PutUser{User: User{Name: "admin", Tags: tags, PasswordHash: ofNothing}}, Unsafe, "last administrator who can log in")
+	f.refused(DeleteUser{Name: "admin"}, Unsafe, "last administrator who can log in")
+	f.ok(PutUser{User: User{Name: "second", Tags: tags, PasswordHash: "hash"}})
+	f.ok(PutUser{User: User{Name: "admin", Tags: tags}})
+}
+
 func TestLastAdministratorStays(t *testing.T) {
 	f := newFixture(t, 1)
 	f.refused(DeleteUser{Name: "admin"}, Unsafe, "last administrator")
 	f.refused(PutUser{User: User{Name: "admin"}}, Unsafe, "last administrator")
-	f.ok(PutUser{User: User{Name: "ada", Tags: []string{"administrator"}}})
+	f.ok(PutUser{User: User{Name: "ada", Tags: []string{"administrator"}, PasswordHash: "hash"}})
 	if f.ok(DeleteUser{Name: "admin"}); len(f.Access().Permissions) != 0 {
 		t.Error("a permission outlived its user")
 	}

@@ -158,13 +158,24 @@ func (s *State) shutOut(vhost, by string) (changed bool) {
 
 func isAdministrator(u User) bool { return auth.RoleOf(u.Tags) == auth.Administrator }
 
-// keepAdministrator refuses to take the role from the last user who has it:
+// mayAdminister reports whether a user could undo any change of access. That takes HTTP, where a local user has no login but its password.
+func (s *State) mayAdminister(u User) bool {
+	return isAdministrator(u) && (auth.HasPassword(u.PasswordHash) || s.Upgrade.Active < version.Fourth)
+}
+
+// keepAdministrator refuses to take the role or the password from the last user who has both:
 // nobody could ever give it back.
 func (s *State) keepAdministrator(name string) *Error {
-	if slices.ContainsFunc(s.access.Users, func(u User) bool { return u.Name != name && isAdministrator(u) }) {
+	isOther := func(u User) bool { return u.Name != name && s.mayAdminister(u) }
+	switch user, _ := s.access.User(name); {
+	case slices.ContainsFunc(s.access.Users, isOther):
+		return nil
+	case s.Upgrade.Active < version.Fourth:
+		return Errorf(Unsafe, "user '%s' is the last administrator: add another first", name)
+	case !isAdministrator(user): // An earlier version may have left none with a password.
 		return nil
 	}
-	return Errorf(Unsafe, "user '%s' is the last administrator: add another first", name)
+	return Errorf(Unsafe, "user '%s' is the last administrator who can log in: add another with a password first", name)
 }
 
 func (c PutUser) apply(s *State) (Result, *Error) {
@@ -181,7 +192,7 @@ func (c PutUser) apply(s *State) (Result, *Error) {
 	if c.KeepsTags {
 		c.User.Tags = old.Tags
 	}
-	if err := s.keepAdministrator(c.User.Name); err != nil && !isAdministrator(c.User) {
+	if err := s.keepAdministrator(c.User.Name); err != nil && !s.mayAdminister(c.User) {
 		return Result{}, err
 	}
 	action := "add user %q, with the tags %q"

@@ -137,8 +137,8 @@ func (c *Conn) conflict(want policy.Queue, q *meta.Queue) *amqp.Error {
 	return want.Equivalent(declaredQueue(q), c.b.version())
 }
 
-// create makes the queue, or finds the one that has its name.
-func (ch *Channel) create(want policy.Queue, done answer[QueueInfo]) {
+// createPermitted is create once the queue's route has been checked.
+func (ch *Channel) createPermitted(want policy.Queue, done answer[QueueInfo]) {
 	cmd := meta.DeclareQueue{VHost: want.VHost, Name: want.Name, Durable: want.Durable, AutoDelete: want.AutoDelete, Args: want.Args}
 	if want.Exclusive {
 		cmd.Owner = ch.conn.owner

@@ -26,6 +26,8 @@ type router struct {
 	// added counts the bindings that it has been given. If that equals redeclaredAt-1, the metadata has had a declare since the last.
 	added, redeclaredAt uint64
 	removed             uint64
+	// onward counts its bindings to each exchange.
+	onward map[string]int
 }
 
 func newRouter(x meta.Exchange) feed.Router {
@@ -38,11 +40,25 @@ func newRouter(x meta.Exchange) feed.Router {
 func (r *router) Add(b meta.Binding) {
 	r.added++
 	r.Table.Add(tableEntry(b))
+	r.countOnward(b, 1)
 }
 
 func (r *router) Remove(b meta.Binding) {
 	r.removed++
 	r.Table.Remove(tableEntry(b))
+	r.countOnward(b, -1)
+}
+
+func (r *router) countOnward(b meta.Binding, change int) {
+	if !b.ToExchange {
+		return
+	}
+	if r.onward == nil {
+		r.onward = map[string]int{}
+	}
+	if r.onward[b.Destination] += change; r.onward[b.Destination] <= 0 {
+		delete(r.onward, b.Destination)
+	}
 }
 
 // IsLocal implements routing.Locator.
@@ -141,8 +157,8 @@ func (ch *Channel) redeclareAutoDelete(x meta.Exchange, route *feed.Route, done 
 	})
 }
 
-// createExchange asks the metadata, which answers with the exchange that it has by then.
-func (ch *Channel) createExchange(x meta.Exchange, done func(*amqp.Error)) {
+// createPermittedExchange asks the metadata, which answers with the exchange that it has by then.
+func (ch *Channel) createPermittedExchange(x meta.Exchange, done func(*amqp.Error)) {
 	ch.b.metadata.Do(meta.DeclareExchange{Exchange: x}, func(r meta.Result, err error) {
 		if err != nil {
 			done(fromMetadata(err))
@@ -177,7 +193,7 @@ func (ch *Channel) Bind(b Binding, done func(*amqp.Error)) {
 			done(err)
 			return
 		}
-		ch.changeBinding(binding, meta.Bind{Binding: binding}, done)
+		ch.bind(binding, done)
 	})
 }
 

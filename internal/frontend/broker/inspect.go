@@ -2,6 +2,7 @@ package broker
 
 import (
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -20,10 +21,14 @@ type QueueDescription struct {
 	Replicas []string
 }
 
-// DescribeQueue is DeclareQueue with a fuller answer.
+// DescribeQueue is DeclareQueue with a fuller answer. So even a passive one needs some permission for the queue.
 func (ch *Channel) DescribeQueue(d QueueDeclare, done func(_ QueueDescription, created bool, _ *amqp.Error)) {
 	var created bool
 	operate(ch, func(q QueueDescription, err *amqp.Error) { done(q, created, err) }, func(done answer[QueueDescription]) {
+		if err := ch.conn.mayInspect(d.Name); d.Passive && err != nil {
+			done.refuse(err)
+			return
+		}
 		ch.declareBy(ch.b.loop.Now()+uncountedWait, d, func(info QueueInfo, err *amqp.Error) {
 			if created = info.Created; err != nil {
 				done.refuse(err)
@@ -32,6 +37,13 @@ func (ch *Channel) DescribeQueue(d QueueDeclare, done func(_ QueueDescription, c
 			}
 		})
 	})
+}
+
+func (c *Conn) mayInspect(queue string) *amqp.Error {
+	if queue == replyTo || isReplyAddress(queue) || c.may(auth.Configure, aQueue, queue) == nil || c.may(auth.Write, aQueue, queue) == nil {
+		return nil
+	}
+	return c.may(auth.Read, aQueue, queue)
 }
 
 func (ch *Channel) describeDeclared(info QueueInfo, asksForLeader bool, done answer[QueueDescription]) {
@@ -65,13 +77,23 @@ func (ch *Channel) describeDeclared(info QueueInfo, asksForLeader bool, done ans
 	})
 }
 
-// Bindings lists those that differ from like at most in their arguments.
+// Bindings lists those that differ from like at most in their arguments. It needs the permissions of an unbind.
 func (ch *Channel) Bindings(like Binding, done func([]Binding, *amqp.Error)) {
+	operate(ch, done, func(done answer[[]Binding]) {
+		if _, err := ch.checkBinding(like); err != nil && err != errDefaultExchange { // That one lists nothing.
+			done.refuse(err)
+		} else {
+			ch.findBindings(like, done)
+		}
+	})
+}
+
+func (ch *Channel) findBindings(like Binding, done answer[[]Binding]) {
 	query := meta.RoutingQuery{VHosts: []string{ch.conn.vhost}, Exchange: like.Source, Bindings: true}
 	if !like.ToExchange {
 		query.Queue = like.Destination
 	}
-	operate(ch, done, func(done answer[[]Binding]) { (&bindingSearch{ch: ch, like: like, done: done}).ask(query) })
+	(&bindingSearch{ch: ch, like: like, done: done}).ask(query)
 }
 
 type bindingSearch struct {

@@ -64,6 +64,10 @@ type client interface {
 	refuse(exchange string, internal bool)
 	// rejects is told why a letter exceeds a limit or a permission. That letter and all later ones fail.
 	rejects(*amqp.Error)
+	// limitsKeys reports whether forbids needs the topic exchanges of every letter.
+	limitsKeys() bool
+	// forbids says why a letter may not take a route, which leads through some topic exchanges.
+	forbids(l letter, topicExchanges []string) *amqp.Error
 	answered(letter, fate)
 	// progressed follows anything that may have changed resolving or unanswered.
 	progressed()
@@ -309,14 +313,18 @@ func (pb *publisher) route(l *letter, seq uint64, k *brake, route *letterRoute) 
 	exchange, key, header, _ := l.message.Parts()
 	r := &pb.resolver
 	route.key, route.moreKeys = view(key), l.moreKeys()
-	if len(exchange) == 0 {
+	var topics []string
+	if r.notesTopics = l.committing || pb.client.limitsKeys(); len(exchange) == 0 {
 		route.ByName, r.trail = true, trail{}
 	} else {
-		r.walk(seq, view(exchange), route.key, route.moreKeys, header, &route.Route)
+		topics = r.walkToTopics(seq, view(exchange), route, header, pb.client.limitsKeys() && routing.DelayMillis(header) > 0)
 	}
 	k.noteWork(route.Steps + len(route.moreKeys)*keySteps)
 	var err *amqp.Error
-	if r.entrance != nil {
+	if r.notesTopics {
+		err = pb.client.forbids(*l, topics)
+	}
+	if err == nil && r.entrance != nil {
 		err = l.refusalAt(r.entrance)
 	}
 	if err == nil && r.hasBegun && (r.entrance == nil || r.entrance.Exchange.Internal) {

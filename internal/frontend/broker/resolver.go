@@ -25,6 +25,9 @@ type resolver struct {
 	// exist. A later message may follow a declare that the metadata's answer does not show.
 	missingThrough map[string]uint64
 
+	// notesTopics has a walk list the topic exchanges that it reaches. With ignoresDelays, it goes on as it will when the message is due.
+	notesTopics, ignoresDelays bool
+
 	seq  uint64 // of the message that is being routed
 	keys []string
 	trail
@@ -38,6 +41,7 @@ type trail struct {
 	hasBegun bool
 	entrance *feed.Route
 	met      importMarks
+	topics   []string
 }
 
 // walk routes the message with the number seq. The route is empty if an exchange is wanted, and is valid until the node's next walk.
@@ -46,6 +50,19 @@ func (r *resolver) walk(seq uint64, exchange, key string, moreKeys []string, h a
 	r.seq, r.keys = seq, append(append(r.keys[:0], key), moreKeys...)
 	*route, _ = r.b.walker.Walk(exchange, r.keys, h, r.finder)
 	clear(r.keys)
+}
+
+// walkToTopics is walk, and returns the topic exchanges that it has noted. If it looks ahead, those include the ones behind a delay.
+func (r *resolver) walkToTopics(seq uint64, exchange string, route *letterRoute, h amqp.Header, looksAhead bool) []string {
+	r.ignoresDelays = looksAhead
+	r.walk(seq, exchange, route.key, route.moreKeys, h, &route.Route)
+	topics := r.topics
+	if r.ignoresDelays = false; looksAhead && r.wanted == "" && !route.TooCostly() {
+		steps := route.Steps
+		r.walk(seq, exchange, route.key, route.moreKeys, h, &route.Route)
+		route.Steps = max(route.Steps, steps)
+	}
+	return topics
 }
 
 // Find implements routing.Finder. It takes a missing exchange as empty.
@@ -69,7 +86,14 @@ func (r *resolver) Find(name string) (routing.Exchange, bool) {
 		return routing.Exchange{}, true
 	}
 	r.met.note(&leased.Exchange)
-	return x.Exchange, true
+	if r.notesTopics && isTopic(leased) {
+		r.topics = append(r.topics, leased.Exchange.Name)
+	}
+	found := x.Exchange
+	if r.ignoresDelays {
+		found.DelayQueue = routing.Target{}
+	}
+	return found, true
 }
 
 // lease asks the metadata for the exchange that is wanted. lastSeq is the number of the caller's latest message.

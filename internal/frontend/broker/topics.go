@@ -37,13 +37,16 @@ func (b *Broker) topicPermissions(user, vhost string) map[string]*auth.Permissio
 	topics = make(map[string]*auth.Permission)
 	variables := strings.NewReplacer("{username}", regexp.QuoteMeta(user), "{vhost}", regexp.QuoteMeta(vhost))
 	for _, p := range permissions {
+		if strings.Contains(p.Read, "{username}") && auth.HasTopicWildcard(user) || strings.Contains(p.Read, "{vhost}") && auth.HasTopicWildcard(vhost) {
+			p.Read = ""
+		}
 		topics[p.Exchange] = b.compile(meta.Permission{User: user, VHost: vhost, Write: variables.Replace(p.Write), Read: variables.Replace(p.Read)})
 	}
 	b.topics[meta.Name{VHost: vhost, Name: user}] = topics
 	return topics
 }
 
-func isTopic(x *feed.Route) bool { return x.Exchange.Type == "topic" }
+func isTopic(x *feed.Route) bool { return declaredExchange(x.Exchange).RoutingType() == "topic" }
 
 // checkBindingKey refuses a key that the user's topic permission does not cover.
 func (c *Conn) checkBindingKey(b meta.Binding, done func(*amqp.Error)) {

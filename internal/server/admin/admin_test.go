@@ -78,11 +78,11 @@ func TestWhoMayDoWhat(t *testing.T) {
 	for least, requests := range map[string][]string{
 		"": {"GET /healthz", "GET /readyz", "GET /metrics", "GET /", "GET /console/main.js"},
 		watcher: {"GET /v1/status", "GET /v1/queues", "GET /v1/replicas", "GET /v1/audit",
-			"GET /v1/explain?queue=q0000", "GET /v1/openapi.yaml", "POST /v1/drain/preview", "POST /v1/safe-to-stop", "POST /v1/safe-to-stop?lease=1m",
+			"GET /v1/explain?queue=q0000", "GET /v1/openapi.yaml", "POST /v1/drain/preview", "POST /v1/safe-to-stop",
 			"GET /api/overview", "GET /api/queues", "GET /api/queues/%2F/q0000", "GET /api/exchanges", "GET /api/bindings",
 			"GET /api/vhosts", "GET /api/nodes", "GET /api/connections", "GET /api/policies"},
 		root: {"POST /v1/drain", "POST /v1/undrain", "POST /v1/remove", "POST /v1/moves", "POST /v1/maintenance/on",
-			"POST /v1/maintenance/off", "POST /v1/safe-to-stop?lease=0s", "GET /debug/pprof/", "GET /debug/pprof/goroutine",
+			"POST /v1/maintenance/off", "POST /v1/safe-to-stop?lease=0s", "POST /v1/safe-to-stop?lease=1m", "GET /debug/pprof/", "GET /debug/pprof/goroutine",
 			"GET /api/users", "GET /api/users/root", "GET /api/permissions", "GET /api/definitions", "GET /api/definitions/%2F",
 			"POST /api/definitions", "PUT /api/users/x", "DELETE /api/users/x", "PUT /api/vhosts/x", "DELETE /api/vhosts/y",
 			"PUT /api/permissions/%2F/app", "PUT /api/policies/%2F/p", "PUT /api/queues/%2F/q", "DELETE /api/queues/%2F/q",

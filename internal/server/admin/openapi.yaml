@@ -96,7 +96,7 @@ paths:
         - name: lease
           in: query
           schema: {type: string, example: 90s}
-          description: If the answer is yes, no other verdict relies on these nodes for this long, at most 1h, or until they have restarted. A longer lease that they have is kept. `0s` ends it, and needs the tag `administrator`.
+          description: If the answer is yes, no other verdict relies on these nodes for this long, at most 1h, or until they have restarted. A longer lease that they have is kept. `0s` ends it. This needs the tag `administrator`.
       requestBody: {$ref: "#/components/requestBodies/Selection"}
       responses:
         "200": {description: "The verdict, safe or not.", content: {application/json: {schema: {$ref: "#/components/schemas/StopVerdict"}}}}

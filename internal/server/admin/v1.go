@@ -33,7 +33,7 @@ func (s *server) v1() []web.Route {
 		web.Get("/v1/explain", s.explain),
 		web.Get("/v1/audit", s.audit),
 		{Pattern: "GET /v1/openapi.yaml", Role: auth.Monitoring, Handler: http.HandlerFunc(serveOpenAPI)},
-		// These two move nothing, but take the same body as the commands. A stop lease only makes other verdicts stricter.
+		// These two change nothing, but take the same body as the commands. Only an administrator can add a stop lease.
 		{Pattern: "POST /v1/drain/preview", Role: auth.Monitoring, Handler: web.Func(s.preview)},
 		{Pattern: "POST /v1/safe-to-stop", Role: auth.Monitoring, Handler: web.Func(s.safeToStop)},
 		web.Admin("POST /v1/drain", s.drain),
@@ -297,8 +297,8 @@ func (s *server) safeToStop(r *http.Request) (any, error) {
 		if err != nil || lease < 0 || lease > meta.StopLeaseMax {
 			return nil, web.Errorf(http.StatusBadRequest, "lease must be a duration from 0s to %v, such as 90s", meta.StopLeaseMax)
 		}
-		if lease == 0 && auth.RoleOf(web.User(r).Tags) < auth.Administrator { // The lease may be another's.
-			return nil, web.Errorf(http.StatusForbidden, "only a user with the tag administrator may end a stop lease")
+		if auth.RoleOf(web.User(r).Tags) < auth.Administrator {
+			return nil, web.Errorf(http.StatusForbidden, "only a user with the tag administrator may take or end a stop lease")
 		}
 		question.Lease = &lease
 	}

@@ -89,6 +89,9 @@ var variable = regexp.MustCompile(`\{[^{}]*\}`)
 // It reports false if a claim is missing, or could be no part of a name.
 func fillIn(scope string, claims map[string]any) (_ string, ok bool) {
 	ok = true
+	if parts := strings.SplitN(scope, "/", 3); len(parts) == 3 && strings.HasPrefix(scope, "read:") && bringsTopicWildcard(parts[2], claims) {
+		scope = parts[0] + "/" + parts[1] // It then allows no binding's key.
+	}
 	scope = variable.ReplaceAllStringFunc(scope, func(name string) string {
 		if name == auth.VHostVariable {
 			return name
@@ -101,4 +104,12 @@ func fillIn(scope string, claims map[string]any) (_ string, ok bool) {
 		return url.QueryEscape(value)
 	})
 	return scope, ok
+}
+
+// bringsTopicWildcard reports whether a claim that is named in a scope's routing key would be a pattern to an exchange.
+func bringsTopicWildcard(key string, claims map[string]any) bool {
+	return slices.ContainsFunc(variable.FindAllString(key, -1), func(name string) bool {
+		value, _ := claims[name[1:len(name)-1]].(string)
+		return auth.HasTopicWildcard(value)
+	})
 }

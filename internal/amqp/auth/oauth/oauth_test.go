@@ -289,3 +289,17 @@ func TestBadSettingsAreRefused(t *testing.T) {
 		wantError(t, settings, errorOf(ReadSettings(file(t, settings))), want)
 	}
 }
+
+func TestAClaimIsNoTopicWildcard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, usual)
+		for name, isAllowed := range map[string]bool{"ann": true, "a#b": true, "#": false, "*": false, "ann.#": false} {
+			token := must(r.Check(t.Context(), sign(r.key, claims{"name": name, "scope": "mq.read:*/events/orders.{name} mq.read:*/events/sites.{vhost}"})))
+			for _, key := range []string{"orders." + name, "sites." + name} {
+				if token.TopicPermission(name, "events").Allows(auth.Read, key) != isAllowed {
+					t.Errorf("a binding with the key %q is allowed: %v", key, !isAllowed)
+				}
+			}
+		}
+	})
+}

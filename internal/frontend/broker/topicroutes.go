@@ -1,0 +1,174 @@
+package broker
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/control/feed"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// A topic permission also holds where a message reaches its exchange indirectly. A publish is checked at every topic exchange
+// on its way. A dead letter or a due message has no user, so it is the route that is checked, when a user makes it.
+
+// limitsKeys implements client.
+func (ch *Channel) limitsKeys() bool { return ch.conn.limitsKeys() }
+
+// limitsKeys reports whether somebody has written down, for some exchange, the routing keys with which the user may publish.
+func (c *Conn) limitsKeys() bool {
+	if token := c.bearer.token; token != nil {
+		return token.LimitsKeys
+	}
+	return c.topics != nil
+}
+
+// limitsKeysAt is limitsKeys for one exchange. A token needs no scope for an exchange that others have bound to the one that it uses.
+func (c *Conn) limitsKeysAt(exchange string) bool {
+	p, restricted := c.topicPermission(exchange)
+	return restricted && (c.bearer.token == nil || p.HasPattern(auth.Write))
+}
+
+// forbids implements client.
+func (ch *Channel) forbids(l letter, topicExchanges []string) (err *amqp.Error) {
+	entrance := l.message.Exchange()
+	if l.committing { // The user's rights may have shrunk since the publish.
+		err = ch.mayPublish(entrance)
+	}
+	for _, exchange := range topicExchanges {
+		if isEntrance := exchange == string(entrance); isEntrance && l.committing || !isEntrance && ch.conn.limitsKeysAt(exchange) {
+			err = cmp.Or(err, ch.conn.mayUseKeys(auth.Write, exchange, append([]string{view(l.message.RoutingKey())}, l.moreKeys()...)...))
+		}
+	}
+	return err
+}
+
+// A routeCheck follows a new route through the exchanges to which it leads.
+type routeCheck struct {
+	c *Conn
+	// key is the one that every message gets on the route, if there is one.
+	key     *string
+	reached map[string]bool
+	pending []string
+	done    func(*amqp.Error)
+}
+
+// checkRoute refuses a route to an exchange by which the user could get keys past its topic permissions.
+func (c *Conn) checkRoute(exchange string, key *string, done func(*amqp.Error)) {
+	r := &routeCheck{c: c, key: key, done: done}
+	if exchange == "" || !c.limitsKeys() && r.refusalAt(exchange) == nil {
+		done(nil)
+		return
+	}
+	r.reached = map[string]bool{exchange: true, "": true}
+	r.visit(exchange, r.refusalAt(exchange))
+}
+
+// refusalAt is the verdict on an exchange, should that be of the type topic.
+func (r *routeCheck) refusalAt(exchange string) *amqp.Error {
+	switch p, restricted := r.c.topicPermission(exchange); {
+	case !restricted || p.AllowsAll(auth.Write):
+		return nil
+	case r.key != nil:
+		return r.c.mayUseKeys(auth.Write, exchange, *r.key)
+	}
+	return amqp.Errorf(amqp.AccessRefused, "user '%s' may not use every topic in exchange '%s' in vhost '%s', so it may route there "+
+		"only dead letters with an x-dead-letter-routing-key", r.c.user, exchange, r.c.vhost)
+}
+
+func (r *routeCheck) visit(exchange string, refusal *amqp.Error) {
+	r.c.b.metadata.Lease(r.c.vhost, exchange, func(x *feed.Route, err error) {
+		switch {
+		case unanswered(err):
+			r.done(fromMetadata(err))
+		case refusal != nil && err != nil:
+			r.done(amqp.Errorf(amqp.AccessRefused, "declare exchange '%s' first: if it is of the type topic, the routing keys of user '%s' do not cover this route", exchange, r.c.user))
+		case refusal != nil && isTopic(x):
+			r.done(refusal)
+		case err == nil && r.c.limitsKeys():
+			r.goOn(append(slices.Sorted(maps.Keys(x.Router.(*router).onward)), x.Exchange.Alternate))
+		default:
+			r.goOn(nil)
+		}
+	})
+}
+
+// goOn adds some exchanges to those that are to be visited, and visits the next.
+func (r *routeCheck) goOn(more []string) {
+	for _, exchange := range more {
+		if !r.reached[exchange] {
+			r.reached[exchange], r.pending = true, append(r.pending, exchange)
+		}
+	}
+	if len(r.pending) == 0 {
+		r.done(nil)
+		return
+	}
+	next, refusal := r.pending[0], (*amqp.Error)(nil)
+	if r.pending = r.pending[1:]; r.c.limitsKeysAt(next) {
+		refusal = r.refusalAt(next)
+	}
+	r.visit(next, refusal)
+}
+
+// create makes the queue, or finds the one that has its name. A user may declare again a queue whose route it could not make.
+func (ch *Channel) create(want policy.Queue, done answer[QueueInfo]) {
+	exchange, _ := want.Args["x-dead-letter-exchange"].(string)
+	var key *string
+	if given, ok := want.Args["x-dead-letter-routing-key"].(string); ok {
+		key = &given
+	}
+	ch.conn.checkRoute(exchange, key, func(refusal *amqp.Error) {
+		if refusal == nil {
+			ch.createPermitted(want, done)
+			return
+		}
+		ch.useCurrentQueue(want.Name, 0, func(*amqp.Error) { done.refuse(refusal) }, func(q *meta.Queue, _ func(error)) {
+			if conflict := ch.conn.conflict(want, q); conflict != nil {
+				done.refuse(conflict)
+			} else {
+				ch.count(q, true, done, func(error) { done.refuse(refusal) })
+			}
+		})
+	})
+}
+
+// createExchange is create for an exchange.
+func (ch *Channel) createExchange(x meta.Exchange, done func(*amqp.Error)) {
+	alternate, _ := x.Args["alternate-exchange"].(string)
+	ch.conn.checkRoute(alternate, nil, func(refusal *amqp.Error) {
+		if refusal == nil {
+			ch.createPermittedExchange(x, done)
+			return
+		}
+		ch.b.metadata.Lease(x.VHost, x.Name, func(r *feed.Route, err error) {
+			if err == nil && !r.Exchange.Doomed && !r.Exchange.AutoDelete {
+				refusal = declaredExchange(x).Equivalent(declaredExchange(r.Exchange))
+			}
+			done(refusal)
+		})
+	})
+}
+
+// bind is create for a binding.
+func (ch *Channel) bind(b meta.Binding, done func(*amqp.Error)) {
+	if !b.ToExchange {
+		ch.changeBinding(b, meta.Bind{Binding: b}, done)
+		return
+	}
+	ch.conn.checkRoute(b.Destination, nil, func(refusal *amqp.Error) {
+		if refusal == nil {
+			ch.changeBinding(b, meta.Bind{Binding: b}, done)
+			return
+		}
+		ch.findBindings(Binding{Source: b.Source, Destination: b.Destination, ToExchange: true, Key: b.Key}, func(found []Binding, _ *amqp.Error) {
+			if slices.ContainsFunc(found, func(f Binding) bool { return f.Args.Equal(b.Args) }) {
+				refusal = nil
+			}
+			done(refusal)
+		})
+	})
+}

@@ -308,6 +308,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The cluster could not repair the loss of a rack", runbook: "docs/runbooks/warnings.md#rack_loss_irreparable"}
 
+      - alert: DroverLogDropped
+        expr: drover_warning{code="log_dropped"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot write its log, and drops lines", runbook: "docs/runbooks/warnings.md#log_dropped"}
+
       - alert: DroverReloadFailed
         expr: drover_warning{code="reload_failed"} == 1
         for: 1m

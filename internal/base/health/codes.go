@@ -45,6 +45,8 @@ var (
 
 	LinksSlow = define("links_slow", Degraded)
 
+	LogDropped = define("log_dropped", Degraded)
+
 	MemoryLow = define("memory_low", Critical)
 
 	MetadataVotersFew = define("metadata_voters_few", Degraded)

@@ -64,7 +64,7 @@ func (p Program) Run(ctx context.Context, args []string) int {
 	} else if !started { // cobra did not understand the line
 		code = exitUsage
 	}
-	fmt.Fprintf(p.Stderr, "drover: %v\n", err)
+	fmt.Fprintf(cmd.ErrOrStderr(), "drover: %v\n", err)
 	if code == exitUsage {
 		fmt.Fprintf(p.Stderr, "See `%s --help`.\n", cmd.CommandPath())
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"math"
 	"net"
 	"os"
@@ -59,9 +58,13 @@ On SIGHUP it reads its certificates and its secret again.`,
 					return exitf(exitUsage, "--oauth-settings: %v", err)
 				}
 			}
-			if cfg.Log, err = newLogger(p.Stderr, logLevel, logFormat); err != nil {
+			log, err := openLog(p.Stderr, logLevel, logFormat)
+			if err != nil {
 				return err
 			}
+			defer log.Flush()
+			cmd.SetErr(log) // A stalled reader must not keep a node that has failed from ending.
+			cfg.Log, cfg.DroppedLines = log.Logger(), log.Dropped
 			if cfg.MemoryBytes, err = parseMemoryLimit(memoryLimit); err != nil {
 				return err
 			}
@@ -247,20 +250,6 @@ func checkAddress(flag, addr, usualPort string) error {
 		return exitf(exitUsage, "%s wants HOST:PORT, not %q. The usual port is %s", flag, addr, usualPort)
 	}
 	return nil
-}
-
-func newLogger(w io.Writer, levelName, format string) (*slog.Logger, error) {
-	var level slog.Level
-	if level.UnmarshalText([]byte(levelName)) != nil {
-		return nil, exitf(exitUsage, "--log-level is debug, info, warn or error, not %q", levelName)
-	}
-	switch opts := (&slog.HandlerOptions{Level: level}); format {
-	case "text":
-		return slog.New(slog.NewTextHandler(w, opts)), nil
-	case "json":
-		return slog.New(slog.NewJSONHandler(w, opts)), nil
-	}
-	return nil, exitf(exitUsage, "--log-format is text or json, not %q", format)
 }
 
 func (p Program) initCluster() *cobra.Command {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/logsink"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/net/inquiry"
@@ -63,7 +64,7 @@ func (n *node) auditLogins(verifier *auth.Verifier) {
 		var entries []meta.AuditEntry
 		for _, f := range failures {
 			e := meta.AuditEntry{By: cmp.Or(f.Origin, "other addresses"), Action: describeFailure(f), Nodes: []string{n.config.Name}}
-			n.config.Log.Warn("audit", "by", e.By, "action", e.Action)
+			n.config.Log.Warn(logsink.AuditMessage, "by", e.By, "action", e.Action)
 			entries = append(entries, e)
 		}
 		// If the metadata does not answer, the node's own log still has them.

@@ -225,7 +225,7 @@ func TestServeTakesFlagsThenEnvironmentThenFile(t *testing.T) {
 	sh.run("serve --name flag").expect(0)
 	want := node.Config{Name: "flag", Product: "Drover", Rack: "env", DataDir: "/file", Join: []string{"a:1", "b:2"},
 		AMQP: ":5672", HTTP: ":15672", Peer: ":7672", RepairAfter: 5 * time.Second, MovesMax: 256, MessageBytes: 16 << 20}
-	if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(node.Config{}, "Log", "ReadSecrets")); diff != "" {
+	if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(node.Config{}, "DroppedLines", "Log", "ReadSecrets")); diff != "" {
 		t.Error(diff)
 	}
 	if secrets, err := got.ReadSecrets(); err != nil || string(secrets.Own) != secret {

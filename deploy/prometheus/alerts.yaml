@@ -20,7 +20,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Prometheus knows of no Drover node
-          description: Every other Drover alert is blind. Check the discovery of targets, and that the job is named drover.
+          description: Every other Drover alert is blind. Check the discovery of targets, and the job's name.
 
       - alert: DroverQueuesBlocked
         expr: max by (job) (drover_cluster_queues_blocked) > 0 unless max by (job) (drover_cluster_moves_paused) == 1

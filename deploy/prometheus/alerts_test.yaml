@@ -61,6 +61,7 @@ tests:
         exp_samples: [{labels: '{queue="left"}', value: 1}]
 
   - name: targets that vanish are noticed
+    interval: 1m
     input_series:
       - {series: 'up{job="drover", instance="a"}', values: "1 stale"}
     promql_expr_test:

@@ -1,4 +1,5 @@
 {{- if .Values.monitoring.enabled }}
+{{- $job := printf "drover/%s/%s" .Release.Namespace .Release.Name }}
 apiVersion: monitoring.coreos.com/v1
 kind: PodMonitor
 metadata:
@@ -9,8 +10,8 @@ spec:
     matchLabels: {app: {{ .Release.Name | quote }}}
   podMetricsEndpoints:
     - port: http
-      # The alert rules expect this job.
-      relabelings: [{targetLabel: job, replacement: drover}]
+      # The alert rules and the dashboard tell clusters apart by their jobs.
+      relabelings: [{targetLabel: job, replacement: {{ $job | quote }} }]
       {{- if .Values.tls.secretName }}
       # Prometheus connects to a pod's address, which the certificate does not name. It sends no login.
       scheme: https
@@ -23,7 +24,7 @@ metadata:
   name: {{ .Release.Name | quote }}
   labels: {{ toJson .Values.monitoring.labels }}
 spec:
-  {{- .Files.Get "prometheus/alerts.yaml" | nindent 2 }}
+  {{- .Files.Get "prometheus/alerts.yaml" | replace `job="drover"` (printf "job=%q" $job) | nindent 2 }}
 ---
 apiVersion: v1
 kind: ConfigMap

@@ -8,6 +8,24 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [command-line-login-at-strict-providers](command-line-login-at-strict-providers.md) | The command line's login failed under PKCE, and its renewal dropped parameters or never happened |
+| [config-read-only-in-part](config-read-only-in-part.md) | A `--config` file was read only up to the end of its first YAML document |
+| [free-space-counts-the-wrong-blocks](free-space-counts-the-wrong-blocks.md) | Free space was 256 times too large on virtiofs |
+| [hang-up-during-a-timeout-panics](hang-up-during-a-timeout-panics.md) | A client that hung up while a consumer timeout was due made its node panic |
+| [interrupted-roll-cannot-be-repeated](interrupted-roll-cannot-be-repeated.md) | An interrupted roll could not be repeated for six minutes, and gave a false reason |
+| [last-administrator-loses-its-password](last-administrator-loses-its-password.md) | The last administrator could lose its password, which locked everybody out for good |
+| [last-key-is-never-withdrawn](last-key-is-never-withdrawn.md) | Withdrawing a provider's last signing key revoked nothing |
+| [log-stops-the-node](log-stops-the-node.md) | A node died with the reader of its log, and froze if that stalled |
+| [marks-in-passwords-and-bundles](marks-in-passwords-and-bundles.md) | A byte order mark became part of a password, or dropped the first certificate of a bundle |
+| [name-is-a-topic-wildcard](name-is-a-topic-wildcard.md) | A claim or a user's name of `#` was a wildcard in a binding's key |
+| [new-names-are-not-synced](new-names-are-not-synced.md) | A new anchor directory, backup folder or salvage file could be lost in a power cut |
+| [requests-without-a-permission](requests-without-a-permission.md) | Three requests needed no permission: a stop lease, a list of bindings, and a queue's description |
+| [routes-pass-a-topic-permission](routes-pass-a-topic-permission.md) | Dead letters, alternate exchanges, bindings and delays passed a topic permission |
+| [second-cluster-hides-an-alert](second-cluster-hides-an-alert.md) | A second cluster in one Prometheus silenced the alert for a lost metadata leader |
+| [sign-on-settings-misread](sign-on-settings-misread.md) | The settings of single sign-on were misread, so that a check was dropped or a scope granted |
+| [systemd-never-restarts-a-crash](systemd-never-restarts-a-crash.md) | systemd never restarted a node that had panicked |
+| [two-machines-share-a-data-directory](two-machines-share-a-data-directory.md) | Two nodes could run on one data directory of a shared file system |
+| [usable-signing-keys-skipped](usable-signing-keys-skipped.md) | Sound signing keys were skipped in silence because of members that Drover never uses |
 | [links-granted-what-they-lack](links-granted-what-they-lack.md) | Over AMQP 1.0, a temporary topic acted as a queue, and an ack was confirmed before it was saved |
 | [scattered-spill-holds-the-loop](scattered-spill-holds-the-loop.md) | A spill of scattered messages from a page that was not yet written took quadratic time on the loop |
 | [commit-ok-after-a-salvage](commit-ok-after-a-salvage.md) | A commit was answered with `tx.commit-ok` after a salvage had given up its messages |

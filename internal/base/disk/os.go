@@ -3,7 +3,6 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,27 +17,9 @@ const (
 	dirPermissions  = 0o700
 )
 
-// ErrInUse reports a directory that another process has locked.
-var ErrInUse = errors.New("in use by another process")
-
-// Lock claims dir, creating it if need be, until the result is closed or the
-// process ends. It locks the directory itself, so it leaves no file behind.
-func Lock(dir string) (io.Closer, error) {
-	if err := makeDurably(dir, func(dir string) error { return osFS(dir).SyncDir(".") }); err != nil {
-		return nil, err
-	}
-	f, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		f.Close()
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			return nil, fmt.Errorf("data directory %s is %w", dir, ErrInUse)
-		}
-		return nil, fmt.Errorf("lock %s: %w", dir, err)
-	}
-	return f, nil
+// MakeDir is os.MkdirAll for a private directory that must outlast a power cut.
+func MakeDir(dir string) error {
+	return makeDurably(dir, func(dir string) error { return osFS(dir).SyncDir(".") })
 }
 
 // makeDurably is os.MkdirAll, but syncs every name on the way: a synced file is no safer than
@@ -139,7 +120,7 @@ func (d osFS) Space() (freeBytes, totalBytes int64, err error) {
 	if err := unix.Statfs(string(d), &s); err != nil {
 		return 0, 0, &os.PathError{Op: "statfs", Path: string(d), Err: err}
 	}
-	return int64(s.Bavail) * int64(s.Bsize), int64(s.Blocks) * int64(s.Bsize), nil
+	return int64(s.Bavail) * blockBytes(&s), int64(s.Blocks) * blockBytes(&s), nil
 }
 
 type osFile struct {

@@ -87,3 +87,6 @@ func (f osFile) call(name string, syscall func(fd int) error) error {
 		}
 	}
 }
+
+// blockBytes is the unit of a file system's counts. Bsize is only its best size for a transfer, such as 1 MiB on virtiofs.
+func blockBytes(s *unix.Statfs_t) int64 { return int64(s.Frsize) }

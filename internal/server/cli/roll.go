@@ -133,6 +133,7 @@ func (r *roller) plan(sel admin.Selection) (steps [][]meta.NodeStatus, err error
 	if err != nil {
 		return nil, err
 	}
+	var leaseholders []string
 	for _, rack := range racks {
 		verdict, err := r.lastingVerdict(rack)
 		if err != nil {
@@ -146,14 +147,33 @@ func (r *roller) plan(sel admin.Selection) (steps [][]meta.NodeStatus, err error
 			if verdict, err = r.lastingVerdict(one); err != nil {
 				return nil, err
 			}
-			if !verdict.Safe {
+			if !verdict.Safe && len(verdict.Leaseholders) > 0 { // Its step asks again.
+				leaseholders = verdict.Leaseholders
+			} else if !verdict.Safe {
 				printBlockers(r.story, "These would have no majority:", verdict.Blockers)
 				return nil, exitf(exitRefused, "refused: without %s, %s would have no majority. Nothing was restarted", one[0].Name, losers(verdict))
 			}
 			steps = append(steps, one)
 		}
 	}
-	return steps, nil
+	return r.leaseholdersFirst(steps, leaseholders), nil
+}
+
+// leaseholdersFirst puts first the steps whose restart ends a stop lease, such as an interrupted roll leaves.
+// That roll could not end its lease, since the restart that it had ordered may yet come.
+func (r *roller) leaseholdersFirst(steps [][]meta.NodeStatus, leaseholders []string) [][]meta.NodeStatus {
+	if len(leaseholders) > 0 {
+		r.tell("These have a stop lease: %s. Other nodes wait until they have restarted, or it has run out.", list(leaseholders))
+	}
+	var first, rest [][]meta.NodeStatus
+	for _, step := range steps {
+		if slices.ContainsFunc(step, func(n meta.NodeStatus) bool { return slices.Contains(leaseholders, n.Name) }) {
+			first = append(first, step)
+		} else {
+			rest = append(rest, step)
+		}
+	}
+	return append(first, rest...)
 }
 
 // choose returns the nodes to restart, by rack.
@@ -190,7 +210,7 @@ func (r *roller) verdict(path string, nodes []meta.NodeStatus) (verdict admin.St
 // as it is of a copy that has just restarted, and that is no reason to refuse a roll or to split a rack.
 func (r *roller) lastingVerdict(nodes []meta.NodeStatus) (admin.StopVerdict, error) {
 	for asked := 1; ; asked++ {
-		if verdict, err := r.verdict(safeToStopPath, nodes); err != nil || verdict.Safe || asked == rollVerdictsMax {
+		if verdict, err := r.verdict(safeToStopPath, nodes); err != nil || verdict.Safe || len(verdict.Leaseholders) > 0 || asked == rollVerdictsMax {
 			return verdict, err
 		}
 		sleep(r.ctx, pollEvery)
@@ -207,6 +227,9 @@ func (r *roller) take(step []meta.NodeStatus) error {
 		var err error
 		if verdict, err = r.verdict(stopLeasePath(r.timeout+waitedStopLease), step); err != nil {
 			return err.Error()
+		}
+		if !verdict.Safe && len(verdict.Leaseholders) > 0 {
+			return notSafeYet(verdict).Error()
 		}
 		if !verdict.Safe {
 			return losers(verdict) + " would have no majority"

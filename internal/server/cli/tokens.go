@@ -177,9 +177,6 @@ func (l *savedLogin) renew(ctx context.Context) (*oauth2.Token, error) {
 
 // locked keeps other commands out while f runs. A provider may end a session whose refresh token is used twice.
 func (l *savedLogin) locked(ctx context.Context, f func() error) error {
-	if err := os.MkdirAll(l.dir, 0o700); err != nil {
-		return err
-	}
 	for {
 		lock, err := disk.Lock(l.dir)
 		if err == nil {

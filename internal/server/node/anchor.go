@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/trust"
 )
@@ -133,8 +134,15 @@ func (a anchorDir) StoreReceipt(n ident.Node, r trust.Receipt) error {
 	return syncDir(a.dir)
 }
 
+func (a anchorDir) makeIfMissing() error {
+	if _, err := os.Stat(a.dir); err == nil { // The loop calls this, and must not sync every time.
+		return nil
+	}
+	return disk.MakeDir(a.dir)
+}
+
 func (a anchorDir) write(path string, mark ident.Mark) (*os.File, error) {
-	if err := cmp.Or(os.MkdirAll(a.dir, 0o700), checkPrivate(a.dir)); err != nil {
+	if err := cmp.Or(a.makeIfMissing(), checkPrivate(a.dir)); err != nil {
 		return nil, err
 	}
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)

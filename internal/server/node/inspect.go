@@ -23,7 +23,7 @@ func lockStopped(dir string) (io.Closer, error) {
 	if _, err := os.Stat(dir); err != nil {
 		return nil, err
 	}
-	lock, err := disk.Lock(dir)
+	lock, err := disk.LockToRead(dir)
 	if err != nil {
 		return nil, fmt.Errorf("%w. Stop the node, or ask it for /v1/replicas", err)
 	}

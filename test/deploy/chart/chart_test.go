@@ -193,3 +193,16 @@ func TestWrongValuesAreRefusedWithAReason(t *testing.T) {
 		}
 	}
 }
+
+func TestEachReleaseHasAJobOfItsOwn(t *testing.T) {
+	if _, err := os.Stat(programs); err != nil {
+		t.Skip("this takes what install.sh fetches")
+	}
+	out, err := exec.Command(programs+"helm", "template", "mq", chart, "--namespace", "prod", "--kube-version", "1.35.0",
+		"--set", "image=drover,monitoring.enabled=true", "--show-only", "templates/monitoring.yaml").CombinedOutput()
+	for _, want := range []string{`targetLabel: job, replacement: "drover/prod/mq"`, `absent(up{job="drover/prod/mq"})`} {
+		if !bytes.Contains(out, []byte(want)) {
+			t.Errorf("%s is missing from %.500s: %v", want, out, err)
+		}
+	}
+}

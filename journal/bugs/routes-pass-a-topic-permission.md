@@ -1,0 +1,37 @@
+# Dead letters, alternate exchanges, bindings and delays passed a topic permission
+
+Status: fixed
+
+## How it showed
+
+An independent check of tokens found that a holder who was limited to `eu.*` could send `us.1` as a dead letter. We wrote that into the manual, since RabbitMQ does the same. A later check showed it again, and that `SECURITY.md` promises otherwise.
+By reading, a delayed exchange that routes by topic was never checked at all, nor was a topic exchange behind another, nor a commit after the rights had shrunk.
+
+## Cause
+
+Only the first exchange of a publish was checked, only at the publish, and only if its type was literally `topic`.
+
+## Fix
+
+A publish is checked at each topic exchange on its way, and again at its commit. If it is delayed, it is first routed as if it were due.
+
+A dead letter has no user. Three designs were weighed, by reading:
+
+| design | why not |
+|---|---|
+| The message carries its publisher's limits | A forbidden letter has been confirmed already, so it could only be dropped or kept for ever. |
+| The queue remembers its declarer's limits | The same, and it needs a new stored field. |
+| **A limited user cannot make such a route** | It refuses some harmless declarations. |
+
+So the route is checked when it is made, through every exchange to which it leads. A route that exists may be declared again, which keeps running applications going after the upgrade.
+If the exchange does not exist yet, its type is unknown, and the route is refused.
+
+A route that an administrator, a policy or an unlimited user has made still carries any key as a dead letter. That is their grant, just as it carries the letters of users who may not write to that exchange at all.
+
+## Test
+
+`broker`: `TestAUserMakesNoRoutePastItsTopicPermission`, `TestAPublishIsCheckedAtEveryTopicExchangeOnItsWay` and `TestACommitIsCheckedByTheRightsOfItsMoment`.
+
+## Cost
+
+A limited user's delayed publish is routed twice. A token without a third part in its scope can no longer use a delayed topic exchange, or name a dead-letter exchange that is missing.

@@ -77,6 +77,11 @@ func (s *Set) Digest(m Match) (d Digest) {
 	return d
 }
 
+// Shares reports whether a later Set still has the very policies that a Match names. One that was set again does not count.
+func (s *Set) Shares(later *Set, m Match) bool {
+	return s.Get(m.Policy, false) == later.Get(m.Policy, false) && s.Get(m.OperatorPolicy, true) == later.Get(m.OperatorPolicy, true)
+}
+
 // named returns a policy, or the zero Policy.
 func (s *Set) named(name string, operator bool) Policy {
 	if c := s.Get(name, operator); c != nil {

@@ -11,8 +11,8 @@ import (
 // nothing, so a new leader begins the present phase again. No timer ends a phase, however long a queue is down.
 type releaser struct{ *answerer }
 
-// entered follows a change of a hold's phase, which has changed some routes.
-func (r *releaser) entered(vhost string, routes []meta.RouteChange) {
+// entered follows a change of a hold's phase.
+func (r *releaser) entered(vhost string) {
 	hold := r.state.Hold(vhost)
 	if hold.Phase == meta.Building {
 		return
@@ -21,13 +21,8 @@ func (r *releaser) entered(vhost string, routes []meta.RouteChange) {
 	if !hold.Active() {
 		return
 	}
-	// The default exchange stands for whatever an earlier leader has changed, whose leases must have run out.
-	exchanges := []meta.Name{{VHost: vhost}}
-	for _, change := range routes {
-		exchanges = append(exchanges, change.Exchange)
-	}
 	r.whenMatched([]string{vhost}, func() {
-		r.lessor.whenKnown(exchanges, func() {
+		r.lessor.whenKnownIn([]string{vhost}, func() {
 			r.tracker.whenAllAreKnown(func() { r.advance(hold, r.awaited(hold)) })
 		})
 	})
@@ -35,7 +30,7 @@ func (r *releaser) entered(vhost string, routes []meta.RouteChange) {
 
 // advance ends the phase once some queues have applied their settings.
 func (r *releaser) advance(hold meta.Hold, queues []*meta.Queue) {
-	for len(queues) > 0 && r.needsNoWait(queues[0]) {
+	for len(queues) > 0 && r.tracker.hasApplied(queues[0]) {
 		queues = queues[1:]
 	}
 	switch {
@@ -107,7 +102,7 @@ func (a *answerer) whyHeld(vhosts []string) *meta.Error {
 			continue
 		}
 		const ends = "It ends by itself once they have, and has once `drover status` says converged"
-		if queues := slices.DeleteFunc(a.awaited(hold), a.needsNoWait); len(queues) > 0 {
+		if queues := slices.DeleteFunc(a.awaited(hold), a.tracker.hasApplied); len(queues) > 0 {
 			return meta.Errorf(meta.Incomplete, "the change is saved, but an import holds vhost '%s' until these queues have confirmed their settings: %s. %s", vhost, nameQueues(queues), ends)
 		}
 		return meta.Errorf(meta.Incomplete, "the change is saved, but an import holds vhost '%s' until its queues have confirmed their settings. %s", vhost, ends)

@@ -121,9 +121,8 @@ func (ls *lessor) holdersHave(name meta.Name, version uint64) bool {
 	return l == nil || l.known(ls.loop.Now()) >= min(version, l.version)
 }
 
-// isSettled reports whether every node routes by the present state of a binding, whatever else of its exchange it may lack.
-func (ls *lessor) isSettled(b *meta.Binding) bool {
-	r := routeOf(b)
+// isSettled reports whether every node routes by the present state of a route, whatever else of its exchange it may lack.
+func (ls *lessor) isSettled(r route) bool {
 	changed := ls.leaseLog.lastChange(r)
 	if ls.hasUnknownLeases() {
 		return ls.unheard != nil && changed == 0

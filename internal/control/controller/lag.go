@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
-	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -20,8 +19,6 @@ const (
 	policyPatience = 5 * time.Second
 	// policyPatienceMax is how long it waits in all. Even after a revocation's wait, the feed is still waiting then.
 	policyPatienceMax = 15 * time.Second
-	// clientsGoneAfter is how long after it was marked down a node that is merely cut off has let its clients go.
-	clientsGoneAfter = 25 * time.Second
 	// laggardsNamed is how many queues an error names.
 	laggardsNamed = 10
 )
@@ -129,31 +126,6 @@ func (tr *tracker) hasApplied(q *meta.Queue) bool {
 	return t == nil || t.follows >= q.SettingsSince.Latest()
 }
 
-// needsNoWait reports whether a queue has applied the settings of a record, or is temporary and takes no
-// messages until its node is back. The node then brings its records up to date.
-func (a *answerer) needsNoWait(q *meta.Queue) bool {
-	if a.tracker.hasApplied(q) {
-		return true
-	}
-	mayServe := func(id ident.Node) bool {
-		n := a.tracker.roster.nodes[id]
-		return n != nil && (!n.Down || a.loop.Now()-n.downSince < clientsGoneAfter)
-	}
-	return q.Temporary() && !slices.ContainsFunc(a.tracker.tracks.Get(q.Group).record.Holders(), mayServe) && !a.tracker.islandMayServe()
-}
-
-// islandMayServe reports whether the nodes that are down could be cut off together, and so have kept their clients. They do so if they
-// have the majority of a replicated queue, or are half of the nodes that one of them polls: see isolation in package core.
-func (tr *tracker) islandMayServe() bool {
-	const polledMin = 8
-	for t := range tr.suspects.All() {
-		if t.outage != 0 && t.record.Copies > 1 {
-			return true
-		}
-	}
-	return tr.roster.vanished > 1 && 2*tr.roster.vanished >= min(tr.roster.expected, polledMin)
-}
-
 // whenInForce calls done once the queues and exchanges follow the policies that a command has changed, or with an error that says which may not.
 func (a *answerer) whenInForce(cmd meta.Command, done func(*meta.Error)) {
 	vhosts := policedVHosts(cmd)
@@ -175,8 +147,29 @@ func (a *answerer) whenInForce(cmd meta.Command, done func(*meta.Error)) {
 			done(err)
 			return
 		}
-		a.tracker.whenAllAreKnown(func() { a.awaitQueues(a.tracker.laggards(cmd), a.loop.Now()+policyPatience, deadline, done) })
+		a.tracker.whenAllAreKnown(func() {
+			a.withLaggards(cmd, func(records []*meta.Queue) { a.awaitQueues(records, a.loop.Now()+policyPatience, deadline, done) })
+		})
 	})
+}
+
+// withLaggards passes on a command's laggards. For a policy that is set, it adds all that its pattern matches.
+// A higher policy may have got to such a queue's record first, while the queue still acts on one that both outrank.
+func (a *answerer) withLaggards(cmd meta.Command, next func([]*meta.Queue)) {
+	records := a.tracker.laggards(cmd)
+	put, setsPolicy := cmd.(meta.PutPolicy)
+	all := a.tracker.laggardsIn(func(vhost string) bool { return setsPolicy && vhost == put.Policy.VHost })
+	if len(all) <= len(records) {
+		next(records)
+		return
+	}
+	a.offLoop(func() {
+		p, err := put.Policy.Compile()
+		all = slices.DeleteFunc(all, func(q *meta.Queue) bool {
+			_, isListed := slices.BinarySearchFunc(records, q, byGroup)
+			return !isListed && err == nil && !p.Matcher.Matches(q.Name)
+		})
+	}, func() { next(all) })
 }
 
 // outranked says that a policy which was set or deleted by hand may have no effect yet, because of interim policies that an import of the first release has left.
@@ -198,14 +191,14 @@ func (a *answerer) outranked(cmd meta.Command) *meta.Error {
 // awaitQueues gives up at quietUntil unless the first of the queues has reported by then, and in any case at the deadline.
 func (a *answerer) awaitQueues(records []*meta.Queue, quietUntil, deadline time.Duration, done func(*meta.Error)) {
 	now := a.loop.Now()
-	for len(records) > 0 && a.needsNoWait(records[0]) {
+	for len(records) > 0 && a.tracker.hasApplied(records[0]) {
 		records, quietUntil = records[1:], now+policyPatience
 	}
 	switch {
 	case len(records) == 0:
 		done(nil)
 	case now >= min(quietUntil, deadline):
-		done(unapplied(slices.DeleteFunc(records, a.needsNoWait)))
+		done(unapplied(slices.DeleteFunc(records, a.tracker.hasApplied)))
 	default:
 		a.after(waitPoll, func() { a.awaitQueues(records, quietUntil, deadline, done) })
 	}

@@ -59,7 +59,7 @@ func newLeaderState(m *Machine) *leaderState {
 		term: t, roster: l.roster, tracker: l.tracker, proposer: l.proposer, publisher: l.publisher, wanted: true,
 		placed: func() { l.declarer.placerStale = true }, finished: l.advanceSoon,
 	}
-	l.matcher = newMatcher(t, l.proposer, l.lessor)
+	l.matcher = newMatcher(t, l.proposer)
 	l.inspector = &inspector{term: t, roster: l.roster, tracker: l.tracker, planner: l.planner, matcher: l.matcher, warnings: health.NewMonitor("", t.log)}
 	l.census = newCensus(t, l.tracker)
 	l.stopLeases = newStopLeases(t, l.proposer)
@@ -80,7 +80,7 @@ func (l *leaderState) serve() {
 		l.proposer.propose(deletion, nil)
 	}
 	for _, vhost := range l.state.HeldVHosts() {
-		l.releaser.entered(vhost, nil)
+		l.releaser.entered(vhost)
 	}
 	l.soon(l.tick)
 	if len(l.proposer.backlog) > 0 {
@@ -214,7 +214,7 @@ func (l *leaderState) applied(nonce uint64, outcomes []meta.Outcome) {
 			l.matcher.changed(change)
 		}
 		for _, vhost := range out.Changes.Holds {
-			l.releaser.entered(vhost, out.Changes.Routes)
+			l.releaser.entered(vhost)
 		}
 		for _, deletion := range out.Changes.Deserted {
 			l.proposer.propose(deletion, nil)

@@ -132,17 +132,24 @@ func (ls *lessor) onRouteAcks(from ident.Node, acks []protocol.RouteAck) {
 	}
 }
 
-// rerouted returns the exchanges whose holders must know of a command before it
-// is answered. A repeated command changes nothing, but the first may still be
-// waiting for them.
-func (ls *lessor) rerouted(cmd meta.Command, out meta.Outcome) (names []meta.Name) {
+// whenHeeded calls done once nobody can route by a state from before a command. It goes by what the command asks for, and not
+// only by what it has changed: a repeat changes nothing, but the first may still be waiting for some holder, even under an earlier leader.
+func (ls *lessor) whenHeeded(cmd meta.Command, out meta.Outcome, done func()) {
+	var names []meta.Name
+	vhosts := policedVHosts(cmd)
 	switch c := cmd.(type) {
 	case meta.Bind:
-		names = ls.unsettled(&c.Binding)
+		names = ls.unsettled(routeOf(&c.Binding))
 	case meta.Unbind:
-		names = ls.unsettled(&c.Binding)
+		names = ls.unsettled(routeOf(&c.Binding))
+	case meta.DeclareExchange: // A holder may still have a deleted exchange of that name.
+		names = ls.unsettled(route{exchange: meta.Name{VHost: c.Exchange.VHost, Name: c.Exchange.Name}})
 	case meta.DeleteExchange:
 		names = append(names, meta.Name{VHost: c.VHost, Name: c.Name})
+	case meta.PutVHost:
+		vhosts = append(vhosts, c.Name)
+	case meta.DeleteVHost:
+		vhosts = append(vhosts, c.Name)
 	case meta.Import:
 		for _, b := range c.Definitions.Bindings {
 			names = append(names, meta.Name{VHost: b.VHost, Name: b.Source})
@@ -151,15 +158,35 @@ func (ls *lessor) rerouted(cmd meta.Command, out meta.Outcome) (names []meta.Nam
 	for _, change := range out.Changes.Routes {
 		names = append(names, change.Exchange)
 	}
-	return slices.Compact(names)
+	ls.whenKnown(slices.Compact(names), func() { ls.whenKnownIn(vhosts, done) })
 }
 
-// unsettled returns the exchange of a binding that is not settled, or else nothing.
-func (ls *lessor) unsettled(b *meta.Binding) []meta.Name {
-	if ls.isSettled(b) {
+// unsettled returns the exchange of a route that is not settled, or else nothing.
+func (ls *lessor) unsettled(r route) []meta.Name {
+	if ls.isSettled(r) {
 		return nil
 	}
-	return []meta.Name{routeOf(b).exchange}
+	return []meta.Name{r.exchange}
+}
+
+// whenKnownIn is whenKnown for every exchange that some vhosts have, or have had.
+func (ls *lessor) whenKnownIn(vhosts []string, done func()) {
+	if len(vhosts) == 0 {
+		done()
+		return
+	}
+	if ls.hasUnknownLeases() && (ls.unheard == nil || ls.leaseLog.mayHaveChangesIn(vhosts)) {
+		ls.awaitingOld = append(ls.awaitingOld, func() { ls.whenKnownIn(vhosts, done) })
+		return
+	}
+	var names []meta.Name
+	for name, l := range ls.leases {
+		if l.known(ls.loop.Now()) < l.version && slices.Contains(vhosts, name.VHost) {
+			names = append(names, name)
+		}
+	}
+	slices.SortFunc(names, meta.Name.Compare)
+	ls.whenKnown(names, done)
 }
 
 // whenKnown calls done once nobody can route by an older state of the exchanges.
@@ -216,14 +243,17 @@ func (ls *lessor) check() {
 		}
 	}
 	now := ls.loop.Now()
+	var due []func() // They run afterwards, since they may begin another wait.
 	ls.awaited = slices.DeleteFunc(ls.awaited, func(l *lease) bool {
 		known := l.known(now)
 		for len(l.waiters) > 0 && (l.waiters[0].version <= known || l.waiters[0].deadline <= now) {
-			l.waiters[0].done()
-			l.waiters = l.waiters[1:]
+			due, l.waiters = append(due, l.waiters[0].done), l.waiters[1:]
 		}
 		return len(l.waiters) == 0
 	})
+	for _, done := range due {
+		done()
+	}
 	if now-ls.leasesSwept > leaseHold {
 		ls.leasesSwept = now
 		maps.DeleteFunc(ls.leases, ls.sweep)

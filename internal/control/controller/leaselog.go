@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -88,4 +89,9 @@ func (g *leaseLog) addChanges(s *meta.State, outcomes []meta.Outcome) {
 // lastChange returns a version of its exchange that has every change of a route, or zero if all holders are noted to have them.
 func (g *leaseLog) lastChange(r route) uint64 {
 	return max(g.unlisted, g.latest[r], g.latest[route{exchange: r.exchange}])
+}
+
+// mayHaveChangesIn reports whether some holder may lack a change of an exchange in one of the vhosts.
+func (g *leaseLog) mayHaveChangesIn(vhosts []string) bool {
+	return g.unlisted != 0 || slices.ContainsFunc(g.recent, func(r routeVersion) bool { return slices.Contains(vhosts, r.exchange.VHost) })
 }

@@ -25,7 +25,7 @@ const (
 type matcher struct {
 	*term
 	proposer *proposer
-	lessor   *lessor
+	births   births
 
 	// vhosts are those with work to do. Each has one round under way at most, so costly
 	// patterns take one core and delay only their own vhost.
@@ -50,9 +50,8 @@ type matching struct {
 	resumes bool
 
 	sweep *meta.Sweep
-	// These follow the end of the sweep.
-	rerouted []meta.Name
-	answers  []func()
+	// answers follow the end of the sweep.
+	answers []func()
 }
 
 // declaration is a command that waits for its policies.
@@ -65,8 +64,8 @@ type declaration struct {
 	next       func(meta.Command)
 }
 
-func newMatcher(t *term, proposer *proposer, lessor *lessor) *matcher {
-	m := &matcher{term: t, proposer: proposer, lessor: lessor, vhosts: map[string]*matching{}, heldBack: map[string][]string{}}
+func newMatcher(t *term, proposer *proposer) *matcher {
+	m := &matcher{term: t, proposer: proposer, births: births{}, vhosts: map[string]*matching{}, heldBack: map[string][]string{}}
 	if t.state.HadPolicies {
 		m.catchUp()
 	}
@@ -112,24 +111,18 @@ func (m *matcher) applying() bool {
 // withMatch passes on a command, with its policies filled in if it is a declaration. It drops
 // one whose sender may have given up, or costly policies would fill the leader with requests.
 func (m *matcher) withMatch(cmd meta.Command, dropped func(), next func(meta.Command)) {
-	var vhost string
 	switch c := cmd.(type) {
-	case meta.DeclareQueue:
-		vhost = c.VHost
-	case meta.DeclareExchange:
-		vhost = c.Exchange.VHost
 	case meta.Readmit:
-		q := cmp.Or(c.Queue, new(meta.Queue))
-		vhost, q.Match = q.VHost, policy.Match{} // Its old record may name a policy that is about to be set anew.
+		cmp.Or(c.Queue, new(meta.Queue)).Match = policy.Match{} // Its old record may name a policy that is about to be set anew.
 	case meta.Import:
 		m.withMatches(c, dropped, next)
 		return
 	}
-	if m.state.Policies(vhost).Len() == 0 {
+	if vhosts := birthplaces(cmd); len(vhosts) > 0 && m.state.Policies(vhosts[0]).Len() > 0 {
+		m.enlist(vhosts[0], declaration{cmd: cmd, dropped: dropped, next: next})
+	} else {
 		next(cmd)
-		return
 	}
-	m.enlist(vhost, declaration{cmd: cmd, dropped: dropped, next: next})
 }
 
 func (m *matcher) enlist(vhost string, d declaration) {
@@ -206,15 +199,19 @@ func (m *matcher) changed(c meta.PolicyChange) {
 }
 
 // whenMatched calls done once the records of queues and exchanges follow the policies that some vhosts have now.
+// That includes those whose declarations are on their way, and may have been matched against earlier policies.
 func (m *matcher) whenMatched(vhosts []string, done func()) {
 	left := len(vhosts)
+	swept := func() {
+		if left--; left == 0 {
+			done()
+		}
+	}
 	wait := func() {
 		for _, vhost := range vhosts {
-			w := m.work(vhost)
-			w.waiting = append(w.waiting, func() {
-				if left--; left == 0 {
-					done()
-				}
+			m.births.await(vhost, func() {
+				w := m.work(vhost)
+				w.waiting = append(w.waiting, swept)
 			})
 		}
 	}
@@ -303,9 +300,12 @@ func (m *matcher) round(w *matching) {
 			m.round(w)
 			return
 		}
-		cmd := meta.ApplyPolicies{VHost: w.vhost, Matches: found}
-		m.proposer.propose(cmd, func(out meta.Outcome) {
-			w.rerouted = append(w.rerouted, m.lessor.rerouted(cmd, out)...)
+		m.proposer.propose(meta.ApplyPolicies{VHost: w.vhost, Matches: found}, func(meta.Outcome) {
+			// A match is ignored if its policy has been replaced meanwhile. Its name then keeps its old settings until the next sweep.
+			mayBeIgnored := func(f meta.Matched) bool { return !policies.Shares(m.state.Policies(w.vhost), f.Match) }
+			if slices.ContainsFunc(found, mayBeIgnored) {
+				w.answers, w.waiting = nil, append(w.answers, w.waiting...)
+			}
 			m.round(w)
 		})
 	})
@@ -334,7 +334,7 @@ func (m *matcher) holdBack(w *matching) {
 func (m *matcher) nextSweep(w *matching) {
 	m.holdBack(w)
 	for _, answer := range w.answers {
-		m.lessor.whenKnown(w.rerouted, answer)
+		answer()
 	}
 	switch {
 	case w.all, len(w.names) > 0 && len(w.patterns) > 0:
@@ -346,6 +346,6 @@ func (m *matcher) nextSweep(w *matching) {
 	default:
 		w.sweep = nil
 	}
-	w.rerouted, w.answers = nil, w.waiting
+	w.answers = w.waiting
 	w.names, w.patterns, w.all, w.waiting = nil, nil, false, nil
 }

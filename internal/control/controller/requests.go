@@ -52,13 +52,14 @@ type requestKey struct {
 // asked is a request in hand.
 type asked struct {
 	from    *node
+	boot    ident.Boot // the run of from that has asked
 	request *protocol.Request
 }
 
 func (q asked) key() requestKey { return requestKey{q.from.ID, q.request.ID} }
 
 func (a *answerer) onRequest(n *node, request *protocol.Request) {
-	q := asked{n, request}
+	q := asked{n, n.Boot, request}
 	if _, again := a.open[q.key()]; again || len(a.open) >= openMax {
 		return
 	}
@@ -160,31 +161,16 @@ func (a *answerer) do(q asked) {
 		a.refuse(q, meta.Errorf(meta.Refused, "only the controller may propose %T", cmd))
 		return
 	}
-	origin := meta.Origin{Node: q.from.ID, Boot: q.from.Boot, Seq: q.request.ID, Floor: q.request.Floor}
-	dropped := func() { delete(a.open, q.key()) }
-	submit := func(cmd meta.Command) {
-		if err := a.state.CheckDisk(cmd, a.proposer.fullDisk()); err != nil {
-			a.refuse(q, err)
-			return
-		}
-		done := func(out meta.Outcome) { a.whenReserved(cmd, func() { a.enforce(q, cmd, out) }) }
-		a.proposer.submit(proposal{meta.Request{Origin: origin, Command: encode(cmd)}, done, a.state.Removals(cmd)})
-	}
-	complete := func() {
-		a.matcher.withMatch(cmd, dropped, func(cmd meta.Command) { a.declarer.withInitialMembers(cmd, q.from.ID, dropped, submit) })
-	}
+	complete := func() { a.complete(q, cmd) }
 	switch c := cmd.(type) {
 	case meta.DeleteQueue:
 		c.Late = c.Late || !a.tracker.roster.isInformed() // It may have waited for this leader.
 		if q := a.state.Record(c.Group); q != nil && q.AutoDelete {
 			c.Late = c.Late || a.tracker.roster.clientsAreMoving()
 		}
-		a.tracker.withSeal(c, a.loop.Now()+sealWait, submit)
+		a.tracker.withSeal(c, a.loop.Now()+sealWait, func(cmd meta.Command) { a.complete(q, cmd) })
 	case meta.DeclareQueue:
-		a.tracker.whenNameIsKnown(meta.Name{VHost: c.VHost, Name: c.Name}, func() {
-			cmd = a.state.Typed(c)
-			complete()
-		})
+		a.tracker.whenNameIsKnown(meta.Name{VHost: c.VHost, Name: c.Name}, func() { a.complete(q, a.state.Typed(c)) })
 	case meta.ReserveEra:
 		if err := a.tracker.checkRecovery(c); err != nil {
 			a.refuse(q, err)
@@ -208,6 +194,29 @@ func (a *answerer) do(q asked) {
 	}
 }
 
+// complete fills in the policies and the initial members of what a command declares, and proposes it.
+func (a *answerer) complete(q asked, cmd meta.Command) {
+	origin := meta.Origin{Node: q.from.ID, Boot: q.boot, Seq: q.request.ID, Floor: q.request.Floor}
+	ended := a.matcher.births.begin(cmd)
+	dropped := func() {
+		delete(a.open, q.key())
+		ended()
+	}
+	submit := func(cmd meta.Command) {
+		if err := a.state.CheckDisk(cmd, a.proposer.fullDisk()); err != nil {
+			a.refuse(q, err)
+			ended()
+			return
+		}
+		done := func(out meta.Outcome) {
+			ended()
+			a.whenReserved(cmd, func() { a.enforce(q, cmd, out) })
+		}
+		a.proposer.submit(proposal{meta.Request{Origin: origin, Command: encode(cmd)}, done, a.state.Removals(cmd)})
+	}
+	a.matcher.withMatch(cmd, dropped, func(cmd meta.Command) { a.declarer.withInitialMembers(cmd, q.from.ID, dropped, submit) })
+}
+
 // enforce goes on to applied once every node knows of any right that a command has taken away.
 func (a *answerer) enforce(q asked, cmd meta.Command, out meta.Outcome) {
 	a.revoker.whenKnown(cmd, out, func(err *meta.Error) {
@@ -218,10 +227,7 @@ func (a *answerer) enforce(q asked, cmd meta.Command, out meta.Outcome) {
 
 // applied answers a command once it has taken effect.
 func (a *answerer) applied(q asked, cmd meta.Command, out meta.Outcome) {
-	// A deletion that finds no policy may repeat one that has yet to reach the queues.
-	// Under a hold that cannot be told, and the answer must not say that anything is saved.
-	deletion, deletesPolicy := cmd.(meta.DeletePolicy)
-	if out.Err != nil && (!deletesPolicy || out.Err.Kind != meta.NotFound || a.state.Hold(deletion.VHost).Active()) {
+	if out.Err != nil && !a.mayRepeatDeletion(cmd, out.Err) {
 		a.refuse(q, out.Err)
 		return
 	}
@@ -230,7 +236,7 @@ func (a *answerer) applied(q asked, cmd meta.Command, out meta.Outcome) {
 			err = cmp.Or(a.outranked(cmd), err)
 		}
 		err = cmp.Or(err, out.Err)
-		a.lessor.whenKnown(a.lessor.rerouted(cmd, out), func() {
+		a.lessor.whenHeeded(cmd, out, func() {
 			// The asker must see what it did. Its updates go first, on the same link.
 			if a.publisher.sentAccess != a.state.Access() || out.Changes.Cluster || len(out.Result.Nodes) > 0 {
 				a.publisher.flushCluster()
@@ -242,6 +248,17 @@ func (a *answerer) applied(q asked, cmd meta.Command, out meta.Outcome) {
 			}
 		})
 	})
+}
+
+// mayRepeatDeletion reports whether a command has found nothing to delete, perhaps because of an earlier one that is not yet in force.
+func (a *answerer) mayRepeatDeletion(cmd meta.Command, err *meta.Error) bool {
+	switch c := cmd.(type) {
+	case meta.DeletePolicy: // Under a hold that cannot be told, and the answer must not say that anything is saved.
+		return err.Kind == meta.NotFound && !a.state.Hold(c.VHost).Active()
+	case meta.DeleteVHost:
+		return err.Kind == meta.NotFound
+	}
+	return false
 }
 
 func (a *answerer) answer(q asked, body any)        { a.reply(q, protocol.Reply{Body: meta.Encode(body)}) }

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/version"
@@ -26,9 +25,7 @@ func (c *Client) reportLeases() {
 			report.Held = append(report.Held, protocol.RouteAck{Exchange: name, Version: l.promised})
 		}
 	}
-	slices.SortFunc(report.Held, func(a, b protocol.RouteAck) int {
-		return cmp.Or(cmp.Compare(a.Exchange.VHost, b.Exchange.VHost), cmp.Compare(a.Exchange.Name, b.Exchange.Name))
-	})
+	slices.SortFunc(report.Held, func(a, b protocol.RouteAck) int { return a.Exchange.Compare(b.Exchange) })
 	excess := len(report.Held) - heldMax
 	report.Held = slices.DeleteFunc(report.Held, func(held protocol.RouteAck) bool {
 		l := c.routes[held.Exchange]

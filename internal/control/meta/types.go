@@ -12,6 +12,7 @@
 package meta
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -233,6 +234,11 @@ func (q *Queue) HoldersAfter(c member.Config) []ident.Node {
 type Name struct {
 	VHost string `cbor:"1,keyasint,omitempty"`
 	Name  string `cbor:"2,keyasint,omitempty"`
+}
+
+// Compare orders names by their vhost first.
+func (n Name) Compare(other Name) int {
+	return cmp.Or(cmp.Compare(n.VHost, other.VHost), cmp.Compare(n.Name, other.Name))
 }
 
 // Exchange is a named router. The default exchange has no record.

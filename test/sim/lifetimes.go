@@ -14,16 +14,13 @@ import (
 // messages. Each works in steps, so that it is always known which messages may go, and which must be delivered.
 func Lifetimes(seed uint64, w io.Writer) Result {
 	return run(seed, w, func(c *cluster) {
-		of := func(name string) *lifetime {
-			return &lifetime{c: c, declaration: broker.QueueDeclare{Name: name, Durable: true}}
-		}
-		of("source").emptiedSources()
-		of("purged").purges()
-		of("deleted").deletes()
-		of("auto-delete").autoDeletes()
-		of("expiring").expiries()
-		of("subscribed").subscriptions()
-		of("impatient").timeouts()
+		c.lifetimeOf("source").emptiedSources()
+		c.lifetimeOf("purged").purges()
+		c.lifetimeOf("deleted").deletes()
+		c.lifetimeOf("auto-delete").autoDeletes()
+		c.lifetimeOf("expiring").expiries()
+		c.lifetimeOf("subscribed").subscriptions()
+		c.lifetimeOf("impatient").timeouts()
 	})
 }
 
@@ -32,6 +29,11 @@ type lifetime struct {
 	c           *cluster
 	declaration broker.QueueDeclare
 	queue       *queue
+	exchange    string // to which it publishes
+}
+
+func (c *cluster) lifetimeOf(name string) *lifetime {
+	return &lifetime{c: c, declaration: broker.QueueDeclare{Name: name, Durable: true}}
 }
 
 // step is part of a script. It calls next when it is over.
@@ -186,7 +188,7 @@ func (l *lifetime) declare(next func()) {
 // publish sends some messages, and ends once all have been answered.
 func (l *lifetime) publish(next func()) {
 	p := l.c.newPublisher(l.queue)
-	p.key, p.gapMax = l.declaration.Name, 100*time.Millisecond
+	p.exchange, p.key, p.gapMax = l.exchange, l.declaration.Name, 100*time.Millisecond
 	p.start()
 	l.c.After(l.c.between(0, 300*time.Millisecond), func() { p.winding = true })
 	l.c.when(func() bool { return p.stopped }, next)

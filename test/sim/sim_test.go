@@ -52,6 +52,8 @@ func TestUpgradeFromThird(t *testing.T) { runChosenSeeds(t, UpgradeFromThird) }
 
 func TestLifetimes(t *testing.T) { runChosenSeeds(t, Lifetimes) }
 
+func TestPolicies(t *testing.T) { runChosenSeeds(t, Policies) }
+
 func TestImports(t *testing.T) { runChosenSeeds(t, Imports) }
 
 func TestPartialPartitions(t *testing.T) { runChosenSeeds(t, Partial) }

@@ -100,3 +100,55 @@ func TestNoAnswerPassesAChangeThatAHolderHasMissed(t *testing.T) {
 		}
 	}
 }
+
+// The first command is held up on its way to the leader, and its client gives up. Another client then asks for the opposite.
+func TestAnAbandonedCommandUndoesNoLaterOne(t *testing.T) {
+	policy, user := lengthPolicy("p", "", 1000), meta.User{Name: "u"}
+	permission := meta.PutPermission{Permission: meta.Permission{User: "admin", VHost: "v", Read: ".*"}}
+	for _, c := range []struct{ abandoned, later meta.Command }{
+		{meta.DeleteVHost{Name: "v"}, meta.PutVHost{Name: "v"}},
+		{meta.DeleteVHost{Name: "v"}, meta.Import{Definitions: meta.Definitions{VHosts: []string{"v"}}}},
+		{meta.DeletePolicy{VHost: "/", Name: "p"}, meta.PutPolicy{Policy: policy}},
+		{meta.PutPolicy{Policy: lengthPolicy("p", "", 1)}, meta.PutPolicy{Policy: policy}},
+		{meta.DeleteUser{Name: "u"}, meta.PutUser{User: user}},
+		{permission, meta.PutVHost{Name: "v"}},
+		{meta.Drain{Selection: named("n4")}, meta.Undrain{Selection: named("n4")}},
+	} {
+		r := newRig(t, 1, 5, 3)
+		slow, gaveUp := r.bystander(), error(nil)
+		wanted := func() error { return gaveUp }
+		must(r, func(done func(meta.Result, error)) { slow.feed.DoIf(meta.PutVHost{Name: "other"}, wanted, done) })
+		r.world.RunFor(time.Second)
+		usual := r.net.Delay
+		r.net.Delay = func(from, _ string) time.Duration {
+			if from == slow.name {
+				return 300 * time.Millisecond
+			}
+			return time.Millisecond
+		}
+		slow.feed.DoIf(c.abandoned, wanted, func(meta.Result, error) {})
+		r.world.RunFor(10 * time.Millisecond)
+		gaveUp, r.net.Delay = meta.ErrWithdrawn, usual
+		r.metaLeader().feed.Do(c.later, func(meta.Result, error) {})
+		r.world.RunFor(100 * time.Millisecond)
+		before := r.latest().Audit()
+		r.world.RunFor(5 * time.Second)
+		if after := r.latest().Audit(); len(after) != len(before) {
+			t.Errorf("%T was applied after %T: %+v", c.abandoned, c.later, after)
+		}
+	}
+}
+
+func TestCommandsForOneSubjectAllPassTheFenceWhileTheirClientsWait(t *testing.T) {
+	r := newRig(t, 1, 5, 3)
+	answers := 0
+	for i := range 100 {
+		r.hosts[i%5].feed.DoIf(meta.PutPolicy{Policy: lengthPolicy("p", "", i)}, func() error { return nil }, func(_ meta.Result, err error) {
+			if answers++; err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	r.handOver()
+	r.until("the answers", 3*time.Second, func() bool { return answers == 100 })
+}

@@ -35,6 +35,7 @@ type answerer struct {
 	matcher   *matcher
 	inspector *inspector
 	census    *census
+	fence     *fence
 	lookups   lookups
 
 	stopLeases *stopLeases
@@ -203,11 +204,18 @@ func (a *answerer) complete(q asked, cmd meta.Command) {
 		ended()
 	}
 	submit := func(cmd meta.Command) {
+		subjects := meta.Subjects(cmd)
+		if a.fence.stops(subjects, q.request.WantedAt) {
+			a.reply(q, protocol.Reply{Overtaken: &a.fence.now})
+			ended()
+			return
+		}
 		if err := a.state.CheckDisk(cmd, a.proposer.fullDisk()); err != nil {
 			a.refuse(q, err)
 			ended()
 			return
 		}
+		a.fence.pass(subjects)
 		done := func(out meta.Outcome) {
 			ended()
 			a.whenReserved(cmd, func() { a.enforce(q, cmd, out) })

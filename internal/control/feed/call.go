@@ -10,6 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/latency"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/net/peer"
@@ -47,6 +48,8 @@ type calls struct {
 	sweepTimer *loop.Timer
 	// hopeUntil is leaderlessMax after a sweep last found a leader in reach.
 	hopeUntil time.Duration
+	// moment is the last that a leader has named.
+	moment protocol.Moment
 }
 
 type call struct {
@@ -126,6 +129,9 @@ func (c *Client) sendCall(k *call) {
 			k.done(nil, err)
 			return
 		}
+		if c.Cluster().Upgrade.Active >= version.Fourth {
+			k.request.WantedAt = new(c.moment)
+		}
 	}
 	for c.floor < k.request.ID && c.pending.Get(c.floor) == nil {
 		c.floor++
@@ -198,8 +204,13 @@ func (c *Client) onReply(from ident.Node, r *protocol.Reply) {
 	if k == nil || from != c.leader || !c.subscribed() {
 		return
 	}
-	c.pending.Delete(r.ID)
 	defer c.mesh.Hurry(from)
+	if r.Overtaken != nil {
+		c.moment = *r.Overtaken
+		c.sendCall(k)
+		return
+	}
+	c.pending.Delete(r.ID)
 	if r.Err != nil && r.Err.Kind == meta.Unavailable {
 		// The refusal is remembered under the old ID, so the next try needs a new one.
 		k.refusal, k.resendAt = r.Err, 0
@@ -218,7 +229,8 @@ func (c *Client) onReply(from ident.Node, r *protocol.Reply) {
 // change of nodes or users is in Cluster by the time done is called.
 func (c *Client) Do(cmd meta.Command, done func(meta.Result, error)) { c.DoIf(cmd, nil, done) }
 
-// DoIf is Do for a command that is not sent, or sent again, once wanted returns an error. It may have been applied by then.
+// DoIf is Do for a command that is not sent, or sent again, once wanted returns an error. It may have been applied by then,
+// or may be later, but not after a later command for one of its meta.Subjects.
 // A node that was out of touch has the current Cluster before it sends anything, so wanted can check rights against that.
 func (c *Client) DoIf(cmd meta.Command, wanted func() error, done func(meta.Result, error)) {
 	switch cmd := cmd.(type) {

@@ -120,6 +120,8 @@ type DeleteVHost struct {
 	// QueuesFirst makes it stop short while the vhost has replicated queues, which might go on confirming beyond
 	// a partition. It then only shuts the vhost's users out, and answers with some of those queues.
 	QueuesFirst bool `cbor:",omitempty"`
+	// ID, if set, is that of the vhost whose deletion this continues. Another of the same name stays. It needs version.Fourth.
+	ID *uint64 `cbor:",omitzero"`
 }
 
 // PutUser adds or replaces a user.

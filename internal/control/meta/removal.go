@@ -37,6 +37,9 @@ const beforeAll = 1
 // removalTriesMax ends the removal of something that other clients keep asking for.
 const removalTriesMax = 1000
 
+// ErrWithdrawn ends a command whose client has gone.
+var ErrWithdrawn = Errorf(Unavailable, "the request was withdrawn")
+
 // DoWhile has do apply a command. If that is a removal, it spares whatever is declared or bound once wanted has reported false.
 func DoWhile(do func(Command, func(Result, error)), cmd Command, wanted func() bool, done func(Result, error)) {
 	r, isRemoval := cmd.(removal)
@@ -51,7 +54,7 @@ func DoWhile(do func(Command, func(Result, error)), cmd Command, wanted func() b
 			case err != nil || result.OvertakenAt == 0:
 				done(result, err)
 			case !wanted():
-				done(Result{}, Errorf(Unavailable, "the request was withdrawn"))
+				done(Result{}, ErrWithdrawn)
 			case tries == removalTriesMax:
 				done(Result{}, Errorf(Precondition, "other clients keep declaring or binding it"))
 			default:

@@ -92,6 +92,9 @@ func (c DeleteVHost) apply(s *State) (Result, *Error) {
 	if err != nil {
 		return Result{}, err
 	}
+	if c.ID != nil && *c.ID != s.VHostIDs[c.Name] && s.Upgrade.Active >= version.Fourth {
+		return Result{}, nil
+	}
 	if s.labels.LabelOf(c.Name).IsProtected() {
 		return Result{}, Errorf(Precondition, "vhost '%s' is protected from deletion: see `drover vhost unprotect`", c.Name)
 	}

@@ -56,6 +56,7 @@ type Metadata interface {
 	Cluster() *meta.Cluster
 	OnCluster(func(*meta.Cluster))
 	Do(cmd meta.Command, done func(meta.Result, error))
+	DoIf(cmd meta.Command, wanted func() error, done func(meta.Result, error))
 
 	Cached(vhost, name string) (*meta.Queue, bool)
 	LookupFresh(vhost, name string, done func(*meta.Queue, error))

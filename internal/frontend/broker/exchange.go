@@ -268,7 +268,19 @@ func (ch *Channel) changeQueueBinding(name string, cmd meta.Command, done func(*
 }
 
 func (ch *Channel) command(cmd meta.Command, done func(*amqp.Error)) {
-	meta.DoWhile(ch.b.metadata.Do, cmd, ch.isOpen, func(_ meta.Result, err error) { done(fromMetadata(err)) })
+	ch.b.doWhile(cmd, ch.isOpen, func(_ meta.Result, err error) { done(fromMetadata(err)) })
+}
+
+// doWhile applies a client's command. One that is fenced is not sent, or sent again, once wanted reports false.
+func (b *Broker) doWhile(cmd meta.Command, wanted func() bool, done func(meta.Result, error)) {
+	check := func() error {
+		if !wanted() && meta.IsFenced(cmd) {
+			return meta.ErrWithdrawn
+		}
+		return nil
+	}
+	send := func(cmd meta.Command, done func(meta.Result, error)) { b.metadata.DoIf(cmd, check, done) }
+	meta.DoWhile(send, cmd, wanted, done)
 }
 
 // cleanName drops line ends, as RabbitMQ does.

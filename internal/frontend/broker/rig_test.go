@@ -224,6 +224,14 @@ func (n *node) CheckSeal(_ ident.Group, _ uint64, done func(bool)) {
 	n.loop.Post(func() { done(true) })
 }
 
+func (n *node) DoIf(cmd meta.Command, wanted func() error, done func(meta.Result, error)) {
+	if err := wanted(); err != nil {
+		done(meta.Result{}, err)
+		return
+	}
+	n.Do(cmd, done)
+}
+
 func (n *node) Do(cmd meta.Command, done func(meta.Result, error)) {
 	if d, ok := cmd.(meta.DeleteQueue); ok {
 		if name := n.r.groups[d.Group].record.Name; n.cache[name] != nil && n.cache[name].Group == d.Group {

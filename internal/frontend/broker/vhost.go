@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
@@ -15,10 +16,13 @@ const vhostPatience = 20 * time.Second
 // could go on confirming beyond a partition, for clients who take it for its successor. It stops once wanted reports false.
 func (b *Broker) DeleteVHost(cmd meta.DeleteVHost, wanted func() bool, done func(meta.Result, error)) {
 	cmd.QueuesFirst = true
-	b.metadata.Do(cmd, func(r meta.Result, err error) {
+	b.doWhile(cmd, wanted, func(r meta.Result, err error) {
 		if err != nil || len(r.Remaining) == 0 {
 			done(r, err)
 			return
+		}
+		if b.version() >= version.Fourth {
+			cmd.ID = &r.Remaining[0].VHostID
 		}
 		b.deleteQueues(r.Remaining, wanted, func(err error) {
 			if err != nil {

@@ -114,7 +114,7 @@ func TestANewLeaderWaitsForNoQueueThatAPolicyNeverConcerned(t *testing.T) {
 	})
 }
 
-func TestAPolicyCommandDoesNotWaitForTheTemporaryQueueOfADeadNode(t *testing.T) {
+func TestAPolicyCommandDoesNotVouchForTheTemporaryQueueOfADeadNode(t *testing.T) {
 	for name, silent := range map[string]bool{"its process has ended": false, "it is silent": true} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 3, func(r *rig) {
@@ -129,16 +129,17 @@ func TestAPolicyCommandDoesNotWaitForTheTemporaryQueueOfADeadNode(t *testing.T) 
 					r.RunFor(5 * time.Second)
 					r.expectUnconfirmed(via, raise) // It may be cut off, and still have clients.
 					r.RunFor(20 * time.Second)
-					r.do(via, raise)
+					r.expectUnconfirmed(via, raise)
 					away.loop.Resume()
 				} else {
 					r.stop(away)
 					r.RunFor(5 * time.Second)
 					r.expectUnconfirmed(via, raise) // A firewall refuses connections too.
 					r.RunFor(20 * time.Second)
-					r.do(via, raise)
+					r.expectUnconfirmed(via, raise)
 					r.start(away)
 				}
+				r.do(via, raise)
 				c := r.client(away, q)
 				c.publish("b", "c")
 				if stats := call(r, away, c.queue.Stats); stats.Ready != 3 {
@@ -245,6 +246,39 @@ func TestDeletingAMissingPolicyFailsDuringAnImportToo(t *testing.T) {
 		_, err := attempt(r, via, func(done func(meta.Result, error)) { via.Feed.Do(meta.DeletePolicy{VHost: "/", Name: "nosuch"}, done) })
 		if meta.KindOf(err) != meta.NotFound {
 			r.Errorf("the answer was: %v", err)
+		}
+	})
+}
+
+func TestAPolicyWaitsForAQueueThatHasMissedAHigherOne(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		_, via, copies := r.limitedQueue(amqp.Table{"max-length": int32(1)})
+		r.crash(copies[:2]...)
+		for i, name := range []string{"higher", "high"} {
+			lift := policyForQ(amqp.Table{"max-length": int32(9)})
+			lift.Policy.Name, lift.Policy.Priority = name, 9-i
+			r.expectUnconfirmed(via, lift)
+		}
+	})
+}
+
+func TestAnAbandonedDeletionOfAVHostSparesItsSuccessor(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		via, isWanted := r.metadataLeader(), true
+		apart := except(r.nodes, via)[0]
+		r.do(via, meta.PutVHost{Name: "shop"})
+		r.partition(apart)
+		apart.loop.Post(func() {
+			apart.Broker.DeleteVHost(meta.DeleteVHost{Name: "shop"}, func() bool { return isWanted }, func(meta.Result, error) {})
+		})
+		r.RunFor(2 * time.Second)
+		isWanted = false
+		r.do(via, meta.DeleteVHost{Name: "shop"})
+		r.do(via, meta.PutVHost{Name: "shop"})
+		r.partition()
+		r.RunFor(10 * time.Second)
+		if !slices.Contains(via.Feed.Cluster().VHosts, "shop") {
+			r.Error("the new vhost is gone")
 		}
 	})
 }

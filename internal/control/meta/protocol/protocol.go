@@ -172,7 +172,7 @@ type Op uint8
 
 // The requests. Beside each are the fields it uses, and the Body of its Reply.
 const (
-	Do          Op = iota + 1 // Command, Floor: meta.Result
+	Do          Op = iota + 1 // Command, Floor, WantedAt: meta.Result
 	_                         // not in use
 	LookupFresh               // Name: meta.Queue
 	Locate                    // Group, Consumed: Location
@@ -209,6 +209,14 @@ type Request struct {
 	StopLease        *time.Duration `cbor:"50,keyasint,omitempty"`
 	// Consumed says that the asker has a consumer of Group.
 	Consumed bool `cbor:"61,keyasint,omitempty"`
+	// WantedAt, if set, is a moment after which the client of a command was still waiting. It needs version.Fourth.
+	WantedAt *Moment `cbor:"80,keyasint,omitzero"`
+}
+
+// Moment is a point in one leader's term. Commands counts the operators' commands that it had let through by then.
+type Moment struct {
+	_              struct{} `cbor:",toarray"`
+	Term, Commands uint64
 }
 
 // CommandBytesMax bounds Request.Command.
@@ -219,6 +227,8 @@ type Reply struct {
 	ID   uint64      `cbor:"1,keyasint"`
 	Err  *meta.Error `cbor:"2,keyasint,omitempty"`
 	Body []byte      `cbor:"3,keyasint,omitempty"`
+	// Overtaken, in place of an answer, says that the request's WantedAt is too early. It is the moment for another try.
+	Overtaken *Moment `cbor:"80,keyasint,omitzero"`
 }
 
 // Location is where a group may be, the likely leader first.

@@ -3,6 +3,7 @@
 package ask
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -67,8 +68,8 @@ func (m Metadata) Cluster() *meta.Cluster { return m.Feed.Cluster() }
 func (m Metadata) Do(ctx context.Context, cmd meta.Command) (meta.Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	wanted := func() error { return web.Wanted(ctx) }
-	awaited := func() bool { return ctx.Err() == nil && wanted() == nil }
+	wanted := func() error { return cmp.Or(web.Wanted(ctx), ctx.Err()) }
+	awaited := func() bool { return wanted() == nil }
 	send := func(cmd meta.Command, done func(meta.Result, error)) { m.Feed.DoIf(cmd, wanted, done) }
 	return await(ctx, m.Loop, func(done func(meta.Result, error)) { meta.DoWhile(send, cmd, awaited, done) })
 }

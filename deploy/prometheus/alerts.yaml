@@ -208,6 +208,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "An import of definitions has not finished, and holds a vhost", runbook: "docs/runbooks/warnings.md#import_unfinished"}
 
+      - alert: DroverRestoreUnfinished
+        expr: max by (job) (drover_warning{code="restore_unfinished"}) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "A restore has not finished, and holds its queues still", runbook: "docs/runbooks/warnings.md#restore_unfinished"}
+
       - alert: DroverLinkBroken
         expr: drover_warning{code="link_broken"} == 1
         for: 2m

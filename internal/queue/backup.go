@@ -17,6 +17,10 @@ const (
 	FromBackup      Options = 1 << 16
 	diedReasonShift         = 17
 	diedReasonMask          = 7
+	// HadWaited says that the stamp has WaitedMillis. It needs fourthFormat.
+	HadWaited Options = 1 << 20
+	// WasOverLimit lets a restored message past a length limit that only refuses. It needs fourthFormat.
+	WasOverLimit Options = 1 << 21
 )
 
 // Part is one of the two parts that a queue's messages fall into.
@@ -48,25 +52,36 @@ type Exported struct {
 	DelayMillis int64
 	// Died is why it waits to be dead-lettered, if it does.
 	Died *Reason
+	// WaitedMillis is how long a delayed message has been in its present line.
+	WaitedMillis int64
+	// IsGivenUp says that a salvage has dropped the message, although it is still counted. It has no Payload.
+	IsGivenUp bool `cbor:"-"`
 }
 
 // Export yields the messages of a part, in an order in which another queue can take them and keep this one's promises.
 // nowMillis is the queue's time from which the waits that are left count. read is as for Messages.
 func (q *Queue) Export(p Part, nowMillis int64, read func(cold.Piece) []byte) iter.Seq[Exported] {
+	ttlNowMillis := q.ttlNowMillis()
+	if !q.IsStill() {
+		ttlNowMillis += nowMillis - q.nowMillis
+	}
 	return func(yield func(Exported) bool) {
-		for m, payload := range q.withPayloads(p, read, func(address uint64) []byte { return ReadHead(address, read) }) {
-			e := Exported{Payload: payload}
-			switch delays := q.settings.Order.Delays; {
-			case delays && m.Reason == Waiting:
-				e.DelayMillis = max(m.expiresMillis+m.place-nowMillis, 0)
-			case delays:
-			case p == Leaving:
-				e.Died = new(m.Reason)
-			case m.expiresMillis != 0 && m.Reason != Waiting:
-				e.TTLMillis = new(max(m.expiresMillis-nowMillis, 0))
-			}
-			if !yield(e) {
-				return
+		for _, run := range q.runsOf(p, func(address uint64) []byte { return ReadHead(address, read) }) {
+			for m, payload := range q.withPayloads(run, read) {
+				e := Exported{Payload: payload, IsGivenUp: payload == nil && Holes{Bytes: q.losses.bytes}.Touch(m.Piece())}
+				switch delays := q.settings.Order.Delays; {
+				case delays && m.Reason == Waiting:
+					e.DelayMillis = max(m.expiresMillis+m.place-nowMillis, 0)
+					e.WaitedMillis = max(nowMillis-(m.expiresMillis-run.waitMillis), 0)
+				case delays:
+				case p == Leaving:
+					e.Died = new(m.Reason)
+				case m.expiresMillis != 0 && m.Reason != Waiting:
+					e.TTLMillis = new(max(m.expiresMillis-ttlNowMillis, 0))
+				}
+				if !yield(e) {
+					return
+				}
 			}
 		}
 	}
@@ -78,18 +93,29 @@ func (e *Exported) Terms(priority Priority) Terms {
 	if e.TTLMillis != nil {
 		t.TTLMillis = LimitOf(max(*e.TTLMillis, 0))
 	}
+	if e.DelayMillis > 0 && e.WaitedMillis > 0 {
+		t.Options |= HadWaited
+	}
 	if e.Died != nil {
 		t.Options |= (Options(*e.Died) + 1) & diedReasonMask << diedReasonShift
 	}
 	return t
 }
 
+// takesAsStored reports whether a command's message keeps the deadline that it had, whatever the settings now say.
+func (q *Queue) takesAsStored(c *Command) bool {
+	return c.Options&FromBackup != 0 && c.Verb == Forward && q.isFourth
+}
+
+// keepFlags has flagged messages stay so when they are passed on. No session has heard a lower term than this.
+func (q *Queue) keepFlags() { q.rewoundTerm = max(q.rewoundTerm, 1) }
+
 // takeForwarded stores the message of a Forward. A restored dead letter is dead again, unless that would drop it.
 func (q *Queue) takeForwarded(c *Command, index uint64, offset int) Code {
 	if c.Options&FromBackup == 0 {
 		return q.publish(c, index, offset)
 	}
-	q.rewoundTerm = max(q.rewoundTerm, 1) // So that it keeps its flag if it is passed on. No session has heard a lower term.
+	q.keepFlags()
 	died := Reason(c.Options >> diedReasonShift & diedReasonMask)
 	isResult := died-1 == Committed
 	if !isResult && (died == 0 || died-1 == Waiting || !q.settings.DeadLetter || q.abandoned) {

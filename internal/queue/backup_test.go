@@ -50,7 +50,7 @@ func (q *orderedQueue) requireExportsAll(t *testing.T) {
 
 func (q *orderedQueue) restore(p Part, messages []Exported) {
 	for i, e := range messages {
-		stamp := &Stamp{Source: 77, Round: Round{Term: 1 + uint64(p)}, Number: uint64(i + 1), Redelivered: true}
+		stamp := &Stamp{Source: 77, Round: Round{Term: 1 + uint64(p)}, Number: uint64(i + 1), Redelivered: true, WaitedMillis: e.WaitedMillis}
 		q.do(Command{Verb: Forward, Data: e.Payload, N: 4, Terms: e.Terms(Priority{}), Stamp: stamp})
 	}
 }

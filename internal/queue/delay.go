@@ -26,10 +26,36 @@ const (
 )
 
 // delay takes a new message. The millisecond that has begun does not count, so that it is never early.
-func (q *Queue) delay(m Message, millis int64) {
+func (q *Queue) delay(m Message, c *Command) {
 	q.diverted++
-	q.wait(m, q.nowMillis+1, roundUp(min(millis, DelayMillisMax)))
+	if q.takesAsStored(c) {
+		q.resumeDelay(m, min(c.DelayMillis, DelayMillisMax), c.Stamp.WaitedMillis)
+		return
+	}
+	if q.settings.Still {
+		q.still.hasOwnDelays = true
+	}
+	if q.isFourth && c.Options&IsRestored != 0 && m.Redelivered { // It is a transaction's, which a restore has sent on its way.
+		q.keepFlags()
+		m.countAttempt()
+	}
+	q.wait(m, q.nowMillis+1, roundUp(min(c.DelayMillis, DelayMillisMax)))
 }
+
+// resumeDelay takes a restored message, given what was left of its delay when the queue became still. It goes back to the line in
+// which it had waited for so long, and so keeps its order among those of its delay. It cannot if newer messages may be in that line,
+// since it would wait for them. It then takes the way of what is left.
+func (q *Queue) resumeDelay(m Message, leftMillis, waitedMillis int64) {
+	if leftMillis <= 0 || !q.IsStill() || q.still.hasOwnDelays || leftMillis+waitedMillis > DelayMillisMax {
+		waitedMillis = 0
+	}
+	m.countAttempt()
+	q.wait(m, q.StillSinceMillis()-waitedMillis, roundUp(leftMillis+waitedMillis))
+}
+
+// IsDueAgain reports whether a delayed message has come from a backup, and so may have been routed once already.
+// That counts as its attempt. It can have had no other, since its queue has no consumers.
+func (m *Message) IsDueAgain() bool { return m.Reason == Due && m.Attempts > 0 }
 
 func roundUp(millis int64) int64 {
 	return max(millis+delayGrainMillis-1, 0) / delayGrainMillis * delayGrainMillis
@@ -57,6 +83,15 @@ func firstWait(millis int64) (id LineID, waitMillis int64) {
 	return id + LineID(millis/unit-1), millis / unit * unit
 }
 
+// waitOf returns a line's wait.
+func waitOf(id LineID) int64 {
+	unit := int64(delayGrainMillis)
+	for id -= firstFurtherLine; id >= 9; id -= 9 {
+		unit *= 10
+	}
+	return int64(id+1) * unit
+}
+
 // nextToLeave returns the line whose first message leaves soonest, and when. It passes over those that wait for a Load.
 func (q *Queue) nextToLeave() (next *furtherLine, atMillis int64) {
 	atMillis = Never
@@ -70,7 +105,7 @@ func (q *Queue) nextToLeave() (next *furtherLine, atMillis int64) {
 
 // passOn moves every message whose wait in its line is over.
 func (q *Queue) passOn() {
-	if !q.settings.Order.Delays {
+	if !q.settings.Order.Delays || q.IsStill() {
 		return
 	}
 	for l, at := q.nextToLeave(); at <= q.nowMillis; l, at = q.nextToLeave() {

@@ -10,10 +10,10 @@ type extra interface {
 }
 
 // extras lists them, the lowest bit first. Only ever append to it.
-func (s *Settings) extras() []extra { return []extra{&s.Dedup, &s.Work} }
+func (s *Settings) extras() []extra { return []extra{&s.Dedup, &s.Work, &s.Still} }
 
 // HasExtras reports whether any extra is set. It does not call extras, which would move the settings to the heap.
-func (s *Settings) HasExtras() bool { return s.Dedup.IsSet() || s.Work.IsSet() }
+func (s *Settings) HasExtras() bool { return s.Dedup.IsSet() || s.Work.IsSet() || s.Still.IsSet() }
 
 // AppendExtras encodes a bit for each extra, and then those that are set.
 func (s *Settings) AppendExtras(b []byte) []byte {

@@ -217,12 +217,12 @@ func (q *Queue) reviewKeyLine(id LineID) {
 // watchExpiry has the lanes swept soon after a parked message, which may be nil, expires.
 func (q *Queue) watchExpiry(m *Message) {
 	if k := &q.work.keys; m != nil && m.expiresMillis != 0 {
-		k.sweepMillis = min(k.sweepMillis, (min(max(m.expiresMillis, q.nowMillis), millisMax)/sweepGrainMillis+1)*sweepGrainMillis)
+		k.sweepMillis = min(k.sweepMillis, (min(max(m.expiresMillis, q.ttlNowMillis()), millisMax)/sweepGrainMillis+1)*sweepGrainMillis)
 	}
 }
 
 func (q *Queue) hasExpired(m *Message) bool {
-	return m.expiresMillis != 0 && m.expiresMillis <= q.nowMillis
+	return m.expiresMillis != 0 && q.ttlHasReached(m.expiresMillis)
 }
 
 func (q *Queue) expireParked() {

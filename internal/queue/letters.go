@@ -77,6 +77,8 @@ type Stamp struct {
 	Redelivered bool
 	// Commit is that of a result. The stamp of a Vet, a Withdraw or an Inquire has nothing else.
 	Commit CommitID
+	// WaitedMillis goes with HadWaited, and is as in Exported.
+	WaitedMillis int64
 }
 
 func (s *Stamp) append(b []byte) []byte {
@@ -87,7 +89,7 @@ func (s *Stamp) append(b []byte) []byte {
 }
 
 func readStamp(r *wire.Reader) *Stamp {
-	return &Stamp{ident.Group(r.Uint()), Round{r.Uint(), r.Uint()}, r.Uint(), r.Uint(), r.Bool(), CommitID{}}
+	return &Stamp{Source: ident.Group(r.Uint()), Round: Round{r.Uint(), r.Uint()}, Number: r.Uint(), Ticket: r.Uint(), Redelivered: r.Bool()}
 }
 
 // receiptsMax is how many sources an inbox remembers. Past that it forgets the

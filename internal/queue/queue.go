@@ -77,7 +77,8 @@ type Queue struct {
 	claims   claims
 	seen     *seenIDs // nil without de-duplication
 
-	work *work // nil without retries and keys
+	work  *work // nil without retries and keys
+	still *stillness
 
 	sessions  []*Session // by gateway
 	consumers turns
@@ -117,7 +118,7 @@ func (q *Queue) Apply(index uint64, entry []byte) error {
 	}
 	q.isTallying = entry[0] >= thirdFormat
 	q.isFourth = q.isFourth || entry[0] >= fourthFormat
-	q.nowMillis = min(max(q.nowMillis, r.Int()), millisMax)
+	q.advance(r.Int())
 	q.forgetIDs()
 	q.routeLettersFirst(*r)
 	q.passOn()
@@ -217,6 +218,7 @@ func (q *Queue) configure(revision uint64, s *Settings) {
 		return
 	}
 	q.restartTimers(s)
+	q.noteStillness(s.Still)
 	q.keepLetterSettings(s)
 	q.configureDedup(s.Dedup)
 	order := q.settings.Order
@@ -260,7 +262,7 @@ func (q *Queue) publish(c *Command, index uint64, offset int) Code {
 func (q *Queue) store(c *Command, index uint64, offset int) Code {
 	s := &q.settings
 	// After a Gap, acks are left out, so the queue seems longer than it was.
-	full := !q.InGap() && c.Options&IsResult == 0 && q.isFullFor(c)
+	full := !q.InGap() && c.Options&(IsResult|WasOverLimit) == 0 && q.isFullFor(c)
 	// A letter that alone exceeds MaxBytes would otherwise wait for ever, and so would all behind it.
 	neverFits := c.Verb == Forward && q.ready() == 0 && !s.MaxLength.exceededBy(1) && !s.MaxBytes.exceededBy(1) && q.lacksRoom(amount{1, int64(c.N)})
 	if c.Options&(StartsRun|ContinuesRun) != 0 {
@@ -275,11 +277,11 @@ func (q *Queue) store(c *Command, index uint64, offset int) Code {
 		m.tag = s.Work.Rules().keyOf(c.Data)
 	}
 	ttl := c.TTLMillis
-	if own := s.MessageTTLMillis; own.Set && (!ttl.Set || own.N < ttl.N) {
+	if own := s.MessageTTLMillis; own.Set && (!ttl.Set || own.N < ttl.N) && !q.takesAsStored(c) {
 		ttl = own
 	}
 	if ttl.Set && !s.Order.Delays {
-		m.expiresMillis = max(q.nowMillis+min(ttl.N, millisMax), 1)
+		m.expiresMillis = max(q.ttlNowMillis()+min(ttl.N, millisMax), 1)
 		q.lastExpiryMillis = max(q.lastExpiryMillis, min(m.expiresMillis, millisMax))
 	}
 	m.Redelivered = c.Stamp != nil && c.Stamp.Redelivered
@@ -293,13 +295,13 @@ func (q *Queue) store(c *Command, index uint64, offset int) Code {
 	}
 	q.readyBodyBytes += int64(m.bodyBytes)
 	if q.published++; s.Order.Delays {
-		q.delay(m, c.DelayMillis)
+		q.delay(m, c)
 	} else {
 		q.enqueue(m, c.MessagePriority)
 	}
 	q.arrivals.note(mark{q.published - 1, q.nowMillis + q.clock.WallAheadMillis}, q.oldestOrdinal())
 	// A TTL of zero means "to a consumer that can take it now, or to nobody".
-	if m.expiresMillis == q.nowMillis && q.ready()-q.work.len() == 1 && q.canDeliver() {
+	if m.expiresMillis == q.ttlNowMillis() && q.ready()-q.work.len() == 1 && q.canDeliver() {
 		q.deliverOldest()
 	}
 	return OK
@@ -471,7 +473,7 @@ func (q *Queue) deliverTo(c *consumer, m Message) {
 
 // expire kills messages from the heads only, as RabbitMQ does.
 func (q *Queue) expire() {
-	for l, at := q.nextToExpire(); at <= q.nowMillis; l, at = q.nextToExpire() {
+	for l, at := q.nextToExpire(); q.ttlHasReached(at); l, at = q.nextToExpire() {
 		q.kill(q.takeExpired(l), Expired)
 	}
 }
@@ -540,8 +542,8 @@ const Never = math.MaxInt64
 // one, would make something expire.
 func (q *Queue) Deadline() int64 {
 	_, due := q.nextToExpire()
-	due = min(due, q.unusedDeadline(), q.forgetDeadline())
-	if q.settings.Order.Delays {
+	due = min(q.ttlDeadline(due), q.unusedDeadline(), q.forgetDeadline())
+	if q.settings.Order.Delays && !q.IsStill() {
 		_, leaves := q.nextToLeave()
 		due = min(due, leaves)
 	}
@@ -551,7 +553,7 @@ func (q *Queue) Deadline() int64 {
 // unusedDeadline spares a queue that has dead messages to pass on: a delay
 // queue's TTL and expiry are often close together. More may die as soon as their page is loaded.
 func (q *Queue) unusedDeadline() int64 {
-	if q.settings.Expires <= 0 || q.inUse() || q.leaving() > 0 || q.sealed || q.owesLetters() {
+	if q.settings.Expires <= 0 || q.IsStill() || q.inUse() || q.leaving() > 0 || q.sealed || q.owesLetters() {
 		return Never
 	}
 	return max(q.expiresMillis(), q.sparedUntilMillis())
@@ -578,7 +580,7 @@ func (q *Queue) Settings() (s Settings, revision uint64, configured bool) {
 // MayDrop reports whether the settings decide if messages are lost, even if no consumer does anything.
 func (q *Queue) MayDrop() bool {
 	s := q.settings
-	return !s.Order.Delays && (s != s.LoosenedTo(Settings{}) || q.lastExpiryMillis > q.nowMillis || q.dead.len() > 0)
+	return !s.Order.Delays && (s != s.LoosenedTo(Settings{}) || q.lastExpiryMillis > q.ttlNowMillis() || q.dead.len() > 0)
 }
 
 // Sealed reports whether the queue has ended. Nothing changes after that.

@@ -110,7 +110,7 @@ func (q *Queue) resumeMillis() int64 {
 // endPause ends the pause of one message that has expired or is due, and reports whether there was any.
 func (q *Queue) endPause() bool {
 	switch p := &q.work.pauses; {
-	case p.expiring.atMillis <= q.nowMillis:
+	case q.ttlHasReached(p.expiring.atMillis):
 		q.expireAside(q.unpause(p.expiring.line))
 	case q.resumeMillis() <= q.nowMillis:
 		q.readmit(q.unpause(p.due.line))

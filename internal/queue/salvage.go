@@ -20,8 +20,8 @@ func (q *Queue) Messages(read func(cold.Piece) []byte) iter.Seq2[Message, []byte
 // MessagesWithHeads is Messages for a tool that has its own way to read the head of a page.
 func (q *Queue) MessagesWithHeads(read func(cold.Piece) []byte, readHead func(address uint64) []byte) iter.Seq2[Message, []byte] {
 	return func(yield func(Message, []byte) bool) {
-		for _, p := range [...]Part{Queued, Leaving} {
-			for m, payload := range q.withPayloads(p, read, readHead) {
+		for _, run := range append(q.runsOf(Queued, readHead), q.runsOf(Leaving, readHead)...) {
+			for m, payload := range q.withPayloads(run, read) {
 				if !yield(m, payload) {
 					return
 				}
@@ -30,21 +30,32 @@ func (q *Queue) MessagesWithHeads(read func(cold.Piece) []byte, readHead func(ad
 	}
 }
 
+// A storedRun is the messages in one place. waitMillis is the wait of their line, if they are delayed.
+type storedRun struct {
+	messages   iter.Seq[Message]
+	waitMillis int64
+}
+
 // runsOf lists where a part's messages are, the older before the newer. Salvage and restore see only what it lists,
 // so every place that can hold a message must be here.
-func (q *Queue) runsOf(p Part, readHead func(address uint64) []byte) (runs []iter.Seq[Message]) {
-	add := func(l *line) { runs = append(runs, l.head.all, PagedMessages(l.middle.Extent, readHead), l.tail.all) }
+func (q *Queue) runsOf(p Part, readHead func(address uint64) []byte) (runs []storedRun) {
+	var waitMillis int64
+	add := func(l *line) {
+		for _, messages := range [...]iter.Seq[Message]{l.head.all, PagedMessages(l.middle.Extent, readHead), l.tail.all} {
+			runs = append(runs, storedRun{messages, waitMillis})
+		}
+	}
 	if p == Leaving {
 		add(&q.dead.line)
 		add(q.line(ResultLine))
 	} else {
 		w := cmp.Or(q.work, new(work))
 		fromRuns, listed := w.keys.table.splitOffRuns()
-		runs = append(runs, slices.Values(q.deliveredMessages(fromRuns...)))
+		runs = append(runs, storedRun{messages: slices.Values(q.deliveredMessages(fromRuns...))})
 		for _, l := range w.pauses.lines {
 			add(&l.line)
 		}
-		runs = append(runs, slices.Values(listed))
+		runs = append(runs, storedRun{messages: slices.Values(listed)})
 		for _, l := range w.keys.lines {
 			add(&l.line)
 		}
@@ -53,23 +64,24 @@ func (q *Queue) runsOf(p Part, readHead func(address uint64) []byte) (runs []ite
 	if q.settings.Order.Delays == (p == Leaving) {
 		// Of two messages with the same delay, the older is in the line with the shorter wait.
 		for _, l := range slices.Backward(q.others) {
+			if q.settings.Order.Delays {
+				waitMillis = waitOf(l.id)
+			}
 			add(&l.line)
 		}
 	}
 	return runs
 }
 
-func (q *Queue) withPayloads(p Part, read func(cold.Piece) []byte, readHead func(address uint64) []byte) iter.Seq2[Message, []byte] {
+func (q *Queue) withPayloads(run storedRun, read func(cold.Piece) []byte) iter.Seq2[Message, []byte] {
 	return func(yield func(Message, []byte) bool) {
-		for _, run := range q.runsOf(p, readHead) {
-			for m := range run {
-				var payload []byte
-				if givenUp := (Holes{Bytes: q.losses.bytes}); !givenUp.Touch(m.Piece()) {
-					payload = read(m.Piece())
-				}
-				if !yield(m, payload) {
-					return
-				}
+		for m := range run.messages {
+			var payload []byte
+			if givenUp := (Holes{Bytes: q.losses.bytes}); !givenUp.Touch(m.Piece()) {
+				payload = read(m.Piece())
+			}
+			if !yield(m, payload) {
+				return
 			}
 		}
 	}

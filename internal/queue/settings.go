@@ -69,6 +69,7 @@ type Settings struct {
 	AutoDelete bool
 	// Transient says that the application does not ask for the queue to outlive its node.
 	Transient bool
+	Still     Still `cbor:",omitempty"`
 
 	Order Order `cbor:",omitzero"`
 	Work  Work  `cbor:",omitzero"`
@@ -223,6 +224,8 @@ func (s *Settings) activeMode() byte {
 // format is the oldest format of entry or snapshot that can hold the settings.
 func (s *Settings) format() byte {
 	switch {
+	case s.Still.IsSet():
+		return fourthFormat
 	case s.activeMode() == oneActiveYields, s.HasExtras():
 		return thirdFormat
 	case s.Order != Order{}:

@@ -64,6 +64,9 @@ func (q *Queue) Freeze() *Frozen {
 	w.b = wire.Uint(wire.Uint(wire.Fixed(w.b, q.streak.gateway), q.streak.consumer), q.streak.from)
 	w.b = q.appendLetterState(wire.Uint(wire.Int(q.clock.append(w.b), q.lastExpiryMillis), q.rewoundTerm))
 	w.b = q.handover.append(q.claims.append(q.arrivals.append(w.b)))
+	if format >= fourthFormat {
+		w.b = q.still.append(w.b)
+	}
 
 	w.b = wire.Count(w.b, len(q.sessions))
 	for _, s := range q.sessions {
@@ -298,6 +301,10 @@ func Restore(state []byte) (*Queue, error) {
 	q.clock, q.lastExpiryMillis, q.rewoundTerm = readClock(r.Reader), r.time(0), r.Uint()
 	q.readLetterState(r.Reader)
 	q.arrivals, q.claims, q.handover = readArrivals(r.Reader), readClaims(r.Reader), readHandover(r.Reader)
+	if format >= fourthFormat {
+		q.still = r.stillness()
+	}
+	r.require(q.still != nil || !q.IsStill())
 
 	r.each(r.session)
 	r.consumers()

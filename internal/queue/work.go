@@ -95,7 +95,7 @@ func (q *Queue) recountWork() {
 
 // stepWork does one thing that is due, and reports whether there was any.
 func (q *Queue) stepWork() bool {
-	if q.work.keys.sweepMillis <= q.nowMillis {
+	if q.ttlHasReached(q.work.keys.sweepMillis) {
 		q.expireParked()
 		return true
 	}
@@ -107,7 +107,7 @@ func (q *Queue) workDeadline() int64 {
 	if q.work == nil {
 		return Never
 	}
-	return min(q.work.keys.sweepMillis, q.work.pauses.expiring.atMillis, q.resumeMillis())
+	return min(q.ttlDeadline(min(q.work.keys.sweepMillis, q.work.pauses.expiring.atMillis)), q.resumeMillis())
 }
 
 // readmit puts a message that was set aside behind the returned ones of its priority, and so ahead of the fresh ones.

@@ -41,6 +41,8 @@ var (
 
 	ImportUnfinished = define("import_unfinished", Degraded)
 
+	RestoreUnfinished = define("restore_unfinished", Degraded)
+
 	LinkBroken = define("link_broken", Degraded)
 
 	LinksSlow = define("links_slow", Degraded)

@@ -184,6 +184,12 @@ func (a *answerer) do(q asked) {
 		} else {
 			complete()
 		}
+	case meta.BeginRestore, meta.NoteFills, meta.EndRestore:
+		if err := meta.CheckRestores(a.state.Upgrade.Active); err != nil {
+			a.refuse(q, err)
+		} else {
+			complete()
+		}
 	case meta.Remove:
 		if err := a.tracker.roster.checkRemoval(c.Selection); err != nil {
 			a.refuse(q, err)

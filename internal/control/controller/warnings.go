@@ -135,6 +135,9 @@ func (in *inspector) checkWarnings() {
 	importing := slices.DeleteFunc(slices.Clone(in.state.Access().VHosts), func(vhost string) bool { return !in.state.ImportIsUnfinished(vhost) })
 	w.Set(health.ImportUnfinished, len(importing) > 0, "vhosts that an import has not finished with, so that changes of policies wait and new exchanges refuse publishers: %s. "+
 		"If it waits for queues that are down, it ends once they are back. If it has stopped: %s", firstFew(importing), meta.HoldAdvice)
+	restoring := in.state.OpenRestores()
+	w.Set(health.RestoreUnfinished, len(restoring) > 0, "restores that have not finished, so that no TTL, delay or dead letter moves in their queues: %s. "+
+		"If one has stopped: %s", firstFew(restoring), meta.RestoreAdvice)
 	slow := in.roster.slowDisks()
 	w.Set(health.DiskSlow, len(slow) > 0, "disks that are far slower than the others, so that their nodes hand over their leaders: %s", firstFew(slow))
 	w.Set(health.Quarantine, len(quarantining) > 0,

@@ -39,7 +39,7 @@ type Result struct {
 	Revoked bool `cbor:"40,keyasint,omitempty"`
 	// Remaining are queues that must be deleted before their vhost is.
 	Remaining []*Queue `cbor:"32,keyasint,omitempty"`
-	// Ticket answers a BeginImport. Opened names some of the exchanges that a ReleaseHold has opened without all of their bindings.
+	// Ticket answers a BeginImport or a BeginRestore. Opened names some of the exchanges that a ReleaseHold has opened without all of their bindings.
 	// MeetsAbandoned says that one of the claimed vhosts may have an exchange that the first release left partly bound.
 	Ticket         uint64   `cbor:"70,keyasint,omitempty"`
 	Opened         []string `cbor:"71,keyasint,omitempty"`
@@ -59,6 +59,8 @@ type DeclareQueue struct {
 	InitialMembers []ident.Node
 	// DefaultType is what State.Typed has taken the vhost's default type to be, if the queue was untyped.
 	DefaultType *string `cbor:",omitzero"`
+	// restorer is set while an Import is applied on behalf of a restore.
+	restorer *RestoreRun
 }
 
 // DeleteQueue removes a queue and its bindings. Seal the queue first. It

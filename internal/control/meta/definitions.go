@@ -182,6 +182,7 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 			continue
 		}
 		declare := q.Declaration()
+		declare.restorer = s.restorerOf(q.VHost, q.Name)
 		if i < len(c.Matches) {
 			declare.Match, declare.Digest = c.Matches[i].Match, c.Matches[i].Digest
 		}
@@ -236,7 +237,7 @@ func (s *State) freezeDefinitions(whole, packed bool) func() *Definitions {
 		return s.administered().complete
 	}
 	c, records := s.catalog(), s.queues.Freeze()
-	c.ImportsAsOf = s.Imports
+	c.ImportsAsOf, c.Restores = s.Imports, cloneRestores(s.Restores)
 	for _, vhost := range s.HeldVHosts() {
 		c.Held = append(c.Held, s.Holds[vhost].Claim)
 	}

@@ -178,6 +178,7 @@ func (q *Queue) takeUp(r policy.Resolved) (changed bool) {
 	if r.Settings.Order = q.Settings.Order; q.Delays() {
 		r.Settings, r.Match = q.delaySettings(), policy.Match{}
 	}
+	r.Settings.Still = q.Settings.Still
 	if q.Settings.Expires > 0 && r.Settings.Expires == 0 {
 		q.Deleters++
 	}

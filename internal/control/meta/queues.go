@@ -193,8 +193,8 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 	if c.Name == "" {
 		return Result{}, Errorf(Invalid, "a queue needs a name")
 	}
-	if err := c.Declaration().Check(s.Upgrade.Active); err != nil {
-		return Result{}, invalid(err)
+	if err := c.checkArguments(s.Upgrade.Active); err != nil {
+		return Result{}, err
 	}
 	if err := cmp.Or(s.checkType(c), s.checkMatch(c.VHost, c.Match, c.Digest)); err != nil {
 		return Result{}, err
@@ -207,7 +207,7 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 	}
 	s.noteForfeit(v.queues[c.Name])
 	s.deleteQueue(v.queues[c.Name], true)
-	return Result{Changed: true, Queue: s.addQueue(v, c, c.Declaration().Order())}, nil
+	return Result{Changed: true, Queue: s.heldFromBirth(c.restorer, s.addQueue(v, c, c.Declaration().Order()))}, nil
 }
 
 func (s *State) addQueue(v *vhost, c DeclareQueue, order queue.Order) *Queue {
@@ -297,6 +297,7 @@ func (s *State) deleteQueue(g ident.Group, late bool) bool {
 		return false
 	}
 	v := s.vhosts[q.VHost]
+	s.endFills(q)
 	s.unbindAll(v, destination{name: q.Name}, late)
 	delete(v.queues, q.Name)
 	v.records.Delete(g)

@@ -51,6 +51,7 @@ func (s *State) Freeze() *Frozen {
 	head.Counters.Groups.Issued = slices.Clone(s.Groups.Issued)
 	head.Counters.LastEras, head.Counters.VHostIDs = maps.Clone(s.LastEras), maps.Clone(s.VHostIDs)
 	head.Counters.LastImports, head.Counters.Holds = maps.Clone(s.LastImports), maps.Clone(s.Holds)
+	head.Counters.Restores = cloneRestores(s.Restores)
 	for id, a := range s.askers {
 		head.Askers[id] = &asker{a.Boot, a.Floor, maps.Clone(a.Outcomes)}
 	}

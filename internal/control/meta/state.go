@@ -80,6 +80,9 @@ type counters struct {
 	// Imports grows with each policy that an import of the first release sets or withdraws. LastImports is by vhost: see oldimports.go.
 	Imports     uint64                `cbor:",omitempty"`
 	LastImports map[string]lastImport `cbor:",omitempty"`
+	// Restores are in the order of their numbers, which RestoreCount issues. Both need version.Fourth.
+	Restores     []*RestoreRun `cbor:",omitempty"`
+	RestoreCount uint64        `cbor:",omitempty"`
 }
 
 // asker remembers the outcomes that one run of a node may still ask for again.

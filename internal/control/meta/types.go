@@ -329,6 +329,8 @@ type Definitions struct {
 	// Held has the claim on each vhost that is held. It and ImportsAsOf are only in a whole catalog that has been read. See ImportPlan for the latter.
 	Held        []Claim `cbor:",omitempty"`
 	ImportsAsOf uint64  `cbor:",omitempty"`
+	// Restores too are only in such a catalog.
+	Restores []*RestoreRun `cbor:",omitempty"`
 	// Packed takes the place of Queues and Bindings until Unpack.
 	Packed []byte `cbor:",omitempty"`
 }

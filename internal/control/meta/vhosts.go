@@ -117,6 +117,7 @@ func (c DeleteVHost) apply(s *State) (Result, *Error) {
 	delete(s.VHostIDs, c.Name)
 	delete(s.LastImports, c.Name)
 	delete(s.Holds, c.Name)
+	s.forgetFills(c.Name)
 	s.revokeAccess(func(a *Access) {
 		a.VHosts = without(a.VHosts, func(name string) bool { return name == c.Name })
 		a.Closing = without(a.Closing, func(name string) bool { return name == c.Name })

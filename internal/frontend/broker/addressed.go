@@ -1,8 +1,11 @@
 package broker
 
 import (
+	"strings"
+
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 )
@@ -21,13 +24,14 @@ func afterCommit(payload amqp.Message) deadletter.Message {
 }
 
 // asRestored takes the source out of a result's address. That queue may have lasted while its targets were deleted and restored.
+// A target may remember the result's ID and yet have lost it, so it is never dropped as a repeat.
 func asRestored(payload amqp.Message) amqp.Message {
 	address, m := payload.CutEnvelope()
 	if address == nil {
 		return payload
 	}
 	a := queue.ReadAddress(address)
-	return append(amqp.AppendEnvelope(nil, queue.Address{Options: a.Options & queue.IsRestored, To: a.To}.Append(nil)), m...)
+	return append(amqp.AppendEnvelope(nil, queue.Address{Options: queue.IsRestored, To: a.To}.Append(nil)), m...)
 }
 
 // addressees returns those of a result's queues that are not known to be deleted.
@@ -38,6 +42,8 @@ func (s *survey) addressees(address []byte) (targets []deadletter.Target) {
 		switch {
 		case !isRestored && !s.deleted[t.Group]:
 			targets = append(targets, deadletter.Target{Name: t.Name, Group: t.Group})
+		case isRestored && strings.HasPrefix(t.Name, meta.DelayQueuePrefix):
+			targets = append(targets, s.delayQueueOf(strings.TrimPrefix(t.Name, meta.DelayQueuePrefix))...)
 		case isRestored || t.IsByName:
 			if q := s.record(t.Name); q != nil {
 				targets = append(targets, deadletter.Target{Name: q.Name, Group: q.Group})
@@ -45,6 +51,15 @@ func (s *survey) addressees(address []byte) (targets []deadletter.Target) {
 		}
 	}
 	return targets
+}
+
+// delayQueueOf returns an exchange's own queue, if it has one. No lookup by name finds that.
+func (s *survey) delayQueueOf(exchange string) []deadletter.Target {
+	s.resolver.seq = wholeSurvey
+	if x, _ := s.resolver.Find(exchange); x.DelayQueue.Group != 0 {
+		return []deadletter.Target{{Name: x.DelayQueue.Name, Group: x.DelayQueue.Group}}
+	}
+	return nil
 }
 
 // noteDeleted counts as a change of the bindings, so that a queue which takes the name gets its results in order.

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -18,12 +20,53 @@ func TestARestoredResultReachesATargetThatWasRestoredToo(t *testing.T) {
 	a.ok(refusal(a.delete("out", false, false)))
 	a.durable("out", nil)
 
+	r.restore("in", queue.Exported{Payload: result, Died: new(queue.Committed)})
+	r.wantQueue("out", "invoice*")
+}
+
+func (r *rig) restore(name string, messages ...queue.Exported) {
+	begun, _ := r.apply(meta.BeginRestore{RestoreScope: meta.RestoreScope{Backup: "b"}})
+	_, _ = r.apply(meta.NoteFills{Number: begun.Ticket, Fills: map[ident.Group]meta.Fill{r.record(name).Group: {}}})
+	r.settle()
+	stamp := queue.Stamp{Source: 1 << 63, Round: queue.Round{Term: 2}, Number: 1}
 	r.nodes[1].loop.Post(func() {
-		r.nodes[1].broker.Restore(&Restoration{
-			VHost: "/", Group: source, Stamp: queue.Stamp{Source: 1 << 63, Round: queue.Round{Term: 2}, Number: 1},
-			Messages: []queue.Exported{{Payload: result, Died: new(queue.Committed)}},
-		}, func(Restored, error) {})
+		r.nodes[1].broker.Restore(&Restoration{VHost: "/", Group: r.record(name).Group, Stamp: stamp, Messages: messages}, func(Restored, error) {})
 	})
 	r.settle()
+	_, _ = r.apply(meta.EndRestore{Number: begun.Ticket})
+	r.settle()
+}
+
+func resultFor(target string, m amqp.Message) queue.Exported {
+	address := queue.Address{To: []queue.Addressee{{Name: target, Group: 999}}}.Append(nil)
+	return queue.Exported{Payload: append(amqp.AppendEnvelope(nil, address), m...), Died: new(queue.Committed)}
+}
+
+func TestARestoredResultReachesADelayedExchange(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("in", nil)
+	a.durable("out", nil)
+	a.delayedFanOut("later")
+	a.ok(a.bind(Binding{Source: "later", Destination: "out"}))
+	p := amqp.Properties{Headers: amqp.Table{"x-delay": 10}}
+	r.restore(meta.DelayQueuePrefix + "later")
+	r.restore("in", resultFor(meta.DelayQueuePrefix+"later", amqp.NewMessage("later", "", p.Encode(), []byte("invoice"))))
+	r.settle()
 	r.wantQueue("out", "invoice*")
+}
+
+func TestRestoredMessagesOnTheirWayAreNoRepeats(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("in", nil)
+	a.durable("out", amqp.Table{"x-message-deduplication": true})
+	a.delayedFanOut("later")
+	a.ok(a.bind(Binding{Source: "later", Destination: "out"}))
+	p := amqp.Properties{Headers: amqp.Table{"x-deduplication-header": "id"}}
+	a.sendWith("", "out", "first", p)
+	r.settle()
+	r.restore("in", resultFor("out", amqp.NewMessage("", "out", p.Encode(), []byte("result"))))
+	r.restore(meta.DelayQueuePrefix+"later", queue.Exported{Payload: amqp.NewMessage("later", "", p.Encode(), []byte("delayed"))})
+	r.wantQueue("out", "first*", "result*", "delayed*")
 }

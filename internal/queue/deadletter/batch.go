@@ -330,8 +330,11 @@ func (f *Forwarder) readdress(b *batch, m *queue.Message, payload []byte, omitte
 		f.plan.doubt.put(position, true)
 	}
 	b.isWaiting = true
+	isRestored := m.IsDueAgain()
 	f.courier.Readdress(state.LetterSettings(), m.Reason, payload, func(readdressed Message) {
-		l.Message = readdressed
+		if l.Message = readdressed; isRestored { // Its target may remember its ID, and yet have lost it.
+			l.Terms.Options &^= queue.NeverDied
+		}
 		l.Position = position
 		l.omittedBytes, l.BodyBytes, l.FreedBytes = omittedBytes, l.BodyBytes+omittedBytes, l.FreedBytes+omittedBytes
 		b.letters, b.spareBytes, b.isWaiting = append(b.letters, l), b.spareBytes-l.memoryBytes, false

@@ -24,7 +24,9 @@ func (l *leader) passLetters() {
 		return
 	}
 	hasAny := l.state().Stats().Dead > 0
-	l.passOn(&l.letters, queue.DeadLine, hasAny)
+	if !l.state().IsStill() || !hasAny {
+		l.passOn(&l.letters, queue.DeadLine, hasAny)
+	}
 	l.passOn(&l.results, queue.ResultLine, hasAny)
 }
 

@@ -96,6 +96,9 @@ func (s *server) backupRead(r *http.Request, q *backup.Question) (BackupRead, er
 }
 
 func (s *server) restore(r *http.Request, batch *broker.Restoration) (none broker.Restored, _ error) {
+	if err := meta.CheckRestores(s.metadata.Cluster().Upgrade.Active); err != nil {
+		return none, err
+	}
 	if len(batch.Messages) > backup.BatchMessages || !backup.IsSource(batch.Stamp.Source) {
 		return none, web.Errorf(http.StatusBadRequest, "a restore sends at most %d messages at once, under a source of its own", backup.BatchMessages)
 	}

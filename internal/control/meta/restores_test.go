@@ -1,0 +1,57 @@
+package meta
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+func (f fixture) stillQueues() (count int) {
+	for _, q := range f.Records() {
+		if q.Settings.Still {
+			count++
+		}
+	}
+	return count
+}
+
+func TestARestoreHoldsItsQueuesThroughPoliciesAndSnapshotsUntilItEnds(t *testing.T) {
+	f, fills := newFixture(t, 1), map[ident.Group]Fill{}
+	for n := range releasesPerEntry {
+		fills[f.declare(fmt.Sprint(n), 1).Group] = Fill{Saved: ident.Group(n + 1)}
+	}
+	begin := BeginRestore{RestoreScope: RestoreScope{Backup: "a"}}
+	number := f.ok(begin).Ticket
+	f.ok(NoteFills{Number: number, Fills: fills})
+	f.ok(Import{Definitions: Definitions{Queues: []*Queue{
+		{VHost: "/", Name: "expiring", Durable: true, Args: amqp.Table{"x-expires": int64(10)}, InitialMembers: []ident.Node{1}},
+		{VHost: "/", Name: "lasting", Durable: true, InitialMembers: []ident.Node{1}},
+	}}})
+	f.ok(ApplyPolicies{VHost: "/", Matches: []Matched{{Group: f.Lookup(Name{"/", "0"}).Group}}})
+	f.State = must(Restore(f.Snapshot()))
+	if f.stillQueues() != releasesPerEntry+1 || f.ok(begin).Ticket != number {
+		t.Fatalf("%d queues are still, under the restores %v", f.stillQueues(), f.OpenRestores())
+	}
+	f.refused(BeginRestore{RestoreScope: RestoreScope{Backup: "b", VHost: "/"}}, Precondition, "has not finished")
+	for f.ok(EndRestore{Number: number, GivesUp: true}).Changed {
+		f.refused(EndRestore{Number: number}, Precondition, "released")
+	}
+	if f.stillQueues() > 0 || len(f.OpenRestores()) > 0 {
+		t.Errorf("%d queues are still, under the restores %v", f.stillQueues(), f.OpenRestores())
+	}
+}
+
+func TestOnlyARestoreDeclaresWhatTheFirstReleaseAccepted(t *testing.T) {
+	f := newFixture(t, 1)
+	old := Import{Definitions: Definitions{Queues: []*Queue{
+		{VHost: "/", Name: "q", Durable: true, Args: amqp.Table{"x-max-priority": int64(5), "x-group-header": "parcel"}, InitialMembers: []ident.Node{1}},
+	}}}
+	if len(f.ok(old).Skipped) != 1 {
+		t.Error("a plain import has made the queue")
+	}
+	if f.ok(BeginRestore{RestoreScope: RestoreScope{Backup: "a"}}); len(f.ok(old).Skipped) > 0 {
+		t.Error(f.ok(old).Skipped)
+	}
+}

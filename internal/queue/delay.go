@@ -114,3 +114,8 @@ func (q *Queue) passOn() {
 		q.wait(m, m.expiresMillis, m.place)
 	}
 }
+
+// hasPassedOnAllDelays reports whether the queue of an auto-delete exchange ends now. No such queue has AutoDelete before version.Fourth.
+func (q *Queue) hasPassedOnAllDelays() bool {
+	return q.settings.Order.Delays && q.settings.AutoDelete && q.ready()+q.leaving() == 0 && !q.ExpectsResults()
+}

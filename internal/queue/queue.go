@@ -239,7 +239,7 @@ func (q *Queue) finishEntry() {
 	q.dispatch()
 	q.passOn()
 	isDeserted := q.reviewDesertion(q.inUse())
-	if isDeserted || q.unusedDeadline() <= q.nowMillis {
+	if isDeserted || q.hasPassedOnAllDelays() || q.unusedDeadline() <= q.nowMillis {
 		q.seal()
 	}
 }

@@ -65,7 +65,7 @@ type Settings struct {
 	ActiveYields bool `cbor:",omitempty"`
 	// ConsumerTimeout is how long a delivery may stay unsettled. Zero is for ever.
 	ConsumerTimeout time.Duration
-	// AutoDelete deletes the queue when its last consumer goes.
+	// AutoDelete deletes the queue when its last consumer goes or, if it holds delayed messages, once it is empty.
 	AutoDelete bool
 	// Transient says that the application does not ask for the queue to outlive its node.
 	Transient bool

@@ -30,6 +30,7 @@ type lifetime struct {
 	declaration broker.QueueDeclare
 	queue       *queue
 	exchange    string // to which it publishes
+	header      amqp.Header
 }
 
 func (c *cluster) lifetimeOf(name string) *lifetime {
@@ -189,6 +190,7 @@ func (l *lifetime) declare(next func()) {
 func (l *lifetime) publish(next func()) {
 	p := l.c.newPublisher(l.queue)
 	p.exchange, p.key, p.gapMax = l.exchange, l.declaration.Name, 100*time.Millisecond
+	p.header = l.header
 	p.start()
 	l.c.After(l.c.between(0, 300*time.Millisecond), func() { p.winding = true })
 	l.c.when(func() bool { return p.stopped }, next)

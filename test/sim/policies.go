@@ -5,17 +5,19 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
-// Policies is Run with impatient operators, who set and delete the policies without which messages would be dropped.
+// Policies is Run with impatient operators, who set and delete the policies and bindings without which messages would be dropped.
 // Whatever is published after such a policy was answered must be delivered.
 func Policies(seed uint64, w io.Writer) Result {
 	return run(seed, w, func(c *cluster) {
 		c.lifetimeOf("exempt").exemptions()
 		c.lifetimeOf("alternate").alternates()
+		c.lifetimeOf("rebound").rebinds()
 	})
 }
 
@@ -59,6 +61,24 @@ func (l *lifetime) alternates() {
 	policy := meta.Policy{VHost: "/", Name: name, Pattern: "^" + name + "$", ApplyTo: "exchanges", Definition: amqp.Table{"alternate-exchange": spare}}
 	l.repeat(l.declare, exchange(name), exchange(spare), c.enact(meta.Bind{Binding: meta.Binding{VHost: "/", Source: spare, Destination: name}}),
 		c.enact(meta.DeletePolicy{VHost: "/", Name: name}), lease, c.enact(meta.PutPolicy{Policy: policy}), check, l.publish, l.drain, l.sweep)
+}
+
+// rebinds has an auto-delete delayed exchange that loses its only binding, both while it is empty and while messages wait in it.
+// If they are due before it is bound again, its alternate exchange takes them to the same queue.
+func (l *lifetime) rebinds() {
+	c, name := l.c, l.declaration.Name
+	l.exchange, l.header = name, (&amqp.Properties{Headers: amqp.Table{"x-delay": pick(c, 50, 3000)}}).Encode()
+	x := broker.ExchangeDeclare{Name: name, Type: routing.Delayed, Durable: true, AutoDelete: true, Args: amqp.Table{"x-delayed-type": "fanout", "alternate-exchange": "amq.direct"}}
+	ask := func(what string, operation func(*broker.Channel, func(*amqp.Error))) step {
+		return func(next func()) { c.insist(what+" "+name, operation, next) }
+	}
+	binding := broker.Binding{Source: name, Destination: name}
+	declare := ask("declare exchange", func(ch *broker.Channel, done func(*amqp.Error)) { ch.DeclareExchange(x, done) })
+	bind := ask("bind", func(ch *broker.Channel, done func(*amqp.Error)) { ch.Bind(binding, done) })
+	unbind := ask("unbind", func(ch *broker.Channel, done func(*amqp.Error)) { ch.Unbind(binding, done) })
+	l.repeat(l.declare, c.enact(meta.Bind{Binding: meta.Binding{VHost: "/", Source: "amq.direct", Destination: name, Key: name}}),
+		declare, bind, unbind, declare, bind, l.publish, unbind, l.drain, l.sweep)
+	l.queue.entrance = meta.DelayQueuePrefix + name
 }
 
 // enact has an operator ask for a command until it is answered. The operator soon gives up on each try, and makes the next through any node.

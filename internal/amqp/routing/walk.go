@@ -32,6 +32,8 @@ type Exchange struct {
 	HasAlternate bool
 	// DelayQueue, if it has a Group, gets each message that asks for a delay, in place of the bindings.
 	DelayQueue Target
+	// AutoDelete says that the DelayQueue may end by itself, which it does only while it is empty.
+	AutoDelete bool
 }
 
 // A Finder supplies exchanges. It is not asked for the default exchange.
@@ -109,6 +111,7 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 		}
 		if x.DelayQueue.Group != 0 && w.message.spend(len(h)) && DelayMillis(h) > 0 {
 			w.queues = append(w.queues, x.DelayQueue)
+			r.HasFallback = r.HasFallback || x.AutoDelete // Its end must not pass for a deletion that came after this message.
 			continue
 		}
 		_, choosesOne := x.Table.(chooser)

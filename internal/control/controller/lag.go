@@ -51,7 +51,7 @@ func (tr *tracker) noteLag(t *track, old *meta.Queue) {
 
 // noteFollows takes any copy's word, since what it has applied is committed.
 func (tr *tracker) noteFollows(t *track, report *meta.Report) {
-	if report.Lags {
+	if report.Lags || report.Sealed && t.record.Delays() { // The latter is about to take its exchange along: see delays.go.
 		return
 	}
 	// A revision beyond the record's is from entries that the metadata has lost, and says nothing of changes to come.

@@ -231,11 +231,13 @@ func (a *answerer) complete(q asked, cmd meta.Command) {
 	a.matcher.withMatch(cmd, dropped, func(cmd meta.Command) { a.declarer.withInitialMembers(cmd, q.from.ID, dropped, submit) })
 }
 
-// enforce goes on to applied once every node knows of any right that a command has taken away.
+// enforce goes on to applied once every node knows of any right that a command has taken away, and its exchanges are sure to stay.
 func (a *answerer) enforce(q asked, cmd meta.Command, out meta.Outcome) {
-	a.revoker.whenKnown(cmd, out, func(err *meta.Error) {
-		out.Err = cmp.Or(err, out.Err)
-		a.applied(q, cmd, out)
+	a.revoker.whenKnown(cmd, out, func(unreached *meta.Error) {
+		a.whenDelaysFollow(cmd, out, func(unconfirmed *meta.Error) {
+			out.Err = cmp.Or(unreached, out.Err, unconfirmed)
+			a.applied(q, cmd, out)
+		})
 	})
 }
 

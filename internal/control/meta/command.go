@@ -20,6 +20,7 @@ type Result struct {
 	Changed bool `cbor:"1,keyasint,omitempty"`
 	// Queue or Exchange is the record that a declaration made or found. The
 	// caller compares one that was found with what it asked for.
+	// A bind or an unbind gives its Exchange only if that ends with its queue: see delays.go.
 	Queue    *Queue    `cbor:"2,keyasint,omitempty"`
 	Exchange *Exchange `cbor:"3,keyasint,omitempty"`
 	// Nodes names the nodes that a Selection matched.

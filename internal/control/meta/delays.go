@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -26,7 +27,7 @@ func (q *Queue) Delays() bool { return q.Settings.Order.Delays }
 // delaySettings are all that such a queue has. No policy may drop its messages or send them elsewhere.
 func (q *Queue) delaySettings() queue.Settings {
 	exchange := cmp.Or(q.Settings.DeadLetterExchange, strings.TrimPrefix(q.Name, DelayQueuePrefix))
-	return queue.Settings{Order: queue.Order{Delays: true}, DeadLetter: true, DeadLetterExchange: exchange}
+	return queue.Settings{Order: queue.Order{Delays: true}, DeadLetter: true, DeadLetterExchange: exchange, AutoDelete: q.Settings.AutoDelete}
 }
 
 // DelayDeclaration returns the declaration of the exchange's queue, or nil if it needs none.
@@ -79,5 +80,30 @@ func (s *State) awaitBindings(q *Queue) {
 	if x := s.exchange(Name{q.VHost, q.Settings.DeadLetterExchange}); x != nil && q.Delays() {
 		x.BindingsDueMillis = s.now.Add(RebindWait).UnixMilli()
 		s.rerouted(x, nil, false)
+	}
+}
+
+// endsWithItsQueue reports whether an exchange is auto-delete, and must outlast its last binding while messages wait in it.
+// Only its queue knows when none does. So that is told to seal itself then, and takes the exchange along.
+func (s *State) endsWithItsQueue(x *exchange) bool {
+	return x != nil && x.AutoDelete && x.DelayQueue != 0 && s.Upgrade.Active >= version.Fourth
+}
+
+// ifEndsWithItsQueue returns the record of such an exchange, or else nil.
+func (s *State) ifEndsWithItsQueue(x *exchange) *Exchange {
+	if !s.endsWithItsQueue(x) {
+		return nil
+	}
+	return new(x.Exchange)
+}
+
+// setEnding tells the queue of such an exchange whether to seal itself once it is empty.
+func (s *State) setEnding(x *exchange, isEnding bool) {
+	if !s.endsWithItsQueue(x) {
+		return
+	}
+	if q := *s.Record(x.DelayQueue); q.Settings.AutoDelete != isEnding {
+		q.Settings.AutoDelete = isEnding
+		s.putQueue(q)
 	}
 }

@@ -135,6 +135,7 @@ func (c DeclareExchange) apply(s *State) (r Result, _ *Error) {
 	s.Routes++
 	x.AskedForAt, x.Redeclared = s.Routes, x.AutoDelete && x.bindings.Len() > 0
 	s.setDoomed(x, false)
+	s.setEnding(x, false)
 	r.Exchange = new(x.Exchange)
 	return r, nil
 }
@@ -174,7 +175,11 @@ func (s *State) dropExchange(v *vhost, x *exchange) {
 	s.rerouted(x, nil, true)
 }
 
-func (c Bind) apply(s *State) (Result, *Error) { return s.bind(c.Binding, false) }
+func (c Bind) apply(s *State) (Result, *Error) {
+	r, err := s.bind(c.Binding, false)
+	r.Exchange = s.ifEndsWithItsQueue(s.exchange(Name{c.Binding.VHost, c.Binding.Source}))
+	return r, err
+}
 
 // bind stages a new binding if it is imported. Anyone else who asks for a staged binding puts it in force.
 func (s *State) bind(b Binding, isImported bool) (Result, *Error) {
@@ -224,6 +229,7 @@ func (s *State) bind(b Binding, isImported bool) (Result, *Error) {
 	s.askFor(v, &b)
 	s.link(v, x, &b)
 	x.Redeclared = false
+	s.setEnding(x, false)
 	s.rerouted(x, &b, false)
 	return Result{Changed: true}, nil
 }
@@ -273,7 +279,7 @@ func (c Unbind) apply(s *State) (Result, *Error) {
 	if s.dropIfDeserted(v, x) {
 		s.unbindAll(v, destination{x.Name, true}, false)
 	}
-	return Result{Changed: true}, nil
+	return Result{Changed: true, Exchange: s.ifEndsWithItsQueue(x)}, nil
 }
 
 // RemovalsPerEntry is about the most bindings that one entry removes, unless one command names more. An entry is applied
@@ -299,6 +305,11 @@ func (s *State) Removals(cmd Command) int {
 // If the bindings that lead to it are too many for this entry, it leaves it to a later command.
 func (s *State) dropIfDeserted(v *vhost, x *exchange) bool {
 	if !x.AutoDelete || x.bindings.Len() > 0 {
+		return false
+	}
+	if s.endsWithItsQueue(x) {
+		s.setEnding(x, true)
+		s.setDoomed(x, true)
 		return false
 	}
 	inbound := v.inbound[destination{x.Name, true}].len()

@@ -247,7 +247,12 @@ func (s *State) canTake(nodes, already []ident.Node) bool {
 
 func (c DeleteQueue) apply(s *State) (Result, *Error) {
 	if q := s.Record(c.Group); q != nil && q.Delays() {
-		if x, _ := s.Exchange(Name{q.VHost, q.Settings.DeadLetterExchange}); x.DelayQueue == q.Group {
+		switch x := s.exchange(Name{q.VHost, q.Settings.DeadLetterExchange}); {
+		case x == nil || x.DelayQueue != q.Group:
+		case s.endsWithItsQueue(x) && c.SealedIn != 0 && q.AcceptsSeal(c.SealedIn):
+			s.deleteExchange(s.vhosts[q.VHost], x)
+			return Result{Changed: true}, nil
+		default:
 			return Result{}, Errorf(Refused, "queue '%s' in vhost '%s' goes only with its exchange", q.Name, q.VHost)
 		}
 	}

@@ -33,7 +33,7 @@ type router struct {
 func newRouter(x meta.Exchange) feed.Router {
 	return &router{Exchange: routing.Exchange{
 		Table: routing.NewTable(declaredExchange(x).RoutingType(), x.Args), Alternate: x.Alternate, HasAlternate: x.HasAlternate,
-		DelayQueue: routing.Target{Name: meta.DelayQueuePrefix + x.Name, Group: x.DelayQueue},
+		DelayQueue: routing.Target{Name: meta.DelayQueuePrefix + x.Name, Group: x.DelayQueue}, AutoDelete: x.AutoDelete,
 	}, bindingsDueMillis: x.BindingsDueMillis}
 }
 

@@ -57,6 +57,12 @@ type Witness interface {
 	LastBegun() uint64
 }
 
+// A Fitter is a Sink that ends its channel if a message is too large for its client.
+type Fitter interface {
+	// Unfit returns the tag of that message, or zero.
+	Unfit() uint64
+}
+
 // Delivery is a message on its way to a client.
 type Delivery struct {
 	Tag         uint64 // the channel's delivery tag: 1, 2, 3...

@@ -26,8 +26,8 @@ type Channel struct {
 
 	err    *amqp.Error // what ended the channel
 	closed closing
-	// isBlameless says that err was a queue's doing, so the deliveries that go back have had no attempt.
-	isBlameless bool
+	// culprits are the deliveries that have caused err, if that is known.
+	culprits culprits
 
 	admitted      bool
 	standingBytes int64 // its part of the connection's
@@ -109,10 +109,11 @@ func operate[T any](ch *Channel, done answer[T], run func(answer[T])) {
 		return
 	}
 	ch.waitingOperations++
-	askedAt := ch.b.loop.Now()
+	askedAt, answered := ch.b.loop.Now(), ch.conn.KeepWaiting()
 	ch.steps = append(ch.steps, step{operation: true, lastReject: ch.settling.lastReject, run: func() {
 		ch.waitingOperations--
 		if ch.err != nil {
+			answered()
 			done.refuse(ch.err)
 			return
 		}
@@ -121,6 +122,7 @@ func operate[T any](ch *Channel, done answer[T], run func(answer[T])) {
 			if ch.err == nil && err != errClosed && !ch.isSession {
 				ch.err = err
 			}
+			answered()
 			done(result, err)
 			if ch.operations++; ch.operations%operationStride == 0 {
 				ch.b.loop.After(passRest, ch.endOperation)
@@ -198,6 +200,7 @@ func (ch *Channel) advance() {
 // fail ends the channel with an error that no done is there to carry.
 func (ch *Channel) fail(err *amqp.Error) {
 	if ch.err == nil {
+		ch.blame(ch.tx.culprits())
 		ch.err = err
 		if ch.isHeard() {
 			ch.sink.Failed(err)

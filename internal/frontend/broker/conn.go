@@ -10,7 +10,6 @@ import (
 	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/queue"
 )
 
 // closeWait is how long a client waits for what its close set going. The work
@@ -46,9 +45,10 @@ type Conn struct {
 	exclusive  map[string]ident.Group
 	sweepAbove int
 	discarding int
-	// giveBack is the outcome for what is unsettled when a channel closes.
-	giveBack queue.Outcome
-	closed   closing
+	// isEvicted says that Drover is ending it for reasons of its own.
+	isEvicted bool
+	waits     waits
+	closed    closing
 }
 
 // Connect opens a connection for a user whose password the caller has checked
@@ -89,7 +89,7 @@ func (b *Broker) newConn(user, vhost string) *Conn {
 	c := &Conn{
 		vhostTenant: b.tenants.join(meta.Tenant{VHost: vhost}), userTenant: b.tenants.join(meta.Tenant{User: user}),
 		standing: b.standing.Holder(user + "@" + vhost),
-		b:        b, user: user, vhost: vhost, giveBack: queue.Crash, exclusive: make(map[string]ident.Group), sweepAbove: sweepMin,
+		b:        b, user: user, vhost: vhost, exclusive: make(map[string]ident.Group), sweepAbove: sweepMin,
 		owner: meta.Owner{Node: b.opts.Node, Boot: b.opts.Boot, Connection: b.lastConn},
 	}
 	c.checks = b.newBrake(vhost, c.resumeChannels)
@@ -136,7 +136,7 @@ func (ch *Channel) reviewConsumers() {
 		}
 		checked[con.queue.Group] = true
 		if err := ch.conn.may(auth.Read, aQueue, con.queue.Name); err != nil {
-			ch.fail(err)
+			ch.failBlamelessly(err)
 			return
 		}
 	}
@@ -189,7 +189,7 @@ func (c *Conn) Close(done func()) {
 // Evict is Close for a connection that Drover ends for reasons of its own, such
 // as a drain. Its unsettled deliveries do not count towards a delivery limit.
 func (c *Conn) Evict(done func()) {
-	c.giveBack = queue.Return
+	c.isEvicted = true
 	c.Close(done)
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
-	"github.com/drover-mq/drover/internal/base/roster"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
@@ -28,8 +27,6 @@ type consumer struct {
 	paused   bool // it is in its limiter's paused
 	// These are its ids in its channel's consumers, and in that list.
 	id, pausedID uint64
-	// holdsUnseen says that its channel is closing with deliveries that never reached the client.
-	holdsUnseen bool
 	// held are the deliveries that its limiter has no room for, and giveBacks counts the times that those went back.
 	held      []session.Delivery
 	giveBacks uint64
@@ -194,7 +191,7 @@ func (con *consumer) send(d session.Delivery) {
 	out := ch.handOver(d, con.queue, con, con.noAck, now)
 	out.ConsumerTag = con.tag
 	if err := ch.conn.maySee(out); err != nil {
-		ch.fail(err)
+		ch.failBlamelessly(err)
 	}
 	// A failed channel is about to close, and then gives the delivery back.
 	if ch.err == nil {
@@ -225,7 +222,7 @@ func (ch *Channel) reportCancelled() {
 }
 
 // handOver gives a delivery its tag, and its message the form that clients see.
-func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, noAck bool, now time.Duration) Delivery {
+func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, noAck bool, now moment) Delivery {
 	out := asDelivered(q, d.Payload, int(d.Attempts))
 	if !noAck {
 		ch.noteJob(len(d.Payload))
@@ -265,6 +262,7 @@ func (ch *Channel) getFrom(q *meta.Queue, noAck bool, done answer[*Delivery], fa
 		out := ch.handOver(*d, q, nil, noAck, now)
 		out.Remaining, out.gotFrom = ready, q.Name
 		if err := ch.conn.maySee(out); err != nil {
+			ch.blame(culprits{})
 			done.refuse(err) // The channel closes, and gives it back.
 			return
 		}
@@ -356,118 +354,4 @@ func (b *Broker) awaitApplied(left leftQueues, done func()) {
 		})
 	}
 	applied()
-}
-
-// holdCloseFor keeps back the answer to a close of the channel or its connection, until some queues have applied it. The rest of the close goes on.
-func (ch *Channel) holdCloseFor(left leftQueues) {
-	if ch.conn.closed.begun && len(ch.closed.waiting)+len(ch.conn.closed.waiting) == 0 {
-		return // The client has gone.
-	}
-	own, connections := ch.closed.hold(), ch.conn.closed.hold()
-	ch.b.awaitApplied(left, ch.b.withinCloseWait(func() {
-		own()
-		connections()
-	}))
-}
-
-// pauseConsumers precedes their release. A cancel in its place would let a single active consumer's
-// successor have later messages before those that the release gives back.
-func (ch *Channel) pauseConsumers() {
-	ch.dropReplyBox()
-	ch.timeouts.timer.Stop()
-	if ch.stopGet != nil {
-		ch.stopGet()
-	}
-	ch.limiter.forgetAll()
-	for con := range ch.consumers.All {
-		if con.session.Options().Prefetch != queue.Paused {
-			con.session.SetPrefetch(queue.Paused, nil)
-		}
-	}
-}
-
-// releaseDeliveries gives back all that a closing channel holds. It counts an attempt only for what the client can have seen.
-func (ch *Channel) releaseDeliveries() {
-	// First, or what one consumer gives back would be delivered to the next.
-	ch.pauseConsumers()
-	ch.unsettle()
-	left, lastSeen := leftQueues{}, ch.lastSeen()
-	if len(ch.settling.waiting) > 0 { // endSettling brings us back here.
-		ch.giveBackUnsettled(lastSeen)
-		return
-	}
-	maps.Copy(left, ch.ledger.requeuedTo)
-	ch.giveBackTogether(lastSeen)
-	for e := range ch.ledger.entries.All {
-		if e.consumer != nil && e.tag > lastSeen {
-			e.consumer.holdsUnseen = true
-		}
-	}
-	release := func(con *consumer) {
-		if !con.released {
-			left[con.queue.Group] = con.queue
-			con.released = true
-			if con.noAck || con.holdsUnseen { // All that it still holds is unwritten.
-				con.session.Release(queue.Return)
-			} else {
-				con.session.Release(ch.giveBack())
-			}
-		}
-	}
-	// What belongs to Get, or to consumers that were cancelled, goes back while the others still keep their successors waiting.
-	ch.ledger.clear(func(e entry) {
-		switch {
-		case e.consumer == nil:
-			left.add(e.delivery)
-			ch.giveBackOne(e, lastSeen)
-		case e.consumer.holdsUnseen && e.tag <= lastSeen:
-			ch.giveBackOne(e, lastSeen)
-		case ch.byTag[e.consumer.tag] != e.consumer:
-			release(e.consumer)
-		}
-	})
-	for con := range ch.consumers.All {
-		release(con)
-	}
-	ch.holdCloseFor(left)
-	ch.consumers, ch.byTag = roster.Roster[consumer]{}, nil
-}
-
-// giveBackTogether returns what the client has seen in one command for each queue, if more than one consumer holds any of it.
-// A queue delivers after each command, so a release for each consumer would repeat the messages out of order.
-func (ch *Channel) giveBackTogether(lastSeen uint64) {
-	var seen []entry
-	for e := range ch.ledger.entries.All {
-		if !e.settled && e.tag <= lastSeen {
-			seen = append(seen, e)
-		}
-	}
-	if slices.ContainsFunc(seen, func(e entry) bool { return e.consumer != seen[0].consumer }) {
-		for _, e := range seen {
-			ch.giveBackOne(e, lastSeen)
-		}
-	}
-}
-
-func (ch *Channel) lastSeen() uint64 {
-	if sink, knows := ch.sink.(Witness); knows {
-		return sink.LastSeen()
-	}
-	return ch.ledger.lastTag
-}
-
-// giveBack is the outcome for what the client of a closing channel has seen, and not settled.
-func (ch *Channel) giveBack() queue.Outcome {
-	if ch.isBlameless {
-		return queue.Return
-	}
-	return ch.conn.giveBack
-}
-
-func (ch *Channel) giveBackOne(e entry, lastSeen uint64) {
-	if e.settled || e.tag > lastSeen { // If it is settled, it needed no ack and was never written.
-		e.delivery.Settle(queue.Return)
-	} else {
-		e.delivery.Settle(ch.giveBack())
-	}
 }

@@ -124,7 +124,7 @@ func TestLedgerAgreesWithASet(t *testing.T) {
 		switch n := random.IntN(20); {
 		case n < 8:
 			noAck := n == 0
-			if tag := l.add(session.Delivery{}, nil, noAck, 0); !noAck {
+			if tag := l.add(session.Delivery{}, nil, noAck, moment{}); !noAck {
 				unsettled[tag] = true
 			}
 		case n < 10:

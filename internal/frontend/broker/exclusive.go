@@ -7,7 +7,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
@@ -129,7 +128,7 @@ func (c *Conn) tryDiscard(name string, done func(gone bool)) {
 
 // hasGoneOn reports whether the client of a closing connection may be declaring elsewhere: it was sent away, or its close is overdue.
 func (c *Conn) hasGoneOn() bool {
-	return c.giveBack == queue.Return || c.b.loop.Now()-c.closed.begunAt >= closeWait
+	return c.isEvicted || c.b.loop.Now()-c.closed.begunAt >= closeWait
 }
 
 // abandon frees the name of a queue that has dead letters to pass on. No seal may follow

@@ -38,15 +38,19 @@ const requeuedToMax = 256
 type entry struct {
 	tag      uint64
 	delivery session.Delivery
-	consumer *consumer     // nil for Get
-	handedAt time.Duration // to the sink
-	settled  bool          // or in no need of it
+	consumer *consumer // nil for Get
+	moment
+	settled bool // or in no need of it
+	noAck   bool
 }
 
-func (l *ledger) add(d session.Delivery, con *consumer, noAck bool, now time.Duration) (tag uint64) {
+// moment says when a delivery was handed to the sink, and for how long its client had been kept waiting by then.
+type moment struct{ handedAt, waitedBefore time.Duration }
+
+func (l *ledger) add(d session.Delivery, con *consumer, noAck bool, now moment) (tag uint64) {
 	l.lastTag++
 	d.Payload = nil
-	l.entries.Push(entry{tag: l.lastTag, delivery: d, consumer: con, handedAt: now, settled: noAck})
+	l.entries.Push(entry{tag: l.lastTag, delivery: d, consumer: con, moment: now, settled: noAck, noAck: noAck})
 	if con != nil && !noAck {
 		l.prefetched++
 	}
@@ -55,7 +59,7 @@ func (l *ledger) add(d session.Delivery, con *consumer, noAck bool, now time.Dur
 
 // adopt reports whether the client still holds d's message, from before a fence. That tag then stands
 // for d, so the client does not get the message twice, and what it decides about it counts.
-func (l *ledger) adopt(d session.Delivery, con *consumer, now time.Duration) bool {
+func (l *ledger) adopt(d session.Delivery, con *consumer, now moment) bool {
 	if !d.MayRepeat() {
 		return false
 	}
@@ -75,7 +79,7 @@ func (l *ledger) adopt(d session.Delivery, con *consumer, now time.Duration) boo
 	}
 	e.delivery.Settle(queue.Ack) // The queue has taken it back, so this only frees its room.
 	d.Payload = nil
-	e.delivery, e.handedAt = d, now
+	e.delivery, e.moment = d, now
 	return true
 }
 
@@ -161,23 +165,32 @@ func (l *ledger) take(tag uint64, multiple bool, settle func(entry)) bool {
 
 // settle tells the queue what became of a delivery that take has given out.
 func (l *ledger) settle(e entry, o queue.Outcome) {
-	if e.consumer != nil {
-		l.prefetched--
-	}
 	if o.Counts() {
-		if l.requeuedTo == nil || len(l.requeuedTo) == requeuedToMax {
-			l.requeuedTo = leftQueues{}
-		}
-		l.requeuedTo.add(e.delivery)
+		l.noteGivenBack(e)
+	} else {
+		l.freePrefetch(e)
 	}
 	e.delivery.Settle(o)
 }
 
-// postpone frees the prefetch of a delivery that take has given out, and whose settlement has to wait.
-func (l *ledger) postpone(e entry) {
+// noteGivenBack accounts for a delivery that take has given out, and that goes back to its queue.
+func (l *ledger) noteGivenBack(e entry) {
+	l.freePrefetch(e)
+	if l.requeuedTo == nil || len(l.requeuedTo) == requeuedToMax {
+		l.requeuedTo = leftQueues{}
+	}
+	l.requeuedTo.add(e.delivery)
+}
+
+func (l *ledger) freePrefetch(e entry) {
 	if e.consumer != nil {
 		l.prefetched--
 	}
+}
+
+// postpone frees the prefetch of a delivery that take has given out, and whose settlement has to wait.
+func (l *ledger) postpone(e entry) {
+	l.freePrefetch(e)
 	e.delivery.Postponed(true)
 }
 
@@ -207,6 +220,24 @@ func (l *ledger) restore(taken []settlement) {
 }
 
 func (l *ledger) isFinished(i int) bool { return i < l.passedBefore && l.entries.At(i).settled }
+
+// held returns the deliveries that a close gives back: those that are unsettled, and those that need no ack and were never written.
+func (l *ledger) held() (held []entry) {
+	for i := range l.entries.Len() {
+		if e := l.entries.At(i); !e.settled || e.noAck && i >= l.passedBefore {
+			held = append(held, *e)
+		}
+	}
+	return held
+}
+
+// excuse takes the time between two moments off the age of every delivery.
+func (l *ledger) excuse(from, to time.Duration) {
+	for i := range l.entries.Len() {
+		e := l.entries.Edit(i)
+		e.handedAt = min(e.handedAt+to-from, to)
+	}
+}
 
 // clear empties the ledger, and gives unfinished the entries that were.
 func (l *ledger) clear(unfinished func(entry)) {

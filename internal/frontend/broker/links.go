@@ -2,6 +2,7 @@ package broker
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
@@ -130,32 +131,24 @@ func (s *Subscription) Drain(done func()) { s.session.Drain(done) }
 func (s *Subscription) Stop(lastSent uint64) {
 	s.session.SetCredit(0)
 	s.session.SetPrefetch(queue.Paused, nil)
-	s.giveBackAfter(lastSent, queue.Return)
+	s.giveBackAfter(lastSent, ending{lastSent: lastSent})
 }
 
 // Close follows Stop, once the other deliveries have been written. It gives back those that are unsettled.
 func (s *Subscription) Close(done func(*amqp.Error)) {
 	ch := s.ch
-	s.giveBackAfter(0, ch.giveBack())
+	s.giveBackAfter(0, ch.endingAfter(ch.ledger.lastTag))
 	ch.Cancel(s.tag, func(err *amqp.Error) { ch.restAfterPass(ch.ledger.entries.Len(), func() { done(err) }) })
 }
 
-func (s *Subscription) giveBackAfter(tag uint64, o queue.Outcome) {
+func (s *Subscription) giveBackAfter(tag uint64, end ending) {
 	l := &s.ch.ledger
 	if s.ch.closed.begun {
 		return
 	}
-	var held []entry
-	for e := range l.entries.All {
-		if e.consumer == (*consumer)(s) && e.tag > tag {
-			held = append(held, e)
-		}
-	}
+	held := slices.DeleteFunc(l.held(), func(e entry) bool { return e.consumer != (*consumer)(s) || e.tag <= tag })
+	end.giveBack(held)
 	for _, e := range held {
-		if s.noAck {
-			e.delivery.Settle(queue.Return) // This does nothing to one that has been written.
-		} else {
-			l.take(e.tag, false, func(e entry) { l.settle(e, o) })
-		}
+		l.take(e.tag, false, l.noteGivenBack)
 	}
 }

@@ -30,14 +30,23 @@ func (ch *Channel) PublishUnconfirmed(m amqp.Message, mandatory bool) {
 
 func (ch *Channel) publishInTurn(m amqp.Message, r request) {
 	r.number, r.sizeBytes = ch.settling.addPublish(), len(m)
+	if !r.unconfirmed {
+		r.wait = ch.conn.waits.begin(ch.b.loop.Now)
+	}
 	switch {
 	case ch.closed.begun:
-		ch.sink.Published(r.tag, len(m), false)
+		ch.published(r, false)
 	case ch.busy || len(ch.steps) > 0 || !ch.conn.mayCheck():
 		ch.publishLater(m, r)
 	default:
 		ch.publish(m, r)
 	}
+}
+
+// published answers a publish.
+func (ch *Channel) published(r request, isSaved bool) {
+	ch.conn.waits.end(r.wait, ch.b.loop.Now)
+	ch.sink.Published(r.tag, r.sizeBytes, isSaved)
 }
 
 func (ch *Channel) publishLater(m amqp.Message, r request) {
@@ -64,10 +73,10 @@ func (ch *Channel) publish(m amqp.Message, r request) {
 	case err != nil:
 		ch.settling.drop(r.number)
 		ch.fail(err)
-		ch.sink.Published(r.tag, len(m), false)
+		ch.published(r, false)
 	case ch.tx != nil:
 		ch.settling.resolve(r.number) // The commit keeps its acks behind it.
-		ch.sink.Published(r.tag, len(m), true)
+		ch.published(r, true)
 	default:
 		ch.publisher.publish(l)
 	}
@@ -208,7 +217,7 @@ func (ch *Channel) answered(l letter, f fate) {
 	if sink, listens := ch.sink.(Mourner); listens && f == givenUp {
 		sink.GaveUp()
 	}
-	ch.sink.Published(l.tag, l.sizeBytes, isSaved)
+	ch.published(l.request, isSaved)
 	switch {
 	case isSaved && !isReturned:
 		ch.settling.resolve(l.number)

@@ -41,6 +41,7 @@ type letter struct {
 type request struct {
 	tag                   uint64
 	number                uint64 // at the channel's gate
+	wait                  uint64 // among the connection's waits, or zero
 	sizeBytes             int
 	mandatory, committing bool
 	// unconfirmed says that nobody would hear a nack.

@@ -99,14 +99,6 @@ func (ch *Channel) askIfTold() {
 	})
 }
 
-// failBlamelessly fails the channel for a publish that a queue did not take. Its deliveries are charged no attempt.
-func (ch *Channel) failBlamelessly(err *amqp.Error) {
-	if ch.err == nil {
-		ch.isBlameless = true
-		ch.fail(err)
-	}
-}
-
 // reviewSettlements carries out the settlements whose turn has come, and undoes those of a closed channel that cannot wait.
 func (ch *Channel) reviewSettlements() {
 	st := &ch.settling
@@ -155,13 +147,14 @@ func (ch *Channel) beginGrace() {
 func (ch *Channel) endSettling() {
 	st := &ch.settling
 	st.grace.Stop()
-	undo := queue.Return
-	if ch.err != nil { // A worker that always publishes to a missing exchange must run into the delivery limit.
-		undo = ch.giveBack()
+	refused, undone := ch.refusedSettlements(), st.takeAll()
+	for _, w := range undone[:len(undone)-len(refused)] {
+		ch.ledger.settlePostponed(w.entry, queue.Return)
 	}
-	for _, w := range st.takeAll() {
-		ch.ledger.settlePostponed(w.entry, undo)
+	for _, e := range refused {
+		e.delivery.Postponed(false)
 	}
+	ch.endingByClose().giveBack(refused)
 	ch.releaseDeliveries()
 	for _, decided := range st.decided {
 		decided()
@@ -179,18 +172,15 @@ func (ch *Channel) stopWaitingToClose() {
 	}
 }
 
-// giveBackUnsettled is the part of a close that does not wait for settlements.
-// The consumers stay, paused, lest an auto-delete queue go before a reject has reached it.
-func (ch *Channel) giveBackUnsettled(lastSeen uint64) {
-	for i := range ch.ledger.entries.Len() {
-		e := ch.ledger.entries.At(i)
-		if unwritten := e.consumer != nil && e.consumer.noAck && i >= ch.ledger.passedBefore; unwritten || !e.settled {
-			ch.giveBackOne(*e, lastSeen)
+// refusedSettlements returns the deliveries whose settlements wait behind a publish that has failed the channel.
+// They count as unsettled, since a worker that always publishes to a missing exchange must run into the delivery limit.
+func (ch *Channel) refusedSettlements() (refused []entry) {
+	for i, w := range ch.settling.waiting {
+		if ch.err != nil && ch.settling.isDoomed(i) {
+			refused = append(refused, w.entry)
 		}
 	}
-	for con := range ch.consumers.All {
-		con.session.WithholdRest()
-	}
+	return refused
 }
 
 // afterDecisions makes a consume or a get wait for the settlements of this node's clients that have gone.

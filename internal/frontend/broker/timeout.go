@@ -55,10 +55,11 @@ func (e *entry) deadline() time.Duration {
 }
 
 // watch makes sure of a check by the deadline of a delivery that is handed over now. It returns the time.
-func (ch *Channel) watch(d session.Delivery, con *consumer) (handedAt time.Duration) {
-	e := entry{delivery: d, consumer: con, handedAt: ch.b.loop.Now()}
+func (ch *Channel) watch(d session.Delivery, con *consumer) moment {
+	now := ch.b.loop.Now()
+	e := entry{delivery: d, consumer: con, moment: moment{now, ch.conn.waits.total(now)}}
 	ch.checkTimeoutsBy(e.deadline())
-	return e.handedAt
+	return e.moment
 }
 
 // checkTimeoutsBy does nothing for a time of zero.
@@ -123,6 +124,10 @@ func (ch *Channel) checkTimeouts() {
 		return
 	}
 	t, now := &ch.timeouts, ch.b.loop.Now()
+	if ch.tx.hasLongCommit(now) { // Its client can settle nothing else meanwhile.
+		ch.checkTimeoutsBy(now)
+		return
+	}
 	if t.isServed != nil && t.isServed() {
 		t.isServed = nil
 		ch.timeOut(t.markedAt)
@@ -152,36 +157,41 @@ func (ch *Channel) markInput() (isServed func() bool) {
 // channel's close, which waits for a client that does not read.
 //
 // A consumer that is running, or has its own timeout, loses all that it holds, and its channel fails.
-// An attempt counts for what the client can have seen, and for each consumer's oldest delivery, which may be what has stopped it.
 func (ch *Channel) timeOut(overdueAt time.Duration) {
-	lastBegun := ch.ledger.lastTag
+	end := ending{lastSent: ch.ledger.lastTag, culprits: culprits{}}
 	if sink, knows := ch.sink.(Witness); knows {
-		lastBegun = sink.LastBegun()
+		end.lastSent = sink.LastBegun()
 	}
+	var late []entry
 	var ended []*consumer
-	ends := map[*consumer]bool{} // has each consumer that is late
+	isAtFault := map[*consumer]bool{} // has each consumer that ends, with ch.isAtFault of its oldest delivery
 	for _, e := range slices.SortedFunc(ch.undecided, func(a, b entry) int { return cmp.Compare(a.tag, b.tag) }) {
 		con, due := e.consumer, e.deadline()
-		if isLate := due != 0 && due <= overdueAt && !e.delivery.InOutage(); !isLate && !ends[con] {
-			continue
-		}
-		_, hasOlder := ends[con]
-		if con != nil && !hasOlder {
-			ends[con] = con.timeout != 0 || ch.byTag[con.tag] == con
-			if ends[con] {
-				ended = append(ended, con)
-				con.session.SetPrefetch(queue.Paused, nil)
+		isCulprit, isEnding := isAtFault[con]
+		if !isEnding {
+			if isLate := due != 0 && due <= overdueAt && !e.delivery.InOutage(); !isLate {
+				continue
+			}
+			if isCulprit = ch.isAtFault(e); con != nil && (con.timeout != 0 || ch.byTag[con.tag] == con) {
+				isAtFault[con], ended = isCulprit, append(ended, con)
 			}
 		}
-		if hasOlder && e.tag > lastBegun {
-			e.delivery.Settle(queue.Return)
-		} else {
-			e.delivery.Settle(queue.Crash)
-		}
+		late, end.culprits[e.tag] = append(late, e), isCulprit
 	}
+	if len(ended) > 0 { // First, or the channel's other consumers would be given these messages.
+		ch.pauseDeliveries()
+	}
+	end.giveBack(late)
 	for _, con := range ended {
-		ch.limiter.forget(con)
 		con.session.Release(queue.Return)
-		ch.fail(amqp.Errorf(amqp.PreconditionFailed, "delivery acknowledgement for consumer '%s' of queue '%s' timed out", con.tag, con.queue.Name))
+		ch.failBlamelessly(amqp.Errorf(amqp.PreconditionFailed, "delivery acknowledgement for consumer '%s' of queue '%s' timed out", con.tag, con.queue.Name))
 	}
+}
+
+// isAtFault reports whether a delivery is overdue by its client's own doing. It is not if the channel
+// has failed for another cause, or if the client has spent a quarter of the time in waiting for Drover.
+func (ch *Channel) isAtFault(e entry) bool {
+	now := ch.b.loop.Now()
+	waited := ch.conn.waits.total(now) - e.waitedBefore
+	return (ch.culprits == nil || ch.culprits[e.tag]) && 4*waited < now-e.handedAt
 }

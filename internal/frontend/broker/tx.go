@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -34,9 +35,11 @@ type transaction struct {
 	committing int
 
 	// For the commit that is under way.
+	underWay   []settlement
+	beganAt    time.Duration
 	unanswered int
 	failed     bool
-	done       func(*amqp.Error)
+	done       func(*amqp.Error) // nil while there is none
 	// tooLarge is a commit that the publisher is given only once it has stored the letters.
 	tooLarge *atomicCommit
 }
@@ -57,7 +60,7 @@ func (tx *transaction) hold(l letter, bytesMax int64) *amqp.Error {
 }
 
 // adopt is ledger.adopt for what has been settled and not committed, since a rollback makes that the client's again.
-func (tx *transaction) adopt(l *ledger, d session.Delivery, con *consumer, now time.Duration) bool {
+func (tx *transaction) adopt(l *ledger, d session.Delivery, con *consumer, now moment) bool {
 	if tx == nil || !d.MayRepeat() {
 		return false
 	}
@@ -78,7 +81,7 @@ func (tx *transaction) adopt(l *ledger, d session.Delivery, con *consumer, now t
 	d.Passed()
 	s.delivery.Settle(queue.Ack) // The queue has taken it back, so this only frees its room.
 	d.Payload = nil
-	s.delivery, s.handedAt = d, now
+	s.delivery, s.moment = d, now
 	return true
 }
 
@@ -104,30 +107,9 @@ func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 			done(errNotTransactional)
 			return
 		}
-		letters, settlements := tx.letters, tx.settlements
+		letters := tx.letters
 		ch.publisher.atomic = ch.newAtomicCommit(tx)
-		*tx = transaction{unanswered: len(letters) + 1, done: func(err *amqp.Error) {
-			left, atomic := leftQueues{}, ch.publisher.atomic
-			ch.publisher.atomic = nil
-			for _, s := range settlements {
-				if err == nil && atomic.includes(s) {
-					ch.ledger.settle(s.entry, s.outcome)
-					continue
-				}
-				// A consumer that goes on is given a message in its place, so no count changes. Its client may expect the answer first.
-				goesOn := s.consumer != nil && ch.byTag[s.consumer.tag] == s.consumer
-				if !goesOn && s.outcome.Counts() && err == nil {
-					left.add(s.delivery)
-				}
-				if err != nil {
-					s.outcome = queue.Return
-				}
-				ch.settle(s)
-			}
-			ch.reviewSettlements()
-			ch.b.awaitApplied(left, ch.b.withinCloseWait(func() { done(err) }))
-			ch.limiter.release()
-		}}
+		*tx = transaction{underWay: tx.settlements, beganAt: ch.b.loop.Now(), unanswered: len(letters) + 1, done: done}
 		if a := ch.publisher.atomic; a != nil && a.isTooLarge {
 			tx.tooLarge, ch.publisher.atomic = a, nil
 		}
@@ -175,16 +157,61 @@ func (tx *transaction) answered(ch *Channel, saved bool) {
 	}
 }
 
+// end answers the commit. If it has failed, its deliveries are unacknowledged again, and go back when the channel closes.
 func (tx *transaction) end(ch *Channel, err *amqp.Error) {
-	switch {
-	case err == nil:
-		tx.done(nil)
-	case ch.err != nil:
-		tx.done(ch.err)
-	default:
-		ch.isBlameless = true
-		tx.done(err)
+	if err != nil {
+		ch.blame(culprits{})
+		ch.unsettle()
+		err = cmp.Or(ch.err, err)
 	}
+	left := tx.carryOutSettlements(ch)
+	ch.reviewSettlements()
+	ch.b.awaitApplied(left, ch.b.withinCloseWait(func() {
+		if now := ch.b.loop.Now(); tx.hasLongCommit(now) {
+			ch.ledger.excuse(tx.beganAt, now)
+		}
+		done := tx.done
+		tx.done = nil
+		done(err)
+	}))
+	ch.limiter.release()
+}
+
+// carryOutSettlements returns the queues that must apply them before the commit is answered.
+func (tx *transaction) carryOutSettlements(ch *Channel) leftQueues {
+	left, atomic, settlements := leftQueues{}, ch.publisher.atomic, tx.underWay
+	ch.publisher.atomic, tx.underWay = nil, nil
+	for _, s := range settlements {
+		if atomic.includes(s) {
+			ch.ledger.settle(s.entry, s.outcome)
+			continue
+		}
+		// A consumer that goes on is given a message in its place, so no count changes. Its client may expect the answer first.
+		goesOn := s.consumer != nil && ch.byTag[s.consumer.tag] == s.consumer
+		if !goesOn && s.outcome.Counts() {
+			left.add(s.delivery)
+		}
+		ch.settle(s)
+	}
+	return left
+}
+
+// hasLongCommit reports whether the client has long been waiting for a commit. It may be called on nil.
+func (tx *transaction) hasLongCommit(now time.Duration) bool {
+	return tx != nil && tx.done != nil && now-tx.beganAt >= longWait
+}
+
+// culprits are the deliveries of the commit that is under way, whose work it is if the client has published something wrong.
+// It may be called on nil.
+func (tx *transaction) culprits() culprits {
+	if tx == nil || len(tx.underWay) == 0 {
+		return nil
+	}
+	c := culprits{}
+	for _, s := range tx.underWay {
+		c[s.tag] = true
+	}
+	return c
 }
 
 // TxRollback drops the publishes. What was settled is unacknowledged again.
@@ -200,10 +227,11 @@ func (ch *Channel) TxRollback(done func(*amqp.Error)) {
 	})
 }
 
-// unsettle makes the deliveries settled in this transaction unacknowledged again.
+// unsettle makes the deliveries settled in this transaction, and in a commit that is under way, unacknowledged again.
 func (ch *Channel) unsettle() {
 	if ch.tx != nil {
-		ch.ledger.restore(ch.tx.settlements)
+		ch.ledger.restore(append(ch.tx.underWay, ch.tx.settlements...))
+		ch.tx.underWay = nil
 		ch.tx.settlements, ch.tx.byMessage, ch.tx.indexed, ch.tx.committing = nil, nil, 0, 0
 	}
 }

@@ -45,8 +45,7 @@ func TestACloseCountsAnAttemptOnlyForWhatTheClientCanHaveSeen(t *testing.T) {
 }
 
 func TestAConsumerTimeoutCountsNoAttemptForWhatWasNeverWritten(t *testing.T) {
-	// With none written in full, the first may be what has stopped its client.
-	for written, left := range [][]string{{"2*", "3*", "4*"}, {"2*", "3*", "4*"}, {"3*", "4*"}} {
+	for written, left := range [][]string{{"1*", "2*", "3*", "4*"}, {"2*", "3*", "4*"}, {"3*", "4*"}} {
 		r := newRig(t)
 		a := r.connect(1)
 		a.fill("q", amqp.Table{"x-consumer-timeout": 3000, "x-delivery-limit": 0}, "1", "2", "3", "4")

@@ -14,6 +14,7 @@ type (
 	brokerConn interface {
 		Admit(done func(*amqp.Error))
 		NotifyBlocked(func(reason string))
+		KeepWaiting() (done func())
 		Renew(*auth.Token) *amqp.Error
 		OpenChannel(broker.Sink) brokerChannel
 		OpenSession(broker.SessionSink) *broker.Channel

@@ -383,8 +383,11 @@ func (ch *channel) MarkInput() (isServed func() bool) {
 // LastSeen implements broker.Witness.
 func (ch *channel) LastSeen() uint64 {
 	ch.noteEnding()
-	return max(min(ch.lateTag-1, ch.begunTag.Load()), ch.unfitTag)
+	return min(ch.lateTag-1, ch.begunTag.Load())
 }
+
+// Unfit implements broker.Fitter.
+func (ch *channel) Unfit() uint64 { return ch.unfitTag }
 
 // LastBegun implements broker.Witness.
 func (ch *channel) LastBegun() uint64 { return ch.begunTag.Load() }

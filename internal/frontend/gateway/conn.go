@@ -80,6 +80,7 @@ type conn struct {
 	dropsWork       bool        // it is leaving, and not all that its client has sent will be carried out
 	timer           *loop.Timer // bounds a state that waits
 	toldBlocked     bool
+	endWait         func() // tells the broker that publishes are no longer held back; nil while none is
 	blockedChannels int
 	pinger          pinger
 
@@ -504,7 +505,9 @@ func (c *conn) setVHostBlocked(reason string) {
 func (c *conn) holdsPublishes() bool {
 	reason := c.blockedReason()
 	if reason != nil && !c.toldBlocked {
-		c.toldBlocked = true
+		if c.toldBlocked = true; c.broker != nil {
+			c.endWait = c.broker.KeepWaiting()
+		}
 		if c.terms.blockedNotify {
 			c.send(0, &amqp.ConnectionBlocked{Reason: *reason})
 		}
@@ -516,7 +519,10 @@ func (c *conn) unblock() {
 	if !c.toldBlocked || c.blocked() || c.state >= connFailed {
 		return
 	}
-	c.toldBlocked = false
+	if c.toldBlocked = false; c.endWait != nil {
+		c.endWait()
+		c.endWait = nil
+	}
 	if c.terms.blockedNotify {
 		c.send(0, &amqp.ConnectionUnblocked{})
 	}

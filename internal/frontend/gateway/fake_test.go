@@ -26,6 +26,7 @@ type fakeBroker struct {
 	blocks    []func(reason string)
 	slowClose bool
 	conns     int
+	waits     int
 }
 
 var errMissing = amqp.Errorf(amqp.NotFound, "no such thing")
@@ -42,6 +43,11 @@ func (b *fakeBroker) connect(_ login, vhost string, revoked func(*amqp.Error)) (
 func (b *fakeBroker) Admit(done doneFunc) { done(nil) }
 
 func (b *fakeBroker) NotifyBlocked(f func(string)) { b.blocks = append(b.blocks, f) }
+
+func (b *fakeBroker) KeepWaiting() func() {
+	b.waits++
+	return func() { b.waits-- }
+}
 
 func (b *fakeBroker) Renew(*auth.Token) *amqp.Error { return nil }
 

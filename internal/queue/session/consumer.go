@@ -184,6 +184,17 @@ func (d Delivery) Settle(o queue.Outcome) {
 	c.hurryIfShort()
 }
 
+// Charge gives back deliveries of one queue, oldest first, with queue.Crash. They get one command to themselves,
+// however many they are, since a queue may charge only the first delivery of each command.
+func Charge(deliveries []Delivery) {
+	for _, d := range deliveries {
+		d.Settle(queue.Crash)
+	}
+	if len(deliveries) > 0 {
+		deliveries[0].consumer.session.submitSettlements()
+	}
+}
+
 // forget ends the session's account of a delivery, and reports whether it was unsettled.
 func (d Delivery) forget() bool {
 	c := d.consumer
@@ -239,7 +250,7 @@ func (c *Consumer) heldSettlements() int {
 
 func (s *session) addSettlement(number uint64, o queue.Outcome) {
 	b := &s.settlements
-	if b.outcome != o || b.count == settlementsMax {
+	if b.outcome != o || b.count == settlementsMax && o != queue.Crash {
 		s.submitSettlements()
 	}
 	if b.count == 0 {

@@ -1,0 +1,121 @@
+package broker
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session"
+)
+
+// When a channel, a link or a consumer ends, the deliveries that it holds go back to their queues. Some are charged an attempt,
+// so that a delivery limit removes a message which keeps ending its workers. A wrong charge can drop a good message, so
+// isCharged is the only place that decides this. journal/blame.md has the alternatives.
+
+// outageWait is how long a client must have been waiting for Drover, if its leaving is to count as the doing of an outage.
+const outageWait = time.Second
+
+// culprits are the tags of the deliveries that have caused an ending. It is nil if the cause is unknown, and empty if none has.
+type culprits map[uint64]bool
+
+// An ending is what a channel knows about why some deliveries go back.
+type ending struct {
+	// lastSent is the last tag that the client can have seen.
+	lastSent uint64
+	// unfit is the tag of a message that could not be sent because of its own size, or zero.
+	unfit    uint64
+	culprits culprits
+}
+
+// isCharged reports whether a delivery is charged an attempt.
+func (end ending) isCharged(e entry) bool {
+	switch {
+	case e.noAck: // It was never written in full.
+		return false
+	case end.unfit != 0:
+		return e.tag == end.unfit
+	case e.tag > end.lastSent:
+		return false
+	}
+	return end.culprits == nil || end.culprits[e.tag]
+}
+
+// endingAfter describes the end of the channel, or of one of its links, whose client can have seen the deliveries through some tag.
+func (ch *Channel) endingAfter(lastSent uint64) ending {
+	if ch.conn.isEvicted || ch.culprits == nil && ch.conn.waits.current(ch.b.loop.Now()) >= outageWait {
+		return ending{culprits: culprits{}}
+	}
+	return ending{lastSent: lastSent, culprits: ch.culprits}
+}
+
+// endingByClose describes the end of the channel.
+func (ch *Channel) endingByClose() ending {
+	if sink, measures := ch.sink.(Fitter); measures && sink.Unfit() != 0 {
+		return ending{unfit: sink.Unfit()}
+	}
+	if sink, knows := ch.sink.(Witness); knows {
+		return ch.endingAfter(sink.LastSeen())
+	}
+	return ch.endingAfter(ch.ledger.lastTag)
+}
+
+// blame records the cause of the channel's failure, unless it has failed already.
+func (ch *Channel) blame(c culprits) {
+	if ch.err == nil && ch.culprits == nil {
+		ch.culprits = c
+	}
+}
+
+// failBlamelessly fails the channel for something that none of its deliveries has caused.
+func (ch *Channel) failBlamelessly(err *amqp.Error) {
+	ch.blame(culprits{})
+	ch.fail(err)
+}
+
+// byQueue splits deliveries by their queues. Each part is in order of tag.
+func byQueue(held []entry) (parts [][]entry) {
+	queues := map[ident.Group][]entry{}
+	for _, e := range held {
+		queues[e.delivery.Group()] = append(queues[e.delivery.Group()], e)
+	}
+	for _, g := range slices.Sorted(maps.Keys(queues)) {
+		slices.SortFunc(queues[g], func(a, b entry) int { return cmp.Compare(a.tag, b.tag) })
+		parts = append(parts, queues[g])
+	}
+	return parts
+}
+
+// giveBack returns deliveries to their queues. A queue delivers after each command, so the oldest go first.
+// Those that are charged share one command, of which a queue with x-crash-blames charges only the first.
+func (end ending) giveBack(held []entry) {
+	for _, part := range byQueue(held) {
+		var charged, later []session.Delivery
+		for _, e := range part {
+			switch {
+			case end.isCharged(e):
+				charged = append(charged, e.delivery)
+			case len(charged) > 0:
+				later = append(later, e.delivery)
+			default:
+				e.delivery.Settle(queue.Return)
+			}
+		}
+		session.Charge(charged)
+		for _, d := range later {
+			d.Settle(queue.Return)
+		}
+	}
+}
+
+// sharedOutcome reports whether some deliveries all have one consumer and one outcome, so that its release can give them back.
+func (end ending) sharedOutcome(held []entry) (o queue.Outcome, isShared bool) {
+	con, isCharged := held[0].consumer, end.isCharged(held[0])
+	if o = queue.Return; isCharged {
+		o = queue.Crash
+	}
+	return o, con != nil && !slices.ContainsFunc(held, func(e entry) bool { return e.consumer != con || end.isCharged(e) != isCharged })
+}

@@ -19,3 +19,9 @@ func TestTheConsoleShowsWhatIsKnown(t *testing.T) {
 	own, other := h.node(1), h.node(3)
 	browse(t, "faults.js", "CONSOLE_URL="+own.API().URL, fmt.Sprint("OWN_PID=", own.PID()), fmt.Sprint("OTHER_PID=", other.PID()), "OTHER_NAME="+other.Name)
 }
+
+func TestTheConsoleSaysWhatItActsOn(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 3)
+	browse(t, "truthful.js", "CONSOLE_URL="+h.node(0).API().URL, "AMQP_URL="+h.node(1).AMQPURL())
+}

@@ -236,11 +236,23 @@ func ParseProperties(h Header) (Properties, error) {
 }
 
 // Encode returns the properties as a header.
-func (p Properties) Encode() Header {
+func (p Properties) Encode() Header { return p.EncodeWith(Presence{}) }
+
+// Presence says which numbers a header has, for whoever must tell 0 from none.
+type Presence struct{ DeliveryMode, Timestamp bool }
+
+// Presence reads that from a sound header.
+func (h Header) Presence() Presence {
+	flags := be.Uint16(h)
+	return Presence{flags&propFlag(propDeliveryMode) != 0, flags&propFlag(propTimestamp) != 0}
+}
+
+// EncodeWith is Encode, and also has some numbers if they are 0.
+func (p Properties) EncodeWith(has Presence) Header {
 	b := make([]byte, 2, 64)
 	var flags uint16
 	for prop, field := range p.fields() {
-		if !isZero(field) {
+		if !isZero(field) || prop == propDeliveryMode && has.DeliveryMode || prop == propTimestamp && has.Timestamp {
 			flags |= propFlag(prop)
 			b = appendField(b, field)
 		}

@@ -8,6 +8,15 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [abandoned-vhost-delete-takes-its-successor](abandoned-vhost-delete-takes-its-successor.md) | An abandoned deletion of a vhost took the vhost that was made afterwards |
+| [console-says-more-than-it-knows](console-says-more-than-it-knows.md) | The console said more than it knew, or acted on more than it showed |
+| [healed-queue-drops-under-a-removed-policy](healed-queue-drops-under-a-removed-policy.md) | A queue with one copy dropped messages under a policy whose deletion had been answered |
+| [http-publish-drops-properties](http-publish-drops-properties.md) | A publish over HTTP dropped a `timestamp` or `delivery_mode` of 0, and let `Message_ID` replace `message_id` |
+| [lists-omit-a-silent-node](lists-omit-a-silent-node.md) | Lists of clients left out a paused node without a word |
+| [new-queue-misses-an-answered-policy](new-queue-misses-an-answered-policy.md) | A queue that was declared while a policy was set started without it, and dropped messages after both were answered |
+| [policy-edit-takes-an-empty-pattern](policy-edit-takes-an-empty-pattern.md) | Editing a policy in the console took an empty pattern, which then dropped other queues' messages |
+| [policy-is-answered-before-it-routes](policy-is-answered-before-it-routes.md) | A policy's alternate exchange was answered before a node that was cut off routed by it |
+| [unbind-drops-delayed-messages](unbind-drops-delayed-messages.md) | An auto-delete delayed exchange took its waiting messages along |
 | [command-line-login-at-strict-providers](command-line-login-at-strict-providers.md) | The command line's login failed under PKCE, and its renewal dropped parameters or never happened |
 | [config-read-only-in-part](config-read-only-in-part.md) | A `--config` file was read only up to the end of its first YAML document |
 | [free-space-counts-the-wrong-blocks](free-space-counts-the-wrong-blocks.md) | Free space was 256 times too large on virtiofs |

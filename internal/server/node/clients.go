@@ -38,7 +38,10 @@ func (n local) Clients(ctx context.Context, q gateway.Query) (rabbit.Clients, er
 		}
 		for _, other := range n.core.Feed.Cluster().Nodes {
 			// A node that is down may only be paused, and keeps its clients. So a close must not pass it over.
-			if other.Hidden() || other.Down && other.ID != n.core.Mesh.Self() && q.CloseBecause == "" {
+			if other.Hidden() {
+				continue
+			} else if other.Down && other.ID != n.core.Mesh.Self() && q.CloseBecause == "" {
+				found.Unasked = append(found.Unasked, other.Name)
 				continue
 			}
 			awaited++

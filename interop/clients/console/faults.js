@@ -81,6 +81,8 @@ async function theQueuesOfADeadNodeAreNamed() {
   await see("on nodes that are down");
   await page.locator("#risks .notice", { hasText: "on nodes that are down" }).getByRole("button", { name: /^q\d+$/ }).first().waitFor();
   await picture("at-risk");
+  await open("connections");
+  await see(`This lacks the clients of ${process.env.OTHER_NAME}`);
 }
 
 play(aPreviewSaysThatMovesArePaused, aListShowsWhatOthersChange, aChartLeavesOutTimeThatWasNotSampled, aQueueThatOnlyRepeatsShowsRedeliveriesAndNoAcks,

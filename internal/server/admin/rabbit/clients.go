@@ -19,9 +19,15 @@ import (
 // Clients is what the live nodes have answered to a gateway.Query.
 type Clients struct {
 	Connections []gateway.Connection
-	// Silent names the nodes that did not answer. Only a close asks those that are known to be down.
-	Silent []string
+	// Silent names the nodes that did not answer. Only a close asks those that are known to be down: the others are Unasked.
+	Silent, Unasked []string
 }
+
+// leftOutHeader names the nodes whose clients an answer lacks.
+const leftOutHeader = "Drover-Left-Out"
+
+// answerHeaderKey finds, in a request's context, the http.Header of its answer.
+type answerHeaderKey struct{}
 
 func (a *API) clientRoutes() []web.Route {
 	return []web.Route{
@@ -90,7 +96,7 @@ func newConnection(c gateway.Connection) Connection {
 
 // pathClients selects by the path. Unless all is set, a user finds only its own connections.
 func pathClients(r *http.Request, all bool) (gateway.Query, error) {
-	q := gateway.Query{Name: part(r, "connection"), User: part(r, "user"), VHost: part(r, "vhost")}
+	q := gateway.Query{Name: part(r, "connection"), User: part(r, "user"), VHost: cmp.Or(part(r, "vhost"), r.URL.Query().Get("vhost"))}
 	if all {
 		return q, nil
 	}
@@ -123,6 +129,10 @@ func (a *API) clients(r *http.Request, q gateway.Query) ([]gateway.Connection, e
 		return nil, notFound("connection", q.Name)
 	case slices.ContainsFunc(found.Connections, func(c gateway.Connection) bool { return c.Cut }):
 		return nil, errTooManyDetails
+	}
+	if header, ok := r.Context().Value(answerHeaderKey{}).(http.Header); ok && len(found.Silent)+len(found.Unasked) > 0 {
+		names := slices.Sorted(slices.Values(append(found.Silent, found.Unasked...)))
+		header.Set(leftOutHeader, strings.Join(slices.Compact(names), ", "))
 	}
 	return found.Connections, nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -26,16 +27,25 @@ func checkExact(fields map[string]json.RawMessage) error {
 	return nil
 }
 
+const noSuchProperty = `AMQP has no property %.100s. Put your own fields under "headers"`
+
 // checkProperties refuses a message's properties if publishing them would change or drop any.
 func checkProperties(text []byte) error {
 	if err := amqp.CheckJSON(text); err != nil {
 		return err
 	}
+	var given map[string]json.RawMessage
+	_ = json.Unmarshal(text, &given) // The decoder below reports it.
+	for name := range given {
+		if strings.ContainsFunc(name, func(c rune) bool { return c != '_' && (c < 'a' || c > 'z') }) { // That decoder would ignore the case.
+			return fmt.Errorf(noSuchProperty, strconv.Quote(name))
+		}
+	}
 	d := json.NewDecoder(bytes.NewReader(text))
 	d.DisallowUnknownFields()
 	err := d.Decode(new(properties))
 	if name, unknown := strings.CutPrefix(fmt.Sprint(err), "json: unknown field "); unknown {
-		return fmt.Errorf(`AMQP has no property %.100s. Put your own fields under "headers"`, name)
+		return fmt.Errorf(noSuchProperty, name)
 	}
 	return err
 }

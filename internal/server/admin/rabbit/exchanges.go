@@ -209,6 +209,9 @@ func propertiesKey(b meta.Binding) string {
 	if key == "" {
 		return "~"
 	}
+	if key == "." || key == ".." { // A browser would resolve these in a path.
+		return strings.Repeat("%2E", len(key))
+	}
 	return key
 }
 

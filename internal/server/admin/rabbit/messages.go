@@ -1,6 +1,7 @@
 package rabbit
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"math"
@@ -29,8 +30,33 @@ func (a *API) messageRoutes() []web.Route {
 	}
 }
 
-// properties converts to and from amqp.Properties.
+// properties are a message's. Its two fields hide those of plainProperties, which cannot tell 0 from none.
 type properties struct {
+	plainProperties
+	DeliveryMode *uint8  `json:"delivery_mode,omitempty"`
+	Timestamp    *uint64 `json:"timestamp,omitempty"`
+}
+
+func newProperties(h amqp.Header) properties {
+	plain, _ := amqp.ParseProperties(h) // They were checked when the message came in.
+	p := properties{plainProperties: plainProperties(plain)}
+	if h.Presence().DeliveryMode {
+		p.DeliveryMode = &plain.DeliveryMode
+	}
+	if h.Presence().Timestamp {
+		p.Timestamp = &plain.Timestamp
+	}
+	return p
+}
+
+func (p properties) encode() amqp.Header {
+	plain := amqp.Properties(p.plainProperties)
+	plain.DeliveryMode, plain.Timestamp = *cmp.Or(p.DeliveryMode, new(uint8)), *cmp.Or(p.Timestamp, new(uint64))
+	return plain.EncodeWith(amqp.Presence{DeliveryMode: p.DeliveryMode != nil, Timestamp: p.Timestamp != nil})
+}
+
+// plainProperties converts to and from amqp.Properties.
+type plainProperties struct {
 	ContentType     string     `json:"content_type,omitempty"`
 	ContentEncoding string     `json:"content_encoding,omitempty"`
 	Headers         amqp.Table `json:"headers,omitempty"`
@@ -71,7 +97,7 @@ func (m Message) encode() (amqp.Message, error) {
 	if _, err := p.Headers.MarshalBinary(); err != nil {
 		return nil, badRequest("headers: %v", err)
 	}
-	header := new(amqp.Properties(p)).Encode()
+	header := p.encode()
 	if _, err := amqp.ParseProperties(header); err != nil {
 		return nil, badRequest("properties: %v", err)
 	}
@@ -122,10 +148,9 @@ type GetRequest struct {
 
 // show takes the size of the whole body, of which d may have only the start.
 func (g GetRequest) show(d *broker.Delivery, bodyBytes int) Message {
-	p, _ := amqp.ParseProperties(d.Message.Header().WithoutSections()) // They were checked when the message came in.
 	body := d.Message.Body()
 	m := Message{
-		Exchange: string(d.Message.Exchange()), RoutingKey: string(d.Message.RoutingKey()), Properties: properties(p),
+		Exchange: string(d.Message.Exchange()), RoutingKey: string(d.Message.RoutingKey()), Properties: newProperties(d.Message.Header().WithoutSections()),
 		PayloadBytes: bodyBytes, Redelivered: d.Redelivered, MessageCount: d.Remaining,
 	}
 	m.spellOutBinaries()

@@ -98,7 +98,8 @@ func (a *API) Handler(gate web.Gate) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The usual vhost is "/". ServeMux would take that segment for a trailing
 		// slash once unescaped, so it gets the path still escaped. See part.
-		r = r.Clone(context.WithValue(r.Context(), listBytesKey{}, a.DetailBytesMax))
+		ctx := context.WithValue(r.Context(), listBytesKey{}, a.DetailBytesMax)
+		r = r.Clone(context.WithValue(ctx, answerHeaderKey{}, w.Header()))
 		r.URL.Path, r.URL.RawPath = strings.TrimSuffix(r.URL.EscapedPath(), "/"), ""
 		mux.ServeHTTP(w, r)
 	})

@@ -1,7 +1,7 @@
 // Users, their permissions, and vhosts.
 
 import { IF_NEW } from "./api.js";
-import { button, h, inVHost, named, number, pairs } from "./common.js";
+import { button, h, inVHost, named, number, pairs, spelled } from "./common.js";
 import { form, typeToConfirm, vhostField } from "./dialogs.js";
 import { list, listsPage, pagesOf, wrapped } from "./list.js";
 import { deleteSetting, editSetting } from "./settings.js";
@@ -25,8 +25,8 @@ function userList() {
       ["User", (u) => wrapped(u.name)],
       ["Tags", (u) => u.tags.join(", ") || h("span.quiet", "none: AMQP only")],
       ["#", (u) => [
-        button("", "Edit…", () => editSetting(`Edit user ${u.name}`, user(u.name), userFields, userBody)),
-        button("", "Delete…", () => deleteSetting(`Delete user ${u.name}?`, user(u.name), "Delete", "Its permissions go with it.")),
+        button("", "Edit…", () => editSetting(`Edit user ${spelled(u.name)}`, user(u.name), userFields, userBody)),
+        button("", "Delete…", () => deleteSetting(`Delete user ${spelled(u.name)}?`, user(u.name), "Delete", "Its permissions go with it, and its connections are closed.")),
       ]],
     ],
   });
@@ -72,8 +72,8 @@ function permissionList() {
       ["User", (p) => wrapped(p.user)], ["Vhost", (p) => p.vhost],
       ["Configure", pattern("configure")], ["Write", pattern("write")], ["Read", pattern("read")],
       ["#", (p) => [
-        button("", "Edit…", () => editSetting(`What ${p.user} may do in vhost ${p.vhost}`, permission(p), patternFields)),
-        button("", "Revoke…", () => deleteSetting(`Shut ${p.user} out of vhost ${p.vhost}?`, permission(p), "Revoke")),
+        button("", "Edit…", () => editSetting(`What ${spelled(p.user)} may do in vhost ${spelled(p.vhost)}`, permission(p), patternFields)),
+        button("", "Revoke…", () => deleteSetting(`Shut ${spelled(p.user)} out of vhost ${spelled(p.vhost)}?`, permission(p), "Revoke", "Its connections to that vhost are closed.")),
       ]],
     ],
   });
@@ -96,7 +96,7 @@ function grant() {
 function vhostList() {
   const add = () => form("New vhost", [{ name: "name", label: "Name", required: true }, { name: "description", label: "Description" }], "Save",
     ({ name, description }, { send }) => send(named`PUT api/vhosts/${name}`, description ? { description } : undefined, IF_NEW));
-  const remove = (v) => form(`Delete vhost ${v.name}`, ["Its queues and their messages are dropped for good.", typeToConfirm(v.name)], "Delete",
+  const remove = (v) => form(`Delete vhost ${spelled(v.name)}`, ["Its queues and their messages are dropped for good.", typeToConfirm(v.name)], "Delete",
     (_, { send }) => send(named`DELETE api/vhosts/${v.name}`));
   return list({
     title: "Vhosts", tools: [button("", "Add a vhost…", add)], load: pagesOf(() => "GET api/vhosts"),

@@ -43,7 +43,8 @@ class Source {
 export const statusAge = new Source(), pageAge = new Source();
 
 function drawAge() {
-  const shown = $("cluster")?.hidden ? pageAge : statusAge;
+  // The cluster's page shows both, and so is as old as the one that is late.
+  const shown = $("cluster")?.hidden || (pageAge.isStale && pageAge.heardAt > 0 && !statusAge.isStale) ? pageAge : statusAge;
   document.body.classList.toggle("stale", shown.isStale);
   document.body.classList.toggle("stale-status", statusAge.isStale);
   if (statusAge.isStale) {

@@ -36,7 +36,7 @@ export function clusterPage() {
   const charts = trafficCharts();
   $("traffic").replaceChildren(charts.element);
   const refreshTraffic = async () => {
-    const doc = await api(`GET api/overview?${SAMPLES}`).catch(() => ({})); // refreshStatus shows a failure.
+    const doc = await api(`GET api/overview?${SAMPLES}`);
     charts.draw(doc.queue_totals ?? {}, doc.message_stats);
   };
   return () => Promise.all([refreshRisks(), refreshTraffic()]);

@@ -24,6 +24,14 @@ export function h(spec, ...children) {
   return element;
 }
 
+/** @type {(name: string) => string} Shows what a browser would hide of a name, so that no two look alike for their white space. */
+export const spelled = (name) => name
+  .replace(/^ +| +$| {2,}/g, (spaces) => "␣".repeat(spaces.length))
+  .replace(/[^\S ]|\p{C}/gu, (hidden) => `\\u{${hidden.codePointAt(0)?.toString(16)}}`);
+
+/** @type {(object: {vhost: string, name: string}) => string} */
+export const placed = ({ vhost, name }) => `${spelled(name)} in vhost ${spelled(vhost)}`;
+
 /** Replaces an element's children only if they differ, so that a refresh takes no focus or click away. */
 export function show(parent, ...children) {
   const fresh = h("div", ...children);
@@ -35,13 +43,15 @@ export function table(headings, rows, drawHeading = (text) => text) {
   const cell = (tag, i, content) => h(headings[i].startsWith("#") ? `${tag}.number` : tag, content);
   return h("table",
     h("thead", h("tr", headings.map((text, i) => cell("th", i, drawHeading(text.replace("#", ""), i))))),
-    h("tbody", rows.map((row) => h("tr", row.map((content, i) => cell("td", i, content))))));
+    h("tbody", rows.map((row) => h("tr", row.map((content, i) => cell("td", i, typeof content === "string" ? spelled(content) : content))))));
 }
 
 export const button = (spec, text, onclick) => h(`button.${spec}`, { type: "button", onclick }, text);
 export const card = (title, tools, ...body) => h("section.card", h("div.title", h("h2", title), tools), ...body);
 export const figure = (label, value, note, tone = "") => h(`div.card.figure.${tone}`, h("span", label), h("strong", value), h("span", note));
 export const failure = (error) => h("div.notice.bad", h("p", error.message), error.details);
+/** @type {(leftOut?: string | null) => unknown} */
+export const partial = (leftOut) => leftOut && h("p.notice.busy", `This lacks the clients of ${leftOut}, which did not answer.`);
 
 /** Shows a table of arguments or properties. */
 export const pairs = (object) => Object.entries(object ?? {}).map(([key, value]) =>

@@ -1,17 +1,19 @@
 // The AMQP connections of all nodes.
 
-import { button, duration, h, inVHost, named, number } from "./common.js";
+import { call } from "./api.js";
+import { $, button, duration, h, inVHost, named, number, spelled } from "./common.js";
 import { form } from "./dialogs.js";
 import { list, pagesOf, wrapped } from "./list.js";
 
 export function connectionsPage(parent) {
+  const vhost = $("vhost").value;
   const user = h("input", { type: "search", placeholder: "Only this user", ariaLabel: "Only this user", onchange: () => connections.rewind() });
   const connections = list({
-    title: "Connections", searchBy: "client or address", tools: [user, button("manage", "Close a user's…", () => closeAll(user.value))],
+    title: "Connections", searchBy: "client or address", tools: [user, button("manage", "Close a user's…", () => closeAll(user.value, vhost))],
     load: pagesOf(() => {
       if (user.value) return named`GET api/connections/username/${user.value}`;
       return inVHost() ? `GET api/vhosts${inVHost()}/connections` : "GET api/connections";
-    }, {}, "search"),
+    }, { vhost }, "search"),
     columns: [
       ["Connection", (c) => c.name, "name"],
       ["Client", (c) => wrapped(c.user_provided_name ?? h("span.quiet", c.client_properties?.product)), "user_provided_name"],
@@ -36,7 +38,13 @@ export function closeConnection(name) {
   form(`Close ${name}?`, [CONSEQUENCE, REASON], "Close it", (why, { send }) => send(named`DELETE api/connections/${name}` + `?${new URLSearchParams(why)}`));
 }
 
-function closeAll(value) {
-  form("Close all of a user's connections", [CONSEQUENCE, { name: "user", label: "User", value, required: true }, REASON], "Close them",
-    ({ user, ...why }, { send }) => send(named`DELETE api/connections/username/${user}` + `?${new URLSearchParams(why)}`));
+function closeAll(value, vhost) {
+  const where = vhost ? `in vhost ${spelled(vhost)}` : "in any vhost";
+  const fields = [CONSEQUENCE, { name: "user", label: "User", value, required: true }, REASON];
+  form(`Close a user's connections ${where}`, fields, "Close them", async ({ user, reason }, { send, signal }) => {
+    const path = named`api/connections/username/${user}` + `?${new URLSearchParams({ vhost, reason, columns: "name" })}`;
+    const { doc: found, leftOut } = await call(`GET ${path}`, undefined, { signal });
+    if (!found.length && !leftOut) throw new Error(`Nothing was closed: ${spelled(user)} has no connection ${where}.`);
+    await send(`DELETE ${path}`);
+  });
 }

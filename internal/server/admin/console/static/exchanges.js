@@ -1,8 +1,9 @@
 // The list of exchanges, and publishing.
 
 import { IF_NEW } from "./api.js";
-import { button, inVHost, named, pairs } from "./common.js";
+import { button, inVHost, named, pairs, placed } from "./common.js";
 import { argumentsField, form, vhostField } from "./dialogs.js";
+import { stringify } from "./json.js";
 import { list, listsPage, pagesOf, wrapped } from "./list.js";
 import { showBindingsOf } from "./related.js";
 
@@ -33,7 +34,7 @@ function declare() {
 }
 
 function remove(x) {
-  form(`Delete ${x.name}?`, [x.type === "x-delayed-message" ? "Its bindings go with it, and the messages that wait in it are dropped for good." : "Its bindings go with it."], "Delete",
+  form(`Delete ${placed(x)}?`, [x.type === "x-delayed-message" ? "Its bindings go with it, and the messages that wait in it are dropped for good." : "Its bindings go with it."], "Delete",
     (_, { send }) => send(named`DELETE api/exchanges/${x.vhost}/${x.name}`));
 }
 
@@ -46,6 +47,8 @@ export function publish(vhost, exchange, key) {
   ], "Publish", async (message, { send }) => {
     const { routed } = await send(named`POST api/exchanges/${vhost}/${exchange || "amq.default"}/publish`, message);
     if (!routed) throw new Error("The message was dropped: that key leads to no queue.");
-    return "The message is saved.";
+    const { message_id: id, headers } = JSON.parse(stringify(message)).properties ?? {};
+    const hasID = id || headers?.["x-deduplication-header"] !== undefined;
+    return hasID ? "The message is confirmed. It has an ID, so a queue with de-duplication has dropped it if it had that ID already." : "The message is saved.";
   });
 }

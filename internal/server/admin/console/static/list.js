@@ -1,7 +1,7 @@
 // A list that the server searches, sorts and pages, so that the browser holds a few rows however many there are.
 
-import { api } from "./api.js";
-import { button, card, failure, h, number, show, table } from "./common.js";
+import { call } from "./api.js";
+import { button, card, failure, h, number, partial, show, spelled, table } from "./common.js";
 
 const PAGE = 25;
 const TYPING_MS = 200;
@@ -11,7 +11,7 @@ const views = new Map();
 
 /**
  * A column is [heading, cell, sort]: see table for the first, and sort is optional. Numbers are sorted greatest first.
- * load takes {search, sort, descending, offset, limit}, and returns {items, total}.
+ * load takes {search, sort, descending, offset, limit}, and returns {items, total}, and leftOut if some nodes did not answer.
  */
 export function list({ title, searchBy = "name", sort = "", tools = [], columns, load }) {
   if (!views.has(title)) views.set(title, { search: "", sort, descending: sort !== "", offset: 0, limit: PAGE });
@@ -41,7 +41,7 @@ export function list({ title, searchBy = "name", sort = "", tools = [], columns,
 
   async function refresh() {
     const request = ++asked;
-    const { items, total, error } = await (async () => load(view))().catch((error) => ({ error }));
+    const { items, total, leftOut, error } = await (async () => load(view))().catch((error) => ({ error }));
     if (request !== asked) return;
     if (error) {
       show(range);
@@ -52,7 +52,7 @@ export function list({ title, searchBy = "name", sort = "", tools = [], columns,
     previous.disabled = view.offset === 0;
     next.disabled = view.offset + PAGE >= total;
     const cells = (item) => columns.map(([, cell]) => cell(item));
-    show(rows, total ? table(columns.map(([name]) => name), items.map(cells), heading) : h("p.quiet", view.search ? "Nothing matches." : "There are none."));
+    show(rows, partial(leftOut), total ? table(columns.map(([name]) => name), items.map(cells), heading) : h("p.quiet", view.search ? "Nothing matches." : "There are none."));
   }
 
   return { element: card(title, [search, ...tools, h("span.gap"), range, previous, next], rows), refresh, rewind: () => turnTo(0) };
@@ -61,8 +61,8 @@ export function list({ title, searchBy = "name", sort = "", tools = [], columns,
 /** Makes the load of a list under api/. It passes the search as searchKey, and filters with every request. */
 export const pagesOf = (request, filters = {}, searchKey = "name") => async ({ search, sort, descending, offset, limit }) => {
   const query = new URLSearchParams({ ...filters, [searchKey]: search, sort, sort_reverse: descending, page: offset / limit + 1, page_size: limit });
-  const { items, filtered_count } = await api(`${request()}?${query}`);
-  return { items, total: filtered_count };
+  const { doc, leftOut } = await call(`${request()}?${query}`);
+  return { items: doc.items, total: doc.filtered_count, leftOut };
 };
 
 /** Makes a page of lists. */
@@ -71,4 +71,4 @@ export function listsPage(parent, ...lists) {
   return () => Promise.all(lists.map((l) => l.refresh()));
 }
 
-export const wrapped = (...content) => h("span.wrap", ...content);
+export const wrapped = (first, ...more) => h("span.wrap", typeof first === "string" ? spelled(first) : first, ...more);

@@ -3,7 +3,7 @@
 import { accessPage } from "./access.js";
 import { pageAge, statusAge } from "./age.js";
 import { api, login } from "./api.js";
-import { $, failure, h, show } from "./common.js";
+import { $, failure, h, show, spelled } from "./common.js";
 import { clusterPage, refreshStatus } from "./cluster.js";
 import { connectionsPage } from "./connections.js";
 import { exchangesPage } from "./exchanges.js";
@@ -62,8 +62,11 @@ async function repeat(step, pauseMs = 0) {
 async function listVHosts() {
   const vhosts = await api("GET api/vhosts?columns=name").catch(() => null); // The page reports a failure.
   const chosen = $("vhost").value, all = $("vhost").options[0];
-  if (!vhosts) return;
-  $("vhost").replaceChildren(all, ...vhosts.map(({ name }) => h("option", { value: name, selected: name === chosen }, name)));
+  const listed = [...$("vhost").options].slice(1).map((option) => option.value);
+  // A vhost that has gone stays chosen, or the page would turn to all of them unasked.
+  const names = [...new Set([...(vhosts ?? []).map(({ name }) => name), chosen])].filter(Boolean);
+  if (!vhosts || JSON.stringify(names) === JSON.stringify(listed)) return;
+  $("vhost").replaceChildren(all, ...names.map((name) => h("option", { value: name, selected: name === chosen }, spelled(name))));
 }
 
 async function enter() {
@@ -88,7 +91,7 @@ async function enter() {
     repeat(refreshStatus);
   }
   repeat(async () => {
-    await Promise.all([refresh(false), $("vhost").length === 1 && listVHosts()]);
+    await Promise.all([refresh(false), listVHosts()]);
     return pagePauseMs;
   }, PAGE_MS);
 }

@@ -1,7 +1,7 @@
 // Policies, and the operator policies that cap them.
 
 import { IF_NEW } from "./api.js";
-import { button, h, inVHost, named, pairs } from "./common.js";
+import { button, h, inVHost, named, pairs, spelled } from "./common.js";
 import { form, vhostField } from "./dialogs.js";
 import { Verbatim } from "./json.js";
 import { list, listsPage, pagesOf, wrapped } from "./list.js";
@@ -27,8 +27,8 @@ function policyList(title, kind) {
       ["Definition", (p) => wrapped(pairs(p.definition))],
       ["#", (p) => [
         p["apply-to"] !== "exchanges" && button("", "Queues…", () => showQueuesOf(p, kind.key)),
-        button(kind.may, "Edit…", () => editSetting(`Edit ${kind.noun} ${p.name}`, policy(kind, p), fields, body)),
-        button(kind.may, "Delete…", () => deleteSetting(`Delete ${kind.noun} ${p.name}?`, policy(kind, p), "Delete", `It is in vhost ${p.vhost}.`)),
+        button(kind.may, "Edit…", () => editSetting(`Edit ${kind.noun} ${spelled(p.name)}`, policy(kind, p), fields, body)),
+        button(kind.may, "Delete…", () => deleteSetting(`Delete ${kind.noun} ${spelled(p.name)}?`, policy(kind, p), "Delete", `It is in vhost ${spelled(p.vhost)}.`)),
       ]],
     ],
   });
@@ -46,7 +46,7 @@ const REACHES = ["all", "queues", "quorum_queues", "classic_queues", "exchanges"
 
 /** @type {(p: any) => unknown[]} A policy without a name is new. */
 const fields = ({ "apply-to": reach = "queues", ...p }) => [
-  { name: "pattern", label: "Pattern: a regular expression for the names that it applies to", value: p.pattern ?? "", placeholder: "^jobs\\.", required: !p.name },
+  { name: "pattern", label: "Pattern: a regular expression for the names that it applies to", value: p.pattern ?? "", placeholder: p.pattern === "" ? "empty, so every name" : "^jobs\\.", required: p.pattern !== "" },
   { name: "apply-to", label: "Applies to", options: [...new Set([...REACHES, reach])], value: reach },
   { name: "priority", label: "Priority: of those that match, the highest applies", pattern: "-?[0-9]+", title: "a whole number", value: String(p.priority ?? 0) },
   { name: "definition", label: "Definition, as JSON", json: true, value: JSON.stringify(p.definition) ?? "", placeholder: '{"max-length": 10000}' },

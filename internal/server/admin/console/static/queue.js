@@ -1,11 +1,12 @@
 // One queue: its traffic, messages, consumers, bindings and settings, and what can be done to it.
 
-import { api } from "./api.js";
-import { button, byName, card, clock, count, failure, figure, h, named, number, oldest, pairs, show, size, table } from "./common.js";
+import { api, call } from "./api.js";
+import { button, byName, card, clock, count, failure, figure, h, named, number, oldest, pairs, partial, placed, show, size, spelled, table } from "./common.js";
 import { SAMPLES, trafficCharts } from "./chart.js";
 import { closeConnection } from "./connections.js";
 import { argumentsField, explain, form, typeToConfirm } from "./dialogs.js";
 import { publish } from "./exchanges.js";
+import { readable } from "./json.js";
 import { wrapped } from "./list.js";
 import { moveBack } from "./moveback.js";
 
@@ -26,8 +27,8 @@ export function queuePage(parent, { vhost = "/", name = "" }) {
   const actions = delayedExchange(name) ? [] : [
     button("manage", "Publish…", () => publish(vhost, "", name)),
     button("manage", "Move dead letters back…", () => moveBack(at, name)),
-    button("manage", "Purge…", () => purge(at, name)),
-    button("manage", "Delete…", () => remove(at, name)),
+    button("manage", "Purge…", () => purge(at, vhost, name)),
+    button("manage", "Delete…", () => remove(at, vhost, name)),
   ];
 
   async function peek() {
@@ -42,7 +43,7 @@ export function queuePage(parent, { vhost = "/", name = "" }) {
   }
 
   parent.append(
-    h("div.title.heading", h("h2", name), h("span.quiet", `in vhost ${vhost}`), h("span.gap"),
+    h("div.title.heading", h("h2", spelled(name)), h("span.quiet", `in vhost ${spelled(vhost)}`), h("span.gap"),
       button("monitor", "Copies…", () => explain(vhost, name)),
       ...actions),
     figures, charts.element,
@@ -55,10 +56,10 @@ export function queuePage(parent, { vhost = "/", name = "" }) {
 
   return async (whole) => {
     if (whole) messages.replaceChildren(); // They may be gone.
-    const q = await api(`GET ${at()}?${SAMPLES}`);
+    const { doc: q, leftOut } = await call(`GET ${at()}?${SAMPLES}`);
     show(figures, summary(q));
     charts.draw(q, q.message_stats);
-    show(consumers, consumerTable(q));
+    show(consumers, partial(leftOut), consumerTable(q));
     show(settings, settingTable(q));
     if (!whole && Date.now() - bindingsListedAt < BINDINGS_MS) return;
     show(bindings, bindingTable(await api(`GET ${at()}/bindings`)));
@@ -112,7 +113,7 @@ function message(m, i) {
   return h("div.message",
     h("p", h("b.pair", `${i + 1}.`), pairs({ exchange: m.exchange || "(default)", key: m.routing_key, size: size(m.payload_bytes) }),
       m.redelivered && h("span.pill.busy", "redelivered"), " ",
-      death && h("span.pill.bad", `${death.reason} in ${death.queue}`)),
+      death && h("span.pill.bad", `${readable(death.reason ?? null)} in ${readable(death.queue ?? null)}`)),
     h("p", pairs(properties), pairs(headers)),
     h("pre", m.payload_encoding === "base64" && h("span.quiet", "base64: "), m.payload, cut && h("span.quiet", " … and more")));
 }
@@ -155,16 +156,16 @@ function bind(vhost, name) {
 }
 
 function unbind(b) {
-  form(`Unbind ${b.destination} from ${b.source}?`, [`Its routing key is "${b.routing_key}".`], "Unbind",
+  form(`Unbind ${spelled(b.destination)} from ${placed({ vhost: b.vhost, name: b.source })}?`, [`Its routing key is "${spelled(b.routing_key)}".`], "Unbind",
     (_, { send }) => send(named`DELETE api/bindings/${b.vhost}/e/${b.source}/q/${b.destination}/${b.properties_key}`));
 }
 
-function purge(at, name) {
-  form(`Purge ${name}`, ["Its ready messages are dropped for good.", typeToConfirm(name)], "Purge", (_, { send }) => send(`DELETE ${at()}/contents`));
+function purge(at, vhost, name) {
+  form(`Purge ${placed({ vhost, name })}`, ["Its ready messages are dropped for good.", typeToConfirm(name)], "Purge", (_, { send }) => send(`DELETE ${at()}/contents`));
 }
 
-function remove(at, name) {
-  form(`Delete ${name}`, ["Its messages are dropped for good, and its consumers are cancelled.", typeToConfirm(name)], "Delete", async (_, { send }) => {
+function remove(at, vhost, name) {
+  form(`Delete ${placed({ vhost, name })}`, ["Its messages are dropped for good, and its consumers are cancelled.", typeToConfirm(name)], "Delete", async (_, { send }) => {
     await send(`DELETE ${at()}`);
     location.hash = "queues";
   });

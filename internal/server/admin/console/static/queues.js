@@ -1,14 +1,14 @@
 // The list of queues, at first with the deepest on top, under the traffic of them all.
 
 import { api, IF_NEW } from "./api.js";
-import { $, button, h, inVHost, named, number, oldest, rate, size } from "./common.js";
+import { $, button, h, inVHost, named, number, oldest, rate, size, spelled } from "./common.js";
 import { SAMPLES, trafficCharts } from "./chart.js";
 import { argumentsField, form, members, vhostField } from "./dialogs.js";
 import { list, wrapped } from "./list.js";
 
 export const queueAddress = ({ vhost, name }) => `#queue?${new URLSearchParams({ vhost, name })}`;
 
-const open = (q) => wrapped(h("a", { href: queueAddress(q) }, q.name));
+const open = (q) => wrapped(h("a", { href: queueAddress(q) }, spelled(q.name)));
 
 const ifCounted = (text) => (q) => (q.uncounted ? "?" : text(q));
 

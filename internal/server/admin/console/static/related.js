@@ -1,6 +1,6 @@
 // Lists of what belongs to a policy or an exchange. Each can take a pass over a whole vhost, so they open in a dialog, which does not refresh.
 
-import { h, named, number, pairs } from "./common.js";
+import { h, named, number, pairs, spelled } from "./common.js";
 import { open } from "./dialogs.js";
 import { list, pagesOf, wrapped } from "./list.js";
 import { queueAddress } from "./queues.js";
@@ -21,7 +21,7 @@ function openList(title, searchBy, load, columns) {
 }
 
 /** @type {(queue: Named) => HTMLElement} */
-const link = (queue) => wrapped(h("a", { href: queueAddress(queue) }, queue.name));
+const link = (queue) => wrapped(h("a", { href: queueAddress(queue) }, spelled(queue.name)));
 
 /**
  * @param {Named} policy
@@ -35,7 +35,7 @@ export function showQueuesOf({ vhost, name }, key) {
 /** @param {Named} exchange */
 export function showBindingsOf({ vhost, name }) {
   openList(`Bindings from ${name}`, "destination", pagesOf(() => named`GET api/exchanges/${vhost}/${name}/bindings/source`), [
-    ["To", (b) => (b.destination_type === "queue" ? link({ vhost, name: b.destination }) : wrapped(h("span.quiet", "exchange "), b.destination))],
+    ["To", (b) => (b.destination_type === "queue" ? link({ vhost, name: b.destination }) : wrapped(h("span.quiet", "exchange "), spelled(b.destination)))],
     ["Routing key", (b) => wrapped(b.routing_key)],
     ["Arguments", (b) => wrapped(pairs(b.arguments))],
   ]);

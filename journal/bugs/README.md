@@ -8,6 +8,13 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [dead-workers-commit-keeps-its-job](dead-workers-commit-keeps-its-job.md) | A worker that had gone kept its job while its commit waited |
+| [failed-commit-charges-the-other-jobs](failed-commit-charges-the-other-jobs.md) | A commit that got 404 charged the prefetched jobs and never its own |
+| [flags-that-mean-more-or-less](flags-that-mean-more-or-less.md) | An empty `--rack` selected more nodes, and a repeated `--arguments` dropped the first |
+| [oversized-message-charges-unsent-ones](oversized-message-charges-unsent-ones.md) | A message over a link's size charged others that were never sent |
+| [panic-hides-its-stack](panic-hides-its-stack.md) | A panic in a connection's coroutine did not say where it began |
+| [timeout-blames-one-job-of-each-consumer](timeout-blames-one-job-of-each-consumer.md) | With `x-crash-blames: oldest`, a timeout charged one job of each consumer |
+| [waiting-commit-times-out-the-other-jobs](waiting-commit-times-out-the-other-jobs.md) | While a commit waited for an outage, the consumer timeout used up the other jobs' attempts |
 | [abandoned-vhost-delete-takes-its-successor](abandoned-vhost-delete-takes-its-successor.md) | An abandoned deletion of a vhost took the vhost that was made afterwards |
 | [console-says-more-than-it-knows](console-says-more-than-it-knows.md) | The console said more than it knew, or acted on more than it showed |
 | [healed-queue-drops-under-a-removed-policy](healed-queue-drops-under-a-removed-policy.md) | A queue with one copy dropped messages under a policy whose deletion had been answered |

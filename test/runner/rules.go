@@ -98,7 +98,5 @@ func width(s suite, t test) int {
 var acceptedSkips = regexp.MustCompile(`` +
 	// The test shows an open bug, or is meant for another command.
 	`failed as expected: see journal/|run by |needs -\w|CONTRIBUTING\.md says when|\.sh runs this` +
-	// A copy of the repository may come without the previous release.
-	`|needs the repository's history` +
-	// The kernel or the user's rights lack something, which CI cannot install.
-	`|this kernel |loop device|loopback address|no shared memory|needs root`)
+	// The kernel lacks something, which CI cannot install. The tests of upgrades and of power cuts have no such excuse.
+	`|this kernel |loopback address|no shared memory`)

@@ -1,9 +1,11 @@
 package socket
 
 import (
+	"fmt"
 	"io"
 	"iter"
 	"os"
+	"runtime/debug"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -54,6 +56,7 @@ type reader struct {
 
 func (r *reader) serve(read func()) {
 	r.resume, _ = iter.Pull(func(yield func(pause) bool) {
+		defer panicWithOwnStack()
 		r.yield = yield
 		read()
 		r.unshare()
@@ -63,6 +66,13 @@ func (r *reader) serve(read func()) {
 	}
 	if r.timer != nil {
 		r.timer.Stop()
+	}
+}
+
+// panicWithOwnStack is deferred in a coroutine. iter.Pull repeats a panic on the resumer's stack, which does not show where it began.
+func panicWithOwnStack() {
+	if cause := recover(); cause != nil {
+		panic(fmt.Sprintf("%v\n\n%s", cause, debug.Stack()))
 	}
 }
 

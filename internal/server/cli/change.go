@@ -35,6 +35,9 @@ func onNodes(cmd *cobra.Command, run func(*operator, admin.Selection) error) *co
 	_ = cmd.RegisterFlagCompletionFunc("rack", complete(func(n meta.NodeStatus) string { return n.Rack }))
 	_ = cmd.RegisterFlagCompletionFunc("zone", complete(func(n meta.NodeStatus) string { return n.Zone }))
 	return operate(cmd, func(o *operator, args []string) error {
+		if cmd.Flags().Changed("rack") && len(*racks) == 0 || cmd.Flags().Changed("zone") && len(*zones) == 0 { // That would select more.
+			return exitf(exitUsage, "--rack and --zone need a name")
+		}
 		return run(o, admin.Selection{Nodes: args, Racks: *racks, Zones: *zones})
 	})
 }

@@ -161,6 +161,8 @@ func TestNothingThatWasAskedForIsSilentlyLeftOut(t *testing.T) {
 	sh.run("safe-to-stop --rack r1 --rack r2").expect(exitRefused)
 	sh.run("queues --node n1 --node n2").expect(exitUsage, "takes one value")
 	sh.run("permission delete root --vhost a --vhost /").expect(exitUsage, "takes one value")
+	sh.run(`queue declare q --arguments {"x-max-length":1} --arguments {"x-expires":1}`).expect(exitUsage, "takes one value")
+	sh.run("roll --restart true --dry-run --rack=").expect(exitUsage, "need a name")
 	sh.run("queues --node m1").expect(exitError, `no node "m1"`)
 	sh.run("queues --vhost shoq").expect(exitError, `no vhost "shoq"`)
 	sh.run("definitions import "+file(t, `{"vhosts": []} {"vhosts": [{"name": "b"}]}`)).expect(exitError, "not JSON")

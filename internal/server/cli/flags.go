@@ -23,15 +23,15 @@ var offWhenEmpty = []string{"amqp", "amqp-tls", "amqp-proxies", "http-proxies", 
 // targetFlags say what a command acts on, and take one value.
 var targetFlags = []string{"vhost", "only-vhost", "node", "search", "role", "configure", "write", "read", "at", "user", "exchange", "key", "queue", "into", "id"}
 
-// refuseRepeats makes it an error to give a target flag two values, in cmd and below
+// refuseRepeats makes it an error to give a target flag or a document two values, in cmd and below
 // it. Whoever does so means both, and pflag would silently keep the last. Settings
 // may still be repeated, since scripts override them that way.
 func refuseRepeats(cmd *cobra.Command) {
-	for _, name := range targetFlags {
-		if f := cmd.Flags().Lookup(name); f != nil && f.Value.Type() == "string" {
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		if kind := f.Value.Type(); kind == "json" || kind == "string" && slices.Contains(targetFlags, f.Name) {
 			f.Value = &singleValue{Value: f.Value}
 		}
-	}
+	})
 	for _, child := range cmd.Commands() {
 		refuseRepeats(child)
 	}
@@ -39,14 +39,14 @@ func refuseRepeats(cmd *cobra.Command) {
 
 type singleValue struct {
 	pflag.Value
-	set bool
+	given *string
 }
 
 func (v *singleValue) Set(text string) error {
-	if v.set && text != v.String() {
-		return fmt.Errorf("it is already %q, and takes one value: run the command once for each", v.String())
+	if v.given != nil && text != *v.given {
+		return fmt.Errorf("it is already %q, and takes one value: run the command once for each", *v.given)
 	}
-	v.set = true
+	v.given = &text
 	return v.Value.Set(text)
 }
 

@@ -30,7 +30,7 @@ func TestRunsAgainstAFullTargetDoNotWearOutMessages(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			from, to := startLoneDrover(t), startLoneDrover(t)
+			from, to := startCountingDrover(t), startLoneDrover(t)
 			from.api.do(t, "PUT /api/vhosts/%2F", c.vhost, nil)
 			to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": `+c.limit+`}`, nil)
 			old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
@@ -55,7 +55,7 @@ func TestRunsAgainstAFullTargetDoNotWearOutMessages(t *testing.T) {
 
 func TestALowDeliveryLimitDoesNotKeepMessagesFromATargetWithRoom(t *testing.T) {
 	t.Parallel()
-	from, to := startLoneDrover(t), startLoneDrover(t)
+	from, to := startCountingDrover(t), startLoneDrover(t)
 	old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
 	for _, c := range []client{old, moved} {
 		c.queue("q", table{"x-delivery-limit": 1, "x-max-length-bytes": 1000})
@@ -65,7 +65,7 @@ func TestALowDeliveryLimitDoesNotKeepMessagesFromATargetWithRoom(t *testing.T) {
 		var figures struct{ Messages int }
 		return to.api.try(t, "GET /api/queues/%2F/q", "", &figures) == 200 && figures.Messages == 1
 	})
-	wantEqual(t, "messages at the target", startMover(t, from, to).finish(t, 0).of("q").AtTarget, 2)
+	wantEqual(t, "messages at the target", startMover(t, from, to, riskLast).finish(t, 0).of("q").AtTarget, 2)
 }
 
 // The mover cannot foresee these refusals. Under a limit of 0 the target's limit is lowered while it runs. An interrupt comes while it waits.
@@ -74,7 +74,7 @@ func TestAMessageOnItsLastAttemptIsKeptUntilTheTargetHasRoom(t *testing.T) {
 	for _, limit := range []int{0, 3} {
 		t.Run(fmt.Sprint(limit), func(t *testing.T) {
 			t.Parallel()
-			from, to := startLoneDrover(t), startLoneDrover(t)
+			from, to := startCountingDrover(t), startLoneDrover(t)
 			old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
 			limitBytes := func(n int) {
 				to.api.do(t, "PUT /api/policies/%2F/small", fmt.Sprintf(`{"pattern": "^q$", "definition": {"max-length-bytes": %d}}`, n), nil)
@@ -92,7 +92,7 @@ func TestAMessageOnItsLastAttemptIsKeptUntilTheTargetHasRoom(t *testing.T) {
 			old.send("", "q", "worn")
 			wear(t, old, limit)
 			if m == nil {
-				m = startMover(t, from, to, "--follow")
+				m = startMover(t, from, to, "--follow", riskLast)
 			}
 			awaitTaken(t, old)
 			time.Sleep(8 * time.Second) // beyond its patience with a refusal
@@ -150,11 +150,11 @@ func TestALastAttemptBehindARefusedBatchIsKept(t *testing.T) {
 	for name, deletes := range map[string]bool{"the target is full": false, "its queue is deleted": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			from, to := startLoneDrover(t), startLoneDrover(t)
+			from, to := startCountingDrover(t), startLoneDrover(t)
 			old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
 			messages := wornBehindFresh(t, from.urls[0], 0)
 			to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 1}}`, nil)
-			m := startMover(t, from, to)
+			m := startMover(t, from, to, riskLast)
 			awaitTaken(t, old)
 			if deletes {
 				must(t, errorOf(moved.QueueDelete("q", false, false, false)))
@@ -190,7 +190,7 @@ func TestALastAttemptThatTheTargetRefusesWithAnErrorIsKept(t *testing.T) {
 	for _, kind := range []string{"quorum", "classic"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			from, node := startLoneDrover(t), startClusterWith(t, cluster.Config{Nodes: 1, Args: []string{"--max-message-size", "1MiB"}}).node(0)
+			from, node := startCountingDrover(t), startClusterWith(t, cluster.Config{Nodes: 1, Args: []string{"--max-message-size", "1MiB"}}).node(0)
 			to := side{api: apiOf(node), urls: []string{node.AMQPURL()}, drover: true}
 			old := dial(t, from.urls[0])
 			from.api.do(t, "PUT /api/policies/%2F/few", `{"pattern": "^q$", "definition": {"delivery-limit": 3}}`, nil)
@@ -199,7 +199,7 @@ func TestALastAttemptThatTheTargetRefusesWithAnErrorIsKept(t *testing.T) {
 			small := old.take("q")
 			wear(t, old, 3)
 			must(t, small.Nack(false, true))
-			m := startMover(t, from, to)
+			m := startMover(t, from, to, riskLast)
 			select {
 			case <-m.exited:
 				state, _ := old.inspect("q")
@@ -223,14 +223,14 @@ func TestALastAttemptThatTheTargetRefusesWithAnErrorIsKept(t *testing.T) {
 
 func TestALastAttemptIsKeptUntilTheMoverMayPublishAgain(t *testing.T) {
 	t.Parallel()
-	from, to := startLoneDrover(t), startLoneDrover(t)
+	from, to := startCountingDrover(t), startLoneDrover(t)
 	old := dial(t, from.urls[0])
 	messages := wornBehindFresh(t, from.urls[0], 0)
 	permit := func(write string) { // This fails if the mover has ended, which finish reports.
 		to.api.try(t, "PUT /api/permissions/%2F/drover-migrate", `{"configure": ".*", "read": ".*", "write": "`+write+`"}`, nil)
 	}
 	to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 1}}`, nil)
-	m := startMover(t, from, to)
+	m := startMover(t, from, to, riskLast)
 	awaitTaken(t, old)
 	permit("^$")
 	time.Sleep(4 * time.Second)
@@ -242,7 +242,7 @@ func TestALastAttemptIsKeptUntilTheMoverMayPublishAgain(t *testing.T) {
 // The source drops the worn messages when the connection ends, so the mover has their only copies.
 func TestLastAttemptsInHandAreMovedAfterTheSourceHasTakenThemBack(t *testing.T) {
 	t.Parallel()
-	from, to := startLoneDrover(t), startLoneDrover(t)
+	from, to := startCountingDrover(t), startLoneDrover(t)
 	messages := wornBehindFresh(t, from.urls[0], 0)
 	to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 1}}`, nil)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
@@ -259,7 +259,7 @@ func TestLastAttemptsInHandAreMovedAfterTheSourceHasTakenThemBack(t *testing.T) 
 	old := dial(t, from.urls[0])
 	u.Host = l.Addr().String()
 	from.urls = []string{u.String()}
-	m := startMover(t, from, to)
+	m := startMover(t, from, to, riskLast)
 	awaitTaken(t, old)
 	time.Sleep(8 * time.Second) // beyond its patience with a refusal
 	for range len(connections) {
@@ -276,7 +276,7 @@ func lastAckAdmitsNothing(t *testing.T, from side) {
 	to := startLoneDrover(t)
 	messages := wornBehindFresh(t, from.urls[0], 0)
 	to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 200}}`, nil)
-	a := startMover(t, from, to, "--window", "200").finish(t, 1).of("q")
+	a := startMover(t, from, to, "--window", "200", riskLast).finish(t, 1).of("q")
 	state, err := dial(t, from.urls[0]).inspect("q")
 	must(t, err)
 	wantEqual(t, "messages at the target and at the source", [2]int{a.AtTarget, state.Messages}, [2]int{50, messages - 50})
@@ -284,12 +284,12 @@ func lastAckAdmitsNothing(t *testing.T, from side) {
 
 func TestTheLastAckOfAFailedMoveAdmitsNoDelivery(t *testing.T) {
 	t.Parallel()
-	lastAckAdmitsNothing(t, startLoneDrover(t))
+	lastAckAdmitsNothing(t, startCountingDrover(t))
 }
 
-func TestAQueueThatOneCrashWouldEmptyIsMovedOnlyWithConsent(t *testing.T) {
+func TestAQueueWhoseLimitCountsTheMoverIsMovedOnlyWithConsent(t *testing.T) {
 	t.Parallel()
-	from, to := startLoneDrover(t), startLoneDrover(t)
+	from, to := startCountingDrover(t), startLoneDrover(t)
 	old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
 	for name, args := range map[string]table{
 		"q":      {"x-delivery-limit": 0},
@@ -300,11 +300,13 @@ func TestAQueueThatOneCrashWouldEmptyIsMovedOnlyWithConsent(t *testing.T) {
 		old.send("", name, "m")
 	}
 	for _, a := range []account{startMover(t, from, to, "--dry-run").finish(t, 3), startMover(t, from, to).finish(t, 1)} {
-		wantEqual(t, "the advice", strings.Contains(a.of("q").Error, riskLast), true)
+		for _, name := range []string{"q", "caught", "one"} {
+			a.of(name).wantError(t, riskLast)
+			wantEqual(t, "moved without consent", a.of(name).Moved, 0)
+		}
 	}
-	moved.expect("caught", "m")
-	moved.expect("one", "m")
-	moved.expect("q")
 	startMover(t, from, to, riskLast).finish(t, 0)
-	moved.expect("q", "m")
+	for _, name := range []string{"q", "caught", "one"} {
+		wantEqual(t, "the headers, which would show an earlier delivery", len(moved.expect(name, "m").Headers), 0)
+	}
 }

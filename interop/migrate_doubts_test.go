@@ -121,7 +121,7 @@ func TestTheMoverDoubtsASourceThatSaysItIsEmpty(t *testing.T) {
 		"of consumers":           {&leaderless{restartAfter: 50, replaying: true}, 100, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			from, to := startLoneDrover(t), startLoneDrover(t)
+			from, to := startCountingDrover(t), startLoneDrover(t)
 			s := stock{queues: []string{"q"}}
 			old := dial(t, from.urls[0])
 			old.exchange("orders", "topic", nil)
@@ -223,7 +223,7 @@ func TestTheMoverMindsAnOverflowThatOnlyTheTargetHas(t *testing.T) {
 // Each consumer moves some messages before it is lost, and each loss costs those that it holds a delivery attempt.
 func TestTheMoverStopsOnceItsLostConsumersHaveUsedHalfOfTheDeliveryLimit(t *testing.T) {
 	t.Parallel()
-	from, to := startLoneDrover(t), startLoneDrover(t)
+	from, to := startCountingDrover(t), startLoneDrover(t)
 	old := dial(t, from.urls[0])
 	old.exchange("orders", "topic", nil)
 	old.queue("q", table{"x-delivery-limit": 4})
@@ -231,7 +231,7 @@ func TestTheMoverStopsOnceItsLostConsumersHaveUsedHalfOfTheDeliveryLimit(t *test
 	stock{queues: []string{"q"}}.fill(t, from, 0, 200)
 
 	proxy := &leaderless{restartAfter: 30, again: 30}
-	a := startMover(t, proxy.before(t, from), to, "--window", "8").finish(t, 1)
+	a := startMover(t, proxy.before(t, from), to, "--window", "8", riskLast).finish(t, 1)
 	wantEqual(t, "the reason is given", strings.Contains(a.of("q").Error, "loses its channel too often"), true)
 	proxy.mu.Lock()
 	defer proxy.mu.Unlock()

@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,19 +28,15 @@ func (c *rabbitCluster) otherNodes() side {
 	return s
 }
 
-func (a account) wantNote(t *testing.T, words ...string) {
-	t.Helper()
-	hasAll := func(note string) bool {
-		return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(note, word) })
-	}
-	if !slices.ContainsFunc(a.Notes, hasAll) {
-		t.Errorf("no note has %q:\n%s", words, strings.Join(a.Notes, "\n"))
-	}
+// withoutDeliveryLimit follows the runbook.
+func (c *rabbitCluster) withoutDeliveryLimit(t *testing.T) *rabbitCluster {
+	c.api.do(t, "PUT /api/operator-policies/%2F/drover-migrate", `{"pattern": "", "apply-to": "queues", "definition": {"delivery-limit": -1}}`, nil)
+	return c
 }
 
 func TestRabbitMQ4AndDroverDeliverTheSameAfterAMove(t *testing.T) {
 	t.Parallel()
-	from := startRabbitMQ4(t, 3)
+	from := startRabbitMQ4(t, 3).withoutDeliveryLimit(t)
 	testSameDeliveries(t, from.side, startDrover(t), from.otherNodes().urls)
 }
 
@@ -200,17 +195,17 @@ func TestRabbitMQ4IsNotSentWhatWouldEvictOrChangeTheOrder(t *testing.T) {
 
 func TestRabbitMQ4MoveOutlivesTheMoverAndATargetNode(t *testing.T) {
 	t.Parallel()
-	testInterruptedMigration(t, startRabbitMQ4(t, 3).side, startDrover(t), moverDies, targetNodeDies)
+	testInterruptedMigration(t, startRabbitMQ4(t, 3).withoutDeliveryLimit(t).side, startDrover(t), moverDies, targetNodeDies)
 }
 
 func TestRabbitMQ4MoveOutlivesASourceNode(t *testing.T) {
 	t.Parallel()
-	testInterruptedMigration(t, startRabbitMQ4(t, 3).side, startDrover(t), sourceNodeDies)
+	testInterruptedMigration(t, startRabbitMQ4(t, 3).withoutDeliveryLimit(t).side, startDrover(t), sourceNodeDies)
 }
 
 func TestRabbitMQ4CutOver(t *testing.T) {
 	t.Parallel()
-	testCutOver(t, startRabbitMQ4(t, 3).side, startDrover(t))
+	testCutOver(t, startRabbitMQ4(t, 3).withoutDeliveryLimit(t).side, startDrover(t))
 }
 
 // The proxy stops lying at the first consumer, which shows whether there was one.
@@ -245,7 +240,7 @@ func TestRabbitMQ4IsFollowedOverTLS(t *testing.T) {
 	must(t, err)
 	secure := fmt.Sprint(host, ":", freePort(t))
 	from := startRabbitMQ4(t, 1, "listeners.ssl.1 = "+secure, "loopback_users = none", "ssl_options.verify = verify_none", "ssl_options.fail_if_no_peer_cert = false",
-		"ssl_options.cacertfile = "+certificate, "ssl_options.certfile = "+certificate, "ssl_options.keyfile = "+certificate).side
+		"ssl_options.cacertfile = "+certificate, "ssl_options.certfile = "+certificate, "ssl_options.keyfile = "+certificate).withoutDeliveryLimit(t).side
 	old := dial(t, from.urls[0])
 	old.queue("q", table{"x-expires": int32(10_000)})
 	from.urls = []string{"amqps://guest:guest@" + secure}
@@ -269,7 +264,7 @@ func TestRabbitMQ4IsFollowedOverTLS(t *testing.T) {
 // To stop at the first message would give it back, with all the others that the mover holds.
 func TestRabbitMQ4GuardOfTheOrderCostsNoLastAttempt(t *testing.T) {
 	t.Parallel()
-	from, to := startLoneDrover(t), startRabbitMQ4(t, 1).side
+	from, to := startCountingDrover(t), startRabbitMQ4(t, 1).side
 	old := dial(t, from.urls[0])
 	old.queue("q", table{"x-delivery-limit": 0})
 	old.sendMessage("", "q", amqp.Publishing{Priority: 9, Body: []byte("urgent")})
@@ -294,7 +289,7 @@ func TestRabbitMQ4QueueThatWasJustEmptiedIsNotCalledFull(t *testing.T) {
 	})
 	must(t, errorOf(moved.QueuePurge("q", false)))
 	const passwordRefused = 3
-	wantEqual(t, "messages moved", startMover(t, from, to).finish(t, passwordRefused).of("q").Moved, 2)
+	wantEqual(t, "messages moved", startMover(t, from, to, "--allow-eviction").finish(t, passwordRefused).of("q").Moved, 2)
 }
 
 func TestRabbitMQ4BacklogThatCannotFitIsNotTakenUnderADeliveryLimitOfZero(t *testing.T) {
@@ -318,12 +313,73 @@ func TestRabbitMQ4BacklogThatCannotFitIsNotTakenUnderADeliveryLimitOfZero(t *tes
 
 func TestRabbitMQ4GuardOfTheOrderCostsNoLastAttemptBehindItsBatch(t *testing.T) {
 	t.Parallel()
-	from, to := startLoneDrover(t), startRabbitMQ4(t, 1).side
+	from, to := startCountingDrover(t), startRabbitMQ4(t, 1).side
 	messages := wornBehindFresh(t, from.urls[0], 9)
-	wantEqual(t, "messages at the target", startMover(t, from, to).finish(t, 3).of("q").AtTarget, messages) // RabbitMQ refuses the hash of a password.
+	wantEqual(t, "messages at the target", startMover(t, from, to, riskLast).finish(t, 3).of("q").AtTarget, messages) // RabbitMQ refuses the hash of a password.
 }
 
 func TestRabbitMQ4LastAckOfAFailedMoveAdmitsNoDelivery(t *testing.T) {
 	t.Parallel()
 	lastAckAdmitsNothing(t, startRabbitMQ4(t, 1).side)
+}
+
+// RabbitMQ ends an AMQP 0-9-1 connection to which it should deliver the message with a UUID.
+func TestRabbitMQ4QueueWithADeliveryLimitIsNotWornOut(t *testing.T) {
+	t.Parallel()
+	from, to := startRabbitMQ4(t, 1), startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	conn, err := amqp10.Dial(t.Context(), from.urls[0], nil)
+	must(t, err)
+	defer conn.Close()
+	session, err := conn.NewSession(t.Context(), nil)
+	must(t, err)
+	for name, args := range map[string]table{"default": nil, "argument": {"x-delivery-limit": 1}} {
+		old.queue(name, args)
+		old.send("", name, "a", "b")
+		sender, err := session.NewSender(t.Context(), "/queues/"+name, nil)
+		must(t, err)
+		must(t, sender.Send(t.Context(), &amqp10.Message{Data: [][]byte{{1}}, ApplicationProperties: map[string]any{"trace": amqp10.UUID{1}}}, nil))
+		old.send("", name, "c")
+	}
+	old.queue("empty", nil)
+	for _, a := range []account{startMover(t, from.side, to, "--dry-run").finish(t, 3), startMover(t, from.side, to).finish(t, 1)} {
+		a.of("default").wantError(t, "limit of 20", "set_operator_policy")
+		a.of("argument").wantError(t, "limit of 1", riskLast)
+		a.wantNote(t, "/empty", "limit of 20")
+		wantEqual(t, "the empty queue's error", a.of("empty").Error, "")
+	}
+
+	a := startMover(t, from.withoutDeliveryLimit(t).side, to).finish(t, 1)
+	a.of("default").wantError(t, "the queue's first", "uuid")
+	eventually(t, "no message is lost", func() bool {
+		lifted, _ := old.inspect("default")
+		limited, _ := old.inspect("argument")
+		return lifted.Messages+a.of("default").AtTarget >= 4 && limited.Messages == 4
+	})
+	wantEqual(t, "the policy at the target", to.api.try(t, "GET /api/operator-policies/%2F/drover-migrate", "", nil), 404)
+}
+
+func TestRabbitMQ4IsNotGivenMessagesThatItWouldDrop(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startRabbitMQ4(t, 1).side
+	old := dial(t, from.urls[0])
+	from.api.do(t, "PUT /api/policies/%2F/poison", `{"pattern": "^jobs$", "definition": {"delivery-limit": 5, "dead-letter-exchange": "amq.fanout"}}`, nil)
+	old.bound("failed", "amq.fanout", "", nil)
+	for name, args := range map[string]table{"jobs": nil, "ring": {"x-max-length": int32(5)}, "scans": {"x-group-header": "parcel", "x-message-deduplication": true}} {
+		must(t, errorOf(old.QueueDeclare(name, true, false, false, false, args)))
+		old.send("", name, "m")
+	}
+	for _, a := range []account{startMover(t, from, to, "--dry-run").finish(t, 3), startMover(t, from, to).finish(t, 1)} {
+		a.of("jobs").wantError(t, "dead letters", "'poison'", "classic")
+		a.of("ring").wantError(t, "reject-publish")
+		a.wantNote(t, "lose order by key", "/scans")
+		a.wantNote(t, "lose Drover's de-duplication", "/scans")
+	}
+
+	to.api.do(t, "PUT /api/policies/%2F/letters", `{"pattern": "^jobs$", "priority": 1, "definition": {"dead-letter-exchange": "amq.fanout"}}`, nil)
+	to.api.do(t, "PUT /api/operator-policies/%2F/drover-migrate", `{"pattern": "ring", "apply-to": "queues", "definition": {"overflow": "reject-publish"}}`, nil)
+	startMover(t, from, to).finish(t, 0).wantNote(t, "lose a delivery limit", "/jobs")
+	for _, name := range []string{"jobs", "ring", "scans"} {
+		dial(t, to.urls[0]).expect(name, "m")
+	}
 }

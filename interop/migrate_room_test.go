@@ -57,7 +57,7 @@ func limitedBesideAConsumer(t *testing.T, from, to side, limit table, wantCode i
 	deliveries, err := moved.Consume("q", "", false, false, false, false, nil)
 	must(t, err)
 	<-deliveries
-	startMover(t, from, to, "--window", "1").finish(t, wantCode)
+	startMover(t, from, to, "--window", "1", "--allow-eviction").finish(t, wantCode)
 	return string(moved.take("q").Body)
 }
 
@@ -94,7 +94,7 @@ func TestASmallMessageDoesNotPassALargeOneThatAFullQueueHasRefused(t *testing.T)
 // The source allows four attempts, and the target is full for many passes. Then it takes three messages at a time.
 func TestAFullTargetDoesNotWearOutTheMessagesThatWaitForIt(t *testing.T) {
 	t.Parallel()
-	from, to := startLoneDrover(t), startLoneDrover(t)
+	from, to := startCountingDrover(t), startLoneDrover(t)
 	old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
 	to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 3}}`, nil)
 	for _, c := range []client{old, moved} {
@@ -102,7 +102,7 @@ func TestAFullTargetDoesNotWearOutTheMessagesThatWaitForIt(t *testing.T) {
 	}
 	letters := strings.Split("abcdefghijklmnopqrstuvwxyz", "")
 	old.send("", "q", letters...)
-	m := startMover(t, from, to, "--follow")
+	m := startMover(t, from, to, "--follow", riskLast)
 	time.Sleep(30 * time.Second)
 	moved.expect("q", letters...)
 	must(t, m.Process.Signal(os.Interrupt))

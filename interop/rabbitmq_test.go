@@ -159,7 +159,7 @@ func testThereAndBack(t *testing.T, rabbit, drover side) {
 	moved.send("", "new", "only")
 
 	drover.api.do(t, "PUT /api/permissions/shop/lab", `{"configure": ".*", "write": ".*", "read": ".*"}`, nil)
-	back := startMover(t, drover, rabbit).finish(t, 3)
+	back := startMover(t, drover, rabbit, "--allow-eviction").finish(t, 3)
 	wantEqual(t, "only the password of Drover's administrator is refused", len(back.Refused) == 1 && strings.Contains(back.Refused[0], "'lab'"), true)
 	must(t, errorOf(old.QueueDeclare("new", true, false, false, false, nil)))
 	old.expect("orders", "second", "third")

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	amqp "github.com/rabbitmq/amqp091-go"
+
 	wire "github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/server/salvage"
@@ -106,5 +108,32 @@ func TestRepublishLetsNoMessagePassOneThatIsRefused(t *testing.T) {
 	q, failure := c.QueueDeclarePassive("q", true, false, false, false, nil)
 	if must(t, failure); err == nil || confirmed != q.Messages {
 		t.Fatalf("republish says to skip %d, with %v, and the queue has %d", confirmed, err, q.Messages)
+	}
+}
+
+func TestRepublishDropsNoRepeatEvictsNothingAndAltersNothing(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 1)
+	c := dial(t, h.node(0).AMQPURL())
+	c.queue("q", table{"x-max-length-bytes": int64(12), "x-message-deduplication": true})
+	c.sendMessage("", "q", amqp.Publishing{Body: []byte("live"), Headers: table{"x-deduplication-header": "id"}})
+	header := wire.Properties{UserID: "ann", ReplyTo: "amq.rabbitmq.reply-to", Headers: wire.Table{"x-deduplication-header": "id", routing.CC: "no list"}}.Encode()
+	file := bytes.NewBufferString("\ufeff")
+	for _, body := range []string{"old", "too large", "x"} {
+		must(t, json.NewEncoder(file).Encode(salvage.Message{VHost: "/", Queue: "q", RoutingKey: "q", Header: header, Body: []byte(body)}))
+	}
+	confirmed, err := salvage.Republish(t.Context(), file, 0, salvage.Destination{URL: h.node(0).AMQPURL(), Window: 8})
+	if confirmed != 1 || err == nil || !strings.Contains(err.Error(), "max-length") {
+		t.Errorf("republish says to skip %d, with %v", confirmed, err)
+	}
+	old := c.expect("q", "live", "old")
+	wantEqual(t, "its properties", [3]any{old.UserId, old.ReplyTo, old.Headers[routing.CC]}, [3]any{"ann", "amq.rabbitmq.reply-to", "no list"})
+	wantEqual(t, "its headers", len(old.Headers), 2)
+}
+
+func TestRepublishDoesNotStopSilentlyAtAStrayBrace(t *testing.T) {
+	t.Parallel()
+	if _, err := salvage.Republish(t.Context(), strings.NewReader("{}}\n{}\n"), 1, salvage.Destination{}); err == nil {
+		t.Error("it has succeeded, without the second message")
 	}
 }

@@ -1,9 +1,22 @@
 package amqp
 
-// MoveField names a header that goes with OriginField when `drover migrate` sends a message, and holds MoveFlags.
-// A full queue never makes room for such a message. It refuses it, and for a mandatory one a return with WasRefused
+// MoveField names a header that goes with OriginField when `drover migrate` or `drover republish` sends a message, and holds MoveFlags.
+// De-duplication never drops such a message, and a full queue never makes room for it. It refuses it, and for a mandatory one a return with WasRefused
 // precedes the nack. That tells the mover that the message was certainly not saved.
+//
+// As an argument of basic.consume it is a boolean, and says that nothing which the channel gives back has had a delivery attempt.
+// As a capability it says that a broker knows that argument, and lets an administrator restore a message with another's user ID.
 const MoveField = "x-drover-move"
+
+// AsStoredField names a boolean argument of basic.consume, by which an administrator gets messages with the headers that Drover hides.
+const AsStoredField = "x-drover-as-stored"
+
+// RepeatField marks a moved message that its source had delivered before, or that the mover has sent
+// before. It stands in for the redelivered flag, which a publisher cannot set.
+const RepeatField = "x-migrate-redelivered"
+
+// movingSectionsField stands for SectionsField on the way through a mover, since no reader is sent that one.
+const movingSectionsField = "x-drover-1-0"
 
 // MoveFlags say how a queue is to take a moved message.
 type MoveFlags int32
@@ -27,12 +40,31 @@ func (h Header) Move() (MoveFlags, bool) {
 	return MoveFlags(flags), ok
 }
 
+// AsMoved returns the header with which a message is put back into a queue, by that queue's name. The queue stores
+// AsFirstPublished of it, with the given exchange and routing key.
+func (h Header) AsMoved(exchange, key string, flags MoveFlags) Header {
+	if !h.HasTable() {
+		flags |= HadNoTable
+	}
+	return h.WithField(OriginField, []any{exchange, key}).WithField(MoveField, int32(flags))
+}
+
 // AsFirstPublished returns the header without the fields that name its origin and say how it is moved.
 func (h Header) AsFirstPublished() Header {
 	flags, _ := h.Move()
-	h = h.WithoutField(OriginField).WithoutField(RestoreField).WithoutField(MoveField)
+	h = h.WithoutField(OriginField).WithoutField(RestoreField).WithoutField(MoveField).withRenamed(movingSectionsField, SectionsField)
 	if flags&HadNoTable != 0 {
 		return h.WithoutEmptyTable()
+	}
+	return h
+}
+
+// ShowingSections returns the header in the form that AsStoredField asks for. AsFirstPublished undoes that.
+func (h Header) ShowingSections() Header { return h.withRenamed(SectionsField, movingSectionsField) }
+
+func (h Header) withRenamed(from, to string) Header {
+	if value, has := h.Field(from); has {
+		return h.WithoutField(from).WithField(to, value)
 	}
 	return h
 }

@@ -103,7 +103,7 @@ func keptFields(changed []field, table []byte) (hollow []byte, _ []field) {
 			if hollow == nil && value[0] == 'x' {
 				hollow = value[sizedStartBytes:]
 			}
-		case deathsHeader, delayHeader, "x-delivery-count", "x-acquired-count",
+		case deathsHeader, delayHeader, amqp.RepeatField, "x-delivery-count", "x-acquired-count",
 			"x-first-death-queue", "x-first-death-reason", "x-first-death-exchange",
 			"x-last-death-queue", "x-last-death-reason", "x-last-death-exchange":
 			if indexOfKey(changed, key) < 0 {

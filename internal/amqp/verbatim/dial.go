@@ -4,16 +4,16 @@ import (
 	"bufio"
 	"cmp"
 	"crypto/tls"
-	"crypto/x509"
+	"errors"
 	"net"
 	"net/url"
-	"os"
 	"strconv"
 	"time"
 
 	"github.com/rabbitmq/amqp091-go"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/pemfile"
 )
 
 // Dial is amqp091.DialConfig with a limit on the time to connect. It also returns the socket,
@@ -46,27 +46,23 @@ func Dial(address string, config amqp091.Config, patience time.Duration) (_ *amq
 	return conn, socket, err
 }
 
-// TLSConfig returns nil unless the scheme is amqps. If no configuration is given, it reads the URL's parameters as the library does.
-func TLSConfig(uri amqp091.URI, given *tls.Config) (*tls.Config, error) {
+// TLSConfig returns nil unless the scheme is amqps. It adds the URL's parameters, as the library reads them, to a configuration that may be nil.
+func TLSConfig(uri amqp091.URI, given *tls.Config) (_ *tls.Config, err error) {
 	if uri.Scheme != "amqps" {
 		return nil, nil
 	}
-	if given != nil {
-		config := given.Clone()
-		config.ServerName = cmp.Or(config.ServerName, uri.Host)
-		return config, nil
-	}
-	config := &tls.Config{ServerName: cmp.Or(uri.ServerName, uri.Host), MinVersion: tls.VersionTLS12}
+	config := cmp.Or(given.Clone(), &tls.Config{MinVersion: tls.VersionTLS12})
+	config.ServerName = cmp.Or(uri.ServerName, config.ServerName, uri.Host)
 	if uri.CACertFile != "" {
-		authorities, err := os.ReadFile(uri.CACertFile)
-		if err != nil {
+		if config.RootCAs, err = pemfile.Authorities(uri.CACertFile); err != nil {
 			return nil, err
 		}
-		config.RootCAs = x509.NewCertPool()
-		config.RootCAs.AppendCertsFromPEM(authorities)
 	}
-	if uri.CertFile != "" && uri.KeyFile != "" {
-		certificate, err := tls.LoadX509KeyPair(uri.CertFile, uri.KeyFile)
+	if (uri.CertFile == "") != (uri.KeyFile == "") {
+		return nil, errors.New("the URL needs both certfile and keyfile, or neither")
+	}
+	if uri.CertFile != "" {
+		certificate, err := pemfile.KeyPair(uri.CertFile, uri.KeyFile)
 		if err != nil {
 			return nil, err
 		}

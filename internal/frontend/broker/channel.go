@@ -28,6 +28,7 @@ type Channel struct {
 	closed closing
 	// culprits are the deliveries that have caused err, if that is known.
 	culprits culprits
+	moving   moving
 
 	admitted      bool
 	standingBytes int64 // its part of the connection's

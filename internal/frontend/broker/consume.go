@@ -44,6 +44,7 @@ func (ch *Channel) Consume(c Consume, done func(consumerTag string, err *amqp.Er
 		case c.Queue == replyTo:
 			ch.consumeReplies(c, done)
 		default:
+			ch.noteMoving(c.Args)
 			ch.useQueue(c.Queue, auth.Read, done.refuse, ch.b.afterDecisions(ch.subscription(c, false, done)))
 		}
 	})
@@ -224,6 +225,9 @@ func (ch *Channel) reportCancelled() {
 // handOver gives a delivery its tag, and its message the form that clients see.
 func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, noAck bool, now moment) Delivery {
 	out := asDelivered(q, d.Payload, int(d.Attempts))
+	if ch.moving.isOn {
+		out.Message = ch.moving.show(d.Payload)
+	}
 	if !noAck {
 		ch.noteJob(len(d.Payload))
 	}

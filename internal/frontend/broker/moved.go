@@ -4,18 +4,38 @@ import (
 	"math"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
-// termsOfMoved adds to a letter's terms what amqp.MoveField asks for. That field counts only beside an origin that is believed.
-func (b *Broker) termsOfMoved(l *letter, h amqp.Header) queue.Terms {
-	t := l.terms
-	if l.imported && b.version() >= version.Third {
+// speaksForOthers reports whether the user is believed about a message's origin and user ID.
+func (c *Conn) speaksForOthers(h amqp.Header) bool {
+	return c.impersonates || c.administers && h.HasField(amqp.RestoreField)
+}
+
+// acceptMoved takes a message whose origin is believed. It was routed when it was first published,
+// so its CC, BCC and reply-to are not checked.
+func (b *Broker) acceptMoved(l letter) (letter, *amqp.Error) {
+	h := l.message.Header()
+	l.imported, l.terms = true, b.termsOfMoved(l.terms, h)
+	if _, hasBCC, err := routing.Copies(h, routing.BCC); hasBCC && err == nil {
+		h = withHiddenBCC(h)
+		l.message = l.message.WithHeader(h)
+	}
+	if len(h) > amqp.HeaderBytesMax {
+		return l, checkHeaderFits(h.AsFirstPublished())
+	}
+	return l, nil
+}
+
+// termsOfMoved adds to a message's terms what amqp.MoveField asks for.
+func (b *Broker) termsOfMoved(t queue.Terms, h amqp.Header) queue.Terms {
+	if b.version() >= version.Third {
 		t.Options = queue.IsRestored
 	}
 	flags, isMoved := h.Move()
-	if !isMoved || !l.imported {
+	if !isMoved {
 		return t
 	}
 	t.RefuseIfFull = true
@@ -34,4 +54,31 @@ func (b *Broker) termsOfMoved(l *letter, h amqp.Header) queue.Terms {
 func refusalOf(m amqp.Message) amqp.Message {
 	h := amqp.Properties{Headers: amqp.Table{amqp.MoveField: int32(amqp.WasRefused)}}.Encode()
 	return amqp.NewMessage("", view(m.RoutingKey()), h, nil)
+}
+
+// moving is what a mover's consumer has asked of its channel.
+type moving struct {
+	// isOn says that no delivery of the channel counts as an attempt, however it ends.
+	isOn bool
+	// asStored says that deliveries keep their hidden headers.
+	asStored bool
+}
+
+// noteMoving reads the arguments of a consume. Hidden headers hold the keys of BCC, so only an administrator sees them.
+func (ch *Channel) noteMoving(args amqp.Table) {
+	if args[amqp.MoveField] == true {
+		ch.moving = moving{isOn: true, asStored: args[amqp.AsStoredField] == true && ch.conn.administers}
+	}
+}
+
+// show gives a stored message the form that the mover gets, which has no counts of attempts.
+func (m moving) show(payload amqp.Message) amqp.Message {
+	_, stored := payload.CutQuarantine()
+	if !m.asStored {
+		return withoutTrail(stored)
+	}
+	if h := stored.Header(); h.HasField(amqp.SectionsField) {
+		return stored.WithHeader(h.ShowingSections())
+	}
+	return stored
 }

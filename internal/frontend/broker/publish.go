@@ -88,13 +88,22 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 	if err := ch.mayPublish(exchange); err != nil {
 		return letter{}, err
 	}
-	if id := header.UserID(); id != nil && !ch.conn.goesBy(id) && !ch.conn.trusted && !ch.conn.impersonates {
+	id := header.UserID()
+	if id != nil && !ch.conn.goesBy(id) && !ch.conn.trusted && !ch.conn.speaksForOthers(header) {
 		return letter{}, amqp.Errorf(amqp.PreconditionFailed,
 			"user_id property set to '%s' but authenticated user was '%s'", id, ch.conn.user)
 	}
 	l := letter{message: m, terms: termsOf(header)}
 	if text := header.Expiration(); text != nil && !l.terms.TTLMillis.Set {
 		return letter{}, amqp.Errorf(amqp.PreconditionFailed, "invalid expiration '%s'", text)
+	}
+	namesOrigin := header.HasField(amqp.OriginField)
+	if namesOrigin && len(exchange) == 0 {
+		if _, _, isValid := header.Origin(); isValid && ch.conn.speaksForOthers(header) {
+			return ch.b.acceptMoved(l)
+		} else if isValid && header.HasField(amqp.RestoreField) {
+			return letter{}, amqp.Errorf(amqp.AccessRefused, "user '%s' needs the tag administrator or impersonator to restore a message with its own exchange and routing key", ch.conn.user)
+		}
 	}
 	cc, _, err := routing.Copies(header, routing.CC)
 	if err != nil {
@@ -104,22 +113,10 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 	if err != nil {
 		return letter{}, err
 	}
-	namesOrigin := header.HasField(amqp.OriginField)
-	if namesOrigin && len(exchange) == 0 {
-		restores := header.HasField(amqp.RestoreField)
-		if ch.conn.impersonates || restores && ch.conn.administers {
-			_, _, l.imported = header.Origin()
-			l.terms = ch.b.termsOfMoved(&l, header)
-		} else if restores {
-			return letter{}, amqp.Errorf(amqp.AccessRefused, "user '%s' needs the tag administrator or impersonator to restore a message with its own exchange and routing key", ch.conn.user)
-		}
-	}
-	believed := ch.conn.impersonates || l.imported
+	believed := ch.conn.impersonates
 	moreKeys := append(cc, bcc...)
 	ch.conn.noteCheck(len(moreKeys) * keySteps)
-	if l.imported { // It was copied to its other queues when it was first published.
-		moreKeys = nil
-	} else if len(moreKeys) > 0 {
+	if len(moreKeys) > 0 {
 		l.keysIn = slices.Clone(header) // Or it would pin the body, if the message is rewritten below.
 	}
 	if ch.conn.topics != nil {
@@ -131,21 +128,35 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 		}
 	}
 	if hasBCC {
-		keys, _ := header.Field(routing.BCC)
-		l.message = m.WithHeader(header.WithoutField(routing.BCC).WithoutField(bccHeader).WithField(bccHeader, keys))
+		l.message = m.WithHeader(withHiddenBCC(header))
 	} else if !believed && header.HasField(bccHeader) { // Its keys would escape the topic permissions.
 		l.message = m.WithHeader(header.WithoutField(bccHeader))
 	}
 	if !believed && namesOrigin { // Or it would be believed when an impersonator passes the message on.
 		l.message = l.message.WithHeader(l.message.Header().WithoutField(amqp.OriginField))
 	}
+	if id != nil && (ch.conn.administers || believed) && header.HasField(amqp.RestoreField) { // It has only vouched for the user ID.
+		l.message = l.message.WithHeader(l.message.Header().WithoutField(amqp.RestoreField))
+	}
 	if string(header.ReplyTo()) == replyTo {
 		l.message, err = ch.addressReply(l.message)
 	}
-	if len(l.message) > amqp.HeaderBytesMax && len(l.message.Header()) > amqp.HeaderBytesMax {
-		return letter{}, amqp.Errorf(amqp.PreconditionFailed, "the message's properties take more than %d bytes, and so would not fit a frame (%w)", amqp.HeaderBytesMax, health.PropertyBytes)
+	if err == nil && len(l.message) > amqp.HeaderBytesMax {
+		err = checkHeaderFits(l.message.Header())
 	}
 	return l, err
+}
+
+func withHiddenBCC(h amqp.Header) amqp.Header {
+	keys, _ := h.Field(routing.BCC)
+	return h.WithoutField(routing.BCC).WithoutField(bccHeader).WithField(bccHeader, keys)
+}
+
+func checkHeaderFits(h amqp.Header) *amqp.Error {
+	if len(h) > amqp.HeaderBytesMax {
+		return amqp.Errorf(amqp.PreconditionFailed, "the message's properties take more than %d bytes, and so would not fit a frame (%w)", amqp.HeaderBytesMax, health.PropertyBytes)
+	}
+	return nil
 }
 
 // moreKeys decodes the routing keys in CC and BCC.

@@ -56,9 +56,12 @@ docs/runbooks/move-from-rabbitmq.md says when to move the clients.`,
 	// This moves a backlog with priorities to a broker that ranks them differently, which gains a complete move where the queue would stop.
 	// It is off because the order can change. Turn it on if the queues that the dry run names do not need theirs. See journal/bugs/migrate-reorders-by-priority.md.
 	f.BoolVar(&m.AllowReordering, "allow-reordering", false, "move messages even if the target's priorities would put them in another order")
-	// This gains the move of a queue with a delivery limit of 0 and no dead-letter exchange. It is off because a kill of the mover then loses a window
-	// of messages. Turn it on if the queue's settings cannot be changed, and that risk is acceptable. See journal/bugs/migrate-spends-the-last-attempt.md.
-	f.BoolVar(&m.AllowLastAttempts, "allow-last-attempts", false, "move a queue with a delivery limit of 0 and no dead-letter exchange, although a crash would lose messages")
+	// This gains the move of a queue whose delivery limit cannot be lifted. It is off because each failure of the mover then costs a window of messages
+	// an attempt, which may be their last. Turn it on if the limit is an argument, and that risk is acceptable. See journal/migrate-does-no-harm.md.
+	f.BoolVar(&m.AllowLastAttempts, "allow-last-attempts", false, "move a queue whose delivery limit could drop messages if this command fails")
+	// This gains the move into a queue of RabbitMQ whose overflow cannot be changed. It is off because the mover's count misses what others publish.
+	// Turn it on if nobody publishes to those queues at the target. See journal/migrate-does-no-harm.md.
+	f.BoolVar(&m.AllowEviction, "allow-eviction", false, "move into a queue of RabbitMQ that drops its oldest messages at a length limit")
 	f.StringVar(&m.only, "only", "", "move only the messages of queues whose VHOST/NAME matches this `PATTERN`")
 	f.StringVar(&m.skip, "skip", "", "leave the messages of queues whose VHOST/NAME matches this `PATTERN`")
 	f.IntVar(&m.Window, "window", 256, "how many of a queue's messages may be under way")
@@ -245,8 +248,7 @@ func (o *operator) concludeMigration(r migrate.Report, took time.Duration, failu
 	case failure != nil || err != nil:
 		return errors.Join(failure, err)
 	case t.failed > 0:
-		return fmt.Errorf("%s could not be moved. Mend the cause before you try again, since the source counts each try as a delivery attempt",
-			count(t.failed, "queue", "queues"))
+		return fmt.Errorf("%s could not be moved. Mend the cause before you try again", count(t.failed, "queue", "queues"))
 	case t.pending > 0:
 		return exitf(exitRefused, "the source still has messages or consumers in %s. Move its clients, and run this again", count(t.pending, "queue", "queues"))
 	case len(r.Refused) > 0:
@@ -290,6 +292,8 @@ func remark(a migrate.Account) string {
 		return "not moved while it has " + count(a.Consumers, "consumer", "consumers") + " at the source"
 	case a.Held > 0:
 		return "the source still has " + count(a.Held, "message", "messages") + ": unacknowledged, waiting to be dead-lettered, or new"
+	case a.Withheld:
+		return "the source does not deliver the rest yet, as during a pause before a retry"
 	case a.Uncounted:
 		return "the source's API does not count its messages, so clients may hold some. Start the queue's nodes, or turn statistics on"
 	}

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 	"github.com/drover-mq/drover/internal/server/node"
 	"github.com/drover-mq/drover/internal/server/salvage"
@@ -26,7 +28,7 @@ func (p Program) salvageTo(path, dir string, filter salvage.Filter, asJSON bool)
 	lines := json.NewEncoder(buffered)
 	tallies, err := node.Salvage(dir, filter, func(m *salvage.Message) error { return lines.Encode(m) },
 		func(err error) { fmt.Fprintln(p.Stderr, "Nothing can be salvaged from", err) })
-	if err = errors.Join(err, buffered.Flush(), f.Sync(), f.Close()); err != nil {
+	if err = errors.Join(err, buffered.Flush(), f.Sync(), f.Close(), disk.OS(filepath.Dir(path)).SyncDir(".")); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	if asJSON {
@@ -55,6 +57,9 @@ func (p Program) republish() *cobra.Command {
 			if to.Window < 1 || to.Window > math.MaxUint16 {
 				return exitf(exitUsage, "--window should be from 1 to %d", math.MaxUint16)
 			}
+			if skip < 0 {
+				return exitf(exitUsage, "--skip must not be negative")
+			}
 			f, err := os.Open(args[0])
 			if err != nil {
 				return err
@@ -70,9 +75,9 @@ func (p Program) republish() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&to.URL, "amqp-url", "", "where to publish, as an AMQP `URL`")
 	cmd.Flags().StringVar(&to.Queue, "queue", "", "send all to this `QUEUE`, in the URL's vhost, and not each to its own")
-	// A window of 256 is many times as fast. It is off because messages can pass one that is refused, and --skip then repeats them.
-	// Turn it on if the queues have no limit that refuses, or if order and repeats do not matter. See journal/bugs/republish-passes-a-refusal.md.
-	cmd.Flags().IntVar(&to.Window, "window", 1, "send `N` messages before waiting for their confirms; above 1, a refusal can reorder and repeat them")
+	// A window of 256 is many times as fast. It is off because a failure leaves up to so many messages in doubt, and --skip then repeats them.
+	// Turn it on if repeats do not matter. See journal/bugs/republish-passes-a-refusal.md.
+	cmd.Flags().IntVar(&to.Window, "window", 1, "send `N` messages before waiting for their confirms; above 1, a failure can reorder and repeat them")
 	cmd.Flags().IntVar(&skip, "skip", 0, "leave out the first `N` messages")
 	return cmd
 }

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
 // ownName names all that the mover makes: its connections, its lock, its user and its exchanges.
@@ -130,12 +132,9 @@ func (j *Job) checkOwnNameIsFree(target definitions) error {
 // addLogin makes the user that publishes at the target. An operator's own would need a permission in every
 // new vhost, and the tag impersonator, without which a broker refuses a message that has another's user ID.
 func (j *Job) addLogin(ctx context.Context) error {
-	password := rand.Text()
-	user := map[string]string{"password": password, "tags": ownTag}
-	if err := j.To.API(ctx, http.MethodPut, "/api/users/"+ownName, user, nil); err != nil {
+	if err := j.addUser(ctx); err != nil {
 		return fmt.Errorf("making the user %s at the target: %w", ownName, err)
 	}
-	j.To.ownLogin = url.UserPassword(ownName, password)
 	vhosts := []string{j.lockVHost()}
 	for _, q := range j.queues {
 		vhosts = append(vhosts, q.VHost)
@@ -153,6 +152,34 @@ func (j *Job) addLogin(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// addUser tries passwords of several shapes, since RabbitMQ may have a rule for them, and does not say which.
+func (j *Job) addUser(ctx context.Context) (err error) {
+	for _, length := range []int{32, 16, 64, 12} {
+		for _, symbols := range []string{"!", "", "_", "$", "-", "@#"} {
+			password := newPassword(length, symbols)
+			if err = j.To.API(ctx, http.MethodPut, "/api/users/"+ownName, map[string]string{"password": password, "tags": ownTag}, nil); err == nil {
+				j.To.ownLogin = url.UserPassword(ownName, password)
+			}
+			if refusal, ok := errors.AsType[*web.Error](err); !ok || refusal.Code != "bad_request" {
+				return err
+			}
+		}
+	}
+	return err
+}
+
+// newPassword has capitals, small letters and digits in turn, and then the symbols.
+func newPassword(length int, symbols string) string {
+	classes := []string{"ABCDEFGHIJKLMNOPQRSTUVWXYZ", "abcdefghijklmnopqrstuvwxyz", "0123456789"}
+	password := make([]byte, length-len(symbols))
+	rand.Read(password)
+	for i, b := range password {
+		class := classes[i%len(classes)]
+		password[i] = class[int(b)%len(class)]
+	}
+	return string(password) + symbols
 }
 
 func (j *Job) removeLogin(ctx context.Context) {

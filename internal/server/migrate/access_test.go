@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -15,6 +16,8 @@ import (
 	"time"
 
 	"github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
 // dyingNode sends connection.start, and closes the socket at the answer.
@@ -103,7 +106,7 @@ func TestOnlyAQueueThatFoundNoConnectionLeftIsTriedAgain(t *testing.T) {
 	for reason, again := range map[string]bool{"connection limit (20) is reached": true, "access to vhost 'v' refused for user 'u'": false} {
 		j := &Job{queues: []*queue{{}}}
 		j.queues[0].fail(fmt.Errorf("at the source: %w", &amqp091.Error{Code: amqp091.NotAllowed, Reason: reason, Server: true}))
-		if j.readmitCrowdedOut(); (j.queues[0].Error == "") != again {
+		if j.queues[0].readmit(); (j.queues[0].Error == "") != again {
 			t.Errorf("after %q the error is %q", reason, j.queues[0].Error)
 		}
 	}
@@ -136,7 +139,8 @@ func TestAQueueWhoseNodeWasAwayIsTriedAgain(t *testing.T) {
 		j := &Job{queues: []*queue{{}, {}}}
 		j.queues[0].fail(fmt.Errorf("at the source: %w", err))
 		j.queues[1].fail(fmt.Errorf("%w: %w", errUnreadable, err))
-		if j.readmitCrowdedOut(); (j.queues[0].Error == "") != again || j.queues[1].Error == "" {
+		j.queues[0].readmit()
+		if j.queues[1].readmit(); (j.queues[0].Error == "") != again || j.queues[1].Error == "" {
 			t.Errorf("after %q the errors are %q and %q", reason, j.queues[0].Error, j.queues[1].Error)
 		}
 	}
@@ -163,5 +167,20 @@ func TestASourceWithAPartlyBoundExchangeIsRefused(t *testing.T) {
 	j := &Job{Config: Config{From: answering(map[string]string{"/api/definitions": `{"unfinished_exchanges": [{"vhost": "/", "name": "x"}]}`}), To: answering(nil)}}
 	if err := j.readDefinitions(t.Context()); err == nil || !strings.Contains(err.Error(), "exchange 'x'") {
 		t.Error(err)
+	}
+}
+
+func TestTheMoversPasswordMeetsTheUsualRules(t *testing.T) {
+	for _, rule := range []string{`[a-z]`, `^[a-zA-Z0-9$]{20,100}$`, `[@#%]`, `^.{8,16}$`, `.{40}`, `[A-Z].*[a-z].*[0-9].*\W`} {
+		j := new(Job)
+		j.To.API = func(_ context.Context, _, _ string, body, _ any) error {
+			if !regexp.MustCompile(rule).MatchString(body.(map[string]string)["password"]) {
+				return &web.Error{Code: "bad_request"}
+			}
+			return nil
+		}
+		if err := j.addUser(t.Context()); err != nil || j.To.ownLogin == nil {
+			t.Errorf("under %s: %v", rule, err)
+		}
 	}
 }

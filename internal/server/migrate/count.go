@@ -37,6 +37,9 @@ func (w *worker) count(ctx context.Context, q *queue) (state amqp091.Queue, err 
 		if state, err = w.from.inspect(ctx, q); err != nil || state.Consumers > 0 || (state.Messages > 0 || q.countsTruly) && !q.lostSource {
 			return err
 		}
+		if w.job.hindranceOf(q) != nil { // A probe may take a message. Without one, countHeld has the last word.
+			return nil
+		}
 		in, err := w.subscribe(q, 1)
 		if err != nil {
 			return err
@@ -44,7 +47,7 @@ func (w *worker) count(ctx context.Context, q *queue) (state amqp091.Queue, err 
 		empty, err := w.probe(ctx, q, in)
 		if err != nil {
 			if lostProbes++; q.noteLoss() || lostProbes == fruitlessMax {
-				return fmt.Errorf("%w: %w", errUnreadable, err)
+				return w.job.unreadable(q, in, err)
 			}
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 // and dead letters that wait, show only in the management API, whose figures are some seconds old.
 
 const (
-	// RabbitMQ's queues report every 5 s, and it collects their reports every 5 s.
+	// RabbitMQ's quorum queues report every 5 s, whatever its collect_statistics_interval, and it collects their reports every 5 s.
 	rabbitMQFiguresAge = 11 * time.Second
 	// Drover's may be 5 s old.
 	droverFiguresAge = 6 * time.Second
@@ -42,8 +42,7 @@ func (j *Job) countHeld(ctx context.Context) error {
 		sleep(ctx, j.fromProduct.figuresAge())
 	}
 	for end := time.Now().Add(heldPatience); ; sleep(ctx, time.Second) {
-		var all []figures
-		err := list(ctx, j.From, http.MethodGet, "/api/queues", nil, &all)
+		all, err := j.readFigures(ctx)
 		if err == nil {
 			j.noteHeld(all)
 		}
@@ -55,6 +54,40 @@ func (j *Job) countHeld(ctx context.Context) error {
 
 // liveTotals has RabbitMQ ask each classic queue for its counts. A quorum queue's still come from its last report, and are zero without one.
 const liveTotals = "/api/queues?disable_stats=true&enable_queue_totals=true"
+
+// readFigures does not rely on RabbitMQ's statistics, since a setting that its API does not show decides their age.
+// They serve only to tell whether a quorum queue has reported at all, and can only raise its counts.
+func (j *Job) readFigures(ctx context.Context) ([]figures, error) {
+	var reported, live []figures
+	if err := list(ctx, j.From, http.MethodGet, "/api/queues", nil, &reported); err != nil || !j.fromProduct.atLeast(3, 8) {
+		return reported, err
+	}
+	if err := list(ctx, j.From, http.MethodGet, liveTotals, nil, &live); err != nil {
+		return nil, err
+	}
+	byName := figuresByName(reported)
+	for i, f := range live {
+		old, isListed := byName[[2]string{f.VHost, f.Name}]
+		switch {
+		case f.Type == "classic" || f.Messages == nil:
+		case !isListed || old.Messages == nil:
+			f.Messages = nil
+		case old.held() > f.held():
+			f = old
+		}
+		f.Consumers = old.Consumers
+		live[i] = f
+	}
+	return live, nil
+}
+
+func figuresByName(all []figures) map[[2]string]figures {
+	byName := map[[2]string]figures{}
+	for _, f := range all {
+		byName[[2]string{f.VHost, f.Name}] = f
+	}
+	return byName
+}
 
 // holdsNothingNow spares the wait for statistics, if every chosen queue says itself that it is empty, and none is new.
 // See journal/migrate-cut-over.md.
@@ -68,7 +101,7 @@ func (j *Job) holdsNothingNow(ctx context.Context) bool {
 	}
 	awaited := map[[2]string]bool{}
 	for _, q := range j.chosen() {
-		awaited[[2]string{q.VHost, q.Name}] = true
+		awaited[q.key()] = true
 	}
 	for _, f := range all {
 		if f.Exclusive || j.reasonToSkip(f.listed()) != "" {
@@ -88,15 +121,12 @@ func (j *Job) chosen() []*queue {
 }
 
 func (j *Job) noteHeld(all []figures) {
-	byName := map[[2]string]figures{}
-	for _, f := range all {
-		byName[[2]string{f.VHost, f.Name}] = f
-	}
+	byName := figuresByName(all)
 	j.update(func() {
 		j.queues = slices.DeleteFunc(j.queues, func(q *queue) bool { return q.isLate })
 		for _, q := range j.queues {
-			f, exists := byName[[2]string{q.VHost, q.Name}]
-			delete(byName, [2]string{q.VHost, q.Name})
+			f, exists := byName[q.key()]
+			delete(byName, q.key())
 			q.Held, q.Uncounted = 0, exists && f.Messages == nil && q.Skipped == ""
 			if f.Messages != nil && q.Skipped == "" {
 				q.Held = f.held()

@@ -17,10 +17,6 @@ import (
 // A kept message is offered less often if each offer sends a large body in vain, or makes a dead letter.
 const refusedEvery, killedEvery = 2 * time.Second, 30 * time.Second
 
-// unguarded fails a queue whose every delivery is a last attempt, and which has nowhere to put what comes back.
-const unguarded = "its delivery limit is 0 and it has no dead-letter exchange, so the source would drop all that the mover holds if the mover or its connection failed. " +
-	"Raise the limit or add a dead-letter exchange at the source, or accept that risk with --allow-last-attempts"
-
 func (m message) isOnLastAttempt() bool { return m.isLast }
 
 // mustKeep reports whether the source might drop a part of a batch, or of the deliveries behind it, if they went back.
@@ -79,9 +75,10 @@ func (s *sender) keep(ctx context.Context, err error, must func(error) bool, off
 
 // rereadLimit lets an operator make room at a target for which the mover itself keeps the bound.
 func (s *sender) rereadLimit(ctx context.Context) {
-	var l listed
-	if r := s.queue.room; r != nil && !r.refuses && s.job.To.API(ctx, http.MethodGet, s.queue.apiPath(), nil, &l) == nil && !lacksPolicy(l) {
-		r.limit = l.lengthLimit()
+	if r := s.queue.room; r != nil && !r.refuses {
+		if l, isKnown := reread(ctx, s.job.To, s.job.toProduct, s.queue); isKnown {
+			r.limit = l.lengthLimit()
+		}
 	}
 }
 

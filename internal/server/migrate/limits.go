@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"math"
 	"net/url"
@@ -136,51 +135,8 @@ func (j *Job) usesAt(at place) int {
 
 func (j *Job) workersOf(vhost string) int { return cmp.Or(j.workersMax[vhost], len(j.workers)) }
 
-// tasks holds queues by how many workers may take them. Those are always the first workers, since an idle one stays connected.
-type tasks map[int]chan *queue
-
-func (j *Job) divide(queues []*queue) tasks {
-	todo := tasks{}
-	for _, q := range queues {
-		n := j.workersOf(q.VHost)
-		if todo[n] == nil {
-			todo[n] = make(chan *queue, len(queues))
-			defer close(todo[n])
-		}
-		todo[n] <- q
-	}
-	return todo
-}
-
-// of takes the queues that a worker may have, beginning with those that the fewest others may.
-func (t tasks) of(worker int) iter.Seq[*queue] {
-	return func(yield func(*queue) bool) {
-		for _, n := range slices.Sorted(maps.Keys(t)) {
-			if worker >= n {
-				continue
-			}
-			for q := range t[n] {
-				if !yield(q) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // isConnectionLimit includes a limit on channels, at which a broker closes the connection. It goes by the text, since a login without a permission gets the same code.
 func isConnectionLimit(err error) bool {
 	e, ok := errors.AsType[*amqp091.Error](err)
 	return ok && e.Code == amqp091.NotAllowed && (strings.Contains(e.Reason, "connection limit") || strings.Contains(e.Reason, "number of channels opened"))
-}
-
-// readmitCrowdedOut has the next pass try the queues that found no room, or whose node was away.
-func (j *Job) readmitCrowdedOut() {
-	j.update(func() {
-		for _, q := range j.queues {
-			if q.mayRecover {
-				q.Error, q.mayRecover = "", false
-			}
-		}
-	})
 }

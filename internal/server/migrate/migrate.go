@@ -22,9 +22,6 @@ import (
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 )
 
-// followEvery is the rest between two passes over the queues, with Config.Follow.
-const followEvery = time.Second
-
 // ErrObstacle is the error of a run that Report.Obstacles keep from starting.
 var ErrObstacle = errors.New("it is not safe to follow this source")
 
@@ -39,8 +36,10 @@ type Config struct {
 	Follow bool
 	// AllowReordering moves messages that the target may deliver in another order, because of their priorities.
 	AllowReordering bool
-	// AllowLastAttempts moves the queues that would drop whatever a killed mover has held.
+	// AllowLastAttempts moves the queues that have a delivery limit, at a source that counts the mover's deliveries as attempts.
 	AllowLastAttempts bool
+	// AllowEviction moves messages into queues of RabbitMQ that drop their oldest at a length limit.
+	AllowEviction bool
 }
 
 // Report is what a migration has found and done so far.
@@ -77,6 +76,8 @@ type Account struct {
 	// Uncounted says that the source does not tell. Both are found out only if nothing else is left in any queue.
 	Held      int  `json:"held"`
 	Uncounted bool `json:"uncounted,omitempty"`
+	// Withheld says that the source counts messages which it does not deliver, as in a pause before a retry.
+	Withheld bool `json:"withheld,omitempty"`
 	// KeptFor, while the mover keeps a message that the source would drop if it went back, says why the target does not take it.
 	KeptFor string `json:"-"`
 	// Skipped says why the queue is left alone on purpose, and Error why it could not be moved.
@@ -93,7 +94,7 @@ func (a Account) Pending() bool {
 type queue struct {
 	Account
 	window int
-	// deliveryLimit is the lowest that it may have at the source, or unlimited.
+	// deliveryLimit is the lowest against which the source may count the mover's deliveries, or unlimited.
 	deliveryLimit int64
 	// dropsReturns says that its delivery limit is zero.
 	dropsReturns bool
@@ -125,16 +126,38 @@ type queue struct {
 	losses, lossesMax int
 	// lostSource says that its last consumer was lost, and that no probe has seen that consumer gone.
 	lostSource bool
+	// singles is how many of its next messages are taken one at a time, to find the one that breaks the consumer.
+	singles int
+	// firstWithheldAt is when Withheld was first set since a message of the backlog moved.
+	firstWithheldAt time.Time
+	// evicts says that the target drops its oldest message at a length limit, and cannot be asked to refuse the new one instead.
+	evicts bool
 	// isLate says that it was declared during the run, and is only reported.
 	isLate bool
-	// mayRecover says that its error may have passed by the next pass, and that to try costs no delivery attempt.
+	// mayRecover says that its error may have passed by its next turn, and that to try costs no delivery attempt.
 	mayRecover bool
 }
 
 // fail keeps the first error.
 func (q *queue) fail(err error) {
 	if q.Error == "" {
-		q.Error, q.mayRecover = err.Error(), (isConnectionLimit(err) || isAway(err) || errors.Is(err, errFull)) && !errors.Is(err, errUnreadable)
+		q.Error, q.mayRecover = err.Error(), mayPass(err)
+	}
+}
+
+// mayPass is false if another try could cost a delivery attempt, or repeat messages.
+func mayPass(err error) bool {
+	_, isHindrance := errors.AsType[hindrance](err)
+	return (isHindrance || isConnectionLimit(err) || isAway(err) || errors.Is(err, errFull)) && !errors.Is(err, errUnreadable)
+}
+
+func (q *queue) hasFailedForGood() bool { return q.Error != "" && !q.mayRecover }
+
+// readmit begins a turn.
+func (q *queue) readmit() {
+	q.Withheld = false
+	if q.mayRecover {
+		q.Error, q.mayRecover = "", false
 	}
 }
 
@@ -143,7 +166,9 @@ type Job struct {
 	Config
 	// source is what the source has exported, and definitions what the target is given.
 	source, definitions definitions
-	listed              []listed
+	// existing is what the target had exported before the run.
+	existing definitions
+	listed   []listed
 	// fromProduct and toProduct are what the two brokers are.
 	fromProduct, toProduct product
 	// exactBindings are made over AMQP, and are not among the definitions.
@@ -160,6 +185,8 @@ type Job struct {
 	refused, obstacles, notes []string
 	// importNotes are what the target says of the definitions, or would say.
 	importNotes []string
+	// targetNotes say how queues behave differently at the target, or would.
+	targetNotes []string
 	queues      []*queue
 }
 
@@ -170,7 +197,7 @@ func Survey(ctx context.Context, c Config) (*Job, error) {
 	for i := range c.Parallel {
 		j.workers = append(j.workers, &worker{job: j, from: link{broker: &j.From, next: i}, to: link{broker: &j.To, next: i}})
 	}
-	for _, step := range []func(context.Context) error{j.findTarget, j.readDefinitions, j.checkAddresses, j.listQueues, j.noteClients, j.countFirst, j.readStatistics} {
+	for _, step := range []func(context.Context) error{j.findTarget, j.readDefinitions, j.checkAddresses, j.listQueues, j.noteClients, j.countFirst, j.readStatistics, j.leaveSubscribersQueues, j.rehearse} {
 		if err := cmp.Or(step(ctx), ctx.Err()); err != nil {
 			j.Close()
 			return nil, err
@@ -196,9 +223,6 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := j.copyDefinitions(ctx); err != nil {
 		return err
 	}
-	if err := j.failEndangered(ctx); err != nil {
-		return err
-	}
 	if err := j.readTargetsSettings(ctx); err != nil {
 		return err
 	}
@@ -217,14 +241,8 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := j.bindExactly(ctx); err != nil {
 		return err
 	}
-	for more := true; more; more = j.Follow && sleep(ctx, followEvery) {
-		j.readmitCrowdedOut()
-		if err := j.countSource(ctx); err != nil {
-			return err
-		}
-		if err := j.moveAll(ctx); err != nil {
-			return err
-		}
+	if err := j.moveAll(ctx); err != nil {
+		return err
 	}
 	if interrupted := ctx.Err() != nil && !j.Follow; interrupted {
 		return errors.Join(j.countSource(cleanup), j.countTarget(cleanup))
@@ -249,7 +267,7 @@ func (j *Job) Close() {
 func (j *Job) Report() Report {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	r := Report{Refused: append([]string{}, j.refused...), Obstacles: append([]string{}, j.obstacles...), Notes: append(append([]string{}, j.importNotes...), j.notes...), Queues: []Account{}}
+	r := Report{Refused: append([]string{}, j.refused...), Obstacles: append([]string{}, j.obstacles...), Notes: append([]string{}, slices.Concat(j.importNotes, j.notes, j.targetNotes)...), Queues: []Account{}}
 	for _, q := range j.queues {
 		a := q.Account
 		a.Gone = max(0, a.Found-a.Moved-a.Left)
@@ -312,49 +330,29 @@ func (j *Job) countTarget(ctx context.Context) error {
 }
 
 // moveAll begins with the queues that expire, and then the longest, which would otherwise decide the end alone.
-// A queue that is said to be empty has its turn too, unless that is sure or a later pass will count it again.
 func (j *Job) moveAll(ctx context.Context) error {
-	movable := slices.DeleteFunc(slices.Clone(j.queues), func(q *queue) bool { return q.Left == 0 && (j.Follow || q.countsTruly) || q.Consumers > 0 })
+	movable := slices.DeleteFunc(j.chosen(), (*queue).hasFailedForGood)
 	slices.SortStableFunc(movable, func(a, b *queue) int {
 		return cmp.Or(cmp.Compare(min(b.expiry, 1), min(a.expiry, 1)), cmp.Compare(b.Left, a.Left))
 	})
-	return j.each(ctx, movable, func(ctx context.Context, w *worker, q *queue) error { return w.move(ctx, q) })
+	return j.repeat(ctx, movable, j.takeTurn, j.needsAnotherTurn)
 }
 
-// each has the workers do something to the queues, and fails only if a broker cannot be reached.
-// A queue that fails is not tried again in this run, unless it is readmitted: the source counts each try as a delivery
-// attempt, and may drop a message after too many.
-func (j *Job) each(ctx context.Context, queues []*queue, do func(context.Context, *worker, *queue) error) error {
-	return j.eachEvenIfFailed(ctx, slices.DeleteFunc(slices.Clone(queues), func(q *queue) bool { return q.Skipped != "" || q.Error != "" }), do)
-}
-
-func (j *Job) eachEvenIfFailed(ctx context.Context, queues []*queue, do func(context.Context, *worker, *queue) error) error {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	todo := j.divide(queues)
-	var working sync.WaitGroup
-	for i, w := range j.workers {
-		working.Go(func() {
-			for q := range todo.of(i) {
-				if ctx.Err() != nil {
-					return
-				}
-				q.turn.Lock()
-				err := do(ctx, w, q)
-				q.turn.Unlock()
-				if errors.Is(err, errUnreachable) {
-					stop(err)
-				} else if err != nil {
-					j.update(func() { q.fail(err) })
-				}
-			}
-		})
-	}
-	working.Wait()
-	if err := context.Cause(ctx); errors.Is(err, errUnreachable) {
+// takeTurn also tries a queue that is said to be empty, unless that is sure or a later turn will count it again.
+func (j *Job) takeTurn(ctx context.Context, w *worker, q *queue) error {
+	j.update(q.readmit)
+	if err := j.takeCount(ctx, w, q); err != nil || q.Consumers > 0 || q.Left == 0 && (j.Follow || q.countsTruly) {
 		return err
 	}
-	return nil
+	return w.move(ctx, q)
+}
+
+// needsAnotherTurn lets a single run wait a while for messages that the source keeps back.
+func (j *Job) needsAnotherTurn(q *queue) bool {
+	if j.Follow {
+		return !q.hasFailedForGood()
+	}
+	return q.Error == "" && q.Withheld && time.Since(q.firstWithheldAt) < patience
 }
 
 // sleep waits for d, and reports false if ctx ended first.

@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
 )
 
 const (
-	// RepeatHeader marks a message that the source had delivered before, or that the mover has sent
-	// before. It stands in for the redelivered flag, which a publisher cannot set.
-	RepeatHeader = "x-migrate-redelivered"
+	// RepeatHeader marks the messages that may be repeats.
+	RepeatHeader = amqp.RepeatField
 
 	// idleAfter is how long a worker waits for a delivery before it asks whether the queue is empty.
 	idleAfter = time.Second
@@ -44,6 +45,10 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 	if err != nil || state.Messages == 0 || state.Consumers > 0 {
 		return err
 	}
+	w.job.rereadHindrances(ctx, q)
+	if err := w.job.hindranceOf(q); err != nil {
+		return err
+	}
 	goal := q.Moved + state.Messages
 	if q.isFragile && q.stopsAtPriority() {
 		return errMayReorder
@@ -53,7 +58,9 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 	w.out = out
 	defer func() { w.out = nil }()
 	defer out.close()
-	if err := out.openOutOfTurn(ctx); err != nil {
+	if err := out.openOutOfTurn(ctx); lacksQueue(err) && !isAway(err) {
+		return fmt.Errorf("%w: %w", absence(q), err)
+	} else if err != nil {
 		return fmt.Errorf("at the target: %w", err)
 	}
 	defer w.awaitRelease(ctx, q)
@@ -72,20 +79,37 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 		if fruitless++; q.Moved > before {
 			fruitless = 0
 		}
-		if q.isKeyed && err == nil && ctx.Err() == nil && before < q.Moved && q.Moved < goal && in.confirmed < in.quota {
+		isCutShort := q.singles > 0 || q.isKeyed && in.confirmed < in.quota
+		q.singles = max(q.singles-(q.Moved-before), 0)
+		if isCutShort && !q.Withheld && err == nil && ctx.Err() == nil && before < q.Moved && q.Moved < goal {
 			continue
 		}
 		if q.lostSource = errors.Is(err, errSourceLost); !q.lostSource {
 			q.losses = 0
 			return out.conclude(err, q.Moved > before)
 		}
-		if q.noteLoss() {
-			return fmt.Errorf("%w: %w", errUnreadable, err)
+		if q.noteLoss() || fruitless == fruitlessMax {
+			return w.job.unreadable(q, in, err)
 		}
-		if fruitless == fruitlessMax || !sleep(ctx, retryEvery) {
+		if fruitless > 0 {
+			q.singles = q.window
+		}
+		if !sleep(ctx, retryEvery) {
 			return err
 		}
 	}
+}
+
+// unreadable says where the last consumer of a queue was lost.
+func (j *Job) unreadable(q *queue, last *receiver, cause error) error {
+	place := fmt.Sprintf("within the first %d messages that the queue still has", last.window)
+	if last.window == 1 {
+		place = "at the message that is now the queue's first"
+	}
+	if j.fromProduct.atLeast(4, 0) {
+		place += ". RabbitMQ ends the connection at an AMQP 1.0 message with a property of the type uuid or char: take such a one out with an AMQP 1.0 client"
+	}
+	return fmt.Errorf("%w: %w after %d messages, %s", errUnreadable, cause, q.Moved, place)
 }
 
 // openOutOfTurn lets the queue be renewed at the source while the target is out.
@@ -106,10 +130,16 @@ func (q *queue) noteLoss() (isLast bool) {
 	return q.losses >= q.lossesMax
 }
 
+func (q *queue) noteWithheld(isWithheld bool) {
+	if q.Withheld = isWithheld; isWithheld && q.firstWithheldAt.IsZero() {
+		q.firstWithheldAt = time.Now()
+	}
+}
+
 // pump forwards half a window at a time, while the source sends the other half.
 func (w *worker) pump(ctx context.Context, q *queue, in *receiver, out *sender) error {
 	defer func() { in.ack(in.confirmed) }()
-	for lastMoved, seenEmpty := time.Now(), false; in.confirmed < in.quota; {
+	for isIdle, isWithheld := false, false; in.confirmed < in.quota; {
 		batch, open := in.take(min(max(1, q.windowNow()/2), batchMax), idleAfter)
 		switch {
 		case !open || in.IsClosed():
@@ -125,21 +155,21 @@ func (w *worker) pump(ctx context.Context, q *queue, in *receiver, out *sender) 
 				in.quota = in.acked + in.window
 			}
 			in.ack(min(in.confirmed, in.quota-in.window))
-			lastMoved, seenEmpty = time.Now(), false
+			isIdle, isWithheld = false, false
 			if q.isKeyed && in.acked < in.confirmed { // The acks that are kept back hold up their keys, so another consumer must take the rest.
 				if err := in.cancel(); err != nil || len(in.ahead) == 0 {
 					return err
 				}
 			}
-		case seenEmpty || ctx.Err() != nil || in.deliveries == nil:
+		case isIdle || ctx.Err() != nil || in.deliveries == nil:
 			if !in.mustKeep(nil) {
-				return nil // The rest has expired, or is left to another consumer or a later move.
+				w.job.update(func() { q.noteWithheld(isWithheld) })
+				return nil // The rest has expired, or is left to another consumer or a later turn.
 			}
-		case time.Since(lastMoved) > patience && !in.mustKeep(nil):
-			return fmt.Errorf("the source has delivered nothing for %v", patience)
 		default:
 			state, err := look(in.Channel, q.Name)
-			seenEmpty = err == nil && (isEmptyToItsConsumer(state) || state.Consumers > 1)
+			isIdle = err == nil
+			isWithheld = isIdle && !isEmptyToItsConsumer(state) && state.Consumers <= 1
 		}
 	}
 	return in.cancel()
@@ -174,7 +204,7 @@ func (w *worker) forward(ctx context.Context, q *queue, in *receiver, batch []me
 	sendAll := func(ctx context.Context) error {
 		for waitingSince := time.Now(); len(batch) > 0; {
 			progressed, err := sendSome(ctx)
-			if progressed && !w.job.Follow { // With Follow, the other queues wait for this pass to end.
+			if progressed && !w.job.Follow { // With Follow, the queue has later turns, and others may need its worker.
 				waitingSince = time.Now()
 			}
 			switch {
@@ -188,13 +218,32 @@ func (w *worker) forward(ctx context.Context, q *queue, in *receiver, batch []me
 		return nil
 	}
 	err := retry(ctx, func() error { return sendAll(ctx) })
+	if isAboutAMessage(err) && len(batch) > 1 { // The error does not say which.
+		most = 1
+		err = retry(ctx, func() error { return sendAll(ctx) })
+	}
 	// errReorders comes only when no last attempt is in hand.
 	mustKeep := func(err error) bool { return err != nil && !errors.Is(err, errReorders) && in.mustKeep(batch) }
-	if !mustKeep(err) {
-		return err
+	if mustKeep(err) {
+		most = 1 // A refusal can leave the messages before its cause unconfirmed, and each offer would repeat them.
+		err = out.keep(ctx, err, mustKeep, sendAll)
 	}
-	most = 1 // A refusal can leave the messages before its cause unconfirmed, and each offer would repeat them.
-	return out.keep(ctx, err, mustKeep, sendAll)
+	if isAboutAMessage(err) {
+		return fmt.Errorf("it refuses %v, which is now the first at the source: %w", batch[0], err)
+	}
+	return err
+}
+
+func isAboutAMessage(err error) bool {
+	return refused(err) && !lacksQueue(err) && !isConnectionLimit(err)
+}
+
+func (m message) String() string {
+	text := fmt.Sprintf("the message of %d bytes with the routing key %q", len(m.body), m.key)
+	if id := m.header.MessageID(); id != nil {
+		text += fmt.Sprintf(" and the ID %q", id)
+	}
+	return text
 }
 
 func (q *queue) count(moved []message) {
@@ -202,6 +251,9 @@ func (q *queue) count(moved []message) {
 		q.Moved, q.MovedBytes, q.Left = q.Moved+1, q.MovedBytes+int64(len(m.body)), max(0, q.Left-1)
 		if m.mayRepeat {
 			q.Repeats++
+		}
+		if q.Moved <= q.Found { // New arrivals must not keep a single run going.
+			q.firstWithheldAt = time.Time{}
 		}
 	}
 }

@@ -1,8 +1,12 @@
 package migrate
 
 import (
+	"context"
 	"fmt"
+	"net/http"
 	"time"
+
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // product is the software at one end of a migration.
@@ -10,6 +14,8 @@ type product struct {
 	isDrover bool
 	// major and minor are RabbitMQ's version.
 	major, minor int
+	// cluster is Drover's cluster version.
+	cluster version.Number
 }
 
 // productOf reads a broker's export.
@@ -19,6 +25,21 @@ func productOf(d definitions) (p product) {
 	}
 	return p
 }
+
+func (p *product) readClusterVersion(ctx context.Context, b Broker) error {
+	if !p.isDrover {
+		return nil
+	}
+	var status struct {
+		Version struct{ Active version.Number } `json:"cluster_version"`
+	}
+	err := list(ctx, b, http.MethodGet, "/v1/status?brief=true", nil, &status)
+	p.cluster = status.Version.Active
+	return err
+}
+
+// knowsMovers reports whether all of its nodes honour amqp.MoveField as a consumer's argument.
+func (p product) knowsMovers() bool { return p.cluster >= version.Fourth }
 
 // atLeast reports whether it is RabbitMQ, of this version or a later one.
 func (p product) atLeast(major, minor int) bool {

@@ -44,6 +44,8 @@ type receiver struct {
 	deliveries    <-chan amqp091.Delivery
 	quota, window uint64
 	transit       time.Duration
+	// mayHaveKeys says that messages may be ordered by key, whatever the queue's settings are now.
+	mayHaveKeys bool
 	// The target has confirmed every delivery up to confirmed, and the source has been told of those up to acked.
 	confirmed, acked uint64
 	// received is the number of the latest delivery.
@@ -62,6 +64,9 @@ func (w *worker) consume(ctx context.Context, q *queue) (*receiver, error) {
 	if state.Consumers > 0 {
 		return nil, errors.New("the queue has another consumer")
 	}
+	if q.singles > 0 {
+		state.Messages = min(state.Messages, 1)
+	}
 	return w.subscribe(q, q.room.quota(state.Messages))
 }
 
@@ -71,6 +76,7 @@ func (w *worker) subscribe(q *queue, quota int) (*receiver, error) {
 		return nil, err
 	}
 	in := &receiver{Channel: ch, link: &w.from, queue: q, quota: uint64(quota), window: uint64(min(q.windowNow(), quota))}
+	in.mayHaveKeys = w.job.fromProduct.isDrover
 	if !w.job.fromProduct.isDrover {
 		in.transit = ackTransit
 	}
@@ -78,13 +84,21 @@ func (w *worker) subscribe(q *queue, quota int) (*receiver, error) {
 		err = ch.Qos(int(in.window), 0, false)
 	}
 	if err == nil && in.quota > 0 {
-		in.deliveries, err = ch.Consume(q.Name, ownName, false, false, false, false, nil)
+		in.deliveries, err = ch.Consume(q.Name, ownName, false, false, false, false, w.job.consumerArguments())
 	}
 	if err != nil {
 		w.from.closeKept()
 		return nil, err
 	}
 	return in, nil
+}
+
+// consumerArguments ask Drover to count no attempt. Another Drover also gets the hidden headers.
+func (j *Job) consumerArguments() amqp091.Table {
+	if !j.fromProduct.knowsMovers() {
+		return nil
+	}
+	return amqp091.Table{amqp.MoveField: true, amqp.AsStoredField: j.toProduct.knowsMovers()}
 }
 
 // ack acknowledges all deliveries up to a number. It can fail only with the channel, which the caller notices.
@@ -144,6 +158,7 @@ func (r *receiver) receive(most int, wait time.Duration) (batch []message, open 
 			}
 			timer.Reset(wait)
 		case <-timer.C:
+			r.queue.isKeyed = r.queue.isKeyed || r.mayHaveKeys && r.acked < r.received
 			return batch, true
 		}
 	}

@@ -88,32 +88,20 @@ func (s *sender) send(batch []message) (confirmed, rest []message, err error) {
 			rest = append(rest, m)
 		}
 	}
-	full, unroutable := s.countReturns()
+	var returns verbatim.Returns
+	returns.Take(s.returns)
 	switch {
-	case unroutable > 0: // A broker confirms a message that it has no queue for, but returns it first.
+	case returns.Unroutable > 0: // A broker confirms a message that it has no queue for, but returns it first.
 		return nil, batch, &amqp091.Error{Code: amqp091.NoRoute, Reason: "the queue has been deleted", Server: true}
 	case len(rest) == 0:
 		return confirmed, nil, nil
-	case full == len(rest):
+	case returns.Full == len(rest):
 		return confirmed, rest, errFull
 	}
 	for i := range rest {
 		rest[i].mayRepeat = true
 	}
 	return confirmed, rest, cmp.Or(s.whyUnconfirmed(), err, errors.New("the queue does not confirm: it may be full, or lack a majority"))
-}
-
-// countReturns takes the messages that the target has returned, and counts them by the reason.
-func (s *sender) countReturns() (full, unroutable int) {
-	for range len(s.returns) {
-		header, _ := verbatim.Content((<-s.returns).Body)
-		if flags, _ := header.Move(); flags&amqp.WasRefused != 0 {
-			full++
-		} else {
-			unroutable++
-		}
-	}
-	return full, unroutable
 }
 
 func (s *sender) whyUnconfirmed() error {
@@ -146,10 +134,7 @@ func (s *sender) address(m message, follows bool) (exchange, key string, h amqp.
 		if q.sourceRanking != strictly {
 			flags |= amqp.RanksFirst
 		}
-		if !h.HasTable() {
-			flags |= amqp.HadNoTable
-		}
-		return "", q.Name, h.WithField(amqp.OriginField, origin).WithField(amqp.MoveField, int32(flags))
+		return "", q.Name, h.AsMoved(m.exchange, m.key, flags)
 	case sentDirectly && h.HasField(amqp.OriginField): // Applications would believe it, whoever had set it.
 		return "", q.Name, h.WithoutField(amqp.OriginField)
 	case sentDirectly:

@@ -93,7 +93,7 @@ func inferPolicies(d definitions, queues []listed) {
 	}
 }
 
-// readDefinitions fetches the source's definitions and queues, and works out what the target would refuse.
+// readDefinitions fetches the source's definitions and queues, and works out what the target is to be given.
 func (j *Job) readDefinitions(ctx context.Context) (err error) {
 	var existing definitions
 	targetRead := make(chan error, 1)
@@ -109,30 +109,23 @@ func (j *Job) readDefinitions(ctx context.Context) (err error) {
 	if err := <-targetRead; err != nil {
 		return err
 	}
-	j.toProduct = productOf(existing)
-	if err := j.checkOwnNameIsFree(existing); err != nil {
+	j.existing, j.toProduct = existing, productOf(existing)
+	if err := cmp.Or(j.checkOwnNameIsFree(existing), j.fromProduct.readClusterVersion(ctx, j.From), j.toProduct.readClusterVersion(ctx, j.To)); err != nil {
 		return err
 	}
 	j.shareConnections(existing)
+	j.source.filter("parameters", func(p item) bool { return p.text("name") != ownName }) // See liftLimit.
 	j.definitions = maps.Clone(j.source)
 	j.keepTargetsOwn()
 	if !j.toProduct.isDrover {
 		j.adaptToRabbitMQ(existing)
 		return nil
 	}
-	var status struct {
-		Version struct{ Active version.Number } `json:"cluster_version"`
-	}
-	if err := list(ctx, j.To, http.MethodGet, "/v1/status?brief=true", nil, &status); err != nil {
-		return err
-	}
-	if status.Version.Active < version.Third { // Its nodes may not know amqp.MoveField.
-		return fmt.Errorf("the target has cluster version %d, and could drop or reorder what is moved. Upgrade it, and run `drover upgrade finalize` first", status.Version.Active)
+	if j.toProduct.cluster < version.Third { // Its nodes may not know amqp.MoveField.
+		return fmt.Errorf("the target has cluster version %d, and could drop or reorder what is moved. Upgrade it, and run `drover upgrade finalize` first", j.toProduct.cluster)
 	}
 	j.carryConsumerTimeout(ctx)
-	j.importNotes = rabbit.RehearseDefaults(existing, j.definitions, status.Version.Active)
-	j.refused, err = rabbit.Rehearse(existing, j.definitions, status.Version.Active)
-	return err
+	return nil
 }
 
 // keepTargetsOwn leaves out the login that the mover uses at the target, which it needs to resume,
@@ -195,49 +188,6 @@ func (j *Job) copyDefinitions(ctx context.Context) error {
 	return nil
 }
 
-// failEndangered keeps the messages of a queue at the source, if one of the source's policies
-// governs it only at the target, and could drop them there.
-func (j *Job) failEndangered(ctx context.Context) error {
-	if len(j.source.items("policies"))+len(j.source.items("parameters")) == 0 {
-		return nil
-	}
-	target, _, err := export(ctx, j.To)
-	if err != nil {
-		return err
-	}
-	reasons := rabbit.Endangered(j.source, target)
-	j.update(func() {
-		for _, q := range j.queues {
-			if reason, found := reasons[[2]string{q.VHost, q.Name}]; found && q.Skipped == "" {
-				q.Error = "at the target: " + reason
-			}
-		}
-	})
-	return nil
-}
-
-// readTargetsSettings allows for a policy or an argument that only the target has.
-func (j *Job) readTargetsSettings(ctx context.Context) error {
-	var queues []listed
-	if err := list(ctx, j.To, http.MethodGet, "/api/queues", nil, &queues); err != nil {
-		return err
-	}
-	if !j.toProduct.isDrover && slices.ContainsFunc(queues, lacksPolicy) {
-		var err error
-		if _, queues, err = export(ctx, j.To); err != nil {
-			return err
-		}
-	}
-	atTarget := byName(queues)
-	for _, q := range j.queues {
-		l := atTarget[[2]string{q.VHost, q.Name}]
-		q.killsRefused, q.expiry = q.killsRefused || l.killsRefused(), l.expiry(q.expiry)
-		q.room, q.targetRanking = l.room(j.toProduct, q.isFragile), j.toProduct.ranking(l)
-		q.guardsOrder = !j.toProduct.isDrover && !j.AllowReordering
-	}
-	return j.checkRenewalsFit() // More queues may expire at the target.
-}
-
 // listed is a queue in the management API. Its counts are some seconds old, or missing.
 type listed struct {
 	VHost, Name, Type string
@@ -273,20 +223,10 @@ func (l listed) killsRefused() bool {
 	return slices.Contains(l.values("overflow"), any("reject-publish-dlx"))
 }
 
-// fewAttempts is the delivery limit below which the mover takes no message that it may have to give back.
-const fewAttempts = 3
-
-// deliveryLimit returns the lowest that the queue may have, or unlimited.
-func (l listed) deliveryLimit() int64 {
-	return least(append(l.values("delivery-limit"), l.DeliveryLimit))
-}
-
-// lossesMax leaves a message half of its delivery attempts.
-func (l listed) lossesMax() int { return int(min(lossesMax, max(l.deliveryLimit()/2, 1))) }
-
 func (j *Job) listQueues(context.Context) error {
 	// An exclusive queue ends with its connection, and no other may even count it.
-	all := slices.DeleteFunc(j.listed, func(l listed) bool { return l.Exclusive })
+	j.listed = slices.DeleteFunc(j.listed, func(l listed) bool { return l.Exclusive })
+	all := j.listed
 	slices.SortFunc(all, func(a, b listed) int { return cmp.Or(cmp.Compare(a.VHost, b.VHost), cmp.Compare(a.Name, b.Name)) })
 	var expiring, delaying, limited, fleeting, unkept, volatile []string
 	namesakes := map[[2]string]int{}
@@ -296,11 +236,10 @@ func (j *Job) listQueues(context.Context) error {
 	for _, l := range all {
 		q := &queue{Account: Account{VHost: l.VHost, Name: l.Name, Left: l.Messages, Skipped: j.reasonToSkip(l)}, window: l.window(j.Window)}
 		q.killsRefused, q.expiry = l.killsRefused(), l.expiry(0)
-		q.lossesMax, q.sourceRanking = l.lossesMax(), j.fromProduct.ranking(l)
+		q.sourceRanking, q.isKeyed = j.fromProduct.ranking(l), l.Waiting.OrderedByKey
 		q.countsTruly = l.Type == "classic" && !j.fromProduct.isDrover
-		q.countsDeliveries = l.Type == "quorum" || j.fromProduct.isDrover
-		q.deliveryLimit, q.isKeyed = l.deliveryLimit(), l.Waiting.OrderedByKey
-		q.dropsReturns, q.isFragile = q.deliveryLimit == 0, q.deliveryLimit < fewAttempts
+		q.countsDeliveries = (l.Type == "quorum" || j.fromProduct.isDrover) && !j.fromProduct.knowsMovers()
+		q.setDeliveryLimit(j.fromProduct.deliveryLimit(l))
 		if l.Type == "quorum" && q.expiry > 0 && q.Skipped == "" && !j.fromProduct.isDrover {
 			if q.needsConsumer = j.canConsumeNothing(q); !q.needsConsumer {
 				unkept = append(unkept, l.path())
@@ -308,9 +247,6 @@ func (j *Job) listQueues(context.Context) error {
 		}
 		if q.Skipped == "" && namesakes[[2]string{l.VHost, l.Name}] > 1 { // One would be counted twice, and the other never.
 			q.Error = "the source lists several queues under this name, so some name is not UTF-8"
-		}
-		if q.Skipped == "" && q.dropsReturns && q.countsDeliveries && !l.has("dead-letter-exchange") && !j.AllowLastAttempts {
-			q.Error = unguarded
 		}
 		j.queues = append(j.queues, q)
 		if q.expiry > 0 {
@@ -327,7 +263,7 @@ func (j *Job) listQueues(context.Context) error {
 		if l.Durable != nil && !*l.Durable {
 			volatile = append(volatile, l.path())
 		}
-		if l.has("delivery-limit") || q.isFragile {
+		if q.deliveryLimit != unlimited && j.AllowLastAttempts {
 			limited = append(limited, l.path())
 		}
 	}
@@ -340,7 +276,7 @@ func (j *Job) listQueues(context.Context) error {
 	}
 	j.notePriorities(all)
 	j.noteQueues(volatile, "A queue that is not durable has one copy at the target, and can lose what was moved if that node fails")
-	j.noteQueues(limited, "If the mover is killed, what it holds loses a delivery attempt. Raise a low delivery limit first")
+	j.noteQueues(limited, "If the mover is killed or a queue fails, what it holds loses a delivery attempt, and can be dropped at the source")
 	return j.checkRenewalsFit()
 }
 
@@ -361,7 +297,7 @@ func (j *Job) readStatistics(ctx context.Context) error {
 	err := list(ctx, j.From, http.MethodGet, "/api/queues?columns=vhost,name,messages,message_bytes", nil, &queues)
 	measured := byName(queues)
 	for _, q := range j.queues {
-		l := measured[[2]string{q.VHost, q.Name}]
+		l := measured[q.key()]
 		if q.window = l.window(j.Window); q.Skipped != "" {
 			q.Left = l.Messages
 		}
@@ -379,6 +315,10 @@ func byName(queues []listed) map[[2]string]listed {
 
 // path is what Config.Only and Config.Skip match. The usual vhost is a slash already.
 func (l listed) path() string { return strings.TrimSuffix(l.VHost, "/") + "/" + l.Name }
+
+func (q *queue) path() string { return listed{VHost: q.VHost, Name: q.Name}.path() }
+
+func (q *queue) key() [2]string { return [2]string{q.VHost, q.Name} }
 
 func (j *Job) reasonToSkip(l listed) string {
 	switch {

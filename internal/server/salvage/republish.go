@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/rabbitmq/amqp091-go"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
@@ -26,7 +28,7 @@ type Destination struct {
 	URL string
 	// Queue, if set, takes the place of each message's own, and then the URL's vhost counts.
 	Queue string
-	// Window is how many messages are sent before their confirms are awaited. Zero means one. A queue that
+	// Window is how many messages are sent before their confirms are awaited. Zero means one. Another broker's queue that
 	// refuses a message may take those behind it, so a larger window can reorder them, and another attempt repeats them.
 	Window int
 }
@@ -38,10 +40,16 @@ func Republish(ctx context.Context, file io.Reader, skip int, to Destination) (c
 	to.Window = max(to.Window, 1)
 	p := publisher{to: to, confirmed: skip}
 	defer p.close()
-	lines := json.NewDecoder(file)
-	for line := 1; lines.More(); line++ {
-		var m Message
-		if err := lines.Decode(&m); err != nil {
+	lines := json.NewDecoder(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	line := 1
+	for ; ; line++ {
+		var m struct {
+			Message
+			Headers json.RawMessage `json:"headers"` // They are only for people, and may be no valid table.
+		}
+		if err := lines.Decode(&m); err == io.EOF {
+			break
+		} else if err != nil {
 			err = errors.Join(fmt.Errorf("message %d: %w", line, err), p.settle(ctx))
 			return p.confirmed, err
 		}
@@ -49,9 +57,12 @@ func Republish(ctx context.Context, file io.Reader, skip int, to Destination) (c
 			continue
 		}
 		m.restoreAddress()
-		if err := p.publish(ctx, &m); err != nil {
+		if err := p.publish(ctx, &m.Message); err != nil {
 			return p.confirmed, err
 		}
+	}
+	if skip >= line {
+		return line - 1, fmt.Errorf("the file has only %d messages", line-1)
 	}
 	err = p.settle(ctx)
 	return p.confirmed, err
@@ -68,6 +79,7 @@ type publisher struct {
 
 	unconfirmed []*amqp091.DeferredConfirmation
 	confirmed   int
+	returns     verbatim.Returns
 }
 
 func (p *publisher) publish(ctx context.Context, m *Message) error {
@@ -88,12 +100,11 @@ func (p *publisher) publish(ctx context.Context, m *Message) error {
 	if waits {
 		exchange, key = delayed, m.RoutingKey
 	}
-	capabilities, _ := p.conn.Properties["capabilities"].(amqp091.Table)
-	publishing, err := toPublishing(m, waits, capabilities[amqp.OriginField] == true)
+	header, err := p.header(m, waits)
 	if err != nil {
-		return err
+		return errors.Join(fmt.Errorf("message %d: %w", p.confirmed+len(p.unconfirmed)+1, err), p.settle(ctx))
 	}
-	confirm, err := p.channel.PublishWithDeferredConfirmWithContext(ctx, exchange, key, true, false, publishing)
+	confirm, err := p.channel.PublishWithDeferredConfirmWithContext(ctx, exchange, key, true, false, verbatim.Publishing(header, m.Body))
 	if err != nil {
 		return cmp.Or(p.settle(ctx), err) // An earlier message may have closed the channel.
 	}
@@ -133,10 +144,10 @@ func (p *publisher) open(vhost, queue string) (err error) {
 func (p *publisher) settle(ctx context.Context) error {
 	for _, confirm := range p.unconfirmed {
 		acked, err := confirm.WaitContext(ctx)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case !acked || len(p.returned) > 0:
+		}
+		if p.returns.Take(p.returned); !acked || p.returns.Unroutable > 0 {
 			return p.refusal()
 		}
 		p.confirmed++
@@ -150,6 +161,8 @@ func (p *publisher) refusal() error {
 	err := fmt.Errorf("queue %q did not take message %d", p.queue, p.confirmed+1)
 	if len(p.closed) > 0 {
 		err = fmt.Errorf("%w: %w", err, <-p.closed)
+	} else if p.returns.Full > 0 {
+		err = fmt.Errorf("%w: it is at its max-length or max-length-bytes. Consume from it, or raise the limit", err)
 	}
 	return withDelayAdvice(err, p.queue)
 }
@@ -168,26 +181,34 @@ func (p *publisher) close() {
 	}
 }
 
-// toPublishing leaves out the user ID, which a broker accepts only from that user. The exchange and the keys decide where
-// the message goes if it dies, so they are kept. A broker that does not take an origin would route by CC and BCC again.
-func toPublishing(m *Message, unrouted, takesOrigin bool) (amqp091.Publishing, error) {
-	p, err := amqp.ParseProperties(m.Header)
-	delete(p.Headers, amqp.OriginField)
-	hidden, hasHidden := p.Headers[routing.KeptBCC]
-	_, hasCopies := p.Headers[routing.CC]
-	switch sentDirectly := m.Exchange == "" && m.RoutingKey == m.Queue && !hasCopies && !hasHidden; {
-	case unrouted && hasHidden:
-		p.Headers[routing.BCC] = hidden
-	case unrouted:
-	case sentDirectly || !takesOrigin:
-		delete(p.Headers, routing.CC)
-		delete(p.Headers, routing.BCC)
-	default:
-		if p.Headers == nil {
-			p.Headers = amqp.Table{}
-		}
-		p.Headers[amqp.OriginField], p.Headers[amqp.RestoreField] = []any{m.Exchange, m.RoutingKey}, true
+// header returns the properties with which a message is sent. Drover stores it as it was, with the exchange
+// and the keys that decide where it goes if it dies. Another broker would route by CC and BCC again.
+func (p *publisher) header(m *Message, unrouted bool) (amqp.Header, error) {
+	capabilities, _ := p.conn.Properties["capabilities"].(amqp091.Table)
+	h := amqp.Header(m.Header)
+	properties, err := amqp.ParseProperties(h)
+	if err != nil {
+		return nil, err
 	}
-	p.UserID = ""
-	return verbatim.Publishing(p.Encode(), m.Body), err
+	if properties.UserID != "" && capabilities[amqp.MoveField] != true { // That broker accepts it only from that user.
+		properties.UserID = ""
+		h = properties.Encode()
+	}
+	switch {
+	case unrouted:
+		if hidden, has := h.Field(routing.KeptBCC); has {
+			h = h.WithField(routing.BCC, hidden)
+		}
+		if h.UserID() != nil {
+			h = h.WithField(amqp.RestoreField, true)
+		}
+		return h.WithoutField(amqp.OriginField), nil
+	case capabilities[amqp.OriginField] != true:
+		return h.WithoutField(amqp.OriginField).WithoutField(routing.CC).WithoutField(routing.BCC), nil
+	}
+	var flags amqp.MoveFlags
+	if len(p.unconfirmed) > 0 {
+		flags = amqp.FollowsLast
+	}
+	return h.AsMoved(m.Exchange, m.RoutingKey, flags).WithField(amqp.RestoreField, true), nil
 }

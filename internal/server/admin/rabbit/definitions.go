@@ -43,7 +43,13 @@ func (a *API) export(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	doc := object{"rabbit_version": apiVersion, "product_name": "Drover", "product_version": a.Version}
+	doc := exportOf(d, part(r, "vhost") == "")
+	doc["product_version"] = a.Version
+	return doc, nil
+}
+
+func exportOf(d *meta.Definitions, isWholeCluster bool) object {
+	doc := object{"rabbit_version": apiVersion, "product_name": "Drover"}
 	noteUnfinished(doc, d)
 	d = imports.WithoutInterims(d)
 	queues := where(d.Queues, func(q *meta.Queue) bool { return !q.Exclusive() && !strings.HasPrefix(q.Name, "amq.") })
@@ -57,14 +63,14 @@ func (a *API) export(r *http.Request) (any, error) {
 	doc["parameters"], doc["policies"] = parametersOf(d), policiesIn(d, false)
 	doc["exchanges"] = each(where(d.Exchanges, func(x meta.Exchange) bool { return !strings.HasPrefix(x.Name, "amq.") }), newExportedExchange)
 	doc["queues"], doc["bindings"] = each(queues, newExportedQueue), each(bindings, newExportedBinding)
-	if part(r, "vhost") == "" {
+	if isWholeCluster {
 		doc["vhosts"], doc["users"], doc["permissions"] = vhostsOf(d), usersWithLimits(d), each(d.Permissions, newPermission)
 		doc["topic_permissions"] = each(d.TopicPermissions, newTopicPermission)
 		doc["global_parameters"] = each(d.GlobalParameters, newGlobalParameter)
 	} else {
 		doc["metadata"] = vhostsOf(d)[0].Metadata
 	}
-	return doc, nil
+	return doc
 }
 
 // Imported is the answer to POST /api/definitions. RabbitMQ gives none.

@@ -2,6 +2,7 @@ package rabbit
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"time"
 
@@ -30,22 +31,36 @@ func Governing(sections map[string]json.RawMessage) func(vhost, queue, named str
 	return imports.Governing(ReadFile(sections))
 }
 
-// Endangered is imports.Endangered for two exports.
-func Endangered(source, target map[string]json.RawMessage) map[[2]string]string {
-	return imports.Endangered(ReadFile(source), ReadFile(target))
+// Compare is imports.Compare for two exports.
+func Compare(source, target map[string]json.RawMessage) map[[2]string]imports.Difference {
+	return imports.Compare(ReadFile(source), ReadFile(target))
+}
+
+// QuarantineQueue is listed among the queues, but is in no export.
+const QuarantineQueue = meta.QuarantineQueue
+
+// RefusedByRabbitMQ lists those policies of Drover's export for which the RabbitMQ that has exported existing refuses an import.
+func RefusedByRabbitMQ(file, existing map[string]json.RawMessage) (refused []string) {
+	f, target := ReadFile(file), imports.OriginOf(existing)
+	for _, p := range f.Policies {
+		if key := target.UnknownKey(p); key != "" && !f.Origin.IsRabbitMQ {
+			refused = append(refused, fmt.Sprintf("policy '%s' in vhost '%s': RabbitMQ does not know the key %s, and no message is moved until that is taken out", p.Name, p.VHost, key))
+		}
+	}
+	return refused
 }
 
 // rehearsalNode is the only node of a rehearsal's metadata.
 const rehearsalNode = 1
 
-// Rehearse returns what an import of file would skip, in a cluster of some version that has exported existing.
+// Predict returns the answer to an import of file, in a cluster of some version that has exported existing, and the cluster's next export.
 // It runs the real import on metadata of its own, and so changes nothing.
-func Rehearse(existing, file map[string]json.RawMessage, active version.Number) (skipped []string, _ error) {
+func Predict(existing, file map[string]json.RawMessage, active version.Number) (answer Imported, after map[string]json.RawMessage, err error) {
 	state := meta.Bootstrap(1, meta.Node{ID: rehearsalNode, Versions: version.Supported}, meta.User{Name: "rehearsal"})
 	finished := maps.Clone(existing)
 	maps.DeleteFunc(finished, func(name string, _ json.RawMessage) bool { return unfinishedReasons[name] != "" })
 	if _, err := rehearseOn(state, finished, version.Supported.Newest); err != nil {
-		return nil, err
+		return answer, nil, err
 	}
 	// Whatever import the export shows has stopped long ago. Only the names of what it has left matter, so a refusal here is of no account.
 	for _, p := range interimsIn(existing) {
@@ -55,10 +70,17 @@ func Rehearse(existing, file map[string]json.RawMessage, active version.Number) 
 	var held []heldNote
 	_ = json.Unmarshal(existing[heldSection], &held)
 	_, _ = state.Perform(meta.Entry{}, meta.BeginImport{Claims: each(held, func(n heldNote) meta.Claim { return meta.Claim{VHost: n.Name, File: n.File} })})
-	return rehearseOn(state, file, active)
+	if answer, err = rehearseOn(state, file, active); err != nil {
+		return answer, nil, err
+	}
+	text, err := json.Marshal(exportOf(state.Definitions(true), true))
+	if err == nil {
+		err = json.Unmarshal(text, &after)
+	}
+	return answer, after, err
 }
 
-func rehearseOn(state *meta.State, sections map[string]json.RawMessage, active version.Number) (skipped []string, _ error) {
+func rehearseOn(state *meta.State, sections map[string]json.RawMessage, active version.Number) (Imported, error) {
 	in, d := readSections(sections, active)
 	for _, q := range d.Queues {
 		q.InitialMembers = []ident.Node{rehearsalNode}
@@ -71,5 +93,5 @@ func rehearseOn(state *meta.State, sections map[string]json.RawMessage, active v
 		Catalog: func() (*meta.Definitions, error) { return state.Definitions(true), nil },
 		Do:      func(cmd meta.Command) (meta.Result, error) { return state.Perform(meta.Entry{Time: time.Now()}, cmd) },
 	})
-	return in.Skipped, err
+	return in.Imported, err
 }

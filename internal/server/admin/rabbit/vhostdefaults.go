@@ -196,13 +196,3 @@ func (n vhostNotes) lines() (lines []string) {
 	}
 	return lines
 }
-
-// RehearseDefaults returns the Notes of an import of file, in a cluster of some version that has exported existing.
-func RehearseDefaults(existing, file map[string]json.RawMessage, active version.Number) []string {
-	_, present := readSections(existing, active)
-	slices.Sort(present.VHosts)
-	slices.SortFunc(present.VHostLabels, func(a, b meta.VHostLabel) int { return cmp.Compare(a.Name, b.Name) })
-	in, d := readSections(file, active)
-	_ = in.adoptDefaults(&d, func() (*meta.Definitions, error) { return &present, nil }) // Only the catalog can fail.
-	return in.Notes
-}

@@ -1,0 +1,106 @@
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/drover-mq/drover/internal/server/admin/rabbit"
+)
+
+// A hindrance is a reason to take no message from a queue. It fails the queue only once that has messages.
+// See journal/migrate-does-no-harm.md.
+type hindrance string
+
+func (h hindrance) Error() string { return string(h) }
+
+const (
+	// fewAttempts is the delivery limit below which the mover takes no message that it may have to give back.
+	fewAttempts = 3
+	// usualDeliveryLimit is that of RabbitMQ 4's quorum queues.
+	usualDeliveryLimit = 20
+	// rereadPatience bounds the wait for one queue's settings.
+	rereadPatience = 2 * time.Second
+)
+
+// liftLimit sets a policy that the mover does not copy, and that displaces no ordinary policy.
+const liftLimit = "rabbitmqctl set_operator_policy -p VHOST " + ownName + ` '' '{"delivery-limit": -1}' --apply-to queues`
+
+const errEvicts hindrance = "at the target it drops its oldest messages at a length limit, and RabbitMQ cannot be asked to refuse a moved message instead. " +
+	"Give it the overflow reject-publish there until the move has ended, or give --allow-eviction if nobody publishes to it there"
+
+// hindranceOf returns nil if the mover can do the queue no harm, or the operator has accepted the risk.
+func (j *Job) hindranceOf(q *queue) error {
+	switch {
+	case q.deliveryLimit != unlimited && !j.AllowLastAttempts:
+		wayOut := "Lift RabbitMQ's default with `" + liftLimit + "`, and set a policy's limit to -1"
+		if j.fromProduct.isDrover {
+			wayOut = "Upgrade the source and finalize that, or lift the limit there"
+		}
+		return hindrance(fmt.Sprintf("the source counts the mover's deliveries against a delivery limit of %d, so a failure of the mover could drop or dead-letter messages. "+
+			"%s. A limit in an argument cannot be lifted: consume the queue at the source, or accept the risk with --allow-last-attempts", q.deliveryLimit, wayOut))
+	case q.evicts && !j.AllowEviction:
+		return errEvicts
+	}
+	return nil
+}
+
+// absence says what to do about a queue that the target lacks.
+func absence(q *queue) hindrance {
+	switch {
+	case q.Name == rabbit.QuarantineQueue:
+		return "only Drover makes this queue. Empty it at the source first, with `drover quarantine move-back` or a consumer"
+	case strings.HasPrefix(q.Name, "amq."):
+		return "the source has named this queue, and no other broker lets a client declare that name. Consume it at the source, or give it to --skip"
+	}
+	return "the target lacks the queue"
+}
+
+// deliveryLimit returns the lowest against which the broker may count the mover's deliveries from a queue, or unlimited.
+func (p product) deliveryLimit(l listed) int64 {
+	switch {
+	case p.knowsMovers(), !p.isDrover && l.Type == "classic":
+		return unlimited
+	case p.atLeast(4, 0) && l.DeliveryLimit == nil && !l.has("delivery-limit"): // Some releases list it only with statistics.
+		return usualDeliveryLimit
+	}
+	return least(append(l.values("delivery-limit"), l.DeliveryLimit))
+}
+
+// setDeliveryLimit lets lost consumers use up half of a message's attempts.
+func (q *queue) setDeliveryLimit(limit int64) {
+	q.deliveryLimit, q.dropsReturns, q.isFragile = limit, limit == 0, limit < fewAttempts
+	q.lossesMax = int(min(lossesMax, max(limit/2, 1)))
+}
+
+func (p product) evicts(l listed) bool { return !p.isDrover && l.room(p, false) != nil }
+
+// rereadHindrances allows for the policies that have changed during the run.
+func (j *Job) rereadHindrances(ctx context.Context, q *queue) {
+	if q.countsDeliveries {
+		if l, isKnown := reread(ctx, j.From, j.fromProduct, q); isKnown {
+			q.setDeliveryLimit(j.fromProduct.deliveryLimit(l))
+		}
+	}
+	if j.toProduct.isDrover {
+		return
+	}
+	if l, isKnown := reread(ctx, j.To, j.toProduct, q); isKnown {
+		q.evicts, q.room = j.toProduct.evicts(l), cmp.Or(q.room, l.room(j.toProduct, q.isFragile))
+	}
+}
+
+// reread returns a queue's settings, unless the API's node is down or does not know the policy.
+func reread(ctx context.Context, b Broker, p product, q *queue) (l listed, isKnown bool) {
+	ctx, cancel := context.WithTimeout(ctx, rereadPatience)
+	defer cancel()
+	path := q.apiPath()
+	if p.listsSettingsAlone() {
+		path += "?disable_stats=true"
+	}
+	err := b.API(ctx, http.MethodGet, path, nil, &l)
+	return l, err == nil && (p.isDrover || !lacksPolicy(l))
+}

@@ -43,6 +43,9 @@ func (q *Queue) Count(p Part) int {
 	return [...]int{Queued: queued, Leaving: leaving}[p]
 }
 
+// HasResults reports whether some of the Leaving messages are a transaction's.
+func (q *Queue) HasResults() bool { return q.resultCount() > 0 }
+
 // Exported is a message, with what its queue knew of it beyond its properties.
 type Exported struct {
 	_       struct{} `cbor:",toarray"`

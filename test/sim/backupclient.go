@@ -86,6 +86,25 @@ func (k *backupClient) Restore(_ context.Context, r *broker.Restoration) (broker
 	return answer, nil
 }
 
+// insistOn repeats a call through any node until one answers it.
+func insistOn[T any](ctx context.Context, k *backupClient, start func(*node, func(T, error))) T {
+	for {
+		n := k.c.any(k.c.serving)
+		if answer, ok := callNode(k, n, func(done func(T, error)) { start(n, done) }); ok {
+			return answer
+		}
+		_ = k.Sleep(ctx, 100*time.Millisecond)
+	}
+}
+
+func (k *backupClient) Records(ctx context.Context) ([]*meta.RestoreRun, error) {
+	return insistOn(ctx, k, func(n *node, done func(*meta.Definitions, error)) { n.Feed.Definitions(true, done) }).Restores, nil
+}
+
+func (k *backupClient) Record(ctx context.Context, cmd meta.Command) (meta.Result, error) {
+	return insistOn(ctx, k, func(n *node, done func(meta.Result, error)) { n.Feed.Do(cmd, done) }), nil
+}
+
 // Export has only the queue that is restored. The storm Imports covers definitions.
 func (*backupClient) Export(context.Context) (json.RawMessage, error) {
 	return json.RawMessage(`{"vhosts":[{"name":"/"}],"queues":[{"vhost":"/","name":"` + savedQueue + `"}]}`), nil

@@ -22,6 +22,8 @@ const RestoreAdvice = "Repeat that restore, or give it up with `drover restore r
 const (
 	// releasesPerEntry bounds the work of an EndRestore.
 	releasesPerEntry = 1000
+	// scopeBytesMax has room for the longest names.
+	scopeBytesMax = 1024
 	// The oldest restores that have ended are forgotten beyond either of these, but never the latest.
 	endedRestoresMax, endedFillsMax = 1000, 100_000
 )
@@ -110,6 +112,7 @@ type NoteFills struct {
 type EndRestore struct {
 	Number  uint64
 	GivesUp bool
+	By      string
 }
 
 // CheckRestores refuses the commands of this file while the cluster has nodes that could not apply them.
@@ -177,6 +180,9 @@ func (r *RestoreRun) put(g ident.Group, f Fill) {
 }
 
 func (c BeginRestore) apply(s *State) (Result, *Error) {
+	if c.Backup == "" || len(c.Backup)+len(c.VHost)+len(c.Queue)+len(c.Into) > scopeBytesMax {
+		return Result{}, Errorf(Invalid, "a restore needs a backup, and names of at most %d bytes in all", scopeBytesMax)
+	}
 	for _, r := range s.Restores {
 		if err := r.Obstructs(c.RestoreScope); err != nil {
 			return Result{}, err
@@ -258,6 +264,9 @@ func (c EndRestore) apply(s *State) (Result, *Error) {
 	run, err := s.openRestore(c.Number, c.GivesUp)
 	if run == nil {
 		return Result{}, err
+	}
+	if c.GivesUp && !run.GivenUp {
+		s.note(c.By, fmt.Sprintf("backup: give up the restore of %v", run.RestoreScope), nil)
 	}
 	held := run.held()
 	for _, g := range held[:min(len(held), releasesPerEntry)] {

@@ -17,14 +17,16 @@ import (
 
 // The paths that `drover backup` and `drover restore` post to. Their bodies and answers are CBOR.
 const (
-	BackupQueuesPath = "/v1/backup/queues"
-	BackupReadPath   = "/v1/backup/read"
-	RestorePath      = "/v1/backup/restore"
+	BackupQueuesPath  = "/v1/backup/queues"
+	BackupReadPath    = "/v1/backup/read"
+	RestorePath       = "/v1/backup/restore"
+	RestoreRecordPath = "/v1/backup/record"
 )
 
 const (
 	// restorationBytesMax has room for a batch that ends with the largest message.
 	restorationBytesMax = 132 << 20
+	recordBytesMax      = 4 << 20
 	auditTextMax        = 2 << 10
 )
 
@@ -108,4 +110,34 @@ func (s *server) restore(r *http.Request, batch *broker.Restoration) (none broke
 		}
 	}
 	return s.api.Broker.Restore(r.Context(), batch)
+}
+
+// RestoreRecord is the answer at RestoreRecordPath. The request is an encoded command, or empty to read the records.
+type RestoreRecord struct {
+	Result meta.Result
+	Runs   []*meta.RestoreRun
+}
+
+func (s *server) restoreRecord(r *http.Request, encoded *[]byte) (answer RestoreRecord, err error) {
+	if err := meta.CheckRestores(s.metadata.Cluster().Upgrade.Active); err != nil {
+		return answer, err
+	}
+	if len(*encoded) == 0 {
+		d, err := s.metadata.Definitions(r.Context(), true)
+		if err != nil {
+			return answer, err
+		}
+		return RestoreRecord{Runs: d.Restores}, nil
+	}
+	cmd, _ := meta.DecodeCommand(*encoded) // What cannot be decoded is none of these.
+	switch c := cmd.(type) {
+	case meta.BeginRestore, meta.NoteFills:
+	case meta.EndRestore:
+		c.By = requester(r)
+		cmd = c
+	default:
+		return answer, web.Errorf(http.StatusBadRequest, "the body is not what `drover restore` sends")
+	}
+	answer.Result, err = s.metadata.Do(r.Context(), cmd)
+	return answer, err
 }

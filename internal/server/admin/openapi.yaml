@@ -222,6 +222,15 @@ paths:
       responses:
         "200": {description: The answer., content: {application/cbor: {}}}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/backup/record:
+    post:
+      operationId: restoreRecord
+      summary: Read the records of restores, or change one
+      description: Only for `drover restore` of the same release. The body and the answer may change.
+      requestBody: {required: true, content: {application/cbor: {}}}
+      responses:
+        "200": {description: The answer., content: {application/cbor: {}}}
+        default: {$ref: "#/components/responses/Refusal"}
   /metrics/queues:
     get:
       operationId: queueMetrics

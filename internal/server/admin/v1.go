@@ -59,6 +59,7 @@ func (s *server) v1() []web.Route {
 		web.Admin("POST "+BackupQueuesPath, cborHandler(s, web.BodyBytesMax, s.backupQueues)),
 		web.Admin("POST "+BackupReadPath, cborHandler(s, web.BodyBytesMax, s.backupRead)),
 		web.Admin("POST "+RestorePath, cborHandler(s, restorationBytesMax, s.restore)),
+		web.Admin("POST "+RestoreRecordPath, cborHandler(s, recordBytesMax, s.restoreRecord)),
 	}
 }
 

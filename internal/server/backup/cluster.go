@@ -1,5 +1,5 @@
 // Package backup copies a live cluster's definitions and messages to a store, and back. It runs in the
-// command, and the nodes keep no state for it. docs/internals/backup.md explains the design and the format.
+// command. docs/internals/backup.md explains the design and the format.
 package backup
 
 import (
@@ -25,6 +25,9 @@ type Cluster interface {
 	Queues(context.Context, Query) (Catalog, error)
 	Ask(context.Context, Question) (queuehost.BackupAnswer, error)
 	Restore(context.Context, *broker.Restoration) (broker.Restored, error)
+	// Records returns those of restores, and Record changes one.
+	Records(context.Context) ([]*meta.RestoreRun, error)
+	Record(context.Context, meta.Command) (meta.Result, error)
 	Export(context.Context) (json.RawMessage, error)
 	Import(ctx context.Context, file json.RawMessage) (skipped []string, err error)
 	Now() time.Time

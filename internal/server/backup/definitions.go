@@ -9,9 +9,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
 )
 
 // heldSection of an export lists the vhosts whose import has not finished.
@@ -41,6 +43,8 @@ func (s Selection) has(vhost, queue string) bool {
 type definitions struct {
 	lists map[string][]item
 	rest  map[string]json.RawMessage
+	// begun has the digests of the items that a restore may have left half made.
+	begun map[uint64]bool
 }
 
 type item struct {
@@ -146,6 +150,36 @@ func (d *definitions) addDeleted(captured []*tracked) error {
 	return nil
 }
 
+// mendArguments is for a backup of v0.4.0, whose definitions have changed a dead-letter exchange or key that is not UTF-8.
+// The snapshot has it right.
+func (d *definitions) mendArguments(queues []*savedQueue) {
+	states := map[identity][]byte{}
+	for _, q := range queues {
+		states[identity{VHost: q.Name.VHost, Name: q.Name.Name}] = q.State
+	}
+	for i, it := range d.lists["queues"] {
+		var doc map[string]json.RawMessage
+		var args amqp.Table
+		isSuspect := bytes.Contains(it.text, []byte(`\ufffd`)) || bytes.ContainsRune(it.text, utf8.RuneError)
+		if !isSuspect || json.Unmarshal(it.text, &doc) != nil || doc["amqp_arguments"] != nil || json.Unmarshal(doc["arguments"], &args) != nil {
+			continue
+		}
+		state, err := queue.Restore(states[it.identity])
+		if err != nil {
+			continue // The restore of its messages will say so.
+		}
+		s, _, _ := state.Settings()
+		for name, exact := range map[string]string{"x-dead-letter-exchange": s.DeadLetterExchange, "x-dead-letter-routing-key": s.DeadLetterKey} {
+			if args[name] != nil && !utf8.ValidString(exact) {
+				args[name] = exact
+			}
+		}
+		wire, _ := args.MarshalBinary() // All of it was read from JSON, so none of these fails.
+		doc["amqp_arguments"], _ = json.Marshal(wire)
+		d.lists["queues"][i].text, _ = json.Marshal(doc)
+	}
+}
+
 // only returns what belongs to a selection. A vhost has no users. A queue has its vhost, its bindings and their exchanges,
 // and the vhost's policies, which restorable leaves out if they could change another queue.
 func (d *definitions) only(s Selection) (*definitions, error) {
@@ -163,6 +197,9 @@ func (d *definitions) only(s Selection) (*definitions, error) {
 	}
 	leadsThere := func(it item) bool { return it.DestinationType == "queue" && it.Destination == s.Queue }
 	exchanges := map[string]bool{}
+	if own := hopTo(s.VHost, s.Queue); !own.isQueue {
+		exchanges[own.Name.Name] = true
+	}
 	for _, b := range where(d.lists["bindings"], leadsThere) {
 		exchanges[b.Source] = true
 	}
@@ -188,12 +225,15 @@ type Changes struct {
 	Notes []string `json:"notes"`
 	// finishesImport says that an earlier import holds one of the vhosts.
 	finishesImport bool
+	// defines is for meta.RestoreRun. lacksPolicy has the vhosts of which a policy is not taken.
+	defines     []uint64
+	lacksPolicy map[string]bool
 }
 
 // restorable returns the part of d to import into a cluster that has some definitions already. Items that are the same there
 // stay in, so that an interrupted import is repeated with the same file, as its hold requires.
 func (d *definitions) restorable(existing *definitions, overwrite bool) (*definitions, Changes) {
-	c := Changes{Added: map[string]int{}, Replaced: map[string]int{}, Notes: []string{}}
+	c := Changes{Added: map[string]int{}, Replaced: map[string]int{}, Notes: []string{}, lacksPolicy: map[string]bool{}}
 	has := map[string]map[identity]json.RawMessage{heldSection: existing.byIdentity(heldSection)}
 	for _, section := range sections {
 		has[section] = existing.byIdentity(section)
@@ -203,7 +243,7 @@ func (d *definitions) restorable(existing *definitions, overwrite bool) (*defini
 	for q := range has["queues"] {
 		inUse[q.VHost] = inUse[q.VHost] || !isHeld(q.VHost) || ownQueues[q] == nil
 	}
-	kept := d.filter(func(section string, it item) bool {
+	takes := func(section string, it item, overwrite bool) bool {
 		note := func(text string) { c.Notes = append(c.Notes, it.describe(section)+": "+text) }
 		there, user := has[section][it.identity], identity{Name: it.User}
 		switch {
@@ -230,6 +270,19 @@ func (d *definitions) restorable(existing *definitions, overwrite bool) (*defini
 			}
 		}
 		return true
+	}
+	kept := d.filter(func(section string, it item) bool {
+		// An import makes a user or a vhost in several steps, and its own queues can keep a policy out of its repeat.
+		if section != "users" && section != "vhosts" && !isPolicy(section, it) && it.Component == "" {
+			return takes(section, it, overwrite)
+		}
+		digest := checksum(fmt.Appendf(nil, "%q %q %q %q", section, it.VHost, it.Component, it.Name))
+		isTaken := takes(section, it, overwrite || existing.begun[digest])
+		if isTaken && !bytes.Equal(has[section][it.identity], it.text) {
+			c.defines = append(c.defines, digest)
+		}
+		c.lacksPolicy[it.VHost] = c.lacksPolicy[it.VHost] || !isTaken && isPolicy(section, it)
+		return isTaken
 	})
 	return kept, c
 }

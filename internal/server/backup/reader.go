@@ -61,6 +61,9 @@ func (r *reader) messages(p queue.Part, unixMillis int64) iter.Seq[queue.Exporte
 			if r.err != nil {
 				return
 			}
+			if m.IsGivenUp {
+				left--
+			}
 			if amqp.Message(m.Payload).Header() == nil {
 				continue
 			}

@@ -10,7 +10,7 @@ import (
 )
 
 // A restore sends each part of a saved queue as the dead letters of a source of its own. The queue takes only the next
-// number of a round, and keeps a receipt in its replicated state. That receipt is all that a restore remembers.
+// number of a round, and keeps a receipt in its replicated state. That receipt says where a repeat goes on.
 //
 // A round's Count is how many messages of the part came before it. Its Term only has to grow. It is odd if
 // messages that cannot be read are passed over, since positions then count only the others.
@@ -42,39 +42,60 @@ type refill struct {
 	round  queue.Round
 	// next is the position of the first message that the queue is not known to have.
 	next uint64
+	// passesLimit says that the saved queue had these messages under the same limit, and that the excess pushes none out.
+	passesLimit bool
+}
+
+// limits are the settings that bound a queue's length.
+type limits struct {
+	messages, bytes queue.Limit
+	dropsHead       bool
+}
+
+func limitsOf(q *queue.Queue) limits {
+	s, _, _ := q.Settings()
+	return limits{s.MaxLength, s.MaxBytes, s.Overflow == queue.DropHead}
 }
 
 // fail notes a gap, and leaves the queue alone from here on.
 func (r *restoring) fail(t *target, reason string) {
 	t.failed = true
-	r.gaps.add(Gap{t.name.VHost, t.name.Name, reason})
+	r.gaps.add(t.gap(reason))
 }
 
 func (r *restoring) restorePart(ctx context.Context, t *target, p queue.Part) error {
 	if p == queue.Queued {
 		defer r.Progress.Queues.Add(1)
 	}
-	saved, err := r.newReader(ctx, t.saved)
-	if err != nil || t.failed || saved.state.Count(p) == 0 {
-		return err
+	if t.failed || t.awaitsRoute && t.lacksLeaving {
+		return nil
 	}
-	receipt := t.receipts[p]
-	f := &refill{restoring: r, target: t, part: p, round: receipt.Round, next: position(receipt)}
+	saved, err := r.newReader(ctx, t.saved)
 	switch {
+	case err != nil:
 	case !t.exists():
 		r.fail(t, "the queue does not exist, and the definitions did not make it")
-	case !t.done:
+	case t.heldAs != t.Group:
 		r.fail(t, "the queue does not answer")
-	case t.startsOver:
-		f.next = 0
-		f.beginRound()
-	case isLossy(receipt) && !r.AcceptLoss:
-		r.fail(t, "it was restored with --accept-loss before. Add that to go on, or --again to start over")
-	case receipt.Round.Term == 0 || receipt.Refused || isLossy(receipt) != r.AcceptLoss:
+	default:
+		t.hadOutlet, t.hasResults = saved.state.LetterSettings().DeadLetter, saved.state.HasResults()
+		t.lacksLeaving = position(t.receipts[queue.Leaving]) < uint64(saved.state.Count(queue.Leaving))
+		if err = r.resume(ctx, t, p, saved); err == nil && !t.failed {
+			t.stage++
+		}
+	}
+	return err
+}
+
+// resume sends what the queue's receipt does not cover.
+func (r *restoring) resume(ctx context.Context, t *target, p queue.Part, saved *reader) error {
+	receipt := t.receipts[p]
+	f := &refill{restoring: r, target: t, part: p, round: receipt.Round, next: position(receipt)}
+	f.passesLimit = !t.limits.dropsHead && t.limits == limitsOf(saved.state) && t.messages <= t.had()
+	if receipt.Round.Term == 0 || receipt.Refused || isLossy(receipt) != r.AcceptLoss {
 		f.beginRound()
 	}
-	r.earlier.Add(int64(f.next))
-	if t.failed || f.next >= uint64(saved.state.Count(p)) {
+	if r.earlier.Add(int64(f.next)); f.next >= uint64(saved.state.Count(p)) {
 		r.Progress.Bytes.Add(t.saved.Bytes / int64(t.saved.Messages) * int64(saved.state.Count(p)))
 		return nil
 	}
@@ -82,7 +103,7 @@ func (r *restoring) restorePart(ctx context.Context, t *target, p queue.Part) er
 }
 
 func (f *refill) beginRound() {
-	term := max(f.round.Term, f.target.receipts[f.part].Round.Term)/2*2 + 2
+	term := max(f.round.Term, f.target.staleTerm)/2*2 + 2
 	if f.AcceptLoss {
 		term++
 	}
@@ -90,11 +111,6 @@ func (f *refill) beginRound() {
 }
 
 func (f *refill) sendAll(ctx context.Context, saved *reader) error {
-	if f.part == queue.Leaving { // Delays count from the queue's present time.
-		if err := f.review(ctx); err != nil {
-			return err
-		}
-	}
 	var batch []queue.Exported
 	bytes, skip := 0, f.next
 	for m := range saved.messages(f.part, f.target.unixMillis) {
@@ -140,7 +156,7 @@ func (f *refill) send(ctx context.Context, batch []queue.Exported) error {
 	}
 	for progressAt := f.Cluster.Now(); len(batch) > 0 && !t.failed; {
 		stamp := queue.Stamp{Source: f.sourceOf(t, f.part), Round: f.round, Number: f.next - f.round.Count + 1, Ticket: t.receipts[f.part].Ticket}
-		answer, err := f.Cluster.Restore(ctx, &broker.Restoration{VHost: t.name.VHost, Group: t.Group, Stamp: stamp, Messages: batch})
+		answer, err := f.Cluster.Restore(ctx, &broker.Restoration{VHost: t.name.VHost, Group: t.Group, Stamp: stamp, Messages: batch, PassesLimit: f.passesLimit})
 		if advance(min(max(answer.Taken, 0), len(batch))); err != nil || len(batch) == 0 {
 			return err
 		}
@@ -166,10 +182,10 @@ func (f *refill) send(ctx context.Context, batch []queue.Exported) error {
 	return nil
 }
 
-// review takes a new snapshot of the queue, for its time and a fresh ticket.
+// review takes a new snapshot of the queue, for a fresh ticket.
 func (f *refill) review(ctx context.Context) error {
 	t := f.target
-	err := f.look(ctx, []*remote{t.remote}, 0, func(s snapshot) { f.note(t, s) })
+	err := f.watch(ctx, []*target{t}, nil)
 	if t.deleted {
 		f.fail(t, "the queue was deleted during the restore")
 	}

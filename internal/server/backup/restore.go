@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 )
@@ -46,6 +47,10 @@ type RestoreReport struct {
 	// Occupied counts the queues that were skipped for having messages.
 	Occupied int   `json:"occupied"`
 	Gaps     []Gap `json:"gaps,omitempty"`
+	// Waiting are queues that have all of their messages, but no whole route for their dead letters.
+	Waiting []Gap `json:"waiting,omitempty"`
+	// Holds says that its queues stay still, because of some of those or of the gaps.
+	Holds bool `json:"holds"`
 }
 
 // restoring is one restore under way.
@@ -56,6 +61,12 @@ type restoring struct {
 	targets       []*target
 	gaps          gapList
 	sent, earlier atomic.Int64
+	// defined and allSaved are the whole backup's.
+	defined  *definitions
+	allSaved []*savedQueue
+	// number is that of its record. past is by saved queue.
+	number uint64
+	past   map[ident.Group]pastFill
 }
 
 // target is a saved queue, and what is known of the queue that it goes to.
@@ -64,11 +75,22 @@ type target struct {
 	name  meta.Name
 	// remote is nil if there is no such queue. The rest is as of its latest snapshot.
 	*remote
-	messages   int
-	receipts   [2]queue.Receipt // by queue.Part
+	messages int
+	receipts [2]queue.Receipt // by queue.Part
+	limits   limits
+	outlet   *outlet
+	// unixMillis is when it became still.
 	unixMillis int64
-	// startsOver says that it has had all of the backup, and is to get it again.
-	startsOver, failed bool
+
+	// staleTerm and stage are as in meta.Fill. heldAs is the queue that this run has seen to be still.
+	staleTerm uint64
+	stage     meta.FillStage
+	heldAs    ident.Group
+	// isSettled says that this run has nothing to do for it, and isAdmitted that an earlier one has begun on it.
+	isSettled, isAdmitted bool
+	// These describe the saved queue. lacksLeaving says that some of that part has yet to be restored.
+	hadOutlet, hasResults, lacksLeaving bool
+	failed, awaitsRoute                 bool
 }
 
 // Restore brings back a backup, or a part of it. It changes nothing if it fails with ErrRefused. Otherwise it is safe to repeat,
@@ -83,19 +105,23 @@ func (j *Job) Restore(ctx context.Context, s *Summary, o RestoreOptions) (*Resto
 	if err != nil {
 		return nil, err
 	}
-	wanted, r.report.Definitions = wanted.restorable(existing, o.OverwriteDefinitions)
-	if err := r.survey(ctx, ""); err != nil {
+	if err := r.survey(ctx); err != nil {
 		return nil, err
 	}
+	if existing.begun, err = r.recall(ctx); err != nil {
+		return nil, err
+	}
+	wanted, r.report.Definitions = wanted.restorable(existing, o.OverwriteDefinitions)
 	if err := r.admit(); err != nil {
 		return nil, err
 	}
+	r.report.Queues, r.targets = len(r.targets), where(r.targets, func(t *target) bool { return !t.isSettled })
 	if o.DryRun {
 		r.rehearse()
 	} else if err := r.run(ctx, wanted); err != nil {
-		return nil, fmt.Errorf("the restore stopped part of the way, and is safe to repeat with --id %s: %w", s.ID, err)
+		return nil, fmt.Errorf("the restore stopped part of the way, and is safe to repeat with --id %s. Until then it holds its queues still: %w", s.ID, err)
 	}
-	r.report.Queues, r.report.Messages, r.report.Earlier, r.report.Gaps = len(r.targets), r.sent.Load(), r.earlier.Load(), r.gaps.sorted()
+	r.report.Messages, r.report.Earlier, r.report.Gaps = r.sent.Load(), r.earlier.Load(), r.gaps.sorted()
 	return &r.report, nil
 }
 
@@ -110,6 +136,8 @@ func (r *restoring) open(ctx context.Context, s *Summary) (*definitions, error) 
 	}
 	d, err := readDefinitions(x.Definitions)
 	if err == nil {
+		d.mendArguments(x.Queues)
+		r.defined, r.allSaved = d, x.Queues
 		d, err = d.only(r.Selection)
 	}
 	if err != nil {
@@ -124,7 +152,11 @@ func (r *restoring) open(ctx context.Context, s *Summary) (*definitions, error) 
 	case len(r.gaps.gaps) > 0:
 		return nil, fmt.Errorf("%w: backup %s is partial, and may lack messages of %v. %s", ErrRefused, s.ID, r.gaps.gaps[0].Subject(), advice)
 	}
-	for _, q := range where(x.Queues, func(q *savedQueue) bool { return r.has(q.Name.VHost, q.Name.Name) }) {
+	// A backup of v0.4.0 may have the queues of a vhost that was deleted while it ran.
+	vhosts := d.byIdentity("vhosts")
+	for _, q := range where(x.Queues, func(q *savedQueue) bool {
+		return r.has(q.Name.VHost, q.Name.Name) && vhosts[identity{Name: q.Name.VHost}] != nil
+	}) {
 		r.targets = append(r.targets, &target{saved: q, name: meta.Name{VHost: q.Name.VHost, Name: cmp.Or(r.Into, q.Name.Name)}})
 	}
 	return d.filter(func(string, item) bool { return r.Into == "" }), nil
@@ -134,29 +166,66 @@ func (r *restoring) open(ctx context.Context, s *Summary) (*definitions, error) 
 func (g Gap) Subject() Selection { return Selection{g.VHost, g.Queue} }
 
 // survey finds the queue of each target, if it exists, and takes its snapshot.
-func (r *restoring) survey(ctx context.Context, audit string) error {
+func (r *restoring) survey(ctx context.Context) error {
+	if err := r.locate(ctx, ""); err != nil {
+		return err
+	}
+	return r.watch(ctx, where(r.targets, (*target).exists), nil)
+}
+
+func (r *restoring) locate(ctx context.Context, audit string) error {
 	catalog, err := r.Cluster.Queues(ctx, Query{VHost: r.VHost, Name: cmp.Or(r.Into, r.Queue), Audit: audit})
 	if err != nil {
 		return err
 	}
-	byName := map[meta.Name]*target{}
-	for _, t := range r.targets {
-		byName[t.name], t.remote = t, nil
-	}
-	var found []*remote
+	byName := map[meta.Name]Queue{}
 	for _, q := range catalog.Queues {
-		if t := byName[q.Name]; t != nil {
+		byName[q.Name] = q
+	}
+	for _, t := range r.targets {
+		if q, exists := byName[t.name]; !exists {
+			t.remote = nil
+		} else if t.remote == nil || t.Group != q.Group {
 			t.remote = &remote{Queue: q}
-			found = append(found, t.remote)
 		}
 	}
-	return r.look(ctx, found, 0, func(s snapshot) { r.note(byName[s.Name], s) })
+	return nil
+}
+
+// watch takes snapshots of some targets, until one of each is as wanted. Nil wants any.
+func (r *restoring) watch(ctx context.Context, targets []*target, isWanted func(*target, snapshot) bool) error {
+	var remotes []*remote
+	byGroup := map[ident.Group]*target{}
+	for _, t := range targets {
+		remotes, byGroup[t.Group] = append(remotes, t.remote), t
+	}
+	return r.sweep(ctx, remotes, 0, func(_ context.Context, _ ident.Node, snapshots []snapshot) error {
+		for _, s := range snapshots {
+			t := byGroup[s.Group]
+			r.note(t, s)
+			s.done = isWanted == nil || isWanted(t, s)
+		}
+		return nil
+	})
 }
 
 func (r *restoring) note(t *target, s snapshot) {
-	t.messages, t.unixMillis = countOf(s.state), s.given.UnixMillis
+	settings, _, _ := s.state.Settings()
+	t.messages, t.limits, t.outlet = countOf(s.state), limitsOf(s.state), outletOf(t.name.VHost, settings)
+	t.unixMillis = s.given.UnixMillis - max(s.given.NowMillis-s.state.StillSinceMillis(), 0)
 	for part := range t.receipts {
 		t.receipts[part] = s.state.Receipt(r.sourceOf(t, queue.Part(part)))
+	}
+	t.disregard(t.staleTerm)
+}
+
+// disregard takes the receipts up to some term to be from an earlier restore of the same messages.
+func (t *target) disregard(term uint64) {
+	t.staleTerm = max(t.staleTerm, term)
+	for part, receipt := range t.receipts {
+		if receipt.Round.Term <= t.staleTerm {
+			t.receipts[part] = queue.Receipt{Ticket: receipt.Ticket}
+		}
 	}
 }
 
@@ -167,19 +236,21 @@ func (t *target) had() int {
 
 func (t *target) exists() bool { return t.remote != nil && !t.deleted }
 
+func (t *target) gap(reason string) Gap { return Gap{t.name.VHost, t.name.Name, reason} }
+
 func (t *target) subject() Selection { return Selection{t.name.VHost, t.name.Name} }
 
-// admit refuses to mix a backup with other messages unasked. A queue that has had some of it was admitted before.
+// admit refuses to mix a backup with other messages unasked.
 func (r *restoring) admit() error {
 	for _, t := range r.targets {
-		switch t.startsOver = r.Again && (t.had() >= t.saved.Messages || slices.ContainsFunc(t.receipts[:], isLossy)); {
+		switch {
 		case t.exists() && !t.done:
 			return fmt.Errorf("%w: %v does not answer. See `drover status`", ErrRefused, t.subject())
 		case !t.exists() && r.Into != "":
 			return fmt.Errorf("%w: there is no %v. Declare it first", ErrRefused, t.subject())
 		}
 	}
-	isOccupied := func(t *target) bool { return t.messages > 0 && (t.had() == 0 || t.startsOver) }
+	isOccupied := func(t *target) bool { return t.messages > 0 && !t.isAdmitted && !t.isSettled }
 	switch occupied := where(r.targets, isOccupied); {
 	case r.Occupied == Skip:
 		r.targets, r.report.Occupied = slices.DeleteFunc(r.targets, isOccupied), len(occupied)
@@ -192,48 +263,55 @@ func (r *restoring) admit() error {
 
 func (r *restoring) rehearse() {
 	for _, t := range r.targets {
-		had := t.had()
-		if t.startsOver {
-			had = 0
-		}
-		r.earlier.Add(int64(had))
-		r.sent.Add(int64(t.saved.Messages - had))
+		r.earlier.Add(int64(t.had()))
+		r.sent.Add(int64(t.saved.Messages - t.had()))
 	}
 }
 
-func (r *restoring) run(ctx context.Context, wanted *definitions) (err error) {
+func (r *restoring) run(ctx context.Context, wanted *definitions) error {
 	for _, t := range r.targets {
 		r.Progress.QueuesTotal.Add(1)
 		r.Progress.BytesTotal.Add(t.saved.Bytes)
 	}
+	slices.SortStableFunc(r.targets, func(a, b *target) int { return cmp.Compare(b.saved.Bytes, a.saved.Bytes) })
+	fill := func(p queue.Part) func(context.Context) error {
+		return func(ctx context.Context) error {
+			return each(ctx, r.Parallel, r.targets, func(ctx context.Context, t *target) error { return r.restorePart(ctx, t, p) })
+		}
+	}
+	define := func(ctx context.Context) error { return r.define(ctx, wanted) }
+	// The queues that exist are held before the import gives their letters a route. A queue's own messages
+	// are older than those that were on their way to it.
+	for _, step := range []func(context.Context) error{r.begin, r.hold, define, r.hold, fill(queue.Queued), r.checkRoutes, fill(queue.Leaving), r.end} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// define imports the definitions, and finds the queues that they make.
+func (r *restoring) define(ctx context.Context, wanted *definitions) (err error) {
 	if c := r.report.Definitions; len(c.Added)+len(c.Replaced) > 0 || c.finishesImport {
 		if r.report.Skipped, err = r.Cluster.Import(ctx, wanted.encode()); err != nil {
 			return err
 		}
+	}
+	if _, err := r.Cluster.Record(ctx, meta.NoteFills{Number: r.number, HasDefined: len(r.report.Skipped) == 0}); err != nil {
+		return err
 	}
 	for _, t := range where(r.targets, func(t *target) bool { return t.name.Name == meta.QuarantineQueue }) {
 		if _, err := r.Cluster.Queues(ctx, Query{VHost: t.name.VHost, Name: t.name.Name, MakeQuarantine: true}); err != nil {
 			return err
 		}
 	}
-	if err := r.survey(ctx, fmt.Sprintf("restore %v from %s", r.Selection, r.report.ID)); err != nil {
-		return err
+	return r.locate(ctx, fmt.Sprintf("restore %v from %s", r.Selection, r.report.ID))
+}
+
+// end releases the queues if all are filled. Otherwise it records how far each has come.
+func (r *restoring) end(ctx context.Context) error {
+	if r.report.Holds = slices.ContainsFunc(r.targets, func(t *target) bool { return t.failed || t.awaitsRoute }); r.report.Holds {
+		return r.noteFills(ctx, where(r.targets, (*target).exists))
 	}
-	slices.SortStableFunc(r.targets, func(a, b *target) int { return cmp.Compare(b.saved.Bytes, a.saved.Bytes) })
-	// A queue's own messages are older than the letters that were on their way to it, or that expire during the restore.
-	passesOn := func(t *target) bool { return t.exists() && t.DeadLetters }
-	for _, step := range []struct {
-		targets []*target
-		part    queue.Part
-	}{
-		{where(r.targets, func(t *target) bool { return !passesOn(t) }), queue.Queued},
-		{where(r.targets, passesOn), queue.Queued},
-		{r.targets, queue.Leaving},
-	} {
-		err := each(ctx, r.Parallel, step.targets, func(ctx context.Context, t *target) error { return r.restorePart(ctx, t, step.part) })
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return endRestore(ctx, r.Cluster, meta.EndRestore{Number: r.number})
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/queue"
@@ -36,6 +37,10 @@ type cluster struct {
 	readBytes    int
 	questions    int
 	listed       atomic.Int64
+	// metadata has the records of restores, and a stand-in for each queue.
+	metadata *meta.State
+	// beforeRestore may fail a batch.
+	beforeRestore func(*broker.Restoration) error
 }
 
 type machine struct {
@@ -44,13 +49,22 @@ type machine struct {
 	log   [][]byte
 	cold  []byte // of the first line
 	sent  uint64
+	// standIn is its group in the metadata.
+	standIn ident.Group
 	// isDeleted takes it out of the cluster. end is what its holder has seen of that, if anything.
 	isDeleted bool
 	end       *queuehost.QueueEnd
 }
 
 func (c *cluster) declare(name string, s queue.Settings) *machine {
-	m := &machine{name: name}
+	declare := meta.DeclareQueue{VHost: "/", Name: name, Durable: true, InitialMembers: []ident.Node{1}}
+	if s.Expires > 0 {
+		declare.Args = amqp.Table{"x-expires": s.Expires.Milliseconds()}
+	}
+	if old := c.metadata.Lookup(meta.Name{VHost: "/", Name: name}); old != nil {
+		c.order(meta.DeleteQueue{Group: old.Group})
+	}
+	m := &machine{name: name, standIn: c.order(declare).Result.Queue.Group}
 	m.state.Spilled = func(page *cold.Spill) {
 		m.cold = append(m.cold, page.Head...)
 		for _, p := range page.Pieces.All {
@@ -164,6 +178,11 @@ func (c *cluster) Ask(_ context.Context, q Question) (a queuehost.BackupAnswer, 
 func (c *cluster) Restore(_ context.Context, r *broker.Restoration) (broker.Restored, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.beforeRestore != nil {
+		if err := c.beforeRestore(r); err != nil {
+			return broker.Restored{}, err
+		}
+	}
 	for i, m := range r.Messages {
 		stamp := r.Stamp
 		stamp.Number += uint64(i)
@@ -172,6 +191,49 @@ func (c *cluster) Restore(_ context.Context, r *broker.Restoration) (broker.Rest
 		}
 	}
 	return broker.Restored{Taken: len(r.Messages)}, nil
+}
+
+func (c *cluster) Records(context.Context) ([]*meta.RestoreRun, error) {
+	runs := c.metadata.Definitions(true).Restores
+	for _, run := range runs {
+		fills := map[ident.Group]meta.Fill{}
+		for i, m := range c.queues {
+			if f, has := run.Fills[m.standIn]; has {
+				fills[ident.Group(i+1)] = f
+			}
+		}
+		run.Fills = fills
+	}
+	return runs, nil
+}
+
+func (c *cluster) Record(_ context.Context, cmd meta.Command) (meta.Result, error) {
+	if note, ok := cmd.(meta.NoteFills); ok {
+		fills := map[ident.Group]meta.Fill{}
+		for g, f := range note.Fills {
+			fills[c.queues[g-1].standIn] = f
+		}
+		note.Fills = fills
+		cmd = note
+	}
+	out := c.order(cmd)
+	if out.Err != nil {
+		return out.Result, out.Err
+	}
+	for _, m := range c.queues {
+		settings, revision, _ := m.state.Settings()
+		if record := c.metadata.Record(m.standIn); record != nil && record.Settings.Still != settings.Still {
+			settings.Still = record.Settings.Still
+			m.apply(queue.Op{Kind: queue.Configure, Revision: revision + 1, Settings: &settings})
+		}
+	}
+	return out.Result, nil
+}
+
+func (c *cluster) order(cmd meta.Command) meta.Outcome {
+	encoded, _ := meta.EncodeCommand(cmd)
+	out, _ := c.metadata.Apply(meta.Entry{Requests: []meta.Request{{Command: encoded}}})
+	return out[0]
 }
 
 func (c *cluster) Export(ctx context.Context) (json.RawMessage, error) {
@@ -214,6 +276,7 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	r := &rig{cluster: &cluster{id: "first", now: time.Unix(1e9, 0)}, t: t, dir: t.TempDir()}
+	r.metadata = meta.Bootstrap(1, meta.Node{ID: 1, Name: "n1", Versions: version.Supported}, meta.User{Name: "admin"})
 	r.useKey("")
 	return r
 }

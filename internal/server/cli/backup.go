@@ -63,7 +63,7 @@ func (o *operator) showBackup(r *backup.Report, verified bool) error {
 		if verified && r.State == backup.Complete {
 			o.printf("Every message was read back, and is intact.\n")
 		}
-		o.printGaps(r.Gaps)
+		o.printGaps("Missing:", r.Gaps)
 	})
 	switch r.State {
 	case backup.Complete:
@@ -76,12 +76,12 @@ func (o *operator) showBackup(r *backup.Report, verified bool) error {
 	return fmt.Errorf("backup %s is unfinished: it is still running, or was interrupted", r.ID)
 }
 
-func (o *operator) printGaps(gaps []backup.Gap) {
+func (o *operator) printGaps(heading string, gaps []backup.Gap) {
 	var lines []string
 	for _, g := range gaps {
 		lines = append(lines, fmt.Sprintf("%v: %s", g.Subject(), g.Reason))
 	}
-	o.printSome("Missing:", lines)
+	o.printSome(heading, lines)
 }
 
 func (o *operator) printSome(heading string, lines []string) {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
 	"github.com/drover-mq/drover/internal/server/admin"
@@ -181,6 +182,20 @@ func (c *backupClient) Restore(ctx context.Context, r *broker.Restoration) (brok
 		return broker.Restored{}, err
 	}
 	return post[broker.Restored](ctx, c, 2*callPatience, admin.RestorePath, r)
+}
+
+func (c *backupClient) Records(ctx context.Context) ([]*meta.RestoreRun, error) {
+	answer, err := post[admin.RestoreRecord](ctx, c, catalogPatience, admin.RestoreRecordPath, []byte{})
+	return answer.Runs, err
+}
+
+func (c *backupClient) Record(ctx context.Context, cmd meta.Command) (meta.Result, error) {
+	request, err := meta.EncodeCommand(cmd)
+	if err != nil {
+		return meta.Result{}, err
+	}
+	answer, err := post[admin.RestoreRecord](ctx, c, callPatience, admin.RestoreRecordPath, request)
+	return answer.Result, err
 }
 
 func (c *backupClient) Export(ctx context.Context) (doc json.RawMessage, _ error) {

@@ -19,8 +19,10 @@ func (p Program) restoreCommand() *cobra.Command {
 		Long: `Bring back a queue, a vhost or everything from a backup, into a running cluster of any size.
 It adds the definitions that are missing, and then the messages, in order and flagged as redelivered.
 It replaces nothing unless it is asked to, and refuses queues that have messages.
+Until all of its queues are filled, no TTL, delay or dead letter moves in them.
 If it is interrupted, repeat it: it goes on where it stopped, and restores no message twice.`,
 	}
+	cmd.AddCommand(releaseRestoreCommand())
 	var options backup.RestoreOptions
 	id, occupied := "", string(backup.Refuse)
 	typedString(cmd, &id, "id", "the backup's `ID` (default: the newest that has ended)")
@@ -67,6 +69,29 @@ If it is interrupted, repeat it: it goes on where it stopped, and restores no me
 	})
 }
 
+func releaseRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "release ID", Short: "Give up an unfinished restore of a backup", Args: exactly("ID"),
+		Long: `Give up an unfinished restore of the backup that has this ID. "drover status" names it.
+What it has restored stays. The TTLs, delays and dead letters of its queues go on, and a letter without a route is then dropped.`,
+	}
+	return operate(cmd, func(o *operator, args []string) error {
+		c, err := newBackupClient(o, nil, callPatience, 0)
+		if err != nil {
+			return err
+		}
+		defer c.close()
+		released, err := backup.Release(o.ctx, c, args[0])
+		if err != nil {
+			return err
+		}
+		if released == 0 {
+			return fmt.Errorf("no restore of backup %q is unfinished. See `drover status`", args[0])
+		}
+		return o.show(map[string]int{"released": released}, func() { o.printf("Gave up %s.\n", count(released, "restore", "restores")) })
+	})
+}
+
 func checkRestore(cmd *cobra.Command, o backup.RestoreOptions) error {
 	for _, name := range []string{"id", "vhost", "queue", "into"} {
 		// A script's unset variable must not widen the restore.
@@ -110,5 +135,9 @@ func (o *operator) printRestore(r *backup.RestoreReport, dryRun bool) {
 	printCounts("Definitions replaced:", r.Definitions.Replaced)
 	o.printSome("Notes:", r.Definitions.Notes)
 	o.printSome("Not taken over:", r.Skipped)
-	o.printGaps(r.Gaps)
+	o.printGaps("Missing:", r.Gaps)
+	o.printGaps("Waiting:", r.Waiting)
+	if r.Holds {
+		o.printf("No TTL, delay or dead letter moves in its queues until a repeat finishes it. To give it up, run `drover restore release %s`.\n", r.ID)
+	}
 }

@@ -1,0 +1,149 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// This file keeps a restore's record in the cluster's metadata: see meta.RestoreRun.
+
+// fillsPerCommand bounds a meta.NoteFills.
+const fillsPerCommand = 500
+
+// pastFill is what a record says of a target, and the queue that it had then.
+type pastFill struct {
+	meta.Fill
+	run   *meta.RestoreRun
+	group ident.Group
+}
+
+func (r *restoring) scope() meta.RestoreScope {
+	return meta.RestoreScope{Backup: r.report.ID, VHost: r.VHost, Queue: r.Queue, Into: r.Into}
+}
+
+// recall reads the records, and returns the definitions that an earlier run may have left half made. It must follow the
+// survey, or it could take the work of another command that runs at the same time for that of a finished restore.
+func (r *restoring) recall(ctx context.Context) (begun map[uint64]bool, _ error) {
+	runs, err := r.Cluster.Records(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var resumed *meta.RestoreRun
+	begun, r.past = map[uint64]bool{}, map[ident.Group]pastFill{}
+	for _, run := range runs {
+		if refusal := run.Obstructs(r.scope()); refusal != nil {
+			return nil, fmt.Errorf("%w: %s", ErrRefused, refusal.Text)
+		}
+		if !run.Agrees(r.scope()) {
+			continue
+		}
+		if run.Open && run.RestoreScope == r.scope() {
+			resumed = run
+		}
+		for _, digest := range run.Defines {
+			begun[digest] = true
+		}
+		for g, f := range run.Fills {
+			if g > r.past[f.Saved].group { // A later queue has a greater number.
+				r.past[f.Saved] = pastFill{f, run, g}
+			}
+		}
+	}
+	for _, t := range r.targets {
+		r.plan(t, r.past[t.saved.Group], resumed)
+	}
+	return begun, nil
+}
+
+// plan decides what is left to do for a target. resumed is the open record of this restore, if it has one.
+func (r *restoring) plan(t *target, past pastFill, resumed *meta.RestoreRun) {
+	isSameQueue := t.exists() && past.group == t.Group
+	if isSameQueue {
+		t.disregard(past.StaleTerm)
+	}
+	isRecorded, lossy := isSameQueue || past.Expired, slices.ContainsFunc(t.receipts[:], isLossy)
+	isFilled := isRecorded && past.Stage == meta.Filled || !isRecorded && t.had() >= t.saved.Messages
+	again := r.Again
+	// A repeat of --again does not start over what that restore has filled. But one of a single queue has then had its end.
+	if resumed != nil && (r.Queue == "" || past.run != resumed) {
+		again = (again || resumed.Again) && (!isRecorded || past.run.Number < resumed.Number)
+	}
+	switch {
+	case again && (isFilled || past.Expired), r.Again && lossy && !r.AcceptLoss:
+		t.disregard(max(t.receipts[queue.Queued].Round.Term, t.receipts[queue.Leaving].Round.Term))
+	case lossy && !r.AcceptLoss:
+		r.passOver(t, "it was restored with --accept-loss before. Add that to go on, or --again to start over")
+	case isFilled && !lossy && !past.Holds:
+		t.isSettled = true
+		r.earlier.Add(int64(t.saved.Messages))
+	case past.Expired:
+		r.passOver(t, "it has expired since a restore was given up, and may have passed some messages on. Add --again to restore them all")
+	default:
+		t.isAdmitted = isSameQueue || t.had() > 0
+	}
+}
+
+func (r *restoring) passOver(t *target, reason string) {
+	t.isSettled = true
+	r.gaps.add(t.gap(reason))
+}
+
+func (r *restoring) begin(ctx context.Context) error {
+	begun, err := r.Cluster.Record(ctx, meta.BeginRestore{RestoreScope: r.scope(), Again: r.Again, Defines: r.report.Definitions.defines})
+	r.number = begun.Ticket
+	return err
+}
+
+func (r *restoring) noteFills(ctx context.Context, targets []*target) error {
+	for batch := range slices.Chunk(targets, fillsPerCommand) {
+		fills := map[ident.Group]meta.Fill{}
+		for _, t := range batch {
+			fills[t.Group] = meta.Fill{Saved: t.saved.Group, StaleTerm: t.staleTerm, Stage: t.stage}
+		}
+		if _, err := r.Cluster.Record(ctx, meta.NoteFills{Number: r.number, Fills: fills}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hold enters the targets that exist in the record, and waits until each is still, or another command has filled it.
+func (r *restoring) hold(ctx context.Context) error {
+	targets := where(r.targets, func(t *target) bool { return t.exists() && t.heldAs != t.Group })
+	if err := r.noteFills(ctx, targets); err != nil {
+		return err
+	}
+	return r.watch(ctx, targets, func(t *target, s snapshot) bool {
+		if s.state.IsStill() || t.had() >= t.saved.Messages {
+			t.heldAs = t.Group
+		}
+		return t.heldAs == t.Group
+	})
+}
+
+func endRestore(ctx context.Context, c Cluster, end meta.EndRestore) error {
+	for {
+		if result, err := c.Record(ctx, end); err != nil || !result.Changed {
+			return err
+		}
+	}
+}
+
+// Release gives up the unfinished restores of a backup, and returns how many there were.
+func Release(ctx context.Context, c Cluster, id string) (int, error) {
+	runs, err := c.Records(ctx)
+	if runs = where(runs, func(run *meta.RestoreRun) bool { return run.Open && run.Backup == id }); err != nil {
+		return 0, err
+	}
+	for _, run := range runs {
+		if err := endRestore(ctx, c, meta.EndRestore{Number: run.Number, GivesUp: true}); err != nil {
+			return 0, err
+		}
+	}
+	return len(runs), nil
+}

@@ -1,0 +1,177 @@
+package backup
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// A message that leaves its queue is dropped if its route is missing. So a backup must have the routes as they were when it
+// found the message, and a restore lets none leave before they are back. Both compare two sets of definitions for that.
+// This file routes no message, so it counts every binding that one could take.
+
+// An outlet is where a queue's dead or delayed messages go first.
+type outlet struct {
+	vhost, exchange, key string
+	hasKey               bool
+}
+
+// outletOf returns nil for a queue that passes nothing on.
+func outletOf(vhost string, s queue.Settings) *outlet {
+	if !s.DeadLetter {
+		return nil
+	}
+	return &outlet{vhost, s.DeadLetterExchange, s.DeadLetterKey, s.ReplacesKey}
+}
+
+// A hop is a queue, an exchange or, if it has a source, a binding that leads to one.
+type hop struct {
+	meta.Name
+	isQueue     bool
+	source, key string
+}
+
+func (h hop) String() string {
+	text := fmt.Sprintf("exchange %q", h.Name.Name)
+	if h.isQueue {
+		text = fmt.Sprintf("queue %q", h.Name.Name)
+	}
+	if h.source != "" {
+		return fmt.Sprintf("the binding from %q to %s", h.source, text)
+	}
+	return text
+}
+
+func (h hop) destination() hop { return hop{Name: h.Name, isQueue: h.isQueue} }
+
+// hopTo stands for a queue, or for the exchange whose own queue it is.
+func hopTo(vhost, queue string) hop {
+	name, isDelayed := strings.CutPrefix(queue, meta.DelayQueuePrefix)
+	return hop{Name: meta.Name{VHost: vhost, Name: name}, isQueue: !isDelayed}
+}
+
+// routes indexes some definitions.
+type routes struct {
+	// count is above one for bindings that differ only in their arguments.
+	count map[hop]int
+	// onward has the hops from each exchange, and from the direct ones also by key.
+	onward   map[outlet][]hop
+	isDirect map[outlet]bool
+	// alternates are by exchange. Those that policies name are under the vhost alone, and count for all of its exchanges.
+	alternates map[outlet][]hop
+}
+
+func (d *definitions) routes() *routes {
+	r := &routes{map[hop]int{}, map[outlet][]hop{}, map[outlet]bool{}, map[outlet][]hop{}}
+	lead := func(exchange, key string, h hop) {
+		r.count[h]++
+		for _, o := range [...]outlet{{vhost: h.VHost, exchange: exchange}, {h.VHost, exchange, key, true}} {
+			r.onward[o] = append(r.onward[o], h)
+		}
+	}
+	divert := func(o outlet, alternate any) {
+		if name, isSet := alternate.(string); isSet {
+			r.alternates[o] = append(r.alternates[o], hop{Name: meta.Name{VHost: o.vhost, Name: name}})
+		}
+	}
+	for _, it := range d.lists["queues"] {
+		lead("", it.Name, hopTo(it.VHost, it.Name))
+	}
+	for _, it := range d.lists["bindings"] {
+		doc := it.routing()
+		key := amqp.ExactText(doc.Key, doc.RawKey)
+		lead(it.Source, key, hop{meta.Name{VHost: it.VHost, Name: it.Destination}, it.DestinationType == "queue", it.Source, key})
+	}
+	for _, it := range d.lists["exchanges"] {
+		o, doc := outlet{vhost: it.VHost, exchange: it.Name}, it.routing()
+		r.count[hop{Name: meta.Name{VHost: it.VHost, Name: it.Name}}], r.isDirect[o] = 1, doc.Type == "direct"
+		divert(o, doc.Arguments["alternate-exchange"])
+	}
+	for _, it := range d.lists["policies"] {
+		divert(outlet{vhost: it.VHost}, it.routing().Definition["alternate-exchange"])
+	}
+	return r
+}
+
+// routingFields are those of a binding, an exchange or a policy that say where messages go.
+type routingFields struct {
+	Key                   string `json:"routing_key"`
+	RawKey                []byte `json:"amqp_routing_key"`
+	Type                  string
+	Arguments, Definition map[string]any
+}
+
+func (it item) routing() (doc routingFields) {
+	_ = json.Unmarshal(it.text, &doc) // A cluster wrote it, and it has been read once already.
+	return doc
+}
+
+// A routeCheck finds the first hop from an outlet that has some fault.
+type routeCheck struct {
+	*routes
+	isFaulty func(hop) bool
+	found    map[outlet]*hop
+}
+
+func (r *routes) check(isFaulty func(hop) bool) *routeCheck {
+	return &routeCheck{r, isFaulty, map[outlet]*hop{}}
+}
+
+// faultFrom returns nil if there is none, or no outlet.
+func (c *routeCheck) faultFrom(from *outlet) *hop {
+	if from == nil {
+		return nil
+	}
+	o := c.simplified(*from)
+	if _, isKnown := c.found[o]; !isKnown {
+		c.found[o] = c.search(o, map[outlet]bool{})
+	}
+	return c.found[o]
+}
+
+// simplified drops a key that only routing could make use of.
+func (r *routes) simplified(o outlet) outlet {
+	if plain := (outlet{vhost: o.vhost, exchange: o.exchange}); o.exchange != "" && o.exchange != "amq.direct" && !r.isDirect[plain] {
+		return plain
+	}
+	return o
+}
+
+func (c *routeCheck) search(o outlet, seen map[outlet]bool) *hop {
+	if seen[o] {
+		return nil
+	}
+	seen[o] = true
+	if self := (hop{Name: meta.Name{VHost: o.vhost, Name: o.exchange}}); c.count[self] > 0 && c.isFaulty(self) {
+		return &self
+	}
+	lists := [][]hop{c.onward[o]}
+	if o.exchange != "" {
+		lists = append(lists, c.alternates[outlet{vhost: o.vhost, exchange: o.exchange}], c.alternates[outlet{vhost: o.vhost}])
+	}
+	for _, hops := range lists {
+		for _, h := range hops {
+			if fault := c.searchVia(h, o, seen); fault != nil {
+				return fault
+			}
+		}
+	}
+	return nil
+}
+
+func (c *routeCheck) searchVia(h hop, o outlet, seen map[outlet]bool) *hop {
+	for _, part := range [...]hop{h.destination(), h} {
+		if c.count[part] > 0 && c.isFaulty(part) {
+			return &part
+		}
+	}
+	if h.isQueue {
+		return nil
+	}
+	o.exchange = h.Name.Name
+	return c.search(c.simplified(o), seen)
+}

@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
@@ -154,8 +155,17 @@ func (q *Queue) Receipt(source ident.Group) Receipt {
 	return Receipt{Ticket: q.inbox.rounds}
 }
 
-// Departed counts the messages that the queue has ever let go of because other queues had taken them.
-func (q *Queue) Departed() uint64 { return q.dead.buried + q.outflow(ResultLine).buried }
+// Departed counts the messages that the queue has ever let go of because other queues had taken them, or may have taken their results.
+// Any ack counts, since a worker publishes its result before it acknowledges the job.
+func (q *Queue) Departed() uint64 { return q.dead.buried + q.outflow(ResultLine).buried + q.tally.acks }
 
-// MayHaveReceived reports whether another queue may ever have passed a message on to this one. A sealed queue has forgotten that.
-func (q *Queue) MayHaveReceived() bool { return q.inbox.rounds > 0 || q.sealed }
+// Acknowledges reports whether the op has a command that may add to that count.
+func (o *Op) Acknowledges() bool {
+	var c Command
+	for r := wire.NewReader(o.Commands); o.Kind == Batch && r.Len() > 0 && r.Err() == nil; {
+		if c.Read(r); c.Verb == Commit || (c.Verb == Settle || c.Verb == Release) && c.Outcome == Ack {
+			return true
+		}
+	}
+	return false
+}

@@ -214,6 +214,7 @@ func (s *State) addQueue(v *vhost, c DeclareQueue, order queue.Order) *Queue {
 	q := c.record()
 	q.Args = shareArguments(q.Args)
 	q.Settings.Order, q.VHostID = order, s.VHostIDs[c.VHost]
+	q.Renamed = c.restorer != nil && (recoveredName.MatchString(c.Name) || recoveredName.MatchString(c.VHost))
 	q.takeUp(s.Resolve(c))
 	s.takeUpThird(&q)
 	s.noteNewName(v, c.VHost, c.Name)

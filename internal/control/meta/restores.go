@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -106,6 +107,8 @@ type NoteFills struct {
 	Fills  map[ident.Group]Fill
 	// HasDefined says that the import of the definitions has ended.
 	HasDefined bool
+	// AwaitsRoutes begins a RerouteWait, since the backup was made during one.
+	AwaitsRoutes bool
 }
 
 // EndRestore releases some of a restore's queues, and closes its record after the last. Repeat it until it changes nothing.
@@ -229,6 +232,9 @@ func (c NoteFills) apply(s *State) (Result, *Error) {
 	if run == nil {
 		return Result{}, err
 	}
+	if c.AwaitsRoutes {
+		s.RoutesDueMillis, s.changes.Cluster = s.now.Add(RerouteWait).UnixMilli(), true
+	}
 	alike := without(s.Restores, func(r *RestoreRun) bool { return !r.Agrees(run.RestoreScope) })
 	for _, r := range alike {
 		if c.HasDefined && run.covers(r.VHost, r.target()) {
@@ -311,6 +317,9 @@ func (s *State) restorerOf(vhost, name string) *RestoreRun {
 	}
 	return nil
 }
+
+// recoveredName matches the names that a Readmit makes up. A queue that is restored under one is Renamed again, and so goes on keeping its messages.
+var recoveredName = regexp.MustCompile(`\.recovered-\d+$`)
 
 // checkArguments lets a restore declare what the first release had accepted, since an upgrade keeps such a queue too.
 func (c DeclareQueue) checkArguments(active version.Number) *Error {

@@ -1,7 +1,11 @@
 package queuehost
 
 import (
+	"encoding/binary"
+	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/sched"
@@ -26,10 +30,14 @@ const (
 type BackupQuestion struct {
 	// Snapshots are to have all that was confirmed before the question.
 	Snapshots []ident.Group
-	// Hold keeps those queues from passing on dead letters for so long, or until they are in Release.
+	// Hold keeps those queues from passing on dead letters, and from logging acks, for so long, or until they are in Release.
 	Hold    time.Duration
 	Release []ident.Group
 	Reads   []BackupRead
+	// Sums asks only for the checksum of each read.
+	Sums bool `cbor:",omitempty"`
+	// IsUrgent has the reads keep to no pace, since clients would be held again if their messages were freed first.
+	IsUrgent bool `cbor:",omitempty"`
 }
 
 // BackupRead asks for a whole log entry or, if Entry is zero, for cold blocks. Term is that of the snapshot which refers to them.
@@ -46,6 +54,20 @@ type BackupAnswer struct {
 	Data [][]byte
 	// Ends answers a release. It has the queues that were sealed while this node led and held them.
 	Ends map[ident.Group]QueueEnd
+	// Run comes with Snapshots. It is a random number that lasts for as long as the node's process.
+	Run     uint64 `cbor:",omitempty"`
+	HasSums bool   `cbor:",omitempty"`
+}
+
+// Summed returns the answer with the XXH64 of each read that has succeeded in place of its bytes.
+func (a BackupAnswer) Summed() BackupAnswer {
+	for i, data := range a.Data {
+		if len(data) > 0 && !a.HasSums {
+			a.Data[i] = binary.BigEndian.AppendUint64(nil, xxhash.Sum64(data))
+		}
+	}
+	a.HasSums = true
+	return a
 }
 
 // QueueEnd is the term in which a queue was sealed, and how many messages it had passed on by then.
@@ -67,6 +89,7 @@ type backups struct {
 	ends      map[ident.Group]QueueEnd // of held queues
 	checks    map[ident.Group][]*leadCheck
 	line      *sched.Line // nil if reads are not paced
+	run       uint64      // zero until the first snapshot
 }
 
 // PaceBackups has reads of cold blocks wait in a line.
@@ -80,8 +103,10 @@ func (h *Host) AnswerBackup(q BackupQuestion, done func(BackupAnswer)) {
 	case len(q.Snapshots) > 0:
 		h.holdLetters(q.Snapshots, min(q.Hold, BackupHoldMax))
 		h.checkLeads(q.Snapshots, func(leaders []*leader) { h.snapshotAll(q.Snapshots, leaders, done) })
+	case len(q.Reads) > 0 && q.Sums:
+		h.readForBackup(q, func(a BackupAnswer) { h.loop.Go(func() { a = a.Summed() }, func() { done(a) }) })
 	case len(q.Reads) > 0:
-		h.readForBackup(q.Reads, done)
+		h.readForBackup(q, done)
 	default:
 		ends := map[ident.Group]QueueEnd{}
 		for _, g := range q.Release {
@@ -118,12 +143,25 @@ func (h *Host) releaseLetters(g ident.Group) {
 	if delete(h.backups.heldUntil, g); len(h.backups.heldUntil) == 0 {
 		h.backups.heldUntil, h.backups.ends = nil, nil
 	}
-	if m := h.machines[g]; m != nil && m.leader != nil && m.stats().Dead > 0 {
+	if m := h.machines[g]; m != nil && m.leader != nil && (m.stats().Dead > 0 || len(m.leader.ops) > 0) {
 		m.leader.stepSoon()
 	}
 }
 
 func (l *leader) lettersAreHeld() bool { return l.host.backups.heldUntil[l.id] != 0 }
+
+// unheldOps returns how many of the ops that wait may be logged, and whether an entry is worth making of those.
+// A hold keeps back the first that has an ack, and so all behind it.
+func (l *leader) unheldOps() (count int, makesEntry bool) {
+	if !l.lettersAreHeld() {
+		return len(l.ops), true
+	}
+	for count < len(l.ops) && !l.ops[count].Acknowledges() {
+		count++
+	}
+	awaitsEntry := func(c *leadCheck) bool { return c.leader == l && c.entries > l.inFlight }
+	return count, count > 0 || len(l.ops) == 0 || slices.ContainsFunc(l.host.backups.checks[l.id], awaitsEntry)
+}
 
 // noteEnd follows a Seal. The queue may be gone when the backup that holds it asks again.
 func (l *leader) noteEnd() {
@@ -135,6 +173,9 @@ func (l *leader) noteEnd() {
 // snapshotAll answers for some groups, given the leader of each that is confirmed.
 func (h *Host) snapshotAll(groups []ident.Group, leaders []*leader, done func(BackupAnswer)) {
 	snapshots, bytes := make([]BackupSnapshot, len(groups)), 0
+	if h.backups.run == 0 {
+		h.backups.run = h.loop.Rand().Uint64()
+	}
 	var encoders []func()
 	for i, g := range groups {
 		s, l := &snapshots[i], leaders[i]
@@ -162,13 +203,13 @@ func (h *Host) snapshotAll(groups []ident.Group, leaders []*leader, done func(Ba
 		for _, encode := range encoders {
 			encode()
 		}
-	}, func() { done(BackupAnswer{Snapshots: snapshots}) })
+	}, func() { done(BackupAnswer{Snapshots: snapshots, Run: h.backups.run}) })
 }
 
-// readForBackup does not pace log entries, which may soon be freed, or anything while dead letters wait for the backup.
-func (h *Host) readForBackup(reads []BackupRead, done func(BackupAnswer)) {
-	r := &backupReader{host: h, reads: reads, done: done}
-	if h.backups.line == nil || reads[0].Entry != 0 || len(h.backups.heldUntil) > 0 {
+// readForBackup does not pace log entries, which may soon be freed.
+func (h *Host) readForBackup(q BackupQuestion, done func(BackupAnswer)) {
+	r := &backupReader{host: h, reads: q.Reads, done: done}
+	if h.backups.line == nil || q.Reads[0].Entry != 0 || q.IsUrgent {
 		r.step()
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session"
 )
 
 // snapshotFrom returns nil if the node gives none.
@@ -87,4 +88,23 @@ func TestOnlyAHolderTellsHowAQueueEnded(t *testing.T) {
 		want(t, len(ends), count)
 		want(t, len(host.backups.ends), "0")
 	}
+}
+
+func TestAcksWaitForAHoldAndNoLonger(t *testing.T) {
+	w, p := newWorld(t, 1, queue.Settings{}), new(publisher)
+	c := w.nodes[3].consume(session.ConsumeOptions{}, true)
+	w.snapshotFrom(w.leader, 5*time.Second)
+	p.send(w.nodes[4], 1, 0)
+	w.await("a delivery", time.Second, c.has(1))
+	w.RunFor(2 * time.Second)
+	want(t, w.snapshotFrom(w.leader, 0).Stats().Unacked, "1")
+	w.await("the ack", 4*time.Second, func() bool { return w.stats().Unacked == 0 })
+}
+
+func TestNoLetterLeavesAStillQueue(t *testing.T) {
+	w, p := newWorld(t, 1, queue.Settings{MaxLength: queue.LimitOf(0), DeadLetter: true, Still: true}), new(publisher)
+	to := w.targets.add("target", queue.Settings{})
+	p.send(w.nodes[3], 1, 0)
+	w.RunFor(10 * time.Second)
+	want(t, []int{to.state.Stats().Ready, w.stats().Dead}, "[0 1]")
 }

@@ -68,8 +68,8 @@ func (c *leadCheck) begin() {
 		all.checks = map[ident.Group][]*leadCheck{}
 	}
 	all.checks[l.id] = append(all.checks[l.id], c)
-	// What is on its way through the log must be in the snapshot if it frees letters or follows a crash, and the clock must be set.
-	if (l.letters != nil || l.results != nil) && l.lettersAreHeld() || !l.takeover.done || l.rewoundTerm != 0 && l.state().RewoundTerm() < l.rewoundTerm {
+	// What is on its way through the log must be in the snapshot if it frees messages under a hold or follows a crash, and the clock must be set.
+	if (l.letters != nil || l.results != nil || l.inFlight > 0) && l.lettersAreHeld() || !l.takeover.done || l.rewoundTerm != 0 && l.state().RewoundTerm() < l.rewoundTerm {
 		c.useLog()
 		return
 	}

@@ -235,12 +235,16 @@ func (l *leader) propose() {
 	for l.urgent && !l.deposed() {
 		l.reopenIfOverdue()
 		l.stamp()
+		unheld, makesEntry := l.unheldOps()
+		if !makesEntry {
+			return
+		}
 		n, size := 0, 0
 		// A stamp never goes alone ahead of a large request, which Raft may take only when nothing is uncommitted.
-		for ; n < len(l.ops) && (n == 0 || l.ops[n-1].Kind == queue.SetClock || size+l.ops[n].Size() <= entryBytes); n++ {
+		for ; n < unheld && (n == 0 || l.ops[n-1].Kind == queue.SetClock || size+l.ops[n].Size() <= entryBytes); n++ {
 			size += l.ops[n].Size()
 		}
-		if n == len(l.ops) && size < entryBytes && l.mayGrow() {
+		if n == unheld && size < entryBytes && l.mayGrow() {
 			return
 		}
 		if size >= aloneBytes && l.inFlight > 0 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	clusterversion "github.com/drover-mq/drover/internal/base/version"
@@ -70,7 +71,7 @@ func (s *server) backupQueues(r *http.Request, q *backup.Query) (c backup.Catalo
 		}
 	}
 	cluster := s.metadata.Cluster()
-	c.Cluster = fmt.Sprint(cluster.ID)
+	c.Cluster, c.AwaitsRoutes = fmt.Sprint(cluster.ID), time.Now().UnixMilli() < cluster.RoutesDueMillis
 	for status, err := range s.metadata.EachQueue(r.Context(), meta.QueueQuery{VHost: q.VHost, Name: q.Name, NewerThan: q.NewerThan}) {
 		if err != nil {
 			return c, err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
+	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
 func TestABackupCopiesOnlyWhatIsNewAndStandsAlone(t *testing.T) {
@@ -220,4 +221,28 @@ func TestANewClustersBackupsDoNotDisplaceTheOldOnes(t *testing.T) {
 		t.Errorf("beside an unreadable summary, a prune does %+v", d)
 	}
 	r.expect(old, want)
+}
+
+func TestNothingIsReusedOfAnotherHistoryWhoseEndIsAlike(t *testing.T) {
+	r := newRig(t)
+	for _, prefix := range []string{"a", "b"} {
+		r.queues = nil
+		r.restarts++
+		q := r.declare("q", queue.Settings{})
+		want := append(q.fill(prefix, 100), q.fill("alike", 100)...)
+		q.spill()
+		r.expect(r.take(), want)
+	}
+	if r.restarts++; r.take().NewBytes > 0 {
+		t.Error("a mere restart has the backlog stored again")
+	}
+}
+
+func TestMessagesThatASalvageHasGivenUpAreNoDamage(t *testing.T) {
+	r := newRig(t)
+	q := r.declare("q", queue.Settings{})
+	want := q.fill("m", 3)
+	q.spill()
+	q.apply(queue.Op{Kind: queue.GiveUp, Loss: &queue.Loss{Holes: queue.Holes{Bytes: cold.SetOf(cold.Extent{From: 3 * cold.BlockBytes, To: 4 * cold.BlockBytes})}}})
+	r.expect(r.take(), []string{want[0], want[2]})
 }

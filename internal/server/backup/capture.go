@@ -39,22 +39,23 @@ type history struct {
 type tracked struct {
 	*remote
 	// saved is its latest capture, or nil if that found it empty.
-	saved *savedQueue
+	saved  *savedQueue
+	outlet *outlet
 	// chunks are those that are stored, and that its latest snapshot needs.
 	chunks  []chunk
 	history history
-	// inherited says that they come from an earlier backup, which had that state, and have yet to be probed.
-	inherited      bool
-	inheritedState []byte
-	// shownBytes is its part of Progress.Bytes, and isCounted says that it is in Progress.Queues.
+	spell   spell
+	// heritage is nil unless they come from an earlier backup, and have yet to be probed.
+	heritage *heritage
+	// shownBytes is its part of Progress.Bytes.
 	shownBytes int64
-	isCounted  bool
 
-	// hasLeaked says that it may have passed a message on since its mark, and isBusy that it did so in any pass.
+	// hasLeaked says that it may have passed a message on since its mark, or had one acknowledged, and isBusy that it did so in any pass.
 	mark              mark
 	hasLeaked, isBusy bool
-	// isNew says that this pass is the first to know of it, and has not marked it.
-	isNew, failed bool
+	// departed is the count at its latest capture.
+	departed           uint64
+	isCaptured, failed bool
 }
 
 // attempt is the try to store all that one snapshot refers to.
@@ -67,34 +68,25 @@ type attempt struct {
 	missed, differs atomic.Bool
 }
 
-// read is a piece that an attempt needs. For a probe, sum is what the earlier backup has.
+// read is a piece that an attempt needs. Only a probe has a sum, which is the earlier backup's.
 type read struct {
 	*attempt
 	piece cold.Piece
-	sum   uint64
+	sum   *uint64
 }
 
 // capture stores what some snapshots refer to, and marks those as done for which it gets everything.
 // The others keep what it did get, so the next attempt is shorter.
-func (t *taking) capture(ctx context.Context, node ident.Node, snapshots []snapshot, areHeld bool) error {
+func (t *taking) capture(ctx context.Context, node ident.Node, snapshots []snapshot) error {
 	var attempts []*attempt
-	var probes, entries, blocks []read
 	for _, s := range snapshots {
-		a := t.newAttempt(s)
-		attempts, probes = append(attempts, a), append(probes, a.probes()...)
+		attempts = append(attempts, t.newAttempt(s))
 	}
-	err := t.fetch(ctx, node, probes, func(_ context.Context, r read, data []byte) error {
-		r.differs.CompareAndSwap(false, checksum(data) != r.sum)
-		return nil
-	})
-	if err != nil {
+	if err := t.probe(ctx, node, attempts); err != nil {
 		return err
 	}
-	attempts = where(attempts, (*attempt).isWhole)
-	for _, a := range attempts {
-		if a.queue.inherited = false; a.differs.Load() {
-			t.setChunks(a, nil)
-		}
+	var entries, blocks []read
+	for _, a := range where(attempts, (*attempt).isWhole) {
 		e, b := a.lacking()
 		entries, blocks = append(entries, e...), append(blocks, b...)
 	}
@@ -102,15 +94,10 @@ func (t *taking) capture(ctx context.Context, node ident.Node, snapshots []snaps
 	if err := t.fetch(ctx, node, append(entries, blocks...), t.store); err != nil {
 		return err
 	}
-	var finished []ident.Group
 	for _, a := range where(attempts, (*attempt).isWhole) {
 		t.finish(a)
-		finished = append(finished, a.Group)
 	}
-	if areHeld && len(finished) > 0 {
-		_, err = t.Cluster.Ask(ctx, Question{node, queuehost.BackupQuestion{Release: finished}})
-	}
-	return err
+	return nil
 }
 
 func (a *attempt) isWhole() bool { return !a.missed.Load() }
@@ -120,7 +107,9 @@ func (t *taking) newAttempt(s snapshot) *attempt {
 	q := t.byGroup[s.Group]
 	a := &attempt{snapshot: s, queue: q}
 	_, a.entries, a.blocks = s.state.Freeze().Encode()
-	q.inherited = q.inherited && !bytes.Equal(q.inheritedState, s.given.State)
+	if q.heritage != nil && bytes.Equal(q.heritage.state, s.given.State) && s.spell == q.spell {
+		t.adopt(a)
+	}
 	t.Progress.BytesTotal.Add(s.state.Stats().Bytes - q.Bytes)
 	q.Bytes = s.state.Stats().Bytes
 	t.setChunks(a, where(q.chunks, func(c chunk) bool { return q.history == a.history() && a.needs(c) }))
@@ -138,7 +127,7 @@ func (a *attempt) needs(c chunk) bool {
 		return found
 	}
 	i := a.runOf(c)
-	return i < len(a.blocks) && a.blocks[i].From < c.To && (!a.queue.inherited || a.blocks[i].Covers(c.piece().Extent))
+	return i < len(a.blocks) && a.blocks[i].From < c.To && (a.queue.heritage == nil || a.blocks[i].Covers(c.piece().Extent))
 }
 
 // runOf returns the first run of blocks that ends after the start of a chunk, or -1 for an entry.
@@ -165,18 +154,6 @@ func (t *taking) show(q *tracked, storedBytes int64) {
 	storedBytes = min(storedBytes, q.Bytes)
 	t.Progress.Bytes.Add(storedBytes - q.shownBytes)
 	q.shownBytes = storedBytes
-}
-
-// probes returns the newest inherited chunk of the log, and of each run of blocks. A cluster whose disks were all restored
-// from copies uses the same indexes and addresses again, and does not know that. If the newest are unchanged, so are the older.
-func (a *attempt) probes() (probes []read) {
-	chunks := a.queue.chunks
-	for i := 0; i < len(chunks) && a.queue.inherited; i++ {
-		if i+1 == len(chunks) || a.runOf(chunks[i]) != a.runOf(chunks[i+1]) {
-			probes = append(probes, read{a, chunks[i].piece(), chunks[i].Sum})
-		}
-	}
-	return probes
 }
 
 func (a *attempt) lacking() (entries, blocks []read) {
@@ -216,7 +193,7 @@ func (t *taking) fetch(ctx context.Context, node ident.Node, reads []read, take 
 				answers = make([][]byte, len(reads))
 			}
 			for i, data := range answers {
-				if r := reads[i]; len(data) == 0 || r.piece.Entry == 0 && uint64(len(data)) != r.piece.Len() {
+				if r := reads[i]; len(data) == 0 || r.sum == nil && r.piece.Entry == 0 && uint64(len(data)) != r.piece.Len() {
 					r.missed.Store(true)
 				} else if err := take(ctx, r, data); err != nil {
 					return err
@@ -240,13 +217,16 @@ func inRequests(reads []read) (requests [][]read) {
 }
 
 func (t *taking) ask(ctx context.Context, node ident.Node, reads []read) ([][]byte, error) {
-	q := Question{Node: node}
+	q := Question{node, queuehost.BackupQuestion{Sums: reads[0].sum != nil, IsUrgent: reads[0].isUrgent}}
 	for _, r := range reads {
 		q.Reads = append(q.Reads, queuehost.BackupRead{Group: r.Group, Term: r.given.Term, Piece: r.piece})
 	}
 	t.reading <- struct{}{}
 	defer func() { <-t.reading }()
 	answer, err := t.Cluster.Ask(ctx, q)
+	if q.Sums {
+		answer = answer.Summed() // A node of v0.4.0 has sent the bytes.
+	}
 	return answer.Data, err
 }
 
@@ -261,13 +241,13 @@ func (t *taking) store(ctx context.Context, r read, data []byte) error {
 
 func (t *taking) finish(a *attempt) {
 	q := a.queue
-	if q.done, q.saved = true, nil; !q.isCounted {
-		q.isCounted = true
+	if q.done, q.saved = true, nil; !q.isCaptured {
 		t.Progress.Queues.Add(1)
 	}
-	// A new queue has no message from before the backup, unless another queue has given it one.
-	q.hasLeaked = a.state.Departed() != q.mark.Departed && (!q.isNew || a.state.MayHaveReceived())
-	q.isBusy = q.isBusy || q.hasLeaked && q.mark.Departed > 0
+	q.outlet = outletOf(q.Name.VHost, a.state.LetterSettings())
+	q.hasLeaked = a.state.Departed() != q.mark.Departed
+	q.isBusy = q.isBusy || q.isCaptured && a.state.Departed() != q.departed
+	q.isCaptured, q.departed = true, a.state.Departed()
 	if messages := countOf(a.state); messages > 0 {
 		q.saved = &savedQueue{
 			Name: q.Name, Group: q.Group, History: q.history, State: a.given.State, Chunks: slices.SortedFunc(slices.Values(q.chunks), compareChunks),

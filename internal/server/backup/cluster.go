@@ -51,16 +51,19 @@ type Catalog struct {
 	Queues  []Queue
 	// LeftOut counts the exclusive and server-named queues, which belong to their clients.
 	LeftOut int
+	// AwaitsRoutes says that dead letters without a route are kept, since a recovery of the metadata may have lost that.
+	AwaitsRoutes bool
 }
 
 // Queue says where a queue is. Leader may be zero, and it and Bytes may be out of date.
 type Queue struct {
-	_           struct{} `cbor:",toarray"`
-	Name        meta.Name
-	Group       ident.Group
-	Leader      ident.Node
-	Members     []ident.Node
-	Bytes       int64
+	_       struct{} `cbor:",toarray"`
+	Name    meta.Name
+	Group   ident.Group
+	Leader  ident.Node
+	Members []ident.Node
+	Bytes   int64
+	// DeadLetters is read only by the command of v0.4.0.
 	DeadLetters bool
 	// Definition is its item in an export, unless it is one of the broker's own queues.
 	Definition []byte
@@ -87,6 +90,10 @@ func (c *Catalog) Add(s *meta.QueueStatus, cluster *meta.Cluster, definition []b
 type Question struct {
 	Node ident.Node
 	queuehost.BackupQuestion
+}
+
+func release(node ident.Node, groups []ident.Group) Question {
+	return Question{node, queuehost.BackupQuestion{Release: groups}}
 }
 
 var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: 1 << 30}.DecMode()

@@ -19,6 +19,9 @@ import (
 // heldSection of an export lists the vhosts whose import has not finished.
 const heldSection = "held_vhosts"
 
+// probeQueue is made by a monitor's call of /api/aliveness-test, and so does not show that a vhost is in use.
+const probeQueue = "aliveness-test"
+
 // sections are the lists of an export that a restore takes.
 var sections = []string{"vhosts", "users", "permissions", "topic_permissions", "global_parameters", "parameters", "policies", "exchanges", "queues", "bindings"}
 
@@ -216,6 +219,18 @@ func isPolicy(section string, it item) bool {
 	return section == "policies" || section == "parameters" && it.Component == "operator_policy"
 }
 
+// changedPolicies returns the vhosts that have other policies in some later definitions.
+func (d *definitions) changedPolicies(later *definitions) map[string]bool {
+	changed := map[string]bool{}
+	for _, pair := range [...][2]*definitions{{d, later}, {later, d}} {
+		others := pair[1].byIdentity("policies")
+		for _, it := range pair[0].lists["policies"] {
+			changed[it.VHost] = changed[it.VHost] || !bytes.Equal(it.text, others[it.identity])
+		}
+	}
+	return changed
+}
+
 // Changes says what a restore does to a cluster's definitions.
 type Changes struct {
 	// Added and Replaced count the items of each section.
@@ -241,7 +256,7 @@ func (d *definitions) restorable(existing *definitions, overwrite bool) (*defini
 	isHeld := func(vhost string) bool { return has[heldSection][identity{Name: vhost}] != nil }
 	inUse, ownUsers, ownQueues := map[string]bool{}, d.byIdentity("users"), d.byIdentity("queues")
 	for q := range has["queues"] {
-		inUse[q.VHost] = inUse[q.VHost] || !isHeld(q.VHost) || ownQueues[q] == nil
+		inUse[q.VHost] = inUse[q.VHost] || q.Name != probeQueue && (!isHeld(q.VHost) || ownQueues[q] == nil)
 	}
 	takes := func(section string, it item, overwrite bool) bool {
 		note := func(text string) { c.Notes = append(c.Notes, it.describe(section)+": "+text) }

@@ -2,8 +2,13 @@ package backup
 
 import (
 	"cmp"
+	"encoding/json"
 	"strings"
 	"testing"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
 )
 
 const savedDefinitions = `{"product_name":"Drover","vhosts":[{"name":"a","description":"ours"},{"name":"b"}],
@@ -62,5 +67,33 @@ func TestASelectionThatTheBackupLacksIsAnError(t *testing.T) {
 		if _, err := saved.only(s); err == nil {
 			t.Errorf("%v is found", s)
 		}
+	}
+}
+
+func TestARepeatFinishesAUserThatTheRestoreHasHalfMade(t *testing.T) {
+	saved, _ := readDefinitions([]byte(`{"users":[{"name":"root","password_hash":"old"},{"name":"app","limits":{"max-connections":10}}]}`))
+	founded, _ := readDefinitions([]byte(`{"users":[{"name":"root"}]}`))
+	interrupted, _ := readDefinitions([]byte(`{"users":[{"name":"root"},{"name":"app"}]}`))
+	_, first := saved.restorable(founded, false)
+	interrupted.begun = map[uint64]bool{}
+	for _, digest := range first.defines {
+		interrupted.begun[digest] = true
+	}
+	if file, _ := saved.restorable(interrupted, false); len(file.lists["users"]) != 1 || file.lists["users"][0].Name != "app" {
+		t.Errorf("the repeat imports %s", file.encode())
+	}
+}
+
+func TestADeadLetterKeyThatAnOldBackupHasChangedIsTakenFromItsSnapshot(t *testing.T) {
+	q := newRig(t).declare("q", queue.Settings{DeadLetter: true, ReplacesKey: true, DeadLetterKey: "\xe9chec"})
+	state, _, _ := q.state.Freeze().Encode()
+	d, _ := readDefinitions([]byte(`{"queues":[{"vhost":"/","name":"q","arguments":{"x-dead-letter-routing-key":"\ufffdchec"}}]}`))
+	d.mendArguments([]*savedQueue{{Name: meta.Name{VHost: "/", Name: "q"}, State: state}})
+	var args amqp.Table
+	var doc struct {
+		Wire []byte `json:"amqp_arguments"`
+	}
+	if json.Unmarshal(d.lists["queues"][0].text, &doc) != nil || args.UnmarshalBinary(doc.Wire) != nil || args["x-dead-letter-routing-key"] != "\xe9chec" {
+		t.Errorf("it is restored as %s", d.encode())
 	}
 }

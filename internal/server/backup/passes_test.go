@@ -2,8 +2,11 @@ package backup
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
@@ -73,7 +76,11 @@ func TestABackupDefinesEveryQueueOfWhichItHasMessages(t *testing.T) {
 	r := newRig(t)
 	r.declare("delay", queue.Settings{DeadLetter: true}).fill("m", 1)
 	r.declare("empty", queue.Settings{})
-	r.beforeExport = func() { r.queues = nil }
+	r.beforeExport = func() {
+		if r.readBytes > 0 {
+			r.queues = nil
+		}
+	}
 	s := r.take()
 	if added := r.restore(s, RestoreOptions{DryRun: true}).Definitions.Added; added["queues"] != 1 {
 		t.Errorf("a restore would add %v", added)
@@ -91,7 +98,7 @@ func TestOnlyNewQueuesAreListedWhileLettersWait(t *testing.T) {
 			r.listed.Store(0)
 		}
 	}
-	if s := r.take(); s.Queues != 3 || listedInHold != 1 {
+	if s := r.take(); s.Queues != 3 || listedInHold != 2 { // The new queue is listed before its mark, and after.
 		t.Errorf("the backup has %d queues, and listed %d during its hold", s.Queues, listedInHold)
 	}
 }
@@ -135,4 +142,71 @@ func TestTheOnlyQueueOfAVHostPassesItsLetterToANewOneAndIsDeleted(t *testing.T) 
 		}
 	}
 	r.expect(r.take(), want)
+}
+
+// work has a worker without transactions take the first job, publish its result, and acknowledge it.
+func (m *machine) work(results *machine) {
+	if labels := m.labels(); len(labels) > 0 {
+		m.do(queue.Command{Verb: queue.Get, Consumer: 1})
+		results.do(queue.Command{Verb: queue.Publish, Data: amqp.NewMessage("", results.name, nil, fmt.Appendf(nil, "%-20s", labels[0]))})
+		m.do(queue.Command{Verb: queue.Settle, Data: queue.AppendDelivery(nil, 0, m.state.Session(1).LastDelivery())})
+	}
+}
+
+// Each step of the pipeline is captured before the one that feeds it.
+func TestABackupHasEachJobOfAPipelineOrItsResult(t *testing.T) {
+	r := newRig(t)
+	var steps []*machine
+	var groups []ident.Group
+	for n := range 3*queuehost.BackupItemsMax + 1 {
+		if q := r.declare(fmt.Sprint(n), queue.Settings{}); n%queuehost.BackupItemsMax == 0 {
+			steps, groups = append(steps, q), append(groups, ident.Group(n+1))
+		}
+	}
+	want, isHeld := steps[3].fill("job", 200), map[ident.Group]bool{}
+	r.beforeAsk = func(q Question) {
+		for i := 1; i < len(steps); i++ {
+			if !isHeld[groups[i]] {
+				steps[i].work(steps[i-1])
+			}
+		}
+		for _, g := range q.Snapshots {
+			isHeld[g] = isHeld[g] || q.Hold > 0
+		}
+		for _, g := range q.Release {
+			isHeld[g] = false
+		}
+		if len(q.Reads) > 0 && isHeld[q.Reads[0].Group] || q.Hold > firstHold {
+			t.Errorf("clients wait for a read, or for %v", q.Hold)
+		}
+	}
+	var got []string
+	job := r.job()
+	job.Parallel = 1
+	taken, err := job.Take(t.Context(), TakeOptions{})
+	r.must(err)
+	report, err := job.Verify(t.Context(), &taken.Summary, func(_ meta.Name, m queue.Exported) { got = append(got, labelOf(m.Payload)) })
+	if r.must(err); report.State != Complete || !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+		t.Errorf("the backup is %s, and has %d messages for %d jobs", report.State, len(got), len(want))
+	}
+}
+
+const routeToJobs = `"exchanges":[{"vhost":"/","name":"x"}],"bindings":[{"vhost":"/","source":"x","destination":"jobs","destination_type":"queue"}],`
+
+func TestARouteThatIsRetiredDuringABackupCostsAnotherPass(t *testing.T) {
+	r := newRig(t)
+	jobs, wait := r.declare("jobs", queue.Settings{}), r.declare("wait", queue.Settings{DeadLetter: true, DeadLetterExchange: "x"})
+	wait.fill("m", 1)
+	r.routing = routeToJobs
+	r.beforeExport = func() {
+		if r.readBytes > 0 && r.routing != "" {
+			wait.passOn(jobs)
+			r.routing = ""
+		}
+	}
+	var holders []string
+	_, err := r.job().Verify(t.Context(), r.take(), func(q meta.Name, _ queue.Exported) { holders = append(holders, q.Name) })
+	if r.must(err); fmt.Sprint(holders) != "[jobs]" {
+		t.Errorf("the backup has the message in %v", holders)
+	}
 }

@@ -1,29 +1,40 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
+
+// abandonedAfter is how long a backup that has its lease counts as running without a checkpoint. If that is wrong, the backup fails, and says so.
+// endingTakes is the same for one that has stored its last summary, and only has to check the store.
+const abandonedAfter, endingTakes = time.Hour, time.Minute
 
 // series is the same for backups that replace one another.
 func (s *Summary) series() [2]string { return [2]string{s.Cluster, s.VHost} }
 
-// Outdated returns, of each series, the backups that are older than its newest few complete ones.
+// Outdated returns, of each series, the backups that are older than its newest few complete ones, unless they may still run.
 // So backups of a new, empty cluster never push out those of the one that it replaces.
 func Outdated(all []*Summary, keep int) (outdated []*Summary) {
-	kept := map[[2]string]int{}
+	kept := map[[2]string][]*Summary{}
 	for _, s := range slices.Backward(all) {
-		switch {
-		case kept[s.series()] >= max(keep, 1):
+		switch newer := kept[s.series()]; {
+		case len(newer) >= max(keep, 1) && s.Format != 0 && !s.mayRunAt(newer[0].Ended):
 			outdated = append(outdated, s)
-		case s.State == Complete:
-			kept[s.series()]++
+		case s.State == Complete && !s.FailedVerify:
+			kept[s.series()] = append(newer, s)
 		}
 	}
 	slices.Reverse(outdated)
 	return outdated
+}
+
+func (s *Summary) mayRunAt(t time.Time) bool {
+	silence := t.Sub(cmp.Or(s.Saved, s.Began)).Abs()
+	return s.hasLease && (silence < endingTakes || s.isRunning() && silence < abandonedAfter)
 }
 
 // Deletion is what Delete has removed, or would.
@@ -34,14 +45,11 @@ type Deletion struct {
 	Unreadable string `json:"unreadable,omitempty"`
 }
 
-// Delete removes the backups that choose picks from all, and then every object that no other backup needs.
+// Delete removes the backups that choose picks from all, and then the objects of deleted backups that no other needs.
 // Each backup stands alone, so any may go. If it is interrupted, the next call frees the rest.
+//
+// That a backup is not listed never shows that it is deleted. Only its tombstone does, which stays for as long as any of its objects.
 func (r *Repository) Delete(ctx context.Context, workers int, dryRun bool, choose func(all []*Summary) ([]*Summary, error)) (d Deletion, _ error) {
-	// A backup stores its summary before any pack, so the owner of each pack in this listing is in the next.
-	garbage, err := r.store.List(ctx, dataFolder)
-	if err != nil {
-		return d, err
-	}
 	all, err := r.List(ctx, workers)
 	if err != nil {
 		return d, err
@@ -50,68 +58,105 @@ func (r *Repository) Delete(ctx context.Context, workers int, dryRun bool, choos
 	if err != nil {
 		return d, err
 	}
+	staying := where(all, func(s *Summary) bool { return !slices.Contains(chosen, s) })
+	buried := map[string]bool{}
 	d.Backups = []string{}
 	for _, s := range chosen {
-		d.Backups = append(d.Backups, s.ID)
+		d.Backups, buried[s.ID] = append(d.Backups, s.ID), true
+		for name := range s.Objects { // v0.4.0 has deleted the makers of some without tombstones.
+			if id, _ := ownerOf(name); id != "" {
+				buried[id] = true
+			}
+		}
 	}
-	staying := where(all, func(s *Summary) bool { return !slices.Contains(d.Backups, s.ID) })
-	d.spare(garbage, staying)
-	if dryRun {
-		return d, nil
+	for _, s := range staying {
+		delete(buried, s.ID)
 	}
-	if err := r.remove(ctx, workers, &d, garbage, staying); err != nil {
+	objects, err := r.store.List(ctx, dataFolder)
+	for id := range buried {
+		if has(objects, id+".index") && !slices.Contains(d.Backups, id) {
+			delete(buried, id)
+		}
+	}
+	for name := range objects {
+		if id, _ := ownerOf(name); id != "" && name == tombstoneName(id) {
+			buried[id] = true
+		}
+	}
+	if d.garbage(objects, buried, staying); dryRun || err != nil {
+		return d, err
+	}
+	if err := r.remove(ctx, workers, &d, objects, buried); err != nil {
 		return d, fmt.Errorf("the deletion stopped part of the way, and is safe to repeat: %w", err)
 	}
 	return d, nil
 }
 
-// spare takes what some backups need out of the garbage, and counts the rest as freed.
-func (d *Deletion) spare(garbage map[string]int64, staying []*Summary) {
-	running := map[string]bool{}
+// garbage returns the objects of some deleted backups that none of the others needs, and counts them as freed.
+// spent are the tombstones of those that have no more objects then.
+func (d *Deletion) garbage(objects map[string]int64, buried map[string]bool, staying []*Summary) (garbage, spent []string) {
+	needed, isStillUsed := map[string]int64{}, map[string]bool{}
+	d.FreedBytes, d.Unreadable = 0, ""
 	for _, s := range staying {
-		delete(garbage, leaseName(s.ID))
-		for name := range s.Objects {
-			delete(garbage, name)
-		}
-		if running[s.ID] = s.isRunning(); s.Format == 0 {
+		if maps.Copy(needed, s.Objects); s.Format == 0 {
 			d.Unreadable = s.ID
+			return nil, nil
 		}
 	}
-	d.FreedBytes = 0
-	for name, bytes := range garbage {
-		if own := ownName.FindStringSubmatch(name); own == nil || running[own[1]] || d.Unreadable != "" {
-			delete(garbage, name)
-		} else {
-			d.FreedBytes += bytes
+	for _, name := range slices.Sorted(maps.Keys(objects)) {
+		switch id, _ := ownerOf(name); {
+		case !buried[id] || name == tombstoneName(id):
+		case has(needed, name):
+			isStillUsed[id] = true
+		default:
+			garbage, d.FreedBytes = append(garbage, dataName(name)), d.FreedBytes+objects[name]
 		}
 	}
+	for _, id := range slices.Sorted(maps.Keys(buried)) {
+		if !isStillUsed[id] {
+			spent = append(spent, dataName(tombstoneName(id)))
+		}
+	}
+	return garbage, spent
 }
 
 // remove takes the steps that lease.go describes.
-func (r *Repository) remove(ctx context.Context, workers int, d *Deletion, garbage map[string]int64, staying []*Summary) error {
-	ended := map[string]bool{}
-	for _, id := range d.Backups {
-		ended[id] = true
-	}
-	for name := range garbage { // Its owner may be about to store its first summary.
-		ended[ownName.FindStringSubmatch(name)[1]] = true
-	}
-	for _, s := range staying {
-		delete(ended, s.ID)
-	}
-	deleteAll := func(names []string, pathOf func(string) string) error {
-		return each(ctx, workers, names, func(ctx context.Context, name string) error { return r.store.Delete(ctx, pathOf(name)) })
-	}
-	if err := deleteAll(slices.Sorted(maps.Keys(ended)), leasePath); err != nil {
+func (r *Repository) remove(ctx context.Context, workers int, d *Deletion, objects map[string]int64, buried map[string]bool) error {
+	err := each(ctx, workers, slices.Sorted(maps.Keys(buried)), func(ctx context.Context, id string) (err error) {
+		if !has(objects, tombstoneName(id)) {
+			err = r.store.Put(ctx, dataName(tombstoneName(id)), nil)
+		}
+		if err == nil && has(objects, leaseName(id)) {
+			err = r.store.Delete(ctx, dataName(leaseName(id)))
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
-	if err := deleteAll(d.Backups, summaryName); err != nil {
+	summaries, err := r.store.List(ctx, summaryFolder)
+	if err != nil {
+		return err
+	}
+	err = each(ctx, workers, slices.Sorted(maps.Keys(summaries)), func(ctx context.Context, name string) error {
+		if id, _ := ownerOf(name); !buried[id] {
+			return nil
+		}
+		return r.store.Delete(ctx, summaryPath(name))
+	})
+	if err != nil {
+		return err
+	}
+	if objects, err = r.store.List(ctx, dataFolder); err != nil { // One that was running may have stored more.
 		return err
 	}
 	staying, err := r.List(ctx, workers)
 	if err != nil {
 		return err
 	}
-	d.spare(garbage, staying)
-	return deleteAll(slices.Sorted(maps.Keys(garbage)), dataName)
+	garbage, spent := d.garbage(objects, buried, staying)
+	if err := each(ctx, workers, garbage, r.store.Delete); err != nil {
+		return err
+	}
+	return each(ctx, workers, spent, r.store.Delete)
 }

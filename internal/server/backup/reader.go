@@ -154,6 +154,19 @@ func (l *gapList) sorted() []Gap {
 // Verify reads every message of a backup, as a restore would. It needs no cluster. Damage is no error: the report says Damaged.
 // visit, unless it is nil, is given each queue's messages in order, from several goroutines.
 func (j *Job) Verify(ctx context.Context, s *Summary, visit func(meta.Name, queue.Exported)) (*Report, error) {
+	report, err := j.verify(ctx, s, visit)
+	// The mark keeps a prune from counting on the backup. Its failure is ignored, since a verifier may only be allowed to read.
+	switch store, mark := j.Repository.store, dataName(damageMarkName(s.ID)); {
+	case err != nil:
+	case report.State == Damaged && s.State != Damaged && !s.FailedVerify:
+		_ = store.Put(ctx, mark, nil)
+	case report.State != Damaged && s.FailedVerify:
+		report.FailedVerify = store.Delete(ctx, mark) != nil
+	}
+	return report, err
+}
+
+func (j *Job) verify(ctx context.Context, s *Summary, visit func(meta.Name, queue.Exported)) (*Report, error) {
 	report := &Report{Summary: *s}
 	if s.State == Unfinished {
 		return report, nil

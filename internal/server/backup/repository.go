@@ -12,22 +12,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
 )
 
 // format is that of summaries, indexes and packs. A queue's snapshot and pages have formats of their own.
 const format = 1
-
-// A store has a summary for each backup, as backups/ID.json, and the packs, indexes and leases, as data/ID.SUFFIX.
-const summaryFolder, dataFolder = "backups", "data"
-
-// ownName matches the objects that backups make, and gives the ID. No other object is ever read or deleted.
-var ownName = regexp.MustCompile(`^(\d{8}T\d{6}Z-[0-9a-f]{6})\.(?:json|index|lease|\d+)(?:\.tmp)?$`)
 
 // Store is a directory or a bucket. Package store describes the methods.
 type Store interface {
@@ -94,6 +86,18 @@ type Summary struct {
 	// Objects has the size of each pack that it needs, and of its index.
 	Objects  map[string]int64 `json:"objects,omitempty"`
 	IndexSum uint64           `json:"index_sum,string,omitempty"`
+	// Serial is above that of every backup which was in the store when this one began. Follows names the latest of those, and all that had none.
+	Serial  uint64   `json:"serial,omitempty"`
+	Follows []string `json:"follows,omitempty"`
+	// Checkpoint numbers the summaries of a backup that is unfinished, and Saved is when this one was stored.
+	Checkpoint int       `json:"checkpoint,omitempty"`
+	Saved      time.Time `json:"saved,omitzero"`
+
+	// The rest is not stored in a summary. FailedVerify says that its last verification found damage.
+	FailedVerify bool `json:"failed_verify,omitempty"`
+	// PassedOver, which Find sets, is a newer backup that is unfinished.
+	PassedOver string `json:"-"`
+	hasLease   bool
 }
 
 // Gap is a queue, or a vhost if it names none, of which some messages are missing.
@@ -111,9 +115,6 @@ type summaryFile struct {
 
 func digest(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 
-func summaryName(id string) string  { return summaryFolder + "/" + id + ".json" }
-func dataName(object string) string { return dataFolder + "/" + object }
-
 func (r *Repository) putSummary(ctx context.Context, s *Summary) error {
 	text, err := json.Marshal(s)
 	if err != nil {
@@ -122,58 +123,7 @@ func (r *Repository) putSummary(ctx context.Context, s *Summary) error {
 	if text, err = json.Marshal(summaryFile{text, digest(text)}); err != nil {
 		return err
 	}
-	return r.store.Put(ctx, summaryName(s.ID), append(text, '\n'))
-}
-
-// List returns every backup, oldest first. It finds the damage that the names and sizes of objects show.
-func (r *Repository) List(ctx context.Context, workers int) (all []*Summary, _ error) {
-	files, err := r.store.List(ctx, summaryFolder)
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range slices.Sorted(maps.Keys(files)) {
-		if id, isSummary := strings.CutSuffix(name, ".json"); isSummary && ownName.MatchString(name) {
-			all = append(all, &Summary{ID: id})
-		}
-	}
-	err = each(ctx, workers, all, func(ctx context.Context, s *Summary) error { return r.readSummary(ctx, s, files[s.ID+".json"]) })
-	if err != nil {
-		return nil, err
-	}
-	objects, err := r.store.List(ctx, dataFolder)
-	all = where(all, func(s *Summary) bool { return s.State != "" })
-	for _, s := range all {
-		s.checkObjects(objects)
-	}
-	slices.SortStableFunc(all, func(a, b *Summary) int { return a.Began.Compare(b.Began) })
-	return all, err
-}
-
-// readSummary fills in one that has only its ID. It leaves it so if it has just been deleted.
-func (r *Repository) readSummary(ctx context.Context, s *Summary, listedBytes int64) error {
-	const growthMax = 1 << 20 // A running backup may have replaced it since the listing.
-	text, err := r.store.Get(ctx, summaryName(s.ID), 0, listedBytes+growthMax)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	var file summaryFile
-	id := s.ID
-	if json.Unmarshal(text, &file) != nil || digest(file.Backup) != file.SHA256 || json.Unmarshal(file.Backup, s) != nil || s.ID != id {
-		*s = Summary{ID: id, State: Damaged, Damage: summaryName(id) + " cannot be read"}
-		s.Began, _ = time.Parse(idTime, id[:len(idTime)]) // Otherwise it counts as the oldest.
-	}
-	if s.Format > format {
-		return fmt.Errorf("backup %s was made by a newer release of Drover. Use that one", id)
-	}
-	return err
-}
-
-func (s *Summary) checkObjects(found map[string]int64) {
-	for _, name := range slices.Sorted(maps.Keys(s.Objects)) {
-		if size, exists := found[name]; !s.isRunning() && (!exists || size != s.Objects[name]) {
-			s.State, s.Damage = Damaged, dataName(name)+" is missing, or has the wrong size"
-		}
-	}
+	return r.store.Put(ctx, summaryPath(s.objectName(".json")), append(text, '\n'))
 }
 
 // Find returns the backup with an ID or, without one, what choose picks from those that have ended.
@@ -185,7 +135,16 @@ func (r *Repository) Find(ctx context.Context, workers int, id string, choose fu
 	if id != "" {
 		return Newest(where(all, func(s *Summary) bool { return s.ID == id }))
 	}
-	return choose(where(all, func(s *Summary) bool { return !s.isRunning() }))
+	chosen, err := choose(where(all, func(s *Summary) bool { return !s.isRunning() }))
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range all[slices.Index(all, chosen):] {
+		if s.isRunning() && s.series() == chosen.series() {
+			chosen.PassedOver = s.ID
+		}
+	}
+	return chosen, nil
 }
 
 // isRunning is also true of one that was interrupted.
@@ -220,9 +179,11 @@ type index struct {
 	// Queues leaves out the empty ones.
 	Queues []*savedQueue
 	Gaps   []Gap
+	// Spells has, for each queue, the spell under which its chunks were last known to be right.
+	Spells map[ident.Group]spell
+	// AwaitsRoutes is as in Catalog.
+	AwaitsRoutes bool
 }
-
-func (s *Summary) indexName() string { return s.ID + ".index" }
 
 func (r *Repository) readIndex(ctx context.Context, s *Summary) (*index, error) {
 	switch {

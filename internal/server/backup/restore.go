@@ -61,9 +61,10 @@ type restoring struct {
 	targets       []*target
 	gaps          gapList
 	sent, earlier atomic.Int64
-	// defined and allSaved are the whole backup's.
-	defined  *definitions
-	allSaved []*savedQueue
+	// These three are the whole backup's.
+	defined      *definitions
+	allSaved     []*savedQueue
+	awaitsRoutes bool
 	// number is that of its record. past is by saved queue.
 	number uint64
 	past   map[ident.Group]pastFill
@@ -137,7 +138,7 @@ func (r *restoring) open(ctx context.Context, s *Summary) (*definitions, error) 
 	d, err := readDefinitions(x.Definitions)
 	if err == nil {
 		d.mendArguments(x.Queues)
-		r.defined, r.allSaved = d, x.Queues
+		r.defined, r.allSaved, r.awaitsRoutes = d, x.Queues, x.AwaitsRoutes
 		d, err = d.only(r.Selection)
 	}
 	if err != nil {
@@ -312,6 +313,9 @@ func (r *restoring) define(ctx context.Context, wanted *definitions) (err error)
 func (r *restoring) end(ctx context.Context) error {
 	if r.report.Holds = slices.ContainsFunc(r.targets, func(t *target) bool { return t.failed || t.awaitsRoute }); r.report.Holds {
 		return r.noteFills(ctx, where(r.targets, (*target).exists))
+	}
+	if _, err := r.Cluster.Record(ctx, meta.NoteFills{Number: r.number, AwaitsRoutes: r.awaitsRoutes && len(r.targets) > 0}); err != nil {
+		return err
 	}
 	return endRestore(ctx, r.Cluster, meta.EndRestore{Number: r.number})
 }

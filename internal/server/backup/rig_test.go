@@ -36,7 +36,10 @@ type cluster struct {
 	beforeExport func()
 	readBytes    int
 	questions    int
-	listed       atomic.Int64
+	restarts     uint64
+	// routing is further sections of its export, each followed by a comma.
+	routing string
+	listed  atomic.Int64
 	// metadata has the records of restores, and a stand-in for each queue.
 	metadata *meta.State
 	// beforeRestore may fail a batch.
@@ -79,6 +82,7 @@ func (c *cluster) declare(name string, s queue.Settings) *machine {
 
 func (m *machine) apply(op queue.Op) {
 	m.log = append(m.log, queue.EncodeEntry(1, []queue.Op{op}))
+	queue.PutUnder(version.Fourth, m.log[len(m.log)-1])
 	if err := m.state.Apply(uint64(len(m.log)), m.log[len(m.log)-1]); err != nil {
 		panic(err)
 	}
@@ -155,6 +159,7 @@ func (c *cluster) Ask(_ context.Context, q Question) (a queuehost.BackupAnswer, 
 	if c.beforeAsk != nil {
 		c.beforeAsk(q)
 	}
+	a.Run = 1 + c.restarts
 	a.Ends = map[ident.Group]queuehost.QueueEnd{}
 	for _, g := range q.Release {
 		if end := c.queues[g-1].end; end != nil {
@@ -186,7 +191,11 @@ func (c *cluster) Restore(_ context.Context, r *broker.Restoration) (broker.Rest
 	for i, m := range r.Messages {
 		stamp := r.Stamp
 		stamp.Number += uint64(i)
-		if code := c.queues[r.Group-1].do(queue.Command{Verb: queue.Forward, Data: m.Payload, Terms: m.Terms(queue.Priority{}), Stamp: &stamp}); code != queue.OK {
+		terms := m.Terms(queue.Priority{})
+		if r.PassesLimit {
+			terms.Options |= queue.WasOverLimit
+		}
+		if code := c.queues[r.Group-1].do(queue.Command{Verb: queue.Forward, Data: m.Payload, Terms: terms, Stamp: &stamp}); code != queue.OK {
 			return broker.Restored{Taken: i, Full: code == queue.Full}, nil
 		}
 	}
@@ -245,7 +254,7 @@ func (c *cluster) Export(ctx context.Context) (json.RawMessage, error) {
 	for _, q := range catalog.Queues {
 		items = append(items, string(q.Definition))
 	}
-	return json.RawMessage(`{"vhosts":[{"name":"/"}],"queues":[` + strings.Join(items, ",") + `]}`), err
+	return json.RawMessage(`{` + c.routing + `"vhosts":[{"name":"/"}],"queues":[` + strings.Join(items, ",") + `]}`), err
 }
 
 func (*cluster) Import(context.Context, json.RawMessage) ([]string, error) {

@@ -115,10 +115,12 @@ type routeCheck struct {
 	*routes
 	isFaulty func(hop) bool
 	found    map[outlet]*hop
+	// beyond has the outlets of the queues that it is to look past.
+	beyond map[hop]*outlet
 }
 
 func (r *routes) check(isFaulty func(hop) bool) *routeCheck {
-	return &routeCheck{r, isFaulty, map[outlet]*hop{}}
+	return &routeCheck{r, isFaulty, map[outlet]*hop{}, map[hop]*outlet{}}
 }
 
 // faultFrom returns nil if there is none, or no outlet.
@@ -126,9 +128,11 @@ func (c *routeCheck) faultFrom(from *outlet) *hop {
 	if from == nil {
 		return nil
 	}
-	o := c.simplified(*from)
-	if _, isKnown := c.found[o]; !isKnown {
-		c.found[o] = c.search(o, map[outlet]bool{})
+	o, seen := c.simplified(*from), map[outlet]bool{}
+	if c.found[o] = c.search(o, seen); c.found[o] == nil {
+		for passed := range seen {
+			c.found[passed] = nil
+		}
 	}
 	return c.found[o]
 }
@@ -142,8 +146,8 @@ func (r *routes) simplified(o outlet) outlet {
 }
 
 func (c *routeCheck) search(o outlet, seen map[outlet]bool) *hop {
-	if seen[o] {
-		return nil
+	if fault, isKnown := c.found[o]; isKnown || seen[o] {
+		return fault
 	}
 	seen[o] = true
 	if self := (hop{Name: meta.Name{VHost: o.vhost, Name: o.exchange}}); c.count[self] > 0 && c.isFaulty(self) {
@@ -169,9 +173,13 @@ func (c *routeCheck) searchVia(h hop, o outlet, seen map[outlet]bool) *hop {
 			return &part
 		}
 	}
-	if h.isQueue {
+	switch next := c.beyond[h.destination()]; {
+	case !h.isQueue:
+		o.exchange = h.Name.Name
+	case next == nil:
 		return nil
+	default:
+		o = *next
 	}
-	o.exchange = h.Name.Name
 	return c.search(c.simplified(o), seen)
 }

@@ -32,6 +32,8 @@ type Job struct {
 	// Patience is how long a queue is tried that does not answer.
 	Patience time.Duration
 	Progress Progress
+	// retries counts the rounds of sweeps that had to be followed by another.
+	retries atomic.Int64
 }
 
 // Progress may be read from any goroutine. The totals are estimates.
@@ -55,21 +57,19 @@ type snapshot struct {
 	*remote
 	given queuehost.BackupSnapshot
 	state *queue.Queue
+	spell spell
+	// isUrgent is as in queuehost.BackupQuestion, for the reads of what it refers to.
+	isUrgent bool
 }
 
 // sweep passes snapshots of some queues to visit, a few of one node at a time, until visit has marked each as done
 // or it is deleted. It gives up on the others once none has been finished for the job's patience.
 func (j *Job) sweep(ctx context.Context, queues []*remote, hold time.Duration, visit func(context.Context, ident.Node, []snapshot) error) error {
 	defer j.Progress.Waiting.Store(0)
-	for _, q := range queues {
-		q.done = false
-	}
 	batchMax, pause, waited := queuehost.BackupItemsMax, pauseMin, time.Duration(0)
 	for {
 		began := j.Cluster.Now()
-		err := each(ctx, j.Parallel, byLeader(queues, batchMax), func(ctx context.Context, batch []*remote) error {
-			return j.visitBatch(ctx, batch, hold, visit)
-		})
+		err := j.round(ctx, queues, batchMax, hold, visit)
 		left := where(queues, func(q *remote) bool { return !q.done && !q.deleted })
 		if len(left) < len(queues) {
 			waited = 0
@@ -77,6 +77,7 @@ func (j *Job) sweep(ctx context.Context, queues []*remote, hold time.Duration, v
 		if err != nil || len(left) == 0 || waited >= j.Patience {
 			return err
 		}
+		j.retries.Add(1)
 		j.Progress.Waiting.Store(int64(len(left)))
 		if err := j.Cluster.Sleep(ctx, pause); err != nil {
 			return err
@@ -85,6 +86,16 @@ func (j *Job) sweep(ctx context.Context, queues []*remote, hold time.Duration, v
 		queues, batchMax, pause = left, max(batchMax/4, 1), min(2*pause, pauseMax)
 		waited += min(j.Cluster.Now().Sub(began), roundCostMax)
 	}
+}
+
+// round asks once for each of some queues.
+func (j *Job) round(ctx context.Context, queues []*remote, batchMax int, hold time.Duration, visit func(context.Context, ident.Node, []snapshot) error) error {
+	for _, q := range queues {
+		q.done = false
+	}
+	return each(ctx, j.Parallel, byLeader(queues, batchMax), func(ctx context.Context, batch []*remote) error {
+		return j.visitBatch(ctx, batch, hold, visit)
+	})
 }
 
 func byLeader(queues []*remote, batchMax int) (batches [][]*remote) {
@@ -120,6 +131,7 @@ func (j *Job) visitBatch(ctx context.Context, batch []*remote, hold time.Duratio
 		switch {
 		case len(s.given.State) > 0:
 			s.state, err = queue.Restore(s.given.State)
+			s.spell = spell{Run: answer.Run, Term: s.given.Term}
 			snapshots, q.misses = append(snapshots, s), 0
 		case s.given.Leader == node && len(snapshots) > 0:
 			again = append(again, q)

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,12 +45,16 @@ type taking struct {
 	packer  *packer
 	reading chan struct{} // has an element for each read under way
 	// base has the queues of the backup whose chunks this one may reuse.
-	base   map[ident.Group]*savedQueue
-	baseID string
+	base       map[ident.Group]*savedQueue
+	baseID     string
+	baseSpells map[ident.Group]spell
+	// defined is the latest export. awaitsRoutes is as in Catalog.
+	defined      *definitions
+	awaitsRoutes bool
 	// queues and byGroup change only between sweeps.
 	queues  []*tracked
 	byGroup map[ident.Group]*tracked
-	// allUpTo is a group up to which no queue is missing from those, in the vhosts that need further passes.
+	// allUpTo is a group up to which no queue is missing from those.
 	allUpTo ident.Group
 
 	mu sync.Mutex // guards the chunks of each queue
@@ -72,49 +75,60 @@ func (j *Job) Take(ctx context.Context, o TakeOptions) (*Report, error) {
 		Job: j, packer: newPacker(j.Repository, id), reading: make(chan struct{}, j.Parallel), byGroup: map[ident.Group]*tracked{},
 		summary: Summary{Format: format, ID: id, State: Unfinished, Cluster: catalog.Cluster, VHost: o.VHost, KeyID: j.Repository.keyID, Began: began.UTC()},
 	}
-	if len(catalog.Queues) == 0 { // A mistyped vhost must leave nothing in the store.
-		if _, _, err := t.definitions(ctx); err != nil {
-			return nil, err
-		}
+	// This also keeps a mistyped vhost from leaving anything in the store.
+	if t.defined, err = t.export(ctx); err != nil {
+		return nil, err
 	}
-	if !o.Full {
-		if err := t.findBase(ctx); err != nil {
-			return nil, err
-		}
+	all, err := j.Repository.List(ctx, j.Parallel)
+	if t.summary.follow(all); err == nil && !o.Full {
+		err = t.findBase(ctx, all)
+	}
+	if err != nil {
+		return nil, err
 	}
 	t.track(catalog)
 	if err := t.begin(ctx); err != nil {
 		return nil, err
 	}
 	gaps, err := t.run(ctx)
-	if errors.Is(err, errDeleted) {
-		return nil, fmt.Errorf("backup %s has failed: %w", id, err)
-	}
 	if err != nil {
-		parting, cancel := context.WithTimeout(context.WithoutCancel(ctx), partingPatience)
-		defer cancel()
-		_ = errors.Join(t.packer.flush(parting), t.checkpoint(parting)) // They only spare the next backup some work.
-		return nil, fmt.Errorf("backup %s is unfinished: %w", id, err)
+		return nil, t.giveUp(ctx, err)
 	}
 	return &Report{t.summary, gaps, catalog.LeftOut}, nil
 }
 
-// run exports the definitions last, so that they have every queue which a dead letter may have gone to.
+// giveUp follows a failure, and returns the error to show for it.
+func (t *taking) giveUp(ctx context.Context, failure error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), partingPatience)
+	defer cancel()
+	if _, err := t.listUnlessDeleted(ctx); errors.Is(err, errDeleted) {
+		return fmt.Errorf("backup %s has failed: %w", t.summary.ID, err)
+	}
+	_ = errors.Join(t.packer.flush(ctx), t.checkpoint(ctx)) // They only spare the next backup some work.
+	t.discard(ctx, dataName(leaseName(t.summary.ID)))
+	return fmt.Errorf("backup %s is unfinished: %w", t.summary.ID, failure)
+}
+
 func (t *taking) run(ctx context.Context) ([]Gap, error) {
 	gaps, err := t.captureAll(ctx)
 	if err != nil {
 		return nil, err
 	}
-	x, s := new(index), t.summary
-	if x.Definitions, x.Gaps, err = t.definitions(ctx); err != nil {
+	for _, held := range t.defined.lists[heldSection] {
+		gaps = append(gaps, Gap{VHost: held.Name, Reason: "an import of definitions had not finished, so some of them may be missing"})
+	}
+	vhosts := t.defined.byIdentity("vhosts")
+	queues := where(t.queues, func(q *tracked) bool { return !q.deleted && vhosts[identity{Name: q.Name.VHost}] != nil })
+	filled := where(queues, func(q *tracked) bool { return q.saved != nil })
+	if err := t.defined.addDeleted(filled); err != nil {
 		return nil, err
 	}
-	x.Gaps = append(x.Gaps, gaps...)
-	for _, q := range where(t.queues, func(q *tracked) bool { return !q.deleted }) {
-		if s.Queues++; q.saved != nil {
-			x.Queues, s.Messages, s.Bytes = append(x.Queues, q.saved), s.Messages+q.saved.Messages, s.Bytes+q.saved.Bytes
-		}
+	x, s := &index{Definitions: t.defined.encode(), Gaps: gaps, Spells: map[ident.Group]spell{}, AwaitsRoutes: t.awaitsRoutes}, t.summary
+	for _, q := range filled {
+		x.Queues, x.Spells[q.Group] = append(x.Queues, q.saved), q.spell
+		s.Messages, s.Bytes = s.Messages+q.saved.Messages, s.Bytes+q.saved.Bytes
 	}
+	s.Queues, s.Checkpoint = len(queues), 0
 	if s.State, s.Ended = Complete, t.Cluster.Now().UTC(); len(x.Gaps) > 0 {
 		s.State = Partial
 	}
@@ -130,27 +144,20 @@ func (t *taking) run(ctx context.Context) ([]Gap, error) {
 	return x.Gaps, err
 }
 
-func (t *taking) definitions(ctx context.Context) (_ json.RawMessage, gaps []Gap, _ error) {
+func (t *taking) export(ctx context.Context) (*definitions, error) {
 	d, err := exportDefinitions(ctx, t.Cluster)
-	if err == nil {
-		d, err = d.only(Selection{VHost: t.summary.VHost})
-	}
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if err := d.addDeleted(where(t.queues, func(q *tracked) bool { return !q.deleted && q.saved != nil })); err != nil {
-		return nil, nil, err
-	}
-	for _, held := range d.lists[heldSection] {
-		gaps = append(gaps, Gap{VHost: held.Name, Reason: "an import of definitions had not finished, so some of them may be missing"})
-	}
-	return d.encode(), gaps, nil
+	return d.only(Selection{VHost: t.summary.VHost})
 }
 
 // findBase looks for the newest backup whose chunks can be reused. It may be unfinished.
-func (t *taking) findBase(ctx context.Context) error {
-	all, err := t.Repository.List(ctx, t.Parallel)
+func (t *taking) findBase(ctx context.Context, all []*Summary) error {
 	for _, s := range slices.Backward(all) {
+		if s.FailedVerify && s.series() == t.summary.series() { // The older ones may share its damage.
+			break
+		}
 		if s.State == Damaged || s.series() != t.summary.series() || s.KeyID != t.summary.KeyID {
 			continue
 		}
@@ -163,7 +170,7 @@ func (t *taking) findBase(ctx context.Context) error {
 		}
 		return err
 	}
-	return err
+	return nil
 }
 
 func (t *taking) inherit(s *Summary, x *index) {
@@ -173,7 +180,7 @@ func (t *taking) inherit(s *Summary, x *index) {
 			usedBytes[c.Pack] += int64(c.To-c.From) + t.Repository.overhead()
 		}
 	}
-	t.base, t.baseID, t.packer.stored = map[ident.Group]*savedQueue{}, s.ID, s.Objects
+	t.base, t.baseID, t.baseSpells, t.packer.stored = map[ident.Group]*savedQueue{}, s.ID, x.Spells, s.Objects
 	for _, q := range x.Queues {
 		q.Chunks = where(q.Chunks, func(c chunk) bool { return s.Objects[c.Pack] > 0 && usedBytes[c.Pack] >= s.Objects[c.Pack]/sparseShare })
 		t.base[q.Group] = q
@@ -182,13 +189,14 @@ func (t *taking) inherit(s *Summary, x *index) {
 
 // track adds the queues of a catalog that are new, and returns them.
 func (t *taking) track(c Catalog) (added []*tracked) {
+	t.awaitsRoutes = c.AwaitsRoutes
 	for _, listed := range c.Queues {
 		if t.byGroup[listed.Group] != nil {
 			continue
 		}
 		q := &tracked{remote: &remote{Queue: listed}}
 		if before := t.base[q.Group]; before != nil {
-			q.chunks, q.history, q.inherited, q.inheritedState = before.Chunks, before.History, true, before.State
+			q.chunks, q.history, q.spell, q.heritage = before.Chunks, before.History, t.baseSpells[q.Group], &heritage{state: before.State}
 		}
 		t.byGroup[q.Group], added = q, append(added, q)
 		t.Progress.QueuesTotal.Add(1)
@@ -200,16 +208,23 @@ func (t *taking) track(c Catalog) (added []*tracked) {
 
 // checkpoint stores the chunks so far, without any snapshot. That also keeps them from being deleted.
 func (t *taking) checkpoint(ctx context.Context) error {
-	x := new(index)
+	x := &index{Spells: map[ident.Group]spell{}}
 	t.mu.Lock()
 	for _, q := range t.queues {
 		if len(q.chunks) > 0 {
 			x.Queues = append(x.Queues, &savedQueue{Group: q.Group, History: q.history, Chunks: slices.Clone(q.chunks)})
+			x.Spells[q.Group] = q.spell
 		}
 	}
 	t.mu.Unlock()
 	t.savedAt = t.Cluster.Now()
-	return t.save(ctx, &t.summary, x)
+	t.summary.Checkpoint++
+	err := t.save(ctx, &t.summary, x)
+	// The first stays, since a listing could miss both the one that goes and the one that comes.
+	if previous := t.summary.Checkpoint - 1; err == nil && previous > 1 {
+		t.discardCheckpoint(ctx, previous)
+	}
+	return err
 }
 
 func (t *taking) checkpointIfDue(ctx context.Context) error {
@@ -226,6 +241,7 @@ func (t *taking) checkpointIfDue(ctx context.Context) error {
 func (t *taking) save(ctx context.Context, s *Summary, x *index) error {
 	var stored map[string]int64
 	stored, s.NewBytes = t.packer.soFar()
+	s.Saved = t.Cluster.Now().UTC()
 	if err := t.Repository.save(ctx, s, x, stored); err != nil {
 		return fmt.Errorf("cannot store the backup: %w", err)
 	}

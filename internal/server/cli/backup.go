@@ -47,13 +47,21 @@ It exits with 1 unless the backup is complete.`,
 	})
 }
 
+func (o *operator) findBackup(j *backup.Job, id string, choose func([]*backup.Summary) (*backup.Summary, error)) (*backup.Summary, error) {
+	s, err := j.Repository.Find(o.ctx, j.Parallel, id, choose)
+	if err == nil && s.PassedOver != "" {
+		fmt.Fprintf(o.err, "This takes backup %s, since the newer %s is unfinished.\n", s.ID, s.PassedOver)
+	}
+	return s, err
+}
+
 func (o *operator) verify(j *backup.Job, s *backup.Summary) (*backup.Report, error) {
 	return withProgress(o, &j.Progress, func() (*backup.Report, error) { return j.Verify(o.ctx, s, nil) })
 }
 
 // showBackup fails unless the backup is complete.
 func (o *operator) showBackup(r *backup.Report, verified bool) error {
-	r.Objects = nil
+	r.Objects, r.Follows = nil, nil
 	err := o.show(r, func() {
 		o.printf("Backup %s is %s. It has %s, of %s, in %s, and added %s to the store.\n",
 			r.ID, printable(string(r.State)), count(r.Messages, "message", "messages"), size(r.Bytes), count(r.Queues, "queue", "queues"), size(r.NewBytes))
@@ -107,7 +115,9 @@ func (p Program) listBackups() *cobra.Command {
 			return err
 		}
 		for _, s := range all {
-			s.Objects = nil
+			if s.Objects, s.Follows = nil, nil; s.FailedVerify {
+				s.State, s.Damage = backup.Damaged, cmp.Or(s.Damage, "it has failed a verification")
+			}
 		}
 		return o.show(map[string]any{"backups": web.List(all)}, func() {
 			t := newTable(o.out, "ID", "STATE", "TOOK", "QUEUES", "MESSAGES", "SIZE", "ADDED", "VHOST", "ENCRYPTED", "CLUSTER")
@@ -134,7 +144,7 @@ func (p Program) verifyBackup() *cobra.Command {
 	var id string
 	typedString(cmd, &id, "id", "the backup's `ID` (default: the newest that has ended)")
 	return p.onStore(cmd, func(o *operator, j *backup.Job, _ []string) error {
-		s, err := j.Repository.Find(o.ctx, j.Parallel, id, backup.Newest)
+		s, err := o.findBackup(j, id, backup.Newest)
 		if err != nil {
 			return err
 		}

@@ -163,7 +163,7 @@ func (c *backupClient) Queues(ctx context.Context, q backup.Query) (backup.Catal
 
 func (c *backupClient) Ask(ctx context.Context, q backup.Question) (queuehost.BackupAnswer, error) {
 	answer, err := post[admin.BackupRead](ctx, c, callPatience, admin.BackupReadPath, q)
-	if err != nil {
+	if err != nil || q.IsUrgent {
 		return answer.BackupAnswer, err
 	}
 	bytes := 0

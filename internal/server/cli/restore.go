@@ -50,7 +50,7 @@ If it is interrupted, repeat it: it goes on where it stopped, and restores no me
 		if err := checkRestore(cmd, options); err != nil {
 			return err
 		}
-		s, err := j.Repository.Find(o.ctx, j.Parallel, id, backup.NewestOf(options.VHost))
+		s, err := o.findBackup(j, id, backup.NewestOf(options.VHost))
 		if err != nil {
 			return err
 		}
@@ -63,6 +63,8 @@ If it is interrupted, repeat it: it goes on where it stopped, and restores no me
 			return fmt.Errorf("the restore is not complete: messages of %s are missing", count(len(report.Gaps), "queue", "queues"))
 		case len(report.Skipped) > 0:
 			return exitf(exitRefused, "%s could not be restored; the rest was", count(len(report.Skipped), "definition", "definitions"))
+		case report.Holds && options.Queue == "":
+			return exitf(exitRefused, "every message is back, but the dead letters of %s lack their route", count(len(report.Waiting), "queue", "queues"))
 		default:
 			return err
 		}

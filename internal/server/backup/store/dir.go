@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path"
+
+	"github.com/drover-mq/drover/internal/base/disk"
 )
 
 // Dir is a directory that only its owner can read. No name leads out of it.
@@ -16,7 +18,7 @@ type Dir struct{ root *os.Root }
 // OpenDir makes the directory first, if asked to.
 func OpenDir(name string, create bool) (*Dir, error) {
 	if create {
-		if err := os.MkdirAll(name, 0o700); err != nil {
+		if err := disk.MakeDir(name); err != nil {
 			return nil, err
 		}
 	}
@@ -30,6 +32,9 @@ func (d *Dir) Put(_ context.Context, name string, data []byte) error {
 		return err
 	}
 	temporary := name + ".tmp"
+	if len(data) == 0 { // It cannot be torn, and several commands may store it at once.
+		temporary = name
+	}
 	f, err := d.root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err

@@ -1,0 +1,121 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// interrupt runs a restore that stops when it comes to some queue.
+func (r *rig) interrupt(s *Summary, o RestoreOptions, at *machine) {
+	r.t.Helper()
+	r.beforeRestore = func(batch *broker.Restoration) error {
+		if r.queues[batch.Group-1] == at {
+			return errors.New("killed")
+		}
+		return nil
+	}
+	job := r.job()
+	job.Parallel = 1
+	if _, err := job.Restore(r.t.Context(), s, o); err == nil {
+		r.t.Fatal("the restore was not interrupted")
+	}
+	r.beforeRestore = nil
+}
+
+// twoQueues makes a backup of them, and empties them. The first is restored first.
+func (r *rig) twoQueues(firsts queue.Settings) (_ *Summary, first, second *machine) {
+	first, second = r.declare("first", firsts), r.declare("jobs", queue.Settings{})
+	first.fill("a", 2)
+	second.fill("b", 1)
+	s := r.take()
+	first.do(queue.Command{Verb: queue.Purge})
+	second.do(queue.Command{Verb: queue.Purge})
+	return s, first, second
+}
+
+func (r *rig) want(got any, want string) {
+	if r.t.Helper(); fmt.Sprint(got) != want {
+		r.t.Errorf("got %v, want %s", got, want)
+	}
+}
+
+func TestARepeatFillsAQueueThatHasBeenFedSinceTheRestoreBegan(t *testing.T) {
+	r := newRig(t)
+	s, first, second := r.twoQueues(queue.Settings{})
+	r.interrupt(s, RestoreOptions{Occupied: Skip}, second)
+	second.fill("new", 1)
+	r.want([]bool{first.state.IsStill(), second.state.IsStill()}, "[true true]")
+	r.restore(s, RestoreOptions{Occupied: Skip})
+	r.want([]any{first.labels(), second.labels(), first.state.IsStill()}, "[[a0 a1] [new0 b0] false]")
+}
+
+func TestAnInterruptedAgainIsSafeToRepeatWithOrWithoutTheFlag(t *testing.T) {
+	for _, again := range []bool{false, true} {
+		r := newRig(t)
+		s, first, second := r.twoQueues(queue.Settings{})
+		r.restore(s, RestoreOptions{})
+		r.interrupt(s, RestoreOptions{Again: true, Occupied: Append}, second)
+		r.restore(s, RestoreOptions{Again: again, Occupied: Append})
+		r.want([]any{first.labels(), second.labels()}, "[[a0 a1 a0 a1] [b0 b0]]")
+	}
+}
+
+func TestARepeatFillsAQueueThatWasDeletedButNotOneThatExpired(t *testing.T) {
+	for isDeleted, want := range map[bool]string{true: "[a0 a1]", false: "[]"} {
+		r, settings := newRig(t), queue.Settings{Expires: time.Minute}
+		s, first, _ := r.twoQueues(settings)
+		r.restore(s, RestoreOptions{})
+		if first.isDeleted = true; isDeleted {
+			r.order(meta.ExpectSeal{Group: first.standIn})
+		}
+		first = r.declare("first", settings)
+		r.restore(s, RestoreOptions{})
+		r.want(first.labels(), want)
+	}
+}
+
+func TestLettersStayInTheBackupUntilTheirRouteIsBack(t *testing.T) {
+	r, settings := newRig(t), queue.Settings{DeadLetter: true, DeadLetterExchange: "x", MaxLength: queue.LimitOf(1)}
+	r.routing = routeToJobs
+	r.declare("orders", settings).fill("m", 3)
+	r.declare("jobs", queue.Settings{})
+	s := r.take()
+
+	r.queues, r.routing = nil, ""
+	orders := r.declare("orders", settings)
+	report := r.restore(s, RestoreOptions{Selection: Selection{"/", "orders"}})
+	r.want([]any{orders.labels(), len(report.Gaps), orders.state.IsStill()}, "[[m2] 1 true]")
+
+	r.routing = routeToJobs
+	r.declare("jobs", queue.Settings{})
+	report = r.restore(s, RestoreOptions{})
+	r.want([]any{orders.labels(), len(report.Gaps), orders.state.IsStill(), r.metadata.OpenRestores()}, "[[m2 m0 m1] 0 false []]")
+}
+
+func TestARestoreThatIsGivenUpReleasesItsQueuesAndCanStillGoOn(t *testing.T) {
+	r := newRig(t)
+	s, first, second := r.twoQueues(queue.Settings{})
+	r.interrupt(s, RestoreOptions{}, second)
+	released, err := Release(t.Context(), r.cluster, s.ID)
+	r.want([]any{released, err, first.state.IsStill()}, "[1 <nil> false]")
+	r.restore(s, RestoreOptions{})
+	r.want([]any{first.labels(), second.labels()}, "[[a0 a1] [b0]]")
+}
+
+func TestAFullQueueThatRefusesTakesBackItsUnacknowledgedMessagesToo(t *testing.T) {
+	r, settings := newRig(t), queue.Settings{MaxLength: queue.LimitOf(2), Overflow: queue.RejectPublish}
+	q := r.declare("q", settings)
+	q.fill("held", 1)
+	q.do(queue.Command{Verb: queue.Get, Consumer: 1})
+	q.fill("m", 2)
+	s := r.take()
+	r.queues = nil
+	q = r.declare("q", settings)
+	r.want([]any{r.restore(s, RestoreOptions{}).Gaps, q.labels()}, "[[] [held0 m0 m1]]")
+}

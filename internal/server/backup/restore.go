@@ -32,6 +32,8 @@ type RestoreOptions struct {
 	Again bool
 	// OverwriteDefinitions replaces those that differ. AcceptLoss restores what there is of a partial or damaged backup.
 	OverwriteDefinitions, AcceptLoss, DryRun bool
+	// Login is the user as whom it runs. That one is overwritten last, since its password may change.
+	Login string
 }
 
 // RestoreReport is the outcome of a restore, or with DryRun its plan.
@@ -111,6 +113,9 @@ func (j *Job) Restore(ctx context.Context, s *Summary, o RestoreOptions) (*Resto
 	}
 	if existing.begun, err = r.recall(ctx); err != nil {
 		return nil, err
+	}
+	if existing.byIdentity("users")[identity{Name: o.Login}] == nil { // It has a token.
+		r.Login = ""
 	}
 	wanted, r.report.Definitions = wanted.restorable(existing, o.OverwriteDefinitions)
 	if err := r.admit(); err != nil {
@@ -280,10 +285,21 @@ func (r *restoring) run(ctx context.Context, wanted *definitions) error {
 			return each(ctx, r.Parallel, r.targets, func(ctx context.Context, t *target) error { return r.restorePart(ctx, t, p) })
 		}
 	}
-	define := func(ctx context.Context) error { return r.define(ctx, wanted) }
+	isLogin := func(section string, it item) bool {
+		return section == "users" && it.Name == r.Login && r.OverwriteDefinitions
+	}
+	define := func(ctx context.Context) error {
+		return r.define(ctx, wanted.filter(func(section string, it item) bool { return !isLogin(section, it) }))
+	}
+	overwriteLogin := func(ctx context.Context) error {
+		if login := wanted.filter(isLogin); len(login.lists["users"]) > 0 && !r.report.Holds {
+			return r.importAll(ctx, login)
+		}
+		return nil
+	}
 	// The queues that exist are held before the import gives their letters a route. A queue's own messages
 	// are older than those that were on their way to it.
-	for _, step := range []func(context.Context) error{r.begin, r.hold, define, r.hold, fill(queue.Queued), r.checkRoutes, fill(queue.Leaving), r.end} {
+	for _, step := range []func(context.Context) error{r.begin, r.hold, define, r.hold, fill(queue.Queued), r.checkRoutes, fill(queue.Leaving), r.end, overwriteLogin} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -291,10 +307,16 @@ func (r *restoring) run(ctx context.Context, wanted *definitions) error {
 	return nil
 }
 
+func (r *restoring) importAll(ctx context.Context, d *definitions) error {
+	skipped, err := r.Cluster.Import(ctx, d.encode())
+	r.report.Skipped = append(r.report.Skipped, skipped...)
+	return err
+}
+
 // define imports the definitions, and finds the queues that they make.
-func (r *restoring) define(ctx context.Context, wanted *definitions) (err error) {
+func (r *restoring) define(ctx context.Context, wanted *definitions) error {
 	if c := r.report.Definitions; len(c.Added)+len(c.Replaced) > 0 || c.finishesImport {
-		if r.report.Skipped, err = r.Cluster.Import(ctx, wanted.encode()); err != nil {
+		if err := r.importAll(ctx, wanted); err != nil {
 			return err
 		}
 	}

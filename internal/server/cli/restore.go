@@ -54,6 +54,13 @@ If it is interrupted, repeat it: it goes on where it stopped, and restores no me
 		if err != nil {
 			return err
 		}
+		if options.OverwriteDefinitions {
+			var login struct{ Name string }
+			if err := o.get(o.ctx, apiPath("whoami"), &login); err != nil {
+				return err
+			}
+			options.Login = login.Name
+		}
 		report, err := withProgress(o, &j.Progress, func() (*backup.RestoreReport, error) { return j.Restore(o.ctx, s, options) })
 		if err != nil {
 			return err

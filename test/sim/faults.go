@@ -17,6 +17,8 @@ type weather struct {
 	lossPercent int
 	jitter      time.Duration
 	badLinks    map[string]badLink // by address
+	// deafUntil is when each address gets fresh frames again: see freeze.
+	deafUntil map[string]time.Duration
 	// mends end the faults that are in force, in the order these began.
 	mends  []func()
 	healed bool
@@ -25,7 +27,9 @@ type weather struct {
 	lastMend time.Duration
 }
 
-func newWeather() weather { return weather{cuts: map[[2]string]int{}, badLinks: map[string]badLink{}} }
+func newWeather() weather {
+	return weather{cuts: map[[2]string]int{}, badLinks: map[string]badLink{}, deafUntil: map[string]time.Duration{}}
+}
 
 // ailments are what is wrong with one machine.
 type ailments struct {
@@ -38,6 +42,9 @@ type ailments struct {
 }
 
 func (c *cluster) frameLost(from, to string) bool {
+	if c.Now() < c.deafUntil[to] {
+		return true
+	}
 	if c.hasCells() {
 		isOneCell := from == to
 		from, _ = ident.SplitAddress(from)
@@ -313,6 +320,16 @@ func (c *cluster) pause() bool {
 	if n == nil {
 		return false
 	}
+	resume := c.freeze(n)
+	c.mendLater(func() { resume(c.between(0, pick(c, time.Millisecond, reconnectMax))) })
+	return true
+}
+
+// reconnectMax is how long the peers of a paused node may take to reach it again.
+const reconnectMax = 1500 * time.Millisecond
+
+// freeze pauses a machine. When it resumes it reads the old frames in its sockets, and for a while gets no newer ones.
+func (c *cluster) freeze(n *node) (resume func(deafFor time.Duration)) {
 	c.tell("%s pauses", n.name)
 	n.paused = true
 	var runs []*process
@@ -320,16 +337,18 @@ func (c *cluster) pause() bool {
 		runs = append(runs, cell.process)
 		cell.loop.Pause()
 	}
-	c.mendLater(func() {
+	return func(deafFor time.Duration) {
 		n.paused = false
+		for _, cell := range n.cells {
+			c.deafUntil[cell.addr] = c.Now() + deafFor
+		}
 		for _, p := range runs {
 			if !p.halted {
 				c.tell("%s resumes", n.name)
 				p.loop.Resume()
 			}
 		}
-	})
-	return true
+	}
 }
 
 func partitionOf(side func(*cluster) []*node) func(*cluster) bool {

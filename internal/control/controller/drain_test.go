@@ -91,6 +91,19 @@ func TestAQueueWhoseNodesAreAllUpIsNotSaidToBeUnreachable(t *testing.T) {
 	}
 }
 
+func TestAMajorityThatIsUpIsNotSaidToBeUnreachable(t *testing.T) {
+	r := newRig(t, 2, 5, 5)
+	r.declare(1)
+	g := r.byNum[r.queues(meta.QueueQuery{}).Queues[0].Record.Group]
+	dead := slices.DeleteFunc(r.liveVoters(g), func(h *host) bool { return h == r.metaLeader() })[0]
+	g.stopped = true
+	dead.kill()
+	r.world.RunFor(10 * time.Second)
+	if s := r.status(); len(s.Blocked) != 1 || !strings.Contains(s.Blocked[0].Reason, "elected no leader") || !slices.Equal(s.Blocked[0].Nodes, []string{dead.name}) {
+		t.Errorf("status lists %+v", s.Blocked)
+	}
+}
+
 func TestLeaderKilledMidDrain(t *testing.T) {
 	for delay := 0 * time.Millisecond; delay < 120*time.Millisecond; delay += 20 * time.Millisecond {
 		r := newRig(t, uint64(delay), 12, 4)

@@ -102,10 +102,7 @@ func (s *scene) leaderless(v *view) (meta.Blocked, bool) {
 	case s.wrecked[v.record.Group] && v.leaderlessSince != 0:
 		return s.blockedWrecked(v), true
 	case v.leaderlessSince != 0 && s.now-v.leaderlessSince >= leaderlessLimit:
-		if down := s.those(v.record.Holders(), isDown); len(down) > 0 {
-			return blockedFor(v, reconcile.NoMajority, down), true
-		}
-		return blockedFor(v, reconcile.NoLeader, nil), true
+		return blockedFor(v, reconcile.NoLeader, s.those(v.record.Holders(), isDown)), true
 	}
 	return meta.Blocked{}, false
 }

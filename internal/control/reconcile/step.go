@@ -100,8 +100,8 @@ var explanations = [...]explanation{
 	NoMajority: {"a majority of the copies is unreachable",
 		"Bring back a node that holds a copy; the queue then carries on by itself. If those nodes run, follow the warnings in `drover status`. " +
 			"Only if they are gone for good, see `drover recover`.", true},
-	NoLeader: {"the nodes of its copies are up, but the copies have elected no leader",
-		"Follow the warnings in `drover status`, and see `drover explain`. If most of its copies have diverged, see `drover recover`.", true},
+	NoLeader: {"enough of its nodes are up, but the copies have elected no leader",
+		"Bring back any that is down, follow the warnings in `drover status`, and see `drover explain`. If most of its copies have diverged, see `drover recover`.", true},
 	NoCopyReachable: {"no copy is reachable",
 		"Bring back the nodes that hold its copies; the queue then carries on by itself. If they are gone for good, see `drover recover`.", true},
 	Paused: {"moves are paused", "Run `drover moves resume`.", true},

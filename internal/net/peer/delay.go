@@ -26,6 +26,8 @@ const (
 	// roundTripMax is the slowest round trip that still shows a peer to be of use, unless
 	// all are slow.
 	roundTripMax = 5 * time.Second
+	// lagMax bounds the lag and RoundTrip, and so every wait that follows them.
+	lagMax = 5 * time.Second
 	// delayMemory is how long a slow round trip takes to be forgotten.
 	delayMemory = 10 * time.Second
 )
@@ -70,7 +72,7 @@ func (m *Mesh) RoundTrip(n ident.Node) time.Duration {
 	if k == nil {
 		return 0
 	}
-	latest := min(k.pace.excess+min(k.pace.floor, k.pace.lastFloor), k.delay.value(m.loop.Now()))
+	latest := min(k.pace.excess+k.pace.quickest(), k.delay.value(m.loop.Now()), lagMax)
 	return max(latest, m.lag.value, k.theirLag)
 }
 
@@ -124,7 +126,7 @@ func (g *lag) update(links []*link, now time.Duration) {
 		slices.Sort(g.scratch)
 		median = g.scratch[(len(g.scratch)-1)/2]
 	}
-	g.current, g.lastMedian = min(median, g.lastMedian), median
+	g.current, g.lastMedian = min(median, g.lastMedian, lagMax), median
 	g.peak.note(now, g.current)
 	g.value = g.peak.value(now)
 }

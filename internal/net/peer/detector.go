@@ -16,7 +16,7 @@ func (m *Mesh) hear(k *link, h *header, via ident.Node) {
 	k.heardAt, k.refused = now, false
 	routeChanged := via != 0 && via != k.arrivals.via
 	if k.arrivals.note(h.stamp, via, now) {
-		k.resting, k.theirLag = h.flags&flagResting != 0, h.receipt.lag
+		k.resting, k.theirLag = h.flags&flagResting != 0, min(h.receipt.lag, lagMax)
 		k.window.room, k.window.largest = h.room, h.largest
 		m.noteSickness(k, h.flags&flagSick != 0, now)
 	}
@@ -44,8 +44,11 @@ func (m *Mesh) hear(k *link, h *header, via ident.Node) {
 func (m *Mesh) takeEcho(k *link, h *header, now time.Duration) {
 	roundTrip := max(now-h.echo-h.receipt.held, 0)
 	if h.echo > k.echo {
-		k.pace.note(now, roundTrip)
-		m.noteTrip(k, h.echo, now)
+		isTypical := k.precedent.note(h.echo, now, roundTrip)
+		if isTypical {
+			k.pace.note(now, roundTrip)
+		}
+		m.noteTrip(k, h.echo, now, roundTrip-k.pace.quickest())
 	}
 	if h.echo > k.echo && roundTrip < max(roundTripMax, m.lag.allowance()) {
 		// An answer that comes just after the verdict shows that it was hasty. One that

@@ -73,6 +73,7 @@ type health struct {
 	awaiting []awaited // see WhenAnswered, in order of time
 
 	delay     delay
+	precedent precedent
 	theirLag  time.Duration
 	slowTrips slowTrips
 	sickSince time.Duration

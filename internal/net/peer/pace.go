@@ -48,7 +48,7 @@ func (p *pace) note(now, roundTrip time.Duration) {
 		p.floor, p.lastFloor, p.periodEnd = roundTrip, p.floor, now+floorPeriod
 	}
 	p.floor = min(p.floor, roundTrip)
-	p.excess, p.excessAt = roundTrip-min(p.floor, p.lastFloor), now
+	p.excess, p.excessAt = roundTrip-p.quickest(), now
 	excess := min(p.excess, gapMax)
 	if excess > p.waiting {
 		p.waiting += (excess - p.waiting) / 8
@@ -56,6 +56,8 @@ func (p *pace) note(now, roundTrip time.Duration) {
 		p.waiting += (excess - p.waiting) / 4
 	}
 }
+
+func (p *pace) quickest() time.Duration { return min(p.floor, p.lastFloor) }
 
 func (p *pace) gap() time.Duration {
 	if p.waiting < gapMin {

@@ -68,9 +68,9 @@ func (m *Mesh) isUnexplained(k *link, wait, now time.Duration) bool {
 	return wait >= 2*busy && !wasOut
 }
 
-func (m *Mesh) noteTrip(k *link, sentAt, now time.Duration) {
+func (m *Mesh) noteTrip(k *link, sentAt, now, wait time.Duration) {
 	stoodStill := now-k.progressAt >= slowTripMin
-	if (stoodStill || k.pace.excess >= slowLineMin) && m.isUnexplained(k, k.pace.excess, now) {
+	if (stoodStill || wait >= slowLineMin) && m.isUnexplained(k, wait, now) {
 		k.slowTrips.note(sentAt, now)
 	}
 }

@@ -152,7 +152,7 @@ func (c *Convoy) disband() {
 // disbandAfter bounds the wait for the next message. A convoy repeats nothing, so ordinary Raft must make up for what was lost.
 func (c *Convoy) disbandAfter(limit time.Duration) {
 	if c.timer.Stop(); c.aboard != 0 {
-		c.timer = c.host.loop.After(limit+c.Pilot().slack(), c.disband)
+		withSlack(limit).arm(c.host.loop, &c.timer, func() time.Duration { return c.Pilot().slack() }, c.disband)
 	}
 }
 

@@ -63,26 +63,25 @@ func (el *election) review(hasLeader bool) {
 		el.r.raft().EndCaretaking()
 		el.r.rejoin.StopAsking()
 	case !el.timer.Pending() && !el.queued:
-		el.campaignIn(el.delay())
+		el.campaignAfter(el.delay())
 	}
 }
 
 // delay lets one voter stand at once, and the others in turn.
-func (el *election) delay() time.Duration {
-	slack := el.r.slack()
-	gap := campaignGap + slack
+func (el *election) delay() patience {
+	gap := withSlack(campaignGap)
 	switch {
 	case el.failures > 0:
-		wait := el.r.host.mesh.Strain().Stretch(backoff.Policy{First: campaignGap, Most: campaignWaitMax}.Pause(el.failures-1)) + slack
-		return wait + time.Duration(el.r.host.loop.Rand().Int64N(int64(wait)))
-	case el.r.soft.Lead == raft.None && el.yieldedAt != 0 && el.now()-el.yieldedAt < handoverLimit+slack:
-		return handoverLimit + slack + time.Duration(el.rank())*gap // On slow disks that election needs as long.
+		pause := el.r.host.mesh.Strain().Stretch(backoff.Policy{First: campaignGap, Most: campaignWaitMax}.Pause(el.failures - 1))
+		return withSlack(pause).times(1 + el.r.host.loop.Rand().Float64())
+	case el.r.soft.Lead == raft.None && el.yieldedAt != 0 && !el.r.isOverdue(el.now()-el.yieldedAt, handoverLimit):
+		return withSlack(handoverLimit).plus(gap.times(float64(el.rank()))) // On slow disks that election needs as long.
 	case el.r.soft.Lead == raft.None:
-		return gap + time.Duration(el.rank())*gap // An election may be under way.
+		return gap.times(float64(1 + el.rank())) // An election may be under way.
 	case el.ignoredAt != 0 && el.now()-el.ignoredAt < campaignWaitMax:
-		return 0 // Another saw the failure first, and only waits for us.
+		return patience{} // Another saw the failure first, and only waits for us.
 	}
-	return time.Duration(el.rank()) * gap
+	return gap.times(float64(el.rank()))
 }
 
 // rank is this replica's turn among the live voters. It differs between groups,
@@ -104,9 +103,10 @@ func (el *election) rank() int {
 	return (before + int(r.id)) % voters
 }
 
-func (el *election) campaignIn(d time.Duration) {
-	el.timer.Stop()
-	el.timer = el.r.host.loop.After(d, func() {
+func (el *election) campaignNow() { el.campaignAfter(patience{}) }
+
+func (el *election) campaignAfter(wait patience) {
+	wait.arm(el.r.host.loop, &el.timer, el.r.slack, func() {
 		if !el.queued {
 			el.queued = true
 			el.r.host.campaigns.add(el.r)
@@ -154,7 +154,7 @@ func (el *election) standAsCaretaker() {
 	if el.leaderless() && !r.members.isVoter() && !r.raft().Caretaking() && !yielding {
 		el.caretook = true
 		r.raft().BeginCaretaking()
-		el.campaignIn(0)
+		el.campaignNow()
 	}
 }
 
@@ -198,19 +198,19 @@ func (el *election) admitPreVote(e envelope, term uint64, theirs rejoin.EntryID)
 		return false
 	case theirs.Behind(ours):
 		if r.soft.RaftState != raft.StateCandidate {
-			el.campaignIn(0) // Raft will refuse, so it falls to us.
+			el.campaignNow() // Raft will refuse, so it falls to us.
 		}
 		return true
 	case !r.rejoin.Supports(theirs):
 		return false
 	case tie && r.replica < e.from && el.failures < yieldsMax:
-		el.campaignIn(0)
+		el.campaignNow()
 		return false
 	}
 	// With this, no candidate is ever more than one term ahead of a quorum. A replica
 	// that rejoins relies on that to bound the terms in which it may have voted.
 	r.raft().RaiseTerm(term - 1)
-	el.campaignIn(2*campaignGap + r.slack() + el.delay())
+	el.campaignAfter(withSlack(2 * campaignGap).plus(el.delay()))
 	return true
 }
 

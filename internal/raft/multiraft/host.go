@@ -238,7 +238,7 @@ func (h *Host) Bootstrap(id ident.Group, label Label, initial member.Config, sta
 		return d.err
 	}
 	if r := h.create(id, ident.Replica(i+1), d, c.Term); i == 0 {
-		r.election.campaignIn(0)
+		r.election.campaignNow()
 	}
 	return nil
 }

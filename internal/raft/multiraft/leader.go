@@ -144,7 +144,7 @@ func (l *leaderState) stepDown() {
 // So the leader stands again.
 func (l *leaderState) forgetMatches() {
 	l.stepDown()
-	l.r.election.campaignIn(0)
+	l.r.election.campaignNow()
 }
 
 // beginEra follows an election that an operator's waiver made possible. Entries may have

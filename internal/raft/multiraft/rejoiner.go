@@ -356,7 +356,7 @@ func (j *rejoiner) receiveQuestion(e envelope, q question) {
 func (r *Replica) enterFence(term uint64) {
 	if !r.stopped() {
 		if r.lead != nil && term > r.hard.Term {
-			r.election.campaignIn(0) // The others would first wait to see whether an election is under way.
+			r.election.campaignNow() // The others would first wait to see whether an election is under way.
 		}
 		r.raft().RaiseTerm(term)
 	} else if stored := r.stream.HardState(); term > stored.Term {

@@ -104,6 +104,6 @@ func (r *Replica) standAlone(done func(error)) {
 	h.evidence.disk.Flush()
 	r.rejoin.restart()
 	r.election.restart()
-	r.election.campaignIn(0)
+	r.election.campaignNow()
 	h.log.Sync(func() { done(nil) })
 }

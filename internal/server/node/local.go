@@ -16,6 +16,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/reconcile"
 	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 	"github.com/drover-mq/drover/internal/server/admin"
 )
@@ -97,6 +98,9 @@ func explanation(answers []steward.Testimony, asked []ident.Node, cluster *meta.
 		}
 	}
 	slices.SortStableFunc(e.Recent, func(a, b admin.ExplainedEvent) int { return a.Time.Compare(b.Time) })
+	hasAnswered := func(m member.Member) bool {
+		return slices.ContainsFunc(answers, func(t steward.Testimony) bool { return t.Node == m.Node && t.Replica == m.Replica })
+	}
 	switch {
 	case best.Leading:
 		e.Leader = best.Node
@@ -105,7 +109,7 @@ func explanation(answers []steward.Testimony, asked []ident.Node, cluster *meta.
 		for _, n := range asked {
 			e.Copies = append(e.Copies, admin.CopyState{Node: n})
 		}
-	case len(answers) == len(asked):
+	case len(answers) == len(asked) || best.Config.Majority(hasAnswered):
 		best.Next.Action, best.Next.Reason = reconcile.Wait, cmp.Or(best.Next.Reason, reconcile.NoLeader)
 	default:
 		best.Next.Action, best.Next.Reason = reconcile.Wait, cmp.Or(best.Next.Reason, reconcile.NoMajority)

@@ -34,7 +34,7 @@ func (in *inspector) preview(drain meta.Drain) (func() any, *meta.Error) {
 				record, _ := s.Node(n.ID)
 				drain.Mark(&record)
 				after := placeOf(record)
-				n.Departing, n.Lost, n.Draining, n.MayShareRacks = after.Departing, after.Lost, after.Draining, after.MayShareRacks
+				n.Departing, n.Lost, n.Draining, n.Retired, n.MayShareRacks = after.Departing, after.Lost, after.Draining, after.Retired, after.MayShareRacks
 			}
 		}
 		f := forecast{scene: s, hasZones: hasSeveralZones(s.Nodes), leaving: leaving, nodes: map[ident.Node]*nodeForecast{}}
@@ -100,6 +100,9 @@ func (f *forecast) complete(input survey, p plan) meta.Preview {
 			desired = v.record.Desired
 		}
 		f.addObstacle(v, desired, p.homeless[v.record.PlacedAs()])
+		if moves {
+			f.addExposure(v, desired)
+		}
 		return desired, moves
 	}
 	outcome(single(input.view(ident.MetaGroup)))
@@ -155,8 +158,12 @@ func (f *forecast) addQueues(v alike, desired []ident.Node, moves bool) {
 	for _, id := range desired {
 		f.node(id).after += v.queues
 	}
+}
+
+// addExposure notes a group that this drain would leave with its majority in one zone or rack.
+func (f *forecast) addExposure(v alike, desired []ident.Node) {
 	siteOf := func(id ident.Node) meta.Site { n, _ := f.scene.Node(id); return n.Site() }
-	byThisDrain := moves && slices.ContainsFunc(v.record.Desired, func(id ident.Node) bool { return f.leaving[id] })
+	byThisDrain := slices.ContainsFunc(v.record.Desired, func(id ident.Node) bool { return f.leaving[id] })
 	if !byThisDrain {
 		return
 	}

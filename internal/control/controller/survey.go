@@ -16,7 +16,7 @@ func placeOf(n meta.Node) placement.Node {
 	return placement.Node{
 		ID: n.ID, Name: n.Name, Zone: n.Zone, Rack: n.Rack, Cell: n.Cell, Bare: n.IsBare(), Down: n.Down, Closed: n.Maintenance, Full: n.Full,
 		Departing: n.Unwanted(), Lost: n.Lost && !n.Departing(),
-		Draining: n.State == meta.Draining && !n.Superseded, MayShareRacks: n.MayShareRacks,
+		Draining: n.State == meta.Draining && !n.Superseded, Retired: n.State != meta.Active, MayShareRacks: n.MayShareRacks,
 	}
 }
 

@@ -359,9 +359,7 @@ func (tr *tracker) assess(v *view) {
 		v.degraded, v.stranded = v.degraded || n.Down, v.stranded || n.Unwanted()
 		v.full = v.full || isFull(n.Node)
 	}
-	if v.record.Group != ident.MetaGroup {
-		v.exposed = exposureOf(desired, func(n *node) meta.Site { return meta.Site{Zone: n.Zone, Rack: n.Rack} })
-	}
+	v.exposed = exposureOf(desired, func(n *node) meta.Site { return meta.Site{Zone: n.Zone, Rack: n.Rack} })
 	v.arriving = 0
 	if v.pending() {
 		v.arriving = int8(len(v.newcomers(v.record.Desired)))

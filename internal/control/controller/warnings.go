@@ -125,7 +125,7 @@ func (in *inspector) checkWarnings() {
 	w.Set(health.RepairHeld, in.roster.repairHeld(), "%d of %d nodes are down, so none is replaced automatically", in.roster.vanished, in.roster.expected)
 	// With a single rack the operator has not asked for rack safety.
 	w.Set(health.SharedRacks, in.tracker.sharingRacks > 0 && len(racks) > 1,
-		"queues that have a majority of their copies in one rack, and would stop if it failed: %d%s", in.tracker.sharingRacks, in.adviceOnRacks())
+		"%s", in.describeSharing("rack", in.tracker.sharingRacks, in.tracker.viewOf(ident.MetaGroup).exposed.rack))
 	in.warnOfSharedZones()
 	in.warnOfFewVoters()
 	in.warnOfWrecks()

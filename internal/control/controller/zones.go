@@ -1,7 +1,11 @@
 package controller
 
 import (
+	"fmt"
+	"strings"
+
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -43,5 +47,18 @@ func hasSeveralZones(nodes []meta.Node) bool {
 
 func (in *inspector) warnOfSharedZones() {
 	in.warnings.Set(health.SharedZones, in.tracker.sharingZones > 0 && hasSeveralZones(in.state.Nodes()),
-		"queues that have a majority of their copies in one zone, and would stop if it failed: %d%s", in.tracker.sharingZones, in.adviceOnRacks())
+		"%s", in.describeSharing("zone", in.tracker.sharingZones, in.tracker.viewOf(ident.MetaGroup).exposed.zone))
+}
+
+// describeSharing is the text of a warning about some groups, of which the metadata may be one.
+func (in *inspector) describeSharing(domain string, groups int, withMetadata bool) string {
+	var parts []string
+	if withMetadata {
+		groups--
+		parts = append(parts, fmt.Sprintf("the metadata has a majority of its voters in one %s, so exchanges and declares would stop if that failed", domain))
+	}
+	if groups > 0 {
+		parts = append(parts, fmt.Sprintf("queues that have a majority of their copies in one %s, and would stop if it failed: %d", domain, groups))
+	}
+	return strings.Join(parts, "; ") + in.adviceOnRacks()
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // putNode adds or replaces a node, and reports whether that changed anything.
@@ -37,6 +38,7 @@ func (c SetHealth) apply(s *State) (Result, *Error) {
 	}
 	n.Down, n.Full, n.Sick = c.Down, c.Full, c.Sick
 	n.Lost = c.Down && (n.Lost || c.Lost && !n.Maintenance)
+	n.Relieved = n.Relieved && (c.Down || s.Upgrade.Active < version.Fourth)
 	changed := s.putNode(n)
 	if n.IsFirst() && !n.Down && !n.Hidden() {
 		s.setVacant(n.Name, false) // The holder is back, so nobody is to replace it.
@@ -88,23 +90,42 @@ func nearest(typo string, names []string) string {
 	return fmt.Sprintf("%s and %d more (see `drover status`)", strings.Join(names[i:i+shown], ", "), len(names)-shown)
 }
 
-// CheckDrain returns the nodes that a drain would retire, or why it is refused.
+// copiesToBearOne is the fewest copies with which a queue outlasts the failure of one.
+const copiesToBearOne = 3
+
+// CheckDrain returns the nodes that a drain would retire, or why it is refused. It is not refused for the sake of
+// copies that queues ask for and cannot have anyway. The planner then drops those for which no machine is left.
 func (s *State) CheckDrain(sel Selection) ([]Node, *Error) {
 	nodes, err := s.Select(sel)
 	if err != nil || !slices.ContainsFunc(nodes, func(n Node) bool { return n.State == Active }) {
 		return nodes, err
 	}
-	staying := 0
+	staying, runningLeavers, areReplaced := 0, 0, true
 	for _, n := range s.nodes {
-		if n.IsFirst() && !n.Unwanted() && !slices.Contains(nodes, n) {
+		switch {
+		case !n.IsFirst() || n.Departing():
+		case slices.Contains(nodes, n):
+			areReplaced = areReplaced && n.Down && n.Relieved
+			if !n.Down {
+				runningLeavers++
+			}
+		case !n.Lost:
 			staying++
 		}
 	}
 	if staying == 0 {
 		return nil, Errorf(Unsafe, "the drain would leave no working node: add nodes first")
 	}
+	mayShrink := s.Upgrade.Active >= version.Fourth
+	if mayShrink && areReplaced {
+		return nodes, nil
+	}
 	for _, copies := range slices.Backward(sortedKeys(s.queuesWith)) {
-		if count := s.queuesWith[copies]; count > 0 && copies > staying {
+		count := s.queuesWith[copies]
+		if mayShrink && copies > staying+runningLeavers {
+			copies = min(copies, copiesToBearOne) // These queues bear no more than one failure as it is.
+		}
+		if count > 0 && copies > staying {
 			return nil, Errorf(Unsafe, "the drain would leave %d working nodes, but %d queues need %d copies each: add %d more first",
 				staying, count, copies, copies-staying)
 		}

@@ -1,6 +1,9 @@
 package meta
 
-import "github.com/dustin/go-humanize"
+import (
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+)
 
 // Preview says what a drain would do.
 type Preview struct {
@@ -15,7 +18,7 @@ type Preview struct {
 	// Fits is false if no node has room for some copies, of MissingBytes in all.
 	Fits         bool  `json:"fits"`
 	MissingBytes int64 `json:"missing_bytes"`
-	// SharedRacks lists at most BlockedMax of the SharedRacksTotal queues that
+	// SharedRacks lists at most BlockedMax of the SharedRacksTotal groups, the metadata's first, that
 	// would have a majority in one rack or zone, and do not now. SharedZones says that for some it is a zone.
 	SharedRacks      []Blocked     `json:"shared_racks"`
 	SharedRacksTotal int           `json:"shared_racks_total"`
@@ -46,8 +49,8 @@ func (p *Preview) Refusal(allowSharedRacks bool) *Error {
 		return Errorf(Unsafe, "the drain does not fit: the other nodes lack room for %s of its copies. Add nodes, or consume or purge backlogs, first",
 			humanize.IBytes(uint64(p.MissingBytes)))
 	case p.SharedRacksTotal > 0 && !allowSharedRacks:
-		return Errorf(Unsafe, "the drain would leave %d queues with a majority of their copies in one %s, whose failure would stop them. "+
-			"Add nodes in another %[2]s first, or accept that with --allow-shared-racks", p.SharedRacksTotal, p.Shared())
+		return Errorf(Unsafe, "the drain would leave %s with a majority of the copies in one %s, whose failure would stop them. "+
+			"Add nodes in another %[2]s first, or accept that with --allow-shared-racks", p.Sharers(), p.Shared())
 	}
 	return nil
 }
@@ -58,4 +61,15 @@ func (p *Preview) Shared() string {
 		return "zone"
 	}
 	return "rack"
+}
+
+// Sharers sums up SharedRacks in words.
+func (p *Preview) Sharers() string {
+	switch hasMetadata := len(p.SharedRacks) > 0 && p.SharedRacks[0].VHost == ""; {
+	case !hasMetadata:
+		return english.Plural(p.SharedRacksTotal, "queue", "")
+	case p.SharedRacksTotal == 1:
+		return "the metadata"
+	}
+	return "the metadata and " + english.Plural(p.SharedRacksTotal-1, "queue", "")
 }

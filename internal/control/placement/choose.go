@@ -49,7 +49,21 @@ func (c *cluster) choose(q *queue, from index, others set) index {
 	for _, n := range c.open {
 		ch.weigh(n)
 	}
+	ch.weighClosed()
 	return ch.best
+}
+
+// weighClosed prefers a running node in maintenance to a zone or a rack with half of the copies.
+func (ch *choice) weighClosed() {
+	crowding := ch.crowding
+	if ch.best == none || 2*(crowding/zoneWeight+1) < int(ch.queue.copies) {
+		return
+	}
+	for _, i := range ch.closed {
+		if n := &ch.nodes[i]; !n.Down && ch.sharing(&ch.others, n.rack) < crowding {
+			ch.weigh(i)
+		}
+	}
 }
 
 // searchNearby tries the few nodes that need the fewest new links, and reports

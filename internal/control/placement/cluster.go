@@ -96,7 +96,8 @@ type cluster struct {
 	byID   map[ident.Node]index
 	open   []index // the nodes that take copies
 	full   []index // those that would, if they had room
-	racks  []int   // how many of those each rack has
+	closed []index // those that would after their maintenance
+	racks  []int   // how many open ones each rack has
 	zoneOf []int   // by rack
 	links  *graph  // nil if neighbours are unbounded
 	input  []Queue
@@ -206,6 +207,8 @@ func (c *cluster) addNodes(nodes []Node) (staying int) {
 			c.racks[n.rack]++
 		} else if n.Full && !n.Departing && !n.Down && !n.Closed {
 			c.full = append(c.full, index(i))
+		} else if n.Closed && !n.Departing && !n.Full {
+			c.closed = append(c.closed, index(i))
 		}
 	}
 	return staying

@@ -80,3 +80,29 @@ func (c *cluster) countCells() {
 		n.hasSiblings, n.openCells = m.all > 1, m.open
 	}
 }
+
+// machinesExpected counts the machines that have not been retired, whether or not they run.
+func (c *cluster) machinesExpected() int {
+	machines := ident.Machines{}
+	for i := range c.nodes {
+		if n := &c.nodes[i]; !n.Departing || n.Lost {
+			machines.Add(n.ID)
+		}
+	}
+	return len(machines)
+}
+
+// irreplaceable returns a member whose machine was drained, if q has more members than machines are expected. Otherwise it returns none.
+// A drain is accepted only if the queue can do without that copy: see meta.State.CheckDrain.
+func (c *cluster) irreplaceable(q *queue, machines int) index {
+	found := none
+	if machines == 0 || int(q.members.size) <= machines {
+		return none
+	}
+	for _, m := range q.members.all() {
+		if n := &c.nodes[m]; n.Retired && (found == none || n.Down) {
+			found = m
+		}
+	}
+	return found
+}

@@ -5,7 +5,7 @@
 // In order of importance, it also
 //
 //  1. sends no copy to a node that lacks the room for it;
-//  2. keeps copies off departing and full nodes, but never shrinks a queue to do so.
+//  2. keeps copies off departing and full nodes, but shrinks a queue for that only if a drain leaves too few machines.
 //     If such a copy fits nowhere, others move first to make room (room.go);
 //  3. puts a queue's copies in distinct zones and then racks, or as evenly as those allow (domain.go);
 //  4. keeps every disk about as full as the cluster (disk.go);
@@ -47,6 +47,8 @@ type Node struct {
 	Lost bool
 	// Draining says that a Departing node is not done yet, so that it may still be an initial member.
 	Draining bool
+	// Retired says that an operator has asked for a Departing node's whole machine to be drained.
+	Retired bool
 	// MayShareRacks lets a Departing node's copies put their queue's majority in
 	// one rack, when the other racks lack room. Otherwise they wait.
 	MayShareRacks bool
@@ -58,7 +60,7 @@ type Node struct {
 	Down bool
 	// Absent nodes have been Down for some seconds. They keep their queues, and lose their vote in the metadata.
 	Absent bool
-	// Closed nodes are in maintenance. They keep their copies and take none.
+	// Closed nodes are in maintenance. They keep their copies, and take one only to keep its queue's majority out of one zone or rack.
 	Closed bool
 	// Full nodes are past their disk alarm. Their copies cannot take messages, so
 	// they are replaced wherever there is room.

@@ -40,6 +40,7 @@ func (c *cluster) repair() {
 		from  index
 	}
 	var jobs []job
+	machines := c.machinesExpected()
 	for i := range c.queues {
 		q := &c.queues[i]
 		for m := c.doubled(q); m != none; m = c.doubled(q) {
@@ -47,6 +48,9 @@ func (c *cluster) repair() {
 		}
 		for q.members.size > q.copies {
 			c.leave(q, c.leastNeeded(q))
+		}
+		for m := c.irreplaceable(q, machines); m != none; m = c.irreplaceable(q, machines) {
+			c.leave(q, m)
 		}
 		if unfit := c.unfit(q); unfit.size > 0 || q.members.size < q.copies {
 			jobs = append(jobs, job{i, q.bytes * int64(count(c.large(q))), unfit.nodes[0]})
@@ -109,10 +113,12 @@ func (c *cluster) mend(q *queue) {
 	}
 	for _, from := range unfit.all() {
 		to := c.choose(q, from, fit)
-		if to != none && !c.waitsForRoom(q, from, to, &fit) {
+		switch {
+		case to != none && c.waitsForMaintenance(q, from, to, &fit):
+		case to != none && !c.waitsForRoom(q, from, to, &fit):
 			c.replace(q, from, to)
 			fit.add(to)
-		} else {
+		default:
 			c.awaitRoom(q, from, &fit)
 			c.callOff(q, from)
 		}
@@ -157,17 +163,26 @@ func (c *cluster) callOff(q *queue, target index) {
 	}
 }
 
-// waitsForRoom reports whether a copy should stay where it is, because a move to a node
-// would put its queue's majority in one zone or rack, and another lacks only room. A copy
-// that is missing, down or out of room does not wait: a shared rack is better than no copy.
-func (c *cluster) waitsForRoom(q *queue, from, to index, others *set) bool {
-	crowding := c.sharing(others, c.nodes[to].rack)
-	if crowding == 0 || from == none || from == q.cramped {
+// mayWait reports whether a move to a node would put its queue's majority in one zone or rack, and the copy can stay
+// where it is. One that is missing, down or out of room cannot: a shared rack is better than no copy.
+func (c *cluster) mayWait(q *queue, from, to index, others *set) bool {
+	if from == none || from == q.cramped || c.sharing(others, c.nodes[to].rack) == 0 {
 		return false
 	}
 	n := &c.nodes[from]
-	return !n.Down && !n.Full && !n.MayShareRacks && !q.holders.has(to) &&
-		c.gathersMajority(q, from, to, others) && crowding > c.leastCrowdingGivenRoom(q, from, others)
+	return !n.Down && !n.Full && !n.MayShareRacks && !q.holders.has(to) && c.gathersMajority(q, from, to, others)
+}
+
+// waitsForRoom reports whether a copy may wait, and a better node lacks only room.
+func (c *cluster) waitsForRoom(q *queue, from, to index, others *set) bool {
+	return c.mayWait(q, from, to, others) && c.sharing(others, c.nodes[to].rack) > c.leastCrowdingGivenRoom(q, from, others)
+}
+
+// waitsForMaintenance reports whether a copy may wait, and a better node has been stopped for maintenance.
+func (c *cluster) waitsForMaintenance(q *queue, from, to index, others *set) bool {
+	return c.mayWait(q, from, to, others) && slices.ContainsFunc(c.closed, func(i index) bool {
+		return c.nodes[i].Down && c.admits(q, from, i, others) && c.sharing(others, c.nodes[i].rack) < c.sharing(others, c.nodes[to].rack)
+	})
 }
 
 // leastCrowdingGivenRoom is leastCrowding, with the full nodes counted in.

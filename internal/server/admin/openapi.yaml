@@ -362,7 +362,7 @@ components:
         zone: {type: string}
         racks: {$ref: "#/components/schemas/Names"}
         zones: {$ref: "#/components/schemas/Names"}
-        allow_shared_racks: {type: boolean, description: Accept that some queues end with a majority of their copies in one rack or zone.}
+        allow_shared_racks: {type: boolean, description: Accept that the metadata or some queues end with a majority of their copies in one rack or zone.}
     MovesRequest:
       type: object
       additionalProperties: false

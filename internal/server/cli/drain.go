@@ -55,7 +55,7 @@ it again resumes watching. "drover undrain" cancels it.`,
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show whether it fits, what would move and what would block; change nothing")
 	// This lets a drain finish with too few racks. It is off because one rack's failure can then stop a queue. Turn it on if the nodes must
 	// go before another rack can be added. The gain was not measured. See journal/making-room.md.
-	cmd.Flags().BoolVar(&allowSharedRacks, "allow-shared-racks", false, "go ahead even if some queues end with a majority of their copies in one rack or zone")
+	cmd.Flags().BoolVar(&allowSharedRacks, "allow-shared-racks", false, "go ahead even if the metadata or some queues end with a majority of their copies in one rack or zone")
 	// This frees the caller at once, and makes the drain no faster. It is off so that exit code 0 means that the nodes can be switched off.
 	// Turn it on if something else watches the drain. The gain was not measured. See journal/operator-surface.md.
 	cmd.Flags().BoolVar(&detach, "detach", false, "exit as soon as the drain is accepted")
@@ -215,7 +215,7 @@ func (o *operator) printPreview(doc admin.Preview) {
 			names = append(names, admin.QueueName{VHost: q.VHost, Name: q.Queue}.String())
 		}
 		o.printf("%s would have a majority in one %s, and stop if it failed: %s (--json lists more).\n",
-			count(doc.SharedRacksTotal, "queue", "queues"), doc.Shared(), strings.Join(names, ", "))
+			doc.Sharers(), doc.Shared(), strings.Join(names, ", "))
 	}
 	printBlockers(o.out, "It would wait for:", doc.Blockers)
 	if doc.MovesPaused {

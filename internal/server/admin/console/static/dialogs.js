@@ -122,7 +122,7 @@ export function previewDrain(selection) {
       h("p", `Retiring ${preview.draining.toSorted(byName).join(", ")} would move `,
         h("b", count(preview.copies, "copy", "copies")), ` of ${count(preview.queues, "queue")}, `, h("b", size(preview.bytes)), ` in all, in about ${duration(preview.estimated_seconds)}${preview.moves_paused ? " once moves are resumed" : ""}.`),
       !preview.fits && h("p.notice.bad", `It does not fit: the other nodes lack room for ${size(preview.missing_bytes)}.`),
-      sharing > 0 && h("p.notice.bad", `${count(sharing, "queue")} would have a majority in one ${preview.shared_zones ? "zone" : "rack"}, and stop if it failed.`),
+      sharing > 0 && h("p.notice.bad", `${sharers(preview)} would have a majority in one ${preview.shared_zones ? "zone" : "rack"}, and stop if it failed.`),
       balance(preview.nodes),
       preview.moves_paused && h("p.notice.bad", "Moves are paused, so the drain would wait until they are resumed."),
       preview.blockers.map(blocker),
@@ -131,6 +131,11 @@ export function previewDrain(selection) {
     ], go);
     typed.focus();
   });
+}
+
+function sharers({ shared_racks: listed, shared_racks_total: total }) {
+  if (listed[0]?.vhost !== "") return count(total, "queue");
+  return total === 1 ? "The metadata" : `The metadata and ${count(total - 1, "queue")}`;
 }
 
 function balance(nodes) {

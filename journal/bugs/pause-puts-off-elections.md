@@ -17,7 +17,7 @@ Status blamed the majority whenever a queue had no leader and any one of its nod
 
 ## Fix
 
-- A slow round trip counts only if another had ended before it began. See [the decision](../standstills.md).
+- A single jump in the round trips is taken for a standstill, and is left out of all those that span it. See [the decision](../standstills.md).
 - The lag, a peer's word for its own, and the expected round trip are at most 5 s. That bounds the waits of elections, handovers, offers, convoys, promotions and searches for a route.
 - The timers of elections and convoys look at the round trips again every half second. The other waits were never timers: they are compared at each round.
 - Status and `explain` blame the majority only if it is down, or has not answered.
@@ -26,11 +26,11 @@ The metadata's group runs the same code, and had the same fault.
 
 ## Test
 
-- `peer`: `TestOneStandstillIsNotTakenForLag` and `TestSlownessThatLastsCountsUpToABound`.
+- `peer`: `TestOneStandstillIsNotTakenForLag`, `TestSlownessThatLastsCountsUpToABound` and `TestALineThatKeepsGrowingCounts`.
 - `multiraft`: `TestACampaignIsNotPutOffForSlownessThatHasPassed`.
 - `controller`: `TestAMajorityThatIsUpIsNotSaidToBeUnreachable`.
 - `sim`: `TestLeadersAreElectedSoonAfterAPauseBesideADeadNode`. In every storm, a node that resumes may now get only its old frames for up to 1.5 s.
 
 ## Cost
 
-A network that suddenly becomes more than twice as slow, and slower than 0.3 s, is believed one or two round trips later.
+A network that suddenly becomes slower by over 0.3 s is believed one round trip later.

@@ -47,6 +47,7 @@ func TestAQueueThatAsksForFiveCopiesBarsOnlyADrainThatCostsItOne(t *testing.T) {
 					}
 				}
 				s.confirm(wide, s.nodes[0], 5, time.Second)
+				s.copiesAsked = map[string]int{"wide": len(s.staying())}
 				s.newConsumer(wide).start()
 				for _, n := range leavers {
 					s.start(n)

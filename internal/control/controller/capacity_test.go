@@ -32,7 +32,7 @@ func TestSharedRacksAreForetoldAndThenReported(t *testing.T) {
 		t.Errorf("a rack's other node could take its copies, but: %v", p.Refusal(false))
 	}
 	rack := meta.Selection{Racks: []string{"r2"}}
-	if p := r.preview(rack); p.SharedRacksTotal != 30 || p.Refusal(false) == nil || p.Refusal(true) != nil {
+	if p := r.preview(rack); p.Sharers() != "the metadata and 30 queues" || p.Refusal(false) == nil || p.Refusal(true) != nil {
 		t.Errorf("%d queues would share a rack; refusals %v and %v", p.SharedRacksTotal, p.Refusal(false), p.Refusal(true))
 	}
 

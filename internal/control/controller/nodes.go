@@ -121,6 +121,7 @@ type node struct {
 	// slow and failing are about its machine's disk, and linksSlow about its network: see checkDisks.
 	slow, failing, linksSlow bool
 	warnings                 []health.Warning
+	diskSuspectedAt          time.Duration
 	detours                  []protocol.Detour
 	clock                    clock
 }

@@ -42,7 +42,25 @@ func (r *roster) checkDisks() {
 			took, limit := cmp.Or(syncTimes[n.ID.Machine()], n.vitals.SyncTime), max(slowFactor*times[(len(times)-1)/2], slowMin)
 			n.slow = took >= limit || (n.slow || n.Sick) && took >= limit/2
 		}
+		if n.hasSickDisk() || !n.hasVitals {
+			n.diskSuspectedAt = r.loop.Now()
+		}
 	}
+}
+
+const (
+	// sickFlagSettles is how long a node's frames and its reports may disagree about its sickness, on a sound link.
+	sickFlagSettles = 3 * time.Second
+	// sickFlagLasts is how long the word of a node's last frame counts.
+	sickFlagLasts = 15 * time.Second
+)
+
+// hasUnreportedSlowLinks reports whether a node's frames call it sick, and its disk does not explain that.
+// Its report may be stuck behind the very link that it warns of.
+func (r *roster) hasUnreportedSlowLinks(n *node) bool {
+	since, now := r.mesh.SickSince(n.ID), r.loop.Now()
+	stillSpeaks := now-r.mesh.HeardAt(n.ID) < sickFlagLasts && !r.mesh.Refuses(n.ID)
+	return since != 0 && !n.linksSlow && stillSpeaks && now-max(since, n.diskSuspectedAt) >= sickFlagSettles
 }
 
 func (n *node) isFailing() bool { return n.vitals.Storage != nil && n.vitals.Storage.Failing }

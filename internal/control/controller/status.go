@@ -231,7 +231,7 @@ func (in *inspector) nodeStatus(n *node, voters []ident.Node) meta.NodeStatus {
 		DiskBytes: n.vitals.DiskBytes, DiskFreeBytes: n.vitals.DiskFreeBytes, Version: n.Release, Run: n.Boot,
 		Cells: 1, ID: n.ID.String(), Addr: n.Addr, ClaimedZone: n.ClaimedZone, ClaimedRack: n.ClaimedRack, Lost: n.Lost, Maintenance: n.Maintenance, Full: n.Full,
 	}
-	s.Sick, s.LinksSlow = n.Sick && n.hasSickDisk(), n.linksSlow
+	s.Sick, s.LinksSlow = n.Sick && n.hasSickDisk(), n.linksSlow || in.roster.hasUnreportedSlowLinks(n)
 	s.NewestVersion, s.Unreported = n.Versions.Newest, !n.hasVitals
 	if n.vitals.Storage != nil {
 		s.Storage = *n.vitals.Storage

@@ -185,6 +185,12 @@ func (in *inspector) allWarnings() []health.Warning {
 	in.checkWarnings()
 	list := slices.Clone(in.warnings.Warnings())
 	for _, record := range in.state.Nodes() {
+		if !record.Hidden() && in.roster.hasUnreportedSlowLinks(in.roster.nodes[record.ID]) {
+			list = append(list, health.Warning{
+				Code: health.LinksSlow, Severity: health.Degraded, Nodes: []string{record.Name},
+				Message: record.Name + ": its network link is so slow that its reports do not arrive",
+			})
+		}
 		for _, w := range in.roster.nodes[record.ID].warnings {
 			if !record.Down && (record.State != meta.Removed || w.Code == health.SetAsideFiles) {
 				list = append(list, w)

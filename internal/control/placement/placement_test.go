@@ -306,14 +306,27 @@ func (h *herd) check(t *testing.T) {
 			crowding = max(crowding, count(h.node(id).open() && !down)*inRack[h.node(id).Rack])
 		}
 		for _, n := range h.nodes {
-			if n.open() && (departing || len(q.Desired) != q.Copies || crowding > 1 && inRack[n.Rack]+1 < crowding) && !slices.Contains(q.Desired, n.ID) {
+			// A live copy waits for a node in a better rack, if that was stopped for maintenance.
+			mayWait := departing && !slices.ContainsFunc(q.Desired, func(id ident.Node) bool { return h.node(id).Departing && h.node(id).Down }) &&
+				slices.ContainsFunc(h.nodes, func(o Node) bool {
+					return o.Closed && o.Down && !o.Departing && !slices.Contains(q.Desired, o.ID) && h.staying(q, o.Rack) < h.staying(q, n.Rack)
+				})
+			if n.open() && (departing && !mayWait || len(q.Desired) != q.Copies || crowding > 1 && inRack[n.Rack]+1 < crowding) && !slices.Contains(q.Desired, n.ID) {
 				t.Fatalf("%+v should have used %+v", q, n)
 			}
 		}
 	}
 }
 
-// checkAgainst tests that no queue shrank, and that only open nodes gained copies.
+// staying counts the copies of q that are to stay in a rack.
+func (h *herd) staying(q Queue, rack string) (copies int) {
+	for _, id := range q.Desired {
+		copies += count(h.node(id).Rack == rack && !h.node(id).Departing)
+	}
+	return copies
+}
+
+// checkAgainst tests that no queue shrank, and that only open nodes gained copies, or closed ones in a better rack than any of those.
 func (h *herd) checkAgainst(t *testing.T, before *herd) {
 	t.Helper()
 	for i, q := range h.queues {
@@ -322,7 +335,11 @@ func (h *herd) checkAgainst(t *testing.T, before *herd) {
 			t.Fatalf("%+v shrank to %v", was, q.Desired)
 		}
 		for _, id := range q.Desired {
-			if !h.node(id).open() && !slices.Contains(was.Desired, id) && !slices.Contains(was.Holders, id) {
+			n := h.node(id)
+			isNeeded := n.Closed && !n.Down && !n.Departing && !slices.ContainsFunc(h.nodes, func(o Node) bool {
+				return o.open() && !slices.Contains(q.Desired, o.ID) && h.staying(q, o.Rack)-count(o.Rack == n.Rack) < h.staying(q, n.Rack)
+			})
+			if !n.open() && !isNeeded && !slices.Contains(was.Desired, id) && !slices.Contains(was.Holders, id) {
 				t.Fatalf("%+v was given %+v", was, h.node(id))
 			}
 		}

@@ -44,9 +44,8 @@ func (m *Mesh) hear(k *link, h *header, via ident.Node) {
 func (m *Mesh) takeEcho(k *link, h *header, now time.Duration) {
 	roundTrip := max(now-h.echo-h.receipt.held, 0)
 	if h.echo > k.echo {
-		isTypical := k.precedent.note(h.echo, now, roundTrip)
-		if isTypical {
-			k.pace.note(now, roundTrip)
+		if rest, counts := k.standstills.discount(h.echo, now, roundTrip); counts {
+			k.pace.note(now, rest)
 		}
 		m.noteTrip(k, h.echo, now, roundTrip-k.pace.quickest())
 	}

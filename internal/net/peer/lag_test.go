@@ -53,3 +53,18 @@ func TestSlownessThatLastsCountsUpToABound(t *testing.T) {
 		}
 	}
 }
+
+// The link carries a third of what it is given, so each round trip takes three times as long as the last that ended before it began.
+func TestALineThatKeepsGrowingCounts(t *testing.T) {
+	w, a, _ := pair()
+	began := w.Now()
+	w.net.Delay = func(from, _ string) time.Duration {
+		if from == "a" {
+			return 2 * (w.Now() - began)
+		}
+		return time.Millisecond
+	}
+	if w.RunFor(6 * time.Second); a.Lag() < 2*time.Second {
+		t.Errorf("round trips take 4 s, and the lag is %v", a.Lag())
+	}
+}

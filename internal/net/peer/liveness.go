@@ -72,11 +72,11 @@ type health struct {
 
 	awaiting []awaited // see WhenAnswered, in order of time
 
-	delay     delay
-	precedent precedent
-	theirLag  time.Duration
-	slowTrips slowTrips
-	sickSince time.Duration
+	delay       delay
+	standstills standstills
+	theirLag    time.Duration
+	slowTrips   slowTrips
+	sickSince   time.Duration
 }
 
 // Watch starts heartbeats with n, until as many calls of Unwatch.

@@ -2,22 +2,31 @@ package peer
 
 import "time"
 
-// precedent tells a link that is slow from one that has stood still. When either node pauses, or the network is cut, the round
-// trips under way last as long as that did, and say nothing of those to come. Slowness that lasts also holds up round trips that
-// begin after the first slow one has ended.
-type precedent struct {
-	slowest delay
-	// pending is what slowest was at pendingAt. It becomes earlier when a round trip ends that began after that.
-	pending, earlier delay
-	pendingAt        time.Duration
+// standstills tells a link that is slow from one that has stood still. When either node pauses, or the network is cut, the round
+// trips under way last as long as that did, and say nothing of those to come. That shows as a single jump from one round trip
+// to the next. On a link that is slow they rise in small steps, or jump again.
+type standstills struct {
+	// counted is the latest round trip that has counted.
+	counted time.Duration
+	// The latest standstill had this length, and ended at endedAt.
+	length, endedAt time.Duration
+	// jump is the largest recent one.
+	jump delay
 }
 
-// note takes the link's round trips in order. It reports whether this one is quick, or is at most twice
-// as slow as a recent one that had ended before it began.
-func (p *precedent) note(sentAt, now, roundTrip time.Duration) (isTypical bool) {
-	p.slowest.note(now, roundTrip)
-	if sentAt >= p.pendingAt {
-		p.earlier, p.pending, p.pendingAt = p.pending, p.slowest, now
+// discount takes the link's round trips in order. It returns each without the standstill that it spans, and whether that says anything.
+func (s *standstills) discount(sentAt, now, roundTrip time.Duration) (rest time.Duration, counts bool) {
+	if rest = roundTrip; sentAt < s.endedAt {
+		if rest -= s.length; rest <= s.counted {
+			return 0, false
+		}
 	}
-	return roundTrip <= max(askAfter, 2*p.earlier.value(sentAt))
+	jump, earlier := rest-s.counted, s.jump.value(max(sentAt, s.jump.at))
+	s.jump.note(now, jump)
+	if recurs := earlier/4 <= jump && jump <= 2*earlier; jump > askAfter && !recurs {
+		s.length, s.endedAt = roundTrip-s.counted, now
+		return 0, false
+	}
+	s.counted = rest
+	return rest, true
 }

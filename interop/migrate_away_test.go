@@ -1,11 +1,8 @@
 package interop
 
-import (
-	"strings"
-	"testing"
-)
+import "testing"
 
-func TestTheMoverDoesNotDeleteANonDurableQueueWhoseNodeIsStopped(t *testing.T) {
+func TestTheMoverMovesANonDurableQueueWhoseNodeIsStopped(t *testing.T) {
 	t.Parallel()
 	h, lone := startCluster(t, 3), startLoneDrover(t)
 	three := side{api: apiOf(h.node(0)), urls: []string{h.node(0).AMQPURL()}, drover: true}
@@ -14,15 +11,7 @@ func TestTheMoverDoesNotDeleteANonDurableQueueWhoseNodeIsStopped(t *testing.T) {
 	}
 	dial(t, three.urls[0]).send("", "q", "moved")
 	h.kill(h.node(1))
-	eventually(t, "the queue is down", func() bool {
-		var q struct{ State string }
-		return three.api.try(t, "GET /api/queues/%2F/q", "", &q) == 200 && q.State == "down"
-	})
 
-	for _, way := range [][2]side{{lone, three}, {three, lone}} {
-		m := startMover(t, way[0], way[1])
-		a := m.finish(t, 1)
-		wantEqual(t, "the queue, after a run", three.api.try(t, "GET /api/queues/%2F/q", "", nil), 200)
-		wantEqual(t, "the reason is given", strings.Contains(a.of("q").Error, "is down"), true)
-	}
+	startMover(t, three, lone).finish(t, 0)
+	dial(t, lone.urls[0]).expect("q", "moved")
 }

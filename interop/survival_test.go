@@ -277,7 +277,7 @@ func temporaryQueues(s *stage) func() {
 	must(s.t, errorOf(s.doomed.QueueDeclare("exclusive there", false, false, true, false, nil)))
 	must(s.t, errorOf(s.doomed.QueueDeclare("transient there", false, false, false, false, nil)))
 	must(s.t, errorOf(s.a.QueueDeclare("exclusive here", false, false, true, false, nil)))
-	wantEqual(s.t, "copies", len(s.placement(s.t, "transient there").Voters), 1)
+	wantEqual(s.t, "copies", len(s.placement(s.t, "transient there").Voters), 3)
 	s.b.send("", "transient there", "m")
 	s.b.send("", "exclusive here", "m")
 	return func() {
@@ -286,11 +286,7 @@ func temporaryQueues(s *stage) func() {
 			s.command(s.t, "moves", "resume")
 			s.drain(s.t, s.Nodes()[0]) // The queues that died with it must not hold this up.
 		}
-		if s.killed {
-			s.b.awaitGone("transient there")
-		} else { // An orderly stop moves it even while moves are paused.
-			s.b.expect("transient there", "m")
-		}
+		s.b.expect("transient there", "m")
 		s.b.awaitGone("exclusive there")
 	}
 }

@@ -19,7 +19,7 @@ func TestEverydayRequestsWaitForNoDisk(t *testing.T) {
 	drained, killed := h.node(0), h.node(1)
 	a, b := dial(t, h.node(2).AMQPURL()), dial(t, h.node(3).AMQPURL())
 	a.queue("replicated", nil)
-	must(t, errorOf(dial(t, drained.AMQPURL()).QueueDeclare("moved", false, false, false, false, nil)))
+	must(t, errorOf(b.QueueDeclare("inbox", false, false, true, false, nil)))
 	must(t, errorOf(b.QueueDeclare("service", false, false, true, false, nil)))
 	requests, err := b.Consume("service", "", true, false, false, false, nil)
 	must(t, err)
@@ -33,7 +33,7 @@ func TestEverydayRequestsWaitForNoDisk(t *testing.T) {
 		},
 		"a passive declare of a temporary queue":  func() { must(t, errorOf(b.inspect("service"))) },
 		"a passive declare of a replicated queue": func() { must(t, errorOf(b.inspect("replicated"))) },
-		"a confirm by a queue that has moved":     func() { a.send("", "moved", "m") },
+		"a confirm by a temporary queue":          func() { a.send("", "inbox", "m") },
 	}
 	delaySyncs := func(delay time.Duration) {
 		for _, n := range h.Nodes() {
@@ -55,8 +55,7 @@ func TestEverydayRequestsWaitForNoDisk(t *testing.T) {
 	}
 	h.drain(t, drained)
 	check()
-	// That queue may have moved to the node that dies. Until the dead copies are replaced, reads go through the log.
-	delete(everyday, "a confirm by a queue that has moved")
+	// Until the dead copies are replaced, reads go through the log.
 	h.kill(killed)
 	h.drain(t, killed)
 	check()
@@ -73,8 +72,8 @@ func medianOf(runs int, request func()) time.Duration {
 	return took[runs/2]
 }
 
-// TestANonDurableQueueIsDeclaredAnewOnceItsNodeIsDown is what a Celery worker does when its node dies.
-func TestANonDurableQueueIsDeclaredAnewOnceItsNodeIsDown(t *testing.T) {
+// TestANonDurableQueueOutlastsItsNode is what a Celery worker does when its node dies.
+func TestANonDurableQueueOutlastsItsNode(t *testing.T) {
 	t.Parallel()
 	h := startClusterWith(t, cluster.Config{Nodes: 3, RepairAfter: time.Hour})
 	h.command(t, "moves", "pause")
@@ -90,13 +89,15 @@ func TestANonDurableQueueIsDeclaredAnewOnceItsNodeIsDown(t *testing.T) {
 	must(t, errorOf(here.QueueDeclare("mailbox", false, true, false, false, nil)))
 	deliveries := here.consume("mailbox")
 	here.send("", "mailbox", "new")
-	wantEqual(t, "the first message", string(receive(t, deliveries).Body), "new")
-	wantEqual(t, "a passive declare", codeOf(errorOf(here.inspect("looked for"))), amqp.NotFound)
-	must(t, errorOf(here.QueueDeclare("durable", true, true, false, false, nil)))
+	for _, want := range []string{"old", "new"} {
+		wantEqual(t, "the next message", string(receive(t, deliveries).Body), want)
+	}
+	for _, name := range []string{"looked for", "durable"} {
+		must(t, errorOf(here.inspect(name)))
+		here.expect(name, "old")
+	}
 
 	must(t, doomed.Start())
-	here.expect("durable", "old")
-	must(t, doomed.AwaitListening(t.Context())) // Until then, a declare rightly deletes the next queue.
 	must(t, errorOf(here.inspect("left alone")))
 	here.send("", "mailbox", "newer")
 	wantEqual(t, "the next message", string(receive(t, deliveries).Body), "newer")

@@ -28,6 +28,9 @@ var patterns = []struct {
 		replies := must(client.QueueDeclare("", false, false, true, false, nil)).Name
 		return rpc(client, server, replies)
 	}},
+	{"RPC, auto-delete replies", func(client, server *amqp.Channel) func() {
+		return rpc(client, server, must(client.QueueDeclare("", false, true, false, false, nil)).Name)
+	}},
 	{"RPC, direct reply-to", func(client, server *amqp.Channel) func() { return rpc(client, server, replyTo) }},
 	{"a new reply consumer", func(client, _ *amqp.Channel) func() {
 		return func() {
@@ -35,16 +38,8 @@ var patterns = []struct {
 			check(client.Cancel("replies", false))
 		}
 	}},
-	{"a new exclusive queue", func(client, server *amqp.Channel) func() {
-		return func() {
-			name := must(client.QueueDeclare("", false, false, true, false, nil)).Name
-			replies := must(client.Consume(name, "replies", true, false, false, false, nil))
-			check(server.Publish("", name, false, false, amqp.Publishing{}))
-			<-replies
-			check(client.Cancel("replies", false))
-			must(client.QueueDelete(name, false, false, false))
-		}
-	}},
+	{"a new exclusive queue", func(client, server *amqp.Channel) func() { return newQueue(client, server, true) }},
+	{"a new non-durable queue", func(client, server *amqp.Channel) func() { return newQueue(client, server, false) }},
 	{"passive, temporary", func(client, _ *amqp.Channel) func() {
 		name := must(client.QueueDeclare("", false, false, true, false, nil)).Name
 		return func() { must(client.QueueDeclarePassive(name, false, false, true, false, nil)) }
@@ -93,6 +88,18 @@ func main() {
 func quorumQueue(ch *amqp.Channel) string {
 	args := amqp.Table{"x-queue-type": "quorum", "x-queue-leader-locator": "client-local"}
 	return must(ch.QueueDeclare("everyday", true, false, false, false, args)).Name
+}
+
+// newQueue declares a queue, passes one message through it, and deletes it.
+func newQueue(client, server *amqp.Channel, exclusive bool) func() {
+	return func() {
+		name := must(client.QueueDeclare("", false, false, exclusive, false, nil)).Name
+		replies := must(client.Consume(name, "replies", true, false, false, false, nil))
+		check(server.Publish("", name, false, false, amqp.Publishing{}))
+		<-replies
+		check(client.Cancel("replies", false))
+		must(client.QueueDelete(name, false, false, false))
+	}
 }
 
 func rpc(client, server *amqp.Channel, replyQueue string) func() {

@@ -130,7 +130,7 @@ func (h Header) TTL() (time.Duration, bool) {
 // and the routing key with which a message was first published, on the broker that it was moved from.
 const OriginField = "x-drover-origin"
 
-// SpareField names an argument of a passive declare. With it, a non-durable queue whose node is stopped is not deleted.
+// SpareField names an argument of a passive declare. Without it, a node of v0.4.0 or earlier deletes a non-durable queue whose node is stopped.
 const SpareField = "x-drover-spare"
 
 // RestoreField names a header that goes with OriginField when an operator puts a message back. An administrator is then

@@ -8,10 +8,10 @@ from client import Client, ending
 from harness import names, wait_for
 
 
-def subscribe(c, queue, durable=False):
+def subscribe(c, queue, durable=False, exclusive=False):
     """Declares an auto-delete queue with one message, and consumes without acking."""
     c.channel.confirm_delivery()
-    c.channel.queue_declare(queue, durable=durable, auto_delete=True)
+    c.channel.queue_declare(queue, durable=durable, exclusive=exclusive, auto_delete=True)
     c.channel.basic_publish("", queue, b"kept")
     c.channel.basic_consume(queue, lambda *_: None)
     c.connection.sleep(1)
@@ -35,7 +35,7 @@ def outlast_lease(s, fault):
     node, queue = s.any(), f"subscriber-{fault}"
     gateway = s.any(node)
     with Client(s, node) as c:
-        subscribe(c, queue)
+        subscribe(c, queue, exclusive=True)
         c.channel.queue_bind(queue, "news")
         s.order("publisher", group="news", node=gateway.name, routes=[{"exchange": "news", "key": "", "to": ["archive"]}], rate=10, size=[20, 20], window=1000)
         c.connection.sleep(2)
@@ -54,14 +54,14 @@ def outlast_lease(s, fault):
 
 @act("subscriber-lease", load=0.2)
 def subscriber_lease(s):
-    """A subscriber's queue ends with its node's lease. It must stay if the fault is shorter, if it is durable, or if another node has a consumer."""
+    """An exclusive queue ends with its node's lease. Any other queue of a subscriber must stay."""
     s.lab.env["DROVER_REPAIR_AFTER"] = "10m"
     s.boot(3, 3)
     bind(s, "news", "fanout", dict.fromkeys(s.declare(["archive"], single=True), ""))
     for fault in "kill", "power", "pause", "isolate":
         outlast_lease(s, fault)
     for fault in "pause", "isolate":
-        for case, seconds in ("brief", 7), ("durable", 14), ("shared", 14):
+        for case, seconds in ("brief", 7), ("durable", 14), ("alone", 14), ("shared", 14):
             node, queue = s.any(), f"{case}-{fault}"
             with Client(s, node) as c, Client(s, s.any(node)) as other:
                 subscribe(c, queue, durable=case == "durable")
@@ -72,7 +72,7 @@ def subscriber_lease(s):
                 s.mend()
                 time.sleep(3)
                 # A node that is cut off for about 15 s closes its clients, and a queue then goes with its last consumer.
-                if not (case == "durable" and fault == "isolate" and ending(lambda c=c: c.connection.sleep(0.5))):
+                if not (case in ("durable", "alone") and fault == "isolate" and ending(lambda c=c: c.connection.sleep(0.5))):
                     s.expect("subscriber-kept", f"the message of {queue} after {seconds} s", first_body(s, queue, [c, other]), "kept")
             s.rest()
 

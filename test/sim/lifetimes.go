@@ -78,11 +78,10 @@ func (l *lifetime) autoDeletes() {
 	l.repeat(l.declare, l.publish, l.linger, l.drain, l.publish, l.forfeit, l.subscribeAndLeave, l.awaitEnd)
 }
 
-// subscriptions has a subscriber's queue, which may end with its node's lease. Its subscriber must then be told.
+// subscriptions has a subscriber's queue, which may end while its node is out of reach. Its subscriber must then be told.
 func (l *lifetime) subscriptions() {
 	l.declaration.Durable, l.declaration.AutoDelete = false, true
 	l.repeat(l.listen)
-	l.queue.unsynced, l.c.copiesAsked = true, map[string]int{l.declaration.Name: 1}
 }
 
 // listen declares the queue and consumes from it, until it is cancelled, or until the cluster has healed with the queue in it.

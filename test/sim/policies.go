@@ -12,12 +12,15 @@ import (
 )
 
 // Policies is Run with impatient operators, who set and delete the policies and bindings without which messages would be dropped.
-// Whatever is published after such a policy was answered must be delivered.
+// Whatever is published after such a policy was answered must be delivered. So must the messages of a queue that is not durable.
 func Policies(seed uint64, w io.Writer) Result {
 	return run(seed, w, func(c *cluster) {
 		c.lifetimeOf("exempt").exemptions()
 		c.lifetimeOf("alternate").alternates()
 		c.lifetimeOf("rebound").rebinds()
+		fleeting := c.lifetimeOf("fleeting")
+		fleeting.declaration.Durable = false
+		fleeting.autoDeletes()
 	})
 }
 

@@ -10,6 +10,9 @@ import (
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
+// withoutFourth has a scene played under the last cluster version in which a queue that is not exclusive can be transient.
+func withoutFourth(c *cluster) { c.installsOlder, c.olderIsThird = true, true }
+
 // talker is a connection that publishes to a transient queue and consumes from it.
 type talker struct {
 	*connection
@@ -75,7 +78,7 @@ func TestATransientQueueWaitsForNoSyncAndGoesOnAfterAPowerCut(t *testing.T) {
 		s.expect(again[0] == "synced*" && again[len(again)-1] == "after" && client.confirmed == 4, "after the restart: %q", again)
 		s.expect(fmt.Sprint(again[1:len(again)-1]) != "[a b]", "repeats are not flagged: %q", again)
 		s.deleteTransientQueue(client)
-	})
+	}, withoutFourth)
 }
 
 func TestATransientQueueMovesWithItsMessages(t *testing.T) {
@@ -90,7 +93,7 @@ func TestATransientQueueMovesWithItsMessages(t *testing.T) {
 		s.awaitDrained(host, time.Minute)
 		s.expect(fmt.Sprint(client.got) == fmt.Sprint(sent), "got %q", client.got)
 		s.deleteTransientQueue(client)
-	})
+	}, withoutFourth)
 }
 
 func TestATransientQueuesDeadLetterIsFlaggedIfACrashRepeatsIt(t *testing.T) {
@@ -117,7 +120,7 @@ func TestATransientQueuesDeadLetterIsFlaggedIfACrashRepeatsIt(t *testing.T) {
 		s.pass(10 * time.Second)
 		repeats += len(s.queue.Deliveries) - len(s.queue.Publishes)
 		s.deleteTransientQueue(client)
-	})
+	}, withoutFourth)
 	if repeats <= 0 {
 		t.Error("no letter was repeated, so the scene shows nothing")
 	}
@@ -155,5 +158,5 @@ func TestTheFirstDeadLetterOfANewTransientQueueWaitsForNoSync(t *testing.T) {
 			ch.DeleteQueue("source", false, false, func(_ int, err *amqp.Error) { done(err) })
 		}, func() { s.busy-- })
 		s.deleteTransientQueue(client)
-	})
+	}, withoutFourth)
 }

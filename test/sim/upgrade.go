@@ -22,6 +22,7 @@ var acrossUpgrade = []func(*cluster){
 	func(c *cluster) { c.rankedSingleActive("outranked") },
 	func(c *cluster) { c.deleteIfIdle("idle") },
 	func(c *cluster) { c.moveInto("narrow") },
+	func(c *cluster) { c.lifetimeOf("promoted").promotions() },
 }
 
 // afterUpgrade has the workloads that begin once the newest version is active. Add one for each feature that needs it.
@@ -162,6 +163,18 @@ func (c *cluster) prioritizeInVain(name string) {
 	p.header = amqp.Properties{Priority: new(uint8(3)), Headers: amqp.Table{routing.DelayHeader: int64(100)}}.Encode()
 	p.start()
 	c.newConsumer(q).start()
+}
+
+// promotions has a queue that is not durable. It may be lost until the upgrade, and must keep what it confirms afterwards.
+func (l *lifetime) promotions() {
+	l.declaration.Durable = false
+	awaitUpgrade := func(next func()) {
+		l.c.when(func() bool {
+			q := l.c.recordOf(l.queue)
+			return l.c.isUpgraded() && (q == nil || len(l.c.voters(q.Group)) > 1)
+		}, next)
+	}
+	l.repeat(l.declare, awaitUpgrade, l.declare, l.publish, l.linger, l.drain, l.sweep)
 }
 
 // deleteIfIdle keeps deleting a queue with both conditions, which is another command under each version.

@@ -23,12 +23,14 @@ type Queue struct {
 	VHost, Name                    string
 	Durable, Exclusive, AutoDelete bool
 	Args                           amqp.Table
+	// Replicated says that it is treated as a durable queue although it is not, as all are since version.Fourth unless they are exclusive.
+	Replicated bool
 }
 
 func (q Queue) String() string { return fmt.Sprintf("queue '%s' in vhost '%s'", q.Name, q.VHost) }
 
 // temporary reports whether the queue has one copy, and may go with its node.
-func (q Queue) temporary() bool { return q.Exclusive || !q.Durable }
+func (q Queue) temporary() bool { return q.Exclusive || !q.Durable && !q.Replicated }
 
 // classicBecause names a property that RabbitMQ's quorum queues cannot have, if the queue has any.
 func (q Queue) classicBecause() string {
@@ -80,6 +82,7 @@ func (q Queue) Check(v version.Number) *amqp.Error {
 	if q.Args["x-"+deadLetterKey] != nil && q.Args["x-"+deadLetterExchange] == nil {
 		return invalidArgument("x-"+deadLetterKey, q, "routing_key_but_no_dlx_defined")
 	}
+	q.Replicated = v >= version.Fourth
 	if property := q.classicBecause(); property != "" && (q.Args[argQueueType] == quorum || q.CopiesAsked() > 1 && q.temporary()) {
 		return amqp.Errorf(amqp.PreconditionFailed, "invalid property '%s' for %s", property, q)
 	}
@@ -138,9 +141,10 @@ func (s *Set) Resolve(q Queue, m Match) Resolved {
 		r.Copies = int(min(asked|1, copiesMax)) // An even number bears no more failures than the odd one below it.
 	}
 	r.Local = cmp.Or(from.policyFirst(leaderLocator), from.policyFirst(masterLocator)) == "client-local"
+	// Such a queue is mostly read by its declarer. If it is temporary, its one copy then lives and dies with that client's node.
+	r.Local = r.Local || q.Exclusive || !q.Durable
 	if q.temporary() {
-		// Its one copy then lives and dies with the node that its client uses.
-		r.Copies, r.Local = 1, true
+		r.Copies = 1
 	}
 	return r
 }

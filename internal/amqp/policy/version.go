@@ -16,7 +16,7 @@ type Declaration interface {
 // It refuses the arguments that the active version would ignore, since the client would rely on them.
 func CheckForClient(d Declaration, active version.Number) *amqp.Error {
 	err := d.Check(active)
-	if err != nil && d.Check(version.Third) == nil {
+	if err != nil && d.Check(version.Supported.Newest) == nil {
 		return amqp.Errorf(err.Code, "%s, until an operator runs `drover upgrade finalize`", err.Text)
 	}
 	if q, isQueue := d.(Queue); err == nil && active < version.Third && isQueue && q.IgnoredBeforeThird() != "" {

@@ -131,6 +131,7 @@ type Machine struct {
 	leader *leaderState // nil unless leading
 
 	leaseLog leaseLog
+	unsealed unsealed
 	// markedDownAt is when this copy applied the entry by which each node is down.
 	markedDownAt map[ident.Node]time.Duration
 }
@@ -141,6 +142,7 @@ func (c *Controller) Machine(g Group) *Machine {
 		c.machine.Close()
 	}
 	c.machine = &Machine{c: c, group: g, state: meta.NewState(), markedDownAt: map[ident.Node]time.Duration{}}
+	c.machine.unsealed.byName = map[meta.Name]unsealedQueue{}
 	return c.machine
 }
 
@@ -166,6 +168,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	}
 	m.leaseLog.addChanges(m.state, outcomes)
 	m.noteOutages(outcomes)
+	m.unsealed.note(m.state, outcomes, m.c.loop.Now())
 	if m.leader != nil && !m.leader.current() {
 		m.stepDown()
 	}

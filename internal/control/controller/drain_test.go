@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
@@ -205,7 +206,7 @@ func TestWholeClusterRestartsWithoutSeeds(t *testing.T) {
 }
 
 func TestTemporaryQueues(t *testing.T) {
-	r := newRig(t, 8, 8, 4)
+	r := newRigUnder(version.Third, t, 8, 8, 4)
 	declare := func(h *host, name string, exclusive bool) *meta.Queue {
 		cmd := meta.DeclareQueue{VHost: "/", Name: name, AutoDelete: true}
 		if exclusive {
@@ -310,7 +311,7 @@ func TestIdleClusterWritesNothing(t *testing.T) {
 
 func TestADrainGivesUpTheTemporaryQueuesOfASilentNodeOnlyAfterAWhile(t *testing.T) {
 	for silence, left := range map[time.Duration]int{5 * time.Second: 1, 13 * time.Second: 0} {
-		r := newRig(t, 8, 8, 4)
+		r := newRigUnder(version.Third, t, 8, 8, 4)
 		h := r.hosts[6]
 		h.do(meta.DeclareQueue{VHost: "/", Name: "q"})
 		r.converge(time.Second)

@@ -54,6 +54,8 @@ type stream struct {
 	// missing is, during a report of all groups, those not yet mentioned.
 	missing  *meta.Ordered[ident.Group, meta.Queue]
 	reported bool
+	// syncedAt is when the first such report ended, and so when it was told of all that it had missed.
+	syncedAt time.Duration
 	// owed are the placement groups whose members it is waiting for.
 	owed []ident.Group
 }

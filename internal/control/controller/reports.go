@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,7 +47,7 @@ func (tr *tracker) onReports(n *node, batch *protocol.Reports, arrivedAt time.Du
 		for _, g := range n.missing.IDs() {
 			tr.onReport(n, &meta.Report{Group: g}, true)
 		}
-		n.missing, n.reported = nil, true
+		n.missing, n.reported, n.syncedAt = nil, true, cmp.Or(n.syncedAt, tr.loop.Now())
 	}
 	n.reportedAt = arrivedAt
 }

@@ -216,7 +216,7 @@ func (a *answerer) complete(q asked, cmd meta.Command) {
 			ended()
 			return
 		}
-		if err := a.state.CheckDisk(cmd, a.proposer.fullDisk()); err != nil {
+		if err := cmp.Or(a.state.CheckDisk(cmd, a.proposer.fullDisk()), a.checkNamesakes(cmd)); err != nil {
 			a.refuse(q, err)
 			ended()
 			return

@@ -89,6 +89,10 @@ type host struct {
 }
 
 func newRig(t testing.TB, seed uint64, nodes, racks int) *rig {
+	return newRigUnder(version.Supported.Newest, t, seed, nodes, racks)
+}
+
+func newRigUnder(active version.Number, t testing.TB, seed uint64, nodes, racks int) *rig {
 	w := virtual.NewWorld(seed)
 	r := &rig{t: t, world: w, net: memnet.New(w), byID: map[ident.Node]*host{}, byNum: map[ident.Group]*group{}}
 	r.net.Lose = func(from, to string) bool {
@@ -100,6 +104,7 @@ func newRig(t testing.TB, seed uint64, nodes, racks int) *rig {
 	w.RunFor(time.Second)
 	first := r.hosts[0]
 	self := meta.Node{ID: first.id(), Name: first.name, Rack: first.rack, Addr: first.name, Boot: first.mesh.Boot(), Versions: version.Supported}
+	self.Versions.Newest = active
 	r.founding = controller.InitialState(7, self, meta.User{Name: "admin"})
 	first.mesh.SetCluster(7)
 	r.found(ident.MetaGroup, []ident.Node{self.ID})

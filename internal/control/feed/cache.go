@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -41,6 +42,11 @@ type cached struct {
 func nameOf(q *meta.Queue) meta.Name { return meta.Name{VHost: q.VHost, Name: q.Name} }
 
 func (c *Client) isCurrent(entry *cached) bool { return entry.era == member.Era(c.term) }
+
+// isReplicatedSince reports whether a record is from before the upgrade that made its queue a replicated one.
+func (c *Client) isReplicatedSince(q *meta.Queue) bool {
+	return q.GoesWithItsNode() && c.Cluster().Upgrade.Active >= version.Fourth
+}
 
 func (c *Client) remember(q *meta.Queue) {
 	if old := c.byGroup[q.Group]; old != nil && nameOf(old.record) != nameOf(q) {
@@ -80,7 +86,7 @@ func (c *Client) Forget(g ident.Group) {
 
 // Cached returns a queue's record if it is in the cache. It may be out of date.
 func (c *Client) Cached(vhost, name string) (*meta.Queue, bool) {
-	if entry := c.byName[meta.Name{VHost: vhost, Name: name}]; entry != nil && c.isCurrent(entry) {
+	if entry := c.byName[meta.Name{VHost: vhost, Name: name}]; entry != nil && c.isCurrent(entry) && !c.isReplicatedSince(entry.record) {
 		return entry.record, true
 	}
 	return nil, false

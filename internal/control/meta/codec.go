@@ -136,6 +136,7 @@ const (
 	flagRenamed = 1 << iota
 	flagHidesAttempts
 	flagShared
+	flagReplicated
 )
 
 func (q *Queue) flags() (flags byte) {
@@ -148,11 +149,14 @@ func (q *Queue) flags() (flags byte) {
 	if q.Shared.Group != 0 {
 		flags |= flagShared
 	}
+	if q.Replicated {
+		flags |= flagReplicated
+	}
 	return flags
 }
 
 func (q *Queue) setFlags(flags byte) {
-	q.Renamed, q.HidesAttempts = flags&flagRenamed != 0, flags&flagHidesAttempts != 0
+	q.Renamed, q.HidesAttempts, q.Replicated = flags&flagRenamed != 0, flags&flagHidesAttempts != 0, flags&flagReplicated != 0
 }
 
 // UnmarshalBinary reverses MarshalBinary.

@@ -107,7 +107,7 @@ func TestWhichQueuesJoinGroups(t *testing.T) {
 	} {
 		c := declarationOn(name, 1, 2, 3)
 		edit(&c)
-		if q := f.grouping(c).Result.Queue; q.IsGrouped() != (name == "durable") {
+		if q := f.grouping(c).Result.Queue; q.IsGrouped() != (name == "durable" || name == "transient") {
 			t.Errorf("the %s queue is in a group: %t", name, q.IsGrouped())
 		}
 	}

@@ -142,7 +142,7 @@ func (s *State) Lookup(name Name) *Queue {
 }
 
 func declaration(q *Queue) policy.Queue {
-	return policy.Queue{VHost: q.VHost, Name: q.Name, Durable: q.Durable, Exclusive: q.Exclusive(), AutoDelete: q.AutoDelete, Args: q.Args}
+	return policy.Queue{VHost: q.VHost, Name: q.Name, Durable: q.Durable, Exclusive: q.Exclusive(), AutoDelete: q.AutoDelete, Args: q.Args, Replicated: q.Replicated}
 }
 
 // LacksCopies reports whether the queue is placed on fewer nodes than its declaration asks for.
@@ -152,12 +152,22 @@ func (c DeclareQueue) record() Queue {
 	return Queue{VHost: c.VHost, Name: c.Name, Durable: c.Durable, AutoDelete: c.AutoDelete, Owner: c.Owner, Args: c.Args}
 }
 
+// newRecord returns the start of the record that a declaration would get now.
+func (s *State) newRecord(c DeclareQueue) Queue {
+	q := c.record()
+	q.Replicated = q.GoesWithItsNode() && s.Upgrade.Active >= version.Fourth
+	return q
+}
+
+// WouldBeTemporary reports whether a declaration would make a temporary queue now.
+func (s *State) WouldBeTemporary(c DeclareQueue) bool { return new(s.newRecord(c)).Temporary() }
+
 // Declaration returns what policies are matched against.
 func (c DeclareQueue) Declaration() policy.Queue { return declaration(new(c.record())) }
 
 // Resolve says how a queue would behave if it were declared now.
 func (s *State) Resolve(c DeclareQueue) policy.Resolved {
-	return s.Policies(c.VHost).Resolve(c.Declaration(), c.Match).Under(s.Upgrade.Active)
+	return s.Policies(c.VHost).Resolve(declaration(new(s.newRecord(c))), c.Match).Under(s.Upgrade.Active)
 }
 
 // Existing returns the queue that a declaration would find, or nil if it would
@@ -205,13 +215,21 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 	if !s.canTake(c.InitialMembers, nil) {
 		return Result{}, Errorf(Unavailable, "no node can take queue '%s': see `drover status` for nodes that are down, full or drained", c.Name)
 	}
+	if v.queues[c.Name] != 0 && s.Upgrade.Active >= version.Fourth && !s.WouldBeTemporary(c) {
+		return Result{}, StillExclusive(Name{c.VHost, c.Name})
+	}
 	s.noteForfeit(v.queues[c.Name])
 	s.deleteQueue(v.queues[c.Name], true)
 	return Result{Changed: true, Queue: s.heldFromBirth(c.restorer, s.addQueue(v, c, c.Declaration().Order()))}, nil
 }
 
+// StillExclusive says that a replicated queue cannot displace an exclusive one, which may still be confirming. The controller deletes that first.
+func StillExclusive(n Name) *Error {
+	return Errorf(Unavailable, "queue '%s' in vhost '%s' is being taken from a connection whose node is down: try again", n.Name, n.VHost)
+}
+
 func (s *State) addQueue(v *vhost, c DeclareQueue, order queue.Order) *Queue {
-	q := c.record()
+	q := s.newRecord(c)
 	q.Args = shareArguments(q.Args)
 	q.Settings.Order, q.VHostID = order, s.VHostIDs[c.VHost]
 	q.Renamed = c.restorer != nil && (recoveredName.MatchString(c.Name) || recoveredName.MatchString(c.VHost))
@@ -266,10 +284,17 @@ func (c DeleteQueue) apply(s *State) (Result, *Error) {
 	return Result{Changed: s.deleteQueue(c.Group, c.Late || c.Forfeit || s.endsLate(s.Record(c.Group)))}, nil
 }
 
+// noteUnsealed precedes the deletion of a queue, or of nil, that nobody has sealed.
+func (s *State) noteUnsealed(q *Queue) {
+	if q != nil && q.Temporary() {
+		s.changes.Unsealed = append(s.changes.Unsealed, q)
+	}
+}
+
 // noteForfeit tells the node of an exclusive queue's owner that the queue is being taken from it.
 func (s *State) noteForfeit(g ident.Group) {
 	q := s.queues.Get(g)
-	if q == nil || q.Abandoned {
+	if s.noteUnsealed(q); q == nil || q.Abandoned {
 		return
 	}
 	if n, known := s.Node(q.Owner.Node); known && n.Boot == q.Owner.Boot {

@@ -35,3 +35,15 @@ func (s *State) raiseQueuesToThird() {
 		}
 	}
 }
+
+// raiseQueuesToFourth has the queues that are not durable sync their logs, and asks for their other copies. The planner adds those.
+func (s *State) raiseQueuesToFourth() {
+	for _, old := range s.queues.Values() {
+		if old.GoesWithItsNode() {
+			q := *old
+			q.Replicated, q.Settings.Transient = true, false
+			q.Copies = s.Policies(q.VHost).Resolve(declaration(&q), q.Match).Copies
+			s.putQueue(q)
+		}
+	}
+}

@@ -252,7 +252,7 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	}
 	declared := c.Queue.Declaration()
 	declared.Owner = c.Queue.Owner
-	q := declared.record()
+	q := s.newRecord(declared)
 	q.Group, q.Settings = c.Queue.Group, c.Queue.Settings // takeUp keeps what is fixed of those.
 	q.Settings.Still = false                              // The restore that held it is forgotten too.
 	q.Abandoned, q.FormerPolicies, q.HidesAttempts = c.Queue.Abandoned, c.Queue.FormerPolicies, c.Queue.HidesAttempts

@@ -110,6 +110,8 @@ type Changes struct {
 	Policies []PolicyChange
 	// Deserted are for the controller to propose. They finish the deletion of auto-delete exchanges.
 	Deserted []DeleteExchange
+	// Unsealed are temporary queues that were deleted, and whose copies may not know that.
+	Unsealed []*Queue
 	// Holds names the vhosts whose hold has entered a phase.
 	Holds []string
 	// Cluster says that Access, Moves, Upgrade, RoutesDueMillis or a hold changed.

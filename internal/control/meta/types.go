@@ -168,6 +168,8 @@ type Queue struct {
 	// HidesAttempts says that it was declared under version.Third and stayed untyped. Most likely its application expects RabbitMQ's
 	// default, a classic queue, so it adds x-delivery-count only if it has a delivery limit. Older untyped queues always do.
 	HidesAttempts bool
+	// Replicated says that it is not durable, and is kept as a durable queue is. Under version.Fourth all such queues are, unless they are exclusive.
+	Replicated bool
 }
 
 // MayHaveHad reports whether a policy of this name may be, or ever have been, in the queue's Match. Names can share a bit, so only a no is certain.
@@ -189,10 +191,13 @@ func lostPolicy(before, after string) uint64 {
 func (q *Queue) Exclusive() bool { return q.Owner != Owner{} }
 
 // Temporary reports whether the queue has one copy and dies with it.
-func (q *Queue) Temporary() bool { return q.Exclusive() || !q.Durable }
+func (q *Queue) Temporary() bool { return q.Exclusive() || !q.Durable && !q.Replicated }
 
-// Leased reports whether the queue is of the kind that subscribers declare, and so ends with its node's lease as an exclusive queue does.
-func (q *Queue) Leased() bool { return q.AutoDelete && !q.Durable }
+// GoesWithItsNode reports whether the queue is temporary, and has no owner to go with. None does under version.Fourth.
+func (q *Queue) GoesWithItsNode() bool { return q.Temporary() && !q.Exclusive() }
+
+// Leased reports whether the queue is temporary and of the kind that subscribers declare, and so ends with its node's lease as an exclusive queue does.
+func (q *Queue) Leased() bool { return q.AutoDelete && !q.Durable && !q.Replicated }
 
 // EndsWith reports whether the queue is exclusive to a connection of n.
 func (q *Queue) EndsWith(n ident.Node) bool {

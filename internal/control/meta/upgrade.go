@@ -86,6 +86,9 @@ func (c Raise) apply(s *State) (Result, *Error) {
 	if s.Upgrade.Active < version.Third && c.To >= version.Third {
 		s.raiseQueuesToThird()
 	}
+	if s.Upgrade.Active < version.Fourth && c.To >= version.Fourth {
+		s.raiseQueuesToFourth()
+	}
 	s.Upgrade.Active, s.changes.Cluster = c.To, true
 	return Result{Changed: true}, nil
 }

@@ -110,6 +110,7 @@ func (c DeleteVHost) apply(s *State) (Result, *Error) {
 		}
 	}
 	for _, name := range sortedKeys(v.queues) {
+		s.noteUnsealed(s.Record(v.queues[name]))
 		s.deleteQueue(v.queues[name], false)
 	}
 	s.weigh(v, v.weight, -1) // What is left of it is its policies'.

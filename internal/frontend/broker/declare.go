@@ -24,16 +24,13 @@ const countWait = 3 * time.Second
 // Other operations wait as long for a majority.
 const uncountedWait = 30 * time.Second
 
-// forfeitWaits is how many times it waits for a queue that may turn out to be forfeit.
+// strandedWaits is how many times it waits for a queue that may turn out to be stranded.
 // If the metadata's leader died too, its successor takes a while to say which nodes are down.
-const forfeitWaits = 3
+const strandedWaits = 3
 
 // errNameLost says that a name no longer means a queue. That is no reason to delete the
 // queue: metadata that had forgotten it may have taken it back since.
 var errNameLost = errors.New("the name no longer means that queue")
-
-// errForfeit says that a queue would have to be deleted before its name could be used: see isForfeit.
-var errForfeit = errors.New("the queue's node is stopped")
 
 func declaredQueue(q *meta.Queue) policy.Queue {
 	return policy.Queue{
@@ -97,18 +94,15 @@ func (ch *Channel) declarePassive(name string, spares bool, done answer[QueueInf
 		done.refuse(err)
 		return
 	}
-	ch.findQueue(name, done.refuse, func(q *meta.Queue, failed func(error)) {
-		ch.count(q, false, done, func(why error) {
-			switch {
-			case why != errForfeit:
-				failed(why)
-			case spares: // These are RabbitMQ's code and words for a classic queue.
-				done.refuse(amqp.Errorf(amqp.NotFound, "home node of queue '%s' in vhost '%s' is down or inaccessible", q.Name, q.VHost))
-			default:
-				failed(session.ErrGone)
-			}
-		})
-	})
+	counted := func(info QueueInfo, err *amqp.Error) {
+		if info.mayBeLost && spares { // These are RabbitMQ's code and words for a classic queue.
+			done.refuse(amqp.Errorf(amqp.NotFound, "home node of queue '%s' in vhost '%s' is down or inaccessible", name, ch.conn.vhost))
+			return
+		}
+		info.mayBeLost = false
+		done(info, err)
+	}
+	ch.findQueue(name, done.refuse, func(q *meta.Queue, failed func(error)) { ch.count(q, false, counted, failed) })
 }
 
 func (ch *Channel) declareActive(want policy.Queue, done answer[QueueInfo]) {
@@ -188,14 +182,14 @@ func (ch *Channel) redeclare(want policy.Queue, q *meta.Queue, done answer[Queue
 }
 
 // count answers a declare with the queue's counts, or calls gone with
-// session.ErrGone, errForfeit or errNameLost. An application declares its queues as it starts, and must
+// session.ErrGone or errNameLost. An application declares its queues as it starts, and must
 // not be kept from all of them by one without a majority. For such a queue the
-// counts are those last reported to the metadata, unless it is forfeit.
+// counts are those last reported to the metadata.
 //
 // A declare that would make a missing queue is active. It waits for a queue that may have
 // ended, or its client's later messages would be confirmed for want of a route.
 func (ch *Channel) count(q *meta.Queue, active bool, done answer[QueueInfo], gone func(error)) {
-	ch.countWithin(forfeitWaits, q, active, done, gone)
+	ch.countWithin(strandedWaits, q, active, done, gone)
 }
 
 func (ch *Channel) countWithin(waits int, q *meta.Queue, active bool, done answer[QueueInfo], gone func(error)) {
@@ -221,16 +215,14 @@ func (ch *Channel) countWithin(waits int, q *meta.Queue, active bool, done answe
 			switch {
 			case meta.KindOf(err) == meta.NotFound, err == nil && status.Record.Group != q.Group:
 				gone(errNameLost)
-			case err == nil && ch.b.isForfeit(status):
-				gone(errForfeit)
 			case err != nil:
 				done.refuse(fromMetadata(err))
 			case q.Exclusive() && q.Owner != ch.conn.owner && !ch.b.mayBeUp(q.Owner.Node): // It can be taken over by now.
 				gone(errNameLost)
-			case goesWithItsNode(q) && waits > 1:
+			case status.Record.GoesWithItsNode() && waits > 1:
 				ch.countWithin(waits-1, q, active, done, gone)
-			case active && ch.b.isStranded(status):
-				done(QueueInfo{Name: q.Name, mayBeLost: true}, nil)
+			case ch.b.isStranded(status):
+				done(QueueInfo{Name: q.Name, Messages: status.Stats.Ready, Consumers: status.Stats.Consumers, uncounted: status.Uncounted, mayBeLost: true}, nil)
 			case active && (status.Record.MayHaveEnded() || q.Exclusive()): // One that is taken over takes nothing until it has heard so.
 				awaitQueue()
 			case status.Uncounted:
@@ -257,9 +249,6 @@ func (ch *Channel) countWithin(waits int, q *meta.Queue, active bool, done answe
 	})
 }
 
-// goesWithItsNode leaves out exclusive queues, which go with their owner's node.
-func goesWithItsNode(q *meta.Queue) bool { return !q.Durable && !q.Exclusive() }
-
 // homes returns the nodes where a temporary queue may be.
 func (b *Broker) homes(status *meta.QueueStatus) []ident.Node {
 	if status.NeverArrived {
@@ -274,15 +263,7 @@ func (b *Broker) mayBeUp(id ident.Node) bool {
 }
 
 // isStranded reports whether a queue goes with its node, and that node is down.
+// It may only be paused or cut off, even if it seems to refuse connections, so no declare deletes the queue.
 func (b *Broker) isStranded(status *meta.QueueStatus) bool {
-	return goesWithItsNode(status.Record) && !slices.ContainsFunc(b.homes(status), b.mayBeUp)
-}
-
-// isForfeit reports whether a queue that does not answer should be deleted, since its node has stopped.
-// RabbitMQ deletes a non-durable queue at once. An application that reconnects declares
-// it again, and could not use it until that node came back or was given up.
-// Silence is no evidence: a node that is paused or cut off returns with the queue.
-func (b *Broker) isForfeit(status *meta.QueueStatus) bool {
-	mayRun := func(id ident.Node) bool { return !b.opts.Mesh.Refuses(id) }
-	return b.isStranded(status) && !slices.ContainsFunc(b.homes(status), mayRun)
+	return status.Record.GoesWithItsNode() && !slices.ContainsFunc(b.homes(status), b.mayBeUp)
 }

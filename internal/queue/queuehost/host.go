@@ -272,10 +272,10 @@ func (h *Host) AppliedMillis(g ident.Group) int64 {
 	return 0
 }
 
-// Volatile is for multiraft.Options.
+// Volatile is for multiraft.Options. The entry that ends it is synced first, or a crash could take later ones from a copy that no longer expects that.
 func (h *Host) Volatile(g ident.Group) bool {
 	m := h.machines[g]
-	return m != nil && m.volatile()
+	return m != nil && m.volatile() && (m.wanted == nil || m.wanted.settings.Transient)
 }
 
 // IsSealed reports whether there is a local copy that is sealed.

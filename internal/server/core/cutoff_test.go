@@ -8,6 +8,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
 // partition cuts some nodes off together. With none, it heals the network.
@@ -46,7 +47,7 @@ func TestARackIsCutOffUntilTheHeal(t *testing.T) {
 	eachSeed(t, 9, func(r *rig) {
 		voters, others := r.split(r.nodes[0].Feed.Cluster().Voters)
 		rack := []*machine{voters[0], voters[1], others[0]}
-		r.do(rack[0], meta.DeclareQueue{VHost: "/", Name: "temporary"})
+		r.declarer(rack[0]).create(broker.QueueDeclare{Name: "temporary", Exclusive: true})
 		r.converge(r.nodes[0])
 		r.partition(rack...)
 		r.expectCutOff(cutOffAfter)

@@ -82,7 +82,7 @@ func TestAStopHoldsUpNoPublisherWhenATemporaryQueueCannotMove(t *testing.T) {
 		if b.broadcast(false); !b.saved || r.Now()-began > 3*time.Second {
 			r.Errorf("the publisher waited for %v; confirmed: %v", r.Now()-began, b.saved)
 		}
-	})
+	}, underThird)
 }
 
 func TestADeadSubscribersAutoDeleteQueueGoesThoughRepairIsHeldBack(t *testing.T) {
@@ -102,5 +102,5 @@ func TestADeadSubscribersAutoDeleteQueueGoesThoughRepairIsHeldBack(t *testing.T)
 		if b.broadcast(false); !b.saved || r.record(away[0]).Lost {
 			r.Errorf("confirmed: %v; the node is %+v", b.saved, r.record(away[0]))
 		}
-	})
+	}, underThird)
 }

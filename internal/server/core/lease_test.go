@@ -72,7 +72,7 @@ func TestADeadSubscribersAutoDeleteQueueDoesNotStopABroadcast(t *testing.T) {
 				if took := r.Now() - began; !b.saved || took < 10*time.Second || took > 15*time.Second { // A refusal must not shorten the lease.
 					r.Errorf("after %v, confirmed is %v", took, b.saved)
 				}
-			})
+			}, underThird)
 		})
 	}
 }
@@ -105,7 +105,7 @@ func TestAnAutoDeleteQueueComesBackWithANodeThatHasNotBeenGivenUp(t *testing.T) 
 				if info := b.expectTheQueue(); info.Messages != 1 {
 					r.Errorf("the queue is %+v", info)
 				}
-			})
+			}, underThird)
 		})
 	}
 }
@@ -122,7 +122,7 @@ func TestAConsumerOnAnotherNodeKeepsAnAutoDeleteQueuePastItsNodesLease(t *testin
 			away.loop.Resume()
 			b.broadcast(false)
 			r.await("both messages", func() bool { return l.got == 2 })
-		})
+		}, underThird)
 	}
 }
 
@@ -175,7 +175,7 @@ func TestASubscriberIsDisconnectedOnlyIfItsQueueEndedWithTheLease(t *testing.T) 
 				if r.RunFor(15 * time.Second); !c.isGone {
 					b.expectTheQueue()
 				}
-			})
+			}, underThird)
 		})
 	}
 }

@@ -145,7 +145,7 @@ func TestAPolicyCommandDoesNotVouchForTheTemporaryQueueOfADeadNode(t *testing.T)
 				if stats := call(r, away, c.queue.Stats); stats.Ready != 3 {
 					r.Errorf("the old limit has left %d messages of 3", stats.Ready)
 				}
-			})
+			}, underThird)
 		})
 	}
 }
@@ -166,7 +166,7 @@ func TestAPolicyCommandWaitsForATemporaryQueueWhoseNodeIsCutOffAndStillServes(t 
 		r.partition()
 		r.RunFor(5 * time.Second)
 		r.do(voters[0], raise)
-	})
+	}, underThird)
 }
 
 func TestAQueueTakesUpThePolicyOfItsOutageBeforeItDropsAnything(t *testing.T) {

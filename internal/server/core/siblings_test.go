@@ -41,7 +41,7 @@ func TestAnAutoDeleteQueueThatEndsWithItsLeaseDropsTheConsumersOnEveryCell(t *te
 				r.Errorf("the connection on cell %d stays open, after %d cancels", i+1, l.cancelled)
 			}
 		}
-	})
+	}, underThird)
 }
 
 // The queues of a second history may have the IDs of others, on whichever cell they are. Only the first cell can find that out.

@@ -77,7 +77,7 @@ func TestAStoppingNodeKnowsWhetherItsTemporaryQueuesAreGettingAway(t *testing.T)
 				r.stop(s.target())
 			}
 			s.expectAfter(40*time.Second, true, 0)
-		})
+		}, underThird)
 	}
 }
 
@@ -90,7 +90,7 @@ func TestAStopEndsThoughNoOtherNodeHasRoomForItsQueue(t *testing.T) {
 		if s.expectAfter(11*time.Second, true, 1); s.record().Generation != before {
 			r.Errorf("the queue was placed %d times", s.record().Generation-before)
 		}
-	})
+	}, underThird)
 }
 
 func TestAStoppingNodesQueueGoesToTheOnlyNodeWithRoom(t *testing.T) {
@@ -103,7 +103,7 @@ func TestAStoppingNodesQueueGoesToTheOnlyNodeWithRoom(t *testing.T) {
 			r.Errorf("the queue was placed %d times, last on %s", s.record().Generation-before, s.target().name)
 		}
 		s.expectAfter(40*time.Second, true, 0)
-	})
+	}, underThird)
 }
 
 func TestAStopEndsThoughTheMovesOfItsQueueGoRoundInCircles(t *testing.T) {
@@ -124,7 +124,7 @@ func TestAStopEndsThoughTheMovesOfItsQueueGoRoundInCircles(t *testing.T) {
 			r.Fatal("the moves did not go round")
 		}
 		s.expectAfter(0, true, 1)
-	})
+	}, underThird)
 }
 
 func TestAStopWaitsForItsQueueThroughAShortCut(t *testing.T) {
@@ -136,7 +136,7 @@ func TestAStopWaitsForItsQueueThroughAShortCut(t *testing.T) {
 		s.expectAfter(2*time.Second, false, 1)
 		s.away.cut = false
 		s.expectAfter(40*time.Second, true, 0)
-	})
+	}, underThird)
 }
 
 func TestAStopGivesUpItsQueueInALongCut(t *testing.T) {
@@ -146,7 +146,7 @@ func TestAStopGivesUpItsQueueInALongCut(t *testing.T) {
 		s.expectAfter(15*time.Second, false, 1)
 		s.away.cut = true
 		s.expectAfter(21*time.Second, true, 1)
-	})
+	}, underThird)
 }
 
 func TestAStopWaitsForAMoveThatBeginsAgainElsewhere(t *testing.T) {
@@ -157,7 +157,7 @@ func TestAStopWaitsForAMoveThatBeginsAgainElsewhere(t *testing.T) {
 		target := s.target()
 		target.loop.Post(target.StepDown)
 		s.expectAfter(time.Minute, true, 0)
-	})
+	}, underThird)
 }
 
 func TestAStopWaitsForAMoveThatIsBehindAnotherNodes(t *testing.T) {
@@ -174,5 +174,5 @@ func TestAStopWaitsForAMoveThatIsBehindAnotherNodes(t *testing.T) {
 			r.Error("the smaller queue did not go first")
 		}
 		s.expectAfter(40*time.Second, true, 0)
-	})
+	}, underThird)
 }

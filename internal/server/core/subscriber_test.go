@@ -35,7 +35,10 @@ func TestASubscriberOfAFailedNodeCanBindElsewhere(t *testing.T) {
 						d.channel.DeclareExchange(broker.ExchangeDeclare{Name: "x", Type: "fanout", AutoDelete: true}, done)
 					})
 					r.RunFor(scene.pause)
-					d.create(scene.queue)
+					isNew := scene.queue.Exclusive || n == r.nodes[2]
+					if info, err := d.declare(scene.queue); err != nil || info.Created != isNew {
+						r.Fatalf("the declare got %+v, %v", info, err)
+					}
 					d.must(func(done func(*amqp.Error)) { d.channel.Bind(broker.Binding{Source: "x", Destination: "q"}, done) })
 				}
 				subscribe(r.nodes[2])
@@ -107,13 +110,13 @@ func TestAnOrderlyStopLeavesNoTemporaryQueueBehind(t *testing.T) {
 				if _, err := attempt(r, here, func(done func(*meta.Queue, error)) { here.Feed.LookupFresh("/", "mine", done) }); meta.KindOf(err) != meta.NotFound {
 					r.Errorf("the lookup of the exclusive queue got %v", err)
 				}
-			})
+			}, underThird)
 		})
 	}
 }
 
 func TestAQueueWhoseMoveWasCutShortByAStopCanBeDeclaredAnew(t *testing.T) {
-	eachSeed(t, 3, func(r *rig) {
+	eachSeed(t, 4, func(r *rig) {
 		others := except(r.nodes, r.metadataLeader())
 		away, here := others[0], others[1]
 		what := broker.QueueDeclare{Name: "q"}
@@ -127,8 +130,9 @@ func TestAQueueWhoseMoveWasCutShortByAStopCanBeDeclaredAnew(t *testing.T) {
 		}
 		r.stop(away)
 		r.RunFor(5 * time.Second)
+		r.do(here, meta.Drain{Selection: meta.Selection{Nodes: []string{r.record(away).Name}}, AllowSharedRacks: true})
 		r.declarer(here).create(what)
-	})
+	}, underThird)
 }
 
 // The metadata's last news is from the middle of the move.
@@ -156,7 +160,7 @@ func TestAQueueThatHasJustMovedIsNotForfeitWhileItsNewNodeIsSilent(t *testing.T)
 		r.RunFor(20 * time.Second)
 		target.loop.Resume()
 		r.expectMessages(here, "q", "1")
-	})
+	}, underThird)
 }
 
 func TestADrainGivesUpATemporaryQueueWhoseNodeDiesAtAnyStepOfItsMove(t *testing.T) {
@@ -178,7 +182,7 @@ func TestADrainGivesUpATemporaryQueueWhoseNodeDiesAtAnyStepOfItsMove(t *testing.
 			n, _ := here.Feed.Cluster().Node(away.Mesh.Self())
 			return n.State >= meta.Drained
 		})
-	})
+	}, underThird)
 }
 
 func TestAnExchangeGoesWithAQueueThatEndsBeforeItsFirstReport(t *testing.T) {

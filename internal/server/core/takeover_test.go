@@ -61,5 +61,5 @@ func TestADrainWaitsALittleForANodeThatBeginsToRefuseConnections(t *testing.T) {
 				r.Errorf("%d queues are left, want %d", got, want)
 			}
 		}
-	})
+	}, underThird)
 }

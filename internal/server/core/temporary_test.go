@@ -102,7 +102,7 @@ func TestADeclareDeletesNoQueueOfANodeThatIsMerelySilent(t *testing.T) {
 				c := r.client(here, q)
 				c.consume()
 				c.expect("1", "2", "3")
-			})
+			}, underThird)
 		})
 	}
 }
@@ -119,5 +119,5 @@ func TestANonDurableQueueOfASilentNodeIsMadeAnewOnceThatIsGivenUp(t *testing.T) 
 		}
 		r.drain(here, away)
 		r.declarer(here).create(q)
-	})
+	}, underThird)
 }

@@ -1,0 +1,144 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+)
+
+// underThird is for scenes in which a queue that is not durable has one copy, as it has until an upgrade is finalized.
+func underThird(c *Config) { c.Versions = version.Range{Oldest: version.Second, Newest: version.Third} }
+
+func TestANonDurableQueueLosesNothingAndHoldsUpNobodyWhenItsNodeFails(t *testing.T) {
+	for name, fail := range map[string]func(*rig, *machine){
+		"a pause":     func(_ *rig, n *machine) { n.loop.Pause() },
+		"a cut":       func(_ *rig, n *machine) { n.cut = true },
+		"a power cut": func(r *rig, n *machine) { r.crash(n) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 3, func(r *rig) {
+				away := r.nodes[r.Rand().IntN(3)]
+				b := r.leasedQueue(away)
+				fail(r, away)
+				began := r.Now()
+				if b.broadcast(false); !b.saved || r.Now()-began > 5*time.Second {
+					r.Errorf("after %v, confirmed is %v", r.Now()-began, b.saved)
+				}
+				r.RunFor(90 * time.Second)
+				if info, err := r.declarer(b.node).declare(broker.QueueDeclare{Name: "q", AutoDelete: true}); err != nil || info.Messages != 2 {
+					r.Errorf("the declare got %+v, %v", info, err)
+				}
+			})
+		})
+	}
+}
+
+func TestADeadSubscribersReplicatedQueueEndsWithoutStoppingABroadcast(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		away := r.nodes[r.Rand().IntN(3)]
+		b := r.leasedQueue(away)
+		r.listen(away)
+		r.crash(away)
+		for range 60 {
+			began := r.Now()
+			if b.broadcast(false); !b.saved || r.Now()-began > 5*time.Second {
+				r.Fatalf("after %v, confirmed is %v", r.Now()-began, b.saved)
+			}
+			r.RunFor(time.Second)
+		}
+		if left := call(r, b.node, b.node.Feed.Status).Queues; left != 0 {
+			r.Errorf("%d queues are left", left)
+		}
+	})
+}
+
+func TestANonDurableQueueGetsItsCopiesAtTheUpgrade(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		here, away := r.nodes[0], r.nodes[2]
+		q := r.declarer(away).create(broker.QueueDeclare{Name: "q", AutoDelete: true})
+		r.client(here, q).publish("1", "2")
+		r.RunFor(time.Second)
+		r.stop(r.nodes...)
+		r.flags = nil
+		r.start(r.nodes...)
+		r.converge(here)
+		r.do(here, meta.Finalize{})
+		r.await("the raise", func() bool { return here.Feed.Cluster().Upgrade.Active >= version.Fourth })
+		r.converge(here)
+		r.crash(away)
+		r.RunFor(90 * time.Second)
+		c := r.client(here, q)
+		c.publish("3")
+		if ready := call(r, here, c.queue.Stats).Ready; ready != 3 {
+			r.Errorf("%d of 3 messages are left", ready)
+		}
+	}, underThird)
+}
+
+// A firewall refuses connections too.
+func TestADeclareDeletesNoQueueOfANodeThatRefusesConnections(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		here, away := r.nodes[0], r.nodes[2]
+		q := r.declarer(away).create(broker.QueueDeclare{Name: "q"})
+		r.client(here, q).publish("1")
+		r.RunFor(10 * time.Second)
+		r.stop(away)
+		r.RunFor(5 * time.Second)
+		for _, c := range []struct {
+			what broker.QueueDeclare
+			want *amqp.Error
+		}{
+			{broker.QueueDeclare{Name: "q", Passive: true, IgnoresCounts: true}, nil},
+			{broker.QueueDeclare{Name: "q", Passive: true, Args: amqp.Table{amqp.SpareField: true}}, &amqp.Error{Code: amqp.NotFound}},
+			{broker.QueueDeclare{Name: "q"}, &amqp.Error{Code: amqp.InternalError}},
+		} {
+			if _, err := r.declarer(here).declare(c.what); (err == nil) != (c.want == nil) || err != nil && err.Code != c.want.Code {
+				r.Fatalf("%+v got %v", c.what, err)
+			}
+		}
+		r.start(away)
+		if ready := call(r, here, r.client(here, q).queue.Stats).Ready; ready != 1 {
+			r.Errorf("%d of 1 messages are left", ready)
+		}
+	}, underThird)
+}
+
+func TestNoDurableQueueGetsTheNameOfAnExclusiveOneThatStillConfirms(t *testing.T) {
+	for name, lose := range map[string]func(r *rig, here *machine){
+		"it is displaced": func(r *rig, _ *machine) { r.RunFor(3 * time.Second) },
+		"it is forfeit":   func(r *rig, _ *machine) { r.RunFor(13 * time.Second) },
+		"its vhost is made anew": func(r *rig, here *machine) {
+			r.do(here, meta.DeleteVHost{Name: "/", QueuesFirst: true})
+			r.do(here, meta.PutVHost{Name: "/"})
+		},
+		"the metadata gets a new leader": func(r *rig, _ *machine) {
+			r.RunFor(13 * time.Second)
+			r.crash(r.metadataLeader())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 5, func(r *rig) {
+				others := except(r.nodes, r.metadataLeader())
+				here, away := others[0], others[1]
+				old := r.declarer(away).create(broker.QueueDeclare{Name: "orders", Exclusive: true})
+				r.client(away, old).publish("1")
+				away.cut = true
+				lose(r, here)
+				successor := meta.DeclareQueue{VHost: "/", Name: "orders", Durable: true}
+				if _, err := attempt(r, here, func(done func(meta.Result, error)) { here.Feed.Do(successor, done) }); meta.KindOf(err) != meta.Unavailable {
+					r.Fatalf("during the cut the declare got %v", err)
+				}
+				away.cut = false
+				r.do(here, successor)
+				if holders, _ := r.holders(old.Group); slices.Contains(holders, away) {
+					r.Error("the declare was answered before the old queue had ended")
+				}
+			})
+		})
+	}
+}

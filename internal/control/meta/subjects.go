@@ -22,6 +22,7 @@ const (
 	aParameter
 	aHold
 	theLimits
+	theRestores
 )
 
 // Subjects returns what a command sets or deletes by name. Exchanges and bindings have a fence of their own: see removal.go.
@@ -29,6 +30,8 @@ func Subjects(cmd Command) []Subject {
 	switch c := cmd.(type) {
 	case Drain, Undrain, Remove, Admit, SetMaintenance, SetMoves, DeleteSetAside:
 		return []Subject{{kind: theNodes}}
+	case BeginRestore, EndRestore:
+		return []Subject{{kind: theRestores}}
 	case PutVHost:
 		return inVHosts(aVHost, c.Name)
 	case DeleteVHost:

@@ -33,7 +33,16 @@ and a leader of v0.4.0 deletes a queue unless the other nodes tell it of their c
 
 ## Cost
 
-COST
+Three nodes on one 32-core machine, timed by `compare/everyday`. The two builds took turns, three times each, and each figure is a run's median of 1,000 requests.
+
+| request | one copy | replicated |
+|---|---|---|
+| an RPC whose reply queue is auto-delete | 0.49 to 0.56 ms | 1.06 to 1.19 ms |
+| to declare a non-durable queue, pass it one message and delete it | 3.4 to 3.8 ms | 9.0 to 9.2 ms |
+| an RPC with exclusive queues | 0.48 to 0.55 ms | 0.53 to 0.55 ms |
+| an RPC with direct reply-to | 0.43 to 0.52 ms | 0.45 to 0.49 ms |
+
+A slower disk widens the first two gaps, since each step now waits for a sync.
 
 A dead subscriber's queue holds up nobody, but fills until its consumer counts as gone, which takes 30 s to 5 minutes. An auto-delete queue whose declarer died before it consumed stays until it is deleted or expires.
 On three nodes every such queue is local for `x-local-random`. The queue of the aliveness test needs a majority of its three nodes.

@@ -43,5 +43,5 @@ The price is that in a cluster of three, one full disk can refuse new queues onc
 - The change adds more lines than it deletes. It removed the loans and their timer, but reservations and results are new mechanisms. The log's own reserve, Raft's refusals, the planner and `max-stored-bytes` keep their own code.
 - A copy that waits while [room is made](making-room.md) for it has no target yet, and so no reservation. [Earmarks](earmarks.md) have since closed that gap.
 - A target forgets a reservation 5 s after its queue's leader has fallen silent.
-- Refused bindings and policies are still logged.
+- Refused bindings and policies [were still logged](bugs/refused-bindings-fill-a-full-disk.md).
 - [A retry loop in a full vhost](bugs/retries-stall-a-full-vhost.md) still stalls. Its test needs nine times the limit and allows three. Only charging every message about 1 KiB ends that in general, which would shrink what existing limits hold.

@@ -125,7 +125,7 @@ func (q *Queue) appendTo(b []byte) ([]byte, error) {
 		b = wire.Uint(wire.Uint(wire.Uint(b, q.Shared.Group), q.Shared.Revision), q.Shared.Generation)
 	}
 	b = wire.Uint(b, q.FormerPolicies)
-	for _, revision := range q.SettingsSince {
+	for _, revision := range q.SettingsSince.Stored(q.SettingsSince.HasRules()) {
 		b = wire.Uint(b, revision)
 	}
 	return wire.List(wire.List(wire.List(wire.List(b, q.Desired), q.InitialMembers), q.Leaving), q.InitialRuns), err
@@ -137,6 +137,7 @@ const (
 	flagHidesAttempts
 	flagShared
 	flagReplicated
+	flagRulesSince
 )
 
 func (q *Queue) flags() (flags byte) {
@@ -151,6 +152,9 @@ func (q *Queue) flags() (flags byte) {
 	}
 	if q.Replicated {
 		flags |= flagReplicated
+	}
+	if q.SettingsSince.HasRules() {
+		flags |= flagRulesSince
 	}
 	return flags
 }
@@ -184,7 +188,7 @@ func (q *Queue) read(r *wire.Reader) {
 		q.Shared = Shared{ident.Group(r.Uint()), r.Uint(), r.Uint()}
 	}
 	q.FormerPolicies = r.Uint()
-	for i := range q.SettingsSince {
+	for i := range q.SettingsSince.Stored(flags&flagRulesSince != 0) {
 		q.SettingsSince[i] = r.Uint()
 	}
 	q.Desired, q.InitialMembers, q.Leaving = wire.ReadList[ident.Node](r), wire.ReadList[ident.Node](r), wire.ReadList[ident.Node](r)

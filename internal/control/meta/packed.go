@@ -117,7 +117,8 @@ func appendProfile(b []byte, q *Queue) []byte {
 		b = wire.Bytes(b, text)
 	}
 	var bits uint64
-	for i, is := range profileBits(q) {
+	hasRulesSince := q.SettingsSince.HasRules()
+	for i, is := range profileBits(q, &hasRulesSince) {
 		if *is {
 			bits |= 1 << i
 		}
@@ -128,20 +129,20 @@ func appendProfile(b []byte, q *Queue) []byte {
 	}
 	b = wire.Uint(wire.Uint(b, q.VHostID), q.FormerPolicies)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, q.Recovery.Begun), q.Recovery.Reserved), q.Recovery.Node), q.Recovery.Waived)
-	for _, revision := range q.SettingsSince {
+	for _, revision := range q.SettingsSince.Stored(hasRulesSince) {
 		b = wire.Uint(b, revision)
 	}
 	return s.AppendExtras(b)
 }
 
 // profileBits lists a record's flags, the lowest bit first. Only ever append to it.
-func profileBits(q *Queue) [18]*bool {
+func profileBits(q *Queue, hasRulesSince *bool) [19]*bool {
 	s := &q.Settings
 	return [...]*bool{
 		&q.Durable, &q.AutoDelete, &q.Abandoned, &q.Renamed, &q.HidesAttempts,
 		&s.MessageTTLMillis.Set, &s.MaxLength.Set, &s.MaxBytes.Set, &s.DeliveryLimit.Set,
 		&s.DeadLetter, &s.ReplacesKey, &s.KeepUnroutable, &s.SingleActiveConsumer, &s.ActiveYields, &s.AutoDelete, &s.Transient, &s.Order.Delays,
-		&q.Replicated,
+		&q.Replicated, hasRulesSince,
 	}
 }
 
@@ -150,14 +151,15 @@ func readProfile(r *wire.Reader) *Queue {
 	s := &q.Settings
 	q.VHost, q.Policy, q.OperatorPolicy, s.DeadLetterExchange, s.DeadLetterKey = r.Text(), r.Text(), r.Text(), r.Text(), r.Text()
 	bits := r.Uint()
-	for i, is := range profileBits(q) {
+	var hasRulesSince bool
+	for i, is := range profileBits(q, &hasRulesSince) {
 		*is = bits&(1<<i) != 0
 	}
 	s.Overflow, s.Order.MaxPriority, s.Order.DefaultPriority = queue.Overflow(r.Byte()), r.Byte(), r.Byte()
 	q.Copies, s.MessageTTLMillis.N, s.MaxLength.N, s.MaxBytes.N, s.DeliveryLimit.N = int(r.Int()), r.Int(), r.Int(), r.Int(), r.Int()
 	s.Expires, s.ConsumerTimeout = time.Duration(r.Int()), time.Duration(r.Int())
 	q.VHostID, q.FormerPolicies, q.Recovery = r.Uint(), r.Uint(), Recovery{r.Uint(), r.Uint(), ident.Node(r.Uint()), r.Uint()}
-	for i := range q.SettingsSince {
+	for i := range q.SettingsSince.Stored(hasRulesSince) {
 		q.SettingsSince[i] = r.Uint()
 	}
 	s.ReadExtras(r)

@@ -174,8 +174,9 @@ func (q *Queue) takeUp(r policy.Resolved) (changed bool) {
 	if q.Renamed { // Its messages wait for an operator, and its policies were written for other names.
 		r.Settings = r.Settings.LoosenedTo(queue.Settings{KeepUnroutable: true})
 	}
-	r.Settings.ActiveYields = q.Settings.ActiveYields && r.Settings.SingleActiveConsumer
-	if r.Settings.Order = q.Settings.Order; q.Delays() {
+	r.Settings = r.Settings.BornAs(q.Settings)
+	r.Settings.ActiveYields = r.Settings.ActiveYields && r.Settings.SingleActiveConsumer
+	if q.Delays() {
 		r.Settings, r.Match = q.delaySettings(), policy.Match{}
 	}
 	r.Settings.Still = q.Settings.Still

@@ -125,6 +125,9 @@ func (s *State) putQueue(q Queue) *Queue {
 	}
 	if q.Revision++; old != nil && old.Settings != q.Settings {
 		q.SettingsSince = old.SettingsSince.After(q.Revision, old.Settings, q.Settings)
+		if s.Upgrade.Active < version.Fourth {
+			q.SettingsSince = q.SettingsSince.WithoutRules()
+		}
 	}
 	s.queues.Put(q.Group, &q)
 	s.index(old, &q)

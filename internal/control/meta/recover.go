@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -279,6 +280,9 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	q.Renamed = c.Queue.Renamed || q.VHost != c.Queue.VHost || q.Name != c.Queue.Name
 	declared.Match = c.Queue.Match
 	q.takeUp(s.Resolve(declared))
+	if s.Upgrade.Active >= version.Fourth { // The copies of a queue that an earlier release made have not kept this.
+		q.Settings.ActiveYields = q.mayYield()
+	}
 	s.noteNewName(s.vhosts[q.VHost], q.VHost, q.Name)
 	q.leapPast(max(s.EraStart, c.Queue.Generation, c.Queue.Revision))
 	s.vhosts[q.VHost].queues[q.Name] = q.Group

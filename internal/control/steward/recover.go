@@ -262,7 +262,8 @@ func metadataEntry(cmd meta.Command, now time.Time) []byte {
 // labelOf keeps a queue's declaration in each of its copies, in case the metadata loses it.
 func labelOf(q *meta.Queue) multiraft.Label {
 	declared := meta.Queue{
-		VHostID: q.VHostID, Durable: q.Durable, AutoDelete: q.AutoDelete, Owner: q.Owner, Args: q.Args, Settings: queue.Settings{Order: q.Settings.Order},
+		VHostID: q.VHostID, Durable: q.Durable, AutoDelete: q.AutoDelete, Owner: q.Owner, Args: q.Args,
+		Settings: queue.Settings{}.BornAs(q.Settings), HidesAttempts: q.HidesAttempts,
 	}
 	encoded, _ := declared.MarshalBinary() // Its table was decoded, so it cannot fail.
 	return multiraft.Label{VHost: q.VHost, Name: q.Name, Declaration: string(encoded)}

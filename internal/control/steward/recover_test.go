@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -29,5 +31,12 @@ func TestANewTermRefusesARecoveryOnlyIfItHasAnElectionOrOvertakesTheNewEra(t *te
 	}
 	if !hasChanged(then, now, true, 100) || !hasChanged(then, now, false, 7) {
 		t.Error("an election or a later era does not refuse it")
+	}
+}
+
+func TestALabelKeepsWhatIsFixedAtAQueuesBirth(t *testing.T) {
+	q := meta.Queue{HidesAttempts: true, Settings: queue.Settings{ActiveYields: true, Order: queue.Order{MaxPriority: 3}}}
+	if got := recordOf(7, labelOf(&q)); got.Settings != q.Settings || !got.HidesAttempts {
+		t.Errorf("it came back as %+v", got)
 	}
 }

@@ -223,7 +223,7 @@ func (h *Host) Outrun(g ident.Group, revision uint64, s queue.Settings) uint64 {
 	}
 	own, reached, _ := m.settings()
 	s.Order = own.Order // It never changes.
-	if reached > revision || reached == revision && own != s.LoosenedTo(own) {
+	if reached > revision || reached == revision && own != s.Over(own, revision, queue.Since{}) {
 		return reached
 	}
 	return 0

@@ -321,7 +321,7 @@ func (l *leader) configure() bool {
 		l.addFirst(queue.Op{Kind: queue.Configure, Revision: w.revision, Settings: &l.proposed.settings})
 	}
 	if next != w.settings {
-		l.host.options.Log.Warn("the metadata has lost a change of this queue's policy, so the looser of each limit holds until that limit is changed", "group", l.id)
+		l.host.options.Log.Warn("the metadata has lost a change of this queue's policy, so the looser of each limit holds, and each other setting stays, until that is changed", "group", l.id)
 	}
 	return true
 }

@@ -204,7 +204,8 @@ func TestAnOldGatewaysTimeoutThatAPolicyBringsInNeedsNoOtherTraffic(t *testing.T
 	g.take()
 	g.RunFor(10 * time.Second)
 	for _, n := range g.nodes[:3] {
-		n.host.Configure(group, 2, queue.Since{}, queue.Settings{ConsumerTimeout: time.Second})
+		timed := queue.Settings{ConsumerTimeout: time.Second}
+		n.host.Configure(group, 2, queue.Since{}.After(2, queue.Settings{}, timed), timed)
 	}
 	g.await("the timeout", 1200*ms, g.hasTimedOut)
 }

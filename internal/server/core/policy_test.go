@@ -282,3 +282,25 @@ func TestAnAbandonedDeletionOfAVHostSparesItsSuccessor(t *testing.T) {
 		}
 	})
 }
+
+func TestAQueueKeepsTheRulesThatTheMetadataHasLost(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		voters, others := r.keepQueuesOff()
+		via := voters[0]
+		r.setPolicy(via, amqp.Table{"message-deduplication": true})
+		q := r.declare(via, "q")
+		r.RunFor(2 * time.Second)
+		restore := backUp(voters...)
+		r.do(via, meta.DeletePolicy{VHost: "/", Name: "all"})
+		r.restoreMetadata(restore, voters)
+		r.start(others...)
+		r.RunFor(20 * time.Second)
+
+		header := (&amqp.Properties{Headers: amqp.Table{"x-deduplication-header": "7"}}).Encode()
+		m, c := string(amqp.NewMessage("", "q", header, []byte("m"))), r.client(via, q)
+		c.publish(m, m)
+		if ready := call(r, via, c.queue.Stats).Ready; ready != 2 {
+			r.Errorf("%d of 2 messages are stored", ready)
+		}
+	})
+}

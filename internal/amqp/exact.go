@@ -35,7 +35,14 @@ func CheckJSONText(text []byte) error {
 
 // CheckJSON refuses JSON that a Table would not hold exactly: what CheckJSONText refuses, a key that
 // is repeated, an integer of more than 64 bits, or a number that 64-bit floating point would round.
-func CheckJSON(text []byte) error {
+func CheckJSON(text []byte) error { return checkJSON(text, checkJSONNumber) }
+
+// CheckJSONDocument is CheckJSON for a document whose numbers need not fit a Table.
+func CheckJSONDocument(text []byte) error {
+	return checkJSON(text, func(string) error { return nil })
+}
+
+func checkJSON(text []byte, checkNumber func(string) error) error {
 	if err := json.Unmarshal(text, new(json.RawMessage)); err != nil { // This also bounds the depth.
 		return err
 	}
@@ -44,14 +51,14 @@ func CheckJSON(text []byte) error {
 	}
 	d := json.NewDecoder(bytes.NewReader(text))
 	d.UseNumber()
-	return checkJSONValue(d)
+	return checkJSONValue(d, checkNumber)
 }
 
 // checkJSONValue reads the next value of valid JSON.
-func checkJSONValue(d *json.Decoder) error {
+func checkJSONValue(d *json.Decoder, checkNumber func(string) error) error {
 	token, _ := d.Token()
 	if n, ok := token.(json.Number); ok {
-		return checkJSONNumber(string(n))
+		return checkNumber(string(n))
 	}
 	if _, nests := token.(json.Delim); !nests {
 		return nil
@@ -64,7 +71,7 @@ func checkJSONValue(d *json.Decoder) error {
 			}
 			keys[key] = true
 		}
-		if err := checkJSONValue(d); err != nil {
+		if err := checkJSONValue(d, checkNumber); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
@@ -50,7 +51,7 @@ func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error))
 		ch.Passed(d.Tag)
 		death, _ := d.lastDeath()
 		from := cmp.Or(d.quarantinedFrom, shortString(death["queue"]))
-		m := beforeDeath(d, from)
+		m := beforeDeath(d, from, ch.moveMark())
 		if from == "" || !ch.conn.mayPutBack(m, from) {
 			done(false, nil)
 			return
@@ -200,7 +201,7 @@ func (d *Delivery) undoneThrough(index int) []any {
 	earlier, _ := d.undone.([]any)
 	var names []string
 	for _, name := range earlier {
-		if text, ok := name.(string); ok {
+		if text, ok := name.(string); ok && !strings.HasPrefix(text, moveMarkPrefix) {
 			names = append(names, text)
 		}
 	}
@@ -221,7 +222,7 @@ func (f confirmFunc) Confirm(_ uint64, err error) { f(err) }
 
 // beforeDeath gives a letter the exchange, routing key and expiration that it had in a queue, so
 // that it is treated there as it was the last time. Its deaths stay on record.
-func beforeDeath(d *Delivery, from string) amqp.Message {
+func beforeDeath(d *Delivery, from, mark string) amqp.Message {
 	m := d.uncounted()
 	if d.bcc != nil { // They may be all that routes it if it dies again.
 		if h := m.Header().WithField(bccHeader, d.bcc); len(h) <= amqp.HeaderBytesMax {
@@ -231,7 +232,7 @@ func beforeDeath(d *Delivery, from string) amqp.Message {
 	death, index := d.lastDeath()
 	keys, _ := death["routing-keys"].([]any)
 	if death["queue"] != from || len(keys) == 0 {
-		return m // There was no room to record the death, and so the letter is unchanged.
+		return withMoveMark(m, d.undoneThrough(-1), mark) // There was no room to record the death, and so the letter is unchanged.
 	}
 	exchange, key, expiration := death["exchange"], keys[0], death["original-expiration"]
 	if latest, _ := d.latest.([]any); index == 0 && len(latest) == len(addressFields) {
@@ -243,7 +244,7 @@ func beforeDeath(d *Delivery, from string) amqp.Message {
 	if len(header) > amqp.HeaderBytesMax {
 		header = m.Header()
 	}
-	return amqp.NewMessage(shortString(exchange), shortString(key), header, m.Body())
+	return withMoveMark(amqp.NewMessage(shortString(exchange), shortString(key), header, m.Body()), d.undoneThrough(index), mark)
 }
 
 // shortString reads a value of x-death, which a client may have written.

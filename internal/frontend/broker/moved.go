@@ -56,12 +56,14 @@ func refusalOf(m amqp.Message) amqp.Message {
 	return amqp.NewMessage("", view(m.RoutingKey()), h, nil)
 }
 
-// moving is what a mover's consumer has asked of its channel.
+// moving is the state of a channel that moves messages for an operator.
 type moving struct {
 	// isOn says that no delivery of the channel counts as an attempt, however it ends.
 	isOn bool
 	// asStored says that deliveries keep their hidden headers.
 	asStored bool
+	// mark is for the dead letters that it moves back: see movemark.go.
+	mark string
 }
 
 // noteMoving reads the arguments of a consume. Hidden headers hold the keys of BCC, so only an administrator sees them.

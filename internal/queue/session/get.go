@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/backoff"
+	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
 
@@ -74,4 +75,14 @@ func (q *Queue) take(autoAck bool, done func(*Delivery, int, error)) *Consumer {
 		c.askForOne()
 	}
 	return c
+}
+
+// Undo gives back the message of a Get that no client has seen. It stays unflagged, unless the queue has delivered another since.
+func (d Delivery) Undo() {
+	c, s := d.consumer, d.consumer.session
+	if s.closed || d.Void() {
+		d.Settle(queue.Return)
+	} else if d.forget() {
+		s.submit(pending{Command: queue.Command{Verb: queue.Cancel, Consumer: c.id, N: d.number - s.voided - 1}, lasting: true})
+	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/drover-mq/drover/internal/base/text"
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
@@ -171,12 +172,15 @@ func readDefinitions(path string, r io.Reader) (file json.RawMessage, err error)
 		defer f.Close()
 		r = f
 	}
-	text, err := io.ReadAll(r)
+	content, err := io.ReadAll(r)
+	if err == nil {
+		content, err = text.Decode(path, content)
+	}
 	if err != nil {
 		return nil, err
 	}
 	// Unlike a Decoder, this refuses what follows the first document, and does not drop it.
-	if err := json.Unmarshal(text, &file); err != nil {
+	if err := json.Unmarshal(content, &file); err != nil {
 		return nil, fmt.Errorf("%s is not JSON (%w). Make the file with `rabbitmqctl export_definitions FILE`", path, err)
 	}
 	return file, nil

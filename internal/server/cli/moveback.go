@@ -104,6 +104,9 @@ func (o *operator) showMovedBack(doc rabbit.MovedBack, leftFormat string) error 
 		if doc.Left > 0 {
 			o.printf(leftFormat, count(doc.Left, "message", "messages"))
 		}
+		if doc.Waiting > 0 {
+			o.printf("Could not try %s, because of a pause before a retry, or an earlier message with the same key.\n", count(doc.Waiting, "message", "messages"))
+		}
 		if doc.Untouched > 0 {
 			o.printf("Stopped at a message that is no dead letter, and left %s untouched. --pass-others reaches any letters behind it.\n",
 				count(doc.Untouched, "message", "messages"))

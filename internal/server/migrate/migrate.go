@@ -335,7 +335,11 @@ func (j *Job) moveAll(ctx context.Context) error {
 	slices.SortStableFunc(movable, func(a, b *queue) int {
 		return cmp.Or(cmp.Compare(min(b.expiry, 1), min(a.expiry, 1)), cmp.Compare(b.Left, a.Left))
 	})
-	return j.repeat(ctx, movable, j.takeTurn, j.needsAnotherTurn)
+	err := j.repeat(ctx, movable, j.takeTurn, j.needsAnotherTurn)
+	if err == nil && j.Follow { // Even with no queue left to move, it keeps others from expiring.
+		<-ctx.Done()
+	}
+	return err
 }
 
 // takeTurn also tries a queue that is said to be empty, unless that is sure or a later turn will count it again.

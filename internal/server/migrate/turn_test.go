@@ -127,3 +127,11 @@ func TestAQueueThatFoundNoChannelLeftIsTriedAgain(t *testing.T) {
 		t.Error("it has failed for good")
 	}
 }
+
+func TestFollowingNoQueueLastsUntilTheInterrupt(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if err := (&Job{Config: Config{Follow: true}}).moveAll(ctx); err != nil || ctx.Err() == nil {
+		t.Errorf("it has ended by itself, with %v", err)
+	}
+}

@@ -113,8 +113,7 @@ func behaviours(f File) map[meta.Name]behaviour {
 	sets, all := setsOf(f.Origin, f.Policies), map[meta.Name]behaviour{}
 	for _, q := range f.Queues {
 		declared := declarationOf(q)
-		m, _ := sets[q.VHost].MatchQueue(declared)
-		b := behaviour{sets[q.VHost].Resolve(declared, m), declared.Type()}
+		b := behaviour{resolve(sets, declared), declared.Type()}
 		b.Settings = f.Origin.honoured(b.Settings, b.kind)
 		all[meta.Name{VHost: q.VHost, Name: q.Name}] = b
 	}

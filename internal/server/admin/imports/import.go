@@ -20,6 +20,8 @@ import (
 type File struct {
 	meta.Definitions
 	Origin Origin
+	// IsExport says that a broker has written the file, and not a person.
+	IsExport bool
 	// Unread stand for the policies that could not be read.
 	Unread []meta.Policy
 	// Gaps stand for the parts of routes that could not be read.
@@ -46,6 +48,8 @@ type importer struct {
 	cluster Cluster
 	vhosts  []string
 	ticket  uint64
+	// harmful are the policies that are left out whatever else is refused.
+	harmful map[policyName]harm
 	// meetsAbandoned is as in meta.Result.
 	meetsAbandoned bool
 	// incomplete is the last answer which said that a command was applied but is not in force yet. Such an answer does not list what was skipped.
@@ -85,6 +89,7 @@ func (in *importer) run() (err error) {
 		}
 	}
 	d.Policies = lastOfEachName(d.Policies)
+	in.harmful = in.findHarmful(&d, existing)
 	staged := in.likelyKept(d, existing)
 	if err := in.stage(staged); err != nil {
 		return err
@@ -217,7 +222,7 @@ func (in *importer) likelyKept(d meta.Definitions, existing *meta.Definitions) [
 
 // trial returns an importer that judges policies as this one does, and lists them apart.
 func (in *importer) trial() *importer {
-	return &importer{File: File{Origin: in.Origin, Unread: in.Unread}}
+	return &importer{File: File{Origin: in.Origin, Unread: in.Unread}, harmful: in.harmful}
 }
 
 // leaveOutUnsafe takes the stranded and the misplaced policies out of d, once the routes have shown what is refused.

@@ -43,7 +43,7 @@ func (in *importer) mayMisplace(policies []meta.Policy) bool {
 	}
 	mayTie := in.Origin.IsRabbitMQ && len(policies) > 1
 	matters := slices.ContainsFunc(policies, drops) || slices.ContainsFunc(policies, saves)
-	return len(in.Unread) > 0 || slices.ContainsFunc(policies, isRefused) || matters && (mayTie || slices.ContainsFunc(policies, isDoubtful))
+	return len(in.Unread)+len(in.harmful) > 0 || slices.ContainsFunc(policies, isRefused) || matters && (mayTie || slices.ContainsFunc(policies, isDoubtful))
 }
 
 // side is the policies and the queues of a source or a target.
@@ -207,6 +207,8 @@ func (in *importer) skipMisplaced(d *meta.Definitions, existing *meta.Definition
 	for _, p := range d.Policies {
 		if queue, ok := stranded[nameOfPolicy(p)]; ok && !isRefused(p) {
 			leaveOut(nameOfPolicy(p), "queue '"+queue+"'", "a part of the route of its dead letters was not taken over")
+		} else if h, ok := in.harmful[nameOfPolicy(p)]; ok {
+			leaveOut(nameOfPolicy(p), "queue '"+h.queue+"'", h.why)
 		}
 	}
 	// The queues of a policy that is left out fall to the next, which may drop messages too.

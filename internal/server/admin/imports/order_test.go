@@ -22,7 +22,10 @@ const (
 	// The new queue sheds what it is given, and only its policy says where to.
 	newLetterQueue = `'queues': [{'name': 'overflow', 'durable': true, 'arguments': {'x-message-ttl': 0}}], ` + spillRoute
 	operatorsLimit = `'parameters': [{'component': 'operator_policy', 'name': 'limit', 'value': {'pattern': '^orders', 'priority': 9, 'definition': {'max-length': 1}}}], `
-	refusedKey     = "federation-upstream"
+	// routeEnds lets the routes of the scenes reach a queue, without which an import sets no limit.
+	routeEnds = `'queues': [{'name': 'end', 'durable': true}], 'exchanges': [{'name': 'far', 'type': 'fanout'}],
+		'bindings': [{'source': 'far', 'destination': 'end', 'destination_type': 'queue'}, {'source': 'amq.fanout', 'destination': 'end', 'destination_type': 'queue'}]`
+	refusedKey = "federation-upstream"
 )
 
 func forQueues(name, pattern string, priority int, definition string) string {
@@ -38,7 +41,8 @@ var (
 // Each of these once dropped or stranded messages: see journal/bugs/import-*.md.
 func TestNoMomentOfAnImportDropsWhatBothEndsKeep(t *testing.T) {
 	t.Parallel()
-	const ordersAndHop = `'queues': [{'name': 'orders', 'durable': true}, {'name': 'hop', 'durable': true, 'arguments': {'x-max-length': 1}}], 'exchanges': [{'name': 'spill', 'type': 'direct'}]`
+	const ordersAndHop = `'queues': [{'name': 'orders', 'durable': true}, {'name': 'hop', 'durable': true, 'arguments': {'x-max-length': 1}}], 'exchanges': [{'name': 'spill', 'type': 'direct'}],
+		'bindings': [{'source': 'spill', 'destination': 'hop', 'destination_type': 'queue'}]`
 	const none = `'policies': []`
 	limit := forQueues("cap", "^orders", 9, `'max-length': 1, 'dead-letter-exchange': 'spill'`)
 	alternate := func(applyTo, more string) string {
@@ -68,7 +72,7 @@ func TestNoMomentOfAnImportDropsWhatBothEndsKeep(t *testing.T) {
 			forQueues("limit", "^orders", 2, `'max-length': 1`), forQueues("letters", "", 1, `'dead-letter-exchange': 'wrong'`))},
 		"an operator's limit outlasts an overflow": {
 			plainOrders + operatorsLimit + policyList(forQueues("cap", "^orders", 0, `'overflow': 'reject-publish'`)),
-			strings.Replace(operatorsLimit, "'max-length': 1", "'max-length': 999", 1) + policyList(spills),
+			strings.Replace(operatorsLimit, "'max-length': 1", "'max-length': 999", 1) + policyList(strings.Replace(spills, "spill", "far", 1)),
 		},
 		"a limit that is raised":  {plainOrders + capped(10), capped(20)},
 		"a limit that is lowered": {plainOrders + capped(20), capped(10)},
@@ -94,7 +98,7 @@ func TestNoMomentOfAnImportDropsWhatBothEndsKeep(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := judge(t, scene[0], scene[1])
+			r := judge(t, scene[0], scene[1], routeEnds)
 			if has := r.Definitions(true).Policies; !containsAll(has, r.read(scene[1]).Policies) {
 				t.Errorf("the policies are %v", has)
 			}
@@ -180,7 +184,7 @@ func revision(r *rand.Rand) (old, file string) {
 	}
 	terms := func(value int) string {
 		keys := []string{`'consumer-timeout': 1`}
-		for _, key := range []string{`'max-length': %d`, `'message-ttl': %d`, `'dead-letter-exchange': '', 'dead-letter-routing-key': '%d'`, `'alternate-exchange': '%d'`} {
+		for _, key := range []string{`'max-length': %d`, `'message-ttl': %d`, `'dead-letter-exchange': 'far', 'dead-letter-routing-key': '%d'`, `'alternate-exchange': '%d'`} {
 			if r.IntN(2) == 0 {
 				keys = append(keys, fmt.Sprintf(key, value))
 			}
@@ -241,7 +245,7 @@ func TestAQueueHasNoLimitAndLosesNoRouteUnlessTheFileMeansIt(t *testing.T) {
 		if isWhole && seed%2 == 0 {
 			file = plainOverflow + spillRoute + file
 		}
-		r := newRig(t, appQueues+policies)
+		r := newRig(t, routeEnds, appQueues+policies)
 		start := r.fork()
 		r.rand = random
 		final := r.watch(file)

@@ -33,12 +33,18 @@ type rig struct {
 	look func()
 	// queueIsDown keeps a hold from passing its present phase.
 	queueIsDown bool
+	// isSettingUp takes a file for an export, whose routes may lead nowhere.
+	isSettingUp bool
 }
 
-func newRig(t *testing.T, existing string) *rig {
+func newRig(t *testing.T, existing ...string) *rig {
 	state := meta.Bootstrap(1, meta.Node{ID: 1, Versions: version.Supported}, meta.User{Name: "admin"})
 	r := &rig{State: state, t: t, rand: rand.New(rand.NewPCG(1, 1)), now: time.Unix(1e9, 0), look: func() {}}
-	r.mustLoad(existing)
+	r.isSettingUp = true
+	for _, file := range existing {
+		r.mustLoad(file)
+	}
+	r.isSettingUp = false
 	return r
 }
 
@@ -60,7 +66,9 @@ func (r *rig) read(file string) imports.File {
 	if err := json.Unmarshal([]byte(text), &sections); err != nil {
 		r.t.Fatal(err)
 	}
-	return rabbit.ReadFile(sections)
+	f := rabbit.ReadFile(sections)
+	f.IsExport = f.IsExport || r.isSettingUp
+	return f
 }
 
 func (r *rig) apply(cmd meta.Command) (meta.Result, error) {
@@ -316,9 +324,9 @@ func (r *rig) watch(file string) (final picture) {
 }
 
 // judge stops an import after each of its commands in turn, restarts the metadata, and repeats the import. It returns the last outcome.
-func judge(t *testing.T, existing, file string) *rig {
+func judge(t *testing.T, existing, file string, beneath ...string) *rig {
 	t.Helper()
-	start := newRig(t, existing)
+	start := newRig(t, append(beneath, existing)...)
 	for commands := 0; ; commands++ {
 		r := start.fork()
 		final := r.watch(file)

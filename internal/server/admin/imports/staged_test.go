@@ -66,7 +66,7 @@ func TestDeadLettersPauseOnlyWhileAQueueHasYetToEvictLess(t *testing.T) {
 		"101": true, "100, 'overflow': 'reject-publish'": true, "100, 'dead-letter-exchange': 'amq.fanout'": true,
 		"100": false, "99": false, "100, 'message-ttl': 5": false,
 	} {
-		r := newRig(t, appQueues+deadLimit("100"))
+		r := newRig(t, routeEnds, appQueues+deadLimit("100"))
 		r.stopBeforeCommit(deadLimit(terms))
 		r.State, r.queueIsDown = r.fork().State, true
 		before := r.PausedVHosts()

@@ -101,7 +101,7 @@ func (u User) Caveat() string {
 	return ""
 }
 
-// warningHeader carries the Caveat of a user who has been saved. RabbitMQ's answer has no body to say it in.
+// warningHeader carries a caveat about a user or a policy that has been saved. RabbitMQ's answer has no body to say it in.
 const warningHeader = "Drover-Warning"
 
 // record returns what u gives of a user. Only one that exists can do without a password.

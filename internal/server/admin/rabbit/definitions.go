@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -125,7 +126,8 @@ func (in *importer) run(d meta.Definitions, c imports.Cluster) (err error) {
 		return err
 	}
 	d.Permissions = in.confined(d)
-	in.Skipped, err = imports.Run(c, imports.File{Definitions: d, Origin: in.origin, Unread: in.unread, Gaps: in.gaps, Skipped: in.Skipped})
+	in.Skipped, err = imports.Run(c, imports.File{Definitions: d, Origin: in.origin, IsExport: in.file.namesRelease, Unread: in.unread, Gaps: in.gaps, Skipped: in.Skipped})
+	in.noteOrigin(d)
 	return err
 }
 
@@ -181,6 +183,10 @@ func (in *importer) place(vhost *string) error {
 }
 
 func spansVHosts(sections map[string]json.RawMessage) bool {
+	return len(namedVHosts(sections)) > 1 || sections["vhosts"] != nil
+}
+
+func namedVHosts(sections map[string]json.RawMessage) []string {
 	named := map[string]bool{}
 	for _, raw := range sections {
 		var items []struct{ VHost string }
@@ -190,7 +196,7 @@ func spansVHosts(sections map[string]json.RawMessage) bool {
 		}
 	}
 	delete(named, "")
-	return len(named) > 1 || sections["vhosts"] != nil
+	return slices.Collect(maps.Keys(named))
 }
 
 func (in *importer) skip(format string, args ...any) {
@@ -211,6 +217,7 @@ func section[T any](in *importer, name string, take func(T) error) {
 		return
 	}
 	in.Read[name] = len(items)
+	in.skipNamesakes(name, items)
 	for i, raw := range items {
 		var item T
 		err := readItem(raw, &item)
@@ -219,13 +226,19 @@ func section[T any](in *importer, name string, take func(T) error) {
 		}
 		if err != nil {
 			in.skip("%s, %s: %v", name, label(raw, i), err)
+		} else {
+			in.skipUnknownKeys(func() string { return name + ", " + label(raw, i) }, raw, reflect.TypeFor[T]())
 		}
 		in.noteGap(name, raw, err == nil)
 	}
 }
 
 func readItem(raw json.RawMessage, item any) error {
-	return cmp.Or(json.Unmarshal(raw, item), amqp.CheckJSONIntegers(raw))
+	err := cmp.Or(json.Unmarshal(raw, item), amqp.CheckJSONIntegers(raw))
+	if _, isPolicy := item.(*Policy); isPolicy && err == nil {
+		return checkPolicyKeys(raw)
+	}
+	return err
 }
 
 // label names an item without quoting it, since it may hold a password.
@@ -243,8 +256,9 @@ func label(raw json.RawMessage, index int) string {
 }
 
 func (in *importer) definitions() (d meta.Definitions) {
-	in.readVHosts()
 	in.origin = imports.OriginOf(in.sections)
+	in.readVHosts()
+	in.readOnlyVHost(&d)
 	in.findUnreadPolicies()
 	if in.vhost == "" {
 		in.access(&d)
@@ -256,6 +270,9 @@ func (in *importer) definitions() (d meta.Definitions) {
 		return keep(&d.Policies, meta.Policy(p), err)
 	})
 	section(in, "exchanges", func(x exportedExchange) error {
+		if in.origin.IsRabbitMQ && isRabbitMQsOwn(x.Name) {
+			return nil
+		}
 		err := in.place(&x.VHost)
 		return keep(&d.Exchanges, x.exact().record(), cmp.Or(err, checkName(x.exact().Name)))
 	})
@@ -267,11 +284,15 @@ func (in *importer) definitions() (d meta.Definitions) {
 	for _, x := range d.Exchanges {
 		ignoresArguments[meta.Name{VHost: x.VHost, Name: x.Name}] = x.Type == "direct" || x.Type == "topic" || x.Type == "fanout"
 	}
+	queues := queueNames(d)
 	section(in, "bindings", func(b exportedBinding) error {
 		if err := in.place(&b.VHost); err != nil {
 			return err
 		}
 		record, err := b.exact().record()
+		if in.isExclusiveQueues(record, queues) {
+			return nil
+		}
 		record.Args = in.argumentsOf(b)
 		if refusal := routing.CheckArgs(record.Args); refusal != nil && !ignoresArguments[meta.Name{VHost: b.VHost, Name: b.Source}] {
 			err = errors.New(refusal.Text)
@@ -326,22 +347,10 @@ func (in *importer) access(d *meta.Definitions) {
 		if p.Name == "internal_cluster_id" {
 			return nil // Every RabbitMQ makes one up for itself, so nothing is lost with it.
 		}
+		if in.file.isFromCtl {
+			p.Value = unpaired(p.Value)
+		}
 		record, err := p.record()
 		return keep(&d.GlobalParameters, record, err)
 	})
-}
-
-// skipRest lists every item of the sections that remain. What is not a list only describes the file.
-func (in *importer) skipRest() {
-	for _, name := range slices.Sorted(maps.Keys(in.sections)) {
-		reason := cmp.Or(unfinishedReasons[name], "Drover does not know this section")
-		if slices.Contains([]string{"vhosts", "users", "permissions", "topic_permissions", "global_parameters"}, name) {
-			reason = errOtherVHost.Error()
-		}
-		var items []json.RawMessage
-		_ = json.Unmarshal(in.sections[name], &items)
-		for i, raw := range items {
-			in.skip("%s, %s: %s", name, label(raw, i), reason)
-		}
-	}
 }

@@ -33,13 +33,13 @@ type Limits struct {
 
 type limitValues map[meta.LimitKind]int64
 
-// UnmarshalJSON also reads the empty list that RabbitMQ writes for no limits.
+// UnmarshalJSON also reads the list of pairs that rabbitmqctl writes.
 func (v *limitValues) UnmarshalJSON(b []byte) error {
 	var list []any
 	if json.Unmarshal(b, &list) == nil && len(list) == 0 {
 		return nil
 	}
-	return json.Unmarshal(b, (*map[meta.LimitKind]int64)(v))
+	return json.Unmarshal(unpaired(b), (*map[meta.LimitKind]int64)(v))
 }
 
 func (v limitValues) records(t meta.Tenant) (limits []meta.Limit) {

@@ -28,6 +28,8 @@ type MovedBack struct {
 	Left  int `json:"left"`
 	// Untouched counts the ready messages from the first that is no dead letter, if the move stopped there.
 	Untouched int `json:"untouched,omitempty"`
+	// Waiting counts the ready messages that could not be taken, since they wait for a retry or for an earlier message of their key.
+	Waiting int `json:"waiting,omitempty"`
 	// Total is the most that the move will try.
 	Total int `json:"total,omitempty"`
 }
@@ -72,10 +74,9 @@ type letterMove struct {
 	lettersAhead int
 }
 
-// run tries no more letters than there were at first, since those that it moves may die again.
-// It holds the ones that are left until the end, so that it meets each once.
+// run tries no more letters than there were at first, and each once. It holds those that are left, or have died again, until the end.
 func (m *letterMove) run(ch *ask.Channel, report func(MovedBack)) error {
-	for tried, most := 0, cmp.Or(m.asked.Count, math.MaxInt); tried < most; tried++ {
+	for tried, most := 0, cmp.Or(m.asked.Count, math.MaxInt); tried < most; tried = m.Moved + m.Left {
 		d, err := m.next(ch, most-tried)
 		if err != nil {
 			return err
@@ -86,6 +87,13 @@ func (m *letterMove) run(ch *ask.Channel, report func(MovedBack)) error {
 		if tried == 0 {
 			most = min(most, 1+d.Remaining)
 			m.Total = most
+		}
+		hasDiedAgain, err := ask.Call(ch, func(ch *broker.Channel, done func(bool, *amqp.Error)) { done(ch.HasMovedBack(d), nil) })
+		if err != nil {
+			return err
+		}
+		if hasDiedAgain {
+			continue
 		}
 		moved, err := ask.Call(ch, func(ch *broker.Channel, done func(bool, *amqp.Error)) { ch.MoveBack(d, done) })
 		switch {
@@ -104,7 +112,7 @@ func (m *letterMove) run(ch *ask.Channel, report func(MovedBack)) error {
 // next takes the next message that may be tried, or returns nil.
 func (m *letterMove) next(ch *ask.Channel, wanted int) (*broker.Delivery, error) {
 	if m.asked.PassOthers || m.queue.Name == meta.QuarantineQueue { // No application consumes the quarantine.
-		return ch.Get(m.queue.Name)
+		return m.take(ch)
 	}
 	if m.lettersAhead == 0 {
 		found, err := m.api.browse(m.request, m.queue.Name, queuehost.BrowseQuery{Count: min(wanted, getMessagesMax)})
@@ -120,9 +128,32 @@ func (m *letterMove) next(ch *ask.Channel, wanted int) (*broker.Delivery, error)
 		}
 	}
 	m.lettersAhead--
-	d, err := ch.Get(m.queue.Name)
-	if d != nil && !d.IsDeadLetter() { // A consumer has taken letters since the browse.
-		m.lettersAhead = 0
+	d, err := m.take(ch)
+	if d == nil || d.IsDeadLetter() {
+		return d, err
+	}
+	// The letters that were browsed wait for a key or a retry, or a consumer has taken them.
+	err = ch.Do(func(ch *broker.Channel, done func(*amqp.Error)) {
+		ch.Unget(d)
+		done(nil)
+	})
+	if err == nil {
+		m.Untouched, err = m.countReady(ch)
+	}
+	return nil, err
+}
+
+// take gets a message, or accounts for those that it cannot get.
+func (m *letterMove) take(ch *ask.Channel) (d *broker.Delivery, err error) {
+	if d, err = ch.Get(m.queue.Name); d == nil && err == nil {
+		m.Waiting, err = m.countReady(ch)
 	}
 	return d, err
+}
+
+func (m *letterMove) countReady(ch *ask.Channel) (int, error) {
+	info, err := ask.Call(ch, func(ch *broker.Channel, done func(broker.QueueInfo, *amqp.Error)) {
+		ch.DeclareQueue(broker.QueueDeclare{Name: m.queue.Name, Passive: true}, done)
+	})
+	return info.Messages, err
 }

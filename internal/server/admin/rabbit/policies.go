@@ -139,8 +139,32 @@ func (ps policies) put(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	result, err := ps.api.Metadata.Do(r.Context(), meta.PutPolicy{Policy: meta.Policy(p), By: by(r), If: expected})
-	return created(!result.Replaced), err
+	admitted, err := ps.admit(r, meta.Policy(p))
+	if err != nil {
+		return nil, err
+	}
+	result, err := ps.api.Metadata.Do(r.Context(), meta.PutPolicy{Policy: admitted, By: by(r), If: expected})
+	status := created(!result.Replaced)
+	if err == nil && admitted.ApplyTo != p.ApplyTo {
+		const narrowed = "the policy applies only to quorum queues, as it would in RabbitMQ. A classic queue needs one with the apply-to classic_queues"
+		return web.Answer{Status: int(status), Header: map[string]string{warningHeader: narrowed}}, nil
+	}
+	return status, err
+}
+
+// admit reads the catalog only for a policy that RabbitMQ would skip for some queues.
+func (ps policies) admit(r *http.Request, p meta.Policy) (meta.Policy, error) {
+	if !imports.MayDropOnlyHere(p) {
+		return p, nil
+	}
+	existing, err := ps.api.Metadata.Definitions(r.Context(), true)
+	if err != nil {
+		return p, err
+	}
+	if p, err = imports.Admit(p, existing); err != nil {
+		return p, badRequest("%v", err)
+	}
+	return p, nil
 }
 
 func (ps policies) delete(r *http.Request) (any, error) {
@@ -191,7 +215,7 @@ func (p parameter) addTo(d *meta.Definitions) error {
 		return err
 	case operatorPolicyComponent:
 		var doc Policy
-		err := json.Unmarshal(p.Value, &doc)
+		err := readItem(unpairedPolicy(p.Value), &doc)
 		doc.VHost, doc.Name, doc.Operator = p.VHost, p.Name, true
 		return keep(&d.Policies, meta.Policy(doc), err)
 	}

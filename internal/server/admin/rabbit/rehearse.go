@@ -23,7 +23,7 @@ func readSections(sections map[string]json.RawMessage, active version.Number) (*
 // ReadFile returns what an import would make of the sections of a file, apart from the defaults of its vhosts.
 func ReadFile(sections map[string]json.RawMessage) imports.File {
 	in, d := readSections(sections, version.Supported.Newest)
-	return imports.File{Definitions: d, Origin: in.origin, Unread: in.unread, Gaps: in.gaps, Skipped: in.Skipped}
+	return imports.File{Definitions: d, Origin: in.origin, IsExport: in.file.namesRelease, Unread: in.unread, Gaps: in.gaps, Skipped: in.Skipped}
 }
 
 // Governing is imports.Governing for an export.

@@ -82,7 +82,8 @@ func TestAnImportLeavesOutALimitIfThePolicyThatSavesItsMessagesIsRefused(t *test
 }
 
 func TestAnImportLeavesOutALimitIfAnyPolicyAlongItsRouteIsMissing(t *testing.T) {
-	const topology = `'queues': [{'name': 'orders', 'durable': true}, {'name': 'wait', 'durable': true, 'arguments': {'x-message-ttl': 9}}, {'name': 'amq-like', 'durable': true}], `
+	const topology = `'queues': [{'name': 'orders', 'durable': true}, {'name': 'wait', 'durable': true, 'arguments': {'x-message-ttl': 9}}, {'name': 'amq-like', 'durable': true}, {'name': 'end'}],
+		'bindings': [{'source': 'amq.fanout', 'destination': 'end', 'destination_type': 'queue'}], `
 	limit := func(route string) string {
 		return policyItem("limit", "^orders", "queues", 0, `'max-length': 1, `+route)
 	}

@@ -125,7 +125,7 @@ func (in *importer) findUnreadPolicies() {
 			_ = json.Unmarshal(raw, &p)
 			isOperators := p.Component == operatorPolicyComponent
 			if isOperators {
-				raw = p.Value
+				raw = unpairedPolicy(p.Value)
 			}
 			if (isOperators || name == "policies") && readItem(raw, new(Policy)) != nil {
 				in.unread = append(in.unread, meta.Policy{VHost: cmp.Or(in.vhost, p.VHost), Name: p.Name, Priority: math.MaxInt32, Operator: isOperators,

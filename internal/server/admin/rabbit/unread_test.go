@@ -28,7 +28,7 @@ func TestALimitIsLeftOutIfABindingOfItsRouteCannotBeRead(t *testing.T) {
 		if err := json.Unmarshal(fmt.Appendf(nil, file, c.source, c.arguments), &sections); err != nil {
 			t.Fatal(err)
 		}
-		skipped, err := Rehearse(map[string]json.RawMessage{"vhosts": []byte(`[{"name": "/"}]`)}, sections, version.Supported.Newest)
+		skipped, err := Rehearse(partOfTheRoute(t, "headers"), sections, version.Supported.Newest)
 		if err != nil || strings.Contains(strings.Join(skipped, "\n"), "policy 'shed'") != c.isLeftOut {
 			t.Errorf("with %s on %s, the import skips %q, and ends with %v", c.arguments, c.source, skipped, err)
 		}
@@ -62,10 +62,15 @@ func TestALimitIsLeftOutIfAnyPartOfItsRouteMayBeUnread(t *testing.T) {
 			"policies":  []byte(`[{"vhost": "/", "name": "shed", "pattern": "^source$", "definition": {"max-length": 0, "dead-letter-exchange": ` + c.route + `}}]`),
 		}
 		sections[c.section] = []byte(c.text)
-		existing := map[string]json.RawMessage{"vhosts": []byte(`[{"name": "/"}]`), "queues": []byte(`[{"vhost": "/", "name": "source", "durable": true}]`)}
-		skipped, err := Rehearse(existing, sections, version.Supported.Newest)
+		skipped, err := Rehearse(partOfTheRoute(t, "fanout"), sections, version.Supported.Newest)
 		if err != nil || strings.Contains(strings.Join(skipped, "\n"), "policy 'shed'") != c.isLeftOut {
 			t.Errorf("with the %s %s, the import skips %q, and ends with %v", c.section, c.text, skipped, err)
 		}
 	}
+}
+
+// partOfTheRoute is a cluster in which the exchange leads to one queue already. So only what is unread can leave the limit out.
+func partOfTheRoute(t *testing.T, kind string) map[string]json.RawMessage {
+	return sectionsOf(t, `'queues': [{'name': 'source'}, {'name': 'audit'}], 'exchanges': [{'name': 'spill', 'type': '`+kind+`'}],
+		'bindings': [{'source': 'spill', 'destination': 'audit', 'destination_type': 'queue'}]`)
 }

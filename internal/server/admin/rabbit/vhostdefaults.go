@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -37,6 +38,10 @@ type fileVHosts struct {
 	labels map[string]meta.VHostLabel
 	// namesRelease says that a broker has written the file. Any other file is taken as a client's declarations are.
 	namesRelease bool
+	// isFromCtl says that rabbitmqctl has written it.
+	isFromCtl bool
+	// only is the vhost that gets the settings of a file which was exported from one.
+	only string
 	// untyped are the queues that are to take the default type of their vhost here.
 	untyped []*meta.Queue
 }
@@ -44,19 +49,44 @@ type fileVHosts struct {
 // readVHosts must come before the sections are read.
 func (in *importer) readVHosts() {
 	in.file.namesRelease = in.sections["rabbit_version"] != nil || in.sections["rabbitmq_version"] != nil
-	var vhosts []VHost
-	_ = json.Unmarshal(in.sections["vhosts"], &vhosts)                // The section's own turn reports that.
-	if raw := in.sections["metadata"]; raw != nil && in.vhost != "" { // The file was exported from one vhost.
-		only := VHost{Name: in.vhost}
-		if err := json.Unmarshal(raw, &only.Metadata); err != nil {
-			in.skip("metadata: %v", err)
-		} else {
-			vhosts = append(vhosts, only)
+	in.file.isFromCtl = in.origin.IsRabbitMQ && in.sections["rabbitmq_version"] != nil && in.sections["product_name"] == nil
+	var vhosts []json.RawMessage
+	_ = json.Unmarshal(in.sections["vhosts"], &vhosts) // The section's own turn reports what cannot be read.
+	in.file.labels = map[string]meta.VHostLabel{}
+	for _, raw := range vhosts {
+		if v := new(VHost); json.Unmarshal(raw, v) == nil {
+			in.file.labels[v.Name] = v.label()
 		}
 	}
-	in.file.labels = map[string]meta.VHostLabel{}
-	for _, v := range vhosts {
-		in.file.labels[v.Name] = v.label()
+}
+
+// readOnlyVHost reads the keys in which the export of one vhost has that vhost's settings.
+func (in *importer) readOnlyVHost(d *meta.Definitions) {
+	given := map[string]json.RawMessage{}
+	for _, key := range []string{"metadata", "description", "limits"} {
+		if raw := in.sections[key]; raw != nil {
+			given[key] = raw
+			delete(in.sections, key)
+		}
+	}
+	if len(given) == 0 {
+		return
+	}
+	what := strings.Join(slices.Sorted(maps.Keys(given)), ", ")
+	only := VHost{Name: in.vhost}
+	if named := namedVHosts(in.sections); only.Name == "" && len(named) == 1 {
+		only.Name = named[0]
+	}
+	raw, _ := json.Marshal(given) // It was JSON before.
+	switch err := readItem(raw, &only); {
+	case err != nil:
+		in.skip("%s: %v", what, err)
+	case only.Name == "" || in.sections["vhosts"] != nil:
+		in.skip("%s: these are one vhost's settings, and the file does not say whose. Import that vhost's export with --only-vhost", what)
+	default:
+		in.skipUnknownKeys(func() string { return what }, raw, reflect.TypeFor[VHost]())
+		in.file.only, in.file.labels[only.Name] = only.Name, only.label()
+		d.Limits = append(d.Limits, only.Limits.records(meta.Tenant{VHost: only.Name})...)
 	}
 }
 
@@ -98,7 +128,7 @@ func (in *importer) adoptDefaults(d *meta.Definitions, catalog func() (*meta.Def
 	return nil
 }
 
-// labelsFor returns a label for each vhost that the file makes or fills. One that it only fills keeps its description.
+// labelsFor returns a label for each vhost that the file makes or fills. One that it only fills keeps its description and tags, if it has any.
 func (in *importer) labelsFor(d, existing *meta.Definitions) map[string]meta.VHostLabel {
 	labels := map[string]meta.VHostLabel{}
 	for _, l := range d.VHostLabels {
@@ -109,11 +139,16 @@ func (in *importer) labelsFor(d, existing *meta.Definitions) map[string]meta.VHo
 		l, stated := in.file.labels[vhost]
 		if _, exists := slices.BinarySearch(existing.VHosts, vhost); !done && exists && (stated || in.origin.IsRabbitMQ) {
 			present := existing.LabelOf(vhost)
-			l.Name, l.Description, l.Tags = vhost, present.Description, present.Tags
+			if l.Name = vhost; present.Description != "" || len(present.Tags) > 0 {
+				if (l.Description != "" || len(l.Tags) > 0) && (l.Description != present.Description || !slices.Equal(l.Tags, present.Tags)) {
+					in.Notes = append(in.Notes, fmt.Sprintf("vhost '%s' keeps its own description and tags", vhost))
+				}
+				l.Description, l.Tags = present.Description, present.Tags
+			}
 			labels[vhost] = l
 		}
 	}
-	fills(in.vhost)
+	fills(cmp.Or(in.vhost, in.file.only))
 	for _, q := range d.Queues {
 		fills(q.VHost)
 	}
@@ -122,10 +157,7 @@ func (in *importer) labelsFor(d, existing *meta.Definitions) map[string]meta.VHo
 
 // sharedVHosts finds those that have lasting queues which the file lacks.
 func sharedVHosts(d, existing *meta.Definitions) map[string]bool {
-	inFile, shared := map[meta.Name]bool{}, map[string]bool{}
-	for _, q := range d.Queues {
-		inFile[meta.Name{VHost: q.VHost, Name: q.Name}] = true
-	}
+	inFile, shared := queueNames(*d), map[string]bool{}
 	for _, q := range existing.Queues {
 		isDrovers := q.Delays() || q.Name == meta.QuarantineQueue
 		if !q.Temporary() && !isDrovers && !inFile[meta.Name{VHost: q.VHost, Name: q.Name}] {
@@ -140,6 +172,9 @@ func sharedVHosts(d, existing *meta.Definitions) map[string]bool {
 func (in *importer) completed(l, present meta.VHostLabel, isShared bool, notes vhostNotes) meta.VHostLabel {
 	if !l.IsProtected() {
 		l.Protected = nil // An import removes nothing.
+	}
+	if l.Description = cmp.Or(l.Description, present.Description); len(l.Tags) == 0 {
+		l.Tags = present.Tags
 	}
 	implied, stated := implied(in.origin), l.Defaults.Or(present.Defaults)
 	wanted, isMentioned := stated.Or(implied.Defaults), l.Defaults.Or(implied.Defaults) != policy.Defaults{}

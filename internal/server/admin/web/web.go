@@ -4,6 +4,7 @@ package web
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,8 +14,10 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/text"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -221,23 +224,41 @@ func Fail(w http.ResponseWriter, err error) {
 	write(w, e.Status, e)
 }
 
-// Read decodes a JSON body of at most bytesMax. It ignores unknown keys, and
-// leaves doc as it is if there is no body.
+// Read decodes a JSON body of at most bytesMax. It ignores unknown keys, and leaves doc as it is if there is no body.
+// It refuses what a decoder would change or drop: text that is not Unicode, a repeated key, and a second document.
 func Read(r *http.Request, bytesMax int64, doc any) error {
-	return decode(json.NewDecoder(http.MaxBytesReader(nil, r.Body, bytesMax)), doc)
+	body, err := readJSON(r, bytesMax)
+	if err == nil && len(body) > 0 {
+		err = json.Unmarshal(body, doc)
+	}
+	return bodyRefusal(err)
 }
 
 // ReadStrict is Read for requests in which a mistyped key could do harm, as
 // "dryrun" would in a drain.
 func ReadStrict(r *http.Request, doc any) error {
-	d := json.NewDecoder(http.MaxBytesReader(nil, r.Body, BodyBytesMax))
-	d.DisallowUnknownFields()
-	return decode(d, doc)
+	body, err := readJSON(r, BodyBytesMax)
+	if err == nil && len(body) > 0 {
+		d := json.NewDecoder(bytes.NewReader(body))
+		d.DisallowUnknownFields()
+		err = d.Decode(doc)
+	}
+	return bodyRefusal(err)
 }
 
-func decode(d *json.Decoder, doc any) error {
-	err := d.Decode(doc)
-	if err == nil || err == io.EOF {
+func readJSON(r *http.Request, bytesMax int64) ([]byte, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, bytesMax))
+	if err == nil {
+		body, err = text.Decode("the body", body)
+	}
+	if body = bytes.TrimSpace(body); err != nil || len(body) == 0 {
+		return nil, err
+	}
+	return body, amqp.CheckJSONDocument(body)
+}
+
+func bodyRefusal(err error) error {
+	if err == nil {
 		return nil
 	}
 	if refusal, ok := errors.AsType[*Error](err); ok {

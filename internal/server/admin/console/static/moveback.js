@@ -6,7 +6,7 @@ import { form } from "./dialogs.js";
 
 const STOP = "Stop before the first, and leave them untouched", PASS = "Go past them, which flags them as redelivered";
 
-/** @typedef {{moved: number, left: number, untouched?: number, total?: number}} Account */
+/** @typedef {{moved: number, left: number, untouched?: number, waiting?: number, total?: number}} Account */
 
 /**
  * @param {() => string} at gives the queue's path
@@ -34,8 +34,9 @@ export function moveBack(at, name) {
 }
 
 /** @type {(account: Account) => string} */
-const outcome = ({ moved, left, untouched }) => [
+const outcome = ({ moved, left, untouched, waiting }) => [
   `Moved ${count(moved, "message")} back.`,
   left && `Left ${number(left)}, whose queues are unknown, gone, full or not yours to write to, or no longer dead-letter to the exchange that the messages came through.`,
+  waiting && `Could not try ${count(waiting, "message")}, because of a pause before a retry, or an earlier message with the same key.`,
   untouched && `Stopped at a message that is no dead letter, and left ${count(untouched, "message")} untouched.`,
 ].filter(Boolean).join(" ");

@@ -89,8 +89,8 @@ type Fill struct {
 	// StaleTerm is the greatest term of the receipts that are from an earlier restore of the same messages.
 	StaleTerm uint64
 	Stage     FillStage
-	// Expired says that the queue has since ended by itself.
-	Holds, Expired bool
+	// Expired says that the queue has since ended by itself, and Again that the fill began under RestoreRun.Again.
+	Holds, Expired, Again bool
 }
 
 // BeginRestore opens a record, or finds the open one of the same scope. It takes over the open ones of that backup which

@@ -55,3 +55,14 @@ func TestOnlyARestoreDeclaresWhatTheFirstReleaseAccepted(t *testing.T) {
 		t.Error(f.ok(old).Skipped)
 	}
 }
+
+func TestARestoreKeepsWhatARecoveryWasKeeping(t *testing.T) {
+	f := newFixture(t, 1)
+	f.ok(NoteFills{Number: f.ok(BeginRestore{RestoreScope: RestoreScope{Backup: "a"}}).Ticket, AwaitsRoutes: true})
+	f.ok(Import{Definitions: Definitions{Queues: []*Queue{
+		{VHost: "/", Name: "q.recovered-7", Durable: true, Args: amqp.Table{"x-expires": int64(10)}, InitialMembers: []ident.Node{1}},
+	}}})
+	if s := f.Lookup(Name{"/", "q.recovered-7"}).Settings; s.Expires != 0 || f.RoutesDueMillis != f.now.Add(RerouteWait).UnixMilli() {
+		t.Errorf("the queue expires after %v, and routes are due at %d", s.Expires, f.RoutesDueMillis)
+	}
+}

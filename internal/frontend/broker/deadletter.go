@@ -98,6 +98,7 @@ func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte, 
 	}
 	c.waiting = append(c.waiting, func() {
 		var m deadletter.Message
+		payload, takers := cutTakers(payload)
 		if why == queue.Due {
 			c.brake.noteWork(len(amqp.Message(payload).Header()))
 			m = afterDelay(payload)
@@ -107,6 +108,7 @@ func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte, 
 			c.countRejection(&p, why)
 			m = deadLetter(payload, p, c.queue, s, why, c.b.loop.Wall())
 		}
+		m.Avoid = append(m.Avoid, takers...)
 		m.Terms, m.FreedBytes = termsOf(amqp.Message(m.Payload).Header()), len(payload)
 		if why == queue.Due {
 			m.Terms.DelayMillis = queue.WasDelayed
@@ -378,7 +380,7 @@ func extendTrail(headers amqp.Table, from string, why queue.Reason) (avoid []str
 
 func withoutTrail(m amqp.Message) amqp.Message {
 	if h := m.Header(); bytes.Contains(h, []byte(trailHeader)) {
-		for _, name := range [...]string{trailHeader, copiesHeader, bccHeader, latestHeader, undoneHeader, rejectionsHeader} {
+		for _, name := range [...]string{trailHeader, copiesHeader, bccHeader, latestHeader, undoneHeader, takersHeader, rejectionsHeader} {
 			h = h.WithoutField(name)
 		}
 		return m.WithHeader(h)

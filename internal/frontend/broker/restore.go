@@ -1,6 +1,9 @@
 package broker
 
 import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
@@ -48,4 +51,42 @@ func (b *Broker) Restore(r *Restoration, done func(Restored, error)) {
 			}
 		})
 	}
+}
+
+// takersHeader names the queues that had taken a restored letter before its backup. Clients never see it.
+const takersHeader = trailHeader + "-takers"
+
+// NotFor returns a message that was about to leave its queue, in a form that goes to none of some queues once it is restored.
+// A letter whose headers have no room for that goes to them again.
+func NotFor(payload amqp.Message, queues []string) amqp.Message {
+	if len(queues) == 0 {
+		return payload
+	}
+	if address, m := payload.CutEnvelope(); address != nil {
+		a := queue.ReadAddress(address)
+		a.To = slices.DeleteFunc(a.To, func(to queue.Addressee) bool { return slices.Contains(queues, to.Name) })
+		return append(amqp.AppendEnvelope(nil, a.Append(nil)), m...)
+	}
+	rest, earlier := cutTakers(payload)
+	var names []any
+	for _, name := range append(earlier, queues...) {
+		names = append(names, name)
+	}
+	if h := rest.Header().WithField(takersHeader, names); len(h) <= amqp.HeaderBytesMax {
+		return rest.WithHeader(h)
+	}
+	return payload
+}
+
+// cutTakers undoes NotFor for a letter.
+func cutTakers(m amqp.Message) (_ amqp.Message, queues []string) {
+	field, isSet := m.Header().Field(takersHeader)
+	if !isSet {
+		return m, nil
+	}
+	names, _ := field.([]any)
+	for _, name := range names {
+		queues = append(queues, shortString(name))
+	}
+	return m.WithHeader(m.Header().WithoutField(takersHeader)), queues
 }

@@ -27,6 +27,8 @@ type savedQueue struct {
 	Bytes    int64
 	// NowMillis and UnixMillis are as in queuehost.BackupSnapshot.
 	NowMillis, UnixMillis int64
+	// arrivals is its part of index.Arrivals.
+	arrivals *arrivals
 }
 
 // history changes whenever a queue has lost entries. Until then an entry's index, or a cold address, always means the same bytes.
@@ -53,7 +55,9 @@ type tracked struct {
 	// hasLeaked says that it may have passed a message on since its mark, or had one acknowledged, and isBusy that it did so in any pass.
 	mark              mark
 	hasLeaked, isBusy bool
-	// departed is the count at its latest capture.
+	// state and the next two are from its latest capture.
+	state              []byte
+	hasLetters         bool
 	departed           uint64
 	isCaptured, failed bool
 }
@@ -245,7 +249,8 @@ func (t *taking) finish(a *attempt) {
 		t.Progress.Queues.Add(1)
 	}
 	q.outlet = outletOf(q.Name.VHost, a.state.LetterSettings())
-	q.hasLeaked = a.state.Departed() != q.mark.Departed
+	q.state, q.hasLetters = a.given.State, a.state.Stats().Dead > 0
+	q.hasLeaked = a.state.Departed() != q.mark.Departed || q.hasLetters && planChanges(a.state) != q.mark.planChanges
 	q.isBusy = q.isBusy || q.isCaptured && a.state.Departed() != q.departed
 	q.isCaptured, q.departed = true, a.state.Departed()
 	if messages := countOf(a.state); messages > 0 {

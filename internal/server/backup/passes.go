@@ -32,6 +32,7 @@ const (
 // mark is what a queue's leader said of it when a pass began.
 type mark struct {
 	queuehost.QueueEnd
+	planChanges uint64
 	// holder is that leader if it was asked to hold the letters, and none was on its way.
 	holder ident.Node
 }
@@ -248,7 +249,7 @@ func (t *taking) captureHeld(ctx context.Context, lists [][]*tracked, isHasty bo
 // setMark takes a queue to have leaked, until its capture or its holder shows otherwise.
 func (q *tracked) setMark(s snapshot, isHeld bool) {
 	hasLetters := s.state.Stats().Dead > 0
-	q.mark = mark{QueueEnd: queuehost.QueueEnd{Term: s.given.Term, Departed: s.state.Departed()}}
+	q.mark = mark{QueueEnd: queuehost.QueueEnd{Term: s.given.Term, Departed: s.state.Departed()}, planChanges: planChanges(s.state)}
 	if isHeld && !hasLetters {
 		q.mark.holder = q.Leader
 	}

@@ -22,11 +22,12 @@ const chunksCached, chunksAheadMax = 32, 8
 
 // reader takes the messages out of a saved queue.
 type reader struct {
-	job   *Job
-	ctx   context.Context
-	saved *savedQueue
-	state *queue.Queue
-	cache *simplelru.LRU[int, *loaded]
+	job      *Job
+	ctx      context.Context
+	saved    *savedQueue
+	state    *queue.Queue
+	progress progress
+	cache    *simplelru.LRU[int, *loaded]
 
 	// unreadable counts the messages that were passed over, and damage says why. err is a failure of the store.
 	unreadable  int
@@ -46,7 +47,15 @@ func (j *Job) newReader(ctx context.Context, saved *savedQueue) (*reader, error)
 		return nil, fmt.Errorf("this release cannot read the backup of queue %q: %w", saved.Name.Name, err)
 	}
 	cache, err := simplelru.NewLRU[int, *loaded](chunksCached, nil)
-	return &reader{job: j, ctx: ctx, saved: saved, state: state, cache: cache}, err
+	return &reader{job: j, ctx: ctx, saved: saved, state: state, progress: saved.arrivals.progressOf(state), cache: cache}, err
+}
+
+// count says how many messages of a part there are to restore.
+func (r *reader) count(p queue.Part) int {
+	if p == queue.Leaving {
+		return r.state.Count(p) - r.progress.finished()
+	}
+	return r.state.Count(p)
 }
 
 // messages yields those of a part that can be read. A TTL goes on from where the backup found it. A delay ends when it would have, given the time now.
@@ -56,9 +65,9 @@ func (r *reader) messages(p queue.Part, unixMillis int64) iter.Seq[queue.Exporte
 		nowMillis += max(unixMillis-r.saved.UnixMillis, 0)
 	}
 	return func(yield func(queue.Exported) bool) {
-		left := r.state.Count(p)
+		left, nth := r.state.Count(p), -1
 		for m := range r.state.Export(p, nowMillis, r.read) {
-			if r.err != nil {
+			if nth++; r.err != nil {
 				return
 			}
 			if m.IsGivenUp {
@@ -67,7 +76,11 @@ func (r *reader) messages(p queue.Part, unixMillis int64) iter.Seq[queue.Exporte
 			if amqp.Message(m.Payload).Header() == nil {
 				continue
 			}
-			if left--; !yield(m) {
+			// After damage some messages may have been passed over without a count, so the rest go to all of their targets.
+			if left--; p == queue.Leaving && r.damage == nil {
+				m.Payload = r.progress.restOf(nth, m.Payload)
+			}
+			if m.Payload != nil && !yield(m) {
 				return
 			}
 		}

@@ -68,13 +68,15 @@ func (r *restoring) plan(t *target, past pastFill, resumed *meta.RestoreRun) {
 	}
 	isRecorded, lossy := isSameQueue || past.Expired, slices.ContainsFunc(t.receipts[:], isLossy)
 	isFilled := isRecorded && past.Stage == meta.Filled || !isRecorded && t.had() >= t.saved.Messages
-	again := r.Again
-	// A repeat of --again does not start over what that restore has filled. But one of a single queue has then had its end.
-	if resumed != nil && (r.Queue == "" || past.run != resumed) {
-		again = (again || resumed.Again) && (!isRecorded || past.run.Number < resumed.Number)
-	}
+	// A repeat of --again does not start over what that restore has begun on, or another has filled since.
+	// But a restore of one queue has had its end once that is filled, even if it still waits for a route.
+	t.isAgain = r.Again || resumed != nil && resumed.Again
+	isResumed := isRecorded && past.Again && (past.Stage != meta.Filled || past.run.Open && past.run.Queue == "")
+	isNewer := isRecorded && resumed != nil && past.run.Number > resumed.Number
+	startsOver := (r.Again || t.isAgain && past.run != resumed) && !isResumed && !isNewer
+	t.isAgain = t.isAgain || isResumed
 	switch {
-	case again && (isFilled || past.Expired), r.Again && lossy && !r.AcceptLoss:
+	case startsOver, r.Again && (lossy && !r.AcceptLoss || past.Expired && !isFilled):
 		t.disregard(max(t.receipts[queue.Queued].Round.Term, t.receipts[queue.Leaving].Round.Term))
 	case lossy && !r.AcceptLoss:
 		r.passOver(t, "it was restored with --accept-loss before. Add that to go on, or --again to start over")
@@ -103,7 +105,7 @@ func (r *restoring) noteFills(ctx context.Context, targets []*target) error {
 	for batch := range slices.Chunk(targets, fillsPerCommand) {
 		fills := map[ident.Group]meta.Fill{}
 		for _, t := range batch {
-			fills[t.Group] = meta.Fill{Saved: t.saved.Group, StaleTerm: t.staleTerm, Stage: t.stage}
+			fills[t.Group] = meta.Fill{Saved: t.saved.Group, StaleTerm: t.staleTerm, Stage: t.stage, Again: t.isAgain}
 		}
 		if _, err := r.Cluster.Record(ctx, meta.NoteFills{Number: r.number, Fills: fills}); err != nil {
 			return err

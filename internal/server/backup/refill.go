@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/queue"
 )
@@ -73,13 +74,17 @@ func (r *restoring) restorePart(ctx context.Context, t *target, p queue.Part) er
 	saved, err := r.newReader(ctx, t.saved)
 	switch {
 	case err != nil:
+	case !t.exists() && !hopTo(t.name.VHost, t.name.Name).isQueue:
+		exchange := saved.state.LetterSettings().DeadLetterExchange
+		r.fail(t, fmt.Sprintf("a recovery had parted it from its delayed exchange. Declare and bind %q if that is missing, and repeat. "+
+			"If that does not make the queue, release this restore, and restore the queue with --into %q", exchange, meta.DelayQueuePrefix+exchange))
 	case !t.exists():
 		r.fail(t, "the queue does not exist, and the definitions did not make it")
 	case t.heldAs != t.Group:
 		r.fail(t, "the queue does not answer")
 	default:
 		t.hadOutlet, t.hasResults = saved.state.LetterSettings().DeadLetter, saved.state.HasResults()
-		t.lacksLeaving = position(t.receipts[queue.Leaving]) < uint64(saved.state.Count(queue.Leaving))
+		t.lacksLeaving = position(t.receipts[queue.Leaving]) < uint64(saved.count(queue.Leaving))
 		if err = r.resume(ctx, t, p, saved); err == nil && !t.failed {
 			t.stage++
 		}
@@ -95,8 +100,8 @@ func (r *restoring) resume(ctx context.Context, t *target, p queue.Part, saved *
 	if receipt.Round.Term == 0 || receipt.Refused || isLossy(receipt) != r.AcceptLoss {
 		f.beginRound()
 	}
-	if r.earlier.Add(int64(f.next)); f.next >= uint64(saved.state.Count(p)) {
-		r.Progress.Bytes.Add(t.saved.Bytes / int64(t.saved.Messages) * int64(saved.state.Count(p)))
+	if r.earlier.Add(int64(f.next)); f.next >= uint64(saved.count(p)) {
+		r.Progress.Bytes.Add(t.saved.Bytes / int64(t.saved.Messages) * int64(saved.count(p)))
 		return nil
 	}
 	return f.sendAll(ctx, saved)

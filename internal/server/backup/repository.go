@@ -181,6 +181,8 @@ type index struct {
 	Gaps   []Gap
 	// Spells has, for each queue, the spell under which its chunks were last known to be right.
 	Spells map[ident.Group]spell
+	// Arrivals has the queues that held messages for others. A partial backup has none, since it may lack those others.
+	Arrivals map[ident.Group]*arrivals
 	// AwaitsRoutes is as in Catalog.
 	AwaitsRoutes bool
 }
@@ -201,7 +203,13 @@ func (r *Repository) readIndex(ctx context.Context, s *Summary) (*index, error) 
 		err = fmt.Errorf("backup %s is %w", s.ID, err)
 	}
 	x := new(index)
-	return x, cmp.Or(err, Decode(data, x))
+	if err = cmp.Or(err, Decode(data, x)); err != nil {
+		return nil, err
+	}
+	for _, q := range x.Queues {
+		q.arrivals = x.Arrivals[q.Group]
+	}
+	return x, nil
 }
 
 // save stores an index, and then the summary that makes it count. packBytes has the packs that are stored.

@@ -28,7 +28,7 @@ type RestoreOptions struct {
 	// Into, if set, is an existing queue of the same vhost that takes the selected queue's messages.
 	Into     string
 	Occupied Occupied
-	// Again restores queues once more that have had all of this backup.
+	// Again starts over with the queues that have had any of this backup.
 	Again bool
 	// OverwriteDefinitions replaces those that differ. AcceptLoss restores what there is of a partial or damaged backup.
 	OverwriteDefinitions, AcceptLoss, DryRun bool
@@ -85,9 +85,10 @@ type target struct {
 	// unixMillis is when it became still.
 	unixMillis int64
 
-	// staleTerm and stage are as in meta.Fill. heldAs is the queue that this run has seen to be still.
+	// staleTerm, stage and isAgain are as in meta.Fill. heldAs is the queue that this run has seen to be still.
 	staleTerm uint64
 	stage     meta.FillStage
+	isAgain   bool
 	heldAs    ident.Group
 	// isSettled says that this run has nothing to do for it, and isAdmitted that an earlier one has begun on it.
 	isSettled, isAdmitted bool

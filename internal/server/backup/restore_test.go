@@ -119,3 +119,22 @@ func TestAFullQueueThatRefusesTakesBackItsUnacknowledgedMessagesToo(t *testing.T
 	q = r.declare("q", settings)
 	r.want([]any{r.restore(s, RestoreOptions{}).Gaps, q.labels()}, "[[] [held0 m0 m1]]")
 }
+
+func TestAgainStartsOverWithAQueueThatAnInterruptedRestoreHadBegunOn(t *testing.T) {
+	r := newRig(t)
+	s, first, second := r.twoQueues(queue.Settings{})
+	r.interrupt(s, RestoreOptions{}, second)
+	first.do(queue.Command{Verb: queue.Purge})
+	r.restore(s, RestoreOptions{Again: true})
+	r.want([]any{first.labels(), second.labels()}, "[[a0 a1] [b0]]")
+}
+
+func TestAQueueStaysStillIfThePolicyThatRoutesItsLettersIsLeftOut(t *testing.T) {
+	r := newRig(t)
+	r.routing = `"policies":[{"vhost":"/","name":"route"}],`
+	r.declare("wait", queue.Settings{DeadLetter: true}).fill("m", 1)
+	s := r.take()
+	r.queues, r.routing = nil, ""
+	wait := r.declare("wait", queue.Settings{})
+	r.want([]any{len(r.restore(s, RestoreOptions{}).Waiting), wait.labels(), wait.state.IsStill()}, "[1 [m0] true]")
+}

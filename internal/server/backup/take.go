@@ -124,7 +124,12 @@ func (t *taking) run(ctx context.Context) ([]Gap, error) {
 		return nil, err
 	}
 	x, s := &index{Definitions: t.defined.encode(), Gaps: gaps, Spells: map[ident.Group]spell{}, AwaitsRoutes: t.awaitsRoutes}, t.summary
-	for _, q := range filled {
+	if len(gaps) == 0 {
+		if x.Arrivals, err = t.arrivalsOf(filled); err != nil {
+			return nil, err
+		}
+	}
+	for _, q := range where(filled, func(q *tracked) bool { return q.saved.Messages > 0 }) {
 		x.Queues, x.Spells[q.Group] = append(x.Queues, q.saved), q.spell
 		s.Messages, s.Bytes = s.Messages+q.saved.Messages, s.Bytes+q.saved.Bytes
 	}

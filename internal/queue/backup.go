@@ -155,6 +155,25 @@ func (q *Queue) Receipt(source ident.Group) Receipt {
 	return Receipt{Ticket: q.inbox.rounds}
 }
 
+// Parcel names a round of messages by the outflow that sent it, and the version of its outbox that first had it.
+type Parcel struct {
+	Source  ident.Group
+	Line    LineID
+	Version uint64
+}
+
+// LatestParcels returns the latest that has reached the queue from each outflow that it remembers.
+func (q *Queue) LatestParcels() (parcels []Parcel) {
+	for _, r := range q.inbox.receipts {
+		p := Parcel{r.source &^ resultsSourceBit, DeadLine, r.round.Count}
+		if r.source&resultsSourceBit != 0 {
+			p.Line = ResultLine
+		}
+		parcels = append(parcels, p)
+	}
+	return parcels
+}
+
 // Departed counts the messages that the queue has ever let go of because other queues had taken them, or may have taken their results.
 // Any ack counts, since a worker publishes its result before it acknowledges the job.
 func (q *Queue) Departed() uint64 { return q.dead.buried + q.outflow(ResultLine).buried + q.tally.acks }

@@ -37,6 +37,16 @@ func BackupsAmidMoves(seed uint64, w io.Writer) Result {
 	})
 }
 
+// BackupsAmidWorkers is Backups with a worker that has no transactions. A backup must have each job or its result.
+func BackupsAmidWorkers(seed uint64, w io.Writer) Result {
+	return runWithBackups(seed, w, func(c *cluster) {
+		results := c.declareNow("a-results", nil) // It is captured first.
+		p := c.newPipeline(c.declareNow("jobs", nil), results, "")
+		c.newPublisher(p.jobs).start()
+		p.newWorker().start()
+	})
+}
+
 func runWithBackups(seed uint64, w io.Writer, workload func(*cluster)) Result {
 	return run(seed, w, func(c *cluster) {
 		first := len(c.queues)
@@ -52,9 +62,21 @@ func runWithBackups(seed uint64, w io.Writer, workload func(*cluster)) Result {
 			for isDone := false; !isDone && c.err == nil; _ = k.Sleep(context.Background(), c.between(0, 2*time.Second)) {
 				isDone = a.round()
 			}
+			for _, p := range c.pipelines() {
+				p.collect()
+			}
 			c.busy--
 		})
 	})
+}
+
+func (c *cluster) pipelines() (all []*pipeline) {
+	for _, o := range c.consumers {
+		if o.pipeline != nil && !slices.Contains(all, o.pipeline) {
+			all = append(all, o.pipeline)
+		}
+	}
+	return all
 }
 
 func (c *cluster) backlogToSave() {
@@ -137,6 +159,8 @@ type archivist struct {
 	job   *backup.Job
 	// drilled are the messages that restores have put into drillQueue.
 	drilled []int
+	// results are those of workers in the latest backup.
+	results map[string]bool
 }
 
 // round makes one backup. It reports whether that began after the heal, and is complete.
@@ -150,8 +174,13 @@ func (a *archivist) round() bool {
 	_, err = a.job.Repository.Delete(ctx, 1, false, func(all []*backup.Summary) ([]*backup.Summary, error) { return backup.Outdated(all, 1), nil })
 	c.must(err)
 	contents := map[string][]int{}
+	a.results = map[string]bool{}
 	verified, err := a.job.Verify(ctx, &taken.Summary, func(q meta.Name, m machine.Exported) {
-		number, _ := numberOf(amqp.Message(m.Payload).Body())
+		body := amqp.Message(m.Payload).Body()
+		number, isNumbered := numberOf(body)
+		if !isNumbered {
+			a.results[string(body)] = true
+		}
 		contents[q.Name] = append(contents[q.Name], number)
 	})
 	if err != nil || verified.State != taken.State {
@@ -178,6 +207,14 @@ func (a *archivist) judge(contents map[string][]int, began time.Duration) {
 	c := a.c
 	if !slices.Equal(contents[drillQueue], a.drilled) {
 		c.failf("restores brought back the messages %v, and not %v", contents[drillQueue], a.drilled)
+	}
+	for _, p := range c.pipelines() {
+		for id, job := range p.jobs.Publishes {
+			isWaiting := func(number int) bool { return c.messages[number].id == uint32(id) }
+			if job.Outcome == history.Confirmed && job.Answered < began && !a.results[resultOf(uint32(id))] && !slices.ContainsFunc(contents[p.jobs.Name], isWaiting) {
+				c.failf("a complete backup that began at %v has neither job %d nor its result", began, id)
+			}
+		}
 	}
 	for _, q := range c.queues[a.first:] {
 		// A message that is delivered without acks is gone before its consumer has it.

@@ -5,3 +5,5 @@ import "testing"
 func TestBackups(t *testing.T) { runFewSeeds(t, Backups, 4) }
 
 func TestBackupsAmidMoves(t *testing.T) { runFewSeeds(t, BackupsAmidMoves, 4) }
+
+func TestBackupsAmidWorkers(t *testing.T) { runFewSeeds(t, BackupsAmidWorkers, 4) }

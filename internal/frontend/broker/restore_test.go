@@ -70,3 +70,17 @@ func TestRestoredMessagesOnTheirWayAreNoRepeats(t *testing.T) {
 	r.restore(meta.DelayQueuePrefix+"later", queue.Exported{Payload: amqp.NewMessage("later", "", p.Encode(), []byte("delayed"))})
 	r.wantQueue("out", "first*", "result*", "delayed*")
 }
+
+func TestARestoredLetterGoesOnlyToTheTargetsThatLackedIt(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("in", amqp.Table{"x-dead-letter-exchange": "amq.fanout"})
+	for _, name := range []string{"fast", "slow"} {
+		a.durable(name, nil)
+		a.ok(a.bind(Binding{Source: "amq.fanout", Destination: name}))
+	}
+	letter := amqp.NewMessage("", "in", new(amqp.Properties).Encode(), []byte("letter"))
+	r.restore("in", queue.Exported{Payload: NotFor(letter, []string{"fast"}), Died: new(queue.Rejected)})
+	r.wantQueue("fast")
+	r.wantQueue("slow", "letter*")
+}

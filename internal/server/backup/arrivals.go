@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"slices"
+
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/queue"
@@ -17,12 +19,22 @@ var outflows = [...]queue.LineID{queue.DeadLine, queue.ResultLine}
 // arrivals has, for each outflow of a saved queue, how many messages each target had taken of its parcel.
 type arrivals [len(outflows)]map[ident.Group]uint64
 
-// planChanges counts those of a queue's outflows.
-func planChanges(q *queue.Queue) (count uint64) {
-	for _, id := range outflows {
-		count += q.Outflow(id).Outbox().Version
+// plans has the version of each outflow's plan.
+type plans [len(outflows)]uint64
+
+func plansOf(q *queue.Queue) (p plans) {
+	for i, id := range outflows {
+		p[i] = q.Outflow(id).Outbox().Version
 	}
-	return count
+	return p
+}
+
+// isAhead reports whether a queue's capture has had a parcel that its source's capture had yet to make.
+func (t *taking) isAhead(q *tracked) bool {
+	return slices.ContainsFunc(q.parcels, func(p queue.Parcel) bool {
+		source := t.byGroup[p.Source]
+		return source != nil && source.answers() && p.Version > source.plans[slices.Index(outflows[:], p.Line)]
+	})
 }
 
 // arrivalsOf is for the captures of a pass in which nothing leaked. It takes what has arrived out of their counts of messages.

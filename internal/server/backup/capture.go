@@ -55,8 +55,10 @@ type tracked struct {
 	// hasLeaked says that it may have passed a message on since its mark, or had one acknowledged, and isBusy that it did so in any pass.
 	mark              mark
 	hasLeaked, isBusy bool
-	// state and the next two are from its latest capture.
+	// state and the next four are from its latest capture.
 	state              []byte
+	plans              plans
+	parcels            []queue.Parcel
 	hasLetters         bool
 	departed           uint64
 	isCaptured, failed bool
@@ -249,10 +251,11 @@ func (t *taking) finish(a *attempt) {
 		t.Progress.Queues.Add(1)
 	}
 	q.outlet = outletOf(q.Name.VHost, a.state.LetterSettings())
-	q.state, q.hasLetters = a.given.State, a.state.Stats().Dead > 0
-	q.hasLeaked = a.state.Departed() != q.mark.Departed || q.hasLetters && planChanges(a.state) != q.mark.planChanges
-	q.isBusy = q.isBusy || q.isCaptured && a.state.Departed() != q.departed
-	q.isCaptured, q.departed = true, a.state.Departed()
+	parcels := a.state.LatestParcels()
+	q.state, q.plans, q.hasLetters = a.given.State, plansOf(a.state), a.state.Stats().Dead > 0
+	q.hasLeaked = a.state.Departed() != q.mark.Departed || q.hasLetters && q.plans != q.mark.plans
+	q.isBusy = q.isBusy || q.isCaptured && (a.state.Departed() != q.departed || !slices.Equal(parcels, q.parcels))
+	q.isCaptured, q.departed, q.parcels = true, a.state.Departed(), parcels
 	if messages := countOf(a.state); messages > 0 {
 		q.saved = &savedQueue{
 			Name: q.Name, Group: q.Group, History: q.history, State: a.given.State, Chunks: slices.SortedFunc(slices.Values(q.chunks), compareChunks),

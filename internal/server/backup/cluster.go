@@ -92,10 +92,6 @@ type Question struct {
 	queuehost.BackupQuestion
 }
 
-func release(node ident.Node, groups []ident.Group) Question {
-	return Question{node, queuehost.BackupQuestion{Release: groups}}
-}
-
 var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: 1 << 30}.DecMode()
 
 // ContentType is that of what Encode writes.

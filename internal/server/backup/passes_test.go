@@ -210,3 +210,23 @@ func TestARouteThatIsRetiredDuringABackupCostsAnotherPass(t *testing.T) {
 		t.Errorf("the backup has the message in %v", holders)
 	}
 }
+
+func TestALetterThatReachesItsTargetBetweenTheirCapturesCostsAnotherPass(t *testing.T) {
+	r := newRig(t)
+	source := r.declare("source", queue.Settings{DeadLetter: true, DeadLetterExchange: "x"})
+	for n := range queuehost.BackupItemsMax {
+		r.declare(fmt.Sprint(n), queue.Settings{})
+	}
+	target, want := r.declare("target", queue.Settings{}), source.fill("m", 1)
+	r.beforeAsk = func(q Question) {
+		if len(q.Snapshots) == 2 && source.state.Died() == 0 {
+			source.passOn(target)
+			target.do(queue.Command{Verb: queue.Forward, Stamp: &queue.Stamp{Source: 1, Round: queue.Round{Term: 1, Count: 1}}})
+		}
+	}
+	job := r.job()
+	job.Parallel = 1
+	report, err := job.Take(t.Context(), TakeOptions{})
+	r.must(err)
+	r.expect(&report.Summary, want)
+}

@@ -5,7 +5,7 @@ import "strconv"
 // FieldText returns bytes that identify the value of a header, or nothing if it is absent, void or empty. A string or a byte array
 // gives its bytes, which are not copied. An integer of any width gives its decimal digits, and any other value its encoding.
 //
-// Queues call it as they apply entries, so a change of its result needs a new cluster version.
+// Queues call it as they apply entries from before version.Fourth, so its result must not change.
 func (h Header) FieldText(key string) []byte {
 	for d := (decoder{rest: h.get(propHeaders)}); len(d.rest) > 0; d.value(0, false) {
 		if string(d.short()) == key && len(d.rest) > 0 {

@@ -15,8 +15,8 @@ const AsStoredField = "x-drover-as-stored"
 // before. It stands in for the redelivered flag, which a publisher cannot set.
 const RepeatField = "x-migrate-redelivered"
 
-// movingSectionsField stands for SectionsField on the way through a mover, since no reader is sent that one.
-const movingSectionsField = "x-drover-1-0"
+// MovingSectionsField stands for SectionsField on the way through a mover, since no reader is sent that one.
+const MovingSectionsField = "x-drover-1-0"
 
 // MoveFlags say how a queue is to take a moved message.
 type MoveFlags int32
@@ -52,7 +52,7 @@ func (h Header) AsMoved(exchange, key string, flags MoveFlags) Header {
 // AsFirstPublished returns the header without the fields that name its origin and say how it is moved.
 func (h Header) AsFirstPublished() Header {
 	flags, _ := h.Move()
-	h = h.WithoutField(OriginField).WithoutField(RestoreField).WithoutField(MoveField).withRenamed(movingSectionsField, SectionsField)
+	h = h.WithoutField(OriginField).WithoutField(RestoreField).WithoutField(MoveField).withRenamed(MovingSectionsField, SectionsField)
 	if flags&HadNoTable != 0 {
 		return h.WithoutEmptyTable()
 	}
@@ -60,7 +60,7 @@ func (h Header) AsFirstPublished() Header {
 }
 
 // ShowingSections returns the header in the form that AsStoredField asks for. AsFirstPublished undoes that.
-func (h Header) ShowingSections() Header { return h.withRenamed(SectionsField, movingSectionsField) }
+func (h Header) ShowingSections() Header { return h.withRenamed(SectionsField, MovingSectionsField) }
 
 func (h Header) withRenamed(from, to string) Header {
 	if value, has := h.Field(from); has {

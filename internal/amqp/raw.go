@@ -9,7 +9,7 @@ const SectionsField = "x-drover-1.0"
 const LongMessageIDField = "x-message-id"
 
 // PublishedID returns the message ID that the publisher set, over either protocol.
-// Queues call it as they apply entries, so a change of its result needs a new cluster version.
+// Queues call it as they apply entries from before version.Fourth, so its result must not change.
 func (h Header) PublishedID() []byte {
 	if id := h.MessageID(); id != nil || !h.HasField(SectionsField) {
 		return id
@@ -91,4 +91,13 @@ func (d *decoder) rawValue() []byte {
 func DecodeValue(value []byte) any {
 	d := decoder{rest: value}
 	return d.value(0, true)
+}
+
+// AppendValue appends the encoding of a value, its tag included. It panics on a type that a table cannot hold.
+func AppendValue(b []byte, v any) []byte {
+	b, err := appendValue(b, v)
+	if err != nil {
+		panic(err)
+	}
+	return b
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/amqp1"
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
@@ -145,7 +146,7 @@ func (q *Queue) configureDedup(next Dedup) {
 // publishOnce is publish for a queue with de-duplication.
 func (q *Queue) publishOnce(c *Command, index uint64, offset int) Code {
 	s, d := q.seen, &q.settings.Dedup
-	id, hasID := d.idOf(c.Data)
+	id, hasID := d.idOf(c.Data, q.isFourth)
 	if !hasID {
 		return q.store(c, index, offset)
 	}
@@ -166,17 +167,25 @@ func (q *Queue) publishOnce(c *Command, index uint64, offset int) Code {
 	return code
 }
 
-func (d *Dedup) idOf(m amqp.Message) (_ digest, ok bool) {
-	var id []byte
-	if d.ByMessageID {
-		id = m.Header().PublishedID()
-	} else {
-		id = m.Header().FieldText(DedupHeader)
+func (d *Dedup) idOf(m amqp.Message, isFourth bool) (_ digest, ok bool) {
+	var id amqp1.Identity
+	switch h := m.Header(); {
+	case isFourth && d.ByMessageID:
+		id = amqp1.MessageIdentity(h)
+	case isFourth:
+		id = amqp1.FieldIdentity(h, DedupHeader)
+	case d.ByMessageID:
+		id.Bytes = h.PublishedID()
+	default:
+		id.Bytes = h.FieldText(DedupHeader)
 	}
-	if len(id) == 0 {
+	if len(id.Bytes) == 0 {
 		return digest{}, false
 	}
-	sum := sha256.Sum256(id)
+	sum := sha256.Sum256(id.Bytes)
+	if id.IsEncoding { // A text may have the same bytes.
+		sum[0] ^= 1
+	}
 	return digest(sum[:]), true
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/amqp1"
 )
 
 // Order by key lets one message of a key out at a time, or one run (keyruns.go). That message holds the key from its first delivery until it is
@@ -42,12 +43,16 @@ type keys struct {
 
 // keyOf returns the hash of a payload's key, or zero if it has none. Keys with equal hashes
 // count as one, which keeps the order of both. Among a million, any two do so with a chance of 1 in 2 million.
-func (r WorkRules) keyOf(payload []byte) tag {
+func (r WorkRules) keyOf(payload []byte, isFourth bool) tag {
 	if !r.OrdersByKey() {
 		return 0
 	}
 	_, key, header, _ := amqp.Message(payload).Parts()
-	if !r.KeyIsRoutingKey {
+	switch {
+	case r.KeyIsRoutingKey:
+	case isFourth:
+		key = amqp1.FieldIdentity(header, r.KeyHeader).Bytes
+	default:
 		key = header.FieldText(r.KeyHeader)
 	}
 	if len(key) == 0 {

@@ -274,7 +274,7 @@ func (q *Queue) store(c *Command, index uint64, offset int) Code {
 	}
 	m := Message{source: index, Offset: uint32(offset), Length: uint32(len(c.Data)), bodyBytes: uint32(c.N)}
 	if q.work != nil {
-		m.tag = s.Work.Rules().keyOf(c.Data)
+		m.tag = s.Work.Rules().keyOf(c.Data, q.isFourth)
 	}
 	ttl := c.TTLMillis
 	if own := s.MessageTTLMillis; own.Set && (!ttl.Set || own.N < ttl.N) && !q.takesAsStored(c) {

@@ -3,6 +3,7 @@ package amqp1
 import (
 	"bytes"
 	"maps"
+	"math"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -13,7 +14,11 @@ import (
 const longCorrelationIDField = "x-correlation-id"
 
 // converter turns values that have been checked into those of an AMQP 0-9-1 field table, without decoding them.
-type converter struct{ decoder }
+type converter struct {
+	decoder
+	// hasLeftOut says that a table could not hold some value or key.
+	hasLeftOut bool
+}
 
 func appendKey[S string | []byte](b []byte, key S) []byte {
 	return append(append(b, byte(len(key))), key...)
@@ -31,7 +36,7 @@ func (c *converter) appendNextField(b, key []byte) []byte {
 	tagAt, format := len(b)+1+len(key), c.format()
 	longer := c.appendValue(appendKey(b, key), format)
 	if len(longer) == tagAt || !isShortString(key) {
-		return longer[:len(b)]
+		return c.leaveOut(longer[:len(b)])
 	}
 	if format|wide == fBinary32 && (string(key) == amqp.LongMessageIDField || string(key) == longCorrelationIDField) {
 		longer[tagAt] = 'x' // RabbitMQ turns every other binary into a long string.
@@ -44,13 +49,39 @@ var fixedTags = [256]byte{
 	fNull: 'V', fBool: 't', fUbyte: 'B', fByte: 'b', fUshort: 'u', fShort: 's', fUint: 'i', fInt: 'I', fUlong: 'l', fLong: 'l', fFloat: 'f', fDouble: 'd',
 }
 
-// appendValue appends nothing for a character, a decimal or a described value.
+func (c *converter) leaveOut(b []byte) []byte {
+	c.hasLeftOut = true
+	return b
+}
+
+// isCommon reports whether the time is in the years 1970 to 9999. Clients of AMQP 0-9-1 fail to decode others.
+func (t Timestamp) isCommon() bool {
+	const year10000 = 253_402_300_800_000
+	return t >= 0 && t < year10000
+}
+
+// isFinite is true for all but a NaN and an infinity, which some clients of AMQP 0-9-1 fail to decode.
+func isFinite(format byte, content []byte) bool {
+	var f float64
+	switch format {
+	case fFloat:
+		f = float64(math.Float32frombits(uint32(unsigned(content))))
+	case fDouble:
+		f = math.Float64frombits(unsigned(content))
+	}
+	return !math.IsNaN(f) && !math.IsInf(f, 0)
+}
+
+// appendValue appends nothing for a character, a decimal, a described value, or a float that is not finite.
 func (c *converter) appendValue(b []byte, format byte) []byte {
 	if format == fDescribed {
 		c.skip(2, 0)
-		return b
+		return c.leaveOut(b)
 	}
 	content := c.content(format)
+	if !isFinite(format, content) {
+		return c.leaveOut(b)
+	}
 	if tag := fixedTags[format]; tag != 0 || c.err != nil {
 		return append(append(b, tag), content...)
 	}
@@ -68,7 +99,10 @@ func (c *converter) appendValue(b []byte, format byte) []byte {
 	case fSmallLong:
 		return be.AppendUint64(append(b, 'l'), uint64(int8(content[0])))
 	case fTimestamp:
-		return be.AppendUint64(append(b, 'T'), uint64(int64(unsigned(content))/1000))
+		if !Timestamp(unsigned(content)).isCommon() {
+			return append(append(b, 'l'), content...)
+		}
+		return be.AppendUint64(append(b, 'T'), unsigned(content)/1000)
 	case fUUID:
 		return endSized(appendURN(append(b, 'S', 0, 0, 0, 0), content), len(b))
 	case fBinary8, fBinary32, fString8, fString32, fSymbol8, fSymbol32:
@@ -80,7 +114,7 @@ func (c *converter) appendValue(b []byte, format byte) []byte {
 	case fList8, fList32, fArray8, fArray32:
 		return endSized(c.appendItems(append(b, 'A', 0, 0, 0, 0), format, content), len(b))
 	}
-	return b
+	return c.leaveOut(b)
 }
 
 // endSized fills in the length that follows the tag at b[at].
@@ -100,7 +134,7 @@ func (c *converter) appendItems(b []byte, format byte, content []byte) []byte {
 		count /= 2
 	case fArray32:
 		if itemFormat = c.format(); itemFormat == fDescribed {
-			count, c.rest = 0, nil
+			count, c.rest, c.hasLeftOut = 0, nil, true
 		}
 	}
 	for c.spend(count); count > 0 && c.err == nil; count-- {
@@ -120,10 +154,9 @@ func (c *converter) appendItems(b []byte, format byte, content []byte) []byte {
 // Table converts the arguments of a queue, an exchange or a binding. It refuses an argument that a table cannot hold.
 func (m Map) Table() (t amqp.Table, _ *Error) {
 	var fields []byte
-	c := converter{decoder{valuesLeft: ValuesMax}}
+	c := converter{decoder: decoder{valuesLeft: ValuesMax}}
 	for key, value := range entries(appendPairs(nil, m)).all() {
-		before := len(fields)
-		if fields = c.appendField(fields, key.text(), value); len(fields) == before || c.err != nil {
+		if fields = c.appendField(fields, key.text(), value); c.hasLeftOut || c.err != nil {
 			return nil, Errorf(InvalidField, "the name or the value of the argument '%s' is not supported", key.text())
 		}
 	}

@@ -44,7 +44,7 @@ func ExportedBytesMax(m amqp.Message) int {
 // Export gives a stored message the form that a reader over AMQP 1.0 gets. It appends the head to b.
 //
 // A message from ToStored gets its own sections back, and any other is converted by RabbitMQ's rules.
-// Whoever can publish over AMQP 0-9-1 can write amqp.SectionsField, so that is checked again here, and ignored if it is wrong.
+// An operator can write amqp.SectionsField, as could any client of an older release, so that is checked again here, and ignored if it is wrong.
 func Export(b []byte, m amqp.Message, redelivered bool, deliveryCount uint32) (o Outgoing) {
 	exchange, routingKey, header, body := m.Parts()
 	p := header.Raw()
@@ -98,20 +98,24 @@ func (w *writer) pair(b []byte) []byte {
 // keptFields returns the content of amqp.SectionsField, and appends the headers that a broker may have changed since.
 func keptFields(changed []field, table []byte) (hollow []byte, _ []field) {
 	for key, value := range amqp.RawFields(table) {
-		switch string(key) {
-		case amqp.SectionsField:
-			if hollow == nil && value[0] == 'x' {
-				hollow = value[sizedStartBytes:]
-			}
-		case deathsHeader, delayHeader, amqp.RepeatField, "x-delivery-count", "x-acquired-count",
-			"x-first-death-queue", "x-first-death-reason", "x-first-death-exchange",
-			"x-last-death-queue", "x-last-death-reason", "x-last-death-exchange":
-			if indexOfKey(changed, key) < 0 {
-				changed = append(changed, field{key, value})
-			}
+		switch {
+		case string(key) == amqp.SectionsField && hollow == nil && value[0] == 'x':
+			hollow = value[sizedStartBytes:]
+		case isChangedByBroker(key) && indexOfKey(changed, key) < 0:
+			changed = append(changed, field{key, value})
 		}
 	}
 	return hollow, changed
+}
+
+func isChangedByBroker(header []byte) bool {
+	switch string(header) {
+	case deathsHeader, delayHeader, amqp.RepeatField, "x-delivery-count", "x-acquired-count",
+		"x-first-death-queue", "x-first-death-reason", "x-first-death-exchange",
+		"x-last-death-queue", "x-last-death-reason", "x-last-death-exchange":
+		return true
+	}
+	return false
 }
 
 // delayHeader turns negative once a message has waited. Only an annotation shows that, since the bare message never changes.

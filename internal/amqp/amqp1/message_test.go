@@ -2,6 +2,7 @@ package amqp1
 
 import (
 	"bytes"
+	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -278,5 +279,19 @@ func BenchmarkConversion(b *testing.B) {
 				Export(buffer, m, false, 0)
 			}
 		})
+	}
+}
+
+func TestNoHeaderHasAValueThatClientsOf091FailToDecode(t *testing.T) {
+	m := store(t, section(CodeMessageAnnotations, Map{{Symbol("x-list"), []any{math.NaN(), Timestamp(-5), 1.5}}}),
+		section(CodeProperties, append(make([]any, 9), Timestamp(math.MaxInt64))),
+		section(CodeApplicationProperties, Map{{"nan", math.NaN()}, {"inf", float32(math.Inf(-1))}, {"early", Timestamp(-5000)}, {"late", Timestamp(math.MaxInt64)}}))
+	got, _ := amqp.ParseProperties(m.Header().WithoutSections())
+	wantEqual(t, got, amqp.Properties{Headers: amqp.Table{"x-list": []any{int64(-5), 1.5}, "early": int64(-5000), "late": int64(math.MaxInt64)}})
+}
+
+func TestAnArgumentIsRefusedIfATableCannotHoldPartOfIt(t *testing.T) {
+	if args, err := (Map{{"k", []any{"a", Char('c')}}}).Table(); err == nil {
+		t.Errorf("it became %v", args)
 	}
 }

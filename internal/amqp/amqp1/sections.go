@@ -6,6 +6,9 @@ import (
 	"math"
 )
 
+// DefaultPriority is that of a message which names none. Clients leave it out even if the application has set it.
+const DefaultPriority = 4
+
 // Sections is a message that has been checked and split. Its slices are parts of the payload, and nil stands for absent.
 type Sections struct {
 	Durable       bool
@@ -21,6 +24,8 @@ type Sections struct {
 	bodyCode                           Code // CodeUnknown if there is no body
 	// These hold whole sections, and follow each other in the payload. Delivery annotations are for one hop, and are dropped.
 	annotationSection, propertySections, bodySections, footerSection []byte
+	// applicationAt is where in propertySections the application properties begin, if there are any.
+	applicationAt int
 }
 
 // Properties holds the fields of the properties section that mean something to a broker.
@@ -91,7 +96,7 @@ func (s *Sections) readSection(r *reader, code Code, isHollow bool) (group *[]by
 		s.Properties.read(r)
 		return &s.propertySections
 	case CodeApplicationProperties:
-		s.applicationProperties = r.entries()
+		s.applicationProperties, s.applicationAt = r.entries(), len(s.propertySections)
 		return &s.propertySections
 	case CodeFooter:
 		r.entries()

@@ -63,7 +63,7 @@ func (s *Sections) store(to Address) (amqp.Message, *Error) {
 	buffers := scratches.Get().(*scratch)
 	defer scratches.Put(buffers)
 	p := s.basicProperties(buffers)
-	c := converter{decoder{valuesLeft: hollowBytes + valuesSpare}}
+	c := converter{decoder: decoder{valuesLeft: hollowBytes + valuesSpare}}
 	buffers.fields = s.appendHeaders(s.appendHollow(buffers.fields[:0], hollowBytes), &c, &p)
 	p.Headers = buffers.fields
 	if buffers.header = p.Append(buffers.header[:0]); len(buffers.header) > amqp.HeaderBytesMax {
@@ -144,7 +144,7 @@ func (s *Sections) basicProperties(buffers *scratch) amqp.RawProperties {
 	if s.TTLMillis.Set {
 		p.Expiration = strconv.AppendUint(buffers.expiration[:0], uint64(s.TTLMillis.Value), 10)
 	}
-	if s.CreationTime.Or(-1) >= 0 {
+	if s.CreationTime.Or(-1).isCommon() {
 		p.Timestamp = be.AppendUint64(buffers.timestamp[:0], uint64(s.CreationTime.Value/1000))
 	}
 	if s.hasEncodedBody() {
@@ -187,6 +187,21 @@ func appendURN(b, uuid []byte) []byte {
 
 func isExtension(key []byte) bool { return bytes.HasPrefix(key, []byte("x-")) }
 
+// keepsName reports whether an annotation becomes a header of the same name.
+func keepsName(annotation []byte) bool {
+	switch string(annotation) {
+	case "x-cc", deathsAnnotation, deathsHeader, exchangeAnnotation, routingKeyAnnotation:
+		return false
+	}
+	return isExtension(annotation) && !bytes.HasPrefix(annotation, []byte("x-basic-"))
+}
+
+// needsField reports whether there is an ID that its property cannot hold.
+func needsField(id Raw) bool {
+	format, _ := id.split()
+	return id != nil && format != fUUID && !isUlong(format) && !isShortString(id.text())
+}
+
 // appendHeaders appends the fields that annotations, IDs and application properties become. One annotation sets p.Type.
 func (s *Sections) appendHeaders(b []byte, c *converter, p *amqp.RawProperties) []byte {
 	start := len(b)
@@ -200,17 +215,16 @@ func (s *Sections) appendHeaders(b []byte, c *converter, p *amqp.RawProperties) 
 			if p.Type == nil {
 				p.Type = value.text()
 			}
-		case exchangeAnnotation, routingKeyAnnotation, deathsHeader:
 		default:
-			if isExtension(name) && !bytes.HasPrefix(name, []byte("x-basic-")) {
+			if keepsName(name) {
 				b = c.appendField(b, name, value)
 			}
 		}
 	}
-	if s.MessageID != nil && !isShortString(p.MessageID) {
+	if needsField(s.MessageID) {
 		b = c.appendField(b, []byte(amqp.LongMessageIDField), s.MessageID)
 	}
-	if s.CorrelationID != nil && !isShortString(p.CorrelationID) {
+	if needsField(s.CorrelationID) {
 		b = c.appendField(b, []byte(longCorrelationIDField), s.CorrelationID)
 	}
 	hasExtensions, mayRepeat := len(b) > start, false

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/amqp1"
 )
 
 // ConsistentHash is the type of exchange that sends each message along one of its bindings,
@@ -21,8 +22,10 @@ const (
 	argHashProperty = "hash-property"
 )
 
-var hashProperties = map[string]func(amqp.Header) []byte{
-	"correlation_id": amqp.Header.CorrelationID, "message_id": amqp.Header.MessageID, "timestamp": amqp.Header.Timestamp,
+var hashProperties = map[string]func(*message) uint64{
+	"correlation_id": hashProperty(amqp1.CorrelationIdentity, amqp.Header.CorrelationID),
+	"message_id":     hashProperty(amqp1.MessageIdentity, amqp.Header.MessageID),
+	"timestamp":      hashProperty(amqp1.TimeIdentity, amqp.Header.Timestamp),
 }
 
 // CheckHashArgs refuses the arguments of a ConsistentHash exchange in RabbitMQ's words.
@@ -83,7 +86,7 @@ func newRendezvous(args amqp.Table) *rendezvous {
 	case byHeader:
 		r.hash = func(m *message) uint64 { return hashField(m, header) }
 	case property != nil:
-		r.hash = func(m *message) uint64 { return xxhash.Sum64(property(m.header)) }
+		r.hash = property
 	default:
 		r.hash = hashKey
 	}
@@ -92,10 +95,43 @@ func newRendezvous(args amqp.Table) *rendezvous {
 
 func hashKey(m *message) uint64 { return xxhash.Sum64String(m.keys[0]) }
 
+// A Versioned is a Finder in a cluster that may not have reached version.Fourth.
+type Versioned interface {
+	// HashesConversions says that hash exchanges must read the headers of a message from AMQP 1.0, and not its original values.
+	HashesConversions() bool
+}
+
+func (m *message) hashesIdentities() bool {
+	v, isVersioned := m.finder.(Versioned)
+	return !isVersioned || !v.HashesConversions()
+}
+
+func hashProperty(identify func(amqp.Header) amqp1.Identity, stored func(amqp.Header) []byte) func(*message) uint64 {
+	return func(m *message) uint64 {
+		if !m.hashesIdentities() {
+			return xxhash.Sum64(stored(m.header))
+		}
+		m.spend(len(m.header) / bytesPerStep)
+		return hashIdentity(m, identify(m.header))
+	}
+}
+
+// hashIdentity hashes an encoding as a field without a name, so that the values of AMQP 0-9-1 have one hash under all versions.
+func hashIdentity(m *message, id amqp1.Identity) uint64 {
+	if !id.IsEncoding {
+		return xxhash.Sum64(id.Bytes)
+	}
+	m.spend(2 * len(id.Bytes))
+	return xxhash.Sum64(append([]byte{0}, id.Bytes...))
+}
+
 // hashField gives the same for a value however a client has chosen to encode it: a number
 // of any width, and text as a string or as bytes. A missing header is like an empty one.
 func hashField(m *message, name string) uint64 {
 	m.spend(len(m.header) / bytesPerStep)
+	if m.hashesIdentities() {
+		return hashIdentity(m, amqp1.FieldIdentity(m.header, name))
+	}
 	value, _ := m.header.Field(name)
 	if n, isInt := amqp.Int(value); isInt {
 		value = strconv.FormatInt(n, 10)
@@ -108,9 +144,7 @@ func hashField(m *message, name string) uint64 {
 	case []byte:
 		return xxhash.Sum64(value)
 	}
-	encoded, _ := amqp.Table{"": value}.MarshalBinary() // It was decoded, so it encodes.
-	m.spend(2 * len(encoded))
-	return xxhash.Sum64(encoded)
+	return hashIdentity(m, amqp1.Identity{Bytes: amqp.AppendValue(nil, value), IsEncoding: true})
 }
 
 func (r *rendezvous) Add(b Binding) {

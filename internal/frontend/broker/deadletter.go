@@ -112,7 +112,7 @@ func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte, 
 		m.Terms, m.FreedBytes = termsOf(amqp.Message(m.Payload).Header()), len(payload)
 		if why == queue.Due {
 			m.Terms.DelayMillis = queue.WasDelayed
-			if c.b.version() >= version.Third && !amqp.Message(payload).Header().HasField("x-death") {
+			if c.b.version() >= version.Third && !mayHaveDied(amqp.Message(payload).Header()) {
 				m.Terms.Options = queue.NeverDied
 			}
 		}
@@ -278,7 +278,7 @@ func deadLetter(m amqp.Message, p amqp.Properties, from string, s queue.Settings
 	}
 }
 
-// countOfCopies reads the value of copiesHeader, which a client may have written.
+// countOfCopies reads the value of copiesHeader, which a client of an older release may have written.
 func countOfCopies(v any) int {
 	copies, _ := amqp.Int(v)
 	return int(min(max(copies, 1), copiesMax))

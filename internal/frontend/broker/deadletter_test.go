@@ -190,7 +190,7 @@ func TestAChainThatDoublesAMessageEnds(t *testing.T) {
 	a.fanOut("last", 2, nil)
 	a.fanOut("first", 2, expireTo("last"))
 	a.durable("q", expireTo("first"))
-	a.sendWith("", "q", "m", amqp.Properties{Headers: amqp.Table{copiesHeader: copiesMax / 2}}) // as after 19 such steps
+	a.sendUnchecked("", "q", "m", amqp.Properties{Headers: amqp.Table{copiesHeader: copiesMax / 2}}) // as after 19 such steps
 	r.world.RunFor(time.Minute)
 	if got := [2]int{r.ready("last0"), r.ready(meta.QuarantineQueue)}; got != [2]int{0, 2} {
 		t.Error(got)
@@ -204,7 +204,7 @@ func quarantineRig(t *testing.T) (*rig, *app) {
 	a.fanOut("dead", 2, nil)
 	for _, name := range []string{"public", "secret"} {
 		a.durable(name, amqp.Table{"x-dead-letter-exchange": "dead", "x-dead-letter-routing-key": "other"})
-		a.sendWith("", name, name, amqp.Properties{Expiration: "10", Headers: amqp.Table{copiesHeader: copiesMax}})
+		a.sendUnchecked("", name, name, amqp.Properties{Expiration: "10", Headers: amqp.Table{copiesHeader: copiesMax}})
 		r.world.RunFor(time.Minute)
 	}
 	return r, a

@@ -31,7 +31,7 @@ func (c *courier) countRejection(p *amqp.Properties, why queue.Reason) {
 	p.Headers[rejectionsHeader] = countOfRejections(p.Headers[rejectionsHeader]) + 1
 }
 
-// countOfRejections reads the value of rejectionsHeader, which a client may have written.
+// countOfRejections reads the value of rejectionsHeader, which a client of an older release may have written.
 func countOfRejections(v any) int64 {
 	count, _ := amqp.Int(v)
 	return min(max(count, 0), math.MaxInt32)

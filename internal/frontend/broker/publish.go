@@ -97,9 +97,9 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 	if text := header.Expiration(); text != nil && !l.terms.TTLMillis.Set {
 		return letter{}, amqp.Errorf(amqp.PreconditionFailed, "invalid expiration '%s'", text)
 	}
-	namesOrigin := header.HasField(amqp.OriginField)
-	if namesOrigin && len(exchange) == 0 {
+	if len(exchange) == 0 && !ch.isSession && header.HasField(amqp.OriginField) {
 		if _, _, isValid := header.Origin(); isValid && ch.conn.speaksForOthers(header) {
+			l.message = ch.withoutReserved(m, true)
 			return ch.b.acceptMoved(l)
 		} else if isValid && header.HasField(amqp.RestoreField) {
 			return letter{}, amqp.Errorf(amqp.AccessRefused, "user '%s' needs the tag administrator or impersonator to restore a message with its own exchange and routing key", ch.conn.user)
@@ -113,7 +113,6 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 	if err != nil {
 		return letter{}, err
 	}
-	believed := ch.conn.impersonates
 	moreKeys := append(cc, bcc...)
 	ch.conn.noteCheck(len(moreKeys) * keySteps)
 	if len(moreKeys) > 0 {
@@ -127,16 +126,11 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 			return letter{}, l.topicRefusal
 		}
 	}
+	if l.message = ch.withoutReserved(m, false); l.terms.DelayMillis > 0 {
+		l.message = markCopiedDeaths(l.message)
+	}
 	if hasBCC {
-		l.message = m.WithHeader(withHiddenBCC(header))
-	} else if !believed && header.HasField(bccHeader) { // Its keys would escape the topic permissions.
-		l.message = m.WithHeader(header.WithoutField(bccHeader))
-	}
-	if !believed && namesOrigin { // Or it would be believed when an impersonator passes the message on.
-		l.message = l.message.WithHeader(l.message.Header().WithoutField(amqp.OriginField))
-	}
-	if id != nil && (ch.conn.administers || believed) && header.HasField(amqp.RestoreField) { // It has only vouched for the user ID.
-		l.message = l.message.WithHeader(l.message.Header().WithoutField(amqp.RestoreField))
+		l.message = m.WithHeader(withHiddenBCC(l.message.Header()))
 	}
 	if string(header.ReplyTo()) == replyTo {
 		l.message, err = ch.addressReply(l.message)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/amqp1"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
@@ -25,6 +26,9 @@ func termsOf(h amqp.Header) (t queue.Terms) {
 		t.TTLMillis = queue.LimitOf(ttl.Milliseconds())
 	}
 	priority, hasPriority := h.Priority()
+	if !hasPriority && h.HasField(amqp.SectionsField) {
+		priority, hasPriority = amqp1.DefaultPriority, true
+	}
 	t.MessagePriority, t.DelayMillis = queue.Priority{Set: hasPriority, Value: priority}, routing.DelayMillis(h)
 	return t
 }

@@ -167,7 +167,7 @@ func TestADelayDoesNotStartTheCountOfCopiesAgain(t *testing.T) {
 	a.delayedFanOut("later")
 	a.ok(a.bind(Binding{Source: "later", Destination: "last", ToExchange: true}))
 	a.durable("q", expireTo("later"))
-	a.sendWith("", "q", "m", amqp.Properties{Headers: amqp.Table{copiesHeader: copiesMax, routing.DelayHeader: 10}}) // as after 20 doublings
+	a.sendUnchecked("", "q", "m", amqp.Properties{Headers: amqp.Table{copiesHeader: copiesMax, routing.DelayHeader: 10}}) // as after 20 doublings
 	r.world.RunFor(time.Minute)
 	if got := [2]int{r.ready("last0"), r.ready(meta.QuarantineQueue)}; got != [2]int{0, 1} {
 		t.Error(got)

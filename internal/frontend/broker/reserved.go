@@ -1,0 +1,69 @@
+package broker
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/amqp1"
+)
+
+// Drover keeps what it knows about a message in headers, beside those of its publisher. withoutReserved is the one place that
+// removes them from a client's message, whichever protocol brought it. So their readers can believe them.
+
+// reservedHeaderPrefix begins each of reservedHeaders.
+const reservedHeaderPrefix = "x-drover-"
+
+var reservedHeaders = []string{
+	trailHeader, copiesHeader, bccHeader, latestHeader, undoneHeader, rejectionsHeader,
+	amqp.OriginField, amqp.RestoreField, amqp.MoveField, amqp.SectionsField, amqp.MovingSectionsField,
+}
+
+// mayWrite reports whether the client is believed about a reserved header. isMoved says that its message's origin is.
+func (ch *Channel) mayWrite(header string, isMoved bool) bool {
+	switch {
+	case ch.isSession:
+		return header == amqp.SectionsField // The gateway has written it.
+	case header == trailHeader, header == copiesHeader: // They count from the last publish.
+		return false
+	case isMoved:
+		return true
+	case header == amqp.SectionsField: // An operator sends a salvaged delayed message through its exchange.
+		return ch.conn.impersonates || ch.conn.administers
+	}
+	return ch.conn.impersonates && (header == amqp.OriginField || header == bccHeader)
+}
+
+// withoutReserved returns a client's message without what only the broker may say.
+func (ch *Channel) withoutReserved(m amqp.Message, isMoved bool) amqp.Message {
+	h := m.Header()
+	if mentions := bytes.Count(h, []byte(reservedHeaderPrefix)); mentions == 0 || mentions == 1 && ch.isSession {
+		return m
+	}
+	for _, name := range reservedHeaders {
+		if !ch.mayWrite(name, isMoved) && h.HasField(name) {
+			h = h.WithoutField(name)
+		}
+	}
+	h = amqp1.WithoutEntries(h, func(name []byte) bool { return slices.Contains(reservedHeaders, string(name)) })
+	if len(h) == len(m.Header()) {
+		return m
+	}
+	return m.WithHeader(h)
+}
+
+// markCopiedDeaths gives an empty trail to a client's message that has x-death. Any death removes or extends that.
+// The mark is on the client's message, and not on the dead letter, because the letters that older releases stored have none.
+func markCopiedDeaths(m amqp.Message) amqp.Message {
+	if h := m.Header(); h.HasField("x-death") {
+		return m.WithHeader(h.WithField(trailHeader, []any{}))
+	}
+	return m
+}
+
+// mayHaveDied reports whether a delayed message may have been dead-lettered since a client published it.
+func mayHaveDied(h amqp.Header) bool {
+	field, _ := h.Field(trailHeader)
+	trail, hasTrail := field.([]any)
+	return h.HasField("x-death") && (!hasTrail || len(trail) > 0)
+}

@@ -393,6 +393,11 @@ func testCutOver(t *testing.T, from, to side) {
 		default:
 		}
 	}
+	must(t, old.QueueBind("q0000", "added", "amq.direct", false, nil))
+	eventually(t, "a binding that was made during the run is at the target", func() bool {
+		var bindings []any
+		return to.api.try(t, "GET /api/bindings/%2F/e/amq.direct/q/q0000", "", &bindings) == 200 && len(bindings) == 1
+	})
 	second := startMover(t, from, to)
 	second.finish(t, 1)
 	wantEqual(t, "a second mover is refused", strings.Contains(second.log.String(), "another migration"), true)

@@ -157,11 +157,14 @@ type migrationTotals struct {
 	queues, pending, consumed, failed int
 	moved, repeats, left              int
 	bytes                             int64
-	// kept tells of the queues that the mover cannot leave yet.
+	// kept tells of the queues that the mover cannot leave yet, and of routes that it cannot copy.
 	kept string
 }
 
 func totalsOf(r migrate.Report) (t migrationTotals) {
+	if r.Trouble != nil {
+		t.kept = fmt.Sprintf("\n  Move no publisher yet, since %v.", r.Trouble)
+	}
 	for _, a := range r.Queues {
 		if a.Skipped != "" {
 			continue

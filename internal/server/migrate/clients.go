@@ -21,6 +21,7 @@ const protocolV1 = "AMQP 1-0"
 // connection is a client in the management API.
 type connection struct {
 	Protocol, User, VHost string
+	Channels              float64
 	Mechanism             string `json:"auth_mechanism"`
 	Host                  any    `json:"peer_host"`
 	Name                  string `json:"user_provided_name"`

@@ -2,11 +2,13 @@ package migrate
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -63,10 +65,54 @@ func (j *Job) shareConnections(target definitions) {
 	j.noteQueues(slices.Sorted(maps.Keys(j.workersMax)), "Fewer queues than --parallel move at once in these vhosts, so that the applications keep most of max-connections")
 }
 
+// sourceLogins returns the users as which the mover connects. Their limits are what the applications have left.
 func (j *Job) sourceLogins() []item {
-	return slices.DeleteFunc(j.source.items("users"), func(u item) bool {
+	logins := slices.DeleteFunc(j.source.items("users"), func(u item) bool {
 		return !slices.ContainsFunc(j.From.URLs, func(at url.URL) bool { return at.User.Username() == u.text("name") })
 	})
+	for _, u := range logins {
+		limits := limitsOf(u)
+		for name, limit := range limits {
+			limits[name] = max(limit-j.loginUses[[2]string{u.text("name"), name}], 0)
+		}
+		u["limits"], _ = json.Marshal(limits) // Numbers always encode.
+	}
+	return logins
+}
+
+func limitsOf(user item) (limits map[string]float64) {
+	_ = json.Unmarshal(user["limits"], &limits) // What is no number is no limit.
+	maps.DeleteFunc(limits, func(_ string, limit float64) bool { return limit < 0 })
+	return limits
+}
+
+// fewestUses are the connections, each with a channel, of the lock and one worker.
+const fewestUses = 2
+
+// countApplications refuses a run that would take more than half of the room that they have left under a login's limit.
+func (j *Job) countApplications(ctx context.Context) error {
+	if !slices.ContainsFunc(j.sourceLogins(), func(u item) bool { return len(limitsOf(u)) > 0 }) {
+		return nil
+	}
+	var connections []connection
+	if err := list(ctx, j.From, http.MethodGet, "/api/connections", nil, &connections); err != nil {
+		return err
+	}
+	j.loginUses = map[[2]string]float64{}
+	for _, c := range connections {
+		if c.Name != ownName { // A killed mover's are about to end.
+			j.loginUses[[2]string{c.User, "max-connections"}]++
+			j.loginUses[[2]string{c.User, "max-channels"}] += c.Channels
+		}
+	}
+	for _, u := range j.sourceLogins() {
+		for name, left := range limitsOf(u) {
+			if used := j.loginUses[[2]string{u.text("name"), name}]; used > 0 && left < 2*fewestUses {
+				return fmt.Errorf("applications leave only %.0f of the %s of the source's login '%s', so the mover could lock them out. Raise the limit, or use another login", left, name, u.text("name"))
+			}
+		}
+	}
+	return nil
 }
 
 // checkRenewalsFit refuses a run whose renewals would take more than half of the source's login's connections or channels.
@@ -83,15 +129,14 @@ func (j *Job) checkRenewalsFit() error {
 		}
 	}
 	for _, u := range j.sourceLogins() {
-		var limits map[string]float64
-		_ = json.Unmarshal(u["limits"], &limits) // What is no number is no limit.
+		limits := limitsOf(u)
 		for _, name := range []string{"max-connections", "max-channels"} {
-			if limit, found := limits[name]; found && limit >= 0 && float64(2*vhosts) > limit {
-				return fmt.Errorf("the mover needs a connection and a channel for each vhost with a queue that expires, and two if that is a quorum queue of RabbitMQ 4, which makes %d, and the source's login '%s' has a %s of %.0f. "+
-					"Its applications would be locked out: raise the limit to %d, use another login, or move fewer vhosts at a time with --only", vhosts, u.text("name"), name, limit, 2*vhosts)
+			if limit, found := limits[name]; found && float64(2*vhosts) > limit {
+				return fmt.Errorf("the mover needs a connection and a channel for each vhost with a queue that expires, and two if that is a quorum queue of RabbitMQ 4, which makes %d, and the source's login '%s' has a %s that leaves %.0f. "+
+					"Its applications would be locked out: raise the limit until it leaves %d, use another login, or move fewer vhosts at a time with --only", vhosts, u.text("name"), name, limit, 2*vhosts)
 			}
 		}
-		if limit, found := limits["max-channels"]; found && limit >= 0 {
+		if limit, found := limits["max-channels"]; found {
 			if err := j.shareChannels(u.text("name"), int(min(limit, math.MaxInt32))); err != nil {
 				return err
 			}
@@ -116,8 +161,8 @@ func (j *Job) shareChannels(login string, limit int) error {
 		return nil
 	}
 	if needed > limit/2 {
-		return fmt.Errorf("the mover needs %d channels to keep queues from expiring, and the source's login '%s' has a max-channels of %d. "+
-			"Its applications would be locked out: raise the limit to %d, use another login, or move fewer vhosts at a time with --only", needed, login, limit, 2*ample)
+		return fmt.Errorf("the mover needs %d channels to keep queues from expiring, and the source's login '%s' has a max-channels that leaves %d. "+
+			"Its applications would be locked out: raise the limit until it leaves %d, use another login, or move fewer vhosts at a time with --only", needed, login, limit, 2*ample)
 	}
 	for at, need := range needs {
 		j.sourceUses[at.vhost] = min(need+(limit/2-needed)/len(needs), j.usesAt(at))

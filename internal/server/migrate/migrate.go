@@ -51,6 +51,8 @@ type Report struct {
 	// Notes lists what works, but may surprise.
 	Notes  []string  `json:"notes"`
 	Queues []Account `json:"queues"`
+	// Trouble, during a run, says why the target may lack routes that the source has gained.
+	Trouble error `json:"-"`
 }
 
 // Account is what became of one queue's messages in this run. Brokers count
@@ -176,6 +178,8 @@ type Job struct {
 	workers       []*worker
 	// workersMax is how many of the workers may connect to a vhost that has a limit on connections.
 	workersMax map[string]int
+	// loginUses counts the connections and channels that applications hold under each of the source's logins, by the name of their limit.
+	loginUses map[[2]string]float64
 	// usesMax takes the place of usesAtOnce under a limit on channels.
 	usesMax map[string]int
 	// sourceUses lowers that at the source, where all vhosts share the limit of one login.
@@ -187,7 +191,9 @@ type Job struct {
 	importNotes []string
 	// targetNotes say how queues behave differently at the target, or would.
 	targetNotes []string
-	queues      []*queue
+	// lacksAdditions is the error of the last copyAdditions.
+	lacksAdditions error
+	queues         []*queue
 }
 
 // Survey reads both brokers, and changes neither. The job's report then says
@@ -241,7 +247,11 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := j.bindExactly(ctx); err != nil {
 		return err
 	}
-	if err := j.moveAll(ctx); err != nil {
+	endAdditions := func() error { return nil }
+	if j.Follow {
+		endAdditions = j.followAdditions(cleanup)
+	}
+	if err := errors.Join(j.moveAll(ctx), endAdditions()); err != nil {
 		return err
 	}
 	if interrupted := ctx.Err() != nil && !j.Follow; interrupted {
@@ -267,7 +277,7 @@ func (j *Job) Close() {
 func (j *Job) Report() Report {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	r := Report{Refused: append([]string{}, j.refused...), Obstacles: append([]string{}, j.obstacles...), Notes: append([]string{}, slices.Concat(j.importNotes, j.notes, j.targetNotes)...), Queues: []Account{}}
+	r := Report{Refused: append([]string{}, j.refused...), Obstacles: append([]string{}, j.obstacles...), Notes: append([]string{}, slices.Concat(j.importNotes, j.notes, j.targetNotes)...), Queues: []Account{}, Trouble: j.lacksAdditions}
 	for _, q := range j.queues {
 		a := q.Account
 		a.Gone = max(0, a.Found-a.Moved-a.Left)

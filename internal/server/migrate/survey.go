@@ -46,6 +46,14 @@ func (d definitions) filter(section string, keep func(item) bool) {
 	}
 }
 
+// removeQueues removes some queues, by vhost and name, and their bindings.
+func (d definitions) removeQueues(goes func([2]string) bool) {
+	d.filter("queues", func(q item) bool { return !goes([2]string{q.text("vhost"), q.text("name")}) })
+	d.filter("bindings", func(b item) bool {
+		return b.text("destination_type") != "queue" || !goes([2]string{b.text("vhost"), b.text("destination")})
+	})
+}
+
 func list(ctx context.Context, b Broker, method, path string, body, doc any) error {
 	ctx, cancel := context.WithTimeout(ctx, listPatience)
 	defer cancel()
@@ -110,7 +118,7 @@ func (j *Job) readDefinitions(ctx context.Context) (err error) {
 		return err
 	}
 	j.existing, j.toProduct = existing, productOf(existing)
-	if err := cmp.Or(j.checkOwnNameIsFree(existing), j.fromProduct.readClusterVersion(ctx, j.From), j.toProduct.readClusterVersion(ctx, j.To)); err != nil {
+	if err := cmp.Or(j.checkOwnNameIsFree(existing), j.fromProduct.readClusterVersion(ctx, j.From), j.toProduct.readClusterVersion(ctx, j.To), j.countApplications(ctx)); err != nil {
 		return err
 	}
 	j.shareConnections(existing)
@@ -260,7 +268,7 @@ func (j *Job) listQueues(context.Context) error {
 		case l.has("message-ttl"):
 			expiring = append(expiring, l.path())
 		}
-		if l.Durable != nil && !*l.Durable {
+		if l.Durable != nil && !*l.Durable && j.toProduct.cluster < version.Fourth {
 			volatile = append(volatile, l.path())
 		}
 		if q.deliveryLimit != unlimited && j.AllowLastAttempts {

@@ -26,17 +26,14 @@ func (j *Job) leaveSubscribersQueues(ctx context.Context) error {
 		}
 		return nil // One that cannot be counted is copied, and named below.
 	})
-	isCopied := func(vhost, name string) bool {
-		_, isConsumed := consumed.Load([2]string{vhost, name})
-		return !isConsumed
+	isConsumed := func(key [2]string) bool {
+		_, found := consumed.Load(key)
+		return found
 	}
-	j.definitions.filter("queues", func(q item) bool { return isCopied(q.text("vhost"), q.text("name")) })
-	j.definitions.filter("bindings", func(b item) bool {
-		return b.text("destination_type") != "queue" || isCopied(b.text("vhost"), b.text("destination"))
-	})
+	j.definitions.removeQueues(isConsumed)
 	var copied []string
 	for _, q := range fleeting {
-		if isCopied(q.VHost, q.Name) {
+		if !isConsumed(q.key()) {
 			copied = append(copied, q.path())
 		}
 	}

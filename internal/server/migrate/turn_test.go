@@ -135,3 +135,17 @@ func TestFollowingNoQueueLastsUntilTheInterrupt(t *testing.T) {
 		t.Errorf("it has ended by itself, with %v", err)
 	}
 }
+
+func TestTheMoverCountsTheConnectionsOfItsLoginsApplications(t *testing.T) {
+	for held, workers := range map[int]int{0: 10, 70: 3, 96: 1, 97: 0} {
+		from := answering(map[string]string{
+			"/api/definitions": `{"users": [{"name": "u", "limits": {"max-connections": 100}}]}`,
+			"/api/connections": "[" + strings.Repeat(`{"user": "u"}, `, held) + `{"user": "other"}]`,
+		})
+		from.URLs = []url.URL{{User: url.User("u")}}
+		j := &Job{Config: Config{From: from, To: answering(nil)}, workers: make([]*worker, 32)}
+		if err := j.readDefinitions(t.Context()); (err != nil) != (workers == 0) || err == nil && len(j.workers) != workers {
+			t.Errorf("beside %d connections it has %d workers: %v", held, len(j.workers), err)
+		}
+	}
+}

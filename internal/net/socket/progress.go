@@ -23,6 +23,12 @@ func ProgressOf(c net.Conn) (p Progress, known bool) {
 	return p, p.AcknowledgedBytes > 0
 }
 
+// HasHungUp reports whether the kernel knows that the other end has closed or reset c, although nothing may have read that yet.
+func HasHungUp(c net.Conn) bool {
+	p, _ := ProgressOf(c)
+	return p.Packets > 0 && !p.Open
+}
+
 // UnreadBytes says how much has arrived at the socket beneath c, and has yet to be read. It is zero where the kernel does not tell.
 func UnreadBytes(c net.Conn) (n int64) {
 	control(c, func(fd int) { n = unreadBytes(fd) })

@@ -81,7 +81,7 @@ func hasSmallHeaders(r *http.Request) bool {
 // requestRationBytes is what TLS may read between two requests of a stranger.
 const requestRationBytes = strangers.RationBytes + headerBytesMax
 
-// visitor is one connection. Only its own goroutine uses it, once that has started.
+// visitor is one connection. Only its own goroutine uses its room and its ticket, once that has started.
 // A request that did not come through NewServer has a nil one, which does nothing.
 type visitor struct {
 	room   *strangers.Room

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/drover-mq/drover/internal/net/socket"
 )
 
 // lingerAfterHangUp is how long a request keeps its turn for work that it began before its client hung up.
@@ -54,7 +56,15 @@ func lingering(r *http.Request) (_ *http.Request, release func()) {
 		case <-ctx.Done():
 		}
 	})
-	return While(r.WithContext(ctx), client.Err), func() {
+	// The server watches for a hang-up only once the body has been read, and after a pause that watch can be overtaken.
+	visitor := visitorOf(r)
+	hasGone := func() error {
+		if visitor != nil && socket.HasHungUp(visitor.conn) {
+			visitor.cancel()
+		}
+		return client.Err()
+	}
+	return While(r.WithContext(ctx), hasGone), func() {
 		stop()
 		cancel()
 	}

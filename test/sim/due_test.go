@@ -43,7 +43,7 @@ func TestAGetIsAnsweredThoughTheLettersThatAreDueNeverCome(t *testing.T) {
 		s.expect(longest > 100*time.Millisecond, "no get waited for the letters: the longest took %v", longest)
 		p.stopped = true
 		s.insist("delete it", func(ch *broker.Channel, done func(*amqp.Error)) {
-			ch.DeleteQueueWithCare(closed.Name, false, false, func(_ int, err *amqp.Error) { done(err) })
+			ch.DeleteQueueWithCare(closed.Name, 0, false, false, func(_ int, err *amqp.Error) { done(err) })
 		}, func() {})
 	})
 }

@@ -112,7 +112,7 @@ func (c *cluster) delayedChurn(name string) {
 	c.cycle(func(next func()) {
 		o.stop()
 		c.insist("delete "+name, func(ch *broker.Channel, done func(*amqp.Error)) {
-			ch.DeleteQueueWithCare(name, true, true, func(_ int, err *amqp.Error) {
+			ch.DeleteQueueWithCare(name, 0, true, true, func(_ int, err *amqp.Error) {
 				if err != nil && err.Code == amqp.PreconditionFailed {
 					err = nil
 				}

@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
@@ -234,7 +235,9 @@ func (s *State) PackDefinitions(whole bool) func() *Definitions {
 
 func (s *State) freezeDefinitions(whole, packed bool) func() *Definitions {
 	if !whole {
-		return s.administered().complete
+		c := s.administered()
+		c.VHostIDs = maps.Clone(s.VHostIDs)
+		return c.complete
 	}
 	c, records := s.catalog(), s.queues.Freeze()
 	c.ImportsAsOf, c.Restores = s.Imports, cloneRestores(s.Restores)

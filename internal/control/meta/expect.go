@@ -41,6 +41,25 @@ func (p Policy) Fingerprint() Expected {
 	return fingerprint(p.VHost, p.Name, p.Pattern, p.ApplyTo, fmt.Sprint(p.Priority), string(definition))
 }
 
+// Fingerprint tells the queue from any other of the same name.
+func (q *Queue) Fingerprint() Expected { return fingerprint(fmt.Sprint(uint64(q.Group))) }
+
+// Fingerprint identifies the exchange's declaration, and the queue of its delayed messages.
+func (e Exchange) Fingerprint() Expected {
+	args, _ := e.Args.MarshalBinary() // A stored table always encodes.
+	return fingerprint(e.Type, fmt.Sprint(e.Durable, e.AutoDelete, e.Internal, uint64(e.DelayQueue)), string(args))
+}
+
+// FingerprintOf tells a vhost from any other of the same name.
+func (d *Definitions) FingerprintOf(vhost string) Expected {
+	return fingerprint(vhost, fmt.Sprint(d.VHostIDs[vhost]))
+}
+
+// CheckFound checks the condition against something that exists, and has the given fingerprint.
+func (e Expected) CheckFound(what string, now Expected) *Error {
+	return e.check(what, true, func() Expected { return now })
+}
+
 // check refuses a change unless its record, which what names for people, is as expected.
 func (e Expected) check(what string, exists bool, now func() Expected) *Error {
 	switch {

@@ -336,6 +336,8 @@ type Definitions struct {
 	ImportsAsOf uint64  `cbor:",omitempty"`
 	// Restores too are only in such a catalog.
 	Restores []*RestoreRun `cbor:",omitempty"`
+	// VHostIDs are only in a catalog that is not whole. A leader of v0.4.0 leaves them out.
+	VHostIDs map[string]uint64 `cbor:",omitempty"`
 	// Packed takes the place of Queues and Bindings until Unpack.
 	Packed []byte `cbor:",omitempty"`
 }

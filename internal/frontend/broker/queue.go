@@ -26,6 +26,22 @@ func (ch *Channel) queueName(name string) (string, *amqp.Error) {
 // passes the session's error to failed.
 type attempt func(q *meta.Queue, failed func(error))
 
+// onlyIf makes an attempt if the queue's record suits, and calls otherwise if not. A cached record may be out of date, so that is looked up again first.
+func onlyIf(suits func(*meta.Queue) bool, otherwise func(), try attempt) attempt {
+	isCurrent := false
+	return func(q *meta.Queue, failed func(error)) {
+		switch {
+		case suits(q):
+			try(q, failed)
+		case isCurrent:
+			otherwise()
+		default:
+			isCurrent = true
+			failed(errNameLost)
+		}
+	}
+}
+
 // useQueue checks the client's access to a queue, and makes an attempt on it.
 // If that queue turns out to be deleted, it tries the name's current one.
 func (ch *Channel) useQueue(name string, a auth.Access, refuse func(*amqp.Error), try attempt) {
@@ -124,15 +140,16 @@ func (ch *Channel) PurgeQueue(name string, done func(messages int, err *amqp.Err
 // Otherwise py-amqp reports their end as a failure of the delete.
 func (ch *Channel) DeleteQueue(name string, ifUnused, ifEmpty bool, done func(messages int, err *amqp.Error)) {
 	ignoreUnacked := ifUnused && ifEmpty && ch.b.version() >= version.Third
-	ch.deleteQueue(name, session.SealOptions{IfUnused: ifUnused, IfEmpty: ifEmpty, IgnoreUnacked: ignoreUnacked}, done)
+	ch.deleteQueue(name, 0, session.SealOptions{IfUnused: ifUnused, IfEmpty: ifEmpty, IgnoreUnacked: ignoreUnacked}, done)
 }
 
 // DeleteQueueWithCare is DeleteQueue for an operator. With both conditions it also refuses while a client holds a message.
-func (ch *Channel) DeleteQueueWithCare(name string, ifUnused, ifEmpty bool, done func(messages int, err *amqp.Error)) {
-	ch.deleteQueue(name, session.SealOptions{IfUnused: ifUnused, IfEmpty: ifEmpty}, done)
+// Unless only is zero, a queue of another group counts as missing.
+func (ch *Channel) DeleteQueueWithCare(name string, only ident.Group, ifUnused, ifEmpty bool, done func(messages int, err *amqp.Error)) {
+	ch.deleteQueue(name, only, session.SealOptions{IfUnused: ifUnused, IfEmpty: ifEmpty}, done)
 }
 
-func (ch *Channel) deleteQueue(name string, o session.SealOptions, done func(messages int, err *amqp.Error)) {
+func (ch *Channel) deleteQueue(name string, only ident.Group, o session.SealOptions, done func(messages int, err *amqp.Error)) {
 	answered := func(messages int, err *amqp.Error) {
 		done(messages, err)
 		ch.deleting = false
@@ -146,7 +163,8 @@ func (ch *Channel) deleteQueue(name string, o session.SealOptions, done func(mes
 			return
 		}
 		refuse := func(err *amqp.Error) { done(0, unlessNotFound(err)) }
-		ch.useQueue(name, auth.Configure, refuse, func(q *meta.Queue, failed func(error)) {
+		isMeant := func(q *meta.Queue) bool { return only == 0 || q.Group == only }
+		ch.useQueue(name, auth.Configure, refuse, onlyIf(isMeant, func() { done(0, nil) }, func(q *meta.Queue, failed func(error)) {
 			ch.seal(q, o, done.refuse, func(dropped int, err error) {
 				if err != nil {
 					failed(err)
@@ -159,7 +177,7 @@ func (ch *Channel) deleteQueue(name string, o session.SealOptions, done func(mes
 					done(dropped, err)
 				})
 			})
-		})
+		}))
 	})
 }
 

@@ -235,7 +235,7 @@ func TestAQueueIsNotBothUnusedAndEmptyWhileAClientHoldsItsMessage(t *testing.T) 
 	poller.fill("q", nil, "1")
 	held := poller.mustGet("q", false)
 	deleteWithCare := func(a *app) *amqp.Error {
-		return refusal(call(a, func(done func(int, *amqp.Error)) { a.DeleteQueueWithCare("q", true, true, done) }))
+		return refusal(call(a, func(done func(int, *amqp.Error)) { a.DeleteQueueWithCare("q", 0, true, true, done) }))
 	}
 	wantRefusal(t, deleteWithCare(r.connect(1)), "406 not empty")
 	poller.Settle(held.Tag, false, Ack)

@@ -16,8 +16,9 @@ import (
 
 var (
 	entityTag = regexp.MustCompile(`^"[\w-]{24}"$`)
-	// The routes of settings take both conditions. A declaration never replaces anything, so it takes only If-None-Match.
+	// The routes of settings and deletions take both conditions. A declaration never replaces anything, so it takes only If-None-Match.
 	settingRoute     = regexp.MustCompile(`^(PUT|DELETE) /api/(users|permissions|policies|operator-policies)/`)
+	deletionRoute    = regexp.MustCompile(`^DELETE /api/(vhosts|queues|exchanges)/{vhost}(/{name})?$`)
 	declarationRoute = regexp.MustCompile(`^PUT /api/(vhosts|queues|exchanges)/`)
 )
 
@@ -40,7 +41,7 @@ func conditionOf(r *http.Request) (meta.Expected, error) {
 
 // refusingOtherConditions refuses a change whose condition its route would ignore.
 func refusingOtherConditions(pattern string, f web.Func) web.Func {
-	if strings.HasPrefix(pattern, "GET ") || settingRoute.MatchString(pattern) {
+	if strings.HasPrefix(pattern, "GET ") || settingRoute.MatchString(pattern) || deletionRoute.MatchString(pattern) {
 		return f
 	}
 	declares := declarationRoute.MatchString(pattern)
@@ -73,6 +74,15 @@ func (a *API) expected(r *http.Request, checkHere func(meta.Expected) error) (me
 	return "", checkHere(e)
 }
 
+// checkFound checks the condition of a deletion against what this node has just read.
+func checkFound(r *http.Request, kind, name string, now meta.Expected) error {
+	e, err := conditionOf(r)
+	if err != nil {
+		return err
+	}
+	return orNil(e.CheckFound(kind+" '"+name+"'", now))
+}
+
 // orNil keeps a nil pointer from becoming an error that is not nil.
 func orNil(err *meta.Error) error {
 	if err == nil {
@@ -91,6 +101,22 @@ func (a *API) expectedPermission(r *http.Request, d *meta.Definitions) (meta.Exp
 	})
 }
 
+// expectedVHost returns the ID of the vhost that meets the request's condition. It is nil if there is no condition, or no command can carry it.
+func (a *API) expectedVHost(r *http.Request) (*uint64, error) {
+	if e, err := conditionOf(r); err != nil || e == "" {
+		return nil, err
+	}
+	d, err := a.catalog(r)
+	if err != nil {
+		return nil, err
+	}
+	name := part(r, "vhost")
+	if err := checkFound(r, "vhost", name, d.FingerprintOf(name)); err != nil || a.clusterVersion() < version.Fourth {
+		return nil, err
+	}
+	return new(d.VHostIDs[name]), nil
+}
+
 func (ps policies) expected(r *http.Request) (meta.Expected, error) {
 	return ps.api.expected(r, func(e meta.Expected) error {
 		for p, err := range ps.each(r, []string{part(r, "vhost")}) {
@@ -103,7 +129,7 @@ func (ps policies) expected(r *http.Request) (meta.Expected, error) {
 	})
 }
 
-// tagged is the answer to the GET of one setting.
+// tagged is the answer to the GET of one setting, vhost, queue or exchange.
 func tagged(doc any, fingerprint meta.Expected) web.Answer {
 	return web.Answer{Status: http.StatusOK, Body: doc, Header: map[string]string{"ETag": `"` + string(fingerprint) + `"`}}
 }

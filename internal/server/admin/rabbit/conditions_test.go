@@ -73,7 +73,7 @@ func TestADeclarationCanInsistOnANewName(t *testing.T) {
 	for path, kind := range map[string]string{"/api/vhosts/v": "", "/api/queues/%2F/q": "quorum", "/api/exchanges/%2F/x": "direct"} {
 		wantStatusIf(t, c, ifNew, "PUT "+path, `{"type": "`+kind+`", "description": "first"}`, 201)
 		wantStatusIf(t, c, ifNew, "PUT "+path, `{"type": "`+kind+`", "description": "second"}`, 412)
-		wantStatusIf(t, c, "If-Match: *", "DELETE "+path, "", 400)
+		wantStatusIf(t, c, "If-Match: *", "PUT "+path, `{"type": "`+kind+`"}`, 400)
 	}
 	play(t, c, step{"GET /api/vhosts/v", "", 200, `"description":"first"`})
 }
@@ -99,4 +99,21 @@ func TestOfManyEditsOfOneVersionOnlyOneIsSaved(t *testing.T) {
 			t.Fatalf("%d were saved", saved.Load())
 		}
 	}
+}
+
+func TestADeletionCanInsistOnWhatWasRead(t *testing.T) {
+	c := admintest.New(t, 3, 1, 0)
+	for _, path := range []string{"/api/vhosts/v", "/api/exchanges/%2F/x"} {
+		wantStatusIf(t, c, ifNew, "PUT "+path, `{"type": "direct"}`, 201)
+		first := ifUnchanged(c, path)
+		wantStatusIf(t, c, first, "DELETE "+path, "", 204)
+		wantStatusIf(t, c, ifNew, "PUT "+path, `{"type": "topic"}`, 201)
+		wantStatusIf(t, c, first, "DELETE "+path, "", 412)
+		wantStatusIf(t, c, ifUnchanged(c, path), "DELETE "+path, "", 204)
+	}
+	for _, name := range []string{"q", "other"} {
+		wantStatusIf(t, c, ifNew, "PUT /api/queues/%2F/"+name, "{}", 201)
+	}
+	wantStatusIf(t, c, ifUnchanged(c, "/api/queues/%2F/other"), "DELETE /api/queues/%2F/q", "", 412)
+	wantStatusIf(t, c, "If-Match: *", "DELETE /api/queues/%2F/q/contents", "", 400)
 }

@@ -91,15 +91,17 @@ func (a *API) listExchanges(r *http.Request, d *meta.Definitions) (any, error) {
 	return streaming(r, concat(listOf(each(d.VHosts, defaultExchange)), a.eachExchange(r, d.VHosts, "")), exchangeName)
 }
 
-func (a *API) pathExchange(r *http.Request, d *meta.Definitions) (Exchange, error) {
-	return first(a.eachExchange(r, d.VHosts, part(r, "name")), notFound("exchange", part(r, "name")))
+func (a *API) pathExchange(r *http.Request, d *meta.Definitions) (meta.Exchange, error) {
+	query := meta.RoutingQuery{VHosts: d.VHosts, Exchange: part(r, "name")}
+	return first(a.Metadata.EachExchange(r.Context(), query), notFound("exchange", part(r, "name")))
 }
 
 func (a *API) getExchange(r *http.Request, d *meta.Definitions) (any, error) {
 	if part(r, "name") == "amq.default" {
 		return defaultExchange(part(r, "vhost")), nil
 	}
-	return a.pathExchange(r, d)
+	x, err := a.pathExchange(r, d)
+	return tagged(newExchange(x), x.Fingerprint()), err
 }
 
 func exchangeDeclaration(x meta.Exchange) policy.Exchange {
@@ -150,6 +152,9 @@ func (a *API) perform(r *http.Request, operation func(*broker.Channel, func(*amq
 func (a *API) deleteExchange(r *http.Request, d *meta.Definitions) (any, error) {
 	x, err := a.pathExchange(r, d)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkFound(r, "exchange", x.Name, x.Fingerprint()); err != nil {
 		return nil, err
 	}
 	if isAdministrator(r) {

@@ -227,7 +227,7 @@ func (a *API) getQueue(r *http.Request) (any, error) {
 	if errors.Is(err, errTooManyDetails) { // The queue's own figures must not depend on them.
 		doc.ConsumerDetails, err = nil, nil
 	}
-	return columns[Queue](r)(doc), err
+	return tagged(columns[Queue](r)(doc), q.Record.Fingerprint()), err
 }
 
 func (a *API) putQueue(r *http.Request) (any, error) {
@@ -297,8 +297,11 @@ func (a *API) deleteQueue(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkFound(r, "queue", q.Name, q.Record.Fingerprint()); err != nil {
+		return nil, err
+	}
 	return a.dropMessages(r, "delete", func(ch *broker.Channel, done func(int, *amqp.Error)) {
-		ch.DeleteQueueWithCare(q.Name, web.Flag(r, "if-unused"), web.Flag(r, "if-empty"), done)
+		ch.DeleteQueueWithCare(q.Name, q.Record.Group, web.Flag(r, "if-unused"), web.Flag(r, "if-empty"), done)
 	})
 }
 

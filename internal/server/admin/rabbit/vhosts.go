@@ -12,6 +12,9 @@ import (
 
 func (a *API) deleteVHost(r *http.Request) (_ any, err error) {
 	cmd := meta.DeleteVHost{Name: part(r, "vhost"), By: by(r)}
+	if cmd.ID, err = a.expectedVHost(r); err != nil {
+		return nil, err
+	}
 	if a.Broker.Broker == nil {
 		_, err = a.Metadata.Do(r.Context(), cmd)
 	} else {
@@ -86,7 +89,7 @@ func (a *API) getVHost(r *http.Request, d *meta.Definitions) (any, error) {
 		return nil, err
 	}
 	t, err := a.sampled(r, v.Name, sums[v.Name])
-	return columns[shownVHost](r)(a.showVHost(v, t)), err
+	return tagged(columns[shownVHost](r)(a.showVHost(v, t)), d.FingerprintOf(v.Name)), err
 }
 
 func (v VHost) label() meta.VHostLabel {

@@ -96,8 +96,9 @@ function grant() {
 function vhostList() {
   const add = () => form("New vhost", [{ name: "name", label: "Name", required: true }, { name: "description", label: "Description" }], "Save",
     ({ name, description }, { send }) => send(named`PUT api/vhosts/${name}`, description ? { description } : undefined, IF_NEW));
-  const remove = (v) => form(`Delete vhost ${spelled(v.name)}`, ["Its queues and their messages are dropped for good.", typeToConfirm(v.name)], "Delete",
-    (_, { send }) => send(named`DELETE api/vhosts/${v.name}`));
+  const describe = (v) => pairs({ messages: number(v.messages) });
+  const remove = (v) => deleteSetting(`Delete vhost ${spelled(v.name)}`, { path: () => named`api/vhosts/${v.name}`, describe }, "Delete",
+    ["Its queues and their messages are dropped for good.", typeToConfirm(v.name)]);
   return list({
     title: "Vhosts", tools: [button("", "Add a vhost…", add)], load: pagesOf(() => "GET api/vhosts"),
     columns: [

@@ -6,6 +6,7 @@ import { argumentsField, form, vhostField } from "./dialogs.js";
 import { stringify } from "./json.js";
 import { list, listsPage, pagesOf, wrapped } from "./list.js";
 import { showBindingsOf } from "./related.js";
+import { deleteSetting } from "./settings.js";
 
 export function exchangesPage(parent) {
   return listsPage(parent, list({
@@ -34,8 +35,9 @@ function declare() {
 }
 
 function remove(x) {
-  form(`Delete ${placed(x)}?`, [x.type === "x-delayed-message" ? "Its bindings go with it, and the messages that wait in it are dropped for good." : "Its bindings go with it."], "Delete",
-    (_, { send }) => send(named`DELETE api/exchanges/${x.vhost}/${x.name}`));
+  const exchange = { path: () => named`api/exchanges/${x.vhost}/${x.name}`, describe: ({ type }) => pairs({ type }) };
+  deleteSetting(`Delete ${placed(x)}?`, exchange, "Delete",
+    x.type === "x-delayed-message" ? "Its bindings go with it, and the messages that wait in it are dropped for good." : "Its bindings go with it.");
 }
 
 export function publish(vhost, exchange, key) {

@@ -9,6 +9,7 @@ import { publish } from "./exchanges.js";
 import { readable } from "./json.js";
 import { wrapped } from "./list.js";
 import { moveBack } from "./moveback.js";
+import { deleteSetting } from "./settings.js";
 
 const ROWS_MAX = 100;
 const BODY_BYTES = 10_000;
@@ -165,8 +166,7 @@ function purge(at, vhost, name) {
 }
 
 function remove(at, vhost, name) {
-  form(`Delete ${placed({ vhost, name })}`, ["Its messages are dropped for good, and its consumers are cancelled.", typeToConfirm(name)], "Delete", async (_, { send }) => {
-    await send(`DELETE ${at()}`);
-    location.hash = "queues";
-  });
+  const describe = (q) => pairs({ messages: number(q.messages), consumers: number(q.consumers) });
+  deleteSetting(`Delete ${placed({ vhost, name })}`, { path: () => `${at()}?columns=messages,consumers`, describe }, "Delete",
+    ["Its messages are dropped for good, and its consumers are cancelled.", typeToConfirm(name)], () => { location.hash = "queues"; });
 }

@@ -1,5 +1,5 @@
-// Forms that edit or delete a user, a permission or a policy. Each shows the setting as it is when the
-// form opens, and the node refuses the change if the setting is no longer that.
+// Forms that edit or delete a user, a permission or a policy, or delete a vhost, a queue or an exchange. Each shows it as it is when the
+// form opens, and the node refuses the change if it is no longer that.
 
 import { call } from "./api.js";
 import { button, h } from "./common.js";
@@ -25,23 +25,25 @@ export function editSetting(title, setting, fieldsOf, bodyOf = (values) => value
  * @param {string} title
  * @param {Setting} setting
  * @param {string} action
- * @param {string} [consequence]
+ * @param {unknown} [consequence] a text, or a list of texts and fields
+ * @param {() => void} [then] runs once it is deleted
  */
-export function deleteSetting(title, setting, action, consequence) {
-  const fieldsOf = (/** @type {unknown} */ doc) => [setting.describe(doc), consequence];
-  change(title, setting, { fieldsOf, bodyOf: () => undefined, action, method: "DELETE", insist: `${action} it all the same` });
+export function deleteSetting(title, setting, action, consequence, then) {
+  const fieldsOf = (/** @type {unknown} */ doc) => [setting.describe(doc), ...[consequence].flat()];
+  change(title, setting, { fieldsOf, bodyOf: () => undefined, action, method: "DELETE", insist: `${action} it all the same`, then });
 }
 
 /**
  * @param {string} title
  * @param {Setting} setting
- * @param {{fieldsOf: Function, bodyOf: Function, action: string, method: string, insist: string}} how
+ * @param {{fieldsOf: Function, bodyOf: Function, action: string, method: string, insist: string, then?: () => void}} how
  */
-function change(title, { path, describe }, { fieldsOf, bodyOf, action, method, insist }) {
+function change(title, { path, describe }, { fieldsOf, bodyOf, action, method, insist, then }) {
   const read = async () => call(`GET ${path()}`);
   openFor(title, read(), ({ doc, etag }) => form(title, fieldsOf(doc), action, async (values, { send }) => {
     try {
       await send(`${method} ${path()}`, bodyOf(values, doc), { headers: { "If-Match": etag ?? "" } });
+      then?.();
     } catch (/** @type {any} */ error) {
       const now = error.status === 412 && (await read().catch(() => null));
       if (!now) throw error;

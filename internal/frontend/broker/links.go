@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
@@ -77,12 +78,22 @@ func (ch *Channel) CheckTarget(exchange, queueName string, done func(*amqp.Error
 	})
 }
 
+// checkQueueExists believes a cached record only if the metadata does not answer, so that senders can attach while that is down.
 func (ch *Channel) checkQueueExists(name string, done func(*amqp.Error)) {
-	if _, isCached := ch.b.metadata.Cached(ch.conn.vhost, name); isCached || isReplyAddress(name) {
+	if isReplyAddress(name) {
 		done(nil)
 		return
 	}
+	_, isCached := ch.b.metadata.Cached(ch.conn.vhost, name)
+	var patience *loop.Timer
+	if isCached {
+		patience = ch.b.loop.After(countWait, func() { done(nil) })
+	}
 	ch.b.metadata.LookupFresh(ch.conn.vhost, name, func(_ *meta.Queue, err error) {
+		if isCached && (!patience.Pending() || unanswered(err)) {
+			return
+		}
+		patience.Stop()
 		if meta.KindOf(err) == meta.NotFound {
 			done(notFound(aQueue, name, ch.conn.vhost))
 		} else {

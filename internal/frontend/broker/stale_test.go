@@ -17,3 +17,17 @@ func TestAnOperatorsDeleteSparesAQueuesSuccessor(t *testing.T) {
 	}
 	r.wantQueue("q", "m", "m")
 }
+
+func TestASenderCannotAttachToAQueueThatWasDeletedThroughAnotherNode(t *testing.T) {
+	r := newRig(t)
+	a, b := r.connect(0), r.beginSession(1)
+	attach := func() *amqp.Error {
+		return refusal(call(b, func(done func(int, *amqp.Error)) { b.CheckTarget("", "q", func(err *amqp.Error) { done(0, err) }) }))
+	}
+	a.durable("q", nil)
+	b.ok(attach())
+	a.ok(refusal(call(a, func(done func(int, *amqp.Error)) { a.DeleteQueue("q", false, false, done) })))
+	if err := attach(); err == nil || err.Code != amqp.NotFound {
+		t.Errorf("the attach got %v", err)
+	}
+}

@@ -214,6 +214,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A restore has not finished, and holds its queues still", runbook: "docs/runbooks/warnings.md#restore_unfinished"}
 
+      - alert: DroverKeysHeldUp
+        expr: drover_warning{code="keys_held_up"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "On {{ $labels.instance }}, busy keys hold up other keys for want of memory", runbook: "docs/runbooks/warnings.md#keys_held_up"}
+
       - alert: DroverLinkBroken
         expr: drover_warning{code="link_broken"} == 1
         for: 2m

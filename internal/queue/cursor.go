@@ -13,7 +13,7 @@ const cursorListedMax = 4096
 
 // Cursor returns one that is at the first ready message.
 func (q *Queue) Cursor() *Cursor {
-	c := &Cursor{frozen: Queue{settings: q.settings, returned: q.returned.freeze(), fresh: q.fresh.freeze(), others: freezeLines(q.others), inOthers: q.inOthers}}
+	c := &Cursor{frozen: Queue{settings: q.settings, returned: q.returned.freeze(), stowed: q.stowed.freeze(), fresh: q.fresh.freeze(), others: freezeLines(q.others), inOthers: q.inOthers}}
 	if q.work == nil {
 		return c
 	}
@@ -43,17 +43,26 @@ func (c *Cursor) Next() (Message, bool) {
 
 // NextPage returns the address of the page that Load needs, once Next has returned false, unless no page is left.
 func (c *Cursor) NextPage() (address uint64, ok bool) {
-	l, _ := c.frozen.nextLine()
+	l := c.nextLine()
 	return l.middle.From, l.middle.count > 0 && !c.frozen.settings.Order.Delays
 }
 
 // Load takes the head of the next page. It reports whether it was that.
 func (c *Cursor) Load(head []byte) bool {
-	l, _ := c.frozen.nextLine()
-	l.head = fifo{} // A frozen one shares its memory with the queue's.
+	l := c.nextLine()
+	before := l.middle.From
 	l.load(head)
 	c.frozen.countOthers()
-	return l.head.len > 0
+	c.frozen.unstow()
+	return l.middle.From > before
+}
+
+func (c *Cursor) nextLine() *line {
+	if l := c.frozen.stowed.awaited(); l != nil {
+		return l
+	}
+	l, _ := c.frozen.nextLine()
+	return l
 }
 
 // BodyBytes is the size of the message's body, which is the end of its payload.

@@ -216,7 +216,7 @@ func (q *Queue) forgetIDs() {
 // forgetDeadline is when a queue without traffic frees IDs. It waits for an eighth of the window, so that one entry frees many.
 func (q *Queue) forgetDeadline() int64 {
 	switch s, d := q.seen, &q.settings.Dedup; {
-	case s == nil || s.len <= min(idsUncounted, int(d.IDsMax)):
+	case s == nil || s.len == 0:
 		return Never
 	case s.len > int(d.IDsMax):
 		return q.nowMillis

@@ -154,3 +154,14 @@ func TestSeenIDsAreFoundAsTheirTableGrowsAndShrinksAndSerialsWrap(t *testing.T) 
 		}
 	}
 }
+
+func TestAnIdleQueueForgetsEvenOneID(t *testing.T) {
+	q := newDedupQueue(t, Settings{Dedup: Dedup{WindowMillis: 800, IDsMax: 1000}})
+	q.do(withID(1))
+	if q.Deadline() > q.nowMillis+900 {
+		t.Fatalf("at %d ms, the deadline is %d", q.nowMillis, q.Deadline())
+	}
+	if q.apply(q.Deadline()); q.Stats().Extra.RememberedIDs != 0 || q.Deadline() != Never {
+		t.Errorf("the queue then has %+v", q.Stats())
+	}
+}

@@ -37,7 +37,7 @@ func (q *Queue) delay(m Message, c *Command) {
 	}
 	if q.isFourth && c.Options&IsRestored != 0 && m.Redelivered { // It is a transaction's, which a restore has sent on its way.
 		q.keepFlags()
-		m.countAttempt()
+		q.countAttempt(&m)
 	}
 	q.wait(m, q.nowMillis+1, roundUp(min(c.DelayMillis, DelayMillisMax)))
 }
@@ -49,7 +49,7 @@ func (q *Queue) resumeDelay(m Message, leftMillis, waitedMillis int64) {
 	if leftMillis <= 0 || !q.IsStill() || q.still.hasOwnDelays || leftMillis+waitedMillis > DelayMillisMax {
 		waitedMillis = 0
 	}
-	m.countAttempt()
+	q.countAttempt(&m)
 	q.wait(m, q.StillSinceMillis()-waitedMillis, roundUp(leftMillis+waitedMillis))
 }
 

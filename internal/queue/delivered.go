@@ -18,6 +18,8 @@ type returned struct {
 	// ranks is ascending. Only a sole one can be empty: it is kept for its memory.
 	ranks []returnedRank
 	count int
+	// firsts counts those that were never delivered, and are here because their key has been passed to them.
+	firsts int
 }
 
 func (r *returned) len() int { return r.count }
@@ -40,7 +42,20 @@ func (r *returned) push(m Message) {
 		r.ranks = slices.Insert(r.ranks, i, returnedRank{rank: m.rank()})
 	}
 	r.ranks[i].push(m)
-	r.count++
+	r.note(&m, +1)
+}
+
+// note counts a message that has joined a rank, or left it.
+func (r *returned) note(m *Message, sign int) {
+	if r.count += sign; m.Serial() >= neverDelivered {
+		r.firsts += sign
+	}
+}
+
+// wouldLead reports whether a message is ahead of all of its priority.
+func (r *returned) wouldLead(m *Message) bool {
+	i, ok := r.find(m.rank())
+	return !ok || r.count == 0 || m.isAheadOf(r.ranks[i].first())
 }
 
 // first and pop need a message to be there.
@@ -49,9 +64,15 @@ func (r *returned) first() *Message { return r.ranks[0].first() }
 func (r *returned) pop() Message { return r.popFrom(0) }
 
 // popFrom removes the first message of ranks[i].
-func (r *returned) popFrom(i int) Message {
-	m := r.ranks[i].pop()
-	if r.count--; r.count > 0 && r.ranks[i].len() == 0 {
+func (r *returned) popFrom(i int) Message { return r.noteRemoved(i, r.ranks[i].pop()) }
+
+// remove takes any message out of ranks[i], after its sort.
+func (r *returned) remove(i int, at slot) Message {
+	return r.noteRemoved(i, r.ranks[i].sorted.remove(at))
+}
+
+func (r *returned) noteRemoved(i int, m Message) Message {
+	if r.note(&m, -1); r.count > 0 && r.ranks[i].len() == 0 {
 		r.ranks = slices.Delete(r.ranks, i, i+1)
 	}
 	return m
@@ -86,7 +107,7 @@ func (r *returned) freeze() returned {
 	if r.count == 0 {
 		return returned{}
 	}
-	frozen := returned{make([]returnedRank, len(r.ranks)), r.count}
+	frozen := returned{make([]returnedRank, len(r.ranks)), r.count, r.firsts}
 	for i := range r.ranks {
 		frozen.ranks[i] = r.ranks[i].freeze()
 	}
@@ -110,7 +131,7 @@ func (m *Message) isAheadOf(o *Message) bool {
 }
 
 func (r *returnedRank) push(m Message) {
-	if r.sorted.len == 0 || !m.isAheadOf(r.sorted.at(r.sorted.len-1)) {
+	if r.sorted.len == 0 || !m.isAheadOf(r.sorted.last()) {
 		r.sorted.push(m)
 		return
 	}
@@ -121,8 +142,19 @@ func (r *returnedRank) push(m Message) {
 	*h.Edit(i) = m
 }
 
+// sort empties the heap into sorted.
+func (r *returnedRank) sort() {
+	var front fifo
+	for r.heap.Len() > 0 {
+		front.push(r.pop())
+	}
+	if front.len > 0 {
+		r.sorted.prepend(front)
+	}
+}
+
 func (r *returnedRank) heapIsFirst() bool {
-	return r.heap.Len() > 0 && r.heap.At(0).isAheadOf(r.sorted.at(0))
+	return r.heap.Len() > 0 && r.heap.At(0).isAheadOf(r.sorted.first())
 }
 
 // first and pop need a message to be there.
@@ -130,7 +162,7 @@ func (r *returnedRank) first() *Message {
 	if r.heapIsFirst() {
 		return r.heap.At(0)
 	}
-	return r.sorted.at(0)
+	return r.sorted.first()
 }
 
 func (r *returnedRank) pop() Message {

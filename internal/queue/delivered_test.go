@@ -88,7 +88,7 @@ func TestManyUnsettledMessagesCostTheLoopLittle(t *testing.T) {
 		bytesMax uint64
 	}{
 		{"freezing them", func() { q.Freeze() }, deliveries / 4},
-		{"giving them back", func() { release(q, s, 0) }, deliveries * 52}, // A Message has 48.
+		{"giving them back", func() { release(q, s, 0) }, deliveries * 60}, // A Message has 56.
 		{"freezing them again", func() { q.Freeze() }, deliveries / 4},
 	} {
 		if bytes := allocatedBy(step.do); bytes > step.bytesMax {

@@ -28,6 +28,15 @@ func (q *Queue) extendRun(c *consumer, key tag) {
 	}
 }
 
+// ContinuesRun reports whether the session also holds the message before a delivery in its run.
+func (s *Session) ContinuesRun(d *Delivery) bool {
+	if !d.HasKey() {
+		return false
+	}
+	previous := s.held.find(d.Number - 1)
+	return previous != nil && previous.tag.key() == d.tag.key()
+}
+
 // returnToLane takes back a message if it is part of a run, and reports whether it was. pauses says that it has earned a pause.
 func (q *Queue) returnToLane(m Message, pauses bool) bool {
 	if q.work == nil || m.tag&holdsKey == 0 {
@@ -43,6 +52,7 @@ func (q *Queue) returnToLane(m Message, pauses bool) bool {
 	}
 	m.tag &^= holdsKey
 	t.insert(t.block(i), m)
+	q.work.keys.noteFirst(&m)
 	q.watchExpiry(&m)
 	q.releaseKey(m.tag.key())
 	return true

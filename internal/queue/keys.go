@@ -39,6 +39,9 @@ type keys struct {
 	sweepMillis int64
 	// mayHaveOrphans says that an operator has given up messages, which may have held keys.
 	mayHaveOrphans bool
+	// allowance is a lower bound than busyKeysMax and listedMax that the leader has set for want of memory, or zero.
+	allowance int
+	ages      laneAges
 }
 
 // keyOf returns the hash of a payload's key, or zero if it has none. Keys with equal hashes
@@ -70,12 +73,13 @@ func (m *Message) HasKey() bool { return m.tag.key() != 0 }
 func (k *keys) parked() int { return k.table.listed + k.inLines.sum() }
 
 // admits reports whether a message that is next in the queue may be delivered.
-func (k *keys) admits(m *Message) bool {
+func (q *Queue) admits(m *Message) bool {
 	if !m.HasKey() || m.tag&holdsKey != 0 {
 		return true
 	}
+	k := &q.work.keys
 	_, isBusy := k.table.find(m.tag.key())
-	return !isBusy && k.table.lanes.Len() < busyKeysMax
+	return !isBusy && k.table.lanes.Len() < busyKeysMax && k.allows(q.idleKeys())
 }
 
 // parkNext parks the first fresh message if its key is busy and there is room, and reports whether it did.
@@ -85,7 +89,7 @@ func (q *Queue) parkNext() bool {
 		return false
 	}
 	i, isBusy := k.table.find(m.tag.key())
-	if !isBusy {
+	if !isBusy || !k.allows(k.table.listed+k.inLines.atHand) {
 		return false
 	}
 	if l := k.table.lanes.At(i); l.line == 0 && l.count >= lineAfter {
@@ -95,11 +99,13 @@ func (q *Queue) parkNext() bool {
 	if id == 0 && k.table.listed >= listedMax {
 		return false
 	}
-	q.watchExpiry(m)
+	if q.watchExpiry(m); i >= k.table.blocked {
+		k.noteFirst(m)
+	}
 	if id == 0 {
-		k.table.push(k.table.block(i), q.fresh.pop())
+		k.table.push(k.table.block(i), q.popFresh())
 	} else {
-		k.pushToLine(id, q.fresh.pop())
+		k.pushToLine(id, q.popFresh())
 	}
 	return true
 }
@@ -165,6 +171,9 @@ func (k *keys) unblockIfEmpty(i int) (isEmpty bool) {
 	if isEmpty = l.count == 0 && l.line == 0; isEmpty {
 		k.table.unblock(i)
 	}
+	if k.table.blocked == 0 {
+		k.ages = nil
+	}
 	return isEmpty
 }
 
@@ -192,7 +201,7 @@ func (q *Queue) passKey(i int) {
 }
 
 // giveKey makes a message that was parked its key's holder. It first pauses as after so many attempts, if it came back from a run.
-func (q *Queue) giveKey(m Message, attempts uint16) {
+func (q *Queue) giveKey(m Message, attempts uint32) {
 	switch m.tag |= holdsKey; {
 	case !m.wasDelivered():
 		q.readmit(m)
@@ -261,7 +270,7 @@ func (q *Queue) purgeKeys() {
 	for m := range k.table.messages {
 		q.bytes -= int64(m.Length)
 	}
-	*k = keys{lines: k.lines, owners: make([]tag, len(k.lines)), sweepMillis: Never}
+	*k = keys{lines: k.lines, owners: make([]tag, len(k.lines)), sweepMillis: Never, allowance: k.allowance}
 	for _, s := range q.sessions {
 		for d := range s.Deliveries(0) {
 			if d.tag&holdsKey != 0 { // A single message may pass for a run.
@@ -288,14 +297,14 @@ func (q *Queue) giveUpParked(h Holes) {
 }
 
 // passOrphanedKeys passes on the keys whose holders were given up. A lost page does not say which keys
-// it had, so that is known only once every paused message is in memory. Until then no pause line is spilled.
+// it had, so that is known only once every paused or returned message is in memory. Until then none of those is spilled.
 func (q *Queue) passOrphanedKeys() {
 	w := q.work
-	if w == nil || !w.keys.mayHaveOrphans || w.pauses.count.paged > 0 {
+	if w == nil || !w.keys.mayHaveOrphans || w.pauses.count.paged > 0 || q.stowed.len() > 0 && q.stowed.count.paged > 0 {
 		return
 	}
 	holders := q.deliveredMessages()
-	for _, l := range w.pauses.lines {
+	for _, l := range slices.Concat(w.pauses.lines, q.stowed.all()) {
 		holders = slices.AppendSeq(slices.AppendSeq(holders, l.head.all), l.tail.all)
 	}
 	isHeld := map[tag]bool{}
@@ -312,5 +321,5 @@ func (q *Queue) passOrphanedKeys() {
 
 // withholdsSpills reports whether a line must stay in memory for passOrphanedKeys.
 func (w *work) withholdsSpills(id LineID) bool {
-	return w != nil && w.keys.mayHaveOrphans && firstPauseLine <= id && id < firstKeyLine
+	return w != nil && w.keys.mayHaveOrphans && (id.isPauseLine() || id.isReturnLine())
 }

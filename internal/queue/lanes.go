@@ -15,8 +15,9 @@ type lane struct {
 	// awaitsLoad says that no message holds the key, because the next is in a page.
 	awaitsLoad bool
 	// inRun counts the unsettled messages of the key's run, if it has one: see keyruns.go.
-	// pausesAfter is the most attempts of any that has earned a pause.
-	inRun, pausesAfter uint16
+	inRun uint16
+	// pausesAfter is the most attempts of any of those that has earned a pause.
+	pausesAfter uint32
 }
 
 type node struct {

@@ -38,17 +38,27 @@ const (
 	firstPauseLine   = firstFurtherLine + 256     // see retry.go
 	firstKeyLine     = firstPauseLine + 239       // see keys.go
 	ResultLine       = firstKeyLine + keyLinesMax // see commit.go
-	linesMax         = ResultLine + 1
+	firstReturnLine  = ResultLine + 1             // see stow.go
+	linesMax         = firstReturnLine + returnLinesMax
 
 	lineAddresses        = cold.BlockBytes << 42
 	furtherLineAddresses = cold.BlockBytes << 40
 	workLineAddresses    = cold.BlockBytes << 39
+	// The return lines share the upper half of ResultLine's addresses.
+	returnLineAddresses = workLineAddresses / 2 / returnLinesMax
 )
+
+func (id LineID) isPauseLine() bool  { return firstPauseLine <= id && id < firstKeyLine }
+func (id LineID) isKeyLine() bool    { return firstKeyLine <= id && id < ResultLine }
+func (id LineID) isReturnLine() bool { return id >= firstReturnLine }
 
 // start is the line's first address.
 func (id LineID) start() uint64 {
 	if id < firstFurtherLine {
 		return uint64(id) * lineAddresses
+	}
+	if id.isReturnLine() {
+		return ResultLine.start() + workLineAddresses/2 + uint64(id-firstReturnLine)*returnLineAddresses
 	}
 	further := min(id, firstPauseLine)
 	return uint64(firstFurtherLine)*lineAddresses + uint64(further-firstFurtherLine)*furtherLineAddresses + uint64(id-further)*workLineAddresses
@@ -59,9 +69,24 @@ func WorkAddresses() cold.Extent {
 	return cold.Extent{From: firstPauseLine.start(), To: ResultLine.start()}
 }
 
+// ReturnAddresses are those of the lines of returned messages.
+func ReturnAddresses() cold.Extent {
+	return cold.Extent{From: firstReturnLine.start(), To: linesMax.start()}
+}
+
+// asideLines yields the return lines, the pause lines and the key lines.
+func (q *Queue) asideLines(yield func(*furtherLine) bool) {
+	for _, l := range q.stowed.all() {
+		if !yield(l) {
+			return
+		}
+	}
+	q.work.lines(yield)
+}
+
 // Lines yields every line that the queue has.
 func (q *Queue) Lines(yield func(LineID) bool) {
-	for l := range q.work.lines {
+	for l := range q.asideLines {
 		if !yield(l.id) {
 			return
 		}
@@ -105,6 +130,16 @@ type middle struct {
 	totals
 	// flaggedBelow is the address below which every message counts as redelivered.
 	flaggedBelow uint64
+	// ages is empty in a line that is sorted by age.
+	ages PageAges
+}
+
+// passTo forgets the pages below an address.
+func (m *middle) passTo(address uint64) {
+	passed, _ := m.ages.find(address)
+	if m.From, m.ages = address, m.ages[passed:]; len(m.ages) == 0 {
+		m.ages = nil
+	}
 }
 
 // totals sum up some messages.
@@ -125,12 +160,14 @@ func (l *line) len() int { return l.head.len + l.middle.count + l.tail.len }
 func (l *line) first() *Message {
 	switch {
 	case l.head.len > 0:
-		return l.head.at(0)
+		return l.head.first()
 	case l.middle.count == 0 && l.tail.len > 0:
-		return l.tail.at(0)
+		return l.tail.first()
 	}
 	return nil
 }
+
+func (l *line) awaitsLoad() bool { return l.head.len == 0 && l.middle.count > 0 }
 
 func (l *line) push(m Message) {
 	l.tail.push(m)
@@ -148,6 +185,15 @@ func (l *line) pop() Message {
 func (l *line) popTail() Message {
 	m := l.tail.pop()
 	l.tailBytes -= int64(m.Length)
+	return m
+}
+
+// remove takes any message out of the head or the tail.
+func (l *line) remove(f *fifo, at slot) Message {
+	m := f.remove(at)
+	if f == &l.tail {
+		l.tailBytes -= int64(m.Length)
+	}
 	return m
 }
 
@@ -170,7 +216,8 @@ func (l *line) atHand(from int) iter.Seq2[int, *Message] {
 // clear empties the line, and returns what it held. It reads no page.
 func (l *line) clear() totals {
 	dropped := l.middle.totals
-	l.middle.From, l.middle.totals = l.middle.To, totals{}
+	l.middle.totals = totals{}
+	l.middle.passTo(l.middle.To)
 	for l.len() > 0 {
 		m := l.pop()
 		dropped.add(&m, +1)
@@ -192,16 +239,21 @@ func (l *line) flagAll() {
 }
 
 // freeze returns a line that later changes leave alone.
-func (l *line) freeze() line { return line{l.head.freeze(), l.middle, l.tail.freeze(), l.tailBytes} }
+func (l *line) freeze() line {
+	frozen := line{l.head.freeze(), l.middle, l.tail.freeze(), l.tailBytes}
+	frozen.middle.ages = slices.Clone(l.middle.ages)
+	return frozen
+}
 
 // spillPage moves up to limit messages from the tail into a new page, and returns
-// the page and how many it took.
-func (l *line) spillPage(limit int) (*cold.Spill, int) {
-	s := &cold.Spill{Address: l.middle.To}
+// the page, how many it took, and their least ordinal.
+func (l *line) spillPage(limit int) (s *cold.Spill, count int, eldest uint64) {
+	s, eldest = &cold.Spill{Address: l.middle.To}, ordinalMax
 	var w messageWriter
 	var page totals
 	for page.count < min(limit, pageMessages) && page.bytes < pageBytes {
 		m := l.popTail()
+		eldest = min(eldest, m.ordinal())
 		w.details(&m)
 		s.Add(m.Piece())
 		page.add(&m, +1)
@@ -209,21 +261,24 @@ func (l *line) spillPage(limit int) (*cold.Spill, int) {
 	}
 	s.Head = appendPageHead(s.Address, page, w.b)
 	l.middle.To = s.Blocks().To
-	return s, page.count
+	return s, page.count, eldest
 }
 
 // load moves the middle's first page to the head. It ignores any other, which a
 // purge has dropped or an earlier leader has loaded.
 func (l *line) load(head []byte) {
 	page, messages := l.readPage(head)
-	if len(messages) == 0 || page.From != l.middle.From || page.To > l.middle.To || len(messages) > l.middle.count {
+	if len(messages) == 0 || page.From != l.middle.From || page.To > l.middle.To {
+		return
+	}
+	if messages = l.middle.ages.Left(page.From, messages); len(messages) > l.middle.count {
 		return
 	}
 	for _, m := range messages {
 		l.head.push(m)
 		l.middle.add(&m, -1)
 	}
-	l.middle.From = page.To
+	l.middle.passTo(page.To)
 }
 
 func (l *line) readPage(head []byte) (Page, []Message) {
@@ -263,7 +318,10 @@ func (q *Queue) spill(id LineID, below uint64) {
 		atHand = q.DeadAtHand()
 	}
 	for left := int(min(max(below, stats.TailFrom)-stats.TailFrom, uint64(l.tail.len))); left > 0; {
-		page, count := l.spillPage(left)
+		page, count, eldest := l.spillPage(left)
+		if q.isFourth && !id.isSortedByAge() {
+			l.middle.ages = append(l.middle.ages, PageAge{From: page.Address, Eldest: eldest})
+		}
 		left, page.Hurried = left-count, q.settings.Order.Delays || id >= firstPauseLine
 		if l.head.len < atHand {
 			l.load(page.Head)
@@ -314,8 +372,8 @@ func (q *Queue) LinesToPage(tailMessages int, tailBytes int64) iter.Seq2[LineID,
 				return
 			}
 		}
-		if q.work.len() > 0 {
-			q.work.lines(offer)
+		if q.work.len()+q.stowed.len() > 0 {
+			q.asideLines(offer)
 		}
 	}
 }

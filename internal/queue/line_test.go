@@ -8,16 +8,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
 // pagedQueue is a queue with a log, and with cold files that are written at once.
 type pagedQueue struct {
 	Queue
-	t     testing.TB
-	log   [][]byte
-	pages map[uint64][]byte // by address
-	sent  uint64            // commands
+	t      testing.TB
+	log    [][]byte
+	pages  map[uint64][]byte // by address
+	sent   uint64            // commands
+	active version.Number    // zero leaves each entry in its oldest format
 }
 
 func newPagedQueue(t testing.TB) *pagedQueue {
@@ -46,6 +48,7 @@ func (q *pagedQueue) read(p cold.Piece) []byte {
 func (q *pagedQueue) apply(nowMillis int64, ops ...Op) {
 	q.t.Helper()
 	q.log = append(q.log, EncodeEntry(nowMillis, ops))
+	PutUnder(q.active, q.log[len(q.log)-1])
 	if err := applyTwice(q.t, &q.Queue, uint64(len(q.log)), q.log[len(q.log)-1]); err != nil {
 		q.t.Fatal(err)
 	}
@@ -76,6 +79,15 @@ func (q *pagedQueue) load(id LineID) bool {
 	page, _ := PeekPage(data)
 	q.apply(0, Op{Kind: Load, Line: id, Commands: data[:page.HeadBytes]})
 	return true
+}
+
+// cullOnce reports whether a length limit waited for a page.
+func (q *pagedQueue) cullOnce() bool {
+	address, ok := q.PageToCull()
+	if ok {
+		q.apply(0, Op{Kind: Cull, Commands: q.pages[address]})
+	}
+	return ok
 }
 
 // loadAll loads one page of each line, and reports whether there was any.

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/wire"
@@ -84,6 +85,8 @@ type Exposure struct {
 	Ends    []uint64
 	// GivenUp are the bytes in the middles that were given up before.
 	GivenUp cold.Set
+	// Culled has the pages from which a length limit has dropped messages. Those are not among Middles.
+	Culled PageAges `cbor:",omitempty"`
 }
 
 // Exposure looks at every message whose details are in memory.
@@ -96,7 +99,10 @@ func (q *Queue) Exposure(h Holes) Exposure {
 		l := q.line(id)
 		messages = slices.AppendSeq(slices.AppendSeq(messages, l.head.all), l.tail.all)
 		e.Middles[id], e.Ends[id] = Pages{l.middle.From, l.middle.count, l.middle.bytes, l.middle.bodyBytes}, l.middle.To
+		e.Culled = append(e.Culled, l.middle.ages...)
 	}
+	e.Culled = slices.DeleteFunc(e.Culled, func(p PageAge) bool { return p.Dropped == 0 })
+	slices.SortFunc(e.Culled, func(a, b PageAge) int { return cmp.Compare(a.From, b.From) })
 	for i := range messages {
 		if p := messages[i].Piece(); h.Touch(p) {
 			e.AtHand = append(e.AtHand, p)
@@ -124,6 +130,7 @@ func (q *Queue) giveUp(revision uint64, loss *Loss) {
 		l, pages := q.line(id), *loss.PagesOf(id)
 		l.middle.totals = totals{l.middle.count - pages.Messages, l.middle.bytes - pages.Bytes, l.middle.bodyBytes - pages.BodyBytes}
 		q.forget(id, totals{pages.Messages, pages.Bytes, pages.BodyBytes})
+		l.middle.ages = l.middle.ages.without(loss.Bytes)
 		fromTail := l.tail.drop(loss.Holes)
 		l.tailBytes -= fromTail.bytes
 		q.forget(id, fromTail)
@@ -153,6 +160,7 @@ func (q *Queue) dropDelivered(h Holes) {
 		}
 	}
 	q.returned = kept
+	q.unstow()
 	for _, s := range q.sessions {
 		for d := range s.Deliveries(0) {
 			if !h.Touch(d.Piece()) {
@@ -202,7 +210,7 @@ func (q *Queue) load(id LineID, head []byte) {
 	}
 	q.passLostPages()
 	q.countOthers()
-	if id >= firstKeyLine && q.further(id) != nil {
+	if q.unstow(); id.isKeyLine() && q.further(id) != nil {
 		q.reviewKeyLine(id)
 	}
 	q.passOrphanedKeys()
@@ -218,7 +226,8 @@ func (q *Queue) passLostPages() {
 		m := &q.line(id).middle
 		lost := cold.SetOf(m.Extent).Intersect(q.losses.bytes)
 		if len(lost) > 0 && lost[0].From == m.From {
-			m.From, lost = lost[0].Blocks().To, lost[1:]
+			m.passTo(lost[0].Blocks().To)
+			lost = lost[1:]
 		}
 		ahead = ahead.Union(lost)
 	}

@@ -2,7 +2,6 @@ package queue
 
 import (
 	"math"
-	"slices"
 
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
@@ -21,10 +20,25 @@ type Message struct {
 	Offset, Length uint32
 	bodyBytes      uint32
 	// Attempts counts the deliveries that the application gave back.
-	Attempts    uint16
+	Attempts    uint32
 	Redelivered bool
-	// Reason is why it died, if it has, or else Waiting or zero.
+	// Reason is why it died, if it has, or else Waiting, isStowed or zero.
 	Reason Reason
+	// These fill padding: see ordinal.
+	ordinalHigh uint16
+	ordinalLow  uint32
+}
+
+// ordinalMax is reached after nine years of a million messages a second. Later ones count as equally old.
+const ordinalMax = 1<<48 - 1
+
+// ordinal counts the queue's messages from 1, in the order of their publishing. It is zero in
+// one that is dead or delayed, or that was published before version.Fourth.
+func (m *Message) ordinal() uint64 { return uint64(m.ordinalHigh)<<32 | uint64(m.ordinalLow) }
+
+func (m *Message) setOrdinal(n uint64) {
+	n = min(n, ordinalMax)
+	m.ordinalHigh, m.ordinalLow = uint16(n>>32), uint32(n)
 }
 
 // Index is that of the entry which has the payload, or zero if it has been spilled.
@@ -57,69 +71,11 @@ func (m *Message) Piece() cold.Piece {
 	return cold.Piece{Entry: m.Index(), Extent: cold.Extent{From: from, To: from + uint64(m.Length)}}
 }
 
-func (m *Message) countAttempt() {
-	if m.Attempts < math.MaxUint16 {
+func (q *Queue) countAttempt(m *Message) {
+	if m.Attempts < math.MaxUint16 || q.isFourth && m.Attempts < math.MaxUint32 {
 		m.Attempts++
 	}
 }
 
-const (
-	chunkMessages = 1024
-	// reusedMessagesMax is the capacity up to which an emptied chunk is used again.
-	reusedMessagesMax = 4
-)
-
-// fifo is a sequence of messages in chunks, so that it grows without copying and
-// frees memory as it shrinks. Every chunk but the last is full. A message must
-// not be changed while it is in one: see freeze.
-type fifo struct {
-	chunks    [][]Message
-	head, len int
-}
-
-func (f *fifo) at(i int) *Message {
-	i += f.head
-	return &f.chunks[i/chunkMessages][i%chunkMessages]
-}
-
-func (f *fifo) push(m Message) {
-	switch n := len(f.chunks); {
-	case n == 0:
-		f.chunks = append(f.chunks, nil) // Most queues never need a whole chunk.
-	case len(f.chunks[n-1]) == chunkMessages:
-		f.chunks = append(f.chunks, make([]Message, 0, chunkMessages))
-	}
-	last := &f.chunks[len(f.chunks)-1]
-	*last = append(*last, m)
-	f.len++
-}
-
-func (f *fifo) pop() Message {
-	m := *f.at(0)
-	f.head++
-	f.len--
-	switch {
-	case f.len == 0 && cap(f.chunks[0]) <= reusedMessagesMax:
-		// A queue whose consumers keep up reuses this for every message.
-		f.chunks[0], f.head = f.chunks[0][:0], 0
-	case f.len == 0:
-		*f = fifo{}
-	case f.head == chunkMessages:
-		f.chunks[0] = nil
-		f.chunks, f.head = f.chunks[1:], 0
-	}
-	return m
-}
-
-// freeze returns a fifo that later pushes and pops leave alone. It can share the
-// chunks, since only one that is reused has a place written twice.
-func (f *fifo) freeze() fifo {
-	if f.len == 0 {
-		return fifo{}
-	}
-	chunks := slices.Clone(f.chunks)
-	if cap(chunks[0]) <= reusedMessagesMax {
-		chunks[0] = slices.Clone(chunks[0])
-	}
-	return fifo{chunks, f.head, f.len}
-}
+// isStowed stands for the Reason of a message in a return line, which keeps its place even in a page.
+const isStowed = Committed + 1

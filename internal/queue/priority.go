@@ -26,6 +26,9 @@ type furtherLine struct {
 
 // further returns a line, or nil if the queue has yet to make it.
 func (q *Queue) further(id LineID) *furtherLine {
+	if id.isReturnLine() {
+		return q.stowed.line(id)
+	}
 	if id >= firstPauseLine {
 		return q.work.line(id)
 	}
@@ -80,6 +83,9 @@ func countLines(lines []*furtherLine) (c othersCount) {
 
 func (q *Queue) countOthers() {
 	q.inOthers = countLines(q.others)
+	if s := q.stowed; s != nil {
+		s.count = countLines(s.lines)
+	}
 	q.recountWork()
 }
 
@@ -89,23 +95,6 @@ func (q *Queue) othersUnlessEmpty() []*furtherLine {
 		return nil
 	}
 	return q.others
-}
-
-// FurtherMemoryBytes is about what priorities, delays, retries and keys take on each copy.
-func (q *Queue) FurtherMemoryBytes() int64 {
-	const messageBytes = 48
-	return furtherLineBytes*int64(len(q.others)) + messageBytes*int64(q.inOthers.atHand) + q.workMemoryBytes()
-}
-
-const furtherLineBytes = 320
-
-// EmptyLinesBytes is about what a copy's further lines take once it has made them all, without any message.
-func (o Order) EmptyLinesBytes() int64 {
-	if o.Delays {
-		last, _ := firstWait(DelayMillisMax)
-		return furtherLineBytes * int64(last-firstFurtherLine+1)
-	}
-	return furtherLineBytes * int64(o.MaxPriority)
 }
 
 // enqueue adds a new message to the line of its priority. One with a key has the default, since it must not pass an older one of that key.
@@ -158,7 +147,7 @@ func (q *Queue) nextLine() (next *line, rank int64) {
 // Each priority has a head of its own, or a steady flow at a high one would keep the lower ones from ever expiring.
 func (q *Queue) nextToExpire() (next *line, atMillis int64) {
 	atMillis = Never
-	if q.settings.Order.Delays {
+	if q.settings.Order.Delays || q.stowed.awaited() != nil {
 		return nil, atMillis
 	}
 	consider := func(l *line, rank int64) {

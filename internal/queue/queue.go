@@ -66,6 +66,7 @@ type Queue struct {
 	// Every returned message was delivered once, so it is older than every
 	// fresh one of its priority. Together they are the ready messages.
 	returned returned
+	stowed   *stowage // has the rest of the returned messages
 	fresh    line
 	others   []*furtherLine // by falling ID, and so by falling priority
 	inOthers othersCount
@@ -77,8 +78,9 @@ type Queue struct {
 	claims   claims
 	seen     *seenIDs // nil without de-duplication
 
-	work  *work // nil without retries and keys
-	still *stillness
+	work    *work // nil without retries and keys
+	still   *stillness
+	culling *culling // nil between ops
 
 	sessions  []*Session // by gateway
 	consumers turns
@@ -197,6 +199,12 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 	case Load:
 		q.load(op.Line, op.Commands)
 		q.dropExcess()
+	case Stow:
+		q.stow(int(min(op.First, math.MaxInt32)))
+	case Cull:
+		q.cull(op.Commands)
+	case Confine:
+		q.confine(op.First)
 	case GiveUp:
 		q.giveUp(op.Revision, op.Loss)
 	case Gap:
@@ -286,7 +294,7 @@ func (q *Queue) store(c *Command, index uint64, offset int) Code {
 	}
 	m.Redelivered = c.Stamp != nil && c.Stamp.Redelivered
 	q.bytes += int64(m.Length)
-	if full && s.Overflow == RejectPublishDLX && (s.DeadLetter || c.DelayMillis != WasDelayed) {
+	if full && s.Overflow == RejectPublishDLX && (s.DeadLetter || c.DelayMillis != WasDelayed && !(neverFits && q.isFourth)) {
 		q.kill(m, MaxLen)
 		if c.Verb == Forward && s.DeadLetter {
 			return OK // If it were refused, its source would send it again, and it would die twice.
@@ -297,11 +305,14 @@ func (q *Queue) store(c *Command, index uint64, offset int) Code {
 	if q.published++; s.Order.Delays {
 		q.delay(m, c)
 	} else {
+		if q.isFourth {
+			m.setOrdinal(q.published)
+		}
 		q.enqueue(m, c.MessagePriority)
 	}
 	q.arrivals.note(mark{q.published - 1, q.nowMillis + q.clock.WallAheadMillis}, q.oldestOrdinal())
 	// A TTL of zero means "to a consumer that can take it now, or to nobody".
-	if m.expiresMillis == q.ttlNowMillis() && q.ready()-q.work.len() == 1 && q.canDeliver() {
+	if m.expiresMillis == q.ttlNowMillis() && q.ready()-q.work.len() == 1 && q.oldest() != nil && q.admits(q.oldest()) {
 		q.deliverOldest()
 	}
 	return OK
@@ -309,12 +320,12 @@ func (q *Queue) store(c *Command, index uint64, offset int) Code {
 
 // ready counts the messages that wait for a delay, a retry or a key too.
 func (q *Queue) ready() int {
-	return q.returned.len() + q.fresh.len() + q.inOthers.sum() + q.work.len()
+	return q.returned.len() + q.stowed.len() + q.fresh.len() + q.inOthers.sum() + q.work.len()
 }
 
 // oldest returns the first ready message, or nil if there is none or it waits for a Load.
 func (q *Queue) oldest() *Message {
-	if q.settings.Order.Delays {
+	if q.settings.Order.Delays || q.stowed.awaited() != nil {
 		return nil
 	}
 	if l, _ := q.nextLine(); l != nil {
@@ -326,7 +337,7 @@ func (q *Queue) oldest() *Message {
 // canDeliver reports whether there is a first ready message, and a consumer may have it.
 func (q *Queue) canDeliver() bool {
 	m := q.oldest()
-	return m != nil && (q.work == nil || q.work.keys.admits(m))
+	return m != nil && (q.work == nil || q.admits(m) && !q.mayPassARetry(m))
 }
 
 func (q *Queue) takeOldest() Message {
@@ -340,16 +351,33 @@ func (q *Queue) takeOldest() Message {
 
 // takeFrom removes a line's first message or, given nil, the first that was returned.
 func (q *Queue) takeFrom(l *line) (m Message) {
-	if l != nil {
-		m = l.pop()
-		if l != &q.fresh {
-			q.inOthers.atHand--
-		}
-	} else {
+	switch l {
+	case nil:
 		m = q.returned.pop()
+		q.unstow()
+	case &q.fresh:
+		m = q.popFresh()
+	default:
+		m = l.pop()
+		q.inOthers.atHand--
 	}
 	q.readyBodyBytes -= int64(m.bodyBytes)
 	return m
+}
+
+func (q *Queue) popFresh() Message {
+	ordinal := q.firstFreshOrdinal()
+	m := q.fresh.pop()
+	m.setOrdinal(ordinal)
+	return m
+}
+
+// firstFreshOrdinal gives a message from before version.Fourth its position in the line, which is below every later one's ordinal.
+func (q *Queue) firstFreshOrdinal() uint64 {
+	if n := q.fresh.first().ordinal(); n != 0 || !q.isFourth {
+		return n
+	}
+	return q.Line(FreshLine).HeadFrom + 1
 }
 
 func (q *Queue) putBack(m Message) {
@@ -376,31 +404,6 @@ func (q *Queue) prepare() {
 	}
 }
 
-// dropForLimit kills one message if a length limit is exceeded, and reports whether it did.
-func (q *Queue) dropForLimit() bool {
-	if s := &q.settings; !s.MaxLength.Set && !s.MaxBytes.Set || !q.HasExcess() {
-		return false
-	}
-	var m Message
-	isAtHand := q.oldest() != nil
-	if q.work.len() > 0 {
-		m, isAtHand = q.takeForLimit()
-	} else if isAtHand {
-		m = q.takeOldest()
-	}
-	if isAtHand {
-		q.kill(m, MaxLen)
-	}
-	return isAtHand
-}
-
-// HasExcess reports whether a length limit must drop messages from the head. Between entries that
-// is so only while they wait for a Load. No client may be given them, or a count that includes them.
-func (q *Queue) HasExcess() bool {
-	s := &q.settings
-	return s.Overflow == DropHead && (s.MaxLength.exceededBy(int64(q.ready())) || s.MaxBytes.exceededBy(q.readyBodyBytes))
-}
-
 // owesLetters reports whether some ready messages may be due to be dead-lettered, and only wait for their Load. Nothing may drop those.
 func (q *Queue) owesLetters() bool {
 	return q.settings.DeadLetter && !q.settings.Order.Delays && (q.HasExcess() || q.mayHideExpired())
@@ -410,13 +413,12 @@ func (q *Queue) mayHideExpired() bool { return q.lastExpiryMillis != 0 && q.awai
 
 // awaitsLoad reports whether some line of ready messages has no first one to give.
 func (q *Queue) awaitsLoad() bool {
-	waits := func(l *line) bool { return l.len() > 0 && l.first() == nil }
-	for l := range q.work.lines {
-		if waits(&l.line) {
+	for l := range q.asideLines {
+		if l.awaitsLoad() {
 			return true
 		}
 	}
-	return waits(&q.fresh) || slices.ContainsFunc(q.others, func(l *furtherLine) bool { return waits(&l.line) })
+	return q.fresh.awaitsLoad() || slices.ContainsFunc(q.others, (*furtherLine).awaitsLoad)
 }
 
 // WouldDisown reports whether other settings would drop, or bring back, messages that are already owed to the dead-letter exchange.
@@ -435,21 +437,6 @@ func (q *Queue) removable() int {
 		return q.ready()
 	}
 	return q.Length()
-}
-
-func (q *Queue) dropExcess() {
-	for progressed := true; progressed; {
-		q.prepare()
-		progressed = q.dropForLimit()
-	}
-}
-
-// Length counts the ready messages without the excess over MaxLength. What exceeds MaxBytes cannot be counted before its Load.
-func (q *Queue) Length() int {
-	if limit := q.settings.MaxLength; q.HasExcess() && limit.Set && !q.settings.Order.Delays {
-		return int(min(int64(q.ready()), limit.N))
-	}
-	return q.ready()
 }
 
 // deliverOldest reports whether a consumer could take the first ready message.
@@ -485,6 +472,7 @@ func (q *Queue) takeExpired(l *line) Message {
 	}
 	i, _ := q.returned.nextToExpire()
 	m := q.returned.popFrom(i)
+	q.unstow()
 	q.readyBodyBytes -= int64(m.bodyBytes)
 	return m
 }
@@ -496,6 +484,7 @@ func (q *Queue) kill(m Message, why Reason) {
 		return
 	}
 	m.Reason, m.place, m.tag = why, 0, 0
+	m.setOrdinal(0)
 	q.dead.push(m)
 }
 
@@ -526,7 +515,7 @@ func (q *Queue) seal() {
 		q.touch(s)
 	}
 	q.returned, q.fresh, q.others, q.dead.line, q.consumers = returned{}, line{}, nil, line{}, turns{}
-	q.unacked, q.bytes, q.readyBodyBytes, q.inOthers, q.work = 0, 0, 0, othersCount{}, nil
+	q.unacked, q.bytes, q.readyBodyBytes, q.inOthers, q.work, q.stowed = 0, 0, 0, othersCount{}, nil, nil
 	q.dead.outbox.Plan, q.inbox, q.handover = nil, inbox{}, handover{}
 	if q.results != nil {
 		q.results.line, q.results.outbox.Plan = line{}, nil

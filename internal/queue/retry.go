@@ -10,7 +10,7 @@ import "math/bits"
 const (
 	pauseGrainShift = 5 // 32 ms
 	pauseClassBits  = 3 // eight classes for each doubling
-	// resumedMax is the number of returned messages at which those that are due stay in their lines.
+	// resumedMax is the number of returned messages, without those that were never delivered, at which those that are due stay in their lines.
 	// Without it, a backlog that comes due with no consumer would all be read into memory.
 	resumedMax = 4096
 )
@@ -21,6 +21,7 @@ type pauses struct {
 	// The rest follows from the lines: see reviewPauses.
 	count         othersCount
 	due, expiring soonest
+	awaitsLoad    bool
 }
 
 // soonest is the line whose first message has the least of some time. The line is nil if that is Never.
@@ -81,10 +82,12 @@ func (q *Queue) outcomeOfLater(o Outcome) Outcome {
 func (q *Queue) reviewPauses() {
 	p, isOn := &q.work.pauses, q.retries()
 	p.due, p.expiring = soonest{atMillis: Never}, soonest{atMillis: Never}
+	p.awaitsLoad = false
 	for _, l := range p.lines {
 		m := l.first()
 		switch {
 		case m == nil:
+			p.awaitsLoad = p.awaitsLoad || l.len() > 0
 			continue
 		case isOn:
 			p.due.consider(l, int64(m.Serial()))
@@ -101,10 +104,15 @@ func (q *Queue) retries() bool { return q.work != nil && q.settings.Work.Rules()
 
 // resumeMillis is when the next paused message joins the returned ones.
 func (q *Queue) resumeMillis() int64 {
-	if q.returned.len() >= resumedMax {
+	if q.returned.len()-q.returned.firsts >= resumedMax {
 		return Never
 	}
 	return q.work.pauses.due.atMillis
+}
+
+// mayPassARetry reports whether a message was never delivered, and a retry that may be due waits for a Load.
+func (q *Queue) mayPassARetry(m *Message) bool {
+	return q.work.pauses.awaitsLoad && q.isFourth && !m.isRepeat()
 }
 
 // endPause ends the pause of one message that has expired or is due, and reports whether there was any.

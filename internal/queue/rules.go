@@ -26,7 +26,7 @@ type Retry struct {
 }
 
 // PauseMillis is how long a message pauses after an attempt, which counts from 1, has ended in some way.
-func (r Retry) PauseMillis(o Outcome, attempt uint16) int64 {
+func (r Retry) PauseMillis(o Outcome, attempt uint32) int64 {
 	needed := RetryFailed
 	if o == Requeue {
 		needed = RetryReturned
@@ -37,10 +37,10 @@ func (r Retry) PauseMillis(o Outcome, attempt uint16) int64 {
 	return r.pauseAfter(attempt)
 }
 
-func (r Retry) pauseAfter(attempt uint16) int64 {
+func (r Retry) pauseAfter(attempt uint32) int64 {
 	pause := r.MinMillis
 	if r.Multiplier == 0 {
-		pause *= int64(attempt)
+		pause *= min(int64(attempt), r.MaxMillis/max(pause, 1)+1)
 	}
 	for ; r.Multiplier > 1 && attempt > 1 && 0 < pause && pause < r.MaxMillis; attempt-- {
 		pause *= int64(r.Multiplier)

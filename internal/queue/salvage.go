@@ -41,7 +41,7 @@ type storedRun struct {
 func (q *Queue) runsOf(p Part, readHead func(address uint64) []byte) (runs []storedRun) {
 	var waitMillis int64
 	add := func(l *line) {
-		for _, messages := range [...]iter.Seq[Message]{l.head.all, PagedMessages(l.middle.Extent, readHead), l.tail.all} {
+		for _, messages := range [...]iter.Seq[Message]{l.head.all, l.middle.ages.messages(l.middle.Extent, readHead), l.tail.all} {
 			runs = append(runs, storedRun{messages, waitMillis})
 		}
 	}
@@ -51,7 +51,15 @@ func (q *Queue) runsOf(p Part, readHead func(address uint64) []byte) (runs []sto
 	} else {
 		w := cmp.Or(q.work, new(work))
 		fromRuns, listed := w.keys.table.splitOffRuns()
-		runs = append(runs, storedRun{messages: slices.Values(q.deliveredMessages(fromRuns...))})
+		for _, l := range q.stowed.inUse() {
+			add(&l.line)
+		}
+		for _, run := range runs { // They belong among the other delivered ones.
+			for m := range run.messages {
+				fromRuns = append(fromRuns, m.unstowed())
+			}
+		}
+		runs = []storedRun{{messages: slices.Values(q.deliveredMessages(fromRuns...))}}
 		for _, l := range w.pauses.lines {
 			add(&l.line)
 		}
@@ -99,14 +107,14 @@ func (q *Queue) deliveredMessages(others ...Message) []Message {
 	return messages
 }
 
-func (f *fifo) all(yield func(Message) bool) {
-	for i := 0; i < f.len && yield(*f.at(i)); i++ {
-	}
-}
-
 // PagedMessages yields the messages of the pages that start within some whole blocks.
 // It needs no state, and passes over blocks that are lost or start no page.
 func PagedMessages(blocks cold.Extent, readHead func(address uint64) []byte) iter.Seq[Message] {
+	return PageAges(nil).messages(blocks, readHead)
+}
+
+// messages is PagedMessages without those that a length limit has dropped.
+func (a PageAges) messages(blocks cold.Extent, readHead func(address uint64) []byte) iter.Seq[Message] {
 	return func(yield func(Message) bool) {
 		for at := blocks.From; at < blocks.To; {
 			page, messages := ReadPage(readHead(at))
@@ -114,7 +122,7 @@ func PagedMessages(blocks cold.Extent, readHead func(address uint64) []byte) ite
 				at += cold.BlockBytes
 				continue
 			}
-			for _, m := range messages {
+			for _, m := range a.Left(at, messages) {
 				if !yield(m) {
 					return
 				}

@@ -104,9 +104,7 @@ func (q *Queue) readyMessages() []Message {
 
 func (l *line) inMemory() (ms []Message) {
 	for _, f := range []*fifo{&l.head, &l.tail} {
-		for i := range f.len {
-			ms = append(ms, *f.at(i))
-		}
+		ms = slices.AppendSeq(ms, f.all)
 	}
 	return ms
 }

@@ -328,7 +328,7 @@ func (q *Queue) settle(s *Session, d *Delivery, o Outcome) {
 	m := q.takeBack(s, d)
 	m.Redelivered = true
 	if o.Counts() {
-		m.countAttempt()
+		q.countAttempt(&m)
 	}
 	switch {
 	case o == Ack:
@@ -369,7 +369,7 @@ func (q *Queue) HasRepeats() bool {
 			}
 		}
 	}
-	return q.returned.len() > 0 || q.work.len() > 0
+	return q.returned.len()+q.stowed.len()+q.work.len() > 0
 }
 
 func (q *Queue) takeBack(s *Session, d *Delivery) Message {

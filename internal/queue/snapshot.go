@@ -20,6 +20,8 @@ type Frozen struct {
 	start       []byte // all that precedes the returned messages, without the deliveries
 	held        []frozenLedger
 	returned    returned
+	stowed      *stowage
+	isFourth    bool
 	dead, fresh line
 	results     *outflow
 	others      []*furtherLine
@@ -44,7 +46,7 @@ func (q *Queue) Freeze() *Frozen {
 		format = thirdFormat
 	}
 	if q.isFourth {
-		format = fourthFormat
+		format, f.isFourth, f.stowed = fourthFormat, true, q.stowed.freeze()
 	}
 	w.b = wire.Bool(wire.Bool(append(w.b, format), q.configured), q.sealed)
 	w.b = appendSettings(wire.Uint(w.b, q.revision), q.settings)
@@ -97,7 +99,7 @@ func freezeLines(lines []*furtherLine) (frozen []*furtherLine) {
 // RoughBytes guesses the size of the snapshot.
 func (f *Frozen) RoughBytes() int {
 	messages := f.returned.len() + f.dead.head.len + f.dead.tail.len + f.fresh.head.len + f.fresh.tail.len
-	for _, l := range f.others {
+	for _, l := range slices.Concat(f.others, f.stowed.all()) {
 		messages += l.head.len + l.tail.len
 	}
 	if f.results != nil {
@@ -112,7 +114,7 @@ func (f *Frozen) RoughBytes() int {
 // Encode returns the snapshot, and where its messages are: the log entries, in
 // ascending order, and the cold blocks. It may be called only once.
 func (f *Frozen) Encode() (state []byte, live []uint64, blocks cold.Set) {
-	w, copied := messageWriter{b: make([]byte, 0, f.RoughBytes())}, 0
+	w, copied := messageWriter{b: make([]byte, 0, f.RoughBytes()), isFourth: f.isFourth}, 0
 	for _, h := range f.held {
 		w.b, copied = append(w.b, f.start[copied:h.offset]...), h.offset
 		w.deliveries(&h.ledger)
@@ -132,6 +134,9 @@ func (f *Frozen) Encode() (state []byte, live []uint64, blocks cold.Set) {
 	if f.work != nil {
 		w.work(f.work)
 	}
+	if f.isFourth {
+		w.stowage(f.stowed)
+	}
 
 	// Only the fresh messages are sure to be in order. They are usually most,
 	// and sorting what is nearly sorted is cheap.
@@ -145,17 +150,19 @@ const (
 	flagExpires
 	flagAttempts
 	reasonShift = iota
+	flagOrdinal = 0x40 // needs fourthFormat
 	flagTag     = 0x80 // needs thirdFormat
 )
 
 // detailsBytesMax bounds what messageWriter.details writes.
-const detailsBytesMax = 48
+const detailsBytesMax = 64
 
 type messageWriter struct {
-	b      []byte
-	last   Message
-	live   []uint64
-	blocks []cold.Extent
+	b        []byte
+	last     Message
+	live     []uint64
+	blocks   []cold.Extent
+	isFourth bool // it writes a snapshot in fourthFormat
 }
 
 func (w *messageWriter) session(s *Session) {
@@ -188,8 +195,8 @@ func (w *messageWriter) line(l *line) {
 	w.blocks = append(w.blocks, c.Extent)
 	for _, f := range []*fifo{&l.head, &l.tail} {
 		w.b = wire.Count(w.b, f.len)
-		for i := range f.len {
-			w.message(f.at(i))
+		for m := range f.all {
+			w.message(&m)
 		}
 	}
 }
@@ -198,7 +205,9 @@ func (w *messageWriter) furtherLines(lines []*furtherLine) {
 	w.b = wire.Count(w.b, len(lines))
 	for _, l := range lines {
 		w.b = wire.Uint(wire.Uint(w.b, l.id), l.pushed)
-		w.line(&l.line)
+		if w.line(&l.line); w.isFourth && !l.id.isSortedByAge() {
+			w.b = l.middle.ages.append(w.b)
+		}
 	}
 }
 
@@ -245,6 +254,9 @@ func (w *messageWriter) details(m *Message) {
 	if m.tag != 0 {
 		flags |= flagTag
 	}
+	if m.ordinal() != expectedOrdinal(&w.last) {
+		flags |= flagOrdinal
+	}
 	b := wire.Uint(wire.Int(append(w.b, flags), int32(m.Length-w.last.Length)), m.Length-m.bodyBytes)
 	if flags&flagExpires != 0 {
 		b = wire.Int(b, m.expiresMillis-w.last.expiresMillis)
@@ -255,11 +267,20 @@ func (w *messageWriter) details(m *Message) {
 	if m.Reason == Waiting {
 		b = wire.Int(b, m.place/delayGrainMillis)
 	}
+	if m.Reason == isStowed {
+		b = wire.Int(b, m.place-w.last.place)
+	}
+	if flags&flagOrdinal != 0 {
+		b = wire.Int(b, int64(m.ordinal()-w.last.ordinal()))
+	}
 	if w.b = b; m.tag != 0 {
 		w.tag(m)
 	}
 	w.last = *m
 }
+
+// expectedOrdinal guesses that of the message after last. So a plain backlog spells out none.
+func expectedOrdinal(last *Message) uint64 { return last.ordinal() + min(last.ordinal(), 1) }
 
 // expectedStart guesses the offset or the address of the message after last.
 func expectedStart(last *Message, index uint64) uint64 {
@@ -318,6 +339,9 @@ func Restore(state []byte) (*Queue, error) {
 		q.others = r.fallingLines(firstFurtherLine, firstPauseLine)
 		if q.work != nil {
 			r.work()
+		}
+		if q.isFourth {
+			q.stowed = r.stowage()
 		}
 		q.countOthers()
 	}
@@ -429,6 +453,9 @@ func (r *messageReader) fallingLines(first, end LineID) (lines []*furtherLine) {
 func (r *messageReader) furtherLine() *furtherLine {
 	l := &furtherLine{id: LineID(min(r.Uint(), uint64(linesMax))), pushed: r.Uint()}
 	r.q.readyBodyBytes += r.line(&l.line).bodyBytes
+	if r.q.isFourth && !l.id.isSortedByAge() {
+		l.middle.ages = r.pageAges()
+	}
 	return l
 }
 
@@ -457,22 +484,28 @@ func (r *messageReader) message() Message {
 
 func (r *messageReader) details() Message {
 	flags := r.Byte()
-	m := Message{Reason: Reason(flags &^ flagTag >> reasonShift), Redelivered: flags&flagRedelivered != 0, expiresMillis: r.last.expiresMillis}
+	m := Message{Reason: Reason(flags &^ (flagTag | flagOrdinal) >> reasonShift), Redelivered: flags&flagRedelivered != 0, expiresMillis: r.last.expiresMillis}
 	m.Length = r.last.Length + uint32(r.Int())
 	m.bodyBytes = m.Length - uint32(r.Uint())
 	if flags&flagExpires != 0 {
 		m.expiresMillis += r.Int()
 	}
 	if flags&flagAttempts != 0 {
-		m.Attempts = uint16(r.Uint())
+		m.Attempts = uint32(r.Uint())
 	}
 	if m.Reason == Waiting {
 		m.place = min(max(r.Int(), 0), DelayMillisMax/delayGrainMillis) * delayGrainMillis
 	}
+	if m.Reason == isStowed {
+		m.place = r.last.place + r.Int()
+	}
+	if m.setOrdinal(expectedOrdinal(&r.last)); flags&flagOrdinal != 0 {
+		m.setOrdinal(r.last.ordinal() + uint64(r.Int()))
+	}
 	if flags&flagTag != 0 {
 		r.tag(&m)
 	}
-	r.require(m.Reason <= Committed && m.bodyBytes <= m.Length)
+	r.require(m.bodyBytes <= m.Length)
 	r.last = m
 	return m
 }

@@ -110,9 +110,19 @@ func (q *Queue) workDeadline() int64 {
 	return min(q.ttlDeadline(min(q.work.keys.sweepMillis, q.work.pauses.expiring.atMillis)), q.resumeMillis())
 }
 
+// neverDelivered is added to the place of a readmitted message that has only been parked. It sorts that behind every retry.
+const neverDelivered = 1 << (rankShift - 1)
+
+// isRepeat reports whether a ready message has been delivered before.
+func (m *Message) isRepeat() bool { return m.wasDelivered() && m.Serial() < neverDelivered }
+
 // readmit puts a message that was set aside behind the returned ones of its priority, and so ahead of the fresh ones.
 func (q *Queue) readmit(m Message) {
-	m.place, m.tag = m.rank()<<rankShift+int64(q.delivered), m.tag&^isPaused|needsSerial
+	serial := int64(q.delivered)
+	if q.isFourth && m.tag&isPaused == 0 {
+		serial += neverDelivered
+	}
+	m.place, m.tag = m.rank()<<rankShift+serial, m.tag&^isPaused|needsSerial
 	q.returned.push(m)
 }
 
@@ -130,23 +140,6 @@ func (q *Queue) beginDelivery(m *Message, c *consumer) {
 	}
 }
 
-// takeForLimit removes the message that a length limit drops next, while some are set aside: those are older than the
-// fresh ones. It fails if that message waits for a Load.
-func (q *Queue) takeForLimit() (m Message, ok bool) {
-	switch w := q.work; {
-	case q.returned.len() > 0:
-		m = q.returned.pop()
-	case w.pauses.due.line != nil:
-		m = q.unpause(w.pauses.due.line)
-	case w.pauses.count.sum() == 0 && w.keys.first(0) != nil:
-		m = q.unpark(0)
-	default:
-		return m, false
-	}
-	q.readyBodyBytes -= int64(m.bodyBytes)
-	return m, true
-}
-
 // expireAside kills a message that has just been taken from where it was set aside.
 func (q *Queue) expireAside(m Message) {
 	q.readyBodyBytes -= int64(m.bodyBytes)
@@ -155,20 +148,3 @@ func (q *Queue) expireAside(m Message) {
 
 // IsScattered reports whether the next deliveries may lie far apart on disk, so that reading ahead would be wasted.
 func (q *Queue) IsScattered() bool { return q.work.len() > 0 }
-
-// workMemoryBytes is about what retries and keys take on each copy. It is zero for so little that a dormant copy can hold it.
-func (q *Queue) workMemoryBytes() int64 {
-	const messageBytes, laneBytes, uncountedBytes = 56, 64, 16 << 10
-	w := q.work
-	if w.len() == 0 {
-		return 0
-	}
-	messages := w.pauses.count.atHand + w.keys.inLines.atHand + w.keys.table.listed
-	return max(messageBytes*int64(messages)+laneBytes*int64(w.keys.table.lanes.Len())-uncountedBytes, 0)
-}
-
-// ParksInMemory reports whether a large part of that is for busy keys and their lists, which no spill can reduce.
-func (q *Queue) ParksInMemory() bool {
-	const fewItems = 1 << 16
-	return q.work != nil && q.work.keys.table.listed+q.work.keys.table.lanes.Len() > fewItems
-}

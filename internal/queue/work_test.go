@@ -121,7 +121,7 @@ func TestPausesGrow(t *testing.T) {
 		{Retry{RetryFailed, 100, 100, 0}, Requeue, []int64{0, 0, 0, 0, 0}},
 		{Retry{RetryReturned, 100, 100, 0}, Fail, []int64{0, 0, 0, 0, 0}},
 	} {
-		for i, attempt := range []uint16{1, 2, 3, 4, 65535} {
+		for i, attempt := range []uint32{1, 2, 3, 4, 65535} {
 			if got := c.PauseMillis(c.Outcome, attempt); got != c.want[i] {
 				t.Errorf("%+v, attempt %d: %d ms", c, attempt, got)
 			}
@@ -441,7 +441,7 @@ func TestPastTheBoundOnParkedMessagesTheQueueWaitsAndThenGoesOn(t *testing.T) {
 		q.fresh.push(Message{tag: tag(1+i%keys) << 8})
 	}
 	q.fresh.push(Message{tag: (keys + 1) << 8})
-	if q.dispatch(); q.unacked != keys || q.fresh.len() != 2 || !q.ParksInMemory() {
+	if q.dispatch(); q.unacked != keys || q.fresh.len() != 2 || !q.ParksUnconfined(1<<16) {
 		t.Fatalf("%d messages are delivered, and %d are fresh", q.unacked, q.fresh.len())
 	}
 	q.settle(s, s.held.oldest(), Ack)

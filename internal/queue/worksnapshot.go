@@ -50,6 +50,9 @@ func (w *messageWriter) work(frozen *work) {
 	k := &frozen.keys
 	w.furtherLines(frozen.pauses.lines)
 	w.furtherLines(k.lines)
+	if w.isFourth {
+		w.b = wire.Count(w.b, k.allowance)
+	}
 	w.b = wire.Count(wire.Bool(wire.Int(w.b, k.sweepMillis), k.mayHaveOrphans), k.table.blocked)
 	for i := range k.table.blocked {
 		l := k.table.lanes.At(i)
@@ -73,6 +76,9 @@ func (r *messageReader) work() {
 		r.require(l.id == firstKeyLine+LineID(len(k.lines)) && l.id < ResultLine)
 		k.lines, k.owners = append(k.lines, l), append(k.owners, 0)
 	})
+	if r.q.isFourth {
+		r.q.confine(r.Uint())
+	}
 	k.sweepMillis, k.mayHaveOrphans = r.Int(), r.Bool()
 	r.each(r.blockedLane)
 	r.each(func() { r.lane() })
@@ -92,7 +98,7 @@ func (l *lane) append(b []byte) []byte {
 func (r *messageReader) lane() (position int) {
 	t, l := &r.q.work.keys.table, lane{key: tag(r.Fixed()), inRun: uint16(r.Uint())}
 	if l.inRun > 0 {
-		l.pausesAfter = uint16(r.Uint())
+		l.pausesAfter = uint32(r.Uint())
 	}
 	_, isBusy := t.find(l.key)
 	r.require(!isBusy && l.key != 0 && l.key == l.key.key())

@@ -13,11 +13,12 @@ For each of its pieces, the new spill went through all pieces of the old one. Th
 ## Fix
 
 The search goes on where it last stopped, and ends at the match. The same copy takes 0.9 ms.
-Pieces that come in falling order still start it again each time. To unpack each source would mend that too, but could take the memory that packing had saved.
+That first fix still started again for each piece that came in falling order. A search that has to go back now notes its position at every sixteenth piece, and starts from the nearest of those.
+The notes take three bytes a piece, and only while the one spill is copied. To unpack each source would take 24.
 
 ## Test
 
-`cold`: `TestASlicerFindsEachByteInAnyOrder` checks the answers, and `BenchmarkASpillOfScatteredMessagesFromAPendingOne` shows the time.
+`cold`: `TestASlicerFindsEachByteInAnyOrder` checks the answers, `TestASlicerUnpacksFewPiecesForEachExtentInAnyOrder` the work, and `BenchmarkASpillOfScatteredMessagesFromAPendingOne` shows the time.
 
 ## Cost
 

@@ -43,6 +43,8 @@ var (
 
 	RestoreUnfinished = define("restore_unfinished", Degraded)
 
+	KeysHeldUp = define("keys_held_up", Degraded)
+
 	LinkBroken = define("link_broken", Degraded)
 
 	LinksSlow = define("links_slow", Degraded)

@@ -139,6 +139,7 @@ func (l *limiter) admit(con *consumer, d session.Delivery) {
 		con.send(d)
 	} else {
 		l.held, con.held = append(l.held, turn{con, l.ch.b.loop.Now() + holdMax, con.giveBacks}), append(con.held, d)
+		l.cutRun(con)
 		l.wakeSoon()
 	}
 	l.resumed(con)
@@ -157,7 +158,23 @@ func (l *limiter) release() {
 		l.held, con.held = l.held[1:], con.held[1:]
 		l.trim()
 		con.send(d)
+		if !l.hasRoom() {
+			l.cutRun(con)
+		}
 	}
+}
+
+// cutRun gives back at once the rest of a key's run whose start has been sent. The client may
+// give that start back, and would not know to do the same with what it is sent afterwards.
+func (l *limiter) cutRun(con *consumer) {
+	if len(con.held) > 0 && con.held[0].ContinuesRun {
+		l.pause(con)
+	}
+}
+
+func (l *limiter) pause(con *consumer) {
+	l.giveBack(con)
+	con.pausedID, con.paused = l.paused.Append(con), true
 }
 
 func (l *limiter) resume() {
@@ -202,8 +219,7 @@ func (l *limiter) tick() {
 		}
 		con := l.held[0].to
 		given += len(con.held)
-		l.giveBack(con)
-		con.pausedID, con.paused = l.paused.Append(con), true
+		l.pause(con)
 	}
 	l.release()
 	if len(l.held) > 0 || l.resuming != nil {

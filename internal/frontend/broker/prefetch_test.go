@@ -233,3 +233,28 @@ func TestACrowdOfConsumersGivesBackOverManyTurns(t *testing.T) {
 		t.Errorf("%d consumers were paused, %d of them at once, and the client got %d messages", paused, most, len(a.deliveries))
 	}
 }
+
+// The run is cut either as it arrives, or as the channel gains room for its start.
+func TestAGlobalPrefetchKeepsAKeysOrderWhenItsRunIsGivenBack(t *testing.T) {
+	for _, others := range []int{3, 4} {
+		r := newRig(t)
+		a, worker := r.connect(1), r.connect(1)
+		a.fill("scans", amqp.Table{"x-group-routing-key": true, "x-group-prefetch": 10}, "0", "1", "2", "3", "4")
+		first := a.mustGet("scans", false)
+		worker.qos(4, true)
+		worker.consumeBacklog("reports", others)
+		worker.ok(worker.consume(Consume{Queue: "scans", Tag: "scans"}))
+		a.Settle(first.Tag, false, Ack)
+		if r.world.RunFor(50 * time.Millisecond); others == 4 {
+			worker.Settle(1, false, Ack)
+			r.world.RunFor(50 * time.Millisecond)
+		}
+		wantStrings(t, "the start of the run", bodies(worker.deliveries[others:]), "1")
+		worker.Settle(worker.deliveries[others].Tag, false, Requeue)
+		for range 4 {
+			r.settle()
+			worker.Settle(worker.deliveries[len(worker.deliveries)-1].Tag, false, Ack)
+		}
+		wantStrings(t, "the key's messages", bodies(worker.deliveries[others+1:]), "1*", "2", "3", "4")
+	}
+}

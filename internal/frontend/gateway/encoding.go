@@ -63,7 +63,7 @@ func (e *encoding) add(o *output, t *terms) {
 	case outFrames:
 		e.bytes = append(e.bytes, o.message...)
 	case outWhole:
-		m := amqp1.Export(e.head[:0], o.message, o.redelivered, uint32(o.transfer.attempts))
+		m := amqp1.Export(e.head[:0], o.message, o.redelivered, o.transfer.attempts)
 		e.bytes = o.transfer.appendStart(e.bytes, o.channel, &e.deliveryTag, len(m.Head)+len(m.Body)+len(m.Tail), false)
 		e.noteFlag(o, len(e.bytes)+m.FlagAt)
 		e.bytes, e.head = append(append(append(e.bytes, m.Head...), m.Body...), m.Tail...), m.Head

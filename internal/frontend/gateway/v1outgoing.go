@@ -64,7 +64,7 @@ type transfer struct {
 type transferLabel struct {
 	id        uint32
 	handle    uint16
-	attempts  uint16 // only for an output of the kind outWhole
+	attempts  uint32 // only for an output of the kind outWhole
 	isSettled bool
 }
 
@@ -166,7 +166,7 @@ func (l *link) surelyTakesWhole(m amqp.Message) bool {
 // sendWhole leaves the conversion of a message to the writer.
 func (s *session) sendWhole(l *link, d *broker.Delivery) {
 	label := s.beginDelivery(l, d.Tag)
-	label.attempts = uint16(d.Attempts)
+	label.attempts = uint32(d.Attempts)
 	l.deliveryCount++
 	s.nextOutgoingID++
 	s.window--

@@ -64,11 +64,8 @@ func (l *leader) refusal(k *link, aheadBytes int64, a applicant) string {
 	if l.yieldsToAClaim(k) {
 		return "a queue is being purged or deleted"
 	}
-	if l.crowdsMemory() {
-		return "low on memory for the keys, priorities or delays of a queue"
-	}
-	if l.hasTooManyIDs() {
-		return "low on memory for the remembered IDs of a queue"
+	if reason := l.memoryRefusal(a); reason != "" {
+		return reason
 	}
 	disks, config := l.host.options.Disks, l.group.Config()
 	if disks == nil {
@@ -137,14 +134,6 @@ func (h *Host) AuditRoom() (countedBytes, heldBytes int64) {
 		heldBytes += m.heldBytes()
 	}
 	return h.floors.Bytes(), heldBytes
-}
-
-// crowdsMemory reports whether the node's further lines have reached their bound, and this queue has more than an equal share.
-// A spill cannot help: each line keeps a head and a tail, and a queue may have hundreds. The other copies hold what this one does.
-// An empty queue never waits, since nothing would end that. The catalog counts its lines.
-func (l *leader) crowdsMemory() bool {
-	all, bound := l.host.further, l.host.options.FurtherBytesMax
-	return bound > 0 && all.bytes >= bound && l.furtherBytes >= bound/all.copies && l.state().Stats().Ready > 0
 }
 
 func (l *leader) deferSome(k *link, b *batch) {

@@ -48,7 +48,7 @@ func (m *Machine) take(q *queue.Queue) {
 
 // Sleep implements multiraft.Sleeper.
 func (m *Machine) Sleep() {
-	if m.live == nil || m.furtherBytes+m.idBytes() > 0 || m.leader != nil && !m.leader.rest() {
+	if m.live == nil || m.memory != (parts{}) || m.isHeldUp || m.leader != nil && !m.leader.rest() {
 		return
 	}
 	frozen := m.live.Freeze()

@@ -58,6 +58,8 @@ type Options struct {
 	FurtherBytesMax int64
 	// IDBytesMax does the same for the IDs of de-duplication.
 	IDBytesMax int64
+	// WaitingBytesMax does the same for messages that were given back or set aside, and for busy keys.
+	WaitingBytesMax int64
 	// SpillBytes is the least backlog that is worth a write to cold files, 128 KiB by
 	// default, unless it is of many messages. SpillAfter is how long that must have waited, 2 s by default.
 	SpillBytes int64
@@ -98,10 +100,9 @@ type Replica interface {
 type Host struct {
 	// assigned counts the unsettled deliveries of all copies.
 	assigned int
-	// further is the memory of the lines for priorities and delays, and how many copies have any.
-	further struct{ bytes, copies int64 }
-	ids     idMemory
-	floors  room.Floors
+	memory   accounts
+	heldUp   int // see HeldUp
+	floors   room.Floors
 	// expiring has the leaders of queues that can expire.
 	expiring []*leader
 	// hasStarted is set after the turn in which the node opens its copies.

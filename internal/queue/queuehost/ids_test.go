@@ -25,8 +25,8 @@ func TestAQueueWhoseIDsCrowdMemoryHoldsItsPublishesUntilSomeExpire(t *testing.T)
 	w.await("all confirms", time.Minute, p.answered)
 	w.RunFor(2 * time.Minute)
 	for i, n := range w.nodes {
-		if n.host.ids != (idMemory{}) {
-			t.Errorf("node %d still counts %+v", i, n.host.ids)
+		if ids := n.host.memory.ids; ids.bytes != 0 || len(ids.vhosts) > 0 {
+			t.Errorf("node %d still counts %+v", i, ids)
 		}
 	}
 }

@@ -46,18 +46,19 @@ type leader struct {
 	barrier []*link // those that hold back commands, in order of arrival
 
 	// ops wait for an entry. Unless urgent, they can wait until lazyUntil.
-	ops           []queue.Op
-	urgent        bool
-	lazyUntil     time.Duration
-	waitingBytes  int // of ops, and of those behind the barrier
-	inFlight      int
-	inFlightBytes int
-	lastProposal  time.Duration
-	proposed      *configuration
-	shedsThrough  uint64 // see shedsFirst
-	shedsSince    time.Duration
-	run           liveRun
-	slowCommits   int // in a row
+	ops            []queue.Op
+	urgent         bool
+	lazyUntil      time.Duration
+	waitingBytes   int // of ops, and of those behind the barrier
+	inFlight       int
+	inFlightBytes  int
+	appliedEntries uint64 // in this spell
+	lastProposal   time.Duration
+	proposed       *configuration
+	shedsThrough   uint64 // see shedsFirst
+	shedsSince     time.Duration
+	run            liveRun
+	slowCommits    int // in a row
 	// lagging says that Options.Configured is due once the settings are applied.
 	lagging bool
 	doubt   doubt
@@ -137,6 +138,7 @@ func (l *leader) stepSoon() {
 
 func (l *leader) applied(bytes int, touched []ident.Node) {
 	l.reopenIfSlow()
+	l.appliedEntries++
 	l.inFlight = max(l.inFlight-1, 0) // The entry may be from an earlier spell.
 	l.inFlightBytes = max(l.inFlightBytes-bytes, 0)
 	if l.inFlight == 0 {

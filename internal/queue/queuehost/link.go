@@ -352,7 +352,7 @@ func (l *leader) appendDeliveries(msg []byte, k *link, s *queue.Session) (_ []by
 			}
 			break
 		}
-		out := protocol.Delivery{Number: d.Number, Consumer: d.Consumer, Serial: d.Serial(), Attempts: d.Attempts, Redelivered: d.Redelivered, HasKey: d.HasKey(), Payload: payload}
+		out := protocol.Delivery{Number: d.Number, Consumer: d.Consumer, Serial: d.Serial(), Attempts: d.Attempts, Redelivered: d.Redelivered, HasKey: d.HasKey(), ContinuesRun: s.ContinuesRun(d), Payload: payload}
 		k.sent = d.Number
 		k.unseenBytes += l.host.unseenCost(payload)
 		if len(payload) < wire.SpliceBytesMin {

@@ -49,9 +49,9 @@ type Machine struct {
 	// reopenUntil follows an outage. Its first leader may hand over before it has committed a Reopen.
 	reopenUntil time.Duration
 	wasOnDisk   bool // when the node started, so that it is not a new copy
-	// furtherBytes is its part of the host's.
-	furtherBytes int64
-	holding      room.Holding
+	isHeldUp    bool // see Host.HeldUp
+	memory      parts
+	holding     room.Holding
 }
 
 type asker struct {
@@ -67,7 +67,6 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	if m.leader != nil {
 		m.state().Touched = h.touch
 	}
-	idBytes := m.idBytes()
 	if err := m.state().Apply(index, data); errors.Is(err, version.ErrUnsupported) {
 		// To skip it would set this copy apart from the others. The disk's pin and the handshake should have kept it away.
 		panic(fmt.Sprintf("group %d: %v; run a newer release", m.id, err))
@@ -75,8 +74,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 		h.options.Log.Error("queue entry is unreadable", "group", m.id, "error", err)
 	}
 	m.noteAssigned(m.state().Stats().Unacked)
-	m.noteFurther(m.state().FurtherMemoryBytes())
-	h.ids.note(idBytes, m.idBytes())
+	m.noteMemory(m.state())
 	m.clock.applied()
 	m.leases.applied(m.state(), h.loop.Now())
 	if m.leader != nil {
@@ -88,12 +86,6 @@ func (m *Machine) Apply(index uint64, data []byte) {
 func (m *Machine) noteAssigned(deliveries int) {
 	m.host.assigned += deliveries - m.assigned
 	m.assigned = deliveries
-}
-
-func (m *Machine) noteFurther(bytes int64) {
-	m.host.further.bytes += bytes - m.furtherBytes
-	m.host.further.copies += min(bytes, 1) - min(m.furtherBytes, 1)
-	m.furtherBytes = bytes
 }
 
 // Snapshot implements multiraft.Machine.
@@ -115,11 +107,10 @@ func (m *Machine) spill(page *cold.Spill) {
 
 // Restore implements multiraft.Machine. It takes what queue.Restore gave.
 func (m *Machine) Restore(state any) {
-	m.host.ids.note(m.idBytes(), state.(*queue.Queue).IDMemoryBytes())
 	m.take(state.(*queue.Queue))
 	m.leases.restored(m.state(), m.host.loop.Now())
 	m.noteAssigned(m.state().Stats().Unacked)
-	m.noteFurther(m.state().FurtherMemoryBytes())
+	m.noteMemory(m.state())
 	m.clock.applied()
 	m.recount()
 }
@@ -155,8 +146,7 @@ func (m *Machine) firstValidTerm() uint64 { return max(m.rewoundTerm, m.state().
 // Close implements multiraft.Machine.
 func (m *Machine) Close() {
 	m.noteAssigned(0)
-	m.noteFurther(0)
-	m.host.ids.note(m.idBytes(), 0)
+	m.noteMemory(new(queue.Queue))
 	m.stepDown()
 	m.host.floors.Leave(&m.holding)
 	for _, a := range m.takeAskers() {

@@ -44,6 +44,8 @@ const (
 	headMinDivisor = 4096
 	headMaxDivisor = 4
 	ratePeriod     = 250 * time.Millisecond
+	// A head stays when its consumers leave, so it is kept shorter while memory is short.
+	sparingHeadDivisor = 128
 
 	// Expiry reads only the pages' heads, so it can far outrun the rewriting of the dead
 	// bodies. Past pendingMax of those, a page is loaded only once in a laggingPause.
@@ -76,6 +78,11 @@ type pagers struct {
 	first   [queue.DeadLine + 1]pager
 	further []*pager // by ID
 	results *pager
+
+	stow, cull, confine chore
+	// stowableSince is when many returned messages began to be in memory, or zero.
+	stowableSince time.Duration
+	readsToCull   bool
 }
 
 func (ps *pagers) of(id queue.LineID) *pager {
@@ -98,10 +105,30 @@ func (ps *pagers) of(id queue.LineID) *pager {
 }
 
 func (l *leader) page() {
+	l.confineIfDue()
 	for id, line := range l.state().LinesToPage(spillMessages, l.host.options.SpillBytes) {
 		l.spillIfDue(id, &line)
 		l.loadIfDue(id, &line)
 	}
+	l.stowIfDue()
+	l.cullIfDue()
+}
+
+// cullIfDue reads the page for which a length limit waits.
+func (l *leader) cullIfDue() {
+	p := &l.pagers
+	if p.readsToCull || l.isUnderWay(p.cull) {
+		return
+	}
+	address, isDue := l.state().PageToCull()
+	if p.readsToCull = isDue; !isDue {
+		return
+	}
+	l.readPageHead(cold.Extent{From: address, To: address + cold.BlockBytes}, func(_ queue.Page, head []byte) {
+		if p.readsToCull = false; head != nil {
+			l.addChore(queue.Op{Kind: queue.Cull, Commands: head}, &p.cull)
+		}
+	})
 }
 
 func (l *leader) spillIfDue(id queue.LineID, line *queue.LineStats) {
@@ -164,7 +191,7 @@ func (l *leader) loadIfDue(id queue.LineID, line *queue.LineStats) {
 		return
 	}
 	// A page of messages whose keys are busy goes into memory, however few are consumed.
-	if id == queue.FreshLine && l.state().ParksInMemory() && l.crowdsMemory() {
+	if id == queue.FreshLine && l.parksUnconfined() {
 		l.wakeBy(l.now() + roomPause)
 		return
 	}
@@ -203,7 +230,11 @@ func (l *leader) headWanted(id queue.LineID, line *queue.LineStats) uint64 {
 	if id.IsOutflow() {
 		least = uint64(l.state().DeadAtHand())
 	}
-	return max(least, min(line.HeadFrom-p.headFrom[0], spillBytes/headMaxDivisor))
+	most := spillBytes / headMaxDivisor
+	if l.host.isShortOfMemory() {
+		most = spillBytes / sparingHeadDivisor
+	}
+	return max(least, min(line.HeadFrom-p.headFrom[0], most))
 }
 
 // readPageHead reads the head of the page that starts e, or gives nil, and is followed by a step.

@@ -124,6 +124,8 @@ type Delivery struct {
 	// Redelivered is the queue's flag. The client must also see it set if the Lease has ended.
 	Redelivered bool
 	hasKey      bool // so the next message of that key waits for the ack
+	// ContinuesRun says that the consumer's previous delivery has the same key, and may be unsettled.
+	ContinuesRun bool
 	// Attempts counts earlier deliveries that the application gave back.
 	Attempts int
 
@@ -468,7 +470,7 @@ func (c *Consumer) deliver(in *protocol.Delivery) {
 	s.unsettled++
 	c.hurryIfShort()
 	d := Delivery{
-		Payload: in.Payload, Redelivered: in.Redelivered, hasKey: in.HasKey, Attempts: int(in.Attempts),
+		Payload: in.Payload, Redelivered: in.Redelivered, hasKey: in.HasKey, ContinuesRun: in.ContinuesRun, Attempts: int(in.Attempts),
 		consumer: c, number: s.voided + in.Number, cost: queue.Cost(len(in.Payload)), serial: in.Serial,
 	}
 	c.charge(int64(d.cost) + unsettledBytes)

@@ -2,6 +2,7 @@ package cold
 
 import (
 	"encoding/binary"
+	"sort"
 )
 
 // Piece is some bytes of a log entry or, if Entry is zero, of one earlier Spill.
@@ -70,24 +71,63 @@ func (r *pieceReader) next(l *Pieces) bool {
 
 // A slicer finds the pieces for some of one spill's addresses. It goes on where it stopped, so ascending extents take one pass in all.
 type slicer struct {
+	slicerPosition
+	// marks has its position at every markStride-th piece, once it has had to go back. They take about as much memory as the packed pieces.
+	marks []slicerPosition
+}
+
+type slicerPosition struct {
 	pieceReader
 	at uint64 // the address of piece
 }
 
+const markStride = 16
+
+// seek moves to a piece that starts at or before an address, or else to the start.
+func (c *slicer) seek(s *Spill, address uint64) {
+	start := slicerPosition{at: s.Address + uint64(len(s.Head))}
+	switch {
+	case c.marks != nil:
+	case c.count == 0:
+		c.slicerPosition = start
+	case address < c.at:
+		c.marks = start.marksOf(s)
+	}
+	if c.marks != nil {
+		later := sort.Search(len(c.marks), func(i int) bool { return c.marks[i].at > address })
+		c.slicerPosition = c.marks[max(later-1, 0)]
+	}
+}
+
+func (p slicerPosition) marksOf(s *Spill) (marks []slicerPosition) {
+	for ok := true; ok; ok = p.advance(s) {
+		if p.count%markStride == 0 {
+			marks = append(marks, p)
+		}
+	}
+	return marks
+}
+
+// advance reports whether there was a further piece.
+func (p *slicerPosition) advance(s *Spill) bool {
+	end := p.at + p.piece.Len()
+	if !p.next(&s.Pieces) {
+		return false
+	}
+	p.at = end
+	return true
+}
+
 // within returns the parts of the pieces that are to lie within e.
 func (c *slicer) within(s *Spill, e Extent) (pieces []Piece) {
-	if c.count == 0 || e.From < c.at {
-		*c = slicer{at: s.Address + uint64(len(s.Head))}
-	}
-	for {
+	for c.seek(s, e.From); ; {
 		p, end := c.piece, c.at+c.piece.Len()
 		if from, to := max(c.at, e.From), min(end, e.To); from < to {
 			pieces = append(pieces, Piece{p.Entry, Extent{p.From + from - c.at, p.From + to - c.at}})
 		}
-		if end >= e.To || !c.next(&s.Pieces) {
+		if end >= e.To || !c.advance(s) {
 			return pieces
 		}
-		c.at = end
 	}
 }
 

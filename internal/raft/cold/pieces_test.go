@@ -84,3 +84,21 @@ func BenchmarkASpillOfScatteredMessagesFromAPendingOne(b *testing.B) {
 		}
 	}
 }
+
+// The pieces that are unpacked stand in for time, since their number does not depend on the machine.
+func TestASlicerUnpacksFewPiecesForEachExtentInAnyOrder(t *testing.T) {
+	const pieces = 8192
+	s, c := new(Spill), new(slicer)
+	for i := range uint64(pieces) {
+		s.Add(Piece{1, Extent{i * 40, i*40 + 30}})
+	}
+	c.within(s, Extent{30*pieces - 30, 30 * pieces})
+	for i := range uint64(pieces) {
+		from := 30 * []uint64{pieces - 1 - i, i}[i%2]
+		c.seek(s, from)
+		before := c.count
+		if c.within(s, Extent{from, from + 30}); c.count-before > markStride {
+			t.Fatalf("to find address %d took %d pieces", from, c.count-before)
+		}
+	}
+}

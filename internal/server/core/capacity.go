@@ -93,6 +93,7 @@ func (c *Core) checkDisk() {
 	}
 	c.Health.Set(health.DiskFull, full, "the disk is too full to take messages or copies")
 	c.checkOversized()
+	c.Health.Set(health.KeysHeldUp, c.Queues.HeldUp() > 0, "in %d queues, busy keys hold up the others for want of memory", c.Queues.HeldUp())
 	if held, reason := c.Broker.HeldChannels(); held > 0 {
 		c.Health.Raise(health.PublishersBlocked, "disk", "the publishers of some queues are blocked: "+reason)
 	} else {

@@ -279,7 +279,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 		TxBytesMax: cfg.Plan.Incoming, Health: c.Health, Log: cfg.Log,
 	})
 	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{
-		Courier: c.courier, Disks: disks{c}, Changed: c.Feed.Changed, ReadBytesMax: cfg.Plan.Reading, FurtherBytesMax: cfg.Plan.Lines, IDBytesMax: cfg.Plan.IDs, Uptime: cfg.Uptime,
+		Courier: c.courier, Disks: disks{c}, Changed: c.Feed.Changed, ReadBytesMax: cfg.Plan.Reading, FurtherBytesMax: cfg.Plan.Lines, IDBytesMax: cfg.Plan.IDs, WaitingBytesMax: cfg.Plan.Waiting, Uptime: cfg.Uptime,
 		SpillBytes: cfg.SpillBytes, SpillAfter: cfg.SpillAfter, Latency: cfg.Latency, Log: cfg.Log, Replaced: c.isReplaced,
 		Configured: func(g ident.Group) { c.Steward.Changed(g) }, Refresh: c.refreshRecord, Version: c.ActiveVersion,
 	})

@@ -22,6 +22,9 @@ type MemoryPlan struct {
 	Reading, Receiving int64
 	// Lines is what queues keep in memory of their priorities and delays.
 	Lines int64
+	// Waiting is what they keep of messages that were given back, or that wait for a retry or a key.
+	// Unless there is no bound, it is enough for the 65,536 that one queue may park.
+	Waiting int64
 	// IDs is what queues remember for de-duplication. It is always enough for one queue of the default size.
 	IDs int64
 	// Catalog is queues, exchanges and bindings.
@@ -40,6 +43,7 @@ func PlanMemory(limitBytes int64) MemoryPlan {
 		Reading:   min(limitBytes/64, 64<<20),
 		Receiving: limitBytes / 12,
 		Lines:     limitBytes / 16,
+		Waiting:   max(limitBytes/16, min(limitBytes, 1)*8<<20),
 		IDs:       max(limitBytes/8, 64<<20),
 		Catalog:   limitBytes / 4,
 	}

@@ -49,7 +49,7 @@ func (s *Survey) walk(id queue.LineID, e *queue.Exposure) error {
 			at = block.To
 			continue
 		}
-		for _, m := range messages {
+		for _, m := range e.Culled.Left(page.From, messages) {
 			if unaccounted.Subtract(&m); lost.Touch(m.Piece()) && !givenUp.Touch(m.Piece()) {
 				s.Pieces, s.Messages = append(s.Pieces, m.Piece()), s.Messages+1
 			}

@@ -215,9 +215,10 @@ const (
 type Delivery struct {
 	Number, Consumer uint64
 	Serial           uint64 // see queue.Message
-	Attempts         uint16
+	Attempts         uint32
 	Redelivered      bool
 	HasKey           bool // see queue.Message; only a queue with settings of version.Third sets it
+	ContinuesRun     bool // see queue.Session; an older release ignores it
 	Payload          []byte
 }
 
@@ -225,6 +226,7 @@ type Delivery struct {
 const (
 	flagRedelivered = 1 << iota
 	flagHasKey
+	flagContinuesRun
 )
 
 // Append encodes d.
@@ -240,13 +242,16 @@ func (d *Delivery) AppendHead(b []byte) []byte {
 	if d.HasKey {
 		flags |= flagHasKey
 	}
+	if d.ContinuesRun {
+		flags |= flagContinuesRun
+	}
 	return wire.Count(append(b, flags), len(d.Payload))
 }
 
 // ReadDelivery decodes what Append wrote. The payload is not copied.
 func ReadDelivery(r *wire.Reader) Delivery {
-	number, consumer, serial, attempts, flags := r.Uint(), r.Uint(), r.Uint(), uint16(r.Uint()), r.Byte()
-	return Delivery{number, consumer, serial, attempts, flags&flagRedelivered != 0, flags&flagHasKey != 0, r.Bytes()}
+	number, consumer, serial, attempts, flags := r.Uint(), r.Uint(), r.Uint(), uint32(r.Uint()), r.Byte()
+	return Delivery{number, consumer, serial, attempts, flags&flagRedelivered != 0, flags&flagHasKey != 0, flags&flagContinuesRun != 0, r.Bytes()}
 }
 
 // Redirect says that its sender does not lead the queue.

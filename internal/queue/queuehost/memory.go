@@ -1,0 +1,131 @@
+package queuehost
+
+import (
+	"cmp"
+
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// A queue's copies all hold the same state, so its leader judges by its own node's accounts. See docs/limits.md.
+
+// accounts are a host's, and parts are one copy's.
+type (
+	accounts struct{ further, ids, waiting account }
+	parts    struct{ further, ids, waiting part }
+)
+
+const (
+	// A queue that spends the account of waiting messages may still park so many in memory, and have so many idle keys.
+	// Once it is spent twice, the second number holds for each queue of a vhost that has its share.
+	sparingAllowance = 1 << 16
+	leastAllowance   = 128
+
+	// Returned messages are stowed once there are more than Options.SpillBytes divided by these. That writes
+	// their bodies again, so the lower threshold holds only while memory is short.
+	stowDivisor        = 2
+	hurriedStowDivisor = 512
+)
+
+// noteMemory follows each change of the state.
+func (m *Machine) noteMemory(q *queue.Queue) {
+	all := &m.host.memory
+	all.further.set(&m.memory.further, q.FurtherMemoryBytes(), m.vhost)
+	all.ids.set(&m.memory.ids, q.IDMemoryBytes(), m.vhost)
+	all.waiting.set(&m.memory.waiting, q.WaitingMemoryBytes(), m.vhost)
+	switch isHeldUp := q.IsHeldUp(); {
+	case isHeldUp && !m.isHeldUp:
+		m.isHeldUp, m.host.heldUp = true, m.host.heldUp+1
+	case !isHeldUp && m.isHeldUp:
+		m.isHeldUp, m.host.heldUp = false, m.host.heldUp-1
+	}
+}
+
+func (m *Machine) vhost() string {
+	if disks := m.host.options.Disks; disks != nil {
+		return disks.VHost(m.group)
+	}
+	return ""
+}
+
+// HeldUp counts the copies in which busy keys hold up other keys, for want of memory.
+func (h *Host) HeldUp() int { return h.heldUp }
+
+// memoryRefusal says why a new message must wait for memory, if it must.
+func (l *leader) memoryRefusal(a applicant) string {
+	// Only consumers can free the lines, and their acks may wait for a letter or a result. An empty queue never waits, since nothing would end that.
+	mayWaitForConsumers := !a.isLetter && !a.isResult && l.state().Length() > 0
+	switch all, o := &l.host.memory, &l.host.options; {
+	case mayWaitForConsumers && (all.further.isSpentBy(l.memory.further, o.FurtherBytesMax) || l.parksUnconfined()):
+		return "low on memory for the keys, priorities or delays of a queue" // A spill cannot help, since each of hundreds of lines keeps a head and a tail.
+	case all.ids.isSpentBy(l.memory.ids, o.IDBytesMax) && l.state().IDsMayGrow():
+		return "low on memory for the remembered IDs of a queue" // To forget some early would let repeats in unnoticed.
+	}
+	return ""
+}
+
+// parksUnconfined reports whether a queue under version.Third must be kept from seeing more messages, since it would park them in memory.
+func (l *leader) parksUnconfined() bool {
+	return l.allowance() > 0 && l.state().ParksUnconfined(sparingAllowance)
+}
+
+// allowance is what the queue's keys should be confined to, or zero.
+func (l *leader) allowance() int {
+	switch all, bound := &l.host.memory.waiting, l.host.options.WaitingBytesMax; {
+	case all.isSpentByVHostOf(l.memory.waiting, 2*bound):
+		return leastAllowance
+	case all.isSpentBy(l.memory.waiting, bound):
+		return sparingAllowance
+	}
+	return 0
+}
+
+// isShortOfMemory reports whether leaders should save what they can without making any message wait.
+func (h *Host) isShortOfMemory() bool { return h.memory.waiting.isSpent(h.options.WaitingBytesMax / 2) }
+
+// confineIfDue keeps the queue's allowance up to date.
+func (l *leader) confineIfDue() {
+	has, isHeeded := l.state().Allowance()
+	if !isHeeded {
+		return
+	}
+	if wanted := l.allowance(); wanted != has {
+		l.addChore(queue.Op{Kind: queue.Confine, First: uint64(wanted)}, &l.pagers.confine)
+	} else if l.isHeldUp {
+		l.wakeBy(l.now() + retryAfter) // Other queues may free memory.
+	}
+}
+
+// stowIfDue moves returned messages out of memory, once many have been there for a while.
+func (l *leader) stowIfDue() {
+	o, p := &l.host.options, &l.pagers
+	above, after := o.SpillBytes/stowDivisor, o.SpillAfter
+	if l.host.isShortOfMemory() {
+		above, after = o.SpillBytes/hurriedStowDivisor, min(after, ratePeriod)
+	}
+	if !l.state().IsStowable(int(above)) {
+		p.stowableSince = 0
+		return
+	}
+	p.stowableSince = cmp.Or(p.stowableSince, l.now())
+	switch due := p.stowableSince + after; {
+	case l.now() < due:
+		l.wakeBy(due)
+	case l.group.PendingBytes(queue.ReturnAddresses()) > pendingMax*o.SpillBytes:
+		l.wakeBy(l.now() + laggingPause)
+	default:
+		l.addChore(queue.Op{Kind: queue.Stow, First: uint64(above)}, &p.stow)
+	}
+}
+
+// A chore is an op that the state calls for until it has been applied. The value is the count of leader.appliedEntries from which it may be added again.
+type chore uint64
+
+func (l *leader) isUnderWay(c chore) bool { return l.appliedEntries < uint64(c) }
+
+// addChore adds an op unless the last of its kind is under way. That may be misjudged, so it must be harmless to repeat.
+func (l *leader) addChore(op queue.Op, c *chore) {
+	if !l.isUnderWay(*c) {
+		*c = chore(l.appliedEntries + uint64(l.inFlight) + 1)
+		l.add(op, true)
+	}
+}

@@ -12,7 +12,7 @@ The count was also too rough to reserve room: sixteen commits left 160 messages 
 | Who asks the source? | The target's leader, about any commit that it has expected for 2 to 4 s | Whoever is held up. That is a delete, a publish, a commit, a move and an expiry, each with its own wait, and an expectation that holds nobody up would leak. |
 | What does the source answer? | "Undecided" while the delivery is held. Otherwise it waits until its cursor for that target has passed all that it then held | To abort a commit that is slow would fail commits that only wait for disk space. To wait for all cursors would hang on another target that is down. A marker in the line of letters would have to be hidden from backups, salvage and the counts. |
 | How does an expectation end? | By its last message, or by a `Withdraw` from the gateway or the leader | By the fence of the gateway's session with the target. The commit may have been saved all the same. |
-| Is every commit expected? | Not one whose messages are not mandatory, if the queue lately had no limit | That would add an entry to every commit. Such a message races with a delete as it did in the first release, and a delete that begins after `tx.commit-ok` finds it stored. |
+| Is every commit expected? | Yes | At first a queue that lately had no limit was not asked about messages that are not mandatory, to save an entry. We thought that the first release had the same race with a delete. [It did not](bugs/delete-drops-a-commits-result.md). |
 
 The timer that remains only says when to ask. A late, repeated or lost question or `Withdraw` does no harm, since the source's answer is final.
 

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
 )
@@ -82,9 +83,44 @@ func (s *Session) holdsAll(numbers []byte) bool {
 	return true
 }
 
+// VetAll returns the Vet of all that a commit has for a queue so far.
+func VetAll(id CommitID, messages, bodyBytes int) Command {
+	return Command{Verb: Vet, Stamp: &Stamp{Commit: id}, Messages: uint32(messages), N: uint64(bodyBytes), Terms: Terms{Options: FromWorker}}
+}
+
+// VetOneMore returns the Vet of a commit's next message for a queue. It needs version.Fourth.
+func VetOneMore(id CommitID, m amqp.Message) Command {
+	c := VetAll(id, 1, len(m.Body()))
+	c.Options |= AddsOne
+	for _, d := range []Dedup{{}, {ByMessageID: true}} { // The gateway does not know which ID the queue goes by.
+		if sum, hasID := d.idOf(m); hasID {
+			c.Data = append(wire.Bool(c.Data, d.ByMessageID), sum[:]...)
+		}
+	}
+	return c
+}
+
+// remembers reports whether the queue has stored a message with an ID in the Data of a Vet.
+func (q *Queue) remembers(ids []byte) bool {
+	d := &q.settings.Dedup
+	for r := wire.NewReader(ids); q.seen != nil && r.Len() > len(digest{}); {
+		if byMessageID, sum := r.Byte() != 0, digest(r.Take(len(digest{}))); byMessageID == d.ByMessageID {
+			return q.seen.hasSince(&sum, q.nowMillis-int64(d.WindowMillis)) && !q.InGap()
+		}
+	}
+	return false
+}
+
 // vet says whether the queue would take all that a transaction has for it so far. If so, it expects that. If not, the commit fails.
 func (q *Queue) vet(c *Command) Result {
+	if q.remembers(c.Data) {
+		q.seen.repeats++
+		return Result{Code: Repeat}
+	}
 	s, x := &q.settings, expectation{c.Stamp.Commit, amount{int64(max(c.Messages, 1)), int64(min(c.N, math.MaxUint32))}, q.nowMillis}
+	if i, isExpected := q.inbox.expected.find(x.id); isExpected && c.Options&AddsOne != 0 {
+		x.amount = x.plus(q.inbox.expected.all[i].amount)
+	}
 	mayRefuse := (s.Overflow != DropHead || c.RefuseIfFull) && (s.MaxLength.Set || s.MaxBytes.Set)
 	switch q.withdraw(x.id); {
 	case q.abandoned:
@@ -147,6 +183,9 @@ type Addressee struct {
 	// IsByName says that the default exchange led there, so a later queue of that name takes its place.
 	IsByName bool
 }
+
+// Bytes is about the most that it adds to an Address.
+func (a Addressee) Bytes() int64 { return int64(len(a.Name)) + 12 }
 
 // Address is what a result's envelope holds.
 type Address struct {

@@ -142,7 +142,8 @@ var Deliberate = []Known{
 		Name: "A commit routes its messages",
 		explains: func(g *game, s Step, _, _ event) bool {
 			lostItsQueue := g.rabbit.refusal().code() == amqp.ResourceError || g.mentions("delete") && strings.Contains(g.rabbit.refusal().remark, "partial tx")
-			return s.Verb == "commit" && lostItsQueue
+			ours := g.drover.refusal().remark
+			return s.Verb == "commit" && (lostItsQueue || strings.Contains(ours, "had no effect") && strings.Contains(ours, "deleted"))
 		},
 		avoids: func(g *game, s Step) bool {
 			_, exists := g.rabbit.queues[s.word(1)]

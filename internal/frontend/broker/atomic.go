@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -12,12 +13,17 @@ import (
 )
 
 var (
-	errNotCommitted = amqp.Errorf(amqp.PreconditionFailed, "the transaction had no effect: a queue for one of its messages is full or did not answer")
-	errTakenBack    = amqp.Errorf(amqp.PreconditionFailed, "the transaction had no effect: a message that it settles had gone back to its queue")
+	errNotCommitted = hadNoEffect("a queue for one of its messages is full or did not answer")
+	errTakenBack    = hadNoEffect("a message that it settles had gone back to its queue")
+	errSourceGone   = hadNoEffect("the queue of a message that it settles has been deleted")
 	errUndecided    = amqp.Errorf(amqp.PreconditionFailed, "the transaction takes effect whole or not at all: the queue of its deliveries did not answer")
 	errUnfinished   = amqp.Errorf(amqp.PreconditionFailed, "partial tx completion: the queue of its deliveries was deleted, recovered or salvaged before it had passed on all messages")
 	errTooLarge     = amqp.Errorf(amqp.PreconditionFailed, "partial tx completion: the transaction was too large to be atomic, so some of its messages may be stored although what it settles comes again")
 )
+
+func hadNoEffect(format string, args ...any) *amqp.Error {
+	return amqp.Errorf(amqp.PreconditionFailed, "the transaction had no effect: "+format, args...)
+}
 
 // An atomicCommit is that of a transaction which both settles and publishes. It takes three steps:
 //
@@ -26,7 +32,7 @@ var (
 //  2. One command gives the settlements and the letters, with their queues, to the queue that made the deliveries.
 //  3. That queue passes the letters on, and the commit is answered once they are saved.
 //
-// One that is too large for a command stores its letters in step 1, and step 2 has only the settlements. So its client learns if those fail.
+// Only that queue's answer gives commit-ok. Nothing that happens on the way makes the commit take another path.
 type atomicCommit struct {
 	ch *Channel
 	id queue.CommitID
@@ -34,87 +40,89 @@ type atomicCommit struct {
 	settled []session.Settlement
 	others  []session.Delivery
 	letters []letter
-	targets [][]queue.Addressee // of each letter
-	// loads go by name, since a queue gets the letters of one that it has replaced.
-	loads map[string]load
-	asked leftQueues // those that may expect it
+	targets targets
+	room    commitRoom
 	// awaitsPublishes says that step 2 waits, as any ack does, for the channel's earlier publishes and for its returns to be written.
 	awaitsPublishes bool
-	isTooLarge      bool
+	// partial is set from the start if one command cannot hold the transaction, by its size or the cluster's version.
+	// Step 1 then stores the letters, step 2 has only the settlements, and this is the error if either fails.
+	partial *amqp.Error
+	// hasPublished says that step 1 has begun.
+	hasPublished bool
 }
 
-// load is what a transaction has for one queue.
-type load struct{ messages, bodyBytes int }
-
 // atomicBytesMax is about the largest message that the node's memory allows, since the transaction travels as one.
-func (b *Broker) atomicBytesMax() int64 { return min(max(b.opts.TxBytesMax/2, 17<<20), 128<<20) }
+func (b *Broker) atomicBytesMax() int64 { return cmp.Or(b.opts.AtomicBytesMax, 17<<20) }
 
-// newAtomicCommit returns nil for a transaction that is carried out one queue at a time.
+// newAtomicCommit returns nil for a transaction that does not both settle and publish.
 func (ch *Channel) newAtomicCommit(tx *transaction) *atomicCommit {
-	if len(tx.letters) == 0 || ch.b.version() < version.Third || slices.ContainsFunc(tx.letters, func(l letter) bool { return l.imported }) {
+	first := slices.IndexFunc(tx.settlements, settlement.removes)
+	if len(tx.letters) == 0 || first < 0 {
 		return nil
 	}
-	a := &atomicCommit{ch: ch, letters: tx.letters}
+	a := &atomicCommit{ch: ch, id: tx.settlements[first].delivery.CommitID(), letters: tx.letters, targets: newTargets(len(tx.letters), tx.scout)}
 	for _, s := range tx.settlements {
-		switch {
-		case s.outcome != queue.Ack && s.outcome != queue.Reject || !s.delivery.HasQueue():
-		case len(a.settled) == 0 || a.includes(s):
+		if a.includes(s) {
 			a.settled = append(a.settled, session.Settlement{Delivery: s.delivery, Outcome: s.outcome})
-		default:
+		} else if s.removes() {
 			a.others = append(a.others, s.delivery)
 		}
 	}
-	if len(a.settled) == 0 {
-		return nil
-	}
-	// One that has lost a delivery will be refused, and so must store nothing.
-	a.isTooLarge = !a.hasLostADelivery() && ch.exceedsAtomic(tx.sizeBytes)
-	a.id, a.targets, a.loads, a.asked = a.settled[0].CommitID(), make([][]queue.Addressee, len(a.letters)), map[string]load{}, leftQueues{}
 	for i := range a.letters {
 		a.letters[i].tag = uint64(i) // The client has had its answer to the publish.
+	}
+	if ch.b.version() < version.Third {
+		a.partial = errPartial
+	} else if tx.sizeBytes > ch.b.atomicBytesMax() {
+		a.partial = errTooLarge
+		ch.warnOfSize()
 	}
 	return a
 }
 
-// exceedsAtomic reports whether a transaction is too large to be atomic, and then says so in the log.
-func (ch *Channel) exceedsAtomic(bytes int64) bool {
-	b := ch.b
-	if now := b.loop.Now(); bytes > b.atomicBytesMax() && now >= b.quietUntil {
+// removes reports whether the settlement takes its message out of the queue.
+func (s settlement) removes() bool { return s.outcome == queue.Ack || s.outcome == queue.Reject }
+
+func (ch *Channel) warnOfSize() {
+	if b, now := ch.b, ch.b.loop.Now(); now >= b.quietUntil {
 		b.quietUntil = now + time.Second
 		b.opts.Log.Warn("a transaction is too large to be atomic, so its messages are saved before its acks", "vhost", ch.conn.vhost, "user", ch.conn.user, "limit", b.atomicBytesMax())
 	}
-	return bytes > b.atomicBytesMax()
-}
-
-func (a *atomicCommit) hasLostADelivery() bool {
-	return slices.ContainsFunc(a.settled, func(s session.Settlement) bool { return s.HasQueue() && !s.IsHeld() }) ||
-		slices.ContainsFunc(a.others, func(d session.Delivery) bool { return !d.IsHeld() })
 }
 
 // includes reports whether a settlement is part of the command. It may be called on nil.
 func (a *atomicCommit) includes(s settlement) bool {
-	return a != nil && (s.outcome == queue.Ack || s.outcome == queue.Reject) && s.delivery.Group() == a.settled[0].Group()
+	return a != nil && s.removes() && s.delivery.Group() == a.id.Source
 }
 
-// vet takes the place of sending a letter to one of its queues.
-func (a *atomicCommit) vet(p *publish, q *session.Queue, to queue.Addressee, answer session.Confirmer) {
-	targets, l := a.targets[p.tag], a.loads[to.Name]
-	if to.IsByName { // A lane tries again if its queue has been replaced.
-		targets = slices.DeleteFunc(targets, func(t queue.Addressee) bool { return t.Name == to.Name })
+// vets reports whether a publish is one of its letters, and is not to be stored yet. It may be called on nil.
+func (a *atomicCommit) vets(p *publish) bool { return a != nil && a.partial == nil && p.committing }
+
+// lostDelivery says why one of the deliveries can no longer be settled, or is nil.
+func (a *atomicCommit) lostDelivery() *amqp.Error {
+	var err error
+	for _, s := range a.settled {
+		err = cmp.Or(err, s.Lost())
 	}
-	if len(targets) == len(a.targets[p.tag]) {
-		l = load{l.messages + 1, l.bodyBytes + len(p.message.Body())}
+	for _, d := range a.others {
+		err = cmp.Or(err, d.Lost())
 	}
-	a.targets[p.tag], a.loads[to.Name] = append(targets, to), l
-	if q.Vet(a.id, l.messages, l.bodyBytes, p.mandatory || p.hasFallback, answer, p.id) {
-		a.asked[to.Group] = nil
-	}
+	return commitError(err)
 }
 
-// withdraw tells the queues that expect the commit that it will bring nothing.
-func (a *atomicCommit) withdraw() {
-	for _, g := range slices.Sorted(maps.Keys(a.asked)) {
-		a.ch.b.sessions.Queue(g, nil).Of(a.ch.conn.vhost).Withdraw(a.id, func() {})
+// begin takes step 1, after the rehearsal has found what the letters will take.
+func (a *atomicCommit) begin(need commitSize) {
+	publish := func() {
+		a.hasPublished = true
+		a.ch.tx.publish(a.ch, a.letters)
+	}
+	switch err := a.lostDelivery(); {
+	case err != nil:
+		a.end(err)
+	case a.partial != nil:
+		publish()
+	default:
+		a.takeRoom(need, publish)
 	}
 }
 
@@ -125,18 +133,32 @@ func (a *atomicCommit) advance() {
 	}
 	ch := a.ch
 	switch a.awaitsPublishes = false; {
-	case !a.isTooLarge && !slices.ContainsFunc(a.targets, func(to []queue.Addressee) bool { return len(to) > 0 }):
-		a.publishDirectly() // Only its settlements are left.
 	case ch.err != nil || ch.closed.begun:
 		a.end(errNotCommitted)
 	case ch.settling.firstDropped != 0:
 		a.end(errRefused)
-	case a.hasLostADelivery():
-		a.end(errTakenBack)
+	case a.lostDelivery() != nil:
+		a.end(a.lostDelivery())
 	case ch.hasUnresolvedPublishes():
 		a.awaitsPublishes = true
 	default:
-		a.send()
+		session.Commit(a.settled, a.results(), a)
+	}
+}
+
+// published follows the last answer of step 1.
+func (a *atomicCommit) published(hasFailed bool) {
+	goOn := func() {
+		a.awaitsPublishes = true
+		a.advance()
+	}
+	switch {
+	case a.targets.isTooWide:
+		a.end(a.ch.b.errTooWide())
+	case hasFailed:
+		a.end(errNotCommitted)
+	default:
+		a.checkTargets(goOn)
 	}
 }
 
@@ -154,51 +176,44 @@ func (ch *Channel) hasUnresolvedPublishes() bool {
 	return count > 0
 }
 
-func (a *atomicCommit) send() {
-	var results, address, envelope []byte
+// results encodes the letters that queues expect, with the addresses of those.
+func (a *atomicCommit) results() (results []byte) {
+	var address, envelope []byte
+	var to []queue.Addressee
 	for i, l := range a.letters {
-		if a.isTooLarge || len(a.targets[i]) == 0 {
+		if to = a.targets.appendOf(to[:0], i); len(to) == 0 {
 			continue
 		}
-		address = queue.Address{Commit: a.id, To: a.targets[i]}.Append(address[:0])
-		envelope = amqp.AppendEnvelope(envelope[:0], address)
-		if results = queue.AppendResult(results, envelope, l.message, len(l.message.Body())); a.ch.exceedsAtomic(int64(len(results))) {
-			a.isTooLarge, a.ch.tx.tooLarge = true, a
-			a.publishDirectly()
-			return
+		head, m := queue.Address{Commit: a.id, To: to}, l.stored()
+		if l.imported {
+			head.Options = queue.IsRestored
 		}
+		address = head.Append(address[:0])
+		envelope = amqp.AppendEnvelope(envelope[:0], address)
+		results = queue.AppendResult(results, envelope, m, len(m.Body()))
 	}
-	session.Commit(a.settled, results, a)
+	return results
 }
 
-// publishDirectly carries on as a commit that is not atomic. What had no queue has been returned or replied already.
-func (a *atomicCommit) publishDirectly() {
-	a.withdraw()
-	letters := slices.DeleteFunc(a.letters, func(l letter) bool { return len(a.targets[l.tag]) == 0 })
-	a.ch.publisher.atomic, a.ch.tx.unanswered = nil, len(letters)+1
-	a.ch.tx.publish(a.ch, letters)
+// commitError words an outcome of session.Commit.
+func commitError(err error) *amqp.Error {
+	switch err {
+	case nil:
+		return nil
+	case session.ErrGone:
+		return errSourceGone
+	case session.ErrStale:
+		return errTakenBack
+	case session.ErrNoRoom:
+		return errNotCommitted
+	case session.ErrUnfinished:
+		return errUnfinished
+	}
+	return errUndecided
 }
 
 // Confirm implements session.Waiter.
-func (a *atomicCommit) Confirm(_ uint64, err error) {
-	if a.isTooLarge && err == session.ErrGone {
-		err = nil // The letters are stored already.
-	}
-	switch err {
-	case nil:
-		a.end(nil)
-	case session.ErrGone: // Its deliveries cannot come again, so only the letters matter.
-		a.publishDirectly()
-	case session.ErrStale:
-		a.end(errTakenBack)
-	case session.ErrNoRoom:
-		a.end(errNotCommitted)
-	case session.ErrUnfinished:
-		a.end(errUnfinished)
-	default:
-		a.end(errUndecided)
-	}
-}
+func (a *atomicCommit) Confirm(_ uint64, err error) { a.end(commitError(err)) }
 
 // Held implements session.Waiter.
 func (a *atomicCommit) Held(reason string) { a.ch.publisher.Held(reason) }
@@ -209,13 +224,20 @@ func (a *atomicCommit) Abandoned() bool { return a.ch.closed.begun }
 // end answers a commit that has had no effect only once its queues know that, since the client may try again through another node.
 func (a *atomicCommit) end(err *amqp.Error) {
 	ch := a.ch
-	if a.isTooLarge && err != nil {
-		err = errTooLarge
+	if a.partial != nil && a.hasPublished && err != nil {
+		err = a.partial
 	}
-	if err == nil || err == errTooLarge || err == errUndecided || err == errUnfinished {
+	mayHaveEffect := err == nil || err == a.partial || err == errUndecided || err == errUnfinished
+	if a.giveRoomBack(mayHaveEffect); mayHaveEffect {
 		ch.tx.end(ch, err)
 		return
 	}
-	a.withdraw()
-	ch.b.awaitApplied(a.asked, ch.b.withinCloseWait(func() { ch.tx.end(ch, err) }))
+	asked := leftQueues{}
+	for _, t := range a.targets.all {
+		asked[t.Group] = nil
+	}
+	for _, g := range slices.Sorted(maps.Keys(asked)) {
+		ch.b.sessions.Queue(g, nil).Of(ch.conn.vhost).Withdraw(a.id, func() {})
+	}
+	ch.b.awaitApplied(asked, ch.b.withinCloseWait(func() { ch.tx.end(ch, err) }))
 }

@@ -181,20 +181,24 @@ func TestACommitOverSeveralSourcesSettlesThemAll(t *testing.T) {
 	r.wantQueue("second")
 }
 
-func TestACommitSucceedsIfItsSourceIsDeletedOrItIsTooLargeToBeAtomic(t *testing.T) {
-	for _, body := range []string{"small", strings.Repeat("x", 9<<20)} {
-		r := newRig(t)
-		a := newBiller(r, nil, "1")
-		a.bill()
-		a.send("", "out", body)
-		a.send("", "out", body)
-		if body == "small" {
-			a.ok(refusal(r.connect(0).delete("in", false, false)))
-		}
-		if a.do(a.TxCommit); a.durable("out", nil).Messages != 2 {
-			t.Errorf("results of %d bytes are missing", len(body))
-		}
+func TestACommitSucceedsIfItIsTooLargeToBeAtomic(t *testing.T) {
+	a := newBiller(newRig(t), nil, "1")
+	a.bill()
+	for range 2 {
+		a.send("", "out", strings.Repeat("x", int(a.b.atomicBytesMax()/2)))
 	}
+	if a.do(a.TxCommit); a.durable("out", nil).Messages != 2 {
+		t.Error("results are missing")
+	}
+}
+
+func TestACommitWhoseSourceIsDeletedHasNoEffect(t *testing.T) {
+	r := newRig(t)
+	a := newBiller(r, nil, "1")
+	a.bill("out")
+	a.ok(refusal(r.connect(0).delete("in", false, false)))
+	wantRefusal(t, a.try(a.TxCommit), "406 had no effect: the queue of a message that it settles has been deleted")
+	r.wantQueue("out")
 }
 
 func TestDeletingASourceBesideItsWorkerLeavesNoCommitInPart(t *testing.T) {
@@ -204,16 +208,21 @@ func TestDeletingASourceBesideItsWorkerLeavesNoCommitInPart(t *testing.T) {
 		a.durable("also", nil)
 		a.bill("out", "also")
 		r.settle()
-		var answers []*amqp.Error
-		r.nodes[1].loop.After(10*time.Millisecond, func() { a.TxCommit(func(err *amqp.Error) { answers = append(answers, err) }) })
+		answers := map[string]*amqp.Error{}
+		r.nodes[1].loop.After(10*time.Millisecond, func() { a.TxCommit(func(err *amqp.Error) { answers["commit"] = err }) })
 		r.nodes[lead%2].loop.After(time.Duration(lead)*250*time.Microsecond, func() {
-			deleter.DeleteQueue("in", false, false, func(_ int, err *amqp.Error) { answers = append(answers, err) })
+			deleter.DeleteQueue("in", false, false, func(_ int, err *amqp.Error) { answers["delete"] = err })
 		})
-		if r.world.RunFor(5 * time.Second); len(answers) != 2 || answers[0] != nil || answers[1] != nil {
+		if r.world.RunFor(5 * time.Second); len(answers) != 2 || answers["delete"] != nil {
 			t.Fatalf("lead %d: the answers are %v", lead, answers)
 		}
-		r.wantQueue("out", "1")
-		r.wantQueue("also", "1")
+		want := []string{"1"}
+		if err := answers["commit"]; err != nil {
+			wantRefusal(t, err, "406 had no effect")
+			want = nil
+		}
+		r.wantQueue("out", want...)
+		r.wantQueue("also", want...)
 	}
 }
 

@@ -46,11 +46,14 @@ const (
 // brakes are the accounts that all publishers share.
 type brakes struct {
 	memory, work *fair.Account
-	worked       []work // in this workPeriod
+	// addresses is for those of atomic commits. They last until the commit ends, so its letters must not wait for them.
+	addresses *fair.Account
+	worked    []work // in this workPeriod
 }
 
 func newBrakes(memoryBytes int64) brakes {
-	return brakes{memory: fair.NewAccount(memoryBytes, min(lightBytes, memoryBytes/16)), work: fair.NewAccount(workStepsMax, lightSteps)}
+	light := min(lightBytes, memoryBytes/16)
+	return brakes{memory: fair.NewAccount(memoryBytes, light), addresses: fair.NewAccount(memoryBytes, light), work: fair.NewAccount(workStepsMax, lightSteps)}
 }
 
 // brake is one publisher's part of the accounts.

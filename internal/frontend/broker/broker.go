@@ -90,6 +90,8 @@ type Options struct {
 	StandingBytesMax int64
 	// TxBytesMax bounds the messages in one transaction. Zero means a default.
 	TxBytesMax int64
+	// AtomicBytesMax is the size of the largest transaction that is atomic. Zero means a default.
+	AtomicBytesMax int64
 	// ReplyBytesMax bounds the direct replies that clients have yet to read. Zero means a default.
 	ReplyBytesMax int64
 	Health        *health.Monitor

@@ -64,7 +64,7 @@ func (ch *Channel) publish(m amqp.Message, r request) {
 		l.terms.Options |= queue.FromWorker
 	}
 	if err == nil && ch.tx != nil {
-		err = ch.tx.hold(l, cmp.Or(ch.conn.b.opts.TxBytesMax, 64<<20))
+		err = ch.tx.hold(ch, l, cmp.Or(ch.conn.b.opts.TxBytesMax, 64<<20))
 	}
 	switch {
 	case err != nil && ch.isSession && ch.err == nil:
@@ -211,7 +211,7 @@ func (ch *Channel) answered(l letter, f fate) {
 	}
 	if l.committing {
 		if a := ch.publisher.atomic; a != nil && f == unroutable {
-			a.targets[l.tag] = nil
+			a.targets.ofLetter[l.tag], a.targets.hasUnroutable = nil, true
 		}
 		if isReturned {
 			ch.resolveOnceTold(ch.settling.addPublish())

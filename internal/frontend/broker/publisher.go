@@ -138,8 +138,7 @@ type publish struct {
 	givenUp       bool // for want of an answer, or of room
 	mayBeSaved    bool // by a queue that has been deleted since
 	hasFallback   bool
-	storedBytes   int64 // what it adds to a vhost that has a limit on that
-	reservedBytes int64 // what it counts for there beyond that, if it may be dead-lettered
+	charged       storedSize // what it adds to a vhost that has a limit on that
 }
 
 func (p *publish) giveUp() { p.failed, p.givenUp = true, true }
@@ -147,9 +146,12 @@ func (p *publish) giveUp() { p.failed, p.givenUp = true, true }
 func isOutage(err error) bool { return err == session.ErrUnavailable || err == session.ErrNoRoom }
 
 func (p *publish) sendTo(pb *publisher, q *session.Queue, to queue.Addressee, among int, m amqp.Message, answer session.Confirmer) {
-	if p.committing && pb.atomic != nil {
+	if pb.atomic.vets(p) {
 		pb.atomic.vet(p, q, to, answer)
 		return
+	}
+	if p.committing && pb.atomic != nil {
+		pb.atomic.targets.sentTo[to.Name] = true
 	}
 	pb.sender.Send(q, func() { q.PublishAmong(among, m, len(p.message.Body()), p.terms, answer, p.id) })
 }
@@ -365,14 +367,10 @@ func (pb *publisher) charge(p *publish, queues int) {
 		pb.brake.memory.Force(int64(p.chargedLegs) * legBytes)
 		pb.brake.noteWork(p.chargedLegs * legSteps)
 	}
-	if pb.tenant.bounded {
-		p.storedBytes = int64(len(p.message) * queues)
-		p.reservedBytes = int64(max(meta.MortalBytesMin-len(p.message), 0) * queues)
-		pb.tenant.published.sendingBytes += p.storedBytes
-		pb.tenant.reserved.sendingBytes += p.reservedBytes
-		pb.tenant.advance.usedBytes += p.storedBytes
-		pb.jobs.earnedBytes = max(pb.jobs.earnedBytes-p.storedBytes, 0)
-		pb.b.tenants.reviewStorage(pb.tenant)
+	if pb.atomic.vets(p) {
+		pb.atomic.admit()
+	} else if pb.tenant.bounded {
+		p.charged = pb.chargeStorage(p.sizeIn(queues))
 	}
 }
 
@@ -480,9 +478,8 @@ func (pb *publisher) answer(p *publish) {
 	} else if p.mayBeSaved && p.mandatory && !p.unconfirmed { // A return would say that no queue had it.
 		f = unsaved
 	}
-	if p.storedBytes > 0 {
-		pb.tenant.published.noteAnswered(p.storedBytes)
-		pb.tenant.reserved.noteAnswered(p.reservedBytes)
+	if p.charged.bytes > 0 {
+		pb.tenant.noteStored(p.charged)
 	}
 	pb.b.publishes.put(p)
 	pb.unanswered--

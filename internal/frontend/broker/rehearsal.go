@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
 )
 
 // A rehearsal routes a transaction's letters without sending them, so that a commit which one of them refuses sends nothing.
@@ -15,6 +16,7 @@ type rehearsal struct {
 	brake   brake
 	letters []letter
 	next    int
+	size    commitSize // of the letters before that
 	// deadline ends the next letter's wait for leases. It is zero until that has begun.
 	deadline time.Duration
 }
@@ -36,8 +38,13 @@ func (r *rehearsal) resume() {
 
 func (r *rehearsal) run() {
 	for end := min(len(r.letters), r.next+commitStride); r.next < end; r.next++ {
+		if r.ch.publisher.atomic.isTooWide(r.size) {
+			r.next = len(r.letters) // The rest cannot save it.
+			break
+		}
 		l := &r.letters[r.next]
 		if len(l.message.Exchange()) == 0 && l.keysIn == nil {
+			r.size.add(l, &letterRoute{Route: routing.Route{ByName: true}})
 			continue
 		}
 		if !r.brake.allows() {
@@ -52,7 +59,11 @@ func (r *rehearsal) run() {
 		r.ch.b.loop.After(workPeriod, r.resume)
 		return
 	}
-	r.tx.publish(r.ch, r.letters)
+	if a := r.ch.publisher.atomic; a != nil {
+		a.begin(r.size)
+	} else {
+		r.tx.publish(r.ch, r.letters)
+	}
 }
 
 // try reports whether a letter may be sent. If not, it has refused the commit, or will resume the rehearsal.
@@ -72,6 +83,7 @@ func (r *rehearsal) try(l *letter) (passes bool) {
 		r.ch.rejects(amqp.Errorf(amqp.NotFound, "the route from exchange '%s' in vhost '%s' is still being made by an import of definitions; "+
 			"if that has stopped, repeat it", l.message.Exchange(), pb.vhost))
 	default:
+		r.size.add(l, &route)
 		return true
 	}
 	r.tx.refuse(r.ch)

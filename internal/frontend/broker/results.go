@@ -3,6 +3,8 @@ package broker
 import (
 	"math"
 	"slices"
+
+	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 // A worker's ack waits for the result that it has published, and only that ack frees the room of its job. So a
@@ -47,7 +49,42 @@ func (ts *tenants) reviewAdvance(t *tenant) {
 
 // mayAdvance reports whether a publish may enter a vhost that is full.
 func (pb *publisher) mayAdvance(p *publish) bool {
-	return !pb.b.tenants.hasRivals && pb.tenant.hasAdvance() && int64(len(p.message)) <= pb.jobs.earnedBytes
+	bytes, isAdmitted := int64(len(p.message)), false
+	if pb.atomic.vets(p) {
+		bytes, isAdmitted = pb.atomic.room.messageBytes, pb.atomic.room.isAdmitted
+	}
+	return !pb.b.tenants.hasRivals && (isAdmitted || pb.tenant.hasAdvance() && bytes <= pb.jobs.earnedBytes)
+}
+
+// storedSize is what some letters add to their vhost, and what they count for beyond that if they may be dead-lettered.
+type storedSize struct{ bytes, reservedBytes int64 }
+
+func (s storedSize) plus(o storedSize) storedSize {
+	return storedSize{s.bytes + o.bytes, s.reservedBytes + o.reservedBytes}
+}
+
+func (l *letter) sizeIn(queues int) storedSize {
+	return storedSize{int64(len(l.message) * queues), int64(max(meta.MortalBytesMin-len(l.message), 0) * queues)}
+}
+
+// chargeStorage counts letters that are on their way against the vhost's limit, and returns how much that was.
+func (pb *publisher) chargeStorage(s storedSize) storedSize {
+	t := pb.tenant
+	if !t.bounded {
+		return storedSize{}
+	}
+	t.published.sendingBytes += s.bytes
+	t.reserved.sendingBytes += s.reservedBytes
+	t.advance.usedBytes += s.bytes
+	pb.jobs.earnedBytes = max(pb.jobs.earnedBytes-s.bytes, 0)
+	pb.b.tenants.reviewStorage(t)
+	return s
+}
+
+// noteStored follows the answer to letters for which chargeStorage has charged.
+func (t *tenant) noteStored(s storedSize) {
+	t.published.noteAnswered(s.bytes)
+	t.reserved.noteAnswered(s.reservedBytes)
 }
 
 // noteJob follows a delivery that needs an ack.

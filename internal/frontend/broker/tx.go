@@ -27,6 +27,7 @@ var (
 type transaction struct {
 	letters     []letter
 	sizeBytes   int64
+	scout       *scout // nil without letters
 	settlements []settlement
 	// byMessage finds the first indexed of those. It is built only after a fence.
 	byMessage map[session.MessageID]int
@@ -40,8 +41,6 @@ type transaction struct {
 	unanswered int
 	failed     bool
 	done       func(*amqp.Error) // nil while there is none
-	// tooLarge is a commit that the publisher is given only once it has stored the letters.
-	tooLarge *atomicCommit
 }
 
 type settlement struct {
@@ -50,12 +49,15 @@ type settlement struct {
 }
 
 // hold always takes a first message, whose size the gateway has accepted.
-func (tx *transaction) hold(l letter, bytesMax int64) *amqp.Error {
+func (tx *transaction) hold(ch *Channel, l letter, bytesMax int64) *amqp.Error {
 	if tx.sizeBytes += int64(len(l.message)+len(l.keysIn)) + letterBytes; tx.sizeBytes > bytesMax && len(tx.letters) > 0 {
 		return amqp.Errorf(amqp.PreconditionFailed, "a transaction may hold at most %d MiB under this node's --memory-limit (%w)", bytesMax>>20, health.TransactionBytes)
 	}
 	l.committing, l.unconfirmed = true, false // The commit has an answer.
-	tx.letters = append(tx.letters, l)
+	if tx.letters = append(tx.letters, l); tx.scout == nil {
+		tx.scout = ch.newScout()
+	}
+	tx.scout.run()
 	return nil
 }
 
@@ -108,11 +110,9 @@ func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 			return
 		}
 		letters := tx.letters
+		tx.scout.stop()
 		ch.publisher.atomic = ch.newAtomicCommit(tx)
 		*tx = transaction{underWay: tx.settlements, beganAt: ch.b.loop.Now(), unanswered: len(letters) + 1, done: done}
-		if a := ch.publisher.atomic; a != nil && a.isTooLarge {
-			tx.tooLarge, ch.publisher.atomic = a, nil
-		}
 		tx.rehearse(ch, letters)
 	})
 }
@@ -141,15 +141,9 @@ func (tx *transaction) answered(ch *Channel, saved bool) {
 	if tx.unanswered--; tx.unanswered > 0 {
 		return
 	}
-	if tx.tooLarge != nil {
-		ch.publisher.atomic, tx.tooLarge = tx.tooLarge, nil
-	}
 	switch a := ch.publisher.atomic; {
-	case a != nil && tx.failed:
-		a.end(errNotCommitted)
 	case a != nil:
-		a.awaitsPublishes = true
-		a.advance()
+		a.published(tx.failed)
 	case tx.failed:
 		tx.end(ch, errPartial)
 	default:
@@ -222,7 +216,8 @@ func (ch *Channel) TxRollback(done func(*amqp.Error)) {
 			return
 		}
 		ch.unsettle()
-		ch.tx.letters, ch.tx.sizeBytes = nil, 0
+		ch.tx.scout.stop()
+		ch.tx.letters, ch.tx.sizeBytes, ch.tx.scout = nil, 0, nil
 		ch.restAfterPass(ch.ledger.entries.Len(), func() { done(nil) })
 	})
 }

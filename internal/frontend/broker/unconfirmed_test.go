@@ -225,14 +225,18 @@ func TestAnAckCountsOnceTheClientHasBeenToldOfThePublishBeforeIt(t *testing.T) {
 				r := newRig(t)
 				w := newLaborer(r, 1, nil, takesOne, "1")
 				publish(w)
+				answer := func() string { return "ok" }
 				if w.Settle(1, false, Ack); w.tx != nil {
-					w.do(w.TxCommit)
+					answer = w.beginCommit()
 				}
 				r.settle()
 				w.wantUnacked(1)
 				want := []string{"1*"}
 				if isWritten {
 					w.write()
+					if r.settle(); answer() != "ok" {
+						t.Errorf("the commit's answer is %q", answer())
+					}
 					want = nil
 				}
 				w.ok(w.failed)

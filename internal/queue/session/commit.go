@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
@@ -23,29 +24,22 @@ var errUndecided = errors.New("the commit may still apply")
 // commitPauses follow attempts that found no room. Each attempt leaves a few bytes in the log of a full disk.
 var commitPauses = backoff.Policy{First: 20 * time.Millisecond, Most: 4 * time.Second}
 
-// Vet asks whether the queue would take so many messages, whose bodies have bodyBytes in all. It answers as Publish would, and stores nothing.
-// The queue then expects them from the commit. Unless isExact, it does not ask a queue that has said within the last second that it need not be asked.
-func (q *Queue) Vet(id queue.CommitID, messages, bodyBytes int, isExact bool, to Confirmer, tag uint64) (isAsked bool) {
-	s := q.session()
-	if !isExact && q.client.loop.Now() < s.unlimitedUntil && !s.hold.on {
-		q.client.loop.Defer(func() { to.Confirm(tag, nil) })
-		return false
-	}
-	s.submit(pending{Command: vet(id, messages, bodyBytes), confirmer: to, tag: tag})
-	return true
+// Vet sends a command with that verb. It answers as Publish would, and stores nothing.
+// If the queue takes the message, agreed is called first, and says whether it takes it for a repeat.
+func (q *Queue) Vet(c queue.Command, to Confirmer, tag uint64, agreed func(isRepeat bool)) {
+	q.session().submit(pending{Command: c, confirmer: to, tag: tag, done: func(r queue.Result, err error) {
+		if err == nil {
+			agreed(r.Code == queue.Repeat)
+		}
+		to.Confirm(tag, err)
+	}})
 }
 
-// VetMove is an exact Vet for one message, which a full queue refuses whatever its overflow.
+// VetMove is a Vet for one message, which a full queue refuses whatever its overflow.
 func (q *Queue) VetMove(id queue.CommitID, bodyBytes int, to Confirmer) {
-	c := vet(id, 1, bodyBytes)
+	c := queue.VetAll(id, 1, bodyBytes)
 	c.RefuseIfFull = true
-	q.session().submit(pending{Command: c, confirmer: to})
-}
-
-func vet(id queue.CommitID, messages, bodyBytes int) queue.Command {
-	c := about(queue.Vet, id)
-	c.Messages, c.N, c.Options = uint32(messages), uint64(bodyBytes), queue.FromWorker
-	return c
+	q.Vet(c, to, 0, func(bool) {})
 }
 
 func about(v queue.Verb, id queue.CommitID) queue.Command {
@@ -100,13 +94,16 @@ type Settlement struct {
 	Outcome queue.Outcome
 }
 
-// HasQueue reports whether the delivery's queue may still exist.
-func (d Delivery) HasQueue() bool { return !d.consumer.session.closed }
-
-// IsHeld reports whether the delivery is unsettled, and its queue is not known to have taken it back.
-func (d Delivery) IsHeld() bool {
-	_, isUnsettled := d.consumer.unsettled[d.number]
-	return isUnsettled && !d.Void()
+// Lost says why a Commit of the delivery would fail: ErrStale if it is settled or its queue is known to have taken it back,
+// or else ErrGone if that has been deleted. Otherwise it is nil.
+func (d Delivery) Lost() error {
+	switch _, isUnsettled := d.consumer.unsettled[d.number]; {
+	case !isUnsettled || d.Void():
+		return ErrStale
+	case d.consumer.session.closed: // A session that holds a delivery is never closed for being idle.
+		return ErrGone
+	}
+	return nil
 }
 
 // A commit is a transaction on its way. It is the Confirmer of its own command.
@@ -133,22 +130,38 @@ type commit struct {
 // ErrUnavailable either nothing has or everything will. After ErrUnfinished some results may be lost, and so may the queue.
 func Commit(settled []Settlement, results []byte, to Waiter) {
 	s := settled[0].consumer.session
+	if s.client.Version == nil || s.client.Version() < version.Third {
+		s.settleAndConfirm(settled, to)
+		return
+	}
 	c := &commit{session: s, settled: settled, results: results, to: to, began: s.client.loop.Now()}
 	c.submit()
 }
 
+// settleAndConfirm stands in for a Commit before version.Third, when there can be no results.
+// After ErrStale or ErrUnavailable, some of the settlements may have applied.
+func (s *session) settleAndConfirm(settled []Settlement, to Confirmer) {
+	for _, d := range settled {
+		d.Settle(d.Outcome)
+	}
+	s.ask(queue.Command{Verb: queue.Skip}, func(_ queue.Result, err error) {
+		s.client.loop.Defer(func() { // after any fence that came with the answer
+			if err == nil && slices.ContainsFunc(settled, Settlement.Void) {
+				err = ErrStale
+			}
+			to.Confirm(0, err)
+		})
+	})
+}
+
 func (c *commit) submit() {
 	s := c.session
-	if s.closed {
-		c.end(ErrGone)
-		return
-	}
 	var lists [queue.Reject + 1][]byte
 	var last [queue.Reject + 1]uint64
 	p := pending{confirmer: c}
 	for _, d := range c.settled {
-		if !d.IsHeld() {
-			c.end(ErrStale)
+		if err := d.Lost(); err != nil {
+			c.end(err)
 			return
 		}
 		if d.Outcome != queue.Ack {
@@ -237,13 +250,11 @@ func (c *commit) end(err error) {
 	c.to.Confirm(0, err)
 }
 
-// noteResult keeps what a Confirmer is not given of the result of a Vet, a Commit or an Inquire.
+// noteResult keeps what a Confirmer is not given of the result of a Commit or an Inquire.
 func (s *session) noteResult(p *pending, r queue.Result) {
 	if c, ok := p.confirmer.(*commit); ok {
 		c.epoch, c.passage.Number, c.passage.From, c.passage.To = s.epoch, r.Number, r.Buried, r.Buried+r.Messages
 		c.passage.LossRevision = r.Consumers
-	} else if s.unlimitedUntil = 0; r.Code == queue.OK && p.Verb == queue.Vet {
-		s.unlimitedUntil = s.client.loop.Now() + retryAfter
 	}
 }
 

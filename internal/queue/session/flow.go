@@ -100,6 +100,9 @@ func (p *purse) withdraw() {
 // costBytes is what a command is charged while it is on its way. However large it is, that stays
 // under twice the limit, at which the small messages of its tenant would have to wait for it.
 func (s *session) costBytes(p *pending) int64 {
+	if p.OnlyGivesRoom() { // The leader keeps it until a message comes, so no message may wait for it.
+		return 0
+	}
 	bytes, limit := commandBytes+int64(len(p.Data)), s.client.sending.Limit()
 	if p.paidForEntry {
 		bytes = max(bytes, 2*limit/WideQueues)

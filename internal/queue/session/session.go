@@ -32,7 +32,7 @@ type pending struct {
 	queue.Command
 	confirmer Confirmer // of a publish
 	tag       uint64
-	done      func(queue.Result, error) // of anything else; may be nil
+	done      func(queue.Result, error) // of anything else, and in place of a Vet's confirmer; may be nil
 	at        time.Duration
 	// sentBytes is its share of the window.
 	sentBytes int32
@@ -90,9 +90,8 @@ type session struct {
 	undecided []*decision
 	// overdrafts counts the further windows that it may send for the sake of that answer.
 	overdrafts int
-	// passing are the commits whose results are on their way. unlimitedUntil is as in Queue.Vet.
-	passing        []*commit
-	unlimitedUntil time.Duration
+	// passing are the commits whose results are on their way.
+	passing []*commit
 
 	wake               wake
 	hold               hold
@@ -329,7 +328,7 @@ func (s *session) advance(applied uint64, results []queue.Result) {
 				err = codeErrors[result.Code]
 			}
 		}
-		if p.Verb == queue.Commit || p.Verb == queue.Inquire || p.Verb == queue.Vet && !s.hold.on {
+		if p.Verb == queue.Commit || p.Verb == queue.Inquire {
 			s.noteResult(&p, result)
 		}
 		if result.Code == queue.Deferred {
@@ -352,7 +351,9 @@ func (s *session) advance(applied uint64, results []queue.Result) {
 func (s *session) answer(p *pending, now time.Duration, result queue.Result, err error) {
 	c := s.client
 	switch {
-	case p.confirmer != nil && (p.Verb == queue.Commit || p.Verb == queue.Vet || p.Verb == queue.Inquire): // They are no publishes.
+	case p.done != nil:
+		p.done(result, err)
+	case p.confirmer != nil && (p.Verb == queue.Commit || p.Verb == queue.Inquire): // They are no publishes.
 		p.confirmer.Confirm(p.tag, err)
 	case p.confirmer != nil:
 		c.stats.PendingBytes -= int64(len(p.Data))
@@ -362,8 +363,6 @@ func (s *session) answer(p *pending, now time.Duration, result queue.Result, err
 			c.stats.Nacked++
 		}
 		p.confirmer.Confirm(p.tag, err)
-	case p.done != nil:
-		p.done(result, err)
 	}
 }
 

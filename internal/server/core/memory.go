@@ -29,6 +29,8 @@ type MemoryPlan struct {
 	IDs int64
 	// Catalog is queues, exchanges and bindings.
 	Catalog int64
+	// AtomicBytesMax is no account, but the size of the largest transaction that is atomic: see AtomicBytesFor.
+	AtomicBytesMax int64
 }
 
 // PlanMemory divides a limit. The upper bounds are where more would only add latency.
@@ -48,6 +50,10 @@ func PlanMemory(limitBytes int64) MemoryPlan {
 		Catalog:   limitBytes / 4,
 	}
 }
+
+// AtomicBytesFor returns the size of the largest atomic transaction under a node's whole memory limit.
+// Clients rely on it, so the number of cells does not change it.
+func AtomicBytesFor(limitBytes int64) int64 { return min(max(limitBytes/32, 17<<20), 128<<20) }
 
 // usualMessageBytes is the largest message that every node takes, whatever its memory.
 const usualMessageBytes = 16 << 20

@@ -206,5 +206,6 @@ func (n *node) shares() int { return int(n.config.MemoryBytes / n.memoryBytes) }
 func (n *node) memoryPlan() core.MemoryPlan {
 	plan := core.PlanMemory(n.memoryBytes)
 	plan.Catalog = core.PlanMemory(n.config.MemoryBytes).Catalog
+	plan.AtomicBytesMax = core.AtomicBytesFor(n.config.MemoryBytes)
 	return plan
 }

@@ -1,0 +1,91 @@
+package broker
+
+import (
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/fair"
+	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// The letters of an atomic commit are stored together, so the limits that pace other letters one by one must judge it whole.
+// Its rehearsal measures it, and it is refused at once if it could never fit.
+
+// commitSize is what a transaction's letters take by their routes.
+type commitSize struct {
+	letters int64
+	// messageBytes counts each letter once, and stored counts it in each of its queues.
+	messageBytes, addressBytes int64
+	stored                     storedSize
+}
+
+func (s *commitSize) add(l *letter, route *letterRoute) {
+	queues := len(route.Queues)
+	for _, t := range route.Queues {
+		s.addressBytes += queue.Addressee{Name: t.Name}.Bytes()
+	}
+	if route.ByName {
+		queues += 1 + len(route.moreKeys)
+		for _, name := range route.moreKeys {
+			s.addressBytes += queue.Addressee{Name: name}.Bytes()
+		}
+	}
+	s.letters, s.messageBytes, s.stored = s.letters+1, s.messageBytes+int64(len(l.message)), s.stored.plus(l.sizeIn(queues))
+}
+
+// commitRoom is what an atomic commit holds until it ends.
+type commitRoom struct {
+	commitSize
+	// addresses has what they take beyond the letterBytes for which the client's connection has paid.
+	addresses fair.Holder
+	// isAdmitted says that the vhost has let the first letter in, and so all. charged is what they count for there.
+	isAdmitted bool
+	charged    storedSize
+}
+
+func (b *Broker) errTooWide() *amqp.Error {
+	return hadNoEffect("its messages and the names of their queues take more than %d MiB; commit fewer messages at a time (%w)", b.atomicBytesMax()>>20, health.TransactionBytes)
+}
+
+// isTooWide reports whether letters of some size could not travel in one command. It may be called on nil.
+func (a *atomicCommit) isTooWide(s commitSize) bool {
+	return a != nil && a.partial == nil && s.messageBytes+s.addressBytes > a.ch.b.atomicBytesMax()
+}
+
+// takeRoom calls goOn once there is memory for the addresses, or else ends the commit.
+func (a *atomicCommit) takeRoom(need commitSize, goOn func()) {
+	b, vhost, room := a.ch.b, a.ch.conn.vhostTenant, &a.room
+	room.commitSize, room.addresses = need, b.brakes.addresses.Holder(vhost.VHost)
+	switch unpaidBytes := need.addressBytes - need.letters*letterBytes; {
+	case a.isTooWide(need):
+		a.end(b.errTooWide())
+	case vhost.bounded && need.stored.bytes > vhost.limitBytes:
+		a.end(hadNoEffect("its messages would take %d bytes, which is more than vhost '%s' may store (%w)", need.stored.bytes, vhost.VHost, health.MaxStoredBytes))
+	case unpaidBytes <= 0 || room.addresses.Take(unpaidBytes):
+		goOn()
+	default:
+		room.addresses.Wait(unpaidBytes, func() { b.loop.Defer(goOn) })
+	}
+}
+
+// admit follows the dispatch of each letter.
+func (a *atomicCommit) admit() {
+	if !a.room.isAdmitted {
+		a.room.isAdmitted, a.room.charged = true, a.ch.publisher.chargeStorage(a.room.stored)
+	}
+}
+
+func (a *atomicCommit) giveRoomBack(mayBeStored bool) {
+	if a.room.addresses.Held() > 0 {
+		a.room.addresses.Reset()
+	}
+	switch vhost, charged := a.ch.conn.vhostTenant, a.room.charged; {
+	case charged.bytes == 0:
+	case mayBeStored:
+		vhost.noteStored(charged)
+	default:
+		vhost.published.sendingBytes -= charged.bytes
+		vhost.reserved.sendingBytes -= charged.reservedBytes
+		vhost.advance.usedBytes = max(vhost.advance.usedBytes-charged.bytes, 0)
+		a.ch.b.tenants.reviewStorage(vhost)
+	}
+}

@@ -1,0 +1,139 @@
+package broker
+
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session"
+)
+
+// targets are the queues that an atomic commit has asked to expect its letters.
+type targets struct {
+	all []target
+	// byName has the indexes of those with each name. There can be several, if the name's queue is replaced.
+	byName   map[string][]int32
+	ofLetter [][]int32
+	// addressBytes is about what the letters' addresses take so far. Once that is too much, no further queue is asked.
+	addressBytes int64
+	isTooWide    bool
+	// scout knows the queues that the letters had when they were published.
+	scout *scout
+	// A commit that stores its letters itself asks no queue. It notes the names that it has sent to, and whether a letter had no queue.
+	sentTo        map[string]bool
+	hasUnroutable bool
+}
+
+type target struct {
+	queue.Addressee
+	// These count what it has been asked about.
+	messages, bodyBytes int
+	hasAgreed           bool
+}
+
+func newTargets(letters int, s *scout) targets {
+	return targets{byName: map[string][]int32{}, ofLetter: make([][]int32, letters), scout: s, sentTo: map[string]bool{}}
+}
+
+// indexOf adds the target if it is new.
+func (ts *targets) indexOf(to queue.Addressee) int32 {
+	for _, i := range ts.byName[to.Name] {
+		if ts.all[i].Addressee == to {
+			return i
+		}
+	}
+	i := int32(len(ts.all))
+	ts.all, ts.byName[to.Name] = append(ts.all, target{Addressee: to}), append(ts.byName[to.Name], i)
+	return i
+}
+
+// appendOf appends the queues of a letter.
+func (ts *targets) appendOf(to []queue.Addressee, letter int) []queue.Addressee {
+	for _, i := range ts.ofLetter[letter] {
+		to = append(to, ts.all[i].Addressee)
+	}
+	return to
+}
+
+// remove takes the queues with some name off a letter.
+func (ts *targets) remove(letter uint64, name string) {
+	ts.ofLetter[letter] = slices.DeleteFunc(ts.ofLetter[letter], func(i int32) bool { return ts.all[i].Name == name })
+}
+
+// vet takes the place of sending a letter to one of its queues.
+func (a *atomicCommit) vet(p *publish, q *session.Queue, to queue.Addressee, answer session.Confirmer) {
+	ts, b, letter := &a.targets, a.ch.b, p.tag
+	if to.IsByName { // A lane tries again if its queue has been replaced.
+		ts.remove(letter, to.Name)
+	} else if ts.addressBytes += to.Bytes(); ts.addressBytes > b.atomicBytesMax() { // Queues have been bound since the rehearsal.
+		ts.isTooWide = true
+		b.loop.Defer(func() { answer.Confirm(p.id, session.ErrRejected) })
+		return
+	}
+	i := ts.indexOf(to)
+	ts.ofLetter[letter] = append(ts.ofLetter[letter], i)
+	command := queue.VetOneMore(a.id, p.message)
+	if b.version() < version.Fourth {
+		command = ts.vetAll(a.id, i, len(p.message.Body()))
+	}
+	if command.RefuseIfFull = p.terms.RefuseIfFull; p.imported {
+		command.Data = nil // It is never dropped as a repeat.
+	}
+	q.Vet(command, answer, p.id, func(isRepeat bool) {
+		if ts.all[i].hasAgreed = true; isRepeat {
+			ts.remove(letter, to.Name)
+		}
+	})
+}
+
+// vetAll counts one more letter for a target, and returns the command that asks its queue about all so far.
+func (ts *targets) vetAll(id queue.CommitID, index int32, bodyBytes int) queue.Command {
+	asked := &ts.all[index]
+	asked.messages, asked.bodyBytes = asked.messages+1, asked.bodyBytes+bodyBytes
+	var sum target
+	for _, i := range ts.byName[asked.Name] {
+		if t := ts.all[i]; t.Group == asked.Group {
+			sum.messages, sum.bodyBytes = sum.messages+t.messages, sum.bodyBytes+t.bodyBytes
+		}
+	}
+	return queue.VetAll(id, sum.messages, sum.bodyBytes)
+}
+
+// checkTargets ends the commit if a queue has been deleted that a letter had when it was published. Otherwise it calls goOn.
+func (a *atomicCommit) checkTargets(goOn func()) {
+	ts := &a.targets
+	var missed []string
+	for name, group := range ts.scout.queues {
+		wasSent := ts.sentTo[name] && !ts.hasUnroutable
+		if group != 0 && !wasSent && !slices.ContainsFunc(ts.byName[name], func(i int32) bool { return ts.all[i].hasAgreed }) {
+			missed = append(missed, name)
+		}
+	}
+	slices.Sort(missed)
+	a.checkMissed(missed, goOn)
+}
+
+// checkMissed tells the queues that were deleted from those that the letters' routes no longer lead to.
+func (a *atomicCommit) checkMissed(names []string, goOn func()) {
+	if len(names) == 0 {
+		goOn()
+		return
+	}
+	name := names[0]
+	errDeleted := hadNoEffect("queue '%s' in vhost '%s' was deleted after a message had been published to it", name, a.ch.conn.vhost)
+	if wasAsked := len(a.targets.byName[name]) > 0; wasAsked {
+		a.end(errDeleted)
+		return
+	}
+	a.ch.b.metadata.LookupFresh(a.ch.conn.vhost, name, func(q *meta.Queue, err error) {
+		switch {
+		case unanswered(err) || a.ch.closed.begun:
+			a.end(errNotCommitted)
+		case err != nil || q.Group != a.targets.scout.queues[name]:
+			a.end(errDeleted)
+		default:
+			a.checkMissed(names[1:], goOn)
+		}
+	})
+}

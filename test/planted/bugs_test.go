@@ -195,8 +195,8 @@ var bugs = []bug{
 	{
 		name: "an ack counts when its client has gone",
 		file: "internal/frontend/broker/settle.go",
-		old:  "ch.ledger.settlePostponed(w.entry, undo)",
-		new:  "_ = undo; ch.ledger.settlePostponed(w.entry, w.outcome)",
+		old:  "ch.ledger.settlePostponed(w.entry, queue.Return)",
+		new:  "ch.ledger.settlePostponed(w.entry, w.outcome)",
 		caughtBy: []catcher{
 			{"internal/frontend/broker", "TestJobsComeBackFreeOfChargeIfTheirWorkerGoesInAnOutage", `in: got \[\]`},
 		},

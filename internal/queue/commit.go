@@ -93,7 +93,7 @@ func VetOneMore(id CommitID, m amqp.Message) Command {
 	c := VetAll(id, 1, len(m.Body()))
 	c.Options |= AddsOne
 	for _, d := range []Dedup{{}, {ByMessageID: true}} { // The gateway does not know which ID the queue goes by.
-		if sum, hasID := d.idOf(m); hasID {
+		if sum, hasID := d.idOf(m, true); hasID {
 			c.Data = append(wire.Bool(c.Data, d.ByMessageID), sum[:]...)
 		}
 	}

@@ -197,11 +197,6 @@ type batch struct {
 	lettersFrom  ident.Group   // the source of its last dead letter, if any
 }
 
-// onlyGivesRoom reports whether a command matters only once a message is ready, and so can wait for company.
-func onlyGivesRoom(c *queue.Command) bool {
-	return c.Verb == queue.Credit || c.Verb == queue.Settle && c.Outcome == queue.Ack || c.Verb == queue.Throttle && c.N != queue.Paused
-}
-
 // scan checks a request's commands, and leaves out the first few.
 func scan(commands []byte, count, known uint64) (b batch, ok bool) {
 	r := wire.NewReader(commands)
@@ -213,7 +208,7 @@ func scan(commands []byte, count, known uint64) (b batch, ok bool) {
 		if c.Read(r); i >= known {
 			b.count++
 			b.format = max(b.format, c.Format())
-			b.urgent = b.urgent || !onlyGivesRoom(&c)
+			b.urgent = b.urgent || !c.OnlyGivesRoom()
 			b.resumes = b.resumes || c.Verb == queue.Resume
 			if c.Verb.AddsMessage() || c.Verb == queue.Commit {
 				b.messageBytes += messageBytes(&c)

@@ -152,6 +152,20 @@ func (q *Queue) giveBack(s *Session, number uint64, commands []byte) {
 	}
 }
 
+// WithoutDeliveriesTo returns the Data of a Settle, less the deliveries that some consumers hold.
+func (s *Session) WithoutDeliveriesTo(consumers map[uint64]bool, numbers []byte) (kept []byte) {
+	var number, lastKept uint64
+	for r := wire.NewReader(numbers); r.Len() > 0; {
+		if number += uint64(r.Int()); r.Err() != nil {
+			break
+		}
+		if d := s.held.find(number); d == nil || !consumers[d.Consumer] {
+			kept, lastKept = AppendDelivery(kept, lastKept, number), number
+		}
+	}
+	return kept
+}
+
 func (q *Queue) withhold(s *Session, c *Command) {
 	if con := s.consumer(c.Consumer); con != nil {
 		con.prefetch = Paused

@@ -281,16 +281,39 @@ func (l *leader) letReturnsPass(k *link) {
 	}
 	k.returning = false
 	var commands []byte
+	throttled, s := k.throttledAtBarrier(), l.session(k.gateway, k.epoch)
+	for c := range k.heldCommands {
+		if !settles(c.Verb) {
+			c = queue.Command{Verb: queue.Skip}
+		} else if c.Verb == queue.Settle && (c.Outcome == queue.Ack || c.Outcome == queue.Reject) {
+			c.Data = s.WithoutDeliveriesTo(throttled, c.Data)
+		}
+		commands = c.Append(commands)
+	}
+	l.add(queue.Op{Kind: queue.GiveBack, Gateway: k.gateway, Epoch: k.epoch, First: k.held[0].First, Commands: commands}, true)
+}
+
+func (k *link) heldCommands(yield func(queue.Command) bool) {
 	var c queue.Command
 	for _, op := range k.held {
 		for r := wire.NewReader(op.Commands); r.Len() > 0; { // scan has checked them
-			if c.Read(r); !settles(c.Verb) {
-				c = queue.Command{Verb: queue.Skip}
+			if c.Read(r); !yield(c) {
+				return
 			}
-			commands = c.Append(commands)
 		}
 	}
-	l.add(queue.Op{Kind: queue.GiveBack, Gateway: k.gateway, Epoch: k.epoch, First: k.held[0].First, Commands: commands}, true)
+}
+
+// throttledAtBarrier returns the consumers whose prefetch a held command changes, and that none releases. Their acks must keep
+// their turn: the change may end a loan, and without it the same room would be given twice.
+func (k *link) throttledAtBarrier() map[uint64]bool {
+	throttled := map[uint64]bool{}
+	for c := range k.heldCommands {
+		if c.Verb == queue.Throttle || c.Verb == queue.Release {
+			throttled[c.Consumer] = c.Verb == queue.Throttle
+		}
+	}
+	return throttled
 }
 
 // skipAbandoned leaves out each Consume or Get that a later command of ops ends. Its

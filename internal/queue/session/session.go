@@ -414,7 +414,7 @@ func (s *session) close(sealed bool) {
 		inDoubt = inDoubt && p.sends > 0
 		if doubter, ok := p.confirmer.(Doubter); inDoubt && ok {
 			doubter.GoneInDoubt(p.tag)
-		} else if inDoubt {
+		} else if inDoubt && p.outlastsItsQueue() {
 			err = ErrUnavailable
 		}
 		s.client.stats.Unanswered--
@@ -424,6 +424,12 @@ func (s *session) close(sealed bool) {
 	for _, c := range slices.Collect(s.consumers.All) {
 		c.end(ErrGone)
 	}
+}
+
+// outlastsItsQueue reports whether it still matters, once the queue is gone, that the command may have applied.
+// Any other can be repeated on a new queue of the same name.
+func (p *pending) outlastsItsQueue() bool {
+	return p.Verb.AddsMessage() || p.Verb == queue.Commit || p.Verb == queue.Seal
 }
 
 func (s *session) forget() {

@@ -58,13 +58,12 @@ func (q *Queue) resultCount() int {
 // leaving counts the dead letters and the results.
 func (q *Queue) leaving() int { return q.dead.len() + q.resultCount() }
 
-// LeavingBytes is their size.
-func (q *Queue) LeavingBytes() (bytes int64) {
-	for _, o := range [...]*outflow{&q.dead, q.outflow(ResultLine)} {
-		bytes += o.middle.bytes + o.tailBytes
-		for m := range o.head.all {
-			bytes += int64(m.Length)
-		}
+// ResultBytes is the size of the results among them.
+func (q *Queue) ResultBytes() int64 {
+	o := q.outflow(ResultLine)
+	bytes := o.middle.bytes + o.tailBytes
+	for m := range o.head.all {
+		bytes += int64(m.Length)
 	}
 	return bytes
 }

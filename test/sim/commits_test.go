@@ -81,3 +81,34 @@ func TestADrainOfTheSourcesLeaderIsHardlyFeltByCommits(t *testing.T) {
 		s.expect(slowest < 500*time.Millisecond, "a commit took %v", slowest)
 	})
 }
+
+func TestTransactionsEmptyFullDisksThoughDeadLettersWaitInTheirSource(t *testing.T) {
+	stageOnSmallDisks(t, 3, func(s scene) {
+		const letters = 40
+		s.declareNow("results", nil)
+		s.insist("declare failed", func(ch *broker.Channel, done func(*amqp.Error)) { // The cluster would not let a queue of its own go.
+			full := broker.QueueDeclare{Name: "failed", Durable: true, Args: amqp.Table{"x-max-length": 0, "x-overflow": "reject-publish"}}
+			ch.DeclareQueue(full, func(_ broker.QueueInfo, err *amqp.Error) { done(err) })
+		}, func() {})
+		s.queue = s.declareNow("jobs", amqp.Table{"x-dead-letter-exchange": "", "x-dead-letter-routing-key": "failed"})
+		s.connect(nil, func(k *connection) {
+			k.onPublished = func(uint64, bool) {}
+			k.send(func(ch *broker.Channel) {
+				for range letters {
+					ch.Publish(amqp.NewMessage("", "jobs", amqp.Properties{Expiration: "0"}.Encode(), make([]byte, 64<<10)), false, 0)
+				}
+			})
+		})
+		s.await("the letters", time.Minute, func() bool { return s.stateOf("jobs").Stats().Dead == letters })
+		s.flood(s.nodes[0], 11<<20, "", s.queue)
+		s.await("the alarm", time.Minute, func() bool { return slices.ContainsFunc(s.nodes, (*node).DiskFull) })
+		s.pass(3 * time.Second)
+		backlog := s.stateOf("jobs").Stats().Ready
+		s.commitEach(s.nodes[0], "results", func(time.Duration) {})
+		s.await("the backlog's results", 5*time.Minute, func() bool { return s.stateOf("results").Stats().Ready >= backlog })
+		s.insist("delete failed", func(ch *broker.Channel, done func(*amqp.Error)) {
+			ch.DeleteQueue("failed", false, false, func(_ int, err *amqp.Error) { done(err) })
+		}, func() {})
+		s.expectResults("results")
+	})
+}

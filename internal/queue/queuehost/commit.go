@@ -71,7 +71,7 @@ func (l *leader) admitsCommit(aheadBytes, bytes int64) bool {
 		return true
 	}
 	l.joinFloors()
-	passingBytes := l.state().LeavingBytes() + int64(l.waitingBytes+l.inFlightBytes) + aheadBytes + bytes
+	passingBytes := l.state().ResultBytes() + int64(l.waitingBytes+l.inFlightBytes) + aheadBytes + bytes
 	r := room.Request{AheadBytes: aheadBytes, Bytes: bytes, Through: room.Full, CoverBytes: l.holding.CoverInTransit(passingBytes)}
 	return disks.Refusal(l.id, l.group.Config(), r) == ""
 }

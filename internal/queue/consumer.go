@@ -107,7 +107,8 @@ func (q *Queue) owed(c *consumer) Result {
 	if !hasRoom || q.settings.SingleActiveConsumer && c != q.consumers.first() {
 		return r
 	}
-	if isAtHand := q.canDeliver(); isAtHand && !c.hasCredit() || !isAtHand && q.ready() > 0 && q.awaitsLoad() {
+	mustWait := !c.hasCredit() || q.isFourth && q.handover.unsettled > 0
+	if isAtHand := q.canDeliver(); isAtHand && mustWait || !isAtHand && q.ready() > 0 && q.awaitsLoad() {
 		r.Code = Loading
 	}
 	return r

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"io"
+	"math"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -93,7 +94,7 @@ func (s *subscription) detach() {
 	s.consumer.c.counts["links detached"]++
 	link.Stop(s.lastTag)
 	s.send(func(*broker.Channel) { // Its deliveries have been passed by then.
-		link.Close(func(*amqp.Error) {})
+		link.Close(math.MaxUint64, func(*amqp.Error) {})
 		s.abandon()
 	})
 }

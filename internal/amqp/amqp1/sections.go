@@ -1,9 +1,12 @@
 package amqp1
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 )
 
 // DefaultPriority is that of a message which names none. Clients leave it out even if the application has set it.
@@ -64,6 +67,21 @@ func (s *Sections) parse(payload []byte, isHollow bool) *Error {
 		s.BodyBytes = len(s.bodySections) + len(s.footerSection)
 	}
 	return r.failure("the message")
+}
+
+// SortSections returns a payload with its sections in the order that Parse requires. It leaves one that is malformed or has many as it is.
+func SortSections(payload []byte) []byte {
+	var sections [][]byte
+	d := decoder{rest: payload}
+	for kinds := int(CodeFooter-CodeHeader) + 1; len(d.rest) > 0 && len(sections) < kinds; {
+		sections = append(sections, d.raw())
+	}
+	if d.err != nil || len(d.rest) > 0 {
+		return payload
+	}
+	codeOf := func(section []byte) Code { return (&decoder{rest: section}).descriptor() }
+	slices.SortStableFunc(sections, func(a, b []byte) int { return cmp.Compare(codeOf(a), codeOf(b)) })
+	return bytes.Join(sections, nil)
 }
 
 func (c Code) isBody() bool { return c >= CodeData && c <= CodeValue }

@@ -34,12 +34,12 @@ type ending struct {
 // isCharged reports whether a delivery is charged an attempt.
 func (end ending) isCharged(e entry) bool {
 	switch {
-	case e.noAck: // It was never written in full.
-		return false
 	case e.consumer != nil && e.consumer.ch.moving.isOn: // No application has had it.
 		return false
 	case end.unfit != 0:
 		return e.tag == end.unfit
+	case e.noAck: // It was never written in full.
+		return false
 	case e.tag > end.lastSent:
 		return false
 	}

@@ -84,7 +84,10 @@ var waysToEnd = []struct {
 	{"it hangs up before its commit", "transaction", "1234", func(h *holder) { h.Settle(1, false, Ack); h.conn.Close(nil) }},
 	{"it acks an unknown tag", "", "1234", func(h *holder) { h.Settle(9, false, Ack) }},
 	{"it is evicted", "", "", func(h *holder) { h.conn.Evict(nil) }},
-	{"it detaches", "link", "123", func(h *holder) { h.link.Stop(3); h.do(h.link.Close) }},
+	{"it detaches", "link", "123", func(h *holder) {
+		h.link.Stop(3)
+		h.do(func(done func(*amqp.Error)) { h.link.Close(h.ledger.lastTag, done) })
+	}},
 	{"a message is too large for it", "", "4", func(h *holder) { h.sentTag, h.unfitTag = 1, 4 }},
 	{"it times out", "", "1234", (*holder).outlastTimeout},
 	{"it times out before anything is sent", "", "", func(h *holder) { h.sentTag = 0; h.outlastTimeout() }},

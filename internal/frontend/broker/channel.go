@@ -63,6 +63,8 @@ type Channel struct {
 	replyBox  *replyBox // for direct reply-to
 	tx        *transaction
 	settling  settling
+	// yieldsThrough is the last publish that RefuseHeld has covered.
+	yieldsThrough uint64
 }
 
 type step struct {

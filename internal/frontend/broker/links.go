@@ -37,6 +37,9 @@ func (c *Conn) AdmitLink() *amqp.Error { return c.stand(linkBytes, "link") }
 // ReleaseLinks undoes AdmitLink so many times.
 func (c *Conn) ReleaseLinks(count int) { c.standing.Give(int64(count) * linkBytes) }
 
+// Discard deletes an exclusive queue of the connection, as the end of that would. It works on a closed channel too.
+func (ch *Channel) Discard(queueName string) { ch.conn.discard(queueName) }
+
 // IsReplyAddress reports whether a queue's name stands for a requester that uses direct reply-to.
 func IsReplyAddress(name string) bool { return isReplyAddress(name) }
 
@@ -52,17 +55,6 @@ func (ch *Channel) refusePublish(err *amqp.Error) {
 	} else {
 		ch.fail(err)
 	}
-}
-
-// Transfer is Publish, or PublishUnconfirmed for a message that its client has settled. Both are answered with their tag.
-func (ch *Channel) Transfer(m amqp.Message, mandatory, isSettled bool, tag uint64) {
-	ch.publishInTurn(m, request{tag: tag, mandatory: mandatory, unconfirmed: isSettled})
-}
-
-// RefuseTransfer stands for a Transfer whose message could not be read. Later acks depend on it as on any that is refused.
-func (ch *Channel) RefuseTransfer(why *amqp.Error, isSettled bool, tag uint64) {
-	ch.sink.(SessionSink).Refused(why)
-	ch.answered(letter{request: request{tag: tag, number: ch.settling.addPublish(), unconfirmed: isSettled}}, unsaved)
 }
 
 // CheckTarget says whether the client may publish to an exchange or, through the default exchange, to a queue.
@@ -122,13 +114,18 @@ type Subscription consumer
 // so the channel's later steps do not wait for this queue's answer.
 func (ch *Channel) Subscribe(c Consume, done func(*Subscription, *amqp.Error)) {
 	var answered answer[string] = func(tag string, err *amqp.Error) { done((*Subscription)(ch.byTag[tag]), err) }
-	ch.Barrier(func(err *amqp.Error) {
+	subscribe := func(err *amqp.Error) {
 		if err = cmp.Or(err, ch.checkConsume(c)); err != nil {
 			answered.refuse(err)
 		} else {
 			ch.useQueue(c.Queue, auth.Read, answered.refuse, ch.b.afterDecisions(ch.subscription(c, true, answered)))
 		}
-	})
+	}
+	if ch.publisher.heldForStorage { // This consumer may be what makes room.
+		subscribe(ch.err)
+	} else {
+		ch.Barrier(subscribe)
+	}
 }
 
 // SetCredit says how many more messages may be delivered. It calls off a drain.
@@ -146,9 +143,10 @@ func (s *Subscription) Stop(lastSent uint64) {
 }
 
 // Close follows Stop, once the other deliveries have been written. It gives back those that are unsettled.
-func (s *Subscription) Close(done func(*amqp.Error)) {
+// The client can have seen those through lastSeen before it left.
+func (s *Subscription) Close(lastSeen uint64, done func(*amqp.Error)) {
 	ch := s.ch
-	s.giveBackAfter(0, ch.endingAfter(ch.ledger.lastTag))
+	s.giveBackAfter(0, ch.endingAfter(lastSeen))
 	ch.Cancel(s.tag, func(err *amqp.Error) { ch.restAfterPass(ch.ledger.entries.Len(), func() { done(err) }) })
 }
 

@@ -88,3 +88,68 @@ func TestALinkToAQueueWithoutAMajorityHoldsUpNoOther(t *testing.T) {
 	r.settle()
 	a.wantConfirms("++")
 }
+
+// drain returns how many messages a drain has brought when it ends, or -1 if it does not end.
+func (a *app) drain(s *Subscription, credit int, meanwhile func()) int {
+	before, count := len(a.deliveries), -1
+	s.SetCredit(credit)
+	s.Drain(func() { count = len(a.deliveries) - before })
+	meanwhile()
+	a.r.world.RunFor(5 * time.Second)
+	return count
+}
+
+func TestADrainAfterAFenceBringsTheMessagesThatWait(t *testing.T) {
+	r := newRig(t)
+	a := r.beginSession(1)
+	a.fill("q", nil, "1", "2", "3", "4", "5")
+	s := a.attach("q")
+	a.drain(s, 2, r.settle)
+	r.fence()
+	if got := [2]int{a.drain(s, 2, r.settle), a.drain(s, 2, r.settle)}; got != [2]int{2, 1} {
+		t.Errorf("the drains brought %v", got)
+	}
+}
+
+func TestADrainWaitsForTheAckThatFreesAKey(t *testing.T) {
+	r := newRig(t)
+	a := r.beginSession(1)
+	a.durable("results", nil)
+	a.durable("q", amqp.Table{"x-group-header": "k"})
+	for range 2 {
+		a.sendWith("", "q", "job", amqp.Properties{Headers: amqp.Table{"k": 1}})
+	}
+	s, results := a.attach("q"), r.groups[r.record("results").Group]
+	a.drain(s, 1, r.settle)
+	results.stalled = true
+	a.send("", "results", "result")
+	a.Settle(1, false, Ack)
+	if n := a.drain(s, 2, func() { r.settle(); results.resume() }); n != 1 {
+		t.Errorf("the drain brought %d messages", n)
+	}
+}
+
+func TestADrainWaitsForTheHandoverOfASingleActiveConsumer(t *testing.T) {
+	r := newRig(t)
+	first, a := r.connect(0), r.beginSession(1)
+	first.fill("q", amqp.Table{"x-single-active-consumer": true}, "1", "2")
+	first.do(func(done func(*amqp.Error)) { first.Qos(1, 0, false, done) })
+	first.ok(first.consume(Consume{Queue: "q", Tag: "c"}))
+	s := a.attach("q")
+	r.settle()
+	first.do(func(done func(*amqp.Error)) { first.Cancel("c", done) })
+	if n := a.drain(s, 5, r.settle); n != 1 {
+		t.Errorf("the drain brought %d messages", n)
+	}
+}
+
+func TestADetachChargesOnlyWhatItsClientCanHaveSeen(t *testing.T) {
+	r := newRig(t)
+	a := r.beginSession(1)
+	a.fill("q", amqp.Table{"x-delivery-limit": 0}, "seen", "written later")
+	s := a.attach("q")
+	a.drain(s, 2, r.settle)
+	s.Stop(2)
+	a.do(func(done func(*amqp.Error)) { s.Close(1, done) })
+	r.wantQueue("q", "written later*")
+}

@@ -29,7 +29,9 @@ func (ch *Channel) PublishUnconfirmed(m amqp.Message, mandatory bool) {
 }
 
 func (ch *Channel) publishInTurn(m amqp.Message, r request) {
-	r.number, r.sizeBytes = ch.settling.addPublish(), len(m)
+	if r.sizeBytes = len(m); r.number == 0 {
+		r.number = ch.settling.addPublish()
+	}
 	if !r.unconfirmed {
 		r.wait = ch.conn.waits.begin(ch.b.loop.Now)
 	}
@@ -49,8 +51,18 @@ func (ch *Channel) published(r request, isSaved bool) {
 	ch.sink.Published(r.tag, r.sizeBytes, isSaved)
 }
 
+// publishLater puts a publish ahead of any operation that waits for it, as one can if it had a Ticket.
 func (ch *Channel) publishLater(m amqp.Message, r request) {
-	ch.steps = append(ch.steps, step{run: func() { ch.publish(m, r) }})
+	next, at := step{run: func() { ch.publish(m, r) }}, -1
+	if ch.settling.lastReject >= r.number {
+		at = slices.IndexFunc(ch.steps, func(s step) bool { return s.lastReject >= r.number })
+	}
+	if at < 0 {
+		ch.steps = append(ch.steps, next)
+		return
+	}
+	ch.steps = slices.Insert(ch.steps, at, next)
+	ch.advance()
 }
 
 func (ch *Channel) publish(m amqp.Message, r request) {

@@ -79,6 +79,8 @@ type client interface {
 	awaitsStorage()
 	// abandoned reports whether it has stopped waiting for answers.
 	abandoned() bool
+	// yields reports whether a letter that waits for room is to be refused instead.
+	yields(request) bool
 	isConnected() bool
 }
 

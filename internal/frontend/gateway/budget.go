@@ -20,6 +20,8 @@ const (
 	// blockedBytesMax replaces ConnectionBytesMax while publishers are blocked. It is enough
 	// to read past a few waiting publishes to the acknowledgements that may end the block.
 	blockedBytesMax = 1 << 20
+	// blockedV1BytesMax is the same for AMQP 1.0, whose consumers get nothing unless their credit is read.
+	blockedV1BytesMax = 16 << 20
 	// turnBytesMax bounds what all readers have handed to the loop and it has yet to look
 	// at. That bounds the length of a turn, which every confirm waits for several times.
 	turnBytesMax = 4 << 20
@@ -142,11 +144,13 @@ func (b *budget) takeOrQueue(h *fair.Holder, n int64) (taken bool) {
 }
 
 // awaitRoom returns when the connection is within its own limit, or has ended.
-func (b *budget) awaitRoom(blocked func() bool) {
+func (b *budget) awaitRoom(blocked func() bool, isV1 bool) {
 	b.await(&b.memory, func() bool {
 		limit := b.server.opts.ConnectionBytesMax
 		if blocked() && b.server.accounts.memory.Spent() {
 			limit = allowanceBytes // What is left is for those that can make progress.
+		} else if blocked() && isV1 {
+			limit = min(limit, blockedV1BytesMax)
 		} else if blocked() {
 			limit = min(limit, blockedBytesMax)
 		}

@@ -64,6 +64,10 @@ func (ch *channel) receive(e *event) {
 	if e.id == idChannelCloseOk { // The client has read all, and may consume again in its next frame.
 		ch.closeBroker()
 	}
+	if e.delivery.wasAnnounced {
+		ch.receiveAnnounced(e)
+		return
+	}
 	if len(ch.backlog) == 0 && ch.canRun(e) || ch.mayPassConsumes(e) {
 		ch.run(e)
 		return
@@ -80,6 +84,9 @@ func (ch *channel) canRun(e *event) bool {
 		_, crosses := e.method.(*amqp.ChannelClose) // Its answer says that the deliveries have gone back.
 		return ch.state == channelFailed && (!crosses || ch.closing == nil)
 	}
+	if ch.session != nil {
+		return !ch.busy && !ch.session.mustFollowParked(e)
+	}
 	// Waiting until a get has been written keeps a client that does not read from
 	// fetching a whole queue into memory.
 	return !ch.busy && ch.passedTag >= ch.gotTag && (e.message == nil || !ch.conn.holdsPublishes())
@@ -87,6 +94,9 @@ func (ch *channel) canRun(e *event) bool {
 
 // resume runs as much of the backlog as it can.
 func (ch *channel) resume() {
+	if ch.session != nil {
+		ch.session.unpark()
+	}
 	for len(ch.backlog) > 0 && ch.canRun(&ch.backlog[0]) {
 		if ch.isStale(&ch.backlog[0]) {
 			ch.resumeWhenHeard()

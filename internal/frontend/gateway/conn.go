@@ -82,6 +82,7 @@ type conn struct {
 	toldBlocked     bool
 	endWait         func() // tells the broker that publishes are no longer held back; nil while none is
 	blockedChannels int
+	heldWatch       *loop.Timer
 	pinger          pinger
 
 	// What this turn has produced.
@@ -331,6 +332,9 @@ func (c *conn) awaitLeaving() {
 func (c *conn) undone() int {
 	count := c.publishing
 	for _, ch := range c.channels {
+		if ch.session != nil && ch.state == channelOpen {
+			count += len(ch.session.parked)
+		}
 		for i := range ch.backlog {
 			if _, closes := ch.backlog[i].method.(*amqp.ChannelClose); !closes && ch.state == channelOpen {
 				count++
@@ -511,6 +515,7 @@ func (c *conn) holdsPublishes() bool {
 		if c.terms.blockedNotify {
 			c.send(0, &amqp.ConnectionBlocked{Reason: *reason})
 		}
+		c.watchHeld()
 	}
 	return reason != nil || c.state == connEvicting
 }

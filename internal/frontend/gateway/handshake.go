@@ -39,6 +39,8 @@ type terms struct {
 	cancelNotify, blockedNotify bool
 	// channelQos says that the client means every basic.qos for its whole channel.
 	channelQos bool
+	// strandsRejected says that the client sends a rejected message again only if its link ends: see shovelProduct.
+	strandsRejected bool
 }
 
 func (s *Server) properties() amqp.Table {

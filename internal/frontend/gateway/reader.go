@@ -37,7 +37,9 @@ type event struct {
 // deliveryEvent describes a transfer or a disposition.
 type deliveryEvent struct {
 	isSettled bool
-	state     amqp1.Code
+	// wasAnnounced says that an event with idTransferStart came first, and isCutOff that the link ended before the message did.
+	wasAnnounced, isCutOff bool
+	state                  amqp1.Code
 	// A disposition covers the deliveries from id to lastID.
 	id, lastID uint32
 	handle     uint32
@@ -107,7 +109,7 @@ func (r *reader) run() error {
 		}
 		r.post()
 		c.postedBytes.Store(c.readBytes.Load())
-		c.budget.awaitRoom(c.blocked)
+		c.budget.awaitRoom(c.blocked, c.terms.isV1)
 		if !r.payForFrame(needBytes) {
 			return nil
 		}

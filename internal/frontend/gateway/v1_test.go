@@ -19,6 +19,8 @@ func TestAMQP10(t *testing.T) {
 		{"handshakes", refusedHandshakes}, {"heartbeats", heartbeats}, {"outcomes", outcomes}, {"credit", creditIsExact},
 		{"window", sessionWindow}, {"detach", detachBehindAShutWindow}, {"frames", severalFrames}, {"links", refusedLinks},
 		{"messages", refusedMessages}, {"ack", ackBehindADroppedPublish}, {"deletion", deletedQueue}, {"dynamic", dynamicQueue},
+		{"unfinished", ackBehindAnUnfinishedPublish}, {"dynamic-target", dynamicTargetEndsWithItsSession}, {"unbind", unbindSucceedsOnlyIfNothingRoutes},
+		{"shovel", shovelLosesItsLinkInPlaceOfARejection}, {"oversized", oversizedMessageIsChargedOnASettledLink},
 		{"blocked", fullVHost}, {"management", managementRepliesWaitForCredit}, {"operator", closedByAnOperator}, {"violations", violations}, {"noise", randomFrames},
 	} {
 		t.Run(scene.name, func(t *testing.T) { scene.play(t, s) })

@@ -87,6 +87,10 @@ func (p *v1Parser) transfer(f amqp1.Frame, session *inbound) *amqp.Error {
 		payload = link.payload
 	}
 	if t.More && !t.Aborted {
+		if !link.delivery.wasAnnounced && !link.isManagement {
+			p.emit(event{channel: f.Channel, id: idTransferStart, delivery: link.delivery})
+			link.delivery.wasAnnounced = true
+		}
 		return nil
 	}
 	defer p.abandon(link)

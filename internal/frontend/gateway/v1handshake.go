@@ -43,6 +43,7 @@ func (c *conn) negotiateV1(h *handshake) error {
 		c.info.Client = shownProperties(open.Properties.Get)
 		c.info.Client["container_id"] = shownText(open.ContainerID)
 		c.info.VHost, err = c.terms.agreeV1(open)
+		c.terms.strandsRejected = open.Properties.Get("product") == shovelProduct
 	}
 	if refusal, ok := errors.AsType[*amqp.Error](err); ok {
 		h.parting = (&amqp1.Close{Error: conditionOf(refusal)}).Append(c.server.openFrame().Append(nil, 0), 0)
@@ -131,3 +132,7 @@ func (s *Server) openFrame() *amqp1.Open {
 	}
 	return open
 }
+
+// shovelProduct is how RabbitMQ's shovel names itself. It neither repeats nor settles a message that is rejected with an error.
+// Other clients must keep their links, since they do not attach again. See journal/bugs/outage-strands-a-shovels-messages.md.
+const shovelProduct = "AMQP 1.0 client"

@@ -12,7 +12,7 @@ import (
 const unansweredMax = 4096
 
 var (
-	errTurnedAway = amqp1.Errorf(amqp1.ResourceLimitExceeded, "a queue did not take the message: it is full or has just been deleted, or an import has yet to open its route")
+	errTurnedAway = amqp1.Errorf(amqp1.ResourceLimitExceeded, "a queue did not take the message: it or its vhost, disk or node is full, it has just been deleted, or an import has yet to open its route")
 	errGivenUp    = amqp1.Errorf(amqp1.InternalError, "the message may or may not be saved, since a queue or the metadata is unavailable")
 )
 
@@ -42,6 +42,8 @@ type publishing struct {
 type incomingLink struct {
 	destination
 	unanswered uint32
+	// ticket is that of the message which has begun to arrive, or zero.
+	ticket broker.Ticket
 	// answered is set while a detach waits for unanswered to reach zero.
 	answered func()
 }
@@ -49,24 +51,40 @@ type incomingLink struct {
 func (s *session) transfer(e *event) {
 	l := s.links[e.delivery.handle] // The reader has seen it attached.
 	l.deliveryCount++
-	if s.transfers = e.delivery.transfers; s.transfers-s.toldTransfers > incomingWindow/2 {
+	s.transfers += uint32(max(int32(e.delivery.transfers-s.transfers), 0)) // A message that was announced can pass others.
+	if s.transfers-s.toldTransfers > incomingWindow/2 {
 		s.say(s.flow())
 	}
-	switch {
-	case e.message != nil:
-		s.notePublish(e)
-		isMandatory := !e.delivery.isSettled || l.hasQueue()
-		s.work.Transfer(e.message, isMandatory, e.delivery.isSettled, s.track(l, e))
-	case e.err != nil:
-		s.notePublish(e)
-		s.conn.free(e.costBytes - itemBytes) // Published refunds the rest.
-		s.work.RefuseTransfer(e.err, e.delivery.isSettled, s.track(l, e))
-	case e.performative != nil:
+	if e.performative != nil {
 		s.manage(l, e)
-	default: // It was aborted.
+		return
+	}
+	ticket := l.ticket
+	if l.ticket = 0; ticket == 0 {
+		ticket = s.work.AnnounceTransfer()
+	}
+	if isUnfinished := e.message == nil && e.err == nil; isUnfinished {
 		s.conn.free(e.costBytes)
 		l.grantCredit()
+		s.work.CallOffTransfer(ticket, !e.delivery.isCutOff || l.state == linkFailed)
+		return
 	}
+	if l.unanswered++; len(s.parked) > 0 || e.message != nil && s.conn.holdsPublishes() {
+		s.park(l, ticket, e)
+	} else {
+		s.handOver(l, ticket, e)
+	}
+}
+
+// handOver gives the broker a transfer. One without a message is refused.
+func (s *session) handOver(l *link, ticket broker.Ticket, e *event) {
+	if s.notePublish(e); e.message == nil {
+		s.conn.free(e.costBytes - itemBytes) // Published refunds the rest.
+		s.work.RefuseTransfer(ticket, e.err, e.delivery.isSettled, s.track(l, e))
+		return
+	}
+	isMandatory := !e.delivery.isSettled || l.hasQueue()
+	s.work.Transfer(ticket, e.message, isMandatory, e.delivery.isSettled, s.track(l, e))
 }
 
 // hasQueue reports whether all of the link's messages go to one queue.
@@ -76,7 +94,6 @@ func (l *link) hasQueue() bool {
 
 // track returns the tag of a new publish.
 func (s *session) track(l *link, e *event) (tag uint64) {
-	l.unanswered++
 	s.confirmMode = s.confirmMode && !e.delivery.isSettled
 	p := publishing{l, e.delivery.id, e.delivery.isSettled}
 	if last := len(s.freeTags) - 1; last >= 0 {
@@ -139,10 +156,13 @@ func (s *session) Published(tag uint64, sizeBytes int, isSaved bool) {
 		case !isSaved:
 			state.Code, state.Error = amqp1.Rejected, errTurnedAway
 		}
+		if state.Code == amqp1.Rejected && refusal == nil && s.conn.terms.strandsRejected {
+			l.fail(refusalOf(state.Error, amqp.PreconditionFailed))
+		}
 		if l.state < linkFailed {
 			s.addOutcome(p.id, &state)
 		}
-		s.hasUntoldLoss = s.hasUntoldLoss || !isSaved && l.state == linkLeft
+		s.hasUntoldLoss = s.hasUntoldLoss || state.Code != amqp1.Accepted && l.state == linkLeft
 	}
 	// A link without a target outlasts a message that names a bad one, if the client can be told.
 	if isOwnFault := l.address == nil && !p.isSettled; refusal != nil && (!isOwnFault || refusal.Code == amqp.ContentTooLarge) {
@@ -174,7 +194,14 @@ func (l *link) awaitOutcomes(done func()) {
 		l.answered = nil
 		l.session.conn.loop.Defer(done) // It may call the broker.
 	}
-	timer = l.session.conn.loop.After(detachWait, l.answered)
+	timer = l.session.conn.loop.After(detachWait, func() {
+		if s := l.session; s.conn.blocked() && s.consumes() { // It could not be told later, and so its acks would be undone.
+			s.rejectHeld()
+		}
+		if l.answered != nil {
+			l.answered()
+		}
+	})
 }
 
 // addOutcome settles a message at the end of the turn. Consecutive ones that were accepted share a frame.

@@ -166,7 +166,6 @@ func (l *link) declareIfDynamic(t *amqp1.Terminus, queue string, refuse func(*am
 		refuse(unsupported("temporary topics"))
 		return
 	}
-	// If the session ends without a detach, the queue goes with its consumer, or else with the connection.
 	d := broker.QueueDeclare{Name: queue, Exclusive: true, AutoDelete: !l.isIncoming, IgnoresCounts: true}
 	l.session.work.DeclareQueue(d, func(_ broker.QueueInfo, err *amqp.Error) {
 		if err != nil {
@@ -174,8 +173,18 @@ func (l *link) declareIfDynamic(t *amqp1.Terminus, queue string, refuse func(*am
 			return
 		}
 		l.dynamicQueue, t.Address = queue, amqp1.QueueAddress(queue)
+		if l.session.state == channelEnded {
+			l.discardDynamicQueue()
+		}
 		next()
 	})
+}
+
+// discardDynamicQueue is for a link that has ended, and whose queue may still be there.
+func (l *link) discardDynamicQueue() {
+	if s := l.session; l.dynamicQueue != "" && s.conn.broker != nil { // Otherwise it goes with the connection.
+		s.conn.loop.Defer(func() { s.work.Discard(l.dynamicQueue) })
+	}
 }
 
 // answerAttach refuses a link as AMQP 1.0 says: by an attach that lacks our terminus, and then a detach.
@@ -248,9 +257,14 @@ func (l *link) leave(r request, closes bool) {
 	ended := func() {
 		if l.dynamicQueue == "" {
 			answer()
-		} else { // If that fails, the queue goes with the connection.
-			s.work.DeleteQueue(l.dynamicQueue, false, false, func(int, *amqp.Error) { answer() })
+			return
 		}
+		s.work.DeleteQueue(l.dynamicQueue, false, false, func(_ int, err *amqp.Error) {
+			if err != nil {
+				l.discardDynamicQueue()
+			}
+			answer()
+		})
 	}
 	if l.state = max(l.state, linkLeaving); l.isIncoming {
 		l.awaitOutcomes(ended)

@@ -307,13 +307,14 @@ func (l *link) unsubscribe(done func()) {
 		done()
 		return
 	}
+	lastSeen := s.LastBegun()
 	l.subscription.Stop(l.lastSentTag)
 	s.sendWaiting()
 	s.conn.push(output{kind: outMark, written: func() {
 		s.conn.afterSending(func() {
 			delete(s.consumers, l.consumerTag)
 			s.unsettled.forget(l)
-			l.subscription.Close(func(*amqp.Error) { done() })
+			l.subscription.Close(lastSeen, func(*amqp.Error) { done() })
 		})
 	}})
 }

@@ -114,6 +114,7 @@ func (s server) awaitNoMemoryHeld(t *testing.T) {
 type peer struct {
 	net.Conn
 	t      *testing.T
+	user   string
 	queue  string // its address
 	unread []byte
 	// These count transfers: the messages that it has sent, and the frames that it has read.
@@ -125,12 +126,12 @@ func (s server) dial(t *testing.T) *peer {
 	sock, err := net.Dial("tcp", s.amqp)
 	check(t, err)
 	t.Cleanup(func() { sock.Close() })
-	return &peer{Conn: sock, t: t, queue: amqp1.QueueAddress(t.Name()), window: math.MaxInt32}
+	return &peer{Conn: sock, t: t, user: "admin", queue: amqp1.QueueAddress(t.Name()), window: math.MaxInt32}
 }
 
 func (p *peer) logIn(password string) uint8 {
 	p.greet(amqp1.SASLGreeting, amqp1.SASLGreeting)
-	p.send(&amqp1.SASLInit{Mechanism: "PLAIN", InitialResponse: []byte("\x00admin\x00" + password)})
+	p.send(&amqp1.SASLInit{Mechanism: "PLAIN", InitialResponse: []byte("\x00" + p.user + "\x00" + password)})
 	next[*amqp1.SASLMechanisms](p)
 	return next[*amqp1.SASLOutcome](p).Code
 }

@@ -14,6 +14,7 @@ const handleMax = 1<<14 - 1
 const (
 	idTransfer amqp.MethodID = 1 + iota
 	idDisposition
+	idTransferStart
 )
 
 // v1Parser turns the frames of AMQP 1.0 into events. It follows the client's sessions and links, because
@@ -103,12 +104,16 @@ func (p *v1Parser) follow(e *event, performative amqp1.Performative, session *in
 			e.id = idBasicConsume // It takes messages: see isStale.
 		}
 	case *amqp1.Detach:
-		p.abandon(session.links[f.Handle])
+		p.cutOff(e.channel, session.links[f.Handle])
 		delete(session.links, f.Handle)
 	case *amqp1.End:
+		p.cutOffSession(e.channel)
 		p.forget(e.channel)
 		e.method, e.id = &amqp.ChannelClose{}, idChannelClose
 	case *amqp1.Close:
+		for channel := range p.sessions {
+			p.cutOffSession(channel)
+		}
 		e.method, e.id = &amqp.ConnectionClose{}, idConnectionClose
 	default:
 		return violation(amqp1.IllegalState, "unexpected %T on an open connection", f)

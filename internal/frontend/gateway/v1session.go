@@ -26,6 +26,7 @@ type session struct {
 	firstIncomingID, transfers, toldTransfers uint32
 
 	incoming
+	held
 	outgoing
 	// replyLinks has the links on which management requests are answered, by name.
 	replyLinks map[string]*link
@@ -68,15 +69,23 @@ func (s *session) say(p amqp1.Performative) {
 // flow returns the session's part of a flow.
 func (s *session) flow() *amqp1.Flow {
 	s.toldTransfers = s.transfers
+	window := uint32(incomingWindow)
+	if s.isShut {
+		window = 0
+	}
 	return &amqp1.Flow{
-		NextIncomingID: amqp1.Some(s.firstIncomingID + s.transfers), IncomingWindow: incomingWindow,
+		NextIncomingID: amqp1.Some(s.firstIncomingID + s.transfers), IncomingWindow: window,
 		NextOutgoingID: s.nextOutgoingID, OutgoingWindow: math.MaxInt32,
 	}
 }
 
 // serve carries out any event of an open session but its end.
 func (s *session) serve(e *event) {
-	if e.id == idTransfer {
+	switch e.id {
+	case idTransferStart:
+		s.links[e.delivery.handle].ticket = s.work.AnnounceTransfer()
+		return
+	case idTransfer:
 		s.transfer(e)
 		return
 	}
@@ -85,7 +94,9 @@ func (s *session) serve(e *event) {
 		s.attach(p.Attach, p.destination, e.costBytes)
 		return
 	case *amqp1.Attach:
-		s.attach(p, destination{}, e.costBytes)
+		if s.attach(p, destination{}, e.costBytes); s.isShut {
+			s.reviewWindow()
+		}
 		return
 	case *amqp1.Flow:
 		s.takeFlow(p)
@@ -144,10 +155,14 @@ func (s *session) dropped() {
 	s.releaseLinks(s.admittedLinks)
 	for _, l := range s.links {
 		l.dropReplies()
+		l.discardDynamicQueue()
+	}
+	for i := range s.parked {
+		s.conn.free(s.parked[i].costBytes)
 	}
 	for i := range s.waiting {
 		s.refund(&s.waiting[i])
 	}
 	s.windowWatch.Stop()
-	s.links, s.replyLinks, s.outgoing = nil, nil, outgoing{}
+	s.links, s.replyLinks, s.outgoing, s.held = nil, nil, outgoing{}, held{}
 }

@@ -8,8 +8,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -37,7 +39,7 @@ func Parse(payload []byte) (*Request, *amqp.Error) {
 		return nil, amqp.Errorf(amqp.ContentTooLarge, "a management request may have at most %d bytes (%w)", RequestBytesMax, health.ArgumentBytes)
 	}
 	var s amqp1.Sections
-	if err := s.Parse(payload); err != nil {
+	if err := s.Parse(amqp1.SortSections(payload)); err != nil { // RabbitMQ's Python client puts the body first.
 		return nil, amqp.Errorf(amqp.SyntaxError, "%s", err.Description)
 	}
 	run, err := parseOperation(&s)
@@ -57,34 +59,41 @@ func parseOperation(s *amqp1.Sections) (operation, error) {
 	if len(segments) > 2 && path != "/auth/tokens" {
 		segment, segments[2] = segments[2], "*"
 	}
-	in := new(input)
-	var run operation
-	switch string(s.Subject) + " " + strings.Join(segments, "/") {
-	case "GET /queues/*":
-		run = describeQueue(broker.QueueDeclare{Name: in.name(in.unescape(segment)), Passive: true})
-	case "PUT /queues/*":
-		run = describeQueue(in.queue(segment, body))
-	case "DELETE /queues/*":
-		run = deleteQueue(in.name(in.unescape(segment)))
-	case "DELETE /queues/*/messages":
-		run = purgeQueue(in.name(in.unescape(segment)))
-	case "PUT /exchanges/*":
-		run = declareExchange(in.exchange(segment, body))
-	case "DELETE /exchanges/*":
-		run = deleteExchange(in.exchangeName(in.unescape(segment)))
-	case "POST /bindings":
-		run = bind(in.binding(body))
-	case "GET /bindings":
-		run = listBindings(in.bindingOfPairs(query, "&", url.QueryUnescape))
-	case "DELETE /bindings/*":
-		run = unbind(in.bindingOfPairs(segment, ";", url.PathUnescape))
-	case "PUT /auth/tokens":
-		run = renewToken(string(as[[]byte](in, "token", body)))
-	default:
+	read := requests[string(s.Subject)+" "+strings.Join(segments, "/")]
+	if read == nil {
 		return nil, fmt.Errorf("unknown request '%.20s %.200s'", s.Subject, s.To)
 	}
+	in := new(input)
+	run := read(in, parts{segment, query, body})
 	return run, in.err
 }
+
+// parts are what a request has beyond its pattern. The segment stands for the pattern's asterisk.
+type parts struct {
+	segment, query string
+	body           any
+}
+
+// requests has the reader of each request, by its pattern.
+var requests = map[string]func(*input, parts) operation{
+	"GET /queues/*": func(in *input, r parts) operation {
+		return describeQueue(broker.QueueDeclare{Name: in.name(in.unescape(r.segment)), Passive: true})
+	},
+	"PUT /queues/*":             func(in *input, r parts) operation { return describeQueue(in.queue(r.segment, r.body)) },
+	"DELETE /queues/*":          func(in *input, r parts) operation { return deleteQueue(in.name(in.unescape(r.segment))) },
+	"DELETE /queues/*/messages": func(in *input, r parts) operation { return purgeQueue(in.name(in.unescape(r.segment))) },
+	"PUT /exchanges/*":          func(in *input, r parts) operation { return declareExchange(in.exchange(r.segment, r.body)) },
+	"DELETE /exchanges/*":       func(in *input, r parts) operation { return deleteExchange(in.exchangeName(in.unescape(r.segment))) },
+	"POST /bindings":            func(in *input, r parts) operation { return bind(in.binding(r.body)) },
+	"GET /bindings": func(in *input, r parts) operation {
+		return listBindings(in.bindingOfPairs(r.query, "&", url.QueryUnescape))
+	},
+	"DELETE /bindings/*": func(in *input, r parts) operation { return unbind(in.bindingOfPairs(r.segment, ";", url.PathUnescape)) },
+	"PUT /auth/tokens":   func(in *input, r parts) operation { return renewToken(string(as[[]byte](in, "token", r.body))) },
+}
+
+// Patterns lists the method and the path of each request.
+func Patterns() []string { return slices.Sorted(maps.Keys(requests)) }
 
 // Serve carries out the request, on the loop, and calls done once. ch must come from OpenSession.
 //

@@ -76,16 +76,20 @@ func bind(b broker.Binding) operation {
 }
 
 // unbind removes the binding whose arguments have the digest, if there is one.
+// RabbitMQ's Go client sends an empty digest whatever the arguments. It must not hear that a binding is gone which still routes.
 func unbind(b broker.Binding, digest string) operation {
-	if digest == "" {
-		return func(c *call) { c.changeBinding(b, c.ch.Unbind) }
-	}
 	return func(c *call) {
 		c.ch.Bindings(b, func(found []broker.Binding, err *amqp.Error) {
-			if i := slices.IndexFunc(found, func(b broker.Binding) bool { return digestOf(b.Args) == digest }); i >= 0 {
+			switch i := slices.IndexFunc(found, func(b broker.Binding) bool { return digestOf(b.Args) == digest }); {
+			case i >= 0:
 				c.changeBinding(found[i], c.ch.Unbind)
-			} else {
+			case digest != "", err != nil && err.Limit == "" && err.Code != amqp.NotFound:
 				c.finish(err)
+			case len(found) > 0:
+				c.explain(http.StatusConflict, "nothing was unbound, since each binding with this source, destination and key has arguments: "+
+					"delete the location that GET /bindings gives for it")
+			default:
+				c.changeBinding(b, c.ch.Unbind)
 			}
 		})
 	}

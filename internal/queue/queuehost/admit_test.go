@@ -18,7 +18,10 @@ type waiter struct {
 	publisher
 	held      int
 	abandoned bool
+	yields    bool
 }
+
+func (w *waiter) Yields(uint64) bool { return w.yields }
 
 func (w *waiter) Abandoned() bool { return w.abandoned }
 
@@ -76,9 +79,10 @@ func TestHeldPublishesFailWhenNothingIsLeftToWaitFor(t *testing.T) {
 		event func(*world, *waiter)
 		want  error
 	}{
-		"the client has gone":      {func(_ *world, p *waiter) { p.abandoned = true }, session.ErrNoRoom},
-		"the queue has no leader":  {func(w *world, _ *waiter) { w.elect(nil) }, session.ErrUnavailable},
-		"the queue has been ended": {func(w *world, _ *waiter) { w.nodes[4].queue.Seal(session.SealOptions{}, always, func(int, error) {}) }, session.ErrGone},
+		"the client has gone":         {func(_ *world, p *waiter) { p.abandoned = true }, session.ErrNoRoom},
+		"the gateway takes them back": {func(_ *world, p *waiter) { p.yields = true }, session.ErrRejected},
+		"the queue has no leader":     {func(w *world, _ *waiter) { w.elect(nil) }, session.ErrUnavailable},
+		"the queue has been ended":    {func(w *world, _ *waiter) { w.nodes[4].queue.Seal(session.SealOptions{}, always, func(int, error) {}) }, session.ErrGone},
 	} {
 		w, p := newWorld(t, 1, queue.Settings{}), new(waiter)
 		w.noRoom = true

@@ -105,13 +105,18 @@ func (c *Consumer) askWhatIsOwed(earlierQuestions int) {
 	}
 	// The answer counts the deliveries that are held now, so it says which delivery will be the last.
 	settled := k.received - uint64(len(c.unsettled)-c.void)
-	drains, restarts, recalls, wasSuspended := k.drains, c.restarts, c.recalls, c.suspended
+	drains, restarts, recalls := k.drains, c.restarts, c.recalls
 	c.reviewLoanSoon()
+	s.submitSettlements()
+	// A settlement that the queue has yet to hear may free a key.
+	allowance, hasHeardAll := c.allowance(), c.loan.postponed == 0
 	s.ask(queue.Command{Verb: queue.Owed, Consumer: c.id}, func(r queue.Result, err error) {
 		s.client.loop.Defer(func() { // after the deliveries, and any fence, that came with the answer
-			isCurrent := drains == k.drains && restarts == c.restarts && recalls == c.recalls && !wasSuspended
+			isCurrent := drains == k.drains && restarts == c.restarts && recalls == c.recalls && hasHeardAll
+			// If the consumer had no room, the queue may have more. A delivery can take room and yet use no credit: see Unsent.
+			hasNoMore := r.Code != queue.Loading && allowance != queue.Paused && r.Messages < allowance
 			switch {
-			case err == nil && isCurrent && r.Code != queue.Loading && k.received >= settled+r.Messages:
+			case err == nil && isCurrent && hasNoMore && k.received >= settled+r.Messages:
 				k.isAsking = false
 				c.endDrain()
 			case k.drained == nil || drains != k.drains:

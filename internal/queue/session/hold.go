@@ -39,6 +39,12 @@ type Waiter interface {
 	Abandoned() bool
 }
 
+// Yielder is a Confirmer that may take back a publish which is held.
+type Yielder interface {
+	// Yields reports whether the publish with a tag is to fail with ErrRejected, and wait no longer.
+	Yields(tag uint64) bool
+}
+
 // hold is the publishes of a session that wait for disk space.
 //
 // Invariant: while on, every message among the pending commands has a number of at
@@ -106,6 +112,10 @@ func (s *session) poll() {
 		w, ok := p.confirmer.(Waiter)
 		// A dead letter is still in its own queue, which tries again.
 		return ok && w.Abandoned() || p.Verb == queue.Forward && now-h.began >= tellAfter
+	})
+	s.failHeld(ErrRejected, func(p *pending) bool {
+		y, ok := p.confirmer.(Yielder)
+		return ok && y.Yields(p.tag)
 	})
 	if !h.told && h.reason != "" && now-h.began >= tellAfter {
 		h.told = true

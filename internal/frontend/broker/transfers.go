@@ -1,0 +1,73 @@
+package broker
+
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+// A session goes on while one of its messages is still arriving, or is held back by the gateway. So a message takes
+// its place ahead of later acks first, and is handed over when it is ready.
+
+// A Ticket is that place. It is never zero, and is used once: by Transfer, RefuseTransfer or CallOffTransfer.
+type Ticket uint64
+
+// AnnounceTransfer makes later acks wait for a message.
+func (ch *Channel) AnnounceTransfer() Ticket { return Ticket(ch.settling.addPublish()) }
+
+// Transfer is Publish, or PublishUnconfirmed for a message that its client has settled. Both are answered with their tag.
+func (ch *Channel) Transfer(t Ticket, m amqp.Message, mandatory, isSettled bool, tag uint64) {
+	ch.publishInTurn(m, request{tag: tag, number: uint64(t), mandatory: mandatory, unconfirmed: isSettled})
+}
+
+// RefuseTransfer stands for a Transfer whose message could not be read or, without a reason, has no room.
+// Later acks depend on it as on any that is refused.
+func (ch *Channel) RefuseTransfer(t Ticket, why *amqp.Error, isSettled bool, tag uint64) {
+	ch.sink.(SessionSink).Refused(why)
+	ch.answered(letter{request: request{tag: tag, number: uint64(t), unconfirmed: isSettled}}, unsaved)
+	ch.progressed()
+}
+
+// CallOffTransfer stands for a Transfer whose message will not come. Later acks count only if its client knows that.
+func (ch *Channel) CallOffTransfer(t Ticket, isKnown bool) {
+	if isKnown {
+		ch.settling.resolve(uint64(t))
+	} else {
+		ch.settling.drop(uint64(t))
+	}
+	ch.progressed()
+}
+
+// HoldsUpSettlements reports whether an ack or a reject is waiting for a publish.
+func (ch *Channel) HoldsUpSettlements() bool { return len(ch.settling.waiting) > 0 }
+
+// HoldsUpOperations reports whether an operation is waiting for its turn.
+func (ch *Channel) HoldsUpOperations() bool { return ch.waitingOperations > 0 }
+
+// RefuseHeld nacks the publishes that wait for room in their vhost or on a disk. It keeps those whose client would not be told.
+func (ch *Channel) RefuseHeld() {
+	pb := &ch.publisher
+	if ch.yieldsThrough = ch.settling.lastPublish; !pb.heldForStorage {
+		return
+	}
+	line := pb.line
+	pb.line = slices.DeleteFunc(slices.Clone(line), func(p *publish) bool { return ch.yields(p.request) })
+	for _, p := range line {
+		if ch.yields(p.request) {
+			p.failed = true
+			pb.legEnded(p)
+		}
+	}
+	pb.pump()
+}
+
+// yields implements client.
+func (ch *Channel) yields(r request) bool {
+	return ch.isSession && !r.unconfirmed && r.number <= ch.yieldsThrough
+}
+
+// Yields implements session.Yielder.
+func (pb *publisher) Yields(id uint64) bool { return pb.client.yields(pb.b.publishes.all[id].request) }
+
+// Yields implements session.Yielder.
+func (ln *lane) Yields(id uint64) bool { return ln.pb.Yields(id) }

@@ -1,0 +1,27 @@
+# Consuming on a session whose publishes are held
+
+Clients of AMQP 1.0 put publishers and consumers on one session, and get nothing without fresh credit. At a limit, [one held message stopped both](bugs/full-vhost-stops-a-sessions-consumers.md).
+Three things must hold: the limit, promise 7, and that consumers can make room.
+
+| option | why it lost |
+|---|---|
+| Let credit pass, and nothing else | Acks still wait. The check's client consumed 170 messages and then stood still. |
+| Shut the session's window, as RabbitMQ does | One message has always arrived by then. And a library that keeps a result back may send its job's ack first. |
+| Let acks pass | It breaks promise 7. |
+| Let an ack pass the messages that came before its delivery | A steady publisher always has a later one, which waits behind those. |
+| Admit as many bytes as the waiting acks would free | The held messages can exceed all that the vhost stores, and acks can be undone afterwards. A disk has no such room. |
+| Reject every held message at once | Plain publishers would get errors at each short block. |
+| **Reject those that keep consumers waiting** | Chosen. A written nack is one of the ends that promise 7 names. |
+
+Only the first and the last were run. The others lost by reasoning.
+
+A message waits in one of three places: parked in the gateway, in the publisher's line for its vhost, or in a queue's session for a disk. `rejectHeld` covers all three.
+It acts if an ack waits, if a session with consumers has other work waiting, or if the connection has consumers and is no longer read. The 3 s let a short block pass without errors.
+
+A parked message takes a ticket at the gate, so later acks wait there, and do not time out. Management requests and the session's end stay behind parked messages, since they could change their fate.
+A session without consumers does get a window of 0, which keeps its messages out of the way of the connection's other sessions.
+
+## What cannot be mended
+
+A message that was sent settled has no outcome. It cannot be stored past the limit, promise 7 says that it is kept, and no ack may pass it.
+So its session gets credit and deliveries, but its acks wait until the workers' advance or another consumer makes room. A channel of AMQP 0-9-1 is in the same position.

@@ -13,15 +13,19 @@ A client that does not read its socket is closed by the writer's timeout. Delive
 
 ## Fix
 
-If a session has taken no frame for a minute, and the node is short of memory for deliveries, its connection is evicted. That counts as no delivery attempt.
-A shut window is ordinary flow control, so on a node with room it may last for ever.
+The first fix evicted a session that had taken no frame for a minute on a node that was short of memory. A review found it partial: others waited for up to two minutes,
+one frame a minute escaped it, and a client could be evicted for what others held. To evict after 10 s was turned down, since a slow worker might then never finish a job.
 
-The 10 s after which *incoming* sheds a connection would free the others sooner. But a worker whose jobs take longer than that might then never finish one.
+Now such a node gives back the deliveries that have waited for a second and have not begun. They keep their places, and the links their credit, which the queues hear of again when the window opens.
+Only a delivery that has begun must stay. Its connection is evicted if it stays unfinished for a minute of the shortage, however many frames were taken, and only if that connection holds over 256 KiB.
+The same applies after a fence, when the waiting deliveries may not be the queue's latest, and so cannot be undone in one step.
+
+A shut window is ordinary flow control, so on a node with room it may last for ever.
 
 ## Test
 
-`TestAShutSessionWindowDoesNotStarveOtherConsumers` also requires that the client is left alone while there is room.
+`TestDeliveriesThatWaitForAWindowGoBackWhenMemoryIsShort`, and `TestAShutSessionWindowDoesNotStarveOtherConsumers`, which also requires that the client is left alone while there is room.
 
-## What remains
+## Cost
 
-The other consumers can wait for up to two minutes. A client that takes one frame a minute is not evicted.
+During a shortage, a slow session's messages are fetched again. A client that begins a large message on each of many sessions can still hold that memory for a minute, as can one that stops reading its socket.

@@ -219,6 +219,22 @@ func (l *ledger) restore(taken []settlement) {
 	}
 }
 
+// remove forgets some deliveries that have been neither written nor settled. Their tags are in order.
+func (l *ledger) remove(tags []uint64) {
+	kept, _ := l.find(tags[0])
+	l.settledBefore = min(l.settledBefore, kept)
+	for i := kept; i < l.entries.Len(); i++ {
+		e := *l.entries.At(i)
+		if _, goes := slices.BinarySearch(tags, e.tag); !goes {
+			*l.entries.Edit(kept) = e
+			kept++
+		} else if !e.noAck {
+			l.freePrefetch(e)
+		}
+	}
+	l.entries.Truncate(kept)
+}
+
 func (l *ledger) isFinished(i int) bool { return i < l.passedBefore && l.entries.At(i).settled }
 
 // held returns the deliveries that a close gives back: those that are unsettled, and those that need no ack and were never written.

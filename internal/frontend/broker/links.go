@@ -10,6 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session"
 )
 
 // A session of AMQP 1.0 is a Channel. It differs in that its links fail one at a time, and its consumers go by credit.
@@ -133,6 +134,25 @@ func (s *Subscription) SetCredit(count int) { s.session.SetCredit(count) }
 
 // Drain calls done, perhaps at once, when the credit is used up or the queue has no more. There is no credit then.
 func (s *Subscription) Drain(done func()) { s.session.Drain(done) }
+
+// TakeBack undoes the link's latest deliveries, of which the client has seen nothing, and reports whether it could.
+// The caller then does not call Passed for them.
+func (s *Subscription) TakeBack(tags []uint64) bool {
+	l := &s.ch.ledger
+	var deliveries []session.Delivery
+	for _, tag := range tags {
+		i, isHeld := l.find(tag)
+		if !isHeld || l.entries.At(i).settled && !s.noAck {
+			return false
+		}
+		deliveries = append(deliveries, l.entries.At(i).delivery)
+	}
+	if !s.session.TakeBack(deliveries) {
+		return false
+	}
+	l.remove(tags)
+	return true
+}
 
 // Stop ends the deliveries. Those after lastSent, of which the client will get none, go back without an attempt.
 // The caller still calls Passed for them.

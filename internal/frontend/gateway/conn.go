@@ -84,6 +84,8 @@ type conn struct {
 	blockedChannels int
 	heldWatch       *loop.Timer
 	pinger          pinger
+	// awaitingWindowBytes is the size of the messages that wait for the windows of its sessions.
+	awaitingWindowBytes int
 
 	// What this turn has produced.
 	outputs    *batch[output]

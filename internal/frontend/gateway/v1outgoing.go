@@ -4,15 +4,13 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/amqp1"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
-
-// windowTimeout is how long a session's window may stay shut while other consumers need its deliveries' memory. Tests shorten it.
-var windowTimeout = writeTimeout
 
 // outgoing is a session's state for the messages that it sends.
 type outgoing struct {
@@ -21,6 +19,10 @@ type outgoing struct {
 	window, nextOutgoingID uint32
 	waiting                []transfer
 	windowWatch            *loop.Timer
+	// crowdingSince is when the first of waiting became so, or the node last had room, whichever is later.
+	crowdingSince time.Duration
+	// withholdsCredit says that the queues are not told of the links' credit: see giveBackWaiting.
+	withholdsCredit bool
 	// deliveries counts those that have begun. A delivery-id is the low half of its number.
 	deliveries uint64
 	unsettled  unsettled
@@ -50,6 +52,9 @@ type transfer struct {
 	amqp1.Outgoing
 	label    transferLabel
 	hasBegun bool
+	// These are set if it has to wait for the window.
+	waitsSince  time.Duration
+	pinnedBytes int
 
 	// These are for a message from a queue.
 	tag         uint64
@@ -115,12 +120,15 @@ func (l *link) takeCredit(f *amqp1.Flow) {
 }
 
 func (l *link) useCredit() {
-	if l.subscription == nil {
+	switch {
+	case l.subscription == nil:
 		if l.sendReplies(); l.wantsDrain {
 			l.drained()
 		}
-	} else if l.subscription.SetCredit(int(l.credit())); l.wantsDrain {
-		l.subscription.Drain(l.drained)
+	case !l.session.withholdsCredit || l.credit() == 0:
+		if l.subscription.SetCredit(int(l.credit())); l.wantsDrain {
+			l.subscription.Drain(l.drained)
+		}
 	}
 	l.sayOwedFlow()
 }
@@ -182,42 +190,27 @@ func (t *transfer) bytes() int { return len(t.Head) + len(t.Body) + len(t.Tail) 
 // send uses one credit of the transfer's link.
 func (s *session) send(t *transfer) {
 	t.link.deliveryCount++
+	sizeBytes := t.bytes()
 	if len(s.waiting) > 0 || !s.sendFrames(t) {
 		t.Head = slices.Clone(t.Head)
 		if len(t.Body) < writeBytes { // See detach.
 			t.Body = slices.Clone(t.Body)
 		}
+		if t.waitsSince, t.pinnedBytes = s.conn.loop.Now(), sizeBytes; len(s.waiting) == 0 {
+			s.crowdingSince = t.waitsSince
+		}
 		s.waiting = append(s.waiting, *t)
+		s.conn.awaitingWindowBytes += sizeBytes
 		t.link.waiting++
 		s.watchWindow()
 	}
 }
 
-// watchWindow evicts a client that takes no frames on a node that is short of memory for deliveries.
-// Its socket is idle, so the writer's timeout would never end it.
-func (s *session) watchWindow() {
-	if len(s.waiting) == 0 || s.windowWatch.Pending() {
-		return
-	}
-	sentBefore := s.nextOutgoingID
-	s.windowWatch = s.conn.loop.After(windowTimeout, func() {
-		s.windowWatch = nil
-		switch {
-		case s.state != channelOpen:
-		case s.nextOutgoingID == sentBefore && slices.ContainsFunc(s.waiting, crowdsOthers):
-			s.conn.evict(amqp.Errorf(amqp.ResourceError, "this node is short of memory for deliveries, and the incoming-window of session %d has been shut for over %v", s.id, windowTimeout))
-		default:
-			s.watchWindow()
-		}
-	})
-}
-
-func crowdsOthers(t transfer) bool { return t.lease.Holder != nil && t.lease.Holder.CrowdsOthers() }
-
 func (s *session) sendWaiting() {
 	for len(s.waiting) > 0 && s.sendFrames(&s.waiting[0]) {
 		l := s.waiting[0].link
-		s.waiting[0] = transfer{}
+		s.conn.awaitingWindowBytes -= s.waiting[0].pinnedBytes
+		s.waiting[0], s.crowdingSince = transfer{}, s.conn.loop.Now()
 		if s.waiting = s.waiting[1:]; len(s.waiting) == 0 {
 			s.waiting = nil
 		}

@@ -100,6 +100,7 @@ func (s *session) serve(e *event) {
 		return
 	case *amqp1.Flow:
 		s.takeFlow(p)
+		s.resumeCredit()
 	case *amqp1.Detach:
 		s.takeDetach(p)
 	default:
@@ -162,6 +163,7 @@ func (s *session) dropped() {
 	}
 	for i := range s.waiting {
 		s.refund(&s.waiting[i])
+		s.conn.awaitingWindowBytes -= s.waiting[i].pinnedBytes
 	}
 	s.windowWatch.Stop()
 	s.links, s.replyLinks, s.outgoing, s.held = nil, nil, outgoing{}, held{}

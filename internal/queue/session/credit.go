@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/backoff"
@@ -48,6 +49,25 @@ func (d Delivery) Unsent() {
 		c.credit.left++
 		c.hurryCredit()
 	}
+}
+
+// TakeBack undoes the consumer's latest deliveries, oldest first, which its client has not been sent. They keep their places and their flags.
+// It reports false, and does nothing, if they are not the latest, as can be after a fence.
+func (c *Consumer) TakeBack(deliveries []Delivery) bool {
+	first, later := deliveries[0], 0
+	for number := range c.unsettled {
+		if number >= first.number {
+			later++
+		}
+	}
+	if c.stopped || later != len(deliveries) || slices.ContainsFunc(deliveries, func(d Delivery) bool { return d.Void() || d.number < first.number }) {
+		return false
+	}
+	prefetch := c.options.Prefetch
+	c.Withhold(first)
+	c.reviewLoanSoon()
+	c.SetPrefetch(prefetch, nil)
+	return true
 }
 
 // creditAtQueue is how many more deliveries will come if the queue is told nothing further.

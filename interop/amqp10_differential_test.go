@@ -30,8 +30,9 @@ var deliberateIn10 = map[string]map[string]string{
 		"annotated has the annotations":      "[None, None, None]",
 		"annotated-dead has the annotations": "[None, 'rejected', 'annotated-dead']",
 	},
-	"endings":    {"unsettled at the end of its link": "m again 1"},
-	"settlement": {"an aborted transfer": "['accepted', ['the next first 0']]", "settling second": "0"},
+	"permissions": {"inspect, theirs": unauthorized},
+	"endings":     {"unsettled at the end of its link": "m again 1"},
+	"settlement":  {"an aborted transfer": "['accepted', ['the next first 0']]", "settling second": "0"},
 	"refusals": {
 		"a missing vhost":   "connection ended: amqp:not-allowed",
 		"another user's ID": "rejected",

@@ -19,7 +19,7 @@ const (
 )
 
 // cache holds the records that this node's clients have used. Nobody keeps it
-// current, and nobody has to: a deleted queue is sealed in its own log, and a
+// current, so it only serves to find a queue: a deleted queue is sealed in its own log, and a
 // moved one is looked for again. But metadata that begins an era may have forgotten a queue, and
 // given its name to another. So a record from an earlier era is not used until it has been looked up again.
 type cache struct {

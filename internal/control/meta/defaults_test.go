@@ -102,7 +102,7 @@ func TestWhatAnUpgradeMeansForConsumers(t *testing.T) {
 	if !record("ledger").Settings.ActiveYields || record("old").Settings.ActiveYields {
 		t.Error("only the quorum queue's consumer must yield")
 	}
-	if !record("old").ShowsAttempts() || record("new").ShowsAttempts() {
+	if !record("old").ShowsAttempts(false) || record("new").ShowsAttempts(false) {
 		t.Error("only the older untyped queue must show attempts")
 	}
 }
@@ -118,7 +118,7 @@ func TestAQueueThatWasForgottenComesBackWithWhatItsTypeMeant(t *testing.T) {
 	for _, q := range forgotten {
 		f.ok(Readmit{Queue: q})
 	}
-	if f.Lookup(Name{"/", "plain"}).ShowsAttempts() || !f.Lookup(Name{"/", "ledger"}).Settings.ActiveYields {
+	if f.Lookup(Name{"/", "plain"}).ShowsAttempts(false) || !f.Lookup(Name{"/", "ledger"}).Settings.ActiveYields {
 		t.Error("the untyped queue must still hide attempts, and the quorum queue's consumer must still yield")
 	}
 }

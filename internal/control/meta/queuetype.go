@@ -7,10 +7,10 @@ import (
 // IsDeclaredQuorum reports whether the queue's arguments make it a quorum queue.
 func (q *Queue) IsDeclaredQuorum() bool { return declaration(q).IsDeclaredQuorum() }
 
-// ShowsAttempts reports whether the queue's redeliveries have the header x-delivery-count.
-func (q *Queue) ShowsAttempts() bool {
+// ShowsAttempts reports whether the queue's redeliveries have the header x-delivery-count, with or without a delivery limit.
+func (q *Queue) ShowsAttempts(hasLimit bool) bool {
 	if declaration(q).IsUntyped() {
-		return !q.HidesAttempts || q.Settings.DeliveryLimit.Set
+		return !q.HidesAttempts || hasLimit
 	}
 	return q.IsDeclaredQuorum()
 }

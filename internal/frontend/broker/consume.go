@@ -224,7 +224,7 @@ func (ch *Channel) reportCancelled() {
 
 // handOver gives a delivery its tag, and its message the form that clients see.
 func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, noAck bool, now moment) Delivery {
-	out := asDelivered(q, d.Payload, int(d.Attempts))
+	out := asDelivered(q, d.Payload, int(d.Attempts), d.Counting)
 	if ch.moving.isOn {
 		out.Message = ch.moving.show(d.Payload)
 	}

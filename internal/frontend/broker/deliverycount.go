@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
 
 // The header x-delivery-count follows RabbitMQ 4.2. A classic queue never adds it. A quorum queue shows how often the message
@@ -38,7 +39,7 @@ func countOfRejections(v any) int64 {
 }
 
 // asDelivered gives a message of q, which has been given back so many times, the form that clients see.
-func asDelivered(q *meta.Queue, payload []byte, attempts int) Delivery {
+func asDelivered(q *meta.Queue, payload []byte, attempts int, counting protocol.Counting) Delivery {
 	from, stored := amqp.Message(payload).CutQuarantine()
 	d, count := Delivery{Message: withoutTrail(stored), quarantinedFrom: string(from)}, int64(attempts)
 	if len(d.Message) < len(stored) {
@@ -50,9 +51,12 @@ func asDelivered(q *meta.Queue, payload []byte, attempts int) Delivery {
 			count = countOfRejections(rejections)
 		}
 	}
-	if count > 0 && q.ShowsAttempts() {
+	if count > 0 && counting == 0 {
+		counting = protocol.CountingOf(&q.Settings)
+	}
+	if count > 0 && q.ShowsAttempts(counting&protocol.HasDeliveryLimit != 0) {
 		h := d.Message.Header().WithField(deliveryCountHeader, count)
-		isRetry := attempts > 0 && q.Settings.Work.Rules().Retry.Type != 0
+		isRetry := attempts > 0 && counting&protocol.HasDelayedRetry != 0
 		if isRetry {
 			h = h.WithField(acquiredCountHeader, count)
 		}

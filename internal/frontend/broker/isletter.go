@@ -10,7 +10,7 @@ func (d *Delivery) IsDeadLetter() bool {
 
 // IsDeadLetter is Delivery.IsDeadLetter for a message that was browsed in a queue. Any goroutine may call it.
 func IsDeadLetter(q *meta.Queue, payload []byte) bool {
-	d := asDelivered(q, payload, 0)
+	d := asDelivered(q, payload, 0, 0)
 	d.gotFrom = q.Name
 	return d.IsDeadLetter()
 }

@@ -39,7 +39,7 @@ func (ch *Channel) MayRead(name string, done func(*meta.Queue, *amqp.Error)) {
 
 // Show gives a message that was browsed the form that a consumer would see, if the user may see it.
 func (ch *Channel) Show(q *meta.Queue, payload []byte, attempts int) (Delivery, *amqp.Error) {
-	d := asDelivered(q, payload, attempts)
+	d := asDelivered(q, payload, attempts, 0)
 	return d, ch.conn.maySee(d)
 }
 
@@ -62,11 +62,8 @@ func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error))
 			}
 			done(false, unlessNotFound(err))
 		}
-		ch.findQueue(from, refuse, func(q *meta.Queue, failed func(error)) {
-			if !mayHaveDiedIn(q, d) {
-				done(false, nil)
-				return
-			}
+		isOrigin := func(q *meta.Queue) bool { return mayHaveDiedIn(q, d) }
+		ch.findQueue(from, refuse, onlyIf(isOrigin, func() { done(false, nil) }, func(q *meta.Queue, failed func(error)) {
 			ch.move(d.Tag, m, q, func(err error) {
 				switch err {
 				case nil, session.ErrRejected, session.ErrAbandoned:
@@ -77,7 +74,7 @@ func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error))
 					failed(err)
 				}
 			})
-		})
+		}))
 	})
 }
 

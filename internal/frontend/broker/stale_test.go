@@ -31,3 +31,22 @@ func TestASenderCannotAttachToAQueueThatWasDeletedThroughAnotherNode(t *testing.
 		t.Errorf("the attach got %v", err)
 	}
 }
+
+func TestAGatewayFollowsAPolicyThatCameAfterItHadUsedTheQueue(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("dead", nil)
+	a.fill("work", nil, "m")
+	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": "dead", "delivery-limit": 20})
+	a.Settle(a.mustGet("work", false).Tag, false, Requeue)
+	again := a.mustGet("work", false)
+	if count, _ := again.Message.Header().Field(deliveryCountHeader); count != int64(1) {
+		t.Errorf("the count of deliveries is %v", count)
+	}
+	a.Settle(again.Tag, false, Reject)
+	r.settle()
+	letter := a.mustGet("dead", false)
+	if moved, err := call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) }); !moved || err != nil {
+		t.Errorf("moved is %v: %v", moved, err)
+	}
+}

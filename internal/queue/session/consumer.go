@@ -126,6 +126,7 @@ type Delivery struct {
 	hasKey      bool // so the next message of that key waits for the ack
 	// ContinuesRun says that the consumer's previous delivery has the same key, and may be unsettled.
 	ContinuesRun bool
+	Counting     protocol.Counting
 	// Attempts counts earlier deliveries that the application gave back.
 	Attempts int
 
@@ -470,7 +471,7 @@ func (c *Consumer) deliver(in *protocol.Delivery) {
 	s.unsettled++
 	c.hurryIfShort()
 	d := Delivery{
-		Payload: in.Payload, Redelivered: in.Redelivered, hasKey: in.HasKey, ContinuesRun: in.ContinuesRun, Attempts: int(in.Attempts),
+		Payload: in.Payload, Redelivered: in.Redelivered, Counting: in.Counting, hasKey: in.HasKey, ContinuesRun: in.ContinuesRun, Attempts: int(in.Attempts),
 		consumer: c, number: s.voided + in.Number, cost: queue.Cost(len(in.Payload)), serial: in.Serial,
 	}
 	c.charge(int64(d.cost) + unsettledBytes)

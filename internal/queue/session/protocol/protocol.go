@@ -219,10 +219,11 @@ type Delivery struct {
 	Redelivered      bool
 	HasKey           bool // see queue.Message; only a queue with settings of version.Third sets it
 	ContinuesRun     bool // see queue.Session; an older release ignores it
+	Counting         Counting
 	Payload          []byte
 }
 
-// The flags of a Delivery.
+// The flags of a Delivery. Its Counting has the highest bits.
 const (
 	flagRedelivered = 1 << iota
 	flagHasKey
@@ -235,7 +236,7 @@ func (d *Delivery) Append(b []byte) []byte { return append(d.AppendHead(b), d.Pa
 // AppendHead is Append without the payload, which comes last.
 func (d *Delivery) AppendHead(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.Number), d.Consumer), d.Serial), d.Attempts)
-	var flags byte
+	flags := byte(d.Counting)
 	if d.Redelivered {
 		flags |= flagRedelivered
 	}
@@ -251,7 +252,7 @@ func (d *Delivery) AppendHead(b []byte) []byte {
 // ReadDelivery decodes what Append wrote. The payload is not copied.
 func ReadDelivery(r *wire.Reader) Delivery {
 	number, consumer, serial, attempts, flags := r.Uint(), r.Uint(), r.Uint(), uint32(r.Uint()), r.Byte()
-	return Delivery{number, consumer, serial, attempts, flags&flagRedelivered != 0, flags&flagHasKey != 0, flags&flagContinuesRun != 0, r.Bytes()}
+	return Delivery{number, consumer, serial, attempts, flags&flagRedelivered != 0, flags&flagHasKey != 0, flags&flagContinuesRun != 0, Counting(flags) & allCounting, r.Bytes()}
 }
 
 // Redirect says that its sender does not lead the queue.

@@ -81,11 +81,15 @@ Nothing was lost. But the mover knows how many deliveries are due, so it now wai
 ## Test
 
 `interop`: `TestALastAttemptThatTheTargetRefusesWithAnErrorIsKept`, `TestALastAttemptIsKeptUntilTheMoverMayPublishAgain`, `TestRabbitMQ4LastAckOfAFailedMoveAdmitsNoDelivery`,
-`TestLastAttemptsInHandAreMovedAfterTheSourceHasTakenThemBack` and `TestAQueueThatOneCrashWouldEmptyIsMovedOnlyWithConsent` are for the last section.
+`TestLastAttemptsInHandAreMovedAfterTheSourceHasTakenThemBack` and `TestAQueueWhoseLimitCountsTheMoverIsMovedOnlyWithConsent` are for the last section.
 
 `interop`: `TestALastAttemptBehindARefusedBatchIsKept` and `TestRabbitMQ4GuardOfTheOrderCostsNoLastAttemptBehindItsBatch` are for the one before it.
 
 `interop`: `TestAMessageOnItsLastAttemptIsKeptUntilTheTargetHasRoom`, `TestRabbitMQ4BacklogThatCannotFitIsNotTakenUnderADeliveryLimitOfZero`, `TestRunsAgainstAFullTargetDoNotWearOutMessages`, `TestRabbitMQ4GuardOfTheOrderCostsNoLastAttempt` and `TestALowDeliveryLimitDoesNotKeepMessagesFromATargetWithRoom`.
+
+## Since then
+
+The mover now [refuses every limit that would count it](../migrate-does-no-harm.md), so all of the above holds only with `--allow-last-attempts`.
 
 ## Cost
 

@@ -47,7 +47,7 @@ func (r *returned) push(m Message) {
 
 // note counts a message that has joined a rank, or left it.
 func (r *returned) note(m *Message, sign int) {
-	if r.count += sign; m.Serial() >= neverDelivered {
+	if r.count += sign; m.serial() >= neverDelivered {
 		r.firsts += sign
 	}
 }

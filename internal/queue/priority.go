@@ -120,10 +120,18 @@ const rankShift = 54
 
 func (m *Message) rank() int64 { return m.place >> rankShift }
 
-// Serial is the number of the message's first delivery among the queue's, which no other message has.
-func (m *Message) Serial() uint64 { return uint64(m.place & (1<<rankShift - 1)) }
+// Serial is the same in every delivery of the message, and no other message has it.
+func (m *Message) Serial() uint64 {
+	if n := m.ordinal(); n != 0 {
+		return ordinalMax + n
+	}
+	return m.serial()
+}
 
-func (m *Message) wasDelivered() bool { return m.Serial() != 0 }
+// serial is the number, among the queue's deliveries, of the message's first since it was published or has paused.
+func (m *Message) serial() uint64 { return uint64(m.place & (1<<rankShift - 1)) }
+
+func (m *Message) wasDelivered() bool { return m.serial() != 0 }
 
 // nextLine returns the line from which the next message comes, and its rank. That is nil if it is a returned one.
 func (q *Queue) nextLine() (next *line, rank int64) {

@@ -90,7 +90,7 @@ func (q *Queue) reviewPauses() {
 			p.awaitsLoad = p.awaitsLoad || l.len() > 0
 			continue
 		case isOn:
-			p.due.consider(l, int64(m.Serial()))
+			p.due.consider(l, int64(m.serial()))
 		default:
 			p.due.consider(l, 0)
 		}

@@ -114,7 +114,7 @@ func (q *Queue) workDeadline() int64 {
 const neverDelivered = 1 << (rankShift - 1)
 
 // isRepeat reports whether a ready message has been delivered before.
-func (m *Message) isRepeat() bool { return m.wasDelivered() && m.Serial() < neverDelivered }
+func (m *Message) isRepeat() bool { return m.wasDelivered() && m.serial() < neverDelivered }
 
 // readmit puts a message that was set aside behind the returned ones of its priority, and so ahead of the fresh ones.
 func (q *Queue) readmit(m Message) {

@@ -206,3 +206,23 @@ func TestAGetDoesNotRepeatWhatItsOpenTransactionHasSettledBeforeAFence(t *testin
 	a.Close(nil)
 	r.wantQueue("q", "2*")
 }
+
+func TestAConsumerIsNotSentWhatItStillHoldsAfterAFenceAndARetryElsewhere(t *testing.T) {
+	r := newRig(t)
+	a, other := r.connect(1), r.connect(0)
+	a.fill("q", amqp.Table{"x-delayed-retry-type": "all", "x-delayed-retry-min": 1000}, "1")
+	a.ok(a.consume(Consume{Queue: "q"}))
+	r.settle()
+	l := r.nodes[1].loop.(*virtual.Loop)
+	l.Pause()
+	r.world.RunFor(12 * time.Second)
+	other.Settle(other.mustGet("q", false).Tag, false, Requeue)
+	l.Resume()
+	r.world.RunFor(5 * time.Second)
+	wantStrings(t, "deliveries", bodies(a.deliveries), "1")
+
+	a.Settle(1, false, Ack)
+	r.settle()
+	a.Close(nil)
+	r.wantQueue("q")
+}

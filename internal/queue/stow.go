@@ -13,8 +13,9 @@ import (
 
 const (
 	returnLinesMax = 256
-	// stowMessagesMax bounds the work of one Stow.
+	// These bound the work of one Stow, and the bodies that are on disk twice because of it.
 	stowMessagesMax = 8192
+	stowBytesMax    = 4 << 20
 	// stowedAtHand bounds a return line's first page, which stays in memory.
 	stowedAtHand = 32
 )
@@ -104,19 +105,19 @@ func (q *Queue) stow(above int) {
 	if q.stowed == nil {
 		q.stowed = new(stowage)
 	}
-	left := stowMessagesMax
-	for i := 0; i < len(q.returned.ranks) && left > 0; i++ {
+	var moved totals
+	for i := 0; i < len(q.returned.ranks) && !moved.fillAStow(); i++ {
 		if r := &q.returned.ranks[i]; r.len() > above {
 			first := r.pop()
-			count := min(r.len(), left)
-			q.stowFrom(r, count, min(above, stowedAtHand))
+			q.stowFrom(r, min(above, stowedAtHand), &moved)
 			r.push(first)
-			left -= count
 		}
 	}
 }
 
-func (q *Queue) stowFrom(r *returnedRank, count, atHand int) {
+func (t *totals) fillAStow() bool { return t.count >= stowMessagesMax || t.bytes >= stowBytesMax }
+
+func (q *Queue) stowFrom(r *returnedRank, atHand int, moved *totals) {
 	s := q.stowed
 	at := s.lineFor(r.first())
 	if at == returnLinesMax {
@@ -126,14 +127,15 @@ func (q *Queue) stowFrom(r *returnedRank, count, atHand int) {
 		s.lines, s.lastPlaces = append(s.lines, &furtherLine{id: firstReturnLine + LineID(at)}), append(s.lastPlaces, 0)
 	}
 	l := s.lines[at]
-	from := l.pushed
-	for range count {
+	from, wasEmpty := l.pushed, l.len() == 0
+	for r.len() > 0 && !moved.fillAStow() {
 		m := r.pop()
 		q.returned.note(&m, -1)
+		moved.add(&m, +1)
 		m.Reason, s.lastPlaces[at] = isStowed, m.place
 		l.add(m)
 	}
-	if l.len() == count {
+	if wasEmpty {
 		q.spill(l.id, from+uint64(atHand))
 	}
 	q.spill(l.id, l.pushed)

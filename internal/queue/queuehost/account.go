@@ -51,12 +51,12 @@ func (a *account) join(name string) *vhostUse {
 // isSpent reports whether the account has reached a bound. Zero is none.
 func (a *account) isSpent(bound int64) bool { return bound > 0 && a.bytes >= bound }
 
-// isSpentByVHostOf reports whether it has, and a part's vhost has an equal share or more.
-func (a *account) isSpentByVHostOf(p part, bound int64) bool {
-	return a.isSpent(bound) && p.vhost != nil && p.vhost.bytes >= bound/int64(len(a.vhosts))
+// isSpentByVHost reports whether it has, and a vhost has an equal share or more. That is nil if it uses none.
+func (a *account) isSpentByVHost(v *vhostUse, bound int64) bool {
+	return a.isSpent(bound) && v != nil && v.bytes >= bound/int64(len(a.vhosts))
 }
 
-// isSpentBy reports whether the part has an equal share of that too.
+// isSpentBy reports whether a part's vhost has, and the part has an equal share of that too.
 func (a *account) isSpentBy(p part, bound int64) bool {
-	return a.isSpentByVHostOf(p, bound) && p.bytes >= bound/int64(len(a.vhosts))/p.vhost.copies
+	return a.isSpentByVHost(p.vhost, bound) && p.bytes >= bound/int64(len(a.vhosts))/p.vhost.copies
 }

@@ -26,6 +26,7 @@ type Disks interface {
 // its lines in memory, have no room. The other commands stay, so acks and purges still go through.
 // See hold.go in package session for the gateway's half.
 func (l *leader) admit(k *link, b *batch) {
+	l.confineIfDue()
 	k.deferring = k.deferring && !b.resumes
 	if b.messageBytes == 0 {
 		return

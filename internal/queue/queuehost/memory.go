@@ -71,7 +71,7 @@ func (l *leader) parksUnconfined() bool {
 // allowance is what the queue's keys should be confined to, or zero.
 func (l *leader) allowance() int {
 	switch all, bound := &l.host.memory.waiting, l.host.options.WaitingBytesMax; {
-	case all.isSpentByVHostOf(l.memory.waiting, 2*bound):
+	case all.isSpent(2*bound) && all.isSpentByVHost(all.vhosts[l.vhost()], 2*bound):
 		return leastAllowance
 	case all.isSpentBy(l.memory.waiting, bound):
 		return sparingAllowance
@@ -82,7 +82,7 @@ func (l *leader) allowance() int {
 // isShortOfMemory reports whether leaders should save what they can without making any message wait.
 func (h *Host) isShortOfMemory() bool { return h.memory.waiting.isSpent(h.options.WaitingBytesMax / 2) }
 
-// confineIfDue keeps the queue's allowance up to date.
+// confineIfDue keeps the queue's allowance up to date. It also precedes each batch, since a first consumer has a whole page parked at once.
 func (l *leader) confineIfDue() {
 	has, isHeeded := l.state().Allowance()
 	if !isHeeded {

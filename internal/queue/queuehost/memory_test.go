@@ -107,6 +107,18 @@ func TestWorkersEmptyAConfinedBacklogInOrderThroughElections(t *testing.T) {
 	}
 }
 
+func TestAQueueIsConfinedBeforeItsFirstConsumerAndUntilOthersFreeMemory(t *testing.T) {
+	w, _ := shortOfMemory(t, queue.Settings{Work: queue.WorkOf(queue.WorkRules{KeyIsRoutingKey: true})}, 10, 200)
+	var others part
+	w.leader.host.memory.waiting.set(&others, 2*waitingBound, w.leader.machine.vhost)
+	w.hold(10)
+	if w.RunFor(10 * time.Second); w.stats().Extra.Parked != leastAllowance {
+		t.Errorf("while memory is short, the queue has %+v", w.stats())
+	}
+	w.leader.host.memory.waiting.set(&others, 0, nil)
+	w.await("the rest", 2*time.Second, func() bool { return w.stats().Extra.Parked == 190 })
+}
+
 func TestMessagesThatWereGivenBackLeaveMemoryAndKeepTheirOrder(t *testing.T) {
 	const messages = 12_000
 	w, _ := shortOfMemory(t, queue.Settings{}, 1, messages)

@@ -1,0 +1,18 @@
+package queue
+
+import "testing"
+
+func TestOneStowRewritesFewLargeBodies(t *testing.T) {
+	q := &Queue{isFourth: true}
+	for i := range 300 {
+		q.putBack(Message{source: uint64(i + 1), Offset: 1, Length: 1 << 20, place: int64(i + 1)})
+	}
+	for stows := 1; q.IsStowable(256); stows++ {
+		if q.stow(256); q.stowed.len() != 4*stows || len(q.stowed.lines) != 1 {
+			t.Fatalf("%d stows have moved %d messages into %d lines", stows, q.stowed.len(), len(q.stowed.lines))
+		}
+	}
+	if q.returned.len() != 256 {
+		t.Errorf("%d messages are left in memory", q.returned.len())
+	}
+}

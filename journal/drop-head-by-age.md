@@ -31,8 +31,10 @@ Only the last was built. In memory, each chunk of 1,024 messages remembers its o
 
 ## What it costs
 
-A drop from a page takes a read and a commit. It goes on for as long as the oldest message is in that page or in memory. Workers mostly fail messages in the order in which they got them, so that is a long run.
-If the order is wholly random, it is about one message for each commit, and a fast publisher keeps the queue over its limit until it slows down. We preferred that to dropping the wrong message.
+To reach a page takes a read and a commit. That page then stays at hand. Workers mostly fail messages in the order in which they got them, so it serves a long run of drops.
+At first it was forgotten after its op. A steady publisher would then always have left some excess, for which a purge waits.
+
+If the order is wholly random, it is about one drop for each commit: 5,000 took 15 s on three cores of a busy machine. A faster publisher keeps the queue over its limit until it slows down. We preferred that to dropping the wrong message.
 
 ## Priorities
 

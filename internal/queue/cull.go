@@ -69,20 +69,37 @@ func (q *Queue) PageToCull() (address uint64, ok bool) {
 	return address, ok
 }
 
-// culling is the page of the Cull that is being applied.
+// culling is the page of the latest Cull. It stays at hand, since the next to be dropped are often there too. It is replaced, never changed.
 type culling struct {
+	head     []byte
 	address  uint64
 	messages []Message // by age
 }
 
-// cull drops the excess for as long as the eldest message is in memory, or in the page with this head.
-func (q *Queue) cull(head []byte) {
+// cullingOf returns nil for anything but the head of a page.
+func cullingOf(head []byte) *culling {
 	page, messages := ReadPage(head)
+	if len(messages) == 0 {
+		return nil
+	}
 	slices.SortFunc(messages, byAge)
-	q.culling = &culling{page.From, messages}
-	q.dropExcess()
+	return &culling{slices.Clone(head[:page.HeadBytes]), page.From, messages}
+}
+
+// append may be called on nil.
+func (c *culling) append(b []byte) []byte { return wire.Bytes(b, cmp.Or(c, new(culling)).head) }
+
+// reviewCulling lets go of a page that is in no middle any more.
+func (q *Queue) reviewCulling() {
+	if q.culling == nil {
+		return
+	}
+	for l := range q.asideLines {
+		if _, ok := l.middle.ages.find(q.culling.address); ok {
+			return
+		}
+	}
 	q.culling = nil
-	q.passOrphanedKeys()
 }
 
 // dropFromPage kills the eldest message of one of a line's pages, unless that must wait for its Cull.
@@ -107,6 +124,7 @@ func (q *Queue) dropFromPage(l *line, position int) bool {
 		q.readyBodyBytes -= int64(m.bodyBytes)
 		q.kill(m, MaxLen)
 	}
+	q.passOrphanedKeys()
 	return true
 }
 

@@ -84,6 +84,25 @@ func TestDropHeadFindsTheOldestPausedMessagesOnDiskAndLeavesTheRestThere(t *test
 	}
 }
 
+// A purge waits while there is any excess, so a steady publisher must not keep some there.
+func TestDropHeadReadsAPageOnceForARunOfItsMessages(t *testing.T) {
+	q := newFourthQueue(t, Settings{MaxLength: LimitOf(100), DeadLetter: true}, WorkRules{Retry: oneSecond})
+	q.publish(make([]string, 100)...)
+	q.do(Command{Verb: Consume, Consumer: 1, N: 50}, Command{Verb: Consume, Consumer: 2, N: 50})
+	for _, consumer := range []uint64{2, 1} {
+		q.do(Command{Verb: Release, Consumer: consumer, N: 100, Outcome: Crash})
+		q.spill(pauseLine(1000))
+	}
+	q.publish("")
+	q.cullOnce()
+	for range 60 {
+		q.publish("")
+	}
+	if q.expectDeadThrough(61); q.culling != nil {
+		t.Error("the page is still in memory")
+	}
+}
+
 func TestDropHeadWaitsForNoPageThatWasGivenUp(t *testing.T) {
 	q, id := pausedAtRandom(t, 200), pauseLine(1000)
 	q.reconfigure(Settings{MaxLength: LimitOf(150)}, WorkRules{Retry: oneSecond})

@@ -32,6 +32,9 @@ func (q *Queue) WaitingMemoryBytes() int64 {
 	if s := q.stowed; s != nil {
 		messages += s.count.atHand
 	}
+	if c := q.culling; c != nil {
+		messages += len(c.messages)
+	}
 	if w := q.work; w != nil {
 		messages += w.pauses.count.atHand + w.keys.inLines.atHand
 		bytes = listedMemoryBytes*w.keys.table.listed + laneMemoryBytes*q.idleKeys()

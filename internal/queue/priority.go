@@ -87,6 +87,7 @@ func (q *Queue) countOthers() {
 		s.count = countLines(s.lines)
 	}
 	q.recountWork()
+	q.reviewCulling()
 }
 
 // othersUnlessEmpty spares a queue whose consumers keep up the pass over its lines.

@@ -80,7 +80,7 @@ type Queue struct {
 
 	work    *work // nil without retries and keys
 	still   *stillness
-	culling *culling // nil between ops
+	culling *culling
 
 	sessions  []*Session // by gateway
 	consumers turns
@@ -202,7 +202,9 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 	case Stow:
 		q.stow(int(min(op.First, math.MaxInt32)))
 	case Cull:
-		q.cull(op.Commands)
+		q.culling = cullingOf(op.Commands)
+		q.reviewCulling()
+		q.dropExcess()
 	case Confine:
 		q.confine(op.First)
 	case GiveUp:
@@ -515,7 +517,8 @@ func (q *Queue) seal() {
 		q.touch(s)
 	}
 	q.returned, q.fresh, q.others, q.dead.line, q.consumers = returned{}, line{}, nil, line{}, turns{}
-	q.unacked, q.bytes, q.readyBodyBytes, q.inOthers, q.work, q.stowed = 0, 0, 0, othersCount{}, nil, nil
+	q.unacked, q.bytes, q.readyBodyBytes, q.inOthers, q.work = 0, 0, 0, othersCount{}, nil
+	q.stowed, q.culling = nil, nil
 	q.dead.outbox.Plan, q.inbox, q.handover = nil, inbox{}, handover{}
 	if q.results != nil {
 		q.results.line, q.results.outbox.Plan = line{}, nil

@@ -21,6 +21,7 @@ type Frozen struct {
 	held        []frozenLedger
 	returned    returned
 	stowed      *stowage
+	culling     *culling
 	isFourth    bool
 	dead, fresh line
 	results     *outflow
@@ -46,7 +47,7 @@ func (q *Queue) Freeze() *Frozen {
 		format = thirdFormat
 	}
 	if q.isFourth {
-		format, f.isFourth, f.stowed = fourthFormat, true, q.stowed.freeze()
+		format, f.isFourth, f.stowed, f.culling = fourthFormat, true, q.stowed.freeze(), q.culling
 	}
 	w.b = wire.Bool(wire.Bool(append(w.b, format), q.configured), q.sealed)
 	w.b = appendSettings(wire.Uint(w.b, q.revision), q.settings)
@@ -136,6 +137,7 @@ func (f *Frozen) Encode() (state []byte, live []uint64, blocks cold.Set) {
 	}
 	if f.isFourth {
 		w.stowage(f.stowed)
+		w.b = f.culling.append(w.b)
 	}
 
 	// Only the fresh messages are sure to be in order. They are usually most,
@@ -341,7 +343,7 @@ func Restore(state []byte) (*Queue, error) {
 			r.work()
 		}
 		if q.isFourth {
-			q.stowed = r.stowage()
+			q.stowed, q.culling = r.stowage(), cullingOf(r.Bytes())
 		}
 		q.countOthers()
 	}

@@ -76,7 +76,7 @@ type pager struct {
 // pagers has one for each line.
 type pagers struct {
 	first   [queue.DeadLine + 1]pager
-	further []*pager // by ID
+	further map[queue.LineID]*pager
 	results *pager
 
 	stow, cull, confine chore
@@ -95,8 +95,8 @@ func (ps *pagers) of(id queue.LineID) *pager {
 		}
 		return ps.results
 	}
-	for len(ps.further) <= int(id) {
-		ps.further = append(ps.further, nil)
+	if ps.further == nil {
+		ps.further = map[queue.LineID]*pager{}
 	}
 	if ps.further[id] == nil {
 		ps.further[id] = new(pager)

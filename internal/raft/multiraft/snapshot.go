@@ -174,11 +174,12 @@ func (r *Replica) restore(d decoded) {
 	if r.fill = nil; d.image.filling {
 		r.fill = &filling{}
 	}
+	r.label = d.image.label // The machine asks for it.
 	r.machine.Restore(d.state)
 	r.liveBytes = r.machine.LiveBytes()
 	r.peakBytes = r.liveBytes // The log that follows may free it all in one step.
 	r.cold.Open(coldOwner{r}, d.image.manifest)
-	r.label, r.applied, r.appliedTerm = d.image.label, d.Index, d.Term
+	r.applied, r.appliedTerm = d.Index, d.Term
 	r.checkpointed, r.saving, r.hadReplaced = d.Index, nil, r.cold.KeepsReplaced()
 	r.lineage, r.respilledAt = d.image.lineage, d.image.respilledAt
 	r.members.set(d.image.prior, d.image.config)

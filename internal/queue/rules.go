@@ -63,6 +63,9 @@ type WorkRules struct {
 	KeyPrefetch uint16
 }
 
+// IsSuspect reports whether the message was last given back as the one that a Crash is blamed on.
+func (m *Message) IsSuspect() bool { return m.tag&isSuspect != 0 }
+
 // OrdersByKey reports whether new messages can have keys.
 func (r WorkRules) OrdersByKey() bool { return r.KeyIsRoutingKey || r.KeyHeader != "" }
 

@@ -222,7 +222,11 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 	case Owed:
 		return q.owed(s.consumer(c.Consumer))
 	case Cancel, Release:
-		if q.cancel(s, c); q.handover.awaits(s, c.Consumer) {
+		wasDeserted := q.deserted
+		if q.cancel(s, c); c.Options&NeverStarted != 0 {
+			q.deserted = wasDeserted
+		}
+		if q.handover.awaits(s, c.Consumer) {
 			return Result{Code: HandsOver}
 		}
 	case Keep:

@@ -98,7 +98,11 @@ func (ch *Channel) subscription(c Consume, byCredit bool, done answer[string]) a
 
 // taking returns a handle through which an operation takes messages.
 func (ch *Channel) taking(q *meta.Queue, askedAt time.Duration) *session.Queue {
-	return ch.b.handle(q).Pinging(ch.ping).Late(ch.b.loop.Now() - askedAt).LookingUpTimeout(ch.b.timeoutOf(q))
+	var worker *session.Worker
+	if _, hasClient := ch.sink.(Witness); hasClient { // The node's own channels hold many messages, and none can crash them.
+		worker = &ch.limiter.worker
+	}
+	return ch.b.handle(q).For(worker).Pinging(ch.ping).Late(ch.b.loop.Now() - askedAt).LookingUpTimeout(ch.b.timeoutOf(q))
 }
 
 func (ch *Channel) ping(answered func()) { ch.sink.Ping(answered) }

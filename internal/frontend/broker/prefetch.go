@@ -50,6 +50,8 @@ func (ch *Channel) Qos(prefetchCount, prefetchBytes int, global bool, done func(
 type limiter struct {
 	ch    *Channel
 	limit int // zero is none
+	// worker lets the sessions hold messages back from all of the channel's consumers at once.
+	worker session.Worker
 
 	// held has a turn for each delivery that a consumer holds, in order of arrival. Those of
 	// deliveries that were given back stay until they reach the front, where there is never one.

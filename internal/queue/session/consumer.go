@@ -67,6 +67,7 @@ type ConsumeOptions struct {
 	AutoAck, Exclusive bool
 	// ByCredit has SetCredit limit the deliveries, in place of Prefetch. It needs version.Third.
 	ByCredit bool
+	worker   *Worker
 }
 
 // Receiver is given a consumer's messages.
@@ -88,6 +89,8 @@ type Consumer struct {
 	// suspended says that it gets nothing, because its client has not been heard since a late start, or the last of its restarts.
 	suspended bool
 	restarts  uint64
+	// isAside says that it gets nothing, because its worker holds a suspect.
+	isAside bool
 	// void counts those of unsettled that the queue has taken back.
 	void int
 
@@ -211,6 +214,7 @@ func (d Delivery) forget() bool {
 		c.refund(c.chargedBytes)
 	}
 	c.session.unsettled--
+	c.reviewIsolation()
 	return true
 }
 
@@ -296,7 +300,7 @@ func (c *Consumer) CancelAmong(others LastCancel, done func()) {
 		}
 		return
 	}
-	p := pending{Command: queue.Command{Verb: queue.Cancel, Consumer: c.id, N: s.seen}, lasting: true}
+	p := pending{Command: c.farewell(queue.Cancel, 0), lasting: true}
 	p.done = func(r queue.Result, err error) {
 		if c.got == nil && (r.Code == queue.HandsOver || err == ErrUnavailable) {
 			c.awaitClose(others, closeGrace)
@@ -320,7 +324,16 @@ func (c *Consumer) Release(o queue.Outcome) {
 	c.noteReturned(math.MaxUint64)
 	s.unsettled -= len(c.unsettled)
 	c.unsettled, c.void = nil, 0
-	s.submit(pending{Command: queue.Command{Verb: queue.Release, Consumer: c.id, N: s.seen, Outcome: s.client.understood(o)}, lasting: true})
+	s.submit(pending{Command: c.farewell(queue.Release, s.client.understood(o)), lasting: true})
+}
+
+// farewell returns the consumer's Cancel or Release.
+func (c *Consumer) farewell(v queue.Verb, o queue.Outcome) queue.Command {
+	command, active := queue.Command{Verb: v, Consumer: c.id, N: c.session.seen, Outcome: o}, c.session.client.Version
+	if !c.started && active != nil && active() >= version.Fourth {
+		command.Options = queue.NeverStarted
+	}
+	return command
 }
 
 // QueueVanished reports whether the queue was deleted without telling this node, as happens when its node is given up.
@@ -461,7 +474,7 @@ func (s *session) recipient(id uint64) *Consumer {
 
 func (c *Consumer) deliver(in *protocol.Delivery) {
 	s := c.session
-	if s.voided+in.Number <= c.ignoreThrough || c.options.ByCredit && !c.useCredit(s.voided+in.Number) {
+	if s.voided+in.Number <= c.ignoreThrough || c.standsAside(s.voided+in.Number) || c.options.ByCredit && !c.useCredit(s.voided+in.Number) {
 		return
 	}
 	if c.unsettled == nil {
@@ -474,7 +487,9 @@ func (c *Consumer) deliver(in *protocol.Delivery) {
 		Payload: in.Payload, Redelivered: in.Redelivered, Counting: in.Counting, hasKey: in.HasKey, ContinuesRun: in.ContinuesRun, Attempts: int(in.Attempts),
 		consumer: c, number: s.voided + in.Number, cost: queue.Cost(len(in.Payload)), serial: in.Serial,
 	}
-	c.charge(int64(d.cost) + unsettledBytes)
+	if c.charge(int64(d.cost) + unsettledBytes); in.IsSuspect {
+		c.isolate(d)
+	}
 	if c.got == nil {
 		if c.to.Deliver(d); c.credit.left == 0 {
 			c.endDrain()

@@ -57,6 +57,7 @@ func (c *Consumer) restart() {
 	}
 	c.suspended, c.void, c.credit.loweredBy = true, 0, 0
 	c.restarts++
+	c.reviewIsolation()
 	for number := range c.unsettled {
 		if number <= c.session.voidThrough {
 			c.void++
@@ -198,7 +199,7 @@ func (c *Consumer) awaitClient(answered func()) {
 func (c *Consumer) allowance() uint64 {
 	count := max(c.options.Prefetch, 0)
 	switch {
-	case c.suspended || count == queue.Paused || count > 0 && count <= c.void:
+	case c.suspended || c.isAside || count == queue.Paused || count > 0 && count <= c.void:
 		return queue.Paused
 	case c.options.ByCredit:
 		return uint64(cmp.Or(c.loan.lent, queue.Paused))

@@ -29,7 +29,9 @@ type get struct {
 // not called and the message stays in its place.
 func (q *Queue) Get(autoAck bool, done func(d *Delivery, ready int, err error)) (abandon func()) {
 	g := &get{queue: q, autoAck: autoAck, done: done}
-	if s := q.session(); s.backlogged {
+	if s := q.session(); q.worker.isolationIn(s) != nil {
+		q.client.loop.Defer(func() { g.peeked(protocol.Counts{}, true) })
+	} else if s.backlogged {
 		g.take()
 	} else {
 		s.peek(true, g.peeked)
@@ -66,7 +68,7 @@ func (g *get) abandon() {
 }
 
 func (q *Queue) take(autoAck bool, done func(*Delivery, int, error)) *Consumer {
-	c := q.session().newGet(ConsumeOptions{AutoAck: autoAck}, q.ping, q.client.loop.Now(), done)
+	c := q.session().newGet(ConsumeOptions{AutoAck: autoAck, worker: q.worker}, q.ping, q.client.loop.Now(), done)
 	c.session.timeout.lookUp = q.lookUpTimeout
 	if q.isLate() {
 		c.giveUpIfUnheard()

@@ -16,6 +16,7 @@ type Queue struct {
 	hint   []ident.Node
 	tenant string
 	ping   Ping
+	worker *Worker
 
 	lookUpTimeout func(done func(time.Duration))
 	lateBy        time.Duration
@@ -101,6 +102,7 @@ func (q *Queue) Stalled() bool {
 // an error the consumer is over.
 func (q *Queue) Consume(o ConsumeOptions, to Receiver, done func(error)) *Consumer {
 	s := q.session()
+	o.worker = q.worker
 	c := s.newConsumer(o, q.ping)
 	s.timeout.lookUp = q.lookUpTimeout
 	c.to, c.suspended, c.askedAt = to, q.isLate(), q.client.loop.Now()

@@ -21,6 +21,7 @@ func (d Delivery) Postponed(is bool) {
 	c := d.consumer
 	if is {
 		c.loan.postponed++
+		d.endIsolation()
 		c.hurryIfShort()
 	} else if c.loan.postponed--; c.loan.lent > c.loan.postponed {
 		c.reviewLoanSoon()

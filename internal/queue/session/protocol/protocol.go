@@ -219,6 +219,7 @@ type Delivery struct {
 	Redelivered      bool
 	HasKey           bool // see queue.Message; only a queue with settings of version.Third sets it
 	ContinuesRun     bool // see queue.Session; an older release ignores it
+	IsSuspect        bool // see queue.Message; likewise
 	Counting         Counting
 	Payload          []byte
 }
@@ -228,6 +229,7 @@ const (
 	flagRedelivered = 1 << iota
 	flagHasKey
 	flagContinuesRun
+	flagIsSuspect
 )
 
 // Append encodes d.
@@ -246,13 +248,16 @@ func (d *Delivery) AppendHead(b []byte) []byte {
 	if d.ContinuesRun {
 		flags |= flagContinuesRun
 	}
+	if d.IsSuspect {
+		flags |= flagIsSuspect
+	}
 	return wire.Count(append(b, flags), len(d.Payload))
 }
 
 // ReadDelivery decodes what Append wrote. The payload is not copied.
 func ReadDelivery(r *wire.Reader) Delivery {
 	number, consumer, serial, attempts, flags := r.Uint(), r.Uint(), r.Uint(), uint32(r.Uint()), r.Byte()
-	return Delivery{number, consumer, serial, attempts, flags&flagRedelivered != 0, flags&flagHasKey != 0, flags&flagContinuesRun != 0, Counting(flags) & allCounting, r.Bytes()}
+	return Delivery{number, consumer, serial, attempts, flags&flagRedelivered != 0, flags&flagHasKey != 0, flags&flagContinuesRun != 0, flags&flagIsSuspect != 0, Counting(flags) & allCounting, r.Bytes()}
 }
 
 // Redirect says that its sender does not lead the queue.

@@ -55,6 +55,25 @@ type Registration struct {
 	// Rewound says that the metadata has since gone on at the risk of loss, or without a sound
 	// copy in some quorum, and so may have forgotten a later run. Its Suspensions then count only with a Receipt.
 	Rewound bool
+	// Earlier are the node's last few runs before Boot that have registered, in order. The metadata fills it in, from version.Fourth on.
+	Earlier []ident.Boot `cbor:",omitempty"`
+}
+
+// earlierMax is how many times a node may have restarted since a second history left the true one, and still be told so.
+const earlierMax = 128
+
+// Following returns r as the successor of old.
+func (r Registration) Following(old Registration) Registration {
+	if r.Earlier = old.Earlier; old.Boot != 0 && old.Boot != r.Boot {
+		r.Earlier = slices.Concat(old.Earlier[max(len(old.Earlier)+1-earlierMax, 0):], []ident.Boot{old.Boot})
+	}
+	return r
+}
+
+// Denies reports whether a run has certainly never registered in this history of the metadata.
+func (r Registration) Denies(run ident.Boot) bool {
+	known := append(slices.Clip(r.Earlier), r.Boot)
+	return run != 0 && run>>32 >= known[0]>>32 && !slices.Contains(known, run) // A run's number counts runs in its upper half.
 }
 
 // Suspension says that, from a position in its log on, a run exchanges nothing with

@@ -66,6 +66,10 @@ func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit 
 	if n != nil && n.watched && !r.mesh.Alive(from) {
 		return // it can talk but not listen, or its disk has stalled
 	}
+	if r.state.DeniesRun(from, msg.Registered) {
+		r.deny(from, msg.Registered)
+		return
+	}
 	if n != nil && !n.Down && claim == claimOf(n.Node) {
 		admit(n)
 		return
@@ -83,6 +87,15 @@ func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit 
 	}
 	r.joining[from] = claim
 	r.joinIfRunning(meta.Join{Node: claim, Stray: msg.Stray || besideHolder}, r.loop.Now(), admit)
+}
+
+// deny tells a node that this history lacks one of its runs. A leader that was deposed may only be behind, so it first shows that it is not.
+func (r *roster) deny(id ident.Node, run ident.Boot) {
+	r.proposer.barrier(func() {
+		if r.state.DeniesRun(id, run) {
+			r.c.send(id, protocol.ToFeed{Denied: run})
+		}
+	})
 }
 
 // appliesHere reports whether a disproof is of this leader's history. That is hearsay, so the leader sets nothing aside.

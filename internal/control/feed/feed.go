@@ -218,6 +218,8 @@ func (c *Client) receive(from ident.Node, msg []byte) {
 		c.onRoutes(from, m.Routes)
 	case m.Rights != nil:
 		c.onRights(from, m.Rights)
+	case m.Denied != 0:
+		c.onDenied(from, m.Denied)
 	case m.Refusal != "":
 		c.setStray(c.stray || m.Stray)
 		c.complain(m.Refusal)

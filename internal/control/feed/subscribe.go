@@ -36,6 +36,7 @@ type subscription struct {
 	soughtAt, lastGreeting time.Duration
 	complaint              string // why we could not join, if we know
 	lastComplaint          time.Duration
+	onOtherHistory         func(done func())
 }
 
 func (c *Client) subscribed() bool { return c.seq != 0 }
@@ -90,7 +91,7 @@ func (c *Client) subscribe(to ident.Node) {
 		self := meta.Node{Name: c.opts.Name, Zone: c.opts.Zone, Rack: c.opts.Rack, Addr: c.mesh.Addr(), Boot: c.mesh.Boot(), Release: c.opts.Release, Versions: c.opts.Versions}
 		self.Cell, self.LastCell = c.opts.Cell, c.opts.LastCell()
 		c.send(to, protocol.ToController{
-			Subscribe: &self, Stray: c.stray, Joined: c.Cluster() != nil, Era: c.JoinedEra(), Disproofs: c.opts.Disproofs(),
+			Subscribe: &self, Stray: c.stray, Joined: c.Cluster() != nil, Era: c.JoinedEra(), Disproofs: c.opts.Disproofs(), Registered: c.lastRegistered(),
 		})
 		c.mesh.Doubt(to)
 	}

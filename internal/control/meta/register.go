@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/trust"
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // Register stores a node's Registration, unless the metadata has a later one. A zero
@@ -27,15 +28,22 @@ func (c Register) apply(s *State) (Result, *Error) {
 		current.Rewound = s.Stage > 0 || s.EraStart > 0 // The lost entries may have held all of the node's registrations.
 	}
 	changed := c.Registration.Supersedes(current)
+	if changed && s.Upgrade.Active >= version.Fourth {
+		c.Registration = c.Registration.Following(current)
+	}
 	if changed {
 		current, s.registrations[c.Node] = c.Registration, c.Registration
 	}
+	current.Earlier = nil // Outcomes are stored, and the node has no use for it.
 	result := Result{Changed: changed, Registration: &current}
 	if onlyReads := c.Registration.Boot == 0; onlyReads {
 		result.Standing = s.suspensionsOf(c.Node)
 	}
 	return result, nil
 }
+
+// DeniesRun is trust.Registration.Denies.
+func (s *State) DeniesRun(n ident.Node, run ident.Boot) bool { return s.registrations[n].Denies(run) }
 
 // suspensionsOf returns, in order of node, those that are known to be in force. A rewound one may have been lifted.
 func (s *State) suspensionsOf(n ident.Node) (standing []trust.Standing) {

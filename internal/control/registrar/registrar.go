@@ -36,6 +36,8 @@ type Feed interface {
 	Connected() bool
 	HighestTerm() uint64
 	JoinedEra() uint64
+	NoteRegistered()
+	OnOtherHistory(func(done func()))
 	Do(meta.Command, func(meta.Result, error))
 }
 
@@ -109,6 +111,12 @@ func New(l loop.Loop, mesh *peer.Mesh, evidence *multiraft.Evidence, feed Feed, 
 	feed.OnCluster(func(c *meta.Cluster) {
 		r.noteCluster(c)
 		r.review()
+	})
+	feed.OnOtherHistory(func(done func()) {
+		r.log.Warn("the metadata has no record of a run in which this node served, so copies that it has given up are set aside and not erased")
+		r.recorded = false
+		evidence.NoteOtherHistory()
+		store.Sync(done)
 	})
 	mesh.Subscribe(func(n ident.Node, e peer.Event) {
 		if _, suspended := r.suspended[n]; suspended && e == peer.Up {
@@ -244,6 +252,7 @@ func (r *Registrar) storeReceipt(receipt trust.Receipt, next func()) {
 // actOn follows the registration in which just the given nodes are suspended.
 func (r *Registrar) actOn(wanted []ident.Node) {
 	r.busy, r.recorded = false, true
+	r.feed.NoteRegistered()
 	for _, n := range slices.Sorted(maps.Keys(r.suspended)) {
 		if !slices.Contains(wanted, n) {
 			delete(r.suspended, n)

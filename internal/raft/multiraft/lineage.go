@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
@@ -285,5 +286,21 @@ func (r *Replica) Diverged() bool { return r.Status() == rejoin.Diverged }
 func (r *Replica) mayHoldLastCopy(reached uint64) bool {
 	missedEra := member.Era(reached) > member.Era(r.LastTerm())
 	holdsData := r.machine.LiveBytes() > 0 || r.LastIndex() > r.applied
-	return r.Diverged() || missedEra && holdsData
+	return r.Diverged() || (missedEra || r.mayBeOfOtherHistory()) && holdsData
+}
+
+// otherHistoryKey holds the run in which NoteOtherHistory was last called.
+const otherHistoryKey = "other-history"
+
+// NoteOtherHistory records that this node has served under another history of the metadata than the one that it now follows.
+func (ev *Evidence) NoteOtherHistory() {
+	ev.host.log.Put(otherHistoryKey, wire.Uint(nil, ev.host.mesh.Boot()))
+}
+
+// mayBeOfOtherHistory reports whether the replica may have confirmed messages that whoever removed it never saw.
+// One that is removed in the ordinary way has first given up its vote.
+func (r *Replica) mayBeOfOtherHistory() bool {
+	leftIn := ident.Boot(wire.NewReader(r.host.log.Get(otherHistoryKey)).Uint())
+	self, _ := r.Config().Find(r.replica)
+	return leftIn != 0 && self.AddedIn <= leftIn && self.Voter && r.id != ident.MetaGroup
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
 // sentMessage is one publish through a node's broker.
@@ -173,6 +174,57 @@ func TestRestoredVotersDoNotConfirmBesideTheTrueCluster(t *testing.T) {
 			r.Error("the true cluster does not confirm")
 		}
 	})
+}
+
+// The true leader has the higher term, so the restored voters follow it, and learn that they are drained.
+func TestRestoredVotersThatWereDrainedKeepWhatTheyConfirmed(t *testing.T) {
+	for name, restarts := range map[string]int{"in the same run": 0, "after the true disks have had more runs": 6} {
+		t.Run(name, func(t *testing.T) {
+			eachSeed(t, 3, func(r *rig) {
+				f := newBlindFork(r, 3, func(f *fork) {
+					for range restarts {
+						r.stop(f.restored...)
+						r.start(f.restored...)
+						r.converge(f.later[0])
+					}
+					r.converge(f.later[0])
+					r.drain(f.later[0], f.restored...)
+					for range 5 {
+						r.crash(f.later...)
+						r.start(f.later...)
+						r.converge(f.later[0])
+					}
+				})
+				exposed := map[*machine]bool{}
+				for _, n := range f.restored {
+					n.flags = func(c *Config) { c.OnFatal = func(error) { exposed[n] = true } }
+				}
+				f.reboot(1)
+				r.island = map[string]bool{}
+				for _, n := range f.later {
+					r.island[n.name] = true
+				}
+				r.start(f.later...)
+				r.converge(f.later[0])
+				r.island = nil
+				for range 30 {
+					r.RunFor(time.Second)
+					for _, n := range f.restored {
+						if exposed[n] {
+							delete(exposed, n)
+							r.crash(n)
+							r.start(n)
+						}
+					}
+				}
+				for _, n := range f.restored {
+					if !n.bare() || len(wal.ListAside(n.disk)) == 0 {
+						r.Errorf("%s has %d copies, and has set aside %v", n.name, len(n.Raft.Replicas()), wal.ListAside(n.disk))
+					}
+				}
+			})
+		})
+	}
 }
 
 // A claim may be late, and its reporter may lag by any amount.

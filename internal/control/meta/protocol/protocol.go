@@ -41,6 +41,8 @@ type ToFeed struct {
 	// been lost, and a node must not learn of a queue without learning what its messages may ask of it.
 	Raised version.Number `cbor:"21,keyasint,omitempty"`
 	Rights *Rights        `cbor:"30,keyasint,omitempty"`
+	// Denied is a ToController.Registered that the leader's history does not have. The node is not admitted while it claims that.
+	Denied ident.Boot `cbor:"35,keyasint,omitempty"`
 }
 
 // Rights names the version of the rights that a node enforces. One that has no feed sends it to others without
@@ -64,6 +66,8 @@ type ToController struct {
 	Era    uint64 `cbor:"22,keyasint,omitempty"`
 	// Disproofs, with Subscribe, are those for which the sender's machine has set earlier files aside.
 	Disproofs []Disproof `cbor:"23,keyasint,omitempty"`
+	// Registered, with Subscribe, is the latest run of the sender's disk that some metadata has registered.
+	Registered ident.Boot `cbor:"35,keyasint,omitempty"`
 }
 
 // Disproof says that Member has shown a copy of Cluster's metadata to be a second history, which had no record of it.

@@ -26,6 +26,8 @@ To wait only for the first binding would drop the messages that need the second.
 
 An exchange's record has a new field. In those ten minutes, one message without a route holds up those behind it. A binding that comes later still is too late for what is due.
 
+A letter without a route [now goes to the quarantine](forgotten-routes-drop-after-a-wait.md) when the wait is over.
+
 ## Attack
 
 An independent tester declared the exchange while the nodes of its queue were still away. The queue was then taken back under another name, and dropped all 50 messages before the bind. The ten minutes now also begin when such a queue is taken back, and until then it drops nothing.

@@ -27,6 +27,8 @@ A message still expires when its TTL ends. Its publisher or its queue asked for 
 The format of the metadata is now 9. In that hour, letters that never had a route take room, and more than 1,023 of them hold up the others of their queue. A binding that comes later is too late.
 A letter that still has some route goes by the bindings that are left, as a publish does. A waiver for the metadata begins no such hour unless a queue is taken back.
 
+A letter without a route [now goes to the quarantine](forgotten-routes-drop-after-a-wait.md) when the wait is over.
+
 ## Attack
 
 By an independent tester, at `c61ed04`. On nine real nodes, `recover --metadata` forgot a dead-letter exchange while 3,600 messages were expiring, and it was declared again about 20 s later. All arrived, once each, whether or not their queues had been forgotten too (one run of each). The earlier build delivered 121. The end of the hour and a renamed queue were not staged.

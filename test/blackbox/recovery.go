@@ -65,7 +65,7 @@ func lostMetadata(r *run) {
 		return code == 0
 	}), "")
 	r.sleep(10 * time.Second)
-	r.insist("recover", "--all-blocked", "--accept-loss", "--recreate-empty")
+	r.insist("recover", "--all-blocked", "--accept-loss", "--recreate-empty", "--no-other-nodes")
 	for _, q := range s.Queues {
 		if q.copiesOn(lost) == len(q.Voters) {
 			r.with(func(rec *Record) { rec.doom(func(p Publish) bool { return p.Queue == q.Name }) })
@@ -78,7 +78,7 @@ func lostMetadata(r *run) {
 	for _, n := range lost {
 		names, n.retired = append(names, n.name), true
 	}
-	r.insist("recover", "--all-blocked", "--accept-loss", "--recreate-empty")
+	r.insist("recover", "--all-blocked", "--accept-loss", "--recreate-empty", "--no-other-nodes")
 	r.awaitDrain(names...)
 	r.heal()
 	r.settle()

@@ -335,7 +335,7 @@ def metadata_recovery(s, finish=False):
     s.probe("after-recovery", s.streams, limit=60)
     s.record("hazard", rule="after-recovery")
     if finish:
-        recovered(s, "--all-blocked", "--accept-loss", "--recreate-empty")
+        recovered(s, "--all-blocked", "--accept-loss", "--recreate-empty", "--no-other-nodes")
         need(begin_drain(s, *dead), "the drain was refused")
         end_drain(s, "drain-dead-departing", *dead)
     inflict(s, "blackout", None)

@@ -105,6 +105,22 @@ func TestAMajorityThatIsUpIsNotSaidToBeUnreachable(t *testing.T) {
 	}
 }
 
+func TestAPreviewLeavesOutTheMovesOfAnotherDrain(t *testing.T) {
+	r := newRig(t, 1, 6, 6)
+	r.declare(60)
+	before := r.status()
+	for _, q := range r.queues(meta.QueueQuery{}).Queues {
+		r.byNum[q.Record.Group].stopped = true
+	}
+	r.bystander().do(meta.Drain{Selection: named("n4")})
+	r.world.RunFor(time.Second)
+	for _, name := range []string{"n4", "n5"} {
+		if p := r.preview(named(name)); p.Copies != nodeIn(before, name).Copies {
+			t.Errorf("%d copies would move, and %s has %d", p.Copies, name, nodeIn(before, name).Copies)
+		}
+	}
+}
+
 func TestLeaderKilledMidDrain(t *testing.T) {
 	for delay := 0 * time.Millisecond; delay < 120*time.Millisecond; delay += 20 * time.Millisecond {
 		r := newRig(t, uint64(delay), 12, 4)

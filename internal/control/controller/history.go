@@ -57,6 +57,12 @@ func (tr *tracker) mayBeStray(t *track, id ident.Node) bool {
 		slices.ContainsFunc(t.holders, func(h holder) bool { return h.node == id })
 }
 
+func (tr *tracker) noteStray(stray meta.Retain) {
+	if _, known := tr.strays[stray]; !known {
+		tr.strays[stray], tr.strayAt = struct{}{}, tr.loop.Now()
+	}
+}
+
 // retainStrays keeps a node from counting as drained while it has such a copy. It first waits
 // for the other nodes' reports, which may prove that the copy was removed long ago.
 func (tr *tracker) retainStrays() {
@@ -69,7 +75,8 @@ func (tr *tracker) retainStrays() {
 			if t.config.Generation <= t.record.Settled {
 				continue // Nothing shows yet that the queue has moved since it settled without this node.
 			}
-			tr.proposer.propose(stray, nil)
+			tr.retaining++
+			tr.proposer.propose(stray, func(meta.Outcome) { tr.retaining-- })
 		}
 		delete(tr.strays, stray)
 	}
@@ -144,10 +151,11 @@ func (tr *tracker) isReadmitting() bool {
 	return len(tr.forgotten) > 0 && tr.loop.Now() < tr.forgottenAt+readmitWait
 }
 
-// whenReadmitted calls next once no forgotten queue seems about to get its record. A list would leave it out, and so would a recovery of all that are blocked.
+// whenReadmitted calls next once no forgotten queue seems about to get its record, and no stray copy about to count. A list would leave it out, and so would a recovery of all that are blocked.
 func (tr *tracker) whenReadmitted(next func()) {
 	awaitsNode := tr.state.EraStart > 0 && tr.loop.Now()-tr.began < readmitWait && len(tr.roster.latecomers()) > 0
-	if awaitsNode || tr.isReadmitting() {
+	awaitsStray := (len(tr.strays) > 0 || tr.retaining > 0) && tr.loop.Now()-tr.strayAt < readmitWait
+	if awaitsNode || awaitsStray || tr.isReadmitting() {
 		tr.after(waitPoll, func() { tr.whenReadmitted(next) })
 	} else {
 		next()

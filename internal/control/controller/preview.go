@@ -128,16 +128,17 @@ func (f *forecast) complete(input survey, p plan) meta.Preview {
 	return f.Preview
 }
 
+func (f *forecast) isLeaving(n meta.Node) bool { return f.leaving[n.ID] }
+
 // addObstacle notes what would keep a group from leaving the selected nodes.
 func (f *forecast) addObstacle(v alike, desired []ident.Node, homeless bool) {
-	isLeaving := func(n meta.Node) bool { return f.leaving[n.ID] }
-	switch stuck := f.scene.those(desired, isLeaving); {
+	switch stuck := f.scene.those(desired, f.isLeaving); {
 	case len(stuck) > 0 && homeless:
 		f.Fits, f.MissingBytes = false, f.MissingBytes+int64(len(stuck))*v.bytes
 		f.Blocked = v.appendBlocked(f.Blocked, blockedHomeless(v.view, stuck))
 	case len(stuck) > 0:
 		f.Blocked = v.appendBlocked(f.Blocked, blockedStranded(v.view, stuck))
-	case !v.record.Temporary() && len(f.scene.those(v.record.Holders(), isLeaving)) > 0:
+	case !v.record.Temporary() && len(f.scene.those(v.record.Holders(), f.isLeaving)) > 0:
 		if b, is := f.scene.leaderless(v.view); is {
 			f.Blocked = v.appendBlocked(f.Blocked, b)
 		}
@@ -145,7 +146,13 @@ func (f *forecast) addObstacle(v alike, desired []ident.Node, homeless bool) {
 }
 
 func (f *forecast) addQueues(v alike, desired []ident.Node, moves bool) {
-	if newcomers := v.newcomers(desired); len(newcomers) > 0 && (moves || v.pending()) {
+	newcomers := v.newcomers(desired)
+	if v.pending() {
+		// Its earlier move is this drain's only as far as it replaces a leaver. The latest targets come last.
+		underWay := max(len(v.newcomers(v.record.Desired))-len(f.scene.those(v.record.Leaving, f.isLeaving)), 0)
+		newcomers = newcomers[min(underWay, len(newcomers)):]
+	}
+	if len(newcomers) > 0 && (moves || v.pending()) {
 		f.Queues, f.Copies, f.Bytes = f.Queues+v.queues, f.Copies+v.queues*len(newcomers), f.Bytes+int64(len(newcomers))*v.bytes
 		for _, id := range newcomers {
 			f.node(id).arriving += v.queues

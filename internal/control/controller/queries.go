@@ -57,6 +57,9 @@ func (s *scene) matching(candidates frozenViews, q *meta.QueueQuery) iter.Seq[li
 				continue
 			}
 			for queue := range queues.each {
+				if q.PassesOn && !queue.record().Settings.DeadLetter {
+					continue
+				}
 				isNewer := q.NewerThan == 0 || queue.record().Group > q.NewerThan
 				if isNewer && hasName(queue.name(), q) && (!isCalm || s.wrecked[queue.record().Group]) && !yield(queue) {
 					return

@@ -114,7 +114,7 @@ func (tr *tracker) onReport(n *node, report *meta.Report, syncing bool) {
 		return removed
 	})
 	if n.State >= meta.Draining && report.Replica != 0 && tr.mayBeStray(t, n.ID) {
-		tr.strays[meta.Retain{Group: report.Group, Node: n.ID}] = struct{}{}
+		tr.noteStray(meta.Retain{Group: report.Group, Node: n.ID})
 	}
 	if report.Leading && t.leader == n.ID {
 		tr.followLeader(t, report)

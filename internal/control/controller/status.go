@@ -115,8 +115,10 @@ func (s *scene) blockedWrecked(v *view) meta.Blocked {
 func (s *scene) blockedWaiting(v *view) meta.Blocked {
 	var awaited []ident.Node
 	reason := reconcile.Rejoining
-	if slices.ContainsFunc(v.waits, func(w wait) bool { return w.reason == reconcile.OldDisks }) {
-		reason = reconcile.OldDisks
+	for _, answered := range []reconcile.Reason{reconcile.Erased, reconcile.OldDisks} {
+		if slices.ContainsFunc(v.waits, func(w wait) bool { return w.reason == answered }) {
+			reason = answered
+		}
 	}
 	for _, w := range v.waits {
 		if w.reason == reconcile.Filling {

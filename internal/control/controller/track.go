@@ -203,8 +203,10 @@ type tracker struct {
 	forgotten   map[ident.Group]map[ident.Node]meta.Report
 	forgottenAt time.Duration
 	// strays are the copies that retired nodes have reported, and that a queue may need: see retainStrays.
-	strays  map[meta.Retain]struct{}
-	decoded [meta.PrefetchMax]meta.Report // scratch space for takeSome
+	strays    map[meta.Retain]struct{}
+	strayAt   time.Duration                 // when the last was found
+	retaining int                           // the proposals on their way
+	decoded   [meta.PrefetchMax]meta.Report // scratch space for takeSome
 }
 
 func newTracker(t *term, roster *roster, proposer *proposer, publisher *publisher) *tracker {

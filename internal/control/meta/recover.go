@@ -153,6 +153,9 @@ func (c Overtake) apply(s *State) (Result, *Error) {
 // MayHaveStrayed reports whether lost entries may have put copies of a queue on nodes that its record does not name.
 func (s *State) MayHaveStrayed(q *Queue) bool { return q.UnsettledSince(s.EraStart) }
 
+// PredatesRewind reports whether the queue, or its placement group, was there when the metadata lost entries.
+func (q *Queue) PredatesRewind() bool { return member.Era(q.Generation) > 0 }
+
 // UnsettledSince reports whether the queue was there when an era of the metadata began, and has not settled since.
 func (q *Queue) UnsettledSince(eraStart uint64) bool {
 	return q.Group != ident.MetaGroup && q.Settled < eraStart && eraStart <= q.Generation
@@ -237,7 +240,7 @@ func (c Rewind) apply(s *State) (Result, *Error) {
 }
 
 // RerouteWait follows a recovery of the metadata, and the return of a forgotten queue that has dead letters. Exchanges and
-// bindings may have been forgotten too. So for that long a dead letter without a route is kept, as with at-least-once.
+// bindings may have been forgotten too. So for that long a dead letter without a route is kept, as with at-least-once. It then goes to QuarantineQueue.
 const RerouteWait = time.Hour
 
 func (s *State) awaitRoutes() {

@@ -205,6 +205,8 @@ type QueueQuery struct {
 	Node string
 	// Troubled selects the queues that are moving, blocked or short of live copies.
 	Troubled bool
+	// PassesOn selects the queues that have a dead-letter exchange, and those of delayed exchanges.
+	PassesOn bool `cbor:",omitempty"`
 	// VHosts, if not empty, selects the queues of those vhosts. It is sorted.
 	VHosts []string
 	// NewerThan, unless it is zero, selects the queues that were declared after that one.

@@ -79,6 +79,7 @@ const (
 	Filling
 	NoLeader
 	SharedMachine
+	Erased
 )
 
 type explanation struct {
@@ -109,6 +110,9 @@ var explanations = [...]explanation{
 		"Start that node on the disk that it had; the queue then carries on by itself. Another disk under its name does not end the wait.", true},
 	OldDisks: {"the disks of a majority of the copies are old or damaged, so confirmed messages may be missing",
 		"Put the current disks back if you have them, so that nothing is lost. A node that has run on an old disk trusts neither, so the queue still waits.", true},
+	Erased: {"a restarted copy is waiting, since another has been erased and nothing shows why",
+		"Start any node that is down, since the queue may have moved there. If the metadata was recovered, it may have missed the queue's deletion: " +
+			"`drover recover --all-blocked` brings the queue back, and it can then be deleted again.", true},
 	NoRoom: {"a copy has no room for the messages that it lacks",
 		"It is replaced if another node has room. Otherwise add a node, enlarge that disk, or consume or purge backlogs.", true},
 	NoSource: {"a copy is not getting the messages that it lacks",

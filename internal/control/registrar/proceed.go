@@ -185,10 +185,9 @@ func (w *Waits) collect(s *Survey, from ident.Node, r reply) {
 	s.Silent = slices.DeleteFunc(s.Silent, func(n ident.Node) bool { return n == from })
 	s.Running = append(s.Running, from)
 	for n, wait := range r.Waits {
-		sum := s.Waits[n]
 		if s.Names[n] = r.Names[n]; w.recordOf(n) != nil {
 			s.Names[n] = w.nameOf(n)
 		}
-		s.Waits[n] = Wait{Queues: sum.Queues + wait.Queues, Metadata: sum.Metadata || wait.Metadata, Silent: sum.Silent || wait.Silent}
+		s.Waits[n] = s.Waits[n].Plus(wait)
 	}
 }

@@ -202,7 +202,9 @@ func (w *Waits) warn(waits map[ident.Node]Wait, due []ident.Node) {
 // describe names the silent nodes if there are any, since their return may be enough.
 func describe(subject string, waits map[ident.Node]Wait, nameOf map[ident.Node]string) string {
 	var silent, old []string
+	areErased := true
 	for n, wait := range waits {
+		areErased = areErased && wait.Erased
 		if wait.Silent {
 			silent = append(silent, nameOf[n])
 		} else {
@@ -215,6 +217,9 @@ func describe(subject string, waits map[ident.Node]Wait, nameOf map[ident.Node]s
 		risk = "That loses whatever was confirmed and is on none of the disks that now run"
 		names, why = old, "whose disks are old or damaged, or whose copies have moved to nodes that are away, so that confirmed writes may be missing. "+
 			"Start any node that is down, and put the current disks back if you have them. If the wait goes on,"
+	}
+	if areErased {
+		why = "which have erased their own, as after a move or a deletion that the metadata has forgotten. Start any node that is down, and run `drover recover`. If the wait goes on,"
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)

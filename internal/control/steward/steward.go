@@ -362,6 +362,8 @@ func (s *Steward) follow(w *group, g *multiraft.Replica) {
 		g.Waive(awaited[0]) // It has one copy and no promise, so there is nothing to wait for.
 	case slices.ContainsFunc(awaited, g.AwaitsOldDisk) && !slices.ContainsFunc(awaited, g.AwaitsAnswer):
 		w.reason, w.reasonNode = reconcile.OldDisks, awaited[slices.IndexFunc(awaited, g.AwaitsOldDisk)]
+	case len(awaited) > 0 && g.AwaitsErased(awaited[0]) && !slices.ContainsFunc(awaited, g.AwaitsAnswer):
+		w.reason, w.reasonNode = reconcile.Erased, awaited[0]
 	case len(awaited) > 0:
 		w.reason, w.reasonNode = reconcile.Rejoining, awaited[0]
 	case fillingVoter(g) != 0:

@@ -44,13 +44,33 @@ type survey struct {
 	metClosed bool
 	// rebinding says that the queue's delayed exchange awaited its bindings in the last try.
 	rebinding bool
+	// hasAwaitedBindings says that it has ever done so.
+	hasAwaitedBindings bool
 }
 
 // done applies meta.RerouteWait, the hold of an import and meta.RebindWait.
 func (s *survey) done(targets [][]deadletter.Target) {
+	s.answer(deadletter.Routes{Targets: targets, Changed: s.bindings.takeChange(), KeepsUnroutable: s.awaitsRoutes(), KeepsAll: s.rebinding})
+}
+
+func (s *survey) awaitsRoutes() bool {
 	cluster := s.b.metadata.Cluster()
-	keeps := cluster != nil && (s.b.loop.Wall().UnixMilli() < cluster.RoutesDueMillis || cluster.IsHeld(s.vhost))
-	s.answer(deadletter.Routes{Targets: targets, Changed: s.bindings.takeChange(), KeepsUnroutable: keeps, KeepsAll: s.rebinding})
+	return cluster != nil && (s.b.loop.Wall().UnixMilli() < cluster.RoutesDueMillis || cluster.IsHeld(s.vhost))
+}
+
+// mayLackForgottenRoute reports whether a letter without a target would now be dropped, although its queue is from before the
+// metadata lost entries. The waits for forgotten routes must end, since such letters hold up the others, but their end proves nothing.
+func (s *survey) mayLackForgottenRoute() bool {
+	cluster := s.b.metadata.Cluster()
+	isUnfinished := s.resolver.wanted != "" || len(s.wantedQueues) > 0 || s.resolver.missingThrough[s.delayedExchange] == wholeSurvey
+	if cluster == nil || cluster.Era == 0 && cluster.RoutesDueMillis == 0 && !s.hasAwaitedBindings || isUnfinished || s.metClosed || s.rebinding || s.awaitsRoutes() {
+		return false
+	}
+	if s.hasAwaitedBindings {
+		return true
+	}
+	source := s.record(s.queue)
+	return source != nil && source.PredatesRewind() && !source.Settings.KeepUnroutable
 }
 
 func (s *survey) try() {
@@ -106,12 +126,13 @@ func (s *survey) awaitsBindings() bool {
 	if x.bindingsDueMillis == 0 { // If the exchange has another queue, this one has yet to be taken back, which begins the wait.
 		return x.DelayQueue.Group != s.group
 	}
+	s.hasAwaitedBindings = true
 	if s.b.loop.Wall().UnixMilli() >= x.bindingsDueMillis {
 		return false
 	}
 	if now := s.b.loop.Now(); now >= s.b.quietUntil {
 		s.b.quietUntil = now + time.Second
-		s.b.opts.Log.Warn("delayed messages wait for the bindings of an exchange that the metadata had forgotten; those without a route are then dropped",
+		s.b.opts.Log.Warn("delayed messages wait for the bindings of an exchange that the metadata had forgotten; those without a route then go to "+meta.QuarantineQueue,
 			"vhost", s.vhost, "exchange", s.delayedExchange, "until", time.UnixMilli(x.bindingsDueMillis))
 	}
 	return true
@@ -135,6 +156,8 @@ func (s *survey) routeOrQuarantine(m *deadletter.Message) []deadletter.Target {
 			reason = "dead-lettering has multiplied it too often"
 		case s.couldNeverFit(m, len(targets)):
 			reason = "its copies would take more than the vhost's max-stored-bytes"
+		case len(targets)+returns == 0 && s.mayLackForgottenRoute():
+			reason = "it has no route, and the metadata may have forgotten one"
 		default:
 			return targets
 		}

@@ -114,6 +114,7 @@ func rebindDelayedExchange(t *testing.T, declaredFirst, madeAnew bool) {
 	r.world.RunFor(meta.RebindWait - time.Minute)
 	r.wantQueue("q", "1", "2", "4")
 	r.wantQueue("second", "1", "4")
+	r.wantQueue(meta.QuarantineQueue, "3")
 }
 
 func (a *app) delayedFanOut(name string) {

@@ -243,9 +243,15 @@ func (ev *Evidence) MaySuspend() bool { return ev.host.loop.Now() >= ev.liftedUn
 type Wait struct {
 	Queues   int // the replicas of queues
 	Metadata bool
-	// Silent says that its answer is missing. Otherwise its disk is old or damaged, and so
-	// are those of the other members of some quorum.
+	// Silent says that its answer is missing, and Erased that it has only erased the copies in question. Otherwise its disk
+	// is old or damaged, and so are those of the other members of some quorum.
 	Silent bool
+	Erased bool `cbor:",omitempty"`
+}
+
+// Plus adds another wait for the same node to w, which may be zero.
+func (w Wait) Plus(o Wait) Wait {
+	return Wait{Queues: w.Queues + o.Queues, Metadata: w.Metadata || o.Metadata, Silent: w.Silent || o.Silent, Erased: o.Erased && (w.Erased || w == Wait{})}
 }
 
 // Waits returns the nodes without which some replica here cannot rejoin, or some leader cannot commit.
@@ -253,14 +259,13 @@ func (ev *Evidence) Waits() map[ident.Node]Wait {
 	waits := map[ident.Node]Wait{}
 	ev.eachDoubted(func(r *Replica) {
 		for _, n := range r.Awaited() {
-			w := waits[n]
-			w.Silent = w.Silent || r.rejoin.Silent(n)
+			w := Wait{Silent: r.rejoin.Silent(n), Erased: r.AwaitsErased(n)}
 			if r.id == ident.MetaGroup {
 				w.Metadata = true
 			} else {
 				w.Queues++
 			}
-			waits[n] = w
+			waits[n] = waits[n].Plus(w)
 		}
 	})
 	for id := range ev.blocked {

@@ -93,6 +93,9 @@ func (j *rejoiner) running() (nodes []ident.Node) {
 // AwaitsOldDisk reports whether a node that Awaited has returned has said that its disk is old or damaged.
 func (r *Replica) AwaitsOldDisk(n ident.Node) bool { return r.rejoin.IsOld(n) }
 
+// AwaitsErased reports whether a node that Awaited has returned has said that it has erased its copy.
+func (r *Replica) AwaitsErased(n ident.Node) bool { return r.rejoin.HasLeft(n) && !r.rejoin.IsOld(n) }
+
 // AwaitsAnswer reports whether a node that Awaited has returned has yet to answer.
 func (r *Replica) AwaitsAnswer(n ident.Node) bool { return r.rejoin.Silent(n) }
 

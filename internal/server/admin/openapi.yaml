@@ -386,6 +386,7 @@ components:
         all_blocked: {type: boolean, description: "Every queue that has lost its majority, in place of `queues`."}
         accept_loss: {type: boolean}
         recreate_empty: {type: boolean, description: "Also start again, empty, the queues of which no copy answers."}
+        no_other_nodes: {type: boolean, description: "The status lists every machine. Without this, a queue with `unknown_copies_possible` is not emptied."}
     ProceedRequest:
       type: object
       properties:
@@ -404,6 +405,7 @@ components:
               copies: {type: integer, description: The copies of queues that wait for it.}
               metadata: {type: boolean}
               old_disk: {type: boolean, description: "It has answered, and its data is old or damaged."}
+              erased: {type: boolean, description: "It has answered that it has erased its copies, and nothing shows why."}
               other_history: {type: boolean, description: "It has joined another history of this cluster, so that publishers are blocked. `node` is then its ID."}
         unreached: {$ref: "#/components/schemas/Names"}
     SalvageRequest:
@@ -448,11 +450,12 @@ components:
               name: {type: string}
               survivor: {type: string, description: The node with the best copy that answers. Empty if there is none.}
               messages: {type: integer, description: In that copy. Absent if it has `unapplied_entries`.}
-              applied_messages: {type: integer, description: In that copy at `as_of`.}
+              applied_messages: {type: integer, description: In that copy at `arrived_as_of`.}
               unapplied_entries: {type: integer, description: 'Later entries of its log, which `applied_messages` and `as_of` leave out. A recovery keeps them, and each may add or remove many messages.'}
               lacking_bytes: {type: integer, description: 'Roughly how much of its messages is damaged, or was never fetched. If any is, `messages` and `as_of` are left out.'}
               unknown_copies_possible: {type: boolean, description: 'The metadata has been recovered, and the entries that it lost may have put copies on nodes that it does not know.'}
-              as_of: {type: string, format: date-time, description: When the last entry that it has applied was written.}
+              arrived_as_of: {type: string, format: date-time, description: When the last entry that it has applied was written.}
+              as_of: {type: string, format: date-time, description: 'The same, up to which it has all that was confirmed. It is left out in a vhost with dead-letter or delayed exchanges.'}
               missing: {$ref: "#/components/schemas/Names"}
               refusal: {type: string, description: Why it cannot be done.}
               recovered: {type: boolean}

@@ -38,6 +38,8 @@ type Awaited struct {
 	Metadata bool   `json:"metadata"`
 	// OldDisk says that the node has answered, and lacks what it should have.
 	OldDisk bool `json:"old_disk,omitempty"`
+	// Erased says that it has answered that it has erased its copies, and nothing shows why.
+	Erased bool `json:"erased,omitempty"`
 	// OtherHistory says that the node has joined another history of the cluster, so that publishers are blocked.
 	OtherHistory bool `json:"other_history,omitempty"`
 }
@@ -69,10 +71,11 @@ func (s *server) proceedWithout(r *http.Request) (any, error) {
 
 func proceeding(cluster *meta.Cluster, survey registrar.Survey, named []string, proceeded bool) Proceeding {
 	doc := Proceeding{Proceeded: proceeded, Awaited: []Awaited{}, Unreached: []string{}}
-	machines := map[ident.Machine]Awaited{}
+	machines, sums := map[ident.Machine]Awaited{}, map[ident.Machine]registrar.Wait{}
 	for n, wait := range survey.Waits {
-		sum, known := machines[n.Machine()]
-		machines[n.Machine()] = Awaited{Node: survey.Names[n], Copies: sum.Copies + wait.Queues, Metadata: sum.Metadata || wait.Metadata, OldDisk: !wait.Silent && (sum.OldDisk || !known)}
+		sum := sums[n.Machine()].Plus(wait)
+		sums[n.Machine()] = sum
+		machines[n.Machine()] = Awaited{Node: survey.Names[n], Copies: sum.Queues, Metadata: sum.Metadata, OldDisk: !sum.Silent && !sum.Erased, Erased: sum.Erased}
 	}
 	doc.Awaited = slices.AppendSeq(doc.Awaited, maps.Values(machines))
 	for _, rival := range survey.Rivals {

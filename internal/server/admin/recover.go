@@ -23,6 +23,8 @@ type RecoverRequest struct {
 	AcceptLoss bool `json:"accept_loss,omitempty"`
 	// RecreateEmpty extends that to queues of which no copy answers.
 	RecreateEmpty bool `json:"recreate_empty,omitempty"`
+	// NoOtherNodes is the operator's word that the status lists every machine. Without it, a queue with UnknownCopies is not emptied.
+	NoOtherNodes bool `json:"no_other_nodes,omitempty"`
 }
 
 // Recoveries is the document of POST /v1/recover.
@@ -38,12 +40,14 @@ type Recovery struct {
 	Survivor string `json:"survivor"`
 	// Messages are in that copy. It is nil if that depends on UnappliedEntries or LackingBytes.
 	Messages *int `json:"messages,omitempty"`
-	// AppliedMessages were in it at AsOf, up to which it knows itself to be complete.
+	// AppliedMessages were in it at ArrivedAsOf, and it knows of every message that had reached the queue by then.
 	AppliedMessages int       `json:"applied_messages"`
-	AsOf            time.Time `json:"as_of,omitzero"`
+	ArrivedAsOf     time.Time `json:"arrived_as_of,omitzero"`
+	// AsOf is the same time, if a message reaches the queue before it is confirmed. A delayed or dead one does so later.
+	AsOf time.Time `json:"as_of,omitzero"`
 	// UnappliedEntries follow in its log. A recovery keeps them, and each may add or remove many messages.
 	UnappliedEntries uint64 `json:"unapplied_entries"`
-	// LackingBytes of its messages are damaged, or were never fetched. There is then no AsOf.
+	// LackingBytes of its messages are damaged, or were never fetched. There is then neither time.
 	LackingBytes int64 `json:"lacking_bytes"`
 	// Missing are the nodes whose copies are given up.
 	Missing []string `json:"missing"`
@@ -55,6 +59,8 @@ type Recovery struct {
 	// HasMajority says that it is refused because a majority of the copies answers.
 	HasMajority bool `json:"-"`
 }
+
+const mayBeOnAForgottenNode = "a node that the metadata has forgotten may hold it: if `drover status` lists all of your machines, add --no-other-nodes"
 
 // recoverPatience covers asking the copies, and then the survivor's work.
 const recoverPatience = 15 * time.Second
@@ -75,19 +81,35 @@ func (s *server) recover(r *http.Request) (any, error) {
 		queues, doc.Queues = withoutMereWaits(queues, doc.Queues)
 	}
 	for i, q := range doc.Queues {
-		if req.AcceptLoss && q.Refusal == "" && (q.Survivor != "" || req.RecreateEmpty) {
+		if q.Refusal == "" && q.Survivor == "" && q.UnknownCopies && req.RecreateEmpty && !req.NoOtherNodes {
+			doc.Queues[i].Refusal = mayBeOnAForgottenNode
+		} else if req.AcceptLoss && q.Refusal == "" && (q.Survivor != "" || req.RecreateEmpty) {
 			chosen = append(chosen, i)
 		}
 	}
-	if len(chosen) == 0 {
-		return doc, nil
+	if len(chosen) > 0 {
+		// The record comes first: there must be no recovery without one.
+		if _, err := s.do(r, recoveryNote(doc.Queues, chosen, requester(r))); err != nil {
+			return nil, err
+		}
+		s.recoverEach(r.Context(), queues, doc.Queues, chosen, Consent{requester(r), req.RecreateEmpty})
 	}
-	// The record comes first: there must be no recovery without one.
-	if _, err := s.do(r, recoveryNote(doc.Queues, chosen, requester(r))); err != nil {
-		return nil, err
-	}
-	s.recoverEach(r.Context(), queues, doc.Queues, chosen, Consent{requester(r), req.RecreateEmpty})
+	s.dateConfirms(r.Context(), doc.Queues)
 	return doc, nil
+}
+
+// dateConfirms fills in AsOf, in the vhosts that are known to have no queue which passes messages on.
+func (s *server) dateConfirms(ctx context.Context, results []Recovery) {
+	isDirect := map[string]bool{}
+	for i, q := range results {
+		if _, known := isDirect[q.VHost]; !known {
+			sources, err := s.metadata.Queues(ctx, meta.QueueQuery{VHost: q.VHost, PassesOn: true, Limit: 1, Brief: true})
+			isDirect[q.VHost] = err == nil && sources.Total == 0
+		}
+		if isDirect[q.VHost] {
+			results[i].AsOf = q.ArrivedAsOf
+		}
+	}
 }
 
 func (s *server) selectQueues(ctx context.Context, req RecoverRequest) (queues []meta.QueueStatus, _ error) {
@@ -99,8 +121,9 @@ func (s *server) selectQueues(ctx context.Context, req RecoverRequest) (queues [
 		if err != nil {
 			return nil, err
 		}
+		// The metadata's reasons are seconds behind, and it counts a voter that has erased its copy. So the copies of every queue without a leader are asked.
 		return slices.DeleteFunc(slices.Clone(list.Queues), func(q meta.QueueStatus) bool {
-			return !waits(q) && !HasLostMajority(q.Reason)
+			return q.Leader != "" && !HasLostMajority(q.Reason) || q.Reason == meta.Wrecked || q.Reason == reconcile.Filling.String()
 		}), nil
 	}
 	for i, name := range req.Queues {
@@ -117,20 +140,14 @@ func (s *server) selectQueues(ctx context.Context, req RecoverRequest) (queues [
 
 // HasLostMajority reports whether a queue that is blocked for this reason is one to recover.
 func HasLostMajority(reason string) bool {
-	return slices.Contains([]string{reconcile.NoMajority.String(), reconcile.NoCopyReachable.String(), reconcile.NoLeader.String()}, reason)
-}
-
-// waits reports whether a copy waits for another node. The queue may also have lost its majority:
-// the metadata counts every voter whose node is up, even one that has erased its copy.
-func waits(q meta.QueueStatus) bool {
-	return q.Leader == "" && (q.Reason == reconcile.OldDisks.String() || q.Reason == reconcile.Rejoining.String())
+	return slices.Contains([]string{reconcile.NoMajority.String(), reconcile.NoCopyReachable.String(), reconcile.NoLeader.String(), reconcile.Erased.String()}, reason)
 }
 
 // withoutMereWaits leaves out the queues that wait, and have a majority all the same.
 func withoutMereWaits(queues []meta.QueueStatus, results []Recovery) ([]meta.QueueStatus, []Recovery) {
 	kept := 0
 	for i, q := range queues {
-		if !waits(q) || !results[i].HasMajority {
+		if HasLostMajority(q.Reason) || !results[i].HasMajority {
 			queues[kept], results[kept] = q, results[i]
 			kept++
 		}

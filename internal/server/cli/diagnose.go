@@ -77,7 +77,7 @@ func (o *operator) printDiagnosis(findings []finding, verdict health.Severity) {
 func (s *symptoms) findings() []finding {
 	all := slices.Concat(s.otherHistory(), s.metadata())
 	if s.hasMetadata {
-		all = slices.Concat(all, s.waits(false), s.lostMajorities(), s.wrecks(), s.aftermath())
+		all = slices.Concat(all, s.waits(false), s.lostMajorities(), s.erasures(false), s.wrecks(), s.aftermath())
 	}
 	for i := range all {
 		all[i].Risk = strings.TrimSpace(all[i].Risk)
@@ -113,7 +113,7 @@ func (s *symptoms) otherHistory() []finding {
 func waiver(nodes []string) string { return "drover proceed-without " + strings.Join(nodes, " ") }
 
 func (s *symptoms) metadata() []finding {
-	if waits := s.waits(true); waits != nil || s.hasMetadata {
+	if waits := slices.Concat(s.waits(true), s.erasures(true)); waits != nil || s.hasMetadata {
 		return waits
 	}
 	if len(s.Unreached) == 0 {
@@ -139,7 +139,7 @@ func (s *symptoms) waits(ofMetadata bool) []finding {
 	if ofMetadata {
 		code, subject = "metadata_waiting", "A copy of the metadata has restarted, and waits"
 	}
-	concerns := func(a admin.Awaited) bool { return a.Metadata == ofMetadata && !a.OtherHistory }
+	concerns := func(a admin.Awaited) bool { return a.Metadata == ofMetadata && !a.OtherHistory && !a.Erased }
 	if silent := s.awaited(func(a admin.Awaited) bool { return concerns(a) && !a.OldDisk }); silent != nil {
 		return []finding{{
 			code, subject + " for " + list(silent) + ", which may hold confirmed writes that the others lack.",
@@ -155,6 +155,17 @@ func (s *symptoms) waits(ofMetadata bool) []finding {
 		}}
 	}
 	return nil
+}
+
+func (s *symptoms) erasures(ofMetadata bool) []finding {
+	erased := s.awaited(func(a admin.Awaited) bool { return a.Metadata == ofMetadata && a.Erased })
+	if erased == nil {
+		return nil
+	}
+	return []finding{{
+		"copies_erased", "Some copies have restarted, and wait because those on " + list(erased) + " were erased, as after a move or a deletion that the metadata has forgotten.",
+		"Start any node that is down, since the copies may have moved there.", waiver(erased), oldDiskRisk,
+	}}
 }
 
 // blocked sums up the causes that match.

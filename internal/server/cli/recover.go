@@ -64,12 +64,15 @@ be lost. It refuses while a majority answers. Recover the metadata first, if it 
 	// This keeps the bindings and clients of a queue that has no copy left. It is off because the machines may merely be switched off. Turn
 	// it on once their disks are known to be lost. The gain was not measured. See journal/recovery.md.
 	f.BoolVar(&req.RecreateEmpty, "recreate-empty", false, "also start again, empty, the queues that have no copy left")
+	// This lets --recreate-empty act after the metadata has lost entries. It is off because a node that joined in those may hold the whole
+	// queue. Turn it on after comparing the status with the machines. See journal/bugs/recreate-empty-ignores-a-forgotten-node.md.
+	f.BoolVar(&req.NoOtherNodes, "no-other-nodes", false, "with --recreate-empty, after a recovery of the metadata: confirm that the status lists every machine")
 	// This recovers the metadata, without a login. It is off because it can lose recent declarations and users. Turn it on if a majority of
 	// the metadata's voters is gone for good. The gain was not measured. See journal/recovery.md.
 	f.BoolVar(&metadata, "metadata", false, "the metadata itself; the cluster's secret takes the place of a login")
 	f.StringVar(&at, "at", "", "with --metadata: any running node's peer address, as `HOST:PORT`")
 	f.StringVar(&secretFile, "secret-file", "", "with --metadata: a `FILE` with the secret that all nodes share")
-	for _, name := range []string{"all-blocked", "accept-loss", "recreate-empty", "metadata"} {
+	for _, name := range []string{"all-blocked", "accept-loss", "recreate-empty", "no-other-nodes", "metadata"} {
 		_ = f.SetAnnotation(name, typedOnly, nil) // Consent must not lie about in an environment.
 	}
 	onQueues := operate(cmd, func(o *operator, args []string) error {
@@ -148,10 +151,13 @@ func printRecoveries(w io.Writer, queues []admin.Recovery) {
 	})
 	t := newTable(w, "QUEUE", "SURVIVOR", "MESSAGES", "COMPLETE UP TO", "GIVEN UP", "RESULT")
 	uncertain, lacks := false, slices.ContainsFunc(queues, func(q admin.Recovery) bool { return q.LackingBytes > 0 && q.Refusal == "" })
+	isIndirect := false
 	for _, q := range queues[:min(len(queues), shownMax)] {
 		name, asOf, result := admin.QueueName{VHost: q.VHost, Name: q.Name}, "", "can be recovered"
 		if !q.AsOf.IsZero() {
 			asOf = q.AsOf.Local().Format(time.DateTime)
+		} else if !q.ArrivedAsOf.IsZero() && q.Refusal == "" {
+			asOf, isIndirect = "no time (arrivals: "+q.ArrivedAsOf.Local().Format(time.DateTime)+")", true
 		}
 		switch {
 		case q.Refusal != "":
@@ -178,6 +184,9 @@ func printRecoveries(w io.Writer, queues []admin.Recovery) {
 	}
 	if n := len(slices.DeleteFunc(queues, func(q admin.Recovery) bool { return !q.UnknownCopies || q.Refusal != "" })); n > 0 {
 		fmt.Fprintf(w, unknownCopies, count(n, "queue", "queues"))
+	}
+	if isIndirect {
+		fmt.Fprintln(w, "A message that is delayed or dead-lettered arrives long after its confirm. Those that arrived after the time shown are lost, however early they were confirmed.")
 	}
 	if lacks {
 		fmt.Fprintln(w, "A copy that lacks bytes was still fetching its messages, or is damaged. Those are lost too, however old they are, and `drover salvage` must then give them up.")

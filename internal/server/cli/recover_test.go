@@ -76,3 +76,38 @@ func TestARecoveryWarnsOfCopiesOnForgottenNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueueThatAForgottenNodeMayHoldIsNotEmptiedWithoutAWordOnThat(t *testing.T) {
+	c := admintest.New(t, 3, 2, 12)
+	sh := newShell(t, c.URL(admintest.Administrator))
+	c.SetDown(true, "n2", "n3", "n4")
+	c.SetFaults(admintest.Faults{Rewound: true})
+	sh.run("recover q0001 --accept-loss --recreate-empty").expect(exitRefused, "--no-other-nodes")
+	sh.run("audit").expect(0, "No operator")
+	sh.run("recover q0001 --accept-loss --recreate-empty --no-other-nodes").expect(0, "recreated empty")
+}
+
+func TestAQueueIsRecoveredBeforeTheMetadataCallsItBlocked(t *testing.T) {
+	c := admintest.New(t, 3, 2, 12)
+	sh := newShell(t, c.URL(admintest.Administrator))
+	c.SetFaults(admintest.Faults{Electing: true})
+	sh.run("recover --all-blocked --accept-loss").expect(0, "No queue has lost its majority")
+	c.SetDown(true, "n2", "n3")
+	sh.run("recover --all-blocked --accept-loss").expect(0, "q0001", "Recovered")
+}
+
+func TestNoCopyIsCalledCompleteUpToATimeWhereMessagesArriveAfterTheirConfirms(t *testing.T) {
+	c := admintest.New(t, 3, 2, 12)
+	sh := newShell(t, c.URL(admintest.Administrator))
+	c.SetDown(true, "n2", "n3")
+	hasTime := func() bool {
+		return strings.Contains(c.Call(admintest.Administrator, "POST", "/v1/recover", `{"all_blocked": true}`).Body.String(), `"as_of"`)
+	}
+	if !hasTime() {
+		t.Error("there is no time, although every message comes straight from its publisher")
+	}
+	if c.Call(admintest.Administrator, "PUT", "/api/queues/%2f/retry", `{"durable": true, "arguments": {"x-dead-letter-exchange": ""}}`); hasTime() {
+		t.Error("there is a time beside a queue with a dead-letter exchange")
+	}
+	sh.run("recover q0000").expect(exitRefused, "no time (arrivals: 2030", "delayed or dead-lettered")
+}

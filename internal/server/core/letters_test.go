@@ -88,7 +88,11 @@ func TestTheDeadLettersOfAQueueThatIsTakenBackWaitForTheirRoute(t *testing.T) {
 			r.RunFor(time.Minute)
 			r.start(others...)
 			r.RunFor(c.after)
-			r.expectRetries(via, c.want)
+			if r.expectRetries(via, c.want); c.want == 0 {
+				kept := r.client(via, r.declare(via, meta.QuarantineQueue))
+				kept.consume()
+				r.await("the letter comes from the quarantine", func() bool { return len(kept.got) == 1 })
+			}
 		})
 	}
 }

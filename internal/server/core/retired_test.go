@@ -1,7 +1,9 @@
 package core
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/reconcile"
 	"github.com/drover-mq/drover/internal/control/steward"
 )
 
@@ -275,5 +278,66 @@ func TestANodeWhoseEarlierDiskIsLongDeadCanBeRemovedAfterARecovery(t *testing.T)
 		r.start(voters[1:]...)
 		r.converge(via)
 		r.do(via, meta.Remove{Selection: named(spare)})
+	})
+}
+
+func TestAQueueOnARetiredNodeIsRecoveredStraightAfterTheMetadata(t *testing.T) {
+	eachRetirement(t, 9, func(r *rig, removed bool) {
+		voters, others := r.keepQueuesOff()
+		via, spare, first := voters[0], others[0], others[1]
+		undo := r.retire(via, spare, removed)
+		r.client(first, r.declare(first, "q")).publish("a")
+		r.isolate(via)
+		r.do(first, undo)
+		r.do(first, meta.Drain{Selection: named(first)})
+		r.await("the move", first.bare)
+		r.crash(voters[1:]...)
+		via.cut = false
+		r.RunFor(5 * time.Second)
+		metadata := r.assess(via, ident.MetaGroup, r.nodes)
+		r.crash(others[1:]...) // The spare's copy has yet to miss its leader for long.
+		r.recover(via, metadata)
+		list := call(r, via, func(done func(*meta.QueueList, error)) { via.Feed.Queues(meta.QueueQuery{Troubled: true}, done) })
+		if len(list.Queues) != 1 || !slices.Contains(list.Queues[0].Record.Holders(), spare.Mesh.Self()) {
+			r.Fatalf("the list is %+v", list)
+		}
+		p := r.assessAsListed(via, "q")
+		if p.Survivor.Node != spare.Mesh.Self() {
+			r.Fatalf("the assessment is %+v", p)
+		}
+		if record, _ := via.Feed.Cluster().Node(spare.Mesh.Self()); record.State != meta.Draining {
+			r.Fatalf("the node with the only copy is %v", record.State)
+		}
+		r.recover(via, p)
+	})
+}
+
+// One copy has missed the deletion too, one has been erased, and the third is dead.
+func TestAQueueWhoseDeletionARecoveryMissedIsOneToRecover(t *testing.T) {
+	eachSeedWithFixedSeats(t, 8, func(r *rig) {
+		voters, others := r.keepQueuesOff()
+		via, behind, dead := voters[0], others[0], others[1]
+		q := r.declare(via, "q")
+		r.client(via, q).publish("a")
+		r.RunFor(time.Second)
+		r.isolate(via)
+		r.crash(behind)
+		r.do(dead, meta.DeleteQueue{Group: q.Group})
+		r.await("the erasure", others[2].bare)
+		r.crash(dead)
+		r.recoverMetadataFrom(voters)
+		r.start(behind)
+		r.RunFor(10 * time.Second)
+		r.proceedWithout(via, dead)
+		r.RunFor(10 * time.Second)
+		status := call(r, via, via.Feed.Status)
+		if i := slices.IndexFunc(status.Blocked, func(b meta.Blocked) bool { return b.Queue == "q" }); i < 0 || status.Blocked[i].Reason != reconcile.Erased.String() {
+			r.Errorf("status lists %+v", status.Blocked)
+		}
+		if text := fmt.Sprint(status.Warnings); strings.Contains(text, "old or damaged") {
+			r.Error(text)
+		}
+		r.recover(via, r.assessAsListed(via, "q"))
+		r.expectMessages(via, "q", "a*")
 	})
 }

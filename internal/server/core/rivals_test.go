@@ -218,7 +218,8 @@ func TestRestoredVotersThatWereDrainedKeepWhatTheyConfirmed(t *testing.T) {
 					}
 				}
 				for _, n := range f.restored {
-					if !n.bare() || len(wal.ListAside(n.disk)) == 0 {
+					hasQueue := slices.ContainsFunc(n.Steward.Groups(), func(g ident.Group) bool { return g != ident.MetaGroup })
+					if hasQueue || len(wal.ListAside(n.disk)) == 0 {
 						r.Errorf("%s has %d copies, and has set aside %v", n.name, len(n.Raft.Replicas()), wal.ListAside(n.disk))
 					}
 				}

@@ -91,7 +91,7 @@ func recovery(p steward.Assessment, cluster *meta.Cluster) admin.Recovery {
 		r.Survivor = cluster.NodeName(p.Survivor.Node)
 	}
 	if p.Survivor.AppliedMillis != 0 && r.LackingBytes == 0 {
-		r.AsOf = time.UnixMilli(p.Survivor.AppliedMillis)
+		r.ArrivedAsOf = time.UnixMilli(p.Survivor.AppliedMillis)
 	}
 	for _, id := range p.Missing {
 		r.Missing = append(r.Missing, cluster.NodeName(id))

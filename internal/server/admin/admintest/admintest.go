@@ -84,6 +84,8 @@ type Faults struct {
 	Uncounted bool
 	// OldDisks says that every queue is without a leader, and waits for an old disk.
 	OldDisks bool
+	// Rewound says that the metadata has lost entries, and Electing that no queue has had a leader for a moment.
+	Rewound, Electing bool
 	// MissingBytes and SharingRacks are what a drain's preview finds.
 	MissingBytes int64
 	SharingRacks int
@@ -285,7 +287,7 @@ func (l local) Recover(_ context.Context, _ *meta.Queue, nodes []ident.Node, con
 		if n, _ := l.state.Node(id); n.Down {
 			r.Missing = append(r.Missing, n.Name)
 		} else {
-			r.Survivor = n.Name
+			r.Survivor, r.ArrivedAsOf = n.Name, time.Date(2030, 1, 2, 12, 0, 0, 0, time.UTC)
 		}
 	}
 	if 2*len(r.Missing) < len(nodes) {

@@ -153,6 +153,9 @@ func (c *Cluster) describe(q *meta.Queue) meta.QueueStatus {
 	if c.faults.Uncounted {
 		s.Bytes, s.PublishRate, s.Stats, s.Uncounted = 0, 0, queue.Stats{}, true
 	}
+	if s.MayHaveStrayed = c.faults.Rewound; c.faults.Electing {
+		s.State, s.Reason, s.Leader = "pending", "", ""
+	}
 	if c.faults.OldDisks {
 		s.State, s.Reason, s.Leader = "blocked", reconcile.OldDisks.String(), ""
 	}
@@ -164,7 +167,7 @@ func (c *Cluster) Queues(query meta.QueueQuery, done func(*meta.QueueList, error
 		list := new(meta.QueueList)
 		for _, q := range c.state.Records()[1:] {
 			if query.VHost != "" && q.VHost != query.VHost || !strings.Contains(q.Name, query.Search) ||
-				query.Troubled && c.describe(q).State == "settled" {
+				query.Troubled && c.describe(q).State == "settled" || query.PassesOn && !q.Settings.DeadLetter {
 				continue
 			}
 			if len(query.VHosts) == 0 || slices.Contains(query.VHosts, q.VHost) {

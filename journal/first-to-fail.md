@@ -53,10 +53,19 @@ The model's counter-example `WitnessFirst` is this history.
 
 It does not help if C's disk is lost and a new node has its name: the old C may still run behind the cut. Nor does it help if A returned while C was up, since in 1 it may have done so and died again.
 The witness could resign at that moment, and tell A. That is the table's last row: it wins the reported order of events, and loses a reboot beside a node that comes and goes.
-It gains 10 sequences and loses 30 plays, and needs a new message and a new safety rule, so it was only counted.
+It gains 10 sequences and loses 30 plays, and needs a new message and a new safety rule, so at first it was only counted.
 A time limit on the attestation would end the wait, but promise 6 would then rest on the clock of a machine that may have been paused.
 
 So the witness stays. It wins 854 sequences, the shortest of two events. It loses 30, each of five events in which all three nodes fail. The warning names C, and says that `proceed-without` loses nothing unless a running disk was restored or damaged.
+
+## The witness resigns after all
+
+The counts called it a tie, but they give every play the same weight. What a resignation wins is a regression: two nodes run, no machine has rebooted, and both have every message. What it loses, v0.3.0 did not ride out either.
+
+The other cure that a check proposed was to name a witness only if the machine is going down. It was not built. A node can rarely know that, and whoever stops it by hand and then reboots would lose what witnesses are for.
+
+C resigns once B has stopped or refuses connections, and the metadata has a leader and A has caught up. It does not while B is merely silent: B might return in the same run, and name C later.
+The model has one new step, in which a sound disk hears of the resignation. Without the rule that C then attests nothing, it loses an entry in eight steps, and so does the simulator.
 
 ## An independent check with old disks
 

@@ -120,12 +120,17 @@ type receipt struct {
 	refused bool
 	// flagged says that a letter of this source and term has had the queue flag all that it held.
 	flagged bool
+	// doubted is how many of the source's next letters may have been stored after a Gap, without its knowing. It needs fourthFormat.
+	doubted uint64
 }
 
 // forward publishes a dead letter if it is the next of its round. Asked again,
 // it gives the same verdict, or Outdated.
 func (q *Queue) forward(c *Command, index uint64, offset int) Result {
 	r := q.inbox.open(c.Stamp)
+	if q.InGap() && q.isFourth {
+		q.inbox.doubt(c.Stamp)
+	}
 	switch number := c.Stamp.Number; {
 	case r == nil:
 		return Result{Code: Outdated, Messages: q.inbox.rounds}
@@ -136,7 +141,7 @@ func (q *Queue) forward(c *Command, index uint64, offset int) Result {
 	case number > r.taken+1:
 		return Result{Code: Early}
 	}
-	c.Stamp.Redelivered = c.Stamp.Redelivered || r.serial <= q.losses.doubtedRounds
+	c.Stamp.Redelivered = c.Stamp.Redelivered || r.serial <= q.losses.doubtedRounds || r.doubted > 0
 	// The letter's first copy may be here, and must not be written unflagged after this one.
 	// Any such copy came before the source's term began, so once in a term is enough.
 	if c.Stamp.Redelivered && !r.flagged {
@@ -145,7 +150,9 @@ func (q *Queue) forward(c *Command, index uint64, offset int) Result {
 	}
 	code := q.takeForwarded(c, index, offset)
 	if code == OK {
-		r.taken++
+		if r.taken++; r.doubted > 0 && !q.InGap() {
+			r.doubted--
+		}
 	} else {
 		r.refused = true
 	}
@@ -174,8 +181,15 @@ func (in *inbox) open(s *Stamp) *receipt {
 	}
 	in.rounds++
 	flagged := in.receipts[i].flagged && in.receipts[i].round.Term == s.Round.Term
-	in.receipts[i] = receipt{source: s.Source, round: s.Round, serial: in.rounds, flagged: flagged}
+	in.receipts[i] = receipt{source: s.Source, round: s.Round, serial: in.rounds, flagged: flagged, doubted: in.receipts[i].doubted}
 	return &in.receipts[i]
+}
+
+// doubt notes a letter that is stored whatever its source was told. That may send it again, behind the earlier ones of its round.
+func (in *inbox) doubt(s *Stamp) {
+	if i, known := in.find(s.Source); known {
+		in.receipts[i].doubted = max(in.receipts[i].doubted+1, s.Number)
+	}
 }
 
 func (in *inbox) find(source ident.Group) (int, bool) {
@@ -202,6 +216,7 @@ const (
 	planHasCursors // needs thirdFormat
 	hasExpected    // only a Vet can set it
 	hasResults     // only a Commit or a restore can set it
+	hasDoubted     // needs fourthFormat
 )
 
 func (q *Queue) appendLetterState(b []byte) []byte {
@@ -221,6 +236,9 @@ func (q *Queue) appendLetterState(b []byte) []byte {
 	if q.results != nil {
 		flags |= hasResults
 	}
+	if slices.ContainsFunc(q.inbox.receipts, func(r receipt) bool { return r.doubted > 0 }) {
+		flags |= hasDoubted
+	}
 	if b = append(wire.Uint(b, q.endsAtLetter), flags); q.formerSettings != nil {
 		b = appendSettings(b, *q.formerSettings)
 	}
@@ -233,7 +251,9 @@ func (q *Queue) appendLetterState(b []byte) []byte {
 		for _, v := range [...]uint64{uint64(r.source), r.round.Term, r.round.Count, r.serial, r.taken} {
 			b = wire.Uint(b, v)
 		}
-		b = wire.Bool(wire.Bool(b, r.refused), r.flagged)
+		if b = wire.Bool(wire.Bool(b, r.refused), r.flagged); flags&hasDoubted != 0 {
+			b = wire.Uint(b, r.doubted)
+		}
 	}
 	return b
 }
@@ -241,7 +261,7 @@ func (q *Queue) appendLetterState(b []byte) []byte {
 func (q *Queue) readLetterState(r *wire.Reader) {
 	q.endsAtLetter = r.Uint()
 	flags := r.Byte()
-	if flags > hasFormerSettings|isAbandoned|planHasCursors|hasExpected|hasResults {
+	if flags > hasFormerSettings|isAbandoned|planHasCursors|hasExpected|hasResults|hasDoubted {
 		r.Fail()
 	}
 	q.dead.hasCursors = flags&planHasCursors != 0
@@ -258,6 +278,10 @@ func (q *Queue) readLetterState(r *wire.Reader) {
 	in := &q.inbox
 	in.rounds, in.horizon = r.Uint(), r.Uint()
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		in.receipts = append(in.receipts, receipt{ident.Group(r.Uint()), Round{r.Uint(), r.Uint()}, r.Uint(), r.Uint(), r.Bool(), r.Bool()})
+		next := receipt{ident.Group(r.Uint()), Round{r.Uint(), r.Uint()}, r.Uint(), r.Uint(), r.Bool(), r.Bool(), 0}
+		if flags&hasDoubted != 0 {
+			next.doubted = r.Uint()
+		}
+		in.receipts = append(in.receipts, next)
 	}
 }

@@ -25,15 +25,21 @@ Five nodes waited too, until the metadata [no longer shrank](shrunken-metadata-f
 
 **Seats.** One voter of the dead rack now keeps its seat if another rack would otherwise have three of five. `TestTwoRacksFailInTurnAndOnlyTheFirstReturns` plays it on six and nine nodes.
 
-**Witness.** This wait stays, and is listed among those that no rule can end. [The comparison](../first-to-fail.md) has the proof and the counts for both halves.
+**Witness.** This wait was first left, as one that no rule can end. A later independent check of known bugs showed it again, and pointed out that the proof has C fall silent *before* A returns.
+In the other order, C now resigns when A is back, and A passes that on to B. That needs cluster version 4. The table's last row still waits, since the proof does cover it.
+[The comparison](../first-to-fail.md) has the proof and the counts for both halves.
+
+The tests are `TestAStoppedVoterGoesOnWithTheNodeThatReturnedOnceItsWitnessHasDied` and `TestAWitnessThatHasResignedDoesNotVouchForAColdBackup` in the simulator, and the model's rule `WitnessResigns`.
 
 ## Tests that changed
 
 `TestNothingHoldsADeadVoterInItsSeat` required five running voters. It now requires two in each running rack and one in the dead rack, so a hold that kept both seats still fails it. One row of `TestMetaVoters` changed likewise.
 
-`TestAStoppedVoterGoesOnWithTheNodeThatReturnedOnceItsWitnessHasDied` was expected to fail. `TestAStoppedVoterWaitsForItsDeadWitnessAndSaysWhatAWaiverRisks` plays the same events, and requires the wait, the warning's words, and service without loss after the waiver.
+`TestAStoppedVoterWaitsForItsDeadWitnessAndSaysWhatAWaiverRisks` requires the wait, the warning's words, and service without loss after the waiver. Its witness now dies before the first node returns.
 
 ## Cost
 
 With a rack of nine nodes down, a power cut of a whole second rack now always waits for the first, as in the release. Before, it waited only if that rack had three of the voters.
 A blackout beside that dead rack waits even with a named `--anchor-dir`, again as in the release, since a voter is missing.
+
+If A returns and dies again while B reboots, B now waits for A, as it did in v0.3.0.

@@ -11,7 +11,7 @@ import (
 
 var (
 	withoutWitnesses = outages.Design{Suspends: true}
-	asBuilt          = outages.Design{Suspends: true, Witnesses: true, KeepsASeat: true}
+	asBuilt          = outages.Design{Suspends: true, Witnesses: true, Releases: true, KeepsASeat: true}
 	gaps             = []time.Duration{10 * time.Second, 2 * time.Minute}
 )
 
@@ -80,7 +80,7 @@ func TestTheDesignAsBuiltRidesOutMoreThanItsRivals(t *testing.T) {
 	}{
 		{"every absent voter is replaced", outages.Racks, 9, outages.Design{Suspends: true, Witnesses: true}},
 		{"no witnesses", outages.Long, 3, withoutWitnesses},
-		{"witnesses resign", outages.Long, 3, outages.Design{Suspends: true, Witnesses: true, Releases: true}},
+		{"witnesses never resign", outages.Long, 3, outages.Design{Suspends: true, Witnesses: true}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			large.mustFit(t)

@@ -49,6 +49,11 @@ var witnessExamples = []CounterExample{
 		Scene: Scene{Without: WitnessStaysUp, Voters: 3, Witnesses: true, QuickDisks: true, Prologue: stopAndCopy, Budget: Budget{Proposals: 1, Campaigns: 1, Crashes: 1}},
 		Trace: "ask B C, crash C, propose A, append A B 1, restore B, ask B C, campaign B, request-vote B C, append B A 1",
 	},
+	{
+		Name: "WitnessResigns", Err: ErrLost,
+		Scene: Scene{Without: WitnessResigns, Voters: 3, Witnesses: true, QuickDisks: true, Prologue: stopAndCopy, Budget: Budget{Proposals: 1, Campaigns: 1}},
+		Trace: "release B C, propose A, append A B 1, restore B, ask B C, campaign B, request-vote B C, append B A 1",
+	},
 }
 
 func TestWitnesses(t *testing.T) {

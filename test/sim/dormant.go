@@ -51,3 +51,11 @@ func (w *watcher) Sleep() {
 		m.Sleep()
 	}
 }
+
+// Salvages implements multiraft.Salvaged.
+func (w *watcher) Salvages() uint64 {
+	if m, ok := w.Machine.(multiraft.Salvaged); ok {
+		return m.Salvages()
+	}
+	return 0
+}

@@ -90,9 +90,9 @@ func TestAStoppedVoterWaitsForItsDeadWitnessAndSaysWhatAWaiverRisks(t *testing.T
 	stage(t, 4, 3, 3, func(s scene) {
 		returning, stopping, witness := s.besideADeadNode((*cluster).kill)
 		stops["stopped"](s.cluster, stopping)
+		s.cutPower(witness)
 		s.start(returning)
 		s.pass(10 * time.Second)
-		s.cutPower(witness)
 		s.start(stopping)
 		s.pass(20 * time.Second)
 		s.expect(s.leader(ident.MetaGroup) == nil, "the metadata served without the witness")
@@ -101,5 +101,45 @@ func TestAStoppedVoterWaitsForItsDeadWitnessAndSaysWhatAWaiverRisks(t *testing.T
 		s.waive(stopping, witness)
 		s.expectService(backWithin)
 		s.newConsumer(s.queue).start()
+	})
+}
+
+func TestAStoppedVoterGoesOnWithTheNodeThatReturnedOnceItsWitnessHasDied(t *testing.T) {
+	stage(t, 12, 3, 3, func(s scene) {
+		returning, stopping, witness := s.besideADeadNode((*cluster).kill)
+		stops["stopped"](s.cluster, stopping)
+		s.start(returning)
+		s.pass(3 * time.Second)
+		s.confirm(s.queue, returning, 3, time.Second)
+		if s.cutPower(witness); s.oneIn(2) {
+			s.kill(returning)
+			s.start(returning)
+		}
+		s.start(stopping)
+		s.expectService(backWithin)
+	})
+}
+
+// The backup names the witness, which was cut off while the other two went on.
+func TestAWitnessThatHasResignedDoesNotVouchForAColdBackup(t *testing.T) {
+	stage(t, 6, 3, 3, func(s scene) {
+		intact, restored, witness := s.besideADeadNode((*cluster).kill)
+		stops["stopped"](s.cluster, restored)
+		backup := s.snapshotOf(restored)
+		s.start(intact)
+		s.pass(3 * time.Second)
+		mend := s.isolate(witness)
+		s.start(restored)
+		s.pass(5 * time.Second)
+		s.confirm(s.queue, intact, 10, 10*time.Second)
+		s.kill(intact)
+		s.cutPower(restored)
+		s.restore(backup)
+		mend()
+		s.startAll(intact)
+		s.pass(30 * time.Second)
+		s.expect(s.leader(ident.MetaGroup) == nil && s.leader(s.group) == nil, "they went on without %s", intact.name)
+		s.start(intact)
+		s.expectService(backWithin)
 	})
 }

@@ -75,6 +75,8 @@ type message struct {
 	// Challenge asks a member that the sender has no record of for its Claim to have joined.
 	Challenge bool            `cbor:"6,keyasint,omitempty"`
 	Claim     *meta.NoteRival `cbor:"7,keyasint,omitempty"`
+	// Resignation needs version.Fourth.
+	Resignation *resignation `cbor:"8,keyasint,omitempty"`
 }
 
 func newWaits(l loop.Loop, mesh *peer.Mesh, evidence *multiraft.Evidence, feed Feed, store Store, o Options) *Waits {
@@ -108,6 +110,7 @@ func (w *Waits) review() {
 	w.warnOfRivals()
 	w.askAboutMetadata()
 	w.submitNotes()
+	w.resign()
 }
 
 // SeedNodes returns the nodes at the addresses in --join. A sole voter's disk may be from
@@ -299,6 +302,8 @@ func (w *Waits) receive(from ident.Node, data []byte) {
 		w.atSeed[m.Here] = from
 		delete(w.newcomers, m.Here)
 		w.opts.OnSeed()
+	case m.Resignation != nil:
+		w.evidence.KeepResignation(m.Resignation.Stopped, m.Resignation.Witness)
 	case m.Challenge:
 		w.answerChallenge(from)
 	case m.Claim != nil:

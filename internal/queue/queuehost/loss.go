@@ -34,3 +34,6 @@ func (h *Host) GiveUp(g ident.Group, revision uint64, loss *queue.Loss, done fun
 	}
 	check()
 }
+
+// Salvages implements multiraft.Salvaged.
+func (m *Machine) Salvages() uint64 { return m.state().LossRevision() }

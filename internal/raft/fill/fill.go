@@ -248,6 +248,9 @@ func (s *Service) send(q *asked) {
 	s.lastNumber++
 	r := q.task.replica
 	q.header = header{r.GroupID(), r.ID(), s.lastNumber, r.Era()}
+	if q.blocks.Len() > 0 {
+		q.setSalvages(r.Salvages())
+	}
 	q.timeout = s.loop.After(patience, func() {
 		s.narrowedBy = min(s.narrowedBy+1, windowMax-1)
 		s.giveUp(func(o *asked) bool { return o == q })

@@ -42,6 +42,17 @@ func TestACopyThatHasJustBeenFilledIsNotCalledDamaged(t *testing.T) {
 	})
 }
 
+func TestACopyThatHasMissedASalvageGetsNoBlocks(t *testing.T) {
+	c := newCluster(t, 1)
+	c.a.queue.salvages, c.b.queue.salvages, c.c.queue.salvages = 1, 1, 1
+	c.addCopy()
+	if c.RunFor(5 * time.Second); c.d.received() > backlogEntries*cold.BlockBytes {
+		t.Errorf("it got %d bytes", c.d.received())
+	}
+	c.d.queue.salvages = 1
+	c.await("a whole copy", 10*time.Second, c.d.whole)
+}
+
 func TestASlowMemberIsAskedLess(t *testing.T) {
 	c := newCluster(t, 1)
 	slow := c.c

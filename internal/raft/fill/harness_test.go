@@ -38,6 +38,7 @@ const opSpill, opTake = "spill", "take"
 type queue struct {
 	replica *multiraft.Replica
 	queueState
+	salvages uint64
 }
 
 type queueState struct {
@@ -59,6 +60,7 @@ func blocks(from, to uint64) cold.Extent {
 func (q *queue) end() uint64       { return q.spilled + uint64(len(q.tail)) }
 func (q *queue) LiveBytes() int64  { return int64(q.end()-q.first) * cold.BlockBytes }
 func (q *queue) Restore(state any) { q.queueState = state.(queueState) }
+func (q *queue) Salvages() uint64  { return q.salvages }
 func (q *queue) LeaderChanged()    {}
 func (q *queue) Close()            {}
 

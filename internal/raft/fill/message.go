@@ -58,6 +58,12 @@ type request struct {
 	noRoom bool
 }
 
+// A request for blocks has no use for applied. It holds one more than the asker's multiraft.Replica.Salvages, or zero if an older release asks.
+func (q *request) setSalvages(salvages uint64) { q.applied = salvages + 1 }
+
+// missesSalvage reports whether the asker would take the zeros of a salvage for the bytes of a message.
+func (q request) missesSalvage(salvages uint64) bool { return q.applied != 0 && q.applied <= salvages }
+
 func (q request) encode() []byte {
 	b := wire.Bool(wire.Uint(wire.Uint(q.header.append(kindRequest), q.blocks.From), q.blocks.To), q.check)
 	b = wire.Count(wire.Uint(wire.Bool(q.blocking.Append(b), q.noRoom), q.applied), len(q.entries))

@@ -40,7 +40,7 @@ func (s *Service) serve(to ident.Node, q request) {
 
 // serveBlocks reads the first run of the blocks that it has.
 func serveBlocks(r *multiraft.Replica, q request, a *answer, reply func()) {
-	if r.Era() != q.era {
+	if r.Era() != q.era || q.missesSalvage(r.Salvages()) {
 		reply()
 		return
 	}

@@ -159,3 +159,17 @@ func (h *Host) dropUnreadable(s *wal.Stream, cause error) {
 	})
 	s.Forget()
 }
+
+// Salvaged is a Machine some of whose bytes an operator can give up. Zeros then take their place in its blocks.
+type Salvaged interface {
+	// Salvages counts the times that it has done so.
+	Salvages() uint64
+}
+
+// Salvages is that of the copy's machine, or zero.
+func (r *Replica) Salvages() uint64 {
+	if m, ok := r.machine.(Salvaged); ok {
+		return m.Salvages()
+	}
+	return 0
+}

@@ -47,7 +47,7 @@ type Evidence struct {
 	// waived are the nodes that an operator has given up in this run.
 	waived []ident.Node
 	// askers are the runs whose questions about the metadata this run has answered.
-	askers map[ident.Node]rejoin.Askers
+	askers map[ident.Node]*rejoin.Askers
 }
 
 // Evidence returns the host's.

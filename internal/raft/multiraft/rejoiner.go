@@ -388,6 +388,9 @@ func (j *rejoiner) receiveAnswer(e envelope, in *wire.Reader) {
 	}
 	j.Hear(member.Member{Replica: e.from, Node: e.node}, a)
 	j.r.Reconsider()
+	if hasResigned := j.r.id == ident.MetaGroup && in.Len() > 0 && in.Bool(); hasResigned {
+		j.release()
+	}
 }
 
 // answer sends a once all that it describes is durable.
@@ -396,11 +399,13 @@ func (h *Host) answer(e envelope, q question, a rejoin.Answer, testaments ...rej
 		// If the asker's disk is later put back to before this run, we must be able to say so.
 		h.mesh.SaveMarks()
 	}
-	attests := h.evidence.noteAsker(e, q)
+	attests, hasResigned := h.evidence.noteAsker(e, q), h.evidence.hasResigned(e.node, q.witness)
 	h.log.Sync(func() {
 		reply := e.reply(kindAnswer, a.Term)
 		b := a.Append(wire.Fixed(h.begin(reply), q.nonce))
-		if attests {
+		if hasResigned {
+			b = wire.Bool(wire.Bool(b, attests), true)
+		} else if attests {
 			b = wire.Bool(b, true)
 		}
 		for _, t := range testaments {

@@ -1,11 +1,13 @@
 package multiraft
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/trust"
+	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
@@ -56,11 +58,67 @@ func (ev *Evidence) noteAsker(e envelope, q question) bool {
 	if e.group != ident.MetaGroup {
 		return false
 	}
-	if ev.askers == nil {
-		ev.askers = map[ident.Node]rejoin.Askers{}
-	}
-	mesh, askers := ev.host.mesh, ev.askers[e.node]
+	mesh, askers := ev.host.mesh, ev.askersOf(e.node)
 	askers.Note(mesh.BootOf(e.node))
-	ev.askers[e.node] = askers
 	return q.witness.Node == mesh.Self() && askers.Attests(q.witness, mesh.Boot())
+}
+
+// Resign returns a voter that has stopped while the metadata goes on without it, and this node's word never to attest that stop.
+// The third voter is to keep that word, so that the two can go on even if this node then dies. It returns zeros if there is no such stop.
+func (ev *Evidence) Resign() (stopped ident.Node, resigned trust.Witness, keeper ident.Node) {
+	r, mesh := ev.host.groups[ident.MetaGroup], ev.host.mesh
+	if r == nil || r.Status() != rejoin.Active || r.Config().Voters() != 3 {
+		return 0, trust.Witness{}, 0
+	}
+	for _, f := range r.members.remotes {
+		switch {
+		case !f.Voter:
+		case !mesh.Alive(f.Node) && (mesh.Resting(f.Node) || mesh.Refuses(f.Node)):
+			stopped = f.Node
+		case mesh.Heard(f.Node) && (r.Leader() == f.Node || r.lead != nil && r.Health(f.Replica).CaughtUp):
+			keeper = f.Node
+		}
+	}
+	if stopped == 0 || keeper == 0 {
+		return 0, trust.Witness{}, 0
+	}
+	ev.askersOf(stopped).Resign(mesh.BootOf(stopped))
+	return stopped, trust.Witness{Node: mesh.Self(), Boot: mesh.Boot(), NamedBy: mesh.BootOf(stopped)}, keeper
+}
+
+// resignationKey holds the latest node whose witness has resigned, and that witness.
+const resignationKey = "resignation"
+
+func encodeResignation(stopped ident.Node, w trust.Witness) []byte {
+	return w.Append(wire.Fixed(nil, stopped))
+}
+
+// KeepResignation takes what Resign has returned on another node.
+func (ev *Evidence) KeepResignation(stopped ident.Node, w trust.Witness) {
+	if !ev.hasResigned(stopped, w) {
+		ev.host.log.Put(resignationKey, encodeResignation(stopped, w))
+	}
+}
+
+func (ev *Evidence) hasResigned(stopped ident.Node, w trust.Witness) bool {
+	return w.Node != 0 && bytes.Equal(ev.host.log.Get(resignationKey), encodeResignation(stopped, w))
+}
+
+// release takes word that the witness has resigned. A sound disk had to ask it only so that it would attest no copy of that disk.
+func (j *rejoiner) release() {
+	ev := &j.r.host.evidence
+	if j.Status() == rejoin.Asking && ev.disk.Of(ident.MetaGroup).Level == trust.Sound {
+		ev.clear(ident.MetaGroup)
+		j.restart()
+	}
+}
+
+func (ev *Evidence) askersOf(n ident.Node) *rejoin.Askers {
+	if ev.askers == nil {
+		ev.askers = map[ident.Node]*rejoin.Askers{}
+	}
+	if ev.askers[n] == nil {
+		ev.askers[n] = new(rejoin.Askers)
+	}
+	return ev.askers[n]
 }

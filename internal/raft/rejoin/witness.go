@@ -16,7 +16,14 @@ func MayBeWitness(own Answer, self, n ident.Node) bool {
 }
 
 // Askers are the last two runs of one node that have asked a possible witness, in its present run.
-type Askers struct{ Latest, Earlier ident.Boot }
+type Askers struct {
+	Latest, Earlier ident.Boot
+	// AttestsFrom is the first run whose stop the witness may still attest.
+	AttestsFrom ident.Boot
+}
+
+// Resign gives up attesting the stop of a run. A sound disk that hears of that need not ask the witness any more.
+func (a *Askers) Resign(run ident.Boot) { a.AttestsFrom = max(a.AttestsFrom, run+1) }
 
 // Note takes a run that asks.
 func (a *Askers) Note(run ident.Boot) {
@@ -27,7 +34,7 @@ func (a *Askers) Note(run ident.Boot) {
 
 // Attests reports whether no run has asked between the one that named w and the latest. boot is the witness's own run.
 func (a Askers) Attests(w trust.Witness, boot ident.Boot) bool {
-	return w.Boot == boot && a.Earlier <= w.NamedBy
+	return w.Boot == boot && a.Earlier <= w.NamedBy && a.AttestsFrom <= w.NamedBy
 }
 
 // isWitnessed reports whether the replica has asked its witness, and is known to have forgotten nothing.

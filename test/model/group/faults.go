@@ -35,6 +35,8 @@ func (m *Model) fault(s Step) bool {
 		return spend(&left.Suspensions, func() bool { return m.suspend(n, s.Peer) })
 	case Stop:
 		return spend(&left.Stops, func() bool { return m.stop(n, s.Peer) })
+	case Release:
+		return m.release(n, s.Peer)
 	case Testify:
 		return spend(&left.Testaments, func() bool { return m.testify(n, s.Peer) })
 	}

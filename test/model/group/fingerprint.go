@@ -84,7 +84,7 @@ func (m *Model) addReplica(g *graph, s *State, n Node) {
 	g.nodes[n] = mix(mix(h, small), m.kinds[n]+d.common)
 	for o := range m.nodes {
 		g.pairs[n][o] = d.about[o] + uint64(r.match[o])<<8 + bitsOf(o, r.vote, r.disk.vote, r.excused, r.disk.excused, r.votes, r.suspended, r.witness.node)
-		g.pairs[n][o] += uint64(r.askers[o].latest)<<16 + uint64(r.askers[o].earlier)<<24
+		g.pairs[n][o] += uint64(r.askers[o].latest)<<16 + uint64(r.askers[o].earlier)<<24 + uint64(r.askers[o].attestsFrom)<<32
 	}
 	if t := s.testaments[n]; t.standing || t.heeded {
 		for heir := range t.heir.all() {

@@ -159,6 +159,7 @@ func (m *Model) Successors(s *State, visit func(Step, *State, error)) {
 			try(Step{Op: Suspend, Node: n, Peer: peer})
 			try(Step{Op: Testify, Node: n, Peer: peer})
 			try(Step{Op: Stop, Node: n, Peer: peer})
+			try(Step{Op: Release, Node: n, Peer: peer})
 			try(Step{Op: Waive, Node: n, Peer: peer})
 			if m.scene.Fills {
 				tryFates(Step{Op: Offer, Node: n, Peer: peer})

@@ -75,6 +75,8 @@ const (
 	WitnessRemembers
 	// WitnessStaysUp: and only if it has not restarted since.
 	WitnessStaysUp
+	// WitnessResigns: a sound disk goes on without asking its witness only once that has given up attesting the stop.
+	WitnessResigns
 
 	// The remaining rules prevent dead ends.
 

@@ -55,12 +55,13 @@ const (
 	Offer                 // sends a snapshot of what is applied
 	Fetch                 // takes missing bodies from the peer
 	Stop                  // stops in order, names the peer as its witness, and starts again
+	Release               // hears that the peer has resigned as its witness
 )
 
 var opNames = []string{
 	"campaign", "caretake", "propose", "change", "begin-era", "sync", "step-down", "bootstrap", "hurry", "second-round", "give-up",
 	"crash", "power-cut", "copy-disk", "restore", "restore-lost", "tear", "empty", "shelve", "put-back", "resume",
-	"append", "request-vote", "tell", "ask", "deliver", "suspend", "testify", "waive", "offer", "fetch", "stop",
+	"append", "request-vote", "tell", "ask", "deliver", "suspend", "testify", "waive", "offer", "fetch", "stop", "release",
 }
 
 // Fate is what becomes of a message and its reply.

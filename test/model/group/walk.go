@@ -57,7 +57,7 @@ func (m *Model) walk(random *rand.Rand) (trace []Step, _ error) {
 		ops = slices.Concat(ops, slices.Repeat([]Op{Offer}, 5+random.IntN(40)), slices.Repeat([]Op{Fetch}, random.IntN(8)))
 	}
 	if m.scene.Witnesses {
-		ops = append(ops, slices.Repeat([]Op{Stop}, 1+random.IntN(8))...)
+		ops = append(ops, slices.Repeat([]Op{Stop, Release}, 1+random.IntN(8))...)
 	}
 	m.Start()
 	var reachable set

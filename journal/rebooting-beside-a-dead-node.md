@@ -89,3 +89,4 @@ A new leader still gives the node 15 s, since it may have returned while there w
 
 **A lone founder that reboots with one newcomer in its `--join` waits.** That is real too, and stays. The same two disks would be seen if the founder's had been restored, and the other's volume were unmounted.
 `proceed-without` ends the wait, and so does a second newcomer. The refusal that sends operators there now says to start two.
+A newcomer that has kept running since that refusal [now ends it too](bugs/founder-waits-for-the-newcomer-it-refused.md).

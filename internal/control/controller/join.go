@@ -60,8 +60,11 @@ func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit 
 		return
 	}
 	if refusal := r.refusalToGrow(claim); refusal != "" {
-		r.c.send(from, protocol.ToFeed{Refusal: refusal})
+		r.c.send(from, protocol.ToFeed{Refusal: refusal, Alone: true})
 		return
+	}
+	if r.wouldGrowFromOne(claim) && !r.mesh.AnsweredSince(from, time.Nanosecond) {
+		return // It must have heard this run: see feed.Client.SawAlone.
 	}
 	if n != nil && n.watched && !r.mesh.Alive(from) {
 		return // it can talk but not listen, or its disk has stalled
@@ -117,12 +120,14 @@ func (r *roster) noteDispute(claim meta.Node) {
 	n.disputedUntil = now + disputeLasts
 }
 
-// refusalToGrow says why a new machine cannot join, if it cannot. The founder's own cells are no growth.
+// wouldGrowFromOne reports whether a node would be the cluster's second. The founder's own cells are no growth.
+func (r *roster) wouldGrowFromOne(claim meta.Node) bool {
+	return r.nodes[claim.ID] == nil && claim.IsFirst() && len(meta.Machines(r.state.Nodes(), meta.Node.IsFirst)) <= 1
+}
+
+// refusalToGrow says why a new machine cannot join, if it cannot.
 func (r *roster) refusalToGrow(claim meta.Node) string {
-	if r.nodes[claim.ID] != nil || !claim.IsFirst() || r.c.opts.RefusalToGrow == nil {
-		return ""
-	}
-	if len(meta.Machines(r.state.Nodes(), meta.Node.IsFirst)) > 1 {
+	if !r.wouldGrowFromOne(claim) || r.c.opts.RefusalToGrow == nil {
 		return ""
 	}
 	refusal := r.c.opts.RefusalToGrow(claim.Addr)

@@ -222,7 +222,9 @@ func (c *Client) receive(from ident.Node, msg []byte) {
 		c.onDenied(from, m.Denied)
 	case m.Refusal != "":
 		c.setStray(c.stray || m.Stray)
-		c.complain(m.Refusal)
+		if c.complain(m.Refusal); m.Alone {
+			c.loner, c.lonerRestarts = from, 0
+		}
 	}
 }
 

@@ -33,3 +33,7 @@ func (c *Client) onDenied(leader ident.Node, run ident.Boot) {
 		c.subscribe(leader)
 	})
 }
+
+// SawAlone reports whether a founder has turned this run away for being its cluster's second node, and no run of that founder has
+// been heard since but its present one. A founder grows only once a node in its --join has heard it, so none has grown on this node's account.
+func (c *Client) SawAlone(founder ident.Node) bool { return founder == c.loner && c.lonerRestarts <= 1 }

@@ -36,6 +36,8 @@ type subscription struct {
 	soughtAt, lastGreeting time.Duration
 	complaint              string // why we could not join, if we know
 	lastComplaint          time.Duration
+	loner                  ident.Node // see SawAlone
+	lonerRestarts          int
 	onOtherHistory         func(done func())
 }
 
@@ -163,6 +165,9 @@ func (c *Client) onPointer(from ident.Node, p *protocol.Pointer) {
 }
 
 func (c *Client) onPeer(n ident.Node, e peer.Event) {
+	if n == c.loner && e == peer.Rebooted {
+		c.lonerRestarts++
+	}
 	switch {
 	case e == peer.Stranger:
 		c.heardOfCluster = true

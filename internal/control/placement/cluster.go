@@ -54,6 +54,7 @@ type node struct {
 
 	bytes, growth int64
 	arrivingBytes int64   // the part of bytes that it has yet to receive
+	doubledBytes  int64   // the part of OtherBytes that may be those again, since a copy counts twice for a moment as it is fetched
 	leavingBytes  int64   // of the copies that it holds and is to lose
 	stuckBytes    int64   // the part of leavingBytes whose moves are blocked
 	promisedBytes int64   // kept for copies that wait for room here

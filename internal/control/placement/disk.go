@@ -54,6 +54,7 @@ func (n *node) countUnlisted() {
 		n.leavingBytes += unlisted
 	} else {
 		n.OtherBytes += unlisted
+		n.doubledBytes = min(unlisted, n.arrivingBytes)
 	}
 	n.leavingBytes += n.FreeingBytes
 }
@@ -61,9 +62,9 @@ func (n *node) countUnlisted() {
 // aboutToFill reports whether n will soon be within alarmMargin of its alarm.
 func (n *node) aboutToFill() bool { return n.DiskBytes > 0 && n.bytes+n.growth > n.RoomBytes() }
 
-// overcommitted reports whether n would pass its alarm if all its copies arrived.
+// overcommitted reports whether n would pass its alarm if all its copies arrived. If doubledBytes are real, its copies report that they have no room.
 func (n *node) overcommitted() bool {
-	return n.DiskBytes > 0 && n.OtherBytes+n.bytes > n.DiskBytes-n.ReserveBytes
+	return n.DiskBytes > 0 && n.OtherBytes-n.doubledBytes+n.bytes > n.DiskBytes-n.ReserveBytes
 }
 
 // fullness is what n's will soon be, with so many more bytes. It is 0 for an unknown disk.

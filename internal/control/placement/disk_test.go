@@ -256,3 +256,16 @@ func TestAnAlarmThatPassesCallsOffNoMoveFromADiskThatIsAboutToFill(t *testing.T)
 		t.Errorf("the moves are %+v", moves)
 	}
 }
+
+func TestAMoveThatFitsIsNotTakenBackWhileItsCopyCountsTwice(t *testing.T) {
+	for otherBytes, isTakenBack := range map[int64]bool{100: false, 400: true} {
+		nodes := []Node{
+			{ID: 1, Name: "a", Rack: "1", Departing: true, Draining: true, DiskBytes: 1000, HeldBytes: 600},
+			{ID: 2, Name: "b", Rack: "2", DiskBytes: 1000, ReserveBytes: 50, OtherBytes: otherBytes, HeldBytes: 1200, UnfetchedBytes: 600},
+		}
+		moving := Queue{Group: 7, Copies: 1, Desired: []ident.Node{2}, Holders: []ident.Node{1}, Moving: true, Bytes: 600}
+		if moves := Plan(nodes, []Queue{moving}, Options{}).Moves; (len(moves) > 0) != isTakenBack {
+			t.Errorf("beside %d other bytes, the moves are %v", otherBytes, moves)
+		}
+	}
+}

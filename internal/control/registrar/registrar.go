@@ -36,6 +36,7 @@ type Feed interface {
 	Connected() bool
 	HighestTerm() uint64
 	JoinedEra() uint64
+	SawAlone(founder ident.Node) bool
 	NoteRegistered()
 	OnOtherHistory(func(done func()))
 	Do(meta.Command, func(meta.Result, error))

@@ -47,6 +47,8 @@ type Waits struct {
 	atSeed map[string]ident.Node
 	// newcomers has, likewise, the nodes that have answered without ever having joined.
 	newcomers map[string]ident.Node
+	// sawAlone has the addresses of those that have said so.
+	sawAlone map[string]bool
 	// strangers are awaited nodes that joined after this node's last news of the cluster.
 	strangers []meta.Node
 	// These are zero while nothing waits.
@@ -69,6 +71,7 @@ type message struct {
 	Here string `cbor:"2,keyasint,omitempty"`
 	// Newcomer takes the place of Here if the sender has never joined a cluster.
 	Newcomer string `cbor:"5,keyasint,omitempty"`
+	SawAlone bool   `cbor:"9,keyasint,omitempty"` // with Newcomer: see Feed.SawAlone
 	// Stranger asks about a node that the sender has no record of. Record is the answer.
 	Stranger ident.Node `cbor:"3,keyasint,omitempty"`
 	Record   *meta.Node `cbor:"4,keyasint,omitempty"`
@@ -82,7 +85,7 @@ type message struct {
 func newWaits(l loop.Loop, mesh *peer.Mesh, evidence *multiraft.Evidence, feed Feed, store Store, o Options) *Waits {
 	w := &Waits{
 		loop: l, mesh: mesh, evidence: evidence, feed: feed, store: store, opts: o, log: o.Log,
-		atSeed: map[string]ident.Node{}, newcomers: map[string]ident.Node{}, examining: map[ident.Node]bool{},
+		atSeed: map[string]ident.Node{}, newcomers: map[string]ident.Node{}, sawAlone: map[string]bool{}, examining: map[ident.Node]bool{},
 	}
 	if b := store.Get(notesKey); b != nil && meta.Decode(b, &w.notes) != nil {
 		w.log.Warn("cannot read the record of an earlier proceed-without; only this node's log has it")
@@ -120,11 +123,12 @@ func (w *Waits) review() {
 // A node that has never joined may be a member that has lost its disk, so one such answer shows nothing. But
 // newcomers cannot join while the metadata waits for them. So they are left out if there are newcomersMin.
 // So is one that has the disk with which it supported the founding, if some other node has joined and so must answer.
+// And so is one that has run ever since this node turned it away, since it has lost nothing.
 func (w *Waits) SeedNodes() (nodes []ident.Node) {
 	growing := len(slices.Compact(slices.Sorted(maps.Values(w.newcomers)))) >= newcomersMin
 	for _, seed := range w.opts.Seeds {
 		known := seed == w.mesh.Addr() || slices.ContainsFunc(w.records(), func(n meta.Node) bool { return n.Addr == seed })
-		isNewcomer := w.newcomers[seed] != 0 && (growing || w.isSupporter(seed) && w.hasOtherMember())
+		isNewcomer := w.newcomers[seed] != 0 && (growing || w.sawAlone[seed] || w.isSupporter(seed) && w.hasOtherMember())
 		if !known && !isNewcomer {
 			nodes = append(nodes, cmp.Or(w.atSeed[seed], ident.AtAddress(seed)))
 		}
@@ -294,9 +298,9 @@ func (w *Waits) receive(from ident.Node, data []byte) {
 	case m.Who != "" && w.mesh.Cluster() != 0:
 		w.mesh.Send(from, peer.Registrar, meta.Encode(message{Here: m.Who}))
 	case m.Who != "":
-		w.mesh.Send(from, peer.Registrar, meta.Encode(message{Newcomer: m.Who}))
+		w.mesh.Send(from, peer.Registrar, meta.Encode(message{Newcomer: m.Who, SawAlone: w.feed.SawAlone(from)}))
 	case slices.Contains(w.opts.Seeds, m.Newcomer):
-		w.newcomers[m.Newcomer] = from
+		w.newcomers[m.Newcomer], w.sawAlone[m.Newcomer] = from, m.SawAlone
 		w.opts.OnSeed()
 	case slices.Contains(w.opts.Seeds, m.Here):
 		w.atSeed[m.Here] = from

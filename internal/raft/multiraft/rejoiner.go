@@ -349,8 +349,21 @@ func (j *rejoiner) receiveQuestion(e envelope, q question) {
 	if !r.Config().Removed(e.from) {
 		r.enterFence(q.fence)
 	}
-	r.process()
+	if r.process(); r.id != ident.MetaGroup && r.applied < r.hard.Commit && len(r.unsynced) > 0 {
+		r.host.log.Sync(func() { j.sendAnswer(e, q) }) // Until it has applied those entries, it would have to call itself old.
+	} else {
+		j.sendAnswer(e, q)
+	}
+}
+
+func (j *rejoiner) sendAnswer(e envelope, q question) {
+	r := j.r
+	defer r.surviveCorruption()
 	if r.host.groups[r.id] == r {
+		r.LeaveConvoy()
+		r.process()
+	}
+	if r.host.groups[r.id] == r && !r.Diverged() {
 		r.host.answer(e, q, j.answer(), j.testamentsFor(e.node)...)
 	}
 }

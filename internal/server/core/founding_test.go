@@ -165,6 +165,42 @@ func TestARebootedFounderGoesOnOnceTwoNewcomersHaveAnswered(t *testing.T) {
 	})
 }
 
+// turnAwayAndReboot has a lone founder refuse a newcomer, and then stop, to start with that one in its --join.
+func (r *rig) turnAwayAndReboot() (founder, second *machine) {
+	founder = r.add(joining("n0"))
+	_, err := r.tryInit(founder)
+	r.must(err)
+	r.converge(founder)
+	second = r.add(joining("n0"))
+	if r.RunFor(5 * time.Second); second.Joined() {
+		r.Fatal("the second node was not refused")
+	}
+	r.stop(founder)
+	founder.flags = joining("n0", "n1")
+	return founder, second
+}
+
+func TestARebootedFounderGoesOnWithTheNewcomerThatItHadTurnedAway(t *testing.T) {
+	r := newWorld(t, 1)
+	founder, second := r.turnAwayAndReboot()
+	r.start(founder)
+	r.await("the newcomer joins", second.Joined)
+}
+
+// The run in between may have let others join.
+func TestANewcomerThatWasTurnedAwaySpeaksOnlyForTheFoundersNextRun(t *testing.T) {
+	r := newWorld(t, 1)
+	founder, second := r.turnAwayAndReboot()
+	id, refusing := founder.Mesh.Self(), founder.Mesh.Boot()
+	r.start(founder)
+	r.await("the newcomer hears the next run", func() bool { return second.Mesh.BootOf(id) > refusing })
+	r.crash(founder)
+	r.start(founder)
+	if r.RunFor(time.Minute); second.Joined() {
+		t.Fatal("the founder has not waited")
+	}
+}
+
 // One newcomer may be a member that has lost its disk, so only an operator can say that the founder's disk is current.
 func TestARebootedFounderWithOneNewcomerGoesOnByAWaiver(t *testing.T) {
 	eachSeed(t, 1, func(r *rig) {

@@ -159,7 +159,7 @@ func (m *Model) resume(n Node) bool {
 	had := r.suspended != 0
 	r.suspended, m.testaments[n].standing = 0, false
 	for i := range m.saved {
-		if m.saved[i].of.has(n) {
+		if m.saved[i].of.has(n) && m.keeps(LiftsLast) {
 			m.saved[i].suspended = 0
 		}
 	}

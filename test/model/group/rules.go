@@ -77,6 +77,8 @@ const (
 	WitnessStaysUp
 	// WitnessResigns: a sound disk goes on without asking its witness only once that has given up attesting the stop.
 	WitnessResigns
+	// LiftsLast: the record that a suspension was lifted does not go back in time with the disk.
+	LiftsLast
 
 	// The remaining rules prevent dead ends.
 

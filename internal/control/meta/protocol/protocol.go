@@ -41,6 +41,8 @@ type ToFeed struct {
 	// been lost, and a node must not learn of a queue without learning what its messages may ask of it.
 	Raised version.Number `cbor:"21,keyasint,omitempty"`
 	Rights *Rights        `cbor:"30,keyasint,omitempty"`
+	// Alone, with a Refusal, says that the sender is its cluster's only node, and may not take another.
+	Alone bool `cbor:"36,keyasint,omitempty"`
 	// Denied is a ToController.Registered that the leader's history does not have. The node is not admitted while it claims that.
 	Denied ident.Boot `cbor:"35,keyasint,omitempty"`
 }

@@ -84,12 +84,17 @@ With dead letters in flow it took about 14 s, and a message's 20 ms TTL took at 
 - A restore first looked its queue up by name. A delayed exchange's queue is hidden from lookups, which the test with a real bucket showed.
 - 12 of the first 200 fresh seeds failed with an unflagged repeat. Four were traced, and all four were the new workload's error: a rejection that had waited for a connection came after the consumer had started,
   and a dead letter is a new message. The consumer now starts after the last rejection.
+  That workload was committed after all, as `c2d8dc77`. There, 13 of the seeds 0 to 199 and 1000 to 1199 fail in this way, and all 13 have since been traced.
+  In each, the consumer gets the message and gives it back, a late rejection takes it, and only then does it come unflagged. The numbers of the first twelve seeds were not recorded.
 - Names were taken to survive an export. See [the bug](bugs/export-mangles-a-binary-name.md).
 
-## A seed that still fails
+## A seed that failed
 
 Of seeds 1000 to 1299 and 5000 to 5099 of `TestBackups`, only 1239 fails, at `bbe5e413`. Its backups and restores are right. At its end the queue of about 54,000 restored messages is deleted,
-and one node still has about 2,700 of that queue's cold files when the simulator's 30 s for them are over. With five more minutes they are gone, so this is slow unlinking and no leak. Why it is slow was not traced, and the limit is unchanged.
+and one node still has about 2,700 of that queue's cold files when the simulator's 30 s for them are over. With five more minutes they are gone, so this is slow unlinking and no leak. The limit is unchanged.
+
+It was traced later. A job of the cold store took no further file once it had one file's worth of dead bytes, and the simulator's files are tiny. `440845cb` changed that. The seed still fails at `bbe5e413`.
+It passes there if that one change is switched on just before the queue is deleted, so that the story is the same until then.
 
 ## An independent check
 

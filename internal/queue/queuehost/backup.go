@@ -12,12 +12,12 @@ import (
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
-// This file answers `drover backup`. It keeps no data alive for it, so a read fails if its messages have
+// This file answers `drover backup`. It keeps next to no data alive for it, so a read fails if its messages have
 // moved or gone since the snapshot. Package backup then asks for a newer one.
 
 const (
-	// BackupItemsMax bounds each list of a BackupQuestion.
-	BackupItemsMax = 256
+	// BackupItemsMax bounds the snapshots or the reads of a BackupQuestion, and BackupHeldMax its other lists.
+	BackupItemsMax, BackupHeldMax = 256, 1024
 	// BackupReadBytes bounds a cold read, and is when an answer takes no more reads.
 	BackupReadBytes = 128 * cold.BlockBytes
 	// BackupHoldMax bounds BackupQuestion.Hold.
@@ -30,6 +30,11 @@ const (
 type BackupQuestion struct {
 	// Snapshots are to have all that was confirmed before the question.
 	Snapshots []ident.Group
+	// Freeze has those queues' states kept for a while, under the number Frozen. That is far quicker than to send them.
+	// Snapshots with that number then gives each of them once. If they are Marks, their leader need not lead any more.
+	Freeze []ident.Group `cbor:",omitempty"`
+	Frozen uint64        `cbor:",omitempty"`
+	Marks  bool          `cbor:",omitempty"`
 	// Hold keeps those queues from passing on dead letters, and from logging acks, for so long, or until they are in Release.
 	Hold    time.Duration
 	Release []ident.Group
@@ -54,6 +59,8 @@ type BackupAnswer struct {
 	Data [][]byte
 	// Ends answers a release. It has the queues that were sealed while this node led and held them.
 	Ends map[ident.Group]QueueEnd
+	// Frozen answers a Freeze.
+	Frozen []ident.Group `cbor:",omitempty"`
 	// Run comes with Snapshots. It is a random number that lasts for as long as the node's process.
 	Run     uint64 `cbor:",omitempty"`
 	HasSums bool   `cbor:",omitempty"`
@@ -87,6 +94,9 @@ type BackupSnapshot struct {
 type backups struct {
 	heldUntil map[ident.Group]time.Duration
 	ends      map[ident.Group]QueueEnd // of held queues
+	frozen    map[frozenKey]frozenState
+	kept      map[ident.Group]keptEntries
+	keptBytes int
 	checks    map[ident.Group][]*leadCheck
 	line      *sched.Line // nil if reads are not paced
 	run       uint64      // zero until the first snapshot
@@ -98,11 +108,16 @@ func (h *Host) PaceBackups(line *sched.Line) { h.backups.line = line }
 // AnswerBackup calls done at most once.
 func (h *Host) AnswerBackup(q BackupQuestion, done func(BackupAnswer)) {
 	switch {
-	case max(len(q.Snapshots), len(q.Release), len(q.Reads)) > BackupItemsMax:
+	case max(len(q.Snapshots), len(q.Reads)) > BackupItemsMax || max(len(q.Freeze), len(q.Release)) > BackupHeldMax:
 		done(BackupAnswer{})
+	case len(q.Freeze) > 0:
+		h.holdLetters(q.Freeze, min(q.Hold, BackupHoldMax))
+		h.freezeAll(q, done)
+	case len(q.Snapshots) > 0 && q.Marks:
+		h.snapshotAll(q, make([]*leader, len(q.Snapshots)), done)
 	case len(q.Snapshots) > 0:
 		h.holdLetters(q.Snapshots, min(q.Hold, BackupHoldMax))
-		h.checkLeads(q.Snapshots, func(leaders []*leader) { h.snapshotAll(q.Snapshots, leaders, done) })
+		h.checkLeads(q.Snapshots, func(leaders []*leader) { h.snapshotAll(q, leaders, done) })
 	case len(q.Reads) > 0 && q.Sums:
 		h.readForBackup(q, func(a BackupAnswer) { h.loop.Go(func() { a = a.Summed() }, func() { done(a) }) })
 	case len(q.Reads) > 0:
@@ -171,33 +186,35 @@ func (l *leader) noteEnd() {
 }
 
 // snapshotAll answers for some groups, given the leader of each that is confirmed.
-func (h *Host) snapshotAll(groups []ident.Group, leaders []*leader, done func(BackupAnswer)) {
-	snapshots, bytes := make([]BackupSnapshot, len(groups)), 0
+func (h *Host) snapshotAll(q BackupQuestion, leaders []*leader, done func(BackupAnswer)) {
+	snapshots, bytes := make([]BackupSnapshot, len(q.Snapshots)), 0
+	var encoders []func()
 	if h.backups.run == 0 {
 		h.backups.run = h.loop.Rand().Uint64()
 	}
-	var encoders []func()
-	for i, g := range groups {
+	for i, g := range q.Snapshots {
 		s, l := &snapshots[i], leaders[i]
 		if m := h.machines[g]; m != nil {
-			if s.Leader = m.group.Leader(); l == nil {
+			if s.Leader = m.group.Leader(); l == nil && !q.Marks {
 				m.group.Hasten(false)
 				m.group.Poke()
 			}
 		}
-		if l == nil || l.deposed() || bytes >= backupSnapshotBytes {
+		key := frozenKey{q.Frozen, g}
+		state, isKept := h.backups.frozen[key]
+		switch {
+		case bytes >= backupSnapshotBytes:
 			continue
+		case isKept && (q.Marks || state.leader.toldSealed): // That leader has led until the queue's end.
+		case l == nil || l.deposed():
+			continue
+		case state.leader != l:
+			state = l.freeze()
 		}
-		wasDormant := h.Dormant(g)
-		if s.Term, s.UnixMillis = l.term, h.loop.Wall().UnixMilli(); l.timed() {
-			s.NowMillis = l.clock.nowMillis()
-		}
-		roughBytes, encode := l.Snapshot()
-		bytes += roughBytes
-		encoders = append(encoders, func() { s.State, _, _ = encode() })
-		if wasDormant {
-			l.Sleep()
-		}
+		delete(h.backups.frozen, key)
+		s.Term, s.NowMillis, s.UnixMillis = state.leader.term, state.nowMillis, state.unixMillis
+		bytes += state.roughBytes
+		encoders = append(encoders, func() { s.State, _, _ = state.encode() })
 	}
 	h.loop.Go(func() {
 		for _, encode := range encoders {
@@ -238,6 +255,8 @@ func (r *backupReader) step() {
 	}
 	next := r.reads[0]
 	switch m := r.host.machines[next.Group]; {
+	case r.host.keptEntry(next) != nil:
+		r.add(r.host.keptEntry(next))
 	// In another term, after a recovery, the same address may hold other bytes.
 	case m == nil || m.leader == nil || m.leader.term != next.Term:
 		r.add(nil)
@@ -259,6 +278,10 @@ func (r *backupReader) add(first []byte, more ...[]byte) {
 }
 
 func (r *backupReader) readEntries(l *leader) {
+	if entry, isCached := l.group.Cached(r.reads[0].Entry); isCached {
+		r.add(entry)
+		return
+	}
 	indexes := []uint64{r.reads[0].Entry}
 	for _, next := range r.reads[1:] {
 		if next.Group != l.id || next.Entry <= indexes[len(indexes)-1] {

@@ -108,3 +108,30 @@ func TestNoLetterLeavesAStillQueue(t *testing.T) {
 	w.RunFor(10 * time.Second)
 	want(t, []int{to.state.Stats().Ready, w.stats().Dead}, "[0 1]")
 }
+
+func TestAFrozenStateIsGivenOnlyByALeaderThatStillLeads(t *testing.T) {
+	w, p := newWorld(t, 1, queue.Settings{}), new(publisher)
+	w.look(w.nodes[3])
+	first := w.leader
+	ask := func(q BackupQuestion) (answer *BackupAnswer) {
+		first.loop.Post(func() { first.machine.host.AnswerBackup(q, func(a BackupAnswer) { answer = &a }) })
+		w.await("an answer", 10*time.Second, func() bool { return answer != nil })
+		return answer
+	}
+	for number := range uint64(2) {
+		ask(BackupQuestion{Freeze: []ident.Group{group}, Frozen: 1 + number})
+	}
+	p.send(w.nodes[3], 1, 0)
+	w.await("a confirm", time.Minute, p.answered)
+	state, err := queue.Restore(ask(BackupQuestion{Snapshots: []ident.Group{group}, Frozen: 1}).Snapshots[0].State)
+	_, _, isConfigured := state.Settings()
+	want(t, []any{state.Stats().Ready, isConfigured, err}, "[0 true <nil>]")
+
+	w.term, w.leader = w.term+1, w.nodes[1]
+	for _, n := range w.nodes[1:3] {
+		n.loop.Post(n.follow)
+	}
+	want(t, ask(BackupQuestion{Snapshots: []ident.Group{group}, Frozen: 2}).Snapshots[0].State, "[]")
+	w.RunFor(frozenLasts)
+	want(t, len(first.machine.host.backups.frozen), "0")
+}

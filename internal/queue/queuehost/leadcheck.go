@@ -69,7 +69,7 @@ func (c *leadCheck) begin() {
 	}
 	all.checks[l.id] = append(all.checks[l.id], c)
 	// What is on its way through the log must be in the snapshot if it frees messages under a hold or follows a crash, and the clock must be set.
-	if (l.letters != nil || l.results != nil || l.inFlight > 0) && l.lettersAreHeld() || !l.takeover.done || l.rewoundTerm != 0 && l.state().RewoundTerm() < l.rewoundTerm {
+	if l.mayFreeUnderHold() || l.isTakingOver() {
 		c.useLog()
 		return
 	}
@@ -77,6 +77,14 @@ func (c *leadCheck) begin() {
 		l.sendRoll(n, protocol.Roll{Term: l.term, Serial: c.serial})
 	}
 	c.notePresent(l.host.mesh.Self())
+}
+
+func (l *leader) mayFreeUnderHold() bool {
+	return (l.letters != nil || l.results != nil || l.inFlight > 0) && l.lettersAreHeld()
+}
+
+func (l *leader) isTakingOver() bool {
+	return !l.takeover.done || l.rewoundTerm != 0 && l.state().RewoundTerm() < l.rewoundTerm
 }
 
 func (c *leadCheck) useLog() {

@@ -253,9 +253,9 @@ func (t *taking) finish(a *attempt) {
 	q.outlet = outletOf(q.Name.VHost, a.state.LetterSettings())
 	parcels := a.state.LatestParcels()
 	q.state, q.plans, q.hasLetters = a.given.State, plansOf(a.state), a.state.Stats().Dead > 0
-	q.hasLeaked = a.state.Departed() != q.mark.Departed || q.hasLetters && q.plans != q.mark.plans
 	q.isBusy = q.isBusy || q.isCaptured && (a.state.Departed() != q.departed || !slices.Equal(parcels, q.parcels))
 	q.isCaptured, q.departed, q.parcels = true, a.state.Departed(), parcels
+	q.hasLeaked = q.differsFrom(q.mark)
 	if messages := countOf(a.state); messages > 0 {
 		q.saved = &savedQueue{
 			Name: q.Name, Group: q.Group, History: q.history, State: a.given.State, Chunks: slices.SortedFunc(slices.Values(q.chunks), compareChunks),

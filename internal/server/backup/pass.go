@@ -1,7 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -14,146 +18,166 @@ import (
 // mark is what a queue's leader said of it when a pass began.
 type mark struct {
 	queuehost.QueueEnd
-	plans plans
-	// holder is that leader if it was asked to hold the letters, and none was on its way.
-	holder ident.Node
+	plans                plans
+	hasLetters, isSealed bool
 }
 
 func (q *tracked) answers() bool { return !q.failed && !q.deleted }
 
-// pass reports whether its snapshots took longer than its hold, although every queue answered at once.
+// pass reports whether it needed the queues for longer than its hold, although every one answered at once.
 func (t *taking) pass(ctx context.Context, p *passes) (overran bool, _ error) {
 	for _, q := range t.queues {
-		q.hasLeaked = p.free == 0
+		q.hasLeaked = q.answers()
 	}
 	if p.free == 0 { // If nothing has ever left a queue, a new one has only new messages. Otherwise there is another pass.
-		return false, t.captureFresh(ctx, t.queues)
+		return false, t.captureEach(ctx, t.queues, 0)
 	}
 	if _, err := t.trackNew(ctx); err != nil {
 		return false, err
 	}
-	began, retries := t.Cluster.Now(), t.retries.Load()
-	quiet, busy, err := t.markAll(ctx, p.hold)
+	if p.hold > 0 {
+		return t.heldPass(ctx, p)
+	}
+	queues, err := t.markAll(ctx, func(queues []*tracked) error { return t.markEach(ctx, queues, 0) })
 	if err != nil {
 		return false, err
 	}
-	if p.hold == 0 {
-		return false, t.captureFresh(ctx, append(busy, quiet...))
-	}
-	var endedAt time.Time
-	missed, err := t.captureHeld(ctx, [][]*tracked{busy, quiet}, p.held < hastyPasses, func() {
-		if t.retries.Load() == retries {
-			endedAt = t.Cluster.Now()
-		}
-	})
-	if err != nil {
-		return false, err
-	}
-	if err = t.captureFresh(ctx, missed); err == nil && p.held >= hastyPasses {
-		err = t.release(ctx, remotesOf(where(t.queues, (*tracked).answers)), nil)
-	}
-	if err != nil {
-		return false, err
-	}
-	return endedAt.Sub(began) > p.hold, t.acquitDeleted(ctx, t.queues)
+	return false, t.captureEach(ctx, queues, 0)
 }
 
-// markAll returns the queues that have lately neither lost a message nor had one from another, and the others. Those are held last and released first.
-// Queues that are declared meanwhile are marked too, except for the last few. Those have leaked if anything has ever left them.
-func (t *taking) markAll(ctx context.Context, hold time.Duration) (quiet, busy []*tracked, _ error) {
-	const listingsMax = 2
-	mark := func(queues []*remote) error {
-		return t.look(ctx, queues, hold, func(s snapshot) { t.byGroup[s.Group].setMark(s, hold > 0) })
+// heldPass has the leaders freeze each queue twice, for its mark and for its capture, and fetches those after the release.
+// So no client waits for a snapshot to be sent, for a slow store, or for a rate.
+func (t *taking) heldPass(ctx context.Context, p *passes) (overran bool, _ error) {
+	marks := checksum(fmt.Append(nil, t.summary.ID, p.held))
+	captures, began, retries := marks+1, t.Cluster.Now(), t.retries.Load()
+	isFrozen := map[ident.Group]bool{}
+	var holders []*remote // Captures may follow other leaders.
+	queues, err := t.markAll(ctx, func(queues []*tracked) error {
+		err := t.freeze(ctx, queues, queuehost.BackupQuestion{Frozen: marks, Marks: true, Hold: p.hold}, isFrozen)
+		if err == nil {
+			err = t.markEach(ctx, where(queues, func(q *tracked) bool { return !isFrozen[q.Group] }), p.hold)
+		}
+		for _, q := range queues {
+			holders = append(holders, &remote{Queue: q.Queue})
+		}
+		return err
+	})
+	if err == nil {
+		err = t.freeze(ctx, queues, queuehost.BackupQuestion{Frozen: captures}, map[ident.Group]bool{})
 	}
-	quiet, busy = where(t.queues, func(q *tracked) bool { return !q.isBusy }), where(t.queues, func(q *tracked) bool { return q.isBusy })
-	err := inTurn(mark, quiet, busy)
+	slices.Reverse(holders)
+	overran = t.Cluster.Now().Sub(began) > p.hold && t.retries.Load() == retries
+	ends, isHasty := map[ident.Group]queuehost.QueueEnd{}, p.held < hastyPasses
+	if err == nil && isHasty {
+		err = t.release(ctx, holders, ends)
+	}
+	if err == nil {
+		err = t.captureEach(ctx, queues, captures)
+	}
+	if err == nil && !isHasty {
+		err = t.release(ctx, holders, ends)
+	}
+	if err != nil {
+		return false, err
+	}
+	err = t.fetchMarks(ctx, where(holders, func(h *remote) bool { return isFrozen[h.Group] && t.byGroup[h.Group].hasLeaked }), marks)
+	t.acquit(queues, ends)
+	return overran, err
+}
+
+// markAll marks the quiet queues, and then the busy ones. It returns them all, the busy ones first.
+// Queues that are declared meanwhile are marked too, except for the last few. Those have leaked if anything has ever left them.
+func (t *taking) markAll(ctx context.Context, mark func([]*tracked) error) ([]*tracked, error) {
+	const listingsMax = 2
+	quiet := where(t.queues, func(q *tracked) bool { return q.answers() && !q.isBusy })
+	busy := where(t.queues, func(q *tracked) bool { return q.answers() && q.isBusy })
+	err := cmp.Or(mark(quiet), mark(busy))
 	for listings := 1; err == nil; listings++ {
 		var added []*tracked
 		added, err = t.trackNew(ctx)
 		if busy = append(busy, added...); len(added) == 0 || listings == listingsMax {
 			break
 		}
-		err = inTurn(mark, added)
+		err = mark(added)
 	}
-	return quiet, busy, err
+	return append(busy, quiet...), err
 }
 
-// captureFresh takes new snapshots of some queues until it has all that one of each refers to.
-func (t *taking) captureFresh(ctx context.Context, queues []*tracked) error {
-	return inTurn(func(queues []*remote) error { return t.sweep(ctx, queues, 0, t.capture) }, queues)
-}
-
-// captureHeld asks once for a snapshot of each queue in some lists, and reads messages only beside or after that. So neither
-// a slow store nor a rate makes a client wait. It calls taken after the last snapshot, and returns the queues that it has missed.
-func (t *taking) captureHeld(ctx context.Context, lists [][]*tracked, isHasty bool, taken func()) (missed []*tracked, _ error) {
-	if len(lists) == 0 {
-		taken()
-		return nil, nil
+// markEach asks for a snapshot of each queue. One that is deleted before that has done no harm.
+func (t *taking) markEach(ctx context.Context, queues []*tracked, hold time.Duration) error {
+	for _, q := range queues {
+		q.hasLeaked = false
 	}
-	queues := where(lists[0], (*tracked).answers)
-	var answered []*remote
-	var batches [][]snapshot
-	err := t.round(ctx, remotesOf(queues), queuehost.BackupItemsMax, 0, func(ctx context.Context, _ ident.Node, batch []snapshot) error {
-		if len(batch) == 0 {
-			return nil
+	note := func(_ context.Context, _ ident.Node, snapshots []snapshot) error {
+		for _, s := range snapshots {
+			q := t.byGroup[s.Group]
+			q.mark, q.hasLeaked, q.done = markOf(s), !s.state.Sealed(), true
 		}
+		return nil
+	}
+	return inTurn(func(queues []*remote) error { return t.sweep(ctx, queues, queuehost.BackupQuestion{Hold: hold}, note) }, queues)
+}
+
+// captureEach takes snapshots of some queues until it has all that one of each refers to. The first is the frozen one with some number, if there is any.
+func (t *taking) captureEach(ctx context.Context, queues []*tracked, frozen uint64) error {
+	return inTurn(func(queues []*remote) error {
+		return t.sweep(ctx, queues, queuehost.BackupQuestion{Frozen: frozen}, t.capture)
+	}, queues)
+}
+
+func markOf(s snapshot) mark {
+	return mark{queuehost.QueueEnd{Term: s.given.Term, Departed: s.state.Departed()}, plansOf(s.state), s.state.Stats().Dead > 0, s.state.Sealed()}
+}
+
+// differsFrom reports whether anything has left the queue between a mark and its latest capture.
+func (q *tracked) differsFrom(m mark) bool {
+	return q.departed != m.Departed || q.hasLetters && q.plans != m.plans
+}
+
+func (t *taking) freeze(ctx context.Context, queues []*tracked, how queuehost.BackupQuestion, isFrozen map[ident.Group]bool) error {
+	return each(ctx, t.Parallel, byLeader(remotesOf(queues), queuehost.BackupHeldMax), func(ctx context.Context, batch []*remote) error {
+		question := Question{batch[0].Leader, how}
+		question.Freeze = groupsOf(batch)
+		answer, err := t.Cluster.Ask(ctx, question)
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		for i := range batch {
-			batch[i].isUrgent, answered = true, append(answered, batch[i].remote)
+		for _, g := range answer.Frozen {
+			isFrozen[g] = true
 		}
-		batches = append(batches, batch)
+		return err
+	})
+}
+
+// release ends the hold on some queues, and notes the ends of those that were sealed under it.
+func (t *taking) release(ctx context.Context, holders []*remote, ends map[ident.Group]queuehost.QueueEnd) error {
+	return each(ctx, t.Parallel, byLeader(holders, queuehost.BackupHeldMax), func(ctx context.Context, batch []*remote) error {
+		answer, err := t.Cluster.Ask(ctx, Question{batch[0].Leader, queuehost.BackupQuestion{Release: groupsOf(batch)}})
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		maps.Copy(ends, answer.Ends)
+		return err
+	})
+}
+
+func (t *taking) fetchMarks(ctx context.Context, holders []*remote, number uint64) error {
+	question := queuehost.BackupQuestion{Frozen: number, Marks: true}
+	return t.round(ctx, holders, queuehost.BackupItemsMax, question, func(_ context.Context, _ ident.Node, snapshots []snapshot) error {
+		for _, s := range where(snapshots, func(s snapshot) bool { return s.spell.Run != 0 }) { // A node that has gone back to v0.4.0 sends a new one.
+			t.byGroup[s.Group].mark = markOf(s)
+		}
 		return nil
 	})
-	if err == nil && isHasty {
-		err = t.release(ctx, answered, nil)
-	}
-	if err != nil {
-		return nil, err
-	}
-	goOn := func(ctx context.Context) (err error) {
-		missed, err = t.captureHeld(ctx, lists[1:], isHasty, taken)
-		return err
-	}
-	readAll := func(ctx context.Context) error {
-		return each(ctx, t.Parallel, batches, func(ctx context.Context, batch []snapshot) error {
-			return t.capture(ctx, batch[0].Leader, batch)
-		})
-	}
-	err = each(ctx, t.Parallel, []func(context.Context) error{goOn, readAll}, func(ctx context.Context, do func(context.Context) error) error { return do(ctx) })
-	return append(missed, where(queues, func(q *tracked) bool { return !q.done })...), err
 }
 
-// setMark takes a queue to have leaked, until its capture or its holder shows otherwise.
-func (q *tracked) setMark(s snapshot, isHeld bool) {
-	hasLetters := s.state.Stats().Dead > 0
-	q.mark = mark{QueueEnd: queuehost.QueueEnd{Term: s.given.Term, Departed: s.state.Departed()}, plans: plansOf(s.state)}
-	if isHeld && !hasLetters {
-		q.mark.holder = q.Leader
-	}
-	q.hasLeaked = !s.state.Sealed()
-}
-
-// acquitDeleted asks the holders of the queues that were deleted after their marks whether those ended as they were marked.
-func (t *taking) acquitDeleted(ctx context.Context, queues []*tracked) error {
-	var held []*remote
-	for _, q := range where(queues, func(q *tracked) bool { return q.deleted && q.hasLeaked && q.mark.holder != 0 }) {
-		q.Leader, held = q.mark.holder, append(held, q.remote)
-	}
-	return t.release(ctx, held, func(q *tracked, end queuehost.QueueEnd) { q.hasLeaked = end != q.mark.QueueEnd })
-}
-
-// release ends the hold on some queues. It tells ended, unless that is nil, of those that were sealed under it.
-func (t *taking) release(ctx context.Context, queues []*remote, ended func(*tracked, queuehost.QueueEnd)) error {
-	return each(ctx, t.Parallel, byLeader(queues, queuehost.BackupItemsMax), func(ctx context.Context, batch []*remote) error {
-		answer, err := t.Cluster.Ask(ctx, Question{batch[0].Leader, queuehost.BackupQuestion{Release: groupsOf(batch)}})
-		for _, g := range groupsOf(batch) {
-			if end, isKnown := answer.Ends[g]; isKnown && ended != nil {
-				ended(t.byGroup[g], end)
-			}
+// acquit finds the queues that were captured as they were marked, or whose holders saw them end so.
+func (t *taking) acquit(queues []*tracked, ends map[ident.Group]queuehost.QueueEnd) {
+	for _, q := range where(queues, func(q *tracked) bool { return q.hasLeaked }) {
+		if end, hasEnded := ends[q.Group]; q.deleted {
+			q.hasLeaked = !q.mark.isSealed && (!hasEnded || end != q.mark.QueueEnd || q.mark.hasLetters)
+		} else {
+			q.hasLeaked = q.differsFrom(q.mark)
 		}
-		return err
-	})
+	}
 }
 
 // trackNew finds the queues that have been declared since its last call. Each counts as having leaked.

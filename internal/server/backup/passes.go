@@ -18,10 +18,9 @@ const (
 	shortPass                    = time.Second
 	// passesMax bounds those that hold the queues.
 	passesMax = 16
-	// firstHold is the longest that a client waits. It doubles, up to holdMax, only if the snapshots alone take longer without any fault.
+	// firstHold is the longest that a client waits. It doubles, up to holdMax, only if the freezing alone takes longer without any fault.
 	firstHold, holdMax = 2 * time.Second, 16 * time.Second
-	// The first hastyPasses of them release the busy queues as soon as those have given their snapshots. That fails if
-	// their new messages are freed before they are read, or if they pass one on to a quiet queue before its snapshot.
+	// The first hastyPasses of them release the queues before their new messages are read, which fails if those are freed first.
 	hastyPasses = 3
 	// After exactPasses a backup may have a message both in its source and in its target, since that loses nothing.
 	exactPasses = 10

@@ -46,7 +46,7 @@ func TestAQueueThatLosesItsHoldAndIsDeletedCostsAnotherPass(t *testing.T) {
 		r.amidLetters(target, func() { delay.isDeleted, delay.end = true, end }) // At first it only has no leader.
 		flow := r.beforeAsk
 		r.beforeAsk = func(q Question) {
-			if flow(q); len(q.Release) > 0 && q.Release[0] == 1 {
+			if flow(q); slices.Contains(q.Release, 1) {
 				delay.passOn(target)
 			}
 		}
@@ -170,7 +170,7 @@ func TestABackupHasEachJobOfAPipelineOrItsResult(t *testing.T) {
 				steps[i].work(steps[i-1])
 			}
 		}
-		for _, g := range q.Snapshots {
+		for _, g := range q.Freeze {
 			isHeld[g] = isHeld[g] || q.Hold > 0
 		}
 		for _, g := range q.Release {

@@ -10,6 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/queuehost"
 )
 
 // Occupied says what to do with a queue that has messages already.
@@ -206,7 +207,7 @@ func (r *restoring) watch(ctx context.Context, targets []*target, isWanted func(
 	for _, t := range targets {
 		remotes, byGroup[t.Group] = append(remotes, t.remote), t
 	}
-	return r.sweep(ctx, remotes, 0, func(_ context.Context, _ ident.Node, snapshots []snapshot) error {
+	return r.sweep(ctx, remotes, queuehost.BackupQuestion{}, func(_ context.Context, _ ident.Node, snapshots []snapshot) error {
 		for _, s := range snapshots {
 			t := byGroup[s.Group]
 			r.note(t, s)

@@ -47,11 +47,12 @@ type cluster struct {
 }
 
 type machine struct {
-	name  string
-	state queue.Queue
-	log   [][]byte
-	cold  []byte // of the first line
-	sent  uint64
+	name   string
+	state  queue.Queue
+	log    [][]byte
+	cold   []byte // of the first line
+	sent   uint64
+	frozen map[uint64][]byte
 	// standIn is its group in the metadata.
 	standIn ident.Group
 	// isDeleted takes it out of the cluster. end is what its holder has seen of that, if anything.
@@ -67,7 +68,7 @@ func (c *cluster) declare(name string, s queue.Settings) *machine {
 	if old := c.metadata.Lookup(meta.Name{VHost: "/", Name: name}); old != nil {
 		c.order(meta.DeleteQueue{Group: old.Group})
 	}
-	m := &machine{name: name, standIn: c.order(declare).Result.Queue.Group}
+	m := &machine{name: name, frozen: map[uint64][]byte{}, standIn: c.order(declare).Result.Queue.Group}
 	m.state.Spilled = func(page *cold.Spill) {
 		m.cold = append(m.cold, page.Head...)
 		for _, p := range page.Pieces.All {
@@ -166,9 +167,19 @@ func (c *cluster) Ask(_ context.Context, q Question) (a queuehost.BackupAnswer, 
 			a.Ends[g] = *end
 		}
 	}
+	for _, g := range q.Freeze {
+		if m := c.queues[g-1]; !m.isDeleted {
+			m.frozen[q.Frozen], _, _ = m.state.Freeze().Encode()
+			a.Frozen = append(a.Frozen, g)
+		}
+	}
 	for _, g := range q.Snapshots {
 		state, _, _ := c.queues[g-1].state.Freeze().Encode()
-		if c.queues[g-1].isDeleted {
+		m := c.queues[g-1]
+		if kept := m.frozen[q.Frozen]; kept != nil || q.Marks {
+			state = kept
+		}
+		if delete(m.frozen, q.Frozen); m.isDeleted && !q.Marks {
 			state = nil
 		}
 		a.Snapshots = append(a.Snapshots, queuehost.BackupSnapshot{State: state, Term: 1})

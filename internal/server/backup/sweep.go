@@ -64,12 +64,12 @@ type snapshot struct {
 
 // sweep passes snapshots of some queues to visit, a few of one node at a time, until visit has marked each as done
 // or it is deleted. It gives up on the others once none has been finished for the job's patience.
-func (j *Job) sweep(ctx context.Context, queues []*remote, hold time.Duration, visit func(context.Context, ident.Node, []snapshot) error) error {
+func (j *Job) sweep(ctx context.Context, queues []*remote, how queuehost.BackupQuestion, visit func(context.Context, ident.Node, []snapshot) error) error {
 	defer j.Progress.Waiting.Store(0)
 	batchMax, pause, waited := queuehost.BackupItemsMax, pauseMin, time.Duration(0)
 	for {
 		began := j.Cluster.Now()
-		err := j.round(ctx, queues, batchMax, hold, visit)
+		err := j.round(ctx, queues, batchMax, how, visit)
 		left := where(queues, func(q *remote) bool { return !q.done && !q.deleted })
 		if len(left) < len(queues) {
 			waited = 0
@@ -89,12 +89,12 @@ func (j *Job) sweep(ctx context.Context, queues []*remote, hold time.Duration, v
 }
 
 // round asks once for each of some queues.
-func (j *Job) round(ctx context.Context, queues []*remote, batchMax int, hold time.Duration, visit func(context.Context, ident.Node, []snapshot) error) error {
+func (j *Job) round(ctx context.Context, queues []*remote, batchMax int, how queuehost.BackupQuestion, visit func(context.Context, ident.Node, []snapshot) error) error {
 	for _, q := range queues {
 		q.done = false
 	}
 	return each(ctx, j.Parallel, byLeader(queues, batchMax), func(ctx context.Context, batch []*remote) error {
-		return j.visitBatch(ctx, batch, hold, visit)
+		return j.visitBatch(ctx, batch, how, visit)
 	})
 }
 
@@ -115,9 +115,10 @@ func byLeader(queues []*remote, batchMax int) (batches [][]*remote) {
 }
 
 // visitBatch asks again at once for the queues that an answer had no room for.
-func (j *Job) visitBatch(ctx context.Context, batch []*remote, hold time.Duration, visit func(context.Context, ident.Node, []snapshot) error) error {
+func (j *Job) visitBatch(ctx context.Context, batch []*remote, how queuehost.BackupQuestion, visit func(context.Context, ident.Node, []snapshot) error) error {
 	node := batch[0].Leader
-	answer, err := j.Cluster.Ask(ctx, Question{node, queuehost.BackupQuestion{Snapshots: groupsOf(batch), Hold: hold}})
+	how.Snapshots = groupsOf(batch)
+	answer, err := j.Cluster.Ask(ctx, Question{node, how})
 	if err != nil {
 		return err
 	}
@@ -127,7 +128,7 @@ func (j *Job) visitBatch(ctx context.Context, batch []*remote, hold time.Duratio
 	var snapshots []snapshot
 	var again []*remote
 	for i, q := range batch {
-		s := snapshot{remote: q, given: answer.Snapshots[i]}
+		s := snapshot{remote: q, given: answer.Snapshots[i], isUrgent: how.Frozen != 0}
 		switch {
 		case len(s.given.State) > 0:
 			s.state, err = queue.Restore(s.given.State)
@@ -145,7 +146,7 @@ func (j *Job) visitBatch(ctx context.Context, batch []*remote, hold time.Duratio
 	if err := visit(ctx, node, snapshots); err != nil || len(again) == 0 {
 		return err
 	}
-	return j.visitBatch(ctx, again, hold, visit)
+	return j.visitBatch(ctx, again, how, visit)
 }
 
 // follow chooses the node to ask next for a queue, given the last one's hint.
@@ -163,17 +164,6 @@ func (j *Job) follow(ctx context.Context, q *remote, hint ident.Node) error {
 		q.Leader = cmp.Or(hint, q.Members[(slices.Index(q.Members, q.Leader)+1)%len(q.Members)])
 	}
 	return nil
-}
-
-// look is sweep for a visit that only reads each snapshot.
-func (j *Job) look(ctx context.Context, queues []*remote, hold time.Duration, read func(snapshot)) error {
-	return j.sweep(ctx, queues, hold, func(_ context.Context, _ ident.Node, snapshots []snapshot) error {
-		for _, s := range snapshots {
-			read(s)
-			s.done = true
-		}
-		return nil
-	})
 }
 
 func groupsOf(queues []*remote) (groups []ident.Group) {

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/amqp1"
 )
@@ -24,6 +25,8 @@ func skipTo[P amqp1.Performative](p *peer) P {
 func fillVHost(t *testing.T) (s server, p *peer, job string) {
 	s, job = startServer(t), strings.Repeat("j", 50_000)
 	p = s.fill(t, "", job, job, job)
+	giveUp := time.AfterFunc(2*patience, func() { p.Close() }) // Heartbeats would keep a failing test waiting.
+	t.Cleanup(func() { giveUp.Stop() })
 	s.ask(t, "PUT", vhostLimit, `{"value": 120000}`)
 	probe := s.connect(t)
 	probe.attachSender(sending, "/exchanges/amq.fanout")

@@ -19,8 +19,12 @@ An ack that has only consumes ahead of it runs at once.
 - It passes no other settlement, no commit, no recover and no get, so `multiple` and transactions cover the same deliveries.
 - A nack or a reject keeps its place, since its message may be meant for one of the new consumers.
 
-An ack with an unknown tag now closes the channel before the waiting consumes are answered. A worker that publishes on the same channel still waits behind its consumes. To start consumers side by side would mend that too, and was not built.
+An ack with an unknown tag now closes the channel before the waiting consumes are answered.
+
+A worker that publishes on the same channel still waited for one election after another, as the project's records admitted. Now a consume that has waited 100 ms has its queue roused by an empty command, for up to 256 at a time.
+So those elections run side by side, at the cost of one entry for each. The consumers still start in turn, one entry after another, and a publish still waits for that.
+To start them side by side would deliver to consumers behind one that is refused, which their client would never have had.
 
 ## Test
 
-`gateway`: `TestAnAckPassesWaitingConsumesAndNothingElse`.
+`gateway`: `TestAnAckPassesWaitingConsumesAndNothingElse` and `TestTheQueuesOfWaitingConsumesAreRousedOnceEach`. `broker`: `TestARousedQueueIsFoundButNotUsed`. The gain from rousing was not timed on a cluster.

@@ -50,6 +50,19 @@ func (ch *Channel) Consume(c Consume, done func(consumerTag string, err *amqp.Er
 	})
 }
 
+// Rouse says that a Consume of some queue will follow. The node finds that queue's leader meanwhile, if it has
+// the memory to spare. No client can tell, so it does not wait its turn.
+func (ch *Channel) Rouse(name string) {
+	memory := ch.b.brakes.memory.Holder(ch.conn.vhost)
+	if !memory.Take(lookupBytes) {
+		return
+	}
+	ch.useQueue(name, auth.Read, func(*amqp.Error) { memory.Reset() }, func(q *meta.Queue, _ func(error)) {
+		memory.Give(lookupBytes - legBytes)
+		ch.b.handle(q).Rouse(memory.Reset)
+	})
+}
+
 func (ch *Channel) checkConsume(c Consume) *amqp.Error {
 	if ch.byTag[c.Tag] != nil || ch.consumesReplies(c.Tag) {
 		return amqp.Errorf(amqp.NotAllowed, "attempt to reuse consumer tag '%s'", c.Tag)

@@ -35,6 +35,7 @@ type (
 		Barrier(done func(*amqp.Error))
 		Qos(prefetchCount, prefetchBytes int, global bool, done func(*amqp.Error))
 		Consume(c broker.Consume, done func(consumerTag string, err *amqp.Error))
+		Rouse(queue string)
 		Cancel(consumerTag string, done func(*amqp.Error))
 		Get(queue string, noAck bool, done func(*broker.Delivery, *amqp.Error))
 		Recover(requeue bool, done func(*amqp.Error))

@@ -46,8 +46,8 @@ type budget struct {
 	server *Server
 	done   <-chan struct{}
 	wake   chan struct{}
-	// beforeWait is called before the reader waits.
-	beforeWait func()
+	// beforeWait is called before the reader waits, and duringLongWait about once in each CloseTimeout of a wait.
+	beforeWait, duringLongWait func()
 
 	// These are guarded by accounts.mu.
 	memory, turn fair.Holder
@@ -170,6 +170,7 @@ func (b *budget) await(h *fair.Holder, try func() bool) bool {
 	poll, began := time.NewTicker(pollPeriod), time.Now()
 	defer poll.Stop()
 	b.waiting = true
+	lastCall := began
 	defer func() { b.waiting = false }()
 	for {
 		starved := h.Waiting() && time.Since(began) >= b.server.opts.PinTimeout
@@ -177,7 +178,10 @@ func (b *budget) await(h *fair.Holder, try func() bool) bool {
 		if starved {
 			b.server.shed()
 		}
-		b.beforeWait()
+		if b.beforeWait(); time.Since(lastCall) >= b.server.opts.CloseTimeout {
+			lastCall = time.Now()
+			b.duringLongWait()
+		}
 		open := b.sleep(poll.C)
 		mu.Lock()
 		if time.Since(began) >= pollPeriod {

@@ -8,6 +8,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/latency"
+	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/net/socket"
 )
@@ -41,6 +42,7 @@ type channel struct {
 	// heardAt is when the client last answered a ping that the backlog waited for.
 	heardAt time.Duration
 	pinging bool
+	rousing *loop.Timer
 
 	blocked             bool // by the broker
 	confirmMode, txMode bool
@@ -76,6 +78,9 @@ func (ch *channel) receive(e *event) {
 	ch.backlog = append(ch.backlog, *e)
 	if e.message == nil {
 		ch.backlogMethods++
+	}
+	if e.id == idBasicConsume {
+		ch.rouseSoon()
 	}
 }
 

@@ -100,7 +100,7 @@ func newConn(s *Server, sock net.Conn) *conn {
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.serving, c.stopServing = context.WithCancel(c.ctx)
 	c.budget.server, c.budget.done, c.budget.wake = s, c.ctx.Done(), make(chan struct{}, 1)
-	c.budget.beforeWait = c.leavePoller
+	c.budget.beforeWait, c.budget.duringLongWait = c.leavePoller, c.provokeReset
 	c.outbox.wake = make(chan struct{}, 1)
 	c.flushFunc, c.pinger.conn = c.flush, c
 	_, secure := sock.(*tls.Conn)

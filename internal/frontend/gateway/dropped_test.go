@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/frontend/broker"
@@ -32,4 +33,18 @@ func TestAChannelWhoseClientHasHungUpStillAnswersItsBroker(t *testing.T) {
 		ch.AfterWriting(func(bool) {})
 		ch.Failed(errMissing)
 	})
+}
+
+// Its reader has stopped, so the end of its stream lies behind publishes that nobody reads.
+func TestAClientWithoutHeartbeatsThatDiesWhileItsPublishesWaitLosesItsConnection(t *testing.T) {
+	r := newRig(t, Options{ConnectionBytesMax: 128 << 10, CloseTimeout: time.Second})
+	c, message := r.open(), publish(1, "slow", 64<<10)
+	go func() {
+		for _, err := c.Conn.Write(message); err == nil; {
+			_, err = c.Conn.Write(message)
+		}
+	}()
+	eventually(t, "a stalled reader", r.all()[0].budget.stalledLately)
+	c.Close()
+	eventually(t, "the connection to end", func() bool { return r.Stats().Connections == 0 })
 }

@@ -1,6 +1,17 @@
 package gateway
 
-import "github.com/drover-mq/drover/internal/amqp"
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+const (
+	// rouseAfter is how long a consume waits in a backlog before its queue is told to have a leader ready.
+	rouseAfter = 100 * time.Millisecond
+	// rouseAhead is how far into a backlog that reaches.
+	rouseAhead = 256
+)
 
 // mayPassConsumes reports whether e is an ack that has nothing but basic.consume methods ahead of it, and so need not wait.
 //
@@ -10,6 +21,30 @@ import "github.com/drover-mq/drover/internal/amqp"
 func (ch *channel) mayPassConsumes(e *event) bool {
 	isAck := e.id == amqp.IDAck && e.err == nil
 	return isAck && ch.state == channelOpen && (!ch.busy || ch.busyWith == idBasicConsume) && ch.passedTag >= ch.gotTag && ch.backlogIsOnlyConsumes()
+}
+
+// rouseSoon has the queues of the consumes in the backlog hold their elections side by side. The channel's
+// publishes and settlements then wait for about one election, and not for one after another.
+func (ch *channel) rouseSoon() {
+	if !ch.rousing.Pending() {
+		ch.rousing = ch.conn.loop.After(rouseAfter, ch.rouse)
+	}
+}
+
+func (ch *channel) rouse() {
+	if ch.rousing = nil; ch.state != channelOpen || ch.backlogMethods == 0 {
+		return
+	}
+	for i := range min(len(ch.backlog), rouseAhead) {
+		e := &ch.backlog[i]
+		if m, isConsume := e.method.(*amqp.BasicConsume); isConsume && !e.isRoused {
+			e.isRoused = true
+			ch.broker.Rouse(m.Queue)
+		}
+	}
+	if len(ch.backlog) > rouseAhead {
+		ch.rouseSoon()
+	}
 }
 
 func (ch *channel) backlogIsOnlyConsumes() bool {

@@ -35,3 +35,13 @@ func TestAnAckPassesWaitingConsumesAndNothingElse(t *testing.T) {
 		})
 	}
 }
+
+func TestTheQueuesOfWaitingConsumesAreRousedOnceEach(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.open()
+	c.send(1, &amqp.BasicConsume{Queue: "slow"}, &amqp.BasicConsume{Queue: "a"})
+	r.awaitCall("rouse a")
+	c.write(publish(1, "q", 1), methods(1, &amqp.BasicConsume{Queue: "b"}))
+	r.awaitCall("rouse b")
+	same(t, slices.DeleteFunc(r.calls(), func(call string) bool { return !strings.HasPrefix(call, "rouse") }), []string{"rouse a", "rouse b"})
+}

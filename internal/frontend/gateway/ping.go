@@ -98,6 +98,13 @@ func (p *pinger) finish() {
 	}
 }
 
+// provokeReset finds out whether a client has died whose reader has long been waiting. The end of its stream is then behind what it
+// has sent, and its kernel still answers keepalive probes. Only data makes that reset the connection, which fails the next write.
+// So it gets a heartbeat even if it has turned them off. Any goroutine may call this.
+func (c *conn) provokeReset() {
+	c.loop.Post(func() { c.push(output{kind: outHeartbeat}) })
+}
+
 // afterSending calls done once the kernel has sent all that it has been given so far, or has given up.
 // That is at once, unless the client is slow to take it.
 func (c *conn) afterSending(done func()) {

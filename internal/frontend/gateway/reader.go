@@ -24,6 +24,7 @@ type event struct {
 	err    *amqp.Error
 	// endsRunOfConsumes marks a basic.consume that has only others of its kind before it in a channel's backlog.
 	endsRunOfConsumes bool
+	isRoused          bool // see rouseSoon
 
 	tag      uint64
 	multiple bool

@@ -154,6 +154,11 @@ func (q *Queue) count(declares bool, until time.Duration, done func(queue.Stats,
 	})
 }
 
+// Rouse sends a command that does nothing, but for which the queue must have a leader. It calls done whatever becomes of that.
+func (q *Queue) Rouse(done func()) {
+	q.session().ask(queue.Command{Verb: queue.Skip}, func(queue.Result, error) { done() })
+}
+
 // Flush calls done, perhaps at once, when a queue has applied all that it has been sent, or has proved gone or unavailable.
 func (c *Client) Flush(g ident.Group, done func()) {
 	s := c.sessions[g]

@@ -15,8 +15,7 @@ A replicated queue is sealed before its name is free. A temporary one was not, a
 A non-durable queue is now [replicated](../replicating-non-durable-queues.md), and so is sealed. For the temporary queues that remain, every voter of the metadata remembers which were deleted without a seal.
 The leader gives such a name to a replicated queue only once the old queue's node has heard of the deletion, or has been given up or drained.
 
-Two rare cases are left. A node can keep its clients after it has been given up, if it is cut off together with the majority of some other queue. And a voter that has started from a snapshot since the deletion does not remember it.
-A lease on the cached record would close both, but would stop replies to exclusive queues whenever the metadata is down.
+[Two rare cases are still open.](island-confirms-for-a-namesake.md)
 
 ## Test
 

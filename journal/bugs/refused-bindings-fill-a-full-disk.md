@@ -12,9 +12,7 @@ Only new queues and exchanges were refused before they were proposed.
 
 ## Fix
 
-So are new bindings, and new or larger policies. An import is still logged before its items are refused.
-
-In a cluster of three, one full disk still refuses new queues once the catalog is an eighth of what that disk has free. Without that bound the full voter [loses the room to vote](declares-use-up-one-full-disk.md), and one more failure stops the metadata.
+So are new bindings, and new or larger policies. [The bound itself, and imports, are still open.](one-full-disk-refuses-new-queues.md)
 
 ## Test
 

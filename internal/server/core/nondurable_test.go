@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // underThird is for scenes in which a queue that is not durable has one copy, as it has until an upgrade is finalized.
@@ -140,5 +141,29 @@ func TestNoDurableQueueGetsTheNameOfAnExclusiveOneThatStillConfirms(t *testing.T
 				}
 			})
 		})
+	}
+}
+
+func TestAnIslandConfirmsNothingForADurableNamesake(t *testing.T) {
+	known.Bug(t, "island-confirms-for-a-namesake", "the deleted queue has confirmed")
+	r := newRig(t, 0, 9)
+	voters, _ := r.keepQueuesOff()
+	other := r.declare(voters[0], "other")
+	r.converge(voters[0])
+	island, _ := r.holders(other.Group)
+	r.declarer(island[0]).create(broker.QueueDeclare{Name: "orders", Exclusive: true})
+	r.converge(voters[0])
+	r.partition(island[:2]...)
+	r.RunFor(30 * time.Second)
+	r.do(voters[0], meta.Drain{Selection: meta.Selection{Nodes: []string{island[0].name}}, AllowSharedRacks: true})
+	if _, err := attempt(r, voters[0], func(done func(meta.Result, error)) {
+		voters[0].Feed.Do(meta.DeclareQueue{VHost: "/", Name: "orders", Durable: true}, done)
+	}); err != nil {
+		return
+	}
+	b := r.broadcaster(island[0])
+	b.node.loop.Post(func() { b.channel.Publish(amqp.NewMessage("", "orders", nil, []byte("m")), true, 1) })
+	if r.RunFor(5 * time.Second); b.saved {
+		t.Error("the deleted queue has confirmed a message for its successor")
 	}
 }

@@ -1,0 +1,20 @@
+# In a cluster of three, one full disk can refuse all new queues, and an import's refused items are still logged
+
+Status: open
+
+## How it showed
+
+The [design of the ledger](../room-ledger.md) accepted both. While one of three disks is full, declares get 406 once the catalog is an eighth of what that disk has free, although a majority has room. Nothing is lost.
+
+## Cause
+
+Every voter stores the whole catalog. Without the bound, the full one [loses the room to vote](declares-use-up-one-full-disk.md), and one more failure stops the metadata.
+An import is refused item by item as it is applied, so the leader cannot [refuse it beforehand](refused-bindings-fill-a-full-disk.md).
+
+## What is left to try
+
+Neither of these was built. Each voter could keep room for the catalog in a file that it has allocated in advance. The leader could take the items that would be refused out of an import before it proposes that.
+
+## Test
+
+`sim`: `TestOneFullDiskOfThreeRefusesNoQueue` is expected to fail.

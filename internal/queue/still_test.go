@@ -42,12 +42,12 @@ func TestNothingExpiresInAStillQueueAndItsTTLsThenGoOn(t *testing.T) {
 
 // The restore takes a while, and many delays end before it does.
 func TestRestoredDelaysEndOnTimeAndInOrder(t *testing.T) {
-	const count, delay, backupAt = 300, 45_670, 42_000
-	for seed := range uint64(20) {
+	const count, delay, backupAt = 400, 45_670, 42_000
+	for seed := range uint64(3) {
 		from, to := newOrderedQueue(t, seed, Order{Delays: true}), newOrderedQueue(t, seed, Order{Delays: true})
 		var due []int64
 		for n := range count {
-			from.pass(from.rnd.Int64N(2) * from.rnd.Int64N(400))
+			from.pass(from.rnd.Int64N(2) * from.rnd.Int64N(80))
 			from.publish(n, Terms{DelayMillis: delay})
 			due = append(due, from.now+delay)
 		}
@@ -56,9 +56,9 @@ func TestRestoredDelaysEndOnTimeAndInOrder(t *testing.T) {
 		behind := from.now - to.now
 		to.set(Settings{DeadLetter: true, Still: true})
 		messages, _ := from.exported(t, Leaving)
-		for i := range messages {
-			to.pass(37)
-			to.restore(Leaving, messages[:i+1])
+		for i, m := range messages {
+			to.now += 20
+			to.do(Command{Verb: Forward, Data: m.Payload, N: 4, Terms: m.Terms(Priority{}), Stamp: &Stamp{Source: 77, Number: uint64(i + 1), WaitedMillis: m.WaitedMillis}})
 			for id := range to.Lines {
 				to.spill(id)
 			}

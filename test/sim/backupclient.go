@@ -69,7 +69,10 @@ func (k *backupClient) Queues(ctx context.Context, q backup.Query) (catalog back
 	}
 }
 
-func (k *backupClient) Ask(_ context.Context, q backup.Question) (queuehost.BackupAnswer, error) {
+func (k *backupClient) Ask(ctx context.Context, q backup.Question) (queuehost.BackupAnswer, error) {
+	if len(q.Reads) > 0 && len(k.c.pipelines()) > 0 { // A slow store gives workers time between two captures.
+		_ = k.Sleep(ctx, k.c.between(0, 700*time.Millisecond))
+	}
 	n := k.c.any(func(n *node) bool { return n.running() && n.Mesh.Self() == q.Node })
 	if q.Hold > 0 {
 		k.c.counts["holds of dead letters"]++

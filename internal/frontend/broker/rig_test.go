@@ -254,7 +254,7 @@ func (n *node) Cached(_, name string) (*meta.Queue, bool) {
 
 func (n *node) LookupFresh(vhost, name string, done func(*meta.Queue, error)) {
 	ask(n, func() (*meta.Queue, error) {
-		if q := n.r.record(name); q != nil {
+		if q := n.r.record(name); q != nil && !q.Delays() {
 			return q, nil
 		}
 		return nil, meta.NoQueue(meta.Name{VHost: vhost, Name: name})

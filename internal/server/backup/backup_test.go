@@ -241,8 +241,14 @@ func TestNothingIsReusedOfAnotherHistoryWhoseEndIsAlike(t *testing.T) {
 func TestMessagesThatASalvageHasGivenUpAreNoDamage(t *testing.T) {
 	r := newRig(t)
 	q := r.declare("q", queue.Settings{})
-	want := q.fill("m", 3)
+	want := q.fill("head", 100)
 	q.spill()
-	q.apply(queue.Op{Kind: queue.GiveUp, Loss: &queue.Loss{Holes: queue.Holes{Bytes: cold.SetOf(cold.Extent{From: 3 * cold.BlockBytes, To: 4 * cold.BlockBytes})}}})
-	r.expect(r.take(), []string{want[0], want[2]})
+	want = append(want, q.fill("paged", 100)...)
+	q.spill()
+	lost := uint64(bytes.Index(q.cold, []byte("paged50 ")))
+	q.apply(queue.Op{Kind: queue.GiveUp, Loss: &queue.Loss{Holes: queue.Holes{Bytes: cold.SetOf(cold.Extent{From: lost, To: lost + 1})}}})
+	if counted := q.state.Count(queue.Queued); counted != len(want) {
+		t.Fatalf("the queue counts %d messages, so the lost one was in no page", counted)
+	}
+	r.expect(r.take(), slices.Delete(want, 150, 151))
 }

@@ -19,8 +19,8 @@ import (
 // heldSection of an export lists the vhosts whose import has not finished.
 const heldSection = "held_vhosts"
 
-// probeQueue is made by a monitor's call of /api/aliveness-test, and so does not show that a vhost is in use.
-const probeQueue = "aliveness-test"
+// probePrefix begins the queues that a monitor's calls of /api/aliveness-test make. They do not show that a vhost is in use.
+const probePrefix = "aliveness-test"
 
 // sections are the lists of an export that a restore takes.
 var sections = []string{"vhosts", "users", "permissions", "topic_permissions", "global_parameters", "parameters", "policies", "exchanges", "queues", "bindings"}
@@ -256,7 +256,7 @@ func (d *definitions) restorable(existing *definitions, overwrite bool) (*defini
 	isHeld := func(vhost string) bool { return has[heldSection][identity{Name: vhost}] != nil }
 	inUse, ownUsers, ownQueues := map[string]bool{}, d.byIdentity("users"), d.byIdentity("queues")
 	for q := range has["queues"] {
-		inUse[q.VHost] = inUse[q.VHost] || q.Name != probeQueue && (!isHeld(q.VHost) || ownQueues[q] == nil)
+		inUse[q.VHost] = inUse[q.VHost] || !strings.HasPrefix(q.Name, probePrefix) && (!isHeld(q.VHost) || ownQueues[q] == nil)
 	}
 	takes := func(section string, it item, overwrite bool) bool {
 		note := func(text string) { c.Notes = append(c.Notes, it.describe(section)+": "+text) }

@@ -32,7 +32,7 @@ func TestWhichDefinitionsARestoreImports(t *testing.T) {
 		want      string
 	}{
 		{"into a new cluster", founded, Selection{}, false, everything},
-		{"into one that a monitor has probed", founded[:len(founded)-1] + `,"queues":[{"vhost":"a","name":"aliveness-test"}]}`, Selection{}, false, everything},
+		{"into one that a monitor has probed", founded[:len(founded)-1] + `,"queues":[{"vhost":"a","name":"aliveness-test-n1"}]}`, Selection{}, false, everything},
 		{"the same file again after an interruption", interrupted, Selection{}, false, everything},
 		{"into a cluster in use", inUse, Selection{}, false, "b | app | a/root a/app | a/x a/y | a/q b/q | a/x a/y"},
 		{"overwriting", inUse, Selection{}, true, "a b | root app | a/root a/app | a/short | a/x a/y | a/q b/q | a/x a/y"},

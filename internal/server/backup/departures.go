@@ -31,7 +31,7 @@ func (r *restoring) checkRoutes(ctx context.Context) error {
 			r.awaitRoute(t, fmt.Sprintf("%v, which is missing. Restore the whole vhost, or make that and repeat", fault))
 		case fault != nil:
 			r.awaitRoute(t, fmt.Sprintf("%v, which lacks some of its own. Finish the restore of that", fault))
-		case t.hadOutlet && t.outlet == nil && r.report.Definitions.lacksPolicy[t.name.VHost]:
+		case t.savedOutlet != nil && (t.outlet == nil || *t.outlet != *t.savedOutlet) && r.report.Definitions.lacksPolicy[t.name.VHost]:
 			r.awaitRoute(t, "a policy that was left out. Set that, or add --overwrite-definitions")
 		}
 	}

@@ -160,7 +160,7 @@ func TestABackupHasEachJobOfAPipelineOrItsResult(t *testing.T) {
 	var groups []ident.Group
 	for n := range 3*queuehost.BackupItemsMax + 1 {
 		if q := r.declare(fmt.Sprint(n), queue.Settings{}); n%queuehost.BackupItemsMax == 0 {
-			steps, groups = append(steps, q), append(groups, ident.Group(n+1))
+			steps, groups, q.keepsLog = append(steps, q), append(groups, ident.Group(n+1)), true
 		}
 	}
 	want, isHeld := steps[3].fill("job", 200), map[ident.Group]bool{}
@@ -180,6 +180,11 @@ func TestABackupHasEachJobOfAPipelineOrItsResult(t *testing.T) {
 			t.Errorf("clients wait for a read, or for %v", q.Hold)
 		}
 	}
+	defer func() {
+		if len(isHeld) == 0 || len(steps[3].labels()) == 0 {
+			t.Error("the backup needed no hold, or outlasted the jobs")
+		}
+	}()
 	var got []string
 	job := r.job()
 	job.Parallel = 1

@@ -83,7 +83,7 @@ func (r *restoring) restorePart(ctx context.Context, t *target, p queue.Part) er
 	case t.heldAs != t.Group:
 		r.fail(t, "the queue does not answer")
 	default:
-		t.hadOutlet, t.hasResults = saved.state.LetterSettings().DeadLetter, saved.state.HasResults()
+		t.savedOutlet, t.hasResults = outletOf(t.name.VHost, saved.state.LetterSettings()), saved.state.HasResults()
 		t.lacksLeaving = position(t.receipts[queue.Leaving]) < uint64(saved.count(queue.Leaving))
 		if err = r.resume(ctx, t, p, saved); err == nil && !t.failed {
 			t.stage++

@@ -94,8 +94,9 @@ type target struct {
 	// isSettled says that this run has nothing to do for it, and isAdmitted that an earlier one has begun on it.
 	isSettled, isAdmitted bool
 	// These describe the saved queue. lacksLeaving says that some of that part has yet to be restored.
-	hadOutlet, hasResults, lacksLeaving bool
-	failed, awaitsRoute                 bool
+	savedOutlet              *outlet
+	hasResults, lacksLeaving bool
+	failed, awaitsRoute      bool
 }
 
 // Restore brings back a backup, or a part of it. It changes nothing if it fails with ErrRefused. Otherwise it is safe to repeat,

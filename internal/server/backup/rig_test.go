@@ -53,6 +53,8 @@ type machine struct {
 	cold   []byte // of the first line
 	sent   uint64
 	frozen map[uint64][]byte
+	// keepsLog has it free no entry.
+	keepsLog bool
 	// standIn is its group in the metadata.
 	standIn ident.Group
 	// isDeleted takes it out of the cluster. end is what its holder has seen of that, if anything.
@@ -129,7 +131,7 @@ func labelOf(m amqp.Message) string { return strings.TrimSpace(string(m.Body()[:
 // read fails for whatever the state no longer refers to, as if every entry were followed by a checkpoint.
 func (m *machine) read(p cold.Piece) []byte {
 	switch _, entries, blocks := m.state.Freeze().Encode(); {
-	case slices.Contains(entries, p.Entry):
+	case slices.Contains(entries, p.Entry), m.keepsLog && p.Entry != 0:
 		return m.log[p.Entry-1]
 	case p.Entry == 0 && len(cold.SetOf(p.Extent).Minus(blocks)) == 0:
 		return m.cold[p.From:p.To]

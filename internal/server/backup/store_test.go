@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"github.com/drover-mq/drover/internal/queue"
 )
 
-// oddStore leaves the paths that have some text out of its listings, and shows each write to put.
+// oddStore leaves the paths that match a pattern out of its listings, and shows each write to put.
 type oddStore struct {
 	Store
 	hidden string
@@ -22,7 +23,9 @@ type oddStore struct {
 
 func (s oddStore) List(ctx context.Context, folder string) (map[string]int64, error) {
 	sizes, err := s.Store.List(ctx, folder)
-	maps.DeleteFunc(sizes, func(name string, _ int64) bool { return s.hidden != "" && strings.Contains(folder+"/"+name, s.hidden) })
+	maps.DeleteFunc(sizes, func(name string, _ int64) bool {
+		return s.hidden != "" && regexp.MustCompile(s.hidden).MatchString(folder+"/"+name)
+	})
 	return sizes, err
 }
 
@@ -46,9 +49,9 @@ func TestABackupThatAListingOmitsIsNeitherDeletedNorPassedOver(t *testing.T) {
 	r.take()
 	want = append(want, q.fill("b", 1)...)
 	last, sound := r.take(), r.repository.store
-	for _, hidden := range []string{"backups/", "backups/" + last.ID, last.ID} {
+	for _, hidden := range []string{"backups/", "backups/" + last.ID, last.ID + ".(json|index)"} {
 		r.repository.store = oddStore{Store: sound, hidden: hidden}
-		if r.prune(14); hidden != last.ID && r.newest().ID != last.ID {
+		if r.prune(14); strings.HasPrefix(hidden, "backups/") && r.newest().ID != last.ID {
 			t.Errorf("without %s, a restore takes the older backup", hidden)
 		}
 		r.expect(last, want)

@@ -13,7 +13,7 @@ import (
 
 func TestOneFullDiskOfThreeRefusesNoQueue(t *testing.T) {
 	known.Bug(t, "one-full-disk-refuses-new-queues", "is low on disk")
-	stageOnSmallDisks(t, 1, func(s scene) {
+	stageOnSmallDisks(t, 3, func(s scene) {
 		undo := s.occupy(s.nodes[2], 512<<10)
 		s.pass(5 * time.Second)
 		for i := range 32 {

@@ -31,10 +31,10 @@ func (d *Dir) Put(_ context.Context, name string, data []byte) error {
 	if err := d.root.MkdirAll(path.Dir(name), 0o700); err != nil {
 		return err
 	}
-	temporary := name + ".tmp"
-	if len(data) == 0 { // It cannot be torn, and several commands may store it at once.
-		temporary = name
+	if len(data) == 0 { // It cannot be torn, and several commands may store and delete it at once.
+		return errors.Join(d.root.WriteFile(name, nil, 0o600), d.sync(path.Dir(name)), d.sync("."))
 	}
+	temporary := name + ".tmp"
 	f, err := d.root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err

@@ -31,6 +31,3 @@ By an independent tester, at `f2c8017`. Holds on the wire, but not for Java. All
 By an independent tester, at `f25eda3`. On real processes, in a full vhost and also during an orderly stop, Java's `close()` now throws (3 of 3), though it reports the end of the stream and not the 320. Go and py-amqp report the 320, and pika waits or reports the stop. amqplib still returns normally within a second, with 0 of 100 delivered (2 of 2), as it did before. With full disks all five libraries closed normally, and all their messages arrived. The long close of 30,000 binds was not run again.
 
 The Java client was mended between those two attacks. amqplib still returns from its close at once on a blocked connection, as it did before.
-
-We then read amqplib 2.3.1. Once it has had `connection.blocked`, its `toClosing` reports success and ends the connection without waiting for any frame. So no answer of a broker can change what it reports.
-To keep a vanished client's publishes until the block ends would hold memory without a limit in time, and would store them behind those of its next connection.

@@ -181,26 +181,18 @@ func TestASubscribersQueueIsNotDeclaredAtTheTarget(t *testing.T) {
 func TestAMoveBetweenDroversKeepsWhatConsumersOverAMQP091DoNotSee(t *testing.T) {
 	t.Parallel()
 	from, to := startLoneDrover(t), startLoneDrover(t)
-	session := func(s side) *amqp10.Session {
-		conn, err := amqp10.Dial(t.Context(), s.urls[0], nil)
-		must(t, err)
-		t.Cleanup(func() { conn.Close() })
-		session, err := conn.NewSession(t.Context(), nil)
-		must(t, err)
-		return session
-	}
 	old := dial(t, from.urls[0])
 	old.queue("newer", nil)
 	old.queue("jobs", table{"x-dead-letter-exchange": "amq.direct"})
 	old.bound("failed", "amq.direct", "blind", nil)
 	old.sendMessage("", "jobs", amqp.Publishing{Body: []byte("job"), Headers: table{"BCC": []any{"blind"}}})
-	sender, err := session(from).NewSender(t.Context(), "/queues/newer", nil)
+	sender, err := from.newerSession(t).NewSender(t.Context(), "/queues/newer", nil)
 	must(t, err)
 	must(t, sender.Send(t.Context(), &amqp10.Message{Data: [][]byte{[]byte("m")}, ApplicationProperties: map[string]any{"CC": "ann"},
 		Properties: &amqp10.MessageProperties{Subject: new("cancelled")}}, nil))
 
 	startMover(t, from, to).finish(t, 0)
-	receiver, err := session(to).NewReceiver(t.Context(), "/queues/newer", nil)
+	receiver, err := to.newerSession(t).NewReceiver(t.Context(), "/queues/newer", nil)
 	must(t, err)
 	got, err := receiver.Receive(t.Context(), nil)
 	must(t, err)
@@ -210,4 +202,14 @@ func TestAMoveBetweenDroversKeepsWhatConsumersOverAMQP091DoNotSee(t *testing.T) 
 	moved := dial(t, to.urls[0])
 	must(t, moved.take("jobs").Reject(false))
 	moved.expect("failed", "job")
+}
+
+// newerSession connects over AMQP 1.0.
+func (s side) newerSession(t *testing.T) *amqp10.Session {
+	conn, err := amqp10.Dial(t.Context(), s.urls[0], nil)
+	must(t, err)
+	t.Cleanup(func() { conn.Close() })
+	session, err := conn.NewSession(t.Context(), nil)
+	must(t, err)
+	return session
 }

@@ -16,6 +16,7 @@ import (
 	amqp10 "github.com/Azure/go-amqp"
 	amqp "github.com/rabbitmq/amqp091-go"
 
+	"github.com/drover-mq/drover/test/known"
 	"github.com/drover-mq/drover/test/lab/cluster"
 )
 
@@ -381,5 +382,21 @@ func TestRabbitMQ4IsNotGivenMessagesThatItWouldDrop(t *testing.T) {
 	startMover(t, from, to).finish(t, 0).wantNote(t, "lose a delivery limit", "/jobs")
 	for _, name := range []string{"jobs", "ring", "scans"} {
 		dial(t, to.urls[0]).expect(name, "m")
+	}
+}
+
+func TestRabbitMQ4MessageKeepsItsSubjectInAMove(t *testing.T) {
+	known.Bug(t, "migrate-from-rabbitmq-strips-amqp-1-0", "it has lost its subject")
+	from, to := startRabbitMQ4(t, 1).side, startLoneDrover(t)
+	dial(t, from.urls[0]).queue("q", table{"x-queue-type": "classic"})
+	sender, err := from.newerSession(t).NewSender(t.Context(), "/queues/q", nil)
+	must(t, err)
+	must(t, sender.Send(t.Context(), &amqp10.Message{Data: [][]byte{{1}}, Properties: &amqp10.MessageProperties{Subject: new("cancelled")}}, nil))
+	startMover(t, from, to).finish(t, 0)
+	receiver, err := to.newerSession(t).NewReceiver(t.Context(), "/queues/q", nil)
+	must(t, err)
+	got, err := receiver.Receive(t.Context(), nil)
+	if must(t, err); got.Properties == nil || got.Properties.Subject == nil {
+		t.Error("it has lost its subject")
 	}
 }

@@ -22,7 +22,7 @@ If only later classic queues would, its `apply-to` is narrowed, and a header of 
 | Narrow to `classic_queues` too | An untyped queue counts as a quorum queue here, so the usual `ha-mode` policies would reach no queue |
 
 This does not reach a queue that is declared as a quorum queue after a policy with `ha-mode` or `queue-mode` and a limit, nor a later classic queue if the policy could not be narrowed.
-Those cases are still open. They need a mark on the stored policy, by which matching would skip it.
+[Those cases are still open](later-queue-takes-a-skipped-policy.md).
 
 ## Test
 

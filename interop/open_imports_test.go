@@ -1,0 +1,51 @@
+package interop
+
+import (
+	"testing"
+
+	amqp "github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/test/known"
+)
+
+func wantReady(c client, queue string, want int) {
+	state, err := c.inspect(queue)
+	must(c.t, err)
+	if state.Messages != want {
+		c.t.Errorf("the queue has %d of %d messages", state.Messages, want)
+	}
+}
+
+func TestALaterQuorumQueueDropsNothingUnderAPolicyThatRabbitMQSkips(t *testing.T) {
+	known.Bug(t, "later-queue-takes-a-skipped-policy", "the queue has 1 of 2 messages")
+	s := startLoneDrover(t)
+	s.api.try(t, "PUT /api/policies/%2F/p", `{"pattern": "", "definition": {"ha-mode": "all", "max-length": 1}}`, nil)
+	c := dial(t, s.urls[0])
+	c.queue("q", table{"x-queue-type": "quorum"})
+	c.send("", "q", "a", "b")
+	wantReady(c, "q", 2)
+}
+
+func TestAnImportListsAQueueWhoseOwnLimitShedsIntoAMisspeltRoute(t *testing.T) {
+	known.Bug(t, "import-takes-a-misspelt-route-in-arguments", "it lists nothing")
+	var answer struct{ Skipped []string }
+	startLoneDrover(t).api.do(t, "POST /api/definitions/%2F", `{"exchanges": [{"name": "dlx", "type": "fanout"}],
+		"queues": [{"name": "dead"}, {"name": "q", "arguments": {"x-max-length": 1, "x-dead-letter-exchange": "dlxs"}}],
+		"bindings": [{"source": "dlx", "destination": "dead", "destination_type": "queue"}]}`, &answer)
+	if len(answer.Skipped) == 0 {
+		t.Error("it lists nothing")
+	}
+}
+
+func TestABindingOnTheTextUndefinedIsKeptOrListed(t *testing.T) {
+	known.Bug(t, "import-widens-a-binding-on-undefined", "the queue has 1 of 0 messages")
+	var answer struct{ Skipped []string }
+	s := startLoneDrover(t)
+	s.api.do(t, "POST /api/definitions/%2F", `{"rabbit_version": "4.2.5", "queues": [{"name": "q"}],
+		"bindings": [{"source": "amq.headers", "destination": "q", "destination_type": "queue", "arguments": {"kind": "undefined"}}]}`, &answer)
+	c := dial(t, s.urls[0])
+	c.sendMessage("amq.headers", "", amqp.Publishing{Headers: table{"kind": "other"}})
+	if len(answer.Skipped) == 0 {
+		wantReady(c, "q", 0)
+	}
+}

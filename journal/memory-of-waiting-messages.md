@@ -44,3 +44,16 @@ One node with a limit of 256 MiB, one run each. The collector lets the process g
 |---|---|---|
 | workers on 80 keyed backlogs of 60,000 | 363 to 376 MiB | 204 MiB |
 | 60 backlogs of 80,000, read and given back | 279 MiB after three quarters of them | 211 MiB |
+| workers on 80 keyed backlogs of 600,000 | not run | 213 MiB |
+| 600 backlogs of 80,000, read and given back | not run | 229 MiB |
+| workers that hold 400 messages from each of 800 keyed backlogs of 6,000 | not run | **270 MiB,** and 224 MiB without keys |
+
+No cgroup enforced the limit. In none of these was a publisher blocked once the workers had left, or after a restart. Behind 25,000 paused keys, a get and a purge of five million messages each took under 0.1 s.
+
+With 800 queues we first saw up to 329 MiB, and blocked publishers. We had guessed that a page for each queue was too little to matter. It showed three faults:
+
+- A first consumer had a page parked before the allowance came. The leader now looks before each batch.
+- A head kept the room of the messages that had left it. A load or a stow now frees that.
+- [After a restart, the copies had no vhost.](bugs/restored-copies-have-no-vhost.md)
+
+That case still passes the limit while its 320,000 deliveries are unacknowledged. By the heap's profile each takes about 300 bytes, in the gateway and the copy together, and *receiving* counts 128.

@@ -21,7 +21,7 @@ type chunk struct {
 	eldest int
 }
 
-// at needs every chunk but the last to be full. Only remove and prepend break that, and no outflow uses those.
+// at needs every chunk but the last to be full. Only remove, prepend and trim break that, and no outflow uses those.
 func (f *fifo) at(i int) *Message {
 	i += f.head
 	return &f.chunks[i/chunkMessages].messages[i%chunkMessages]
@@ -120,10 +120,15 @@ func (f *fifo) remove(at slot) Message {
 
 // prepend puts the messages of a fifo that was only pushed to ahead of those of f, which has some.
 func (f *fifo) prepend(front fifo) {
-	if f.head > 0 {
-		f.chunks[0] = chunk{messages: slices.Clone(f.chunks[0].messages[f.head:])}
-	}
+	f.trim()
 	*f = fifo{append(front.chunks, f.chunks...), 0, front.len + f.len}
+}
+
+// trim frees the room of the messages that were popped.
+func (f *fifo) trim() {
+	if f.head > 0 {
+		f.chunks[0], f.head = chunk{messages: slices.Clone(f.chunks[0].messages[f.head:])}, 0
+	}
 }
 
 // freeze returns a fifo that later changes leave alone, and that may be changed itself. It can share the

@@ -204,7 +204,9 @@ func (f *fifo) drop(h Holes) (dropped totals) {
 func (q *Queue) load(id LineID, head []byte) {
 	l := q.line(id)
 	before := l.middle.From
-	l.load(head)
+	if l.load(head); !id.IsOutflow() {
+		l.head.trim()
+	}
 	if lost := q.losses.bytes.Intersect(cold.SetOf(cold.Extent{From: before, To: l.middle.From})); len(lost) > 0 {
 		q.forget(id, l.head.drop(Holes{Bytes: lost}))
 	}

@@ -37,7 +37,7 @@ func (q *Queue) WaitingMemoryBytes() int64 {
 	}
 	if w := q.work; w != nil {
 		messages += w.pauses.count.atHand + w.keys.inLines.atHand
-		bytes = listedMemoryBytes*w.keys.table.listed + laneMemoryBytes*q.idleKeys()
+		bytes = listedMemoryBytes*w.keys.table.listed + laneMemoryBytes*w.keys.table.lanes.Len()
 	}
 	return int64(max(bytes+messageMemoryBytes*messages-uncountedBytes, 0))
 }

@@ -105,6 +105,7 @@ func (q *Queue) stow(above int) {
 	if q.stowed == nil {
 		q.stowed = new(stowage)
 	}
+	q.fresh.head.trim()
 	var moved totals
 	for i := 0; i < len(q.returned.ranks) && !moved.fillAStow(); i++ {
 		if r := &q.returned.ranks[i]; r.len() > above {

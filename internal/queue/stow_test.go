@@ -16,3 +16,18 @@ func TestOneStowRewritesFewLargeBodies(t *testing.T) {
 		t.Errorf("%d messages are left in memory", q.returned.len())
 	}
 }
+
+func TestAHeadKeepsNoRoomForTheMessagesOfEarlierPages(t *testing.T) {
+	q := newWorkQueue(t, Settings{}, WorkRules{})
+	q.publish(make([]string, 3*pageMessages)...)
+	q.spill(FreshLine)
+	q.do(Command{Verb: Consume, Consumer: 1, N: pageMessages - 10})
+	q.load(FreshLine)
+	room := 0
+	for _, c := range q.fresh.head.chunks {
+		room += cap(c.messages)
+	}
+	if q.fresh.head.len != pageMessages+10 || room > pageMessages+100 {
+		t.Errorf("the head has %d messages, and room for %d", q.fresh.head.len, room)
+	}
+}

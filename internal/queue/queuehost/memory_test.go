@@ -58,7 +58,7 @@ func (w *world) requireWaitingBelow(bytes int64) {
 func TestAKeyedBacklogThatHasSpentItsMemoryServesGetsPublishesAndPurges(t *testing.T) {
 	s := queue.Settings{MessageTTLMillis: queue.LimitOf(86_400_000), DeadLetter: true, Work: queue.WorkOf(queue.WorkRules{KeyIsRoutingKey: true})}
 	w, p := shortOfMemory(t, s, 1000, 80_000)
-	w.hold(1000)
+	c := w.hold(1000)
 	w.RunFor(3 * time.Second)
 	if w.requireWaitingBelow(8 * waitingBound); w.leader.host.HeldUp() != 1 {
 		t.Error("the host does not say that keys are held up")
@@ -77,9 +77,15 @@ func TestAKeyedBacklogThatHasSpentItsMemoryServesGetsPublishesAndPurges(t *testi
 		}
 	})
 	w.await("the purge", time.Second, func() bool { return answers == 2 })
-	if w.requireWaitingBelow(1); w.leader.host.HeldUp() != 0 {
+	if w.leader.host.HeldUp() != 0 {
 		t.Error("the host still says that keys are held up")
 	}
+	for _, d := range c.got {
+		d.Passed()
+		d.Settle(queue.Ack)
+	}
+	w.RunFor(time.Second)
+	w.requireWaitingBelow(1)
 }
 
 func TestWorkersEmptyAConfinedBacklogInOrderThroughElections(t *testing.T) {

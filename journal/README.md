@@ -118,6 +118,25 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [letter-cursors](letter-cursors.md) | a cursor for each target of dead letters; overturns the one round that all targets shared |
 | [queue-time](queue-time.md) | a clock for TTLs that nobody can set |
 
+| mending kinds of bug, after v0.4.0 | |
+|---|---|
+| [blame](blame.md) | one function decides which deliveries are charged an attempt |
+| [commits-fail-closed](commits-fail-closed.md) | `tx.commit-ok` comes only from the source's answer; overturns the shortcut in [expected-results](expected-results.md) |
+| [identities](identities.md) | IDs, keys and hashes come from original values |
+| [consuming-at-a-limit](consuming-at-a-limit.md) | how a session of AMQP 1.0 consumes while its publishes are held |
+| [drop-head-by-age](drop-head-by-age.md) | finding the oldest message among keys and pauses |
+| [memory-of-waiting-messages](memory-of-waiting-messages.md) | an account for returned messages and busy keys |
+| [answering-a-policy](answering-a-policy.md) | a policy is answered by the rule of a bind |
+| [fencing-commands](fencing-commands.md) | an abandoned command undoes no later one |
+| [replicating-non-durable-queues](replicating-non-durable-queues.md) | three copies in place of a timeout; overturns [subscribers-lease](subscribers-lease.md) |
+| [standstills](standstills.md) | a node's own pause is no measure of its network |
+| [blackouts-beside-a-dead-node](blackouts-beside-a-dead-node.md) | two cures in the model, and why neither was built |
+| [restore-under-a-hold](restore-under-a-hold.md) | restored queues stand still, and each run has one record |
+| [backup-as-a-cut](backup-as-a-cut.md) | a backup has each job or its result |
+| [backup-store](backup-store.md) | deleting only on positive evidence |
+| [migrate-does-no-harm](migrate-does-no-harm.md) | a mover that costs neither broker a message |
+| [reading-users-files](reading-users-files.md) | one reader of text, and parsers that skip nothing |
+
 | checking, and people | |
 |---|---|
 | [bugs](bugs.md) | each bug, and what found it |

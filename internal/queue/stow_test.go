@@ -1,6 +1,10 @@
 package queue
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/drover-mq/drover/test/known"
+)
 
 func TestOneStowRewritesFewLargeBodies(t *testing.T) {
 	q := &Queue{isFourth: true}
@@ -29,5 +33,19 @@ func TestAHeadKeepsNoRoomForTheMessagesOfEarlierPages(t *testing.T) {
 	}
 	if q.fresh.head.len != pageMessages+10 || room > pageMessages+100 {
 		t.Errorf("the head has %d messages, and room for %d", q.fresh.head.len, room)
+	}
+}
+
+func TestReturnsThatAreEachAheadOfTheLastLeaveMemory(t *testing.T) {
+	known.Bug(t, "nested-returns-stay-in-memory", "returned messages are in memory")
+	const returns, each = 2 * returnLinesMax, 300
+	q := &Queue{isFourth: true}
+	for n := returns * each; n > 0; n-- {
+		if q.putBack(Message{source: uint64(n), Offset: 1, Length: 1, place: int64(n)}); n%each == 1 {
+			q.stow(256)
+		}
+	}
+	if q.returned.len() > each {
+		t.Errorf("%d returned messages are in memory", q.returned.len())
 	}
 }

@@ -1,6 +1,7 @@
 package interop
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -57,7 +58,7 @@ func limitedBesideAConsumer(t *testing.T, from, to side, limit table, wantCode i
 	deliveries, err := moved.Consume("q", "", false, false, false, false, nil)
 	must(t, err)
 	<-deliveries
-	startMover(t, from, to, "--window", "1", "--allow-eviction").finish(t, wantCode)
+	startMover(t, from, to, "--window", "1", fmt.Sprint("--allow-eviction=", !to.drover)).finish(t, wantCode)
 	return string(moved.take("q").Body)
 }
 

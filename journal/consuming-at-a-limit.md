@@ -25,3 +25,13 @@ A session without consumers does get a window of 0, which keeps its messages out
 
 A message that was sent settled has no outcome. It cannot be stored past the limit, promise 7 says that it is kept, and no ack may pass it.
 So its session gets credit and deliveries, but its acks wait until the workers' advance or another consumer makes room. A channel of AMQP 0-9-1 is in the same position.
+
+### An attempt to refute that
+
+An independent review tried three ways out, by reasoning. **The claim holds for the worst case, and not for every case,** so [the bug is open](bugs/settled-publish-stops-a-sessions-acks.md).
+
+| way out | result |
+|---|---|
+| Store the held messages and count the acks behind them in one step, as a commit does | It keeps the limit and promise 7 whenever those acks free as much as the messages take, as for a worker whose results are no larger than its jobs. It fails if the messages ahead of the first ack exceed all that can be freed. Then one of the three demands must yield. |
+| End the session with an error, drop what is held, and undo its acks | Promise 7 allows that: a full queue with `reject-publish` does so to an unconfirmed publish. So "promise 7 says that it is kept" is true of outages, and is a choice here. It makes no room, and drops messages that would have been stored, but the client hears of it. |
+| Give no credit for more than there is room | Credit counts messages, and not bytes. And the library then holds the result, and may send its job's ack first. |

@@ -244,7 +244,7 @@ P124 broke for two reasons:
 
 | | change | reason |
 |---|---|---|
-| P111 | The delete that must be refused while a message is held now goes over HTTP and through the command, at every node. The message must then still be there, and a delete over AMQP must be refused once it is ready. | The customer decided that over AMQP the two flags mean what they do in RabbitMQ. So P111 is narrower than it was, and P130 holds the new behaviour. |
+| P111 | The delete that must be refused while a message is held now goes over HTTP and through the command, at every node. The message must then still be there, and a delete over AMQP must be refused once it is ready. | Issue 45 decided that over AMQP the two flags mean what they do in RabbitMQ. So P111 is narrower than it was, and P130 holds the new behaviour. |
 | P24, P107 | A developer gave the queues with the trait `faithful` a delivery limit of 10^9. That stands. `timeouts` now also gives a message back to such a queue, and requires that the count shows. | An untyped queue shows its count only under a limit, and without the edit `attempts` could not have failed. No act comes near that limit. Nothing would have noticed if the header had gone. |
 | P83 | The queues at which `daily` peeks have that limit too. | They had lost the header, so half of `peek-trace` could no longer fail. |
 | P30, P59 | Only their sources point to the new rows. Their words, rules and acts are unchanged. | Neither is superseded. A nack exists only with confirms, and the consumer in `full` never published. P115, P116 and P118 cover the other cases. |

@@ -843,7 +843,7 @@ These verdicts come from an independent reading of each change.
 
 | change | verdict |
 |---|---|
-| The ring's consumer in `TestBackups` starts after the last rejection, since 12 seeds had failed | Sound. A rejected message returns as a new one, so its second delivery is no unflagged repeat. The backups are judged on more messages, since fewer are consumed. **The first workload was never committed, and only 4 of the 12 seeds were traced,** so nothing shows that the other 8 had that cause. The storm has made-up definitions and no queue that expires, and so missed [a loss](bugs/backup-lacks-an-expired-queue.md). |
+| The ring's consumer in `TestBackups` starts after the last rejection, since 12 seeds had failed | Sound. A rejected message returns as a new one, so its second delivery is no unflagged repeat. The backups are judged on more messages, since fewer are consumed. Only 4 of the 12 seeds were traced, and their numbers were not recorded. But the first workload is in `c2d8dc77`, where 13 of 400 seeds fail, and [all 13 have that cause](backup.md). The storm has made-up definitions and no queue that expires, and so missed [a loss](bugs/backup-lacks-an-expired-queue.md). |
 | `TestNothingHoldsADeadVoterInItsSeat`, and a row of `TestMetaVoters` | As strict, for a behaviour that changed on purpose. The time limit is the same, and the seats must be exactly two, two and one. |
 | `TestAStoppedVoterWaitsForItsDeadWitnessAndSaysWhatAWaiverRisks` replaces a test that was expected to fail | **This gives a goal up, and mends nothing.** The new test is strict about the wait, its warning and the waiver. It had dropped the consumer at its end, which is back. [The proof](first-to-fail.md) was not checked. |
 | `test/model/outages`: plain Raft keeps a seat too | Sound. The baseline gets the same rule for seats as the design, so the design gets no credit for that rule. |
@@ -901,3 +901,57 @@ An independent check read these, and ran nothing.
 - **`41a60d28` is narrower.** Its assertions are the same, but the application restarts, so ProtonJ2's own reconnection is not tested, and sends have no timeout of 5 s.
 
 It found the fixes `5c5baa44`, `a64a9974` and `47625f12` sound. `5ff37cc9` is partial: one frame a minute escapes eviction, and a shut session that holds little can be evicted for what others hold.
+
+## The changes after v0.4.0
+
+An independent review read every change to an existing test from `e20a5c5b` to `93cd9939`. No file of tests was deleted. It ran only the tests that it changed itself, and not the differential test.
+
+### Weakened, and made strict again
+
+| change | what was missing | now |
+|---|---|---|
+| `TestDeletingASourceBesideItsWorkerLeavesNoCommitInPart` accepts "had no effect" | It would have passed if every commit were refused. | Both ends must occur. |
+| The differential test excuses a commit that "had no effect" because a queue was deleted | It took Drover's word, even in a script that deletes nothing. | The script must have a delete or an auto-delete. That still need not be of the commit's queue. |
+| `TestTemporaryQueues` and `TestAnOrderlyStopLeavesNoTemporaryQueueBehind` ran only under version 3 | They also test exclusive queues, which version 4 still has. | They run under both. |
+| `limitedBesideAConsumer` gave the mover `--allow-eviction` | Two tests with a Drover target no longer ran the default flags. | Only a move to RabbitMQ gets the flag. |
+
+### Weaker, and left so
+
+| change | verdict |
+|---|---|
+| A message may take 56 bytes, not 48, and a returned one 60, not 52 | Looser by just the 8 bytes that [dropping by age](drop-head-by-age.md) needs. The manual states the new size. |
+| The four scenes of `test/sim/transient_test.go` run under version 3 | Right for their kind of queue. But no scene now requires of version 4 that an exclusive queue's first dead letter waits for no sync. |
+| `TestTheMoverMovesANonDurableQueueWhoseNodeIsStopped` replaces a test that it is not deleted | Stricter under version 4. It lost the direction *to* that cluster, and nothing runs the mover against a stopped queue of version 3. `core` tests that no declare deletes one. |
+| `TestRandomHistories` lets a closed node gain a copy, and a departing copy wait | Each excuse needs a better rack, as [the new rule](bugs/maintenance-gathers-a-majority.md) does. They allow the new behaviour, and do not require it. |
+| `testThereAndBack`, and two tests of length limits, give `--allow-eviction` | Their assertions are the same, and the refusal has a test of its own. |
+| `TestEverydayRequestsWaitForNoDisk` confirms through an exclusive queue | A confirm by any other non-durable queue now waits for disks, [on purpose](replicating-non-durable-queues.md). The new case is also checked after the kill. |
+| `TestOnlyNewQueuesAreListedWhileLettersWait` counts 2, not 1 | Still exact. The one new queue is listed twice. |
+
+### As strict, for a behaviour that changed
+
+| change | verdict |
+|---|---|
+| `TestKeysOutlastAnOutageButNotTheirWithdrawal` serves an error in place of an empty list | The old line required [a bug](bugs/last-key-is-never-withdrawn.md). The empty list has its own test, with the opposite outcome. |
+| `TestWhoMayDoWhat`: a stop lease needs an administrator | Stricter. |
+| `TestLastAdministratorStays` gives the second administrator a password | The same assertions. A new test requires the refusal without one. |
+| `raise` in `meta`, and `isUpgraded` in the simulator, go to the newest version | That is what an upgrade does. Version 3 gets its workloads from `UpgradeFromThird`. The storms have one more workload, so old seeds tell other stories. |
+| The other tests of non-durable queues with one copy run under version 3 | Only that version has such queues. Their bodies are the same, except that one drains the dead node, since no declare deletes a queue now. |
+| `TestAPolicyCommandDoesNotVouchForTheTemporaryQueueOfADeadNode` | The old test required [a bug](bugs/healed-queue-drops-under-a-removed-policy.md). The command must still succeed once the node is back. |
+| `TestANonDurableQueueOutlastsItsNode`, `temporaryQueues` in `interop`, `TestASubscriberOfAFailedNodeCanBindElsewhere`, and the subscriber of `TestLifetimes` | Stricter: the queue or its messages must survive. |
+| `TestWhichQueuesJoinGroups` and `TestARackIsCutOffUntilTheHeal` | As strict. |
+| P135 is about exclusive queues, and P136 has one more case | The promise is wider. Their author did not run the act. |
+| Two tests of a commit whose source was deleted expect "had no effect" | As strict: nothing may be stored. |
+| `TestAnAckCountsOnceTheClientHasBeenToldOfThePublishBeforeIt`, and the timeout that counts no attempt for what was never written | The first still requires `commit-ok`, after the return. The second must keep one more message. |
+| `TestAStoppedVoterWaitsForItsDeadWitnessAndSaysWhatAWaiverRisks` loses the witness sooner | The old order must now serve, in a new test. The model's design and its rival changed places under the same comparison, and the new rule has a counter-example. |
+| `TestAShutSessionWindowDoesNotStarveOtherConsumers` takes one frame | The same assertions. The old scene must now end without an eviction. |
+| The mover's tests of last attempts use a source that reports version 3, and give consent | The same assertions, on the only path that still counts attempts. The test of consent is stricter. Moves from RabbitMQ 4 lift its limit, as the runbook says. |
+| The imports' tests got a queue at the end of each dead-letter route | Needed: an import now sets no limit without one, so they would have tested nothing. Assertions and seeds are the same. The random policies no longer use the default exchange. |
+| `TestADeclarationCanInsistOnANewName`, `TestSharedRacksAreForetoldAndThenReported`, and one more deliberate difference over AMQP 1.0 | Each expects one exact new answer. |
+| The black box and the promise check give `--no-other-nodes` | An operator must too. The refusal without it has a test. Their author ran neither. |
+| The simulator's pause, two tests of forgotten routes, the upgrade test, and the skips that CI accepts | Stricter. |
+| `test/release` lets a restored message be flagged | Only in the new test of a backup. Data directories are judged as before. |
+
+The rest follow a new name, type or rig, and assert what they did.
+
+The script that first showed [a missed deletion](bugs/missed-deletion-has-a-false-remedy.md) does lack `--no-other-nodes`, which is newer than it, so queues without any copy stay blocked there.
+It fails only if a blocked queue is also given false advice. So its pass shows that the advice is mended, and not that every queue recovers.

@@ -143,7 +143,7 @@ var Deliberate = []Known{
 		explains: func(g *game, s Step, _, _ event) bool {
 			lostItsQueue := g.rabbit.refusal().code() == amqp.ResourceError || g.mentions("delete") && strings.Contains(g.rabbit.refusal().remark, "partial tx")
 			ours := g.drover.refusal().remark
-			return s.Verb == "commit" && (lostItsQueue || strings.Contains(ours, "had no effect") && strings.Contains(ours, "deleted"))
+			return s.Verb == "commit" && (lostItsQueue || g.mentions("delete") && strings.Contains(ours, "had no effect") && strings.Contains(ours, "deleted"))
 		},
 		avoids: func(g *game, s Step) bool {
 			_, exists := g.rabbit.queues[s.word(1)]

@@ -28,4 +28,4 @@ A shut window is ordinary flow control, so on a node with room it may last for e
 
 ## Cost
 
-During a shortage, a slow session's messages are fetched again. A client that begins a large message on each of many sessions can still hold that memory for a minute, as can one that stops reading its socket.
+During a shortage, a slow session's messages are fetched again. A client that begins a large message on each of many sessions [can still hold that memory](unfinished-deliveries-starve-others.md) for a minute, as can one that stops reading its socket.

@@ -222,7 +222,13 @@ func TestWholeClusterRestartsWithoutSeeds(t *testing.T) {
 }
 
 func TestTemporaryQueues(t *testing.T) {
-	r := newRigUnder(version.Third, t, 8, 8, 4)
+	t.Run("third", func(t *testing.T) { temporaryQueues(t, version.Third) })
+	t.Run("newest", func(t *testing.T) { temporaryQueues(t, version.Supported.Newest) })
+}
+
+func temporaryQueues(t *testing.T, active version.Number) {
+	needsOwner := active >= version.Fourth // Any other queue is replicated.
+	r := newRigUnder(active, t, 8, 8, 4)
 	declare := func(h *host, name string, exclusive bool) *meta.Queue {
 		cmd := meta.DeclareQueue{VHost: "/", Name: name, AutoDelete: true}
 		if exclusive {
@@ -235,10 +241,10 @@ func TestTemporaryQueues(t *testing.T) {
 		return q
 	}
 	declare(r.hosts[3], "drained alive", true)
-	declare(r.hosts[4], "drained dead", false)
+	declare(r.hosts[4], "drained dead", needsOwner)
 	declare(r.hosts[5], "owner rebooted", true)
 	declare(r.hosts[6], "owner moved", true)
-	sealed := declare(r.hosts[1], "sealed", false)
+	sealed := declare(r.hosts[1], "sealed", needsOwner)
 	r.converge(time.Second)
 
 	r.hosts[1].sealed = sealed.Group

@@ -202,7 +202,9 @@ func TestACommitWhoseSourceIsDeletedHasNoEffect(t *testing.T) {
 }
 
 func TestDeletingASourceBesideItsWorkerLeavesNoCommitInPart(t *testing.T) {
-	for lead := range 80 {
+	const leads = 80
+	refused := 0
+	for lead := range leads {
 		r := newRig(t)
 		a, deleter := newBiller(r, nil, "1"), r.connect(lead%2)
 		a.durable("also", nil)
@@ -220,9 +222,13 @@ func TestDeletingASourceBesideItsWorkerLeavesNoCommitInPart(t *testing.T) {
 		if err := answers["commit"]; err != nil {
 			wantRefusal(t, err, "406 had no effect")
 			want = nil
+			refused++
 		}
 		r.wantQueue("out", want...)
 		r.wantQueue("also", want...)
+	}
+	if refused == 0 || refused == leads {
+		t.Errorf("%d of %d commits were refused, though some came before the delete and some after", refused, leads)
 	}
 }
 

@@ -83,6 +83,11 @@ func TestASubscriberThatIsSentAwayByADrainCanBindElsewhere(t *testing.T) {
 }
 
 func TestAnOrderlyStopLeavesNoTemporaryQueueBehind(t *testing.T) {
+	t.Run("third", func(t *testing.T) { stopBesideTemporaryQueues(t, underThird) })
+	t.Run("newest", func(t *testing.T) { stopBesideTemporaryQueues(t) })
+}
+
+func stopBesideTemporaryQueues(t *testing.T, flags ...func(*Config)) {
 	for i, name := range []string{"the metadata's leader", "another node"} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 3, func(r *rig) {
@@ -110,7 +115,7 @@ func TestAnOrderlyStopLeavesNoTemporaryQueueBehind(t *testing.T) {
 				if _, err := attempt(r, here, func(done func(*meta.Queue, error)) { here.Feed.LookupFresh("/", "mine", done) }); meta.KindOf(err) != meta.NotFound {
 					r.Errorf("the lookup of the exclusive queue got %v", err)
 				}
-			}, underThird)
+			}, flags...)
 		})
 	}
 }

@@ -1,0 +1,23 @@
+package controller_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+	"github.com/drover-mq/drover/test/known"
+)
+
+func TestANewLeaderDoesNotBeginTheWaitForADeadHolderAgain(t *testing.T) {
+	known.Bug(t, "new-binding-waits-for-a-dead-node", "a bind after the lease's end took")
+	r := newRig(t, 1, 7, 3)
+	r.declare(1)
+	holder := r.bystander()
+	holder.lease()
+	holder.kill()
+	r.world.RunFor(protocol.LeasePeriod - time.Second)
+	r.handOver()
+	r.world.RunFor(2 * time.Second)
+	r.bystander().doPromptly("a bind after the lease's end", meta.Bind{Binding: binding("new")})
+}

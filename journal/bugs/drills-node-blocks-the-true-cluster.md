@@ -1,0 +1,20 @@
+# A node from a restore drill that has kept the secret blocks all publishers of the true cluster
+
+Status: open
+
+## How it showed
+
+It is the cost of [the fix for two histories](two-histories-confirm-in-silence.md), and an independent review staged it in simulated time. A node joined a cluster that had been started from copies of the disks, and later reached the true one.
+Publishers there were blocked. That lasts until an operator runs `drover proceed-without`. Nothing is lost.
+
+## Cause
+
+True voters see of a drill's node just what restored voters see of a true one.
+
+## Fix
+
+None yet. To serve on was tried first, and let two histories confirm side by side. A drill that uses another secret, as the runbook says, cannot reach the true cluster.
+
+## Test
+
+`core`: `TestADrillsNodeBlocksNoPublisherOfTheTrueCluster`, which is expected to fail.

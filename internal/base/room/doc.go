@@ -11,5 +11,5 @@
 // Floors counts what each vhost's queues hold.
 //
 // Nothing here is stored. Every figure is derived from the disk, from the copies or from the placement,
-// so a restart forgets no debt. The package has no clock and starts no goroutine. See journal/room-ledger.md.
+// so a restart forgets only the loans of loan.go. The package has no clock and starts no goroutine. See journal/room-ledger.md.
 package room

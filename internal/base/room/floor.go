@@ -39,6 +39,7 @@ type floor struct {
 	vhost          string
 	copies         int
 	idle, consumed [classes]int64
+	debtBytes      int64
 }
 
 // Holding is one copy's part of Floors. The zero value has not joined them.
@@ -46,6 +47,7 @@ type Holding struct {
 	floor       *floor
 	bytes       int64
 	hasConsumer bool
+	loan        loan
 }
 
 // Join returns an empty holding in a vhost.
@@ -75,7 +77,7 @@ func (fs *Floors) Leave(h *Holding) {
 		return
 	}
 	if *f != (floor{vhost: f.vhost}) {
-		panic(fmt.Sprintf("a vhost without copies holds %v and %v", f.idle, f.consumed))
+		panic(fmt.Sprintf("a vhost without copies holds %v and %v, and owes %d", f.idle, f.consumed, f.debtBytes))
 	}
 	delete(fs.vhosts, f.vhost)
 }
@@ -108,8 +110,12 @@ func (h *Holding) rivals() *[classes]int64 {
 // Set says what the copy holds now.
 func (h *Holding) Set(bytes int64, hasConsumer bool) {
 	h.rivals()[classOf(h.bytes)] -= h.bytes
+	h.floor.debtBytes += h.debtAt(bytes) - h.DebtBytes()
 	h.bytes, h.hasConsumer = bytes, hasConsumer
 	h.rivals()[classOf(h.bytes)] += h.bytes
+	if bytes < h.loan.fromBytes/2 { // Or it could take back room that others have long been using.
+		h.CloseLoan()
+	}
 }
 
 // Cover returns the free space that a disk must have for the copy to grow by so many bytes within its floor.

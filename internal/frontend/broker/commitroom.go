@@ -24,7 +24,10 @@ func (s *commitSize) add(l *letter, route *letterRoute) {
 		s.addressBytes += queue.Addressee{Name: t.Name}.Bytes()
 	}
 	if route.ByName {
-		queues += 1 + len(route.moreKeys)
+		queues += len(route.moreKeys) - countReplyAddresses(route.moreKeys)
+		if !isReplyAddress(route.key) {
+			queues++
+		}
 		for _, name := range route.moreKeys {
 			s.addressBytes += queue.Addressee{Name: name}.Bytes()
 		}

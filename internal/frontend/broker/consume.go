@@ -245,7 +245,9 @@ func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, no
 	if ch.moving.isOn {
 		out.Message = ch.moving.show(d.Payload)
 	}
-	if !noAck {
+	if noAck {
+		ch.conn.noteRequest(out.Message)
+	} else {
 		ch.noteJob(len(d.Payload))
 	}
 	out.Tag, out.Lease, out.Attempts = ch.ledger.add(d, con, noAck, now), d.Lease(), d.Attempts

@@ -136,6 +136,7 @@ type publish struct {
 
 	legs          int // queues that have yet to answer
 	chargedLegs   int // those of them that the brake counts
+	replyLegs     int // those of them that are direct replies, which store nothing
 	saved, failed bool
 	givenUp       bool // for want of an answer, or of room
 	mayBeSaved    bool // by a queue that has been deleted since
@@ -372,7 +373,7 @@ func (pb *publisher) charge(p *publish, queues int) {
 	if pb.atomic.vets(p) {
 		pb.atomic.admit()
 	} else if pb.tenant.bounded {
-		p.charged = pb.chargeStorage(p.sizeIn(queues))
+		p.charged = pb.chargeStorage(p.sizeIn(queues - p.replyLegs))
 	}
 }
 

@@ -44,7 +44,7 @@ func (r *rehearsal) run() {
 		}
 		l := &r.letters[r.next]
 		if len(l.message.Exchange()) == 0 && l.keysIn == nil {
-			r.size.add(l, &letterRoute{Route: routing.Route{ByName: true}})
+			r.size.add(l, &letterRoute{Route: routing.Route{ByName: true}, key: view(l.message.RoutingKey())})
 			continue
 		}
 		if !r.brake.allows() {

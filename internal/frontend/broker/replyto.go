@@ -72,6 +72,16 @@ func countReplyAddresses(keys []string) (count int) {
 	return count
 }
 
+// isOnlyReply reports whether a letter goes to reply addresses alone, and so is not stored.
+func (l *letter) isOnlyReply() bool {
+	exchange, key, _, _ := l.message.Parts()
+	if len(exchange) > 0 || !isReplyAddress(view(key)) {
+		return false
+	}
+	moreKeys := l.moreKeys()
+	return countReplyAddresses(moreKeys) == len(moreKeys)
+}
+
 func (ch *Channel) consumeReplies(c Consume, done answer[string]) {
 	switch {
 	case !c.NoAck:
@@ -170,9 +180,11 @@ func (pb *publisher) sendReply(p *publish, address string) {
 		return
 	}
 	p.legs++
+	p.replyLegs++
 	pb.brake.memory.Force(size)
 	pb.b.sendReply(pb.vhost, address, p.message, func(f fate) {
 		pb.brake.memory.Give(size)
+		p.replyLegs--
 		p.saved, p.failed = p.saved || f == saved, p.failed || f == unsaved && !p.unconfirmed
 		pb.legEnded(p)
 		pb.client.progressed()

@@ -4,11 +4,12 @@ import (
 	"math"
 	"slices"
 
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 // A worker's ack waits for the result that it has published, and only that ack frees the room of its job. So a
-// vhost at its max-stored-bytes lets results in ahead of the room, for as long as that makes the vhost smaller.
+// vhost at its max-stored-bytes lets results in ahead of the room, for as long as that does not make the vhost grow.
 // On full disks they use the vhost's floor instead: see queue.FromWorker.
 
 const (
@@ -16,6 +17,8 @@ const (
 	resultSlackBytes = 4 << 10
 	// An advance is this part of the vhost's limit, for each node.
 	advanceShare = 4
+	// A vhost is steady until it has grown by this part of its limit.
+	steadyShare = 8
 )
 
 // jobs are what a channel has been given to acknowledge.
@@ -28,7 +31,7 @@ type jobs struct {
 // advance is what this node has let results add to a vhost that is full.
 type advance struct {
 	usedBytes int64
-	// renewsBelow is what the vhost stored at the last renewal.
+	// renewsBelow is what the vhost stored at the last renewal for which it had shrunk.
 	renewsBelow int64
 }
 
@@ -37,10 +40,18 @@ func newAdvance() advance { return advance{renewsBelow: math.MaxInt64} }
 
 func (t *tenant) hasAdvance() bool { return t.advance.usedBytes < t.limitBytes/advanceShare }
 
+// isSteady reports whether the vhost has hardly grown, by a figure that includes all that this node has sent. Jobs that are published again leave it so.
+func (t *tenant) isSteady() bool {
+	grownBytes := t.others.Stored.Bytes - max(t.advance.renewsBelow, t.limitBytes)
+	return t.published.total() == 0 && grownBytes < t.limitBytes/steadyShare
+}
+
 // reviewAdvance follows each census.
 func (ts *tenants) reviewAdvance(t *tenant) {
 	if stored := t.others.Stored.Bytes; !t.hasAdvance() && stored < t.advance.renewsBelow {
 		t.advance = advance{renewsBelow: stored}
+	} else if !t.hasAdvance() && t.isSteady() {
+		t.advance.usedBytes = 0
 	}
 	if slices.ContainsFunc(t.held, func(pb *publisher) bool { return len(pb.line) > 0 && pb.mayAdvance(pb.line[0]) }) {
 		ts.announce(t)
@@ -49,11 +60,12 @@ func (ts *tenants) reviewAdvance(t *tenant) {
 
 // mayAdvance reports whether a publish may enter a vhost that is full.
 func (pb *publisher) mayAdvance(p *publish) bool {
-	bytes, isAdmitted := int64(len(p.message)), false
+	bytes, needsNoRoom := int64(len(p.message)), p.isOnlyReply()
 	if pb.atomic.vets(p) {
-		bytes, isAdmitted = pb.atomic.room.messageBytes, pb.atomic.room.isAdmitted
+		room := &pb.atomic.room
+		bytes, needsNoRoom = min(room.messageBytes, room.stored.bytes), room.isAdmitted || room.stored.bytes == 0 && needsNoRoom
 	}
-	return !pb.b.tenants.hasRivals && (isAdmitted || pb.tenant.hasAdvance() && bytes <= pb.jobs.earnedBytes)
+	return !pb.b.tenants.hasRivals && (needsNoRoom || pb.tenant.hasAdvance() && bytes <= pb.jobs.earnedBytes)
 }
 
 // storedSize is what some letters add to their vhost, and what they count for beyond that if they may be dead-lettered.
@@ -91,7 +103,18 @@ func (t *tenant) noteStored(s storedSize) {
 func (ch *Channel) noteJob(bytes int) {
 	w := &ch.publisher.jobs
 	w.isWorker, w.earnedBytes = true, w.earnedBytes+int64(bytes)+resultSlackBytes
-	if c := ch.conn; !c.hasWorker {
+	ch.conn.noteWorker()
+}
+
+// noteRequest follows a delivery that needs no ack. If it asks for a direct reply, a full vhost must not stop that on its way in.
+func (c *Conn) noteRequest(m amqp.Message) {
+	if c.vhostTenant.bounded && !c.hasWorker && isReplyAddress(view(m.Header().ReplyTo())) {
+		c.noteWorker()
+	}
+}
+
+func (c *Conn) noteWorker() {
+	if !c.hasWorker {
 		c.hasWorker = true
 		c.tellBlocked()
 	}

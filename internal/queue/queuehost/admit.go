@@ -75,6 +75,7 @@ func (l *leader) refusal(k *link, aheadBytes int64, a applicant) string {
 	// It may share an entry with those that wait already.
 	r := room.Request{AheadBytes: aheadBytes, Bytes: a.bytes + int64(min(l.waitingBytes, entryBytes))}
 	if disks.Refusal(l.id, config, r) == "" {
+		l.holding.CloseLoan()
 		return ""
 	}
 	// Letters and results are how a backlog is worked off, so they may always use the floor.
@@ -82,18 +83,33 @@ func (l *leader) refusal(k *link, aheadBytes int64, a applicant) string {
 	if a.isLetter || a.isResult || disks.HasSeveralVHosts() {
 		r.Through = room.Full
 	}
+	reason := disks.Refusal(l.id, config, r)
+	if reason == "" || !l.mayBorrowFor(a) {
+		return reason
+	}
+	l.joinFloors()
+	l.recount()
+	l.holding.OpenLoan(l.peakBytes)
+	r.CoverBytes = l.holding.CoverLoan(aheadBytes+a.bytes, a.isLetter && l.stats().Ready == 0)
 	return disks.Refusal(l.id, config, r)
+}
+
+// mayBorrowFor reports whether a message frees room elsewhere, and the queue has a way out by which to repay it.
+func (l *leader) mayBorrowFor(a applicant) bool {
+	s := l.stats()
+	return (a.isLetter || a.isResult) && (s.Consumers > 0 || s.Dead > 0)
 }
 
 // cover is Holding.Cover, but lets a queue that is too large for the floor take what its consumers have freed while it waited.
 // A new leader forgets that, which only makes it stricter.
 func (l *leader) cover(bytes int64, isLetter bool) int64 {
 	held := l.heldBytes()
+	l.recount()
 	if l.now()-l.peakAt >= interestLasts {
 		l.peakBytes = 0
 	}
 	// The peak falls with the queue, or it could take back room that others have long been using.
-	l.peakBytes, l.peakAt = min(max(l.peakBytes, held), 2*held), l.now()
+	l.peakBytes, l.peakAt = min(max(l.peakBytes, held-l.holding.DebtBytes()), 2*held), l.now()
 	if held+bytes <= l.peakBytes {
 		return 0
 	}
@@ -120,6 +136,9 @@ func (m *Machine) recount() {
 	if held := m.heldBytes(); m.holding.Joined() || held > 0 && m.host.options.Disks != nil {
 		m.joinFloors()
 		m.holding.Set(held, m.stats().Consumers > 0)
+	}
+	if m.leader == nil { // Only a leader learns that the pool has room again, and so what is no longer borrowed.
+		m.holding.CloseLoan()
 	}
 }
 

@@ -1,0 +1,25 @@
+# Loans: how a backlog takes its own retries on a full disk
+
+## The problem
+
+A retry is saved before its job is freed. On a full disk a large queue had no room for that, and [its worker stopped](bugs/retries-stall-on-full-disks.md). Any cure must still keep one vhost from taking the room of the others.
+
+## Options
+
+| option | result |
+|---|---|
+| Let every letter with one target pass | Not built. A source keeps its letters behind one that waits, so such a loop grows until the disk has no room for a delete. |
+| Size a queue without its outgoing letters | Not built. It has the same hole, and does nothing for a job that is published again. |
+| Let a queue pass its peak by a little | Not built. The peak follows the queue, so the little would add up without end. |
+| A loan above a fixed size, counted for the whole vhost | Chosen. |
+
+The first loans took at most a third of the free space for one queue, and half for a vhost. That passed in the simulator, and we took it for enough.
+On real disks of 256 MiB the loop stopped after about 4,000 rejects. The records of deaths had added 1.8 MB, which only acks repay, and the log had taken all but 1.8 MB of the disk for its own files.
+So a letter for a queue whose consumers have nothing ready gets the larger share that small queues with consumers had already.
+
+## What it does not do
+
+A loan is the leader's, and is not stored. A new leader lends again, from what is then free.
+
+No loan makes room. If the records of a backlog's deaths need more than the disk has free, its letters wait until the disk is enlarged, and status is `critical`.
+The same holds at a vhost's limit, where it is [an open bug](bugs/retries-stall-a-full-vhost.md).

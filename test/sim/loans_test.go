@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+)
+
+// retryEach consumes "work", and fails as many deliveries as it has messages. It publishes those to a queue and acks them, or with no queue rejects them.
+func (g *guest) retryEach(count int, through string) {
+	k := g.connectTo(g.vhost, g.nodes[2])
+	k.onCancel, k.onPublished = func() {}, func(uint64, bool) {}
+	k.onDelivery = func(d broker.Delivery) {
+		count--
+		hasFailed := count >= 0
+		if !hasFailed {
+			g.consumed++
+		}
+		k.send(func(ch *broker.Channel) {
+			ch.Passed(d.Tag)
+			outcome := broker.Ack
+			if hasFailed && through == "" {
+				outcome = broker.Reject
+			} else if hasFailed {
+				ch.Publish(amqp.NewMessage("", through, nil, make([]byte, heavyBytes)), false, 0)
+			}
+			ch.Settle(d.Tag, false, outcome)
+		})
+	}
+	k.send(func(ch *broker.Channel) {
+		ch.Qos(10, 0, false, func(err *amqp.Error) { k.ok(err) })
+		ch.Consume(broker.Consume{Queue: "work"}, func(_ string, err *amqp.Error) { k.ok(err) })
+	})
+}
+
+func TestABacklogIsWorkedOffThroughRetriesAtEveryLimit(t *testing.T) {
+	const backlogBytes = 6 << 20
+	const count = backlogBytes / heavyBytes
+	limits := map[string]func(scene) (lift func()){
+		"full disks": func(s scene) func() {
+			var frees []func()
+			for _, n := range s.nodes {
+				frees = append(frees, s.occupy(n, 2<<20))
+			}
+			s.pass(5 * time.Second)
+			s.expectAlarm()
+			return func() {
+				for _, free := range frees {
+					free()
+				}
+			}
+		},
+		"a full vhost": func(s scene) func() {
+			s.order(meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "owner"}, Kind: meta.MaxStoredBytes, Value: backlogBytes}})
+			s.pass(5 * time.Second)
+			return func() {}
+		},
+	}
+	kinds := map[string]amqp.Table{"plain": nil, "with priorities": {"x-max-priority": 5}}
+	retries := map[string]string{"rejected": "", "published again": "work", "published to a retry queue": "retry"}
+	for limit, reach := range limits {
+		for kind, args := range kinds {
+			for retry, through := range retries {
+				t.Run(limit+"/"+kind+"/"+retry, func(t *testing.T) {
+					stageNearTheAlarm(t, func(s scene) {
+						owner, forth, back := s.newGuest("owner"), toQueue("retry"), toQueue("work")
+						maps.Copy(forth, args)
+						back["x-message-ttl"] = 1000
+						owner.declare("work", forth, false)
+						owner.declare("retry", back, false)
+						owner.publish("work", backlogBytes)
+						s.pass(10 * time.Second)
+						defer reach(s)()
+
+						owner.retryEach(count, through)
+						s.await("every message is acked", 10*time.Minute, func() bool { return owner.consumed == count })
+						owner.leave()
+					})
+				})
+			}
+		}
+	}
+}

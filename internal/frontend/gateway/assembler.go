@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
 // unfinishedMessagesMax bounds, in messages of the largest size, what a
@@ -110,8 +111,8 @@ func (a *assembler) addHeader(c *content, payload []byte) *amqp.Error {
 	if c.immediate {
 		return amqp.Errorf(amqp.NotImplemented, "immediate=true")
 	}
-	if bodyBytes > uint64(a.bodyBytesMax) {
-		return amqp.Errorf(amqp.PreconditionFailed, "message size %d is larger than configured max size %d (%w, set by --max-message-size)", bodyBytes, a.bodyBytesMax, health.MessageBytes)
+	if err := broker.CheckBodySize(bodyBytes, a.bodyBytesMax); err != nil {
+		return err
 	}
 	size := int64(amqp.MessageBytes(len(c.names), header, int(bodyBytes)))
 	if a.heldBytes+size > unfinishedMessagesMax*int64(a.bodyBytesMax+frameBytesMax) {

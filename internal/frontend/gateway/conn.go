@@ -486,7 +486,7 @@ func (c *conn) backedUp() bool { return c.unwrittenBytes.Load() > lightBytes }
 
 // blockedReason says why publishes are being held back, or is nil. Any goroutine may ask.
 func (c *conn) blockedReason() *string {
-	return cmp.Or(c.server.blockedReason.Load(), c.vhostBlocked.Load(), c.heldReason.Load())
+	return cmp.Or(c.server.intake.Alarm.Load(), c.vhostBlocked.Load(), c.heldReason.Load())
 }
 
 func (c *conn) blocked() bool { return c.blockedReason() != nil }

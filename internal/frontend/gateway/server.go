@@ -51,7 +51,9 @@ type Options struct {
 	Node, Version, Product string
 	Log                    *slog.Logger
 
-	ConnectionsMax  int // default 65,536
+	ConnectionsMax int // default 65,536
+	// SpareSockets is how many strangers have a place beside ConnectionsMax. They also have the places of connections that are not open.
+	SpareSockets    int
 	MessageBytesMax int // of a body; default 16 MiB
 	// NodeBytesMax bounds what clients have sent, or begun to, and not yet had answered:
 	// see package fair. The default is 512 MiB. ConnectionBytesMax is one connection's part.
@@ -83,6 +85,7 @@ func (o Options) withDefaults() Options {
 	}
 	o.Product = cmp.Or(o.Product, "Drover")
 	o.ConnectionsMax = cmp.Or(o.ConnectionsMax, 1<<16)
+	o.SpareSockets = cmp.Or(o.SpareSockets, strangersMax)
 	o.MessageBytesMax = cmp.Or(o.MessageBytesMax, 16<<20)
 	o.NodeBytesMax = cmp.Or(o.NodeBytesMax, 512<<20)
 	o.ConnectionBytesMax = cmp.Or(o.ConnectionBytesMax, min(o.NodeBytesMax/2, 64<<20))
@@ -102,8 +105,8 @@ type Server struct {
 	connect connectFunc
 	running sync.WaitGroup
 
-	refusing      atomic.Bool
-	blockedReason atomic.Pointer[string]
+	refusing atomic.Bool
+	intake   broker.Intake
 
 	accounts accounts
 	lender   lender
@@ -137,12 +140,13 @@ func New(o Options) *Server {
 		lender: make(lender, o.NodeBytesMax/4/largeBufferBytes),
 		sheds:  rate.NewLimiter(10, 1),
 	}
+	s.intake.BodyBytesMax = o.MessageBytesMax
 	if o.Beside != nil {
 		s.process = o.Beside.process
 	} else {
 		s.process = &process{
 			processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
-			strangers:  strangers.NewLobby(int(o.NodeBytesMax/strangerBytes)+spareSockets/4, strangersMax, o.HandshakeGrace),
+			strangers:  strangers.NewLobby(int(o.NodeBytesMax/strangerBytes)+handshakesMin, strangersMax, o.HandshakeGrace),
 			logLines:   rate.NewLimiter(10, 200),
 		}
 	}
@@ -218,8 +222,10 @@ func (s *Server) unlessClosed(err error) error {
 }
 
 const (
-	// spareSockets is how many sockets may exceed ConnectionsMax, to be told so.
-	spareSockets = 1024
+	// For every sparesPerClosing spare sockets, one more may be on its way out.
+	sparesPerClosing = 4
+	// handshakesMin may be under way however little memory there is.
+	handshakesMin = 256
 	// strangersMax bounds the sockets that have yet to log in.
 	strangersMax = 4096
 	// strangerBytes is about the most that each of them holds during its handshake.
@@ -233,13 +239,14 @@ func (s *Server) Admit(sock net.Conn) {
 	ready := !s.refusing.Load() && cluster != nil && len(cluster.Users) > 0
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.closed || !ready || int(s.allSockets.Load()) >= s.opts.ConnectionsMax+spareSockets+strangersMax {
+	if s.closed || !ready || int(s.allSockets.Load()) >= s.opts.ConnectionsMax+s.opts.SpareSockets+s.opts.SpareSockets/sparesPerClosing {
 		strangers.HangUp(sock)
 		return
 	}
 	c := newConn(s, sock)
 	s.conns[c] = struct{}{}
 	s.allSockets.Add(1)
+	s.strangers.Confine(s.opts.ConnectionsMax + s.opts.SpareSockets - int(s.allOpen.Load()))
 	stranger := s.strangers.Enter(c.info.PeerAddr, func() {
 		s.opts.Health.Refused(health.Strangers, "a connection from "+c.info.PeerAddr+" was closed before its login, to make room for another")
 		c.abort()
@@ -272,12 +279,15 @@ func (s *Server) Accepting() bool { return !s.refusing.Load() }
 // SetAccepting says whether to take new clients. Those already there stay.
 func (s *Server) SetAccepting(accepting bool) { s.refusing.Store(!accepting) }
 
+// Intake returns the terms on which the server takes messages, which hold for the HTTP API too.
+func (s *Server) Intake() *broker.Intake { return &s.intake }
+
 // SetBlocked holds back all publishes, and tells their senders the reason, until
 // it is called with "". Consumers go on. Repeating a call costs nothing.
 func (s *Server) SetBlocked(reason string) {
 	if reason != "" {
-		s.blockedReason.Store(&reason)
-	} else if s.blockedReason.Swap(nil) != nil {
+		s.intake.Alarm.Store(&reason)
+	} else if s.intake.Alarm.Swap(nil) != nil {
 		s.opts.Loop.Post(func() {
 			for _, c := range s.all() {
 				c.unblock()

@@ -64,12 +64,13 @@ type accepted struct {
 }
 
 // Listen wraps a TCP listener. Its connections from trusted addresses report those in their header.
-func Listen(tcp net.Listener, trusted []netip.Prefix, log *slog.Logger) net.Listener {
+// At most placesMax wait for that.
+func Listen(tcp net.Listener, trusted []netip.Prefix, placesMax int, log *slog.Logger) net.Listener {
 	if len(trusted) == 0 {
 		return tcp
 	}
 	l := &listener{
-		Listener: tcp, trusted: trusted, awaited: strangers.NewRoom(awaitedMax), accepted: make(chan accepted),
+		Listener: tcp, trusted: trusted, awaited: strangers.NewRoom(min(awaitedMax, placesMax)), accepted: make(chan accepted),
 		log: log, warnings: rate.Sometimes{Interval: time.Minute},
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())

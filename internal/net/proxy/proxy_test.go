@@ -24,7 +24,7 @@ func must[T any](v T, err error) T {
 }
 
 func listen(t *testing.T, trusted string) net.Listener {
-	l := Listen(must(net.Listen("tcp", "127.0.0.1:0")), must(ParseTrusted([]string{trusted})), slog.New(slog.DiscardHandler))
+	l := Listen(must(net.Listen("tcp", "127.0.0.1:0")), must(ParseTrusted([]string{trusted})), awaitedMax, slog.New(slog.DiscardHandler))
 	t.Cleanup(func() { l.Close() })
 	return l
 }

@@ -56,6 +56,7 @@ type Room struct {
 	mu      sync.Mutex
 	origins map[string]*origin // those with somebody in the room
 	count   int
+	usable  int // of the places
 	entered uint64
 }
 
@@ -79,7 +80,16 @@ type Ticket struct {
 }
 
 // NewRoom returns a room with so many places.
-func NewRoom(places int) *Room { return &Room{places: places, origins: map[string]*origin{}} }
+func NewRoom(places int) *Room {
+	return &Room{places: places, usable: places, origins: map[string]*origin{}}
+}
+
+// Confine lets the room fill only so many of its places, or one. Those who are in it already leave only for newcomers.
+func (r *Room) Confine(places int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.usable = min(max(places, 1), r.places)
+}
 
 // Enter gives a connection from host:port a place. If it loses that, hangUp is called.
 func (r *Room) Enter(hostPort string, hangUp func()) *Ticket {
@@ -103,7 +113,7 @@ func (r *Room) enter(name string, hangUp func()) (t, evicted *Ticket) {
 	r.entered++
 	t = &Ticket{room: r, origin: o, number: r.entered, hangUp: hangUp, evicted: make(chan struct{})}
 	t.place = o.tickets.PushBack(t)
-	if r.count > r.places {
+	if r.count > r.usable {
 		evicted = r.busiest().oldest()
 		r.remove(evicted)
 	}

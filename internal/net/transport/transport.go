@@ -80,6 +80,8 @@ type Options struct {
 	Versions func() version.Range
 	// Answer serves Call, and may block.
 	Answer func(request []byte) []byte
+	// StrangersMax, unless it is zero, lowers the bound on connections that have yet to authenticate.
+	StrangersMax int
 }
 
 // Stats counts from the start. Bytes include framing, but not TLS.
@@ -184,6 +186,9 @@ func newTransport(o Options, keys *keyring, limits limits) (*Transport, error) {
 	}
 	if o.Versions == nil {
 		o.Versions = func() version.Range { return version.Supported }
+	}
+	if o.StrangersMax > 0 {
+		limits.unauthenticated = min(limits.unauthenticated, o.StrangersMax)
 	}
 	poller, err := socket.NewPoller(o.Gather)
 	if err != nil {

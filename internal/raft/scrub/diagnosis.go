@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/disk"
@@ -41,17 +42,26 @@ type Diagnosis struct {
 	windowStart time.Duration
 	before      wal.Stats // at windowStart
 	means       [2]time.Duration
+
+	quietUntil time.Duration // for the next line about file descriptors
 }
 
 // NewDiagnosis returns that of a healthy disk.
 func NewDiagnosis(l loop.Loop, log *slog.Logger) *Diagnosis { return &Diagnosis{loop: l, log: log} }
 
-// Fault logs and counts an error of the disk, or damage found on it. A lack of room is no fault.
+// Fault logs and counts an error of the disk, or damage found on it. A lack of room or of file descriptors is no fault.
 func (d *Diagnosis) Fault(err error) {
 	if errors.Is(err, disk.ErrFull) {
 		return
 	}
 	now := d.loop.Now()
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		if now >= d.quietUntil {
+			d.quietUntil = now + incidentGap
+			d.log.Error("the node has run out of file descriptors; raise its limit on open files", "cause", err)
+		}
+		return
+	}
 	d.faults, d.last = d.faults+1, err
 	if n := len(d.incidents); n == 0 || now-d.incidents[n-1] >= incidentGap {
 		d.incidents, d.logged = append(d.incidents[max(0, n+1-incidentsMax):], now), 0

@@ -54,6 +54,7 @@ type Options struct {
 	MemoryBytes int64
 	// Broker does what /api/ asks of messages and of teams. Without it that is refused.
 	Broker *broker.Broker
+	Intake *broker.Intake
 	// Verifier should be the gateway's, so that they share one bound on the
 	// cores that hashing may take. Nil makes a new one.
 	Verifier *auth.Verifier
@@ -100,7 +101,7 @@ func New(opts Options) http.Handler {
 	memoryBytes := cmp.Or(opts.MemoryBytes, math.MaxInt64)
 	s.api = &rabbit.API{
 		Node: opts.Name, Version: Version(), Metadata: s.metadata, Local: opts.Local, Health: opts.Health,
-		Broker:         ask.Broker{Loop: opts.Loop, Broker: opts.Broker, CutOff: opts.CutOff},
+		Broker:         ask.Broker{Loop: opts.Loop, Broker: opts.Broker, Intake: opts.Intake, CutOff: opts.CutOff},
 		Verifier:       opts.Verifier,
 		ImportBytesMax: opts.MemoryBytes / rabbit.ImportShare,
 		DetailBytesMax: opts.MemoryBytes / 16,

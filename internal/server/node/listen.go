@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"syscall"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
@@ -21,19 +20,6 @@ import (
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
-// Clients must not be able to use up the process's file descriptors: a log
-// that cannot open its next file stops the node.
-const amqpConnectionsMax = 1 << 16
-
-// amqpConnectionsAllowed leaves half of the descriptors to the log, peers and HTTP.
-func amqpConnectionsAllowed() int {
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
-		return amqpConnectionsMax
-	}
-	return int(min(amqpConnectionsMax, files.Cur/2))
-}
-
 // openGateway starts the cell's AMQP server, which has no port yet.
 func (n *node) openGateway() *gateway.Server {
 	cfg := n.config
@@ -43,7 +29,8 @@ func (n *node) openGateway() *gateway.Server {
 	}
 	amqp := gateway.New(gateway.Options{
 		Loop: n.loop, Latency: n.latency, Broker: n.core.Broker, Cluster: n.core.Feed.Cluster, Verifier: n.verifier, Health: n.core.Health,
-		Node: cfg.Name, Version: admin.Version(), Product: cfg.Product, Log: cfg.Log, ConnectionsMax: amqpConnectionsAllowed(),
+		Node: cfg.Name, Version: admin.Version(), Product: cfg.Product, Log: cfg.Log,
+		ConnectionsMax: n.descriptors.amqpConnections, SpareSockets: n.descriptors.amqpSpare,
 		NodeBytesMax: n.memoryPlan().Incoming, MessageBytesMax: int(cfg.MessageBytes),
 		CertificateName: cfg.CertificateName, AnonymousUser: cfg.AnonymousUser, Poller: n.peers.Poller(), Beside: first,
 	})
@@ -72,9 +59,9 @@ func (n *node) listen() (closeAll func(), err error) {
 	amqp := n.openGateway()
 	serveAMQP := func(l net.Listener) error { return amqp.Serve(&dealer{Listener: l, first: n}) }
 	options := n.adminOptions()
-	options.Verifier, options.Provider = verifier, provider
+	options.Verifier, options.Provider, options.Intake = verifier, provider, amqp.Intake()
 	handler := admin.New(options)
-	api := web.NewServer(handler, cfg.MemoryBytes)
+	api := web.NewServer(handler, cfg.MemoryBytes, n.descriptors.http)
 	api.ErrorLog = slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug)
 	closeAll = func() {
 		api.Close()
@@ -102,7 +89,7 @@ func (n *node) listen() (closeAll func(), err error) {
 		if service.forClients {
 			n.amqpPorts = append(n.amqpPorts, p)
 		}
-		l := proxy.Listen(p, service.proxies, cfg.Log)
+		l := proxy.Listen(p, service.proxies, n.descriptors.proxied, cfg.Log)
 		if service.tls != nil {
 			if !service.forClients {
 				l = web.AnsweringPlainProbes(l, handler)

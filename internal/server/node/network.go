@@ -21,6 +21,7 @@ const (
 func (n *node) openTransport() (_ *transport.Transport, err error) {
 	options := transport.Options{
 		Listen: n.config.Peer, Handler: network{n}, Gather: n.loop.Gather, Answer: n.answer, Versions: n.versions, Log: n.config.Log,
+		StrangersMax: n.descriptors.peer,
 	}
 	if n.first != nil {
 		return n.first.peers.Share(uint8(n.cell), options)

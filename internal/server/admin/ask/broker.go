@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -18,6 +19,8 @@ import (
 type Broker struct {
 	Loop   loop.Loop
 	Broker *broker.Broker
+	// Intake is needed only to publish.
+	Intake *broker.Intake
 	// CutOff, unless it is nil, reports whether the node has let its AMQP clients go, and so may not know of a revocation.
 	CutOff func() bool
 }
@@ -34,6 +37,7 @@ type Channel struct {
 	ctx    context.Context
 	loop   loop.Loop
 	cutOff func() bool
+	intake *broker.Intake
 
 	// These belong to the loop.
 	conn    *broker.Conn
@@ -46,7 +50,7 @@ func (b Broker) Open(ctx context.Context, user web.Caller, vhost string) (*Chann
 	if b.Broker == nil {
 		return nil, meta.Errorf(meta.Refused, "this node cannot do that over HTTP: use an AMQP client")
 	}
-	c := &Channel{ctx: ctx, loop: b.Loop, cutOff: b.CutOff}
+	c := &Channel{ctx: ctx, loop: b.Loop, cutOff: b.CutOff, intake: b.Intake}
 	err := c.Do(func(_ *broker.Channel, done func(*amqp.Error)) {
 		var refusal *amqp.Error
 		switch {
@@ -107,12 +111,29 @@ func Call[T any](c *Channel, operation func(*broker.Channel, func(T, *amqp.Error
 	return answer, err
 }
 
-// Publish waits until m is saved, and reports whether it had a route.
+// Publish waits until a client's message is saved, and reports whether it had a route.
 func (c *Channel) Publish(m amqp.Message) (routed bool, _ error) {
-	return Call(c, func(ch *broker.Channel, done func(bool, *amqp.Error)) {
-		c.sink = sink{published: done}
+	return c.publish(m, func() *amqp.Error { return c.intake.Admit(c.conn, m) })
+}
+
+// Probe is Publish for the node's own test message. The memory alarm does not stop it, or a probe would take the node for dead.
+func (c *Channel) Probe(m amqp.Message) (routed bool, _ error) {
+	return c.publish(m, func() *amqp.Error { return nil })
+}
+
+func (c *Channel) publish(m amqp.Message, admit func() *amqp.Error) (routed bool, _ error) {
+	routed, err := Call(c, func(ch *broker.Channel, done func(bool, *amqp.Error)) {
+		if refusal := admit(); refusal != nil {
+			done(false, refusal)
+			return
+		}
+		c.sink.published, c.sink.returned, c.sink.refusal = done, false, nil
 		ch.Publish(m, true, 0)
 	})
+	if reason, _ := c.sink.heldFor.Load().(string); err == errQueueSilent && reason != "" {
+		err = &web.Error{Status: http.StatusServiceUnavailable, Code: web.CodeTryAgain, Reason: "the message is not known to be saved, because a queue has no room for it: " + reason}
+	}
+	return routed, err
 }
 
 // Get takes a message, which stays unsettled, or returns nil.
@@ -166,6 +187,8 @@ type sink struct {
 	published func(routed bool, refusal *amqp.Error)
 	returned  bool
 	refusal   *amqp.Error
+	// heldFor is a string that says why the message waits for room. The request reads it, off the loop.
+	heldFor atomic.Value
 }
 
 func (s *sink) Published(_ uint64, _ int, saved bool) {
@@ -182,7 +205,7 @@ func (s *sink) GaveUp() {
 
 func (s *sink) Returned(amqp.Message)  { s.returned = true }
 func (s *sink) Failed(err *amqp.Error) { s.refusal = err }
-func (*sink) Blocked(string)           {}
+func (s *sink) Blocked(reason string)  { s.heldFor.Store(reason) }
 func (*sink) Deliver(broker.Delivery)  {}
 func (*sink) Cancelled(string)         {}
 

@@ -176,7 +176,7 @@ func (a *API) checkAliveness(r *http.Request) (string, error) {
 		if _, err := declareQueue(ch, q); err != nil {
 			return err
 		}
-		if _, err := ch.Publish(amqp.NewMessage("", q.Name, nil, []byte("test_message"))); err != nil {
+		if _, err := ch.Probe(amqp.NewMessage("", q.Name, nil, []byte("test_message"))); err != nil {
 			return err
 		}
 		d, err := ch.Get(q.Name)

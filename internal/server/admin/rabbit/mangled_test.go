@@ -100,7 +100,8 @@ func TestAnExportKeepsNamesThatAreNotUTF8(t *testing.T) {
 
 func TestAGetShowsTheBytesOfBinaryProperties(t *testing.T) {
 	p := amqp.Properties{CorrelationID: "\xfe\x01", MessageID: "plain", Headers: amqp.Table{"k": []any{[]byte{0xff, 1}}, "text": "é", "\xfc": 1}}
-	text, err := json.Marshal(GetRequest{}.show(&broker.Delivery{Message: amqp.NewMessage("", "\xfd", p.Encode(), nil)}, 0))
+	m := shown{Delivery: broker.Delivery{Message: amqp.NewMessage("", "\xfd", p.Encode(), nil)}}
+	text, err := json.Marshal(json.RawMessage(m.withoutPayload("string")))
 	for _, want := range []string{notUTF8Prefix + "/gE=", notUTF8Prefix + "/wE=", notUTF8Prefix + "/Q==", notUTF8Prefix + "/A==", `"plain"`, `"é"`} {
 		if err != nil || !strings.Contains(string(text), want) {
 			t.Errorf("%s lacks %s: %v", text, want, err)

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"unicode/utf8"
+	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -146,28 +146,6 @@ type GetRequest struct {
 	Truncate int    `json:"truncate"`
 }
 
-// show takes the size of the whole body, of which d may have only the start.
-func (g GetRequest) show(d *broker.Delivery, bodyBytes int) Message {
-	body := d.Message.Body()
-	m := Message{
-		Exchange: string(d.Message.Exchange()), RoutingKey: string(d.Message.RoutingKey()), Properties: newProperties(d.Message.Header().WithoutSections()),
-		PayloadBytes: bodyBytes, Redelivered: d.Redelivered, MessageCount: d.Remaining,
-	}
-	m.spellOutBinaries()
-	if g.Truncate > 0 {
-		body = body[:min(len(body), g.Truncate)]
-	}
-	if len(body) < bodyBytes && g.Encoding != "base64" {
-		body = withoutCutRune(body)
-	}
-	if g.Encoding == "base64" || !utf8.Valid(body) {
-		m.Payload, m.PayloadEncoding = base64.StdEncoding.EncodeToString(body), "base64"
-	} else {
-		m.Payload, m.PayloadEncoding = string(body), "string"
-	}
-	return m
-}
-
 // spellOutBinaries keeps the bytes that JSON would replace, since a get may be the last that anybody sees of a message.
 func (m *Message) spellOutBinaries() {
 	p := &m.Properties
@@ -199,16 +177,6 @@ func withBinariesSpelled(v any) any {
 	return spelledIfBinary(v)
 }
 
-// withoutCutRune keeps a text from passing for binary because it was cut in the middle of a character.
-func withoutCutRune(start []byte) []byte {
-	for cut := range min(utf8.UTFMax, len(start)) {
-		if text := start[:len(start)-cut]; utf8.Valid(text) {
-			return text
-		}
-	}
-	return start
-}
-
 // get holds all of its messages until the last, so that each is another. Those that are
 // requeued regain their places, flagged, and no delivery attempt is counted.
 func (a *API) get(r *http.Request) (any, error) {
@@ -223,7 +191,7 @@ func (a *API) get(r *http.Request) (any, error) {
 	if !known || g.Count < 1 {
 		return nil, badRequest(`the body must be like {"count": 1, "ackmode": "ack_requeue_true", "encoding": "auto"}`)
 	}
-	messages, name := []Message{}, part(r, "name")
+	messages, name := []shown{}, part(r, "name")
 	err := a.onChannel(r, func(ch *ask.Channel) error {
 		for bytes := 0; len(messages) < min(g.Count, getMessagesMax) && bytes < getBytesMax; {
 			d, err := ch.Get(name)
@@ -233,12 +201,13 @@ func (a *API) get(r *http.Request) (any, error) {
 			if d == nil {
 				break
 			}
-			messages, bytes = append(messages, g.show(d, len(d.Message.Body()))), bytes+len(d.Message)
+			d.Message = slices.Clone(d.Message) // Or it would keep the whole buffer in which it came.
+			messages, bytes = append(messages, shown{*d, len(d.Message.Body())}), bytes+len(d.Message)
 		}
 		if outcome == broker.Return || len(messages) == 0 {
 			return ch.SettleAll(name, outcome)
 		}
 		return ch.DisposeOfAll(name, outcome)
 	})
-	return messages, err
+	return g.answer(messages), err
 }

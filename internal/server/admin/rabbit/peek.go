@@ -33,7 +33,7 @@ func (a *API) peek(r *http.Request) (any, error) {
 	if g.Count < 1 || g.Truncate < 0 {
 		return nil, badRequest(`the body must be like {"count": 10, "truncate": 50000}`)
 	}
-	messages := []Message{}
+	var messages []shown
 	err := a.onChannel(r, func(ch *ask.Channel) error {
 		q, err := readableRecord(r, ch)
 		if err != nil {
@@ -53,11 +53,11 @@ func (a *API) peek(r *http.Request) (any, error) {
 				return err
 			}
 			d.Redelivered, d.Remaining = m.Redelivered, found.Ready-i-1
-			messages = append(messages, g.show(&d, m.BodyBytes))
+			messages = append(messages, shown{d, m.BodyBytes})
 		}
 		return nil
 	})
-	return messages, err
+	return g.answer(messages), err
 }
 
 // readableRecord returns the path's queue, if the user may get its messages.

@@ -27,9 +27,11 @@ const (
 
 // NewServer returns a server on which strangers can hold little memory and few descriptors, and
 // cannot keep probes out. A connection is a stranger's except while a Gate is serving a user on it.
-func NewServer(handler http.Handler, memoryBytes int64) *http.Server {
-	room := strangers.NewRoom(strangersMax)
-	waiting := strangers.NewRoom(int(min(max(memoryBytes/waitingShareBytes, strangersMax), waitingMax)))
+// Its two rooms have at most placesMax places together.
+func NewServer(handler http.Handler, memoryBytes int64, placesMax int) *http.Server {
+	idlePlaces := min(strangersMax, placesMax/2)
+	room := strangers.NewRoom(idlePlaces)
+	waiting := strangers.NewRoom(int(min(max(memoryBytes/waitingShareBytes, strangersMax), waitingMax, int64(placesMax-idlePlaces))))
 	var visitors sync.Map // by net.Conn
 	return &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -23,7 +23,7 @@ func TestARequestIsNotWantedOnceItsClientHasClosedTheConnection(t *testing.T) {
 	server.Config = NewServer(gate.Require(auth.None, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		requests <- r
 		<-t.Context().Done()
-	})), 0)
+	})), 0, 2*strangersMax)
 	server.Start()
 	t.Cleanup(server.Close)
 

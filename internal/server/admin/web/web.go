@@ -101,6 +101,16 @@ func LimitTransfer(w http.ResponseWriter) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferLimit)) // Only tests' writers cannot do this.
 }
 
+// Pieces answers with a JSON document that f writes piece by piece.
+func Pieces(f func(*bufio.Writer)) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		begin(w, http.StatusOK)
+		out := bufio.NewWriterSize(w, 64<<10)
+		f(out)
+		_ = out.Flush() // It fails only if the client has gone.
+	}
+}
+
 // Stream is a JSON array that is written as its items come, and so is never in memory as a whole.
 type Stream iter.Seq2[any, error]
 

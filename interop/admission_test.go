@@ -72,7 +72,7 @@ func TestALongBodyIsShownWholeThoughItIsWrittenInPieces(t *testing.T) {
 func TestShowingManySmallHeadersKeepsToTheMemoryLimit(t *testing.T) {
 	t.Parallel()
 	const count = 32
-	node := startClusterWith(t, cluster.Config{Nodes: 1, Args: []string{"--memory-limit", "256MiB"}}).node(0)
+	node := startClusterWith(t, cluster.Config{Nodes: 1, Args: []string{"--memory-limit", "128MiB"}}).node(0)
 	c, items := dial(t, node.AMQPURL()), slices.Repeat([]any{table{"a": nil}}, 16_000)
 	c.queue("q", nil)
 	for range count {
@@ -83,7 +83,7 @@ func TestShowingManySmallHeadersKeepsToTheMemoryLimit(t *testing.T) {
 	for _, verb := range []string{"peek", "get"} {
 		var got []peeked
 		apiOf(node).do(t, "POST /api/queues/%2F/q/"+verb, `{"count": 100, "ackmode": "ack_requeue_false"}`, &got)
-		if peak := node.PeakRSSBytes(); len(got) != count || peak > 256<<20 {
+		if peak := node.PeakRSSBytes(); len(got) != count || peak > 128<<20 {
 			t.Fatalf("a %s showed %d messages, and the node has taken %d MiB", verb, len(got), peak>>20)
 		}
 	}

@@ -174,7 +174,7 @@ So a node counts the `drover serve` processes whose affinity overlaps its own. I
 
 - A connection cannot change its cell. Those that were open before a node took more cells share the metadata's loop until they close.
 - A small node that becomes a voter while it has copies keeps one cell. So after the first voters have been replaced, the metadata leader of small machines has clients again.
-- A first cell that started alone keeps accounts for the whole memory limit until the next start. With its siblings' accounts that is twice the plan, and only the memory alarm bounds it.
+- A first cell that started alone kept accounts for the whole memory limit until the next start. That is [fixed](bugs/first-cell-keeps-the-whole-memory-plan.md).
 
 ## Checks
 

@@ -16,6 +16,15 @@ const (
 // standingBytesMin is room for a few hundred clients, however small the node.
 const standingBytesMin = 8 << 20
 
+// Resize replaces the limits of the same names in Options.
+func (b *Broker) Resize(fanOutBytesMax, standingBytesMax, replyBytesMax, txBytesMax int64) {
+	b.brakes.memory.SetLimit(fanOutBytesMax)
+	b.brakes.addresses.SetLimit(fanOutBytesMax)
+	b.standing.SetLimit(max(standingBytesMax, standingBytesMin))
+	b.replies.unread.SetLimit(replyBytesMax)
+	b.opts.TxBytesMax = txBytesMax
+}
+
 // stand charges the connection for something that it opens. Waiting would not help,
 // since only clients can close things, so a tenant that has had its share is refused.
 func (c *Conn) stand(bytes int64, what string) *amqp.Error {

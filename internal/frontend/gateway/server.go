@@ -279,6 +279,13 @@ func (s *Server) Accepting() bool { return !s.refusing.Load() }
 // SetAccepting says whether to take new clients. Those already there stay.
 func (s *Server) SetAccepting(accepting bool) { s.refusing.Store(!accepting) }
 
+// Resize replaces Options.NodeBytesMax as the limit of the account. What is held beyond it stays held.
+func (s *Server) Resize(nodeBytesMax int64) {
+	s.accounts.mu.Lock()
+	defer s.accounts.mu.Unlock()
+	s.accounts.memory.SetLimit(nodeBytesMax)
+}
+
 // Intake returns the terms on which the server takes messages, which hold for the HTTP API too.
 func (s *Server) Intake() *broker.Intake { return &s.intake }
 

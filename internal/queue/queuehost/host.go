@@ -165,7 +165,7 @@ func New(l loop.Loop, mesh *peer.Mesh, o Options) *Host {
 		early:    make(map[ident.Group]*configuration),
 	}
 	l.Defer(func() { h.hasStarted = true })
-	h.readAheadLeft = cmp.Or(o.ReadBytesMax, defaultReadBytesMax) / 4
+	h.readAheadLeft = cmp.Or(o.ReadBytesMax, defaultReadBytesMax) / readAheadShare
 	h.touch = func(n ident.Node) {
 		if len(h.touched) == 0 || h.touched[len(h.touched)-1] != n {
 			h.touched = append(h.touched, n)

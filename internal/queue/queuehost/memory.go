@@ -26,6 +26,14 @@ const (
 	hurriedStowDivisor = 512
 )
 
+// Resize replaces the limits of the same names in Options, with none that is zero.
+func (h *Host) Resize(readBytesMax, furtherBytesMax, idBytesMax, waitingBytesMax int64) {
+	h.readAheadLeft += readBytesMax/readAheadShare - h.reads.Limit()/readAheadShare
+	h.reads.SetLimit(readBytesMax)
+	h.letters.SetLimit(readBytesMax)
+	h.options.FurtherBytesMax, h.options.IDBytesMax, h.options.WaitingBytesMax = furtherBytesMax, idBytesMax, waitingBytesMax
+}
+
 // noteMemory follows each change of the state.
 func (m *Machine) noteMemory(q *queue.Queue) {
 	all := &m.host.memory

@@ -10,6 +10,9 @@ import (
 
 const defaultReadBytesMax = 256 << 20
 
+// readAheadShare lets leaders read ahead by a quarter of that limit.
+const readAheadShare = 4
+
 // newReadAccount returns what bounds the bodies that all of a node's leaders have read from
 // disk and not yet got rid of. Each consumer's own window is small, but a thousand queues
 // can have a backlog and gain a consumer at the same moment.

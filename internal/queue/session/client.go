@@ -104,6 +104,8 @@ type Client struct {
 	stats     Stats
 	latencies *hdrhistogram.WindowedHistogram // of confirms, in microseconds
 	rotatedAt time.Duration
+
+	throttle throttle // sets the limit of sending
 }
 
 // Stats are a client's gauges and counters.
@@ -129,7 +131,8 @@ func NewClient(l loop.Loop, mesh *peer.Mesh, dir Directory, limits Limits) *Clie
 		latencies: hdrhistogram.NewWindowed(2, 1, patience.Microseconds(), 2),
 	}
 	c.sending, c.receiving = limits.accounts()
-	t := &throttle{account: c.sending, limit: limits.sendingBytes(), limitMax: limits.sendingBytes()}
+	t := &c.throttle
+	*t = throttle{account: c.sending, limit: limits.sendingBytes(), limitMax: limits.sendingBytes()}
 	loop.Every(l, throttlePeriod, func() {
 		t.adjust(l.Now(), max(mesh.Lag(), t.lastingLag(l.Lag())))
 		c.thaw.note(l.Now())

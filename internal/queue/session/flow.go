@@ -46,6 +46,12 @@ func (l Limits) accounts() (sending, receiving *fair.Account) {
 	return account(l.sendingBytes()), account(cmp.Or(l.ReceivingBytes, 512<<20))
 }
 
+// Resize replaces the client's limits, with none that is zero.
+func (c *Client) Resize(l Limits) {
+	c.throttle.limitMax = l.SendingBytes
+	c.receiving.SetLimit(l.ReceivingBytes)
+}
+
 // purse is a session's part of an account.
 type purse struct {
 	fair.Holder

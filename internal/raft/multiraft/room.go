@@ -249,3 +249,6 @@ func (l *leaderState) standInNewEra() {
 	l.forgetMatches()
 	r.raft().RaiseTerm(member.NextEra(r.hard.Term, r.host.loop.Rand().Uint64()))
 }
+
+// SetPendingBytesMax replaces Options.PendingBytesMax.
+func (h *Host) SetPendingBytesMax(bytes int64) { h.opts.PendingBytesMax = bytes }

@@ -275,7 +275,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 	c.Sessions.Latency = cfg.Latency
 	c.Broker = broker.New(l, c.Sessions, c.Feed, broker.Options{
 		Node: id.Node, Boot: c.run.Boot(), Mesh: c.Mesh, HasCopy: c.machineHasCopy, Cell: cfg.Cell, Unreported: &cfg.Siblings.unreported,
-		FanOutBytesMax: cfg.Plan.FanOut, StandingBytesMax: cfg.Plan.Standing, ReplyBytesMax: cfg.Plan.Receiving / 2,
+		FanOutBytesMax: cfg.Plan.FanOut, StandingBytesMax: cfg.Plan.Standing, ReplyBytesMax: cfg.Plan.replies(),
 		TxBytesMax: cfg.Plan.Incoming, AtomicBytesMax: cfg.Plan.AtomicBytesMax, Health: c.Health, Log: cfg.Log,
 	})
 	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{

@@ -1,5 +1,7 @@
 package core
 
+import "github.com/drover-mq/drover/internal/queue/session"
+
 // MemoryPlan divides a node's memory limit among the things that clients can make it hold.
 // Each part is the limit of a fair.Account, which one tenant can take to twice that. No
 // workload fills them all, but the rest must be left for the collector, the log's cache,
@@ -50,6 +52,17 @@ func PlanMemory(limitBytes int64) MemoryPlan {
 		Catalog:   limitBytes / 4,
 	}
 }
+
+// Resize gives the cell's accounts the limits of another plan, in which none is zero. What is held beyond them stays held.
+// The catalog and the size of an atomic transaction are left as they are. It must be called on the loop.
+func (c *Core) Resize(p MemoryPlan) {
+	c.Sessions.Resize(session.Limits{SendingBytes: p.Sending, ReceivingBytes: p.Receiving})
+	c.Broker.Resize(p.FanOut, p.Standing, p.replies(), p.Incoming)
+	c.Queues.Resize(p.Reading, p.Lines, p.IDs, p.Waiting)
+	c.Raft.SetPendingBytesMax(p.Logging)
+}
+
+func (p MemoryPlan) replies() int64 { return p.Receiving / 2 }
 
 // AtomicBytesFor returns the size of the largest atomic transaction under a node's whole memory limit.
 // Clients rely on it, so the number of cells does not change it.

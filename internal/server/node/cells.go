@@ -28,7 +28,7 @@ type seat struct {
 	dir  string
 	// machine is as in core.Config.
 	machine ident.Machine
-	// memoryBytes is its share of the memory limit.
+	// memoryBytes is its share of the memory limit when it starts.
 	memoryBytes int64
 	// first is nil for the first cell, which has the ports and starts the others.
 	first *node
@@ -43,6 +43,7 @@ type siblings struct {
 	// serving has the cells that have started, by number.
 	serving     [CellsMax]atomic.Pointer[node]
 	lowOnMemory atomic.Bool
+	division    division
 
 	mu sync.Mutex
 	// awaited has every further cell that is being run, and says whether the machine's clients wait for it.
@@ -116,6 +117,7 @@ func (n *node) startCell(ctx context.Context, cell ident.Cell, memoryBytes int64
 		return
 	}
 	s.awaited[cell] = !s.areKnown
+	s.division.forQueues.Store(n.config.MemoryBytes / memoryBytes)
 	cfg, machine := n.config, n.core.Mesh.Self().Machine()
 	cfg.Log = cfg.Log.With("cell", int(cell))
 	s.running.Go(func() {

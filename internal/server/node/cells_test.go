@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,17 +38,42 @@ func freeAddresses(t *testing.T) (addrs [2]string) {
 }
 
 func TestANodeTakesMoreCellsOnceItHasManyQueues(t *testing.T) {
+	growANode(t, 16<<30, func(*amqp.Connection) {})
+}
+
+// A transaction may take all of its cell's account for incoming messages, which is a sixteenth of the cell's share.
+func TestAFirstCellThatKeepsItsClientsSharesTheMemoryWithItsNewSiblings(t *testing.T) {
+	growANode(t, 512<<20, func(old *amqp.Connection) {
+		eventually(t, "the first cell has a quarter of the memory", func() bool {
+			channel, err := old.Channel()
+			must(t, err)
+			closed := channel.NotifyClose(make(chan *amqp.Error, 1))
+			must(t, channel.Tx())
+			for range 9 {
+				_ = channel.Publish("amq.fanout", "", false, false, amqp.Publishing{Body: make([]byte, 1<<20)}) // It fails once the channel has.
+			}
+			_ = channel.TxRollback()
+			_ = channel.Close()
+			refusal := <-closed
+			return refusal != nil && strings.Contains(refusal.Reason, "at most 8 MiB")
+		})
+	})
+}
+
+// growANode has a node gain three cells, and then calls grown with a connection from before that.
+func growANode(t *testing.T, memoryBytes int64, grown func(*amqp.Connection)) {
 	original := newCellClaim
 	t.Cleanup(func() { newCellClaim = original })
 	newCellClaim = func(cfg Config, onDisk cellDirs, _ int64) cellClaim {
 		c := original(cfg, onDisk, 1<<40)
 		c.means.processors, c.means.cores, c.countSharers = 8, 8, func() int { return 1 }
+		c.means.memoryBytes = 16 << 30
 		return c
 	}
 	secret, addrs := []byte("a secret that is long enough for a test"), freeAddresses(t)
 	cfg := Config{
 		Name: "n1", Rack: "r1", DataDir: t.TempDir(), MarkDir: t.TempDir(), AnchorDir: t.TempDir(), Peer: addrs[0], Advertise: addrs[0], AMQP: addrs[1],
-		MemoryBytes: 16 << 30, Log: slog.New(slog.DiscardHandler), ReadSecrets: func() (Secrets, error) { return Secrets{Own: secret}, nil },
+		MemoryBytes: memoryBytes, Log: slog.New(slog.DiscardHandler), ReadSecrets: func() (Secrets, error) { return Secrets{Own: secret}, nil },
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	ended, end := context.WithCancelCause(context.Background())
@@ -85,6 +111,7 @@ func TestANodeTakesMoreCellsOnceItHasManyQueues(t *testing.T) {
 	}
 	eventually(t, "it has three cells for queues", func() bool { return further() == 3 })
 	declare()
+	grown(conn)
 	must(t, conn.Close())
 	stop()
 	awaitEnd()

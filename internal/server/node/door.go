@@ -92,6 +92,7 @@ func (n *node) keepDoor(ctx context.Context) {
 		why, leaving := n.unready(), false
 		if ctx.Err() == nil && n.alive.Err() == nil {
 			n.shut(why)
+			n.followDivision()
 			blocked := n.pressure()
 			gateway.SetBlocked(blocked)
 			n.core.Health.Set(health.PublishersBlocked, blocked != "", "publishers are blocked: %s", blocked)

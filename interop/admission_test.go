@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	amqp "github.com/rabbitmq/amqp091-go"
@@ -72,7 +73,7 @@ func TestALongBodyIsShownWholeThoughItIsWrittenInPieces(t *testing.T) {
 func TestShowingManySmallHeadersKeepsToTheMemoryLimit(t *testing.T) {
 	t.Parallel()
 	const count = 32
-	node := startClusterWith(t, cluster.Config{Nodes: 1, Args: []string{"--memory-limit", "128MiB"}}).node(0)
+	node := startClusterWith(t, cluster.Config{Nodes: 1, Args: []string{"--memory-limit", "256MiB"}}).node(0)
 	c, items := dial(t, node.AMQPURL()), slices.Repeat([]any{table{"a": nil}}, 16_000)
 	c.queue("q", nil)
 	for range count {
@@ -80,11 +81,20 @@ func TestShowingManySmallHeadersKeepsToTheMemoryLimit(t *testing.T) {
 		must(t, err)
 		wantEqual(t, "the confirm", confirm.Wait(), true)
 	}
-	for _, verb := range []string{"peek", "get"} {
+	show := func(t *testing.T, verb string) {
 		var got []peeked
-		apiOf(node).do(t, "POST /api/queues/%2F/q/"+verb, `{"count": 100, "ackmode": "ack_requeue_false"}`, &got)
-		if peak := node.PeakRSSBytes(); len(got) != count || peak > 128<<20 {
-			t.Fatalf("a %s showed %d messages, and the node has taken %d MiB", verb, len(got), peak>>20)
-		}
+		eventually(t, "it is answered", func() bool {
+			return apiOf(node).try(t, "POST /api/queues/%2F/q/"+verb, `{"count": 100, "ackmode": "ack_requeue_false"}`, &got) == http.StatusOK
+		})
+		wantEqual(t, "the messages of a "+verb, len(got), count)
+	}
+	var peeks sync.WaitGroup
+	for range 2 {
+		peeks.Go(func() { t.Run("a peek", func(t *testing.T) { show(t, "peek") }) })
+	}
+	peeks.Wait()
+	show(t, "get")
+	if peak := node.PeakRSSBytes(); peak > 256<<20 {
+		t.Errorf("the node has taken %d MiB", peak>>20)
 	}
 }

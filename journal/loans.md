@@ -17,6 +17,9 @@ The first loans took at most a third of the free space for one queue, and half f
 On real disks of 256 MiB the loop stopped after about 4,000 rejects. The records of deaths had added 1.8 MB, which only acks repay, and the log had taken all but 1.8 MB of the disk for its own files.
 So a letter for a queue whose consumers have nothing ready gets the larger share that small queues with consumers had already.
 
+That was our second wrong guess: the loop then stopped after about 4,800 rejects, with under 500 KB free. A full disk takes no spills, so each round moves the backlog from dense cold files into the log,
+where it shares segments with letters that soon leave. The log let a quarter of each segment be waste. Once half of the alarm's room is gone, it now copies a segment for a sixty-fourth.
+
 ## What it does not do
 
 A loan is the leader's, and is not stored. A new leader lends again, from what is then free.

@@ -31,4 +31,4 @@ and from then on sets aside a copy that is removed or deleted while it still vot
 
 Up to 1 kB for each cell in the metadata, under cluster version 4. An image from before the node's last 128 runs, or from before that version, is noticed only if it has had as many runs as the oldest that is remembered.
 
-A queue that only the false history declared is still taken into the true one, with its messages. In one seed, a restored node kept its copy of the false *metadata*, whose replica ID the true history had given to another node.
+A queue that only the false history declared is still taken into the true one, with its messages. A restored node [can keep its copy of the false metadata](false-metadata-outlives-its-history.md).

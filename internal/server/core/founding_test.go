@@ -14,6 +14,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
+	"github.com/drover-mq/drover/test/known"
 )
 
 func joining(seeds ...string) func(*Config) { return func(c *Config) { c.Seeds = seeds } }
@@ -184,6 +185,15 @@ func TestARebootedFounderGoesOnWithTheNewcomerThatItHadTurnedAway(t *testing.T) 
 	r := newWorld(t, 1)
 	founder, second := r.turnAwayAndReboot()
 	r.start(founder)
+	r.await("the newcomer joins", second.Joined)
+}
+
+func TestARebootedFounderGoesOnWithANewcomerThatHasRestartedToo(t *testing.T) {
+	known.Bug(t, "founder-waits-for-a-restarted-newcomer", "the newcomer joins")
+	r := newWorld(t, 1)
+	founder, second := r.turnAwayAndReboot()
+	r.crash(second)
+	r.start(founder, second)
 	r.await("the newcomer joins", second.Joined)
 }
 

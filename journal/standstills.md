@@ -20,3 +20,26 @@ Two long pauses in quick succession do look like slowness. So a round trip also 
 
 Its paused nodes did keep their old frames, but fresh ones followed within a millisecond, and the lag needs two beats to rise. My first change only delayed the fresh frames, and the old code still passed 30 seeds of 30:
 the first pre-vote was late, but arrived. On real sockets the peers have given up their connections, so that pre-vote is lost, and the *second* campaign gets the long timer. With frames lost for 1.5 s, the old code failed most seeds.
+
+## At full size
+
+`drover-lab run scenarios/drain-rack-paused.yaml` has 48 nodes, 12,000 queues and 12,000 messages a second. It kills four nodes of a rack, pauses four of another for 47 s, and drains the first rack.
+These are ten runs in a row. All nodes and clients shared six cores of a busy 32-core machine.
+
+| run | load average | drain, s | after the resume, s | confirm p99 before any fault, s | longest wait of a queue with a majority, s | confirmed | violations |
+|---|---|---|---|---|---|---|---|
+| 1 | 65 | 72.4 | 25.4 | 4.9 | 31 | 1,328,570 | 0 |
+| 2 | 118 | 67.4 | 20.4 | 2.5 | 26 | 1,262,493 | 0 |
+| 3 | 150 | 72.2 | 25.2 | 6.3 | 74 | 1,367,167 | 0 |
+| 4 | 172 | 70.4 | 23.3 | 12.7 | 70 | 1,289,266 | 0 |
+| 5 | 123 | 70.3 | 23.3 | 6.6 | 42 | 1,260,923 | 0 |
+| 6 | 118 | 65.6 | 18.6 | 2.5 | 20 | 1,234,235 | 0 |
+| 7 | 106 | 73.6 | 26.6 | 1.9 | 47 | 1,299,996 | 0 |
+| 8 | 106 | 67.9 | 20.8 | 12.6 | 57 | 1,246,799 | 0 |
+| 9 | 131 | 67.6 | 20.5 | 21.4 | 35 | 1,341,148 | 0 |
+| 10 | 246 | 68.6 | 21.6 | 26.2 | 55 | 1,301,502 | 0 |
+
+Each drain ended, and the lab found every confirmed message, and nothing left on the drained nodes that ran. The old code was not run in this scenario. In a like one it had taken 380 s, and stuck in 3 runs of 7.
+
+The cores were overloaded before any fault, so these runs say nothing good of latency, and the long waits of queues with a majority were not traced. In run 3 [a paused node counted as live for 32 s](bugs/long-turns-put-off-a-verdict.md).
+Three more runs had a cure for that, which was not kept, at load averages of 191 to 305. Two drains took 85 and 81 s, and one run stopped before any fault.

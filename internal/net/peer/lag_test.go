@@ -3,6 +3,8 @@ package peer_test
 import (
 	"testing"
 	"time"
+
+	"github.com/drover-mq/drover/test/known"
 )
 
 // holdFrames keeps every frame that is sent from now on in the network, until d has passed.
@@ -66,5 +68,25 @@ func TestALineThatKeepsGrowingCounts(t *testing.T) {
 	}
 	if w.RunFor(6 * time.Second); a.Lag() < 2*time.Second {
 		t.Errorf("round trips take 4 s, and the lag is %v", a.Lag())
+	}
+}
+
+func TestANodeWithManyLongTurnsTellsASilentPeerFromOneThatAnswers(t *testing.T) {
+	known.Bug(t, "long-turns-put-off-a-verdict", "the peer is alive after")
+	w, a, b := pair()
+	stutter := func() {
+		for range 30 {
+			a.loop.Pause()
+			w.RunFor(400 * time.Millisecond)
+			a.loop.Resume()
+			w.RunFor(600 * time.Millisecond)
+		}
+	}
+	if stutter(); len(a.events) > 0 {
+		t.Errorf("the peer answers, and the events are %v", a.events)
+	}
+	b.loop.Pause()
+	if stutter(); a.Alive(b.Self()) {
+		t.Error("the peer is alive after 30 s of silence")
 	}
 }

@@ -24,5 +24,5 @@ where it shares segments with letters that soon leave. The log let a quarter of 
 
 A loan is the leader's, and is not stored. A new leader lends again, from what is then free.
 
-No loan makes room. If the records of a backlog's deaths need more than the disk has free, its letters wait until the disk is enlarged, and status is `critical`.
-The same holds at a vhost's limit, where it is [an open bug](bugs/retries-stall-a-full-vhost.md).
+No loan makes room. If the records of a backlog's deaths need more than the disk has free, its letters wait until the disk is enlarged.
+That is an open bug [for disks](bugs/records-of-deaths-stall-a-full-disk.md) and [for a vhost's limit](bugs/retries-stall-a-full-vhost.md).

@@ -12,7 +12,7 @@ No write may take over half of a disk's free space, since other leaders send the
 
 ## Fix
 
-The wait stays: a letter that a majority could not write would hold up the acks that make room. The target's leader now raises `no_room` after 5 s, with the queue, the size and the node. The letter moves once there is room.
+The wait [stays](large-letter-waits-for-room.md): a letter that a majority could not write would hold up the acks that make room. The target's leader now raises `no_room` after 5 s, with the queue, the size and the node. The letter moves once there is room.
 With the default bound of 16 MiB on a message, this takes a disk under 640 MiB, or one whose room a drain has reserved.
 
 ## Test

@@ -29,9 +29,11 @@ A loop that fans out has no such figure at all, so any user could fill the disks
 
 What is left is to count every message as 1 KiB when it is published, in case its queue should get a dead-letter exchange. A vhost that never has one would then hold a thirtieth as many small messages, so that was not done.
 
+To refuse a dead-letter policy for a backlog that has no such room was weighed too. It would refuse the chains that now get through, and a loop can be closed later by a binding.
+
 ## Test
 
-`broker`: `TestABacklogGetsThroughARetryLoopThatWasSetUpAfterIt`, which is expected to fail.
+`broker`: `TestABacklogGetsThroughARetryLoopThatWasSetUpAfterIt`, which is expected to fail. `TestARetryLoopThatHasFilledAVHostGoesOnOnceTheLimitIsRaised` shows that the remedy works.
 
 ## Cost
 

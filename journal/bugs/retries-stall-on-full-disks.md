@@ -14,6 +14,8 @@ A queue that was too large for its vhost's floor took only as much as it had fre
 
 Such a queue [borrows](../loans.md), if it has consumers or letters that wait to leave. A log that is nearly out of room also frees the waste that such a loop leaves in its segments.
 
+A loop that needs more room than the disk has [still stops](records-of-deaths-stall-a-full-disk.md), and so can one with [only a few MiB free](half-taken-parcels-stall-a-full-disk.md).
+
 ## Test
 
 `sim`: `TestABacklogIsWorkedOffThroughRetriesAtEveryLimit`. `room`: `TestAVHostsLoansLeaveRoomForItsNextQueueAndForOtherVHosts`.

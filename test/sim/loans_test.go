@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/test/known"
 )
 
-// retryEach consumes "work", and fails as many deliveries as it has messages. It publishes those to a queue and acks them, or with no queue rejects them.
+// retryEach consumes "work", and fails the first so many deliveries. It publishes those to a queue and acks them, or with no queue rejects them.
 func (g *guest) retryEach(count int, through string) {
 	k := g.connectTo(g.vhost, g.nodes[2])
 	k.onCancel, k.onPublished = func() {}, func(uint64, bool) {}
@@ -76,7 +78,11 @@ func TestABacklogIsWorkedOffThroughRetriesAtEveryLimit(t *testing.T) {
 						s.pass(10 * time.Second)
 						defer reach(s)()
 
-						owner.retryEach(count, through)
+						rounds := 2
+						if limit == "full disks" && through == "" {
+							rounds = 1 // The next test has the second round, which shows an open bug.
+						}
+						owner.retryEach(rounds*count, through)
 						s.await("every message is acked", 10*time.Minute, func() bool { return owner.consumed == count })
 						owner.leave()
 					})
@@ -84,4 +90,79 @@ func TestABacklogIsWorkedOffThroughRetriesAtEveryLimit(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestABacklogGoesTwiceRoundARetryLoopWithTwoMebibytesFree(t *testing.T) {
+	known.Bug(t, "half-taken-parcels-stall-a-full-disk", "every message is acked")
+	stageNearTheAlarm(t, func(s scene) {
+		const count = 6 << 20 / heavyBytes
+		owner, back := s.newGuest("owner"), toQueue("work")
+		back["x-message-ttl"] = 1000
+		owner.declare("work", toQueue("retry"), false)
+		owner.declare("retry", back, false)
+		owner.publish("work", count*heavyBytes)
+		s.pass(10 * time.Second)
+		for _, n := range s.nodes {
+			defer s.occupy(n, 2<<20)()
+		}
+		s.pass(5 * time.Second)
+
+		owner.retryEach(2*count, "")
+		s.await("every message is acked", 10*time.Minute, func() bool { return owner.consumed == count })
+		owner.leave()
+	})
+}
+
+const smallBacklog = 30_000
+
+// rejectSmallMessages sends a backlog of empty messages twice round a retry loop, with no room on one disk for the records of their deaths.
+func (s scene) rejectSmallMessages() (owner *guest, enlarge func()) {
+	owner, back := s.newGuest("owner"), toQueue("work")
+	back["x-message-ttl"] = 1000
+	owner.declare("work", toQueue("retry"), false)
+	owner.declare("retry", back, false)
+	for range smallBacklog / 1000 {
+		owner.connection.send(func(ch *broker.Channel) {
+			for range 1000 {
+				ch.Publish(amqp.NewMessage("", "work", nil, nil), false, 0)
+			}
+		})
+		s.pass(100 * time.Millisecond)
+	}
+	s.pass(5 * time.Second)
+	enlarge = s.occupy(s.nodes[0], 2<<20)
+	s.pass(5 * time.Second)
+	owner.consume("work", 2*smallBacklog)
+	return owner, enlarge
+}
+
+func TestABacklogOfSmallMessagesGetsThroughARetryLoopOnAFullDisk(t *testing.T) {
+	known.Bug(t, "records-of-deaths-stall-a-full-disk", "every message is acked")
+	stageNearTheAlarm(t, func(s scene) {
+		owner, enlarge := s.rejectSmallMessages()
+		s.await("every message is acked", 3*time.Minute, func() bool { return owner.consumed == smallBacklog })
+		enlarge()
+		owner.leave()
+	})
+}
+
+func TestARetryLoopThatOutgrowsADiskIsReportedAndGoesOnOnceThatIsEnlarged(t *testing.T) {
+	stageNearTheAlarm(t, func(s scene) {
+		owner, enlarge := s.rejectSmallMessages()
+		s.pass(time.Minute)
+		s.awaitWarning(health.DiskFull)
+		enlarge()
+		s.await("every message is acked", 3*time.Minute, func() bool { return owner.consumed == smallBacklog })
+		owner.leave()
+	})
+}
+
+func TestADeadLetterOfOverHalfTheFreeSpaceArrives(t *testing.T) {
+	known.Bug(t, "large-letter-waits-for-room", "the letter arrives")
+	stageOnSmallDisks(t, 3, func(s scene) {
+		g := s.newGuest("owner")
+		defer g.rejectALargeLetter()()
+		s.await("the letter arrives", time.Minute, func() bool { return g.consumed == 1 })
+		g.leave()
+	})
 }

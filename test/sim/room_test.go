@@ -186,17 +186,23 @@ func TestAnAcceptedDrainKeepsItsRoomThroughAFault(t *testing.T) {
 	}
 }
 
+// rejectALargeLetter leaves one disk with less than twice the room that the letter needs, until undo is called.
+func (g *guest) rejectALargeLetter() (undo func()) {
+	g.declare("work", toQueue("dead"), false)
+	g.declare("dead", nil, false)
+	g.connection.send(func(ch *broker.Channel) { ch.Publish(amqp.NewMessage("", "work", nil, make([]byte, 2<<20)), false, 0) })
+	g.pass(20 * time.Second)
+	undo = g.occupy(g.nodes[0], 3900<<10)
+	g.pass(3 * time.Second)
+	g.consume("work", 1)
+	g.consume("dead", 0)
+	return undo
+}
+
 func TestStatusNamesADeadLetterThatIsTooLargeForADiskWithoutAlarm(t *testing.T) {
 	stageOnSmallDisks(t, 3, func(s scene) {
 		g := s.newGuest("owner")
-		g.declare("work", toQueue("dead"), false)
-		g.declare("dead", nil, false)
-		g.connection.send(func(ch *broker.Channel) { ch.Publish(amqp.NewMessage("", "work", nil, make([]byte, 2<<20)), false, 0) })
-		s.pass(20 * time.Second)
-		undo := s.occupy(s.nodes[0], 3900<<10)
-		s.pass(3 * time.Second)
-		g.consume("work", 1)
-		g.consume("dead", 0)
+		undo := g.rejectALargeLetter()
 		s.awaitWarning(health.NoRoom)
 		isNamed := func() bool {
 			return slices.ContainsFunc(s.nodes, func(n *node) bool {

@@ -243,3 +243,15 @@ func TestForgedDeathsTakeAVHostToThreeTimesItsLimitAtMost(t *testing.T) {
 		t.Errorf("the vhost stores %d bytes, under a limit of %d", stored, storedMax)
 	}
 }
+
+func TestARetryLoopThatHasFilledAVHostGoesOnOnceTheLimitIsRaised(t *testing.T) {
+	r, worker := newBacklogRig(t)
+	worker.durable("retry", deadLetterTo("work", 1000))
+	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": "retry"})
+	end := r.world.Now() + time.Minute
+	acked := r.rejectEach(worker, 2, func(int) bool { return r.world.Now() > end })
+	r.apply(meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: backlogCount * meta.MortalBytesMin}})
+	if !r.world.RunUntil(5*time.Minute, func() bool { return acked+len(worker.deliveries) == backlogCount }) {
+		t.Errorf("%d of %d messages came round", acked+len(worker.deliveries), backlogCount)
+	}
+}

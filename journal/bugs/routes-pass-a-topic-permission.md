@@ -24,14 +24,17 @@ A dead letter has no user. Three designs were weighed, by reading:
 | **A limited user cannot make such a route** | It refuses some harmless declarations. |
 
 So the route is checked when it is made, through every exchange to which it leads. A route that exists may be declared again, which keeps running applications going after the upgrade.
-If the exchange does not exist yet, its type is unknown, and the route is refused.
+If the user's keys are limited for an exchange that is missing, or that it may delete, the route is refused whatever the present type.
+
+An independent check of the first fix passed it in two ways. It made its route to a `direct` stand-in, which it then deleted. And it hid a delayed exchange's alternate behind a binding, which it removed during the delay.
+So the look ahead now visits every alternate. That fix had also refused an ordinary token that named its dead-letter exchange before declaring it. We took that back, which leaves [one case open](older-route-passes-a-topic-permission.md).
 
 A route that an administrator, a policy or an unlimited user has made still carries any key as a dead letter. That is their grant, just as it carries the letters of users who may not write to that exchange at all.
 
 ## Test
 
-`broker`: `TestAUserMakesNoRoutePastItsTopicPermission`, `TestAPublishIsCheckedAtEveryTopicExchangeOnItsWay` and `TestACommitIsCheckedByTheRightsOfItsMoment`.
+`broker`: `TestAUserMakesNoRoutePastItsTopicPermission`, `TestAPublishIsCheckedAtEveryTopicExchangeOnItsWay`, `TestABindingDoesNotHideTheAlternateOfADelayedMessage` and `TestACommitIsCheckedByTheRightsOfItsMoment`.
 
 ## Cost
 
-A limited user's delayed publish is routed twice. A token without a third part in its scope can no longer use a delayed topic exchange, or name a dead-letter exchange that is missing.
+A limited user's delayed publish is routed twice. A token without a third part in its scope can no longer use a delayed topic exchange.

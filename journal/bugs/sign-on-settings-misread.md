@@ -15,6 +15,7 @@ Scopes behind a `#` that followed the `=` or the value directly were granted, so
 
 The file goes through [the one reader of text](../reading-users-files.md). Includes are followed, and one that matches no file is an error. A key that nearly names single sign-on counts as Drover's, and is refused.
 So are a repeated key, a missing value, and a `#` that has no space before it and is not in quotes.
+An independent check of this fix found that `include FILE# comment` was still skipped. Any line whose key has that word now counts as Drover's.
 
 RabbitMQ ends the value at such a `#`. We did not follow it, because `read:*/events/orders.#` is a natural scope, which v0.4.0 read whole. Either reading would change somebody's rights in silence.
 

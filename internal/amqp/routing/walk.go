@@ -30,6 +30,8 @@ type Exchange struct {
 	// Alternate gets what matches no binding, if HasAlternate.
 	Alternate    string
 	HasAlternate bool
+	// AlternateGetsAll has a walk reach the Alternate even if a binding matches, to find where a message might go.
+	AlternateGetsAll bool
 	// DelayQueue, if it has a Group, gets each message that asks for a delay, in place of the bindings.
 	DelayQueue Target
 	// AutoDelete says that the DelayQueue may end by itself, which it does only while it is empty.
@@ -115,7 +117,7 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 			continue
 		}
 		_, choosesOne := x.Table.(chooser)
-		if matched := w.visit(x); matched && (x.HasAlternate || choosesOne) {
+		if matched := w.visit(x); matched && !x.AlternateGetsAll && (x.HasAlternate || choosesOne) {
 			r.HasFallback = true
 		} else if x.HasAlternate {
 			w.reach(x.Alternate)

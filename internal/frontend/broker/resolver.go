@@ -95,7 +95,7 @@ func (r *resolver) Find(name string) (routing.Exchange, bool) {
 	}
 	found := x.Exchange
 	if r.ignoresDelays {
-		found.DelayQueue = routing.Target{}
+		found.DelayQueue, found.AlternateGetsAll = routing.Target{}, true // A binding may be gone by then.
 	}
 	return found, true
 }

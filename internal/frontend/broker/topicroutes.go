@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
@@ -84,9 +85,7 @@ func (r *routeCheck) visit(exchange string, refusal *amqp.Error) {
 		switch {
 		case unanswered(err):
 			r.done(fromMetadata(err))
-		case refusal != nil && err != nil:
-			r.done(amqp.Errorf(amqp.AccessRefused, "declare exchange '%s' first: if it is of the type topic, the routing keys of user '%s' do not cover this route", exchange, r.c.user))
-		case refusal != nil && isTopic(x):
+		case refusal != nil && (err == nil && isTopic(x) || r.mayBecomeTopic(exchange, err == nil)):
 			r.done(refusal)
 		case err == nil && r.c.limitsKeys():
 			r.goOn(append(slices.Sorted(maps.Keys(x.Router.(*router).onward)), x.Exchange.Alternate))
@@ -94,6 +93,12 @@ func (r *routeCheck) visit(exchange string, refusal *amqp.Error) {
 			r.goOn(nil)
 		}
 	})
+}
+
+// mayBecomeTopic reports whether the user's limit on an exchange must hold whatever its present type, since a route outlasts the exchange.
+func (r *routeCheck) mayBecomeTopic(exchange string, exists bool) bool {
+	mayDelete := !strings.HasPrefix(exchange, reservedPrefix) && r.c.may(auth.Configure, anExchange, exchange) == nil
+	return r.c.limitsKeysAt(exchange) && (!exists || mayDelete)
 }
 
 // goOn adds some exchanges to those that are to be visited, and visits the next.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // europeans returns two ways to connect with only the keys that begin with "eu." in some topic exchanges.
@@ -43,7 +44,9 @@ func TestAUserMakesNoRoutePastItsTopicPermission(t *testing.T) {
 		for _, exchange := range []string{"amq.topic", "amq.fanout", "spills"} {
 			wantRefusal(t, refusal(connect().declare(deadLettering("us.2", exchange))), "403 may not use every topic in exchange 'amq.topic'")
 		}
-		wantRefusal(t, refusal(connect().declare(deadLettering("q", "planned"))), "403 declare exchange 'planned' first")
+		wantRefusal(t, refusal(connect().declare(deadLettering("q", "planned"))), "403 every topic in exchange 'planned'")
+		connect().ok(connect().exchange(ExchangeDeclare{Name: "planned", Type: "direct"}))
+		wantRefusal(t, refusal(connect().declare(deadLettering("q", "planned", "us.1"))), "403 topic 'us.1'")
 		wantRefusal(t, connect().exchange(ExchangeDeclare{Name: "own", Type: "direct", Args: spills.Args}), "403 every topic")
 		wantRefusal(t, connect().bind(Binding{Source: "amq.direct", Destination: "amq.topic", ToExchange: true}), "403 every topic")
 
@@ -83,6 +86,40 @@ func TestAPublishIsCheckedAtEveryTopicExchangeOnItsWay(t *testing.T) {
 			r.wantQueue("q", exchange+" eu.1")
 		}
 	}
+}
+
+func TestABindingDoesNotHideTheAlternateOfADelayedMessage(t *testing.T) {
+	r := newRig(t)
+	admin := r.connect(0)
+	admin.durable("mine", nil)
+	admin.ok(admin.exchange(ExchangeDeclare{Name: "late", Type: "x-delayed-message", Durable: true, Args: amqp.Table{"x-delayed-type": "direct", "alternate-exchange": "amq.topic"}}))
+	admin.ok(admin.bind(Binding{Source: "late", Destination: "mine", Key: "us.1"}))
+	for _, connect := range r.europeans("amq.topic") {
+		a := connect()
+		a.sendWith("late", "us.1", "", amqp.Properties{Headers: amqp.Table{"x-delay": int64(10)}})
+		r.settle()
+		wantRefusal(t, a.failed, "403 topic 'us.1'")
+	}
+}
+
+func TestATokenWithoutKeysMayNameAnExchangeThatItDeclaresNext(t *testing.T) {
+	r := newRig(t)
+	r.connectWith(r.token("ann", time.Hour, "configure:*/* read:*/* write:*/*")).mustDeclare(deadLettering("q", "planned"))
+}
+
+func TestARouteThatIsOlderThanALimitKeepsToIt(t *testing.T) {
+	known.Bug(t, "older-route-passes-a-topic-permission", `got \["letter"\]`)
+	r := newRig(t)
+	admin, relay := r.connect(0), deadLettering("relay", "planned", "us.1")
+	relay.Args["x-message-ttl"] = 0
+	a := r.connectWith(r.token("ann", time.Hour, "configure:*/* read:*/* write:*/*"))
+	a.mustDeclare(relay)
+	admin.durable("q", nil)
+	admin.ok(admin.exchange(ExchangeDeclare{Name: "planned", Type: "topic"}))
+	admin.ok(admin.bind(Binding{Source: "planned", Destination: "q", Key: "#"}))
+	a.send("", "relay", "letter")
+	r.settle()
+	r.wantQueue("q")
 }
 
 func TestACommitIsCheckedByTheRightsOfItsMoment(t *testing.T) {

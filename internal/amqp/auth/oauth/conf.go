@@ -19,7 +19,7 @@ var (
 	// RabbitMQ also ends a value at a # without that space, where a routing key's wildcard may be meant. That is refused.
 	confLine = regexp.MustCompile(`^([^\s=#]+)\s*=\s*(?:'([^']*)'|"([^"]*)"|([^\s#'"][^#]*?))(?:\s+#.*)?$`)
 	// ownLine also matches near misses, so that they are refused and not skipped.
-	ownLine     = regexp.MustCompile(`(?i)^[^#=.]*(oauth|drover\.|management\.oauth)`)
+	ownLine     = regexp.MustCompile(`(?i)^[^#=.]*(oauth|drover\.|management\.oauth|\binclude\b)`)
 	includeLine = regexp.MustCompile(`^include\s+([^\s#=][^#]*?)(?:\s+#.*)?$`)
 	globQuoter  = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`)
 )
@@ -59,7 +59,7 @@ func (c *conf) read(path string, depth int) error {
 func (c *conf) set(line string) error {
 	m := confLine.FindStringSubmatch(line)
 	if m == nil {
-		return errors.New("it is not KEY = VALUE. Put a space before a comment, and quotes around a value that is empty or has a #")
+		return errors.New("it is not KEY = VALUE, or include FILE. Put a space before a comment, and quotes around a value that is empty or has a #")
 	}
 	if _, isSet := c.values[m[1]]; isSet {
 		return fmt.Errorf("%s is set twice", m[1])

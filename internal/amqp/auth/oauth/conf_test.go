@@ -19,6 +19,8 @@ func TestNoSettingIsMisreadOrSkipped(t *testing.T) {
 		"\u200bauth_oauth2.algorithms.1 = ES256":  `"\u200bauth_oauth2.algorithms.1" is not a setting`,
 		"# z\xfcrich":                             "line 3, is not UTF-8",
 		"include conf.d/*.conf":                   "line 3: there is no file",
+		"include more.conf# a comment":            "line 3: it is not KEY = VALUE",
+		"Include = more.conf":                     "is not a setting",
 		"include file":                            "is set twice",
 	} {
 		wantError(t, settings, errorOf(ReadSettings(file(t, usual+settings))), want)

@@ -242,12 +242,12 @@ def lost_site(s, delay=45):
         read_out(s, queue, until=backup["began"] + delay + 20, **backup)
 
 
-def sign(s, expiry):
-    """A token that allows everything until then."""
+def sign(s, expiry, scope="drover.read:*/* drover.write:*/* drover.tag:monitoring", subject="ann"):
+    """A token that has the scope until then."""
     def encode(data):
         return base64.urlsafe_b64encode(data).rstrip(b"=")
 
-    claims = {"sub": "ann", "aud": "drover", "exp": expiry, "scope": "drover.read:*/* drover.write:*/* drover.tag:monitoring"}
+    claims = {"sub": subject, "aud": "drover", "exp": expiry, "scope": scope}
     text = b".".join(encode(json.dumps(part).encode()) for part in ({"alg": "RS256", "typ": "JWT", "kid": "own"}, claims))
     signature = subprocess.run(["openssl", "dgst", "-sha256", "-sign", s.lab.work / "token.key"], input=text, capture_output=True, check=True).stdout
     return (text + b"." + encode(signature)).decode()

@@ -224,11 +224,11 @@ class RabbitMQ:
     """Debian's, at an address of its own, with the same login as the cluster."""
     name, ip = "rabbit", RABBIT
 
-    def __init__(self, s):
+    def __init__(self, s, settings=""):
         self.home, self.log = s.lab.work / "rabbitmq", s.lab.work / "rabbitmq.log"
         self.home.mkdir()
         (self.home / "plugins").write_text("[rabbitmq_management].")
-        (self.home / "rabbitmq.conf").write_text(f"listeners.tcp.1 = {RABBIT}:5672\nmanagement.tcp.ip = {RABBIT}\ndefault_user = admin\ndefault_pass = {PASSWORD}\n")
+        (self.home / "rabbitmq.conf").write_text(f"listeners.tcp.1 = {RABBIT}:5672\nmanagement.tcp.ip = {RABBIT}\ndefault_user = admin\ndefault_pass = {PASSWORD}\n{settings}")
         s.others[self.name] = RABBIT
         self.start()
 

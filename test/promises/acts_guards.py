@@ -8,6 +8,7 @@ import time
 import pika
 from acts import act, end_drain, inflict
 from acts_features import RABBIT, RabbitMQ, take_all
+from acts_movers import mover
 from acts_settings import DONE, bind, change_policy, foresee, policy, together, traffic
 from client import Client, ending
 from harness import PASSWORD, names, need, wait_for
@@ -322,9 +323,8 @@ def migrate_exact(s):
     rabbit = RabbitMQ(s)
     node = s.boot(3, 3)[0]
 
-    def move(source, target, only):
-        ends = "--from", f"amqp://admin:{PASSWORD}@{source.ip}", "--from-http", f"http://{source.ip}:15672", "--to", f"amqp://{target.ip}"
-        return s.end(s.begin("migrate", *ends, "--only", f"^/+{only}", at=target), 150)
+    def move(*how):
+        return s.end(mover(s, *how), 150)
 
     def put(broker, queue, arguments, bodies, properties=lambda _: None):
         with Client(s, broker) as c:
@@ -344,9 +344,15 @@ def migrate_exact(s):
         for kind, arguments in limits.items():
             put(source, f"{way}-{kind}", arguments, moved)
             put(target, f"{way}-{kind}", arguments, own)
-        s.expect("migrate-fits", f"migrate {way} exits with 0 though its messages do not fit", move(source, target, f"{way}-") == 0, False)
+        flags = ["--allow-eviction"] * (way == "out")
+        if flags:
+            code = move(source, target, "out-")
+            with Client(s, source) as c:
+                s.expect("migrate-fits", "whether migrate out exits with 0 without --allow-eviction, and the lengths at its source",
+                         [code == 0, [c.length(f"out-{kind}") for kind in limits]], [False, [len(moved)] * len(limits)])
+        s.expect("migrate-fits", f"migrate {way} exits with 0 though its messages do not fit", move(source, target, f"{way}-", *flags) == 0, False)
         found = {kind: take(target, f"{way}-{kind}") for kind in limits}
-        s.expect("migrate-fits", f"the exit code of migrate {way}, once there is room", move(source, target, f"{way}-"), 0)
+        s.expect("migrate-fits", f"the exit code of migrate {way}, once there is room", move(source, target, f"{way}-", *flags), 0)
         for kind, first in found.items():
             wanted = moved[:20] + own + moved[20:] if (way, kind) == ("in", "quorum") else own + moved  # There the moved ones rank first.
             s.expect("migrate-fits", f"what {way}-{kind} delivered", first + take(target, f"{way}-{kind}"), wanted)

@@ -1,0 +1,8 @@
+"""One planted violation for each act that is made of short scenes. Importing this registers them."""
+from plant import plant_answer
+
+for place in [("commit-late", "edges"), ("commit-waits", "waiting-workers"), ("policy-alternate", "answered"), ("non-durable", "non-durable"),
+              ("replace-dead", "replacement"), ("drain-votes", "zone-votes"), ("restore-holds", "restores"), ("backup-cut", "busy-backups"),
+              ("migrate-attempts", "migrate-limits"), ("republish-keeps", "second-tries"), ("import-whole", "files"), ("key-withdrawn", "sign-on"),
+              ("whole-ids", "links-1.0"), ("recovery-settings", "forgotten-policy"), ("recovery-waits", "forgotten-node")]:
+    plant_answer(*place)

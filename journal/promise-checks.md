@@ -344,6 +344,35 @@ Their faults, workloads and other limits are the same. Nobody but its author has
 Of the 34 new planted violations, 28 are caught in the whole run's record. The other six need the missing restores, and are caught in the last run's.
 The older ones were not tried again. The whole check was not run with `--name-anchors` or `--cells 3`.
 
+## The bugs of v0.4.0
+
+The last run before v0.4.0 broke only P31 and P94, and independent checks then found dozens of losses in that release. The storms had used each feature, but the losses lay where two features meet,
+or in an operator's command. Rows P168 to P193 and 16 acts were added for those kinds, by a checker who wrote none of the fixes.
+
+Most of the new acts are short scenes, each in a vhost of its own, that compare an outcome with the promised one. The other option was to teach the witness and the judge each combination,
+so that the storms would play them. That would find more, but there was no time for it, and it needs exceptions in the older rules. **So these rows guard against the return of known bugs, and search for no new ones.**
+Each scene follows the case that first showed its bug.
+
+| commit | seeds | what the new rules did |
+|---|---|---|
+| e20a5c5b (v0.4.0) | 3026428878, 106785087, 2203316946, 1887614271, 258678805, 725923929 | Each of them broke. |
+| 1480d4e3 | 28201456, 2027912085, 1528313395, 992316470, 300669300 | Each held, but for the faults of the acts below. |
+| 5c5df8fc | 384311884 | `edges` held, with `timeout-blames` mended. |
+
+Four faults of the new acts showed in those runs. One gave `backup` a flag that it lacks, and one lacked an import. `sign-on` expected a node to start with a `#` inside a value, and the node rightly refuses that file.
+`timeout-blames` read 12 messages without settling any, and saw the counts 1 to 12. That looked like a new bug. But a blamed message is now alone on its channel, as the manual says, so the same message timed out 12 times.
+
+These kinds have no act yet: a delete with `if-empty` that races with a commit, a doubled prefetch, drains of links that end early, restored voters that were drained, wrong answers after a salvage,
+most faults of a bucket, the accounts of memory, and the console.
+
+### Older acts and the changed behaviour
+
+Nineteen older acts that the fixes bear on were played unchanged on 1480d4e3, with seed 3265430340. Only P124 broke, in `migrate-exact`: a move to RabbitMQ now fails a queue that drops its head there.
+The act now first requires that refusal, with every message still at the source. It then gives `--allow-eviction`, and requires all that it did before.
+
+The fix that replicates non-durable queues had narrowed P135 and its act to exclusive queues. That follows the manual, but it left no act that kills the node of a subscriber's non-durable queue under a publisher.
+`non-durable-serves` does that now, with the old limit of 20 s. P109 no longer says that such a queue moves at a stop; its rule is the same.
+
 ## The reproductions of the known bugs
 
 Each bug that was known before these fixes came with scenes: scripts, not kept in this repository, that stage it on real processes. An independent check played them once each on 8a24d8d,

@@ -16,6 +16,8 @@ One plan divides the descriptors: half for AMQP connections, a quarter for the s
 
 Equal rooms were tried first. With 20,000 descriptors they cut AMQP's 4,096 places to 1,250, though a crowd that reconnects comes just when few connections are open. So AMQP's strangers also use the places that its connections leave free.
 
+The tighter bound at first let a flood turn a newcomer away, because a closed socket counted until its goroutine had ended. It now stops counting when it is closed.
+
 ## Test
 
 `interop`: `TestIdleSocketsOnEveryPortLeaveTheNodeItsDescriptors`. `scrub`: `TestALackOfDescriptorsIsNoFaultOfTheDisk`.

@@ -246,17 +246,19 @@ func (s *Server) Admit(sock net.Conn) {
 	c := newConn(s, sock)
 	s.conns[c] = struct{}{}
 	s.allSockets.Add(1)
+	uncount := sync.OnceFunc(func() { s.allSockets.Add(-1) })
 	s.strangers.Confine(s.opts.ConnectionsMax + s.opts.SpareSockets - int(s.allOpen.Load()))
 	stranger := s.strangers.Enter(c.info.PeerAddr, func() {
 		s.opts.Health.Refused(health.Strangers, "a connection from "+c.info.PeerAddr+" was closed before its login, to make room for another")
 		c.abort()
+		uncount() // Its goroutine may end much later, and a flood would meanwhile keep newcomers out.
 	})
 	s.running.Go(func() {
 		c.serve(stranger)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.conns, c)
-		s.allSockets.Add(-1)
+		uncount()
 	})
 }
 

@@ -904,7 +904,7 @@ It found the fixes `5c5baa44`, `a64a9974` and `47625f12` sound. `5ff37cc9` is pa
 
 ## The changes after v0.4.0
 
-An independent review read every change to an existing test from `e20a5c5b` to `93cd9939`. No file of tests was deleted. It ran only the tests that it changed itself, and not the differential test.
+An independent review read every change to an existing test from `e20a5c5b` to `dfc80048`. No file of tests was deleted. It ran only the tests that it changed itself.
 
 ### Weakened, and made strict again
 
@@ -949,6 +949,7 @@ An independent review read every change to an existing test from `e20a5c5b` to `
 | `TestADeclarationCanInsistOnANewName`, `TestSharedRacksAreForetoldAndThenReported`, and one more deliberate difference over AMQP 1.0 | Each expects one exact new answer. |
 | The black box and the promise check give `--no-other-nodes` | An operator must too. The refusal without it has a test. Their author ran neither. |
 | The simulator's pause, two tests of forgotten routes, the upgrade test, and the skips that CI accepts | Stricter. |
+| The act `migrate-exact` gives `--allow-eviction` on the way to RabbitMQ | Stricter: it first requires the refusal, with every message still at the source. |
 | `test/release` lets a restored message be flagged | Only in the new test of a backup. Data directories are judged as before. |
 
 The rest follow a new name, type or rig, and assert what they did.

@@ -1,7 +1,7 @@
 # A verdict on everything that was known to be wrong with v0.4.0
 
 An independent review of v0.4.0's own records listed 47 bugs (K), 31 weakened promises (W), 32 eased or unsteady tests (E) and 32 leads (U). Issue 66 asked for a verdict on each.
-These are as of `93cd9939`. They come from reading the tree and the records of those who did the work, and the fixes were not run again for this page.
+These are as of `dfc80048`. They come from reading the tree and the records of those who did the work, and the fixes were not run again for this page.
 
 - A fixed bug's entry names its test. Many fixes act only under cluster version 4.
 - An open entry has a test that is expected to fail. "No quick test" says why a row has neither.
@@ -12,15 +12,15 @@ The same review listed 46 contradictions between documents. There was no time to
 | row | what | verdict | evidence |
 |---|---|---|---|
 | K1 | A killed mover spends last attempts | fixed | [migrate-uses-up-attempts](bugs/migrate-uses-up-attempts.md). From RabbitMQ it can still happen, after consent. |
-| K2 | Blackout beside a dead node | open | [Two cures](blackouts-beside-a-dead-node.md) were tried in the model. |
+| K2 | Blackout beside a dead node | open | [blackout-beside-a-dead-node](bugs/blackout-beside-a-dead-node.md). [Two cures](blackouts-beside-a-dead-node.md) were tried in the model. |
 | K3 | Wait for a dead witness | fixed | [first-to-fail-returns-alone](bugs/first-to-fail-returns-alone.md). It still waits if the witness goes first. |
 | K4 | A delete takes a commit's result | fixed | [delete-drops-a-commits-result](bugs/delete-drops-a-commits-result.md) |
-| K5 | Dead letters pass a topic permission | fixed | [routes-pass-a-topic-permission](bugs/routes-pass-a-topic-permission.md) |
+| K5 | Dead letters pass a topic permission | partly fixed | [routes-pass-a-topic-permission](bugs/routes-pass-a-topic-permission.md). Open: [older-route-passes-a-topic-permission](bugs/older-route-passes-a-topic-permission.md) |
 | K6 | A shut window starves others | partly fixed | [shut-session-window-starves-others](bugs/shut-session-window-starves-others.md). Open: [unfinished-deliveries-starve-others](bugs/unfinished-deliveries-starve-others.md) |
 | K7 | AMQP 1.0 values break pika | fixed | [amqp-1-0-values-break-pika](bugs/amqp-1-0-values-break-pika.md). Not for messages that v0.4.0 stored, or that come over AMQP 0-9-1. |
 | K8 | An auto-delete queue goes after 10 s | fixed | [non-durable-queues-lose-confirms](bugs/non-durable-queues-lose-confirms.md) |
 | K9 | Retries stall in a full vhost | open | [retries-stall-a-full-vhost](bugs/retries-stall-a-full-vhost.md) |
-| K10 | A reboot beside a dead node | open | [The rivals that were counted](first-to-fail.md) each lose another case. |
+| K10 | A reboot beside a dead node | open | [power-cut-beside-a-dead-node](bugs/power-cut-beside-a-dead-node.md) |
 | K11 | A policy that RabbitMQ skips | partly fixed | [policy-drops-what-rabbitmq-keeps](bugs/policy-drops-what-rabbitmq-keeps.md). Open: [later-queue-takes-a-skipped-policy](bugs/later-queue-takes-a-skipped-policy.md) |
 | K12 | A misspelt route in an import | partly fixed | [import-sheds-into-a-misspelt-route](bugs/import-sheds-into-a-misspelt-route.md). Open: [import-takes-a-misspelt-route-in-arguments](bugs/import-takes-a-misspelt-route-in-arguments.md) |
 | K13 | The mover evicts at RabbitMQ | fixed | [migrate-evicts-at-rabbitmq](bugs/migrate-evicts-at-rabbitmq.md). It can still happen after consent. |
@@ -29,13 +29,13 @@ The same review listed 46 contradictions between documents. There was no time to
 | K16 | A firewall gets a queue deleted | fixed | [non-durable-queues-lose-confirms](bugs/non-durable-queues-lose-confirms.md) |
 | K17 | A short outage counts towards `x-expires` | no time | Never staged on a slow network. |
 | K18 | A backup lacks job and result | fixed | [backup-lacks-a-job-and-its-result](bugs/backup-lacks-a-job-and-its-result.md) |
-| K19 | Retries stall on full disks | open | Shown on real processes. |
+| K19 | Retries stall on full disks | partly fixed | [retries-stall-on-full-disks](bugs/retries-stall-on-full-disks.md). Open: [records-of-deaths-stall-a-full-disk](bugs/records-of-deaths-stall-a-full-disk.md), [half-taken-parcels-stall-a-full-disk](bugs/half-taken-parcels-stall-a-full-disk.md) |
 | K20 | Dense nodes recover slowly | open, no quick test | It needs 62,500 copies on each node, and real processor time. `scenarios/dense-power-cut.yaml` shows it. |
 | K21 | A dead reply queue holds acks | fixed | [non-durable-queues-lose-confirms](bugs/non-durable-queues-lose-confirms.md). An exclusive one still costs its lease. |
-| K22 | A lone founder waits | partly fixed | [founder-waits-for-the-newcomer-it-refused](bugs/founder-waits-for-the-newcomer-it-refused.md). It waits if the newcomer restarts too. |
+| K22 | A lone founder waits | partly fixed | [founder-waits-for-the-newcomer-it-refused](bugs/founder-waits-for-the-newcomer-it-refused.md). Open: [founder-waits-for-a-restarted-newcomer](bugs/founder-waits-for-a-restarted-newcomer.md) |
 | K23 | A stopped import closes channels | open | [stopped-import-refuses-unroutable-results](bugs/stopped-import-refuses-unroutable-results.md) |
 | K24 | Long waits in a drain under overload | open, no quick test | [Seen](sick-links.md) on overloaded machines. The cause is unknown, so no small scene is known to show it. |
-| K25 | Moves between nearly full disks | partly fixed | [move-is-taken-back-for-its-own-bytes](bugs/move-is-taken-back-for-its-own-bytes.md). Other moves back and forth have no reproduction, and the bound on earmarks stays. |
+| K25 | Moves between nearly full disks | partly fixed | [move-is-taken-back-for-its-own-bytes](bugs/move-is-taken-back-for-its-own-bytes.md). The rest was not reproduced: 5,000 random tight clusters came to rest. The bound on earmarks stays. |
 | K26 | A second stall after losing a zone | open, no quick test | [Seen](separate-machines.md) on twelve machines, and neither traced nor run again. |
 | K27 | One user delays other vhosts | open, no quick test | [The delays](hostile-check.md) are processor time. The simulator has none, and a bound on real time would pass or fail by the machine's load. |
 | K28 | Guesses delay right logins | open | [guesses-delay-right-logins](bugs/guesses-delay-right-logins.md) |
@@ -43,7 +43,7 @@ The same review listed 46 contradictions between documents. There was no time to
 | K30 | A recovery that comes too soon | fixed | [recover-too-soon-after-the-metadata](bugs/recover-too-soon-after-the-metadata.md). Shown only in simulated time. |
 | K31 | `monitoring` takes a stop lease | fixed | [requests-without-a-permission](bugs/requests-without-a-permission.md) |
 | K32 | ProtonJ2 hangs in its reconnection | open, no quick test | [It is a race in that library](amqp-1-0-clients.md), which takes 1 to 32 cuts. |
-| K33 | The first cell keeps all memory | open | Shown on real processes. |
+| K33 | The first cell keeps all memory | fixed | [first-cell-keeps-the-whole-memory-plan](bugs/first-cell-keeps-the-whole-memory-plan.md). It keeps its log's cache and its read buffers. |
 | K34 | One full disk of three | partly fixed | [refused-bindings-fill-a-full-disk](bugs/refused-bindings-fill-a-full-disk.md). Open: [one-full-disk-refuses-new-queues](bugs/one-full-disk-refuses-new-queues.md) |
 | K35 | Large publishes outrun consumers | open | [large-publishes-outrun-consumers](bugs/large-publishes-outrun-consumers.md) |
 | K36 | A flood puts off a timeout | open | [flood-of-methods-delays-a-timeout](bugs/flood-of-methods-delays-a-timeout.md) |
@@ -55,7 +55,7 @@ The same review listed 46 contradictions between documents. There was no time to
 | K42 | `move-back` in a retry loop | open | [move-back-goes-round-a-loop-once](bugs/move-back-goes-round-a-loop-once.md) |
 | K43 | Deletes from a stale page | fixed | [stale-page-deletes-a-successor](bugs/stale-page-deletes-a-successor.md). An exchange's check is not atomic. |
 | K44 | HTTP alters messages | fixed | [http-publish-drops-properties](bugs/http-publish-drops-properties.md). Names that are not UTF-8 already came out apart. |
-| K45 | A large letter waits for room | open | [large-letter-waits-in-silence](bugs/large-letter-waits-in-silence.md) added only a warning. |
+| K45 | A large letter waits for room | open | [large-letter-waits-for-room](bugs/large-letter-waits-for-room.md) |
 | K46 | A quadratic spill | fixed | [scattered-spill-holds-the-loop](bugs/scattered-spill-holds-the-loop.md) |
 | K47 | A new binding waits for a dead node | open | [new-binding-waits-for-a-dead-node](bugs/new-binding-waits-for-a-dead-node.md) |
 | W1 | The mover's loss was called unfixable | fixed | See K1. It is now among the choices. |
@@ -64,7 +64,7 @@ The same review listed 46 contradictions between documents. There was no time to
 | W4 | The README left out broken promises | partly fixed | `test/layout` requires a line for each open entry. P31 and P94 still break: see K2. |
 | W5 | Only mandatory results were safe | fixed | See K4. The promise is back. |
 | W6 | Auto-delete queues lasted 10 s | fixed | See K8. The promise is back. |
-| W7 | Exceptions to topic permissions | fixed | See K5. A commit is checked again too. |
+| W7 | Exceptions to topic permissions | partly fixed | See K5. A commit is checked again too. |
 | W8 | Starvation became a limit | partly fixed | See K6. |
 | W9 | Zone and reboot need six nodes | open | See K10. [The attempt](bugs/shrunken-metadata-forks.md) for five lost messages. |
 | W10 | Reboots must be spaced | open | See K10. |
@@ -91,7 +91,7 @@ The same review listed 46 contradictions between documents. There was no time to
 | W31 | A large letter's wait became a limit | open | See K45. |
 | E1 | The backups' eased workload | not a bug | [All 13 failing seeds](backup.md) of 400 were the workload's fault. |
 | E2 | A test required the witness's wait | fixed | See K3. That order must serve again. |
-| E3 | Simulated machines keep receipts | no time | See K2. |
+| E3 | Simulated machines keep receipts | partly fixed | K2 now has a simulated scene that is expected to fail. The storms' machines still keep receipts. |
 | E4 | P31 and P94 always break | open | See K2. In an independent check all 18,099 stranded messages came once the wait was ended. |
 | E5 | `TestGrowingDrains` skips itself | no time | It still does. |
 | E6 | Libraries' reconnection is untested | no time | See K32. |
@@ -128,7 +128,7 @@ The same review listed 46 contradictions between documents. There was no time to
 | U5 | After a salvage | fixed | [recovered-copy-delivers-zeros](bugs/recovered-copy-delivers-zeros.md), [letter-repeats-unflagged-after-a-gap](bugs/letter-repeats-unflagged-after-a-gap.md). Nothing salvages the metadata. |
 | U6 | A fatal error of Go's runtime | no time | |
 | U7 | More losses in imports, moves and backups | open | The next checks found more again. [The index](bugs/README.md) says which are fixed. |
-| U8 | Promises without a check | no time | |
+| U8 | Promises without a check | partly fixed | [P168 to P193](promise-checks.md#the-bugs-of-v040) were added. A real S3, backups of retries and keys, and most scopes still have no row. |
 | U9 | Clocks at different rates | no time | |
 | U10 | Late deliveries at scale | no time | |
 | U11 | An unread violation | no time | |

@@ -12,6 +12,7 @@ import (
 
 	wire "github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/salvage"
 )
 
@@ -136,4 +137,22 @@ func TestRepublishDoesNotStopSilentlyAtAStrayBrace(t *testing.T) {
 	if _, err := salvage.Republish(t.Context(), strings.NewReader("{}}\n{}\n"), 1, salvage.Destination{}); err == nil {
 		t.Error("it has succeeded, without the second message")
 	}
+}
+
+func TestARepublishedDelayedMessageIsNoRepeat(t *testing.T) {
+	t.Parallel()
+	url := startCluster(t, 1).node(0).AMQPURL()
+	c := dial(t, url)
+	c.queue("q", table{"x-message-deduplication": true})
+	c.exchange("later", "x-delayed-message", table{"x-delayed-type": "fanout"})
+	must(t, c.QueueBind("q", "", "later", false, nil))
+	c.sendMessage("", "q", amqp.Publishing{Body: []byte("live"), Headers: table{"x-deduplication-header": "id"}})
+	header := wire.Properties{Headers: wire.Table{"x-deduplication-header": "id", "x-delay": int32(110)}}.Encode()
+	var file bytes.Buffer
+	must(t, json.NewEncoder(&file).Encode(salvage.Message{VHost: "/", Queue: meta.DelayQueuePrefix + "later", Exchange: "later", Header: header, Body: []byte("salvaged")}))
+	must(t, errorOf(salvage.Republish(t.Context(), &file, 0, salvage.Destination{URL: url})))
+	for _, id := range []string{"id", "other"} { // A publisher's own repeat is still dropped.
+		c.sendMessage("later", "", amqp.Publishing{Body: []byte(id), Headers: table{"x-deduplication-header": id, "x-delay": int32(110)}})
+	}
+	c.expect("q", "live", "salvaged", "other")
 }

@@ -35,7 +35,7 @@ func (q *Queue) delay(m Message, c *Command) {
 	if q.settings.Still {
 		q.still.hasOwnDelays = true
 	}
-	if q.isFourth && c.Options&IsRestored != 0 && m.Redelivered { // It is a transaction's, which a restore has sent on its way.
+	if q.isFourth && c.Options&IsRestored != 0 && (m.Redelivered || c.Verb == Publish) { // A restore has sent it on its way, or it is republished.
 		q.keepFlags()
 		q.countAttempt(&m)
 	}

@@ -14,6 +14,11 @@ func (c *Conn) speaksForOthers(h amqp.Header) bool {
 	return c.impersonates || c.administers && h.HasField(amqp.RestoreField)
 }
 
+// restoresDelayed reports whether the client asks to put a delayed message back through its exchange.
+func (ch *Channel) restoresDelayed(h amqp.Header) bool {
+	return !ch.isSession && h.HasField(amqp.RestoreField) && ch.b.version() >= version.Fourth
+}
+
 // acceptMoved takes a message whose origin is believed. It was routed when it was first published,
 // so its CC, BCC and reply-to are not checked.
 func (b *Broker) acceptMoved(l letter) (letter, *amqp.Error) {

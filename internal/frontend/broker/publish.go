@@ -117,6 +117,12 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 			return letter{}, amqp.Errorf(amqp.AccessRefused, "user '%s' needs the tag administrator or impersonator to restore a message with its own exchange and routing key", ch.conn.user)
 		}
 	}
+	if l.terms.DelayMillis > 0 && ch.restoresDelayed(header) {
+		if !ch.conn.speaksForOthers(header) {
+			return letter{}, amqp.Errorf(amqp.AccessRefused, "user '%s' needs the tag administrator or impersonator to restore a delayed message", ch.conn.user)
+		}
+		l.terms.Options |= queue.IsRestored
+	}
 	cc, _, err := routing.Copies(header, routing.CC)
 	if err != nil {
 		return letter{}, err

@@ -199,7 +199,7 @@ func (p *publisher) header(m *Message, unrouted bool) (amqp.Header, error) {
 		if hidden, has := h.Field(routing.KeptBCC); has {
 			h = h.WithField(routing.BCC, hidden)
 		}
-		if h.UserID() != nil {
+		if capabilities[amqp.MoveField] == true {
 			h = h.WithField(amqp.RestoreField, true)
 		}
 		return h.WithoutField(amqp.OriginField), nil

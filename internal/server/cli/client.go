@@ -93,6 +93,12 @@ func (t *transient) Unwrap() error { return t.error }
 
 // call sends body as JSON, and decodes the answer into doc. Either may be nil.
 func (c *client) call(ctx context.Context, method, path string, body, doc any) error {
+	_, err := c.callForHeader(ctx, method, path, body, doc)
+	return err
+}
+
+// callForHeader is call, and also returns the answer's header.
+func (c *client) callForHeader(ctx context.Context, method, path string, body, doc any) (http.Header, error) {
 	if _, ok := ctx.Deadline(); !ok {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, callPatience)
@@ -100,17 +106,17 @@ func (c *client) call(ctx context.Context, method, path string, body, doc any) e
 	}
 	resp, err := c.send(ctx, method, path, body, "application/json")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer resp.Body.Close()
 	answer, err := io.ReadAll(resp.Body)
 	if err != nil {
-		return c.unreachable(err)
+		return nil, c.unreachable(err)
 	}
 	if doc != nil && json.Unmarshal(answer, doc) != nil {
-		return fmt.Errorf("%s does not answer as Drover does. Check that the URL has a node's --http port", c.host)
+		return nil, fmt.Errorf("%s does not answer as Drover does. Check that the URL has a node's --http port", c.host)
 	}
-	return nil
+	return resp.Header, nil
 }
 
 // encoded is a body that is sent as it is. It has the media type that the request accepts.

@@ -101,8 +101,8 @@ func (u User) Caveat() string {
 	return ""
 }
 
-// warningHeader carries a caveat about a user or a policy that has been saved. RabbitMQ's answer has no body to say it in.
-const warningHeader = "Drover-Warning"
+// WarningHeader carries a caveat about a user or a policy that has been saved. RabbitMQ's answer has no body to say it in.
+const WarningHeader = "Drover-Warning"
 
 // record returns what u gives of a user. Only one that exists can do without a password.
 func (u User) record(exists bool) (record meta.User, err error) {
@@ -145,7 +145,7 @@ func (a *API) putUser(r *http.Request, d *meta.Definitions) (any, error) {
 	}
 	answer, err := a.put(r, meta.PutUser{User: record, By: by(r), KeepsPassword: u.keepsPassword(), KeepsTags: u.Tags == nil, If: expected}, missing == nil)
 	if status, ok := answer.(web.Empty); ok && u.Caveat() != "" {
-		answer = web.Answer{Status: int(status), Header: map[string]string{warningHeader: u.Caveat()}}
+		answer = web.Answer{Status: int(status), Header: map[string]string{WarningHeader: u.Caveat()}}
 	}
 	return answer, err
 }

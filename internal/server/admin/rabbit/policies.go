@@ -147,7 +147,7 @@ func (ps policies) put(r *http.Request) (any, error) {
 	status := created(!result.Replaced)
 	if err == nil && admitted.ApplyTo != p.ApplyTo {
 		const narrowed = "the policy applies only to quorum queues, as it would in RabbitMQ. A classic queue needs one with the apply-to classic_queues"
-		return web.Answer{Status: int(status), Header: map[string]string{warningHeader: narrowed}}, nil
+		return web.Answer{Status: int(status), Header: map[string]string{WarningHeader: narrowed}}, nil
 	}
 	return status, err
 }

@@ -104,7 +104,8 @@ func TestAPausedRetryHoldsUpNoOtherQueue(t *testing.T) {
 	from.api.do(t, "DELETE /api/policies/%2F/retry", "", nil)
 	moved.expect("calls", "paused")
 	must(t, m.Process.Signal(os.Interrupt))
-	m.finish(t, 0)
+	wantEqual(t, "the changes, which are the deleted policy", len(m.finish(t, 3).Changes), 1)
+	startMover(t, from, to).finish(t, 0)
 }
 
 func TestABacklogWithTheKeysOfAFormerPolicyMoves(t *testing.T) {

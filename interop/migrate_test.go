@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -59,8 +60,8 @@ func startDrover(t *testing.T) side {
 
 // account is part of what `drover migrate --json` prints.
 type account struct {
-	Refused, Obstacles, Notes []string
-	Queues                    []queueAccount
+	Refused, Obstacles, Notes, Changes []string
+	Queues                             []queueAccount
 }
 
 type queueAccount struct {
@@ -78,8 +79,27 @@ func (a account) of(queue string) queueAccount {
 // mover is a running `drover migrate`.
 type mover struct {
 	*exec.Cmd
-	out, log bytes.Buffer
-	exited   chan struct{}
+	out    bytes.Buffer
+	log    liveLog
+	exited chan struct{}
+}
+
+// liveLog may be read while a process writes it.
+type liveLog struct {
+	mu   sync.Mutex
+	text bytes.Buffer
+}
+
+func (l *liveLog) Write(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.Write(p)
+}
+
+func (l *liveLog) String() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.String()
 }
 
 func startMover(t *testing.T, from, to side, args ...string) *mover {
@@ -394,10 +414,7 @@ func testCutOver(t *testing.T, from, to side) {
 		}
 	}
 	must(t, old.QueueBind("q0000", "added", "amq.direct", false, nil))
-	eventually(t, "a binding that was made during the run is at the target", func() bool {
-		var bindings []any
-		return to.api.try(t, "GET /api/bindings/%2F/e/amq.direct/q/q0000", "", &bindings) == 200 && len(bindings) == 1
-	})
+	m.awaitWords(t, "the target lacks 1 change ")
 	second := startMover(t, from, to)
 	second.finish(t, 1)
 	wantEqual(t, "a second mover is refused", strings.Contains(second.log.String(), "another migration"), true)
@@ -415,7 +432,8 @@ func testCutOver(t *testing.T, from, to side) {
 	signed := moved.take("signed")
 	wantEqual(t, "user and origin", [3]string{signed.UserId, signed.Exchange, signed.RoutingKey}, [3]string{"shop", "", "signed"})
 	moved.send("orders", "q0000.new", "routed")
-	moved.expect("q0000", "routed")
+	moved.send("amq.direct", "added", "by the new binding")
+	moved.expect("q0000", "routed", "by the new binding")
 	if wantRefused == 0 {
 		awaitLogin(t, as(to.urls[0], "shop", "correct-horse", "/"))
 	}

@@ -12,13 +12,13 @@ The definitions were copied once, at the start of a run that can last for days.
 
 ## Fix
 
-The mover exports the source every few seconds, and imports the vhosts, exchanges, queues and bindings that are new. While that fails it says so, and it does not exit with 0.
-To copy everything again would also change policies under queues that it has already judged.
+The mover compares the source's definitions with those of its start, every few seconds and at its end. It names each change, and does not exit with 0. The runbook starts it again before the publishers move.
+A first fix copied new routes as they appeared, and [brought six bugs](../migrate-copies-definitions-once.md).
 
 ## Test
 
-`interop`: the cut-over of `TestMigrateBetweenDrovers`, and of its twins with RabbitMQ.
+`migrate`: `TestWhatCountsAsAChangeOfDefinitions`. `interop`: the cut-over of `TestMigrateBetweenDrovers`, and of its twins with RabbitMQ.
 
 ## Cost
 
-The source spends up to a tenth of its time on exports. New users and policies still wait for the next run.
+The source spends up to a tenth of its time on exports. Users and permissions are not compared, and wait for the next run.

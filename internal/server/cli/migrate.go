@@ -38,7 +38,8 @@ again. A kill, or the failure of a node, repeats at most --window messages in ea
 queues that were moving; but a classic queue repeats more if RabbitMQ crashes. Repeats have the
 header ` + migrate.RepeatHeader + `.
 
-It exits with 3 if a definition was refused, or if the source still has messages or consumers.
+It exits with 3 if a definition was refused or has changed at the source meanwhile, or if the source
+still has messages or consumers.
 docs/runbooks/move-from-rabbitmq.md says when to move the clients.`,
 		Example: "  drover migrate --from amqp://admin:PASSWORD@rabbit --from-http http://rabbit:15672 --dry-run",
 		Args:    cobra.NoArgs,
@@ -157,13 +158,20 @@ type migrationTotals struct {
 	queues, pending, consumed, failed int
 	moved, repeats, left              int
 	bytes                             int64
-	// kept tells of the queues that the mover cannot leave yet, and of routes that it cannot copy.
+	// kept tells of the queues that the mover cannot leave yet, and of definitions that the target lacks.
 	kept string
 }
 
 func totalsOf(r migrate.Report) (t migrationTotals) {
 	if r.Trouble != nil {
-		t.kept = fmt.Sprintf("\n  Move no publisher yet, since %v.", r.Trouble)
+		t.kept = fmt.Sprintf("\n  MOVE NO CLIENT YET: %v.", r.Trouble)
+	}
+	if len(r.Changes) > 0 {
+		const shownMax = 3
+		t.kept += fmt.Sprintf("\n  MOVE NO CLIENT YET: the target lacks %s to the source's definitions. Press Ctrl-C for the whole list, and start this command again.", count(len(r.Changes), "change", "changes"))
+		for _, change := range r.Changes[:min(len(r.Changes), shownMax)] {
+			t.kept += "\n    " + printable(change)
+		}
 	}
 	for _, a := range r.Queues {
 		if a.Skipped != "" {
@@ -252,6 +260,8 @@ func (o *operator) concludeMigration(r migrate.Report, took time.Duration, failu
 		return errors.Join(failure, err)
 	case t.failed > 0:
 		return fmt.Errorf("%s could not be moved. Mend the cause before you try again", count(t.failed, "queue", "queues"))
+	case len(r.Changes) > 0:
+		return exitf(exitRefused, "the source's definitions have changed during this run. Run this again before you move any more clients")
 	case t.pending > 0:
 		return exitf(exitRefused, "the source still has messages or consumers in %s. Move its clients, and run this again", count(t.pending, "queue", "queues"))
 	case len(r.Refused) > 0:
@@ -315,4 +325,5 @@ func (o *operator) printFindings(r migrate.Report, refusedHeading string) {
 	section("Notes:", r.Notes)
 	section("--follow refuses to start:", r.Obstacles)
 	section(refusedHeading, r.Refused)
+	section("The target lacks these changes, which were made at the source during this run:", r.Changes)
 }

@@ -51,7 +51,9 @@ type Report struct {
 	// Notes lists what works, but may surprise.
 	Notes  []string  `json:"notes"`
 	Queues []Account `json:"queues"`
-	// Trouble, during a run, says why the target may lack routes that the source has gained.
+	// Changes lists how the source's definitions differ from those that the run has copied.
+	Changes []string `json:"changes"`
+	// Trouble says why Changes may be out of date.
 	Trouble error `json:"-"`
 }
 
@@ -168,9 +170,9 @@ type Job struct {
 	Config
 	// source is what the source has exported, and definitions what the target is given.
 	source, definitions definitions
-	// existing is what the target had exported before the run.
-	existing definitions
-	listed   []listed
+	// existing is what the target had exported before the run, and target what it exported after the copy.
+	existing, target definitions
+	listed           []listed
 	// fromProduct and toProduct are what the two brokers are.
 	fromProduct, toProduct product
 	// exactBindings are made over AMQP, and are not among the definitions.
@@ -184,6 +186,7 @@ type Job struct {
 	usesMax map[string]int
 	// sourceUses lowers that at the source, where all vhosts share the limit of one login.
 	sourceUses map[string]int
+	watch      watch
 
 	mu                        sync.Mutex
 	refused, obstacles, notes []string
@@ -191,9 +194,7 @@ type Job struct {
 	importNotes []string
 	// targetNotes say how queues behave differently at the target, or would.
 	targetNotes []string
-	// lacksAdditions is the error of the last copyAdditions.
-	lacksAdditions error
-	queues         []*queue
+	queues      []*queue
 }
 
 // Survey reads both brokers, and changes neither. The job's report then says
@@ -203,7 +204,7 @@ func Survey(ctx context.Context, c Config) (*Job, error) {
 	for i := range c.Parallel {
 		j.workers = append(j.workers, &worker{job: j, from: link{broker: &j.From, next: i}, to: link{broker: &j.To, next: i}})
 	}
-	for _, step := range []func(context.Context) error{j.findTarget, j.readDefinitions, j.checkAddresses, j.listQueues, j.noteClients, j.countFirst, j.readStatistics, j.leaveSubscribersQueues, j.rehearse} {
+	for _, step := range []func(context.Context) error{j.findTarget, j.notePolicies, j.readDefinitions, j.checkAddresses, j.listQueues, j.noteClients, j.countFirst, j.readStatistics, j.leaveSubscribersQueues, j.rehearse} {
 		if err := cmp.Or(step(ctx), ctx.Err()); err != nil {
 			j.Close()
 			return nil, err
@@ -247,11 +248,7 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := j.bindExactly(ctx); err != nil {
 		return err
 	}
-	endAdditions := func() error { return nil }
-	if j.Follow {
-		endAdditions = j.followAdditions(cleanup)
-	}
-	if err := errors.Join(j.moveAll(ctx), endAdditions()); err != nil {
+	if err := j.moveAll(ctx); err != nil {
 		return err
 	}
 	if interrupted := ctx.Err() != nil && !j.Follow; interrupted {
@@ -260,7 +257,7 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := errors.Join(j.proveCounts(cleanup), j.countTarget(cleanup)); err != nil {
 		return err
 	}
-	return j.countHeld(cleanup)
+	return errors.Join(j.countHeld(cleanup), j.compareDefinitions(cleanup))
 }
 
 // Close ends the job's connections.
@@ -277,7 +274,11 @@ func (j *Job) Close() {
 func (j *Job) Report() Report {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	r := Report{Refused: append([]string{}, j.refused...), Obstacles: append([]string{}, j.obstacles...), Notes: append([]string{}, slices.Concat(j.importNotes, j.notes, j.targetNotes)...), Queues: []Account{}, Trouble: j.lacksAdditions}
+	r := Report{Refused: append([]string{}, j.refused...), Obstacles: append([]string{}, j.obstacles...), Notes: append([]string{}, slices.Concat(j.importNotes, j.notes, j.targetNotes)...), Queues: []Account{}}
+	r.Changes, r.Trouble = append([]string{}, j.watch.changes...), j.watch.failure
+	if orphans := j.watch.orphans; len(orphans) > 0 {
+		r.Notes = append(r.Notes, "The source no longer has these queues, and their copies at the target go on filling. Delete those that no consumer will use: "+strings.Join(orphans, ", ")+".")
+	}
 	for _, q := range j.queues {
 		a := q.Account
 		a.Gone = max(0, a.Found-a.Moved-a.Left)
@@ -341,6 +342,7 @@ func (j *Job) countTarget(ctx context.Context) error {
 
 // moveAll begins with the queues that expire, and then the longest, which would otherwise decide the end alone.
 func (j *Job) moveAll(ctx context.Context) error {
+	defer j.watchDefinitions(ctx)()
 	movable := slices.DeleteFunc(j.chosen(), (*queue).hasFailedForGood)
 	slices.SortStableFunc(movable, func(a, b *queue) int {
 		return cmp.Or(cmp.Compare(min(b.expiry, 1), min(a.expiry, 1)), cmp.Compare(b.Left, a.Left))

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,7 +47,7 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 		return err
 	}
 	w.job.rereadHindrances(ctx, q)
-	if err := w.job.hindranceOf(q); err != nil {
+	if err := cmp.Or(w.job.hindranceOf(q), w.job.checkPolicies(ctx), w.job.newDanger(q)); err != nil {
 		return err
 	}
 	goal := q.Moved + state.Messages
@@ -81,7 +82,7 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 		}
 		isCutShort := q.singles > 0 || q.isKeyed && in.confirmed < in.quota
 		q.singles = max(q.singles-(q.Moved-before), 0)
-		if isCutShort && !q.Withheld && err == nil && ctx.Err() == nil && before < q.Moved && q.Moved < goal {
+		if isCutShort && !q.Withheld && err == nil && w.mayGoOn(ctx, q) && before < q.Moved && q.Moved < goal {
 			continue
 		}
 		if q.lostSource = errors.Is(err, errSourceLost); !q.lostSource {
@@ -98,6 +99,11 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 			return err
 		}
 	}
+}
+
+// mayGoOn reports whether a move may take more than the messages that are under way.
+func (w *worker) mayGoOn(ctx context.Context, q *queue) bool {
+	return ctx.Err() == nil && w.job.newDanger(q) == nil
 }
 
 // unreadable says where the last consumer of a queue was lost.
@@ -151,7 +157,7 @@ func (w *worker) pump(ctx context.Context, q *queue, in *receiver, out *sender) 
 			if err := w.forward(ctx, q, in, batch, out); err != nil {
 				return fmt.Errorf("at the target: %w", err)
 			}
-			if ctx.Err() != nil {
+			if !w.mayGoOn(ctx, q) {
 				in.quota = in.acked + in.window
 			}
 			in.ack(min(in.confirmed, in.quota-in.window))

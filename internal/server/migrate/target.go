@@ -105,6 +105,7 @@ func (j *Job) readTargetsSettings(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	j.target = target
 	for q, danger := range j.judgeTarget(target, byName(queues)) {
 		j.update(func() { q.Error, q.mayRecover = danger, false })
 	}

@@ -1,0 +1,120 @@
+package migrate
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"slices"
+)
+
+// resource names a queue or an exchange. Its kind is a binding's destination_type.
+type resource struct{ kind, vhost, name string }
+
+func (r resource) String() string { return fmt.Sprintf("%s %q in vhost %q", r.kind, r.name, r.vhost) }
+
+func (r resource) path() string { return listed{VHost: r.vhost, Name: r.name}.path() }
+
+func (i item) as(kind string) resource { return resource{kind, i.text("vhost"), i.text("name")} }
+
+// ends returns a binding's source and destination.
+func (i item) ends() (from, to resource) {
+	vhost := i.text("vhost")
+	return resource{"exchange", vhost, i.text("source")}, resource{i.text("destination_type"), vhost, i.text("destination")}
+}
+
+// canonical is the same for two items that differ only in the order of their keys, at any depth.
+func (i item) canonical() string {
+	text, _ := json.Marshal(i) // It was JSON before, so no step fails.
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	var value any
+	_ = decoder.Decode(&value)
+	text, _ = json.Marshal(value)
+	return string(text)
+}
+
+func (d definitions) resources() map[resource]item {
+	all := map[resource]item{}
+	for _, q := range d.items("queues") {
+		delete(q, "type") // export adds it.
+		all[q.as("queue")] = q
+	}
+	for _, x := range d.items("exchanges") {
+		all[x.as("exchange")] = x
+	}
+	return all
+}
+
+// changesBetween lists what differs between two exports of one broker. It leaves out what subscribers declare for themselves:
+// whatever is auto-delete, and whatever comes or goes and is either not durable or a queue that matches skip.
+func changesBetween(before, after definitions, skip *regexp.Regexp) (changes []string) {
+	had, has := before.resources(), after.resources()
+	lasts := func(r resource, i item) bool {
+		isSkipped := r.kind == "queue" && skip != nil && skip.MatchString(r.path())
+		return string(i["auto_delete"]) != "true" && (had[r] != nil && has[r] != nil || string(i["durable"]) != "false" && !isSkipped)
+	}
+	old, latest := before.describe(had, lasts), after.describe(has, lasts)
+	for name, value := range latest {
+		if was, existed := old[name]; !existed {
+			changes = append(changes, name+" is new")
+		} else if was != value {
+			changes = append(changes, name+" has changed")
+		}
+		delete(old, name)
+	}
+	for name := range old {
+		changes = append(changes, name+" was deleted, so delete it at the target too")
+	}
+	slices.Sort(changes)
+	return changes
+}
+
+// describe returns the vhosts, the policies, the resources that last and the bindings that lead to those, by the words that name them.
+func (d definitions) describe(resources map[resource]item, lasts func(resource, item) bool) map[string]string {
+	described := map[string]string{}
+	for _, v := range d.items("vhosts") {
+		described[fmt.Sprintf("vhost %q", v.text("name"))] = ""
+	}
+	for _, p := range d.items("policies") {
+		described[p.as("policy").String()] = p.canonical()
+	}
+	for _, p := range d.items("parameters") {
+		if p.text("component") == "operator_policy" && p.text("name") != ownName { // See liftLimit.
+			described[p.as("operator policy").String()] = p.canonical()
+		}
+	}
+	var reached []resource
+	for r, i := range resources {
+		if lasts(r, i) {
+			described[r.String()], reached = i.canonical(), append(reached, r)
+		}
+	}
+	leadingTo := map[resource][]item{}
+	for _, b := range d.items("bindings") {
+		_, to := b.ends()
+		leadingTo[to] = append(leadingTo[to], b)
+	}
+	for n := 0; n < len(reached); n++ {
+		for _, b := range leadingTo[reached[n]] {
+			from, to := b.ends()
+			terms := item{"routing_key": b["routing_key"], "arguments": b["arguments"]}
+			described[fmt.Sprintf("the binding from %q to %v with %s", from.name, to, terms.canonical())] = ""
+			reached = append(reached, from)
+		}
+		delete(leadingTo, reached[n])
+	}
+	return described
+}
+
+// missingQueues lists the queues that were copied, and that the source no longer has.
+func missingQueues(copied, latest definitions) (paths []string) {
+	has := latest.resources()
+	for _, q := range copied.items("queues") {
+		if r := q.as("queue"); has[r] == nil {
+			paths = append(paths, r.path())
+		}
+	}
+	slices.Sort(paths)
+	return paths
+}

@@ -11,7 +11,7 @@ Three things must hold: the limit, promise 7, and that consumers can make room.
 | Let an ack pass the messages that came before its delivery | A steady publisher always has a later one, which waits behind those. |
 | Admit as many bytes as the waiting acks would free | The held messages can exceed all that the vhost stores, and acks can be undone afterwards. A disk has no such room. |
 | Reject every held message at once | Plain publishers would get errors at each short block. |
-| **Reject those that keep consumers waiting** | Chosen. A written nack is one of the ends that promise 7 names. |
+| **Reject those that keep consumers waiting** | Chosen, except for [messages that may be results](#results-are-kept). |
 
 Only the first and the last were run. The others lost by reasoning.
 
@@ -20,6 +20,20 @@ It acts if an ack waits, if a session with consumers has other work waiting, or 
 
 A parked message takes a ticket at the gate, so later acks wait there, and do not time out. Management requests and the session's end stay behind parked messages, since they could change their fate.
 A session without consumers does get a window of 0, which keeps its messages out of the way of the connection's other sessions.
+
+## Results are kept
+
+At first any unsettled message was rejected, because a written nack is one of the ends that promise 7 names. That was a wrong guess: [Qpid JMS lost 150 of 200 jobs](bugs/rejected-results-lose-their-jobs.md).
+Any delivery that was unsettled when a message arrived may be that message's job. Its ack must not count if Drover gives the message up.
+
+| option | why it lost |
+|---|---|
+| Undo the acks that arrived before the rejection was written | A client that ignores outcomes can also ack after it. |
+| Reject the message, and give back every delivery that may be its job | It keeps more sessions moving. But a worker would do its whole backlog again every few seconds, with no error, for as long as the limit lasts. |
+| Reject nothing | A session that fills its vhost and only then consumes would stand still again. |
+| **Keep a message that arrives while its session has an unsettled delivery** | Chosen, and the only one built. It is decided once, in the message's ticket, and such a message waits as it did in v0.4.0. |
+
+So a session that keeps publishing while it holds deliveries [can still stand still](bugs/possible-result-stops-a-sessions-acks.md).
 
 ## What cannot be mended
 

@@ -13,7 +13,7 @@ A held message stayed at the head of the session's events, and credit waited beh
 ## Fix
 
 The session parks held messages and goes on. If they keep acks or other work of consumers waiting for 3 s, they are rejected. See [the design](../consuming-at-a-limit.md),
-which also says why acks still wait behind a message that was sent settled.
+which also says why acks still wait behind a message that was sent settled, or that [may be a job's result](possible-result-stops-a-sessions-acks.md).
 
 ## Test
 

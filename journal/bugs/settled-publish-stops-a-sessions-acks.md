@@ -13,7 +13,7 @@ Such a message cannot be rejected, and promise 7 lets no ack pass it. So the ack
 
 ## Fix
 
-None yet. [No rule ends every such wait](../consuming-at-a-limit.md#what-cannot-be-mended), but this one could end. A client avoids it by sending unsettled, or by consuming on another connection.
+None yet. [No rule ends every such wait](../consuming-at-a-limit.md#what-cannot-be-mended), but this one could end. A client avoids it by consuming on another connection.
 
 ## Test
 

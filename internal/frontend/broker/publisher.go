@@ -46,6 +46,7 @@ type request struct {
 	mandatory, committing bool
 	// unconfirmed says that nobody would hear a nack.
 	unconfirmed bool
+	mayYield    bool // see Ticket.MayYield
 }
 
 // fate is what became of a letter.

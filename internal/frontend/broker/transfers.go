@@ -10,30 +10,39 @@ import (
 // its place ahead of later acks first, and is handed over when it is ready.
 
 // A Ticket is that place. It is never zero, and is used once: by Transfer, RefuseTransfer or CallOffTransfer.
-type Ticket uint64
+type Ticket struct {
+	number   uint64
+	mayYield bool
+}
+
+// MayYield reports whether the message may be rejected rather than wait for room. It may not if its client had an
+// unsettled delivery when it arrived. That could be its job, whose ack would then count without a result.
+func (t Ticket) MayYield() bool { return t.mayYield }
 
 // AnnounceTransfer makes later acks wait for a message.
-func (ch *Channel) AnnounceTransfer() Ticket { return Ticket(ch.settling.addPublish()) }
+func (ch *Channel) AnnounceTransfer() Ticket {
+	return Ticket{number: ch.settling.addPublish(), mayYield: ch.ledger.prefetched == 0}
+}
 
 // Transfer is Publish, or PublishUnconfirmed for a message that its client has settled. Both are answered with their tag.
 func (ch *Channel) Transfer(t Ticket, m amqp.Message, mandatory, isSettled bool, tag uint64) {
-	ch.publishInTurn(m, request{tag: tag, number: uint64(t), mandatory: mandatory, unconfirmed: isSettled})
+	ch.publishInTurn(m, request{tag: tag, number: t.number, mandatory: mandatory, unconfirmed: isSettled, mayYield: t.mayYield})
 }
 
 // RefuseTransfer stands for a Transfer whose message could not be read or, without a reason, has no room.
 // Later acks depend on it as on any that is refused.
 func (ch *Channel) RefuseTransfer(t Ticket, why *amqp.Error, isSettled bool, tag uint64) {
 	ch.sink.(SessionSink).Refused(why)
-	ch.answered(letter{request: request{tag: tag, number: uint64(t), unconfirmed: isSettled}}, unsaved)
+	ch.answered(letter{request: request{tag: tag, number: t.number, unconfirmed: isSettled}}, unsaved)
 	ch.progressed()
 }
 
 // CallOffTransfer stands for a Transfer whose message will not come. Later acks count only if its client knows that.
 func (ch *Channel) CallOffTransfer(t Ticket, isKnown bool) {
 	if isKnown {
-		ch.settling.resolve(uint64(t))
+		ch.settling.resolve(t.number)
 	} else {
-		ch.settling.drop(uint64(t))
+		ch.settling.drop(t.number)
 	}
 	ch.progressed()
 }
@@ -44,7 +53,8 @@ func (ch *Channel) HoldsUpSettlements() bool { return len(ch.settling.waiting) >
 // HoldsUpOperations reports whether an operation is waiting for its turn.
 func (ch *Channel) HoldsUpOperations() bool { return ch.waitingOperations > 0 }
 
-// RefuseHeld nacks the publishes that wait for room in their vhost or on a disk. It keeps those whose client would not be told.
+// RefuseHeld nacks the publishes that wait for room in their vhost or on a disk.
+// It keeps those whose client would not be told, and those that may be a job's result.
 func (ch *Channel) RefuseHeld() {
 	pb := &ch.publisher
 	if ch.yieldsThrough = ch.settling.lastPublish; !pb.heldForStorage {
@@ -63,7 +73,7 @@ func (ch *Channel) RefuseHeld() {
 
 // yields implements client.
 func (ch *Channel) yields(r request) bool {
-	return ch.isSession && !r.unconfirmed && r.number <= ch.yieldsThrough
+	return r.mayYield && !r.unconfirmed && r.number <= ch.yieldsThrough
 }
 
 // Yields implements session.Yielder.

@@ -12,7 +12,8 @@ import (
 // So a session parks the messages that its connection holds back, and goes on with its other frames.
 //
 // An ack must still wait for the messages before it. If they keep consumers waiting for long, they are rejected, which lets
-// the ack count. A message that its client has settled cannot be rejected, and is kept. journal/consuming-at-a-limit.md has the alternatives.
+// the ack count. A message is kept if its client has settled it, or if it may be the result of a job that was still unsettled.
+// journal/consuming-at-a-limit.md has the alternatives.
 
 const (
 	heldReviewPeriod = time.Second
@@ -33,6 +34,8 @@ type parkedTransfer struct {
 	ticket broker.Ticket
 	event
 }
+
+func (t parkedTransfer) yields() bool { return t.ticket.MayYield() && !t.delivery.isSettled }
 
 // mustFollowParked reports whether e could change what becomes of a parked message, and so cannot run yet.
 func (s *session) mustFollowParked(e *event) bool {
@@ -110,16 +113,16 @@ func (s *session) reviewHeld(isObstructed bool) {
 	}
 }
 
-// rejectHeld rejects the messages that wait for room, wherever they wait, unless their client has settled them.
+// rejectHeld rejects the messages that wait for room, wherever they wait, unless they must be kept.
 func (s *session) rejectHeld() {
 	if s.state != channelOpen {
 		return
 	}
 	s.work.RefuseHeld()
 	parked := s.parked
-	s.parked = slices.DeleteFunc(slices.Clone(parked), func(t parkedTransfer) bool { return !t.delivery.isSettled })
+	s.parked = slices.DeleteFunc(slices.Clone(parked), parkedTransfer.yields)
 	for i := range parked {
-		if t := &parked[i]; !t.delivery.isSettled {
+		if t := &parked[i]; t.yields() {
 			t.message = nil
 			s.handOver(t.link, t.ticket, &t.event)
 		}

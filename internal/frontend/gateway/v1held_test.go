@@ -153,3 +153,34 @@ func TestAnUnroutedResultAfterItsLinksDetachUndoesTheAck(t *testing.T) {
 	p.send(settle(0, 0, accepted))
 	same(t, next[*amqp1.End](p).Error.Condition, amqp1.PreconditionFailed)
 }
+
+// Qpid JMS works like this: it does not wait for a result's outcome, and ignores a rejection.
+func TestAHeldResultIsNotRejectedWhileItsJobsAckCounts(t *testing.T) {
+	for name, acksAtOnce := range map[string]bool{"the ack waits behind it": true, "the ack comes later": false} {
+		t.Run(name, func(t *testing.T) {
+			s, p, job := fillVHost(t)
+			const results = 30 // The workers' advance admits the first few.
+			p.attachReceiver(amqp1.SendUnsettled).send(p.credit(0, 2, false))
+			p.expectMessages(job, job)
+			for range results {
+				p.transfer(amqp1.Transfer{Handle: sending}, data(job+job[100:]))
+			}
+			if p.send(settle(0, 0, accepted)); acksAtOnce {
+				p.send(settle(1, 1, accepted))
+			}
+			time.Sleep(7 * time.Second) // Other messages would be rejected by now.
+			s.ask(t, "DELETE", vhostLimit, "")
+			for answered := uint32(0); answered < results; {
+				outcome := skipTo[*amqp1.Disposition](p)
+				if answered += outcome.Last - outcome.First + 1; outcome.State.Code != amqp1.Accepted {
+					t.Fatalf("a result was given up: %+v", outcome.State)
+				}
+			}
+			if !acksAtOnce {
+				p.send(settle(1, 1, accepted))
+			}
+			p.send(&amqp1.End{})
+			same(t, skipTo[*amqp1.End](p).Error, nil)
+		})
+	}
+}

@@ -60,7 +60,7 @@ func (s *session) transfer(e *event) {
 		return
 	}
 	ticket := l.ticket
-	if l.ticket = 0; ticket == 0 {
+	if l.ticket = (broker.Ticket{}); ticket == (broker.Ticket{}) {
 		ticket = s.work.AnnounceTransfer()
 	}
 	if isUnfinished := e.message == nil && e.err == nil; isUnfinished {

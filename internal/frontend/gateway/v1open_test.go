@@ -36,6 +36,32 @@ func TestASessionEmptiesTheVHostThatHoldsItsSettledPublishes(t *testing.T) {
 	}
 }
 
+func TestASessionEmptiesTheVHostThatHoldsWhatMayBeItsResults(t *testing.T) {
+	known.Bug(t, "possible-result-stops-a-sessions-acks", "the acks have made no room")
+	_, p, job := fillVHost(t)
+	const jobs, held = 3, 30 // The workers' advance admits the first few.
+	p.attachReceiver(amqp1.SendUnsettled).send(p.credit(0, 1000, false))
+	p.expectMessages(job, job, job)
+	for range held {
+		p.transfer(amqp1.Transfer{Handle: sending}, data(job+job[100:]))
+	}
+	p.send(settle(0, jobs-1, accepted))
+	for consumed, answered := uint32(jobs), uint32(0); answered < held; {
+		p.unlessStalled("the acks have made no room", func() {
+			performative, _ := p.frame()
+			switch f := performative.(type) {
+			case *amqp1.Disposition:
+				answered += f.Last - f.First + 1
+			case *amqp1.Transfer:
+				if !f.More {
+					p.send(settle(consumed, consumed, accepted))
+					consumed++
+				}
+			}
+		})
+	}
+}
+
 func TestDeliveriesThatHaveBegunDoNotStarveOtherConsumers(t *testing.T) {
 	known.Bug(t, "unfinished-deliveries-starve-others", "a consumer gets nothing")
 	gateway.ShortenWindowTimeout(t, time.Hour) // On a slow machine, evictions would hide the wait.

@@ -101,7 +101,9 @@ func (q *Queue) othersUnlessEmpty() []*furtherLine {
 // enqueue adds a new message to the line of its priority. One with a key has the default, since it must not pass an older one of that key.
 func (q *Queue) enqueue(m Message, priority Priority) {
 	o := q.settings.Order
-	if p := min(priority.Value, o.MaxPriority); priority.Set && p != o.DefaultPriority && !m.HasKey() {
+	q.ranksImplied = q.ranksImplied || q.isFourth && q.ready()+q.unacked == 0
+	counts := priority.Set || priority.Value != 0 && q.ranksImplied
+	if p := min(priority.Value, o.MaxPriority); counts && p != o.DefaultPriority && !m.HasKey() {
 		q.pushFurther(firstFurtherLine+LineID(p), m)
 		q.diverted++
 	} else {
@@ -109,7 +111,7 @@ func (q *Queue) enqueue(m Message, priority Priority) {
 	}
 }
 
-// Priority is a message's, if it has one.
+// Priority is a message's, if it has one. A Value above zero without Set is implied: it is the default of the message's protocol.
 type Priority struct {
 	Set   bool
 	Value uint8

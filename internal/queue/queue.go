@@ -98,6 +98,9 @@ type Queue struct {
 	// isFourth says that the queue follows the rules of version.Fourth. Its first entry in fourthFormat sets that for good,
 	// since a later leader may not have heard of the version yet.
 	isFourth bool
+	// ranksImplied says that an implied Priority counts. It does from the first time that a message finds the queue
+	// empty under version.Fourth. Before that, it would let a message pass earlier ones of the same publisher.
+	ranksImplied bool
 	// formerSettings, if set, are the last that had a dead-letter exchange.
 	formerSettings *Settings
 

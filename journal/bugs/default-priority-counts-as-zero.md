@@ -12,7 +12,7 @@ A message without a priority got the default of AMQP 0-9-1.
 
 ## Fix
 
-`termsOf` ranks such a message as 4 if it came over AMQP 1.0. Its properties stay as they were, so no reader sees a priority that was not sent. Messages that already wait keep their rank.
+`termsOf` ranks such a message as 4 if it came over AMQP 1.0. Its properties stay as they were, so no reader sees a priority that was not sent. A queue [takes up that rank only when it is empty](upgrade-reorders-messages-without-a-priority.md).
 
 ## Test
 

@@ -171,3 +171,29 @@ func TestAMessageOfAMQP10WithoutAPriorityRanksAsFour(t *testing.T) {
 	r.settle()
 	r.wantQueue("q", "5", "4", "no header", "3")
 }
+
+func TestMessagesOfAMQP10WithoutAPriorityKeepTheirOrderAcrossAnUpgrade(t *testing.T) {
+	r := newRig(t)
+	r.state.Upgrade.Active = version.Third
+	a := r.beginSession(1)
+	a.durable("q", amqp.Table{"x-max-priority": 9})
+	a.send("", "q", "1") // The queue cannot tell it from a message of AMQP 1.0 that came through v0.4.0.
+	a.sendSections("", "q", "2")
+	r.settle()
+	r.state.Upgrade.Active = version.Fourth
+	a.sendSections("", "q", "3")
+	r.settle()
+	worker := r.connect(1)
+	held := []Delivery{*worker.mustGet("q", false), *worker.mustGet("q", false), *worker.mustGet("q", false)}
+	wantStrings(t, "the deliveries", bodies(held), "1", "2", "3")
+	a.sendSections("", "q", "4")
+	r.settle()
+	worker.conn.Close(nil)
+	r.settle()
+	r.wantQueue("q", "1*", "2*", "3*", "4")
+
+	a.sendSections("", "q", "priority 3", amqp1.AppendSection(nil, amqp1.CodeHeader, []any{true, uint8(3)}))
+	a.sendSections("", "q", "5")
+	r.settle()
+	r.wantQueue("q", "5", "priority 3")
+}

@@ -27,7 +27,7 @@ func termsOf(h amqp.Header) (t queue.Terms) {
 	}
 	priority, hasPriority := h.Priority()
 	if !hasPriority && h.HasField(amqp.SectionsField) {
-		priority, hasPriority = amqp1.DefaultPriority, true
+		priority = amqp1.DefaultPriority
 	}
 	t.MessagePriority, t.DelayMillis = queue.Priority{Set: hasPriority, Value: priority}, routing.DelayMillis(h)
 	return t

@@ -1,0 +1,18 @@
+package queue
+
+import "testing"
+
+func TestASnapshotSaysWhetherImpliedPrioritiesCount(t *testing.T) {
+	q := newFourthQueue(t, Settings{}, WorkRules{})
+	for _, want := range []bool{false, true} {
+		state, _, _ := q.Freeze().Encode()
+		restored, err := Restore(state)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if restored.ranksImplied != want {
+			t.Errorf("with %d messages, ranksImplied is %v", q.ready(), restored.ranksImplied)
+		}
+		q.publish("")
+	}
+}

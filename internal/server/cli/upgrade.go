@@ -14,7 +14,9 @@ func upgrade() *cobra.Command {
 		Long: `Raise the cluster's version to the newest that its nodes know, which turns on that release's new features.
 
 Until then the nodes behave as the earlier release does, and any of them can go back to it. Afterwards none can.
-It is refused while a node is down, or runs an earlier release.`,
+It is refused while a node is down, or runs an earlier release.
+
+The command returns once every queue has all its copies, since a new version can give a queue more.`,
 	}
 	timeout := finalize.Flags().Duration("timeout", time.Minute, "how long to wait; the upgrade goes on afterwards")
 	return parent("upgrade", "Finish an upgrade that `drover roll` has carried out",
@@ -29,13 +31,17 @@ func (o *operator) finalize(timeout time.Duration) error {
 	for deadline := time.Now().Add(timeout); ; sleep(o.ctx, 100*time.Millisecond) {
 		var s admin.Status
 		err := o.get(o.ctx, "/v1/status?brief=true", &s)
-		switch v := s.Version; {
-		case err == nil && v.Active == v.Target:
+		v := s.Version
+		switch isRaised := err == nil && v.Active == v.Target; {
+		case isRaised && s.Whole:
 			return o.show(v, func() {
 				o.printf("The cluster has version %d. No node can go back to a release that does not know it.\n", v.Active)
 			})
 		case o.ctx.Err() != nil:
 			return o.ctx.Err()
+		case isRaised && time.Now().After(deadline):
+			return exitf(exitTimedOut, "the cluster has version %d, but some queues lack copies, so a non-durable one may still have one copy. "+
+				"`drover status` says what they wait for. Run this command again to wait longer", v.Active)
 		case time.Now().After(deadline):
 			return exitf(exitTimedOut, "the upgrade is not finalized yet, and goes on. `drover status` says which nodes it waits for")
 		}

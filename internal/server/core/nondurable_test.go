@@ -81,6 +81,33 @@ func TestANonDurableQueueGetsItsCopiesAtTheUpgrade(t *testing.T) {
 	}, underThird)
 }
 
+// `drover upgrade finalize` relies on this.
+func TestAClusterIsNotWholeAfterTheUpgradeUntilNonDurableQueuesHaveTheirCopies(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		here, away := r.nodes[0], r.nodes[2]
+		q := r.declarer(away).create(broker.QueueDeclare{Name: "q"})
+		r.client(here, q).publish("1")
+		r.RunFor(time.Second)
+		r.stop(r.nodes...)
+		r.flags = nil
+		r.start(r.nodes...)
+		r.converge(here)
+		holders, _ := r.holders(q.Group)
+		here, away = except(r.nodes, holders[0])[0], holders[0]
+		r.do(here, meta.Finalize{})
+		r.await("a whole cluster of version 4", func() bool {
+			s := call(r, here, here.Feed.Status)
+			return s.Version.Active >= version.Fourth && s.Whole
+		})
+		r.crash(away)
+		c := r.client(here, q)
+		c.publish("2")
+		if ready := call(r, here, c.queue.Stats).Ready; ready != 2 {
+			r.Errorf("%d of 2 messages are left", ready)
+		}
+	}, underThird)
+}
+
 // A firewall refuses connections too.
 func TestADeclareDeletesNoQueueOfANodeThatRefusesConnections(t *testing.T) {
 	eachSeed(t, 3, func(r *rig) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/raft/cold"
+	"github.com/drover-mq/drover/test/known"
 )
 
 func newFourthQueue(t testing.TB, s Settings, rules WorkRules) *workQueue {
@@ -53,6 +54,21 @@ func TestDropHeadTakesTheOldestOfAllKeys(t *testing.T) {
 	q.reconfigure(Settings{MaxLength: LimitOf(100), DeadLetter: true}, keyAndRetry)
 	q.catchUp()
 	q.expectDeadThrough(1100)
+}
+
+func TestDropHeadTakesTheOldestOfTheRetriesFromBeforeAnUpgrade(t *testing.T) {
+	known.Bug(t, "old-retries-have-no-age", "letter 1 is 3")
+	q := newWorkQueue(t, Settings{MaxLength: LimitOf(3), DeadLetter: true}, WorkRules{Retry: oneSecond})
+	q.do(subscribe)
+	q.publish("", "", "")
+	for _, name := range []string{"3", "2", "1"} {
+		q.settle(Fail, name)
+	}
+	q.spill(pauseLine(1000))
+	q.active = version.Fourth
+	q.reconfigure(Settings{MaxLength: LimitOf(2), DeadLetter: true}, WorkRules{Retry: oneSecond})
+	q.catchUp()
+	q.expectDeadThrough(1)
 }
 
 // pausedAtRandom returns a queue whose messages have failed in a random order, and wait in pages of 50.

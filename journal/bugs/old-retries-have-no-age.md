@@ -1,0 +1,27 @@
+# After an upgrade, `drop-head` can drop the newer of the retries that were already waiting
+
+Status: open
+
+## How it showed
+
+An independent check of applications had ten messages fail in reverse order under v0.4.0, upgraded and finalized while they paused, and published five more. Of 0 to 14, a limit of 10 kept 0 to 4 and 10 to 14.
+
+## Cause
+
+A message that left its line before cluster version 4 [has no ordinal](../drop-head-by-age.md). Such messages go before all later ones, but among themselves in the order of their pauses, as in v0.4.0.
+
+## Fix
+
+None. These were weighed by reading the code, and none was built.
+
+| option | why not |
+|---|---|
+| Order them by their first delivery | v0.4.0 overwrites that number with the time at which the pause ends. |
+| Order them by the index of their entry | It would mend the case in which none has been spilled. A spill replaces the index by an address, and a pause line's addresses are in order of failure. |
+| Drop none of them | The queue would have to drop still newer messages, or exceed its limit without bound. |
+
+So for a spilled message, v0.4.0 has stored nothing that gives its age. The bug ends for a queue once those messages have left it.
+
+## Test
+
+`queue`: `TestDropHeadTakesTheOldestOfTheRetriesFromBeforeAnUpgrade`, which is expected to fail.

@@ -114,7 +114,7 @@ func TestEqualDelaysAreExportedInOrderWithWhatIsLeft(t *testing.T) {
 func TestEveryPriorityIsExported(t *testing.T) {
 	q := newOrderedQueue(t, 1, Order{MaxPriority: 5, DefaultPriority: 2})
 	for n := range 200 {
-		q.publish(n, Terms{MessagePriority: Priority{true, uint8(n % 7)}})
+		q.publish(n, Terms{MessagePriority: Priority{Set: true, Value: uint8(n % 7)}})
 	}
 	q.requireExportsAll(t)
 }

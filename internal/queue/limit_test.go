@@ -136,7 +136,7 @@ func TestDropHeadWaitsForNoPageThatWasGivenUp(t *testing.T) {
 
 func TestDropHeadWithRetriesGoesByAgeWhateverThePriority(t *testing.T) {
 	q := newFourthQueue(t, Settings{Order: Order{MaxPriority: 9}, MaxLength: LimitOf(2), DeadLetter: true}, WorkRules{Retry: oneSecond})
-	ranked := func(p uint8) Command { return q.message("", Terms{MessagePriority: Priority{true, p}}) }
+	ranked := func(p uint8) Command { return q.message("", Terms{MessagePriority: Priority{Set: true, Value: p}}) }
 	q.do(ranked(1), ranked(9), Command{Verb: Get})
 	q.settle(Fail, "2")
 	q.do(ranked(5), ranked(9), ranked(9))

@@ -49,7 +49,7 @@ func TestTheHighestPriorityComesFirstAndThenTheOldest(t *testing.T) {
 		for range 400 {
 			switch q.rnd.IntN(5) {
 			case 0, 1:
-				p, counts := Priority{q.rnd.IntN(4) > 0, uint8(q.rnd.IntN(8))}, uint8(seed%6)
+				p, counts := Priority{Set: q.rnd.IntN(4) > 0, Value: uint8(q.rnd.IntN(8))}, uint8(seed%6)
 				if p.Set {
 					counts = min(p.Value, 5)
 				}
@@ -121,8 +121,8 @@ func TestADelayedMessageLeavesOnTime(t *testing.T) {
 // Celery's ladder of queues with TTLs met this: its retries have another priority than its new tasks.
 func TestAHighPriorityDoesNotKeepALowOneFromExpiring(t *testing.T) {
 	q := newOrderedQueue(t, 1, Order{MaxPriority: 31, DefaultPriority: 4})
-	q.publish(0, Terms{MessagePriority: Priority{true, 9}})
-	q.publish(1, Terms{MessagePriority: Priority{true, 0}, TTLMillis: LimitOf(100)})
+	q.publish(0, Terms{MessagePriority: Priority{Set: true, Value: 9}})
+	q.publish(1, Terms{MessagePriority: Priority{Set: true, Value: 0}, TTLMillis: LimitOf(100)})
 	q.publish(2, Terms{TTLMillis: LimitOf(200)})
 	for ready := 2; ready > 0; ready-- {
 		for q.loadAll() {
@@ -140,10 +140,10 @@ func TestAReturnedMessageExpiresBehindAReturnedOneOfAHigherPriority(t *testing.T
 	for defaultPriority := range uint8(6) {
 		q := newOrderedQueue(t, 1, Order{MaxPriority: 5, DefaultPriority: defaultPriority})
 		for number, terms := range []Terms{
-			{MessagePriority: Priority{true, 5}},
-			{MessagePriority: Priority{true, 3}, TTLMillis: LimitOf(300)},
-			{MessagePriority: Priority{true, 1}, TTLMillis: LimitOf(200)},
-			{MessagePriority: Priority{true, 1}, TTLMillis: LimitOf(100)}, // It is never delivered, and must wait for the one before.
+			{MessagePriority: Priority{Set: true, Value: 5}},
+			{MessagePriority: Priority{Set: true, Value: 3}, TTLMillis: LimitOf(300)},
+			{MessagePriority: Priority{Set: true, Value: 1}, TTLMillis: LimitOf(200)},
+			{MessagePriority: Priority{Set: true, Value: 1}, TTLMillis: LimitOf(100)}, // It is never delivered, and must wait for the one before.
 		} {
 			q.publish(number, terms)
 		}

@@ -1,6 +1,10 @@
 package queue
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/wire"
+)
 
 // Priorities and delays need more than one line of ready messages. A queue makes each further line
 // when it first needs it, and keeps it, since a line remembers which addresses it has used.
@@ -102,8 +106,10 @@ func (q *Queue) othersUnlessEmpty() []*furtherLine {
 func (q *Queue) enqueue(m Message, priority Priority) {
 	o := q.settings.Order
 	q.ranksImplied = q.ranksImplied || q.isFourth && q.ready()+q.unacked == 0
-	counts := priority.Set || priority.Value != 0 && q.ranksImplied
-	if p := min(priority.Value, o.MaxPriority); counts && p != o.DefaultPriority && !m.HasKey() {
+	if q.ranksImplied && priority.Implied != 0 {
+		priority = Priority{Set: true, Value: priority.Implied}
+	}
+	if p := min(priority.Value, o.MaxPriority); priority.Set && p != o.DefaultPriority && !m.HasKey() {
 		q.pushFurther(firstFurtherLine+LineID(p), m)
 		q.diverted++
 	} else {
@@ -111,10 +117,27 @@ func (q *Queue) enqueue(m Message, priority Priority) {
 	}
 }
 
-// Priority is a message's, if it has one. A Value above zero without Set is implied: it is the default of the message's protocol.
+// Priority is a message's, if it has one.
 type Priority struct {
 	Set   bool
 	Value uint8
+	// Implied is the default of the message's protocol, if the message has no priority. Otherwise it is zero.
+	Implied uint8
+}
+
+// append puts Implied in place of a Value that is not Set, where v0.4.0 ignores it.
+func (p Priority) append(b []byte) []byte {
+	if p.Set {
+		return append(wire.Bool(b, true), p.Value)
+	}
+	return append(wire.Bool(b, false), p.Implied)
+}
+
+func readPriority(r *wire.Reader) Priority {
+	if r.Bool() {
+		return Priority{Set: true, Value: r.Byte()}
+	}
+	return Priority{Implied: r.Byte()}
 }
 
 // A place is a rank, above the number of the message's first delivery. The highest priority has the least rank, and

@@ -192,7 +192,7 @@ func (h *history) publishAtRandom(key string) {
 	id := r.IntN(200)
 	body := append(binary.BigEndian.AppendUint32(nil, h.published), make([]byte, r.IntN(12))...)
 	c := Command{Verb: Publish, Data: amqp.NewMessage("", key, amqp.Properties{MessageID: fmt.Sprint(id)}.Encode(), body), N: uint64(len(body))}
-	c.TTLMillis, c.MessagePriority = Limit{r.IntN(8) == 0, r.Int64N(2000)}, Priority{r.IntN(2) == 0, uint8(r.IntN(5))}
+	c.TTLMillis, c.MessagePriority = Limit{r.IntN(8) == 0, r.Int64N(2000)}, Priority{Set: r.IntN(2) == 0, Value: uint8(r.IntN(5))}
 
 	f := &fact{priority: s.Order.DefaultPriority, bodyBytes: int64(len(body)), expires: Never, isFromThird: h.active < version.Fourth}
 	if s.Work.Rules().OrdersByKey() {

@@ -22,7 +22,7 @@ func randomCommand(rnd *rand.Rand, lastDelivery uint64) Command {
 	case Publish:
 		c.Data, c.TTLMillis = make([]byte, 4+rnd.IntN(9)), Limit{rnd.IntN(4) == 0, rnd.Int64N(50)}
 		if rnd.IntN(2) == 0 {
-			c.MessagePriority, c.DelayMillis = Priority{true, uint8(rnd.IntN(5))}, rnd.Int64N(200)
+			c.MessagePriority, c.DelayMillis = Priority{Set: true, Value: uint8(rnd.IntN(5))}, rnd.Int64N(200)
 		}
 		if rnd.IntN(4) == 0 {
 			c.RefuseIfFull, c.DelayMillis, c.Options = true, 0, []Options{0, StartsRun, ContinuesRun}[rnd.IntN(3)]

@@ -178,7 +178,9 @@ func TestAFailingKeyBlocksOnlyItself(t *testing.T) {
 
 func TestAPriorityOutlastsAPauseAndYieldsToAKey(t *testing.T) {
 	q := newWorkQueue(t, Settings{Order: Order{MaxPriority: 31, DefaultPriority: 4}}, keyAndRetry)
-	ranked := func(key string, p uint8) Command { return q.message(key, Terms{MessagePriority: Priority{true, p}}) }
+	ranked := func(key string, p uint8) Command {
+		return q.message(key, Terms{MessagePriority: Priority{Set: true, Value: p}})
+	}
 	q.do(ranked("", 1), Command{Verb: Get}, ranked("", 9), Command{Verb: Get})
 	q.expect("1", "2")
 	q.settle(Requeue, "1")

@@ -26,10 +26,10 @@ func termsOf(h amqp.Header) (t queue.Terms) {
 		t.TTLMillis = queue.LimitOf(ttl.Milliseconds())
 	}
 	priority, hasPriority := h.Priority()
-	if !hasPriority && h.HasField(amqp.SectionsField) {
-		priority = amqp1.DefaultPriority
-	}
 	t.MessagePriority, t.DelayMillis = queue.Priority{Set: hasPriority, Value: priority}, routing.DelayMillis(h)
+	if !hasPriority && h.HasField(amqp.SectionsField) {
+		t.MessagePriority.Implied = amqp1.DefaultPriority
+	}
 	return t
 }
 

@@ -4,10 +4,152 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [amqplib-closes-a-blocked-connection-in-silence](amqplib-closes-a-blocked-connection-in-silence.md) | On a blocked connection, amqplib's close returns normally although its unconfirmed publishes are dropped |
+| [blackout-beside-a-dead-node](blackout-beside-a-dead-node.md) | After a blackout beside a dead node, its queues wait although their majority is back |
+| [dead-target-deletes-a-temporary-queue](dead-target-deletes-a-temporary-queue.md) | A queue with one unreplicated copy is deleted if the target of its move dies while both vote |
+| [drills-node-blocks-the-true-cluster](drills-node-blocks-the-true-cluster.md) | A node from a restore drill that has kept the secret blocks all publishers of the true cluster |
+| [false-metadata-outlives-its-history](false-metadata-outlives-its-history.md) | A node that leaves a second history can keep its copy of that history's metadata |
+| [flood-of-methods-delays-a-timeout](flood-of-methods-delays-a-timeout.md) | A client that floods its channel with methods puts off its own consumer timeout |
+| [forgotten-delayed-exchange-is-not-restored](forgotten-delayed-exchange-is-not-restored.md) | The messages of a delayed exchange that a recovery had forgotten are not restored unaided |
+| [founder-waits-for-a-restarted-newcomer](founder-waits-for-a-restarted-newcomer.md) | A lone founder that reboots with one newcomer in its `--join` waits, unless that has run since it was refused |
+| [guesses-delay-right-logins](guesses-delay-right-logins.md) | Guesses at a password delay that user's right logins from the same address by up to 21 s |
+| [half-taken-parcels-stall-a-full-disk](half-taken-parcels-stall-a-full-disk.md) | With a few MiB free, a retry loop can stop although its messages would fit |
+| [import-takes-a-misspelt-route-in-arguments](import-takes-a-misspelt-route-in-arguments.md) | An import makes a queue whose own limit sheds into a misspelt dead-letter route |
+| [import-widens-a-binding-on-undefined](import-widens-a-binding-on-undefined.md) | A headers binding on the text `undefined` matches any value after a move from RabbitMQ |
+| [island-confirms-for-a-namesake](island-confirms-for-a-namesake.md) | An exclusive queue on a node that was given up can still confirm for its durable namesake |
+| [large-letter-waits-for-room](large-letter-waits-for-room.md) | A dead letter of over half a disk's free space waits until there is room |
+| [large-publishes-outrun-consumers](large-publishes-outrun-consumers.md) | Consumers of large messages fall behind for as long as publishers saturate their queue |
+| [later-queue-takes-a-skipped-policy](later-queue-takes-a-skipped-policy.md) | A queue that is declared later can drop messages under a policy that RabbitMQ would skip |
+| [long-turns-put-off-a-verdict](long-turns-put-off-a-verdict.md) | A node with many long turns can take a silent peer for alive without end |
+| [migrate-from-rabbitmq-strips-amqp-1-0](migrate-from-rabbitmq-strips-amqp-1-0.md) | A move from or to RabbitMQ strips the fields that only AMQP 1.0 has |
+| [move-back-goes-round-a-loop-once](move-back-goes-round-a-loop-once.md) | `move-back` takes a letter back round a retry loop only once |
+| [nested-returns-stay-in-memory](nested-returns-stay-in-memory.md) | Returned messages stay in memory after hundreds of returns that are each ahead of the last |
+| [new-binding-waits-for-a-dead-node](new-binding-waits-for-a-dead-node.md) | A new binding waits about 5 s for a dead node, and each new leader of the metadata begins that wait again |
+| [old-retries-have-no-age](old-retries-have-no-age.md) | After an upgrade, `drop-head` can drop the newer of the retries that were already waiting |
+| [older-route-passes-a-topic-permission](older-route-passes-a-topic-permission.md) | A dead-letter route that is older than a topic permission still passes it |
+| [one-full-disk-refuses-new-queues](one-full-disk-refuses-new-queues.md) | In a cluster of three, one full disk can refuse all new queues, and an import's refused items are still logged |
+| [possible-result-stops-a-sessions-acks](possible-result-stops-a-sessions-acks.md) | At a limit, an AMQP 1.0 session that publishes while it holds deliveries cannot consume its way out |
+| [power-cut-beside-a-dead-node](power-cut-beside-a-dead-node.md) | Beside a dead node, one more power cut can stop queues whose majority runs |
+| [publishes-wait-behind-consumes](publishes-wait-behind-consumes.md) | A worker that publishes stops at its prefetch until its channel's other consumers have started |
+| [records-of-deaths-stall-a-full-disk](records-of-deaths-stall-a-full-disk.md) | On a full disk, a retry loop stops if the records of its backlog's deaths need more room than is free |
+| [restore-reorders-paused-messages](restore-reorders-paused-messages.md) | A restore puts messages that waited for a retry behind newer ones |
+| [settled-publish-stops-a-sessions-acks](settled-publish-stops-a-sessions-acks.md) | At a limit, an AMQP 1.0 session that sends its messages settled cannot consume its way out |
+| [stopped-import-refuses-unroutable-results](stopped-import-refuses-unroutable-results.md) | A stopped import refuses messages that its bindings will not route either |
+| [unacked-deliveries-are-undercounted](unacked-deliveries-are-undercounted.md) | Many unacknowledged deliveries take a node past its memory limit |
+| [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
 | [retries-stall-a-full-vhost](retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
 
 | fixed | |
 |---|---|
+| [abandoned-grant-undoes-a-revocation](abandoned-grant-undoes-a-revocation.md) | An abandoned grant undid a later revocation that had been answered |
+| [ack-counts-behind-an-untold-result](ack-counts-behind-an-untold-result.md) | An ack counted although its result was lost untold, over AMQP 1.0 |
+| [amqp-1-0-values-break-pika](amqp-1-0-values-break-pika.md) | A NaN or an early time from AMQP 1.0 made pika drop its connection |
+| [backup-keeps-a-lost-historys-bodies](backup-keeps-a-lost-historys-bodies.md) | After a restore of disks, a backup kept the lost history's messages |
+| [backup-lacks-a-job-and-its-result](backup-lacks-a-job-and-its-result.md) | A complete backup lacked both a job and its result |
+| [capped-link-goes-unreported](capped-link-goes-unreported.md) | Status said `ok` beside a node whose link was capped |
+| [cells-end-a-transactions-atomicity](cells-end-a-transactions-atomicity.md) | More cells lowered the size up to which a transaction is atomic |
+| [client-writes-the-brokers-headers](client-writes-the-brokers-headers.md) | The broker believed its own headers when a client had written them |
+| [commit-ok-before-the-ack-is-saved](commit-ok-before-the-ack-is-saved.md) | `tx.commit-ok` came before the ack was saved, if no result had a route |
+| [commit-passes-max-stored-bytes](commit-passes-max-stored-bytes.md) | A transaction with one ack stored twelve times its vhost's `max-stored-bytes` |
+| [commit-to-a-fanout-exhausts-memory](commit-to-a-fanout-exhausts-memory.md) | One small transaction took a node to twice its memory limit |
+| [crash-blame-drops-a-pollers-good-jobs](crash-blame-drops-a-pollers-good-jobs.md) | `x-crash-blames: oldest` dropped all good jobs of a poller, or of a channel with two consumers |
+| [default-priority-counts-as-zero](default-priority-counts-as-zero.md) | AMQP 1.0's default priority counted as 0 |
+| [delete-drops-a-commits-result](delete-drops-a-commits-result.md) | A delete with `if-empty` and a commit both succeeded, and the job and its result were gone |
+| [deleted-queue-confirms-for-its-successor](deleted-queue-confirms-for-its-successor.md) | A deleted queue with one copy confirmed messages for its durable successor |
+| [distinct-ids-count-as-one](distinct-ids-count-as-one.md) | De-duplication took distinct IDs for one, and dropped confirmed messages |
+| [drain-ends-while-messages-wait](drain-ends-while-messages-wait.md) | A drain of an AMQP 1.0 link ended empty while messages waited |
+| [drain-gives-a-zone-the-metadata](drain-gives-a-zone-the-metadata.md) | A drain gave one zone the metadata's majority, and status said `ok` |
+| [drop-head-drops-newer-messages](drop-head-drops-newer-messages.md) | With keys or retries, `drop-head` dropped new messages and kept old ones |
+| [due-retries-wait-behind-other-keys](due-retries-wait-behind-other-keys.md) | Retries that were due waited behind other keys' whole backlogs |
+| [dynamic-target-outlasts-its-session](dynamic-target-outlasts-its-session.md) | A dynamic target's queue outlasted its session |
+| [fast-clock-makes-prune-delete-new-backups](fast-clock-makes-prune-delete-new-backups.md) | One backup from a fast clock made `prune` delete the newer ones |
+| [finalize-returns-before-the-copies](finalize-returns-before-the-copies.md) | `upgrade finalize` said that it was done while non-durable queues had one copy |
+| [first-cell-keeps-the-whole-memory-plan](first-cell-keeps-the-whole-memory-plan.md) | A node that gained cells while it ran planned its memory twice |
+| [five-copies-bar-a-replacement](five-copies-bar-a-replacement.md) | One queue that asked for five copies barred the replacement of a dead machine |
+| [follow-copies-a-queue-without-its-policy](follow-copies-a-queue-without-its-policy.md) | `migrate --follow` copied a new queue without its policy |
+| [follow-leaves-orphans-of-short-lived-queues](follow-leaves-orphans-of-short-lived-queues.md) | `migrate --follow` left a bound copy of each short-lived queue |
+| [follow-lets-a-new-queue-expire](follow-lets-a-new-queue-expire.md) | A queue that was declared during `migrate --follow` expired at both brokers |
+| [follow-moves-under-a-dropped-policy](follow-moves-under-a-dropped-policy.md) | `migrate --follow` moved messages under a TTL that the source had dropped |
+| [follow-never-copies-some-new-bindings](follow-never-copies-some-new-bindings.md) | `migrate --follow` never copied a binding that one export had without its exchange |
+| [follow-refuses-live-publishes](follow-refuses-live-publishes.md) | `migrate --follow` made the target refuse publishes of applications that had moved |
+| [forgotten-routes-drop-after-a-wait](forgotten-routes-drop-after-a-wait.md) | After a recovery of the metadata, letters whose route it had forgotten were dropped when a timer ran out |
+| [founder-waits-for-the-newcomer-it-refused](founder-waits-for-the-newcomer-it-refused.md) | A lone founder that had refused a newcomer waited for good after a reboot with that node in its `--join` |
+| [full-queue-refuses-a-commits-repeat](full-queue-refuses-a-commits-repeat.md) | A full queue confirmed a repeat, but refused a commit of that same repeat |
+| [full-vhost-holds-direct-replies](full-vhost-holds-direct-replies.md) | A full vhost held direct replies, so its responder could not empty it |
+| [full-vhost-stops-a-sessions-consumers](full-vhost-stops-a-sessions-consumers.md) | A full vhost stopped the consumers of an AMQP 1.0 session, and so never emptied |
+| [gateways-believe-stale-records](gateways-believe-stale-records.md) | A node without a copy acted on a queue's old record, so move-back moved nothing and senders attached to a deleted queue |
+| [global-prefetch-breaks-a-keys-order](global-prefetch-breaks-a-keys-order.md) | A global prefetch let the rest of a key's run pass its start |
+| [http-publish-passes-the-limits](http-publish-passes-the-limits.md) | A publish over HTTP passed the limit on size and the memory alarm |
+| [idle-queue-reports-expired-ids](idle-queue-reports-expired-ids.md) | An idle queue reported its IDs as remembered long after their window |
+| [idle-sockets-stop-the-log](idle-sockets-stop-the-log.md) | Sockets that never logged in took the log's file descriptors, and the disk was blamed |
+| [import-claims-everything](import-claims-everything.md) | An import said "Everything was taken over" of a file that it had garbled, or read in part |
+| [import-misreads-rabbitmqctl](import-misreads-rabbitmqctl.md) | The manual's own import refused every vhost with a limit, and never exited with 0 |
+| [import-sheds-into-a-misspelt-route](import-sheds-into-a-misspelt-route.md) | An import set a limit whose dead-letter route had a misspelt name |
+| [keyed-backlog-stops-its-workers](keyed-backlog-stops-its-workers.md) | A keyed backlog that had spent its memory stopped its own workers, gets and purges |
+| [killed-publisher-keeps-its-connection](killed-publisher-keeps-its-connection.md) | A killed client without heartbeats kept its connection for as long as its publishes waited |
+| [large-delivery-limit-never-ends](large-delivery-limit-never-ends.md) | A delivery limit of 65,535 or more was never reached |
+| [large-letter-blocks-its-target](large-letter-blocks-its-target.md) | A dead letter larger than its target's byte limit blocked that target for good, under `reject-publish-dlx` |
+| [late-commit-repeats-its-result](late-commit-repeats-its-result.md) | A late commit stored its result again, and got `tx.commit-ok` |
+| [late-write-undoes-a-backup](late-write-undoes-a-backup.md) | A late write undid a verified backup |
+| [letter-repeats-unflagged-after-a-gap](letter-repeats-unflagged-after-a-gap.md) | After a salvage, a dead letter that its target had refused came again without the flag |
+| [letters-restored-without-their-route](letters-restored-without-their-route.md) | Letters were restored without their route, and dropped |
+| [links-charge-the-wrong-messages](links-charge-the-wrong-messages.md) | A detach charged messages that its client had not seen, and a settled link never charged an oversized one |
+| [maintenance-gathers-a-majority](maintenance-gathers-a-majority.md) | During a zone's maintenance, queues got their majority in one of the others |
+| [management-link-misleads-rabbitmqs-clients](management-link-misleads-rabbitmqs-clients.md) | The management link refused RabbitMQ's Python client, and told its Go client of an unbind that had not happened |
+| [migrate-crowds-applications](migrate-crowds-applications.md) | `migrate` did not count the connections that applications held under its login |
+| [migrate-evicts-at-rabbitmq](migrate-evicts-at-rabbitmq.md) | `migrate` made RabbitMQ drop messages that others had published |
+| [migrate-fails-on-ordinary-setups](migrate-fails-on-ordinary-setups.md) | `migrate` failed on a property named `CC`, under a rule for passwords, and with `--ca-file` |
+| [migrate-leaves-an-orphan](migrate-leaves-an-orphan.md) | `migrate` made a subscriber's auto-delete queue at the target, where it filled for ever |
+| [migrate-misses-a-new-binding](migrate-misses-a-new-binding.md) | A binding that was made at the source during `migrate --follow` was missing when the publishers moved |
+| [migrate-stalls-on-a-pause](migrate-stalls-on-a-pause.md) | One paused retry, or the keys of a former policy, stalled `migrate` |
+| [migrate-strips-hidden-headers](migrate-strips-hidden-headers.md) | A move between two Drovers lost the fields of AMQP 1.0 and the keys of `BCC` |
+| [migrate-trusts-old-statistics](migrate-trusts-old-statistics.md) | `migrate` exited with 0 while RabbitMQ still held messages |
+| [migrate-uses-up-attempts](migrate-uses-up-attempts.md) | `migrate` used up delivery attempts, and the source dropped a backlog |
+| [missed-deletion-has-a-false-remedy](missed-deletion-has-a-false-remedy.md) | A queue whose deletion a recovery had missed stayed blocked, and status said that this passes by itself |
+| [move-back-miscounts](move-back-miscounts.md) | `move-back` moved three letters a hundred times each, flagged an ordinary message, and gave no reason for retries |
+| [move-is-taken-back-for-its-own-bytes](move-is-taken-back-for-its-own-bytes.md) | A move that fitted was taken back, because its copy counted twice while it was fetched |
+| [non-durable-queues-lose-confirms](non-durable-queues-lose-confirms.md) | Non-durable queues lost confirmed messages in a pause or a cut, stalled responders, and repeated committed jobs |
+| [one-vhosts-ids-block-another](one-vhosts-ids-block-another.md) | One vhost's remembered IDs blocked another vhost's queue |
+| [outage-leaves-follow-holding-a-vhost](outage-leaves-follow-holding-a-vhost.md) | After a node's outage, `migrate --follow` was refused by its own hold on a vhost |
+| [outage-strands-a-shovels-messages](outage-strands-a-shovels-messages.md) | An outage of over 30 s stranded messages in RabbitMQ's shovel |
+| [pause-puts-off-elections](pause-puts-off-elections.md) | After a pause beside a dead node, queues with a majority elected no leader for minutes |
+| [peek-at-many-headers-exhausts-memory](peek-at-many-headers-exhausts-memory.md) | A peek or an HTTP get at many small headers took a node past its memory limit |
+| [policy-drops-what-rabbitmq-keeps](policy-drops-what-rabbitmq-keeps.md) | A policy that RabbitMQ would skip dropped a backlog |
+| [preview-counts-other-moves](preview-counts-other-moves.md) | A drain's preview counted the moves of another drain |
+| [prune-deletes-a-running-backup](prune-deletes-a-running-backup.md) | A prune deleted running backups, and counted on damaged ones |
+| [prune-trusts-the-store](prune-trusts-the-store.md) | `prune` deleted every backup after an odd answer, and `restore` took an older one |
+| [publish-waits-for-an-ack-that-waits-for-it](publish-waits-for-an-ack-that-waits-for-it.md) | A publish waited half a second for an ack that was waiting for company |
+| [recover-names-too-late-a-time](recover-names-too-late-a-time.md) | `recover` called a copy complete up to a time after messages that it lacked had been confirmed |
+| [recover-too-soon-after-the-metadata](recover-too-soon-after-the-metadata.md) | Straight after a recovery of the metadata, `recover --all-blocked` refused some queues and left out others |
+| [recovered-copy-delivers-zeros](recovered-copy-delivers-zeros.md) | A recovered copy delivered the zeros of a salvage as part of a message |
+| [recovery-flips-a-queues-rules](recovery-flips-a-queues-rules.md) | A recovery of the metadata flipped queues' de-duplication, keys, timeouts, retries and yielding |
+| [recreate-empty-ignores-a-forgotten-node](recreate-empty-ignores-a-forgotten-node.md) | `--recreate-empty` emptied a queue that a forgotten node held whole |
+| [redeclared-queue-closes-its-consumer](redeclared-queue-closes-its-consumer.md) | A queue that was declared anew closed its consumer's connection, and blamed a lost majority |
+| [refused-bindings-fill-a-full-disk](refused-bindings-fill-a-full-disk.md) | Bindings and policies that a full disk refused were still logged, and took its last room |
+| [refused-consume-deletes-an-auto-delete-queue](refused-consume-deletes-an-auto-delete-queue.md) | A consume that was refused deleted an auto-delete queue |
+| [rejected-results-lose-their-jobs](rejected-results-lose-their-jobs.md) | At a limit, an AMQP 1.0 worker's results were rejected and its acks counted |
+| [republish-loses-messages](republish-loses-messages.md) | `republish` reported messages that were dropped as repeats, pushed live ones out, and stripped fields |
+| [republished-delayed-messages-dropped-as-repeats](republished-delayed-messages-dropped-as-repeats.md) | A de-duplicating queue dropped the delayed messages of `republish` |
+| [republished-jobs-stall-a-full-vhost](republished-jobs-stall-a-full-vhost.md) | In a full vhost, a worker that published its jobs again stopped for good |
+| [restore-drops-results-for-a-delayed-exchange](restore-drops-results-for-a-delayed-exchange.md) | A restore dropped the results that were bound for a delayed exchange |
+| [restore-is-not-safe-to-repeat](restore-is-not-safe-to-repeat.md) | A repeated restore skipped some queues, filled others twice, and lost limits |
+| [restore-locks-itself-out](restore-locks-itself-out.md) | `--overwrite-definitions` replaced the password that the restore was using |
+| [restore-repeats-letters-on-their-way](restore-repeats-letters-on-their-way.md) | A restore gave targets letters and results that they had had |
+| [restore-treats-messages-as-new](restore-treats-messages-as-new.md) | A restore gave messages a new TTL, or dropped them as repeats |
+| [restored-copies-have-no-vhost](restored-copies-have-no-vhost.md) | After a restart or a move, a backlog was charged to no vhost |
+| [restored-drained-voters-erase](restored-drained-voters-erase.md) | Restored voters that had been drained erased what they had confirmed |
+| [retries-stall-on-full-disks](retries-stall-on-full-disks.md) | On full disks, a retry loop or one job that was published again stopped its worker |
+| [retry-is-sent-to-its-holder](retry-is-sent-to-its-holder.md) | After a fence and a retry elsewhere, a consumer was sent a message that it still held |
+| [slow-backup-stops-commits](slow-backup-stops-commits.md) | A slow backup stopped commits for up to 20 s |
+| [sound-backups-are-called-damaged](sound-backups-are-called-damaged.md) | Sound backups were called damaged, or could not be made or restored |
+| [sound-copy-calls-itself-old](sound-copy-calls-itself-old.md) | A sound copy answered that its disk was old, if it was asked in the middle of a sync |
+| [stale-page-deletes-a-successor](stale-page-deletes-a-successor.md) | The console's deletion of a vhost, a queue or an exchange could take one that had been made anew |
+| [timers-run-during-a-restore](timers-run-during-a-restore.md) | Timers ran while a restore filled its queues |
+| [upgrade-reorders-messages-without-a-priority](upgrade-reorders-messages-without-a-priority.md) | An upgrade reordered the messages of one AMQP 1.0 publisher |
+| [waiting-letters-stop-commits-on-full-disks](waiting-letters-stop-commits-on-full-disks.md) | On full disks, a queue's waiting dead letters stopped all of its transactions |
+| [waiting-messages-exhaust-memory](waiting-messages-exhaust-memory.md) | Busy keys and returned messages took a node past its memory limit, also after a restart |
+| [way-back-changes-a-queue](way-back-changes-a-queue.md) | The way back to RabbitMQ took a queue's dead-letter route, keys and de-duplication without a word |
+| [worker-gets-twice-its-prefetch](worker-gets-twice-its-prefetch.md) | A worker got up to twice its prefetch while other clients came and went |
 | [dead-workers-commit-keeps-its-job](dead-workers-commit-keeps-its-job.md) | A worker that had gone kept its job while its commit waited |
 | [failed-commit-charges-the-other-jobs](failed-commit-charges-the-other-jobs.md) | A commit that got 404 charged the prefetched jobs and never its own |
 | [flags-that-mean-more-or-less](flags-that-mean-more-or-less.md) | An empty `--rack` selected more nodes, and a repeated `--arguments` dropped the first |

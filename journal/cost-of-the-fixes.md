@@ -1,0 +1,18 @@
+# What the fixes after v0.4.0 cost
+
+Several fixes touch the path of a publish. A message takes 8 more bytes, its header is searched for reserved names, a confirm updates two counters, and every atomic commit has a fourth entry.
+We timed `e20a5c5b` and `e21ce47c` in turn, three times each, on a machine with 32 cores that ran nothing else. The fixes were measured only together. No run had a violation.
+
+| | `e20a5c5b` | `e21ce47c` | medians |
+|---|---|---|---|
+| `saturate-1-queue`, thousands a second | 239, 265, 276 | 254, 281, 262 | 0.99 |
+| `saturate-keys`, thousands a second | 189, 184, 183 | 165, 183, 167 | **0.91** |
+| `BenchmarkCommits`, one worker, jobs a second | 384, 395, 369 | 315, 332, 319 | **0.83** |
+| the same with 64 workers | 6,689, 7,451, 7,097 | 5,264, 5,772, 5,730 | **0.81** |
+| `drain-rack`, seconds | 2.90, 2.88, 2.67 | 2.14, 2.47, 2.24 | 0.78 |
+| its p99 on nodes that stay, ms | 19.6, 18.2, 18.2 | 19.8, 15.2, 17.8 | 0.98 |
+
+The scenarios ran with `--set steady=5s --set settle=0s`.
+
+Transactions lose about a fifth, which is what [one more entry in four](commits-fail-closed.md) should cost. Order by key loses about a tenth. We keep both.
+We did not look for the reason why the drain is quicker. Non-durable queues have [their own figures](replicating-non-durable-queues.md).

@@ -35,7 +35,7 @@ func TestAResultIsExpectedAmidOthersUntilItIsWithdrawn(t *testing.T) {
 func TestSteadyCommitsDoNotKeepAQueueFromExpiring(t *testing.T) {
 	q := new(Queue)
 	q.settings.Expires, q.settings.DeadLetter = 10*time.Second, true
-	for n := uint64(1); q.unusedDeadline() > q.nowMillis && n < 100; n++ {
+	for n := uint64(1); q.UnusedDeadline() > q.nowMillis && n < 100; n++ {
 		q.nowMillis += 1000
 		q.vet(vetOf(n, 5))
 		q.noteArrived(resultOf(vetOf(n-1, 5)))

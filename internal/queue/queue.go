@@ -252,7 +252,7 @@ func (q *Queue) finishEntry() {
 	q.dispatch()
 	q.passOn()
 	isDeserted := q.reviewDesertion(q.inUse())
-	if isDeserted || q.hasPassedOnAllDelays() || q.unusedDeadline() <= q.nowMillis {
+	if isDeserted || q.hasPassedOnAllDelays() || q.UnusedDeadline() <= q.nowMillis {
 		q.seal()
 	}
 }
@@ -537,7 +537,7 @@ const Never = math.MaxInt64
 // one, would make something expire.
 func (q *Queue) Deadline() int64 {
 	_, due := q.nextToExpire()
-	due = min(q.ttlDeadline(due), q.unusedDeadline(), q.forgetDeadline())
+	due = min(q.ttlDeadline(due), q.UnusedDeadline(), q.forgetDeadline())
 	if q.settings.Order.Delays && !q.IsStill() {
 		_, leaves := q.nextToLeave()
 		due = min(due, leaves)
@@ -545,9 +545,9 @@ func (q *Queue) Deadline() int64 {
 	return min(due, q.workDeadline())
 }
 
-// unusedDeadline spares a queue that has dead messages to pass on: a delay
+// UnusedDeadline spares a queue that has dead messages to pass on: a delay
 // queue's TTL and expiry are often close together. More may die as soon as their page is loaded.
-func (q *Queue) unusedDeadline() int64 {
+func (q *Queue) UnusedDeadline() int64 {
 	if q.settings.Expires <= 0 || q.IsStill() || q.inUse() || q.leaving() > 0 || q.sealed || q.owesLetters() {
 		return Never
 	}

@@ -60,6 +60,7 @@ func (m *Mesh) takeEcho(k *link, h *header, now time.Duration) {
 			m.searcher.favourite = k
 		}
 		k.progressAt = now
+		k.reached(h.echo+roundTrip, now)
 		k.answered(now)
 	}
 	k.echo = h.echo
@@ -108,6 +109,7 @@ func (m *Mesh) tick() {
 		expected := k.down || k.doubted(now) || k.kept(now) && !m.spares(k, now)
 		switch {
 		case !expected:
+			k.reachedAt = now
 			k.answered(now)
 		case late > beatPeriod:
 			k.quietSince = now

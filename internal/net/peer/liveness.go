@@ -70,6 +70,10 @@ type health struct {
 	lastRedial time.Duration
 	scoutedAt  time.Duration
 
+	reachedAt   time.Duration // progressAt, less the time for which the peer held the stamp
+	outUntil    time.Duration // when the last outage ended
+	polledUntil time.Duration // until then, OutSince is taken to be asking
+
 	awaiting []awaited // see WhenAnswered, in order of time
 
 	delay       delay
@@ -188,12 +192,30 @@ func (m *Mesh) Since(n ident.Node) time.Duration {
 	return m.loop.Now()
 }
 
-// Silence is how long n has been overdue with an answer. Under overload that can be many seconds before it is down.
-func (m *Mesh) Silence(n ident.Node) time.Duration {
-	if k := m.links[n]; k != nil && k.asked {
-		return max(m.loop.Now()-k.quietSince-askAfter-m.stretch(k), 0)
+// OutageMin is how long a peer must be out of reach for OutSince to tell.
+const OutageMin = 2 * time.Second
+
+// OutSince reports whether n has been out of reach for OutageMin, until now or until some time after t. It need not
+// have been down. This asks n for an answer, and must be called at least every OutageMin/2, or a quiet link may count too.
+func (m *Mesh) OutSince(n ident.Node, t time.Duration) bool {
+	k, now := m.links[n], m.loop.Now()
+	if n == m.Self() || k == nil {
+		return false
 	}
-	return 0
+	k.polledUntil = now + OutageMin
+	m.AnsweredSince(n, now)
+	return k.outUntil > max(t, 0) || now-k.reachedAt >= OutageMin
+}
+
+// reached notes a round trip that shows the link to have worked at some time.
+func (k *link) reached(at, now time.Duration) {
+	if now-k.reachedAt >= OutageMin {
+		k.outUntil = now
+	}
+	if now >= k.polledUntil {
+		at = now // Unasked, a peer may hold a stamp for a whole idle beat.
+	}
+	k.reachedAt = max(k.reachedAt, at)
 }
 
 // HeardAt is when any frame last came from n, or zero.
@@ -264,7 +286,7 @@ func (m *Mesh) Broken(addr string, refused bool) {
 
 func (m *Mesh) activate(k *link) {
 	if !k.active {
-		k.active = true
+		k.active, k.reachedAt = true, m.loop.Now()
 		k.answered(m.loop.Now())
 		m.active = append(m.active, k)
 		m.tryKnownDetour(k)

@@ -64,6 +64,8 @@ type leader struct {
 	doubt   doubt
 	// isListed says that it is among Host.expiring, and isCutOff that a majority was silent at the last look.
 	isListed, isCutOff bool
+	// reviewedAt is the time of that look. The first reaches back, for an outage that an earlier leader had yet to record.
+	reviewedAt time.Duration
 
 	letters    *letters   // nil unless there are dead messages
 	results    *letters   // likewise for the results of commits
@@ -94,7 +96,7 @@ type leader struct {
 // lately. The other askers get a link, so that they hear of the next leader.
 func newLeader(m *Machine, askers []asker) *leader {
 	l := &leader{Machine: m, term: m.group.Term(), expiryMillis: queue.Never}
-	l.stepNow = l.step
+	l.stepNow, l.reviewedAt = l.step, l.now()-reopenWindow
 	l.takeover = m.clock.beginTakeover()
 	// A volatile copy that has restarted may have applied entries that its disk never got.
 	if m.volatile() && !m.metLeader || m.state().InGap() {
@@ -180,11 +182,11 @@ func (l *leader) step() {
 		l.wakeBy(l.takeover.until)
 		return
 	}
-	if l.awaitsRecord() {
+	l.watchMajority()
+	if l.awaitsRecord() || l.awaitsMajority() {
 		return
 	}
 	l.watchExpiry()
-	l.watchMajority()
 	l.page()
 	l.propose()
 	l.passLetters()

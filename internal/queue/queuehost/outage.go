@@ -5,12 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 // outageMin is how long a queue must have been out of use for that not to count towards its expiry. A handover takes far less.
-const outageMin = 2 * time.Second
+const outageMin = peer.OutageMin
 
 // recordWait is how long after an outage a leader waits for its queue's record. It must serve even if the metadata is down.
 const recordWait = 3 * time.Second
@@ -70,16 +72,37 @@ func (l *leader) watchMajority() {
 // It makes no entry before the outage has ended, so as not to add to an overload.
 func (h *Host) reviewMajorities() {
 	h.expiring = slices.DeleteFunc(h.expiring, (*leader).deposed)
-	answers := func(m member.Member) bool { return h.mesh.Silence(m.Node) < outageMin }
 	for _, l := range h.expiring {
-		wasCutOff := l.isCutOff
-		if l.isCutOff = !l.group.Config().Majority(answers); l.isCutOff {
-			l.reopenUntil = h.loop.Now() + reopenWindow
-		} else if wasCutOff {
-			l.reopen()
-			l.stepSoon()
-		}
+		l.reviewMajority()
 	}
+}
+
+func (l *leader) reviewMajority() {
+	wasCutOff, since := l.isCutOff, l.reviewedAt
+	stayed := func(m member.Member) bool { return !l.host.mesh.OutSince(m.Node, since) }
+	l.isCutOff, l.reviewedAt = !l.group.Config().Majority(stayed), l.now()
+	if l.isCutOff {
+		l.reopenUntil = l.now() + reopenWindow
+	} else if wasCutOff {
+		l.reopen()
+		l.stepSoon()
+	}
+}
+
+// awaitsMajority reports whether the leader must propose nothing yet, since any entry would end the queue. An outage
+// may just have begun, and the entry would commit after it. The wait ends with a round trip, or else in reopenIfOverdue.
+func (l *leader) awaitsMajority() bool {
+	nowMillis, dueMillis := l.clock.nowMillis(), l.state().UnusedDeadline()
+	if !l.isListed || nowMillis < dueMillis || nowMillis-dueMillis >= outageMin.Milliseconds() {
+		return false
+	}
+	due := l.now() - time.Duration(nowMillis-dueMillis)*time.Millisecond
+	if l.group.Config().Majority(func(m member.Member) bool { return l.host.mesh.AnsweredSince(m.Node, due) }) {
+		l.reviewMajority()
+		return false
+	}
+	l.wakeBy(l.now() + loop.Grain)
+	return true
 }
 
 // slowReopensMax keeps the entries of many idle queues from feeding the overload that makes them slow.

@@ -37,3 +37,54 @@ func TestAnIdleQueueDoesNotExpireByAnOutageThatItsLeaderSitsOut(t *testing.T) {
 		})
 	}
 }
+
+// expiringQueue declares an idle queue with a message, and slows the network 5 s later. It returns a test for the queue's existence.
+func (r *rig) expiringQueue(expires, delay time.Duration) (exists func() bool) {
+	via, usual := r.nodes[0], r.net.Delay
+	q := r.do(via, meta.DeclareQueue{VHost: "/", Name: "q", Durable: true, Args: amqp.Table{"x-expires": expires.Milliseconds()}}).Queue
+	r.client(via, q).publish("m")
+	r.RunFor(5 * time.Second)
+	r.net.Delay = func(from, to string) time.Duration { return delay + usual(from, to) }
+	return func() bool {
+		with, _ := r.holders(q.Group)
+		return len(with) > 0
+	}
+}
+
+func TestAShortOutageStartsTheWaitForExpiryAgain(t *testing.T) {
+	const ms = time.Millisecond
+	for _, delay := range []time.Duration{0, 250 * ms} {
+		for _, from := range []time.Duration{12000 * ms, 20300 * ms, 27700 * ms, 29500 * ms} { // The last spans the deadline.
+			for _, outage := range []time.Duration{2050 * ms, 3000 * ms, 4000 * ms} {
+				t.Run(fmt.Sprint(delay, from, outage), func(t *testing.T) {
+					eachSeed(t, 3, func(r *rig) {
+						exists := r.expiringQueue(30*time.Second, delay)
+						r.RunFor(from - 5*time.Second)
+						r.nodes[0].cut, r.nodes[1].cut = true, true
+						r.RunFor(outage)
+						r.nodes[0].cut, r.nodes[1].cut = false, false
+						if r.RunFor(29 * time.Second); !exists() {
+							r.Fatal("the outage has counted towards the expiry")
+						}
+						if r.RunFor(20 * time.Second); exists() {
+							r.Error("the queue has not expired")
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestASlowNetworkAloneKeepsNoQueueFromExpiring(t *testing.T) {
+	for _, delay := range []time.Duration{0, 250 * time.Millisecond} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			eachSeed(t, 3, func(r *rig) {
+				exists := r.expiringQueue(30*time.Second, delay)
+				if r.RunFor(27*time.Second + 30*delay); exists() {
+					r.Error("the queue has not expired")
+				}
+			})
+		})
+	}
+}

@@ -2,7 +2,7 @@
 image: ""
 imagePullSecrets: []
 
-# Keep five or more. With fewer, a pod that is killed beside a dead one stops every queue
+# Keep five or more. With fewer, a pod that is killed beside a dead one can stop every queue
 # until an operator acts. Six share the copies evenly over three zones.
 replicas: 6
 

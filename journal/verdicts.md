@@ -7,7 +7,8 @@ These are as of `dfc80048`. They come from reading the tree and the records of t
 - An open entry has a test that is expected to fail. "No quick test" says why a row has neither.
 - "No time" means that nobody settled it. It may well be a bug.
 
-The same review listed 46 contradictions between documents. There was no time to give those a verdict here.
+The same review listed 46 contradictions between documents (C). "(run)" marks the eleven that an independent check settled on real processes of v0.4.0.
+C5, C23 and C44 were settled from the code. The rest were settled by comparing the documents, taking the more detailed one, and were not run.
 
 | row | what | verdict | evidence |
 |---|---|---|---|
@@ -27,7 +28,7 @@ The same review listed 46 contradictions between documents. There was no time to
 | K14 | A forgotten node's queues are emptied | fixed | [recreate-empty-ignores-a-forgotten-node](bugs/recreate-empty-ignores-a-forgotten-node.md), by a consent of its own. |
 | K15 | Forgotten routes drop letters | fixed | [forgotten-routes-drop-after-a-wait](bugs/forgotten-routes-drop-after-a-wait.md) |
 | K16 | A firewall gets a queue deleted | fixed | [non-durable-queues-lose-confirms](bugs/non-durable-queues-lose-confirms.md) |
-| K17 | A short outage counts towards `x-expires` | no time | Never staged on a slow network. |
+| K17 | A short outage counts towards `x-expires` | fixed | [short-outage-counts-towards-expiry](bugs/short-outage-counts-towards-expiry.md). Shown only in simulated time. |
 | K18 | A backup lacks job and result | fixed | [backup-lacks-a-job-and-its-result](bugs/backup-lacks-a-job-and-its-result.md) |
 | K19 | Retries stall on full disks | partly fixed | [retries-stall-on-full-disks](bugs/retries-stall-on-full-disks.md). Open: [records-of-deaths-stall-a-full-disk](bugs/records-of-deaths-stall-a-full-disk.md), [half-taken-parcels-stall-a-full-disk](bugs/half-taken-parcels-stall-a-full-disk.md) |
 | K20 | Dense nodes recover slowly | open, no quick test | It needs 62,500 copies on each node, and real processor time. `scenarios/dense-power-cut.yaml` shows it. |
@@ -153,3 +154,49 @@ The same review listed 46 contradictions between documents. There was no time to
 | U30 | `set-aside list` omits a disk | not a bug | An independent check saw it list a disk that had lost its name. |
 | U31 | One slow start, one failed close | no time | |
 | U32 | A panic without its stack | fixed | [panic-hides-its-stack](bugs/panic-hides-its-stack.md) |
+| C1 | A failed sync stops a node | sentence mended | The node tries again. The unit's comment was stale. |
+| C2 | A roll stores nothing | sentence mended | It stores a lease (run). |
+| C3 | An interrupted `move-back` | sentence mended | From version 3 no letter is in both queues (run). |
+| C4 | HTTP speaks only TLS | sentence mended | The two probes answer plain HTTP (run). |
+| C5 | Priorities wait for finalizing | sentence mended | `policy.Queue.Order` reads no version. |
+| C6 | Publishes during an import | sentence mended | The rule is for new exchanges. For those that existed see K23, which is open. |
+| C7 | A commit saves messages first | sentence mended | An atomic one saves both in one entry. The false reason is gone, and the difference was not run again. |
+| C8 | A low disk takes nothing | sentence mended | It takes what fits the floor. |
+| C9 | A nack after 30 s | sentence mended | A publish that is held for room waits. Neither way confirms falsely. |
+| C10 | Fewer than five pods | sentence mended | The risk is a killed pod. See K10. |
+| C11 | Which queues wait after a blackout | open | See K2. The table of sizes is right, and the README understated it. |
+| C12 | A queue resumes unaided | open | See K2 and K10. The promise stands, and is broken. |
+| C13 | A queue goes on at any size | open | The sentence now refers to the table. The waits in that table are K10, and what is left of K3. |
+| C14 | One server at a time | sentence mended | A move passes the vote by joint consensus, which departs from the single-server steps that were asked for. [One section](../docs/raft.md#reserves-bothreserves) says what it does, why, and why that is safe. |
+| C15 | A redeclare with another type | sentence mended | It gets 406 (run). |
+| C16 | A declare's count of consumers | sentence mended | It leaves out those whose node is out of reach. |
+| C17 | `group-prefetch` in a policy | sentence mended | It is honoured (run). |
+| C18 | Which commits confirm an ack | sentence mended | One that is too large to be atomic does too. |
+| C19 | Every flag is a variable | sentence mended | Some must be typed (run). |
+| C20 | Dead nodes in `--join` | sentence mended | They hold up `init`, and the reboot of one or two voters. See K22. |
+| C21 | The manifest equals the chart | sentence mended | It has no volume for the anchor. |
+| C22 | `make test` runs all | sentence mended | The tests of client libraries have a build tag. |
+| C23 | The ledger of room | sentence mended | Package `room` has it, for all cells. |
+| C24 | Six promises | sentence mended | There are seven. |
+| C25 | Stale notes of the promise check | sentence mended | They quoted limits that are gone. No rule has changed. |
+| C26 | What a stranger may read | sentence mended | `/sign-on` too. |
+| C27 | The mover loses nothing | partly fixed | The runbook was right (run). See K1, K13 and K41. The changelog of v0.4.0 stays as it was released. |
+| C28 | Nothing drops by default | sentence mended | An import from RabbitMQ 4 sets its limit, and says so (run). |
+| C29 | `reject-publish` is exact | sentence mended | To refuse a message that is already saved would lose it. |
+| C30 | The size of an atomic commit | sentence mended | The table now points to the bound. See W17. |
+| C31 | Drained nodes hold no data | sentence mended | Set-aside files stay. See W20. |
+| C32 | Switching off after a drain | sentence mended | The help now gives the runbook's steps. |
+| C33 | Repair starts at once | sentence mended | At the same address. |
+| C34 | Maintenance replaces nothing | sentence mended | That is so for copies of queues. A vote in the metadata moves. |
+| C35 | No copy moves in a roll | fixed | Non-durable queues moved (run). From version 4 they stay: see K8. |
+| C36 | An auto-delete queue's 10 s | fixed | See K8. The changelog of v0.4.0 stays as it was released. |
+| C37 | A restored cluster waits | sentence mended | Only on machines that have run since. |
+| C38 | The time of day | open, no quick test | The promise stands. If every copy in reach has rebooted with a wrong clock, a TTL or a window of de-duplication can end early. See W25: that cannot be told from an outage. |
+| C39 | Getting past a permission | partly fixed | See K5. The promise stands. |
+| C40 | A message breaks its consumer | partly fixed | See K7. The promise stands. Deep headers (W24) and small frames still break it, and have no expected failure. |
+| C41 | Every command is safe to repeat | open, no test yet | A second `republish` adds unflagged copies (run). The promise stands, and no fix was tried. |
+| C42 | Exit code 3 | sentence mended | An import or a migration may have done the rest (run). |
+| C43 | A read error erases | sentence mended | The evidence is the drain. |
+| C44 | Unread replies | sentence mended | Both bounds hold (`replyBox.deliver`). |
+| C45 | Confirms within 2 or 3 s | open, no quick test | See K24 and K26. Both promises stand. |
+| C46 | The README's figures | the README is to be mended | Its table mixes runs. Beside RabbitMQ 4.2.5 the rates were 267,000 and 350,000, and the drains of 4.0.5 took 34 and 55 s. |

@@ -13,7 +13,7 @@ case $replicas in
 esac
 
 if [ "$replicas" -lt 5 ]; then
-	echo "Warning: with fewer than five pods, one that is replaced beside a dead one stops every queue until you act." >&2
+	echo "Warning: with fewer than five pods, one that is killed beside a dead one can stop every queue until you act." >&2
 fi
 
 # Ask Drover and not Kubernetes who is surplus, so that a second run finds what a first one left.

@@ -21,7 +21,7 @@ Once a second a node looks at the expiring queues that it leads. If a majority o
 
 ## Cost
 
-Such an outage costs an entry for each of those queues, and they expire later. One of less than about 5 s on a slow network can still go unnoticed.
+Such an outage costs an entry for each of those queues, and they expire later. One of less than about 5 s on a slow network still went unnoticed, which was [mended later](short-outage-counts-towards-expiry.md).
 
 ## Attack
 

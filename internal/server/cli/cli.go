@@ -94,10 +94,11 @@ func (p Program) root() *cobra.Command {
 To try it, run "drover dev".
 
 Every flag is also an environment variable (--secret-file is DROVER_SECRET_FILE)
-and a key in a --config file. The command line wins, then the environment.
+and a key in a --config file, unless its help says otherwise.
+The command line wins, then the environment.
 
 Exit codes: 0 done (also when repeated), 1 error, 2 usage,
-3 refused as unsafe or impossible, 4 timed out while the work goes on.`,
+3 refused as unsafe or impossible, in whole or in part, 4 timed out while the work goes on.`,
 		Version:       admin.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,

@@ -41,7 +41,8 @@ func drain() *cobra.Command {
 		Use:   "drain NODE... | --rack RACK | --zone ZONE",
 		Short: "Retire nodes, dead or alive",
 		Long: `Retire nodes, dead or alive: move every copy off them, then send their clients elsewhere.
-It waits, showing progress. Once it exits with 0, the nodes can be switched off.
+It waits, showing progress. Once it exits with 0, no queue needs the nodes. Before you switch
+them off, let their clients leave and run "drover remove", which checks for set-aside files.
 
 It is refused, with exit code 3, if the other nodes lack room for the copies, or if some queues
 would get a majority in one rack or zone. A dry run exits in the same way.

@@ -99,7 +99,7 @@ On SIGHUP it reads its certificates and its secret again.`,
 	f.StringVar(&cfg.Zone, "zone", "", "the `ZONE` that its rack is in; copies are spread over zones first")
 	f.StringVar(&cfg.DataDir, "data", "", "its data `DIR`, made if missing")
 	f.StringVar(&secretFile, "secret-file", "", "a `FILE` with the secret that all nodes share; during a rotation, FILE.other has a second")
-	f.StringSliceVar(&cfg.Join, "join", nil, "some nodes' peer addresses, as `HOST:PORT,...`; may include itself and dead nodes")
+	f.StringSliceVar(&cfg.Join, "join", nil, "some nodes' peer addresses, as `HOST:PORT,...`; may include itself, and dead nodes once the cluster has three voters")
 	f.StringVar(&cfg.AMQP, "amqp", ":5672", "the `ADDRESS` for AMQP clients")
 	f.StringVar(&cfg.HTTP, "http", ":15672", "the `ADDRESS` for the API, console and metrics")
 	f.StringVar(&cfg.Peer, "peer", ":7672", "the `ADDRESS` for other nodes")

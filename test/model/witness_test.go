@@ -54,6 +54,11 @@ var witnessExamples = []CounterExample{
 		Scene: Scene{Without: WitnessResigns, Voters: 3, Witnesses: true, QuickDisks: true, Prologue: stopAndCopy, Budget: Budget{Proposals: 1, Campaigns: 1}},
 		Trace: "release B C, propose A, append A B 1, restore B, ask B C, campaign B, request-vote B C, append B A 1",
 	},
+	{
+		Name: "LiftsLast", Err: ErrLost,
+		Scene: Scene{Without: LiftsLast, Voters: 3, QuickDisks: true, Prologue: "suspend B A, copy-disk B", Budget: Budget{Proposals: 1, Campaigns: 1}},
+		Trace: "propose A, resume B, append A B 1, restore B, ask B C, campaign B, request-vote B C, append B A 1",
+	},
 }
 
 func TestWitnesses(t *testing.T) {

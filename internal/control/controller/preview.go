@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/placement"
+	"github.com/drover-mq/drover/internal/control/reconcile"
 )
 
 // A drain's duration is estimated from these rates for each node, at the balanced pace. They are what
@@ -130,6 +131,8 @@ func (f *forecast) complete(input survey, p plan) meta.Preview {
 
 func (f *forecast) isLeaving(n meta.Node) bool { return f.leaving[n.ID] }
 
+func (f *forecast) leavesAlive(n meta.Node) bool { return f.leaving[n.ID] && !n.Down }
+
 // addObstacle notes what would keep a group from leaving the selected nodes.
 func (f *forecast) addObstacle(v alike, desired []ident.Node, homeless bool) {
 	switch stuck := f.scene.those(desired, f.isLeaving); {
@@ -141,6 +144,8 @@ func (f *forecast) addObstacle(v alike, desired []ident.Node, homeless bool) {
 	case !v.record.Temporary() && len(f.scene.those(v.record.Holders(), f.isLeaving)) > 0:
 		if b, is := f.scene.leaderless(v.view); is {
 			f.Blocked = v.appendBlocked(f.Blocked, b)
+		} else if down := f.scene.those(desired, isDown); len(down) > 0 && len(f.scene.those(v.voters(), f.leavesAlive)) > 0 {
+			f.Blocked = v.appendBlocked(f.Blocked, blockedFor(v.view, reconcile.MemberDown, down))
 		}
 	}
 }
@@ -170,7 +175,11 @@ func (f *forecast) addQueues(v alike, desired []ident.Node, moves bool) {
 // addExposure notes a group that this drain would leave with its majority in one zone or rack.
 func (f *forecast) addExposure(v alike, desired []ident.Node) {
 	siteOf := func(id ident.Node) meta.Site { n, _ := f.scene.Node(id); return n.Site() }
-	byThisDrain := slices.ContainsFunc(v.record.Desired, func(id ident.Node) bool { return f.leaving[id] })
+	byThisDrain := slices.ContainsFunc(v.record.Desired, func(id ident.Node) bool {
+		n, _ := f.scene.Node(id)
+		losesItAnyway := n.Down && v.record.Group == ident.MetaGroup // See placement.Node.Absent.
+		return f.leaving[id] && !losesItAnyway
+	})
 	if !byThisDrain {
 		return
 	}

@@ -65,3 +65,59 @@ func TestADrainPutsNoMajorityInOneRackForANodesMaintenance(t *testing.T) {
 		}
 	}
 }
+
+func TestARacksMaintenanceGathersNoMajorityInALargeCluster(t *testing.T) {
+	r := newRig(t, 1, 36, 3)
+	r.declare(72)
+	rack := nodeIn(r.converge(10*time.Second), "n2").Rack
+	r.bystander().do(meta.SetMaintenance{Selection: meta.Selection{Racks: []string{rack}}, On: true})
+	for _, name := range strings.Fields("a b c d e f") {
+		r.bystander().do(meta.DeclareQueue{VHost: "/", Name: name, Durable: true})
+	}
+	if r.world.RunFor(2 * time.Second); r.sharedRacks() != "" {
+		t.Errorf("after the declares: %s", r.sharedRacks())
+	}
+	r.bystander().do(meta.Drain{Selection: named("n2"), AllowSharedRacks: true})
+	r.hosts[32].kill()
+	if r.world.RunFor(2 * time.Minute); r.sharedRacks() != "" {
+		t.Errorf("after a drain and a repair: %s", r.sharedRacks())
+	}
+}
+
+func TestTheMetadataTakesANodeInMaintenanceRatherThanShareARack(t *testing.T) {
+	for spare := range 6 {
+		for _, dies := range []bool{false, true} {
+			r := newRig(t, 1, 6, 3)
+			r.declare(1)
+			leaver := r.hosts[(spare+3)%6]
+			r.bystander().do(meta.SetMaintenance{Selection: named(r.hosts[spare].name), On: true})
+			if dies {
+				leaver.kill()
+			} else if refusal := r.preview(named(leaver.name)).Refusal(false); refusal != nil {
+				t.Errorf("the drain of %s: %v", leaver.name, refusal)
+			}
+			if r.world.RunFor(2 * time.Minute); r.sharedRacks() != "" {
+				t.Errorf("without %s: %s", leaver.name, r.sharedRacks())
+			}
+		}
+	}
+}
+
+// The racks have 3, 1 and 2 nodes. The dead one is about to lose its vote anyway.
+func TestTheDrainOfADeadNodeIsNotRefusedForTheMetadata(t *testing.T) {
+	r := newRig(t, 1, 7, 3)
+	r.bystander().do(meta.Drain{Selection: named("n4")})
+	r.converge(10 * time.Second)
+	r.hosts[5].kill()
+	asked := 0
+	for range 40 {
+		if r.world.RunFor(500 * time.Millisecond); !nodeIn(r.status(), "n5").Live {
+			if asked++; r.preview(named("n5")).SharedRacksTotal > 0 {
+				t.Fatal(r.preview(named("n5")).Refusal(false))
+			}
+		}
+	}
+	if asked == 0 {
+		t.Error("n5 was never down")
+	}
+}

@@ -43,11 +43,13 @@ func (c *cluster) choose(q *queue, from index, others set) index {
 			ch.weigh(n)
 		}
 	}
-	if c.room != nil && q.bytes > c.room.mostBytes || c.links != nil && ch.searchNearby() {
+	if c.room != nil && q.bytes > c.room.mostBytes {
 		return ch.best
 	}
-	for _, n := range c.open {
-		ch.weigh(n)
+	if c.links == nil || !ch.searchNearby() {
+		for _, n := range c.open {
+			ch.weigh(n)
+		}
 	}
 	ch.weighClosed()
 	return ch.best

@@ -92,6 +92,25 @@ func (c *cluster) machinesExpected() int {
 	return len(machines)
 }
 
+// shrinkTo drops the irreplaceable members of q. The reconciler gives up no live copy beside
+// a dead one that stays, so with a live one go those that are lost, as long as three members remain.
+func (c *cluster) shrinkTo(q *queue, machines int) {
+	dropsLive := false
+	for m := c.irreplaceable(q, machines); m != none; m = c.irreplaceable(q, machines) {
+		c.leave(q, m)
+		dropsLive = dropsLive || !c.nodes[m].Down
+	}
+	if !dropsLive {
+		return
+	}
+	members := q.members
+	for _, m := range members.all() {
+		if c.nodes[m].Lost && c.nodes[m].Down && q.members.size > 3 {
+			c.leave(q, m)
+		}
+	}
+}
+
 // irreplaceable returns a member whose machine was drained, if q has more members than machines are expected. Otherwise it returns none.
 // A drain is accepted only if the queue can do without that copy: see meta.State.CheckDrain.
 func (c *cluster) irreplaceable(q *queue, machines int) index {

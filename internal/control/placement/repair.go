@@ -49,9 +49,7 @@ func (c *cluster) repair() {
 		for q.members.size > q.copies {
 			c.leave(q, c.leastNeeded(q))
 		}
-		for m := c.irreplaceable(q, machines); m != none; m = c.irreplaceable(q, machines) {
-			c.leave(q, m)
-		}
+		c.shrinkTo(q, machines)
 		if unfit := c.unfit(q); unfit.size > 0 || q.members.size < q.copies {
 			jobs = append(jobs, job{i, q.bytes * int64(count(c.large(q))), unfit.nodes[0]})
 		}

@@ -18,13 +18,7 @@ import (
 // a reboot, and the metadata goes on if a second zone fails and the first returns. See journal/first-to-fail.md.
 func MetaVoters(nodes []Node, current []ident.Node) []ident.Node {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Cell != ident.FirstCell })
-	usable, expected := 0, 0
-	for _, n := range nodes {
-		expected += count(!n.Departing || n.Lost)
-		usable += count(n.open() || !n.Departing && slices.Contains(current, n.ID))
-	}
-	// A dead third voter is better than none: with two, either one is fatal.
-	size := max(MetaSize(usable), min(expected, 3))
+	size := seatsAmong(nodes, current)
 	var absent []ident.Node
 	for i := range nodes {
 		nodes[i].DiskBytes = 0 // The metadata is small, so any node that is not Full can take it.
@@ -33,6 +27,16 @@ func MetaVoters(nodes []Node, current []ident.Node) []ident.Node {
 		}
 	}
 	voters, gathered := seat(nodes, current, size, 0)
+	if gathered && len(voters) > 1 {
+		// A running node in maintenance is better than a majority in one zone or rack.
+		opened := slices.Clone(nodes)
+		for i := range opened {
+			opened[i].Closed = opened[i].Closed && opened[i].Down
+		}
+		if spread, gathered := seat(opened, current, seatsAmong(opened, current), 0); !gathered {
+			return spread
+		}
+	}
 	for _, kept := range current {
 		if gathered && size == maxCopies && slices.Contains(absent, kept) {
 			staying := slices.DeleteFunc(slices.Clone(current), func(id ident.Node) bool { return id != kept && slices.Contains(absent, id) })
@@ -42,6 +46,17 @@ func MetaVoters(nodes []Node, current []ident.Node) []ident.Node {
 		}
 	}
 	return voters
+}
+
+// seatsAmong returns how many voters the metadata can have now.
+func seatsAmong(nodes []Node, current []ident.Node) int {
+	usable, expected := 0, 0
+	for _, n := range nodes {
+		expected += count(!n.Departing || n.Lost)
+		usable += count(n.open() || !n.Departing && slices.Contains(current, n.ID))
+	}
+	// A dead third voter is better than none: with two, either one is fatal.
+	return max(MetaSize(usable), min(expected, 3))
 }
 
 // seat places the metadata, and replaces every Absent voter but the kept one. It reports whether

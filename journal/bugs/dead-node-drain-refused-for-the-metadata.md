@@ -12,7 +12,7 @@ The preview blamed the drain for the new voters, but a dead node loses its vote 
 
 ## Fix
 
-For the metadata, only running nodes count as taken away by a drain.
+For the metadata, only running nodes count as taken away by a drain. A first try asked only the metadata, which learns of a death later than status does.
 
 ## Test
 

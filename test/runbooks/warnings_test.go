@@ -45,6 +45,7 @@ func TestWarnings(t *testing.T) {
 	mend("copies_missing", func() {
 		s.until("drover queues --troubled", "n6")
 		s.run("drover explain QUEUE")
+		s.run("drover queue show", s.fill["QUEUE"])
 		s.run("drover drain", "n6")
 	})
 	s.awaitNoWarning("node_down")

@@ -21,6 +21,23 @@ func (tr *tracker) cannotCarryOn(v *view, id ident.Node) bool {
 	return !v.knowsConfig() || !v.config.Majority(func(m member.Member) bool { return !tr.roster.isDown(m.Node) })
 }
 
+// sourceOfPair returns the node that a queue with one copy is leaving, if the target votes too.
+func (v *view) sourceOfPair() (source ident.Node, both bool) {
+	if !v.knowsConfig() {
+		return 0, false
+	}
+	var oldest member.Member
+	voters := 0
+	for _, m := range v.config.Members {
+		if m.Voter {
+			if voters++; voters == 1 || m.Replica < oldest.Replica {
+				oldest = m
+			}
+		}
+	}
+	return oldest.Node, voters == 2
+}
+
 // owesReport reports whether one of the queue's nodes has gone down since n last reported.
 func (tr *tracker) owesReport(v *view, n *node) bool {
 	return slices.ContainsFunc(v.record.Holders(), func(id ident.Node) bool {

@@ -11,9 +11,34 @@ import (
 )
 
 func TestATemporaryQueueOutlastsATargetThatDiesWhileBothVote(t *testing.T) {
-	known.Bug(t, "dead-target-deletes-a-temporary-queue", "the queue was deleted")
-	r := newRigUnder(version.Third, t, 8, 8, 4)
-	source := r.hosts[6]
+	r, _, target := interruptedMove(t)
+	target.kill()
+	if r.world.RunFor(2 * time.Minute); len(r.queues(meta.QueueQuery{}).Queues) == 0 {
+		t.Error("the queue was deleted, although the node that it was leaving has run throughout")
+	}
+}
+
+func TestATemporaryQueueGoesWithASourceThatDiesWhileBothVote(t *testing.T) {
+	r, source, _ := interruptedMove(t)
+	source.kill()
+	if r.world.RunFor(2 * time.Minute); len(r.queues(meta.QueueQuery{}).Queues) != 0 {
+		t.Error("the queue was kept")
+	}
+}
+
+func TestADrainEndsThoughATargetDiesWhileBothVote(t *testing.T) {
+	known.Bug(t, "dead-target-stops-a-temporary-queue", "the drain still waits")
+	r, source, target := interruptedMove(t)
+	target.kill()
+	if r.world.RunFor(2 * time.Minute); nodeIn(r.status(), source.name).State != "drained" {
+		t.Error("the drain still waits")
+	}
+}
+
+// interruptedMove holds the move of a temporary queue at the step in which both nodes vote.
+func interruptedMove(t *testing.T) (r *rig, source, target *host) {
+	r = newRigUnder(version.Third, t, 8, 8, 4)
+	source = r.hosts[6]
 	source.do(meta.DeclareQueue{VHost: "/", Name: "q"})
 	r.converge(time.Second)
 	g := r.group("q")
@@ -21,14 +46,11 @@ func TestATemporaryQueueOutlastsATargetThatDiesWhileBothVote(t *testing.T) {
 	source.do(meta.Drain{Selection: named(source.name)})
 	r.world.RunFor(time.Second)
 	record := r.queues(meta.QueueQuery{}).Queues[0].Record
-	target := r.byID[record.Desired[0]]
+	target = r.byID[record.Desired[0]]
 	g.config.Members = append(g.config.Members, member.Member{Replica: g.config.NextReplica, Node: target.id(), Voter: true})
 	g.config.Version, g.config.NextReplica = g.config.Version+1, g.config.NextReplica+1
 	r.handOut(g)
 	source.feed.Changed(g.id)
 	r.world.RunFor(time.Second)
-	target.kill()
-	if r.world.RunFor(2 * time.Minute); target != source && len(r.queues(meta.QueueQuery{}).Queues) == 0 {
-		t.Error("the queue was deleted, although the node that it was leaving has run throughout")
-	}
+	return r, source, target
 }

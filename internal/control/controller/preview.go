@@ -28,6 +28,10 @@ func (in *inspector) preview(drain meta.Drain) (func() any, *meta.Error) {
 		return nil, errNewLeader
 	}
 	leaving, names := selected(nodes)
+	live := map[ident.Node]bool{}
+	for _, n := range nodes {
+		live[n.ID] = !n.Down && in.mesh.Alive(n.ID)
+	}
 	input, s, o := in.tracker.survey(), in.scene(), in.planner.options(true)
 	foresee := func(drain meta.Drain) meta.Preview {
 		for i := range input.nodes {
@@ -38,7 +42,7 @@ func (in *inspector) preview(drain meta.Drain) (func() any, *meta.Error) {
 				n.Departing, n.Lost, n.Draining, n.Retired, n.MayShareRacks = after.Departing, after.Lost, after.Draining, after.Retired, after.MayShareRacks
 			}
 		}
-		f := forecast{scene: s, hasZones: hasSeveralZones(s.Nodes), leaving: leaving, nodes: map[ident.Node]*nodeForecast{}}
+		f := forecast{scene: s, hasZones: hasSeveralZones(s.Nodes), leaving: leaving, live: live, nodes: map[ident.Node]*nodeForecast{}}
 		f.Draining = names
 		f.Begun = !slices.ContainsFunc(nodes, func(n meta.Node) bool { return n.State == meta.Active })
 		return f.complete(input, input.plan(placement.Forecast, o))
@@ -63,6 +67,7 @@ type forecast struct {
 	scene    *scene
 	hasZones bool
 	leaving  map[ident.Node]bool
+	live     map[ident.Node]bool // those of them that status shows as live
 	nodes    map[ident.Node]*nodeForecast
 }
 
@@ -176,8 +181,7 @@ func (f *forecast) addQueues(v alike, desired []ident.Node, moves bool) {
 func (f *forecast) addExposure(v alike, desired []ident.Node) {
 	siteOf := func(id ident.Node) meta.Site { n, _ := f.scene.Node(id); return n.Site() }
 	byThisDrain := slices.ContainsFunc(v.record.Desired, func(id ident.Node) bool {
-		n, _ := f.scene.Node(id)
-		losesItAnyway := n.Down && v.record.Group == ident.MetaGroup // See placement.Node.Absent.
+		losesItAnyway := !f.live[id] && v.record.Group == ident.MetaGroup // See placement.Node.Absent.
 		return f.leaving[id] && !losesItAnyway
 	})
 	if !byThisDrain {

@@ -26,6 +26,9 @@ func (tr *tracker) forfeit(v *view, holders []ident.Node) bool {
 		n := tr.roster.nodes[id]
 		return n != nil && n.Down && (n.Unwanted() && !tr.roster.mayHavePaused(n) || q.Leased() && tr.leaseHasEnded(q, n))
 	}
+	if source, both := v.sourceOfPair(); both && !tr.roster.isDown(source) {
+		return false // It has every message, though it cannot serve until its target returns or it is recovered.
+	}
 	mayHaveIt := func(id ident.Node) bool { return !isGone(id) && !tr.cannotCarryOn(v, id) }
 	return slices.ContainsFunc(holders, isGone) && (!v.pending() || !slices.ContainsFunc(q.Holders(), mayHaveIt))
 }

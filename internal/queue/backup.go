@@ -20,7 +20,7 @@ const (
 	diedReasonMask          = 7
 	// HadWaited says that the stamp has WaitedMillis. It needs fourthFormat.
 	HadWaited Options = 1 << 20
-	// WasOverLimit lets a restored message past a length limit that only refuses. It needs fourthFormat.
+	// WasOverLimit lets a restored message past a length limit, and has it push none out. It needs fourthFormat.
 	WasOverLimit Options = 1 << 21
 )
 
@@ -123,7 +123,11 @@ func (q *Queue) takeForwarded(c *Command, index uint64, offset int) Code {
 	died := Reason(c.Options >> diedReasonShift & diedReasonMask)
 	isResult := died-1 == Committed
 	if !isResult && (died == 0 || died-1 == Waiting || !q.settings.DeadLetter || q.abandoned) {
-		return q.publish(c, index, offset)
+		code := q.publish(c, index, offset)
+		if c.Options&WasOverLimit != 0 && q.isFourth {
+			q.spareExcess()
+		}
+		return code
 	}
 	q.bytes += int64(len(c.Data))
 	m := Message{source: index, Offset: uint32(offset), Length: uint32(len(c.Data)), bodyBytes: uint32(c.N), Redelivered: true, Reason: died - 1}

@@ -151,7 +151,7 @@ func (q *Queue) dropSetAside() bool {
 // is so only while they wait for a Load or a Cull. No client may be given a count that includes them.
 func (q *Queue) HasExcess() bool {
 	s := &q.settings
-	return s.Overflow == DropHead && (s.MaxLength.exceededBy(int64(q.ready())) || s.MaxBytes.exceededBy(q.readyBodyBytes))
+	return s.Overflow == DropHead && (s.MaxLength.exceededBy(int64(q.ready())) || s.MaxBytes.exceededBy(q.readyBodyBytes)) && !q.sparesExcess()
 }
 
 func (q *Queue) dropExcess() {

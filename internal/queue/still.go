@@ -1,6 +1,10 @@
 package queue
 
-import "github.com/drover-mq/drover/internal/base/wire"
+import (
+	"cmp"
+
+	"github.com/drover-mq/drover/internal/base/wire"
+)
 
 // Still is the setting by which a restore holds a queue until it has filled all the others. No message expires or comes due,
 // no dead letter leaves, and the queue does not expire. Clients are served as usual. It needs fourthFormat.
@@ -19,6 +23,8 @@ type stillness struct {
 	totalMillis, sinceMillis int64
 	// hasOwnDelays says that since then it has held a delayed message which no restore brought.
 	hasOwnDelays bool
+	// excessAt is the count of published messages when a restore last took the queue past a limit that drops its head.
+	excessAt uint64
 }
 
 // advance moves the queue's time on.
@@ -35,7 +41,7 @@ func (q *Queue) noteStillness(next Still) {
 	switch {
 	case next == q.settings.Still:
 	case next.IsSet():
-		q.still = &stillness{totalMillis: q.stillMillis(), sinceMillis: q.nowMillis, hasOwnDelays: q.ready() > 0}
+		q.still = &stillness{totalMillis: q.stillMillis(), sinceMillis: q.nowMillis, hasOwnDelays: q.ready() > 0, excessAt: cmp.Or(q.still, new(stillness)).excessAt}
 	default:
 		q.usedMillis = q.nowMillis
 	}
@@ -46,6 +52,19 @@ func (q *Queue) stillMillis() int64 {
 		return 0
 	}
 	return q.still.totalMillis
+}
+
+// spareExcess follows a restored message that the saved queue had under the same limit, which did not count what consumers held.
+func (q *Queue) spareExcess() {
+	if q.HasExcess() {
+		q.still = cmp.Or(q.still, new(stillness))
+		q.still.excessAt = q.published
+	}
+}
+
+// sparesExcess holds from then until the queue takes another message.
+func (q *Queue) sparesExcess() bool {
+	return q.still != nil && q.still.excessAt != 0 && q.still.excessAt == q.published
 }
 
 // IsStill reports whether a restore holds the queue.
@@ -78,12 +97,12 @@ func (s *stillness) append(b []byte) []byte {
 	if b = wire.Bool(b, s != nil); s == nil {
 		return b
 	}
-	return wire.Bool(wire.Int(wire.Int(b, s.totalMillis), s.sinceMillis), s.hasOwnDelays)
+	return wire.Uint(wire.Bool(wire.Int(wire.Int(b, s.totalMillis), s.sinceMillis), s.hasOwnDelays), s.excessAt)
 }
 
 func (r *messageReader) stillness() *stillness {
 	if !r.Bool() {
 		return nil
 	}
-	return &stillness{r.time(0), r.time(0), r.Bool()}
+	return &stillness{r.time(0), r.time(0), r.Bool(), r.Uint()}
 }

@@ -1,6 +1,9 @@
 package routing
 
-import "strings"
+import (
+	"math"
+	"strings"
+)
 
 // topic is a trie of binding keys, one word to an edge. "*" stands for one
 // word and "#" for any number. The empty key has no words.
@@ -78,6 +81,28 @@ func (t *topic) match(m *message, out []Target) []Target {
 		}
 	}
 	return out
+}
+
+// TopicKeys is a set of binding keys. Its zero value is empty.
+type TopicKeys struct{ table Table }
+
+// Add enters a binding key.
+func (k *TopicKeys) Add(key string) {
+	if k.table == nil {
+		k.table = NewTable("topic", nil)
+	}
+	k.table.Add(Binding{Key: key, To: Target{Name: key}})
+}
+
+// Matching returns those that a routing key matches, however many steps that takes.
+func (k *TopicKeys) Matching(key string) (keys []string) {
+	if k.table == nil {
+		return nil
+	}
+	for _, to := range k.table.match(&message{keys: []string{key}, steps: math.MinInt}, nil) {
+		keys = append(keys, to.Name)
+	}
+	return keys
 }
 
 func (t *topic) beginStep() {

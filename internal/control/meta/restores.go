@@ -109,6 +109,8 @@ type NoteFills struct {
 	HasDefined bool
 	// AwaitsRoutes begins a RerouteWait, since the backup was made during one.
 	AwaitsRoutes bool
+	// Releases lets these queues go on, but for those that could expire before the restore ends and their clients are back.
+	Releases bool
 }
 
 // EndRestore releases some of a restore's queues, and closes its record after the last. Repeat it until it changes nothing.
@@ -246,16 +248,16 @@ func (c NoteFills) apply(s *State) (Result, *Error) {
 			for _, r := range alike {
 				delete(r.Fills, g)
 			}
-			s.holdStill(run, q, c.Fills[g])
+			s.enterFill(run, q, c.Fills[g], !c.Releases || q.Settings.Expires > 0)
 		}
 	}
 	return Result{Changed: true}, nil
 }
 
-func (s *State) holdStill(run *RestoreRun, q *Queue, f Fill) {
-	f.VHost, f.Holds = q.VHost, true
+func (s *State) enterFill(run *RestoreRun, q *Queue, f Fill, holds bool) {
+	f.VHost, f.Holds = q.VHost, holds
 	run.put(q.Group, f)
-	s.setStill(q, true)
+	s.setStill(q, queue.Still(holds))
 }
 
 func (s *State) setStill(old *Queue, still queue.Still) {
@@ -335,7 +337,7 @@ func (s *State) heldFromBirth(restorer *RestoreRun, q *Queue) *Queue {
 	if restorer == nil || q.Settings.Expires <= 0 {
 		return q
 	}
-	s.holdStill(restorer, q, Fill{})
+	s.enterFill(restorer, q, Fill{}, true)
 	return s.Record(q.Group)
 }
 

@@ -15,7 +15,7 @@ import (
 const reservedHeaderPrefix = "x-drover-"
 
 var reservedHeaders = []string{
-	trailHeader, copiesHeader, bccHeader, latestHeader, undoneHeader, rejectionsHeader,
+	trailHeader, copiesHeader, bccHeader, latestHeader, undoneHeader, rejectionsHeader, takersHeader,
 	amqp.OriginField, amqp.RestoreField, amqp.MoveField, amqp.SectionsField, amqp.MovingSectionsField,
 }
 
@@ -24,7 +24,7 @@ func (ch *Channel) mayWrite(header string, isMoved bool) bool {
 	switch {
 	case ch.isSession:
 		return header == amqp.SectionsField // The gateway has written it.
-	case header == trailHeader, header == copiesHeader: // They count from the last publish.
+	case header == trailHeader, header == copiesHeader, header == takersHeader: // They count from the last publish.
 		return false
 	case isMoved:
 		return true

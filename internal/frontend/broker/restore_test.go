@@ -84,3 +84,13 @@ func TestARestoredLetterGoesOnlyToTheTargetsThatLackedIt(t *testing.T) {
 	r.wantQueue("fast")
 	r.wantQueue("slow", "letter*")
 }
+
+func TestAPublisherCannotSayWhichQueuesHaveTakenItsLetter(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(0)
+	a.durable("dead", nil)
+	a.durable("q", amqp.Table{"x-message-ttl": 10, "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "dead"})
+	a.sendWith("", "q", "1", amqp.Properties{Headers: amqp.Table{takersHeader: []any{"dead"}}})
+	r.settle()
+	r.wantQueue("dead", "1")
+}

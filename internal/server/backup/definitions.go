@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -292,7 +293,7 @@ func (d *definitions) restorable(existing *definitions, overwrite bool) (*defini
 			return takes(section, it, overwrite)
 		}
 		digest := checksum(fmt.Appendf(nil, "%q %q %q %q", section, it.VHost, it.Component, it.Name))
-		isTaken := takes(section, it, overwrite || existing.begun[digest])
+		isTaken := takes(section, it, overwrite || existing.begun[digest] && it.completes(section, has[section][it.identity]))
 		if isTaken && !bytes.Equal(has[section][it.identity], it.text) {
 			c.defines = append(c.defines, digest)
 		}
@@ -300,6 +301,33 @@ func (d *definitions) restorable(existing *definitions, overwrite bool) (*defini
 		return isTaken
 	})
 	return kept, c
+}
+
+// completes reports whether the cluster's item, if it has one, is what an interrupted import of this one can leave.
+// Any other difference is somebody's later change.
+func (it item) completes(section string, there json.RawMessage) bool {
+	if there == nil || isPolicy(section, it) {
+		return there == nil
+	}
+	var part, whole map[string]any
+	_, _ = json.Unmarshal(there, &part), json.Unmarshal(it.text, &whole) // Both have been read once already.
+	if section != "users" {
+		return isPartOf(part, whole)
+	}
+	lacksOnly := isPartOf(part["limits"], whole["limits"])
+	part["limits"], whole["limits"] = nil, nil
+	return lacksOnly && reflect.DeepEqual(part, whole)
+}
+
+func isPartOf(part, whole any) bool {
+	fields, isObject := part.(map[string]any)
+	others, _ := whole.(map[string]any)
+	for name, field := range fields {
+		if !isPartOf(field, others[name]) {
+			return false
+		}
+	}
+	return isObject || isEmpty(part) || reflect.DeepEqual(part, whole)
 }
 
 // isBare reports whether a vhost has nothing but its name, as the one that a new cluster is founded with.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -12,30 +13,77 @@ import (
 // checkRoutes follows the queues' backlogs. It keeps each queue still whose messages would otherwise be dropped for want of
 // a route that the backup has, or would pass the older ones of their target.
 func (r *restoring) checkRoutes(ctx context.Context) error {
-	existing, err := exportDefinitions(ctx, r.Cluster)
+	existing, present, err := r.surveyOutlets(ctx)
 	if err != nil {
 		return err
 	}
-	saved, now, lacksBacklog := r.defined.routes(), existing.routes(), r.lackingBacklogs()
+	former, err := r.defined.effects()
+	if err != nil {
+		return err
+	}
+	now, lacksBacklog := existing.routes(), r.lackingBacklogs()
+	saved := r.withoutGoneSubscribers(former, now).routes()
 	isMissing := func(h hop) bool { return now.count[h] < saved.count[h] }
-	check := saved.check(func(h hop) bool { return isMissing(h) || lacksBacklog[h] })
+	needsPolicy := func(was, is *outlet) bool {
+		return was != nil && (is == nil || *is != *was) && r.report.Definitions.lacksPolicy[was.vhost]
+	}
+	lacksPolicy := func(h hop) bool { return h.source == "" && needsPolicy(former.outletOf(h), present.outletOf(h)) }
+	check := saved.check(func(h hop) bool { return isMissing(h) || lacksBacklog[h] || lacksPolicy(h) })
+	for h := range present.settings {
+		if present.passesOnUnasked(h) {
+			check.beyond[h] = present.outletOf(h)
+		}
+	}
+	const leftOut = "a policy that was left out. Set that, or add --overwrite-definitions"
 	for _, t := range where(r.targets, func(t *target) bool { return !t.failed }) {
 		fault := check.faultFrom(t.outlet)
 		if fault == nil && t.hasResults {
-			if fault, err = r.faultyAddressee(ctx, t, check.isFaulty); err != nil {
+			if fault, err = r.faultyAddressee(ctx, t, check); err != nil {
 				return err
 			}
 		}
 		switch {
 		case fault != nil && isMissing(*fault):
 			r.awaitRoute(t, fmt.Sprintf("%v, which is missing. Restore the whole vhost, or make that and repeat", fault))
+		case fault != nil && lacksPolicy(*fault):
+			r.awaitRoute(t, fmt.Sprintf("%v to have %s", fault, leftOut))
 		case fault != nil:
 			r.awaitRoute(t, fmt.Sprintf("%v, which lacks some of its own. Finish the restore of that", fault))
-		case t.savedOutlet != nil && (t.outlet == nil || *t.outlet != *t.savedOutlet) && r.report.Definitions.lacksPolicy[t.name.VHost]:
-			r.awaitRoute(t, "a policy that was left out. Set that, or add --overwrite-definitions")
+		case needsPolicy(t.savedOutlet, t.outlet):
+			r.awaitRoute(t, leftOut)
 		}
 	}
 	return nil
+}
+
+// surveyOutlets reads the cluster's definitions. It adds the outlets that an imported policy has given targets since their snapshots.
+func (r *restoring) surveyOutlets(ctx context.Context) (*definitions, *effects, error) {
+	existing, err := exportDefinitions(ctx, r.Cluster)
+	if err != nil {
+		return nil, nil, err
+	}
+	present, err := existing.effects()
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, t := range where(r.targets, func(t *target) bool { return t.name.Name != meta.QuarantineQueue }) {
+		t.outlet = cmp.Or(t.outlet, present.outletOf(hop{Name: t.name, isQueue: true}))
+	}
+	return existing, present, nil
+}
+
+// withoutGoneSubscribers returns the backup's definitions without the bindings of the queues that have ended with their clients,
+// and had nothing to keep or pass on. In another cluster, a queue that is missing may only be waiting for its restore.
+func (r *restoring) withoutGoneSubscribers(former *effects, now *routes) *definitions {
+	hadMessages := map[meta.Name]bool{}
+	for _, q := range r.allSaved {
+		hadMessages[q.Name] = true
+	}
+	return r.defined.filter(func(_ string, it item) bool {
+		h := hop{Name: meta.Name{VHost: it.VHost, Name: it.Destination}, isQueue: it.DestinationType == "queue"}
+		hasGone := r.isSameCluster && former.endsUnused[h] && now.count[h] == 0
+		return !hasGone || hadMessages[h.Name] || former.passesOnUnasked(h) && former.outletOf(h) != nil
+	})
 }
 
 // lackingBacklogs returns the queues that this restore, or another of the same backup, has begun on and not filled.
@@ -53,7 +101,7 @@ func (r *restoring) lackingBacklogs() map[hop]bool {
 }
 
 // faultyAddressee looks at the queues for which a target has transactions' messages.
-func (r *restoring) faultyAddressee(ctx context.Context, t *target, isFaulty func(hop) bool) (*hop, error) {
+func (r *restoring) faultyAddressee(ctx context.Context, t *target, check *routeCheck) (*hop, error) {
 	saved, err := r.newReader(ctx, t.saved)
 	if err != nil {
 		return nil, err
@@ -61,8 +109,12 @@ func (r *restoring) faultyAddressee(ctx context.Context, t *target, isFaulty fun
 	for m := range saved.messages(queue.Leaving, 0) {
 		address, _ := amqp.Message(m.Payload).CutEnvelope()
 		for _, to := range queue.ReadAddress(address).To {
-			if h := hopTo(t.name.VHost, to.Name); isFaulty(h) {
+			h := hopTo(t.name.VHost, to.Name)
+			if check.isFaulty(h) {
 				return &h, nil
+			}
+			if fault := check.faultFrom(check.beyond[h]); fault != nil {
+				return fault, nil
 			}
 		}
 	}

@@ -101,13 +101,13 @@ func (r *restoring) begin(ctx context.Context) error {
 	return err
 }
 
-func (r *restoring) noteFills(ctx context.Context, targets []*target) error {
+func (r *restoring) noteFills(ctx context.Context, targets []*target, releases bool) error {
 	for batch := range slices.Chunk(targets, fillsPerCommand) {
 		fills := map[ident.Group]meta.Fill{}
 		for _, t := range batch {
 			fills[t.Group] = meta.Fill{Saved: t.saved.Group, StaleTerm: t.staleTerm, Stage: t.stage, Again: t.isAgain}
 		}
-		if _, err := r.Cluster.Record(ctx, meta.NoteFills{Number: r.number, Fills: fills}); err != nil {
+		if _, err := r.Cluster.Record(ctx, meta.NoteFills{Number: r.number, Fills: fills, Releases: releases}); err != nil {
 			return err
 		}
 	}
@@ -117,7 +117,7 @@ func (r *restoring) noteFills(ctx context.Context, targets []*target) error {
 // hold enters the targets that exist in the record, and waits until each is still, or another command has filled it.
 func (r *restoring) hold(ctx context.Context) error {
 	targets := where(r.targets, func(t *target) bool { return t.exists() && t.heldAs != t.Group })
-	if err := r.noteFills(ctx, targets); err != nil {
+	if err := r.noteFills(ctx, targets, false); err != nil {
 		return err
 	}
 	return r.watch(ctx, targets, func(t *target, s snapshot) bool {

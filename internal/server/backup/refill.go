@@ -43,8 +43,10 @@ type refill struct {
 	round  queue.Round
 	// next is the position of the first message that the queue is not known to have.
 	next uint64
-	// passesLimit says that the saved queue had these messages under the same limit, and that the excess pushes none out.
+	// passesLimit says that the saved queue had these messages under the same limit.
 	passesLimit bool
+	// endsTTLs says that a TTL would drop a message here, whereas the saved queue would have passed it on.
+	endsTTLs bool
 }
 
 // limits are the settings that bound a queue's length.
@@ -96,7 +98,8 @@ func (r *restoring) restorePart(ctx context.Context, t *target, p queue.Part) er
 func (r *restoring) resume(ctx context.Context, t *target, p queue.Part, saved *reader) error {
 	receipt := t.receipts[p]
 	f := &refill{restoring: r, target: t, part: p, round: receipt.Round, next: position(receipt)}
-	f.passesLimit = !t.limits.dropsHead && t.limits == limitsOf(saved.state) && t.messages <= t.had()
+	f.passesLimit = t.limits == limitsOf(saved.state) && t.messages <= t.had()
+	f.endsTTLs = t.savedOutlet != nil && t.outlet == nil && !r.report.Definitions.lacksPolicy[t.name.VHost]
 	if receipt.Round.Term == 0 || receipt.Refused || isLossy(receipt) != r.AcceptLoss {
 		f.beginRound()
 	}
@@ -126,6 +129,9 @@ func (f *refill) sendAll(ctx context.Context, saved *reader) error {
 			f.Progress.Bytes.Add(int64(len(m.Payload)))
 			skip--
 			continue
+		}
+		if f.endsTTLs {
+			m.TTLMillis = nil
 		}
 		if batch, bytes = append(batch, m), bytes+len(m.Payload); len(batch) < BatchMessages && bytes < batchBytes {
 			continue

@@ -52,7 +52,7 @@ type RestoreReport struct {
 	Gaps     []Gap `json:"gaps,omitempty"`
 	// Waiting are queues that have all of their messages, but no whole route for their dead letters.
 	Waiting []Gap `json:"waiting,omitempty"`
-	// Holds says that its queues stay still, because of some of those or of the gaps.
+	// Holds says that some of those, or of the gaps, stay still. So do its queues that could expire.
 	Holds bool `json:"holds"`
 }
 
@@ -68,6 +68,9 @@ type restoring struct {
 	defined      *definitions
 	allSaved     []*savedQueue
 	awaitsRoutes bool
+	// origin is the cluster that the backup was made of.
+	origin        string
+	isSameCluster bool
 	// number is that of its record. past is by saved queue.
 	number uint64
 	past   map[ident.Group]pastFill
@@ -102,7 +105,7 @@ type target struct {
 // Restore brings back a backup, or a part of it. It changes nothing if it fails with ErrRefused. Otherwise it is safe to repeat,
 // and then goes on where it stopped. Queues that cannot be restored are no error: the report lists them as gaps.
 func (j *Job) Restore(ctx context.Context, s *Summary, o RestoreOptions) (*RestoreReport, error) {
-	r := &restoring{Job: j, RestoreOptions: o, report: RestoreReport{ID: s.ID}}
+	r := &restoring{Job: j, RestoreOptions: o, report: RestoreReport{ID: s.ID}, origin: s.Cluster}
 	wanted, err := r.open(ctx, s)
 	if err != nil {
 		return nil, err
@@ -187,6 +190,7 @@ func (r *restoring) locate(ctx context.Context, audit string) error {
 	if err != nil {
 		return err
 	}
+	r.isSameCluster = catalog.Cluster == r.origin
 	byName := map[meta.Name]Queue{}
 	for _, q := range catalog.Queues {
 		byName[q.Name] = q
@@ -245,6 +249,8 @@ func (t *target) had() int {
 
 func (t *target) exists() bool { return t.remote != nil && !t.deleted }
 
+func (t *target) isUnfinished() bool { return t.failed || t.awaitsRoute }
+
 func (t *target) gap(reason string) Gap { return Gap{t.name.VHost, t.name.Name, reason} }
 
 func (t *target) subject() Selection { return Selection{t.name.VHost, t.name.Name} }
@@ -294,6 +300,10 @@ func (r *restoring) run(ctx context.Context, wanted *definitions) error {
 	define := func(ctx context.Context) error {
 		return r.define(ctx, wanted.filter(func(section string, it item) bool { return !isLogin(section, it) }))
 	}
+	surveyOutlets := func(ctx context.Context) error {
+		_, _, err := r.surveyOutlets(ctx)
+		return err
+	}
 	overwriteLogin := func(ctx context.Context) error {
 		if login := wanted.filter(isLogin); len(login.lists["users"]) > 0 && !r.report.Holds {
 			return r.importAll(ctx, login)
@@ -302,7 +312,7 @@ func (r *restoring) run(ctx context.Context, wanted *definitions) error {
 	}
 	// The queues that exist are held before the import gives their letters a route. A queue's own messages
 	// are older than those that were on their way to it.
-	for _, step := range []func(context.Context) error{r.begin, r.hold, define, r.hold, fill(queue.Queued), r.checkRoutes, fill(queue.Leaving), r.end, overwriteLogin} {
+	for _, step := range []func(context.Context) error{r.begin, r.hold, define, r.hold, surveyOutlets, fill(queue.Queued), r.checkRoutes, fill(queue.Leaving), r.end, overwriteLogin} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -334,10 +344,13 @@ func (r *restoring) define(ctx context.Context, wanted *definitions) error {
 	return r.locate(ctx, fmt.Sprintf("restore %v from %s", r.Selection, r.report.ID))
 }
 
-// end releases the queues if all are filled. Otherwise it records how far each has come.
+// end releases the queues if all are filled. Otherwise it records how far each has come, and releases those that wait for nothing.
 func (r *restoring) end(ctx context.Context) error {
-	if r.report.Holds = slices.ContainsFunc(r.targets, func(t *target) bool { return t.failed || t.awaitsRoute }); r.report.Holds {
-		return r.noteFills(ctx, where(r.targets, (*target).exists))
+	if r.report.Holds = slices.ContainsFunc(r.targets, (*target).isUnfinished); r.report.Holds {
+		if err := r.noteFills(ctx, where(r.targets, func(t *target) bool { return t.exists() && t.isUnfinished() }), false); err != nil {
+			return err
+		}
+		return r.noteFills(ctx, where(r.targets, func(t *target) bool { return t.exists() && !t.isUnfinished() }), true)
 	}
 	if _, err := r.Cluster.Record(ctx, meta.NoteFills{Number: r.number, AwaitsRoutes: r.awaitsRoutes && len(r.targets) > 0}); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"testing"
@@ -137,4 +138,121 @@ func TestAQueueStaysStillIfThePolicyThatRoutesItsLettersIsLeftOut(t *testing.T) 
 	r.queues, r.routing = nil, ""
 	wait := r.declare("wait", queue.Settings{})
 	r.want([]any{len(r.restore(s, RestoreOptions{}).Waiting), wait.labels(), wait.state.IsStill()}, "[1 [m0] true]")
+}
+
+func TestAFullQueueThatDropsItsHeadIsRestoredWhole(t *testing.T) {
+	r, settings := newRig(t), queue.Settings{MaxLength: queue.LimitOf(2)}
+	q := r.declare("q", settings)
+	q.fill("held", 1)
+	q.do(queue.Command{Verb: queue.Get, Consumer: 1})
+	q.fill("m", 2)
+	s := r.take()
+	r.queues = nil
+	q = r.declare("q", settings)
+	r.want([]any{r.restore(s, RestoreOptions{}).Gaps, q.labels(), q.state.IsStill()}, "[[] [held0 m0 m1] false]")
+	snapshot, _, _ := q.state.Freeze().Encode()
+	copied, err := queue.Restore(snapshot)
+	r.must(err)
+	r.want(copied.Length(), "3")
+	q.fill("new", 1)
+	r.want(q.labels(), "[m1 new0]")
+}
+
+func TestAQueueThatCannotBeFilledHoldsOnlyThoseThatNeedIt(t *testing.T) {
+	r := newRig(t)
+	declare := func(limit queue.Limit) []*machine {
+		return []*machine{
+			r.declare("full", queue.Settings{MaxLength: limit}),
+			r.declare("feeder", queue.Settings{DeadLetter: true, DeadLetterKey: "full", ReplacesKey: true}),
+			r.declare("expiring", queue.Settings{Expires: time.Minute}),
+			r.declare("other", queue.Settings{}),
+		}
+	}
+	for _, q := range declare(queue.Limit{}) {
+		q.fill("m", 2)
+	}
+	s := r.take()
+	r.queues = nil
+	queues := declare(queue.LimitOf(1))
+	for range 2 {
+		r.restore(s, RestoreOptions{})
+		for _, q := range queues {
+			r.want([]any{q.name, q.state.IsStill()}, fmt.Sprint([]any{q.name, q.name != "other"}))
+		}
+		r.want(queues[3].labels(), "[m0 m1]")
+	}
+}
+
+func TestATTLThatOnlyRoutedAMessageDoesNotDropItInAnotherQueue(t *testing.T) {
+	for routes, want := range map[bool]string{true: "false", false: "true"} {
+		r := newRig(t)
+		r.declare("retry", queue.Settings{DeadLetter: routes, MessageTTLMillis: queue.LimitOf(5000)}).fill("m", 1)
+		work := r.declare("work", queue.Settings{})
+		r.beforeRestore = func(batch *broker.Restoration) error {
+			r.want(batch.Messages[0].TTLMillis != nil, want)
+			return nil
+		}
+		r.restore(r.take(), RestoreOptions{Selection: Selection{"/", "retry"}, Into: "work"})
+		r.want(work.labels(), "[m0]")
+	}
+}
+
+func TestAQueueStaysStillIfAPolicyFurtherAlongItsRouteIsLeftOut(t *testing.T) {
+	for _, policy := range []string{
+		`"pattern":"^x$","definition":{"alternate-exchange":"amq.fanout"}`,
+		`"pattern":"^jobs$","definition":{"dead-letter-exchange":"amq.fanout"}`,
+	} {
+		r, settings := newRig(t), queue.Settings{DeadLetter: true, DeadLetterExchange: "x"}
+		r.routing = routeToJobs + `"policies":[{"vhost":"/","name":"p",` + policy + `}],`
+		r.declare("wait", settings).fill("m", 1)
+		r.declare("jobs", queue.Settings{})
+		s := r.take()
+		r.queues, r.routing = nil, routeToJobs
+		wait := r.declare("wait", settings)
+		r.declare("jobs", queue.Settings{})
+		r.want([]any{len(r.restore(s, RestoreOptions{}).Waiting), wait.state.IsStill()}, "[1 true]")
+	}
+}
+
+func TestAMissingSubscriberHoldsAQueueOnlyIfItsLettersNeedIt(t *testing.T) {
+	const expires = `"policies":[{"vhost":"/","name":"p","pattern":"^gone$","definition":{"expires":1000}}],`
+	for _, c := range []struct {
+		key, policies, cluster string
+		holds                  bool
+	}{{"metrics.#", "", "first", false}, {"job.*", "", "first", true}, {"#", expires, "first", false}, {"#", expires, "second", true}} {
+		r := newRig(t)
+		r.routing = c.policies + `"bindings":[{"vhost":"/","source":"amq.topic","destination":"gone","destination_type":"queue","routing_key":"` + c.key + `"}],`
+		retry := r.declare("retry", queue.Settings{DeadLetter: true, DeadLetterExchange: "amq.topic", DeadLetterKey: "job.run", ReplacesKey: true})
+		gone := r.declare("gone", queue.Settings{})
+		retry.fill("m", 1)
+		s := r.take()
+		gone.isDeleted, r.routing, r.id = true, c.policies, c.cluster
+		if r.restore(s, RestoreOptions{Selection: Selection{"/", "retry"}, Occupied: Append}); retry.state.IsStill() != c.holds {
+			t.Errorf("%+v: the opposite happened", c)
+		}
+	}
+}
+
+func TestARepeatCompletesAUserButUndoesNoLaterChange(t *testing.T) {
+	read := func(fields string) *definitions {
+		d, err := readDefinitions(json.RawMessage(`{"users":[{"name":"app",` + fields + `}]}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return d
+	}
+	saved := read(`"password_hash":"old","tags":["administrator"],"limits":{"max-connections":10}`)
+	_, first := saved.restorable(&definitions{}, false)
+	for fields, want := range map[string]int{
+		`"password_hash":"old","tags":["administrator"],"limits":{}`:                    1,
+		`"password_hash":"new","tags":["administrator"],"limits":{}`:                    0,
+		`"password_hash":"old","tags":[],"limits":{}`:                                   0,
+		`"password_hash":"old","tags":["administrator"],"limits":{"max-connections":5}`: 0,
+	} {
+		existing := read(fields)
+		existing.begun = map[uint64]bool{first.defines[0]: true}
+		if _, c := saved.restorable(existing, false); c.Replaced["users"] != want {
+			t.Errorf("%s: %d users are replaced", fields, c.Replaced["users"])
+		}
+	}
 }

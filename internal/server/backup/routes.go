@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 )
@@ -58,15 +59,17 @@ func hopTo(vhost, queue string) hop {
 type routes struct {
 	// count is above one for bindings that differ only in their arguments.
 	count map[hop]int
-	// onward has the hops from each exchange, and from the direct ones also by key.
+	// onward has the hops from each exchange, and also by their keys.
 	onward   map[outlet][]hop
 	isDirect map[outlet]bool
+	// topics has the binding keys of each topic exchange.
+	topics map[outlet]*routing.TopicKeys
 	// alternates are by exchange. Those that policies name are under the vhost alone, and count for all of its exchanges.
 	alternates map[outlet][]hop
 }
 
 func (d *definitions) routes() *routes {
-	r := &routes{map[hop]int{}, map[outlet][]hop{}, map[outlet]bool{}, map[outlet][]hop{}}
+	r := &routes{map[hop]int{}, map[outlet][]hop{}, map[outlet]bool{}, map[outlet]*routing.TopicKeys{}, map[outlet][]hop{}}
 	lead := func(exchange, key string, h hop) {
 		r.count[h]++
 		for _, o := range [...]outlet{{vhost: h.VHost, exchange: exchange}, {h.VHost, exchange, key, true}} {
@@ -81,15 +84,24 @@ func (d *definitions) routes() *routes {
 	for _, it := range d.lists["queues"] {
 		lead("", it.Name, hopTo(it.VHost, it.Name))
 	}
-	for _, it := range d.lists["bindings"] {
-		doc := it.routing()
-		key := amqp.ExactText(doc.Key, doc.RawKey)
-		lead(it.Source, key, hop{meta.Name{VHost: it.VHost, Name: it.Destination}, it.DestinationType == "queue", it.Source, key})
+	for _, it := range d.lists["vhosts"] {
+		r.topics[outlet{vhost: it.Name, exchange: "amq.topic"}] = new(routing.TopicKeys)
 	}
 	for _, it := range d.lists["exchanges"] {
 		o, doc := outlet{vhost: it.VHost, exchange: it.Name}, it.routing()
 		r.count[hop{Name: meta.Name{VHost: it.VHost, Name: it.Name}}], r.isDirect[o] = 1, doc.Type == "direct"
 		divert(o, doc.Arguments["alternate-exchange"])
+		if doc.Type == "topic" {
+			r.topics[o] = new(routing.TopicKeys)
+		}
+	}
+	for _, it := range d.lists["bindings"] {
+		doc := it.routing()
+		key := amqp.ExactText(doc.Key, doc.RawKey)
+		lead(it.Source, key, hop{meta.Name{VHost: it.VHost, Name: it.Destination}, it.DestinationType == "queue", it.Source, key})
+		if keys := r.topics[outlet{vhost: it.VHost, exchange: it.Source}]; keys != nil {
+			keys.Add(key)
+		}
 	}
 	for _, it := range d.lists["policies"] {
 		divert(outlet{vhost: it.VHost}, it.routing().Definition["alternate-exchange"])
@@ -137,12 +149,24 @@ func (c *routeCheck) faultFrom(from *outlet) *hop {
 	return c.found[o]
 }
 
-// simplified drops a key that only routing could make use of.
+// simplified drops the key, unless the exchange is a direct or a topic one.
 func (r *routes) simplified(o outlet) outlet {
-	if plain := (outlet{vhost: o.vhost, exchange: o.exchange}); o.exchange != "" && o.exchange != "amq.direct" && !r.isDirect[plain] {
+	if plain := (outlet{vhost: o.vhost, exchange: o.exchange}); o.exchange != "" && o.exchange != "amq.direct" && !r.isDirect[plain] && r.topics[plain] == nil {
 		return plain
 	}
 	return o
+}
+
+// hopsFrom returns those that a message can take from a simplified outlet.
+func (r *routes) hopsFrom(o outlet) (hops []hop) {
+	keys := r.topics[outlet{vhost: o.vhost, exchange: o.exchange}]
+	if keys == nil || !o.hasKey {
+		return r.onward[o]
+	}
+	for _, key := range keys.Matching(o.key) {
+		hops = append(hops, r.onward[outlet{o.vhost, o.exchange, key, true}]...)
+	}
+	return hops
 }
 
 func (c *routeCheck) search(o outlet, seen map[outlet]bool) *hop {
@@ -150,10 +174,10 @@ func (c *routeCheck) search(o outlet, seen map[outlet]bool) *hop {
 		return fault
 	}
 	seen[o] = true
-	if self := (hop{Name: meta.Name{VHost: o.vhost, Name: o.exchange}}); c.count[self] > 0 && c.isFaulty(self) {
+	if self := (hop{Name: meta.Name{VHost: o.vhost, Name: o.exchange}}); o.exchange != "" && c.isFaulty(self) {
 		return &self
 	}
-	lists := [][]hop{c.onward[o]}
+	lists := [][]hop{c.hopsFrom(o)}
 	if o.exchange != "" {
 		lists = append(lists, c.alternates[outlet{vhost: o.vhost, exchange: o.exchange}], c.alternates[outlet{vhost: o.vhost}])
 	}

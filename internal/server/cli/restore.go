@@ -147,6 +147,6 @@ func (o *operator) printRestore(r *backup.RestoreReport, dryRun bool) {
 	o.printGaps("Missing:", r.Gaps)
 	o.printGaps("Waiting:", r.Waiting)
 	if r.Holds {
-		o.printf("No TTL, delay or dead letter moves in its queues until a repeat finishes it. To give it up, run `drover restore release %s`.\n", r.ID)
+		o.printf("No TTL, delay or dead letter moves in those queues, or in any that can expire, until a repeat finishes the restore. To give it up, run `drover restore release %s`.\n", r.ID)
 	}
 }

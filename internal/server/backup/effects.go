@@ -1,0 +1,109 @@
+package backup
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// effects are what the arguments and policies of some definitions make of their queues and exchanges.
+// A backup has no snapshot of an empty queue, so only these say where that would send a letter.
+type effects struct {
+	policies     meta.PolicySets
+	settings     map[hop]queue.Settings
+	exchangeArgs map[hop]amqp.Table
+	// endsUnused has the queues that are deleted once their clients have gone.
+	endsUnused map[hop]bool
+}
+
+// policyFields are those of a policy, or of the value of an operator's.
+type policyFields struct {
+	Pattern    string
+	ApplyTo    string `json:"apply-to"`
+	Priority   int
+	Definition amqp.Table
+}
+
+func (d *definitions) effects() (*effects, error) {
+	e := &effects{meta.PolicySets{}, map[hop]queue.Settings{}, map[hop]amqp.Table{}, map[hop]bool{}}
+	for _, section := range [...]string{"policies", "parameters", "exchanges", "queues"} {
+		for _, it := range d.lists[section] {
+			var err error
+			if isPolicy(section, it) {
+				err = e.addPolicy(it, section == "parameters")
+			} else if section != "parameters" {
+				err = e.declare(it, section == "queues")
+			}
+			if err != nil {
+				return nil, fmt.Errorf("%s: %w", it.describe(section), err)
+			}
+		}
+	}
+	return e, nil
+}
+
+func (e *effects) addPolicy(it item, isOperators bool) error {
+	var doc struct {
+		policyFields
+		Value policyFields
+	}
+	err := json.Unmarshal(it.text, &doc)
+	if isOperators {
+		doc.policyFields = doc.Value
+	}
+	p := policy.Policy{Name: it.Name, Pattern: doc.Pattern, ApplyTo: doc.ApplyTo, Priority: doc.Priority, Definition: doc.Definition, Operator: isOperators}
+	// An upgrade keeps what an older version accepted. The import reports a policy that none accepts.
+	for v := version.Supported.Newest; v >= version.Second; v-- {
+		if compiled, refusal := p.CompileUnder(v); refusal == nil {
+			e.policies[it.VHost] = e.policies[it.VHost].With(compiled)
+			break
+		}
+	}
+	return err
+}
+
+func (e *effects) declare(it item, isQueue bool) error {
+	var doc struct {
+		Durable      bool
+		AutoDelete   bool `json:"auto_delete"`
+		Arguments    amqp.Table
+		RawArguments []byte `json:"amqp_arguments"`
+	}
+	err := json.Unmarshal(it.text, &doc)
+	if doc.RawArguments != nil {
+		err = doc.Arguments.UnmarshalBinary(doc.RawArguments)
+	}
+	h := hop{Name: meta.Name{VHost: it.VHost, Name: it.Name}, isQueue: isQueue}
+	if !isQueue {
+		e.exchangeArgs[h] = doc.Arguments
+		return err
+	}
+	q := policy.Queue{VHost: it.VHost, Name: it.Name, Durable: doc.Durable, AutoDelete: doc.AutoDelete, Args: doc.Arguments}
+	match, _ := e.policies[it.VHost].MatchQueue(q)
+	e.settings[h] = e.policies[it.VHost].Resolve(q, match).Settings
+	e.endsUnused[h] = doc.AutoDelete || e.settings[h].Expires > 0
+	return err
+}
+
+// outletOf returns that of a queue, or an exchange's alternate. It is nil if there is none.
+func (e *effects) outletOf(h hop) *outlet {
+	if h.isQueue {
+		return outletOf(h.VHost, e.settings[h])
+	}
+	match, _ := e.policies[h.VHost].MatchExchange(h.Name.Name)
+	if name, has := e.policies[h.VHost].Alternate(e.exchangeArgs[h], match); has {
+		return &outlet{vhost: h.VHost, exchange: name}
+	}
+	return nil
+}
+
+// passesOnUnasked reports whether letters that reach a queue can leave it again without a consumer.
+func (e *effects) passesOnUnasked(h hop) bool {
+	s := e.settings[h]
+	return s.MessageTTLMillis.Set || s.MaxLength.Set || s.MaxBytes.Set
+}

@@ -40,3 +40,14 @@ Receipts still say how many messages a queue has taken, since only they change t
 A queue that is gone is filled again if somebody deleted it, and not if it expired, since it has then passed its messages on. The metadata can tell those apart, because a delete announces its seal.
 
 `--again` used to start over only with the queues that had all of a backup. After an interruption and a purge it went on in the middle. It now starts over with every queue that an unfinished `--again` has not begun on.
+
+## What a second check changed
+
+The first version held every queue if one was unfinished, and counted every binding of a topic exchange. We had guessed that holding too much was harmless, but a held retry queue is an outage.
+See [the full queue](bugs/one-full-queue-freezes-a-restored-cluster.md) and [the subscriber](bugs/restore-stops-a-live-retry-queue.md).
+
+| option for a full queue that drops its head | verdict |
+|---|---|
+| Stop at the limit | The first version. No repeat could finish without a consumer. |
+| Suspend the limit while the queue is still | Not built. The release would drop the very messages that consumers had held. |
+| **Spare the excess until the next publish** | Chosen. It is one number in the queue's state. The first cluster would have dropped as many once its consumers had gone. |

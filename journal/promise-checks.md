@@ -37,6 +37,7 @@ Each run but that of seed 54376 had 8 of a machine's 32 cores, which other work 
 | ded0932 | 537760278 | 16 | 157 | P31 P94 | none | **After the last fixes.** The first with 159 rows and 93 acts, by an independent check, with the default flags. `backups` ended early, by a fault of the act. [See below.](#the-whole-run-at-ded0932) |
 | 821b765 | 1314525097 | 8 | 157 | P31 P94 | none | On 32 quiet cores, with the default flags. It was started by a developer, and the check itself was unchanged. |
 | f9cd1bc | 25817370 | 8 | 165 | P31 P94 | none | **After the last fixes.** The first with 167 rows and 99 acts, with the default flags. It was started by a developer. A first start ended at once, because pika was not installed. |
+| d2106fa4 | 105508728 | 23 | 191 | P31 P94 | none | The first with 193 rows and 115 acts, by an independent check, with the default flags. All acts were played to their end. **Further fixes came after it.** [See below.](#the-whole-run-at-d2106fa4) |
 
 Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
 All 80 planted violations are caught in the record of seed 11893. So are the 12 that bear on the mended rules and on P96 to P100, in those of seeds 70727 and 210.
@@ -372,6 +373,15 @@ The act now first requires that refusal, with every message still at the source.
 
 The fix that replicates non-durable queues had narrowed P135 and its act to exclusive queues. That follows the manual, but it left no act that kills the node of a subscriber's non-durable queue under a publisher.
 `non-durable-serves` does that now, with the old limit of 20 s. P109 no longer says that such a queue moves at a stop; its rule is the same.
+
+Another 29 older acts were played on 5c5df8fc. With seed 165025543, P31 and P94 broke in `metadata-recovery`, as they always have.
+With seed 3253130961, **P2, P13, P71 and P72 broke in `storm-mixed`, wrongly.** An AMQP 1.0 message without a priority now ranks as 4, as the standard and the manual say, and the judge still ranked it as 0.
+With only that number changed, the same record breaks nothing. Nobody but their author has checked this change or the one to `migrate-exact`.
+
+### The whole run at d2106fa4
+
+It had 8 cores of a busy machine. P31 and P94 broke only in `metadata-recovery`, with [the same figures as before](#the-default-flags): after the blackout, 27 of 31 queues confirmed nothing for 60 s,
+and 297 confirmed messages were not delivered. That is the product's [open wait beside a dead node](blackouts-beside-a-dead-node.md).
 
 ## The reproductions of the known bugs
 

@@ -199,4 +199,4 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | C43 | A read error erases | sentence mended | The evidence is the drain. |
 | C44 | Unread replies | sentence mended | Both bounds hold (`replyBox.deliver`). |
 | C45 | Confirms within 2 or 3 s | open, no quick test | See K24 and K26. Both promises stand. |
-| C46 | The README's figures | the README is to be mended | Its table mixes runs. Beside RabbitMQ 4.2.5 the rates were 267,000 and 350,000, and the drains of 4.0.5 took 34 and 55 s. |
+| C46 | The README's figures | sentence mended | Its table mixes runs. Beside RabbitMQ 4.2.5 the rates were 267,000 and 350,000, and the drains of 4.0.5 took 34 and 55 s. |

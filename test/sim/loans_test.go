@@ -92,6 +92,49 @@ func TestABacklogIsWorkedOffThroughRetriesAtEveryLimit(t *testing.T) {
 	}
 }
 
+// pollEach gets the messages of "work" one by one, and acks them. It publishes the first so many again.
+func (g *guest) pollEach(failures int) {
+	k := g.connectTo(g.vhost, g.nodes[2])
+	k.onPublished = func(uint64, bool) {}
+	var poll func(*broker.Channel)
+	poll = func(ch *broker.Channel) {
+		ch.Get("work", false, func(d *broker.Delivery, err *amqp.Error) {
+			if k.ok(err); d == nil {
+				return
+			}
+			k.send(func(ch *broker.Channel) {
+				ch.Passed(d.Tag)
+				if failures--; failures >= 0 {
+					ch.Publish(amqp.NewMessage("", "work", nil, make([]byte, heavyBytes)), false, 0)
+				} else {
+					g.consumed++
+				}
+				ch.Settle(d.Tag, false, broker.Ack)
+				poll(ch)
+			})
+		})
+	}
+	k.send(poll)
+}
+
+func TestAPollerRetriesAJobOnFullDisks(t *testing.T) {
+	stageNearTheAlarm(t, func(s scene) {
+		const count = 6 << 20 / heavyBytes
+		owner := s.newGuest("owner")
+		owner.declare("work", nil, false)
+		owner.publish("work", count*heavyBytes)
+		s.pass(10 * time.Second)
+		for _, n := range s.nodes {
+			defer s.occupy(n, 2<<20)()
+		}
+		s.pass(5 * time.Second)
+
+		owner.pollEach(1)
+		s.await("every message is acked", time.Minute, func() bool { return owner.consumed == count })
+		owner.leave()
+	})
+}
+
 func TestABacklogGoesTwiceRoundARetryLoopWithTwoMebibytesFree(t *testing.T) {
 	known.Bug(t, "half-taken-parcels-stall-a-full-disk", "every message is acked")
 	stageNearTheAlarm(t, func(s scene) {

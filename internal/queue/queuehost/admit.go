@@ -97,7 +97,7 @@ func (l *leader) refusal(k *link, aheadBytes int64, a applicant) string {
 // mayBorrowFor reports whether a message frees room elsewhere, and the queue has a way out by which to repay it.
 func (l *leader) mayBorrowFor(a applicant) bool {
 	s := l.stats()
-	return (a.isLetter || a.isResult) && (s.Consumers > 0 || s.Dead > 0)
+	return (a.isLetter || a.isResult) && (s.Consumers > 0 || s.Unacked > 0 || s.Dead > 0)
 }
 
 // cover is Holding.Cover, but lets a queue that is too large for the floor take what its consumers have freed while it waited.

@@ -8,10 +8,10 @@
 | way out | now |
 |---|---|
 | No delivery seemed to have a queue | "Had no effect". |
-| The source proved deleted | The same. We could have kept the exception on the word of the source's seal. But a fence may have given the job to another worker just before the delete, and nobody is left to ask. |
+| The source proved deleted | The commit starts over without it. We first refused, since a fence may have given the job to another worker just before the delete. That avoided [a rare repeat](bugs/delete-hides-that-a-job-went-back.md), and caused [a loss in plain use](bugs/cancel-before-commit-loses-jobs-and-results.md). |
 | No result had a route | The source gets a command without results. |
 | A message named its origin | It is passed on like any other, in its stored form. |
-| The addresses made it too large | "Had no effect". The client cannot know the bindings, so it could not know that it had lost atomicity. |
+| The addresses made it too large | Two steps, as in the next row. We first refused, since the client cannot know the bindings. Such a job [could never be done](bugs/wide-commit-never-succeeds.md). |
 | It was too large as it was sent | It still takes two steps, by a bound that follows only `--memory-limit`. |
 | The cluster has version 2 | The same two steps, with a `Settle` and a `Skip` for the second. To refuse would stop every transactional worker during an upgrade from v0.3.0. |
 
@@ -22,9 +22,10 @@
 | Have the queue expect the message from its publish on | A commit is named by its first delivery, which may not be settled yet. An idle transaction would also hold room for ever. |
 | Fail every commit that has an unroutable result | An event that nobody subscribes to is ordinary. |
 | Route at the publish, as RabbitMQ does | The manual promises the bindings of the commit's moment. |
-| Note the queues at the publish, and compare at the commit | Chosen (`broker/scout.go`). It asks the metadata only about a queue that the node has no record of, or that the commit did not reach. |
+| Note the queues at the publish, and compare at the commit | Chosen (`broker/scout.go`). It asks the metadata about a queue that is addressed by name, that the node has no record of, or that the commit did not reach. |
 
-The scout trusts the node's cached record. If that queue was deleted before the publish, one commit fails without need, and its job comes again. To be exact would take a question to the metadata for each commit.
+At first the scout trusted the node's cached record, which [failed commits without need](bugs/commit-fails-for-a-queue-deleted-long-before.md). It now asks at the publish, and takes an answer within half a second for the state that the publish met.
+A publish has no answer of its own, so a delete that overtakes this question counts as the earlier of the two. After a later answer, or none, a missing queue fails the commit.
 Exclusive and auto-delete queues are left out. They drop their stored messages too when their client goes, and each subscriber that left would otherwise close a worker's channel.
 
 ## Limits judge a commit whole

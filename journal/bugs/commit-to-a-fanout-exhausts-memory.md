@@ -12,12 +12,12 @@ The commit kept an address for each message and queue, in no account, and measur
 
 ## Fix
 
-The rehearsal measures the addresses. A commit that they make too large is refused before any queue is asked. Any other waits its turn in an account for them. See [the design](../commits-fail-closed.md).
+The rehearsal measures the addresses. A commit that they make too large keeps none, and stores its messages before its acks. Any other waits its turn in an account for them. See [the design](../commits-fail-closed.md).
 
 ## Test
 
-`broker`: `TestACommitThatItsAddressesMakeTooLargeIsRefusedBeforeAnyQueueIsAsked` and `TestWideCommitsTakeTurnsWithTheMemoryForTheirAddresses`.
+`broker`: `TestACommitThatItsAddressesMakeTooLargeKeepsNoneAndWaitsForItsSource` and `TestWideCommitsTakeTurnsWithTheMemoryForTheirAddresses`.
 
 ## Cost
 
-Such a transaction used to be carried out without atomicity, and must now be split.
+Such a transaction is still [not atomic](wide-commit-is-not-atomic.md).

@@ -12,12 +12,12 @@ The node had forgotten its idle session with the source. The commit took a close
 
 ## Fix
 
-That path is gone. A commit whose delivery is no longer held has no effect, whatever became of the session or the queue. See [the design](../commits-fail-closed.md).
+A commit whose delivery is known to have gone back has no effect, whatever became of the session or the queue. See [the design](../commits-fail-closed.md).
 
 ## Test
 
-`broker`: `TestACommitOfAJobThatWentBackHasNoEffectHoweverLateItComes` and `TestACommitWhoseSourceIsDeletedHasNoEffect`.
+`broker`: `TestACommitOfAJobThatWentBackHasNoEffectHoweverLateItComes` and `TestADeleteDoesNotExcuseTheCommitOfAJobThatWentBack`.
 
 ## Cost
 
-A worker whose source is deleted while it holds a job can no longer commit that job's results.
+At first it also refused a commit whose source was truly deleted, which [lost results](cancel-before-commit-loses-jobs-and-results.md).

@@ -15,7 +15,7 @@ import (
 var (
 	errNotCommitted = hadNoEffect("a queue for one of its messages is full or did not answer")
 	errTakenBack    = hadNoEffect("a message that it settles had gone back to its queue")
-	errSourceGone   = hadNoEffect("the queue of a message that it settles has been deleted")
+	errWidened      = hadNoEffect("too many queues were bound during its commit")
 	errUndecided    = amqp.Errorf(amqp.PreconditionFailed, "the transaction takes effect whole or not at all: the queue of its deliveries did not answer")
 	errUnfinished   = amqp.Errorf(amqp.PreconditionFailed, "partial tx completion: the queue of its deliveries was deleted, recovered or salvaged before it had passed on all messages")
 	errTooLarge     = amqp.Errorf(amqp.PreconditionFailed, "partial tx completion: the transaction was too large to be atomic, so some of its messages may be stored although what it settles comes again")
@@ -32,7 +32,8 @@ func hadNoEffect(format string, args ...any) *amqp.Error {
 //  2. One command gives the settlements and the letters, with their queues, to the queue that made the deliveries.
 //  3. That queue passes the letters on, and the commit is answered once they are saved.
 //
-// Only that queue's answer gives commit-ok. Nothing that happens on the way makes the commit take another path.
+// Only that queue's answer gives commit-ok. If the answer is that it has been deleted, its jobs cannot come again,
+// so the commit starts over without them.
 type atomicCommit struct {
 	ch *Channel
 	id queue.CommitID
@@ -40,11 +41,13 @@ type atomicCommit struct {
 	settled []session.Settlement
 	others  []session.Delivery
 	letters []letter
-	targets targets
-	room    commitRoom
+	// sizeBytes is that of the letters as the client sent them.
+	sizeBytes int64
+	targets   targets
+	room      commitRoom
 	// awaitsPublishes says that step 2 waits, as any ack does, for the channel's earlier publishes and for its returns to be written.
 	awaitsPublishes bool
-	// partial is set from the start if one command cannot hold the transaction, by its size or the cluster's version.
+	// partial is set before step 1 if one command cannot hold the transaction, by its size or the cluster's version.
 	// Step 1 then stores the letters, step 2 has only the settlements, and this is the error if either fails.
 	partial *amqp.Error
 	// hasPublished says that step 1 has begun.
@@ -54,14 +57,15 @@ type atomicCommit struct {
 // atomicBytesMax is about the largest message that the node's memory allows, since the transaction travels as one.
 func (b *Broker) atomicBytesMax() int64 { return cmp.Or(b.opts.AtomicBytesMax, 17<<20) }
 
-// newAtomicCommit returns nil for a transaction that does not both settle and publish.
-func (ch *Channel) newAtomicCommit(tx *transaction) *atomicCommit {
-	first := slices.IndexFunc(tx.settlements, settlement.removes)
-	if len(tx.letters) == 0 || first < 0 {
+// newAtomicCommit returns nil if the commit that is under way removes nothing from a queue that may still exist.
+func (ch *Channel) newAtomicCommit(letters []letter, sizeBytes int64, scout *scout) *atomicCommit {
+	settlements := ch.tx.underWay
+	first := slices.IndexFunc(settlements, func(s settlement) bool { return s.removes() && s.delivery.Lost() != session.ErrGone })
+	if first < 0 {
 		return nil
 	}
-	a := &atomicCommit{ch: ch, id: tx.settlements[first].delivery.CommitID(), letters: tx.letters, targets: newTargets(len(tx.letters), tx.scout)}
-	for _, s := range tx.settlements {
+	a := &atomicCommit{ch: ch, id: settlements[first].delivery.CommitID(), letters: letters, sizeBytes: sizeBytes, targets: newTargets(len(letters), scout)}
+	for _, s := range settlements {
 		if a.includes(s) {
 			a.settled = append(a.settled, session.Settlement{Delivery: s.delivery, Outcome: s.outcome})
 		} else if s.removes() {
@@ -73,7 +77,7 @@ func (ch *Channel) newAtomicCommit(tx *transaction) *atomicCommit {
 	}
 	if ch.b.version() < version.Third {
 		a.partial = errPartial
-	} else if tx.sizeBytes > ch.b.atomicBytesMax() {
+	} else if sizeBytes > ch.b.atomicBytesMax() {
 		a.partial = errTooLarge
 		ch.warnOfSize()
 	}
@@ -98,16 +102,10 @@ func (a *atomicCommit) includes(s settlement) bool {
 // vets reports whether a publish is one of its letters, and is not to be stored yet. It may be called on nil.
 func (a *atomicCommit) vets(p *publish) bool { return a != nil && a.partial == nil && p.committing }
 
-// lostDelivery says why one of the deliveries can no longer be settled, or is nil.
-func (a *atomicCommit) lostDelivery() *amqp.Error {
-	var err error
-	for _, s := range a.settled {
-		err = cmp.Or(err, s.Lost())
-	}
-	for _, d := range a.others {
-		err = cmp.Or(err, d.Lost())
-	}
-	return commitError(err)
+// hasLostADelivery reports whether one is known to have gone back to its queue, so that another worker may have had it.
+func (a *atomicCommit) hasLostADelivery() bool {
+	return slices.ContainsFunc(a.settled, func(s session.Settlement) bool { return s.Lost() == session.ErrStale }) ||
+		slices.ContainsFunc(a.others, func(d session.Delivery) bool { return d.Lost() == session.ErrStale })
 }
 
 // begin takes step 1, after the rehearsal has found what the letters will take.
@@ -116,9 +114,9 @@ func (a *atomicCommit) begin(need commitSize) {
 		a.hasPublished = true
 		a.ch.tx.publish(a.ch, a.letters)
 	}
-	switch err := a.lostDelivery(); {
-	case err != nil:
-		a.end(err)
+	switch {
+	case a.hasLostADelivery():
+		a.end(errTakenBack)
 	case a.partial != nil:
 		publish()
 	default:
@@ -137,8 +135,8 @@ func (a *atomicCommit) advance() {
 		a.end(errNotCommitted)
 	case ch.settling.firstDropped != 0:
 		a.end(errRefused)
-	case a.lostDelivery() != nil:
-		a.end(a.lostDelivery())
+	case a.hasLostADelivery():
+		a.end(errTakenBack)
 	case ch.hasUnresolvedPublishes():
 		a.awaitsPublishes = true
 	default:
@@ -153,8 +151,10 @@ func (a *atomicCommit) published(hasFailed bool) {
 		a.advance()
 	}
 	switch {
+	case a.targets.tooSmall != "":
+		a.endForGood(hadNoEffect("one of its messages is larger than the max-length-bytes of queue '%s' in vhost '%s'", a.targets.tooSmall, a.ch.conn.vhost))
 	case a.targets.isTooWide:
-		a.end(a.ch.b.errTooWide())
+		a.end(errWidened)
 	case hasFailed:
 		a.end(errNotCommitted)
 	default:
@@ -200,8 +200,6 @@ func commitError(err error) *amqp.Error {
 	switch err {
 	case nil:
 		return nil
-	case session.ErrGone:
-		return errSourceGone
 	case session.ErrStale:
 		return errTakenBack
 	case session.ErrNoRoom:
@@ -213,7 +211,28 @@ func commitError(err error) *amqp.Error {
 }
 
 // Confirm implements session.Waiter.
-func (a *atomicCommit) Confirm(_ uint64, err error) { a.end(commitError(err)) }
+func (a *atomicCommit) Confirm(_ uint64, err error) {
+	switch {
+	case err != session.ErrGone:
+		a.end(commitError(err))
+	case a.partial != nil: // The letters are stored already.
+		a.end(nil)
+	default:
+		a.withdraw(a.startOver)
+	}
+}
+
+// startOver commits anew after the source has proved deleted. A letter that no queue expected has been returned, replied or dropped already.
+func (a *atomicCommit) startOver() {
+	ch := a.ch
+	if a.hasLostADelivery() || ch.closed.begun {
+		ch.tx.end(ch, errTakenBack)
+		return
+	}
+	letters := slices.DeleteFunc(a.letters, func(l letter) bool { return len(a.targets.ofLetter[l.tag]) == 0 })
+	ch.publisher.atomic = ch.newAtomicCommit(letters, a.sizeBytes, a.targets.scout)
+	ch.tx.rehearse(ch, letters)
+}
 
 // Held implements session.Waiter.
 func (a *atomicCommit) Held(reason string) { a.ch.publisher.Held(reason) }
@@ -227,17 +246,31 @@ func (a *atomicCommit) end(err *amqp.Error) {
 	if a.partial != nil && a.hasPublished && err != nil {
 		err = a.partial
 	}
-	mayHaveEffect := err == nil || err == a.partial || err == errUndecided || err == errUnfinished
-	if a.giveRoomBack(mayHaveEffect); mayHaveEffect {
+	if mayHaveEffect := err == nil || err == a.partial || err == errUndecided || err == errUnfinished; mayHaveEffect {
+		a.giveRoomBack(true)
 		ch.tx.end(ch, err)
 		return
 	}
-	asked := leftQueues{}
+	a.withdraw(func() { ch.tx.end(ch, err) })
+}
+
+// endForGood ends a commit that would fail again, and charges its job an attempt. Of several jobs it charges none, since all but one may be good.
+func (a *atomicCommit) endForGood(err *amqp.Error) {
+	if c := a.ch.tx.culprits(); len(c) == 1 {
+		a.ch.blame(c)
+	}
+	a.end(err)
+}
+
+// withdraw undoes step 1.
+func (a *atomicCommit) withdraw(done func()) {
+	a.giveRoomBack(false)
+	ch, asked := a.ch, leftQueues{}
 	for _, t := range a.targets.all {
 		asked[t.Group] = nil
 	}
 	for _, g := range slices.Sorted(maps.Keys(asked)) {
 		ch.b.sessions.Queue(g, nil).Of(ch.conn.vhost).Withdraw(a.id, func() {})
 	}
-	ch.b.awaitApplied(asked, ch.b.withinCloseWait(func() { ch.tx.end(ch, err) }))
+	ch.b.awaitApplied(asked, ch.b.withinCloseWait(done))
 }

@@ -174,21 +174,6 @@ func (a *app) bindWidely() (last string) {
 	return last
 }
 
-func TestACommitThatItsAddressesMakeTooLargeIsRefusedBeforeAnyQueueIsAsked(t *testing.T) {
-	r := newRig(t)
-	a := newBiller(r, nil, "1")
-	target := r.groups[r.record(a.bindWidely()).Group]
-	a.bill()
-	for range 20_000 {
-		a.sendLoosely("amq.fanout", "")
-	}
-	r.settle()
-	entries := len(target.log)
-	if wantRefusal(t, a.try(a.TxCommit), "406 had no effect: its messages and the names"); len(target.log) != entries {
-		t.Error("a target was asked")
-	}
-}
-
 func TestWideCommitsTakeTurnsWithTheMemoryForTheirAddresses(t *testing.T) {
 	r := newRig(t)
 	const limit = 1 << 20

@@ -146,7 +146,7 @@ func TestAQueueIsNotEmptyWhileAMandatoryResultIsOnItsWay(t *testing.T) {
 	a.ok(refusal(a.delete("out", false, true)))
 }
 
-func TestAQueueExpectsNoResultOfACommitWhoseSourceWasDeleted(t *testing.T) {
+func TestAQueueExpectsNoResultThatHasComeDirectly(t *testing.T) {
 	r := newRig(t)
 	a := newBiller(r, nil)
 	a.mustDeclare(QueueDeclare{Name: "brief", AutoDelete: true})
@@ -156,13 +156,12 @@ func TestAQueueExpectsNoResultOfACommitWhoseSourceWasDeleted(t *testing.T) {
 	a.send("", "out", "1")
 	a.Settle(a.deliveries[0].Tag, false, Ack)
 	resume := r.stall("out")
-	answer := a.beginCommit()
+	a.beginCommit()
 	a.ok(refusal(r.connect(0).delete("brief", false, false)))
 	resume()
-	if r.settle(); !strings.Contains(answer(), "had no effect") {
-		t.Errorf("the answer is %q", answer())
-	}
-	a.ok(refusal(r.connect(0).delete("out", false, true)))
+	r.settle()
+	r.wantQueue("out", "1")
+	a.ok(refusal(a.delete("out", false, true)))
 }
 
 func TestAQueueIsNotEmptyHoweverLongAMandatoryResultTakes(t *testing.T) {

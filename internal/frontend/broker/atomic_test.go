@@ -192,19 +192,8 @@ func TestACommitSucceedsIfItIsTooLargeToBeAtomic(t *testing.T) {
 	}
 }
 
-func TestACommitWhoseSourceIsDeletedHasNoEffect(t *testing.T) {
-	r := newRig(t)
-	a := newBiller(r, nil, "1")
-	a.bill("out")
-	a.ok(refusal(r.connect(0).delete("in", false, false)))
-	wantRefusal(t, a.try(a.TxCommit), "406 had no effect: the queue of a message that it settles has been deleted")
-	r.wantQueue("out")
-}
-
 func TestDeletingASourceBesideItsWorkerLeavesNoCommitInPart(t *testing.T) {
-	const leads = 80
-	refused := 0
-	for lead := range leads {
+	for lead := range 80 {
 		r := newRig(t)
 		a, deleter := newBiller(r, nil, "1"), r.connect(lead%2)
 		a.durable("also", nil)
@@ -215,20 +204,11 @@ func TestDeletingASourceBesideItsWorkerLeavesNoCommitInPart(t *testing.T) {
 		r.nodes[lead%2].loop.After(time.Duration(lead)*250*time.Microsecond, func() {
 			deleter.DeleteQueue("in", false, false, func(_ int, err *amqp.Error) { answers["delete"] = err })
 		})
-		if r.world.RunFor(5 * time.Second); len(answers) != 2 || answers["delete"] != nil {
+		if r.world.RunFor(5 * time.Second); len(answers) != 2 || answers["delete"] != nil || answers["commit"] != nil {
 			t.Fatalf("lead %d: the answers are %v", lead, answers)
 		}
-		want := []string{"1"}
-		if err := answers["commit"]; err != nil {
-			wantRefusal(t, err, "406 had no effect")
-			want = nil
-			refused++
-		}
-		r.wantQueue("out", want...)
-		r.wantQueue("also", want...)
-	}
-	if refused == 0 || refused == leads {
-		t.Errorf("%d of %d commits were refused, though some came before the delete and some after", refused, leads)
+		r.wantQueue("out", "1")
+		r.wantQueue("also", "1")
 	}
 }
 

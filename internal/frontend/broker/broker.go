@@ -126,6 +126,8 @@ type Broker struct {
 	standing   *fair.Account
 	tenants    tenants
 	quietUntil time.Duration // for the next line in the log about quarantine
+	// rechecks counts the open questions of scouts about cached records.
+	rechecks int
 
 	// The rest is kept between publishes, so that one need not allocate.
 	walker    routing.Walker

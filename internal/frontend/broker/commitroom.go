@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/queue"
@@ -45,24 +44,17 @@ type commitRoom struct {
 	charged    storedSize
 }
 
-func (b *Broker) errTooWide() *amqp.Error {
-	return hadNoEffect("its messages and the names of their queues take more than %d MiB; commit fewer messages at a time (%w)", b.atomicBytesMax()>>20, health.TransactionBytes)
-}
-
-// isTooWide reports whether letters of some size could not travel in one command. It may be called on nil.
-func (a *atomicCommit) isTooWide(s commitSize) bool {
-	return a != nil && a.partial == nil && s.messageBytes+s.addressBytes > a.ch.b.atomicBytesMax()
-}
-
-// takeRoom calls goOn once there is memory for the addresses, or else ends the commit.
+// takeRoom calls goOn once there is memory for the addresses, or else ends the commit. One that they make too large to be atomic keeps none.
 func (a *atomicCommit) takeRoom(need commitSize, goOn func()) {
 	b, vhost, room := a.ch.b, a.ch.conn.vhostTenant, &a.room
 	room.commitSize, room.addresses = need, b.brakes.addresses.Holder(vhost.VHost)
 	switch unpaidBytes := need.addressBytes - need.letters*letterBytes; {
-	case a.isTooWide(need):
-		a.end(b.errTooWide())
 	case vhost.bounded && need.stored.bytes > vhost.limitBytes:
-		a.end(hadNoEffect("its messages would take %d bytes, which is more than vhost '%s' may store (%w)", need.stored.bytes, vhost.VHost, health.MaxStoredBytes))
+		a.endForGood(hadNoEffect("its messages would take %d bytes, which is more than vhost '%s' may store (%w)", need.stored.bytes, vhost.VHost, health.MaxStoredBytes))
+	case need.messageBytes+need.addressBytes > b.atomicBytesMax():
+		a.partial = errTooLarge
+		a.ch.warnOfSize()
+		goOn()
 	case unpaidBytes <= 0 || room.addresses.Take(unpaidBytes):
 		goOn()
 	default:

@@ -22,6 +22,7 @@ type rehearsal struct {
 }
 
 func (tx *transaction) rehearse(ch *Channel, letters []letter) {
+	tx.unanswered = len(letters) + 1
 	r := &rehearsal{tx: tx, ch: ch, letters: letters}
 	r.brake = ch.b.newBrake(ch.conn.vhost, r.resume)
 	ch.publisher.missingThrough = nil // It is about earlier letters.
@@ -38,10 +39,6 @@ func (r *rehearsal) resume() {
 
 func (r *rehearsal) run() {
 	for end := min(len(r.letters), r.next+commitStride); r.next < end; r.next++ {
-		if r.ch.publisher.atomic.isTooWide(r.size) {
-			r.next = len(r.letters) // The rest cannot save it.
-			break
-		}
 		l := &r.letters[r.next]
 		if len(l.message.Exchange()) == 0 && l.keysIn == nil {
 			r.size.add(l, &letterRoute{Route: routing.Route{ByName: true}, key: view(l.message.RoutingKey())})

@@ -2,16 +2,24 @@ package broker
 
 import (
 	"strings"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
+const (
+	// promptAnswer is how soon after a publish the metadata must answer, if that is to count as the state which the publish met.
+	promptAnswer = 500 * time.Millisecond
+	// rechecksMax bounds a broker's open questions about cached records. They are in no account, so that commits go on while the metadata is out.
+	rechecksMax = 1024
+)
+
 // A scout finds the queues that a transaction's letters have when they are published. The commit routes them anew, and
 // would take a letter whose queue has been deleted since for one that nobody wants. It would then settle a job and drop its result.
 //
-// Nothing waits for a scout. What it has not reached by the commit is known only by the commit's own routes.
+// A commit waits for it only if a queue is missing. What it has not reached by the commit is known only by the commit's own routes.
 type scout struct {
 	resolver
 	tx    *transaction
@@ -23,10 +31,13 @@ type scout struct {
 	queues map[string]ident.Group
 	// unknown are the names whose records it has yet to ask for.
 	unknown []string
+	// doubts has the time at which it met each name about which the metadata has yet to answer.
+	doubts   map[string]time.Duration
+	whenSure func()
 }
 
 func (ch *Channel) newScout() *scout {
-	s := &scout{resolver: resolver{b: ch.b, vhost: ch.conn.vhost}, tx: ch.tx, queues: map[string]ident.Group{}}
+	s := &scout{resolver: resolver{b: ch.b, vhost: ch.conn.vhost}, tx: ch.tx, queues: map[string]ident.Group{}, doubts: map[string]time.Duration{}}
 	s.finder, s.brake = &s.resolver, ch.b.newBrake(ch.conn.vhost, s.run)
 	return s
 }
@@ -38,12 +49,20 @@ func (s *scout) stop() {
 	}
 }
 
+func (s *scout) hasWork() bool {
+	if s.isStopped {
+		return s.whenSure != nil && len(s.unknown) > 0
+	}
+	return !s.isLeasing && (len(s.unknown) > 0 || s.next < len(s.tx.letters))
+}
+
 func (s *scout) run() {
-	for !s.isStopped && !s.isLeasing && (len(s.unknown) > 0 || s.next < len(s.tx.letters)) && s.brake.allows() {
+	for s.hasWork() && s.brake.allows() {
 		if len(s.unknown) > 0 {
 			name := s.unknown[0]
 			s.unknown = s.unknown[1:]
-			s.lookUp(name)
+			s.brake.memory.Force(lookupBytes)
+			s.lookUp(name, func() { s.brake.memory.Give(lookupBytes) })
 		} else {
 			s.routeNext()
 		}
@@ -79,30 +98,52 @@ func (s *scout) routeNext() {
 	}
 }
 
-// meet notes a name, with its group if a binding gives that.
+// meet notes a name, with its group if a binding gives that. A binding is current, but a cached record may have outlived its queue.
 func (s *scout) meet(name string, g ident.Group) {
 	if _, hasMet := s.queues[name]; hasMet || isReplyAddress(name) {
 		return
 	}
-	if q, isCached := s.b.metadata.Cached(s.vhost, name); isCached && (g == 0 || g == q.Group) {
-		s.note(q)
+	q, isCached := s.b.metadata.Cached(s.vhost, name)
+	if !isCached || g != 0 && g != q.Group {
+		name = strings.Clone(name)
+		s.queues[name], s.doubts[name], s.unknown = g, s.b.loop.Now(), append(s.unknown, name)
 		return
 	}
-	name = strings.Clone(name)
-	s.queues[name], s.unknown = g, append(s.unknown, name)
+	if s.note(q); g == 0 && s.queues[name] != 0 && s.b.rechecks < rechecksMax {
+		s.b.rechecks++
+		s.doubts[q.Name] = s.b.loop.Now()
+		s.lookUp(q.Name, func() { s.b.rechecks-- })
+	}
 }
 
-func (s *scout) lookUp(name string) {
-	s.brake.memory.Force(lookupBytes)
+// lookUp settles a doubt. If the answer is late or missing, the name keeps the queue that it seemed to have.
+func (s *scout) lookUp(name string, answered func()) {
 	s.b.metadata.LookupFresh(s.vhost, name, func(q *meta.Queue, err error) {
-		s.brake.memory.Give(lookupBytes)
-		switch g := s.queues[name]; {
-		case err == nil && (g == 0 || g == q.Group):
+		answered()
+		g, isPrompt := s.queues[name], !unanswered(err) && s.b.loop.Now()-s.doubts[name] <= promptAnswer
+		switch {
+		case err == nil && (g == 0 || g == q.Group || isPrompt):
 			s.note(q)
-		case g == 0: // A later letter may follow its declare.
+		case g == 0 || isPrompt: // A later letter may follow its declare.
 			delete(s.queues, name)
 		}
+		delete(s.doubts, name)
+		if then := s.whenSure; then != nil && len(s.doubts) == 0 {
+			s.whenSure = nil
+			then()
+		}
 	})
+}
+
+func (s *scout) isInDoubt(name string) bool {
+	_, is := s.doubts[name]
+	return is
+}
+
+// settleDoubts calls then once the last doubt is settled. There must be one.
+func (s *scout) settleDoubts(then func()) {
+	s.whenSure = then
+	s.run()
 }
 
 // note leaves out a queue that ends with its client. A subscriber or a requester that leaves must not fail a worker's commit.

@@ -109,10 +109,12 @@ func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 			done(errNotTransactional)
 			return
 		}
-		letters := tx.letters
-		tx.scout.stop()
-		ch.publisher.atomic = ch.newAtomicCommit(tx)
-		*tx = transaction{underWay: tx.settlements, beganAt: ch.b.loop.Now(), unanswered: len(letters) + 1, done: done}
+		letters, sizeBytes, scout := tx.letters, tx.sizeBytes, tx.scout
+		scout.stop()
+		*tx = transaction{underWay: tx.settlements, beganAt: ch.b.loop.Now(), done: done}
+		if len(letters) > 0 {
+			ch.publisher.atomic = ch.newAtomicCommit(letters, sizeBytes, scout)
+		}
 		tx.rehearse(ch, letters)
 	})
 }

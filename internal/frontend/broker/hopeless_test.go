@@ -1,0 +1,80 @@
+package broker
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/test/known"
+)
+
+// commitResults has some jobs yield messages of the given sizes for a queue that takes 100 bytes. It returns the jobs that the refusal charges.
+func commitResults(t *testing.T, jobs int, sizes ...int) []string {
+	r := newRig(t)
+	a := newBiller(r, nil, "1", "2", "3")
+	a.durable("narrow", amqp.Table{"x-max-length-bytes": 100, "x-overflow": "reject-publish"})
+	r.apply(meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: 1 << 20}})
+	r.settle()
+	for range jobs {
+		a.bill()
+	}
+	a.mustGet("in", false)
+	for _, size := range sizes {
+		a.send("", "narrow", strings.Repeat("x", size))
+	}
+	wantRefusal(t, a.try(a.TxCommit), "406 had no effect")
+	a.Close(nil)
+	return r.chargedIn("in")
+}
+
+func TestACommitThatCanNeverFitChargesOnlyItsOwnJob(t *testing.T) {
+	wantStrings(t, "beyond its target's limit", commitResults(t, 1, 101), "1:1")
+	wantStrings(t, "beyond its vhost's limit", commitResults(t, 1, 600<<10, 600<<10), "1:1")
+	wantStrings(t, "either of two jobs may be good", commitResults(t, 2, 101))
+}
+
+func TestACommitWhoseResultsFitOnlyOneByOneChargesItsJob(t *testing.T) {
+	known.Bug(t, "hopeless-batch-blocks-its-queue", "the jobs charged")
+	wantStrings(t, "the jobs charged", commitResults(t, 1, 60, 60), "1:1")
+}
+
+// newWideBiller has a transaction that only its addresses make too large to be atomic. Each of its queues is due 100 messages.
+func newWideBiller(r *rig) (a *app, target string) {
+	a = newBiller(r, nil, "1")
+	a.b.opts.AtomicBytesMax = 100 << 10
+	target = a.bindWidely()
+	a.bill()
+	for range 100 {
+		a.sendLoosely("amq.fanout", "")
+	}
+	return a, target
+}
+
+func TestACommitThatItsAddressesMakeTooLargeKeepsNoneAndWaitsForItsSource(t *testing.T) {
+	r := newRig(t)
+	a, target := newWideBiller(r)
+	resume := r.stall("in")
+	answer := a.beginCommit()
+	if r.world.RunFor(5 * time.Second); answer() != "none" || len(a.publisher.atomic.targets.all) > 0 {
+		t.Errorf("it keeps addresses, or has the answer %q while its source is out", answer())
+	}
+	resume()
+	if r.settle(); answer() != "ok" || r.ready(target) != 100 {
+		t.Errorf("the answer is %q, and a target has %d messages", answer(), r.ready(target))
+	}
+	a.Close(nil)
+	r.wantQueue("in")
+}
+
+func TestAWideCommitIsAtomic(t *testing.T) {
+	known.Bug(t, "wide-commit-is-not-atomic", "a failed commit has left")
+	r := newRig(t)
+	a, target := newWideBiller(r)
+	a.durable("full", amqp.Table{"x-max-length": 0, "x-overflow": "reject-publish"})
+	a.send("", "full", "1")
+	if err := a.try(a.TxCommit); err != nil && r.ready(target) > 0 {
+		t.Errorf("a failed commit has left %d messages: %v", r.ready(target), err)
+	}
+}

@@ -1,0 +1,23 @@
+# A commit failed for a queue that was deleted before the publish
+
+Status: fixed
+
+## How it showed
+
+In an independent check of applications on five nodes, a responder replied to 20 queues that had been deleted 3 s earlier. Ten commits failed, and said that the delete had followed the publish. No release had this bug.
+
+## Cause
+
+The scout believed a cached record, which a node without a copy keeps for good.
+
+## Fix
+
+At the publish, the scout has the metadata confirm the record of a queue that is addressed by name. A commit waits for that answer only if it misses the queue.
+
+## Test
+
+`broker`: `TestAQueueDeletedBeforeThePublishFailsNoCommit`. `TestALateAnswerDoesNotProveThatAQueueWasDeletedBeforeThePublish` guards the other side.
+
+## Cost
+
+Each transaction asks the metadata once for each lasting queue that it names. That was not measured. The needless refusal remains while the metadata takes over half a second, or has 1,024 such questions open.

@@ -4,9 +4,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [dead-target-stops-a-temporary-queue](dead-target-stops-a-temporary-queue.md) | A queue with one unreplicated copy stops if the target of its move dies while both vote |
+| [delete-hides-that-a-job-went-back](delete-hides-that-a-job-went-back.md) | A job can leave two results if its queue is deleted while a worker's node is cut off |
+| [hopeless-batch-blocks-its-queue](hopeless-batch-blocks-its-queue.md) | A batch that can never fit its target comes again for ever |
+| [wide-commit-is-not-atomic](wide-commit-is-not-atomic.md) | Bindings can make a small transaction too large to be atomic |
 | [amqplib-closes-a-blocked-connection-in-silence](amqplib-closes-a-blocked-connection-in-silence.md) | On a blocked connection, amqplib's close returns normally although its unconfirmed publishes are dropped |
 | [blackout-beside-a-dead-node](blackout-beside-a-dead-node.md) | After a blackout beside a dead node, its queues wait although their majority is back |
-| [dead-target-deletes-a-temporary-queue](dead-target-deletes-a-temporary-queue.md) | A queue with one unreplicated copy is deleted if the target of its move dies while both vote |
 | [drills-node-blocks-the-true-cluster](drills-node-blocks-the-true-cluster.md) | A node from a restore drill that has kept the secret blocks all publishers of the true cluster |
 | [false-metadata-outlives-its-history](false-metadata-outlives-its-history.md) | A node that leaves a second history can keep its copy of that history's metadata |
 | [flood-of-methods-delays-a-timeout](flood-of-methods-delays-a-timeout.md) | A client that floods its channel with methods puts off its own consumer timeout |
@@ -41,6 +44,23 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [cancel-before-commit-loses-jobs-and-results](cancel-before-commit-loses-jobs-and-results.md) | A cancel before the commit lost an auto-delete queue's jobs and their results |
+| [commit-fails-for-a-queue-deleted-long-before](commit-fails-for-a-queue-deleted-long-before.md) | A commit failed for a queue that was deleted before the publish |
+| [dead-node-drain-refused-for-the-metadata](dead-node-drain-refused-for-the-metadata.md) | The drain of a dead node was refused for the metadata's layout |
+| [dry-run-passes-an-endless-drain](dry-run-passes-an-endless-drain.md) | A dry run saw no obstacle to a drain that never ended |
+| [leaving-subscriber-fails-a-commit](leaving-subscriber-fails-a-commit.md) | A subscriber with an exclusive queue left, and a worker's commit failed |
+| [maintenance-gathers-in-a-large-cluster](maintenance-gathers-in-a-large-cluster.md) | Above 33 nodes, a zone's maintenance still put majorities in one zone |
+| [metadata-shrinks-beside-maintenance](metadata-shrinks-beside-maintenance.md) | Beside a running node in maintenance, the metadata shrank into one rack |
+| [one-full-queue-freezes-a-restored-cluster](one-full-queue-freezes-a-restored-cluster.md) | One full queue kept every restored queue still |
+| [poller-stalls-on-full-disks](poller-stalls-on-full-disks.md) | One republished job stopped a polling worker on full disks |
+| [publisher-names-the-takers-of-its-letter](publisher-names-the-takers-of-its-letter.md) | A publisher could keep its dead letter from a queue |
+| [repeated-restore-undoes-a-new-password](repeated-restore-undoes-a-new-password.md) | A repeated restore could undo a later change of a password |
+| [restore-drops-letters-beyond-a-left-out-policy](restore-drops-letters-beyond-a-left-out-policy.md) | A restore dropped letters whose route needed a left-out policy beyond its first hop |
+| [restore-into-drops-a-delay-queues-messages](restore-into-drops-a-delay-queues-messages.md) | `restore --into` a plain queue dropped a delay queue's messages |
+| [restore-stops-a-live-retry-queue](restore-stops-a-live-retry-queue.md) | Restoring one queue stopped its dead letters, for a subscriber that was not on their route |
+| [short-outage-counts-towards-expiry](short-outage-counts-towards-expiry.md) | An outage of 2 to 4 s counted towards the expiry of an idle queue. |
+| [wide-commit-never-succeeds](wide-commit-never-succeeds.md) | A commit that could never succeed was never charged, so its job came again for ever |
+| [dead-target-deletes-a-temporary-queue](dead-target-deletes-a-temporary-queue.md) | A queue with one unreplicated copy is deleted if the target of its move dies while both vote |
 | [abandoned-grant-undoes-a-revocation](abandoned-grant-undoes-a-revocation.md) | An abandoned grant undid a later revocation that had been answered |
 | [ack-counts-behind-an-untold-result](ack-counts-behind-an-untold-result.md) | An ack counted although its result was lost untold, over AMQP 1.0 |
 | [amqp-1-0-values-break-pika](amqp-1-0-values-break-pika.md) | A NaN or an early time from AMQP 1.0 made pika drop its connection |

@@ -12,16 +12,14 @@ A queue that was too large for its vhost's floor took only as much as it had fre
 
 ## Fix
 
-Such a queue [borrows](../loans.md), if it has consumers or letters that wait to leave. A log that is nearly out of room also frees the waste that such a loop leaves in its segments.
+Such a queue [borrows](../loans.md), if it has consumers or letters that wait to leave.
 
 A loop that needs more room than the disk has [still stops](records-of-deaths-stall-a-full-disk.md), and so can one with [only a few MiB free](half-taken-parcels-stall-a-full-disk.md).
 
 ## Test
 
 `sim`: `TestABacklogIsWorkedOffThroughRetriesAtEveryLimit`. `room`: `TestAVHostsLoansLeaveRoomForItsNextQueueAndForOtherVHosts`.
-`wal`: `TestADiskWithNoRoomLeftGetsBackTheWasteInDenseSegments`.
 
 ## Cost
 
-A vhost with such a loop uses more of the room that the alarm keeps back. Only that much is in the retry queue at a time, so the loop is slow: about 50 messages of 64 kB a second on those disks, on a busy machine.
-A disk with under half of that room left may copy 63 bytes to free one.
+A vhost with such a loop uses more of the room that the alarm keeps back. Only that much is in the retry queue at a time, so the loop is slow: about 110 messages of 64 kB a second on those disks.

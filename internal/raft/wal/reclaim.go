@@ -30,9 +30,6 @@ const (
 	checkpointShare = 8
 	// A segment with less than one live part in this many is always worth freeing.
 	nearlyEmpty = 16
-	// A dense segment is never copied for less waste than both of these. The second is more than a copy's own framing, so copying ends.
-	leastWasteShare = 64
-	leastWasteBytes = 16 << 10
 )
 
 // reclaimer is the part of a Log that frees segments.
@@ -155,7 +152,7 @@ func (l *Log) chooseVictim() *segment {
 			break
 		}
 		live, dead = live+s.liveBytes, dead+size(s)-s.liveBytes
-		sparse := s.liveBytes < s.usedBytes/2 || l.space.low && s.liveBytes < max(s.usedBytes/4*3, size(s)/2) || l.isLastRoomIn(s)
+		sparse := s.liveBytes < s.usedBytes/2 || l.space.low && s.liveBytes < max(s.usedBytes/4*3, size(s)/2)
 		if sparse && !s.evacuated && l.canCopy(s) && (sparsest == nil || s.liveBytes*size(sparsest) < sparsest.liveBytes*size(s)) {
 			sparsest = s
 		}
@@ -166,12 +163,6 @@ func (l *Log) chooseVictim() *segment {
 		return sparsest
 	}
 	return nil
-}
-
-// isLastRoomIn reports whether a dense segment must be copied all the same, because the disk has used up half of what its alarm keeps back.
-// A backlog that goes round a retry loop leaves a little waste in every segment, and that adds up to more than the rest.
-func (l *Log) isLastRoomIn(s *segment) bool {
-	return l.space.low && l.freeBytes() < l.LowMarkBytes()/2 && s.usedBytes-s.liveBytes > max(s.usedBytes/leastWasteShare, leastWasteBytes)
 }
 
 // Expunge copies all that is live to new files, and deletes or wipes every other file. When

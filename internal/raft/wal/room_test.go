@@ -189,23 +189,3 @@ func TestAWriteBesideTheLogThatIsMeasuredWhileItIsBookedRaisesNoAlarm(t *testing
 		t.Fatal("the alarm is raised with 256 KiB to spare")
 	}
 }
-
-func TestADiskWithNoRoomLeftGetsBackTheWasteInDenseSegments(t *testing.T) {
-	r := newRig(t, 1, Options{SegmentBytes: 256 << 10})
-	backlog, passing := found(r.log, 1), found(r.log, 2)
-	for range 1000 {
-		commit(backlog, body("backlog", 7000))
-		commit(passing, body("passing", 1000))
-		r.sync()
-	}
-	passing.Erase()
-	r.settle()
-	before := len(r.log.segments)
-	r.disk.SetFull(true)
-	r.world.RunFor(2 * tickPeriod)
-	commit(backlog, body("ack", 30))
-	r.settle()
-	if after := len(r.log.segments); after > before-2 {
-		t.Errorf("the log had %d segments, and has %d", before, after)
-	}
-}

@@ -383,6 +383,11 @@ With only that number changed, the same record breaks nothing. Nobody but their 
 It had 8 cores of a busy machine. P31 and P94 broke only in `metadata-recovery`, with [the same figures as before](#the-default-flags): after the blackout, 27 of 31 queues confirmed nothing for 60 s,
 and 297 confirmed messages were not delivered. That is the product's [open wait beside a dead node](blackouts-beside-a-dead-node.md).
 
+The 15 new planted violations are caught in its record. The older ones were not tried again, and the whole check was not run with `--name-anchors` or `--cells 3`.
+
+Twelve commits changed the product while it ran. Fifteen acts that bear on them, among them `storm-mixed`, `unanswered`, `restores` and `migrate-out`, were then played on 87413eaa with seed 1201671385.
+They exercised 77 rows, and broke none.
+
 ## The reproductions of the known bugs
 
 Each bug that was known before these fixes came with scenes: scripts, not kept in this repository, that stage it on real processes. An independent check played them once each on 8a24d8d,

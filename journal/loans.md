@@ -26,6 +26,7 @@ That is an open bug [for disks](bugs/records-of-deaths-stall-a-full-disk.md) and
 
 ## Copying dense segments was taken back
 
-A backlog that goes round a loop on a full disk leaves a little waste in every segment of the log, and that adds up to all that is free. `6375a40c` had a log with under half of its reserve copy those segments too.
-A real loop of 3,664 jobs then finished. But `TestAQueueWhoseLettersFindNoRoomCanBeDeleted` failed with it, and passes without: a delete on full disks did not end.
+With loans alone, a real loop stops after about 4,800 rejects, with under 500 KB free. A full disk takes no spills, so each round moves the backlog from dense cold files into the log.
+It leaves a little waste in every segment of the log, and that adds up to all that is free. `6375a40c` had a log with under half of its reserve copy those segments too.
+That loop of 3,664 jobs then finished. But `TestAQueueWhoseLettersFindNoRoomCanBeDeleted` failed with it, and passes without: a delete on full disks did not end.
 We did not trace why. The likely cause is that those copies use up the spare files. A delete is the operator's remedy, so that is the worse bug, and the loop can again run out of room.

@@ -112,7 +112,6 @@ func (q *Queue) remembers(ids []byte) bool {
 }
 
 // vet says whether the queue would take all that a transaction has for it so far. If so, it expects that. If not, the commit fails.
-// With the code Full, Messages is 1 if the one message that was added exceeds the limit by itself. A limit of zero only closes the queue.
 func (q *Queue) vet(c *Command) Result {
 	if q.remembers(c.Data) {
 		q.seen.repeats++
@@ -126,8 +125,6 @@ func (q *Queue) vet(c *Command) Result {
 	switch q.withdraw(x.id); {
 	case q.abandoned:
 		return Result{Code: Abandoned}
-	case mayRefuse && c.Options&AddsOne != 0 && s.MaxBytes.N > 0 && s.MaxBytes.exceededBy(int64(c.N)):
-		return Result{Code: Full, Messages: 1}
 	case mayRefuse && q.lacksRoomBesideResults(x.amount):
 		return Result{Code: Full}
 	}

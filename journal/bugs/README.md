@@ -6,7 +6,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 |---|---|
 | [dead-target-stops-a-temporary-queue](dead-target-stops-a-temporary-queue.md) | A queue with one unreplicated copy stops if the target of its move dies while both vote |
 | [delete-hides-that-a-job-went-back](delete-hides-that-a-job-went-back.md) | A job can leave two results if its queue is deleted while a worker's node is cut off |
-| [hopeless-batch-blocks-its-queue](hopeless-batch-blocks-its-queue.md) | A batch that can never fit its target comes again for ever |
+| [hopeless-batch-blocks-its-queue](hopeless-batch-blocks-its-queue.md) | A transaction that can never fit its target comes again for ever |
 | [wide-commit-is-not-atomic](wide-commit-is-not-atomic.md) | Bindings can make a small transaction too large to be atomic |
 | [amqplib-closes-a-blocked-connection-in-silence](amqplib-closes-a-blocked-connection-in-silence.md) | On a blocked connection, amqplib's close returns normally although its unconfirmed publishes are dropped |
 | [blackout-beside-a-dead-node](blackout-beside-a-dead-node.md) | After a blackout beside a dead node, its queues wait although their majority is back |
@@ -44,6 +44,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [roll-refused-by-a-passing-warning](roll-refused-by-a-passing-warning.md) | A roll was refused because of a warning whose cause had just ended |
+| [small-limit-drops-a-workers-jobs](small-limit-drops-a-workers-jobs.md) | A small subscriber, or a vhost that was closed for seconds, used up the attempts of every job |
 | [cancel-before-commit-loses-jobs-and-results](cancel-before-commit-loses-jobs-and-results.md) | A cancel before the commit lost an auto-delete queue's jobs and their results |
 | [commit-fails-for-a-queue-deleted-long-before](commit-fails-for-a-queue-deleted-long-before.md) | A commit failed for a queue that was deleted before the publish |
 | [dead-node-drain-refused-for-the-metadata](dead-node-drain-refused-for-the-metadata.md) | The drain of a dead node was refused for the metadata's layout |
@@ -59,7 +61,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [restore-into-drops-a-delay-queues-messages](restore-into-drops-a-delay-queues-messages.md) | `restore --into` a plain queue dropped a delay queue's messages |
 | [restore-stops-a-live-retry-queue](restore-stops-a-live-retry-queue.md) | Restoring one queue stopped its dead letters, for a subscriber that was not on their route |
 | [short-outage-counts-towards-expiry](short-outage-counts-towards-expiry.md) | An outage of 2 to 4 s counted towards the expiry of an idle queue. |
-| [wide-commit-never-succeeds](wide-commit-never-succeeds.md) | A commit that could never succeed was never charged, so its job came again for ever |
+| [wide-commit-never-succeeds](wide-commit-never-succeeds.md) | A commit to very many queues could never succeed |
 | [dead-target-deletes-a-temporary-queue](dead-target-deletes-a-temporary-queue.md) | A queue with one unreplicated copy is deleted if the target of its move dies while both vote |
 | [abandoned-grant-undoes-a-revocation](abandoned-grant-undoes-a-revocation.md) | An abandoned grant undid a later revocation that had been answered |
 | [ack-counts-behind-an-untold-result](ack-counts-behind-an-untold-result.md) | An ack counted although its result was lost untold, over AMQP 1.0 |
@@ -158,7 +160,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [restore-treats-messages-as-new](restore-treats-messages-as-new.md) | A restore gave messages a new TTL, or dropped them as repeats |
 | [restored-copies-have-no-vhost](restored-copies-have-no-vhost.md) | After a restart or a move, a backlog was charged to no vhost |
 | [restored-drained-voters-erase](restored-drained-voters-erase.md) | Restored voters that had been drained erased what they had confirmed |
-| [retries-stall-on-full-disks](retries-stall-on-full-disks.md) | On full disks, a retry loop or one job that was published again stopped its worker |
+| [retries-stall-on-full-disks](retries-stall-on-full-disks.md) | On full disks, a retry waited for room that only it could free |
 | [retry-is-sent-to-its-holder](retry-is-sent-to-its-holder.md) | After a fence and a retry elsewhere, a consumer was sent a message that it still held |
 | [slow-backup-stops-commits](slow-backup-stops-commits.md) | A slow backup stopped commits for up to 20 s |
 | [sound-backups-are-called-damaged](sound-backups-are-called-damaged.md) | Sound backups were called damaged, or could not be made or restored |

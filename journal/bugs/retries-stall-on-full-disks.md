@@ -1,4 +1,4 @@
-# On full disks, a retry loop or one job that was published again stopped its worker
+# On full disks, a retry waited for room that only it could free
 
 Status: fixed
 
@@ -14,7 +14,7 @@ A queue that was too large for its vhost's floor took only as much as it had fre
 
 Such a queue [borrows](../loans.md), if it has consumers or letters that wait to leave.
 
-A loop that needs more room than the disk has [still stops](records-of-deaths-stall-a-full-disk.md), and so can one with [only a few MiB free](half-taken-parcels-stall-a-full-disk.md).
+The first of those scenes, in which every job is rejected twice, now gets further and [then stops](../loans.md#copying-dense-segments-was-taken-back). A loop that needs more room than the disk has [still stops](records-of-deaths-stall-a-full-disk.md), and so can one with [only a few MiB free](half-taken-parcels-stall-a-full-disk.md).
 
 ## Test
 

@@ -1,4 +1,4 @@
-# A commit that could never succeed was never charged, so its job came again for ever
+# A commit to very many queues could never succeed
 
 Status: fixed
 
@@ -14,12 +14,12 @@ A commit that its addresses made too large was refused. And every refusal counte
 ## Fix
 
 A commit that is too wide takes the two steps of one that is too large. That is decided before anything is sent, and it keeps no addresses.
-A commit of one job charges it if the messages exceed the vhost's `max-stored-bytes`, or if a target says that one message alone exceeds its limit. A target says so from cluster version 4.
+A result that is larger than its target [still comes again for ever](hopeless-batch-blocks-its-queue.md).
 
 ## Test
 
-`broker`: `TestACommitThatItsAddressesMakeTooLargeKeepsNoneAndWaitsForItsSource` and `TestACommitThatCanNeverFitChargesOnlyItsOwnJob`.
+`broker`: `TestACommitThatItsAddressesMakeTooLargeKeepsNoneAndWaitsForItsSource`.
 
 ## Cost
 
-[A wide commit is not atomic](wide-commit-is-not-atomic.md), and [some hopeless commits still charge nothing](hopeless-batch-blocks-its-queue.md).
+[A wide commit is not atomic](wide-commit-is-not-atomic.md).

@@ -151,8 +151,6 @@ func (a *atomicCommit) published(hasFailed bool) {
 		a.advance()
 	}
 	switch {
-	case a.targets.tooSmall != "":
-		a.endForGood(hadNoEffect("one of its messages is larger than the max-length-bytes of queue '%s' in vhost '%s'", a.targets.tooSmall, a.ch.conn.vhost))
 	case a.targets.isTooWide:
 		a.end(errWidened)
 	case hasFailed:
@@ -252,14 +250,6 @@ func (a *atomicCommit) end(err *amqp.Error) {
 		return
 	}
 	a.withdraw(func() { ch.tx.end(ch, err) })
-}
-
-// endForGood ends a commit that would fail again, and charges its job an attempt. Of several jobs it charges none, since all but one may be good.
-func (a *atomicCommit) endForGood(err *amqp.Error) {
-	if c := a.ch.tx.culprits(); len(c) == 1 {
-		a.ch.blame(c)
-	}
-	a.end(err)
 }
 
 // withdraw undoes step 1.

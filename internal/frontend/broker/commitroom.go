@@ -50,7 +50,7 @@ func (a *atomicCommit) takeRoom(need commitSize, goOn func()) {
 	room.commitSize, room.addresses = need, b.brakes.addresses.Holder(vhost.VHost)
 	switch unpaidBytes := need.addressBytes - need.letters*letterBytes; {
 	case vhost.bounded && need.stored.bytes > vhost.limitBytes:
-		a.endForGood(hadNoEffect("its messages would take %d bytes, which is more than vhost '%s' may store (%w)", need.stored.bytes, vhost.VHost, health.MaxStoredBytes))
+		a.end(hadNoEffect("its messages would take %d bytes, which is more than vhost '%s' may store (%w)", need.stored.bytes, vhost.VHost, health.MaxStoredBytes))
 	case need.messageBytes+need.addressBytes > b.atomicBytesMax():
 		a.partial = errTooLarge
 		a.ch.warnOfSize()

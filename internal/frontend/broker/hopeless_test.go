@@ -29,10 +29,11 @@ func commitResults(t *testing.T, jobs int, sizes ...int) []string {
 	return r.chargedIn("in")
 }
 
-func TestACommitThatCanNeverFitChargesOnlyItsOwnJob(t *testing.T) {
-	wantStrings(t, "beyond its target's limit", commitResults(t, 1, 101), "1:1")
-	wantStrings(t, "beyond its vhost's limit", commitResults(t, 1, 600<<10, 600<<10), "1:1")
-	wantStrings(t, "either of two jobs may be good", commitResults(t, 2, 101))
+// A limit may be lifted, and a small queue may be deleted. A charge would have dropped good jobs by then.
+func TestACommitThatLacksRoomChargesNoJob(t *testing.T) {
+	wantStrings(t, "beyond its target's limit", commitResults(t, 1, 101))
+	wantStrings(t, "beyond its vhost's limit", commitResults(t, 1, 600<<10, 600<<10))
+	wantStrings(t, "with two jobs", commitResults(t, 2, 101))
 }
 
 func TestACommitWhoseResultsFitOnlyOneByOneChargesItsJob(t *testing.T) {

@@ -18,8 +18,6 @@ type targets struct {
 	// addressBytes is about what the letters' addresses take so far. Once that is too much, no further queue is asked.
 	addressBytes int64
 	isTooWide    bool
-	// tooSmall names a queue that would refuse one of the letters even if it were empty.
-	tooSmall string
 	// scout knows the queues that the letters had when they were published.
 	scout *scout
 	// A commit that stores its letters itself asks no queue. It notes the names that it has sent to, and whether a letter had no queue.
@@ -82,10 +80,8 @@ func (a *atomicCommit) vet(p *publish, q *session.Queue, to queue.Addressee, ans
 	if command.RefuseIfFull = p.terms.RefuseIfFull; p.imported {
 		command.Data = nil // It is never dropped as a repeat.
 	}
-	q.Vet(command, answer, p.id, func(v session.Verdict) {
-		if v == session.NeverFits {
-			ts.tooSmall = to.Name
-		} else if ts.all[i].hasAgreed = true; v == session.IsRepeat {
+	q.Vet(command, answer, p.id, func(isRepeat bool) {
+		if ts.all[i].hasAgreed = true; isRepeat {
 			ts.remove(letter, to.Name)
 		}
 	})

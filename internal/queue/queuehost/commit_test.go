@@ -17,7 +17,7 @@ func TestAVetThatIsGivenUpLeavesItsSessionsConsumersAlone(t *testing.T) {
 		n.kill()
 	}
 	w.RunFor(20 * time.Second)
-	gateway.queue.Vet(queue.VetAll(queue.CommitID{}, 1, 0), vet, 0, func(session.Verdict) {})
+	gateway.queue.Vet(queue.VetAll(queue.CommitID{}, 1, 0), vet, 0, func(bool) {})
 	vet.sent++
 	w.await("the vet's failure", time.Minute, vet.answered)
 	if gateway.queue.Consumers() != 1 {

@@ -24,27 +24,12 @@ var errUndecided = errors.New("the commit may still apply")
 // commitPauses follow attempts that found no room. Each attempt leaves a few bytes in the log of a full disk.
 var commitPauses = backoff.Policy{First: 20 * time.Millisecond, Most: 4 * time.Second}
 
-// A Verdict is what a queue says of a message in a Vet.
-type Verdict uint8
-
-// The verdicts.
-const (
-	IsExpected Verdict = iota
-	IsRepeat
-	NeverFits // The message alone exceeds the queue's limit.
-)
-
 // Vet sends a command with that verb. It answers as Publish would, and stores nothing.
-// If the queue has a verdict, judged is called first.
-func (q *Queue) Vet(c queue.Command, to Confirmer, tag uint64, judged func(Verdict)) {
+// If the queue takes the message, agreed is called first, and says whether it takes it for a repeat.
+func (q *Queue) Vet(c queue.Command, to Confirmer, tag uint64, agreed func(isRepeat bool)) {
 	q.session().submit(pending{Command: c, confirmer: to, tag: tag, done: func(r queue.Result, err error) {
-		switch {
-		case r.Code == queue.Repeat:
-			judged(IsRepeat)
-		case err == nil:
-			judged(IsExpected)
-		case r.Code == queue.Full && r.Messages > 0:
-			judged(NeverFits)
+		if err == nil {
+			agreed(r.Code == queue.Repeat)
 		}
 		to.Confirm(tag, err)
 	}})
@@ -54,7 +39,7 @@ func (q *Queue) Vet(c queue.Command, to Confirmer, tag uint64, judged func(Verdi
 func (q *Queue) VetMove(id queue.CommitID, bodyBytes int, to Confirmer) {
 	c := queue.VetAll(id, 1, bodyBytes)
 	c.RefuseIfFull = true
-	q.Vet(c, to, 0, func(Verdict) {})
+	q.Vet(c, to, 0, func(bool) {})
 }
 
 func about(v queue.Verb, id queue.CommitID) queue.Command {

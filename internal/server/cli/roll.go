@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin"
 )
@@ -120,6 +121,10 @@ func (r *roller) run(sel admin.Selection) error {
 // which could never finish does not begin.
 func (r *roller) plan(sel admin.Selection) (steps [][]meta.NodeStatus, err error) {
 	first, err := r.briefStatus(r.ctx)
+	for asked := 1; err == nil && first.Health == health.Critical && asked < rollVerdictsMax; asked++ { // A warning outlasts its cause by a report.
+		sleep(r.ctx, pollEvery)
+		first, err = r.briefStatus(r.ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/admintest"
 )
@@ -38,4 +39,12 @@ func TestARepeatedRollBeginsWithTheNodeThatHasItsLease(t *testing.T) {
 	defer s.Close()
 	sh := newShell(t, strings.Replace(c.URL(admintest.Administrator), c.Server.Listener.Addr().String(), s.Listener.Addr().String(), 1))
 	sh.run("roll --restart true --dry-run").expect(0, "These have a stop lease: n2", "Step 1 of 3: n2", "Step 2 of 3: n1")
+}
+
+// A node ends its warning a moment after the metadata is back.
+func TestARollIsNotRefusedByAWarningThatPasses(t *testing.T) {
+	c := admintest.New(t, 3, 2, 12)
+	c.Health.Set(health.NoMetadata, true, "cannot reach a metadata leader")
+	newShell(t, c.URL(admintest.Administrator)).run("roll --restart true --dry-run").expect(exitRefused, "health is critical")
+	scripted(t, c, pass, func() { c.Health.Clear(health.NoMetadata, "") }).run("roll --restart true --dry-run").expect(0, "Step 1 of 3")
 }

@@ -1,74 +1,86 @@
 # Where we stand
 
-As of 2027-01-09. `4debcfc` is the first release, and every later commit [upgrades from it](upgrades.md). [The index](bugs/README.md) lists every bug as fixed or open, and the README's [known issues](../README.md#known-issues) describe the open ones.
+As of 2027-01-09. `e20a5c5b` (v0.4.0) is the latest release, and all work since has gone to bugs. Fixes that change an entry wait for cluster version 4, which is not released.
+[The index](bugs/README.md) lists every bug, the README's [known issues](../README.md#known-issues) the open ones, and [verdicts](verdicts.md) what became of all that v0.4.0 admitted.
+[The figures](../docs/performance.md) list the targets for speed that are missed. The branches `drain4` and `million4-blackout` were never merged.
 
-**No known loss or wrong answer is open.** Each independent check of imports and of backups has also found another loss.
+**Fixes breed bugs here.** Nearly every group of fixes was broken by its first independent check, and several of those finds were new losses. Two fixes and half of a third were taken back.
 
-[Convoys](convoys.md), [sliced bulk writes](sharing-a-disk.md), the four features for work queues, [backups](backup.md), single sign-on, [AMQP 1.0](amqp-1-0.md) and [a Helm chart](helm-chart.md) are now in the product.
-Clients feel a drain far less than at the release, but most targets for time and CPU are missed. [The figures](../docs/performance.md) say which.
+## Open, worst first
 
-## What to do next
+**Losses**
 
-1. **Check and merge the branch `drain4`.** Its [fuller convoys](fuller-convoys.md) make drains a quarter quicker. That entry also says what limits their time and p99.
-2. **Dense nodes take 30 to 50 s to confirm after a blackout,** since all copies ask and elect at once. `scenarios/dense-power-cut.yaml` shows it, but no test does. The branch `million4-blackout` takes 40% off, untested.
-3. **A million queues have had no run that was both whole and quiet.** [That entry](a-million-on-real-processes.md) says what limits each figure.
-4. **Backlogs** move at about 500 MB/s where a raw copy does 2,200, and large bodies still delay small ones in the log. [On separate machines](separate-machines.md) one large queue sets the headline's time, which has had only one run.
-5. **A saturated message costs [1.5 times the release's CPU with cells](saturated-cpu.md),** where 0.6 is wanted. One queue is no faster than at the release, and transactions run at 50 to 84% of its rate.
-6. Order by key keeps 60% of a plain queue's rate, and a backlog with only 1,000 keys empties at an eighth of it. A drain with a million IDs has three times the p99.
-7. An idle copy still takes about 5 KB. There is no roll call for a restart.
-8. **A blackout beside a dead node still waits for an operator,** and [so does a stopped voter whose witness has died](first-to-fail.md), which the release rode out. [Retries can stall a full vhost](bugs/retries-stall-a-full-vhost.md).
-9. AMQP 1.0 is the newest code, and [its second check](amqp-1-0.md#an-independent-check-of-the-state-machines) was narrow and left three leads.
+1. `migrate --follow` moves messages under the old TTL of a queue that was declared anew at RabbitMQ: 300 of 300 were lost. `compareDefinitions` probably lets the old arguments win. **It has no entry or test yet.**
+2. [A later queue takes a policy that RabbitMQ skips](bugs/later-queue-takes-a-skipped-policy.md), and [an import takes a misspelt route in arguments](bugs/import-takes-a-misspelt-route-in-arguments.md). Neither was attempted.
+3. [Retries from before an upgrade have no age](bugs/old-retries-have-no-age.md). [An island confirms for a namesake](bugs/island-confirms-for-a-namesake.md).
+4. By reading: a commit whose source is deleted and whose target is full loses job and result. A delete that overtakes a commit's question to the metadata drops its result (0 of 708 tries). Wrong clocks after a blackout can end a TTL early.
 
-## Seen, and without a test of its own
+**Security and wrong answers**
 
-Each is a lead: by reading, or seen once.
+5. [An older route passes a topic permission](bugs/older-route-passes-a-topic-permission.md), and the README's other ways for one user to hold up others.
+6. [A wide commit is not atomic](bugs/wide-commit-is-not-atomic.md), [a delete can hide that a job went back](bugs/delete-hides-that-a-job-went-back.md), and [a restore reorders paused messages](bugs/restore-reorders-paused-messages.md).
+7. The README's smaller wrong answers of restore, `migrate` and `move-back`. A second `republish` adds unflagged copies, and has no test.
 
-- A panic in a turn that runs in a connection's coroutine prints only the stack of `iter.Pull`.
-- A first cell that started alone keeps its whole plan of memory until the node restarts, so only the memory alarm bounds the sum of the cells.
-- Two tests of `controller` and `core` failed in a build that forced placement groups on every cluster. They were not traced.
-- After the loss of a zone at 13,000 messages a second, the p99 of deliveries was 5 to 6 s.
-- Under heavy overload, single queues waited 40 s for a confirm during a drain.
-- A new binding waits up to 5.25 s after the death of a node that had its exchange.
-- A reply to a non-durable queue that is neither exclusive nor auto-delete stalls its responder for a minute if that queue's node dies.
-- Simulated machines keep receipts, which the default flags do not, so most simulated blackouts are more hopeful than real ones.
-- The hand-over of routing leases to a new metadata leader is not in the model.
-- A policy that is set by hand applies to a queue for which RabbitMQ would skip it. The first release documents that, so it was kept. Seeds 6032 and 6118 of the differential test show documented differences that its list lacks.
-- Until an upgrade is finalized, the console's check against a stale edit is not atomic. Deleting a vhost, a queue or an exchange has no such check.
-- Killed clients without heartbeats keep their connections while their publishes wait in an outage.
-- A stopped import that binds an existing exchange closes, on every job, the channel of a worker whose results have no subscriber.
-- The cut-over of `migrate` with 12,000 empty queues takes 28 s if one is a quorum queue, and 10 s if none is.
-- `links_slow` named a sound node for 13 s at the start of a flood across zones, on overloaded cores.
-- Overlapping backups and prunes can fail with a raw error of `renameat`. An import still does not notice a misspelt name on a dead-letter route.
-- The planner moves copies back and forth between nearly full disks.
-- The lab's `--json` fails on an infinite figure.
-- `letReturnsPass` lets held settlements pass the barrier without the throttle that shrinks a loan of prefetch, so a worker might briefly get more than its prefetch.
-- With 9,000 queues on overloaded cores, a paused node once stalled clients for 23 s. There is no baseline for that.
-- Within a second of `recover --metadata`, `recover --all-blocked` refused or left out queues of a retired node, in 5 runs of 9. It exits with 3, and a second run recovers all.
-- A node that recovered metadata has forgotten, and that its leader has not heard at all, looks dead, so `--recreate-empty` can empty queues that it holds. Its copies are then set aside.
-- The mover's guard for `max-length` misses what others publish at the target, a limit that is set during the run, and a RabbitMQ that calls a queue without a leader empty. It does not count the connections that applications hold.
-- With a fix taken out on purpose, the tests of `rabbit` often died after a failure with Go's "found pointer to free object". That was not traced, and never came with the code as it is.
-- A retry loop that rejects every message stalls on full disks.
-- On starved cores: delayed messages were 10 to 14 s late after a drain, one consumer of a deep queue got 2 messages a second, and 1,035 connections at once made a node nack other clients. None came again.
-- A node lost [its identity](bugs/one-file-costs-the-identity.md) in 8 runs of 22 at `37202d1`, and in 1 of 23 at `58260c3`. That is fixed, but the difference is not explained.
-- Restored voters that the true cluster has drained may follow its leader before any mark disproves them. They then stop serving, but did not all set their files aside (3 runs of 4). What becomes of the messages that they had confirmed meanwhile was not checked.
-- A node that loses only large packets flaps, and health is sometimes `ok` meanwhile.
-- The stages of the metadata's terms, anchors, and the entries that a leader withholds from a full voter are not in the model.
-- Straight after a successful `recover --all-blocked --accept-loss`, `drover recover` still said that the queue had no majority.
-- pika drops its connection at a message from AMQP 1.0 that has a property with NaN, or a time before 1970.
-- A get once counted 21 messages under a limit of 20. A spill whose pieces come in falling order is still quadratic.
-- Nothing was run under systemd, Docker or Kubernetes.
+**Stalls**
+
+8. Retry loops stop in a full vhost, and on full disks. [The cure for the disks was taken back](loans.md#copying-dense-segments-was-taken-back), and that scene has no test of its own. Nor has a worker that republishes a whole backlog there.
+9. [A blackout beside a dead node](bugs/blackout-beside-a-dead-node.md), which still breaks P31 and P94. Then the README's other waits.
+
+## Not yet checked by anybody else
+
+- The second fixes of drains, of AMQP 1.0 at a limit and of its priorities, of topic permissions, and of a poller on full disks.
+- The last commits: no charge for a commit without room, the roll's wait for a warning, and `--into` with another route. The promise check ran before them.
+- The console, nodes that gain cells, and policies and deletions during cuts.
+- Tests that changed after [the review](test-changes.md): those of a commit's deleted source and of hopeless commits, `testCutOver`, `TestAPausedRetryHoldsUpNoOtherQueue`, and in the promise check `migrate-exact` and the judge's default priority.
+
+## Seeds that fail, outside CI's range
+
+None is traced. Each commit changes a seed's course.
+
+| storm | seed | near | what |
+|---|---|---|---|
+| `Lifetimes` | 1249, 1459 | `184caa40` | A consumer that never reads holds its node's account for deliveries, and never times out. v0.4.0 passed 1,200 seeds. |
+| `UpgradeFromThird` | 1222 | `184caa40` | Sessions hold unused grants of that account in turn. |
+| `Keys` | 17, 133 | `1480d4e3` | One key's pauses take all of the 300 s. It was 0 of 330 seeds before, and 1 of 240 after. |
+| `Upgrade` | 127 | `cded33a4` | A get finds a promoted queue empty. |
+
+## Leads
+
+Each is by reading, or was seen once. [Verdicts](verdicts.md) has the older ones.
+
+- After a blackout in mid-drain on 48 starved nodes, 10,000 queues elected no leader for 120 s. That was v0.4.0.
+- In ten drains of a rack at that size, with dead and paused nodes, all ended in 66 to 74 s. But queues with a majority waited 20 s or more, on overloaded cores.
+- Over AMQP 1.0, a result on another session than its job can be rejected at a limit, where v0.4.0 waited.
+- A restored `drop-head` queue keeps its excess only until the next publish. A repeated restore can refill a released queue that was deleted since, and bring back a removed limit.
+- `migrate` reports a deletion at the source only in the run that sees it. An import does not read its result back.
+- Each new leader lends disk room again. Status advises consuming when all messages are dead letters.
+- `upgrade finalize` also waits for unrelated moves. A dead subscriber's `reject-publish` queue may nack a broadcast for minutes. An auto-delete queue whose declarer dies before it consumes stays for good.
+- A brief outage of its node still deletes a queue with one copy whose target has been given up.
+- Clocks at different rates, real systemd, Docker and Kubernetes were not tried.
+
+## The checks
+
+| check of | found | of those, losses | fixed | open |
+|---|---|---|---|---|
+| v0.4.0, by 158 scripts | | | 156 scripts | 2 stalls |
+| v0.4.0's core | 1 | 1 | the loss | a stall in its place |
+| v0.4.0's clients | 8 | 3 | 8 | |
+| v0.4.0's tools | 5 | 4 | 5 | |
+| the fixes for applications | 8 | 3 | 7 | 1 loss, and parts of a stall and a wrong answer |
+| the fixes of backups and `migrate` | 11 | 6 | 11 | |
+| the fixes of drains and guards | 6 | 0 | 6 | part of a guard |
+| the fixes of limits | 2 | 0 | 1 | 1 stall |
+| the second fixes | 4 | 4 | 3 | 1 loss |
+
+The scripts ran twice as a whole, last at `d11fb487`. [The promise check](promise-checks.md) held 191 of 193 rows at `d2106fa4`. The earlier black-box scenes were not run.
 
 ## CI
 
-[The runner](ci-lanes.md#numbers) has the times of the whole runs, and the cause of each failure. `f9cd1bce` passed in 585 s. Five passes in a row in under 900 s are wanted, and have not been reached.
+All of these runs shared the machine with other work.
 
-## The last checks
-
-- [The promise check](promise-checks.md) ran whole after the last fixes, and held 165 of 167 rows. P31 and P94 are the known wait after a blackout.
-- Seven independent testers attacked the new work. They mended losses in backups and restores, in imports and in atomic transactions, a reordering by key, and a crash in convoys.
-- [The review of changed tests](test-changes.md) made the earlier weaker ones strict again. Two new storms got another workload after seeds had failed, and it has the verdicts.
-- The black-box scenes of earlier bugs and of power cuts, with their controls, at `df21ff6b` on an overloaded machine: 191 of 195 passed.
-  - Two lacked a setting, and passed with it.
-  - 200 nodes on four cores took 36 s to serve, where 10 are allowed. On a quieter machine they took 7 s. The code before the redesigns took under one, so idle nodes may cost more now.
-  - One scene could not stage its wait, as at `4debcfc`.
-- About 5,000 more fresh seeds ran, most of them on the commit that brought each mechanism.
+| commit | seconds | result |
+|---|---|---|
+| `e20a5c5b` | 1,017 | passed |
+| `893e53ce` | 1,012 | failed: the index of bugs, a rule of the model without its counter-example, and a dead node's drain that was refused |
+| `6669138e` | 972 | failed: the last two of those, and [a delete on full disks](loans.md#copying-dense-segments-was-taken-back) |
+| `d11fb487` | 762 | failed: two reworded rows of the manual, and [a race in the roll](bugs/roll-refused-by-a-passing-warning.md) |

@@ -59,7 +59,7 @@ var Deliberate = []Known{
 		},
 	},
 	{
-		Name: "A redeclare may name a type or leave it out",
+		Name: "A redeclare may leave out the type",
 		avoids: func(g *game, s Step) bool {
 			first, exists := g.rabbit.queues[s.word(0)]
 			return s.Verb == "declare" && exists && (isUntyped(s) || isUntyped(first)) && g.declaresQuorum(s) != g.declaresQuorum(first)
@@ -131,7 +131,7 @@ var Deliberate = []Known{
 		},
 	},
 	{
-		Name: "A commit saves its messages before it settles any",
+		Name: "An ack does not make room for a message of the same transaction",
 		avoids: func(g *game, s Step) bool {
 			ch := g.rabbit.channels[s.Channel]
 			return ch != nil && (s.Verb == "publish" && slices.ContainsFunc(ch.uncommitted, from(s.word(1))) ||

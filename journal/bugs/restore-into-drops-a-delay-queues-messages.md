@@ -13,10 +13,11 @@ A message kept its TTL, which had only routed it, in a queue where it meant a dr
 ## Fix
 
 If the saved queue had a dead-letter exchange and the target has none, messages are restored without a TTL, with or without `--into`. If a policy was left out they keep it, and the queue is held until it has its route.
+A check of that fix restored a retry queue into a work queue that dead-letters back to it, and again none of 50 was left. So with `--into`, any other route ends the TTL too.
 
 ## Test
 
-`internal/server/backup`: `TestATTLThatOnlyRoutedAMessageDoesNotDropItInAnotherQueue`.
+`internal/server/backup`: `TestATTLThatOnlyRoutedAMessageDoesNotDropItInAnotherQueue` and `TestARetrysTTLDoesNotSendItOnFromItsWorkQueue`.
 
 ## Cost
 

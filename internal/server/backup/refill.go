@@ -99,7 +99,8 @@ func (r *restoring) resume(ctx context.Context, t *target, p queue.Part, saved *
 	receipt := t.receipts[p]
 	f := &refill{restoring: r, target: t, part: p, round: receipt.Round, next: position(receipt)}
 	f.passesLimit = t.limits == limitsOf(saved.state) && t.messages <= t.had()
-	f.endsTTLs = t.savedOutlet != nil && t.outlet == nil && !r.report.Definitions.lacksPolicy[t.name.VHost]
+	leadsElsewhere := t.savedOutlet != nil && (t.outlet == nil || r.Into != "" && *t.outlet != *t.savedOutlet)
+	f.endsTTLs = leadsElsewhere && !r.report.Definitions.lacksPolicy[t.name.VHost]
 	if receipt.Round.Term == 0 || receipt.Refused || isLossy(receipt) != r.AcceptLoss {
 		f.beginRound()
 	}

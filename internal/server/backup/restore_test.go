@@ -197,6 +197,18 @@ func TestATTLThatOnlyRoutedAMessageDoesNotDropItInAnotherQueue(t *testing.T) {
 	}
 }
 
+func TestARetrysTTLDoesNotSendItOnFromItsWorkQueue(t *testing.T) {
+	r := newRig(t)
+	r.declare("retry", queue.Settings{DeadLetter: true, MessageTTLMillis: queue.LimitOf(5000)}).fill("m", 1)
+	work := r.declare("work", queue.Settings{DeadLetter: true, DeadLetterExchange: "amq.fanout"})
+	r.beforeRestore = func(batch *broker.Restoration) error {
+		r.want(batch.Messages[0].TTLMillis != nil, "false")
+		return nil
+	}
+	r.restore(r.take(), RestoreOptions{Selection: Selection{"/", "retry"}, Into: "work"})
+	r.want(work.labels(), "[m0]")
+}
+
 func TestAQueueStaysStillIfAPolicyFurtherAlongItsRouteIsLeftOut(t *testing.T) {
 	for _, policy := range []string{
 		`"pattern":"^x$","definition":{"alternate-exchange":"amq.fanout"}`,

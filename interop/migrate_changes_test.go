@@ -53,6 +53,25 @@ func TestNothingMovesUnderATTLThatTheSourceHasDropped(t *testing.T) {
 	old.expect("kept", "precious")
 }
 
+func TestAQueueFailsOnceTheSourceHasDeclaredItWithoutItsTTL(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	from.api.do(t, "PUT /api/queues/%2F/kept", `{"durable": true, "arguments": {"x-message-ttl": 1000}}`, nil)
+	old.queue("other", nil)
+	old.send("", "other", "first")
+	m := startMover(t, from, to, "--follow")
+	awaitOneMessage(t, to, "other")
+	from.api.do(t, "DELETE /api/queues/%2F/kept", "", nil)
+	old.queue("kept", nil)
+	m.awaitWords(t, "has changed")
+	old.send("", "kept", "precious")
+	m.awaitWords(t, "1 FAILED")
+	must(t, m.Process.Signal(os.Interrupt))
+	m.finish(t, 1)
+	old.expect("kept", "precious")
+}
+
 func TestSubscribersComeAndGoDuringAMove(t *testing.T) {
 	t.Parallel()
 	from, to := startLoneDrover(t), startLoneDrover(t)

@@ -10,7 +10,7 @@ As of 2027-01-09. `e20a5c5b` (v0.4.0) is the latest release, and all work since 
 
 **Losses**
 
-1. `migrate --follow` moves messages under the old TTL of a queue that was declared anew at RabbitMQ: 300 of 300 were lost. `compareDefinitions` probably lets the old arguments win. **It has no entry or test yet.**
+1. `migrate --follow` moves messages under the old TTL of [a queue that was declared anew](bugs/follow-keeps-a-redeclared-queues-ttl.md), until its next comparison. **That race has no test yet.**
 2. [A later queue takes a policy that RabbitMQ skips](bugs/later-queue-takes-a-skipped-policy.md), and [an import takes a misspelt route in arguments](bugs/import-takes-a-misspelt-route-in-arguments.md). Neither was attempted.
 3. [Retries from before an upgrade have no age](bugs/old-retries-have-no-age.md). [An island confirms for a namesake](bugs/island-confirms-for-a-namesake.md).
 4. By reading: a commit whose source is deleted and whose target is full loses job and result. A delete that overtakes a commit's question to the metadata drops its result (0 of 708 tries). Wrong clocks after a blackout can end a TTL early.
@@ -29,7 +29,7 @@ As of 2027-01-09. `e20a5c5b` (v0.4.0) is the latest release, and all work since 
 ## Not yet checked by anybody else
 
 - The second fixes of drains, of AMQP 1.0 at a limit and of its priorities, of topic permissions, and of a poller on full disks.
-- The last commits: no charge for a commit without room, the roll's wait for a warning, and `--into` with another route. The promise check ran before them.
+- The last commits: no charge for a commit without room, the roll's wait for a warning, a queue that is declared anew during a move, and `--into` with another route. The promise check ran before them.
 - The console, nodes that gain cells, and policies and deletions during cuts.
 - Tests that changed after [the review](test-changes.md): those of a commit's deleted source and of hopeless commits, `testCutOver`, `TestAPausedRetryHoldsUpNoOtherQueue`, and in the promise check `migrate-exact` and the judge's default priority.
 
@@ -70,7 +70,7 @@ Each is by reading, or was seen once. [Verdicts](verdicts.md) has the older ones
 | the fixes of backups and `migrate` | 11 | 6 | 11 | |
 | the fixes of drains and guards | 6 | 0 | 6 | part of a guard |
 | the fixes of limits | 2 | 0 | 1 | 1 stall |
-| the second fixes | 4 | 4 | 3 | 1 loss |
+| the second fixes | 4 | 4 | 4 | part of a loss |
 
 The scripts ran twice as a whole, last at `d11fb487`. [The promise check](promise-checks.md) held 191 of 193 rows at `d2106fa4`. The earlier black-box scenes were not run.
 

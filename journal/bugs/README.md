@@ -44,6 +44,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [follow-keeps-a-redeclared-queues-ttl](follow-keeps-a-redeclared-queues-ttl.md) | `migrate --follow` went on moving a queue that had been declared anew without its TTL |
 | [roll-refused-by-a-passing-warning](roll-refused-by-a-passing-warning.md) | A roll was refused because of a warning whose cause had just ended |
 | [small-limit-drops-a-workers-jobs](small-limit-drops-a-workers-jobs.md) | A small subscriber, or a vhost that was closed for seconds, used up the attempts of every job |
 | [cancel-before-commit-loses-jobs-and-results](cancel-before-commit-loses-jobs-and-results.md) | A cancel before the commit lost an auto-delete queue's jobs and their results |

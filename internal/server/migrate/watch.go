@@ -68,7 +68,12 @@ func (j *Job) compareDefinitions(ctx context.Context) error {
 	changes, orphans := changesBetween(j.source, latest, j.Skip), missingQueues(j.definitions, latest)
 	dangers := map[[2]string]string{}
 	if len(changes) > 0 {
-		latest["queues"], _ = json.Marshal(slices.Concat(latest.items("queues"), j.source.items("queues"))) // The later count, and have their types.
+		had, has := j.source.resources(), latest.resources()
+		unchanged := slices.DeleteFunc(j.source.items("queues"), func(q item) bool {
+			r := q.as("queue")
+			return has[r] != nil && has[r].canonical() != had[r].canonical()
+		})
+		latest["queues"], _ = json.Marshal(slices.Concat(latest.items("queues"), unchanged)) // The later count, and have their types.
 		for key, d := range rabbit.Compare(latest, j.target) {
 			dangers[key] = d.Danger
 		}

@@ -84,3 +84,4 @@ All of these runs shared the machine with other work.
 | `893e53ce` | 1,012 | failed: the index of bugs, a rule of the model without its counter-example, and a dead node's drain that was refused |
 | `6669138e` | 972 | failed: the last two of those, and [a delete on full disks](loans.md#copying-dense-segments-was-taken-back) |
 | `d11fb487` | 762 | failed: two reworded rows of the manual, and [a race in the roll](bugs/roll-refused-by-a-passing-warning.md) |
+| `0ad59c5b` | 895 | passed |

@@ -17,7 +17,7 @@ As of 2027-01-09. `e20a5c5b` (v0.4.0) is the latest release, and all work since 
 
 **Security and wrong answers**
 
-5. [An older route passes a topic permission](bugs/older-route-passes-a-topic-permission.md), and the README's other ways for one user to hold up others.
+5. [An older route passes a topic permission](bugs/older-route-passes-a-topic-permission.md), and so does one that a policy or another user has made. A policymaker's policies pass its permissions, and a passive declare needs none. Only the first has a test. Then come the README's other ways for one user to hold up others.
 6. [A wide commit is not atomic](bugs/wide-commit-is-not-atomic.md), [a delete can hide that a job went back](bugs/delete-hides-that-a-job-went-back.md), and [a restore reorders paused messages](bugs/restore-reorders-paused-messages.md).
 7. The README's smaller wrong answers of restore, `migrate` and `move-back`. A second `republish` adds unflagged copies, and has no test.
 

@@ -29,7 +29,7 @@ If the user's keys are limited for an exchange that is missing, or that it may d
 An independent check of the first fix passed it in two ways. It made its route to a `direct` stand-in, which it then deleted. And it hid a delayed exchange's alternate behind a binding, which it removed during the delay.
 So the look ahead now visits every alternate. That fix had also refused an ordinary token that named its dead-letter exchange before declaring it. We took that back, which leaves [one case open](older-route-passes-a-topic-permission.md).
 
-A route that an administrator, a policy or an unlimited user has made still carries any key as a dead letter. That is their grant, just as it carries the letters of users who may not write to that exchange at all.
+A route that an administrator, a policy or an unlimited user has made still carries any key as a dead letter. We first called that their grant, but it does pass the publisher's permission, so it is among [the open bugs](../where-we-stand.md).
 
 ## Test
 

@@ -44,6 +44,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [passive-declare-needs-no-permission](passive-declare-needs-no-permission.md) | A passive declare showed a queue's counts to a user without any permission on it |
+| [policymaker-passes-its-permissions](policymaker-passes-its-permissions.md) | A policymaker could route or drop the messages of any queue in its vhost |
+| [result-on-another-session-is-rejected](result-on-another-session-is-rejected.md) | At a limit, an AMQP 1.0 result was rejected while its job's ack counted on another session |
 | [follow-keeps-a-redeclared-queues-ttl](follow-keeps-a-redeclared-queues-ttl.md) | `migrate --follow` went on moving a queue that had been declared anew without its TTL |
 | [roll-refused-by-a-passing-warning](roll-refused-by-a-passing-warning.md) | A roll was refused because of a warning whose cause had just ended |
 | [small-limit-drops-a-workers-jobs](small-limit-drops-a-workers-jobs.md) | A small subscriber, or a vhost that was closed for seconds, used up the attempts of every job |

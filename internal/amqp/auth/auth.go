@@ -75,6 +75,8 @@ type matcher interface {
 	// MatchesAll may miss an unusual way to say so.
 	MatchesAll() bool
 	Effort(name string) int
+	// String is a regular expression for the same names.
+	String() string
 }
 
 // Compile reads the patterns as RabbitMQ does: one may match anywhere in a
@@ -102,6 +104,19 @@ func (p *Permission) Allows(a Access, name string) bool {
 
 // AllowsAll reports whether every name is known to be allowed.
 func (p *Permission) AllowsAll(a Access) bool { return p.HasPattern(a) && p.patterns[a].MatchesAll() }
+
+// Covers reports whether every name that a regular expression matches is known to be allowed. It is too slow for the loop.
+func (p *Permission) Covers(a Access, expression string) bool {
+	if p.AllowsAll(a) || !p.HasPattern(a) {
+		return p.HasPattern(a)
+	}
+	if compiled, err := pattern.Compile(expression); err == nil {
+		if name, isOne := compiled.Only(); isOne {
+			return p.Allows(a, name)
+		}
+	}
+	return pattern.Covers(p.patterns[a].String(), expression)
+}
 
 // HasTopicWildcard reports whether a name could be a pattern if it became part of a binding's key.
 func HasTopicWildcard(name string) bool {

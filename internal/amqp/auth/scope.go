@@ -2,6 +2,7 @@ package auth
 
 import (
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -74,6 +75,18 @@ func (a anyOf) Matches(name string) bool {
 }
 
 func (a anyOf) MatchesAll() bool { return slices.ContainsFunc(a, wildcard.matchesAll) }
+
+func (a anyOf) String() string {
+	choices := make([]string, len(a))
+	for i, w := range a {
+		literals := make([]string, len(w.literals))
+		for j, literal := range w.literals {
+			literals[j] = regexp.QuoteMeta(literal)
+		}
+		choices[i] = strings.Join(literals, ".*")
+	}
+	return "(?s)^(?:" + strings.Join(choices, "|") + ")$"
+}
 
 func (w wildcard) matchesAll() bool { return w.text != "" && strings.Trim(w.text, "*") == "" }
 

@@ -45,6 +45,7 @@ var (
 
 // Pattern is a compiled pattern. Any goroutine may use it.
 type Pattern struct {
+	text       string
 	matches    func(name string) bool // nil if the pattern is just one whole name
 	literals   []string
 	matchesAll bool
@@ -70,7 +71,7 @@ func Compile(text string) (*Pattern, error) {
 	if complexity > complexityMax {
 		return nil, tooComplex(complexity)
 	}
-	p := &Pattern{literals: requiredLiterals(tree), size: size + programSize(tree, true), complexity: complexity, matchesAll: anything.MatchString(text)}
+	p := &Pattern{text: text, literals: requiredLiterals(tree), size: size + programSize(tree, true), complexity: complexity, matchesAll: anything.MatchString(text)}
 	switch {
 	case isWholeName(tree) && len(p.literals) == 1: // It needs no program, which would take kilobytes.
 	case marked != text:
@@ -96,6 +97,8 @@ func (p *Pattern) Matches(name string) bool {
 	}
 	return p.matches(name)
 }
+
+func (p *Pattern) String() string { return p.text }
 
 // MatchesAll reports whether the pattern is one of the usual ways to match every name, such as .* or ^.
 func (p *Pattern) MatchesAll() bool { return p.matchesAll }

@@ -90,7 +90,7 @@ func (ch *Channel) declareOnce(d QueueDeclare, done answer[QueueInfo]) {
 
 func (ch *Channel) declarePassive(name string, spares bool, done answer[QueueInfo]) {
 	name, err := ch.queueName(name)
-	if err != nil {
+	if err = cmp.Or(err, ch.conn.mayInspect(name)); err != nil {
 		done.refuse(err)
 		return
 	}

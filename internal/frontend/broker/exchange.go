@@ -91,6 +91,11 @@ func (ch *Channel) DeclareExchange(d ExchangeDeclare, done func(*amqp.Error)) {
 		case x.Name == "":
 			done(errDefaultExchange)
 		case d.Passive:
+			// Every vhost has the reserved ones, and libraries ask about them to test a connection.
+			if err := ch.conn.mayUse(anExchange, x.Name); err != nil && !strings.HasPrefix(x.Name, reservedPrefix) {
+				done(err)
+				return
+			}
 			ch.b.metadata.Lease(x.VHost, x.Name, func(_ *feed.Route, err error) {
 				if meta.KindOf(err) == meta.NotFound {
 					done(notFound(anExchange, x.Name, x.VHost))

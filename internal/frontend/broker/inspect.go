@@ -25,7 +25,7 @@ type QueueDescription struct {
 func (ch *Channel) DescribeQueue(d QueueDeclare, done func(_ QueueDescription, created bool, _ *amqp.Error)) {
 	var created bool
 	operate(ch, func(q QueueDescription, err *amqp.Error) { done(q, created, err) }, func(done answer[QueueDescription]) {
-		if err := ch.conn.mayInspect(d.Name); d.Passive && err != nil {
+		if err := ch.conn.mayDescribe(d.Name); d.Passive && err != nil {
 			done.refuse(err)
 			return
 		}
@@ -39,11 +39,28 @@ func (ch *Channel) DescribeQueue(d QueueDeclare, done func(_ QueueDescription, c
 	})
 }
 
+// mayInspect leaves a queue's counts to those who may use it. Whoever may write to the default exchange may publish to every queue.
 func (c *Conn) mayInspect(queue string) *amqp.Error {
-	if queue == replyTo || isReplyAddress(queue) || c.may(auth.Configure, aQueue, queue) == nil || c.may(auth.Write, aQueue, queue) == nil {
+	if c.may(auth.Write, anExchange, "") == nil {
 		return nil
 	}
-	return c.may(auth.Read, aQueue, queue)
+	return c.mayUse(aQueue, queue)
+}
+
+// mayDescribe is for a queue's definition.
+func (c *Conn) mayDescribe(queue string) *amqp.Error {
+	if queue == replyTo || isReplyAddress(queue) {
+		return nil
+	}
+	return c.mayUse(aQueue, queue)
+}
+
+// mayUse refuses a user who has none of the three permissions on a queue or an exchange.
+func (c *Conn) mayUse(kind, name string) *amqp.Error {
+	if c.may(auth.Configure, kind, name) == nil || c.may(auth.Write, kind, name) == nil {
+		return nil
+	}
+	return c.may(auth.Read, kind, name)
 }
 
 func (ch *Channel) describeDeclared(info QueueInfo, asksForLeader bool, done answer[QueueDescription]) {

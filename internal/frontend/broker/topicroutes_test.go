@@ -168,3 +168,20 @@ func TestDefinitionsAreShownOnlyToUsersWithAPermission(t *testing.T) {
 		}
 	}
 }
+
+func TestAPassiveDeclareNeedsSomePermission(t *testing.T) {
+	r := newRig(t)
+	admin := r.connect(0)
+	admin.durable("q", nil)
+	admin.ok(admin.exchange(ExchangeDeclare{Name: "q", Type: "direct"}))
+	for scope, want := range map[string][2]bool{
+		"configure:*/q": {true, true}, "write:*/q": {true, true}, "read:*/q": {true, true}, "write:*/amq.default": {true, false}, "read:*/other": {},
+	} {
+		connect := func() *app { return r.connectWith(r.token("ann", time.Hour, scope)) }
+		ofQueue, ofExchange := refusal(connect().declare(QueueDeclare{Name: "q", Passive: true})), connect().exchange(ExchangeDeclare{Name: "q", Passive: true})
+		if [2]bool{ofQueue == nil, ofExchange == nil} != want {
+			t.Errorf("%s gets %v and %v", scope, ofQueue, ofExchange)
+		}
+		admin.ok(connect().exchange(ExchangeDeclare{Name: "amq.direct", Passive: true}))
+	}
+}

@@ -84,6 +84,8 @@ type conn struct {
 	blockedChannels int
 	heldWatch       *loop.Timer
 	pinger          pinger
+	// workerSessions counts the sessions, ended ones too, that have had a message from a queue.
+	workerSessions int
 	// awaitingWindowBytes is the size of the messages that wait for the windows of its sessions.
 	awaitingWindowBytes int
 

@@ -12,7 +12,7 @@ import (
 // So a session parks the messages that its connection holds back, and goes on with its other frames.
 //
 // An ack must still wait for the messages before it. If they keep consumers waiting for long, they are rejected, which lets
-// the ack count. A message is kept if its client has settled it, or if it may be the result of a job that was still unsettled.
+// the ack count. A message is kept if its client has settled it, or if it may be the result of a job.
 // journal/consuming-at-a-limit.md has the alternatives.
 
 const (
@@ -27,6 +27,8 @@ type held struct {
 	// isShut says that the client has been told an incoming-window of zero.
 	isShut            bool
 	obstructedReviews int
+	// isWorker says that it is one of its connection's workerSessions.
+	isWorker bool
 }
 
 type parkedTransfer struct {
@@ -113,9 +115,22 @@ func (s *session) reviewHeld(isObstructed bool) {
 	}
 }
 
+func (s *session) noteJob() {
+	if !s.isWorker {
+		s.isWorker = true
+		s.conn.workerSessions++
+	}
+}
+
+// mayHaveOthersResults reports whether another session of the connection has had a job. Its ack waits for
+// no message of this session, and may have come before the result, so every message here may be one.
+func (s *session) mayHaveOthersResults() bool {
+	return s.conn.workerSessions > 1 || s.conn.workerSessions == 1 && !s.isWorker
+}
+
 // rejectHeld rejects the messages that wait for room, wherever they wait, unless they must be kept.
 func (s *session) rejectHeld() {
-	if s.state != channelOpen {
+	if s.state != channelOpen || s.mayHaveOthersResults() {
 		return
 	}
 	s.work.RefuseHeld()

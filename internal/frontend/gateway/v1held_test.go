@@ -184,3 +184,31 @@ func TestAHeldResultIsNotRejectedWhileItsJobsAckCounts(t *testing.T) {
 		})
 	}
 }
+
+// A JMS worker often has one session for its jobs, and another for its results and its replies.
+func TestAResultIsNotRejectedIfItsJobCameOnAnotherSession(t *testing.T) {
+	s, p, job := fillVHost(t)
+	const jobs, results = 9, 30 // The first is a channel.
+	onJobs := func(performatives ...amqp1.Performative) {
+		for _, performative := range performatives {
+			_, err := p.Write(performative.Append(nil, jobs))
+			check(t, err)
+		}
+	}
+	onJobs(&amqp1.Begin{IncomingWindow: p.window, HandleMax: 9}, fromSource(receiving, amqp1.Source{Terminus: at(p.queue)}), p.credit(0, 1, false))
+	for skipTo[*amqp1.Transfer](p).More {
+	}
+	p.attachReceiver(amqp1.SendUnsettled)
+	for range results {
+		p.transfer(amqp1.Transfer{Handle: sending}, data(job+job[100:]))
+	}
+	onJobs(settle(0, 0, accepted))
+	p.send(&amqp1.Detach{Handle: receiving, Closed: true})
+	time.Sleep(7 * time.Second) // Other messages would be rejected by now.
+	s.ask(t, "DELETE", vhostLimit, "")
+	for answered := uint32(0); answered < results; {
+		outcome := skipTo[*amqp1.Disposition](p)
+		answered += outcome.Last - outcome.First + 1
+		same(t, outcome.State, accepted)
+	}
+}

@@ -151,6 +151,7 @@ func (s *session) Deliver(d broker.Delivery) {
 	if s.state != channelOpen {
 		return
 	}
+	s.noteJob()
 	l, scratch := s.consumers[d.ConsumerTag], &s.conn.server.head
 	if len(s.waiting) == 0 && s.window > 0 && l.surelyTakesWhole(d.Message) {
 		s.sendWhole(l, &d)

@@ -135,7 +135,7 @@ func (ps policies) put(r *http.Request) (any, error) {
 			return nil, badRequest("%v, until an operator runs `drover upgrade finalize`", early)
 		}
 	}
-	expected, err := ps.expected(r)
+	expected, err := ps.permit(r, new(meta.Policy(p)))
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +168,7 @@ func (ps policies) admit(r *http.Request, p meta.Policy) (meta.Policy, error) {
 }
 
 func (ps policies) delete(r *http.Request) (any, error) {
-	expected, err := ps.expected(r)
+	expected, err := ps.permit(r, nil)
 	if err != nil {
 		return nil, err
 	}

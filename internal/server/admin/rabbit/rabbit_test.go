@@ -366,7 +366,7 @@ func TestATeamSeesOnlyItsOwnVHosts(t *testing.T) {
 		step{"PUT /api/vhost-limits/%2F/max-queues", `{"value": 9}`, 204, ""},
 		step{"PUT /api/users/lead", login + `"policymaker"}`, 201, ""},
 		step{"PUT /api/users/newcomer", login + `"management"}`, 201, ""},
-		step{"PUT /api/permissions/team/lead", `{"configure": "", "write": "", "read": ""}`, 201, ""},
+		step{"PUT /api/permissions/team/lead", `{"configure": "o", "write": "", "read": ""}`, 201, ""},
 	)
 	for _, user := range []string{"lead", "newcomer"} {
 		for _, list := range []string{"vhosts", "queues", "exchanges", "bindings", "policies", "operator-policies",

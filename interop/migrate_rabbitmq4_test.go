@@ -7,9 +7,11 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -398,5 +400,30 @@ func TestRabbitMQ4MessageKeepsItsSubjectInAMove(t *testing.T) {
 	got, err := receiver.Receive(t.Context(), nil)
 	if must(t, err); got.Properties == nil || got.Properties.Subject == nil {
 		t.Error("it has lost its subject")
+	}
+}
+
+// The mover exports its source for each batch if the export and the lists seem to differ.
+func TestRabbitMQIsNotExportedForEachBatch(t *testing.T) {
+	t.Parallel()
+	for _, from := range []side{startRabbitMQ(t), startRabbitMQ4(t, 1).withoutDeliveryLimit(t).side} {
+		from.api.do(t, "PUT /api/policies/%2F/p", `{"pattern": "q", "definition": {"message-ttl": 600000}}`, nil)
+		from.api.do(t, "PUT /api/operator-policies/%2F/o", `{"pattern": "^none$", "apply-to": "queues", "definition": {"max-length": 9}}`, nil)
+		old := dial(t, from.urls[0])
+		for i, arguments := range []table{nil, {"x-queue-type": "quorum"}, {"x-message-ttl": 700000, "own": table{"n": 1.5}}} {
+			must(t, errorOf(old.QueueDeclare(fmt.Sprint("q", i), true, false, false, false, arguments)))
+			old.send("", fmt.Sprint("q", i), make([]string, 100)...)
+		}
+		var exports atomic.Int64
+		began := time.Now()
+		startMover(t, from.watchedBy(t, func(r *http.Response) error {
+			if r.Request.URL.Path == "/api/definitions" {
+				exports.Add(1)
+			}
+			return nil
+		}), startLoneDrover(t), "--window", "1").finish(t, 0)
+		if most := 2 + int64(time.Since(began)/(3*time.Second)); exports.Load() > most {
+			t.Errorf("%d exports, where %d were due", exports.Load(), most)
+		}
 	}
 }

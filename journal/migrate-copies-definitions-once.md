@@ -32,12 +32,26 @@ The warning lags by a comparison, so the runbook does not rest on it. It restart
 A change stops only the queues that a new start would fail, by the same code. To stop every queue whose policy has changed would break the documented ways to lift a delivery limit
 and to end a retry's pause. So a length limit that the source has dropped is named and stops nothing, since it drops no moved message.
 
-A comparison every 3 s cannot guard a deleted TTL, because a queue has a turn every second. So the two lists of policies are read before each move, and a difference forces a comparison.
-If the API's node is down the move goes on, as the runbook promises, by the last comparison and with a warning.
-
 Each comparison is with the start, so a queue that has come and gone is no change. Subscribers that overlap would still keep one in view for ever.
 So auto-delete queues never count, and nor do those that come or go and are not durable or match `--skip`.
 
+## Checking after taking
+
+A comparison every 3 s cannot guard a deleted TTL, because a queue has a turn every second.
+
+| option | verdict |
+|---|---|
+| Read the policies before each move | Built first. It [missed arguments](bugs/follow-keeps-a-redeclared-queues-ttl.md), and whatever changed between the reading and a delivery |
+| Export after each batch | Not built. An export of many queues takes seconds |
+| Declare the queue over AMQP with its known arguments | Not built. It needs no API, but shows no policy, and makes a deleted queue again |
+| Check beside the publish, and hold back only the ack | Not built. It hides the wait, but leaves copies at the target |
+| After taking a batch, read the policies, and once for each consumer the arguments. Export only if they differ from the last export's | **Chosen** |
+
+The settings that count as judged come from the export itself. If they came from the last cheap reading, a queue that goes and returns between two of those would keep the verdict on its absence.
+
+Without the API the mover cannot tell. To stop everything would turn one dead node into an outage of all moved consumers. So only what could expire waits, and `--from-http` takes several nodes.
+Two gaps remain. While no API answers, a queue without a TTL can gain a dead-letter exchange unseen. And a new binding on a dead-letter route shows only at the next comparison.
+
 ## The cost
 
-An operator restarts the mover after each change. Every run ends with one more export, also the last, for which publishers may be waiting. A turn that has messages costs up to two small requests. None of this was timed.
+An operator restarts the mover after each change. Every run ends with one more export, also the last, for which publishers may be waiting. A batch costs up to two small requests, and a turn four more.

@@ -12,12 +12,14 @@ To keep the queues' types, the mover judged the danger by the queues of its firs
 
 ## Fix
 
-A queue that has changed is judged as it is now, and fails. What is published in the seconds before the mover's next comparison is still moved, which is [open](../where-we-stand.md).
+A queue that has changed is judged as it is now, and fails. That first fix still moved what was published in the seconds before the next comparison.
+So did a change of policy in the middle of a turn or of a single run, and any change while the API was out.
+The mover now [reads the settings after it has taken a batch](../migrate-copies-definitions-once.md#checking-after-taking), in the one function that every message passes.
 
 ## Test
 
-`interop`: `TestAQueueFailsOnceTheSourceHasDeclaredItWithoutItsTTL`.
+`interop`: `TestAQueueFailsOnceTheSourceHasDeclaredItWithoutItsTTL`, `TestNothingMovesUnderATTLThatWentJustBeforeItWasTaken`, `TestOnlyWhatCouldExpireWaitsForTheSourcesAPI` and `TestRabbitMQIsNotExportedForEachBatch`.
 
 ## Cost
 
-None.
+Two small requests for each batch, which workers share, and one for each consumer. What could expire waits while the source's API is out, so `--from-http` takes several nodes.

@@ -9,6 +9,8 @@ import (
 	"net/url"
 	"regexp"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -46,7 +48,7 @@ docs/runbooks/move-from-rabbitmq.md says when to move the clients.`,
 	}
 	f := cmd.Flags()
 	f.StringSliceVar(&m.from, "from", nil, "the `AMQP_URL` of one or more of the source's nodes, with a login that may use every vhost")
-	f.StringVar(&m.fromHTTP, "from-http", "", "the `URL` of the source's management API, with an administrator's login (default: that of --from)")
+	f.StringVar(&m.fromHTTP, "from-http", "", "the `URL` of the management API on one or more of the source's nodes, with an administrator's login (default: that of --from)")
 	f.StringSliceVar(&m.to, "to", nil, "the `AMQP_URL` of one or more of the target's nodes, with no login (default: the node at --url)")
 	// This shows what would break before anything moves. It is off because it moves nothing. Turn it on before the first real run. The gain
 	// was not measured. See journal/migrate.md.
@@ -100,7 +102,7 @@ func (m *migrateFlags) configure(o *operator) error {
 		return errors.New("--window must be from 1 to 65535, and --parallel from 1 to 1024")
 	}
 	caFile, _ := o.cmd.Flags().GetString("ca-file")
-	source, err := newClient(m.fromHTTP, caFile)
+	sources, err := newClients(m.fromHTTP, caFile)
 	if err != nil {
 		return fmt.Errorf("--from-http: %w", err)
 	}
@@ -111,8 +113,10 @@ func (m *migrateFlags) configure(o *operator) error {
 	if err := cmp.Or(fromErr, toErr, onlyErr, skipErr); err != nil {
 		return err
 	}
-	source.login, source.form = cmp.Or(source.login, from[0].User), "--from-http, or else in --from"
-	m.From, m.To, m.Only, m.Skip = source.broker("source", from), o.broker("target", to), only, skip
+	for _, source := range sources {
+		source.login, source.form = cmp.Or(source.login, from[0].User), "--from-http, or else in --from"
+	}
+	m.From, m.To, m.Only, m.Skip = brokerOf("source", from, sources...), brokerOf("target", to, o.client), only, skip
 	return nil
 }
 
@@ -139,14 +143,40 @@ func pattern(flag, text string) (*regexp.Regexp, error) {
 	return compiled, nil
 }
 
-// broker makes the client's node one end of a migration.
-func (c *client) broker(role string, urls []url.URL) migrate.Broker {
+// urlSeparator does not match a comma in a password.
+var urlSeparator = regexp.MustCompile(`,(https?://)`)
+
+func newClients(urls, caFile string) (clients []*client, _ error) {
+	for u := range strings.SplitSeq(urlSeparator.ReplaceAllString(urls, "\n$1"), "\n") {
+		c, err := newClient(u, caFile)
+		if err != nil {
+			return nil, err
+		}
+		clients = append(clients, c)
+	}
+	return clients, nil
+}
+
+// brokerOf makes some nodes one end of a migration. It asks one of them until that fails, and then the next.
+func brokerOf(role string, urls []url.URL, nodes ...*client) migrate.Broker {
+	c := nodes[0]
+	var failures atomic.Uint64
 	return migrate.Broker{
-		API: func(ctx context.Context, method, path string, body, doc any) error {
-			if err := c.call(ctx, method, path, body, doc); err != nil {
-				return fmt.Errorf("the %s's API: %w", role, err)
+		API: func(ctx context.Context, method, path string, body, doc any) (err error) {
+			for range nodes {
+				n := failures.Load()
+				if err = nodes[n%uint64(len(nodes))].call(ctx, method, path, body, doc); err == nil {
+					return nil
+				}
+				_, isOut := errors.AsType[*transient](err)
+				if isOut {
+					failures.CompareAndSwap(n, n+1)
+				}
+				if !isOut || ctx.Err() != nil {
+					break
+				}
 			}
-			return nil
+			return fmt.Errorf("the %s's API: %w", role, err)
 		},
 		APIUser: c.login.Username(), APIHost: (&url.URL{Host: c.host}).Hostname(),
 		URLs: urls, TLS: c.http.Transport.(*http.Transport).TLSClientConfig.Clone(),

@@ -3,7 +3,6 @@ package migrate
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/rabbitmq/amqp091-go"
@@ -45,6 +44,9 @@ func (w *worker) count(ctx context.Context, q *queue) (state amqp091.Queue, err 
 			return err
 		}
 		empty, err := w.probe(ctx, q, in)
+		if isHindrance(err) {
+			return err
+		}
 		if err != nil {
 			if lostProbes++; q.noteLoss() || lostProbes == fruitlessMax {
 				return w.job.unreadable(q, in, err)
@@ -129,7 +131,7 @@ func (w *worker) moveProbed(ctx context.Context, q *queue, in *receiver, batch [
 		defer out.close()
 	}
 	if err := w.forward(ctx, q, in, batch, out); err != nil {
-		return fmt.Errorf("at the target: %w", err)
+		return err
 	}
 	in.ack(in.confirmed)
 	return nil

@@ -3,6 +3,7 @@ package migrate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -16,6 +17,11 @@ import (
 type hindrance string
 
 func (h hindrance) Error() string { return string(h) }
+
+func isHindrance(err error) bool {
+	_, is := errors.AsType[hindrance](err)
+	return is
+}
 
 const (
 	// fewAttempts is the delivery limit below which the mover takes no message that it may have to give back.

@@ -122,6 +122,8 @@ type queue struct {
 	guardsOrder bool
 	// expiry is the shortest time for which either broker keeps it unused, or zero if both do for ever.
 	expiry time.Duration
+	// mayExpire says that it has a TTL or an expiry at the target, or has shown a message with a TTL.
+	mayExpire bool
 	// needsConsumer says that at the source only a consumer renews it, and that one without credit can be had.
 	needsConsumer bool
 	// turn is held by the worker that has the queue, or by that consumer.
@@ -151,8 +153,7 @@ func (q *queue) fail(err error) {
 
 // mayPass is false if another try could cost a delivery attempt, or repeat messages.
 func mayPass(err error) bool {
-	_, isHindrance := errors.AsType[hindrance](err)
-	return (isHindrance || isConnectionLimit(err) || isAway(err) || errors.Is(err, errFull)) && !errors.Is(err, errUnreadable)
+	return (isHindrance(err) || isConnectionLimit(err) || isAway(err) || errors.Is(err, errFull)) && !errors.Is(err, errUnreadable)
 }
 
 func (q *queue) hasFailedForGood() bool { return q.Error != "" && !q.mayRecover }
@@ -204,7 +205,7 @@ func Survey(ctx context.Context, c Config) (*Job, error) {
 	for i := range c.Parallel {
 		j.workers = append(j.workers, &worker{job: j, from: link{broker: &j.From, next: i}, to: link{broker: &j.To, next: i}})
 	}
-	for _, step := range []func(context.Context) error{j.findTarget, j.notePolicies, j.readDefinitions, j.checkAddresses, j.listQueues, j.noteClients, j.countFirst, j.readStatistics, j.leaveSubscribersQueues, j.rehearse} {
+	for _, step := range []func(context.Context) error{j.findTarget, j.readDefinitions, j.checkAddresses, j.listQueues, j.noteClients, j.countFirst, j.readStatistics, j.leaveSubscribersQueues, j.rehearse} {
 		if err := cmp.Or(step(ctx), ctx.Err()); err != nil {
 			j.Close()
 			return nil, err
@@ -257,7 +258,7 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := errors.Join(j.proveCounts(cleanup), j.countTarget(cleanup)); err != nil {
 		return err
 	}
-	return errors.Join(j.countHeld(cleanup), j.compareDefinitions(cleanup))
+	return errors.Join(j.countHeld(cleanup), j.compareDefinitions(cleanup, time.Now()))
 }
 
 // Close ends the job's connections.

@@ -47,8 +47,13 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 		return err
 	}
 	w.job.rereadHindrances(ctx, q)
-	if err := cmp.Or(w.job.hindranceOf(q), w.job.checkPolicies(ctx), w.job.newDanger(q)); err != nil {
+	if err := cmp.Or(w.job.hindranceOf(q), w.job.newDanger(q)); err != nil {
 		return err
+	}
+	if w.job.Follow || q.deliveryLimit != unlimited { // The check in forward gives messages back, which must not recur or cost a last attempt.
+		if err := (&settingsCheck{job: w.job, queue: q}).run(ctx, nil); err != nil {
+			return err
+		}
 	}
 	goal := q.Moved + state.Messages
 	if q.isFragile && q.stopsAtPriority() {
@@ -155,7 +160,7 @@ func (w *worker) pump(ctx context.Context, q *queue, in *receiver, out *sender) 
 			return errSourceLost
 		case len(batch) > 0:
 			if err := w.forward(ctx, q, in, batch, out); err != nil {
-				return fmt.Errorf("at the target: %w", err)
+				return err
 			}
 			if !w.mayGoOn(ctx, q) {
 				in.quota = in.acked + in.window
@@ -181,9 +186,20 @@ func (w *worker) pump(ctx context.Context, q *queue, in *receiver, out *sender) 
 	return in.cancel()
 }
 
-// forward publishes a batch until the target has confirmed all of it. It keeps the
-// deliveries while it tries again, since giving them back would cost them a delivery attempt.
+// forward is the only way from the source to the target. It passes over a hindrance if the source would drop what went back.
 func (w *worker) forward(ctx context.Context, q *queue, in *receiver, batch []message, out *sender) error {
+	if err := in.settings.run(ctx, batch); err != nil && !in.mustKeep(batch) {
+		return err
+	}
+	if err := w.publish(ctx, q, in, batch, out); err != nil {
+		return fmt.Errorf("at the target: %w", err)
+	}
+	return nil
+}
+
+// publish sends a batch until the target has confirmed all of it. It keeps the
+// deliveries while it tries again, since giving them back would cost them a delivery attempt.
+func (w *worker) publish(ctx context.Context, q *queue, in *receiver, batch []message, out *sender) error {
 	last, most := batch[len(batch)-1].number, len(batch)
 	// sendSome reports whether the target has confirmed anything.
 	sendSome := func(ctx context.Context) (bool, error) {

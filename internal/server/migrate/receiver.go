@@ -41,6 +41,7 @@ type receiver struct {
 	*amqp091.Channel
 	link          *link
 	queue         *queue
+	settings      settingsCheck
 	deliveries    <-chan amqp091.Delivery
 	quota, window uint64
 	transit       time.Duration
@@ -76,7 +77,7 @@ func (w *worker) subscribe(q *queue, quota int) (*receiver, error) {
 		return nil, err
 	}
 	in := &receiver{Channel: ch, link: &w.from, queue: q, quota: uint64(quota), window: uint64(min(q.windowNow(), quota))}
-	in.mayHaveKeys = w.job.fromProduct.isDrover
+	in.mayHaveKeys, in.settings = w.job.fromProduct.isDrover, settingsCheck{job: w.job, queue: q}
 	if !w.job.fromProduct.isDrover {
 		in.transit = ackTransit
 	}

@@ -109,7 +109,7 @@ func (j *Job) readDefinitions(ctx context.Context) (err error) {
 	if j.source, j.listed, err = export(ctx, j.From); err != nil {
 		return err
 	}
-	j.fromProduct = productOf(j.source)
+	j.fromProduct, j.watch.judged = productOf(j.source), settingsOf(j.source)
 	if vhost, effect := rabbit.UnfinishedIn(j.source); vhost != "" {
 		return fmt.Errorf("an import into vhost '%s' of the source has not finished, so %s. "+
 			"Finish it or give it up there first: see the warning import_unfinished", vhost, effect)

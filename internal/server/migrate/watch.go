@@ -26,15 +26,23 @@ type watch struct {
 	// comparing keeps an older export from overwriting what a newer one has shown.
 	comparing sync.Mutex
 
-	// checking guards policies, which are the source's as of the last check, and checkedAt, when that began.
+	// checking guards the latest reading of the source's policies, which began at checkedAt.
 	checking  sync.Mutex
 	policies  []string
+	unread    error
 	checkedAt time.Time
 
-	// Job.mu guards the rest. changes, orphans and dangers are from the last comparison that succeeded, and failure is from the last of all.
+	// Job.mu guards the rest. The comparison is the last that succeeded, and failure is set if the API has failed since.
+	comparison
+	failure error
+}
+
+// A comparison is what one export of the source has shown.
+type comparison struct {
+	beganAt          time.Time
+	judged           settings
 	changes, orphans []string
 	dangers          map[[2]string]string
-	failure          error
 }
 
 // watchDefinitions compares the source with what was copied, again and again, until stop is called.
@@ -44,7 +52,7 @@ func (j *Job) watchDefinitions(ctx context.Context) (stop func()) {
 	watching.Go(func() {
 		for rest := compareEvery; sleep(ctx, rest); {
 			began := time.Now()
-			_ = j.compareDefinitions(ctx) // The report has the error.
+			_ = j.compareDefinitions(ctx, began) // The report has the error.
 			rest = max(compareEvery, compareRest*time.Since(began))
 		}
 	})
@@ -55,19 +63,20 @@ func (j *Job) watchDefinitions(ctx context.Context) (stop func()) {
 }
 
 // compareDefinitions finds what has changed at the source, and judges the target against that, as the start of a run does.
-func (j *Job) compareDefinitions(ctx context.Context) error {
+// A comparison that has begun after since serves as well.
+func (j *Job) compareDefinitions(ctx context.Context, since time.Time) error {
 	w := &j.watch
 	w.comparing.Lock()
 	defer w.comparing.Unlock()
-	latest := definitions{}
-	if err := list(ctx, j.From, http.MethodGet, "/api/definitions", nil, &latest); err != nil {
-		err = fmt.Errorf("the mover cannot tell whether the source's definitions have changed: %w", err)
-		j.update(func() { w.failure = err })
-		return err
+	if last, _ := j.lastComparison(); last.beganAt.After(since) {
+		return nil
 	}
-	changes, orphans := changesBetween(j.source, latest, j.Skip), missingQueues(j.definitions, latest)
-	dangers := map[[2]string]string{}
-	if len(changes) > 0 {
+	latest, began := definitions{}, time.Now()
+	if err := list(ctx, j.From, http.MethodGet, "/api/definitions", nil, &latest); err != nil {
+		return j.noteUnwatched(err)
+	}
+	c := comparison{began, settingsOf(latest), changesBetween(j.source, latest, j.Skip), missingQueues(j.definitions, latest), map[[2]string]string{}}
+	if len(c.changes) > 0 {
 		had, has := j.source.resources(), latest.resources()
 		unchanged := slices.DeleteFunc(j.source.items("queues"), func(q item) bool {
 			r := q.as("queue")
@@ -75,61 +84,34 @@ func (j *Job) compareDefinitions(ctx context.Context) error {
 		})
 		latest["queues"], _ = json.Marshal(slices.Concat(latest.items("queues"), unchanged)) // The later count, and have their types.
 		for key, d := range rabbit.Compare(latest, j.target) {
-			dangers[key] = d.Danger
+			c.dangers[key] = d.Danger
 		}
 	}
-	j.update(func() { w.changes, w.orphans, w.dangers, w.failure = changes, orphans, dangers, nil })
+	j.update(func() { w.comparison, w.failure = c, nil })
 	return nil
 }
 
-// readPolicies is far cheaper than an export.
-func (j *Job) readPolicies(ctx context.Context) (all []string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, rereadPatience)
-	defer cancel()
-	for _, path := range []string{"/api/policies", "/api/operator-policies"} {
-		var policies []item
-		if err := j.From.API(ctx, http.MethodGet, path, nil, &policies); err != nil {
-			return nil, err
-		}
-		for _, p := range policies {
-			all = append(all, path+p.canonical())
-		}
-	}
-	slices.Sort(all)
-	return all, nil
+func (j *Job) noteUnwatched(cause error) error {
+	err := fmt.Errorf("the mover cannot tell whether the source's definitions have changed: %w", cause)
+	j.update(func() { j.watch.failure = err })
+	return err
 }
 
-// notePolicies comes before the first export, so that no change falls between the two.
-func (j *Job) notePolicies(ctx context.Context) error {
-	j.watch.policies, _ = j.readPolicies(ctx) // Without them, the first check compares the definitions.
-	return nil
-}
-
-// checkPolicies precedes each move under Config.Follow, since what is published after a change of policy would otherwise move
-// before the next comparison. Workers that wait together share one check. If the API's node is down, the last comparison stands.
-func (j *Job) checkPolicies(ctx context.Context) error {
-	w, askedAt := &j.watch, time.Now()
-	w.checking.Lock()
-	defer w.checking.Unlock()
-	if !j.Follow || w.checkedAt.After(askedAt) {
-		return nil
-	}
-	began := time.Now()
-	if policies, err := j.readPolicies(ctx); err == nil && !slices.Equal(policies, w.policies) {
-		if err := j.compareDefinitions(context.WithoutCancel(ctx)); err != nil {
-			return hindrance(err.Error())
-		}
-		w.policies = policies
-	}
-	w.checkedAt = began
-	return nil
-}
-
-// newDanger returns a hindrance if the source has changed, so that the target could drop messages of q that the source keeps.
-func (j *Job) newDanger(q *queue) error {
+func (j *Job) lastComparison() (_ comparison, failure error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if danger := j.watch.dangers[q.key()]; danger != "" {
+	return j.watch.comparison, j.watch.failure
+}
+
+// newDanger goes by the last comparison.
+func (j *Job) newDanger(q *queue) error {
+	last, _ := j.lastComparison()
+	return last.dangerTo(q)
+}
+
+// dangerTo returns a hindrance if the source has changed, so that the target could drop messages of q that the source keeps.
+func (c comparison) dangerTo(q *queue) error {
+	if danger := c.dangers[q.key()]; danger != "" {
 		return hindrance("the source's definitions have changed, and at the target " + danger + ", and start the mover again")
 	}
 	return nil

@@ -24,7 +24,10 @@ type Applied struct {
 // Apply joins a queue's policy and its operator policy. Where both give a limit the
 // smaller wins, and in anything else the operator's.
 func (s *Set) Apply(m Match) Applied {
-	own, operators := s.named(m.Policy, false), s.named(m.OperatorPolicy, true)
+	return join(s.named(m.Policy, false), s.named(m.OperatorPolicy, true))
+}
+
+func join(own, operators Policy) Applied {
 	a := Applied{own.Name, operators.Name, own.Definition}
 	if operators.Name == "" {
 		return a

@@ -25,6 +25,8 @@ type Queue struct {
 	Args                           amqp.Table
 	// Replicated says that it is treated as a durable queue although it is not, as all are since version.Fourth unless they are exclusive.
 	Replicated bool
+	// IsSpared says that it was declared under version.Fourth or later: see Set.ApplyTo.
+	IsSpared bool
 }
 
 func (q Queue) String() string { return fmt.Sprintf("queue '%s' in vhost '%s'", q.Name, q.VHost) }
@@ -134,7 +136,7 @@ type Resolved struct {
 
 // Resolve combines a checked declaration with the policies that it matched.
 func (s *Set) Resolve(q Queue, m Match) Resolved {
-	p := s.Apply(m)
+	p := s.ApplyTo(q, m)
 	from := sources{args: q.Args, policy: p.Definition, defaults: s.defaultsOf(q)}
 	r := Resolved{Settings: from.settings(q), Copies: defaultCopies, Match: Match{p.Policy, p.OperatorPolicy}}
 	if asked := q.CopiesAsked(); asked > 0 {

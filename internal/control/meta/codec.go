@@ -138,6 +138,7 @@ const (
 	flagShared
 	flagReplicated
 	flagRulesSince
+	flagSpared
 )
 
 func (q *Queue) flags() (flags byte) {
@@ -156,11 +157,15 @@ func (q *Queue) flags() (flags byte) {
 	if q.SettingsSince.HasRules() {
 		flags |= flagRulesSince
 	}
+	if q.IsSpared {
+		flags |= flagSpared
+	}
 	return flags
 }
 
 func (q *Queue) setFlags(flags byte) {
 	q.Renamed, q.HidesAttempts, q.Replicated = flags&flagRenamed != 0, flags&flagHidesAttempts != 0, flags&flagReplicated != 0
+	q.IsSpared = flags&flagSpared != 0
 }
 
 // UnmarshalBinary reverses MarshalBinary.

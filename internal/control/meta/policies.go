@@ -219,7 +219,9 @@ func (s *State) PolicySets() PolicySets {
 }
 
 // Apply says what the policies make of a queue.
-func (sets PolicySets) Apply(q *Queue) policy.Applied { return sets[q.VHost].Apply(q.Match) }
+func (sets PolicySets) Apply(q *Queue) policy.Applied {
+	return sets[q.VHost].ApplyTo(declaration(q), q.Match)
+}
 
 // Sweep is a pass that matches some of a vhost's queues and exchanges again. It shares nothing
 // that changes with the State, so any goroutine may run it.

@@ -145,7 +145,7 @@ func (s *State) Lookup(name Name) *Queue {
 }
 
 func declaration(q *Queue) policy.Queue {
-	return policy.Queue{VHost: q.VHost, Name: q.Name, Durable: q.Durable, Exclusive: q.Exclusive(), AutoDelete: q.AutoDelete, Args: q.Args, Replicated: q.Replicated}
+	return policy.Queue{VHost: q.VHost, Name: q.Name, Durable: q.Durable, Exclusive: q.Exclusive(), AutoDelete: q.AutoDelete, Args: q.Args, Replicated: q.Replicated, IsSpared: q.IsSpared}
 }
 
 // LacksCopies reports whether the queue is placed on fewer nodes than its declaration asks for.
@@ -159,6 +159,7 @@ func (c DeclareQueue) record() Queue {
 func (s *State) newRecord(c DeclareQueue) Queue {
 	q := c.record()
 	q.Replicated = q.GoesWithItsNode() && s.Upgrade.Active >= version.Fourth
+	q.IsSpared = s.Upgrade.Active >= version.Fourth
 	return q
 }
 

@@ -170,6 +170,8 @@ type Queue struct {
 	HidesAttempts bool
 	// Replicated says that it is not durable, and is kept as a durable queue is. Under version.Fourth all such queues are, unless they are exclusive.
 	Replicated bool
+	// IsSpared is as in policy.Queue.
+	IsSpared bool
 }
 
 // MayHaveHad reports whether a policy of this name may be, or ever have been, in the queue's Match. Names can share a bit, so only a no is certain.

@@ -6,18 +6,11 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 // RabbitMQ does not apply a policy at all to a queue whose type lacks one of its keys. Drover applies the keys that it knows.
-
-// These are the keys that Drover accepts, and that RabbitMQ's classic or quorum queues lack.
-var (
-	notForClassic = []string{"delivery-limit", "dead-letter-strategy", "delayed-retry-type", "delayed-retry-min", "delayed-retry-max"}
-	// Release 3.10 applies these to classic queues. Some later ones do not.
-	notForLaterClassic = []string{"max-in-memory-length", "max-in-memory-bytes", "target-group-size"}
-	notForQuorum       = []string{"queue-mode", "queue-master-locator", "ha-mode", "ha-params", "ha-sync-mode", "ha-promote-on-shutdown", "ha-promote-on-failure"}
-)
 
 // An Origin is the broker that wrote a file. The zero value is Drover, or nobody.
 type Origin struct {
@@ -48,9 +41,9 @@ func (o Origin) applyTo(p meta.Policy) string {
 		return p.ApplyTo
 	}
 	has := func(key string) bool { return p.Definition[key] != nil }
-	skipsClassic := p.ApplyTo == "quorum_queues" || slices.ContainsFunc(notForClassic, has) ||
-		!o.IsBefore(3, 11) && slices.ContainsFunc(notForLaterClassic, has) || o.IsBefore(4, 0) && has("queue-leader-locator")
-	skipsQuorum := p.ApplyTo == "classic_queues" || slices.ContainsFunc(notForQuorum, has) || o.IsBefore(3, 10) && has("message-ttl")
+	skipsClassic := p.ApplyTo == "quorum_queues" || slices.ContainsFunc(policy.NotForClassic, has) ||
+		!o.IsBefore(3, 11) && slices.ContainsFunc(policy.NotForLaterClassic, has) || o.IsBefore(4, 0) && has("queue-leader-locator")
+	skipsQuorum := p.ApplyTo == "classic_queues" || slices.ContainsFunc(policy.NotForQuorum, has) || o.IsBefore(3, 10) && has("message-ttl")
 	switch {
 	case skipsClassic && skipsQuorum:
 		return "exchanges"

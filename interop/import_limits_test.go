@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	amqp "github.com/rabbitmq/amqp091-go"
-
-	"github.com/drover-mq/drover/test/known"
 )
 
 func wantReady(c client, queue string, want int) {
@@ -17,17 +15,20 @@ func wantReady(c client, queue string, want int) {
 }
 
 func TestALaterQuorumQueueDropsNothingUnderAPolicyThatRabbitMQSkips(t *testing.T) {
-	known.Bug(t, "later-queue-takes-a-skipped-policy", "the queue has 1 of 2 messages")
 	s := startLoneDrover(t)
 	s.api.try(t, "PUT /api/policies/%2F/p", `{"pattern": "", "definition": {"ha-mode": "all", "max-length": 1}}`, nil)
 	c := dial(t, s.urls[0])
 	c.queue("q", table{"x-queue-type": "quorum"})
 	c.send("", "q", "a", "b")
 	wantReady(c, "q", 2)
+	var shown struct {
+		Effective table `json:"effective_policy_definition"`
+	}
+	s.api.do(t, "GET /api/queues/%2F/q", "", &shown)
+	wantEqual(t, "the limit that the API shows", shown.Effective["max-length"], nil)
 }
 
 func TestAnImportListsAQueueWhoseOwnLimitShedsIntoAMisspeltRoute(t *testing.T) {
-	known.Bug(t, "import-takes-a-misspelt-route-in-arguments", "it lists nothing")
 	var answer struct{ Skipped []string }
 	startLoneDrover(t).api.do(t, "POST /api/definitions/%2F", `{"exchanges": [{"name": "dlx", "type": "fanout"}],
 		"queues": [{"name": "dead"}, {"name": "q", "arguments": {"x-max-length": 1, "x-dead-letter-exchange": "dlxs"}}],
@@ -38,7 +39,6 @@ func TestAnImportListsAQueueWhoseOwnLimitShedsIntoAMisspeltRoute(t *testing.T) {
 }
 
 func TestABindingOnTheTextUndefinedIsKeptOrListed(t *testing.T) {
-	known.Bug(t, "import-widens-a-binding-on-undefined", "the queue has 1 of 0 messages")
 	var answer struct{ Skipped []string }
 	s := startLoneDrover(t)
 	s.api.do(t, "POST /api/definitions/%2F", `{"rabbit_version": "4.2.5", "queues": [{"name": "q"}],

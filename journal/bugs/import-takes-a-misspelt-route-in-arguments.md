@@ -1,8 +1,8 @@
 # An import makes a queue whose own limit sheds into a misspelt dead-letter route
 
-Status: open
+Status: fixed
 
-## How it shows
+## How it showed
 
 This is the rest of [a bug that is fixed for policies](import-sheds-into-a-misspelt-route.md). The import drops no existing message, but the new queue later drops what it sheds, as it would in RabbitMQ.
 
@@ -10,10 +10,17 @@ This is the rest of [a bug that is fixed for policies](import-sheds-into-a-missp
 
 The import checks only the routes of limits that policies set.
 
-## Why it is open
+## Fix
 
-An argument cannot be left out, since the application's declare would then be refused. To leave the queue out would drop all of its messages. To list it would also fail files whose applications declare the route. None was built.
+The import [reads the catalog back](import-reports-without-reading-back.md), and walks the route of each of the file's queues that sheds under its arguments. It lists those whose route reaches no queue, and so exits with 3.
+
+The queue is still made. An argument cannot be left out, since the application's declare would then be refused, and to leave the queue out would drop all that is published to it.
+A broker's export is not judged, since its queues shed just so at their origin.
 
 ## Test
 
-`interop`: `TestAnImportListsAQueueWhoseOwnLimitShedsIntoAMisspeltRoute` is expected to fail.
+`interop`: `TestAnImportListsAQueueWhoseOwnLimitShedsIntoAMisspeltRoute`.
+
+## Cost
+
+A hand-written file whose applications have yet to declare the route exits with 3.

@@ -1,8 +1,8 @@
 # A headers binding on the text `undefined` matches any value after a move from RabbitMQ
 
-Status: open
+Status: fixed
 
-## How it shows
+## How it showed
 
 [An earlier fix](migrate-changes-bindings.md) accepted this. The queue gets more messages than it did, and loses none.
 
@@ -10,10 +10,14 @@ Status: open
 
 RabbitMQ exports that text and an argument without a value alike.
 
-## Why it is open
+## Fix
 
-The file cannot tell them apart, and the other reading would drop messages. To list each such binding would fail the imports of all who match on a header's presence.
+The file cannot tell them apart, and the other reading would drop messages. So the binding is made as before, and listed, as one with a fraction is. That is not done for an exchange of the file that ignores arguments.
 
 ## Test
 
-`interop`: `TestABindingOnTheTextUndefinedIsKeptOrListed` is expected to fail.
+`interop`: `TestABindingOnTheTextUndefinedIsKeptOrListed`.
+
+## Cost
+
+An import or a move from RabbitMQ exits with 3 if a binding matches on a header's presence.

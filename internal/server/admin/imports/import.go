@@ -118,7 +118,10 @@ func (in *importer) run() (err error) {
 	}
 	leftOut := lacking(in.Policies, d.Policies)
 	in.leaveOutDeliveryLimits(defaults, existing, slices.Concat(leftOut, where(d.Policies, isRefused), in.Unread))
-	return in.commit(leftOut, defaults)
+	if err := in.commit(leftOut, defaults); err != nil || in.incomplete != nil {
+		return err
+	}
+	return in.readBack(&d)
 }
 
 // hold makes the file's vhosts, and waits for its turn at those that it changes.

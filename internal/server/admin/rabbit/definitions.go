@@ -294,9 +294,13 @@ func (in *importer) definitions() (d meta.Definitions) {
 			return nil
 		}
 		record.Args = in.argumentsOf(b)
-		if refusal := routing.CheckArgs(record.Args); refusal != nil && !ignoresArguments[meta.Name{VHost: b.VHost, Name: b.Source}] {
-			err = errors.New(refusal.Text)
+		if ignoresArguments[meta.Name{VHost: b.VHost, Name: b.Source}] {
+			return keep(&d.Bindings, record, err)
 		}
+		if refusal := routing.CheckArgs(record.Args); refusal != nil {
+			return errors.New(refusal.Text)
+		}
+		in.listUndefined(b)
 		return keep(&d.Bindings, record, err)
 	})
 	section(in, "parameters", func(p parameter) error {

@@ -196,6 +196,14 @@ func (in *importer) argumentsOf(b exportedBinding) amqp.Table {
 	return args
 }
 
+// listUndefined lists a binding that may have been widened. The other reading would drop messages.
+func (in *importer) listUndefined(b exportedBinding) {
+	if in.origin.IsRabbitMQ && hasValue(b.Arguments, func(v any) bool { return v == "undefined" }) {
+		in.skip("binding from '%s' to '%s' in vhost '%s': \"undefined\" was taken as an argument without a value, which matches any. If it is that text, unbind it and bind again over AMQP",
+			b.Source, b.Destination, b.VHost)
+	}
+}
+
 func (in *importer) unmangled(v any) any {
 	text, isText := v.(string)
 	if !isText {

@@ -23,9 +23,9 @@ func TestABindingFromRabbitMQHasTheArgumentsThatItsClientGaveIt(t *testing.T) {
 		want             any
 		listed           int
 	}{
-		{rabbitMQ, `'undefined'`, nil, 0},
+		{rabbitMQ, `'undefined'`, nil, 1},
 		{rabbitMQ, `'Not UTF-8, base64 is: /wE='`, []byte{0xff, 1}, 0},
-		{rabbitMQ, `{'a': 'undefined'}`, amqp.Table{"a": nil}, 0},
+		{rabbitMQ, `{'a': 'undefined'}`, amqp.Table{"a": nil}, 1},
 		{rabbitMQ, `'text'`, "text", 0},
 		{rabbitMQ, `1.15`, 1.15, 1},
 		{drover, `'undefined'`, "undefined", 0},

@@ -11,6 +11,9 @@ const MoveField = "x-drover-move"
 // AsStoredField names a boolean argument of basic.consume, by which an administrator gets messages with the headers that Drover hides.
 const AsStoredField = "x-drover-as-stored"
 
+// VerbatimProduct is the product of a client that must get every header byte for byte, whatever its library.
+const VerbatimProduct = "drover"
+
 // RepeatField marks a moved message that its source had delivered before, or that the mover has sent
 // before. It stands in for the redelivered flag, which a publisher cannot set.
 const RepeatField = "x-migrate-redelivered"

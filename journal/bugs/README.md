@@ -45,6 +45,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [import-takes-a-misspelt-route-in-arguments](import-takes-a-misspelt-route-in-arguments.md) | An import makes a queue whose own limit sheds into a misspelt dead-letter route |
 | [import-widens-a-binding-on-undefined](import-widens-a-binding-on-undefined.md) | A headers binding on the text `undefined` matches any value after a move from RabbitMQ |
 | [later-queue-takes-a-skipped-policy](later-queue-takes-a-skipped-policy.md) | A queue that is declared later can drop messages under a policy that RabbitMQ would skip |
+| [valid-headers-break-consumers](valid-headers-break-consumers.md) | Valid headers from AMQP 0-9-1 made some libraries drop their connection |
 | [passive-declare-needs-no-permission](passive-declare-needs-no-permission.md) | A passive declare showed a queue's counts to a user without any permission on it |
 | [policymaker-passes-its-permissions](policymaker-passes-its-permissions.md) | A policymaker could route or drop the messages of any queue in its vhost |
 | [result-on-another-session-is-rejected](result-on-another-session-is-rejected.md) | At a limit, an AMQP 1.0 result was rejected while its job's ack counted on another session |

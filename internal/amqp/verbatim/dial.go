@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"errors"
+	"maps"
 	"net"
 	"net/url"
 	"strconv"
@@ -42,6 +43,9 @@ func Dial(address string, config amqp091.Config, patience time.Duration) (_ *amq
 		}
 		return &rewriter{Conn: stream, in: bufio.NewReaderSize(stream, amqp.FrameBytesMax)}, nil
 	}
+	properties := amqp091.NewConnectionProperties()
+	maps.Copy(properties, config.Properties)
+	properties["product"], config.Properties = amqp.VerbatimProduct, properties
 	conn, err := amqp091.DialConfig(plain.String(), config)
 	return conn, socket, err
 }

@@ -325,13 +325,13 @@ func (ch *channel) Deliver(d broker.Delivery) {
 // has asked for. A header cannot be split, and the client would take a larger frame for garbage.
 // That counts as an attempt, so that a delivery limit gets the message out of such a client's way.
 func (ch *channel) fits(d *broker.Delivery) bool {
-	m, room := d.Message, ch.conn.terms.frameBytesMax-amqp.HeaderFrameOverhead
-	if len(m) <= room || len(m.Header().WithoutSections()) <= room {
+	h, room := d.Message.Header(), ch.conn.terms.frameBytesMax-amqp.HeaderFrameOverhead
+	if h.ReadableBytesMax() <= room || len(ch.conn.terms.shown(h)) <= room {
 		return true
 	}
 	ch.unfitTag = d.Tag
 	ch.fail(amqp.Errorf(amqp.ContentTooLarge, "a message has %d bytes of properties, which do not fit the negotiated frame_max (%d) (%w)",
-		len(m.Header().WithoutSections()), ch.conn.terms.frameBytesMax, health.PropertyBytes), 0)
+		len(ch.conn.terms.shown(h)), ch.conn.terms.frameBytesMax, health.PropertyBytes), 0)
 	return false
 }
 

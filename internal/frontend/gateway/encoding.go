@@ -75,7 +75,7 @@ func (e *encoding) add(o *output, t *terms) {
 	default:
 		if e.addMethod(o); o.message != nil {
 			_, _, header, body := o.message.Parts()
-			e.bytes = amqp.AppendContent(e.bytes, o.channel, header.WithoutSections(), body, t.frameBytesMax)
+			e.bytes = amqp.AppendContent(e.bytes, o.channel, t.shown(header), body, t.frameBytesMax)
 		}
 	}
 }

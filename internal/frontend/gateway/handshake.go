@@ -39,6 +39,7 @@ type terms struct {
 	cancelNotify, blockedNotify bool
 	// channelQos says that the client means every basic.qos for its whole channel.
 	channelQos bool
+	quirks     amqp.Quirks
 	// strandsRejected says that the client sends a rejected message again only if its link ends: see shovelProduct.
 	strandsRejected bool
 }
@@ -156,7 +157,7 @@ func (c *conn) negotiate(h *handshake) error {
 		return err
 	}
 	c.terms.cancelNotify, c.terms.blockedNotify = announces(startOk, "consumer_cancel_notify"), announces(startOk, "connection.blocked")
-	c.terms.channelQos = c.server.takenForPlainAMQP(startOk)
+	c.terms.channelQos, c.terms.quirks = c.server.takenForPlainAMQP(startOk), quirksOf(startOk)
 	c.info.Client = shownProperties(func(key string) any { return startOk.ClientProperties[key] })
 	wantsReason := announces(startOk, "authentication_failure_close")
 	startOk.ClientProperties = nil // They are what may be large.

@@ -36,7 +36,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [settled-publish-stops-a-sessions-acks](settled-publish-stops-a-sessions-acks.md) | At a limit, an AMQP 1.0 session that sends its messages settled cannot consume its way out |
 | [stopped-import-refuses-unroutable-results](stopped-import-refuses-unroutable-results.md) | A stopped import refuses messages that its bindings will not route either |
 | [unacked-deliveries-are-undercounted](unacked-deliveries-are-undercounted.md) | Many unacknowledged deliveries take a node past its memory limit |
-| [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
 | [retries-stall-a-full-vhost](retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
 
 | fixed | |
@@ -45,6 +44,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [import-takes-a-misspelt-route-in-arguments](import-takes-a-misspelt-route-in-arguments.md) | An import makes a queue whose own limit sheds into a misspelt dead-letter route |
 | [import-widens-a-binding-on-undefined](import-widens-a-binding-on-undefined.md) | A headers binding on the text `undefined` matches any value after a move from RabbitMQ |
 | [later-queue-takes-a-skipped-policy](later-queue-takes-a-skipped-policy.md) | A queue that is declared later can drop messages under a policy that RabbitMQ would skip |
+| [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
 | [valid-headers-break-consumers](valid-headers-break-consumers.md) | Valid headers from AMQP 0-9-1 made some libraries drop their connection |
 | [passive-declare-needs-no-permission](passive-declare-needs-no-permission.md) | A passive declare showed a queue's counts to a user without any permission on it |
 | [policymaker-passes-its-permissions](policymaker-passes-its-permissions.md) | A policymaker could route or drop the messages of any queue in its vhost |

@@ -1,6 +1,6 @@
-# AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute
+# AMQP 1.0 sessions that left large deliveries unfinished stopped a node's other consumers for a minute
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -12,8 +12,14 @@ A delivery that has begun stays in the account *receiving*, which all consumers 
 
 ## Fix
 
-None yet. AMQP 1.0 lets a sender abort a delivery. The node could give the message back at once, and send the aborting frame when the window opens. That was not tried, and libraries may not expect it.
+Deliveries that their session's window cannot take whole may hold a third of that account. A further one does not begin, so it can still go back to its queue. While one waits so, those that stay unfinished for a minute are evicted.
+
+We did not abort deliveries. An aborted one uses up a credit, so a library that does not count it would wait for ever with a credit of one.
 
 ## Test
 
-`gateway`: `TestDeliveriesThatHaveBegunDoNotStarveOtherConsumers`, which is expected to fail.
+`gateway`: `TestDeliveriesThatHaveBegunDoNotStarveOtherConsumers` and `TestUnfinishedDeliveriesDoNotKeepAnotherFromBeginningForEver`.
+
+## Cost
+
+A consumer whose window is smaller than one message can still wait a minute behind others of its kind.

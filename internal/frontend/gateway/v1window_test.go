@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -67,4 +68,47 @@ func TestDeliveriesThatWaitForAWindowGoBackWhenMemoryIsShort(t *testing.T) {
 	stuck.send(stuck.sessionFlow())
 	stuck.expectMessages("2", "3", "4")
 	same(t, next[*amqp1.Flow](stuck).DeliveryCount.Value, 10)
+}
+
+// takingOneFrame returns a consumer whose window takes only the start of a large message.
+func (s server) takingOneFrame(t *testing.T) *peer {
+	p := s.dial(t).open(amqp1.Open{MaxFrameSize: 512})
+	p.window = 1
+	p.begin().attachReceiver(amqp1.SendUnsettled).send(p.credit(0, 1, false))
+	return p
+}
+
+func TestDeliveriesThatHaveBegunDoNotStarveOtherConsumers(t *testing.T) {
+	gateway.ShortenWindowTimeout(t, time.Hour) // On a slow machine, evictions would hide the wait.
+	s := startServerWith(t, 1<<30)
+	other := s.fill(t, "", slices.Repeat([]string{largest}, crowdingLinks+3)...)
+	var stuck []*peer
+	for range crowdingLinks {
+		stuck = append(stuck, s.takingOneFrame(t))
+	}
+	defer time.AfterFunc(2*patience, func() { other.Close() }).Stop() // Heartbeats would keep a failing test waiting.
+	other.attachReceiver(amqp1.SendSettled).send(other.credit(0, 3, false))
+	for range 3 {
+		same(t, strings.TrimSuffix(other.receive(), "*1"), largest)
+	}
+
+	last := stuck[crowdingLinks-1]
+	defer time.AfterFunc(2*patience, func() { last.Close() }).Stop()
+	for _, p := range stuck[:crowdingLinks-1] {
+		check(t, p.Close())
+	}
+	next[*amqp1.Transfer](last) // It need not ask again.
+}
+
+func TestUnfinishedDeliveriesDoNotKeepAnotherFromBeginningForEver(t *testing.T) {
+	gateway.ShortenWindowTimeout(t, 2*time.Second)
+	s := startServerWith(t, 1<<30)
+	const sessions = crowdingLinks / 2 // They are too few to leave the node short of memory.
+	s.fill(t, "", slices.Repeat([]string{largest}, sessions)...)
+	var last *peer
+	for range sessions {
+		last = s.takingOneFrame(t)
+	}
+	defer time.AfterFunc(2*patience, func() { last.Close() }).Stop()
+	next[*amqp1.Transfer](last)
 }

@@ -179,3 +179,16 @@ func TestSubscribersComeAndGoDuringAMove(t *testing.T) {
 	wantEqual(t, "the copy that is left is named", strings.Contains(fmt.Sprint(m.finish(t, 0).Notes), "/session-1"), true)
 	wantEqual(t, "the later queue at the target", to.api.try(t, "GET /api/queues/%2F/session-2", "", nil), 404)
 }
+
+func TestEachRunNamesWhatWasDeletedAtTheSourceBeforeIt(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	old.bound("gone", "amq.fanout", "", nil)
+	old.bound("stays", "amq.fanout", "", nil)
+	startMover(t, from, to).finish(t, 0)
+	from.api.do(t, "DELETE /api/queues/%2F/gone", "", nil)
+	next := startMover(t, from, to).finish(t, 0)
+	next.wantNote(t, "Only the target has", `queue "gone"`)
+	wantEqual(t, "the other queue is named", strings.Contains(fmt.Sprint(next.Notes), `"stays"`), false)
+}

@@ -427,3 +427,30 @@ func TestRabbitMQIsNotExportedForEachBatch(t *testing.T) {
 		}
 	}
 }
+
+func TestRabbitMQ4MovesConvertOnlyWithConsent(t *testing.T) {
+	t.Parallel()
+	rabbit := startRabbitMQ4(t, 1).side
+	for i, ends := range [][2]side{{rabbit, startLoneDrover(t)}, {startLoneDrover(t), rabbit}} {
+		from, to, name := ends[0], ends[1], fmt.Sprint("q", i)
+		old := dial(t, from.urls[0])
+		old.queue(name, table{"x-queue-type": "classic"})
+		old.send("", name, "older")
+		sender, err := from.newerSession(t).NewSender(t.Context(), "/queues/"+name, nil)
+		must(t, err)
+		must(t, sender.Send(t.Context(), &amqp10.Message{Data: [][]byte{[]byte("newer")}, Properties: &amqp10.MessageProperties{Subject: new("cancelled")}}, nil))
+		eventually(t, "the client is listed", func() bool {
+			var connections []struct{ Protocol string }
+			return from.api.try(t, "GET /api/connections", "", &connections) == 200 && strings.Contains(fmt.Sprint(connections), "AMQP 1-0")
+		})
+		refused := startMover(t, from, to).finish(t, 1).of(name)
+		wantEqual(t, "the way out is named", strings.Contains(refused.Error, "--allow-conversion"), true)
+		wantEqual(t, "the messages moved", refused.Moved, map[bool]int{true: 1}[from.drover])
+		startMover(t, from, to, "--allow-conversion").finish(t, 0)
+		moved := dial(t, to.urls[0])
+		wantEqual(t, "the first message", string(moved.take(name).Body), "older")
+		converted := moved.take(name)
+		wantEqual(t, "the second", string(converted.Body), "newer")
+		wantEqual(t, "the source's mark", converted.Headers["x-drover-1-0"], nil)
+	}
+}

@@ -19,6 +19,7 @@ const VerbatimProduct = "drover"
 const RepeatField = "x-migrate-redelivered"
 
 // MovingSectionsField stands for SectionsField on the way through a mover, since no reader is sent that one.
+// Without AsStoredField it is only true, which tells the mover that it has not been given the whole message.
 const MovingSectionsField = "x-drover-1-0"
 
 // MoveFlags say how a queue is to take a moved message.

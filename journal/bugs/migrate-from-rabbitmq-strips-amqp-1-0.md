@@ -1,4 +1,4 @@
-# A move from or to RabbitMQ strips the fields that only AMQP 1.0 has
+# A move from RabbitMQ can strip the fields that only AMQP 1.0 has
 
 Status: open
 
@@ -10,9 +10,20 @@ The runbook admits it: a message loses its `subject`, for example. [Between two 
 
 The mover speaks AMQP 0-9-1, and RabbitMQ converts the message for it.
 
+## What is fixed
+
+The mover converts only with `--allow-conversion`, wherever it can tell. Drover marks each such delivery, and the queue stops there.
+A queue of RabbitMQ 4, or of a Drover below cluster version 4, fails if its vhost has a client of AMQP 1.0 at either broker when the run starts. `TestRabbitMQ4MovesConvertOnlyWithConsent` shows both.
+
 ## Why it is open
 
-The mover would have to use AMQP 1.0 for those messages and 0-9-1 for the others, and cannot know before a delivery which kind comes next. That was not built.
+If no such client is connected then, a converted delivery looks like any other.
+
+| option | verdict |
+|---|---|
+| Move everything over AMQP 1.0 | Not built. It converts the messages of AMQP 0-9-1 instead, which most users have |
+| Read each message over both protocols | Not built. Each would be given back once, which costs an attempt and marks the whole backlog as repeats |
+| Ask for consent in every move from RabbitMQ 4 | Not built. Everybody would have to give it, so it would guard nobody |
 
 ## Test
 

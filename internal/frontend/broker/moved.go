@@ -82,10 +82,14 @@ func (ch *Channel) noteMoving(args amqp.Table) {
 func (m moving) show(payload amqp.Message) amqp.Message {
 	_, stored := payload.CutQuarantine()
 	if !m.asStored {
-		return withoutTrail(stored)
+		stored = withoutTrail(stored)
 	}
-	if h := stored.Header(); h.HasField(amqp.SectionsField) {
+	switch h := stored.Header(); {
+	case !h.HasField(amqp.SectionsField):
+		return stored
+	case m.asStored:
 		return stored.WithHeader(h.ShowingSections())
+	default:
+		return stored.WithHeader(h.WithoutField(amqp.SectionsField).WithField(amqp.MovingSectionsField, true))
 	}
-	return stored
 }

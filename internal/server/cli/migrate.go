@@ -65,6 +65,9 @@ docs/runbooks/move-from-rabbitmq.md says when to move the clients.`,
 	// This gains the move into a queue of RabbitMQ whose overflow cannot be changed. It is off because the mover's count misses what others publish.
 	// Turn it on if nobody publishes to those queues at the target. See journal/migrate-does-no-harm.md.
 	f.BoolVar(&m.AllowEviction, "allow-eviction", false, "move into a queue of RabbitMQ that drops its oldest messages at a length limit")
+	// This gains the move of AMQP 1.0's messages from or to RabbitMQ. It is off because they lose the fields that AMQP 0-9-1 lacks.
+	// Turn it on if no reader needs those. See journal/bugs/migrate-from-rabbitmq-strips-amqp-1-0.md.
+	f.BoolVar(&m.AllowConversion, "allow-conversion", false, "move messages of AMQP 1.0 even if they lose fields such as the subject")
 	f.StringVar(&m.only, "only", "", "move only the messages of queues whose VHOST/NAME matches this `PATTERN`")
 	f.StringVar(&m.skip, "skip", "", "leave the messages of queues whose VHOST/NAME matches this `PATTERN`")
 	f.IntVar(&m.Window, "window", 256, "how many of a queue's messages may be under way")

@@ -2,10 +2,14 @@ package migrate
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 // resource names a queue or an exchange. Its kind is a binding's destination_type.
@@ -46,15 +50,20 @@ func (d definitions) resources() map[resource]item {
 	return all
 }
 
-// changesBetween lists what differs between two exports of one broker. It leaves out what subscribers declare for themselves:
+// describeBoth describes two exports. It leaves out what subscribers declare for themselves:
 // whatever is auto-delete, and whatever comes or goes and is either not durable or a queue that matches skip.
-func changesBetween(before, after definitions, skip *regexp.Regexp) (changes []string) {
+func describeBoth(before, after definitions, skip *regexp.Regexp) (old, latest map[string]string) {
 	had, has := before.resources(), after.resources()
 	lasts := func(r resource, i item) bool {
 		isSkipped := r.kind == "queue" && skip != nil && skip.MatchString(r.path())
 		return string(i["auto_delete"]) != "true" && (had[r] != nil && has[r] != nil || string(i["durable"]) != "false" && !isSkipped)
 	}
-	old, latest := before.describe(had, lasts), after.describe(has, lasts)
+	return before.describe(had, lasts), after.describe(has, lasts)
+}
+
+// changesBetween lists what differs between two exports of one broker.
+func changesBetween(before, after definitions, skip *regexp.Regexp) (changes []string) {
+	old, latest := describeBoth(before, after, skip)
 	for name, value := range latest {
 		if was, existed := old[name]; !existed {
 			changes = append(changes, name+" is new")
@@ -117,4 +126,42 @@ func missingQueues(copied, latest definitions) (paths []string) {
 	}
 	slices.Sort(paths)
 	return paths
+}
+
+// onlyAtTarget lists what may have been deleted at the source since an earlier run copied it. It names a vhost without its contents.
+func (j *Job) onlyAtTarget() (names []string) {
+	has := func(section string) map[string]bool {
+		found := map[string]bool{}
+		for _, i := range j.source.items(section) {
+			found[i.text("name")] = true
+		}
+		return found
+	}
+	vhosts, users, target := has("vhosts"), has("users"), maps.Clone(j.existing)
+	for _, section := range []string{"queues", "exchanges", "bindings", "policies", "parameters"} {
+		target.filter(section, func(i item) bool {
+			return vhosts[i.text("vhost")] && !strings.HasPrefix(cmp.Or(i.text("name"), i.text("source")), ownName+".")
+		})
+	}
+	atSource, atTarget := describeBoth(j.source, target, j.Skip)
+	for name := range atTarget {
+		if _, exists := atSource[name]; !exists {
+			names = append(names, name)
+		}
+	}
+	for _, u := range target.items("users") {
+		if name := u.text("name"); !users[name] && name != ownName && name != j.To.APIUser {
+			names = append(names, fmt.Sprintf("user %q", name))
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// noteLeftovers cannot tell what was deleted at the source from what was made at the target, so it fails nothing.
+func (j *Job) noteLeftovers(context.Context) error {
+	if names := j.onlyAtTarget(); len(names) > 0 {
+		j.note("Only the target has these. Delete those that were deleted at the source, since they stay in force, and queues go on filling: %s.", strings.Join(names, "; "))
+	}
+	return nil
 }

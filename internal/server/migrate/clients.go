@@ -25,6 +25,7 @@ type connection struct {
 	Mechanism             string `json:"auth_mechanism"`
 	Host                  any    `json:"peer_host"`
 	Name                  string `json:"user_provided_name"`
+	Container             string `json:"container_id"`
 }
 
 // problem says why the client cannot simply be pointed at Drover, if it cannot.
@@ -43,9 +44,26 @@ func (c connection) problem(hasPassword map[string]bool) string {
 	case !hasPassword[c.User]:
 		return "RabbitMQ does not keep the passwords of these clients, as with LDAP or OAuth 2, so they need new logins at Drover, or its single sign-on (docs/single-sign-on.md)"
 	case c.Protocol == protocolV1:
-		return "These clients speak " + protocolV1 + ". Check that Drover serves their addresses, and that they use no filters. Their messages move as AMQP 0-9-1 shows them, without fields such as the subject (docs/amqp-1-0.md)"
+		return "These clients speak " + protocolV1 + ". Check that Drover serves their addresses, and that they use no filters. With --allow-conversion their messages move as AMQP 0-9-1 shows them, without fields such as the subject (docs/amqp-1-0.md)"
 	}
 	return ""
+}
+
+// listClients leaves out a killed mover's connections, which are about to end. It does without a list only if the source's login has no limit.
+func (j *Job) listClients(ctx context.Context) error {
+	read := func(b Broker, clients *[]connection) error {
+		err := list(ctx, b, http.MethodGet, "/api/connections", nil, clients)
+		*clients = slices.DeleteFunc(*clients, func(c connection) bool { return c.Name == ownName || c.Container == ownName })
+		if err != nil {
+			j.note("A broker does not list its connections, so clients of other protocols may have been missed, and none counts against a limit: %v", err)
+		}
+		return err
+	}
+	if err := read(j.From, &j.fromClients); err != nil && slices.ContainsFunc(j.sourceLogins(), func(u item) bool { return len(limitsOf(u)) > 0 }) {
+		return err
+	}
+	_ = read(j.To, &j.toClients) // The note has the error.
+	return nil
 }
 
 // noteClients looks at the clients that are connected now, and at the listeners and logins that others may use.
@@ -57,12 +75,8 @@ func (j *Job) noteClients(ctx context.Context) error {
 	for _, u := range j.source.items("users") {
 		hasPassword[u.text("name")] = u.text("password_hash") != ""
 	}
-	var connections []connection
-	if err := list(ctx, j.From, http.MethodGet, "/api/connections", nil, &connections); err != nil {
-		j.note("RabbitMQ does not list its connections, so clients of other protocols may have been missed: %v", err)
-	}
 	affected := map[string][]string{}
-	for _, c := range connections {
+	for _, c := range j.fromClients {
 		if problem := c.problem(hasPassword); problem != "" {
 			affected[problem] = append(affected[problem], fmt.Sprintf("%s (user '%s', vhost '%s')", cmp.Or(c.Name, fmt.Sprint(c.Host)), c.User, c.VHost))
 		}

@@ -50,6 +50,8 @@ func (j *Job) hindranceOf(q *queue) error {
 			"%s. A limit in an argument cannot be lifted: consume the queue at the source, or accept the risk with --allow-last-attempts", q.deliveryLimit, wayOut))
 	case q.evicts && !j.AllowEviction:
 		return errEvicts
+	case q.mayConvert && !j.AllowConversion:
+		return errMayConvert
 	}
 	return nil
 }

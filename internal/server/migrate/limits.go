@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -27,12 +26,14 @@ func workersUnder(limits json.RawMessage, most int) int {
 	return shareOf(limits, most, "max-connections", "max-channels")
 }
 
+func share(limit float64, most int) int { return int(min(float64(most), max(limit/limitPerWorker, 1))) }
+
 func shareOf(limits json.RawMessage, most int, names ...string) int {
 	var values map[string]float64
 	_ = json.Unmarshal(limits, &values) // What is no number is no limit.
 	for _, name := range names {
 		if limit, found := values[name]; found && limit >= 0 {
-			most = int(min(float64(most), max(limit/limitPerWorker, 1)))
+			most = share(limit, most)
 		}
 	}
 	return most
@@ -52,14 +53,12 @@ func (j *Job) shareConnections(target definitions) {
 	for _, v := range j.source.items("vhosts") {
 		j.usesMax[v.text("name")] = uses
 	}
-	for _, p := range slices.Concat(j.source.items("parameters"), target.items("parameters")) {
-		if p.text("component") != "vhost-limits" {
-			continue
+	for _, l := range j.vhostLimits(target) {
+		if l.name == "max-channels" {
+			j.usesMax[l.vhost] = share(l.left, cmp.Or(j.usesMax[l.vhost], uses))
 		}
-		vhost := p.text("vhost")
-		j.usesMax[vhost] = shareOf(p["value"], cmp.Or(j.usesMax[vhost], uses), "max-channels")
-		if most := workersUnder(p["value"], len(j.workers)); most < j.workersOf(vhost) {
-			j.workersMax[vhost] = most
+		if most := share(l.left, len(j.workers)); most < j.workersOf(l.vhost) {
+			j.workersMax[l.vhost] = most
 		}
 	}
 	j.noteQueues(slices.Sorted(maps.Keys(j.workersMax)), "Fewer queues than --parallel move at once in these vhosts, so that the applications keep most of max-connections")
@@ -86,25 +85,66 @@ func limitsOf(user item) (limits map[string]float64) {
 	return limits
 }
 
+// usesBy counts the connections and channels of each holder, by the name of their limit.
+func usesBy(clients []connection, holder func(connection) string) map[[2]string]float64 {
+	uses := map[[2]string]float64{}
+	for _, c := range clients {
+		uses[[2]string{holder(c), "max-connections"}]++
+		uses[[2]string{holder(c), "max-channels"}] += c.Channels
+	}
+	return uses
+}
+
+// A vhostLimit is one on connections or channels at one broker, with what its applications have used and left.
+type vhostLimit struct {
+	place
+	role, name string
+	used, left float64
+}
+
+func (j *Job) vhostLimits(target definitions) (all []vhostLimit) {
+	read := func(role string, b *Broker, d definitions, clients []connection) {
+		uses := usesBy(clients, func(c connection) string { return c.VHost })
+		for _, p := range d.items("parameters") {
+			vhost, limits := p.text("vhost"), limitsOf(item{"limits": p["value"]})
+			for _, name := range []string{"max-connections", "max-channels"} {
+				if limit, found := limits[name]; found && p.text("component") == "vhost-limits" {
+					used := uses[[2]string{vhost, name}]
+					all = append(all, vhostLimit{place{b, vhost}, role, name, used, max(limit-used, 0)})
+				}
+			}
+		}
+	}
+	read("source", &j.From, j.source, j.fromClients)
+	read("target", &j.To, target, j.toClients)
+	return all
+}
+
+// checkRoomInVHosts refuses a run that would take more than half of the room that applications have left in a vhost with queues to move.
+func (j *Job) checkRoomInVHosts(context.Context) error {
+	needs := map[place]float64{}
+	for _, q := range j.chosen() {
+		needs[place{&j.From, q.VHost}], needs[place{&j.To, q.VHost}] = 1, 1
+	}
+	for at := range j.keptByPlace() {
+		needs[at]++
+	}
+	needs[place{&j.From, j.lockVHost()}]++
+	for _, l := range j.vhostLimits(j.existing) {
+		if l.used > 0 && l.left < 2*needs[l.place] {
+			return fmt.Errorf("applications leave only %.0f of the %s of the %s's vhost '%s', so the mover could lock them out. Raise the limit until it leaves %.0f, or leave that vhost out of --from and give it to --skip",
+				l.left, l.name, l.role, l.vhost, 2*needs[l.place])
+		}
+	}
+	return nil
+}
+
 // fewestUses are the connections, each with a channel, of the lock and one worker.
 const fewestUses = 2
 
 // countApplications refuses a run that would take more than half of the room that they have left under a login's limit.
-func (j *Job) countApplications(ctx context.Context) error {
-	if !slices.ContainsFunc(j.sourceLogins(), func(u item) bool { return len(limitsOf(u)) > 0 }) {
-		return nil
-	}
-	var connections []connection
-	if err := list(ctx, j.From, http.MethodGet, "/api/connections", nil, &connections); err != nil {
-		return err
-	}
-	j.loginUses = map[[2]string]float64{}
-	for _, c := range connections {
-		if c.Name != ownName { // A killed mover's are about to end.
-			j.loginUses[[2]string{c.User, "max-connections"}]++
-			j.loginUses[[2]string{c.User, "max-channels"}] += c.Channels
-		}
-	}
+func (j *Job) countApplications() error {
+	j.loginUses = usesBy(j.fromClients, func(c connection) string { return c.User })
 	for _, u := range j.sourceLogins() {
 		for name, left := range limitsOf(u) {
 			if used := j.loginUses[[2]string{u.text("name"), name}]; used > 0 && left < 2*fewestUses {

@@ -40,6 +40,8 @@ type Config struct {
 	AllowLastAttempts bool
 	// AllowEviction moves messages into queues of RabbitMQ that drop their oldest at a length limit.
 	AllowEviction bool
+	// AllowConversion moves messages of AMQP 1.0 in their form for AMQP 0-9-1, where they cannot move whole.
+	AllowConversion bool
 }
 
 // Report is what a migration has found and done so far.
@@ -138,6 +140,8 @@ type queue struct {
 	firstWithheldAt time.Time
 	// evicts says that the target drops its oldest message at a length limit, and cannot be asked to refuse the new one instead.
 	evicts bool
+	// mayConvert says that its vhost has clients of AMQP 1.0, whose messages the source would convert without a sign.
+	mayConvert bool
 	// isLate says that it was declared during the run, and is only reported.
 	isLate bool
 	// mayRecover says that its error may have passed by its next turn, and that to try costs no delivery attempt.
@@ -181,6 +185,8 @@ type Job struct {
 	workers       []*worker
 	// workersMax is how many of the workers may connect to a vhost that has a limit on connections.
 	workersMax map[string]int
+	// fromClients and toClients are the applications that were connected when the survey began.
+	fromClients, toClients []connection
 	// loginUses counts the connections and channels that applications hold under each of the source's logins, by the name of their limit.
 	loginUses map[[2]string]float64
 	// usesMax takes the place of usesAtOnce under a limit on channels.
@@ -205,7 +211,7 @@ func Survey(ctx context.Context, c Config) (*Job, error) {
 	for i := range c.Parallel {
 		j.workers = append(j.workers, &worker{job: j, from: link{broker: &j.From, next: i}, to: link{broker: &j.To, next: i}})
 	}
-	for _, step := range []func(context.Context) error{j.findTarget, j.readDefinitions, j.checkAddresses, j.listQueues, j.noteClients, j.countFirst, j.readStatistics, j.leaveSubscribersQueues, j.rehearse} {
+	for _, step := range []func(context.Context) error{j.findTarget, j.readDefinitions, j.checkAddresses, j.listQueues, j.checkRoomInVHosts, j.noteClients, j.noteLeftovers, j.countFirst, j.readStatistics, j.leaveSubscribersQueues, j.rehearse} {
 		if err := cmp.Or(step(ctx), ctx.Err()); err != nil {
 			j.Close()
 			return nil, err

@@ -31,6 +31,8 @@ type message struct {
 	mayRepeat bool
 	// isLast says that this may be its last delivery attempt.
 	isLast bool
+	// isConverted says that the source has left out its sections of AMQP 1.0.
+	isConverted bool
 }
 
 // receiver is the consumer of one queue at the source. It uses the link's lasting channel, which has no other.
@@ -168,6 +170,7 @@ func (r *receiver) receive(most int, wait time.Duration) (batch []message, open 
 
 func (r *receiver) messageOf(d amqp091.Delivery) message {
 	header, body := verbatim.Content(d.Body)
+	header, isConverted := cutConversionMark(header)
 	var returns int64
 	if value, isCounted := header.Field(counters[0]); d.Redelivered && isCounted {
 		returns, _ = amqp.Int(value)
@@ -179,7 +182,7 @@ func (r *receiver) messageOf(d amqp091.Delivery) message {
 		header = withoutCounters(header, d.Redelivered)
 	}
 	return message{number: r.received, exchange: d.Exchange, key: d.RoutingKey, header: header, body: body, mayRepeat: d.Redelivered,
-		isLast: returns >= r.queue.deliveryLimit}
+		isLast: returns >= r.queue.deliveryLimit, isConverted: isConverted}
 }
 
 // withoutCounters removes what the source has added to a delivery, which includes the mover's own tries. On a first

@@ -118,7 +118,7 @@ func (j *Job) readDefinitions(ctx context.Context) (err error) {
 		return err
 	}
 	j.existing, j.toProduct = existing, productOf(existing)
-	if err := cmp.Or(j.checkOwnNameIsFree(existing), j.fromProduct.readClusterVersion(ctx, j.From), j.toProduct.readClusterVersion(ctx, j.To), j.countApplications(ctx)); err != nil {
+	if err := cmp.Or(j.checkOwnNameIsFree(existing), j.fromProduct.readClusterVersion(ctx, j.From), j.toProduct.readClusterVersion(ctx, j.To), j.listClients(ctx), j.countApplications()); err != nil {
 		return err
 	}
 	j.shareConnections(existing)
@@ -237,6 +237,7 @@ func (j *Job) listQueues(context.Context) error {
 	all := j.listed
 	slices.SortFunc(all, func(a, b listed) int { return cmp.Or(cmp.Compare(a.VHost, b.VHost), cmp.Compare(a.Name, b.Name)) })
 	var expiring, delaying, limited, fleeting, unkept, volatile []string
+	converting := j.convertingVHosts()
 	namesakes := map[[2]string]int{}
 	for _, l := range all {
 		namesakes[[2]string{l.VHost, l.Name}]++
@@ -245,6 +246,7 @@ func (j *Job) listQueues(context.Context) error {
 		q := &queue{Account: Account{VHost: l.VHost, Name: l.Name, Left: l.Messages, Skipped: j.reasonToSkip(l)}, window: l.window(j.Window)}
 		q.killsRefused, q.expiry = l.killsRefused(), l.expiry(0)
 		q.sourceRanking, q.isKeyed = j.fromProduct.ranking(l), l.Waiting.OrderedByKey
+		q.mayConvert = converting[l.VHost]
 		q.countsTruly = l.Type == "classic" && !j.fromProduct.isDrover
 		q.countsDeliveries = (l.Type == "quorum" || j.fromProduct.isDrover) && !j.fromProduct.knowsMovers()
 		q.setDeliveryLimit(j.fromProduct.deliveryLimit(l))

@@ -149,3 +149,24 @@ func TestTheMoverCountsTheConnectionsOfItsLoginsApplications(t *testing.T) {
 		}
 	}
 }
+
+func TestTheMoverCountsAVHostsApplicationsAtEitherBroker(t *testing.T) {
+	for held, workers := range map[int]int{0: 10, 70: 3, 96: 1, 99: 0} {
+		for crowded := range 2 {
+			var ends [2]Broker
+			for i := range ends {
+				ends[i] = answering(map[string]string{
+					"/api/definitions": `{"parameters": [{"component": "vhost-limits", "vhost": "v", "value": {"max-connections": 100}}]}`,
+					"/api/queues":      `[{"vhost": "v", "name": "q"}]`,
+					"/api/connections": "[" + strings.Repeat(`{"vhost": "v"}, `, map[int]int{crowded: held}[i]) + `{"vhost": "other"}]`,
+				})
+			}
+			ends[0].URLs = []url.URL{{Scheme: "amqp", Host: "127.0.0.1"}}
+			j := &Job{Config: Config{From: ends[0], To: ends[1]}, workers: make([]*worker, 32)}
+			err := errors.Join(j.readDefinitions(t.Context()), j.listQueues(t.Context()), j.checkRoomInVHosts(t.Context()))
+			if (err != nil) != (workers == 0) || err == nil && j.workersOf("v") != workers {
+				t.Errorf("beside %d connections at broker %d it has %d workers: %v", held, crowded, j.workersOf("v"), err)
+			}
+		}
+	}
+}

@@ -1,6 +1,9 @@
 package interop
 
 import (
+	"context"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -83,4 +86,45 @@ func TestASkippedVHostWithoutAConnectionLeftDoesNotStopTheMover(t *testing.T) {
 	old.send("", "chosen", "moved")
 	startMover(t, from, to, "--only", "chosen").finish(t, 0)
 	dial(t, to.urls[0]).expect("chosen", "moved")
+}
+
+func TestAMovedQueueDoesNotExpireWhileTheFirstListedNodeHangs(t *testing.T) {
+	t.Parallel()
+	const expiry = 8 * time.Second
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	must(t, errorOf(old.QueueDeclare("q", true, false, false, false, table{"x-expires": expiry.Milliseconds()})))
+	old.send("", "q", "m")
+	address, hang := startHangingProxy(t, to.urls[0])
+	to.urls = []string{"amqp://@" + address, to.urls[0]}
+	startMover(t, from, to, "--follow")
+	awaitOneMessage(t, to, "q")
+	hang()
+	time.Sleep(expiry + expiry/2)
+	dial(t, to.urls[1]).expect("q", "m")
+}
+
+// startHangingProxy leads to a node. After hang it passes nothing on, and closes nothing until the test ends.
+func startHangingProxy(t *testing.T, nodeURL string) (address string, hang func()) {
+	node, err := url.Parse(nodeURL)
+	must(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	passing, hang := context.WithCancel(t.Context())
+	pass := func(to, from net.Conn) {
+		context.AfterFunc(passing, func() { _ = from.SetReadDeadline(time.Now()) })
+		_, _ = io.Copy(to, from)
+		<-t.Context().Done()
+		from.Close()
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			if server, err := net.Dial("tcp", node.Host); err == nil {
+				go pass(client, server)
+				go pass(server, client)
+			}
+		}
+	}()
+	return listener.Addr().String(), hang
 }

@@ -40,6 +40,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [follow-lets-queues-expire-when-a-node-hangs](follow-lets-queues-expire-when-a-node-hangs.md) | `migrate --follow` let a queue expire when the first listed node hung |
 | [migrate-crowds-a-vhost](migrate-crowds-a-vhost.md) | `migrate` could take a vhost's last connections from its applications |
 | [migrate-forgets-a-deletion](migrate-forgets-a-deletion.md) | `migrate` reported a deletion at the source only in the run that saw it |
 | [import-reports-without-reading-back](import-reports-without-reading-back.md) | An import reported success for definitions that were gone |

@@ -26,13 +26,8 @@ func (j *Job) canConsumeNothing(q *queue) bool {
 	return j.fromProduct.atLeast(4, 0) || j.fromProduct.atLeast(3, 10) && !q.dropsReturns
 }
 
-// consumeNothing runs a brief consumer, and reports whether that worked. It stays out of
-// the turn of a worker, who would take that consumer for an application's.
+// consumeNothing runs a brief consumer, and reports whether that worked.
 func consumeNothing(ch *amqp091.Channel, q *queue, consume func() error) bool {
-	if !q.turn.TryLock() {
-		return false
-	}
-	defer q.turn.Unlock()
 	if consume() != nil {
 		return false
 	}

@@ -98,14 +98,45 @@ func (j *Job) restoreExpired(ctx context.Context) error {
 	return j.copyDefinitions(ctx)
 }
 
-// keepAt keeps the queues of one place, over one connection, and a second for AMQP 1.0 if that is needed. Each use has a channel of its own.
+// renewals has, for each queue of a place, when its last use began that was answered promptly. A node that is cut off answers late, and renews nothing.
+type renewals map[*queue]*atomic.Pointer[time.Time]
+
+// keepAt keeps the queues of one place. A node that hangs breaks no connection for a long time, so each listed node
+// has a standby, which connects only once a queue is overdue. They step in one after another, around half of its expiry.
 func (j *Job) keepAt(ctx context.Context, b *Broker, queues []*queue) {
-	l := link{broker: b}
+	renewed := renewals{}
+	for _, q := range queues {
+		renewed[q] = new(atomic.Pointer[time.Time])
+		renewed[q].Store(new(time.Now()))
+	}
+	var keeping sync.WaitGroup
+	for i, nodes := 1, len(b.URLs); i <= nodes && nodes > 1; i++ {
+		node := *b
+		node.URLs = b.URLs[i%nodes:][:1]
+		standby := keeper{job: j, broker: &node, isSource: b == &j.From, renewed: renewed, waitsFor: 0.35 + 0.25*float64(i)/float64(nodes)}
+		keeping.Go(func() { standby.run(ctx, queues, j.usesAt(place{b, queues[0].VHost})) })
+	}
+	keeper{job: j, broker: b, isSource: b == &j.From, renewed: renewed}.run(ctx, queues, j.usesAt(place{b, queues[0].VHost}))
+	keeping.Wait()
+}
+
+// A keeper renews queues over one connection, and a second for AMQP 1.0 if that is needed. Each use has a channel of its own.
+type keeper struct {
+	job      *Job
+	broker   *Broker
+	isSource bool
+	renewed  renewals
+	// waitsFor is the part of its expiry for which a queue must have gone unused. It is zero unless this is a standby.
+	waitsFor float64
+}
+
+func (k keeper) run(ctx context.Context, queues []*queue, atOnce int) {
+	l := link{broker: k.broker}
 	defer l.close()
-	attacher := newAttacher(b, queues[0].VHost)
+	attacher := newAttacher(k.broker, queues[0].VHost)
 	defer attacher.close()
 	var connecting sync.Mutex
-	keepUsing(ctx, queues, j.usesAt(place{b, queues[0].VHost}), func(q *queue) bool {
+	use := func(q *queue) bool {
 		connecting.Lock()
 		ch, err := (*amqp091.Channel)(nil), ctx.Err()
 		if err == nil {
@@ -117,13 +148,29 @@ func (j *Job) keepAt(ctx context.Context, b *Broker, queues []*queue) {
 		}
 		defer ch.Close()
 		state, err := look(ch, q.Name)
-		if err == nil && b == &j.From && q.needsConsumer && state.Consumers == 0 {
-			if j.fromProduct.atLeast(4, 0) {
-				return consumeNothing(ch, q, func() error { return attacher.attach(ctx, q) })
-			}
-			return consumeNothing(ch, q, func() error { return consumeWithoutCredit(ch, q) })
+		if err != nil || !k.isSource || !q.needsConsumer || state.Consumers > 0 {
+			return err == nil || refused(err)
 		}
-		return err == nil || refused(err)
+		// A worker would take the consumer for an application's. But a standby does not wait for one, since that may hang too.
+		if q.turn.TryLock() {
+			defer q.turn.Unlock()
+		} else if k.waitsFor == 0 {
+			return false
+		}
+		if k.job.fromProduct.atLeast(4, 0) {
+			return consumeNothing(ch, q, func() error { return attacher.attach(ctx, q) })
+		}
+		return consumeNothing(ch, q, func() error { return consumeWithoutCredit(ch, q) })
+	}
+	keepUsing(ctx, queues, atOnce, func(q *queue) bool {
+		began := time.Now()
+		if time.Since(*k.renewed[q].Load()).Seconds() < k.waitsFor*q.expiry.Seconds() || !use(q) {
+			return false
+		}
+		if time.Since(began) < countPatience {
+			k.renewed[q].Store(&began)
+		}
+		return true
 	})
 }
 

@@ -40,6 +40,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [collector-finds-a-freed-object](collector-finds-a-freed-object.md) | Go's collector ended a failing test with "found pointer to free object" |
 | [follow-lets-queues-expire-when-a-node-hangs](follow-lets-queues-expire-when-a-node-hangs.md) | `migrate --follow` let a queue expire when the first listed node hung |
 | [migrate-crowds-a-vhost](migrate-crowds-a-vhost.md) | `migrate` could take a vhost's last connections from its applications |
 | [migrate-forgets-a-deletion](migrate-forgets-a-deletion.md) | `migrate` reported a deletion at the source only in the run that saw it |

@@ -238,9 +238,12 @@ func (l *ledger) remove(tags []uint64) {
 func (l *ledger) isFinished(i int) bool { return i < l.passedBefore && l.entries.At(i).settled }
 
 // held returns the deliveries that a close gives back: those that are unsettled, and those that need no ack and were never written.
-func (l *ledger) held() (held []entry) {
+func (l *ledger) held() []entry { return l.heldOf(func(*entry) bool { return true }) }
+
+// heldOf is held for some entries. It copies no others.
+func (l *ledger) heldOf(isChosen func(*entry) bool) (held []entry) {
 	for i := range l.entries.Len() {
-		if e := l.entries.At(i); !e.settled || e.noAck && i >= l.passedBefore {
+		if e := l.entries.At(i); (!e.settled || e.noAck && i >= l.passedBefore) && isChosen(e) {
 			held = append(held, *e)
 		}
 	}

@@ -2,7 +2,6 @@ package broker
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
@@ -175,7 +174,7 @@ func (s *Subscription) giveBackAfter(tag uint64, end ending) {
 	if s.ch.closed.begun {
 		return
 	}
-	held := slices.DeleteFunc(l.held(), func(e entry) bool { return e.consumer != (*consumer)(s) || e.tag <= tag })
+	held := l.heldOf(func(e *entry) bool { return e.consumer == (*consumer)(s) && e.tag > tag })
 	end.giveBack(held)
 	for _, e := range held {
 		l.take(e.tag, false, l.noteGivenBack)

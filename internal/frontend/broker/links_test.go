@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -152,4 +154,22 @@ func TestADetachChargesOnlyWhatItsClientCanHaveSeen(t *testing.T) {
 	s.Stop(2)
 	a.do(func(done func(*amqp.Error)) { s.Close(1, done) })
 	r.wantQueue("q", "written later*")
+}
+
+func TestADetachDoesNotCopyTheDeliveriesOfOtherLinks(t *testing.T) {
+	const held = 20_000
+	r := newRig(t)
+	a := r.beginSession(1)
+	a.fill("busy", nil, slices.Repeat([]string{"m"}, held)...)
+	a.durable("idle", nil)
+	a.attach("busy").SetCredit(held)
+	idle := a.attach("idle")
+	r.world.RunUntil(time.Minute, func() bool { return len(a.deliveries) == held })
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	idle.Stop(0)
+	runtime.ReadMemStats(&after)
+	if bytes := after.TotalAlloc - before.TotalAlloc; bytes > 50*held || len(a.deliveries) != held {
+		t.Errorf("a detach beside %d deliveries allocated %d bytes", len(a.deliveries), bytes)
+	}
 }

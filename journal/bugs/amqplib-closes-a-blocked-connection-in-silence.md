@@ -12,15 +12,18 @@ Once amqplib 2.3.1 has had `connection.blocked`, its `toClosing` reports success
 
 ## Fix
 
-None yet. Once it has been told of the block, no answer of a broker can change what that library reports. To keep a vanished client's publishes until the block ends would hold memory without a limit in time,
-and could store them behind those of its next connection. A client that waits for confirms is not affected.
+In part. A connection of amqplib that only publishes now lingers after such a close, without its socket, until the block ends and its messages are saved. It gives up its places under
+`max-connections` and `max-channels`, so that it cannot keep out the consumers that would make room. All such connections may hold an eighth of the account *incoming*.
 
-An independent review tried to refute that, from the library's source, and ran nothing. The first sentence holds. **But the bug is not impossible to fix:**
+The messages are still dropped beyond that, or if the node stops, or if the close lies behind more than the 1 MiB that a blocked connection reads.
+So they are if the connection also consumes, has an exclusive queue, or uses confirms or transactions. Others would wait for its deliveries and queues, and its acks may not pass its publishes.
 
-- The library takes that path only after the broker has sent `connection.blocked`. Without that frame it waits for `close-ok`, and does not call a close that the node refuses a success. The price is that its applications would never hear of a block.
-- Publishes that are kept would be bounded in bytes, if not in time, and those that full disks hold [do arrive after such a close](close-ok-drops-the-rest.md#attack).
-  But a bound for the whole vhost is needed, or each new connection adds more. Past that bound the bug is back.
+The library takes that path only after `connection.blocked`. To withhold that frame would end the bug, but applications that pause at it would then publish on into their own memory. We did not build that.
 
 ## Test
 
-`gateway`: `TestAPublishOutlastsACloseThatDoesNotWaitForItsAnswer`, which is expected to fail.
+`gateway`: `TestAmqplibsPublishesOutlastItsCloseOfABlockedConnection`. `TestAPublishOutlastsACloseThatDoesNotWaitForItsAnswer` adds a consumer, and is expected to fail.
+
+## Cost
+
+Such messages can be stored long after their client has gone, and behind those of its next connection.

@@ -105,7 +105,12 @@ func (ch *Channel) unstand(bytes int64) {
 // releaseAdmission gives back all that a finished channel was charged.
 func (ch *Channel) releaseAdmission() {
 	ch.unstand(ch.standingBytes)
+	ch.releasePlace()
+}
+
+func (ch *Channel) releasePlace() {
 	if ch.admitted {
+		ch.admitted = false
 		ch.b.tenants.release(ch.conn, meta.MaxChannels)
 	}
 }

@@ -20,6 +20,7 @@ type (
 		OpenSession(broker.SessionSink) *broker.Channel
 		AdmitLink() *amqp.Error
 		ReleaseLinks(count int)
+		Linger() bool
 		Close(done func())
 		Evict(done func())
 	}

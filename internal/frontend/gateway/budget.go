@@ -87,6 +87,13 @@ func (b *budget) add(n int64) {
 	}
 }
 
+func (b *budget) heldBytes() int64 {
+	a := &b.server.accounts
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return b.memory.Held()
+}
+
 // pin notes that n more of what is charged, or less if it is negative, is pinned.
 func (b *budget) pin(n int64) {
 	if n != 0 && b.pinnedBytes.Add(n) == n {

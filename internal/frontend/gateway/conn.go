@@ -84,6 +84,8 @@ type conn struct {
 	blockedChannels int
 	heldWatch       *loop.Timer
 	pinger          pinger
+	// lingeringBytes is its part of the server's, once it has begun to linger.
+	lingeringBytes int64
 	// workerSessions counts the sessions, ended ones too, that have had a message from a queue.
 	workerSessions int
 	// awaitingWindowBytes is the size of the messages that wait for the windows of its sessions.
@@ -257,7 +259,9 @@ func (c *conn) handleMethod(e *event) {
 		c.openChannel(e.channel)
 	case *amqp.ChannelCloseOk: // late, after two closes that crossed
 	case *amqp.ConnectionClose:
-		c.leave()
+		if !c.linger() {
+			c.leave()
+		}
 	case *amqp.ConnectionUpdateSecret:
 		c.updateSecret(e)
 	case *amqp.ConnectionBlocked, *amqp.ConnectionUnblocked: // its deliveries stop by themselves if it does not read
@@ -422,6 +426,10 @@ func (c *conn) fail(err *amqp.Error, cause amqp.MethodID) {
 
 // end closes the socket after what is waiting to be written.
 func (c *conn) end() {
+	if c.isLingering() {
+		c.abort()
+		return
+	}
 	if c.state != connEnded {
 		c.push(output{kind: outEnd})
 		c.enter(connEnded, c.abort)
@@ -443,8 +451,9 @@ func (c *conn) release(done func()) {
 	c.isReleased.Store(true)
 	c.eachChannel((*channel).noteEnding) // First, since the writer is about to write all that waits for the window.
 	c.stopServing()
-	c.server.open.Add(-1)
-	c.server.allOpen.Add(-1)
+	if c.server.lingeringBytes -= c.lingeringBytes; c.lingeringBytes == 0 {
+		c.uncount()
+	}
 	delivering := c.state == connFailed && c.mayHaveUnsentDeliveries()
 	c.eachChannel((*channel).drop)
 	closeBroker := b.Close

@@ -40,6 +40,8 @@ type terms struct {
 	// channelQos says that the client means every basic.qos for its whole channel.
 	channelQos bool
 	quirks     amqp.Quirks
+	// abandonsClose says that a blocked client does not wait for the answer to its close: see linger.
+	abandonsClose bool
 	// strandsRejected says that the client sends a rejected message again only if its link ends: see shovelProduct.
 	strandsRejected bool
 }
@@ -158,6 +160,7 @@ func (c *conn) negotiate(h *handshake) error {
 	}
 	c.terms.cancelNotify, c.terms.blockedNotify = announces(startOk, "consumer_cancel_notify"), announces(startOk, "connection.blocked")
 	c.terms.channelQos, c.terms.quirks = c.server.takenForPlainAMQP(startOk), quirksOf(startOk)
+	c.terms.abandonsClose = startOk.ClientProperties["product"] == amqplibProduct
 	c.info.Client = shownProperties(func(key string) any { return startOk.ClientProperties[key] })
 	wantsReason := announces(startOk, "authentication_failure_close")
 	startOk.ClientProperties = nil // They are what may be large.

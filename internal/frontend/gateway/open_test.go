@@ -33,23 +33,3 @@ func TestAWorkerThatPublishesGoesOnWhileItsOtherConsumersStart(t *testing.T) {
 		t.Error("the ack waits for a consume")
 	}
 }
-
-// This is what amqplib does once it has been told of a block.
-func TestAPublishOutlastsACloseThatDoesNotWaitForItsAnswer(t *testing.T) {
-	known.Bug(t, "amqplib-closes-a-blocked-connection-in-silence", "the publish was dropped")
-	r := newRig(t, Options{})
-	c := r.open()
-	r.SetBlocked("low on disk")
-	c.write(publish(1, "q", 1))
-	next[*amqp.ConnectionBlocked](c)
-	c.send(0, &amqp.ConnectionClose{})
-	c.Close()
-	eventually(t, "the connection to end", func() bool { return r.Stats().Connections == 0 })
-	r.SetBlocked("")
-	r.awaitEmpty()
-	r.onLoop(func() {
-		if len(r.broker.ready["q"]) == 0 {
-			t.Error("the publish was dropped")
-		}
-	})
-}

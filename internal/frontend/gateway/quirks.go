@@ -6,6 +6,8 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 )
 
+const amqplibProduct = "amqplib"
+
 // olderPika matches the versions of pika before 1.5.
 var olderPika = regexp.MustCompile(`^(0|1\.[0-4])\.`)
 
@@ -25,7 +27,7 @@ func quirksOf(start *amqp.ConnectionStartOk) amqp.Quirks {
 		return amqp.BoundsDepth
 	case product == "py-amqp":
 		return amqp.BoundsTimes
-	case product == "amqplib":
+	case product == amqplibProduct:
 		return amqp.LacksTagL
 	case hasCapabilitiesOfGo, start.ClientProperties["platform"] == "golang":
 		return amqp.LacksTagL | amqp.BoundsDepth | amqp.BoundsItems

@@ -115,6 +115,8 @@ type Server struct {
 	unfinished unfinishedDeliveries
 	sheds      *rate.Limiter // Clients decide how often there is something to shed.
 	*process
+	// lingeringBytes is held by connections that outlast their clients. It belongs to the loop.
+	lingeringBytes int64
 
 	open, channels       atomic.Int64
 	published, delivered atomic.Uint64

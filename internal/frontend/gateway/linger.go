@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+// Once it has been told of a block, amqplib calls its close a success and hangs up, whatever the answer would be.
+// So such a connection lingers without its socket until its publishes are saved, unless others would have to wait for what it holds.
+
+// lingeringShare says that lingering connections may hold one eighth of the memory for what clients send.
+const lingeringShare = 8
+
+// lingeringBytesMin is the least that one counts as, which bounds their number.
+const lingeringBytesMin = 64 << 10
+
+// linger takes the client's close, and reports whether the connection stays to carry out its publishes.
+func (c *conn) linger() bool {
+	if c.lingeringBytes > 0 {
+		return true
+	}
+	if !c.terms.abandonsClose || !c.toldBlocked || c.state != connOpen || c.undone() == 0 || !c.onlyPublishes() {
+		return false
+	}
+	s := c.server
+	heldBytes := max(c.budget.heldBytes(), lingeringBytesMin)
+	if s.lingeringBytes+heldBytes > s.opts.NodeBytesMax/lingeringShare || !c.broker.Linger() {
+		return false
+	}
+	c.lingeringBytes = heldBytes
+	s.lingeringBytes += heldBytes
+	c.uncount()
+	c.watchLingering()
+	return true
+}
+
+// onlyPublishes reports whether the client waits for no confirm or commit, and has no method waiting that would take anything.
+func (c *conn) onlyPublishes() bool {
+	takes := func(e event) bool {
+		declare, isDeclare := e.method.(*amqp.QueueDeclare)
+		return e.id == idBasicConsume || e.id == idBasicGet || isDeclare && declare.Exclusive
+	}
+	for _, ch := range c.channels {
+		if ch.confirmMode || ch.txMode || ch.busy || slices.ContainsFunc(ch.backlog, takes) {
+			return false
+		}
+	}
+	return true
+}
+
+// watchLingering polls, since the server tells only connections with sockets that a block has ended.
+func (c *conn) watchLingering() {
+	c.loop.After(pollPeriod, func() {
+		if c.unblock(); c.state != connOpen {
+			return
+		}
+		if c.undone() > 0 {
+			c.watchLingering()
+		} else {
+			c.leave()
+		}
+	})
+}
+
+func (c *conn) isLingering() bool { return c.lingeringBytes > 0 && c.state == connOpen }
+
+func (c *conn) uncount() {
+	c.server.open.Add(-1)
+	c.server.allOpen.Add(-1)
+}

@@ -1,0 +1,54 @@
+package gateway_test
+
+import (
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/test/known"
+)
+
+func TestAmqplibsPublishesOutlastItsCloseOfABlockedConnection(t *testing.T) {
+	closeAsAmqplibDoes(t, func(*amqp091.Channel) {})
+}
+
+func TestAPublishOutlastsACloseThatDoesNotWaitForItsAnswer(t *testing.T) {
+	known.Bug(t, "amqplib-closes-a-blocked-connection-in-silence", "the publishes were dropped")
+	closeAsAmqplibDoes(t, func(ch *amqp091.Channel) {
+		_, err := ch.Consume("q", "", false, false, false, false, nil)
+		check(t, err)
+	})
+}
+
+func closeAsAmqplibDoes(t *testing.T, prepare func(*amqp091.Channel)) {
+	s, _, _ := fillVHost(t)
+	s.ask(t, "PUT", "/api/queues/%2F/q", `{"durable": true}`)
+	s.ask(t, "PUT", "/api/vhost-limits/%2F/max-connections", `{"value": 3}`)
+	const jobs, messages = 2, 100
+	for range jobs {
+		var socket net.Conn
+		conn, ch := s.channel091(t, amqp091.Config{Properties: amqp091.Table{"product": "amqplib"}, Dial: func(network, addr string) (_ net.Conn, err error) {
+			socket, err = net.Dial(network, addr)
+			return socket, err
+		}})
+		prepare(ch)
+		blocks := conn.NotifyBlocked(make(chan amqp091.Blocking, 2))
+		for range messages {
+			check(t, ch.Publish("", "q", false, false, amqp091.Publishing{Body: []byte("m")}))
+		}
+		<-blocks
+		_ = conn.CloseDeadline(time.Now().Add(time.Second)) // No answer comes.
+		socket.Close()
+		eventually(t, "the client has gone", func() bool { return !strings.Contains(s.ask(t, "GET", "/api/connections", ""), "amqplib") })
+	}
+	s.ask(t, "DELETE", vhostLimit, "")
+	s.awaitNoMemoryHeld(t)
+	_, ch := s.channel091(t, amqp091.Config{})
+	q, err := ch.QueueDeclarePassive("q", true, false, false, false, nil)
+	if check(t, err); q.Messages != jobs*messages {
+		t.Error("the publishes were dropped, but for", q.Messages)
+	}
+}

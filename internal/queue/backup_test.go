@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
 // exported describes a part as a restore would find it: after a snapshot, with each message as "number, state".
@@ -117,4 +119,23 @@ func TestEveryPriorityIsExported(t *testing.T) {
 		q.publish(n, Terms{MessagePriority: Priority{Set: true, Value: uint8(n % 7)}})
 	}
 	q.requireExportsAll(t)
+}
+
+func TestPausedMessagesAreExportedAsPublishedAndReadAsStored(t *testing.T) {
+	q := pausedAtRandom(t, 500)
+	var numbers []uint32
+	var last uint64
+	rewinds := 0
+	for e := range q.Export(Queued, q.now, func(p cold.Piece) []byte {
+		if p.From < last {
+			rewinds++
+		}
+		last = p.From
+		return q.read(p)
+	}) {
+		numbers = append(numbers, numberOf(e.Payload))
+	}
+	if len(numbers) != 500 || !slices.IsSorted(numbers) || rewinds > 1 {
+		t.Errorf("it went back %d times to export %v", rewinds, numbers)
+	}
 }

@@ -34,36 +34,21 @@ func (q *Queue) MessagesWithHeads(read func(cold.Piece) []byte, readHead func(ad
 type storedRun struct {
 	messages   iter.Seq[Message]
 	waitMillis int64
+	// isScattered says that their payloads are stored in another order.
+	isScattered bool
 }
 
 // runsOf lists where a part's messages are, the older before the newer. Salvage and restore see only what it lists,
 // so every place that can hold a message must be here.
 func (q *Queue) runsOf(p Part, readHead func(address uint64) []byte) (runs []storedRun) {
 	var waitMillis int64
-	add := func(l *line) {
-		for _, messages := range [...]iter.Seq[Message]{l.head.all, l.middle.ages.messages(l.middle.Extent, readHead), l.tail.all} {
-			runs = append(runs, storedRun{messages, waitMillis})
-		}
-	}
+	add := func(l *line) { runs = append(runs, storedRun{messages: l.stored(readHead), waitMillis: waitMillis}) }
 	if p == Leaving {
 		add(&q.dead.line)
 		add(q.line(ResultLine))
 	} else {
 		w := cmp.Or(q.work, new(work))
-		fromRuns, listed := w.keys.table.splitOffRuns()
-		for _, l := range q.stowed.inUse() {
-			add(&l.line)
-		}
-		for _, run := range runs { // They belong among the other delivered ones.
-			for m := range run.messages {
-				fromRuns = append(fromRuns, m.unstowed())
-			}
-		}
-		runs = []storedRun{{messages: slices.Values(q.deliveredMessages(fromRuns...))}}
-		for _, l := range w.pauses.lines {
-			add(&l.line)
-		}
-		runs = append(runs, storedRun{messages: slices.Values(listed)})
+		runs = []storedRun{{messages: slices.Values(q.messagesOutOfLine(readHead)), isScattered: true}}
 		for _, l := range w.keys.lines {
 			add(&l.line)
 		}
@@ -81,30 +66,36 @@ func (q *Queue) runsOf(p Part, readHead func(address uint64) []byte) (runs []sto
 	return runs
 }
 
-func (q *Queue) withPayloads(run storedRun, read func(cold.Piece) []byte) iter.Seq2[Message, []byte] {
-	return func(yield func(Message, []byte) bool) {
-		for m := range run.messages {
-			var payload []byte
-			if givenUp := (Holes{Bytes: q.losses.bytes}); !givenUp.Touch(m.Piece()) {
-				payload = read(m.Piece())
-			}
-			if !yield(m, payload) {
-				return
+// stored yields all of a line's messages.
+func (l *line) stored(readHead func(address uint64) []byte) iter.Seq[Message] {
+	return func(yield func(Message) bool) {
+		for _, messages := range [...]iter.Seq[Message]{l.head.all, l.middle.ages.messages(l.middle.Extent, readHead), l.tail.all} {
+			for m := range messages {
+				if !yield(m) {
+					return
+				}
 			}
 		}
 	}
 }
 
-// deliveredMessages returns those that are held or returned, and any others, by place.
-func (q *Queue) deliveredMessages(others ...Message) []Message {
-	messages := slices.AppendSeq(others, q.returned.all)
-	for _, s := range q.sessions {
-		for d := range s.Deliveries(0) {
-			messages = append(messages, d.Message)
+func (q *Queue) withPayloads(run storedRun, read func(cold.Piece) []byte) iter.Seq2[Message, []byte] {
+	payloadOf := func(m *Message) []byte {
+		if givenUp := (Holes{Bytes: q.losses.bytes}); givenUp.Touch(m.Piece()) {
+			return nil
+		}
+		return read(m.Piece())
+	}
+	if run.isScattered {
+		return gathered(run.messages, payloadOf)
+	}
+	return func(yield func(Message, []byte) bool) {
+		for m := range run.messages {
+			if !yield(m, payloadOf(&m)) {
+				return
+			}
 		}
 	}
-	slices.SortFunc(messages, func(a, b Message) int { return cmp.Compare(a.place, b.place) })
-	return messages
 }
 
 // PagedMessages yields the messages of the pages that start within some whole blocks.

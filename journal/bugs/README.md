@@ -32,7 +32,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [power-cut-beside-a-dead-node](power-cut-beside-a-dead-node.md) | Beside a dead node, one more power cut can stop queues whose majority runs |
 | [publishes-wait-behind-consumes](publishes-wait-behind-consumes.md) | A worker that publishes stops at its prefetch until its channel's other consumers have started |
 | [records-of-deaths-stall-a-full-disk](records-of-deaths-stall-a-full-disk.md) | On a full disk, a retry loop stops if the records of its backlog's deaths need more room than is free |
-| [restore-reorders-paused-messages](restore-reorders-paused-messages.md) | A restore puts messages that waited for a retry behind newer ones |
 | [settled-publish-stops-a-sessions-acks](settled-publish-stops-a-sessions-acks.md) | At a limit, an AMQP 1.0 session that sends its messages settled cannot consume its way out |
 | [stopped-import-refuses-unroutable-results](stopped-import-refuses-unroutable-results.md) | A stopped import refuses messages that its bindings will not route either |
 | [unacked-deliveries-are-undercounted](unacked-deliveries-are-undercounted.md) | Many unacknowledged deliveries take a node past its memory limit |
@@ -51,6 +50,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [later-queue-takes-a-skipped-policy](later-queue-takes-a-skipped-policy.md) | A queue that is declared later can drop messages under a policy that RabbitMQ would skip |
 | [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
 | [valid-headers-break-consumers](valid-headers-break-consumers.md) | Valid headers from AMQP 0-9-1 made some libraries drop their connection |
+| [restore-reorders-paused-messages](restore-reorders-paused-messages.md) | A restore puts messages that waited for a retry behind newer ones |
 | [passive-declare-needs-no-permission](passive-declare-needs-no-permission.md) | A passive declare showed a queue's counts to a user without any permission on it |
 | [policymaker-passes-its-permissions](policymaker-passes-its-permissions.md) | A policymaker could route or drop the messages of any queue in its vhost |
 | [result-on-another-session-is-rejected](result-on-another-session-is-rejected.md) | At a limit, an AMQP 1.0 result was rejected while its job's ack counted on another session |

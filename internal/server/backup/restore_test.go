@@ -268,3 +268,14 @@ func TestARepeatCompletesAUserButUndoesNoLaterChange(t *testing.T) {
 		}
 	}
 }
+
+func TestAMessageThatWaitedForARetryIsRestoredInItsPlace(t *testing.T) {
+	r := newRig(t)
+	q := r.declare("q", queue.Settings{Work: queue.WorkOf(queue.WorkRules{Retry: queue.Retry{Type: queue.RetryAll, MinMillis: 1000, MaxMillis: 1000}})})
+	want := q.fill("m", 2)
+	for range want {
+		q.do(queue.Command{Verb: queue.Get, Consumer: 1})
+	}
+	q.do(queue.Command{Verb: queue.Settle, Outcome: queue.Requeue, Data: queue.AppendDelivery(nil, 0, 1)})
+	r.expect(r.take(), want)
+}

@@ -1,0 +1,75 @@
+package queue
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+)
+
+// Salvage and restore put the messages that have left their line back into the order in which they were published.
+
+// gatherBytes bounds the payloads that are read ahead of their turn.
+const gatherBytes = 32 << 20
+
+// messagesOutOfLine returns those that are held, returned, paused or listed in a lane, the older before the newer.
+// Those without an ordinal are in order of first delivery as far as that is known, which keeps the order of each key.
+func (q *Queue) messagesOutOfLine(readHead func(address uint64) []byte) []Message {
+	w := cmp.Or(q.work, new(work))
+	fromRuns, listed := w.keys.table.splitOffRuns()
+	for _, l := range q.stowed.inUse() {
+		for m := range l.stored(readHead) {
+			fromRuns = append(fromRuns, m.unstowed())
+		}
+	}
+	messages := q.deliveredMessages(fromRuns...)
+	for _, l := range w.pauses.lines {
+		messages = slices.AppendSeq(messages, l.stored(readHead))
+	}
+	messages = append(messages, listed...)
+	slices.SortStableFunc(messages, func(a, b Message) int { return cmp.Compare(a.ordinal(), b.ordinal()) })
+	return messages
+}
+
+// deliveredMessages returns those that are held or returned, and any others, by place.
+func (q *Queue) deliveredMessages(others ...Message) []Message {
+	messages := slices.AppendSeq(others, q.returned.all)
+	for _, s := range q.sessions {
+		for d := range s.Deliveries(0) {
+			messages = append(messages, d.Message)
+		}
+	}
+	slices.SortFunc(messages, func(a, b Message) int { return cmp.Compare(a.place, b.place) })
+	return messages
+}
+
+// gathered yields messages with their payloads. It reads many at once, in the order in which they are stored,
+// since a backup is read in large chunks, and one for each message would take days.
+func gathered(messages iter.Seq[Message], payloadOf func(*Message) []byte) iter.Seq2[Message, []byte] {
+	type item struct {
+		Message
+		payload []byte
+	}
+	asStored := func(a, b *item) int {
+		return cmp.Or(cmp.Compare(a.Index(), b.Index()), cmp.Compare(a.Piece().From, b.Piece().From))
+	}
+	return func(yield func(Message, []byte) bool) {
+		var window []*item
+		bytes := 0
+		flush := func() bool {
+			for _, it := range slices.SortedFunc(slices.Values(window), asStored) {
+				it.payload = slices.Clone(payloadOf(&it.Message)) // A part would keep its whole chunk in memory.
+			}
+			return !slices.ContainsFunc(window, func(it *item) bool { return !yield(it.Message, it.payload) })
+		}
+		for m := range messages {
+			if window, bytes = append(window, &item{Message: m}), bytes+int(m.Length); bytes < gatherBytes {
+				continue
+			}
+			if !flush() {
+				return
+			}
+			window, bytes = nil, 0
+		}
+		flush()
+	}
+}

@@ -60,6 +60,8 @@ type DeclareQueue struct {
 	InitialMembers []ident.Node
 	// DefaultType is what State.Typed has taken the vhost's default type to be, if the queue was untyped.
 	DefaultType *string `cbor:",omitzero"`
+	// DelaysFor names a delayed exchange, if this restores a queue that a recovery had parted from it. It needs version.Fourth.
+	DelaysFor string `cbor:",omitempty"`
 	// restorer is set while an Import is applied on behalf of a restore.
 	restorer *RestoreRun
 }

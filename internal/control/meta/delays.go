@@ -54,7 +54,7 @@ func (s *State) addDelayQueue(v *vhost, e *Exchange) *Error {
 		if err := s.checkNewQueue(v, *c); err != nil {
 			return err
 		}
-		if s.EraStart != 0 && v.hasRenamedDelays(e.Name) {
+		if (s.EraStart != 0 || s.RestoreCount != 0) && v.hasRenamedDelays(e.Name) {
 			e.BindingsDueMillis = s.now.Add(RebindWait).UnixMilli()
 		}
 		q = s.addQueue(v, *c, queue.Order{Delays: true})
@@ -63,6 +63,13 @@ func (s *State) addDelayQueue(v *vhost, e *Exchange) *Error {
 	}
 	e.DelayQueue = q.Group
 	return nil
+}
+
+// addPartedQueue makes a delayed exchange's queue without the exchange, as a Readmit does.
+func (s *State) addPartedQueue(v *vhost, c DeclareQueue) *Queue {
+	q := s.addQueue(v, c, queue.Order{Delays: true})
+	s.awaitBindings(q)
+	return q
 }
 
 // hasRenamedDelays reports whether an exchange's former queue was taken back under another name.

@@ -197,7 +197,7 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 	if err != nil {
 		return Result{}, err
 	}
-	if q := s.Existing(c); q != nil && q.Delays() {
+	if q := s.Existing(c); q != nil && q.Delays() && c.DelaysFor == "" {
 		return Result{}, Errorf(Refused, "queue '%s' in vhost '%s' belongs to an exchange", c.Name, c.VHost)
 	} else if s.MayTakeOver(c, q) {
 		return s.takeOver(v, c, *q)
@@ -224,6 +224,9 @@ func (c DeclareQueue) apply(s *State) (Result, *Error) {
 	}
 	s.noteForfeit(v.queues[c.Name])
 	s.deleteQueue(v.queues[c.Name], true)
+	if c.DelaysFor != "" {
+		return Result{Changed: true, Queue: s.addPartedQueue(v, c)}, nil
+	}
 	return Result{Changed: true, Queue: s.heldFromBirth(c.restorer, s.addQueue(v, c, c.Declaration().Order()))}, nil
 }
 
@@ -235,8 +238,8 @@ func StillExclusive(n Name) *Error {
 func (s *State) addQueue(v *vhost, c DeclareQueue, order queue.Order) *Queue {
 	q := s.newRecord(c)
 	q.Args = shareArguments(q.Args)
-	q.Settings.Order, q.VHostID = order, s.VHostIDs[c.VHost]
-	q.Renamed = c.restorer != nil && (recoveredName.MatchString(c.Name) || recoveredName.MatchString(c.VHost))
+	q.Settings.Order, q.Settings.DeadLetterExchange, q.VHostID = order, c.DelaysFor, s.VHostIDs[c.VHost]
+	q.Renamed = (c.restorer != nil || c.DelaysFor != "") && (recoveredName.MatchString(c.Name) || recoveredName.MatchString(c.VHost))
 	q.takeUp(s.Resolve(c))
 	s.takeUpThird(&q)
 	s.noteNewName(v, c.VHost, c.Name)

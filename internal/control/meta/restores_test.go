@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/ident"
 )
 
@@ -64,5 +65,21 @@ func TestARestoreKeepsWhatARecoveryWasKeeping(t *testing.T) {
 	}}})
 	if s := f.Lookup(Name{"/", "q.recovered-7"}).Settings; s.Expires != 0 || f.RoutesDueMillis != f.now.Add(RerouteWait).UnixMilli() {
 		t.Errorf("the queue expires after %v, and routes are due at %d", s.Expires, f.RoutesDueMillis)
+	}
+}
+
+func TestAQueueThatIsRestoredWithoutItsDelayedExchangeWaitsForTheBindings(t *testing.T) {
+	for _, name := range []string{"amq.delayed.later", "amq.delayed.later.recovered-7"} {
+		f := newFixture(t, 1)
+		f.ok(BeginRestore{RestoreScope: RestoreScope{Backup: "a"}})
+		declare := DeclareQueue{VHost: "/", Name: name, Durable: true, DelaysFor: "later", InitialMembers: []ident.Node{1}}
+		q := f.ok(declare).Queue
+		if !q.Delays() || q.Settings.DeadLetterExchange != "later" || f.ok(declare).Changed {
+			t.Errorf("%s has %+v, or was made twice", name, q.Settings)
+		}
+		f.ok(DeclareExchange{Exchange: Exchange{VHost: "/", Name: "later", Type: routing.Delayed, Args: amqp.Table{routing.DelayedType: "fanout"}, InitialMembers: []ident.Node{1}}})
+		if x := f.exchange(Name{"/", "later"}); x.BindingsDueMillis == 0 || (x.DelayQueue == q.Group) == q.Renamed {
+			t.Errorf("beside %s the exchange is %+v", name, x.Exchange)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -65,8 +66,8 @@ func (s *server) backupQueues(r *http.Request, q *backup.Query) (c backup.Catalo
 			return c, err
 		}
 	}
-	if q.MakeQuarantine {
-		if _, err := s.do(r, meta.DeclareQueue{VHost: q.VHost, Name: meta.QuarantineQueue, Durable: true}); err != nil {
+	if q.Make {
+		if err := s.makeUndefinedQueue(r, q); err != nil {
 			return c, err
 		}
 	}
@@ -80,6 +81,17 @@ func (s *server) backupQueues(r *http.Request, q *backup.Query) (c backup.Catalo
 		c.Add(&status, cluster, definition)
 	}
 	return c, nil
+}
+
+func (s *server) makeUndefinedQueue(r *http.Request, q *backup.Query) error {
+	if err := meta.CheckRestores(s.metadata.Cluster().Upgrade.Active); err != nil {
+		return err
+	}
+	if delays := strings.HasPrefix(q.Name, meta.DelayQueuePrefix); delays != (q.DelaysFor != "") || !delays && q.Name != meta.QuarantineQueue {
+		return web.Errorf(http.StatusBadRequest, "a restore makes queue %q only from its definition", q.Name)
+	}
+	_, err := s.do(r, meta.DeclareQueue{VHost: q.VHost, Name: q.Name, Durable: true, DelaysFor: q.DelaysFor})
+	return err
 }
 
 // BackupRead is the answer at BackupReadPath.

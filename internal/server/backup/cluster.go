@@ -39,8 +39,9 @@ type Query struct {
 	VHost, Name string
 	// NewerThan is as in meta.QueueQuery.
 	NewerThan ident.Group
-	// MakeQuarantine first declares the vhost's quarantine queue, which is in no definitions.
-	MakeQuarantine bool
+	// Make first declares that queue, which no definitions make. DelaysFor is as in meta.DeclareQueue.
+	Make      bool
+	DelaysFor string
 	// Audit, if set, is added to the audit list.
 	Audit string
 }

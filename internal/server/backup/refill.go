@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/queue"
 )
@@ -76,10 +75,6 @@ func (r *restoring) restorePart(ctx context.Context, t *target, p queue.Part) er
 	saved, err := r.newReader(ctx, t.saved)
 	switch {
 	case err != nil:
-	case !t.exists() && !hopTo(t.name.VHost, t.name.Name).isQueue:
-		exchange := saved.state.LetterSettings().DeadLetterExchange
-		r.fail(t, fmt.Sprintf("a recovery had parted it from its delayed exchange. Declare and bind %q if that is missing, and repeat. "+
-			"If that does not make the queue, release this restore, and restore the queue with --into %q", exchange, meta.DelayQueuePrefix+exchange))
 	case !t.exists():
 		r.fail(t, "the queue does not exist, and the definitions did not make it")
 	case t.heldAs != t.Group:

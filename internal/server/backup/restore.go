@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
@@ -336,12 +337,31 @@ func (r *restoring) define(ctx context.Context, wanted *definitions) error {
 	if _, err := r.Cluster.Record(ctx, meta.NoteFills{Number: r.number, HasDefined: len(r.report.Skipped) == 0}); err != nil {
 		return err
 	}
-	for _, t := range where(r.targets, func(t *target) bool { return t.name.Name == meta.QuarantineQueue }) {
-		if _, err := r.Cluster.Queues(ctx, Query{VHost: t.name.VHost, Name: t.name.Name, MakeQuarantine: true}); err != nil {
+	if err := r.makeUndefinedQueues(ctx); err != nil {
+		return err
+	}
+	return r.locate(ctx, fmt.Sprintf("restore %v from %s", r.Selection, r.report.ID))
+}
+
+// makeUndefinedQueues makes the quarantine queues, and those that a recovery had parted from their delayed exchanges.
+func (r *restoring) makeUndefinedQueues(ctx context.Context) error {
+	exchanges := r.defined.byIdentity("exchanges")
+	for _, t := range r.targets {
+		q, own := Query{VHost: t.name.VHost, Name: t.name.Name, Make: true}, hopTo(t.name.VHost, t.name.Name)
+		if exchange := (item{text: exchanges[identity{VHost: own.VHost, Name: own.Name.Name}]}); !own.isQueue && exchange.routing().Type != routing.Delayed {
+			saved, err := r.newReader(ctx, t.saved)
+			if err != nil {
+				return err
+			}
+			q.DelaysFor = saved.state.LetterSettings().DeadLetterExchange
+		} else if q.Name != meta.QuarantineQueue {
+			continue
+		}
+		if _, err := r.Cluster.Queues(ctx, q); err != nil {
 			return err
 		}
 	}
-	return r.locate(ctx, fmt.Sprintf("restore %v from %s", r.Selection, r.report.ID))
+	return nil
 }
 
 // end releases the queues if all are filled. Otherwise it records how far each has come, and releases those that wait for nothing.

@@ -279,3 +279,11 @@ func TestAMessageThatWaitedForARetryIsRestoredInItsPlace(t *testing.T) {
 	q.do(queue.Command{Verb: queue.Settle, Outcome: queue.Requeue, Data: queue.AppendDelivery(nil, 0, 1)})
 	r.expect(r.take(), want)
 }
+
+func TestTheMessagesOfAForgottenDelayedExchangeAreRestored(t *testing.T) {
+	r := newRig(t)
+	r.declare(meta.DelayQueuePrefix+"later", queue.Settings{Order: queue.Order{Delays: true}, DeadLetter: true, DeadLetterExchange: "later"}).fill("m", 1)
+	s := r.take()
+	r.queues = nil
+	r.want(fmt.Sprint(r.restore(s, RestoreOptions{}).Gaps), "[]")
+}

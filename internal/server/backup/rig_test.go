@@ -140,6 +140,9 @@ func (m *machine) read(p cold.Piece) []byte {
 }
 
 func (c *cluster) Queues(_ context.Context, q Query) (Catalog, error) {
+	if q.Make && q.DelaysFor != "" {
+		c.declare(q.Name, queue.Settings{Order: queue.Order{Delays: true}, DeadLetter: true, DeadLetterExchange: q.DelaysFor})
+	}
 	catalog := Catalog{Cluster: c.id}
 	for i, m := range c.queues {
 		if settings, _, _ := m.state.Settings(); !m.isDeleted && i >= int(q.NewerThan) && (q.Name == "" || q.Name == m.name) {

@@ -111,7 +111,7 @@ func checkRestore(cmd *cobra.Command, o backup.RestoreOptions) error {
 	switch {
 	case !slices.Contains([]backup.Occupied{backup.Refuse, backup.Skip, backup.Append}, o.Occupied):
 		return exitf(exitUsage, "--if-not-empty is refuse, skip or append")
-	case o.Into != "" && !strings.HasPrefix(o.Queue, o.Into+".recovered-") && (strings.HasPrefix(o.Queue, meta.DelayQueuePrefix) || strings.HasPrefix(o.Into, meta.DelayQueuePrefix)):
+	case o.Into != "" && (strings.HasPrefix(o.Queue, meta.DelayQueuePrefix) || strings.HasPrefix(o.Into, meta.DelayQueuePrefix)):
 		return exitf(exitUsage, "the messages of a delayed exchange can be restored only to that exchange")
 	case o.Into != "" && o.Queue == "":
 		return exitf(exitUsage, "--into needs --queue")

@@ -139,3 +139,14 @@ func TestPausedMessagesAreExportedAsPublishedAndReadAsStored(t *testing.T) {
 		t.Errorf("it went back %d times to export %v", rewinds, numbers)
 	}
 }
+
+func TestAQueueThatTakesAFlaggedLetterPassesItsFlagsOn(t *testing.T) {
+	for _, isFlagged := range []bool{false, true} {
+		q := newFourthQueue(t, Settings{DeadLetter: true}, WorkRules{})
+		letter := q.message("", Terms{})
+		letter.Verb, letter.Stamp = Forward, &Stamp{Source: 9, Round: Round{Term: 1}, Number: 1, Redelivered: isFlagged}
+		if q.do(letter); q.Length() != 1 || (q.RewoundTerm() != 0) != isFlagged {
+			t.Errorf("flagged %v: it has %d messages, and passes flags on from term %d", isFlagged, q.Length(), q.RewoundTerm())
+		}
+	}
+}

@@ -148,6 +148,9 @@ func (q *Queue) forward(c *Command, index uint64, offset int) Result {
 		r.flagged = true
 		q.flagAll()
 	}
+	if c.Stamp.Redelivered && q.isFourth {
+		q.keepFlags()
+	}
 	code := q.takeForwarded(c, index, offset)
 	if code == OK {
 		if r.taken++; r.doubted > 0 && !q.InGap() {

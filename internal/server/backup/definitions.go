@@ -255,19 +255,17 @@ func (d *definitions) restorable(existing *definitions, overwrite bool) (*defini
 		has[section] = existing.byIdentity(section)
 	}
 	isHeld := func(vhost string) bool { return has[heldSection][identity{Name: vhost}] != nil }
-	inUse, ownUsers, ownQueues := map[string]bool{}, d.byIdentity("users"), d.byIdentity("queues")
+	inUse, ownUsers := map[string]bool{}, d.byIdentity("users")
 	for q := range has["queues"] {
-		inUse[q.VHost] = inUse[q.VHost] || !strings.HasPrefix(q.Name, probePrefix) && (!isHeld(q.VHost) || ownQueues[q] == nil)
+		inUse[q.VHost] = inUse[q.VHost] || !strings.HasPrefix(q.Name, probePrefix)
 	}
 	takes := func(section string, it item, overwrite bool) bool {
 		note := func(text string) { c.Notes = append(c.Notes, it.describe(section)+": "+text) }
+		c.finishesImport = c.finishesImport || section == "vhosts" && isHeld(it.Name)
 		there, user := has[section][it.identity], identity{Name: it.User}
 		switch {
 		case !slices.Contains(sections, section):
 			return false
-		case section == "vhosts" && isHeld(it.Name): // Its defaults come with the end of the import.
-			c.finishesImport = true
-			return overwrite || !inUse[it.Name]
 		case bytes.Equal(there, it.text):
 		case there != nil && (overwrite && section != "queues" && section != "exchanges" || section == "vhosts" && !inUse[it.Name] && isBare(there)):
 			c.Replaced[section]++

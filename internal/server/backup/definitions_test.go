@@ -34,6 +34,7 @@ func TestWhichDefinitionsARestoreImports(t *testing.T) {
 		{"into a new cluster", founded, Selection{}, false, everything},
 		{"into one that a monitor has probed", founded[:len(founded)-1] + `,"queues":[{"vhost":"a","name":"aliveness-test-n1"}]}`, Selection{}, false, everything},
 		{"the same file again after an interruption", interrupted, Selection{}, false, everything},
+		{"into a cluster in use, beside another import", inUse[:len(inUse)-1] + `,"held_vhosts":[{"name":"a"}]}`, Selection{}, false, "b | app | a/root a/app | a/x a/y | a/q b/q | a/x a/y"},
 		{"into a cluster in use", inUse, Selection{}, false, "b | app | a/root a/app | a/x a/y | a/q b/q | a/x a/y"},
 		{"overwriting", inUse, Selection{}, true, "a b | root app | a/root a/app | a/short | a/x a/y | a/q b/q | a/x a/y"},
 		{"a vhost", founded, Selection{VHost: "a"}, false, "a | a/root | a/short | a/x a/y | a/q a/r | a/x a/y"},
@@ -44,6 +45,13 @@ func TestWhichDefinitionsARestoreImports(t *testing.T) {
 		selected, err := saved.only(c.Selection)
 		if err := cmp.Or(savedErr, existingErr, err); err != nil {
 			t.Fatal(err)
+		}
+		if existing.begun = map[uint64]bool{}; c.existing == interrupted {
+			before, _ := readDefinitions([]byte(founded))
+			_, first := selected.restorable(before, false)
+			for _, digest := range first.defines {
+				existing.begun[digest] = true
+			}
 		}
 		file, _ := selected.restorable(existing, c.overwrite)
 		var lists []string

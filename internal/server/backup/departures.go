@@ -10,6 +10,11 @@ import (
 	"github.com/drover-mq/drover/internal/queue"
 )
 
+const (
+	leftOut   = "a policy that was left out. Set that, or add --overwrite-definitions"
+	otherwise = ". With --accept-loss they go on without it"
+)
+
 // checkRoutes follows the queues' backlogs. It keeps each queue still whose messages would otherwise be dropped for want of
 // a route that the backup has, or would pass the older ones of their target.
 func (r *restoring) checkRoutes(ctx context.Context) error {
@@ -24,17 +29,16 @@ func (r *restoring) checkRoutes(ctx context.Context) error {
 	now, lacksBacklog := existing.routes(), r.lackingBacklogs()
 	saved := r.withoutGoneSubscribers(former, now).routes()
 	isMissing := func(h hop) bool { return now.count[h] < saved.count[h] }
-	needsPolicy := func(was, is *outlet) bool {
-		return was != nil && (is == nil || *is != *was) && r.report.Definitions.lacksPolicy[was.vhost]
+	lacksPolicy := func(h hop) bool {
+		return h.source == "" && r.report.Definitions.lacksPolicy[h.VHost] &&
+			(isRerouted(former.outletOf(h), present.outletOf(h)) || dropsWhatWaited(former.settings[h], present.settings[h]))
 	}
-	lacksPolicy := func(h hop) bool { return h.source == "" && needsPolicy(former.outletOf(h), present.outletOf(h)) }
 	check := saved.check(func(h hop) bool { return isMissing(h) || lacksBacklog[h] || lacksPolicy(h) })
 	for h := range present.settings {
 		if present.passesOnUnasked(h) {
 			check.beyond[h] = present.outletOf(h)
 		}
 	}
-	const leftOut = "a policy that was left out. Set that, or add --overwrite-definitions"
 	for _, t := range where(r.targets, func(t *target) bool { return !t.failed }) {
 		fault := check.faultFrom(t.outlet)
 		if fault == nil && t.hasResults {
@@ -49,11 +53,19 @@ func (r *restoring) checkRoutes(ctx context.Context) error {
 			r.awaitRoute(t, fmt.Sprintf("%v to have %s", fault, leftOut))
 		case fault != nil:
 			r.awaitRoute(t, fmt.Sprintf("%v, which lacks some of its own. Finish the restore of that", fault))
-		case needsPolicy(t.savedOutlet, t.outlet):
+		case r.report.Definitions.lacksPolicy[t.name.VHost] && isRerouted(t.savedOutlet, t.outlet), lacksPolicy(hop{Name: t.name, isQueue: true}):
 			r.awaitRoute(t, leftOut)
 		}
 	}
 	return nil
+}
+
+func isRerouted(was, is *outlet) bool { return was != nil && (is == nil || *is != *was) }
+
+// dropsWhatWaited reports whether a queue has had letters wait, for a route or for room, where it would now drop a message.
+func dropsWhatWaited(was, is queue.Settings) bool {
+	return was.DeadLetter && was.KeepUnroutable && !is.KeepUnroutable ||
+		was.Overflow != queue.DropHead && is.Overflow == queue.DropHead && (is.MaxLength.Set || is.MaxBytes.Set)
 }
 
 // surveyOutlets reads the cluster's definitions. It adds the outlets that an imported policy has given targets since their snapshots.
@@ -67,7 +79,8 @@ func (r *restoring) surveyOutlets(ctx context.Context) (*definitions, *effects, 
 		return nil, nil, err
 	}
 	for _, t := range where(r.targets, func(t *target) bool { return t.name.Name != meta.QuarantineQueue }) {
-		t.outlet = cmp.Or(t.outlet, present.outletOf(hop{Name: t.name, isQueue: true}))
+		h := hop{Name: t.name, isQueue: true}
+		t.outlet, t.defined = cmp.Or(t.outlet, present.outletOf(h)), present.settings[h]
 	}
 	return existing, present, nil
 }
@@ -122,7 +135,6 @@ func (r *restoring) faultyAddressee(ctx context.Context, t *target, check *route
 }
 
 func (r *restoring) awaitRoute(t *target, need string) {
-	const otherwise = ". With --accept-loss they go on without it"
 	switch t.awaitsRoute = !r.AcceptLoss; {
 	case r.AcceptLoss:
 		r.gaps.add(t.gap("messages that leave it may be dropped, or out of order. They need " + need))

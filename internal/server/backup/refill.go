@@ -44,8 +44,8 @@ type refill struct {
 	next uint64
 	// passesLimit says that the saved queue had these messages under the same limit.
 	passesLimit bool
-	// endsTTLs says that a TTL would drop a message here, whereas the saved queue would have passed it on.
-	endsTTLs bool
+	// keepsAll says that the queue lacks the saved one's route for dead letters. So those become ready, and no message keeps its TTL.
+	keepsAll bool
 }
 
 // limits are the settings that bound a queue's length.
@@ -79,6 +79,7 @@ func (r *restoring) restorePart(ctx context.Context, t *target, p queue.Part) er
 		r.fail(t, "the queue does not exist, and the definitions did not make it")
 	case t.heldAs != t.Group:
 		r.fail(t, "the queue does not answer")
+	case p == queue.Queued && r.lacksKeys(t, saved.state):
 	default:
 		t.savedOutlet, t.hasResults = outletOf(t.name.VHost, saved.state.LetterSettings()), saved.state.HasResults()
 		t.lacksLeaving = position(t.receipts[queue.Leaving]) < uint64(saved.count(queue.Leaving))
@@ -89,13 +90,28 @@ func (r *restoring) restorePart(ctx context.Context, t *target, p queue.Part) er
 	return err
 }
 
+// lacksKeys gives up on a queue whose order by key came from a policy that was left out. A message gets its key only as it is stored.
+func (r *restoring) lacksKeys(t *target, saved *queue.Queue) bool {
+	settings, _, _ := saved.Settings()
+	was, is := settings.Work.Rules(), t.defined.Work.Rules()
+	if !r.report.Definitions.lacksPolicy[t.name.VHost] || !was.OrdersByKey() || was.KeyHeader == is.KeyHeader && was.KeyIsRoutingKey == is.KeyIsRoutingKey {
+		return false
+	}
+	if r.AcceptLoss {
+		r.gaps.add(t.gap("its messages have lost their keys, which came from a policy that was left out"))
+	} else {
+		r.fail(t, "its messages are not restored yet. Their keys need "+leftOut+otherwise)
+	}
+	return t.failed
+}
+
 // resume sends what the queue's receipt does not cover.
 func (r *restoring) resume(ctx context.Context, t *target, p queue.Part, saved *reader) error {
 	receipt := t.receipts[p]
 	f := &refill{restoring: r, target: t, part: p, round: receipt.Round, next: position(receipt)}
 	f.passesLimit = t.limits == limitsOf(saved.state) && t.messages <= t.had()
 	leadsElsewhere := t.savedOutlet != nil && (t.outlet == nil || r.Into != "" && *t.outlet != *t.savedOutlet)
-	f.endsTTLs = leadsElsewhere && !r.report.Definitions.lacksPolicy[t.name.VHost]
+	f.keepsAll = leadsElsewhere && !r.report.Definitions.lacksPolicy[t.name.VHost]
 	if receipt.Round.Term == 0 || receipt.Refused || isLossy(receipt) != r.AcceptLoss {
 		f.beginRound()
 	}
@@ -126,8 +142,8 @@ func (f *refill) sendAll(ctx context.Context, saved *reader) error {
 			skip--
 			continue
 		}
-		if f.endsTTLs {
-			m.TTLMillis = nil
+		if isResult := m.Died != nil && *m.Died == queue.Committed; f.keepsAll && !isResult {
+			m.TTLMillis, m.Died = nil, nil
 		}
 		if batch, bytes = append(batch, m), bytes+len(m.Payload); len(batch) < BatchMessages && bytes < batchBytes {
 			continue

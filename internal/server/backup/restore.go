@@ -87,6 +87,8 @@ type target struct {
 	receipts [2]queue.Receipt // by queue.Part
 	limits   limits
 	outlet   *outlet
+	// defined is what the cluster's definitions make of it, after the import.
+	defined queue.Settings
 	// unixMillis is when it became still.
 	unixMillis int64
 

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -286,4 +287,35 @@ func TestTheMessagesOfAForgottenDelayedExchangeAreRestored(t *testing.T) {
 	s := r.take()
 	r.queues = nil
 	r.want(fmt.Sprint(r.restore(s, RestoreOptions{}).Gaps), "[]")
+}
+
+func TestARetryThatWaitedForItsWorkQueueBecomesReadyThere(t *testing.T) {
+	r := newRig(t)
+	r.declare("retry", queue.Settings{DeadLetter: true, MaxLength: queue.LimitOf(0)}).fill("m", 1)
+	work := r.declare("work", queue.Settings{DeadLetter: true, DeadLetterExchange: "amq.fanout"})
+	r.restore(r.take(), RestoreOptions{Selection: Selection{"/", "retry"}, Into: "work"})
+	r.want(work.state.Length(), "1")
+}
+
+func TestAQueueStaysStillIfThePolicyThatKeepsItsLettersOrKeysIsLeftOut(t *testing.T) {
+	policy := func(more string) string {
+		return `"policies":[{"vhost":"/","name":"p","pattern":"","definition":{"dead-letter-exchange":""` + more + `}}],`
+	}
+	for more, want := range map[string]string{
+		`,"dead-letter-strategy":"at-least-once"`: "[[m0] true]",
+		`,"group-header":"k"`:                     "[[] true]",
+		`,"delivery-limit":3`:                     "[[m0] false]",
+	} {
+		r, saved := newRig(t), queue.Settings{DeadLetter: true}
+		if strings.Contains(more, "group") {
+			saved.Work = queue.WorkOf(queue.WorkRules{KeyHeader: "k"})
+		}
+		r.routing = policy(more)
+		r.declare("q", saved).fill("m", 1)
+		s := r.take()
+		r.queues, r.routing = nil, policy("")
+		q := r.declare("q", queue.Settings{DeadLetter: true})
+		r.restore(s, RestoreOptions{})
+		r.want([]any{q.labels(), q.state.IsStill()}, want)
+	}
 }

@@ -81,5 +81,24 @@ async function stalledTrafficMakesThePageOld() {
   await see(/What you see is \d+ s old/);
 }
 
-play(anEditCannotEmptyAPattern, aMessageWithAnIDIsNotCalledSaved, aWrittenDeathBreaksNoLook, closingAUserKeepsToTheChosenVHost, namesAreToldApart,
+async function aPolicyThatIsSavedNarrowerSaysSo() {
+  await open("policies");
+  await page.getByRole("button", { name: "Add…" }).first().click();
+  const fields = { Vhost: "/", Name: "narrowed", Pattern: "^later$", Definition: '{"expires": 60000, "delivery-limit": 3}' };
+  await submit("Save", fields, "applies only to quorum queues");
+}
+
+async function aDeleteShowsTheLettersThatItWouldDrop() {
+  await api("PUT /api/queues/%2F/waiting", {
+    arguments: { "x-message-ttl": 0, "x-dead-letter-exchange": "nowhere", "x-dead-letter-strategy": "at-least-once", "x-overflow": "reject-publish" },
+  });
+  await publish("waiting", {});
+  await open("queue?name=waiting");
+  await see("1 dead letter to pass on");
+  await click("Delete…");
+  await see(/messages to pass on\s*"?1/, dialog());
+}
+
+play(aPolicyThatIsSavedNarrowerSaysSo, aDeleteShowsTheLettersThatItWouldDrop,
+  anEditCannotEmptyAPattern, aMessageWithAnIDIsNotCalledSaved, aWrittenDeathBreaksNoLook, closingAUserKeepsToTheChosenVHost, namesAreToldApart,
   aBindingWhoseKeyIsADotCanBeRemoved, stalledTrafficMakesThePageOld);

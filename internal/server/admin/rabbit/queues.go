@@ -83,7 +83,6 @@ type Queue struct {
 // Figures are a queue's, besides its Lengths.
 type Figures struct {
 	Consumers     int   `json:"consumers"`
-	Dead          int   `json:"messages_dlx"`
 	MessageBytes  int64 `json:"message_bytes"`
 	OldestSeconds int64 `json:"oldest_message_seconds"`
 	// Dedup is left out unless the queue has de-duplication.
@@ -96,7 +95,7 @@ func figuresOf(q meta.QueueStatus) *Figures {
 	if q.Uncounted {
 		return nil
 	}
-	return &Figures{q.Stats.Consumers, q.Stats.Dead, q.Stats.Bytes, OldestSeconds(q), DedupOf(q), WaitingOf(q)}
+	return &Figures{q.Stats.Consumers, q.Stats.Bytes, OldestSeconds(q), DedupOf(q), WaitingOf(q)}
 }
 
 func newQueue(q meta.QueueStatus) Queue {

@@ -26,6 +26,7 @@ type Lengths struct {
 	Messages        int  `json:"messages"`
 	Ready           int  `json:"messages_ready"`
 	Unacked         int  `json:"messages_unacknowledged"`
+	Dead            int  `json:"messages_dlx"` // not among Messages
 	MessagesDetails rate `json:"messages_details"`
 	ReadyDetails    rate `json:"messages_ready_details"`
 	UnackedDetails  rate `json:"messages_unacknowledged_details"`
@@ -86,7 +87,7 @@ func newTraffic(now meta.Sum, ofLengths, ofRates []reading) traffic {
 	s := now.Stats
 	return traffic{
 		&Lengths{
-			s.Ready + s.Unacked, s.Ready, s.Unacked,
+			s.Ready + s.Unacked, s.Ready, s.Unacked, s.Dead,
 			newRate(now, ofLengths, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Ready + s.Stats.Unacked), s.Growth() }),
 			newRate(now, ofLengths, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Ready), s.Growth() }),
 			newRate(now, ofLengths, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Unacked), 0 }),

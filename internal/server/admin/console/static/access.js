@@ -96,7 +96,7 @@ function grant() {
 function vhostList() {
   const add = () => form("New vhost", [{ name: "name", label: "Name", required: true }, { name: "description", label: "Description" }], "Save",
     ({ name, description }, { send }) => send(named`PUT api/vhosts/${name}`, description ? { description } : undefined, IF_NEW));
-  const describe = (v) => pairs({ messages: number(v.messages) });
+  const describe = (v) => pairs({ messages: number(v.messages), "messages to pass on": number(v.messages_dlx) });
   const remove = (v) => deleteSetting(`Delete vhost ${spelled(v.name)}`, { path: () => named`api/vhosts/${v.name}`, describe }, "Delete",
     ["Its queues and their messages are dropped for good.", typeToConfirm(v.name)]);
   return list({

@@ -58,13 +58,14 @@ async function exchange(request, body, { headers, signal }, read) {
  * @param {string} request
  * @param {Body} [body]
  * @param {Options} [options]
- * @returns {Promise<{doc: any, etag: string | null, leftOut: string | null}>}
+ * @returns {Promise<{doc: any, etag: string | null, leftOut: string | null, warning: string | null}>}
  */
 export function call(request, body, { headers, signal } = {}) {
   const patience = AbortSignal.timeout(PATIENCE_MS);
   return exchange(request, body, { headers, signal: signal ? AbortSignal.any([signal, patience]) : patience }, async (response) => {
     const text = await response.text();
-    return { doc: text || request.startsWith("GET") ? parse(text) : null, etag: response.headers.get("ETag"), leftOut: response.headers.get("Drover-Left-Out") };
+    const [etag, leftOut, warning] = ["ETag", "Drover-Left-Out", "Drover-Warning"].map((name) => response.headers.get(name));
+    return { doc: text || request.startsWith("GET") ? parse(text) : null, etag, leftOut, warning };
   });
 }
 

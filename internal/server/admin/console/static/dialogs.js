@@ -1,6 +1,6 @@
 // What opens over the page: a drain's preview, a queue's explanation, a confirmation, a form.
 
-import { api } from "./api.js";
+import { api, call } from "./api.js";
 import { $, button, byName, byRack, clock, count, duration, failure, h, number, rackName, size, sum, table } from "./common.js";
 import { Verbatim } from "./json.js";
 
@@ -63,13 +63,19 @@ export function form(title, fields, action, submit) {
     event.preventDefault();
     go.disabled = true;
     const stopper = new AbortController(), { signal } = stopper, stop = () => stopper.abort();
-    const send = (request, body, options) => api(request, body, { ...options, signal });
+    let caveat = "";
+    const send = async (request, body, options) => {
+      const { doc, warning } = await call(request, body, { ...options, signal });
+      if (warning) caveat = `It is saved, but ${warning}.`;
+      return doc;
+    };
     const report = (...content) => problem.replaceChildren(h("p.quiet", content));
     report("Working…");
     dialog.addEventListener("close", stop);
     try {
       const result = await submit(Object.fromEntries([...inputs].map(([f, field]) => [f.name, valueOf(f, textOf(f, field))])), { send, signal, report });
-      if (opened === mine) typeof result === "string" ? open(title, [h("p.notice.good", result)]) : dialog.close();
+      if (caveat) open(title, [h("p.notice", caveat)]);
+      else if (opened === mine) typeof result === "string" ? open(title, [h("p.notice.good", result)]) : dialog.close();
     } catch (error) {
       problem.replaceChildren(failure(error));
       if (!dialog.open) open(title, [failure(error)]);

@@ -166,7 +166,7 @@ function purge(at, vhost, name) {
 }
 
 function remove(at, vhost, name) {
-  const describe = (q) => pairs({ messages: number(q.messages), consumers: number(q.consumers) });
-  deleteSetting(`Delete ${placed({ vhost, name })}`, { path: () => `${at()}?columns=messages,consumers`, describe }, "Delete",
+  const describe = (q) => pairs({ messages: number(q.messages), "messages to pass on": number(q.messages_dlx), consumers: number(q.consumers) });
+  deleteSetting(`Delete ${placed({ vhost, name })}`, { path: () => `${at()}?columns=messages,messages_dlx,consumers`, describe }, "Delete",
     ["Its messages are dropped for good, and its consumers are cancelled.", typeToConfirm(name)], () => { location.hash = "queues"; });
 }

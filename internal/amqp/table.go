@@ -2,6 +2,8 @@ package amqp
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"maps"
@@ -344,4 +346,14 @@ func scalar(tag byte, raw []byte) any {
 		return bytes.Clone(raw)
 	}
 	return nil
+}
+
+// Digest tells apart the bindings that differ only in their arguments. It is empty if they have none, which clients rely on.
+func (t Table) Digest() string {
+	if len(t) == 0 {
+		return ""
+	}
+	encoded, _ := t.Widened().MarshalBinary() // A stored table always encodes.
+	digest := sha256.Sum256(encoded)
+	return base64.RawURLEncoding.EncodeToString(digest[:12])
 }

@@ -1,8 +1,6 @@
 package manage
 
 import (
-	"crypto/sha256"
-	"encoding/base64"
 	"fmt"
 	"net/http"
 	"slices"
@@ -80,7 +78,7 @@ func bind(b broker.Binding) operation {
 func unbind(b broker.Binding, digest string) operation {
 	return func(c *call) {
 		c.ch.Bindings(b, func(found []broker.Binding, err *amqp.Error) {
-			switch i := slices.IndexFunc(found, func(b broker.Binding) bool { return digestOf(b.Args) == digest }); {
+			switch i := slices.IndexFunc(found, func(b broker.Binding) bool { return b.Args.Digest() == digest }); {
 			case i >= 0:
 				c.changeBinding(found[i], c.ch.Unbind)
 			case digest != "", err != nil && err.Limit == "" && err.Code != amqp.NotFound:
@@ -128,16 +126,6 @@ func bindingBody(b broker.Binding) amqp1.Map {
 		kind = "exchange"
 	}
 	location := fmt.Sprintf("/bindings/src=%s;dst%c=%s;key=%s;args=%s",
-		amqp1.Escape(b.Source), kind[0], amqp1.Escape(b.Destination), amqp1.Escape(b.Key), digestOf(b.Args))
+		amqp1.Escape(b.Source), kind[0], amqp1.Escape(b.Destination), amqp1.Escape(b.Key), b.Args.Digest())
 	return object("source", b.Source, "destination_"+kind, b.Destination, "binding_key", b.Key, "arguments", amqp1.MapOf(b.Args), "location", location)
-}
-
-// digestOf tells apart the bindings that differ only in their arguments. Clients make the empty one themselves, and ask for any other.
-func digestOf(args amqp.Table) string {
-	if len(args) == 0 {
-		return ""
-	}
-	encoded, _ := args.Widened().MarshalBinary() // A stored table always encodes.
-	digest := sha256.Sum256(encoded)
-	return base64.RawURLEncoding.EncodeToString(digest[:12])
 }

@@ -208,6 +208,9 @@ func propertiesKey(b meta.Binding) string {
 	key := strings.ReplaceAll(url.QueryEscape(b.Key), "~", "%7E")
 	if len(b.Args) > 0 {
 		text, _ := json.Marshal(b.Args) // A stored table always encodes, with sorted keys.
+		if shown := new(amqp.Table); json.Unmarshal(text, shown) != nil || shown.Digest() != b.Args.Digest() {
+			return key + "~" + b.Args.Digest() // JSON would show other arguments alike.
+		}
 		digest := sha256.Sum256(text)
 		return key + "~" + base64.RawURLEncoding.EncodeToString(digest[:9])
 	}

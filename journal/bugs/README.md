@@ -13,7 +13,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [drills-node-blocks-the-true-cluster](drills-node-blocks-the-true-cluster.md) | A node from a restore drill that has kept the secret blocks all publishers of the true cluster |
 | [false-metadata-outlives-its-history](false-metadata-outlives-its-history.md) | A node that leaves a second history can keep its copy of that history's metadata |
 | [flood-of-methods-delays-a-timeout](flood-of-methods-delays-a-timeout.md) | A client that floods its channel with methods puts off its own consumer timeout |
-| [forgotten-delayed-exchange-is-not-restored](forgotten-delayed-exchange-is-not-restored.md) | The messages of a delayed exchange that a recovery had forgotten are not restored unaided |
 | [founder-waits-for-a-restarted-newcomer](founder-waits-for-a-restarted-newcomer.md) | A lone founder that reboots with one newcomer in its `--join` waits, unless that has run since it was refused |
 | [guesses-delay-right-logins](guesses-delay-right-logins.md) | Guesses at a password delay that user's right logins from the same address by up to 21 s |
 | [half-taken-parcels-stall-a-full-disk](half-taken-parcels-stall-a-full-disk.md) | With a few MiB free, a retry loop can stop although its messages would fit |
@@ -41,6 +40,14 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 |---|---|
 | [collector-finds-a-freed-object](collector-finds-a-freed-object.md) | Go's collector ended a failing test with "found pointer to free object" |
 | [follow-lets-queues-expire-when-a-node-hangs](follow-lets-queues-expire-when-a-node-hangs.md) | `migrate --follow` let a queue expire when the first listed node hung |
+| [console-hides-letters-and-caveats](console-hides-letters-and-caveats.md) | The console leaves waiting letters out of a delete, and hides that a policy was narrowed |
+| [flag-is-lost-after-two-hops](flag-is-lost-after-two-hops.md) | A repeated message loses its flag when it is dead-lettered twice |
+| [http-get-acks-before-it-answers](http-get-acks-before-it-answers.md) | An HTTP get loses its messages if its answer is cut off, and can show repeats unflagged |
+| [restore-beside-an-import-drops-live-messages](restore-beside-an-import-drops-live-messages.md) | A restore beside an import brings back a deleted policy, or refuses its own repeat |
+| [restore-into-drops-waiting-letters](restore-into-drops-waiting-letters.md) | A restore into a work queue drops the retries that waited for it |
+| [restore-without-a-policy-drops-kept-letters](restore-without-a-policy-drops-kept-letters.md) | A restore that leaves a policy out drops kept letters, and takes keys away |
+| [unbind-removes-another-binding](unbind-removes-another-binding.md) | An unbind over HTTP can remove another binding |
+| [forgotten-delayed-exchange-is-not-restored](forgotten-delayed-exchange-is-not-restored.md) | The messages of a delayed exchange that a recovery had forgotten are not restored unaided |
 | [migrate-crowds-a-vhost](migrate-crowds-a-vhost.md) | `migrate` could take a vhost's last connections from its applications |
 | [migrate-forgets-a-deletion](migrate-forgets-a-deletion.md) | `migrate` reported a deletion at the source only in the run that saw it |
 | [detach-copies-its-sessions-deliveries](detach-copies-its-sessions-deliveries.md) | An AMQP 1.0 detach held its node's loop while it copied all of its session's deliveries |

@@ -38,6 +38,8 @@ type Channel struct {
 	loop   loop.Loop
 	cutOff func() bool
 	intake *broker.Intake
+	// hasLostLease says that a renewal has failed, which can take a second.
+	hasLostLease bool
 
 	// These belong to the loop.
 	conn    *broker.Conn
@@ -136,20 +138,20 @@ func (c *Channel) publish(m amqp.Message, admit func() *amqp.Error) (routed bool
 	return routed, err
 }
 
-// Get takes a message, which stays unsettled, or returns nil.
+// Get takes a message, which stays unsettled, or returns nil. Call ReviewFlag just before it is shown.
 func (c *Channel) Get(queue string) (*broker.Delivery, error) {
-	return Call(c, func(ch *broker.Channel, done func(*broker.Delivery, *amqp.Error)) {
-		ch.Get(queue, false, func(d *broker.Delivery, refusal *amqp.Error) {
-			if d == nil || d.Redelivered || c.loop.Now() < d.Lease.End() {
-				done(d, refusal)
-				return
-			}
-			d.Lease.Renew(func() {
-				d.Redelivered = d.Lease.End() <= c.loop.Now()
-				done(d, nil)
-			})
-		})
-	})
+	return Call(c, func(ch *broker.Channel, done func(*broker.Delivery, *amqp.Error)) { ch.Get(queue, false, done) })
+}
+
+// ReviewFlag flags a delivery that the queue may have given to somebody else by now, and reports whether it is flagged.
+func (c *Channel) ReviewFlag(d *broker.Delivery) bool {
+	hasEnded := func() bool { return d.Lease.End() <= c.loop.Now() }
+	if !d.Redelivered && !c.hasLostLease && hasEnded() {
+		_ = c.Do(func(_ *broker.Channel, done func(*amqp.Error)) { d.Lease.Renew(func() { done(nil) }) }) // The lease says whether it worked.
+		c.hasLostLease = hasEnded()
+	}
+	d.Redelivered = d.Redelivered || hasEnded()
+	return d.Redelivered
 }
 
 // SettleAll settles what Get has taken. It returns once the queue has applied that.
@@ -161,25 +163,16 @@ func (c *Channel) SettleAll(queue string, o broker.Outcome) error {
 	return err
 }
 
-// disposePatience is how long DisposeOfAll waits for the queue. Longer, and the request's client might give up.
+// disposePatience is how long DisposeOfAll waits for the queue. The connection's next request waits meanwhile.
 const disposePatience = time.Second
 
-// DisposeOfAll is SettleAll for an outcome that takes the messages for good. That applies however late, so it
-// fails only if it has certainly settled nothing. Otherwise the caller has the last of them, and must show them.
-func (c *Channel) DisposeOfAll(queue string, o broker.Outcome) error {
-	err := c.Do(func(ch *broker.Channel, done func(*amqp.Error)) {
-		ch.Settle(0, true, o)
-		done(nil)
-	})
-	if err != nil && err != errQueueSilent {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(c.ctx, disposePatience)
+// DisposeOfAll is SettleAll for messages that the client has been given, so it goes on although that has hung up.
+// If it fails they come again, flagged.
+func (c *Channel) DisposeOfAll(queue string, o broker.Outcome) {
+	ctx, cancel := context.WithTimeout(web.Regardless(c.ctx), disposePatience)
 	defer cancel()
-	_, _ = await(ctx, c.loop, func(done func(struct{}, error)) {
-		c.channel.DeclareQueue(broker.QueueDeclare{Name: queue, Passive: true}, func(broker.QueueInfo, *amqp.Error) { done(struct{}{}, nil) })
-	})
-	return nil
+	c.ctx = ctx
+	_ = c.SettleAll(queue, o)
 }
 
 // sink is the broker.Sink of a channel that publishes one message at a time, and does not consume.

@@ -88,25 +88,39 @@ func (a *API) manage(pattern string, f web.Func) web.Route {
 // onChannel works in the path's vhost as an AMQP client of the user's would, so that the
 // same permissions apply. None apply to an administrator.
 func (a *API) onChannel(r *http.Request, use func(*ask.Channel) error) error {
+	return a.onChannelAs(r, channelUser(r), use)
+}
+
+func channelUser(r *http.Request) web.Caller {
 	if isAdministrator(r) {
-		return a.onChannelAs(r, web.Caller{}, use)
+		return web.Caller{}
 	}
-	return a.onChannelAs(r, web.User(r), use)
+	return web.User(r)
 }
 
 func (a *API) onChannelAs(r *http.Request, user web.Caller, use func(*ask.Channel) error) error {
-	vhost, err := a.vhost(r)
+	ch, err := a.openChannel(r, user)
 	if err != nil {
 		return err
 	}
+	defer ch.Close()
+	return forHTTP(use(ch))
+}
+
+func (a *API) openChannel(r *http.Request, user web.Caller) (*ask.Channel, error) {
+	vhost, err := a.vhost(r)
+	if err != nil {
+		return nil, err
+	}
 	if name := part(r, "name"); strings.ContainsAny(name, "\r\n") { // The channel would drop those, and act on another queue.
-		return badRequest("the name %q has a line end", name)
+		return nil, badRequest("the name %q has a line end", name)
 	}
 	ch, err := a.Broker.Open(r.Context(), user, vhost)
-	if err == nil {
-		defer ch.Close()
-		err = use(ch)
-	}
+	return ch, forHTTP(err)
+}
+
+// forHTTP gives a broker's refusal its status.
+func forHTTP(err error) error {
 	refusal, refused := errors.AsType[*amqp.Error](err)
 	if !refused {
 		return err

@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/server/admin/ask"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
@@ -175,39 +173,4 @@ func withBinariesSpelled(v any) any {
 		}
 	}
 	return spelledIfBinary(v)
-}
-
-// get holds all of its messages until the last, so that each is another. Those that are
-// requeued regain their places, flagged, and no delivery attempt is counted.
-func (a *API) get(r *http.Request) (any, error) {
-	var g GetRequest
-	if err := read(r, &g); err != nil {
-		return nil, err
-	}
-	outcome, known := map[string]broker.Outcome{
-		"ack_requeue_true": broker.Return, "reject_requeue_true": broker.Return,
-		"ack_requeue_false": broker.Ack, "reject_requeue_false": broker.Reject,
-	}[g.AckMode]
-	if !known || g.Count < 1 {
-		return nil, badRequest(`the body must be like {"count": 1, "ackmode": "ack_requeue_true", "encoding": "auto"}`)
-	}
-	messages, name := []shown{}, part(r, "name")
-	err := a.onChannel(r, func(ch *ask.Channel) error {
-		for bytes := 0; len(messages) < min(g.Count, getMessagesMax) && bytes < getBytesMax; {
-			d, err := ch.Get(name)
-			if err != nil {
-				return err
-			}
-			if d == nil {
-				break
-			}
-			d.Message = slices.Clone(d.Message) // Or it would keep the whole buffer in which it came.
-			messages, bytes = append(messages, shown{*d, len(d.Message.Body())}), bytes+len(d.Message)
-		}
-		if outcome == broker.Return || len(messages) == 0 {
-			return ch.SettleAll(name, outcome)
-		}
-		return ch.DisposeOfAll(name, outcome)
-	})
-	return g.answer(messages), err
 }

@@ -29,16 +29,19 @@ type shown struct {
 
 // answer writes a JSON array of Message. A bufio.Writer keeps its first error, and that means that the client has gone.
 func (g GetRequest) answer(messages []shown) http.HandlerFunc {
-	return web.Pieces(func(out *bufio.Writer) {
-		_ = out.WriteByte('[')
-		for i := range messages {
-			if i > 0 {
-				_ = out.WriteByte(',')
-			}
-			g.write(out, &messages[i])
+	return web.Pieces(func(out *bufio.Writer) { g.writeAll(out, messages, func(*shown) {}) })
+}
+
+func (g GetRequest) writeAll(out *bufio.Writer, messages []shown, before func(*shown)) {
+	_ = out.WriteByte('[')
+	for i := range messages {
+		if i > 0 {
+			_ = out.WriteByte(',')
 		}
-		_, _ = out.WriteString("]\n")
-	})
+		before(&messages[i])
+		g.write(out, &messages[i])
+	}
+	_, _ = out.WriteString("]\n")
 }
 
 func (g GetRequest) write(out *bufio.Writer, m *shown) {

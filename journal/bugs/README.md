@@ -38,6 +38,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [ack-counts-before-its-results-rejection](ack-counts-before-its-results-rejection.md) | An AMQP 1.0 ack counted although its result was rejected after it |
 | [collector-finds-a-freed-object](collector-finds-a-freed-object.md) | Go's collector ended a failing test with "found pointer to free object" |
 | [follow-lets-queues-expire-when-a-node-hangs](follow-lets-queues-expire-when-a-node-hangs.md) | `migrate --follow` let a queue expire when the first listed node hung |
 | [console-hides-letters-and-caveats](console-hides-letters-and-caveats.md) | The console leaves waiting letters out of a delete, and hides that a policy was narrowed |

@@ -24,6 +24,8 @@ type gated struct {
 	after uint64 // the last publish before it
 	// unresolved counts the publishes between it and the settlement before it.
 	unresolved int
+	// undoneFor is the earliest publish for whose rejection it has been undone, or zero.
+	undoneFor uint64
 }
 
 // addPublish returns the number of a new publish.
@@ -48,7 +50,7 @@ func (g *gate) drop(publish uint64) { g.firstDropped = min(cmp.Or(g.firstDropped
 func (g *gate) isOpen() bool { return g.unresolved == 0 && len(g.waiting) == 0 }
 
 func (g *gate) hold(s settlement) {
-	g.waiting = append(g.waiting, gated{s, g.lastPublish, g.unresolved})
+	g.waiting = append(g.waiting, gated{settlement: s, after: g.lastPublish, unresolved: g.unresolved})
 	g.unresolved = 0
 }
 

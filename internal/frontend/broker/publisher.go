@@ -47,6 +47,8 @@ type request struct {
 	// unconfirmed says that nobody would hear a nack.
 	unconfirmed bool
 	mayYield    bool // see Ticket.MayYield
+	// mayBeResult says that a session had an unsettled delivery when the message arrived.
+	mayBeResult bool
 }
 
 // fate is what became of a letter.
@@ -70,6 +72,8 @@ type client interface {
 	limitsKeys() bool
 	// forbids says why a letter may not take a route, which leads through some topic exchanges.
 	forbids(l letter, topicExchanges []string) *amqp.Error
+	// loses precedes the answer to a letter that may be a result, and was not saved.
+	loses(*letter)
 	answered(letter, fate)
 	// progressed follows anything that may have changed resolving or unanswered.
 	progressed()
@@ -185,7 +189,9 @@ func (pool *publishPool) put(p *publish) {
 func (pb *publisher) resolving() bool { return len(pb.line) > 0 || pb.inLanes > 0 }
 
 // keeps reports whether p must outlast any outage, since its client could not be told to send it again.
-func (pb *publisher) keeps(p *publish) bool { return p.unconfirmed && pb.client.isConnected() }
+func (pb *publisher) keeps(p *publish) bool {
+	return (p.unconfirmed || p.mayBeResult) && pb.client.isConnected()
+}
 
 // Keeps implements session.Keeper.
 func (pb *publisher) Keeps(id uint64) bool { return pb.keeps(pb.b.publishes.all[id]) }
@@ -481,6 +487,9 @@ func (pb *publisher) answer(p *publish) {
 		f = saved
 	} else if p.mayBeSaved && p.mandatory && !p.unconfirmed { // A return would say that no queue had it.
 		f = unsaved
+	}
+	if p.mayBeResult && !p.unconfirmed && f >= unsaved {
+		pb.client.loses(&p.letter)
 	}
 	if p.charged.bytes > 0 {
 		pb.tenant.noteStored(p.charged)

@@ -26,7 +26,7 @@ func (ch *Channel) AnnounceTransfer() Ticket {
 
 // Transfer is Publish, or PublishUnconfirmed for a message that its client has settled. Both are answered with their tag.
 func (ch *Channel) Transfer(t Ticket, m amqp.Message, mandatory, isSettled bool, tag uint64) {
-	ch.publishInTurn(m, request{tag: tag, number: t.number, mandatory: mandatory, unconfirmed: isSettled, mayYield: t.mayYield})
+	ch.publishInTurn(m, request{tag: tag, number: t.number, mandatory: mandatory, unconfirmed: isSettled, mayYield: t.mayYield, mayBeResult: !t.mayYield})
 }
 
 // RefuseTransfer stands for a Transfer whose message could not be read or, without a reason, has no room.

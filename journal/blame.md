@@ -22,4 +22,8 @@ A delivery limit drops what is charged, so each disagreement was a loss: [a fail
 
 ## What it cannot know
 
-A worker that waits for Drover on another connection looks idle. So does one that reacts to a nack by crashing.
+A worker that waits for Drover on another connection looks idle. So does one that takes over 2 s to crash after a nack.
+
+## The default was wrong
+
+We first had each error charge unless its place said otherwise. Three checks in a row found a place that had not. Now [an error charges only if any cluster would give it](bugs/refusals-use-up-a-workers-attempts.md).

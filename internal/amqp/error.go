@@ -58,6 +58,7 @@ type Error struct {
 	Limit health.Limit
 	// Condition, unless it is empty, names the error more exactly than its code for a client of AMQP 1.0.
 	Condition string
+	isMistake bool
 }
 
 // Errorf makes an Error whose text starts with the code's name, as RabbitMQ's
@@ -77,6 +78,22 @@ func (e *Error) Error() string { return fmt.Sprintf("%d %s", e.Code, e.Text) }
 
 // Reason returns the text without the code's name before it.
 func (e *Error) Reason() string { return strings.TrimPrefix(e.Text, codeNames[e.Code]+" - ") }
+
+// AsMistake returns a copy for which IsMistake is true.
+func (e Error) AsMistake() *Error {
+	e.isMistake = true
+	return &e
+}
+
+// IsMistake reports whether what the client sent would be refused in any cluster, whatever its state.
+// Only such an error may cost a message an attempt.
+func (e *Error) IsMistake() bool {
+	switch e.Code {
+	case FrameError, SyntaxError, CommandInvalid, ChannelError, UnexpectedFrame, NotImplemented:
+		return true
+	}
+	return e.isMistake
+}
 
 // Hard reports whether the error closes the connection, not just a channel.
 func (e *Error) Hard() bool {

@@ -19,6 +19,9 @@ import (
 // outageWait is how long a client must have been waiting for Drover, if its leaving is to count as the doing of an outage.
 const outageWait = time.Second
 
+// reactionTime is how soon after a refusal a worker must leave, if its leaving is to count as the doing of that.
+const reactionTime = 2 * time.Second
+
 // culprits are the tags of the deliveries that have caused an ending. It is nil if the cause is unknown, and empty if none has.
 type culprits map[uint64]bool
 
@@ -48,10 +51,23 @@ func (end ending) isCharged(e entry) bool {
 
 // endingAfter describes the end of the channel, or of one of its links, whose client can have seen the deliveries through some tag.
 func (ch *Channel) endingAfter(lastSent uint64) ending {
-	if ch.conn.isEvicted || ch.culprits == nil && ch.conn.waits.current(ch.b.loop.Now()) >= outageWait {
+	if ch.conn.isEvicted || ch.culprits == nil && ch.conn.hasCauseToLeave() {
 		return ending{culprits: culprits{}}
 	}
 	return ending{lastSent: lastSent, culprits: ch.culprits}
+}
+
+// hasCauseToLeave reports whether Drover is keeping the client waiting, or has just refused it something on any channel.
+func (c *Conn) hasCauseToLeave() bool {
+	now := c.b.loop.Now()
+	return now < c.excusedUntil || c.waits.current(now) >= outageWait
+}
+
+// excuse follows a refusal that is no mistake of the client's. One from before its first job, such as a probe for a queue, excuses nothing.
+func (c *Conn) excuse() {
+	if c.hasWorker {
+		c.excusedUntil = c.b.loop.Now() + reactionTime
+	}
 }
 
 // endingByClose describes the end of the channel.
@@ -66,16 +82,25 @@ func (ch *Channel) endingByClose() ending {
 }
 
 // blame records the cause of the channel's failure, unless it has failed already.
-func (ch *Channel) blame(c culprits) {
-	if ch.err == nil && ch.culprits == nil {
-		ch.culprits = c
+// An error that depends on the cluster's state would meet every job alike, so it has no culprits.
+func (ch *Channel) blame(err *amqp.Error) {
+	switch {
+	case ch.err != nil || ch.culprits != nil:
+	case err.IsMistake():
+		ch.culprits = ch.tx.culprits()
+	default:
+		ch.culprits = culprits{}
 	}
 }
 
-// failBlamelessly fails the channel for something that none of its deliveries has caused.
-func (ch *Channel) failBlamelessly(err *amqp.Error) {
-	ch.blame(culprits{})
-	ch.fail(err)
+// noteRefusal precedes the refusal of an operation or a publish.
+func (ch *Channel) noteRefusal(err *amqp.Error) {
+	if !err.IsMistake() {
+		ch.conn.excuse()
+	}
+	if !ch.isSession || EndsSession(err) {
+		ch.blame(err)
+	}
 }
 
 // byQueue splits deliveries by their queues. Each part is in order of tag.

@@ -91,8 +91,16 @@ var waysToEnd = []struct {
 	{"a message is too large for it", "", "4", func(h *holder) { h.sentTag, h.unfitTag = 1, 4 }},
 	{"it times out", "", "1234", (*holder).outlastTimeout},
 	{"it times out before anything is sent", "", "", func(h *holder) { h.sentTag = 0; h.outlastTimeout() }},
-	{"it publishes to a missing exchange", "consumer", "1234", func(h *holder) { h.finishJob("missing"); h.r.settle() }},
-	{"it commits to a missing exchange", "transaction", "2", func(h *holder) { h.finishJob("missing"); h.r.settle() }},
+	{"it publishes to a missing exchange", "consumer", "", func(h *holder) { h.finishJob("missing"); h.r.settle() }},
+	{"it commits to a missing exchange", "transaction", "", func(h *holder) { h.finishJob("missing"); h.r.settle() }},
+	{"it publishes a malformed message", "", "1234", func(h *holder) {
+		h.sendWith("", "out", "result", amqp.Properties{Expiration: "soon"})
+		h.r.settle()
+	}},
+	{"it leaves long after a refusal", "", "1234", func(h *holder) {
+		h.r.open(h.conn).send("missing", "", "result")
+		h.r.world.RunFor(2 * reactionTime)
+	}},
 	{"it commits to a full queue", "transaction", "", func(h *holder) {
 		h.durable("full", amqp.Table{"x-max-length": 0, "x-overflow": "reject-publish"})
 		h.send("", "full", "result")

@@ -122,8 +122,10 @@ func operate[T any](ch *Channel, done answer[T], run func(answer[T])) {
 		}
 		ch.busy, ch.askedAt = true, askedAt
 		run(func(result T, err *amqp.Error) {
-			if ch.err == nil && err != errClosed && !ch.isSession {
-				ch.err = err
+			if ch.err == nil && err != nil && err != errClosed {
+				if ch.noteRefusal(err); !ch.isSession {
+					ch.err = err
+				}
 			}
 			answered()
 			done(result, err)
@@ -203,7 +205,8 @@ func (ch *Channel) advance() {
 // fail ends the channel with an error that no done is there to carry.
 func (ch *Channel) fail(err *amqp.Error) {
 	if ch.err == nil {
-		ch.blame(ch.tx.culprits())
+		ch.noteRefusal(err)
+		ch.blame(err)
 		ch.err = err
 		if ch.isHeard() {
 			ch.sink.Failed(err)

@@ -47,6 +47,8 @@ type Conn struct {
 	discarding int
 	// isEvicted says that Drover is ending it for reasons of its own.
 	isEvicted bool
+	// excusedUntil ends the time in which its leaving charges nothing: see blame.go.
+	excusedUntil time.Duration
 	waits     waits
 	closed    closing
 }
@@ -136,7 +138,7 @@ func (ch *Channel) reviewConsumers() {
 		}
 		checked[con.queue.Group] = true
 		if err := ch.conn.may(auth.Read, aQueue, con.queue.Name); err != nil {
-			ch.failBlamelessly(err)
+			ch.fail(err)
 			return
 		}
 	}

@@ -209,7 +209,7 @@ func (con *consumer) send(d session.Delivery) {
 	out := ch.handOver(d, con.queue, con, con.noAck, now)
 	out.ConsumerTag = con.tag
 	if err := ch.conn.maySee(out); err != nil {
-		ch.failBlamelessly(err)
+		ch.fail(err)
 	}
 	// A failed channel is about to close, and then gives the delivery back.
 	if ch.err == nil {
@@ -285,7 +285,6 @@ func (ch *Channel) getFrom(q *meta.Queue, noAck bool, done answer[*Delivery], fa
 		out := ch.handOver(*d, q, nil, noAck, now)
 		out.Remaining, out.gotFrom = ready, q.Name
 		if err := ch.conn.maySee(out); err != nil {
-			ch.blame(culprits{})
 			done.refuse(err) // The channel closes, and gives it back.
 			return
 		}
@@ -325,7 +324,7 @@ func (ch *Channel) Settle(tag uint64, multiple bool, o Outcome) {
 	})
 	ch.reviewSettlements()
 	if !known {
-		ch.fail(amqp.Errorf(amqp.PreconditionFailed, "unknown delivery tag %d", tag))
+		ch.fail(amqp.Errorf(amqp.PreconditionFailed, "unknown delivery tag %d", tag).AsMistake())
 	}
 	ch.limiter.release()
 }

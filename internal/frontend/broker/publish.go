@@ -80,6 +80,7 @@ func (ch *Channel) publish(m amqp.Message, r request) {
 	}
 	switch {
 	case err != nil && ch.isSession && ch.err == nil:
+		ch.noteRefusal(err)
 		ch.refusePublish(err)
 		ch.answered(letter{request: r}, unsaved)
 	case err != nil:
@@ -107,7 +108,7 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 	}
 	l := letter{message: m, terms: termsOf(header)}
 	if text := header.Expiration(); text != nil && !l.terms.TTLMillis.Set {
-		return letter{}, amqp.Errorf(amqp.PreconditionFailed, "invalid expiration '%s'", text)
+		return letter{}, amqp.Errorf(amqp.PreconditionFailed, "invalid expiration '%s'", text).AsMistake()
 	}
 	if len(exchange) == 0 && !ch.isSession && header.HasField(amqp.OriginField) {
 		if _, _, isValid := header.Origin(); isValid && ch.conn.speaksForOthers(header) {
@@ -125,11 +126,11 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 	}
 	cc, _, err := routing.Copies(header, routing.CC)
 	if err != nil {
-		return letter{}, err
+		return letter{}, err.AsMistake()
 	}
 	bcc, hasBCC, err := routing.Copies(header, routing.BCC)
 	if err != nil {
-		return letter{}, err
+		return letter{}, err.AsMistake()
 	}
 	moreKeys := append(cc, bcc...)
 	ch.conn.noteCheck(len(moreKeys) * keySteps)
@@ -166,7 +167,7 @@ func withHiddenBCC(h amqp.Header) amqp.Header {
 
 func checkHeaderFits(h amqp.Header) *amqp.Error {
 	if len(h) > amqp.HeaderBytesMax {
-		return amqp.Errorf(amqp.PreconditionFailed, "the message's properties take more than %d bytes, and so would not fit a frame (%w)", amqp.HeaderBytesMax, health.PropertyBytes)
+		return amqp.Errorf(amqp.PreconditionFailed, "the message's properties take more than %d bytes, and so would not fit a frame (%w)", amqp.HeaderBytesMax, health.PropertyBytes).AsMistake()
 	}
 	return nil
 }
@@ -237,6 +238,9 @@ func (ch *Channel) answered(l letter, f fate) {
 		ch.tx.answered(ch, isSaved)
 		return
 	}
+	if wasAccepted := l.message != nil; wasAccepted && !isSaved && ch.err == nil && ch.isOpen() {
+		ch.conn.excuse()
+	}
 	if sink, listens := ch.sink.(Mourner); listens && f == givenUp {
 		sink.GaveUp()
 	}
@@ -248,7 +252,7 @@ func (ch *Channel) answered(l letter, f fate) {
 		ch.resolveOnceTold(l.number)
 	default:
 		if ch.settling.drop(l.number); f == givenUp {
-			ch.failBlamelessly(errDropped)
+			ch.fail(errDropped)
 		}
 	}
 }

@@ -109,7 +109,7 @@ func (ch *Channel) reviewSettlements() {
 		ch.ledger.settlePostponed(s.entry, s.outcome)
 	}
 	if len(st.waiting) > 0 && st.isDoomed(len(st.waiting)-1) {
-		ch.failBlamelessly(errRefused)
+		ch.fail(errRefused)
 	}
 	switch {
 	case !ch.closed.begun:
@@ -173,7 +173,7 @@ func (ch *Channel) stopWaitingToClose() {
 }
 
 // refusedSettlements returns the deliveries whose settlements wait behind a publish that has failed the channel.
-// They count as unsettled, since a worker that always publishes to a missing exchange must run into the delivery limit.
+// They count as unsettled, since a worker that always publishes a malformed message must run into the delivery limit.
 func (ch *Channel) refusedSettlements() (refused []entry) {
 	for i, w := range ch.settling.waiting {
 		if ch.err != nil && ch.settling.isDoomed(i) {

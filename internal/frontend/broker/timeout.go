@@ -184,7 +184,7 @@ func (ch *Channel) timeOut(overdueAt time.Duration) {
 	end.giveBack(late)
 	for _, con := range ended {
 		con.session.Release(queue.Return)
-		ch.failBlamelessly(amqp.Errorf(amqp.PreconditionFailed, "delivery acknowledgement for consumer '%s' of queue '%s' timed out", con.tag, con.queue.Name))
+		ch.fail(amqp.Errorf(amqp.PreconditionFailed, "delivery acknowledgement for consumer '%s' of queue '%s' timed out", con.tag, con.queue.Name))
 	}
 }
 

@@ -156,7 +156,7 @@ func (tx *transaction) answered(ch *Channel, saved bool) {
 // end answers the commit. If it has failed, its deliveries are unacknowledged again, and go back when the channel closes.
 func (tx *transaction) end(ch *Channel, err *amqp.Error) {
 	if err != nil {
-		ch.blame(culprits{})
+		ch.blame(err)
 		ch.unsettle()
 		err = cmp.Or(ch.err, err)
 	}

@@ -1,0 +1,63 @@
+package broker
+
+import (
+	"testing"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// Each of stateErrors has a worker's channel refused something because of the cluster's state.
+var stateErrors = map[string]func(a *app){
+	"a missing exchange": func(a *app) { a.send("missing", "", "result") },
+	"an internal exchange": func(a *app) {
+		a.ok(a.r.connect(0).exchange(ExchangeDeclare{Name: "inner", Type: "fanout", Internal: true}))
+		a.send("inner", "", "result")
+	},
+	"a closed vhost": func(a *app) {
+		a.r.apply(meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes}})
+		a.r.settle()
+		a.send("amq.fanout", "", "result")
+	},
+	"a lost permission": func(a *app) {
+		a.r.apply(meta.PutPermission{Permission: meta.Permission{User: "admin", VHost: "/", Configure: ".*", Write: "^other$", Read: ".*"}})
+		a.r.settle()
+		a.send("", "out", "result")
+	},
+	"a topic permission": func(a *app) {
+		a.r.apply(meta.PutTopicPermission{Permission: meta.TopicPermission{User: "admin", VHost: "/", Exchange: "amq.topic", Write: "^other$", Read: ".*"}})
+		a.r.settle()
+		a.send("amq.topic", "key", "result")
+	},
+	"another user's ID": func(a *app) { a.sendWith("", "out", "result", amqp.Properties{UserID: "other"}) },
+	"a full queue":      func(a *app) { a.send("", "full", "result") },
+	"a missing queue":   func(a *app) { a.Get("missing", false, func(*Delivery, *amqp.Error) {}) },
+	"a queue with other arguments": func(a *app) {
+		a.DeclareQueue(QueueDeclare{Name: "full", Durable: true}, func(QueueInfo, *amqp.Error) {})
+	},
+}
+
+func TestAnErrorThatDependsOnTheClusterChargesNothing(t *testing.T) {
+	for name, meet := range stateErrors {
+		for _, way := range []string{"a consumer", "gets", "a link", "a transaction", "two consumers"} {
+			t.Run(name+"/"+way, func(t *testing.T) {
+				r := newRig(t)
+				admin := r.connect(0)
+				admin.durable("full", amqp.Table{"x-max-length": 0, "x-overflow": "reject-publish"})
+				h := newHolder(r, way, amqp.Table{"x-delivery-limit": 0})
+				admin.ok(admin.bind(Binding{Source: "amq.fanout", Destination: "out"}))
+				a := h.app
+				if way == "two consumers" { // This worker has another channel for its other work.
+					a = r.open(h.conn)
+				}
+				if meet(a); a.tx != nil {
+					a.Settle(1, false, Ack)
+					a.TxCommit(func(*amqp.Error) {})
+				}
+				r.world.RunFor(reactionTime / 2)
+				h.conn.Close(nil)
+				r.wantCharged(amqp.Table{}, "")
+			})
+		}
+	}
+}

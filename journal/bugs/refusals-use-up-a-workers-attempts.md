@@ -1,0 +1,26 @@
+# A closed vhost, an import or a lost permission used up the attempts of a worker's jobs
+
+Status: fixed
+
+## How it showed
+
+An independent check of clients refused a worker's results for 10 s in three ways: by `max-stored-bytes` of 0 behind an exchange, by an interrupted import, and by a narrower write permission.
+The worker reopened its channel after each error. A delivery limit of 20 then dropped all 30 jobs, with no result. A renewed token that no longer covered the vhost charged too.
+
+## Cause
+
+An error charged its channel's deliveries unless the place that raised it said otherwise. [The last fix of this kind](small-limit-drops-a-workers-jobs.md) had changed only one such place.
+
+## Fix
+
+An error now charges only if it is marked as a mistake, which any cluster would refuse (`amqp.Error.IsMistake`). That covers publishes, operations and the errors that close a connection.
+A worker often leaves of its own accord after a nack, a refused link, or an error on its other channel. So its leaving charges nothing for the next 2 s either.
+
+## Test
+
+`broker`: `TestAnErrorThatDependsOnTheClusterChargesNothing`.
+
+## Cost
+
+A job that makes its worker publish to a missing exchange now comes again until that exchange exists. Drover cannot tell it from a good job whose exchange was deleted for a while.
+A message that crashes its worker is not charged while that worker's connection is also refused something every 2 s.

@@ -39,6 +39,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | fixed | |
 |---|---|
 | [ack-counts-before-its-results-rejection](ack-counts-before-its-results-rejection.md) | An AMQP 1.0 ack counted although its result was rejected after it |
+| [delete-overtakes-a-commits-question](delete-overtakes-a-commits-question.md) | A delete that overtook a transaction's question to the metadata dropped its result |
+| [fenced-deliveries-hold-a-nodes-account](fenced-deliveries-hold-a-nodes-account.md) | A consumer that never read could hold its node's memory for deliveries for good |
+| [full-target-loses-a-deleted-sources-result](full-target-loses-a-deleted-sources-result.md) | A commit whose source was deleted and whose target was full lost both job and result |
 | [refusals-use-up-a-workers-attempts](refusals-use-up-a-workers-attempts.md) | A closed vhost, an import or a lost permission used up the attempts of a worker's jobs |
 | [collector-finds-a-freed-object](collector-finds-a-freed-object.md) | Go's collector ended a failing test with "found pointer to free object" |
 | [follow-lets-queues-expire-when-a-node-hangs](follow-lets-queues-expire-when-a-node-hangs.md) | `migrate --follow` let a queue expire when the first listed node hung |

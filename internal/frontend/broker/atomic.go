@@ -33,7 +33,7 @@ func hadNoEffect(format string, args ...any) *amqp.Error {
 //  3. That queue passes the letters on, and the commit is answered once they are saved.
 //
 // Only that queue's answer gives commit-ok. If the answer is that it has been deleted, its jobs cannot come again,
-// so the commit starts over without them.
+// so the commit starts over without them: see orphans.go.
 type atomicCommit struct {
 	ch *Channel
 	id queue.CommitID
@@ -52,15 +52,20 @@ type atomicCommit struct {
 	partial *amqp.Error
 	// hasPublished says that step 1 has begun.
 	hasPublished bool
+	// refusals counts the earlier tries that a target has failed.
+	refusals int
 }
 
 // atomicBytesMax is about the largest message that the node's memory allows, since the transaction travels as one.
 func (b *Broker) atomicBytesMax() int64 { return cmp.Or(b.opts.AtomicBytesMax, 17<<20) }
 
-// newAtomicCommit returns nil if the commit that is under way removes nothing from a queue that may still exist.
+// newAtomicCommit returns nil if the commit that is under way removes nothing from a queue. Its source is a deleted queue only if all are.
 func (ch *Channel) newAtomicCommit(letters []letter, sizeBytes int64, scout *scout) *atomicCommit {
 	settlements := ch.tx.underWay
 	first := slices.IndexFunc(settlements, func(s settlement) bool { return s.removes() && s.delivery.Lost() != session.ErrGone })
+	if first < 0 {
+		first = slices.IndexFunc(settlements, settlement.removes)
+	}
 	if first < 0 {
 		return nil
 	}
@@ -139,6 +144,8 @@ func (a *atomicCommit) advance() {
 		a.end(errTakenBack)
 	case ch.hasUnresolvedPublishes():
 		a.awaitsPublishes = true
+	case a.settled[0].Lost() == session.ErrGone:
+		a.Confirm(0, session.ErrGone)
 	default:
 		session.Commit(a.settled, a.results(), a)
 	}
@@ -153,8 +160,12 @@ func (a *atomicCommit) published(hasFailed bool) {
 	switch {
 	case a.targets.isTooWide:
 		a.end(errWidened)
+	case hasFailed && a.partial == nil && a.ch.err == nil:
+		a.failOrWait()
 	case hasFailed:
 		a.end(errNotCommitted)
+	case a.hasOnlyOrphans(): // A deleted target must not cost the others their letters.
+		goOn()
 	default:
 		a.checkTargets(goOn)
 	}
@@ -216,20 +227,8 @@ func (a *atomicCommit) Confirm(_ uint64, err error) {
 	case a.partial != nil: // The letters are stored already.
 		a.end(nil)
 	default:
-		a.withdraw(a.startOver)
+		a.goOnWithoutSource()
 	}
-}
-
-// startOver commits anew after the source has proved deleted. A letter that no queue expected has been returned, replied or dropped already.
-func (a *atomicCommit) startOver() {
-	ch := a.ch
-	if a.hasLostADelivery() || ch.closed.begun {
-		ch.tx.end(ch, errTakenBack)
-		return
-	}
-	letters := slices.DeleteFunc(a.letters, func(l letter) bool { return len(a.targets.ofLetter[l.tag]) == 0 })
-	ch.publisher.atomic = ch.newAtomicCommit(letters, a.sizeBytes, a.targets.scout)
-	ch.tx.rehearse(ch, letters)
 }
 
 // Held implements session.Waiter.
@@ -255,7 +254,12 @@ func (a *atomicCommit) end(err *amqp.Error) {
 // withdraw undoes step 1.
 func (a *atomicCommit) withdraw(done func()) {
 	a.giveRoomBack(false)
-	ch, asked := a.ch, leftQueues{}
+	a.withdrawFrom(leftQueues{}, done)
+}
+
+// withdrawFrom tells the targets, and some other queues, that the commit will bring nothing more.
+func (a *atomicCommit) withdrawFrom(asked leftQueues, done func()) {
+	ch := a.ch
 	for _, t := range a.targets.all {
 		asked[t.Group] = nil
 	}

@@ -103,3 +103,63 @@ func TestADeleteDoesNotHideThatAJobWentBack(t *testing.T) {
 		t.Errorf("one job has left %d results", r.ready("out"))
 	}
 }
+
+// newOrphanedBiller has a job whose queue has been deleted through some node, and results for "out", for a full queue, and for none.
+func newOrphanedBiller(r *rig, node int) (a, janitor *app) {
+	a, janitor = newBiller(r, nil, "1"), r.connect(node)
+	janitor.fill("full", amqp.Table{"x-max-length": 1, "x-overflow": "reject-publish"}, "old")
+	a.bill("out", "full", "nowhere")
+	janitor.ok(refusal(janitor.delete("in", false, false)))
+	return a, janitor
+}
+
+func TestACommitWhoseJobsCannotComeAgainWaitsForRoom(t *testing.T) {
+	for node := range 2 {
+		r := newRig(t)
+		a, janitor := newOrphanedBiller(r, node)
+		answer := a.beginCommit()
+		if r.world.RunFor(time.Minute); answer() != "none" || r.ready("full") != 1 || r.ready("out") != 0 {
+			t.Fatalf("the answer is %q, and the queues have %d and %d messages", answer(), r.ready("full"), r.ready("out"))
+		}
+		janitor.mustGet("full", true)
+		if r.world.RunFor(10 * time.Second); answer() != "ok" || len(a.returned) != 1 {
+			t.Errorf("the answer is %q, after %d returns", answer(), len(a.returned))
+		}
+		r.wantQueue("out", "1")
+		r.wantQueue("full", "1")
+	}
+}
+
+func TestNoPublisherTakesTheRoomOfACommitWhoseSourceIsDeleted(t *testing.T) {
+	for lead := range 40 {
+		r := newRig(t)
+		a, rival := newOrphanedBiller(r, 0)
+		rival.mustGet("full", true)
+		r.nodes[0].loop.After(time.Duration(lead)*time.Millisecond, func() { rival.send("", "full", "rival") })
+		answer := a.beginCommit()
+		rival.ok(rival.consume(Consume{Queue: "full", NoAck: true}))
+		if r.world.RunFor(10 * time.Second); answer() != "ok" {
+			t.Errorf("lead %d: the answer is %q", lead, answer())
+		}
+		r.wantQueue("out", "1")
+	}
+}
+
+func TestACommitThatWaitsForRoomEndsWithItsChannel(t *testing.T) {
+	r := newRig(t)
+	a, _ := newOrphanedBiller(r, 0)
+	answer := a.beginCommit()
+	a.Close(nil)
+	if r.world.RunFor(10 * time.Second); !strings.Contains(answer(), "had no effect") || !a.closed.ended {
+		t.Errorf("the answer is %q", answer())
+	}
+	r.wantQueue("out")
+}
+
+func TestADeletedTargetCostsNoOtherTheResultOfAJobThatCannotComeAgain(t *testing.T) {
+	r := newRig(t)
+	a, janitor := newOrphanedBiller(r, 1)
+	janitor.ok(refusal(janitor.delete("full", false, false)))
+	a.do(a.TxCommit)
+	r.wantQueue("out", "1")
+}

@@ -98,8 +98,25 @@ func (a answer[T]) refuse(err *amqp.Error) {
 	a(none, err)
 }
 
-// operate runs an operation in its turn, and lets the next step go when it answers.
+// operate runs an operation in its turn, once an open transaction's scout has caught up.
 func operate[T any](ch *Channel, done answer[T], run func(answer[T])) {
+	operateInTurn(ch, done, func(done answer[T]) {
+		if ch.tx == nil || ch.tx.scout == nil || ch.tx.scout.isIdle() {
+			run(done)
+			return
+		}
+		ch.tx.scout.catchUp(func() {
+			if ch.err != nil {
+				done.refuse(ch.err)
+			} else {
+				run(done)
+			}
+		})
+	})
+}
+
+// operateInTurn lets the next step go when the operation answers.
+func operateInTurn[T any](ch *Channel, done answer[T], run func(answer[T])) {
 	if ch.closed.begun {
 		done.refuse(errClosed)
 		return

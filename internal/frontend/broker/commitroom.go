@@ -48,8 +48,12 @@ type commitRoom struct {
 func (a *atomicCommit) takeRoom(need commitSize, goOn func()) {
 	b, vhost, room := a.ch.b, a.ch.conn.vhostTenant, &a.room
 	room.commitSize, room.addresses = need, b.brakes.addresses.Holder(vhost.VHost)
+	exceedsVHost := vhost.bounded && need.stored.bytes > vhost.limitBytes
 	switch unpaidBytes := need.addressBytes - need.letters*letterBytes; {
-	case vhost.bounded && need.stored.bytes > vhost.limitBytes:
+	case exceedsVHost && a.hasOnlyOrphans(): // One by one, they can wait for room.
+		a.partial = errPartial
+		goOn()
+	case exceedsVHost:
 		a.end(hadNoEffect("its messages would take %d bytes, which is more than vhost '%s' may store (%w)", need.stored.bytes, vhost.VHost, health.MaxStoredBytes))
 	case need.messageBytes+need.addressBytes > b.atomicBytesMax():
 		a.partial = errTooLarge

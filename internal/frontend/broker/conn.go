@@ -49,8 +49,8 @@ type Conn struct {
 	isEvicted bool
 	// excusedUntil ends the time in which its leaving charges nothing: see blame.go.
 	excusedUntil time.Duration
-	waits     waits
-	closed    closing
+	waits        waits
+	closed       closing
 }
 
 // Connect opens a connection for a user whose password the caller has checked

@@ -229,8 +229,8 @@ func (ch *Channel) answered(l letter, f fate) {
 		ch.sink.Returned(refusalOf(l.message))
 	}
 	if l.committing {
-		if a := ch.publisher.atomic; a != nil && f == unroutable {
-			a.targets.ofLetter[l.tag], a.targets.hasUnroutable = nil, true
+		if a := ch.publisher.atomic; a != nil && isSaved {
+			a.targets.notePassed(l.tag, f)
 		}
 		if isReturned {
 			ch.resolveOnceTold(ch.settling.addPublish())

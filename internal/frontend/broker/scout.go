@@ -34,6 +34,9 @@ type scout struct {
 	// doubts has the time at which it met each name about which the metadata has yet to answer.
 	doubts   map[string]time.Duration
 	whenSure func()
+	// whenIdle starts an operation that waits for it. wasOvertaken says that one has started while a letter's queues were unknown.
+	whenIdle     func()
+	wasOvertaken bool
 }
 
 func (ch *Channel) newScout() *scout {
@@ -66,6 +69,32 @@ func (s *scout) run() {
 		} else {
 			s.routeNext()
 		}
+	}
+	s.noteProgress()
+}
+
+func (s *scout) isIdle() bool { return s.next == len(s.tx.letters) && len(s.doubts) == 0 }
+
+func (s *scout) noteProgress() {
+	if s.whenIdle != nil && s.isIdle() {
+		s.whenIdle()
+	}
+}
+
+// catchUp calls start once the letters' queues are known, or after promptAnswer. The answer to an operation shows the client
+// that its publishes have arrived, so no delete after that may be taken for an earlier one.
+func (s *scout) catchUp(start func()) {
+	timer := s.b.loop.After(promptAnswer, func() {
+		s.whenIdle, s.wasOvertaken = nil, s.wasOvertaken || s.next < len(s.tx.letters)
+		for name := range s.doubts {
+			s.wasOvertaken = s.wasOvertaken || s.queues[name] == 0
+		}
+		start()
+	})
+	s.whenIdle = func() {
+		s.whenIdle = nil
+		timer.Stop()
+		s.b.loop.Defer(start)
 	}
 }
 
@@ -128,6 +157,7 @@ func (s *scout) lookUp(name string, answered func()) {
 			delete(s.queues, name)
 		}
 		delete(s.doubts, name)
+		s.noteProgress()
 		if then := s.whenSure; then != nil && len(s.doubts) == 0 {
 			s.whenSure = nil
 			then()

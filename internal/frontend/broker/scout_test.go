@@ -48,3 +48,31 @@ func TestALateAnswerDoesNotProveThatAQueueWasDeletedBeforeThePublish(t *testing.
 	r.world.RunFor(5 * time.Second)
 	wantRefusal(t, a.try(a.TxCommit), "406 had no effect: queue 'out'")
 }
+
+func TestADeleteAfterAnAnswerCountsAsLaterThanThePublishBeforeIt(t *testing.T) {
+	for _, delay := range []time.Duration{200 * time.Millisecond, 2 * time.Second} {
+		for _, target := range []string{"out", "uncached"} {
+			r := newRig(t)
+			a, janitor := newBiller(r, nil, "1"), r.connect(0)
+			janitor.durable("uncached", nil)
+			a.bill()
+			r.nodes[1].delay = delay
+			a.sendLoosely("", target)
+			a.Barrier(func(*amqp.Error) {
+				r.nodes[0].loop.After(0, func() { janitor.DeleteQueue(target, false, true, func(_ int, err *amqp.Error) { janitor.ok(err) }) })
+			})
+			r.world.RunFor(5 * time.Second)
+			r.nodes[1].delay = time.Millisecond
+			wantRefusal(t, a.try(a.TxCommit), "406 had no effect")
+		}
+	}
+}
+
+func TestAnAnswerBetweenAnUnroutableResultAndItsCommitFailsNothing(t *testing.T) {
+	r := newRig(t)
+	a := newBiller(r, nil, "1", "2")
+	a.bill("nowhere", "out")
+	a.bill("out")
+	a.do(a.TxCommit)
+	r.wantQueue("out", "1", "2")
+}

@@ -15,6 +15,8 @@ type targets struct {
 	// byName has the indexes of those with each name. There can be several, if the name's queue is replaced.
 	byName   map[string][]int32
 	ofLetter [][]int32
+	// hasPassed says of each letter that it has been routed, and that no queue has failed it.
+	hasPassed []bool
 	// addressBytes is about what the letters' addresses take so far. Once that is too much, no further queue is asked.
 	addressBytes int64
 	isTooWide    bool
@@ -33,7 +35,7 @@ type target struct {
 }
 
 func newTargets(letters int, s *scout) targets {
-	return targets{byName: map[string][]int32{}, ofLetter: make([][]int32, letters), scout: s, sentTo: map[string]bool{}}
+	return targets{byName: map[string][]int32{}, ofLetter: make([][]int32, letters), hasPassed: make([]bool, letters), scout: s, sentTo: map[string]bool{}}
 }
 
 // indexOf adds the target if it is new.
@@ -59,6 +61,13 @@ func (ts *targets) appendOf(to []queue.Addressee, letter int) []queue.Addressee 
 // remove takes the queues with some name off a letter.
 func (ts *targets) remove(letter uint64, name string) {
 	ts.ofLetter[letter] = slices.DeleteFunc(ts.ofLetter[letter], func(i int32) bool { return ts.all[i].Name == name })
+}
+
+// notePassed follows the answer to a letter that no queue has failed.
+func (ts *targets) notePassed(letter uint64, f fate) {
+	if ts.hasPassed[letter] = true; f == unroutable {
+		ts.ofLetter[letter], ts.hasUnroutable = nil, true
+	}
 }
 
 // vet takes the place of sending a letter to one of its queues.
@@ -103,6 +112,10 @@ func (ts *targets) vetAll(id queue.CommitID, index int32, bodyBytes int) queue.C
 // checkTargets ends the commit if a queue has been deleted that a letter had when it was published. Otherwise it calls goOn.
 func (a *atomicCommit) checkTargets(goOn func()) {
 	ts := &a.targets
+	if ts.scout.wasOvertaken && ts.hasUnroutable {
+		a.end(errNotCommitted)
+		return
+	}
 	var missed []string
 	for name, group := range ts.scout.queues {
 		wasSent := ts.sentTo[name] && !ts.hasUnroutable

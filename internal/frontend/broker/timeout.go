@@ -188,10 +188,10 @@ func (ch *Channel) timeOut(overdueAt time.Duration) {
 	}
 }
 
-// isAtFault reports whether a delivery is overdue by its client's own doing. It is not if the channel
+// isAtFault reports whether a delivery is overdue by its client's own doing. It is not if its queue has taken it back, if the channel
 // has failed for another cause, or if the client has spent a quarter of the time in waiting for Drover.
 func (ch *Channel) isAtFault(e entry) bool {
 	now := ch.b.loop.Now()
 	waited := ch.conn.waits.total(now) - e.waitedBefore
-	return (ch.culprits == nil || ch.culprits[e.tag]) && 4*waited < now-e.handedAt
+	return !e.delivery.Void() && (ch.culprits == nil || ch.culprits[e.tag]) && 4*waited < now-e.handedAt
 }

@@ -89,3 +89,25 @@ func TestAnAckThatIsNeverCommittedDoesNotStopAConsumersTimeout(t *testing.T) {
 	wantRefusal(t, a.failed, "406 timed out")
 	r.wantQueue("q", "m*")
 }
+
+func TestAConsumerThatNeverReadsTimesOutAlsoAfterAFence(t *testing.T) {
+	r := newRig(t)
+	a, other := r.connect(1), r.connect(0)
+	a.sink = deafApp{a}
+	other.fill("q", amqp.Table{"x-delivery-limit": 0}, "m")
+	a.ok(a.consume(timed(20_000)))
+	r.settle()
+	r.fenceAll("q")
+	r.world.RunFor(time.Minute)
+	wantRefusal(t, a.failed, "406 timed out")
+	if held := a.b.sessions.Stats().ReceivingBytes; held != 0 {
+		t.Errorf("its node still counts %d bytes of deliveries", held)
+	}
+	r.wantQueue("q", "m*")
+}
+
+// A deafApp reads nothing from its socket.
+type deafApp struct{ *app }
+
+func (deafApp) Deliver(Delivery) {}
+func (deafApp) Ping(func())      {}

@@ -103,8 +103,8 @@ func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 	if ch.tx != nil { // The commit may have to wait for its turn.
 		ch.tx.committing = len(ch.tx.settlements)
 	}
-	ch.perform(done, func(done func(*amqp.Error)) {
-		tx := ch.tx
+	operateInTurn(ch, func(_ struct{}, err *amqp.Error) { done(err) }, func(a answer[struct{}]) {
+		tx, done := ch.tx, a.refuse
 		if tx == nil {
 			done(errNotTransactional)
 			return

@@ -152,11 +152,16 @@ func (s *session) unsend() {
 func (s *session) payToReceive(n int64) bool {
 	paid := s.receiving.pay(n)
 	if !paid && !s.receiving.Waiting() {
-		s.receiving.await(max(n, receivingGrantBytes), s.receivingGranted)
+		s.receiving.await(s.client.receivingGrant(n), s.receivingGranted)
 		s.owed.Rewind = true // The request will say that the session is paused.
 		s.flushSoon()
 	}
 	return paid
+}
+
+// receivingGrant is what a session waits for if it could not pay n. The rest may lie unused for a second, so it must not spend the account.
+func (c *Client) receivingGrant(n int64) int64 {
+	return max(n, min(receivingGrantBytes, c.receiving.Limit()/4))
 }
 
 func (s *session) receivingGranted() {

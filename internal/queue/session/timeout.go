@@ -52,11 +52,12 @@ func (s *session) setTimeout(length time.Duration) {
 }
 
 // Deadline says when a delivery times out that was handed to its client at some time. A timeout of the consumer's own takes
-// the place of the queue's. The result is zero if there is neither, or if the delivery has been settled or taken back.
+// the place of the queue's. The result is zero if there is neither, or if the delivery has been settled.
+// One that the queue has taken back times out only while it is unwritten, since it then holds memory that other consumers need.
 func (d Delivery) Deadline(handedAt, own time.Duration) time.Duration {
 	s := d.consumer.session
 	length := cmp.Or(own, s.timeout.length)
-	if length == 0 || d.Void() {
+	if isWritten := d.number <= d.consumer.passedThrough; length == 0 || d.Void() && isWritten {
 		return 0
 	}
 	if _, isHeld := d.consumer.unsettled[d.number]; !isHeld {

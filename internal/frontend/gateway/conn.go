@@ -419,7 +419,7 @@ func (c *conn) fail(err *amqp.Error, cause amqp.MethodID) {
 		c.sendCloseOk()
 		return
 	}
-	c.isBlameless = err.Code == amqp.InternalError || err.Code == amqp.ConnectionForced && err != errEnded
+	c.isBlameless = !err.IsMistake() && err != errEnded
 	c.enter(connFailed, c.abort)
 	c.release(nil)
 }

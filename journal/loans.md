@@ -22,11 +22,36 @@ So a letter for a queue whose consumers have nothing ready gets the larger share
 A loan is the leader's, and is not stored. A new leader lends again, from what is then free.
 
 No loan makes room. If the records of a backlog's deaths need more than the disk has free, its letters wait until the disk is enlarged.
-That is an open bug [for disks](bugs/records-of-deaths-stall-a-full-disk.md) and [for a vhost's limit](bugs/retries-stall-a-full-vhost.md).
+That is [an open bug](bugs/records-of-deaths-stall-a-full-disk.md).
 
-## Copying dense segments was taken back
+## Spills on a full disk
 
-With loans alone, a real loop stops after about 4,800 rejects, with under 500 KB free. A full disk takes no spills, so each round moves the backlog from dense cold files into the log.
-It leaves a little waste in every segment of the log, and that adds up to all that is free. `6375a40c` had a log with under half of its reserve copy those segments too.
-That loop of 3,664 jobs then finished. But `TestAQueueWhoseLettersFindNoRoomCanBeDeleted` failed with it, and passes without: a delete on full disks did not end.
-We did not trace why. The likely cause is that those copies use up the spare files. A delete is the operator's remedy, so that is the worse bug, and the loop can again run out of room.
+With loans alone, a real loop stopped after about 4,800 rejects. A full disk took no spills, so each round moved the backlog from dense cold files into the log, and the waste there added up to all that was free.
+
+`6375a40c` had a log with under half of its reserve copy dense segments too. It was taken back because `TestAQueueWhoseLettersFindNoRoomCanBeDeleted` failed, and we guessed that the copies used up the spare files.
+That was wrong: all four spares were there throughout. The disks rested 1 KB above the threshold, and the delete's own entries took them under it. Copying then freed room, letters began to leave, and a delete waits while they do.
+
+Copying also mended only the sample. We simulated disks of 256 MiB with five sizes of message, from 64 kB to 3 MB, and three ways to retry: by a reject, by a publish to the same queue, and by one to a retry queue. Each ran once.
+
+| option | loops that finished, of 15 |
+|---|---|
+| Copy dense segments | 3. Large entries leave the end of each segment unused, and a copy does so again |
+| Spill past the alarm, and checkpoint as soon as that frees room | 12 |
+| That, only once the alarm is on, with messages waiting for the spills that are not paused | 10. Messages took the room in the second for which a spill pauses |
+| **Spill past the alarm, with messages waiting for every spill that fits** | 13, and it needs no copying |
+
+The two that still stop republish jobs of 3 MB with a prefetch of 50, which is two thirds of the disk. No spill was waiting there. By reading, the worker holds those messages, and a message that is held stays in the log.
+
+## A vhost's loan
+
+A loop's records can be many times its vhost's limit, and [no order of the letters avoids that](bugs/retries-stall-a-full-vhost.md).
+
+| option | result |
+|---|---|
+| Count every message as 1 KiB | Not built. It shrinks what existing limits hold, and does nothing for a limit that is set after the backlog. |
+| Let every letter with one target pass | Not built. Letters for a queue that nobody reads would then grow without need. |
+| Let those pass that a consumer has rejected | Not built. They wait in line behind expired ones. |
+| **Do not count the letters that wait, up to a quarter of the disk's free space** | Chosen. A letter then waits only for room that a consumer can free. The limit is there to protect the disks, and the bound still does. |
+
+At first the letters counted for a quarter of the limit, and stopped counting at once. Three guards of the limit then failed by 1 to 7%, in scenes that had never stalled.
+With half of the limit and a wait of 10 s, only a long chain of delays borrows without needing to.

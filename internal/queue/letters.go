@@ -162,6 +162,16 @@ func (q *Queue) forward(c *Command, index uint64, offset int) Result {
 	return Result{Code: code}
 }
 
+// endRound makes the verdict on a round final, as a full queue would. It carries no message, and so needs no room.
+func (in *inbox) endRound(s *Stamp) Result {
+	r := in.open(s)
+	if r == nil {
+		return Result{Code: Outdated, Messages: in.rounds}
+	}
+	r.refused = true
+	return Result{Messages: r.taken}
+}
+
 // HasRefused reports whether the queue has turned away a letter of a source's latest round.
 func (q *Queue) HasRefused(source ident.Group) bool {
 	i, known := q.inbox.find(source)

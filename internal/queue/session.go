@@ -182,6 +182,8 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 		return Result{Code: q.publish(c, index, offset)}
 	case Forward:
 		return q.forward(c, index, offset)
+	case EndRound:
+		return q.inbox.endRound(c.Stamp)
 	case Commit:
 		return q.commit(s, c, index, offset)
 	case Vet:

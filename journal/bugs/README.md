@@ -15,7 +15,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [flood-of-methods-delays-a-timeout](flood-of-methods-delays-a-timeout.md) | A client that floods its channel with methods puts off its own consumer timeout |
 | [founder-waits-for-a-restarted-newcomer](founder-waits-for-a-restarted-newcomer.md) | A lone founder that reboots with one newcomer in its `--join` waits, unless that has run since it was refused |
 | [guesses-delay-right-logins](guesses-delay-right-logins.md) | Guesses at a password delay that user's right logins from the same address by up to 21 s |
-| [half-taken-parcels-stall-a-full-disk](half-taken-parcels-stall-a-full-disk.md) | With a few MiB free, a retry loop can stop although its messages would fit |
 | [island-confirms-for-a-namesake](island-confirms-for-a-namesake.md) | An exclusive queue on a node that was given up can still confirm for its durable namesake |
 | [large-letter-waits-for-room](large-letter-waits-for-room.md) | A dead letter of over half a disk's free space waits until there is room |
 | [large-publishes-outrun-consumers](large-publishes-outrun-consumers.md) | Consumers of large messages fall behind for as long as publishers saturate their queue |
@@ -34,7 +33,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [settled-publish-stops-a-sessions-acks](settled-publish-stops-a-sessions-acks.md) | At a limit, an AMQP 1.0 session that sends its messages settled cannot consume its way out |
 | [stopped-import-refuses-unroutable-results](stopped-import-refuses-unroutable-results.md) | A stopped import refuses messages that its bindings will not route either |
 | [unacked-deliveries-are-undercounted](unacked-deliveries-are-undercounted.md) | Many unacknowledged deliveries take a node past its memory limit |
-| [retries-stall-a-full-vhost](retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
 
 | fixed | |
 |---|---|
@@ -43,6 +41,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [fenced-deliveries-hold-a-nodes-account](fenced-deliveries-hold-a-nodes-account.md) | A consumer that never read could hold its node's memory for deliveries for good |
 | [full-target-loses-a-deleted-sources-result](full-target-loses-a-deleted-sources-result.md) | A commit whose source was deleted and whose target was full lost both job and result |
 | [refusals-use-up-a-workers-attempts](refusals-use-up-a-workers-attempts.md) | A closed vhost, an import or a lost permission used up the attempts of a worker's jobs |
+| [half-taken-parcels-stall-a-full-disk](half-taken-parcels-stall-a-full-disk.md) | With a few MiB free, a retry loop can stop although its messages would fit |
+| [retries-stall-a-full-vhost](retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
 | [collector-finds-a-freed-object](collector-finds-a-freed-object.md) | Go's collector ended a failing test with "found pointer to free object" |
 | [follow-lets-queues-expire-when-a-node-hangs](follow-lets-queues-expire-when-a-node-hangs.md) | `migrate --follow` let a queue expire when the first listed node hung |
 | [console-hides-letters-and-caveats](console-hides-letters-and-caveats.md) | The console leaves waiting letters out of a delete, and hides that a policy was narrowed |

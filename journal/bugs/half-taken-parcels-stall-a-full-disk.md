@@ -1,6 +1,6 @@
-# With a few MiB free, a retry loop can stop although its messages would fit
+# With a few MiB free, a retry loop stopped although its messages would have fitted
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -15,12 +15,15 @@ It takes a disk with less free than one parcel for each queue of the loop: a ver
 
 ## Fix
 
-Make room on the disk. A larger loan cannot help, since nothing is left to lend. A target without room should end the parcel where it is, as a full queue does. That changes what an entry does, and has not been built.
+A source that hears that there is no room, and whose target may have part of the parcel, sends it an `EndRound`. That carries no message, so it is never held.
+The target refuses the rest of the round, as a full queue does, and says how many letters it has. The source frees those, and its next parcel is smaller.
+
+To free the confirmed letters without ending the round was weighed. A resend starts at the first letter, since the target may have lost entries, so it needs them all.
 
 ## Test
 
-`sim`: `TestABacklogGoesTwiceRoundARetryLoopWithTwoMebibytesFree`, which is expected to fail.
+`sim`: `TestABacklogGoesTwiceRoundARetryLoopWithTwoMebibytesFree`. `queuehost`: `TestLettersArriveOnceAndInOrderWhenRoundsEndForLackOfRoom`, with changes of leader, late letters and lost answers.
 
 ## Cost
 
-None.
+One small entry for each such parcel. It needs cluster version 4.

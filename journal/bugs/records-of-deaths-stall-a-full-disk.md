@@ -11,11 +11,11 @@ A test written with [the loans](../loans.md) sends 30,000 empty messages twice r
 One round adds about 450 bytes to each message. Letters leave in order, so if the consumer rejects each twice, the whole backlog has grown before the first is acknowledged.
 With the usual alarm at 1 GiB, that takes a backlog of about two million messages.
 
-By reading, so can a backlog of over about 64 GiB, whatever its messages. It moves into the log as it goes round, and up to a sixty-fourth of that is waste.
-
 ## Fix
 
-Enlarge the disk. Loans and closer copying ended the stalls for which the disk has room. What is left needs smaller records of deaths, or spills on a full disk.
+Enlarge the disk. Status now says so, and no longer advises consuming a queue of dead letters.
+Loans, spills and the ending of rounds were each tried on this scene. No rule about room can mend it: the 30,000 records take 13 MB, all must be stored at once, and 2 MiB are free.
+It needs a smaller stored form of `x-death`, which has not been built.
 
 ## Test
 

@@ -1,6 +1,6 @@
-# In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised
+# In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stopped until the limit was raised
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -18,7 +18,14 @@ Those are letters that are mostly body, and those that other nodes sent in the l
 
 ## Fix
 
-Raise the limit. More room for later deaths was tried, and ended only the stalls of chains.
+Letters that have waited for 10 s count for at most half of the limit against a letter that does not multiply. [The rest is a loan from the disk](../loans.md#a-vhosts-loan).
+A letter for one queue that only raises the count of a record never waits. Records no longer count as growth against workers' results, and `vhost_full` says when consuming cannot help.
+
+Letters still wait, by design, if the loop multiplies them, if other queues hold over one and a half times the limit for consumers, or if the loan would exceed a quarter of the disk's free space.
+
+## What was tried before
+
+More room for later deaths ended only the stalls of chains.
 
 No rule about when letters go can end this one. A queue's letters [leave in the order of their deaths](../../docs/guarantees.md), so the last message must go round once before the first goes round twice.
 All 20,000 are then stored at once with their records, which is several times the limit, and longer names make it more. They must wait, or pass the limit many times over, or lose their order or their records.
@@ -33,8 +40,9 @@ To refuse a dead-letter policy for a backlog that has no such room was weighed t
 
 ## Test
 
-`broker`: `TestABacklogGetsThroughARetryLoopThatWasSetUpAfterIt`, which is expected to fail. `TestARetryLoopThatHasFilledAVHostGoesOnOnceTheLimitIsRaised` shows that the remedy works.
+`broker`: `TestABacklogGetsThroughARetryLoopThatWasSetUpAfterIt`, `TestARetryLoopThatAlsoFeedsAnAuditGetsThroughAFullVHost`, `TestAWorkerThatRejectsSomeJobsAndPublishesResultsEmptiesAFullVHost`
+and `TestALetterThatHasItsRecordsGoesRoundWhateverElseTheVHostStores`. `TestARetryLoopThatMultipliesBorrowsNothing` and `TestARetryLoopThatTheDiskCannotAffordGoesOnOnceTheLimitIsRaised` guard the bounds.
 
 ## Cost
 
-None.
+The vhost in this scene stores nine times its limit for a while. The loan needs cluster version 4, since the census carries two more figures.

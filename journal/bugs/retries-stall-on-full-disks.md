@@ -14,12 +14,14 @@ A queue that was too large for its vhost's floor took only as much as it had fre
 
 Such a queue [borrows](../loans.md), if it has consumers or letters that wait to leave.
 
-The first of those scenes, in which every job is rejected twice, now gets further and [then stops](../loans.md#copying-dense-segments-was-taken-back). A loop that needs more room than the disk has [still stops](records-of-deaths-stall-a-full-disk.md), and so can one with [only a few MiB free](half-taken-parcels-stall-a-full-disk.md).
+Each round also moved the backlog from cold files into the log, where it took more room. So [spills now go on past the alarm](../loans.md#spills-on-a-full-disk), ahead of new messages.
+A loop whose records need more room than the disk has [still stops](records-of-deaths-stall-a-full-disk.md).
 
 ## Test
 
-`sim`: `TestABacklogIsWorkedOffThroughRetriesAtEveryLimit`. `room`: `TestAVHostsLoansLeaveRoomForItsNextQueueAndForOtherVHosts`.
+`sim`: `TestABacklogIsWorkedOffThroughRetriesAtEveryLimit` and `TestABacklogThatFillsTheDisksGoesRoundWhateverTheSizeOfItsMessages`. `room`: `TestAVHostsLoansLeaveRoomForItsNextQueueAndForOtherVHosts`.
 
 ## Cost
 
-A vhost with such a loop uses more of the room that the alarm keeps back. Only that much is in the retry queue at a time, so the loop is slow: about 110 messages of 64 kB a second on those disks.
+A vhost with such a loop uses more of the room that the alarm keeps back. Only that much is in the retry queue at a time, so the loop is slow: 60 to 110 messages of 64 kB a second on those disks.
+A full disk writes more checkpoints, and its floors shrink while spills are due.

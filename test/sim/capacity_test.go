@@ -154,6 +154,7 @@ func TestOnlyThePublishersOfAQueueThatCannotMoveAreHeld(t *testing.T) {
 	stageOnSmallDisks(t, 4, func(s scene) {
 		undoSpare := s.occupy(s.bystander(), 3500<<10)
 		s.hoard(s.queue, 2<<20)
+		s.pass(10 * time.Second) // Its spills would free room, and end the alarm.
 		var others []*queue
 		for i := range 4 {
 			others = append(others, s.declareNow(fmt.Sprint("other", i), nil))

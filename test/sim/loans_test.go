@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"fmt"
 	"maps"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,11 +12,14 @@ import (
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/server/core"
 	"github.com/drover-mq/drover/test/known"
 )
 
 // retryEach consumes "work", and fails the first so many deliveries. It publishes those to a queue and acks them, or with no queue rejects them.
-func (g *guest) retryEach(count int, through string) {
+func (g *guest) retryEach(count int, through string) { g.retryEachOf(heavyBytes, count, through) }
+
+func (g *guest) retryEachOf(bytes, count int, through string) {
 	k := g.connectTo(g.vhost, g.nodes[2])
 	k.onCancel, k.onPublished = func() {}, func(uint64, bool) {}
 	k.onDelivery = func(d broker.Delivery) {
@@ -28,7 +34,7 @@ func (g *guest) retryEach(count int, through string) {
 			if hasFailed && through == "" {
 				outcome = broker.Reject
 			} else if hasFailed {
-				ch.Publish(amqp.NewMessage("", through, nil, make([]byte, heavyBytes)), false, 0)
+				ch.Publish(amqp.NewMessage("", through, nil, make([]byte, bytes)), false, 0)
 			}
 			ch.Settle(d.Tag, false, outcome)
 		})
@@ -78,11 +84,7 @@ func TestABacklogIsWorkedOffThroughRetriesAtEveryLimit(t *testing.T) {
 						s.pass(10 * time.Second)
 						defer reach(s)()
 
-						rounds := 2
-						if limit == "full disks" && through == "" {
-							rounds = 1 // The next test has the second round, which shows an open bug.
-						}
-						owner.retryEach(rounds*count, through)
+						owner.retryEach(2*count, through)
 						s.await("every message is acked", 10*time.Minute, func() bool { return owner.consumed == count })
 						owner.leave()
 					})
@@ -136,7 +138,6 @@ func TestAPollerRetriesAJobOnFullDisks(t *testing.T) {
 }
 
 func TestABacklogGoesTwiceRoundARetryLoopWithTwoMebibytesFree(t *testing.T) {
-	known.Bug(t, "half-taken-parcels-stall-a-full-disk", "every message is acked")
 	stageNearTheAlarm(t, func(s scene) {
 		const count = 6 << 20 / heavyBytes
 		owner, back := s.newGuest("owner"), toQueue("work")
@@ -193,7 +194,8 @@ func TestARetryLoopThatOutgrowsADiskIsReportedAndGoesOnOnceThatIsEnlarged(t *tes
 	stageNearTheAlarm(t, func(s scene) {
 		owner, enlarge := s.rejectSmallMessages()
 		s.pass(time.Minute)
-		s.awaitWarning(health.DiskFull)
+		blocked := s.awaitWarning(health.DiskFull).Blocked
+		s.expect(strings.Contains(fmt.Sprintf("%+v", blocked), "cannot be consumed"), "the advice is %+v", blocked)
 		enlarge()
 		s.await("every message is acked", 3*time.Minute, func() bool { return owner.consumed == smallBacklog })
 		owner.leave()
@@ -208,4 +210,38 @@ func TestADeadLetterOfOverHalfTheFreeSpaceArrives(t *testing.T) {
 		s.await("the letter arrives", time.Minute, func() bool { return g.consumed == 1 })
 		g.leave()
 	})
+}
+
+// The backlog comes from dense cold files, and each retry is written to the log, where it takes more room.
+func TestABacklogThatFillsTheDisksGoesRoundWhateverTheSizeOfItsMessages(t *testing.T) {
+	for bytes, through := range map[int]string{16_000: "retry", 75_000: "work", 275_000: ""} {
+		t.Run(fmt.Sprint(bytes), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(0, nil)
+			err := c.play(func() {
+				c.found(shape{
+					nodes: 3, racks: 3, netDelay: 500 * time.Microsecond, diskDelay: time.Millisecond,
+					diskBytes: []int64{128 << 20}, otherPart: 0.3, config: core.Config{SegmentBytes: 1 << 20},
+				})
+				s := scene{cluster: c}
+				owner, back, count := s.newGuest("owner"), toQueue("work"), 0
+				back["x-message-ttl"] = 1000
+				owner.declare("work", toQueue("retry"), false)
+				owner.declare("retry", back, false)
+				for ; !slices.ContainsFunc(s.nodes, (*node).DiskFull); count++ {
+					owner.connection.send(func(ch *broker.Channel) { ch.Publish(amqp.NewMessage("", "work", nil, make([]byte, bytes)), false, 0) })
+					s.pass(time.Duration(bytes) * 100)
+				}
+				s.pass(10 * time.Second)
+
+				owner.retryEachOf(bytes, 2*count, through)
+				s.await("every message is acked", 10*time.Minute, func() bool { return owner.consumed == count })
+				owner.leave()
+				c.settle()
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }

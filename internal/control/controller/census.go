@@ -85,7 +85,7 @@ func (c *census) storedBytes() map[string]meta.Stored {
 	stored := map[string]meta.Stored{}
 	for _, l := range c.state.Access().Limits {
 		if l.Kind == meta.MaxStoredBytes && l.Value >= 0 {
-			stored[l.Tenant.VHost] = c.tracker.stored[l.Tenant.VHost]
+			stored[l.Tenant.VHost] = c.tracker.stored[l.Tenant.VHost].Under(c.state.Upgrade.Active)
 		}
 	}
 	if len(stored) > 0 {

@@ -80,6 +80,13 @@ func blockedBy(v *view, reason, remedy string, nodes []string) meta.Blocked {
 	return meta.Blocked{VHost: v.record.VHost, Queue: cmp.Or(v.record.Name, meta.MetadataName), Reason: reason, Nodes: nodes, Remedy: remedy}
 }
 
+func remedyForFullDisks(v *view) string {
+	if s := v.stats; s.Dead > s.Ready+s.Unacked {
+		return "Enlarge the disk, add nodes, or consume or purge other backlogs. Most of this queue is dead letters that wait, and cannot be consumed or purged. Deleting the queue drops them."
+	}
+	return "Consume or purge backlogs, enlarge the disk, or add nodes. Consumers are served meanwhile."
+}
+
 func blockedFor(v *view, reason reconcile.Reason, nodes []string) meta.Blocked {
 	return blockedBy(v, reason.String(), reason.Remedy(), nodes)
 }
@@ -162,8 +169,7 @@ func (s *scene) blocked(v *view) (meta.Blocked, bool) {
 	case v.reason.Blocked():
 		return blockedFor(v, v.reason, nil), true
 	case v.full && s.planned:
-		return blockedBy(v, meta.DiskFull, "Consume or purge backlogs, enlarge the disk, or add nodes. Consumers are served meanwhile.",
-			s.those(v.record.Desired, isFull)), true
+		return blockedBy(v, meta.DiskFull, remedyForFullDisks(v), s.those(v.record.Desired, isFull)), true
 	case s.homeless[v.record.PlacedAs()]:
 		return blockedHomeless(v, s.those(v.record.Desired, meta.Node.Unwanted)), true
 	case v.stranded && s.planned && !v.mayBeWaiting() && !s.awaitingRoom[v.record.PlacedAs()]:

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/health"
@@ -90,21 +92,62 @@ const MortalBytesMin = 1 << 10
 
 // Stored sums up the messages in a vhost's queues.
 type Stored struct {
-	_     struct{} `cbor:",toarray"`
 	Bytes int64
 	// MortalQueues counts the queues that have a dead-letter exchange, and MortalBytes is their part of Bytes.
 	MortalQueues, MortalBytes int64
 	// ReservedBytes is how much more their messages count for than they take.
 	ReservedBytes int64
+	// MortalMessages counts their messages. LetterBytes is about how much of Bytes has died, and waits to leave its queue.
+	// Both are zero before version.Fourth.
+	MortalMessages, LetterBytes int64
+}
+
+// fields lists them as they are sent. The first thirdFields are all that version.Third knows.
+func (s *Stored) fields() []*int64 {
+	return []*int64{&s.Bytes, &s.MortalQueues, &s.MortalBytes, &s.ReservedBytes, &s.MortalMessages, &s.LetterBytes}
+}
+
+const thirdFields = 4
+
+// Under leaves out what a cluster version does not know.
+func (s Stored) Under(v version.Number) Stored {
+	if v < version.Fourth {
+		s.MortalMessages, s.LetterBytes = 0, 0
+	}
+	return s
+}
+
+// MarshalCBOR writes an array, which has the length of version.Third if that loses nothing.
+func (s Stored) MarshalCBOR() ([]byte, error) {
+	if s == s.Under(version.Third) {
+		return cbor.Marshal(s.fields()[:thirdFields])
+	}
+	return cbor.Marshal(s.fields())
+}
+
+// UnmarshalCBOR reads an array of either length.
+func (s *Stored) UnmarshalCBOR(data []byte) error {
+	var values []int64
+	*s = Stored{}
+	err, fields := cbor.Unmarshal(data, &values), s.fields()
+	for i := range min(len(values), len(fields)) {
+		*fields[i] = values[i]
+	}
+	return err
 }
 
 // Add counts one queue.
 func (s *Stored) Add(settings queue.Settings, stats queue.Stats) {
 	s.Bytes += stats.Bytes
+	messages := int64(stats.Ready + stats.Unacked + stats.Dead)
+	if stats.Dead > 0 {
+		s.LetterBytes += stats.Bytes - stats.Bytes/messages*(messages-int64(stats.Dead))
+	}
 	if settings.DeadLetter {
+		s.MortalMessages += messages
 		s.MortalQueues++
 		s.MortalBytes += stats.Bytes
-		s.ReservedBytes += max(int64(stats.Ready+stats.Unacked+stats.Dead)*MortalBytesMin-stats.Bytes, 0)
+		s.ReservedBytes += max(messages*MortalBytesMin-stats.Bytes, 0)
 	}
 }
 
@@ -113,6 +156,7 @@ func (s Stored) Plus(o Stored, sign int64) Stored {
 	return Stored{
 		Bytes: s.Bytes + sign*o.Bytes, MortalQueues: s.MortalQueues + sign*o.MortalQueues,
 		MortalBytes: s.MortalBytes + sign*o.MortalBytes, ReservedBytes: s.ReservedBytes + sign*o.ReservedBytes,
+		MortalMessages: s.MortalMessages + sign*o.MortalMessages, LetterBytes: s.LetterBytes + sign*o.LetterBytes,
 	}
 }
 

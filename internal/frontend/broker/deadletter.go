@@ -201,6 +201,16 @@ func (c *courier) Knock(to deadletter.Target, stamp queue.Stamp, done func(deadl
 	c.handle(to).Forward(nil, 0, queue.Terms{}, stamp, func(r queue.Result, err error) { done(answerOf(r, err)) })
 }
 
+func (c *courier) EndRound(to deadletter.Target, stamp queue.Stamp, done func(deadletter.Answer, int)) {
+	c.handle(to).EndRound(stamp, func(r queue.Result, err error) {
+		answer := answerOf(r, err)
+		if answer.Verdict == deadletter.Taken {
+			answer.Verdict = deadletter.Refused
+		}
+		done(answer, int(r.Messages))
+	})
+}
+
 func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.Stamp, done func(deadletter.Answer)) {
 	if to.Name == meta.QuarantineQueue && m.Address == nil {
 		m.Payload, m.Terms = amqp.Message(m.Payload).Quarantined(c.queue), queue.Terms{}
@@ -271,10 +281,11 @@ func deadLetter(m amqp.Message, p amqp.Properties, from string, s queue.Settings
 	if !fits {
 		return deadletter.Message{Payload: m, BodyBytes: len(m.Body()), Quarantine: "its headers leave no room to record its death"}
 	}
+	deaths := p.Headers["x-death"].([]any)
 	return deadletter.Message{
 		Payload: amqp.NewMessage(s.DeadLetterExchange, key, header, m.Body()), BodyBytes: len(m.Body()),
 		MoreKeys: slices.Concat(cc, bcc), Avoid: avoid, Copies: countOfCopies(p.Headers[copiesHeader]),
-		Deaths: len(p.Headers["x-death"].([]any)),
+		Deaths: len(deaths), DiesAgain: deaths[0].(amqp.Table)["count"] != int64(1),
 	}
 }
 

@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"slices"
+
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 )
@@ -45,44 +47,89 @@ func growthOf(m *deadletter.Message, targets int) int64 {
 	return max(int64(m.Bytes())*int64(targets)-int64(m.FreedBytes), 0)
 }
 
-// onlyMoves reports whether a letter leaves its source for one queue, and is mostly body. However often such letters die, they at most double.
+// onlyMoves reports whether a letter leaves its source for one queue, and either is mostly body or has the record of this death already.
+// However often such letters die, they at most double.
 func onlyMoves(m *deadletter.Message, targets int) bool {
-	return targets <= 1 && m.FreedBytes > 0 && m.Bytes() <= 2*m.BodyBytes
+	return targets <= 1 && m.FreedBytes > 0 && (m.Bytes() <= 2*m.BodyBytes || m.DiesAgain && m.Bytes() <= 2*m.FreedBytes)
+}
+
+// Letters that wait cannot be consumed. If they counted in full against each other, a backlog whose records outgrow the limit
+// would stop for good. So a letter that does not multiply is judged by what consumers can free, and the rest is a loan from the disk.
+// The vhost then holds no more messages that may die than before, and each of those grows only by its records.
+const (
+	// The letters that wait still count for up to this part of the limit.
+	waitingShare = 2
+	// A vhost may borrow this part of what the node's disk has free.
+	loanShare = 4
+	// Letters count as waiting only after so many censusPeriods. Those of a chain get room by themselves.
+	waitingPeriods = 10
+)
+
+func (b *Broker) loanBytesMax() int64 {
+	if b.opts.FreeDiskBytes == nil {
+		return 0
+	}
+	return b.opts.FreeDiskBytes() / loanShare
+}
+
+// loanBytes is how much of what the vhost stores does not count against a letter with these targets.
+func (s *survey) loanBytes(m *deadletter.Message, targets []deadletter.Target) int64 {
+	t := s.tenant()
+	bytes := min(slices.Min(t.letterBytes[:])-t.limitBytes/waitingShare, s.b.loanBytesMax())
+	switch {
+	case bytes <= 0 || m.FreedBytes == 0:
+		return 0
+	case len(targets) <= 1:
+		return bytes
+	case s.countMortal(targets) > 1:
+		return 0
+	}
+	return max(bytes-laterDeathBytes(m, t.limitBytes), 0) // Copies get the loan or the room of later deaths, and not both.
+}
+
+// countMortal counts the targets in which a letter may die again.
+func (s *survey) countMortal(targets []deadletter.Target) (count int) {
+	for _, t := range targets {
+		if q := s.record(t.Name); q == nil || q.Settings.DeadLetter {
+			count++
+		}
+	}
+	return count
 }
 
 // mustWaitForRoom reports whether a letter does not fit now, behind others of its round that add aheadBytes.
-func (c *courier) mustWaitForRoom(m *deadletter.Message, targets int, aheadBytes int64) bool {
-	limit, limited := c.storageLimit()
-	growth := growthOf(m, targets)
-	if !limited || growth == 0 || onlyMoves(m, targets) || m.Address != nil { // A result was let in by its gateway.
+func (s *survey) mustWaitForRoom(m *deadletter.Message, targets []deadletter.Target, aheadBytes int64) bool {
+	limit, limited := s.storageLimit()
+	growth := growthOf(m, len(targets))
+	if !limited || growth == 0 || onlyMoves(m, len(targets)) || m.Address != nil { // A result was let in by its gateway.
 		return false
 	}
-	if !c.tenant().counted {
-		c.b.tenants.census()
+	if !s.tenant().counted {
+		s.b.tenants.census()
 		return true
 	}
 	// Other nodes may be filling the same room, so this one adds no more than the limit until it has heard of that.
-	unreportedBytes := c.tenant().letters.total() + aheadBytes
-	return unreportedBytes > 0 && unreportedBytes+growth > limit || !c.hasRoom(m, aheadBytes+growth)
+	unreportedBytes := s.tenant().letters.total() + aheadBytes
+	return unreportedBytes > 0 && unreportedBytes+growth > limit || !s.hasRoom(m, aheadBytes+growth, s.loanBytes(m, targets))
 }
 
 // hasRoom reports whether letters up to m may add so many bytes. The allowance is for messages that have further to go,
 // so it cannot be used while the vhost's limit is taken by those that have arrived, which only consumers can free.
-func (c *courier) hasRoom(m *deadletter.Message, bytes int64) bool {
+func (c *courier) hasRoom(m *deadletter.Message, bytes, loanBytes int64) bool {
 	limit, _ := c.storageLimit()
 	t := c.tenant()
 	total := t.others.Stored.Bytes + t.letters.total() + bytes
 	if mayHaveArrived := total - t.others.Stored.MortalBytes; mayHaveArrived <= limit {
 		total -= letterRoomFactor * allowanceBytes(limit)
 	}
-	return (total-laterDeathBytes(m, limit))/letterRoomFactor <= limit
+	return (total-loanBytes-laterDeathBytes(m, limit))/letterRoomFactor <= limit
 }
 
 // couldNeverFit reports whether a letter's copies might wait for ever, since publishers may keep the vhost at its limit.
 func (c *courier) couldNeverFit(m *deadletter.Message, targets int) bool {
 	limit, limited := c.storageLimit()
 	growth := growthOf(m, targets)
-	return limited && targets > 1 && growth > limit && !c.hasRoom(m, growth)
+	return limited && targets > 1 && growth > limit && !c.hasRoom(m, growth, 0)
 }
 
 // noteGrowth changes what this node's letters are about to add to the vhost, and adds to what they have lately added.

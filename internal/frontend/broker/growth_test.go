@@ -8,7 +8,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/test/known"
 )
 
 const storedMax = 100_000
@@ -172,11 +171,12 @@ func (r *rig) giveWorkAPolicy(definition amqp.Table) {
 	m := meta.Matched{Group: r.record("work").Group}
 	m.Match.Policy = "late"
 	r.apply(meta.ApplyPolicies{VHost: "/", Matches: []meta.Matched{m}})
+	r.groups[m.Group].record = r.record("work")
 	r.settle()
 }
 
 // rejectEach has a consume "work", and reject each message so many times before it acks it. It returns how many it has acked.
-func (r *rig) rejectEach(a *app, times int, until func(acked int) bool) (acked int) {
+func (r *rig) rejectEach(a *app, times int, bytesMax int64, until func(acked int) bool) (acked int) {
 	a.ok(a.consume(Consume{Queue: "work"}))
 	attempts := map[string]int{}
 	for deadline := r.world.Now() + 20*time.Minute; !until(acked) && r.world.Now() < deadline; r.world.RunFor(time.Second) {
@@ -188,7 +188,7 @@ func (r *rig) rejectEach(a *app, times int, until func(acked int) bool) (acked i
 			a.Settle(d.Tag, false, outcome)
 		}
 		a.deliveries = nil
-		if stored := r.storedBytes(); stored > (letterRoomFactor+1)*backlogLimit {
+		if stored := r.storedBytes(); stored > bytesMax {
 			r.t.Fatalf("the vhost stores %d bytes", stored)
 		}
 	}
@@ -196,8 +196,14 @@ func (r *rig) rejectEach(a *app, times int, until func(acked int) bool) (acked i
 }
 
 func TestABacklogGetsThroughAChainOfDelaysThatWasSetUpAfterIt(t *testing.T) {
+	t.Run("without a loan", func(t *testing.T) { passAChainOfDelays(t, 1<<30, (letterRoomFactor+1)*backlogLimit) })
+	t.Run("with one", func(t *testing.T) { passAChainOfDelays(t, 0, 6*backlogLimit) })
+}
+
+func passAChainOfDelays(t *testing.T, usedDiskBytes, bytesMax int64) {
 	const delays = 4
 	r, worker := newBacklogRig(t)
+	r.usedDiskBytes = usedDiskBytes
 	consumer := r.connect(1)
 	for i := range delays {
 		consumer.durable(fmt.Sprint(i), deadLetterTo(fmt.Sprint(i+1), 15_000))
@@ -205,7 +211,7 @@ func TestABacklogGetsThroughAChainOfDelaysThatWasSetUpAfterIt(t *testing.T) {
 	consumer.durable(fmt.Sprint(delays), nil)
 	consumer.ok(consumer.consume(Consume{Queue: fmt.Sprint(delays), NoAck: true}))
 	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": "0"})
-	r.rejectEach(worker, 1, func(int) bool { return len(consumer.deliveries) == backlogCount })
+	r.rejectEach(worker, 1, bytesMax, func(int) bool { return len(consumer.deliveries) == backlogCount })
 	if len(consumer.deliveries) != backlogCount {
 		t.Fatalf("%d of %d messages came", len(consumer.deliveries), backlogCount)
 	}
@@ -218,11 +224,10 @@ func TestABacklogGetsThroughAChainOfDelaysThatWasSetUpAfterIt(t *testing.T) {
 
 // The letters that have taken the room have come round, and wait in line behind first deaths.
 func TestABacklogGetsThroughARetryLoopThatWasSetUpAfterIt(t *testing.T) {
-	known.Bug(t, "retries-stall-a-full-vhost", "[0-9]+ of [0-9]+ messages were finished")
 	r, worker := newBacklogRig(t)
 	worker.durable("retry", deadLetterTo("work", 1000))
 	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": "retry"})
-	if acked := r.rejectEach(worker, 2, func(acked int) bool { return acked == backlogCount }); acked < backlogCount {
+	if acked := r.rejectEach(worker, 2, backlogCount*meta.MortalBytesMin/2, func(acked int) bool { return acked == backlogCount }); acked < backlogCount {
 		t.Errorf("%d of %d messages were finished", acked, backlogCount)
 	}
 }
@@ -244,14 +249,89 @@ func TestForgedDeathsTakeAVHostToThreeTimesItsLimitAtMost(t *testing.T) {
 	}
 }
 
-func TestARetryLoopThatHasFilledAVHostGoesOnOnceTheLimitIsRaised(t *testing.T) {
+func TestARetryLoopThatTheDiskCannotAffordGoesOnOnceTheLimitIsRaised(t *testing.T) {
 	r, worker := newBacklogRig(t)
+	r.usedDiskBytes = 1<<30 - 2*backlogLimit
 	worker.durable("retry", deadLetterTo("work", 1000))
 	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": "retry"})
 	end := r.world.Now() + time.Minute
-	acked := r.rejectEach(worker, 2, func(int) bool { return r.world.Now() > end })
+	acked := r.rejectEach(worker, 2, (letterRoomFactor+1)*backlogLimit, func(int) bool { return r.world.Now() > end })
 	r.apply(meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: backlogCount * meta.MortalBytesMin}})
 	if !r.world.RunUntil(5*time.Minute, func() bool { return acked+len(worker.deliveries) == backlogCount }) {
 		t.Errorf("%d of %d messages came round", acked+len(worker.deliveries), backlogCount)
+	}
+}
+
+func TestARetryLoopThatAlsoFeedsAnAuditGetsThroughAFullVHost(t *testing.T) {
+	r, worker := newBacklogRig(t)
+	auditor := r.connect(1)
+	worker.durable("retry", deadLetterTo("work", 1000))
+	worker.durable("audit", nil)
+	for _, name := range []string{"retry", "audit"} {
+		worker.ok(worker.bind(Binding{Source: "amq.fanout", Destination: name}))
+	}
+	auditor.ok(auditor.consume(Consume{Queue: "audit", NoAck: true}))
+	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "amq.fanout"})
+	if acked := r.rejectEach(worker, 2, backlogCount*meta.MortalBytesMin, func(acked int) bool { return acked == backlogCount }); acked < backlogCount {
+		t.Errorf("%d of %d messages were finished", acked, backlogCount)
+	}
+}
+
+func TestARetryLoopThatMultipliesBorrowsNothing(t *testing.T) {
+	r, worker := newBacklogRig(t)
+	for _, name := range []string{"a", "b"} {
+		worker.durable(name, deadLetterTo("work", 1000))
+		worker.ok(worker.bind(Binding{Source: "amq.fanout", Destination: name}))
+	}
+	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "amq.fanout"})
+	end := r.world.Now() + 3*time.Minute
+	r.rejectEach(worker, 100, 4*backlogLimit, func(int) bool { return r.world.Now() > end })
+}
+
+// The records of the rejected jobs make the vhost grow, which must not count against the others' results.
+func TestAWorkerThatRejectsSomeJobsAndPublishesResultsEmptiesAFullVHost(t *testing.T) {
+	r, worker := newBacklogRig(t)
+	reader := r.connect(1)
+	worker.durable("retry", deadLetterTo("work", 1000))
+	worker.durable("results", nil)
+	reader.ok(reader.consume(Consume{Queue: "results", NoAck: true}))
+	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": "retry"})
+	worker.Qos(200, 0, false, func(*amqp.Error) {})
+	worker.ok(worker.consume(Consume{Queue: "work"}))
+	seen := 0
+	for end := r.world.Now() + 10*time.Minute; len(reader.deliveries) < backlogCount && r.world.Now() < end; r.world.RunFor(200 * time.Millisecond) {
+		for _, d := range worker.deliveries {
+			if seen++; seen <= backlogCount && seen%2 == 0 {
+				worker.Settle(d.Tag, false, Reject)
+			} else {
+				worker.send("", "results", strings.Repeat("r", 200))
+				worker.Settle(d.Tag, false, Ack)
+			}
+		}
+		worker.deliveries = nil
+	}
+	if len(reader.deliveries) != backlogCount {
+		t.Errorf("%d of %d results came", len(reader.deliveries), backlogCount)
+	}
+}
+
+func TestALetterThatHasItsRecordsGoesRoundWhateverElseTheVHostStores(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("idle", nil)
+	a.durable("work", deadLetterTo("retry", 0))
+	a.durable("retry", deadLetterTo("work", 1000))
+	a.send("", "idle", strings.Repeat("m", 4*backlogLimit))
+	a.send("", "work", "job")
+	a.ok(a.consume(Consume{Queue: "work"}))
+	for round := range 4 {
+		if !r.world.RunUntil(time.Minute, func() bool { return len(a.deliveries) > round }) {
+			t.Fatalf("the job came %d times", round)
+		}
+		if round == 1 {
+			r.apply(meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: backlogLimit}})
+			r.world.RunFor(5 * time.Second)
+		}
+		a.Settle(a.deliveries[round].Tag, false, Reject)
 	}
 }

@@ -33,6 +33,8 @@ type advance struct {
 	usedBytes int64
 	// renewsBelow is what the vhost stored at the last renewal for which it had shrunk.
 	renewsBelow int64
+	// recordBytes is what the records of deaths may add to the messages that it had then.
+	recordBytes int64
 }
 
 // newAdvance may be renewed once in any case, since the figure that made the vhost full may still be rising.
@@ -42,14 +44,14 @@ func (t *tenant) hasAdvance() bool { return t.advance.usedBytes < t.limitBytes/a
 
 // isSteady reports whether the vhost has hardly grown, by a figure that includes all that this node has sent. Jobs that are published again leave it so.
 func (t *tenant) isSteady() bool {
-	grownBytes := t.others.Stored.Bytes - max(t.advance.renewsBelow, t.limitBytes)
+	grownBytes := t.others.Stored.Bytes - max(t.advance.renewsBelow+t.advance.recordBytes, t.limitBytes)
 	return t.published.total() == 0 && grownBytes < t.limitBytes/steadyShare
 }
 
 // reviewAdvance follows each census.
 func (ts *tenants) reviewAdvance(t *tenant) {
 	if stored := t.others.Stored.Bytes; !t.hasAdvance() && stored < t.advance.renewsBelow {
-		t.advance = advance{renewsBelow: stored}
+		t.advance = advance{renewsBelow: stored, recordBytes: min(t.others.Stored.MortalMessages*meta.MortalBytesMin, ts.b.loanBytesMax())}
 	} else if !t.hasAdvance() && t.isSteady() {
 		t.advance.usedBytes = 0
 	}

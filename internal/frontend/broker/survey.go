@@ -88,7 +88,7 @@ func (s *survey) try() {
 			break
 		}
 		targets := s.routeOrQuarantine(&s.messages[i])
-		if s.metClosed || len(targets) == 0 && s.rebinding || s.mustWaitForRoom(&s.messages[i], len(targets), growthBytes) {
+		if s.metClosed || len(targets) == 0 && s.rebinding || s.mustWaitForRoom(&s.messages[i], targets, growthBytes) {
 			break
 		}
 		if _, limited := s.storageLimit(); limited {

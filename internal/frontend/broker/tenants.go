@@ -158,7 +158,10 @@ func (ts *tenants) tick() {
 		t.published.age()
 		t.reserved.age()
 		t.letters.age()
+		copy(t.letterBytes[1:], t.letterBytes[:])
+		t.letterBytes[0] = t.others.Stored.LetterBytes
 		ts.reviewStorage(t)
+		ts.warnIfFull(t)
 		if t.conns == 0 && !t.bounded && t.letters.sendingBytes == 0 {
 			delete(ts.all, t.Tenant)
 		}
@@ -238,6 +241,8 @@ type storage struct {
 	// published is what clients have sent, and letters what dead letters have added.
 	// reserved is what the former count for beyond their size, if they may be dead-lettered.
 	published, reserved, letters unreported
+	// letterBytes has the latest figures for the letters that have yet to leave their queues.
+	letterBytes [waitingPeriods]int64
 	// full says why publishers are held, or is empty.
 	full    string
 	held    []*publisher
@@ -291,10 +296,19 @@ func (ts *tenants) reviewStorage(t *tenant) {
 		}
 	}
 	ts.b.opts.Health.Clear(health.VHostFull, t.VHost)
-	if isFull {
-		ts.b.opts.Health.Raise(health.VHostFull, t.VHost, t.full)
-	}
+	ts.warnIfFull(t)
 	ts.announce(t)
+}
+
+func (ts *tenants) warnIfFull(t *tenant) {
+	if t.full == "" {
+		return
+	}
+	message := t.full
+	if slices.Min(t.letterBytes[:]) > t.others.Stored.Bytes/2 {
+		message += "; most of it is dead letters that wait, and cannot be consumed or purged: raise the limit, make room in their targets, or delete their queue"
+	}
+	ts.b.opts.Health.Raise(health.VHostFull, t.VHost, message)
 }
 
 // whyHeld says why a vhost's publishers are held, or is empty.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -91,6 +92,8 @@ type shipment struct {
 	awaited int
 	// stalled says that the last attempt brought no verdict. The next waits until a knock has had one.
 	stalled, knocking bool
+	// mayBeShared says that the target may have some of the letters, and lacksRoom that it has found no room for one.
+	mayBeShared, lacksRoom bool
 	// taken is how many of the first letters the target has. refusal, unless it is Unknown, is its final answer to the next.
 	taken   int
 	refusal Answer
@@ -162,6 +165,8 @@ func (f *Forwarder) ship(c *cursor) {
 	case f.now < c.resumeAt || len(c.parcel) == 0 || !c.isCommitted || c.answers != nil || c.knocking:
 	case c.isFinal():
 		f.settle(c)
+	case c.lacksRoom && c.mayBeShared && f.courier.Version() >= version.Fourth:
+		f.endRound(c)
 	case c.stalled || f.courier.Stalled(c.Target):
 		f.knock(c)
 	case len(c.packed.all) > 0:
@@ -182,7 +187,7 @@ func (f *Forwarder) knock(c *cursor) {
 	f.release(&c.packed)
 	c.stalled, c.knocking = true, true
 	askedAt := f.now
-	f.courier.Knock(c.Target, queue.Stamp{Source: f.source.Outflow().Source(f.group), Round: c.round, Ticket: c.ticket}, func(a Answer) {
+	f.courier.Knock(c.Target, f.stampOf(c), func(a Answer) {
 		c.note(a, askedAt)
 		if c.knocking, c.stalled = false, a.Verdict == Unknown; c.stalled {
 			c.resumeAt = askedAt + resendPause
@@ -191,7 +196,29 @@ func (f *Forwarder) knock(c *cursor) {
 	})
 }
 
+// stampOf names a cursor's round, and no letter of it.
+func (f *Forwarder) stampOf(c *cursor) queue.Stamp {
+	return queue.Stamp{Source: f.source.Outflow().Source(f.group), Round: c.round, Ticket: c.ticket}
+}
+
+// endRound gets a final verdict from a target that ran out of room in the middle of a parcel.
+// Until then the letters that it has taken are stored twice, and may fill the room for which the rest wait.
+func (f *Forwarder) endRound(c *cursor) {
+	f.release(&c.packed)
+	c.knocking = true
+	f.courier.EndRound(c.Target, f.stampOf(c), func(a Answer, taken int) {
+		if c.knocking, c.lacksRoom = false, false; a.Verdict == Refused {
+			if taken < c.taken { // The target has lost entries, and its consumers may have seen those letters.
+				a.Verdict = Outdated
+			}
+			c.taken, c.refusal = min(taken, len(c.parcel)), a
+		}
+		f.source.StepSoon()
+	})
+}
+
 func (c *cursor) note(a Answer, askedAt time.Duration) {
+	c.lacksRoom = c.lacksRoom || a.NoRoom
 	if a.NoRoom || a.Verdict == Refused {
 		c.refusedAt = askedAt
 	}
@@ -205,7 +232,7 @@ func (f *Forwarder) send(c *cursor) {
 		stamp := queue.Stamp{Source: source, Round: c.round, Number: uint64(c.from + i + 1), Ticket: c.ticket, Redelivered: isFlagged}
 		f.courier.Send(c.Target, l.Message, stamp, func(a Answer) {
 			c.note(a, askedAt)
-			c.answers[i] = a
+			c.answers[i], c.mayBeShared = a, c.mayBeShared || !a.NoRoom
 			c.awaited--
 			if c.awaited == 0 {
 				f.source.StepSoon()

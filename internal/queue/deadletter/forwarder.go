@@ -10,6 +10,7 @@
 //  3. The cursor sends those letters, numbered, until the target has given a final verdict
 //     (cursor.go). A target takes only the next number, so it takes the first few letters, and
 //     it gives the same verdict to whoever asks again. The rest are owed again.
+//     A target without room gives no verdict, so the cursor asks it to end the round.
 //  4. The queue frees the letters below the lowest cursor.
 //
 // A new leader finds the parcels in the plan, and repeats step 3. So does a deposed one that has not
@@ -86,6 +87,8 @@ type Message struct {
 	// it now has. Quarantine, if set, says why it cannot be passed on. All three are for the Courier.
 	Copies, Deaths int
 	Quarantine     string
+	// DiesAgain says that this death has only raised the count of a record.
+	DiesAgain bool
 }
 
 // Bytes is the size of the whole message, even if its body was not read.
@@ -122,6 +125,8 @@ type Courier interface {
 	Stalled(Target) bool
 	// Knock is Send for the number zero, which is no letter. A verdict shows that the target takes letters again.
 	Knock(to Target, stamp queue.Stamp, done func(Answer))
+	// EndRound has a target refuse the rest of a round. If that works, the verdict is Refused, and taken counts the letters that it has. It needs version.Fourth.
+	EndRound(to Target, stamp queue.Stamp, done func(a Answer, taken int))
 	// Forget says that a target has been deleted, so Route should look again.
 	Forget(Target)
 	// Inquire is for a queue that is itself a target. It withdraws a commit that the queue expects, if the source says that nothing more can come of it.
@@ -173,7 +178,7 @@ func NewForwarder(g ident.Group, term uint64, s Source, c Courier) *Forwarder {
 	f.loader = loader{lettersMax: state.DeadAtHand(), lettersAtHand: state.DeadAtHand()}
 	f.review.epoch, f.review.needed = 1, 1 // The bindings may have changed since the plan was made.
 	for _, c := range f.plan.cursors {
-		c.epoch, c.isCommitted, c.sentBefore = 1, true, true
+		c.epoch, c.isCommitted, c.sentBefore, c.mayBeShared = 1, true, true, true
 	}
 	return f
 }

@@ -26,6 +26,8 @@ type targets struct {
 	version   version.Number // zero is the newest
 	// fickle has letters wait to be readdressed, and targets seem stalled now and then.
 	fickle bool
+	// noRoomOneIn is how often a letter finds its target's disks full.
+	noRoomOneIn int
 	// matches, if set, says whether a bound target gets a letter.
 	matches func(t *target, id int) bool
 }
@@ -113,6 +115,15 @@ func (c courier) Knock(to deadletter.Target, stamp queue.Stamp, done func(deadle
 	c.Send(to, deadletter.Message{}, stamp, done)
 }
 
+func (c courier) EndRound(to deadletter.Target, stamp queue.Stamp, done func(deadletter.Answer, int)) {
+	r := c.w.targets.all[to.Group].do(queue.Command{Verb: queue.EndRound, Stamp: &stamp})
+	var answer deadletter.Answer
+	if r.Code == queue.OK && c.w.Rand().IntN(4) > 0 { // Some answers are lost.
+		answer.Verdict = deadletter.Refused
+	}
+	c.loop.After(2*ms, func() { done(answer, int(r.Messages)) })
+}
+
 func (c courier) Forget(deadletter.Target) {}
 
 func (c courier) Inquire(_ queue.CommitID, _ func() bool, done func()) { done() }
@@ -144,6 +155,10 @@ func (c courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.St
 	}
 	if ts.all[to.Group].down {
 		c.loop.After(500*ms, func() { done(deadletter.Answer{}) })
+		return
+	}
+	if ts.noRoomOneIn > 0 && w.Rand().IntN(ts.noRoomOneIn) == 0 {
+		c.loop.After(ms, func() { done(deadletter.Answer{NoRoom: true}) })
 		return
 	}
 	if lost() {
@@ -222,8 +237,17 @@ func TestASalvageLetsNoLetterTakeAnothersPlace(t *testing.T) {
 }
 
 func TestDeadLettersArriveOnceAndInOrder(t *testing.T) {
+	wantLettersOnceAndInOrder(t, version.Third, 0)
+}
+
+func TestLettersArriveOnceAndInOrderWhenRoundsEndForLackOfRoom(t *testing.T) {
+	wantLettersOnceAndInOrder(t, version.Fourth, 100)
+}
+
+func wantLettersOnceAndInOrder(t *testing.T, v version.Number, noRoomOneIn int) {
 	for seed := range uint64(30) {
 		w := newDelayQueue(t, seed)
+		w.targets.version, w.targets.noRoomOneIn = v, noRoomOneIn
 		w.targets.lostOneIn, w.targets.delayMax = 50, time.Second
 		wide := w.targets.add("wide", queue.Settings{})
 		narrow := w.targets.add("narrow", queue.Settings{MaxLength: queue.LimitOf(7), Overflow: queue.RejectPublish})

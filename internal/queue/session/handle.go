@@ -92,6 +92,11 @@ func (q *Queue) Forward(payload []byte, bodyBytes int, terms queue.Terms, stamp 
 	q.session().ask(queue.Command{Verb: queue.Forward, Data: payload, N: uint64(bodyBytes), Terms: terms, Stamp: &stamp}, done)
 }
 
+// EndRound has the queue refuse the rest of a round of dead letters. It does not wait for room.
+func (q *Queue) EndRound(stamp queue.Stamp, done func(queue.Result, error)) {
+	q.session().ask(queue.Command{Verb: queue.EndRound, Stamp: &stamp}, done)
+}
+
 // Stalled reports whether this node's messages for the queue wait for a leader, or for room.
 func (q *Queue) Stalled() bool {
 	s := q.client.sessions[q.group]

@@ -26,6 +26,7 @@ const (
 // work starts a job if there is anything to do.
 func (s *Space) work() {
 	st := s.store
+	s.countDue()
 	if len(s.pending)+len(s.received) > 0 && !s.hasWritten {
 		s.hasWritten = true
 		s.awaitRecord()
@@ -271,6 +272,9 @@ func (j *job) finish(freeErr, writeErr error) {
 		j.release()
 	}
 	holes := s.Holes()
+	if len(j.chunks) > 0 {
+		s.isFailing = writeErr != nil
+	}
 	if writeErr == nil {
 		j.account(holes)
 	} else {

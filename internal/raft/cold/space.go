@@ -60,7 +60,9 @@ type Space struct {
 	// that it knows nothing of are set aside. unrecorded counts the syncs that are awaited.
 	unrecorded int
 	hasWritten bool
+	isFailing  bool // its last write failed
 	pause      *loop.Timer
+	due        due
 }
 
 // pendingSpill is a spill that is not yet durable.

@@ -85,6 +85,7 @@ type Store struct {
 	swept  bool
 	// recipeBytes is the memory of all their recipes.
 	recipeBytes int
+	dueBytes    [dueClasses]int64 // of all spaces, by class
 
 	jobs    int
 	waiting []*Space // for a job

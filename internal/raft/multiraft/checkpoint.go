@@ -74,6 +74,8 @@ func (r *Replica) worthCheckpoint(liveBytes int64) bool {
 		return true
 	case freed > min(r.peakBytes-1, r.peakBytes/16+least/32) && freed > 0 && r.cold.Bytes()+r.cold.MissingBytes() > 0:
 		return true
+	case freed > 4*stateBytes+least/32 && r.host.log.Room().Low:
+		return true
 	case r.checkpointDue:
 		return outgrown || r.hasSmallState()
 	case stateBytes > costlyStateBytes && logBytes < 128*stateBytes:

@@ -60,6 +60,10 @@ func EntryBytes(data []byte) int { return recordOverheadBytes + len(data) }
 // Allows reports whether so many more bytes would leave the disk short of Low.
 func (r Room) Allows(bytes int64) bool { return !r.Low && bytes <= r.AboveLowBytes }
 
+// AllowsSpill reports whether so many bytes may be moved to cold files. That goes on while the disk is Low, since it frees
+// at least as much: a backlog that stayed in the log would keep the dead records and the unused end of each of its segments.
+func (r Room) AllowsSpill(bytes int64) bool { return bytes <= r.FreeBytes/8*7 }
+
 // LargestBytes is the largest write that a leader may send. It leaves half of the room for what other leaders send
 // meanwhile. Spare files beyond the least that are kept count as room too, for a write that fits in one.
 func (r Room) LargestBytes() int64 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/room"
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
@@ -15,7 +16,7 @@ func (c *Core) newColdStore(fs disk.FS) *cold.Store {
 		FileBlocks: c.config.FileBlocks,
 		Scheduler:  c.Scheduler,
 		Class:      c.classOfChores,
-		HasRoom:    c.hasRoom,
+		HasRoom:    func(bytes int64) bool { return c.Log.Room().AllowsSpill(bytes) },
 		OnWritten:  c.Log.Spend,
 		OnDamage: func(n cold.Name, blocks cold.Set, cause error) {
 			log.Warn("found damage in a queue's cold files; fetching it from other copies",
@@ -38,6 +39,16 @@ func (c *Core) queueName(g ident.Group) string {
 }
 
 func (c *Core) hasRoom(bytes int64) bool { return c.Log.Room().Allows(bytes) }
+
+// offer is what each of so many senders may send towards the disk. On a full disk the spills come
+// first, since they free more than they take. Messages would otherwise take each byte as it is freed.
+func (c *Core) offer(senders int) room.Offer {
+	o := c.Log.Offer(senders)
+	if o.Level == room.Full {
+		o.LargestBytes = max(o.LargestBytes-c.Cold.DueBytes()/2, 0)
+	}
+	return o
+}
 
 func (c *Core) departing(n ident.Node) bool {
 	cluster := c.Feed.Cluster()

@@ -13,7 +13,8 @@ func (r *rig) answerJob(exchange, key string) *app {
 	s := a.attach("jobs")
 	s.SetCredit(1)
 	r.settle()
-	a.Transfer(a.AnnounceTransfer(), amqp.NewMessage(exchange, key, amqp.Properties{}.Encode(), []byte("result")), true, false, 1)
+	a.lastTag++
+	a.Transfer(a.AnnounceTransfer(), amqp.NewMessage(exchange, key, amqp.Properties{}.Encode(), []byte("result")), true, false, a.lastTag)
 	a.Settle(1, false, Ack)
 	r.settle()
 	return a

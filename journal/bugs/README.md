@@ -4,7 +4,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
-| [dead-target-stops-a-temporary-queue](dead-target-stops-a-temporary-queue.md) | A queue with one unreplicated copy stops if the target of its move dies while both vote |
 | [delete-hides-that-a-job-went-back](delete-hides-that-a-job-went-back.md) | A job can leave two results if its queue is deleted while a worker's node is cut off |
 | [hopeless-batch-blocks-its-queue](hopeless-batch-blocks-its-queue.md) | A transaction that can never fit its target comes again for ever |
 | [wide-commit-is-not-atomic](wide-commit-is-not-atomic.md) | Bindings can make a small transaction too large to be atomic |
@@ -16,6 +15,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [founder-waits-for-a-restarted-newcomer](founder-waits-for-a-restarted-newcomer.md) | A lone founder that reboots with one newcomer in its `--join` waits, unless that has run since it was refused |
 | [guesses-delay-right-logins](guesses-delay-right-logins.md) | Guesses at a password delay that user's right logins from the same address by up to 21 s |
 | [island-confirms-for-a-namesake](island-confirms-for-a-namesake.md) | An exclusive queue on a node that was given up can still confirm for its durable namesake |
+| [import-takes-a-misspelt-route-in-arguments](import-takes-a-misspelt-route-in-arguments.md) | An import makes a queue whose own limit sheds into a misspelt dead-letter route |
+| [import-widens-a-binding-on-undefined](import-widens-a-binding-on-undefined.md) | A headers binding on the text `undefined` matches any value after a move from RabbitMQ |
 | [large-letter-waits-for-room](large-letter-waits-for-room.md) | A dead letter of over half a disk's free space waits until there is room |
 | [large-publishes-outrun-consumers](large-publishes-outrun-consumers.md) | Consumers of large messages fall behind for as long as publishers saturate their queue |
 | [long-turns-put-off-a-verdict](long-turns-put-off-a-verdict.md) | A node with many long turns can take a silent peer for alive without end |
@@ -66,6 +67,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [passive-declare-needs-no-permission](passive-declare-needs-no-permission.md) | A passive declare showed a queue's counts to a user without any permission on it |
 | [policymaker-passes-its-permissions](policymaker-passes-its-permissions.md) | A policymaker could route or drop the messages of any queue in its vhost |
 | [result-on-another-session-is-rejected](result-on-another-session-is-rejected.md) | At a limit, an AMQP 1.0 result was rejected while its job's ack counted on another session |
+| [dead-target-stops-a-temporary-queue](dead-target-stops-a-temporary-queue.md) | A queue with one unreplicated copy stops if the target of its move dies while both vote |
+| [island-confirms-for-a-namesake](island-confirms-for-a-namesake.md) | An exclusive queue on a node that was given up can still confirm for its durable namesake |
 | [follow-keeps-a-redeclared-queues-ttl](follow-keeps-a-redeclared-queues-ttl.md) | `migrate --follow` went on moving a queue that had been declared anew without its TTL |
 | [roll-refused-by-a-passing-warning](roll-refused-by-a-passing-warning.md) | A roll was refused because of a warning whose cause had just ended |
 | [small-limit-drops-a-workers-jobs](small-limit-drops-a-workers-jobs.md) | A small subscriber, or a vhost that was closed for seconds, used up the attempts of every job |

@@ -22,4 +22,4 @@ While both vote, the queue is kept for as long as the node with the older copy r
 
 ## Cost
 
-The queue [waits for its target](dead-target-stops-a-temporary-queue.md), and so does the drain.
+The queue and the drain [waited for the target](dead-target-stops-a-temporary-queue.md), until that was fixed too.

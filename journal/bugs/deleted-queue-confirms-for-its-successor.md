@@ -15,7 +15,7 @@ A replicated queue is sealed before its name is free. A temporary one was not, a
 A non-durable queue is now [replicated](../replicating-non-durable-queues.md), and so is sealed. For the temporary queues that remain, every voter of the metadata remembers which were deleted without a seal.
 The leader gives such a name to a replicated queue only once the old queue's node has heard of the deletion, or has been given up or drained.
 
-[Two rare cases are still open.](island-confirms-for-a-namesake.md)
+[A lease has since taken the place of giving up.](island-confirms-for-a-namesake.md)
 
 ## Test
 

@@ -192,6 +192,7 @@ func (m *Machine) Restore(state any) {
 	m.state = state.(*meta.State)
 	clear(m.markedDownAt)
 	m.leaseLog.restore(m.state, m.c.loop.Now())
+	m.unsealed.restore(m.state, m.c.loop.Now())
 }
 
 // LeaderChanged implements multiraft.Machine.

@@ -18,24 +18,14 @@ func (tr *tracker) cannotCarryOn(v *view, id ident.Node) bool {
 	if n == nil || n.Down || !n.reported || !slices.ContainsFunc(v.record.Holders(), tr.roster.isDown) || tr.owesReport(v, n) {
 		return false
 	}
-	return !v.knowsConfig() || !v.config.Majority(func(m member.Member) bool { return !tr.roster.isDown(m.Node) })
+	if !v.knowsConfig() { // A copy gives its configuration only once it has missed its leader for a while.
+		return !tr.hasReportedCopy(v, id)
+	}
+	return !v.config.Majority(func(m member.Member) bool { return !tr.roster.isDown(m.Node) })
 }
 
-// sourceOfPair returns the node that a queue with one copy is leaving, if the target votes too.
-func (v *view) sourceOfPair() (source ident.Node, both bool) {
-	if !v.knowsConfig() {
-		return 0, false
-	}
-	var oldest member.Member
-	voters := 0
-	for _, m := range v.config.Members {
-		if m.Voter {
-			if voters++; voters == 1 || m.Replica < oldest.Replica {
-				oldest = m
-			}
-		}
-	}
-	return oldest.Node, voters == 2
+func (tr *tracker) hasReportedCopy(v *view, id ident.Node) bool {
+	return slices.ContainsFunc(tr.tracks.Get(v.record.Group).holders, func(h holder) bool { return h.node == id })
 }
 
 // owesReport reports whether one of the queue's nodes has gone down since n last reported.

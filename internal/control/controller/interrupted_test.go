@@ -7,7 +7,6 @@ import (
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/raft/member"
-	"github.com/drover-mq/drover/test/known"
 )
 
 func TestATemporaryQueueOutlastsATargetThatDiesWhileBothVote(t *testing.T) {
@@ -26,12 +25,15 @@ func TestATemporaryQueueGoesWithASourceThatDiesWhileBothVote(t *testing.T) {
 	}
 }
 
-func TestADrainEndsThoughATargetDiesWhileBothVote(t *testing.T) {
-	known.Bug(t, "dead-target-stops-a-temporary-queue", "the drain still waits")
+func TestATemporaryQueueOutlastsABriefOutageOfItsSourceAfterItsTargetIsGivenUp(t *testing.T) {
 	r, source, target := interruptedMove(t)
 	target.kill()
-	if r.world.RunFor(2 * time.Minute); nodeIn(r.status(), source.name).State != "drained" {
-		t.Error("the drain still waits")
+	r.world.RunFor(2 * time.Minute)
+	source.kill()
+	r.world.RunFor(3 * time.Second)
+	source.start()
+	if r.world.RunFor(time.Minute); len(r.queues(meta.QueueQuery{}).Queues) == 0 {
+		t.Error("the queue was deleted")
 	}
 }
 

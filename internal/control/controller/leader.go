@@ -110,6 +110,7 @@ func (l *leaderState) tick() {
 	l.tracker.checkInterrupted()
 	l.tracker.retainStrays()
 	l.tracker.audit()
+	l.tracker.freeNames()
 	l.inspector.tick()
 	l.census.tick()
 	l.stopLeases.expire()

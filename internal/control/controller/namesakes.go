@@ -3,48 +3,82 @@ package controller
 import (
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
 )
 
 // A temporary queue can be deleted while its node is out of reach. If that node is only cut off, its copy goes on confirming what
-// the node's clients publish to that name. So no replicated queue gets the name until the node has heard, or has been given up.
+// is published to that name. So no replicated queue gets the name until the node has heard, or its lease on the name has run out.
 
-// unsealedKept is for how long such a queue is remembered at least. A node that is cut off is marked down well before.
-const unsealedKept = time.Minute
+const (
+	// nameLeaseHold is how long the leader honours that lease. The margin is for clocks that run at different rates.
+	nameLeaseHold = protocol.NameLeasePeriod + protocol.NameLeasePeriod/20
+	// freedMax bounds a meta.FreeNames.
+	freedMax = 256
+)
 
-// unsealed has those queues. Every voter keeps it, so that it knows of them as a new leader.
+// unsealed has those queues, with times by this node's clock. Every voter keeps it, so that it knows of them as a new leader.
 type unsealed struct {
-	byName  map[meta.Name]unsealedQueue
-	sweptAt time.Duration
+	byName           map[meta.Name]unsealedQueue
+	sweptAt, freedAt time.Duration
 }
 
 type unsealedQueue struct {
-	holders   []ident.Node
+	meta.Unsealed
 	deletedAt time.Duration
+}
+
+// restore starts from a snapshot, which does not say when its queues were deleted.
+func (u *unsealed) restore(s *meta.State, now time.Duration) {
+	for name, stored := range s.Unsealed {
+		u.byName[name] = unsealedQueue{stored, now}
+	}
 }
 
 // note follows the application of an entry.
 func (u *unsealed) note(s *meta.State, outcomes []meta.Outcome, now time.Duration) {
-	if now-u.sweptAt > unsealedKept {
-		isAway := func(id ident.Node) bool { n, _ := s.Node(id); return n.Down && !n.Unwanted() }
+	if now-u.sweptAt > nameLeaseHold {
 		maps.DeleteFunc(u.byName, func(_ meta.Name, q unsealedQueue) bool {
-			return q.deletedAt < u.sweptAt && !slices.ContainsFunc(q.holders, isAway)
+			return !slices.ContainsFunc(q.Holders, func(id ident.Node) bool { return q.mayRunOn(s, id, now) })
 		})
 		u.sweptAt = now
 	}
 	for i := range outcomes {
 		for _, q := range outcomes[i].Changes.Unsealed {
-			if strings.HasPrefix(q.Name, "amq.gen-") { // No other queue gets such a name.
-				continue
-			}
-			name := nameOf(q)
-			holders := slices.Sorted(slices.Values(slices.Concat(u.byName[name].holders, q.Holders())))
-			u.byName[name] = unsealedQueue{slices.Compact(holders), now}
+			u.byName[nameOf(q)] = unsealedQueue{u.byName[nameOf(q)].With(q), now}
 		}
+	}
+}
+
+// mayRunOn reports whether a holder that has not heard of the deletion may still serve the queue.
+// Before version.Fourth it may run a release that knows of no lease.
+func (q unsealedQueue) mayRunOn(s *meta.State, id ident.Node, now time.Duration) bool {
+	n, _ := s.Node(id)
+	return now-q.deletedAt < nameLeaseHold || s.Upgrade.Active < version.Fourth && n.Down && !n.Unwanted()
+}
+
+// freeNames has the state forget the queues whose leases have run out.
+func (tr *tracker) freeNames() {
+	u, now := &tr.unsealed, tr.loop.Now()
+	if now-u.freedAt < nameLeaseHold/4 {
+		return
+	}
+	u.freedAt = now
+	lapsed := slices.DeleteFunc(slices.Collect(maps.Keys(tr.state.Unsealed)), func(name meta.Name) bool {
+		q, kept := u.byName[name]
+		return kept && now-q.deletedAt < nameLeaseHold
+	})
+	slices.SortFunc(lapsed, meta.Name.Compare)
+	for names := range slices.Chunk(lapsed, freedMax) {
+		cmd := meta.FreeNames{Groups: map[meta.Name]ident.Group{}}
+		for _, name := range names {
+			cmd.Groups[name] = tr.state.Unsealed[name].Group
+		}
+		tr.proposer.propose(cmd, func(meta.Outcome) {})
 	}
 }
 
@@ -76,12 +110,12 @@ func (a *answerer) checkNamesake(c meta.DeclareQueue) *meta.Error {
 		a.tracker.delete(a.tracker.trackOf(displaced))
 		return meta.StillExclusive(name)
 	}
-	for _, id := range former.holders {
+	for _, id := range former.Holders {
 		n := a.tracker.roster.nodes[id]
 		hasHeard := n.subscribed() && n.reported && a.mesh.AnsweredSince(id, max(former.deletedAt, n.syncedAt))
-		if isGivenUp := n.Down && n.Unwanted(); !hasHeard && !isGivenUp {
+		if !hasHeard && former.mayRunOn(a.state, id, a.loop.Now()) {
 			return meta.Errorf(meta.Unavailable, "node %s is out of reach, and may still take messages for an earlier queue '%s' in vhost '%s'. "+
-				"The name is free once that node is back, or has been given up or drained", n.Name, c.Name, c.VHost)
+				"The name is free once that node is back, or about two minutes after that queue was deleted", n.Name, c.Name, c.VHost)
 		}
 	}
 	return nil

@@ -158,7 +158,7 @@ func (a *answerer) do(q asked) {
 	}
 	switch cmd.(type) {
 	case meta.Join, meta.SetHealth, meta.Place, meta.Settle, meta.FinishDrain, meta.Rewind, meta.Presume, meta.BeginEra, meta.Overtake, meta.Retain, meta.ApplyPolicies, meta.AdvanceHold, meta.Raise, meta.SetStopLease,
-		meta.GroupQueues, meta.UngroupQueues:
+		meta.GroupQueues, meta.UngroupQueues, meta.FreeNames:
 		a.refuse(q, meta.Errorf(meta.Refused, "only the controller may propose %T", cmd))
 		return
 	}

@@ -26,8 +26,8 @@ func (tr *tracker) forfeit(v *view, holders []ident.Node) bool {
 		n := tr.roster.nodes[id]
 		return n != nil && n.Down && (n.Unwanted() && !tr.roster.mayHavePaused(n) || q.Leased() && tr.leaseHasEnded(q, n))
 	}
-	if source, both := v.sourceOfPair(); both && !tr.roster.isDown(source) {
-		return false // It has every message, though it cannot serve until its target returns or it is recovered.
+	if source, both := v.config.SourceOfPair(); v.knowsConfig() && both && !isGone(source.Node) && (tr.roster.isDown(source.Node) || tr.hasReportedCopy(v, source.Node)) {
+		return false // Its steward will go on without the target.
 	}
 	mayHaveIt := func(id ident.Node) bool { return !isGone(id) && !tr.cannotCarryOn(v, id) }
 	return slices.ContainsFunc(holders, isGone) && (!v.pending() || !slices.ContainsFunc(q.Holders(), mayHaveIt))

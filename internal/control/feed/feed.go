@@ -107,6 +107,7 @@ type Client struct {
 	calls
 	cache
 	leases
+	names nameLease
 }
 
 // New returns a Client that knows what the store remembers. It sends nothing until Start.
@@ -122,7 +123,7 @@ func New(l loop.Loop, mesh *peer.Mesh, store Store, opts Options) *Client {
 	c.changed, c.groupOf = map[ident.Group]struct{}{}, map[ident.Group]*meta.PlacementGroup{}
 	c.byName, c.byGroup = map[meta.Name]*cached{}, map[ident.Group]*cached{}
 	c.sent = fair.NewAccount(sentMax/2, 1)
-	c.routes = map[meta.Name]*lease{}
+	c.routes, c.names.groups = map[meta.Name]*lease{}, map[ident.Group]struct{}{}
 	// A late reply to an earlier run of this node must match no request of this one.
 	c.lastID = l.Rand().Uint64() >> 16
 	c.floor = c.lastID
@@ -192,6 +193,7 @@ func (c *Client) tick() {
 	c.tickRights()
 	c.tickReports()
 	c.tickLeases()
+	c.tickNames()
 }
 
 func (c *Client) send(to ident.Node, m protocol.ToController) {

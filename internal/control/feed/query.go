@@ -123,20 +123,20 @@ func (c *Client) Census(own []meta.Usage, done func(others []meta.Usage, err err
 const groupsAskedMax = 4096
 
 // DeletedSpans returns spans of groups that have all been deleted. They include every one of some groups, given
-// in order, that has been deleted. If the metadata does not answer, they include fewer.
-func (c *Client) DeletedSpans(groups []ident.Group, done func([]ident.GroupSpan)) {
+// in order, that has been deleted. If the metadata does not answer, they include fewer, and come with the error.
+func (c *Client) DeletedSpans(groups []ident.Group, done func([]ident.GroupSpan, error)) {
 	c.gatherSpans(groups, nil, done)
 }
 
-func (c *Client) gatherSpans(groups []ident.Group, spans []ident.GroupSpan, done func([]ident.GroupSpan)) {
+func (c *Client) gatherSpans(groups []ident.Group, spans []ident.GroupSpan, done func([]ident.GroupSpan, error)) {
 	if len(groups) == 0 {
-		done(spans)
+		done(spans, nil)
 		return
 	}
 	count := min(len(groups), groupsAskedMax)
 	ask(c, protocol.Request{Op: protocol.Deleted, Groups: groups[:count]}, callTimeout, func(part *[]ident.GroupSpan, err error) {
 		if err != nil {
-			done(spans)
+			done(spans, err)
 			return
 		}
 		c.gatherSpans(groups[count:], append(spans, *part...), done)

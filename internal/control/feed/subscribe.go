@@ -236,9 +236,17 @@ func (c *Client) isForEarlierRun(whole *protocol.ClusterChange) bool {
 	return slices.ContainsFunc(whole.Nodes, func(n meta.Node) bool { return n.ID == c.mesh.Self() && n.Boot < c.mesh.Boot() })
 }
 
+func (c *Client) takeDeletion(d protocol.Deletion) {
+	c.Forget(d.Group)
+	c.dropMember(d.Group)
+	c.local.Deleted(d.Group, d.EraStart)
+	delete(c.names.groups, d.Group)
+}
+
 func (c *Client) applyGroups(u *protocol.Update) {
 	for _, encoded := range u.Records {
 		if q := new(meta.Queue); q.UnmarshalBinary(encoded) == nil {
+			c.leaseName(q)
 			c.takeRecord(q)
 		}
 	}
@@ -248,9 +256,7 @@ func (c *Client) applyGroups(u *protocol.Update) {
 		}
 	}
 	for _, d := range u.Deleted {
-		c.Forget(d.Group)
-		c.dropMember(d.Group)
-		c.local.Deleted(d.Group, d.EraStart)
+		c.takeDeletion(d)
 	}
 	for _, g := range u.Forgotten {
 		c.local.Forgotten(g)

@@ -80,6 +80,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[BeginImport](), reflect.TypeFor[CommitImport](), reflect.TypeFor[AdvanceHold](), reflect.TypeFor[ReleaseHold](),
 	reflect.TypeFor[GroupQueues](), reflect.TypeFor[UngroupQueues](),
 	reflect.TypeFor[BeginRestore](), reflect.TypeFor[NoteFills](), reflect.TypeFor[EndRestore](),
+	reflect.TypeFor[FreeNames](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in

@@ -291,13 +291,6 @@ func (c DeleteQueue) apply(s *State) (Result, *Error) {
 	return Result{Changed: s.deleteQueue(c.Group, c.Late || c.Forfeit || s.endsLate(s.Record(c.Group)))}, nil
 }
 
-// noteUnsealed precedes the deletion of a queue, or of nil, that nobody has sealed.
-func (s *State) noteUnsealed(q *Queue) {
-	if q != nil && q.Temporary() {
-		s.changes.Unsealed = append(s.changes.Unsealed, q)
-	}
-}
-
 // noteForfeit tells the node of an exclusive queue's owner that the queue is being taken from it.
 func (s *State) noteForfeit(g ident.Group) {
 	q := s.queues.Get(g)

@@ -52,6 +52,7 @@ func (s *State) Freeze() *Frozen {
 	head.Counters.LastEras, head.Counters.VHostIDs = maps.Clone(s.LastEras), maps.Clone(s.VHostIDs)
 	head.Counters.LastImports, head.Counters.Holds = maps.Clone(s.LastImports), maps.Clone(s.Holds)
 	head.Counters.Restores = cloneRestores(s.Restores)
+	head.Counters.Unsealed = maps.Clone(s.Unsealed)
 	for id, a := range s.askers {
 		head.Askers[id] = &asker{a.Boot, a.Floor, maps.Clone(a.Outcomes)}
 	}

@@ -83,6 +83,8 @@ type counters struct {
 	// Restores are in the order of their numbers, which RestoreCount issues. Both need version.Fourth.
 	Restores     []*RestoreRun `cbor:",omitempty"`
 	RestoreCount uint64        `cbor:",omitempty"`
+	// Unsealed needs version.Fourth.
+	Unsealed map[Name]Unsealed `cbor:",omitempty"`
 }
 
 // asker remembers the outcomes that one run of a node may still ask for again.

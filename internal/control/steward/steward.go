@@ -124,6 +124,7 @@ type group struct {
 	admitted, queued bool
 	class            sched.Class // if queued
 	readmitting      bool
+	abandoning       bool // see abandonMove
 	// What it waits for, if anything.
 	reason     reconcile.Reason
 	reasonNode ident.Node
@@ -370,6 +371,8 @@ func (s *Steward) follow(w *group, g *multiraft.Replica) {
 		w.reason, w.reasonNode = reconcile.Filling, fillingVoter(g)
 	case g.Status() < rejoin.CatchingUp:
 		w.reason = reconcile.Unregistered
+	default:
+		s.abandonMove(w, g)
 	}
 	s.trouble(w)
 }

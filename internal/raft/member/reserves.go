@@ -138,3 +138,11 @@ func (c Config) dismissReserves() {
 		c.Members[i].Reserve, c.Members[i].Incoming = false, false
 	}
 }
+
+// SourceOfPair returns the older of a group's electors, and whether there are just two, as there are midway through the move of a single copy.
+func (c Config) SourceOfPair() (Member, bool) {
+	if c.Electors() != 2 {
+		return Member{}, false
+	}
+	return c.Members[slices.IndexFunc(c.Members, Member.MayVote)], true
+}

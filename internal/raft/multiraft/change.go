@@ -111,3 +111,10 @@ func (r *Replica) HandOver(to ident.Replica) {
 	r.lead.handOver(to)
 	r.process()
 }
+
+// MayHaveLostItsVote reports whether this copy's log holds a change after which the group could commit without it.
+func (r *Replica) MayHaveLostItsVote() bool {
+	pending, err := r.members.pendingConfig()
+	self, _ := pending.Find(r.replica)
+	return err != nil || !r.members.isVoter() || pending.Version != 0 && !self.MayVote()
+}

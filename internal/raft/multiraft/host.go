@@ -72,6 +72,8 @@ type Options struct {
 	// Volatile, if set, says that a group with one member may commit before it has
 	// synced. Its machine must then expect a crash to take back entries that it applied.
 	Volatile func(ident.Group) bool
+	// Suspended, if set, says that a group must take no proposal for now.
+	Suspended func(ident.Group) bool
 	// AddsMessages reports whether a queue's entry has bodies that outlive it. It is asked only when the disk is full.
 	AddsMessages func(entry []byte) bool
 	// Decode reads the state in a snapshot. It may be called off the loop.

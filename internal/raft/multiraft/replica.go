@@ -149,6 +149,9 @@ func (r *Replica) Propose(data []byte) error {
 		r.lead.stepDown()
 		return ErrNotLeader
 	}
+	if suspended := r.host.opts.Suspended; suspended != nil && suspended(r.id) {
+		return ErrBusy
+	}
 	if r.raft().Propose(data) != nil {
 		return ErrBusy
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // These two are the only operations that can lose a committed entry. Each starts
-// an era (see package member), and only an operator asks for them.
+// an era (see package member), and for a replicated queue only an operator asks for them.
 
 // Why a copy cannot start an era.
 var (

@@ -295,8 +295,9 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 		Holders:         c.holders,
 		EraNotice:       steward.EraNotice,
 		CheckpointBytes: cfg.CheckpointBytes, PendingBytesMax: cfg.Plan.Logging, Log: cfg.Log,
-		Volatile: c.Queues.Volatile,
-		Cold:     c.Cold,
+		Volatile:  c.Queues.Volatile,
+		Suspended: c.mayHaveLostItsName,
+		Cold:      c.Cold,
 	})
 	c.Steward = steward.New(l, c.Mesh, c.Raft, c.Feed, c.Queues, steward.Options{Room: c.Log.Ledger(), MovesMax: cfg.MovesMax, OnMove: cfg.OnMove, Scheduler: c.Scheduler, Health: c.Health, Log: cfg.Log})
 	if err := c.Raft.Start(); err != nil {

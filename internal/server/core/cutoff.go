@@ -146,3 +146,8 @@ func (c *Core) poll(nodes []ident.Node) {
 	}
 	c.polled = nodes
 }
+
+// mayHaveLostItsName reports whether a group is a temporary queue without a lease on its name. No lease outlasts a restart.
+func (c *Core) mayHaveLostItsName(g ident.Group) bool {
+	return c.Feed.NameHasLapsed(g) || !c.Feed.Synced() && c.Queues.Volatile(g)
+}

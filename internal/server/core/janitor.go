@@ -102,7 +102,7 @@ func (c *Core) mergeTombstones() {
 		return
 	}
 	c.merging = true
-	c.Feed.DeletedSpans(c.Log.ErasedGroups(), func(deleted []ident.GroupSpan) {
+	c.Feed.DeletedSpans(c.Log.ErasedGroups(), func(deleted []ident.GroupSpan, _ error) {
 		c.Log.MergeTombstones(deleted, member.FirstEraReplicaMax)
 		c.merging, c.tombstonesLeft = false, c.Log.Tombstones()
 	})

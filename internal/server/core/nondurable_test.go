@@ -9,7 +9,6 @@ import (
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // underThird is for scenes in which a queue that is not durable has one copy, as it has until an upgrade is finalized.
@@ -172,7 +171,6 @@ func TestNoDurableQueueGetsTheNameOfAnExclusiveOneThatStillConfirms(t *testing.T
 }
 
 func TestAnIslandConfirmsNothingForADurableNamesake(t *testing.T) {
-	known.Bug(t, "island-confirms-for-a-namesake", "the deleted queue has confirmed")
 	r := newRig(t, 0, 9)
 	voters, _ := r.keepQueuesOff()
 	other := r.declare(voters[0], "other")
@@ -183,14 +181,34 @@ func TestAnIslandConfirmsNothingForADurableNamesake(t *testing.T) {
 	r.partition(island[:2]...)
 	r.RunFor(30 * time.Second)
 	r.do(voters[0], meta.Drain{Selection: meta.Selection{Nodes: []string{island[0].name}}, AllowSharedRacks: true})
-	if _, err := attempt(r, voters[0], func(done func(meta.Result, error)) {
-		voters[0].Feed.Do(meta.DeclareQueue{VHost: "/", Name: "orders", Durable: true}, done)
-	}); err != nil {
-		return
+	for began := r.Now(); !r.declaresDurable(voters[0], "orders"); r.RunFor(time.Second) {
+		if r.Now()-began > 3*time.Minute {
+			t.Fatal("the name never becomes free")
+		}
 	}
 	b := r.broadcaster(island[0])
 	b.node.loop.Post(func() { b.channel.Publish(amqp.NewMessage("", "orders", nil, []byte("m")), true, 1) })
 	if r.RunFor(5 * time.Second); b.saved {
 		t.Error("the deleted queue has confirmed a message for its successor")
 	}
+}
+
+func (r *rig) declaresDurable(via *machine, name string) bool {
+	_, err := attempt(r, via, func(done func(meta.Result, error)) {
+		via.Feed.Do(meta.DeclareQueue{VHost: "/", Name: name, Durable: true}, done)
+	})
+	return err == nil
+}
+
+func TestTheLeaseOnAnExclusiveQueuesNameIsRenewed(t *testing.T) {
+	r := newRig(t, 0, 7)
+	voters, others := r.keepQueuesOff()
+	c := r.client(others[0], r.declarer(others[0]).create(broker.QueueDeclare{Name: "replies", Exclusive: true}))
+	r.RunFor(5 * time.Minute)
+	r.stop(voters...)
+	r.RunFor(time.Minute)
+	c.publish("early in the outage")
+	r.RunFor(2 * time.Minute)
+	r.start(voters...)
+	c.publish("after it")
 }

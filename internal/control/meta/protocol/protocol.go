@@ -263,3 +263,7 @@ type RouteAck struct {
 	Exchange meta.Name
 	Version  uint64
 }
+
+// NameLeasePeriod is for how long a node serves a temporary queue after it last knew that the queue was not deleted. That long
+// after a deletion, the name is safe to give to a replicated queue, whatever has become of the node.
+const NameLeasePeriod = 2 * time.Minute

@@ -1,0 +1,65 @@
+package feed
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+)
+
+// renewNamesAfter leaves nearly all of the lease for an outage of the metadata.
+const renewNamesAfter = 10 * time.Second
+
+// nameLease is the node's right to serve its temporary queues under their names. See protocol.NameLeasePeriod.
+type nameLease struct {
+	groups map[ident.Group]struct{}
+	ends   time.Duration
+	asking bool
+}
+
+// NameHasLapsed reports whether a temporary queue must stand still, because another queue may have its name by now.
+func (c *Client) NameHasLapsed(g ident.Group) bool {
+	_, isLeased := c.names.groups[g]
+	return isLeased && c.loop.Now() >= c.names.ends
+}
+
+// leaseName takes a record that the leader has just sent.
+func (c *Client) leaseName(q *meta.Queue) {
+	l := &c.names
+	if !q.NeedsNameLease() || !q.IsHeldBy(c.mesh.Self()) {
+		delete(l.groups, q.Group)
+		return
+	}
+	// The queue existed when the record was sent, which was after the start of any round trip that has ended.
+	if since := c.loop.Now() - renewNamesAfter/2; len(l.groups) == 0 && c.mesh.HeardSince(c.leader, since) {
+		l.ends = since + protocol.NameLeasePeriod
+	}
+	l.groups[q.Group] = struct{}{}
+}
+
+// tickNames renews the lease, by asking which of its queues were deleted.
+func (c *Client) tickNames() {
+	l, asked := &c.names, c.loop.Now()
+	if len(l.groups) == 0 || l.asking || !c.subscribed() || l.ends-asked > protocol.NameLeasePeriod-renewNamesAfter {
+		return
+	}
+	l.asking = true
+	groups := slices.Sorted(maps.Keys(l.groups))
+	c.DeletedSpans(groups, func(deleted []ident.GroupSpan, err error) {
+		if l.asking = false; err != nil {
+			return
+		}
+		for _, span := range deleted {
+			first, _ := slices.BinarySearch(groups, span.From)
+			for i := first; i < len(groups) && groups[i] < span.To; i++ {
+				if _, isLeased := l.groups[groups[i]]; isLeased {
+					c.takeDeletion(protocol.Deletion{Group: groups[i]})
+				}
+			}
+		}
+		l.ends = asked + protocol.NameLeasePeriod
+	})
+}

@@ -51,7 +51,7 @@ The cluster had one queue. A new leader also takes time to load a large catalog,
 
 A *new* binding still waits up to 5.25 s for a holder that has died, since a node that is silent may be cut off and still confirming.
 If that holder was the leader, this applies to every exchange, because nobody knows which ones it held.
-Each further change of leader in that time begins the wait again. A first test expected otherwise, and was wrong: the note says who may hold a lease, and not until when.
+Each further change of leader in that time began the wait again, [until entries said how long those leases last](bugs/new-leader-restarts-a-dead-holders-lease.md).
 
 ## Tests
 

@@ -10,7 +10,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [amqplib-closes-a-blocked-connection-in-silence](amqplib-closes-a-blocked-connection-in-silence.md) | On a blocked connection, amqplib's close returns normally although its unconfirmed publishes are dropped |
 | [blackout-beside-a-dead-node](blackout-beside-a-dead-node.md) | After a blackout beside a dead node, its queues wait although their majority is back |
 | [drills-node-blocks-the-true-cluster](drills-node-blocks-the-true-cluster.md) | A node from a restore drill that has kept the secret blocks all publishers of the true cluster |
-| [false-metadata-outlives-its-history](false-metadata-outlives-its-history.md) | A node that leaves a second history can keep its copy of that history's metadata |
 | [flood-of-methods-delays-a-timeout](flood-of-methods-delays-a-timeout.md) | A client that floods its channel with methods puts off its own consumer timeout |
 | [founder-waits-for-a-restarted-newcomer](founder-waits-for-a-restarted-newcomer.md) | A lone founder that reboots with one newcomer in its `--join` waits, unless that has run since it was refused |
 | [guesses-delay-right-logins](guesses-delay-right-logins.md) | Guesses at a password delay that user's right logins from the same address by up to 21 s |
@@ -21,9 +20,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [large-publishes-outrun-consumers](large-publishes-outrun-consumers.md) | Consumers of large messages fall behind for as long as publishers saturate their queue |
 | [long-turns-put-off-a-verdict](long-turns-put-off-a-verdict.md) | A node with many long turns can take a silent peer for alive without end |
 | [migrate-from-rabbitmq-strips-amqp-1-0](migrate-from-rabbitmq-strips-amqp-1-0.md) | A move from RabbitMQ can strip the fields that only AMQP 1.0 has |
+| [later-queue-takes-a-skipped-policy](later-queue-takes-a-skipped-policy.md) | A queue that is declared later can drop messages under a policy that RabbitMQ would skip |
+| [migrate-from-rabbitmq-strips-amqp-1-0](migrate-from-rabbitmq-strips-amqp-1-0.md) | A move from or to RabbitMQ strips the fields that only AMQP 1.0 has |
 | [move-back-goes-round-a-loop-once](move-back-goes-round-a-loop-once.md) | `move-back` takes a letter back round a retry loop only once |
 | [nested-returns-stay-in-memory](nested-returns-stay-in-memory.md) | Returned messages stay in memory after hundreds of returns that are each ahead of the last |
-| [new-binding-waits-for-a-dead-node](new-binding-waits-for-a-dead-node.md) | A new binding waits about 5 s for a dead node, and each new leader of the metadata begins that wait again |
+| [new-binding-waits-for-a-dead-node](new-binding-waits-for-a-dead-node.md) | A new binding waits about 5 s for a dead node |
 | [old-retries-have-no-age](old-retries-have-no-age.md) | After an upgrade, `drop-head` can drop the newer of the retries that were already waiting |
 | [older-route-passes-a-topic-permission](older-route-passes-a-topic-permission.md) | A dead-letter route that is older than a topic permission still passes it |
 | [one-full-disk-refuses-new-queues](one-full-disk-refuses-new-queues.md) | In a cluster of three, one full disk can refuse all new queues, and an import's refused items are still logged |
@@ -67,6 +68,13 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [passive-declare-needs-no-permission](passive-declare-needs-no-permission.md) | A passive declare showed a queue's counts to a user without any permission on it |
 | [policymaker-passes-its-permissions](policymaker-passes-its-permissions.md) | A policymaker could route or drop the messages of any queue in its vhost |
 | [result-on-another-session-is-rejected](result-on-another-session-is-rejected.md) | At a limit, an AMQP 1.0 result was rejected while its job's ack counted on another session |
+| [finalize-waits-for-other-moves](finalize-waits-for-other-moves.md) | `upgrade finalize` waited for moves that had nothing to do with the upgrade |
+| [flapping-node-is-called-healthy](flapping-node-is-called-healthy.md) | Health was `ok` half of the time while a node that loses large packets flapped |
+| [new-leader-restarts-a-dead-holders-lease](new-leader-restarts-a-dead-holders-lease.md) | Each new leader of the metadata began a binding's wait for a dead node again |
+| [recover-prints-a-stale-status](recover-prints-a-stale-status.md) | Just after a recovery, `drover recover` said that the queue had no majority |
+| [restart-deletes-a-half-moved-queue](restart-deletes-a-half-moved-queue.md) | A brief outage of its node deleted a queue with one copy whose move's target had been given up |
+| [false-metadata-outlives-its-history](false-metadata-outlives-its-history.md) | A node that leaves a second history can keep its copy of that history's metadata |
+| [long-turns-put-off-a-verdict](long-turns-put-off-a-verdict.md) | A node with many long turns can take a silent peer for alive without end |
 | [dead-target-stops-a-temporary-queue](dead-target-stops-a-temporary-queue.md) | A queue with one unreplicated copy stops if the target of its move dies while both vote |
 | [island-confirms-for-a-namesake](island-confirms-for-a-namesake.md) | An exclusive queue on a node that was given up can still confirm for its durable namesake |
 | [follow-keeps-a-redeclared-queues-ttl](follow-keeps-a-redeclared-queues-ttl.md) | `migrate --follow` went on moving a queue that had been declared anew without its TTL |

@@ -15,6 +15,9 @@ True voters see of a drill's node just what restored voters see of a true one.
 
 None yet. To serve on was tried first, and let two histories confirm side by side. A drill that uses another secret, as the runbook says, cannot reach the true cluster.
 
+Two ways to tell the histories apart were reasoned through, and neither holds. The true cluster may have been running when the drill's node joined, but restored voters can run beside the true cluster while a node joins that.
+And the true disks have gone further in the run from which the backup was taken, but not if it was taken while they were off. Both histories then start from the same bytes, and only the operator's intent makes one of them true.
+
 ## Test
 
 `core`: `TestADrillsNodeBlocksNoPublisherOfTheTrueCluster`, which is expected to fail.

@@ -1,20 +1,20 @@
-# A new binding waits about 5 s for a dead node, and each new leader of the metadata begins that wait again
+# A new binding waits about 5 s for a dead node
 
 Status: open
 
 ## How it showed
 
-[The design of leases](../leases-across-leaders.md#what-is-left) admits it, and an independent review staged it in simulated time. The leader changed a second before a dead node's lease ran out.
-A bind that came a second after that lease's end took 3.3 s. Without the change of leader it took under 0.3 s.
+[The design of leases](../leases-across-leaders.md#what-is-left) admits it. A bind that comes just after a node's death is answered when that node's lease has run out.
 
 ## Cause
 
-A silent node may still be routing, so a new binding must wait for its lease. But the note that a new leader inherits says only who may hold a lease, and not until when.
+A silent node may only be cut off, and still route. It needs nobody to confirm a message that its old bindings route nowhere. A refused connection may be a firewall's, so nothing shows that it is dead.
 
-## Fix
+## What was tried
 
-None yet, and none was tried. The first wait keeps confirmed messages from missing the new binding. Only its repeats are needless.
+[A change of leader no longer begins the wait again.](new-leader-restarts-a-dead-holders-lease.md) What is left is the time for which a node may route without hearing from the metadata, in any design.
+If a bind were answered sooner, a node that was cut off would confirm a later message without it. A shorter lease would shorten the wait, and stop every publisher in each election that outlasts it.
 
 ## Test
 
-`controller`: `TestANewLeaderDoesNotBeginTheWaitForADeadHolderAgain`, which is expected to fail.
+`controller`: `TestANewBindingDoesNotWaitForADeadHolder`, which is expected to fail.

@@ -15,6 +15,9 @@ An import is refused item by item as it is applied, so the leader cannot [refuse
 
 Neither of these was built. Each voter could keep room for the catalog in a file that it has allocated in advance. The leader could take the items that would be refused out of an import before it proposes that.
 
+Room that is allocated in advance only moves the bound. Once the catalog has outgrown all that the full voter has, that voter cannot acknowledge the log. So at some size the cluster must either refuse, or stop bearing one more failure,
+which `TestDeclaresLeaveASingleFullNodeTheRoomToVote` forbids. That does not show that an eighth is the best bound.
+
 ## Test
 
 `sim`: `TestOneFullDiskOfThreeRefusesNoQueue` is expected to fail.

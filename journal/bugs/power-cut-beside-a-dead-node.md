@@ -14,6 +14,7 @@ The rebooted disk cannot be told from an old one, and only the dead node could s
 ## What was tried
 
 Witnesses end it for an orderly reboot. Shrinking the metadata [began a second history](shrunken-metadata-forks.md). In the model, [a suspension in a named anchor](../blackouts-beside-a-dead-node.md) ends it for three nodes. That is not built, and would not help under the default flags.
+[A second attempt](../blackouts-beside-a-dead-node.md#a-second-attempt-to-refute-the-proofs) says exactly what is proved, and what each way around it would cost.
 
 ## Test
 

@@ -35,3 +35,26 @@ func TestASuspensionThatComesBackWithTheDisksLosesAnEntry(t *testing.T) {
 		expect(t, scene.Search(), want)
 	}
 }
+
+// In the second history A returns while D and E are off, and only two disks of five go back.
+func TestFiveVotersCannotAvoidTheWaitAfterABlackoutBesideADeadOne(t *testing.T) {
+	const goOn = "give-up B, give-up C, give-up D, campaign B, request-vote B C, request-vote B D, sync B, append B C 1, append B D 1"
+	var views [][4]View
+	for history, harmful := range map[string]bool{
+		"power-cut D, power-cut E, power-cut B, power-cut C":                                                                      false,
+		"power-cut D, power-cut E, copy-disk B, copy-disk C, propose A, sync A, append A B 1, append A C 1, restore B, restore C": true,
+	} {
+		scene := Scene{Voters: 5, TwoFail: true, Without: NoTimer, Prologue: history, Budget: Budget{Campaigns: 1}}
+		m, err := scene.Play(nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		views = append(views, [4]View{m.View(B), m.View(C), m.View(D), m.View(E)})
+		if _, err = scene.Play(mustParse(t, goOn)); errors.Is(err, ErrImpossible) || (err != nil) != harmful {
+			t.Errorf("going on after %q ends in %v", history, err)
+		}
+	}
+	if views[0] != views[1] {
+		t.Error("the four can tell the two apart")
+	}
+}

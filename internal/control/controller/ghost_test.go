@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/test/known"
 )
 
 func TestACopyOfTheMetadataWithAnotherNodesReplicaIDIsErased(t *testing.T) {
-	known.Bug(t, "false-metadata-outlives-its-history", "the copy is erased")
 	r := newRig(t, 1, 6, 3)
 	own := r.byNum[ident.MetaGroup]
 	restored := r.hosts[slices.IndexFunc(r.hosts, func(h *host) bool { return !own.on(h) })]

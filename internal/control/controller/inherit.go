@@ -2,6 +2,8 @@ package controller
 
 import (
 	"bytes"
+	"cmp"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
@@ -19,9 +21,10 @@ import (
 func (ls *lessor) inherit() {
 	// A new stage may have lost entries, and with them the note that counts.
 	if g := &ls.leaseLog; g.note != nil && g.stage == member.Stage(ls.number) {
-		ls.oldLeasesEnd, ls.unheard = g.notedAt+leaseHold, map[ident.Node]bool{}
+		ls.unheard = map[ident.Node]time.Duration{}
 		for _, id := range g.holders {
-			ls.unheard[id], ls.mayHoldUntil[id] = true, ls.oldLeasesEnd
+			ends := g.notedAt + cmp.Or(g.left[id], leaseHold)
+			ls.unheard[id], ls.mayHoldUntil[id], ls.oldLeasesEnd = ends, ends, max(ls.oldLeasesEnd, ends)
 		}
 	} else if ls.state.Leased {
 		ls.oldLeasesEnd = ls.began + leaseHold
@@ -46,7 +49,7 @@ func (ls *lessor) onLeases(from ident.Node, report *protocol.Leases) {
 		for _, l := range ls.leases {
 			delete(l.holders, from)
 		}
-	} else if ls.unheard[from] && ls.hasUnknownLeases() {
+	} else if ls.unheard[from] != 0 && ls.hasUnknownLeases() {
 		ls.takeOver(from, report.Held)
 	}
 	delete(ls.unheard, from)
@@ -83,6 +86,19 @@ func (ls *lessor) note() *meta.LeaseNote {
 	}
 	now := ls.loop.Now()
 	return ls.state.NoteLeases(ls.knownToAll(), func(id ident.Node) bool { return ls.mayHoldUntil[id] > now })
+}
+
+// annotate gives an entry its note. It adds what is left of the leases that a successor is likely to wait for.
+func (ls *lessor) annotate(e *meta.Entry) {
+	if e.Leases = ls.note(); e.Leases == nil || ls.state.Upgrade.Active < version.Fourth {
+		return
+	}
+	e.LeasesLeft = map[ident.Node]time.Duration{}
+	for id, ends := range ls.mayHoldUntil {
+		if left := ends - ls.loop.Now(); left > 0 && (ls.unheard[id] != 0 || !ls.mesh.Alive(id)) {
+			e.LeasesLeft[id] = left
+		}
+	}
 }
 
 // noteIsStale reports whether an entry would spare a successor some wait.

@@ -142,3 +142,15 @@ func TestNoStaleRouteAcrossManyLeaders(t *testing.T) {
 		}
 	}
 }
+
+func TestANewLeaderDoesNotBeginTheWaitForADeadHolderAgain(t *testing.T) {
+	r := newRig(t, 1, 7, 3)
+	r.declare(1)
+	holder := r.bystander()
+	holder.lease()
+	holder.kill()
+	r.world.RunFor(protocol.LeasePeriod - time.Second)
+	r.handOver()
+	r.world.RunFor(2 * time.Second)
+	r.bystander().doPromptly("a bind after the lease's end", meta.Bind{Binding: binding("new")})
+}

@@ -30,7 +30,9 @@ func TestATemporaryQueueOutlastsABriefOutageOfItsSourceAfterItsTargetIsGivenUp(t
 	target.kill()
 	r.world.RunFor(2 * time.Minute)
 	source.kill()
+	r.handOver()
 	r.world.RunFor(3 * time.Second)
+	source.withholdsConfigs = true
 	source.start()
 	if r.world.RunFor(time.Minute); len(r.queues(meta.QueueQuery{}).Queues) == 0 {
 		t.Error("the queue was deleted")

@@ -46,7 +46,7 @@ type leaderState struct {
 func newLeaderState(m *Machine) *leaderState {
 	t := newTerm(m)
 	l := &leaderState{term: t, lessor: newLessor(t)}
-	l.proposer = &proposer{term: t, leaseNote: l.lessor.note}
+	l.proposer = &proposer{term: t, noteLeases: l.lessor.annotate}
 	l.roster = newRoster(t, l.proposer)
 	l.publisher = newPublisher(t, l.roster)
 	l.revoker = &revoker{term: t, roster: l.roster}

@@ -23,7 +23,7 @@ type lessor struct {
 	// oldLeasesEnd is when the leases of earlier leaders have run out. Until then the nodes in unheard may have some
 	// that we do not know of, and answers wait in awaitingOld. If unheard is nil, any node may. See inherit.go.
 	oldLeasesEnd time.Duration
-	unheard      map[ident.Node]bool
+	unheard      map[ident.Node]time.Duration // when those of each run out
 	awaitingOld  []func()
 	// mayHoldUntil is when each node's last lease runs out.
 	mayHoldUntil map[ident.Node]time.Duration
@@ -236,6 +236,7 @@ func (l *lease) known(now time.Duration) uint64 {
 
 func (ls *lessor) check() {
 	ls.checkScheduled = false
+	maps.DeleteFunc(ls.unheard, func(_ ident.Node, ends time.Duration) bool { return ends <= ls.loop.Now() })
 	if waiting := ls.awaitingOld; !ls.hasUnknownLeases() {
 		ls.awaitingOld = nil
 		for _, resume := range waiting {

@@ -14,6 +14,7 @@ type leaseLog struct {
 	// note is that of the last entry, which was of stage, and was applied at notedAt. It is nil if that had none.
 	note    *meta.LeaseNote
 	holders []ident.Node
+	left    map[ident.Node]time.Duration
 	stage   uint64
 	notedAt time.Duration
 
@@ -52,7 +53,7 @@ func (g *leaseLog) readNote(s *meta.State, e *meta.Entry, now time.Duration) {
 		g.note = nil
 		return
 	}
-	g.note, g.holders, g.stage, g.notedAt = e.Leases, holders, e.Stage, now
+	g.note, g.holders, g.left, g.stage, g.notedAt = e.Leases, holders, e.LeasesLeft, e.Stage, now
 	if g.note.Known >= g.unlisted {
 		g.unlisted = 0
 	}

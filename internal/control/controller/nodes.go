@@ -101,6 +101,7 @@ type node struct {
 	abandoned bool          // its exclusive queues are forfeit, and if it is being drained, all its temporary ones
 	drainedAt time.Duration // zero if its drain began in an earlier term
 	downSince time.Duration
+	flaps     flaps
 	// muteSince is when it last was subscribed, or failed to answer heartbeats.
 	muteSince, invited time.Duration
 	waitsInLobby       bool
@@ -135,6 +136,7 @@ func (r *roster) update(change meta.NodeChange) (replan bool) {
 	}
 	old := n.Node
 	n.Node = change.New
+	n.flaps.note(old, n.Node, now)
 	if n.Down && !old.Down {
 		n.downSince, n.stream = now, stream{}
 		n.warnings, n.clock = nil, clock{}

@@ -32,7 +32,7 @@ type proposer struct {
 	leap        uint64 // see meta.Entry
 	inFlight    *batch
 	scheduled   bool
-	leaseNote   func() *meta.LeaseNote
+	noteLeases  func(*meta.Entry)
 }
 
 type proposal struct {
@@ -111,7 +111,8 @@ func (pr *proposer) proposeEntry() {
 		size += len(pr.backlog[i].request.Command)
 		removals += pr.backlog[i].removals
 	}
-	entry.Stage, entry.Leases = member.Stage(pr.number), pr.leaseNote()
+	entry.Stage = member.Stage(pr.number)
+	pr.noteLeases(&entry)
 	count := len(entry.Requests)
 	if count > 0 {
 		pr.leap = cmp.Or(pr.leap, entry.Nonce)

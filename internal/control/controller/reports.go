@@ -107,12 +107,15 @@ func (tr *tracker) onReport(n *node, report *meta.Report, syncing bool) {
 	t.sealedUnseen = t.sealedUnseen || report.Sealed && report.Leading && t.leader == 0 && tr.loop.Now() >= t.newUntil
 	tr.believe(t, n.ID, report)
 	t.holders = slices.DeleteFunc(t.holders, func(h holder) bool {
-		removed := t.config.Removed(h.replica)
+		removed := t.config.Removed(h.replica) || t.config.Disowns(h.replica, h.node)
 		if removed {
 			tr.publisher.tellRemoved(h.node, t.view)
 		}
 		return removed
 	})
+	if report.Group == ident.MetaGroup && report.Replica >= tr.group.Config().NextReplica { // Another history has issued it.
+		tr.publisher.tellRemoved(n.ID, &view{record: t.record, config: tr.group.Config()})
+	}
 	if n.State >= meta.Draining && report.Replica != 0 && tr.mayBeStray(t, n.ID) {
 		tr.noteStray(meta.Retain{Group: report.Group, Node: n.ID})
 	}

@@ -63,6 +63,9 @@ type group struct {
 
 // host is one machine. Its copies and store are its disk.
 type host struct {
+	// withholdsConfigs has it report as a real copy does that has only just missed its leader.
+	withholdsConfigs bool
+
 	r                    *rig
 	name, rack           string
 	claim                string // the name that it asks for, if that is not its address
@@ -332,6 +335,9 @@ func (h *host) Report(id ident.Group) (meta.Report, bool) {
 	g := h.r.byNum[id]
 	report := meta.Report{Group: id, Replica: h.copies[id], Leading: g.leader == h, Term: g.term, Config: g.config, Sealed: h.sealed == id}
 	report.Stats.Published = g.published
+	if h.withholdsConfigs && !report.Leading {
+		report.Config = member.Config{}
+	}
 	report.Bytes, report.GrowthBytes, report.Load = 100+g.bytes, g.growthBytes, g.load
 	if slices.ContainsFunc(g.config.Members, func(m member.Member) bool { return m.Node == g.cramped }) {
 		report.Reason, report.ReasonNode = reconcile.NoRoom, g.cramped
@@ -367,7 +373,7 @@ func (h *host) Deleted(id ident.Group, _ uint64) {
 func (h *host) Forgotten(ident.Group) {}
 
 func (h *host) Removed(id ident.Group, c member.Config) {
-	if !c.Removed(h.copies[id]) {
+	if !c.Removed(h.copies[id]) && !c.Disowns(h.copies[id], h.id()) {
 		h.r.t.Errorf("%s was told to erase group %d without proof", h.name, id)
 	}
 	if h.keepsSpares {

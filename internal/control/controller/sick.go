@@ -55,6 +55,17 @@ const (
 	sickFlagLasts = 15 * time.Second
 )
 
+// linkTrouble describes what is wrong with a node's link, if the node cannot report that itself.
+func (r *roster) linkTrouble(n *node) string {
+	switch {
+	case r.hasUnreportedSlowLinks(n):
+		return "its network link is so slow that its reports do not arrive"
+	case n.flaps.goesOn(r.loop.Now()):
+		return "it keeps going down and coming back without a restart, as when its link loses large packets"
+	}
+	return ""
+}
+
 // hasUnreportedSlowLinks reports whether a node's frames call it sick, and its disk does not explain that.
 // Its report may be stuck behind the very link that it warns of.
 func (r *roster) hasUnreportedSlowLinks(n *node) bool {

@@ -222,6 +222,8 @@ type tally struct {
 	bytesLeft                                                                                   int64
 	totals                                                                                      meta.Totals
 	stored                                                                                      map[string]meta.Stored // by vhost
+	// unreplicated counts the queues that are meta.Queue.Replicated, and may still depend on the one copy that they had before the upgrade.
+	unreplicated int
 }
 
 func (t *tally) atRest() bool { return t.pending+t.running == 0 }
@@ -231,6 +233,9 @@ func (t *tally) add(v *view, sign int) {
 	t.addFigures(v.record, &v.figures, sign)
 	if v.record.LacksCopies() { // Such a queue is in no placement group.
 		t.fewer += sign
+	}
+	if q := v.record; q.Replicated && len(q.InitialMembers) <= 1 && !q.IsGrouped() && v.pending() {
+		t.unreplicated += sign
 	}
 }
 

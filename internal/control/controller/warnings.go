@@ -185,10 +185,10 @@ func (in *inspector) allWarnings() []health.Warning {
 	in.checkWarnings()
 	list := slices.Clone(in.warnings.Warnings())
 	for _, record := range in.state.Nodes() {
-		if !record.Hidden() && in.roster.hasUnreportedSlowLinks(in.roster.nodes[record.ID]) {
+		if trouble := in.roster.linkTrouble(in.roster.nodes[record.ID]); trouble != "" && !record.Hidden() {
 			list = append(list, health.Warning{
 				Code: health.LinksSlow, Severity: health.Degraded, Nodes: []string{record.Name},
-				Message: record.Name + ": its network link is so slow that its reports do not arrive",
+				Message: record.Name + ": " + trouble,
 			})
 		}
 		for _, w := range in.roster.nodes[record.ID].warnings {

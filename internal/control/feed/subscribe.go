@@ -251,7 +251,7 @@ func (c *Client) applyGroups(u *protocol.Update) {
 		}
 	}
 	for _, r := range u.Removed {
-		if own, ok := c.local.Report(r.Group); ok && own.Replica != 0 && r.Config.Removed(own.Replica) {
+		if own, ok := c.local.Report(r.Group); ok && own.Replica != 0 && !r.Config.Has(own.Replica, c.mesh.Self()) {
 			c.local.Removed(r.Group, r.Config)
 		}
 	}

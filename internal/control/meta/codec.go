@@ -224,6 +224,8 @@ type Entry struct {
 	Leases *LeaseNote `cbor:"70,keyasint,omitempty"`
 	// GroupSizeMax is how many queues a placement group may grow to. Below 2, no queue joins one.
 	GroupSizeMax int `cbor:"40,keyasint,omitempty"`
+	// LeasesLeft says, for some of the holders in Leases, how long their leases last from the entry's proposal. It needs version.Fourth.
+	LeasesLeft map[ident.Node]time.Duration `cbor:"80,keyasint,omitempty"`
 }
 
 // FullDisk is the node that has the least room, and how large a catalog it can afford. The zero value is no bound.

@@ -160,6 +160,8 @@ type VersionStatus struct {
 	Target version.Number `json:"target"`
 	// Newest is the newest that any node knows. If it is above Target, an upgrade has yet to be finalized.
 	Newest version.Number `json:"newest"`
+	// CarriedOut says that the queues to which Active gives more copies have them.
+	CarriedOut bool `json:"carried_out"`
 }
 
 // MoveStatus counts the groups whose copies are not yet where they are wanted.

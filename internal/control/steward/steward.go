@@ -247,7 +247,10 @@ func (s *Steward) Deleted(id ident.Group, eraStart uint64) {
 }
 
 // Removed takes a committed configuration that may lack this node's copy.
-func (s *Steward) Removed(id ident.Group, c member.Config) { s.host.EraseIfRemoved(id, c) }
+func (s *Steward) Removed(id ident.Group, c member.Config) {
+	s.host.EraseIfRemoved(id, c)
+	s.host.SetAsideIfDisowned(id, c)
+}
 
 // Changed has a group looked at soon, which is in this turn unless very many wait.
 func (s *Steward) Changed(id ident.Group) { s.touch(s.group(id)) }

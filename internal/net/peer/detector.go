@@ -97,6 +97,7 @@ func (m *Mesh) tick() {
 	now := m.loop.Now()
 	// While this node stood still, the others' silence proves nothing. After a long
 	// standstill their answers may also be waiting unread, so the count starts again.
+	// Long turns do that only once in a silence, or there might never be a verdict.
 	late := now - m.lastTick - tickPeriod
 	m.lastTick = now
 	m.reviewOwnLinks(now, late)
@@ -111,8 +112,8 @@ func (m *Mesh) tick() {
 		case !expected:
 			k.reachedAt = now
 			k.answered(now)
-		case late > beatPeriod:
-			k.quietSince = now
+		case late > standstillMin || late > beatPeriod && !k.recounted:
+			k.quietSince, k.recounted = now, true
 		case late > tickPeriod:
 			k.quietSince = min(k.quietSince+late, now)
 		}

@@ -3,8 +3,6 @@ package peer_test
 import (
 	"testing"
 	"time"
-
-	"github.com/drover-mq/drover/test/known"
 )
 
 // holdFrames keeps every frame that is sent from now on in the network, until d has passed.
@@ -72,7 +70,6 @@ func TestALineThatKeepsGrowingCounts(t *testing.T) {
 }
 
 func TestANodeWithManyLongTurnsTellsASilentPeerFromOneThatAnswers(t *testing.T) {
-	known.Bug(t, "long-turns-put-off-a-verdict", "the peer is alive after")
 	w, a, b := pair()
 	stutter := func() {
 		for range 30 {

@@ -17,6 +17,8 @@ const (
 	// link an echo is up to two beats old when the next arrives. When a peer
 	// counts as down is another matter, which follows its round trips (delay.go).
 	silenceLimit = 1250 * time.Millisecond
+	// standstillMin is how late a tick must be to show a pause, and not merely a long turn.
+	standstillMin = 2 * time.Second
 	// doubtMemory is how long a Doubt keeps a link looking for an answer.
 	doubtMemory = 3 * time.Second
 	// stallLimit is how long a sync may take before the node reports itself.
@@ -47,6 +49,7 @@ type health struct {
 	wide           int  // those of watchers that every node has, or that watch every node
 	asking         bool // the next frame wants an answer
 	asked          bool // since the last progress
+	recounted      bool // a long turn has begun the count of this silence anew
 	active         bool
 	down           bool
 	refused        bool // nothing has listened at its address since it was last heard
@@ -295,7 +298,7 @@ func (m *Mesh) activate(k *link) {
 
 // answered ends the wait for an answer.
 func (k *link) answered(now time.Duration) {
-	k.quietSince, k.asked, k.search = now, false, search{}
+	k.quietSince, k.asked, k.recounted, k.search = now, false, false, search{}
 }
 
 // ask sends k a frame in this turn, which it must answer at once.

@@ -82,6 +82,18 @@ func (c Config) count(match func(Member) bool) (n int) {
 // only grow, so any committed Config can prove it, however old.
 func (c Config) Removed(r ident.Replica) bool { return r < c.NextReplica && c.index(r) < 0 }
 
+// Has reports whether replica r is a member, and on node n.
+func (c Config) Has(r ident.Replica, n ident.Node) bool {
+	m, isMember := c.Find(r)
+	return isMember && m.Node == n
+}
+
+// Disowns reports whether the group has given a replica's ID to another node than n. Only a second history can have made such a copy.
+func (c Config) Disowns(r ident.Replica, n ident.Node) bool {
+	m, isMember := c.Find(r)
+	return isMember && m.Node != n
+}
+
 func (c Config) index(r ident.Replica) int {
 	return slices.IndexFunc(c.Members, func(m Member) bool { return m.Replica == r })
 }

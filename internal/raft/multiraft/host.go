@@ -316,6 +316,22 @@ func (h *Host) eraseOrSetAside(r *Replica, reached uint64) {
 		h.Erase(r.id)
 		return
 	}
+	h.setAsideAndErase(r)
+}
+
+// SetAsideIfDisowned takes a configuration from the metadata that this node follows. A copy that it disowns
+// is from another history. Nothing shows which of the two is the true one, so the copy is always kept.
+func (h *Host) SetAsideIfDisowned(id ident.Group, c member.Config) {
+	r, self := h.groups[id], h.mesh.Self()
+	if r == nil || r.leading || c.Has(r.replica, self) {
+		return
+	}
+	if c.Disowns(r.replica, self) || id == ident.MetaGroup && r.predatesThisHistory() {
+		h.setAsideAndErase(r)
+	}
+}
+
+func (h *Host) setAsideAndErase(r *Replica) {
 	if !r.Diverged() {
 		r.diverge(errors.New("the group went on without it"))
 	}

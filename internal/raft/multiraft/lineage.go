@@ -300,7 +300,13 @@ func (ev *Evidence) NoteOtherHistory() {
 // mayBeOfOtherHistory reports whether the replica may have confirmed messages that whoever removed it never saw.
 // One that is removed in the ordinary way has first given up its vote.
 func (r *Replica) mayBeOfOtherHistory() bool {
+	self, _ := r.Config().Find(r.replica)
+	return r.predatesThisHistory() && self.Voter && r.id != ident.MetaGroup
+}
+
+// predatesThisHistory reports whether the node may have had the replica before it left another history.
+func (r *Replica) predatesThisHistory() bool {
 	leftIn := ident.Boot(wire.NewReader(r.host.log.Get(otherHistoryKey)).Uint())
 	self, _ := r.Config().Find(r.replica)
-	return leftIn != 0 && self.AddedIn <= leftIn && self.Voter && r.id != ident.MetaGroup
+	return leftIn != 0 && self.AddedIn <= leftIn
 }

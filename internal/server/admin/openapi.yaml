@@ -546,6 +546,7 @@ components:
         active: {type: integer, description: Which rules hold.}
         target: {type: integer, description: Greater than `active` while an upgrade is being finalized.}
         newest: {type: integer, description: The newest that any node knows.}
+        carried_out: {type: boolean, description: The queues to which the active version gives more copies have them.}
     StateHashes:
       type: object
       properties:

@@ -93,9 +93,31 @@ func (s *server) recover(r *http.Request) (any, error) {
 			return nil, err
 		}
 		s.recoverEach(r.Context(), queues, doc.Queues, chosen, Consent{requester(r), req.RecreateEmpty})
+		s.awaitReports(r.Context(), doc.Queues)
 	}
 	s.dateConfirms(r.Context(), doc.Queues)
 	return doc, nil
+}
+
+// awaitReports returns once the metadata knows that the recovered queues have leaders, so that no later status calls them blocked.
+// They are recovered even if it does not hear of that in time.
+func (s *server) awaitReports(ctx context.Context, results []Recovery) {
+	const patience, pollPeriod = 5 * time.Second, 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	isRecovered := map[QueueName]bool{}
+	for _, q := range results {
+		isRecovered[QueueName{q.VHost, q.Name}] = q.Recovered
+	}
+	isUnreported := func(q meta.QueueStatus) bool {
+		return isRecovered[QueueName{q.VHost, q.Name}] && (q.Leader == "" || HasLostMajority(q.Reason))
+	}
+	for ; ctx.Err() == nil; time.Sleep(pollPeriod) {
+		list, err := s.metadata.Queues(ctx, meta.QueueQuery{Troubled: true, Brief: true})
+		if err != nil || !slices.ContainsFunc(list.Queues, isUnreported) {
+			return
+		}
+	}
 }
 
 // dateConfirms fills in AsOf, in the vhosts that are known to have no queue which passes messages on.

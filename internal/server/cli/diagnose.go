@@ -30,14 +30,16 @@ type symptoms struct {
 // diagnose is `drover recover` without arguments.
 func (o *operator) diagnose() error {
 	var s symptoms
+	// The survey waits for dead nodes, so the status comes last.
+	surveyErr := o.post(o.ctx, "/v1/proceed-without", admin.ProceedRequest{}, &s.Proceeding)
 	err := o.get(o.ctx, "/v1/status?brief=true", &s.status)
 	if refusal, ok := errors.AsType[*web.Error](err); ok && refusal.Health != "" && refusal.Code != web.CodeNotInitialised {
 		s.status.Warnings = refusal.Warnings
 	} else if s.hasMetadata = true; err != nil {
 		return err
 	}
-	if err := o.post(o.ctx, "/v1/proceed-without", admin.ProceedRequest{}, &s.Proceeding); err != nil {
-		return err
+	if surveyErr != nil {
+		return surveyErr
 	}
 	doc := struct {
 		Findings []finding `json:"findings"`

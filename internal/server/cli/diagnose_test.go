@@ -1,6 +1,10 @@
 package cli
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"testing"
 
@@ -64,4 +68,20 @@ func TestFindingsComeInTheOrderOfTheirRemedies(t *testing.T) {
 			t.Errorf("got %q, want %q", got, c.want)
 		}
 	}
+}
+
+func TestADiagnosisHasNoStatusFromBeforeItsSurvey(t *testing.T) {
+	c := admintest.New(t, 3, 2, 12)
+	c.SetDown(true, "n2", "n3")
+	api, _ := url.Parse(c.URL(admintest.Administrator))
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: api.Scheme, Host: api.Host})
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/proceed-without" {
+			c.SetDown(false, "n2", "n3")
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	defer front.Close()
+	api.Host = front.Listener.Addr().String()
+	newShell(t, api.String()).run("recover").expect(0, "Nothing needs to be recovered")
 }

@@ -111,3 +111,11 @@ func TestNoCopyIsCalledCompleteUpToATimeWhereMessagesArriveAfterTheirConfirms(t 
 	}
 	sh.run("recover q0000").expect(exitRefused, "no time (arrivals: 2030", "delayed or dead-lettered")
 }
+
+func TestARecoveredQueueIsNotCalledBlockedAfterwards(t *testing.T) {
+	c := admintest.New(t, 3, 2, 12)
+	sh := newShell(t, c.URL(admintest.Administrator))
+	c.SetDown(true, "n2", "n3")
+	sh.run("recover --all-blocked --accept-loss").expect(0, "Recovered")
+	sh.run("recover --all-blocked").expect(0, "No queue has lost its majority")
+}

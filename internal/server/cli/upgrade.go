@@ -16,7 +16,7 @@ func upgrade() *cobra.Command {
 Until then the nodes behave as the earlier release does, and any of them can go back to it. Afterwards none can.
 It is refused while a node is down, or runs an earlier release.
 
-The command returns once every queue has all its copies, since a new version can give a queue more.`,
+The command returns once the queues to which the new version gives more copies have them.`,
 	}
 	timeout := finalize.Flags().Duration("timeout", time.Minute, "how long to wait; the upgrade goes on afterwards")
 	return parent("upgrade", "Finish an upgrade that `drover roll` has carried out",
@@ -33,7 +33,7 @@ func (o *operator) finalize(timeout time.Duration) error {
 		err := o.get(o.ctx, "/v1/status?brief=true", &s)
 		v := s.Version
 		switch isRaised := err == nil && v.Active == v.Target; {
-		case isRaised && s.Whole:
+		case isRaised && (v.CarriedOut || s.Whole): // A leader of v0.4.0 says only the latter.
 			return o.show(v, func() {
 				o.printf("The cluster has version %d. No node can go back to a release that does not know it.\n", v.Active)
 			})

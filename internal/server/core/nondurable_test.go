@@ -96,7 +96,7 @@ func TestAClusterIsNotWholeAfterTheUpgradeUntilNonDurableQueuesHaveTheirCopies(t
 		r.do(here, meta.Finalize{})
 		r.await("a whole cluster of version 4", func() bool {
 			s := call(r, here, here.Feed.Status)
-			return s.Version.Active >= version.Fourth && s.Whole
+			return s.Version.Active >= version.Fourth && (s.Whole || s.Version.CarriedOut)
 		})
 		r.crash(away)
 		c := r.client(here, q)
@@ -211,4 +211,22 @@ func TestTheLeaseOnAnExclusiveQueuesNameIsRenewed(t *testing.T) {
 	r.RunFor(2 * time.Minute)
 	r.start(voters...)
 	c.publish("after it")
+}
+
+func TestAnUpgradeIsCarriedOutThoughAnotherMoveWaits(t *testing.T) {
+	r := newRig(t, 0, 4, underThird)
+	q := r.declare(r.nodes[0], "durable")
+	r.stop(r.nodes...)
+	r.flags = nil
+	r.start(r.nodes...)
+	r.converge(r.nodes[0])
+	holders, others := r.holders(q.Group)
+	here := others[0]
+	r.do(here, meta.SetMoves{Paused: new(true)})
+	r.do(here, meta.Drain{Selection: meta.Selection{Nodes: []string{holders[0].name}}, AllowSharedRacks: true})
+	r.do(here, meta.Finalize{})
+	r.RunFor(10 * time.Second)
+	if s := call(r, here, here.Feed.Status); s.Whole || s.Version.Active < version.Fourth || !s.Version.CarriedOut {
+		t.Errorf("whole is %v, and the version %+v", s.Whole, s.Version)
+	}
 }

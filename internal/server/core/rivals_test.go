@@ -218,8 +218,7 @@ func TestRestoredVotersThatWereDrainedKeepWhatTheyConfirmed(t *testing.T) {
 					}
 				}
 				for _, n := range f.restored {
-					hasQueue := slices.ContainsFunc(n.Steward.Groups(), func(g ident.Group) bool { return g != ident.MetaGroup })
-					if hasQueue || len(wal.ListAside(n.disk)) == 0 {
+					if len(n.Raft.Replicas()) > 0 || len(wal.ListAside(n.disk)) == 0 {
 						r.Errorf("%s has %d copies, and has set aside %v", n.name, len(n.Raft.Replicas()), wal.ListAside(n.disk))
 					}
 				}

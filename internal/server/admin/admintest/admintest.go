@@ -53,6 +53,9 @@ const QueueBytes = 1 << 20
 // Cluster has nodes n1, n2... in racks r1, r2..., and queues q0000, q0001...
 // It is asked at n1, which leads the metadata.
 type Cluster struct {
+	// unheard has the recovered queues, and for how many more lists of queues they still seem blocked.
+	unheard map[ident.Group]int
+
 	Handler http.Handler
 	Server  *httptest.Server
 	// Health has the asked node's own warnings.
@@ -280,7 +283,7 @@ func (l local) AskCopy(context.Context, ident.Node, wreck.Question) wreck.Answer
 	return wreck.Answer{OK: true, Condition: wreck.Condition{Leading: true}}
 }
 
-func (l local) Recover(_ context.Context, _ *meta.Queue, nodes []ident.Node, consent admin.Consent) (r admin.Recovery, _ error) {
+func (l local) Recover(_ context.Context, q *meta.Queue, nodes []ident.Node, consent admin.Consent) (r admin.Recovery, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, id := range nodes {
@@ -293,7 +296,12 @@ func (l local) Recover(_ context.Context, _ *meta.Queue, nodes []ident.Node, con
 	if 2*len(r.Missing) < len(nodes) {
 		r.Refusal, r.HasMajority = "it has a leader", true
 	}
-	r.Recovered = r.Refusal == "" && consent.By != ""
+	if r.Recovered = r.Refusal == "" && consent.By != ""; r.Recovered {
+		if l.unheard == nil {
+			l.unheard = map[ident.Group]int{}
+		}
+		l.unheard[q.Group] = 4
+	}
 	return r, nil
 }
 

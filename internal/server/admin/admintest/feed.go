@@ -142,8 +142,9 @@ func (c *Cluster) describe(q *meta.Queue) meta.QueueStatus {
 	s := meta.QueueStatus{VHost: q.VHost, Name: q.Name, Desired: c.names(q.Desired), Voters: c.names(voters(q)), State: "settled",
 		Bytes: QueueBytes, PublishRate: 2.5, Stats: queue.Stats{Ready: 5, Unacked: 2, Consumers: 1}, Record: q, Members: q.Holders(),
 		Policies: c.state.PolicySets().Apply(q)}
+	lists, isRecovered := c.unheard[q.Group]
 	switch s.Leader = s.Voters[0]; {
-	case !c.hasMajority(q, nil):
+	case !c.hasMajority(q, nil) && (!isRecovered || lists > 0):
 		s.State, s.Reason, s.Leader = "blocked", reconcile.NoMajority.String(), ""
 	case q.Settled != q.Generation:
 		s.State = "moving"
@@ -164,6 +165,9 @@ func (c *Cluster) describe(q *meta.Queue) meta.QueueStatus {
 
 func (c *Cluster) Queues(query meta.QueueQuery, done func(*meta.QueueList, error)) {
 	answer(c, done, func() (*meta.QueueList, error) {
+		for g := range c.unheard {
+			c.unheard[g]--
+		}
 		list := new(meta.QueueList)
 		for _, q := range c.state.Records()[1:] {
 			if query.VHost != "" && q.VHost != query.VHost || !strings.Contains(q.Name, query.Search) ||

@@ -1,25 +1,24 @@
-# A dead-letter route that is older than a topic permission still passes it
+# A dead-letter route passed a topic permission if it was older than that, or another's
 
-Status: open
+Status: fixed
 
 ## How it showed
 
-We saw it while mending [the other routes](routes-pass-a-topic-permission.md). A token whose scopes have no routing keys names a missing exchange for its dead letters. If somebody then declares that as a topic exchange, the letters arrive.
-So do those of a user whose keys are limited only after it has made its route.
+We saw it while mending [the other routes](routes-pass-a-topic-permission.md). A token whose scopes have no routing keys named a missing exchange for its dead letters. If somebody then declared that as a topic exchange, the letters arrived.
+So did those of a user whose keys were limited only after it had made its route, and any key over a route that a policy or another user had made.
 
 ## Cause
 
-A route is checked once, when it is made, and does not remember who made it.
+A route was checked once, when it was made. Neither it nor a message remembered its user.
 
 ## Fix
 
-We tried to refuse such a token every route to a missing exchange. That stopped ordinary applications, which declare a queue before its dead-letter exchange, and a stand-in got round it.
-A full cure needs the queue to remember its declarer's limits, and somewhere to keep the confirmed letters that those forbid. That is not built.
+[Both now do](../who-answers-for-a-key.md), under cluster version 4, and a letter that either user may not send goes to the quarantine.
 
 ## Test
 
-`broker`: `TestARouteThatIsOlderThanALimitKeepsToIt`, which is expected to fail.
+`broker`: `TestARouteThatIsOlderThanALimitKeepsToIt`, and those in `keyholder_test.go`.
 
 ## Cost
 
-None.
+A publish by a user whose keys are limited is copied once more, and stored with its name or up to 1 KiB of its scopes.

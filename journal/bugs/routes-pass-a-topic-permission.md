@@ -27,9 +27,9 @@ So the route is checked when it is made, through every exchange to which it lead
 If the user's keys are limited for an exchange that is missing, or that it may delete, the route is refused whatever the present type.
 
 An independent check of the first fix passed it in two ways. It made its route to a `direct` stand-in, which it then deleted. And it hid a delayed exchange's alternate behind a binding, which it removed during the delay.
-So the look ahead now visits every alternate. That fix had also refused an ordinary token that named its dead-letter exchange before declaring it. We took that back, which leaves [one case open](older-route-passes-a-topic-permission.md).
+So the look ahead now visits every alternate. That fix had also refused an ordinary token that named its dead-letter exchange before declaring it. We took that back, which left [another case](older-route-passes-a-topic-permission.md).
 
-A route that an administrator, a policy or an unlimited user has made still carries any key as a dead letter. We first called that their grant, but it does pass the publisher's permission, so it is among [the open bugs](../where-we-stand.md).
+A route that an administrator, a policy or an unlimited user has made still carried any key as a dead letter. We first called that their grant, and [later built the first two designs as well](../who-answers-for-a-key.md).
 
 ## Test
 

@@ -79,13 +79,18 @@ func (a anyOf) MatchesAll() bool { return slices.ContainsFunc(a, wildcard.matche
 func (a anyOf) String() string {
 	choices := make([]string, len(a))
 	for i, w := range a {
-		literals := make([]string, len(w.literals))
-		for j, literal := range w.literals {
-			literals[j] = regexp.QuoteMeta(literal)
-		}
-		choices[i] = strings.Join(literals, ".*")
+		choices[i] = w.join(regexp.QuoteMeta, ".*")
 	}
 	return "(?s)^(?:" + strings.Join(choices, "|") + ")$"
+}
+
+// join writes the pattern in another syntax.
+func (w wildcard) join(quote func(string) string, star string) string {
+	literals := make([]string, len(w.literals))
+	for i, literal := range w.literals {
+		literals[i] = quote(literal)
+	}
+	return strings.Join(literals, star)
 }
 
 func (w wildcard) matchesAll() bool { return w.text != "" && strings.Trim(w.text, "*") == "" }

@@ -46,6 +46,7 @@ func (s *State) takeOver(v *vhost, c DeclareQueue, q Queue) (Result, *Error) {
 		return Result{}, err
 	}
 	q.Owner, q.Abandoned, q.Durable, q.AutoDelete, q.Args = c.Owner, false, c.Durable, c.AutoDelete, c.Args
+	q.Declarer = c.Declarer
 	q.IsSpared = s.newRecord(c).IsSpared
 	q.takeUp(s.Resolve(c))
 	// An exclusive queue belongs on its owner's node, so that it fails only together with its connection.

@@ -125,6 +125,9 @@ func (q *Queue) appendTo(b []byte) ([]byte, error) {
 	if q.Shared.Group != 0 {
 		b = wire.Uint(wire.Uint(wire.Uint(b, q.Shared.Group), q.Shared.Revision), q.Shared.Generation)
 	}
+	if q.Declarer != "" {
+		b = wire.Bytes(b, q.Declarer)
+	}
 	b = wire.Uint(b, q.FormerPolicies)
 	for _, revision := range q.SettingsSince.Stored(q.SettingsSince.HasRules()) {
 		b = wire.Uint(b, revision)
@@ -140,9 +143,13 @@ const (
 	flagReplicated
 	flagRulesSince
 	flagSpared
+	flagDeclarer
 )
 
 func (q *Queue) flags() (flags byte) {
+	if q.Declarer != "" {
+		flags |= flagDeclarer
+	}
 	if q.Renamed {
 		flags |= flagRenamed
 	}
@@ -192,6 +199,9 @@ func (q *Queue) read(r *wire.Reader) {
 	q.setFlags(flags)
 	if flags&flagShared != 0 {
 		q.Shared = Shared{ident.Group(r.Uint()), r.Uint(), r.Uint()}
+	}
+	if flags&flagDeclarer != 0 {
+		q.Declarer = r.Text()
 	}
 	q.FormerPolicies = r.Uint()
 	for i := range q.SettingsSince.Stored(flags&flagRulesSince != 0) {

@@ -62,6 +62,8 @@ type DeclareQueue struct {
 	DefaultType *string `cbor:",omitzero"`
 	// DelaysFor names a delayed exchange, if this restores a queue that a recovery had parted from it. It needs version.Fourth.
 	DelaysFor string `cbor:",omitempty"`
+	// Declarer is as in Queue. It needs version.Fourth.
+	Declarer string `cbor:",omitempty"`
 	// restorer is set while an Import is applied on behalf of a restore.
 	restorer *RestoreRun
 }

@@ -269,8 +269,8 @@ func argumentsWeight(args amqp.Table) int64 {
 func (q *Queue) weight() weight {
 	times := 1 + q.Settings.Order.EmptyLinesBytes()/copyBytes
 	return weight{
-		recordBytes: queueBytes + int64(len(q.Name)) + argumentsWeight(q.Args), copies: times * int64(q.Copies),
-		encodedBytes: encodedBytes(encodedQueueBytes, q.Args, q.VHost, q.Name, q.OperatorPolicy), subjects: 1,
+		recordBytes: queueBytes + int64(len(q.Name)+len(q.Declarer)) + argumentsWeight(q.Args), copies: times * int64(q.Copies),
+		encodedBytes: encodedBytes(encodedQueueBytes, q.Args, q.VHost, q.Name, q.OperatorPolicy, q.Declarer), subjects: 1,
 		savedBytes: encodedQueueBytes - packedQueueBytes - deadLetterBytes(q.Args),
 	}
 }
@@ -302,7 +302,7 @@ func (v *vhost) countArguments(args amqp.Table, sign int) (savedBytes int64) {
 
 // weighsAs reports whether a later revision of a record is sure to have the same weight. A move changes none.
 func (q *Queue) weighsAs(next *Queue) bool {
-	return q.Copies == next.Copies && q.Match == next.Match && q.Settings.Order == next.Settings.Order && identity(q.Args) == identity(next.Args)
+	return q.Copies == next.Copies && q.Match == next.Match && q.Declarer == next.Declarer && q.Settings.Order == next.Settings.Order && identity(q.Args) == identity(next.Args)
 }
 
 // identity is the same for two tables only if they are one object.

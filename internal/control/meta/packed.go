@@ -117,8 +117,8 @@ func appendProfile(b []byte, q *Queue) []byte {
 		b = wire.Bytes(b, text)
 	}
 	var bits uint64
-	hasRulesSince := q.SettingsSince.HasRules()
-	for i, is := range profileBits(q, &hasRulesSince) {
+	hasRulesSince, hasDeclarer := q.SettingsSince.HasRules(), q.Declarer != ""
+	for i, is := range profileBits(q, &hasRulesSince, &hasDeclarer) {
 		if *is {
 			bits |= 1 << i
 		}
@@ -132,17 +132,20 @@ func appendProfile(b []byte, q *Queue) []byte {
 	for _, revision := range q.SettingsSince.Stored(hasRulesSince) {
 		b = wire.Uint(b, revision)
 	}
+	if hasDeclarer {
+		b = wire.Bytes(b, q.Declarer)
+	}
 	return s.AppendExtras(b)
 }
 
 // profileBits lists a record's flags, the lowest bit first. Only ever append to it.
-func profileBits(q *Queue, hasRulesSince *bool) [20]*bool {
+func profileBits(q *Queue, hasRulesSince, hasDeclarer *bool) [21]*bool {
 	s := &q.Settings
 	return [...]*bool{
 		&q.Durable, &q.AutoDelete, &q.Abandoned, &q.Renamed, &q.HidesAttempts,
 		&s.MessageTTLMillis.Set, &s.MaxLength.Set, &s.MaxBytes.Set, &s.DeliveryLimit.Set,
 		&s.DeadLetter, &s.ReplacesKey, &s.KeepUnroutable, &s.SingleActiveConsumer, &s.ActiveYields, &s.AutoDelete, &s.Transient, &s.Order.Delays,
-		&q.Replicated, hasRulesSince, &q.IsSpared,
+		&q.Replicated, hasRulesSince, &q.IsSpared, hasDeclarer,
 	}
 }
 
@@ -151,8 +154,8 @@ func readProfile(r *wire.Reader) *Queue {
 	s := &q.Settings
 	q.VHost, q.Policy, q.OperatorPolicy, s.DeadLetterExchange, s.DeadLetterKey = r.Text(), r.Text(), r.Text(), r.Text(), r.Text()
 	bits := r.Uint()
-	var hasRulesSince bool
-	for i, is := range profileBits(q, &hasRulesSince) {
+	var hasRulesSince, hasDeclarer bool
+	for i, is := range profileBits(q, &hasRulesSince, &hasDeclarer) {
 		*is = bits&(1<<i) != 0
 	}
 	s.Overflow, s.Order.MaxPriority, s.Order.DefaultPriority = queue.Overflow(r.Byte()), r.Byte(), r.Byte()
@@ -161,6 +164,9 @@ func readProfile(r *wire.Reader) *Queue {
 	q.VHostID, q.FormerPolicies, q.Recovery = r.Uint(), r.Uint(), Recovery{r.Uint(), r.Uint(), ident.Node(r.Uint()), r.Uint()}
 	for i := range q.SettingsSince.Stored(hasRulesSince) {
 		q.SettingsSince[i] = r.Uint()
+	}
+	if hasDeclarer {
+		q.Declarer = r.Text()
 	}
 	s.ReadExtras(r)
 	return q

@@ -152,7 +152,7 @@ func declaration(q *Queue) policy.Queue {
 func (q *Queue) LacksCopies() bool { return int64(len(q.Desired)) < declaration(q).CopiesAsked() }
 
 func (c DeclareQueue) record() Queue {
-	return Queue{VHost: c.VHost, Name: c.Name, Durable: c.Durable, AutoDelete: c.AutoDelete, Owner: c.Owner, Args: c.Args}
+	return Queue{VHost: c.VHost, Name: c.Name, Durable: c.Durable, AutoDelete: c.AutoDelete, Owner: c.Owner, Args: c.Args, Declarer: c.Declarer}
 }
 
 // newRecord returns the start of the record that a declaration would get now.

@@ -255,7 +255,7 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 		return Result{}, err
 	}
 	declared := c.Queue.Declaration()
-	declared.Owner = c.Queue.Owner
+	declared.Owner, declared.Declarer = c.Queue.Owner, c.Queue.Declarer
 	q := s.newRecord(declared)
 	q.Group, q.Settings = c.Queue.Group, c.Queue.Settings // takeUp keeps what is fixed of those.
 	q.Settings.Still = false                              // The restore that held it is forgotten too.

@@ -165,6 +165,8 @@ type Queue struct {
 	VHostID uint64
 	// Renamed says that it was readmitted under a name, or in a vhost, that its applications do not know.
 	Renamed bool
+	// Declarer stands for the user whose Args gave it a dead-letter exchange, in a form that the broker reads. Only version.Fourth sets it.
+	Declarer string
 	// HidesAttempts says that it was declared under version.Third and stayed untyped. Most likely its application expects RabbitMQ's
 	// default, a classic queue, so it adds x-delivery-count only if it has a delivery limit. Older untyped queues always do.
 	HidesAttempts bool

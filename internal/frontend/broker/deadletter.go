@@ -59,6 +59,7 @@ type courier struct {
 	vhost, queue string
 	group        ident.Group
 	isQuorum     bool
+	declarer     keyholder
 	// delayedExchange is set if the queue is that exchange's own. Its letters are then messages that are due.
 	delayedExchange string
 	// memory counts the letters that are on their way, against the brake of later batches.
@@ -75,7 +76,7 @@ type courier struct {
 
 // Courier returns what carries the dead letters of q.
 func (b *Broker) Courier(q *meta.Queue) deadletter.Courier {
-	c := &courier{b: b, vhost: q.VHost, queue: q.Name, group: q.Group, isQuorum: q.IsDeclaredQuorum(), memory: b.brakes.memory.Holder(q.VHost)}
+	c := &courier{b: b, vhost: q.VHost, queue: q.Name, group: q.Group, isQuorum: q.IsDeclaredQuorum(), declarer: keyholder(q.Declarer), memory: b.brakes.memory.Holder(q.VHost)}
 	if c.brake = b.newBrake(q.VHost, c.pump); q.Delays() {
 		c.delayedExchange = q.Settings.DeadLetterExchange
 	}
@@ -105,7 +106,9 @@ func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte, 
 		} else {
 			p, _ := amqp.Message(payload).Properties() // The header was checked when the message came in.
 			c.brake.noteWork(fieldSteps * countValues(p.Headers))
-			c.countRejection(&p, why)
+			if c.countRejection(&p, why); s.ReplacesKey {
+				c.noteNewKey(&p)
+			}
 			m = deadLetter(payload, p, c.queue, s, why, c.b.loop.Wall())
 		}
 		m.Avoid = append(m.Avoid, takers...)
@@ -391,8 +394,11 @@ func extendTrail(headers amqp.Table, from string, why queue.Reason) (avoid []str
 
 func withoutTrail(m amqp.Message) amqp.Message {
 	if h := m.Header(); bytes.Contains(h, []byte(trailHeader)) {
-		for _, name := range [...]string{trailHeader, copiesHeader, bccHeader, latestHeader, undoneHeader, takersHeader, rejectionsHeader} {
+		for _, name := range [...]string{trailHeader, copiesHeader, bccHeader, latestHeader, undoneHeader, takersHeader, rejectionsHeader, keyholderHeader} {
 			h = h.WithoutField(name)
+		}
+		if h.HasField(noTableHeader) {
+			h = h.WithoutField(noTableHeader).WithoutEmptyTable()
 		}
 		return m.WithHeader(h)
 	}

@@ -133,7 +133,7 @@ func (c *Conn) conflict(want policy.Queue, q *meta.Queue) *amqp.Error {
 
 // createPermitted is create once the queue's route has been checked.
 func (ch *Channel) createPermitted(want policy.Queue, done answer[QueueInfo]) {
-	cmd := meta.DeclareQueue{VHost: want.VHost, Name: want.Name, Durable: want.Durable, AutoDelete: want.AutoDelete, Args: want.Args}
+	cmd := meta.DeclareQueue{VHost: want.VHost, Name: want.Name, Durable: want.Durable, AutoDelete: want.AutoDelete, Args: want.Args, Declarer: ch.conn.declarerOf(want)}
 	if want.Exclusive {
 		cmd.Owner = ch.conn.owner
 	}

@@ -51,8 +51,8 @@ func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error))
 		ch.Passed(d.Tag)
 		death, _ := d.lastDeath()
 		from := cmp.Or(d.quarantinedFrom, shortString(death["queue"]))
-		m := beforeDeath(d, from, ch.moveMark())
-		if from == "" || !ch.conn.mayPutBack(m, from) {
+		m := ch.conn.withKeyholder(beforeDeath(d, from, ch.moveMark()))
+		if from == "" || checkHeaderFits(m.Header()) != nil || !ch.conn.mayPutBack(m, from) {
 			done(false, nil)
 			return
 		}

@@ -112,7 +112,7 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 	}
 	if len(exchange) == 0 && !ch.isSession && header.HasField(amqp.OriginField) {
 		if _, _, isValid := header.Origin(); isValid && ch.conn.speaksForOthers(header) {
-			l.message = ch.withoutReserved(m, true)
+			l.message = ch.conn.withKeyholder(ch.withoutReserved(m, true))
 			return ch.b.acceptMoved(l)
 		} else if isValid && header.HasField(amqp.RestoreField) {
 			return letter{}, amqp.Errorf(amqp.AccessRefused, "user '%s' needs the tag administrator or impersonator to restore a message with its own exchange and routing key", ch.conn.user)
@@ -145,7 +145,7 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 			return letter{}, l.topicRefusal
 		}
 	}
-	if l.message = ch.withoutReserved(m, false); l.terms.DelayMillis > 0 {
+	if l.message = ch.conn.withKeyholder(ch.withoutReserved(m, false)); l.terms.DelayMillis > 0 {
 		l.message = markCopiedDeaths(l.message)
 	}
 	if hasBCC {

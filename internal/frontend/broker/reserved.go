@@ -15,7 +15,7 @@ import (
 const reservedHeaderPrefix = "x-drover-"
 
 var reservedHeaders = []string{
-	trailHeader, copiesHeader, bccHeader, latestHeader, undoneHeader, rejectionsHeader, takersHeader,
+	trailHeader, copiesHeader, bccHeader, latestHeader, undoneHeader, rejectionsHeader, takersHeader, keyholderHeader, noTableHeader,
 	amqp.OriginField, amqp.RestoreField, amqp.MoveField, amqp.SectionsField, amqp.MovingSectionsField,
 }
 

@@ -152,6 +152,8 @@ func (s *survey) routeOrQuarantine(m *deadletter.Message) []deadletter.Target {
 		switch {
 		case tooCostly:
 			reason = "it is too costly to route"
+		case len(targets) > 0 && s.isForbidden(m.Payload, m.MoreKeys):
+			reason = "a topic permission of its publisher, or of its queue's declarer, does not allow its routing key"
 		case len(targets) > 1 && m.Copies > 1 && len(targets)*m.Copies > limit:
 			reason = "dead-lettering has multiplied it too often"
 		case s.couldNeverFit(m, len(targets)):
@@ -186,7 +188,7 @@ func (s *survey) route(m *deadletter.Message) (targets []deadletter.Target, retu
 	_, key, header, _ := amqp.Message(m.Payload).Parts()
 	keys := append([]string{view(key)}, m.MoreKeys...)
 	var route routing.Route
-	s.position = m.Position
+	s.position, s.resolver.notesTopics = m.Position, true
 	s.resolver.walk(wholeSurvey, s.firstExchange(m.Payload), view(key), m.MoreKeys, header, &route)
 	met := s.resolver.met
 	s.metClosed = s.metClosed || met.closed || met.awaited && s.delayedExchange == ""

@@ -23,6 +23,7 @@ var errNoKeyScope = amqp.Errorf(amqp.AccessRefused, "access to topic refused: a 
 type bearer struct {
 	token      *auth.Token
 	permission *auth.Permission // nil if no scope covers the vhost
+	keyholder  keyholder
 	timer      *loop.Timer
 }
 
@@ -45,7 +46,7 @@ func newBearer(token *auth.Token, vhost string) bearer {
 	if !token.Admits(vhost) {
 		return bearer{token: token}
 	}
-	return bearer{token: token, permission: token.Permission(vhost)}
+	return bearer{token: token, permission: token.Permission(vhost), keyholder: keyholder(tokenKeyholder + token.KeyScopes(vhost))}
 }
 
 // Renew replaces the connection's token with another of the same user, whose scopes apply at once.

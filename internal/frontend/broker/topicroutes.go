@@ -14,7 +14,7 @@ import (
 )
 
 // A topic permission also holds where a message reaches its exchange indirectly. A publish is checked at every topic exchange
-// on its way. A dead letter or a due message has no user, so it is the route that is checked, when a user makes it.
+// on its way. A route is checked when a user makes it, so that few letters need go to the quarantine: see keyholder.go.
 
 // limitsKeys implements client.
 func (ch *Channel) limitsKeys() bool { return ch.conn.limitsKeys() }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // europeans returns two ways to connect with only the keys that begin with "eu." in some topic exchanges.
@@ -108,18 +107,17 @@ func TestATokenWithoutKeysMayNameAnExchangeThatItDeclaresNext(t *testing.T) {
 }
 
 func TestARouteThatIsOlderThanALimitKeepsToIt(t *testing.T) {
-	known.Bug(t, "older-route-passes-a-topic-permission", `got \["letter"\]`)
 	r := newRig(t)
-	admin, relay := r.connect(0), deadLettering("relay", "planned", "us.1")
-	relay.Args["x-message-ttl"] = 0
+	admin := r.connect(0)
 	a := r.connectWith(r.token("ann", time.Hour, "configure:*/* read:*/* write:*/*"))
-	a.mustDeclare(relay)
+	a.mustDeclare(relay("relay", "planned", "us.1"))
 	admin.durable("q", nil)
 	admin.ok(admin.exchange(ExchangeDeclare{Name: "planned", Type: "topic"}))
 	admin.ok(admin.bind(Binding{Source: "planned", Destination: "q", Key: "#"}))
 	a.send("", "relay", "letter")
 	r.settle()
 	r.wantQueue("q")
+	r.wantQueue(meta.QuarantineQueue, "letter")
 }
 
 func TestACommitIsCheckedByTheRightsOfItsMoment(t *testing.T) {

@@ -58,6 +58,8 @@ type Exported struct {
 	Died *Reason
 	// WaitedMillis is how long a delayed message has been in its present line.
 	WaitedMillis int64
+	// Priority is the one under which it waited in a queue with priorities. That need not be the one in its properties.
+	Priority *uint8
 	// IsGivenUp says that a salvage has dropped the message, although it is still counted. It has no Payload.
 	IsGivenUp bool `cbor:"-"`
 }
@@ -83,6 +85,9 @@ func (q *Queue) Export(p Part, nowMillis int64, read func(cold.Piece) []byte) it
 				case m.expiresMillis != 0 && m.Reason != Waiting:
 					e.TTLMillis = new(max(m.expiresMillis-ttlNowMillis, 0))
 				}
+				if o := q.settings.Order; o.MaxPriority > 0 && p == Queued {
+					e.Priority = new(uint8(int64(o.DefaultPriority) - run.rank - m.rank()))
+				}
 				if !yield(e) {
 					return
 				}
@@ -91,9 +96,12 @@ func (q *Queue) Export(p Part, nowMillis int64, read func(cold.Piece) []byte) it
 	}
 }
 
-// Terms are those of the Forward that restores the message. It never pushes another message out.
+// Terms are those of the Forward that restores the message, given the priority in its properties. It never pushes another message out.
 func (e *Exported) Terms(priority Priority) Terms {
 	t := Terms{MessagePriority: priority, DelayMillis: max(e.DelayMillis, 0), RefuseIfFull: e.DelayMillis <= 0, Options: FromBackup}
+	if e.Priority != nil {
+		t.MessagePriority = Priority{Set: true, Value: *e.Priority}
+	}
 	if e.TTLMillis != nil {
 		t.TTLMillis = LimitOf(max(*e.TTLMillis, 0))
 	}

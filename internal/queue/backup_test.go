@@ -150,3 +150,19 @@ func TestAQueueThatTakesAFlaggedLetterPassesItsFlagsOn(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoredMessageHasThePriorityUnderWhichItWaited(t *testing.T) {
+	q := newFourthQueue(t, Settings{Order: Order{MaxPriority: 9, DefaultPriority: 4}}, WorkRules{Retry: oneSecond})
+	want := []uint8{9, 8, 7, 4, 1}
+	for _, p := range want {
+		q.do(q.message("", Terms{MessagePriority: Priority{Set: true, Value: p}}))
+	}
+	q.do(Command{Verb: Get, Consumer: 1}, Command{Verb: Get, Consumer: 1}, Command{Verb: Settle, Outcome: Fail, Data: AppendDelivery(nil, 0, 1)})
+	var got []uint8
+	for e := range q.Export(Queued, q.now, q.read) {
+		got = append(got, e.Terms(Priority{Set: true, Value: 2}).MessagePriority.Value)
+	}
+	if !slices.Equal(got, want) || q.unacked != 1 || q.work.len() != 1 {
+		t.Errorf("they are restored with the priorities %v, from %+v", got, q.Stats())
+	}
+}

@@ -30,10 +30,10 @@ func (q *Queue) MessagesWithHeads(read func(cold.Piece) []byte, readHead func(ad
 	}
 }
 
-// A storedRun is the messages in one place. waitMillis is the wait of their line, if they are delayed.
+// A storedRun is the messages in one place. waitMillis is the wait of their line, if they are delayed, and rank that of a priority's line.
 type storedRun struct {
-	messages   iter.Seq[Message]
-	waitMillis int64
+	messages         iter.Seq[Message]
+	waitMillis, rank int64
 	// isScattered says that their payloads are stored in another order.
 	isScattered bool
 }
@@ -41,8 +41,10 @@ type storedRun struct {
 // runsOf lists where a part's messages are, the older before the newer. Salvage and restore see only what it lists,
 // so every place that can hold a message must be here.
 func (q *Queue) runsOf(p Part, readHead func(address uint64) []byte) (runs []storedRun) {
-	var waitMillis int64
-	add := func(l *line) { runs = append(runs, storedRun{messages: l.stored(readHead), waitMillis: waitMillis}) }
+	var waitMillis, rank int64
+	add := func(l *line) {
+		runs = append(runs, storedRun{messages: l.stored(readHead), waitMillis: waitMillis, rank: rank})
+	}
 	if p == Leaving {
 		add(&q.dead.line)
 		add(q.line(ResultLine))
@@ -59,6 +61,8 @@ func (q *Queue) runsOf(p Part, readHead func(address uint64) []byte) (runs []sto
 		for _, l := range slices.Backward(q.others) {
 			if q.settings.Order.Delays {
 				waitMillis = waitOf(l.id)
+			} else {
+				rank = q.rankOf(l)
 			}
 			add(&l.line)
 		}

@@ -145,6 +145,9 @@ func (f *refill) sendAll(ctx context.Context, saved *reader) error {
 		if isResult := m.Died != nil && *m.Died == queue.Committed; f.keepsAll && !isResult {
 			m.TTLMillis, m.Died = nil, nil
 		}
+		if settings, _, _ := saved.state.Settings(); settings.Order != f.target.order {
+			m.Priority = nil
+		}
 		if batch, bytes = append(batch, m), bytes+len(m.Payload); len(batch) < BatchMessages && bytes < batchBytes {
 			continue
 		}

@@ -86,6 +86,7 @@ type target struct {
 	messages int
 	receipts [2]queue.Receipt // by queue.Part
 	limits   limits
+	order    queue.Order
 	outlet   *outlet
 	// defined is what the cluster's definitions make of it, after the import.
 	defined queue.Settings
@@ -227,7 +228,7 @@ func (r *restoring) watch(ctx context.Context, targets []*target, isWanted func(
 
 func (r *restoring) note(t *target, s snapshot) {
 	settings, _, _ := s.state.Settings()
-	t.messages, t.limits, t.outlet = countOf(s.state), limitsOf(s.state), outletOf(t.name.VHost, settings)
+	t.messages, t.limits, t.order, t.outlet = countOf(s.state), limitsOf(s.state), settings.Order, outletOf(t.name.VHost, settings)
 	t.unixMillis = s.given.UnixMillis - max(s.given.NowMillis-s.state.StillSinceMillis(), 0)
 	for part := range t.receipts {
 		t.receipts[part] = s.state.Receipt(r.sourceOf(t, queue.Part(part)))

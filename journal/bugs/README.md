@@ -32,6 +32,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [restore-reorders-migrated-messages](restore-reorders-migrated-messages.md) | A restore sorts a migrated backlog by priority again |
 | [older-route-passes-a-topic-permission](older-route-passes-a-topic-permission.md) | A dead-letter route that is older than a topic permission still passes it |
 | [island-confirms-for-a-namesake](island-confirms-for-a-namesake.md) | An exclusive queue on a node that was given up can still confirm for its durable namesake |
 | [import-takes-a-misspelt-route-in-arguments](import-takes-a-misspelt-route-in-arguments.md) | An import makes a queue whose own limit sheds into a misspelt dead-letter route |

@@ -182,7 +182,7 @@ func TestOnlyThePublishersOfAQueueThatCannotMoveAreHeld(t *testing.T) {
 }
 
 func TestWithOneCopyFullAndAnotherDeadConsumingAndPurgingWork(t *testing.T) {
-	stageOnSmallDisks(t, 3, func(s scene) {
+	stageRoundsOnSmallDisks(t, 7, 3, func(s scene) {
 		purged := s.declareNow("purged", nil)
 		purged.optional = true
 		s.hoard(s.queue, 1<<20)

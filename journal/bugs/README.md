@@ -28,11 +28,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [records-of-deaths-stall-a-full-disk](records-of-deaths-stall-a-full-disk.md) | On a full disk, a retry loop stops if the records of its backlog's deaths need more room than is free |
 | [settled-publish-stops-a-sessions-acks](settled-publish-stops-a-sessions-acks.md) | At a limit, an AMQP 1.0 session that sends its messages settled cannot consume its way out |
 | [stopped-import-refuses-unroutable-results](stopped-import-refuses-unroutable-results.md) | A stopped import refuses messages that its bindings will not route either |
-| [unacked-deliveries-are-undercounted](unacked-deliveries-are-undercounted.md) | Many unacknowledged deliveries take a node past its memory limit |
 
 | fixed | |
 |---|---|
 | [restore-reorders-migrated-messages](restore-reorders-migrated-messages.md) | A restore sorts a migrated backlog by priority again |
+| [unacked-deliveries-are-undercounted](unacked-deliveries-are-undercounted.md) | Many unacknowledged deliveries take a node past its memory limit |
 | [older-route-passes-a-topic-permission](older-route-passes-a-topic-permission.md) | A dead-letter route that is older than a topic permission still passes it |
 | [island-confirms-for-a-namesake](island-confirms-for-a-namesake.md) | An exclusive queue on a node that was given up can still confirm for its durable namesake |
 | [import-takes-a-misspelt-route-in-arguments](import-takes-a-misspelt-route-in-arguments.md) | An import makes a queue whose own limit sheds into a misspelt dead-letter route |

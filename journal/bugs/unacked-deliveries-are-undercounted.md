@@ -1,6 +1,6 @@
-# Many unacknowledged deliveries take a node past its memory limit
+# Many unacknowledged deliveries took a node past its memory limit
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -8,12 +8,19 @@ We had workers hold 400 messages from each of 800 keyed backlogs, under a limit 
 
 ## Cause
 
-By the heap's profile, a delivery takes about 300 bytes in the gateway and the copy together. The account *receiving* counts 128, and it still let all 320,000 through.
+By the heap's profile, a delivery takes about 300 bytes in the gateway and the copy together. The account *receiving* counted 128, so it let all 320,000 through.
 
 ## Fix
 
-Not built. A higher charge would also stop consumers that ack in large batches sooner, so it needs a bound that lets those go on.
+A delivery counts for 320 bytes. In one run each of that scene, the node peaked at 269 MiB before and at 251 MiB after, when the workers held 139,856 messages. It had taken about 200 MiB before they came.
+
+To charge more only while memory is short was weighed. All those deliveries can arrive before that is measured.
 
 ## Test
 
-`broker`: `TestAnUnackedDeliveryTakesNoMoreThanItsAccountCounts`, which is expected to fail. It shows the count, and not the peak.
+`broker`: `TestAnUnackedDeliveryTakesNoMoreThanItsAccountCounts`. It shows the count, and not the peak.
+
+## Cost
+
+A node holds two fifths as many unacknowledged deliveries as before: about 280,000 for each GiB of its limit, or twice that among many consumers.
+Beyond that, deliveries pause until some are acknowledged. Consumers that need more than that to fill their batches need a higher limit.

@@ -32,7 +32,7 @@ func (c *Consumer) Withhold(first Delivery) {
 			if number <= c.session.voidThrough && c.void > 0 {
 				c.void--
 			}
-			chargedBytes += int64(cost) + unsettledBytes
+			chargedBytes += int64(cost) + UnsettledBytes
 		}
 	}
 	c.refund(chargedBytes)

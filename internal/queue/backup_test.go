@@ -153,7 +153,7 @@ func TestAQueueThatTakesAFlaggedLetterPassesItsFlagsOn(t *testing.T) {
 
 func TestARestoredMessageHasThePriorityUnderWhichItWaited(t *testing.T) {
 	q := newFourthQueue(t, Settings{Order: Order{MaxPriority: 9, DefaultPriority: 4}}, WorkRules{Retry: oneSecond})
-	want := []uint8{9, 8, 7, 4, 1}
+	want := []uint8{9, 8, 4, 1, 7} // They are exported line by line.
 	for _, p := range want {
 		q.do(q.message("", Terms{MessagePriority: Priority{Set: true, Value: p}}))
 	}

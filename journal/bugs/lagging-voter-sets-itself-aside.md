@@ -26,7 +26,7 @@ Only a mark that a member took counts as that proof. A mark that a node shows be
 
 A mark that a node took before it joined no longer exposes a disk that went back within the same run. The next frame from that peer replaces it.
 
-A frame of the lost run would still mislead if it reached the newcomer only after the voter had restarted and caught up, and the newcomer had joined. We have not staged that.
+A frame of the lost run still misled if it reached the newcomer only after it had joined. [That was mended later](late-frame-sets-a-voter-aside.md).
 
 ## Attack
 

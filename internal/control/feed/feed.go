@@ -252,6 +252,11 @@ func (c *Client) applyCluster(change *protocol.ClusterChange, whole bool) {
 	if change.Access != nil && change.Access.Version != old.Version {
 		next.Access = change.Access
 	}
+	if c.mesh.Cluster() == 0 {
+		for _, n := range change.Nodes {
+			c.mesh.NoteBootAtJoin(n.ID, n.Boot)
+		}
+	}
 	c.mesh.SetCluster(change.ID)
 	c.learn(change.Nodes)
 	c.watchVoters(old.Voters, next.Voters)

@@ -56,8 +56,10 @@ type health struct {
 	resting        bool
 	strangeAgainAt time.Duration
 	knewLostRun    bool // see Options.Admits
-	idle           bool // see idle.go
-	unusedBeats    int
+	// bootAtJoin is from NoteBootAtJoin. Only the run that joins can get a frame from before that, so it is not stored.
+	bootAtJoin  ident.Boot
+	idle        bool // see idle.go
+	unusedBeats int
 
 	since      time.Duration // when down last changed, or the node restarted
 	downAt     time.Duration

@@ -68,6 +68,13 @@ func (m *Mesh) LearnBoot(n ident.Node, boot ident.Boot) {
 	}
 }
 
+// NoteBootAtJoin takes the latest run of n that had registered when this node joined.
+func (m *Mesh) NoteBootAtJoin(n ident.Node, boot ident.Boot) {
+	if n != m.Self() {
+		m.link(n).bootAtJoin = boot
+	}
+}
+
 // CheckRun takes word from n of one of this disk's runs, and reports whether this run may
 // go on. If not, the node falls silent and Options.OnOldDisk follows.
 func (m *Mesh) CheckRun(n ident.Node, boot ident.Boot) bool { return m.check(n, boot, ident.Mark{}) }
@@ -90,6 +97,9 @@ func (m *Mesh) exchangeMarks(k *link, h *header) bool {
 		return h.cluster != 0 && mark.Position != 0 && m.opts.Disk.WentBackAfter(mark)
 	}
 	k.knewLostRun = k.knewLostRun || lost(h.echoMarks.highest) || lost(h.echoMarks.earlier) || lost(h.echoMarks.first)
+	if h.boot < k.bootAtJoin {
+		h.mark.Position = 0 // It was sent before this node joined: see blurMarks.
+	}
 	if k.marks.highest.Before(h.mark) {
 		if k.marks.highest.Since != h.mark.Since && k.marks.earlier.Since == 0 {
 			k.marks.earlier = k.marks.highest

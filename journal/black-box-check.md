@@ -149,7 +149,7 @@ The promises, and the rule that judges each, are [as listed](../test/blackbox/RE
 | finding | scene | outcome |
 |---|---|---|
 | **One old disk of five cost every queue.** The founder started first, on its first disk, with no anchor and only itself in `--join`. Four intact voters joined it, and set their metadata aside as diverged. Groups' numbers were used again, so **a new queue delivered another's messages** | `first-disk-no-anchor` | **Open** |
-| In three of those runs a node's event loop then spun for good. Its own session and its own queue's leader answered each other within one turn | the same | **Open.** Seen only after numbers were used again |
+| In three of those runs a node's event loop then spun for good. Its own session and its own queue's leader answered each other within one turn | the same | [Fixed later](bugs/session-argues-with-a-forgetful-leader.md) |
 | Where the real branch won, status stayed critical and named three working queues as unreachable. Both branches had had a leader in term 10 | `old-branch-no-anchor`, seed 1500 | **Open** |
 | **Putting the current disks back does not end the wait, though status advises it.** The run on the old disk leaves a later mark, in memory and with peers, so the current disk counts as old too. `proceed-without` then lost nothing | `current-disks-back` | **Open** |
 | The lab said that a node had not scrubbed its files, though status shows a pass just before the end. That node's clock had been 3,408 s ahead. `awaitScrub` probably took a pass with that date for its first, and no later one was after it | `chaos`, seed 7005 | **Open,** and probably the lab's error. The lab is unchanged |

@@ -272,6 +272,9 @@ func (s *session) update(from ident.Node, u *protocol.Update, deliveries *wire.R
 		return
 	}
 	current := s.heardFromLeader(from, u)
+	if asksForAnswered := u.Resend == s.round && u.Applied < s.applied; asksForAnswered {
+		return // They cannot be sent again, and every reply would bring the same demand.
+	}
 	if current {
 		s.noteTimeout(u)
 	}

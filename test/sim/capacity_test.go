@@ -27,12 +27,7 @@ func TestCramped(t *testing.T) {
 	runChosenSeeds(t, Cramped)
 }
 
-func TestGrowingDrains(t *testing.T) {
-	if *oneSeed < 0 && *seedRange == flag.Lookup("seeds").DefValue {
-		t.Skip("needs -flag seeds, since each seed is slow")
-	}
-	runChosenSeeds(t, GrowingDrains)
-}
+func TestGrowingDrains(t *testing.T) { runFewSeeds(t, GrowingDrains, 12) }
 
 const (
 	// A small disk has about 9 MiB free, and its alarm starts at 1.6.

@@ -29,6 +29,10 @@ type host struct {
 	scrapped, shelved bool
 	// older says that its binary knows only the first cluster version: see upgrade.go.
 	older bool
+	// bootedAt is when its kernel last started, or its disk came to another machine.
+	bootedAt time.Duration
+	// gainPPM is how fast its monotonic clock runs: see stock.go.
+	gainPPM int64
 	ailments
 }
 

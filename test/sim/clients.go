@@ -301,7 +301,7 @@ func (s *subscription) overhear(d broker.Delivery) {
 	if !ok || number >= len(c.messages) || !slices.Contains(c.messages[number].queues, q) {
 		return
 	}
-	if id := c.messages[number].id; q.fates[id].delivered && !d.Redelivered && c.Now() < d.Lease.End() {
+	if id := c.messages[number].id; q.fates[id].delivered && !d.Redelivered && s.leaseOf(d).lasts() {
 		c.failf("%s: %s could write message %d unflagged to a closed connection, after it was delivered", q.Name, s.node.name, id)
 	}
 }
@@ -314,14 +314,14 @@ func (s *subscription) checkLease(id uint32, d broker.Delivery) {
 		return
 	}
 	f := &q.fates[id]
-	if f.firstLease != nil && c.Now() < f.firstLease.End() {
+	if f.firstLease != nil && f.firstLease.lasts() {
 		c.failf("%s: message %d is delivered again, while its first delivery could still be written unflagged", q.Name, id)
 	}
 	if !d.Redelivered {
-		if f.delivered && c.Now() < d.Lease.End() {
+		if f.delivered && s.leaseOf(d).lasts() {
 			c.failf("%s: %s could write message %d unflagged, after it was delivered elsewhere", q.Name, s.node.name, id)
 		}
-		f.firstLease = &d.Lease
+		f.firstLease = s.leaseOf(d)
 	}
 	f.delivered = true
 }

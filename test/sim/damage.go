@@ -257,11 +257,11 @@ func (c *cluster) changeMachine() bool {
 		c.After(c.between(time.Second, 8*time.Second), func() {
 			if c.restorable(s) && c.crash(n, c.anyStop()) {
 				c.restore(s)
-				n.elsewhere = !n.elsewhere
+				n.elsewhere, n.bootedAt = !n.elsewhere, c.Now()
 			}
 		})
 	}
-	n.elsewhere = !n.elsewhere
+	n.elsewhere, n.bootedAt = !n.elsewhere, c.Now()
 	return true
 }
 

@@ -309,6 +309,7 @@ func (c *cluster) stopInOrder(n *node) {
 		}
 	}
 	if c.oneIn(2) { // The machine reboots too.
+		n.bootedAt = c.Now()
 		for _, cell := range n.cells {
 			clear(c.memory(cell))
 		}
@@ -457,10 +458,6 @@ func (c *cluster) fillDisk() bool {
 }
 
 func (c *cluster) jumpClock() bool {
-	n := pick(c, c.nodes...)
-	n.clockError = pick(c, time.Second, time.Minute, 24*time.Hour) * time.Duration(pick(c, -1, 1))
-	for _, cell := range n.cells {
-		cell.loop.WallOffset = n.clockError
-	}
+	pick(c, c.nodes...).setClock(c.anyClockError())
 	return true
 }

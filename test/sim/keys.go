@@ -113,7 +113,7 @@ func (c *cluster) checkPause(q *queue, id uint32, count int64) {
 		return
 	}
 	c.counts["pauses checked"]++
-	if waited := c.Now() - since; waited+clockGrain < q.work.pauseMin && !c.mayMisjudgeOutage(q, since) {
+	if waited := c.Now() - since; c.byFastestClock(waited)+clockGrain < q.work.pauseMin && !c.mayMisjudgeOutage(q, since) {
 		c.failf("%s: message %d was retried after %v, of a pause of %v", q.Name, id, waited, q.work.pauseMin)
 	}
 }

@@ -65,10 +65,9 @@ type account struct {
 	reached map[ident.Replica]uint64
 	// replicas are those of each node's latest run.
 	replicas map[ident.Replica]*multiraft.Replica
-	// informed are the replicas that have known a leader in their latest run. coldStartAt is the
-	// last time that a leader was elected by copies that had not, and so could not know the queue's time.
-	informed    map[ident.Replica]bool
-	coldStartAt time.Duration
+	// informed are the replicas that have known a leader in their latest run.
+	informed map[ident.Replica]bool
+	coldStart
 	// owed is what the learner must have, if the change in flight promotes one.
 	owed    uint64
 	addedAt map[ident.Replica]uint64
@@ -346,15 +345,16 @@ func (w *watcher) check() {
 				c.counts["reserves elected"]++
 			}
 			if w.startsCold() {
-				a.coldStartAt = c.Now()
+				a.coldStart.begin(g.Term())
 			}
 			c.tell("  group %d: %s leads in term %d", g.GroupID(), w.node.name, g.Term())
 			w.event("elected")
 		default:
 			w.failf("leads in term %d, as replica %d did", g.Term(), a.leaders[g.Term()])
 		}
+		w.watchColdStart()
 	}
-	if g.Leader() != 0 {
+	if !a.informed[g.ID()] && w.knowsALiveLeader() {
 		a.informed[g.ID()] = true
 	}
 	if was := w.changing; g.Changing() != was {
@@ -365,6 +365,12 @@ func (w *watcher) check() {
 			w.event("proposed")
 		}
 	}
+}
+
+// knowsALiveLeader leaves out a leader that the copy only remembers from before a restart of both.
+func (w *watcher) knowsALiveLeader() bool {
+	d, leader := w.c.disks[w.group.Leader()], w.account.replicas[w.account.leaders[w.group.Term()]]
+	return d != nil && d.node.running() && leader != nil && leader.Leading()
 }
 
 // startsCold reports whether a new leader, and some other copy that may have elected it, have known no leader since they started.

@@ -172,42 +172,7 @@ func (c *cluster) checkDelay(q *queue, id uint32) {
 		return
 	}
 	sent := q.Publishes[id].Sent
-	if waited := c.Now() - sent; waited+clockGrain < q.delay && !c.mayMisjudgeOutage(q, sent) {
+	if waited := c.Now() - sent; c.byFastestClock(waited)+clockGrain < q.delay && !c.mayMisjudgeOutage(q, sent) {
 		c.failf("%s: message %d came after %v, of a delay of %v", q.Name, id, waited, q.delay)
 	}
-}
-
-// clockGrain allows for a queue's time being in whole milliseconds.
-const clockGrain = 2 * time.Millisecond
-
-// mayMisjudgeOutage reports whether wrong clocks may since have shortened a wait.
-// Only wall clocks can tell how long all of a queue's copies in reach were down.
-func (c *cluster) mayMisjudgeOutage(q *queue, since time.Duration) bool {
-	restarted, wrongClock := func(n *node) bool { return n.startedAt > since }, func(n *node) bool { return n.clockError != 0 }
-	return c.startedColdSince(q.entrance, since) && c.countHolders(q.entrance, restarted) >= 2 && c.countHolders(q.entrance, wrongClock) >= 2
-}
-
-// startedColdSince reports whether a queue has since had a leader that was elected by copies which had all just started.
-func (c *cluster) startedColdSince(queue string, since time.Duration) bool {
-	for _, a := range c.ledger.groups {
-		if a.name == queue && a.coldStartAt > since {
-			return true
-		}
-	}
-	return false
-}
-
-// countHolders counts the matching nodes that have ever had a copy of a queue.
-func (c *cluster) countHolders(queue string, match func(*node) bool) int {
-	found := map[*node]bool{}
-	for _, a := range c.ledger.groups {
-		for _, config := range a.configs {
-			for _, m := range config.Members {
-				if n := c.disks[m.Node].node; a.name == queue && match(n) {
-					found[n] = true
-				}
-			}
-		}
-	}
-	return len(found)
 }

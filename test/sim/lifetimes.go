@@ -148,7 +148,7 @@ func (l *lifetime) expiries() {
 		l.declare(next)
 	}
 	check := func(next func()) {
-		if unused := c.Now() - usedAt; unused < expires {
+		if unused := c.Now() - usedAt; c.byFastestClock(unused) < expires {
 			c.failf("%s expired after %v, of %v", l.declaration.Name, unused, expires)
 		}
 		next()

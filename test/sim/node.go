@@ -124,12 +124,14 @@ func (c *cluster) startCell(n *node) {
 	}
 	n.disk.SetFlaky(func(op memdisk.Op) error { return c.diskError(n, op) })
 	p := &process{loop: c.NewLoop(), ranOlder: n.older}
+	uptime := c.startClocks(n, p.loop)
 	n.process, p.port = p, c.net.Listen(p.loop, n.addr)
 	p.loop.WallOffset = n.clockError
 	p.loop.WorkDelay = func() time.Duration { return c.workDelay(n) }
 	p.loop.AfterTurn = func() { c.afterTurn(p) }
 
 	config := c.configOf(n)
+	config.Uptime = uptime
 	config.Observe = func(g *multiraft.Replica, m multiraft.Machine) multiraft.Machine { return c.watch(n, g, m) }
 	config.OnStart = func() {
 		p.started, p.port.Receiver, n.asideUnsynced, n.suspicion = true, p.Mesh, false, wal.Suspicion{}
@@ -185,6 +187,9 @@ func (c *cluster) anchor(n *node) *memnet.Anchor {
 		c.anchors[machine] = memnet.NewAnchor()
 		if !c.anchored {
 			c.anchors[machine].Marks = nil
+		}
+		if c.isStock() {
+			c.anchors[machine].Receipts = nil
 		}
 	}
 	return c.anchors[machine]
@@ -287,6 +292,7 @@ func (c *cluster) killCell(n *node) {
 
 // cutPower makes a machine vanish without a word.
 func (c *cluster) cutPower(n *node) {
+	n.bootedAt = c.Now()
 	for _, cell := range n.cells {
 		c.halt(cell)
 		cell.lostPower = true

@@ -134,14 +134,21 @@ func (c *cluster) replacedTargets(name string) {
 // An absence lasts from when a client asks to unbind a queue until it hears that the queue is bound again.
 type absence struct{ from, until time.Duration }
 
-// lateViolations lets a letter be out of order only if it never came unflagged, and was on its way during
-// an absence of the queue, so that it can have been inherited. Every other rule holds for all letters.
+func (q *queue) noteLogged(id uint32, now time.Duration) {
+	q.fates[id].loggedAt, q.fates[id].loggedLate = now, id < q.loggedEnd
+	q.loggedEnd = max(q.loggedEnd, id+1)
+}
+
+// lateViolations lets a letter be out of order only if it never came unflagged, reached the queue out of order, and was on its
+// way there during an absence of the queue, so that it can have been inherited. Every other rule holds for all letters.
 func (q *queue) lateViolations() []history.Violation {
 	found := slices.DeleteFunc(q.Check(), func(v history.Violation) bool { return v.Rule == history.Reordered || v.Rule == history.Overtaken })
 	isOnTime := map[uint32]bool{}
 	for _, d := range q.Deliveries {
-		mayBeInherited := int(d.Message) < len(q.Publishes) &&
-			slices.ContainsFunc(q.absences, func(a absence) bool { return q.Publishes[d.Message].Sent <= a.until && a.from <= d.At })
+		mayBeInherited := int(d.Message) < len(q.Publishes) && q.fates[d.Message].loggedLate &&
+			slices.ContainsFunc(q.absences, func(a absence) bool {
+				return q.Publishes[d.Message].Sent <= a.until && a.from <= q.fates[d.Message].loggedAt
+			})
 		isOnTime[d.Message] = isOnTime[d.Message] || !d.Redelivered || !mayBeInherited
 	}
 	return append(found, q.checkOnly(func(id uint32) bool { return isOnTime[id] })...)

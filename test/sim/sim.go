@@ -31,6 +31,8 @@
 //	go test ./test/sim -run Convoys -seeds=0:10000   quiet queues that keep moving together (convoys.go)
 //	go test ./test/sim -run Upgrade -seeds=0:10000   two releases in one storm, and then priorities and delays (upgrade.go)
 //	go test ./test/sim -run TestZones -seeds=0:10000 three zones some way apart, which fail as a whole too (zones.go)
+//	go test ./test/sim -run WrongClocks -seeds=0:10000  delays, while wall clocks jump and all copies restart (clocks.go)
+//	go test ./test/sim -run Stock -seeds=0:10000     many of those storms, with drifting clocks and the default flags (stock.go)
 package sim
 
 import (

@@ -57,8 +57,9 @@ type queue struct {
 	// priorities has that of each publish, if the queue honours them.
 	priorities []uint8
 	// work is set if it has delayed retry or order by key, whose order checkWork judges.
-	work    *workRules
-	binding struct {
+	work      *workRules
+	loggedEnd uint32 // one more than the highest ID in its own log
+	binding   struct {
 		absent, changing bool
 		since            time.Duration
 	}
@@ -68,7 +69,10 @@ type fate struct {
 	saved, acked, rejected bool
 	letter                 uint32 // its ID in the target, if it was rejected
 	delivered              bool
-	firstLease             *broker.Lease // of its unflagged delivery
+	firstLease             *lease // of its unflagged delivery
+	// loggedAt is when the queue's own log last took it. loggedLate says that the log had it, or a later message, already.
+	loggedAt   time.Duration
+	loggedLate bool
 }
 
 // identify returns a delivered message's ID, or one beyond all that were sent.
@@ -116,6 +120,9 @@ func (c *cluster) noteSaved(name string, entry []byte) {
 		for _, q := range c.messages[number].queues {
 			if q.entrance == name {
 				q.fates[c.messages[number].id].saved = true
+			}
+			if q.Name == name {
+				q.noteLogged(c.messages[number].id, c.Now())
 			}
 		}
 	}

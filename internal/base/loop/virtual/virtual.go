@@ -51,9 +51,30 @@ func (w *World) RunUntil(limit time.Duration, done func() bool) bool {
 	return true
 }
 
+// Clock is a monotonic clock. The zero Clock is the world's.
+type Clock struct {
+	// Origin is the world's time at which it read zero.
+	Origin time.Duration
+	// GainPPM is how much faster than the world's it runs, in parts per million.
+	GainPPM int64
+}
+
+// At returns its reading at one of the world's times.
+func (c Clock) At(now time.Duration) time.Duration {
+	elapsed := now - c.Origin
+	return elapsed + time.Duration(float64(elapsed)*float64(c.GainPPM)/1e6)
+}
+
+// worldSpan returns how long the clock takes to advance by d. It is positive if d is.
+func (c Clock) worldSpan(d time.Duration) time.Duration {
+	return d - time.Duration(float64(d)*float64(c.GainPPM)/float64(1e6+c.GainPPM))
+}
+
 // Loop is a loop.Loop in a World. Tests may call into the code that runs on it
 // directly; what that defers runs when time next passes.
 type Loop struct {
+	// Clock is what Now and the timers go by. Set it before the loop is used.
+	Clock Clock
 	// WallOffset is how wrong this loop's calendar is.
 	WallOffset time.Duration
 	// WorkDelay says how long work given to Go takes. The work happens at the
@@ -95,7 +116,7 @@ func (l *Loop) Resume() {
 func (l *Loop) Kill() { l.killed = true }
 
 // Now implements loop.Loop.
-func (l *Loop) Now() time.Duration { return l.world.now }
+func (l *Loop) Now() time.Duration { return l.Clock.At(l.world.now) }
 
 // Wall implements loop.Loop.
 func (l *Loop) Wall() time.Time { return epoch.Add(l.world.now + l.WallOffset) }
@@ -132,11 +153,11 @@ func (l *Loop) Finally(f func()) {
 // After implements loop.Loop.
 func (l *Loop) After(d time.Duration, f func()) *loop.Timer {
 	d = max(d, time.Microsecond)
-	l.wakeIn(d)
-	return l.timers.Add(l.world.now+d, f)
+	l.wakeIn(l.Clock.worldSpan(d))
+	return l.timers.Add(l.Now()+d, f)
 }
 
-// Within implements loop.Loop. All loops have one clock here, so rounding would make nodes act together.
+// Within implements loop.Loop. Most loops have one clock here, so rounding would make nodes act together.
 func (l *Loop) Within(d time.Duration, f func()) { l.After(d, f) }
 
 // Go implements loop.Loop.
@@ -172,13 +193,13 @@ func (l *Loop) takeTurn() {
 	for _, f := range events {
 		f()
 	}
-	l.timers.Fire(l.world.now)
+	l.timers.Fire(l.Now())
 	l.turn.Finish()
 	l.inTurn = false
 	if l.AfterTurn != nil {
 		l.AfterTurn()
 	}
 	if due, ok := l.timers.Next(); ok {
-		l.wakeIn(due - l.world.now)
+		l.wakeIn(l.Clock.worldSpan(due - l.Now()))
 	}
 }

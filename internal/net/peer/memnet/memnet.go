@@ -190,7 +190,7 @@ func (n *Net) Memory(addr string) Memory {
 
 // Anchor is a machine's trust.Anchor.
 type Anchor struct {
-	// Marks may be nil, and none is then kept.
+	// Marks or Receipts may be nil, and none is then kept.
 	Marks    Memory
 	Receipts map[ident.Node]trust.Receipt
 	// Err, if set, is returned by every call that can fail.
@@ -214,7 +214,7 @@ func (a *Anchor) StoreMark(n ident.Node, mark ident.Mark) {
 
 // StoreReceipt implements trust.Anchor.
 func (a *Anchor) StoreReceipt(n ident.Node, r trust.Receipt) error {
-	if a.Err == nil {
+	if a.Receipts != nil && a.Err == nil {
 		a.Receipts[n] = r
 	}
 	return a.Err

@@ -1,0 +1,7 @@
+package sim
+
+import "testing"
+
+func TestStockMachines(t *testing.T) { runChosenSeeds(t, Stock) }
+
+func TestWrongClocks(t *testing.T) { runFewSeeds(t, WrongClocks, 20) }

@@ -46,6 +46,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [refusals-use-up-a-workers-attempts](refusals-use-up-a-workers-attempts.md) | A closed vhost, an import or a lost permission used up the attempts of a worker's jobs |
 | [half-taken-parcels-stall-a-full-disk](half-taken-parcels-stall-a-full-disk.md) | With a few MiB free, a retry loop can stop although its messages would fit |
 | [retries-stall-a-full-vhost](retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
+| [fast-follower-ends-a-ttl-early](fast-follower-ends-a-ttl-early.md) | After a long silence, an election ended a new message's TTL early |
+| [late-frame-sets-a-voter-aside](late-frame-sets-a-voter-aside.md) | A late frame from a lost run made a sound voter set all its files aside |
+| [session-argues-with-a-forgetful-leader](session-argues-with-a-forgetful-leader.md) | A node's loop spun for good when its queue had forgotten its commands |
 | [collector-finds-a-freed-object](collector-finds-a-freed-object.md) | Go's collector ended a failing test with "found pointer to free object" |
 | [follow-lets-queues-expire-when-a-node-hangs](follow-lets-queues-expire-when-a-node-hangs.md) | `migrate --follow` let a queue expire when the first listed node hung |
 | [console-hides-letters-and-caveats](console-hides-letters-and-caveats.md) | The console leaves waiting letters out of a delete, and hides that a policy was narrowed |

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
@@ -32,7 +33,8 @@ const (
 // Entries do not tell it how: the last may be hours old, and have arrived a moment
 // ago in a snapshot. So each copy of a queue that is [queue.Queue.Timed] asks the
 // others for the time, and then keeps its own offset. A reading that has travelled
-// is behind by its delay, which makes waits longer and never shorter.
+// is behind by its delay, which makes waits longer and never shorter. One that has run by a
+// copy's own clock may be ahead, so each later entry takes off what it can have gained.
 //
 // Wall clocks are used only when no copy in reach has had the time from a leader since it started or caught up.
 // They then say how long ago the last entry was. That span begins by the latest of the copies'
@@ -44,6 +46,8 @@ type clock struct {
 	// lower bound, from the entries applied.
 	offset   time.Duration
 	accuracy protocol.Accuracy
+	// asOfMillis is the latest of the queue's times at which the reading is known not to have been ahead.
+	asOfMillis int64
 	// term is that of the leader whose clock this follows.
 	// Invariant: it is at least that of the state's Clock.
 	term    uint64
@@ -61,6 +65,15 @@ func (c *clock) offsetOf(millis int64) time.Duration {
 	return time.Duration(millis)*time.Millisecond - c.loopNow()
 }
 
+// mostGained is how far a reading that was right at some time can have been ahead when the last entry was made.
+// What it gains after that shortens a wait only in proportion, as the leader's own clock may.
+func (c *clock) mostGained(asOfMillis int64) time.Duration {
+	return time.Duration(max(c.copy.state().NowMillis()-asOfMillis, 0)) * (time.Millisecond / driftParts)
+}
+
+// isSource reports whether the queue's time is this clock's.
+func (c *clock) isSource() bool { return c.copy.leader != nil && c.copy.leader.takeover.done }
+
 // applied follows a change of the state.
 func (c *clock) applied() {
 	state := c.copy.state()
@@ -68,10 +81,13 @@ func (c *clock) applied() {
 	if term := state.Clock().Term; term > c.term || !c.started {
 		// That leader may have started behind our reading. If we kept it, the
 		// queue's time would jump ahead when we came to lead.
-		c.term, c.offset, c.started = term, lowerBound, true
+		c.term, c.offset, c.asOfMillis, c.started = term, lowerBound, state.NowMillis(), true
 		c.accuracy, c.askAt = min(c.accuracy, protocol.Behind), min(c.askAt, c.loopNow()+retryAfter)
 	}
-	c.offset = max(c.offset, lowerBound)
+	if !c.isSource() {
+		c.offset -= c.mostGained(c.asOfMillis)
+	}
+	c.offset, c.asOfMillis = max(c.offset, lowerBound), max(c.asOfMillis, state.NowMillis())
 	if c.accuracy == protocol.Guessed && c.following() {
 		c.accuracy = protocol.Behind
 	}
@@ -115,6 +131,9 @@ func (c *clock) tell(nodes []ident.Node, asks bool) {
 	h := c.copy.host
 	t := protocol.Time{NowMillis: c.nowMillis(), WallMillis: h.loop.Wall().UnixMilli(), Term: c.term, Accuracy: c.accuracy, Asks: asks}
 	t.Boot, t.UptimeMillis = h.options.Uptime.Boot, (h.options.Uptime.AtStart + c.loopNow()).Milliseconds()
+	if active := h.options.Version; active != nil && active() >= version.Fourth && !c.isSource() {
+		t.AgeMillis = t.NowMillis - c.asOfMillis
+	}
 	for _, n := range nodes {
 		h.mesh.Send(n, peer.ToQueue, t.Append(h.begin(protocol.KindTime, c.copy.id, queue.Epoch{})))
 	}
@@ -135,8 +154,14 @@ func (c *clock) receive(from ident.Node, t protocol.Time) {
 		l.stepSoon()
 	case t.Accuracy != protocol.Exact || t.Term < c.term:
 	case c.accuracy != protocol.Exact || t.Term > c.term || from == c.copy.group.Leader():
-		c.set(c.offsetOf(t.NowMillis), t.Term)
+		c.set(c.offsetBy(t), t.Term)
+		c.asOfMillis = max(t.NowMillis-t.AgeMillis, c.copy.state().NowMillis())
 	}
+}
+
+// offsetBy is the offset that another copy's reading gives. That copy may lack entries which this one has.
+func (c *clock) offsetBy(t protocol.Time) time.Duration {
+	return c.offsetOf(t.NowMillis) - c.mostGained(t.NowMillis-t.AgeMillis)
 }
 
 func (c *clock) set(offset time.Duration, term uint64) {
@@ -234,7 +259,7 @@ func (c *clock) beginTakeover() takeover {
 // hear keeps the most accurate reading, and of those the least behind.
 func (t *takeover) hear(from ident.Node, r protocol.Time) {
 	t.awaited = slices.DeleteFunc(t.awaited, func(n ident.Node) bool { return n == from })
-	switch offset := t.clock.offsetOf(r.NowMillis); {
+	switch offset := t.clock.offsetBy(r); {
 	case r.Term < t.clock.term || r.Accuracy < t.accuracy:
 	case r.Accuracy > t.accuracy:
 		t.offset, t.accuracy = offset, r.Accuracy
@@ -270,6 +295,7 @@ func (t *takeover) finish(term uint64) bool {
 	}
 	t.done, t.awaited = true, nil
 	c.set(t.offset, term)
+	c.asOfMillis = c.nowMillis()
 	if state.Timed() {
 		c.tell(c.others(), true)
 	}

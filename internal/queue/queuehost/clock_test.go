@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -191,6 +192,64 @@ func TestANewLeaderWaitsForSlowReadingsAfterARestartOfAll(t *testing.T) {
 	w.nodes[2].loop.Resume()
 	w.await("the expiry", 2*time.Hour, func() bool { return w.stats().Ready == 0 })
 	if took := w.Now() - sent; took < ttl || took > ttl+time.Second {
+		t.Errorf("it expired after %v", took)
+	}
+}
+
+// The followers read the queue's time before it fell idle, and their clocks have gained seconds since.
+// The leader confirms one more message, and dies before they can ask again.
+func TestAnOldReadingOfAFastClockEndsNoTTLEarly(t *testing.T) {
+	for name, restarts := range map[string]bool{"the new leader's own reading": false, "that of a copy which lags": true} {
+		t.Run(name, func(t *testing.T) {
+			const ttl = 10 * time.Second
+			w := emptyWorld(t, 1, queue.Settings{})
+			w.nodes[0].loop.Clock.GainPPM = -999
+			w.nodes[2].host.options.Version = func() version.Number { return version.Fourth }
+			w.found()
+			publish := func(ttl time.Duration) {
+				w.nodes[3].queue.Publish(nil, 0, queue.Terms{TTLMillis: queue.LimitOf(ttl.Milliseconds())}, new(publisher), 0)
+				w.RunFor(100 * ms)
+			}
+			publish(time.Hour)
+			for _, n := range w.nodes[:3] {
+				n.loop.Post(n.catchUp)
+			}
+			w.RunFor(time.Hour)
+			w.cut["n1"], w.cut["n2"] = true, true
+			w.nodes[2].loop.Pause()
+			sent := w.Now()
+			publish(ttl)
+			w.nodes[0].kill()
+			if restarts {
+				w.nodes[1].kill()
+				w.nodes[1].restart()
+			}
+			w.nodes[1].catchUp()
+			clear(w.cut)
+			w.nodes[2].loop.Resume()
+			w.RunFor(time.Second)
+			w.elect(w.nodes[1])
+			w.await("the expiry", time.Minute, func() bool { return w.stats().Ready == 0 })
+			if took := w.Now() - sent; took < ttl || took > ttl+time.Second {
+				t.Errorf("it expired after %v", took)
+			}
+		})
+	}
+}
+
+// No entry follows the message's own, so no reading has cause to be put back.
+func TestAnElectionAfterALongSilenceMakesNoTTLLate(t *testing.T) {
+	const ttl = time.Hour
+	w := newWorld(t, 1, queue.Settings{})
+	w.nodes[3].queue.Publish(nil, 0, queue.Terms{TTLMillis: queue.LimitOf(ttl.Milliseconds())}, new(publisher), 0)
+	sent := w.Now()
+	w.RunFor(10 * ms)
+	w.nodes[1].loop.Post(w.nodes[1].catchUp)
+	w.RunFor(ttl - time.Minute)
+	w.nodes[0].kill()
+	w.elect(w.nodes[1])
+	w.await("the expiry", time.Hour, func() bool { return w.stats().Ready == 0 })
+	if took := w.Now() - sent; took < ttl || took > ttl+100*ms {
 		t.Errorf("it expired after %v", took)
 	}
 }

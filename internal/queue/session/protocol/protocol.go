@@ -296,6 +296,8 @@ type Time struct {
 	// UptimeMillis is how long ago the sender's machine had its Boot. Both are zero if it does not know.
 	Boot         uint64
 	UptimeMillis int64
+	// AgeMillis is for how long the reading has run by the sender's clock alone. It is sent from version.Fourth on.
+	AgeMillis int64
 }
 
 // Accuracy says where a reading comes from. Greater is better.
@@ -311,12 +313,20 @@ const (
 // Append encodes t.
 func (t Time) Append(b []byte) []byte {
 	b = wire.Bool(append(wire.Uint(wire.Int(wire.Int(b, t.NowMillis), t.WallMillis), t.Term), byte(t.Accuracy)), t.Asks)
-	return wire.Int(wire.Uint(b, t.Boot), t.UptimeMillis)
+	b = wire.Int(wire.Uint(b, t.Boot), t.UptimeMillis)
+	if t.AgeMillis != 0 {
+		b = wire.Int(b, t.AgeMillis)
+	}
+	return b
 }
 
 // ReadTime decodes what Append wrote.
 func ReadTime(r *wire.Reader) Time {
-	return Time{r.Int(), r.Int(), r.Uint(), Accuracy(r.Byte()), r.Bool(), r.Uint(), r.Int()}
+	t := Time{r.Int(), r.Int(), r.Uint(), Accuracy(r.Byte()), r.Bool(), r.Uint(), r.Int(), 0}
+	if r.Len() > 0 {
+		t.AgeMillis = r.Int()
+	}
+	return t
 }
 
 // Peek asks for Counts.

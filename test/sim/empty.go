@@ -45,7 +45,7 @@ func (s tally) checkEmpty(c *cluster) {
 		return
 	}
 	c.counts["empty gets judged"]++
-	state := &s.account.state
+	state := s.account.state
 	now := state.Stats()
 	arrived, mayHaveReturned := int(now.Published-s.stats.Published), s.stats.Unacked+int(now.Delivered-s.stats.Delivered)
 	setAside, resumed := int(now.Extra.Paused+now.Extra.Parked), max(int(s.stats.Extra.Paused)-int(now.Extra.Paused), 0)

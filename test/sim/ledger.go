@@ -60,7 +60,9 @@ type account struct {
 	configs []member.Config // from version 1
 	commits []commit
 	// state has applied every committed entry of a queue's group.
-	state machine.Queue
+	state *machine.Queue
+	// missesEntries says that state lacks what a lone copy has applied without a sync.
+	missesEntries bool
 	// reached is the end of each replica's log, at its furthest, while it lacked no body that it had yet to fetch.
 	reached map[ident.Replica]uint64
 	// replicas are those of each node's latest run.
@@ -111,7 +113,7 @@ func (c *cluster) watch(n *node, g *multiraft.Replica, m multiraft.Machine) mult
 		a = &account{
 			leaders: map[uint64]ident.Replica{}, entries: map[uint64]uint32{}, states: map[uint64]uint32{},
 			reached: map[ident.Replica]uint64{}, addedAt: map[ident.Replica]uint64{}, replicas: map[ident.Replica]*multiraft.Replica{},
-			informed: map[ident.Replica]bool{},
+			informed: map[ident.Replica]bool{}, state: new(machine.Queue),
 		}
 		c.groups[g.GroupID()] = a
 	}
@@ -151,6 +153,7 @@ func (w *watcher) Restore(state any) {
 func (w *watcher) Apply(index uint64, data []byte) {
 	w.checkConfig()
 	if w.commitsUnsynced() {
+		w.account.missesEntries = true
 		w.Machine.Apply(index, data)
 		return
 	}
@@ -184,6 +187,17 @@ func (w *watcher) commitsUnsynced() bool {
 	return w.node.Queues.Volatile(w.group.GroupID()) && len(w.group.Config().Members) == 1
 }
 
+// adoptUnsynced precedes a new synced entry, which makes the unsynced ones before it final.
+func (w *watcher) adoptUnsynced() {
+	if a := w.account; a.missesEntries {
+		_, encode := w.Snapshot()
+		snapshot, _, _ := encode()
+		state, err := machine.Restore(snapshot)
+		w.c.must(err)
+		a.state, a.missesEntries = state, false
+	}
+}
+
 // committed takes an entry that no copy has applied before.
 func (w *watcher) committed(index uint64, data []byte) {
 	c, a := w.c, w.account
@@ -197,6 +211,7 @@ func (w *watcher) committed(index uint64, data []byte) {
 	if w.group.GroupID() != ident.MetaGroup {
 		c.noteSaved(w.group.Label().Name, data)
 		w.checkVersion(index, data)
+		w.adoptUnsynced()
 		c.must(a.state.Apply(index, data))
 		return
 	}

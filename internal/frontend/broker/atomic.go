@@ -50,6 +50,8 @@ type atomicCommit struct {
 	// partial is set before step 1 if one command cannot hold the transaction, by its size or the cluster's version.
 	// Step 1 then stores the letters, step 2 has only the settlements, and this is the error if either fails.
 	partial *amqp.Error
+	// isWide says that only the addresses do not fit. Step 1 is as usual, so that a refusal has no effect, and is then repeated with partial set.
+	isWide bool
 	// hasPublished says that step 1 has begun.
 	hasPublished bool
 	// refusals counts the earlier tries that a target has failed.
@@ -146,6 +148,10 @@ func (a *atomicCommit) advance() {
 		a.awaitsPublishes = true
 	case a.settled[0].Lost() == session.ErrGone:
 		a.Confirm(0, session.ErrGone)
+	case a.isWide && a.partial == nil:
+		letters := a.takeLetters()
+		a.partial, ch.tx.unanswered = errTooLarge, len(letters)+1
+		ch.tx.publish(ch, letters)
 	default:
 		session.Commit(a.settled, a.results(), a)
 	}
@@ -249,6 +255,19 @@ func (a *atomicCommit) end(err *amqp.Error) {
 		return
 	}
 	a.withdraw(func() { ch.tx.end(ch, err) })
+}
+
+// takeLetters returns the letters that queues expect, for the gateway to store them itself. The queues keep their room until the commit ends.
+func (a *atomicCommit) takeLetters() []letter {
+	a.giveRoomBack(false)
+	tx := a.ch.tx
+	letters, answer := a.unfinishedLetters(), tx.done
+	for i := range letters {
+		letters[i].terms.Options |= queue.IsResult
+	}
+	a.letters, a.room.charged = nil, storedSize{}
+	tx.done = func(err *amqp.Error) { a.withdrawFrom(leftQueues{}, func() { answer(err) }) }
+	return letters
 }
 
 // withdraw undoes step 1.

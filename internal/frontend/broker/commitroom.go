@@ -56,7 +56,7 @@ func (a *atomicCommit) takeRoom(need commitSize, goOn func()) {
 	case exceedsVHost:
 		a.end(hadNoEffect("its messages would take %d bytes, which is more than vhost '%s' may store (%w)", need.stored.bytes, vhost.VHost, health.MaxStoredBytes))
 	case need.messageBytes+need.addressBytes > b.atomicBytesMax():
-		a.partial = errTooLarge
+		a.isWide = true
 		a.ch.warnOfSize()
 		goOn()
 	case unpaidBytes <= 0 || room.addresses.Take(unpaidBytes):

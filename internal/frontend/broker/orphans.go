@@ -4,9 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/backoff"
-	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
@@ -47,21 +45,15 @@ func (a *atomicCommit) failOrWait() {
 }
 
 // goOnWithoutSource follows a step 2 that has found the source deleted. If no other is left, the gateway
-// stores the letters itself. Their queues keep the room for them until then.
+// stores the letters itself.
 func (a *atomicCommit) goOnWithoutSource() {
 	ch, tx := a.ch, a.ch.tx
 	if !a.hasOnlyOrphans() || ch.closed.begun {
 		a.withdraw(a.startOver)
 		return
 	}
-	a.giveRoomBack(false)
-	letters, answer := a.unfinishedLetters(), tx.done
-	for i := range letters {
-		letters[i].terms.Options |= queue.IsResult
-	}
-	tx.done = func(err *amqp.Error) { a.withdrawFrom(leftQueues{}, func() { answer(err) }) }
 	ch.publisher.atomic = nil
-	tx.rehearse(ch, letters)
+	tx.rehearse(ch, a.takeLetters())
 }
 
 // startOver commits anew, once step 1 has been undone.

@@ -30,6 +30,8 @@ type letter struct {
 	imported bool
 	// foundFull says that its terms have RefuseIfFull, and that its queue has refused it for that reason.
 	foundFull bool
+	// mayOutliveExchange says that it was published in a transaction, to an auto-delete exchange with only temporary queues.
+	mayOutliveExchange bool
 	// topicRefusal is set if the user's topic permission does not cover the letter's keys. It holds
 	// only if the exchange is of the type topic, which is not known for certain until it is routed.
 	topicRefusal *amqp.Error
@@ -340,7 +342,8 @@ func (pb *publisher) route(l *letter, seq uint64, k *brake, route *letterRoute) 
 	if err == nil && r.entrance != nil {
 		err = l.refusalAt(r.entrance)
 	}
-	if err == nil && r.hasBegun && (r.entrance == nil || r.entrance.Exchange.Internal) {
+	isMissing, isInternal := r.entrance == nil && !l.mayOutliveExchange, r.entrance != nil && r.entrance.Exchange.Internal
+	if err == nil && r.hasBegun && (isMissing || isInternal) {
 		pb.client.refuse(view(exchange), r.entrance != nil)
 		return false
 	}

@@ -29,6 +29,8 @@ type scout struct {
 	isLeasing, isStopped bool
 	// queues has the group of each name that it has met. That is zero if there is no such queue, or if it is temporary.
 	queues map[string]ident.Group
+	// subscribers are the queues that letters have reached through auto-delete exchanges.
+	subscribers map[string]bool
 	// unknown are the names whose records it has yet to ask for.
 	unknown []string
 	// doubts has the time at which it met each name about which the metadata has yet to answer.
@@ -49,6 +51,33 @@ func (ch *Channel) newScout() *scout {
 func (s *scout) stop() {
 	if s != nil {
 		s.isStopped = true
+		s.reviewSubscribers()
+	}
+}
+
+// noteSubscribers follows the walk of a letter.
+func (s *scout) noteSubscribers(l *letter, route *routing.Route) {
+	x := s.entrance
+	if s.wanted != "" || x == nil || !x.Exchange.AutoDelete || x.Exchange.Internal || x.Router.(*router).HasAlternate || route.ByName {
+		return
+	}
+	if l.mayOutliveExchange = true; s.subscribers == nil {
+		s.subscribers = map[string]bool{}
+	}
+	for _, t := range route.Queues {
+		s.subscribers[t.Name] = true
+	}
+}
+
+// reviewSubscribers has every letter need its exchange again, unless all those queues have proved temporary.
+func (s *scout) reviewSubscribers() {
+	for name := range s.subscribers {
+		if s.queues[name] != 0 {
+			for i := range s.tx.letters {
+				s.tx.letters[i].mayOutliveExchange = false
+			}
+			return
+		}
 	}
 }
 
@@ -105,6 +134,7 @@ func (s *scout) routeNext() {
 	route, moreKeys := routing.Route{ByName: true}, l.moreKeys()
 	if s.wanted = ""; len(exchange) > 0 {
 		s.walk(seq, view(exchange), view(key), moreKeys, header, &route)
+		s.noteSubscribers(l, &route)
 		s.entrance = nil // An open transaction must not keep a deleted exchange's bindings in memory.
 	}
 	if s.brake.noteWork(route.Steps + (len(route.Queues)+len(moreKeys))*keySteps); s.wanted != "" {

@@ -76,3 +76,36 @@ func TestAnAnswerBetweenAnUnroutableResultAndItsCommitFailsNothing(t *testing.T)
 	a.do(a.TxCommit)
 	r.wantQueue("out", "1", "2")
 }
+
+// With an alternate exchange the message would still have had a queue, so it must not be dropped.
+func TestASubscriberThatTakesItsExchangeWithItFailsNoCommit(t *testing.T) {
+	for _, args := range []amqp.Table{nil, {"alternate-exchange": "amq.fanout"}} {
+		r := newRig(t)
+		a, subscriber := newBiller(r, nil, "1"), r.connect(0)
+		subscriber.ok(subscriber.exchange(ExchangeDeclare{Name: "news", Type: "fanout", AutoDelete: true, Args: args}))
+		subscriber.mustDeclare(QueueDeclare{Name: "events", AutoDelete: true})
+		subscriber.ok(subscriber.bind(Binding{Source: "news", Destination: "events"}))
+		a.bill("out")
+		a.sendLoosely("news", "")
+		r.settle()
+		subscriber.ok(refusal(subscriber.delete("events", false, false)))
+		if err := a.try(a.TxCommit); args != nil {
+			wantRefusal(t, err, "404 no exchange")
+		} else {
+			a.ok(err)
+			r.wantQueue("out", "1")
+		}
+	}
+}
+
+func TestADeletedAutoDeleteExchangeFailsACommitForADurableQueue(t *testing.T) {
+	r := newRig(t)
+	a, janitor := newBiller(r, nil, "1"), r.connect(0)
+	janitor.ok(janitor.exchange(ExchangeDeclare{Name: "news", Type: "fanout", AutoDelete: true}))
+	janitor.ok(janitor.bind(Binding{Source: "news", Destination: "out"}))
+	a.bill()
+	a.sendLoosely("news", "")
+	r.settle()
+	janitor.do(func(done func(*amqp.Error)) { janitor.DeleteExchange("news", false, done) })
+	wantRefusal(t, a.try(a.TxCommit), "404 no exchange")
+}

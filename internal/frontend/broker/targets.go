@@ -73,7 +73,9 @@ func (ts *targets) notePassed(letter uint64, f fate) {
 // vet takes the place of sending a letter to one of its queues.
 func (a *atomicCommit) vet(p *publish, q *session.Queue, to queue.Addressee, answer session.Confirmer) {
 	ts, b, letter := &a.targets, a.ch.b, p.tag
-	if to.IsByName { // A lane tries again if its queue has been replaced.
+	if a.isWide { // It keeps one queue of each letter, to know that there is any.
+		ts.ofLetter[letter] = ts.ofLetter[letter][:0]
+	} else if to.IsByName { // A lane tries again if its queue has been replaced.
 		ts.remove(letter, to.Name)
 	} else if ts.addressBytes += to.Bytes(); ts.addressBytes > b.atomicBytesMax() { // Queues have been bound since the rehearsal.
 		ts.isTooWide = true
@@ -90,7 +92,7 @@ func (a *atomicCommit) vet(p *publish, q *session.Queue, to queue.Addressee, ans
 		command.Data = nil // It is never dropped as a repeat.
 	}
 	q.Vet(command, answer, p.id, func(isRepeat bool) {
-		if ts.all[i].hasAgreed = true; isRepeat {
+		if ts.all[i].hasAgreed = true; isRepeat && !a.isWide {
 			ts.remove(letter, to.Name)
 		}
 	})

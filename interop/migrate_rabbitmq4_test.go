@@ -454,3 +454,23 @@ func TestRabbitMQ4MovesConvertOnlyWithConsent(t *testing.T) {
 		wantEqual(t, "the source's mark", converted.Headers["x-drover-1-0"], nil)
 	}
 }
+
+func TestRabbitMQ4MoveOutlivesTheNodeOfItsConsumerAndItsLock(t *testing.T) {
+	t.Parallel()
+	const messages = 1500
+	rabbit, to := startRabbitMQ4(t, 3).withoutDeliveryLimit(t), startLoneDrover(t)
+	old := dial(t, rabbit.urls[0])
+	must(t, errorOf(old.QueueDeclare("q", true, false, false, false, table{"x-queue-type": "quorum"})))
+	old.send("", "q", make([]string, messages)...)
+	from := rabbit.side
+	from.urls = []string{rabbit.urls[1], rabbit.urls[0]}
+	var checks atomic.Int64
+	moved := startMover(t, from.watchedBy(t, func(r *http.Response) error {
+		if r.Request.URL.Path == "/api/policies" && checks.Add(1) == 5 { // The mover has a batch in hand.
+			rabbit.nodes[1].kill()
+		}
+		return nil
+	}), to, "--parallel", "1").finish(t, 0)
+	wantEqual(t, "the node was killed, and all have moved", checks.Load() > 5 && moved.of("q").AtTarget >= messages, true)
+	startMover(t, from, to, "--skip", "q").finish(t, 0)
+}

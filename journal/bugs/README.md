@@ -41,6 +41,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [later-queue-takes-a-skipped-policy](later-queue-takes-a-skipped-policy.md) | A queue that is declared later can drop messages under a policy that RabbitMQ would skip |
 | [simulator-misjudges-a-promoted-queue](simulator-misjudges-a-promoted-queue.md) | The simulator took a right empty answer of a promoted queue for a wrong one |
 | [subscribers-exchange-fails-a-commit](subscribers-exchange-fails-a-commit.md) | A subscriber that left failed a commit, if its exchange was auto-delete |
+| [mover-waits-for-a-dead-rabbitmq-node](mover-waits-for-a-dead-rabbitmq-node.md) | The mover waited for its own consumer and lock on a dead node of RabbitMQ |
 | [ack-counts-before-its-results-rejection](ack-counts-before-its-results-rejection.md) | An AMQP 1.0 ack counted although its result was rejected after it |
 | [delete-overtakes-a-commits-question](delete-overtakes-a-commits-question.md) | A delete that overtook a transaction's question to the metadata dropped its result |
 | [fenced-deliveries-hold-a-nodes-account](fenced-deliveries-hold-a-nodes-account.md) | A consumer that never read could hold its node's memory for deliveries for good |

@@ -73,18 +73,22 @@ func (j *Job) lockVHost() string {
 }
 
 // lock declares an exclusive queue at the source, which keeps a second mover from starting beside this one.
-// It is a courtesy, and ends if its node fails. Order rests on a queue's having no other consumer.
+// It is a courtesy, and one on a dead node is passed over. Order rests on a queue's having no other consumer.
 func (j *Job) lock(ctx context.Context) (*link, error) {
-	l := &link{broker: &j.From}
+	l, q := &link{broker: &j.From}, &j.lockQueue
+	q.VHost, q.Name = j.lockVHost(), ownName
 	declare := func() error {
 		ch, err := l.channel(j.lockVHost())
 		if err == nil {
-			_, err = ch.QueueDeclare(ownName, false, false, true, false, nil)
+			_, err = ch.QueueDeclare(q.Name, false, false, true, false, nil)
 		}
 		return err
 	}
 	err := declare()
 	for began := time.Now(); isLocked(err) && time.Since(began) < releasePatience && sleep(ctx, retryEvery); {
+		if j.isOnADeadNode(ctx, q) {
+			q.Name += ".next"
+		}
 		err = declare()
 	}
 	if isLocked(err) {
@@ -105,7 +109,7 @@ func isLocked(err error) bool {
 
 // checkDistinct fails if the target has the lock, since each queue would then be moved into itself.
 func (j *Job) checkDistinct(ctx context.Context) error {
-	_, err := j.workers[0].to.inspect(ctx, &queue{Account: Account{VHost: j.lockVHost(), Name: ownName}})
+	_, err := j.workers[0].to.inspect(ctx, &j.lockQueue)
 	switch {
 	case isLocked(err):
 		return errors.New("the target is the source itself, or is being moved elsewhere")

@@ -33,7 +33,7 @@ func isEmptyToItsConsumer(state amqp091.Queue) bool {
 func (w *worker) count(ctx context.Context, q *queue) (state amqp091.Queue, err error) {
 	lostProbes := 0
 	err = retry(ctx, func() error {
-		if state, err = w.from.inspect(ctx, q); err != nil || state.Consumers > 0 || (state.Messages > 0 || q.countsTruly) && !q.lostSource {
+		if state, err = w.inspect(ctx, q); err != nil || state.Consumers > 0 || (state.Messages > 0 || q.countsTruly) && !q.lostSource {
 			return err
 		}
 		if w.job.hindranceOf(q) != nil { // A probe may take a message. Without one, countHeld has the last word.
@@ -88,7 +88,7 @@ func (w *worker) probe(ctx context.Context, q *queue, in *receiver) (empty bool,
 		case answers == 2:
 			return true, nil
 		}
-		state, err := look(in.Channel, q.Name)
+		state, err := in.look()
 		if err != nil {
 			return false, err
 		}
@@ -107,7 +107,7 @@ func (w *worker) probe(ctx context.Context, q *queue, in *receiver) (empty bool,
 func (w *worker) settleProbed(ctx context.Context, q *queue, in *receiver, batch []message) error {
 	alone := false
 	for began := time.Now(); time.Since(began) < releasePatience; time.Sleep(retryEvery / 10) {
-		state, err := look(in.Channel, q.Name)
+		state, err := in.look()
 		if err != nil {
 			return err
 		}
@@ -141,7 +141,7 @@ func (w *worker) moveProbed(ctx context.Context, q *queue, in *receiver, batch [
 // counts it until it has applied the last acknowledgement, and the next count would take it for an application's.
 func (w *worker) awaitRelease(ctx context.Context, q *queue) (amqp091.Queue, error) {
 	for began := time.Now(); ; time.Sleep(retryEvery / 10) {
-		if state, err := w.from.inspect(ctx, q); err != nil || state.Consumers == 0 || time.Since(began) > releasePatience {
+		if state, err := w.inspect(ctx, q); err != nil || state.Consumers == 0 || time.Since(began) > releasePatience {
 			return state, err
 		}
 	}

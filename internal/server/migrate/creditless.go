@@ -27,12 +27,12 @@ func (j *Job) canConsumeNothing(q *queue) bool {
 }
 
 // consumeNothing runs a brief consumer, and reports whether that worked.
-func consumeNothing(ch *amqp091.Channel, q *queue, consume func() error) bool {
+func consumeNothing(ch *amqp091.Channel, before amqp091.Queue, consume func() error) bool {
 	if consume() != nil {
 		return false
 	}
 	for began := time.Now(); time.Since(began) < releasePatience; time.Sleep(retryEvery / 10) {
-		if state, err := look(ch, q.Name); err != nil || state.Consumers == 0 {
+		if state, err := look(ch, before.Name); err != nil || state.Consumers <= before.Consumers {
 			break
 		}
 	}

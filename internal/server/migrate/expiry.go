@@ -148,7 +148,7 @@ func (k keeper) run(ctx context.Context, queues []*queue, atOnce int) {
 		}
 		defer ch.Close()
 		state, err := look(ch, q.Name)
-		if err != nil || !k.isSource || !q.needsConsumer || state.Consumers > 0 {
+		if err != nil || !k.isSource || !q.needsConsumer || state.Consumers > 0 && q.consumerLostAt.Load() == nil {
 			return err == nil || refused(err)
 		}
 		// A worker would take the consumer for an application's. But a standby does not wait for one, since that may hang too.
@@ -158,9 +158,9 @@ func (k keeper) run(ctx context.Context, queues []*queue, atOnce int) {
 			return false
 		}
 		if k.job.fromProduct.atLeast(4, 0) {
-			return consumeNothing(ch, q, func() error { return attacher.attach(ctx, q) })
+			return consumeNothing(ch, state, func() error { return attacher.attach(ctx, q) })
 		}
-		return consumeNothing(ch, q, func() error { return consumeWithoutCredit(ch, q) })
+		return consumeNothing(ch, state, func() error { return consumeWithoutCredit(ch, q) })
 	}
 	keepUsing(ctx, queues, atOnce, func(q *queue) bool {
 		began := time.Now()

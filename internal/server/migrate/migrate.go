@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
@@ -134,6 +135,9 @@ type queue struct {
 	losses, lossesMax int
 	// lostSource says that its last consumer was lost, and that no probe has seen that consumer gone.
 	lostSource bool
+	// consumerLostAt is set from such a loss until the source counts no consumer. countsDeadConsumer says that it still counts that one.
+	consumerLostAt     atomic.Pointer[time.Time]
+	countsDeadConsumer bool
 	// singles is how many of its next messages are taken one at a time, to find the one that breaks the consumer.
 	singles int
 	// firstWithheldAt is when Withheld was first set since a message of the backlog moved.
@@ -157,7 +161,7 @@ func (q *queue) fail(err error) {
 
 // mayPass is false if another try could cost a delivery attempt, or repeat messages.
 func mayPass(err error) bool {
-	return (isHindrance(err) || isConnectionLimit(err) || isAway(err) || errors.Is(err, errFull)) && !errors.Is(err, errUnreadable)
+	return (isHindrance(err) || isConnectionLimit(err) || isAway(err) || errors.Is(err, errFull) || errors.Is(err, errOtherConsumer)) && !errors.Is(err, errUnreadable)
 }
 
 func (q *queue) hasFailedForGood() bool { return q.Error != "" && !q.mayRecover }
@@ -187,6 +191,8 @@ type Job struct {
 	workersMax map[string]int
 	// fromClients and toClients are the applications that were connected when the survey began.
 	fromClients, toClients []connection
+	// lockQueue is the exclusive queue that the run holds at the source.
+	lockQueue queue
 	// loginUses counts the connections and channels that applications hold under each of the source's logins, by the name of their limit.
 	loginUses map[[2]string]float64
 	// usesMax takes the place of usesAtOnce under a limit on channels.
@@ -315,7 +321,7 @@ func (j *Job) countFirst(ctx context.Context) error {
 }
 
 func (j *Job) takeCount(ctx context.Context, w *worker, q *queue) error {
-	state, err := w.from.inspect(ctx, q)
+	state, err := w.inspect(ctx, q)
 	if err == nil {
 		j.update(func() { q.Left, q.Consumers = state.Messages, state.Consumers })
 	}

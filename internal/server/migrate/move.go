@@ -138,6 +138,7 @@ func (s *sender) openOutOfTurn(ctx context.Context) error {
 // noteLoss counts a consumer that was lost with whatever it held, and reports whether another would risk too much.
 func (q *queue) noteLoss() (isLast bool) {
 	q.losses++
+	q.consumerLostAt.Store(new(time.Now()))
 	return q.losses >= q.lossesMax
 }
 
@@ -178,7 +179,7 @@ func (w *worker) pump(ctx context.Context, q *queue, in *receiver, out *sender) 
 				return nil // The rest has expired, or is left to another consumer or a later turn.
 			}
 		default:
-			state, err := look(in.Channel, q.Name)
+			state, err := in.look()
 			isIdle = err == nil
 			isWithheld = isIdle && !isEmptyToItsConsumer(state) && state.Consumers <= 1
 		}

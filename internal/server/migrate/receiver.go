@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/rabbitmq/amqp091-go"
@@ -65,7 +64,7 @@ func (w *worker) consume(ctx context.Context, q *queue) (*receiver, error) {
 		return nil, err
 	}
 	if state.Consumers > 0 {
-		return nil, errors.New("the queue has another consumer")
+		return nil, errOtherConsumer
 	}
 	if q.singles > 0 {
 		state.Messages = min(state.Messages, 1)

@@ -16,6 +16,8 @@ type Set struct {
 	// A name is tried only against those, so it costs little however many other policies there are.
 	byLiteral *iradix.Tree[[]*Compiled]
 	defaults  Defaults
+	// alternates counts the policies that give an alternate exchange.
+	alternates int
 }
 
 var noPolicies = &Set{byName: iradix.New[*Compiled](), byLiteral: iradix.New[[]*Compiled]()}
@@ -37,6 +39,9 @@ func (s *Set) Len() int {
 	}
 	return s.byName.Len()
 }
+
+// GivesAlternates reports whether any policy has an alternate exchange.
+func (s *Set) GivesAlternates() bool { return s != nil && s.alternates > 0 }
 
 // All yields the policies in order of name.
 func (s *Set) All(yield func(*Compiled) bool) {
@@ -100,6 +105,9 @@ func (s *Set) With(p *Compiled) *Set {
 			return cmp.Or(cmp.Compare(len(next.under(a)), len(next.under(b))), cmp.Compare(len(b), len(a)))
 		})
 	}
+	if c.Definition[alternateExchange] != nil {
+		next.alternates++
+	}
 	next.byName, _, _ = next.byName.Insert(nameKey(c.Name, c.Operator), &c)
 	next.byLiteral, _, _ = next.byLiteral.Insert([]byte(c.literal), append(slices.Clip(next.under(c.literal)), &c))
 	return &next
@@ -112,6 +120,9 @@ func (s *Set) Without(name string, operator bool) *Set {
 		return s
 	}
 	next := *s
+	if gone.Definition[alternateExchange] != nil {
+		next.alternates--
+	}
 	next.byName, _, _ = s.byName.Delete(nameKey(name, operator))
 	if rest := slices.DeleteFunc(slices.Clone(s.under(gone.literal)), func(c *Compiled) bool { return c == gone }); len(rest) > 0 {
 		next.byLiteral, _, _ = s.byLiteral.Insert([]byte(gone.literal), rest)

@@ -17,7 +17,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [large-letter-waits-for-room](large-letter-waits-for-room.md) | A dead letter of over half a disk's free space waits until there is room |
 | [large-publishes-outrun-consumers](large-publishes-outrun-consumers.md) | Consumers of large messages fall behind for as long as publishers saturate their queue |
 | [migrate-from-rabbitmq-strips-amqp-1-0](migrate-from-rabbitmq-strips-amqp-1-0.md) | A move from RabbitMQ can strip the fields that only AMQP 1.0 has |
-| [move-back-goes-round-a-loop-once](move-back-goes-round-a-loop-once.md) | `move-back` takes a letter back round a retry loop only once |
 | [nested-returns-stay-in-memory](nested-returns-stay-in-memory.md) | Returned messages stay in memory after hundreds of returns that are each ahead of the last |
 | [new-binding-waits-for-a-dead-node](new-binding-waits-for-a-dead-node.md) | A new binding waits about 5 s for a dead node |
 | [old-retries-have-no-age](old-retries-have-no-age.md) | After an upgrade, `drop-head` can drop the newer of the retries that were already waiting |
@@ -35,6 +34,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [unacked-deliveries-are-undercounted](unacked-deliveries-are-undercounted.md) | Many unacknowledged deliveries take a node past its memory limit |
 | [older-route-passes-a-topic-permission](older-route-passes-a-topic-permission.md) | A dead-letter route that is older than a topic permission still passes it |
 | [island-confirms-for-a-namesake](island-confirms-for-a-namesake.md) | An exclusive queue on a node that was given up can still confirm for its durable namesake |
+| [move-back-goes-round-a-loop-once](move-back-goes-round-a-loop-once.md) | `move-back` takes a letter back round a retry loop only once |
+| [collector-finds-a-freed-object](collector-finds-a-freed-object.md) | Go's collector ended a failing test with "found pointer to free object" |
+| [follow-lets-queues-expire-when-a-node-hangs](follow-lets-queues-expire-when-a-node-hangs.md) | `migrate --follow` let a queue expire when the first listed node hung |
+| [migrate-crowds-a-vhost](migrate-crowds-a-vhost.md) | `migrate` could take a vhost's last connections from its applications |
+| [migrate-forgets-a-deletion](migrate-forgets-a-deletion.md) | `migrate` reported a deletion at the source only in the run that saw it |
+| [import-reports-without-reading-back](import-reports-without-reading-back.md) | An import reported success for definitions that were gone |
 | [import-takes-a-misspelt-route-in-arguments](import-takes-a-misspelt-route-in-arguments.md) | An import makes a queue whose own limit sheds into a misspelt dead-letter route |
 | [import-widens-a-binding-on-undefined](import-widens-a-binding-on-undefined.md) | A headers binding on the text `undefined` matches any value after a move from RabbitMQ |
 | [long-turns-put-off-a-verdict](long-turns-put-off-a-verdict.md) | A node with many long turns can take a silent peer for alive without end |
@@ -62,10 +67,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [restore-without-a-policy-drops-kept-letters](restore-without-a-policy-drops-kept-letters.md) | A restore that leaves a policy out drops kept letters, and takes keys away |
 | [unbind-removes-another-binding](unbind-removes-another-binding.md) | An unbind over HTTP can remove another binding |
 | [forgotten-delayed-exchange-is-not-restored](forgotten-delayed-exchange-is-not-restored.md) | The messages of a delayed exchange that a recovery had forgotten are not restored unaided |
-| [migrate-crowds-a-vhost](migrate-crowds-a-vhost.md) | `migrate` could take a vhost's last connections from its applications |
-| [migrate-forgets-a-deletion](migrate-forgets-a-deletion.md) | `migrate` reported a deletion at the source only in the run that saw it |
 | [detach-copies-its-sessions-deliveries](detach-copies-its-sessions-deliveries.md) | An AMQP 1.0 detach held its node's loop while it copied all of its session's deliveries |
-| [import-reports-without-reading-back](import-reports-without-reading-back.md) | An import reported success for definitions that were gone |
 | [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
 | [valid-headers-break-consumers](valid-headers-break-consumers.md) | Valid headers from AMQP 0-9-1 made some libraries drop their connection |
 | [restore-reorders-paused-messages](restore-reorders-paused-messages.md) | A restore puts messages that waited for a retry behind newer ones |

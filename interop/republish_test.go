@@ -156,3 +156,20 @@ func TestARepublishedDelayedMessageIsNoRepeat(t *testing.T) {
 	}
 	c.expect("q", "live", "salvaged", "other")
 }
+
+func TestASecondRepublishStoresNoUnflaggedCopy(t *testing.T) {
+	t.Parallel()
+	url := startCluster(t, 1).node(0).AMQPURL()
+	c := dial(t, url)
+	c.queue("orders", nil)
+	c.queue("retry", table{"x-message-ttl": 1, "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "orders"})
+	const file = `{"vhost": "/", "queue": "orders", "properties_base64": "AAA="} {"vhost": "/", "queue": "retry", "properties_base64": "AAA="}`
+	for range 2 {
+		must(t, errorOf(salvage.Republish(t.Context(), strings.NewReader(file), 0, salvage.Destination{URL: url})))
+	}
+	for range 4 {
+		wantEqual(t, "the flag of a copy", c.take("orders").Redelivered, true)
+	}
+	c.send("", "orders", "new")
+	wantEqual(t, "the flag of a new message", c.take("orders").Redelivered, false)
+}

@@ -298,6 +298,10 @@ func (q *Queue) store(c *Command, index uint64, offset int) Code {
 		q.lastExpiryMillis = max(q.lastExpiryMillis, min(m.expiresMillis, millisMax))
 	}
 	m.Redelivered = c.Stamp != nil && c.Stamp.Redelivered
+	if c.Options&MayRepeat != 0 {
+		m.Redelivered = true
+		q.keepFlags()
+	}
 	q.bytes += int64(m.Length)
 	if full && s.Overflow == RejectPublishDLX && (s.DeadLetter || c.DelayMillis != WasDelayed && !(neverFits && q.isFourth)) {
 		q.kill(m, MaxLen)

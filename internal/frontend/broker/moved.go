@@ -52,6 +52,9 @@ func (b *Broker) termsOfMoved(t queue.Terms, h amqp.Header) queue.Terms {
 			t.Options = queue.ContinuesRun
 		}
 	}
+	if h.HasField(amqp.RestoreField) && b.version() >= version.Fourth { // Consumers, or an earlier run, may have had it.
+		t.Options |= queue.MayRepeat
+	}
 	return t
 }
 

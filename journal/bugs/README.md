@@ -27,15 +27,15 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [records-of-deaths-stall-a-full-disk](records-of-deaths-stall-a-full-disk.md) | On a full disk, a retry loop stops if the records of its backlog's deaths need more room than is free |
 | [settled-publish-stops-a-sessions-acks](settled-publish-stops-a-sessions-acks.md) | At a limit, an AMQP 1.0 session that sends its messages settled cannot consume its way out |
 | [stopped-import-refuses-unroutable-results](stopped-import-refuses-unroutable-results.md) | A stopped import refuses messages that its bindings will not route either |
+| [move-back-goes-round-a-loop-once](move-back-goes-round-a-loop-once.md) | `move-back` takes a letter back round a retry loop only once |
 
 | fixed | |
 |---|---|
-| [restore-reorders-migrated-messages](restore-reorders-migrated-messages.md) | A restore sorts a migrated backlog by priority again |
 | [unacked-deliveries-are-undercounted](unacked-deliveries-are-undercounted.md) | Many unacknowledged deliveries take a node past its memory limit |
+| [restore-reorders-migrated-messages](restore-reorders-migrated-messages.md) | A restore sorts a migrated backlog by priority again |
 | [older-route-passes-a-topic-permission](older-route-passes-a-topic-permission.md) | A dead-letter route that is older than a topic permission still passes it |
 | [republish-repeats-unflagged](republish-repeats-unflagged.md) | A second `drover republish` stored unflagged copies |
 | [island-confirms-for-a-namesake](island-confirms-for-a-namesake.md) | An exclusive queue on a node that was given up can still confirm for its durable namesake |
-| [move-back-goes-round-a-loop-once](move-back-goes-round-a-loop-once.md) | `move-back` takes a letter back round a retry loop only once |
 | [collector-finds-a-freed-object](collector-finds-a-freed-object.md) | Go's collector ended a failing test with "found pointer to free object" |
 | [follow-lets-queues-expire-when-a-node-hangs](follow-lets-queues-expire-when-a-node-hangs.md) | `migrate --follow` let a queue expire when the first listed node hung |
 | [migrate-crowds-a-vhost](migrate-crowds-a-vhost.md) | `migrate` could take a vhost's last connections from its applications |

@@ -1,8 +1,8 @@
 # `move-back` takes a letter back round a retry loop only once
 
-Status: fixed
+Status: open
 
-## How it showed
+## How it shows
 
 An independent tester of [an earlier fix](move-back-after-a-new-death.md) moved letters back several times in a row. In two of six loops a letter stayed, or skipped a round.
 A second move also fails if the headers are within about 600 bytes of their limit. Nothing is lost.
@@ -11,17 +11,13 @@ A second move also fails if the headers are within about 600 bytes of their limi
 
 `x-death` has one entry for all of a letter's deaths in a queue, and a move undoes that entry whole.
 
-## Fix
+## Why it is open
 
-From a letter's first repeated death on, a hidden header keeps its last 32 deaths in order, each with its address. A move takes one off. Beyond those it goes by `x-death` again.
-The header's size does not change from round to round. It needs cluster version 4, and is the first to go if the headers are at their limit.
+To undo one count at a time was worked through on paper. It picks the wrong queue in a loop of three, since an entry with a count of 1 may lie inside the loop or before it.
 
-To undo one count of `x-death` at a time was worked through on paper. It picks the wrong queue, since an entry with a count of 1 may lie inside the loop or before it.
+A hidden header with the last 32 deaths and their addresses was built, from a letter's first repeated death on (`broker/deathpath.go` in the history). It took letters back rightly in loops of two and three, with and without a queue before them.
+But it made every letter in a retry loop larger, whether or not anybody moved it back. A full vhost then stored 10.4 MB under a limit of 1 MiB, which is past the bound of `TestABacklogGetsThroughARetryLoopThatWasSetUpAfterIt`. So it was taken back.
 
 ## Test
 
-`broker`: `TestALetterGoesBackRoundALoopAsOftenAsItWentRound`.
-
-## Cost
-
-A letter in a retry loop grows once more, by about 150 bytes with short names. A second move can still fail if the headers are within about 600 bytes of their limit.
+`broker`: `TestALetterGoesBackRoundALoopAsOftenAsItWentRound` is expected to fail.

@@ -76,8 +76,8 @@ type Delivery struct {
 	gotFrom string
 	// quarantinedFrom is the queue in which it died, if it comes out of quarantine.
 	quarantinedFrom string
-	// These are the values of latestHeader, bccHeader, undoneHeader and pathHeader, or nil.
-	latest, bcc, undone, path any
+	// These are the values of latestHeader, bccHeader and undoneHeader, or nil.
+	latest, bcc, undone any
 	// isCounted says that x-delivery-count has been added to Message, and isRetry that x-acquired-count has too.
 	isCounted, isRetry bool
 }

@@ -46,7 +46,6 @@ func asDelivered(q *meta.Queue, payload []byte, attempts int, counting protocol.
 		d.latest, _ = stored.Header().Field(latestHeader)
 		d.bcc, _ = stored.Header().Field(bccHeader)
 		d.undone, _ = stored.Header().Field(undoneHeader)
-		d.path, _ = stored.Header().Field(pathHeader)
 		if count == 0 && q.IsDeclaredQuorum() {
 			rejections, _ := stored.Header().Field(rejectionsHeader)
 			count = countOfRejections(rejections)

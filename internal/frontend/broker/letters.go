@@ -171,21 +171,16 @@ func mayHaveDiedIn(q *meta.Queue, d *Delivery) bool {
 	return d.quarantinedFrom != "" || q.Settings.DeadLetter && q.Settings.DeadLetterExchange == string(d.Message.Exchange())
 }
 
-// wayBack returns a letter's path from the death that brought it to its queue. It is empty unless the letter has been round a loop.
-func (d *Delivery) wayBack() deathPath {
-	path := readPath(d.path)
-	for len(path) > 0 && path[0].queue == d.gotFrom {
-		path = path[1:]
-	}
-	return path
-}
-
 // lastDeath returns the table of x-death that brought a letter to its queue, and its index, or nil.
 func (d *Delivery) lastDeath() (_ amqp.Table, index int) {
-	undone, path := setOfNames(d.undone), d.wayBack()
+	names, _ := d.undone.([]any)
+	undone := map[string]bool{}
+	for _, name := range names {
+		text, _ := name.(string)
+		undone[text] = true
+	}
 	for i, entry := range d.deaths() {
-		death, _ := entry.(amqp.Table)
-		if len(path) > 0 && path[0].isIn(entry) || len(path) == 0 && !undone[nameOfDeath(entry)] && death["queue"] != d.gotFrom {
+		if death, _ := entry.(amqp.Table); !undone[nameOfDeath(entry)] && death["queue"] != d.gotFrom {
 			return death, i
 		}
 	}
@@ -241,9 +236,6 @@ func beforeDeath(d *Delivery, from, mark string) amqp.Message {
 		exchange, key, expiration = latest[0], latest[1], latest[2]
 	}
 	p, _ := m.Properties()
-	if path := d.wayBack(); len(path) > 0 && p.Headers != nil {
-		exchange, key, expiration, p.Headers[pathHeader] = path[0].exchange, path[0].key, path[0].expiration, path[1:].encode()
-	}
 	p.Expiration = shortString(expiration)
 	header := p.Encode().WithField(undoneHeader, d.undoneThrough(index))
 	if len(header) > amqp.HeaderBytesMax {

@@ -58,8 +58,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [fast-follower-ends-a-ttl-early](fast-follower-ends-a-ttl-early.md) | After a long silence, an election ended a new message's TTL early |
 | [late-frame-sets-a-voter-aside](late-frame-sets-a-voter-aside.md) | A late frame from a lost run made a sound voter set all its files aside |
 | [session-argues-with-a-forgetful-leader](session-argues-with-a-forgetful-leader.md) | A node's loop spun for good when its queue had forgotten its commands |
-| [collector-finds-a-freed-object](collector-finds-a-freed-object.md) | Go's collector ended a failing test with "found pointer to free object" |
-| [follow-lets-queues-expire-when-a-node-hangs](follow-lets-queues-expire-when-a-node-hangs.md) | `migrate --follow` let a queue expire when the first listed node hung |
 | [console-hides-letters-and-caveats](console-hides-letters-and-caveats.md) | The console leaves waiting letters out of a delete, and hides that a policy was narrowed |
 | [flag-is-lost-after-two-hops](flag-is-lost-after-two-hops.md) | A repeated message loses its flag when it is dead-lettered twice |
 | [http-get-acks-before-it-answers](http-get-acks-before-it-answers.md) | An HTTP get loses its messages if its answer is cut off, and can show repeats unflagged |

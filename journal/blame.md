@@ -26,4 +26,4 @@ A worker that waits for Drover on another connection looks idle. So does one tha
 
 ## The default was wrong
 
-We first had each error charge unless its place said otherwise. Three checks in a row found a place that had not. Now [an error charges only if any cluster would give it](bugs/refusals-use-up-a-workers-attempts.md).
+We first had each error charge unless its place said otherwise. Three checks in a row found a place that had not. Now [an error charges only if it is marked as the client's mistake](bugs/refusals-use-up-a-workers-attempts.md).

@@ -85,7 +85,7 @@ func (e Error) AsMistake() *Error {
 	return &e
 }
 
-// IsMistake reports whether what the client sent would be refused in any cluster, whatever its state.
+// IsMistake reports whether the fault lies in what the client sent, and not in a limit, a permission or an outage.
 // Only such an error may cost a message an attempt.
 func (e *Error) IsMistake() bool {
 	switch e.Code {

@@ -13,8 +13,9 @@ An error charged its channel's deliveries unless the place that raised it said o
 
 ## Fix
 
-An error now charges only if it is marked as a mistake, which any cluster would refuse (`amqp.Error.IsMistake`). That covers publishes, operations and the errors that close a connection.
+An error now charges only if it is marked as the client's mistake (`amqp.Error.IsMistake`). That covers publishes, operations and the errors that close a connection.
 A worker often leaves of its own accord after a nack, a refused link, or an error on its other channel. So its leaving charges nothing for the next 2 s either.
+Each channel is excused only once, or steady nacks would shield a message that crashes its worker.
 
 ## Test
 
@@ -22,5 +23,7 @@ A worker often leaves of its own accord after a nack, a refused link, or an erro
 
 ## Cost
 
-A job that makes its worker publish to a missing exchange now comes again until that exchange exists. Drover cannot tell it from a good job whose exchange was deleted for a while.
-A message that crashes its worker is not charged while that worker's connection is also refused something every 2 s.
+A message that crashes its worker is not charged if each life of that worker is also refused something, and ends within 2 s of that.
+
+A publish to a missing exchange still charges, so an exchange that stays deleted can use up the attempts of good jobs, as in RabbitMQ.
+We first made that blameless too. One job that named a wrong exchange then stayed first for ever, and 0 of the 10 behind it were done.

@@ -51,22 +51,37 @@ func (end ending) isCharged(e entry) bool {
 
 // endingAfter describes the end of the channel, or of one of its links, whose client can have seen the deliveries through some tag.
 func (ch *Channel) endingAfter(lastSent uint64) ending {
-	if ch.conn.isEvicted || ch.culprits == nil && ch.conn.hasCauseToLeave() {
+	if ch.conn.isEvicted || ch.culprits == nil && ch.hasCauseToLeave() {
 		return ending{culprits: culprits{}}
 	}
 	return ending{lastSent: lastSent, culprits: ch.culprits}
 }
 
 // hasCauseToLeave reports whether Drover is keeping the client waiting, or has just refused it something on any channel.
-func (c *Conn) hasCauseToLeave() bool {
-	now := c.b.loop.Now()
-	return now < c.excusedUntil || c.waits.current(now) >= outageWait
+func (ch *Channel) hasCauseToLeave() bool {
+	now := ch.b.loop.Now()
+	return ch.excuse != nil && now < ch.excuse.until || ch.conn.waits.current(now) >= outageWait
 }
 
-// excuse follows a refusal that is no mistake of the client's. One from before its first job, such as a probe for a queue, excuses nothing.
+// An excuse comes of a connection's first refusal after a channel's first job. A worker that outlasts that does not
+// leave because of refusals, so later ones must not shield a message that crashes it.
+type excuse struct{ until time.Duration }
+
+// awaitExcuse follows each job.
+func (ch *Channel) awaitExcuse() {
+	if ch.excuse != nil {
+		return
+	}
+	if ch.conn.nextExcuse == nil {
+		ch.conn.nextExcuse = new(excuse)
+	}
+	ch.excuse = ch.conn.nextExcuse
+}
+
+// excuse follows a refusal that is no mistake of the client's.
 func (c *Conn) excuse() {
-	if c.hasWorker {
-		c.excusedUntil = c.b.loop.Now() + reactionTime
+	if e := c.nextExcuse; e != nil {
+		e.until, c.nextExcuse = c.b.loop.Now()+reactionTime, nil
 	}
 }
 

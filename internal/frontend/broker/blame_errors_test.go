@@ -9,11 +9,6 @@ import (
 
 // Each of stateErrors has a worker's channel refused something because of the cluster's state.
 var stateErrors = map[string]func(a *app){
-	"a missing exchange": func(a *app) { a.send("missing", "", "result") },
-	"an internal exchange": func(a *app) {
-		a.ok(a.r.connect(0).exchange(ExchangeDeclare{Name: "inner", Type: "fanout", Internal: true}))
-		a.send("inner", "", "result")
-	},
 	"a closed vhost": func(a *app) {
 		a.r.apply(meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes}})
 		a.r.settle()
@@ -29,9 +24,8 @@ var stateErrors = map[string]func(a *app){
 		a.r.settle()
 		a.send("amq.topic", "key", "result")
 	},
-	"another user's ID": func(a *app) { a.sendWith("", "out", "result", amqp.Properties{UserID: "other"}) },
-	"a full queue":      func(a *app) { a.send("", "full", "result") },
-	"a missing queue":   func(a *app) { a.Get("missing", false, func(*Delivery, *amqp.Error) {}) },
+	"a full queue":    func(a *app) { a.send("", "full", "result") },
+	"a missing queue": func(a *app) { a.Get("missing", false, func(*Delivery, *amqp.Error) {}) },
 	"a queue with other arguments": func(a *app) {
 		a.DeclareQueue(QueueDeclare{Name: "full", Durable: true}, func(QueueInfo, *amqp.Error) {})
 	},

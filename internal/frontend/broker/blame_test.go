@@ -91,14 +91,32 @@ var waysToEnd = []struct {
 	{"a message is too large for it", "", "4", func(h *holder) { h.sentTag, h.unfitTag = 1, 4 }},
 	{"it times out", "", "1234", (*holder).outlastTimeout},
 	{"it times out before anything is sent", "", "", func(h *holder) { h.sentTag = 0; h.outlastTimeout() }},
-	{"it publishes to a missing exchange", "consumer", "", func(h *holder) { h.finishJob("missing"); h.r.settle() }},
-	{"it commits to a missing exchange", "transaction", "", func(h *holder) { h.finishJob("missing"); h.r.settle() }},
+	{"it publishes to a missing exchange", "consumer", "1234", func(h *holder) { h.finishJob("missing"); h.r.settle() }},
+	{"it commits to a missing exchange", "transaction", "2", func(h *holder) { h.finishJob("missing"); h.r.settle() }},
+	{"it sends to a missing exchange", "link", "1234", func(h *holder) { h.send("missing", "", "result"); h.r.world.RunFor(reactionTime / 4) }},
+	{"it commits to an exchange that has gone since its publish", "transaction", "", func(h *holder) {
+		other := h.r.connect(0)
+		other.ok(other.exchange(ExchangeDeclare{Name: "x", Type: "fanout"}))
+		h.send("x", "", "result")
+		h.r.settle()
+		other.do(func(done func(*amqp.Error)) { other.DeleteExchange("x", false, done) })
+		h.Settle(2, false, Ack)
+		wantRefusal(h.r.t, h.try(h.TxCommit), "404 no exchange")
+	}},
+	{"it crashes amid steady nacks", "", "1234", func(h *holder) {
+		other := h.r.open(h.conn)
+		other.durable("full", amqp.Table{"x-max-length": 0, "x-overflow": "reject-publish"})
+		for range 8 {
+			other.send("", "full", "event")
+			h.r.world.RunFor(reactionTime / 4)
+		}
+	}},
 	{"it publishes a malformed message", "", "1234", func(h *holder) {
 		h.sendWith("", "out", "result", amqp.Properties{Expiration: "soon"})
 		h.r.settle()
 	}},
 	{"it leaves long after a refusal", "", "1234", func(h *holder) {
-		h.r.open(h.conn).send("missing", "", "result")
+		h.r.open(h.conn).Get("missing", false, func(*Delivery, *amqp.Error) {})
 		h.r.world.RunFor(2 * reactionTime)
 	}},
 	{"it commits to a full queue", "transaction", "", func(h *holder) {

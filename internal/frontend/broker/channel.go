@@ -28,6 +28,7 @@ type Channel struct {
 	closed closing
 	// culprits are the deliveries that have caused err, if that is known.
 	culprits culprits
+	excuse   *excuse // nil until its first job
 	moving   moving
 
 	admitted      bool

@@ -47,10 +47,10 @@ type Conn struct {
 	discarding int
 	// isEvicted says that Drover is ending it for reasons of its own.
 	isEvicted bool
-	// excusedUntil ends the time in which its leaving charges nothing: see blame.go.
-	excusedUntil time.Duration
-	waits        waits
-	closed       closing
+	// nextExcuse is shared by the channels that have had no refusal since their first job.
+	nextExcuse *excuse
+	waits      waits
+	closed     closing
 }
 
 // Connect opens a connection for a user whose password the caller has checked

@@ -80,7 +80,6 @@ func (ch *Channel) publish(m amqp.Message, r request) {
 	}
 	switch {
 	case err != nil && ch.isSession && ch.err == nil:
-		ch.noteRefusal(err)
 		ch.refusePublish(err)
 		ch.answered(letter{request: r}, unsaved)
 	case err != nil:
@@ -104,7 +103,7 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 	id := header.UserID()
 	if id != nil && !ch.conn.goesBy(id) && !ch.conn.trusted && !ch.conn.speaksForOthers(header) {
 		return letter{}, amqp.Errorf(amqp.PreconditionFailed,
-			"user_id property set to '%s' but authenticated user was '%s'", id, ch.conn.user)
+			"user_id property set to '%s' but authenticated user was '%s'", id, ch.conn.user).AsMistake()
 	}
 	l := letter{message: m, terms: termsOf(header)}
 	if text := header.Expiration(); text != nil && !l.terms.TTLMillis.Set {
@@ -206,7 +205,11 @@ func (ch *Channel) mayPublish(exchange []byte) *amqp.Error {
 
 // refuse implements client.
 func (ch *Channel) refuse(exchange string, internal bool) {
-	ch.refusePublish(ch.refusalBy(exchange, internal))
+	err := ch.refusalBy(exchange, internal)
+	if wentAfterPublish := ch.tx != nil && ch.tx.exchanges[exchange]; !wentAfterPublish {
+		err = err.AsMistake()
+	}
+	ch.refusePublish(err)
 }
 
 // refusalBy is the error for a publish to an exchange that is internal, or else missing.
@@ -238,7 +241,7 @@ func (ch *Channel) answered(l letter, f fate) {
 		ch.tx.answered(ch, isSaved)
 		return
 	}
-	if wasAccepted := l.message != nil; wasAccepted && !isSaved && ch.err == nil && ch.isOpen() {
+	if hasOwnError := l.message == nil || l.wasRefused; !hasOwnError && !isSaved && ch.err == nil && ch.isOpen() {
 		ch.conn.excuse()
 	}
 	if sink, listens := ch.sink.(Mourner); listens && f == givenUp {

@@ -30,6 +30,8 @@ type letter struct {
 	imported bool
 	// foundFull says that its terms have RefuseIfFull, and that its queue has refused it for that reason.
 	foundFull bool
+	// wasRefused says that its client has been told of an error in its route.
+	wasRefused bool
 	// mayOutliveExchange says that it was published in a transaction, to an auto-delete exchange with only temporary queues.
 	mayOutliveExchange bool
 	// topicRefusal is set if the user's topic permission does not cover the letter's keys. It holds
@@ -286,6 +288,7 @@ func (pb *publisher) dispatch(p *publish) bool {
 	}
 	var route letterRoute
 	if mayGo := pb.route(&p.letter, p.seq, &pb.brake, &route); !mayGo {
+		p.wasRefused = true
 		pb.halt(p)
 		return true
 	}
@@ -364,9 +367,9 @@ func (pb *publisher) exceeded(l *letter, route *routing.Route, moreKeys []string
 		return amqp.Errorf(amqp.PreconditionFailed, "the message is too costly to route through exchange '%s' in vhost '%s': "+
 			"use fewer or shorter routing keys, or fewer or simpler bindings (%w)", l.message.Exchange(), pb.vhost, health.RoutingSteps)
 	case route.ByName && len(moreKeys) > routing.NamesMax:
-		return amqp.Errorf(amqp.PreconditionFailed, "through the default exchange, the headers CC and BCC may list at most %d keys (%w)", routing.NamesMax, health.RoutingKeys)
+		return amqp.Errorf(amqp.PreconditionFailed, "through the default exchange, the headers CC and BCC may list at most %d keys (%w)", routing.NamesMax, health.RoutingKeys).AsMistake()
 	case route.ByName && countReplyAddresses(moreKeys) > replyAddressesMax:
-		return amqp.Errorf(amqp.PreconditionFailed, "the headers CC and BCC may list at most %d direct reply addresses (%w)", replyAddressesMax, health.RoutingKeys)
+		return amqp.Errorf(amqp.PreconditionFailed, "the headers CC and BCC may list at most %d direct reply addresses (%w)", replyAddressesMax, health.RoutingKeys).AsMistake()
 	case pb.tenant.bounded && size > pb.tenant.limitBytes:
 		return amqp.Errorf(amqp.PreconditionFailed, "the message would take %d bytes in %d queues, which is more than vhost '%s' may store (%w)", size, len(route.Queues), pb.vhost, health.MaxStoredBytes)
 	}

@@ -106,6 +106,7 @@ func (ch *Channel) noteJob(bytes int) {
 	w := &ch.publisher.jobs
 	w.isWorker, w.earnedBytes = true, w.earnedBytes+int64(bytes)+resultSlackBytes
 	ch.conn.noteWorker()
+	ch.awaitExcuse()
 }
 
 // noteRequest follows a delivery that needs no ack. If it asks for a direct reply, a full vhost must not stop that on its way in.

@@ -29,6 +29,8 @@ type scout struct {
 	isLeasing, isStopped bool
 	// queues has the group of each name that it has met. That is zero if there is no such queue, or if it is temporary.
 	queues map[string]ident.Group
+	// exchanges are those that letters have named, and that took publishes then.
+	exchanges map[string]bool
 	// subscribers are the queues that letters have reached through auto-delete exchanges.
 	subscribers map[string]bool
 	// unknown are the names whose records it has yet to ask for.
@@ -42,7 +44,7 @@ type scout struct {
 }
 
 func (ch *Channel) newScout() *scout {
-	s := &scout{resolver: resolver{b: ch.b, vhost: ch.conn.vhost}, tx: ch.tx, queues: map[string]ident.Group{}, doubts: map[string]time.Duration{}}
+	s := &scout{resolver: resolver{b: ch.b, vhost: ch.conn.vhost}, tx: ch.tx, queues: map[string]ident.Group{}, doubts: map[string]time.Duration{}, exchanges: map[string]bool{}}
 	s.finder, s.brake = &s.resolver, ch.b.newBrake(ch.conn.vhost, s.run)
 	return s
 }
@@ -58,7 +60,7 @@ func (s *scout) stop() {
 // noteSubscribers follows the walk of a letter.
 func (s *scout) noteSubscribers(l *letter, route *routing.Route) {
 	x := s.entrance
-	if s.wanted != "" || x == nil || !x.Exchange.AutoDelete || x.Exchange.Internal || x.Router.(*router).HasAlternate || route.ByName {
+	if s.wanted != "" || !x.Exchange.AutoDelete || x.Router.(*router).HasAlternate || route.ByName {
 		return
 	}
 	if l.mayOutliveExchange = true; s.subscribers == nil {
@@ -134,7 +136,10 @@ func (s *scout) routeNext() {
 	route, moreKeys := routing.Route{ByName: true}, l.moreKeys()
 	if s.wanted = ""; len(exchange) > 0 {
 		s.walk(seq, view(exchange), view(key), moreKeys, header, &route)
-		s.noteSubscribers(l, &route)
+		if x := s.entrance; x != nil && !x.Exchange.Internal {
+			s.exchanges[x.Exchange.Name] = true
+			s.noteSubscribers(l, &route)
+		}
 		s.entrance = nil // An open transaction must not keep a deleted exchange's bindings in memory.
 	}
 	if s.brake.noteWork(route.Steps + (len(route.Queues)+len(moreKeys))*keySteps); s.wanted != "" {

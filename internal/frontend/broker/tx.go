@@ -37,6 +37,7 @@ type transaction struct {
 
 	// For the commit that is under way.
 	underWay   []settlement
+	exchanges  map[string]bool // that took publishes when its letters were published
 	beganAt    time.Duration
 	unanswered int
 	failed     bool
@@ -113,6 +114,7 @@ func (ch *Channel) TxCommit(done func(*amqp.Error)) {
 		scout.stop()
 		*tx = transaction{underWay: tx.settlements, beganAt: ch.b.loop.Now(), done: done}
 		if len(letters) > 0 {
+			tx.exchanges = scout.exchanges
 			ch.publisher.atomic = ch.newAtomicCommit(letters, sizeBytes, scout)
 		}
 		tx.rehearse(ch, letters)

@@ -1,6 +1,6 @@
-# Many unacknowledged deliveries took a node past its memory limit
+# Many unacknowledged deliveries take a node past its memory limit
 
-Status: fixed
+Status: open
 
 ## How it showed
 
@@ -8,19 +8,21 @@ We had workers hold 400 messages from each of 800 keyed backlogs, under a limit 
 
 ## Cause
 
-By the heap's profile, a delivery takes about 300 bytes in the gateway and the copy together. The account *receiving* counted 128, so it let all 320,000 through.
+By the heap's profile, a delivery takes about 300 bytes in the gateway and the copy together. The account *receiving* counts 128, and it still let all 320,000 through.
 
 ## Fix
 
-A delivery counts for 320 bytes. In one run each of that scene, the node peaked at 269 MiB before and at 251 MiB after, when the workers held 139,856 messages. It had taken about 200 MiB before they came.
+A higher charge was tried, and taken back. Each figure is one run of that scene.
 
-To charge more only while memory is short was weighed. All those deliveries can arrive before that is measured.
+| charge | deliveries held | peak | one consumer can hold |
+|---|---|---|---|
+| 128 bytes | 320,000 | 269 MiB | 175,000 |
+| 256 bytes | 174,800 | 265 and 279 MiB | 87,000 |
+| 320 bytes | 139,856 | 251 MiB | 70,000 |
+
+We took the last row for a fix. But half as many deliveries did not lower the peak, so their number is not the whole cause. And each charge stops consumers that fit today.
+A second account that bounds only their number was written too. By reading, one consumer without a prefetch would fill it, and stop those of its vhost that ack in batches.
 
 ## Test
 
-`broker`: `TestAnUnackedDeliveryTakesNoMoreThanItsAccountCounts`. It shows the count, and not the peak.
-
-## Cost
-
-A node holds two fifths as many unacknowledged deliveries as before: about 280,000 for each GiB of its limit, or twice that among many consumers.
-Beyond that, deliveries pause until some are acknowledged. Consumers that need more than that to fill their batches need a higher limit.
+`broker`: `TestAnUnackedDeliveryTakesNoMoreThanItsAccountCounts`, which is expected to fail. It shows the count, and not the peak.

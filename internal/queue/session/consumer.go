@@ -209,7 +209,7 @@ func (d Delivery) forget() bool {
 	if len(c.unsettled) == before {
 		return false
 	}
-	c.refund(UnsettledBytes)
+	c.refund(unsettledBytes)
 	if c.got != nil { // Nobody releases a Get, and it may never be passed.
 		c.refund(c.chargedBytes)
 	}
@@ -487,7 +487,7 @@ func (c *Consumer) deliver(in *protocol.Delivery) {
 		Payload: in.Payload, Redelivered: in.Redelivered, Counting: in.Counting, hasKey: in.HasKey, ContinuesRun: in.ContinuesRun, Attempts: int(in.Attempts),
 		consumer: c, number: s.voided + in.Number, cost: queue.Cost(len(in.Payload)), serial: in.Serial,
 	}
-	if c.charge(int64(d.cost) + UnsettledBytes); in.IsSuspect {
+	if c.charge(int64(d.cost) + unsettledBytes); in.IsSuspect {
 		c.isolate(d)
 	}
 	if c.got == nil {

@@ -32,7 +32,7 @@ func (c *Consumer) Withhold(first Delivery) {
 			if number <= c.session.voidThrough && c.void > 0 {
 				c.void--
 			}
-			chargedBytes += int64(cost) + UnsettledBytes
+			chargedBytes += int64(cost) + unsettledBytes
 		}
 	}
 	c.refund(chargedBytes)

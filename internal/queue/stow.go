@@ -26,6 +26,7 @@ type stowage struct {
 	// lastPlaces has the place of the message that each line took last.
 	lastPlaces []int64
 	count      othersCount
+	merging    *merge // is replaced, never changed
 }
 
 func (s *stowage) len() int {
@@ -68,16 +69,33 @@ func (s *stowage) awaited() *line {
 	return nil
 }
 
+// hasAddresses reports whether a return line has half of its own left, which is enough for any one Stow.
+func hasAddresses(l *furtherLine) bool { return l.middle.To <= l.id.start()+returnLineAddresses/2 }
+
+// continues reports whether a message may follow the last of the line at a position.
+func (s *stowage) continues(at int, m *Message) bool {
+	last := s.lastPlaces[at]
+	return last>>rankShift == m.rank() && last <= m.place
+}
+
+// open returns the line at a position, and makes it if it is the next.
+func (s *stowage) open(at int) *furtherLine {
+	if at == len(s.lines) {
+		s.lines, s.lastPlaces = append(s.lines, &furtherLine{id: firstReturnLine + LineID(at)}), append(s.lastPlaces, 0)
+	}
+	return s.lines[at]
+}
+
 // lineFor returns the position of the line that should take a message: the one whose last is nearest ahead of it, or else an empty
 // or a new one. That is returnLinesMax if there is none.
 func (s *stowage) lineFor(m *Message) int {
 	nearest, empty := -1, len(s.all())
 	for i, l := range s.all() {
-		switch last := s.lastPlaces[i]; {
-		case l.middle.To > l.id.start()+returnLineAddresses/2: // The other half is enough for any one Stow.
+		switch {
+		case !hasAddresses(l), s.merging != nil && s.merging.to == i:
 		case l.len() == 0:
 			empty = min(empty, i)
-		case last>>rankShift == m.rank() && last <= m.place && (nearest < 0 || last > s.lastPlaces[nearest]):
+		case s.continues(i, m) && (nearest < 0 || s.lastPlaces[i] > s.lastPlaces[nearest]):
 			nearest = i
 		}
 	}
@@ -89,10 +107,11 @@ func (s *stowage) lineFor(m *Message) int {
 
 // IsStowable reports whether a Stow would move any message.
 func (q *Queue) IsStowable(above int) bool {
-	if above = max(above, 1); q.returned.len() <= above || !q.isFourth || q.InGap() || q.work.withholdsSpills(firstReturnLine) {
+	canMerge := q.stowed.canMerge()
+	if above = max(above, 1); q.returned.len() <= above && !canMerge || !q.isFourth || q.InGap() || q.work.withholdsSpills(firstReturnLine) {
 		return false
 	}
-	return slices.ContainsFunc(q.returned.ranks, func(r returnedRank) bool {
+	return canMerge || slices.ContainsFunc(q.returned.ranks, func(r returnedRank) bool {
 		return r.len() > above && q.stowed.lineFor(r.first()) < returnLinesMax
 	})
 }
@@ -107,6 +126,7 @@ func (q *Queue) stow(above int) {
 	}
 	q.fresh.head.trim()
 	var moved totals
+	q.mergeReturnLines(&moved) // First, so that the last free line goes to a merge.
 	for i := 0; i < len(q.returned.ranks) && !moved.fillAStow(); i++ {
 		if r := &q.returned.ranks[i]; r.len() > above {
 			first := r.pop()
@@ -124,10 +144,7 @@ func (q *Queue) stowFrom(r *returnedRank, atHand int, moved *totals) {
 	if at == returnLinesMax {
 		return
 	}
-	if at == len(s.lines) {
-		s.lines, s.lastPlaces = append(s.lines, &furtherLine{id: firstReturnLine + LineID(at)}), append(s.lastPlaces, 0)
-	}
-	l := s.lines[at]
+	l := s.open(at)
 	from, wasEmpty := l.pushed, l.len() == 0
 	for r.len() > 0 && !moved.fillAStow() {
 		m := r.pop()
@@ -162,13 +179,19 @@ func (s *stowage) freeze() *stowage {
 	if s == nil {
 		return nil
 	}
-	return &stowage{freezeLines(s.lines), slices.Clone(s.lastPlaces), s.count}
+	return &stowage{freezeLines(s.lines), slices.Clone(s.lastPlaces), s.count, s.merging}
 }
 
 func (w *messageWriter) stowage(s *stowage) {
 	w.furtherLines(s.all())
 	for i := range s.all() {
 		w.b = wire.Int(w.b, s.lastPlaces[i])
+	}
+	if len(s.all()) == 0 {
+		return
+	}
+	if w.b = wire.Bool(w.b, s.merging != nil); s.merging != nil {
+		w.b = append(w.b, byte(s.merging.from[0]), byte(s.merging.from[1]), byte(s.merging.to))
 	}
 }
 
@@ -184,6 +207,11 @@ func (r *messageReader) stowage() *stowage {
 	}
 	if len(s.lines) == 0 {
 		return nil
+	}
+	if r.Bool() {
+		g := merge{[2]int{int(r.Byte()), int(r.Byte())}, int(r.Byte())}
+		r.require(max(g.from[0], g.from[1], g.to) < len(s.lines))
+		s.merging = &g
 	}
 	return s
 }

@@ -3,7 +3,8 @@ package queue
 import (
 	"testing"
 
-	"github.com/drover-mq/drover/test/known"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
 func TestOneStowRewritesFewLargeBodies(t *testing.T) {
@@ -37,15 +38,58 @@ func TestAHeadKeepsNoRoomForTheMessagesOfEarlierPages(t *testing.T) {
 }
 
 func TestReturnsThatAreEachAheadOfTheLastLeaveMemory(t *testing.T) {
-	known.Bug(t, "nested-returns-stay-in-memory", "returned messages are in memory")
 	const returns, each = 2 * returnLinesMax, 300
-	q := &Queue{isFourth: true}
+	heads := map[uint64][]byte{}
+	q := &Queue{isFourth: true, Spilled: func(s *cold.Spill) { heads[s.Address] = s.Head }}
+	load := func() {
+		for _, l := range q.stowed.all() {
+			if l.awaitsLoad() {
+				q.load(l.id, heads[l.middle.From])
+			}
+		}
+	}
 	for n := returns * each; n > 0; n-- {
-		if q.putBack(Message{source: uint64(n), Offset: 1, Length: 1, place: int64(n)}); n%each == 1 {
+		q.putBack(Message{source: uint64(n), Offset: 1, Length: 1, place: int64(n)})
+		for ; n%each == 1 && q.IsStowable(256); load() {
 			q.stow(256)
 		}
 	}
-	if q.returned.len() > each {
-		t.Errorf("%d returned messages are in memory", q.returned.len())
+	if q.returned.len() > each || q.ready() != returns*each {
+		t.Errorf("%d returned messages are in memory, of %d", q.returned.len(), q.ready())
 	}
+}
+
+// Each consumer reads less of the backlog than the one before, and gives it all back.
+func TestMergedReturnsKeepTheirOrderAndTheirBodies(t *testing.T) {
+	const returns, each = 80, 80
+	q := newWorkQueue(t, Settings{}, WorkRules{})
+	q.active = version.Fourth
+	q.publish(make([]string, returns*each)...)
+	take := func(consumer uint64, count int) {
+		for q.do(Command{Verb: Consume, Consumer: consumer, N: uint64(count)}); q.unacked < count; {
+			if !q.loadAll() {
+				t.Fatalf("%d of %d messages came", q.unacked, count)
+			}
+		}
+		want := uint32(1)
+		for d := range q.Session(1).Deliveries(0) {
+			if _, number := q.identify(&d.Message); number != want {
+				t.Fatalf("message %d came in place %d", number, want)
+			}
+			want++
+		}
+	}
+	for n := uint64(returns); n > 0; n-- {
+		take(n, int(n)*each)
+		for q.do(Command{Verb: Release, Consumer: n, Outcome: Return}); q.IsStowable(1); {
+			q.apply(q.now, Op{Kind: Stow, First: 1})
+		}
+		if q.returned.len() > each {
+			t.Fatalf("%d returned messages are in memory", q.returned.len())
+		}
+	}
+	if len(q.stowed.lines) > mergeAbove+2 {
+		t.Errorf("the returns took %d lines", len(q.stowed.lines))
+	}
+	take(returns+1, returns*each)
 }

@@ -18,6 +18,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [large-publishes-outrun-consumers](large-publishes-outrun-consumers.md) | Consumers of large messages fall behind for as long as publishers saturate their queue |
 | [migrate-from-rabbitmq-strips-amqp-1-0](migrate-from-rabbitmq-strips-amqp-1-0.md) | A move from RabbitMQ can strip the fields that only AMQP 1.0 has |
 | [nested-returns-stay-in-memory](nested-returns-stay-in-memory.md) | Returned messages stay in memory after hundreds of returns that are each ahead of the last |
+| [move-back-goes-round-a-loop-once](move-back-goes-round-a-loop-once.md) | `move-back` takes a letter back round a retry loop only once |
 | [new-binding-waits-for-a-dead-node](new-binding-waits-for-a-dead-node.md) | A new binding waits about 5 s for a dead node |
 | [old-retries-have-no-age](old-retries-have-no-age.md) | After an upgrade, `drop-head` can drop the newer of the retries that were already waiting |
 | [one-full-disk-refuses-new-queues](one-full-disk-refuses-new-queues.md) | In a cluster of three, one full disk can refuse all new queues, and an import's refused items are still logged |
@@ -32,6 +33,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | fixed | |
 |---|---|
 | [unacked-deliveries-are-undercounted](unacked-deliveries-are-undercounted.md) | Many unacknowledged deliveries take a node past its memory limit |
+| [unacked-deliveries-are-undercounted](unacked-deliveries-are-undercounted.md) | Many unacknowledged deliveries take a node past its memory limit |
+
+| fixed | |
+|---|---|
+| [nested-returns-stay-in-memory](nested-returns-stay-in-memory.md) | Returned messages stay in memory after hundreds of returns that are each ahead of the last |
 | [restore-reorders-migrated-messages](restore-reorders-migrated-messages.md) | A restore sorts a migrated backlog by priority again |
 | [older-route-passes-a-topic-permission](older-route-passes-a-topic-permission.md) | A dead-letter route that is older than a topic permission still passes it |
 | [republish-repeats-unflagged](republish-repeats-unflagged.md) | A second `drover republish` stored unflagged copies |

@@ -1,6 +1,6 @@
-# Returned messages stay in memory after hundreds of returns that are each ahead of the last
+# Returned messages stayed in memory after hundreds of returns that were each ahead of the last
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -8,12 +8,19 @@ We found it by reading [the fix for returned messages](waiting-messages-exhaust-
 
 ## Cause
 
-Each such return needs a line of its own, which keeps up to two pages in memory. A queue has 256. Further returns are counted in the account *waiting*, but nothing bounds them.
+Each such return needs a line of its own, which keeps up to two pages in memory. A queue has 256. Further returns were counted in the account *waiting*, but nothing bounded them.
 
 ## Fix
 
-Not built. Lines would have to be merged, which writes their bodies again.
+Once over 64 lines are in use, each Stow first merges the two shortest of one priority into a third, as far as their messages are at hand ([queue/merge.go](../../internal/queue/merge.go)).
+To append one line to another would be simpler. But each consumer also takes one message from every older line, so real lines overlap.
+
+A merge needs a free line. So a queue that has stowed returns of nearly all of 256 priorities can still run out.
 
 ## Test
 
-`queue`: `TestReturnsThatAreEachAheadOfTheLastLeaveMemory`, which is expected to fail.
+`queue`: `TestReturnsThatAreEachAheadOfTheLastLeaveMemory`, and `TestMergedReturnsKeepTheirOrderAndTheirBodies`, which also restores a snapshot at each entry.
+
+## Cost
+
+A merge writes those bodies again. Return lines need cluster version 4, as before.

@@ -9,6 +9,7 @@ We had workers hold 400 messages from each of 800 keyed backlogs, under a limit 
 ## Cause
 
 By the heap's profile, a delivery takes about 300 bytes in the gateway and the copy together. The account *receiving* counts 128, and it still let all 320,000 through.
+In a profile of 256 MB, those records take 96. The heads of the 800 queues take 74, and their keys and parked messages 46, although the account *waiting* has only 16 MiB.
 
 ## Fix
 

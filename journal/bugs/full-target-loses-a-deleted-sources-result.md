@@ -12,15 +12,18 @@ A refusal is safe only because the job comes again. The commit also gave up its 
 
 ## Fix
 
-After a target has failed a commit, the gateway asks the sources too. If one is deleted, the commit tries again for as long as its channel lasts (`broker/orphans.go`).
-A commit that is left without a source keeps its room until its messages are stored. We did not let it pass the limit, since any client can delete a queue of its own.
+After a target has failed a commit, the gateway asks the sources too. If one is deleted, it stores the messages itself, beyond any length limit, and waits out an outage (`broker/orphans.go`).
+The acks for other queues follow. If a target was deleted they do not, and the answer is `partial tx completion`.
+
+We first had the commit wait for room. An independent check showed that a batch which is longer than the limit then waits for ever, and is lost with its connection.
 
 The commit still fails for a missing exchange or permission, and if it is too large to be atomic. The client is told, and the job is gone with its queue, as is any unacknowledged message.
 
 ## Test
 
-`broker`: `TestACommitWhoseJobsCannotComeAgainWaitsForRoom` and `TestNoPublisherTakesTheRoomOfACommitWhoseSourceIsDeleted`.
+`broker`: `TestNoLengthLimitRefusesTheResultOfAJobThatCannotComeAgain`, and the tests after it.
 
 ## Cost
 
+A client that deletes the source of each of its commits can pass a length limit. Its vhost's limit still holds.
 A refused commit adds one small entry to each source. If a source is down too, the refusal comes a few seconds later.

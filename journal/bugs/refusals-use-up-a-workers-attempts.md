@@ -19,7 +19,7 @@ Each channel is excused only once, or steady nacks would shield a message that c
 
 ## Test
 
-`broker`: `TestAnErrorThatDependsOnTheClusterChargesNothing`.
+`broker`: `TestAnErrorThatDependsOnTheClusterChargesNothing`, and `TestAJobThatMakesItsWorkerErrIsCharged` for the mistakes that the first fix had missed.
 
 ## Cost
 

@@ -222,7 +222,7 @@ func (s sources) policyFirst(key string) string {
 }
 
 func invalidArgument(name string, of fmt.Stringer, why any) *amqp.Error {
-	return amqp.Errorf(amqp.PreconditionFailed, "invalid arg '%s' for %s: %v", name, of, why)
+	return amqp.Errorf(amqp.PreconditionFailed, "invalid arg '%s' for %s: %v", name, of, why).AsMistake()
 }
 
 func inequivalent(name string, of fmt.Stringer, received, current any) *amqp.Error {

@@ -54,8 +54,6 @@ type atomicCommit struct {
 	isWide bool
 	// hasPublished says that step 1 has begun.
 	hasPublished bool
-	// refusals counts the earlier tries that a target has failed.
-	refusals int
 }
 
 // atomicBytesMax is about the largest message that the node's memory allows, since the transaction travels as one.
@@ -149,9 +147,7 @@ func (a *atomicCommit) advance() {
 	case a.settled[0].Lost() == session.ErrGone:
 		a.Confirm(0, session.ErrGone)
 	case a.isWide && a.partial == nil:
-		letters := a.takeLetters()
-		a.partial, ch.tx.unanswered = errTooLarge, len(letters)+1
-		ch.tx.publish(ch, letters)
+		a.storeAndSettle(errTooLarge)
 	default:
 		session.Commit(a.settled, a.results(), a)
 	}
@@ -166,10 +162,8 @@ func (a *atomicCommit) published(hasFailed bool) {
 	switch {
 	case a.targets.isTooWide:
 		a.end(errWidened)
-	case hasFailed && a.partial == nil && a.ch.err == nil:
-		a.failOrWait()
 	case hasFailed:
-		a.end(errNotCommitted)
+		a.failForTarget(errNotCommitted)
 	case a.hasOnlyOrphans(): // A deleted target must not cost the others their letters.
 		goOn()
 	default:
@@ -257,31 +251,47 @@ func (a *atomicCommit) end(err *amqp.Error) {
 	a.withdraw(func() { ch.tx.end(ch, err) })
 }
 
-// takeLetters returns the letters that queues expect, for the gateway to store them itself. The queues keep their room until the commit ends.
+// storeAndSettle repeats step 1 with partial set.
+func (a *atomicCommit) storeAndSettle(partial *amqp.Error) {
+	tx, letters := a.ch.tx, a.takeLetters()
+	a.partial, a.hasPublished = partial, true
+	a.targets.hasUnroutable = a.targets.hasUnroutable && a.targets.scout.wasOvertaken // Those letters are not sent again.
+	tx.unanswered, tx.failed = len(letters)+1, false
+	tx.publish(a.ch, letters)
+}
+
+// takeLetters returns the letters that have queues, for the gateway to store them itself. The queues keep their room until the commit ends.
 func (a *atomicCommit) takeLetters() []letter {
 	a.giveRoomBack(false)
 	tx := a.ch.tx
 	letters, answer := a.unfinishedLetters(), tx.done
+	hasOrphan := slices.ContainsFunc(tx.underWay, settlement.isOrphan)
 	for i := range letters {
+		letters[i].unconfirmed = hasOrphan // It then waits out an outage for as long as its client stays.
 		letters[i].terms.Options |= queue.IsResult
 	}
 	a.letters, a.room.charged = nil, storedSize{}
-	tx.done = func(err *amqp.Error) { a.withdrawFrom(leftQueues{}, func() { answer(err) }) }
+	tx.done = func(err *amqp.Error) { a.tellTargets(func() { answer(err) }) }
 	return letters
 }
 
 // withdraw undoes step 1.
 func (a *atomicCommit) withdraw(done func()) {
 	a.giveRoomBack(false)
-	a.withdrawFrom(leftQueues{}, done)
+	a.tellTargets(done)
 }
 
-// withdrawFrom tells the targets, and some other queues, that the commit will bring nothing more.
-func (a *atomicCommit) withdrawFrom(asked leftQueues, done func()) {
-	ch := a.ch
+// tellTargets says that the commit will bring them nothing more.
+func (a *atomicCommit) tellTargets(done func()) {
+	asked := leftQueues{}
 	for _, t := range a.targets.all {
 		asked[t.Group] = nil
 	}
+	a.sendWithdrawal(asked, done)
+}
+
+func (a *atomicCommit) sendWithdrawal(asked leftQueues, done func()) {
+	ch := a.ch
 	for _, g := range slices.Sorted(maps.Keys(asked)) {
 		ch.b.sessions.Queue(g, nil).Of(ch.conn.vhost).Withdraw(a.id, func() {})
 	}

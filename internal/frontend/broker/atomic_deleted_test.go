@@ -113,20 +113,24 @@ func newOrphanedBiller(r *rig, node int) (a, janitor *app) {
 	return a, janitor
 }
 
-func TestACommitWhoseJobsCannotComeAgainWaitsForRoom(t *testing.T) {
+func TestNoLengthLimitRefusesTheResultOfAJobThatCannotComeAgain(t *testing.T) {
 	for node := range 2 {
-		r := newRig(t)
-		a, janitor := newOrphanedBiller(r, node)
-		answer := a.beginCommit()
-		if r.world.RunFor(time.Minute); answer() != "none" || r.ready("full") != 1 || r.ready("out") != 0 {
-			t.Fatalf("the answer is %q, and the queues have %d and %d messages", answer(), r.ready("full"), r.ready("out"))
+		for _, hasLiveJob := range []bool{false, true} {
+			r := newRig(t)
+			a, janitor := newOrphanedBiller(r, node)
+			if janitor.durable("live", nil); hasLiveJob {
+				janitor.fill("live", nil, "2")
+				a.Settle(a.mustGet("live", false).Tag, false, Ack)
+			}
+			a.send("", "full", "2")
+			if a.do(a.TxCommit); len(a.returned) != 1 {
+				t.Errorf("%d messages are returned", len(a.returned))
+			}
+			a.Close(nil)
+			r.wantQueue("out", "1")
+			r.wantQueue("full", "old", "1", "2")
+			r.wantQueue("live")
 		}
-		janitor.mustGet("full", true)
-		if r.world.RunFor(10 * time.Second); answer() != "ok" || len(a.returned) != 1 {
-			t.Errorf("the answer is %q, after %d returns", answer(), len(a.returned))
-		}
-		r.wantQueue("out", "1")
-		r.wantQueue("full", "1")
 	}
 }
 
@@ -145,15 +149,29 @@ func TestNoPublisherTakesTheRoomOfACommitWhoseSourceIsDeleted(t *testing.T) {
 	}
 }
 
-func TestACommitThatWaitsForRoomEndsWithItsChannel(t *testing.T) {
+func TestTheResultOfAJobThatCannotComeAgainWaitsOutAnOutage(t *testing.T) {
 	r := newRig(t)
 	a, _ := newOrphanedBiller(r, 0)
+	resume := r.stall("out")
 	answer := a.beginCommit()
-	a.Close(nil)
-	if r.world.RunFor(10 * time.Second); !strings.Contains(answer(), "had no effect") || !a.closed.ended {
+	r.world.RunFor(3 * time.Minute)
+	resume()
+	if r.world.RunFor(10 * time.Second); answer() != "ok" {
 		t.Errorf("the answer is %q", answer())
 	}
-	r.wantQueue("out")
+	r.wantQueue("out", "1")
+}
+
+func TestADeletedTargetLosesNeitherALiveJobNorAnOrphansOtherResults(t *testing.T) {
+	r := newRig(t)
+	a, janitor := newOrphanedBiller(r, 0)
+	janitor.fill("live", nil, "2")
+	a.Settle(a.mustGet("live", false).Tag, false, Ack)
+	janitor.ok(refusal(janitor.delete("full", false, false)))
+	wantRefusal(t, a.try(a.TxCommit), "406 partial")
+	a.Close(nil)
+	r.wantQueue("out", "1")
+	r.wantQueue("live", "2*")
 }
 
 func TestADeletedTargetCostsNoOtherTheResultOfAJobThatCannotComeAgain(t *testing.T) {

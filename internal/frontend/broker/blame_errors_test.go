@@ -5,6 +5,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // Each of stateErrors has a worker's channel refused something because of the cluster's state.
@@ -54,4 +55,39 @@ func TestAnErrorThatDependsOnTheClusterChargesNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAJobThatMakesItsWorkerErrIsCharged(t *testing.T) {
+	declare := func(d QueueDeclare) func(*app) {
+		return func(a *app) { a.DeclareQueue(d, func(QueueInfo, *amqp.Error) {}) }
+	}
+	for name, err := range map[string]func(*app){
+		"a bad argument":    declare(QueueDeclare{Name: "later", Durable: true, Args: amqp.Table{"x-message-ttl": -1}}),
+		"a reserved name":   declare(QueueDeclare{Name: "amq.mine", Durable: true}),
+		"a passive declare": declare(QueueDeclare{Name: "missing", Passive: true}),
+		"a probe elsewhere": func(a *app) { declare(QueueDeclare{Name: "missing", Passive: true})(a.r.open(a.conn)) },
+		"a default binding": func(a *app) { a.bind(Binding{Destination: "out"}) },
+		"another user's ID": func(a *app) { a.sendWith("", "out", "result", amqp.Properties{UserID: "other"}) },
+		"no reply consumer": func(a *app) { a.sendWith("", "out", "result", amqp.Properties{ReplyTo: replyTo}) },
+		"a stray rollback":  func(a *app) { a.TxRollback(func(*amqp.Error) {}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			h := newHolder(r, "a consumer", amqp.Table{})
+			err(h.app)
+			r.world.RunFor(reactionTime / 4)
+			h.conn.Close(nil)
+			r.wantCharged(amqp.Table{}, "1234")
+		})
+	}
+}
+
+func TestARefusalOnAWorkersSecondConnectionChargesNothing(t *testing.T) {
+	known.Bug(t, "unseen-refusals-use-up-attempts", "the jobs charged")
+	r := newRig(t)
+	h, second := newHolder(r, "a consumer", amqp.Table{}), r.connect(1)
+	stateErrors["a lost permission"](second)
+	r.world.RunFor(reactionTime / 4)
+	h.conn.Close(nil)
+	wantStrings(t, "the jobs charged", r.chargedIn("in"))
 }

@@ -65,16 +65,16 @@ func (ch *Channel) Rouse(name string) {
 
 func (ch *Channel) checkConsume(c Consume) *amqp.Error {
 	if ch.byTag[c.Tag] != nil || ch.consumesReplies(c.Tag) {
-		return amqp.Errorf(amqp.NotAllowed, "attempt to reuse consumer tag '%s'", c.Tag)
+		return amqp.Errorf(amqp.NotAllowed, "attempt to reuse consumer tag '%s'", c.Tag).AsMistake()
 	}
 	if v, given := c.Args["x-priority"]; given {
 		if _, ok := amqp.Int(v); !ok {
-			return amqp.Errorf(amqp.PreconditionFailed, "invalid arg 'x-priority' for queue '%s': must be an integer", c.Queue)
+			return amqp.Errorf(amqp.PreconditionFailed, "invalid arg 'x-priority' for queue '%s': must be an integer", c.Queue).AsMistake()
 		}
 	}
 	for _, name := range []string{"x-stream-offset", "x-stream-filter"} {
 		if _, given := c.Args[name]; given {
-			return amqp.Errorf(amqp.PreconditionFailed, "invalid arg '%s' for queue '%s': is not supported", name, c.Queue)
+			return amqp.Errorf(amqp.PreconditionFailed, "invalid arg '%s' for queue '%s': is not supported", name, c.Queue).AsMistake()
 		}
 	}
 	_, err := ownTimeout(c)

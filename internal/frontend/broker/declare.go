@@ -102,7 +102,13 @@ func (ch *Channel) declarePassive(name string, spares bool, done answer[QueueInf
 		info.mayBeLost = false
 		done(info, err)
 	}
-	ch.findQueue(name, done.refuse, func(q *meta.Queue, failed func(error)) { ch.count(q, false, counted, failed) })
+	refuse := func(err *amqp.Error) {
+		if err.Code == amqp.NotFound { // It answers the client's own question, and so excuses nothing.
+			err = err.AsMistake()
+		}
+		done.refuse(err)
+	}
+	ch.findQueue(name, refuse, func(q *meta.Queue, failed func(error)) { ch.count(q, false, counted, failed) })
 }
 
 func (ch *Channel) declareActive(want policy.Queue, done answer[QueueInfo]) {

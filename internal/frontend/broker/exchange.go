@@ -17,7 +17,7 @@ import (
 // reservedPrefix starts the names that only the broker may give.
 const reservedPrefix = "amq."
 
-var errDefaultExchange = amqp.Errorf(amqp.AccessRefused, "operation not permitted on the default exchange")
+var errDefaultExchange = amqp.Errorf(amqp.AccessRefused, "operation not permitted on the default exchange").AsMistake()
 
 // router is the feed.Router of a leased exchange.
 type router struct {
@@ -188,7 +188,7 @@ func (ch *Channel) DeleteExchange(name string, ifUnused bool, done func(*amqp.Er
 		case name == "":
 			done(errDefaultExchange)
 		case strings.HasPrefix(name, reservedPrefix):
-			done(amqp.Errorf(amqp.AccessRefused, "deletion of system exchange '%s' in vhost '%s' not allowed", name, vhost))
+			done(amqp.Errorf(amqp.AccessRefused, "deletion of system exchange '%s' in vhost '%s' not allowed", name, vhost).AsMistake())
 		case err != nil:
 			done(err)
 		default:
@@ -301,7 +301,7 @@ func cleanName(name string) string {
 }
 
 func reservedName(kind, name string) *amqp.Error {
-	return amqp.Errorf(amqp.AccessRefused, "%s name '%s' contains reserved prefix 'amq.*'", kind, name)
+	return amqp.Errorf(amqp.AccessRefused, "%s name '%s' contains reserved prefix 'amq.*'", kind, name).AsMistake()
 }
 
 func unlessNotFound(err *amqp.Error) *amqp.Error {

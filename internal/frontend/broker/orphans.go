@@ -2,17 +2,13 @@ package broker
 
 import (
 	"slices"
-	"time"
 
-	"github.com/drover-mq/drover/internal/base/backoff"
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
 // A commit may be refused because its jobs then come again. Those of a deleted queue cannot, and their results are all that
-// is left of them. So such a commit goes on without that queue, and waits for a target that is full or down.
-
-// orphanPauses come between its tries.
-var orphanPauses = backoff.Policy{First: 50 * time.Millisecond, Most: 2 * time.Second}
+// is left of them. So no target fails such a commit whole: the gateway stores its letters itself, beyond any length limit.
 
 // isOrphan reports whether it finishes a job whose queue is known to be deleted.
 func (s settlement) isOrphan() bool { return s.removes() && s.delivery.Lost() == session.ErrGone }
@@ -30,30 +26,35 @@ func (a *atomicCommit) liveSources() leftQueues {
 
 func (a *atomicCommit) hasOnlyOrphans() bool { return len(a.liveSources()) == 0 }
 
-// failOrWait follows a step 1 that a target has failed. The sources get the withdrawal too, so that this node learns of their deletion.
-func (a *atomicCommit) failOrWait() {
-	ch := a.ch
-	a.giveRoomBack(false)
-	a.withdrawFrom(a.liveSources(), func() {
-		if ch.closed.begun || !slices.ContainsFunc(ch.tx.underWay, settlement.isOrphan) {
-			ch.tx.end(ch, errNotCommitted)
-			return
+// failForTarget ends a commit that a target has failed, unless it has an orphan. It first sends the sources a command that
+// does nothing there, so that this node learns of their deletion.
+func (a *atomicCommit) failForTarget(err *amqp.Error) {
+	ch, sources := a.ch, a.liveSources()
+	if a.partial != nil || ch.err != nil {
+		a.end(err)
+		return
+	}
+	a.sendWithdrawal(sources, func() {
+		switch {
+		case ch.closed.begun || a.hasLostADelivery() || !slices.ContainsFunc(ch.tx.underWay, settlement.isOrphan):
+			a.end(err)
+		case a.hasOnlyOrphans():
+			a.goOnWithoutSource()
+		default:
+			a.storeAndSettle(errPartial)
 		}
-		ch.b.loop.After(orphanPauses.Pause(a.refusals), a.startOver)
-		a.refusals++
 	})
 }
 
-// goOnWithoutSource follows a step 2 that has found the source deleted. If no other is left, the gateway
-// stores the letters itself.
+// goOnWithoutSource follows the news that the source is deleted. If no other is left, the commit only publishes.
 func (a *atomicCommit) goOnWithoutSource() {
-	ch, tx := a.ch, a.ch.tx
+	ch := a.ch
 	if !a.hasOnlyOrphans() || ch.closed.begun {
 		a.withdraw(a.startOver)
 		return
 	}
-	ch.publisher.atomic = nil
-	tx.rehearse(ch, a.takeLetters())
+	ch.publisher.atomic, ch.tx.failed = nil, false
+	ch.tx.rehearse(ch, a.takeLetters())
 }
 
 // startOver commits anew, once step 1 has been undone.
@@ -64,8 +65,7 @@ func (a *atomicCommit) startOver() {
 		return
 	}
 	next := ch.newAtomicCommit(a.unfinishedLetters(), a.sizeBytes, a.targets.scout)
-	next.refusals, ch.publisher.atomic, ch.tx.failed = a.refusals, next, false
-	next.targets.hasUnroutable = a.targets.hasUnroutable
+	ch.publisher.atomic, next.targets.hasUnroutable = next, a.targets.hasUnroutable
 	ch.tx.rehearse(ch, next.letters)
 }
 

@@ -85,9 +85,9 @@ func (l *letter) isOnlyReply() bool {
 func (ch *Channel) consumeReplies(c Consume, done answer[string]) {
 	switch {
 	case !c.NoAck:
-		done.refuse(amqp.Errorf(amqp.PreconditionFailed, "reply consumer cannot acknowledge"))
+		done.refuse(amqp.Errorf(amqp.PreconditionFailed, "reply consumer cannot acknowledge").AsMistake())
 	case ch.replyBox != nil:
-		done.refuse(amqp.Errorf(amqp.PreconditionFailed, "reply consumer already set"))
+		done.refuse(amqp.Errorf(amqp.PreconditionFailed, "reply consumer already set").AsMistake())
 	case ch.closed.begun:
 		done.refuse(errClosed)
 	default:
@@ -194,11 +194,11 @@ func (pb *publisher) sendReply(p *publish, address string) {
 // addressReply returns the request m, asking for replies at this channel's address.
 func (ch *Channel) addressReply(m amqp.Message) (amqp.Message, *amqp.Error) {
 	if ch.replyBox == nil {
-		return nil, amqp.Errorf(amqp.PreconditionFailed, "fast reply consumer does not exist")
+		return nil, amqp.Errorf(amqp.PreconditionFailed, "fast reply consumer does not exist").AsMistake()
 	}
 	p, err := m.Properties()
 	if err != nil {
-		return nil, amqp.Errorf(amqp.PreconditionFailed, "invalid message: %v", err)
+		return nil, amqp.Errorf(amqp.PreconditionFailed, "invalid message: %v", err).AsMistake()
 	}
 	p.ReplyTo = ch.replyBox.address
 	return m.WithHeader(p.Encode()), nil

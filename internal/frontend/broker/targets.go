@@ -115,7 +115,7 @@ func (ts *targets) vetAll(id queue.CommitID, index int32, bodyBytes int) queue.C
 func (a *atomicCommit) checkTargets(goOn func()) {
 	ts := &a.targets
 	if ts.scout.wasOvertaken && ts.hasUnroutable {
-		a.end(errNotCommitted)
+		a.failForTarget(errNotCommitted)
 		return
 	}
 	var missed []string
@@ -142,15 +142,15 @@ func (a *atomicCommit) checkMissed(names []string, goOn func()) {
 	name := names[0]
 	errDeleted := hadNoEffect("queue '%s' in vhost '%s' was deleted after a message had been published to it", name, a.ch.conn.vhost)
 	if wasAsked := len(a.targets.byName[name]) > 0; wasAsked {
-		a.end(errDeleted)
+		a.failForTarget(errDeleted)
 		return
 	}
 	a.ch.b.metadata.LookupFresh(a.ch.conn.vhost, name, func(q *meta.Queue, err error) {
 		switch {
 		case unanswered(err) || a.ch.closed.begun:
-			a.end(errNotCommitted)
+			a.failForTarget(errNotCommitted)
 		case err != nil || q.Group != a.targets.scout.queues[name]:
-			a.end(errDeleted)
+			a.failForTarget(errDeleted)
 		default:
 			a.checkMissed(names[1:], goOn)
 		}

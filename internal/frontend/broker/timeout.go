@@ -32,7 +32,7 @@ func ownTimeout(c Consume) (time.Duration, *amqp.Error) {
 	v, given := c.Args[argConsumerTimeout]
 	millis, _ := amqp.Int(v)
 	if given && (millis < 1 || millis > timeoutMillisMax) {
-		return 0, amqp.Errorf(amqp.PreconditionFailed, "invalid arg '%s' for queue '%s': must be an integer from 1 to %d", argConsumerTimeout, c.Queue, int64(timeoutMillisMax))
+		return 0, amqp.Errorf(amqp.PreconditionFailed, "invalid arg '%s' for queue '%s': must be an integer from 1 to %d", argConsumerTimeout, c.Queue, int64(timeoutMillisMax)).AsMistake()
 	}
 	return time.Duration(millis) * time.Millisecond, nil
 }

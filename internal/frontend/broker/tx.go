@@ -18,7 +18,7 @@ const (
 )
 
 var (
-	errNotTransactional = amqp.Errorf(amqp.PreconditionFailed, "channel is not transactional")
+	errNotTransactional = amqp.Errorf(amqp.PreconditionFailed, "channel is not transactional").AsMistake()
 	errPartial          = amqp.Errorf(amqp.PreconditionFailed, "partial tx completion")
 )
 

@@ -184,6 +184,10 @@ func (q *Queue) do(op *Op, index uint64, end int) error {
 		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
 			q.postpone(s, op.First)
 		}
+	case Written:
+		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
+			s.writtenThrough = min(max(s.writtenThrough, op.First), s.lastDelivery)
+		}
 	case Congest, Decongest:
 		if s := q.Session(op.Gateway); s != nil && s.Epoch == op.Epoch {
 			s.setCongested(op.Kind == Congest)

@@ -35,11 +35,12 @@ type Session struct {
 	// Congested says that its consumers are given nothing, until the leader has sent what they have.
 	Congested bool
 
-	lastDelivery uint64
-	held         ledger
-	consumers    roster.Roster[consumer]
-	byConsumer   *consumerIndex // nil unless it is worth having
-	scanned      int            // deliveries, for want of that
+	writtenThrough uint64 // see transit.go
+	lastDelivery   uint64
+	held           ledger
+	consumers      roster.Roster[consumer]
+	byConsumer     *consumerIndex // nil unless it is worth having
+	scanned        int            // deliveries, for want of that
 }
 
 // Busy reports whether the gateway's death would call for a Fence.
@@ -236,6 +237,9 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 			q.handover = handover{}
 		}
 	case Purge:
+		if q.mustAwaitTransit(c) {
+			return Result{Code: InTransit}
+		}
 		return Result{Messages: uint64(q.purge())}
 	case Inspect:
 		if q.usedMillis = q.nowMillis; c.Declares {
@@ -258,7 +262,7 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 		if c.Options&SparesResults != 0 && q.resultCount() > 0 {
 			return Result{Code: Passing}
 		}
-		return q.sealIf(c.IfUnused, c.IfEmpty, c.Options&IgnoreUnacked != 0)
+		return q.sealIf(c)
 	}
 	return Result{}
 }
@@ -271,7 +275,8 @@ func (q *Queue) inspect() Result {
 	return r
 }
 
-func (q *Queue) sealIf(unused, empty, ignoreUnacked bool) Result {
+func (q *Queue) sealIf(c *Command) Result {
+	unused, empty, ignoreUnacked := c.IfUnused, c.IfEmpty, c.Options&IgnoreUnacked != 0
 	ready := q.removable()
 	switch {
 	case unused && q.consumers.count > 0:
@@ -280,6 +285,8 @@ func (q *Queue) sealIf(unused, empty, ignoreUnacked bool) Result {
 		return Result{Code: Awaiting}
 	case empty && (ready+q.leaving() > 0 || q.ExpectsResults()), empty && unused && !ignoreUnacked && q.unacked > 0:
 		return Result{Code: NotEmpty}
+	case q.mustAwaitTransit(c):
+		return Result{Code: InTransit}
 	}
 	dropped := ready + q.leaving()
 	q.seal()

@@ -73,6 +73,9 @@ func (q *Queue) Freeze() *Frozen {
 
 	w.b = wire.Count(w.b, len(q.sessions))
 	for _, s := range q.sessions {
+		if format >= fourthFormat {
+			w.b = wire.Uint(w.b, s.writtenThrough)
+		}
 		if w.session(s); s.held.live > 0 {
 			f.held = append(f.held, frozenLedger{s.held.freeze(), len(w.b)})
 		}
@@ -383,7 +386,11 @@ func (r *messageReader) time(baseMillis int64) int64 {
 
 func (r *messageReader) session() {
 	q := r.q
-	s := &Session{Gateway: ident.Node(r.Fixed()), Epoch: ReadEpoch(r.Reader)}
+	s := new(Session)
+	if q.isFourth {
+		s.writtenThrough = r.Uint()
+	}
+	s.Gateway, s.Epoch = ident.Node(r.Fixed()), ReadEpoch(r.Reader)
 	r.require(len(q.sessions) == 0 || q.sessions[len(q.sessions)-1].Gateway < s.Gateway)
 	s.Applied, s.Fences, s.RevokedThrough, s.lastDelivery = r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	s.Deferring, s.Congested, s.Results = r.Bool(), r.Bool(), ReadResults(r.Reader)

@@ -3,6 +3,9 @@ package queuehost
 import (
 	"slices"
 	"time"
+
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
 
 // claimantWait is how long other gateways' messages are deferred for the sake of one session's claim.
@@ -26,6 +29,22 @@ func (l *leader) noteClaims(k *link, b *batch) {
 		l.claimants[i] = wait
 	case b.usesClaim && i >= 0:
 		l.claimants[i].usedBy = k.accepted
+	}
+}
+
+// noteWritten takes a request that has Unwritten filled in. Each other gateway with deliveries sends one before a Claim passes the barrier.
+func (k *link) noteWritten(req *protocol.Request) {
+	if !req.Unwritten {
+		k.written = max(k.written, req.Seen)
+	}
+}
+
+// logWritten tells the queue which of its deliveries have reached a client.
+func (l *leader) logWritten() {
+	for _, k := range l.links {
+		if k.written > 0 && l.session(k.gateway, k.epoch).Unsettled() > 0 {
+			l.add(queue.Op{Kind: queue.Written, Gateway: k.gateway, Epoch: k.epoch, First: k.written}, true)
+		}
 	}
 }
 

@@ -46,6 +46,7 @@ type link struct {
 	// Deliveries start once the gateway has said what it has seen.
 	synced      bool
 	sent, seen  uint64
+	written     uint64 // the last delivery that the gateway is known to have written to its client
 	unseenBytes int
 	sentAt      time.Duration // of the last delivery or probe
 	bodies      bodies
@@ -137,6 +138,7 @@ func (l *leader) request(gateway ident.Node, epoch queue.Epoch, req *protocol.Re
 	l.accept(k, req, commands)
 	if k.accepted >= req.Vouched && req.Answer > k.answered && req.Answer <= k.probed {
 		k.overdue.noteAnswer(req, k.answered)
+		k.noteWritten(req)
 		k.answered, k.unseenBytes = req.Answer, 0
 	}
 	l.mark(k)
@@ -173,6 +175,10 @@ func (l *leader) accept(k *link, req *protocol.Request, commands []byte) {
 	op := queue.Op{Kind: queue.Batch, Gateway: k.gateway, Epoch: k.epoch, First: k.accepted + 1, Heard: req.Heard, Commands: b.commands, Format: b.format}
 	k.accepted += b.count
 	l.noteClaims(k, &b)
+	if b.mindsTransit {
+		k.noteWritten(req)
+		l.logWritten()
+	}
 	l.noteLetters(&b)
 	if b.joins || len(k.held) > 0 {
 		l.hold(k, op, b)
@@ -192,6 +198,7 @@ type batch struct {
 	resumes      bool // it has a Resume
 	format       byte // see queue.Op
 	usesClaim    bool // it has a Purge or a Seal
+	mindsTransit bool // that has queue.MindsTransit
 	messageBytes int64
 	claimWait    time.Duration // see claimantWait
 	lettersFrom  ident.Group   // the source of its last dead letter, if any
@@ -220,6 +227,7 @@ func scan(commands []byte, count, known uint64) (b batch, ok bool) {
 				b.claimWait = max(b.claimWait, time.Duration(c.N)*time.Millisecond)
 			}
 			b.usesClaim = b.usesClaim || c.Verb == queue.Purge || c.Verb == queue.Seal
+			b.mindsTransit = b.mindsTransit || c.Options&queue.MindsTransit != 0
 			b.joins = b.joins || needsBarrier(&c)
 			b.returns = b.returns || settles(c.Verb) && (c.Verb != queue.Settle || c.Outcome != queue.Ack)
 		}

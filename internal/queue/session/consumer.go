@@ -97,6 +97,7 @@ type Consumer struct {
 	unsettled     map[uint64]uint64 // the cost of each, by number
 	ignoreThrough uint64            // the last delivery that Withhold has undone
 	recalls       uint64            // counts the commands that undo deliveries
+	handedThrough uint64            // the last delivery that was handed on
 	passedThrough uint64            // the last delivery that was written
 	passedBytes   uint64            // not yet given back as credit
 	// returnedThrough is the last delivery that it has given back: see Lease.
@@ -162,6 +163,20 @@ func (d Delivery) Passed() {
 	}
 }
 
+// hasUnwritten reports whether the session may have seen a delivery that no client has been sent, and that the queue has not taken back.
+// Before version.Fourth it cannot say so.
+func (s *session) hasUnwritten() bool {
+	if !s.client.isFourth() {
+		return false
+	}
+	for c := range s.consumers.All {
+		if _, isHeld := c.unsettled[c.handedThrough]; isHeld && c.handedThrough > c.passedThrough {
+			return true
+		}
+	}
+	return s.isGivingBack()
+}
+
 // Settle decides the message's fate. Stale or repeated calls do nothing.
 func (d Delivery) Settle(o queue.Outcome) {
 	c, s := d.consumer, d.consumer.session
@@ -225,6 +240,8 @@ func (c *Client) understood(o queue.Outcome) queue.Outcome {
 	}
 	return o
 }
+
+func (c *Client) isFourth() bool { return c.Version != nil && c.Version() >= version.Fourth }
 
 // hurryIfShort tells the queue at once of the room that the consumer has, by acks or by a
 // loan, if the queue sees more than half of its prefetch in use.
@@ -329,8 +346,8 @@ func (c *Consumer) Release(o queue.Outcome) {
 
 // farewell returns the consumer's Cancel or Release.
 func (c *Consumer) farewell(v queue.Verb, o queue.Outcome) queue.Command {
-	command, active := queue.Command{Verb: v, Consumer: c.id, N: c.session.seen, Outcome: o}, c.session.client.Version
-	if !c.started && active != nil && active() >= version.Fourth {
+	command := queue.Command{Verb: v, Consumer: c.id, N: c.session.seen, Outcome: o}
+	if !c.started && c.session.client.isFourth() {
 		command.Options = queue.NeverStarted
 	}
 	return command
@@ -482,6 +499,7 @@ func (c *Consumer) deliver(in *protocol.Delivery) {
 	}
 	c.unsettled[s.voided+in.Number] = queue.Cost(len(in.Payload))
 	s.unsettled++
+	c.handedThrough = s.voided + in.Number
 	c.hurryIfShort()
 	d := Delivery{
 		Payload: in.Payload, Redelivered: in.Redelivered, Counting: in.Counting, hasKey: in.HasKey, ContinuesRun: in.ContinuesRun, Attempts: int(in.Attempts),

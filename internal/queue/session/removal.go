@@ -23,6 +23,9 @@ const (
 	silencePatience = 2 * letterPatience
 )
 
+// transitPatience is how long a removal waits for deliveries to reach their clients. It outlasts the lease of a dead gateway.
+const transitPatience = queue.LeaseMax + retryAfter
+
 // A removal is a Purge or a Seal, which drop messages that nobody has named. It must not drop
 // any that were published after its client stopped waiting, so it takes two commands: see queue.Claim.
 type removal struct {
@@ -43,6 +46,9 @@ type removal struct {
 	passings int
 	// dropsLetters says that the wait for letters was in vain.
 	dropsLetters bool
+	// transits counts the answers InTransit, of which the first came at transitAt.
+	transits  int
+	transitAt time.Duration
 }
 
 // letterWait is a removal's wait for the messages that had died when it was asked for.
@@ -109,6 +115,9 @@ func (q *Queue) Seal(o SealOptions, wanted func() bool, done func(dropped int, e
 
 func (q *Queue) remove(r *removal) {
 	r.queue, r.deadline = q, q.client.loop.Now()+patience
+	if (r.command.Verb == queue.Purge || r.command.IfEmpty) && q.client.isFourth() {
+		r.command.Options |= queue.MindsTransit
+	}
 	r.claim()
 }
 
@@ -186,6 +195,8 @@ func (r *removal) claimed(claim queue.Result) {
 			}
 			r.passings, r.results = r.passings+1, new(letterWait)
 			r.claim()
+		case result.Code == queue.InTransit:
+			r.awaitTransit()
 		case result.Code != queue.Overtaken:
 			r.done(int(result.Messages), nil)
 		case r.queue.client.loop.Now() >= r.deadline:
@@ -195,6 +206,22 @@ func (r *removal) claimed(claim queue.Result) {
 			r.claim()
 		}
 	})
+}
+
+// awaitTransit asks again for a time. After that a Seal is refused, and a Purge leaves those messages to their slow consumer.
+func (r *removal) awaitTransit() {
+	l := r.queue.client.loop
+	if r.transits++; r.transits == 1 {
+		r.transitAt = l.Now()
+	}
+	if l.Now()-r.transitAt >= transitPatience {
+		if r.command.Verb == queue.Seal {
+			r.done(0, ErrNotEmpty)
+			return
+		}
+		r.command.Options &^= queue.MindsTransit
+	}
+	l.After(letterPauses.Pause(r.transits-1), r.claim)
 }
 
 func (r *removal) submit(c queue.Command, then func(queue.Result)) {

@@ -216,6 +216,7 @@ func (s *session) sendRequest() {
 		p.sends++
 		s.sentBytes += int(p.sentBytes)
 		req.Count++
+		req.Unwritten = req.Unwritten || p.Options&queue.MindsTransit != 0 && s.hasUnwritten()
 	}
 	s.numbered = max(s.numbered, s.sent)
 	if !s.canSend() { // An answer vouches for the commands before it, so it goes last.
@@ -223,7 +224,7 @@ func (s *session) sendRequest() {
 		req.Answer, req.Hello, req.Rewind = owed.Answer, owed.Hello, owed.Rewind
 		if req.Answer != 0 {
 			req.Vouched = min(s.vouchedThrough, s.nextNumber()-1)
-			req.Settled = protocol.OwnsTimeouts
+			req.Settled, req.Unwritten = protocol.OwnsTimeouts, req.Unwritten || s.hasUnwritten()
 		}
 		s.owed = protocol.Request{Answer: s.owed.Answer - owed.Answer}
 	}

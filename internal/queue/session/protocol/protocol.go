@@ -96,7 +96,13 @@ type Request struct {
 	// Waits says that the gateway has commands to send once it has found the leader. It
 	// needs version.Third, and only a Request without commands has room for it.
 	Waits bool
+	// Unwritten says that some delivery through Seen may not have been written to its client. It is filled in
+	// only with an Answer or with a command that has queue.MindsTransit, and needs version.Fourth.
+	Unwritten bool
 }
+
+// unwrittenBit shares the byte of Request.Paused.
+const unwrittenBit = 2
 
 // Append encodes q.
 func (q *Request) Append(b []byte) []byte {
@@ -108,6 +114,9 @@ func (q *Request) Append(b []byte) []byte {
 		b = wire.Uint(b, v)
 	}
 	b = wire.Bool(wire.Bool(wire.Bool(wire.Bool(b, q.Hello), q.Doubt), q.Rewind), q.Paused)
+	if q.Unwritten {
+		b[len(b)-1] |= unwrittenBit
+	}
 	if q.Waits && q.Count == 0 {
 		b = wire.Bool(b, true)
 	}
@@ -119,8 +128,10 @@ func ReadRequest(r *wire.Reader) Request {
 	q := Request{
 		r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), string(r.Bytes()),
 		r.Uint(), time.Duration(r.Uint()), r.Uint(), time.Duration(r.Uint()),
-		r.Bool(), r.Bool(), r.Bool(), r.Bool(), false,
+		r.Bool(), r.Bool(), r.Bool(), false, false, false,
 	}
+	flags := r.Byte()
+	q.Paused, q.Unwritten = flags&^unwrittenBit != 0, flags&unwrittenBit != 0
 	q.Waits = q.Count == 0 && r.Len() > 0 && r.Bool()
 	return q
 }

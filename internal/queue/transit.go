@@ -1,0 +1,32 @@
+package queue
+
+// A queue assigns a message to a consumer some time before any client has it. That takes seconds if the message was taken from
+// a gateway whose lease has yet to end. Meanwhile it is in transit: it is not ready, and no client holds it.
+//
+// Only a gateway knows what it has written to its clients. It tells the leader, which logs that as Written
+// ahead of each command with MindsTransit. A delivery counts as in transit until then.
+
+// hasInTransit reports whether a delivery is in transit whose time began by then.
+func (q *Queue) hasInTransit(byMillis int64) bool {
+	for _, s := range q.sessions {
+		for d := range s.Deliveries(s.writtenThrough) {
+			if d.atMillis <= byMillis {
+				return true
+			}
+			break // The later ones began no earlier.
+		}
+	}
+	return false
+}
+
+// mustAwaitTransit reports whether a command that could otherwise apply must give InTransit. A queue with busy consumers always
+// has something in transit, so a Purge minds only what a fence has held up.
+func (q *Queue) mustAwaitTransit(c *Command) bool {
+	if c.Options&MindsTransit == 0 {
+		return false
+	}
+	if c.Verb == Purge {
+		return q.hasInTransit(q.repeatsFromMillis)
+	}
+	return q.hasInTransit(Never)
+}

@@ -118,10 +118,14 @@ func (q *Queue) owed(c *consumer) Result {
 // gateway returned them one by one as they arrived, the next consumer could
 // overtake them. They stay unflagged, unless another consumer already has.
 func (q *Queue) cancel(s *Session, c *Command) {
+	if s.consumer(c.Consumer) != nil {
+		q.noteFarewell(c)
+	}
 	q.beginHandover(s.consumer(c.Consumer))
 	q.unsubscribe(s, c.Consumer)
 	if s.stopAwaiting(c.Consumer) {
 		q.noteLeft()
+		q.noteLeftLate()
 	}
 	s.TimedOut = slices.DeleteFunc(s.TimedOut, func(id uint64) bool { return id == c.Consumer })
 	q.recall(s, c)

@@ -33,7 +33,7 @@ func (q *Queue) LetterSettings() Settings {
 // reviewDesertion reports whether an auto-delete queue ends now. Its messages may go with it, but not the
 // letters that died before its last consumer left. If it is used or declared while those leave, it stays.
 func (q *Queue) reviewDesertion(inUse bool) bool {
-	deserted := q.deserted && q.settings.AutoDelete
+	deserted := q.deserted && q.settings.AutoDelete && !q.lateness.isRedeclared
 	switch q.deserted = false; {
 	case inUse:
 		q.endsAtLetter = 0

@@ -88,6 +88,7 @@ type Queue struct {
 	streak    streak
 	// deserted says that the last consumer left during this entry.
 	deserted bool
+	lateness lateness
 	// endsAtLetter, unless it is zero, is the number of buried dead letters at which the queue ends, once it has no results.
 	endsAtLetter uint64
 	// abandoned says that its owner has left, and that it takes no messages until it is declared again.

@@ -247,6 +247,7 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 				q.purge() // Deliveries may have come back since the seal.
 			}
 			q.deserted, q.endsAtLetter, q.abandoned = false, 0, false
+			q.noteDeclared()
 		}
 		if q.ClaimedAgainst(s.Gateway) {
 			return Result{Code: Contested}
@@ -289,6 +290,7 @@ func (q *Queue) sealIf(c *Command) Result {
 		return Result{Code: InTransit}
 	}
 	dropped := ready + q.leaving()
+	q.lateness = lateness{}
 	q.seal()
 	return Result{Messages: uint64(dropped)}
 }
@@ -402,6 +404,9 @@ func (q *Queue) takeBack(s *Session, d *Delivery) Message {
 func (q *Queue) evict(s *Session) {
 	for s.consumers.Len() > 0 {
 		id := s.consumers.First().id
+		if s.consumer(id).prefetch != Paused { // After an earlier fence it is paused until its client has been heard.
+			q.lateness = lateness{}
+		}
 		q.unsubscribe(s, id)
 		s.Awaited = append(s.Awaited, id)
 	}
@@ -420,6 +425,7 @@ func (q *Queue) dismiss(s *Session) {
 	if len(s.Awaited) > 0 {
 		s.Awaited = nil
 		q.noteLeft()
+		q.noteLeftLate()
 		q.touch(s)
 	}
 }

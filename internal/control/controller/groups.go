@@ -140,7 +140,7 @@ func (tr *tracker) fold(t *track) {
 		return
 	}
 	g := tr.groups.Get(q.Shared.Group)
-	isBusy := t.deleting || t.sealedIn != 0 || t.sealedUnseen || t.amending > 0 || len(t.waits) > 0 || tr.lags[q.Group] != nil
+	isBusy := t.deleting || t.sealedIn != 0 || t.sealedLate || t.amending > 0 || len(t.waits) > 0 || tr.lags[q.Group] != nil
 	hasStray := slices.ContainsFunc(t.holders, func(h holder) bool { return !q.IsHeldBy(h.node) })
 	if !isBusy && !hasStray && !t.suspect() && tr.putRow(g, t.view) {
 		tr.removeTrack(t)

@@ -205,12 +205,16 @@ func amendments(q *meta.Queue, report *meta.Report) (commands []meta.Command) {
 
 // withSeal fills in a deletion that a node has asked for. That node may have heard of the seal from a copy
 // that was given up. So a queue that has had a recovery or a waiver waits, until a deadline, for its leader to report the seal too.
+// So does one that may take along an exchange, since only that report says whether its end is late.
 func (tr *tracker) withSeal(c meta.DeleteQueue, deadline time.Duration, next func(meta.Command)) {
 	c.SealedIn = 0
 	if t := tr.tracks.Get(c.Group); t != nil {
-		c.SealedIn = t.sealedIn
+		c.SealedIn, c.Late = t.sealedIn, c.Late || t.sealedLate
 	}
-	if q := tr.state.Record(c.Group); q == nil || q.AcceptsSeal(c.SealedIn) || tr.loop.Now() >= deadline {
+	q := tr.state.Record(c.Group)
+	mayBeLate := q != nil && q.AutoDelete && !q.Temporary() && !c.Late && c.SealedIn == 0 && tr.state.HasAutoDeleteSource(q)
+	if q == nil || q.AcceptsSeal(c.SealedIn) && !mayBeLate || tr.loop.Now() >= deadline {
+		c.Late = c.Late || mayBeLate
 		next(c)
 		return
 	}

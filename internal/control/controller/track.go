@@ -143,8 +143,8 @@ type track struct {
 	deleting bool
 	// sealedIn is the term of a leader that has reported the queue sealed, or zero.
 	sealedIn uint64
-	// sealedUnseen says that the seal was the first news of that leader, and so may be old.
-	sealedUnseen bool
+	// sealedLate says that the leader has called the seal late, or that the seal was its first news, and so may be old.
+	sealedLate bool
 	// newUntil is when a queue that was declared in this term begins to be old enough for that.
 	newUntil time.Duration
 	// amending counts the BeginEra and Overtake commands that are on their way.
@@ -394,7 +394,7 @@ func (tr *tracker) assess(v *view) {
 func (tr *tracker) delete(t *track) {
 	if !t.deleting {
 		t.deleting = true
-		cmd := meta.DeleteQueue{Group: t.record.Group, SealedIn: t.sealedIn, Forfeit: t.sealedIn == 0, Late: t.sealedUnseen || tr.roster.clientsAreMoving()}
+		cmd := meta.DeleteQueue{Group: t.record.Group, SealedIn: t.sealedIn, Forfeit: t.sealedIn == 0, Late: t.sealedLate || tr.roster.clientsAreMoving()}
 		tr.proposer.propose(cmd, func(meta.Outcome) { t.deleting = false })
 	}
 }

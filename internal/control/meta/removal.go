@@ -25,6 +25,20 @@ func (s *State) endsLate(q *Queue) bool {
 	return q != nil && q.Temporary() && (isAway(q.Owner.Node) || slices.ContainsFunc(q.Holders(), isAway))
 }
 
+// HasAutoDeleteSource reports whether a queue is bound to an auto-delete exchange.
+func (s *State) HasAutoDeleteSource(q *Queue) bool {
+	v := s.vhosts[q.VHost]
+	if v == nil {
+		return false
+	}
+	for id := range v.inbound[destination{name: q.Name}].ids() {
+		if v.exchanges[id.source].AutoDelete {
+			return true
+		}
+	}
+	return false
+}
+
 // removal is a command that has such a value.
 type removal interface{ asOf(routes uint64) Command }
 

@@ -374,6 +374,8 @@ type Report struct {
 	GrowthBytes, Load int64
 	Stats             queue.Stats
 	Sealed            bool
+	// SealedLate is as in queue.Queue. It takes the place of Settled and Moving.
+	SealedLate bool
 	// Outrun, unless zero, is the revision of the leader's settings. They are from entries that the metadata
 	// has lost, or else from a record that is still on its way to this node.
 	Outrun uint64

@@ -57,7 +57,7 @@ func (s *Steward) Report(id ident.Group) (meta.Report, bool) {
 	}
 	w.meter.reported = w.meter.demand(r.Bytes)
 	r.GrowthBytes, r.Load = w.meter.reported.growthBytes, w.meter.reported.load
-	r.Sealed = s.queues.IsSealed(id)
+	r.Sealed, r.SealedLate = s.queues.IsSealed(id)
 	return r, true
 }
 

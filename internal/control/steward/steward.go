@@ -49,7 +49,7 @@ type Queues interface {
 	Forget(ident.Group)
 	Stats(ident.Group) (queue.Stats, bool)
 	Figures(ident.Group) (s queue.Stats, current bool)
-	IsSealed(ident.Group) bool
+	IsSealed(ident.Group) (isSealed, isLate bool)
 	AppliedMillis(ident.Group) int64
 }
 

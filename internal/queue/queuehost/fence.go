@@ -180,6 +180,22 @@ func (l *leader) judgeAwaited(k *link, s *queue.Session) {
 	}
 }
 
+// mayHaveDeserted reports whether the queue is auto-delete, and k's consumers may have left it unnoticed. A declare must then be logged.
+func (l *leader) mayHaveDeserted(k *link) bool {
+	settings, _, _ := l.state().Settings()
+	s := l.session(k.gateway, k.epoch)
+	return settings.AutoDelete && (len(s.Awaited) > 0 || s.Busy() && l.down(k))
+}
+
+// fenceDeserters precedes a declare, which saves an auto-delete queue only from consumers that have been fenced.
+func (l *leader) fenceDeserters(declarer *link) {
+	for _, k := range l.links {
+		if k != declarer && l.busy(k) && l.down(k) && l.mayHaveDeserted(k) {
+			l.fence(k)
+		}
+	}
+}
+
 // unsure reports whether the gateway may have missed something, with nothing
 // to follow that would show it.
 func (k *link) unsure(s *queue.Session) bool {

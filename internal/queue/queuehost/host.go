@@ -279,10 +279,11 @@ func (h *Host) Volatile(g ident.Group) bool {
 	return m != nil && m.volatile() && (m.wanted == nil || m.wanted.settings.Transient)
 }
 
-// IsSealed reports whether there is a local copy that is sealed.
-func (h *Host) IsSealed(g ident.Group) bool {
+// IsSealed reports whether there is a local copy that is sealed, and whether that was late: see queue.Queue.SealedLate.
+func (h *Host) IsSealed(g ident.Group) (isSealed, isLate bool) {
 	m := h.machines[g]
-	return m != nil && m.sealed()
+	isSealed = m != nil && m.sealed()
+	return isSealed, isSealed && m.state().SealedLate()
 }
 
 func (h *Host) receive(from ident.Node, msg []byte) {

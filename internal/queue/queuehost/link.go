@@ -180,6 +180,9 @@ func (l *leader) accept(k *link, req *protocol.Request, commands []byte) {
 		l.logWritten()
 	}
 	l.noteLetters(&b)
+	if b.declares {
+		l.fenceDeserters(k)
+	}
 	if b.joins || len(k.held) > 0 {
 		l.hold(k, op, b)
 	} else {
@@ -199,6 +202,7 @@ type batch struct {
 	format       byte // see queue.Op
 	usesClaim    bool // it has a Purge or a Seal
 	mindsTransit bool // that has queue.MindsTransit
+	declares     bool // it has an Inspect with Declares
 	messageBytes int64
 	claimWait    time.Duration // see claimantWait
 	lettersFrom  ident.Group   // the source of its last dead letter, if any
@@ -228,6 +232,7 @@ func scan(commands []byte, count, known uint64) (b batch, ok bool) {
 			}
 			b.usesClaim = b.usesClaim || c.Verb == queue.Purge || c.Verb == queue.Seal
 			b.mindsTransit = b.mindsTransit || c.Options&queue.MindsTransit != 0
+			b.declares = b.declares || c.Declares
 			b.joins = b.joins || needsBarrier(&c)
 			b.returns = b.returns || settles(c.Verb) && (c.Verb != queue.Settle || c.Outcome != queue.Ack)
 		}

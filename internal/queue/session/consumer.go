@@ -86,6 +86,8 @@ type Consumer struct {
 	ping    Ping
 	// started says that the queue has applied its Consume or Get.
 	started, stopped bool
+	// wasWitnessed says that it has started on time, or that its client has been heard since.
+	wasWitnessed bool
 	// suspended says that it gets nothing, because its client has not been heard since a late start, or the last of its restarts.
 	suspended bool
 	restarts  uint64
@@ -347,8 +349,12 @@ func (c *Consumer) Release(o queue.Outcome) {
 // farewell returns the consumer's Cancel or Release.
 func (c *Consumer) farewell(v queue.Verb, o queue.Outcome) queue.Command {
 	command := queue.Command{Verb: v, Consumer: c.id, N: c.session.seen, Outcome: o}
-	if !c.started && c.session.client.isFourth() {
+	switch client, now := c.session.client, c.session.client.loop.Now(); {
+	case !client.isFourth():
+	case !c.started, !c.wasWitnessed && v == queue.Release:
 		command.Options = queue.NeverStarted
+	case c.suspended && v == queue.Release, client.thaw.wokeAfter(now-retryAfter, now):
+		command.Options = queue.LeftEarlier
 	}
 	return command
 }
@@ -401,7 +407,7 @@ func (c *Consumer) subscription() queue.Command {
 func (c *Consumer) subscribed(err error) {
 	switch err {
 	case nil:
-		if c.started = true; c.suspended {
+		if c.started, c.wasWitnessed = true, !c.suspended; c.suspended {
 			c.resumeWhenHeard()
 		}
 	case ErrUnavailable:

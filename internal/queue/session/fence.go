@@ -86,7 +86,7 @@ func (c *Consumer) resumeWhenHeard() {
 	restart := c.restarts
 	c.awaitClient(func() {
 		if c.restarts == restart {
-			if c.suspended = false; c.options.ByCredit {
+			if c.suspended, c.wasWitnessed = false, true; c.options.ByCredit {
 				c.reviewLoanSoon()
 			}
 			c.SetPrefetch(c.options.Prefetch, nil)

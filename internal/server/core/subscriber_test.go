@@ -51,6 +51,49 @@ func TestASubscriberOfAFailedNodeCanBindElsewhere(t *testing.T) {
 	}
 }
 
+func TestAQueueThatEndsAfterItsSubscribersNodeFailedSparesARedeclaredExchange(t *testing.T) {
+	for _, fault := range []string{"death", "pause", "none"} {
+		t.Run(fault, func(t *testing.T) {
+			eachSeed(t, 3, func(r *rig) {
+				r.RunFor(time.Minute)
+				others := except(r.nodes, r.metadataLeader())
+				away, before, after := others[0], r.declarer(others[0]), r.declarer(others[1])
+				x := broker.ExchangeDeclare{Name: "x", Type: "fanout", AutoDelete: true}
+				before.must(func(done func(*amqp.Error)) { before.channel.DeclareExchange(x, done) })
+				before.create(broker.QueueDeclare{Name: "old", AutoDelete: true})
+				before.must(func(done func(*amqp.Error)) {
+					before.channel.Bind(broker.Binding{Source: "x", Destination: "old"}, done)
+				})
+				before.must(func(done func(*amqp.Error)) {
+					before.channel.Consume(broker.Consume{Queue: "old"}, func(_ string, err *amqp.Error) { done(err) })
+				})
+				switch r.RunFor(time.Second); fault {
+				case "death":
+					r.stop(away)
+				case "pause":
+					away.loop.Pause()
+				}
+				r.RunFor(3 * time.Second)
+				after.must(func(done func(*amqp.Error)) { after.channel.DeclareExchange(x, done) })
+				if fault != "death" {
+					away.loop.Resume()
+					away.loop.Post(func() { before.conn.Close(nil) })
+				}
+				r.RunFor(6 * time.Minute)
+				if info, err := after.declare(broker.QueueDeclare{Name: "old", AutoDelete: true}); err != nil || !info.Created {
+					r.Fatalf("the declare got %+v, %v", info, err)
+				}
+				err := call(r, after.node, func(done func(*amqp.Error, error)) {
+					after.channel.Bind(broker.Binding{Source: "x", Destination: "old"}, func(err *amqp.Error) { done(err, nil) })
+				})
+				if (err != nil) != (fault == "none") {
+					r.Errorf("the bind got %v", err)
+				}
+			})
+		})
+	}
+}
+
 func TestASubscriberThatIsSentAwayByADrainCanBindElsewhere(t *testing.T) {
 	for _, durable := range []bool{true, false} {
 		eachSeed(t, 4, func(r *rig) {

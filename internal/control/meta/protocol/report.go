@@ -22,6 +22,9 @@ const (
 	flagExtra // only for a queue that has applied an entry of version.Third
 )
 
+// flagsSealedLate is free, since no group is both settled and moving. It is only for a queue that has applied an entry of version.Fourth.
+const flagsSealedLate = flagSealed | flagSettled | flagMoving
+
 // AppendReport encodes r.
 func AppendReport(b []byte, r *meta.Report) []byte {
 	hasConfig := (r.Leading || r.Leaderless) && r.Config.Electors() > 0
@@ -31,6 +34,9 @@ func AppendReport(b []byte, r *meta.Report) []byte {
 		if set {
 			flags |= 1 << i
 		}
+	}
+	if r.SealedLate {
+		flags |= flagsSealedLate
 	}
 	b = append(wire.Uint(wire.Uint(wire.Uint(b, r.Group), r.Replica), r.Revision), flags)
 	if hasConfig {
@@ -61,6 +67,9 @@ func ReadReport(in *wire.Reader) meta.Report {
 	flags := in.Byte()
 	r.Leading, r.Leaderless = flags&flagLeading != 0, flags&flagLeaderless != 0
 	r.Settled, r.Moving, r.Sealed = flags&flagSettled != 0, flags&flagMoving != 0, flags&flagSealed != 0
+	if flags&flagsSealedLate == flagsSealedLate {
+		r.Settled, r.Moving, r.SealedLate = false, false, true
+	}
 	r.Lags = flags&flagLags != 0
 	if flags&flagConfig != 0 {
 		r.Term, r.Config = in.Uint(), member.ReadConfig(in)

@@ -1,0 +1,40 @@
+package queue
+
+import "github.com/drover-mq/drover/internal/base/wire"
+
+// A queue may hear that a consumer has left long after its client did, if that client's node has failed.
+// Other clients have gone on meanwhile as if an auto-delete queue had ended on time. lateness keeps the late news from undoing what they have done.
+// It changes only under version.Fourth.
+type lateness struct {
+	// isRedeclared says that a declare has found the queue without consumers, while it awaited some. To
+	// that client it is a new queue, so it stays until it loses a consumer that was there afterwards.
+	isRedeclared bool
+	// leftLate says that the last consumer to leave may have done so earlier.
+	leftLate bool
+}
+
+func (l lateness) append(b []byte) []byte { return wire.Bool(wire.Bool(b, l.isRedeclared), l.leftLate) }
+
+func readLateness(r *wire.Reader) lateness { return lateness{r.Bool(), r.Bool()} }
+
+func (q *Queue) noteDeclared() {
+	if q.isFourth && q.consumers.count == 0 && q.inUse() {
+		q.lateness.isRedeclared = true
+	}
+}
+
+func (q *Queue) noteLeftLate() { q.lateness.leftLate = q.isFourth }
+
+// noteFarewell precedes the Cancel or Release of a consumer that the queue has.
+func (q *Queue) noteFarewell(c *Command) {
+	switch {
+	case c.Options&NeverStarted != 0:
+	case c.Options&LeftEarlier != 0:
+		q.noteLeftLate()
+	default:
+		q.lateness = lateness{}
+	}
+}
+
+// SealedLate reports whether an auto-delete queue has ended for want of a consumer that may have left long before.
+func (q *Queue) SealedLate() bool { return q.sealed && q.settings.AutoDelete && q.lateness.leftLate }

@@ -1,0 +1,88 @@
+package queuehost
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session"
+)
+
+// wantToEndWithItsNextConsumer checks that an auto-delete queue is there, and is still that.
+func (w *world) wantToEndWithItsNextConsumer(t *testing.T) {
+	t.Helper()
+	if w.RunFor(2 * awaitSilent); w.sealed() {
+		t.Fatal("the queue has ended")
+	}
+	next := w.nodes[5].consume(session.ConsumeOptions{}, true)
+	w.RunFor(time.Second)
+	next.Release(queue.Return)
+	w.RunFor(time.Second)
+	want(t, []any{w.sealed(), w.observer.SealedLate()}, "[true false]")
+}
+
+func TestAnAutoDeleteQueueOutlastsAConsumerThatFailedBeforeItWasDeclared(t *testing.T) {
+	pause := func(n *node) { n.loop.Pause() }
+	leaveAfter := func(d time.Duration) func(*node, *consumer) {
+		return func(n *node, c *consumer) {
+			n.loop.Resume()
+			n.loop.After(d, func() { c.Release(queue.Crash) })
+		}
+	}
+	for name, fault := range map[string]struct {
+		begin func(*node)
+		end   func(*node, *consumer)
+	}{
+		"stays dead":         {(*node).kill, func(*node, *consumer) {}},
+		"restarts":           {(*node).kill, func(n *node, _ *consumer) { n.restart() }},
+		"resumes":            {pause, leaveAfter(0)},
+		"resubscribes first": {pause, leaveAfter(10 * time.Second)},
+	} {
+		for _, wait := range []time.Duration{fenceAfter / 2, 2 * fenceAfter} {
+			t.Run(fmt.Sprint(name, wait), func(t *testing.T) {
+				w := fourthWorld(t, queue.Settings{AutoDelete: true})
+				away := w.nodes[3]
+				away.queue.Pinging(func(func()) {})
+				c := away.consume(session.ConsumeOptions{}, true)
+				w.RunFor(time.Second)
+				fault.begin(away)
+				w.RunFor(wait)
+				consumers := -1
+				w.nodes[4].queue.Redeclare(func(s queue.Stats, _ error) { consumers = s.Consumers })
+				w.RunFor(time.Second)
+				want(t, consumers, "0")
+				fault.end(away, c)
+				w.wantToEndWithItsNextConsumer(t)
+			})
+		}
+	}
+}
+
+func TestAConsumerThatHasComeBackEndsARedeclaredQueue(t *testing.T) {
+	w := fourthWorld(t, queue.Settings{AutoDelete: true})
+	c := w.nodes[3].consume(session.ConsumeOptions{}, true)
+	w.RunFor(time.Second)
+	w.nodes[3].loop.Pause()
+	w.RunFor(2 * fenceAfter)
+	w.nodes[4].queue.Redeclare(func(queue.Stats, error) {})
+	w.RunFor(time.Second)
+	w.nodes[3].loop.Resume()
+	w.RunFor(5 * time.Second)
+	c.Release(queue.Return)
+	w.RunFor(time.Second)
+	want(t, w.sealed(), "true")
+}
+
+func TestAConsumeThatWasGivenUpInAPauseDoesNotEndAnAutoDeleteQueue(t *testing.T) {
+	w := fourthWorld(t, queue.Settings{AutoDelete: true})
+	away := w.nodes[3]
+	away.queue.Pinging(func(func()) {})
+	c := away.consume(session.ConsumeOptions{}, true)
+	away.loop.Pause()
+	w.RunFor(3 * time.Second)
+	away.loop.Resume()
+	w.await("the answer", 5*time.Second, func() bool { return c.began })
+	c.Release(queue.Crash)
+	w.wantToEndWithItsNextConsumer(t)
+}

@@ -1,0 +1,30 @@
+# A failed node's consumer deleted an auto-delete queue that had been declared and filled since
+
+Status: fixed
+
+## How it showed
+
+An independent check of clients' records found it. The node of a queue's only consumer was killed. A declare answered that there were no consumers, and 100 messages were confirmed. When the node restarted, or after 30 s, the queue went with all of them.
+A consume that was sent to a node as it was paused, and then given up, could do the same after the resume.
+
+## Cause
+
+The queue took the moment at which it heard of a consumer's end for the moment of that end. A declare in between left no trace, and was usually answered without an entry.
+In the second case the gateway counted the consumer as started, because the queue had answered, although the client had gone by then.
+
+## Fix
+
+Under cluster version 4, a declare that finds only awaited consumers [marks the queue](../../internal/queue/desertion.go). It then stays until it loses a consumer that was there afterwards.
+A consumer that its gateway subscribes again after a fence counts only once its client has been heard. So does one that started late.
+The leader logs such a declare, and first fences the gateways that are down, so that the first 5 s after a failure are covered too.
+
+To forget the awaited consumers at the declare would have been simpler. But `if-unused` and `x-expires` must go on respecting a consumer that is only cut off.
+
+## Test
+
+`queuehost`: `TestAnAutoDeleteQueueOutlastsAConsumerThatFailedBeforeItWasDeclared` and `TestAConsumeThatWasGivenUpInAPauseDoesNotEndAnAutoDeleteQueue`. `TestAConsumerThatHasComeBackEndsARedeclaredQueue` is their control.
+
+## Cost
+
+Such a queue stays for good if nobody subscribes again, as a new one would. A declare of an auto-delete queue can now cause flagged repeats, as a consume does.
+A declare that still counts the consumer, because its node does not yet seem down, does not save the queue.

@@ -290,10 +290,16 @@ func TestAClientMaySendItsWholeHandshakeAtOnce(t *testing.T) {
 }
 
 func TestOnlyAFailureThatTheClientCausedCountsAsADeliveryAttempt(t *testing.T) {
-	for code, counts := range map[uint16]bool{amqp.InternalError: false, amqp.ConnectionForced: false, amqp.NotAllowed: true} {
+	for err, counts := range map[*amqp.Error]bool{
+		amqp.Errorf(amqp.InternalError, "an outage"):              false,
+		amqp.Errorf(amqp.ConnectionForced, "a drain"):             false,
+		amqp.Errorf(amqp.NotAllowed, "a token without the vhost"): false,
+		amqp.Errorf(amqp.NotAllowed, "a reused tag").AsMistake():  true,
+		amqp.Errorf(amqp.FrameError, "a bad frame"):               true,
+	} {
 		r := newRig(t, Options{})
 		c := r.open()
-		r.onLoop(func() { r.broker.sinks[0].Failed(amqp.Errorf(code, "a test")) })
+		r.onLoop(func() { r.broker.sinks[0].Failed(err) })
 		next[*amqp.ConnectionClose](c)
 		eventually(t, "the broker's close", func() (closed bool) {
 			r.onLoop(func() { closed = r.broker.conns == 0 })

@@ -24,4 +24,4 @@ If those were undone, a session that floods its own full queue could never empty
 
 ## Cost
 
-Such a message gets no outcome during an outage. While a target is full, a worker that does not wait does its jobs again and again.
+Such a message gets no outcome during an outage. While a target is full, a worker that does not wait repeats its jobs, and [can still lose them](ack-crosses-its-results-rejection.md).

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // answerJob takes a job over AMQP 1.0, and acks it without waiting for the outcome of its result.
@@ -47,4 +48,21 @@ func TestAPossibleResultOutlastsAnOutage(t *testing.T) {
 	a.wantConfirms("+")
 	r.wantQueue("results", "result")
 	r.wantQueue("jobs")
+}
+
+func TestAnAckThatCrossesItsResultsRejectionLosesNoJob(t *testing.T) {
+	known.Bug(t, "ack-crosses-its-results-rejection", "neither the job nor its result")
+	r := newRig(t)
+	admin, a := r.connect(0), r.beginSession(1)
+	admin.fill("results", amqp.Table{"x-max-length": 1, "x-overflow": "reject-publish"}, "old")
+	admin.fill("jobs", nil, "job")
+	a.attach("jobs").SetCredit(1)
+	r.settle()
+	a.Transfer(a.AnnounceTransfer(), amqp.NewMessage("", "results", amqp.Properties{}.Encode(), []byte("result")), true, false, 1)
+	r.world.RunFor(100 * time.Millisecond)
+	a.Settle(1, false, Ack)
+	admin.mustGet("results", true)
+	if r.world.RunFor(time.Minute); r.ready("jobs")+r.ready("results") == 0 {
+		t.Error("neither the job nor its result is left")
+	}
 }

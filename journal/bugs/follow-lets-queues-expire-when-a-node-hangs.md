@@ -5,6 +5,7 @@ Status: fixed
 ## How it showed
 
 An independent check of the runbooks paused the first of three nodes in `--to`, or cut it off from its peers. A queue with an expiry of 10 s went, with all 100 messages that had been moved.
+With the first node in `--from` silent, up to 9 of 12 quorum queues expired at RabbitMQ.
 
 ## Cause
 

@@ -23,6 +23,8 @@ It takes the other keys, and the API shows what it has taken. A policy whose `ap
 | Spare all queues from the upgrade on | Not built. Queues that rely on such a limit would begin to grow |
 | A mark on the queue, which takes the limits out | **Chosen.** It never drops more than before |
 
+`migrate` fails a queue that is spared a TTL or an expiry at its source, and not at an older target (`TestAQueueFailsIfOnlyTheSourceSparesItATTL`). The dry run does not foresee that.
+
 ## Test
 
 `interop`: `TestALaterQuorumQueueDropsNothingUnderAPolicyThatRabbitMQSkips`. `policy`: `TestAQueueIsSparedOnlyTheLimitsThatWouldDropWhatRabbitMQKeeps`.

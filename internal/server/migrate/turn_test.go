@@ -170,3 +170,16 @@ func TestTheMoverCountsAVHostsApplicationsAtEitherBroker(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueueFailsIfOnlyTheSourceSparesItATTL(t *testing.T) {
+	drover := func(version, policy string) Broker {
+		return answering(map[string]string{
+			"/api/definitions": `{"product_name": "Drover"}`, "/v1/status?brief=true": `{"cluster_version": {"active": ` + version + `}}`,
+			"/api/queues": `[{"vhost": "/", "name": "q", "effective_policy_definition": {"ha-mode": "all"` + policy + `}}]`,
+		})
+	}
+	j := &Job{Config: Config{From: drover("4", ""), To: drover("3", `, "message-ttl": 1`)}, workers: make([]*worker, 1)}
+	if err := errors.Join(j.readDefinitions(t.Context()), j.listQueues(t.Context()), j.readTargetsSettings(t.Context())); err != nil || j.queues[0].Error == "" {
+		t.Errorf("it would be moved: %v", err)
+	}
+}

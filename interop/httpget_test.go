@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/test/lab/cluster"
 )
@@ -69,9 +70,9 @@ func beginHugeGet(t *testing.T, n *cluster.Node) *http.Response {
 	return response
 }
 
-func takeBothAgain(t *testing.T, n *cluster.Node) {
+func takeAgain(t *testing.T, n *cluster.Node, count int) {
 	c := dial(t, n.AMQPURL())
-	for range 2 {
+	for range count {
 		eventually(t, "a message that was not shown is back", func() bool {
 			_, ok, err := c.Get("q", true)
 			must(t, err)
@@ -84,7 +85,7 @@ func TestAnHTTPGetWhoseAnswerBreaksOffTakesNothing(t *testing.T) {
 	t.Parallel()
 	h := startCluster(t, 1)
 	beginHugeGet(t, h.node(0)).Body.Close()
-	takeBothAgain(t, h.node(0))
+	takeAgain(t, h.node(0), 2)
 }
 
 func TestAnHTTPGetFlagsWhatOthersHaveHadMeanwhile(t *testing.T) {
@@ -92,11 +93,38 @@ func TestAnHTTPGetFlagsWhatOthersHaveHadMeanwhile(t *testing.T) {
 	h := startCluster(t, 3)
 	response := beginHugeGet(t, h.node(0))
 	h.node(0).Pause()
-	takeBothAgain(t, h.node(1))
+	takeAgain(t, h.node(1), 2)
 	h.node(0).Resume()
 	var got []struct{ Redelivered bool }
 	must(t, json.NewDecoder(response.Body).Decode(&got))
 	if rest, err := io.ReadAll(response.Body); err != nil || len(got) != 2 || !got[1].Redelivered {
 		t.Errorf("the answer is %+v, and ends with %q and %v", got, rest, err)
 	}
+}
+
+func TestAnHTTPGetTakesNothingForAClientThatHasGivenUp(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 3)
+	c := dial(t, h.node(0).AMQPURL())
+	c.queue("q", nil)
+	left := 100
+	for range left {
+		c.send("", "q", "m")
+	}
+	gateway := h.named(h.placement(t, "q").Leader)
+	others := h.Where(func(n *cluster.Node) bool { return n != gateway })
+	apiOf(gateway).do(t, "POST /api/queues/%2F/q/get", `{"count": 1, "ackmode": "ack_requeue_true", "encoding": "auto"}`, nil) // It then knows the queue.
+	others[0].Pause()
+	others[1].Pause()
+	for impatient := (http.Client{Timeout: 400 * time.Millisecond}); left > 0; left-- { // A pause takes a moment.
+		response, err := impatient.Post(gateway.API().URL+"/api/queues/%2F/q/get", "application/json", strings.NewReader(`{"count": 1, "ackmode": "ack_requeue_false", "encoding": "auto"}`))
+		if err != nil {
+			break
+		}
+		response.Body.Close()
+	}
+	time.Sleep(100 * time.Millisecond) // The client closes its socket in the background.
+	others[0].Resume()
+	others[1].Resume()
+	takeAgain(t, gateway, left)
 }

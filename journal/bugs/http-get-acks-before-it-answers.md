@@ -12,14 +12,15 @@ The get acked first, waited up to a second for the queue, and only then wrote it
 
 ## Fix
 
-It now writes the whole answer first, and acks only if that has worked, as auto-ack does. That also covers a kill and a client that has hung up, which a graceful stop of the server would not have.
+It now writes the whole answer first, and acks only if that has worked, as auto-ack does. That also covers a kill, which a graceful stop of the server would not have.
+We thought that it covered a client that has hung up too, but the first write to such a socket succeeds. The next check lost 8 of 100 messages so. The get now looks at the socket before each message.
 The answer states its length, or its end would be written only after the ack. Each lease is checked as its message is written.
 
 A get that requeues still settles first, or the next get might find the queue empty. It checks its leases just before that.
 
 ## Test
 
-`interop`: `TestAnHTTPGetWhoseAnswerBreaksOffTakesNothing` and `TestAnHTTPGetFlagsWhatOthersHaveHadMeanwhile`.
+`interop`: `TestAnHTTPGetWhoseAnswerBreaksOffTakesNothing`, `TestAnHTTPGetTakesNothingForAClientThatHasGivenUp` and `TestAnHTTPGetFlagsWhatOthersHaveHadMeanwhile`.
 
 ## Cost
 

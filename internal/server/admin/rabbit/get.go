@@ -2,6 +2,7 @@ package rabbit
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -32,14 +33,14 @@ func (a *API) get(r *http.Request) (any, error) {
 	}
 	name := part(r, "name")
 	messages, err := g.take(ch, name)
-	if err == nil && outcome != broker.Return && len(messages) > 0 {
+	if err = cmp.Or(err, web.Wanted(r.Context())); err == nil && outcome != broker.Return && len(messages) > 0 {
 		keepOpen := context.AfterFunc(r.Context(), ch.Close)
 		return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			if !keepOpen() {
 				panic(http.ErrAbortHandler)
 			}
 			defer ch.Close()
-			if g.handOver(w, ch, messages) {
+			if g.handOver(r.Context(), w, ch, messages) {
 				ch.DisposeOfAll(name, outcome)
 			}
 		}), nil
@@ -68,7 +69,7 @@ func (g GetRequest) take(ch *ask.Channel, queue string) (messages []shown, _ err
 
 // handOver reports whether the whole answer has been written to the socket. Only then may its messages be taken for good.
 // It states its length, since the end of any other answer is written after its handler has returned.
-func (g GetRequest) handOver(w http.ResponseWriter, ch *ask.Channel, messages []shown) bool {
+func (g GetRequest) handOver(ctx context.Context, w http.ResponseWriter, ch *ask.Channel, messages []shown) bool {
 	var length byteCount
 	measure := bufio.NewWriter(&length)
 	g.writeAll(measure, messages, func(*shown) {})
@@ -78,6 +79,9 @@ func (g GetRequest) handOver(w http.ResponseWriter, ch *ask.Channel, messages []
 		g.writeAll(out, messages, func(m *shown) {
 			if wasFirst := !m.Redelivered; ch.ReviewFlag(&m.Delivery) && wasFirst {
 				_ = out.WriteByte(' ') // "true" is that much shorter than "false".
+			}
+			if web.Wanted(ctx) != nil { // A write would succeed although the client has hung up.
+				panic(http.ErrAbortHandler)
 			}
 		})
 	})(w, nil)

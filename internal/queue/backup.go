@@ -44,6 +44,9 @@ func (q *Queue) Count(p Part) int {
 	return [...]int{Queued: queued, Leaving: leaving}[p]
 }
 
+// HasExpiring reports whether the queue has ever had a message with a TTL.
+func (q *Queue) HasExpiring() bool { return q.lastExpiryMillis != 0 }
+
 // HasResults reports whether some of the Leaving messages are a transaction's.
 func (q *Queue) HasResults() bool { return q.resultCount() > 0 }
 

@@ -12,7 +12,7 @@ They were restored as dead letters of the work queue, went to the retry queue, a
 
 ## Fix
 
-One condition now decides both. In a queue with another route, a message keeps neither its TTL nor its death.
+One condition now decides both. In a queue with another route, a message keeps neither its TTL nor its death. Such letters go first, since they are the older. At first they went last, which the next check found.
 
 ## Test
 

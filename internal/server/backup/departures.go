@@ -10,11 +10,6 @@ import (
 	"github.com/drover-mq/drover/internal/queue"
 )
 
-const (
-	leftOut   = "a policy that was left out. Set that, or add --overwrite-definitions"
-	otherwise = ". With --accept-loss they go on without it"
-)
-
 // checkRoutes follows the queues' backlogs. It keeps each queue still whose messages would otherwise be dropped for want of
 // a route that the backup has, or would pass the older ones of their target.
 func (r *restoring) checkRoutes(ctx context.Context) error {
@@ -22,16 +17,12 @@ func (r *restoring) checkRoutes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	former, err := r.defined.effects()
-	if err != nil {
-		return err
-	}
 	now, lacksBacklog := existing.routes(), r.lackingBacklogs()
-	saved := r.withoutGoneSubscribers(former, now).routes()
+	saved := r.withoutGoneSubscribers(r.former, now).routes()
 	isMissing := func(h hop) bool { return now.count[h] < saved.count[h] }
 	lacksPolicy := func(h hop) bool {
-		return h.source == "" && r.report.Definitions.lacksPolicy[h.VHost] &&
-			(isRerouted(former.outletOf(h), present.outletOf(h)) || dropsWhatWaited(former.settings[h], present.settings[h]))
+		dropsMore := r.report.Definitions.lacksPolicy[h.VHost] && dropsWhatWaited(r.former.settings[h], present.settings[h])
+		return h.source == "" && (dropsMore || r.needsPolicy(h, r.former.outletOf(h), present.outletOf(h)))
 	}
 	check := saved.check(func(h hop) bool { return isMissing(h) || lacksBacklog[h] || lacksPolicy(h) })
 	for h := range present.settings {
@@ -46,26 +37,18 @@ func (r *restoring) checkRoutes(ctx context.Context) error {
 				return err
 			}
 		}
-		switch {
+		switch own := (hop{Name: t.name, isQueue: true}); {
 		case fault != nil && isMissing(*fault):
 			r.awaitRoute(t, fmt.Sprintf("%v, which is missing. Restore the whole vhost, or make that and repeat", fault))
 		case fault != nil && lacksPolicy(*fault):
 			r.awaitRoute(t, fmt.Sprintf("%v to have %s", fault, leftOut))
 		case fault != nil:
 			r.awaitRoute(t, fmt.Sprintf("%v, which lacks some of its own. Finish the restore of that", fault))
-		case r.report.Definitions.lacksPolicy[t.name.VHost] && isRerouted(t.savedOutlet, t.outlet), lacksPolicy(hop{Name: t.name, isQueue: true}):
+		case r.needsPolicy(own, t.savedOutlet, t.outlet), lacksPolicy(own):
 			r.awaitRoute(t, leftOut)
 		}
 	}
 	return nil
-}
-
-func isRerouted(was, is *outlet) bool { return was != nil && (is == nil || *is != *was) }
-
-// dropsWhatWaited reports whether a queue has had letters wait, for a route or for room, where it would now drop a message.
-func dropsWhatWaited(was, is queue.Settings) bool {
-	return was.DeadLetter && was.KeepUnroutable && !is.KeepUnroutable ||
-		was.Overflow != queue.DropHead && is.Overflow == queue.DropHead && (is.MaxLength.Set || is.MaxBytes.Set)
 }
 
 // surveyOutlets reads the cluster's definitions. It adds the outlets that an imported policy has given targets since their snapshots.

@@ -19,6 +19,8 @@ type effects struct {
 	exchangeArgs map[hop]amqp.Table
 	// endsUnused has the queues that are deleted once their clients have gone.
 	endsUnused map[hop]bool
+	// declaresRoute has those whose own arguments name a dead-letter exchange.
+	declaresRoute map[hop]bool
 }
 
 // policyFields are those of a policy, or of the value of an operator's.
@@ -30,7 +32,7 @@ type policyFields struct {
 }
 
 func (d *definitions) effects() (*effects, error) {
-	e := &effects{meta.PolicySets{}, map[hop]queue.Settings{}, map[hop]amqp.Table{}, map[hop]bool{}}
+	e := &effects{meta.PolicySets{}, map[hop]queue.Settings{}, map[hop]amqp.Table{}, map[hop]bool{}, map[hop]bool{}}
 	for _, section := range [...]string{"policies", "parameters", "exchanges", "queues"} {
 		for _, it := range d.lists[section] {
 			var err error
@@ -86,6 +88,7 @@ func (e *effects) declare(it item, isQueue bool) error {
 	q := policy.Queue{VHost: it.VHost, Name: it.Name, Durable: doc.Durable, AutoDelete: doc.AutoDelete, Args: doc.Arguments}
 	match, _ := e.policies[it.VHost].MatchQueue(q)
 	e.settings[h] = e.policies[it.VHost].Resolve(q, match).Settings
+	e.declaresRoute[h] = doc.Arguments["x-dead-letter-exchange"] != nil
 	e.endsUnused[h] = doc.AutoDelete || e.settings[h].Expires > 0
 	return err
 }

@@ -79,10 +79,12 @@ func (r *restoring) restorePart(ctx context.Context, t *target, p queue.Part) er
 		r.fail(t, "the queue does not exist, and the definitions did not make it")
 	case t.heldAs != t.Group:
 		r.fail(t, "the queue does not answer")
-	case p == queue.Queued && r.lacksKeys(t, saved.state):
 	default:
 		t.savedOutlet, t.hasResults = outletOf(t.name.VHost, saved.state.LetterSettings()), saved.state.HasResults()
 		t.lacksLeaving = position(t.receipts[queue.Leaving]) < uint64(saved.count(queue.Leaving))
+		if p == queue.Queued && (r.lacksKeys(t, saved.state) || r.lacksRoute(t, saved.state)) {
+			return nil
+		}
 		if err = r.resume(ctx, t, p, saved); err == nil && !t.failed {
 			t.stage++
 		}
@@ -90,36 +92,39 @@ func (r *restoring) restorePart(ctx context.Context, t *target, p queue.Part) er
 	return err
 }
 
-// lacksKeys gives up on a queue whose order by key came from a policy that was left out. A message gets its key only as it is stored.
-func (r *restoring) lacksKeys(t *target, saved *queue.Queue) bool {
-	settings, _, _ := saved.Settings()
-	was, is := settings.Work.Rules(), t.defined.Work.Rules()
-	if !r.report.Definitions.lacksPolicy[t.name.VHost] || !was.OrdersByKey() || was.KeyHeader == is.KeyHeader && was.KeyIsRoutingKey == is.KeyIsRoutingKey {
-		return false
-	}
-	if r.AcceptLoss {
-		r.gaps.add(t.gap("its messages have lost their keys, which came from a policy that was left out"))
-	} else {
-		r.fail(t, "its messages are not restored yet. Their keys need "+leftOut+otherwise)
-	}
-	return t.failed
-}
-
 // resume sends what the queue's receipt does not cover.
 func (r *restoring) resume(ctx context.Context, t *target, p queue.Part, saved *reader) error {
+	f := r.refillOf(t, p, saved)
+	if p == queue.Queued && f.keepsAll { // The letters that become ready are the older messages.
+		if err := r.refillOf(t, queue.Leaving, saved).sendUntil(ctx, saved, isResult); err != nil || t.failed {
+			return err
+		}
+	}
+	if f.next >= uint64(saved.count(p)) {
+		r.Progress.Bytes.Add(t.saved.Bytes / int64(t.saved.Messages) * int64(saved.count(p)))
+		return nil
+	}
+	return f.sendUntil(ctx, saved, func(queue.Exported) bool { return false })
+}
+
+func isResult(m queue.Exported) bool { return m.Died != nil && *m.Died == queue.Committed }
+
+// refillOf begins at the queue's receipt, the first time that it is called for a part.
+func (r *restoring) refillOf(t *target, p queue.Part, saved *reader) *refill {
+	if t.refills[p] != nil {
+		return t.refills[p]
+	}
 	receipt := t.receipts[p]
 	f := &refill{restoring: r, target: t, part: p, round: receipt.Round, next: position(receipt)}
 	f.passesLimit = t.limits == limitsOf(saved.state) && t.messages <= t.had()
 	leadsElsewhere := t.savedOutlet != nil && (t.outlet == nil || r.Into != "" && *t.outlet != *t.savedOutlet)
-	f.keepsAll = leadsElsewhere && !r.report.Definitions.lacksPolicy[t.name.VHost]
+	f.keepsAll = leadsElsewhere && !r.mayRegainRoute(t)
 	if receipt.Round.Term == 0 || receipt.Refused || isLossy(receipt) != r.AcceptLoss {
 		f.beginRound()
 	}
-	if r.earlier.Add(int64(f.next)); f.next >= uint64(saved.count(p)) {
-		r.Progress.Bytes.Add(t.saved.Bytes / int64(t.saved.Messages) * int64(saved.count(p)))
-		return nil
-	}
-	return f.sendAll(ctx, saved)
+	r.earlier.Add(int64(f.next))
+	t.refills[p] = f
+	return f
 }
 
 func (f *refill) beginRound() {
@@ -130,11 +135,11 @@ func (f *refill) beginRound() {
 	f.round = queue.Round{Term: term, Count: f.next}
 }
 
-func (f *refill) sendAll(ctx context.Context, saved *reader) error {
+func (f *refill) sendUntil(ctx context.Context, saved *reader, isEnd func(queue.Exported) bool) error {
 	var batch []queue.Exported
 	bytes, skip := 0, f.next
 	for m := range saved.messages(f.part, f.target.unixMillis) {
-		if saved.damage != nil && !f.AcceptLoss {
+		if saved.damage != nil && !f.AcceptLoss || isEnd(m) {
 			break
 		}
 		if skip > 0 {
@@ -142,7 +147,7 @@ func (f *refill) sendAll(ctx context.Context, saved *reader) error {
 			skip--
 			continue
 		}
-		if isResult := m.Died != nil && *m.Died == queue.Committed; f.keepsAll && !isResult {
+		if f.keepsAll && !isResult(m) {
 			m.TTLMillis, m.Died = nil, nil
 		}
 		if settings, _, _ := saved.state.Settings(); settings.Order != f.target.order {

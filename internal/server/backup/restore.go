@@ -65,8 +65,9 @@ type restoring struct {
 	targets       []*target
 	gaps          gapList
 	sent, earlier atomic.Int64
-	// These three are the whole backup's.
+	// These four are the whole backup's.
 	defined      *definitions
+	former       *effects
 	allSaved     []*savedQueue
 	awaitsRoutes bool
 	// origin is the cluster that the backup was made of.
@@ -100,6 +101,7 @@ type target struct {
 	heldAs    ident.Group
 	// isSettled says that this run has nothing to do for it, and isAdmitted that an earlier one has begun on it.
 	isSettled, isAdmitted bool
+	refills               [2]*refill // by queue.Part
 	// These describe the saved queue. lacksLeaving says that some of that part has yet to be restored.
 	savedOutlet              *outlet
 	hasResults, lacksLeaving bool
@@ -154,6 +156,9 @@ func (r *restoring) open(ctx context.Context, s *Summary) (*definitions, error) 
 	if err == nil {
 		d.mendArguments(x.Queues)
 		r.defined, r.allSaved, r.awaitsRoutes = d, x.Queues, x.AwaitsRoutes
+		r.former, err = d.effects()
+	}
+	if err == nil {
 		d, err = d.only(r.Selection)
 	}
 	if err != nil {

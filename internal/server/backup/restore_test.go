@@ -291,10 +291,28 @@ func TestTheMessagesOfAForgottenDelayedExchangeAreRestored(t *testing.T) {
 
 func TestARetryThatWaitedForItsWorkQueueBecomesReadyThere(t *testing.T) {
 	r := newRig(t)
-	r.declare("retry", queue.Settings{DeadLetter: true, MaxLength: queue.LimitOf(0)}).fill("m", 1)
+	r.declare("retry", queue.Settings{DeadLetter: true, MaxLength: queue.LimitOf(1)}).fill("m", 2)
 	work := r.declare("work", queue.Settings{DeadLetter: true, DeadLetterExchange: "amq.fanout"})
-	r.restore(r.take(), RestoreOptions{Selection: Selection{"/", "retry"}, Into: "work"})
-	r.want(work.state.Length(), "1")
+	report := r.restore(r.take(), RestoreOptions{Selection: Selection{"/", "retry"}, Into: "work"})
+	r.want([]any{work.state.Length(), work.labels(), report.Messages, report.Earlier}, "[2 [m0 m1] 2 0]")
+}
+
+func TestNoTTLIsRestoredInTheHopeOfARoute(t *testing.T) {
+	r := newRig(t)
+	const policies = `"policies":[{"vhost":"/","name":"unrelated"}],`
+	r.routing = policies
+	r.declare("retry", queue.Settings{DeadLetter: true, MessageTTLMillis: queue.LimitOf(5000)}).fill("m", 1)
+	s := r.take()
+	r.queues, r.routing = nil, ""
+	retry := r.declare("retry", queue.Settings{})
+	r.beforeRestore = func(batch *broker.Restoration) error {
+		r.want(batch.Messages[0].TTLMillis != nil, "false")
+		return nil
+	}
+	r.want(len(r.restore(s, RestoreOptions{}).Gaps), "1")
+	r.routing = policies
+	r.restore(s, RestoreOptions{})
+	r.want(retry.labels(), "[m0]")
 }
 
 func TestAQueueStaysStillIfThePolicyThatKeepsItsLettersOrKeysIsLeftOut(t *testing.T) {

@@ -33,6 +33,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [restores-advice-lets-messages-expire](restores-advice-lets-messages-expire.md) | A restore keeps TTLs for a route that never comes back |
 | [nested-returns-stay-in-memory](nested-returns-stay-in-memory.md) | Returned messages stay in memory after hundreds of returns that are each ahead of the last |
 | [dead-consumer-deletes-a-redeclared-queue](dead-consumer-deletes-a-redeclared-queue.md) | A failed node's consumer deleted an auto-delete queue that had been declared and filled since |
 | [failed-subscriber-takes-a-redeclared-exchange](failed-subscriber-takes-a-redeclared-exchange.md) | An auto-delete queue that ended by a node's failure took along an exchange that had been declared since |

@@ -55,3 +55,4 @@ A loop's records can be many times its vhost's limit, and [no order of the lette
 
 At first the letters counted for a quarter of the limit, and stopped counting at once. Three guards of the limit then failed by 1 to 7%, in scenes that had never stalled.
 With half of the limit and a wait of 10 s, only a long chain of delays borrows without needing to.
+On real nodes, a chain of eight delays that nobody consumed then stored over five times its limit. So the loan also needs somebody who could repay it: a consumer in the vhost, or a client that has given that letter up.

@@ -288,8 +288,15 @@ func deadLetter(m amqp.Message, p amqp.Properties, from string, s queue.Settings
 	return deadletter.Message{
 		Payload: amqp.NewMessage(s.DeadLetterExchange, key, header, m.Body()), BodyBytes: len(m.Body()),
 		MoreKeys: slices.Concat(cc, bcc), Avoid: avoid, Copies: countOfCopies(p.Headers[copiesHeader]),
-		Deaths: len(deaths), DiesAgain: deaths[0].(amqp.Table)["count"] != int64(1),
+		Deaths: len(deaths), DiesAgain: deaths[0].(amqp.Table)["count"] != int64(1), WasGivenUp: slices.ContainsFunc(deaths, followsADelivery),
 	}
+}
+
+// followsADelivery reports whether a client caused an entry of x-death.
+func followsADelivery(entry any) bool {
+	death, _ := entry.(amqp.Table)
+	reason := shortString(death["reason"])
+	return reason == queue.Rejected.String() || reason == queue.DeliveryLimit.String()
 }
 
 // countOfCopies reads the value of copiesHeader, which a client of an older release may have written.

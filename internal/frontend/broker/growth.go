@@ -79,6 +79,8 @@ func (s *survey) loanBytes(m *deadletter.Message, targets []deadletter.Target) i
 	switch {
 	case bytes <= 0 || m.FreedBytes == 0:
 		return 0
+	case t.others.Stored.Consumers == 0 && !m.WasGivenUp: // Nobody would repay it.
+		return 0
 	case len(targets) <= 1:
 		return bytes
 	case s.countMortal(targets) > 1:

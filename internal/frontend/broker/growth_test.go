@@ -335,3 +335,21 @@ func TestALetterThatHasItsRecordsGoesRoundWhateverElseTheVHostStores(t *testing.
 		a.Settle(a.deliveries[round].Tag, false, Reject)
 	}
 }
+
+func TestAChainThatNobodyConsumesBorrowsNothing(t *testing.T) {
+	const hops = 8
+	r, a := newBacklogRig(t)
+	name := func(i int) string { return fmt.Sprintf("%0255d", i) }
+	for i := range hops {
+		a.durable(name(i), deadLetterTo(name(i+1), 1))
+	}
+	a.durable(name(hops), nil)
+	r.apply(meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: 4 * backlogLimit}})
+	for range 4000 {
+		a.send("", name(0), "")
+	}
+	r.world.RunFor(2 * time.Minute)
+	if stored := r.storedBytes(); stored > (letterRoomFactor+1)*4*backlogLimit {
+		t.Errorf("the vhost stores %d bytes", stored)
+	}
+}

@@ -87,8 +87,8 @@ type Message struct {
 	// it now has. Quarantine, if set, says why it cannot be passed on. All three are for the Courier.
 	Copies, Deaths int
 	Quarantine     string
-	// DiesAgain says that this death has only raised the count of a record.
-	DiesAgain bool
+	// DiesAgain says that this death has only raised the count of a record, and WasGivenUp that some death came after a delivery.
+	DiesAgain, WasGivenUp bool
 }
 
 // Bytes is the size of the whole message, even if its body was not read.

@@ -24,6 +24,7 @@ func TestQuickScenes(t *testing.T) {
 	for _, s := range []scene{
 		{"awaited", awaited(false), five},
 		{"diverged", diverged, five},
+		{"fall-back-beside-the-dead", fallBackBesideTheDead, five},
 		{"thaw", thaw, thawSetting},
 		{"restarts-3", restarts(twoKilled, allKilled), three},
 		{"restarts-5", restarts(powerCutBesideTheDead), five},

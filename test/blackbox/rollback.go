@@ -61,8 +61,13 @@ func (r *run) changeMachine(n *node) {
 
 // fallBack copies a node's disk to a new machine, runs it there, and then goes back to the old machine and the old
 // disk, which agree with each other. Some nodes die just as the new machine starts, and so may know no better.
+// Only about one round in three wins that race, so it goes on until enough have.
 func fallBack(r *run) {
-	for range 12 {
+	const roundsMin, roundsMax, trapsMin = 12, 60, 3
+	for round, traps := 0, 0; round < roundsMin || traps < trapsMin; round++ {
+		if round == roundsMax {
+			must(fmt.Errorf("the trap was set in only %d of %d rounds", traps, round))
+		}
 		l, n, f := r.cast(trapQueue)
 		rest := r.others(l, n, f)
 		unaware := append(rest[:len(rest)/2], f)
@@ -82,6 +87,7 @@ func fallBack(r *run) {
 		r.changeMachine(n)
 		r.boot(time.Millisecond, append(unaware, n)...)
 		if trapped {
+			traps++
 			r.pester(ruleStale, trapQueue, 6*time.Second)
 		}
 		r.heal()

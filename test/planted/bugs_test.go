@@ -79,6 +79,15 @@ var bugs = []bug{
 		},
 	},
 	{
+		name: "a lease allows for no drift",
+		file: "internal/queue/queuehost/lease.go",
+		old:  "c.reading + elapsed - elapsed/driftParts",
+		new:  "c.reading + elapsed",
+		caughtBy: []catcher{
+			{"internal/queue/queuehost", "TestALeaseEndsInTimeOnASlowClock", `outlasts the leader's wait`},
+		},
+	},
+	{
 		name: "confirm before sync",
 		file: "internal/raft/multiraft/replica.go",
 		old:  "case wrote:\n\t\tr.unsynced = append(r.unsynced, responses)",

@@ -148,3 +148,21 @@ func TestALeaseIsRenewedThroughAChangeOfLeader(t *testing.T) {
 		}
 	}
 }
+
+// The leader tells a lease's end by the gateway's clock, which has lost several times the lease's margin since they first spoke.
+func TestALeaseEndsInTimeOnASlowClock(t *testing.T) {
+	w := emptyWorld(t, 1, queue.Settings{})
+	gateway := w.nodes[3]
+	gateway.loop.Clock.GainPPM = -999
+	w.found()
+	first := gateway.consume(session.ConsumeOptions{Prefetch: 1}, false)
+	w.RunFor(10 * time.Minute)
+	new(publisher).send(gateway, 1, 0)
+	w.await("the delivery", time.Second, func() bool { return len(first.got) == 1 })
+	want(t, gateway.mayWrite(first.got[0]), "true")
+
+	w.RunFor(w.nodes[0].machine.leases.end - w.Now())
+	if gateway.mayWrite(first.got[0]) {
+		t.Error("the lease outlasts the leader's wait for it")
+	}
+}

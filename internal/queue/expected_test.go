@@ -21,11 +21,12 @@ func TestAResultIsExpectedAmidOthersUntilItIsWithdrawn(t *testing.T) {
 		q.vet(vetOf(n, 5))
 		q.noteArrived(resultOf(vetOf(n, 5)))
 		q.noteArrived(resultOf(vetOf(n, 5)))
-	}
-	snapshot, _, _ := q.Freeze().Encode()
-	q, err := Restore(snapshot)
-	if err != nil || q.inbox.expected.total != (amount{1, 5}) {
-		t.Fatalf("the snapshot gives %v", err)
+		q.noteArrived(&Command{Verb: Publish})
+		snapshot, _, _ := q.Freeze().Encode()
+		var err error
+		if q, err = Restore(snapshot); err != nil || q.inbox.expected.total != (amount{1, 5}) {
+			t.Fatalf("snapshot %d gives %v", n, err)
+		}
 	}
 	if q.withdraw(slow.Stamp.Commit); q.inbox.expected != nil {
 		t.Errorf("%+v is left", q.inbox.expected)

@@ -43,9 +43,18 @@ func stageOnSmallDisks(t *testing.T, nodes int, script func(scene)) {
 
 // stageRoundsOnSmallDisks plays three seeds in each round.
 func stageRoundsOnSmallDisks(t *testing.T, rounds, nodes int, script func(scene)) {
+	stageOnSmallDisksUntil(t, func(played int) bool { return played >= 3*rounds }, nodes, script)
+}
+
+// untilReached ends a scene that few seeds bring to its case: after some rounds, and once three seeds have reached it or a hundred have tried.
+func untilReached(rounds int, reached *int) func(played int) bool {
+	return func(played int) bool { return played >= 3*rounds && *reached >= 3 || played >= 100 }
+}
+
+func stageOnSmallDisksUntil(t *testing.T, isEnough func(played int) bool, nodes int, script func(scene)) {
 	t.Parallel()
-	for i, segmentBytes := range slices.Repeat([]int{smallDisk / 64, smallDisk / 64, 64 << 10}, rounds) {
-		seed := uint64(i)
+	for i := 0; !isEnough(i); i++ {
+		seed, segmentBytes := uint64(i), []int{smallDisk / 64, smallDisk / 64, 64 << 10}[i%3]
 		var story io.Writer
 		if *oneSeed == int64(seed) {
 			story = os.Stdout
@@ -271,7 +280,7 @@ func TestAQueueIsConsumedThoughItsOnlyOtherVoterHasNoRoomForOldEntries(t *testin
 // The voter stops at the withheld entry. In the seeds where the leader has not stored that commit, nobody is elected, so no checkpoint can come.
 func TestAQueueIsNotCalledWreckedWhenItsLeaderDiesJustAfterWithholding(t *testing.T) {
 	reached := 0
-	stageRoundsOnSmallDisks(t, 6, 3, func(s scene) {
+	stageOnSmallDisksUntil(t, untilReached(6, &reached), 3, func(s scene) {
 		s.hoard(s.queue, 1<<20)
 		backlog := len(s.queue.Publishes)
 		leader, followers := s.copies()
@@ -372,7 +381,7 @@ func TestADrainThatDoesNotFitAlwaysSaysSo(t *testing.T) {
 // The drain begins before the metadata has heard of the backlog.
 func TestAMoveThatWasPlannedByAnOldSizeIsTakenBack(t *testing.T) {
 	reached := 0
-	stageRoundsOnSmallDisks(t, 2, 4, func(s scene) {
+	stageOnSmallDisksUntil(t, untilReached(2, &reached), 4, func(s scene) {
 		target := s.bystander()
 		undo := s.occupy(target, 3500<<10)
 		s.pass(3 * time.Second)

@@ -23,3 +23,14 @@ Storms are too short for drift to add up. [The one bug](bugs/fast-follower-ends-
 
 `TestWrongClocks` aims at the narrower excuse: it sets most clocks wrong together, and stops all machines. At first 5 of 100 seeds failed, and we suspected the broker.
 In all five every clock was wrong and every machine had rebooted. The judge had missed the cold start, because a restarted copy names the leader that it remembers. It now requires that leader to be alive.
+
+## The other excuses
+
+| excuse | now |
+|---|---|
+| A flagged letter could be out of order if it was sent before an unbinding and delivered after it | It must also have reached its queue's log out of order, and after the unbinding began. |
+| Any group could diverge after any waiver | Only one that has itself begun a later era. |
+| A disk that was ever damaged could stop its node, or be set aside | Only until it is whole again. We tried the same for the restart of an old disk, and that was wrong: a peer that was away may still know a lost run with a higher number. |
+| Nacks and 541 are accepted at any time | Still so under faults. `TestFairWeather` has only drains, and accepts none. It also requires every delayed message to reach its queue within 2 s of its time. |
+
+None of these showed a bug, in 40 to 250 fresh seeds each.

@@ -348,8 +348,8 @@ func (w *watcher) check() {
 	if created {
 		w.event("created")
 	}
-	if g.Diverged() && !w.c.erasBegun() {
-		w.failf("has diverged, although no operator has accepted any loss")
+	if g.Diverged() && !(w.c.erasBegun() && a.hasLaterEra()) {
+		w.failf("has diverged, although no operator has accepted any loss of this group")
 	}
 	if g.Leading() {
 		switch a.leaders[g.Term()] {
@@ -398,6 +398,16 @@ func (w *watcher) startsCold() bool {
 
 // erasBegun reports whether an operator has had the cluster go on without some node.
 func (c *cluster) erasBegun() bool { return c.counts[waiverCount] > 0 }
+
+// hasLaterEra reports whether some copy of the group has gone on at an operator's word.
+func (a *account) hasLaterEra() bool {
+	for term := range a.leaders {
+		if member.Era(term) > 0 {
+			return true
+		}
+	}
+	return false
+}
 
 // noteDeclarations reads what the metadata leader has logged in this turn.
 func (w *watcher) noteDeclarations() {

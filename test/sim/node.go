@@ -220,7 +220,7 @@ func (c *cluster) exit(n *node, p *process, cause error) {
 	c.killCell(n)
 	c.reapCell(n)
 	switch {
-	case errors.Is(cause, core.ErrUntrustedDisk) && (n.identity != nil && n.identity.damaged || n.readErrorOneIn > 0 ||
+	case errors.Is(cause, core.ErrUntrustedDisk) && (n.identity != nil && n.identity.failed || n.readErrorOneIn > 0 ||
 		n.identity == nil && n.asideUnsynced):
 		c.counts["damaged disks caught"]++
 		if core.CondemnsMachine(cause) {
@@ -234,14 +234,14 @@ func (c *cluster) exit(n *node, p *process, cause error) {
 		c.After(time.Millisecond, func() { c.restartCell(n) })
 	case errors.Is(cause, core.ErrCellRetired):
 		c.deleteCell(n)
-	case errors.Is(cause, core.ErrOldDisk) && n.identity.damaged:
+	case errors.Is(cause, core.ErrOldDisk) && n.identity.damaged: // Even once it is whole, a peer that was away may know a lost run with a higher number.
 		c.counts["old disks exposed by a peer"]++
 		c.After(time.Millisecond, func() { c.restartCell(n) })
 	case errors.Is(cause, core.ErrDiskRefuses) && c.healed && n.namesRuinedFile(cause):
 		c.tell("OPERATOR: treats %s as a dead machine, as the runbook says", n.name)
 		c.counts["disks given up as unreadable"]++
 		n.scrapped = true
-	case errors.Is(cause, core.ErrDiskRefuses) && (n.identity == nil || n.identity.damaged || n.writeErrorOneIn > 0):
+	case errors.Is(cause, core.ErrDiskRefuses) && (n.identity == nil || n.identity.failed || n.writeErrorOneIn > 0):
 		c.After(time.Second, func() { c.restartCell(n) })
 	case errors.Is(cause, version.ErrUnsupported) && n.process.ranOlder && c.finalizing:
 		c.counts["older binaries refused"]++

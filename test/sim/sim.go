@@ -33,6 +33,7 @@
 //	go test ./test/sim -run TestZones -seeds=0:10000 three zones some way apart, which fail as a whole too (zones.go)
 //	go test ./test/sim -run WrongClocks -seeds=0:10000  delays, while wall clocks jump and all copies restart (clocks.go)
 //	go test ./test/sim -run Stock -seeds=0:10000     many of those storms, with drifting clocks and the default flags (stock.go)
+//	go test ./test/sim -run FairWeather -seeds=0:10000  drains without faults, and so without nacks or late delays (fair.go)
 package sim
 
 import (

@@ -61,6 +61,14 @@ A last run of 250 seeds showed three more. The list does not know the first two 
 - 6118: Drover expires the first message of each priority, and RabbitMQ only the first of the queue. It says so under "Priorities".
 - 6005: a policy with a length limit, and dead letters that return to the same queue, left two ready messages here and three in RabbitMQ. It is explained below.
 
+Later, the seeds 9000 to 9199 showed five more, and each was shrunk. None is a loss, and we added no rule for them, since a rule can excuse a bug too.
+
+| seed | difference |
+|---|---|
+| 9070 | That of 6118. The message had run out of its own TTL. |
+| 9022 | An auto-delete queue took back a message before it ended. Its dead letter then pushed an older one out of a queue with `x-max-length` 2. |
+| 9027, 9104, 9182 | A connection with two channels closed. RabbitMQ gave one's message to the other first (9182), or counted one attempt more, presumably for that reason. |
+
 ### Seed 6005 is no loss
 
 A closing channel gave back six messages, of which the fourth had the expiration 0. A policy then set `max-length` 3. A second queue on the dead-letter exchange showed what died:

@@ -125,6 +125,7 @@ The new act `imports` stopped early, since it asked a node that had not yet star
 - **P70.** The act looks at a certificate a second after its last signal. One node logged its reload 2 s after that look.
 - **P59.** The publisher had under a fifth of its rate, and was told that it was blocked within 4 s after the act's wait of 8 s had ended.
 - **P74.** 838 messages were 10 to 14 s late, nearly all in `deep-features`, just after a drain. That **was not traced,** and the shortage of CPU is only the likely cause.
+  A later run of `deep-features` and `storm-features` had none late of 18,682. Nor had 120 simulated runs of drains, half of them after a blackout, any of 106,773 that was 2 s late.
 
 ## Runs of the first list
 

@@ -14,6 +14,8 @@ Only a queue that had itself been restored or recovered passed flags on to its l
 
 From cluster version 4, so does every queue that has taken a flagged letter.
 
+The next check noted that `move-back` does not keep the flag. We left that: the operator publishes anew a message that, as a rule, has been delivered before.
+
 ## Test
 
 `queue`: `TestAQueueThatTakesAFlaggedLetterPassesItsFlagsOn`.

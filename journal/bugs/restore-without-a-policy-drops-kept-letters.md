@@ -13,12 +13,13 @@ The restore compared only the exchange and the routing key of a route. A message
 ## Fix
 
 A queue stays held if a policy that was left out had letters wait, for a route or for room, where they would now be dropped. A queue that would lose its keys is not filled.
+The first fix listed the settings of a target that matter, and the next check found two more: its keys, and a lower limit. A target is now judged by the table of settings that imports use.
 
-We did not hold for every difference. The usual reason to restore is a policy that dropped messages, and has been deleted since.
+We did not hold for every difference in the restored queue itself. The usual reason to restore is a policy that dropped messages, and has been deleted since.
 
 ## Test
 
-`backup`: `TestAQueueStaysStillIfThePolicyThatKeepsItsLettersOrKeysIsLeftOut`.
+`backup`: `TestAQueueStaysStillIfThePolicyThatKeepsItsLettersOrKeysIsLeftOut` and `TestAQueueStaysStillIfAPolicyFurtherAlongItsRouteIsLeftOut`.
 
 ## Cost
 

@@ -21,8 +21,8 @@ func (r *restoring) checkRoutes(ctx context.Context) error {
 	saved := r.withoutGoneSubscribers(r.former, now).routes()
 	isMissing := func(h hop) bool { return now.count[h] < saved.count[h] }
 	lacksPolicy := func(h hop) bool {
-		dropsMore := r.report.Definitions.lacksPolicy[h.VHost] && dropsWhatWaited(r.former.settings[h], present.settings[h])
-		return h.source == "" && (dropsMore || r.needsPolicy(h, r.former.outletOf(h), present.outletOf(h)))
+		isLessSafe := r.report.Definitions.lacksPolicy[h.VHost] && keepsLess(r.former.settings[h], present.settings[h])
+		return h.source == "" && (isLessSafe || r.needsPolicy(h, r.former.outletOf(h), present.outletOf(h)))
 	}
 	check := saved.check(func(h hop) bool { return isMissing(h) || lacksBacklog[h] || lacksPolicy(h) })
 	for h := range present.settings {
@@ -44,7 +44,7 @@ func (r *restoring) checkRoutes(ctx context.Context) error {
 			r.awaitRoute(t, fmt.Sprintf("%v to have %s", fault, leftOut))
 		case fault != nil:
 			r.awaitRoute(t, fmt.Sprintf("%v, which lacks some of its own. Finish the restore of that", fault))
-		case r.needsPolicy(own, t.savedOutlet, t.outlet), lacksPolicy(own):
+		case r.needsPolicy(own, t.savedOutlet, t.outlet), r.lacksStrategy(own, t.defined):
 			r.awaitRoute(t, leftOut)
 		}
 	}

@@ -17,8 +17,7 @@ func (r *restoring) mayLackPolicy(h hop, is *outlet) bool {
 // lacksKeys gives up on a queue whose order by key came from a policy that was left out. A message gets its key only as it is stored.
 func (r *restoring) lacksKeys(t *target, saved *queue.Queue) bool {
 	settings, _, _ := saved.Settings()
-	was, is := settings.Work.Rules(), t.defined.Work.Rules()
-	if !r.report.Definitions.lacksPolicy[t.name.VHost] || !was.OrdersByKey() || was.KeyHeader == is.KeyHeader && was.KeyIsRoutingKey == is.KeyIsRoutingKey {
+	if !r.report.Definitions.lacksPolicy[t.name.VHost] || !losesKeys(settings, t.defined) {
 		return false
 	}
 	if r.AcceptLoss {
@@ -46,8 +45,15 @@ func (r *restoring) needsPolicy(h hop, was, is *outlet) bool {
 	return was != nil && (is == nil || *is != *was) && r.mayLackPolicy(h, is)
 }
 
-// dropsWhatWaited reports whether a queue has had letters wait, for a route or for room, where it would now drop a message.
-func dropsWhatWaited(was, is queue.Settings) bool {
-	return was.DeadLetter && was.KeepUnroutable && !is.KeepUnroutable ||
-		was.Overflow != queue.DropHead && is.Overflow == queue.DropHead && (is.MaxLength.Set || is.MaxBytes.Set)
+// lacksStrategy reports whether a queue has kept the letters that had no route, by a policy that may have been left out.
+func (r *restoring) lacksStrategy(h hop, is queue.Settings) bool {
+	return r.report.Definitions.lacksPolicy[h.VHost] && is.DeadLetter && r.former.settings[h].KeepUnroutable && !is.KeepUnroutable
+}
+
+// keepsLess reports whether a queue could now drop letters that reach it, or lose their order, where it did not.
+func keepsLess(was, is queue.Settings) bool { return is.LoosenedTo(was) != is || losesKeys(was, is) }
+
+func losesKeys(was, is queue.Settings) bool {
+	old, now := was.Work.Rules(), is.Work.Rules()
+	return old.OrdersByKey() && (old.KeyHeader != now.KeyHeader || old.KeyIsRoutingKey != now.KeyIsRoutingKey)
 }

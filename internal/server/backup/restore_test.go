@@ -214,6 +214,8 @@ func TestAQueueStaysStillIfAPolicyFurtherAlongItsRouteIsLeftOut(t *testing.T) {
 	for _, policy := range []string{
 		`"pattern":"^x$","definition":{"alternate-exchange":"amq.fanout"}`,
 		`"pattern":"^jobs$","definition":{"dead-letter-exchange":"amq.fanout"}`,
+		`"pattern":"^jobs$","definition":{"group-header":"k"}`,
+		`"pattern":"^jobs$","definition":{"overflow":"reject-publish"}`,
 	} {
 		r, settings := newRig(t), queue.Settings{DeadLetter: true, DeadLetterExchange: "x"}
 		r.routing = routeToJobs + `"policies":[{"vhost":"/","name":"p",` + policy + `}],`

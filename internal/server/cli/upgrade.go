@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/server/admin"
 )
 
@@ -33,7 +34,10 @@ func (o *operator) finalize(timeout time.Duration) error {
 		err := o.get(o.ctx, "/v1/status?brief=true", &s)
 		v := s.Version
 		switch isRaised := err == nil && v.Active == v.Target; {
-		case isRaised && (v.CarriedOut || s.Whole): // A leader of v0.4.0 says only the latter.
+		case isRaised && !outcome.Changed && v.Active < version.Supported.Newest:
+			return exitf(exitRefused, "there is nothing to finalize: the nodes run an earlier release than this command, so the cluster stays at version %d. "+
+				"Start any that are down, and upgrade them all first: see `drover roll`", v.Active)
+		case isRaised && (v.Active < version.Fourth || v.CarriedOut || s.Whole): // No earlier version gives a queue more copies.
 			return o.show(v, func() {
 				o.printf("The cluster has version %d. No node can go back to a release that does not know it.\n", v.Active)
 			})

@@ -90,7 +90,9 @@ func (o Offer) Admits(r Request) bool {
 
 // CatalogBytes is how large a catalog a Full disk can afford, from its free space and its system account. The catalog's
 // records stay live, and a disk holds each several times: in entries, in two snapshots, and in the copies of queues.
-func (o Offer) CatalogBytes(segmentBytes int64) int64 {
+// The heldBytes that it has already need room only for the next snapshot, which is savedBytes smaller than the catalog.
+func (o Offer) CatalogBytes(segmentBytes, heldBytes, savedBytes int64) int64 {
 	const timesHeld = 4
-	return max(o.LargestBytes, segmentBytes/4) / timesHeld
+	roomBytes := max(o.LargestBytes, segmentBytes/4)
+	return min(heldBytes+roomBytes/timesHeld, roomBytes+savedBytes)
 }

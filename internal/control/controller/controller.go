@@ -134,6 +134,8 @@ type Machine struct {
 	unsealed unsealed
 	// markedDownAt is when this copy applied the entry by which each node is down.
 	markedDownAt map[ident.Node]time.Duration
+	// catalogBytesBefore is the least that the catalog has taken since full disks began to bound it. It is zero if that began before this copy's snapshot.
+	catalogBytesBefore int64
 }
 
 // Machine returns the state machine for a new copy of the metadata group.
@@ -168,6 +170,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	}
 	m.leaseLog.addChanges(m.state, outcomes)
 	m.noteOutages(outcomes)
+	m.noteCatalogSize(&entry)
 	m.unsealed.note(m.state, outcomes, m.c.loop.Now())
 	if m.leader != nil && !m.leader.current() {
 		m.stepDown()
@@ -189,7 +192,7 @@ func (m *Machine) LiveBytes() int64 { return 0 }
 // Restore implements multiraft.Machine. It takes what meta.Restore gave.
 func (m *Machine) Restore(state any) {
 	m.stepDown()
-	m.state = state.(*meta.State)
+	m.state, m.catalogBytesBefore = state.(*meta.State), 0
 	clear(m.markedDownAt)
 	m.leaseLog.restore(m.state, m.c.loop.Now())
 	m.unsealed.restore(m.state, m.c.loop.Now())

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -122,40 +121,6 @@ func (pr *proposer) proposeEntry() {
 	clear(pr.backlog[:count])
 	pr.backlog, pr.readers = pr.backlog[count:], nil
 	pr.offer(meta.Encode(entry))
-}
-
-// fullDisk keeps the catalog within what full disks can afford. There is no bound while the metadata can do without
-// them, so that one full disk in a larger cluster stops no declaration.
-func (pr *proposer) fullDisk() (least meta.FullDisk) {
-	isFull := func(n ident.Node) bool { return pr.mesh.Alive(n) && pr.mesh.Full(n) }
-	config, nodes := pr.group.Config(), pr.state.Nodes()
-	if !slices.ContainsFunc(config.Members, func(m member.Member) bool { return isFull(m.Node) }) || !pr.needsFullDisks(config, nodes) {
-		return least
-	}
-	for _, n := range nodes {
-		if !isFull(n.ID) {
-			continue
-		}
-		bytes := pr.mesh.Room(n.ID).CatalogBytes(pr.c.opts.SegmentBytes)
-		if least.Node == 0 || bytes < least.CatalogBytesMax {
-			least = meta.FullDisk{Node: n.ID, CatalogBytesMax: bytes}
-		}
-	}
-	return least
-}
-
-// needsFullDisks reports whether the metadata's majority includes a full disk now, or would after one more failure
-// even if every machine that has room were a voter.
-func (pr *proposer) needsFullDisks(config member.Config, nodes []meta.Node) bool {
-	const smallestSafeGroup = 3
-	hasRoom := func(n ident.Node) bool { return pr.mesh.Alive(n) && !pr.mesh.Full(n) }
-	machines := 0
-	for _, n := range nodes {
-		if n.IsFirst() && !n.Unwanted() && !n.Down && hasRoom(n.ID) {
-			machines++
-		}
-	}
-	return machines < smallestSafeGroup || !config.Majority(func(m member.Member) bool { return hasRoom(m.Node) })
 }
 
 // offer proposes an entry, and retries until Raft takes it. If the group has

@@ -15,6 +15,12 @@ func (s *State) CheckDisk(cmd Command, full FullDisk) *Error {
 	return s.lowOnDisk(full)
 }
 
+// CatalogBytes is the size that a FullDisk bounds.
+func (s *State) CatalogBytes() int64 { return s.weight.encodedBytes }
+
+// BytesSavedByPacking is how much less than CatalogBytes a snapshot takes.
+func (s *State) BytesSavedByPacking() int64 { return s.CatalogBytes() - s.snapshotWeight(s.weight) }
+
 // growth reports whether a command would add one of those to a vhost, or enlarge a policy.
 func (s *State) growth(cmd Command) (vhost string, grows bool) {
 	switch c := cmd.(type) {

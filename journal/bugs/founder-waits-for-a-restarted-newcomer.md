@@ -12,7 +12,10 @@ The same two disks would be seen if the founder's had been restored, and a membe
 
 ## What was tried
 
-The founder could remember the newcomer's disk when it refuses it. That was turned down by reasoning: two machines of five that are restored to that moment would begin a second history.
+On the branch `founder-waits-for-a-restarted-newcomer`, the newcomer stores which run of the founder refused it, and which it heard next. That ends the wait, and the older tests of founders pass.
+But two machines of five that are restored to that moment then serve by themselves, without a queue that had a confirmed message. `TestAFounderAndItsNewcomerFromBackupsBeginNoSecondHistory` shows it, and now guards against such a cure.
+
+Both scenes start from the same two disks. So no rule that reads only those disks can pass both tests.
 
 ## Test
 

@@ -154,3 +154,21 @@ func TestANewLeaderDoesNotBeginTheWaitForADeadHolderAgain(t *testing.T) {
 	r.world.RunFor(2 * time.Second)
 	r.bystander().doPromptly("a bind after the lease's end", meta.Bind{Binding: binding("new")})
 }
+
+// To the leader, a firewall that rejects connections looks just like a killed process.
+func TestABindWaitsForAHolderBehindAFirewall(t *testing.T) {
+	r := newRig(t, 1, 7, 3)
+	r.declare(1)
+	holder := r.bystander()
+	holder.lease()
+	r.net.Reject = func(from, to string) bool { return from == holder.name || to == holder.name }
+	r.world.RunFor(2 * time.Second)
+	binder := r.hosts[0]
+	if binder == holder {
+		binder = r.hosts[1]
+	}
+	binder.do(meta.Bind{Binding: binding("new")})
+	if route, ok := holder.feed.Leased("/", "amq.direct"); ok && route.Router.(keys)["new"] == 0 {
+		t.Error("the holder routes without a binding that has been answered")
+	}
+}

@@ -346,3 +346,27 @@ type holdingReceiver struct {
 }
 
 func (h holdingReceiver) Receive(frame []byte) { *h.frames = append(*h.frames, slices.Clone(frame)) }
+
+// The two disks are just those of TestARebootedFounderGoesOnWithANewcomerThatHasRestartedToo.
+func TestAFounderAndItsNewcomerFromBackupsBeginNoSecondHistory(t *testing.T) {
+	r := newWorld(t, 1)
+	founder, second := r.turnAwayAndReboot()
+	r.crash(second)
+	restore := backUp(founder, second)
+	r.start(founder, second)
+	if r.RunFor(10 * time.Second); !second.Joined() {
+		r.proceedWithoutNamed(founder, "n1")
+	}
+	for range 3 {
+		r.await("another node joins", r.add(joining("n0", "n1")).Joined)
+	}
+	r.converge(founder)
+	r.client(founder, r.declare(founder, "q")).publish("confirmed")
+
+	r.crash(r.nodes...)
+	restore()
+	r.start(founder, second)
+	if r.RunFor(time.Minute); second.Joined() {
+		t.Fatal("two old disks of five serve without the queue")
+	}
+}

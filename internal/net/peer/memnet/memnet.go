@@ -23,6 +23,8 @@ type Net struct {
 	Delay func(from, to string) time.Duration
 	// Lose, if set, says whether a frame vanishes without notice.
 	Lose func(from, to string) bool
+	// Reject, if set, says whether a firewall refuses the connection.
+	Reject func(from, to string) bool
 	// BytesPerSecond, if set, is what each port can send. The rest waits in one line.
 	BytesPerSecond int
 	// Rate, if set, gives the bytes a second that one connection carries, or zero for any number.
@@ -104,7 +106,7 @@ func (p *Port) Send(addr string, lane transport.Lane, frame []byte, splices []wi
 	n.arrival[r] = max(n.arrival[r], p.sentBy+n.Delay(p.addr, addr))
 	n.world.After(n.arrival[r]-n.world.Now(), func() {
 		checkUnchanged(frame, splices)
-		if to := n.ports[addr]; to != nil && !to.closed {
+		if to := n.ports[addr]; to != nil && !to.closed && (n.Reject == nil || !n.Reject(p.addr, addr)) {
 			to.post(func(r Receiver) { r.Receive(frame) })
 		} else {
 			p.post(func(r Receiver) { r.Broken(addr, true) })

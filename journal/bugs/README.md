@@ -34,6 +34,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | fixed | |
 |---|---|
 | [restores-advice-lets-messages-expire](restores-advice-lets-messages-expire.md) | A restore keeps TTLs for a route that never comes back |
+| [finalize-succeeds-beside-maintenance](finalize-succeeds-beside-maintenance.md) | Beside a node in maintenance, `upgrade finalize` succeeded although non-durable queues lacked their copies |
+| [finalize-waits-on-an-old-cluster](finalize-waits-on-an-old-cluster.md) | `upgrade finalize` waited for a minute on a cluster of v0.4.0 with a node down |
+| [non-durable-queues-stop-before-finalize](non-durable-queues-stop-before-finalize.md) | Before an upgrade was finalized, non-durable queues stopped two minutes into an outage of the metadata |
+| [old-catalog-counts-against-a-full-disk](old-catalog-counts-against-a-full-disk.md) | One full disk of three refused every new queue at once, for a catalog that it already had |
 | [nested-returns-stay-in-memory](nested-returns-stay-in-memory.md) | Returned messages stay in memory after hundreds of returns that are each ahead of the last |
 | [dead-consumer-deletes-a-redeclared-queue](dead-consumer-deletes-a-redeclared-queue.md) | A failed node's consumer deleted an auto-delete queue that had been declared and filled since |
 | [failed-subscriber-takes-a-redeclared-exchange](failed-subscriber-takes-a-redeclared-exchange.md) | An auto-delete queue that ended by a node's failure took along an exchange that had been declared since |

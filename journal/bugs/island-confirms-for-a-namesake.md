@@ -13,9 +13,9 @@ The metadata takes a node that has been given up to serve nobody. By reading, th
 
 ## Fix
 
-A node serves a temporary queue only under a lease on its name. It renews that every 10 s, by asking current metadata which of its queues were deleted. Two minutes after it last asked with success, such a queue takes no more entries.
+A node serves an exclusive queue only under a lease on its name. It renews that every 10 s, by asking current metadata which of its queues were deleted. Two minutes after it last asked with success, such a queue takes no more entries.
 The name goes to a replicated queue once the node has heard of the deletion, or that long after it. Being given up no longer frees a name. From cluster version 4 the names are in the metadata's snapshots, until the leader frees them.
-A queue that the server has named needs no lease, since no other queue can get its name.
+A queue that the server has named needs no lease, since no other queue can get its name. [Other temporary queues have none either](non-durable-queues-stop-before-finalize.md), and keep their names for longer.
 
 These designs lost, by reasoning:
 
@@ -31,5 +31,5 @@ These designs lost, by reasoning:
 
 ## Cost
 
-A temporary queue that a client has named stands still from about two minutes into an outage of the metadata, and keeps its messages. The declare of a replicated namesake gets 541 for that long if the node is dead.
+An exclusive queue that a client has named stands still from about two minutes into an outage of the metadata, and keeps its messages. The declare of a replicated namesake gets 541 for that long if the node is dead.
 Each node with such queues costs the metadata an empty entry every 10 s. Before version 4, a leader that has started from a snapshot since the deletion does not know the name.

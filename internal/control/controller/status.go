@@ -316,7 +316,7 @@ func (in *inspector) status() func() any {
 		Waiting: in.waiting(), Queues: in.state.QueueCount(), Totals: in.tracker.totals,
 	}
 	s.Whole = in.planner.planned() && in.roster.unreported()+in.tracker.unconfirmed+in.tracker.degraded+in.tracker.stranded == 0
-	s.Version.CarriedOut = in.planner.planned() && in.roster.unreported()+in.tracker.unreplicated == 0
+	s.Version.CarriedOut = in.planner.planned() && in.roster.unreported() == 0 && in.tracker.hasReplicated(in.roster.expected)
 	s.Totals.Exchanges = in.state.ExchangeCount()
 	if in.roster.repairHeld() {
 		s.RepairHeld = fmt.Sprintf("%d of %d nodes are down, which looks more like a partition than their loss; "+

@@ -224,6 +224,14 @@ type tally struct {
 	stored                                                                                      map[string]meta.Stored // by vhost
 	// unreplicated counts the queues that are meta.Queue.Replicated, and may still depend on the one copy that they had before the upgrade.
 	unreplicated int
+	// withVoters counts the queues that are to have several copies, and are known to have only so many.
+	withVoters [3]int
+}
+
+// hasReplicated reports whether no queue lacks a copy that it needs to bear a failure, and that so many machines could give it.
+// A queue's placement does not show that: it leaves out a node that is full or in maintenance.
+func (t *tally) hasReplicated(machines int) bool {
+	return t.unreplicated == 0 && !slices.ContainsFunc(t.withVoters[:min(machines, len(t.withVoters))], func(queues int) bool { return queues > 0 })
 }
 
 func (t *tally) atRest() bool { return t.pending+t.running == 0 }
@@ -254,6 +262,9 @@ func (t *tally) addQueues(v *view, queues int, sum demand, sign int) {
 	count(&t.degraded, v.degraded)
 	count(&t.stranded, v.stranded)
 	count(&t.short, v.short)
+	if n := len(v.voters()); n < len(t.withVoters) {
+		count(&t.withVoters[n], v.record.Copies > 1 && v.record.Group != ident.MetaGroup)
+	}
 	count(&t.sharingRacks, v.exposed.rack)
 	count(&t.sharingZones, v.exposed.zone)
 	if v.pending() && !running {

@@ -37,7 +37,7 @@ func (o *operator) finalize(timeout time.Duration) error {
 		case isRaised && !outcome.Changed && v.Active < version.Supported.Newest:
 			return exitf(exitRefused, "there is nothing to finalize: the nodes run an earlier release than this command, so the cluster stays at version %d. "+
 				"Start any that are down, and upgrade them all first: see `drover roll`", v.Active)
-		case isRaised && (v.Active < version.Fourth || v.CarriedOut || s.Whole): // No earlier version gives a queue more copies.
+		case isRaised && (v.Active < version.Fourth || v.CarriedOut): // No earlier version gives a queue more copies.
 			return o.show(v, func() {
 				o.printf("The cluster has version %d. No node can go back to a release that does not know it.\n", v.Active)
 			})
@@ -45,7 +45,7 @@ func (o *operator) finalize(timeout time.Duration) error {
 			return o.ctx.Err()
 		case isRaised && time.Now().After(deadline):
 			return exitf(exitTimedOut, "the cluster has version %d, but some queues lack copies, so a non-durable one may still have one copy. "+
-				"`drover status` says what they wait for. Run this command again to wait longer", v.Active)
+				"A node that is full or in maintenance gets none, and `drover status` says what else they wait for. Run this command again to wait longer", v.Active)
 		case time.Now().After(deadline):
 			return exitf(exitTimedOut, "the upgrade is not finalized yet, and goes on. `drover status` says which nodes it waits for")
 		}

@@ -89,7 +89,7 @@ func (c *cluster) awaitMending(disk *identity, before *process) {
 		case n.identity != disk && n.identity != nil, n.scrapped:
 		case n.process != before && n.running() && n.identity == disk && c.caughtUp(n):
 			c.tell("%s is whole again", n.name)
-			disk.failed = false
+			disk.failed, disk.mended = false, true
 		default:
 			c.awaitMending(disk, before)
 		}

@@ -54,9 +54,14 @@ type identity struct {
 	// damaged says that the disk was ever emptied, corrupted or put back in time, and
 	// failed that it has not been made whole since.
 	damaged, failed bool
+	// mended says that it has failed and been made whole. Damage that a scene does not count as a failure is never seen to end.
+	mended bool
 	// rotten says that a scene has destroyed bodies on it. Only the audit of bodies excuses that.
 	rotten bool
 }
+
+// isUnsound reports whether the disk may give its node cause to stop.
+func (d *identity) isUnsound() bool { return d.failed || d.damaged && !d.mended }
 
 // failsWith reports whether two identities are, or were, in one data directory.
 func (d *identity) failsWith(other *identity) bool {
@@ -220,7 +225,7 @@ func (c *cluster) exit(n *node, p *process, cause error) {
 	c.killCell(n)
 	c.reapCell(n)
 	switch {
-	case errors.Is(cause, core.ErrUntrustedDisk) && (n.identity != nil && n.identity.failed || n.readErrorOneIn > 0 ||
+	case errors.Is(cause, core.ErrUntrustedDisk) && (n.identity != nil && n.identity.isUnsound() || n.readErrorOneIn > 0 ||
 		n.identity == nil && n.asideUnsynced):
 		c.counts["damaged disks caught"]++
 		if core.CondemnsMachine(cause) {
@@ -241,7 +246,7 @@ func (c *cluster) exit(n *node, p *process, cause error) {
 		c.tell("OPERATOR: treats %s as a dead machine, as the runbook says", n.name)
 		c.counts["disks given up as unreadable"]++
 		n.scrapped = true
-	case errors.Is(cause, core.ErrDiskRefuses) && (n.identity == nil || n.identity.failed || n.writeErrorOneIn > 0):
+	case errors.Is(cause, core.ErrDiskRefuses) && (n.identity == nil || n.identity.isUnsound() || n.writeErrorOneIn > 0):
 		c.After(time.Second, func() { c.restartCell(n) })
 	case errors.Is(cause, version.ErrUnsupported) && n.process.ranOlder && c.finalizing:
 		c.counts["older binaries refused"]++

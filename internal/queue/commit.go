@@ -125,7 +125,7 @@ func (q *Queue) vet(c *Command) Result {
 	switch q.withdraw(x.id); {
 	case q.abandoned:
 		return Result{Code: Abandoned}
-	case mayRefuse && q.lacksRoomBesideResults(x.amount):
+	case mayRefuse && q.lacksRoomBesideResults(x.amount) && !q.waivesLimitFor(c):
 		return Result{Code: Full}
 	}
 	if q.expect(x); mayRefuse || q.mayBeForDelays() {
@@ -158,7 +158,8 @@ func (q *Queue) lacksRoomBesideResults(more amount) bool {
 func (q *Queue) isFullFor(c *Command) bool {
 	one := amount{1, int64(c.N)}
 	mayRefuse := q.settings.Overflow != DropHead || c.RefuseIfFull
-	return q.lacksRoom(one) || mayRefuse && q.ExpectsResults() && q.lacksRoomBesideResults(one)
+	isFull := q.lacksRoom(one) || mayRefuse && q.ExpectsResults() && q.lacksRoomBesideResults(one)
+	return isFull && !q.waivesLimitFor(c)
 }
 
 // takenAtOnce returns for how many of some new messages, each of the given size, the consumers have credit. Messages with keys may have to wait all the same.

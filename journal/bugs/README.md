@@ -6,7 +6,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 |---|---|
 | [ack-crosses-its-results-rejection](ack-crosses-its-results-rejection.md) | A full target loses the jobs of an AMQP 1.0 worker that does not wait for outcomes |
 | [unseen-refusals-use-up-attempts](unseen-refusals-use-up-attempts.md) | A worker that crashes because its results are refused can still use up its jobs' attempts |
-| [dead-subscriber-nacks-a-broadcast](dead-subscriber-nacks-a-broadcast.md) | A dead subscriber's full `reject-publish` queue nacks a broadcast for up to five minutes |
 | [delete-hides-that-a-job-went-back](delete-hides-that-a-job-went-back.md) | A job can leave two results if its queue is deleted while a worker's node is cut off |
 | [hopeless-batch-blocks-its-queue](hopeless-batch-blocks-its-queue.md) | A transaction that can never fit its target comes again for ever |
 | [wide-commit-is-not-atomic](wide-commit-is-not-atomic.md) | Bindings can make a small transaction too large to be atomic |
@@ -33,6 +32,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [dead-subscriber-nacks-a-broadcast](dead-subscriber-nacks-a-broadcast.md) | A dead subscriber's full `reject-publish` queue nacks a broadcast for up to five minutes |
 | [restores-advice-lets-messages-expire](restores-advice-lets-messages-expire.md) | A restore keeps TTLs for a route that never comes back |
 | [finalize-succeeds-beside-maintenance](finalize-succeeds-beside-maintenance.md) | Beside a node in maintenance, `upgrade finalize` succeeded although non-durable queues lacked their copies |
 | [finalize-waits-on-an-old-cluster](finalize-waits-on-an-old-cluster.md) | `upgrade finalize` waited for a minute on a cluster of v0.4.0 with a node down |

@@ -88,6 +88,7 @@ func (a *atomicCommit) vet(p *publish, q *session.Queue, to queue.Addressee, ans
 	if b.version() < version.Fourth {
 		command = ts.vetAll(a.id, i, len(p.message.Body()))
 	}
+	command.Options |= p.terms.Options & queue.IsBroadcast
 	if command.RefuseIfFull = p.terms.RefuseIfFull; p.imported {
 		command.Data = nil // It is never dropped as a repeat.
 	}

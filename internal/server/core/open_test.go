@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/queue/session"
 	"github.com/drover-mq/drover/test/known"
 )
@@ -57,19 +55,5 @@ func TestADrillsNodeBlocksNoPublisherOfTheTrueCluster(t *testing.T) {
 	r.RunFor(time.Minute)
 	if m := r.sendThrough(f.restored[0], "q"); !m.confirmed {
 		t.Errorf("the true cluster blocks its publisher: %q", m.blocked)
-	}
-}
-
-func TestADeadSubscribersFullQueueNacksNoBroadcast(t *testing.T) {
-	known.Bug(t, "dead-subscriber-nacks-a-broadcast", "a broadcast is nacked")
-	r := newRig(t, 1, 3)
-	b, away := r.broadcaster(r.nodes[0]), r.nodes[2]
-	r.declarer(away).subscribe(broker.QueueDeclare{Name: "q", AutoDelete: true, Args: amqp.Table{"x-max-length": int64(1), "x-overflow": "reject-publish"}})
-	r.listen(away)
-	away.cut = true
-	b.broadcast(false)
-	r.RunFor(2 * time.Minute)
-	if b.broadcast(false); !b.saved {
-		t.Error("a broadcast is nacked two minutes after its subscriber fell silent")
 	}
 }

@@ -10,7 +10,8 @@ A command can [arrive after its client has given up](bugs/abandoned-vhost-delete
 | an unbind, the deletion of an exchange | `AsOf`, which the state machine checks. |
 | the parts and the commit of an import | Its ticket. The users and vhosts of an import are in the next row too. |
 | all that set or delete a vhost, user, permission, policy, limit or parameter; the release of a hold; drains and the other commands for nodes | The fence below. |
-| declares, binds and notes | They take nothing away. |
+| declares and binds | The fence below, but only a removal turns them back. At first they were left out, as taking nothing away, which [was wrong](bugs/abandoned-bind-undoes-an-unbind.md). |
+| notes | They undo nothing. |
 
 `TestEveryCommandIsFencedOrNamesItsObjectByID` fails for a command that is in none of these rows.
 

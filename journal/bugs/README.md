@@ -38,6 +38,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [finalize-waits-on-an-old-cluster](finalize-waits-on-an-old-cluster.md) | `upgrade finalize` waited for a minute on a cluster of v0.4.0 with a node down |
 | [non-durable-queues-stop-before-finalize](non-durable-queues-stop-before-finalize.md) | Before an upgrade was finalized, non-durable queues stopped two minutes into an outage of the metadata |
 | [old-catalog-counts-against-a-full-disk](old-catalog-counts-against-a-full-disk.md) | One full disk of three refused every new queue at once, for a catalog that it already had |
+| [abandoned-bind-undoes-an-unbind](abandoned-bind-undoes-an-unbind.md) | A bind or a declare whose connection had closed undid a later unbind or delete |
 | [nested-returns-stay-in-memory](nested-returns-stay-in-memory.md) | Returned messages stay in memory after hundreds of returns that are each ahead of the last |
 | [dead-consumer-deletes-a-redeclared-queue](dead-consumer-deletes-a-redeclared-queue.md) | A failed node's consumer deleted an auto-delete queue that had been declared and filled since |
 | [failed-subscriber-takes-a-redeclared-exchange](failed-subscriber-takes-a-redeclared-exchange.md) | An auto-delete queue that ended by a node's failure took along an exchange that had been declared since |

@@ -10,7 +10,10 @@ import (
 // subjectsMax bounds what a fence remembers. To forget costs each sender one more round trip.
 const subjectsMax = 1 << 16
 
-// fence keeps an operator's command that was abandoned, and has arrived late, from undoing a later one.
+// turnsBackMax is how often declares of its exchange may turn a bind back. A stream of subscribers could otherwise do so for ever.
+const turnsBackMax = 4
+
+// fence keeps a command that was abandoned, and has arrived late, from undoing a later one.
 //
 // A command names a moment after which its client was still waiting. It is proposed only if no command for the same
 // subject has been since. Otherwise its sender learns the present moment, and tries again if the client still waits.
@@ -27,7 +30,11 @@ func newFence(term uint64) *fence {
 }
 
 // stops reports whether a command may have been overtaken. One without a moment has no client, or is from an older release.
-func (f *fence) stops(subjects []meta.Subject, wantedAt *protocol.Moment) bool {
+func (f *fence) stops(cmd meta.Command, request *protocol.Request) bool {
+	subjects, wantedAt := append(meta.Subjects(cmd), meta.Adds(cmd)...), request.WantedAt
+	if request.TurnedBack < turnsBackMax {
+		subjects = append(subjects, meta.Endangers(cmd)...)
+	}
 	if wantedAt == nil || len(subjects) == 0 {
 		return false
 	}

@@ -210,8 +210,7 @@ func (a *answerer) complete(q asked, cmd meta.Command) {
 		ended()
 	}
 	submit := func(cmd meta.Command) {
-		subjects := meta.Subjects(cmd)
-		if a.fence.stops(subjects, q.request.WantedAt) {
+		if a.fence.stops(cmd, q.request) {
 			a.reply(q, protocol.Reply{Overtaken: &a.fence.now})
 			ended()
 			return
@@ -221,7 +220,7 @@ func (a *answerer) complete(q asked, cmd meta.Command) {
 			ended()
 			return
 		}
-		a.fence.pass(subjects)
+		a.fence.pass(append(meta.Subjects(cmd), a.state.Supersedes(cmd)...))
 		done := func(out meta.Outcome) {
 			ended()
 			a.whenReserved(cmd, func() { a.enforce(q, cmd, out) })

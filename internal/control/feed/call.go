@@ -207,6 +207,7 @@ func (c *Client) onReply(from ident.Node, r *protocol.Reply) {
 	defer c.mesh.Hurry(from)
 	if r.Overtaken != nil {
 		c.moment = *r.Overtaken
+		k.request.TurnedBack++
 		c.sendCall(k)
 		return
 	}
@@ -230,7 +231,7 @@ func (c *Client) onReply(from ident.Node, r *protocol.Reply) {
 func (c *Client) Do(cmd meta.Command, done func(meta.Result, error)) { c.DoIf(cmd, nil, done) }
 
 // DoIf is Do for a command that is not sent, or sent again, once wanted returns an error. It may have been applied by then,
-// or may be later, but not after a later command for one of its meta.Subjects.
+// or may be later, but not after a later command for one of its meta.Subjects, or one that removes what it meta.Adds.
 // A node that was out of touch has the current Cluster before it sends anything, so wanted can check rights against that.
 func (c *Client) DoIf(cmd meta.Command, wanted func() error, done func(meta.Result, error)) {
 	switch cmd := cmd.(type) {

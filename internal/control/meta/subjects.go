@@ -2,7 +2,7 @@ package meta
 
 import "slices"
 
-// Subject names something that operators' commands replace or delete by its name. Such a command can arrive long after its
+// Subject names something that commands make, replace or delete by its name. Such a command can arrive long after its
 // client has given up, and would then undo a later one. So the leader fences it: see fence.go in package controller.
 type Subject struct {
 	kind        subjectKind
@@ -23,9 +23,13 @@ const (
 	aHold
 	theLimits
 	theRestores
+	aQueue
+	anExchange
+	anExchangesLife
+	aBinding
 )
 
-// Subjects returns what a command sets or deletes by name. Exchanges and bindings have a fence of their own: see removal.go.
+// Subjects returns what a command sets or deletes by name. Removals of exchanges and bindings have a fence of their own: see removal.go.
 func Subjects(cmd Command) []Subject {
 	switch c := cmd.(type) {
 	case Drain, Undrain, Remove, Admit, SetMaintenance, SetMoves, DeleteSetAside:
@@ -104,8 +108,54 @@ func (s Subject) WithOwners() []Subject {
 	return all
 }
 
-// IsFenced reports whether a command replaces or deletes something by its name. It must not be sent once its client has gone.
-func IsFenced(cmd Command) bool {
-	_, isRemoval := cmd.(removal)
-	return isRemoval || len(Subjects(cmd)) > 0
+// Adds returns what a declare or a bind asks for. If that arrived late, it would undo a removal. Two such commands never conflict.
+func Adds(cmd Command) []Subject {
+	switch c := cmd.(type) {
+	case DeclareQueue:
+		return []Subject{{aQueue, c.VHost, c.Name}}
+	case DeclareExchange:
+		return []Subject{{anExchange, c.Exchange.VHost, c.Exchange.Name}}
+	case Bind:
+		b := c.Binding
+		to := Subject{aQueue, b.VHost, b.Destination}
+		if b.ToExchange {
+			to.kind = anExchange
+		}
+		return []Subject{b.subject(), {anExchange, b.VHost, b.Source}, to}
+	}
+	return nil
+}
+
+// Supersedes returns the subjects of Adds and Endangers for which a command must outlast any that was abandoned before it.
+func (s *State) Supersedes(cmd Command) []Subject {
+	switch c := cmd.(type) {
+	case ExpectSeal: // The record may have gone by the time of the client's DeleteQueue.
+		return s.Supersedes(DeleteQueue{Group: c.Group})
+	case DeleteQueue:
+		if q := s.Record(c.Group); q != nil {
+			return []Subject{{aQueue, q.VHost, q.Name}}
+		}
+	case DeleteExchange:
+		return []Subject{{anExchange, c.VHost, c.Name}}
+	case Unbind:
+		return []Subject{c.Binding.subject()}
+	case DeclareExchange:
+		if c.Exchange.AutoDelete {
+			return []Subject{{anExchangesLife, c.Exchange.VHost, c.Exchange.Name}}
+		}
+	}
+	return nil
+}
+
+// Endangers returns the source of a bind. If that is auto-delete, and was declared after the bind was abandoned, it would end with the binding.
+func Endangers(cmd Command) []Subject {
+	if c, isBind := cmd.(Bind); isBind {
+		return []Subject{{anExchangesLife, c.Binding.VHost, c.Binding.Source}}
+	}
+	return nil
+}
+
+// subject may be the same for several bindings, which costs only a round trip.
+func (b *Binding) subject() Subject {
+	return Subject{aBinding, b.VHost, b.Source + "\n" + b.Destination + "\n" + b.Key}
 }

@@ -12,7 +12,7 @@ func TestEveryCommandIsFencedOrNamesItsObjectByID(t *testing.T) {
 	idField := map[string]string{
 		"DeleteQueue": "Group", "ExpectSeal": "Group", "Abandon": "Group", "ReserveEra": "Reserved", "CommitImport": "Ticket", "Register": "Node", "NoteRival": "Era", "NoteFills": "Number",
 	}
-	onlyAdd := strings.Fields("DeclareQueue DeclareExchange Bind Readmit Note NoteLogins Finalize")
+	onlyAdd := strings.Fields("Readmit Note NoteLogins Finalize")
 	withoutClient := strings.Fields("Join SetHealth Place Settle FinishDrain Rewind BeginEra Presume Overtake ApplyPolicies Raise Retain FreeNames SetStopLease AdvanceHold GroupQueues UngroupQueues")
 	examples := map[string]Command{
 		"Import":      Import{Definitions: Definitions{Policies: []Policy{{}}}},
@@ -25,7 +25,8 @@ func TestEveryCommandIsFencedOrNamesItsObjectByID(t *testing.T) {
 			cmd = reflect.Zero(kind).Interface().(Command)
 		}
 		_, hasID := kind.FieldByName(idField[kind.Name()])
-		if !IsFenced(cmd) && !hasID && !slices.Contains(onlyAdd, kind.Name()) && !slices.Contains(withoutClient, kind.Name()) {
+		_, isRemoval := cmd.(removal)
+		if !isRemoval && len(Subjects(cmd))+len(Adds(cmd)) == 0 && !hasID && !slices.Contains(onlyAdd, kind.Name()) && !slices.Contains(withoutClient, kind.Name()) {
 			t.Errorf("%s has no fence and no ID: give it a case in Subjects", kind.Name())
 		}
 	}

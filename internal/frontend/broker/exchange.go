@@ -171,7 +171,7 @@ func (ch *Channel) redeclareAutoDelete(x meta.Exchange, route *feed.Route, done 
 
 // createPermittedExchange asks the metadata, which answers with the exchange that it has by then.
 func (ch *Channel) createPermittedExchange(x meta.Exchange, done func(*amqp.Error)) {
-	ch.b.metadata.Do(meta.DeclareExchange{Exchange: x}, func(r meta.Result, err error) {
+	ch.b.doWhile(meta.DeclareExchange{Exchange: x}, ch.isOpen, func(r meta.Result, err error) {
 		if err != nil {
 			done(fromMetadata(err))
 			return
@@ -270,7 +270,7 @@ func (ch *Channel) changeQueueBinding(name string, cmd meta.Command, done func(*
 		return
 	}
 	bind.If = q.Seen()
-	ch.b.metadata.Do(bind, func(_ meta.Result, err error) {
+	ch.b.doWhile(bind, ch.isOpen, func(_ meta.Result, err error) {
 		if meta.KindOf(err) == meta.Unexpected {
 			lookUpFirst()
 		} else {
@@ -283,10 +283,10 @@ func (ch *Channel) command(cmd meta.Command, done func(*amqp.Error)) {
 	ch.b.doWhile(cmd, ch.isOpen, func(_ meta.Result, err error) { done(fromMetadata(err)) })
 }
 
-// doWhile applies a client's command. One that is fenced is not sent, or sent again, once wanted reports false.
+// doWhile applies a client's command. It is not sent, or sent again, once wanted reports false.
 func (b *Broker) doWhile(cmd meta.Command, wanted func() bool, done func(meta.Result, error)) {
 	check := func() error {
-		if !wanted() && meta.IsFenced(cmd) {
+		if !wanted() {
 			return meta.ErrWithdrawn
 		}
 		return nil

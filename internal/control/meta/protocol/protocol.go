@@ -217,6 +217,8 @@ type Request struct {
 	Consumed bool `cbor:"61,keyasint,omitempty"`
 	// WantedAt, if set, is a moment after which the client of a command was still waiting. It needs version.Fourth.
 	WantedAt *Moment `cbor:"80,keyasint,omitzero"`
+	// TurnedBack counts the replies with Overtaken that the request has had.
+	TurnedBack int `cbor:"85,keyasint,omitempty"`
 }
 
 // Moment is a point in one leader's term. Commands counts the operators' commands that it had let through by then.

@@ -118,8 +118,8 @@ func (q *Queue) owed(c *consumer) Result {
 // gateway returned them one by one as they arrived, the next consumer could
 // overtake them. They stay unflagged, unless another consumer already has.
 func (q *Queue) cancel(s *Session, c *Command) {
-	if s.consumer(c.Consumer) != nil {
-		q.noteFarewell(c)
+	if leaving := s.consumer(c.Consumer); leaving != nil {
+		q.noteFarewell(leaving, c)
 	}
 	q.beginHandover(s.consumer(c.Consumer))
 	q.unsubscribe(s, c.Consumer)

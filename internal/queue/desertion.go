@@ -25,11 +25,19 @@ func (q *Queue) noteDeclared() {
 
 func (q *Queue) noteLeftLate() { q.lateness.leftLate = q.isFourth }
 
+// noteLosing precedes the end of a consumer by a failure. One that is paused may not have heard its client since an earlier fence.
+func (q *Queue) noteLosing(c *consumer) {
+	if c.prefetch != Paused {
+		q.lateness = lateness{}
+	}
+}
+
 // noteFarewell precedes the Cancel or Release of a consumer that the queue has.
-func (q *Queue) noteFarewell(c *Command) {
+func (q *Queue) noteFarewell(leaving *consumer, c *Command) {
 	switch {
 	case c.Options&NeverStarted != 0:
 	case c.Options&LeftEarlier != 0:
+		q.noteLosing(leaving)
 		q.noteLeftLate()
 	default:
 		q.lateness = lateness{}

@@ -404,9 +404,7 @@ func (q *Queue) takeBack(s *Session, d *Delivery) Message {
 func (q *Queue) evict(s *Session) {
 	for s.consumers.Len() > 0 {
 		id := s.consumers.First().id
-		if s.consumer(id).prefetch != Paused { // After an earlier fence it is paused until its client has been heard.
-			q.lateness = lateness{}
-		}
+		q.noteLosing(s.consumer(id))
 		q.unsubscribe(s, id)
 		s.Awaited = append(s.Awaited, id)
 	}

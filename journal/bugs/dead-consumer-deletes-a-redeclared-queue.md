@@ -15,8 +15,10 @@ In the second case the gateway counted the consumer as started, because the queu
 ## Fix
 
 Under cluster version 4, a declare that finds only awaited consumers [marks the queue](../../internal/queue/desertion.go). It then stays until it loses a consumer that was there afterwards.
-A consumer that its gateway subscribes again after a fence counts only once its client has been heard. So does one that started late.
+A consumer that its gateway subscribes again after a fence counts only once its client has been heard. A consume that starts late is answered only once its client has been heard.
 The leader logs such a declare, and first fences the gateways that are down, so that the first 5 s after a failure are covered too.
+
+The first attempt answered a late consume at once, and ignored its end if the client had not been heard by then. Three of 120 seeds of the storms then kept a queue whose client had got the answer and left at once.
 
 To forget the awaited consumers at the declare would have been simpler. But `if-unused` and `x-expires` must go on respecting a consumer that is only cut off.
 

@@ -96,7 +96,7 @@ func (ch *Channel) subscription(c Consume, byCredit bool, done answer[string]) a
 			return
 		}
 		con := &consumer{ch: ch, tag: c.Tag, noAck: c.NoAck, prefetch: ch.prefetch, timeout: timeout, queue: q}
-		o.Prefetch = ch.limiter.prefetchOf(con)
+		o.Prefetch, o.EndsQueue = ch.limiter.prefetchOf(con), q.AutoDelete
 		ch.addConsumer(con)
 		con.session = ch.taking(q, askedAt).Consume(o, con, func(err error) {
 			if err != nil {

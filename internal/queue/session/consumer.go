@@ -67,7 +67,9 @@ type ConsumeOptions struct {
 	AutoAck, Exclusive bool
 	// ByCredit has SetCredit limit the deliveries, in place of Prefetch. It needs version.Third.
 	ByCredit bool
-	worker   *Worker
+	// EndsQueue says that the queue is auto-delete. A late Consume is then answered only once its client has been heard.
+	EndsQueue bool
+	worker    *Worker
 }
 
 // Receiver is given a consumer's messages.
@@ -86,8 +88,8 @@ type Consumer struct {
 	ping    Ping
 	// started says that the queue has applied its Consume or Get.
 	started, stopped bool
-	// wasWitnessed says that it has started on time, or that its client has been heard since.
-	wasWitnessed bool
+	// answer is the done of a Consume that has started late, until its client has been heard.
+	answer func(error)
 	// suspended says that it gets nothing, because its client has not been heard since a late start, or the last of its restarts.
 	suspended bool
 	restarts  uint64
@@ -351,7 +353,7 @@ func (c *Consumer) farewell(v queue.Verb, o queue.Outcome) queue.Command {
 	command := queue.Command{Verb: v, Consumer: c.id, N: c.session.seen, Outcome: o}
 	switch client, now := c.session.client, c.session.client.loop.Now(); {
 	case !client.isFourth():
-	case !c.started, !c.wasWitnessed && v == queue.Release:
+	case !c.started, c.answer != nil:
 		command.Options = queue.NeverStarted
 	case c.suspended && v == queue.Release, client.thaw.wokeAfter(now-retryAfter, now):
 		command.Options = queue.LeftEarlier
@@ -368,8 +370,19 @@ func (c *Consumer) stop() bool {
 		return false
 	}
 	c.session.consumers.Delete(c.id)
-	c.stopped = true
+	if c.stopped = true; c.answer != nil {
+		c.session.client.loop.Defer(func() { c.giveAnswer(nil) })
+	}
 	return true
+}
+
+// giveAnswer reports whether a Consume was still waiting for its answer.
+func (c *Consumer) giveAnswer(err error) bool {
+	done := c.answer
+	if c.answer = nil; done != nil {
+		done(err)
+	}
+	return done != nil
 }
 
 // end stops a consumer against its will.
@@ -380,7 +393,7 @@ func (c *Consumer) end(err error) {
 	c.Cancel(nil)
 	if c.got != nil {
 		c.got(nil, 0, err)
-	} else {
+	} else if !c.giveAnswer(err) {
 		c.to.Cancelled(err)
 	}
 }
@@ -407,7 +420,7 @@ func (c *Consumer) subscription() queue.Command {
 func (c *Consumer) subscribed(err error) {
 	switch err {
 	case nil:
-		if c.started, c.wasWitnessed = true, !c.suspended; c.suspended {
+		if c.started = true; c.suspended {
 			c.resumeWhenHeard()
 		}
 	case ErrUnavailable:

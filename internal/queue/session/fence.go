@@ -86,10 +86,11 @@ func (c *Consumer) resumeWhenHeard() {
 	restart := c.restarts
 	c.awaitClient(func() {
 		if c.restarts == restart {
-			if c.suspended, c.wasWitnessed = false, true; c.options.ByCredit {
+			if c.suspended = false; c.options.ByCredit {
 				c.reviewLoanSoon()
 			}
 			c.SetPrefetch(c.options.Prefetch, nil)
+			c.giveAnswer(nil)
 		}
 	})
 }

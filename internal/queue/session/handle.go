@@ -116,6 +116,12 @@ func (q *Queue) Consume(o ConsumeOptions, to Receiver, done func(error)) *Consum
 		if err == nil && !c.suspended && !c.stopped && q.client.loop.Now()-c.askedAt >= retryAfter {
 			c.undoStart()
 		}
+		// A client that gave up long ago must not count as having had a consumer, whose end would end an auto-delete queue.
+		if err == nil && c.suspended && !c.stopped && o.EndsQueue {
+			c.answer = done
+			c.subscribed(nil)
+			return
+		}
 		c.subscribed(err)
 		done(err)
 	})

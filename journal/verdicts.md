@@ -30,7 +30,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | K16 | A firewall gets a queue deleted | fixed | [non-durable-queues-lose-confirms](bugs/non-durable-queues-lose-confirms.md) |
 | K17 | A short outage counts towards `x-expires` | fixed | [short-outage-counts-towards-expiry](bugs/short-outage-counts-towards-expiry.md). Shown only in simulated time. |
 | K18 | A backup lacks job and result | fixed | [backup-lacks-a-job-and-its-result](bugs/backup-lacks-a-job-and-its-result.md) |
-| K19 | Retries stall on full disks | partly fixed | [retries-stall-on-full-disks](bugs/retries-stall-on-full-disks.md). Open: [the scene as it was reported](loans.md#copying-dense-segments-was-taken-back), [records-of-deaths-stall-a-full-disk](bugs/records-of-deaths-stall-a-full-disk.md), [half-taken-parcels-stall-a-full-disk](bugs/half-taken-parcels-stall-a-full-disk.md) |
+| K19 | Retries stall on full disks | partly fixed | [retries-stall-on-full-disks](bugs/retries-stall-on-full-disks.md). Open: [the scene as it was reported](loans.md#spills-on-a-full-disk), [records-of-deaths-stall-a-full-disk](bugs/records-of-deaths-stall-a-full-disk.md), [half-taken-parcels-stall-a-full-disk](bugs/half-taken-parcels-stall-a-full-disk.md) |
 | K20 | Dense nodes recover slowly | open, no quick test | It needs 62,500 copies on each node, and real processor time. `scenarios/dense-power-cut.yaml` shows it. |
 | K21 | A dead reply queue holds acks | fixed | [non-durable-queues-lose-confirms](bugs/non-durable-queues-lose-confirms.md). An exclusive one still costs its lease. |
 | K22 | A lone founder waits | partly fixed | [founder-waits-for-the-newcomer-it-refused](bugs/founder-waits-for-the-newcomer-it-refused.md). Open: [founder-waits-for-a-restarted-newcomer](bugs/founder-waits-for-a-restarted-newcomer.md) |

@@ -23,7 +23,7 @@ As of 2027-01-09. `e20a5c5b` (v0.4.0) is the latest release, and all work since 
 
 **Stalls**
 
-8. Retry loops stop in a full vhost, and on full disks. [The cure for the disks was taken back](loans.md#copying-dense-segments-was-taken-back), and that scene has no test of its own. Nor has a worker that republishes a whole backlog there.
+8. Retry loops stop in a full vhost, and on full disks. [The cure for the disks was taken back](loans.md#spills-on-a-full-disk), and that scene has no test of its own. Nor has a worker that republishes a whole backlog there.
 9. [A blackout beside a dead node](bugs/blackout-beside-a-dead-node.md), which still breaks P31 and P94. Then the README's other waits.
 
 ## Not yet checked by anybody else
@@ -82,6 +82,6 @@ All of these runs shared the machine with other work.
 |---|---|---|
 | `e20a5c5b` | 1,017 | passed |
 | `893e53ce` | 1,012 | failed: the index of bugs, a rule of the model without its counter-example, and a dead node's drain that was refused |
-| `6669138e` | 972 | failed: the last two of those, and [a delete on full disks](loans.md#copying-dense-segments-was-taken-back) |
+| `6669138e` | 972 | failed: the last two of those, and [a delete on full disks](loans.md#spills-on-a-full-disk) |
 | `d11fb487` | 762 | failed: two reworded rows of the manual, and [a race in the roll](bugs/roll-refused-by-a-passing-warning.md) |
 | `0ad59c5b` | 895 | passed |

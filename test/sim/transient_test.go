@@ -160,3 +160,43 @@ func TestTheFirstDeadLetterOfANewTransientQueueWaitsForNoSync(t *testing.T) {
 		s.deleteTransientQueue(client)
 	}, withoutFourth)
 }
+
+// The queue is on its way back to its first node, whose disk has forgotten that it ever had a copy.
+func TestAnOldDiskDoesNotFoundAQueueThatIsMovingBackToIt(t *testing.T) {
+	reached := 0
+	stage(t, 10, 4, 1, func(s scene) {
+		backups := map[*node]snapshot{}
+		for _, n := range s.nodes {
+			backups[n] = s.snapshotOf(n)
+		}
+		first, client := s.transientQueue(nil)
+		client.say("kept")
+		client.abandon()
+		record := func() *meta.Queue { return s.metadata.Lookup(meta.Name{VHost: "/", Name: "transient"}) }
+		s.drain(first)
+		s.awaitDrained(first, time.Minute)
+		second := s.leader(record().Group)
+		s.cutPower(first)
+		s.restore(backups[first])
+		s.net.NoRelays = true
+		mend := s.sever(listed(first), listed(second))
+		s.start(first)
+		s.order(meta.SetMaintenance{Selection: named(s.where(func(n *node) bool { return n != first && n != second })...), On: true})
+		s.pass(5 * time.Second)
+		s.order(meta.Undrain{Selection: named(first)})
+		s.pass(5 * time.Second)
+		s.order(meta.Drain{Selection: named(second)})
+		if s.within(5*time.Second, func() bool { return record().Desired[0] == first.Mesh.Self() }) {
+			reached++
+		}
+		s.pass(5 * time.Second)
+		s.expect(first.Raft.Replica(record().Group) == nil, "%s has a copy, and cannot reach the queue", first.name)
+		mend()
+		_, client = s.transientQueue(nil)
+		s.await("the message", time.Minute, func() bool { return len(client.got) > 0 })
+		s.deleteTransientQueue(client)
+	}, withoutFourth)
+	if reached == 0 {
+		t.Error("in no seed was the queue to move back")
+	}
+}

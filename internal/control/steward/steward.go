@@ -213,6 +213,10 @@ func (s *Steward) bootstrap(w *group) (later bool) {
 	if q.Group == ident.MetaGroup || s.host.Replica(q.Group) != nil || !slices.Contains(q.InitialMembers, s.mesh.Self()) || !s.wanted(w) {
 		return false
 	}
+	// An old disk has forgotten that its copy moved away. A second founding would need no other member, and would start empty.
+	if isComingBack := len(q.InitialMembers) == 1 && q.Settled > 1 && len(q.Leaving) > 0 && slices.Contains(q.Desired, s.mesh.Self()); isComingBack {
+		return false
+	}
 	err := s.host.Bootstrap(q.Group, labelOf(q), q.InitialConfig(), nil)
 	if err != nil {
 		s.log.Error("cannot bootstrap a queue", "vhost", q.VHost, "queue", q.Name, "cause", err)

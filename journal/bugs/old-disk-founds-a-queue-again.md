@@ -1,0 +1,27 @@
+# An old disk founded a queue again while that queue was moving back to it
+
+Status: fixed
+
+## How it showed
+
+Found by the simulator, in seed 5 of `TestUpgradeFromThird` at `36acf413`. A non-durable queue with one copy had moved off its first node, and was to move back. Its present node was down for a moment.
+The first node's disk was put back to before the declare. It made an empty copy, which led in a new era, although the queue's messages were on a sound disk. An exclusive queue takes the same path.
+
+## Cause
+
+An initial member founds its copy if the record wants one there, unless its log says that it has erased one. An old disk has forgotten that. A durable queue's copy then waits for the other holders, but a temporary queue's waits for nobody.
+
+## Fix
+
+A sole initial member founds nothing while it is the target of a move, if an earlier move has settled.
+
+The metadata may not have heard that the first move ended. The record then looks like that of a queue which was never founded, and a temporary queue can still start empty. No promise covers such a queue.
+To have it wait for every holder would close that, but an exclusive queue would then stall on a dead target.
+
+## Test
+
+`sim`: `TestAnOldDiskDoesNotFoundAQueueThatIsMovingBackToIt`.
+
+## Cost
+
+None.

@@ -33,6 +33,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | fixed | |
 |---|---|
 | [old-disk-founds-a-queue-again](old-disk-founds-a-queue-again.md) | An old disk founded a queue again while that queue was moving back to it |
+| [old-disk-replaces-a-moving-temporary-queue](old-disk-replaces-a-moving-temporary-queue.md) | A node on an old disk replaced a queue with one copy, which was to move back to it, by an empty one |
 | [dead-subscriber-nacks-a-broadcast](dead-subscriber-nacks-a-broadcast.md) | A dead subscriber's full `reject-publish` queue nacks a broadcast for up to five minutes |
 | [restores-advice-lets-messages-expire](restores-advice-lets-messages-expire.md) | A restore keeps TTLs for a route that never comes back |
 | [finalize-succeeds-beside-maintenance](finalize-succeeds-beside-maintenance.md) | Beside a node in maintenance, `upgrade finalize` succeeded although non-durable queues lacked their copies |

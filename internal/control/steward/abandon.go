@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 )
@@ -48,5 +49,15 @@ func (s *Steward) isDueToGoOnAlone(w *group, g *multiraft.Replica) bool {
 	return slices.ContainsFunc(g.Config().Members, func(m member.Member) bool {
 		target := s.node(m.Node)
 		return m != source && m.MayVote() && target.Down && (!isAtRisk || target.Unwanted() && waited >= abandonAtRiskAfter)
+	})
+}
+
+// awaitsTrueCopy reports whether this copy is on an old disk, and the queue may have moved to a silent node that can come back.
+func (s *Steward) awaitsTrueCopy(w *group, g *multiraft.Replica, awaited []ident.Node) bool {
+	isOverdue := s.loop.Now()-w.leaderlessAt >= abandonAtRiskAfter
+	return g.AwaitsOldDisk(s.mesh.Self()) && slices.ContainsFunc(awaited, func(id ident.Node) bool {
+		n := s.node(id)
+		isGivenUp := isOverdue && n.Down && n.Unwanted()
+		return g.AwaitsAnswer(id) && !isGivenUp
 	})
 }

@@ -89,3 +89,53 @@ func TestAnUnleasedNameStaysTakenUntilItsNodeIsBackOrRemoved(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldDiskDoesNotReplaceAQueueThatWasToMoveBackToIt(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		eachSeed(t, 7, func(r *rig) {
+			voters, others := r.keepQueuesOff()
+			here, first, second := voters[0], others[0], others[1]
+			only := func(n *machine) meta.Selection { return meta.Selection{Nodes: []string{n.name}} }
+			restore := backUp(first)
+			r.crash(first)
+			r.start(first)
+			r.converge(here)
+			q := r.declarer(first).create(broker.QueueDeclare{Name: "q"})
+			r.client(here, q).publish("1", "2")
+			r.do(here, meta.Drain{Selection: only(first), AllowSharedRacks: true})
+			r.converge(here)
+			r.do(here, meta.SetMoves{Paused: new(true)})
+			r.do(here, meta.Undrain{Selection: only(first)})
+			r.do(here, meta.Drain{Selection: only(second), AllowSharedRacks: true})
+			r.RunFor(time.Second)
+
+			second.loop.Pause()
+			r.crash(first)
+			restore()
+			leader := r.metadataLeader() // The next one does not know the queue's members.
+			r.stop(leader)
+			r.RunFor(time.Second)
+			r.start(leader)
+			first.flags = func(c *Config) { c.OnFatal = func(error) {} } // A peer may expose the old disk, and the node then restarts.
+			r.start(first)
+			r.RunFor(time.Second)
+			r.crash(first)
+			first.flags = nil
+			r.start(first)
+			r.RunFor(6 * time.Second)
+			r.do(here, meta.SetMoves{Paused: new(false)})
+			if !returns {
+				r.RunFor(30 * time.Second)
+				r.client(here, q).publish("3") // A dead node that is being drained is not awaited for ever.
+				return
+			}
+			second.loop.Resume()
+			r.converge(here)
+			c := r.client(first, q)
+			c.publish("3")
+			if ready := call(r, first, c.queue.Stats).Ready; ready != 3 {
+				r.Errorf("%d of 3 messages are left", ready)
+			}
+		}, underThird)
+	}
+}

@@ -181,3 +181,28 @@ func TestADeletedTargetCostsNoOtherTheResultOfAJobThatCannotComeAgain(t *testing
 	a.do(a.TxCommit)
 	r.wantQueue("out", "1")
 }
+
+func TestAReplyFromADeletedQueueLeavesItsJobsCommitAtomic(t *testing.T) {
+	for _, order := range [][]uint64{{1, 2}, {2, 1}} {
+		for _, isTargetDeleted := range []bool{false, true} {
+			r := newRig(t)
+			a, janitor := newBiller(r, nil, "1"), r.connect(1)
+			janitor.fill("full", amqp.Table{"x-max-length": 1, "x-overflow": "reject-publish"}, "old")
+			janitor.fill("replies", nil, "price")
+			a.mustGet("in", false)
+			a.mustGet("replies", false)
+			for _, tag := range order {
+				a.Settle(tag, false, Ack)
+			}
+			a.send("", "out", "1")
+			a.send("", "full", "1")
+			if janitor.ok(refusal(janitor.delete("replies", false, false))); isTargetDeleted {
+				janitor.ok(refusal(janitor.delete("full", false, false)))
+			}
+			wantRefusal(t, a.try(a.TxCommit), "406 had no effect")
+			a.Close(nil)
+			r.wantQueue("out")
+			r.wantQueue("in", "1*")
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -12,6 +13,13 @@ import (
 
 // isOrphan reports whether it finishes a job whose queue is known to be deleted.
 func (s settlement) isOrphan() bool { return s.removes() && s.delivery.Lost() == session.ErrGone }
+
+// isForOrphans reports whether the commit's oldest delivery is an orphan. A later one may be only the reply to a call that a live job made,
+// and must not cost that job its atomicity.
+func (a *atomicCommit) isForOrphans() bool {
+	jobs := slices.DeleteFunc(slices.Clone(a.ch.tx.underWay), func(s settlement) bool { return !s.removes() })
+	return len(jobs) > 0 && slices.MinFunc(jobs, func(x, y settlement) int { return cmp.Compare(x.tag, y.tag) }).isOrphan()
+}
 
 // liveSources returns the queues that may still hold some of the commit's jobs.
 func (a *atomicCommit) liveSources() leftQueues {
@@ -26,7 +34,7 @@ func (a *atomicCommit) liveSources() leftQueues {
 
 func (a *atomicCommit) hasOnlyOrphans() bool { return len(a.liveSources()) == 0 }
 
-// failForTarget ends a commit that a target has failed, unless it has an orphan. It first sends the sources a command that
+// failForTarget ends a commit that a target has failed, unless it is for orphans. It first sends the sources a command that
 // does nothing there, so that this node learns of their deletion.
 func (a *atomicCommit) failForTarget(err *amqp.Error) {
 	ch, sources := a.ch, a.liveSources()
@@ -36,7 +44,7 @@ func (a *atomicCommit) failForTarget(err *amqp.Error) {
 	}
 	a.sendWithdrawal(sources, func() {
 		switch {
-		case ch.closed.begun || a.hasLostADelivery() || !slices.ContainsFunc(ch.tx.underWay, settlement.isOrphan):
+		case ch.closed.begun || a.hasLostADelivery() || !a.isForOrphans():
 			a.end(err)
 		case a.hasOnlyOrphans():
 			a.goOnWithoutSource()

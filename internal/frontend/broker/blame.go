@@ -32,6 +32,8 @@ type ending struct {
 	// unfit is the tag of a message that could not be sent because of its own size, or zero.
 	unfit    uint64
 	culprits culprits
+	// spares is set if the cause is in doubt: see doubt.go.
+	spares func(session.Delivery) bool
 }
 
 // isCharged reports whether a delivery is charged an attempt.
@@ -43,7 +45,7 @@ func (end ending) isCharged(e entry) bool {
 		return e.tag == end.unfit
 	case e.noAck: // It was never written in full.
 		return false
-	case e.tag > end.lastSent:
+	case e.tag > end.lastSent, end.spares != nil && end.spares(e.delivery):
 		return false
 	}
 	return end.culprits == nil || end.culprits[e.tag]
@@ -54,7 +56,11 @@ func (ch *Channel) endingAfter(lastSent uint64) ending {
 	if ch.conn.isEvicted || ch.culprits == nil && ch.hasCauseToLeave() {
 		return ending{culprits: culprits{}}
 	}
-	return ending{lastSent: lastSent, culprits: ch.culprits}
+	end := ending{lastSent: lastSent, culprits: ch.culprits}
+	if ch.isInDoubt() {
+		end.spares = ch.b.spares
+	}
+	return end
 }
 
 // hasCauseToLeave reports whether Drover is keeping the client waiting, or has just refused it something on any channel.
@@ -75,7 +81,7 @@ func (ch *Channel) awaitExcuse() {
 	if ch.conn.nextExcuse == nil {
 		ch.conn.nextExcuse = new(excuse)
 	}
-	ch.excuse = ch.conn.nextExcuse
+	ch.excuse, ch.firstJobAt = ch.conn.nextExcuse, ch.b.loop.Now()
 }
 
 // excuse follows a refusal that is no mistake of the client's.

@@ -82,6 +82,38 @@ func TestAJobThatMakesItsWorkerErrIsCharged(t *testing.T) {
 	}
 }
 
+// Each of mishaps may be the fault of one job, or of none.
+var mishaps = map[string]func(a *app){
+	"a return":           func(a *app) { a.send("", "undeclared", "result") },
+	"a size":             func(a *app) { a.NoteTooLarge() },
+	"a nack elsewhere":   func(a *app) { a.r.connect(1).send("", "full", "result") },
+	"an error elsewhere": func(a *app) { a.r.connect(1).send("missing", "", "result") },
+}
+
+func TestAJobIsChargedForMishapsOnlyOnceTheyHaveLasted(t *testing.T) {
+	for name, meet := range mishaps {
+		for _, args := range []amqp.Table{{}, {"x-delayed-retry-type": "all", "x-delayed-retry-min": 100}} {
+			t.Run(name, func(t *testing.T) {
+				r := newRig(t)
+				admin := r.connect(0)
+				args["x-delivery-limit"] = 1
+				admin.durable("full", amqp.Table{"x-max-length": 0, "x-overflow": "reject-publish"})
+				admin.fill("in", args, "1", "2")
+				var got []Delivery
+				for range 7 {
+					a := r.connect(1)
+					got = append(got, *a.mustGet("in", false))
+					meet(a)
+					r.world.RunFor(reactionTime / 4)
+					a.conn.Close(nil)
+					r.world.RunFor(doubtPatience * 2 / 5)
+				}
+				wantStrings(t, "attempts", attempts(got), "1:0", "1:0", "1:0", "1:0", "1:1", "2:0", "2:0")
+			})
+		}
+	}
+}
+
 func TestARefusalOnAWorkersSecondConnectionChargesNothing(t *testing.T) {
 	known.Bug(t, "unseen-refusals-use-up-attempts", "the jobs charged")
 	r := newRig(t)

@@ -135,6 +135,8 @@ type Broker struct {
 	walker    routing.Walker
 	publishes publishPool
 	freeLanes []*lane
+
+	doubts doubts
 }
 
 // New returns a broker. It must be made before the metadata's first lease.

@@ -236,6 +236,9 @@ type MessageID struct {
 // messages, so only Repeats is sure.
 func (d Delivery) Message() MessageID { return MessageID{d.consumer.session, d.serial} }
 
+// Serial numbers the delivery's message within its queue. Unlike Message, it outlasts the session.
+func (d Delivery) Serial() uint64 { return d.serial }
+
 // MayRepeat is false if Repeats would be, whatever it was given.
 func (d Delivery) MayRepeat() bool {
 	s := d.consumer.session

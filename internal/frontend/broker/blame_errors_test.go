@@ -114,10 +114,10 @@ func TestAJobIsChargedForMishapsOnlyOnceTheyHaveLasted(t *testing.T) {
 	}
 }
 
-func TestARefusalOnAWorkersSecondConnectionChargesNothing(t *testing.T) {
+func TestARefusalOnAWorkersConnectionToAnotherNodeChargesNothing(t *testing.T) {
 	known.Bug(t, "unseen-refusals-use-up-attempts", "the jobs charged")
 	r := newRig(t)
-	h, second := newHolder(r, "a consumer", amqp.Table{}), r.connect(1)
+	h, second := newHolder(r, "a consumer", amqp.Table{}), r.connect(0)
 	stateErrors["a lost permission"](second)
 	r.world.RunFor(reactionTime / 4)
 	h.conn.Close(nil)

@@ -24,8 +24,8 @@ type gated struct {
 	after uint64 // the last publish before it
 	// unresolved counts the publishes between it and the settlement before it.
 	unresolved int
-	// undoneFor is the earliest publish for whose rejection it has been undone, or zero.
-	undoneFor uint64
+	// These are the arguments of the last undoAfter that reached it, or zero.
+	sweptFor, sweptThrough uint64
 }
 
 // addPublish returns the number of a new publish.

@@ -51,8 +51,7 @@ func EndsSession(err *amqp.Error) bool {
 // refusePublish precedes the answer to a publish that is the client's mistake.
 func (ch *Channel) refusePublish(err *amqp.Error) {
 	if ch.isSession && !EndsSession(err) {
-		ch.noteRefusal(err)
-		ch.sink.(SessionSink).Refused(err)
+		ch.rejections.reason = err
 	} else {
 		ch.fail(err)
 	}

@@ -2,18 +2,66 @@ package broker
 
 import (
 	"slices"
+	"time"
 
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
 // Libraries for AMQP 1.0 send messages unsettled without waiting for their outcomes. So a rejection is no
 // excuse for an ack that had arrived before it. See journal/bugs/ack-counts-before-its-results-rejection.md.
+// An ack that arrives after the rejection could be from either kind of worker. But one that waits for outcomes sends none
+// before it, so the rejection is withheld until the other kind has acked. See journal/bugs/ack-crosses-its-results-rejection.md.
+
+const (
+	// rejectionDelay is how long a worker that does not wait may take from its result to its ack. A close or a detach waits longer than that.
+	rejectionDelay = 2 * time.Second
+	// A session is taken to wait for outcomes once so many such delays have passed, and it has never acked ahead of a rejection.
+	quietDelaysMax = 3
+)
+
+// rejections is what a session's refused results have shown of its client.
+type rejections struct {
+	withheld, quietDelays int
+	hasAckedAhead         bool
+	// reason is that of the publish that is answered next, if it has one.
+	reason *amqp.Error
+}
 
 // loses implements client.
 func (ch *Channel) loses(l *letter) {
-	if g := &ch.settling.gate; g.holdsAfter(l.number) && !ch.consumesTargetOf(l) {
-		g.undoAfter(l.number)
+	if g := &ch.settling.gate; g.holdsAfter(l.number) && !ch.consumesTargetOf(l) && g.undoAfter(l.number, l.lastJob) {
+		ch.rejections.hasAckedAhead = true
+	}
+}
+
+// withholds implements client.
+func (ch *Channel) withholds(l *letter, answer func()) bool {
+	rs := &ch.rejections
+	mayAckAhead := ch.isOpen() && ch.err == nil && ch.ledger.prefetched > 0 && (rs.hasAckedAhead || rs.quietDelays < quietDelaysMax)
+	if !mayAckAhead || ch.consumesTargetOf(l) {
+		return false
+	}
+	reason := rs.reason
+	rs.withheld, rs.reason = rs.withheld+1, nil
+	ch.b.loop.After(rejectionDelay, func() {
+		if rs.withheld--; rs.withheld == 0 {
+			rs.quietDelays++
+		}
+		rs.reason = reason
+		answer()
+		ch.progressed()
+	})
+	return true
+}
+
+// tellReason precedes the answer to a publish.
+func (ch *Channel) tellReason() {
+	if reason := ch.rejections.reason; reason != nil {
+		ch.rejections.reason = nil
+		ch.noteRefusal(reason)
+		ch.sink.(SessionSink).Refused(reason)
 	}
 }
 
@@ -46,12 +94,15 @@ func (g *gate) holdsAfter(publish uint64) bool {
 	return len(g.waiting) > 0 && g.waiting[len(g.waiting)-1].after >= publish
 }
 
-// undoAfter has the settlements that wait behind a publish give their messages back.
-func (g *gate) undoAfter(publish uint64) {
+// undoAfter has the settlements that wait behind a publish give their messages back, if those are through some tag. It reports whether there are any.
+func (g *gate) undoAfter(publish, lastJob uint64) (hasUndone bool) {
 	for i, w := range slices.Backward(g.waiting) {
-		if w.after < publish || w.undoneFor != 0 && w.undoneFor <= publish {
-			return
+		if w.after < publish || w.sweptFor != 0 && w.sweptFor <= publish && w.sweptThrough >= lastJob {
+			break
 		}
-		g.waiting[i].outcome, g.waiting[i].undoneFor = queue.Return, publish
+		if g.waiting[i].sweptFor, g.waiting[i].sweptThrough = publish, lastJob; w.tag <= lastJob {
+			g.waiting[i].outcome, hasUndone = queue.Return, true
+		}
 	}
+	return hasUndone
 }

@@ -50,19 +50,85 @@ func TestAPossibleResultOutlastsAnOutage(t *testing.T) {
 	r.wantQueue("jobs")
 }
 
-func TestAnAckThatCrossesItsResultsRejectionLosesNoJob(t *testing.T) {
-	known.Bug(t, "ack-crosses-its-results-rejection", "neither the job nor its result")
-	r := newRig(t)
+// newRefusedWorker has a session that holds a job, and a full queue for its results.
+func newRefusedWorker(r *rig) (a *app, jobs *Subscription) {
 	admin, a := r.connect(0), r.beginSession(1)
 	admin.fill("results", amqp.Table{"x-max-length": 1, "x-overflow": "reject-publish"}, "old")
 	admin.fill("jobs", nil, "job")
-	a.attach("jobs").SetCredit(1)
+	jobs = a.attach("jobs")
+	jobs.SetCredit(1)
 	r.settle()
-	a.Transfer(a.AnnounceTransfer(), amqp.NewMessage("", "results", amqp.Properties{}.Encode(), []byte("result")), true, false, 1)
-	r.world.RunFor(100 * time.Millisecond)
-	a.Settle(1, false, Ack)
-	admin.mustGet("results", true)
-	if r.world.RunFor(time.Minute); r.ready("jobs")+r.ready("results") == 0 {
-		t.Error("neither the job nor its result is left")
+	return a, jobs
+}
+
+func (a *app) transferResult(exchange string) {
+	a.lastTag++
+	a.Transfer(a.AnnounceTransfer(), amqp.NewMessage(exchange, "results", amqp.Properties{}.Encode(), []byte("result")), true, false, a.lastTag)
+}
+
+func ackAfterItsResult(t *testing.T, exchange string, pause time.Duration) {
+	r := newRig(t)
+	a, jobs := newRefusedWorker(r)
+	for round := range uint64(2 * quietDelaysMax) {
+		a.transferResult(exchange)
+		r.world.RunFor(pause)
+		a.Settle(round+1, false, Ack)
+		if r.world.RunFor(10 * time.Second); r.ready("jobs") == 0 {
+			t.Fatal("neither the job nor its result is left")
+		}
+		jobs.SetCredit(1)
+		r.settle()
 	}
+}
+
+func TestAnAckThatCrossesItsResultsRejectionLosesNoJob(t *testing.T) {
+	ackAfterItsResult(t, "", 100*time.Millisecond)
+	ackAfterItsResult(t, "missing", 100*time.Millisecond)
+}
+
+func TestAnAckLongAfterItsResultsRejectionLosesNoJob(t *testing.T) {
+	known.Bug(t, "ack-crosses-its-results-rejection", "neither the job nor its result")
+	ackAfterItsResult(t, "", 10*time.Second)
+}
+
+func TestAWorkerThatWaitsForRejectionsSoonGetsThemAtOnceAndMayAck(t *testing.T) {
+	r := newRig(t)
+	a, _ := newRefusedWorker(r)
+	for range quietDelaysMax {
+		a.transferResult("")
+		r.world.RunFor(rejectionDelay + time.Second)
+	}
+	a.transferResult("")
+	r.world.RunFor(100 * time.Millisecond)
+	a.wantConfirms("----")
+	a.Settle(1, false, Ack)
+	a.Close(nil)
+	r.wantQueue("jobs")
+}
+
+func TestARejectionUndoesNoAckOfAJobThatCameAfterItsMessage(t *testing.T) {
+	r := newRig(t)
+	a, jobs := newRefusedWorker(r)
+	r.connect(0).send("", "jobs", "later")
+	a.transferResult("")
+	jobs.SetCredit(1)
+	r.world.RunFor(rejectionDelay / 2)
+	a.Settle(2, true, Ack)
+	r.settle()
+	a.ok(a.failed)
+	r.wantQueue("jobs", "job*")
+}
+
+func TestNoLaterMessageOfItsQueueIsAcceptedBeforeAWithheldRejection(t *testing.T) {
+	r := newRig(t)
+	a, _ := newRefusedWorker(r)
+	a.transferResult("")
+	r.world.RunFor(rejectionDelay / 8)
+	r.connect(0).Get("results", true, func(*Delivery, *amqp.Error) {})
+	r.world.RunFor(rejectionDelay / 8)
+	a.transferResult("")
+	r.world.RunFor(rejectionDelay / 8)
+	a.wantConfirms("??")
+	r.settle()
+	a.wantConfirms("-+")
 }

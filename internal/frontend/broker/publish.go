@@ -229,6 +229,7 @@ func (ch *Channel) rejects(err *amqp.Error) { ch.refusePublish(err) }
 
 // answered implements client.
 func (ch *Channel) answered(l letter, f fate) {
+	ch.tellReason()
 	isSaved, isReturned := f != unsaved && f != givenUp, f == unroutable && l.mandatory
 	if isReturned {
 		if isReply := strings.HasPrefix(view(l.message.RoutingKey()), "amq."); !isReply { // Nobody could mend that route.

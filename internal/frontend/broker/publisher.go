@@ -51,8 +51,8 @@ type request struct {
 	// unconfirmed says that nobody would hear a nack.
 	unconfirmed bool
 	mayYield    bool // see Ticket.MayYield
-	// mayBeResult says that a session had an unsettled delivery when the message arrived.
-	mayBeResult bool
+	// lastJob is the session's last delivery when the message arrived, if it had an unsettled one. The message may then be a result.
+	lastJob uint64
 }
 
 // fate is what became of a letter.
@@ -78,6 +78,8 @@ type client interface {
 	forbids(l letter, topicExchanges []string) *amqp.Error
 	// loses precedes the answer to a letter that may be a result, and was not saved.
 	loses(*letter)
+	// withholds is asked before that. If it says so, it calls answer later.
+	withholds(l *letter, answer func()) bool
 	answered(letter, fate)
 	// progressed follows anything that may have changed resolving or unanswered.
 	progressed()
@@ -150,6 +152,7 @@ type publish struct {
 	givenUp       bool // for want of an answer, or of room
 	mayBeSaved    bool // by a queue that has been deleted since
 	hasFallback   bool
+	wasWithheld   bool
 	charged       storedSize // what it adds to a vhost that has a limit on that
 }
 
@@ -194,7 +197,7 @@ func (pb *publisher) resolving() bool { return len(pb.line) > 0 || pb.inLanes > 
 
 // keeps reports whether p must outlast any outage, since its client could not be told to send it again.
 func (pb *publisher) keeps(p *publish) bool {
-	return (p.unconfirmed || p.mayBeResult) && pb.client.isConnected()
+	return (p.unconfirmed || p.lastJob != 0) && pb.client.isConnected()
 }
 
 // Keeps implements session.Keeper.
@@ -473,7 +476,7 @@ func (pb *publisher) legEnded(p *publish) {
 		p.chargedLegs--
 		pb.brake.memory.Give(legBytes)
 	}
-	if p.legs--; p.legs > 0 || p.place.waits() {
+	if p.legs--; p.legs > 0 || pb.withholds(p) || p.place.waits() {
 		return
 	}
 	due := pb.sequence.leave(p, nil)
@@ -484,18 +487,36 @@ func (pb *publisher) legEnded(p *publish) {
 	}
 }
 
-func (pb *publisher) answer(p *publish) {
-	l, f := p.letter, unroutable
-	if p.givenUp {
-		f = givenUp
-	} else if p.failed {
-		f = unsaved
-	} else if p.saved {
-		f = saved
-	} else if p.mayBeSaved && p.mandatory && !p.unconfirmed { // A return would say that no queue had it.
-		f = unsaved
+func (p *publish) fate() fate {
+	switch {
+	case p.givenUp:
+		return givenUp
+	case p.failed:
+		return unsaved
+	case p.saved:
+		return saved
+	case p.mayBeSaved && p.mandatory && !p.unconfirmed: // A return would say that no queue had it.
+		return unsaved
 	}
-	if p.mayBeResult && !p.unconfirmed && f >= unsaved {
+	return unroutable
+}
+
+func (p *publish) isLostResult() bool { return p.lastJob != 0 && !p.unconfirmed && p.fate() >= unsaved }
+
+// withholds tells the client of a result that was not saved. If it puts off the answer, that is one more leg.
+func (pb *publisher) withholds(p *publish) bool {
+	if !p.isLostResult() || p.wasWithheld {
+		return false
+	}
+	if p.wasWithheld = pb.client.withholds(&p.letter, func() { pb.legEnded(p) }); p.wasWithheld {
+		p.legs++
+	}
+	return p.wasWithheld
+}
+
+func (pb *publisher) answer(p *publish) {
+	l, f := p.letter, p.fate()
+	if p.isLostResult() {
 		pb.client.loses(&p.letter)
 	}
 	if p.charged.bytes > 0 {

@@ -29,17 +29,21 @@ func (pl *place) answered() bool { return pl == nil || pl.publish == nil }
 
 func (pl *place) waits() bool { return pl != nil && pl.ahead > 0 }
 
+// needsPlace holds for any possible result, since its rejection may be withheld.
+func (s *sequence) needsPlace(p *publish, queue string, only bool) bool {
+	return !only || p.lastJob != 0 || !s.last[queue].answered()
+}
+
 // enter notes that p is being handed to one of its queues, and whether that is its only one.
 func (s *sequence) enter(p *publish, queue string, only bool) {
-	before := s.last[queue]
-	if only && before.answered() {
+	if !s.needsPlace(p, queue, only) {
 		return
 	}
 	if p.place == nil {
 		p.place = &place{publish: p}
 		s.unanswered++
 	}
-	if !before.answered() && before != p.place {
+	if before := s.last[queue]; !before.answered() && before != p.place {
 		before.precede(p.place)
 	}
 	if s.last == nil {
@@ -54,7 +58,7 @@ func (s *sequence) enter(p *publish, queue string, only bool) {
 
 // enterByKey is enter for a name that may be a view of the message, which the map would pin.
 func (s *sequence) enterByKey(p *publish, key string, only bool) {
-	if !only || !s.last[key].answered() {
+	if s.needsPlace(p, key, only) {
 		s.enter(p, strings.Clone(key), only)
 	}
 }

@@ -12,22 +12,25 @@ import (
 
 // A Ticket is that place. It is never zero, and is used once: by Transfer, RefuseTransfer or CallOffTransfer.
 type Ticket struct {
-	number   uint64
-	mayYield bool
+	number, lastJob uint64 // see request
 }
 
 // MayYield reports whether the message may be rejected rather than wait for room. It may not if its client had an
 // unsettled delivery when it arrived. That could be its job, whose ack would then count without a result.
-func (t Ticket) MayYield() bool { return t.mayYield }
+func (t Ticket) MayYield() bool { return t.lastJob == 0 }
 
 // AnnounceTransfer makes later acks wait for a message.
 func (ch *Channel) AnnounceTransfer() Ticket {
-	return Ticket{number: ch.settling.addPublish(), mayYield: ch.ledger.prefetched == 0}
+	t := Ticket{number: ch.settling.addPublish()}
+	if ch.ledger.prefetched > 0 {
+		t.lastJob = ch.ledger.lastTag
+	}
+	return t
 }
 
 // Transfer is Publish, or PublishUnconfirmed for a message that its client has settled. Both are answered with their tag.
 func (ch *Channel) Transfer(t Ticket, m amqp.Message, mandatory, isSettled bool, tag uint64) {
-	ch.publishInTurn(m, request{tag: tag, number: t.number, mandatory: mandatory, unconfirmed: isSettled, mayYield: t.mayYield, mayBeResult: !t.mayYield})
+	ch.publishInTurn(m, request{tag: tag, number: t.number, mandatory: mandatory, unconfirmed: isSettled, mayYield: t.MayYield(), lastJob: t.lastJob})
 }
 
 // RefuseTransfer stands for a Transfer whose message could not be read or, without a reason, has no room.

@@ -24,6 +24,8 @@ A delivery limit drops what is charged, so each disagreement was a loss: [a fail
 
 A worker that waits for Drover on another connection looks idle. So does one that takes over 2 s to crash after a nack.
 
+Where a bad job and a fault look alike, [the charge is put off for five minutes](bugs/unseen-refusals-use-up-attempts.md). That is timed for each job. One period for a whole queue would lose its backlog in seconds once it had ended.
+
 ## The default was wrong
 
 We first had each error charge unless its place said otherwise. Three checks in a row found a place that had not. Now [an error charges only if it is marked as the client's mistake](bugs/refusals-use-up-a-workers-attempts.md).

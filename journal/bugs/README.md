@@ -4,7 +4,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
-| [ack-crosses-its-results-rejection](ack-crosses-its-results-rejection.md) | A full target loses the jobs of an AMQP 1.0 worker that does not wait for outcomes |
+| [ack-crosses-its-results-rejection](ack-crosses-its-results-rejection.md) | An AMQP 1.0 worker that does not wait for outcomes can lose a job with its result |
 | [unseen-refusals-use-up-attempts](unseen-refusals-use-up-attempts.md) | A worker that crashes because its results are refused can still use up its jobs' attempts |
 | [delete-hides-that-a-job-went-back](delete-hides-that-a-job-went-back.md) | A job can leave two results if its queue is deleted while a worker's node is cut off |
 | [hopeless-batch-blocks-its-queue](hopeless-batch-blocks-its-queue.md) | A transaction that can never fit its target comes again for ever |
@@ -35,6 +35,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [old-disk-founds-a-queue-again](old-disk-founds-a-queue-again.md) | An old disk founded a queue again while that queue was moving back to it |
 | [old-disk-replaces-a-moving-temporary-queue](old-disk-replaces-a-moving-temporary-queue.md) | A node on an old disk replaced a queue with one copy, which was to move back to it, by an empty one |
 | [dead-subscriber-nacks-a-broadcast](dead-subscriber-nacks-a-broadcast.md) | A dead subscriber's full `reject-publish` queue nacks a broadcast for up to five minutes |
+| [deleted-reply-queue-doubles-results](deleted-reply-queue-doubles-results.md) | An ack for a deleted reply queue made a live job's commit store in part |
 | [restores-advice-lets-messages-expire](restores-advice-lets-messages-expire.md) | A restore keeps TTLs for a route that never comes back |
 | [finalize-succeeds-beside-maintenance](finalize-succeeds-beside-maintenance.md) | Beside a node in maintenance, `upgrade finalize` succeeded although non-durable queues lacked their copies |
 | [finalize-waits-on-an-old-cluster](finalize-waits-on-an-old-cluster.md) | `upgrade finalize` waited for a minute on a cluster of v0.4.0 with a node down |

@@ -1,4 +1,4 @@
-# A full target loses the jobs of an AMQP 1.0 worker that does not wait for outcomes
+# An AMQP 1.0 worker that does not wait for outcomes can lose a job with its result
 
 Status: open
 
@@ -10,11 +10,19 @@ An independent check ran a stock Qpid JMS listener with non-persistent results, 
 
 [Only the acks that have arrived before a rejection are undone](ack-counts-before-its-results-rejection.md). Each redelivery runs that race again, and a job lost it after about 12 rounds.
 
-## What was considered
+## What is fixed
 
-A later ack looks the same whether its client has read the rejection or not. To undo it would repeat for ever the job of a worker that gives up a result on purpose.
-To hold the result until there is room would deny the rejection to a worker that waits for it, and would not help without a route. Neither was built.
+A worker that waits for the outcome sends no ack before it. So the rejection of a possible result is withheld for 2 s, and the acks that come meanwhile are undone. That covers only jobs which the session had when the result arrived.
+After three such delays, a session that has never acked ahead of a rejection gets them at once.
+
+The cost is those 6 s. A session that works on several jobs at a time repeats more of them after a rejection, flagged. Each possible result also takes a place in its channel's order of confirms.
+
+## Why the rest cannot be told
+
+- **An ack that comes later.** Until it acks, a slow worker sends the same frames as one that waits for the outcome. The second must get its rejection at some time, and may then give the result up and ack.
+  The first can send that same ack at that same time. A rule can only choose the time. Asking the client for an echo does not help, since the library of JMS reads the rejection and its application does not.
+- **No route.** A worker that announces each job to an exchange without subscribers sends the same frames as one whose binding is missing. The first must finish its jobs.
 
 ## Test
 
-`broker`: `TestAnAckThatCrossesItsResultsRejectionLosesNoJob`, which is expected to fail.
+`broker`: `TestAnAckThatCrossesItsResultsRejectionLosesNoJob`, and `TestAnAckLongAfterItsResultsRejectionLosesNoJob`, which is expected to fail.

@@ -11,10 +11,22 @@ Each time, a delivery limit of 20 dropped 10 of 10 jobs within 10 s.
 
 A node does not know which connections belong to one worker. Nor can it tell one job with a wrong key or a huge result from a binding or a limit that fails all jobs.
 
-## What was considered
+## What is fixed
 
-To excuse a missing exchange was tried, and one bad job then blocked its queue for ever. To excuse returns and sizes would do the same, and was not built.
+Such an ending charges a job nothing for five minutes from its first. A second connection is one of the same user, vhost and node that has had no job.
+So a fault that is mended in that time loses nothing, and a longer one loses what the workers hold every five minutes. The cost is that a bad job of these kinds dies five minutes later, for each node that its workers use.
+
+## Why no rule saves all jobs
+
+Take two runs. In one a binding is missing for some time T. In the other the first jobs have a wrong key, and nobody will ever bind it. Until T, every frame and all stored state can be the same.
+The bad job must die at some time D, so for any T above D a good job dies too. A rule can only choose D.
+The same holds for a size limit that will be raised, and for a second connection, which looks exactly like another program of that user beside a job that crashes its worker.
+
+## What is left to try
+
+A refusal on another node still charges at once, since nodes do not tell each other of refusals.
+So does a missing exchange on the worker's own connection. To excuse that for good was tried, and one bad job then blocked its queue. To put it off would delay what v0.4.0 dead-letters at once.
 
 ## Test
 
-`broker`: `TestARefusalOnAWorkersSecondConnectionChargesNothing`, which is expected to fail.
+`broker`: `TestAJobIsChargedForMishapsOnlyOnceTheyHaveLasted`, and `TestARefusalOnAWorkersConnectionToAnotherNodeChargesNothing`, which is expected to fail. `gateway`: `TestTheBrokerHearsOfAMessageOverTheSizeLimit`.

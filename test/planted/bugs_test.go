@@ -213,7 +213,7 @@ var bugs = []bug{
 	{
 		name: "an unconfirmed publish is given up",
 		file: "internal/frontend/broker/publisher.go",
-		old:  "return (p.unconfirmed || p.mayBeResult) && pb.client.isConnected()",
+		old:  "return (p.unconfirmed || p.lastJob != 0) && pb.client.isConnected()",
 		new:  "return false",
 		caughtBy: []catcher{
 			{"test/sim", "TestAWorkerLosesNoJobWhileTheQueueOfItsResultsIsOut", `the worker's channel was closed`},

@@ -15,6 +15,7 @@ import (
 var (
 	errNotCommitted = hadNoEffect("a queue for one of its messages is full or did not answer")
 	errTakenBack    = hadNoEffect("a message that it settles had gone back to its queue")
+	errNoSource     = hadNoEffect("the queue of its deliveries did not answer")
 	errWidened      = hadNoEffect("too many queues were bound during its commit")
 	errUndecided    = amqp.Errorf(amqp.PreconditionFailed, "the transaction takes effect whole or not at all: the queue of its deliveries did not answer")
 	errUnfinished   = amqp.Errorf(amqp.PreconditionFailed, "partial tx completion: the queue of its deliveries was deleted, recovered or salvaged before it had passed on all messages")
@@ -51,7 +52,7 @@ type atomicCommit struct {
 	// Step 1 then stores the letters, step 2 has only the settlements, and this is the error if either fails.
 	partial *amqp.Error
 	// isWide says that only the addresses do not fit. Step 1 is as usual, so that a refusal has no effect, and is then repeated with partial set.
-	isWide bool
+	isWide, hasCheckedSource bool
 	// hasPublished says that step 1 has begun.
 	hasPublished bool
 }
@@ -146,11 +147,23 @@ func (a *atomicCommit) advance() {
 		a.awaitsPublishes = true
 	case a.settled[0].Lost() == session.ErrGone:
 		a.Confirm(0, session.ErrGone)
+	case a.isWide && a.partial == nil && !a.hasCheckedSource:
+		a.settled[0].Check(a.checkedSource)
 	case a.isWide && a.partial == nil:
 		a.storeAndSettle(errTooLarge)
 	default:
 		session.Commit(a.settled, a.results(), a)
 	}
+}
+
+// checkedSource spares a wide commit the faults that its source has had before anything is stored.
+func (a *atomicCommit) checkedSource(isAnswered bool) {
+	if !isAnswered {
+		a.end(errNoSource)
+		return
+	}
+	a.hasCheckedSource, a.awaitsPublishes = true, true
+	a.advance()
 }
 
 // published follows the last answer of step 1.

@@ -56,8 +56,7 @@ func newWideBiller(r *rig) (a *app, target string) {
 func TestACommitThatItsAddressesMakeTooLargeKeepsNoneAndWaitsForItsSource(t *testing.T) {
 	r := newRig(t)
 	a, target := newWideBiller(r)
-	resume := r.stall("in")
-	answer := a.beginCommit()
+	answer, resume := a.commitUntilItStores()
 	if r.world.RunFor(5 * time.Second); answer() != "none" || len(a.publisher.atomic.targets.ofLetter[0]) > 1 {
 		t.Errorf("it keeps addresses, or has the answer %q while its source is out", answer())
 	}
@@ -73,8 +72,7 @@ func TestAWideCommitIsAtomic(t *testing.T) {
 	known.Bug(t, "wide-commit-is-not-atomic", "a failed commit has left")
 	r := newRig(t)
 	a, target := newWideBiller(r)
-	r.stall("in")
-	answer := a.beginCommit()
+	answer, _ := a.commitUntilItStores()
 	if r.world.RunFor(2 * time.Minute); strings.Contains(answer(), "partial") || r.ready(target) > 0 {
 		t.Errorf("a failed commit has left %d messages: %s", r.ready(target), answer())
 	}
@@ -101,5 +99,40 @@ func TestAWideCommitThatATargetRefusesHasNoEffect(t *testing.T) {
 	a.send("", "full", "1")
 	if err := a.try(a.TxCommit); err != nil && r.ready(target) > 0 {
 		t.Errorf("a failed commit has left %d messages: %v", r.ready(target), err)
+	}
+}
+
+// commitUntilItStores stalls the source of a wide commit once that has begun to store its messages.
+func (a *app) commitUntilItStores() (answer func() string, resume func()) {
+	var watch func()
+	watch = func() {
+		if c := a.publisher.atomic; c != nil && c.partial != nil {
+			resume = a.r.stall("in")
+		} else {
+			a.b.loop.After(100*time.Microsecond, watch)
+		}
+	}
+	watch()
+	answer = a.beginCommit()
+	a.r.world.RunFor(5 * time.Second)
+	return answer, resume
+}
+
+func TestAWideCommitWhoseSourceIsOutOrHasTakenItsJobBackHasNoEffect(t *testing.T) {
+	for _, isOut := range []bool{true, false} {
+		r := newRig(t)
+		a, target := newWideBiller(r)
+		if r.settle(); isOut {
+			r.stall("in")
+		} else {
+			r.net.Lose = func(_, to string) bool { return to == "b" }
+			r.fenceAll("in")
+			r.settle()
+			r.net.Lose = nil
+		}
+		answer := a.beginCommit()
+		if r.world.RunFor(2 * time.Minute); !strings.Contains(answer(), "had no effect") || r.ready(target) > 0 {
+			t.Errorf("out %v: the commit has left %d messages: %s", isOut, r.ready(target), answer())
+		}
 	}
 }

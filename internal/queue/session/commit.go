@@ -106,6 +106,14 @@ func (d Delivery) Lost() error {
 	return nil
 }
 
+// Check says whether the delivery's queue has answered, or is gone. Lost then knows all that had happened before the call.
+func (d Delivery) Check(done func(isAnswered bool)) {
+	s := d.consumer.session
+	s.ask(queue.Command{Verb: queue.Skip}, func(_ queue.Result, err error) {
+		s.client.loop.Defer(func() { done(err != ErrUnavailable) }) // after any fence that came with the answer
+	})
+}
+
 // A commit is a transaction on its way. It is the Confirmer of its own command.
 type commit struct {
 	session *session

@@ -85,7 +85,23 @@ func TestADeleteDoesNotExcuseTheCommitOfAJobThatWentBack(t *testing.T) {
 }
 
 func TestADeleteDoesNotHideThatAJobWentBack(t *testing.T) {
+	commitAfterAFenceAndADelete(t, func(*rig, *group) {})
+	commitAfterAFenceAndADelete(t, func(r *rig, g *group) {
+		g.machine.Close()
+		r.nodes[1].gone = g.GroupID()
+	})
+}
+
+func TestADeleteDoesNotHideThatAJobWentBackIfNoFormerCopyAnswers(t *testing.T) {
 	known.Bug(t, "delete-hides-that-a-job-went-back", "one job has left 2 results")
+	commitAfterAFenceAndADelete(t, func(r *rig, g *group) {
+		r.state.Upgrade.Active = version.Third // The copy's node then forgets the fence, as after a restart.
+		g.machine.Close()
+		r.state.Upgrade.Active, r.nodes[1].gone = version.Fourth, g.GroupID()
+	})
+}
+
+func commitAfterAFenceAndADelete(t *testing.T, removeCopy func(*rig, *group)) {
 	r := newRig(t)
 	a, other := newBiller(r, nil, "1"), r.connect(0)
 	a.bill("out")
@@ -96,7 +112,10 @@ func TestADeleteDoesNotHideThatAJobWentBack(t *testing.T) {
 	other.do(other.TxSelect)
 	other.bill("out")
 	other.do(other.TxCommit)
+	g := r.groups[r.record("in").Group]
 	other.ok(refusal(other.delete("in", false, false)))
+	removeCopy(r, g)
+	r.settle()
 	r.net.Lose = nil
 	a.beginCommit()
 	if r.world.RunFor(10 * time.Second); r.ready("out") != 1 {

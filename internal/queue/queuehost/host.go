@@ -110,11 +110,12 @@ type Host struct {
 	// reopenUntil is a Machine's, for all of them.
 	reopenUntil time.Duration
 
-	loop     loop.Loop
-	mesh     *peer.Mesh
-	options  Options
-	machines map[ident.Group]*Machine
-	early    map[ident.Group]*configuration // for copies that are yet to start
+	loop       loop.Loop
+	mesh       *peer.Mesh
+	options    Options
+	machines   map[ident.Group]*Machine
+	early      map[ident.Group]*configuration // for copies that are yet to start
+	lastFences lastFences
 
 	// These bound the bodies in memory that are on their way to gateways, and to dead-letter targets.
 	reads, letters *fair.Account
@@ -296,7 +297,8 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 		switch {
 		case r.Err() != nil:
 		case m == nil:
-			h.redirect(from, head.Group, head.Epoch, &protocol.Redirect{First: req.First, Count: req.Count})
+			through := h.lastFences.through[fencedSession{head.Group, from, head.Epoch}]
+			h.redirect(from, head.Group, head.Epoch, &protocol.Redirect{First: req.First, Count: req.Count, FencedThrough: through})
 		default:
 			m.request(from, head.Epoch, &req, r.Take(r.Len()))
 		}

@@ -156,6 +156,9 @@ func (m *Machine) Close() {
 			m.host.redirect(a.gateway, m.id, a.epoch, &protocol.Redirect{})
 		}
 	}
+	if active := m.host.options.Version; m.sealed() && active != nil && active() >= version.Fourth {
+		m.host.lastFences.keep(m.id, m.state().Sessions())
+	}
 	if m.host.machines[m.id] == m {
 		delete(m.host.machines, m.id)
 		if m.wanted != nil {
@@ -232,7 +235,7 @@ func (m *Machine) mayTellSeal() bool {
 // tellSealed needs no leader: nothing changes after a seal.
 func (m *Machine) tellSealed(gateway ident.Node, epoch queue.Epoch) {
 	s := m.session(gateway, epoch)
-	u := protocol.Update{Sealed: true, Term: m.group.Term(), Applied: s.Applied, Results: s.Results}
+	u := protocol.Update{Sealed: true, Term: m.group.Term(), Applied: s.Applied, Results: s.Results, FencedThrough: s.FencedThrough}
 	m.host.send(gateway, u.Append(m.host.begin(protocol.KindUpdate, m.id, epoch)))
 }
 

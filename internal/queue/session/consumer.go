@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/roster"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/base/wire"
@@ -42,6 +43,9 @@ type consumption struct {
 	voided uint64
 	// voidThrough is the last delivery that a fence or a new epoch took back (fence.go). It includes voided.
 	voidThrough uint64
+	// lastFence becomes voidThrough once the queue is known to be gone. lastCall runs while its former copies are asked for that.
+	lastFence uint64
+	lastCall  *loop.Timer
 
 	// settlements is the next Settle command in the making.
 	settlements struct {

@@ -38,6 +38,7 @@ func (s *session) takeSeal(u *protocol.Update) {
 		s.term = max(s.term, u.Term) // The session's numbers now belong to that era.
 	}
 	s.advance(u.Applied, u.Results)
+	s.noteLastFence(u.FencedThrough)
 	if !s.needsLeader() {
 		s.close(true)
 		return

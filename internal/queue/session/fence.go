@@ -50,6 +50,17 @@ func (s *session) fenced(through uint64) {
 	}
 }
 
+// noteLastFence takes that word from a copy which is sealed, or was.
+func (s *session) noteLastFence(through uint64) { s.lastFence = max(s.lastFence, s.voided+through) }
+
+// closeAfterAskingForFence is for a session that holds deliveries of a queue whose record has gone. It may have missed a fence, as it has the seal.
+func (s *session) closeAfterAskingForFence() {
+	if s.lastCall == nil {
+		s.lastCall = s.client.loop.After(retryAfter, func() { s.close(false) })
+		s.askAround(s.client.loop.Now(), false)
+	}
+}
+
 func (c *Consumer) restart() {
 	if c.got != nil {
 		c.getAgain()

@@ -109,6 +109,7 @@ func (s *session) redirected(from ident.Node, d *protocol.Redirect) {
 	for i := max(d.First, s.applied+1) - s.applied - 1; i < uint64(s.numbered) && s.applied+1+i-d.First < d.Count; i++ {
 		s.pending.at(int(i)).sends--
 	}
+	s.noteLastFence(d.FencedThrough)
 	refused := s.found && from == s.leader
 	if refused {
 		s.lose()
@@ -229,6 +230,8 @@ func (s *session) relocate(nodes []ident.Node, gone bool) {
 	case gone && (s.awaitsAnswer() || s.checkingSeal):
 		// To close now would leave in doubt what the old leader is about to refuse.
 		// Its refusal, or its silence, leads to the Directory again.
+	case gone && s.unsettled > 0:
+		s.closeAfterAskingForFence()
 	case gone:
 		s.close(false)
 	case len(nodes) > 0:

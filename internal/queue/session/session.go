@@ -411,7 +411,7 @@ func (s *session) leaderless(now time.Duration) bool {
 func (s *session) close(sealed bool) {
 	s.submitSettlements()
 	s.forget()
-	s.vanished = !sealed
+	s.vanished, s.voidThrough = !sealed, max(s.voidThrough, s.lastFence)
 	now := s.client.loop.Now()
 	for inDoubt := !sealed; s.pending.len > 0; {
 		p, err := s.pending.pop(), ErrGone
@@ -442,6 +442,7 @@ func (s *session) forget() {
 	s.receiving.withdraw()
 	s.timer.Stop()
 	s.hold.timer.Stop()
+	s.lastCall.Stop()
 	s.watch(0)
 	delete(s.client.sessions, s.group)
 }

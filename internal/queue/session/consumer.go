@@ -34,6 +34,8 @@ type consumption struct {
 	fences       uint64
 	// backlogged says that the last Get left messages behind.
 	backlogged bool
+	// starvedUntil is a little after a consumer last lacked only credit: see window.
+	starvedUntil time.Duration
 
 	seen       uint64 // the number of the last delivery accepted
 	rewoundAt  time.Duration
@@ -108,6 +110,8 @@ type Consumer struct {
 	handedThrough uint64            // the last delivery that was handed on
 	passedThrough uint64            // the last delivery that was written
 	passedBytes   uint64            // not yet given back as credit
+	// creditedBytes has been given back since the session's commands through creditedAfter had applied.
+	creditedBytes, creditedAfter uint64
 	// returnedThrough is the last delivery that it has given back: see Lease.
 	returnedThrough atomic.Uint64
 	// chargedBytes is its part of what the session holds for deliveries.
@@ -167,6 +171,7 @@ func (d Delivery) Passed() {
 	}
 	if c.passedBytes += d.cost; c.passedBytes >= creditBytes && !c.stopped {
 		c.session.submit(pending{Command: queue.Command{Verb: queue.Credit, Consumer: c.id, N: c.passedBytes}, lasting: true})
+		c.noteCredit()
 		c.passedBytes = 0
 	}
 }

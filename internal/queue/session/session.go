@@ -74,6 +74,8 @@ type session struct {
 	numbered, sent int
 	sentBytes      int
 	round          uint64
+	// isBehind says that the last flush could not send all.
+	isBehind bool
 	// progressAt is when a command last applied, or the wait for one began.
 	progressAt time.Duration
 	// owed is what the next request must say, even if it has no command.
@@ -173,6 +175,7 @@ func (s *session) flush() {
 		for s.canSend() || s.owedNow() != (protocol.Request{}) {
 			s.sendRequest()
 		}
+		s.isBehind = s.sent < s.pending.len
 	}
 	s.sending.returnCredit()
 	s.unhurried = false
@@ -192,7 +195,7 @@ func (s *session) canSend() bool {
 	if s.answerWaits() {
 		windows += s.overdrafts
 	}
-	return s.sent < s.pending.len && s.sent < windows*windowCommands && s.sentBytes < windows*windowBytes && !s.sending.Waiting()
+	return s.sent < s.pending.len && s.sent < windows*windowCommands && s.sentBytes < windows*s.window() && !s.sending.Waiting()
 }
 
 func (s *session) sendRequest() {

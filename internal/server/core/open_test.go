@@ -11,18 +11,27 @@ import (
 )
 
 func TestAConsumerOfLargeMessagesKeepsUpWithTheirPublishers(t *testing.T) {
+	raceLargeMessages(t, 0)
+}
+
+func TestAConsumerOfLargeMessagesKeepsUpWithPublishersOnAnotherNode(t *testing.T) {
 	known.Bug(t, "large-publishes-outrun-consumers", "the consumer had [0-9]+ of")
+	raceLargeMessages(t, 1)
+}
+
+func raceLargeMessages(t *testing.T, publishersNode int) {
 	const messages = 640
 	r := newRig(t, 1, 3)
 	r.keepBacklogsInTheLog()
-	c := r.client(r.nodes[0], r.declare(r.nodes[0], "q"))
+	q := r.declare(r.nodes[0], "q")
+	c, p := r.client(r.nodes[0], q), r.client(r.nodes[publishersNode], q)
 	call(r, c.node, func(done func(bool, error)) {
 		c.queue.Consume(session.ConsumeOptions{}, promptReader{c}, func(err error) { done(true, err) })
 	})
 	for range messages {
-		c.send(strings.Repeat("x", 100<<10))
+		p.send(strings.Repeat("x", 100<<10))
 	}
-	if r.must(c.fate(messages)); len(c.got) < messages*3/4 {
+	if r.must(p.fate(messages)); len(c.got) < messages*3/4 {
 		t.Errorf("the consumer had %d of %d messages when the last was confirmed", len(c.got), messages)
 	}
 }

@@ -8,13 +8,18 @@ We found it while fixing [the commit of a deleted source](cancel-before-commit-l
 
 ## Cause
 
-A node hears of a fence only from the queue. Neither a seal nor the metadata says which deliveries were held at the end.
+A node hears of a fence only from the queue. Neither a seal nor the metadata said which deliveries were held at the end.
 
-## What was considered
+## What is fixed
 
-To refuse every such commit was built, and lost jobs and results in plain use. A seal's answer could carry the fence, but the copies are soon removed, and then only the metadata is left to ask.
-To refuse once the session's lease has run out was not built. It would drop the results of jobs that nobody else has had.
+A seal's answer now carries the session's last fence. From cluster version 4, a node whose sealed copy has gone remembers that in memory, for its latest 16,384 fenced sessions, and tells whoever asks for the queue.
+A node that holds deliveries, and hears of the delete only from the metadata, asks the former copies' nodes and waits a second. That second is the cost.
+
+## What is left
+
+The fence stays hidden if none of those nodes answers in that second, or all have restarted. It would take a record in the metadata, kept for as long as the cut lasts, which was not built.
+To refuse every such commit was built, and lost jobs and results in plain use.
 
 ## Test
 
-`broker`: `TestADeleteDoesNotHideThatAJobWentBack`, which is expected to fail.
+`broker`: `TestADeleteDoesNotHideThatAJobWentBack`, and `TestADeleteDoesNotHideThatAJobWentBackIfNoFormerCopyAnswers`, which is expected to fail.

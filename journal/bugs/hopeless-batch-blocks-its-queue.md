@@ -15,6 +15,11 @@ Drover does not know which job of a batch made a message. And messages that exce
 To charge the whole batch would drop good jobs for another's fault. To charge for the sum would drop every job while the target's consumers are away. Neither was built.
 To charge a single job whose message alone exceeds a limit was built, and [lost jobs](small-limit-drops-a-workers-jobs.md).
 
+## Why no rule can charge it safely
+
+Whether a commit will ever fit depends on the future: a consumer may come, or an operator may lift the limit. Take any time at which the job is removed. In another run, the same until then, the consumer comes a second later, and a good job is lost.
+To let the batch exceed the limit would end the stall, but break the promise that a commit which does not fit is refused.
+
 ## Test
 
 `broker`: `TestACommitWhoseResultsFitOnlyOneByOneChargesItsJob`, which is expected to fail.

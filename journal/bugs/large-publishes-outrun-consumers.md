@@ -10,10 +10,16 @@ Status: open
 
 In one round trip a node's session with a queue publishes 8 MiB, and a consumer takes 2.
 
-## Fix
+## What is fixed
 
-None yet. Credit already passes publishes that wait. A smaller window for publishes, while consumers lack only credit, was not tried.
+While a session's own consumers lack only credit, its publishes of 32 KiB or more get a window of 1.5 MiB for each consumer. The consumer then had 640 of 640, and the last confirm came 50 ms later in simulated time.
+
+That window alone made it worse: 81 of 640. Credit passed publishes only if the window was full, and the answer that brings deliveries has just emptied it. Now it passes whenever publishes were left waiting. That change alone gave 148.
+
+## What is left
+
+Publishers on another node have another session. The leader would have to slow them, and it cannot tell a consumer that lacks only credit from a slow one without a new word from its node.
 
 ## Test
 
-`core`: `TestAConsumerOfLargeMessagesKeepsUpWithTheirPublishers`, which is expected to fail.
+`core`: `TestAConsumerOfLargeMessagesKeepsUpWithTheirPublishers`, and `TestAConsumerOfLargeMessagesKeepsUpWithPublishersOnAnotherNode`, which is expected to fail.

@@ -13,7 +13,8 @@ Each result carries the name of each of its queues, and all must fit one entry o
 ## What is fixed
 
 Such a commit now asks all its queues to expect their messages before it stores any. So a target that is full, down or deleted fails it without effect, at the cost of a second command for each message and queue.
-A fault of the source or of the worker's node between the two last steps still leaves results of a job that comes again.
+It then asks its source, at the cost of one entry. So a source that is down, or has taken a job back, fails it without effect too.
+Only a fault that begins while the messages are being stored still leaves results of a job that comes again.
 
 ## What was considered
 
@@ -23,4 +24,4 @@ Each result is also freed, paged out and backed up by itself, so the table would
 
 ## Test
 
-`broker`: `TestAWideCommitIsAtomic`, which is expected to fail, and `TestAWideCommitThatATargetRefusesHasNoEffect`.
+`broker`: `TestAWideCommitIsAtomic`, which is expected to fail, `TestAWideCommitThatATargetRefusesHasNoEffect` and `TestAWideCommitWhoseSourceIsOutOrHasTakenItsJobBackHasNoEffect`.

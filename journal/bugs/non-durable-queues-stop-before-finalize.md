@@ -14,11 +14,13 @@ Under version 3 every non-durable queue is temporary, so each needed the lease t
 
 Only an exclusive queue needs it. If any other temporary queue is deleted unheard, no replicated queue gets its name until its node has heard of that, or has been removed or replaced.
 
+That alone brought a loss back: a paused node was removed, resumed, and confirmed a message for the old queue. So these queues do need the lease once their node has stood still for 10 s since it was last renewed. A node that runs alone lets its clients go.
+
 ## Test
 
-`core`: `TestANonDurableQueueOutlastsAnOutageOfTheMetadataBeforeFinalizing` and `TestAnUnleasedNameStaysTakenUntilItsNodeIsBackOrRemoved`.
+`core`: `TestANonDurableQueueOutlastsAnOutageOfTheMetadataBeforeFinalizing`, `TestAnUnleasedNameStaysTakenUntilItsNodeIsBackOrRemoved` and `TestARemovedNodeThatResumesConfirmsNothingForADurableNamesake`.
 
 ## Cost
 
 All of this ends when the upgrade is finalized. Beside a dead node, the declare of a durable namesake gets 541 until an operator removes or replaces that node.
-A node that is removed while it still runs, cut off with its clients, can confirm messages for the old queue, as under v0.4.0. The lease had ended that after two minutes.
+By reading, a node that is cut off with the majority of another queue keeps its clients. If it is removed all the same, or the namesake is not durable either, it can confirm messages for the old queue, as under v0.4.0. The lease had ended that after two minutes.

@@ -123,7 +123,7 @@ func New(l loop.Loop, mesh *peer.Mesh, store Store, opts Options) *Client {
 	c.changed, c.groupOf = map[ident.Group]struct{}{}, map[ident.Group]*meta.PlacementGroup{}
 	c.byName, c.byGroup = map[meta.Name]*cached{}, map[ident.Group]*cached{}
 	c.sent = fair.NewAccount(sentMax/2, 1)
-	c.routes, c.names.groups = map[meta.Name]*lease{}, map[ident.Group]struct{}{}
+	c.routes, c.names.groups = map[meta.Name]*lease{}, map[ident.Group]bool{}
 	// A late reply to an earlier run of this node must match no request of this one.
 	c.lastID = l.Rand().Uint64() >> 16
 	c.floor = c.lastID

@@ -15,21 +15,33 @@ const renewNamesAfter = 10 * time.Second
 
 // nameLease is the node's right to serve its temporary queues under their names. See protocol.NameLeasePeriod.
 type nameLease struct {
-	groups map[ident.Group]struct{}
+	// groups says of each queue whether it is meta.Queue.NeedsNameLease.
+	groups map[ident.Group]bool
 	ends   time.Duration
 	asking bool
+	// resumedAt is the end of the node's last standstill.
+	tickedAt, resumedAt time.Duration
 }
 
 // NameHasLapsed reports whether a temporary queue must stand still, because another queue may have its name by now.
+// One that needs no lease does so only after a standstill, in which its node may have been removed without noticing that it was cut off.
 func (c *Client) NameHasLapsed(g ident.Group) bool {
-	_, isLeased := c.names.groups[g]
-	return isLeased && c.loop.Now() >= c.names.ends
+	l := &c.names
+	needsLease, isNamed := l.groups[g]
+	if !isNamed || c.loop.Now() < l.ends {
+		return false
+	}
+	return needsLease || l.hasMissedTicks(c.loop.Now()) || l.resumedAt > max(l.ends-protocol.NameLeasePeriod, 0)
+}
+
+func (l *nameLease) hasMissedTicks(now time.Duration) bool {
+	return l.tickedAt != 0 && now-l.tickedAt > renewNamesAfter
 }
 
 // leaseName takes a record that the leader has just sent.
 func (c *Client) leaseName(q *meta.Queue) {
 	l := &c.names
-	if !q.NeedsNameLease() || !q.IsHeldBy(c.mesh.Self()) {
+	if !q.MayGetNamesake() || !q.IsHeldBy(c.mesh.Self()) {
 		delete(l.groups, q.Group)
 		return
 	}
@@ -37,12 +49,16 @@ func (c *Client) leaseName(q *meta.Queue) {
 	if since := c.loop.Now() - renewNamesAfter/2; len(l.groups) == 0 && c.mesh.HeardSince(c.leader, since) {
 		l.ends = since + protocol.NameLeasePeriod
 	}
-	l.groups[q.Group] = struct{}{}
+	l.groups[q.Group] = q.NeedsNameLease()
 }
 
 // tickNames renews the lease, by asking which of its queues were deleted.
 func (c *Client) tickNames() {
 	l, asked := &c.names, c.loop.Now()
+	if l.hasMissedTicks(asked) {
+		l.resumedAt = asked
+	}
+	l.tickedAt = asked
 	if len(l.groups) == 0 || l.asking || !c.subscribed() || l.ends-asked > protocol.NameLeasePeriod-renewNamesAfter {
 		return
 	}

@@ -33,16 +33,16 @@ func (c FreeNames) apply(s *State) (r Result, _ *Error) {
 	return r, nil
 }
 
-// mayGetNamesake reports whether the queue can be deleted without its copy's knowledge, and its name be given to a replicated queue.
-func (q *Queue) mayGetNamesake() bool { return q.Temporary() && !strings.HasPrefix(q.Name, "amq.gen-") }
+// MayGetNamesake reports whether the queue can be deleted without its copy's knowledge, and its name be given to a replicated queue.
+func (q *Queue) MayGetNamesake() bool { return q.Temporary() && !strings.HasPrefix(q.Name, "amq.gen-") }
 
 // NeedsNameLease reports whether the queue is served only under a lease: see protocol.NameLeasePeriod. One that
 // is not exclusive must outlast an outage of the metadata, so its name is kept until its node has heard.
-func (q *Queue) NeedsNameLease() bool { return q.mayGetNamesake() && q.Exclusive() }
+func (q *Queue) NeedsNameLease() bool { return q.MayGetNamesake() && q.Exclusive() }
 
 // noteUnsealed precedes the deletion of a queue, or of nil, that nobody has sealed.
 func (s *State) noteUnsealed(q *Queue) {
-	if q == nil || !q.mayGetNamesake() {
+	if q == nil || !q.MayGetNamesake() {
 		return
 	}
 	s.changes.Unsealed = append(s.changes.Unsealed, q)

@@ -139,3 +139,26 @@ func TestAnOldDiskDoesNotReplaceAQueueThatWasToMoveBackToIt(t *testing.T) {
 		}, underThird)
 	}
 }
+
+func TestARemovedNodeThatResumesConfirmsNothingForADurableNamesake(t *testing.T) {
+	r := newRig(t, 0, 9, underThird)
+	voters, others := r.keepQueuesOff()
+	away := others[0]
+	b := r.broadcaster(away)
+	b.create(broker.QueueDeclare{Name: "orders"})
+	r.converge(voters[0])
+	if !b.isConfirmed("", "orders") {
+		t.Fatal("nothing is confirmed even before the pause")
+	}
+	away.cut = true
+	away.loop.Pause()
+	it := meta.Selection{Nodes: []string{away.name}}
+	r.do(voters[0], meta.Drain{Selection: it, AllowSharedRacks: true})
+	r.RunFor(5 * time.Minute)
+	r.do(voters[0], meta.Remove{Selection: it})
+	isDeclared := r.declaresDurable(voters[0], "orders")
+	away.loop.Resume()
+	if isDeclared && b.isConfirmed("", "orders") {
+		t.Error("the deleted queue has confirmed a message for its successor")
+	}
+}

@@ -9,7 +9,7 @@ and the first node started from an old disk. In a staged scene, both confirmed m
 
 ## Cause
 
-The first node is an initial member, so it made an empty copy. That rightly awaited the other holder. But the steward waived every wait of a temporary queue at once.
+The first node had an outdated copy: [one that it founded anew](old-disk-founds-a-queue-again.md), or one that was on the old disk. That rightly awaited the other holder. But the steward waived every wait of a temporary queue at once.
 
 ## Fix
 
@@ -17,7 +17,7 @@ A copy on a disk that is known to be old awaits the queue's silent holders. It g
 
 ## Test
 
-`core`: `TestAnOldDiskDoesNotReplaceAQueueThatWasToMoveBackToIt`. It was not staged on real processes.
+`core`: `TestAnOldDiskDoesNotReplaceAQueueThatWasToMoveBackToIt`. Its disk has the copy already, which the other fix does not cover. It was not staged on real processes.
 
 ## Cost
 

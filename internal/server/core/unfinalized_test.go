@@ -96,11 +96,12 @@ func TestAnOldDiskDoesNotReplaceAQueueThatWasToMoveBackToIt(t *testing.T) {
 			voters, others := r.keepQueuesOff()
 			here, first, second := voters[0], others[0], others[1]
 			only := func(n *machine) meta.Selection { return meta.Selection{Nodes: []string{n.name}} }
-			restore := backUp(first)
+			q := r.declarer(first).create(broker.QueueDeclare{Name: "q"})
+			r.converge(here)
 			r.crash(first)
+			restore := backUp(first)
 			r.start(first)
 			r.converge(here)
-			q := r.declarer(first).create(broker.QueueDeclare{Name: "q"})
 			r.client(here, q).publish("1", "2")
 			r.do(here, meta.Drain{Selection: only(first), AllowSharedRacks: true})
 			r.converge(here)

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	amqp "github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/test/known"
 )
 
 func wantReady(c client, queue string, want int) {
@@ -39,13 +41,23 @@ func TestAnImportListsAQueueWhoseOwnLimitShedsIntoAMisspeltRoute(t *testing.T) {
 }
 
 func TestABindingOnTheTextUndefinedIsKeptOrListed(t *testing.T) {
+	if c, isListed := sendPastABindingOnUndefined(t); !isListed {
+		wantReady(c, "q", 0)
+	}
+}
+
+func TestABindingOnTheTextUndefinedIsKept(t *testing.T) {
+	known.Bug(t, "import-widens-a-binding-on-undefined", "the queue has 1 of 0 messages")
+	c, _ := sendPastABindingOnUndefined(t)
+	wantReady(c, "q", 0)
+}
+
+func sendPastABindingOnUndefined(t *testing.T) (_ client, isListed bool) {
 	var answer struct{ Skipped []string }
 	s := startLoneDrover(t)
 	s.api.do(t, "POST /api/definitions/%2F", `{"rabbit_version": "4.2.5", "queues": [{"name": "q"}],
 		"bindings": [{"source": "amq.headers", "destination": "q", "destination_type": "queue", "arguments": {"kind": "undefined"}}]}`, &answer)
 	c := dial(t, s.urls[0])
 	c.sendMessage("amq.headers", "", amqp.Publishing{Headers: table{"kind": "other"}})
-	if len(answer.Skipped) == 0 {
-		wantReady(c, "q", 0)
-	}
+	return c, len(answer.Skipped) > 0
 }

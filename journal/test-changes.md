@@ -956,3 +956,52 @@ The rest follow a new name, type or rig, and assert what they did.
 
 The script that first showed [a missed deletion](bugs/missed-deletion-has-a-false-remedy.md) does lack `--no-other-nodes`, which is newer than it, so queues without any copy stay blocked there.
 It fails only if a blocked queue is also given false advice. So its pass shows that the advice is mended, and not that every queue recovers.
+A later review ran it once each way. As it is, 5 of 16 queues stayed without a leader. With that flag, and required to leave none, it passed.
+
+## The changes after that review
+
+A second independent review read every change to an existing test, checker or planted bug from `f313cbac` to `afea5e6c`. It ran only those for which a figure is given, and those that it changed.
+
+### Weakened, and made strict again
+
+| change | what was missing | now |
+|---|---|---|
+| `TestDeliveriesThatHaveBegunDoNotStarveOtherConsumers` was rewritten as its bug was closed | The old scene still fails. | It is back, as [an open bug](bugs/small-windows-wait-for-each-other.md). The new test stays. |
+| `TestABindingOnTheTextUndefinedIsKeptOrListed` lost its mark | It passes because the binding is listed. | A second test requires that it is kept, and [fails](bugs/import-widens-a-binding-on-undefined.md). |
+| `TestDeadLettersArriveOnceAndInOrder` ran only under version 3 | Version 4 was tested only with targets that lack room. | It passes under both. |
+| `TestAQueueExpectsNoResultThatHasComeDirectly` | It no longer looked at the commit's answer. | It requires `commit-ok`, and passes. |
+
+### Weaker, and left so
+
+| change | verdict |
+|---|---|
+| `TestABacklogGetsThroughARetryLoopThatWasSetUpAfterIt` allows 10.24 MB, not 3 MiB | Needed. Its letters take 9.29 MB in any order, so the old test could never pass. The old bound still holds where the disk cannot lend. |
+| `TestOnlyThePublishersOfAQueueThatCannotMoveAreHeld` waits 10 s before it fills the disk | Sound, with the same assertions. Without the wait its three seeds pass, but the fourth never shows a blocked publisher, which the scene is about. |
+| `TestReturnsThatAreEachAheadOfTheLastLeaveMemory` loads pages, and stows until nothing is left to stow | Needed for a merge. It also counts the messages now. With 256 priorities it [fails](bugs/nested-returns-stay-in-memory.md). |
+| The simulator's ledger adopts a lone copy's unsynced entries | It takes that copy's word, but only for entries that it never judged. |
+| `informed` leaves out a leader that a copy only remembers | It finds more cold starts. But the excuse now also needs every clock in reach to be wrong, so it keeps to what the guarantees say. A copy counts as out of reach during any loss or jitter. |
+| Waits are judged by the fastest clock | Only on the new stock machines, and by 499 parts in a million. |
+| `testCutOver` no longer requires that a new binding is copied during the run | The mover [no longer does that](migrate-copies-definitions-once.md). It must report the binding, which must route in the end. |
+| `TestADiskWithNoRoomLeftGetsBackTheWasteInDenseSegments` was deleted | Its code was taken back. The stall that it was for is tested in the simulator, again with two rounds. |
+
+### As strict, or stricter
+
+| change | verdict |
+|---|---|
+| The tests of a commit whose source is deleted | Stricter: all 80 races must succeed, and store each result once. |
+| The test that a wide commit is refused was deleted | Such a commit must now succeed, with every message. That it is not atomic is an open bug. |
+| `TestAWideCommitIsAtomic`, `TestAStoppedImportRefusesOnlyWhatItWillRoute`, `TestANewLeaderDoesNotBeginTheWaitForADeadHolderAgain` | Each old scene is a plain test, and what is left of its bug has a new one. |
+| `TestAPublishOutlastsACloseThatDoesNotWaitForItsAnswer` | The same, on a real node. Its client must now call itself amqplib, since the fix is only for that library. |
+| `TestADrainEndsThoughATargetFailsWhileBothVote` replaces a test of the controller | Stricter: real copies, three faults, and every message is counted. |
+| `TestAnIslandConfirmsNothingForADurableNamesake`, `TestRestoredVotersThatWereDrainedKeepWhatTheyConfirmed`, and the two tests of `finalize` | The declare must succeed, no copy may stay, and a whole cluster is no longer enough. |
+| The controller's fake node takes "that ID is on another node" as proof | It is one: a replica's ID is never given to a second node. |
+| `TestOnlyAFailureThatTheClientCausedCountsAsADeliveryAttempt` | Each of five errors has one exact answer. A 530 now goes either way. |
+| `TestEveryCommandIsFencedOrNamesItsObjectByID` | Three exemptions fewer. The new one is for a command that no client sends. |
+| `TestATeamSeesOnlyItsOwnVHosts` gives its policymaker `configure` | A policy now needs it. The assertions are the same. |
+| `TestWhichDefinitionsARestoreImports` marks its interrupted restore | The same answers, and one more row for another's import. |
+| `TestAPausedRetryHoldsUpNoOtherQueue` expects exit code 3 | It also requires exactly one change, and 0 from the next run. |
+| `migrate-exact`, and the judge's priority of 4 for a message of AMQP 1.0 that has none | The first requires the refusal before it consents. The second is that standard's default, and each message still has one lane. |
+| The simulator's excuses for late letters, divergence and exits; the seeds of four scenes; `fall-back` | Narrower excuses, and more seeds. `TestGrowingDrains` no longer skips itself. |
+| Planted bugs | One quotes its changed line, and one is new. No skip was newly accepted. |
+
+The rest moved, lost the mark of a known bug, or gained an assertion.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/raft/cold"
+	"github.com/drover-mq/drover/test/known"
 )
 
 func TestOneStowRewritesFewLargeBodies(t *testing.T) {
@@ -37,7 +38,14 @@ func TestAHeadKeepsNoRoomForTheMessagesOfEarlierPages(t *testing.T) {
 	}
 }
 
-func TestReturnsThatAreEachAheadOfTheLastLeaveMemory(t *testing.T) {
+func TestReturnsThatAreEachAheadOfTheLastLeaveMemory(t *testing.T) { nestReturns(t, 1) }
+
+func TestNestedReturnsOfEveryPriorityLeaveMemory(t *testing.T) {
+	known.Bug(t, "nested-returns-stay-in-memory", "returned messages are in memory")
+	nestReturns(t, 256)
+}
+
+func nestReturns(t *testing.T, priorities int) {
 	const returns, each = 2 * returnLinesMax, 300
 	heads := map[uint64][]byte{}
 	q := &Queue{isFourth: true, Spilled: func(s *cold.Spill) { heads[s.Address] = s.Head }}
@@ -49,12 +57,12 @@ func TestReturnsThatAreEachAheadOfTheLastLeaveMemory(t *testing.T) {
 		}
 	}
 	for n := returns * each; n > 0; n-- {
-		q.putBack(Message{source: uint64(n), Offset: 1, Length: 1, place: int64(n)})
+		q.putBack(Message{source: uint64(n), Offset: 1, Length: 1, place: int64((n-1)/each%priorities)<<rankShift + int64(n)})
 		for ; n%each == 1 && q.IsStowable(256); load() {
 			q.stow(256)
 		}
 	}
-	if q.returned.len() > each || q.ready() != returns*each {
+	if q.returned.len() > max(each, 256*priorities) || q.ready() != returns*each {
 		t.Errorf("%d returned messages are in memory, of %d", q.returned.len(), q.ready())
 	}
 }

@@ -5,6 +5,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | open | |
 |---|---|
 | [ack-crosses-its-results-rejection](ack-crosses-its-results-rejection.md) | An AMQP 1.0 worker that does not wait for outcomes can lose a job with its result |
+| [large-commit-loses-a-deleted-sources-result](large-commit-loses-a-deleted-sources-result.md) | A very large commit whose source was deleted and whose target is full loses both job and result |
+| [small-windows-wait-for-each-other](small-windows-wait-for-each-other.md) | An AMQP 1.0 consumer whose window is smaller than a message can wait a minute behind others of its kind |
+| [wrong-clocks-end-a-ttl-early](wrong-clocks-end-a-ttl-early.md) | A TTL can end early if all of a queue's machines reboot with wrong clocks |
+| [ack-crosses-its-results-rejection](ack-crosses-its-results-rejection.md) | A full target loses the jobs of an AMQP 1.0 worker that does not wait for outcomes |
 | [unseen-refusals-use-up-attempts](unseen-refusals-use-up-attempts.md) | A worker that crashes because its results are refused can still use up its jobs' attempts |
 | [delete-hides-that-a-job-went-back](delete-hides-that-a-job-went-back.md) | A job can leave two results if its queue is deleted while a worker's node is cut off |
 | [hopeless-batch-blocks-its-queue](hopeless-batch-blocks-its-queue.md) | A transaction that can never fit its target comes again for ever |
@@ -29,6 +33,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [settled-publish-stops-a-sessions-acks](settled-publish-stops-a-sessions-acks.md) | At a limit, an AMQP 1.0 session that sends its messages settled cannot consume its way out |
 | [stopped-import-refuses-unroutable-results](stopped-import-refuses-unroutable-results.md) | A stopped import refuses messages that its bindings will not route either |
 | [unacked-deliveries-are-undercounted](unacked-deliveries-are-undercounted.md) | Many unacknowledged deliveries take a node past its memory limit |
+| [nested-returns-stay-in-memory](nested-returns-stay-in-memory.md) | Returned messages stayed in memory after hundreds of returns that were each ahead of the last |
+| [import-widens-a-binding-on-undefined](import-widens-a-binding-on-undefined.md) | A headers binding on the text `undefined` matches any value after a move from RabbitMQ |
 
 | fixed | |
 |---|---|
@@ -42,7 +48,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [non-durable-queues-stop-before-finalize](non-durable-queues-stop-before-finalize.md) | Before an upgrade was finalized, non-durable queues stopped two minutes into an outage of the metadata |
 | [old-catalog-counts-against-a-full-disk](old-catalog-counts-against-a-full-disk.md) | One full disk of three refused every new queue at once, for a catalog that it already had |
 | [abandoned-bind-undoes-an-unbind](abandoned-bind-undoes-an-unbind.md) | A bind or a declare whose connection had closed undid a later unbind or delete |
-| [nested-returns-stay-in-memory](nested-returns-stay-in-memory.md) | Returned messages stay in memory after hundreds of returns that are each ahead of the last |
 | [dead-consumer-deletes-a-redeclared-queue](dead-consumer-deletes-a-redeclared-queue.md) | A failed node's consumer deleted an auto-delete queue that had been declared and filled since |
 | [failed-subscriber-takes-a-redeclared-exchange](failed-subscriber-takes-a-redeclared-exchange.md) | An auto-delete queue that ended by a node's failure took along an exchange that had been declared since |
 | [if-empty-drops-undelivered-messages](if-empty-drops-undelivered-messages.md) | After a node's death, a delete with `if-empty` destroyed messages that no client had been sent |
@@ -56,7 +61,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [migrate-forgets-a-deletion](migrate-forgets-a-deletion.md) | `migrate` reported a deletion at the source only in the run that saw it |
 | [import-reports-without-reading-back](import-reports-without-reading-back.md) | An import reported success for definitions that were gone |
 | [import-takes-a-misspelt-route-in-arguments](import-takes-a-misspelt-route-in-arguments.md) | An import makes a queue whose own limit sheds into a misspelt dead-letter route |
-| [import-widens-a-binding-on-undefined](import-widens-a-binding-on-undefined.md) | A headers binding on the text `undefined` matches any value after a move from RabbitMQ |
 | [long-turns-put-off-a-verdict](long-turns-put-off-a-verdict.md) | A node with many long turns can take a silent peer for alive without end |
 | [later-queue-takes-a-skipped-policy](later-queue-takes-a-skipped-policy.md) | A queue that is declared later can drop messages under a policy that RabbitMQ would skip |
 | [simulator-misjudges-a-promoted-queue](simulator-misjudges-a-promoted-queue.md) | The simulator took a right empty answer of a promoted queue for a wrong one |

@@ -47,3 +47,8 @@ None, since the cause is outside Drover.
 ## Cost
 
 None.
+
+## Attack
+
+An independent review built that program with Go 1.26.8. It crashed with the same words in 20 of 20 runs, and in none of 20 without its `panic`. It imports only `runtime` and starts no goroutine, so the bug is Go's.
+That the importer's crash was this one rests on the trace above, which was not repeated. Go itself is not mended, so a handler that panics could still end a node.

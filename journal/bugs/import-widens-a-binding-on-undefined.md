@@ -1,6 +1,6 @@
 # A headers binding on the text `undefined` matches any value after a move from RabbitMQ
 
-Status: fixed
+Status: open
 
 ## How it showed
 
@@ -14,9 +14,11 @@ RabbitMQ exports that text and an argument without a value alike.
 
 The file cannot tell them apart, and the other reading would drop messages. So the binding is made as before, and listed, as one with a fraction is. That is not done for an exchange of the file that ignores arguments.
 
+The operator is now told, but the binding is still widened, so the bug stays open. A fix needs more than the file.
+
 ## Test
 
-`interop`: `TestABindingOnTheTextUndefinedIsKeptOrListed`.
+`interop`: `TestABindingOnTheTextUndefinedIsKeptOrListed`, and `TestABindingOnTheTextUndefinedIsKept`, which is expected to fail.
 
 ## Cost
 

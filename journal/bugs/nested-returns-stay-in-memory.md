@@ -1,6 +1,6 @@
 # Returned messages stayed in memory after hundreds of returns that were each ahead of the last
 
-Status: fixed
+Status: open
 
 ## How it showed
 
@@ -16,10 +16,12 @@ Once over 64 lines are in use, each Stow first merges the two shortest of one pr
 To append one line to another would be simpler. But each consumer also takes one message from every older line, so real lines overlap.
 
 A merge needs a free line. So a queue that has stowed returns of nearly all of 256 priorities can still run out.
+An independent review staged that: 77,056 of 153,600 messages stayed in memory, and 230,656 of twice as many. The bug is open only for that case.
 
 ## Test
 
 `queue`: `TestReturnsThatAreEachAheadOfTheLastLeaveMemory`, and `TestMergedReturnsKeepTheirOrderAndTheirBodies`, which also restores a snapshot at each entry.
+`TestNestedReturnsOfEveryPriorityLeaveMemory` is expected to fail.
 
 ## Cost
 

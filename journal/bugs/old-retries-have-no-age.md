@@ -18,9 +18,17 @@ None. These were weighed by reading the code, and none was built.
 |---|---|
 | Order them by their first delivery | v0.4.0 overwrites that number with the time at which the pause ends. |
 | Order them by the index of their entry | It would mend the case in which none has been spilled. A spill replaces the index by an address, and a pause line's addresses are in order of failure. |
-| Drop none of them | The queue would have to drop still newer messages, or exceed its limit without bound. |
+| Drop none of them | The queue would have to drop still newer messages, or exceed its limit. |
 
 So for a spilled message, v0.4.0 has stored nothing that gives its age. The bug ends for a queue once those messages have left it.
+
+## Attack
+
+An independent review ran two histories on the state machine of v0.4.0: A is published before B, or after it, and both times B fails first. Once the pause line was spilled, the snapshots and the pages were equal byte for byte, and named no entry of the log.
+Without the spill they differed. So it stands that no rule can both keep the limit exact and drop the older.
+
+It does not follow that the wrong message must be lost. We had thought that sparing these messages would pass the limit without bound, but no more of them can arise, and all are older than the rest.
+So a queue can drop nothing until its excess covers all of them that are ready, and then drop them together. It would pass its limit by less than their number, until they have gone. That fix has not been built.
 
 ## Test
 

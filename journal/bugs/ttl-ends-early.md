@@ -19,7 +19,7 @@ A later check found two more cases that could be told apart: two clocks that wer
 So the log now records each machine's own wall clock and its uptime. An outage is no longer than the uptime of any machine has advanced, or after a reboot its wall clock, unless that has run backwards.
 One machine that is heard before and after the outage is therefore enough, if it has not rebooted or if its clock is right both times.
 
-No fix exists for what is left: every machine in reach has rebooted or is new, and each has a wrong clock at one end. Take a reboot of one minute in which all clocks gain an hour, and a power cut of 61 minutes with right clocks.
+[What is left](wrong-clocks-end-a-ttl-early.md) has no fix that keeps every TTL on time: every machine in reach has rebooted or is new, and each has a wrong clock at one end. Take a reboot of one minute in which all clocks gain an hour, and a power cut of 61 minutes with right clocks.
 Disks, clocks and uptimes then read the same on every node. The first must not end a TTL of ten minutes, and the second must.
 Never to count an outage would deliver messages that have long expired, and would make a delay of a day up to a day late after each restart of the cluster.
 

@@ -156,10 +156,12 @@ func TestAQueueExpectsNoResultThatHasComeDirectly(t *testing.T) {
 	a.send("", "out", "1")
 	a.Settle(a.deliveries[0].Tag, false, Ack)
 	resume := r.stall("out")
-	a.beginCommit()
+	answer := a.beginCommit()
 	a.ok(refusal(r.connect(0).delete("brief", false, false)))
 	resume()
-	r.settle()
+	if r.settle(); answer() != "ok" {
+		t.Errorf("the answer is %q", answer())
+	}
 	r.wantQueue("out", "1")
 	a.ok(refusal(a.delete("out", false, true)))
 }

@@ -1,10 +1,12 @@
 package gateway_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/amqp1"
+	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/test/known"
 )
 
@@ -57,5 +59,16 @@ func TestASessionEmptiesTheVHostThatHoldsWhatMayBeItsResults(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestASmallWindowDoesNotWaitForOthersOfItsKind(t *testing.T) {
+	known.Bug(t, "small-windows-wait-for-each-other", "a consumer gets nothing")
+	gateway.ShortenWindowTimeout(t, time.Hour) // On a slow machine, evictions would hide the wait.
+	s := startServerWith(t, 1<<30)
+	s.fill(t, "", slices.Repeat([]string{largest}, crowdingLinks)...)
+	for range crowdingLinks {
+		p := s.takingOneFrame(t)
+		p.unlessStalled("a consumer gets nothing", func() { next[*amqp1.Transfer](p) })
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // TestATTLIsTheSameWhateverClocksDo publishes with a TTL of ten minutes, and lets
@@ -91,53 +92,63 @@ func TestATTLIsTheSameWhateverClocksDo(t *testing.T) {
 }
 
 // Each case leaves a TTL of ten minutes to the wall clocks, by restarting all copies. It may then end late.
+// wrongClocks has each machine's error on either side of a restart of all.
+type wrongClocks struct {
+	before, after [3]time.Duration
+	mute          bool // the other copies are not heard before the restart
+	sameBoot      bool // no machine reboots
+}
+
 func TestWrongClocksEndNoTTLEarlyWhileOneInReachIsRight(t *testing.T) {
-	for name, c := range map[string]struct {
-		before, after [3]time.Duration
-		mute          bool // the other copies are not heard before the restart
-		sameBoot      bool // no machine reboots
-	}{
+	for name, c := range map[string]wrongClocks{
 		"two run ahead during the outage":       {after: [3]time.Duration{0, time.Hour, time.Hour}},
 		"two are behind until the outage":       {before: [3]time.Duration{-time.Hour, -time.Hour, 0}},
 		"the leader is behind, and hears none":  {before: [3]time.Duration{-time.Hour, 0, 0}, mute: true},
 		"two are ahead, and then further ahead": {before: [3]time.Duration{0, time.Hour, time.Hour}, after: [3]time.Duration{0, 2 * time.Hour, 2 * time.Hour}},
 		"all run ahead, but no machine reboots": {after: [3]time.Duration{time.Hour, time.Hour, time.Hour}, sameBoot: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			const ttl = 10 * time.Minute
-			w := newWorld(t, 1, queue.Settings{})
-			noteBoots := func() {
-				for i, n := range w.nodes[:3] {
-					if c.sameBoot {
-						n.host.options.Uptime = Uptime{Boot: uint64(i + 1), AtStart: time.Hour}
-					}
-				}
+		t.Run(name, c.wantTheWholeTTL)
+	}
+}
+
+func TestClocksThatAreAllWrongAfterARebootEndNoTTLEarly(t *testing.T) {
+	known.Bug(t, "wrong-clocks-end-a-ttl-early", `it expired after [0-9.]+s`)
+	wrongClocks{after: [3]time.Duration{time.Hour, time.Hour, time.Hour}}.wantTheWholeTTL(t)
+}
+
+func (c wrongClocks) wantTheWholeTTL(t *testing.T) {
+	const ttl = 10 * time.Minute
+	w := newWorld(t, 1, queue.Settings{})
+	noteBoots := func() {
+		for i, n := range w.nodes[:3] {
+			if c.sameBoot {
+				n.host.options.Uptime = Uptime{Boot: uint64(i + 1), AtStart: time.Hour}
 			}
-			noteBoots()
-			for i, n := range w.nodes[:3] {
-				n.loop.WallOffset, w.cut[n.addr] = c.before[i], c.mute && i > 0
-			}
-			w.nodes[3].queue.Publish(nil, 0, queue.Terms{TTLMillis: queue.LimitOf(ttl.Milliseconds())}, new(publisher), 0)
-			sent := w.Now()
-			w.RunFor(10 * ms)
-			for _, n := range w.nodes[:3] {
-				n.loop.Post(n.catchUp)
-			}
-			w.RunFor(time.Second)
-			for i, n := range w.nodes[:3] {
-				n.kill()
-				n.restart()
-				n.catchUp()
-				n.loop.WallOffset, w.cut[n.addr] = c.after[i], false
-			}
-			noteBoots()
-			w.RunFor(5 * time.Second)
-			w.elect(w.nodes[1])
-			w.await("the expiry", 2*time.Hour, func() bool { return w.stats().Ready == 0 })
-			if took := w.Now() - sent; took < ttl || took > ttl+10*time.Second {
-				t.Errorf("it expired after %v", took)
-			}
-		})
+		}
+	}
+	noteBoots()
+	for i, n := range w.nodes[:3] {
+		n.loop.WallOffset, w.cut[n.addr] = c.before[i], c.mute && i > 0
+	}
+	w.nodes[3].queue.Publish(nil, 0, queue.Terms{TTLMillis: queue.LimitOf(ttl.Milliseconds())}, new(publisher), 0)
+	sent := w.Now()
+	w.RunFor(10 * ms)
+	for _, n := range w.nodes[:3] {
+		n.loop.Post(n.catchUp)
+	}
+	w.RunFor(time.Second)
+	for i, n := range w.nodes[:3] {
+		n.kill()
+		n.restart()
+		n.catchUp()
+		n.loop.WallOffset, w.cut[n.addr] = c.after[i], false
+	}
+	noteBoots()
+	w.RunFor(5 * time.Second)
+	w.elect(w.nodes[1])
+	w.await("the expiry", 2*time.Hour, func() bool { return w.stats().Ready == 0 })
+	if took := w.Now() - sent; took < ttl || took > ttl+10*time.Second {
+		t.Errorf("it expired after %v", took)
 	}
 }
 

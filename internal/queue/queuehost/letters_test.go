@@ -238,6 +238,7 @@ func TestASalvageLetsNoLetterTakeAnothersPlace(t *testing.T) {
 
 func TestDeadLettersArriveOnceAndInOrder(t *testing.T) {
 	wantLettersOnceAndInOrder(t, version.Third, 0)
+	wantLettersOnceAndInOrder(t, version.Fourth, 0)
 }
 
 func TestLettersArriveOnceAndInOrderWhenRoundsEndForLackOfRoom(t *testing.T) {

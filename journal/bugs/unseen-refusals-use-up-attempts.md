@@ -24,6 +24,7 @@ The same holds for a size limit that will be raised, and for a second connection
 
 ## What is left to try
 
+A review points out that the argument shows only that the job must leave its queue. Without a dead-letter exchange, the quarantine could keep it. That needs a new outcome in the queue's log, and was not built.
 A refusal on another node still charges at once, since nodes do not tell each other of refusals.
 So does a missing exchange on the worker's own connection. To excuse that for good was tried, and one bad job then blocked its queue. To put it off would delay what v0.4.0 dead-letters at once.
 

@@ -17,6 +17,7 @@ type gate struct {
 	unresolved int
 	// firstDropped is zero while no publish has been dropped.
 	firstDropped uint64
+	round        round
 }
 
 type gated struct {
@@ -24,8 +25,9 @@ type gated struct {
 	after uint64 // the last publish before it
 	// unresolved counts the publishes between it and the settlement before it.
 	unresolved int
-	// These are the arguments of the last undoAfter that reached it, or zero.
-	sweptFor, sweptThrough uint64
+	round      uint64 // by its first publish
+	// These are the last sweeps that reached it, from its own round and from an earlier one.
+	sweptInRound, sweptLater sweep
 }
 
 // addPublish returns the number of a new publish.
@@ -50,7 +52,7 @@ func (g *gate) drop(publish uint64) { g.firstDropped = min(cmp.Or(g.firstDropped
 func (g *gate) isOpen() bool { return g.unresolved == 0 && len(g.waiting) == 0 }
 
 func (g *gate) hold(s settlement) {
-	g.waiting = append(g.waiting, gated{settlement: s, after: g.lastPublish, unresolved: g.unresolved})
+	g.waiting = append(g.waiting, gated{settlement: s, after: g.lastPublish, unresolved: g.unresolved, round: g.round.firstPublish})
 	g.unresolved = 0
 }
 

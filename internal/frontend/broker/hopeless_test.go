@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -57,7 +58,7 @@ func TestACommitThatItsAddressesMakeTooLargeKeepsNoneAndWaitsForItsSource(t *tes
 	r := newRig(t)
 	a, target := newWideBiller(r)
 	answer, resume := a.commitUntilItStores()
-	if r.world.RunFor(5 * time.Second); answer() != "none" || len(a.publisher.atomic.targets.ofLetter[0]) > 1 {
+	if r.world.RunFor(5 * time.Second); answer() != "none" || slices.ContainsFunc(a.publisher.atomic.targets.ofLetter, func(to []int32) bool { return len(to) > 1 }) {
 		t.Errorf("it keeps addresses, or has the answer %q while its source is out", answer())
 	}
 	resume()

@@ -1,7 +1,7 @@
 package broker
 
 import (
-	"slices"
+	"sort"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -94,14 +94,52 @@ func (g *gate) holdsAfter(publish uint64) bool {
 	return len(g.waiting) > 0 && g.waiting[len(g.waiting)-1].after >= publish
 }
 
-// undoAfter has the settlements that wait behind a publish give their messages back, if those are through some tag. It reports whether there are any.
-func (g *gate) undoAfter(publish, lastJob uint64) (hasUndone bool) {
-	for i, w := range slices.Backward(g.waiting) {
-		if w.after < publish || w.sweptFor != 0 && w.sweptFor <= publish && w.sweptThrough >= lastJob {
+// A round lasts from a possible result until the session has settled as many deliveries as it has sent such messages.
+// The job of a result is then settled in the result's round, unless jobs without results run beside it.
+type round struct {
+	firstPublish uint64
+	surplus      int
+	// isSerial says that the client works on one job at a time, so that any settlement ends a round.
+	isSerial bool
+}
+
+// WorksSerially says that the session's client finishes each job before it begins the next.
+func (ch *Channel) WorksSerially() { ch.settling.round.isSerial = true }
+
+func (r *round) noteResult(publish uint64) {
+	if r.surplus == 0 {
+		r.firstPublish = publish
+	}
+	if r.surplus++; r.isSerial {
+		r.surplus = 1
+	}
+}
+
+func (r *round) noteSettlement() { r.surplus = max(r.surplus-1, 0) }
+
+// A sweep undoes the settlements that follow a publish, of the deliveries through some tag.
+type sweep struct{ publish, lastJob uint64 }
+
+// undoAfter reports whether it has undone any. In later rounds it spares the jobs that have come again already,
+// or a result that is always refused would repeat all jobs behind it for ever.
+func (g *gate) undoAfter(publish, lastJob uint64) bool {
+	s := sweep{publish, lastJob}
+	later := sort.Search(len(g.waiting), func(i int) bool { return g.waiting[i].round > publish })
+	s.undo(g.waiting[later:], true)
+	return s.undo(g.waiting[:later], false)
+}
+
+func (s sweep) undo(waiting []gated, sparesRepeats bool) (hasUndone bool) {
+	for i := len(waiting) - 1; i >= 0 && waiting[i].after >= s.publish; i-- {
+		w, last := &waiting[i], &waiting[i].sweptInRound
+		if sparesRepeats {
+			last = &w.sweptLater
+		}
+		if isCovered := last.publish != 0 && last.publish <= s.publish && last.lastJob >= s.lastJob; isCovered {
 			break
 		}
-		if g.waiting[i].sweptFor, g.waiting[i].sweptThrough = publish, lastJob; w.tag <= lastJob {
-			g.waiting[i].outcome, hasUndone = queue.Return, true
+		if *last = s; w.tag <= s.lastJob && !(sparesRepeats && w.delivery.Redelivered) {
+			w.outcome, hasUndone = queue.Return, true
 		}
 	}
 	return hasUndone

@@ -47,6 +47,7 @@ type settling struct {
 
 // settle carries out a settlement in its turn. One that only gives a message back need not wait.
 func (ch *Channel) settle(s settlement) {
+	ch.settling.round.noteSettlement()
 	switch st := &ch.settling; {
 	case s.outcome.Counts():
 		ch.ledger.settle(ch.ledger.trade(s.entry), s.outcome)

@@ -24,6 +24,7 @@ func (ch *Channel) AnnounceTransfer() Ticket {
 	t := Ticket{number: ch.settling.addPublish()}
 	if ch.ledger.prefetched > 0 {
 		t.lastJob = ch.ledger.lastTag
+		ch.settling.round.noteResult(t.number)
 	}
 	return t
 }

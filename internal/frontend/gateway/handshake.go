@@ -44,6 +44,8 @@ type terms struct {
 	abandonsClose bool
 	// strandsRejected says that the client sends a rejected message again only if its link ends: see shovelProduct.
 	strandsRejected bool
+	// hasSerialSessions says that each session works on one job at a time, as JMS requires.
+	hasSerialSessions bool
 }
 
 func (s *Server) properties() amqp.Table {

@@ -6,7 +6,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 |---|---|
 | [ack-crosses-its-results-rejection](ack-crosses-its-results-rejection.md) | An AMQP 1.0 worker that does not wait for outcomes can lose a job with its result |
 | [large-commit-loses-a-deleted-sources-result](large-commit-loses-a-deleted-sources-result.md) | A very large commit whose source was deleted and whose target is full loses both job and result |
-| [small-windows-wait-for-each-other](small-windows-wait-for-each-other.md) | An AMQP 1.0 consumer whose window is smaller than a message can wait a minute behind others of its kind |
 | [wrong-clocks-end-a-ttl-early](wrong-clocks-end-a-ttl-early.md) | A TTL can end early if all of a queue's machines reboot with wrong clocks |
 | [unseen-refusals-use-up-attempts](unseen-refusals-use-up-attempts.md) | A worker that crashes because its results are refused can still use up its jobs' attempts |
 | [delete-hides-that-a-job-went-back](delete-hides-that-a-job-went-back.md) | A job can leave two results if its queue is deleted while a worker's node is cut off |
@@ -34,9 +33,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [unacked-deliveries-are-undercounted](unacked-deliveries-are-undercounted.md) | Many unacknowledged deliveries take a node past its memory limit |
 | [nested-returns-stay-in-memory](nested-returns-stay-in-memory.md) | Returned messages stayed in memory after hundreds of returns that were each ahead of the last |
 | [import-widens-a-binding-on-undefined](import-widens-a-binding-on-undefined.md) | A headers binding on the text `undefined` matches any value after a move from RabbitMQ |
+| [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
 
 | fixed | |
 |---|---|
+| [small-windows-wait-for-each-other](small-windows-wait-for-each-other.md) | An AMQP 1.0 consumer whose window is smaller than a message can wait a minute behind others of its kind |
+| [retries-stall-a-full-vhost](retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
 | [old-disk-founds-a-queue-again](old-disk-founds-a-queue-again.md) | An old disk founded a queue again while that queue was moving back to it |
 | [old-disk-replaces-a-moving-temporary-queue](old-disk-replaces-a-moving-temporary-queue.md) | A node on an old disk replaced a queue with one copy, which was to move back to it, by an empty one |
 | [dead-subscriber-nacks-a-broadcast](dead-subscriber-nacks-a-broadcast.md) | A dead subscriber's full `reject-publish` queue nacks a broadcast for up to five minutes |
@@ -71,7 +73,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [full-target-loses-a-deleted-sources-result](full-target-loses-a-deleted-sources-result.md) | A commit whose source was deleted and whose target was full lost both job and result |
 | [refusals-use-up-a-workers-attempts](refusals-use-up-a-workers-attempts.md) | A closed vhost, an import or a lost permission used up the attempts of a worker's jobs |
 | [half-taken-parcels-stall-a-full-disk](half-taken-parcels-stall-a-full-disk.md) | With a few MiB free, a retry loop can stop although its messages would fit |
-| [retries-stall-a-full-vhost](retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
 | [fast-follower-ends-a-ttl-early](fast-follower-ends-a-ttl-early.md) | After a long silence, an election ended a new message's TTL early |
 | [late-frame-sets-a-voter-aside](late-frame-sets-a-voter-aside.md) | A late frame from a lost run made a sound voter set all its files aside |
 | [session-argues-with-a-forgetful-leader](session-argues-with-a-forgetful-leader.md) | A node's loop spun for good when its queue had forgotten its commands |
@@ -84,7 +85,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [unbind-removes-another-binding](unbind-removes-another-binding.md) | An unbind over HTTP can remove another binding |
 | [forgotten-delayed-exchange-is-not-restored](forgotten-delayed-exchange-is-not-restored.md) | The messages of a delayed exchange that a recovery had forgotten are not restored unaided |
 | [detach-copies-its-sessions-deliveries](detach-copies-its-sessions-deliveries.md) | An AMQP 1.0 detach held its node's loop while it copied all of its session's deliveries |
-| [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
 | [valid-headers-break-consumers](valid-headers-break-consumers.md) | Valid headers from AMQP 0-9-1 made some libraries drop their connection |
 | [restore-reorders-paused-messages](restore-reorders-paused-messages.md) | A restore puts messages that waited for a retry behind newer ones |
 | [passive-declare-needs-no-permission](passive-declare-needs-no-permission.md) | A passive declare showed a queue's counts to a user without any permission on it |

@@ -1,6 +1,6 @@
-# AMQP 1.0 sessions that left large deliveries unfinished stopped a node's other consumers for a minute
+# AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute
 
-Status: fixed
+Status: open
 
 ## How it showed
 
@@ -12,14 +12,15 @@ A delivery that has begun stays in the account *receiving*, which all consumers 
 
 ## Fix
 
-Deliveries that their session's window cannot take whole may hold a third of that account. A further one does not begin, so it can still go back to its queue. While one waits so, those that stay unfinished for a minute are evicted.
+None yet. We built one and undid it. It gave deliveries that their window cannot take whole a third of the account, and made further ones wait to begin.
+That [stopped sound consumers without end](small-windows-wait-for-each-other.md), on a node that had room. This bug's stall ends after a minute.
 
-We did not abort deliveries. An aborted one uses up a credit, so a library that does not count it would wait for ever with a credit of one.
+| option | why it was not built |
+|---|---|
+| The same, with three quarters of the account | One large message fills the rest on a small node. Busy sessions could still take each place before one that waits, so it also needs a fair line. |
+| Abort the delivery, as AMQP 1.0 allows | That uses up a credit. A library that does not count it would wait for ever with a credit of one. |
+| Drop the rest from memory, and read it again when the window opens | It is the likeliest to work. A gateway has no request for a message that it holds already. |
 
 ## Test
 
-`gateway`: `TestDeliveriesThatHaveBegunDoNotStarveOtherConsumers` and `TestUnfinishedDeliveriesDoNotKeepAnotherFromBeginningForEver`.
-
-## Cost
-
-A consumer whose window is smaller than one message can still wait a minute behind others of its kind.
+`gateway`: `TestDeliveriesThatHaveBegunDoNotStarveOtherConsumers`, which is expected to fail.

@@ -60,8 +60,6 @@ type Options struct {
 	// Its default, half of that up to 64 MiB, lets a few unavailable queues hold their
 	// publishes until they are nacked without stalling anybody.
 	ConnectionBytesMax, NodeBytesMax int64
-	// UnfinishedBytesMax bounds the deliveries that have begun and wait for a window of AMQP 1.0, unless there is just one. The default is 128 MiB.
-	UnfinishedBytesMax int64
 	// PinTimeout is how long a client may keep others waiting for memory with an unfinished
 	// message or transaction. The default is 10 s.
 	PinTimeout       time.Duration
@@ -110,10 +108,9 @@ type Server struct {
 	refusing atomic.Bool
 	intake   broker.Intake
 
-	accounts   accounts
-	lender     lender
-	unfinished unfinishedDeliveries
-	sheds      *rate.Limiter // Clients decide how often there is something to shed.
+	accounts accounts
+	lender   lender
+	sheds    *rate.Limiter // Clients decide how often there is something to shed.
 	*process
 	// lingeringBytes is held by connections that outlast their clients. It belongs to the loop.
 	lingeringBytes int64
@@ -145,7 +142,6 @@ func New(o Options) *Server {
 		lender: make(lender, o.NodeBytesMax/4/largeBufferBytes),
 		sheds:  rate.NewLimiter(10, 1),
 	}
-	s.unfinished.bytesMax.Store(cmp.Or(o.UnfinishedBytesMax, 128<<20))
 	s.intake.BodyBytesMax = o.MessageBytesMax
 	if o.Beside != nil {
 		s.process = o.Beside.process
@@ -287,9 +283,8 @@ func (s *Server) Accepting() bool { return !s.refusing.Load() }
 // SetAccepting says whether to take new clients. Those already there stay.
 func (s *Server) SetAccepting(accepting bool) { s.refusing.Store(!accepting) }
 
-// Resize replaces Options.NodeBytesMax as the limit of the account, and Options.UnfinishedBytesMax. What is held beyond them stays held.
-func (s *Server) Resize(nodeBytesMax, unfinishedBytesMax int64) {
-	s.unfinished.bytesMax.Store(unfinishedBytesMax)
+// Resize replaces Options.NodeBytesMax as the limit of the account. What is held beyond it stays held.
+func (s *Server) Resize(nodeBytesMax int64) {
 	s.accounts.mu.Lock()
 	defer s.accounts.mu.Unlock()
 	s.accounts.memory.SetLimit(nodeBytesMax)

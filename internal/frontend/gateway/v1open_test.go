@@ -62,13 +62,15 @@ func TestASessionEmptiesTheVHostThatHoldsWhatMayBeItsResults(t *testing.T) {
 	}
 }
 
-func TestASmallWindowDoesNotWaitForOthersOfItsKind(t *testing.T) {
-	known.Bug(t, "small-windows-wait-for-each-other", "a consumer gets nothing")
+func TestDeliveriesThatHaveBegunDoNotStarveOtherConsumers(t *testing.T) {
+	known.Bug(t, "unfinished-deliveries-starve-others", "a consumer gets nothing")
 	gateway.ShortenWindowTimeout(t, time.Hour) // On a slow machine, evictions would hide the wait.
 	s := startServerWith(t, 1<<30)
 	s.fill(t, "", slices.Repeat([]string{largest}, crowdingLinks)...)
 	for range crowdingLinks {
-		p := s.takingOneFrame(t)
+		p := s.dial(t).open(amqp1.Open{MaxFrameSize: 512})
+		p.window = 1
+		p.begin().attachReceiver(amqp1.SendUnsettled).send(p.credit(0, 1, false))
 		p.unlessStalled("a consumer gets nothing", func() { next[*amqp1.Transfer](p) })
 	}
 }

@@ -23,8 +23,6 @@ type outgoing struct {
 	crowdingSince time.Duration
 	// withholdsCredit says that the queues are not told of the links' credit: see giveBackWaiting.
 	withholdsCredit bool
-	// unfinishedBytes is its part of the server's, and deferredBytes the size of a delivery that could not begin for want of room there.
-	unfinishedBytes, deferredBytes int
 	// deliveries counts those that have begun. A delivery-id is the low half of its number.
 	deliveries uint64
 	unsettled  unsettled
@@ -231,8 +229,6 @@ func (s *session) sendFrames(t *transfer) (isDone bool) {
 	if isDone = t.link.state != linkAttached; isDone { // Nothing is sent, but the broker must hear of each tag in order.
 		o.frame = new(transferFrame)
 		s.conn.push(o)
-	} else if !t.hasBegun && t.tag != 0 && !s.admitDelivery(t.bytes()) {
-		return false
 	}
 	for ; !isDone && s.window > 0; s.window-- {
 		o.frame, o.message = s.cutFrame(t)
@@ -242,7 +238,6 @@ func (s *session) sendFrames(t *transfer) (isDone bool) {
 	}
 	if isDone {
 		s.sentTag = max(s.sentTag, t.tag)
-		s.setUnfinished(0)
 		s.refund(t)
 	}
 	return isDone

@@ -168,7 +168,6 @@ func (s *session) dropped() {
 		s.refund(&s.waiting[i])
 		s.conn.awaitingWindowBytes -= s.waiting[i].pinnedBytes
 	}
-	s.setUnfinished(0)
 	s.windowWatch.Stop()
 	s.links, s.replyLinks, s.outgoing, s.held = nil, nil, outgoing{}, held{}
 }

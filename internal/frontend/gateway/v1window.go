@@ -3,68 +3,24 @@ package gateway
 import (
 	"maps"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/amqp/amqp1"
 )
 
 // Deliveries that wait for a session's window hold memory that all consumers share. That is ordinary flow control while the node has room.
 // When it has not, those that have not begun go back to their queues, and the session's consumers get no more until it takes frames again.
-// A delivery that has begun cannot go back. So those that the window cannot take whole may hold only a part of that memory, and wait for each other.
-// A client that leaves large ones unfinished meanwhile is evicted. Its socket is idle, so the writer's timeout would never end it.
+// A delivery that has begun cannot go back, so a client that leaves large ones unfinished is evicted. Its socket is idle, so the writer's timeout would never end it.
 
 // windowTimeout is how long one delivery may stay unfinished while other consumers need its memory. Tests shorten it.
 var windowTimeout = writeTimeout
 
-// unfinishedDeliveries counts the deliveries that have begun, and wait for their sessions' windows.
-type unfinishedDeliveries struct {
-	bytesMax atomic.Int64 // The rest belongs to the loop.
-	bytes    int
-	// wantedUntil is in the future while another waits to begin.
-	wantedUntil time.Duration
-}
-
-func (s *session) windowTakes(sizeBytes int) bool {
-	return int64(sizeBytes) <= int64(s.window)*int64(s.conn.terms.frameBytesMax-amqp1.TransferOverheadMax)
-}
-
-// defers reports whether a delivery must wait for unfinished ones, and notes that it does.
-func (s *session) defers(sizeBytes int) bool {
-	u := &s.conn.server.unfinished
-	if s.deferredBytes = 0; s.window > 0 && !s.windowTakes(sizeBytes) && u.bytes > 0 && int64(u.bytes+sizeBytes) > u.bytesMax.Load() {
-		s.deferredBytes, u.wantedUntil = sizeBytes, s.conn.loop.Now()+3*slowAfter
-		s.watchWindow()
-	}
-	return s.deferredBytes > 0
-}
-
-// admitDelivery reports whether a delivery may begin now.
-func (s *session) admitDelivery(sizeBytes int) bool {
-	if s.defers(sizeBytes) || s.window == 0 {
-		return false
-	}
-	if !s.windowTakes(sizeBytes) {
-		s.setUnfinished(sizeBytes)
-	}
-	return true
-}
-
-func (s *session) setUnfinished(sizeBytes int) {
-	s.conn.server.unfinished.bytes += sizeBytes - s.unfinishedBytes
-	s.unfinishedBytes = sizeBytes
-}
-
 func (s *session) watchWindow() {
-	if len(s.waiting) == 0 && s.deferredBytes == 0 || s.windowWatch.Pending() {
+	if len(s.waiting) == 0 || s.windowWatch.Pending() {
 		return
 	}
 	s.windowWatch = s.conn.loop.After(min(slowAfter, windowTimeout), func() {
 		if s.windowWatch = nil; s.state == channelOpen {
-			s.sendWaiting()
 			s.reviewWaiting()
-			s.resumeCredit()
 			s.watchWindow()
 		}
 	})
@@ -72,8 +28,7 @@ func (s *session) watchWindow() {
 
 func (s *session) reviewWaiting() {
 	now := s.conn.loop.Now()
-	keepsOthersFromBeginning := s.unfinishedBytes > 0 && now < s.conn.server.unfinished.wantedUntil
-	if !keepsOthersFromBeginning && !slices.ContainsFunc(s.waiting, crowdsOthers) {
+	if !slices.ContainsFunc(s.waiting, crowdsOthers) {
 		s.crowdingSince = now
 		return
 	}
@@ -118,7 +73,7 @@ func (t *transfer) mayGoBack() bool { return t.tag != 0 && !t.hasBegun && t.link
 
 // resumeCredit ends what giveBackWaiting began, once the client takes frames again.
 func (s *session) resumeCredit() {
-	if s.withholdsCredit && len(s.waiting) == 0 && !s.defers(s.deferredBytes) && s.window > 0 {
+	if s.withholdsCredit && len(s.waiting) == 0 && s.window > 0 {
 		s.withholdsCredit = false
 		s.eachConsumer((*link).useCredit)
 	}

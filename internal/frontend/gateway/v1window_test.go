@@ -70,45 +70,17 @@ func TestDeliveriesThatWaitForAWindowGoBackWhenMemoryIsShort(t *testing.T) {
 	same(t, next[*amqp1.Flow](stuck).DeliveryCount.Value, 10)
 }
 
-// takingOneFrame returns a consumer whose window takes only the start of a large message.
-func (s server) takingOneFrame(t *testing.T) *peer {
-	p := s.dial(t).open(amqp1.Open{MaxFrameSize: 512})
-	p.window = 1
-	p.begin().attachReceiver(amqp1.SendUnsettled).send(p.credit(0, 1, false))
-	return p
-}
-
-func TestDeliveriesThatHaveBegunDoNotStarveOtherConsumers(t *testing.T) {
-	gateway.ShortenWindowTimeout(t, time.Hour) // On a slow machine, evictions would hide the wait.
+func TestSmallWindowsDoNotWaitForEachOtherWhileTheNodeHasRoom(t *testing.T) {
+	gateway.ShortenWindowTimeout(t, time.Hour) // Evictions would hide a wait.
 	s := startServerWith(t, 1<<30)
-	other := s.fill(t, "", slices.Repeat([]string{largest}, crowdingLinks+3)...)
-	var stuck []*peer
-	for range crowdingLinks {
-		stuck = append(stuck, s.takingOneFrame(t))
-	}
-	defer time.AfterFunc(2*patience, func() { other.Close() }).Stop() // Heartbeats would keep a failing test waiting.
-	other.attachReceiver(amqp1.SendSettled).send(other.credit(0, 3, false))
-	for range 3 {
-		same(t, strings.TrimSuffix(other.receive(), "*1"), largest)
-	}
-
-	last := stuck[crowdingLinks-1]
-	defer time.AfterFunc(2*patience, func() { last.Close() }).Stop()
-	for _, p := range stuck[:crowdingLinks-1] {
-		check(t, p.Close())
-	}
-	next[*amqp1.Transfer](last) // It need not ask again.
-}
-
-func TestUnfinishedDeliveriesDoNotKeepAnotherFromBeginningForEver(t *testing.T) {
-	gateway.ShortenWindowTimeout(t, 2*time.Second)
-	s := startServerWith(t, 1<<30)
-	const sessions = crowdingLinks / 2 // They are too few to leave the node short of memory.
+	const sessions = crowdingLinks / 2
 	s.fill(t, "", slices.Repeat([]string{largest}, sessions)...)
-	var last *peer
 	for range sessions {
-		last = s.takingOneFrame(t)
+		p := s.dial(t).open(amqp1.Open{MaxFrameSize: 512})
+		p.window = 1
+		p.begin().attachReceiver(amqp1.SendUnsettled).send(p.credit(0, 1, false))
+		giveUp := time.AfterFunc(2*patience, func() { p.Close() }) // Heartbeats would keep a failing test waiting.
+		next[*amqp1.Transfer](p)
+		giveUp.Stop()
 	}
-	defer time.AfterFunc(2*patience, func() { last.Close() }).Stop()
-	next[*amqp1.Transfer](last)
 }

@@ -88,6 +88,3 @@ func CacheBytesFor(messageBytes, limitBytes int64) int {
 	}
 	return int(6 * messageBytes)
 }
-
-// Unfinished is the part of Receiving for deliveries that have begun, and wait for a window of AMQP 1.0.
-func (p MemoryPlan) Unfinished() int64 { return p.Receiving / 3 }

@@ -31,7 +31,7 @@ func (n *node) openGateway() *gateway.Server {
 		Loop: n.loop, Latency: n.latency, Broker: n.core.Broker, Cluster: n.core.Feed.Cluster, Verifier: n.verifier, Health: n.core.Health,
 		Node: cfg.Name, Version: admin.Version(), Product: cfg.Product, Log: cfg.Log,
 		ConnectionsMax: n.descriptors.amqpConnections, SpareSockets: n.descriptors.amqpSpare,
-		NodeBytesMax: n.memoryPlan().Incoming, UnfinishedBytesMax: n.memoryPlan().Unfinished(), MessageBytesMax: int(cfg.MessageBytes),
+		NodeBytesMax: n.memoryPlan().Incoming, MessageBytesMax: int(cfg.MessageBytes),
 		CertificateName: cfg.CertificateName, AnonymousUser: cfg.AnonymousUser, Poller: n.peers.Poller(), Beside: first,
 	})
 	n.gateway.Store(amqp)

@@ -39,7 +39,7 @@ func (n *node) followDivision() {
 	if share := n.config.MemoryBytes / d.cells(); share != n.plannedBytes {
 		n.plannedBytes = share
 		plan := core.PlanMemory(share)
-		n.gateway.Load().Resize(plan.Incoming, plan.Unfinished())
+		n.gateway.Load().Resize(plan.Incoming)
 		n.loop.Post(func() { n.core.Resize(plan) })
 	}
 }

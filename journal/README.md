@@ -123,6 +123,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [verdicts](verdicts.md) | what became of each bug, weakened promise, eased test and lead that v0.4.0 admitted |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | rates and a drain, beside v0.4.0 |
 | [who-answers-for-a-key](who-answers-for-a-key.md) | topic permissions on dead letters |
+| [stock-machines](stock-machines.md) | storms with drifting clocks and the default flags |
 | [blame](blame.md) | one function decides which deliveries are charged an attempt |
 | [commits-fail-closed](commits-fail-closed.md) | `tx.commit-ok` comes only from the source's answer; overturns the shortcut in [expected-results](expected-results.md) |
 | [identities](identities.md) | IDs, keys and hashes come from original values |

@@ -42,7 +42,9 @@ func TestRepublishKeepsAPriorityOfZeroAndDelayedMessages(t *testing.T) {
 		wantEqual(t, "the next is of its rank", string(c.take("ranked").Body) == want, true)
 	}
 	for _, queue := range []string{"due", "hidden"} {
-		wantEqual(t, "the delayed message", string(c.take(queue).Body), "late")
+		d := c.take(queue)
+		wantEqual(t, "the delayed message", string(d.Body), "late")
+		wantEqual(t, "its flag", d.Redelivered, true)
 	}
 }
 

@@ -18,7 +18,7 @@ A receipt beside the file would miss a copy of that file, and the files of a que
 
 ## Test
 
-`interop`: `TestASecondRepublishStoresNoUnflaggedCopy`.
+`interop`: `TestASecondRepublishStoresNoUnflaggedCopy`. The next check found that delayed messages had been left out: `TestRepublishKeepsAPriorityOfZeroAndDelayedMessages`.
 
 ## Cost
 

@@ -126,6 +126,9 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 			return letter{}, amqp.Errorf(amqp.AccessRefused, "user '%s' needs the tag administrator or impersonator to restore a delayed message", ch.conn.user)
 		}
 		l.terms.Options |= queue.IsRestored
+		if ch.b.version() >= version.Fourth {
+			l.terms.Options |= queue.MayRepeat
+		}
 	}
 	cc, _, err := routing.Copies(header, routing.CC)
 	if err != nil {

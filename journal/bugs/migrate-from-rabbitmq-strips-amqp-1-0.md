@@ -6,6 +6,8 @@ Status: open
 
 The runbook admits it: a message loses its `subject`, for example. [Between two Drovers](migrate-strips-hidden-headers.md) it is fixed.
 
+The next check showed the same from a Drover at cluster version 3, which does not mark such messages for a mover either.
+
 ## Cause
 
 The mover speaks AMQP 0-9-1, and RabbitMQ converts the message for it.

@@ -11,16 +11,15 @@ That lasts until the import is repeated or released.
 
 A node knows that an exchange has staged bindings, but not which.
 
-## What is fixed
+## What was tried
 
-Under cluster version 4, the lease on an exchange that existed has its staged bindings too. A node tries them only for a message that has reached no queue, and refuses it only if one matches.
-Each batch of an import waits for the holders, as a bind does. `broker`'s `TestAStoppedImportRefusesOnlyWhatItWillRoute` shows it.
+`2299d156` put the staged bindings into leases, and refused a message only if one of them matched. An independent check lost messages under it in two ways, so it was taken back.
 
-## Why it is open
+- An import stages its bindings in batches. With 1,000 of 20,000 made, publishes for the file's last key were confirmed and dropped.
+- Dead letters that matched an old binding too no longer waited for the staged one.
 
-An import that changes policies still refuses all such messages, if any policy of the vhost gives an alternate exchange. That could take them once the import ends.
-The state machine matches no patterns, so it cannot tell which exchanges will gain one. To confirm the messages would drop those of the file's own users.
+Another attempt must know that the import has staged all of an exchange's bindings, and must leave letters alone. An import that stops before then would still refuse.
 
 ## Test
 
-`broker`: `TestAStoppedImportOfAnothersAlternateRefusesNothing` is expected to fail.
+`broker`: `TestAStoppedImportRefusesOnlyWhatItWillRoute` is expected to fail.

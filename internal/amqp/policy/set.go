@@ -16,8 +16,6 @@ type Set struct {
 	// A name is tried only against those, so it costs little however many other policies there are.
 	byLiteral *iradix.Tree[[]*Compiled]
 	defaults  Defaults
-	// alternates counts the policies that give an alternate exchange.
-	alternates int
 }
 
 var noPolicies = &Set{byName: iradix.New[*Compiled](), byLiteral: iradix.New[[]*Compiled]()}
@@ -39,9 +37,6 @@ func (s *Set) Len() int {
 	}
 	return s.byName.Len()
 }
-
-// GivesAlternates reports whether any policy has an alternate exchange.
-func (s *Set) GivesAlternates() bool { return s != nil && s.alternates > 0 }
 
 // All yields the policies in order of name.
 func (s *Set) All(yield func(*Compiled) bool) {
@@ -105,9 +100,6 @@ func (s *Set) With(p *Compiled) *Set {
 			return cmp.Or(cmp.Compare(len(next.under(a)), len(next.under(b))), cmp.Compare(len(b), len(a)))
 		})
 	}
-	if c.Definition[alternateExchange] != nil {
-		next.alternates++
-	}
 	next.byName, _, _ = next.byName.Insert(nameKey(c.Name, c.Operator), &c)
 	next.byLiteral, _, _ = next.byLiteral.Insert([]byte(c.literal), append(slices.Clip(next.under(c.literal)), &c))
 	return &next
@@ -120,9 +112,6 @@ func (s *Set) Without(name string, operator bool) *Set {
 		return s
 	}
 	next := *s
-	if gone.Definition[alternateExchange] != nil {
-		next.alternates--
-	}
 	next.byName, _, _ = s.byName.Delete(nameKey(name, operator))
 	if rest := slices.DeleteFunc(slices.Clone(s.under(gone.literal)), func(c *Compiled) bool { return c == gone }); len(rest) > 0 {
 		next.byLiteral, _, _ = s.byLiteral.Insert([]byte(gone.literal), rest)
@@ -139,12 +128,21 @@ func (s *Set) under(literal string) []*Compiled {
 
 // MatchQueue finds a queue's policies, and says how many steps that may have taken. Nothing but
 // the memory for patterns bounds those, so it must not be called on the loop.
-func (s *Set) MatchQueue(q Queue) (m Match, steps int) { return s.match(q.Type(), q.Name) }
+func (s *Set) MatchQueue(q Queue) (m Match, steps int) {
+	if m, steps = s.match(q.Type(), q.Name, nil); !s.mayDisplaceRoute(q, m) {
+		return m, steps
+	}
+	next, more := s.match(q.Type(), q.Name, func(c *Compiled) bool { return c.isSkippedBy(q) })
+	if s.named(next.Policy, false).Definition[deadLetterExchange] != nil {
+		m.Policy = next.Policy
+	}
+	return m, steps + more
+}
 
 // MatchExchange is MatchQueue for an exchange.
-func (s *Set) MatchExchange(name string) (m Match, steps int) { return s.match(exchange, name) }
+func (s *Set) MatchExchange(name string) (m Match, steps int) { return s.match(exchange, name, nil) }
 
-func (s *Set) match(kind, name string) (m Match, steps int) {
+func (s *Set) match(kind, name string, skips func(*Compiled) bool) (m Match, steps int) {
 	var own, operators *Compiled
 	for _, policies := range s.candidates(name) {
 		for _, c := range policies {
@@ -152,7 +150,7 @@ func (s *Set) match(kind, name string) (m Match, steps int) {
 			if c.Operator {
 				best, bestName = &operators, &m.OperatorPolicy
 			}
-			if !slices.Contains(reach[c.ApplyTo], kind) || *best != nil && !c.outranks(*best) {
+			if !slices.Contains(reach[c.ApplyTo], kind) || *best != nil && !c.outranks(*best) || skips != nil && skips(c) {
 				continue
 			}
 			if steps += c.Matcher.Size() * len(name); c.Matcher.Matches(name) {

@@ -42,3 +42,23 @@ func TestAQueueIsSparedOnlyTheLimitsThatWouldDropWhatRabbitMQKeeps(t *testing.T)
 		}
 	}
 }
+
+func TestAPolicyThatRabbitMQSkipsDisplacesNoDeadLetterExchange(t *testing.T) {
+	var policies *Set
+	for _, p := range []Policy{
+		{Name: "lazy", Priority: 5, Definition: amqp.Table{"queue-mode": "lazy"}},
+		{Name: "route", Pattern: "^jobs", Definition: amqp.Table{deadLetterExchange: "x"}},
+		{Name: "short", Pattern: "^ticks", Definition: amqp.Table{maxLength: int64(1)}},
+	} {
+		compiled, err := p.Compile()
+		if err != nil {
+			t.Fatal(err)
+		}
+		policies = policies.With(compiled)
+	}
+	for _, c := range [][3]string{{"jobs", quorum, "route"}, {"jobs", classic, "lazy"}, {"ticks", quorum, "lazy"}} {
+		if m, _ := policies.MatchQueue(Queue{Name: c[0], Durable: true, IsSpared: true, Args: amqp.Table{argQueueType: c[1]}}); m.Policy != c[2] {
+			t.Errorf("%v has matched %q", c, m.Policy)
+		}
+	}
+}

@@ -88,7 +88,7 @@ func (s *State) ExchangeCount() (n int) {
 }
 
 func (s *State) rerouted(x *exchange, b *Binding, removed bool) {
-	if b != nil && x.stages(b) && !x.ShowsStaged { // No holder of a lease has it.
+	if b != nil && x.stages(b) { // No holder of a lease has it.
 		return
 	}
 	s.Routes++
@@ -215,7 +215,6 @@ func (s *State) bind(b Binding, isImported bool) (Result, *Error) {
 		if x.stages(old) && isImported {
 			b.Stage = old.Stage
 		} else if x.stages(old) {
-			s.rerouted(x, old, true)
 			s.rerouted(x, &b, false)
 		}
 		x.bindings.Put(serial, &b)

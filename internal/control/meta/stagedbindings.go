@@ -3,8 +3,6 @@ package meta
 import (
 	"maps"
 	"slices"
-
-	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // A binding that an import makes is staged: it is stored and listed, but routes nothing until its hold reaches Opening.
@@ -25,27 +23,10 @@ func (s *State) BindingsInForce(name Name) []*Binding {
 	return without(s.Bindings(name), x.stages)
 }
 
-// LeasedBindings returns those that the holder of a lease is given.
-func (s *State) LeasedBindings(name Name) []*Binding {
-	if x := s.exchange(name); x != nil && x.ShowsStaged {
-		return s.Bindings(name)
-	}
-	return s.BindingsInForce(name)
-}
-
-// mayGainAlternates reports whether the staged policies could route a message that no staged binding does.
-func (s *State) mayGainAlternates(vhost string) bool {
-	if s.vhosts[vhost].staged.policies.Len() == 0 {
-		return false
-	}
-	return s.PoliciesAfterImport(vhost).GivesAlternates()
-}
-
 // stageOf returns the Stage for a new binding of an import.
 func (s *State) stageOf(x *exchange) uint64 {
 	if s.reopen(x.VHost); x.Stage == 0 {
 		x.Stage = s.Holds[x.VHost].Step
-		x.ShowsStaged = s.Upgrade.Active >= version.Fourth && !x.Closed() && !s.mayGainAlternates(x.VHost)
 		s.rerouted(x, nil, false)
 	}
 	return x.Stage
@@ -64,7 +45,7 @@ func (s *State) endStages(v *vhost, keeps func(*exchange) bool) {
 				}
 			}
 		}
-		x.Stage, x.ShowsStaged = 0, false
+		x.Stage = 0
 		s.rerouted(x, nil, false)
 	}
 }

@@ -275,8 +275,6 @@ type Exchange struct {
 	Held bool `cbor:",omitempty"`
 	// Stage, here and in a Binding, is as in stagedbindings.go. Commands must not set it.
 	Stage uint64 `cbor:",omitempty"`
-	// ShowsStaged says that leases have the staged bindings too. It needs version.Fourth. Commands must not set it.
-	ShowsStaged bool `cbor:",omitempty"`
 	// Redeclared says that an auto-delete exchange has been declared since its last new binding: see removal.go. Commands must not set it.
 	Redeclared bool `cbor:",omitempty"`
 	// DesertedAt is the AsOf of the last deletion by auto-delete that was left to a later command. Commands must not set it.

@@ -28,30 +28,23 @@ type router struct {
 	removed             uint64
 	// onward counts its bindings to each exchange.
 	onward map[string]int
-	staged stagedBindings
 }
 
 func newRouter(x meta.Exchange) feed.Router {
 	return &router{Exchange: routing.Exchange{
 		Table: routing.NewTable(declaredExchange(x).RoutingType(), x.Args), Alternate: x.Alternate, HasAlternate: x.HasAlternate,
 		DelayQueue: routing.Target{Name: meta.DelayQueuePrefix + x.Name, Group: x.DelayQueue}, AutoDelete: x.AutoDelete,
-	}, bindingsDueMillis: x.BindingsDueMillis, staged: newStagedBindings(&x)}
+	}, bindingsDueMillis: x.BindingsDueMillis}
 }
 
 func (r *router) Add(b meta.Binding) {
-	if r.added++; r.staged.has(b) {
-		r.staged.table.Add(tableEntry(b))
-		return
-	}
+	r.added++
 	r.Table.Add(tableEntry(b))
 	r.countOnward(b, 1)
 }
 
 func (r *router) Remove(b meta.Binding) {
-	if r.removed++; r.staged.has(b) {
-		r.staged.table.Remove(tableEntry(b))
-		return
-	}
+	r.removed++
 	r.Table.Remove(tableEntry(b))
 	r.countOnward(b, -1)
 }

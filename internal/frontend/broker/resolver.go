@@ -50,9 +50,6 @@ func (r *resolver) walk(seq uint64, exchange, key string, moreKeys []string, h a
 	r.trail = trail{}
 	r.seq, r.keys = seq, append(append(r.keys[:0], key), moreKeys...)
 	*route, _ = r.b.walker.Walk(exchange, r.keys, h, r.finder)
-	if len(route.Queues) == 0 && r.wanted == "" {
-		r.met.tryStaged(&r.b.walker, r.keys, h, route)
-	}
 	clear(r.keys)
 }
 
@@ -92,7 +89,7 @@ func (r *resolver) Find(name string) (routing.Exchange, bool) {
 	if !ok {
 		return routing.Exchange{}, true
 	}
-	r.met.note(&leased.Exchange, x.staged)
+	r.met.note(&leased.Exchange)
 	if r.notesTopics && isTopic(leased) {
 		r.topics = append(r.topics, leased.Exchange.Name)
 	}

@@ -297,7 +297,7 @@ func (n *node) Lease(vhost, name string, done func(*feed.Route, error)) {
 			return nil, meta.NoExchange(key)
 		}
 		route := &feed.Route{Exchange: x, Router: n.newRouter(x)}
-		for _, b := range n.r.state.LeasedBindings(key) {
+		for _, b := range n.r.state.BindingsInForce(key) {
 			route.Router.Add(*b)
 		}
 		n.routes[name] = route

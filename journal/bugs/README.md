@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [refused-result-repeats-other-jobs](refused-result-repeats-other-jobs.md) | A result that is always refused repeats an AMQP 1.0 worker's jobs without end |
 | [ack-crosses-its-results-rejection](ack-crosses-its-results-rejection.md) | An AMQP 1.0 worker that does not wait for outcomes can lose a job with its result |
 | [large-commit-loses-a-deleted-sources-result](large-commit-loses-a-deleted-sources-result.md) | A very large commit whose source was deleted and whose target is full loses both job and result |
 | [wrong-clocks-end-a-ttl-early](wrong-clocks-end-a-ttl-early.md) | A TTL can end early if all of a queue's machines reboot with wrong clocks |

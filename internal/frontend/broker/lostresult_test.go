@@ -134,39 +134,41 @@ func TestNoLaterMessageOfItsQueueIsAcceptedBeforeAWithheldRejection(t *testing.T
 }
 
 func TestAResultThatIsAlwaysRefusedRepeatsOnlyTheJobsThatCanBeItsOwn(t *testing.T) {
-	for _, c := range []struct {
-		isSerial bool
-		steps    string // x is the result that is refused, r another, and a the next ack
-		left     []string
-	}{
-		{false, "xarara", []string{"1*"}},
-		{true, "xrarrarra", []string{"1*"}},
-		{false, "rxaraa", []string{"1*", "2*", "3*"}},
-	} {
-		r := newRig(t)
-		admin, a := r.connect(0), r.beginSession(1)
-		admin.durable("results", nil)
-		if admin.fill("jobs", nil, "1", "2", "3"); c.isSerial {
-			a.WorksSerially()
-		}
-		jobs, tag := a.attach("jobs"), uint64(0)
-		for range 2 {
-			jobs.SetCredit(3)
-			r.settle()
-			for _, step := range c.steps {
-				switch step {
-				case 'x':
-					a.transferResult("missing")
-				case 'r':
-					a.transferResult("")
-				default:
-					tag++
-					a.Settle(tag, false, Ack)
-				}
-			}
-			r.world.RunFor(2 * rejectionDelay)
-		}
-		a.ok(a.err)
-		r.wantQueue("jobs", c.left...)
+	workTwice(t, false, "xarara", "1*")
+	workTwice(t, true, "xrarrarra", "1*")
+	workTwice(t, false, "rxaraa", "1*", "2*", "3*")
+}
+
+func TestARefusedResultSparesLaterJobsThatHaveSeveralResults(t *testing.T) {
+	known.Bug(t, "refused-result-repeats-other-jobs", `jobs: got \["1\*" "2\*" "3\*"\]`)
+	workTwice(t, false, "xrarrarra", "1*")
+}
+
+// workTwice takes steps for three jobs, and again when they have come back: x is a result that is refused, r another, and a the next ack.
+func workTwice(t *testing.T, isSerial bool, steps string, left ...string) {
+	r := newRig(t)
+	admin, a := r.connect(0), r.beginSession(1)
+	admin.durable("results", nil)
+	if admin.fill("jobs", nil, "1", "2", "3"); isSerial {
+		a.WorksSerially()
 	}
+	jobs, tag := a.attach("jobs"), uint64(0)
+	for range 2 {
+		jobs.SetCredit(3)
+		r.settle()
+		for _, step := range steps {
+			switch step {
+			case 'x':
+				a.transferResult("missing")
+			case 'r':
+				a.transferResult("")
+			default:
+				tag++
+				a.Settle(tag, false, Ack)
+			}
+		}
+		r.world.RunFor(2 * rejectionDelay)
+	}
+	a.ok(a.err)
+	r.wantQueue("jobs", left...)
 }

@@ -2,10 +2,12 @@ package amqp
 
 import (
 	"math"
+	"slices"
 	"strconv"
+	"unicode/utf8"
 )
 
-// Quirks say which valid values of a table a client library fails to decode. It would drop its connection, each time that it got the message.
+// Quirks say which valid values of a header a client library fails to decode. It would drop its connection, each time that it got the message.
 type Quirks uint8
 
 // Each quirk is listed with what such a library is sent instead, which has the same information.
@@ -20,6 +22,8 @@ const (
 	BoundsNumbers
 	// BoundsTimes gets a time outside the years 1970 to 9999 as a number.
 	BoundsTimes
+	// NeedsUTF8 gets a property that is not UTF-8 as a byte array in the headers, under its name in binaryFields.
+	NeedsUTF8
 )
 
 const (
@@ -30,11 +34,24 @@ const (
 	MoreHeadersField = "x-drover-more-headers"
 )
 
+// binaryFields is as in NeedsUTF8. An expiration has only digits.
+var binaryFields = [propCount]string{
+	propContentType: "x-content-type", propContentEncoding: "x-content-encoding", propCorrelationID: "x-correlation-id",
+	propReplyTo: "x-reply-to", propMessageID: "x-message-id", propType: "x-type",
+	propUserID: "x-user-id", propAppID: "x-app-id", propClusterID: "x-cluster-id",
+}
+
+// binaryFieldsBytesMax is more than all of those add to a header.
+const binaryFieldsBytesMax = 256
+
 // ReadableBytesMax bounds the size of what Readable returns.
-func (h Header) ReadableBytesMax() int { return 2 * len(h) }
+func (h Header) ReadableBytesMax() int { return 2*len(h) + binaryFieldsBytesMax }
 
 // Readable returns a sound header in a form that a library can decode. That is nearly always h itself.
 func (h Header) Readable(q Quirks) Header {
+	if q&NeedsUTF8 != 0 {
+		h = h.withTextProperties()
+	}
 	if q == 0 || q.reads('F', h.get(propHeaders), 0) {
 		return h
 	}
@@ -42,6 +59,22 @@ func (h Header) Readable(q Quirks) Header {
 	b := append(make([]byte, 0, len(h)), h[:len(h)-len(d.rest)]...)
 	b = q.appendItems(b, 'F', d.long(), 0)
 	return append(b, d.rest...)
+}
+
+// withTextProperties moves each property that is not UTF-8 into the headers.
+func (h Header) withTextProperties() Header {
+	for prop, field := range binaryFields {
+		if field == "" {
+			continue
+		}
+		if value := h.get(prop); !utf8.Valid(value) {
+			d, _ := h.seek(prop)
+			without := slices.Concat(h[:len(h)-len(d.rest)], d.rest[1+len(value):])
+			be.PutUint16(without, be.Uint16(h)&^propFlag(prop))
+			h = without.WithField(field, value)
+		}
+	}
+	return h
 }
 
 // item reads the next key, if the container is a table, and the encoding of the next value. It does not look into that.

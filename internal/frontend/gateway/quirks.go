@@ -26,7 +26,7 @@ func quirksOf(start *amqp.ConnectionStartOk) amqp.Quirks {
 	case product == "Pika Python Client Library":
 		return amqp.BoundsDepth
 	case product == "py-amqp":
-		return amqp.BoundsTimes
+		return amqp.BoundsTimes | amqp.NeedsUTF8
 	case product == amqplibProduct:
 		return amqp.LacksTagL
 	case hasCapabilitiesOfGo, start.ClientProperties["platform"] == "golang":

@@ -20,10 +20,13 @@ We first turned the last one down, because a confirmed letter "could only be dro
   A publisher reaches nothing of its own choice by such a key. So an administrator's dead-letter policy works over limited users' queues.
 - Whoever moves a letter back publishes it anew. So an administrator can release a publisher's letter from the quarantine.
 
-A local user is judged by its permissions at the death, and a token by the scopes that it had. A token without any routing keys is held only to an exchange that it has named itself.
+A local user is judged by its permissions at the death, and a token by the scopes that it had, which [a later declare renews](bugs/declarers-scopes-cannot-be-mended.md). A token without any routing keys is held only to an exchange that it has named itself.
 Otherwise no such token could publish to a queue whose dead-letter exchange is of the type topic.
 
 ## What has no user
+
+A message that was published while its user had no topic permission has none, so a later permission does not stop it. Its keys were allowed everywhere when it was confirmed.
+To name every publisher would cost each publish a copy and a header. The manual promised that for a while, until an independent check of permissions tried it.
 
 Queues and messages from before cluster version 4 have none. Nor has a queue that an import or a restore declares, since an administrator made it, nor a policy once it is set.
 To delete a user deletes its topic permissions, and so lifts them from its stored messages. A copy of the patterns in each message would avoid that, at up to 32 KiB for each exchange.

@@ -38,6 +38,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [binary-properties-break-py-amqp](binary-properties-break-py-amqp.md) | A property that is not UTF-8 made py-amqp raise at each delivery |
+| [declarers-scopes-cannot-be-mended](declarers-scopes-cannot-be-mended.md) | No change of scopes could free the letters of a queue that a token had declared |
+| [many-scopes-quarantine-allowed-messages](many-scopes-quarantine-allowed-messages.md) | A token with over 1 KiB of scopes had its allowed messages quarantined |
+| [quarantined-delayed-message-cannot-move-back](quarantined-delayed-message-cannot-move-back.md) | A delayed message in the quarantine could not be moved back |
 | [small-windows-wait-for-each-other](small-windows-wait-for-each-other.md) | An AMQP 1.0 consumer whose window is smaller than a message can wait a minute behind others of its kind |
 | [retries-stall-a-full-vhost](retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
 | [old-disk-founds-a-queue-again](old-disk-founds-a-queue-again.md) | An old disk founded a queue again while that queue was moving back to it |

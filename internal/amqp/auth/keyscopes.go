@@ -1,45 +1,74 @@
 package auth
 
 import (
+	"maps"
 	"net/url"
+	"slices"
 	"strings"
-	"time"
 )
 
-const (
-	// keyScopesBytesMax bounds KeyScopes, which each of the holder's messages carries.
-	keyScopesBytesMax = 1 << 10
-	// limitsEveryExchange allows nothing, since its key is longer than any. It stands for the scopes that did not fit.
-	limitsEveryExchange = "..."
-)
+// KeyScopes are the routing keys with which a token's holder may publish in one vhost. They can be written down, to outlast the token.
+// The text has one word for each pattern of exchanges, EXCHANGE/KEY/KEY, and does not depend on the order of the token's scopes.
+type KeyScopes []exchangeKeys
 
-// KeyScopes writes down the routing keys with which the holder may publish in a vhost, so that they outlast the token.
-// If there are too many scopes, the text allows fewer keys than the token does.
-func (t *Token) KeyScopes(vhost string) string {
-	var text strings.Builder
+type exchangeKeys struct {
+	escapedExchange string
+	keys            anyOf
+}
+
+// KeyScopes returns the token's scopes for writing that have a routing key.
+func (t *Token) KeyScopes(vhost string) (all KeyScopes) {
+	keys := map[string]anyOf{}
 	for _, s := range t.scopes {
-		if s.access != Write || s.key.literals == nil || s.name.literals == nil || !s.vhost.in(vhost).matches(vhost) {
-			continue
+		if s.access == Write && s.key.literals != nil && s.name.literals != nil && s.vhost.in(vhost).matches(vhost) {
+			exchange := s.name.in(vhost).escaped()
+			keys[exchange] = append(keys[exchange], s.key.in(vhost))
 		}
-		next := s.name.in(vhost).escaped() + "/" + s.key.in(vhost).escaped() + " "
-		if text.Len()+len(next) > keyScopesBytesMax {
-			return text.String() + limitsEveryExchange
+	}
+	for _, exchange := range slices.Sorted(maps.Keys(keys)) {
+		slices.SortFunc(keys[exchange], func(a, b wildcard) int { return strings.Compare(a.text, b.text) })
+		all = append(all, exchangeKeys{exchange, keys[exchange]})
+	}
+	return all
+}
+
+// Text writes down all of the scopes.
+func (k KeyScopes) Text() string { return k.text(func(keys anyOf) anyOf { return keys }) }
+
+// TextFor is shorter than Text. It gives the same verdict on one routing key, at every exchange.
+func (k KeyScopes) TextFor(key string) string {
+	return k.text(func(keys anyOf) anyOf {
+		if i := slices.IndexFunc(keys, func(w wildcard) bool { return w.matches(key) }); i >= 0 {
+			return keys[i : i+1]
 		}
-		text.WriteString(next)
+		return nil
+	})
+}
+
+func (k KeyScopes) text(pick func(anyOf) anyOf) string {
+	var text strings.Builder
+	for _, e := range k {
+		text.WriteString(e.escapedExchange)
+		for _, key := range pick(e.keys) {
+			text.WriteString("/" + key.escaped())
+		}
+		text.WriteByte(' ')
 	}
 	return text.String()
 }
 
 func (w wildcard) escaped() string { return w.join(url.QueryEscape, "*") }
 
-// KeysAt is Token.TopicPermission for a text from KeyScopes.
-func KeysAt(keyScopes, exchange string) *Permission {
-	var scopes []string
-	for text := range strings.FieldsSeq(keyScopes) {
-		if text == limitsEveryExchange {
-			text = "*/" + strings.Repeat("-", keyScopesBytesMax)
+// KeysAt is Token.TopicPermission for a text of KeyScopes.
+func KeysAt(text, exchange string) *Permission {
+	p, keys := new(Permission), anyOf{}
+	for word := range strings.FieldsSeq(text) {
+		if name, _, _ := strings.Cut(word, "/"); parseWildcard(name).matches(exchange) {
+			for _, key := range strings.Split(word, "/")[1:] {
+				keys = append(keys, parseWildcard(key))
+			}
+			p.patterns[Write] = keys
 		}
-		scopes = append(scopes, "write:*/"+text)
 	}
-	return NewToken("", scopes, time.Time{}, nil).TopicPermission("", exchange)
+	return p
 }

@@ -81,6 +81,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[GroupQueues](), reflect.TypeFor[UngroupQueues](),
 	reflect.TypeFor[BeginRestore](), reflect.TypeFor[NoteFills](), reflect.TypeFor[EndRestore](),
 	reflect.TypeFor[FreeNames](),
+	reflect.TypeFor[RenewDeclarer](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in

@@ -42,7 +42,7 @@ func (s *survey) addressees(address []byte) (targets []deadletter.Target) {
 		switch {
 		case !isRestored && !s.deleted[t.Group]:
 			targets = append(targets, deadletter.Target{Name: t.Name, Group: t.Group})
-		case isRestored && strings.HasPrefix(t.Name, meta.DelayQueuePrefix):
+		case (isRestored || t.IsByName) && strings.HasPrefix(t.Name, meta.DelayQueuePrefix):
 			targets = append(targets, s.delayQueueOf(strings.TrimPrefix(t.Name, meta.DelayQueuePrefix))...)
 		case isRestored || t.IsByName:
 			if q := s.record(t.Name); q != nil {

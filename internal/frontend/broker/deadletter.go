@@ -59,7 +59,7 @@ type courier struct {
 	vhost, queue string
 	group        ident.Group
 	isQuorum     bool
-	declarer     keyholder
+	latestRecord func() *meta.Queue
 	// delayedExchange is set if the queue is that exchange's own. Its letters are then messages that are due.
 	delayedExchange string
 	// memory counts the letters that are on their way, against the brake of later batches.
@@ -74,9 +74,10 @@ type courier struct {
 	waiting []func()
 }
 
-// Courier returns what carries the dead letters of q.
-func (b *Broker) Courier(q *meta.Queue) deadletter.Courier {
-	c := &courier{b: b, vhost: q.VHost, queue: q.Name, group: q.Group, isQuorum: q.IsDeclaredQuorum(), declarer: keyholder(q.Declarer), memory: b.brakes.memory.Holder(q.VHost)}
+// Courier returns what carries the dead letters of a queue. latestRecord never returns nil.
+func (b *Broker) Courier(latestRecord func() *meta.Queue) deadletter.Courier {
+	q := latestRecord()
+	c := &courier{b: b, vhost: q.VHost, queue: q.Name, group: q.Group, isQuorum: q.IsDeclaredQuorum(), latestRecord: latestRecord, memory: b.brakes.memory.Holder(q.VHost)}
 	if c.brake = b.newBrake(q.VHost, c.pump); q.Delays() {
 		c.delayedExchange = q.Settings.DeadLetterExchange
 	}

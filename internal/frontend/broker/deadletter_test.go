@@ -348,7 +348,7 @@ func TestLettersWithManyHeadersAreReaddressedAFewAtATime(t *testing.T) {
 	m := amqp.NewMessage("", "q", amqp.Properties{Headers: headers}.Encode(), nil)
 	turns := map[time.Duration]int{}
 	for i := range 10 {
-		c := r.nodes[0].broker.Courier(&meta.Queue{VHost: "/", Name: fmt.Sprint(i)})
+		c := r.nodes[0].broker.Courier(func() *meta.Queue { return &meta.Queue{VHost: "/", Name: fmt.Sprint(i)} })
 		c.Readdress(queue.Settings{}, queue.Rejected, m, func(deadletter.Message) { turns[r.world.Now()]++ })
 	}
 	if r.world.RunFor(time.Minute); len(turns) < 5 {

@@ -171,7 +171,7 @@ func (ch *Channel) redeclare(want policy.Queue, q *meta.Queue, done answer[Queue
 			done.refuse(err)
 			return
 		}
-		done(info, nil)
+		ch.renewDeclarer(q, func() { done(info, nil) })
 	}
 	ch.count(q, conflict == nil, counted, func(why error) {
 		if why == errNameLost {

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"net/url"
 	"slices"
 	"strings"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 // A routing key needs the topic permission of whoever chose it, at every topic exchange that it ever reaches. So a message
@@ -19,35 +21,55 @@ import (
 // Only version.Fourth writes it, since an older node would pass it on.
 const keyholderHeader = trailHeader + "-by"
 
-// A keyholder stands for a user whose connection may have gone. It is a prefix, and a local user's name or a token's auth.KeyScopes.
+// A keyholder stands for a user whose connection may have gone. It is a prefix, and then a local user's name.
+// Or it is another prefix, a token's name if it is a declarer, a space, and a text of auth.KeyScopes.
 type keyholder string
 
 const (
 	localKeyholder = "u"
 	tokenKeyholder = "t"
+	// fewScopesBytesMax is the size beyond which a message carries only the scopes that bear on its key.
+	fewScopesBytesMax = 256
+	// scopeBytesPerStep gives the work of finding those.
+	scopeBytesPerStep = 8
 )
 
-// keyholder is empty if no permission limits the connection, or the cluster cannot yet store one.
-func (c *Conn) keyholder() keyholder {
-	switch {
-	case c.trusted || c.b.version() < version.Fourth:
-		return ""
-	case c.bearer.token != nil:
-		return c.bearer.keyholder
+func holderOfToken(name, scopes string) keyholder {
+	return keyholder(tokenKeyholder + url.QueryEscape(name) + " " + scopes)
+}
+
+func (k keyholder) token() (escapedName, scopes string, isToken bool) {
+	rest, isToken := strings.CutPrefix(string(k), tokenKeyholder)
+	escapedName, scopes, _ = strings.Cut(rest, " ")
+	return escapedName, scopes, isToken
+}
+
+// answersForKeys is false if no permission limits the connection, or the cluster cannot yet store a keyholder.
+func (c *Conn) answersForKeys() bool { return !c.trusted && c.b.version() >= version.Fourth }
+
+func (c *Conn) publisherOf(m amqp.Message) keyholder {
+	if c.bearer.token == nil {
+		return keyholder(localKeyholder + c.user)
 	}
-	return keyholder(localKeyholder + c.user)
+	scopes := c.bearer.keyScopesText
+	fieldsWithKeys := []string{routing.CC, routing.BCC, bccHeader, amqp.OriginField}
+	if len(scopes) > fewScopesBytesMax && !slices.ContainsFunc(fieldsWithKeys, m.Header().HasField) {
+		c.noteCheck(len(scopes) / scopeBytesPerStep)
+		scopes = c.bearer.keyScopes.TextFor(view(m.RoutingKey()))
+	}
+	return holderOfToken("", scopes)
 }
 
 // withKeyholder makes the user answer for a message's keys, if its own are limited.
 func (c *Conn) withKeyholder(m amqp.Message) amqp.Message {
-	if !c.limitsKeys() || c.keyholder() == "" {
+	if !c.limitsKeys() || !c.answersForKeys() {
 		return m
 	}
 	h := m.Header()
 	if !h.HasTable() { // Consumers must not see a table either.
 		h = h.WithField(noTableHeader, nil)
 	}
-	return m.WithHeader(h.WithField(keyholderHeader, string(c.keyholder())))
+	return m.WithHeader(h.WithField(keyholderHeader, string(c.publisherOf(m))))
 }
 
 // noTableHeader says that a message had no table of headers before it got keyholderHeader.
@@ -55,18 +77,44 @@ const noTableHeader = trailHeader + "-bare"
 
 // declarerOf returns what a new queue keeps as meta.Queue.Declarer.
 func (c *Conn) declarerOf(q policy.Queue) string {
-	if _, hasRoute := q.Args["x-dead-letter-exchange"]; !hasRoute {
+	if _, hasRoute := q.Args["x-dead-letter-exchange"]; !hasRoute || !c.answersForKeys() {
 		return ""
 	}
-	return string(c.keyholder())
+	if token := c.bearer.token; token != nil {
+		return string(holderOfToken(token.Name, c.bearer.keyScopesText))
+	}
+	return localKeyholder + c.user
 }
+
+// renewDeclarer gives a queue the present scopes of the token's holder who declared it, if they would let it make the route anew.
+// Drover has no other way to learn that they have changed. After a failure the former scopes stay, and the next declare tries again.
+func (ch *Channel) renewDeclarer(q *meta.Queue, done func()) {
+	declarer := ch.conn.declarerOf(declaredQueue(q))
+	name, _, isToken := keyholder(declarer).token()
+	formerName, _, wasToken := keyholder(q.Declarer).token()
+	if !isToken || !wasToken || name != formerName || declarer == q.Declarer {
+		done()
+		return
+	}
+	ch.conn.checkDeadLetterRoute(q.Args, func(refusal *amqp.Error) {
+		if refusal != nil {
+			done()
+			return
+		}
+		ch.command(meta.RenewDeclarer{Group: q.Group, Former: q.Declarer, Declarer: declarer}, func(*amqp.Error) { done() })
+	})
+}
+
+// declarer is that of the queue's latest record.
+func (c *courier) declarer() keyholder { return keyholder(c.latestRecord().Declarer) }
 
 // limitsKeys is Conn.limitsKeys for a keyholder.
 func (c *courier) limitsKeys(k keyholder) bool {
 	if user, isLocal := strings.CutPrefix(string(k), localKeyholder); isLocal {
 		return !c.b.knowsUsers() || c.b.topicPermissions(user, c.vhost) != nil
 	}
-	return len(k) > len(tokenKeyholder)
+	_, scopes, _ := k.token()
+	return scopes != ""
 }
 
 func (b *Broker) knowsUsers() bool {
@@ -76,18 +124,18 @@ func (b *Broker) knowsUsers() bool {
 
 // noteNewKey precedes the readdressing of a letter whose key its queue replaces. The declarer answers for that from then on.
 func (c *courier) noteNewKey(p *amqp.Properties) {
-	if delete(p.Headers, keyholderHeader); !c.limitsKeys(c.declarer) {
+	if delete(p.Headers, keyholderHeader); !c.limitsKeys(c.declarer()) {
 		return
 	}
 	if p.Headers == nil {
 		p.Headers = amqp.Table{}
 	}
-	p.Headers[keyholderHeader] = string(c.declarer)
+	p.Headers[keyholderHeader] = string(c.declarer())
 }
 
 // keysAt returns the keys that k may use with an exchange, if they are limited. A token needs a scope only for an exchange that it has named.
 func (c *courier) keysAt(k keyholder, exchange string, hasNamed bool) (p *auth.Permission, isLimited bool) {
-	if scopes, isToken := strings.CutPrefix(string(k), tokenKeyholder); isToken {
+	if _, scopes, isToken := k.token(); isToken {
 		p = auth.KeysAt(scopes, exchange)
 		return p, hasNamed || p.HasPattern(auth.Write)
 	}
@@ -116,6 +164,6 @@ func (s *survey) isForbidden(m amqp.Message, moreKeys []string) bool {
 	}
 	publisher := keyholder(m.Header().FieldText(keyholderHeader))
 	return slices.ContainsFunc(s.resolver.topics, func(exchange string) bool {
-		return forbids(publisher, exchange, false) || forbids(s.declarer, exchange, exchange == string(m.Exchange()))
+		return forbids(publisher, exchange, false) || forbids(s.declarer(), exchange, exchange == string(m.Exchange()))
 	})
 }

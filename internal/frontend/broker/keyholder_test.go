@@ -95,3 +95,67 @@ func TestAConsumerSeesNothingOfAKeyholder(t *testing.T) {
 		}
 	}
 }
+
+func TestEachOfManyScopesAllowsItsLetters(t *testing.T) {
+	r, scopes := newRig(t), "write:*/*"
+	admin := r.watchTopics()
+	for i := range 500 {
+		scopes += fmt.Sprintf(" write:*/amq.topic/eu.%d", i)
+	}
+	a := r.connectWith(r.token("ann", time.Hour, scopes))
+	for _, key := range []string{"eu.0", "eu.499", "us.1"} {
+		admin.mustDeclare(relay(key, "amq.topic"))
+		a.send("", key, key)
+		r.settle()
+	}
+	for _, key := range []string{"eu.498", "us.2"} {
+		for _, field := range []string{"CC", "BCC"} {
+			a.sendWith("", "eu.499", field+" "+key, amqp.Properties{Headers: amqp.Table{field: []any{key}}})
+			r.settle()
+		}
+	}
+	r.wantQueue("q", "eu.0", "eu.499", "CC eu.498", "BCC eu.498")
+	r.wantQueue(meta.QuarantineQueue, "us.1", "CC us.2", "BCC us.2")
+	if stored := a.conn.withKeyholder(amqp.NewMessage("", "eu.1", amqp.Properties{}.Encode(), nil)); len(stored) > 100 {
+		t.Errorf("an empty message takes %d bytes", len(stored))
+	}
+}
+
+func TestADeclareRenewsItsDeclarersScopes(t *testing.T) {
+	r := newRig(t)
+	declare := func(name, write string) {
+		r.connectWith(r.token(name, time.Hour, "configure:*/* read:*/* write:"+write)).mustDeclare(relay("jobs", "dead"))
+		r.settle()
+	}
+	declare("ann", "*/*")
+	admin := r.watchTopics()
+	admin.ok(admin.exchange(ExchangeDeclare{Name: "dead", Type: "topic", Durable: true}))
+	admin.ok(admin.bind(Binding{Source: "dead", Destination: "q", Key: "#"}))
+	for _, step := range [][3]string{{"ann", "*/*", "limited"}, {"bob", "*/*/*", "another's"}, {"ann", "*/*/*", "mended"}, {"ann", "*/*", "older token"}} {
+		declare(step[0], step[1])
+		admin.send("", "jobs", step[2])
+		r.settle()
+	}
+	r.wantQueue("q", "mended", "older token")
+	r.wantQueue(meta.QuarantineQueue, "limited", "another's")
+}
+
+func TestADelayedMessageMovesBackFromTheQuarantine(t *testing.T) {
+	r := newRig(t)
+	admin := r.watchTopics()
+	admin.ok(admin.exchange(ExchangeDeclare{Name: "late", Type: "x-delayed-message", Durable: true, Args: amqp.Table{"x-delayed-type": "fanout"}}))
+	r.europeans("amq.topic")["local"]().sendWith("late", "us.1", "due", amqp.Properties{Headers: amqp.Table{"x-delay": time.Minute.Milliseconds()}})
+	r.settle()
+	admin.ok(admin.bind(Binding{Source: "late", Destination: "amq.topic", ToExchange: true}))
+	r.world.RunFor(2 * time.Minute)
+
+	letter := admin.mustGet(meta.QuarantineQueue, false)
+	if moved, err := call(admin, func(done func(bool, *amqp.Error)) { admin.MoveBack(letter, done) }); !moved || err != nil {
+		t.Fatalf("moved: %v, with the error %v", moved, err)
+	}
+	r.world.RunFor(5 * time.Second)
+	r.wantQueue(meta.QuarantineQueue)
+	if waited, _ := admin.mustGet("q", true).Message.Header().Field("x-delay"); waited != -time.Minute.Milliseconds() {
+		t.Errorf("x-delay is %v", waited)
+	}
+}

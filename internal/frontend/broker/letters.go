@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
@@ -63,7 +64,7 @@ func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error))
 			done(false, unlessNotFound(err))
 		}
 		isOrigin := func(q *meta.Queue) bool { return mayHaveDiedIn(q, d) }
-		ch.findQueue(from, refuse, onlyIf(isOrigin, func() { done(false, nil) }, func(q *meta.Queue, failed func(error)) {
+		ch.findOrigin(d, from, refuse, onlyIf(isOrigin, func() { done(false, nil) }, func(q *meta.Queue, failed func(error)) {
 			ch.move(d.Tag, m, q, func(err error) {
 				switch err {
 				case nil, session.ErrRejected, session.ErrAbandoned:
@@ -75,6 +76,26 @@ func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error))
 				}
 			})
 		}))
+	})
+}
+
+// findOrigin is findQueue for the queue that a letter has left. For one in quarantine, that may be a delayed exchange's own.
+func (ch *Channel) findOrigin(d *Delivery, name string, refuse func(*amqp.Error), try attempt) {
+	exchange, wasDelayed := strings.CutPrefix(d.quarantinedFrom, meta.DelayQueuePrefix)
+	if !wasDelayed {
+		ch.findQueue(name, refuse, try)
+		return
+	}
+	ch.b.metadata.Lease(ch.conn.vhost, exchange, func(x *feed.Route, err error) {
+		switch {
+		case err != nil:
+			refuse(fromMetadata(err))
+		case x.Exchange.DelayQueue == 0 || x.Exchange.Doomed:
+			refuse(notFound(aQueue, name, ch.conn.vhost))
+		default: // No lookup gives out the record of such a queue.
+			settings := queue.Settings{Order: queue.Order{Delays: true}}
+			ch.tryQueue(&meta.Queue{VHost: ch.conn.vhost, Name: name, Group: x.Exchange.DelayQueue, Settings: settings}, refuse, try)
+		}
 	})
 }
 

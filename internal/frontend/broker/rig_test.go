@@ -73,7 +73,10 @@ func newRig(t testing.TB) *rig {
 	r.nodes[1].mesh.Learn(first.mesh.Self(), "a")
 	r.state = meta.Bootstrap(1, meta.Node{ID: first.mesh.Self(), Name: "a", Versions: version.Supported}, meta.User{Name: "admin"})
 	r.host = queuehost.New(first.loop, first.mesh, queuehost.Options{SpillBytes: 1 << 40, SpillAfter: 1000 * time.Hour,
-		Courier: func(g ident.Group) deadletter.Courier { return first.broker.Courier(r.groups[g].record) },
+		Courier: func(g ident.Group) deadletter.Courier {
+			group := r.groups[g]
+			return first.broker.Courier(func() *meta.Queue { return cmp.Or(r.state.Record(g), group.record) })
+		},
 		Version: func() version.Number { return r.state.Upgrade.Active },
 		Changed: func(ident.Group) {}, // so records outlive their queues, as after a crash
 	})

@@ -39,10 +39,11 @@ func afterDelay(m amqp.Message) deadletter.Message {
 	h := m.Header()
 	cc, _, _ := routing.Copies(h, routing.CC)
 	bcc, _, _ := routing.Copies(h, bccHeader)
-	delay := routing.DelayMillis(h)
-	h = h.WithoutField(routing.DelayHeader)
-	if waited := h.WithField(routing.DelayHeader, -delay); len(waited) <= amqp.HeaderBytesMax {
-		h = waited
+	if delay := routing.DelayMillis(h); delay > 0 { // One that is moved back from the quarantine shows its wait already.
+		h = h.WithoutField(routing.DelayHeader)
+		if waited := h.WithField(routing.DelayHeader, -delay); len(waited) <= amqp.HeaderBytesMax {
+			h = waited
+		}
 	}
 	copies, _ := h.Field(copiesHeader)
 	return deadletter.Message{Payload: m.WithHeader(h), BodyBytes: len(m.Body()), MoreKeys: slices.Concat(cc, bcc), Copies: countOfCopies(copies)}

@@ -21,10 +21,11 @@ var errNoKeyScope = amqp.Errorf(amqp.AccessRefused, "access to topic refused: a 
 
 // bearer is the part of a Conn whose rights come from a token, and not from the metadata.
 type bearer struct {
-	token      *auth.Token
-	permission *auth.Permission // nil if no scope covers the vhost
-	keyholder  keyholder
-	timer      *loop.Timer
+	token         *auth.Token
+	permission    *auth.Permission // nil if no scope covers the vhost
+	keyScopes     auth.KeyScopes
+	keyScopesText string
+	timer         *loop.Timer
 }
 
 // ConnectWithToken is Connect for the holder of a token that the caller has verified.
@@ -46,7 +47,8 @@ func newBearer(token *auth.Token, vhost string) bearer {
 	if !token.Admits(vhost) {
 		return bearer{token: token}
 	}
-	return bearer{token: token, permission: token.Permission(vhost), keyholder: keyholder(tokenKeyholder + token.KeyScopes(vhost))}
+	keyScopes := token.KeyScopes(vhost)
+	return bearer{token: token, permission: token.Permission(vhost), keyScopes: keyScopes, keyScopesText: keyScopes.Text()}
 }
 
 // Renew replaces the connection's token with another of the same user, whose scopes apply at once.

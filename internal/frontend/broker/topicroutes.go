@@ -119,14 +119,19 @@ func (r *routeCheck) goOn(more []string) {
 	r.visit(next, refusal)
 }
 
-// create makes the queue, or finds the one that has its name. A user may declare again a queue whose route it could not make.
-func (ch *Channel) create(want policy.Queue, done answer[QueueInfo]) {
-	exchange, _ := want.Args["x-dead-letter-exchange"].(string)
+// checkDeadLetterRoute is checkRoute for the route in a queue's arguments.
+func (c *Conn) checkDeadLetterRoute(args amqp.Table, done func(*amqp.Error)) {
+	exchange, _ := args["x-dead-letter-exchange"].(string)
 	var key *string
-	if given, ok := want.Args["x-dead-letter-routing-key"].(string); ok {
+	if given, ok := args["x-dead-letter-routing-key"].(string); ok {
 		key = &given
 	}
-	ch.conn.checkRoute(exchange, key, func(refusal *amqp.Error) {
+	c.checkRoute(exchange, key, done)
+}
+
+// create makes the queue, or finds the one that has its name. A user may declare again a queue whose route it could not make.
+func (ch *Channel) create(want policy.Queue, done answer[QueueInfo]) {
+	ch.conn.checkDeadLetterRoute(want.Args, func(refusal *amqp.Error) {
 		if refusal == nil {
 			ch.createPermitted(want, done)
 			return

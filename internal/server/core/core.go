@@ -402,7 +402,10 @@ func decodeState(g ident.Group, state []byte) (any, error) {
 
 func (c *Core) courier(g ident.Group) deadletter.Courier {
 	if record := c.Steward.Record(g); record != nil {
-		return c.Broker.Courier(record)
+		return c.Broker.Courier(func() *meta.Queue {
+			record = cmp.Or(c.Steward.Record(g), record)
+			return record
+		})
 	}
 	return nil
 }

@@ -44,6 +44,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [quarantined-delayed-message-cannot-move-back](quarantined-delayed-message-cannot-move-back.md) | A delayed message in the quarantine could not be moved back |
 | [small-windows-wait-for-each-other](small-windows-wait-for-each-other.md) | An AMQP 1.0 consumer whose window is smaller than a message can wait a minute behind others of its kind |
 | [retries-stall-a-full-vhost](retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
+| [old-disk-forgets-an-unreported-move](old-disk-forgets-an-unreported-move.md) | An old disk led a temporary queue that had moved away before the metadata heard of it |
 | [old-disk-founds-a-queue-again](old-disk-founds-a-queue-again.md) | An old disk founded a queue again while that queue was moving back to it |
 | [old-disk-replaces-a-moving-temporary-queue](old-disk-replaces-a-moving-temporary-queue.md) | A node on an old disk replaced a queue with one copy, which was to move back to it, by an empty one |
 | [dead-subscriber-nacks-a-broadcast](dead-subscriber-nacks-a-broadcast.md) | A dead subscriber's full `reject-publish` queue nacks a broadcast for up to five minutes |

@@ -15,8 +15,7 @@ An initial member founds its copy if the record wants one there, unless its log 
 
 A sole initial member founds nothing while it is the target of a move, if an earlier move has settled.
 
-The metadata may not have heard that the first move ended. The record then looks like that of a queue which was never founded, and a temporary queue can still start empty. No promise covers such a queue.
-To have it wait for every holder would close that, but an exclusive queue would then stall on a dead target.
+The metadata may not have heard that the first move ended. That case [has its own fix](old-disk-forgets-an-unreported-move.md).
 
 ## Test
 

@@ -14,6 +14,7 @@ The first node had an outdated copy: [one that it founded anew](old-disk-founds-
 ## Fix
 
 A copy on a disk that is known to be old awaits the queue's silent holders. It goes on without one only after 15 s, if that is down and is being drained or has been given up.
+That was then [widened to every disk in doubt](old-disk-forgets-an-unreported-move.md).
 
 ## Test
 

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
@@ -199,4 +201,88 @@ func TestAnOldDiskDoesNotFoundAQueueThatIsMovingBackToIt(t *testing.T) {
 	if reached == 0 {
 		t.Error("in no seed was the queue to move back")
 	}
+}
+
+// unreportedMove moves a transient queue off its node, while the target cannot tell the metadata. It returns nil if the metadata has heard.
+func (s scene) unreportedMove(first *node) (second *node, mend func()) {
+	record := func() *meta.Queue { return s.metadata.Lookup(meta.Name{VHost: "/", Name: "transient"}) }
+	s.drain(first)
+	for start := s.Now(); s.Now() < start+time.Minute; s.pass(100 * time.Microsecond) {
+		if n := s.leader(record().Group); n != nil && n != first && len(n.Raft.Replica(record().Group).Config().Members) == 1 {
+			mend = s.isolate(n)
+			if s.pass(500 * time.Millisecond); record().Settled != record().Generation {
+				return n, mend
+			}
+			mend()
+			break
+		}
+	}
+	return nil, nil
+}
+
+// The disk is from before the declare, or from before the message.
+func TestAnOldDiskAwaitsTheTargetOfAMoveWhoseEndWasNotReported(t *testing.T) {
+	for _, hasCopy := range []bool{false, true} {
+		reached := 0
+		stage(t, 10, 5, 1, func(s scene) {
+			backups := map[*node]snapshot{}
+			for _, n := range s.nodes {
+				backups[n] = s.snapshotOf(n)
+			}
+			first, client := s.transientQueue(nil)
+			if hasCopy {
+				backups[first] = s.snapshotOf(first)
+			}
+			client.say("kept")
+			client.abandon()
+			if second, mend := s.unreportedMove(first); second != nil {
+				reached++
+				s.cutPower(first)
+				s.restore(backups[first])
+				for _, n := range s.where(func(n *node) bool { return n != first && n != second }) {
+					s.kill(n) // It forgets what would expose the disk.
+					s.start(n)
+				}
+				s.start(first)
+				s.pass(4 * time.Second)
+				g := first.Raft.Replica(s.metadata.Lookup(meta.Name{VHost: "/", Name: "transient"}).Group)
+				s.expect(g == nil || !g.Leading(), "%s leads, and cannot reach the messages", first.name)
+				mend()
+			}
+			s.pass(5 * time.Second)
+			_, client = s.transientQueue(nil)
+			s.await("the message", time.Minute, func() bool { return len(client.got) > 0 })
+			s.deleteTransientQueue(client)
+		}, withoutFourth)
+		if reached == 0 {
+			t.Error("the metadata heard of every move")
+		}
+	}
+}
+
+func TestATransientQueueGoesOnOnceTheTargetThatItAwaitsIsGivenUp(t *testing.T) {
+	stage(t, 10, 7, 1, func(s scene) {
+		first, client := s.transientQueue(nil)
+		client.say("kept")
+		client.abandon()
+		s.pass(time.Second)
+		record := func() *meta.Queue { return s.metadata.Lookup(meta.Name{VHost: "/", Name: "transient"}) }
+		voters := s.voters(ident.MetaGroup)
+		second := s.any(func(n *node) bool { return n != first && !slices.Contains(voters, n) })
+		s.order(meta.SetMaintenance{Selection: named(s.where(func(n *node) bool { return n != first && n != second })...), On: true})
+		s.pass(time.Second)
+		s.net.NoRelays = true
+		mend := s.sever(listed(first), listed(second))
+		s.drain(first)
+		s.await("a move", time.Minute, func() bool { return record().Desired[0] == second.Mesh.Self() })
+		s.cutPower(second)
+		s.cutPower(first)
+		s.start(first)
+		s.await("a leader", 3*time.Minute, func() bool { return record() != nil && s.leader(record().Group) != nil })
+		_, client = s.transientQueue(nil)
+		s.await("the message", time.Minute, func() bool { return len(client.got) > 0 })
+		mend()
+		s.start(second)
+		s.deleteTransientQueue(client)
+	}, withoutFourth)
 }

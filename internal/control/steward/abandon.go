@@ -47,17 +47,17 @@ func (s *Steward) isDueToGoOnAlone(w *group, g *multiraft.Replica) bool {
 	}
 	isAtRisk := g.MayHaveLostItsVote()
 	return slices.ContainsFunc(g.Config().Members, func(m member.Member) bool {
-		target := s.node(m.Node)
-		return m != source && m.MayVote() && target.Down && (!isAtRisk || target.Unwanted() && waited >= abandonAtRiskAfter)
+		return m != source && m.MayVote() && s.node(m.Node).Down && (!isAtRisk || s.isGivenUp(w, m.Node))
 	})
 }
 
-// awaitsTrueCopy reports whether this copy is on an old disk, and the queue may have moved to a silent node that can come back.
-func (s *Steward) awaitsTrueCopy(w *group, g *multiraft.Replica, awaited []ident.Node) bool {
-	isOverdue := s.loop.Now()-w.leaderlessAt >= abandonAtRiskAfter
-	return g.AwaitsOldDisk(s.mesh.Self()) && slices.ContainsFunc(awaited, func(id ident.Node) bool {
-		n := s.node(id)
-		isGivenUp := isOverdue && n.Down && n.Unwanted()
-		return g.AwaitsAnswer(id) && !isGivenUp
-	})
+// isGivenUp reports whether a copy without a leader has waited for a node until a temporary queue there would be deleted.
+func (s *Steward) isGivenUp(w *group, id ident.Node) bool {
+	n := s.node(id)
+	return n.Down && n.Unwanted() && s.loop.Now()-w.leaderlessAt >= abandonAtRiskAfter
+}
+
+// mayHaveMovedTo reports whether a temporary queue may live on at one of the nodes that its copy awaits. A disk in doubt can have forgotten a whole move.
+func (s *Steward) mayHaveMovedTo(w *group, g *multiraft.Replica, awaited []ident.Node) bool {
+	return slices.ContainsFunc(awaited, func(n ident.Node) bool { return g.AwaitsAnswer(n) && w.record.IsHeldBy(n) && !s.isGivenUp(w, n) })
 }

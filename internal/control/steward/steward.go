@@ -366,8 +366,8 @@ func (s *Steward) follow(w *group, g *multiraft.Replica) {
 		w.leaderlessAt = s.loop.Now()
 	}
 	switch awaited := g.Awaited(); {
-	case len(awaited) > 0 && w.record != nil && w.record.Temporary() && !s.awaitsTrueCopy(w, g, awaited):
-		g.Waive(awaited[0]) // It has one copy and no promise, so there is nothing to wait for.
+	case len(awaited) > 0 && w.record != nil && w.record.Temporary() && !s.mayHaveMovedTo(w, g, awaited):
+		g.Waive(awaited[0]) // It has one copy, so no other node can have more of it.
 	case slices.ContainsFunc(awaited, g.AwaitsOldDisk) && !slices.ContainsFunc(awaited, g.AwaitsAnswer):
 		w.reason, w.reasonNode = reconcile.OldDisks, awaited[slices.IndexFunc(awaited, g.AwaitsOldDisk)]
 	case len(awaited) > 0 && g.AwaitsErased(awaited[0]) && !slices.ContainsFunc(awaited, g.AwaitsAnswer):

@@ -49,6 +49,11 @@ def import_misspelt(v):
     v.expect("the exit code of an import whose limit has a misspelt route, and the messages", [code, v.take("orders")], [3, names(20)])
 
 
+def import_own_limit(v):
+    queue = {"vhost": v.name, "name": "orders", "durable": True, "arguments": {"x-max-length": 5, "x-dead-letter-exchange": "leters"}}
+    v.expect("the exit code of an import of a queue whose own limit has a misspelt route", import_text(v, json.dumps({"queues": [queue]})), 3)
+
+
 def policy_skipped(v):
     v.declare("orders", {"x-queue-type": "classic"})
     v.put("orders", names(10))
@@ -101,7 +106,7 @@ def config_whole(v):
 @act("files", load=0.1)
 def files(s):
     s.boot(3, 3, tmpfs=500 * MiB)
-    for scene in import_whole, import_limits, import_misspelt, policy_skipped, topic_routes, config_whole, last_administrator:
+    for scene in import_whole, import_limits, import_misspelt, import_own_limit, policy_skipped, topic_routes, config_whole, last_administrator:
         play(s, scene)
 
 

@@ -2,12 +2,15 @@
 import shutil
 import threading
 import time
+import types
 
 import pika
 from acts import act
 from acts_combined import dying_to
 from acts_edges import ONCE, own_id
 from acts_features import RabbitMQ, take_all
+from acts_links import DISPOSITION, Session
+from acts_restores import flags_of
 from acts_settings import together
 from client import Client
 from harness import PASSWORD, names, need, wait_for
@@ -31,6 +34,8 @@ def republish_keeps(v):
         need(s.lab.run("inspect", v.file("disk"), "--salvage", v.file(queue), "--vhost", v.name, "--queue", queue) == 0, "the salvage failed")
         code = s.lab.run("republish", v.file(queue), "--amqp-url", f"amqp://admin:{PASSWORD}@{s.any().ip}/{v.name}")
         v.expect(f"the exit code of republish, and the messages of {queue}", [code, v.take(queue)], wanted)
+    code = s.lab.run("republish", v.file("known"), "--amqp-url", f"amqp://admin:{PASSWORD}@{s.any().ip}/{v.name}")
+    s.expect("republish-flags", "the exit code of a second republish, and its copies' flags", [code, flags_of(v, "known", 40)], [0, [True] * 40])
 
 
 def move_back_once(v):
@@ -138,3 +143,23 @@ def migrate_limits(s):
     last_attempts(s, rabbit, node)
     last_attempts(s, node, rabbit)
     skipped_route(s, node, rabbit)
+
+
+@act("conversion", load=0.3)
+def conversion(s):
+    """A message of AMQP 1.0 is to move to RabbitMQ, which gets it over AMQP 0-9-1."""
+    rabbit = RabbitMQ(s)
+    node = s.boot(3, 3)[0]
+    with Client(s, node) as source, Client(s, rabbit) as target:
+        for c in source, target:
+            c.channel.queue_declare("modern", durable=True, arguments={"x-queue-type": "quorum"})
+        session = Session(types.SimpleNamespace(name="/"), node)
+        session.send_to("/queues/modern")
+        session.send("job")
+        need(session.wait(DISPOSITION, 1), "staging: the message got no outcome")
+        session.socket.close()
+        for flags, wanted in ((), [False, 1, 0]), (("--allow-conversion",), [True, 0, 1]):
+            code = s.end(mover(s, node, rabbit, "modern", *flags), 150)
+            time.sleep(6)  # Counts may be 5 s old.
+            s.expect("migrate-converts", f"whether a move with the flags {list(flags)} succeeds, and the messages at both ends",
+                     [code == 0, source.length("modern"), target.length("modern")], wanted)

@@ -180,6 +180,65 @@ def restores(s):
     play(s, restore_holds, restore_no_ttl, restore_no_repeats, restore_route, restore_repeated, restore_backlog_first, restore_raw_key)
 
 
+def restore_into(v):
+    """Retries have expired, and wait for room in their work queue. Their queue is restored into that one."""
+    v.declare("jobs", {"x-max-length": 20, "x-overflow": "reject-publish"} | dying_to("retries"))
+    v.declare("retries", {"x-message-ttl": 500} | dying_to("jobs"))
+    v.put("jobs", names(20, "other"))
+    v.put("retries", names(10))
+    time.sleep(3)
+    back_up(v)
+    need(len(v.take("jobs", count=30)) == 30, "staging: the retries did not come")
+    time.sleep(6)  # Counts may be 5 s old.
+    v.expect("the exit code of the restore, and the jobs", [restore(v, "--queue", "retries", "--into", "jobs"), v.take("jobs", count=10)], [0, names(10)])
+
+
+def flags_of(v, queue, count):
+    """Takes so many messages, and returns whether each was flagged."""
+    flags = []
+
+    def enough():
+        flags.extend(method.redelivered for method, _, _ in iter(lambda: v.c.basic_get(queue, auto_ack=True), (None, None, None)))
+        return len(flags) >= count
+
+    wait_for(enough, 60)
+    return flags
+
+
+def flag_travels(v):
+    """Messages that have been consumed are restored into the first of two delay queues."""
+    v.declare("jobs")
+    v.declare("second", {"x-message-ttl": 500} | dying_to("jobs"))
+    v.declare("first", {"x-message-ttl": 20_000} | dying_to("second"))
+    v.put("first", names(10))
+    back_up(v)
+    need(len(v.take("jobs", count=10, within=60)) == 10, "staging: the letters did not come")
+    time.sleep(6)  # Counts may be 5 s old.
+    v.expect("the exit code of the restore, and the repeats' flags", [restore(v), flags_of(v, "jobs", 10)], [0, [True] * 10])
+
+
+def restore_keeps_keys(v):
+    """The policy that gave a queue its keys is left out, since the vhost has another queue. The operator sets it, and repeats the restore."""
+    policy = "PUT", "policies/{}/keyed", {"pattern": ".*", "apply-to": "queues", "definition": {"group-header": "key"}}
+    v.must(*policy)
+    v.declare("jobs")
+    v.put("jobs", names(5), headers=lambda _: {"key": "same"})
+    back_up(v)
+    v.wipe()
+    v.declare("other")
+    restore(v)
+    v.must(*policy)
+    code = restore(v)
+    hold(v.c, "jobs")
+    v.expect("the exit code of the repeat, and whether a second worker gets the same key", [code, bool(v.channel().basic_get("jobs")[0])], [0, False])
+
+
+@act("restored-routes", load=0.1)
+def restored_routes(s):
+    s.boot(3, 3)
+    play(s, restore_into, flag_travels, restore_keeps_keys)
+
+
 def prune_distrusts(v):
     """Something between the command and its bucket answers the listing of backups with an empty 200."""
     s, bucket = v.s, Bucket()

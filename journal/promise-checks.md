@@ -389,6 +389,25 @@ The 15 new planted violations are caught in its record. The older ones were not 
 Twelve commits changed the product while it ran. Fifteen acts that bear on them, among them `storm-mixed`, `unanswered`, `restores` and `migrate-out`, were then played on 87413eaa with seed 1201671385.
 They exercised 77 rows, and broke none.
 
+## The fixes after a7a97e49
+
+Rows P194 to P204 have 19 rules, in five new acts and two older ones. They are short scenes again, by a checker who wrote none of those fixes, and they too only guard against the return of known bugs.
+
+| commit | seeds | what the new rules did |
+|---|---|---|
+| a7a97e49 | 1840327770, 650028812, 191088531 | Each of them broke. |
+| 87235325 | 1706628915, 1758228719 | The 17 that were written by then held, but for the faults of the acts below. |
+| a8af6bea, with [one more fix](bugs/old-disk-forgets-an-unreported-move.md) | 258787715 | Each held. The five new planted violations are caught. |
+
+Two scenes were wrong at first. `unawaited-result` held on the old build too, because on three nodes the outage also stopped the job's ack. Its jobs now keep their majority.
+`refusal-charges` hung on both builds: a closed vhost blocks a publisher with confirms, and refuses only a commit. Its worker now commits, as the one that found the bug did.
+
+Twenty-eight older acts that the changed behaviour bears on were played unchanged on 87235325, with the seeds 494319282 and 283222686. They cover permissions, attempts, gets over HTTP, imports, restores, subscribers and `migrate`.
+None broke, and no rule was changed. No older act has a policymaker, or a retry loop in a full vhost.
+
+These kinds have no act yet: a vhost's loan, an island's exclusive queue beside its namesake, moves of queues with one copy, clocks that drift, `migrate --follow` beside a node that hangs,
+a dead subscriber's full queue, an ack of AMQP 1.0 behind a result that a full queue refuses, the order of restored retries, and headers that a library cannot read.
+
 ## The reproductions of the known bugs
 
 Each bug that was known before these fixes came with scenes: scripts, not kept in this repository, that stage it on real processes. An independent check played them once each on 8a24d8d,

@@ -9,5 +9,5 @@ func (q *Queue) waivesLimitFor(c *Command) bool {
 // livesOnlyForAwaited reports whether the queue would have ended by now, had its Awaited consumers been known to have left.
 func (q *Queue) livesOnlyForAwaited() bool {
 	hasExpired := q.settings.Expires > 0 && q.nowMillis >= q.expiresMillis()
-	return q.consumers.count == 0 && (q.settings.AutoDelete || hasExpired) && q.inUse()
+	return q.consumers.count == 0 && (q.settings.AutoDelete && !q.lateness.isRedeclared || hasExpired) && q.inUse()
 }

@@ -101,3 +101,14 @@ func TestASubscriberThatReturnsGetsWhatWasBroadcastBeyondItsLimit(t *testing.T) 
 		r.await("all four messages", func() bool { return l.got == 4 })
 	})
 }
+
+func TestASilentSubscribersQueueKeepsItsLimitOnceItIsDeclaredAgain(t *testing.T) {
+	b, _ := newRig(t, 1, 3).silentSubscriber(broker.QueueDeclare{AutoDelete: true})
+	again := broker.QueueDeclare{Name: "q", AutoDelete: true, Args: amqp.Table{"x-max-length": int64(1), "x-overflow": "reject-publish"}}
+	if _, err := b.declare(again); err != nil {
+		t.Fatal(err)
+	}
+	if b.broadcast(false); b.saved {
+		t.Error("a broadcast has passed the limit")
+	}
+}

@@ -68,3 +68,32 @@ func TestAQueueIsEmptyOnlyOnceItsDeliveriesHaveBeenWritten(t *testing.T) {
 		want(t, w.nodes[asker].sealIfEmpty(), "<nil>")
 	}
 }
+
+func TestAQueueIsNotEmptyUntilWhatAnEndedConsumerWasHandedHasBeenWritten(t *testing.T) {
+	for name, take := range map[string]func(*node) *consumer{
+		"get": func(n *node) *consumer {
+			c := new(consumer)
+			n.queue.Get(false, func(d *session.Delivery, _ int, _ error) { c.got = append(c.got, *d) })
+			return c
+		},
+		"cancelled": func(n *node) *consumer {
+			c := n.consume(session.ConsumeOptions{}, false)
+			n.w.await("a delivery", time.Second, c.has(1))
+			c.Cancel(nil)
+			return c
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, asker := range []int{3, 4} {
+				w, p := fourthWorld(t, queue.Settings{}), new(publisher)
+				p.send(w.nodes[5], 1, 0)
+				w.await("a confirm", time.Second, p.answered)
+				slow := take(w.nodes[3])
+				w.RunFor(time.Second)
+				want(t, w.nodes[asker].sealIfEmpty() == session.ErrNotEmpty, "true")
+				slow.got[0].Passed()
+				want(t, w.nodes[asker].sealIfEmpty(), "<nil>")
+			}
+		})
+	}
+}

@@ -32,6 +32,8 @@ type consumption struct {
 	lastConsumer uint64
 	unsettled    int
 	fences       uint64
+	// writing are the stopped consumers, Gets among them, whose deliveries may still wait for the socket.
+	writing roster.Roster[Consumer]
 	// backlogged says that the last Get left messages behind.
 	backlogged bool
 	// starvedUntil is a little after a consumer last lacked only credit: see window.
@@ -163,6 +165,7 @@ func (d Delivery) Passed() {
 	c := d.consumer
 	c.refund(int64(d.cost))
 	c.passedThrough = max(c.passedThrough, d.number)
+	c.reviewWriting()
 	if c.options.AutoAck {
 		d.Settle(queue.Ack)
 	}
@@ -183,11 +186,41 @@ func (s *session) hasUnwritten() bool {
 		return false
 	}
 	for c := range s.consumers.All {
-		if _, isHeld := c.unsettled[c.handedThrough]; isHeld && c.handedThrough > c.passedThrough {
+		if c.hasUnwritten() {
+			return true
+		}
+	}
+	for c := range s.writing.All {
+		if c.hasUnwritten() {
 			return true
 		}
 	}
 	return s.isGivingBack()
+}
+
+func (c *Consumer) mayHaveUnwritten() bool {
+	return len(c.unsettled) > 0 && c.handedThrough > c.passedThrough
+}
+
+func (c *Consumer) hasUnwritten() bool {
+	if !c.mayHaveUnwritten() {
+		return false
+	}
+	if _, holdsLast := c.unsettled[c.handedThrough]; holdsLast {
+		return true
+	}
+	for number := range c.unsettled {
+		if number > c.passedThrough {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Consumer) reviewWriting() {
+	if c.stopped && !c.mayHaveUnwritten() {
+		c.session.writing.Delete(c.id)
+	}
 }
 
 // Settle decides the message's fate. Stale or repeated calls do nothing.
@@ -242,6 +275,7 @@ func (d Delivery) forget() bool {
 		c.refund(c.chargedBytes)
 	}
 	c.session.unsettled--
+	c.reviewWriting()
 	c.reviewIsolation()
 	return true
 }
@@ -354,6 +388,7 @@ func (c *Consumer) Release(o queue.Outcome) {
 	c.noteReturned(math.MaxUint64)
 	s.unsettled -= len(c.unsettled)
 	c.unsettled, c.void = nil, 0
+	c.reviewWriting()
 	s.submit(pending{Command: c.farewell(queue.Release, s.client.understood(o)), lasting: true})
 }
 
@@ -379,6 +414,9 @@ func (c *Consumer) stop() bool {
 		return false
 	}
 	c.session.consumers.Delete(c.id)
+	if c.mayHaveUnwritten() {
+		c.session.writing.Put(c.id, c)
+	}
 	if c.stopped = true; c.answer != nil {
 		c.session.client.loop.Defer(func() { c.giveAnswer(nil) })
 	}

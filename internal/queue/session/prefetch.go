@@ -38,6 +38,7 @@ func (c *Consumer) Withhold(first Delivery) {
 	c.refund(chargedBytes)
 	c.options.Prefetch = queue.Paused
 	c.recall(first.number - 1)
+	c.reviewWriting()
 	c.reviewIsolation()
 }
 

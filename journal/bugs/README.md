@@ -35,6 +35,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [nested-returns-stay-in-memory](nested-returns-stay-in-memory.md) | Returned messages stayed in memory after hundreds of returns that were each ahead of the last |
 | [import-widens-a-binding-on-undefined](import-widens-a-binding-on-undefined.md) | A headers binding on the text `undefined` matches any value after a move from RabbitMQ |
 | [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
+| [abandoned-bind-undoes-an-unbind](abandoned-bind-undoes-an-unbind.md) | A bind or a declare whose connection has closed can undo a later unbind or delete |
 
 | fixed | |
 |---|---|
@@ -42,6 +43,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [declarers-scopes-cannot-be-mended](declarers-scopes-cannot-be-mended.md) | No change of scopes could free the letters of a queue that a token had declared |
 | [many-scopes-quarantine-allowed-messages](many-scopes-quarantine-allowed-messages.md) | A token with over 1 KiB of scopes had its allowed messages quarantined |
 | [quarantined-delayed-message-cannot-move-back](quarantined-delayed-message-cannot-move-back.md) | A delayed message in the quarantine could not be moved back |
+| [a-look-lets-if-empty-delete-a-full-queue](a-look-lets-if-empty-delete-a-full-queue.md) | A look at a queue over HTTP let `if-empty` delete it with all its messages |
+| [if-empty-drops-what-a-get-has-not-been-sent](if-empty-drops-what-a-get-has-not-been-sent.md) | A delete with `if-empty` destroyed the unsent messages of a get or a cancelled consumer |
+| [no-wait-bind-before-a-close-is-dropped](no-wait-bind-before-a-close-is-dropped.md) | With no fault, a bind or declare with `no-wait` was dropped if its client exited at once |
+| [redeclared-queue-ignores-its-limit](redeclared-queue-ignores-its-limit.md) | An auto-delete queue that was declared again ignored its `reject-publish` limit |
 | [small-windows-wait-for-each-other](small-windows-wait-for-each-other.md) | An AMQP 1.0 consumer whose window is smaller than a message can wait a minute behind others of its kind |
 | [retries-stall-a-full-vhost](retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
 | [old-disk-forgets-an-unreported-move](old-disk-forgets-an-unreported-move.md) | An old disk led a temporary queue that had moved away before the metadata heard of it |
@@ -54,7 +59,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [finalize-waits-on-an-old-cluster](finalize-waits-on-an-old-cluster.md) | `upgrade finalize` waited for a minute on a cluster of v0.4.0 with a node down |
 | [non-durable-queues-stop-before-finalize](non-durable-queues-stop-before-finalize.md) | Before an upgrade was finalized, non-durable queues stopped two minutes into an outage of the metadata |
 | [old-catalog-counts-against-a-full-disk](old-catalog-counts-against-a-full-disk.md) | One full disk of three refused every new queue at once, for a catalog that it already had |
-| [abandoned-bind-undoes-an-unbind](abandoned-bind-undoes-an-unbind.md) | A bind or a declare whose connection had closed undid a later unbind or delete |
 | [dead-consumer-deletes-a-redeclared-queue](dead-consumer-deletes-a-redeclared-queue.md) | A failed node's consumer deleted an auto-delete queue that had been declared and filled since |
 | [failed-subscriber-takes-a-redeclared-exchange](failed-subscriber-takes-a-redeclared-exchange.md) | An auto-delete queue that ended by a node's failure took along an exchange that had been declared since |
 | [if-empty-drops-undelivered-messages](if-empty-drops-undelivered-messages.md) | After a node's death, a delete with `if-empty` destroyed messages that no client had been sent |

@@ -58,9 +58,11 @@ type call struct {
 	turn               fair.Holder // its place in calls.sent
 	// refusal is why the last attempt was certainly not applied.
 	refusal *meta.Error
-	// wanted, unless it is nil, is asked before each attempt. Its error ends the call.
+	// wanted, unless it is nil, is asked before each attempt. Its error ends the call, but meta.ErrUnwatched only from overdueAt.
 	wanted func() error
-	done   func(body []byte, err error)
+	// overdueAt is when the first attempt should have had its answer.
+	overdueAt time.Duration
+	done      func(body []byte, err error)
 }
 
 // ask sends a request until it is answered or has expired, which takes at least timeout.
@@ -120,11 +122,16 @@ func (c *Client) enlist(k *call) {
 }
 
 func (c *Client) sendCall(k *call) {
-	if !c.subscribed() || k.turn.Waiting() {
+	if k.turn.Waiting() {
+		return
+	}
+	now := c.loop.Now()
+	dueAt := now + c.mesh.WideStrain().Stretch(resendPeriod) + c.mesh.Slack(c.leader)
+	if k.overdueAt = cmp.Or(k.overdueAt, dueAt); !c.subscribed() {
 		return
 	}
 	if k.wanted != nil {
-		if err := k.wanted(); err != nil {
+		if err := k.wanted(); err != nil && (err != meta.ErrUnwatched || now >= k.overdueAt) {
 			c.pending.Delete(k.request.ID)
 			k.done(nil, err)
 			return
@@ -136,7 +143,7 @@ func (c *Client) sendCall(k *call) {
 	for c.floor < k.request.ID && c.pending.Get(c.floor) == nil {
 		c.floor++
 	}
-	k.request.Floor, k.resendAt = c.floor, c.loop.Now()+c.mesh.WideStrain().Stretch(resendPeriod)+c.mesh.Slack(c.leader)
+	k.request.Floor, k.resendAt = c.floor, dueAt
 	msg := protocol.ToController{Request: &k.request}
 	if c.pending.Len() <= promptCallsMax {
 		c.send(c.leader, msg)

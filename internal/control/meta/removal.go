@@ -54,6 +54,20 @@ const removalTriesMax = 1000
 // ErrWithdrawn ends a command whose client has gone.
 var ErrWithdrawn = Errorf(Unavailable, "the request was withdrawn")
 
+// ErrUnwatched is ErrWithdrawn for a command that goes on unless a fault has held it up. Its client may never have meant to wait.
+var ErrUnwatched = Errorf(Unavailable, "the request was held up, and its client has gone")
+
+// WithoutClient returns what becomes of a command once its client has gone. It is nil for one that can undo nothing, however late.
+func WithoutClient(cmd Command) error {
+	switch _, isRemoval := cmd.(removal); {
+	case isRemoval, len(Subjects(cmd)) > 0:
+		return ErrWithdrawn
+	case len(Adds(cmd)) > 0:
+		return ErrUnwatched
+	}
+	return nil
+}
+
 // DoWhile has do apply a command. If that is a removal, it spares whatever is declared or bound once wanted has reported false.
 func DoWhile(do func(Command, func(Result, error)), cmd Command, wanted func() bool, done func(Result, error)) {
 	r, isRemoval := cmd.(removal)

@@ -276,11 +276,11 @@ func (ch *Channel) command(cmd meta.Command, done func(*amqp.Error)) {
 	ch.b.doWhile(cmd, ch.isOpen, func(_ meta.Result, err error) { done(fromMetadata(err)) })
 }
 
-// doWhile applies a client's command. It is not sent, or sent again, once wanted reports false.
+// doWhile applies a client's command. Once wanted reports false, meta.WithoutClient says whether it is still sent.
 func (b *Broker) doWhile(cmd meta.Command, wanted func() bool, done func(meta.Result, error)) {
 	check := func() error {
 		if !wanted() {
-			return meta.ErrWithdrawn
+			return meta.WithoutClient(cmd)
 		}
 		return nil
 	}

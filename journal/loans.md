@@ -56,3 +56,13 @@ A loop's records can be many times its vhost's limit, and [no order of the lette
 At first the letters counted for a quarter of the limit, and stopped counting at once. Three guards of the limit then failed by 1 to 7%, in scenes that had never stalled.
 With half of the limit and a wait of 10 s, only a long chain of delays borrows without needing to.
 On real nodes, a chain of eight delays that nobody consumed then stored over five times its limit. So the loan also needs somebody who could repay it: a consumer in the vhost, or a client that has given that letter up.
+
+That was no bound, since one idle consumer met it: [a vhost passed its limit many times over](bugs/loan-passes-a-vhosts-limit.md). So the loan is now a multiple of the limit too.
+
+| bound | result |
+|---|---|
+| The limit once, for every letter | Not built. The loop of 20,000 small jobs under 1 MiB needs over six times that. |
+| 1 KiB for each message | Not built. An empty message takes 13 bytes, so that is eighty times the limit. |
+| **The limit once, and eight times for letters that a client gave up, up to 256 MiB** | Chosen. A large limit is passed by little, and a small one by few bytes. |
+
+A loop that needs more [waits](bugs/late-retry-loop-outgrows-its-loan.md). With this bound it is safe to lend to a letter with several targets that have a dead-letter exchange, as long as only one has a TTL.

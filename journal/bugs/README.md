@@ -8,6 +8,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [ack-crosses-its-results-rejection](ack-crosses-its-results-rejection.md) | An AMQP 1.0 worker that does not wait for outcomes can lose a job with its result |
 | [large-commit-loses-a-deleted-sources-result](large-commit-loses-a-deleted-sources-result.md) | A very large commit whose source was deleted and whose target is full loses both job and result |
 | [wrong-clocks-end-a-ttl-early](wrong-clocks-end-a-ttl-early.md) | A TTL can end early if all of a queue's machines reboot with wrong clocks |
+| [late-retry-loop-outgrows-its-loan](late-retry-loop-outgrows-its-loan.md) | A retry loop that is set up after its backlog stops if its records outgrow the vhost's loan |
+| [ack-crosses-its-results-rejection](ack-crosses-its-results-rejection.md) | A full target loses the jobs of an AMQP 1.0 worker that does not wait for outcomes |
 | [unseen-refusals-use-up-attempts](unseen-refusals-use-up-attempts.md) | A worker that crashes because its results are refused can still use up its jobs' attempts |
 | [delete-hides-that-a-job-went-back](delete-hides-that-a-job-went-back.md) | A job can leave two results if its queue is deleted while a worker's node is cut off |
 | [hopeless-batch-blocks-its-queue](hopeless-batch-blocks-its-queue.md) | A transaction that can never fit its target comes again for ever |
@@ -52,6 +54,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [old-disk-forgets-an-unreported-move](old-disk-forgets-an-unreported-move.md) | An old disk led a temporary queue that had moved away before the metadata heard of it |
 | [old-disk-founds-a-queue-again](old-disk-founds-a-queue-again.md) | An old disk founded a queue again while that queue was moving back to it |
 | [old-disk-replaces-a-moving-temporary-queue](old-disk-replaces-a-moving-temporary-queue.md) | A node on an old disk replaced a queue with one copy, which was to move back to it, by an empty one |
+| [audits-dead-letter-exchange-stops-retries](audits-dead-letter-exchange-stops-retries.md) | In a full vhost, a retry loop stopped if its audit queue had a dead-letter exchange |
+| [loan-passes-a-vhosts-limit](loan-passes-a-vhosts-limit.md) | With one consumer, a vhost's dead letters passed its `max-stored-bytes` many times over |
 | [dead-subscriber-nacks-a-broadcast](dead-subscriber-nacks-a-broadcast.md) | A dead subscriber's full `reject-publish` queue nacks a broadcast for up to five minutes |
 | [deleted-reply-queue-doubles-results](deleted-reply-queue-doubles-results.md) | An ack for a deleted reply queue made a live job's commit store in part |
 | [restores-advice-lets-messages-expire](restores-advice-lets-messages-expire.md) | A restore keeps TTLs for a route that never comes back |

@@ -21,7 +21,7 @@ Those are letters that are mostly body, and those that other nodes sent in the l
 Letters that have waited for 10 s count for at most half of the limit against a letter that does not multiply. [The rest is a loan from the disk](../loans.md#a-vhosts-loan).
 A letter for one queue that only raises the count of a record never waits. Records no longer count as growth against workers' results, and `vhost_full` says when consuming cannot help.
 
-Letters still wait, by design, if the loop multiplies them, if other queues hold over one and a half times the limit for consumers, or if the loan would exceed a quarter of the disk's free space.
+Letters still wait, by design, if the loop multiplies them, if other queues hold over one and a half times the limit for consumers, or if the disk cannot afford the loan. A loop whose records [outgrow the loan](late-retry-loop-outgrows-its-loan.md) still stops.
 
 ## What was tried before
 

@@ -55,27 +55,35 @@ func onlyMoves(m *deadletter.Message, targets int) bool {
 
 // Letters that wait cannot be consumed. If they counted in full against each other, a backlog whose records outgrow the limit
 // would stop for good. So a letter that does not multiply is judged by what consumers can free, and the rest is a loan from the disk.
-// The vhost then holds no more messages that may die than before, and each of those grows only by its records.
+// A client chooses how many records there are, and how large, so the loan is bounded by the limit too.
 const (
 	// The letters that wait still count for up to this part of the limit.
 	waitingShare = 2
 	// A vhost may borrow this part of what the node's disk has free.
 	loanShare = 4
+	// It may borrow its limit once more. The records of jobs that clients reject are many times a small
+	// limit, so for those it may borrow retryLoanFactor times that, up to retryLoanBytesMax.
+	retryLoanFactor   = 8
+	retryLoanBytesMax = 256 << 20
 	// Letters count as waiting only after so many censusPeriods. Those of a chain get room by themselves.
 	waitingPeriods = 10
 )
 
-func (b *Broker) loanBytesMax() int64 {
+func (b *Broker) loanBytesMax(limitBytes int64, isForRetries bool) int64 {
 	if b.opts.FreeDiskBytes == nil {
 		return 0
 	}
-	return b.opts.FreeDiskBytes() / loanShare
+	bytes := limitBytes
+	if isForRetries {
+		bytes = max(bytes, retryLoanFactor*min(limitBytes, retryLoanBytesMax/retryLoanFactor))
+	}
+	return min(bytes, b.opts.FreeDiskBytes()/loanShare)
 }
 
 // loanBytes is how much of what the vhost stores does not count against a letter with these targets.
 func (s *survey) loanBytes(m *deadletter.Message, targets []deadletter.Target) int64 {
 	t := s.tenant()
-	bytes := min(slices.Min(t.letterBytes[:])-t.limitBytes/waitingShare, s.b.loanBytesMax())
+	bytes := min(slices.Min(t.letterBytes[:])-t.limitBytes/waitingShare, s.b.loanBytesMax(t.limitBytes, m.WasGivenUp))
 	switch {
 	case bytes <= 0 || m.FreedBytes == 0:
 		return 0
@@ -83,16 +91,16 @@ func (s *survey) loanBytes(m *deadletter.Message, targets []deadletter.Target) i
 		return 0
 	case len(targets) <= 1:
 		return bytes
-	case s.countMortal(targets) > 1:
+	case s.countExpiring(targets) > 1:
 		return 0
 	}
 	return max(bytes-laterDeathBytes(m, t.limitBytes), 0) // Copies get the loan or the room of later deaths, and not both.
 }
 
-// countMortal counts the targets in which a letter may die again.
-func (s *survey) countMortal(targets []deadletter.Target) (count int) {
+// countExpiring counts the targets that pass a letter on again by themselves.
+func (s *survey) countExpiring(targets []deadletter.Target) (count int) {
 	for _, t := range targets {
-		if q := s.record(t.Name); q == nil || q.Settings.DeadLetter {
+		if q := s.record(t.Name); q == nil || q.Settings.DeadLetter && q.Settings.MessageTTLMillis.Set {
 			count++
 		}
 	}

@@ -2,12 +2,14 @@ package broker
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/test/known"
 )
 
 const storedMax = 100_000
@@ -154,11 +156,13 @@ func TestRetriesThatFanOutGetThroughAVHostThatTheyFill(t *testing.T) {
 const backlogLimit, backlogCount = 1 << 20, 20_000
 
 // newBacklogRig nearly fills a vhost with small messages in "work", which has no dead-letter exchange yet. So no room is kept for their deaths.
-func newBacklogRig(t *testing.T) (*rig, *app) {
+func newBacklogRig(t *testing.T) (*rig, *app) { return newBacklogRigWith(t, nil) }
+
+func newBacklogRigWith(t *testing.T, args amqp.Table) (*rig, *app) {
 	r := newRig(t)
 	r.apply(meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: backlogLimit}})
 	producer := r.connect(1)
-	producer.durable("work", nil)
+	producer.durable("work", args)
 	for i := range backlogCount {
 		producer.send("", "work", fmt.Sprint(i))
 	}
@@ -263,10 +267,15 @@ func TestARetryLoopThatTheDiskCannotAffordGoesOnOnceTheLimitIsRaised(t *testing.
 }
 
 func TestARetryLoopThatAlsoFeedsAnAuditGetsThroughAFullVHost(t *testing.T) {
+	t.Run("a plain audit", func(t *testing.T) { passAnAuditedLoop(t, nil) })
+	t.Run("one with a dead-letter exchange", func(t *testing.T) { passAnAuditedLoop(t, deadLetterTo("dead", 0)) })
+}
+
+func passAnAuditedLoop(t *testing.T, auditArgs amqp.Table) {
 	r, worker := newBacklogRig(t)
 	auditor := r.connect(1)
 	worker.durable("retry", deadLetterTo("work", 1000))
-	worker.durable("audit", nil)
+	worker.durable("audit", auditArgs)
 	for _, name := range []string{"retry", "audit"} {
 		worker.ok(worker.bind(Binding{Source: "amq.fanout", Destination: name}))
 	}
@@ -351,5 +360,46 @@ func TestAChainThatNobodyConsumesBorrowsNothing(t *testing.T) {
 	r.world.RunFor(2 * time.Minute)
 	if stored := r.storedBytes(); stored > (letterRoomFactor+1)*4*backlogLimit {
 		t.Errorf("the vhost stores %d bytes", stored)
+	}
+}
+
+// declareLongChain makes queues that pass each message on at once, with a large record. It returns the name of the first.
+func (a *app) declareLongChain() string {
+	const hops = 8
+	name := func(i int) string { return fmt.Sprintf("%0255d", i) }
+	for i := range hops {
+		a.durable(name(i), deadLetterTo(name(i+1), 1))
+	}
+	a.durable(name(hops), deadLetterTo("work", 1))
+	return name(0)
+}
+
+func TestAnIdleConsumerLetsAVHostBorrowOnlyItsLimit(t *testing.T) {
+	r, a := newBacklogRigWith(t, amqp.Table{"x-message-ttl": 30_000})
+	a.durable("idle", nil)
+	a.ok(a.consume(Consume{Queue: "idle"}))
+	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": a.declareLongChain()})
+	for range 300 {
+		if r.world.RunFor(time.Second); r.storedBytes() > 4*backlogLimit {
+			t.Fatalf("the vhost stores %d bytes", r.storedBytes())
+		}
+	}
+}
+
+func TestRejectedLettersBorrowABoundedMultipleOfTheLimit(t *testing.T) {
+	r, worker := newBacklogRig(t)
+	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": worker.declareLongChain()})
+	end := r.world.Now() + 10*time.Minute
+	r.rejectEach(worker, 100, 11*backlogLimit, func(int) bool { return r.world.Now() > end })
+}
+
+func TestABacklogWhoseRecordsOutgrowItsLoanGetsThroughARetryLoop(t *testing.T) {
+	known.Bug(t, "late-retry-loop-outgrows-its-loan", "messages were finished")
+	r, worker := newBacklogRig(t)
+	retry := strings.Repeat("r", 255)
+	worker.durable(retry, deadLetterTo("work", 1000))
+	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": retry})
+	if acked := r.rejectEach(worker, 2, math.MaxInt64, func(acked int) bool { return acked == backlogCount }); acked < backlogCount {
+		t.Errorf("%d of %d messages were finished", acked, backlogCount)
 	}
 }

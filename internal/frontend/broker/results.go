@@ -51,7 +51,7 @@ func (t *tenant) isSteady() bool {
 // reviewAdvance follows each census.
 func (ts *tenants) reviewAdvance(t *tenant) {
 	if stored := t.others.Stored.Bytes; !t.hasAdvance() && stored < t.advance.renewsBelow {
-		t.advance = advance{renewsBelow: stored, recordBytes: min(t.others.Stored.MortalMessages*meta.MortalBytesMin, ts.b.loanBytesMax())}
+		t.advance = advance{renewsBelow: stored, recordBytes: min(t.others.Stored.MortalMessages*meta.MortalBytesMin, ts.b.loanBytesMax(t.limitBytes, true))}
 	} else if !t.hasAdvance() && t.isSteady() {
 		t.advance.usedBytes = 0
 	}

@@ -56,4 +56,4 @@ With 800 queues we first saw up to 329 MiB, and blocked publishers. We had guess
 - A head kept the room of the messages that had left it. A load or a stow now frees that.
 - [After a restart, the copies had no vhost.](bugs/restored-copies-have-no-vhost.md)
 
-That case still passes the limit while its 320,000 deliveries are unacknowledged. By the heap's profile each takes about 300 bytes, in the gateway and the copy together, and *receiving* counts 128.
+That case still passed the limit while its 320,000 deliveries were unacknowledged, [for further reasons](bugs/unacked-deliveries-are-undercounted.md).

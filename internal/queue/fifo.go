@@ -131,6 +131,15 @@ func (f *fifo) trim() {
 	}
 }
 
+// shrink frees the room that a few messages keep of the chunks that they once shared with many.
+func (f *fifo) shrink() {
+	if f.len == 0 || f.len > chunkMessages/2 || len(f.chunks) == 1 && cap(f.chunks[0].messages) <= 2*f.len {
+		return
+	}
+	messages := slices.AppendSeq(make([]Message, 0, f.len), f.all)
+	*f = fifo{chunks: []chunk{{messages: messages}}, len: f.len}
+}
+
 // freeze returns a fifo that later changes leave alone, and that may be changed itself. It can share the
 // chunks, since only one that is reused has a place written twice.
 func (f *fifo) freeze() fifo {

@@ -330,6 +330,7 @@ func (q *Queue) spill(id LineID, below uint64) {
 			q.Spilled(page)
 		}
 	}
+	l.tail.shrink()
 	q.countOthers()
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/raft/cold"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // pagedQueue is a queue with a log, and with cold files that are written at once.
@@ -325,5 +326,36 @@ func TestAClaimSaysWhichLettersWaitEvenWhileMoreAreDying(t *testing.T) {
 	q.replan(&Op{Kind: Bury, Revision: q.dead.outbox.Version, First: 24})
 	if r := q.command(Command{Verb: Claim}, 1); r.Code != Shedding || r.Buried != 24 || r.Messages != pageMessages-24 || r.Consumers != 2*pageMessages {
 		t.Errorf("it says %+v", r)
+	}
+}
+
+func TestTheRestOfASpilledTailTakesLittleMemory(t *testing.T) {
+	const rest = 100
+	for _, count := range []int{chunkMessages, chunkMessages + rest/2, chunkMessages + 2*rest} {
+		q := newPagedQueue(t)
+		q.command(Command{Verb: Publish, Data: []byte("m")}, count)
+		before := q.describe()
+		q.apply(0, Op{Kind: Spill, Line: FreshLine, First: uint64(count - rest)})
+		places := 0
+		for _, c := range q.fresh.tail.chunks {
+			places += cap(c.messages)
+		}
+		if q.fresh.tail.len != rest || places > 2*rest || q.describe() != before {
+			t.Errorf("of %d messages, %d are left in %d places", count, q.fresh.tail.len, places)
+		}
+	}
+}
+
+func TestACopyCountsItsRecordsOfDeliveries(t *testing.T) {
+	known.Bug(t, "copies-records-of-deliveries-have-no-account", "deliveries count for nothing")
+	const count = 2000
+	q := newPagedQueue(t)
+	q.command(Command{Verb: Publish, Data: []byte("m")}, count)
+	q.command(Command{Verb: Get}, count)
+	if q.Stats().Unacked != count {
+		t.Fatalf("the queue has %+v", q.Stats())
+	}
+	if q.WaitingMemoryBytes()+q.FurtherMemoryBytes() == 0 {
+		t.Errorf("%d deliveries count for nothing", count)
 	}
 }

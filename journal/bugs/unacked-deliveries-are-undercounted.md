@@ -1,6 +1,6 @@
 # Many unacknowledged deliveries take a node past its memory limit
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -8,12 +8,33 @@ We had workers hold 400 messages from each of 800 keyed backlogs, under a limit 
 
 ## Cause
 
-By the heap's profile, a delivery takes about 300 bytes in the gateway and the copy together. The account *receiving* counts 128, and it still let all 320,000 through.
-In a profile of 256 MB, those records take 96. The heads of the 800 queues take 74, and their keys and parked messages 46, although the account *waiting* has only 16 MiB.
+There were several. A profile of the live heap had 228 MiB:
+
+| MiB | what | its bound |
+|---|---|---|
+| 70 | the records of deliveries, 230 bytes each | *receiving*, which counted 128 |
+| 39 | parked messages | *waiting* |
+| 38 | tails. A spill left a few messages in a chunk for 1,024 | none |
+| 34 | heads | about a page for each queue |
+| 23 | the keys of the deliveries | none but the number of deliveries |
 
 ## Fix
 
-A higher charge was tried, and taken back. Each figure is one run of that scene.
+A spill frees the room that the rest of the tail does not need. *Receiving* counts 240 bytes for a delivery, and twice that with a key. Each figure is one run.
+
+| nodes | keys | charge | deliveries held | peak |
+|---|---|---|---|---|
+| 1 | 400 | 128, before the fix | 320,000 | 291 MiB |
+| 1 | 400 | 224 | 199,856 | 226 MiB |
+| 3 | 400 | 224 | 316,736 | 243 MiB |
+| 3 | 700 | 240 | 534,704 | 291 MiB |
+| 3 | 700 | **480** | 278,784 | 234 MiB |
+
+The fourth row is why a key is charged: every copy has it. [A copy's own node still counts nothing.](copies-records-of-deliveries-have-no-account.md)
+
+## What was tried before
+
+A higher charge alone was tried, and taken back. Each figure is one run of that scene.
 
 | charge | deliveries held | peak | one consumer can hold |
 |---|---|---|---|
@@ -26,4 +47,8 @@ A second account that bounds only their number was written too. By reading, one 
 
 ## Test
 
-`broker`: `TestAnUnackedDeliveryTakesNoMoreThanItsAccountCounts`, which is expected to fail. It shows the count, and not the peak.
+`broker`: `TestAnUnackedDeliveryTakesNoMoreThanItsAccountCounts`. `queue`: `TestTheRestOfASpilledTailTakesLittleMemory`. `queuehost`: `TestADeliveryIsChargedForItsKeyUntilItIsSettled`.
+
+## Cost
+
+A node's consumers can hold about half as many unacknowledged deliveries before they are paused, and a quarter as many with keys. Under a limit of 256 MiB that is 93,000 or 46,000 from one queue. A spill copies up to 512 more records.

@@ -5,13 +5,12 @@ import (
 	"unsafe"
 
 	"github.com/drover-mq/drover/internal/queue"
-	"github.com/drover-mq/drover/test/known"
+	"github.com/drover-mq/drover/internal/queue/session"
 )
 
 func TestAnUnackedDeliveryTakesNoMoreThanItsAccountCounts(t *testing.T) {
-	known.Bug(t, "unacked-deliveries-are-undercounted", "an unacknowledged delivery takes")
-	const countedBytes = 128 // see docs/limits.md
-	if bytes := unsafe.Sizeof(entry{}) + unsafe.Sizeof(queue.Delivery{}); bytes > countedBytes {
-		t.Errorf("an unacknowledged delivery takes %d bytes in the two ledgers alone", bytes)
+	const mappedBytes = 40 // in the session's map, just after that has grown
+	if bytes := unsafe.Sizeof(entry{}) + unsafe.Sizeof(queue.Delivery{}) + mappedBytes; bytes > session.UnsettledBytes {
+		t.Errorf("an unacknowledged delivery takes %d bytes", bytes)
 	}
 }

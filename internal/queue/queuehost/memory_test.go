@@ -211,3 +211,26 @@ func TestOneVHostCannotUseUpAnothersShareOfAnAccount(t *testing.T) {
 		t.Errorf("%+v is left", a)
 	}
 }
+
+func TestADeliveryIsChargedForItsKeyUntilItIsSettled(t *testing.T) {
+	const count = 1000
+	w, _ := shortOfMemory(t, queue.Settings{Work: queue.WorkOf(queue.WorkRules{KeyIsRoutingKey: true})}, count, count)
+	charged := func() (bytes int64) {
+		w.RunFor(3 * time.Second)
+		for _, n := range w.nodes {
+			bytes += n.client.Stats().ReceivingBytes
+		}
+		return bytes
+	}
+	c := w.hold(count)
+	for _, d := range c.got {
+		d.Passed()
+	}
+	held := charged()
+	for _, d := range c.got {
+		d.Settle(queue.Ack)
+	}
+	if left := charged(); held != 2*count*session.UnsettledBytes || left != 0 {
+		t.Errorf("%d bytes were charged, and %d are left", held, left)
+	}
+}

@@ -106,7 +106,7 @@ type Consumer struct {
 	// void counts those of unsettled that the queue has taken back.
 	void int
 
-	unsettled     map[uint64]uint64 // the cost of each, by number
+	unsettled     map[uint64]uint64 // the charge of each before it is passed, by number
 	ignoreThrough uint64            // the last delivery that Withhold has undone
 	recalls       uint64            // counts the commands that undo deliveries
 	handedThrough uint64            // the last delivery that was handed on
@@ -270,7 +270,7 @@ func (d Delivery) forget() bool {
 	if len(c.unsettled) == before {
 		return false
 	}
-	c.refund(unsettledBytes)
+	c.refund(recordBytes(d.hasKey))
 	if c.got != nil { // Nobody releases a Get, and it may never be passed.
 		c.refund(c.chargedBytes)
 	}
@@ -563,7 +563,7 @@ func (c *Consumer) deliver(in *protocol.Delivery) {
 	if c.unsettled == nil {
 		c.unsettled = make(map[uint64]uint64)
 	}
-	c.unsettled[s.voided+in.Number] = queue.Cost(len(in.Payload))
+	c.unsettled[s.voided+in.Number] = queue.Cost(len(in.Payload)) + uint64(recordBytes(in.HasKey))
 	s.unsettled++
 	c.handedThrough = s.voided + in.Number
 	c.hurryIfShort()
@@ -571,7 +571,7 @@ func (c *Consumer) deliver(in *protocol.Delivery) {
 		Payload: in.Payload, Redelivered: in.Redelivered, Counting: in.Counting, hasKey: in.HasKey, ContinuesRun: in.ContinuesRun, Attempts: int(in.Attempts),
 		consumer: c, number: s.voided + in.Number, cost: queue.Cost(len(in.Payload)), serial: in.Serial,
 	}
-	if c.charge(int64(d.cost) + unsettledBytes); in.IsSuspect {
+	if c.charge(int64(d.cost) + recordBytes(d.hasKey)); in.IsSuspect {
 		c.isolate(d)
 	}
 	if c.got == nil {

@@ -24,8 +24,8 @@ const (
 	// WideQueues is how many queues a message must go to before each copy pays for the entry that it causes.
 	// An entry costs the loops far more than its bytes say, so only about so many are then on their way at once.
 	WideQueues = 1024
-	// unsettledBytes is what the records of one unsettled delivery take on this node.
-	unsettledBytes = 128
+	// UnsettledBytes is what the records of one unsettled delivery take: in its channel, in its session and in a copy of its queue.
+	UnsettledBytes = 240
 	// lightBytes is what a session may hold without waiting behind heavier ones.
 	lightBytes = 256 << 10
 	// A session that had to wait is granted at least this much, so that it still sends and
@@ -33,6 +33,14 @@ const (
 	sendingGrantBytes   = 64 << 10
 	receivingGrantBytes = 1 << 20
 )
+
+// recordBytes is the charge for an unsettled delivery. Its key takes about as much again, in three copies together.
+func recordBytes(hasKey bool) int64 {
+	if hasKey {
+		return 2 * UnsettledBytes
+	}
+	return UnsettledBytes
+}
 
 // Limits bound what all of a client's sessions hold together. Zero means a default.
 type Limits struct {

@@ -25,14 +25,14 @@ func (c *Consumer) SetPrefetch(count int, done func()) (sent bool) {
 // consumer. They go back to their places, and the consumer is paused.
 func (c *Consumer) Withhold(first Delivery) {
 	var chargedBytes int64
-	for number, cost := range c.unsettled {
+	for number, charge := range c.unsettled {
 		if number >= first.number {
 			delete(c.unsettled, number)
 			c.session.unsettled--
 			if number <= c.session.voidThrough && c.void > 0 {
 				c.void--
 			}
-			chargedBytes += int64(cost) + unsettledBytes
+			chargedBytes += int64(charge)
 		}
 	}
 	c.refund(chargedBytes)

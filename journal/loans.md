@@ -40,7 +40,7 @@ Copying also mended only the sample. We simulated disks of 256 MiB with five siz
 | That, only once the alarm is on, with messages waiting for the spills that are not paused | 10. Messages took the room in the second for which a spill pauses |
 | **Spill past the alarm, with messages waiting for every spill that fits** | 13, and it needs no copying |
 
-The two that still stop republish jobs of 3 MB with a prefetch of 50, which is two thirds of the disk. No spill was waiting there. By reading, the worker holds those messages, and a message that is held stays in the log.
+[The two that still stop](bugs/large-held-jobs-stall-full-disks.md) republish jobs of 3 MB with a prefetch of 50, which is two thirds of the disk. No spill was waiting there. By reading, the worker holds those messages, and a message that is held stays in the log.
 
 ## A vhost's loan
 

@@ -20,6 +20,10 @@ import (
 func (g *guest) retryEach(count int, through string) { g.retryEachOf(heavyBytes, count, through) }
 
 func (g *guest) retryEachOf(bytes, count int, through string) {
+	g.retryEachIn("work", 10, bytes, count, through)
+}
+
+func (g *guest) retryEachIn(name string, prefetch int, bytes, count int, through string) {
 	k := g.connectTo(g.vhost, g.nodes[2])
 	k.onCancel, k.onPublished = func() {}, func(uint64, bool) {}
 	k.onDelivery = func(d broker.Delivery) {
@@ -40,8 +44,8 @@ func (g *guest) retryEachOf(bytes, count int, through string) {
 		})
 	}
 	k.send(func(ch *broker.Channel) {
-		ch.Qos(10, 0, false, func(err *amqp.Error) { k.ok(err) })
-		ch.Consume(broker.Consume{Queue: "work"}, func(_ string, err *amqp.Error) { k.ok(err) })
+		ch.Qos(prefetch, 0, false, func(err *amqp.Error) { k.ok(err) })
+		ch.Consume(broker.Consume{Queue: name}, func(_ string, err *amqp.Error) { k.ok(err) })
 	})
 }
 
@@ -244,4 +248,90 @@ func TestABacklogThatFillsTheDisksGoesRoundWhateverTheSizeOfItsMessages(t *testi
 			}
 		})
 	}
+}
+
+// stageOnEmptyDisks leaves it to the script to fill them.
+func stageOnEmptyDisks(t *testing.T, diskBytes int64, segmentBytes int, script func(scene)) {
+	t.Parallel()
+	c := newCluster(0, nil)
+	err := c.play(func() {
+		c.found(shape{
+			nodes: 3, racks: 3, netDelay: 500 * time.Microsecond, diskDelay: time.Millisecond,
+			diskBytes: []int64{diskBytes}, otherPart: 0.3, config: core.Config{SegmentBytes: segmentBytes},
+		})
+		script(scene{cluster: c})
+		c.settle()
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// fillDisks publishes to some queues in turn until an alarm is on.
+func (g *guest) fillDisks(bytes int, names ...string) (count int) {
+	for ; !slices.ContainsFunc(g.nodes, (*node).DiskFull); count++ {
+		m := amqp.NewMessage("", names[count%len(names)], nil, make([]byte, bytes))
+		g.connection.send(func(ch *broker.Channel) { ch.Publish(m, false, 0) })
+		g.pass(time.Duration(bytes) * 100)
+	}
+	g.pass(10 * time.Second)
+	return count
+}
+
+// Each letter that has gone round stays in "work" until "audit" has it too, which needs room.
+func TestRetriesLeaveRoomForAnAuditThatLagsOnFullDisks(t *testing.T) {
+	stageNearTheAlarm(t, func(s scene) {
+		const count, freeBytes = 8 << 20 / heavyBytes, 8 << 20
+		owner, back := s.newGuest("owner"), toQueue("work")
+		back["x-message-ttl"] = 100
+		owner.declare("work", amqp.Table{"x-dead-letter-exchange": "amq.fanout"}, false)
+		owner.declare("retry", back, true)
+		owner.declare("audit", nil, true)
+		owner.publish("work", count*heavyBytes)
+		s.pass(10 * time.Second)
+		for _, n := range s.nodes {
+			defer s.occupy(n, freeBytes)()
+		}
+		s.pass(5 * time.Second)
+
+		owner.retryEach(2*count, "")
+		s.pass(time.Minute)
+		left, _, _ := s.nodes[0].disk.Space()
+		s.expect(left > freeBytes/4, "the retries have left %d bytes", left)
+		owner.consume("audit", 0)
+		s.await("every job and every copy is acked", 10*time.Minute, func() bool { return owner.consumed == 3*count })
+		owner.leave()
+	})
+}
+
+func TestADiskAtTheEdgeOfItsAlarmIsNotHandedLeadersAtEachFlip(t *testing.T) {
+	stageOnSmallDisks(t, 3, func(s scene) {
+		edgy := s.leader(s.group)
+		for range 10 {
+			undo := s.occupy(edgy, 0)
+			s.await("another node leads", 10*time.Second, func() bool { return edgy.DiskFull() && s.leader(s.group) != edgy })
+			s.pass(time.Second)
+			undo()
+			s.await("the alarm ends", 10*time.Second, func() bool { return !edgy.DiskFull() })
+			s.pass(time.Second)
+			s.expect(s.leader(s.group) != edgy, "it leads again a second after its alarm")
+		}
+		s.await("it leads again", time.Minute, func() bool { return s.leader(s.group) == edgy })
+	})
+}
+
+func TestAWorkerThatHoldsVeryLargeJobsPublishesThemAgainOnFullDisks(t *testing.T) {
+	known.Bug(t, "large-held-jobs-stall-full-disks", "every message is acked")
+	stageOnEmptyDisks(t, 256<<20, 4<<20, func(s scene) {
+		const bytes = 3_000_000
+		owner := s.newGuest("owner")
+		owner.declare("work", nil, false)
+		back := toQueue("work")
+		back["x-message-ttl"] = 1000
+		owner.declare("retry", back, false)
+		count := owner.fillDisks(bytes, "work")
+		owner.retryEachIn("work", 50, bytes, 2*count, "retry")
+		s.await("every message is acked", 10*time.Minute, func() bool { return owner.consumed == count })
+		owner.leave()
+	})
 }

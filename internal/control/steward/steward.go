@@ -434,7 +434,7 @@ func (s *Steward) clusterChanged(c *meta.Cluster) {
 		s.reviewWith(slices.Concat(resting(before), resting(c), []ident.Node{before.Spared(), c.Spared()})...)
 	}
 	for _, n := range cmp.Or(before, new(meta.Cluster)).Nodes {
-		if n.Sick {
+		if n.Sick || n.Full {
 			s.peerChanged(n.ID, peer.Up) // Its own word that it is well comes later than the metadata's.
 		}
 	}

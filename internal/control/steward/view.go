@@ -90,7 +90,9 @@ func (s *Steward) mayLead(n ident.Node) bool {
 	// A node that has been up for as long as this one has is not on probation. Nor is any
 	// when this one is stopping, since an election would make it the leader anyway.
 	since, self := s.mesh.Since(n), s.mesh.Self()
-	isProven := since >= probation || since >= s.mesh.Since(self) || s.mesh.Resting(self)
+	// A disk at the edge of its alarm would be handed leaders, and hand them back, at each flip.
+	wasFull := s.mesh.WasFullWithin(n, probation)
+	isProven := (since >= probation || since >= s.mesh.Since(self)) && !wasFull || s.mesh.Resting(self)
 	return !s.mesh.Resting(n) && !s.mesh.Full(n) && isProven
 }
 

@@ -17,6 +17,9 @@ func (m *Mesh) hear(k *link, h *header, via ident.Node) {
 	routeChanged := via != 0 && via != k.arrivals.via
 	if k.arrivals.note(h.stamp, via, now) {
 		k.resting, k.theirLag = h.flags&flagResting != 0, min(h.receipt.lag, lagMax)
+		if k.window.room == fullFigure {
+			k.window.fullAt = now
+		}
 		k.window.room, k.window.largest = h.room, h.largest
 		m.noteSickness(k, h.flags&flagSick != 0, now)
 	}

@@ -45,6 +45,8 @@ type window struct {
 	olderUntil   time.Duration
 	// asked says that a round trip has been asked for since olderUntil.
 	asked bool
+	// fullAt is until when a peer's alarm was last known to be on, or zero.
+	fullAt time.Duration
 }
 
 // ownFigures are this node's offer to each peer, and to itself.
@@ -73,6 +75,12 @@ func (m *Mesh) window(n ident.Node) *window {
 
 // Full reports whether n last said that its disk's alarm is on.
 func (m *Mesh) Full(n ident.Node) bool { return m.window(n).room == fullFigure }
+
+// WasFullWithin reports whether n's alarm is on or, if n is a peer, was on less than so long ago.
+func (m *Mesh) WasFullWithin(n ident.Node, d time.Duration) bool {
+	w := m.window(n)
+	return w.room == fullFigure || w.fullAt != 0 && m.loop.Now()-w.fullAt < d
+}
 
 // Room returns n's last offer, less what has been charged to it.
 func (m *Mesh) Room(n ident.Node) room.Offer {

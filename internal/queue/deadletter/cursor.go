@@ -112,7 +112,7 @@ func (c *cursor) first() uint64 {
 
 // mayPack reports whether a cursor could put the letter at a position in a new parcel.
 func (f *Forwarder) mayPack(c *cursor, position uint64) bool {
-	return len(c.parcel) == 0 && f.now >= c.resumeAt && !(f.inRounds && f.hasParcels) && f.review.lets(c, position)
+	return len(c.parcel) == 0 && f.now >= c.resumeAt && !(f.inRounds && f.hasParcels) && f.review.lets(c, position) && f.rope.lets(c, position)
 }
 
 // watchPace frees the letters of a cursor that has fallen behind. It reads them again once it can send them.

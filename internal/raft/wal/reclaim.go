@@ -124,7 +124,7 @@ func (l *Log) shouldCheckpoint(s *Stream) bool {
 	}
 	oldest := l.segment(s.entries[0].segment)
 	since := max(oldest.begun, s.checkpointed)
-	if l.space.low {
+	if l.space.isTight {
 		return oldest != l.head() && l.oldWhenLow(since)
 	}
 	age := l.ageOf(since)
@@ -147,19 +147,19 @@ func (l *Log) chooseVictim() *segment {
 	var sparsest *segment
 	var live, dead int
 	for _, s := range l.segments {
-		old := l.ageOf(s.begun) >= copyAge || l.space.low && l.oldWhenLow(s.begun)
+		old := l.ageOf(s.begun) >= copyAge || l.space.isTight && l.oldWhenLow(s.begun)
 		if s == l.head() || !old {
 			break
 		}
 		live, dead = live+s.liveBytes, dead+size(s)-s.liveBytes
-		sparse := s.liveBytes < s.usedBytes/2 || l.space.low && s.liveBytes < max(s.usedBytes/4*3, size(s)/2)
+		sparse := s.liveBytes < s.usedBytes/2 || l.space.isTight && s.liveBytes < max(s.usedBytes/4*3, size(s)/2)
 		if sparse && !s.evacuated && l.canCopy(s) && (sparsest == nil || s.liveBytes*size(sparsest) < sparsest.liveBytes*size(s)) {
 			sparsest = s
 		}
 	}
 	// A backlog that is being consumed passes through sparse on its way to
 	// empty, so a little waste is left to go away by itself.
-	if sparsest != nil && (l.space.low || sparsest.liveBytes < size(sparsest)/nearlyEmpty || dead > live+l.options.SegmentBytes) {
+	if sparsest != nil && (l.space.isTight || sparsest.liveBytes < size(sparsest)/nearlyEmpty || dead > live+l.options.SegmentBytes) {
 		return sparsest
 	}
 	return nil

@@ -16,6 +16,8 @@ const (
 	// takes over while the head is freed.
 	reserveSegments = 2
 
+	tightFactor = 3 // see space.isTight
+
 	// framingBytes is the most that a write adds to its records.
 	framingBytes = segmentHeaderBytes + 2*batchHeaderBytes + recordOverheadBytes
 
@@ -121,7 +123,10 @@ type space struct {
 	// expectedBytes are on their way to the log.
 	expectedBytes int64
 	// low is the ledger's alarm, as the log last saw it.
-	low                   bool
+	low bool
+	// isTight begins with the alarm, and lasts until tightFactor times its mark is free. Meanwhile the log frees all
+	// that it can. If that ended with the alarm, the disk would stay where each write raises it again.
+	isTight               bool
 	measuring, recovering bool
 }
 
@@ -270,6 +275,8 @@ func (l *Log) measured(m room.Measurement) {
 
 func (l *Log) reviewLow() {
 	was := l.space.low
-	l.space.low = l.space.ledger.Balance().Low
+	b := l.space.ledger.Balance()
+	l.space.low = b.Low
+	l.space.isTight = b.Low || l.space.isTight && b.FreeBytes < tightFactor*b.LowMarkBytes
 	l.askDue = l.askDue || l.space.low && !was
 }

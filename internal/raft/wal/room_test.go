@@ -189,3 +189,20 @@ func TestAWriteBesideTheLogThatIsMeasuredWhileItIsBookedRaisesNoAlarm(t *testing
 		t.Fatal("the alarm is raised with 256 KiB to spare")
 	}
 }
+
+func TestALogThatHasRaisedTheAlarmFreesRoomWellPastIt(t *testing.T) {
+	r := newRig(t, 1, Options{SegmentBytes: roomSegmentBytes})
+	r.disk.SetCapacity(256 * roomSegmentBytes)
+	streams := []*Stream{found(r.log, 1), found(r.log, 2), found(r.log, 3)}
+	r.settle()
+	r.fillUp(streams...)
+	r.disk.SetCapacity(280 * roomSegmentBytes)
+	if r.world.RunFor(10 * time.Second); r.log.Room().Low {
+		t.Fatal("the alarm has not ended")
+	}
+	streams[0].Erase()
+	r.world.RunFor(time.Minute)
+	if room := r.log.Room(); room.AboveLowBytes < r.log.LowMarkBytes() {
+		t.Fatalf("a third of the disk was garbage, but the log has %+v", room)
+	}
+}

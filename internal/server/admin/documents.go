@@ -65,10 +65,10 @@ func groupBlocked(blocked []meta.Blocked) []Blocker {
 	for _, b := range blocked {
 		nodes := slices.Sorted(slices.Values(b.Nodes)) // Each queue lists them in its own order.
 		cause := [2]string{b.Reason, strings.Join(nodes, " ")}
-		if b.Reason == meta.NoRoom || b.Reason == meta.NoDiskRoom || b.Reason == meta.DiskFull { // The cause is the cluster's, whichever node the copy is on.
+		if b.Reason == meta.NoRoom || b.Reason == meta.NoDiskRoom { // The cause is the cluster's, whichever node the copy is on.
 			cause[1] = ""
 		}
-		if b.Reason == meta.Wrecked { // Each has a command of its own.
+		if b.Reason == meta.Wrecked || b.Reason == meta.DiskFull { // The remedy depends on the queue.
 			cause[1] = b.Remedy
 		}
 		i, seen := index[cause]

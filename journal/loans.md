@@ -65,4 +65,5 @@ That was no bound, since one idle consumer met it: [a vhost passed its limit man
 | 1 KiB for each message | Not built. An empty message takes 13 bytes, so that is eighty times the limit. |
 | **The limit once, and eight times for letters that a client gave up, up to 256 MiB** | Chosen. A large limit is passed by little, and a small one by few bytes. |
 
+A chain of four delays of 15 s still borrows without need for rejected letters: it peaks at 5.3 times the limit, and finishes at 2.5 without a loan.
 A loop that needs more [waits](bugs/late-retry-loop-outgrows-its-loan.md). With this bound it is safe to lend to a letter with several targets that have a dead-letter exchange, as long as only one has a TTL.

@@ -201,7 +201,7 @@ func (r *rig) rejectEach(a *app, times int, bytesMax int64, until func(acked int
 
 func TestABacklogGetsThroughAChainOfDelaysThatWasSetUpAfterIt(t *testing.T) {
 	t.Run("without a loan", func(t *testing.T) { passAChainOfDelays(t, 1<<30, (letterRoomFactor+1)*backlogLimit) })
-	t.Run("with one", func(t *testing.T) { passAChainOfDelays(t, 0, 6*backlogLimit) })
+	t.Run("with one", func(t *testing.T) { passAChainOfDelays(t, 0, 53*backlogLimit/10) })
 }
 
 func passAChainOfDelays(t *testing.T, usedDiskBytes, bytesMax int64) {

@@ -960,13 +960,16 @@ A later review ran it once each way. As it is, 5 of 16 queues stayed without a l
 
 ## The changes after that review
 
-A second independent review read every change to an existing test, checker or planted bug from `f313cbac` to `afea5e6c`. It ran only those for which a figure is given, and those that it changed.
+A second independent review read every change to an existing test, checker or planted bug from `f313cbac` to `38d8e7b8`. It ran only those for which a figure is given, and those that it changed.
 
 ### Weakened, and made strict again
 
 | change | what was missing | now |
 |---|---|---|
-| `TestDeliveriesThatHaveBegunDoNotStarveOtherConsumers` was rewritten as its bug was closed | The old scene still fails. | It is back, as [an open bug](bugs/small-windows-wait-for-each-other.md). The new test stays. |
+| `TestDeliveriesThatHaveBegunDoNotStarveOtherConsumers` was rewritten as its bug was closed | The old scene still fails. | It is back. The fix was then undone, and [the bug is open](bugs/unfinished-deliveries-starve-others.md). |
+| `TestABacklogGetsThroughAChainOfDelaysThatWasSetUpAfterIt` allowed 6 times the limit, and then 5.3, not 3 | It had passed, and needs no loan. | The old bound is back in a test of its own, which [fails](bugs/loan-passes-a-vhosts-limit.md). |
+| The test that a wide commit keeps no addresses allowed one for each letter | It looked only at the first letter. | It looks at all. |
+| `TestAnOldDiskDoesNotReplaceAQueueThatWasToMoveBackToIt` got a disk with an outdated copy | The first scene, of a disk from before the queue, was gone. | Both must keep every message. |
 | `TestABindingOnTheTextUndefinedIsKeptOrListed` lost its mark | It passes because the binding is listed. | A second test requires that it is kept, and [fails](bugs/import-widens-a-binding-on-undefined.md). |
 | `TestDeadLettersArriveOnceAndInOrder` ran only under version 3 | Version 4 was tested only with targets that lack room. | It passes under both. |
 | `TestAQueueExpectsNoResultThatHasComeDirectly` | It no longer looked at the commit's answer. | It requires `commit-ok`, and passes. |
@@ -990,7 +993,7 @@ A second independent review read every change to an existing test, checker or pl
 |---|---|
 | The tests of a commit whose source is deleted | Stricter: all 80 races must succeed, and store each result once. |
 | The test that a wide commit is refused was deleted | Such a commit must now succeed, with every message. That it is not atomic is an open bug. |
-| `TestAWideCommitIsAtomic`, `TestAStoppedImportRefusesOnlyWhatItWillRoute`, `TestANewLeaderDoesNotBeginTheWaitForADeadHolderAgain` | Each old scene is a plain test, and what is left of its bug has a new one. |
+| `TestAWideCommitIsAtomic`, `TestANewLeaderDoesNotBeginTheWaitForADeadHolderAgain`, `TestADeleteDoesNotHideThatAJobWentBack`, and the tests of a crossing ack, a second connection and large messages | Each old scene is a plain test, and what is left of its bug has a new one. |
 | `TestAPublishOutlastsACloseThatDoesNotWaitForItsAnswer` | The same, on a real node. Its client must now call itself amqplib, since the fix is only for that library. |
 | `TestADrainEndsThoughATargetFailsWhileBothVote` replaces a test of the controller | Stricter: real copies, three faults, and every message is counted. |
 | `TestAnIslandConfirmsNothingForADurableNamesake`, `TestRestoredVotersThatWereDrainedKeepWhatTheyConfirmed`, and the two tests of `finalize` | The declare must succeed, no copy may stay, and a whole cluster is no longer enough. |
@@ -1002,6 +1005,9 @@ A second independent review read every change to an existing test, checker or pl
 | `TestAPausedRetryHoldsUpNoOtherQueue` expects exit code 3 | It also requires exactly one change, and 0 from the next run. |
 | `migrate-exact`, and the judge's priority of 4 for a message of AMQP 1.0 that has none | The first requires the refusal before it consents. The second is that standard's default, and each message still has one lane. |
 | The simulator's excuses for late letters, divergence and exits; the seeds of four scenes; `fall-back` | Narrower excuses, and more seeds. `TestGrowingDrains` no longer skips itself. |
+| The tests of a stopped import | Their fix was taken back, and the old test is marked again. |
+| `TestAnUnackedDeliveryTakesNoMoreThanItsAccountCounts` | It compares with what the code charges, which the manual states, and adds the session's map. |
+| The promise check | It only gained rows and acts. |
 | Planted bugs | One quotes its changed line, and one is new. No skip was newly accepted. |
 
 The rest moved, lost the mark of a known bug, or gained an assertion.

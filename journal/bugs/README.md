@@ -8,7 +8,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [copies-records-of-deliveries-have-no-account](copies-records-of-deliveries-have-no-account.md) | Deliveries that many other nodes' consumers hold can take a node past its memory limit |
 | [large-held-jobs-stall-full-disks](large-held-jobs-stall-full-disks.md) | On full disks, a worker that holds many very large jobs and republishes them stands still |
 | [ack-crosses-its-results-rejection](ack-crosses-its-results-rejection.md) | An AMQP 1.0 worker that does not wait for outcomes can lose a job with its result |
-| [large-commit-loses-a-deleted-sources-result](large-commit-loses-a-deleted-sources-result.md) | A very large commit whose source was deleted and whose target is full loses both job and result |
+| [large-commit-loses-a-deleted-sources-result](large-commit-loses-a-deleted-sources-result.md) | A very large or mixed commit whose source was deleted and whose target is full loses both job and result |
 | [wrong-clocks-end-a-ttl-early](wrong-clocks-end-a-ttl-early.md) | A TTL can end early if all of a queue's machines reboot with wrong clocks |
 | [late-retry-loop-outgrows-its-loan](late-retry-loop-outgrows-its-loan.md) | A retry loop that is set up after its backlog stops if its records outgrow the vhost's loan |
 | [unseen-refusals-use-up-attempts](unseen-refusals-use-up-attempts.md) | A worker that crashes because its results are refused can still use up its jobs' attempts |
@@ -38,6 +38,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [import-widens-a-binding-on-undefined](import-widens-a-binding-on-undefined.md) | A headers binding on the text `undefined` matches any value after a move from RabbitMQ |
 | [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
 | [abandoned-bind-undoes-an-unbind](abandoned-bind-undoes-an-unbind.md) | A bind or a declare whose connection has closed can undo a later unbind or delete |
+| [loan-passes-a-vhosts-limit](loan-passes-a-vhosts-limit.md) | With one consumer, a vhost's dead letters passed its `max-stored-bytes` many times over |
 
 | fixed | |
 |---|---|
@@ -58,7 +59,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [old-disk-founds-a-queue-again](old-disk-founds-a-queue-again.md) | An old disk founded a queue again while that queue was moving back to it |
 | [old-disk-replaces-a-moving-temporary-queue](old-disk-replaces-a-moving-temporary-queue.md) | A node on an old disk replaced a queue with one copy, which was to move back to it, by an empty one |
 | [audits-dead-letter-exchange-stops-retries](audits-dead-letter-exchange-stops-retries.md) | In a full vhost, a retry loop stopped if its audit queue had a dead-letter exchange |
-| [loan-passes-a-vhosts-limit](loan-passes-a-vhosts-limit.md) | With one consumer, a vhost's dead letters passed its `max-stored-bytes` many times over |
 | [dead-subscriber-nacks-a-broadcast](dead-subscriber-nacks-a-broadcast.md) | A dead subscriber's full `reject-publish` queue nacks a broadcast for up to five minutes |
 | [deleted-reply-queue-doubles-results](deleted-reply-queue-doubles-results.md) | An ack for a deleted reply queue made a live job's commit store in part |
 | [restores-advice-lets-messages-expire](restores-advice-lets-messages-expire.md) | A restore keeps TTLs for a route that never comes back |

@@ -31,6 +31,11 @@ If jobs without results run beside others in one session, the count can spare th
 
 A review points out that Qpid JMS names itself, and by default does not wait for a non-persistent message. To undo its late acks too would save them, and would stall one that is set to wait and gives a result up. That was not built.
 
+## Attack
+
+By an independent review, by reasoning alone. It stands that an unknown client's late ack cannot be judged by its frames. But the loss does not follow: a rule that undoes it for every client only repeats a job for as long as its target refuses the result.
+The case of no route stands. There that rule would stop, for good, every worker whose announcements have no subscriber.
+
 ## Test
 
 `broker`: `TestAnAckThatCrossesItsResultsRejectionLosesNoJob`, and `TestAnAckLongAfterItsResultsRejectionLosesNoJob`, which is expected to fail.

@@ -1,4 +1,4 @@
-# A very large commit whose source was deleted and whose target is full loses both job and result
+# A very large or mixed commit whose source was deleted and whose target is full loses both job and result
 
 Status: open
 
@@ -9,11 +9,12 @@ Status: open
 ## Cause
 
 A commit that is too large to be atomic stores its messages as ordinary publishes, which a length limit refuses. Its job cannot come again.
+A commit whose oldest delivery is from a live queue is refused too, since the deleted one may have held only a reply. If that was a job, its result is lost.
 
 ## Fix
 
-None was attempted. It could ask its sources first, and pass the limit if one is deleted, as a smaller commit does.
+None was attempted. A large commit could ask its sources first, and pass the limit if one is deleted, as a smaller commit does.
 
 ## Test
 
-`broker`: `TestNoLengthLimitRefusesALargeResultOfAJobThatCannotComeAgain`, which is expected to fail.
+`broker`: `TestNoLengthLimitRefusesALargeResultOfAJobThatCannotComeAgain` and `TestNoLengthLimitRefusesTheResultOfADeletedJobBehindALiveOne`, which are expected to fail.

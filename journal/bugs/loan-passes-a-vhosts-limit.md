@@ -1,6 +1,6 @@
 # With one consumer, a vhost's dead letters passed its `max-stored-bytes` many times over
 
-Status: fixed
+Status: open
 
 ## How it showed
 
@@ -19,9 +19,12 @@ The loan was bounded only by a quarter of the disk's free space. No release had 
 
 [It is bounded by the limit too.](../loans.md#a-vhosts-loan) So is what workers' results may add in place of records.
 
+That is still far more than the three times that v0.4.0 promised, and a loan is also made where none is needed. An independent review measured a chain of four delays at 5.28 times the limit. Without a loan it finishes at 2.47 times.
+To lend only once nothing has moved for longer than the chain's TTLs has not been tried.
+
 ## Test
 
-`broker`: `TestAnIdleConsumerLetsAVHostBorrowOnlyItsLimit` and `TestRejectedLettersBorrowABoundedMultipleOfTheLimit`.
+`broker`: `TestAnIdleConsumerLetsAVHostBorrowOnlyItsLimit` and `TestRejectedLettersBorrowABoundedMultipleOfTheLimit`. `TestAChainOfDelaysThatNeedsNoLoanTakesNone` is expected to fail.
 
 ## Cost
 

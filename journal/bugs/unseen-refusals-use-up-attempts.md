@@ -16,7 +16,7 @@ A node does not know which connections belong to one worker. Nor can it tell one
 Such an ending charges a job nothing for five minutes from its first. A second connection is one of the same user, vhost and node that has had no job.
 So a fault that is mended in that time loses nothing, and a longer one loses what the workers hold every five minutes. The cost is that a bad job of these kinds dies five minutes later, for each node that its workers use.
 
-## Why no rule saves all jobs
+## Why no rule keeps all good jobs in their queue
 
 Take two runs. In one a binding is missing for some time T. In the other the first jobs have a wrong key, and nobody will ever bind it. Until T, every frame and all stored state can be the same.
 The bad job must die at some time D, so for any T above D a good job dies too. A rule can only choose D.
@@ -27,6 +27,11 @@ The same holds for a size limit that will be raised, and for a second connection
 A review points out that the argument shows only that the job must leave its queue. Without a dead-letter exchange, the quarantine could keep it. That needs a new outcome in the queue's log, and was not built.
 A refusal on another node still charges at once, since nodes do not tell each other of refusals.
 So does a missing exchange on the worker's own connection. To excuse that for good was tried, and one bad job then blocked its queue. To put it off would delay what v0.4.0 dead-letters at once.
+
+## Attack
+
+By an independent review, by reasoning alone. To see whether other jobs succeed does not tell the runs apart, since all the first jobs may be bad. Nor does a binding's history, if it has yet to be made. So that stands.
+That a job must be lost does not, because of the quarantine. The argument also does not cover the two cases that charge at once.
 
 ## Test
 

@@ -204,6 +204,11 @@ func TestABacklogGetsThroughAChainOfDelaysThatWasSetUpAfterIt(t *testing.T) {
 	t.Run("with one", func(t *testing.T) { passAChainOfDelays(t, 0, 53*backlogLimit/10) })
 }
 
+func TestAChainOfDelaysThatNeedsNoLoanTakesNone(t *testing.T) {
+	known.Bug(t, "loan-passes-a-vhosts-limit", "the vhost stores")
+	passAChainOfDelays(t, 0, (letterRoomFactor+1)*backlogLimit)
+}
+
 func passAChainOfDelays(t *testing.T, usedDiskBytes, bytesMax int64) {
 	const delays = 4
 	r, worker := newBacklogRig(t)

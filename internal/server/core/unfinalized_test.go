@@ -91,17 +91,23 @@ func TestAnUnleasedNameStaysTakenUntilItsNodeIsBackOrRemoved(t *testing.T) {
 }
 
 func TestAnOldDiskDoesNotReplaceAQueueThatWasToMoveBackToIt(t *testing.T) {
-	for _, returns := range []bool{true, false} {
+	for _, scene := range []struct{ hasCopy, returns bool }{{true, true}, {true, false}, {false, true}} {
 		eachSeed(t, 7, func(r *rig) {
 			voters, others := r.keepQueuesOff()
 			here, first, second := voters[0], others[0], others[1]
 			only := func(n *machine) meta.Selection { return meta.Selection{Nodes: []string{n.name}} }
-			q := r.declarer(first).create(broker.QueueDeclare{Name: "q"})
-			r.converge(here)
+			var q *meta.Queue
+			if scene.hasCopy {
+				q = r.declarer(first).create(broker.QueueDeclare{Name: "q"})
+				r.converge(here)
+			}
 			r.crash(first)
 			restore := backUp(first)
 			r.start(first)
 			r.converge(here)
+			if !scene.hasCopy {
+				q = r.declarer(first).create(broker.QueueDeclare{Name: "q"})
+			}
 			r.client(here, q).publish("1", "2")
 			r.do(here, meta.Drain{Selection: only(first), AllowSharedRacks: true})
 			r.converge(here)
@@ -125,7 +131,7 @@ func TestAnOldDiskDoesNotReplaceAQueueThatWasToMoveBackToIt(t *testing.T) {
 			r.start(first)
 			r.RunFor(6 * time.Second)
 			r.do(here, meta.SetMoves{Paused: new(false)})
-			if !returns {
+			if !scene.returns {
 				r.RunFor(30 * time.Second)
 				r.client(here, q).publish("3") // A dead node that is being drained is not awaited for ever.
 				return

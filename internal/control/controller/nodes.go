@@ -26,6 +26,8 @@ const (
 	leftAfter = 20 * time.Second
 	// evictionLasts is well beyond the time in which a node that is drained, or in maintenance, closes its connections.
 	evictionLasts = 30 * time.Second
+	// shortCutLasts is well beyond the time in which queues fence a silent node. Until then they cannot tell that its consumers' farewells are late.
+	shortCutLasts = 10 * time.Second
 	// stragglerWait is the grace that nodes still get after a mass failure has eased.
 	stragglerWait = 15 * time.Second
 )
@@ -48,7 +50,7 @@ type roster struct {
 	refusedToGrow                bool          // that has been logged in this term
 	raising                      bool          // a Raise is on its way
 	joinedAt                     time.Duration // when a new node last joined in this term
-	evictsUntil                  time.Duration // until when some node may be sending its clients away
+	evictsUntil                  time.Duration // until when some node may be sending its clients away, or losing them to a cut
 }
 
 func newRoster(t *term, p *proposer) *roster {
@@ -140,6 +142,9 @@ func (r *roster) update(change meta.NodeChange) (replan bool) {
 	if n.Down && !old.Down {
 		n.downSince, n.stream = now, stream{}
 		n.warnings, n.clock = nil, clock{}
+		if !r.mesh.Refuses(n.ID) {
+			r.evictsUntil = max(r.evictsUntil, now+shortCutLasts)
+		}
 	}
 	if n.State == meta.Draining && old.State != meta.Draining && old.ID != 0 {
 		n.drainedAt = now
@@ -308,7 +313,7 @@ func (r *roster) isStopping(n meta.Node) bool {
 }
 
 // clientsAreMoving reports whether clients may be declaring anew before their old queues have gone:
-// a node is sending its own away, or the metadata has only just got a leader.
+// a node is sending its own away or has just fallen silent, or the metadata has only just got a leader.
 func (r *roster) clientsAreMoving() bool {
 	return !r.isInformed() || r.loop.Now() < r.evictsUntil || slices.ContainsFunc(r.state.Nodes(), r.isStopping)
 }

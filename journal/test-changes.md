@@ -960,7 +960,7 @@ A later review ran it once each way. As it is, 5 of 16 queues stayed without a l
 
 ## The changes after that review
 
-A second independent review read every change to an existing test, checker or planted bug from `f313cbac` to `38d8e7b8`. It ran only those for which a figure is given, and those that it changed.
+A second independent review read every change to an existing test, checker or planted bug from `f313cbac` to `84696c57`. It ran only those for which a figure is given, and those that it changed.
 
 ### Weakened, and made strict again
 

@@ -448,8 +448,9 @@ func TestADrainIsRefusedIfItFitsOnlyBesideALogThatHasYetToGrow(t *testing.T) {
 func TestACopyWithNoRoomIsNamedThoughItsQueueIsConsumed(t *testing.T) {
 	stageOnSmallDisks(t, 4, func(s scene) {
 		target, limit := s.bystander(), int64(16<<10)
+		s.order(meta.SetMoves{Paused: new(true)}) // Or the planner may give the target its copy before there is a limit.
 		s.hoard(s.queue, 2<<20)
-		s.order(meta.SetMoves{BytesPerSecond: &limit})
+		s.order(meta.SetMoves{Paused: new(false), BytesPerSecond: &limit})
 		s.pass(10 * time.Second)
 		o := s.newConsumer(s.queue)
 		o.workMax, o.gets, o.prefetch, o.autoAck = 400*time.Millisecond, false, 1, false

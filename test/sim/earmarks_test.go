@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/core"
 )
@@ -27,7 +28,12 @@ func TestTrafficThatIsConsumedUsesNoneOfADownNodesRoom(t *testing.T) {
 		s.pass(3 * time.Second)
 		s.must(s.tryDrain(meta.Drain{Selection: named(followers[0])}))
 		s.pass(3 * time.Second)
+		planner := s.leader(ident.MetaGroup)
 		s.kill(followers[1])
+		if planner != followers[1] { // A roomy disk gets an earmark only from a planner that has not heard its size.
+			s.kill(planner)
+			s.start(planner)
+		}
 		s.await("the node's room is earmarked", time.Minute, func() bool {
 			return len(through.Feed.Cluster().Earmarks) > 0
 		})

@@ -1011,3 +1011,18 @@ A second independent review read every change to an existing test, checker or pl
 | Planted bugs | One quotes its changed line, and one is new. No skip was newly accepted. |
 
 The rest moved, lost the mark of a known bug, or gained an assertion.
+
+## Two scenes of drains, after declares were fenced
+
+Both failed from bd98e8ce on. An independent review found that neither course had reached its premise, and that both tests are as strict as before.
+
+| test | why it failed | verdict |
+|---|---|---|
+| `TestTrafficThatIsConsumedUsesNoneOfADownNodesRoom` | A roomy disk is earmarked only by a planner that has not heard its size. The killed node had happened to lead the metadata. | As strict. Seeds 0 to 7 pass, and all fail without the cut in `reviewMissed`. |
+| `TestACopyWithNoRoomIsNamedThoughItsQueueIsConsumed` | In seed 2 the target had its whole copy before its disk was filled. Another node was fetching, slowly, so no move was blocked. | As strict. Old and new both fail if stranded queues are not counted. |
+
+**The second had already stopped guarding its own line.** The planner takes the move back first, so old and new both passed without the case for `NoRoom` in `checkStall`.
+It now has a second scene, with a voter that was cut off, which fails without that case. Both scenes pass seeds 0 to 11.
+
+**What changed the courses was placement, and not the time of a round trip.** The controller picks a new queue's nodes before it asks the fence. So a declare that is turned back is placed twice,
+and the second choice counts the first, which never came to be. With the fence asked first as well, both old tests pass. That is not changed here. By reading, it only skews the choice of nodes until the placer is rebuilt.

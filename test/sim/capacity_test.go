@@ -446,22 +446,43 @@ func TestADrainIsRefusedIfItFitsOnlyBesideALogThatHasYetToGrow(t *testing.T) {
 
 // The consumer makes what the copy lacks ever smaller, but that is no progress of the move.
 func TestACopyWithNoRoomIsNamedThoughItsQueueIsConsumed(t *testing.T) {
-	stageOnSmallDisks(t, 4, func(s scene) {
-		target, limit := s.bystander(), int64(16<<10)
-		s.order(meta.SetMoves{Paused: new(true)}) // Or the planner may give the target its copy before there is a limit.
-		s.hoard(s.queue, 2<<20)
-		s.order(meta.SetMoves{Paused: new(false), BytesPerSecond: &limit})
-		s.pass(10 * time.Second)
+	t.Parallel()
+	consumeSlowly := func(s scene) {
 		o := s.newConsumer(s.queue)
 		o.workMax, o.gets, o.prefetch, o.autoAck = 400*time.Millisecond, false, 1, false
 		o.start()
-		leaving, _ := s.copies()
-		s.drain(leaving)
-		s.pass(time.Second)
-		undo := s.occupy(target, target.Log.LowMarkBytes()+512<<10)
-		s.awaitWarning(health.MovesBlocked)
-		undo()
-		s.awaitDrained(leaving, time.Minute)
+	}
+	t.Run("a drain's target", func(t *testing.T) {
+		stageOnSmallDisks(t, 4, func(s scene) {
+			target, limit := s.bystander(), int64(16<<10)
+			s.order(meta.SetMoves{Paused: new(true)}) // Or the planner may give the target its copy before there is a limit.
+			s.hoard(s.queue, 2<<20)
+			s.order(meta.SetMoves{Paused: new(false), BytesPerSecond: &limit})
+			s.pass(10 * time.Second)
+			consumeSlowly(s)
+			leaving, _ := s.copies()
+			s.drain(leaving)
+			s.pass(time.Second)
+			undo := s.occupy(target, target.Log.LowMarkBytes()+512<<10)
+			s.awaitWarning(health.MovesBlocked)
+			undo()
+			s.awaitDrained(leaving, time.Minute)
+		})
+	})
+	// Here the planner has no move to take back, so only the queue's leader can tell.
+	t.Run("a voter that returns", func(t *testing.T) {
+		stageOnSmallDisks(t, 3, func(s scene) {
+			through, followers := s.copies()
+			mend := s.isolate(followers[0])
+			p := s.flood(through, 2<<20, "", s.queue)
+			s.await("the backlog is confirmed", time.Minute, func() bool { return p.unanswered == 0 })
+			undo := s.occupy(followers[0], followers[0].Log.LowMarkBytes()+512<<10)
+			s.pass(10 * time.Second)
+			consumeSlowly(s)
+			mend()
+			s.awaitWarning(health.MovesBlocked)
+			undo()
+		})
 	})
 }
 

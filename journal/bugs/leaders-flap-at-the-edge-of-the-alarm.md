@@ -10,20 +10,16 @@ An independent check had 40 transactional workers retry a backlog that filled di
 
 The log compacted eagerly only during the alarm, so the disk stayed where each write raised it again. A node hands over its leaders at each alarm, and was handed them again as soon as that ended.
 
-The log also judged "low" twice. Its callers counted the files that pending writes need, with no margin for ending the alarm, and its reclaiming did not count them.
-
 ## Fix
 
 The log goes on compacting until three times the alarm's mark is free. A node is not handed leaders for 3 s after its alarm, unless their node is stopping.
 
 With the first change alone, one run had 1,434 jobs left and 113 leaders. The second was not run alone. With both, one run finished in 148 s, with 11 leaders of the metadata and no failed call. The alarm itself still came about 46 times on each node.
 
-Then `space.isLow` became the one judge, with the margin of an eighth for pending writes too. The guess that this half made most of the flips was wrong: two runs took 72 and 140 s, with 22 to 31 alarms on each node, and one without it took 137 s, with 22 to 25. Workers are still slow until they have freed some room.
-
 ## Test
 
-`wal`: `TestALogThatHasRaisedTheAlarmFreesRoomWellPastIt`, `TestAnAlarmThatPendingWritesRaiseEndsLikeAnyOther`. `sim`: `TestADiskAtTheEdgeOfItsAlarmIsNotHandedLeadersAtEachFlip`.
+`wal`: `TestALogThatHasRaisedTheAlarmFreesRoomWellPastIt`. `sim`: `TestADiskAtTheEdgeOfItsAlarmIsNotHandedLeadersAtEachFlip`.
 
 ## Cost
 
-A disk that has had its alarm copies more while it stays near it. A full node keeps its leaders for up to 3 s longer if the others were full too. The log reviews the alarm at each flush.
+A disk that has had its alarm copies more while it stays near it. A full node keeps its leaders for up to 3 s longer if the others were full too.

@@ -43,15 +43,6 @@ type Balance struct {
 	Cells int64
 }
 
-// IsLowWith reports whether so many free bytes raise the alarm, or keep up one that was raised.
-func (b *Balance) IsLowWith(freeBytes int64, wasLow bool) bool {
-	mark := b.LowMarkBytes
-	if wasLow {
-		mark += mark / 8
-	}
-	return freeBytes < mark
-}
-
 // Measurement is one look at the file system.
 type Measurement struct {
 	FreeBytes, TotalBytes int64
@@ -97,8 +88,11 @@ func (l *Ledger) change(f func()) {
 	}
 	b.ReservedBytes += max(earmarkedBytes, 0)
 	b.FreeBytes = max(0, l.measured.FreeBytes-max(0, l.spentBytes-l.measured.spentBytes+b.BookedBytes-l.twiceBytes))
-	old := l.balance.Load()
-	b.Low = l.measured.number > 0 && b.IsLowWith(b.FreeBytes, old != nil && old.Low)
+	mark := b.LowMarkBytes
+	if old := l.balance.Load(); old != nil && old.Low {
+		mark += mark / 8
+	}
+	b.Low = l.measured.number > 0 && b.FreeBytes < mark
 	l.balance.Store(&b)
 }
 

@@ -53,9 +53,9 @@ func (f *files) segment(number uint32) *segment {
 }
 
 func (l *Log) noteFileSize(s *segment, atLeast int) {
-	if growth := atLeast - s.fileBytes; growth > 0 {
-		s.fileBytes = atLeast // First, or the alarm would count the growth as both spent and pending.
-		l.noteGrowth(growth)
+	if atLeast > s.fileBytes {
+		l.noteGrowth(atLeast - s.fileBytes)
+		s.fileBytes = atLeast
 	}
 }
 

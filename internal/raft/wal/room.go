@@ -122,18 +122,12 @@ type space struct {
 	unmeasuredBytes int64
 	// expectedBytes are on their way to the log.
 	expectedBytes int64
-	// low is what isLow said at the last reviewLow.
+	// low is the ledger's alarm, as the log last saw it.
 	low bool
 	// isTight begins with the alarm, and lasts until tightFactor times its mark is free. Meanwhile the log frees all
 	// that it can. If that ended with the alarm, the disk would stay where each write raises it again.
 	isTight               bool
 	measuring, recovering bool
-}
-
-// isLow is the one judge of the alarm, for the log's callers and for its own reclaiming. It goes by
-// looseBytes, since pending writes count only for the new files that they need.
-func (s *space) isLow(b *room.Balance, looseBytes int64) bool {
-	return b.Low || b.IsLowWith(looseBytes, s.low)
 }
 
 // segmentBytesFor keeps the spare files to a small part of a small disk.
@@ -151,7 +145,7 @@ func (l *Log) Room() Room {
 	r := Room{PendingBytes: l.stats.PendingBytes, segmentBytes: size}
 	r.spareBytes, r.looseBytes = l.unclaimed()
 	r.FreeBytes = max(0, min(balance.FreeBytes-r.PendingBytes, r.looseBytes))
-	r.Low = l.space.isLow(balance, r.looseBytes)
+	r.Low = balance.Low || r.looseBytes < balance.LowMarkBytes // Writes that fit the files at hand take no free space.
 	if !r.Low {
 		r.AboveLowBytes = max(0, r.FreeBytes-balance.LowMarkBytes)
 	}
@@ -282,8 +276,7 @@ func (l *Log) measured(m room.Measurement) {
 func (l *Log) reviewLow() {
 	was := l.space.low
 	b := l.space.ledger.Balance()
-	_, looseBytes := l.unclaimed()
-	l.space.low = l.space.isLow(b, looseBytes)
-	l.space.isTight = l.space.low || l.space.isTight && b.FreeBytes < tightFactor*b.LowMarkBytes
+	l.space.low = b.Low
+	l.space.isTight = b.Low || l.space.isTight && b.FreeBytes < tightFactor*b.LowMarkBytes
 	l.askDue = l.askDue || l.space.low && !was
 }

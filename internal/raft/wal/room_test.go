@@ -206,30 +206,3 @@ func TestALogThatHasRaisedTheAlarmFreesRoomWellPastIt(t *testing.T) {
 		t.Fatalf("a third of the disk was garbage, but the log has %+v", room)
 	}
 }
-
-// The writes need files that do not exist yet, so the ledger has not seen them.
-func TestAnAlarmThatPendingWritesRaiseEndsLikeAnyOther(t *testing.T) {
-	r := newRig(t, 1, Options{SegmentBytes: roomSegmentBytes})
-	const total = 2000 * roomSegmentBytes
-	r.disk.SetCapacity(total)
-	s := found(r.log, 1)
-	r.world.RunFor(2 * tickPeriod)
-	mark := r.log.LowMarkBytes()
-	free := mark + mark/4
-	r.log.setSpace(free, total)
-	for !r.log.Room().Low {
-		commit(s, make([]byte, roomSegmentBytes/2))
-	}
-	if r.log.setSpace(free, total); r.log.Ledger().Balance().Low {
-		t.Fatal("the ledger has seen the writes")
-	}
-	if !r.log.space.isTight {
-		t.Error("the alarm is raised, but the log frees no more than usual")
-	}
-	if r.log.setSpace(free+mark/16, total); !r.log.Room().Low {
-		t.Error("the alarm ended a sixteenth above its mark")
-	}
-	if r.log.setSpace(free+mark/4, total); r.log.Room().Low {
-		t.Error("the alarm lasts a quarter above its mark")
-	}
-}

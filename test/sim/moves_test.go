@@ -10,6 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
 // withCopies returns the scene with a new queue of so many copies in place of its own.
@@ -105,6 +106,12 @@ func TestAVoterWithAnOutdatedConfigurationIsVouchedForByTheNewOne(t *testing.T) 
 		leader := s.leader(ident.MetaGroup)
 		others := slices.DeleteFunc(s.voters(ident.MetaGroup), func(n *node) bool { return n == leader })
 		outdated, leaver := others[0], others[1]
+		isDeleted := false // The nodes that go may have a majority of the queue's copies.
+		s.insist("delete the queue", func(ch *broker.Channel, done func(*amqp.Error)) {
+			ch.DeleteQueue(s.queue.Name, false, false, func(_ int, err *amqp.Error) { done(err) })
+		}, func() { isDeleted = true })
+		s.await("the queue is deleted", time.Second, func() bool { return isDeleted })
+		s.queues = nil
 		s.stall(outdated, 5*time.Second)
 		s.drain(leaver)
 		s.await("the metadata has moved", 4*time.Second, func() bool {

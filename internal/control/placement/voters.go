@@ -64,7 +64,9 @@ func seatsAmong(nodes []Node, current []ident.Node) int {
 func seat(nodes []Node, current []ident.Node, size int, kept ident.Node) (voters []ident.Node, gathered bool) {
 	nodes = slices.Clone(nodes)
 	for i := range nodes {
-		nodes[i].Departing = nodes[i].Departing || nodes[i].Absent && nodes[i].ID != kept
+		if n := &nodes[i]; n.Absent && !n.Departing && n.ID != kept {
+			n.Departing, n.Lost = true, true // It has not been retired, so the group must not shrink for want of it.
+		}
 	}
 	c := newCluster(nodes, []Queue{{Copies: size, Desired: current, Holders: current}}, Options{Neighbours: -1})
 	c.repair()

@@ -43,6 +43,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [absent-successor-leaves-two-voters](absent-successor-leaves-two-voters.md) | A drain leaves the metadata with two voters if the only successor is down |
 | [binary-properties-break-py-amqp](binary-properties-break-py-amqp.md) | A property that is not UTF-8 made py-amqp raise at each delivery |
 | [declarers-scopes-cannot-be-mended](declarers-scopes-cannot-be-mended.md) | No change of scopes could free the letters of a queue that a token had declared |
 | [many-scopes-quarantine-allowed-messages](many-scopes-quarantine-allowed-messages.md) | A token with over 1 KiB of scopes had its allowed messages quarantined |

@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [skipped-policy-displaces-a-route](skipped-policy-displaces-a-route.md) | A policy that RabbitMQ would skip takes a queue's dead-letter exchange away |
 | [short-cut-takes-a-redeclared-exchange](short-cut-takes-a-redeclared-exchange.md) | After a very short cut, a subscriber's old queue takes along the auto-delete exchange that it has declared again |
 | [refused-result-repeats-other-jobs](refused-result-repeats-other-jobs.md) | A result that is always refused repeats an AMQP 1.0 worker's jobs without end |
 | [copies-records-of-deliveries-have-no-account](copies-records-of-deliveries-have-no-account.md) | Deliveries that many other nodes' consumers hold can take a node past its memory limit |

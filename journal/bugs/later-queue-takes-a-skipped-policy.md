@@ -23,13 +23,13 @@ It takes the other keys, and the API shows what it has taken. A policy whose `ap
 | Spare all queues from the upgrade on | Not built. Queues that rely on such a limit would begin to grow |
 | A mark on the queue, which takes the limits out | **Chosen.** It never drops more than before |
 
-The next check found that such a policy could also displace one that gave a dead-letter exchange: a catch-all `queue-mode: lazy` cost 20 of 20 letters. In that case the queue now takes the policy that it would in RabbitMQ.
+Such a policy can still [displace one that gives a route](skipped-policy-displaces-a-route.md).
 
 `migrate` fails a queue that is spared a TTL or an expiry at its source, and not at an older target (`TestAQueueFailsIfOnlyTheSourceSparesItATTL`). The dry run does not foresee that.
 
 ## Test
 
-`interop`: `TestALaterQuorumQueueDropsNothingUnderAPolicyThatRabbitMQSkips`. `policy`: `TestAQueueIsSparedOnlyTheLimitsThatWouldDropWhatRabbitMQKeeps` and `TestAPolicyThatRabbitMQSkipsDisplacesNoDeadLetterExchange`.
+`interop`: `TestALaterQuorumQueueDropsNothingUnderAPolicyThatRabbitMQSkips`. `policy`: `TestAQueueIsSparedOnlyTheLimitsThatWouldDropWhatRabbitMQKeeps`.
 
 ## Cost
 

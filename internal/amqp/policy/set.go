@@ -128,21 +128,12 @@ func (s *Set) under(literal string) []*Compiled {
 
 // MatchQueue finds a queue's policies, and says how many steps that may have taken. Nothing but
 // the memory for patterns bounds those, so it must not be called on the loop.
-func (s *Set) MatchQueue(q Queue) (m Match, steps int) {
-	if m, steps = s.match(q.Type(), q.Name, nil); !s.mayDisplaceRoute(q, m) {
-		return m, steps
-	}
-	next, more := s.match(q.Type(), q.Name, func(c *Compiled) bool { return c.isSkippedBy(q) })
-	if s.named(next.Policy, false).Definition[deadLetterExchange] != nil {
-		m.Policy = next.Policy
-	}
-	return m, steps + more
-}
+func (s *Set) MatchQueue(q Queue) (m Match, steps int) { return s.match(q.Type(), q.Name) }
 
 // MatchExchange is MatchQueue for an exchange.
-func (s *Set) MatchExchange(name string) (m Match, steps int) { return s.match(exchange, name, nil) }
+func (s *Set) MatchExchange(name string) (m Match, steps int) { return s.match(exchange, name) }
 
-func (s *Set) match(kind, name string, skips func(*Compiled) bool) (m Match, steps int) {
+func (s *Set) match(kind, name string) (m Match, steps int) {
 	var own, operators *Compiled
 	for _, policies := range s.candidates(name) {
 		for _, c := range policies {
@@ -150,7 +141,7 @@ func (s *Set) match(kind, name string, skips func(*Compiled) bool) (m Match, ste
 			if c.Operator {
 				best, bestName = &operators, &m.OperatorPolicy
 			}
-			if !slices.Contains(reach[c.ApplyTo], kind) || *best != nil && !c.outranks(*best) || skips != nil && skips(c) {
+			if !slices.Contains(reach[c.ApplyTo], kind) || *best != nil && !c.outranks(*best) {
 				continue
 			}
 			if steps += c.Matcher.Size() * len(name); c.Matcher.Matches(name) {

@@ -27,21 +27,10 @@ func (p Policy) isForAnotherType(q Queue) bool {
 	return q.IsDeclaredQuorum() && slices.ContainsFunc(NotForQuorum, has)
 }
 
-// isSkippedBy is false for a policy whose apply-to names the queue's type, since that is meant for it.
-func (p Policy) isSkippedBy(q Queue) bool {
-	return q.IsSpared && p.ApplyTo != q.Type()+"_queues" && p.isForAnotherType(q)
-}
-
-// mayDisplaceRoute reports whether the queue has matched a policy that RabbitMQ would skip, and has no dead-letter exchange by that.
-// It then takes the policy that RabbitMQ would, if that gives one.
-func (s *Set) mayDisplaceRoute(q Queue, m Match) bool {
-	return s.named(m.Policy, false).isSkippedBy(q) && !sources{args: q.Args, policy: s.Apply(m).Definition}.settings(q).DeadLetter
-}
-
-// ApplyTo is Apply without the limits that the queue is spared.
+// ApplyTo is Apply without the limits that the queue is spared. A policy whose apply-to names the queue's type is meant for it.
 func (s *Set) ApplyTo(q Queue, m Match) Applied {
 	spare := func(p Policy) Policy {
-		if !p.isSkippedBy(q) {
+		if !q.IsSpared || p.ApplyTo == q.Type()+"_queues" || !p.isForAnotherType(q) {
 			return p
 		}
 		whole := sources{args: q.Args, policy: s.Apply(m).Definition}.settings(q)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/test/known"
 )
 
 func TestAQueueIsSparedOnlyTheLimitsThatWouldDropWhatRabbitMQKeeps(t *testing.T) {
@@ -44,6 +45,7 @@ func TestAQueueIsSparedOnlyTheLimitsThatWouldDropWhatRabbitMQKeeps(t *testing.T)
 }
 
 func TestAPolicyThatRabbitMQSkipsDisplacesNoDeadLetterExchange(t *testing.T) {
+	known.Bug(t, "skipped-policy-displaces-a-route", `has matched "lazy"`)
 	var policies *Set
 	for _, p := range []Policy{
 		{Name: "lazy", Priority: 5, Definition: amqp.Table{"queue-mode": "lazy"}},

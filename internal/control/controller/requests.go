@@ -209,10 +209,19 @@ func (a *answerer) complete(q asked, cmd meta.Command) {
 		delete(a.open, q.key())
 		ended()
 	}
-	submit := func(cmd meta.Command) {
-		if a.fence.stops(cmd, q.request) {
+	turnsBack := func(cmd meta.Command) bool {
+		stops := a.fence.stops(cmd, q.request)
+		if stops {
 			a.reply(q, protocol.Reply{Overtaken: &a.fence.now})
 			ended()
+		}
+		return stops
+	}
+	if turnsBack(cmd) { // The placer would count a queue that is never made.
+		return
+	}
+	submit := func(cmd meta.Command) {
+		if turnsBack(cmd) {
 			return
 		}
 		if err := cmp.Or(a.state.CheckDisk(cmd, a.proposer.fullDisk()), a.checkNamesakes(cmd)); err != nil {

@@ -73,6 +73,8 @@ type cursor struct {
 	resumeAt          time.Duration
 	failures          int
 	refusedAt, tookAt time.Duration
+	// noRoomAt is the latest refusal that was for want of room, and not for a length limit.
+	noRoomAt time.Duration
 	// epoch is the review's when the cursor was last given a letter, and isHeir says that it takes over older ones.
 	epoch  uint64
 	isHeir bool
@@ -221,6 +223,9 @@ func (c *cursor) note(a Answer, askedAt time.Duration) {
 	c.lacksRoom = c.lacksRoom || a.NoRoom
 	if a.NoRoom || a.Verdict == Refused {
 		c.refusedAt = askedAt
+	}
+	if a.NoRoom {
+		c.noRoomAt = askedAt
 	}
 }
 

@@ -279,7 +279,7 @@ func (f *Forwarder) Refused(now time.Duration) bool {
 		return false
 	}
 	isOnItsWay := func(c *cursor) bool {
-		isTurnedAway := isRecent(c.refusedAt) || (isHalted || !f.rope.lets(c, c.first())) && len(c.parcel) == 0
+		isTurnedAway := isRecent(c.refusedAt) || (isHalted || !f.rope.lets(c, c.first()) && isRecent(f.rope.last.noRoomAt)) && len(c.parcel) == 0
 		return c.first() < f.mark && (!isTurnedAway || isRecent(c.tookAt))
 	}
 	return !slices.ContainsFunc(f.plan.cursors, isOnItsWay) && f.plan.finishedBelow() < f.mark

@@ -16,6 +16,9 @@ func (f *Forwarder) tie() {
 	r := rope{lastAt: none, othersAt: none}
 	if len(f.plan.cursors) > 1 && f.source.IsShortOfRoom() {
 		for _, c := range f.plan.cursors {
+			if f.isAtItsLimit(c) {
+				continue
+			}
 			if first := c.first(); first < r.lastAt {
 				r = rope{last: c, lastAt: first, othersAt: r.lastAt}
 			} else {
@@ -26,4 +29,9 @@ func (f *Forwarder) tie() {
 	if f.rope = r; r.othersAt != none {
 		f.source.StepBy(f.now + lagAfter) // Room may come while the last cursor hears nothing.
 	}
+}
+
+// isAtItsLimit reports whether a target refuses for its own length. That may last, so it holds up no other.
+func (f *Forwarder) isAtItsLimit(c *cursor) bool {
+	return c.refusedAt != 0 && f.now-c.refusedAt < refusalLasts && (c.noRoomAt == 0 || c.refusedAt-c.noRoomAt > refusalLasts/2)
 }

@@ -124,6 +124,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [cost-of-the-fixes](cost-of-the-fixes.md) | rates and a drain, beside v0.4.0 |
 | [who-answers-for-a-key](who-answers-for-a-key.md) | topic permissions on dead letters |
 | [stock-machines](stock-machines.md) | storms with drifting clocks and the default flags |
+| [loans](loans.md) | room for retries on full disks, and at a vhost's limit |
 | [blame](blame.md) | one function decides which deliveries are charged an attempt |
 | [commits-fail-closed](commits-fail-closed.md) | `tx.commit-ok` comes only from the source's answer; overturns the shortcut in [expected-results](expected-results.md) |
 | [identities](identities.md) | IDs, keys and hashes come from original values |

@@ -16,3 +16,22 @@ The scenarios ran with `--set steady=5s --set settle=0s`.
 
 Transactions lose about a fifth, which is what [one more entry in four](commits-fail-closed.md) should cost. Order by key loses about a tenth. We keep both.
 We did not look for the reason why the drain is quicker. Non-durable queues have [their own figures](replicating-non-durable-queues.md).
+
+## Later fixes
+
+We timed `57a477ab` in the same way, on a slower day. Since `e21ce47c`, a delivery's headers are checked for its library, a queue learns what has been written, and large publishes give way to consumers. No run had a violation.
+
+| | `e20a5c5b` | `57a477ab` | medians |
+|---|---|---|---|
+| `saturate-1-queue`, thousands a second | 198, 221, 219 | 203, 218, 212 | 0.97 |
+| the same with 100 KiB bodies, confirms a second | 2,325, 3,107, 3,009 | 3,628, 3,528, 3,858 | 1.21 |
+| its deliveries a second | 772, 1,129, 1,056 | 3,627, 3,528, 3,854 | 3.43 |
+| `saturate-keys`, thousands a second | 148, 152, 145 | 140, 140, 138 | 0.94 |
+| `BenchmarkCommits`, one worker, jobs a second | 310, 280, 328 | 231, 219, 232 | **0.74** |
+| the same with 64 workers | 5,834, 5,709, 5,526 | 4,091, 3,721, 4,030 | **0.71** |
+| `drain-rack`, worst p99 on nodes that stay, ms | 23.3, 33.3, 21.4 | 26.8, 30.8, 38.9 | **1.32** |
+
+The large bodies ran with `--set size=100KiB --set window=64 --set prefetch=128`. The drain's length was not read.
+
+Transactions have lost another tenth, and we did not find out to which fix. The ranges of the drain's p99 overlap. We keep all of it.
+The fixes after `57a477ab` were not timed. Of those, the count of unsent messages and the charge for a delivery are on the path of a delivery.

@@ -1026,3 +1026,5 @@ It now has a second scene, with a voter that was cut off, which fails without th
 
 **What changed the courses was placement, and not the time of a round trip.** The controller picks a new queue's nodes before it asks the fence. So a declare that is turned back is placed twice,
 and the second choice counts the first, which never came to be. With the fence asked first as well, both old tests pass. That is not changed here. By reading, it only skews the choice of nodes until the placer is rebuilt.
+
+`TestAVoterWithAnOutdatedConfigurationIsVouchedForByTheNewOne` now deletes its unused queue first, since the nodes that it scraps could hold a majority of that. Nobody else has checked this change.

@@ -1,7 +1,7 @@
 # A verdict on everything that was known to be wrong with v0.4.0
 
 An independent review of v0.4.0's own records listed 47 bugs (K), 31 weakened promises (W), 32 eased or unsteady tests (E) and 32 leads (U). Issue 66 asked for a verdict on each.
-These are as of `dfc80048`. They come from reading the tree and the records of those who did the work, and the fixes were not run again for this page.
+These are as of `9076e019`. They come from reading the tree and the records of those who did the work, and the fixes were not run again for this page.
 
 - A fixed bug's entry names its test. Many fixes act only under cluster version 4.
 - An open entry has a test that is expected to fail. "No quick test" says why a row has neither.
@@ -16,63 +16,63 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | K2 | Blackout beside a dead node | open | [blackout-beside-a-dead-node](bugs/blackout-beside-a-dead-node.md). [Two cures](blackouts-beside-a-dead-node.md) were tried in the model. |
 | K3 | Wait for a dead witness | fixed | [first-to-fail-returns-alone](bugs/first-to-fail-returns-alone.md). It still waits if the witness goes first. |
 | K4 | A delete takes a commit's result | fixed | [delete-drops-a-commits-result](bugs/delete-drops-a-commits-result.md) |
-| K5 | Dead letters pass a topic permission | partly fixed | [routes-pass-a-topic-permission](bugs/routes-pass-a-topic-permission.md). Open: [older-route-passes-a-topic-permission](bugs/older-route-passes-a-topic-permission.md) |
-| K6 | A shut window starves others | partly fixed | [shut-session-window-starves-others](bugs/shut-session-window-starves-others.md). Open: [unfinished-deliveries-starve-others](bugs/unfinished-deliveries-starve-others.md) |
-| K7 | AMQP 1.0 values break pika | fixed | [amqp-1-0-values-break-pika](bugs/amqp-1-0-values-break-pika.md). Not for messages that v0.4.0 stored, or that come over AMQP 0-9-1. |
+| K5 | Dead letters pass a topic permission | fixed | [routes-pass-a-topic-permission](bugs/routes-pass-a-topic-permission.md), [older-route-passes-a-topic-permission](bugs/older-route-passes-a-topic-permission.md). Imported queues remember no declarer. |
+| K6 | A shut window starves others | partly fixed | [shut-session-window-starves-others](bugs/shut-session-window-starves-others.md). Open: [unfinished-deliveries-starve-others](bugs/unfinished-deliveries-starve-others.md), whose cure was taken back. |
+| K7 | AMQP 1.0 values break pika | fixed | [amqp-1-0-values-break-pika](bugs/amqp-1-0-values-break-pika.md), [valid-headers-break-consumers](bugs/valid-headers-break-consumers.md) |
 | K8 | An auto-delete queue goes after 10 s | fixed | [non-durable-queues-lose-confirms](bugs/non-durable-queues-lose-confirms.md) |
-| K9 | Retries stall in a full vhost | open | [retries-stall-a-full-vhost](bugs/retries-stall-a-full-vhost.md) |
+| K9 | Retries stall in a full vhost | partly fixed | [retries-stall-a-full-vhost](bugs/retries-stall-a-full-vhost.md). Open: [late-retry-loop-outgrows-its-loan](bugs/late-retry-loop-outgrows-its-loan.md) |
 | K10 | A reboot beside a dead node | open | [power-cut-beside-a-dead-node](bugs/power-cut-beside-a-dead-node.md) |
-| K11 | A policy that RabbitMQ skips | partly fixed | [policy-drops-what-rabbitmq-keeps](bugs/policy-drops-what-rabbitmq-keeps.md). Open: [later-queue-takes-a-skipped-policy](bugs/later-queue-takes-a-skipped-policy.md) |
-| K12 | A misspelt route in an import | partly fixed | [import-sheds-into-a-misspelt-route](bugs/import-sheds-into-a-misspelt-route.md). Open: [import-takes-a-misspelt-route-in-arguments](bugs/import-takes-a-misspelt-route-in-arguments.md) |
+| K11 | A policy that RabbitMQ skips | partly fixed | [policy-drops-what-rabbitmq-keeps](bugs/policy-drops-what-rabbitmq-keeps.md), [later-queue-takes-a-skipped-policy](bugs/later-queue-takes-a-skipped-policy.md). Open: [skipped-policy-displaces-a-route](bugs/skipped-policy-displaces-a-route.md) |
+| K12 | A misspelt route in an import | fixed | [import-sheds-into-a-misspelt-route](bugs/import-sheds-into-a-misspelt-route.md), [import-takes-a-misspelt-route-in-arguments](bugs/import-takes-a-misspelt-route-in-arguments.md). The second is listed, with exit code 3. |
 | K13 | The mover evicts at RabbitMQ | fixed | [migrate-evicts-at-rabbitmq](bugs/migrate-evicts-at-rabbitmq.md). It can still happen after consent. |
 | K14 | A forgotten node's queues are emptied | fixed | [recreate-empty-ignores-a-forgotten-node](bugs/recreate-empty-ignores-a-forgotten-node.md), by a consent of its own. |
 | K15 | Forgotten routes drop letters | fixed | [forgotten-routes-drop-after-a-wait](bugs/forgotten-routes-drop-after-a-wait.md) |
 | K16 | A firewall gets a queue deleted | fixed | [non-durable-queues-lose-confirms](bugs/non-durable-queues-lose-confirms.md) |
 | K17 | A short outage counts towards `x-expires` | fixed | [short-outage-counts-towards-expiry](bugs/short-outage-counts-towards-expiry.md). Shown only in simulated time. |
 | K18 | A backup lacks job and result | fixed | [backup-lacks-a-job-and-its-result](bugs/backup-lacks-a-job-and-its-result.md) |
-| K19 | Retries stall on full disks | partly fixed | [retries-stall-on-full-disks](bugs/retries-stall-on-full-disks.md). Open: [the scene as it was reported](loans.md#spills-on-a-full-disk), [records-of-deaths-stall-a-full-disk](bugs/records-of-deaths-stall-a-full-disk.md), [half-taken-parcels-stall-a-full-disk](bugs/half-taken-parcels-stall-a-full-disk.md) |
+| K19 | Retries stall on full disks | partly fixed | [retries-stall-on-full-disks](bugs/retries-stall-on-full-disks.md), [half-taken-parcels-stall-a-full-disk](bugs/half-taken-parcels-stall-a-full-disk.md), [retries-outrun-their-audit-on-full-disks](bugs/retries-outrun-their-audit-on-full-disks.md). Open: [records-of-deaths-stall-a-full-disk](bugs/records-of-deaths-stall-a-full-disk.md), [large-held-jobs-stall-full-disks](bugs/large-held-jobs-stall-full-disks.md) |
 | K20 | Dense nodes recover slowly | open, no quick test | It needs 62,500 copies on each node, and real processor time. `scenarios/dense-power-cut.yaml` shows it. |
 | K21 | A dead reply queue holds acks | fixed | [non-durable-queues-lose-confirms](bugs/non-durable-queues-lose-confirms.md). An exclusive one still costs its lease. |
-| K22 | A lone founder waits | partly fixed | [founder-waits-for-the-newcomer-it-refused](bugs/founder-waits-for-the-newcomer-it-refused.md). Open: [founder-waits-for-a-restarted-newcomer](bugs/founder-waits-for-a-restarted-newcomer.md) |
-| K23 | A stopped import closes channels | open | [stopped-import-refuses-unroutable-results](bugs/stopped-import-refuses-unroutable-results.md) |
+| K22 | A lone founder waits | partly fixed | [founder-waits-for-the-newcomer-it-refused](bugs/founder-waits-for-the-newcomer-it-refused.md). Open, since its cure let a second history begin: [founder-waits-for-a-restarted-newcomer](bugs/founder-waits-for-a-restarted-newcomer.md) |
+| K23 | A stopped import closes channels | open | [stopped-import-refuses-unroutable-results](bugs/stopped-import-refuses-unroutable-results.md). A cure lost messages, and was taken back. |
 | K24 | Long waits in a drain under overload | open, no quick test | [Seen](sick-links.md) on overloaded machines. The cause is unknown, so no small scene is known to show it. |
 | K25 | Moves between nearly full disks | partly fixed | [move-is-taken-back-for-its-own-bytes](bugs/move-is-taken-back-for-its-own-bytes.md). The rest was not reproduced: 5,000 random tight clusters came to rest. The bound on earmarks stays. |
 | K26 | A second stall after losing a zone | open, no quick test | [Seen](separate-machines.md) on twelve machines, and neither traced nor run again. |
 | K27 | One user delays other vhosts | open, no quick test | [The delays](hostile-check.md) are processor time. The simulator has none, and a bound on real time would pass or fail by the machine's load. |
-| K28 | Guesses delay right logins | open | [guesses-delay-right-logins](bugs/guesses-delay-right-logins.md) |
-| K29 | A drill's node blocks publishers | open | [drills-node-blocks-the-true-cluster](bugs/drills-node-blocks-the-true-cluster.md) |
+| K28 | Guesses delay right logins | open | [guesses-delay-right-logins](bugs/guesses-delay-right-logins.md) argues that no fix keeps the bound on guesses. |
+| K29 | A drill's node blocks publishers | open | [Its cure let restored voters confirm](bugs/drills-node-blocks-the-true-cluster.md). |
 | K30 | A recovery that comes too soon | fixed | [recover-too-soon-after-the-metadata](bugs/recover-too-soon-after-the-metadata.md). Shown only in simulated time. |
 | K31 | `monitoring` takes a stop lease | fixed | [requests-without-a-permission](bugs/requests-without-a-permission.md) |
 | K32 | ProtonJ2 hangs in its reconnection | open, no quick test | [It is a race in that library](amqp-1-0-clients.md), which takes 1 to 32 cuts. |
 | K33 | The first cell keeps all memory | fixed | [first-cell-keeps-the-whole-memory-plan](bugs/first-cell-keeps-the-whole-memory-plan.md). It keeps its log's cache and its read buffers. |
-| K34 | One full disk of three | partly fixed | [refused-bindings-fill-a-full-disk](bugs/refused-bindings-fill-a-full-disk.md). Open: [one-full-disk-refuses-new-queues](bugs/one-full-disk-refuses-new-queues.md) |
-| K35 | Large publishes outrun consumers | open | [large-publishes-outrun-consumers](bugs/large-publishes-outrun-consumers.md) |
+| K34 | One full disk of three | partly fixed | [refused-bindings-fill-a-full-disk](bugs/refused-bindings-fill-a-full-disk.md), [old-catalog-counts-against-a-full-disk](bugs/old-catalog-counts-against-a-full-disk.md). Open: [one-full-disk-refuses-new-queues](bugs/one-full-disk-refuses-new-queues.md) |
+| K35 | Large publishes outrun consumers | partly fixed | Open for publishers on other nodes: [large-publishes-outrun-consumers](bugs/large-publishes-outrun-consumers.md) |
 | K36 | A flood puts off a timeout | open | [flood-of-methods-delays-a-timeout](bugs/flood-of-methods-delays-a-timeout.md) |
 | K37 | A worker waits behind consumes | open | [publishes-wait-behind-consumes](bugs/publishes-wait-behind-consumes.md) |
 | K38 | Killed clients keep connections | fixed | [killed-publisher-keeps-its-connection](bugs/killed-publisher-keeps-its-connection.md) |
 | K39 | A prune takes a running backup | fixed | [prune-deletes-a-running-backup](bugs/prune-deletes-a-running-backup.md) |
-| K40 | amqplib's close hides a drop | open | [amqplib-closes-a-blocked-connection-in-silence](bugs/amqplib-closes-a-blocked-connection-in-silence.md) |
-| K41 | The mover crowds out or alters | partly fixed | [migrate-crowds-applications](bugs/migrate-crowds-applications.md), [migrate-strips-hidden-headers](bugs/migrate-strips-hidden-headers.md). Open: [migrate-from-rabbitmq-strips-amqp-1-0](bugs/migrate-from-rabbitmq-strips-amqp-1-0.md), [import-widens-a-binding-on-undefined](bugs/import-widens-a-binding-on-undefined.md). Applications are still not counted against a vhost's limit. |
+| K40 | amqplib's close hides a drop | partly fixed | Open for a connection that also consumes, or has over 1 MiB waiting: [amqplib-closes-a-blocked-connection-in-silence](bugs/amqplib-closes-a-blocked-connection-in-silence.md) |
+| K41 | The mover crowds out or alters | partly fixed | [migrate-crowds-applications](bugs/migrate-crowds-applications.md), [migrate-crowds-a-vhost](bugs/migrate-crowds-a-vhost.md), [migrate-strips-hidden-headers](bugs/migrate-strips-hidden-headers.md). Open: [migrate-from-rabbitmq-strips-amqp-1-0](bugs/migrate-from-rabbitmq-strips-amqp-1-0.md), [import-widens-a-binding-on-undefined](bugs/import-widens-a-binding-on-undefined.md) |
 | K42 | `move-back` in a retry loop | open | [move-back-goes-round-a-loop-once](bugs/move-back-goes-round-a-loop-once.md) |
 | K43 | Deletes from a stale page | fixed | [stale-page-deletes-a-successor](bugs/stale-page-deletes-a-successor.md). An exchange's check is not atomic. |
 | K44 | HTTP alters messages | fixed | [http-publish-drops-properties](bugs/http-publish-drops-properties.md). Names that are not UTF-8 already came out apart. |
-| K45 | A large letter waits for room | open | [large-letter-waits-for-room](bugs/large-letter-waits-for-room.md) |
+| K45 | A very large dead letter waits | open | [large-letter-waits-for-room](bugs/large-letter-waits-for-room.md). A looser bound was tried, and not kept. |
 | K46 | A quadratic spill | fixed | [scattered-spill-holds-the-loop](bugs/scattered-spill-holds-the-loop.md) |
-| K47 | A new binding waits for a dead node | open | [new-binding-waits-for-a-dead-node](bugs/new-binding-waits-for-a-dead-node.md) |
+| K47 | A new binding waits for a dead node | open | [A new leader no longer repeats the wait](bugs/new-leader-restarts-a-dead-holders-lease.md). [A cure for the first let a stale route serve](bugs/new-binding-waits-for-a-dead-node.md). |
 | W1 | The mover's loss was called unfixable | fixed | See K1. It is now among the choices. |
 | W2 | So was the wait for a witness | fixed | See K3. The rest is now among the choices. |
 | W3 | Unaided recovery needs an anchor | open | See K2. An independent check found the proof valid for the default flags. It does not cover a dead voter beside named anchors. |
 | W4 | The README left out broken promises | partly fixed | `test/layout` requires a line for each open entry. P31 and P94 still break: see K2. |
 | W5 | Only mandatory results were safe | fixed | See K4. The promise is back. |
 | W6 | Auto-delete queues lasted 10 s | fixed | See K8. The promise is back. |
-| W7 | Exceptions to topic permissions | partly fixed | See K5. A commit is checked again too. |
+| W7 | Exceptions to topic permissions | fixed | See K5. |
 | W8 | Starvation became a limit | partly fixed | See K6. |
 | W9 | Zone and reboot need six nodes | open | See K10. [The attempt](bugs/shrunken-metadata-forks.md) for five lost messages. |
 | W10 | Reboots must be spaced | open | See K10. |
 | W11 | A restored majority serves | not a bug | It is [as after a power cut](limits-audit.md), and a majority has failed. |
 | W12 | Waits after old disks | open | See K2 and K10. [The audit](limits-audit.md) found some of them unavoidable. |
-| W13 | Stalled retries became a limit | open | See K9. |
-| W14 | A drain's time begins with room | no time | The sentence stands. |
+| W13 | Stalled retries became a limit | partly fixed | See K9. What still waits is an open bug. |
+| W14 | A drain's time begins with room | not a bug | By reading: a copy cannot be placed on a disk that has no room, and promise 3 forbids dropping it. `TestAMoveThatWasPlannedByAnOldSizeIsTakenBack` shows `no_room`, and a drain that ends within 20 s of the room's return. |
 | W15 | Rerouted letters may be late | not a bug | Issue 51 allowed it, and they are flagged. See [the design](letter-cursors.md). |
 | W16 | Short cuts repeat acked messages | not a bug | The repeats are flagged. [The other choice](promises-that-conflict.md#an-ack-in-a-short-cut) was built, and slowed every failover. |
 | W17 | Exceptions to atomic commits | partly fixed | [Commits fail closed](commits-fail-closed.md). Open: [a deleted source](bugs/delete-hides-that-a-job-went-back.md), and a very large or [wide](bugs/wide-commit-is-not-atomic.md) commit. |
@@ -82,72 +82,72 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | W21 | Exceptions to one sound copy | no time | |
 | W22 | An import closes a channel | open | See K23. |
 | W23 | Right logins wait | open | See K28. |
-| W24 | Headers nest 128 deep | no time | The sentence stands. |
-| W25 | A cut-off administrator; wrong clocks | not a bug | [Neither can be told](limits-audit.md) from a case that must be served. |
-| W26 | A nack after a new declare | no time | The exception stands. |
-| W27 | Workers pass a vhost's limit | no time | The advance stays. A larger excess is mended: [commit-passes-max-stored-bytes](bugs/commit-passes-max-stored-bytes.md) |
+| W24 | Headers nest 128 deep | fixed | [valid-headers-break-consumers](bugs/valid-headers-break-consumers.md) |
+| W25 | A cut-off administrator; wrong clocks | partly open | A cut-off administrator [cannot be told](limits-audit.md) from one that must be served. For the clocks see C38. |
+| W26 | A nack after a new declare | not reproduced | `half-links` with its seed 451001 had no nack in 63,882 publishes. The exception stands: to pass on a publish that the old queue may have taken could repeat it unflagged. No cure was attempted. |
+| W27 | Workers pass a vhost's limit | open | The advance stays, since a result must be stored before its job is freed. It now also allows 1 KiB for each message that may be dead-lettered. |
 | W28 | Only pure consumers go on | not a bug | Acks that went on [lost jobs](acks-behind-publishes.md). |
 | W29 | Applications must reconnect | open, no quick test | See K32. |
-| W30 | No copies by hard links | no time | The runbook still forbids them. |
+| W30 | No copies by hard links | not a bug | By reading: a hard link is the same file, and the runbook forbids such a copy. No guard was added, since a refusal to start would let a stray link keep a node down. |
 | W31 | A large letter's wait became a limit | open | See K45. |
 | E1 | The backups' eased workload | not a bug | [All 13 failing seeds](backup.md) of 400 were the workload's fault. |
 | E2 | A test required the witness's wait | fixed | See K3. That order must serve again. |
-| E3 | Simulated machines keep receipts | partly fixed | K2 now has a simulated scene that is expected to fail. The storms' machines still keep receipts. |
+| E3 | Simulated machines keep receipts | fixed | `TestStockMachines` plays 17 storms [without receipts](stock-machines.md), and 176 seeds passed. K2 still shows only in its own scene. |
 | E4 | P31 and P94 always break | open | See K2. In an independent check all 18,099 stranded messages came once the wait was ended. |
-| E5 | `TestGrowingDrains` skips itself | no time | It still does. |
+| E5 | `TestGrowingDrains` skips itself | fixed | CI plays 12 seeds. 92 passed. |
 | E6 | Libraries' reconnection is untested | no time | See K32. |
 | E7 | An auto-delete queue's shorter life | fixed | See K8. The eased test now covers only version 3. |
 | E8 | Cold files outlast their queue | fixed | By `440845cb`, as [a replay](backup.md) shows. |
-| E9 | Excuses in the letters' storm | no time | |
-| E10 | The simulator's other excuses | no time | |
+| E9 | Excuses in the letters' storm | fixed | A letter is excused only if it [reached the queue's log out of order](stock-machines.md#the-other-excuses) after the unbinding began. 46 seeds passed. |
+| E10 | The simulator's other excuses | partly fixed | [Divergence and exits are judged more narrowly](stock-machines.md#the-other-excuses), and `TestFairWeather` accepts no nack or 541. Storms with faults still do, and the operator still waives wiped disks. |
 | E11 | Gaps in the model | no time | |
 | E12 | The case of five nodes was dropped | open | See K10. |
 | E13 | Lighter large scenarios | no time | |
 | E14 | Eased loads at 1,000 nodes | no time | |
 | E15 | A mover's test hung | fixed | Before v0.4.0. It then [passed 100 of 100](ci-lanes.md). |
 | E16 | An upgrade test failed | fixed | Before v0.4.0: [test-samples-miss-each-other](bugs/test-samples-miss-each-other.md) |
-| E17 | CI needs a quiet machine | no time | |
+| E17 | CI needs a quiet machine | open | See [the runs of CI](where-we-stand.md#ci). |
 | E18 | Failures on a starved machine | no time | |
-| E19 | Two tests fail under load | no time | |
-| E20 | A seed that passes by luck | no time | |
-| E21 | Two differential seeds | no time | |
-| E22 | A wide excuse for early TTLs | no time | |
+| E19 | Two tests fail under load | not reproduced | Each passed 12 of 12 runs, side by side on three cores of a machine with a load of 100 to 150, four of them beside 24 busy loops. Neither was changed, so a machine that stands still can still fail them. |
+| E20 | A seed that passes by luck | not reproduced | 60 seeds of 60 pass, 20 of them with the small segments. The test now runs 21. |
+| E21 | Two differential seeds | not a bug | Both shrink to documented differences, and still fail outside CI. 200 fresh seeds gave [five more, and no loss](differential-test.md#how-it-converged). Rules that end a script remain. |
+| E22 | A wide excuse for early TTLs | fixed | Every copy in reach must now be wrong and have rebooted. `TestWrongClocks` aims at that, and 100 seeds passed. |
 | E23 | Accepted skips | partly fixed | A skip of the upgrade or power tests now fails CI. The whole model and the planted bugs still run by hand. |
-| E24 | Scenes that miss their race | no time | |
+| E24 | Scenes that miss their race | partly fixed | `fall-back` now fails unless it sets its trap three times, though its nodes then take no publish to judge. CI plays `fall-back-beside-the-dead`, which judges some. `there-and-back` still misses its state, but `reconcile`'s `TestMoves` fails without that fix (tried). `prompt` still allows 20 s. |
 | E25 | A timeout's test allows 50 s | open | See K36. |
 | E26 | A drain under overload was left out | no time | See K24. |
-| E27 | A removed attack | no time | |
+| E27 | A removed attack | not reproduced | The act `unknown-names` floods at the limit of 2,048 names. In one run on nodes of 256 MiB it peaked at 191 MiB and left 45 live, and two later acts kept to the limit. The old memory was not traced. |
 | E28 | Attacks that judge no time | partly fixed | K28 has its test now, and K27 has none. |
 | E29 | Looser tests of pace | not a bug | Both [follow a deliberate change](test-changes.md). |
-| E30 | Cases that few seeds reach | no time | |
+| E30 | Cases that few seeds reach | fixed | Two rare scenes go on until three seeds have reached their case. The test of expected results restores a snapshot at each step again. `TestConvoys` keeps its three seeds, and 16 fresh ones passed. |
 | E31 | Relaxed rules of the promise check | not a bug | [Reviews](test-changes.md) found the old rules wrong. |
-| E32 | The lab parses less | no time | |
+| E32 | The lab parses less | not a bug | By reading: docs/lab.md says how `stall_ms` counts a publish that is sent again. The differential test compares properties, and did on 2,396 deliveries. |
 | U1 | Drained, restored voters | fixed | [restored-drained-voters-erase](bugs/restored-drained-voters-erase.md) |
-| U2 | A flag only in the first frame | no time | |
+| U2 | A flag only in the first frame | no bug, by reading | Promise 2 says, as it did in v0.4.0, that a delivery counts as written once its flag is. AMQP 0-9-1 is the same. |
 | U3 | Bindings without a permission | fixed | [requests-without-a-permission](bugs/requests-without-a-permission.md) |
-| U4 | A detach scans its session | no time | |
+| U4 | A detach scans its session | fixed | [detach-copies-its-sessions-deliveries](bugs/detach-copies-its-sessions-deliveries.md) |
 | U5 | After a salvage | fixed | [recovered-copy-delivers-zeros](bugs/recovered-copy-delivers-zeros.md), [letter-repeats-unflagged-after-a-gap](bugs/letter-repeats-unflagged-after-a-gap.md). Nothing salvages the metadata. |
-| U6 | A fatal error of Go's runtime | no time | |
+| U6 | A fatal error of Go's runtime | traced to Go | [collector-finds-a-freed-object](bugs/collector-finds-a-freed-object.md). It needs a panic or `Goexit`, and no code of Drover's (run). |
 | U7 | More losses in imports, moves and backups | open | The next checks found more again. [The index](bugs/README.md) says which are fixed. |
 | U8 | Promises without a check | partly fixed | [P168 to P193](promise-checks.md#the-bugs-of-v040) were added. A real S3, backups of retries and keys, and most scopes still have no row. |
-| U9 | Clocks at different rates | no time | |
+| U9 | Clocks at different rates | fixed | No lease broke in 176 seeds [with drifting clocks](stock-machines.md), and `TestALeaseEndsInTimeOnASlowClock` guards the allowance. But see [fast-follower-ends-a-ttl-early](bugs/fast-follower-ends-a-ttl-early.md). The hand-over of routing leases is still not in the model. |
 | U10 | Late deliveries at scale | no time | |
 | U11 | An unread violation | no time | |
-| U12 | A loop that spun | no time | |
+| U12 | A loop that spun | partly fixed | [session-argues-with-a-forgetful-leader](bugs/session-argues-with-a-forgetful-leader.md). The status of two histories with one term was not looked into. |
 | U13 | Costly letters starve | not reproduced | In an independent check under faults, all queues were empty within 40 s of the last one. |
 | U14 | Unread backlogs | not reproduced | The same runs. |
 | U15 | Nacks beside many connections | no time | |
 | U16 | Stalls on dense nodes | no time | |
 | U17 | More than the prefetch | fixed | [worker-gets-twice-its-prefetch](bugs/worker-gets-twice-its-prefetch.md) |
 | U18 | 21 messages under a limit of 20 | not a bug | An independent check saw it in 21 of 18,429 gets. Each time a message had gone back. |
-| U19 | Late delays after a drain | no time | It came once more, on starved cores, and was not traced. |
-| U20 | A node that loses large packets | no time | |
+| U19 | Late delays after a drain | not reproduced | Both acts held on real processes, with 18,682 messages. In 120 simulated runs of drains, half after a blackout, none of 106,773 was 2 s late. `TestFairWeather` keeps the half without. |
+| U20 | A node that loses large packets | fixed | [From its second outage, health is degraded](bugs/flapping-node-is-called-healthy.md). It still flaps. |
 | U21 | No real systemd, Docker or kubelet | no time | One fault was mended: [systemd-never-restarts-a-crash](bugs/systemd-never-restarts-a-crash.md) |
 | U22 | Lost deletions in a recovery | fixed | [missed-deletion-has-a-false-remedy](bugs/missed-deletion-has-a-false-remedy.md). With 800 queues nothing was lost. The two tests were not traced. |
-| U23 | A lost identity's frequency | no time | |
-| U24 | A late frame from a lost run | no time | By reading, `Mesh.admit` drops it once the new run has been heard. Not staged. |
-| U25 | A stale word after a recovery | no time | An independent check saw it 3 times in 3: the command prints a status that is 1.5 s old. No fix is recorded. |
-| U26 | A follower that stays behind | no time | |
+| U23 | A lost identity's frequency | fixed | By reading: [the cause is fixed](bugs/one-file-costs-the-identity.md), with 0 of 28 runs. The two old figures were taken under different loads, and were not repeated. |
+| U24 | A late frame from a lost run | fixed | [late-frame-sets-a-voter-aside](bugs/late-frame-sets-a-voter-aside.md) |
+| U25 | A stale word after a recovery | fixed | [The status is current](bugs/recover-prints-a-stale-status.md). The count that went unanswered was not tried. |
+| U26 | A follower that stays behind | not reproduced | One queue took 15,000 messages a second on five real nodes, of which three were paused for 3 s in turn. Under that load, the cluster converged within about 8 s of the last pause. One run; the first sighting was on many machines. |
 | U27 | Turns that walk every queue | no time | |
 | U28 | Small backlogs block publishers | no time | |
 | U29 | A sound node is called slow | no time | |
@@ -191,10 +191,10 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | C35 | No copy moves in a roll | fixed | Non-durable queues moved (run). From version 4 they stay: see K8. |
 | C36 | An auto-delete queue's 10 s | fixed | See K8. The changelog of v0.4.0 stays as it was released. |
 | C37 | A restored cluster waits | sentence mended | Only on machines that have run since. |
-| C38 | The time of day | open, no quick test | The promise stands. If every copy in reach has rebooted with a wrong clock, a TTL or a window of de-duplication can end early. See W25: that cannot be told from an outage. |
-| C39 | Getting past a permission | partly fixed | See K5. The promise stands. |
-| C40 | A message breaks its consumer | partly fixed | See K7. The promise stands. Deep headers (W24) and small frames still break it, and have no expected failure. |
-| C41 | Every command is safe to repeat | open, no test yet | A second `republish` adds unflagged copies (run). The promise stands, and no fix was tried. |
+| C38 | The time of day | open | [wrong-clocks-end-a-ttl-early](bugs/wrong-clocks-end-a-ttl-early.md) |
+| C39 | Getting past a permission | fixed | See K5, and [policymaker-passes-its-permissions](bugs/policymaker-passes-its-permissions.md). |
+| C40 | A message breaks its consumer | fixed for the four libraries examined | [valid-headers-break-consumers](bugs/valid-headers-break-consumers.md). Small frames close only the channel. |
+| C41 | Every command is safe to repeat | fixed | [republish-repeats-unflagged](bugs/republish-repeats-unflagged.md) |
 | C42 | Exit code 3 | sentence mended | An import or a migration may have done the rest (run). |
 | C43 | A read error erases | sentence mended | The evidence is the drain. |
 | C44 | Unread replies | sentence mended | Both bounds hold (`replyBox.deliver`). |

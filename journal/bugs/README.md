@@ -41,9 +41,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
 | [abandoned-bind-undoes-an-unbind](abandoned-bind-undoes-an-unbind.md) | A bind or a declare whose connection has closed can undo a later unbind or delete |
 | [loan-passes-a-vhosts-limit](loan-passes-a-vhosts-limit.md) | With one consumer, a vhost's dead letters passed its `max-stored-bytes` many times over |
+| [retries-outrun-their-audit-on-full-disks](retries-outrun-their-audit-on-full-disks.md) | On full disks, retry loops that also feed an audit queue use up the reserve, and stop for good |
 
 | fixed | |
 |---|---|
+| [turned-back-declare-is-placed-twice](turned-back-declare-is-placed-twice.md) | A declare that the fence turned back was placed twice |
 | [absent-successor-leaves-two-voters](absent-successor-leaves-two-voters.md) | A drain leaves the metadata with two voters if the only successor is down |
 | [binary-properties-break-py-amqp](binary-properties-break-py-amqp.md) | A property that is not UTF-8 made py-amqp raise at each delivery |
 | [declarers-scopes-cannot-be-mended](declarers-scopes-cannot-be-mended.md) | No change of scopes could free the letters of a queue that a token had declared |
@@ -57,7 +59,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [retries-stall-a-full-vhost](retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
 | [old-disk-forgets-an-unreported-move](old-disk-forgets-an-unreported-move.md) | An old disk led a temporary queue that had moved away before the metadata heard of it |
 | [leaders-flap-at-the-edge-of-the-alarm](leaders-flap-at-the-edge-of-the-alarm.md) | At the edge of the disk alarm, leaders changed every second and commits starved |
-| [retries-outrun-their-audit-on-full-disks](retries-outrun-their-audit-on-full-disks.md) | On full disks, retry loops that also fed an audit queue used up the reserve, and stopped for good |
 | [unacked-deliveries-are-undercounted](unacked-deliveries-are-undercounted.md) | Many unacknowledged deliveries take a node past its memory limit |
 | [old-disk-founds-a-queue-again](old-disk-founds-a-queue-again.md) | An old disk founded a queue again while that queue was moving back to it |
 | [old-disk-replaces-a-moving-temporary-queue](old-disk-replaces-a-moving-temporary-queue.md) | A node on an old disk replaced a queue with one copy, which was to move back to it, by an empty one |

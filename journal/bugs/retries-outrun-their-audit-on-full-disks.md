@@ -1,6 +1,6 @@
-# On full disks, retry loops that also fed an audit queue used up the reserve, and stopped for good
+# On full disks, retry loops that also feed an audit queue use up the reserve, and stop for good
 
-Status: fixed
+Status: open
 
 ## How it showed
 
@@ -15,7 +15,11 @@ Status showed one remedy for all queues on full disks: that of the first.
 
 ## Fix
 
-While a queue has a loan, and its vhost owes over a quarter of what is free, no target gets a letter beyond the first that another still lacks. The last target is never held. Status groups such queues by their remedy.
+Only status is mended: it groups such queues by their remedy.
+
+`f5723f24` kept a queue's targets in step while it had a loan, and its vhost owed over a quarter of what was free. The check's scene then finished in 210 s.
+But the next check put an archive at its length limit beside the audit. The audit stopped at 78 of 1,000 letters, and a delete of the source dropped the rest, which v0.4.0 delivers.
+We tried to leave out a target that refuses for its length (`9076e019`). The audit still got only 213, and we did not trace why. Without the rule it gets all 1,000, so the rule was taken back.
 
 | option | why not |
 |---|---|
@@ -23,12 +27,8 @@ While a queue has a loan, and its vhost owes over a quarter of what is free, no 
 | Keep targets together whenever one lacks room | An archive that nobody reads would stop a consumed queue, although the source does not grow. |
 | Mark the copies that free nothing, for the target to judge | It changes what is sent, and stops a delay queue beside such an archive. |
 
-None of those was built. A parcel that was made before the debt is not cut, and queues under 1 MiB use their larger floor before they borrow. Many hundreds of such small loops were not tried.
+None of those was built.
 
 ## Test
 
-`sim`: `TestRetriesLeaveRoomForAnAuditThatLagsOnFullDisks`, in which 6.3 of 8 MiB stay free, and 1.3 without the fix. The simulator did not reach the standstill itself. `admin`: `TestQueuesOnFullDisksKeepTheirOwnRemedies`.
-
-## Cost
-
-While they are kept together, targets get a letter or two in each parcel, and one that takes none stops the others. The check's scene finished in 210 s, in one run. That needed [steady leaders](leaders-flap-at-the-edge-of-the-alarm.md) too: without them, 4,695 jobs were done after 310 s.
+`sim`: `TestRetriesLeaveRoomForAnAuditThatLagsOnFullDisks` is expected to fail. The simulator did not reach the standstill itself, and no test guards the scene with the archive. `admin`: `TestQueuesOnFullDisksKeepTheirOwnRemedies`.

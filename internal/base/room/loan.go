@@ -48,12 +48,3 @@ func (h *Holding) CoverLoan(bytes int64, isAwaitedLetter bool) int64 {
 	}
 	return cover
 }
-
-// CoverCopies returns the free space that a disk must have for the copy's own letters to reach one target long before another.
-// Until then they are stored twice, so those that come back make a debt that no consumer of this queue can repay.
-func (h *Holding) CoverCopies() int64 {
-	if !h.loan.isOpen {
-		return 0
-	}
-	return consumedShare * h.floor.debtBytes
-}

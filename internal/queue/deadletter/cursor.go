@@ -73,8 +73,6 @@ type cursor struct {
 	resumeAt          time.Duration
 	failures          int
 	refusedAt, tookAt time.Duration
-	// noRoomAt is the latest refusal that was for want of room, and not for a length limit.
-	noRoomAt time.Duration
 	// epoch is the review's when the cursor was last given a letter, and isHeir says that it takes over older ones.
 	epoch  uint64
 	isHeir bool
@@ -114,7 +112,7 @@ func (c *cursor) first() uint64 {
 
 // mayPack reports whether a cursor could put the letter at a position in a new parcel.
 func (f *Forwarder) mayPack(c *cursor, position uint64) bool {
-	return len(c.parcel) == 0 && f.now >= c.resumeAt && !(f.inRounds && f.hasParcels) && f.review.lets(c, position) && f.rope.lets(c, position)
+	return len(c.parcel) == 0 && f.now >= c.resumeAt && !(f.inRounds && f.hasParcels) && f.review.lets(c, position)
 }
 
 // watchPace frees the letters of a cursor that has fallen behind. It reads them again once it can send them.
@@ -223,9 +221,6 @@ func (c *cursor) note(a Answer, askedAt time.Duration) {
 	c.lacksRoom = c.lacksRoom || a.NoRoom
 	if a.NoRoom || a.Verdict == Refused {
 		c.refusedAt = askedAt
-	}
-	if a.NoRoom {
-		c.noRoomAt = askedAt
 	}
 }
 

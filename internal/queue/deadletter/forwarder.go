@@ -57,8 +57,6 @@ type Source interface {
 	Reserve(bytes int, granted func())
 	GiveBack(bytes int)
 	Release()
-	// IsShortOfRoom reports whether the queue cannot afford to keep letters that only some of their targets have.
-	IsShortOfRoom() bool
 	// StepSoon and StepBy ask for a call of Forwarder.Step, and do not make it.
 	StepSoon()
 	StepBy(at time.Duration)
@@ -152,7 +150,6 @@ type Forwarder struct {
 	inRounds bool
 	// hasParcels says that some cursor has one.
 	hasParcels bool
-	rope       rope
 
 	pages  pages
 	loader loader
@@ -204,7 +201,6 @@ func (f *Forwarder) Step(now time.Duration) bool {
 		f.watchPace(c)
 	}
 	f.stepLoader()
-	f.tie()
 	f.propose()
 	return true
 }
@@ -279,7 +275,7 @@ func (f *Forwarder) Refused(now time.Duration) bool {
 		return false
 	}
 	isOnItsWay := func(c *cursor) bool {
-		isTurnedAway := isRecent(c.refusedAt) || (isHalted || !f.rope.lets(c, c.first()) && isRecent(f.rope.last.noRoomAt)) && len(c.parcel) == 0
+		isTurnedAway := isRecent(c.refusedAt) || isHalted && len(c.parcel) == 0
 		return c.first() < f.mark && (!isTurnedAway || isRecent(c.tookAt))
 	}
 	return !slices.ContainsFunc(f.plan.cursors, isOnItsWay) && f.plan.finishedBelow() < f.mark

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/fair"
-	"github.com/drover-mq/drover/internal/base/room"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 	"github.com/drover-mq/drover/internal/raft/cold"
@@ -86,12 +85,6 @@ func (t *letters) GiveBack(bytes int) {
 		t.bodies.drop()
 	}
 	t.memory.Give(int64(bytes))
-}
-
-func (t *letters) IsShortOfRoom() bool {
-	l := t.leader
-	r := room.Request{Through: room.Full, CoverBytes: l.holding.CoverCopies()}
-	return t.line == queue.DeadLine && r.CoverBytes > 0 && l.host.options.Disks.Refusal(l.id, l.group.Config(), r) != ""
 }
 
 func (t *letters) Release() { t.memory.Reset() }

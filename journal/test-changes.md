@@ -1028,3 +1028,5 @@ It now has a second scene, with a voter that was cut off, which fails without th
 and the second choice counts the first, which never came to be. With the fence asked first as well, both old tests pass. That is not changed here. By reading, it only skews the choice of nodes until the placer is rebuilt.
 
 `TestAVoterWithAnOutdatedConfigurationIsVouchedForByTheNewOne` now deletes its unused queue first, since the nodes that it scraps could hold a majority of that. Nobody else has checked this change.
+Nor these two. `TestAnOldDiskDoesNotFoundAQueueThatIsMovingBackToIt` had reached its case only through [the metadata's two voters](bugs/absent-successor-leaves-two-voters.md). It now changes the metadata's leader itself, and still fails without its fix.
+Seed 19 of `TestCells` gave a first cell a new machine beside a cell that had never got through a start. A real node reads the machine from that cell's directory, and the simulator now does too.

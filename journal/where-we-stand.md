@@ -4,79 +4,87 @@ As of 2027-01-09. `e20a5c5b` (v0.4.0) is the latest release, and all work since 
 [The index](bugs/README.md) lists every bug, the README's [known issues](../README.md#known-issues) the open ones, and [verdicts](verdicts.md) what became of all that v0.4.0 admitted.
 [The figures](../docs/performance.md) list the targets for speed that are missed. The branches `drain4` and `million4-blackout` were never merged.
 
-**Fixes breed bugs here.** Nearly every group of fixes was broken by its first independent check, and several of those finds were new losses. Two fixes and half of a third were taken back.
+**Fixes breed bugs here.** Every group of fixes so far was broken by its first independent check, often with a new loss. Most of those came from curing a stall. These were taken back:
+
+| fix | what it broke |
+|---|---|
+| [Staged bindings in leases](bugs/stopped-import-refuses-unroutable-results.md) | Confirmed publishes and letters were dropped. |
+| [Swapping a policy that RabbitMQ skips](bugs/skipped-policy-displaces-a-route.md) | A queue lost its keys and limits, and a restore its messages. |
+| [Keeping dead-letter targets in step](bugs/retries-outrun-their-audit-on-full-disks.md) | A delete dropped a sound target's letters. |
+| [A bound on unfinished deliveries](bugs/unfinished-deliveries-starve-others.md) | Sound workers evicted each other. |
+| [The order of deaths in a letter](bugs/move-back-goes-round-a-loop-once.md) | The bound on a full vhost. |
 
 ## Open, worst first
 
 **Losses**
 
-1. `migrate --follow` moves messages under the old TTL of [a queue that was declared anew](bugs/follow-keeps-a-redeclared-queues-ttl.md), until its next comparison. **That race has no test yet.**
-2. [A later queue takes a policy that RabbitMQ skips](bugs/later-queue-takes-a-skipped-policy.md), and [an import takes a misspelt route in arguments](bugs/import-takes-a-misspelt-route-in-arguments.md). Neither was attempted.
-3. [Retries from before an upgrade have no age](bugs/old-retries-have-no-age.md). [An island confirms for a namesake](bugs/island-confirms-for-a-namesake.md).
-4. By reading: a commit whose source is deleted and whose target is full loses job and result. A delete that overtakes a commit's question to the metadata drops its result (0 of 708 tries). Wrong clocks after a blackout can end a TTL early.
+1. [A policy that RabbitMQ skips displaces a route](bugs/skipped-policy-displaces-a-route.md). Try taking only the route from the lower policy.
+2. [Refusals that Drover cannot see use up attempts](bugs/unseen-refusals-use-up-attempts.md). Try the quarantine for a job whose charge is in doubt.
+3. [An ack of AMQP 1.0 crosses its result's rejection](bugs/ack-crosses-its-results-rejection.md). Try undoing late acks too.
+4. [A large or mixed commit loses a deleted source's result](bugs/large-commit-loses-a-deleted-sources-result.md). Not attempted.
+5. [Retries from before an upgrade have no age](bugs/old-retries-have-no-age.md), and [wrong clocks end a TTL early](bugs/wrong-clocks-end-a-ttl-early.md). A review named a cure for each, and neither is built.
 
 **Security and wrong answers**
 
-5. [An older route passes a topic permission](bugs/older-route-passes-a-topic-permission.md), and so does one that a policy or another user has made. A policymaker's policies pass its permissions, and a passive declare needs none. Only the first has a test. Then come the README's other ways for one user to hold up others.
-6. [A wide commit is not atomic](bugs/wide-commit-is-not-atomic.md), [a delete can hide that a job went back](bugs/delete-hides-that-a-job-went-back.md), and [a restore reorders paused messages](bugs/restore-reorders-paused-messages.md).
-7. The README's smaller wrong answers of restore, `migrate` and `move-back`. A second `republish` adds unflagged copies, and has no test.
+6. [A vhost's loan passes its limit](bugs/loan-passes-a-vhosts-limit.md) up to eleven times. That is new, and the price of letting its retries go on. Then come the README's other ways for one user to hold up others.
+7. [An abandoned bind undoes an unbind](bugs/abandoned-bind-undoes-an-unbind.md) after a short cut, which breaks P199. Then come [wide commits](bugs/wide-commit-is-not-atomic.md), and the README's smaller wrong answers.
 
 **Stalls**
 
-8. Retry loops stop in a full vhost, and on full disks. [The cure for the disks was taken back](loans.md#spills-on-a-full-disk), and that scene has no test of its own. Nor has a worker that republishes a whole backlog there.
-9. [A blackout beside a dead node](bugs/blackout-beside-a-dead-node.md), which still breaks P31 and P94. Then the README's other waits.
+8. Several kinds of retry loop on full disks, and one in a full vhost.
+9. [A blackout beside a dead node](bugs/blackout-beside-a-dead-node.md), which breaks P31 and P94. Then the README's other waits. Four of those had a cure built that broke something; each entry says what.
 
 ## Not yet checked by anybody else
 
-- The second fixes of drains, of AMQP 1.0 at a limit and of its priorities, of topic permissions, and of a poller on full disks.
-- The last commits: no charge for a commit without room, the roll's wait for a warning, a queue that is declared anew during a move, and `--into` with another route. The promise check ran before them.
-- The console, nodes that gain cells, and policies and deletions during cuts.
-- Tests that changed after [the review](test-changes.md): those of a commit's deleted source and of hopeless commits, `testCutOver`, `TestAPausedRetryHoldsUpNoOtherQueue`, and in the promise check `migrate-exact` and the judge's default priority.
-
-## Seeds that fail, outside CI's range
-
-None is traced. Each commit changes a seed's course.
-
-| storm | seed | near | what |
-|---|---|---|---|
-| `Lifetimes` | 1249, 1459 | `184caa40` | A consumer that never reads holds its node's account for deliveries, and never times out. v0.4.0 passed 1,200 seeds. |
-| `UpgradeFromThird` | 1222 | `184caa40` | Sessions hold unused grants of that account in turn. |
-| `Keys` | 17, 133 | `1480d4e3` | One key's pauses take all of the 300 s. It was 0 of 330 seeds before, and 1 of 240 after. |
-| `Upgrade` | 127 | `cded33a4` | A get finds a promoted queue empty. |
+- The second fixes of `if-empty`, of declares whose client has gone, and of tokens' scopes on several nodes.
+- The bound on a vhost's loan, and the new charge for a delivery.
+- A temporary queue's wait for its move's target, the seat of a draining voter, and a leaderless queue's earmark. They ran only in simulated time.
+- Most of the later fixes in a cluster of mixed binaries, and on 48 nodes.
+- The last three of [the changed tests](test-changes.md).
 
 ## Leads
 
 Each is by reading, or was seen once. [Verdicts](verdicts.md) has the older ones.
 
+- The predictions of a restore, an import and `migrate` do not know which queues are spared a policy's limits. A move to version 3 can put one under a length limit unseen.
+- Under version 3, a node that is removed while it runs cut off with another queue's majority can confirm for a deleted non-durable queue.
+- Under version 3, a draining node that was cut off from all others for 3 s lost its non-durable queue, in simulated time.
+- A declare that still counts a failed consumer does not save an auto-delete queue. `hadNoLease` is not restored from a snapshot.
+- A job whose result is always nacked, and whose worker then crashes, never reaches its delivery limit. Another client of the same user can shield a bad job for five minutes.
+- A client that deletes the source of each commit can pass a `reject-publish` limit.
+- A policy remembers no maker, and an imported queue no declarer. py-amqp raises at a routing key that is not UTF-8. The decoders of Java, .NET and aio-pika were not examined.
+- In one seed the planner moved a copy for "disk space" back to a node that it had cleared a second before.
+- The roster keeps a dead node's last report, though `controller/earmark.go` and [earmarks](earmarks.md) say otherwise. A queue may outgrow such a node during a drain.
+- A wide commit took 85 s, and not 3.6, once its limited vhost had a queue with a dead-letter exchange.
+- `Keys` seeds 17 and 133 failed near `1480d4e3`. The first looks like its workload, which goes on requeueing. The second was not played again.
 - After a blackout in mid-drain on 48 starved nodes, 10,000 queues elected no leader for 120 s. That was v0.4.0.
-- In ten drains of a rack at that size, with dead and paused nodes, all ended in 66 to 74 s. But queues with a majority waited 20 s or more, on overloaded cores.
-- Over AMQP 1.0, a result on another session than its job can be rejected at a limit, where v0.4.0 waited.
-- A restored `drop-head` queue keeps its excess only until the next publish. A repeated restore can refill a released queue that was deleted since, and bring back a removed limit.
-- `migrate` reports a deletion at the source only in the run that sees it. An import does not read its result back.
-- Each new leader lends disk room again. Status advises consuming when all messages are dead letters.
-- `upgrade finalize` also waits for unrelated moves. A dead subscriber's `reject-publish` queue may nack a broadcast for minutes. An auto-delete queue whose declarer dies before it consumes stays for good.
-- A brief outage of its node still deletes a queue with one copy whose target has been given up.
-- Clocks at different rates, real systemd, Docker and Kubernetes were not tried.
+- A repeated restore can refill a released queue that was deleted since. A queue of v0.4.0 with unusual types of arguments counts as different after its restore.
+- With the first node of `--from-http` paused, `migrate` said to move no client until the pause ended.
+- Real systemd, Docker and Kubernetes were not tried.
 
 ## The checks
 
-| check of | found | of those, losses | fixed | open |
-|---|---|---|---|---|
-| v0.4.0, by 158 scripts | | | 156 scripts | 2 stalls |
-| v0.4.0's core | 1 | 1 | the loss | a stall in its place |
-| v0.4.0's clients | 8 | 3 | 8 | |
-| v0.4.0's tools | 5 | 4 | 5 | |
-| the fixes for applications | 8 | 3 | 7 | 1 loss, and parts of a stall and a wrong answer |
-| the fixes of backups and `migrate` | 11 | 6 | 11 | |
-| the fixes of drains and guards | 6 | 0 | 6 | part of a guard |
-| the fixes of limits | 2 | 0 | 1 | 1 stall |
-| the second fixes | 4 | 4 | 4 | part of a loss |
+| check of | found | of those, losses | open |
+|---|---|---|---|
+| v0.4.0's core, clients and tools | 14 | 8 | |
+| the first fixes, in five checks | 31 | 13 | 1 loss, and parts of two stalls and a wrong answer |
+| `a7a97e49`: clients and the console | 10 | 5 | |
+| `a7a97e49`: the operator's tools | 10 | 5 | |
+| `a7a97e49`: the core, against a record | 4 | 2 | part of a wrong answer |
+| the fixes of names, restores and the HTTP get | 7 | 3 | one was [no bug](bugs/flag-is-lost-after-two-hops.md) |
+| the fixes of blame, commits and limits | 9 | 3 | parts of all 3 losses, and 2 stalls |
+| the fixes of guards and `migrate` | 10 | 2 | 1 loss, and 1 wrong answer |
+| the fixes of deletes and fences | 6 | 2 | 2 wrong answers |
+| the second fixes | 3 | 3 | their two causes were taken back |
 
-The scripts ran twice as a whole, last at `d11fb487`. [The promise check](promise-checks.md) held 191 of 193 rows at `d2106fa4`. The earlier black-box scenes were not run.
+The check of the core also played the main job five times on 48 nodes with 12,000 queues, at `a7a97e49`, under different faults. Its 373,721 confirms had no violation, at only about 530 a second.
+
+All 158 scripts of v0.4.0's bugs passed at `4dc55b95` and at `39c7a641`, without their controls. Of the earlier black-box scenes, 119 passed at `7f63ee2c` and two could not be staged.
+[The promise check](promise-checks.md) held 199 of 204 rows at `a353d82f`. Five changes to the product came after it: two small fixes of the planner, one of the fence, and two fixes that were taken back.
 
 ## CI
 
-All of these runs shared the machine with other work.
+These runs shared the machine with other work.
 
 | commit | seconds | result |
 |---|---|---|
@@ -85,3 +93,7 @@ All of these runs shared the machine with other work.
 | `6669138e` | 972 | failed: the last two of those, and [a delete on full disks](loans.md#spills-on-a-full-disk) |
 | `d11fb487` | 762 | failed: two reworded rows of the manual, and [a race in the roll](bugs/roll-refused-by-a-passing-warning.md) |
 | `0ad59c5b` | 895 | passed |
+| `a7a97e49` | 823, 833 | passed twice |
+| `313126e6` | stopped after 38 minutes | failed: two tests that their changes had outdated, and a seed in which an old disk replaced a temporary queue |
+| `84696c57` | 1,246 | failed: four tests whose [queue was placed elsewhere](bugs/turned-back-declare-is-placed-twice.md), and a seed that [left two voters](bugs/absent-successor-leaves-two-voters.md) |
+| `9076e019` | 848 | failed: [a lost earmark](bugs/leaderless-queue-loses-its-earmark.md), a scene that missed its case, and a fault of the simulator's cells |

@@ -45,6 +45,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [leaderless-queue-loses-its-earmark](leaderless-queue-loses-its-earmark.md) | A drain gives up the room of a queue that has no leader |
 | [turned-back-declare-is-placed-twice](turned-back-declare-is-placed-twice.md) | A declare that the fence turned back was placed twice |
 | [absent-successor-leaves-two-voters](absent-successor-leaves-two-voters.md) | A drain leaves the metadata with two voters if the only successor is down |
 | [binary-properties-break-py-amqp](binary-properties-break-py-amqp.md) | A property that is not UTF-8 made py-amqp raise at each delivery |

@@ -119,6 +119,11 @@ func (n *node) machineOnDisk() ident.Machine {
 			return o.identity.id.Machine()
 		}
 	}
+	for _, o := range n.cells {
+		if o != n && o.hasDirectory && o.namedFor != 0 {
+			return o.namedFor
+		}
+	}
 	return 0
 }
 

@@ -42,6 +42,8 @@ type node struct {
 	lostPower bool
 	// hasDirectory says that the cell is on its machine's disk, even if only as set-aside files.
 	hasDirectory bool
+	// namedFor is the machine in the name of that directory, while a further cell has yet to get through a start.
+	namedFor ident.Machine
 	sickness
 }
 
@@ -164,6 +166,9 @@ func (c *cluster) configOf(n *node) core.Config {
 	}
 	lastCell := n.lastCell
 	config.Cell, config.Machine, config.Siblings, config.LastCell = n.cell, n.machineOnDisk(), &n.siblings, func() ident.Cell { return lastCell }
+	if !n.isFirst() && n.identity == nil {
+		n.namedFor = config.Machine
+	}
 	if machines := c.machines(); len(machines) > c.shape.nodes {
 		for _, other := range machines { // The first three may all be gone by now.
 			if !slices.Contains(config.Seeds, other.addr) {
@@ -209,7 +214,7 @@ func (c *cluster) identify(n *node) {
 		c.disks[id] = &identity{id: id, name: n.name + strings.Repeat("'", n.disks), node: n, life: n.lives}
 		n.disks++
 	}
-	n.identity = c.disks[id]
+	n.identity, n.namedFor = c.disks[id], 0
 	if n.readErrorOneIn > 0 {
 		c.condemnSick(n) // The fault is the machine's, and has passed to its new identity.
 	}

@@ -187,6 +187,14 @@ func TestAnOldDiskDoesNotFoundAQueueThatIsMovingBackToIt(t *testing.T) {
 		s.pass(5 * time.Second)
 		s.order(meta.Undrain{Selection: named(first)})
 		s.pass(5 * time.Second)
+		// The metadata needs a leader that hears the first node.
+		rejoin := s.sever(listed(second), s.where(func(n *node) bool { return n != first && n != second }))
+		s.pass(3 * time.Second)
+		rejoin()
+		s.await("the second node is back", 10*time.Second, func() bool {
+			n, _ := s.metadata.Node(second.Mesh.Self())
+			return !n.Down
+		})
 		s.order(meta.Drain{Selection: named(second)})
 		if s.within(5*time.Second, func() bool { return record().Desired[0] == first.Mesh.Self() }) {
 			reached++

@@ -44,7 +44,8 @@ func (before earmarks) after(s survey, made *plan, o placement.Options, now time
 	for _, e := range before.marks {
 		// A new leader of the metadata does not know the size of a queue that has had no leader since.
 		v, since := s.view(e.Group), cmp.Or(before.stuckSince[e.Group], now)
-		isKept := v != nil && v.leader == 0 && v.bytes == 0 || stuck[e.Group] && ailing[e.Node] && now-since < earmarkLasts
+		isLeaderless := v != nil && v.leader == 0 // It has not grown, so if it no longer fits, that may pass too.
+		isKept := isLeaderless && v.bytes == 0 || stuck[e.Group] && (ailing[e.Node] || isLeaderless) && now-since < earmarkLasts
 		if isKept && !slices.ContainsFunc(all, func(n placement.Earmark) bool { return n.Group == e.Group && n.Node == e.Node }) {
 			all, stuckSince[e.Group] = append(all, placement.Earmark{Group: e.Group, Node: e.Node, Bytes: e.Bytes}), since
 		}

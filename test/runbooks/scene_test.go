@@ -242,6 +242,7 @@ func (s *scene) restart(n *cluster.Node, flags map[string]string) {
 	n.Terminate(patience)
 	n.Flags = flags
 	must(s.t, n.Start())
+	must(s.t, n.AwaitListening(s.t.Context())) // The status may not have noticed the stop yet.
 }
 
 type status struct {

@@ -56,15 +56,15 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [if-empty-drops-what-a-get-has-not-been-sent](if-empty-drops-what-a-get-has-not-been-sent.md) | A delete with `if-empty` destroyed the unsent messages of a get or a cancelled consumer |
 | [no-wait-bind-before-a-close-is-dropped](no-wait-bind-before-a-close-is-dropped.md) | With no fault, a bind or declare with `no-wait` was dropped if its client exited at once |
 | [redeclared-queue-ignores-its-limit](redeclared-queue-ignores-its-limit.md) | An auto-delete queue that was declared again ignored its `reject-publish` limit |
-| [small-windows-wait-for-each-other](small-windows-wait-for-each-other.md) | An AMQP 1.0 consumer whose window is smaller than a message can wait a minute behind others of its kind |
-| [retries-stall-a-full-vhost](retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stops until the limit is raised |
+| [small-windows-wait-for-each-other](small-windows-wait-for-each-other.md) | AMQP 1.0 consumers whose windows were smaller than a message stalled and evicted each other |
+| [retries-stall-a-full-vhost](retries-stall-a-full-vhost.md) | In a vhost at its `max-stored-bytes`, a retry loop that had no room kept for it stopped until the limit was raised |
 | [old-disk-forgets-an-unreported-move](old-disk-forgets-an-unreported-move.md) | An old disk led a temporary queue that had moved away before the metadata heard of it |
 | [leaders-flap-at-the-edge-of-the-alarm](leaders-flap-at-the-edge-of-the-alarm.md) | At the edge of the disk alarm, leaders changed every second and commits starved |
 | [unacked-deliveries-are-undercounted](unacked-deliveries-are-undercounted.md) | Many unacknowledged deliveries take a node past its memory limit |
 | [old-disk-founds-a-queue-again](old-disk-founds-a-queue-again.md) | An old disk founded a queue again while that queue was moving back to it |
 | [old-disk-replaces-a-moving-temporary-queue](old-disk-replaces-a-moving-temporary-queue.md) | A node on an old disk replaced a queue with one copy, which was to move back to it, by an empty one |
 | [audits-dead-letter-exchange-stops-retries](audits-dead-letter-exchange-stops-retries.md) | In a full vhost, a retry loop stopped if its audit queue had a dead-letter exchange |
-| [dead-subscriber-nacks-a-broadcast](dead-subscriber-nacks-a-broadcast.md) | A dead subscriber's full `reject-publish` queue nacks a broadcast for up to five minutes |
+| [dead-subscriber-nacks-a-broadcast](dead-subscriber-nacks-a-broadcast.md) | A dead subscriber's full `reject-publish` queue nacked a broadcast for up to five minutes |
 | [deleted-reply-queue-doubles-results](deleted-reply-queue-doubles-results.md) | An ack for a deleted reply queue made a live job's commit store in part |
 | [restores-advice-lets-messages-expire](restores-advice-lets-messages-expire.md) | A restore keeps TTLs for a route that never comes back |
 | [finalize-succeeds-beside-maintenance](finalize-succeeds-beside-maintenance.md) | Beside a node in maintenance, `upgrade finalize` succeeded although non-durable queues lacked their copies |
@@ -75,7 +75,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [failed-subscriber-takes-a-redeclared-exchange](failed-subscriber-takes-a-redeclared-exchange.md) | An auto-delete queue that ended by a node's failure took along an exchange that had been declared since |
 | [if-empty-drops-undelivered-messages](if-empty-drops-undelivered-messages.md) | After a node's death, a delete with `if-empty` destroyed messages that no client had been sent |
 | [restore-reorders-migrated-messages](restore-reorders-migrated-messages.md) | A restore sorts a migrated backlog by priority again |
-| [older-route-passes-a-topic-permission](older-route-passes-a-topic-permission.md) | A dead-letter route that is older than a topic permission still passes it |
+| [older-route-passes-a-topic-permission](older-route-passes-a-topic-permission.md) | A dead-letter route passed a topic permission if it was older than that, or another's |
 | [republish-repeats-unflagged](republish-repeats-unflagged.md) | A second `drover republish` stored unflagged copies |
 | [island-confirms-for-a-namesake](island-confirms-for-a-namesake.md) | An exclusive queue on a node that was given up can still confirm for its durable namesake |
 | [collector-finds-a-freed-object](collector-finds-a-freed-object.md) | Go's collector ended a failing test with "found pointer to free object" |
@@ -94,7 +94,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [fenced-deliveries-hold-a-nodes-account](fenced-deliveries-hold-a-nodes-account.md) | A consumer that never read could hold its node's memory for deliveries for good |
 | [full-target-loses-a-deleted-sources-result](full-target-loses-a-deleted-sources-result.md) | A commit whose source was deleted and whose target was full lost both job and result |
 | [refusals-use-up-a-workers-attempts](refusals-use-up-a-workers-attempts.md) | A closed vhost, an import or a lost permission used up the attempts of a worker's jobs |
-| [half-taken-parcels-stall-a-full-disk](half-taken-parcels-stall-a-full-disk.md) | With a few MiB free, a retry loop can stop although its messages would fit |
+| [half-taken-parcels-stall-a-full-disk](half-taken-parcels-stall-a-full-disk.md) | With a few MiB free, a retry loop stopped although its messages would have fitted |
 | [fast-follower-ends-a-ttl-early](fast-follower-ends-a-ttl-early.md) | After a long silence, an election ended a new message's TTL early |
 | [late-frame-sets-a-voter-aside](late-frame-sets-a-voter-aside.md) | A late frame from a lost run made a sound voter set all its files aside |
 | [session-argues-with-a-forgetful-leader](session-argues-with-a-forgetful-leader.md) | A node's loop spun for good when its queue had forgotten its commands |
@@ -282,126 +282,126 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [systemd-never-restarts-a-crash](systemd-never-restarts-a-crash.md) | systemd never restarted a node that had panicked |
 | [two-machines-share-a-data-directory](two-machines-share-a-data-directory.md) | Two nodes could run on one data directory of a shared file system |
 | [usable-signing-keys-skipped](usable-signing-keys-skipped.md) | Sound signing keys were skipped in silence because of members that Drover never uses |
-| [links-granted-what-they-lack](links-granted-what-they-lack.md) | Over AMQP 1.0, a temporary topic acted as a queue, and an ack was confirmed before it was saved |
+| [links-granted-what-they-lack](links-granted-what-they-lack.md) | Over AMQP 1.0, a temporary topic acted as a queue, and an ack was confirmed before it was saved. |
 | [scattered-spill-holds-the-loop](scattered-spill-holds-the-loop.md) | A spill of scattered messages from a page that was not yet written took quadratic time on the loop |
 | [commit-ok-after-a-salvage](commit-ok-after-a-salvage.md) | A commit was answered with `tx.commit-ok` after a salvage had given up its messages |
 | [stuck-letter-keeps-results](stuck-letter-keeps-results.md) | Behind a dead letter that could not leave, a queue kept the messages of every later transaction |
-| [if-empty-drops-a-committed-message](if-empty-drops-a-committed-message.md) | A delete with `if-empty` dropped a transaction's mandatory message that was on its way |
-| [ended-wait-never-reported](ended-wait-never-reported.md) | `drover safe-to-stop` refused for a minute because of a wait that had ended |
+| [if-empty-drops-a-committed-message](if-empty-drops-a-committed-message.md) | A delete with `if-empty` dropped a transaction's mandatory message |
+| [ended-wait-never-reported](ended-wait-never-reported.md) | `safe-to-stop` refused for a minute because of a wait that had ended |
 | [blocked-publisher-hides-the-floor](blocked-publisher-hides-the-floor.md) | On full disks with one vhost, letters and workers' results wait behind a blocked publisher of the same queue and node |
-| [crash-when-a-peer-falls-silent-in-mid-turn](crash-when-a-peer-falls-silent-in-mid-turn.md) | A node that was short of CPU could crash while its copies rejoined |
+| [crash-when-a-peer-falls-silent-in-mid-turn](crash-when-a-peer-falls-silent-in-mid-turn.md) | A node crashed after a blackout, when a peer fell silent in the middle of a turn |
 | [abandoned-queue-takes-publishes](abandoned-queue-takes-publishes.md) | An abandoned exclusive queue took messages by its name, and gave them to its next owner |
-| [ack-passes-a-dropped-publish](ack-passes-a-dropped-publish.md) | An ack overtook the publish before it, which was then dropped |
+| [ack-passes-a-dropped-publish](ack-passes-a-dropped-publish.md) | An ack overtook the publish before it, which was then dropped. |
 | [acknowledged-into-a-deleted-file](acknowledged-into-a-deleted-file.md) | A copy acknowledged messages into a file that had been deleted |
-| [admission-outlives-its-node](admission-outlives-its-node.md) | `drover admit` exited with 0 and did nothing, and a second one let any machine take the name of the running node |
+| [admission-outlives-its-node](admission-outlives-its-node.md) | `drover admit` exited with 0 and did nothing, and a second one let any machine take the name of the running node. |
 | [advice-that-misleads](advice-that-misleads.md) | Status, `drover recover` and a runbook gave advice that misled |
 | [aliveness-test-ignores-permissions](aliveness-test-ignores-permissions.md) | A `monitoring` user could make a queue in another's vhost with `aliveness-test` |
-| [all-blocked-misses-queues](all-blocked-misses-queues.md) | `recover --all-blocked` passed over some queues that had lost their majority, and reported success |
-| [auto-delete-queue-goes-too-soon](auto-delete-queue-goes-too-soon.md) | A non-durable auto-delete queue was deleted after 20 s, before its node had been given up |
+| [all-blocked-misses-queues](all-blocked-misses-queues.md) | `recover --all-blocked` passed over some queues that had lost their majority, and reported success. |
+| [auto-delete-queue-goes-too-soon](auto-delete-queue-goes-too-soon.md) | A non-durable auto-delete queue was deleted before its node had been given up. |
 | [backlog-grows-on-disk](backlog-grows-on-disk.md) | An accepted drain never ended, because a backlog doubled on disk while its messages did not |
-| [backup-lacks-an-expired-queue](backup-lacks-an-expired-queue.md) | A complete backup could not restore the letters of a delay queue that expired while it ran |
-| [backup-misses-a-move-back](backup-misses-a-move-back.md) | A complete backup could lack a letter that was moved back while it ran |
-| [backup-of-the-first-node-lacks-messages](backup-of-the-first-node-lacks-messages.md) | A queue that was restored from "the backup of any node" lacked confirmed messages, and nothing said so |
-| [backup-trusts-a-lost-hold](backup-trusts-a-lost-hold.md) | A complete backup could lack a dead letter whose queue lost its hold and was then deleted |
-| [bindings-lost-in-silence](bindings-lost-in-silence.md) | Status did not say that queues had been taken back without their bindings, although messages for them were being dropped |
-| [blackout-waits-for-a-dead-learner](blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before |
-| [blackout-waits-for-long-dead-nodes](blackout-waits-for-long-dead-nodes.md) | After a blackout, a queue waited for a node that had died long before, although two of its three copies were back |
+| [backup-lacks-an-expired-queue](backup-lacks-an-expired-queue.md) | A complete backup could not restore the letters of a delay queue that expired while it ran. |
+| [backup-misses-a-move-back](backup-misses-a-move-back.md) | A complete backup could lack a letter that was moved back while it ran. |
+| [backup-of-the-first-node-lacks-messages](backup-of-the-first-node-lacks-messages.md) | A queue that was restored from "the backup of any node" lacked confirmed messages, and nothing said so. |
+| [backup-trusts-a-lost-hold](backup-trusts-a-lost-hold.md) | A complete backup could lack a dead letter whose queue lost its hold and was then deleted. |
+| [bindings-lost-in-silence](bindings-lost-in-silence.md) | Status did not say that queues had been taken back without their bindings, although messages for them were being dropped. |
+| [blackout-waits-for-a-dead-learner](blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before. |
+| [blackout-waits-for-long-dead-nodes](blackout-waits-for-long-dead-nodes.md) | After a blackout, a queue waited for a node that had died long before, although two of its three copies were back. |
 | [catalog-synced-late](catalog-synced-late.md) | On a nearly idle node, a bad sector and a power cut could cost records that were up to 10 s old |
-| [census-missed-returned-messages](census-missed-returned-messages.md) | A queue was shown as empty for some seconds after its consumer had reconnected |
-| [close-charges-the-unwritten](close-charges-the-unwritten.md) | A close or a consumer timeout counted an attempt for messages that were never written, and so could drop them |
-| [close-ok-drops-the-rest](close-ok-drops-the-rest.md) | A close was answered with a clean close-ok after 10 s, and what still waited was dropped |
-| [close-ok-while-publishes-wait](close-ok-while-publishes-wait.md) | A close got a clean close-ok while its publishes waited for a queue without a majority, and they were then dropped |
-| [close-passes-over-a-paused-node](close-passes-over-a-paused-node.md) | `drover connection close --user` reported success, and passed over a node that was paused |
+| [census-missed-returned-messages](census-missed-returned-messages.md) | A queue was shown as empty after its consumer reconnected |
+| [close-charges-the-unwritten](close-charges-the-unwritten.md) | A close counted an attempt for messages that were never written, and so could drop them. |
+| [close-ok-drops-the-rest](close-ok-drops-the-rest.md) | A close was answered with a clean close-ok after 10 s, and what still waited was dropped. |
+| [close-ok-while-publishes-wait](close-ok-while-publishes-wait.md) | A close got a clean close-ok while its publishes waited for a queue without a majority, and they were then dropped. |
+| [close-passes-over-a-paused-node](close-passes-over-a-paused-node.md) | `drover connection close --user` reported success, and passed over a node that was paused. |
 | [commands-outlast-their-timeouts](commands-outlast-their-timeouts.md) | `init` hung at a frozen node, `drain --timeout` overran, and a starting node ignored SIGTERM |
 | [commit-answered-before-a-nack](commit-answered-before-a-nack.md) | A commit was answered before the queue had the message that a cancelled consumer had nacked |
-| [commits-wait-behind-a-dead-letter](commits-wait-behind-a-dead-letter.md) | Commits had no answer while an import paused dead letters, or one of those waited for the metadata |
-| [confirm-order](confirm-order.md) | On one channel, a queue's messages were confirmed in another order than its consumers got them |
-| [confirms-into-a-forgotten-queue](confirms-into-a-forgotten-queue.md) | After `drover recover --metadata`, messages were confirmed into `NAME.recovered-N` |
-| [console-changes-messages](console-changes-messages.md) | The console rounded numbers and dropped properties, and moving dead letters back flagged other messages |
-| [console-overwrites-settings](console-overwrites-settings.md) | The console replaced users, permissions and policies without a word |
-| [console-shows-what-is-not-so](console-shows-what-is-not-so.md) | The console stayed green on a frozen node, and drew lines across time that was not sampled |
-| [consumed-blocks-stay-on-disk](consumed-blocks-stay-on-disk.md) | Consumed messages stayed in the cold files of a copy that had fetched them, and nothing freed them |
-| [consumers-that-never-read](consumers-that-never-read.md) | Any user could take every node past its memory limit, with consumers that never read |
-| [count-stale-after-close](count-stale-after-close.md) | After a close was answered, another node could still count the queue as it had been |
-| [dead-disk-blocks-a-removal](dead-disk-blocks-a-removal.md) | After a recovery or a waiver, a node whose disk had once been replaced could never be removed |
+| [commits-wait-behind-a-dead-letter](commits-wait-behind-a-dead-letter.md) | Commits waited behind a dead letter that could not be routed yet |
+| [confirm-order](confirm-order.md) | On one channel, a queue's messages were confirmed in another order than its consumers got them. |
+| [confirms-into-a-forgotten-queue](confirms-into-a-forgotten-queue.md) | After `drover recover --metadata`, messages were confirmed into `NAME.recovered-N`. |
+| [console-changes-messages](console-changes-messages.md) | The console changed messages |
+| [console-overwrites-settings](console-overwrites-settings.md) | The console replaced settings without a word |
+| [console-shows-what-is-not-so](console-shows-what-is-not-so.md) | The console showed what was not so |
+| [consumed-blocks-stay-on-disk](consumed-blocks-stay-on-disk.md) | Consumed messages stayed in the cold files of a copy that had fetched them, and nothing freed them. |
+| [consumers-that-never-read](consumers-that-never-read.md) | Any user could take every node past its memory limit, with consumers that never read. |
+| [count-stale-after-close](count-stale-after-close.md) | After a close was answered, another node could still count the queue as it had been. |
+| [dead-disk-blocks-a-removal](dead-disk-blocks-a-removal.md) | After a recovery or a waiver, a node whose disk had once been replaced could never be removed. |
 | [dead-letter-sent-empty](dead-letter-sent-empty.md) | A dead letter could reach its target empty, in place of the message |
-| [dead-member-called-old](dead-member-called-old.md) | Status said that a dead node's disk was old or damaged, when a copy only waited for its answer |
-| [dead-requester-stalls-its-responder](dead-requester-stalls-its-responder.md) | A reply to a queue on a dead node held up the responder's later acks for a minute |
-| [dead-subscriber-stops-a-broadcast](dead-subscriber-stops-a-broadcast.md) | A dead subscriber's auto-delete queue stopped every publisher of its exchange for a minute |
-| [deaf-node-stalls-queues](deaf-node-stalls-queues.md) | A node whose peer port was blocked stalled every queue that it had a consumer of |
+| [dead-member-called-old](dead-member-called-old.md) | Status said that a dead node's disk was old or damaged, when a copy only waited for its answer. |
+| [dead-requester-stalls-its-responder](dead-requester-stalls-its-responder.md) | A requester whose node died stalled its responder. |
+| [dead-subscriber-stops-a-broadcast](dead-subscriber-stops-a-broadcast.md) | A dead subscriber's auto-delete queue stopped every publisher of its exchange. |
+| [deaf-node-stalls-queues](deaf-node-stalls-queues.md) | A node whose peer port was blocked stalled every queue that it had a consumer of. |
 | [declare-deletes-a-paused-queue](declare-deletes-a-paused-queue.md) | A declare, even a passive one, deleted a non-durable queue whose node was only paused |
-| [declare-deletes-forgotten-queue](declare-deletes-forgotten-queue.md) | A declare could delete an intact queue that the metadata had just taken back |
+| [declare-deletes-forgotten-queue](declare-deletes-forgotten-queue.md) | A declare could delete an intact queue that the metadata had just taken back. |
 | [declare-of-a-queue-that-is-ending](declare-of-a-queue-that-is-ending.md) | A declare succeeded for a queue that was about to end, and later messages were confirmed and dropped as unroutable |
 | [declares-use-up-full-disks](declares-use-up-full-disks.md) | Declares used up the last room on full disks, and the metadata then stopped until the disks were enlarged |
-| [declares-use-up-one-full-disk](declares-use-up-one-full-disk.md) | Declares can use up the last room of a single full node, and the metadata then cannot spare another voter |
-| [delayed-exchange-deleted-unasked](delayed-exchange-deleted-unasked.md) | `drover exchange delete` destroyed the messages of a delayed exchange without asking, and no audit entry said so |
-| [delete-drops-expired-letters](delete-drops-expired-letters.md) | A delete, an auto-delete or a purge dropped messages whose TTL had already ended |
-| [delete-drops-held-messages](delete-drops-held-messages.md) | `drover queue delete` without `--force` destroyed messages that a client held |
+| [declares-use-up-one-full-disk](declares-use-up-one-full-disk.md) | Declares can use up the last room of a single full node, and the metadata then cannot spare another voter. |
+| [delayed-exchange-deleted-unasked](delayed-exchange-deleted-unasked.md) | `drover exchange delete` destroyed the messages of a delayed exchange without asking, and no audit entry said so. |
+| [delete-drops-expired-letters](delete-drops-expired-letters.md) | A delete, an auto-delete or a purge dropped messages whose TTL had already ended. |
+| [delete-drops-held-messages](delete-drops-held-messages.md) | `drover queue delete` without `--force` destroyed messages that a client held. |
 | [deleted-vhost-goes-on-confirming](deleted-vhost-goes-on-confirming.md) | The queue of a deleted vhost went on confirming beyond a partition, after the vhost had been made again |
-| [drain-believes-another-cluster](drain-believes-another-cluster.md) | `drover drain` said "Drained" of a node when another cluster had taken over the address that it asked |
-| [drain-forfeits-after-a-pause](drain-forfeits-after-a-pause.md) | A pause of 2 s deleted the non-durable queues of a node that was being drained |
+| [drain-believes-another-cluster](drain-believes-another-cluster.md) | `drover drain` said "Drained" of a node when another cluster had taken over the address that it asked. |
+| [drain-forfeits-after-a-pause](drain-forfeits-after-a-pause.md) | A pause of 2 s deleted the non-durable queues of a node that was being drained. |
 | [drain-gives-up-on-a-booting-voter](drain-gives-up-on-a-booting-voter.md) | `drover drain` exited with 1, and advised a waiver, while a voter was only booting |
 | [drain-outgrows-unreserved-room](drain-outgrows-unreserved-room.md) | An accepted drain can still run out of room, if a queue grows while room is being made for it, or amid faults |
 | [drain-runs-out-of-room](drain-runs-out-of-room.md) | A drain that was accepted does not end if its queues outgrow the room that it was to use |
-| [drain-takes-a-redeclared-exchange](drain-takes-a-redeclared-exchange.md) | In a drain, an auto-delete queue took along the auto-delete exchange that its client had just declared again |
-| [drained-node-accepts-tcp](drained-node-accepts-tcp.md) | A drained node accepted TCP connections, and hung up on each |
+| [drain-takes-a-redeclared-exchange](drain-takes-a-redeclared-exchange.md) | In a drain, an auto-delete queue took along the auto-delete exchange that its client had just declared again. |
+| [drained-node-accepts-tcp](drained-node-accepts-tcp.md) | A drained node accepted TCP connections, and hung up on each. |
 | [drains-that-never-finish](drains-that-never-finish.md) | Drains and copies of deep queues never finished |
-| [drill-ends-the-true-cluster](drill-ends-the-true-cluster.md) | One node from a restore drill made every voter of the true cluster set its files aside |
-| [due-message-refused-for-good](due-message-refused-for-good.md) | A delayed message was refused again and again by a full queue, and held up its exchange |
+| [drill-ends-the-true-cluster](drill-ends-the-true-cluster.md) | One node from a restore drill made every voter of the true cluster set its files aside. |
+| [due-message-refused-for-good](due-message-refused-for-good.md) | A delayed message was refused again and again by a full queue, and held up its exchange. |
 | [edited-policy-limits-old-matches](edited-policy-limits-old-matches.md) | An edited policy gave its new limits to queues that only its old pattern matched |
-| [empty-alternate-routes-by-name](empty-alternate-routes-by-name.md) | An empty `alternate-exchange` sent what matched no binding to the queue that its key named |
-| [empty-get](empty-get.md) | Just after a crash, `basic.get` said that a queue was empty while a confirmed message was unacked |
-| [empty-variable-grants-everything](empty-variable-grants-everything.md) | `DROVER_WRITE="" drover permission set` granted every right to write |
+| [empty-alternate-routes-by-name](empty-alternate-routes-by-name.md) | An empty `alternate-exchange` sent what matched no binding to the queue that its key named. |
+| [empty-get](empty-get.md) | Just after a crash, `basic.get` said that a queue was empty while a confirmed message was unacked. |
+| [empty-variable-grants-everything](empty-variable-grants-everything.md) | `DROVER_WRITE="" drover permission set` granted every right to write. |
 | [empty-variable-leaves-port-open](empty-variable-leaves-port-open.md) | `DROVER_AMQP=""` left the plain port open |
 | [empty-vhost-stalls-letters](empty-vhost-stalls-letters.md) | On full disks, a second vhost made chains of delay queues stall for good, even if it was empty |
 | [ended-queue-nacks-a-broadcast](ended-queue-nacks-a-broadcast.md) | A broadcast was nacked because one of its queues had ended with its node |
-| [endless-methods-escape-a-timeout](endless-methods-escape-a-timeout.md) | A client that sent methods without end escaped its consumer timeout |
+| [endless-methods-escape-a-timeout](endless-methods-escape-a-timeout.md) | A client that sent methods without end escaped its consumer timeout. |
 | [exclusive-queue-goes-unnoticed](exclusive-queue-goes-unnoticed.md) | After a pause of its node, a client's exclusive queue was gone while its connection lived on |
-| [exclusive-refused-after-a-kill](exclusive-refused-after-a-kill.md) | A client that reconnected within half a second of its node's death was refused its own exclusive queue |
+| [exclusive-refused-after-a-kill](exclusive-refused-after-a-kill.md) | A client that reconnected within half a second of its node's death was refused its own exclusive queue. |
 | [export-changes-bindings](export-changes-bindings.md) | After an export from Drover, or a move back to RabbitMQ, some headers bindings routed nothing |
-| [export-mangles-a-binary-name](export-mangles-a-binary-name.md) | An export changed the name of a queue or an exchange that was not UTF-8 |
-| [export-mangles-a-binary-key](export-mangles-a-binary-key.md) | An export changed a routing key that was not UTF-8, so the restored cluster dropped messages with that key |
-| [export-too-large-to-import](export-too-large-to-import.md) | No node could import an export of more than 128 MiB |
-| [failed-commit-counts-an-attempt](failed-commit-counts-an-attempt.md) | A commit that met one queue's outage used up the delivery limit of another's messages |
-| [failed-start-panics](failed-start-panics.md) | A start that failed on a read error ended in a panic |
-| [failure-while-closing-crashes-the-node](failure-while-closing-crashes-the-node.md) | A channel that failed while it was closing could crash its node |
+| [export-mangles-a-binary-name](export-mangles-a-binary-name.md) | An export changed the name of a queue or an exchange that was not UTF-8. |
+| [export-mangles-a-binary-key](export-mangles-a-binary-key.md) | An export changed a routing key that was not UTF-8, so the restored cluster dropped messages with that key. |
+| [export-too-large-to-import](export-too-large-to-import.md) | No node could import an export of more than 128 MiB. |
+| [failed-commit-counts-an-attempt](failed-commit-counts-an-attempt.md) | A commit that met one queue's outage used up the delivery limit of another's messages. |
+| [failed-start-panics](failed-start-panics.md) | A start that failed on a read error ended in a panic. |
+| [failure-while-closing-crashes-the-node](failure-while-closing-crashes-the-node.md) | A channel that failed while it was closing could crash its node. |
 | [false-alarm-on-a-target](false-alarm-on-a-target.md) | A node that had just room for a copy raised `disk_full` while it received it, and was emptied for nothing |
 | [filling-waits-for-consumed-blocks](filling-waits-for-consumed-blocks.md) | A new copy never became whole, if its queue's consumers stopped in the middle of a page |
 | [first-binding-opens-an-old-exchange](first-binding-opens-an-old-exchange.md) | Another file opened an exchange that an import of the first release had left partly bound |
 | [first-dead-letter-waits-for-the-disk](first-dead-letter-waits-for-the-disk.md) | The first dead letter of a new transient queue waited for the metadata's disks |
 | [first-deaths-take-all-the-room](first-deaths-take-all-the-room.md) | In a vhost at its `max-stored-bytes`, letters that had to pass through retry queues to another queue stopped until the limit was raised |
-| [first-delivery-flagged-needlessly](first-delivery-flagged-needlessly.md) | A first delivery was flagged as redelivered during a drain, although its client kept up |
-| [first-to-fail-returns-alone](first-to-fail-returns-alone.md) | If nodes fail in turn and only the first return, every queue can wait although its majority runs |
-| [forgotten-delays-dropped-before-the-bind](forgotten-delays-dropped-before-the-bind.md) | The backlog of a delayed exchange that the metadata had forgotten was dropped between its declaration and its first binding |
-| [forgotten-in-mid-step](forgotten-in-mid-step.md) | A queue that the metadata forgot in the middle of a move could be cut to fewer copies for a while |
-| [forgotten-queue-changes-tenant](forgotten-queue-changes-tenant.md) | A queue that the metadata had forgotten was handed to another tenant, whose vhost had the same name |
-| [forgotten-queue-loses-arguments](forgotten-queue-loses-arguments.md) | A queue that the metadata had forgotten came back without its arguments, and dropped confirmed messages |
-| [forgotten-route-drops-letters](forgotten-route-drops-letters.md) | After a recovery of the metadata, dead letters were dropped before their exchange could be declared again |
-| [former-leader-in-metrics](former-leader-in-metrics.md) | A node that was cut off went on exporting that it led the metadata |
-| [founded-on-one-disk](founded-on-one-disk.md) | A durable queue that was declared as an outage ended had one copy, and lost its messages with that disk |
-| [founder-serves-alone](founder-serves-alone.md) | The first node's old disk served as a cluster of one, and what it confirmed was lost |
+| [first-delivery-flagged-needlessly](first-delivery-flagged-needlessly.md) | A first delivery was flagged as redelivered during a drain, although its client kept up. |
+| [first-to-fail-returns-alone](first-to-fail-returns-alone.md) | If nodes fail in turn and only the first return, every queue can wait although its majority runs. |
+| [forgotten-delays-dropped-before-the-bind](forgotten-delays-dropped-before-the-bind.md) | The backlog of a delayed exchange that the metadata had forgotten was dropped between its declaration and its first binding. |
+| [forgotten-in-mid-step](forgotten-in-mid-step.md) | A queue that the metadata forgot in the middle of a move could be cut to fewer copies for a while. |
+| [forgotten-queue-changes-tenant](forgotten-queue-changes-tenant.md) | A queue that the metadata had forgotten was handed to another tenant, whose vhost had the same name. |
+| [forgotten-queue-loses-arguments](forgotten-queue-loses-arguments.md) | A queue that the metadata had forgotten came back without its arguments, and dropped confirmed messages. |
+| [forgotten-route-drops-letters](forgotten-route-drops-letters.md) | After a recovery of the metadata, dead letters were dropped before their exchange could be declared again. |
+| [former-leader-in-metrics](former-leader-in-metrics.md) | A node that was cut off went on exporting that it led the metadata. |
+| [founded-on-one-disk](founded-on-one-disk.md) | A durable queue that was declared as an outage ended had one copy, and lost its messages with that disk. |
+| [founder-serves-alone](founder-serves-alone.md) | The first node's old disk served as a cluster of one, and what it confirmed was lost. |
 | [full-catalog-stops-other-vhosts](full-catalog-stops-other-vhosts.md) | A user who filled the catalog stopped the declarations of other vhosts |
-| [full-copy-called-wrecked](full-copy-called-wrecked.md) | Status called a queue wrecked, and advised a salvage, when one copy was sound and the other only lacked room |
+| [full-copy-called-wrecked](full-copy-called-wrecked.md) | Status called a queue wrecked, and advised a salvage, when one copy was sound and the other only lacked room. |
 | [full-voter-refuses-old-entries](full-voter-refuses-old-entries.md) | A queue could not be consumed while one voter was gone and the other's disk was completely full |
-| [get-after-cut](get-after-cut.md) | A get that was sent into a cut took one message from a later consumer, which then saw a gap |
-| [ghost-after-cut](ghost-after-cut.md) | After a heal, a consumer that had left took messages from its successor, which saw gaps |
-| [given-up-copy-deletes-queue](given-up-copy-deletes-queue.md) | A copy that a recovery had given up deleted the recovered queue when its node was started |
+| [get-after-cut](get-after-cut.md) | A get that was sent into a cut took one message from a later consumer, which then saw a gap. |
+| [ghost-after-cut](ghost-after-cut.md) | After a heal, a consumer that had left took messages from its successor, which saw gaps. |
+| [given-up-copy-deletes-queue](given-up-copy-deletes-queue.md) | A copy that a recovery had given up deleted the recovered queue when its node was started. |
 | [given-up-copy-erased-with-its-queue](given-up-copy-erased-with-its-queue.md) | Messages that were promised for salvage were erased, if their queue had been deleted since |
-| [global-prefetch-crowd](global-prefetch-crowd.md) | Any user could freeze a node for 13 s with thousands of consumers under one global prefetch count |
+| [global-prefetch-crowd](global-prefetch-crowd.md) | Any user could freeze a node for 13 s with thousands of consumers under one global prefetch count. |
 | [half-closed-request-answered-as-done](half-closed-request-answered-as-done.md) | A user's deletion could be answered with 200 though nothing was done |
-| [handover-forgets-an-outage](handover-forgets-an-outage.md) | A queue expired early, with its messages, if its first leader after an outage handed over at once |
-| [handover-in-a-short-cut](handover-in-a-short-cut.md) | A single active consumer's successor got later messages first, if a short fault fell between a cancel and a close |
+| [handover-forgets-an-outage](handover-forgets-an-outage.md) | A queue expired early, with its messages, if its first leader after an outage handed over at once. |
+| [handover-in-a-short-cut](handover-in-a-short-cut.md) | A single active consumer's successor got later messages first, if a short fault fell between a cancel and a close. |
 | [hanging-up-escapes-bounds](hanging-up-escapes-bounds.md) | A user who hung up on each HTTP request could take a node past its memory limit |
-| [health-ok-while-a-copy-fills](health-ok-while-a-copy-fills.md) | Health was `ok`, and a copy's lag was 0, while it lacked its messages |
-| [health-ok-while-no-node-is-open](health-ok-while-no-node-is-open.md) | Health was `ok` while every node was in maintenance, and no client could connect |
+| [health-ok-while-a-copy-fills](health-ok-while-a-copy-fills.md) | Health was `ok`, and a copy's lag was 0, while it lacked its messages. |
+| [health-ok-while-no-node-is-open](health-ok-while-no-node-is-open.md) | Health was `ok` while every node was in maintenance, and no client could connect. |
 | [heir-crashes-in-an-empty-convoy](heir-crashes-in-an-empty-convoy.md) | A node could crash when it was to take over the queues of a convoy |
 | [hold-outlives-its-message](hold-outlives-its-message.md) | On full disks, letters and workers' results stopped for good after an election |
-| [hooks-stop-a-majority](hooks-stop-a-majority.md) | Two of a queue's three nodes were both told that they may stop |
-| [http-declare-is-no-use](http-declare-is-no-use.md) | An administrator's declare over HTTP did not count as a use, so the queue expired with its messages |
-| [http-get-drops-what-it-acknowledged](http-get-drops-what-it-acknowledged.md) | An HTTP get acknowledged its messages, and then answered 503 without them |
-| [http-get-mangles-binary-headers](http-get-mangles-binary-headers.md) | A get over HTTP destroyed the binary headers of messages that it acknowledged |
-| [idle-leader-misses-an-outage](idle-leader-misses-an-outage.md) | On a slow network, an outage counted towards the expiry of an idle queue |
-| [if-unused-after-fence](if-unused-after-fence.md) | A delete with `if-unused` deleted a queue whose only consumer was on a node that was paused or cut off |
+| [hooks-stop-a-majority](hooks-stop-a-majority.md) | Two of a queue's three nodes were both told that they may stop. |
+| [http-declare-is-no-use](http-declare-is-no-use.md) | An administrator's declare over HTTP did not count as a use, so the queue expired with its messages. |
+| [http-get-drops-what-it-acknowledged](http-get-drops-what-it-acknowledged.md) | An HTTP get acknowledged its messages, and then answered 503 without them. |
+| [http-get-mangles-binary-headers](http-get-mangles-binary-headers.md) | A get over HTTP destroyed the binary headers of messages that it acknowledged. |
+| [idle-leader-misses-an-outage](idle-leader-misses-an-outage.md) | On a slow network, an outage counted towards the expiry of an idle queue. |
+| [if-unused-after-fence](if-unused-after-fence.md) | A delete with `if-unused` deleted a queue whose only consumer was on a node that was paused or cut off. |
 | [import-applies-what-rabbitmq-skips](import-applies-what-rabbitmq-skips.md) | `drover migrate` dropped confirmed messages under a policy that RabbitMQ had not applied to their queue |
 | [import-binds-before-it-raises-a-limit](import-binds-before-it-raises-a-limit.md) | An import sent new messages to a full queue before it raised that queue's limit |
 | [import-bypasses-an-alternate](import-bypasses-an-alternate.md) | An import confirmed and dropped messages that an alternate exchange kept both before and after it |
@@ -409,230 +409,230 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [import-goes-on-without-an-interim-policy](import-goes-on-without-an-interim-policy.md) | An import let a queue whose name is not UTF-8 fall to a wrong limit |
 | [import-lets-publishers-in-early](import-lets-publishers-in-early.md) | A restore let publishers in before their bindings existed |
 | [import-makes-a-retry-queue-before-its-ttl](import-makes-a-retry-queue-before-its-ttl.md) | An import could put a queue under a mixture of old and new policies, and so make a retry queue before its TTL |
-| [import-misplaces-policies](import-misplaces-policies.md) | After an import, queues dropped confirmed messages under a policy that was not theirs |
+| [import-misplaces-policies](import-misplaces-policies.md) | After an import, queues dropped confirmed messages under a policy that was not theirs. |
 | [import-of-one-policy-is-unordered](import-of-one-policy-is-unordered.md) | An import of one policy could limit a queue before the queue that takes its letters had its safeguard |
-| [import-opens-a-partly-bound-exchange](import-opens-a-partly-bound-exchange.md) | An import let publishers reach an exchange that it had only partly bound |
+| [import-opens-a-partly-bound-exchange](import-opens-a-partly-bound-exchange.md) | An import let publishers reach an exchange that it had only partly bound. |
 | [import-sets-a-default-limit-alone](import-sets-a-default-limit-alone.md) | An import could set a vhost's default delivery limit without the policy that keeps what it sheds |
 | [import-sets-limits-before-routes](import-sets-limits-before-routes.md) | An import dropped confirmed messages that its own file said were to be dead-lettered |
 | [import-sets-limits-before-safeguards](import-sets-limits-before-safeguards.md) | An import dropped confirmed messages between one policy and the next |
 | [import-sheds-into-a-partly-bound-route](import-sheds-into-a-partly-bound-route.md) | An import set a limit although some bindings of its dead-letter route had been refused |
 | [import-uncovers-a-queue](import-uncovers-a-queue.md) | An import let a queue fall to a limit that the cluster had already |
 | [import-widens-a-permission](import-widens-a-permission.md) | An import gave a user a permission without the topic permission that narrowed it |
-| [import-without-a-vhost-ends-the-nodes](import-without-a-vhost-ends-the-nodes.md) | An import that did not fit, into a cluster without a vhost, ended the nodes at every start |
-| [imports-act-on-each-others-leftovers](imports-act-on-each-others-leftovers.md) | Two imports of different policies at once could put a queue under a wrong limit |
-| [init-founds-a-second-cluster](init-founds-a-second-cluster.md) | A repeated `drover init` founded a second cluster, and the messages that it confirmed were stranded |
-| [init-with-only-itself-to-ask](init-with-only-itself-to-ask.md) | A repeated `drover init` founded a second cluster on a replaced first node that was cut off, if its `--join` named only itself |
+| [import-without-a-vhost-ends-the-nodes](import-without-a-vhost-ends-the-nodes.md) | An import that did not fit, into a cluster without a vhost, ended the nodes at every start. |
+| [imports-act-on-each-others-leftovers](imports-act-on-each-others-leftovers.md) | Two imports of different policies at once could put a queue under a wrong limit. |
+| [init-founds-a-second-cluster](init-founds-a-second-cluster.md) | A repeated `drover init` founded a second cluster, and the messages that it confirmed were stranded. |
+| [init-with-only-itself-to-ask](init-with-only-itself-to-ask.md) | A repeated `drover init` founded a second cluster on a replaced first node that was cut off, if its `--join` named only itself. |
 | [interim-names-mislead-policy-commands](interim-names-mislead-policy-commands.md) | A tenant could pose as an unfinished import, and during one a missing policy seemed to be deleted |
-| [join-answered-to-the-next-run](join-answered-to-the-next-run.md) | A node that restarted while it joined stayed in the metadata with its earlier run and release, so that an upgrade could not be finalized |
-| [kernel-sends-after-a-repeat](kernel-sends-after-a-repeat.md) | An unflagged delivery that waited in a node's kernel could reach a slow client after its flagged repeat had reached another |
-| [keyed-message-passes-a-keyless-one](keyed-message-passes-a-keyless-one.md) | A later message with a key could pass the first, unflagged delivery of one without a key |
-| [lagging-voter-sets-itself-aside](lagging-voter-sets-itself-aside.md) | A voter of the metadata that had only missed a join took its disk for a second history, and set all its files aside |
+| [join-answered-to-the-next-run](join-answered-to-the-next-run.md) | A node that restarted while it joined stayed in the metadata with its earlier run and release, so that an upgrade could not be finalized. |
+| [kernel-sends-after-a-repeat](kernel-sends-after-a-repeat.md) | An unflagged delivery that waited in a node's kernel could reach a slow client after its flagged repeat had reached another. |
+| [keyed-message-passes-a-keyless-one](keyed-message-passes-a-keyless-one.md) | A later message with a key could pass the first, unflagged delivery of one without a key. |
+| [lagging-voter-sets-itself-aside](lagging-voter-sets-itself-aside.md) | A voter of the metadata that had only missed a join took its disk for a second history, and set all its files aside. |
 | [large-letter-waits-in-silence](large-letter-waits-in-silence.md) | A dead letter that was too large for a nearly full disk waited while the status was `ok` |
 | [large-letters-stop-other-targets](large-letters-stop-other-targets.md) | A few large dead letters that waited stopped all the other letters of their queue |
-| [large-prefetch-starves-others](large-prefetch-starves-others.md) | Slow consumers with a large prefetch, or none, still stopped the other consumers of their vhost |
+| [large-prefetch-starves-others](large-prefetch-starves-others.md) | Slow consumers with a large prefetch, or none, still stopped the other consumers of their vhost. |
 | [large-topic-exchange-freezes-a-node](large-topic-exchange-freezes-a-node.md) | One publish to a large topic exchange froze a node for seconds |
-| [last-ack-overtaken](last-ack-overtaken.md) | A client that reconnected elsewhere got a repeat of its last acked message after later ones |
-| [acks-wait-behind-consumes](acks-wait-behind-consumes.md) | A consumer stopped at its prefetch count until every other consumer of its channel had started |
-| [late-consume-takes-messages](late-consume-takes-messages.md) | A consume that waited through a short cut or a pause took messages for a client that had left |
-| [late-join-takes-a-name](late-join-takes-a-name.md) | A dead process's late request to join took the name of the node that had replaced it |
-| [late-mark-of-a-forgotten-run](late-mark-of-a-forgotten-run.md) | A queue waited for an operator although only one of its copies had lost anything |
+| [last-ack-overtaken](last-ack-overtaken.md) | A client that reconnected elsewhere got a repeat of its last acked message after later ones. |
+| [acks-wait-behind-consumes](acks-wait-behind-consumes.md) | A consumer stopped at its prefetch count until every other consumer of its channel had started. |
+| [late-consume-takes-messages](late-consume-takes-messages.md) | A consume that waited through a short cut or a pause took messages for a client that had left. |
+| [late-join-takes-a-name](late-join-takes-a-name.md) | A dead process's late request to join took the name of the node that had replaced it. |
+| [late-mark-of-a-forgotten-run](late-mark-of-a-forgotten-run.md) | A queue waited for an operator although only one of its copies had lost anything. |
 | [late-purge-or-delete](late-purge-or-delete.md) | A purge, delete or unbind ran after its connection had been closed, and took messages that were confirmed later |
-| [length-limit-overshoot](length-limit-overshoot.md) | A queue that was limited to 4,000 messages reported 6,250 |
+| [length-limit-overshoot](length-limit-overshoot.md) | A queue that was limited to 4,000 messages reported 6,250. |
 | [letters-die-with-their-queue](letters-die-with-their-queue.md) | Dead letters were lost when their queue ended or lost its policy, with no fault |
 | [letters-fill-the-disks](letters-fill-the-disks.md) | Any user could fill every disk with dead letters, whatever the vhost's limit |
 | [letters-lock-an-exclusive-name](letters-lock-an-exclusive-name.md) | An exclusive queue whose dead letters could not leave kept its name locked, even against an administrator |
 | [letters-stalled-by-others](letters-stalled-by-others.md) | One dead-letter queue without a majority stopped the dead letters of sound queues |
 | [line-end-in-a-name](line-end-in-a-name.md) | To delete a queue whose name ended in a carriage return deleted the queue without it |
 | [lists-fill-memory](lists-fill-memory.md) | A `management` user could take a node past its memory limit by listing its own queues |
-| [lone-segment-costs-the-identity](lone-segment-costs-the-identity.md) | On a disk that was low on room, a power cut and one damaged file could still cost a node its identity |
+| [lone-segment-costs-the-identity](lone-segment-costs-the-identity.md) | On a disk that was low on room, a power cut and one damaged file could still cost a node its identity. |
 | [mark-dir-behind-a-link](mark-dir-behind-a-link.md) | Under the shipped systemd unit, a crash beside a dead node stopped every queue |
 | [mass-deletion-freezes-voters](mass-deletion-freezes-voters.md) | Any user could freeze the metadata's voters by deleting a chain of auto-delete exchanges |
-| [metadata-on-one-voter](metadata-on-one-voter.md) | On disks that were 98% full the metadata stayed on one voter, and status said that all was well |
+| [metadata-on-one-voter](metadata-on-one-voter.md) | On disks that were 98% full the metadata stayed on one voter, and status said that all was well. |
 | [metadata-too-large-to-move](metadata-too-large-to-move.md) | Any user could make the metadata too large to move, or to read back |
-| [metadata-voter-waits-for-old-voters](metadata-voter-waits-for-old-voters.md) | The metadata had three sound voters of five and no leader, for good, so every restarted queue waited too |
-| [migrate-believes-empty](migrate-believes-empty.md) | `drover migrate` exited with 0, though the source still had messages |
-| [migrate-believes-old-figures](migrate-believes-old-figures.md) | On the way back, `migrate` could call Drover empty by figures from before its last count |
-| [migrate-blind-without-statistics](migrate-blind-without-statistics.md) | With RabbitMQ's statistics off, `migrate` saw no policy, and let a quorum queue expire at the source |
+| [metadata-voter-waits-for-old-voters](metadata-voter-waits-for-old-voters.md) | The metadata had three sound voters of five and no leader, for good, so every restarted queue waited too. |
+| [migrate-believes-empty](migrate-believes-empty.md) | `drover migrate` exited with 0, though the source still had messages. |
+| [migrate-believes-old-figures](migrate-believes-old-figures.md) | On the way back, `migrate` could call Drover empty by figures from before its last count. |
+| [migrate-blind-without-statistics](migrate-blind-without-statistics.md) | With RabbitMQ's statistics off, `migrate` saw no policy, and let a quorum queue expire at the source. |
 | [migrate-changes-bindings](migrate-changes-bindings.md) | After `drover migrate`, a headers binding routed otherwise, or could not be removed |
-| [migrate-deletes-what-it-moved](migrate-deletes-what-it-moved.md) | `migrate` deleted a non-durable queue whose Drover node was stopped, with all that it had moved there |
-| [migrate-destroys-a-namesake](migrate-destroys-a-namesake.md) | `migrate` destroyed a user named `drover-migrate` at the target |
+| [migrate-deletes-what-it-moved](migrate-deletes-what-it-moved.md) | `migrate` deleted a non-durable queue whose Drover node was stopped, with all that it had moved there. |
+| [migrate-destroys-a-namesake](migrate-destroys-a-namesake.md) | `migrate` destroyed a user named `drover-migrate` at the target. |
 | [migrate-floods-dead-letters](migrate-floods-dead-letters.md) | `drover migrate` made hundreds of dead letters of each message that a full `reject-publish-dlx` queue refused |
-| [migrate-follow-gives-up](migrate-follow-gives-up.md) | One restart of a RabbitMQ node made `migrate --follow` give up that node's classic queues for good |
-| [migrate-lets-a-queue-expire](migrate-lets-a-queue-expire.md) | A queue with `x-expires` expired at the target during `migrate`, with the messages that had been moved |
-| [migrate-lets-a-quorum-queue-expire](migrate-lets-a-quorum-queue-expire.md) | Under `migrate --follow`, a quorum queue with `x-expires` expired at RabbitMQ 4 |
-| [migrate-lets-bindings-expire](migrate-lets-bindings-expire.md) | A queue that `migrate` skipped, or that was made early in a long import, expired at the target with its bindings |
-| [migrate-misses-a-late-queue](migrate-misses-a-late-queue.md) | `migrate` exited with 0 while a queue that was declared during the run held messages |
+| [migrate-follow-gives-up](migrate-follow-gives-up.md) | One restart of a RabbitMQ node made `migrate --follow` give up that node's classic queues for good. |
+| [migrate-lets-a-queue-expire](migrate-lets-a-queue-expire.md) | A queue with `x-expires` expired at the target during `migrate`, with the messages that had been moved. |
+| [migrate-lets-a-quorum-queue-expire](migrate-lets-a-quorum-queue-expire.md) | Under `migrate --follow`, a quorum queue with `x-expires` expired at RabbitMQ 4. |
+| [migrate-lets-bindings-expire](migrate-lets-bindings-expire.md) | A queue that `migrate` skipped, or that was made early in a long import, expired at the target with its bindings. |
+| [migrate-misses-a-late-queue](migrate-misses-a-late-queue.md) | `migrate` exited with 0 while a queue that was declared during the run held messages. |
 | [migrate-misses-a-namesake](migrate-misses-a-namesake.md) | `drover migrate` exited with 0, and left behind the messages of a queue whose name was not UTF-8 |
 | [migrate-misses-held-messages](migrate-misses-held-messages.md) | `drover migrate` exited with 0 while the source still held messages |
-| [migrate-renewals-crowd-the-login](migrate-renewals-crowd-the-login.md) | The connections that renewed expiring queues took all that the source's login had |
-| [migrate-renews-too-little](migrate-renews-too-little.md) | Queues still expired during `migrate`: behind others that lacked a majority, and as quorum queues of RabbitMQ |
-| [migrate-reorders-by-priority](migrate-reorders-by-priority.md) | `migrate` changed messages' properties, and the order of a quorum queue's backlog |
-| [migrate-repeats-classic-queues](migrate-repeats-classic-queues.md) | `migrate` moved some messages of classic queues twice, though nothing had failed |
-| [migrate-repeats-evict](migrate-repeats-evict.md) | After an interruption, the repeats of `migrate` pushed the oldest messages out of a queue at its length limit |
-| [migrate-repeats-evict-beside-a-consumer](migrate-repeats-evict-beside-a-consumer.md) | The repeats of `migrate` could push the oldest messages out of a queue that was at its `max-length-bytes`, and whose consumer was behind |
+| [migrate-renewals-crowd-the-login](migrate-renewals-crowd-the-login.md) | The connections that renewed expiring queues took all that the source's login had. |
+| [migrate-renews-too-little](migrate-renews-too-little.md) | Queues still expired during `migrate`: behind others that lacked a majority, and as quorum queues of RabbitMQ. |
+| [migrate-reorders-by-priority](migrate-reorders-by-priority.md) | `migrate` changed messages' properties, and the order of a quorum queue's backlog. |
+| [migrate-repeats-classic-queues](migrate-repeats-classic-queues.md) | `migrate` moved some messages of classic queues twice, though nothing had failed. |
+| [migrate-repeats-evict](migrate-repeats-evict.md) | After an interruption, the repeats of `migrate` pushed the oldest messages out of a queue at its length limit. |
+| [migrate-repeats-evict-beside-a-consumer](migrate-repeats-evict-beside-a-consumer.md) | The repeats of `migrate` could push the oldest messages out of a queue that was at its `max-length-bytes`, and whose consumer was behind. |
 | [migrate-spends-the-last-attempt](migrate-spends-the-last-attempt.md) | `migrate` dropped messages at the source when it gave them back under a low delivery limit |
-| [migrate-stopped-by-a-skipped-vhost](migrate-stopped-by-a-skipped-vhost.md) | A skipped queue with an expiry, in a vhost that had no connection left, stopped the whole migration |
-| [migrate-takes-a-death-for-a-refusal](migrate-takes-a-death-for-a-refusal.md) | The death of a source node made `migrate --follow` give up queues, with "username or password not allowed" |
-| [migrate-takes-all-connections](migrate-takes-all-connections.md) | `migrate` took all of a vhost's `max-connections`, and locked the applications out |
-| [migrate-waits-in-its-turn](migrate-waits-in-its-turn.md) | While the target was out, the source's quorum queues expired under the mover |
+| [migrate-stopped-by-a-skipped-vhost](migrate-stopped-by-a-skipped-vhost.md) | A skipped queue with an expiry, in a vhost that had no connection left, stopped the whole migration. |
+| [migrate-takes-a-death-for-a-refusal](migrate-takes-a-death-for-a-refusal.md) | The death of a source node made `migrate --follow` give up queues, with "username or password not allowed". |
+| [migrate-takes-all-connections](migrate-takes-all-connections.md) | `migrate` took all of a vhost's `max-connections`, and locked the applications out. |
+| [migrate-waits-in-its-turn](migrate-waits-in-its-turn.md) | While the target was out, the source's quorum queues expired under the mover. |
 | [migrate-wears-out-a-message](migrate-wears-out-a-message.md) | `drover migrate` made the source drop a message that it could not read, and exited with 0 |
 | [monitoring-reads-permissions](monitoring-reads-permissions.md) | A user with the tag `monitoring` could read users and permissions in the audit |
-| [move-back-after-a-new-death](move-back-after-a-new-death.md) | A new death forgot which deaths were undone, so `move-back` could go forward |
+| [move-back-after-a-new-death](move-back-after-a-new-death.md) | A new death forgot which deaths were undone, so `move-back` could go forward. |
 | [move-back-doubles-a-binding](move-back-doubles-a-binding.md) | A move to Drover and back doubled a headers binding in RabbitMQ, so that it outlived its client's unbind |
 | [move-back-escapes-topic-permission](move-back-escapes-topic-permission.md) | Moving a forged dead letter back escaped a topic permission |
 | [move-back-evicts-messages](move-back-evicts-messages.md) | `drover move-back` into a full queue pushed its live messages out |
-| [move-back-into-the-same-queue](move-back-into-the-same-queue.md) | `move-back` moved letters into the queue that they were in |
-| [move-back-strips-bcc](move-back-strips-bcc.md) | A letter that was routed by `BCC` was dropped if it died again after `move-back` |
+| [move-back-into-the-same-queue](move-back-into-the-same-queue.md) | `move-back` moved letters into the queue that they were in. |
+| [move-back-strips-bcc](move-back-strips-bcc.md) | A letter that was routed by `BCC` was dropped if it died again after `move-back`. |
 | [move-back-uses-an-old-address](move-back-uses-an-old-address.md) | `drover move-back` gave a letter the key and the expiration of an earlier death |
-| [move-back-wears-out-what-it-leaves](move-back-wears-out-what-it-leaves.md) | `move-back` wore out the letters that it said it had left |
-| [move-begun-again-and-again](move-begun-again-and-again.md) | On nearly full disks a drain never ended, while one queue's move was called off and begun again every few seconds |
-| [move-drops-a-needed-copy](move-drops-a-needed-copy.md) | A move dropped a live copy just after another copy had died, so that a second failure stopped the queue |
+| [move-back-wears-out-what-it-leaves](move-back-wears-out-what-it-leaves.md) | `move-back` wore out the letters that it said it had left. |
+| [move-begun-again-and-again](move-begun-again-and-again.md) | On nearly full disks a drain never ended, while one queue's move was called off and begun again every few seconds. |
+| [move-drops-a-needed-copy](move-drops-a-needed-copy.md) | A move dropped a live copy just after another copy had died, so that a second failure stopped the queue. |
 | [moved-queue-is-forfeit](moved-queue-is-forfeit.md) | A non-durable queue that had just moved was deleted, because its old node died while its new one was silent |
-| [namesake-ends-a-wait](namesake-ends-a-wait.md) | A spare machine, or an unmounted volume, ended the wait for an intact disk, and confirmed messages were lost |
-| [no-ack-consumer-charged](no-ack-consumer-charged.md) | A consumer with `no-ack` was timed out, and messages that were never written to it were charged an attempt |
+| [namesake-ends-a-wait](namesake-ends-a-wait.md) | A spare machine, or an unmounted volume, ended the wait for an intact disk, and confirmed messages were lost. |
+| [no-ack-consumer-charged](no-ack-consumer-charged.md) | A consumer with `no-ack` was timed out, and messages that were never written to it were charged an attempt. |
 | [no-room-to-set-a-copy-aside](no-room-to-set-a-copy-aside.md) | A copy that its queue has given up stayed on a completely full disk, and kept it full |
-| [old-disks-around-a-removal](old-disks-around-a-removal.md) | Two disks that went back around the removal of one of them could lose confirmed messages, although only one was still a copy |
-| [old-metadata-erases-queues](old-metadata-erases-queues.md) | Metadata that had lost entries erased intact queues, or gave their messages to another vhost |
-| [old-metadata-vouches](old-metadata-vouches.md) | Two old disks of the metadata vouched for an old copy of a queue, which then lost confirmed messages |
-| [old-policy-drops-messages](old-policy-drops-messages.md) | After the metadata had lost entries, a limit that had been lifted came back and dropped confirmed messages |
-| [one-file-costs-the-identity](one-file-costs-the-identity.md) | A blackout and one damaged file made a node a new one, and the cluster waited for its old disk |
-| [one-limit-brings-back-the-others](one-limit-brings-back-the-others.md) | After the metadata had lost a change of policy, a change of any other setting brought the old limit back, and messages were dropped |
+| [old-disks-around-a-removal](old-disks-around-a-removal.md) | Two disks that went back around the removal of one of them could lose confirmed messages, although only one was still a copy. |
+| [old-metadata-erases-queues](old-metadata-erases-queues.md) | Metadata that had lost entries erased intact queues, or gave their messages to another vhost. |
+| [old-metadata-vouches](old-metadata-vouches.md) | Two old disks of the metadata vouched for an old copy of a queue, which then lost confirmed messages. |
+| [old-policy-drops-messages](old-policy-drops-messages.md) | After the metadata had lost entries, a limit that had been lifted came back and dropped confirmed messages. |
+| [one-file-costs-the-identity](one-file-costs-the-identity.md) | A blackout and one damaged file made a node a new one, and the cluster waited for its old disk. |
+| [one-limit-brings-back-the-others](one-limit-brings-back-the-others.md) | After the metadata had lost a change of policy, a change of any other setting brought the old limit back, and messages were dropped. |
 | [one-target-holds-up-its-source](one-target-holds-up-its-source.md) | While one target of a delayed exchange, or of a queue's dead letters, is down, its other targets get nothing either |
-| [one-vhost-fills-the-disks](one-vhost-fills-the-disks.md) | The letters of a vhost without `max-stored-bytes` can take the last room on full disks, and so stop the publishers of every other vhost |
+| [one-vhost-fills-the-disks](one-vhost-fills-the-disks.md) | A vhost without `max-stored-bytes` could fill the disks, and so stop the publishers of every other vhost |
 | [ordinary-dead-letters-quarantined](ordinary-dead-letters-quarantined.md) | The dead letters of an ordinary delayed broadcast were quarantined |
-| [outage-elsewhere-counts-an-attempt](outage-elsewhere-counts-an-attempt.md) | One queue's outage used up the delivery limit of other queues' messages |
-| [overtaken-behind-a-full-window](overtaken-behind-a-full-window.md) | A consumer that reconnected elsewhere got later messages before those that it had held, if its old node was publishing fast |
+| [outage-elsewhere-counts-an-attempt](outage-elsewhere-counts-an-attempt.md) | One queue's outage used up the delivery limit of other queues' messages. |
+| [overtaken-behind-a-full-window](overtaken-behind-a-full-window.md) | A consumer that reconnected elsewhere got later messages before those that it had held, if its old node was publishing fast. |
 | [passing-read-errors](passing-read-errors.md) | A read error that passed made nodes destroy sound logs |
 | [passwords-guessed-quickly](passwords-guessed-quickly.md) | Behind a load balancer, an administrator's password could be guessed at thousands of tries a second |
-| [pause-deletes-queue](pause-deletes-queue.md) | A pause of 8 s of its consumer's node deleted an auto-delete queue, with its messages |
-| [pause-expires-a-queue](pause-expires-a-queue.md) | A pause of its nodes made a queue expire early, with its messages |
-| [pauses-in-turn-expire-a-queue](pauses-in-turn-expire-a-queue.md) | A queue expired a few seconds early when its nodes were paused in turn |
-| [peek-cut-short](peek-cut-short.md) | A peek showed only part of what was asked, and did not say so |
-| [peek-waits-for-a-dead-leader](peek-waits-for-a-dead-leader.md) | A peek just after a leader's death waited for 10 s, and failed |
-| [plan-places-a-copy-that-does-not-fit](plan-places-a-copy-that-does-not-fit.md) | A plan places a copy where it does not fit, and status does not say that room is missing |
+| [pause-deletes-queue](pause-deletes-queue.md) | A pause of 8 s of its consumer's node deleted an auto-delete queue, with its messages. |
+| [pause-expires-a-queue](pause-expires-a-queue.md) | A pause of its nodes made a queue expire early, with its messages. |
+| [pauses-in-turn-expire-a-queue](pauses-in-turn-expire-a-queue.md) | A queue expired a few seconds early when its nodes were paused in turn. |
+| [peek-cut-short](peek-cut-short.md) | A peek showed only part of what was asked, and did not say so. |
+| [peek-waits-for-a-dead-leader](peek-waits-for-a-dead-leader.md) | A peek just after a leader's death waited for 10 s, and failed. |
+| [plan-places-a-copy-that-does-not-fit](plan-places-a-copy-that-does-not-fit.md) | A plan places a copy where it does not fit, and status does not say that room is missing. |
 | [policies-stop-a-vhost](policies-stop-a-vhost.md) | Forty ordinary policies stopped a vhost at 8,373 queues, and costly ones stalled the metadata's voters |
 | [policy-answered-too-soon](policy-answered-too-soon.md) | A limit that had been lifted dropped messages that were published after the command had succeeded |
-| [policy-disowns-an-excess](policy-disowns-an-excess.md) | A second change of policy lost, or brought back, what a length limit had already taken |
+| [policy-disowns-an-excess](policy-disowns-an-excess.md) | A second change of policy lost, or brought back, what a length limit had already taken. |
 | [policy-missed-after-outage](policy-missed-after-outage.md) | A dead-letter exchange that was set during a queue's outage was ignored, and the messages expired without it |
 | [policy-passes-over-an-island](policy-passes-over-an-island.md) | A policy command succeeded while a temporary queue on a cut-off node still took messages under the old limit |
-| [policy-without-a-pattern](policy-without-a-pattern.md) | A policy whose pattern was missing or misspelt was accepted, and cut every queue of the vhost |
-| [poller-misses-an-arrival](poller-misses-an-arrival.md) | A message from a peer stayed unread until another arrived, and tests that waited for it hung |
-| [poller-starves-behind-a-short-target](poller-starves-behind-a-short-target.md) | A client that polled a short, full queue got four dead letters a second, however many waited |
+| [policy-without-a-pattern](policy-without-a-pattern.md) | A policy whose pattern was missing or misspelt was accepted, and cut every queue of the vhost. |
+| [poller-misses-an-arrival](poller-misses-an-arrival.md) | A message from a peer stayed unread until another arrived, and tests that waited for it hung. |
+| [poller-starves-behind-a-short-target](poller-starves-behind-a-short-target.md) | A client that polled a short queue got four dead letters a second |
 | [power-cut-while-a-cluster-forms](power-cut-while-a-cluster-forms.md) | A power cut just after `init` left a new cluster waiting for an operator |
-| [prefetch-after-fence](prefetch-after-fence.md) | After three cuts of its node, a consumer held 20 unacked deliveries under a prefetch of 5 |
-| [prune-damages-a-complete-backup](prune-damages-a-complete-backup.md) | A prune or a delete could remove a backup's data after that backup had ended as complete |
-| [publisher-held-in-silence](publisher-held-in-silence.md) | A full vhost held a client's publishes back, and never told it that it was blocked |
-| [publishes-keep-consumers-out](publishes-keep-consumers-out.md) | On an overloaded node, waiting publishes kept a queue's new consumers from starting |
-| [purge-drops-excess-letters](purge-drops-excess-letters.md) | A purge or a delete dropped messages that a length limit had taken, and that were owed to the dead-letter queue |
-| [queue-ignores-its-policy](queue-ignores-its-policy.md) | After the metadata returned from a backup, a queue ignored its policy and dropped confirmed messages |
+| [prefetch-after-fence](prefetch-after-fence.md) | After three cuts of its node, a consumer held 20 unacked deliveries under a prefetch of 5. |
+| [prune-damages-a-complete-backup](prune-damages-a-complete-backup.md) | A prune or a delete could remove a backup's data after that backup had ended as complete. |
+| [publisher-held-in-silence](publisher-held-in-silence.md) | A full vhost held a client's publishes back, and never told it that it was blocked. |
+| [publishes-keep-consumers-out](publishes-keep-consumers-out.md) | On an overloaded node, waiting publishes kept a queue's new consumers from starting. |
+| [purge-drops-excess-letters](purge-drops-excess-letters.md) | A purge or a delete dropped messages that a length limit had taken, and that were owed to the dead-letter queue. |
+| [queue-ignores-its-policy](queue-ignores-its-policy.md) | After the metadata returned from a backup, a queue ignored its policy and dropped confirmed messages. |
 | [queue-in-use-is-deleted](queue-in-use-is-deleted.md) | A queue with confirmed messages was deleted because its nodes had been down |
-| [quick-reboots-beside-a-dead-zone](quick-reboots-beside-a-dead-zone.md) | With a zone down, machines that reboot in quick turn can leave every queue waiting |
-| [race-detector-crashes](race-detector-crashes.md) | CI failed now and then, because the race detector itself crashed in the tests of logins |
-| [rack-dies-in-drain](rack-dies-in-drain.md) | A rack failed during a drain, and queues stopped although two of their three copies were healthy |
-| [readmitted-queue-is-not-abandoned](readmitted-queue-is-not-abandoned.md) | An abandoned exclusive queue that the metadata took back belonged to its closed connection again |
-| [readmitted-queue-said-to-be-empty](readmitted-queue-said-to-be-empty.md) | A queue that the metadata had taken back was said to be empty while it had no leader |
-| [rebooted-founder-cannot-grow](rebooted-founder-cannot-grow.md) | A cluster of one that was rebooted with new nodes in its `--join` waited for them for ever |
-| [reconnect-overtakes-a-hang-up](reconnect-overtakes-a-hang-up.md) | A worker that reconnected within a millisecond of its hang-up could overtake its unacked messages |
-| [recover-calls-a-filling-copy-whole](recover-calls-a-filling-copy-whole.md) | `recover` called a copy complete that was still fetching its messages, and `salvage` could not mend the queue |
-| [recover-overlooks-a-forgotten-node](recover-overlooks-a-forgotten-node.md) | `recover`, straight after `recover --metadata`, emptied or missed queues that a running node held |
-| [recover-overlooks-a-retired-node](recover-overlooks-a-retired-node.md) | `recover` said that no copy was left of queues that a running node held whole |
-| [recover-refused-after-a-waiver](recover-refused-after-a-waiver.md) | After `drover proceed-without` had given no majority, `drover recover` was refused again and again |
-| [recover-refused-in-mid-step](recover-refused-in-mid-step.md) | `drover recover` was refused again and again for a queue that had lost its majority while two of its copies moved |
-| [recover-says-empty](recover-says-empty.md) | `drover recover` said that the best copy held 0 messages, when it held 100 |
-| [recovery-loses-exchange](recovery-loses-exchange.md) | After its node had died, a subscriber that recovered at another got 404 for the auto-delete exchange that it had just declared |
-| [recreate-twice](recreate-twice.md) | Running `drover recover --recreate-empty` twice emptied the queue again |
-| [redeclared-exchange-vanishes](redeclared-exchange-vanishes.md) | A subscriber that reconnected got 404 for the auto-delete exchange that it had just declared |
-| [refused-commit-is-half-sent](refused-commit-is-half-sent.md) | A transaction that was refused for a missing exchange was carried out in part |
-| [refused-commit-is-partly-sent](refused-commit-is-partly-sent.md) | A commit that a limit of routing refused was carried out in part |
+| [quick-reboots-beside-a-dead-zone](quick-reboots-beside-a-dead-zone.md) | With a zone down, machines that reboot in quick turn can leave every queue waiting. |
+| [race-detector-crashes](race-detector-crashes.md) | CI failed now and then, because the race detector itself crashed in the tests of logins. |
+| [rack-dies-in-drain](rack-dies-in-drain.md) | A rack failed during a drain, and queues stopped although two of their three copies were healthy. |
+| [readmitted-queue-is-not-abandoned](readmitted-queue-is-not-abandoned.md) | An abandoned exclusive queue that the metadata took back belonged to its closed connection again. |
+| [readmitted-queue-said-to-be-empty](readmitted-queue-said-to-be-empty.md) | A queue that the metadata had taken back was said to be empty while it had no leader. |
+| [rebooted-founder-cannot-grow](rebooted-founder-cannot-grow.md) | A cluster of one that was rebooted with new nodes in its `--join` waited for them for ever. |
+| [reconnect-overtakes-a-hang-up](reconnect-overtakes-a-hang-up.md) | A worker that reconnected within a millisecond of its hang-up could overtake its unacked messages. |
+| [recover-calls-a-filling-copy-whole](recover-calls-a-filling-copy-whole.md) | `recover` called a copy complete that was still fetching its messages, and `salvage` could not mend the queue. |
+| [recover-overlooks-a-forgotten-node](recover-overlooks-a-forgotten-node.md) | `recover`, straight after `recover --metadata`, emptied or missed queues that a running node held. |
+| [recover-overlooks-a-retired-node](recover-overlooks-a-retired-node.md) | `recover` said that no copy was left of queues that a running node held whole. |
+| [recover-refused-after-a-waiver](recover-refused-after-a-waiver.md) | After `drover proceed-without` had given no majority, `drover recover` was refused again and again. |
+| [recover-refused-in-mid-step](recover-refused-in-mid-step.md) | `drover recover` was refused again and again for a queue that had lost its majority while two of its copies moved. |
+| [recover-says-empty](recover-says-empty.md) | `drover recover` said that the best copy held 0 messages, when it held 100. |
+| [recovery-loses-exchange](recovery-loses-exchange.md) | After its node had died, a subscriber that recovered at another got 404 for the auto-delete exchange that it had just declared. |
+| [recreate-twice](recreate-twice.md) | Running `drover recover --recreate-empty` twice emptied the queue again. |
+| [redeclared-exchange-vanishes](redeclared-exchange-vanishes.md) | A subscriber that reconnected got 404 for the auto-delete exchange that it had just declared. |
+| [refused-commit-is-half-sent](refused-commit-is-half-sent.md) | A transaction that was refused for a missing exchange was carried out in part. |
+| [refused-commit-is-partly-sent](refused-commit-is-partly-sent.md) | A commit that a limit of routing refused was carried out in part. |
 | [reload-misses-the-key](reload-misses-the-key.md) | With the shipped systemd example, a reload could not pick up a new TLS key |
-| [removed-node-returns-after-a-waiver](removed-node-returns-after-a-waiver.md) | After `proceed-without`, a node that had rightly been removed came back, and `recover` went on from its stale copies |
-| [renamed-queue-drops-messages](renamed-queue-drops-messages.md) | A forgotten queue that was taken back under another name expired, or was cut down by a policy for other queues |
-| [reopened-channel](reopened-channel.md) | Any user could freeze a node for 6 s by reopening one channel number |
-| [repeat-passes-a-socket](repeat-passes-a-socket.md) | An unflagged delivery reached a closing channel just after its flagged repeat had reached another consumer |
-| [repeated-delete-fails](repeated-delete-fails.md) | A delete that was repeated exited with 1 |
+| [removed-node-returns-after-a-waiver](removed-node-returns-after-a-waiver.md) | After `proceed-without`, a node that had rightly been removed came back, and `recover` went on from its stale copies. |
+| [renamed-queue-drops-messages](renamed-queue-drops-messages.md) | A forgotten queue that was taken back under another name expired, or was cut down by a policy for other queues. |
+| [reopened-channel](reopened-channel.md) | Any user could freeze a node for 6 s by reopening one channel number. |
+| [repeat-passes-a-socket](repeat-passes-a-socket.md) | An unflagged delivery reached a closing channel just after its flagged repeat had reached another consumer. |
+| [repeated-delete-fails](repeated-delete-fails.md) | A delete that was repeated exited with 1. |
 | [replaced-machine-serves-on](replaced-machine-serves-on.md) | A replaced machine that woke up went on serving a deleted user, and kept its messages |
-| [replaced-node-keeps-a-queue](replaced-node-keeps-a-queue.md) | An auto-delete queue lasted five minutes after its consumer's machine had come back on an empty disk |
-| [reply-addresses-fill-a-link](reply-addresses-fill-a-link.md) | Direct reply addresses in `CC` let one user fill a link between nodes |
-| [republish-changes-the-key](republish-changes-the-key.md) | `republish` replaced a message's exchange and routing key, so it missed its dead-letter queue |
-| [republish-passes-a-refusal](republish-passes-a-refusal.md) | `republish` reordered messages at a full queue, and the `--skip` that it advised repeated them |
-| [republish-stops-and-reorders](republish-stops-and-reorders.md) | `drover republish` could not get past a delayed message, and put messages of priority 0 before those of 1 to 3 |
-| [reserves-room-ignored](reserves-room-ignored.md) | In the middle of a move, a queue let messages in without regard to the disks of its reserves |
-| [restart-forgets-loans](restart-forgets-loans.md) | After a restart on full disks, vhosts that hoard borrow again, and leave the others less room |
-| [restart-makes-delays-late](restart-makes-delays-late.md) | After a restart, delayed messages were late by all the time that they had already waited |
-| [restore-drops-a-result](restore-drops-a-result.md) | A restore dropped a transaction's message if its target had been deleted and its source had not |
-| [restore-needs-two-waivers](restore-needs-two-waivers.md) | The restore of a whole cluster of eight needed `drover proceed-without` twice |
-| [restored-machine-keeps-its-receipt](restored-machine-keeps-its-receipt.md) | Machines that were restored whole from snapshots brought their receipts back, and queues went on without confirmed messages |
+| [replaced-node-keeps-a-queue](replaced-node-keeps-a-queue.md) | An auto-delete queue lasted five minutes after its consumer's machine had come back on an empty disk. |
+| [reply-addresses-fill-a-link](reply-addresses-fill-a-link.md) | Direct reply addresses in `CC` let one user fill a link between nodes. |
+| [republish-changes-the-key](republish-changes-the-key.md) | `republish` replaced a message's exchange and routing key, so it missed its dead-letter queue. |
+| [republish-passes-a-refusal](republish-passes-a-refusal.md) | `republish` reordered messages at a full queue, and the `--skip` that it advised repeated them. |
+| [republish-stops-and-reorders](republish-stops-and-reorders.md) | `drover republish` could not get past a delayed message, and put messages of priority 0 before those of 1 to 3. |
+| [reserves-room-ignored](reserves-room-ignored.md) | In the middle of a move, a queue let messages in without regard to the disks of its reserves. |
+| [restart-forgets-loans](restart-forgets-loans.md) | After a restart on full disks, vhosts that hoard borrow again, and leave the others less room. |
+| [restart-makes-delays-late](restart-makes-delays-late.md) | After a restart, delayed messages were late by all the time that they had already waited. |
+| [restore-drops-a-result](restore-drops-a-result.md) | A restore dropped a transaction's message if its target had been deleted and its source had not. |
+| [restore-needs-two-waivers](restore-needs-two-waivers.md) | The restore of a whole cluster of eight needed `drover proceed-without` twice. |
+| [restored-machine-keeps-its-receipt](restored-machine-keeps-its-receipt.md) | Machines that were restored whole from snapshots brought their receipts back, and queues went on without confirmed messages. |
 | [return-lost-at-close](return-lost-at-close.md) | An unroutable mandatory message was acknowledged and not returned if its channel closed next |
 | [returned-message-outlives-its-ttl](returned-message-outlives-its-ttl.md) | With priorities, a message that was given back did not expire behind a returned one of a higher priority |
 | [revocation-behind-a-cut](revocation-behind-a-cut.md) | A user's deletion was reported as done while the user still logged in beyond a partition |
 | [revoked-credentials-work](revoked-credentials-work.md) | A deleted user, an old password and a withdrawn permission went on working |
-| [roll-refused-by-a-passing-doubt](roll-refused-by-a-passing-doubt.md) | `drover roll` was refused on a sound cluster, because some queues "would have no majority" |
-| [rollback-after-fence](rollback-after-fence.md) | After a fence and a rollback, a channel held one message under two tags |
-| [room-between-polls](room-between-polls.md) | Publishes that were held for disk space could miss room that came and went |
+| [roll-refused-by-a-passing-doubt](roll-refused-by-a-passing-doubt.md) | `drover roll` was refused on a sound cluster, because some queues "would have no majority". |
+| [rollback-after-fence](rollback-after-fence.md) | After a fence and a rollback, a channel held one message under two tags. |
+| [room-between-polls](room-between-polls.md) | Publishes that were held for disk space could miss room that came and went. |
 | [routes-of-deleted-exchanges](routes-of-deleted-exchanges.md) | Any user could take every node past its memory limit with the routes of deleted exchanges |
 | [routing-drops](routing-drops.md) | Routing dropped confirmed messages that RabbitMQ delivers |
-| [safe-beside-a-stopping-node](safe-beside-a-stopping-node.md) | `safe-to-stop` said yes beside a node that was stopping |
-| [safe-to-stop-says-yes](safe-to-stop-says-yes.md) | `drover safe-to-stop` said yes, and queues stopped with the node |
-| [salvage-gives-up-a-page-for-a-body](salvage-gives-up-a-page-for-a-body.md) | One flipped bit in a message's body made `salvage` give up a whole page |
-| [salvage-lists-what-it-kept](salvage-lists-what-it-kept.md) | `drover salvage` listed messages for sending again that it had not given up |
+| [safe-beside-a-stopping-node](safe-beside-a-stopping-node.md) | `safe-to-stop` said yes beside a node that was stopping. |
+| [safe-to-stop-says-yes](safe-to-stop-says-yes.md) | `drover safe-to-stop` said yes, and queues stopped with the node. |
+| [salvage-gives-up-a-page-for-a-body](salvage-gives-up-a-page-for-a-body.md) | One flipped bit in a message's body made `salvage` give up a whole page. |
+| [salvage-lists-what-it-kept](salvage-lists-what-it-kept.md) | `drover salvage` listed messages for sending again that it had not given up. |
 | [salvage-swaps-dead-letters](salvage-swaps-dead-letters.md) | After `drover salvage`, one dead letter could arrive twice in place of another, which was lost |
 | [scrub-begins-anew](scrub-begins-anew.md) | A node that restarted more often than a pass of the scrub takes never checked the end of its disk |
 | [scrub-behind-a-busy-queue](scrub-behind-a-busy-queue.md) | A busy queue stopped the scrub, so damage to other queues was never found |
-| [second-history-outlasts-its-disproof](second-history-outlasts-its-disproof.md) | If all the metadata's voters were restored whole, their second history could go on serving after it had been disproved |
+| [second-history-outlasts-its-disproof](second-history-outlasts-its-disproof.md) | If all the metadata's voters were restored whole, their second history could go on serving after it had been disproved. |
 | [secret-guessed-offline](secret-guessed-offline.md) | Any stranger could test guesses of the cluster secret offline |
 | [set-aside-files-hidden-or-deleted](set-aside-files-hidden-or-deleted.md) | Files that were kept for salvage were not listed on a removed node, and `scale-down.sh` deleted them |
 | [shared-racks-name-no-cause](shared-racks-name-no-cause.md) | Queues stayed on two racks beside a node of the third, and status did not say that it lacked room |
-| [short-lived-queue-leaves-its-exchange](short-lived-queue-leaves-its-exchange.md) | With no fault, an auto-delete exchange could outlive a queue that had lasted only moments |
-| [shrunken-metadata-forks](shrunken-metadata-forks.md) | Two restored machines of five began a second history of the metadata, and confirmed messages were dropped |
+| [short-lived-queue-leaves-its-exchange](short-lived-queue-leaves-its-exchange.md) | With no fault, an auto-delete exchange could outlive a queue that had lasted only moments. |
+| [shrunken-metadata-forks](shrunken-metadata-forks.md) | Two restored machines of five began a second history of the metadata, and confirmed messages were dropped. |
 | [sick-disk-runbook-deletes-messages](sick-disk-runbook-deletes-messages.md) | The runbook for a sick disk had the operator delete confirmed messages |
 | [sidings-lose-letters](sidings-lose-letters.md) | Dead letters were lost, or arrived out of order, when a target that was down or full was replaced |
-| [silent-seed-lets-a-founder-grow](silent-seed-lets-a-founder-grow.md) | A founder that named only itself grew its cluster while that name did not resolve, so that its replacement could found a second one |
-| [single-active-handover](single-active-handover.md) | When a single active consumer closed, its successor got messages 11 to 20 and then 1 to 10 |
-| [empty-list-passes-the-depth-limit](empty-list-passes-the-depth-limit.md) | A message from AMQP 1.0 could be stored with a header that nests too deeply to be published again |
-| [shut-session-window-starves-others](shut-session-window-starves-others.md) | One session of AMQP 1.0 with a shut window stopped the other consumers on its node |
-| [slow-consumers-starve-others](slow-consumers-starve-others.md) | A few hundred slow consumers with an ordinary prefetch stopped every consumer of their vhost on their node |
+| [silent-seed-lets-a-founder-grow](silent-seed-lets-a-founder-grow.md) | A founder that named only itself grew its cluster while that name did not resolve, so that its replacement could found a second one. |
+| [single-active-handover](single-active-handover.md) | When a single active consumer closed, its successor got messages 11 to 20 and then 1 to 10. |
+| [empty-list-passes-the-depth-limit](empty-list-passes-the-depth-limit.md) | An empty list let a message from AMQP 1.0 pass the limit on nesting |
+| [shut-session-window-starves-others](shut-session-window-starves-others.md) | One session with a shut window stopped all of a node's deliveries |
+| [slow-consumers-starve-others](slow-consumers-starve-others.md) | A few hundred slow consumers with an ordinary prefetch stopped every consumer of their vhost on their node. |
 | [small-letters-stall-a-vhost](small-letters-stall-a-vhost.md) | In a vhost that small messages had filled to its `max-stored-bytes`, those that had to die twice stopped until the limit was raised |
 | [snapshot-frees-the-only-sound-copy](snapshot-frees-the-only-sound-copy.md) | A copy that catches up by a snapshot could free the only sound copy of a message |
-| [stale-mark-beside-old-metadata](stale-mark-beside-old-metadata.md) | Old metadata and a stale mark together vouched for an old copy of a queue, which then lost confirmed messages |
+| [stale-mark-beside-old-metadata](stale-mark-beside-old-metadata.md) | Old metadata and a stale mark together vouched for an old copy of a queue, which then lost confirmed messages. |
 | [stale-password-locks-out-neighbours](stale-password-locks-out-neighbours.md) | Behind a load balancer, one stale password turned a drain into an outage |
-| [stale-seal-drops-a-publish](stale-seal-drops-a-publish.md) | A publish to a living queue was confirmed as unroutable, when a frozen node that had been given up thawed |
-| [standstill-drops-letters](standstill-drops-letters.md) | A disk or a node that stood still made a purge, a delete or a new policy drop dead letters |
-| [start-waits-for-each-bad-file](start-waits-for-each-bad-file.md) | A start waited 30 s for each log file with bad sectors, one after another |
-| [steps-between-sizes](steps-between-sizes.md) | While a queue changes its number of copies, or moves several at once, failures could stop it that would not have before or after |
+| [stale-seal-drops-a-publish](stale-seal-drops-a-publish.md) | A publish to a living queue was confirmed as unroutable, when a frozen node that had been given up thawed. |
+| [standstill-drops-letters](standstill-drops-letters.md) | A disk or a node that stood still made a purge, a delete or a new policy drop dead letters. |
+| [start-waits-for-each-bad-file](start-waits-for-each-bad-file.md) | A start waited 30 s for each log file with bad sectors, one after another. |
+| [steps-between-sizes](steps-between-sizes.md) | While a queue changes its number of copies, or moves several at once, failures could stop it that would not have before or after. |
 | [stop-gives-up-a-waiting-move](stop-gives-up-a-waiting-move.md) | Of two nodes that stopped together, one gave up queues whose moves only waited behind the other's |
 | [stop-leaves-a-queue-that-cannot-move](stop-leaves-a-queue-that-cannot-move.md) | An orderly stop left a temporary queue that could not move in 10 s, and its publishers waited for the node |
-| [stop-leaves-temporary-queues](stop-leaves-temporary-queues.md) | An orderly stop left its temporary queues bound, so the publishers of other nodes stalled and were nacked |
+| [stop-leaves-temporary-queues](stop-leaves-temporary-queues.md) | An orderly stop left its temporary queues bound, so the publishers of other nodes stalled and were nacked. |
 | [stopped-import-lifts-limits](stopped-import-lifts-limits.md) | An import that stopped left queues without any limit while health was `ok`, and a second file opened its partly bound exchange |
 | [stopped-import-outranks-in-silence](stopped-import-outranks-in-silence.md) | The interim policies of an import that had stopped outranked later ones in silence, and another import withdrew them |
 | [stopped-import-strips-limits-in-silence](stopped-import-strips-limits-in-silence.md) | An import that stopped left policies without their limits, and the status, an export and a migration did not say so |
-| [stopped-metadata-copy-asks-old-voters](stopped-metadata-copy-asks-old-voters.md) | The whole cluster stopped for good when two of the metadata's five disks were damaged |
-| [test-hangs-up-before-the-answer](test-hangs-up-before-the-answer.md) | A test of AMQP 1.0's logins failed in one run of fifty, because its client hung up before its close was answered |
-| [test-kills-rabbitmq-too-soon](test-kills-rabbitmq-too-soon.md) | CI failed now and then, because a queue of RabbitMQ was empty after `TestMigrateWithRabbitMQ` had killed it |
-| [test-samples-miss-each-other](test-samples-miss-each-other.md) | CI failed now and then, because an upgrade's test never saw the copies of a busy queue at the same entry |
-| [three-untrue-reports](three-untrue-reports.md) | Status called a filled copy damaged, the lab overstated stalls, and `drover dev` was ready too soon |
-| [timeout-counts-outage](timeout-counts-outage.md) | A consumer timeout counted an attempt, and could drop a message, when it was Drover that had been away |
-| [timeout-still-counts-outage](timeout-still-counts-outage.md) | A consumer that had acked in time still timed out, behind publishes, in a commit, or after a pause and an election |
-| [tombstones-grow-for-ever](tombstones-grow-for-ever.md) | Every deleted queue left something in its nodes' memory and logs, so temporary queues made them grow for ever |
-| [traffic-hides-a-refused-letter](traffic-hides-a-refused-letter.md) | A delete is refused if one dead letter is turned away while others keep leaving |
+| [stopped-metadata-copy-asks-old-voters](stopped-metadata-copy-asks-old-voters.md) | The whole cluster stopped for good when two of the metadata's five disks were damaged. |
+| [test-hangs-up-before-the-answer](test-hangs-up-before-the-answer.md) | A test of AMQP 1.0's logins failed in one run of fifty |
+| [test-kills-rabbitmq-too-soon](test-kills-rabbitmq-too-soon.md) | CI failed now and then, because a queue of RabbitMQ was empty after `TestMigrateWithRabbitMQ` had killed it. |
+| [test-samples-miss-each-other](test-samples-miss-each-other.md) | An upgrade's test gave up on comparing the copies of a busy queue, although they were sound |
+| [three-untrue-reports](three-untrue-reports.md) | Status, the lab and `drover dev` each reported something untrue. |
+| [timeout-counts-outage](timeout-counts-outage.md) | A consumer timeout counted an attempt, and could drop a message, when it was Drover that had been away. |
+| [timeout-still-counts-outage](timeout-still-counts-outage.md) | A consumer that had acked in time still timed out, behind publishes, in a commit, or after a pause and an election. |
+| [tombstones-grow-for-ever](tombstones-grow-for-ever.md) | Every deleted queue left something in its nodes' memory and logs, so temporary queues made them grow for ever. |
+| [traffic-hides-a-refused-letter](traffic-hides-a-refused-letter.md) | A delete is refused if one dead letter is turned away while others keep leaving. |
 | [ttl-ends-early](ttl-ends-early.md) | Wrong wall clocks could end a TTL early after an outage of all of a queue's copies |
-| [two-histories-confirm-in-silence](two-histories-confirm-in-silence.md) | Restored voters went on confirming beside the true cluster, with no warning, after a later member had reached them |
-| [two-histories-repeat-unflagged](two-histories-repeat-unflagged.md) | Under `two_histories`, consumers got acknowledged messages again, unflagged |
-| [two-unreadable-files-share-a-name](two-unreadable-files-share-a-name.md) | A start failed if it had to keep two unreadable files in one second |
+| [two-histories-confirm-in-silence](two-histories-confirm-in-silence.md) | Restored voters went on confirming beside the true cluster, with no warning, after a later member had reached them. |
+| [two-histories-repeat-unflagged](two-histories-repeat-unflagged.md) | Under `two_histories`, consumers got acknowledged messages again, unflagged. |
+| [two-unreadable-files-share-a-name](two-unreadable-files-share-a-name.md) | A start failed if it had to keep two unreadable files in one second. |
 | [unconfirmed-import-hides-its-list](unconfirmed-import-hides-its-list.md) | An import whose policies were not yet confirmed did not say what it had left out |
-| [uncounted-answer-called-an-old-disk](uncounted-answer-called-an-old-disk.md) | After a blackout, status said for some seconds that sound disks were old or damaged |
+| [uncounted-answer-called-an-old-disk](uncounted-answer-called-an-old-disk.md) | Status called sound disks old after a blackout |
 | [waiting-spills-take-memory](waiting-spills-take-memory.md) | Spills that waited took a node past its memory limit |
-| [unflagged-repeats](unflagged-repeats.md) | After a freeze or a short cut of its node, a consumer got messages unflagged that another had already acked |
+| [unflagged-repeats](unflagged-repeats.md) | After a freeze or a short cut of its node, a consumer got messages unflagged that another had already acked. |
 | [unknown-count-shown-as-zero](unknown-count-shown-as-zero.md) | A full queue was said to be empty, when it had lost its majority and the metadata its leader |
-| [unreadable-anchor-counts-as-none](unreadable-anchor-counts-as-none.md) | A node whose anchor could not be read started as if it had none, so an old disk of the metadata could go unnoticed |
-| [unseen-message-charged](unseen-message-charged.md) | A message that no client had been sent was charged an attempt, and dropped at its delivery limit |
+| [unreadable-anchor-counts-as-none](unreadable-anchor-counts-as-none.md) | A node whose anchor could not be read started as if it had none, so an old disk of the metadata could go unnoticed. |
+| [unseen-message-charged](unseen-message-charged.md) | A message that no client had been sent was charged an attempt, and dropped at its delivery limit. |
 | [unsynced-data-directory](unsynced-data-directory.md) | A power cut soon after a first start or a restore could take the data directory |
 | [user-add-replaces-a-user](user-add-replaces-a-user.md) | `drover user add` replaced a user's password and role without a word |
-| [user-change-undoes-a-revocation](user-change-undoes-a-revocation.md) | A change of a user's password undid a demotion or a deletion that overlapped it |
-| [waits-for-a-node-that-died-later](waits-for-a-node-that-died-later.md) | A queue waited for a node that had died while another was without power, although two of its three copies were up and current |
-| [waits-for-a-retired-node](waits-for-a-retired-node.md) | After a power cut, a queue of one copy waited for a node that had long been removed |
-| [waived-copy-deletes-queue](waived-copy-deletes-queue.md) | A copy that `drover proceed-without` had given up deleted the living queue when it came back |
-| [waiver-for-a-running-node](waiver-for-a-running-node.md) | Status advised `drover proceed-without` for a node that was running, and the command accepted it |
-| [waiver-ignored-for-an-erased-copy](waiver-ignored-for-an-erased-copy.md) | `drover proceed-without` succeeded and changed nothing for a running node that had erased its copy, though status advised it |
-| [waiver-misses-a-new-copy](waiver-misses-a-new-copy.md) | A queue that was being declared during `drover proceed-without` needed the command again |
-| [workers-cannot-empty-what-is-full](workers-cannot-empty-what-is-full.md) | A worker's acks wait for its results, and those wait for the room that the acks would free |
+| [user-change-undoes-a-revocation](user-change-undoes-a-revocation.md) | A change of a user's password undid a demotion or a deletion that overlapped it. |
+| [waits-for-a-node-that-died-later](waits-for-a-node-that-died-later.md) | A queue waited for a node that had died while another was without power, although two of its three copies were up and current. |
+| [waits-for-a-retired-node](waits-for-a-retired-node.md) | After a power cut, a queue of one copy waited for a node that had long been removed. |
+| [waived-copy-deletes-queue](waived-copy-deletes-queue.md) | A copy that `drover proceed-without` had given up deleted the living queue when it came back. |
+| [waiver-for-a-running-node](waiver-for-a-running-node.md) | Status advised `drover proceed-without` for a node that was running, and the command accepted it. |
+| [waiver-ignored-for-an-erased-copy](waiver-ignored-for-an-erased-copy.md) | `drover proceed-without` succeeded and changed nothing for a running node that had erased its copy, though status advised it. |
+| [waiver-misses-a-new-copy](waiver-misses-a-new-copy.md) | A queue that was being declared during `drover proceed-without` needed the command again. |
+| [workers-cannot-empty-what-is-full](workers-cannot-empty-what-is-full.md) | Workers cannot empty a vhost or a disk that their jobs have filled. |
 | [wreck-shown-as-settled](wreck-shown-as-settled.md) | Status said that a queue was wrecked, and `explain` then said that it was settled |

@@ -118,20 +118,36 @@ func (q *Queue) vet(c *Command) Result {
 		return Result{Code: Repeat}
 	}
 	s, x := &q.settings, expectation{c.Stamp.Commit, amount{int64(max(c.Messages, 1)), int64(min(c.N, math.MaxUint32))}, q.nowMillis}
-	if i, isExpected := q.inbox.expected.find(x.id); isExpected && c.Options&AddsOne != 0 {
+	i, isExpected := q.inbox.expected.find(x.id)
+	if isExpected && c.Options&AddsOne != 0 {
 		x.amount = x.plus(q.inbox.expected.all[i].amount)
 	}
 	mayRefuse := (s.Overflow != DropHead || c.RefuseIfFull) && (s.MaxLength.Set || s.MaxBytes.Set)
-	switch q.withdraw(x.id); {
+	q.withdraw(x.id)
+	isFull := mayRefuse && q.lacksRoomBesideResults(x.amount)
+	if c.Options&IsLastChance != 0 {
+		isFull = isFull && !isExpected && q.isOverfull()
+	}
+	switch {
 	case q.abandoned:
 		return Result{Code: Abandoned}
-	case mayRefuse && q.lacksRoomBesideResults(x.amount) && !q.waivesLimitFor(c):
+	case isFull && !q.waivesLimitFor(c):
 		return Result{Code: Full}
 	}
 	if q.expect(x); mayRefuse || q.mayBeForDelays() {
 		return Result{Code: Limited}
 	}
 	return Result{}
+}
+
+// isOverfull reports whether the queue has or expects more than twice what a length limit allows. Until then it takes
+// all of a commit with IsLastChance, which might otherwise never fit.
+func (q *Queue) isOverfull() bool {
+	s, has := &q.settings, amount{int64(q.ready()), q.readyBodyBytes}
+	if e := q.inbox.expected; e != nil {
+		has = has.plus(e.total)
+	}
+	return s.MaxLength.exceededBy(has.messages-s.MaxLength.N) || s.MaxBytes.exceededBy(has.bodyBytes-s.MaxBytes.N)
 }
 
 // lacksRoom reports whether some more ready messages would exceed a length limit.

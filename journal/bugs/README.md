@@ -10,7 +10,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [copies-records-of-deliveries-have-no-account](copies-records-of-deliveries-have-no-account.md) | Deliveries that many other nodes' consumers hold can take a node past its memory limit |
 | [large-held-jobs-stall-full-disks](large-held-jobs-stall-full-disks.md) | On full disks, a worker that holds many very large jobs and republishes them stands still |
 | [ack-crosses-its-results-rejection](ack-crosses-its-results-rejection.md) | An AMQP 1.0 worker that does not wait for outcomes can lose a job with its result |
-| [large-commit-loses-a-deleted-sources-result](large-commit-loses-a-deleted-sources-result.md) | A very large or mixed commit whose source was deleted and whose target is full loses both job and result |
 | [wrong-clocks-end-a-ttl-early](wrong-clocks-end-a-ttl-early.md) | A TTL can end early if all of a queue's machines reboot with wrong clocks |
 | [late-retry-loop-outgrows-its-loan](late-retry-loop-outgrows-its-loan.md) | A retry loop that is set up after its backlog stops if its records outgrow the vhost's loan |
 | [unseen-refusals-use-up-attempts](unseen-refusals-use-up-attempts.md) | A worker that crashes because its results are refused can still use up its jobs' attempts |
@@ -45,6 +44,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [large-commit-loses-a-deleted-sources-result](large-commit-loses-a-deleted-sources-result.md) | A very large or mixed commit whose source was deleted and whose target is full loses both job and result |
 | [leaderless-queue-loses-its-earmark](leaderless-queue-loses-its-earmark.md) | A drain gives up the room of a queue that has no leader |
 | [turned-back-declare-is-placed-twice](turned-back-declare-is-placed-twice.md) | A declare that the fence turned back was placed twice |
 | [absent-successor-leaves-two-voters](absent-successor-leaves-two-voters.md) | A drain leaves the metadata with two voters if the only successor is down |

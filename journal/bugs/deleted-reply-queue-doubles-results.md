@@ -21,4 +21,5 @@ Only its oldest delivery decides that, since a reply comes after the job that as
 
 ## Cost
 
-A batch that begins with a live job is refused whole, with the results of its later jobs whose queue has been deleted. Its client is told that nothing was stored.
+At a deleted target, a batch that begins with a live job is refused whole, with the results of its later jobs whose queue has been deleted. Its client is told that nothing was stored.
+A full target [takes such a commit whole, up to a bound](large-commit-loses-a-deleted-sources-result.md).

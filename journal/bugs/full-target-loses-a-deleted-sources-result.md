@@ -17,7 +17,7 @@ The acks for other queues follow. If a target was deleted they do not, and the a
 
 We first had the commit wait for room. An independent check showed that a batch which is longer than the limit then waits for ever, and is lost with its connection.
 
-The commit still fails for a missing exchange or permission, and if it is too large to be atomic. The client is told, and the job is gone with its queue, as is any unacknowledged message.
+The commit still fails for a missing exchange or permission. The client is told, and the job is gone with its queue, as is any unacknowledged message.
 
 ## Test
 
@@ -25,5 +25,5 @@ The commit still fails for a missing exchange or permission, and if it is too la
 
 ## Cost
 
-A client that deletes the source of each of its commits can pass a length limit. Its vhost's limit still holds.
+A client that deletes the source of each of its commits can pass a length limit, [up to a bound](large-commit-loses-a-deleted-sources-result.md). Its vhost's limit still holds.
 A refused commit adds one small entry to each source. If a source is down too, the refusal comes a few seconds later.

@@ -51,10 +51,13 @@ type atomicCommit struct {
 	// partial is set before step 1 if one command cannot hold the transaction, by its size or the cluster's version.
 	// Step 1 then stores the letters, step 2 has only the settlements, and this is the error if either fails.
 	partial *amqp.Error
-	// isWide says that only the addresses do not fit. Step 1 is as usual, so that a refusal has no effect, and is then repeated with partial set.
-	isWide, hasCheckedSource bool
+	// storesItself says that the source cannot take the letters. Step 1 is as usual, so that a refusal has no effect, and is then repeated with partial set.
+	storesItself, hasCheckedSource bool
 	// hasPublished says that step 1 has begun.
 	hasPublished bool
+	// isLastChance says that step 1 asks with queue.IsLastChance. retries counts the times that it has been repeated for an orphan.
+	isLastChance bool
+	retries      int
 }
 
 // atomicBytesMax is about the largest message that the node's memory allows, since the transaction travels as one.
@@ -116,18 +119,36 @@ func (a *atomicCommit) hasLostADelivery() bool {
 
 // begin takes step 1, after the rehearsal has found what the letters will take.
 func (a *atomicCommit) begin(need commitSize) {
-	publish := func() {
-		a.hasPublished = true
-		a.ch.tx.publish(a.ch, a.letters)
-	}
 	switch {
 	case a.hasLostADelivery():
 		a.end(errTakenBack)
-	case a.partial != nil:
-		publish()
+	case a.partial == errPartial:
+		a.publish()
+	case a.partial != nil || a.exceedsVHost(need):
+		a.askSources(func() { a.beginOversized(need) })
 	default:
-		a.takeRoom(need, publish)
+		a.takeRoom(need, a.publish)
 	}
+}
+
+// beginOversized is for letters that can only be stored one by one.
+func (a *atomicCommit) beginOversized(need commitSize) {
+	switch {
+	case a.hasLostADelivery() || a.ch.closed.begun:
+		a.end(errTakenBack)
+	case a.mayStoreInPart():
+		a.partial, a.storesItself, a.hasCheckedSource = nil, true, true
+		a.publish()
+	case a.partial != nil:
+		a.publish()
+	default:
+		a.refuseForVHost(need)
+	}
+}
+
+func (a *atomicCommit) publish() {
+	a.hasPublished, a.isLastChance = true, a.mayInsist()
+	a.ch.tx.publish(a.ch, a.letters)
 }
 
 // advance takes step 2 once it may. It may be called on nil.
@@ -147,9 +168,9 @@ func (a *atomicCommit) advance() {
 		a.awaitsPublishes = true
 	case a.settled[0].Lost() == session.ErrGone:
 		a.Confirm(0, session.ErrGone)
-	case a.isWide && a.partial == nil && !a.hasCheckedSource:
+	case a.storesItself && a.partial == nil && !a.hasCheckedSource:
 		a.settled[0].Check(a.checkedSource)
-	case a.isWide && a.partial == nil:
+	case a.storesItself && a.partial == nil:
 		a.storeAndSettle(errTooLarge)
 	default:
 		session.Commit(a.settled, a.results(), a)
@@ -278,7 +299,7 @@ func (a *atomicCommit) takeLetters() []letter {
 	a.giveRoomBack(false)
 	tx := a.ch.tx
 	letters, answer := a.unfinishedLetters(), tx.done
-	hasOrphan := slices.ContainsFunc(tx.underWay, settlement.isOrphan)
+	hasOrphan := a.hasOrphan()
 	for i := range letters {
 		letters[i].unconfirmed = hasOrphan // It then waits out an outage for as long as its client stays.
 		letters[i].terms.Options |= queue.IsResult

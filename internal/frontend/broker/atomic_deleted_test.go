@@ -218,10 +218,17 @@ func TestAReplyFromADeletedQueueLeavesItsJobsCommitAtomic(t *testing.T) {
 			if janitor.ok(refusal(janitor.delete("replies", false, false))); isTargetDeleted {
 				janitor.ok(refusal(janitor.delete("full", false, false)))
 			}
-			wantRefusal(t, a.try(a.TxCommit), "406 had no effect")
-			a.Close(nil)
-			r.wantQueue("out")
-			r.wantQueue("in", "1*")
+			err := a.try(a.TxCommit)
+			if a.Close(nil); isTargetDeleted {
+				wantRefusal(t, err, "406 had no effect")
+				r.wantQueue("out")
+				r.wantQueue("in", "1*")
+			} else { // The reply cannot be told from a job that would be lost.
+				a.ok(err)
+				r.wantQueue("out", "1")
+				r.wantQueue("full", "old", "1")
+				r.wantQueue("in")
+			}
 		}
 	}
 }

@@ -44,19 +44,22 @@ type commitRoom struct {
 	charged    storedSize
 }
 
-// takeRoom calls goOn once there is memory for the addresses, or else ends the commit. One that they make too large to be atomic keeps none.
+func (a *atomicCommit) exceedsVHost(need commitSize) bool {
+	vhost := a.ch.conn.vhostTenant
+	return vhost.bounded && need.stored.bytes > vhost.limitBytes
+}
+
+func (a *atomicCommit) refuseForVHost(need commitSize) {
+	a.end(hadNoEffect("its messages would take %d bytes, which is more than vhost '%s' may store (%w)", need.stored.bytes, a.ch.conn.vhost, health.MaxStoredBytes))
+}
+
+// takeRoom calls goOn once there is memory for the addresses. One that they make too large to be atomic keeps none.
 func (a *atomicCommit) takeRoom(need commitSize, goOn func()) {
 	b, vhost, room := a.ch.b, a.ch.conn.vhostTenant, &a.room
 	room.commitSize, room.addresses = need, b.brakes.addresses.Holder(vhost.VHost)
-	exceedsVHost := vhost.bounded && need.stored.bytes > vhost.limitBytes
 	switch unpaidBytes := need.addressBytes - need.letters*letterBytes; {
-	case exceedsVHost && a.hasOnlyOrphans(): // One by one, they can wait for room.
-		a.partial = errPartial
-		goOn()
-	case exceedsVHost:
-		a.end(hadNoEffect("its messages would take %d bytes, which is more than vhost '%s' may store (%w)", need.stored.bytes, vhost.VHost, health.MaxStoredBytes))
 	case need.messageBytes+need.addressBytes > b.atomicBytesMax():
-		a.isWide = true
+		a.storesItself = true
 		a.ch.warnOfSize()
 		goOn()
 	case unpaidBytes <= 0 || room.addresses.Take(unpaidBytes):

@@ -3,20 +3,29 @@ package broker
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/backoff"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
 // A commit may be refused because its jobs then come again. Those of a deleted queue cannot, and their results are all that
-// is left of them. So no target fails such a commit whole: the gateway stores its letters itself, beyond any length limit.
+// is left of them. So such a commit may exceed a length limit, and waits for a target that is overfull or down.
+
+// retryPauses space the attempts of a commit that waits in that way.
+var retryPauses = backoff.Policy{First: 20 * time.Millisecond, Most: 2 * time.Second}
 
 // isOrphan reports whether it finishes a job whose queue is known to be deleted.
 func (s settlement) isOrphan() bool { return s.removes() && s.delivery.Lost() == session.ErrGone }
 
-// isForOrphans reports whether the commit's oldest delivery is an orphan. A later one may be only the reply to a call that a live job made,
-// and must not cost that job its atomicity.
-func (a *atomicCommit) isForOrphans() bool {
+// mayStoreInPart reports whether an orphan's results count for more than atomicity. They do if the commit has none, or if its oldest
+// delivery is an orphan. A later one may be only the reply to a call that a live job made.
+func (a *atomicCommit) mayStoreInPart() bool {
+	if a.sizeBytes > a.ch.b.atomicBytesMax() {
+		return a.hasOrphan()
+	}
 	jobs := slices.DeleteFunc(slices.Clone(a.ch.tx.underWay), func(s settlement) bool { return !s.removes() })
 	return len(jobs) > 0 && slices.MinFunc(jobs, func(x, y settlement) int { return cmp.Compare(x.tag, y.tag) }).isOrphan()
 }
@@ -34,17 +43,30 @@ func (a *atomicCommit) liveSources() leftQueues {
 
 func (a *atomicCommit) hasOnlyOrphans() bool { return len(a.liveSources()) == 0 }
 
-// failForTarget ends a commit that a target has failed, unless it is for orphans. It first sends the sources a command that
-// does nothing there, so that this node learns of their deletion.
+func (a *atomicCommit) hasOrphan() bool {
+	return slices.ContainsFunc(a.ch.tx.underWay, settlement.isOrphan)
+}
+
+// mayInsist reports whether the targets can be told that the commit must not be refused.
+func (a *atomicCommit) mayInsist() bool { return a.ch.b.version() >= version.Fourth && a.hasOrphan() }
+
+// askSources sends them a command that does nothing there, so that this node learns of their deletion.
+func (a *atomicCommit) askSources(done func()) { a.sendWithdrawal(a.liveSources(), done) }
+
+// failForTarget ends a commit that a target has failed, unless it has an orphan.
 func (a *atomicCommit) failForTarget(err *amqp.Error) {
-	ch, sources := a.ch, a.liveSources()
+	ch, ts := a.ch, &a.targets
 	if a.partial != nil || ch.err != nil {
 		a.end(err)
 		return
 	}
-	a.sendWithdrawal(sources, func() {
+	a.askSources(func() {
 		switch {
-		case ch.closed.begun || a.hasLostADelivery() || !a.isForOrphans():
+		case ch.closed.begun || a.hasLostADelivery():
+			a.end(err)
+		case a.mayInsist() && (ts.hasRefused || ts.hasOutage && !a.mayStoreInPart()):
+			a.withdraw(a.retry)
+		case !a.mayStoreInPart():
 			a.end(err)
 		case a.hasOnlyOrphans():
 			a.goOnWithoutSource()
@@ -52,6 +74,16 @@ func (a *atomicCommit) failForTarget(err *amqp.Error) {
 			a.storeAndSettle(errPartial)
 		}
 	})
+}
+
+func (a *atomicCommit) retry() {
+	b, conn := a.ch.b, a.ch.conn
+	if now := b.loop.Now(); a.isLastChance && now >= b.quietUntil {
+		b.quietUntil = now + time.Second
+		b.opts.Log.Warn("a commit waits for a queue that is full or down, since it settles a job of a deleted queue", "vhost", conn.vhost, "user", conn.user)
+	}
+	b.loop.After(retryPauses.Pause(a.retries), a.startOver)
+	a.retries++
 }
 
 // goOnWithoutSource follows the news that the source is deleted. If no other is left, the commit only publishes.
@@ -74,6 +106,7 @@ func (a *atomicCommit) startOver() {
 	}
 	next := ch.newAtomicCommit(a.unfinishedLetters(), a.sizeBytes, a.targets.scout)
 	ch.publisher.atomic, next.targets.hasUnroutable = next, a.targets.hasUnroutable
+	next.retries, ch.tx.failed = a.retries, false
 	ch.tx.rehearse(ch, next.letters)
 }
 

@@ -243,8 +243,8 @@ func (ch *Channel) answered(l letter, f fate) {
 		ch.sink.Returned(refusalOf(l.message))
 	}
 	if l.committing {
-		if a := ch.publisher.atomic; a != nil && isSaved {
-			a.targets.notePassed(l.tag, f)
+		if a := ch.publisher.atomic; a != nil {
+			a.targets.noteAnswer(l.tag, f)
 		}
 		if isReturned {
 			ch.resolveOnceTold(ch.settling.addPublish())

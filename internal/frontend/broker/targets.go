@@ -17,6 +17,8 @@ type targets struct {
 	ofLetter [][]int32
 	// hasPassed says of each letter that it has been routed, and that no queue has failed it.
 	hasPassed []bool
+	// These say how other letters have failed.
+	hasRefused, hasOutage bool
 	// addressBytes is about what the letters' addresses take so far. Once that is too much, no further queue is asked.
 	addressBytes int64
 	isTooWide    bool
@@ -63,17 +65,24 @@ func (ts *targets) remove(letter uint64, name string) {
 	ts.ofLetter[letter] = slices.DeleteFunc(ts.ofLetter[letter], func(i int32) bool { return ts.all[i].Name == name })
 }
 
-// notePassed follows the answer to a letter that no queue has failed.
-func (ts *targets) notePassed(letter uint64, f fate) {
-	if ts.hasPassed[letter] = true; f == unroutable {
-		ts.ofLetter[letter], ts.hasUnroutable = nil, true
+// noteAnswer follows the last answer to a letter.
+func (ts *targets) noteAnswer(letter uint64, f fate) {
+	switch f {
+	case saved:
+		ts.hasPassed[letter] = true
+	case unroutable:
+		ts.hasPassed[letter], ts.ofLetter[letter], ts.hasUnroutable = true, nil, true
+	case unsaved:
+		ts.hasRefused = true
+	case givenUp:
+		ts.hasOutage = true
 	}
 }
 
 // vet takes the place of sending a letter to one of its queues.
 func (a *atomicCommit) vet(p *publish, q *session.Queue, to queue.Addressee, answer session.Confirmer) {
 	ts, b, letter := &a.targets, a.ch.b, p.tag
-	if a.isWide { // It keeps one queue of each letter, to know that there is any.
+	if a.storesItself { // It keeps one queue of each letter, to know that there is any.
 		ts.ofLetter[letter] = ts.ofLetter[letter][:0]
 	} else if to.IsByName { // A lane tries again if its queue has been replaced.
 		ts.remove(letter, to.Name)
@@ -89,11 +98,14 @@ func (a *atomicCommit) vet(p *publish, q *session.Queue, to queue.Addressee, ans
 		command = ts.vetAll(a.id, i, len(p.message.Body()))
 	}
 	command.Options |= p.terms.Options & queue.IsBroadcast
+	if a.isLastChance {
+		command.Options |= queue.IsLastChance
+	}
 	if command.RefuseIfFull = p.terms.RefuseIfFull; p.imported {
 		command.Data = nil // It is never dropped as a repeat.
 	}
 	q.Vet(command, answer, p.id, func(isRepeat bool) {
-		if ts.all[i].hasAgreed = true; isRepeat && !a.isWide {
+		if ts.all[i].hasAgreed = true; isRepeat && !a.storesItself {
 			ts.remove(letter, to.Name)
 		}
 	})

@@ -121,7 +121,7 @@ func (q *Queue) dropFromPage(l *line, position int) bool {
 	if (Holes{Bytes: q.losses.bytes}).Touch(m.Piece()) {
 		q.forget(FreshLine, totals{1, int64(m.Length), int64(m.bodyBytes)})
 	} else {
-		q.readyBodyBytes -= int64(m.bodyBytes)
+		q.countReady(&m, -1)
 		q.kill(m, MaxLen)
 	}
 	q.passOrphanedKeys()

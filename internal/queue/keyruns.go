@@ -23,7 +23,7 @@ func (q *Queue) extendRun(c *consumer, key tag) {
 		k.table.lanes.Edit(i).inRun = held + 1
 		m := q.unpark(i)
 		m.tag |= holdsKey
-		q.readyBodyBytes -= int64(m.bodyBytes)
+		q.countReady(&m, -1)
 		q.deliverTo(c, m)
 	}
 }

@@ -26,6 +26,7 @@ func (q *Queue) dropForLimit() bool {
 		return false
 	}
 	v := q.eldest()
+	q.ageless.noteEldest(v.ordinal)
 	if v.where == inPage {
 		return q.dropFromPage(v.line, v.index)
 	}
@@ -124,7 +125,7 @@ func (q *Queue) takeVictim(v victim) (m Message) {
 		q.work.pauses.count.atHand--
 		q.reviewPauses()
 	}
-	q.readyBodyBytes -= int64(m.bodyBytes)
+	q.countReady(&m, -1)
 	q.unstow()
 	return m
 }
@@ -142,7 +143,7 @@ func (q *Queue) dropSetAside() bool {
 	default:
 		return false
 	}
-	q.readyBodyBytes -= int64(m.bodyBytes)
+	q.countReady(&m, -1)
 	q.kill(m, MaxLen)
 	return true
 }
@@ -151,7 +152,8 @@ func (q *Queue) dropSetAside() bool {
 // is so only while they wait for a Load or a Cull. No client may be given a count that includes them.
 func (q *Queue) HasExcess() bool {
 	s := &q.settings
-	return s.Overflow == DropHead && (s.MaxLength.exceededBy(int64(q.ready())) || s.MaxBytes.exceededBy(q.readyBodyBytes)) && !q.sparesExcess()
+	isOver := s.MaxLength.exceededBy(int64(q.ready())) || s.MaxBytes.exceededBy(q.readyBodyBytes)
+	return isOver && s.Overflow == DropHead && !q.sparesExcess() && !q.sparesAgeless()
 }
 
 func (q *Queue) dropExcess() {

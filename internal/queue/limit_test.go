@@ -5,11 +5,11 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/raft/cold"
-	"github.com/drover-mq/drover/test/known"
 )
 
 func newFourthQueue(t testing.TB, s Settings, rules WorkRules) *workQueue {
@@ -56,19 +56,31 @@ func TestDropHeadTakesTheOldestOfAllKeys(t *testing.T) {
 	q.expectDeadThrough(1100)
 }
 
-func TestDropHeadTakesTheOldestOfTheRetriesFromBeforeAnUpgrade(t *testing.T) {
-	known.Bug(t, "old-retries-have-no-age", "letter 1 is 3")
+// Nothing that version 3 has stored tells the order of these three.
+func TestDropHeadKeepsTheRetriesFromBeforeAnUpgradeUntilAllMustGo(t *testing.T) {
 	q := newWorkQueue(t, Settings{MaxLength: LimitOf(3), DeadLetter: true}, WorkRules{Retry: oneSecond})
 	q.do(subscribe)
 	q.publish("", "", "")
 	for _, name := range []string{"3", "2", "1"} {
 		q.settle(Fail, name)
+		q.spill(pauseLine(1000))
 	}
-	q.spill(pauseLine(1000))
 	q.active = version.Fourth
-	q.reconfigure(Settings{MaxLength: LimitOf(2), DeadLetter: true}, WorkRules{Retry: oneSecond})
+	for i, want := range []Stats{{Ready: 4}, {Ready: 5}, {Ready: 3, Dead: 3}, {Ready: 3, Dead: 4}} {
+		q.publish("")
+		q.settle(Fail, strconv.Itoa(4+i))
+		if q.catchUp(); q.Length() != want.Ready || q.Stats().Dead != want.Dead {
+			t.Fatalf("after message %d the queue has %+v", 4+i, q.Stats())
+		}
+	}
+	q.pass(2000)
 	q.catchUp()
-	q.expectDeadThrough(1)
+	for _, name := range []string{"5", "6", "7"} {
+		q.settle(Ack, name)
+	}
+	if q.ready()+q.unacked != 0 {
+		t.Errorf("without the newest three the queue has %+v", q.Stats())
+	}
 }
 
 // pausedAtRandom returns a queue whose messages have failed in a random order, and wait in pages of 50.

@@ -156,6 +156,16 @@ func (t *totals) add(m *Message, sign int) {
 
 func (l *line) len() int { return l.head.len + l.middle.count + l.tail.len }
 
+func (l *line) sum() totals {
+	t := l.middle.totals
+	for _, f := range [...]*fifo{&l.head, &l.tail} {
+		for m := range f.all {
+			t.add(&m, +1)
+		}
+	}
+	return t
+}
+
 // first returns nil if the line is empty, or waits for a Load.
 func (l *line) first() *Message {
 	switch {

@@ -318,7 +318,8 @@ func (h *history) judgeDeaths(gone map[uint32]*fact, delivered []uint32) {
 	}
 	wasOver := s.Overflow == DropHead && (h.exceedsALimit(slices.Concat(ready, delivered), slices.Collect(maps.Values(gone))...) || h.LossRevision() > 0 && (s.MaxLength.Set || s.MaxBytes.Set))
 	for n, f := range gone {
-		isEldest := len(ready) == 0 || n < ready[0] || f.isFromThird || !s.Work.IsSet() && (h.hadWork || s.Order.MaxPriority > 0)
+		isEldest := len(ready) == 0 || n < ready[0] || !h.isFourth || f.isFromThird && h.isCrowdedOut(n, slices.Concat(ready, delivered), gone) ||
+			!s.Work.IsSet() && (h.hadWork || s.Order.MaxPriority > 0)
 		may := map[Reason]bool{Rejected: f.wasRejected, Expired: f.expires <= h.now, DeliveryLimit: s.DeliveryLimit.exceededBy(f.attempts), MaxLen: wasOver && isEldest}
 		why, isLetter := letters[n]
 		if isRight := f.mayGo || isLetter && may[why] || !s.DeadLetter && slices.Contains(slices.Collect(maps.Values(may)), true); !isRight {
@@ -328,6 +329,17 @@ func (h *history) judgeDeaths(gone map[uint32]*fact, delivered []uint32) {
 	if len(letters) > 0 {
 		h.apply(h.now, Op{Kind: Bury, First: h.Died(), Revision: h.dead.outbox.Version})
 	}
+}
+
+// isCrowdedOut reports whether the newer messages alone leave no room for one that is gone. The older ones may then follow it.
+func (h *history) isCrowdedOut(n uint32, kept []uint32, gone map[uint32]*fact) bool {
+	var facts []*fact
+	for m, f := range gone {
+		if m >= n {
+			facts = append(facts, f)
+		}
+	}
+	return h.exceedsALimit(slices.DeleteFunc(kept, func(m uint32) bool { return m < n }), facts...)
 }
 
 func (h *history) judgeDelivery(n uint32) {
@@ -388,7 +400,8 @@ func (h *history) catchUp() {
 		}
 		h.judge()
 	}
-	if h.awaitsLoad() || h.settings.Overflow == DropHead && h.exceedsALimit(h.ready()) {
+	counted := slices.DeleteFunc(h.ready(), func(n uint32) bool { return h.isFourth && h.hadWork && h.facts[n].isFromThird })
+	if h.awaitsLoad() || h.settings.Overflow == DropHead && h.exceedsALimit(counted) {
 		h.fail("the queue waits for ever, or stays over its limit")
 	}
 	if h.consumers.firstWithCredit(nil) != nil && !h.settings.SingleActiveConsumer && h.handover.unsettled == 0 {

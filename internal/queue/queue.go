@@ -81,6 +81,7 @@ type Queue struct {
 	work    *work // nil without retries and keys
 	still   *stillness
 	culling *culling
+	ageless *ageless // nil unless an upgrade has left some
 
 	sessions  []*Session // by gateway
 	consumers turns
@@ -123,7 +124,9 @@ func (q *Queue) Apply(index uint64, entry []byte) error {
 		return nil
 	}
 	q.isTallying = entry[0] >= thirdFormat
-	q.isFourth = q.isFourth || entry[0] >= fourthFormat
+	if !q.isFourth && entry[0] >= fourthFormat {
+		q.beginFourth()
+	}
 	q.advance(r.Int())
 	q.forgetIDs()
 	q.routeLettersFirst(*r)
@@ -375,7 +378,7 @@ func (q *Queue) takeFrom(l *line) (m Message) {
 		m = l.pop()
 		q.inOthers.atHand--
 	}
-	q.readyBodyBytes -= int64(m.bodyBytes)
+	q.countReady(&m, -1)
 	return m
 }
 
@@ -395,7 +398,7 @@ func (q *Queue) firstFreshOrdinal() uint64 {
 }
 
 func (q *Queue) putBack(m Message) {
-	q.readyBodyBytes += int64(m.bodyBytes)
+	q.countReady(&m, +1)
 	if wasInRun := m.tag != 0 && q.returnToLane(m, false); !wasInRun {
 		q.returned.push(m)
 	}
@@ -487,7 +490,7 @@ func (q *Queue) takeExpired(l *line) Message {
 	i, _ := q.returned.nextToExpire()
 	m := q.returned.popFrom(i)
 	q.unstow()
-	q.readyBodyBytes -= int64(m.bodyBytes)
+	q.countReady(&m, -1)
 	return m
 }
 
@@ -517,6 +520,7 @@ func (q *Queue) purge() int {
 		q.purgeKeys()
 	}
 	q.readyBodyBytes = 0
+	q.ageless.noteEldest(ordinalMax + 1)
 	q.countOthers()
 	return n
 }
@@ -530,7 +534,7 @@ func (q *Queue) seal() {
 	}
 	q.returned, q.fresh, q.others, q.dead.line, q.consumers = returned{}, line{}, nil, line{}, turns{}
 	q.unacked, q.bytes, q.readyBodyBytes, q.inOthers, q.work = 0, 0, 0, othersCount{}, nil
-	q.stowed, q.culling = nil, nil
+	q.stowed, q.culling, q.ageless = nil, nil, nil
 	q.dead.outbox.Plan, q.inbox, q.handover = nil, inbox{}, handover{}
 	if q.results != nil {
 		q.results.line, q.results.outbox.Plan = line{}, nil

@@ -54,7 +54,7 @@ func (q *Queue) retry(m Message, o Outcome) {
 		q.putBack(m)
 		return
 	}
-	q.readyBodyBytes += int64(m.bodyBytes)
+	q.countReady(&m, +1)
 	if wasInRun := q.returnToLane(m, true); !wasInRun {
 		q.pause(m, millis)
 	}

@@ -22,6 +22,7 @@ type Frozen struct {
 	returned    returned
 	stowed      *stowage
 	culling     *culling
+	ageless     *ageless
 	isFourth    bool
 	dead, fresh line
 	results     *outflow
@@ -48,6 +49,9 @@ func (q *Queue) Freeze() *Frozen {
 	}
 	if q.isFourth {
 		format, f.isFourth, f.stowed, f.culling = fourthFormat, true, q.stowed.freeze(), q.culling
+	}
+	if q.ageless != nil {
+		f.ageless = new(*q.ageless)
 	}
 	w.b = wire.Bool(wire.Bool(append(w.b, format), q.configured), q.sealed)
 	w.b = appendSettings(wire.Uint(w.b, q.revision), q.settings)
@@ -140,7 +144,7 @@ func (f *Frozen) Encode() (state []byte, live []uint64, blocks cold.Set) {
 	}
 	if f.isFourth {
 		w.stowage(f.stowed)
-		w.b = f.culling.append(w.b)
+		w.b = f.ageless.append(f.culling.append(w.b))
 	}
 
 	// Only the fresh messages are sure to be in order. They are usually most,
@@ -346,7 +350,7 @@ func Restore(state []byte) (*Queue, error) {
 			r.work()
 		}
 		if q.isFourth {
-			q.stowed, q.culling = r.stowage(), cullingOf(r.Bytes())
+			q.stowed, q.culling, q.ageless = r.stowage(), cullingOf(r.Bytes()), readAgeless(r.Reader)
 		}
 		q.countOthers()
 	}

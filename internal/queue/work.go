@@ -142,7 +142,7 @@ func (q *Queue) beginDelivery(m *Message, c *consumer) {
 
 // expireAside kills a message that has just been taken from where it was set aside.
 func (q *Queue) expireAside(m Message) {
-	q.readyBodyBytes -= int64(m.bodyBytes)
+	q.countReady(&m, -1)
 	q.kill(m, Expired)
 }
 

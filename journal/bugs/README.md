@@ -27,7 +27,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [migrate-from-rabbitmq-strips-amqp-1-0](migrate-from-rabbitmq-strips-amqp-1-0.md) | A move from RabbitMQ can strip the fields that only AMQP 1.0 has |
 | [move-back-goes-round-a-loop-once](move-back-goes-round-a-loop-once.md) | `move-back` takes a letter back round a retry loop only once |
 | [new-binding-waits-for-a-dead-node](new-binding-waits-for-a-dead-node.md) | A new binding waits about 5 s for a dead node |
-| [old-retries-have-no-age](old-retries-have-no-age.md) | After an upgrade, `drop-head` can drop the newer of the retries that were already waiting |
 | [one-full-disk-refuses-new-queues](one-full-disk-refuses-new-queues.md) | In a cluster of three, one full disk can refuse all new queues, and an import's refused items are still logged |
 | [possible-result-stops-a-sessions-acks](possible-result-stops-a-sessions-acks.md) | At a limit, an AMQP 1.0 session that publishes while it holds deliveries cannot consume its way out |
 | [power-cut-beside-a-dead-node](power-cut-beside-a-dead-node.md) | Beside a dead node, one more power cut can stop queues whose majority runs |
@@ -44,6 +43,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [old-retries-have-no-age](old-retries-have-no-age.md) | After an upgrade, `drop-head` could drop the newer of the retries that were already waiting |
 | [large-commit-loses-a-deleted-sources-result](large-commit-loses-a-deleted-sources-result.md) | A very large or mixed commit whose source was deleted and whose target is full loses both job and result |
 | [leaderless-queue-loses-its-earmark](leaderless-queue-loses-its-earmark.md) | A drain gives up the room of a queue that has no leader |
 | [turned-back-declare-is-placed-twice](turned-back-declare-is-placed-twice.md) | A declare that the fence turned back was placed twice |

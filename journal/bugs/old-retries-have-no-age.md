@@ -1,6 +1,6 @@
-# After an upgrade, `drop-head` can drop the newer of the retries that were already waiting
+# After an upgrade, `drop-head` could drop the newer of the retries that were already waiting
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -12,7 +12,10 @@ A message that left its line before cluster version 4 [has no ordinal](../drop-h
 
 ## Fix
 
-None. These were weighed by reading the code, and none was built.
+A queue counts its ready messages that have no age, from its first entry of version 4 on ([queue/ageless.go](../../internal/queue/ageless.go)). A limit drops nothing until the newer messages alone fill it, and then drops all of them.
+If the queue has used priorities, that covers all its messages from before the upgrade, since one that has left its line may be newer than one that has not.
+
+These were weighed by reading the code, and not built.
 
 | option | why not |
 |---|---|
@@ -20,7 +23,7 @@ None. These were weighed by reading the code, and none was built.
 | Order them by the index of their entry | It would mend the case in which none has been spilled. A spill replaces the index by an address, and a pause line's addresses are in order of failure. |
 | Drop none of them | The queue would have to drop still newer messages, or exceed its limit. |
 
-So for a spilled message, v0.4.0 has stored nothing that gives its age. The bug ends for a queue once those messages have left it.
+So for a spilled message, v0.4.0 has stored nothing that gives its age.
 
 ## Attack
 
@@ -28,8 +31,12 @@ An independent review ran two histories on the state machine of v0.4.0: A is pub
 Without the spill they differed. So it stands that no rule can both keep the limit exact and drop the older.
 
 It does not follow that the wrong message must be lost. We had thought that sparing these messages would pass the limit without bound, but no more of them can arise, and all are older than the rest.
-So a queue can drop nothing until its excess covers all of them that are ready, and then drop them together. It would pass its limit by less than their number, until they have gone. That fix has not been built.
+So a queue can drop nothing until its excess covers all of them that are ready, and then drop them together. It would pass its limit by less than their number, until they have gone.
 
 ## Test
 
-`queue`: `TestDropHeadTakesTheOldestOfTheRetriesFromBeforeAnUpgrade`, which is expected to fail.
+`queue`: `TestDropHeadKeepsTheRetriesFromBeforeAnUpgradeUntilAllMustGo`. `TestEveryPromiseHoldsUnderAnySettings` no longer excuses the drop of a message from before the upgrade.
+
+## Cost
+
+Such a queue can pass its limit by those messages, once. When they are dropped together, their dead letters are in no particular order.

@@ -30,6 +30,19 @@ func TestALaterQuorumQueueDropsNothingUnderAPolicyThatRabbitMQSkips(t *testing.T
 	wantEqual(t, "the limit that the API shows", shown.Effective["max-length"], nil)
 }
 
+func TestAQueueFollowsTheRouteOfAPolicyThatASkippedOneDisplaces(t *testing.T) {
+	s := startLoneDrover(t)
+	c := dial(t, s.urls[0])
+	s.api.do(t, "PUT /api/policies/%2F/lazy", `{"pattern": "", "priority": 5, "definition": {"queue-mode": "lazy"}}`, nil)
+	for _, dead := range []string{"first", "second"} {
+		c.queue(dead, nil)
+		s.api.do(t, "PUT /api/policies/%2F/route", `{"pattern": "^q$", "definition": {"dead-letter-exchange": "", "dead-letter-routing-key": "`+dead+`"}}`, nil)
+		c.queue("q", table{"x-queue-type": "quorum", "x-message-ttl": 1})
+		c.send("", "q", "a", "b")
+		c.expect(dead, "a", "b")
+	}
+}
+
 func TestAnImportListsAQueueWhoseOwnLimitShedsIntoAMisspeltRoute(t *testing.T) {
 	var answer struct{ Skipped []string }
 	startLoneDrover(t).api.do(t, "POST /api/definitions/%2F", `{"exchanges": [{"name": "dlx", "type": "fanout"}],

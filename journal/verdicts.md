@@ -22,7 +22,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | K8 | An auto-delete queue goes after 10 s | fixed | [non-durable-queues-lose-confirms](bugs/non-durable-queues-lose-confirms.md) |
 | K9 | Retries stall in a full vhost | partly fixed | [retries-stall-a-full-vhost](bugs/retries-stall-a-full-vhost.md). Open: [late-retry-loop-outgrows-its-loan](bugs/late-retry-loop-outgrows-its-loan.md) |
 | K10 | A reboot beside a dead node | open | [power-cut-beside-a-dead-node](bugs/power-cut-beside-a-dead-node.md) |
-| K11 | A policy that RabbitMQ skips | partly fixed | [policy-drops-what-rabbitmq-keeps](bugs/policy-drops-what-rabbitmq-keeps.md), [later-queue-takes-a-skipped-policy](bugs/later-queue-takes-a-skipped-policy.md). Open: [skipped-policy-displaces-a-route](bugs/skipped-policy-displaces-a-route.md) |
+| K11 | A policy that RabbitMQ skips | fixed | [policy-drops-what-rabbitmq-keeps](bugs/policy-drops-what-rabbitmq-keeps.md), [later-queue-takes-a-skipped-policy](bugs/later-queue-takes-a-skipped-policy.md), [skipped-policy-displaces-a-route](bugs/skipped-policy-displaces-a-route.md) |
 | K12 | A misspelt route in an import | fixed | [import-sheds-into-a-misspelt-route](bugs/import-sheds-into-a-misspelt-route.md), [import-takes-a-misspelt-route-in-arguments](bugs/import-takes-a-misspelt-route-in-arguments.md). The second is listed, with exit code 3. |
 | K13 | The mover evicts at RabbitMQ | fixed | [migrate-evicts-at-rabbitmq](bugs/migrate-evicts-at-rabbitmq.md). It can still happen after consent. |
 | K14 | A forgotten node's queues are emptied | fixed | [recreate-empty-ignores-a-forgotten-node](bugs/recreate-empty-ignores-a-forgotten-node.md), by a consent of its own. |
@@ -112,7 +112,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | E20 | A seed that passes by luck | not reproduced | 60 seeds of 60 pass, 20 of them with the small segments. The test now runs 21. |
 | E21 | Two differential seeds | not a bug | Both shrink to documented differences, and still fail outside CI. 200 fresh seeds gave [five more, and no loss](differential-test.md#how-it-converged). Rules that end a script remain. |
 | E22 | A wide excuse for early TTLs | fixed | Every copy in reach must now be wrong and have rebooted. `TestWrongClocks` aims at that, and 100 seeds passed. |
-| E23 | Accepted skips | partly fixed | A skip of the upgrade or power tests now fails CI. The whole model and the planted bugs still run by hand. |
+| E23 | Accepted skips | fixed | A skip of the upgrade or power tests now fails CI. The whole model and the planted bugs still run by hand. |
 | E24 | Scenes that miss their race | partly fixed | `fall-back` now fails unless it sets its trap three times, though its nodes then take no publish to judge. CI plays `fall-back-beside-the-dead`, which judges some. `there-and-back` still misses its state, but `reconcile`'s `TestMoves` fails without that fix (tried). `prompt` still allows 20 s. |
 | E25 | A timeout's test allows 50 s | open | See K36. |
 | E26 | A drain under overload was left out | no time | See K24. |

@@ -4,7 +4,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
-| [skipped-policy-displaces-a-route](skipped-policy-displaces-a-route.md) | A policy that RabbitMQ would skip takes a queue's dead-letter exchange away |
 | [short-cut-takes-a-redeclared-exchange](short-cut-takes-a-redeclared-exchange.md) | After a very short cut, a subscriber's old queue takes along the auto-delete exchange that it has declared again |
 | [refused-result-repeats-other-jobs](refused-result-repeats-other-jobs.md) | A result that is always refused repeats an AMQP 1.0 worker's jobs without end |
 | [copies-records-of-deliveries-have-no-account](copies-records-of-deliveries-have-no-account.md) | Deliveries that many other nodes' consumers hold can take a node past its memory limit |
@@ -43,6 +42,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [predictions-miss-spared-queues](predictions-miss-spared-queues.md) | A move could put a queue under a length limit that its source spares it |
+| [skipped-policy-displaces-a-route](skipped-policy-displaces-a-route.md) | A policy that RabbitMQ would skip takes a queue's dead-letter exchange away |
 | [old-retries-have-no-age](old-retries-have-no-age.md) | After an upgrade, `drop-head` could drop the newer of the retries that were already waiting |
 | [large-commit-loses-a-deleted-sources-result](large-commit-loses-a-deleted-sources-result.md) | A very large or mixed commit whose source was deleted and whose target is full loses both job and result |
 | [leaderless-queue-loses-its-earmark](leaderless-queue-loses-its-earmark.md) | A drain gives up the room of a queue that has no leader |

@@ -23,9 +23,9 @@ It takes the other keys, and the API shows what it has taken. A policy whose `ap
 | Spare all queues from the upgrade on | Not built. Queues that rely on such a limit would begin to grow |
 | A mark on the queue, which takes the limits out | **Chosen.** It never drops more than before |
 
-Such a policy can still [displace one that gives a route](skipped-policy-displaces-a-route.md).
+Such a policy could also [displace one that gives a route](skipped-policy-displaces-a-route.md).
 
-`migrate` fails a queue that is spared a TTL or an expiry at its source, and not at an older target (`TestAQueueFailsIfOnlyTheSourceSparesItATTL`). The dry run does not foresee that.
+The tools at first [did not know which queues are spared](predictions-miss-spared-queues.md).
 
 ## Test
 

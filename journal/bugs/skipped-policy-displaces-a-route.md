@@ -1,6 +1,6 @@
 # A policy that RabbitMQ would skip takes a queue's dead-letter exchange away
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -12,15 +12,20 @@ Drover applies the policy of highest priority, whatever the queue's type.
 
 ## Fix
 
-None. `55dc9bd9` had such a queue take the whole policy that RabbitMQ would. The next check showed that this was worse, so it was taken back.
-A live queue lost its keys and its `reject-publish`, and took the lower policy's expiry. A restore into a new cluster lost 40 of 50 messages, with exit code 0.
+Under cluster version 4 a queue's match has a third name: the policy that RabbitMQ would apply. The queue keeps all that it had, and takes that policy's route if it has none. The finalization matches all queues again.
 
-What is left to try is to take only the route from the lower policy. A queue's match would then need a third name. The restore's and the import's predictions must also learn which queues are spared.
+A displaced `reject-publish`, `at-least-once` or higher delivery limit costs messages in the same way. A new queue takes those too, where its arguments and its own policy say nothing. An older one does not, since it may rely on what it does.
+
+| option | verdict |
+|---|---|
+| Take the whole policy that RabbitMQ would | Built in `55dc9bd9`, and taken back. A live queue lost its keys and its `reject-publish`, and took the lower policy's expiry. A restore lost 40 of 50 messages |
+| Also take a routing key for an exchange that the queue has already | Not built. It would send letters that arrive today to a key that may have no binding |
+| Fill in only what keeps messages | **Chosen.** The limits that a queue is spared are worked out first, so the new route brings none back |
 
 ## Test
 
-`policy`: `TestAPolicyThatRabbitMQSkipsDisplacesNoDeadLetterExchange` is expected to fail.
+`policy`: `TestAPolicyThatRabbitMQSkipsDisplacesNoSafeguard`. `interop`: `TestAQueueFollowsTheRouteOfAPolicyThatASkippedOneDisplaces`.
 
 ## Cost
 
-None.
+Such a queue is matched twice, and its record has one more name.

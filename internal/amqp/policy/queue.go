@@ -138,7 +138,7 @@ type Resolved struct {
 func (s *Set) Resolve(q Queue, m Match) Resolved {
 	p := s.ApplyTo(q, m)
 	from := sources{args: q.Args, policy: p.Definition, defaults: s.defaultsOf(q)}
-	r := Resolved{Settings: from.settings(q), Copies: defaultCopies, Match: Match{p.Policy, p.OperatorPolicy}}
+	r := Resolved{Settings: from.settings(q), Copies: defaultCopies, Match: Match{p.Policy, p.OperatorPolicy, s.named(m.Displaced, false).Name}}
 	if asked := q.CopiesAsked(); asked > 0 {
 		r.Copies = int(min(asked|1, copiesMax)) // An even number bears no more failures than the odd one below it.
 	}
@@ -149,6 +149,13 @@ func (s *Set) Resolve(q Queue, m Match) Resolved {
 		r.Copies = 1
 	}
 	return r
+}
+
+// Govern says how a queue behaves in a cluster of some version, once it has been matched against these policies.
+// The cluster goes by it, and so must whatever predicts a cluster. Its steps are those of MatchQueue.
+func (s *Set) Govern(q Queue, active version.Number) (_ Resolved, steps int) {
+	m, steps := s.MatchQueue(q)
+	return s.Resolve(q, m.Under(active)).Under(active), steps
 }
 
 // sources are the places that a setting can come from.

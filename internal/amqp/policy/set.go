@@ -21,7 +21,19 @@ type Set struct {
 var noPolicies = &Set{byName: iradix.New[*Compiled](), byLiteral: iradix.New[[]*Compiled]()}
 
 // Match names the policy and the operator policy that apply to a name. Either may be empty.
-type Match struct{ Policy, OperatorPolicy string }
+type Match struct {
+	Policy, OperatorPolicy string
+	// Displaced is the policy that RabbitMQ would apply, if it would skip Policy for the queue's type. It needs version.Fourth: see Under.
+	Displaced string `cbor:",omitempty" json:",omitempty"`
+}
+
+// Names returns all three.
+func (m Match) Names() []string { return []string{m.Policy, m.OperatorPolicy, m.Displaced} }
+
+// policiesOf returns nil in the place of each that is missing.
+func (s *Set) policiesOf(m Match) [3]*Compiled {
+	return [...]*Compiled{s.Get(m.Policy, false), s.Get(m.OperatorPolicy, true), s.Get(m.Displaced, false)}
+}
 
 func nameKey(name string, operator bool) []byte {
 	if operator {
@@ -69,7 +81,7 @@ func (s *Set) Get(name string, operator bool) *Compiled {
 
 // Digest returns that of the policies which a Match names, as they are in this Set.
 func (s *Set) Digest(m Match) (d Digest) {
-	for _, c := range [...]*Compiled{s.Get(m.Policy, false), s.Get(m.OperatorPolicy, true)} {
+	for _, c := range s.policiesOf(m) {
 		if c != nil {
 			d ^= c.digest
 		}
@@ -79,7 +91,7 @@ func (s *Set) Digest(m Match) (d Digest) {
 
 // Shares reports whether a later Set still has the very policies that a Match names. One that was set again does not count.
 func (s *Set) Shares(later *Set, m Match) bool {
-	return s.Get(m.Policy, false) == later.Get(m.Policy, false) && s.Get(m.OperatorPolicy, true) == later.Get(m.OperatorPolicy, true)
+	return s.policiesOf(m) == later.policiesOf(m)
 }
 
 // named returns a policy, or the zero Policy.
@@ -128,12 +140,24 @@ func (s *Set) under(literal string) []*Compiled {
 
 // MatchQueue finds a queue's policies, and says how many steps that may have taken. Nothing but
 // the memory for patterns bounds those, so it must not be called on the loop.
-func (s *Set) MatchQueue(q Queue) (m Match, steps int) { return s.match(q.Type(), q.Name) }
+func (s *Set) MatchQueue(q Queue) (m Match, steps int) {
+	m, steps = s.match(q.Name, func(c *Compiled) bool { return c.reaches(q.Type()) })
+	if !s.named(m.Policy, false).isForAnotherType(q) {
+		return m, steps
+	}
+	next, more := s.match(q.Name, func(c *Compiled) bool { return !c.Operator && c.reaches(q.Type()) && !c.isForAnotherType(q) })
+	m.Displaced = next.Policy
+	return m, steps + more
+}
 
 // MatchExchange is MatchQueue for an exchange.
-func (s *Set) MatchExchange(name string) (m Match, steps int) { return s.match(exchange, name) }
+func (s *Set) MatchExchange(name string) (m Match, steps int) {
+	return s.match(name, func(c *Compiled) bool { return c.reaches(exchange) })
+}
 
-func (s *Set) match(kind, name string) (m Match, steps int) {
+func (p Policy) reaches(kind string) bool { return slices.Contains(reach[p.ApplyTo], kind) }
+
+func (s *Set) match(name string, isEligible func(*Compiled) bool) (m Match, steps int) {
 	var own, operators *Compiled
 	for _, policies := range s.candidates(name) {
 		for _, c := range policies {
@@ -141,7 +165,7 @@ func (s *Set) match(kind, name string) (m Match, steps int) {
 			if c.Operator {
 				best, bestName = &operators, &m.OperatorPolicy
 			}
-			if !slices.Contains(reach[c.ApplyTo], kind) || *best != nil && !c.outranks(*best) {
+			if !isEligible(c) || *best != nil && !c.outranks(*best) {
 				continue
 			}
 			if steps += c.Matcher.Size() * len(name); c.Matcher.Matches(name) {

@@ -4,11 +4,14 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
 // RabbitMQ does not apply a policy at all to a queue whose type lacks one of its keys. Drover applies it, but
 // spares such a queue the limits by which it would drop messages. See journal/bugs/later-queue-takes-a-skipped-policy.md.
+// The queue also takes the safeguards of the policy that RabbitMQ would apply. See journal/bugs/skipped-policy-displaces-a-route.md.
 
 // These are the keys that Drover accepts, and that RabbitMQ's classic or quorum queues lack.
 var (
@@ -27,7 +30,8 @@ func (p Policy) isForAnotherType(q Queue) bool {
 	return q.IsDeclaredQuorum() && slices.ContainsFunc(NotForQuorum, has)
 }
 
-// ApplyTo is Apply without the limits that the queue is spared. A policy whose apply-to names the queue's type is meant for it.
+// ApplyTo is Apply without the limits that the queue is spared, and with the safeguards of a displaced policy.
+// A policy whose apply-to names the queue's type is meant for it.
 func (s *Set) ApplyTo(q Queue, m Match) Applied {
 	spare := func(p Policy) Policy {
 		if !q.IsSpared || p.ApplyTo == q.Type()+"_queues" || !p.isForAnotherType(q) {
@@ -46,5 +50,42 @@ func (s *Set) ApplyTo(q Queue, m Match) Applied {
 		}
 		return p
 	}
-	return join(spare(s.named(m.Policy, false)), spare(s.named(m.OperatorPolicy, true)))
+	own := spare(s.named(m.Policy, false)) // This comes first, so that no safeguard brings a limit back.
+	if displaced := s.Get(m.Displaced, false); displaced != nil {
+		own.Definition = s.withSafeguards(q, own.Definition, displaced.Definition)
+	}
+	return join(own, spare(s.named(m.OperatorPolicy, true)))
+}
+
+// withSafeguards adds to a definition those keys of a displaced one that keep messages. It only fills in what the queue's
+// arguments and its own policy leave open. A queue that is not spared may rely on its limits, so it takes only the route.
+func (s *Set) withSafeguards(q Queue, own, displaced amqp.Table) amqp.Table {
+	isOpen := func(key string) bool { return displaced[key] != nil && own[key] == nil && q.Args["x-"+key] == nil }
+	joined := amqp.Table{}
+	maps.Copy(joined, own)
+	if isOpen(deadLetterExchange) {
+		joined[deadLetterExchange] = displaced[deadLetterExchange]
+		delete(joined, deadLetterKey) // It was not written for that exchange.
+		if key := displaced[deadLetterKey]; key != nil {
+			joined[deadLetterKey] = key
+		}
+	}
+	if isOpen(deadLetterStrategy) && (q.IsSpared || isOpen(deadLetterExchange)) {
+		joined[deadLetterStrategy] = displaced[deadLetterStrategy]
+	}
+	if isOpen(overflow) && q.IsSpared && own[deadLetterExchange] == nil && q.Args["x-"+deadLetterExchange] == nil {
+		joined[overflow] = displaced[overflow]
+	}
+	if byDefault := s.defaultsOf(q).DeliveryLimit; isOpen(deliveryLimit) && q.IsSpared && byDefault != nil && isStricter(*byDefault, displaced[deliveryLimit]) {
+		joined[deliveryLimit] = displaced[deliveryLimit]
+	}
+	return joined
+}
+
+// Under returns m without what a cluster of some version does not know.
+func (m Match) Under(v version.Number) Match {
+	if v < version.Fourth {
+		m.Displaced = ""
+	}
+	return m
 }

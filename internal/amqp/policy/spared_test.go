@@ -7,7 +7,8 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/test/known"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/queue"
 )
 
 func TestAQueueIsSparedOnlyTheLimitsThatWouldDropWhatRabbitMQKeeps(t *testing.T) {
@@ -44,23 +45,48 @@ func TestAQueueIsSparedOnlyTheLimitsThatWouldDropWhatRabbitMQKeeps(t *testing.T)
 	}
 }
 
-func TestAPolicyThatRabbitMQSkipsDisplacesNoDeadLetterExchange(t *testing.T) {
-	known.Bug(t, "skipped-policy-displaces-a-route", `has matched "lazy"`)
-	var policies *Set
-	for _, p := range []Policy{
-		{Name: "lazy", Priority: 5, Definition: amqp.Table{"queue-mode": "lazy"}},
-		{Name: "route", Pattern: "^jobs", Definition: amqp.Table{deadLetterExchange: "x"}},
-		{Name: "short", Pattern: "^ticks", Definition: amqp.Table{maxLength: int64(1)}},
+func TestAPolicyThatRabbitMQSkipsDisplacesNoSafeguard(t *testing.T) {
+	lower := amqp.Table{deadLetterExchange: "x", overflow: "reject-publish", deliveryLimit: int64(-1), expires: int64(1), messageTTL: int64(1), maxLength: int64(1)}
+	route := func(s *queue.Settings) { s.DeadLetter, s.DeadLetterExchange = true, "x" }
+	noLimit := func(s *queue.Settings) { s.DeliveryLimit = queue.Limit{} }
+	all := func(s *queue.Settings) { route(s); noLimit(s); s.Overflow = queue.RejectPublish }
+	for name, scene := range map[string]struct {
+		isOld       bool
+		args, upper amqp.Table
+		gains       func(*queue.Settings)
+	}{
+		"a new queue":               {gains: all},
+		"an old queue":              {isOld: true, gains: route},
+		"a classic queue":           {args: amqp.Table{argQueueType: classic}, gains: func(*queue.Settings) {}},
+		"its keys stay":             {upper: amqp.Table{groupHeader: "k"}, gains: all},
+		"it stays spared":           {upper: amqp.Table{messageTTL: int64(9), maxLength: int64(9)}, gains: all},
+		"a key without an exchange": {upper: amqp.Table{deadLetterKey: "k"}, gains: all},
+		"its policy's route stays":  {upper: amqp.Table{deadLetterExchange: "own"}, gains: noLimit},
+		"its own route stays":       {args: amqp.Table{"x-" + deadLetterExchange: "own"}, gains: noLimit},
+		"its own choices stay":      {args: amqp.Table{"x-" + overflow: "drop-head", "x-" + deliveryLimit: int64(2)}, gains: route},
 	} {
-		compiled, err := p.Compile()
-		if err != nil {
-			t.Fatal(err)
+		q, upper := Queue{Name: "jobs", Durable: true, IsSpared: !scene.isOld, Args: amqp.Table{argQueueType: quorum}}, amqp.Table{"queue-mode": "lazy"}
+		maps.Copy(q.Args, scene.args)
+		maps.Copy(upper, scene.upper)
+		policies := (*Set)(nil).WithDefaults(Defaults{DeliveryLimit: new(int64(20))})
+		for _, p := range []Policy{
+			{Name: "lazy", Priority: 5, Definition: upper},
+			{Name: "mirrored", Priority: 3, Definition: amqp.Table{"ha-mode": "all", deadLetterExchange: "skipped"}},
+			{Name: "route", Pattern: "^jobs", Definition: lower},
+		} {
+			compiled, err := p.Compile()
+			if err != nil {
+				t.Fatal(err)
+			}
+			policies = policies.With(compiled)
 		}
-		policies = policies.With(compiled)
-	}
-	for _, c := range [][3]string{{"jobs", quorum, "route"}, {"jobs", classic, "lazy"}, {"ticks", quorum, "lazy"}} {
-		if m, _ := policies.MatchQueue(Queue{Name: c[0], Durable: true, IsSpared: true, Args: amqp.Table{argQueueType: c[1]}}); m.Policy != c[2] {
-			t.Errorf("%v has matched %q", c, m.Policy)
+		want, _ := policies.Govern(q, version.Third)
+		if want.Match != (Match{Policy: "lazy"}) {
+			t.Errorf("%s: before the upgrade it has matched %v", name, want.Match)
+		}
+		scene.gains(&want.Settings)
+		if got, _ := policies.Govern(q, version.Fourth); got.Settings != want.Settings {
+			t.Errorf("%s: it has %+v, and not %+v", name, got.Settings, want.Settings)
 		}
 	}
 }

@@ -35,7 +35,7 @@ func TestWorkRulesFromArgumentsAndPolicies(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if got := set.Resolve(Queue{Args: c.args}, Match{"p", "p"}).Settings.Work.Rules(); got != c.want {
+		if got := set.Resolve(Queue{Args: c.args}, Match{Policy: "p", OperatorPolicy: "p"}).Settings.Work.Rules(); got != c.want {
 			t.Errorf("%+v gives %+v", c, got)
 		}
 	}

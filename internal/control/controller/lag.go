@@ -97,7 +97,7 @@ func (tr *tracker) laggards(cmd meta.Command) (records []*meta.Queue) {
 	for g, l := range tr.lags {
 		q := tr.tracks.Get(g).record
 		isNamed := func(m policy.Match) bool {
-			return policies[meta.Name{VHost: q.VHost, Name: m.Policy}] || policies[meta.Name{VHost: q.VHost, Name: m.OperatorPolicy}]
+			return slices.ContainsFunc(m.Names(), func(name string) bool { return policies[meta.Name{VHost: q.VHost, Name: name}] })
 		}
 		if slices.Contains(whole, q.VHost) || l.inherited && slices.ContainsFunc(named[q.VHost], q.MayHaveHad) || queues[meta.Name{VHost: q.VHost, Name: q.Name}] || slices.ContainsFunc(l.matches, isNamed) {
 			records = append(records, q)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp/pattern"
 	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -161,13 +162,14 @@ func (m *matcher) withMatches(c meta.Import, dropped func(), next func(meta.Comm
 	matched()
 }
 
-func (d *declaration) match(policies, afterImport *policy.Set) (steps int) {
+func (d *declaration) match(policies, afterImport *policy.Set, active version.Number) (steps int) {
 	if d.isImported {
 		policies = afterImport
 	}
 	switch c := d.cmd.(type) {
 	case meta.DeclareQueue:
 		c.Match, steps = policies.MatchQueue(c.Declaration())
+		c.Match = c.Match.Under(active)
 		c.Digest = policies.Digest(c.Match)
 		d.cmd = c
 	case meta.DeclareExchange:
@@ -176,6 +178,7 @@ func (d *declaration) match(policies, afterImport *policy.Set) (steps int) {
 		d.cmd = c
 	case meta.Readmit:
 		c.Queue.Match, steps = policies.MatchQueue(c.Queue.Declaration().Declaration())
+		c.Queue.Match = c.Queue.Match.Under(active)
 		c.Digest = policies.Digest(c.Queue.Match)
 		d.cmd = c
 	}
@@ -281,12 +284,12 @@ func (m *matcher) round(w *matching) {
 		return
 	}
 	policies, declarations, sweep, matchesMax := m.state.Policies(w.vhost), w.declarations, w.sweep, m.proposer.groupsPerEntry()
-	afterImport := m.state.PoliciesAfterImport(w.vhost)
+	afterImport, active := m.state.PoliciesAfterImport(w.vhost), m.state.Upgrade.Active
 	var found []meta.Matched
 	matched := 0
 	m.offLoop(func() {
 		for steps := 0; matched < len(declarations) && steps < matchStepsMax; matched++ {
-			steps += declarations[matched].match(policies, afterImport)
+			steps += declarations[matched].match(policies, afterImport, active)
 		}
 		if sweep != nil {
 			found = sweep.Next(policies, matchesMax, matchStepsMax)

@@ -129,6 +129,9 @@ func (q *Queue) appendTo(b []byte) ([]byte, error) {
 	if q.Declarer != "" {
 		b = wire.Bytes(b, q.Declarer)
 	}
+	if q.Displaced != "" {
+		b = wire.Bytes(b, q.Displaced)
+	}
 	b = wire.Uint(b, q.FormerPolicies)
 	for _, revision := range q.SettingsSince.Stored(q.SettingsSince.HasRules()) {
 		b = wire.Uint(b, revision)
@@ -145,11 +148,15 @@ const (
 	flagRulesSince
 	flagSpared
 	flagDeclarer
+	flagDisplaced
 )
 
 func (q *Queue) flags() (flags byte) {
 	if q.Declarer != "" {
 		flags |= flagDeclarer
+	}
+	if q.Displaced != "" {
+		flags |= flagDisplaced
 	}
 	if q.Renamed {
 		flags |= flagRenamed
@@ -203,6 +210,9 @@ func (q *Queue) read(r *wire.Reader) {
 	}
 	if flags&flagDeclarer != 0 {
 		q.Declarer = r.Text()
+	}
+	if flags&flagDisplaced != 0 {
+		q.Displaced = r.Text()
 	}
 	q.FormerPolicies = r.Uint()
 	for i := range q.SettingsSince.Stored(flags&flagRulesSince != 0) {

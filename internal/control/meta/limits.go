@@ -272,9 +272,17 @@ func (q *Queue) weight() weight {
 	times := 1 + q.Settings.Order.EmptyLinesBytes()/copyBytes
 	return weight{
 		recordBytes: queueBytes + int64(len(q.Name)+len(q.Declarer)) + argumentsWeight(q.Args), copies: times * int64(q.Copies),
-		encodedBytes: encodedBytes(encodedQueueBytes, q.Args, q.VHost, q.Name, q.OperatorPolicy, q.Declarer), subjects: 1,
+		encodedBytes: encodedBytes(encodedQueueBytes, q.Args, q.VHost, q.Name, q.OperatorPolicy, q.Declarer) + q.displacedBytes(), subjects: 1,
 		savedBytes: encodedQueueBytes - packedQueueBytes - deadLetterBytes(q.Args),
 	}
+}
+
+// displacedBytes is the most that a displaced policy has added to a record. The vhost's imprints allow for only one policy.
+func (q *Queue) displacedBytes() int64 {
+	if q.Displaced == "" {
+		return 0
+	}
+	return int64(len(q.Displaced) + len(q.Settings.DeadLetterExchange) + len(q.Settings.DeadLetterKey))
 }
 
 // deadLetterBytes is how much of a queue's arguments its settings repeat.
@@ -304,7 +312,8 @@ func (v *vhost) countArguments(args amqp.Table, sign int) (savedBytes int64) {
 
 // weighsAs reports whether a later revision of a record is sure to have the same weight. A move changes none.
 func (q *Queue) weighsAs(next *Queue) bool {
-	return q.Copies == next.Copies && q.Match == next.Match && q.Declarer == next.Declarer && q.Settings.Order == next.Settings.Order && identity(q.Args) == identity(next.Args)
+	return q.Copies == next.Copies && q.Match == next.Match && q.displacedBytes() == next.displacedBytes() &&
+		q.Declarer == next.Declarer && q.Settings.Order == next.Settings.Order && identity(q.Args) == identity(next.Args)
 }
 
 // identity is the same for two tables only if they are one object.

@@ -117,8 +117,8 @@ func appendProfile(b []byte, q *Queue) []byte {
 		b = wire.Bytes(b, text)
 	}
 	var bits uint64
-	hasRulesSince, hasDeclarer := q.SettingsSince.HasRules(), q.Declarer != ""
-	for i, is := range profileBits(q, &hasRulesSince, &hasDeclarer) {
+	hasRulesSince, hasDeclarer, hasDisplaced := q.SettingsSince.HasRules(), q.Declarer != "", q.Displaced != ""
+	for i, is := range profileBits(q, &hasRulesSince, &hasDeclarer, &hasDisplaced) {
 		if *is {
 			bits |= 1 << i
 		}
@@ -135,17 +135,20 @@ func appendProfile(b []byte, q *Queue) []byte {
 	if hasDeclarer {
 		b = wire.Bytes(b, q.Declarer)
 	}
+	if hasDisplaced {
+		b = wire.Bytes(b, q.Displaced)
+	}
 	return s.AppendExtras(b)
 }
 
 // profileBits lists a record's flags, the lowest bit first. Only ever append to it.
-func profileBits(q *Queue, hasRulesSince, hasDeclarer *bool) [21]*bool {
+func profileBits(q *Queue, hasRulesSince, hasDeclarer, hasDisplaced *bool) [22]*bool {
 	s := &q.Settings
 	return [...]*bool{
 		&q.Durable, &q.AutoDelete, &q.Abandoned, &q.Renamed, &q.HidesAttempts,
 		&s.MessageTTLMillis.Set, &s.MaxLength.Set, &s.MaxBytes.Set, &s.DeliveryLimit.Set,
 		&s.DeadLetter, &s.ReplacesKey, &s.KeepUnroutable, &s.SingleActiveConsumer, &s.ActiveYields, &s.AutoDelete, &s.Transient, &s.Order.Delays,
-		&q.Replicated, hasRulesSince, &q.IsSpared, hasDeclarer,
+		&q.Replicated, hasRulesSince, &q.IsSpared, hasDeclarer, hasDisplaced,
 	}
 }
 
@@ -154,8 +157,8 @@ func readProfile(r *wire.Reader) *Queue {
 	s := &q.Settings
 	q.VHost, q.Policy, q.OperatorPolicy, s.DeadLetterExchange, s.DeadLetterKey = r.Text(), r.Text(), r.Text(), r.Text(), r.Text()
 	bits := r.Uint()
-	var hasRulesSince, hasDeclarer bool
-	for i, is := range profileBits(q, &hasRulesSince, &hasDeclarer) {
+	var hasRulesSince, hasDeclarer, hasDisplaced bool
+	for i, is := range profileBits(q, &hasRulesSince, &hasDeclarer, &hasDisplaced) {
 		*is = bits&(1<<i) != 0
 	}
 	s.Overflow, s.Order.MaxPriority, s.Order.DefaultPriority = queue.Overflow(r.Byte()), r.Byte(), r.Byte()
@@ -167,6 +170,9 @@ func readProfile(r *wire.Reader) *Queue {
 	}
 	if hasDeclarer {
 		q.Declarer = r.Text()
+	}
+	if hasDisplaced {
+		q.Displaced = r.Text()
 	}
 	s.ReadExtras(r)
 	return q

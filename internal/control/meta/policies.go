@@ -296,14 +296,14 @@ func (w *Sweep) Next(policies *policy.Set, matchesMax, stepsMax int) (found []Ma
 	for ; len(w.queues) > 0 && hasRoom(); w.queues = w.queues[1:] {
 		if wanted(w.queues[0].Name) {
 			q := *w.queues[0]
-			m, took := policies.MatchQueue(declaration(&q))
+			r, took := policies.Govern(declaration(&q), w.active)
 			steps += took
-			changed, differed := q.follow(policies.Resolve(declaration(&q), m).Under(w.active), w.phase)
+			changed, differed := q.follow(r, w.phase)
 			if differed {
 				w.Differed = append(w.Differed, q.Name)
 			}
 			if changed {
-				found = append(found, Matched{Group: q.Group, Match: m, Digest: policies.Digest(m)})
+				found = append(found, Matched{Group: q.Group, Match: r.Match, Digest: policies.Digest(r.Match)})
 			}
 		}
 	}

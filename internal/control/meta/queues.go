@@ -121,7 +121,7 @@ func (s *State) putQueue(q Queue) *Queue {
 		q.Shared = Shared{}
 	}
 	if old != nil {
-		q.FormerPolicies |= lostPolicy(old.Policy, q.Policy) | lostPolicy(old.OperatorPolicy, q.OperatorPolicy)
+		q.FormerPolicies |= lostPolicy(old.Policy, q.Policy) | lostPolicy(old.OperatorPolicy, q.OperatorPolicy) | lostPolicy(old.Displaced, q.Displaced)
 	}
 	if q.Revision++; old != nil && old.Settings != q.Settings {
 		q.SettingsSince = old.SettingsSince.After(q.Revision, old.Settings, q.Settings)
@@ -147,6 +147,9 @@ func (s *State) Lookup(name Name) *Queue {
 func declaration(q *Queue) policy.Queue {
 	return policy.Queue{VHost: q.VHost, Name: q.Name, Durable: q.Durable, Exclusive: q.Exclusive(), AutoDelete: q.AutoDelete, Args: q.Args, Replicated: q.Replicated, IsSpared: q.IsSpared}
 }
+
+// Governed returns the queue as policies see it.
+func (q *Queue) Governed() policy.Queue { return declaration(q) }
 
 // LacksCopies reports whether the queue is placed on fewer nodes than its declaration asks for.
 func (q *Queue) LacksCopies() bool { return int64(len(q.Desired)) < declaration(q).CopiesAsked() }

@@ -37,7 +37,11 @@ func (s *State) raiseQueuesToThird() {
 }
 
 // raiseQueuesToFourth has the queues that are not durable sync their logs, and asks for their other copies. The planner adds those.
+// It also has all queues matched again, for the policies that theirs have displaced.
 func (s *State) raiseQueuesToFourth() {
+	for _, vhost := range sortedKeys(s.PolicySets()) {
+		s.changes.Policies = append(s.changes.Policies, PolicyChange{VHost: vhost, All: true})
+	}
 	for _, old := range s.queues.Values() {
 		if old.GoesWithItsNode() {
 			q := *old

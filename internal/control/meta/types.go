@@ -178,7 +178,7 @@ type Queue struct {
 
 // MayHaveHad reports whether a policy of this name may be, or ever have been, in the queue's Match. Names can share a bit, so only a no is certain.
 func (q *Queue) MayHaveHad(policy string) bool {
-	return policy == q.Policy || policy == q.OperatorPolicy || q.FormerPolicies&policyBit(policy) != 0
+	return slices.Contains(q.Match.Names(), policy) || q.FormerPolicies&policyBit(policy) != 0
 }
 
 func policyBit(name string) uint64 { return 1 << (crc32.ChecksumIEEE([]byte(name)) % 64) }

@@ -14,6 +14,7 @@ import (
 // effects are what the arguments and policies of some definitions make of their queues and exchanges.
 // A backup has no snapshot of an empty queue, so only these say where that would send a letter.
 type effects struct {
+	rules        policy.Rules
 	policies     meta.PolicySets
 	settings     map[hop]queue.Settings
 	exchangeArgs map[hop]amqp.Table
@@ -32,7 +33,7 @@ type policyFields struct {
 }
 
 func (d *definitions) effects() (*effects, error) {
-	e := &effects{meta.PolicySets{}, map[hop]queue.Settings{}, map[hop]amqp.Table{}, map[hop]bool{}, map[hop]bool{}}
+	e := &effects{policy.RulesIn(d.rest), meta.PolicySets{}, map[hop]queue.Settings{}, map[hop]amqp.Table{}, map[hop]bool{}, map[hop]bool{}}
 	for _, section := range [...]string{"policies", "parameters", "exchanges", "queues"} {
 		for _, it := range d.lists[section] {
 			var err error
@@ -85,9 +86,9 @@ func (e *effects) declare(it item, isQueue bool) error {
 		e.exchangeArgs[h] = doc.Arguments
 		return err
 	}
-	q := policy.Queue{VHost: it.VHost, Name: it.Name, Durable: doc.Durable, AutoDelete: doc.AutoDelete, Args: doc.Arguments}
-	match, _ := e.policies[it.VHost].MatchQueue(q)
-	e.settings[h] = e.policies[it.VHost].Resolve(q, match).Settings
+	q := policy.Queue{VHost: it.VHost, Name: it.Name, Durable: doc.Durable, AutoDelete: doc.AutoDelete, Args: doc.Arguments, IsSpared: e.rules.Spares(it.VHost, it.Name)}
+	governed, _ := e.policies[it.VHost].Govern(q, e.rules.Version)
+	e.settings[h] = governed.Settings
 	e.declaresRoute[h] = doc.Arguments["x-dead-letter-exchange"] != nil
 	e.endsUnused[h] = doc.AutoDelete || e.settings[h].Expires > 0
 	return err

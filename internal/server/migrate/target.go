@@ -115,7 +115,6 @@ func (j *Job) readTargetsSettings(ctx context.Context) error {
 // judgeTarget learns how each queue behaves at the target, and notes what differs. It returns those that could drop there what the source keeps, and why.
 func (j *Job) judgeTarget(target definitions, atTarget map[[2]string]listed) (dangers map[*queue]string) {
 	differences, changed, dangers := rabbit.Compare(j.source, target), map[string][]string{}, map[*queue]string{}
-	atSource := byName(j.listed)
 	for _, q := range j.queues {
 		l := atTarget[q.key()]
 		q.killsRefused, q.expiry = q.killsRefused || l.killsRefused(), l.expiry(q.expiry)
@@ -123,9 +122,6 @@ func (j *Job) judgeTarget(target definitions, atTarget map[[2]string]listed) (da
 		q.mayExpire = l.has("message-ttl") || l.has("expires")
 		q.guardsOrder = !j.toProduct.isDrover && !j.AllowReordering
 		d := differences[q.key()]
-		if d.Danger == "" && j.sparesOnlyAtSource(atSource[q.key()], l) {
-			d.Danger = "a policy gives it a TTL or an expiry that the source spares it. Finalize the target's upgrade, and delete the queue there"
-		}
 		if d.Danger != "" && q.Skipped == "" {
 			dangers[q] = "at the target: " + d.Danger
 		}
@@ -140,10 +136,4 @@ func (j *Job) judgeTarget(target definitions, atTarget map[[2]string]listed) (da
 		}
 	})
 	return dangers
-}
-
-// sparesOnlyAtSource goes by the brokers' lists, since no export shows what a queue is spared (policy.Set.ApplyTo).
-func (j *Job) sparesOnlyAtSource(source, target listed) bool {
-	isGained := func(setting string) bool { return target.has(setting) && !source.has(setting) }
-	return j.fromProduct.knowsMovers() && j.toProduct.isDrover && (isGained("message-ttl") || isGained("expires"))
 }

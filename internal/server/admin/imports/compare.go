@@ -25,6 +25,8 @@ type Difference struct {
 type behaviour struct {
 	policy.Resolved
 	kind string
+	// isSparedLength says that its policy has a length limit which it does not take.
+	isSparedLength bool
 }
 
 // aspects are the parts of a behaviour that are compared. Each has the zero value if a queue lacks it.
@@ -78,6 +80,8 @@ func dangerOf(from, to behaviour, sourceKeeps, targetKeeps bool) (danger string)
 		danger = "its dead letters would be dropped"
 	case before.Overflow != queue.DropHead && evicts(after):
 		danger = "it would drop its oldest messages where the source refuses new ones"
+	case from.isSparedLength && !to.isSparedLength && !targetKeeps && evictsMore(before, after):
+		danger = "a length limit that the source spares it would drop its oldest messages"
 	case !targetKeeps && ttl.Set && (!before.MessageTTLMillis.Set || ttl.N < before.MessageTTLMillis.N):
 		danger = fmt.Sprintf("a TTL of %d ms would drop messages that the source keeps", ttl.N)
 	case after.Expires > 0 && (before.Expires == 0 || after.Expires < before.Expires):
@@ -112,8 +116,11 @@ func changes(from, to queue.Settings) (found []string) {
 func behaviours(f File) map[meta.Name]behaviour {
 	sets, all := setsOf(f.Origin, f.Policies), map[meta.Name]behaviour{}
 	for _, q := range f.Queues {
-		declared := declarationOf(q)
-		b := behaviour{resolve(sets, declared), declared.Type()}
+		declared := q.Governed()
+		b := behaviour{Resolved: resolve(sets, declared, f.OriginVersion), kind: declared.Type()}
+		declared.IsSpared = false
+		whole := sets[q.VHost].Resolve(declared, b.Match).Settings
+		b.isSparedLength = whole.MaxLength != b.Settings.MaxLength || whole.MaxBytes != b.Settings.MaxBytes
 		b.Settings = f.Origin.honoured(b.Settings, b.kind)
 		all[meta.Name{VHost: q.VHost, Name: q.Name}] = b
 	}
@@ -124,7 +131,7 @@ func behaviours(f File) map[meta.Name]behaviour {
 func setsOf(o Origin, policies []meta.Policy) map[string]*policy.Set {
 	sets := map[string]*policy.Set{}
 	for _, p := range policies {
-		known := amqp.Table{"queue-mode": "default"} // It has no effect, and a definition cannot be empty.
+		known := amqp.Table{"queue-version": int64(2)} // It has no effect on any type of queue, and a definition cannot be empty.
 		for key, value := range p.Definition {
 			if !isRefused(meta.Policy{Name: p.Name, Operator: p.Operator, Definition: amqp.Table{key: value}}) {
 				known[key] = value

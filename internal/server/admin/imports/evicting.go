@@ -21,9 +21,8 @@ func (in *importer) pauseLetters(existing *meta.Definitions, staged []meta.Polic
 		}
 	}
 	for _, q := range existing.Queues {
-		if policies := final[q.VHost]; policies != nil && !paused[q.VHost] && evicts(q.Settings) {
-			m, _ := policies.MatchQueue(declarationOf(q))
-			if evictsLess(q.Settings.LoosenedTo(policies.Resolve(declarationOf(q), m).Settings), q.Settings) {
+		if final[q.VHost] != nil && !paused[q.VHost] && evicts(q.Settings) {
+			if evictsLess(q.Settings.LoosenedTo(resolve(final, q.Governed(), in.cluster.Version).Settings), q.Settings) {
 				paused[q.VHost] = true
 			}
 		}
@@ -40,4 +39,9 @@ func evicts(s queue.Settings) bool {
 
 func evictsLess(loosened, s queue.Settings) bool {
 	return loosened.MaxLength != s.MaxLength || loosened.MaxBytes != s.MaxBytes || loosened.Overflow != s.Overflow || loosened.DeadLetter != s.DeadLetter
+}
+
+func evictsMore(before, after queue.Settings) bool {
+	loosest := before.LoosenedTo(after)
+	return evicts(after) && (!evicts(before) || loosest.MaxLength != after.MaxLength || loosest.MaxBytes != after.MaxBytes)
 }

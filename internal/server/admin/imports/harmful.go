@@ -5,12 +5,14 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
 // A change is some policies on top of those that a cluster has.
 type change struct {
+	active        version.Number
 	before, after map[string]*policy.Set
 	routes        *routes
 	// news are those of the policies that the cluster lacks, or has in another form.
@@ -18,11 +20,11 @@ type change struct {
 }
 
 // newChange takes the routes from both definitions. What exists is not replaced, but for policies.
-func newChange(existing, d *meta.Definitions) change {
+func newChange(existing, d *meta.Definitions, active version.Number) change {
 	valid := where(d.Policies, func(p meta.Policy) bool { return !isRefused(p) })
 	policies, old := slices.Concat(existing.Policies, valid), policiesByName(existing.Policies)
 	all := meta.Definitions{Exchanges: slices.Concat(d.Exchanges, existing.Exchanges), Queues: slices.Concat(d.Queues, existing.Queues), Bindings: slices.Concat(d.Bindings, existing.Bindings)}
-	return change{setsOf(Origin{}, existing.Policies), setsOf(Origin{}, policies), newRoutes(&all, policies),
+	return change{active, setsOf(Origin{}, existing.Policies), setsOf(Origin{}, policies), newRoutes(&all, policies),
 		policiesByName(where(valid, func(p meta.Policy) bool { return !isSame(withApplyTo(p), withApplyTo(old[nameOfPolicy(p)])) }))}
 }
 
@@ -33,9 +35,9 @@ func withApplyTo(p meta.Policy) meta.Policy {
 	return p
 }
 
-func resolve(sets map[string]*policy.Set, q policy.Queue) policy.Resolved {
-	m, _ := sets[q.VHost].MatchQueue(q)
-	return sets[q.VHost].Resolve(q, m)
+func resolve(sets map[string]*policy.Set, q policy.Queue, active version.Number) policy.Resolved {
+	r, _ := sets[q.VHost].Govern(q, active)
+	return r
 }
 
 // newGovernors returns those of the news that a queue has matched.
@@ -60,15 +62,21 @@ func rabbitMQSkips(p meta.Policy, q policy.Queue) bool {
 // dropsMore reports whether new settings drop waiting messages that the old ones keep.
 func dropsMore(before, after queue.Settings, keepsLetters bool) bool {
 	loosest := before.LoosenedTo(after)
-	evictsMore := evicts(after) && (!evicts(before) || loosest.MaxLength != after.MaxLength || loosest.MaxBytes != after.MaxBytes)
-	return loosest.Expires != after.Expires || !keepsLetters && (evictsMore || loosest.MessageTTLMillis != after.MessageTTLMillis)
+	return loosest.Expires != after.Expires || !keepsLetters && (evictsMore(before, after) || loosest.MessageTTLMillis != after.MessageTTLMillis)
+}
+
+func (c change) dropsMoreOf(q policy.Queue) bool {
+	after := resolve(c.after, q, c.active).Settings
+	return dropsMore(resolve(c.before, q, c.active).Settings, after, c.routes.keepLetters(q.VHost, after))
 }
 
 // dropsOnlyHere returns a new policy under which a queue would drop messages that RabbitMQ keeps, and why.
+// That includes one whose limit the queue is spared, since its author would believe the limit to be in force.
 func (c change) dropsOnlyHere(q policy.Queue) (_ meta.Policy, why string) {
-	after := resolve(c.after, q)
-	for _, p := range c.newGovernors(q.VHost, after.Match) {
-		if rabbitMQSkips(p, q) && dropsMore(resolve(c.before, q).Settings, after.Settings, c.routes.keepLetters(q.VHost, after.Settings)) {
+	unspared := q
+	unspared.IsSpared = false
+	for _, p := range c.newGovernors(q.VHost, resolve(c.after, q, c.active).Match) {
+		if rabbitMQSkips(p, q) && (c.dropsMoreOf(q) || c.dropsMoreOf(unspared)) {
 			return p, fmt.Sprintf("RabbitMQ would not apply it to a %s queue, which lacks one of its keys, and Drover would. "+
 				"Narrow its pattern or its apply-to, or give the %[1]s queues a policy without that key", q.Type())
 		}
@@ -88,14 +96,14 @@ func dropsWaiting(p meta.Policy) bool {
 
 // Admit refuses a policy that is set by hand, if a queue would drop messages under it that RabbitMQ keeps. Otherwise it returns
 // the policy, kept away from the classic queues that are yet to be declared if it would do that to them.
-func Admit(p meta.Policy, existing *meta.Definitions) (meta.Policy, error) {
-	c, governsClassic := newChange(existing, &meta.Definitions{Policies: []meta.Policy{p}}), false
+func Admit(p meta.Policy, existing *meta.Definitions, active version.Number) (meta.Policy, error) {
+	c, governsClassic := newChange(existing, &meta.Definitions{Policies: []meta.Policy{p}}, active), false
 	for _, record := range where(existing.Queues, func(q *meta.Queue) bool { return q.VHost == p.VHost && !isDrovers(q) }) {
-		q := declarationOf(record)
+		q := record.Governed()
 		if _, why := c.dropsOnlyHere(q); why != "" {
 			return p, fmt.Errorf("the policy could drop messages of queue '%s', since %s", q.Name, why)
 		}
-		m := resolve(c.after, q).Match
+		m := resolve(c.after, q, c.active).Match
 		governsClassic = governsClassic || q.Type() == "classic" && (m.Policy == p.Name || m.OperatorPolicy == p.Name)
 	}
 	alone := setsOf(Origin{}, []meta.Policy{p})[p.VHost].Resolve(policy.Queue{}, policy.Match{Policy: p.Name, OperatorPolicy: p.Name}).Settings
@@ -118,13 +126,13 @@ func (in *importer) findHarmful(d, existing *meta.Definitions) map[policyName]ha
 	if !slices.ContainsFunc(d.Policies, drops) {
 		return nil
 	}
-	c, found, seen := newChange(existing, d), map[policyName]harm{}, map[meta.Name]bool{}
+	c, found, seen := newChange(existing, d, in.cluster.Version), map[policyName]harm{}, map[meta.Name]bool{}
 	queues := existing.Queues
 	if !in.IsExport {
 		queues = slices.Concat(queues, d.Queues)
 	}
 	for _, record := range queues {
-		q, name := declarationOf(record), meta.Name{VHost: record.VHost, Name: record.Name}
+		q, name := record.Governed(), meta.Name{VHost: record.VHost, Name: record.Name}
 		if seen[name] || isDrovers(record) || len(c.news) == 0 {
 			continue
 		}
@@ -132,7 +140,7 @@ func (in *importer) findHarmful(d, existing *meta.Definitions) map[policyName]ha
 		if p, why := c.dropsOnlyHere(q); why != "" && !in.IsExport {
 			found[nameOfPolicy(p)] = harm{q.Name, why}
 		}
-		r := resolve(c.after, q)
+		r := resolve(c.after, q, c.active)
 		for _, p := range c.newGovernors(q.VHost, r.Match) {
 			if s := r.Settings; s.DeadLetter && sheds(p, s) && !c.routes.keepLetters(q.VHost, s) {
 				found[nameOfPolicy(p)] = harm{q.Name, fmt.Sprintf("its dead letters would reach no queue through exchange '%s'. "+

@@ -20,6 +20,8 @@ import (
 type File struct {
 	meta.Definitions
 	Origin Origin
+	// OriginVersion is the cluster version under which the policies governed the queues there.
+	OriginVersion version.Number
 	// IsExport says that a broker has written the file, and not a person.
 	IsExport bool
 	// Unread stand for the policies that could not be read.
@@ -78,6 +80,9 @@ type refusal struct{ error }
 
 func (in *importer) run() (err error) {
 	d := in.Definitions
+	for _, q := range d.Queues {
+		q.IsSpared = policy.Rules{Version: in.cluster.Version}.Spares(q.VHost, q.Name)
+	}
 	slices.SortStableFunc(d.Policies, byRank)
 	if err := in.hold(claimsOf(&d)); err != nil {
 		return err

@@ -64,7 +64,7 @@ func newSide(o Origin, policies []meta.Policy, queues []*meta.Queue) side {
 		}
 	}
 	for _, q := range queues {
-		s.queues[meta.Name{VHost: q.VHost, Name: q.Name}] = declarationOf(q)
+		s.queues[meta.Name{VHost: q.VHost, Name: q.Name}] = q.Governed()
 	}
 	return s
 }

@@ -15,7 +15,7 @@ func (in *importer) readBack(wanted *meta.Definitions) error {
 		return err
 	}
 	if len(in.Skipped) == 0 { // Otherwise it reports no success, and what it has listed is missing.
-		for _, what := range slices.Concat(missingSettings(wanted, made), missingRoutes(wanted, made)) {
+		for _, what := range slices.Concat(missingSettings(wanted, made), in.missingRoutes(wanted, made)) {
 			in.skip("%s: it was deleted or changed during the import", what)
 		}
 	}
@@ -71,7 +71,7 @@ func missingSettings(wanted, made *meta.Definitions) []string {
 }
 
 // missingRoutes passes over the queues and exchanges that end by themselves, and over their bindings.
-func missingRoutes(wanted, made *meta.Definitions) (names []string) {
+func (in *importer) missingRoutes(wanted, made *meta.Definitions) (names []string) {
 	sets, has, mayEnd := setsOf(Origin{}, made.Policies), map[stop]bool{}, map[stop]bool{}
 	for _, q := range made.Queues {
 		has[stopOfQueue(q)] = true
@@ -86,7 +86,7 @@ func missingRoutes(wanted, made *meta.Definitions) (names []string) {
 	}
 	for _, q := range wanted.Queues {
 		if s := stopOfQueue(q); !has[s] {
-			note("queue", s, q.AutoDelete || resolve(sets, declarationOf(q)).Settings.Expires > 0)
+			note("queue", s, q.AutoDelete || resolve(sets, q.Governed(), in.cluster.Version).Settings.Expires > 0)
 		}
 	}
 	for _, x := range wanted.Exchanges {
@@ -117,7 +117,7 @@ func (in *importer) listUnrouted(wanted []*meta.Queue, made *meta.Definitions) {
 		for _, key := range droppingKeys {
 			own.Definition[key] = q.Args["x-"+key]
 		}
-		if s := resolve(sets, declarationOf(q)).Settings; s.DeadLetter && sheds(own, s) && !routes.keepLetters(q.VHost, s) {
+		if s := resolve(sets, q.Governed(), in.cluster.Version).Settings; s.DeadLetter && sheds(own, s) && !routes.keepLetters(q.VHost, s) {
 			in.skip("the dead-letter route of %s: the queue was made, but what it sheds reaches no queue through exchange '%s', and is dropped. "+
 				"Check the names on that route, or add it to the file", inVHost("queue", q.Name, q.VHost), s.DeadLetterExchange)
 		}

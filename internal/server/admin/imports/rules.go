@@ -39,12 +39,6 @@ func changesSafeguard(from, to meta.Policy) bool {
 	return hasSafeguard(from) && slices.ContainsFunc(safeguardKeys, func(key string) bool { return !amqp.EqualValues(from.Definition[key], to.Definition[key]) })
 }
 
-func declarationOf(q *meta.Queue) policy.Queue {
-	declared := q.Declaration()
-	declared.Owner = q.Owner
-	return declared.Declaration()
-}
-
 // A subject is a queue or an exchange, and one of its two places for a policy.
 type subject struct {
 	policy.Queue         // An exchange has only a vhost and a name.
@@ -53,7 +47,7 @@ type subject struct {
 
 func subjectsOf(d *meta.Definitions) (all []subject) {
 	for _, q := range d.Queues {
-		all = append(all, subject{Queue: declarationOf(q)}, subject{Queue: declarationOf(q), operator: true})
+		all = append(all, subject{Queue: q.Governed()}, subject{Queue: q.Governed(), operator: true})
 	}
 	for _, x := range d.Exchanges {
 		all = append(all, subject{Queue: policy.Queue{VHost: x.VHost, Name: x.Name}, isExchange: true})

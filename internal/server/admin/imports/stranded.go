@@ -135,9 +135,9 @@ func (in *importer) brokenStops(wanted, made *meta.Definitions, policies []meta.
 	byName, matching = policiesByName(all), newSide(Origin{}, all, nil)
 	now := newRules(made.Policies)
 	for _, q := range made.Queues {
-		governors := matching.governors(declarationOf(q))
+		governors := matching.governors(q.Governed())
 		for _, meant := range governors {
-			if has := now.of(subject{Queue: declarationOf(q), operator: meant.operator}); absent[meant] && drops(has) && !has.Definition.Equal(byName[meant].Definition) {
+			if has := now.of(subject{Queue: q.Governed(), operator: meant.operator}); absent[meant] && drops(has) && !has.Definition.Equal(byName[meant].Definition) {
 				broken = append(broken, stopOfQueue(q))
 			}
 		}
@@ -192,7 +192,7 @@ func stranding(d meta.Definitions, made *meta.Definitions, isBroken func(stop) b
 	}
 	target, found := newSide(Origin{}, policies, nil), map[policyName]string{}
 	for _, q := range slices.Concat(made.Queues, d.Queues) {
-		governors := target.governors(declarationOf(q))
+		governors := target.governors(q.Governed())
 		if s, ok := letterStop(q.VHost, q.Args, definitions[governors[0]]); !ok || !isBroken(s) {
 			continue
 		}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -44,16 +45,19 @@ func (a *API) export(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	doc := exportOf(d, part(r, "vhost") == "")
+	doc := exportOf(d, a.clusterVersion(), part(r, "vhost") == "")
 	doc["product_version"] = a.Version
 	return doc, nil
 }
 
-func exportOf(d *meta.Definitions, isWholeCluster bool) object {
+func exportOf(d *meta.Definitions, active version.Number, isWholeCluster bool) object {
 	doc := object{"rabbit_version": apiVersion, "product_name": "Drover"}
 	noteUnfinished(doc, d)
 	d = imports.WithoutInterims(d)
 	queues := where(d.Queues, func(q *meta.Queue) bool { return !q.Exclusive() && !strings.HasPrefix(q.Name, "amq.") })
+	if active >= version.Fourth {
+		doc[policy.RulesKey] = policy.RulesOf(active, each(queues, (*meta.Queue).Governed))
+	}
 	exported := map[meta.Name]bool{}
 	for _, q := range queues {
 		exported[meta.Name{VHost: q.VHost, Name: q.Name}] = true

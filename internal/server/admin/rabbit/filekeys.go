@@ -9,13 +9,15 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/drover-mq/drover/internal/amqp/policy"
 )
 
 // An import takes each key of its file, or lists it.
 
 // descriptiveKeys only say who has written a file.
 var descriptiveKeys = []string{"rabbit_version", "rabbitmq_version", "product_name", "product_version",
-	"rabbitmq_definition_format", "original_cluster_name", "original_vhost_name", "explanation"}
+	"rabbitmq_definition_format", "original_cluster_name", "original_vhost_name", "explanation", policy.RulesKey}
 
 // skipRest lists what no section has read.
 func (in *importer) skipRest() {

@@ -85,13 +85,13 @@ func TestAPolicyThatIsSetByHandDropsNothingThatRabbitMQKeeps(t *testing.T) {
 		existing := sectionsOf(t, `'queues': [{'name': 'dead'}, {'name': 'orders', 'arguments': {`+scene.args+`}}]`)
 		file := sectionsOf(t, policyList(policyItem("p", "^orders", "queues", 0, scene.definition)))
 		present, p := ReadFile(existing).Definitions, ReadFile(file).Policies[0]
-		admitted, err := imports.Admit(p, &present)
+		admitted, err := imports.Admit(p, &present, version.Fourth)
 		if (err != nil) != (scene.want == refused) || err == nil && admitted.ApplyTo != scene.want {
 			t.Errorf("%+v applies to %s: %v", scene, admitted.ApplyTo, err)
 		}
 		wantSkipped(t, existing, file, map[string]string{refused: "RabbitMQ would not apply it"}[scene.want])
 		present.Policies = []meta.Policy{p}
-		if _, err := imports.Admit(p, &present); err != nil {
+		if _, err := imports.Admit(p, &present, version.Fourth); err != nil {
 			t.Errorf("%+v is in force, and cannot be set again: %v", scene, err)
 		}
 	}

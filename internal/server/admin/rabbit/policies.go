@@ -161,7 +161,7 @@ func (ps policies) admit(r *http.Request, p meta.Policy) (meta.Policy, error) {
 	if err != nil {
 		return p, err
 	}
-	if p, err = imports.Admit(p, existing); err != nil {
+	if p, err = imports.Admit(p, existing, ps.api.clusterVersion()); err != nil {
 		return p, badRequest("%v", err)
 	}
 	return p, nil

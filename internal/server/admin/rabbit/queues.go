@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
@@ -41,19 +40,15 @@ type declaredQueue struct {
 	Arguments  amqp.Table `json:"arguments"`
 }
 
-func declarationOf(q *meta.Queue) policy.Queue {
-	return policy.Queue{VHost: q.VHost, Name: q.Name, Durable: q.Durable, Exclusive: q.Exclusive(), AutoDelete: q.AutoDelete, Args: q.Args}
-}
-
 func newDeclaredQueue(q *meta.Queue) declaredQueue {
-	return declaredQueue{q.Name, q.VHost, declarationOf(q).Type(), new(q.Durable), q.AutoDelete, q.Args}
+	return declaredQueue{q.Name, q.VHost, q.Governed().Type(), new(q.Durable), q.AutoDelete, q.Args}
 }
 
 // record puts the type among the arguments, unless the queue has it anyway. So a classic
 // queue keeps the policies for classic queues, and a stream is refused and does not quietly become a queue.
 func (d declaredQueue) record() *meta.Queue {
 	q := &meta.Queue{VHost: d.VHost, Name: d.Name, Durable: d.Durable == nil || *d.Durable, AutoDelete: d.AutoDelete, Args: d.Arguments}
-	if _, given := q.Args["x-queue-type"]; !given && !slices.Contains([]string{"", "quorum", declarationOf(q).Type()}, d.Type) {
+	if _, given := q.Args["x-queue-type"]; !given && !slices.Contains([]string{"", "quorum", q.Governed().Type()}, d.Type) {
 		q.Args = amqp.Table{"x-queue-type": d.Type}
 		maps.Copy(q.Args, d.Arguments)
 	}
@@ -246,7 +241,7 @@ func (a *API) putQueue(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if differs := declarationOf(q).Equivalent(declarationOf(result.Queue), version.Third); differs != nil {
+	if differs := q.Governed().Equivalent(result.Queue.Governed(), version.Third); differs != nil {
 		return nil, badRequest("%s", differs.Text)
 	}
 	// Only the queue knows whether it has ended, and it must hear that it is in use.

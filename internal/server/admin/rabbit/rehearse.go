@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -23,7 +24,11 @@ func readSections(sections map[string]json.RawMessage, active version.Number) (*
 // ReadFile returns what an import would make of the sections of a file, apart from the defaults of its vhosts.
 func ReadFile(sections map[string]json.RawMessage) imports.File {
 	in, d := readSections(sections, version.Supported.Newest)
-	return imports.File{Definitions: d, Origin: in.origin, IsExport: in.file.namesRelease, Unread: in.unread, Gaps: in.gaps, Skipped: in.Skipped}
+	rules := policy.RulesIn(sections)
+	for _, q := range d.Queues {
+		q.IsSpared = rules.Spares(q.VHost, q.Name)
+	}
+	return imports.File{Definitions: d, OriginVersion: rules.Version, Origin: in.origin, IsExport: in.file.namesRelease, Unread: in.unread, Gaps: in.gaps, Skipped: in.Skipped}
 }
 
 // Governing is imports.Governing for an export.
@@ -73,7 +78,13 @@ func Predict(existing, file map[string]json.RawMessage, active version.Number) (
 	if answer, err = rehearseOn(state, file, active); err != nil {
 		return answer, nil, err
 	}
-	text, err := json.Marshal(exportOf(state.Definitions(true), true))
+	made, rules := state.Definitions(true), policy.RulesIn(existing)
+	made.Queues = each(made.Queues, func(rehearsed *meta.Queue) *meta.Queue { // In the rehearsal all of them are new.
+		q := *rehearsed
+		q.IsSpared = rules.Spares(q.VHost, q.Name)
+		return &q
+	})
+	text, err := json.Marshal(exportOf(made, active, true))
 	if err == nil {
 		err = json.Unmarshal(text, &after)
 	}

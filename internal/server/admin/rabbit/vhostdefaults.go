@@ -101,7 +101,7 @@ func (in *importer) queueOf(d declaredQueue) *meta.Queue {
 	case d.Type == "":
 		in.file.untyped = append(in.file.untyped, q)
 	case in.origin.IsRabbitMQ: // Drover calls an untyped queue a quorum queue, and that one stays untyped.
-		q.Args = declarationOf(q).WithType(d.Type).Args
+		q.Args = q.Governed().WithType(d.Type).Args
 	}
 	return q
 }
@@ -122,7 +122,7 @@ func (in *importer) adoptDefaults(d *meta.Definitions, catalog func() (*meta.Def
 		d.VHostLabels = append(d.VHostLabels, labels[name])
 	}
 	for _, q := range in.file.untyped {
-		q.Args = declarationOf(q).WithType(cmp.Or(labels[q.VHost].DefaultQueueType, existing.LabelOf(q.VHost).DefaultQueueType)).Args
+		q.Args = q.Governed().WithType(cmp.Or(labels[q.VHost].DefaultQueueType, existing.LabelOf(q.VHost).DefaultQueueType)).Args
 	}
 	in.Notes = append(in.Notes, notes.lines()...)
 	return nil

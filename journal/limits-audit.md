@@ -46,7 +46,7 @@ A verdict says "run" if the case was staged on real processes for this page. The
 | What a dead node held is repeated only once its lease has ended. | no exception: it is a wait of seconds |
 | A dead letter is routed again, flagged, if its target was deleted in a fault or has forgotten its source. | no exception: repeats may be flagged |
 | A publish to a queue that has just been deleted can be nacked. | AMQP: any publish may be |
-| Wrong clocks ended a TTL early. | [fixed](bugs/ttl-ends-early.md), unless all in reach are wrong. That rest is [a choice, and open](bugs/wrong-clocks-end-a-ttl-early.md) |
+| Wrong clocks ended a TTL early. | [fixed](bugs/ttl-ends-early.md), unless all in reach are wrong. That rest was [fixed later](bugs/wrong-clocks-end-a-ttl-early.md) |
 | They still do if all are wrong, on machines that have rebooted. | impossible, given that an expired message must not be delivered, as in RabbitMQ. Without that, never to count an outage would do |
 | Timers run late after an election or an outage. | no exception |
 | Leases need clocks that run at about the same rate. | impossible without: no message says how long it took. **No test runs clocks at different rates** |

@@ -191,7 +191,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | C35 | No copy moves in a roll | fixed | Non-durable queues moved (run). From version 4 they stay: see K8. |
 | C36 | An auto-delete queue's 10 s | fixed | See K8. The changelog of v0.4.0 stays as it was released. |
 | C37 | A restored cluster waits | sentence mended | Only on machines that have run since. |
-| C38 | The time of day | open | [wrong-clocks-end-a-ttl-early](bugs/wrong-clocks-end-a-ttl-early.md) |
+| C38 | The time of day | fixed | [wrong-clocks-end-a-ttl-early](bugs/wrong-clocks-end-a-ttl-early.md) |
 | C39 | Getting past a permission | fixed | See K5, and [policymaker-passes-its-permissions](bugs/policymaker-passes-its-permissions.md). |
 | C40 | A message breaks its consumer | fixed for the four libraries examined | [valid-headers-break-consumers](bugs/valid-headers-break-consumers.md). Small frames close only the channel. |
 | C41 | Every command is safe to repeat | fixed | [republish-repeats-unflagged](bugs/republish-repeats-unflagged.md) |

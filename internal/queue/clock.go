@@ -55,6 +55,9 @@ func readClock(r *wire.Reader) Clock {
 // Clock returns what the last SetClock said.
 func (q *Queue) Clock() Clock { return q.clock }
 
+// IsFourth reports whether the queue has had an entry of version.Fourth.
+func (q *Queue) IsFourth() bool { return q.isFourth }
+
 // NowMillis is the queue's time as of the last entry applied, or zero.
 func (q *Queue) NowMillis() int64 { return q.nowMillis }
 

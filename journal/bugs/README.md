@@ -9,7 +9,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [copies-records-of-deliveries-have-no-account](copies-records-of-deliveries-have-no-account.md) | Deliveries that many other nodes' consumers hold can take a node past its memory limit |
 | [large-held-jobs-stall-full-disks](large-held-jobs-stall-full-disks.md) | On full disks, a worker that holds many very large jobs and republishes them stands still |
 | [ack-crosses-its-results-rejection](ack-crosses-its-results-rejection.md) | An AMQP 1.0 worker that does not wait for outcomes can lose a job with its result |
-| [wrong-clocks-end-a-ttl-early](wrong-clocks-end-a-ttl-early.md) | A TTL can end early if all of a queue's machines reboot with wrong clocks |
 | [late-retry-loop-outgrows-its-loan](late-retry-loop-outgrows-its-loan.md) | A retry loop that is set up after its backlog stops if its records outgrow the vhost's loan |
 | [unseen-refusals-use-up-attempts](unseen-refusals-use-up-attempts.md) | A worker that crashes because its results are refused can still use up its jobs' attempts |
 | [delete-hides-that-a-job-went-back](delete-hides-that-a-job-went-back.md) | A job can leave two results if its queue is deleted while a worker's node is cut off |
@@ -42,6 +41,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [wrong-clocks-end-a-ttl-early](wrong-clocks-end-a-ttl-early.md) | A TTL could end early if all of a queue's machines rebooted with wrong clocks |
 | [predictions-miss-spared-queues](predictions-miss-spared-queues.md) | A move could put a queue under a length limit that its source spares it |
 | [skipped-policy-displaces-a-route](skipped-policy-displaces-a-route.md) | A policy that RabbitMQ would skip takes a queue's dead-letter exchange away |
 | [old-retries-have-no-age](old-retries-have-no-age.md) | After an upgrade, `drop-head` could drop the newer of the retries that were already waiting |

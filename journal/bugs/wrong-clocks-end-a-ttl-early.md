@@ -1,6 +1,6 @@
-# A TTL can end early if all of a queue's machines reboot with wrong clocks
+# A TTL could end early if all of a queue's machines rebooted with wrong clocks
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The nodes read the same disks, clocks and uptimes as after an outage of an hour,
 
 ## Fix
 
-None yet. We had called a fix impossible, and an independent review tried to refute that.
+We had called a fix impossible, and an independent review tried to refute that.
 
 | attack | result |
 |---|---|
@@ -22,9 +22,19 @@ None yet. We had called a fix impossible, and an independent review tried to ref
 
 So no rule is both never early and never late. But the guarantees allow a late TTL, and only an early one loses a message. To count the outage is a choice.
 
-The fix is for `takeover.finish` to count only as much as the uptime of some machine vouches for. Messages that expired in a blackout would then be delivered, and a delay of a day could be up to a day late.
-A quiet queue would also lose the time from its last entry to the blackout. Delays could keep today's rule, but only with a second clock in each queue.
+So under cluster version 4, `takeover.finish` counts only as much as the uptime of some machine vouches for.
+
+The kernel's uptime alone would not do. A quiet queue would lose the time from its last entry to the blackout, so a power cut of a minute could make a delay a day late.
+An entry at intervals would mend that, but an idle queue must cost nothing. Instead each node saves its uptime every second, and goes on from there after a reboot ([node/odometer.go](../../internal/server/node/odometer.go)).
+It does not add the time since the new boot, because the disk may have come to a machine that was up all along. No format of an entry or a message has changed.
+
+Delays could have kept the old rule, since their queues have no TTLs. But they too are promised never to be early, and may be late by an outage.
 
 ## Test
 
-`queuehost`: `TestClocksThatAreAllWrongAfterARebootEndNoTTLEarly`, which is expected to fail.
+`queuehost`: `TestClocksThatAreAllWrongAfterARebootEndNoTTLEarly`. `node`: `TestAnOdometerCountsOnlyTheTimeThatItsMachineSaw`. On stock machines under version 4, the simulator no longer excuses any early wait.
+
+## Cost
+
+With right clocks too, a blackout makes timers late by its length and up to a second, so messages that expired in it are delivered. Each node syncs one small file every second.
+A fixture of version 4 cannot be made to show an outage by setting the wall clock alone.

@@ -31,6 +31,7 @@ type host struct {
 	older bool
 	// bootedAt is when its kernel last started, or its disk came to another machine.
 	bootedAt time.Duration
+	odometer odometer
 	// gainPPM is how fast its monotonic clock runs: see stock.go.
 	gainPPM int64
 	ailments

@@ -75,11 +75,11 @@ type coldStart struct {
 
 func (s *coldStart) begin(term uint64) { s.coldTerm, s.missed = term, map[ident.Replica]bool{} }
 
-// watchColdStart looks for the one case in which docs/guarantees.md lets a wait end early:
-// every copy in the leader's reach has a wrong clock, and its machine has rebooted.
+// watchColdStart looks for the one case in which a wait may end early: every copy in the leader's reach has a wrong clock,
+// and no uptime vouches for the outage. On stock machines that takes a reboot of each, and a version before the fourth.
 func (w *watcher) watchColdStart() {
 	c, a, g := w.c, w.account, w.group
-	if a.coldTerm != g.Term() || a.state.Clock().Term >= g.Term() || w.node.clockError == 0 {
+	if a.coldTerm != g.Term() || a.state.Clock().Term >= g.Term() || w.node.clockError == 0 || c.isStock() && a.state.IsFourth() {
 		return
 	}
 	allLostTimeAt := c.Now()

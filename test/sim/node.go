@@ -273,7 +273,7 @@ func (c *cluster) halt(n *node) {
 	if p.halted {
 		return
 	}
-	p.halted = true
+	p.halted, n.odometer.saved = true, n.odometer.at(c.Now()).Truncate(time.Second)
 	p.loop.Pause()
 	c.countCold(p)
 	calls := c.rand.IntN(3)

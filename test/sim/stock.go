@@ -36,9 +36,20 @@ func (c *cluster) startClocks(n *node, l *virtual.Loop) queuehost.Uptime {
 		n.gainPPM = pick[int64](c, -gainMaxPPM, gainMaxPPM)
 	}
 	l.Clock = virtual.Clock{Origin: c.Now() - time.Millisecond, GainPPM: n.gainPPM}
-	sinceBoot := virtual.Clock{Origin: n.bootedAt, GainPPM: n.gainPPM}
-	return queuehost.Uptime{Boot: uint64(n.bootedAt) + 1, AtStart: sinceBoot.At(l.Clock.Origin)}
+	o, sinceBoot := &n.odometer, virtual.Clock{Origin: n.bootedAt, GainPPM: n.gainPPM}
+	if o.sinceBoot != sinceBoot {
+		o.sinceBoot, o.offset = sinceBoot, o.saved-sinceBoot.At(c.Now())
+	}
+	return queuehost.Uptime{Boot: uint64(n.bootedAt) + 1, AtStart: o.at(l.Clock.Origin)}
 }
+
+// odometer carries a machine's uptime on over reboots, as that of a real node does.
+type odometer struct {
+	sinceBoot     virtual.Clock
+	offset, saved time.Duration
+}
+
+func (o *odometer) at(now time.Duration) time.Duration { return o.offset + o.sinceBoot.At(now) }
 
 // byFastestClock returns the most that any machine's clock advances in d.
 func (c *cluster) byFastestClock(d time.Duration) time.Duration {

@@ -40,6 +40,7 @@ const (
 // They then say how long ago the last entry was. That span begins by the latest of the copies'
 // clocks, and ends by the earliest: see outageMillis. It is not counted without most of them.
 // Nor is it longer than any one machine's clock has advanced: see longestOutageMillis.
+// Since all wall clocks may be wrong, some machine's uptime must vouch for it too: see vouchedOutageMillis.
 type clock struct {
 	copy *Machine
 	// offset is the queue's time less the loop's. With accuracy Guessed it is only a
@@ -131,7 +132,7 @@ func (c *clock) tell(nodes []ident.Node, asks bool) {
 	h := c.copy.host
 	t := protocol.Time{NowMillis: c.nowMillis(), WallMillis: h.loop.Wall().UnixMilli(), Term: c.term, Accuracy: c.accuracy, Asks: asks}
 	t.Boot, t.UptimeMillis = h.options.Uptime.Boot, (h.options.Uptime.AtStart + c.loopNow()).Milliseconds()
-	if active := h.options.Version; active != nil && active() >= version.Fourth && !c.isSource() {
+	if c.isFourth() && !c.isSource() {
 		t.AgeMillis = t.NowMillis - c.asOfMillis
 	}
 	for _, n := range nodes {
@@ -233,6 +234,28 @@ func longestOutageMillis(stamp *queue.Clock, now queue.Reading) int64 {
 	return max(now.WallMillis-then.WallMillis, 0)
 }
 
+// vouchedOutageMillis is how much time has certainly passed since the last entry: the most that a machine's uptime has advanced.
+// Before version.Fourth a machine may have kept no uptime over its reboot, so that sets no bound.
+func (c *clock) vouchedOutageMillis() (millis int64) {
+	options, state := &c.copy.host.options, c.copy.state()
+	isFourth := state.IsFourth() || c.isFourth() // After a blackout the node may not have heard the version yet.
+	if !isFourth || options.Uptime.Boot == 0 {
+		return queue.Never
+	}
+	stamp := state.Clock()
+	for now := range c.readings(state.NowMillis()) {
+		if then, _ := readingOf(&stamp, now.Node); then.Boot != 0 && now.Boot != 0 {
+			millis = max(millis, now.UptimeMillis-then.UptimeMillis)
+		}
+	}
+	return millis
+}
+
+func (c *clock) isFourth() bool {
+	active := c.copy.host.options.Version
+	return active != nil && active() >= version.Fourth
+}
+
 // takeover is a new leader's search for the queue's time. It proposes nothing
 // meanwhile: a message stamped by a clock that then jumped ahead would expire early.
 type takeover struct {
@@ -287,7 +310,7 @@ func (t *takeover) finish(term uint64) bool {
 	}
 	if t.accuracy != protocol.Exact && most && state.Clock().Corroborated {
 		stamp := state.Clock()
-		outage := outageMillis(state.NowMillis()+stamp.WallAheadMillis, walls)
+		outage := min(outageMillis(state.NowMillis()+stamp.WallAheadMillis, walls), c.vouchedOutageMillis())
 		for r := range c.readings(state.NowMillis()) {
 			outage = min(outage, longestOutageMillis(&stamp, r))
 		}

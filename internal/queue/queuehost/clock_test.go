@@ -6,7 +6,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // TestATTLIsTheSameWhateverClocksDo publishes with a TTL of ten minutes, and lets
@@ -111,9 +110,46 @@ func TestWrongClocksEndNoTTLEarlyWhileOneInReachIsRight(t *testing.T) {
 	}
 }
 
+// The queue is quiet for half of the TTL, and then all its machines are off for a minute. Only that minute may go uncounted.
 func TestClocksThatAreAllWrongAfterARebootEndNoTTLEarly(t *testing.T) {
-	known.Bug(t, "wrong-clocks-end-a-ttl-early", `it expired after [0-9.]+s`)
-	wrongClocks{after: [3]time.Duration{time.Hour, time.Hour, time.Hour}}.wantTheWholeTTL(t)
+	for name, gain := range map[string]time.Duration{"all gain an hour": time.Hour, "all are right": 0} {
+		t.Run(name, func(t *testing.T) {
+			const ttl, outage = 10 * time.Minute, time.Minute
+			w := emptyWorld(t, 1, queue.Settings{})
+			boot := func(uptime Uptime, heard version.Number) {
+				for _, n := range w.nodes[:3] {
+					n.host.options.Uptime, n.host.options.Version = uptime, func() version.Number { return heard }
+				}
+			}
+			boot(Uptime{Boot: 1, AtStart: time.Hour}, version.Fourth)
+			w.found()
+			w.nodes[3].queue.Publish(nil, 0, queue.Terms{TTLMillis: queue.LimitOf(ttl.Milliseconds())}, new(publisher), 0)
+			sent := w.Now()
+			w.RunFor(10 * ms)
+			for _, n := range w.nodes[:3] {
+				n.loop.Post(n.catchUp)
+			}
+			w.RunFor(ttl / 2)
+			for _, n := range w.nodes[:3] {
+				n.kill()
+			}
+			w.RunFor(outage)
+			for _, n := range w.nodes[:3] {
+				n.restart()
+				n.loop.WallOffset = gain
+			}
+			boot(Uptime{Boot: 2, AtStart: time.Hour - outage}, 0)
+			for _, n := range w.nodes[:3] {
+				n.catchUp()
+			}
+			w.RunFor(5 * time.Second)
+			w.elect(w.nodes[1])
+			w.await("the expiry", 2*time.Hour, func() bool { return w.stats().Ready == 0 })
+			if took := w.Now() - sent; took < ttl || took > ttl+outage+100*ms {
+				t.Errorf("it expired after %v", took)
+			}
+		})
+	}
 }
 
 func (c wrongClocks) wantTheWholeTTL(t *testing.T) {

@@ -67,11 +67,12 @@ type Options struct {
 	Log        *slog.Logger
 	// Latency may be nil.
 	Latency *latency.Recorder
-	// Uptime may be zero.
+	// Uptime may be zero. Wall clocks alone then time an outage.
 	Uptime Uptime
 }
 
 // Uptime is a clock of the machine's that nobody can set, and that runs on while this process does not.
+// From one Boot to another it advances by no more than the time that has passed.
 type Uptime struct {
 	// Boot tells this boot of the machine from all others.
 	Boot uint64

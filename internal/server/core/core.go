@@ -93,7 +93,7 @@ type Config struct {
 	// Memory and Anchor, if set, keep the marks that tell a restart from a disk that went back in time.
 	Memory trust.Memory
 	Anchor trust.Anchor
-	// Uptime, if set, keeps wrong wall clocks from ending TTLs early while the machine stays up.
+	// Uptime, if set, keeps wrong wall clocks from ending TTLs early.
 	Uptime queuehost.Uptime
 	// TrustDisk does without such evidence. See trust.Start.
 	TrustDisk bool

@@ -6,19 +6,19 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/drover-mq/drover/internal/base/loop"
-	"github.com/drover-mq/drover/internal/queue/queuehost"
 )
 
-// uptime returns zero if the kernel does not say.
-func uptime(l loop.Loop) queuehost.Uptime {
-	var since unix.Timespec
+// machineClock returns what tells this boot from all others, and a clock that counts from it.
+func machineClock() (boot uint64, sinceBoot func() time.Duration) {
 	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	if err != nil || unix.ClockGettime(unix.CLOCK_BOOTTIME, &since) != nil {
-		return queuehost.Uptime{}
+	if err != nil {
+		return processClock()
 	}
-	boot := fnv.New64a()
-	boot.Write(id)
-	return queuehost.Uptime{Boot: boot.Sum64(), AtStart: time.Duration(since.Nano()) - l.Now()}
+	hash := fnv.New64a()
+	hash.Write(id)
+	return hash.Sum64(), func() time.Duration {
+		var since unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &since) // Every kernel that Go runs on has it.
+		return time.Duration(since.Nano())
+	}
 }

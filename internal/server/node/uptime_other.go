@@ -2,9 +2,6 @@
 
 package node
 
-import (
-	"github.com/drover-mq/drover/internal/base/loop"
-	"github.com/drover-mq/drover/internal/queue/queuehost"
-)
+import "time"
 
-func uptime(loop.Loop) queuehost.Uptime { return queuehost.Uptime{} }
+func machineClock() (boot uint64, sinceBoot func() time.Duration) { return processClock() }

@@ -28,5 +28,5 @@ Otherwise no such token could publish to a queue whose dead-letter exchange is o
 A message that was published while its user had no topic permission has none, so a later permission does not stop it. Its keys were allowed everywhere when it was confirmed.
 To name every publisher would cost each publish a copy and a header. The manual promised that for a while, until an independent check of permissions tried it.
 
-Queues and messages from before cluster version 4 have none. Nor has a queue that an import or a restore declares, since an administrator made it, nor a policy once it is set.
+Queues and messages from before cluster version 4 have none. Nor has a queue of a hand-written file, since an administrator made it, nor a policy once it is set. [An export keeps a declarer](bugs/imported-route-passes-a-topic-permission.md).
 To delete a user deletes its topic permissions, and so lifts them from its stored messages. A copy of the patterns in each message would avoid that, at up to 32 KiB for each exchange.

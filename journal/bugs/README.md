@@ -41,6 +41,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [imported-route-passes-a-topic-permission](imported-route-passes-a-topic-permission.md) | After a restore or a move, a dead-letter route passed its declarer's topic permission |
+| [migrate-waits-for-a-paused-api](migrate-waits-for-a-paused-api.md) | `migrate` waited for a paused node, although `--from-http` named others |
+| [old-backups-queue-counts-as-different](old-backups-queue-counts-as-different.md) | A queue of v0.4.0 with unusual arguments counted as different after its restore |
+| [repeated-restore-refills-a-deleted-queue](repeated-restore-refills-a-deleted-queue.md) | The repeat of a restore filled a queue again that it had released |
 | [wrong-clocks-end-a-ttl-early](wrong-clocks-end-a-ttl-early.md) | A TTL could end early if all of a queue's machines rebooted with wrong clocks |
 | [predictions-miss-spared-queues](predictions-miss-spared-queues.md) | A move could put a queue under a length limit that its source spares it |
 | [skipped-policy-displaces-a-route](skipped-policy-displaces-a-route.md) | A policy that RabbitMQ would skip takes a queue's dead-letter exchange away |

@@ -183,7 +183,7 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 			continue
 		}
 		declare := q.Declaration()
-		declare.restorer = s.restorerOf(q.VHost, q.Name)
+		declare.restorer, declare.Declarer = s.restorerOf(q.VHost, q.Name), q.Declarer
 		if i < len(c.Matches) {
 			declare.Match, declare.Digest = c.Matches[i].Match, c.Matches[i].Digest
 		}

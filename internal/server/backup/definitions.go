@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 )
@@ -196,6 +197,11 @@ func (d *definitions) only(s Selection) (*definitions, error) {
 	if len(d.lists["vhosts"]) == 0 {
 		return nil, fmt.Errorf("there is no vhost %q", s.VHost)
 	}
+	if rules := policy.RulesIn(d.rest); len(rules.Unspared) > 0 {
+		maps.DeleteFunc(rules.Unspared, func(vhost string, _ []string) bool { return vhost != s.VHost })
+		d.rest = maps.Clone(d.rest)
+		d.rest[policy.RulesKey], _ = json.Marshal(rules) // It was JSON before.
+	}
 	if s.Queue == "" {
 		return d, nil
 	}
@@ -266,7 +272,7 @@ func (d *definitions) restorable(existing *definitions, overwrite bool) (*defini
 		switch {
 		case !slices.Contains(sections, section):
 			return false
-		case bytes.Equal(there, it.text):
+		case bytes.Equal(there, it.text), there != nil && (section == "queues" || section == "exchanges") && it.declares(there):
 		case there != nil && (overwrite && section != "queues" && section != "exchanges" || section == "vhosts" && !inUse[it.Name] && isBare(there)):
 			c.Replaced[section]++
 		case there != nil:
@@ -299,6 +305,18 @@ func (d *definitions) restorable(existing *definitions, overwrite bool) (*defini
 		return isTaken
 	})
 	return kept, c
+}
+
+// declares reports whether the cluster's queue or exchange is this one. A backup of v0.4.0 has only the arguments that JSON shows.
+func (it item) declares(there json.RawMessage) bool {
+	var own, other map[string]any
+	_, _ = json.Unmarshal(it.text, &own), json.Unmarshal(there, &other) // Both have been read once already.
+	delete(own, "declarer")
+	delete(other, "declarer")
+	if own["amqp_arguments"] == nil {
+		delete(other, "amqp_arguments")
+	}
+	return reflect.DeepEqual(own, other)
 }
 
 // completes reports whether the cluster's item, if it has one, is what an interrupted import of this one can leave.

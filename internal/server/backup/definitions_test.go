@@ -106,3 +106,18 @@ func TestADeadLetterKeyThatAnOldBackupHasChangedIsTakenFromItsSnapshot(t *testin
 		t.Errorf("it is restored as %s", d.encode())
 	}
 }
+
+func TestAQueueThatIsOnlyWrittenOtherwiseStaysInARepeatsFile(t *testing.T) {
+	for there, isSame := range map[string]bool{
+		`"arguments":{"a":"` + "\ufffd" + `"}`:                       true,
+		`"arguments":{"a":"\ufffd"},"amqp_arguments":"AWF4AAAAAf8="`: true,
+		`"arguments":{"a":"\ufffd"},"declarer":"uann"`:               true,
+		`"arguments":{"a":"other"}`:                                  false,
+	} {
+		saved, _ := readDefinitions([]byte(`{"queues":[{"name":"q","arguments":{"a":"\ufffd"}}]}`))
+		existing, _ := readDefinitions([]byte(`{"queues":[{"name":"q",` + there + `}]}`))
+		if file, c := saved.restorable(existing, false); (len(file.lists["queues"]) == 1) != isSame || (len(c.Notes) == 0) != isSame {
+			t.Errorf("beside %s it imports %s, and notes %q", there, file.encode(), c.Notes)
+		}
+	}
+}

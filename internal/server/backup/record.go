@@ -85,6 +85,8 @@ func (r *restoring) plan(t *target, past pastFill, resumed *meta.RestoreRun) {
 		r.earlier.Add(int64(t.saved.Messages))
 	case past.Expired:
 		r.passOver(t, "it has expired since a restore was given up, and may have passed some messages on. Add --again to restore them all")
+	case !isSameQueue && past.Stage == meta.Filled && past.run == resumed && r.Queue == "":
+		r.passOver(t, "it has been deleted since this restore filled it, and its messages may have been consumed. To have them once more, restore it alone with --queue")
 	default:
 		t.isAdmitted = isSameQueue || t.had() > 0
 	}

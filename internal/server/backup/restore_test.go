@@ -82,6 +82,22 @@ func TestARepeatFillsAQueueThatWasDeletedButNotOneThatExpired(t *testing.T) {
 	}
 }
 
+func TestARepeatDoesNotRefillAQueueThatItHasReleased(t *testing.T) {
+	r := newRig(t)
+	s, _, _ := r.twoQueues(queue.Settings{})
+	r.queues = nil
+	r.declare("first", queue.Settings{MaxLength: queue.LimitOf(1)}) // It keeps the restore unfinished.
+	jobs := r.declare("jobs", queue.Settings{})
+	r.restore(s, RestoreOptions{})
+	r.want([]any{jobs.labels(), jobs.state.IsStill()}, "[[b0] false]")
+
+	jobs.isDeleted = true
+	jobs = r.declare("jobs", queue.Settings{})
+	r.want([]any{len(r.restore(s, RestoreOptions{}).Gaps), jobs.labels()}, "[2 []]")
+	r.restore(s, RestoreOptions{Selection: Selection{"/", "jobs"}})
+	r.want([]any{len(r.restore(s, RestoreOptions{}).Gaps), jobs.labels()}, "[1 [b0]]")
+}
+
 func TestLettersStayInTheBackupUntilTheirRouteIsBack(t *testing.T) {
 	r, settings := newRig(t), queue.Settings{DeadLetter: true, DeadLetterExchange: "x", MaxLength: queue.LimitOf(1)}
 	r.routing = routeToJobs

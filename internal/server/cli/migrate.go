@@ -2,15 +2,11 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"regexp"
 	"slices"
-	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -144,46 +140,6 @@ func pattern(flag, text string) (*regexp.Regexp, error) {
 		return nil, fmt.Errorf("%s: %w", flag, err)
 	}
 	return compiled, nil
-}
-
-// urlSeparator does not match a comma in a password.
-var urlSeparator = regexp.MustCompile(`,(https?://)`)
-
-func newClients(urls, caFile string) (clients []*client, _ error) {
-	for u := range strings.SplitSeq(urlSeparator.ReplaceAllString(urls, "\n$1"), "\n") {
-		c, err := newClient(u, caFile)
-		if err != nil {
-			return nil, err
-		}
-		clients = append(clients, c)
-	}
-	return clients, nil
-}
-
-// brokerOf makes some nodes one end of a migration. It asks one of them until that fails, and then the next.
-func brokerOf(role string, urls []url.URL, nodes ...*client) migrate.Broker {
-	c := nodes[0]
-	var failures atomic.Uint64
-	return migrate.Broker{
-		API: func(ctx context.Context, method, path string, body, doc any) (err error) {
-			for range nodes {
-				n := failures.Load()
-				if err = nodes[n%uint64(len(nodes))].call(ctx, method, path, body, doc); err == nil {
-					return nil
-				}
-				_, isOut := errors.AsType[*transient](err)
-				if isOut {
-					failures.CompareAndSwap(n, n+1)
-				}
-				if !isOut || ctx.Err() != nil {
-					break
-				}
-			}
-			return fmt.Errorf("the %s's API: %w", role, err)
-		},
-		APIUser: c.login.Username(), APIHost: (&url.URL{Host: c.host}).Hostname(),
-		URLs: urls, TLS: c.http.Transport.(*http.Transport).TLSClientConfig.Clone(),
-	}
 }
 
 // migrationTotals sums the accounts of the queues that are not skipped.

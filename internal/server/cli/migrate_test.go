@@ -1,7 +1,13 @@
 package cli
 
 import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/internal/server/admin/admintest"
 )
@@ -17,4 +23,30 @@ func TestMigrateExplainsItsFlagsAndHidesPasswords(t *testing.T) {
 	sh.run("migrate --skip ("+source).expect(exitUsage, "--skip")
 	sh.run("migrate --window 0"+source).expect(exitUsage, "--window")
 	sh.run("migrate"+source).expect(exitError, "the source's API", "no answer from 127.0.0.1:1")
+}
+
+func TestTheMoverPassesOverASilentNodeButWaitsForASlowAnswer(t *testing.T) {
+	for isSilent, want := range map[bool]string{true: "second", false: "first"} {
+		first := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if isSilent {
+				<-r.Context().Done()
+			} else if r.URL.Path == "/api/definitions" {
+				time.Sleep(5 * time.Second)
+			}
+			fmt.Fprint(w, `"first"`)
+		}))
+		second := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `"second"`) }))
+		t.Cleanup(first.Close)
+		t.Cleanup(second.Close)
+		nodes, err := newClients(strings.ReplaceAll(first.URL+","+second.URL, "//", "//u:p@"), "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		var got string
+		if err := brokerOf("source", nil, nodes...).API(ctx, http.MethodGet, "/api/definitions", nil, &got); got != want {
+			t.Errorf("it has the answer %q, and not that of the %s node: %v", got, want, err)
+		}
+		cancel()
+	}
 }

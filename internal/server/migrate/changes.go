@@ -41,7 +41,8 @@ func (i item) canonical() string {
 func (d definitions) resources() map[resource]item {
 	all := map[resource]item{}
 	for _, q := range d.items("queues") {
-		delete(q, "type") // export adds it.
+		delete(q, "type")     // export adds it.
+		delete(q, "declarer") // It changes with a token's scopes.
 		all[q.as("queue")] = q
 	}
 	for _, x := range d.items("exchanges") {

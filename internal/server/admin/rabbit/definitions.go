@@ -282,7 +282,11 @@ func (in *importer) definitions() (d meta.Definitions) {
 	})
 	section(in, "queues", func(q exportedQueue) error {
 		err := in.place(&q.VHost)
-		return keep(&d.Queues, in.queueOf(q.exact()), cmp.Or(err, checkName(q.exact().Name)))
+		record := in.queueOf(q.exact())
+		if in.version >= version.Fourth && record.Args["x-dead-letter-exchange"] != nil {
+			record.Declarer = q.Declarer
+		}
+		return keep(&d.Queues, record, cmp.Or(err, q.check()))
 	})
 	ignoresArguments := map[meta.Name]bool{}
 	for _, x := range d.Exchanges {

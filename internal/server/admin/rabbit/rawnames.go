@@ -2,6 +2,7 @@ package rabbit
 
 import (
 	"encoding/json"
+	"errors"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -35,10 +36,22 @@ type exportedQueue struct {
 	declaredQueue
 	RawName []byte `json:"amqp_name,omitempty"`
 	Wire    []byte `json:"amqp_arguments,omitempty"`
+	// Declarer is as in meta.Queue. Without it, the queue's dead letters would pass that user's topic permissions.
+	Declarer string `json:"declarer,omitempty"`
+}
+
+// declarerBytesMax is far more than a user's name and scopes take.
+const declarerBytesMax = 64 << 10
+
+func (q exportedQueue) check() error {
+	if len(q.Declarer) > declarerBytesMax {
+		return errors.New("its declarer is too long")
+	}
+	return checkName(q.exact().Name)
 }
 
 func newExportedQueue(q *meta.Queue) exportedQueue {
-	return exportedQueue{newDeclaredQueue(q), amqp.BytesIfNotUTF8(q.Name), exactArguments(q.Args)}
+	return exportedQueue{newDeclaredQueue(q), amqp.BytesIfNotUTF8(q.Name), exactArguments(q.Args), q.Declarer}
 }
 
 // ExportQueue returns a queue's item in a definitions file.

@@ -31,3 +31,18 @@ A command carries a moment of the leader's term after which its client was still
 The leader proposes commands in the order in which they pass, so the check needs no entry and no stored state. A moment of another term is always too early.
 
 A command whose client still waits is concurrent with the later one, and may take effect after it. `If-Match` is there for a client that cannot allow that.
+
+## Commands that nobody waits for
+
+A bind with `no-wait` must apply although its client has gone, and so must the end of a queue whose last consumer has. At first a moment was a count of commands, which a node could not date.
+Now it is a reading of the leader's clock. A node that hears it at one time subtracts how much earlier its client asked, and 5% more. No two clocks are compared, and a delay only makes the result earlier.
+
+So one rule covers every late command: **it yields to whatever was asked for after its client last wanted it.** A declare or a bind is then dropped. The end of a queue applies, but spares the exchange.
+
+A slow reply can make an earlier removal look like a later one, so a node tries four times.
+
+| option | why not |
+|---|---|
+| Tell every node of each removal before it is answered | That is a broadcast for each deleted queue. |
+| Extrapolate the leader's clock forwards, to save the round trip | A leader whose clock has stood still would let a late command pass. |
+| Ask for the moment only once the queue's seal has been reported | It was built first. The margin grows with that wait, and can reach back past a declare that was answered before the close. |

@@ -1,6 +1,6 @@
 # A bind or a declare whose connection has closed can undo a later unbind or delete
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -22,17 +22,27 @@ To turn back every command that is older than a second would have needed no subj
 
 At first nothing was sent once the client had gone. That [dropped binds with no fault at all](no-wait-bind-before-a-close-is-dropped.md), which was worse.
 
-## What is left
+That left cuts of under 2 s, pauses, the delete of a queue that does not exist yet, and the end of an auto-delete exchange. The fence could not tell a removal just before the command from one just after it.
 
-- The command still applies after a cut that ends before it is overdue, or if a paused node reads it only when it resumes.
-- A frame that is on its way is not turned back by a delete of a queue that does not exist yet, since that sends no command. Nor is it by the end of an auto-delete exchange with its last binding. An independent check brought such an exchange back in 9 of 16 tries.
+## Fix
 
-The fence cannot tell a removal that came just before the command from one that came just after it, because a node learns the leader's moment only by being turned back. A cure needs a moment that is fresh when the method is read.
+The fence's moments are now readings of the leader's clock. A node whose client has gone counts back from the moment that it was told to when it read the method, and names that.
+So the command yields to every removal since, and to none before. What a node reads just after a standstill counts as sent before that, and waits 200 ms for its client's close to be read.
+
+A delete or an unbind that finds no queue now tells the fence too. Whatever may take an auto-delete exchange's last binding turns back an earlier declare of it.
+
+## Limits
+
+A node does not notice a standstill of under half a second. It cannot tell that from a client whose bytes were slow to arrive. A `DELETE` over HTTP that gets 404 has deleted nothing, and stops no declare.
 
 ## Test
 
-`controller`: `TestALateDeclareOrBindAppliesOnlyIfItsClientStillWaits`. `core`: `TestADeclareIsNotSentOnceItsClientHasGone`, and `TestADeclareThatIsAbandonedInAShortCutDoesNotUndoADelete`, which is expected to fail.
+`controller`: `TestALateDeclareOrBindAppliesOnlyIfItsClientStillWaits`. `core`: `TestADeclareIsNotSentOnceItsClientHasGone`, `TestADeclareThatIsAbandonedInAShortCutDoesNotUndoADelete` and `TestAnAbandonedDeclareDoesNotBringBackAnExchangeThatHasEnded`.
+
+On three real nodes, with cuts of 0.3 and 1.1 s and pauses of 0.9 and 3.1 s, 24 of 24 abandoned binds undid an unbind before the fix, and none after it.
+With no fault, 75 of 75 binds with `no-wait` applied, each straight after an unbind, whether their client closed or hung up.
 
 ## Cost
 
-These take one more round trip to the metadata's leader, and no entry: a node's first declare in a term, a declare or bind of what has just been removed, and a bind to an auto-delete exchange that has just been declared.
+These take one more round trip to the metadata's leader, and no entry: a node's first declare in a term, a declare or bind of what has just been removed, and a subscriber's bind to an auto-delete exchange that has just been declared.
+The delete of a missing queue takes two more entries, and the unbind of one takes one more. A command whose client has hung up is dropped if the metadata's leader changes meanwhile.

@@ -1,6 +1,6 @@
 # After a very short cut, a subscriber's old queue takes along the auto-delete exchange that it has declared again
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -17,10 +17,21 @@ The price is that an unrelated exchange which was declared again can stay, until
 
 The gateway could mark a farewell that has waited. But the first copy is already in the socket, unmarked, and may arrive first.
 
-## What is left
+## Fix
 
-A cut that ends before the node is marked down, and one of under 5 s by a firewall that rejects. A cure needs the queue's leader to know the age of a request.
+The subscriber's node knows when its client left. Its request to delete the queue's record now names that as a moment of [the fence](../fencing-commands.md), also if the client only dropped its socket.
+The end is late if an exchange that it could take along has been declared since. The same holds for an exclusive queue, and for a delete whose client has gone.
+
+The metadata's leader, or another node, may hear of the seal first. If such an exchange was declared in the last 20 s, their deletion waits a second for that request, and is otherwise late.
+No declare of an auto-delete exchange is answered from a lease any more, since the leader must know its time.
+
+To spare every exchange that was declared since its last binding would have needed none of this. But a publisher's declare would then keep an exchange that RabbitMQ deletes.
 
 ## Test
 
-`core`: `TestAQueueThatEndsAfterACutOfSecondsSparesARedeclaredExchange`, and `TestAQueueThatEndsAfterAnUnnoticedCutSparesARedeclaredExchange`, which is expected to fail.
+`core`: `TestAQueueThatEndsAfterACutOfSecondsSparesARedeclaredExchange` and `TestAQueueThatEndsAfterAnUnnoticedCutSparesARedeclaredExchange`.
+On three real nodes, with short cuts and pauses, 6 of 8 exchanges went before the fix, and none after it.
+
+## Cost
+
+Every declare of an auto-delete exchange is a command of the metadata. The end of a queue that is bound to one takes up to four more round trips. A dropped socket costs each of its auto-delete queues one question.

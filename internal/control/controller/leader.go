@@ -65,7 +65,7 @@ func newLeaderState(m *Machine) *leaderState {
 	l.stopLeases = newStopLeases(t, l.proposer)
 	l.answerer = &answerer{
 		term: t, proposer: l.proposer, publisher: l.publisher, tracker: l.tracker, revoker: l.revoker, stopLeases: l.stopLeases, lookups: lookups{term: t},
-		declarer: l.declarer, lessor: l.lessor, matcher: l.matcher, inspector: l.inspector, census: l.census, fence: newFence(t.number), open: map[requestKey]struct{}{},
+		declarer: l.declarer, lessor: l.lessor, matcher: l.matcher, inspector: l.inspector, census: l.census, open: map[requestKey]struct{}{},
 	}
 	l.releaser = &releaser{answerer: l.answerer}
 	l.succession = &succession{term: t, roster: l.roster, tracker: l.tracker}

@@ -35,7 +35,6 @@ type answerer struct {
 	matcher   *matcher
 	inspector *inspector
 	census    *census
-	fence     *fence
 	lookups   lookups
 
 	stopLeases *stopLeases
@@ -169,7 +168,14 @@ func (a *answerer) do(q asked) {
 		if q := a.state.Record(c.Group); q != nil && q.AutoDelete {
 			c.Late = c.Late || a.tracker.roster.clientsAreMoving()
 		}
-		a.tracker.withSeal(c, a.loop.Now()+sealWait, func(cmd meta.Command) { a.complete(q, cmd) })
+		withSeal := func(c meta.DeleteQueue) {
+			a.tracker.withSeal(c, a.loop.Now()+sealWait, func(cmd meta.Command) { a.complete(q, cmd) })
+		}
+		if q.request.WantedAt == nil {
+			a.yieldToLeaver(c, withSeal)
+		} else if a.judge(q, c) != nil { // The sooner its sender has a moment, the closer that is.
+			withSeal(c)
+		}
 	case meta.DeclareQueue:
 		a.tracker.whenNameIsKnown(meta.Name{VHost: c.VHost, Name: c.Name}, func() { a.complete(q, a.state.Typed(c)) })
 	case meta.ReserveEra:
@@ -201,6 +207,14 @@ func (a *answerer) do(q asked) {
 	}
 }
 
+// judge returns the command to propose, or turns it back and returns nil.
+func (a *answerer) judge(q asked, cmd meta.Command) meta.Command {
+	if cmd = a.fence.judge(a.state, cmd, q.request); cmd == nil {
+		a.reply(q, protocol.Reply{Overtaken: new(a.fence.now())})
+	}
+	return cmd
+}
+
 // complete fills in the policies and the initial members of what a command declares, and proposes it.
 func (a *answerer) complete(q asked, cmd meta.Command) {
 	origin := meta.Origin{Node: q.from.ID, Boot: q.boot, Seq: q.request.ID, Floor: q.request.Floor}
@@ -209,19 +223,13 @@ func (a *answerer) complete(q asked, cmd meta.Command) {
 		delete(a.open, q.key())
 		ended()
 	}
-	turnsBack := func(cmd meta.Command) bool {
-		stops := a.fence.stops(cmd, q.request)
-		if stops {
-			a.reply(q, protocol.Reply{Overtaken: &a.fence.now})
-			ended()
-		}
-		return stops
-	}
-	if turnsBack(cmd) { // The placer would count a queue that is never made.
+	if a.judge(q, cmd) == nil { // The placer would count a queue that is never made.
+		ended()
 		return
 	}
 	submit := func(cmd meta.Command) {
-		if turnsBack(cmd) {
+		if cmd = a.judge(q, cmd); cmd == nil {
+			ended()
 			return
 		}
 		if err := cmp.Or(a.state.CheckDisk(cmd, a.proposer.fullDisk()), a.checkNamesakes(cmd)); err != nil {
@@ -229,7 +237,7 @@ func (a *answerer) complete(q asked, cmd meta.Command) {
 			ended()
 			return
 		}
-		a.fence.pass(append(meta.Subjects(cmd), a.state.Supersedes(cmd)...))
+		a.fence.pass(a.state, cmd)
 		done := func(out meta.Outcome) {
 			ended()
 			a.whenReserved(cmd, func() { a.enforce(q, cmd, out) })

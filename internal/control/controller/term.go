@@ -19,13 +19,14 @@ type term struct {
 	number uint64
 	began  time.Duration
 	ended  bool
+	fence  *fence
 	// loading says that some records have no track yet: see loadPart.
 	loading bool
 }
 
 func newTerm(m *Machine) *term {
 	c := m.c
-	return &term{Machine: m, loop: c.loop, mesh: c.mesh, log: c.opts.Log, number: m.group.Term(), began: c.loop.Now(), loading: true}
+	return &term{Machine: m, loop: c.loop, mesh: c.mesh, log: c.opts.Log, number: m.group.Term(), began: c.loop.Now(), loading: true, fence: newFence(c.loop, m.group.Term())}
 }
 
 // current reports whether this node still leads in this term.

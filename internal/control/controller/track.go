@@ -406,7 +406,10 @@ func (tr *tracker) delete(t *track) {
 	if !t.deleting {
 		t.deleting = true
 		cmd := meta.DeleteQueue{Group: t.record.Group, SealedIn: t.sealedIn, Forfeit: t.sealedIn == 0, Late: t.sealedLate || tr.roster.clientsAreMoving()}
-		tr.proposer.propose(cmd, func(meta.Outcome) { t.deleting = false })
+		tr.yieldToLeaver(cmd, func(cmd meta.DeleteQueue) {
+			tr.fence.pass(tr.state, cmd)
+			tr.proposer.propose(cmd, func(meta.Outcome) { t.deleting = false })
+		})
 	}
 }
 

@@ -48,8 +48,9 @@ type calls struct {
 	sweepTimer *loop.Timer
 	// hopeUntil is leaderlessMax after a sweep last found a leader in reach.
 	hopeUntil time.Duration
-	// moment is the last that a leader has named.
-	moment protocol.Moment
+	// moment is the last that a leader has named. It had passed by momentHeardAt.
+	moment        protocol.Moment
+	momentHeardAt time.Duration
 }
 
 type call struct {
@@ -58,7 +59,7 @@ type call struct {
 	turn               fair.Holder // its place in calls.sent
 	// refusal is why the last attempt was certainly not applied.
 	refusal *meta.Error
-	// wanted, unless it is nil, is asked before each attempt. Its error ends the call, but meta.ErrUnwatched only from overdueAt.
+	// wanted, unless it is nil, is asked before each attempt. Its error ends the call, but see meta.Unwatched.
 	wanted func() error
 	// overdueAt is when the first attempt should have had its answer.
 	overdueAt time.Duration
@@ -131,13 +132,14 @@ func (c *Client) sendCall(k *call) {
 		return
 	}
 	if k.wanted != nil {
-		if err := k.wanted(); err != nil && (err != meta.ErrUnwatched || now >= k.overdueAt) {
+		wantedAt, err := k.wantedAt(now)
+		if err != nil {
 			c.pending.Delete(k.request.ID)
 			k.done(nil, err)
 			return
 		}
 		if c.Cluster().Upgrade.Active >= version.Fourth {
-			k.request.WantedAt = new(c.moment)
+			k.request.WantedAt = new(c.moment.Before(c.momentHeardAt - wantedAt))
 		}
 	}
 	for c.floor < k.request.ID && c.pending.Get(c.floor) == nil {
@@ -150,6 +152,19 @@ func (c *Client) sendCall(k *call) {
 	} else {
 		c.mesh.SendUnhurried(c.leader, peer.ToController, meta.Encode(msg))
 	}
+}
+
+// wantedAt returns the last time at which the call's client is known to have wanted it, or why it is not to be sent.
+func (k *call) wantedAt(now time.Duration) (time.Duration, error) {
+	err := k.wanted()
+	u, isUnwatched := err.(meta.Unwatched)
+	switch {
+	case !isUnwatched:
+		return now, err
+	case u.MustApply, now < k.overdueAt && k.request.TurnedBack < protocol.TurnsBackMax:
+		return u.SentAt, nil
+	}
+	return 0, meta.ErrWithdrawn
 }
 
 func (c *Client) resendAll() {
@@ -213,7 +228,7 @@ func (c *Client) onReply(from ident.Node, r *protocol.Reply) {
 	}
 	defer c.mesh.Hurry(from)
 	if r.Overtaken != nil {
-		c.moment = *r.Overtaken
+		c.moment, c.momentHeardAt = *r.Overtaken, c.loop.Now()
 		k.request.TurnedBack++
 		c.sendCall(k)
 		return

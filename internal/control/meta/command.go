@@ -85,6 +85,8 @@ type DeleteQueue struct {
 type ExpectSeal struct {
 	Group     ident.Group
 	Withdrawn bool `cbor:",omitempty"`
+	// Missing, in place of a Group, is the name for which the delete has found no queue. Only the fence reads it. It needs version.Fourth.
+	Missing Name `cbor:",omitzero"`
 }
 
 // DeclareExchange makes an exchange, or returns the one that has the name.

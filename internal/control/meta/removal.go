@@ -2,6 +2,7 @@ package meta
 
 import (
 	"slices"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 )
@@ -54,19 +55,39 @@ const removalTriesMax = 1000
 // ErrWithdrawn ends a command whose client has gone.
 var ErrWithdrawn = Errorf(Unavailable, "the request was withdrawn")
 
-// ErrUnwatched is ErrWithdrawn for a command that goes on unless a fault has held it up. Its client may never have meant to wait.
-var ErrUnwatched = Errorf(Unavailable, "the request was held up, and its client has gone")
-
-// WithoutClient returns what becomes of a command once its client has gone. It is nil for one that can undo nothing, however late.
-func WithoutClient(cmd Command) error {
-	switch _, isRemoval := cmd.(removal); {
-	case isRemoval, len(Subjects(cmd)) > 0:
-		return ErrWithdrawn
-	case len(Adds(cmd)) > 0:
-		return ErrUnwatched
-	}
-	return nil
+// Unwatched says that a command goes on although nobody waits for it. It yields to whatever has been asked for since SentAt.
+type Unwatched struct {
+	// SentAt is when its client asked, by the node's clock.
+	SentAt time.Duration
+	// MustApply says that it is never given up. Any other is, once it is overdue or has been overtaken.
+	MustApply bool
 }
+
+func (Unwatched) Error() string { return "nobody waits for the request" }
+
+// WithoutClient returns what becomes of a command once its client has gone. The client of a declare or a bind may never have meant to wait.
+func WithoutClient(cmd Command, sentAt time.Duration) error {
+	if _, isRemoval := cmd.(removal); isRemoval || len(Subjects(cmd)) > 0 {
+		return ErrWithdrawn
+	}
+	return Unwatched{SentAt: sentAt, MustApply: len(Adds(cmd)) == 0}
+}
+
+// AsLate marks the end of a queue as late, and leaves any other command as it is.
+func AsLate(cmd Command) Command {
+	switch c := cmd.(type) {
+	case DeleteQueue:
+		c.Late = true
+		return c
+	case Abandon:
+		c.Late = true
+		return c
+	}
+	return cmd
+}
+
+// EndsWithItsClients reports whether a client can end the queue by leaving.
+func (q *Queue) EndsWithItsClients() bool { return q.AutoDelete || q.Exclusive() }
 
 // DoWhile has do apply a command. If that is a removal, it spares whatever is declared or bound once wanted has reported false.
 func DoWhile(do func(Command, func(Result, error)), cmd Command, wanted func() bool, done func(Result, error)) {

@@ -1,6 +1,10 @@
 package meta
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+)
 
 // Subject names something that commands make, replace or delete by its name. Such a command can arrive long after its
 // client has given up, and would then undo a later one. So the leader fences it: see fence.go in package controller.
@@ -25,7 +29,9 @@ const (
 	theRestores
 	aQueue
 	anExchange
+	// anExchangesLife is touched by the declares of an auto-delete exchange, and anExchangesEnd by all that may take its last binding.
 	anExchangesLife
+	anExchangesEnd
 	aBinding
 )
 
@@ -130,15 +136,19 @@ func Adds(cmd Command) []Subject {
 func (s *State) Supersedes(cmd Command) []Subject {
 	switch c := cmd.(type) {
 	case ExpectSeal: // The record may have gone by the time of the client's DeleteQueue.
-		return s.Supersedes(DeleteQueue{Group: c.Group})
-	case DeleteQueue:
 		if q := s.Record(c.Group); q != nil {
 			return []Subject{{aQueue, q.VHost, q.Name}}
 		}
+		return []Subject{{aQueue, c.Missing.VHost, c.Missing.Name}}
+	case DeleteQueue:
+		return append(s.aboveQueue(anExchangesEnd, c.Group), s.Supersedes(ExpectSeal{Group: c.Group})...)
+	case Abandon:
+		return s.aboveQueue(anExchangesEnd, c.Group)
 	case DeleteExchange:
-		return []Subject{{anExchange, c.VHost, c.Name}}
+		return append(s.above(anExchangesEnd, c.VHost, destination{c.Name, true}, chainMax+s.Removals(c)), Subject{anExchange, c.VHost, c.Name})
 	case Unbind:
-		return []Subject{c.Binding.subject()}
+		b := c.Binding
+		return append(s.above(anExchangesEnd, b.VHost, destination{b.Source, true}, chainMax), b.subject(), Subject{anExchangesEnd, b.VHost, b.Source})
 	case DeclareExchange:
 		if c.Exchange.AutoDelete {
 			return []Subject{{anExchangesLife, c.Exchange.VHost, c.Exchange.Name}}
@@ -147,12 +157,61 @@ func (s *State) Supersedes(cmd Command) []Subject {
 	return nil
 }
 
-// Endangers returns the source of a bind. If that is auto-delete, and was declared after the bind was abandoned, it would end with the binding.
-func Endangers(cmd Command) []Subject {
-	if c, isBind := cmd.(Bind); isBind {
-		return []Subject{{anExchangesLife, c.Binding.VHost, c.Binding.Source}}
+// Endangers returns the auto-delete exchanges that a late command could wrongly end, or bring back.
+func (s *State) Endangers(cmd Command) []Subject {
+	switch c := cmd.(type) {
+	case Bind: // A source that was declared since would end with the binding.
+		b := c.Binding
+		if q := s.Lookup(Name{b.VHost, b.Destination}); b.ToExchange || q == nil || q.EndsWithItsClients() {
+			return []Subject{{anExchangesLife, b.VHost, b.Source}}
+		}
+	case DeclareExchange:
+		if c.Exchange.AutoDelete {
+			return []Subject{{anExchangesEnd, c.Exchange.VHost, c.Exchange.Name}}
+		}
+	case DeleteQueue:
+		if !c.Late && !c.Forfeit {
+			return s.aboveQueue(anExchangesLife, c.Group)
+		}
+	case Abandon:
+		return s.Endangers(DeleteQueue{Group: c.Group, Late: c.Late})
 	}
 	return nil
+}
+
+// chainMax bounds the bindings between exchanges that are followed for one command.
+const chainMax = 1000
+
+func (s *State) aboveQueue(kind subjectKind, g ident.Group) []Subject {
+	q := s.Record(g)
+	if q == nil {
+		return nil
+	}
+	return s.above(kind, q.VHost, destination{name: q.Name}, chainMax+s.Removals(DeleteQueue{Group: g}))
+}
+
+// above returns, in no fixed order, the auto-delete exchanges that could end with a destination.
+func (s *State) above(kind subjectKind, vhost string, start destination, bindingsMax int) (subjects []Subject) {
+	v, seen := s.vhosts[vhost], map[string]bool{}
+	for level := []destination{start}; v != nil && len(level) > 0; {
+		for _, to := range level {
+			bindingsMax -= v.inbound[to].len()
+		}
+		if bindingsMax < 0 {
+			break
+		}
+		var next []destination
+		for _, to := range level {
+			for id := range v.inbound[to].ids() {
+				if v.exchanges[id.source].AutoDelete && !seen[id.source] {
+					seen[id.source] = true
+					subjects, next = append(subjects, Subject{kind, vhost, id.source}), append(next, destination{id.source, true})
+				}
+			}
+		}
+		level = next
+	}
+	return subjects
 }
 
 // subject may be the same for several bindings, which costs only a round trip.

@@ -41,6 +41,7 @@ type Channel struct {
 	waitingOperations int
 	busy, advancing   bool
 	askedAt           time.Duration // of the operation that is running
+	sentAt            time.Duration // the earliest that its client can have sent it
 	operations        uint64        // that have been answered
 
 	publisher publisher
@@ -132,7 +133,7 @@ func operateInTurn[T any](ch *Channel, done answer[T], run func(answer[T])) {
 		return
 	}
 	ch.waitingOperations++
-	askedAt, answered := ch.b.loop.Now(), ch.conn.KeepWaiting()
+	askedAt, sentAt, answered := ch.b.loop.Now(), ch.b.sentAt(), ch.conn.KeepWaiting()
 	ch.steps = append(ch.steps, step{operation: true, lastReject: ch.settling.lastReject, run: func() {
 		ch.waitingOperations--
 		if ch.err != nil {
@@ -140,7 +141,7 @@ func operateInTurn[T any](ch *Channel, done answer[T], run func(answer[T])) {
 			done.refuse(ch.err)
 			return
 		}
-		ch.busy, ch.askedAt = true, askedAt
+		ch.busy, ch.askedAt, ch.sentAt = true, askedAt, sentAt
 		run(func(result T, err *amqp.Error) {
 			if ch.err == nil && err != nil && err != errClosed {
 				if ch.noteRefusal(err); !ch.isSession {

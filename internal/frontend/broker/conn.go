@@ -229,7 +229,7 @@ type closing struct {
 // begin reports whether this is the first request.
 func (c *closing) begin(b *Broker, done func()) (first bool) {
 	if first = !c.begun; first {
-		c.begun, c.begunAt = true, b.loop.Now()
+		c.begun, c.begunAt = true, b.sentAt()
 	}
 	switch {
 	case done == nil:

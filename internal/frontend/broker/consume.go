@@ -175,7 +175,7 @@ func (ch *Channel) Cancel(consumerTag string, done func(*amqp.Error)) {
 			run.underWay, run.answeredAt = false, ch.b.loop.Now()
 			done(nil)
 		})
-		asked := ch.b.loop.Now()
+		asked := ch.b.sentAt()
 		con.session.CancelAmong(run.last, func() { ch.b.awaitAutoDelete(con.queue, asked, answer) })
 	})
 }
@@ -192,7 +192,7 @@ func (b *Broker) awaitAutoDelete(q *meta.Queue, asked time.Duration, done func()
 			done()
 			return
 		}
-		b.metadata.Do(meta.DeleteQueue{Group: q.Group, Late: b.loop.Now()-asked >= closeWait}, func(meta.Result, error) { done() })
+		b.doAsOf(asked, meta.DeleteQueue{Group: q.Group, Late: b.loop.Now()-asked >= closeWait}, func(meta.Result, error) { done() })
 	})
 }
 
@@ -360,7 +360,7 @@ func (left leftQueues) add(d session.Delivery) {
 
 // awaitApplied calls done once those queues have applied all that this node has sent them. Until then another node could count them as they were.
 func (b *Broker) awaitApplied(left leftQueues, done func()) {
-	awaited, asked := 1+len(left), b.loop.Now()
+	awaited, asked := 1+len(left), b.sentAt()
 	applied := func() {
 		if awaited--; awaited == 0 {
 			done()

@@ -144,7 +144,7 @@ func (ch *Channel) createPermitted(want policy.Queue, done answer[QueueInfo]) {
 	if want.Exclusive { // Its connection must learn the outcome, to delete the queue.
 		cmd.Owner, wanted = ch.conn.owner, always
 	}
-	ch.b.doWhile(cmd, wanted, func(r meta.Result, err error) {
+	ch.b.doWhile(cmd, ch.sentAt, wanted, func(r meta.Result, err error) {
 		if want.Exclusive && meta.KindOf(err) == meta.Unavailable {
 			ch.conn.own(want.Name, 0)
 		} else if err == nil && r.Queue.Owner == ch.conn.owner {

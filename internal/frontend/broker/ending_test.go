@@ -339,8 +339,8 @@ func TestAQueueThatGoesLateLeavesAnExchangeThatWasDeclaredSince(t *testing.T) {
 			next.ok(next.exchange(ExchangeDeclare{Name: "x", Passive: true}))
 			next.ok(next.exchange(x))
 			asked := r.nodes[0].requests
-			if next.ok(next.exchange(x)); r.nodes[0].requests != asked {
-				r.t.Error("a repeated declare went to the metadata")
+			if next.ok(next.exchange(x)); r.nodes[0].requests != asked+1 {
+				r.t.Error("a repeated declare did not go to the metadata exactly once")
 			}
 			_, _ = r.apply(meta.DeleteQueue{Group: r.record("q").Group, Forfeit: true})
 		}},

@@ -23,9 +23,8 @@ var errDefaultExchange = amqp.Errorf(amqp.AccessRefused, "operation not permitte
 type router struct {
 	routing.Exchange
 	bindingsDueMillis int64
-	// added counts the bindings that it has been given. If that equals redeclaredAt-1, the metadata has had a declare since the last.
-	added, redeclaredAt uint64
-	removed             uint64
+	// added and removed count the changes of its bindings.
+	added, removed uint64
 	// onward counts its bindings to each exchange.
 	onward map[string]int
 }
@@ -129,10 +128,8 @@ func (ch *Channel) declareExchange(x meta.Exchange, done func(*amqp.Error)) {
 	}
 	ch.b.metadata.Lease(x.VHost, x.Name, func(r *feed.Route, err error) {
 		switch {
-		case err == nil && r.Exchange.Doomed:
+		case err == nil && (r.Exchange.Doomed || r.Exchange.AutoDelete): // Its end may be on its way, and must not take what is declared now.
 			ch.createExchange(x, done)
-		case err == nil && r.Exchange.AutoDelete:
-			ch.redeclareAutoDelete(x, r, done)
 		case err == nil:
 			done(want.Equivalent(declaredExchange(r.Exchange)))
 		case meta.KindOf(err) != meta.NotFound:
@@ -145,26 +142,9 @@ func (ch *Channel) declareExchange(x meta.Exchange, done func(*amqp.Error)) {
 	})
 }
 
-// redeclareAutoDelete tells the metadata of the first declare after each new binding, so that a queue which has already ended
-// does not take the exchange along. See meta.Exchange.Redeclared.
-func (ch *Channel) redeclareAutoDelete(x meta.Exchange, route *feed.Route, done func(*amqp.Error)) {
-	r := route.Router.(*router)
-	if r.redeclaredAt == r.added+1 {
-		done(declaredExchange(x).Equivalent(declaredExchange(route.Exchange)))
-		return
-	}
-	added := r.added
-	ch.createExchange(x, func(err *amqp.Error) {
-		if err == nil {
-			r.redeclaredAt = max(r.redeclaredAt, added+1)
-		}
-		done(err)
-	})
-}
-
 // createPermittedExchange asks the metadata, which answers with the exchange that it has by then.
 func (ch *Channel) createPermittedExchange(x meta.Exchange, done func(*amqp.Error)) {
-	ch.b.doWhile(meta.DeclareExchange{Exchange: x}, ch.isOpen, func(r meta.Result, err error) {
+	ch.b.doWhile(meta.DeclareExchange{Exchange: x}, ch.sentAt, ch.isOpen, func(r meta.Result, err error) {
 		if err != nil {
 			done(fromMetadata(err))
 			return
@@ -253,8 +233,15 @@ func (ch *Channel) changeBinding(b meta.Binding, cmd meta.Command, done func(*am
 // changeQueueBinding looks the queue up first, because the command goes by name, and so no seal would show a cached
 // record to be stale. A bind saves that round trip if it can, by having the metadata check the cached record.
 func (ch *Channel) changeQueueBinding(name string, cmd meta.Command, done func(*amqp.Error)) {
+	refuse := func(err *amqp.Error) {
+		if _, unbinds := cmd.(meta.Unbind); unbinds && err.Code == amqp.NotFound { // An abandoned bind may be on its way, and find a new queue.
+			ch.command(cmd, done)
+		} else {
+			done(err)
+		}
+	}
 	lookUpFirst := func() {
-		ch.useCurrentQueue(name, 0, done, func(*meta.Queue, func(error)) { ch.command(cmd, done) })
+		ch.useCurrentQueue(name, 0, refuse, func(*meta.Queue, func(error)) { ch.command(cmd, done) })
 	}
 	bind, binds := cmd.(meta.Bind)
 	q, isCached := ch.b.metadata.Cached(ch.conn.vhost, name)
@@ -263,29 +250,13 @@ func (ch *Channel) changeQueueBinding(name string, cmd meta.Command, done func(*
 		return
 	}
 	bind.If = q.Seen()
-	ch.b.doWhile(bind, ch.isOpen, func(_ meta.Result, err error) {
+	ch.b.doWhile(bind, ch.sentAt, ch.isOpen, func(_ meta.Result, err error) {
 		if meta.KindOf(err) == meta.Unexpected {
 			lookUpFirst()
 		} else {
 			done(fromMetadata(err))
 		}
 	})
-}
-
-func (ch *Channel) command(cmd meta.Command, done func(*amqp.Error)) {
-	ch.b.doWhile(cmd, ch.isOpen, func(_ meta.Result, err error) { done(fromMetadata(err)) })
-}
-
-// doWhile applies a client's command. Once wanted reports false, meta.WithoutClient says whether it is still sent.
-func (b *Broker) doWhile(cmd meta.Command, wanted func() bool, done func(meta.Result, error)) {
-	check := func() error {
-		if !wanted() {
-			return meta.WithoutClient(cmd)
-		}
-		return nil
-	}
-	send := func(cmd meta.Command, done func(meta.Result, error)) { b.metadata.DoIf(cmd, check, done) }
-	meta.DoWhile(send, cmd, wanted, done)
 }
 
 // cleanName drops line ends, as RabbitMQ does.

@@ -116,7 +116,7 @@ func (c *Conn) tryDiscard(name string, done func(gone bool)) {
 		c.b.handle(q).Seal(session.SealOptions{Letters: session.KeepLetters}, always, func(_ int, err error) {
 			switch err {
 			case nil, session.ErrGone:
-				c.b.metadata.Do(meta.DeleteQueue{Group: q.Group, Late: c.hasGoneOn()}, func(_ meta.Result, err error) { done(err == nil) })
+				c.b.doAsOf(c.closed.begunAt, meta.DeleteQueue{Group: q.Group, Late: c.hasGoneOn()}, func(_ meta.Result, err error) { done(err == nil) })
 			case session.ErrNotEmpty:
 				c.abandon(q, func() { done(true) })
 			default:
@@ -134,7 +134,7 @@ func (c *Conn) hasGoneOn() bool {
 // abandon frees the name of a queue that has dead letters to pass on. No seal may follow
 // even an attempt that failed, since another connection may have taken the queue over by then.
 func (c *Conn) abandon(q *meta.Queue, done func()) {
-	c.b.metadata.Do(meta.Abandon{Group: q.Group, Owner: c.owner, Late: c.hasGoneOn()}, func(_ meta.Result, err error) {
+	c.b.doAsOf(c.closed.begunAt, meta.Abandon{Group: q.Group, Owner: c.owner, Late: c.hasGoneOn()}, func(_ meta.Result, err error) {
 		if err != nil {
 			c.b.loop.After(discardRetry, func() { c.abandon(q, done) })
 			return

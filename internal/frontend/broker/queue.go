@@ -164,7 +164,7 @@ func (ch *Channel) deleteQueue(name string, only ident.Group, o session.SealOpti
 		}
 		refuse := func(err *amqp.Error) { done(0, unlessNotFound(err)) }
 		isMeant := func(q *meta.Queue) bool { return only == 0 || q.Group == only }
-		ch.useQueue(name, auth.Configure, refuse, onlyIf(isMeant, func() { done(0, nil) }, func(q *meta.Queue, failed func(error)) {
+		try := onlyIf(isMeant, func() { done(0, nil) }, func(q *meta.Queue, failed func(error)) {
 			ch.seal(q, o, done.refuse, func(dropped int, err error) {
 				if err != nil {
 					failed(err)
@@ -177,7 +177,25 @@ func (ch *Channel) deleteQueue(name string, only ident.Group, o session.SealOpti
 					done(dropped, err)
 				})
 			})
-		}))
+		})
+		ch.useQueue(name, auth.Configure, func(err *amqp.Error) {
+			if err.Code == amqp.NotFound && ch.b.version() >= version.Fourth {
+				ch.deleteMissing(name, refuse, try)
+			} else {
+				refuse(err)
+			}
+		}, try)
+	})
+}
+
+// deleteMissing has the fence stop any abandoned declare that is on its way. It then looks again, since one may just have passed.
+func (ch *Channel) deleteMissing(name string, refuse func(*amqp.Error), try attempt) {
+	ch.command(meta.ExpectSeal{Missing: meta.Name{VHost: ch.conn.vhost, Name: name}}, func(err *amqp.Error) {
+		if err != nil {
+			refuse(err)
+			return
+		}
+		ch.useCurrentQueue(name, 0, refuse, try)
 	})
 }
 

@@ -3,14 +3,19 @@ package broker
 import (
 	"maps"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/roster"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
 // holdCloseFor keeps back the answer to a close of the channel or its connection, until some queues have applied it. The rest of the close goes on.
 func (ch *Channel) holdCloseFor(left leftQueues) {
 	if ch.conn.closed.begun && len(ch.closed.waiting)+len(ch.conn.closed.waiting) == 0 {
-		return // The client has gone.
+		// The client has gone. If that has ended a queue, the metadata must still learn when it went.
+		maps.DeleteFunc(left, func(_ ident.Group, q *meta.Queue) bool { return q == nil || !q.AutoDelete })
+		ch.b.awaitApplied(left, func() {})
+		return
 	}
 	own, connections := ch.closed.hold(), ch.conn.closed.hold()
 	ch.b.awaitApplied(left, ch.b.withinCloseWait(func() {

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -232,7 +233,7 @@ func (n *node) CheckSeal(_ ident.Group, _ uint64, done func(bool)) {
 }
 
 func (n *node) DoIf(cmd meta.Command, wanted func() error, done func(meta.Result, error)) {
-	if err := wanted(); err != nil {
+	if err := wanted(); err != nil && !errors.As(err, new(meta.Unwatched)) {
 		done(meta.Result{}, err)
 		return
 	}

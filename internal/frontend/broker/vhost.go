@@ -16,7 +16,7 @@ const vhostPatience = 20 * time.Second
 // could go on confirming beyond a partition, for clients who take it for its successor. It stops once wanted reports false.
 func (b *Broker) DeleteVHost(cmd meta.DeleteVHost, wanted func() bool, done func(meta.Result, error)) {
 	cmd.QueuesFirst = true
-	b.doWhile(cmd, wanted, func(r meta.Result, err error) {
+	b.doWhile(cmd, b.sentAt(), wanted, func(r meta.Result, err error) {
 		if err != nil || len(r.Remaining) == 0 {
 			done(r, err)
 			return
@@ -71,6 +71,6 @@ func (b *Broker) deleteQueue(q *meta.Queue, o session.SealOptions, wanted func()
 			done(false)
 			return
 		}
-		b.metadata.Do(meta.DeleteQueue{Group: q.Group}, func(_ meta.Result, err error) { done(err == nil) })
+		b.metadata.Do(meta.DeleteQueue{Group: q.Group, Late: true}, func(_ meta.Result, err error) { done(err == nil) })
 	})
 }

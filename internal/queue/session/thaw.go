@@ -14,6 +14,8 @@ const (
 // here, and their new consumers would be led past the messages that they held.
 type thaw struct {
 	ranAt, until time.Duration
+	// frozeAt is when the node last ran before the standstill that the thaw follows.
+	frozeAt time.Duration
 	// wokeAt is the end of the last standstill of at least retryAfter, or zero.
 	wokeAt time.Duration
 }
@@ -21,6 +23,9 @@ type thaw struct {
 // note is called at least every throttlePeriod. It returns what is left of the thaw.
 func (t *thaw) note(now time.Duration) (left time.Duration) {
 	if now-t.ranAt >= standstillMin {
+		if t.ranAt >= t.until {
+			t.frozeAt = t.ranAt
+		}
 		t.until = now + thawTime
 	}
 	if now-t.ranAt >= retryAfter {
@@ -34,4 +39,14 @@ func (t *thaw) note(now time.Duration) (left time.Duration) {
 func (t *thaw) wokeAfter(then, now time.Duration) bool {
 	t.note(now)
 	return t.wokeAt > max(then, 0)
+}
+
+// Thaw returns how long the node may still take to read what its clients sent during a standstill, and so
+// the earliest time at which what it reads now can have been sent.
+func (c *Client) Thaw() (left, earliest time.Duration) {
+	now := c.loop.Now()
+	if left = c.thaw.note(now); left > 0 {
+		return left, c.thaw.frozeAt
+	}
+	return 0, now
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/frontend/broker"
-	"github.com/drover-mq/drover/test/known"
 )
 
 func TestADeclareIsNotSentOnceItsClientHasGone(t *testing.T) {
@@ -62,23 +61,67 @@ func TestADeclareOrBindAppliesAlthoughItsClientHangsUpAtOnce(t *testing.T) {
 	})
 }
 
-func TestADeclareThatIsAbandonedInAShortCutDoesNotUndoADelete(t *testing.T) {
-	known.Bug(t, "abandoned-bind-undoes-an-unbind", "the deleted queue is back")
-	r := newRig(t, 1, 3)
-	via := r.metadataLeader()
-	apart, d, ghost := r.declarer(except(r.nodes, via)[0]), r.declarer(via), broker.QueueDeclare{Name: "ghost", Durable: true}
-	r.partition(apart.node)
+// holdUps are the faults that keep a node's requests back until heal is called.
+var holdUps = map[string]func(*rig, *machine) (heal func()){
+	"a cut": func(r *rig, n *machine) func() {
+		r.partition(n)
+		return func() { r.partition() }
+	},
+	"a pause": func(r *rig, n *machine) func() {
+		n.loop.Pause()
+		return func() {
+			r.RunFor(500 * time.Millisecond)
+			n.loop.Resume()
+		}
+	},
+}
+
+// abandon has a client send a method and hang up during a fault. Another client acts before the heal.
+func (r *rig) abandon(holdUp func(*rig, *machine) func(), send func(*broker.Channel), meanwhile func()) {
+	apart := r.declarer(except(r.nodes, r.metadataLeader())[0])
+	apart.create(broker.QueueDeclare{Name: "earlier", Durable: true})
+	r.RunFor(time.Second)
+	heal := holdUp(r, apart.node)
 	apart.node.loop.Post(func() {
-		apart.channel.DeclareQueue(ghost, func(broker.QueueInfo, *amqp.Error) {})
+		send(apart.channel)
 		apart.conn.Close(nil)
 	})
 	r.RunFor(100 * time.Millisecond)
-	d.must(func(done func(*amqp.Error)) {
-		d.channel.DeleteQueue(ghost.Name, false, false, func(_ int, err *amqp.Error) { done(err) })
-	})
-	r.partition()
+	meanwhile()
+	heal()
 	r.RunFor(10 * time.Second)
-	if info, err := d.declare(ghost); err == nil && !info.Created {
-		t.Error("the deleted queue is back")
+}
+
+func TestADeclareThatIsAbandonedInAShortCutDoesNotUndoADelete(t *testing.T) {
+	ghost := broker.QueueDeclare{Name: "ghost", Durable: true}
+	for name, holdUp := range holdUps {
+		eachSeed(t, 3, func(r *rig) {
+			d := r.declarer(r.metadataLeader())
+			r.abandon(holdUp, func(ch *broker.Channel) { ch.DeclareQueue(ghost, func(broker.QueueInfo, *amqp.Error) {}) }, func() {
+				d.must(func(done func(*amqp.Error)) {
+					d.channel.DeleteQueue(ghost.Name, false, false, func(_ int, err *amqp.Error) { done(err) })
+				})
+			})
+			if info, err := d.declare(ghost); err != nil || !info.Created {
+				r.Errorf("after %s the deleted queue is back: %+v, %v", name, info, err)
+			}
+		})
+	}
+}
+
+func TestAnAbandonedDeclareDoesNotBringBackAnExchangeThatHasEnded(t *testing.T) {
+	x, b := broker.ExchangeDeclare{Name: "x", Type: "fanout", AutoDelete: true}, broker.Binding{Source: "x", Destination: "earlier"}
+	for name, holdUp := range holdUps {
+		eachSeed(t, 3, func(r *rig) {
+			d := r.declarer(r.metadataLeader())
+			r.abandon(holdUp, func(ch *broker.Channel) { ch.DeclareExchange(x, func(*amqp.Error) {}) }, func() {
+				d.must(func(done func(*amqp.Error)) { d.channel.DeclareExchange(x, done) })
+				d.must(func(done func(*amqp.Error)) { d.channel.Bind(b, done) })
+				d.must(func(done func(*amqp.Error)) { d.channel.Unbind(b, done) })
+			})
+			if r.hasExchange(d.node, x.Name) {
+				r.Errorf("after %s the exchange is back", name)
+			}
+		})
 	}
 }

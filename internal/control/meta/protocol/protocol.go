@@ -215,16 +215,26 @@ type Request struct {
 	StopLease        *time.Duration `cbor:"50,keyasint,omitempty"`
 	// Consumed says that the asker has a consumer of Group.
 	Consumed bool `cbor:"61,keyasint,omitempty"`
-	// WantedAt, if set, is a moment after which the client of a command was still waiting. It needs version.Fourth.
+	// WantedAt, if set, is a moment after which the client of a command still wanted it. It needs version.Fourth.
 	WantedAt *Moment `cbor:"80,keyasint,omitzero"`
 	// TurnedBack counts the replies with Overtaken that the request has had.
 	TurnedBack int `cbor:"85,keyasint,omitempty"`
 }
 
-// Moment is a point in one leader's term. Commands counts the operators' commands that it had let through by then.
+// TurnsBackMax is how often a command is turned back for what it meta.State.Endangers. A stream of subscribers could otherwise do so for ever.
+const TurnsBackMax = 4
+
+// Moment is a point in one leader's term, by that leader's clock.
 type Moment struct {
-	_              struct{} `cbor:",toarray"`
-	Term, Commands uint64
+	_    struct{} `cbor:",toarray"`
+	Term uint64
+	At   time.Duration
+}
+
+// Before returns a moment that is at least d earlier. The margin is for clocks that run at different rates.
+func (m Moment) Before(d time.Duration) Moment {
+	m.At -= max(0, d+d/20)
+	return m
 }
 
 // CommandBytesMax bounds Request.Command.

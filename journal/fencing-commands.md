@@ -35,7 +35,7 @@ A command whose client still waits is concurrent with the later one, and may tak
 ## Commands that nobody waits for
 
 A bind with `no-wait` must apply although its client has gone, and so must the end of a queue whose last consumer has. At first a moment was a count of commands, which a node could not date.
-Now it is a reading of the leader's clock. A node that hears it at one time subtracts how much earlier its client asked, and 5% more. No two clocks are compared, and a delay only makes the result earlier.
+Now it is a reading of the leader's clock. A node that hears it at one time subtracts how much earlier its client asked, and 0.1% more. No two clocks are compared, and a delay only makes the result earlier.
 
 So one rule covers every late command: **it yields to whatever was asked for after its client last wanted it.** A declare or a bind is then dropped. The end of a queue applies, but spares the exchange.
 
@@ -45,4 +45,4 @@ A slow reply can make an earlier removal look like a later one, so a node tries 
 |---|---|
 | Tell every node of each removal before it is answered | That is a broadcast for each deleted queue. |
 | Extrapolate the leader's clock forwards, to save the round trip | A leader whose clock has stood still would let a late command pass. |
-| Ask for the moment only once the queue's seal has been reported | It was built first. The margin grows with that wait, and can reach back past a declare that was answered before the close. |
+| A margin of 5%, as leases have | It was built first. A cancel can take 50 ms, so the margin reached back past a declare that had been answered just before it. With no fault, 20 of 20 exchanges outlived their queues on real nodes. |

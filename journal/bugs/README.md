@@ -4,7 +4,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
-| [short-cut-takes-a-redeclared-exchange](short-cut-takes-a-redeclared-exchange.md) | After a very short cut, a subscriber's old queue takes along the auto-delete exchange that it has declared again |
 | [refused-result-repeats-other-jobs](refused-result-repeats-other-jobs.md) | A result that is always refused repeats an AMQP 1.0 worker's jobs without end |
 | [copies-records-of-deliveries-have-no-account](copies-records-of-deliveries-have-no-account.md) | Deliveries that many other nodes' consumers hold can take a node past its memory limit |
 | [large-held-jobs-stall-full-disks](large-held-jobs-stall-full-disks.md) | On full disks, a worker that holds many very large jobs and republishes them stands still |
@@ -35,12 +34,13 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [nested-returns-stay-in-memory](nested-returns-stay-in-memory.md) | Returned messages stayed in memory after hundreds of returns that were each ahead of the last |
 | [import-widens-a-binding-on-undefined](import-widens-a-binding-on-undefined.md) | A headers binding on the text `undefined` matches any value after a move from RabbitMQ |
 | [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
-| [abandoned-bind-undoes-an-unbind](abandoned-bind-undoes-an-unbind.md) | A bind or a declare whose connection has closed can undo a later unbind or delete |
 | [loan-passes-a-vhosts-limit](loan-passes-a-vhosts-limit.md) | With one consumer, a vhost's dead letters passed its `max-stored-bytes` many times over |
 | [retries-outrun-their-audit-on-full-disks](retries-outrun-their-audit-on-full-disks.md) | On full disks, retry loops that also feed an audit queue use up the reserve, and stop for good |
 
 | fixed | |
 |---|---|
+| [short-cut-takes-a-redeclared-exchange](short-cut-takes-a-redeclared-exchange.md) | After a very short cut, a subscriber's old queue takes along the auto-delete exchange that it has declared again |
+| [abandoned-bind-undoes-an-unbind](abandoned-bind-undoes-an-unbind.md) | A bind or a declare whose connection has closed can undo a later unbind or delete |
 | [imported-route-passes-a-topic-permission](imported-route-passes-a-topic-permission.md) | After a restore or a move, a dead-letter route passed its declarer's topic permission |
 | [migrate-waits-for-a-paused-api](migrate-waits-for-a-paused-api.md) | `migrate` waited for a paused node, although `--from-http` named others |
 | [old-backups-queue-counts-as-different](old-backups-queue-counts-as-different.md) | A queue of v0.4.0 with unusual arguments counted as different after its restore |

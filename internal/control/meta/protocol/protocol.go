@@ -231,9 +231,9 @@ type Moment struct {
 	At   time.Duration
 }
 
-// Before returns a moment that is at least d earlier. The margin is for clocks that run at different rates.
+// Before returns a moment that is at least d earlier, if two clocks' rates differ by no more than NTP makes them.
 func (m Moment) Before(d time.Duration) Moment {
-	m.At -= max(0, d+d/20)
+	m.At -= max(0, d+d/1000)
 	return m
 }
 

@@ -24,7 +24,7 @@ A delivery limit drops what is charged, so each disagreement was a loss: [a fail
 
 A worker that waits for Drover on another connection looks idle. So does one that takes over 2 s to crash after a nack.
 
-Where a bad job and a fault look alike, [the charge is put off for five minutes](bugs/unseen-refusals-use-up-attempts.md). That is timed for each job. One period for a whole queue would lose its backlog in seconds once it had ended.
+So a job that such charges take to its limit [is kept](bugs/unseen-refusals-use-up-attempts.md). After a refusal that the node has seen, [the charge is also put off for five minutes](bugs/nacked-result-blocks-its-queue.md). That is timed for each job. One period for a whole queue would lose its backlog in seconds once it had ended.
 
 ## The default was wrong
 

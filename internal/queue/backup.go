@@ -22,6 +22,8 @@ const (
 	HadWaited Options = 1 << 20
 	// WasOverLimit lets a restored message past a length limit, and has it push none out. It needs fourthFormat.
 	WasOverLimit Options = 1 << 21
+	// wasInDoubt says that the Reason is one that MustBeKept. It needs fourthFormat.
+	wasInDoubt Options = 1 << 24
 )
 
 // Part is one of the two parts that a queue's messages fall into.
@@ -84,7 +86,7 @@ func (q *Queue) Export(p Part, nowMillis int64, read func(cold.Piece) []byte) it
 					e.WaitedMillis = max(nowMillis-(m.expiresMillis-run.waitMillis), 0)
 				case delays:
 				case p == Leaving:
-					e.Died = new(m.Reason)
+					e.Died = new(m.Death())
 				case m.expiresMillis != 0 && m.Reason != Waiting:
 					e.TTLMillis = new(max(m.expiresMillis-ttlNowMillis, 0))
 				}
@@ -113,6 +115,9 @@ func (e *Exported) Terms(priority Priority) Terms {
 	}
 	if e.Died != nil {
 		t.Options |= (Options(*e.Died) + 1) & diedReasonMask << diedReasonShift
+		if e.Died.MustBeKept() {
+			t.Options |= wasInDoubt
+		}
 	}
 	return t
 }
@@ -132,8 +137,12 @@ func (q *Queue) takeForwarded(c *Command, index uint64, offset int) Code {
 	}
 	q.keepFlags()
 	died := Reason(c.Options >> diedReasonShift & diedReasonMask)
-	isResult := died-1 == Committed
-	if !isResult && (died == 0 || died-1 == Waiting || !q.settings.DeadLetter || q.abandoned) {
+	why := died - 1
+	if c.Options&wasInDoubt != 0 {
+		why |= diedInDoubt
+	}
+	isResult := why == Committed
+	if !isResult && (died == 0 || why == Waiting || !q.passesOn(why) || q.abandoned) {
 		code := q.publish(c, index, offset)
 		if c.Options&WasOverLimit != 0 && q.isFourth {
 			q.spareExcess()
@@ -141,11 +150,11 @@ func (q *Queue) takeForwarded(c *Command, index uint64, offset int) Code {
 		return code
 	}
 	q.bytes += int64(len(c.Data))
-	m := Message{source: index, Offset: uint32(offset), Length: uint32(len(c.Data)), bodyBytes: uint32(c.N), Redelivered: true, Reason: died - 1}
-	if isResult {
+	m := Message{source: index, Offset: uint32(offset), Length: uint32(len(c.Data)), bodyBytes: uint32(c.N), Redelivered: true}
+	if m.setDeath(why); isResult {
 		q.pushResult(m)
 	} else {
-		q.dead.push(m)
+		q.addLetter(m)
 	}
 	return OK
 }

@@ -496,13 +496,14 @@ func (q *Queue) takeExpired(l *line) Message {
 
 func (q *Queue) kill(m Message, why Reason) {
 	q.finish(&m)
-	if !q.settings.DeadLetter {
+	if !q.passesOn(why) {
 		q.bytes -= int64(m.Length)
 		return
 	}
-	m.Reason, m.place, m.tag = why, 0, 0
+	m.place, m.tag = 0, 0
+	m.setDeath(why)
 	m.setOrdinal(0)
-	q.dead.push(m)
+	q.addLetter(m)
 }
 
 func (q *Queue) purge() int {

@@ -345,6 +345,9 @@ func (q *Queue) settle(s *Session, d *Delivery, o Outcome) {
 	if o.Counts() {
 		q.countAttempt(&m)
 	}
+	if o == Crash && q.isFourth {
+		m.setInDoubt(true)
+	}
 	switch {
 	case o == Ack:
 		q.tallyAck()
@@ -353,7 +356,7 @@ func (q *Queue) settle(s *Session, d *Delivery, o Outcome) {
 	case o == Reject:
 		q.kill(m, Rejected)
 	case o.Counts() && q.settings.DeliveryLimit.exceededBy(int64(m.Attempts)):
-		q.kill(m, DeliveryLimit)
+		q.kill(m, m.deathAtLimit())
 	case o.Counts() && q.work != nil:
 		q.retry(m, o)
 	default:

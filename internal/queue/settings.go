@@ -106,7 +106,7 @@ const (
 
 // String returns the reason as the x-death header spells it.
 func (r Reason) String() string {
-	return [...]string{"rejected", "expired", "maxlen", "delivery_limit", "due", "waiting", "committed"}[r]
+	return [...]string{"rejected", "expired", "maxlen", "delivery_limit", "due", "waiting", "committed"}[r&^diedInDoubt]
 }
 
 // Outcome is what becomes of a delivery.

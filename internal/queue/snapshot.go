@@ -257,7 +257,7 @@ func (w *messageWriter) details(m *Message) {
 	if m.expiresMillis != w.last.expiresMillis {
 		flags |= flagExpires
 	}
-	if m.Attempts != 0 {
+	if m.storedAttempts() != 0 {
 		flags |= flagAttempts
 	}
 	if m.tag != 0 {
@@ -271,7 +271,7 @@ func (w *messageWriter) details(m *Message) {
 		b = wire.Int(b, m.expiresMillis-w.last.expiresMillis)
 	}
 	if flags&flagAttempts != 0 {
-		b = wire.Uint(b, m.Attempts)
+		b = wire.Uint(b, m.storedAttempts())
 	}
 	if m.Reason == Waiting {
 		b = wire.Int(b, m.place/delayGrainMillis)
@@ -504,7 +504,7 @@ func (r *messageReader) details() Message {
 		m.expiresMillis += r.Int()
 	}
 	if flags&flagAttempts != 0 {
-		m.Attempts = uint32(r.Uint())
+		m.setStoredAttempts(r.Uint())
 	}
 	if m.Reason == Waiting {
 		m.place = min(max(r.Int(), 0), DelayMillisMax/delayGrainMillis) * delayGrainMillis

@@ -1,38 +1,36 @@
-# A worker that crashes because its results are refused can still use up its jobs' attempts
+# A delivery limit dropped the jobs of a worker that crashed because its results were refused
 
-Status: open
+Status: fixed
 
 ## How it showed
 
-An independent check of [the fix for refusals](refusals-use-up-a-workers-attempts.md) found three that still charge, as in v0.4.0. The results exceed `--max-message-size`, or come back as mandatory returns, or are refused on a second connection.
+An independent check of [the fix for refusals](refusals-use-up-a-workers-attempts.md) found three that still charged, as in v0.4.0. The results exceeded `--max-message-size`, or came back as mandatory returns, or were refused on a second connection.
 Each time, a delivery limit of 20 dropped 10 of 10 jobs within 10 s.
 
 ## Cause
 
 A node does not know which connections belong to one worker. Nor can it tell one job with a wrong key or a huge result from a binding or a limit that fails all jobs.
 
-## What is fixed
+No rule keeps all good jobs in their queue. In one run a binding is missing for some time T. In another the first jobs have a wrong key. Until T, every frame can be the same.
+The bad job must leave at some time D, so for any T above D a good job leaves too.
 
-Such an ending charges a job nothing for five minutes from its first. A second connection is one of the same user, vhost and node that has had no job.
-So a fault that is mended in that time loses nothing, and a longer one loses what the workers hold every five minutes. The cost is that a bad job of these kinds dies five minutes later, for each node that its workers use.
+## Fix
 
-## Why no rule keeps all good jobs in their queue
+It leaves, but is not dropped. Under cluster version 4, a queue marks a message when it charges it for the end of a channel or for a timeout. The mark is one bit beside the count of attempts.
+At the delivery limit a marked message always becomes a dead letter, and one without a target goes to the quarantine. Its trail carries the mark on, or a retry queue would drop it as a cycle.
+That needs no knowledge of why the worker left, so it also covers a database that is down.
 
-Take two runs. In one a binding is missing for some time T. In the other the first jobs have a wrong key, and nobody will ever bind it. Until T, every frame and all stored state can be the same.
-The bad job must die at some time D, so for any T above D a good job dies too. A rule can only choose D.
-The same holds for a size limit that will be raised, and for a second connection, which looks exactly like another program of that user beside a job that crashes its worker.
-
-## What is left to try
-
-A review points out that the argument shows only that the job must leave its queue. Without a dead-letter exchange, the quarantine could keep it. That needs a new outcome in the queue's log, and was not built.
-A refusal on another node still charges at once, since nodes do not tell each other of refusals.
-So does a missing exchange on the worker's own connection. To excuse that for good was tried, and one bad job then blocked its queue. To put it off would delay what v0.4.0 dead-letters at once.
-
-## Attack
-
-By an independent review, by reasoning alone. To see whether other jobs succeed does not tell the runs apart, since all the first jobs may be bad. Nor does a binding's history, if it has yet to be made. So that stands.
-That a job must be lost does not, because of the quarantine. The argument also does not cover the two cases that charge at once.
+| option | why it lost |
+|---|---|
+| Charge nothing for five minutes after a return, a size limit or a refusal on the user's other connection | It was our first fix, and is deleted. It missed other nodes and longer faults, and another client of the user could shield a bad job. |
+| Keep every message that exceeds the limit | An application that nacks its bad messages until they are dropped, as the documents allow, would fill its disks. |
+| Go by the last attempt only | Twenty crashes and one nack would drop a good job. |
 
 ## Test
 
-`broker`: `TestAJobIsChargedForMishapsOnlyOnceTheyHaveLasted`, and `TestARefusalOnAWorkersConnectionToAnotherNodeChargesNothing`, which is expected to fail. `gateway`: `TestTheBrokerHearsOfAMessageOverTheSizeLimit`.
+`broker`: `TestAJobThatCrashesWearOutIsKeptAndCanMoveBack`, `TestOnlyAJobWhoseWorkersGaveItBackEachTimeIsDropped` and `TestARetryQueueDoesNotDropAWornOutJobAsACycle`. `queue`: `TestADoubtOutlastsASnapshotAndABackup`.
+
+## Cost
+
+A message that does crash its workers now waits for an operator, and health is `degraded` until then. Only the vhost's `max-stored-bytes` and the disks bound the quarantine.
+A worker, or its library, that nacks a job on every attempt still has it dropped, whatever its reason.

@@ -13,7 +13,7 @@ import (
 )
 
 // When a channel, a link or a consumer ends, the deliveries that it holds go back to their queues. Some are charged an attempt,
-// so that a delivery limit removes a message which keeps ending its workers. A wrong charge can drop a good message, so
+// so that a delivery limit removes a message which keeps ending its workers. A wrong charge can remove a good message, so
 // isCharged is the only place that decides this. journal/blame.md has the alternatives.
 
 // outageWait is how long a client must have been waiting for Drover, if its leaving is to count as the doing of an outage.
@@ -32,7 +32,7 @@ type ending struct {
 	// unfit is the tag of a message that could not be sent because of its own size, or zero.
 	unfit    uint64
 	culprits culprits
-	// spares is set if the cause is in doubt: see doubt.go.
+	// spares is set if the client has just been refused something: see doubt.go.
 	spares func(session.Delivery) bool
 }
 
@@ -53,20 +53,15 @@ func (end ending) isCharged(e entry) bool {
 
 // endingAfter describes the end of the channel, or of one of its links, whose client can have seen the deliveries through some tag.
 func (ch *Channel) endingAfter(lastSent uint64) ending {
-	if ch.conn.isEvicted || ch.culprits == nil && ch.hasCauseToLeave() {
+	now := ch.b.loop.Now()
+	if ch.conn.isEvicted || ch.culprits == nil && ch.conn.waits.current(now) >= outageWait {
 		return ending{culprits: culprits{}}
 	}
 	end := ending{lastSent: lastSent, culprits: ch.culprits}
-	if ch.isInDoubt() {
+	if followsRefusal := ch.excuse != nil && now < ch.excuse.until; followsRefusal && ch.culprits == nil {
 		end.spares = ch.b.spares
 	}
 	return end
-}
-
-// hasCauseToLeave reports whether Drover is keeping the client waiting, or has just refused it something on any channel.
-func (ch *Channel) hasCauseToLeave() bool {
-	now := ch.b.loop.Now()
-	return ch.excuse != nil && now < ch.excuse.until || ch.conn.waits.current(now) >= outageWait
 }
 
 // An excuse comes of a connection's first refusal after a channel's first job. A worker that outlasts that does not
@@ -81,7 +76,7 @@ func (ch *Channel) awaitExcuse() {
 	if ch.conn.nextExcuse == nil {
 		ch.conn.nextExcuse = new(excuse)
 	}
-	ch.excuse, ch.firstJobAt = ch.conn.nextExcuse, ch.b.loop.Now()
+	ch.excuse = ch.conn.nextExcuse
 }
 
 // excuse follows a refusal that is no mistake of the client's.

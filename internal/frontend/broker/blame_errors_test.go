@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // Each of stateErrors has a worker's channel refused something because of the cluster's state.
@@ -82,44 +82,103 @@ func TestAJobThatMakesItsWorkerErrIsCharged(t *testing.T) {
 	}
 }
 
-// Each of mishaps may be the fault of one job, or of none.
-var mishaps = map[string]func(a *app){
+// Each of unseenRefusals may be the fault of one job, or of none.
+var unseenRefusals = map[string]func(a *app){
 	"a return":           func(a *app) { a.send("", "undeclared", "result") },
-	"a size":             func(a *app) { a.NoteTooLarge() },
-	"a nack elsewhere":   func(a *app) { a.r.connect(1).send("", "full", "result") },
-	"an error elsewhere": func(a *app) { a.r.connect(1).send("missing", "", "result") },
+	"a missing exchange": func(a *app) { a.send("missing", "", "result") },
+	"another connection": func(a *app) { a.r.connect(1).send("missing", "", "result") },
+	"another node":       func(a *app) { a.r.connect(0).send("missing", "", "result") },
+	"another system":     func(*app) {},
 }
 
-func TestAJobIsChargedForMishapsOnlyOnceTheyHaveLasted(t *testing.T) {
-	for name, meet := range mishaps {
-		for _, args := range []amqp.Table{{}, {"x-delayed-retry-type": "all", "x-delayed-retry-min": 100}} {
-			t.Run(name, func(t *testing.T) {
+// crashOn has a worker take the first job of the queue "in", meet something, and leave.
+func (r *rig) crashOn(meet func(*app)) Delivery {
+	a := r.connect(1)
+	d := *a.mustGet("in", false)
+	meet(a)
+	r.world.RunFor(reactionTime / 4)
+	a.conn.Close(nil)
+	r.settle()
+	return d
+}
+
+func TestAJobThatCrashesWearOutIsKeptAndCanMoveBack(t *testing.T) {
+	for name, meet := range unseenRefusals {
+		for route, args := range map[string]amqp.Table{
+			"none":       {},
+			"no binding": {"x-dead-letter-exchange": "amq.fanout"},
+			"missing":    {"x-dead-letter-exchange": "missing"},
+			"a cycle":    {"x-dead-letter-exchange": ""},
+		} {
+			t.Run(name+"/"+route, func(t *testing.T) {
 				r := newRig(t)
-				admin := r.connect(0)
+				a := r.connect(0)
 				args["x-delivery-limit"] = 1
-				admin.durable("full", amqp.Table{"x-max-length": 0, "x-overflow": "reject-publish"})
-				admin.fill("in", args, "1", "2")
-				var got []Delivery
-				for range 7 {
-					a := r.connect(1)
-					got = append(got, *a.mustGet("in", false))
-					meet(a)
-					r.world.RunFor(reactionTime / 4)
-					a.conn.Close(nil)
-					r.world.RunFor(doubtPatience * 2 / 5)
+				a.fill("in", args, "1", "2")
+				r.crashOn(meet)
+				r.crashOn(meet)
+				r.wantQueue("in", "2")
+				letter := a.mustGet(meta.QuarantineQueue, false)
+				if death, _ := letter.lastDeath(); death["reason"] != "delivery_limit" {
+					t.Errorf("its death is %v", death)
 				}
-				wantStrings(t, "attempts", attempts(got), "1:0", "1:0", "1:0", "1:0", "1:1", "2:0", "2:0")
+				a.ok(refusal(call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) })))
+				r.wantQueue("in", "1")
 			})
 		}
 	}
 }
 
-func TestARefusalOnAWorkersConnectionToAnotherNodeChargesNothing(t *testing.T) {
-	known.Bug(t, "unseen-refusals-use-up-attempts", "the jobs charged")
+func TestOnlyAJobWhoseWorkersGaveItBackEachTimeIsDropped(t *testing.T) {
 	r := newRig(t)
-	h, second := newHolder(r, "a consumer", amqp.Table{}), r.connect(0)
-	stateErrors["a lost permission"](second)
-	r.world.RunFor(reactionTime / 4)
-	h.conn.Close(nil)
-	wantStrings(t, "the jobs charged", r.chargedIn("in"))
+	r.connect(0).fill("in", amqp.Table{"x-delivery-limit": 1}, "nacked", "crashed first", "crashed last", "rejected")
+	crash, nack, reject := func(*app) {}, func(a *app) { a.Settle(1, false, Requeue) }, func(a *app) { a.Settle(1, false, Reject) }
+	for _, meet := range []func(*app){nack, nack, crash, nack, nack, crash, crash, reject} {
+		r.crashOn(meet)
+	}
+	r.wantQueue("in")
+	r.wantQueue(meta.QuarantineQueue, "crashed first", "crashed last")
+}
+
+func TestAWornOutJobTakesItsDeadLetterRoute(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(0)
+	a.durable("dead", nil)
+	a.fill("in", amqp.Table{"x-delivery-limit": 0, "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "dead"}, "1")
+	r.crashOn(func(*app) {})
+	r.wantQueue("dead", "1")
+	if r.state.Lookup(meta.Name{VHost: "/", Name: meta.QuarantineQueue}) != nil {
+		t.Error("the quarantine was declared")
+	}
+}
+
+func TestARetryQueueDoesNotDropAWornOutJobAsACycle(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(0)
+	a.durable("wait", amqp.Table{"x-message-ttl": 10, "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "in"})
+	a.fill("in", amqp.Table{"x-delivery-limit": 0, "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "wait"}, "1")
+	r.crashOn(func(*app) {})
+	r.wantQueue(meta.QuarantineQueue, "1")
+}
+
+func TestAJobWhoseResultIsAlwaysNackedIsChargedOnceThatHasLastedAndCannotDropIt(t *testing.T) {
+	for active, want := range map[version.Number][]string{
+		version.Third:  {"1:0", "1:0", "1:0", "1:0", "1:0", "1:0", "1:0"},
+		version.Fourth: {"1:0", "1:0", "1:0", "1:0", "1:1", "2:0", "2:0"},
+	} {
+		for _, args := range []amqp.Table{{}, {"x-delayed-retry-type": "all", "x-delayed-retry-min": 100}} {
+			r := newRig(t)
+			r.state.Upgrade.Active = active
+			admin := r.connect(0)
+			args["x-delivery-limit"] = 1
+			admin.durable("full", amqp.Table{"x-max-length": 0, "x-overflow": "reject-publish"})
+			admin.fill("in", args, "1", "2")
+			var got []Delivery
+			for range want {
+				got = append(got, r.crashOn(stateErrors["a full queue"]))
+				r.world.RunFor(doubtPatience * 2 / 5)
+			}
+			wantStrings(t, "attempts", attempts(got), want...)
+		}
+	}
 }

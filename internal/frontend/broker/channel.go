@@ -27,10 +27,9 @@ type Channel struct {
 	err    *amqp.Error // what ended the channel
 	closed closing
 	// culprits are the deliveries that have caused err, if that is known.
-	culprits   culprits
-	excuse     *excuse // nil until its first job
-	firstJobAt time.Duration
-	moving     moving
+	culprits culprits
+	excuse   *excuse // nil until its first job
+	moving   moving
 
 	admitted      bool
 	standingBytes int64 // its part of the connection's

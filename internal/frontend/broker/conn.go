@@ -49,7 +49,6 @@ type Conn struct {
 	isEvicted bool
 	// nextExcuse is shared by the channels that have had no refusal since their first job.
 	nextExcuse *excuse
-	mishap     *mishap
 	waits      waits
 	closed     closing
 }

@@ -23,6 +23,9 @@ import (
 // messages that they retry. They never see the trail.
 const trailHeader = "x-drover-trail"
 
+// keepMark stands in the trail of a letter that must be kept, so that a retry queue does not drop it as a cycle.
+const keepMark = true
+
 // copiesHeader counts the messages that one has become in that time: it is the product of the
 // number of queues that each death sent it to. The trail alone bounds nothing, since twelve
 // queues that dead-letter to each other have 12! paths that visit none twice.
@@ -52,6 +55,8 @@ const (
 
 // fieldSteps is the work of decoding one value in a letter's headers, and of encoding it again.
 const fieldSteps = 25
+
+const wornOutWithoutRoute = "workers that left or timed out have taken it to its delivery limit, and it has no dead-letter route"
 
 // courier is the deadletter.Courier of one queue.
 type courier struct {
@@ -111,6 +116,9 @@ func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte, 
 				c.noteNewKey(&p)
 			}
 			m = deadLetter(payload, p, c.queue, s, why, c.b.loop.Wall())
+			if why.MustBeKept() && !s.DeadLetter {
+				m.Quarantine = wornOutWithoutRoute
+			}
 		}
 		m.Avoid = append(m.Avoid, takers...)
 		m.Terms, m.FreedBytes = termsOf(amqp.Message(m.Payload).Header()), len(payload)
@@ -286,10 +294,12 @@ func deadLetter(m amqp.Message, p amqp.Properties, from string, s queue.Settings
 		return deadletter.Message{Payload: m, BodyBytes: len(m.Body()), Quarantine: "its headers leave no room to record its death"}
 	}
 	deaths := p.Headers["x-death"].([]any)
+	trail, _ := p.Headers[trailHeader].([]any)
 	return deadletter.Message{
 		Payload: amqp.NewMessage(s.DeadLetterExchange, key, header, m.Body()), BodyBytes: len(m.Body()),
 		MoreKeys: slices.Concat(cc, bcc), Avoid: avoid, Copies: countOfCopies(p.Headers[copiesHeader]),
 		Deaths: len(deaths), DiesAgain: deaths[0].(amqp.Table)["count"] != int64(1), WasGivenUp: slices.ContainsFunc(deaths, followsADelivery),
+		NeedsTarget: !s.KeepUnroutable && slices.Contains(trail, any(keepMark)),
 	}
 }
 
@@ -390,7 +400,9 @@ func extendTrail(headers amqp.Table, from string, why queue.Reason) (avoid []str
 		return nil
 	}
 	trail, _ := headers[trailHeader].([]any)
-	trail = append(trail, from)
+	if trail = append(trail, from); why.MustBeKept() {
+		trail = append(trail, keepMark)
+	}
 	headers[trailHeader] = trail
 	for _, item := range trail {
 		if name, ok := item.(string); ok {

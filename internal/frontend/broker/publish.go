@@ -3,7 +3,6 @@ package broker
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"unsafe"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -49,9 +48,6 @@ func (ch *Channel) publishInTurn(m amqp.Message, r request) {
 // published answers a publish.
 func (ch *Channel) published(r request, isSaved bool) {
 	ch.conn.waits.end(r.wait, ch.b.loop.Now)
-	if !isSaved && !ch.conn.hasWorker {
-		ch.conn.noteMishap()
-	}
 	ch.sink.Published(r.tag, r.sizeBytes, isSaved)
 }
 
@@ -235,9 +231,6 @@ func (ch *Channel) answered(l letter, f fate) {
 	ch.tellReason()
 	isSaved, isReturned := f != unsaved && f != givenUp, f == unroutable && l.mandatory
 	if isReturned {
-		if isReply := strings.HasPrefix(view(l.message.RoutingKey()), "amq."); !isReply { // Nobody could mend that route.
-			ch.conn.noteMishap()
-		}
 		ch.sink.Returned(withoutTrail(l.message))
 	} else if l.foundFull && l.mandatory {
 		ch.sink.Returned(refusalOf(l.message))

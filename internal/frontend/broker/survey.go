@@ -58,12 +58,17 @@ func (s *survey) awaitsRoutes() bool {
 	return cluster != nil && (s.b.loop.Wall().UnixMilli() < cluster.RoutesDueMillis || cluster.IsHeld(s.vhost))
 }
 
+// mayYetFindRoute reports whether a letter without a target will be routed again, whatever its queue's strategy.
+func (s *survey) mayYetFindRoute() bool {
+	isUnfinished := s.resolver.wanted != "" || len(s.wantedQueues) > 0 || s.resolver.missingThrough[s.delayedExchange] == wholeSurvey
+	return isUnfinished || s.metClosed || s.rebinding || s.awaitsRoutes()
+}
+
 // mayLackForgottenRoute reports whether a letter without a target would now be dropped, although its queue is from before the
 // metadata lost entries. The waits for forgotten routes must end, since such letters hold up the others, but their end proves nothing.
 func (s *survey) mayLackForgottenRoute() bool {
 	cluster := s.b.metadata.Cluster()
-	isUnfinished := s.resolver.wanted != "" || len(s.wantedQueues) > 0 || s.resolver.missingThrough[s.delayedExchange] == wholeSurvey
-	if cluster == nil || cluster.Era == 0 && cluster.RoutesDueMillis == 0 && !s.hasAwaitedBindings || isUnfinished || s.metClosed || s.rebinding || s.awaitsRoutes() {
+	if cluster == nil || cluster.Era == 0 && cluster.RoutesDueMillis == 0 && !s.hasAwaitedBindings || s.mayYetFindRoute() {
 		return false
 	}
 	if s.hasAwaitedBindings {
@@ -158,6 +163,8 @@ func (s *survey) routeOrQuarantine(m *deadletter.Message) []deadletter.Target {
 			reason = "dead-lettering has multiplied it too often"
 		case s.couldNeverFit(m, len(targets)):
 			reason = "its copies would take more than the vhost's max-stored-bytes"
+		case len(targets) == 0 && m.NeedsTarget && !s.mayYetFindRoute():
+			reason = wornOutWithoutRoute
 		case len(targets)+returns == 0 && s.mayLackForgottenRoute():
 			reason = "it has no route, and the metadata may have forgotten one"
 		default:

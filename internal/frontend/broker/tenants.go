@@ -40,8 +40,7 @@ type tenant struct {
 	here, others meta.Usage
 	counted      bool // a census has told it others
 	storage
-	hasCostlyChecks bool    // only of a user
-	mishap          *mishap // the latest among a user's connections that have had no job
+	hasCostlyChecks bool // only of a user
 }
 
 // claim is a connection or channel that waits to be admitted.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/base/health"
 )
 
 // A session goes on while one of its messages is still arriving, or is held back by the gateway. So a message takes
@@ -37,9 +36,6 @@ func (ch *Channel) Transfer(t Ticket, m amqp.Message, mandatory, isSettled bool,
 // RefuseTransfer stands for a Transfer whose message could not be read or, without a reason, has no room.
 // Later acks depend on it as on any that is refused.
 func (ch *Channel) RefuseTransfer(t Ticket, why *amqp.Error, isSettled bool, tag uint64) {
-	if why != nil && why.Limit == health.MessageBytes {
-		ch.NoteTooLarge()
-	}
 	ch.sink.(SessionSink).Refused(why)
 	ch.answered(letter{request: request{tag: tag, number: t.number, unconfirmed: isSettled}}, unsaved)
 	ch.progressed()

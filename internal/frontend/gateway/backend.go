@@ -30,7 +30,6 @@ type (
 		PublishUnconfirmed(m amqp.Message, mandatory bool)
 		Settle(tag uint64, multiple bool, o broker.Outcome)
 		Passed(tag uint64)
-		NoteTooLarge()
 		Describe() broker.ChannelState
 
 		Admit(done func(*amqp.Error))

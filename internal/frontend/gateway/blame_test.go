@@ -21,9 +21,3 @@ func TestTheBrokerKnowsForHowLongAPublishIsHeldBack(t *testing.T) {
 	next[*amqp.ConnectionUnblocked](c)
 	same(t, waits(), 0)
 }
-
-func TestTheBrokerHearsOfAMessageOverTheSizeLimit(t *testing.T) {
-	r := newRig(t, Options{MessageBytesMax: 100})
-	r.open().write(publish(1, "q", 101))
-	r.awaitCall("too-large")
-}

@@ -162,9 +162,6 @@ func (ch *channel) run(e *event) {
 		}
 		return
 	case e.err != nil:
-		if e.err.Limit == health.MessageBytes {
-			ch.broker.NoteTooLarge()
-		}
 		ch.fail(e.err, e.id)
 	default:
 		ch.lastID = e.id

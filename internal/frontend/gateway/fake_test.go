@@ -131,8 +131,6 @@ func (ch *fakeChannel) Settle(tag uint64, multiple bool, o broker.Outcome) {
 
 func (ch *fakeChannel) Rouse(queue string) { ch.record("rouse", queue) }
 
-func (ch *fakeChannel) NoteTooLarge() { ch.record("too-large") }
-
 func (ch *fakeChannel) Passed(tag uint64) { ch.record("passed", tag) }
 
 func (ch *fakeChannel) Consume(c broker.Consume, done func(string, *amqp.Error)) {

@@ -331,7 +331,7 @@ func (f *Forwarder) readdress(b *batch, m *queue.Message, payload []byte, omitte
 	}
 	b.isWaiting = true
 	isRestored := m.IsDueAgain()
-	f.courier.Readdress(state.LetterSettings(), m.Reason, payload, func(readdressed Message) {
+	f.courier.Readdress(state.LetterSettings(), m.Death(), payload, func(readdressed Message) {
 		if l.Message = readdressed; isRestored { // Its target may remember its ID, and yet have lost it.
 			l.Terms.Options &^= queue.NeverDied
 		}

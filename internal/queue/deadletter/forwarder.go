@@ -89,6 +89,8 @@ type Message struct {
 	Quarantine     string
 	// DiesAgain says that this death has only raised the count of a record, and WasGivenUp that some death came after a delivery.
 	DiesAgain, WasGivenUp bool
+	// NeedsTarget has the Courier send it to the quarantine if it has no route.
+	NeedsTarget bool
 }
 
 // Bytes is the size of the whole message, even if its body was not read.

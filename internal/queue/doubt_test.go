@@ -1,0 +1,26 @@
+package queue
+
+import "testing"
+
+func TestADoubtOutlastsASnapshotAndABackup(t *testing.T) {
+	for _, isFourth := range []bool{false, true} {
+		from, to := newOrderedQueue(t, 1, Order{}), newOrderedQueue(t, 1, Order{})
+		configure := Op{Kind: Configure, Revision: 2, Settings: &Settings{DeliveryLimit: LimitOf(1)}}
+		if isFourth {
+			configure.Format = fourthFormat
+		}
+		from.apply(1, configure)
+		from.do(Command{Verb: Publish, Data: []byte("body"), N: 4})
+		for i, o := range []Outcome{Crash, Requeue} {
+			from.do(Command{Verb: Get, Consumer: 1})
+			from.do(Command{Verb: Settle, Outcome: o, Data: AppendDelivery(nil, 0, uint64(i+1))})
+		}
+		letters, _ := from.exported(t, Leaving)
+		to.restore(Leaving, letters)
+		to.spill(DeadLine)
+		letters, _ = to.exported(t, Leaving)
+		if isKept := len(letters) == 1 && *letters[0].Died == WornOut; isKept != isFourth {
+			t.Errorf("under version 4: %v, but the letters are %v", isFourth, letters)
+		}
+	}
+}

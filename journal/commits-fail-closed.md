@@ -11,7 +11,7 @@
 | The source proved deleted | The commit starts over without it. We first refused, since a fence may have given the job to another worker just before the delete. That avoided [a rare repeat](bugs/delete-hides-that-a-job-went-back.md), and caused [a loss in plain use](bugs/cancel-before-commit-loses-jobs-and-results.md). |
 | No result had a route | The source gets a command without results. |
 | A message named its origin | It is passed on like any other, in its stored form. |
-| The addresses made it too large | Two steps, as in the next row. We first refused, since the client cannot know the bindings. Such a job [could never be done](bugs/wide-commit-never-succeeds.md). |
+| The addresses made it too large | It gives the names once, in [an address book](bugs/wide-commit-is-not-atomic.md). Under version 3 it takes two steps, as in the next row. We first refused, since the client cannot know the bindings. Such a job [could never be done](bugs/wide-commit-never-succeeds.md). |
 | It was too large as it was sent | It still takes two steps, by a bound that follows only `--memory-limit`. |
 | The cluster has version 2 | The same two steps, with a `Settle` and a `Skip` for the second. To refuse would stop every transactional worker during an upgrade from v0.3.0. |
 

@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
@@ -17,6 +16,8 @@ import (
 type Transaction struct {
 	// Acks and Rejects are lists as in a Settle. Results is made by AppendResult.
 	Acks, Rejects, Results []byte
+	// Book is made by a BookDraft, if the results have short addresses.
+	Book []byte
 }
 
 // AppendResult adds a message, whose body is so long, to the Results of a Transaction. Its payload is the two parts together.
@@ -25,14 +26,24 @@ func AppendResult(results, envelope, message []byte, bodyBytes int) []byte {
 	return append(append(results, envelope...), message...)
 }
 
-// Encode returns the Data of a Commit.
-func (t Transaction) Encode() []byte {
-	return append(wire.Bytes(wire.Bytes(nil, t.Acks), t.Rejects), t.Results...)
+// Command returns the Commit. With a Book it needs version.Fourth.
+func (t Transaction) Command() Command {
+	c := Command{Verb: Commit, Data: wire.Bytes(wire.Bytes(nil, t.Acks), t.Rejects)}
+	if t.Book != nil {
+		c.Options, c.Data = HasAddressBook, wire.Bytes(c.Data, t.Book)
+	}
+	c.Data = append(c.Data, t.Results...)
+	return c
 }
 
-func readTransaction(data []byte) Transaction {
-	r := wire.NewReader(data)
-	return Transaction{r.Bytes(), r.Bytes(), r.Take(r.Len())}
+func readTransaction(c *Command) Transaction {
+	r := wire.NewReader(c.Data)
+	t := Transaction{Acks: r.Bytes(), Rejects: r.Bytes()}
+	if c.Options&HasAddressBook != 0 {
+		t.Book = r.Bytes()
+	}
+	t.Results = r.Take(r.Len())
+	return t
 }
 
 // results yields the messages with their payloads, given where in the log the transaction ends.
@@ -54,9 +65,12 @@ func (q *Queue) commit(s *Session, c *Command, index uint64, offset int) Result 
 	if len(c.Data) == 0 {
 		return Result{Code: NoRoom}
 	}
-	t := readTransaction(c.Data)
+	t := readTransaction(c)
 	if !s.holdsAll(t.Acks) || !s.holdsAll(t.Rejects) {
 		return Result{Code: Stale}
+	}
+	if !q.outflow(ResultLine).books.hasRoomFor(t.Book) {
+		return Result{Code: NoRoom}
 	}
 	from := q.outflow(ResultLine).end()
 	q.takeResults(c, index, offset)
@@ -67,9 +81,13 @@ func (q *Queue) commit(s *Session, c *Command, index uint64, offset int) Result 
 }
 
 func (q *Queue) takeResults(c *Command, index uint64, offset int) {
-	for m := range readTransaction(c.Data).results(index, offset+len(c.Data)) {
+	t := readTransaction(c)
+	for m := range t.results(index, offset+len(c.Data)) {
 		q.bytes += int64(m.Length)
 		q.pushResult(m)
+	}
+	if book := readAddressBook(t.Book); book != nil && q.resultCount() > 0 {
+		q.results.shelve(book)
 	}
 }
 
@@ -191,48 +209,4 @@ func (q *Queue) takenAtOnce(count, bytes int64) (taken int64) {
 		taken += int64(credit)
 	}
 	return min(taken, count)
-}
-
-// Addressee is one of the queues to which the gateway has routed a result.
-type Addressee struct {
-	Name  string
-	Group ident.Group
-	// IsByName says that the default exchange led there, so a later queue of that name takes its place.
-	IsByName bool
-}
-
-// Bytes is about the most that it adds to an Address.
-func (a Addressee) Bytes() int64 { return int64(len(a.Name)) + 12 }
-
-// Address is what a result's envelope holds.
-type Address struct {
-	Options Options  // for its Forward
-	Commit  CommitID // zero once it has been restored
-	To      []Addressee
-}
-
-// Append encodes a.
-func (a Address) Append(b []byte) []byte {
-	b = a.Commit.append(wire.Uint(b, a.Options))
-	for _, to := range a.To {
-		b = wire.Bool(wire.Uint(wire.Bytes(b, to.Name), to.Group), to.IsByName)
-	}
-	return b
-}
-
-// HeadOfAddress decodes all but To.
-func HeadOfAddress(address []byte) Address { return readAddressHead(wire.NewReader(address)) }
-
-func readAddressHead(r *wire.Reader) Address {
-	return Address{Options: Options(r.Uint()), Commit: readCommitID(r)}
-}
-
-// ReadAddress decodes what Append wrote.
-func ReadAddress(address []byte) Address {
-	r := wire.NewReader(address)
-	a := readAddressHead(r)
-	for r.Len() > 0 && r.Err() == nil {
-		a.To = append(a.To, Addressee{r.Text(), ident.Group(r.Uint()), r.Bool()})
-	}
-	return a
 }

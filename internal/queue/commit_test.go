@@ -7,7 +7,7 @@ import (
 
 func TestResultsSurviveASpillABackupAndAGap(t *testing.T) {
 	results := AppendResult(AppendResult(nil, []byte("to a: "), []byte("one"), 3), []byte("to b: "), []byte("two"), 3)
-	commit := Command{Verb: Commit, Data: Transaction{Acks: AppendDelivery(nil, 0, 1), Results: results}.Encode()}
+	commit := Transaction{Acks: AppendDelivery(nil, 0, 1), Results: results}.Command()
 	q, restored, gapped := newOrderedQueue(t, 0, Order{}), newOrderedQueue(t, 0, Order{}), newOrderedQueue(t, 0, Order{})
 	q.publish(1, Terms{})
 	q.do(Command{Verb: Get, Consumer: 1})

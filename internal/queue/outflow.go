@@ -2,6 +2,7 @@ package queue
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
@@ -16,6 +17,7 @@ type outflow struct {
 	outbox Outbox
 	// hasCursors says that the outbox's plan came from an Amend, and so may name any message.
 	hasCursors bool
+	books      bookshelf // of results
 }
 
 // Outbox is how far a queue has got with passing on the messages of an outflow.
@@ -85,6 +87,7 @@ func (q *Queue) replan(op *Op) {
 	for ; o.buried < op.First && o.first() != nil; o.buried++ {
 		q.bytes -= int64(o.pop().Length)
 	}
+	o.dropSpentBooks()
 	o.outbox.Version++
 	switch o.hasCursors = op.Kind == Amend && o.len() > 0; {
 	case op.Kind == Amend && !o.hasCursors:
@@ -110,16 +113,22 @@ func (o *outflow) frozen() *outflow {
 	if o == nil {
 		return nil
 	}
-	return &outflow{o.freeze(), o.buried, o.outbox, o.hasCursors}
+	return &outflow{o.freeze(), o.buried, o.outbox, o.hasCursors, slices.Clone(o.books)}
 }
 
 func (w *messageWriter) results(o *outflow) {
 	w.b = wire.Bool(wire.Bytes(wire.Uint(wire.Uint(w.b, o.buried), o.outbox.Version), o.outbox.Plan), o.hasCursors)
+	if w.isFourth {
+		w.b = o.books.append(w.b)
+	}
 	w.line(&o.line)
 }
 
-func (r *messageReader) results(o *outflow) {
+func (r *messageReader) results(o *outflow, isFourth bool) {
 	o.buried, o.outbox, o.hasCursors = r.Uint(), Outbox{r.Uint(), bytes.Clone(r.Bytes())}, r.Bool()
+	if isFourth {
+		o.books = readBookshelf(r.Reader)
+	}
 	r.line(&o.line)
 }
 

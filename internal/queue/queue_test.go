@@ -53,7 +53,7 @@ func randomOp(rnd *rand.Rand, q *Queue, index uint64) Op {
 	case 2:
 		op.Epoch.Counter, op.First = op.Epoch.Counter+1, 1
 	case 4, 5:
-		commit := Command{Verb: Commit, Data: Transaction{Results: AppendResult(AppendResult(nil, nil, []byte("one"), 3), nil, []byte("two"), 1)}.Encode()}
+		commit := Transaction{Results: AppendResult(AppendResult(nil, nil, []byte("one"), 3), nil, []byte("two"), 1)}.Command()
 		withdraw := Command{Verb: Withdraw, Stamp: vetOf(rnd.Uint64N(3), 0).Stamp}
 		op.Commands = withdraw.Append(vetOf(rnd.Uint64N(3), 2).Append(commit.Append(nil)))
 	case 6:

@@ -88,7 +88,7 @@ func (q *Queue) withPayloads(run storedRun, read func(cold.Piece) []byte) iter.S
 		if givenUp := (Holes{Bytes: q.losses.bytes}); givenUp.Touch(m.Piece()) {
 			return nil
 		}
-		return read(m.Piece())
+		return q.withWholeAddress(m, read(m.Piece()))
 	}
 	if run.isScattered {
 		return gathered(run.messages, payloadOf)
@@ -162,8 +162,10 @@ func Published(entry []byte) iter.Seq[[]byte] {
 				if c.Verb != Commit {
 					continue
 				}
-				for _, payload := range readTransaction(c.Data).results(0, len(c.Data)) {
-					if !yield(payload) {
+				t := readTransaction(&c)
+				book := readAddressBook(t.Book)
+				for _, payload := range t.results(0, len(c.Data)) {
+					if !yield(book.completed(payload)) {
 						return
 					}
 				}

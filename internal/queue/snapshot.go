@@ -341,7 +341,7 @@ func Restore(state []byte) (*Queue, error) {
 	r.each(func() { q.putBack(r.delivered()) })
 	r.line(&q.dead.line)
 	if q.results != nil {
-		r.results(q.results)
+		r.results(q.results, q.isFourth)
 	}
 	q.readyBodyBytes += r.line(&q.fresh).bodyBytes
 	if format >= orderingFormat {

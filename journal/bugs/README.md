@@ -11,7 +11,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [late-retry-loop-outgrows-its-loan](late-retry-loop-outgrows-its-loan.md) | A retry loop that is set up after its backlog stops if its records outgrow the vhost's loan |
 | [delete-hides-that-a-job-went-back](delete-hides-that-a-job-went-back.md) | A job can leave two results if its queue is deleted while a worker's node is cut off |
 | [hopeless-batch-blocks-its-queue](hopeless-batch-blocks-its-queue.md) | A transaction that can never fit its target comes again for ever |
-| [wide-commit-is-not-atomic](wide-commit-is-not-atomic.md) | Bindings can make a small transaction too large to be atomic |
 | [amqplib-closes-a-blocked-connection-in-silence](amqplib-closes-a-blocked-connection-in-silence.md) | On a blocked connection, amqplib's close returns normally although its unconfirmed publishes are dropped |
 | [blackout-beside-a-dead-node](blackout-beside-a-dead-node.md) | After a blackout beside a dead node, its queues wait although their majority is back |
 | [drills-node-blocks-the-true-cluster](drills-node-blocks-the-true-cluster.md) | A node from a restore drill that has kept the secret blocks all publishers of the true cluster |
@@ -38,6 +37,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [wide-commit-is-not-atomic](wide-commit-is-not-atomic.md) | Bindings can make a small transaction too large to be atomic |
 | [nacked-result-blocks-its-queue](nacked-result-blocks-its-queue.md) | A job whose result was always nacked, and whose worker then crashed, never reached its delivery limit |
 | [unseen-refusals-use-up-attempts](unseen-refusals-use-up-attempts.md) | A delivery limit dropped the jobs of a worker that crashed because its results were refused |
 | [short-cut-takes-a-redeclared-exchange](short-cut-takes-a-redeclared-exchange.md) | After a very short cut, a subscriber's old queue takes along the auto-delete exchange that it has declared again |

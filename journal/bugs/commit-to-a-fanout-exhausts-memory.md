@@ -20,4 +20,4 @@ The rehearsal measures the addresses. A commit that they make too large keeps no
 
 ## Cost
 
-Such a transaction is still [not atomic](wide-commit-is-not-atomic.md).
+Before cluster version 4, such a transaction is [not atomic](wide-commit-is-not-atomic.md).

@@ -1,6 +1,6 @@
 # Bindings can make a small transaction too large to be atomic
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -10,18 +10,27 @@ An independent review of the design read it in v0.4.0. If such a commit fails, s
 
 Each result carries the name of each of its queues, and all must fit one entry of the source.
 
-## What is fixed
+## Fix
 
-Such a commit now asks all its queues to expect their messages before it stores any. So a target that is full, down or deleted fails it without effect, at the cost of a second command for each message and queue.
-It then asks its source, at the cost of one entry. So a source that is down, or has taken a job back, fails it without effect too.
-Only a fault that begins while the messages are being stored still leaves results of a job that comes again.
+From cluster version 4, such a commit gives its source an *address book*: each queue once, and each different set of them as a bitmap. A result carries the book's digest and the number of its set.
+The source keeps the book in its state until it has freed the last of those results, and commits with equal books share one. A backup or a salvage gives each result its whole address again, so restores are unchanged.
+A commit that fits without a book has none.
 
-## What was considered
+| option | why it lost |
+|---|---|
+| Refuse the commit | It was built, and [stopped workers that v0.4.0 had served](wide-commit-never-succeeds.md). |
+| Groups without names | Restores and salvages go by the names, and the size would still be messages times queues. |
+| The book as a last result | Each cursor would have to read ahead for it, and one bad block would cost all results their queues. |
+| Several entries | It needs results that a fence can take back, and writes every name for every message. |
 
-To refuse the commit was built, and [stopped workers that v0.4.0 had served](wide-commit-never-succeeds.md). The names cannot be left out, since restores, salvages and the order of results go by them.
-One table of queues for a whole commit would cure it. That changes the stored form of a result, and was not built.
-Each result is also freed, paged out and backed up by itself, so the table would need an owner that outlives all of them. To spread a commit over several entries needs results that a fence can take back.
+A book may take half of the limit for an atomic transaction, so at least 8.5 MiB. That is 33,000 queues with the longest names, or over four million copies in sets that all differ.
+Beyond that, and under version 3, the commit is carried out as one that is too large, after it has asked its targets and its source.
 
 ## Test
 
-`broker`: `TestAWideCommitIsAtomic`, which is expected to fail, `TestAWideCommitThatATargetRefusesHasNoEffect` and `TestAWideCommitWhoseSourceIsOutOrHasTakenItsJobBackHasNoEffect`.
+`broker`: `TestAWideCommitIsAtomic` and the others in `wide_test.go`. `queue`: `addressbook_test.go`. `sim`: `TestWideCommits`.
+
+## Cost
+
+A source keeps up to 4 MiB of books, or one larger book, in no account. A commit with a further one waits.
+If a salvage finds results in cold files without a checkpoint, it cannot name their queues, and the operator must.

@@ -22,4 +22,4 @@ A result that is larger than its target [still comes again for ever](hopeless-ba
 
 ## Cost
 
-[A wide commit is not atomic](wide-commit-is-not-atomic.md).
+[A wide commit is not atomic](wide-commit-is-not-atomic.md) before cluster version 4.

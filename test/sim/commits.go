@@ -18,6 +18,13 @@ func Commits(seed uint64, w io.Writer) Result {
 	return run(seed, w, func(c *cluster) { c.transactional("bills") })
 }
 
+// WideCommits is Commits with names of queues that are so long that transactions of three jobs need an address book.
+func WideCommits(seed uint64, w io.Writer) Result {
+	c := newCluster(seed, w)
+	c.atomicBytesMax = 4500
+	return c.run(func(c *cluster) { c.transactional(strings.Repeat("bills", 48), nil, nil, nil, nil, nil) })
+}
+
 // CommitsAmongLetters is Commits with transactions that also reject jobs. Imports pause those dead letters, so results have to pass them.
 func CommitsAmongLetters(seed uint64, w io.Writer) Result {
 	return run(seed, w, func(c *cluster) {
@@ -83,7 +90,7 @@ type attempt struct {
 
 var resultPattern = regexp.MustCompile(`<result \d+>`)
 
-func (c *cluster) transactional(name string) *billing {
+func (c *cluster) transactional(name string, moreTargets ...amqp.Table) *billing {
 	b := &billing{c: c, name: name, saved: map[[2]string]bool{}}
 	c.onEntry = func(queue string, entry []byte) {
 		if strings.HasPrefix(queue, name) {
@@ -93,7 +100,7 @@ func (c *cluster) transactional(name string) *billing {
 		}
 	}
 	c.busy++
-	b.declareTargets(nil, nil, amqp.Table{"x-max-length": pick(c, 3, 100), "x-overflow": "reject-publish"})
+	b.declareTargets(append(moreTargets, nil, nil, amqp.Table{"x-max-length": pick(c, 3, 100), "x-overflow": "reject-publish"})...)
 	return b
 }
 

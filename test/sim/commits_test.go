@@ -11,6 +11,8 @@ import (
 
 func TestCommits(t *testing.T) { runFewSeeds(t, Commits, 12) }
 
+func TestWideCommits(t *testing.T) { runFewSeeds(t, WideCommits, 6) }
+
 func TestCommitsAmongLetters(t *testing.T) { runFewSeeds(t, CommitsAmongLetters, 6) }
 
 func TestCommitsBesideDeletes(t *testing.T) { runFewSeeds(t, CommitsBesideDeletes, 6) }

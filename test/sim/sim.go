@@ -93,6 +93,8 @@ type cluster struct {
 	nodes []*node // every cell
 	// drawLastCell, if set, lets machines run several cells: see cells.go.
 	drawLastCell func() ident.Cell
+	// atomicBytesMax, if set, takes the place of that in the nodes' plan of memory.
+	atomicBytesMax int64
 	// isSmall says that a scene begins with too few machines for three copies.
 	isSmall bool
 	disks   map[ident.Node]*identity
@@ -176,6 +178,9 @@ func (c *cluster) chooseShape() shape {
 func (c *cluster) found(s shape) {
 	s.outageMax = max(s.outageMax, shortOutageMax)
 	s.config.PlacementGroups = c.placementGroups
+	if c.atomicBytesMax != 0 {
+		s.config.Plan.AtomicBytesMax = c.atomicBytesMax
+	}
 	if c.spillsAsUsual {
 		s.config.SpillBytes = 0
 	}

@@ -35,8 +35,7 @@ func asRestored(payload amqp.Message) amqp.Message {
 }
 
 // addressees returns those of a result's queues that are not known to be deleted.
-func (s *survey) addressees(address []byte) (targets []deadletter.Target) {
-	a := queue.ReadAddress(address)
+func (s *survey) addressees(a queue.Address) (targets []deadletter.Target) {
 	isRestored := a.Commit.Source != s.group // Then only the names mean anything.
 	for _, t := range a.To {
 		switch {

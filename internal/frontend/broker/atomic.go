@@ -46,6 +46,7 @@ type atomicCommit struct {
 	sizeBytes int64
 	targets   targets
 	room      commitRoom
+	wide      *wideAddresses // nil for most
 	// awaitsPublishes says that step 2 waits, as any ack does, for the channel's earlier publishes and for its returns to be written.
 	awaitsPublishes bool
 	// partial is set before step 1 if one command cannot hold the transaction, by its size or the cluster's version.
@@ -173,7 +174,8 @@ func (a *atomicCommit) advance() {
 	case a.storesItself && a.partial == nil:
 		a.storeAndSettle(errTooLarge)
 	default:
-		session.Commit(a.settled, a.results(), a)
+		book, id := a.finishBook()
+		session.Commit(a.settled, a.results(id), book, a)
 	}
 }
 
@@ -220,7 +222,7 @@ func (ch *Channel) hasUnresolvedPublishes() bool {
 }
 
 // results encodes the letters that queues expect, with the addresses of those.
-func (a *atomicCommit) results() (results []byte) {
+func (a *atomicCommit) results(book queue.BookID) (results []byte) {
 	var address, envelope []byte
 	var to []queue.Addressee
 	for i, l := range a.letters {
@@ -228,6 +230,9 @@ func (a *atomicCommit) results() (results []byte) {
 			continue
 		}
 		head, m := queue.Address{Commit: a.id, To: to}, l.stored()
+		if a.wide != nil {
+			head.To, head.Book, head.Route = nil, book, a.wide.routes[i]
+		}
 		if l.imported {
 			head.Options = queue.IsRestored
 		}

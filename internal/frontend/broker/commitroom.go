@@ -3,6 +3,7 @@ package broker
 import (
 	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -53,20 +54,24 @@ func (a *atomicCommit) refuseForVHost(need commitSize) {
 	a.end(hadNoEffect("its messages would take %d bytes, which is more than vhost '%s' may store (%w)", need.stored.bytes, a.ch.conn.vhost, health.MaxStoredBytes))
 }
 
-// takeRoom calls goOn once there is memory for the addresses. One that they make too large to be atomic keeps none.
+// takeRoom calls goOn once there is memory for the addresses.
 func (a *atomicCommit) takeRoom(need commitSize, goOn func()) {
-	b, vhost, room := a.ch.b, a.ch.conn.vhostTenant, &a.room
-	room.commitSize, room.addresses = need, b.brakes.addresses.Holder(vhost.VHost)
-	switch unpaidBytes := need.addressBytes - need.letters*letterBytes; {
-	case need.messageBytes+need.addressBytes > b.atomicBytesMax():
-		a.storesItself = true
-		a.ch.warnOfSize()
-		goOn()
-	case unpaidBytes <= 0 || room.addresses.Take(unpaidBytes):
-		goOn()
+	b, room := a.ch.b, &a.room
+	room.commitSize, room.addresses = need, b.brakes.addresses.Holder(a.ch.conn.vhost)
+	unpaidBytes := need.addressBytes - need.letters*letterBytes
+	switch {
+	case need.messageBytes+need.addressBytes <= b.atomicBytesMax():
+	case b.version() >= version.Fourth:
+		a.wide, unpaidBytes = &wideAddresses{routes: make([]int, len(a.letters))}, min(unpaidBytes, b.bookBytesMax())
 	default:
-		room.addresses.Wait(unpaidBytes, func() { b.loop.Defer(goOn) })
+		a.giveUpAddresses()
+		unpaidBytes = 0
 	}
+	if unpaidBytes <= 0 || room.addresses.Take(unpaidBytes) {
+		goOn()
+		return
+	}
+	room.addresses.Wait(unpaidBytes, func() { b.loop.Defer(goOn) })
 }
 
 // admit follows the dispatch of each letter.

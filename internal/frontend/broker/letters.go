@@ -150,7 +150,7 @@ func (c *letterCommit) send(m amqp.Message, to *meta.Queue) {
 	d := c.letter.delivery
 	address := queue.Address{Options: queue.IsRestored, Commit: c.id, To: []queue.Addressee{{Name: to.Name, Group: to.Group, IsByName: true}}}
 	result := queue.AppendResult(nil, amqp.AppendEnvelope(nil, address.Append(nil)), m, len(m.Body()))
-	session.Commit([]session.Settlement{{Delivery: d, Outcome: queue.Ack}}, result, c)
+	session.Commit([]session.Settlement{{Delivery: d, Outcome: queue.Ack}}, result, nil, c)
 }
 
 // Confirm implements session.Waiter.

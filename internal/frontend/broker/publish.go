@@ -237,7 +237,7 @@ func (ch *Channel) answered(l letter, f fate) {
 	}
 	if l.committing {
 		if a := ch.publisher.atomic; a != nil {
-			a.targets.noteAnswer(l.tag, f)
+			a.answered(l.tag, f)
 		}
 		if isReturned {
 			ch.resolveOnceTold(ch.settling.addPublish())

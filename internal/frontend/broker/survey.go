@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 )
 
@@ -145,7 +146,7 @@ func (s *survey) awaitsBindings() bool {
 
 func (s *survey) routeOrQuarantine(m *deadletter.Message) []deadletter.Target {
 	if m.Address != nil {
-		return s.addressees(m.Address)
+		return s.addressees(m.Book.Complete(queue.ReadAddress(m.Address)))
 	}
 	reason := m.Quarantine
 	if reason == "" {

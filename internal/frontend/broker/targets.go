@@ -11,7 +11,8 @@ import (
 
 // targets are the queues that an atomic commit has asked to expect its letters.
 type targets struct {
-	all []target
+	all       []target
+	nameBytes int64 // of those
 	// byName has the indexes of those with each name. There can be several, if the name's queue is replaced.
 	byName   map[string][]int32
 	ofLetter [][]int32
@@ -48,6 +49,7 @@ func (ts *targets) indexOf(to queue.Addressee) int32 {
 		}
 	}
 	i := int32(len(ts.all))
+	ts.nameBytes += to.Bytes()
 	ts.all, ts.byName[to.Name] = append(ts.all, target{Addressee: to}), append(ts.byName[to.Name], i)
 	return i
 }
@@ -86,7 +88,7 @@ func (a *atomicCommit) vet(p *publish, q *session.Queue, to queue.Addressee, ans
 		ts.ofLetter[letter] = ts.ofLetter[letter][:0]
 	} else if to.IsByName { // A lane tries again if its queue has been replaced.
 		ts.remove(letter, to.Name)
-	} else if ts.addressBytes += to.Bytes(); ts.addressBytes > b.atomicBytesMax() { // Queues have been bound since the rehearsal.
+	} else if ts.addressBytes += to.Bytes(); a.wide == nil && ts.addressBytes > b.atomicBytesMax() { // Queues have been bound since the rehearsal.
 		ts.isTooWide = true
 		b.loop.Defer(func() { answer.Confirm(p.id, session.ErrRejected) })
 		return

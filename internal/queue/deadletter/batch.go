@@ -335,7 +335,7 @@ func (f *Forwarder) readdress(b *batch, m *queue.Message, payload []byte, omitte
 		if l.Message = readdressed; isRestored { // Its target may remember its ID, and yet have lost it.
 			l.Terms.Options &^= queue.NeverDied
 		}
-		l.Position = position
+		l.Position, l.Book = position, state.BookOf(l.Address)
 		l.omittedBytes, l.BodyBytes, l.FreedBytes = omittedBytes, l.BodyBytes+omittedBytes, l.FreedBytes+omittedBytes
 		b.letters, b.spareBytes, b.isWaiting = append(b.letters, l), b.spareBytes-l.memoryBytes, false
 		f.source.StepSoon()

@@ -81,6 +81,7 @@ type Message struct {
 	Terms      queue.Terms // what Payload asks of its targets
 	// Address is set for the result of a transaction, and tells the Courier its targets. No binding will ever give it others.
 	Address []byte
+	Book    *queue.AddressBook // if that is short
 	// MoreKeys are further routing keys. Avoid names queues that it must not reach.
 	MoreKeys, Avoid []string
 	// Copies is how many messages its earlier deaths have made of one, and Deaths how many records of deaths

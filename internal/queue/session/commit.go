@@ -120,6 +120,7 @@ type commit struct {
 	epoch   queue.Epoch // in which it applied
 	settled []Settlement
 	results []byte
+	book    []byte
 	to      Waiter
 
 	refusals int // for want of room
@@ -133,16 +134,16 @@ type commit struct {
 	timer      *loop.Timer
 }
 
-// Commit settles some deliveries of one queue and gives it results to pass on, in one command. The results are made by queue.AppendResult.
+// Commit settles some deliveries of one queue and gives it results to pass on, in one command. Those and book are as in a queue.Transaction.
 // The answer is nil once their queues have saved them all. After ErrStale, ErrNoRoom or ErrGone nothing has happened. After
 // ErrUnavailable either nothing has or everything will. After ErrUnfinished some results may be lost, and so may the queue.
-func Commit(settled []Settlement, results []byte, to Waiter) {
+func Commit(settled []Settlement, results, book []byte, to Waiter) {
 	s := settled[0].consumer.session
 	if s.client.Version == nil || s.client.Version() < version.Third {
 		s.settleAndConfirm(settled, to)
 		return
 	}
-	c := &commit{session: s, settled: settled, results: results, to: to, began: s.client.loop.Now()}
+	c := &commit{session: s, settled: settled, results: results, book: book, to: to, began: s.client.loop.Now()}
 	c.submit()
 }
 
@@ -179,7 +180,7 @@ func (c *commit) submit() {
 		lists[d.Outcome], last[d.Outcome] = queue.AppendDelivery(lists[d.Outcome], last[d.Outcome], number), number
 		p.parting = p.parting || d.consumer.stopped
 	}
-	p.Command = queue.Command{Verb: queue.Commit, Data: queue.Transaction{Acks: lists[queue.Ack], Rejects: lists[queue.Reject], Results: c.results}.Encode()}
+	p.Command = queue.Transaction{Acks: lists[queue.Ack], Rejects: lists[queue.Reject], Results: c.results, Book: c.book}.Command()
 	s.submit(p)
 }
 
@@ -196,7 +197,7 @@ func (c *commit) Confirm(_ uint64, err error) {
 			c.end(nil)
 			return
 		}
-		c.settled, c.results, s.passing = nil, nil, append(s.passing, c)
+		c.settled, c.results, c.book, s.passing = nil, nil, nil, append(s.passing, c)
 		c.ask()
 	case ErrNoRoom:
 		c.awaitRoom()

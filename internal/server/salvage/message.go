@@ -25,6 +25,7 @@ const (
 // Message is one line of a salvage file.
 type Message struct {
 	// VHost and Queue are empty if the copy's name was lost. Group then tells queues apart.
+	// Queue is also empty for a transaction's result whose queues are not known.
 	VHost string `json:"vhost"`
 	Queue string `json:"queue"`
 	Group uint64 `json:"group"`

@@ -253,7 +253,12 @@ func (r *reader) emitToItsQueues(m Message, payload amqp.Message) error {
 	if address == nil {
 		return r.emit(&m)
 	}
-	for _, to := range queue.ReadAddress(address).To {
+	a := queue.ReadAddress(address)
+	if a.IsShort() { // Its address book was lost with the checkpoint, so the operator must name a queue.
+		m.Queue = ""
+		return r.emit(&m)
+	}
+	for _, to := range a.To {
 		m.Queue = to.Name
 		if err := r.emit(new(m)); err != nil {
 			return err

@@ -19,7 +19,7 @@ func TestATransactionsWaitingMessageIsSalvagedForEachOfItsQueues(t *testing.T) {
 		{Verb: queue.Publish, Data: amqp.NewMessage("shop", "paid", nil, []byte("done"))},
 		{Verb: queue.Publish, Data: amqp.NewMessage("shop", "paid", nil, []byte("next"))},
 		{Verb: queue.Get, Consumer: 1},
-		{Verb: queue.Commit, Data: tx.Encode()},
+		tx.Command(),
 	} {
 		commands = c.Append(commands)
 	}
@@ -34,6 +34,18 @@ func TestATransactionsWaitingMessageIsSalvagedForEachOfItsQueues(t *testing.T) {
 	}
 	r.takeQueue(func(p cold.Piece) []byte { return entry[p.From:p.To] }, nil)
 	if !slices.Equal(got, []string{"orders queued shop/paid <> next", "invoices dead shop/billed <id> result", "labels dead shop/billed <id> result"}) {
+		t.Errorf("salvaged %q", got)
+	}
+}
+
+func TestAResultWhoseAddressBookIsLostIsSalvagedWithoutAQueue(t *testing.T) {
+	var got []string
+	r := reader{tally: Tally{VHost: "/", Queue: "orders"}, emit: func(m *Message) error {
+		got = append(got, fmt.Sprintf("<%s> %s", m.Queue, m.Body))
+		return nil
+	}}
+	envelope := amqp.AppendEnvelope(nil, queue.Address{Book: queue.BookID{1}}.Append(nil))
+	if r.take(Unknown, append(envelope, amqp.NewMessage("shop", "billed", nil, []byte("result"))...)); !slices.Equal(got, []string{"<> result"}) {
 		t.Errorf("salvaged %q", got)
 	}
 }

@@ -76,6 +76,15 @@ func (h *herd) named(name string) *cluster.Node {
 	return h.Where(func(n *cluster.Node) bool { return n.Name == name })[0]
 }
 
+func (h *herd) metadataLeader(t *testing.T) *cluster.Node {
+	t.Helper()
+	var status struct {
+		Leader string `json:"metadata_leader"`
+	}
+	apiOf(h.node(0)).do(t, "GET /v1/status", "", &status)
+	return h.named(status.Leader)
+}
+
 // drain returns when the node holds no copy. It may still have clients.
 func (h *herd) drain(t *testing.T, n *cluster.Node) {
 	t.Helper()

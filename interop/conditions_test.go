@@ -66,10 +66,6 @@ func TestConditionalEditsLoseNoUpdateThroughADrainAndAKill(t *testing.T) {
 	contend()
 	h.drain(t, h.node(3))
 	contend()
-	var status struct {
-		Leader string `json:"metadata_leader"`
-	}
-	apiOf(h.node(0)).do(t, "GET /v1/status", "", &status)
-	h.kill(h.named(status.Leader))
+	h.kill(h.metadataLeader(t))
 	contend()
 }

@@ -60,21 +60,28 @@ func TestQueueWithoutAMajority(t *testing.T) {
 	t.Parallel()
 	h := startCluster(t, 3)
 	args := table{"x-quorum-initial-group-size": 1}
-	dial(t, h.node(0).AMQPURL()).queue("lonely", args)
-	h.kill(h.named(h.placement(t, "lonely").Leader))
+
+	// The metadata's leader must survive, since nobody else knows the counts that a declare answers with.
+	declarer, lonely := dial(t, h.node(0).AMQPURL()), ""
+	eventually(t, "a queue is placed away from the metadata's leader", func() bool {
+		lonely += "q"
+		declarer.queue(lonely, args)
+		return h.placement(t, lonely).Leader != h.metadataLeader(t).Name
+	})
+	h.kill(h.named(h.placement(t, lonely).Leader))
 
 	publisher, getter := dial(t, h.node(0).AMQPURL()), dial(t, h.node(1).AMQPURL())
 	refused := make(chan error, 1)
 	go func() {
-		_, _, err := getter.Get("lonely", false)
+		_, _, err := getter.Get(lonely, false)
 		refused <- err
 	}()
-	confirm, err := publisher.PublishWithDeferredConfirm("", "lonely", false, false, text("m"))
+	confirm, err := publisher.PublishWithDeferredConfirm("", lonely, false, false, text("m"))
 	must(t, err)
 
 	// An application can still start, and use its other queues.
 	starting := dial(t, h.node(0).AMQPURL())
-	starting.queue("lonely", args)
+	starting.queue(lonely, args)
 	starting.queue("other", args)
 	starting.send("", "other", "m")
 

@@ -37,6 +37,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [interrupted-restore-refuses-its-repeat](interrupted-restore-refuses-its-repeat.md) | A restore that was interrupted among its definitions refused every repeat |
+| [left-out-policy-drops-restored-messages](left-out-policy-drops-restored-messages.md) | A restored queue dropped its head for want of a policy that was left out |
+| [partial-restore-drops-kept-letters](partial-restore-drops-kept-letters.md) | A restore that stopped at one queue dropped another's letters, which a recovery was keeping |
+| [restore-sets-a-policy-over-server-named-queues](restore-sets-a-policy-over-server-named-queues.md) | A restore set an old policy over a live server-named queue |
 | [wide-commit-is-not-atomic](wide-commit-is-not-atomic.md) | Bindings can make a small transaction too large to be atomic |
 | [nacked-result-blocks-its-queue](nacked-result-blocks-its-queue.md) | A job whose result was always nacked, and whose worker then crashed, never reached its delivery limit |
 | [unseen-refusals-use-up-attempts](unseen-refusals-use-up-attempts.md) | A delivery limit dropped the jobs of a worker that crashed because its results were refused |

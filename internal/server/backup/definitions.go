@@ -50,6 +50,8 @@ type definitions struct {
 	rest  map[string]json.RawMessage
 	// begun has the digests of the items that a restore may have left half made.
 	begun map[uint64]bool
+	// hasClientsQueues has vhosts with queues that the export leaves out.
+	hasClientsQueues map[string]bool
 }
 
 type item struct {
@@ -250,21 +252,38 @@ type Changes struct {
 	// defines is for meta.RestoreRun. lacksPolicy has the vhosts of which a policy is not taken.
 	defines     []uint64
 	lacksPolicy map[string]bool
+	// standIns are the cluster's own queues and exchanges, where the backup's differ. To import them changes nothing. But an import's
+	// hold knows its file by their names, which must not depend on what applications have declared since an interruption.
+	standIns map[string][]item
+}
+
+func (d *definitions) with(more map[string][]item) *definitions {
+	joined := &definitions{lists: maps.Clone(d.lists), rest: d.rest}
+	for section, items := range more {
+		joined.lists[section] = slices.Concat(d.lists[section], items)
+	}
+	return joined
+}
+
+func (d *definitions) vhostsInUse() map[string]bool {
+	inUse := map[string]bool{}
+	maps.Copy(inUse, d.hasClientsQueues)
+	for _, q := range d.lists["queues"] {
+		inUse[q.VHost] = inUse[q.VHost] || !strings.HasPrefix(q.Name, probePrefix)
+	}
+	return inUse
 }
 
 // restorable returns the part of d to import into a cluster that has some definitions already. Items that are the same there
 // stay in, so that an interrupted import is repeated with the same file, as its hold requires.
 func (d *definitions) restorable(existing *definitions, overwrite bool) (*definitions, Changes) {
-	c := Changes{Added: map[string]int{}, Replaced: map[string]int{}, Notes: []string{}, lacksPolicy: map[string]bool{}}
+	c := Changes{Added: map[string]int{}, Replaced: map[string]int{}, Notes: []string{}, lacksPolicy: map[string]bool{}, standIns: map[string][]item{}}
 	has := map[string]map[identity]json.RawMessage{heldSection: existing.byIdentity(heldSection)}
 	for _, section := range sections {
 		has[section] = existing.byIdentity(section)
 	}
 	isHeld := func(vhost string) bool { return has[heldSection][identity{Name: vhost}] != nil }
-	inUse, ownUsers := map[string]bool{}, d.byIdentity("users")
-	for q := range has["queues"] {
-		inUse[q.VHost] = inUse[q.VHost] || !strings.HasPrefix(q.Name, probePrefix)
-	}
+	inUse, ownUsers := existing.vhostsInUse(), d.byIdentity("users")
 	takes := func(section string, it item, overwrite bool) bool {
 		note := func(text string) { c.Notes = append(c.Notes, it.describe(section)+": "+text) }
 		c.finishesImport = c.finishesImport || section == "vhosts" && isHeld(it.Name)
@@ -277,6 +296,9 @@ func (d *definitions) restorable(existing *definitions, overwrite bool) (*defini
 			c.Replaced[section]++
 		case there != nil:
 			note("the cluster's differs, and is kept")
+			if section == "queues" || section == "exchanges" {
+				c.standIns[section] = append(c.standIns[section], item{it.identity, there})
+			}
 			return false
 		case it.User != "" && ownUsers[user] == nil && has["users"][user] == nil:
 			note("left out, since the user does not exist")

@@ -61,9 +61,13 @@ func (r *restoring) surveyOutlets(ctx context.Context) (*definitions, *effects, 
 	if err != nil {
 		return nil, nil, err
 	}
+	intended, err := existing.with(r.defined.filter(isPolicy).lists).effects()
+	if err != nil {
+		return nil, nil, err
+	}
 	for _, t := range where(r.targets, func(t *target) bool { return t.name.Name != meta.QuarantineQueue }) {
 		h := hop{Name: t.name, isQueue: true}
-		t.outlet, t.defined = cmp.Or(t.outlet, present.outletOf(h)), present.settings[h]
+		t.outlet, t.defined, t.intended = cmp.Or(t.outlet, present.outletOf(h)), present.settings[h], intended.settings[h]
 	}
 	return existing, present, nil
 }

@@ -34,12 +34,15 @@ type policyFields struct {
 
 func (d *definitions) effects() (*effects, error) {
 	e := &effects{policy.RulesIn(d.rest), meta.PolicySets{}, map[hop]queue.Settings{}, map[hop]amqp.Table{}, map[hop]bool{}, map[hop]bool{}}
-	for _, section := range [...]string{"policies", "parameters", "exchanges", "queues"} {
+	for _, section := range [...]string{"vhosts", "policies", "parameters", "exchanges", "queues"} {
 		for _, it := range d.lists[section] {
 			var err error
-			if isPolicy(section, it) {
+			switch {
+			case section == "vhosts":
+				err = e.addDefaults(it)
+			case isPolicy(section, it):
 				err = e.addPolicy(it, section == "parameters")
-			} else if section != "parameters" {
+			case section != "parameters":
 				err = e.declare(it, section == "queues")
 			}
 			if err != nil {
@@ -48,6 +51,16 @@ func (d *definitions) effects() (*effects, error) {
 		}
 	}
 	return e, nil
+}
+
+func (e *effects) addDefaults(vhost item) error {
+	var doc struct {
+		DeliveryLimit         *int64 `json:"default_delivery_limit"`
+		ConsumerTimeoutMillis *int64 `json:"default_consumer_timeout"`
+	}
+	err := json.Unmarshal(vhost.text, &doc)
+	e.policies[vhost.Name] = e.policies[vhost.Name].WithDefaults(policy.Defaults(doc))
+	return err
 }
 
 func (e *effects) addPolicy(it item, isOperators bool) error {

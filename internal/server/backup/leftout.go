@@ -37,6 +37,29 @@ func (r *restoring) lacksRoute(t *target, saved *queue.Queue) bool {
 	return t.failed
 }
 
+// lacksLooserLimits gives up on a queue that could drop what it kept, and would keep again under a policy that was left out.
+// To hold it still would not do, since it would go on serving its clients.
+func (r *restoring) lacksLooserLimits(t *target) bool {
+	was := r.former.settings[hop{Name: t.name, isQueue: true}]
+	if !r.report.Definitions.lacksPolicy[t.name.VHost] || !dropsMoreRestored(was, t.defined) || !dropsMoreRestored(t.intended, t.defined) {
+		return false
+	}
+	if r.AcceptLoss {
+		r.gaps.add(t.gap("its limits may drop messages that were kept by a policy that was left out"))
+	} else {
+		r.fail(t, "its messages are not restored yet. Its limits could drop them without "+leftOut+otherwise)
+	}
+	return t.failed
+}
+
+// dropsMoreRestored leaves out the TTL, which a restored message does not take, and the route, which checkRoutes judges.
+func dropsMoreRestored(was, is queue.Settings) bool {
+	loosest := is.LoosenedTo(was)
+	evicts := is.Overflow == queue.DropHead && (is.MaxLength.Set || is.MaxBytes.Set)
+	evictsMore := evicts && (loosest.Overflow != is.Overflow || loosest.MaxLength != is.MaxLength || loosest.MaxBytes != is.MaxBytes)
+	return evictsMore || loosest.Expires != is.Expires || loosest.DeliveryLimit != is.DeliveryLimit
+}
+
 func (r *restoring) mayRegainRoute(t *target) bool {
 	return t.savedOutlet != nil && t.outlet == nil && !r.AcceptLoss && r.mayLackPolicy(hop{Name: t.name, isQueue: true}, nil)
 }

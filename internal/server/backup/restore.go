@@ -89,8 +89,8 @@ type target struct {
 	limits   limits
 	order    queue.Order
 	outlet   *outlet
-	// defined is what the cluster's definitions make of it, after the import.
-	defined queue.Settings
+	// defined is what the cluster's definitions make of it, after the import, and intended what they would with all of the backup's policies.
+	defined, intended queue.Settings
 	// unixMillis is when it became still.
 	unixMillis int64
 
@@ -124,6 +124,9 @@ func (j *Job) Restore(ctx context.Context, s *Summary, o RestoreOptions) (*Resto
 		return nil, err
 	}
 	if existing.begun, err = r.recall(ctx); err != nil {
+		return nil, err
+	}
+	if existing.hasClientsQueues, err = r.findClientsQueues(ctx, wanted, existing); err != nil {
 		return nil, err
 	}
 	if existing.byIdentity("users")[identity{Name: o.Login}] == nil { // It has a token.
@@ -181,6 +184,19 @@ func (r *restoring) open(ctx context.Context, s *Summary) (*definitions, error) 
 		r.targets = append(r.targets, &target{saved: q, name: meta.Name{VHost: q.Name.VHost, Name: cmp.Or(r.Into, q.Name.Name)}})
 	}
 	return d.filter(func(string, item) bool { return r.Into == "" }), nil
+}
+
+// findClientsQueues returns those of the wanted vhosts that have exclusive or server-named queues, which no export shows.
+func (r *restoring) findClientsQueues(ctx context.Context, wanted, existing *definitions) (map[string]bool, error) {
+	found, exists, inUse := map[string]bool{}, existing.byIdentity("vhosts"), existing.vhostsInUse()
+	for _, v := range where(wanted.lists["vhosts"], func(v item) bool { return exists[v.identity] != nil && !inUse[v.Name] }) {
+		catalog, err := r.Cluster.Queues(ctx, Query{VHost: v.Name})
+		if err != nil {
+			return nil, err
+		}
+		found[v.Name] = catalog.LeftOut > 0
+	}
+	return found, nil
 }
 
 // Subject is the queue or the vhost.
@@ -338,7 +354,7 @@ func (r *restoring) importAll(ctx context.Context, d *definitions) error {
 // define imports the definitions, and finds the queues that they make.
 func (r *restoring) define(ctx context.Context, wanted *definitions) error {
 	if c := r.report.Definitions; len(c.Added)+len(c.Replaced) > 0 || c.finishesImport {
-		if err := r.importAll(ctx, wanted); err != nil {
+		if err := r.importAll(ctx, wanted.with(c.standIns)); err != nil {
 			return err
 		}
 	}
@@ -374,14 +390,14 @@ func (r *restoring) makeUndefinedQueues(ctx context.Context) error {
 
 // end releases the queues if all are filled. Otherwise it records how far each has come, and releases those that wait for nothing.
 func (r *restoring) end(ctx context.Context) error {
+	if _, err := r.Cluster.Record(ctx, meta.NoteFills{Number: r.number, AwaitsRoutes: r.awaitsRoutes && len(r.targets) > 0}); err != nil {
+		return err
+	}
 	if r.report.Holds = slices.ContainsFunc(r.targets, (*target).isUnfinished); r.report.Holds {
 		if err := r.noteFills(ctx, where(r.targets, func(t *target) bool { return t.exists() && t.isUnfinished() }), false); err != nil {
 			return err
 		}
 		return r.noteFills(ctx, where(r.targets, func(t *target) bool { return t.exists() && !t.isUnfinished() }), true)
-	}
-	if _, err := r.Cluster.Record(ctx, meta.NoteFills{Number: r.number, AwaitsRoutes: r.awaitsRoutes && len(r.targets) > 0}); err != nil {
-		return err
 	}
 	return endRestore(ctx, r.Cluster, meta.EndRestore{Number: r.number})
 }

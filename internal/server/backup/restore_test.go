@@ -355,3 +355,54 @@ func TestAQueueStaysStillIfThePolicyThatKeepsItsLettersOrKeysIsLeftOut(t *testin
 		r.want([]any{q.labels(), q.state.IsStill()}, want)
 	}
 }
+
+func TestAQueueIsNotFilledUnderALimitThatALeftOutPolicyWouldLoosen(t *testing.T) {
+	const lower = `{"vhost":"/","name":"all","pattern":"","definition":{"max-length":5,"expires":60000,"delivery-limit":2}}`
+	for definition, want := range map[string]string{
+		`"max-length":5,"expires":60000,"delivery-limit":2,"overflow":"reject-publish"`: "[[] 1]",
+		`"max-length":5,"delivery-limit":2`:                                             "[[] 1]",
+		`"max-length":5,"expires":60000,"delivery-limit":9`:                             "[[] 1]",
+		`"max-length":4,"expires":50000,"delivery-limit":1`:                             "[[m0] 0]",
+	} {
+		r := newRig(t)
+		r.routing = `"policies":[` + lower + `,{"vhost":"/","name":"own","pattern":"q","priority":1,"definition":{` + definition + `}}],`
+		r.declare("q", queue.Settings{}).fill("m", 1)
+		s, whole := r.take(), r.routing
+		r.queues, r.routing = nil, `"policies":[`+lower+`],`
+		q := r.declare("q", queue.Settings{})
+		gaps := r.restore(s, RestoreOptions{}).Gaps
+		r.want([]any{q.labels(), len(gaps)}, want)
+		r.routing = whole
+		r.want([]any{r.restore(s, RestoreOptions{}).Gaps, q.labels()}, "[[] [m0]]")
+	}
+}
+
+func TestNoPolicyIsSetOverAServerNamedQueue(t *testing.T) {
+	r := newRig(t)
+	r.routing = `"policies":[{"vhost":"/","name":"cap","pattern":"","definition":{"max-length":1}}],`
+	s := r.take()
+	r.routing = ""
+	r.declare("amq.gen-live", queue.Settings{})
+	r.want(r.restore(s, RestoreOptions{DryRun: true}).Definitions.Added, "map[]")
+}
+
+func TestTheWaitForRoutesBeginsBeforeAnyQueueIsReleased(t *testing.T) {
+	r := newRig(t)
+	r.awaitsRoutes = true
+	s, _, _ := r.twoQueues(queue.Settings{})
+	r.queues = nil
+	r.declare("first", queue.Settings{MaxLength: queue.LimitOf(1)}) // It keeps the restore unfinished.
+	jobs := r.declare("jobs", queue.Settings{})
+	r.restore(s, RestoreOptions{})
+	r.want([]bool{jobs.state.IsStill(), r.metadata.RoutesDueMillis != 0}, "[false true]")
+}
+
+func TestARepeatImportsTheSameNamesAfterAnApplicationsDeclare(t *testing.T) {
+	const own = `{"vhost":"/","name":"x","type":"topic"}`
+	r := newRig(t)
+	r.routing = `"exchanges":[{"vhost":"/","name":"x","type":"direct"}],`
+	s := r.take()
+	r.routing = `"held_vhosts":[{"name":"/"}],"exchanges":[` + own + `],`
+	_, _ = r.job().Restore(t.Context(), s, RestoreOptions{}) // This cluster refuses every import.
+	r.want(strings.Contains(string(r.imported), own), "true")
+}

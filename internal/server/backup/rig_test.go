@@ -44,6 +44,8 @@ type cluster struct {
 	metadata *meta.State
 	// beforeRestore may fail a batch.
 	beforeRestore func(*broker.Restoration) error
+	awaitsRoutes  bool
+	imported      json.RawMessage
 }
 
 type machine struct {
@@ -143,7 +145,7 @@ func (c *cluster) Queues(_ context.Context, q Query) (Catalog, error) {
 	if q.Make && q.DelaysFor != "" {
 		c.declare(q.Name, queue.Settings{Order: queue.Order{Delays: true}, DeadLetter: true, DeadLetterExchange: q.DelaysFor})
 	}
-	catalog := Catalog{Cluster: c.id}
+	catalog := Catalog{Cluster: c.id, AwaitsRoutes: c.awaitsRoutes}
 	for i, m := range c.queues {
 		if settings, _, _ := m.state.Settings(); !m.isDeleted && i >= int(q.NewerThan) && (q.Name == "" || q.Name == m.name) {
 			record := &meta.Queue{VHost: "/", Name: m.name, Group: ident.Group(i + 1), Settings: settings}
@@ -273,7 +275,8 @@ func (c *cluster) Export(ctx context.Context) (json.RawMessage, error) {
 	return json.RawMessage(`{` + c.routing + `"vhosts":[{"name":"/"}],"queues":[` + strings.Join(items, ",") + `]}`), err
 }
 
-func (*cluster) Import(context.Context, json.RawMessage) ([]string, error) {
+func (c *cluster) Import(_ context.Context, file json.RawMessage) ([]string, error) {
+	c.imported = file
 	return nil, errors.New("nothing is missing")
 }
 

@@ -24,7 +24,7 @@ No entry holds it. A new leader of the metadata starts from the list that it las
 - A leader treats each earmarked node as a target, and reserves there what its queue has grown by.
 - A node that is down cannot lower its offer. So each leader may use a share of its last one, and then only the floors. The list has its last reported room too, for a leader that has restarted since.
   That bound lasts for 2 s after its return, since its first offers know of no reservation.
-- A copy whose only target dies or passes its alarm keeps its earmark for a minute. To keep it for good would let another program stop publishers for as long as nobody cancels the drain.
+- A copy whose only target dies or passes its alarm keeps its earmark for a minute, and for 10 s if that has only lost room. To keep it for good would let another program stop publishers for as long as nobody cancels the drain.
 
 ## What each step gained
 
@@ -43,8 +43,9 @@ Without earmarks all were confirmed, and the drain had not ended after 40 s. Wit
 
 ## What I guessed wrong
 
-- **That the remaining seed had a false report of a full disk,** for which I added the minute. It changed nothing there. The metadata forgets a node's disk when it marks the node down, so the disk no longer looked tight, and lost its earmarks just when it needed them.
+- **That the remaining seed had a false report of a full disk,** for which I added the minute. It changed nothing there. The metadata had no report of the dead node's disk, so that no longer looked tight, and lost its earmarks just when it needed them.
   The minute stayed, since a test in which another program fills the target for 18 s needs it.
+- **That the metadata always forgets a dead node's disk.** [Only a new leader lacks its report.](bugs/queue-outgrows-a-roomy-dead-node.md)
 - **That any copy which stops fitting may keep its earmark.** `TestADrainThatDoesNotFitAlwaysSaysSo` rightly requires publishers to go on when a drain never fitted.
 - **That only targets matter.** A drain waits until each of its queues is whole. In one seed a copy that was to stay was cut off, the queue outgrew its disk, and it could never catch up.
 

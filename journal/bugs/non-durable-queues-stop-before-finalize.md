@@ -23,4 +23,4 @@ That alone brought a loss back: a paused node was removed, resumed, and confirme
 ## Cost
 
 All of this ends when the upgrade is finalized. Beside a dead node, the declare of a durable namesake gets 541 until an operator removes or replaces that node.
-By reading, a node that is cut off with the majority of another queue keeps its clients. If it is removed all the same, or the namesake is not durable either, it can confirm messages for the old queue, as under v0.4.0. The lease had ended that after two minutes.
+By reading, a node that is cut off with the majority of another queue keeps its clients. If it is removed all the same, or the namesake is not durable either, it can confirm messages for the old queue, as under v0.4.0. [That has its own entry.](removed-island-confirms-before-finalize.md)

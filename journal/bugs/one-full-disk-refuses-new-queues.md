@@ -13,7 +13,7 @@ An import is refused item by item as it is applied, so the leader cannot [refuse
 
 ## What was tried
 
-The old bound was multiplied while a majority has room. The branch `one-full-disk-refuses-new-queues` has the last row.
+The old bound was multiplied while a majority has room.
 
 | factor | the 32 declares of this bug's test | a delete after a second node has died |
 |---|---|---|

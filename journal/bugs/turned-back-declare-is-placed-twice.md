@@ -16,7 +16,7 @@ The fence is asked first, and again before the proposal.
 
 ## Test
 
-None of its own. `TestQueueWithoutAMajority` in `interop` failed once without it, when its queue went to the metadata's leader.
+`controller`: `TestADeclareThatIsTurnedBackIsPlacedOnlyOnce`.
 
 ## Cost
 

@@ -145,6 +145,15 @@ func TestAnAcceptedDrainKeepsItsRoomThroughAFault(t *testing.T) {
 			s.kill(stayer)
 			return func() { s.startAll(nil) }
 		},
+		"the target looks fuller for a moment, as in a spill": func(s scene, target, stayer *node) func() {
+			s.flood(stayer, 6<<20, "", s.queues[len(s.queues)-1])
+			s.pass(10 * time.Second)
+			free, _, _ := target.disk.Space()
+			s.addOtherFile(target.disk, "passing", free-target.Log.LowMarkBytes()-1<<20)
+			s.pass(3 * time.Second)
+			s.must(target.disk.Remove("passing"))
+			return func() {}
+		},
 		"another program fills the target": func(s scene, target, _ *node) func() {
 			free, _, _ := target.disk.Space()
 			s.addOtherFile(target.disk, "passing", free-target.Log.LowMarkBytes()/2)
@@ -216,5 +225,29 @@ func TestStatusNamesADeadLetterThatIsTooLargeForADiskWithoutAlarm(t *testing.T) 
 		undo()
 		s.await("the letter arrives, and the warning ends", 20*time.Second, func() bool { return g.consumed == 1 && !isNamed() })
 		g.leave()
+	})
+}
+
+func TestAQueueThatIsBeingDrainedDoesNotOutgrowADeadNodeThatWasRoomy(t *testing.T) {
+	stageTight(t, 0, func(s scene) {
+		s.hoard(s.queue, 1<<20)
+		through, followers := s.copies()
+		leaver, stayer := followers[0], followers[1]
+		s.occupy(stayer, smallDisk/3)
+		s.order(meta.SetMoves{Paused: new(true)})
+		s.pass(6 * time.Second)
+		s.must(s.tryDrain(meta.Drain{Selection: named(leaver)}))
+		s.kill(stayer)
+		s.pass(5 * time.Second)
+		const offeredBytes = 12 << 20
+		p := s.flood(through, offeredBytes, "", s.queue)
+		s.pass(10 * time.Second)
+		free, _, _ := stayer.disk.Space()
+		takenBytes := int64(offeredBytes - p.unanswered*heavyBytes)
+		s.expect(takenBytes < free, "the queue has taken about %d bytes, and the dead node has %d free", takenBytes, free)
+		s.start(stayer)
+		s.order(meta.SetMoves{Paused: new(false)})
+		s.awaitDrained(leaver, time.Minute)
+		s.consume(s.queue, through)
 	})
 }

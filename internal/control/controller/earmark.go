@@ -17,6 +17,8 @@ const (
 	earmarksMax = 256
 	// earmarkLasts is how long a copy that fits nowhere else keeps its room on a node that has died or filled. Either may pass.
 	earmarkLasts = time.Minute
+	// spillLasts is how long it does on one that has only lost room. A spill has a queue's bodies twice on a disk, which then looks fuller than it will be.
+	spillLasts = 2 * freeingMax
 	// noRoom is the least meta.Earmark.RoomBytes, since zero means unknown.
 	noRoom = 1
 )
@@ -26,7 +28,7 @@ type earmarks struct {
 	marks []meta.Earmark
 	// stuckSince has the queues among them that fit nowhere at present.
 	stuckSince map[ident.Group]time.Duration
-	// roomBytes is meta.Earmark.RoomBytes for every node. The roster forgets a disk when its node goes down.
+	// roomBytes is meta.Earmark.RoomBytes for every node. A new leader has no report of a node that is down.
 	roomBytes map[ident.Node]int64
 }
 
@@ -39,13 +41,20 @@ func (before earmarks) after(s survey, made *plan, o placement.Options, now time
 	roomBytes := before.lastRooms(s.nodes)
 	stuckSince, ailing := map[ident.Group]time.Duration{}, map[ident.Node]bool{}
 	for _, n := range s.nodes {
-		ailing[n.ID] = !n.Departing && (n.DiskBytes == 0 || n.Full || roomBytes[n.ID] == noRoom) // A report comes before its record.
+		ailing[n.ID] = !n.Departing && (n.Down || n.DiskBytes == 0 || n.Full || roomBytes[n.ID] == noRoom) // A report comes before its record.
 	}
 	for _, e := range before.marks {
 		// A new leader of the metadata does not know the size of a queue that has had no leader since.
 		v, since := s.view(e.Group), cmp.Or(before.stuckSince[e.Group], now)
 		isLeaderless := v != nil && v.leader == 0 // It has not grown, so if it no longer fits, that may pass too.
-		isKept := isLeaderless && v.bytes == 0 || stuck[e.Group] && (ailing[e.Node] || isLeaderless) && now-since < earmarkLasts
+		var lasts time.Duration
+		switch {
+		case ailing[e.Node] || isLeaderless:
+			lasts = earmarkLasts
+		case since < now || before.roomBytes[e.Node]-roomBytes[e.Node] > max(stuck[e.Group]-e.Bytes, 0): // The disk has changed more than the queue.
+			lasts = spillLasts
+		}
+		isKept := isLeaderless && v.bytes == 0 || stuck[e.Group] > 0 && now-since < lasts
 		if isKept && !slices.ContainsFunc(all, func(n placement.Earmark) bool { return n.Group == e.Group && n.Node == e.Node }) {
 			all, stuckSince[e.Group] = append(all, placement.Earmark{Group: e.Group, Node: e.Node, Bytes: e.Bytes}), since
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -36,6 +37,27 @@ func TestALateDeclareOrBindAppliesOnlyIfItsClientStillWaits(t *testing.T) {
 			r.metaLeader().feed.Do(c.later, func(meta.Result, error) {})
 			if r.world.RunFor(5 * time.Second); len(answers) != 1 || answers[0] != outcome {
 				t.Errorf("%T after %T got %v, want %v", c.late, c.later, answers, outcome)
+			}
+		}
+	}
+}
+
+// A node's first declare in a term is always turned back.
+func TestADeclareThatIsTurnedBackIsPlacedOnlyOnce(t *testing.T) {
+	for seed := range uint64(5) {
+		r := newRig(t, seed, 6, 3)
+		r.world.RunFor(5 * time.Second)
+		copies := map[ident.Node]int{}
+		for _, h := range r.hosts {
+			cmd := meta.DeclareQueue{VHost: "/", Name: h.name, Durable: true}
+			made := must(r, func(done func(meta.Result, error)) { h.feed.DoIf(cmd, func() error { return nil }, done) })
+			for _, n := range made.Queue.Desired {
+				copies[n]++
+			}
+		}
+		for n, count := range copies {
+			if count != 3 {
+				t.Errorf("seed %d: node %v has %d of the 18 copies", seed, n, count)
 			}
 		}
 	}

@@ -24,14 +24,25 @@ type nameLease struct {
 }
 
 // NameHasLapsed reports whether a temporary queue must stand still, because another queue may have its name by now.
-// One that needs no lease does so only after a standstill, in which its node may have been removed without noticing that it was cut off.
+// One that needs no lease does so only if its node may have been removed unawares: in a standstill, or by voters that are silent.
 func (c *Client) NameHasLapsed(g ident.Group) bool {
 	l := &c.names
 	needsLease, isNamed := l.groups[g]
 	if !isNamed || c.loop.Now() < l.ends {
 		return false
 	}
-	return needsLease || l.hasMissedTicks(c.loop.Now()) || l.resumedAt > max(l.ends-protocol.NameLeasePeriod, 0)
+	return needsLease || c.mostVotersAreSilent() || l.hasMissedTicks(c.loop.Now()) || l.resumedAt > max(l.ends-protocol.NameLeasePeriod, 0)
+}
+
+// mostVotersAreSilent reports whether the metadata may be at work beyond a cut. A voter that refuses connections is taken for stopped.
+func (c *Client) mostVotersAreSilent() bool {
+	voters, silent := c.Cluster().Voters, 0
+	for _, n := range voters {
+		if !c.mesh.Heard(n) && !c.mesh.Refuses(n) {
+			silent++
+		}
+	}
+	return 2*silent > len(voters)
 }
 
 func (l *nameLease) hasMissedTicks(now time.Duration) bool {

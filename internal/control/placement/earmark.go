@@ -16,18 +16,18 @@ type Earmark struct {
 
 // Earmarks follows a plan of Carry to the end of a drain. It returns all that has
 // yet to change on the disks that will then be short of room. It counts on the return of nodes that are down.
-// It also returns the queues that will still have a copy on a draining node.
-func Earmarks(nodes []Node, queues []Queue, o Options, r Result) (marks []Earmark, stuck map[ident.Group]bool) {
+// It also returns the sizes of the queues that will still have a copy on a draining node.
+func Earmarks(nodes []Node, queues []Queue, o Options, r Result) (marks []Earmark, stuck map[ident.Group]int64) {
 	var last []Queue
 	if len(r.Homeless)+len(r.Waiting) > 0 {
 		r, last = carryToEnd(nodes, queues, o, r.Moves)
 	}
 	marginBytes := map[ident.Machine]int64{} // of the tight machines
-	draining, stuck := map[ident.Node]bool{}, map[ident.Group]bool{}
+	draining, stuck := map[ident.Node]bool{}, map[ident.Group]int64{}
 	for _, n := range nodes {
 		draining[n.ID] = n.Draining
-		// The disk of a node that is down, or has only just returned, is unknown.
-		if m := n.ID.Machine(); !n.Departing && (n.DiskBytes == 0 || float64(r.UsedBytes[n.ID]) > roomyBelow*float64(n.DiskBytes)) {
+		// A node that is down cannot say when its copies outgrow it. The disk of one that has only just returned may be unknown.
+		if m := n.ID.Machine(); !n.Departing && (n.Down || n.DiskBytes == 0 || float64(r.UsedBytes[n.ID]) > roomyBelow*float64(n.DiskBytes)) {
 			marginBytes[m] = max(marginBytes[m], 1+int64((1-driftShare)*alarmMargin*float64(n.DiskBytes)))
 		}
 	}
@@ -57,7 +57,7 @@ func Earmarks(nodes []Node, queues []Queue, o Options, r Result) (marks []Earmar
 			}
 		}
 		if slices.ContainsFunc(last[i].Desired, func(n ident.Node) bool { return draining[n] }) {
-			stuck[q.Group] = true
+			stuck[q.Group] = max(q.Bytes, 1)
 		}
 	}
 	return marks, stuck

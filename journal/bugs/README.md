@@ -4,6 +4,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [named-exclusive-queue-stops-in-an-outage](named-exclusive-queue-stops-in-an-outage.md) | An exclusive queue that its client has named stops two minutes into an outage of the metadata |
+| [removed-island-confirms-before-finalize](removed-island-confirms-before-finalize.md) | Before an upgrade is finalized, a node that is removed while it runs cut off can confirm for a deleted non-durable queue |
 | [refused-result-repeats-other-jobs](refused-result-repeats-other-jobs.md) | A result that is always refused repeats an AMQP 1.0 worker's jobs without end |
 | [copies-records-of-deliveries-have-no-account](copies-records-of-deliveries-have-no-account.md) | Deliveries that many other nodes' consumers hold can take a node past its memory limit |
 | [large-held-jobs-stall-full-disks](large-held-jobs-stall-full-disks.md) | On full disks, a worker that holds many very large jobs and republishes them stands still |
@@ -37,6 +39,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [queue-outgrows-a-roomy-dead-node](queue-outgrows-a-roomy-dead-node.md) | During a drain, a queue could outgrow a dead node whose disk had been roomy |
 | [interrupted-restore-refuses-its-repeat](interrupted-restore-refuses-its-repeat.md) | A restore that was interrupted among its definitions refused every repeat |
 | [left-out-policy-drops-restored-messages](left-out-policy-drops-restored-messages.md) | A restored queue dropped its head for want of a policy that was left out |
 | [partial-restore-drops-kept-letters](partial-restore-drops-kept-letters.md) | A restore that stopped at one queue dropped another's letters, which a recovery was keeping |

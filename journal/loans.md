@@ -67,3 +67,20 @@ That was no bound, since one idle consumer met it: [a vhost passed its limit man
 
 A chain of four delays of 15 s still borrows without need for rejected letters: it peaks at 5.3 times the limit, and finishes at 2.5 without a loan.
 A loop that needs more [waits](bugs/late-retry-loop-outgrows-its-loan.md). With this bound it is safe to lend to a letter with several targets that have a dead-letter exchange, as long as only one has a TTL.
+
+## Packing in place of the loan
+
+Eleven times the limit broke the promise of v0.4.0, which is three. No later or rarer loan could mend that: the loop of 20,000 jobs must hold them all with two records, at 464 bytes each. So the records had to shrink.
+
+| a head with two records | names of 5 bytes | of 17 | time |
+|---|---|---|---|
+| as it is | 460 | 615 | |
+| S2 with a dictionary | 132 | 203 | 2 µs |
+| its better mode | 105 | 163 | 10 µs |
+| **deflate with a dictionary** | 83 | 137 | 16 µs, and 2 to unpack |
+
+The times are from one run on a busy machine. Deflate needs no further library. A codec of our own for `x-death` would be smaller still, but would have to keep whatever clients write there, byte for byte.
+Only vhosts with a limit pack, so no other pays for it. A message's accessors unpack, so no reader can miss the new form. A delivery is charged to its node's memory as if it were unpacked, since a client can make 4 KiB pack to 100 bytes.
+
+With the room of v0.4.0, the plain loop then passed, at 92 bytes for each job. The loop that also feeds an audit needs 114, and stopped: the last job's first death must fit in twice the limit, beside all the others' second records.
+So a letter that a client has given up gets half of the third limit at once. By these sizes, a limit of up to 32 MiB now lets about as many jobs go round as with the loan, and a large one three times as many.

@@ -12,7 +12,7 @@ import "github.com/drover-mq/drover/internal/base/wire"
 //
 //	quarantinedVersion:1  length:1 queue  the message
 //
-// The accessors return parts of the message, not copies. On bytes that are not
+// The accessors return parts of the message, not copies, unless it is packed. On bytes that are not
 // a message they return nothing, and do not panic.
 type Message []byte
 
@@ -20,6 +20,7 @@ const (
 	messageVersion     = 1
 	quarantinedVersion = 2
 	envelopedVersion   = 3
+	packedVersion      = 4
 )
 
 // NewMessage copies the parts into a message. A nil header means no properties.
@@ -53,6 +54,11 @@ func (m Message) Parts() (exchange, routingKey []byte, header Header, body []byt
 	if version == quarantinedVersion {
 		d.short()
 		version = d.u8()
+	}
+	if version == packedVersion {
+		head, body := unpack(d.rest)
+		exchange, routingKey, header, _ = head.Parts()
+		return exchange, routingKey, header, body
 	}
 	if version != messageVersion {
 		return nil, nil, nil, nil

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
@@ -18,6 +19,9 @@ const windowShut = 1 << 62
 // Cost is how much of a consumer's window a payload uses. The constant stands
 // for a gateway's bookkeeping, which tiny messages would otherwise get free.
 func Cost(payloadBytes int) uint64 { return uint64(payloadBytes) + 128 }
+
+// UnpackingBytes is how much more memory a payload takes once a gateway has readied it for its client.
+func UnpackingBytes(payload []byte) int { return amqp.Message(payload).SavedBytes() }
 
 // Paused is the prefetch of a consumer that gets nothing.
 const Paused = math.MaxInt32

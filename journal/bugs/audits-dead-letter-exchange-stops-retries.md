@@ -12,7 +12,7 @@ A letter with two targets that had such an exchange was taken to multiply, and g
 
 ## Fix
 
-Only targets that also have a TTL count. A loop that multiplies in another way stops at the bound of the loan. One whose audit has both still gets none, and [can wait](late-retry-loop-outgrows-its-loan.md).
+At first only targets that also had a TTL counted. [Packing has since replaced the loan](../loans.md#packing-in-place-of-the-loan), so a letter's room no longer depends on its targets' settings.
 
 ## Test
 

@@ -1,11 +1,11 @@
-# A retry loop that is set up after its backlog stops if its records outgrow the vhost's loan
+# A retry loop that is set up after its backlog stops if its records outgrow the vhost's room for letters
 
 Status: open
 
 ## How it showed
 
-It follows from [the bound on the loan](loan-passes-a-vhosts-limit.md). A vhost holds 20,000 small messages under a limit of 1 MiB. A policy then gives them a retry queue with a name of 255 bytes, and each is rejected twice.
-The retries stop until the limit is raised. None is lost, and `vhost_full` says what helps. A loop whose letters go to two queues with a TTL and a dead-letter exchange gets no loan, and stops sooner.
+It follows from [the bound of three times the limit](loan-passes-a-vhosts-limit.md). A vhost holds 20,000 small messages under a limit of 1 MiB. A policy then gives them a retry queue with a random name of 252 bytes, and each is rejected twice.
+The retries stop until the limit is raised. None is lost, and `vhost_full` says what helps. With ordinary names it takes a vhost that is full of messages of under about 40 bytes.
 
 ## Cause
 
@@ -13,8 +13,9 @@ No room was kept for the records of these deaths, and [all of them are stored at
 
 ## Fix
 
-A loan that only the disk bounded was tried, and let any tenant pass its limit without end. A smaller stored form of `x-death` would let more loops through, and has not been built.
+A loan that only the disk bounded was tried, and let any tenant pass its limit without end. [Packing](../loans.md#packing-in-place-of-the-loan) lets about as many loops through as the bounded loan did.
+No packing ends it: an empty message takes 13 bytes, and the names and times of two deaths need not fit in twice that.
 
 ## Test
 
-`broker`: `TestABacklogWhoseRecordsOutgrowItsLoanGetsThroughARetryLoop`, which is expected to fail.
+`broker`: `TestABacklogWhoseRecordsOutgrowItsVHostGetsThroughARetryLoop`, which is expected to fail.

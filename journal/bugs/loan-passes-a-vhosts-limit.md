@@ -1,6 +1,6 @@
 # With one consumer, a vhost's dead letters passed its `max-stored-bytes` many times over
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -17,15 +17,15 @@ The loan was bounded only by a quarter of the disk's free space. No release had 
 
 ## Fix
 
-[It is bounded by the limit too.](../loans.md#a-vhosts-loan) So is what workers' results may add in place of records.
+The loan is gone, and the bound is three times the limit again. [The letters are packed instead](../loans.md#packing-in-place-of-the-loan), which leaves a fifth of a small job's records.
 
-That is still far more than the three times that v0.4.0 promised, and a loan is also made where none is needed. An independent review measured a chain of four delays at 5.28 times the limit. Without a loan it finishes at 2.47 times.
-To lend only once nothing has moved for longer than the chain's TTLs has not been tried.
+At first the loan was only bounded, by eleven times the limit. It was also made where none was needed: a chain of four delays stored 5.28 times the limit, and 2.47 times without it.
 
 ## Test
 
-`broker`: `TestAnIdleConsumerLetsAVHostBorrowOnlyItsLimit` and `TestRejectedLettersBorrowABoundedMultipleOfTheLimit`. `TestAChainOfDelaysThatNeedsNoLoanTakesNone` is expected to fail.
+`broker`: `TestExpiredLettersStayWithinThreeTimesTheLimit`, `TestRejectedLettersStayWithinThreeTimesTheLimit` and `TestABacklogGetsThroughAChainOfDelaysThatWasSetUpAfterIt`. Every scene of a retry loop there now has that bound.
+`TestAClientCannotTellThatALetterWasPacked`, and `queuehost`: `TestAPackedDeliveryIsChargedAsItsClientGetsIt`.
 
 ## Cost
 
-A loop that needs a larger loan [waits again](late-retry-loop-outgrows-its-loan.md). A tenant that rejects can still store eleven times a limit of up to 32 MiB, and four times one of 256 MiB or more.
+In a vhost with a limit, each dead letter takes about 16 µs more to pack, and twice that if it has several targets. Stored messages have one more form, under cluster version 4.

@@ -18,10 +18,10 @@ Those are letters that are mostly body, and those that other nodes sent in the l
 
 ## Fix
 
-Letters that have waited for 10 s count for at most half of the limit against a letter that does not multiply. [The rest is a loan from the disk](../loans.md#a-vhosts-loan).
+A vhost with a limit [packs its letters](../loans.md#packing-in-place-of-the-loan), and one that a client has given up may take it to two and a half times the limit. The first fix was a loan from the disk, which [passed the limit](loan-passes-a-vhosts-limit.md).
 A letter for one queue that only raises the count of a record never waits. Records no longer count as growth against workers' results, and `vhost_full` says when consuming cannot help.
 
-Letters still wait, by design, if the loop multiplies them, if other queues hold over one and a half times the limit for consumers, or if the disk cannot afford the loan. A loop whose records [outgrow the loan](late-retry-loop-outgrows-its-loan.md) still stops.
+Letters still wait, by design, if the loop multiplies them, or if other queues hold the room for consumers. A loop whose records [outgrow that room](late-retry-loop-outgrows-its-loan.md) still stops.
 
 ## What was tried before
 
@@ -41,8 +41,8 @@ To refuse a dead-letter policy for a backlog that has no such room was weighed t
 ## Test
 
 `broker`: `TestABacklogGetsThroughARetryLoopThatWasSetUpAfterIt`, `TestARetryLoopThatAlsoFeedsAnAuditGetsThroughAFullVHost`, `TestAWorkerThatRejectsSomeJobsAndPublishesResultsEmptiesAFullVHost`
-and `TestALetterThatHasItsRecordsGoesRoundWhateverElseTheVHostStores`. `TestARetryLoopThatMultipliesBorrowsNothing` and `TestARetryLoopThatTheDiskCannotAffordGoesOnOnceTheLimitIsRaised` guard the bounds.
+and `TestALetterThatHasItsRecordsGoesRoundWhateverElseTheVHostStores`. `TestARetryLoopThatMultipliesStaysWithinThreeTimesTheLimit` and `TestARetryLoopWithoutRoomGoesOnOnceTheLimitIsRaised` guard the bounds.
 
 ## Cost
 
-The vhost in this scene stores nine times its limit for a while. The loan needs cluster version 4, since the census carries two more figures.
+Both need cluster version 4.

@@ -98,13 +98,13 @@ type Stored struct {
 	// ReservedBytes is how much more their messages count for than they take.
 	ReservedBytes int64
 	// MortalMessages counts their messages. LetterBytes is about how much of Bytes has died, and waits to leave its queue.
-	// Consumers counts those of all queues. All three are zero before version.Fourth.
-	MortalMessages, LetterBytes, Consumers int64
+	// Both are zero before version.Fourth.
+	MortalMessages, LetterBytes int64
 }
 
 // fields lists them as they are sent. The first thirdFields are all that version.Third knows.
 func (s *Stored) fields() []*int64 {
-	return []*int64{&s.Bytes, &s.MortalQueues, &s.MortalBytes, &s.ReservedBytes, &s.MortalMessages, &s.LetterBytes, &s.Consumers}
+	return []*int64{&s.Bytes, &s.MortalQueues, &s.MortalBytes, &s.ReservedBytes, &s.MortalMessages, &s.LetterBytes}
 }
 
 const thirdFields = 4
@@ -112,7 +112,7 @@ const thirdFields = 4
 // Under leaves out what a cluster version does not know.
 func (s Stored) Under(v version.Number) Stored {
 	if v < version.Fourth {
-		s.MortalMessages, s.LetterBytes, s.Consumers = 0, 0, 0
+		s.MortalMessages, s.LetterBytes = 0, 0
 	}
 	return s
 }
@@ -139,7 +139,6 @@ func (s *Stored) UnmarshalCBOR(data []byte) error {
 // Add counts one queue.
 func (s *Stored) Add(settings queue.Settings, stats queue.Stats) {
 	s.Bytes += stats.Bytes
-	s.Consumers += int64(stats.Consumers)
 	messages := int64(stats.Ready + stats.Unacked + stats.Dead)
 	if stats.Dead > 0 {
 		s.LetterBytes += stats.Bytes - stats.Bytes/messages*(messages-int64(stats.Dead))
@@ -158,7 +157,6 @@ func (s Stored) Plus(o Stored, sign int64) Stored {
 		Bytes: s.Bytes + sign*o.Bytes, MortalQueues: s.MortalQueues + sign*o.MortalQueues,
 		MortalBytes: s.MortalBytes + sign*o.MortalBytes, ReservedBytes: s.ReservedBytes + sign*o.ReservedBytes,
 		MortalMessages: s.MortalMessages + sign*o.MortalMessages, LetterBytes: s.LetterBytes + sign*o.LetterBytes,
-		Consumers: s.Consumers + sign*o.Consumers,
 	}
 }
 

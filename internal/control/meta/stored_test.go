@@ -9,8 +9,8 @@ import (
 )
 
 func TestWhatAVHostStoresIsSentInTheFormOfTheActiveVersion(t *testing.T) {
-	stored := Stored{Bytes: 1, MortalQueues: 2, MortalBytes: 3, ReservedBytes: 4, MortalMessages: 5, LetterBytes: 6, Consumers: 7}
-	for v, want := range map[version.Number]string{version.Third: "\x84\x01\x02\x03\x04", version.Fourth: "\x87\x01\x02\x03\x04\x05\x06\x07"} {
+	stored := Stored{Bytes: 1, MortalQueues: 2, MortalBytes: 3, ReservedBytes: 4, MortalMessages: 5, LetterBytes: 6}
+	for v, want := range map[version.Number]string{version.Third: "\x84\x01\x02\x03\x04", version.Fourth: "\x86\x01\x02\x03\x04\x05\x06"} {
 		var read Stored
 		data := must(cbor.Marshal(stored.Under(v)))
 		if err := cbor.Unmarshal(data, &read); err != nil || string(data) != want || read != stored.Under(v) {

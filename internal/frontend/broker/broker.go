@@ -84,8 +84,6 @@ type Options struct {
 	Unreported *Unreported
 	// HasCopy reports whether the node's machine has a copy of a queue. It may be nil.
 	HasCopy func(ident.Group) bool
-	// FreeDiskBytes returns what the node's disk has free. It may be nil.
-	FreeDiskBytes func() int64
 	// FanOutBytesMax bounds the records of publishes that go to several queues. Zero means a default.
 	FanOutBytesMax int64
 	// StandingBytesMax bounds connections, channels and consumers. Zero means a default.

@@ -248,7 +248,7 @@ func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, no
 	if noAck {
 		ch.conn.noteRequest(out.Message)
 	} else {
-		ch.noteJob(len(d.Payload))
+		ch.noteJob(len(d.Payload) + amqp.Message(d.Payload).SavedBytes())
 	}
 	out.Tag, out.Lease, out.Attempts = ch.ledger.add(d, con, noAck, now), d.Lease(), d.Attempts
 	out.Redelivered = d.Redelivered || ch.b.tenants.hasRivals // The other history may have delivered it.

@@ -105,7 +105,8 @@ func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte, 
 	}
 	c.waiting = append(c.waiting, func() {
 		var m deadletter.Message
-		payload, takers := cutTakers(payload)
+		stored := amqp.Message(payload)
+		payload, takers := cutTakers(stored.Unpacked())
 		if why == queue.Due {
 			c.brake.noteWork(len(amqp.Message(payload).Header()))
 			m = afterDelay(payload)
@@ -121,7 +122,10 @@ func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte, 
 			}
 		}
 		m.Avoid = append(m.Avoid, takers...)
-		m.Terms, m.FreedBytes = termsOf(amqp.Message(m.Payload).Header()), len(payload)
+		m.Terms, m.FreedBytes = termsOf(amqp.Message(m.Payload).Header()), min(len(payload), len(stored))
+		if c.packsLetters() && (why != queue.Due || stored.IsPacked()) {
+			m.Payload = amqp.Message(m.Payload).Packed()
+		}
 		if why == queue.Due {
 			m.Terms.DelayMillis = queue.WasDelayed
 			if c.b.version() >= version.Third && !mayHaveDied(amqp.Message(payload).Header()) {
@@ -196,6 +200,9 @@ func (c *courier) Multiply(m deadletter.Message, targets int) deadletter.Message
 		return m
 	}
 	m.Payload = payload.WithHeader(payload.Header().WithField(copiesHeader, int64(m.Copies*targets)))
+	if payload.IsPacked() {
+		m.Payload = amqp.Message(m.Payload).Packed()
+	}
 	return m
 }
 

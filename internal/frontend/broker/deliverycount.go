@@ -41,6 +41,7 @@ func countOfRejections(v any) int64 {
 // asDelivered gives a message of q, which has been given back so many times, the form that clients see.
 func asDelivered(q *meta.Queue, payload []byte, attempts int, counting protocol.Counting) Delivery {
 	from, stored := amqp.Message(payload).CutQuarantine()
+	stored = stored.Unpacked()
 	d, count := Delivery{Message: withoutTrail(stored), quarantinedFrom: string(from)}, int64(attempts)
 	if len(d.Message) < len(stored) {
 		d.latest, _ = stored.Header().Field(latestHeader)

@@ -1,8 +1,9 @@
 package broker
 
 import (
+	"encoding/base64"
 	"fmt"
-	"math"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -180,7 +181,8 @@ func (r *rig) giveWorkAPolicy(definition amqp.Table) {
 }
 
 // rejectEach has a consume "work", and reject each message so many times before it acks it. It returns how many it has acked.
-func (r *rig) rejectEach(a *app, times int, bytesMax int64, until func(acked int) bool) (acked int) {
+// The vhost must stay within three times its limit.
+func (r *rig) rejectEach(a *app, times int, until func(acked int) bool) (acked int) {
 	a.ok(a.consume(Consume{Queue: "work"}))
 	attempts := map[string]int{}
 	for deadline := r.world.Now() + 20*time.Minute; !until(acked) && r.world.Now() < deadline; r.world.RunFor(time.Second) {
@@ -192,7 +194,7 @@ func (r *rig) rejectEach(a *app, times int, bytesMax int64, until func(acked int
 			a.Settle(d.Tag, false, outcome)
 		}
 		a.deliveries = nil
-		if stored := r.storedBytes(); stored > bytesMax {
+		if stored := r.storedBytes(); stored > (letterRoomFactor+1)*backlogLimit {
 			r.t.Fatalf("the vhost stores %d bytes", stored)
 		}
 	}
@@ -200,19 +202,8 @@ func (r *rig) rejectEach(a *app, times int, bytesMax int64, until func(acked int
 }
 
 func TestABacklogGetsThroughAChainOfDelaysThatWasSetUpAfterIt(t *testing.T) {
-	t.Run("without a loan", func(t *testing.T) { passAChainOfDelays(t, 1<<30, (letterRoomFactor+1)*backlogLimit) })
-	t.Run("with one", func(t *testing.T) { passAChainOfDelays(t, 0, 53*backlogLimit/10) })
-}
-
-func TestAChainOfDelaysThatNeedsNoLoanTakesNone(t *testing.T) {
-	known.Bug(t, "loan-passes-a-vhosts-limit", "the vhost stores")
-	passAChainOfDelays(t, 0, (letterRoomFactor+1)*backlogLimit)
-}
-
-func passAChainOfDelays(t *testing.T, usedDiskBytes, bytesMax int64) {
 	const delays = 4
 	r, worker := newBacklogRig(t)
-	r.usedDiskBytes = usedDiskBytes
 	consumer := r.connect(1)
 	for i := range delays {
 		consumer.durable(fmt.Sprint(i), deadLetterTo(fmt.Sprint(i+1), 15_000))
@@ -220,7 +211,7 @@ func passAChainOfDelays(t *testing.T, usedDiskBytes, bytesMax int64) {
 	consumer.durable(fmt.Sprint(delays), nil)
 	consumer.ok(consumer.consume(Consume{Queue: fmt.Sprint(delays), NoAck: true}))
 	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": "0"})
-	r.rejectEach(worker, 1, bytesMax, func(int) bool { return len(consumer.deliveries) == backlogCount })
+	r.rejectEach(worker, 1, func(int) bool { return len(consumer.deliveries) == backlogCount })
 	if len(consumer.deliveries) != backlogCount {
 		t.Fatalf("%d of %d messages came", len(consumer.deliveries), backlogCount)
 	}
@@ -236,7 +227,7 @@ func TestABacklogGetsThroughARetryLoopThatWasSetUpAfterIt(t *testing.T) {
 	r, worker := newBacklogRig(t)
 	worker.durable("retry", deadLetterTo("work", 1000))
 	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": "retry"})
-	if acked := r.rejectEach(worker, 2, backlogCount*meta.MortalBytesMin/2, func(acked int) bool { return acked == backlogCount }); acked < backlogCount {
+	if acked := r.rejectEach(worker, 2, func(acked int) bool { return acked == backlogCount }); acked < backlogCount {
 		t.Errorf("%d of %d messages were finished", acked, backlogCount)
 	}
 }
@@ -258,13 +249,20 @@ func TestForgedDeathsTakeAVHostToThreeTimesItsLimitAtMost(t *testing.T) {
 	}
 }
 
-func TestARetryLoopThatTheDiskCannotAffordGoesOnOnceTheLimitIsRaised(t *testing.T) {
+// giveWorkABulkyRetryQueue uses a long name that cannot be packed.
+func (r *rig) giveWorkABulkyRetryQueue(a *app) {
+	noise := make([]byte, 189)
+	rand.NewChaCha8([32]byte{}).Read(noise)
+	retry := base64.URLEncoding.EncodeToString(noise)
+	a.durable(retry, deadLetterTo("work", 1000))
+	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": retry})
+}
+
+func TestARetryLoopWithoutRoomGoesOnOnceTheLimitIsRaised(t *testing.T) {
 	r, worker := newBacklogRig(t)
-	r.usedDiskBytes = 1<<30 - 2*backlogLimit
-	worker.durable("retry", deadLetterTo("work", 1000))
-	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": "retry"})
+	r.giveWorkABulkyRetryQueue(worker)
 	end := r.world.Now() + time.Minute
-	acked := r.rejectEach(worker, 2, (letterRoomFactor+1)*backlogLimit, func(int) bool { return r.world.Now() > end })
+	acked := r.rejectEach(worker, 2, func(int) bool { return r.world.Now() > end })
 	r.apply(meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: backlogCount * meta.MortalBytesMin}})
 	if !r.world.RunUntil(5*time.Minute, func() bool { return acked+len(worker.deliveries) == backlogCount }) {
 		t.Errorf("%d of %d messages came round", acked+len(worker.deliveries), backlogCount)
@@ -286,12 +284,12 @@ func passAnAuditedLoop(t *testing.T, auditArgs amqp.Table) {
 	}
 	auditor.ok(auditor.consume(Consume{Queue: "audit", NoAck: true}))
 	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "amq.fanout"})
-	if acked := r.rejectEach(worker, 2, backlogCount*meta.MortalBytesMin, func(acked int) bool { return acked == backlogCount }); acked < backlogCount {
+	if acked := r.rejectEach(worker, 2, func(acked int) bool { return acked == backlogCount }); acked < backlogCount {
 		t.Errorf("%d of %d messages were finished", acked, backlogCount)
 	}
 }
 
-func TestARetryLoopThatMultipliesBorrowsNothing(t *testing.T) {
+func TestARetryLoopThatMultipliesStaysWithinThreeTimesTheLimit(t *testing.T) {
 	r, worker := newBacklogRig(t)
 	for _, name := range []string{"a", "b"} {
 		worker.durable(name, deadLetterTo("work", 1000))
@@ -299,7 +297,7 @@ func TestARetryLoopThatMultipliesBorrowsNothing(t *testing.T) {
 	}
 	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "amq.fanout"})
 	end := r.world.Now() + 3*time.Minute
-	r.rejectEach(worker, 100, 4*backlogLimit, func(int) bool { return r.world.Now() > end })
+	r.rejectEach(worker, 100, func(int) bool { return r.world.Now() > end })
 }
 
 // The records of the rejected jobs make the vhost grow, which must not count against the others' results.
@@ -350,7 +348,7 @@ func TestALetterThatHasItsRecordsGoesRoundWhateverElseTheVHostStores(t *testing.
 	}
 }
 
-func TestAChainThatNobodyConsumesBorrowsNothing(t *testing.T) {
+func TestAChainThatNobodyConsumesStaysWithinThreeTimesTheLimit(t *testing.T) {
 	const hops = 8
 	r, a := newBacklogRig(t)
 	name := func(i int) string { return fmt.Sprintf("%0255d", i) }
@@ -379,32 +377,30 @@ func (a *app) declareLongChain() string {
 	return name(0)
 }
 
-func TestAnIdleConsumerLetsAVHostBorrowOnlyItsLimit(t *testing.T) {
+func TestExpiredLettersStayWithinThreeTimesTheLimit(t *testing.T) {
 	r, a := newBacklogRigWith(t, amqp.Table{"x-message-ttl": 30_000})
 	a.durable("idle", nil)
 	a.ok(a.consume(Consume{Queue: "idle"}))
 	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": a.declareLongChain()})
 	for range 300 {
-		if r.world.RunFor(time.Second); r.storedBytes() > 4*backlogLimit {
+		if r.world.RunFor(time.Second); r.storedBytes() > (letterRoomFactor+1)*backlogLimit {
 			t.Fatalf("the vhost stores %d bytes", r.storedBytes())
 		}
 	}
 }
 
-func TestRejectedLettersBorrowABoundedMultipleOfTheLimit(t *testing.T) {
+func TestRejectedLettersStayWithinThreeTimesTheLimit(t *testing.T) {
 	r, worker := newBacklogRig(t)
 	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": worker.declareLongChain()})
 	end := r.world.Now() + 10*time.Minute
-	r.rejectEach(worker, 100, 11*backlogLimit, func(int) bool { return r.world.Now() > end })
+	r.rejectEach(worker, 100, func(int) bool { return r.world.Now() > end })
 }
 
-func TestABacklogWhoseRecordsOutgrowItsLoanGetsThroughARetryLoop(t *testing.T) {
+func TestABacklogWhoseRecordsOutgrowItsVHostGetsThroughARetryLoop(t *testing.T) {
 	known.Bug(t, "late-retry-loop-outgrows-its-loan", "messages were finished")
 	r, worker := newBacklogRig(t)
-	retry := strings.Repeat("r", 255)
-	worker.durable(retry, deadLetterTo("work", 1000))
-	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": retry})
-	if acked := r.rejectEach(worker, 2, math.MaxInt64, func(acked int) bool { return acked == backlogCount }); acked < backlogCount {
+	r.giveWorkABulkyRetryQueue(worker)
+	if acked := r.rejectEach(worker, 2, func(acked int) bool { return acked == backlogCount }); acked < backlogCount {
 		t.Errorf("%d of %d messages were finished", acked, backlogCount)
 	}
 }

@@ -84,6 +84,7 @@ func (ch *Channel) noteMoving(args amqp.Table) {
 // show gives a stored message the form that the mover gets, which has no counts of attempts.
 func (m moving) show(payload amqp.Message) amqp.Message {
 	_, stored := payload.CutQuarantine()
+	stored = stored.Unpacked()
 	if !m.asStored {
 		stored = withoutTrail(stored)
 	}

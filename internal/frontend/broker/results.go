@@ -48,10 +48,16 @@ func (t *tenant) isSteady() bool {
 	return t.published.total() == 0 && grownBytes < t.limitBytes/steadyShare
 }
 
+// recordsEndBytes is up to where growth is put down to records. It leaves room for an advance below three times the limit.
+func (t *tenant) recordsEndBytes() int64 {
+	limit := min(t.limitBytes, math.MaxInt64/4)
+	return letterRoomFactor*limit + limit/2
+}
+
 // reviewAdvance follows each census.
 func (ts *tenants) reviewAdvance(t *tenant) {
 	if stored := t.others.Stored.Bytes; !t.hasAdvance() && stored < t.advance.renewsBelow {
-		t.advance = advance{renewsBelow: stored, recordBytes: min(t.others.Stored.MortalMessages*meta.MortalBytesMin, ts.b.loanBytesMax(t.limitBytes, true))}
+		t.advance = advance{renewsBelow: stored, recordBytes: min(t.others.Stored.MortalMessages*meta.MortalBytesMin, max(t.recordsEndBytes()-stored, 0))}
 	} else if !t.hasAdvance() && t.isSteady() {
 		t.advance.usedBytes = 0
 	}

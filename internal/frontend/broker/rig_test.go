@@ -30,8 +30,6 @@ import (
 // state. Only consensus is left out: the first node leads every queue, and each
 // node reaches the metadata through a link that a test can slow down or cut.
 type rig struct {
-	usedDiskBytes int64 // of 1 GiB
-
 	uncounted bool // The metadata knows no queue's counts.
 
 	t      testing.TB
@@ -66,8 +64,7 @@ func newRig(t testing.TB) *rig {
 		l := r.world.NewLoop()
 		n := &node{r: r, loop: l, delay: time.Millisecond, cache: map[string]*meta.Queue{}, routes: map[string]*feed.Route{}}
 		n.mesh, _ = r.net.Mesh(l, memnet.NewStore(), 1, peer.Options{Addr: addr})
-		n.broker = New(l, session.NewClient(l, n.mesh, n, session.Limits{}), n, Options{Node: n.mesh.Self(), Boot: n.mesh.Boot(), Mesh: n.mesh,
-			FreeDiskBytes: func() int64 { return 1<<30 - r.usedDiskBytes }})
+		n.broker = New(l, session.NewClient(l, n.mesh, n, session.Limits{}), n, Options{Node: n.mesh.Self(), Boot: n.mesh.Boot(), Mesh: n.mesh})
 		r.nodes = append(r.nodes, n)
 	}
 	first := r.nodes[0]

@@ -249,6 +249,9 @@ type storage struct {
 	advance advance
 }
 
+// Letters count as waiting only after so many censusPeriods. Those of a chain get room by themselves.
+const waitingPeriods = 10
+
 // unreported is what this node has added to a vhost, and the leader's figure may lack.
 type unreported struct {
 	// sendingBytes is unanswered. recentBytes was saved in this censusPeriod and the three before.

@@ -379,10 +379,11 @@ func (l *leader) appendDeliveries(msg []byte, k *link, s *queue.Session) (_ []by
 
 // unseenCost is what a delivery counts towards unseenBytesMax.
 func (h *Host) unseenCost(payload []byte) int {
+	bytes := len(payload) + queue.UnpackingBytes(payload)
 	if h.assigned > assignedMax {
-		return max(len(payload), crowdedBytes)
+		return max(bytes, crowdedBytes)
 	}
-	return len(payload)
+	return bytes
 }
 
 func unsent(s *queue.Session, sent uint64) iter.Seq[*queue.Message] {

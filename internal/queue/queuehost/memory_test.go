@@ -234,3 +234,18 @@ func TestADeliveryIsChargedForItsKeyUntilItIsSettled(t *testing.T) {
 		t.Errorf("%d bytes were charged, and %d are left", held, left)
 	}
 }
+
+func TestAPackedDeliveryIsChargedAsItsClientGetsIt(t *testing.T) {
+	w := newWorld(t, 1, queue.Settings{})
+	gateway := w.nodes[3]
+	m := amqp.NewMessage("", "q", amqp.Properties{Headers: amqp.Table{"zeros": make([]byte, 4000)}}.Encode(), nil)
+	gateway.queue.Publish(m.Packed(), 0, queue.Terms{}, new(publisher), 0)
+	c := gateway.consume(session.ConsumeOptions{}, false)
+	w.RunFor(3 * time.Second)
+	unwritten := gateway.client.Stats().ReceivingBytes
+	c.got[0].Passed()
+	w.RunFor(3 * time.Second)
+	if left := gateway.client.Stats().ReceivingBytes; unwritten-left != int64(queue.Cost(len(m))) || left != session.UnsettledBytes {
+		t.Errorf("it was charged %d bytes, and %d once it was written", unwritten, left)
+	}
+}

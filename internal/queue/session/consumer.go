@@ -145,6 +145,8 @@ type Delivery struct {
 	// ContinuesRun says that the consumer's previous delivery has the same key, and may be unsettled.
 	ContinuesRun bool
 	Counting     protocol.Counting
+	// unpackingBytes is charged to the node beside the cost, but takes nothing of the window.
+	unpackingBytes uint16
 	// Attempts counts earlier deliveries that the application gave back.
 	Attempts int
 
@@ -163,7 +165,7 @@ func (d Delivery) Lease() Lease { return Lease{d.consumer, d.number} }
 // makes room for more and is the ack of an auto-ack consumer. Call it once.
 func (d Delivery) Passed() {
 	c := d.consumer
-	c.refund(int64(d.cost))
+	c.refund(int64(d.cost) + int64(d.unpackingBytes))
 	c.passedThrough = max(c.passedThrough, d.number)
 	c.reviewWriting()
 	if c.options.AutoAck {
@@ -563,15 +565,17 @@ func (c *Consumer) deliver(in *protocol.Delivery) {
 	if c.unsettled == nil {
 		c.unsettled = make(map[uint64]uint64)
 	}
-	c.unsettled[s.voided+in.Number] = queue.Cost(len(in.Payload)) + uint64(recordBytes(in.HasKey))
+	unpackingBytes := queue.UnpackingBytes(in.Payload)
+	chargeBytes := queue.Cost(len(in.Payload)+unpackingBytes) + uint64(recordBytes(in.HasKey))
+	c.unsettled[s.voided+in.Number] = chargeBytes
 	s.unsettled++
 	c.handedThrough = s.voided + in.Number
 	c.hurryIfShort()
 	d := Delivery{
 		Payload: in.Payload, Redelivered: in.Redelivered, Counting: in.Counting, hasKey: in.HasKey, ContinuesRun: in.ContinuesRun, Attempts: int(in.Attempts),
-		consumer: c, number: s.voided + in.Number, cost: queue.Cost(len(in.Payload)), serial: in.Serial,
+		consumer: c, number: s.voided + in.Number, cost: queue.Cost(len(in.Payload)), unpackingBytes: uint16(unpackingBytes), serial: in.Serial,
 	}
-	if c.charge(int64(d.cost) + recordBytes(d.hasKey)); in.IsSuspect {
+	if c.charge(int64(chargeBytes)); in.IsSuspect {
 		c.isolate(d)
 	}
 	if c.got == nil {

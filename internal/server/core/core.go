@@ -277,7 +277,6 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 		Node: id.Node, Boot: c.run.Boot(), Mesh: c.Mesh, HasCopy: c.machineHasCopy, Cell: cfg.Cell, Unreported: &cfg.Siblings.unreported,
 		FanOutBytesMax: cfg.Plan.FanOut, StandingBytesMax: cfg.Plan.Standing, ReplyBytesMax: cfg.Plan.replies(),
 		TxBytesMax: cfg.Plan.Incoming, AtomicBytesMax: cfg.Plan.AtomicBytesMax, Health: c.Health, Log: cfg.Log,
-		FreeDiskBytes: func() int64 { return c.Log.Ledger().Balance().FreeBytes },
 	})
 	c.Queues = queuehost.New(l, c.Mesh, queuehost.Options{
 		Courier: c.courier, Disks: disks{c}, Changed: c.Feed.Changed, ReadBytesMax: cfg.Plan.Reading, FurtherBytesMax: cfg.Plan.Lines, IDBytesMax: cfg.Plan.IDs, WaitingBytesMax: cfg.Plan.Waiting, Uptime: cfg.Uptime,

@@ -22,6 +22,8 @@ const (
 	HadWaited Options = 1 << 20
 	// WasOverLimit lets a restored message past a length limit, and has it push none out. It needs fourthFormat.
 	WasOverLimit Options = 1 << 21
+	// wasHeld goes with that, for a message which took no room under the limit.
+	wasHeld Options = 1 << 22
 	// wasInDoubt says that the Reason is one that MustBeKept. It needs fourthFormat.
 	wasInDoubt Options = 1 << 24
 )
@@ -65,6 +67,8 @@ type Exported struct {
 	WaitedMillis int64
 	// Priority is the one under which it waited in a queue with priorities. That need not be the one in its properties.
 	Priority *uint8
+	// WasHeld says that a consumer may have had it.
+	WasHeld bool
 	// IsGivenUp says that a salvage has dropped the message, although it is still counted. It has no Payload.
 	IsGivenUp bool `cbor:"-"`
 }
@@ -79,7 +83,7 @@ func (q *Queue) Export(p Part, nowMillis int64, read func(cold.Piece) []byte) it
 	return func(yield func(Exported) bool) {
 		for _, run := range q.runsOf(p, func(address uint64) []byte { return ReadHead(address, read) }) {
 			for m, payload := range q.withPayloads(run, read) {
-				e := Exported{Payload: payload, IsGivenUp: payload == nil && Holes{Bytes: q.losses.bytes}.Touch(m.Piece())}
+				e := Exported{Payload: payload, WasHeld: run.isScattered && q.unacked > 0, IsGivenUp: payload == nil && Holes{Bytes: q.losses.bytes}.Touch(m.Piece())}
 				switch delays := q.settings.Order.Delays; {
 				case delays && m.Reason == Waiting:
 					e.DelayMillis = max(m.expiresMillis+m.place-nowMillis, 0)
@@ -104,6 +108,9 @@ func (q *Queue) Export(p Part, nowMillis int64, read func(cold.Piece) []byte) it
 // Terms are those of the Forward that restores the message, given the priority in its properties. It never pushes another message out.
 func (e *Exported) Terms(priority Priority) Terms {
 	t := Terms{MessagePriority: priority, DelayMillis: max(e.DelayMillis, 0), RefuseIfFull: e.DelayMillis <= 0, Options: FromBackup}
+	if e.WasHeld {
+		t.Options |= wasHeld
+	}
 	if e.Priority != nil {
 		t.MessagePriority = Priority{Set: true, Value: *e.Priority}
 	}
@@ -145,7 +152,7 @@ func (q *Queue) takeForwarded(c *Command, index uint64, offset int) Code {
 	if !isResult && (died == 0 || why == Waiting || !q.passesOn(why) || q.abandoned) {
 		code := q.publish(c, index, offset)
 		if c.Options&WasOverLimit != 0 && q.isFourth {
-			q.spareExcess()
+			q.spareExcess(c)
 		}
 		return code
 	}

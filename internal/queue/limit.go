@@ -12,6 +12,7 @@ func (q *Queue) dropForLimit() bool {
 	if s := &q.settings; !s.MaxLength.Set && !s.MaxBytes.Set || !q.HasExcess() {
 		return false
 	}
+	defer q.still.setExcess(q.still.sparedExcess())
 	if !q.isFourth && q.work.len() > 0 {
 		return q.dropSetAside()
 	}
@@ -151,9 +152,9 @@ func (q *Queue) dropSetAside() bool {
 // HasExcess reports whether a length limit must drop messages from the head. Between entries that
 // is so only while they wait for a Load or a Cull. No client may be given a count that includes them.
 func (q *Queue) HasExcess() bool {
-	s := &q.settings
-	isOver := s.MaxLength.exceededBy(int64(q.ready())) || s.MaxBytes.exceededBy(q.readyBodyBytes)
-	return isOver && s.Overflow == DropHead && !q.sparesExcess() && !q.sparesAgeless()
+	s, spared := &q.settings, q.still.sparedExcess()
+	isOver := s.MaxLength.exceededBy(int64(q.ready())-spared.messages) || s.MaxBytes.exceededBy(q.readyBodyBytes-spared.bodyBytes)
+	return isOver && s.Overflow == DropHead && !q.sparesAgeless()
 }
 
 func (q *Queue) dropExcess() {

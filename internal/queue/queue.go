@@ -521,6 +521,7 @@ func (q *Queue) purge() int {
 		q.purgeKeys()
 	}
 	q.readyBodyBytes = 0
+	q.still.setExcess(amount{})
 	q.ageless.noteEldest(ordinalMax + 1)
 	q.countOthers()
 	return n

@@ -23,8 +23,9 @@ type stillness struct {
 	totalMillis, sinceMillis int64
 	// hasOwnDelays says that since then it has held a delayed message which no restore brought.
 	hasOwnDelays bool
-	// excessAt is the count of published messages when a restore last took the queue past a limit that drops its head.
-	excessAt uint64
+	// excess is how far a restore lets the queue pass a limit that drops its head. It shrinks by each
+	// message that ceases to be ready, unless that limit has dropped it: one drop must not cause the next.
+	excess amount
 }
 
 // advance moves the queue's time on.
@@ -41,7 +42,7 @@ func (q *Queue) noteStillness(next Still) {
 	switch {
 	case next == q.settings.Still:
 	case next.IsSet():
-		q.still = &stillness{totalMillis: q.stillMillis(), sinceMillis: q.nowMillis, hasOwnDelays: q.ready() > 0, excessAt: cmp.Or(q.still, new(stillness)).excessAt}
+		q.still = &stillness{totalMillis: q.stillMillis(), sinceMillis: q.nowMillis, hasOwnDelays: q.ready() > 0, excess: q.still.sparedExcess()}
 	default:
 		q.usedMillis = q.nowMillis
 	}
@@ -55,16 +56,37 @@ func (q *Queue) stillMillis() int64 {
 }
 
 // spareExcess follows a restored message that the saved queue had under the same limit, which did not count what consumers held.
-func (q *Queue) spareExcess() {
-	if q.HasExcess() {
-		q.still = cmp.Or(q.still, new(stillness))
-		q.still.excessAt = q.published
+func (q *Queue) spareExcess(c *Command) {
+	s := &q.settings
+	if !s.MaxLength.Set && !s.MaxBytes.Set {
+		return
+	}
+	q.still = cmp.Or(q.still, new(stillness))
+	excess := &q.still.excess
+	if c.Options&wasHeld != 0 {
+		*excess = amount{excess.messages + 1, excess.bodyBytes + int64(c.N)}
+	}
+	if s.MaxLength.Set {
+		excess.messages = max(excess.messages, int64(q.ready())-s.MaxLength.N)
+	}
+	if s.MaxBytes.Set {
+		excess.bodyBytes = max(excess.bodyBytes, q.readyBodyBytes-s.MaxBytes.N)
 	}
 }
 
-// sparesExcess holds from then until the queue takes another message.
-func (q *Queue) sparesExcess() bool {
-	return q.still != nil && q.still.excessAt != 0 && q.still.excessAt == q.published
+// sparedExcess may be called on nil.
+func (s *stillness) sparedExcess() amount {
+	if s == nil {
+		return amount{}
+	}
+	return s.excess
+}
+
+// setExcess may be called on nil, with no more than sparedExcess.
+func (s *stillness) setExcess(a amount) {
+	if s != nil {
+		s.excess = amount{max(a.messages, 0), max(a.bodyBytes, 0)}
+	}
 }
 
 // IsStill reports whether a restore holds the queue.
@@ -97,12 +119,13 @@ func (s *stillness) append(b []byte) []byte {
 	if b = wire.Bool(b, s != nil); s == nil {
 		return b
 	}
-	return wire.Uint(wire.Bool(wire.Int(wire.Int(b, s.totalMillis), s.sinceMillis), s.hasOwnDelays), s.excessAt)
+	b = wire.Bool(wire.Int(wire.Int(b, s.totalMillis), s.sinceMillis), s.hasOwnDelays)
+	return wire.Int(wire.Int(b, s.excess.messages), s.excess.bodyBytes)
 }
 
 func (r *messageReader) stillness() *stillness {
 	if !r.Bool() {
 		return nil
 	}
-	return &stillness{r.time(0), r.time(0), r.Bool(), r.Uint()}
+	return &stillness{r.time(0), r.time(0), r.Bool(), amount{r.Int(), r.Int()}}
 }

@@ -38,6 +38,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [restored-full-queue-drops-messages](restored-full-queue-drops-messages.md) | A restore's own delayed message evicted what consumers had held |
 | [loan-passes-a-vhosts-limit](loan-passes-a-vhosts-limit.md) | With one consumer, a vhost's dead letters passed its `max-stored-bytes` many times over |
 | [queue-outgrows-a-roomy-dead-node](queue-outgrows-a-roomy-dead-node.md) | During a drain, a queue could outgrow a dead node whose disk had been roomy |
 | [interrupted-restore-refuses-its-repeat](interrupted-restore-refuses-its-repeat.md) | A restore that was interrupted among its definitions refused every repeat |

@@ -172,7 +172,30 @@ func TestAFullQueueThatDropsItsHeadIsRestoredWhole(t *testing.T) {
 	r.must(err)
 	r.want(copied.Length(), "3")
 	q.fill("new", 1)
-	r.want(q.labels(), "[m1 new0]")
+	r.want(q.labels(), "[m0 m1 new0]")
+	q.do(queue.Command{Verb: queue.Purge})
+	q.fill("late", 3)
+	r.want(q.labels(), "[late1 late2]")
+}
+
+func TestWhatConsumersHeldTakesNoRoomUntilItIsDeliveredAgain(t *testing.T) {
+	r, settings := newRig(t), queue.Settings{MaxLength: queue.LimitOf(2)}
+	q := r.declare("q", settings)
+	for _, label := range []string{"a", "b", "c"} {
+		q.fill(label, 1)
+		q.do(queue.Command{Verb: queue.Get, Consumer: 1})
+	}
+	s := r.take()
+	r.queues = nil
+	q = r.declare("q", settings)
+	r.restore(s, RestoreOptions{})
+	q.fill("new", 2)
+	r.want(q.labels(), "[a0 b0 c0 new0 new1]")
+	for range 3 {
+		q.do(queue.Command{Verb: queue.Get, Consumer: 1})
+	}
+	q.fill("late", 3)
+	r.want(q.state.Length(), "2")
 }
 
 func TestAQueueThatCannotBeFilledHoldsOnlyThoseThatNeedIt(t *testing.T) {

@@ -6,7 +6,7 @@ import "slices"
 // Stows also merge two short ones into a third. Every line stays sorted, so a merge may stop at any point.
 
 // mergeAbove is how many return lines may be in use before any are merged.
-const mergeAbove = returnLinesMax / 4
+const mergeAbove = 64
 
 // merge names return lines by their positions.
 type merge struct {

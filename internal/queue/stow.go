@@ -12,7 +12,8 @@ import (
 // Invariant: no return line's first message is ahead of the first of its priority in Queue.returned.
 
 const (
-	returnLinesMax = 256
+	// returnLinesMax leaves room to merge when each of 256 priorities has a line.
+	returnLinesMax = 512
 	// These bound the work of one Stow, and the bodies that are on disk twice because of it.
 	stowMessagesMax = 8192
 	stowBytesMax    = 4 << 20
@@ -191,7 +192,7 @@ func (w *messageWriter) stowage(s *stowage) {
 		return
 	}
 	if w.b = wire.Bool(w.b, s.merging != nil); s.merging != nil {
-		w.b = append(w.b, byte(s.merging.from[0]), byte(s.merging.from[1]), byte(s.merging.to))
+		w.b = wire.Count(wire.Count(wire.Count(w.b, s.merging.from[0]), s.merging.from[1]), s.merging.to)
 	}
 }
 
@@ -209,7 +210,8 @@ func (r *messageReader) stowage() *stowage {
 		return nil
 	}
 	if r.Bool() {
-		g := merge{[2]int{int(r.Byte()), int(r.Byte())}, int(r.Byte())}
+		position := func() int { return int(min(r.Uint(), returnLinesMax)) }
+		g := merge{[2]int{position(), position()}, position()}
 		r.require(max(g.from[0], g.from[1], g.to) < len(s.lines))
 		s.merging = &g
 	}

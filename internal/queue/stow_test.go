@@ -5,7 +5,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/raft/cold"
-	"github.com/drover-mq/drover/test/known"
 )
 
 func TestOneStowRewritesFewLargeBodies(t *testing.T) {
@@ -41,7 +40,6 @@ func TestAHeadKeepsNoRoomForTheMessagesOfEarlierPages(t *testing.T) {
 func TestReturnsThatAreEachAheadOfTheLastLeaveMemory(t *testing.T) { nestReturns(t, 1) }
 
 func TestNestedReturnsOfEveryPriorityLeaveMemory(t *testing.T) {
-	known.Bug(t, "nested-returns-stay-in-memory", "returned messages are in memory")
 	nestReturns(t, 256)
 }
 

@@ -15,6 +15,7 @@ Each copy keeps about 90 bytes for an unacknowledged delivery, and 70 more for i
 
 A higher charge on that node was tried, and is enough for three nodes. No charge is enough for any number.
 The leader would have to pause deliveries by an account of its own. That has not been built, since one idle consumer could then stop those of other nodes that ack in batches.
+Nor would it be enough: a node that only follows, as after a restart, has the records of many leaders, each within its own account. It would have to tell them what it can spare, as it does for its disk.
 
 ## Test
 

@@ -45,3 +45,9 @@ So such a queue goes by age alone.
 
 `TestEveryPromiseHoldsUnderAnySettings` draws all settings together, changes them while messages wait, pages at random, and upgrades a quarter of its queues midway.
 It judges each entry only by what clients know: why each message went, which one passed which, and whether anything could have been delivered. `-property-seeds` runs more histories.
+
+## Two seeds of the simulator's `Keys`
+
+Seed 17 fails at `1480d4e3`, with 15 messages left after five minutes. Nothing was lost or stuck. They share one key, whose consumer requeues one delivery in four with a pause of at least a second.
+It did so 281 times in those minutes, and the key was still advancing in the last ten seconds. So that workload can outlast the storm's wait.
+Seed 133 was reported near that commit, but passes there, at its parent and at `cd332a76`, so its cause is unknown. At `7f600c36`, seeds 1 to 399 pass.

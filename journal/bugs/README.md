@@ -31,13 +31,13 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [records-of-deaths-stall-a-full-disk](records-of-deaths-stall-a-full-disk.md) | On a full disk, a retry loop stops if the records of its backlog's deaths need more room than is free |
 | [settled-publish-stops-a-sessions-acks](settled-publish-stops-a-sessions-acks.md) | At a limit, an AMQP 1.0 session that sends its messages settled cannot consume its way out |
 | [stopped-import-refuses-unroutable-results](stopped-import-refuses-unroutable-results.md) | A stopped import refuses messages that its bindings will not route either |
-| [nested-returns-stay-in-memory](nested-returns-stay-in-memory.md) | Returned messages stayed in memory after hundreds of returns that were each ahead of the last |
 | [import-widens-a-binding-on-undefined](import-widens-a-binding-on-undefined.md) | A headers binding on the text `undefined` matches any value after a move from RabbitMQ |
 | [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
 | [retries-outrun-their-audit-on-full-disks](retries-outrun-their-audit-on-full-disks.md) | On full disks, retry loops that also feed an audit queue use up the reserve, and stop for good |
 
 | fixed | |
 |---|---|
+| [nested-returns-stay-in-memory](nested-returns-stay-in-memory.md) | Returned messages stayed in memory after hundreds of returns that were each ahead of the last |
 | [restored-full-queue-drops-messages](restored-full-queue-drops-messages.md) | A restore's own delayed message evicted what consumers had held |
 | [loan-passes-a-vhosts-limit](loan-passes-a-vhosts-limit.md) | With one consumer, a vhost's dead letters passed its `max-stored-bytes` many times over |
 | [queue-outgrows-a-roomy-dead-node](queue-outgrows-a-roomy-dead-node.md) | During a drain, a queue could outgrow a dead node whose disk had been roomy |

@@ -16,6 +16,9 @@ const (
 // WornOut is DeliveryLimit for a message in doubt.
 const WornOut = DeliveryLimit | diedInDoubt
 
+// ResultRejected is the Reason of SetAside. Such a message goes to the quarantine whatever its route, since its worker has acked it.
+const ResultRejected = Rejected | diedInDoubt
+
 // MustBeKept reports whether a letter that has no route goes to the quarantine.
 func (r Reason) MustBeKept() bool { return r&diedInDoubt != 0 }
 

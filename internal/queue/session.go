@@ -355,6 +355,8 @@ func (q *Queue) settle(s *Session, d *Delivery, o Outcome) {
 		q.finish(&m)
 	case o == Reject:
 		q.kill(m, Rejected)
+	case o == SetAside:
+		q.kill(m, ResultRejected)
 	case o.Counts() && q.settings.DeliveryLimit.exceededBy(int64(m.Attempts)):
 		q.kill(m, m.deathAtLimit())
 	case o.Counts() && q.work != nil:

@@ -106,6 +106,9 @@ const (
 
 // String returns the reason as the x-death header spells it.
 func (r Reason) String() string {
+	if r == ResultRejected {
+		return "result_rejected"
+	}
 	return [...]string{"rejected", "expired", "maxlen", "delivery_limit", "due", "waiting", "committed"}[r&^diedInDoubt]
 }
 
@@ -121,6 +124,8 @@ const (
 	// These two are kinds of Requeue that a WorkRules tells apart. They need thirdFormat.
 	Fail  // its consumer has sent basic.reject
 	Crash // its consumer has left or timed out while holding it
+	// SetAside stands for an Ack whose result may have been lost. The message dies with ResultRejected. It needs fourthFormat.
+	SetAside
 )
 
 // Counts reports whether the message goes back, and the attempt counts.

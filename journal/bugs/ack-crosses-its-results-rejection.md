@@ -19,23 +19,26 @@ Our first version undid all those acks. One result that was always refused then 
 With Qpid JMS, whose sessions are serial, any settlement counts as that.
 
 The cost is those 6 s. Another client that works on several jobs at a time, or sends several results for each, repeats the jobs behind a result for as long as that is refused, flagged.
-If jobs without results run beside others in one session, the count can spare the wrong ack. Each possible result also takes a place in its channel's order of confirms.
+Nothing is spared once such a client has acked a job without a result, since the count then shows nothing. Each possible result also takes a place in its channel's order of confirms.
 
-## Why the rest cannot be told
+**A later ack** may be from a slow worker, or from one that has read the rejection and gives the result up. Their frames are the same. Under cluster version 4 its job goes to the quarantine, so the first loses nothing and the second is not held up.
+That also covers a result that is invalid or over the size limit, whose ack used to count at any time. The ack does count if the same result has been saved since, or if the worker gave a job back in its place.
+A session that has ever acked ahead of a rejection gets the job again instead, so that a short fault needs no operator.
 
-- **An ack that comes later.** Until it acks, a slow worker sends the same frames as one that waits for the outcome. The second must get its rejection at some time, and may then give the result up and ack.
-  The first can send that same ack at that same time. A rule can only choose the time. Asking the client for an echo does not help, since the library of JMS reads the rejection and its application does not.
-- **No route.** A worker that announces each job to an exchange without subscribers sends the same frames as one whose binding is missing. The first must finish its jobs.
+| option | why it lost |
+|---|---|
+| Undo late acks too | A worker that gives a result up would repeat its job for as long as that is refused. v0.4.0 served it. |
+| Do that only for Qpid JMS | It can be set to wait, and other clients need not wait. |
+| Quarantine the result, and not the job | It needs no guess of whose result it is. But a worker that does not wait would pour its results past `reject-publish`, and one for a missing exchange could not move back. |
 
-## What is left to try
+The cost is that a worker which gives results up, or sends a changed one, fills the quarantine with jobs that it has finished. If it works on several at a time, that can be all that it held.
 
-A review points out that Qpid JMS names itself, and by default does not wait for a non-persistent message. To undo its late acks too would save them, and would stall one that is set to wait and gives a result up. That was not built.
+## What is left
 
-## Attack
-
-By an independent review, by reasoning alone. It stands that an unknown client's late ack cannot be judged by its frames. But the loss does not follow: a rule that undoes it for every client only repeats a job for as long as its target refuses the result.
-The case of no route stands. There that rule would stop, for good, every worker whose announcements have no subscriber.
+- **No route.** A worker that announces each job to an exchange without subscribers sends the same frames as one whose binding is missing. To undo its acks would stop it for good, and to keep its jobs would store every one for ever. An independent review agreed, by reasoning alone.
+- **The wrong job.** No frame says whose result a message is. A client that works on several jobs at a time, and acks over 2 s late, can still lose one: if it gives another job back meanwhile, or when it first acks one without a result.
+  To keep all that it held would end that, but would also quarantine the finished jobs of every sound worker that answers a rejection by giving its job back. That was not built.
 
 ## Test
 
-`broker`: `TestAnAckThatCrossesItsResultsRejectionLosesNoJob`, and `TestAnAckLongAfterItsResultsRejectionLosesNoJob`, which is expected to fail.
+`broker`: `TestAnAckThatCrossesItsResultsRejectionLosesNoJob` and `TestAnAckLongAfterItsResultsRejectionLosesNoJob`. `TestAnAckAfterAResultWithoutARouteLosesNoJob` and `TestAnotherJobsReturnDoesNotLoseOneWhoseResultWasRejected` are expected to fail.

@@ -1,4 +1,4 @@
-# A result that is always refused repeats an AMQP 1.0 worker's jobs without end
+# A result that is always refused repeats an AMQP 1.0 worker's other jobs
 
 Status: open
 
@@ -13,12 +13,13 @@ The rejection undid every ack that followed it, and an undone ack counts no atte
 ## What is fixed
 
 A redelivered job is spared if the result cannot be its own. The 99 now come once more, flagged, and finish.
+Under cluster version 4, a job whose ack is still being undone after five minutes goes to the quarantine. So does what a worker holds, every five minutes, while its target stays full.
 
 ## What is left
 
-The bad job comes again for ever, since [a lack of room cannot be charged safely](hopeless-batch-blocks-its-queue.md). So do the jobs behind it, if a client other than Qpid JMS works on several at a time or sends several results for each.
+If a client other than Qpid JMS works on several jobs at a time, or does not send one result for each, the jobs behind the bad one share its fate. Their results repeat for those five minutes.
 The withholding stays, because without it a full target loses jobs.
 
 ## Test
 
-`broker`: `TestAResultThatIsAlwaysRefusedRepeatsOnlyTheJobsThatCanBeItsOwn`, and `TestARefusedResultSparesLaterJobsThatHaveSeveralResults`, which is expected to fail.
+`broker`: `TestAResultThatIsAlwaysRefusedRepeatsOnlyTheJobsThatCanBeItsOwn`, `TestAJobWhoseResultIsAlwaysRefusedIsSetAsideInTheEnd`, and `TestARefusedResultSparesLaterJobsThatHaveSeveralResults`, which is expected to fail.

@@ -117,7 +117,9 @@ func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte, 
 				c.noteNewKey(&p)
 			}
 			m = deadLetter(payload, p, c.queue, s, why, c.b.loop.Wall())
-			if why.MustBeKept() && !s.DeadLetter {
+			if why == queue.ResultRejected {
+				m.Quarantine = "its worker accepted it, although a message that may be its result was rejected"
+			} else if why.MustBeKept() && !s.DeadLetter {
 				m.Quarantine = wornOutWithoutRoute
 			}
 		}

@@ -28,6 +28,7 @@ type gated struct {
 	round      uint64 // by its first publish
 	// These are the last sweeps that reached it, from its own round and from an earlier one.
 	sweptInRound, sweptLater sweep
+	isUndone                 bool
 }
 
 // addPublish returns the number of a new publish.
@@ -51,17 +52,22 @@ func (g *gate) drop(publish uint64) { g.firstDropped = min(cmp.Or(g.firstDropped
 // isOpen reports whether a new settlement need not wait.
 func (g *gate) isOpen() bool { return g.unresolved == 0 && len(g.waiting) == 0 }
 
+// place says where a new settlement stands among the publishes.
+func (g *gate) place(s settlement) gated {
+	return gated{settlement: s, after: g.lastPublish, unresolved: g.unresolved, round: g.round.firstPublish}
+}
+
 func (g *gate) hold(s settlement) {
-	g.waiting = append(g.waiting, gated{settlement: s, after: g.lastPublish, unresolved: g.unresolved, round: g.round.firstPublish})
+	g.waiting = append(g.waiting, g.place(s))
 	g.unresolved = 0
 }
 
 // pass removes the oldest settlement, if all publishes before it are resolved.
-func (g *gate) pass() (s settlement, ok bool) {
+func (g *gate) pass() (s gated, ok bool) {
 	if len(g.waiting) == 0 || g.waiting[0].unresolved > 0 {
 		return s, false
 	}
-	s, g.waiting[0] = g.waiting[0].settlement, gated{}
+	s, g.waiting[0] = g.waiting[0], gated{}
 	g.waiting = g.waiting[1:]
 	return s, true
 }

@@ -12,7 +12,8 @@ import (
 // Libraries for AMQP 1.0 send messages unsettled without waiting for their outcomes. So a rejection is no
 // excuse for an ack that had arrived before it. See journal/bugs/ack-counts-before-its-results-rejection.md.
 // An ack that arrives after the rejection could be from either kind of worker. But one that waits for outcomes sends none
-// before it, so the rejection is withheld until the other kind has acked. See journal/bugs/ack-crosses-its-results-rejection.md.
+// before it, so the rejection is withheld until the other kind has acked, and lateack.go keeps the job of a later ack.
+// See journal/bugs/ack-crosses-its-results-rejection.md.
 
 const (
 	// rejectionDelay is how long a worker that does not wait may take from its result to its ack. A close or a detach waits longer than that.
@@ -27,6 +28,7 @@ type rejections struct {
 	hasAckedAhead         bool
 	// reason is that of the publish that is answered next, if it has one.
 	reason *amqp.Error
+	open   refusedResults
 }
 
 // loses implements client.
@@ -101,6 +103,8 @@ type round struct {
 	surplus      int
 	// isSerial says that the client works on one job at a time, so that any settlement ends a round.
 	isSerial bool
+	// isUneven says that another kind of client has acked a job without a result, so that its rounds show nothing.
+	isUneven bool
 }
 
 // WorksSerially says that the session's client finishes each job before it begins the next.
@@ -115,7 +119,13 @@ func (r *round) noteResult(publish uint64) {
 	}
 }
 
-func (r *round) noteSettlement() { r.surplus = max(r.surplus-1, 0) }
+func (r *round) noteSettlement(o queue.Outcome) {
+	r.isUneven = r.isUneven || r.surplus == 0 && o == queue.Ack && !r.isSerial
+	r.surplus = max(r.surplus-1, 0)
+}
+
+// mayInclude reports whether the job of a publish may have yet to be settled.
+func (r *round) mayInclude(publish uint64) bool { return r.isUneven || r.firstPublish <= publish }
 
 // A sweep undoes the settlements that follow a publish, of the deliveries through some tag.
 type sweep struct{ publish, lastJob uint64 }
@@ -125,7 +135,7 @@ type sweep struct{ publish, lastJob uint64 }
 func (g *gate) undoAfter(publish, lastJob uint64) bool {
 	s := sweep{publish, lastJob}
 	later := sort.Search(len(g.waiting), func(i int) bool { return g.waiting[i].round > publish })
-	s.undo(g.waiting[later:], true)
+	s.undo(g.waiting[later:], !g.round.isUneven)
 	return s.undo(g.waiting[:later], false)
 }
 
@@ -139,7 +149,7 @@ func (s sweep) undo(waiting []gated, sparesRepeats bool) (hasUndone bool) {
 			break
 		}
 		if *last = s; w.tag <= s.lastJob && !(sparesRepeats && w.delivery.Redelivered) {
-			w.outcome, hasUndone = queue.Return, true
+			w.isUndone, hasUndone = true, true
 		}
 	}
 	return hasUndone

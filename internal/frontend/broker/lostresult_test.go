@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/test/known"
 )
 
@@ -86,9 +88,111 @@ func TestAnAckThatCrossesItsResultsRejectionLosesNoJob(t *testing.T) {
 	ackAfterItsResult(t, "missing", 100*time.Millisecond)
 }
 
+// Each step follows the outcome of the one before: x is a result that is refused, and s the same once it has a route. i is
+// one that is invalid, and r another that is saved. A digit acks that job, and n gives back the first.
 func TestAnAckLongAfterItsResultsRejectionLosesNoJob(t *testing.T) {
+	for steps, kept := range map[string][]string{
+		"x1r2r3":   {"1"},
+		"i1r2r3":   {"1"},
+		"xr1":      {"1"},
+		"xr21r3":   {"2", "1"},
+		"1x2r3":    {"2", "3"},
+		"xxs1r2r3": nil,
+		"xrrn23":   nil,
+	} {
+		t.Run(steps, func(t *testing.T) {
+			r := newRig(t)
+			r.workSlowly(steps)
+			r.wantQuarantined(kept...)
+			r.wantQueue("dead")
+		})
+	}
+}
+
+func TestALateAckCountsBeforeVersionFour(t *testing.T) {
+	r := newRig(t)
+	r.state.Upgrade.Active = version.Third
+	r.workSlowly("x1")
+	r.wantQueue("jobs")
+	r.wantQuarantined()
+}
+
+func TestAJobThatIsSetAsideDoesNotComeAgainUntilItIsMovedBack(t *testing.T) {
+	r := newRig(t)
+	r.workSlowly("x1")
+	r.wantQueue("jobs")
+	a := r.beginSession(1)
+	a.attach(meta.QuarantineQueue).SetCredit(1)
+	r.settle()
+	a.transferResult("missing")
+	r.world.RunFor(10 * time.Second)
+	a.Settle(1, false, Ack)
+	r.settle()
+	admin := r.connect(0)
+	letter := admin.mustGet(meta.QuarantineQueue, false)
+	admin.ok(refusal(call(admin, func(done func(bool, *amqp.Error)) { admin.MoveBack(letter, done) })))
+	r.wantQueue("jobs", "1")
+}
+
+func TestAnAckAfterAResultWithoutARouteLosesNoJob(t *testing.T) {
 	known.Bug(t, "ack-crosses-its-results-rejection", "neither the job nor its result")
-	ackAfterItsResult(t, "", 10*time.Second)
+	ackAfterItsResult(t, "amq.direct", 100*time.Millisecond)
+}
+
+func TestAnotherJobsReturnDoesNotLoseOneWhoseResultWasRejected(t *testing.T) {
+	known.Bug(t, "ack-crosses-its-results-rejection", "amq.quarantine: got")
+	r := newRig(t)
+	r.workSlowly("xn2")
+	r.wantQuarantined("2")
+}
+
+func (r *rig) workSlowly(steps string) {
+	admin, a := r.connect(0), r.beginSession(1)
+	admin.durable("results", nil)
+	admin.durable("dead", nil)
+	admin.fill("jobs", amqp.Table{"x-dead-letter-exchange": "", "x-dead-letter-routing-key": "dead"}, "1", "2", "3")
+	a.attach("jobs").SetCredit(3)
+	r.settle()
+	for _, step := range steps {
+		switch step {
+		case 's':
+			admin.ok(admin.exchange(ExchangeDeclare{Name: "late", Type: "fanout"}))
+			admin.ok(admin.bind(Binding{Source: "late", Destination: "results"}))
+			fallthrough
+		case 'x':
+			a.transferResult("late")
+		case 'r':
+			a.transferResult("")
+		case 'i':
+			a.lastTag++
+			a.RefuseTransfer(a.AnnounceTransfer(), amqp.Errorf(amqp.PreconditionFailed, "too large"), false, a.lastTag)
+		case 'n':
+			a.Settle(1, false, Requeue)
+		default:
+			a.Settle(uint64(step-'0'), false, Ack)
+		}
+		r.world.RunFor(10 * time.Second)
+	}
+}
+
+func (r *rig) wantQuarantined(jobs ...string) {
+	r.t.Helper()
+	r.apply(meta.DeclareQueue{VHost: "/", Name: meta.QuarantineQueue, Durable: true})
+	r.wantQueue(meta.QuarantineQueue, jobs...)
+}
+
+func TestAJobWhoseResultIsAlwaysRefusedIsSetAsideInTheEnd(t *testing.T) {
+	r := newRig(t)
+	a, jobs := newRefusedWorker(r)
+	for round := range uint64(4) {
+		r.wantQuarantined()
+		a.transferResult("")
+		a.Settle(round+1, false, Ack)
+		r.world.RunFor(doubtPatience * 2 / 5)
+		jobs.SetCredit(1)
+	}
+	a.ok(a.failed)
+	r.wantQuarantined("job")
 }
 
 func TestAWorkerThatWaitsForRejectionsSoonGetsThemAtOnceAndMayAck(t *testing.T) {

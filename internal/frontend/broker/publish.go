@@ -229,6 +229,9 @@ func (ch *Channel) rejects(err *amqp.Error) { ch.refusePublish(err) }
 // answered implements client.
 func (ch *Channel) answered(l letter, f fate) {
 	ch.tellReason()
+	if l.lastJob != 0 {
+		ch.noteFate(&l, f)
+	}
 	isSaved, isReturned := f != unsaved && f != givenUp, f == unroutable && l.mandatory
 	if isReturned {
 		ch.sink.Returned(withoutTrail(l.message))

@@ -47,8 +47,12 @@ type settling struct {
 
 // settle carries out a settlement in its turn. One that only gives a message back need not wait.
 func (ch *Channel) settle(s settlement) {
-	ch.settling.round.noteSettlement()
-	switch st := &ch.settling; {
+	st := &ch.settling
+	st.round.noteSettlement(s.outcome)
+	if isDue := s.outcome.Counts() || s.outcome != queue.Return && st.isOpen(); isDue && len(ch.rejections.open) > 0 {
+		s.outcome = ch.outcomeOf(st.place(s))
+	}
+	switch {
 	case s.outcome.Counts():
 		ch.ledger.settle(ch.ledger.trade(s.entry), s.outcome)
 	case s.outcome == queue.Return || st.isOpen():
@@ -107,7 +111,7 @@ func (ch *Channel) reviewSettlements() {
 		return
 	}
 	for s, ok := st.pass(); ok; s, ok = st.pass() {
-		ch.ledger.settlePostponed(s.entry, s.outcome)
+		ch.ledger.settlePostponed(s.entry, ch.outcomeOf(s))
 	}
 	if len(st.waiting) > 0 && st.isDoomed(len(st.waiting)-1) {
 		ch.fail(errRefused)

@@ -37,7 +37,7 @@ func (ch *Channel) Transfer(t Ticket, m amqp.Message, mandatory, isSettled bool,
 // Later acks depend on it as on any that is refused.
 func (ch *Channel) RefuseTransfer(t Ticket, why *amqp.Error, isSettled bool, tag uint64) {
 	ch.sink.(SessionSink).Refused(why)
-	ch.answered(letter{request: request{tag: tag, number: t.number, unconfirmed: isSettled}}, unsaved)
+	ch.answered(letter{request: request{tag: tag, number: t.number, unconfirmed: isSettled, lastJob: t.lastJob}}, unsaved)
 	ch.progressed()
 }
 

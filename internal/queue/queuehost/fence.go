@@ -301,7 +301,7 @@ func (l *leader) letReturnsPass(k *link) {
 	for c := range k.heldCommands {
 		if !settles(c.Verb) {
 			c = queue.Command{Verb: queue.Skip}
-		} else if c.Verb == queue.Settle && (c.Outcome == queue.Ack || c.Outcome == queue.Reject) {
+		} else if c.Verb == queue.Settle && (c.Outcome == queue.Ack || c.Outcome == queue.Reject || c.Outcome == queue.SetAside) {
 			c.Data = s.WithoutDeliveriesTo(throttled, c.Data)
 		}
 		commands = c.Append(commands)

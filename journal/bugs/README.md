@@ -6,7 +6,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 |---|---|
 | [named-exclusive-queue-stops-in-an-outage](named-exclusive-queue-stops-in-an-outage.md) | An exclusive queue that its client has named stops two minutes into an outage of the metadata |
 | [removed-island-confirms-before-finalize](removed-island-confirms-before-finalize.md) | Before an upgrade is finalized, a node that is removed while it runs cut off can confirm for a deleted non-durable queue |
-| [refused-result-repeats-other-jobs](refused-result-repeats-other-jobs.md) | A result that is always refused repeats an AMQP 1.0 worker's jobs without end |
+| [refused-result-repeats-other-jobs](refused-result-repeats-other-jobs.md) | A result that is always refused repeats an AMQP 1.0 worker's other jobs |
 | [copies-records-of-deliveries-have-no-account](copies-records-of-deliveries-have-no-account.md) | Deliveries that many other nodes' consumers hold can take a node past its memory limit |
 | [large-held-jobs-stall-full-disks](large-held-jobs-stall-full-disks.md) | On full disks, a worker that holds many very large jobs and republishes them stands still |
 | [ack-crosses-its-results-rejection](ack-crosses-its-results-rejection.md) | An AMQP 1.0 worker that does not wait for outcomes can lose a job with its result |
@@ -46,7 +46,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [partial-restore-drops-kept-letters](partial-restore-drops-kept-letters.md) | A restore that stopped at one queue dropped another's letters, which a recovery was keeping |
 | [restore-sets-a-policy-over-server-named-queues](restore-sets-a-policy-over-server-named-queues.md) | A restore set an old policy over a live server-named queue |
 | [wide-commit-is-not-atomic](wide-commit-is-not-atomic.md) | Bindings can make a small transaction too large to be atomic |
-| [nacked-result-blocks-its-queue](nacked-result-blocks-its-queue.md) | A job whose result was always nacked, and whose worker then crashed, never reached its delivery limit |
+| [nacked-result-blocks-its-queue](nacked-result-blocks-its-queue.md) | A job that always had its worker refused something never reached its delivery limit |
 | [unseen-refusals-use-up-attempts](unseen-refusals-use-up-attempts.md) | A delivery limit dropped the jobs of a worker that crashed because its results were refused |
 | [short-cut-takes-a-redeclared-exchange](short-cut-takes-a-redeclared-exchange.md) | After a very short cut, a subscriber's old queue takes along the auto-delete exchange that it has declared again |
 | [abandoned-bind-undoes-an-unbind](abandoned-bind-undoes-an-unbind.md) | A bind or a declare whose connection has closed can undo a later unbind or delete |

@@ -58,7 +58,10 @@ func (ch *Channel) endingAfter(lastSent uint64) ending {
 		return ending{culprits: culprits{}}
 	}
 	end := ending{lastSent: lastSent, culprits: ch.culprits}
-	if followsRefusal := ch.excuse != nil && now < ch.excuse.until; followsRefusal && ch.culprits == nil {
+	switch followsRefusal := ch.excuse != nil && now < ch.excuse.until; {
+	case ch.wasRefused:
+		end.culprits, end.spares = ch.suspects, ch.b.spares
+	case followsRefusal && ch.culprits == nil:
 		end.spares = ch.b.spares
 	}
 	return end
@@ -98,7 +101,7 @@ func (ch *Channel) endingByClose() ending {
 }
 
 // blame records the cause of the channel's failure, unless it has failed already.
-// An error that depends on the cluster's state would meet every job alike, so it has no culprits.
+// An error that depends on the cluster's state would meet every job alike, so it has no culprits, and at most suspects.
 func (ch *Channel) blame(err *amqp.Error) {
 	switch {
 	case ch.err != nil || ch.culprits != nil:
@@ -106,7 +109,41 @@ func (ch *Channel) blame(err *amqp.Error) {
 		ch.culprits = ch.tx.culprits()
 	default:
 		ch.culprits = culprits{}
+		ch.wasRefused, ch.suspects = ch.isRefusal(err), ch.tx.culprits()
 	}
+}
+
+// isRefusal reports whether an error may be what one job always meets. A commit's 406 can stand for an outage.
+func (ch *Channel) isRefusal(err *amqp.Error) bool {
+	if err.Code == amqp.PreconditionFailed {
+		return err != errDropped && (ch.tx == nil || err.Limit != "")
+	}
+	return err.Code == amqp.AccessRefused || err.Code == amqp.NotFound || err.Code == amqp.ResourceLocked
+}
+
+// asConflict marks the refusal of a declare, a bind or a delete as the client's mistake, if it contradicts what exists.
+func asConflict(err *amqp.Error) *amqp.Error {
+	if err != nil && err.Limit == "" && (err.Code == amqp.PreconditionFailed || err.Code == amqp.ResourceLocked) {
+		return err.AsMistake()
+	}
+	return err
+}
+
+// blamingConflicts applies asConflict to an answer.
+func (a answer[T]) blamingConflicts() answer[T] {
+	return func(result T, err *amqp.Error) { a(result, asConflict(err)) }
+}
+
+// changeRouting is perform for a change of an exchange or a binding, where a missing name is a mistake too.
+func (ch *Channel) changeRouting(done func(*amqp.Error), run func(done func(*amqp.Error))) {
+	ch.perform(done, func(done func(*amqp.Error)) {
+		run(func(err *amqp.Error) {
+			if err != nil && err.Code == amqp.NotFound {
+				err = err.AsMistake()
+			}
+			done(asConflict(err))
+		})
+	})
 }
 
 // noteRefusal precedes the refusal of an operation or a publish.

@@ -27,9 +27,6 @@ var stateErrors = map[string]func(a *app){
 	},
 	"a full queue":    func(a *app) { a.send("", "full", "result") },
 	"a missing queue": func(a *app) { a.Get("missing", false, func(*Delivery, *amqp.Error) {}) },
-	"a queue with other arguments": func(a *app) {
-		a.DeclareQueue(QueueDeclare{Name: "full", Durable: true}, func(QueueInfo, *amqp.Error) {})
-	},
 }
 
 func TestAnErrorThatDependsOnTheClusterChargesNothing(t *testing.T) {
@@ -66,10 +63,17 @@ func TestAJobThatMakesItsWorkerErrIsCharged(t *testing.T) {
 		"a reserved name":   declare(QueueDeclare{Name: "amq.mine", Durable: true}),
 		"a passive declare": declare(QueueDeclare{Name: "missing", Passive: true}),
 		"a probe elsewhere": func(a *app) { declare(QueueDeclare{Name: "missing", Passive: true})(a.r.open(a.conn)) },
-		"a default binding": func(a *app) { a.bind(Binding{Destination: "out"}) },
-		"another user's ID": func(a *app) { a.sendWith("", "out", "result", amqp.Properties{UserID: "other"}) },
-		"no reply consumer": func(a *app) { a.sendWith("", "out", "result", amqp.Properties{ReplyTo: replyTo}) },
-		"a stray rollback":  func(a *app) { a.TxRollback(func(*amqp.Error) {}) },
+		"other arguments":   declare(QueueDeclare{Name: "out", Durable: true, Args: amqp.Table{"x-message-ttl": 1}}),
+		"another type": func(a *app) {
+			a.exchange(ExchangeDeclare{Name: "x", Type: "direct"})
+			a.exchange(ExchangeDeclare{Name: "x", Type: "topic"})
+		},
+		"a misspelt binding": func(a *app) { a.bind(Binding{Source: "missing", Destination: "out"}) },
+		"a refused delete":   func(a *app) { a.DeleteQueue("in", true, false, func(int, *amqp.Error) {}) },
+		"a default binding":  func(a *app) { a.bind(Binding{Destination: "out"}) },
+		"another user's ID":  func(a *app) { a.sendWith("", "out", "result", amqp.Properties{UserID: "other"}) },
+		"no reply consumer":  func(a *app) { a.sendWith("", "out", "result", amqp.Properties{ReplyTo: replyTo}) },
+		"a stray rollback":   func(a *app) { a.TxRollback(func(*amqp.Error) {}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
@@ -180,5 +184,26 @@ func TestAJobWhoseResultIsAlwaysNackedIsChargedOnceThatHasLastedAndCannotDropIt(
 			}
 			wantStrings(t, "attempts", attempts(got), want...)
 		}
+	}
+}
+
+func TestNoRefusalLetsAJobBlockItsQueueForEver(t *testing.T) {
+	for name, meet := range stateErrors {
+		if name == "a closed vhost" { // It holds this publish, and refuses nothing.
+			continue
+		}
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			admin := r.connect(0)
+			admin.durable("full", amqp.Table{"x-max-length": 0, "x-overflow": "reject-publish"})
+			admin.ok(admin.bind(Binding{Source: "amq.fanout", Destination: "full"}))
+			admin.fill("in", amqp.Table{"x-delivery-limit": 5}, "1")
+			var got []Delivery
+			for range 4 {
+				got = append(got, r.crashOn(meet))
+				r.world.RunFor(doubtPatience * 3 / 5)
+			}
+			wantStrings(t, "attempts", attempts(got), "1:0", "1:0", "1:0", "1:1")
+		})
 	}
 }

@@ -28,8 +28,11 @@ type Channel struct {
 	closed closing
 	// culprits are the deliveries that have caused err, if that is known.
 	culprits culprits
-	excuse   *excuse // nil until its first job
-	moving   moving
+	// wasRefused says that err may be the doing of suspects, which are charged only if it lasts: see doubt.go.
+	wasRefused bool
+	suspects   culprits
+	excuse     *excuse // nil until its first job
+	moving     moving
 
 	admitted      bool
 	standingBytes int64 // its part of the connection's

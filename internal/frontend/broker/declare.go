@@ -48,7 +48,7 @@ func (ch *Channel) DeclareQueue(d QueueDeclare, done func(QueueInfo, *amqp.Error
 		}
 		done(info, err)
 	}
-	operate(ch, remember, func(done answer[QueueInfo]) { ch.declareBy(ch.b.loop.Now()+uncountedWait, d, done) })
+	operate(ch, remember, func(done answer[QueueInfo]) { ch.declareBy(ch.b.loop.Now()+uncountedWait, d, done.blamingConflicts()) })
 }
 
 // declareBy declares again while nobody knows the queue's counts, or whether it will return, since the answer cannot say so.

@@ -81,7 +81,7 @@ func declaredExchange(x meta.Exchange) policy.Exchange {
 
 // DeclareExchange is exchange.declare.
 func (ch *Channel) DeclareExchange(d ExchangeDeclare, done func(*amqp.Error)) {
-	ch.perform(done, func(done func(*amqp.Error)) {
+	ch.changeRouting(done, func(done func(*amqp.Error)) {
 		x := meta.Exchange{
 			VHost: ch.conn.vhost, Name: cleanName(d.Name), Type: d.Type,
 			Durable: d.Durable, AutoDelete: d.AutoDelete, Internal: d.Internal, Args: d.Args,
@@ -155,7 +155,7 @@ func (ch *Channel) createPermittedExchange(x meta.Exchange, done func(*amqp.Erro
 
 // DeleteExchange is exchange.delete. It succeeds if there is no such exchange.
 func (ch *Channel) DeleteExchange(name string, ifUnused bool, done func(*amqp.Error)) {
-	ch.perform(done, func(done func(*amqp.Error)) {
+	ch.changeRouting(done, func(done func(*amqp.Error)) {
 		name, vhost := cleanName(name), ch.conn.vhost
 		switch err := ch.conn.may(auth.Configure, anExchange, name); {
 		case name == "":
@@ -172,7 +172,7 @@ func (ch *Channel) DeleteExchange(name string, ifUnused bool, done func(*amqp.Er
 
 // Bind is queue.bind or exchange.bind. Once it is answered, every node routes by the binding.
 func (ch *Channel) Bind(b Binding, done func(*amqp.Error)) {
-	ch.perform(done, func(done func(*amqp.Error)) {
+	ch.changeRouting(done, func(done func(*amqp.Error)) {
 		binding, err := ch.checkBinding(b)
 		if err = cmp.Or(err, amqp.CheckArguments(b.Args)); err != nil { // The metadata checks x-match, if the exchange reads it.
 			done(err)

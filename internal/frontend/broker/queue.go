@@ -156,7 +156,7 @@ func (ch *Channel) deleteQueue(name string, only ident.Group, o session.SealOpti
 		ch.reportCancelled()
 	}
 	operate(ch, answered, func(done answer[int]) {
-		ch.deleting = true
+		ch.deleting, done = true, done.blamingConflicts()
 		name, err := ch.queueName(name)
 		if err != nil {
 			done.refuse(err)

@@ -184,6 +184,9 @@ func (ch *Channel) timeOut(overdueAt time.Duration) {
 	end.giveBack(late)
 	for _, con := range ended {
 		con.session.Release(queue.Return)
+		if ch.err == nil && ch.culprits == nil {
+			ch.culprits = culprits{} // They have gone back already.
+		}
 		ch.fail(amqp.Errorf(amqp.PreconditionFailed, "delivery acknowledgement for consumer '%s' of queue '%s' timed out", con.tag, con.queue.Name))
 	}
 }

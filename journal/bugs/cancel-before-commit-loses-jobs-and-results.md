@@ -21,4 +21,4 @@ A delivery that is known to have gone back still fails the commit.
 
 ## Cost
 
-As in v0.4.0, [a delete can hide that a job went back](delete-hides-that-a-job-went-back.md).
+Before cluster version 4, [a delete can hide that a job went back](delete-hides-that-a-job-went-back.md).

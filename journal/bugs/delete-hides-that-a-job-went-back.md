@@ -1,6 +1,6 @@
 # A job can leave two results if its queue is deleted while a worker's node is cut off
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -10,16 +10,23 @@ We found it while fixing [the commit of a deleted source](cancel-before-commit-l
 
 A node hears of a fence only from the queue. Neither a seal nor the metadata said which deliveries were held at the end.
 
-## What is fixed
+## Fix
 
-A seal's answer now carries the session's last fence. From cluster version 4, a node whose sealed copy has gone remembers that in memory, for its latest 16,384 fenced sessions, and tells whoever asks for the queue.
-A node that holds deliveries, and hears of the delete only from the metadata, asks the former copies' nodes and waits a second. That second is the cost.
+A seal's answer carries the session's last fence. From cluster version 4, the leader of a sealed queue also saves its last fences in the metadata, and no copy tells anybody of the seal before that.
+So the record cannot go first, whoever deletes it. The metadata gives the fences with its word that the queue is gone.
 
-## What is left
-
-The fence stays hidden if none of those nodes answers in that second, or all have restarted. It would take a record in the metadata, kept for as long as the cut lasts, which was not built.
-To refuse every such commit was built, and lost jobs and results in plain use.
+| option | why it lost |
+|---|---|
+| Refuse every commit whose source is deleted | It was built, and lost jobs and results in plain use. |
+| Remember the fences on the former copies' nodes | It was built. A restart forgot them, and the worker's node could not wait for a dead one. |
+| Put the fences in the command that deletes the record | Seven places send that, and each would have to learn them first. |
 
 ## Test
 
-`broker`: `TestADeleteDoesNotHideThatAJobWentBack`, and `TestADeleteDoesNotHideThatAJobWentBackIfNoFormerCopyAnswers`, which is expected to fail.
+`broker`: `TestADeleteDoesNotHideThatAJobWentBackIfNoFormerCopyAnswers` and `TestNoRecordIsDeletedBeforeItsQueuesFencesAreSaved`.
+On three processes, with the worker's node paused and the other two restarted, the job left two results before the fix and one after it.
+
+## Cost
+
+The end of a queue that has had a fence waits for one more entry of the metadata.
+The metadata keeps the latest 32,768 fences, which take about 1 MB, and leaves out those of nodes that have restarted. A node whose cut outlasts so many later ones can still repeat a result.

@@ -14,6 +14,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
+	"github.com/drover-mq/drover/internal/queue"
 )
 
 func binding(key string) meta.Binding {
@@ -141,7 +142,9 @@ func TestLocateProvesDeletion(t *testing.T) {
 	g := slices.Max(slices.Collect(maps.Keys(r.byNum)))
 	locate := func(g ident.Group) protocol.Location {
 		return must(r, func(done func(protocol.Location, error)) {
-			r.hosts[3].feed.Locate(g, false, func(nodes []ident.Node, gone bool) { done(protocol.Location{Nodes: nodes, Gone: gone}, nil) })
+			r.hosts[3].feed.Locate(g, false, func(nodes []ident.Node, gone bool, _ []queue.LastFence) {
+				done(protocol.Location{Nodes: nodes, Gone: gone}, nil)
+			})
 		})
 	}
 	if l := locate(g); len(l.Nodes) != 3 || l.Nodes[0] != r.byNum[g].leader.id() {

@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
+	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -129,26 +130,31 @@ func (c *Client) confirmAbsence(q *meta.Queue, notFound error, done func(error))
 // Locate says which nodes may hold a group, the likely leader first. Gone is
 // committed proof of deletion. No nodes and not gone means "don't know".
 // isConsumed says that this node has a consumer of the group, which renews the lease of a temporary queue.
-func (c *Client) Locate(g ident.Group, isConsumed bool, done func(nodes []ident.Node, gone bool)) {
+func (c *Client) Locate(g ident.Group, isConsumed bool, done func(nodes []ident.Node, gone bool, fences []queue.LastFence)) {
 	var known []ident.Node
 	if entry := c.byGroup[g]; entry != nil {
 		known = entry.record.Holders()
 		if !entry.tried || !c.subscribed() {
 			entry.tried = true
-			done(known, false)
+			done(known, false, nil)
 			return
 		}
 	}
 	ask(c, protocol.Request{Op: protocol.Locate, Group: g, Consumed: isConsumed}, locateTimeout, func(l *protocol.Location, err error) {
 		if err != nil {
-			done(known, false)
+			done(known, false, nil)
 			return
 		}
 		if l.Gone {
 			c.Forget(g)
 		}
-		done(l.Nodes, l.Gone)
+		done(l.Nodes, l.Gone, l.Fences)
 	})
+}
+
+// SaveFences sends the command of that name.
+func (c *Client) SaveFences(g ident.Group, fences []queue.LastFence, done func(error)) {
+	c.Do(meta.SaveFences{Group: g, Fences: fences}, func(_ meta.Result, err error) { done(err) })
 }
 
 // CheckSeal says whether a seal that a copy has in the given term has ended the queue. It says no if the metadata does not answer.

@@ -82,6 +82,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[BeginRestore](), reflect.TypeFor[NoteFills](), reflect.TypeFor[EndRestore](),
 	reflect.TypeFor[FreeNames](),
 	reflect.TypeFor[RenewDeclarer](),
+	reflect.TypeFor[SaveFences](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in

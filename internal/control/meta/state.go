@@ -83,6 +83,8 @@ type counters struct {
 	// Restores are in the order of their numbers, which RestoreCount issues. Both need version.Fourth.
 	Restores     []*RestoreRun `cbor:",omitempty"`
 	RestoreCount uint64        `cbor:",omitempty"`
+	// LastFences needs version.Fourth. No element is ever changed, so a Frozen may share them.
+	LastFences []savedFence `cbor:",omitempty"`
 	// Unsealed needs version.Fourth.
 	Unsealed map[Name]Unsealed `cbor:",omitempty"`
 }

@@ -10,7 +10,7 @@ import (
 // A command may arrive after its client has gone, and another has made its object anew. A new kind must say why that does no harm.
 func TestEveryCommandIsFencedOrNamesItsObjectByID(t *testing.T) {
 	idField := map[string]string{
-		"DeleteQueue": "Group", "ExpectSeal": "Group", "Abandon": "Group", "RenewDeclarer": "Group", "ReserveEra": "Reserved", "CommitImport": "Ticket", "Register": "Node", "NoteRival": "Era", "NoteFills": "Number",
+		"DeleteQueue": "Group", "ExpectSeal": "Group", "SaveFences": "Group", "Abandon": "Group", "RenewDeclarer": "Group", "ReserveEra": "Reserved", "CommitImport": "Ticket", "Register": "Node", "NoteRival": "Era", "NoteFills": "Number",
 	}
 	onlyAdd := strings.Fields("Readmit Note NoteLogins Finalize")
 	withoutClient := strings.Fields("Join SetHealth Place Settle FinishDrain Rewind BeginEra Presume Overtake ApplyPolicies Raise Retain FreeNames SetStopLease AdvanceHold GroupQueues UngroupQueues")

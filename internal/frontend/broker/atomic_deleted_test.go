@@ -7,7 +7,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/version"
-	"github.com/drover-mq/drover/test/known"
 )
 
 func TestACommitAfterTheCancelThatDeletesItsSourceStoresItsResults(t *testing.T) {
@@ -86,19 +85,29 @@ func TestADeleteDoesNotExcuseTheCommitOfAJobThatWentBack(t *testing.T) {
 
 func TestADeleteDoesNotHideThatAJobWentBack(t *testing.T) {
 	commitAfterAFenceAndADelete(t, func(*rig, *group) {})
+}
+
+func TestADeleteDoesNotHideThatAJobWentBackIfNoFormerCopyAnswers(t *testing.T) {
 	commitAfterAFenceAndADelete(t, func(r *rig, g *group) {
 		g.machine.Close()
 		r.nodes[1].gone = g.GroupID()
 	})
 }
 
-func TestADeleteDoesNotHideThatAJobWentBackIfNoFormerCopyAnswers(t *testing.T) {
-	known.Bug(t, "delete-hides-that-a-job-went-back", "one job has left 2 results")
-	commitAfterAFenceAndADelete(t, func(r *rig, g *group) {
-		r.state.Upgrade.Active = version.Third // The copy's node then forgets the fence, as after a restart.
-		g.machine.Close()
-		r.state.Upgrade.Active, r.nodes[1].gone = version.Fourth, g.GroupID()
-	})
+func TestNoRecordIsDeletedBeforeItsQueuesFencesAreSaved(t *testing.T) {
+	r := newRig(t)
+	newBiller(r, nil, "1").bill("out")
+	r.fenceAll("in")
+	r.settle()
+	r.losesFences = true
+	r.connect(0).DeleteQueue("in", false, false, func(int, *amqp.Error) {})
+	if r.world.RunFor(10 * time.Second); r.record("in") == nil {
+		t.Fatal("the record has gone first")
+	}
+	r.losesFences = false
+	if r.world.RunFor(3 * time.Second); r.record("in") != nil {
+		t.Error("the record stays")
+	}
 }
 
 func commitAfterAFenceAndADelete(t *testing.T, removeCopy func(*rig, *group)) {

@@ -52,6 +52,8 @@ type Options struct {
 	Configured func(ident.Group)
 	// Refresh asks the metadata for a queue's settings, gives any that come to Configure, and then calls done. It may be nil.
 	Refresh func(g ident.Group, done func())
+	// SaveFences gives a sealed queue's last fences to the metadata. It may be nil, and needs Version.
+	SaveFences func(g ident.Group, fences []queue.LastFence, done func(error))
 	// ReadBytesMax bounds the bodies that leaders have read from disk and still hold. Zero means a default.
 	ReadBytesMax int64
 	// FurtherBytesMax bounds the memory of all copies' lines for priorities and delays. Zero is no bound.
@@ -111,12 +113,11 @@ type Host struct {
 	// reopenUntil is a Machine's, for all of them.
 	reopenUntil time.Duration
 
-	loop       loop.Loop
-	mesh       *peer.Mesh
-	options    Options
-	machines   map[ident.Group]*Machine
-	early      map[ident.Group]*configuration // for copies that are yet to start
-	lastFences lastFences
+	loop     loop.Loop
+	mesh     *peer.Mesh
+	options  Options
+	machines map[ident.Group]*Machine
+	early    map[ident.Group]*configuration // for copies that are yet to start
 
 	// These bound the bodies in memory that are on their way to gateways, and to dead-letter targets.
 	reads, letters *fair.Account
@@ -281,10 +282,10 @@ func (h *Host) Volatile(g ident.Group) bool {
 	return m != nil && m.volatile() && (m.wanted == nil || m.wanted.settings.Transient)
 }
 
-// IsSealed reports whether there is a local copy that is sealed, and whether that was late: see queue.Queue.SealedLate.
+// IsSealed reports whether there is a local copy that is sealed and may say so, and whether that was late: see queue.Queue.SealedLate.
 func (h *Host) IsSealed(g ident.Group) (isSealed, isLate bool) {
 	m := h.machines[g]
-	isSealed = m != nil && m.sealed()
+	isSealed = m != nil && m.sealed() && !m.owesFences()
 	return isSealed, isSealed && m.state().SealedLate()
 }
 
@@ -298,8 +299,7 @@ func (h *Host) receive(from ident.Node, msg []byte) {
 		switch {
 		case r.Err() != nil:
 		case m == nil:
-			through := h.lastFences.through[fencedSession{head.Group, from, head.Epoch}]
-			h.redirect(from, head.Group, head.Epoch, &protocol.Redirect{First: req.First, Count: req.Count, FencedThrough: through})
+			h.redirect(from, head.Group, head.Epoch, &protocol.Redirect{First: req.First, Count: req.Count})
 		default:
 			m.request(from, head.Epoch, &req, r.Take(r.Len()))
 		}

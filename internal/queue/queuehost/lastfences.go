@@ -1,38 +1,32 @@
 package queuehost
 
-import (
-	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/queue"
-)
+import "github.com/drover-mq/drover/internal/base/version"
 
-const lastFencesMax = 1 << 14
+// A gateway that was cut off while a queue ended must still learn which of its deliveries had gone back, or it would store the results of
+// jobs that another worker has done. So nobody hears of a seal, and nobody deletes the queue's record, until the metadata has its last fences.
 
-// lastFences outlast the copies of deleted queues. A gateway that was cut off must still learn which of its deliveries went back,
-// or it would store the results of jobs that another worker has done. The oldest are forgotten first.
-type lastFences struct {
-	through map[fencedSession]uint64
-	order   []fencedSession
+// owesFences reports whether a sealed copy has fences that it does not know to be saved.
+func (m *Machine) owesFences() bool {
+	o := &m.host.options
+	return !m.hasSavedFences && o.SaveFences != nil && o.Version() >= version.Fourth && len(m.state().LastFences()) > 0
 }
 
-type fencedSession struct {
-	group   ident.Group
-	gateway ident.Node
-	epoch   queue.Epoch
-}
-
-func (f *lastFences) keep(g ident.Group, sessions []*queue.Session) {
-	if f.through == nil {
-		f.through = map[fencedSession]uint64{}
+// saveFences is followed by a step.
+func (l *leader) saveFences() {
+	if l.isSavingFences {
+		return
 	}
-	for _, s := range sessions {
-		if s.FencedThrough == 0 {
-			continue
-		}
-		if len(f.order) == lastFencesMax {
-			delete(f.through, f.order[0])
-			f.order = f.order[1:]
-		}
-		key := fencedSession{g, s.Gateway, s.Epoch}
-		f.through[key], f.order = s.FencedThrough, append(f.order, key)
+	l.isSavingFences = true
+	goOn := func() {
+		l.isSavingFences = false
+		l.stepSoon()
 	}
+	l.host.options.SaveFences(l.id, l.state().LastFences(), func(err error) {
+		if err != nil {
+			l.host.loop.After(retryAfter, goOn)
+			return
+		}
+		l.hasSavedFences = true
+		goOn()
+	})
 }

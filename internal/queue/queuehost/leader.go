@@ -83,8 +83,8 @@ type leader struct {
 	// stamped is the last SetClock proposed in this spell.
 	stamped queue.Clock
 	// expiryMillis is the queue's deadline for which the timer is set.
-	expiryMillis int64
-	toldSealed   bool
+	expiryMillis               int64
+	toldSealed, isSavingFences bool
 
 	stepping bool
 	stepNow  func()
@@ -197,6 +197,9 @@ func (l *leader) step() {
 // finish spreads the news of a seal, once.
 func (l *leader) finish() {
 	l.stepping = false
+	if l.owesFences() && !l.isGivenUp() {
+		l.saveFences()
+	}
 	if l.toldSealed || !l.mayTellSeal() {
 		return
 	}

@@ -47,11 +47,12 @@ type Machine struct {
 	// assigned is its part of the host's.
 	assigned int
 	// reopenUntil follows an outage. Its first leader may hand over before it has committed a Reopen.
-	reopenUntil time.Duration
-	wasOnDisk   bool // when the node started, so that it is not a new copy
-	isHeldUp    bool // see Host.HeldUp
-	memory      parts
-	holding     room.Holding
+	reopenUntil    time.Duration
+	wasOnDisk      bool // when the node started, so that it is not a new copy
+	isHeldUp       bool // see Host.HeldUp
+	hasSavedFences bool // see lastfences.go
+	memory         parts
+	holding        room.Holding
 }
 
 type asker struct {
@@ -156,9 +157,6 @@ func (m *Machine) Close() {
 			m.host.redirect(a.gateway, m.id, a.epoch, &protocol.Redirect{})
 		}
 	}
-	if active := m.host.options.Version; m.sealed() && active != nil && active() >= version.Fourth {
-		m.host.lastFences.keep(m.id, m.state().Sessions())
-	}
 	if m.host.machines[m.id] == m {
 		delete(m.host.machines, m.id)
 		if m.wanted != nil {
@@ -229,7 +227,7 @@ func (m *Machine) isGivenUp() bool { return m.wanted != nil && m.group.Term() < 
 // has been away cannot know that until it has had both the queue's record and a leader.
 // One that has lost its leader for longer than an election may have been given up meanwhile.
 func (m *Machine) mayTellSeal() bool {
-	return m.sealed() && m.metLeader && m.leaderless.until(m.host.loop.Now()) < outageMin && m.wanted != nil && !m.isGivenUp()
+	return m.sealed() && m.metLeader && m.leaderless.until(m.host.loop.Now()) < outageMin && m.wanted != nil && !m.isGivenUp() && !m.owesFences()
 }
 
 // tellSealed needs no leader: nothing changes after a seal.

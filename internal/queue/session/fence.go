@@ -50,10 +50,11 @@ func (s *session) fenced(through uint64) {
 	}
 }
 
-// noteLastFence takes that word from a copy which is sealed, or was.
+// noteLastFence takes that word from a copy which is sealed, or from the Directory.
 func (s *session) noteLastFence(through uint64) { s.lastFence = max(s.lastFence, s.voided+through) }
 
 // closeAfterAskingForFence is for a session that holds deliveries of a queue whose record has gone. It may have missed a fence, as it has the seal.
+// Before version.Fourth, only a copy can tell it.
 func (s *session) closeAfterAskingForFence() {
 	if s.lastCall == nil {
 		s.lastCall = s.client.loop.After(retryAfter, func() { s.close(false) })

@@ -8,6 +8,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/net/peer"
+	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
 
@@ -109,7 +110,6 @@ func (s *session) redirected(from ident.Node, d *protocol.Redirect) {
 	for i := max(d.First, s.applied+1) - s.applied - 1; i < uint64(s.numbered) && s.applied+1+i-d.First < d.Count; i++ {
 		s.pending.at(int(i)).sends--
 	}
-	s.noteLastFence(d.FencedThrough)
 	refused := s.found && from == s.leader
 	if refused {
 		s.lose()
@@ -223,14 +223,19 @@ func (s *session) locate() {
 	}
 }
 
-func (s *session) relocate(nodes []ident.Node, gone bool) {
+func (s *session) relocate(nodes []ident.Node, gone bool, fences []queue.LastFence) {
 	s.locateAt = 0
+	for _, f := range fences {
+		if gone && f.Gateway == s.client.mesh.Self() && f.Epoch == s.epoch {
+			s.noteLastFence(f.Through)
+		}
+	}
 	switch {
 	case s.closed:
 	case gone && (s.awaitsAnswer() || s.checkingSeal):
 		// To close now would leave in doubt what the old leader is about to refuse.
 		// Its refusal, or its silence, leads to the Directory again.
-	case gone && s.unsettled > 0:
+	case gone && s.unsettled > 0 && !s.client.isFourth():
 		s.closeAfterAskingForFence()
 	case gone:
 		s.close(false)

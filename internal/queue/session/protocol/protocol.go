@@ -281,26 +281,17 @@ type Redirect struct {
 	Leader ident.Node
 	// Members are the voters. There are none if the sender has no copy.
 	Members []ident.Node
-	// FencedThrough is as in an Update, from a sender whose sealed copy has gone. It is sent from version.Fourth on.
-	FencedThrough uint64
 }
 
 // Append encodes d.
 func (d *Redirect) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, d.First), d.Count), d.Term)
-	if b = appendList(wire.Fixed(b, d.Leader), d.Members); d.FencedThrough != 0 {
-		b = wire.Uint(b, d.FencedThrough)
-	}
-	return b
+	return appendList(wire.Fixed(b, d.Leader), d.Members)
 }
 
 // ReadRedirect decodes what Append wrote.
 func ReadRedirect(r *wire.Reader) Redirect {
-	d := Redirect{First: r.Uint(), Count: r.Uint(), Term: r.Uint(), Leader: ident.Node(r.Fixed()), Members: readList[ident.Node](r)}
-	if r.Len() > 0 {
-		d.FencedThrough = r.Uint()
-	}
-	return d
+	return Redirect{First: r.Uint(), Count: r.Uint(), Term: r.Uint(), Leader: ident.Node(r.Fixed()), Members: readList[ident.Node](r)}
 }
 
 // Time is a copy's reading of its queue's clock. Its Header has no Epoch.

@@ -18,6 +18,7 @@ To charge a single job whose message alone exceeds a limit was built, and [lost 
 ## Why no rule can charge it safely
 
 Whether a commit will ever fit depends on the future: a consumer may come, or an operator may lift the limit. Take any time at which the job is removed. In another run, the same until then, the consumer comes a second later, and a good job is lost.
+To quarantine the job would lose nothing, but a target that is only full for a while would then send good jobs there, out of order. That was not built.
 To let the batch exceed the limit would end the stall, but break the promise that a commit which does not fit is refused.
 
 ## Test

@@ -30,6 +30,9 @@ Beyond that, and under version 3, the commit is carried out as one that is too l
 
 `broker`: `TestAWideCommitIsAtomic` and the others in `wide_test.go`. `queue`: `addressbook_test.go`. `sim`: `TestWideCommits`.
 
+On three processes, 2,000 results went to 300 queues while the worker's node was killed. v0.4.0 left 57 to 76 in each, and the job. Now each has 2,000, and the job is gone.
+A wide commit had also once taken 85 s in a limited vhost with a dead-letter exchange, probably since its letters waited one by one for room for their deaths. This one took 8.8 s there, in a single run on a loaded machine.
+
 ## Cost
 
 A source keeps up to 4 MiB of books, or one larger book, in no account. A commit with a further one waits.

@@ -22,6 +22,21 @@ const RepeatField = "x-migrate-redelivered"
 // Without AsStoredField it is only true, which tells the mover that it has not been given the whole message.
 const MovingSectionsField = "x-drover-1-0"
 
+// OutlivesField marks a delivery to a mover, if the message needs OutlivesTTL. Its value says whether the message has a table of headers.
+const OutlivesField = "x-drover-outlives-ttl"
+
+// WithOutlivesMark adds that field.
+func (h Header) WithOutlivesMark() Header { return h.WithField(OutlivesField, h.HasTable()) }
+
+// CutOutlivesMark undoes WithOutlivesMark.
+func (h Header) CutOutlivesMark() (_ Header, isMarked bool) {
+	hadTable, isMarked := h.Field(OutlivesField)
+	if h = h.WithoutField(OutlivesField); hadTable == false {
+		h = h.WithoutEmptyTable()
+	}
+	return h, isMarked
+}
+
 // MoveFlags say how a queue is to take a moved message.
 type MoveFlags int32
 
@@ -35,6 +50,8 @@ const (
 	HadNoTable
 	// WasRefused is the only flag of the empty message that is returned in place of one that a full queue has refused.
 	WasRefused
+	// OutlivesTTL keeps the queue's TTL from the message, which is older than that.
+	OutlivesTTL
 )
 
 // Move returns what MoveField holds, and whether the header has it.

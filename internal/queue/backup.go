@@ -24,6 +24,8 @@ const (
 	WasOverLimit Options = 1 << 21
 	// wasHeld goes with that, for a message which took no room under the limit.
 	wasHeld Options = 1 << 22
+	// OutlivesTTL keeps the queue's TTL from the message of a Publish. It has no effect before fourthFormat.
+	OutlivesTTL Options = 1 << 23
 	// wasInDoubt says that the Reason is one that MustBeKept. It needs fourthFormat.
 	wasInDoubt Options = 1 << 24
 )
@@ -132,6 +134,13 @@ func (e *Exported) Terms(priority Priority) Terms {
 // takesAsStored reports whether a command's message keeps the deadline that it had, whatever the settings now say.
 func (q *Queue) takesAsStored(c *Command) bool {
 	return c.Options&FromBackup != 0 && c.Verb == Forward && q.isFourth
+}
+
+// Outlives reports whether a message would suffer by taking the queue's TTL anew, as in a move. It is older than that TTL, and has none or a longer one.
+// The latter does not count where it only leads to a dead-letter exchange, since a message without a TTL would never get there.
+func (q *Queue) Outlives(m *Message) bool {
+	ttl := q.settings.MessageTTLMillis
+	return ttl.Set && (m.expiresMillis == 0 || !q.settings.DeadLetter && m.expiresMillis > max(q.ttlNowMillis()+ttl.N, 1))
 }
 
 // keepFlags has flagged messages stay so when they are passed on. No session has heard a lower term than this.

@@ -298,7 +298,7 @@ func (q *Queue) store(c *Command, index uint64, offset int) Code {
 		m.tag = s.Work.Rules().keyOf(c.Data, q.isFourth)
 	}
 	ttl := c.TTLMillis
-	if own := s.MessageTTLMillis; own.Set && (!ttl.Set || own.N < ttl.N) && !q.takesAsStored(c) {
+	if own := s.MessageTTLMillis; own.Set && (!ttl.Set || own.N < ttl.N) && !q.takesAsStored(c) && (c.Options&OutlivesTTL == 0 || !q.isFourth) {
 		ttl = own
 	}
 	if ttl.Set && !s.Order.Delays {

@@ -243,7 +243,7 @@ func (ch *Channel) reportCancelled() {
 func (ch *Channel) handOver(d session.Delivery, q *meta.Queue, con *consumer, noAck bool, now moment) Delivery {
 	out := asDelivered(q, d.Payload, int(d.Attempts), d.Counting)
 	if ch.moving.isOn {
-		out.Message = ch.moving.show(d.Payload)
+		out.Message = ch.moving.show(d)
 	}
 	if noAck {
 		ch.conn.noteRequest(out.Message)

@@ -52,7 +52,7 @@ func asDelivered(q *meta.Queue, payload []byte, attempts int, counting protocol.
 			count = countOfRejections(rejections)
 		}
 	}
-	if count > 0 && counting == 0 {
+	if count > 0 && counting&^protocol.OutlivesTTL == 0 {
 		counting = protocol.CountingOf(&q.Settings)
 	}
 	if count > 0 && q.ShowsAttempts(counting&protocol.HasDeliveryLimit != 0) {

@@ -1,12 +1,15 @@
 package broker
 
 import (
+	"bytes"
 	"math"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session"
+	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
 
 // speaksForOthers reports whether the user is believed about a message's origin and user ID.
@@ -17,6 +20,19 @@ func (c *Conn) speaksForOthers(h amqp.Header) bool {
 // restoresDelayed reports whether the client asks to put a delayed message back through its exchange.
 func (ch *Channel) restoresDelayed(h amqp.Header) bool {
 	return !ch.isSession && h.HasField(amqp.RestoreField) && ch.b.version() >= version.Fourth
+}
+
+// checkPutBack refuses an operator's message that the cluster's version could drop.
+func (b *Broker) checkPutBack(m amqp.Message) *amqp.Error {
+	h := m.Header()
+	if b.version() >= version.Fourth || !bytes.Contains(h, []byte(reservedHeaderPrefix)) {
+		return nil
+	}
+	flags, _ := h.Move()
+	if isDelayed := len(m.Exchange()) > 0 && h.HasField(amqp.RestoreField); flags&amqp.OutlivesTTL != 0 || isDelayed && queue.MayHaveID(h) {
+		return amqp.Errorf(amqp.PreconditionFailed, "de-duplication or a TTL could drop this message, until an operator runs `drover upgrade finalize`")
+	}
+	return nil
 }
 
 // acceptMoved takes a message whose origin is believed. It was routed when it was first published,
@@ -52,6 +68,9 @@ func (b *Broker) termsOfMoved(t queue.Terms, h amqp.Header) queue.Terms {
 			t.Options = queue.ContinuesRun
 		}
 	}
+	if flags&amqp.OutlivesTTL != 0 {
+		t.Options |= queue.OutlivesTTL
+	}
 	if h.HasField(amqp.RestoreField) && b.version() >= version.Fourth { // Consumers, or an earlier run, may have had it.
 		t.Options |= queue.MayRepeat
 	}
@@ -82,7 +101,15 @@ func (ch *Channel) noteMoving(args amqp.Table) {
 }
 
 // show gives a stored message the form that the mover gets, which has no counts of attempts.
-func (m moving) show(payload amqp.Message) amqp.Message {
+func (m moving) show(d session.Delivery) amqp.Message {
+	shown := m.showHeaders(d.Payload)
+	if d.Counting&protocol.OutlivesTTL != 0 {
+		return shown.WithHeader(shown.Header().WithOutlivesMark())
+	}
+	return shown
+}
+
+func (m moving) showHeaders(payload amqp.Message) amqp.Message {
 	_, stored := payload.CutQuarantine()
 	stored = stored.Unpacked()
 	if !m.asStored {

@@ -365,6 +365,9 @@ func (l *leader) appendDeliveries(msg []byte, k *link, s *queue.Session) (_ []by
 			settings, _, _ := l.state().Settings()
 			out.Counting = protocol.CountingOf(&settings)
 		}
+		if l.state().Outlives(&d.Message) {
+			out.Counting |= protocol.OutlivesTTL
+		}
 		k.sent = d.Number
 		k.unseenBytes += l.host.unseenCost(payload)
 		if len(payload) < wire.SpliceBytesMin {

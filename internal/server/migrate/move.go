@@ -215,6 +215,9 @@ func (w *worker) publish(ctx context.Context, q *queue, in *receiver, batch []me
 			n, err = w.job.wholeAfter(batch[:n])
 		}
 		if err == nil {
+			n, err = w.job.keptAfter(q, batch[:n])
+		}
+		if err == nil {
 			n, err = out.reserve(ctx, batch[:min(n, most)])
 		}
 		if err != nil {

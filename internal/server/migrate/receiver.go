@@ -32,6 +32,8 @@ type message struct {
 	isLast bool
 	// isConverted says that the source has left out its sections of AMQP 1.0.
 	isConverted bool
+	// outlivesTTL says that it must not take its queue's TTL.
+	outlivesTTL bool
 }
 
 // receiver is the consumer of one queue at the source. It uses the link's lasting channel, which has no other.
@@ -169,6 +171,7 @@ func (r *receiver) receive(most int, wait time.Duration) (batch []message, open 
 
 func (r *receiver) messageOf(d amqp091.Delivery) message {
 	header, body := verbatim.Content(d.Body)
+	header, outlivesTTL := header.CutOutlivesMark()
 	header, isConverted := cutConversionMark(header)
 	var returns int64
 	if value, isCounted := header.Field(counters[0]); d.Redelivered && isCounted {
@@ -181,7 +184,7 @@ func (r *receiver) messageOf(d amqp091.Delivery) message {
 		header = withoutCounters(header, d.Redelivered)
 	}
 	return message{number: r.received, exchange: d.Exchange, key: d.RoutingKey, header: header, body: body, mayRepeat: d.Redelivered,
-		isLast: returns >= r.queue.deliveryLimit, isConverted: isConverted}
+		isLast: returns >= r.queue.deliveryLimit, isConverted: isConverted, outlivesTTL: outlivesTTL}
 }
 
 // withoutCounters removes what the source has added to a delivery, which includes the mover's own tries. On a first

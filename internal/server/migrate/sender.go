@@ -134,6 +134,9 @@ func (s *sender) address(m message, follows bool) (exchange, key string, h amqp.
 		if q.sourceRanking != strictly {
 			flags |= amqp.RanksFirst
 		}
+		if m.outlivesTTL && s.job.toProduct.knowsMovers() {
+			flags |= amqp.OutlivesTTL
+		}
 		return "", q.Name, h.AsMoved(m.exchange, m.key, flags)
 	case sentDirectly && h.HasField(amqp.OriginField): // Applications would believe it, whoever had set it.
 		return "", q.Name, h.WithoutField(amqp.OriginField)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -133,4 +134,18 @@ func (c *settingsCheck) currentComparison(ctx context.Context) (comparison, erro
 func (m message) hasTTL() bool {
 	properties, err := amqp.ParseProperties(m.header)
 	return err != nil || properties.Expiration != ""
+}
+
+var errGainsTTL = errors.New("the next message is older than its queue's TTL, which the target would give it. Take the TTL off the queue at both brokers until it has moved")
+
+// keptAfter returns how many of a batch's first messages may move, or errGainsTTL if none may.
+func (j *Job) keptAfter(q *queue, batch []message) (int, error) {
+	switch n := slices.IndexFunc(batch, func(m message) bool { return m.outlivesTTL }); {
+	case n < 0 || j.toProduct.knowsMovers() || !q.mayExpire:
+		return len(batch), nil
+	case n == 0:
+		return 0, errGainsTTL
+	default:
+		return n, nil
+	}
 }

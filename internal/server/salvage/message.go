@@ -30,6 +30,8 @@ type Message struct {
 	Queue string `json:"queue"`
 	Group uint64 `json:"group"`
 	State State  `json:"state"`
+	// OutlivesTTL is as in queue.Queue.Outlives.
+	OutlivesTTL bool `json:"outlives_ttl,omitempty"`
 
 	Exchange   string `json:"exchange"`
 	RoutingKey string `json:"routing_key"`

@@ -195,12 +195,12 @@ func (r *reader) replay() {
 func (r *reader) takeQueue(read func(cold.Piece) []byte, readHead func(uint64) []byte) {
 	stats := r.queue.Stats()
 	alive, held, seen := int(stats.Ready+stats.Unacked), int(stats.Ready+stats.Unacked+stats.Dead), 0
-	for _, payload := range r.queue.MessagesWithHeads(read, readHead) {
+	for m, payload := range r.queue.MessagesWithHeads(read, readHead) {
 		state := Queued
 		if seen >= alive {
 			state = Dead
 		}
-		r.take(state, payload)
+		r.takeAs(Message{State: state, OutlivesTTL: state == Queued && r.queue.Outlives(&m)}, payload)
 		seen++
 	}
 	r.tally.Unreadable += max(0, held-seen)
@@ -235,8 +235,10 @@ func (r *reader) takeRestOfLog() {
 	}
 }
 
-func (r *reader) take(state State, payload []byte) {
-	m := Message{VHost: r.tally.VHost, Queue: r.tally.Queue, Group: r.tally.Group, State: state}
+func (r *reader) take(state State, payload []byte) { r.takeAs(Message{State: state}, payload) }
+
+func (r *reader) takeAs(m Message, payload []byte) {
+	m.VHost, m.Queue, m.Group = r.tally.VHost, r.tally.Queue, r.tally.Group
 	switch {
 	case r.err != nil:
 	case !m.fill(payload):

@@ -18,6 +18,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/amqp/verbatim"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
 )
 
 const dialPatience = 30 * time.Second
@@ -194,7 +195,12 @@ func (p *publisher) header(m *Message, unrouted bool) (amqp.Header, error) {
 		properties.UserID = ""
 		h = properties.Encode()
 	}
+	isOlder, outlivesTTL := capabilities[amqp.MoveField] != true, m.OutlivesTTL && p.to.Queue == ""
 	switch {
+	case isOlder && outlivesTTL:
+		return nil, errors.New("it is older than its queue's TTL, which this broker would give it. Upgrade the broker, or name a queue without a TTL in --queue")
+	case isOlder && unrouted && capabilities[amqp.OriginField] == true && queue.MayHaveID(h):
+		return nil, errors.New("this release could drop the delayed message as a repeat. Finish the upgrade, or name a queue for it in --queue")
 	case unrouted:
 		if hidden, has := h.Field(routing.KeptBCC); has {
 			h = h.WithField(routing.BCC, hidden)
@@ -209,6 +215,9 @@ func (p *publisher) header(m *Message, unrouted bool) (amqp.Header, error) {
 	var flags amqp.MoveFlags
 	if len(p.unconfirmed) > 0 {
 		flags = amqp.FollowsLast
+	}
+	if outlivesTTL {
+		flags |= amqp.OutlivesTTL
 	}
 	return h.AsMoved(m.Exchange, m.RoutingKey, flags).WithField(amqp.RestoreField, true), nil
 }

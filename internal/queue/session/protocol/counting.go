@@ -12,7 +12,10 @@ const (
 	HasDelayedRetry
 	isTold
 
-	allCounting = HasDeliveryLimit | HasDelayedRetry | isTold
+	// OutlivesTTL is about the message: see queue.Queue.Outlives. It may come without the others, and an older release ignores it.
+	OutlivesTTL Counting = 1 << 4
+
+	allCounting = HasDeliveryLimit | HasDelayedRetry | isTold | OutlivesTTL
 )
 
 // CountingOf is never zero.

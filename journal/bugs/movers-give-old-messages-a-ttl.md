@@ -1,0 +1,26 @@
+# `migrate` and `republish` gave messages a TTL that they never had
+
+Status: fixed
+
+## How it showed
+
+An independent check of upgrades and backups moved 100 messages that were older than their queue's TTL policy. Both commands exited with 0, and all 100 then expired.
+
+## Cause
+
+A queue gives its TTL to whatever is published. Only a restore said otherwise.
+
+## Fix
+
+The leader marks the delivery of such a message, and a salvage marks its line. A target of cluster version 4 then leaves out its queue's TTL. With any other target the command stops at that message.
+
+A message with a longer TTL than its queue's is treated alike, unless it would only be dead-lettered sooner. It loses that TTL, which drops nothing.
+A source that is RabbitMQ, or below cluster version 4, marks nothing.
+
+## Test
+
+`interop`: `TestAMessageThatIsOlderThanItsQueuesTTLGetsNoneByAMove`. `broker`: `TestNothingIsPutBackThatVersionThreeCouldDrop`.
+
+## Cost
+
+One comparison for each delivery.

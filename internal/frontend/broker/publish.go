@@ -100,6 +100,9 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 	if err := ch.mayPublish(exchange); err != nil {
 		return letter{}, err
 	}
+	if err := ch.b.checkPutBack(m); err != nil {
+		return letter{}, err
+	}
 	id := header.UserID()
 	if id != nil && !ch.conn.goesBy(id) && !ch.conn.trusted && !ch.conn.speaksForOthers(header) {
 		return letter{}, amqp.Errorf(amqp.PreconditionFailed,

@@ -12,8 +12,8 @@ import (
 
 // This file keeps a restore's record in the cluster's metadata: see meta.RestoreRun.
 
-// fillsPerCommand bounds a meta.NoteFills.
-const fillsPerCommand = 500
+// These bound a meta.NoteFills and a meta.BeginRestore.
+const fillsPerCommand, definesPerCommand = 500, 2000
 
 // pastFill is what a record says of a target, and the queue that it had then.
 type pastFill struct {
@@ -56,6 +56,7 @@ func (r *restoring) recall(ctx context.Context) (begun map[uint64]bool, _ error)
 	}
 	for _, t := range r.targets {
 		r.plan(t, r.past[t.saved.Group], resumed)
+		t.isAdmitted = t.isAdmitted || begun[t.digest()]
 	}
 	return begun, nil
 }
@@ -97,9 +98,26 @@ func (r *restoring) passOver(t *target, reason string) {
 	r.gaps.add(t.gap(reason))
 }
 
+// digest stands in meta.RestoreRun.Defines for a queue that the restore has set out to make.
+func (t *target) digest() uint64 { return checksum(fmt.Appendf(nil, "queue %q %q", t.name.VHost, t.name.Name)) }
+
 func (r *restoring) begin(ctx context.Context) error {
-	begun, err := r.Cluster.Record(ctx, meta.BeginRestore{RestoreScope: r.scope(), Again: r.Again, Defines: r.report.Definitions.defines})
-	r.number = begun.Ticket
+	defines := slices.Clone(r.report.Definitions.defines)
+	for _, t := range where(r.targets, func(t *target) bool { return !t.exists() }) {
+		defines = append(defines, t.digest())
+	}
+	for {
+		n := min(len(defines), definesPerCommand)
+		begun, err := r.Cluster.Record(ctx, meta.BeginRestore{RestoreScope: r.scope(), Again: r.Again, Defines: defines[:n]})
+		if r.number, defines = begun.Ticket, defines[n:]; err != nil || len(defines) == 0 {
+			return err
+		}
+	}
+}
+
+// noteDefined must follow the hold of the new queues, since until then only their digests tell them from queues in use.
+func (r *restoring) noteDefined(ctx context.Context) error {
+	_, err := r.Cluster.Record(ctx, meta.NoteFills{Number: r.number, HasDefined: len(r.report.Skipped) == 0})
 	return err
 }
 

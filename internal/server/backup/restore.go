@@ -337,7 +337,7 @@ func (r *restoring) run(ctx context.Context, wanted *definitions) error {
 	}
 	// The queues that exist are held before the import gives their letters a route. A queue's own messages
 	// are older than those that were on their way to it.
-	for _, step := range []func(context.Context) error{r.begin, r.hold, define, r.hold, surveyOutlets, fill(queue.Queued), r.checkRoutes, fill(queue.Leaving), r.end, overwriteLogin} {
+	for _, step := range []func(context.Context) error{r.begin, r.hold, define, r.hold, r.noteDefined, surveyOutlets, fill(queue.Queued), r.checkRoutes, fill(queue.Leaving), r.end, overwriteLogin} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -357,9 +357,6 @@ func (r *restoring) define(ctx context.Context, wanted *definitions) error {
 		if err := r.importAll(ctx, wanted.with(c.standIns)); err != nil {
 			return err
 		}
-	}
-	if _, err := r.Cluster.Record(ctx, meta.NoteFills{Number: r.number, HasDefined: len(r.report.Skipped) == 0}); err != nil {
-		return err
 	}
 	if err := r.makeUndefinedQueues(ctx); err != nil {
 		return err

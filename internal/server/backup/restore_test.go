@@ -429,3 +429,17 @@ func TestARepeatImportsTheSameNamesAfterAnApplicationsDeclare(t *testing.T) {
 	_, _ = r.job().Restore(t.Context(), s, RestoreOptions{}) // This cluster refuses every import.
 	r.want(strings.Contains(string(r.imported), own), "true")
 }
+
+func TestARepeatDoesNotSkipAQueueThatItsImportHadMade(t *testing.T) {
+	r := newRig(t)
+	r.declare("q", queue.Settings{}).fill("m", 1)
+	s := r.take()
+	r.queues = nil
+	if _, err := r.job().Restore(t.Context(), s, RestoreOptions{Occupied: Skip}); err == nil {
+		t.Fatal("the import was not interrupted")
+	}
+	q := r.declare("q", queue.Settings{})
+	q.fill("new", 1)
+	r.restore(s, RestoreOptions{Occupied: Skip})
+	r.want(q.labels(), "[new0 m0]")
+}

@@ -4,6 +4,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [backup-of-a-held-queue-loses-its-hold](backup-of-a-held-queue-loses-its-hold.md) | A backup made during an unfinished restore comes back without its hold |
+| [restore-brings-back-a-lifted-expiry](restore-brings-back-a-lifted-expiry.md) | A restore brings back an expiry that a recovery had lifted |
 | [named-exclusive-queue-stops-in-an-outage](named-exclusive-queue-stops-in-an-outage.md) | An exclusive queue that its client has named stops two minutes into an outage of the metadata |
 | [removed-island-confirms-before-finalize](removed-island-confirms-before-finalize.md) | Before an upgrade is finalized, a node that is removed while it runs cut off can confirm for a deleted non-durable queue |
 | [refused-result-repeats-other-jobs](refused-result-repeats-other-jobs.md) | A result that is always refused repeats an AMQP 1.0 worker's other jobs |
@@ -36,6 +38,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [movers-give-old-messages-a-ttl](movers-give-old-messages-a-ttl.md) | `migrate` and `republish` gave messages a TTL that they never had |
+| [repeated-restore-skips-a-queue-that-it-made](repeated-restore-skips-a-queue-that-it-made.md) | A repeated restore skipped a queue that its first run had made |
+| [republish-before-finalize-drops-delayed-messages](republish-before-finalize-drops-delayed-messages.md) | Before the finalization, de-duplication dropped republished delayed messages |
 | [delete-hides-that-a-job-went-back](delete-hides-that-a-job-went-back.md) | A job can leave two results if its queue is deleted while a worker's node is cut off |
 | [nested-returns-stay-in-memory](nested-returns-stay-in-memory.md) | Returned messages stayed in memory after hundreds of returns that were each ahead of the last |
 | [restored-full-queue-drops-messages](restored-full-queue-drops-messages.md) | A restore's own delayed message evicted what consumers had held |

@@ -99,7 +99,9 @@ func (r *restoring) passOver(t *target, reason string) {
 }
 
 // digest stands in meta.RestoreRun.Defines for a queue that the restore has set out to make.
-func (t *target) digest() uint64 { return checksum(fmt.Appendf(nil, "queue %q %q", t.name.VHost, t.name.Name)) }
+func (t *target) digest() uint64 {
+	return checksum(fmt.Appendf(nil, "queue %q %q", t.name.VHost, t.name.Name))
+}
 
 func (r *restoring) begin(ctx context.Context) error {
 	defines := slices.Clone(r.report.Definitions.defines)

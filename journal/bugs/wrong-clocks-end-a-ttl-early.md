@@ -28,6 +28,9 @@ The kernel's uptime alone would not do. A quiet queue would lose the time from i
 An entry at intervals would mend that, but an idle queue must cost nothing. Instead each node saves its uptime every second, and goes on from there after a reboot ([node/odometer.go](../../internal/server/node/odometer.go)).
 It does not add the time since the new boot, because the disk may have come to a machine that was up all along. No format of an entry or a message has changed.
 
+The rule begins with a queue's first entry of version 4. At first it began with the finalize. But v0.4.0 saved no uptime, so a cluster that was finalized right after its start lost all the time since each queue's last entry.
+`TestEveryReleasesDataDirectoryStillServes` showed that. So a queue that has had no entry since the finalize still has the bug.
+
 Delays could have kept the old rule, since their queues have no TTLs. But they too are promised never to be early, and may be late by an outage.
 
 ## Test

@@ -132,7 +132,7 @@ func (c *clock) tell(nodes []ident.Node, asks bool) {
 	h := c.copy.host
 	t := protocol.Time{NowMillis: c.nowMillis(), WallMillis: h.loop.Wall().UnixMilli(), Term: c.term, Accuracy: c.accuracy, Asks: asks}
 	t.Boot, t.UptimeMillis = h.options.Uptime.Boot, (h.options.Uptime.AtStart + c.loopNow()).Milliseconds()
-	if c.isFourth() && !c.isSource() {
+	if active := h.options.Version; active != nil && active() >= version.Fourth && !c.isSource() {
 		t.AgeMillis = t.NowMillis - c.asOfMillis
 	}
 	for _, n := range nodes {
@@ -235,11 +235,10 @@ func longestOutageMillis(stamp *queue.Clock, now queue.Reading) int64 {
 }
 
 // vouchedOutageMillis is how much time has certainly passed since the last entry: the most that a machine's uptime has advanced.
-// Before version.Fourth a machine may have kept no uptime over its reboot, so that sets no bound.
+// If that entry is from before version.Fourth, a machine may have kept no uptime over its reboot, so that sets no bound.
 func (c *clock) vouchedOutageMillis() (millis int64) {
 	options, state := &c.copy.host.options, c.copy.state()
-	isFourth := state.IsFourth() || c.isFourth() // After a blackout the node may not have heard the version yet.
-	if !isFourth || options.Uptime.Boot == 0 {
+	if !state.IsFourth() || options.Uptime.Boot == 0 {
 		return queue.Never
 	}
 	stamp := state.Clock()
@@ -249,11 +248,6 @@ func (c *clock) vouchedOutageMillis() (millis int64) {
 		}
 	}
 	return millis
-}
-
-func (c *clock) isFourth() bool {
-	active := c.copy.host.options.Version
-	return active != nil && active() >= version.Fourth
 }
 
 // takeover is a new leader's search for the queue's time. It proposes nothing

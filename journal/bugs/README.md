@@ -38,6 +38,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [dead-subscriber-fills-its-vhost](dead-subscriber-fills-its-vhost.md) | A dead subscriber's auto-delete queue blocked a vhost with limits for five minutes |
+| [dead-workers-queue-swallows-its-share](dead-workers-queue-swallows-its-share.md) | A dead worker's auto-delete queue went on taking its share of the jobs, and was then deleted with them |
 | [movers-give-old-messages-a-ttl](movers-give-old-messages-a-ttl.md) | `migrate` and `republish` gave messages a TTL that they never had |
 | [repeated-restore-skips-a-queue-that-it-made](repeated-restore-skips-a-queue-that-it-made.md) | A repeated restore skipped a queue that its first run had made |
 | [republish-before-finalize-drops-delayed-messages](republish-before-finalize-drops-delayed-messages.md) | Before the finalization, de-duplication dropped republished delayed messages |

@@ -12,6 +12,11 @@ const (
 	LocalRandom = "x-local-random"
 )
 
+// ChoosesOne reports whether a type of exchange sends each message along only one of its bindings.
+func ChoosesOne(kind string) bool {
+	return kind == ConsistentHash || kind == ModulusHash || kind == LocalRandom
+}
+
 // A chooser is a Table that sends each message along only one of its bindings.
 type chooser interface{ choosesOne() }
 
@@ -59,12 +64,19 @@ func (r localRandom) match(m *message, out []Target) []Target {
 	}
 	before := len(out)
 	for i := range r.all {
-		if to := r.all[i].to; to.Group != 0 && node.IsLocal(to.Group) {
+		if to := r.all[i].to; to.Group != 0 && node.IsLocal(to.Group) && m.unattended.lacks(to) {
 			out = append(out, to)
 		}
 	}
-	if local := out[before:]; len(local) > 0 {
-		return append(out[:before], local[node.IntN(len(local))])
+	if len(out) == before && len(m.unattended) > 0 {
+		for i := range r.all {
+			if to := r.all[i].to; m.unattended.lacks(to) {
+				out = append(out, to)
+			}
+		}
+	}
+	if best := out[before:]; len(best) > 0 {
+		return append(out[:before], best[node.IntN(len(best))])
 	}
 	return append(out, r.all[node.IntN(len(r.all))].to)
 }

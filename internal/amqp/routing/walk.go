@@ -36,6 +36,8 @@ type Exchange struct {
 	DelayQueue Target
 	// AutoDelete says that the DelayQueue may end by itself, which it does only while it is empty.
 	AutoDelete bool
+	// Unattended has those of its queues that are so.
+	Unattended Unattended
 }
 
 // A Finder supplies exchanges. It is not asked for the default exchange.
@@ -54,6 +56,11 @@ type Route struct {
 	// HasFallback says that with fewer bindings the message might have gone
 	// somewhere else: to an alternate exchange, or along another binding of a hash exchange.
 	HasFallback bool
+	// IsUndecided says that an exchange has chosen one queue, which is unattended. There the message might be lost,
+	// and in another it might overtake earlier ones with its key. So its sender should keep it.
+	IsUndecided bool
+	// HasSpareCopy says that an alternate exchange gets the message as well as some unattended queues.
+	HasSpareCopy bool
 	// Steps is the work that the walk did, even if it was abandoned.
 	Steps int
 }
@@ -69,6 +76,8 @@ type message struct {
 	table  amqp.Table
 	parsed bool
 	steps  int
+	// unattended is that of the exchange which is being visited.
+	unattended Unattended
 }
 
 // spend counts work that is about to be done, and reports whether it may be.
@@ -117,10 +126,17 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 			continue
 		}
 		_, choosesOne := x.Table.(chooser)
-		if matched := w.visit(x); matched && !x.AlternateGetsAll && (x.HasAlternate || choosesOne) {
-			r.HasFallback = true
-		} else if x.HasAlternate {
+		switch matched := w.visit(x); {
+		case matched && !x.AlternateGetsAll && choosesOne:
+			r.HasFallback, r.IsUndecided = true, r.IsUndecided || x.Unattended.hasAll(w.matched)
+		case !x.HasAlternate:
+		case !matched || x.AlternateGetsAll:
 			w.reach(x.Alternate)
+		case x.Unattended.hasAll(w.matched):
+			r.HasSpareCopy = true
+			w.reach(x.Alternate)
+		default:
+			r.HasFallback = true
 		}
 	}
 	r.Steps = w.message.steps
@@ -137,6 +153,7 @@ func (w *Walker) visit(x Exchange) bool {
 	if x.Table == nil {
 		return false
 	}
+	w.message.unattended = x.Unattended
 	w.matched = x.Table.match(&w.message, w.matched[:0])
 	for _, t := range w.matched {
 		if t.Group == 0 {

@@ -119,7 +119,7 @@ func (tr *tracker) absorb(n *node, q *meta.Queue, report *meta.Report) bool {
 		return belongs && !report.Leaderless && v.leader != n.ID
 	}
 	generation := q.Generation + g.record.Generation - q.Shared.Generation
-	needsAmending := report.Outrun != 0 || report.Config.Generation > generation || beginsEra(q, report) != nil
+	needsAmending := report.Outrun != 0 || report.Config.Generation > generation || beginsEra(q, report) != nil || report.Unattended != q.Unattended
 	lags := report.Lags || report.Revision < q.SettingsSince.Latest()
 	if !v.isOvertakenBy(report) || report.Sealed || needsAmending || lags || !g.record.IsHeldBy(n.ID) {
 		return false

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -168,11 +169,18 @@ func (tr *tracker) followLeader(t *track, report *meta.Report) {
 	if report.Sealed && t.record.AcceptsSeal(report.Term) {
 		t.sealedIn = report.Term
 		tr.delete(t)
-	} else if t.amending == 0 {
-		for _, cmd := range amendments(t.record, report) {
-			t.amending++
-			tr.proposer.propose(cmd, func(meta.Outcome) { t.amending-- })
-		}
+		return
+	}
+	var commands []meta.Command
+	if t.amending == 0 {
+		commands = amendments(t.record, report)
+	}
+	if report.Unattended != t.record.Unattended && tr.state.Upgrade.Active >= version.Fourth {
+		commands = append(commands, meta.SetUnattended{Group: report.Group, Unattended: report.Unattended})
+	}
+	for _, cmd := range commands {
+		t.amending++
+		tr.proposer.propose(cmd, func(meta.Outcome) { t.amending-- })
 	}
 }
 

@@ -81,7 +81,7 @@ func (ls *lessor) grant(to ident.Node, name meta.Name, has uint64) protocol.Repl
 		return protocol.Reply{Body: meta.Encode(protocol.Grant{Version: version})}
 	}
 	if l.grant == nil {
-		l.grant = meta.Encode(protocol.Grant{Version: version, Exchange: &exchange, Bindings: ls.state.BindingsInForce(name)})
+		l.grant = meta.Encode(protocol.Grant{Version: version, Exchange: &exchange, Bindings: ls.state.BindingsInForce(name), Unattended: ls.state.UnattendedBehind(name)})
 	}
 	return protocol.Reply{Body: l.grant}
 }

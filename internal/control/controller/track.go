@@ -147,7 +147,7 @@ type track struct {
 	sealedLate bool
 	// newUntil is when a queue that was declared in this term begins to be old enough for that.
 	newUntil time.Duration
-	// amending counts the BeginEra and Overtake commands that are on their way.
+	// amending counts the BeginEra, Overtake and SetUnattended commands that are on their way.
 	amending int
 	// follows is the latest revision of the record whose settings the queue is known to have applied.
 	follows uint64
@@ -282,7 +282,7 @@ func (t *tally) addFigures(q *meta.Queue, f *figures, sign int) {
 	t.totals.Unacked += int64(sign * f.stats.Unacked)
 	t.totals.Consumers += int64(sign * f.stats.Consumers)
 	var own meta.Stored
-	if own.Add(q.Settings, f.stats); own != (meta.Stored{}) {
+	if own.Add(q.Settings, f.stats); own != (meta.Stored{}) && !q.Unattended {
 		sum := t.stored[q.VHost].Plus(own, int64(sign))
 		if t.stored[q.VHost] = sum; sum == (meta.Stored{}) {
 			delete(t.stored, q.VHost)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
@@ -28,8 +29,9 @@ type Router interface {
 
 // Route is an exchange under lease. Use it at once; do not keep it.
 type Route struct {
-	Exchange meta.Exchange
-	Router   Router
+	Exchange   meta.Exchange
+	Router     Router
+	Unattended routing.Unattended
 }
 
 type leases struct {
@@ -183,7 +185,7 @@ func (c *Client) takeGrant(key meta.Name, l *lease, g *protocol.Grant, done func
 	}
 	l.Route, l.version = Route{}, 0
 	c.send(c.leader, protocol.ToController{RouteAcks: []protocol.RouteAck{{Exchange: key, Version: g.Version}}})
-	draft := &lease{Route: Route{*g.Exchange, c.newRouter(*g.Exchange)}, version: g.Version}
+	draft := &lease{Route: Route{*g.Exchange, c.newRouter(*g.Exchange), routing.NewUnattended(g.Unattended)}, version: g.Version}
 	c.build(l, draft, g.Bindings, func() { adopt(draft.Route, draft.version) })
 }
 

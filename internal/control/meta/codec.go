@@ -83,6 +83,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[FreeNames](),
 	reflect.TypeFor[RenewDeclarer](),
 	reflect.TypeFor[SaveFences](),
+	reflect.TypeFor[SetUnattended](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in
@@ -119,7 +120,7 @@ func (q *Queue) appendTo(b []byte) ([]byte, error) {
 	settings := encodeSettings(q.Settings)
 	b = wire.Bytes(wire.Bytes(wire.Uint(b, q.Group), q.VHost), q.Name)
 	b = wire.Bool(wire.Bool(b, q.Durable), q.AutoDelete)
-	b = wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, q.Owner.Node), q.Owner.Boot), q.Owner.Connection), q.Abandoned)
+	b = append(wire.Uint(wire.Uint(wire.Uint(b, q.Owner.Node), q.Owner.Boot), q.Owner.Connection), q.clientFlags())
 	b = wire.Int(wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, args), settings), q.Policy), q.OperatorPolicy), q.Copies)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, q.Revision), q.Generation), q.Settled), q.Deleters)
 	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, q.Recovery.Begun), q.Recovery.Reserved), q.Recovery.Node), q.Recovery.Waived)
@@ -185,6 +186,26 @@ func (q *Queue) setFlags(flags byte) {
 	q.IsSpared = flags&flagSpared != 0
 }
 
+// Another byte says what has become of a queue's clients.
+const (
+	flagAbandoned = 1 << iota
+	flagUnattended
+)
+
+func (q *Queue) clientFlags() (flags byte) {
+	if q.Abandoned {
+		flags |= flagAbandoned
+	}
+	if q.Unattended {
+		flags |= flagUnattended
+	}
+	return flags
+}
+
+func (q *Queue) setClientFlags(flags byte) {
+	q.Abandoned, q.Unattended = flags&flagAbandoned != 0, flags&flagUnattended != 0
+}
+
 // UnmarshalBinary reverses MarshalBinary.
 func (q *Queue) UnmarshalBinary(b []byte) error {
 	r := wire.NewReader(b)
@@ -194,7 +215,8 @@ func (q *Queue) UnmarshalBinary(b []byte) error {
 
 func (q *Queue) read(r *wire.Reader) {
 	*q = Queue{Group: ident.Group(r.Uint()), VHost: r.Text(), Name: r.Text(), Durable: r.Bool(), AutoDelete: r.Bool()}
-	q.Owner, q.Abandoned = Owner{ident.Node(r.Uint()), ident.Boot(r.Uint()), r.Uint()}, r.Bool()
+	q.Owner = Owner{ident.Node(r.Uint()), ident.Boot(r.Uint()), r.Uint()}
+	q.setClientFlags(r.Byte())
 	var argsErr, settingsErr error
 	q.Args, argsErr = decodeArguments(r.Bytes())
 	if q.Settings, settingsErr = decodeSettings(r.Bytes()); argsErr != nil || settingsErr != nil {

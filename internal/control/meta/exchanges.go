@@ -231,6 +231,9 @@ func (s *State) bind(b Binding, isImported bool) (Result, *Error) {
 	x.Redeclared = false
 	s.setEnding(x, false)
 	s.rerouted(x, &b, false)
+	if s.isUnattended(b.Group) {
+		s.noteAttendance(x)
+	}
 	return Result{Changed: true}, nil
 }
 

@@ -448,7 +448,7 @@ func (s *State) checkNewQueue(v *vhost, c DeclareQueue) *Error {
 		return nil
 	}
 	limit, bounded := s.access.Limit(Tenant{VHost: c.VHost}, MaxQueues)
-	if _, replaces := v.queues[c.Name]; bounded && !replaces && int64(len(v.queues)) >= limit {
+	if _, replaces := v.queues[c.Name]; bounded && !replaces && int64(len(v.queues)-v.unattended) >= limit {
 		return Errorf(Precondition, "cannot declare queue '%s': queue limit in vhost '%s' (%d) is reached (%w)", c.Name, c.VHost, limit, health.MaxQueues)
 	}
 	if all := s.queues.Len() - 1; s.Upgrade.Active >= version.Third && !s.mayGrow(int64(all), int64(len(v.queues)), queuesMax) {

@@ -86,6 +86,8 @@ func (s *State) index(old, q *Queue) {
 	if cmp.Or(q, old).Group == ident.MetaGroup {
 		return
 	}
+	s.countIfUnattended(old, -1)
+	s.countIfUnattended(q, +1)
 	if old == nil || q == nil || !old.weighsAs(q) {
 		s.weighQueue(old, -1)
 		s.weighQueue(q, +1)

@@ -174,6 +174,9 @@ type Queue struct {
 	Replicated bool
 	// IsSpared is as in policy.Queue.
 	IsSpared bool
+	// Unattended says that it lives only for consumers whose nodes have failed. It then takes nothing from
+	// others: neither their messages (see routing.Unattended), nor their share of the vhost's limits.
+	Unattended bool
 }
 
 // MayHaveHad reports whether a policy of this name may be, or ever have been, in the queue's Match. Names can share a bit, so only a no is certain.
@@ -374,6 +377,8 @@ type Report struct {
 	Sealed            bool
 	// SealedLate is as in queue.Queue. It takes the place of Settled and Moving.
 	SealedLate bool
+	// Unattended is what the record should say. Only a leader sets it.
+	Unattended bool
 	// Outrun, unless zero, is the revision of the leader's settings. They are from entries that the metadata
 	// has lost, or else from a record that is still on its way to this node.
 	Outrun uint64

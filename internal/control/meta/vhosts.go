@@ -25,6 +25,8 @@ type vhost struct {
 	staged    staging
 	// closed counts the exchanges that are Closed.
 	closed int
+	// unattended counts the queues that are Unattended.
+	unattended int
 }
 
 func newVHost() *vhost {

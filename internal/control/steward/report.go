@@ -25,6 +25,7 @@ type summary struct {
 	awaited                              int
 	behind                               ident.Node // all of them, combined by exclusive or
 	follows                              uint64     // the revision of the record's settings, once those are applied
+	unattended                           bool       // as the record has it, which may be outdated when it arrives
 }
 
 // Groups lists the groups that this node holds a copy of.
@@ -58,6 +59,7 @@ func (s *Steward) Report(id ident.Group) (meta.Report, bool) {
 	w.meter.reported = w.meter.demand(r.Bytes)
 	r.GrowthBytes, r.Load = w.meter.reported.growthBytes, w.meter.reported.load
 	r.Sealed, r.SealedLate = s.queues.IsSealed(id)
+	r.Unattended = s.queues.IsUnattended(id)
 	return r, true
 }
 
@@ -116,7 +118,7 @@ func (s *Steward) reportIfChanged(w *group, g *multiraft.Replica) {
 	r := s.report(w, g)
 	now := summary{sent: w.record != nil, leading: r.Leading, leaderless: r.Leaderless}
 	if r.Leading || r.Leaderless {
-		now = summary{true, r.Leading, r.Leaderless, r.Settled, r.Moving, r.Term, r.Config.Version, r.Outrun, r.Reason, r.ReasonNode, r.BytesLeft >> 24, len(r.Awaited), 0, 0}
+		now = summary{true, r.Leading, r.Leaderless, r.Settled, r.Moving, r.Term, r.Config.Version, r.Outrun, r.Reason, r.ReasonNode, r.BytesLeft >> 24, len(r.Awaited), 0, 0, w.record != nil && w.record.Unattended}
 		if w.record != nil && !r.Lags {
 			now.follows = w.record.SettingsSince.Latest()
 		}

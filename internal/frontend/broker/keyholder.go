@@ -149,7 +149,7 @@ func (s *survey) isForbidden(m amqp.Message, moreKeys []string) bool {
 		return false
 	}
 	if !s.b.knowsUsers() {
-		s.metClosed = true
+		s.mustWait = true
 		return false
 	}
 	keys, steps := append([]string{view(m.RoutingKey())}, moreKeys...), 0

@@ -94,6 +94,7 @@ func (r *resolver) Find(name string) (routing.Exchange, bool) {
 		r.topics = append(r.topics, leased.Exchange.Name)
 	}
 	found := x.Exchange
+	found.Unattended = leased.Unattended
 	if r.ignoresDelays {
 		found.DelayQueue, found.AlternateGetsAll = routing.Target{}, true // A binding may be gone by then.
 	}

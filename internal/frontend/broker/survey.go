@@ -41,8 +41,8 @@ type survey struct {
 	// wantedQueues are those that the last try lacked.
 	wantedQueues []string
 	steps        int // of routing, in the last try
-	// metClosed says that the last try reached an exchange or bindings which an import has yet to open. The letter then waits, with those behind it.
-	metClosed bool
+	// mustWait says that the last try reached an exchange or bindings which an import has yet to open, or that a route was undecided. The letter then waits, with those behind it.
+	mustWait bool
 	// rebinding says that the queue's delayed exchange awaited its bindings in the last try.
 	rebinding bool
 	// hasAwaitedBindings says that it has ever done so.
@@ -62,7 +62,7 @@ func (s *survey) awaitsRoutes() bool {
 // mayYetFindRoute reports whether a letter without a target will be routed again, whatever its queue's strategy.
 func (s *survey) mayYetFindRoute() bool {
 	isUnfinished := s.resolver.wanted != "" || len(s.wantedQueues) > 0 || s.resolver.missingThrough[s.delayedExchange] == wholeSurvey
-	return isUnfinished || s.metClosed || s.rebinding || s.awaitsRoutes()
+	return isUnfinished || s.mustWait || s.rebinding || s.awaitsRoutes()
 }
 
 // mayLackForgottenRoute reports whether a letter without a target would now be dropped, although its queue is from before the
@@ -83,7 +83,7 @@ func (s *survey) try() {
 	if !s.brake.allows() {
 		return
 	}
-	s.resolver.wanted, s.wantedQueues, s.steps, s.metClosed = "", nil, 0, false
+	s.resolver.wanted, s.wantedQueues, s.steps, s.mustWait = "", nil, 0, false
 	routes := [][]deadletter.Target{} // Nil would say that the metadata has not answered.
 	s.rebinding = s.awaitsBindings()
 	cluster := s.b.metadata.Cluster()
@@ -94,7 +94,7 @@ func (s *survey) try() {
 			break
 		}
 		targets := s.routeOrQuarantine(&s.messages[i])
-		if s.metClosed || len(targets) == 0 && s.rebinding || s.mustWaitForRoom(&s.messages[i], targets, growthBytes) {
+		if s.mustWait || len(targets) == 0 && s.rebinding || s.mustWaitForRoom(&s.messages[i], targets, growthBytes) {
 			break
 		}
 		if _, limited := s.storageLimit(); limited {
@@ -199,7 +199,7 @@ func (s *survey) route(m *deadletter.Message) (targets []deadletter.Target, retu
 	s.position, s.resolver.notesTopics = m.Position, true
 	s.resolver.walk(wholeSurvey, s.firstExchange(m.Payload), view(key), m.MoreKeys, header, &route)
 	met := s.resolver.met
-	s.metClosed = s.metClosed || met.closed || met.awaited && s.delayedExchange == ""
+	s.mustWait = s.mustWait || met.closed || met.awaited && s.delayedExchange == "" || route.IsUndecided
 	s.steps += route.Steps + len(m.Avoid)
 	if route.ByName && len(m.MoreKeys) > routing.NamesMax {
 		return nil, 0, true

@@ -61,7 +61,9 @@ type leader struct {
 	slowCommits    int // in a row
 	// lagging says that Options.Configured is due once the settings are applied.
 	lagging bool
-	doubt   doubt
+	// unattended is what the state last said of that.
+	unattended bool
+	doubt      doubt
 	// isListed says that it is among Host.expiring, and isCutOff that a majority was silent at the last look.
 	isListed, isCutOff bool
 	// reviewedAt is the time of that look. The first reaches back, for an outage that an earlier leader had yet to record.
@@ -178,6 +180,7 @@ func (l *leader) step() {
 	}
 	l.stepping = false
 	l.reviewLag()
+	l.reviewAttendance()
 	if !l.takeover.finish(l.term) {
 		l.wakeBy(l.takeover.until)
 		return

@@ -271,6 +271,8 @@ type Grant struct {
 	Version  uint64          `cbor:"1,keyasint"`
 	Exchange *meta.Exchange  `cbor:"2,keyasint,omitempty"`
 	Bindings []*meta.Binding `cbor:"3,keyasint,omitempty"`
+	// Unattended is from meta.State.UnattendedBehind.
+	Unattended []ident.Group `cbor:"4,keyasint,omitempty"`
 }
 
 // RouteAck promises never again to route by a version of an exchange below Version.

@@ -25,6 +25,9 @@ const (
 // flagsSealedLate is free, since no group is both settled and moving. It is only for a queue that has applied an entry of version.Fourth.
 const flagsSealedLate = flagSealed | flagSettled | flagMoving
 
+// unattendedConsumers takes the place of the count of an unattended queue, which has none. It too needs version.Fourth.
+const unattendedConsumers = -1
+
 // AppendReport encodes r.
 func AppendReport(b []byte, r *meta.Report) []byte {
 	hasConfig := (r.Leading || r.Leaderless) && r.Config.Electors() > 0
@@ -50,8 +53,11 @@ func AppendReport(b []byte, r *meta.Report) []byte {
 	}
 	b = wire.Int(wire.Int(wire.Uint(wire.Uint(b, r.Reason), r.ReasonNode), r.Bytes), r.BytesLeft)
 	b = wire.Uint(wire.List(wire.Int(wire.Int(b, r.GrowthBytes), r.Load), r.Behind), r.Outrun)
-	s := &r.Stats
-	b = wire.Int(wire.Int(wire.Int(wire.Int(wire.Int(b, s.Ready), s.Unacked), s.Consumers), s.Dead), s.Bytes)
+	s, consumers := &r.Stats, r.Stats.Consumers
+	if r.Unattended {
+		consumers = unattendedConsumers
+	}
+	b = wire.Int(wire.Int(wire.Int(wire.Int(wire.Int(b, s.Ready), s.Unacked), consumers), s.Dead), s.Bytes)
 	b = wire.Int(wire.Uint(wire.Uint(b, s.Published), s.Delivered), s.OldestUnixMillis)
 	if hasExtra {
 		for _, figure := range s.Extra.All() {
@@ -86,6 +92,9 @@ func ReadReport(in *wire.Reader) meta.Report {
 	r.Stats = queue.Stats{
 		Ready: int(in.Int()), Unacked: int(in.Int()), Consumers: int(in.Int()), Dead: int(in.Int()),
 		Bytes: in.Int(), Published: in.Uint(), Delivered: in.Uint(), OldestUnixMillis: in.Int(),
+	}
+	if r.Stats.Consumers == unattendedConsumers {
+		r.Unattended, r.Stats.Consumers = true, 0
 	}
 	if flags&flagExtra != 0 {
 		for _, figure := range r.Stats.Extra.All() {

@@ -1,0 +1,63 @@
+package meta
+
+import (
+	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+// SetUnattended copies into a queue's record what its leader has reported: see Queue.Unattended. It needs version.Fourth.
+type SetUnattended struct {
+	Group      ident.Group
+	Unattended bool
+}
+
+func (c SetUnattended) apply(s *State) (Result, *Error) {
+	old := s.Record(c.Group)
+	if old == nil || old.Unattended == c.Unattended || s.vhosts[old.VHost] == nil {
+		return Result{}, nil
+	}
+	q, v := *old, s.vhosts[old.VHost]
+	q.Unattended = c.Unattended
+	s.putQueue(q)
+	for _, source := range sortedKeys(v.sourcesOf(destination{name: q.Name})) {
+		s.noteAttendance(v.exchanges[source])
+	}
+	return Result{Changed: true}, nil
+}
+
+// mindsAttendance reports whether a queue can take a message from x that would otherwise go elsewhere.
+func (x *exchange) mindsAttendance() bool {
+	return x.HasAlternate || routing.ChoosesOne(x.declaration().RoutingType())
+}
+
+// noteAttendance has the holders of x fetch its unattended queues again.
+func (s *State) noteAttendance(x *exchange) {
+	if x.mindsAttendance() {
+		s.rerouted(x, nil, false)
+	}
+}
+
+// UnattendedBehind returns the unattended queues that are bound to an exchange, if its routing depends on that.
+func (s *State) UnattendedBehind(name Name) (groups []ident.Group) {
+	x := s.exchange(name)
+	if x == nil || s.vhosts[name.VHost].unattended == 0 || !x.mindsAttendance() {
+		return nil
+	}
+	for b := range x.bindings.All() {
+		if s.isUnattended(b.Group) {
+			groups = append(groups, b.Group)
+		}
+	}
+	return groups
+}
+
+func (s *State) isUnattended(g ident.Group) bool {
+	q := s.queues.Get(g)
+	return q != nil && q.Unattended
+}
+
+func (s *State) countIfUnattended(q *Queue, sign int) {
+	if q != nil && q.Unattended {
+		s.vhosts[q.VHost].unattended += sign
+	}
+}

@@ -25,7 +25,7 @@ func (ch *Channel) restoresDelayed(h amqp.Header) bool {
 // checkPutBack refuses an operator's message that the cluster's version could drop.
 func (b *Broker) checkPutBack(m amqp.Message) *amqp.Error {
 	h := m.Header()
-	if b.version() >= version.Fourth || !bytes.Contains(h, []byte(reservedHeaderPrefix)) {
+	if !bytes.Contains(h, []byte(reservedHeaderPrefix)) || b.version() >= version.Fourth {
 		return nil
 	}
 	flags, _ := h.Move()

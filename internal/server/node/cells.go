@@ -32,6 +32,8 @@ type seat struct {
 	memoryBytes int64
 	// first is nil for the first cell, which has the ports and starts the others.
 	first *node
+	// odometer is opened by the first cell, for all of them.
+	odometer *odometer
 }
 
 // siblings are a first cell and those that it has started. They all end with that run of it.
@@ -121,7 +123,7 @@ func (n *node) startCell(ctx context.Context, cell ident.Cell, memoryBytes int64
 	cfg, machine := n.config, n.core.Mesh.Self().Machine()
 	cfg.Log = cfg.Log.With("cell", int(cell))
 	s.running.Go(func() {
-		err := runCell(ctx, cfg, seat{cell, cellDir(n.dir, cell, machine), machine, memoryBytes, n}, n.collector, nil)
+		err := runCell(ctx, cfg, seat{cell, cellDir(n.dir, cell, machine), machine, memoryBytes, n, n.odometer}, n.collector, nil)
 		if err != nil && ctx.Err() == nil {
 			n.fail(fmt.Errorf("cell %d: %s", cell, err.Error())) // Not wrapped: see errFirstCellEnded.
 		}

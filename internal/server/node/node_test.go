@@ -15,9 +15,9 @@ func TestANodeStopsWhenToldToWhileItsFirstSyncFails(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	fs := memdisk.New()
-	n := &node{loop: loop.NewReal(), started: make(chan struct{}), config: Config{
-		odometer: &odometer{sinceBoot: func() time.Duration { return 0 }},
-		Name:     "n1", Rack: "r1", Peer: "127.0.0.1:0", MarkDir: t.TempDir(), AnchorDir: t.TempDir(), MemoryBytes: 1 << 30, Log: slog.New(slog.DiscardHandler),
+	stopped := &odometer{sinceBoot: func() time.Duration { return 0 }}
+	n := &node{seat: seat{odometer: stopped}, loop: loop.NewReal(), started: make(chan struct{}), config: Config{
+		Name: "n1", Rack: "r1", Peer: "127.0.0.1:0", MarkDir: t.TempDir(), AnchorDir: t.TempDir(), MemoryBytes: 1 << 30, Log: slog.New(slog.DiscardHandler),
 		ReadSecrets: func() (Secrets, error) { // The log is open by now, and the loop does not run yet.
 			fs.Intercept(func(op memdisk.Op, _ string) error {
 				if op == memdisk.OpSync {

@@ -3,11 +3,22 @@ package interop
 import (
 	"testing"
 	"time"
+
+	"github.com/drover-mq/drover/test/known"
 )
 
 func TestAMessageThatIsOlderThanItsQueuesTTLGetsNoneByAMove(t *testing.T) {
 	t.Parallel()
-	from, to := startLoneDrover(t), startLoneDrover(t)
+	moveOldMessages(t, startLoneDrover(t))
+}
+
+func TestAnOldMessageGetsNoTTLByAMoveFromAnOlderSource(t *testing.T) {
+	known.Bug(t, "move-from-an-older-source-gives-a-ttl", "the queue has 0 of 2 messages")
+	moveOldMessages(t, startCountingDrover(t))
+}
+
+func moveOldMessages(t *testing.T, from side) {
+	to := startLoneDrover(t)
 	old := dial(t, from.urls[0])
 	must(t, errorOf(old.QueueDeclare("q", true, false, false, false, nil)))
 	old.send("", "q", "a", "b")

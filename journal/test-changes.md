@@ -1027,6 +1027,54 @@ It now has a second scene, with a voter that was cut off, which fails without th
 **What changed the courses was placement, and not the time of a round trip.** The controller picks a new queue's nodes before it asks the fence. So a declare that is turned back is placed twice,
 and the second choice counts the first, which never came to be. With the fence asked first as well, both old tests pass. That is not changed here. By reading, it only skews the choice of nodes until the placer is rebuilt.
 
-`TestAVoterWithAnOutdatedConfigurationIsVouchedForByTheNewOne` now deletes its unused queue first, since the nodes that it scraps could hold a majority of that. Nobody else has checked this change.
-Nor these two. `TestAnOldDiskDoesNotFoundAQueueThatIsMovingBackToIt` had reached its case only through [the metadata's two voters](bugs/absent-successor-leaves-two-voters.md). It now changes the metadata's leader itself, and still fails without its fix.
+`TestAVoterWithAnOutdatedConfigurationIsVouchedForByTheNewOne` now deletes its unused queue first, since the nodes that it scraps could hold a majority of that.
+`TestAnOldDiskDoesNotFoundAQueueThatIsMovingBackToIt` had reached its case only through [the metadata's two voters](bugs/absent-successor-leaves-two-voters.md). It now changes the metadata's leader itself, and still fails without its fix.
 Seed 19 of `TestCells` gave a first cell a new machine beside a cell that had never got through a start. A real node reads the machine from that cell's directory, and the simulator now does too.
+
+## The changes after `7f600c36`
+
+An independent review read every change to an existing test, checker or scene, and four older ones that nobody had checked.
+
+### The older four
+
+| change | verdict |
+|---|---|
+| `TestAVoterWithAnOutdatedConfigurationIsVouchedForByTheNewOne` | As strict. All four seeds fail without its fix. A queue that loses two of three disks is promised nothing. |
+| `TestAnOldDiskDoesNotFoundAQueueThatIsMovingBackToIt` | As strict, but thin: only one seed of ten fails without its fix. |
+| The simulator's `namedFor` | Sound. A real node takes its machine from the name of any further cell's directory (`node/celldirs.go`). No check has changed. |
+| The runbooks' `scene.restart` waits for the node's API | Sound, by reading. A node that does not come back still fails the test. |
+
+### Eased, and put back
+
+| change | what it hid | now |
+|---|---|---|
+| `TestEveryPromiseHoldsUnderAnySettings` left messages from version 3 out of the length limit | They could have stayed for ever. | They must go once newer ones fill a limit on the count. It passes. |
+| `TestClocksThatAreAllWrongAfterARebootEndNoTTLEarly` moved to version 4, and lost its mark | A queue whose last entry was of version 3 [still lost its message](bugs/wrong-clocks-end-a-ttl-early.md) after the finalize. | That is fixed, and has a test. |
+
+### Weaker or reversed, and left so
+
+| change | verdict |
+|---|---|
+| `TestQueueWithoutAMajority` keeps the metadata's leader alive | Sound. The manual gives 541 for the other case, which the test met only by chance. |
+| `TestAReplyFromADeletedQueueLeavesItsJobsCommitAtomic` wants a full target to take the commit | It still requires all or nothing, once. The excess has its own bound and test. |
+| The three tests of mishaps were deleted | Their rule is gone, and their jobs must now be kept. The rule had also acted under version 3, where those jobs are dropped again, as by v0.4.0, until the finalize. No scene has a result over the size limit any more. |
+| A declare with other arguments now charges the job | That is what v0.4.0 does, and under version 4 the job is kept. |
+| `TestAQueueThatGoesLateLeavesAnExchangeThatWasDeclaredSince` wants one request, not none | It is the recorded cost of a fix. |
+| `TestDropHeadKeepsTheRetriesFromBeforeAnUpgradeUntilAllMustGo` | The old test asked for an order that is not stored. The new one requires exact counts, and the newest three. |
+| `TestAPolicyThatRabbitMQSkipsDisplacesNoSafeguard` | It wants the route, and no longer the whole policy. An older queue still lacks a displaced `reject-publish`, as the manual says. |
+| `TestAnAckLongAfterItsResultsRejectionLosesNoJob` wants the job in the quarantine | Nothing is lost, and what is left has two marked tests. |
+
+### As strict, or stricter
+
+| change | verdict |
+|---|---|
+| The tests of wide commits | The old scenes run under version 3. The sweep of a fence requires both outcomes. |
+| The retry loops in a full vhost | Stricter: three times the limit everywhere. The marked test's name cannot be packed, so it still shows its bug. |
+| `TestAFullQueueThatDropsItsHeadIsRestoredWhole` | The old answer was the loss. |
+| The tests of short cuts and abandoned declares, `TestAQueueFailsIfOnlyTheSourceSparesIt`, and the simulator's excuse for cold starts | More seeds and scenes, and a narrower excuse. |
+| The broker's rig lets an unwatched command go on. `SaveFences` is listed by its group, and `SetUnattended` as a command without a client | They follow the product. |
+
+The rest moved, lost a mark, or followed a signature.
+
+**The tests of a deleted queue's fences** fail if the fences are not saved, not read, left out of a snapshot, or saved after the seal is told. They passed without the guard in `Host.IsSealed`, and their rig stands in for the real feed.
+Each of those two now has a test, which fails without it.

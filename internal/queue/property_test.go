@@ -404,6 +404,9 @@ func (h *history) catchUp() {
 	if h.awaitsLoad() || h.settings.Overflow == DropHead && h.exceedsALimit(counted) {
 		h.fail("the queue waits for ever, or stays over its limit")
 	}
+	if s := h.settings; s.Overflow == DropHead && len(counted) < len(h.ready()) && s.MaxLength.exceededBy(int64(len(counted)+1)) {
+		h.fail("messages from before the upgrade stay, although newer ones fill the limit")
+	}
 	if h.consumers.firstWithCredit(nil) != nil && !h.settings.SingleActiveConsumer && h.handover.unsettled == 0 {
 		h.requireNoneDeliverable("a consumer is idle")
 	}

@@ -4,6 +4,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [forgotten-fence-doubles-a-result](forgotten-fence-doubles-a-result.md) | A job of a deleted queue can leave two results after 32,768 later fences |
+| [move-from-an-older-source-gives-a-ttl](move-from-an-older-source-gives-a-ttl.md) | A move from RabbitMQ or v0.4.0 gives old messages a TTL that they never had |
+| [refused-commit-loses-a-deleted-sources-result](refused-commit-loses-a-deleted-sources-result.md) | A commit with a live job, a deleted source and a deleted target loses the deleted job's result |
+| [unnoticed-pause-lets-a-declare-undo-a-delete](unnoticed-pause-lets-a-declare-undo-a-delete.md) | After a pause of under half a second, an abandoned declare can undo a later delete |
 | [backup-of-a-held-queue-loses-its-hold](backup-of-a-held-queue-loses-its-hold.md) | A backup made during an unfinished restore comes back without its hold |
 | [restore-brings-back-a-lifted-expiry](restore-brings-back-a-lifted-expiry.md) | A restore brings back an expiry that a recovery had lifted |
 | [named-exclusive-queue-stops-in-an-outage](named-exclusive-queue-stops-in-an-outage.md) | An exclusive queue that its client has named stops two minutes into an outage of the metadata |

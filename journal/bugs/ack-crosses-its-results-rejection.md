@@ -35,9 +35,36 @@ The cost is that a worker which gives results up, or sends a changed one, fills 
 
 ## What is left
 
-- **No route.** A worker that announces each job to an exchange without subscribers sends the same frames as one whose binding is missing. To undo its acks would stop it for good, and to keep its jobs would store every one for ever. An independent review agreed, by reasoning alone.
+- **No route.** A worker that announces each job to an exchange without subscribers sends the same frames as one whose binding is missing. To undo its acks would stop it for good, and to keep its jobs would store every one for ever.
 - **The wrong job.** No frame says whose result a message is. A client that works on several jobs at a time, and acks over 2 s late, can still lose one: if it gives another job back meanwhile, or when it first acks one without a result.
-  To keep all that it held would end that, but would also quarantine the finished jobs of every sound worker that answers a rejection by giving its job back. That was not built.
+  To keep all that it held would end that, but would also quarantine the finished jobs of every sound worker that answers a rejection by giving its job back.
+
+## Attack
+
+An independent review tried to refute both arguments.
+
+| attack | result |
+|---|---|
+| The client is told `released`, so a sound worker would not ack | It failed. The manual says that this only means "no route", and an announcer is right to go on. |
+| Keep only the jobs that are acked ahead of `released` | It failed. An announcer has no reason to wait. |
+| Keep them only if the exchange has other bindings, or the link has had a route | It failed, by reasoning. A subscriber that leaves and a binding that is removed by mistake are the same command. |
+| Keep them only if the result names a missing queue | It failed, by reasoning. So does each reply to a caller that has gone. |
+| Let as many acks count as results were saved | It failed, by reasoning. That keeps the right number of jobs, but not the right one. |
+| Keeping all that a session held costs only a prefetch for each rejection | True, but that can be nearly every job: see below. |
+
+It then built both cures, each as one condition in `lateack.go`. In the first, `noteFate` takes an unroutable result for a rejected one. In the second, giving a job back ends a refusal only in a session of Qpid JMS.
+Sound workers did 1,000 jobs in simulated time, 100 at a time. The last three rows had one result in 100 rejected, and rejected its job, as the manual asks. These are their finished jobs that went to the quarantine.
+
+| worker | today | first cure | second cure |
+|---|---|---|---|
+| announces to nobody, and waits for outcomes | 0 | 1,000 | 0 |
+| the same, and does not wait | 0 | 1,000 | 0 |
+| one job at a time, each with a result | 0 | 0 | 0 |
+| one at a time, and only half have a result | 0 | 0 | 990 |
+| sends a batch's results, and then settles it | 0 | 0 | 990 |
+
+The second cure did keep the job in the scene of the wrong job. Neither was kept: such workers would fill their vhost or their disks, and a `move-back` would repeat all their work.
+A bound on what is kept would only put the loss off. Both arguments stand.
 
 ## Test
 

@@ -31,3 +31,4 @@ To forget the awaited consumers at the declare would have been simpler. But `if-
 Such a queue stays for good if nobody subscribes again, as a new one would. A declare of an auto-delete queue can now cause flagged repeats, as a consume does.
 A declare that still counts the consumer, because its node does not yet seem down, does not save the queue. Its client was told of that consumer, and to it the consumer leaves afterwards, as a sound one may.
 We staged that on four real nodes, with 16 declares in the 5 s after a kill, and 16 after a pause. The 28 that counted no consumer kept their queues. Four, in the first half second of the pause, counted one, and those queues went when the node was restarted.
+An independent review found no bug in those four, by reading. A sound consumer that leaves at that moment gives the same answers, and an auto-delete queue ends with its messages. To spare them, every declare would have to keep such a queue past a consumer's failure.

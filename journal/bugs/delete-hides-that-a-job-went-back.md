@@ -23,10 +23,10 @@ So the record cannot go first, whoever deletes it. The metadata gives the fences
 
 ## Test
 
-`broker`: `TestADeleteDoesNotHideThatAJobWentBackIfNoFormerCopyAnswers` and `TestNoRecordIsDeletedBeforeItsQueuesFencesAreSaved`.
+`broker`: `TestADeleteDoesNotHideThatAJobWentBackIfNoFormerCopyAnswers` and `TestNoRecordIsDeletedBeforeItsQueuesFencesAreSaved`. `core`: `TestAPausedNodeLearnsThatADeletedQueueHadTakenItsDeliveryBack`.
 On three processes, with the worker's node paused and the other two restarted, the job left two results before the fix and one after it.
 
 ## Cost
 
 The end of a queue that has had a fence waits for one more entry of the metadata.
-The metadata keeps the latest 32,768 fences, which take about 1 MB, and leaves out those of nodes that have restarted. A node whose cut outlasts so many later ones can still repeat a result.
+The metadata keeps the latest 32,768 fences, which take about 1 MB, and leaves out those of nodes that have restarted. A node whose cut outlasts so many later ones [can still repeat a result](forgotten-fence-doubles-a-result.md).

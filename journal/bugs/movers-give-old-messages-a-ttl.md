@@ -15,7 +15,7 @@ A queue gives its TTL to whatever is published. Only a restore said otherwise.
 The leader marks the delivery of such a message, and a salvage marks its line. A target of cluster version 4 then leaves out its queue's TTL. With any other target the command stops at that message.
 
 A message with a longer TTL than its queue's is treated alike, unless it would only be dead-lettered sooner. It loses that TTL, which drops nothing.
-A source that is RabbitMQ, or below cluster version 4, marks nothing.
+A source that is RabbitMQ, or below cluster version 4, marks nothing. [That is open.](move-from-an-older-source-gives-a-ttl.md)
 
 ## Test
 

@@ -29,15 +29,17 @@ An entry at intervals would mend that, but an idle queue must cost nothing. Inst
 It does not add the time since the new boot, because the disk may have come to a machine that was up all along. No format of an entry or a message has changed.
 
 The rule begins with a queue's first entry of version 4. At first it began with the finalize. But v0.4.0 saved no uptime, so a cluster that was finalized right after its start lost all the time since each queue's last entry.
-`TestEveryReleasesDataDirectoryStillServes` showed that. So a queue that has had no entry since the finalize still has the bug.
+`TestEveryReleasesDataDirectoryStillServes` showed that.
+An independent review staged what that left: a queue that had been idle since before the finalize lost its message. So the leader of a queue with timers now makes one entry when it hears of version 4, or takes over under it.
 
 Delays could have kept the old rule, since their queues have no TTLs. But they too are promised never to be early, and may be late by an outage.
 
 ## Test
 
-`queuehost`: `TestClocksThatAreAllWrongAfterARebootEndNoTTLEarly`. `node`: `TestAnOdometerCountsOnlyTheTimeThatItsMachineSaw`. On stock machines under version 4, the simulator no longer excuses any early wait.
+`queuehost`: `TestClocksThatAreAllWrongAfterARebootEndNoTTLEarly`. `core`: `TestWrongClocksEndNoTTLEarlyInAQueueThatHasBeenIdleSinceBeforeTheFinalize`. `node`: `TestAnOdometerCountsOnlyTheTimeThatItsMachineSaw`. On stock machines under version 4, the simulator no longer excuses any early wait.
 
 ## Cost
 
 With right clocks too, a blackout makes timers late by its length and up to a second, so messages that expired in it are delivered. Each node syncs one small file every second.
+The finalize wakes every queue that has timers, for one entry.
 A fixture of version 4 cannot be made to show an outage by setting the wall clock alone.

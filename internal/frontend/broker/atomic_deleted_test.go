@@ -7,6 +7,9 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/test/known"
 )
 
 func TestACommitAfterTheCancelThatDeletesItsSourceStoresItsResults(t *testing.T) {
@@ -94,6 +97,15 @@ func TestADeleteDoesNotHideThatAJobWentBackIfNoFormerCopyAnswers(t *testing.T) {
 	})
 }
 
+func TestADeleteDoesNotHideThatAJobWentBackAfterVeryManyLaterFences(t *testing.T) {
+	known.Bug(t, "forgotten-fence-doubles-a-result", "one job has left 2 results")
+	commitAfterAFenceAndADelete(t, func(r *rig, g *group) {
+		g.machine.Close()
+		r.nodes[1].gone = g.GroupID()
+		r.apply(meta.SaveFences{Group: g.GroupID() + 100, Fences: make([]queue.LastFence, 1<<15)})
+	})
+}
+
 func TestNoRecordIsDeletedBeforeItsQueuesFencesAreSaved(t *testing.T) {
 	r := newRig(t)
 	newBiller(r, nil, "1").bill("out")
@@ -103,6 +115,9 @@ func TestNoRecordIsDeletedBeforeItsQueuesFencesAreSaved(t *testing.T) {
 	r.connect(0).DeleteQueue("in", false, false, func(int, *amqp.Error) {})
 	if r.world.RunFor(10 * time.Second); r.record("in") == nil {
 		t.Fatal("the record has gone first")
+	}
+	if isSealed, _ := r.host.IsSealed(r.record("in").Group); isSealed {
+		t.Error("its node would report the seal, and the metadata would delete the record")
 	}
 	r.losesFences = false
 	if r.world.RunFor(3 * time.Second); r.record("in") != nil {

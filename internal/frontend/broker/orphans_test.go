@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/test/known"
 )
 
 func TestNoLengthLimitRefusesALargeResultOfAJobThatCannotComeAgain(t *testing.T) {
@@ -122,5 +123,24 @@ func TestAnOrphansResultsThatExceedTheirVHostGoOneByOne(t *testing.T) {
 	answer := a.beginCommit()
 	if r.world.RunFor(time.Minute); answer() != "ok" || r.ready("full") != 4 || len(reader.deliveries) != 3 {
 		t.Errorf("the answer is %q, and the targets have had %d and %d", answer(), r.ready("full"), len(reader.deliveries))
+	}
+}
+
+func TestADeletedTargetDoesNotLoseTheResultOfADeletedJobBehindALiveOne(t *testing.T) {
+	known.Bug(t, "refused-commit-loses-a-deleted-sources-result", "neither the job nor its result")
+	r := newRig(t)
+	janitor := r.connect(0)
+	janitor.durable("full", nil)
+	a := newBiller(r, nil, "live")
+	a.bill("full")
+	janitor.fill("brief", nil, "job")
+	a.Settle(a.mustGet("brief", false).Tag, false, Ack)
+	a.send("", "out", "result")
+	a.durable("full", nil) // Its node knows the target from now on.
+	for _, name := range []string{"brief", "full"} {
+		janitor.ok(refusal(janitor.delete(name, false, false)))
+	}
+	if err := a.try(a.TxCommit); r.ready("out") == 0 {
+		t.Errorf("neither the job nor its result is left: %v", err)
 	}
 }

@@ -316,6 +316,7 @@ func (t *takeover) finish(term uint64) bool {
 	if state.Timed() {
 		c.tell(c.others(), true)
 	}
+	c.copy.leader.enterFourth()
 	return true
 }
 

@@ -112,6 +112,7 @@ type Host struct {
 	hasStarted bool
 	// reopenUntil is a Machine's, for all of them.
 	reopenUntil time.Duration
+	isFourth    bool // see FollowVersion
 
 	loop     loop.Loop
 	mesh     *peer.Mesh

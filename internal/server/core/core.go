@@ -304,6 +304,7 @@ func (c *Core) start(net peer.Network, id peer.Identity) error {
 	}
 	c.Fill = fill.New(l, c.Mesh, c.Log, c.Raft, fill.Options{Departing: c.departing, ChunkBlocks: cfg.ChunkBlocks, Scheduler: c.Scheduler, Health: c.Health, Log: cfg.Log})
 	c.Feed.OnCluster(c.joinSiblings)
+	c.Feed.OnCluster(func(*meta.Cluster) { c.Queues.FollowVersion() })
 	c.startPacing()
 	c.Scrub = scrub.New(l, c.Scheduler, c.Log, cfg.ScrubRate, c.Cold.Verifier())
 	c.Wrecks = wreck.New(l, c.Mesh, c.Raft, c.Queues)

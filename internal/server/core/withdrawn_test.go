@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/test/known"
 )
 
 func TestADeclareIsNotSentOnceItsClientHasGone(t *testing.T) {
@@ -93,19 +94,20 @@ func (r *rig) abandon(holdUp func(*rig, *machine) func(), send func(*broker.Chan
 }
 
 func TestADeclareThatIsAbandonedInAShortCutDoesNotUndoADelete(t *testing.T) {
-	ghost := broker.QueueDeclare{Name: "ghost", Durable: true}
 	for name, holdUp := range holdUps {
-		eachSeed(t, 3, func(r *rig) {
-			d := r.declarer(r.metadataLeader())
-			r.abandon(holdUp, func(ch *broker.Channel) { ch.DeclareQueue(ghost, func(broker.QueueInfo, *amqp.Error) {}) }, func() {
-				d.must(func(done func(*amqp.Error)) {
-					d.channel.DeleteQueue(ghost.Name, false, false, func(_ int, err *amqp.Error) { done(err) })
-				})
-			})
-			if info, err := d.declare(ghost); err != nil || !info.Created {
-				r.Errorf("after %s the deleted queue is back: %+v, %v", name, info, err)
-			}
+		eachSeed(t, 3, func(r *rig) { r.abandonADeclare(name, holdUp) })
+	}
+}
+
+func (r *rig) abandonADeclare(fault string, holdUp func(*rig, *machine) func()) {
+	d, ghost := r.declarer(r.metadataLeader()), broker.QueueDeclare{Name: "ghost", Durable: true}
+	r.abandon(holdUp, func(ch *broker.Channel) { ch.DeclareQueue(ghost, func(broker.QueueInfo, *amqp.Error) {}) }, func() {
+		d.must(func(done func(*amqp.Error)) {
+			d.channel.DeleteQueue(ghost.Name, false, false, func(_ int, err *amqp.Error) { done(err) })
 		})
+	})
+	if info, err := d.declare(ghost); err != nil || !info.Created {
+		r.Errorf("after %s the deleted queue is back: %+v, %v", fault, info, err)
 	}
 }
 
@@ -124,4 +126,12 @@ func TestAnAbandonedDeclareDoesNotBringBackAnExchangeThatHasEnded(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestADeclareThatIsAbandonedInAnUnnoticedPauseDoesNotUndoADelete(t *testing.T) {
+	known.Bug(t, "unnoticed-pause-lets-a-declare-undo-a-delete", "the deleted queue is back")
+	newRig(t, 1, 3).abandonADeclare("a pause of 100 ms", func(_ *rig, n *machine) func() {
+		n.loop.Pause()
+		return n.loop.Resume
+	})
 }

@@ -31,10 +31,13 @@ func (h Header) WithOutlivesMark() Header { return h.WithField(OutlivesField, h.
 // CutOutlivesMark undoes WithOutlivesMark.
 func (h Header) CutOutlivesMark() (_ Header, isMarked bool) {
 	hadTable, isMarked := h.Field(OutlivesField)
+	if !isMarked {
+		return h, false
+	}
 	if h = h.WithoutField(OutlivesField); hadTable == false {
 		h = h.WithoutEmptyTable()
 	}
-	return h, isMarked
+	return h, true
 }
 
 // MoveFlags say how a queue is to take a moved message.

@@ -39,4 +39,4 @@ A dead worker's keys are nacked until its queue ends or is declared again: for 3
 Each change of the mark is one command of the metadata, and has the gateways fetch the queue's choosing exchanges, and those with an alternate, again.
 
 The mark comes about 5 s after the failure. What the queue confirms until then goes with it, as does the backlog of any auto-delete queue whose consumer dies.
-So does what is sent to it by name, or has no other place to go. The spare copy of a dead letter, or of a transaction's message, may come unflagged.
+So does what is sent to it by name, or has no other place to go. [That is open.](dead-workers-queue-still-confirms.md) The spare copy of a dead letter, or of a transaction's message, may come unflagged.

@@ -10,13 +10,14 @@ import (
 )
 
 // The records of a small dead letter's deaths are many times its size, and mostly the same in all. A packed message
-// has its head, which is all that precedes its body, compressed. It needs version.Fourth.
+// has the start of its head, which is all that precedes its body, compressed. So a few more headers never make it much larger.
+// It needs version.Fourth.
 //
-//	packedVersion:1  length of the head:2  length:2 the head, deflated  body
+//	packedVersion:1  length of the start:2  length:2 the start, deflated  the rest of the head  body
 
 const (
 	packedPrefixBytes = 5
-	// packedHeadBytesMax bounds the work and the memory that unpacking takes.
+	// packedHeadBytesMax bounds the start, and so the work of packing and what unpacking adds.
 	packedHeadBytesMax = 4 << 10
 )
 
@@ -45,10 +46,7 @@ func (m Message) Packed() Message {
 	if len(m) == 0 || m[0] != messageVersion {
 		return m
 	}
-	head := m[:len(m)-len(m.Body())]
-	if len(head) > packedHeadBytesMax {
-		return m
-	}
+	head := m[:min(len(m)-len(m.Body()), packedHeadBytesMax)]
 	var deflated bytes.Buffer
 	w := deflaters.Get().(*flate.Writer)
 	defer deflaters.Put(w)
@@ -93,8 +91,14 @@ func unpack(packed []byte) (head, body Message) {
 	defer inflaters.Put(r)
 	_ = r.(flate.Resetter).Reset(bytes.NewReader(bytes.Clone(deflated)), packingDictionary) // The pool must not keep the body alive.
 	head = make(Message, headBytes)
-	if _, err := io.ReadFull(r, head); err != nil || head[0] != messageVersion || len(head.Body()) > 0 {
+	if _, err := io.ReadFull(r, head); err != nil || head[0] != messageVersion {
 		return nil, nil
 	}
-	return head, d.rest
+	start := decoder{rest: head[1:]}
+	namesBytes := len(start.short()) + len(start.short())
+	restBytes := MessageBytes(namesBytes, nil, 0) + int(start.u32()) - headBytes
+	if restBytes < 0 || restBytes > len(d.rest) {
+		return nil, nil
+	}
+	return append(head, d.rest[:restBytes]...), d.rest[restBytes:]
 }

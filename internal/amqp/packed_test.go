@@ -31,8 +31,8 @@ func TestAPackedMessageReadsAsItDidBefore(t *testing.T) {
 	}
 }
 
-func TestAMessageIsNotPackedInVainOrBeyondTheBound(t *testing.T) {
-	for _, m := range []Message{nil, NewMessage("", "q", nil, nil), letterOf(strings.Repeat("q", packedHeadBytesMax))} {
+func TestAMessageIsNotPackedInVain(t *testing.T) {
+	for _, m := range []Message{nil, NewMessage("", "q", nil, nil)} {
 		if !bytes.Equal(m.Packed(), m) || m.SavedBytes() != 0 {
 			t.Errorf("a message of %d bytes is packed", len(m))
 		}
@@ -45,5 +45,20 @@ func TestAPackedHeadThatIsCutShortIsNoMessage(t *testing.T) {
 		if m := packed[:n]; m.Header() != nil || len(m.Unpacked()) > 0 {
 			t.Errorf("its first %d bytes read as %q", n, m.Unpacked())
 		}
+	}
+}
+
+func TestALongerHeadNeverMakesAPackedMessageMuchLarger(t *testing.T) {
+	last := letterOf("").Packed()
+	for n := range packedHeadBytesMax {
+		m := letterOf(strings.Repeat("q", n))
+		packed := m.Packed()
+		if len(packed) > len(last)+32 || !bytes.Equal(packed.Unpacked(), m) || !bytes.Equal(packed.Header(), m.Header()) || string(packed.Body()) != "body" {
+			t.Fatalf("%d bytes are packed in %d, after %d, and read as %q", len(m), len(packed), len(last), packed.Unpacked())
+		}
+		if len(packed)+packed.SavedBytes() != len(m) || packed.SavedBytes() > packedHeadBytesMax {
+			t.Fatalf("%d bytes in %d are said to save %d", len(m), len(packed), packed.SavedBytes())
+		}
+		last = packed
 	}
 }

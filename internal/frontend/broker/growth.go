@@ -1,6 +1,9 @@
 package broker
 
 import (
+	"bytes"
+
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
@@ -63,6 +66,18 @@ func onlyMoves(m *deadletter.Message, targets int) bool {
 func (c *courier) packsLetters() bool {
 	_, limited := c.storageLimit()
 	return limited && c.b.version() >= version.Fourth
+}
+
+const (
+	// Packing would save a larger message at most an eighth, and would copy its body.
+	repackedBytesMax = 32 << 10
+	packSteps        = 500
+)
+
+// packs reports whether a publish is to be stored packed, as a letter is. Otherwise a letter would grow many times over
+// when it is moved back, or published again. Its records are in x-death, or over AMQP 1.0 in x-opt-deaths.
+func (c *Conn) packs(m amqp.Message) bool {
+	return c.vhostTenant.bounded && len(m) <= repackedBytesMax && bytes.Contains(m.Header(), []byte("-death")) && c.b.version() >= version.Fourth
 }
 
 // mustWaitForRoom reports whether a letter does not fit now, behind others of its round that add aheadBytes.

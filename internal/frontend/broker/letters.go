@@ -57,6 +57,9 @@ func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error))
 			done(false, nil)
 			return
 		}
+		if ch.conn.packs(m) {
+			m = m.Packed()
+		}
 		refuse := func(err *amqp.Error) {
 			if err.Code == amqp.ResourceLocked { // An exclusive queue is as good as gone.
 				err = nil

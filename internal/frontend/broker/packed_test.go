@@ -32,3 +32,43 @@ func TestAClientCannotTellThatALetterWasPacked(t *testing.T) {
 		t.Errorf("in %d bytes and not %d, it came as\n%q, want\n%q", packedBytes, plainBytes, got, want)
 	}
 }
+
+func TestAPackedLetterDoesNotGrowWhenItIsPutBack(t *testing.T) {
+	again := func(a *app, d Delivery) {
+		a.Publish(amqp.NewMessage("", "work", d.Message.Header(), d.Message.Body()), false, 1)
+		a.Settle(d.Tag, false, Ack)
+	}
+	for name, putBack := range map[string]func(*app, Delivery){
+		"move-back": func(a *app, d Delivery) {
+			a.ok(refusal(call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(&d, done) })))
+		},
+		"a publish": again,
+		"a commit": func(a *app, d Delivery) {
+			a.do(a.TxSelect)
+			again(a, d)
+			a.do(a.TxCommit)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, a := newLimitedRig(t)
+			a.durable("dead", nil)
+			a.durable("work", amqp.Table{"x-dead-letter-exchange": "", "x-dead-letter-routing-key": "dead"})
+			note := strings.Repeat("n", 3000)
+			p := amqp.Properties{Headers: amqp.Table{"note": note}}
+			a.Publish(amqp.NewMessage("", "work", p.Encode(), []byte("body")), false, 0)
+			r.settle()
+			a.Settle(a.mustGet("work", false).Tag, false, Reject)
+			r.world.RunFor(5 * time.Second)
+			before := r.storedBytes()
+			putBack(a, *a.mustGet("dead", false))
+			r.world.RunFor(5 * time.Second)
+			if after := r.storedBytes(); after > 2*before {
+				t.Errorf("it took %d bytes, and now takes %d", before, after)
+			}
+			m := r.connect(1).mustGet("work", true).Message
+			if got, _ := m.Header().Field("note"); got != note || string(m.Body()) != "body" {
+				t.Errorf("it came as %q", m)
+			}
+		})
+	}
+}

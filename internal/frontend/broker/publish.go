@@ -70,7 +70,10 @@ func (ch *Channel) publish(m amqp.Message, r request) {
 	err := ch.err
 	if err == nil {
 		l, err = ch.accept(m)
-		l.request = r
+		l.request, l.packs = r, ch.conn.packs(l.message)
+	}
+	if l.packs {
+		ch.conn.noteCheck(packSteps)
 	}
 	if ch.publisher.jobs.isWorker && ch.b.version() >= version.Third {
 		l.terms.Options |= queue.FromWorker
@@ -189,6 +192,16 @@ func (l *letter) moreKeys() []string {
 
 // stored returns the message as its queues keep it.
 func (l *letter) stored() amqp.Message {
+	if !l.packs {
+		return l.underItsOrigin()
+	}
+	if l.packed == nil {
+		l.packed = l.underItsOrigin().Packed()
+	}
+	return l.packed
+}
+
+func (l *letter) underItsOrigin() amqp.Message {
 	if !l.imported {
 		return l.message
 	}

@@ -28,6 +28,9 @@ type letter struct {
 	terms  queue.Terms
 	// imported says that the message is to be stored under the origin that its header names.
 	imported bool
+	// packs says that the message is to be stored packed. packed is that form, once a queue has needed it.
+	packs  bool
+	packed amqp.Message
 	// foundFull says that its terms have RefuseIfFull, and that its queue has refused it for that reason.
 	foundFull bool
 	// wasRefused says that its client has been told of an error in its route.

@@ -56,3 +56,27 @@ func TestAQueueThatAsksForFiveCopiesBarsOnlyADrainThatCostsItOne(t *testing.T) {
 		})
 	}
 }
+
+func TestOneNewMachineDoesNotReplaceBothALiveOneAndADeadOne(t *testing.T) {
+	stage(t, 3, 3, 5, func(s scene) {
+		q, dead := s.declareNow("q", nil), s.nodes[2]
+		s.confirm(q, s.nodes[1], 5, time.Second)
+		s.kill(dead)
+		s.pass(5 * time.Second)
+		s.addNode()
+		s.pass(5 * time.Second)
+		live := pick(s.cluster, s.nodes[0], s.nodes[3])
+		s.order(meta.Drain{Selection: named(live)})
+		s.pass(time.Second)
+		s.order(meta.Drain{Selection: named(dead)})
+		s.pass(time.Second)
+		s.expect(s.departing(live) && !s.departing(dead), "the live node leaves: %v, and the dead one: %v", s.departing(live), s.departing(dead))
+		s.addNode()
+		s.pass(5 * time.Second)
+		s.order(meta.Drain{Selection: named(dead)})
+		s.awaitDrained(dead, 20*time.Second)
+		s.expect(len(s.recordOf(q).Desired) == 3, "the queue is on %v", s.recordOf(q).Desired)
+		s.newConsumer(q).start()
+		s.start(dead)
+	})
+}

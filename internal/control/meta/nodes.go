@@ -138,7 +138,13 @@ func (c Drain) apply(s *State) (Result, *Error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return s.editNodes(nodes, c.By, "drain", c.Mark), nil
+	r := s.editNodes(nodes, c.By, "drain", c.Mark)
+	for _, n := range nodes {
+		if n.IsFirst() && n.State == Active && !n.Relieved {
+			s.spendRelief()
+		}
+	}
+	return r, nil
 }
 
 // Mark does to a node's record what the drain does.

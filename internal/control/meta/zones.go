@@ -102,3 +102,13 @@ func (s *State) relieveOne() {
 		s.putNode(n)
 	}
 }
+
+// spendRelief undoes relieveOne when some other machine is drained. A new machine cannot take the place of both.
+func (s *State) spendRelief() {
+	i := slices.IndexFunc(s.nodes, func(n Node) bool { return n.Relieved && !n.Departing() })
+	if i >= 0 && s.Upgrade.Active >= version.Fourth {
+		n := s.nodes[i]
+		n.Relieved = false
+		s.putNode(n)
+	}
+}

@@ -43,6 +43,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [declare-blames-the-metadata](declare-blames-the-metadata.md) | A declare that waited for dead nodes blamed the metadata |
+| [drain-leaves-too-few-copies](drain-leaves-too-few-copies.md) | The drain of a dead node left every queue with two copies, and status said `ok` |
+| [packed-letters-grow-again](packed-letters-grow-again.md) | Packed letters grew many times over when they were moved back, published again or copied |
 | [dead-subscriber-fills-its-vhost](dead-subscriber-fills-its-vhost.md) | A dead subscriber's auto-delete queue blocked a vhost with limits for five minutes |
 | [dead-workers-queue-swallows-its-share](dead-workers-queue-swallows-its-share.md) | A dead worker's auto-delete queue went on taking its share of the jobs, and was then deleted with them |
 | [movers-give-old-messages-a-ttl](movers-give-old-messages-a-ttl.md) | `migrate` and `republish` gave messages a TTL that they never had |

@@ -97,3 +97,19 @@ func TestAQueueGetsTheCopiesThatItAsksForOrAWarning(t *testing.T) {
 		}
 	}
 }
+
+func TestADeclareThatWaitsForDeadNodesDoesNotBlameTheMetadata(t *testing.T) {
+	r := newRig(t, 1, 4, 4)
+	stayer := r.metaLeader()
+	voters := stayer.feed.Cluster().Voters
+	for _, isVoter := range []bool{true, false} {
+		r.hosts[slices.IndexFunc(r.hosts, func(h *host) bool { return h != stayer && slices.Contains(voters, h.id()) == isVoter })].kill()
+	}
+	r.world.RunFor(3 * time.Second)
+	var refusal error
+	wide := meta.DeclareQueue{VHost: "/", Name: "q", Durable: true, Args: amqp.Table{"x-quorum-initial-group-size": int32(5)}}
+	stayer.feed.Do(wide, func(_ meta.Result, err error) { refusal = err })
+	if r.world.RunFor(30 * time.Second); refusal == nil || !strings.Contains(refusal.Error(), "waits until most of its nodes answer") {
+		t.Errorf("the answer is %v", refusal)
+	}
+}

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -175,8 +176,7 @@ func (c *Client) resendAll() {
 
 func (c *Client) sweep() {
 	now := c.loop.Now()
-	// A leader that loses its majority says so, and is then no longer ours.
-	if c.leader != 0 && c.mesh.Heard(c.leader) && c.complaint == "" {
+	if c.hasLeaderInReach() {
 		c.hopeUntil = now + leaderlessMax
 	}
 	for _, k := range c.pending.Values() {
@@ -190,6 +190,16 @@ func (c *Client) sweep() {
 	if c.pending.Len() > 0 && !c.sweepTimer.Pending() {
 		c.sweepTimer = c.loop.After(sweepPeriod, c.sweep)
 	}
+}
+
+// hasLeaderInReach is false without a majority: a leader that loses it says so, and is then no longer ours.
+func (c *Client) hasLeaderInReach() bool {
+	return c.leader != 0 && c.mesh.Heard(c.leader) && c.complaint == ""
+}
+
+func (c *Client) knowsOfADownNode() bool {
+	cl := c.Cluster()
+	return cl != nil && slices.ContainsFunc(cl.Nodes, func(n meta.Node) bool { return n.Down && !n.Departing() })
 }
 
 // expired is more patient with a command than with a question, since an error
@@ -209,6 +219,9 @@ func (c *Client) unavailable(k *call) *meta.Error {
 		return meta.Errorf(meta.Unavailable, "this node cannot join the cluster: %s", c.complaint)
 	case !c.Known():
 		return meta.Errorf(meta.Unavailable, "this node has not found a cluster: run `drover init` once, and check --join and the secret")
+	}
+	if k.request.Op == protocol.Do && c.hasLeaderInReach() && c.knowsOfADownNode() {
+		return meta.Errorf(meta.Unavailable, "the metadata has a leader, but the change did not finish in time. Some nodes are down, and a new queue waits until most of its nodes answer: see `drover status`")
 	}
 	var names []string
 	if cl := c.Cluster(); cl != nil {

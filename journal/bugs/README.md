@@ -43,6 +43,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [retried-result-quarantines-finished-jobs](retried-result-quarantines-finished-jobs.md) | An AMQP 1.0 worker that retried a result had its finished jobs quarantined |
 | [declare-blames-the-metadata](declare-blames-the-metadata.md) | A declare that waited for dead nodes blamed the metadata |
 | [drain-leaves-too-few-copies](drain-leaves-too-few-copies.md) | The drain of a dead node left every queue with two copies, and status said `ok` |
 | [packed-letters-grow-again](packed-letters-grow-again.md) | Packed letters grew many times over when they were moved back, published again or copied |

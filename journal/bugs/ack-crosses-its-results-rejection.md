@@ -22,7 +22,7 @@ The cost is those 6 s. Another client that works on several jobs at a time, or s
 Nothing is spared once such a client has acked a job without a result, since the count then shows nothing. Each possible result also takes a place in its channel's order of confirms.
 
 **A later ack** may be from a slow worker, or from one that has read the rejection and gives the result up. Their frames are the same. Under cluster version 4 its job goes to the quarantine, so the first loses nothing and the second is not held up.
-That also covers a result that is invalid or over the size limit, whose ack used to count at any time. The ack does count if the same result has been saved since, or if the worker gave a job back in its place.
+That also covers a result that is invalid or over the size limit, whose ack used to count at any time. The ack does count if any result has been saved since, or if the worker has given a job back: [a stricter rule hit sound workers](retried-result-quarantines-finished-jobs.md).
 A session that has ever acked ahead of a rejection gets the job again instead, so that a short fault needs no operator.
 
 | option | why it lost |
@@ -31,12 +31,12 @@ A session that has ever acked ahead of a rejection gets the job again instead, s
 | Do that only for Qpid JMS | It can be set to wait, and other clients need not wait. |
 | Quarantine the result, and not the job | It needs no guess of whose result it is. But a worker that does not wait would pour its results past `reject-publish`, and one for a missing exchange could not move back. |
 
-The cost is that a worker which gives results up, or sends a changed one, fills the quarantine with jobs that it has finished. If it works on several at a time, that can be all that it held.
+The cost is that a worker which gives a result up, or saves it by another session, has one job repeated or quarantined for each rejection.
 
 ## What is left
 
 - **No route.** A worker that announces each job to an exchange without subscribers sends the same frames as one whose binding is missing. To undo its acks would stop it for good, and to keep its jobs would store every one for ever.
-- **The wrong job.** No frame says whose result a message is. A client that works on several jobs at a time, and acks over 2 s late, can still lose one: if it gives another job back meanwhile, or when it first acks one without a result.
+- **The wrong job.** No frame says whose result a message is. A client that works on several jobs at a time, and acks over 2 s late, can still lose one: if it gives another job back meanwhile, has another result saved, or first acks one without a result. So can a job with several results, of which one is saved.
   To keep all that it held would end that, but would also quarantine the finished jobs of every sound worker that answers a rejection by giving its job back.
 
 ## Attack
@@ -68,4 +68,4 @@ A bound on what is kept would only put the loss off. Both arguments stand.
 
 ## Test
 
-`broker`: `TestAnAckThatCrossesItsResultsRejectionLosesNoJob` and `TestAnAckLongAfterItsResultsRejectionLosesNoJob`. `TestAnAckAfterAResultWithoutARouteLosesNoJob` and `TestAnotherJobsReturnDoesNotLoseOneWhoseResultWasRejected` are expected to fail.
+`broker`: `TestAnAckThatCrossesItsResultsRejectionLosesNoJob` and `TestAnAckLongAfterItsResultsRejectionLosesNoJob`. `TestAnAckAfterAResultWithoutARouteLosesNoJob`, `TestAnotherJobsResultDoesNotLoseOneWhoseResultWasRejected` and `TestAnotherJobsReturnDoesNotLoseOneWhoseResultWasRejected` are expected to fail.

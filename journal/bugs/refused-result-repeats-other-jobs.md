@@ -17,7 +17,7 @@ Under cluster version 4, a job whose ack is still being undone after five minute
 
 ## What is left
 
-If a client other than Qpid JMS works on several jobs at a time, or does not send one result for each, the jobs behind the bad one share its fate. Their results repeat for those five minutes.
+If a client other than Qpid JMS works on several jobs at a time, or does not send one result for each, the jobs behind the bad one share its fate. Their results repeat for those five minutes. A job that is acked after some result was saved is [never quarantined](retried-result-quarantines-finished-jobs.md), so it can repeat for as long as the refusals last.
 The withholding stays, because without it a full target loses jobs.
 
 ## Test

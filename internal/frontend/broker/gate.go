@@ -18,6 +18,8 @@ type gate struct {
 	// firstDropped is zero while no publish has been dropped.
 	firstDropped uint64
 	round        round
+	// lastSaved is the last possible result that was saved, and lastServedJob the last delivery before it.
+	lastSaved, lastServedJob uint64
 }
 
 type gated struct {
@@ -29,6 +31,8 @@ type gated struct {
 	// These are the last sweeps that reached it, from its own round and from an earlier one.
 	sweptInRound, sweptLater sweep
 	isUndone                 bool
+	// mayBeFinished says that a message which may be its result had been saved when it arrived.
+	mayBeFinished bool
 }
 
 // addPublish returns the number of a new publish.
@@ -54,7 +58,7 @@ func (g *gate) isOpen() bool { return g.unresolved == 0 && len(g.waiting) == 0 }
 
 // place says where a new settlement stands among the publishes.
 func (g *gate) place(s settlement) gated {
-	return gated{settlement: s, after: g.lastPublish, unresolved: g.unresolved, round: g.round.firstPublish}
+	return gated{settlement: s, after: g.lastPublish, unresolved: g.unresolved, round: g.round.firstPublish, mayBeFinished: s.tag <= g.lastServedJob}
 }
 
 func (g *gate) hold(s settlement) {

@@ -1,105 +1,83 @@
 package broker
 
 import (
-	"crypto/sha256"
-	"slices"
-	"sort"
-
-	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
 // An ack that follows its result's rejection is from a worker that has given the result up, or from one that never looked.
-// The first must not get its job again, and the second must not lose it. So the job leaves its queue for the quarantine,
-// unless the worker has shown that it heard: by sending the result again, or by giving the job back.
+// The first must not get its job for ever, and the second must not lose it. So the job leaves its queue for the quarantine.
+//
+// No frame says whose result a message is. So a job is never quarantined if the session has had any message saved between
+// the job's delivery and its ack, and each rejection keeps at most one job.
 
-// refusalsMax bounds the rejected results that a session tells apart.
-const refusalsMax = 256
-
-// A refusedResult is a rejected message that its client has not been seen to react to.
-type refusedResult struct {
-	publish, lastJob uint64
-	digest           [sha256.Size]byte
-	// isInvalid says that the message itself was at fault. isMerged says that this stands for older ones too, so that no reaction ends it.
-	isInvalid, isMerged bool
-}
-
-// refusedResults are in order of publish, and so of lastJob.
-type refusedResults []refusedResult
-
-func (rs refusedResults) through(publish uint64) refusedResults {
-	return rs[:sort.Search(len(rs), func(i int) bool { return rs[i].publish > publish })]
-}
-
-func (rs refusedResults) with(r refusedResult) refusedResults {
-	if rs = slices.Insert(rs, len(rs.through(r.publish)), r); len(rs) > refusalsMax {
-		rs = slices.Delete(rs, 0, 1)
-		rs[0].isMerged = true
-	}
-	return rs
+// unheeded are the rejections since a session last had a later result saved, or gave a job back.
+type unheeded struct {
+	count       int    // less the jobs that were kept for them
+	first, last uint64 // publishes
+	lastJob     uint64
+	isInvalid   bool // the latest message was itself at fault
 }
 
 // noteFate follows the answer to a message that may be a result.
 func (ch *Channel) noteFate(l *letter, f fate) {
-	rs := &ch.rejections
+	g, u := &ch.settling.gate, &ch.rejections.unheeded
 	switch {
-	case f == saved && len(rs.open) > 0 && ch.settling.round.mayInclude(rs.open[len(rs.open)-1].publish):
-		digest, number := ch.digestOf(l.message), l.number
-		rs.open = slices.DeleteFunc(rs.open, func(r refusedResult) bool { return r.digest == digest && r.publish < number && !r.isMerged })
+	case f == saved:
+		g.lastSaved, g.lastServedJob = max(g.lastSaved, l.number), max(g.lastServedJob, l.lastJob)
+		if l.number > u.last {
+			*u = unheeded{}
+		}
 	case f < unsaved || l.unconfirmed:
-	case l.message == nil:
-		rs.open = rs.open.with(refusedResult{publish: l.number, lastJob: l.lastJob, isInvalid: true})
-	case !ch.consumesTargetOf(l):
-		rs.open = rs.open.with(refusedResult{publish: l.number, lastJob: l.lastJob, digest: ch.digestOf(l.message)})
+	case l.message == nil || !ch.consumesTargetOf(l):
+		if u.count == 0 {
+			*u = unheeded{first: l.number}
+		}
+		*u = unheeded{u.count + 1, min(u.first, l.number), max(u.last, l.number), max(u.lastJob, l.lastJob), l.message == nil}
 	}
 }
 
-// digestOf is the same for a message that is sent again. JMS gives each sending a new ID and time.
-func (ch *Channel) digestOf(m amqp.Message) [sha256.Size]byte {
-	if !ch.settling.round.isSerial {
-		return sha256.Sum256(m)
+// outcomeOnArrival decides an ack that directly follows a rejection at once, before a later result can pass for a retry.
+func (ch *Channel) outcomeOnArrival(s settlement) queue.Outcome {
+	switch u := &ch.rejections.unheeded; {
+	case u.count == 0:
+	case s.outcome != queue.Ack:
+		*u = unheeded{}
+	case u.last == ch.settling.lastPublish || ch.settling.isOpen():
+		return ch.outcomeOf(ch.settling.place(s))
 	}
-	p := m.Header().WithoutSections().Raw()
-	p.MessageID, p.Timestamp = nil, nil
-	return sha256.Sum256(m.WithHeader(p.Append(nil)))
+	return s.outcome
 }
 
 // outcomeOf decides a settlement whose turn has come.
 func (ch *Channel) outcomeOf(w gated) queue.Outcome {
-	if w.isUndone {
-		return ch.repeatOrSetAside(w.entry)
-	}
-	rs := &ch.rejections
-	earlier := rs.open.through(w.after)
-	mayBeOwn := func(r refusedResult) bool {
-		return w.tag <= r.lastJob && (w.round <= r.publish || ch.settling.round.isUneven)
+	g, u := &ch.settling.gate, &ch.rejections.unheeded
+	mayHaveResult := w.tag <= g.lastServedJob && w.round <= g.lastSaved
+	isSuspect := u.count > 0 && w.outcome == queue.Ack && u.first <= w.after && w.tag <= u.lastJob && (w.isUndone || !mayHaveResult)
+	if isSuspect {
+		u.count--
 	}
 	switch {
-	case len(earlier) == 0 || !mayBeOwn(earlier[len(earlier)-1]):
-	case w.outcome != queue.Ack:
-		if i := slices.IndexFunc(earlier, func(r refusedResult) bool { return mayBeOwn(r) && !r.isMerged }); i >= 0 {
-			rs.open = slices.Delete(rs.open, i, i+1)
-		}
-	case ch.b.version() < version.Fourth:
-	case rs.hasAckedAhead && !earlier[len(earlier)-1].isInvalid, !w.maySetAside():
-		return ch.repeatOrSetAside(w.entry)
-	default:
-		return queue.SetAside
+	case w.isUndone:
+		return ch.repeatOrSetAside(w)
+	case !isSuspect || ch.b.version() < version.Fourth:
+		return w.outcome
+	case ch.rejections.hasAckedAhead && !u.isInvalid, !w.maySetAside():
+		return ch.repeatOrSetAside(w)
 	}
-	return w.outcome
+	return queue.SetAside
 }
 
-// repeatOrSetAside decides for the job of a worker that is known not to wait for outcomes.
-func (ch *Channel) repeatOrSetAside(e entry) queue.Outcome {
-	if ch.b.spares(e.delivery) || !e.maySetAside() {
+// repeatOrSetAside has a job come again, until that has gone on for too long.
+func (ch *Channel) repeatOrSetAside(w gated) queue.Outcome {
+	if ch.b.spares(w.delivery) || !w.maySetAside() {
 		return queue.Return
 	}
 	return queue.SetAside
 }
 
-// maySetAside is false for a job from the quarantine, which has nowhere else to go.
-func (e entry) maySetAside() bool {
-	return e.consumer != nil && e.consumer.queue.Name != meta.QuarantineQueue
+// maySetAside is false for a job that may be finished, and for one from the quarantine, which has nowhere else to go.
+func (w gated) maySetAside() bool {
+	return !w.mayBeFinished && w.consumer != nil && w.consumer.queue.Name != meta.QuarantineQueue
 }

@@ -27,8 +27,8 @@ type rejections struct {
 	withheld, quietDelays int
 	hasAckedAhead         bool
 	// reason is that of the publish that is answered next, if it has one.
-	reason *amqp.Error
-	open   refusedResults
+	reason   *amqp.Error
+	unheeded unheeded
 }
 
 // loses implements client.
@@ -123,9 +123,6 @@ func (r *round) noteSettlement(o queue.Outcome) {
 	r.isUneven = r.isUneven || r.surplus == 0 && o == queue.Ack && !r.isSerial
 	r.surplus = max(r.surplus-1, 0)
 }
-
-// mayInclude reports whether the job of a publish may have yet to be settled.
-func (r *round) mayInclude(publish uint64) bool { return r.isUneven || r.firstPublish <= publish }
 
 // A sweep undoes the settlements that follow a publish, of the deliveries through some tag.
 type sweep struct{ publish, lastJob uint64 }

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -94,9 +95,9 @@ func TestAnAckLongAfterItsResultsRejectionLosesNoJob(t *testing.T) {
 	for steps, kept := range map[string][]string{
 		"x1r2r3":   {"1"},
 		"i1r2r3":   {"1"},
-		"xr1":      {"1"},
-		"xr21r3":   {"2", "1"},
-		"1x2r3":    {"2", "3"},
+		"xx12r3":   {"1", "2"},
+		"x123":     {"1"},
+		"1x2r3":    {"2"},
 		"xxs1r2r3": nil,
 		"xrrn23":   nil,
 	} {
@@ -107,6 +108,41 @@ func TestAnAckLongAfterItsResultsRejectionLosesNoJob(t *testing.T) {
 			r.wantQueue("dead")
 		})
 	}
+}
+
+func TestAWorkerThatAcceptsOnlyJobsWithASavedResultHasNoneQuarantined(t *testing.T) {
+	for name, steps := range map[string]string{
+		"a long retry":             strings.Repeat("x", 300) + "s1r2r3",
+		"a fallback":               "xr1xr2ir3",
+		"two tries and a return":   "xxnr2r3",
+		"several at a time":        "rrx12s3",
+		"a retry among other jobs": "xrx2rx3s1",
+		"one result for two jobs":  "rx12s3",
+		"a return, then no result": "xxn23",
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.workSlowly(steps)
+			r.wantQuarantined()
+			if left := r.ready("jobs"); int(left) != strings.Count(steps, "n") {
+				t.Errorf("%d jobs came again", left)
+			}
+		})
+	}
+}
+
+func TestALateAckRepeatsAJobThatAnEarlierResultMayHaveFinished(t *testing.T) {
+	r := newRig(t)
+	r.workSlowly("r1x2r3")
+	r.wantQuarantined()
+	r.wantQueue("jobs", "2*")
+}
+
+func TestAnotherJobsResultDoesNotLoseOneWhoseResultWasRejected(t *testing.T) {
+	known.Bug(t, "ack-crosses-its-results-rejection", "amq.quarantine: got")
+	r := newRig(t)
+	r.workSlowly("xr21r3")
+	r.wantQuarantined("2", "1")
 }
 
 func TestALateAckCountsBeforeVersionFour(t *testing.T) {
@@ -193,6 +229,25 @@ func TestAJobWhoseResultIsAlwaysRefusedIsSetAsideInTheEnd(t *testing.T) {
 	}
 	a.ok(a.failed)
 	r.wantQuarantined("job")
+}
+
+func TestAFinishedJobIsNotSetAsideHoweverLongAnotherResultIsRefused(t *testing.T) {
+	r := newRig(t)
+	admin, a := r.connect(0), r.beginSession(1)
+	admin.durable("results", nil)
+	admin.fill("jobs", nil, "stuck", "finished")
+	jobs := a.attach("jobs")
+	jobs.SetCredit(2)
+	r.settle()
+	for round := range uint64(5) {
+		a.transferResult("")
+		r.settle()
+		a.transferResult("missing")
+		a.Settle(round+2, false, Ack)
+		r.world.RunFor(doubtPatience * 2 / 5)
+		jobs.SetCredit(1)
+		r.wantQuarantined()
+	}
 }
 
 func TestAWorkerThatWaitsForRejectionsSoonGetsThemAtOnceAndMayAck(t *testing.T) {

@@ -49,9 +49,7 @@ type settling struct {
 func (ch *Channel) settle(s settlement) {
 	st := &ch.settling
 	st.round.noteSettlement(s.outcome)
-	if isDue := s.outcome.Counts() || s.outcome != queue.Return && st.isOpen(); isDue && len(ch.rejections.open) > 0 {
-		s.outcome = ch.outcomeOf(st.place(s))
-	}
+	s.outcome = ch.outcomeOnArrival(s)
 	switch {
 	case s.outcome.Counts():
 		ch.ledger.settle(ch.ledger.trade(s.entry), s.outcome)

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	amqp "github.com/rabbitmq/amqp091-go"
-
-	"github.com/drover-mq/drover/test/known"
 )
 
 func wantReady(c client, queue string, want int) {
@@ -53,24 +51,25 @@ func TestAnImportListsAQueueWhoseOwnLimitShedsIntoAMisspeltRoute(t *testing.T) {
 	}
 }
 
-func TestABindingOnTheTextUndefinedIsKeptOrListed(t *testing.T) {
-	if c, isListed := sendPastABindingOnUndefined(t); !isListed {
-		wantReady(c, "q", 0)
+func TestAnImportDoesNotGuessWhatUndefinedMeansInABinding(t *testing.T) {
+	const exported = `"arguments": {"kind": "undefined"}`
+	file := func(binding string) string {
+		return `{"rabbit_version": "4.2.5", "queues": [{"name": "q"}],
+			"bindings": [{"source": "amq.headers", "destination": "q", "destination_type": "queue", ` + binding + `}]}`
 	}
-}
-
-func TestABindingOnTheTextUndefinedIsKept(t *testing.T) {
-	known.Bug(t, "import-widens-a-binding-on-undefined", "the queue has 1 of 0 messages")
-	c, _ := sendPastABindingOnUndefined(t)
-	wantReady(c, "q", 0)
-}
-
-func sendPastABindingOnUndefined(t *testing.T) (_ client, isListed bool) {
-	var answer struct{ Skipped []string }
-	s := startLoneDrover(t)
-	s.api.do(t, "POST /api/definitions/%2F", `{"rabbit_version": "4.2.5", "queues": [{"name": "q"}],
-		"bindings": [{"source": "amq.headers", "destination": "q", "destination_type": "queue", "arguments": {"kind": "undefined"}}]}`, &answer)
-	c := dial(t, s.urls[0])
-	c.sendMessage("amq.headers", "", amqp.Publishing{Headers: table{"kind": "other"}})
-	return c, len(answer.Skipped) > 0
+	for edited, want := range map[string]int{exported + `, "undefined_is_text": true`: 1, `"arguments": {"kind": null}`: 2} {
+		s := startLoneDrover(t)
+		wantEqual(t, "the answer to the export", s.api.try(t, "POST /api/definitions/%2F", file(exported), nil), 400)
+		wantEqual(t, "the answer about its queue", s.api.try(t, "GET /api/queues/%2F/q", "", nil), 404)
+		for _, binding := range []string{edited, exported} { // The mover sends the latter.
+			var answer struct{ Skipped []string }
+			s.api.do(t, "POST /api/definitions/%2F", file(binding), &answer)
+			wantEqual(t, "the items left out", len(answer.Skipped), 0)
+		}
+		c := dial(t, s.urls[0])
+		for _, kind := range []string{"undefined", "other"} {
+			c.sendMessage("amq.headers", "", amqp.Publishing{Headers: table{"kind": kind}})
+		}
+		wantReady(c, "q", want)
+	}
 }

@@ -421,10 +421,33 @@ func TestRabbitMQIsNotExportedForEachBatch(t *testing.T) {
 				exports.Add(1)
 			}
 			return nil
-		}), startLoneDrover(t), "--window", "1").finish(t, 0)
+		}), startLoneDrover(t), "--window", "1", "--allow-new-ttl").finish(t, 0)
 		if most := 2 + int64(time.Since(began)/(3*time.Second)); exports.Load() > most {
 			t.Errorf("%d exports, where %d were due", exports.Load(), most)
 		}
+	}
+}
+
+func TestRabbitMQKeepsMessagesThatMayBeOlderThanTheirTTLPolicy(t *testing.T) {
+	t.Parallel()
+	for _, from := range []side{startRabbitMQ(t), startRabbitMQ4(t, 1).side} {
+		old, to := dial(t, from.urls[0]), startLoneDrover(t)
+		for name, arguments := range map[string]table{"plain": nil, "longer": {"x-message-ttl": 700000}, "shorter": {"x-message-ttl": 500000}} {
+			must(t, errorOf(old.QueueDeclare(name, true, false, false, false, arguments)))
+			old.send("", name, "m")
+		}
+		from.api.do(t, "PUT /api/policies/%2F/ttl", `{"pattern": "^(plain|longer|shorter)$", "definition": {"message-ttl": 600000}}`, nil)
+		refused := startMover(t, from, to).finish(t, 1)
+		wantEqual(t, "those moved that had a TTL of their own", refused.of("shorter").Moved, 1)
+		for _, name := range []string{"plain", "longer"} {
+			wantEqual(t, "the way out is named", strings.Contains(refused.of(name).Error, "--allow-new-ttl"), true)
+			wantReady(old, name, 1)
+		}
+		for _, s := range []side{from, to} {
+			s.api.do(t, "DELETE /api/policies/%2F/ttl", "", nil)
+		}
+		moved := startMover(t, from, to).finish(t, 0)
+		wantEqual(t, "those moved without the policy", moved.of("plain").Moved+moved.of("longer").Moved, 2)
 	}
 }
 

@@ -1,6 +1,6 @@
 # A headers binding on the text `undefined` matches any value after a move from RabbitMQ
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -12,14 +12,15 @@ RabbitMQ exports that text and an argument without a value alike.
 
 ## Fix
 
-The file cannot tell them apart, and the other reading would drop messages. So the binding is made as before, and listed, as one with a fraction is. That is not done for an exchange of the file that ignores arguments.
+The file cannot tell them apart. One reading widens the binding, and the other drops messages, as it would to leave the binding out. To list it was the first fix, and still widened it.
 
-The operator is now told, but the binding is still widened, so the bug stays open. A fix needs more than the file.
+Now the import is refused before it changes anything, and so is `migrate`. The operator writes `null` in an export, or adds `"undefined_is_text": true` to the binding.
+A cluster that has either reading keeps it, so `migrate` goes on once that file is imported.
 
 ## Test
 
-`interop`: `TestABindingOnTheTextUndefinedIsKeptOrListed`, and `TestABindingOnTheTextUndefinedIsKept`, which is expected to fail.
+`interop`: `TestAnImportDoesNotGuessWhatUndefinedMeansInABinding`. `rabbit`: `TestUndefinedIsRefusedAtAnyDepthUnlessItsExchangeIgnoresIt`.
 
 ## Cost
 
-An import or a move from RabbitMQ exits with 3 if a binding matches on a header's presence.
+A move from RabbitMQ takes one more step if a binding matches on a header's presence.

@@ -15,12 +15,12 @@ A queue gives its TTL to whatever is published. Only a restore said otherwise.
 The leader marks the delivery of such a message, and a salvage marks its line. A target of cluster version 4 then leaves out its queue's TTL. With any other target the command stops at that message.
 
 A message with a longer TTL than its queue's is treated alike, unless it would only be dead-lettered sooner. It loses that TTL, which drops nothing.
-A source that is RabbitMQ, or below cluster version 4, marks nothing. [That is open.](move-from-an-older-source-gives-a-ttl.md)
+A source that is RabbitMQ, or below cluster version 4, marks nothing. [There the move is refused.](move-from-an-older-source-gives-a-ttl.md)
 
 ## Test
 
-`interop`: `TestAMessageThatIsOlderThanItsQueuesTTLGetsNoneByAMove`. `broker`: `TestNothingIsPutBackThatVersionThreeCouldDrop`.
+`interop`: `TestAMessageThatIsOlderThanItsQueuesTTLGetsNoneByAMove` and `TestRabbitMQKeepsMessagesThatMayBeOlderThanTheirTTLPolicy`. `broker`: `TestNothingIsPutBackThatVersionThreeCouldDrop`.
 
 ## Cost
 
-One comparison for each delivery.
+One comparison for each delivery. A move from RabbitMQ of a backlog under a TTL policy needs a decision.

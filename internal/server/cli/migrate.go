@@ -64,6 +64,9 @@ docs/runbooks/move-from-rabbitmq.md says when to move the clients.`,
 	// This gains the move of AMQP 1.0's messages from or to RabbitMQ. It is off because they lose the fields that AMQP 0-9-1 lacks.
 	// Turn it on if no reader needs those. See journal/bugs/migrate-from-rabbitmq-strips-amqp-1-0.md.
 	f.BoolVar(&m.AllowConversion, "allow-conversion", false, "move messages of AMQP 1.0 even if they lose fields such as the subject")
+	// This gains the move of a queue whose TTL comes from a policy. It is off because messages from before that policy would then expire.
+	// Turn it on if the queue has none. See journal/bugs/movers-give-old-messages-a-ttl.md.
+	f.BoolVar(&m.AllowNewTTL, "allow-new-ttl", false, "move queues whose TTL comes from a policy, even if older messages then expire")
 	f.StringVar(&m.only, "only", "", "move only the messages of queues whose VHOST/NAME matches this `PATTERN`")
 	f.StringVar(&m.skip, "skip", "", "leave the messages of queues whose VHOST/NAME matches this `PATTERN`")
 	f.IntVar(&m.Window, "window", 256, "how many of a queue's messages may be under way")

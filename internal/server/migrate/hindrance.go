@@ -38,6 +38,9 @@ const liftLimit = "rabbitmqctl set_operator_policy -p VHOST " + ownName + ` '' '
 const errEvicts hindrance = "at the target it drops its oldest messages at a length limit, and RabbitMQ cannot be asked to refuse a moved message instead. " +
 	"Give it the overflow reject-publish there until the move has ended, or give --allow-eviction if nobody publishes to it there"
 
+const errMayGainTTL hindrance = "its TTL comes from a policy. The source keeps the messages that are older than that and does not show which they are, so the target would let them expire. " +
+	"Take the TTL out of the policy at both brokers until the queue has moved, or give --allow-new-ttl if all of its messages may expire"
+
 // hindranceOf returns nil if the mover can do the queue no harm, or the operator has accepted the risk.
 func (j *Job) hindranceOf(q *queue) error {
 	switch {
@@ -52,6 +55,8 @@ func (j *Job) hindranceOf(q *queue) error {
 		return errEvicts
 	case q.mayConvert && !j.AllowConversion:
 		return errMayConvert
+	case q.targetTTL < q.declaredTTL && !j.fromProduct.knowsMovers() && !j.AllowNewTTL:
+		return errMayGainTTL
 	}
 	return nil
 }

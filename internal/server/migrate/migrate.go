@@ -43,6 +43,8 @@ type Config struct {
 	AllowEviction bool
 	// AllowConversion moves messages of AMQP 1.0 in their form for AMQP 0-9-1, where they cannot move whole.
 	AllowConversion bool
+	// AllowNewTTL moves the queues that have their TTL from a policy, at a source that does not show which messages are older than that.
+	AllowNewTTL bool
 }
 
 // Report is what a migration has found and done so far.
@@ -127,6 +129,8 @@ type queue struct {
 	expiry time.Duration
 	// mayExpire says that it has a TTL or an expiry at the target, or has shown a message with a TTL.
 	mayExpire bool
+	// declaredTTL is the one in its arguments at the source, which every message has, and targetTTL the one that the target gives. Each may be unlimited.
+	declaredTTL, targetTTL int64
 	// needsConsumer says that at the source only a consumer renews it, and that one without credit can be had.
 	needsConsumer bool
 	// turn is held by the worker that has the queue, or by that consumer.

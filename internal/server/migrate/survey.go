@@ -126,8 +126,7 @@ func (j *Job) readDefinitions(ctx context.Context) (err error) {
 	j.definitions = maps.Clone(j.source)
 	j.keepTargetsOwn()
 	if !j.toProduct.isDrover {
-		j.adaptToRabbitMQ(existing)
-		return nil
+		return j.adaptToRabbitMQ(existing)
 	}
 	if j.toProduct.cluster < version.Third { // Its nodes may not know amqp.MoveField.
 		return fmt.Errorf("the target has cluster version %d, and could drop or reorder what is moved. Upgrade it, and run `drover upgrade finalize` first", j.toProduct.cluster)
@@ -156,10 +155,13 @@ func (j *Job) keepTargetsOwn() {
 }
 
 // adaptToRabbitMQ alters what RabbitMQ would misread in Drover's definitions.
-func (j *Job) adaptToRabbitMQ(existing definitions) {
+func (j *Job) adaptToRabbitMQ(existing definitions) error {
 	j.note("RabbitMQ cannot be asked beforehand what it would refuse. If it refuses a definition, no message is moved.")
 	j.noteLostDefaults()
 	j.leaveHeldBindings(existing)
+	if err := rabbit.CheckUndefined(j.definitions); err != nil {
+		return err
+	}
 	j.setExactBindingsAside()
 	known := map[string]bool{}
 	for _, u := range existing.items("users") {
@@ -182,6 +184,7 @@ func (j *Job) adaptToRabbitMQ(existing definitions) {
 		delete(q, "type")
 		return true
 	})
+	return nil
 }
 
 func (j *Job) copyDefinitions(ctx context.Context) error {
@@ -246,6 +249,7 @@ func (j *Job) listQueues(context.Context) error {
 		q := &queue{Account: Account{VHost: l.VHost, Name: l.Name, Left: l.Messages, Skipped: j.reasonToSkip(l)}, window: l.window(j.Window)}
 		q.killsRefused, q.expiry = l.killsRefused(), l.expiry(0)
 		q.sourceRanking, q.isKeyed = j.fromProduct.ranking(l), l.Waiting.OrderedByKey
+		q.declaredTTL, q.targetTTL = least([]any{l.Arguments["x-message-ttl"]}), unlimited
 		q.mayConvert = converting[l.VHost]
 		q.countsTruly = l.Type == "classic" && !j.fromProduct.isDrover
 		q.countsDeliveries = (l.Type == "quorum" || j.fromProduct.isDrover) && !j.fromProduct.knowsMovers()

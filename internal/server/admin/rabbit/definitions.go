@@ -126,6 +126,9 @@ const turnPoll = 100 * time.Millisecond
 
 // run imports what has been read.
 func (in *importer) run(d meta.Definitions, c imports.Cluster) (err error) {
+	if err := in.refuseUndefined(c.Catalog); err != nil {
+		return err
+	}
 	if err := in.adoptDefaults(&d, c.Catalog); err != nil {
 		return err
 	}
@@ -172,6 +175,8 @@ type importer struct {
 	gaps []imports.Gap
 	// unreadTopics are what could be read of malformed topic permissions. An empty user or vhost may be any.
 	unreadTopics []topicPermission
+	// ambiguous are the bindings that it leaves to refuseUndefined.
+	ambiguous []meta.Binding
 }
 
 var errOtherVHost = errors.New("this is an import into one vhost")
@@ -308,7 +313,9 @@ func (in *importer) definitions() (d meta.Definitions) {
 		if refusal := routing.CheckArgs(record.Args); refusal != nil {
 			return errors.New(refusal.Text)
 		}
-		in.listUndefined(b)
+		if err == nil && in.isAmbiguous(b) && !slices.Contains([]string{"amq.direct", "amq.topic", "amq.fanout"}, b.Source) {
+			return keep(&in.ambiguous, record, nil)
+		}
 		return keep(&d.Bindings, record, err)
 	})
 	section(in, "parameters", func(p parameter) error {

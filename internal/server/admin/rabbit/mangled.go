@@ -92,6 +92,8 @@ type exportedBinding struct {
 	RawSource      []byte `json:"amqp_source,omitempty"`
 	RawDestination []byte `json:"amqp_destination,omitempty"`
 	RawKey         []byte `json:"amqp_routing_key,omitempty"`
+	// UndefinedIsText is an operator's answer to refuseUndefined.
+	UndefinedIsText bool `json:"undefined_is_text,omitempty"`
 }
 
 // exact is the binding with the names and the routing key that its client gave it.
@@ -187,6 +189,9 @@ func (in *importer) argumentsOf(b exportedBinding) amqp.Table {
 		if v, ok := v.(float64); ok && v != math.Trunc(v) {
 			hasFraction = true
 		}
+		if v == undefined && b.UndefinedIsText {
+			return v
+		}
 		return in.unmangled(v)
 	}).(amqp.Table)
 	if hasFraction && in.origin.IsRabbitMQ {
@@ -196,20 +201,12 @@ func (in *importer) argumentsOf(b exportedBinding) amqp.Table {
 	return args
 }
 
-// listUndefined lists a binding that may have been widened. The other reading would drop messages.
-func (in *importer) listUndefined(b exportedBinding) {
-	if in.origin.IsRabbitMQ && hasValue(b.Arguments, func(v any) bool { return v == "undefined" }) {
-		in.skip("binding from '%s' to '%s' in vhost '%s': \"undefined\" was taken as an argument without a value, which matches any. If it is that text, unbind it and bind again over AMQP",
-			b.Source, b.Destination, b.VHost)
-	}
-}
-
 func (in *importer) unmangled(v any) any {
 	text, isText := v.(string)
 	if !isText {
 		return v
 	}
-	if text == "undefined" && in.origin.IsRabbitMQ {
+	if text == undefined && in.origin.IsRabbitMQ {
 		return nil
 	}
 	if encoded, found := strings.CutPrefix(text, notUTF8Prefix); found {

@@ -23,9 +23,9 @@ func TestABindingFromRabbitMQHasTheArgumentsThatItsClientGaveIt(t *testing.T) {
 		want             any
 		listed           int
 	}{
-		{rabbitMQ, `'undefined'`, nil, 1},
+		{rabbitMQ, `null`, nil, 0},
 		{rabbitMQ, `'Not UTF-8, base64 is: /wE='`, []byte{0xff, 1}, 0},
-		{rabbitMQ, `{'a': 'undefined'}`, amqp.Table{"a": nil}, 1},
+		{rabbitMQ, `{'a': null}`, amqp.Table{"a": nil}, 0},
 		{rabbitMQ, `'text'`, "text", 0},
 		{rabbitMQ, `1.15`, 1.15, 1},
 		{drover, `'undefined'`, "undefined", 0},
@@ -105,6 +105,17 @@ func TestAGetShowsTheBytesOfBinaryProperties(t *testing.T) {
 	for _, want := range []string{notUTF8Prefix + "/gE=", notUTF8Prefix + "/wE=", notUTF8Prefix + "/Q==", notUTF8Prefix + "/A==", `"plain"`, `"é"`} {
 		if err != nil || !strings.Contains(string(text), want) {
 			t.Errorf("%s lacks %s: %v", text, want, err)
+		}
+	}
+}
+
+func TestUndefinedIsRefusedAtAnyDepthUnlessItsExchangeIgnoresIt(t *testing.T) {
+	for _, value := range []string{`"undefined"`, `{"a": "undefined"}`, `["undefined"]`} {
+		for source, isRefused := range map[string]bool{"amq.headers": true, "amq.direct": false} {
+			binding := `[{"vhost": "/", "source": "` + source + `", "destination": "q", "destination_type": "queue", "arguments": {"k": ` + value + `}}]`
+			if err := CheckUndefined(map[string]json.RawMessage{"rabbit_version": []byte(`"4.2.5"`), "bindings": []byte(binding)}); (err != nil) != isRefused {
+				t.Errorf("%s from %s: %v", value, source, err)
+			}
 		}
 	}
 }

@@ -179,6 +179,9 @@ func (k *keys) unblockIfEmpty(i int) (isEmpty bool) {
 
 // finish follows the end of a message, by an ack or by its death.
 func (q *Queue) finish(m *Message) {
+	if s := q.still; s != nil {
+		s.setExcess(amount{s.excess.messages - 1, s.excess.bodyBytes - int64(m.bodyBytes)})
+	}
 	if q.work != nil && m.tag&holdsKey != 0 {
 		q.releaseKey(m.tag.key())
 	}

@@ -24,7 +24,7 @@ type stillness struct {
 	// hasOwnDelays says that since then it has held a delayed message which no restore brought.
 	hasOwnDelays bool
 	// excess is how far a restore lets the queue pass a limit that drops its head. It shrinks by each
-	// message that ceases to be ready, unless that limit has dropped it: one drop must not cause the next.
+	// message that ends, unless that limit has dropped it: one drop must not cause the next. A delivery may yet come back.
 	excess amount
 }
 

@@ -12,11 +12,11 @@ The excess was spared only until the queue took another message.
 
 ## Fix
 
-What consumers held takes no room under the limit, as in the saved queue. The queue keeps that amount, which shrinks with each message that is delivered or expires. A message beyond it drops one, and not the whole excess.
+What consumers held takes no room under the limit, as in the saved queue. The queue keeps that amount, which shrinks with each message that is consumed or expires. A message beyond it drops one, and not the whole excess.
 
 ## Test
 
-`backup`: `TestWhatConsumersHeldTakesNoRoomUntilItIsDeliveredAgain`.
+`backup`: `TestWhatConsumersHeldTakesNoRoomUntilItIsConsumed`.
 
 ## Cost
 

@@ -178,7 +178,7 @@ func TestAFullQueueThatDropsItsHeadIsRestoredWhole(t *testing.T) {
 	r.want(q.labels(), "[late1 late2]")
 }
 
-func TestWhatConsumersHeldTakesNoRoomUntilItIsDeliveredAgain(t *testing.T) {
+func TestWhatConsumersHeldTakesNoRoomUntilItIsConsumed(t *testing.T) {
 	r, settings := newRig(t), queue.Settings{MaxLength: queue.LimitOf(2)}
 	q := r.declare("q", settings)
 	for _, label := range []string{"a", "b", "c"} {
@@ -191,8 +191,10 @@ func TestWhatConsumersHeldTakesNoRoomUntilItIsDeliveredAgain(t *testing.T) {
 	r.restore(s, RestoreOptions{})
 	q.fill("new", 2)
 	r.want(q.labels(), "[a0 b0 c0 new0 new1]")
-	for range 3 {
+	for n, outcome := range []queue.Outcome{queue.Fail, queue.Fail, queue.Fail, queue.Ack, queue.Ack, queue.Ack} {
+		r.want(q.state.Length(), fmt.Sprint(min(5, 8-n)))
 		q.do(queue.Command{Verb: queue.Get, Consumer: 1})
+		q.do(queue.Command{Verb: queue.Settle, Outcome: outcome, Data: queue.AppendDelivery(nil, 0, uint64(n+1))})
 	}
 	q.fill("late", 3)
 	r.want(q.state.Length(), "2")

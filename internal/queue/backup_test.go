@@ -140,6 +140,22 @@ func TestPausedMessagesAreExportedAsPublishedAndReadAsStored(t *testing.T) {
 	}
 }
 
+func TestRetriesFromBeforeAnUpgradeAreExportedAsPublished(t *testing.T) {
+	q := newWorkQueue(t, Settings{}, WorkRules{Retry: oneSecond})
+	q.do(subscribe)
+	q.publish("", "", "", "")
+	for _, name := range []string{"3", "2", "1"} {
+		q.settle(Fail, name)
+	}
+	var numbers []uint32
+	for e := range q.Export(Queued, q.now, q.read) {
+		numbers = append(numbers, numberOf(e.Payload))
+	}
+	if len(numbers) != 4 || !slices.IsSorted(numbers) {
+		t.Errorf("it exports %v", numbers)
+	}
+}
+
 func TestAQueueThatTakesAFlaggedLetterPassesItsFlagsOn(t *testing.T) {
 	for _, isFlagged := range []bool{false, true} {
 		q := newFourthQueue(t, Settings{DeadLetter: true}, WorkRules{})

@@ -12,7 +12,8 @@ import (
 const gatherBytes = 32 << 20
 
 // messagesOutOfLine returns those that are held, returned, paused or listed in a lane, the older before the newer.
-// Those without an ordinal are in order of first delivery as far as that is known, which keeps the order of each key.
+// Those without an ordinal are in the order of the log. If one has been spilled, they are in order of first delivery
+// as far as that is known, which keeps the order of each key.
 func (q *Queue) messagesOutOfLine(readHead func(address uint64) []byte) []Message {
 	w := cmp.Or(q.work, new(work))
 	fromRuns, listed := w.keys.table.splitOffRuns()
@@ -26,6 +27,11 @@ func (q *Queue) messagesOutOfLine(readHead func(address uint64) []byte) []Messag
 		messages = slices.AppendSeq(messages, l.stored(readHead))
 	}
 	messages = append(messages, listed...)
+	if !slices.ContainsFunc(messages, func(m Message) bool { return m.ordinal() == 0 && m.Index() == 0 }) {
+		slices.SortFunc(messages, func(a, b Message) int {
+			return cmp.Or(cmp.Compare(a.Index(), b.Index()), cmp.Compare(a.Offset, b.Offset))
+		})
+	}
 	slices.SortStableFunc(messages, func(a, b Message) int { return cmp.Compare(a.ordinal(), b.ordinal()) })
 	return messages
 }

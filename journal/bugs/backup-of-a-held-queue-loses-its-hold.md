@@ -1,6 +1,6 @@
 # A backup made during an unfinished restore comes back without its hold
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -12,12 +12,15 @@ A backup names a gap for an unfinished import, but not for an unfinished restore
 
 ## Fix
 
-Not attempted. Try a gap for each queue that is still when it is captured.
+Each queue that is still at its capture is a gap. So the backup is partial, and its restore needs `--accept-loss`.
+Even then, a letter that finds no route [goes to the quarantine](restore-forgets-that-routes-may-be-missing.md).
+
+To hold the queue again lost, since only the first backup knows which routes would end that hold.
 
 ## Test
 
-`backup`: `TestAQueueThatWasHeldInItsBackupIsHeldAgain` is expected to fail.
+`backup`: `TestABackupOfAQueueThatARestoreHoldsIsPartial`.
 
 ## Cost
 
-None.
+No backup of a held queue is complete until its restore is finished or released.

@@ -1,6 +1,6 @@
 # A restore brings back an expiry that a recovery had lifted
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -12,12 +12,14 @@ A restore takes a queue's settings only from the definitions.
 
 ## Fix
 
-Not attempted. Try leaving the messages in the backup if its snapshot keeps more than both its own definitions and the cluster's, by `dropsMoreRestored`.
+The messages stay in the backup, and the queue is held, if its snapshot keeps more or has other keys than both the backup's definitions and the cluster's say. The restore exits with 1, and goes on once the policy is put right.
+
+To carry the looser settings over was not built. No definition can express them, so the restored cluster would differ from its own export too.
 
 ## Test
 
-`backup`: `TestARestoreBringsBackNoExpiryThatARecoveryHadLifted` is expected to fail.
+`backup`: `TestARestoreBringsBackNoLimitThatARecoveryHadLifted`.
 
 ## Cost
 
-None.
+The same happens if a policy was tightened between a queue's capture and the end of its backup. `--accept-loss` then goes on.

@@ -17,11 +17,11 @@ We first thought that this needed a new format. But the fix of `drop-head` had s
 Their payloads are then out of order, and a backup is read in large chunks. So they are read 32 MiB at a time, in the order in which they are stored.
 
 The long line of one busy key is not merged in. It follows the others, which had passed it in the queue too. To merge up to 256 such lines would read each chunk dozens of times.
-Messages that were already paused under v0.4.0 [have no ordinal](old-retries-have-no-age.md), and stay behind the delivered ones.
+Messages that were already paused under v0.4.0 [have no ordinal](old-retries-have-no-age.md), so they are sorted by their places in the log. If one of them has been spilled, nothing that is stored gives its age, as that entry shows, and they stay behind the delivered ones.
 
 ## Test
 
-`backup`: `TestAMessageThatWaitedForARetryIsRestoredInItsPlace`. `queue`: `TestPausedMessagesAreExportedAsPublishedAndReadAsStored`.
+`backup`: `TestAMessageThatWaitedForARetryIsRestoredInItsPlace`. `queue`: `TestPausedMessagesAreExportedAsPublishedAndReadAsStored` and `TestRetriesFromBeforeAnUpgradeAreExportedAsPublished`.
 
 ## Cost
 

@@ -23,7 +23,9 @@ type Cluster struct {
 	Upgrade Upgrade
 	// RoutesDueMillis is the end of the latest RerouteWait.
 	RoutesDueMillis int64
-	Rivals          Rivals
+	// RestoredUpTo was the newest queue at the latest restore of a backup that may lack routes, or is zero.
+	RestoredUpTo ident.Group
+	Rivals       Rivals
 	// Held names, in order, the vhosts that an import holds. Paused are those of them in which every dead letter waits.
 	Held, Paused []string
 	// Earmarks are the room that a drain still needs on tight disks. The leader derives them from each plan, and no entry holds them.
@@ -187,4 +189,9 @@ func with[T any](sorted []T, v T, compare func(a, b T) int) []T {
 // without returns a copy of list that lacks whatever matches.
 func without[T any](list []T, match func(T) bool) []T {
 	return slices.DeleteFunc(slices.Clone(list), match)
+}
+
+// MayLackRoutes reports whether a route of the queue's dead letters may have been forgotten, here or in the cluster of a restored backup.
+func (c *Cluster) MayLackRoutes(q *Queue) bool {
+	return q.PredatesRewind() || q.Group <= c.RestoredUpTo
 }

@@ -109,6 +109,8 @@ type NoteFills struct {
 	HasDefined bool
 	// AwaitsRoutes begins a RerouteWait, since the backup was made during one.
 	AwaitsRoutes bool
+	// MayLackRoutes raises Cluster.RestoredUpTo, since the backup may lack routes that its queues need.
+	MayLackRoutes bool
 	// Releases lets these queues go on, but for those that could expire before the restore ends and their clients are back.
 	Releases bool
 }
@@ -237,6 +239,9 @@ func (c NoteFills) apply(s *State) (Result, *Error) {
 	if c.AwaitsRoutes {
 		s.RoutesDueMillis, s.changes.Cluster = s.now.Add(RerouteWait).UnixMilli(), true
 	}
+	if c.MayLackRoutes {
+		s.RestoredUpTo, s.changes.Cluster = s.Groups.NextGroup-1, true
+	}
 	alike := without(s.Restores, func(r *RestoreRun) bool { return !r.Agrees(run.RestoreScope) })
 	for _, r := range alike {
 		if c.HasDefined && run.covers(r.VHost, r.target()) {
@@ -322,6 +327,11 @@ func (s *State) restorerOf(vhost, name string) *RestoreRun {
 
 // recoveredName matches the names that a Readmit makes up. A queue that is restored under one is Renamed again, and so goes on keeping its messages.
 var recoveredName = regexp.MustCompile(`\.recovered-\d+$`)
+
+// IsRecovered reports whether a Readmit has made up either part of the name.
+func (n Name) IsRecovered() bool {
+	return recoveredName.MatchString(n.Name) || recoveredName.MatchString(n.VHost)
+}
 
 // checkArguments lets a restore declare what the first release had accepted, since an upgrade keeps such a queue too.
 func (c DeclareQueue) checkArguments(active version.Number) *Error {

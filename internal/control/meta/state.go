@@ -69,8 +69,9 @@ type counters struct {
 	BalanceAsked, BalanceDone uint64
 	// EraStart is that of the latest Rewind.
 	EraStart uint64 `cbor:",omitempty"`
-	// RoutesDueMillis is as in Cluster.
-	RoutesDueMillis int64 `cbor:",omitempty"`
+	// RoutesDueMillis and RestoredUpTo are as in Cluster.
+	RoutesDueMillis int64       `cbor:",omitempty"`
+	RestoredUpTo    ident.Group `cbor:",omitempty"`
 	// Stage is the greatest Entry.Stage.
 	Stage  uint64 `cbor:",omitempty"`
 	Rivals Rivals `cbor:",omitempty"`
@@ -118,7 +119,7 @@ type Changes struct {
 	Unsealed []*Queue
 	// Holds names the vhosts whose hold has entered a phase.
 	Holds []string
-	// Cluster says that Access, Moves, Upgrade, RoutesDueMillis or a hold changed.
+	// Cluster says that Access, Moves, Upgrade, RoutesDueMillis, RestoredUpTo or a hold changed.
 	Cluster bool
 }
 

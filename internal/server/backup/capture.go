@@ -62,6 +62,8 @@ type tracked struct {
 	hasLetters         bool
 	departed           uint64
 	isCaptured, failed bool
+	// isStill says that a restore held it at its latest capture.
+	isStill bool
 }
 
 // attempt is the try to store all that one snapshot refers to.
@@ -250,7 +252,7 @@ func (t *taking) finish(a *attempt) {
 	if q.done, q.saved = true, nil; !q.isCaptured {
 		t.Progress.Queues.Add(1)
 	}
-	q.outlet = outletOf(q.Name.VHost, a.state.LetterSettings())
+	q.outlet, q.isStill = outletOf(q.Name.VHost, a.state.LetterSettings()), a.state.IsStill()
 	parcels := a.state.LatestParcels()
 	q.state, q.plans, q.hasLetters = a.given.State, plansOf(a.state), a.state.Stats().Dead > 0
 	q.isBusy = q.isBusy || q.isCaptured && (a.state.Departed() != q.departed || !slices.Equal(parcels, q.parcels))

@@ -54,6 +54,8 @@ type Catalog struct {
 	LeftOut int
 	// AwaitsRoutes says that dead letters without a route are kept, since a recovery of the metadata may have lost that.
 	AwaitsRoutes bool
+	// MayLackRoutes says that meta.Cluster.MayLackRoutes holds for one of the queues.
+	MayLackRoutes bool
 }
 
 // Queue says where a queue is. Leader may be zero, and it and Bytes may be out of date.
@@ -77,6 +79,7 @@ func (c *Catalog) Add(s *meta.QueueStatus, cluster *meta.Cluster, definition []b
 		c.LeftOut++
 		return
 	}
+	c.MayLackRoutes = c.MayLackRoutes || cluster.MayLackRoutes(r)
 	q := Queue{Name: meta.Name{VHost: r.VHost, Name: r.Name}, Group: r.Group, Members: s.Members, Bytes: s.Bytes, DeadLetters: r.Settings.DeadLetter}
 	if !strings.HasPrefix(r.Name, "amq.") {
 		q.Definition = definition

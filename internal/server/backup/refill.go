@@ -82,7 +82,7 @@ func (r *restoring) restorePart(ctx context.Context, t *target, p queue.Part) er
 	default:
 		t.savedOutlet, t.hasResults = outletOf(t.name.VHost, saved.state.LetterSettings()), saved.state.HasResults()
 		t.lacksLeaving = position(t.receipts[queue.Leaving]) < uint64(saved.count(queue.Leaving))
-		if p == queue.Queued && (r.lacksKeys(t, saved.state) || r.lacksRoute(t, saved.state) || r.lacksLooserLimits(t)) {
+		if p == queue.Queued && (r.lacksKeys(t, saved.state) || r.lacksRoute(t, saved.state) || r.lacksLooserLimits(t) || r.undoesLoosening(t, saved.state)) {
 			return nil
 		}
 		if err = r.resume(ctx, t, p, saved); err == nil && !t.failed {

@@ -183,8 +183,8 @@ type index struct {
 	Spells map[ident.Group]spell
 	// Arrivals has the queues that held messages for others. A partial backup has none, since it may lack those others.
 	Arrivals map[ident.Group]*arrivals
-	// AwaitsRoutes is as in Catalog.
-	AwaitsRoutes bool
+	// These are as in Catalog.
+	AwaitsRoutes, MayLackRoutes bool
 }
 
 func (r *Repository) readIndex(ctx context.Context, s *Summary) (*index, error) {

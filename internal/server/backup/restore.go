@@ -12,6 +12,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 // Occupied says what to do with a queue that has messages already.
@@ -65,11 +66,11 @@ type restoring struct {
 	targets       []*target
 	gaps          gapList
 	sent, earlier atomic.Int64
-	// These four are the whole backup's.
-	defined      *definitions
-	former       *effects
-	allSaved     []*savedQueue
-	awaitsRoutes bool
+	// These five are the whole backup's.
+	defined                     *definitions
+	former                      *effects
+	allSaved                    []*savedQueue
+	awaitsRoutes, mayLackRoutes bool
 	// origin is the cluster that the backup was made of.
 	origin        string
 	isSameCluster bool
@@ -93,6 +94,8 @@ type target struct {
 	defined, intended queue.Settings
 	// unixMillis is when it became still.
 	unixMillis int64
+	// isRecovered says that it has lost entries at some time.
+	isRecovered bool
 
 	// staleTerm, stage and isAgain are as in meta.Fill. heldAs is the queue that this run has seen to be still.
 	staleTerm uint64
@@ -158,7 +161,7 @@ func (r *restoring) open(ctx context.Context, s *Summary) (*definitions, error) 
 	d, err := readDefinitions(x.Definitions)
 	if err == nil {
 		d.mendArguments(x.Queues)
-		r.defined, r.allSaved, r.awaitsRoutes = d, x.Queues, x.AwaitsRoutes
+		r.defined, r.allSaved, r.awaitsRoutes, r.mayLackRoutes = d, x.Queues, x.AwaitsRoutes, x.MayLackRoutes
 		r.former, err = d.effects()
 	}
 	if err == nil {
@@ -251,6 +254,7 @@ func (r *restoring) note(t *target, s snapshot) {
 	settings, _, _ := s.state.Settings()
 	t.messages, t.limits, t.order, t.outlet = countOf(s.state), limitsOf(s.state), settings.Order, outletOf(t.name.VHost, settings)
 	t.unixMillis = s.given.UnixMillis - max(s.given.NowMillis-s.state.StillSinceMillis(), 0)
+	t.isRecovered = member.Era(s.given.Term) > 0
 	for part := range t.receipts {
 		t.receipts[part] = s.state.Receipt(r.sourceOf(t, queue.Part(part)))
 	}
@@ -387,7 +391,8 @@ func (r *restoring) makeUndefinedQueues(ctx context.Context) error {
 
 // end releases the queues if all are filled. Otherwise it records how far each has come, and releases those that wait for nothing.
 func (r *restoring) end(ctx context.Context) error {
-	if _, err := r.Cluster.Record(ctx, meta.NoteFills{Number: r.number, AwaitsRoutes: r.awaitsRoutes && len(r.targets) > 0}); err != nil {
+	fillsAny := len(r.targets) > 0
+	if _, err := r.Cluster.Record(ctx, meta.NoteFills{Number: r.number, AwaitsRoutes: r.awaitsRoutes && fillsAny, MayLackRoutes: r.mayLackRoutes && fillsAny}); err != nil {
 		return err
 	}
 	if r.report.Holds = slices.ContainsFunc(r.targets, (*target).isUnfinished); r.report.Holds {

@@ -391,7 +391,7 @@ func TestAQueueIsNotFilledUnderALimitThatALeftOutPolicyWouldLoosen(t *testing.T)
 	} {
 		r := newRig(t)
 		r.routing = `"policies":[` + lower + `,{"vhost":"/","name":"own","pattern":"q","priority":1,"definition":{` + definition + `}}],`
-		r.declare("q", queue.Settings{}).fill("m", 1)
+		r.declareUnderPolicies("q").fill("m", 1)
 		s, whole := r.take(), r.routing
 		r.queues, r.routing = nil, `"policies":[`+lower+`],`
 		q := r.declare("q", queue.Settings{})

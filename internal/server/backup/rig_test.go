@@ -45,6 +45,7 @@ type cluster struct {
 	// beforeRestore may fail a batch.
 	beforeRestore func(*broker.Restoration) error
 	awaitsRoutes  bool
+	view          meta.Cluster
 	imported      json.RawMessage
 }
 
@@ -57,6 +58,8 @@ type machine struct {
 	frozen map[uint64][]byte
 	// keepsLog has it free no entry.
 	keepsLog bool
+	// isRecovered gives it a term of a later era.
+	isRecovered bool
 	// standIn is its group in the metadata.
 	standIn ident.Group
 	// isDeleted takes it out of the cluster. end is what its holder has seen of that, if anything.
@@ -149,7 +152,7 @@ func (c *cluster) Queues(_ context.Context, q Query) (Catalog, error) {
 	for i, m := range c.queues {
 		if settings, _, _ := m.state.Settings(); !m.isDeleted && i >= int(q.NewerThan) && (q.Name == "" || q.Name == m.name) {
 			record := &meta.Queue{VHost: "/", Name: m.name, Group: ident.Group(i + 1), Settings: settings}
-			catalog.Add(&meta.QueueStatus{Record: record, Members: []ident.Node{1}}, new(meta.Cluster), fmt.Appendf(nil, `{"vhost":"/","name":%q}`, m.name))
+			catalog.Add(&meta.QueueStatus{Record: record, Members: []ident.Node{1}}, &c.view, fmt.Appendf(nil, `{"vhost":"/","name":%q}`, m.name))
 		}
 	}
 	c.listed.Add(int64(len(catalog.Queues)))
@@ -189,7 +192,11 @@ func (c *cluster) Ask(_ context.Context, q Question) (a queuehost.BackupAnswer, 
 		if delete(m.frozen, q.Frozen); m.isDeleted && !q.Marks {
 			state = nil
 		}
-		a.Snapshots = append(a.Snapshots, queuehost.BackupSnapshot{State: state, Term: 1})
+		term := uint64(1)
+		if m.isRecovered {
+			term <<= 60
+		}
+		a.Snapshots = append(a.Snapshots, queuehost.BackupSnapshot{State: state, Term: term})
 	}
 	for _, r := range q.Reads {
 		data := c.queues[r.Group-1].read(r.Piece)
@@ -307,6 +314,17 @@ func newRig(t *testing.T) *rig {
 	r.metadata = meta.Bootstrap(1, meta.Node{ID: 1, Name: "n1", Versions: version.Supported}, meta.User{Name: "admin"})
 	r.useKey("")
 	return r
+}
+
+// declareUnderPolicies gives the queue the settings that the export says.
+func (r *rig) declareUnderPolicies(name string) *machine {
+	m := r.declare(name, queue.Settings{})
+	d, err := exportDefinitions(r.t.Context(), r.cluster)
+	r.must(err)
+	e, err := d.effects()
+	r.must(err)
+	m.apply(queue.Op{Kind: queue.Configure, Revision: 2, Settings: new(e.settings[hopTo("/", name)])})
+	return m
 }
 
 func (r *rig) useKey(secret string) {

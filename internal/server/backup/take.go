@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 const (
@@ -48,9 +49,9 @@ type taking struct {
 	base       map[ident.Group]*savedQueue
 	baseID     string
 	baseSpells map[ident.Group]spell
-	// defined is the latest export. awaitsRoutes is as in Catalog.
-	defined      *definitions
-	awaitsRoutes bool
+	// defined is the latest export. The other two are as in Catalog.
+	defined                     *definitions
+	awaitsRoutes, mayLackRoutes bool
 	// queues and byGroup change only between sweeps.
 	queues  []*tracked
 	byGroup map[ident.Group]*tracked
@@ -123,11 +124,16 @@ func (t *taking) run(ctx context.Context) ([]Gap, error) {
 	if err := t.defined.addDeleted(filled); err != nil {
 		return nil, err
 	}
-	x, s := &index{Definitions: t.defined.encode(), Gaps: gaps, Spells: map[ident.Group]spell{}, AwaitsRoutes: t.awaitsRoutes}, t.summary
+	x, s := &index{Definitions: t.defined.encode(), Gaps: gaps, Spells: map[ident.Group]spell{}, AwaitsRoutes: t.awaitsRoutes, MayLackRoutes: t.mayLackRoutes}, t.summary
 	if len(gaps) == 0 {
 		if x.Arrivals, err = t.arrivalsOf(filled); err != nil {
 			return nil, err
 		}
+	}
+	// Only the restore that holds a queue knows which messages and routes it still lacks.
+	for _, q := range where(queues, func(q *tracked) bool { return q.isStill }) {
+		x.Gaps = append(x.Gaps, Gap{q.Name.VHost, q.Name.Name, "an unfinished restore held it, so it may lack messages or the route of its dead letters. " + meta.RestoreAdvice})
+		x.MayLackRoutes = x.MayLackRoutes || q.outlet != nil
 	}
 	for _, q := range where(filled, func(q *tracked) bool { return q.saved.Messages > 0 }) {
 		x.Queues, x.Spells[q.Group] = append(x.Queues, q.saved), q.spell
@@ -194,7 +200,7 @@ func (t *taking) inherit(s *Summary, x *index) {
 
 // track adds the queues of a catalog that are new, and returns them.
 func (t *taking) track(c Catalog) (added []*tracked) {
-	t.awaitsRoutes = c.AwaitsRoutes
+	t.awaitsRoutes, t.mayLackRoutes = c.AwaitsRoutes, t.mayLackRoutes || c.MayLackRoutes
 	for _, listed := range c.Queues {
 		if t.byGroup[listed.Group] != nil {
 			continue

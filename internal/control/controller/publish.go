@@ -79,7 +79,8 @@ func (p *publisher) openStream(n *node) {
 func (p *publisher) encodeCluster(nodes []meta.Node, access *meta.Access) []byte {
 	return meta.Encode(protocol.ClusterChange{
 		ID: p.state.Cluster, Nodes: nodes, Voters: p.sentVoters, Moves: p.state.Moves, Upgrade: p.state.Upgrade, Access: access, RoutesDueMillis: p.state.RoutesDueMillis,
-		Rivals: p.state.Rivals, Held: p.state.HeldVHosts(), Paused: p.state.PausedVHosts(), Earmarks: p.earmarks.marks,
+		RestoredUpTo: p.state.RestoredUpTo,
+		Rivals:       p.state.Rivals, Held: p.state.HeldVHosts(), Paused: p.state.PausedVHosts(), Earmarks: p.earmarks.marks,
 	})
 }
 

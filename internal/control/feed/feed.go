@@ -244,6 +244,7 @@ func (c *Client) noteRaise(to version.Number) {
 func (c *Client) applyCluster(change *protocol.ClusterChange, whole bool) {
 	old := cmp.Or(c.Cluster(), &meta.Cluster{Access: &meta.Access{}})
 	next := &meta.Cluster{ID: change.ID, Nodes: change.Nodes, Voters: change.Voters, Leader: c.leader, Era: member.Era(c.term), Moves: change.Moves, Upgrade: change.Upgrade, Access: old.Access}
+	next.RestoredUpTo = change.RestoredUpTo
 	next.RoutesDueMillis, next.Rivals, next.Held, next.Paused = change.RoutesDueMillis, change.Rivals, change.Held, change.Paused
 	next.Earmarks = change.Earmarks
 	if !whole {

@@ -244,7 +244,7 @@ func (s *State) addQueue(v *vhost, c DeclareQueue, order queue.Order) *Queue {
 	q := s.newRecord(c)
 	q.Args = shareArguments(q.Args)
 	q.Settings.Order, q.Settings.DeadLetterExchange, q.VHostID = order, c.DelaysFor, s.VHostIDs[c.VHost]
-	q.Renamed = (c.restorer != nil || c.DelaysFor != "") && (recoveredName.MatchString(c.Name) || recoveredName.MatchString(c.VHost))
+	q.Renamed = (c.restorer != nil || c.DelaysFor != "") && Name{VHost: c.VHost, Name: c.Name}.IsRecovered()
 	q.takeUp(s.Resolve(c))
 	s.takeUpThird(&q)
 	s.noteNewName(v, c.VHost, c.Name)

@@ -69,14 +69,14 @@ func (s *survey) mayYetFindRoute() bool {
 // metadata lost entries. The waits for forgotten routes must end, since such letters hold up the others, but their end proves nothing.
 func (s *survey) mayLackForgottenRoute() bool {
 	cluster := s.b.metadata.Cluster()
-	if cluster == nil || cluster.Era == 0 && cluster.RoutesDueMillis == 0 && !s.hasAwaitedBindings || s.mayYetFindRoute() {
+	if cluster == nil || cluster.Era == 0 && cluster.RoutesDueMillis == 0 && cluster.RestoredUpTo == 0 && !s.hasAwaitedBindings || s.mayYetFindRoute() {
 		return false
 	}
 	if s.hasAwaitedBindings {
 		return true
 	}
 	source := s.record(s.queue)
-	return source != nil && source.PredatesRewind() && !source.Settings.KeepUnroutable
+	return source != nil && cluster.MayLackRoutes(source) && !source.Settings.KeepUnroutable
 }
 
 func (s *survey) try() {

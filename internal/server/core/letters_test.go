@@ -96,3 +96,17 @@ func TestTheDeadLettersOfAQueueThatIsTakenBackWaitForTheirRoute(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoredQueueKeepsLettersWhoseRouteMayBeForgotten(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 3)
+	via := r.nodes[0]
+	number := r.do(via, meta.BeginRestore{RestoreScope: meta.RestoreScope{Backup: "b"}}).Ticket
+	r.retryQueue(via)
+	r.do(via, meta.NoteFills{Number: number, MayLackRoutes: true})
+	r.do(via, meta.EndRestore{Number: number})
+	r.RunFor(time.Minute)
+	kept := r.client(via, r.declare(via, meta.QuarantineQueue))
+	kept.consume()
+	r.await("the letter comes from the quarantine", func() bool { return len(kept.got) == 1 })
+}

@@ -131,7 +131,8 @@ type ClusterChange struct {
 	Moves   meta.Moves
 	Upgrade meta.Upgrade
 	Access  *meta.Access
-	// RoutesDueMillis is as in meta.Cluster.
+	// RestoredUpTo and RoutesDueMillis are as in meta.Cluster.
+	RestoredUpTo    ident.Group    `cbor:",omitempty"`
 	RoutesDueMillis int64          `cbor:",omitempty"`
 	Rivals          meta.Rivals    `cbor:",omitempty"`
 	Held, Paused    []string       `cbor:",omitempty"`

@@ -6,11 +6,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 |---|---|
 | [dead-workers-queue-still-confirms](dead-workers-queue-still-confirms.md) | A dead worker's auto-delete queue still confirms some messages, and ends with them |
 | [forgotten-fence-doubles-a-result](forgotten-fence-doubles-a-result.md) | A job of a deleted queue can leave two results after 32,768 later fences |
-| [move-from-an-older-source-gives-a-ttl](move-from-an-older-source-gives-a-ttl.md) | A move from RabbitMQ or v0.4.0 gives old messages a TTL that they never had |
 | [refused-commit-loses-a-deleted-sources-result](refused-commit-loses-a-deleted-sources-result.md) | A commit with a live job, a deleted source and a deleted target loses the deleted job's result |
 | [unnoticed-pause-lets-a-declare-undo-a-delete](unnoticed-pause-lets-a-declare-undo-a-delete.md) | After a pause of under half a second, an abandoned declare can undo a later delete |
-| [backup-of-a-held-queue-loses-its-hold](backup-of-a-held-queue-loses-its-hold.md) | A backup made during an unfinished restore comes back without its hold |
-| [restore-brings-back-a-lifted-expiry](restore-brings-back-a-lifted-expiry.md) | A restore brings back an expiry that a recovery had lifted |
 | [named-exclusive-queue-stops-in-an-outage](named-exclusive-queue-stops-in-an-outage.md) | An exclusive queue that its client has named stops two minutes into an outage of the metadata |
 | [removed-island-confirms-before-finalize](removed-island-confirms-before-finalize.md) | Before an upgrade is finalized, a node that is removed while it runs cut off can confirm for a deleted non-durable queue |
 | [refused-result-repeats-other-jobs](refused-result-repeats-other-jobs.md) | A result that is always refused repeats an AMQP 1.0 worker's other jobs |
@@ -37,12 +34,18 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [records-of-deaths-stall-a-full-disk](records-of-deaths-stall-a-full-disk.md) | On a full disk, a retry loop stops if the records of its backlog's deaths need more room than is free |
 | [settled-publish-stops-a-sessions-acks](settled-publish-stops-a-sessions-acks.md) | At a limit, an AMQP 1.0 session that sends its messages settled cannot consume its way out |
 | [stopped-import-refuses-unroutable-results](stopped-import-refuses-unroutable-results.md) | A stopped import refuses messages that its bindings will not route either |
-| [import-widens-a-binding-on-undefined](import-widens-a-binding-on-undefined.md) | A headers binding on the text `undefined` matches any value after a move from RabbitMQ |
 | [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
 | [retries-outrun-their-audit-on-full-disks](retries-outrun-their-audit-on-full-disks.md) | On full disks, retry loops that also feed an audit queue use up the reserve, and stop for good |
 
 | fixed | |
 |---|---|
+| [requeue-drops-restored-messages](requeue-drops-restored-messages.md) | `move-back`, or a get that requeues, dropped a restored queue's messages |
+| [restore-forgets-that-routes-may-be-missing](restore-forgets-that-routes-may-be-missing.md) | A restored queue dropped the letters that its recovered original put in quarantine |
+| [restore-skips-a-recreated-queue](restore-skips-a-recreated-queue.md) | After `recover --recreate-empty`, a backup that was restored before added nothing |
+| [move-from-an-older-source-gives-a-ttl](move-from-an-older-source-gives-a-ttl.md) | A move from RabbitMQ or v0.4.0 gives old messages a TTL that they never had |
+| [backup-of-a-held-queue-loses-its-hold](backup-of-a-held-queue-loses-its-hold.md) | A backup made during an unfinished restore comes back without its hold |
+| [restore-brings-back-a-lifted-expiry](restore-brings-back-a-lifted-expiry.md) | A restore brings back an expiry that a recovery had lifted |
+| [import-widens-a-binding-on-undefined](import-widens-a-binding-on-undefined.md) | A headers binding on the text `undefined` matches any value after a move from RabbitMQ |
 | [retried-result-quarantines-finished-jobs](retried-result-quarantines-finished-jobs.md) | An AMQP 1.0 worker that retried a result had its finished jobs quarantined |
 | [declare-blames-the-metadata](declare-blames-the-metadata.md) | A declare that waited for dead nodes blamed the metadata |
 | [drain-leaves-too-few-copies](drain-leaves-too-few-copies.md) | The drain of a dead node left every queue with two copies, and status said `ok` |

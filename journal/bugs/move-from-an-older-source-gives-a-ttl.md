@@ -1,6 +1,6 @@
 # A move from RabbitMQ or v0.4.0 gives old messages a TTL that they never had
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -10,11 +10,17 @@ An independent review staged what [the fix between two Drovers](movers-give-old-
 
 Such a source does not show whether a message has its queue's TTL.
 
-## What is left to try
+## Fix
 
-Nothing was built. To refuse every queue with a TTL policy would stop moves that lose nothing. To give none of its messages the TTL would deliver stale ones, and would keep those of a retry queue from ever coming back.
-The mover could do the latter only for a queue without a dead-letter exchange, or ask for consent.
+Such a queue fails before a message is taken, also in a dry run, if the target's TTL is shorter than the one in its arguments, which every message has.
+The ways out are to take the TTL out of the policy, or `--allow-new-ttl`.
+
+To move all of its messages without a TTL lost: stale ones would be delivered, and those of a retry queue would never come back.
 
 ## Test
 
-`interop`: `TestAnOldMessageGetsNoTTLByAMoveFromAnOlderSource` is expected to fail.
+`interop`: `TestAnOldMessageGetsNoTTLByAMoveFromAnOlderSource` and `TestRabbitMQKeepsMessagesThatMayBeOlderThanTheirTTLPolicy`.
+
+## Cost
+
+A move that would lose nothing needs that decision too.

@@ -19,8 +19,8 @@ A source that is RabbitMQ, or below cluster version 4, marks nothing. [There the
 
 ## Test
 
-`interop`: `TestAMessageThatIsOlderThanItsQueuesTTLGetsNoneByAMove` and `TestRabbitMQKeepsMessagesThatMayBeOlderThanTheirTTLPolicy`. `broker`: `TestNothingIsPutBackThatVersionThreeCouldDrop`.
+`interop`: `TestAMessageThatIsOlderThanItsQueuesTTLGetsNoneByAMove`. `broker`: `TestNothingIsPutBackThatVersionThreeCouldDrop`.
 
 ## Cost
 
-One comparison for each delivery. A move from RabbitMQ of a backlog under a TTL policy needs a decision.
+One comparison for each delivery.

@@ -39,6 +39,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [delayed-exchange-drops-a-worn-out-job](delayed-exchange-drops-a-worn-out-job.md) | A delayed exchange without a route dropped a job that crashes had worn out |
+| [deleted-exchange-quarantines-delivered-letters](deleted-exchange-quarantines-delivered-letters.md) | A letter that one queue had taken was also quarantined when its exchange was deleted |
+| [quarantined-job-comes-back-unflagged](quarantined-job-comes-back-unflagged.md) | A job came back from the quarantine without the redelivered flag |
 | [requeue-drops-restored-messages](requeue-drops-restored-messages.md) | `move-back`, or a get that requeues, dropped a restored queue's messages |
 | [restore-forgets-that-routes-may-be-missing](restore-forgets-that-routes-may-be-missing.md) | A restored queue dropped the letters that its recovered original put in quarantine |
 | [restore-skips-a-recreated-queue](restore-skips-a-recreated-queue.md) | After `recover --recreate-empty`, a backup that was restored before added nothing |

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/version"
@@ -127,9 +128,47 @@ func TestAJobThatCrashesWearOutIsKeptAndCanMoveBack(t *testing.T) {
 					t.Errorf("its death is %v", death)
 				}
 				a.ok(refusal(call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) })))
-				r.wantQueue("in", "1")
+				r.wantQueue("in", "1*")
 			})
 		}
+	}
+}
+
+func TestAWornOutJobIsKeptIfItsDelayedExchangeHasNoRoute(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(0)
+	a.ok(a.exchange(ExchangeDeclare{Name: "late", Type: "x-delayed-message", Durable: true, Args: amqp.Table{"x-delayed-type": "fanout"}}))
+	a.durable("in", amqp.Table{"x-delivery-limit": 0, "x-dead-letter-exchange": "late"})
+	a.sendWith("", "in", "1", amqp.Properties{Headers: amqp.Table{"x-delay": 500}})
+	r.settle()
+	r.crashOn(func(*app) {})
+	r.world.RunFor(time.Minute)
+	letter := a.mustGet(meta.QuarantineQueue, false)
+	a.ok(refusal(call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) })))
+	r.world.RunFor(time.Minute)
+	r.wantQuarantined("1*")
+}
+
+func TestAWornOutJobThatAQueueHasTakenIsNotAlsoQuarantined(t *testing.T) {
+	for _, isTaken := range []bool{true, false} {
+		r := newRig(t)
+		a := r.connect(0)
+		a.ok(a.exchange(ExchangeDeclare{Name: "x", Type: "fanout", Durable: true}))
+		a.durable("dead", nil)
+		a.durable("full", amqp.Table{"x-max-length": 0, "x-overflow": "reject-publish"})
+		a.ok(a.bind(Binding{Source: "x", Destination: "full"}))
+		dead, kept := []string{}, []string{"1"}
+		if isTaken {
+			a.ok(a.bind(Binding{Source: "x", Destination: "dead"}))
+			dead, kept = kept, dead
+		}
+		a.fill("in", amqp.Table{"x-delivery-limit": 0, "x-dead-letter-exchange": "x"}, "1")
+		r.crashOn(func(*app) {})
+		r.world.RunFor(5 * time.Second)
+		a.do(func(done func(*amqp.Error)) { a.DeleteExchange("x", false, done) })
+		r.world.RunFor(time.Minute)
+		r.wantQueue("dead", dead...)
+		r.wantQuarantined(kept...)
 	}
 }
 

@@ -123,7 +123,7 @@ func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte, 
 				m.Quarantine = wornOutWithoutRoute
 			}
 		}
-		m.Avoid = append(m.Avoid, takers...)
+		m.Avoid, m.NeedsTarget = append(m.Avoid, takers...), m.NeedsTarget && len(takers) == 0
 		m.Terms, m.FreedBytes = termsOf(amqp.Message(m.Payload).Header()), min(len(payload), len(stored))
 		if c.packsLetters() && (why != queue.Due || stored.IsPacked()) {
 			m.Payload = amqp.Message(m.Payload).Packed()
@@ -303,13 +303,18 @@ func deadLetter(m amqp.Message, p amqp.Properties, from string, s queue.Settings
 		return deadletter.Message{Payload: m, BodyBytes: len(m.Body()), Quarantine: "its headers leave no room to record its death"}
 	}
 	deaths := p.Headers["x-death"].([]any)
-	trail, _ := p.Headers[trailHeader].([]any)
 	return deadletter.Message{
 		Payload: amqp.NewMessage(s.DeadLetterExchange, key, header, m.Body()), BodyBytes: len(m.Body()),
 		MoreKeys: slices.Concat(cc, bcc), Avoid: avoid, Copies: countOfCopies(p.Headers[copiesHeader]),
 		Deaths: len(deaths), DiesAgain: deaths[0].(amqp.Table)["count"] != int64(1), WasGivenUp: slices.ContainsFunc(deaths, followsADelivery),
-		NeedsTarget: !s.KeepUnroutable && slices.Contains(trail, any(keepMark)),
+		NeedsTarget: !s.KeepUnroutable && hasKeepMark(p.Headers[trailHeader]),
 	}
+}
+
+// hasKeepMark reads the value of trailHeader.
+func hasKeepMark(v any) bool {
+	trail, _ := v.([]any)
+	return slices.Contains(trail, any(keepMark))
 }
 
 // followsADelivery reports whether a client caused an entry of x-death.

@@ -53,6 +53,9 @@ func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error))
 		death, _ := d.lastDeath()
 		from := cmp.Or(d.quarantinedFrom, shortString(death["queue"]))
 		m := ch.conn.withKeyholder(beforeDeath(d, from, ch.moveMark()))
+		if strings.HasPrefix(from, meta.DelayQueuePrefix) && ch.b.version() >= version.Fourth { // It is routed at once, and may still have no route.
+			m = m.WithHeader(m.Header().WithField(trailHeader, []any{keepMark}))
+		}
 		if from == "" || checkHeaderFits(m.Header()) != nil || !ch.conn.mayPutBack(m, from) {
 			done(false, nil)
 			return
@@ -68,7 +71,7 @@ func (ch *Channel) MoveBack(d *Delivery, done func(moved bool, err *amqp.Error))
 		}
 		isOrigin := func(q *meta.Queue) bool { return mayHaveDiedIn(q, d) }
 		ch.findOrigin(d, from, refuse, onlyIf(isOrigin, func() { done(false, nil) }, func(q *meta.Queue, failed func(error)) {
-			ch.move(d.Tag, m, q, func(err error) {
+			ch.move(d, m, q, func(err error) {
 				switch err {
 				case nil, session.ErrRejected, session.ErrAbandoned:
 					done(err == nil, nil)
@@ -106,22 +109,26 @@ func (ch *Channel) findOrigin(d *Delivery, name string, refuse func(*amqp.Error)
 var errSourceFailed = errors.New("the letter's queue has taken it back, or did not answer")
 
 // move acknowledges a delivery and adds m to a queue, unless that is full. It does so as an atomic commit, which a backup can follow.
-func (ch *Channel) move(tag uint64, m amqp.Message, q *meta.Queue, done func(error)) {
+func (ch *Channel) move(d *Delivery, m amqp.Message, q *meta.Queue, done func(error)) {
 	if ch.b.version() < version.Third {
 		terms := termsOf(m.Header())
 		terms.RefuseIfFull = !q.Delays()
 		ch.b.handle(q).Publish(m, len(m.Body()), terms, confirmFunc(func(err error) {
 			if err == nil {
-				ch.Settle(tag, false, Ack)
+				ch.Settle(d.Tag, false, Ack)
 			}
 			done(err)
 		}), 0)
 		return
 	}
-	i, isHeld := ch.ledger.find(tag)
+	i, isHeld := ch.ledger.find(d.Tag)
 	if !isHeld {
 		done(errSourceFailed)
 		return
+	}
+	options := queue.IsRestored
+	if d.quarantinedFrom != "" && ch.b.version() >= version.Fourth { // Its record of deaths does not show every delivery.
+		options |= queue.MayRepeat
 	}
 	c := &letterCommit{ch: ch, id: ch.ledger.entries.At(i).delivery.CommitID(), target: ch.b.handle(q), done: done}
 	c.target.VetMove(c.id, len(m.Body()), confirmFunc(func(err error) {
@@ -130,12 +137,12 @@ func (ch *Channel) move(tag uint64, m amqp.Message, q *meta.Queue, done func(err
 			c.withdraw(err)
 		case err != nil:
 			done(err)
-		case ch.closed.begun || !ch.ledger.take(tag, false, func(e entry) { c.letter = e }):
+		case ch.closed.begun || !ch.ledger.take(d.Tag, false, func(e entry) { c.letter = e }):
 			c.withdraw(errSourceFailed)
 		case c.letter.delivery.CommitID() != c.id: // The letter has been delivered anew.
 			c.Confirm(0, session.ErrStale)
 		default:
-			c.send(m, q)
+			c.send(m, q, options)
 		}
 	}))
 }
@@ -149,9 +156,9 @@ type letterCommit struct {
 	done   func(error)
 }
 
-func (c *letterCommit) send(m amqp.Message, to *meta.Queue) {
+func (c *letterCommit) send(m amqp.Message, to *meta.Queue, options queue.Options) {
 	d := c.letter.delivery
-	address := queue.Address{Options: queue.IsRestored, Commit: c.id, To: []queue.Addressee{{Name: to.Name, Group: to.Group, IsByName: true}}}
+	address := queue.Address{Options: options, Commit: c.id, To: []queue.Addressee{{Name: to.Name, Group: to.Group, IsByName: true}}}
 	result := queue.AppendResult(nil, amqp.AppendEnvelope(nil, address.Append(nil)), m, len(m.Body()))
 	session.Commit([]session.Settlement{{Delivery: d, Outcome: queue.Ack}}, result, nil, c)
 }

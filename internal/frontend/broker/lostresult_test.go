@@ -167,7 +167,7 @@ func TestAJobThatIsSetAsideDoesNotComeAgainUntilItIsMovedBack(t *testing.T) {
 	admin := r.connect(0)
 	letter := admin.mustGet(meta.QuarantineQueue, false)
 	admin.ok(refusal(call(admin, func(done func(bool, *amqp.Error)) { admin.MoveBack(letter, done) })))
-	r.wantQueue("jobs", "1")
+	r.wantQueue("jobs", "1*")
 }
 
 func TestAnAckAfterAResultWithoutARouteLosesNoJob(t *testing.T) {

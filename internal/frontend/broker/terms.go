@@ -46,7 +46,11 @@ func afterDelay(m amqp.Message) deadletter.Message {
 		}
 	}
 	copies, _ := h.Field(copiesHeader)
-	return deadletter.Message{Payload: m.WithHeader(h), BodyBytes: len(m.Body()), MoreKeys: slices.Concat(cc, bcc), Copies: countOfCopies(copies)}
+	trail, _ := h.Field(trailHeader)
+	return deadletter.Message{
+		Payload: m.WithHeader(h), BodyBytes: len(m.Body()), MoreKeys: slices.Concat(cc, bcc),
+		Copies: countOfCopies(copies), NeedsTarget: hasKeepMark(trail),
+	}
 }
 
 // firstExchange is where a letter's route begins.

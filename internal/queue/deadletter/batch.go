@@ -133,6 +133,11 @@ func (f *Forwarder) stepLoader() {
 		}
 		messages[i] = l.Message
 	}
+	if slices.ContainsFunc(b.letters, func(l *letter) bool { return l.NeedsTarget }) {
+		for i, s := range f.plan.standings(b) {
+			messages[i].NeedsTarget = messages[i].NeedsTarget && s.takers == 0
+		}
+	}
 	b.isWaiting = true
 	f.courier.Route(messages, batchCopies, func(routes Routes) {
 		if by.batch == b { // The copies are charged at once, before any other queue's are routed.

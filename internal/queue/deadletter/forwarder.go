@@ -90,7 +90,7 @@ type Message struct {
 	Quarantine     string
 	// DiesAgain says that this death has only raised the count of a record, and WasGivenUp that some death came after a delivery.
 	DiesAgain, WasGivenUp bool
-	// NeedsTarget has the Courier send it to the quarantine if it has no route.
+	// NeedsTarget has the Courier send it to the quarantine if it has no route. It ends once a queue has taken the letter.
 	NeedsTarget bool
 }
 

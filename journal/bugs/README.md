@@ -39,6 +39,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [lowered-limit-refuses-a-restore](lowered-limit-refuses-a-restore.md) | A policy whose limit had been lowered since the backup stopped a restore |
+| [released-restore-admits-a-queue-in-use](released-restore-admits-a-queue-in-use.md) | After `restore release`, a new restore added to a queue in use unasked |
 | [delayed-exchange-drops-a-worn-out-job](delayed-exchange-drops-a-worn-out-job.md) | A delayed exchange without a route dropped a job that crashes had worn out |
 | [deleted-exchange-quarantines-delivered-letters](deleted-exchange-quarantines-delivered-letters.md) | A letter that one queue had taken was also quarantined when its exchange was deleted |
 | [quarantined-job-comes-back-unflagged](quarantined-job-comes-back-unflagged.md) | A job came back from the quarantine without the redelivered flag |

@@ -4,7 +4,7 @@ Status: fixed
 
 ## How it showed
 
-An independent check of dead letters restored 150 messages under a limit of 100, since consumers had held 50. A get of 50 that requeued them left 100. So did a `move-back` that had to leave letters.
+An independent check of dead letters restored 150 messages under a limit of 100, since consumers had held 50. A get of 50 that requeued them left 100. So did a `move-back` that had to leave letters. A check of restores lost 40 of 60 at the source of a `migrate` in the same way.
 
 ## Cause
 

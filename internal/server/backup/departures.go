@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -65,9 +66,16 @@ func (r *restoring) surveyOutlets(ctx context.Context) (*definitions, *effects, 
 	if err != nil {
 		return nil, nil, err
 	}
+	has := map[string]map[identity]json.RawMessage{"policies": existing.byIdentity("policies"), "parameters": existing.byIdentity("parameters")}
+	isMissing := func(section string, it item) bool { return isPolicy(section, it) && has[section][it.identity] == nil }
+	completed, err := existing.with(r.defined.filter(isMissing).lists).effects()
+	if err != nil {
+		return nil, nil, err
+	}
 	for _, t := range where(r.targets, func(t *target) bool { return t.name.Name != meta.QuarantineQueue }) {
 		h := hop{Name: t.name, isQueue: true}
-		t.outlet, t.defined, t.intended = cmp.Or(t.outlet, present.outletOf(h)), present.settings[h], intended.settings[h]
+		t.outlet = cmp.Or(t.outlet, present.outletOf(h))
+		t.defined, t.intended, t.completed = present.settings[h], intended.settings[h], completed.settings[h]
 	}
 	return existing, present, nil
 }

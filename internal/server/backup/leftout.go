@@ -41,7 +41,9 @@ func (r *restoring) lacksRoute(t *target, saved *queue.Queue) bool {
 // To hold it still would not do, since it would go on serving its clients.
 func (r *restoring) lacksLooserLimits(t *target) bool {
 	was := r.former.settings[hop{Name: t.name, isQueue: true}]
-	if !r.report.Definitions.lacksPolicy[t.name.VHost] || !dropsMoreRestored(was, t.defined) || !dropsMoreRestored(t.intended, t.defined) {
+	// A policy that is there, and has only a lower number, is the operator's choice.
+	wouldKeepMore := dropsMoreRestored(t.completed, t.defined) || dropsMoreRestored(withNumbersOf(t.intended, t.defined), t.defined)
+	if !r.report.Definitions.lacksPolicy[t.name.VHost] || !dropsMoreRestored(was, t.defined) || !wouldKeepMore {
 		return false
 	}
 	if r.AcceptLoss {
@@ -50,6 +52,19 @@ func (r *restoring) lacksLooserLimits(t *target) bool {
 		r.fail(t, "its messages are not restored yet. Its limits could drop them without "+leftOut+otherwise)
 	}
 	return t.failed
+}
+
+// withNumbersOf returns s with the other's value for each limit on length or deliveries that both have.
+func withNumbersOf(s, other queue.Settings) queue.Settings {
+	take := func(own *queue.Limit, others queue.Limit) {
+		if own.Set && others.Set {
+			*own = others
+		}
+	}
+	take(&s.MaxLength, other.MaxLength)
+	take(&s.MaxBytes, other.MaxBytes)
+	take(&s.DeliveryLimit, other.DeliveryLimit)
+	return s
 }
 
 // dropsMoreRestored leaves out the TTL, which a restored message does not take, and the route, which checkRoutes judges.

@@ -34,6 +34,7 @@ func (r *restoring) recall(ctx context.Context) (begun map[uint64]bool, _ error)
 		return nil, err
 	}
 	var resumed *meta.RestoreRun
+	isUnderWay := map[uint64]bool{}
 	begun, r.past = map[uint64]bool{}, map[ident.Group]pastFill{}
 	for _, run := range runs {
 		if refusal := run.Obstructs(r.scope()); refusal != nil {
@@ -46,7 +47,7 @@ func (r *restoring) recall(ctx context.Context) (begun map[uint64]bool, _ error)
 			resumed = run
 		}
 		for _, digest := range run.Defines {
-			begun[digest] = true
+			begun[digest], isUnderWay[digest] = true, isUnderWay[digest] || run.Open
 		}
 		for g, f := range run.Fills {
 			if g > r.past[f.Saved].group { // A later queue has a greater number.
@@ -56,7 +57,7 @@ func (r *restoring) recall(ctx context.Context) (begun map[uint64]bool, _ error)
 	}
 	for _, t := range r.targets {
 		r.plan(t, r.past[t.saved.Group], resumed)
-		t.isAdmitted = t.isAdmitted || begun[t.digest()]
+		t.isAdmitted = t.isAdmitted || isUnderWay[t.digest()]
 	}
 	return begun, nil
 }

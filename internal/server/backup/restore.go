@@ -91,7 +91,8 @@ type target struct {
 	order    queue.Order
 	outlet   *outlet
 	// defined is what the cluster's definitions make of it, after the import, and intended what they would with all of the backup's policies.
-	defined, intended queue.Settings
+	// completed is what they would with only those that the cluster lacks.
+	defined, intended, completed queue.Settings
 	// unixMillis is when it became still.
 	unixMillis int64
 	// isRecovered says that it has lost entries at some time.

@@ -34,4 +34,18 @@ We timed `57a477ab` in the same way, on a slower day. Since `e21ce47c`, a delive
 The large bodies ran with `--set size=100KiB --set window=64 --set prefetch=128`. The drain's length was not read.
 
 Transactions have lost another tenth, and we did not find out to which fix. The ranges of the drain's p99 overlap. We keep all of it.
-The fixes after `57a477ab` were not timed. Of those, the count of unsent messages and the charge for a delivery are on the path of a delivery.
+
+## With the quarantine of worn-out jobs, and packed letters
+
+We timed `4842acda` in the same way. No run had a violation. The host kept the second run of the new commit waiting for its processors, for 99 s in all.
+
+| | `e20a5c5b` | `4842acda` | medians |
+|---|---|---|---|
+| `saturate-1-queue`, thousands a second | 243, 265, 265 | 228, 247, 245 | **0.92** |
+| `saturate-keys`, thousands a second | 184, 186, 174 | 159, 152, 181 | **0.86** |
+| `BenchmarkCommits`, one worker, jobs a second | 346, 390, 397 | 278, 241, 274 | **0.70** |
+| the same with 64 workers | 6,396, 7,508, 6,813 | 4,813, 4,688, 4,465 | **0.69** |
+| `drain-rack`, worst p99 on nodes that stay, ms | 26.0, 16.9, 21.8 | 20.1, 39.9, 19.8 | 0.92 |
+
+We keep it. None of these loads has a vhost with a limit, so [packing](loans.md#packing-in-place-of-the-loan) is not in them.
+Nor is a client that declares an auto-delete exchange before each publish. That now asks the metadata each time, and fell from 1,527 to 286 a second in one run on busy cores.

@@ -24,8 +24,12 @@ If no such client is connected then, a converted delivery looks like any other.
 | option | verdict |
 |---|---|
 | Move everything over AMQP 1.0 | Not built. It converts the messages of AMQP 0-9-1 instead, which most users have |
-| Read each message over both protocols | Not built. Each would be given back once, which costs an attempt and marks the whole backlog as repeats |
+| Read each message over both protocols | Built, and not kept: see below |
 | Ask for consent in every move from RabbitMQ 4 | Not built. Everybody would have to give it, so it would guard nobody |
+
+The attempt read a queue's whole backlog over AMQP 1.0 before its move, settled nothing, and closed the link. It failed the queue if a message had a subject, a `to`, a group sequence, a reply group or a footer.
+On RabbitMQ 4.2 that refused the queue of the test below. But messages of AMQP 0-9-1 then moved as possible repeats, with an added header, in classic, priority and quorum queues (`TestRabbitMQ4AndDroverDeliverTheSameAfterAMove`).
+A run could remember which flags were its own, which was not built. After an interruption the whole backlog would still be flagged, since RabbitMQ has no way to clear that.
 
 ## Test
 

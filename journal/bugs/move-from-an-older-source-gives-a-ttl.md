@@ -17,8 +17,11 @@ The ways out are to take the TTL out of the policy, or `--allow-new-ttl`.
 
 To move all of its messages without a TTL lost: stale ones would be delivered, and those of a retry queue would never come back.
 
+An independent check of restores took the TTL off a retry queue, as the first message advised, and its jobs never came back. A queue with a dead-letter exchange now gets other advice.
+
 ## Test
 
+`migrate`: `TestTheMoverDoesNotAdviseTakingTheTTLOffARetryQueue`.
 `interop`: `TestAnOldMessageGetsNoTTLByAMoveFromAnOlderSource` and `TestRabbitMQKeepsMessagesThatMayBeOlderThanTheirTTLPolicy`.
 
 ## Cost

@@ -17,8 +17,11 @@ The leader marks the delivery of such a message, and a salvage marks its line. A
 A message with a longer TTL than its queue's is treated alike, unless it would only be dead-lettered sooner. It loses that TTL, which drops nothing.
 A source that is RabbitMQ, or below cluster version 4, marks nothing. [There the move is refused.](move-from-an-older-source-gives-a-ttl.md)
 
+An independent check of restores found that `republish --queue` left the mark out, and lost 100 of 100. It now sends it too.
+
 ## Test
 
+`salvage`: `TestAMessageThatIsOlderThanItsTTLTakesNoneInANamedQueue`.
 `interop`: `TestAMessageThatIsOlderThanItsQueuesTTLGetsNoneByAMove`. `broker`: `TestNothingIsPutBackThatVersionThreeCouldDrop`.
 
 ## Cost

@@ -131,6 +131,8 @@ type queue struct {
 	mayExpire bool
 	// declaredTTL is the one in its arguments at the source, which every message has, and targetTTL the one that the target gives. Each may be unlimited.
 	declaredTTL, targetTTL int64
+	// passesOn says that it has a dead-letter exchange at the target.
+	passesOn bool
 	// needsConsumer says that at the source only a consumer renews it, and that one without credit can be had.
 	needsConsumer bool
 	// turn is held by the worker that has the queue, or by that consumer.

@@ -120,7 +120,7 @@ func (j *Job) judgeTarget(target definitions, atTarget map[[2]string]listed) (da
 		q.killsRefused, q.expiry = q.killsRefused || l.killsRefused(), l.expiry(q.expiry)
 		q.room, q.targetRanking, q.evicts = l.room(j.toProduct, q.isFragile), j.toProduct.ranking(l), j.toProduct.evicts(l)
 		q.mayExpire = l.has("message-ttl") || l.has("expires")
-		q.targetTTL = least(l.values("message-ttl"))
+		q.targetTTL, q.passesOn = least(l.values("message-ttl")), l.has("dead-letter-exchange")
 		q.guardsOrder = !j.toProduct.isDrover && !j.AllowReordering
 		d := differences[q.key()]
 		if d.Danger != "" && q.Skipped == "" {

@@ -195,9 +195,9 @@ func (p *publisher) header(m *Message, unrouted bool) (amqp.Header, error) {
 		properties.UserID = ""
 		h = properties.Encode()
 	}
-	isOlder, outlivesTTL := capabilities[amqp.MoveField] != true, m.OutlivesTTL && p.to.Queue == ""
+	isOlder := capabilities[amqp.MoveField] != true
 	switch {
-	case isOlder && outlivesTTL:
+	case isOlder && m.OutlivesTTL && (p.to.Queue == "" || p.to.Queue == m.Queue):
 		return nil, errors.New("it is older than its queue's TTL, which this broker would give it. Upgrade the broker, or name a queue without a TTL in --queue")
 	case isOlder && unrouted && capabilities[amqp.OriginField] == true && queue.MayHaveID(h):
 		return nil, errors.New("this release could drop the delayed message as a repeat. Finish the upgrade, or name a queue for it in --queue")
@@ -216,7 +216,7 @@ func (p *publisher) header(m *Message, unrouted bool) (amqp.Header, error) {
 	if len(p.unconfirmed) > 0 {
 		flags = amqp.FollowsLast
 	}
-	if outlivesTTL {
+	if m.OutlivesTTL {
 		flags |= amqp.OutlivesTTL
 	}
 	return h.AsMoved(m.Exchange, m.RoutingKey, flags).WithField(amqp.RestoreField, true), nil

@@ -1,0 +1,20 @@
+package salvage
+
+import (
+	"testing"
+
+	"github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+func TestAMessageThatIsOlderThanItsTTLTakesNoneInANamedQueue(t *testing.T) {
+	capabilities := amqp091.Table{amqp.MoveField: true, amqp.OriginField: true}
+	p := &publisher{conn: &amqp091.Connection{Properties: amqp091.Table{"capabilities": capabilities}}}
+	for _, p.to.Queue = range []string{"", "q", "other"} {
+		h, err := p.header(&Message{Queue: "q", OutlivesTTL: true, Header: []byte{0, 0}}, false)
+		if flags, _ := h.Move(); err != nil || flags&amqp.OutlivesTTL == 0 {
+			t.Errorf("with --queue %q it would take the TTL: %v", p.to.Queue, err)
+		}
+	}
+}

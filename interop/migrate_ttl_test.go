@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/drover-mq/drover/test/known"
 )
 
 func TestAMessageThatIsOlderThanItsQueuesTTLGetsNoneByAMove(t *testing.T) {
@@ -23,6 +25,18 @@ func TestAnOldMessageGetsNoTTLByAMoveFromAnOlderSource(t *testing.T) {
 	refused := startMover(t, from, startLoneDrover(t)).finish(t, 1).of("q")
 	wantEqual(t, "the way out is named", strings.Contains(refused.Error, "--allow-new-ttl"), true)
 	wantReady(dial(t, from.urls[0]), "q", 2)
+}
+
+func TestAMessageStillExpiresIfItIsMovedAfterItsQueuesTTLWasLowered(t *testing.T) {
+	known.Bug(t, "move-takes-a-ttl-away", "the queue has 1 of 0 messages")
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	must(t, errorOf(old.QueueDeclare("q", true, false, false, false, table{"x-message-ttl": 30_000})))
+	old.send("", "q", "m")
+	from.api.do(t, "PUT /api/policies/%2F/ttl", `{"pattern": "^q$", "definition": {"message-ttl": 1}}`, nil)
+	startMover(t, from, to).finish(t, 0)
+	time.Sleep(31 * time.Second)
+	wantReady(dial(t, to.urls[0]), "q", 0)
 }
 
 func withOldMessages(t *testing.T, s side) side {

@@ -4,6 +4,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [empty-reply-queue-costs-a-restore-its-policies](empty-reply-queue-costs-a-restore-its-policies.md) | One exclusive queue makes a restore leave out its vhost's policies |
+| [move-takes-a-ttl-away](move-takes-a-ttl-away.md) | After a TTL policy is lowered, a move takes the older messages' TTL away |
+| [republish-refuses-plain-delayed-messages](republish-refuses-plain-delayed-messages.md) | Before the finalization, `republish` stops at any delayed message with an ID |
 | [dead-workers-queue-still-confirms](dead-workers-queue-still-confirms.md) | A dead worker's auto-delete queue still confirms some messages, and ends with them |
 | [forgotten-fence-doubles-a-result](forgotten-fence-doubles-a-result.md) | A job of a deleted queue can leave two results after 32,768 later fences |
 | [refused-commit-loses-a-deleted-sources-result](refused-commit-loses-a-deleted-sources-result.md) | A commit with a live job, a deleted source and a deleted target loses the deleted job's result |

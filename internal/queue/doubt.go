@@ -22,6 +22,35 @@ const ResultRejected = Rejected | diedInDoubt
 // MustBeKept reports whether a letter that has no route goes to the quarantine.
 func (r Reason) MustBeKept() bool { return r&diedInDoubt != 0 }
 
+// InDoubt turns a Requeue or a Fail into its kind that puts the message in doubt.
+func (o Outcome) InDoubt() Outcome {
+	switch o {
+	case Requeue:
+		return RequeueInDoubt
+	case Fail:
+		return FailInDoubt
+	default:
+		return o
+	}
+}
+
+// WithoutDoubt undoes InDoubt.
+func (o Outcome) WithoutDoubt() Outcome {
+	switch o {
+	case RequeueInDoubt:
+		return Requeue
+	case FailInDoubt:
+		return Fail
+	default:
+		return o
+	}
+}
+
+func (o Outcome) castsDoubt() bool { return o == Crash || o == RequeueInDoubt || o == FailInDoubt }
+
+// MindsDoubt reports whether a doubt can save a message from the queue's delivery limit.
+func (q *Queue) MindsDoubt() bool { return q.isFourth && q.settings.DeliveryLimit.Set }
+
 func (m *Message) isInDoubt() bool { return m.ordinalHigh&inDoubtBit != 0 }
 
 func (m *Message) setInDoubt(is bool) {

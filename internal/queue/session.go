@@ -345,7 +345,7 @@ func (q *Queue) settle(s *Session, d *Delivery, o Outcome) {
 	if o.Counts() {
 		q.countAttempt(&m)
 	}
-	if o == Crash && q.isFourth {
+	if o.castsDoubt() && q.isFourth {
 		m.setInDoubt(true)
 	}
 	switch {
@@ -360,7 +360,7 @@ func (q *Queue) settle(s *Session, d *Delivery, o Outcome) {
 	case o.Counts() && q.settings.DeliveryLimit.exceededBy(int64(m.Attempts)):
 		q.kill(m, m.deathAtLimit())
 	case o.Counts() && q.work != nil:
-		q.retry(m, o)
+		q.retry(m, o.WithoutDoubt())
 	default:
 		q.putBack(m)
 	}

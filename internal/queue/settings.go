@@ -126,10 +126,13 @@ const (
 	Crash // its consumer has left or timed out while holding it
 	// SetAside stands for an Ack whose result may have been lost. The message dies with ResultRejected. It needs fourthFormat.
 	SetAside
+	// These are a Requeue and a Fail of a message that the application may not have seen. They need fourthFormat.
+	RequeueInDoubt
+	FailInDoubt
 )
 
 // Counts reports whether the message goes back, and the attempt counts.
-func (o Outcome) Counts() bool { return o == Requeue || o == Fail || o == Crash }
+func (o Outcome) Counts() bool { return o == Requeue || o == Fail || o.castsDoubt() }
 
 func appendLimit(b []byte, l Limit) []byte {
 	if !l.Set {

@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [requeue-long-before-a-cancel](requeue-long-before-a-cancel.md) | A delivery limit can drop a job that a library gives back long before its cancel |
 | [empty-reply-queue-costs-a-restore-its-policies](empty-reply-queue-costs-a-restore-its-policies.md) | One exclusive queue makes a restore leave out its vhost's policies |
 | [move-takes-a-ttl-away](move-takes-a-ttl-away.md) | After a TTL policy is lowered, a move takes the older messages' TTL away |
 | [republish-refuses-plain-delayed-messages](republish-refuses-plain-delayed-messages.md) | Before the finalization, `republish` stops at any delayed message with an ID |
@@ -42,6 +43,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [a-librarys-close-drops-prefetched-jobs](a-librarys-close-drops-prefetched-jobs.md) | A delivery limit dropped the jobs that a library gave back as it closed |
 | [lowered-limit-refuses-a-restore](lowered-limit-refuses-a-restore.md) | A policy whose limit had been lowered since the backup stopped a restore |
 | [released-restore-admits-a-queue-in-use](released-restore-admits-a-queue-in-use.md) | After `restore release`, a new restore added to a queue in use unasked |
 | [delayed-exchange-drops-a-worn-out-job](delayed-exchange-drops-a-worn-out-job.md) | A delayed exchange without a route dropped a job that crashes had worn out |

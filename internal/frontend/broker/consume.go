@@ -25,6 +25,8 @@ type consumer struct {
 	session  *session.Consumer
 	released bool
 	paused   bool // it is in its limiter's paused
+	// isEnding says that its client has asked for its end, and isDrained that it has asked for a drain and no credit since.
+	isEnding, isDrained bool
 	// These are its ids in its channel's consumers, and in that list.
 	id, pausedID uint64
 	// held are the deliveries that its limiter has no room for, and giveBacks counts the times that those went back.
@@ -155,6 +157,9 @@ func (r *cancelRun) last() time.Duration {
 
 // Cancel is basic.cancel. What the consumer has been sent can still be settled.
 func (ch *Channel) Cancel(consumerTag string, done func(*amqp.Error)) {
+	if con := ch.byTag[consumerTag]; con != nil {
+		con.noteEnding()
+	}
 	ch.perform(done, func(done func(*amqp.Error)) {
 		if ch.consumesReplies(consumerTag) {
 			ch.dropReplyBox()
@@ -315,6 +320,11 @@ func (ch *Channel) Settle(tag uint64, multiple bool, o Outcome) {
 		return
 	}
 	outcome := [...]queue.Outcome{Ack: queue.Ack, Requeue: queue.Requeue, Reject: queue.Reject, Return: queue.Return, Fail: queue.Fail}[o]
+	if !outcome.Counts() {
+		ch.goesOn()
+	} else if namesNone := multiple && tag == 0; namesNone {
+		outcome = outcome.InDoubt()
+	}
 	known := ch.ledger.take(tag, multiple, func(e entry) {
 		if ch.tx != nil {
 			ch.tx.settlements = append(ch.tx.settlements, settlement{e, outcome})
@@ -329,7 +339,7 @@ func (ch *Channel) Settle(tag uint64, multiple bool, o Outcome) {
 	ch.limiter.release()
 }
 
-// Recover is basic.recover: all that is unacknowledged goes back to its queue.
+// Recover is basic.recover: all that is unacknowledged goes back to its queue, whether or not the application has seen it.
 func (ch *Channel) Recover(requeue bool, done func(*amqp.Error)) {
 	ch.perform(done, func(done func(*amqp.Error)) {
 		if !requeue {
@@ -339,7 +349,7 @@ func (ch *Channel) Recover(requeue bool, done func(*amqp.Error)) {
 		left := leftQueues{}
 		ch.ledger.take(0, true, func(e entry) {
 			left.add(e.delivery)
-			ch.ledger.settle(e, queue.Requeue)
+			ch.ledger.settle(e, queue.RequeueInDoubt)
 		})
 		if ch.consumers.Len() > 0 { // Their client takes every delivery before the answer for one that will come again.
 			left = nil

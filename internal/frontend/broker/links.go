@@ -129,10 +129,19 @@ func (ch *Channel) Subscribe(c Consume, done func(*Subscription, *amqp.Error)) {
 }
 
 // SetCredit says how many more messages may be delivered. It calls off a drain.
-func (s *Subscription) SetCredit(count int) { s.session.SetCredit(count) }
+func (s *Subscription) SetCredit(count int) {
+	if count > 0 {
+		s.ch.goesOn()
+		s.isDrained = false
+	}
+	s.session.SetCredit(count)
+}
 
 // Drain calls done, perhaps at once, when the credit is used up or the queue has no more. There is no credit then.
-func (s *Subscription) Drain(done func()) { s.session.Drain(done) }
+func (s *Subscription) Drain(done func()) {
+	s.isDrained = true
+	s.session.Drain(done)
+}
 
 // TakeBack undoes the link's latest deliveries, of which the client has seen nothing, and reports whether it could.
 // The caller then does not call Passed for them.
@@ -158,6 +167,7 @@ func (s *Subscription) TakeBack(tags []uint64) bool {
 func (s *Subscription) Stop(lastSent uint64) {
 	s.session.SetCredit(0)
 	s.session.SetPrefetch(queue.Paused, nil)
+	(*consumer)(s).noteEnding()
 	s.giveBackAfter(lastSent, ending{lastSent: lastSent})
 }
 

@@ -287,6 +287,9 @@ func (c *Client) understood(o queue.Outcome) queue.Outcome {
 	if o.Counts() && (c.Version == nil || c.Version() < version.Third) {
 		return queue.Requeue
 	}
+	if plain := o.WithoutDoubt(); plain != o && !c.isFourth() {
+		return plain
+	}
 	return o
 }
 

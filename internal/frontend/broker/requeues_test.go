@@ -1,0 +1,172 @@
+package broker
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/test/known"
+)
+
+// A library holds the three jobs of the queue "in", and has shown none to its application.
+type library struct {
+	*app
+	link *Subscription
+}
+
+func (r *rig) prefetch(byLink bool) (l library) {
+	if byLink {
+		l.app = r.beginSession(1)
+		l.link = l.attach("in")
+		l.link.SetCredit(3)
+	} else {
+		l.app = r.connect(1)
+		l.ok(l.consume(Consume{Queue: "in", Tag: "in"}))
+	}
+	r.settle()
+	return l
+}
+
+func (l library) reject() {
+	for tag := range uint64(3) {
+		l.Settle(tag+1, false, Fail)
+		l.r.world.RunFor(requeueWait * 3 / 4)
+	}
+}
+
+func (l library) nack()    { l.Settle(3, true, Requeue) }
+func (l library) nackAll() { l.Settle(0, true, Requeue) }
+func (l library) pause()   { l.r.settle() }
+func (l library) cancel()  { l.do(func(done func(*amqp.Error)) { l.Cancel("in", done) }) }
+func (l library) recover() { l.do(func(done func(*amqp.Error)) { l.Recover(true, done) }) }
+func (l library) begin()   { l.do(l.TxSelect) }
+func (l library) commit()  { l.do(l.TxCommit) }
+func (l library) drain()   { l.link.Drain(func() {}) }
+
+func (l library) detach() {
+	l.link.Stop(3)
+	l.do(func(done func(*amqp.Error)) { l.link.Close(3, done) })
+}
+
+func (l library) leave(steps ...func(library)) {
+	for _, step := range steps {
+		step(l)
+	}
+	l.conn.Close(nil)
+	l.r.settle()
+}
+
+func TestJobsThatALibraryGivesBackAsItLeavesAreKept(t *testing.T) {
+	type steps = []func(library)
+	for name, way := range map[string]struct {
+		byLink bool
+		steps  steps
+	}{
+		"reject, cancel":         {false, steps{library.reject, library.cancel, library.pause}},
+		"reject, close":          {false, steps{library.reject}},
+		"nack, close":            {false, steps{library.nack}},
+		"cancel, reject":         {false, steps{library.cancel, library.pause, library.reject, library.pause}},
+		"cancel, nack":           {false, steps{library.cancel, library.nack, library.pause}},
+		"cancel, recover":        {false, steps{library.cancel, library.recover, library.pause}},
+		"cancel, reject, commit": {false, steps{library.begin, library.cancel, library.reject, library.commit, library.pause}},
+		"release, detach":        {true, steps{library.nack, library.detach, library.pause}},
+		"modify, close":          {true, steps{library.reject}},
+		"drain, release":         {true, steps{library.drain, library.nack, library.pause}},
+		"all, with no tag":       {true, steps{library.nackAll, library.pause}},
+	} {
+		for limit := range 2 {
+			t.Run(fmt.Sprint(name, "/", limit), func(t *testing.T) {
+				r := newRig(t)
+				r.connect(0).fill("in", amqp.Table{"x-delivery-limit": limit}, "1", "2", "3")
+				r.prefetch(way.byLink).leave(way.steps...)
+				if limit > 0 { // The doubt outlasts an application's own nack.
+					r.prefetch(true).leave(library.nack, library.pause)
+				}
+				r.wantQueue("in")
+				r.wantKept("1", "2", "3")
+			})
+		}
+	}
+}
+
+func (r *rig) wantKept(jobs ...string) {
+	r.t.Helper()
+	if r.state.Lookup(meta.Name{VHost: "/", Name: meta.QuarantineQueue}) != nil {
+		r.wantQueue(meta.QuarantineQueue, jobs...)
+	} else if len(jobs) > 0 {
+		r.t.Error("the jobs were dropped")
+	}
+}
+
+func TestJobsThatALibraryGivesBackLongBeforeItsCancelAreKept(t *testing.T) {
+	known.Bug(t, "requeue-long-before-a-cancel", "the jobs were dropped")
+	r := newRig(t)
+	r.connect(0).fill("in", amqp.Table{"x-delivery-limit": 0}, "1", "2", "3")
+	r.prefetch(false).leave(library.reject, library.pause, library.cancel)
+	r.wantKept("1", "2", "3")
+}
+
+func TestABadJobIsDroppedIfItsWorkerNacksItAndGoesOn(t *testing.T) {
+	for name, goOn := range map[string]func(library){
+		"it waits":    library.pause,
+		"it settles":  func(l library) { l.Settle(2, false, Return) },
+		"it declares": func(l library) { l.durable("other", nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.connect(0).fill("in", amqp.Table{"x-delivery-limit": 1}, "bad", "2", "3")
+			l := r.prefetch(false)
+			l.Settle(1, false, Requeue)
+			r.settle()
+			l.Settle(4, false, Fail)
+			l.leave(goOn)
+			r.wantQueue("in", "2*", "3*")
+			r.wantKept()
+		})
+	}
+}
+
+func TestNothingOvertakesARequeueThatWaits(t *testing.T) {
+	for name, next := range map[string]func(*app){
+		"an ack":    func(a *app) { a.Settle(2, false, Ack) },
+		"a publish": func(a *app) { a.send("", "in", "3") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			a, limit := r.connect(1), amqp.Table{"x-delivery-limit": 5}
+			if a.fill("in", limit, "1", "2"); name == "an ack" {
+				a.fill("in", limit, "3")
+				a.do(func(done func(*amqp.Error)) { a.Qos(2, 0, false, done) })
+			}
+			a.ok(a.consume(Consume{Queue: "in"}))
+			r.settle()
+			a.Settle(1, false, Requeue)
+			next(a)
+			r.settle()
+			wantStrings(t, "deliveries", bodies(a.deliveries), "1", "2", "1*", "3")
+		})
+	}
+}
+
+func TestARequeueInDoubtStillPausesForItsRetry(t *testing.T) {
+	for retryType, giveBack := range map[string]func(library){"returned": library.nack, "failed": library.reject} {
+		r := newRig(t)
+		r.connect(0).fill("in", amqp.Table{"x-delivery-limit": 5, "x-delayed-retry-type": retryType, "x-delayed-retry-min": 60_000}, "1", "2", "3")
+		r.prefetch(false).leave(giveBack)
+		r.wantQueue("in")
+		r.world.RunFor(time.Minute)
+		r.wantQueue("in", "1*", "2*", "3*")
+	}
+}
+
+func TestVersion3KnowsNoRequeueInDoubt(t *testing.T) {
+	r := newRig(t)
+	r.state.Upgrade.Active = version.Third
+	r.connect(0).fill("in", amqp.Table{"x-delivery-limit": 0}, "1", "2", "3")
+	r.prefetch(false).leave(library.cancel, library.nack)
+	r.wantQueue("in")
+	r.wantKept()
+}

@@ -81,6 +81,32 @@ type Blocked struct {
 // Figures are measurements by name; a name ends in its unit.
 type Figures map[string]float64
 
+// MarshalJSON writes an infinite figure as null.
+func (f Figures) MarshalJSON() ([]byte, error) {
+	finite := map[string]*float64{}
+	for name, value := range f {
+		if finite[name] = nil; !math.IsInf(value, 0) {
+			finite[name] = &value
+		}
+	}
+	return json.Marshal(finite)
+}
+
+// UnmarshalJSON undoes MarshalJSON.
+func (f *Figures) UnmarshalJSON(data []byte) error {
+	var finite map[string]*float64
+	if err := json.Unmarshal(data, &finite); err != nil {
+		return err
+	}
+	*f = Figures{}
+	for name, value := range finite {
+		if (*f)[name] = math.Inf(1); value != nil {
+			(*f)[name] = *value
+		}
+	}
+	return nil
+}
+
 // New returns an empty report.
 func New(name string) *Report {
 	return &Report{Version: formatVersion, Name: name, Figures: Figures{}, Broken: map[history.Rule]int{}}
@@ -282,16 +308,10 @@ func (r *Report) PrintSummary(w io.Writer) {
 
 // Save writes the report as JSON, with its summary; an infinite figure is null.
 func (r *Report) Save(path string) error {
-	summary := map[string]*float64{}
-	for name, value := range r.Summary() {
-		if summary[name] = nil; !math.IsInf(value, 0) {
-			summary[name] = &value
-		}
-	}
 	data, err := json.Marshal(struct {
-		Summary map[string]*float64 `json:"summary"`
+		Summary Figures `json:"summary"`
 		*Report
-	}{summary, r})
+	}{r.Summary(), r})
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ import (
 	amqp10 "github.com/Azure/go-amqp"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/drover-mq/drover/test/known"
 	"github.com/drover-mq/drover/test/lab/cluster"
 )
 
@@ -41,6 +42,22 @@ func TestAMQP10SpringBootWorksThroughFaults(t *testing.T) {
 	t.Parallel()
 	throughFaults(t, "starter-amqp", &orderBook{}, startJava("boot-amqp"))
 	throughFaults(t, "starter-amqp-rabbitmq", &orderBook{}, startJava("boot-amqp-rabbitmq"))
+}
+
+func TestAMQP10ProtonJ2ReconnectsWhenOneSendMeetsAReset(t *testing.T) {
+	resetProtonJ2(t, 1)
+}
+
+func TestAMQP10ProtonJ2ReconnectsWhenTwoSendsMeetAReset(t *testing.T) {
+	known.Bug(t, "protonj2-hangs-when-it-reconnects", "the new connection stays silent")
+	resetProtonJ2(t, 2)
+}
+
+func resetProtonJ2(t *testing.T, sends int) {
+	command := append(compileJava(t, "boot-amqp", "Reconnect"), startLoneDrover(t).urls[0], fmt.Sprint(sends))
+	if output, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err != nil {
+		t.Errorf("%v:\n%s", err, output)
+	}
 }
 
 // An orderer starts an application that sends numbered orders to the exchange "shop", consumes the queue "orders",
@@ -226,14 +243,19 @@ func startProton(_ *testing.T, url string, book *orderBook) func() {
 
 func startJava(project string) orderer {
 	return func(t *testing.T, url string, book *orderBook) func() {
-		classes := t.TempDir()
-		path := classes + ":../out/interop/" + project + "/*"
-		const quickStart = "-XX:TieredStopAtLevel=1"
-		javac := exec.Command("javac", "-J"+quickStart, "-proc:none", "-cp", path, "-d", classes, "clients/amqp10/Orders.java", "clients/amqp10/"+project+"/Main.java")
-		javac.Stderr = t.Output()
-		must(t, javac.Run())
-		return book.run(url, strings.Join([]string{"java", quickStart, "-cp", path, "Main"}, " "))
+		return book.run(url, strings.Join(compileJava(t, project, "Main"), " "))
 	}
+}
+
+// compileJava returns the command that runs a class of a project.
+func compileJava(t *testing.T, project, class string) []string {
+	classes := t.TempDir()
+	path := classes + ":../out/interop/" + project + "/*"
+	const quickStart = "-XX:TieredStopAtLevel=1"
+	javac := exec.Command("javac", "-J"+quickStart, "-proc:none", "-cp", path, "-d", classes, "clients/amqp10/Orders.java", "clients/amqp10/"+project+"/"+class+".java")
+	javac.Stderr = t.Output()
+	must(t, javac.Run())
+	return []string{"java", quickStart, "-cp", path, class}
 }
 
 // startGoAMQP runs in the test's process. The library has no recovery of its own.

@@ -4,7 +4,7 @@ An independent review of v0.4.0's own records listed 47 bugs (K), 31 weakened pr
 These are as of `9076e019`. They come from reading the tree and the records of those who did the work, and the fixes were not run again for this page.
 
 - A fixed bug's entry names its test. Many fixes act only under cluster version 4.
-- An open entry has a test that is expected to fail. "No quick test" says why a row has neither.
+- An open entry has a test that is expected to fail.
 - "No time" means that nobody settled it. It may well be a bug.
 
 The same review listed 46 contradictions between documents (C). "(run)" marks the eleven that an independent check settled on real processes of v0.4.0.
@@ -31,19 +31,19 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | K17 | A short outage counts towards `x-expires` | fixed | [short-outage-counts-towards-expiry](bugs/short-outage-counts-towards-expiry.md). Shown only in simulated time. |
 | K18 | A backup lacks job and result | fixed | [backup-lacks-a-job-and-its-result](bugs/backup-lacks-a-job-and-its-result.md) |
 | K19 | Retries stall on full disks | partly fixed | [retries-stall-on-full-disks](bugs/retries-stall-on-full-disks.md), [half-taken-parcels-stall-a-full-disk](bugs/half-taken-parcels-stall-a-full-disk.md), [retries-outrun-their-audit-on-full-disks](bugs/retries-outrun-their-audit-on-full-disks.md). Open: [records-of-deaths-stall-a-full-disk](bugs/records-of-deaths-stall-a-full-disk.md), [large-held-jobs-stall-full-disks](bugs/large-held-jobs-stall-full-disks.md) |
-| K20 | Dense nodes recover slowly | open, no quick test | It needs 62,500 copies on each node, and real processor time. `scenarios/dense-power-cut.yaml` shows it. |
+| K20 | Dense nodes recover slowly | open | [dense-nodes-recover-slowly](bugs/dense-nodes-recover-slowly.md) |
 | K21 | A dead reply queue holds acks | fixed | [non-durable-queues-lose-confirms](bugs/non-durable-queues-lose-confirms.md). An exclusive one still costs its lease. |
 | K22 | A lone founder waits | partly fixed | [founder-waits-for-the-newcomer-it-refused](bugs/founder-waits-for-the-newcomer-it-refused.md). Open, since its cure let a second history begin: [founder-waits-for-a-restarted-newcomer](bugs/founder-waits-for-a-restarted-newcomer.md) |
 | K23 | A stopped import closes channels | open | [stopped-import-refuses-unroutable-results](bugs/stopped-import-refuses-unroutable-results.md). A cure lost messages, and was taken back. |
-| K24 | Long waits in a drain under overload | open, no quick test | [Seen](sick-links.md) on overloaded machines. The cause is unknown, so no small scene is known to show it. |
+| K24 | Long waits in a drain under overload | open | [single-queues-stall-under-overload](bugs/single-queues-stall-under-overload.md) |
 | K25 | Moves between nearly full disks | partly fixed | [move-is-taken-back-for-its-own-bytes](bugs/move-is-taken-back-for-its-own-bytes.md). The rest was not reproduced: 5,000 random tight clusters came to rest. The bound on earmarks stays. |
-| K26 | A second stall after losing a zone | open, no quick test | [Seen](separate-machines.md) on twelve machines, and neither traced nor run again. |
-| K27 | One user delays other vhosts | open, no quick test | [The delays](hostile-check.md) are processor time. The simulator has none, and a bound on real time would pass or fail by the machine's load. |
+| K26 | A second stall after losing a zone | not reproduced | Six nodes with 3,000 queues lost a zone, and 2,000 clients reconnected. The others stalled for 1.6 s at most, in one run. It was [seen](separate-machines.md) with 16,000, so the entry of K24 keeps it. |
+| K27 | One user delays other vhosts | open | [largest-messages-delay-other-vhosts](bugs/largest-messages-delay-other-vhosts.md). Its test covers only large messages. |
 | K28 | Guesses delay right logins | open | [guesses-delay-right-logins](bugs/guesses-delay-right-logins.md) argues that no fix keeps the bound on guesses. |
 | K29 | A drill's node blocks publishers | open | [Its cure let restored voters confirm](bugs/drills-node-blocks-the-true-cluster.md). |
 | K30 | A recovery that comes too soon | fixed | [recover-too-soon-after-the-metadata](bugs/recover-too-soon-after-the-metadata.md). Shown only in simulated time. |
 | K31 | `monitoring` takes a stop lease | fixed | [requests-without-a-permission](bugs/requests-without-a-permission.md) |
-| K32 | ProtonJ2 hangs in its reconnection | open, no quick test | [It is a race in that library](amqp-1-0-clients.md), which takes 1 to 32 cuts. |
+| K32 | ProtonJ2 hangs in its reconnection | open | [protonj2-hangs-when-it-reconnects](bugs/protonj2-hangs-when-it-reconnects.md) |
 | K33 | The first cell keeps all memory | fixed | [first-cell-keeps-the-whole-memory-plan](bugs/first-cell-keeps-the-whole-memory-plan.md). It keeps its log's cache and its read buffers. |
 | K34 | One full disk of three | partly fixed | [refused-bindings-fill-a-full-disk](bugs/refused-bindings-fill-a-full-disk.md), [old-catalog-counts-against-a-full-disk](bugs/old-catalog-counts-against-a-full-disk.md). Open: [one-full-disk-refuses-new-queues](bugs/one-full-disk-refuses-new-queues.md) |
 | K35 | Large publishes outrun consumers | partly fixed | Open for publishers on other nodes: [large-publishes-outrun-consumers](bugs/large-publishes-outrun-consumers.md) |
@@ -87,7 +87,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | W26 | A nack after a new declare | not reproduced | `half-links` with its seed 451001 had no nack in 63,882 publishes. The exception stands: to pass on a publish that the old queue may have taken could repeat it unflagged. No cure was attempted. |
 | W27 | Workers pass a vhost's limit | open | The advance stays, since a result must be stored before its job is freed. It now also allows 1 KiB for each message that may be dead-lettered. |
 | W28 | Only pure consumers go on | not a bug | Acks that went on [lost jobs](acks-behind-publishes.md). |
-| W29 | Applications must reconnect | open, no quick test | See K32. |
+| W29 | Applications must reconnect | open | See K32. |
 | W30 | No copies by hard links | not a bug | By reading: a hard link is the same file, and the runbook forbids such a copy. No guard was added, since a refusal to start would let a stray link keep a node down. |
 | W31 | A large letter's wait became a limit | open | See K45. |
 | E1 | The backups' eased workload | not a bug | [All 13 failing seeds](backup.md) of 400 were the workload's fault. |
@@ -95,7 +95,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | E3 | Simulated machines keep receipts | fixed | `TestStockMachines` plays 17 storms [without receipts](stock-machines.md), and 176 seeds passed. K2 still shows only in its own scene. |
 | E4 | P31 and P94 always break | open | See K2. In an independent check all 18,099 stranded messages came once the wait was ended. |
 | E5 | `TestGrowingDrains` skips itself | fixed | CI plays 12 seeds. 92 passed. |
-| E6 | Libraries' reconnection is untested | no time | See K32. |
+| E6 | Libraries' reconnection is untested | partly fixed | ProtonJ2's reconnection has two tests now: see K32. Proton's has none. |
 | E7 | An auto-delete queue's shorter life | fixed | See K8. The eased test now covers only version 3. |
 | E8 | Cold files outlast their queue | fixed | By `440845cb`, as [a replay](backup.md) shows. |
 | E9 | Excuses in the letters' storm | fixed | A letter is excused only if it [reached the queue's log out of order](stock-machines.md#the-other-excuses) after the unbinding began. 46 seeds passed. |
@@ -115,9 +115,9 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | E23 | Accepted skips | fixed | A skip of the upgrade or power tests now fails CI. The whole model and the planted bugs still run by hand. |
 | E24 | Scenes that miss their race | partly fixed | `fall-back` now fails unless it sets its trap three times, though its nodes then take no publish to judge. CI plays `fall-back-beside-the-dead`, which judges some. `there-and-back` still misses its state, but `reconcile`'s `TestMoves` fails without that fix (tried). `prompt` still allows 20 s. |
 | E25 | A timeout's test allows 50 s | open | See K36. |
-| E26 | A drain under overload was left out | no time | See K24. |
+| E26 | A drain under overload was left out | open | The test of K24 is a drain under overload. It judges the confirms, and not the drain's minute, which was no promise. |
 | E27 | A removed attack | not reproduced | The act `unknown-names` floods at the limit of 2,048 names. In one run on nodes of 256 MiB it peaked at 191 MiB and left 45 live, and two later acts kept to the limit. The old memory was not traced. |
-| E28 | Attacks that judge no time | partly fixed | K28 has its test now, and K27 has none. |
+| E28 | Attacks that judge no time | partly fixed | K27 and K28 have tests now. The attacks are unchanged. |
 | E29 | Looser tests of pace | not a bug | Both [follow a deliberate change](test-changes.md). |
 | E30 | Cases that few seeds reach | fixed | Two rare scenes go on until three seeds have reached their case. The test of expected results restores a snapshot at each step again. `TestConvoys` keeps its three seeds, and 16 fresh ones passed. |
 | E31 | Relaxed rules of the promise check | not a bug | [Reviews](test-changes.md) found the old rules wrong. |
@@ -131,13 +131,13 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | U7 | More losses in imports, moves and backups | open | The next checks found more again. [The index](bugs/README.md) says which are fixed. |
 | U8 | Promises without a check | partly fixed | [P168 to P193](promise-checks.md#the-bugs-of-v040) were added. A real S3, backups of retries and keys, and most scopes still have no row. |
 | U9 | Clocks at different rates | fixed | No lease broke in 176 seeds [with drifting clocks](stock-machines.md), and `TestALeaseEndsInTimeOnASlowClock` guards the allowance. But see [fast-follower-ends-a-ttl-early](bugs/fast-follower-ends-a-ttl-early.md). The hand-over of routing leases is still not in the model. |
-| U10 | Late deliveries at scale | no time | |
-| U11 | An unread violation | no time | |
+| U10 | Late deliveries at scale | not reproduced | In the run of K26, deliveries to the clients that stayed were 1.6 s late at most. A million queues were not tried. |
+| U11 | An unread violation | not reproduced | Twelve nodes on three cores lost power 1 s into a drain. With 7,500 queues the drain ended in 21 s, and with 24,000 in 152 s, which is K20. Neither run had a violation. The first sighting had 62,500 copies on each node. |
 | U12 | A loop that spun | partly fixed | [session-argues-with-a-forgetful-leader](bugs/session-argues-with-a-forgetful-leader.md). The status of two histories with one term was not looked into. |
 | U13 | Costly letters starve | not reproduced | In an independent check under faults, all queues were empty within 40 s of the last one. |
 | U14 | Unread backlogs | not reproduced | The same runs. |
-| U15 | Nacks beside many connections | no time | |
-| U16 | Stalls on dense nodes | no time | |
+| U15 | Nacks beside many connections | not reproduced | Three nodes shared one core, and one got three bursts of 1,035 connections. Ten other publishers had no nack and waited 0.4 s at most, as did the status. The drain of 100,000 queues was not tried. |
+| U16 | Stalls on dense nodes | not reproduced | One of three nodes with 9,000 queues was paused for 20 s, on three cores. The other nodes' clients stalled for 2.0 s at most, in one run. The drain of dense nodes was not tried. |
 | U17 | More than the prefetch | fixed | [worker-gets-twice-its-prefetch](bugs/worker-gets-twice-its-prefetch.md) |
 | U18 | 21 messages under a limit of 20 | not a bug | An independent check saw it in 21 of 18,429 gets. Each time a message had gone back. |
 | U19 | Late delays after a drain | not reproduced | Both acts held on real processes, with 18,682 messages. In 120 simulated runs of drains, half after a blackout, none of 106,773 was 2 s late. `TestFairWeather` keeps the half without. |
@@ -148,9 +148,9 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | U24 | A late frame from a lost run | fixed | [late-frame-sets-a-voter-aside](bugs/late-frame-sets-a-voter-aside.md) |
 | U25 | A stale word after a recovery | fixed | [The status is current](bugs/recover-prints-a-stale-status.md). The count that went unanswered was not tried. |
 | U26 | A follower that stays behind | not reproduced | One queue took 15,000 messages a second on five real nodes, of which three were paused for 3 s in turn. Under that load, the cluster converged within about 8 s of the last pause. One run; the first sighting was on many machines. |
-| U27 | Turns that walk every queue | no time | |
-| U28 | Small backlogs block publishers | no time | |
-| U29 | A sound node is called slow | no time | |
+| U27 | Turns that walk every queue | no time | By reading, a peer's failure still walks every copy in one turn, in `multiraft/news.go`. No such turn was timed. |
+| U28 | Small backlogs block publishers | not reproduced | In one run of `scenarios/shallow-backlogs.yaml` with 9,000 queues on three cores, nobody was blocked, and a node took 406 of 512 MiB. The fill took 32 s, where it had taken 21 to 27. |
+| U29 | A sound node is called slow | open | [slow-network-is-blamed-on-single-nodes](bugs/slow-network-is-blamed-on-single-nodes.md) |
 | U30 | `set-aside list` omits a disk | not a bug | An independent check saw it list a disk that had lost its name. |
 | U31 | One slow start, one failed close | no time | |
 | U32 | A panic without its stack | fixed | [panic-hides-its-stack](bugs/panic-hides-its-stack.md) |
@@ -198,5 +198,5 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | C42 | Exit code 3 | sentence mended | An import or a migration may have done the rest (run). |
 | C43 | A read error erases | sentence mended | The evidence is the drain. |
 | C44 | Unread replies | sentence mended | Both bounds hold (`replyBox.deliver`). |
-| C45 | Confirms within 2 or 3 s | open, no quick test | See K24 and K26. Both promises stand. |
+| C45 | Confirms within 2 or 3 s | open | See K24 and K26. Both promises stand. |
 | C46 | The README's figures | sentence mended | Its table mixes runs. Beside RabbitMQ 4.2.5 the rates were 267,000 and 350,000, and the drains of 4.0.5 took 34 and 55 s. |

@@ -1,0 +1,20 @@
+# One user's largest messages hold up other vhosts
+
+Status: open
+
+## How it showed
+
+In [an independent check of hostile clients](../hostile-check.md), two publishers of 128 MiB delayed others' confirms by 0.9 to 1.3 s. That needs a raised `--max-message-size`.
+Costly dead letters gave 1.4 to 2.7 s on a loaded machine, and [closing 24,000 consumers](../crowds-of-consumers.md) 0.6 s. None of the three was timed again, and the last two have no test.
+
+## Cause
+
+All vhosts of a cell share its loop and its log. `queue.EncodeEntry` copies the whole body in one turn, and so does the log's `writeEntry`. Whatever is logged next waits for that record's sync.
+
+## Fix
+
+None yet, and none was built. Encoding off the loop and writing by reference would end the copies. To end the wait for the sync too, one entry must span several records, which changes the log's format and its recovery.
+
+## Test
+
+`core`: `TestNoTurnLogsAllOfTheLargestMessage`, which is expected to fail. One turn logs 128 MiB.

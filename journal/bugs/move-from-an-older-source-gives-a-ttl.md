@@ -17,11 +17,11 @@ The ways out are to take the TTL out of the policy, or `--allow-new-ttl`.
 
 To move all of its messages without a TTL lost: stale ones would be delivered, and those of a retry queue would never come back.
 
-An independent check of restores took the TTL off a retry queue, as the first message advised, and its jobs never came back. A queue with a dead-letter exchange now gets other advice.
+An independent check of restores took the TTL off a retry queue, as the first message advised, and its jobs never came back. A queue whose dead letters reach another is no longer refused, since its TTL drops nothing.
 
 ## Test
 
-`migrate`: `TestTheMoverDoesNotAdviseTakingTheTTLOffARetryQueue`.
+`migrate`: `TestAPolicysTTLHindersAMoveOnlyIfItWouldDropMessages`.
 `interop`: `TestAnOldMessageGetsNoTTLByAMoveFromAnOlderSource` and `TestRabbitMQKeepsMessagesThatMayBeOlderThanTheirTTLPolicy`.
 
 ## Cost

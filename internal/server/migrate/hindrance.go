@@ -41,9 +41,6 @@ const errEvicts hindrance = "at the target it drops its oldest messages at a len
 const errMayGainTTL hindrance = "its TTL comes from a policy. The source keeps the messages that are older than that and does not show which they are, so the target would let them expire. " +
 	"Take the TTL out of the policy at both brokers until the queue has moved, or give --allow-new-ttl if all of its messages may expire"
 
-const errMayGainDelay hindrance = "its TTL comes from a policy, so the target would also dead-letter the messages that are older than that, which the source keeps. " +
-	"Give it to --skip until it has run empty, or give --allow-new-ttl. Leave the TTL in place if it serves as a delay, or no moved message would ever go on"
-
 // hindranceOf returns nil if the mover can do the queue no harm, or the operator has accepted the risk.
 func (j *Job) hindranceOf(q *queue) error {
 	switch {
@@ -58,10 +55,7 @@ func (j *Job) hindranceOf(q *queue) error {
 		return errEvicts
 	case q.mayConvert && !j.AllowConversion:
 		return errMayConvert
-	case q.targetTTL < q.declaredTTL && !j.fromProduct.knowsMovers() && !j.AllowNewTTL:
-		if q.passesOn {
-			return errMayGainDelay
-		}
+	case q.targetTTL < q.declaredTTL && !j.fromProduct.knowsMovers() && !q.passesOn && !j.AllowNewTTL:
 		return errMayGainTTL
 	}
 	return nil

@@ -1,17 +1,24 @@
 package migrate
 
 import (
-	"strings"
+	"encoding/json"
 	"testing"
 )
 
-func TestTheMoverDoesNotAdviseTakingTheTTLOffARetryQueue(t *testing.T) {
-	for _, route := range []any{nil, "work"} {
-		q := &queue{declaredTTL: unlimited, deliveryLimit: unlimited}
+func TestAPolicysTTLHindersAMoveOnlyIfItWouldDropMessages(t *testing.T) {
+	for route, want := range map[string]error{"work": nil, "misspelt": errMayGainTTL} {
+		var target definitions
+		if err := json.Unmarshal([]byte(`{"vhosts": [{"name": "/"}],
+			"queues": [{"vhost": "/", "name": "retry", "durable": true}, {"vhost": "/", "name": "work", "durable": true}],
+			"policies": [{"vhost": "/", "name": "p", "pattern": "^retry$",
+				"definition": {"message-ttl": 1000, "dead-letter-exchange": "", "dead-letter-routing-key": "`+route+`"}}]}`), &target); err != nil {
+			t.Fatal(err)
+		}
+		q := &queue{Account: Account{VHost: "/", Name: "retry"}, declaredTTL: unlimited, deliveryLimit: unlimited}
 		j := &Job{queues: []*queue{q}}
-		j.judgeTarget(nil, map[[2]string]listed{q.key(): {Policy: map[string]any{"message-ttl": 1000.0, "dead-letter-exchange": route}}})
-		if err := j.hindranceOf(q); err == nil || strings.Contains(err.Error(), "Take the TTL out") != (route == nil) {
-			t.Errorf("with the route %v it says: %v", route, err)
+		j.judgeTarget(target, map[[2]string]listed{q.key(): {Policy: map[string]any{"message-ttl": 1000.0}}})
+		if err := j.hindranceOf(q); err != want {
+			t.Errorf("with the route %s it says: %v", route, err)
 		}
 	}
 }

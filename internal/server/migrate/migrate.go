@@ -131,7 +131,7 @@ type queue struct {
 	mayExpire bool
 	// declaredTTL is the one in its arguments at the source, which every message has, and targetTTL the one that the target gives. Each may be unlimited.
 	declaredTTL, targetTTL int64
-	// passesOn says that it has a dead-letter exchange at the target.
+	// passesOn says that its dead letters reach a queue at the target, so that a TTL drops none.
 	passesOn bool
 	// needsConsumer says that at the source only a consumer renews it, and that one without credit can be had.
 	needsConsumer bool

@@ -72,6 +72,15 @@ func Compare(source, target File) map[[2]string]Difference {
 	return differences
 }
 
+// KeepingLetters returns, by vhost and name, whether the dead letters of each queue reach another.
+func KeepingLetters(f File) map[[2]string]bool {
+	routes, keeping := newRoutes(&f.Definitions, f.Policies), map[[2]string]bool{}
+	for name, b := range behaviours(f) {
+		keeping[[2]string{name.VHost, name.Name}] = routes.keepLetters(name.VHost, b.Settings)
+	}
+	return keeping
+}
+
 // dangerOf is told whether the dead letters reach a queue at each broker.
 func dangerOf(from, to behaviour, sourceKeeps, targetKeeps bool) (danger string) {
 	before, after := from.Settings, to.Settings

@@ -107,7 +107,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | E15 | A mover's test hung | fixed | Before v0.4.0. It then [passed 100 of 100](ci-lanes.md). |
 | E16 | An upgrade test failed | fixed | Before v0.4.0: [test-samples-miss-each-other](bugs/test-samples-miss-each-other.md) |
 | E17 | CI needs a quiet machine | open | See [the runs of CI](where-we-stand.md#ci). |
-| E18 | Failures on a starved machine | no time | |
+| E18 | Failures on a starved machine | not reproduced | Its two tests of delays and two of runbooks passed once each on three cores, beside six busy processes. `deaf-consumers`, `delays-due-together` and `restarts-5` were not run, and no standstill was staged. |
 | E19 | Two tests fail under load | not reproduced | Each passed 12 of 12 runs, side by side on three cores of a machine with a load of 100 to 150, four of them beside 24 busy loops. Neither was changed, so a machine that stands still can still fail them. |
 | E20 | A seed that passes by luck | not reproduced | 60 seeds of 60 pass, 20 of them with the small segments. The test now runs 21. |
 | E21 | Two differential seeds | not a bug | Both shrink to documented differences, and still fail outside CI. 200 fresh seeds gave [five more, and no loss](differential-test.md#how-it-converged). Rules that end a script remain. |
@@ -152,7 +152,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | U28 | Small backlogs block publishers | not reproduced | In one run of `scenarios/shallow-backlogs.yaml` with 9,000 queues on three cores, nobody was blocked, and a node took 406 of 512 MiB. The fill took 32 s, where it had taken 21 to 27. |
 | U29 | A sound node is called slow | open | [slow-network-is-blamed-on-single-nodes](bugs/slow-network-is-blamed-on-single-nodes.md) |
 | U30 | `set-aside list` omits a disk | not a bug | An independent check saw it list a disk that had lost its name. |
-| U31 | One slow start, one failed close | no time | |
+| U31 | One slow start, one failed close | not reproduced | On three busy cores, 300 starts on an empty directory answered HTTP within 0.4 s. They joined no cluster, and aiormq's close was not tried. |
 | U32 | A panic without its stack | fixed | [panic-hides-its-stack](bugs/panic-hides-its-stack.md) |
 | C1 | A failed sync stops a node | sentence mended | The node tries again. The unit's comment was stale. |
 | C2 | A roll stores nothing | sentence mended | It stores a lease (run). |

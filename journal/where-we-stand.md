@@ -2,7 +2,7 @@
 
 As of 2027-01-09. `e20a5c5b` (v0.4.0) is the latest release, and all work since has gone to bugs. Fixes that change an entry wait for cluster version 4, which is not released.
 [The index](bugs/README.md) lists every bug, the README's [known issues](../README.md#known-issues) the open ones, and [verdicts](verdicts.md) what became of all that v0.4.0 admitted.
-[The figures](../docs/performance.md) list the targets for speed that are missed. The branches `drain4` and `million4-blackout` were never merged.
+[The figures](../docs/performance.md) list the targets for speed that are missed. The branches `drain4` and `million4-blackout` were never merged. A clone may lack the branches that this journal names.
 
 **Fixes breed bugs here.** Every group of fixes so far was broken by its first independent check, often with a new loss. Most of those came from curing a stall. These were taken back:
 
@@ -18,48 +18,45 @@ As of 2027-01-09. `e20a5c5b` (v0.4.0) is the latest release, and all work since 
 
 **Losses**
 
-1. [A policy that RabbitMQ skips displaces a route](bugs/skipped-policy-displaces-a-route.md). Try taking only the route from the lower policy.
-2. [Refusals that Drover cannot see use up attempts](bugs/unseen-refusals-use-up-attempts.md). Try the quarantine for a job whose charge is in doubt.
-3. [An ack of AMQP 1.0 crosses its result's rejection](bugs/ack-crosses-its-results-rejection.md). Try undoing late acks too.
-4. [A large or mixed commit loses a deleted source's result](bugs/large-commit-loses-a-deleted-sources-result.md). Not attempted.
-5. [Retries from before an upgrade have no age](bugs/old-retries-have-no-age.md), and [wrong clocks end a TTL early](bugs/wrong-clocks-end-a-ttl-early.md). A review named a cure for each, and neither is built.
+1. [An ack of AMQP 1.0 crosses its result's rejection](bugs/ack-crosses-its-results-rejection.md), or its result has no route. Three cures were built, and each sent sound workers' jobs to the quarantine.
+2. [A dead worker's auto-delete queue still confirms some messages](bugs/dead-workers-queue-still-confirms.md). To nack for such a queue was built for hash exchanges, and caused four losses.
+3. [A library's requeue long before its cancel](bugs/requeue-long-before-a-cancel.md) counts as the application's. To keep every message that passes its delivery limit would cure it, and would change what the limit means.
+4. [A refused commit loses a deleted source's result](bugs/refused-commit-loses-a-deleted-sources-result.md). To store it in part doubled a live job's results. The quarantine has not been tried.
+5. [A removed node confirms behind a firewall](bugs/removed-island-confirms-before-finalize.md), until an upgrade is finalized.
 
 **Security and wrong answers**
 
-6. [A vhost's loan passes its limit](bugs/loan-passes-a-vhosts-limit.md) up to eleven times. That is new, and the price of letting its retries go on. Then come the README's other ways for one user to hold up others.
-7. [An abandoned bind undoes an unbind](bugs/abandoned-bind-undoes-an-unbind.md) after a short cut, which breaks P199. Then come [wide commits](bugs/wide-commit-is-not-atomic.md), and the README's smaller wrong answers.
+6. The README's ways for one user to hold up others. [Copies' records of deliveries](bugs/copies-records-of-deliveries-have-no-account.md) have had no attempt.
+7. [A move from RabbitMQ strips AMQP 1.0](bugs/migrate-from-rabbitmq-strips-amqp-1-0.md), and [`move-back` goes round a loop once](bugs/move-back-goes-round-a-loop-once.md). Attempts at both failed.
+8. [A slow network is blamed on single nodes](bugs/slow-network-is-blamed-on-single-nodes.md), [an unnoticed pause](bugs/unnoticed-pause-lets-a-declare-undo-a-delete.md) and [a forgotten fence](bugs/forgotten-fence-doubles-a-result.md) have had no attempt. Then come the README's other wrong answers.
 
 **Stalls**
 
-8. Several kinds of retry loop on full disks, and one in a full vhost.
-9. [A blackout beside a dead node](bugs/blackout-beside-a-dead-node.md), which breaks P31 and P94. Then the README's other waits. Four of those had a cure built that broke something; each entry says what.
+9. Several kinds of retry loop on full disks, and one in a full vhost.
+10. [A blackout beside a dead node](bugs/blackout-beside-a-dead-node.md), which breaks P31 and P94. Then the README's other waits. Several had a cure built that broke something; each entry says what.
 
 ## Not yet checked by anybody else
 
-- The second fixes of `if-empty`, of declares whose client has gone, and of tokens' scopes on several nodes.
-- The bound on a vhost's loan, and the new charge for a delivery.
-- A temporary queue's wait for its move's target, the seat of a draining voter, and a leaderless queue's earmark. They ran only in simulated time.
-- Most of the later fixes in a cluster of mixed binaries, and on 48 nodes.
-- The last three of [the changed tests](test-changes.md).
+- The second fixes of unattended queues, and the last fixes of restores, `republish` and `migrate`.
+- Commands whose client has gone, under faults of the network, and a drain's room beside a dead node. The latter ran only in simulated time.
+- The fixes after `7f600c36` on 48 nodes, and under load in a cluster of mixed binaries.
 
 ## Leads
 
 Each is by reading, or was seen once. [Verdicts](verdicts.md) has the older ones.
 
-- The predictions of a restore, an import and `migrate` do not know which queues are spared a policy's limits. A move to version 3 can put one under a length limit unseen.
-- Under version 3, a node that is removed while it runs cut off with another queue's majority can confirm for a deleted non-durable queue.
-- Under version 3, a draining node that was cut off from all others for 3 s lost its non-durable queue, in simulated time.
-- A declare that still counts a failed consumer does not save an auto-delete queue. `hadNoLease` is not restored from a snapshot.
-- A job whose result is always nacked, and whose worker then crashes, never reaches its delivery limit. Another client of the same user can shield a bad job for five minutes.
-- A client that deletes the source of each commit can pass a `reject-publish` limit.
-- A policy remembers no maker, and an imported queue no declarer. py-amqp raises at a routing key that is not UTF-8. The decoders of Java, .NET and aio-pika were not examined.
+- A queue whose arguments name its dead-letter exchange does not take a displaced policy's routing key, so its letters may have no route.
+- Once a result's queue is deleted and its link detached, a raw AMQP 1.0 worker's acks still count.
+- In a retry loop that also feeds an audit queue, a worn-out job ends only in that queue, and not in the quarantine.
+- A queue that is imported with a misspelt route in its own arguments drops what it later sheds. The import only lists it.
+- Of 420 random sequences of operations, 30 differed from v0.4.0. Most seem to come from the rules for attempts, and three were not explained.
+- With three cells on starved cores, a drain, undrain and drain of a rack was unfinished 75 s after the heal. It converged by 124 s.
+- After a blackout of dense nodes there were 110,979 nacks, and 38,638 with v0.4.0, in too few runs to judge.
+- The five minutes' wait for a silent subscriber once took 362 s. A tenth of first publishes to a new auto-delete queue take 100 to 200 ms.
+- py-amqp raises at a routing key that is not UTF-8. The decoders of Java, .NET and aio-pika were not examined. A user with topic permissions gets 406 for a header of 131,030 bytes, which v0.4.0 took.
 - In one seed the planner moved a copy for "disk space" back to a node that it had cleared a second before.
-- The roster keeps a dead node's last report, though `controller/earmark.go` and [earmarks](earmarks.md) say otherwise. A queue may outgrow such a node during a drain.
-- A wide commit took 85 s, and not 3.6, once its limited vhost had a queue with a dead-letter exchange.
-- `Keys` seeds 17 and 133 failed near `1480d4e3`. The first looks like its workload, which goes on requeueing. The second was not played again.
+- `Keys` seed 133 once failed near `1480d4e3`, and passes there now. A draining node's loss of its non-durable queue in a cut of 3 s did not come again in 660 simulated runs.
 - After a blackout in mid-drain on 48 starved nodes, 10,000 queues elected no leader for 120 s. That was v0.4.0.
-- A repeated restore can refill a released queue that was deleted since. A queue of v0.4.0 with unusual types of arguments counts as different after its restore.
-- With the first node of `--from-http` paused, `migrate` said to move no client until the pause ended.
 - Real systemd, Docker and Kubernetes were not tried.
 
 ## The checks
@@ -67,17 +64,26 @@ Each is by reading, or was seen once. [Verdicts](verdicts.md) has the older ones
 | check of | found | of those, losses | open |
 |---|---|---|---|
 | v0.4.0's core, clients and tools | 14 | 8 | |
-| the first fixes, in five checks | 31 | 13 | 1 loss, and parts of two stalls and a wrong answer |
+| the first fixes, in five checks | 31 | 13 | parts of two stalls |
 | `a7a97e49`: clients and the console | 10 | 5 | |
 | `a7a97e49`: the operator's tools | 10 | 5 | |
 | `a7a97e49`: the core, against a record | 4 | 2 | part of a wrong answer |
 | the fixes of names, restores and the HTTP get | 7 | 3 | one was [no bug](bugs/flag-is-lost-after-two-hops.md) |
-| the fixes of blame, commits and limits | 9 | 3 | parts of all 3 losses, and 2 stalls |
-| the fixes of guards and `migrate` | 10 | 2 | 1 loss, and 1 wrong answer |
-| the fixes of deletes and fences | 6 | 2 | 2 wrong answers |
+| the fixes of blame, commits and limits | 9 | 3 | parts of 2 losses, and 2 stalls |
+| the fixes of guards and `migrate` | 10 | 2 | 1 wrong answer |
+| the fixes of deletes and fences | 6 | 2 | parts of its wrong answers |
 | the second fixes | 3 | 3 | their two causes were taken back |
+| `7f600c36`: upgrades and the operator's tools | 11 | 9 | |
+| `7f600c36`: clients | 3 | 1 | part of the loss |
+| `7f600c36`: the core, against a record | 1 | 0 | |
+| the fixes of the quarantine and of commits | 5 | 2 | part of a loss |
+| the fixes of limits, clocks and policies | 4 | 1 | |
+| unattended queues | 6 | 4 | |
+| the fixes of restores and movers | 8 | 3 | |
 
 The check of the core also played the main job five times on 48 nodes with 12,000 queues, at `a7a97e49`, under different faults. Its 373,721 confirms had no violation, at only about 530 a second.
+At `7f600c36` it played ten drains of a rack on 40 to 48 nodes, at about 800 messages a second. All converged within five minutes. Its nine runs had 1.72 million confirms, and lost none. It did not judge latency.
+At that commit the check of upgrades found no change to an entry that is not behind version 4, by reading, and about 200,000 comparisons of old and new copies' states agreed.
 
 All 158 scripts of v0.4.0's bugs passed at `4dc55b95` and at `39c7a641`, without their controls. Of the earlier black-box scenes, 119 passed at `7f63ee2c` and two could not be staged.
 [The promise check](promise-checks.md) held 199 of 204 rows at `a353d82f`. Five changes to the product came after it: two small fixes of the planner, one of the fence, and two fixes that were taken back.
@@ -97,4 +103,6 @@ These runs shared the machine with other work.
 | `313126e6` | stopped after 38 minutes | failed: two tests that their changes had outdated, and a seed in which an old disk replaced a temporary queue |
 | `84696c57` | 1,246 | failed: four tests whose [queue was placed elsewhere](bugs/turned-back-declare-is-placed-twice.md), and a seed that [left two voters](bugs/absent-successor-leaves-two-voters.md) |
 | `9076e019` | 848 | failed: [a lost earmark](bugs/leaderless-queue-loses-its-earmark.md), a scene that missed its case, and a fault of the simulator's cells |
-| `5b9d0bce` | | failed: `TestRotateCertificates` connected to a restarted node before it listened, since the status had yet to notice its stop. The test now waits for the port. |
+| `5b9d0bce` | 803 | failed: `TestRotateCertificates` connected to a restarted node before it listened, since the status had yet to notice its stop. The test now waits for the port. |
+| `7f600c36` | 734, 794, 902 | passed three times |
+| `7d4a5e1e` | 1,702 | failed, each time by a new fix: an empty table of headers in moved messages, a private field among a node's settings, allocations in a publish, and v0.4.0's TTLs after an outage |

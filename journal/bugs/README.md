@@ -10,7 +10,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [single-queues-stall-under-overload](single-queues-stall-under-overload.md) | Under heavy overload, single queues confirm nothing for many seconds |
 | [slow-network-is-blamed-on-single-nodes](slow-network-is-blamed-on-single-nodes.md) | When the whole network slows down at once, nodes blame their own links |
 | [requeue-long-before-a-cancel](requeue-long-before-a-cancel.md) | A delivery limit can drop a job that a library gives back long before its cancel |
-| [empty-reply-queue-costs-a-restore-its-policies](empty-reply-queue-costs-a-restore-its-policies.md) | One exclusive queue makes a restore leave out its vhost's policies |
 | [move-takes-a-ttl-away](move-takes-a-ttl-away.md) | After a TTL policy is lowered, a move takes the older messages' TTL away |
 | [republish-refuses-plain-delayed-messages](republish-refuses-plain-delayed-messages.md) | Before the finalization, `republish` stops at any delayed message with an ID |
 | [dead-workers-queue-still-confirms](dead-workers-queue-still-confirms.md) | A dead worker's auto-delete queue still confirms some messages, and ends with them |
@@ -48,6 +47,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [empty-reply-queue-costs-a-restore-its-policies](empty-reply-queue-costs-a-restore-its-policies.md) | One exclusive queue makes a restore leave out its vhost's policies |
 | [lab-cannot-save-an-infinite-figure](lab-cannot-save-an-infinite-figure.md) | The lab could not save the report of a run with a power cut |
 | [a-librarys-close-drops-prefetched-jobs](a-librarys-close-drops-prefetched-jobs.md) | A delivery limit dropped the jobs that a library gave back as it closed |
 | [lowered-limit-refuses-a-restore](lowered-limit-refuses-a-restore.md) | A policy whose limit had been lowered since the backup stopped a restore |

@@ -1,6 +1,6 @@
 # One exclusive queue makes a restore leave out its vhost's policies
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -12,8 +12,12 @@ An independent check of restores restored into a new cluster where a client had 
 
 ## Fix
 
-Not attempted. Try listing those queues in the catalog, and leaving out only the policies that would govern one.
+The catalog names the clients' classic queues that have no policy. Such a queue keeps out only a policy that would change its settings, other than by a dead-letter route.
+The policies which that one could outrank stay out with it, since they would govern what they never did.
+
+Any other client's queue still counts as use of the vhost, and so does each on a node of v0.4.0, which names none.
+Whether the queue is empty is not asked: its count may be out of date.
 
 ## Test
 
-`backup`: `TestAClientsQueueKeepsOutNoPolicyThatCannotMatchIt` is expected to fail.
+`backup`: `TestAClientsQueueKeepsOutOnlyPoliciesThatCouldHarmIt`.

@@ -52,6 +52,8 @@ type Catalog struct {
 	Queues  []Queue
 	// LeftOut counts the exclusive and server-named queues, which belong to their clients.
 	LeftOut int
+	// Plain names those of them that are classic and have no policy. A node of v0.4.0 names none.
+	Plain []string `cbor:",omitempty"`
 	// AwaitsRoutes says that dead letters without a route are kept, since a recovery of the metadata may have lost that.
 	AwaitsRoutes bool
 	// MayLackRoutes says that meta.Cluster.MayLackRoutes holds for one of the queues.
@@ -76,7 +78,9 @@ type Queue struct {
 func (c *Catalog) Add(s *meta.QueueStatus, cluster *meta.Cluster, definition []byte) {
 	r := s.Record
 	if r.Exclusive() || strings.HasPrefix(r.Name, "amq.") && !r.Delays() && r.Name != meta.QuarantineQueue {
-		c.LeftOut++
+		if c.LeftOut++; r.Governed().Type() == "classic" && r.Policy == "" && r.OperatorPolicy == "" {
+			c.Plain = append(c.Plain, r.Name)
+		}
 		return
 	}
 	c.MayLackRoutes = c.MayLackRoutes || cluster.MayLackRoutes(r)

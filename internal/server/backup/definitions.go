@@ -50,8 +50,9 @@ type definitions struct {
 	rest  map[string]json.RawMessage
 	// begun has the digests of the items that a restore may have left half made.
 	begun map[uint64]bool
-	// hasClientsQueues has vhosts with queues that the export leaves out.
+	// hasClientsQueues has vhosts with queues that the export leaves out, other than the plainQueues, which are as in Catalog.
 	hasClientsQueues map[string]bool
+	plainQueues      map[string][]string
 }
 
 type item struct {
@@ -284,6 +285,7 @@ func (d *definitions) restorable(existing *definitions, overwrite bool) (*defini
 	}
 	isHeld := func(vhost string) bool { return has[heldSection][identity{Name: vhost}] != nil }
 	inUse, ownUsers := existing.vhostsInUse(), d.byIdentity("users")
+	isKeptOut := d.keptOutByPlainQueues(existing)
 	takes := func(section string, it item, overwrite bool) bool {
 		note := func(text string) { c.Notes = append(c.Notes, it.describe(section)+": "+text) }
 		c.finishesImport = c.finishesImport || section == "vhosts" && isHeld(it.Name)
@@ -303,7 +305,7 @@ func (d *definitions) restorable(existing *definitions, overwrite bool) (*defini
 		case it.User != "" && ownUsers[user] == nil && has["users"][user] == nil:
 			note("left out, since the user does not exist")
 			return false
-		case isPolicy(section, it) && inUse[it.VHost] && !overwrite:
+		case isPolicy(section, it) && !overwrite && (inUse[it.VHost] || isKeptOut[it.identity]):
 			note("left out, since it could drop messages of the queues that are there")
 			return false
 		default:

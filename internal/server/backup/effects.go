@@ -64,6 +64,15 @@ func (e *effects) addDefaults(vhost item) error {
 }
 
 func (e *effects) addPolicy(it item, isOperators bool) error {
+	compiled, err := compilePolicy(it, isOperators)
+	if compiled != nil {
+		e.policies[it.VHost] = e.policies[it.VHost].With(compiled)
+	}
+	return err
+}
+
+// compilePolicy returns nil if no version accepts the policy.
+func compilePolicy(it item, isOperators bool) (*policy.Compiled, error) {
 	var doc struct {
 		policyFields
 		Value policyFields
@@ -76,11 +85,10 @@ func (e *effects) addPolicy(it item, isOperators bool) error {
 	// An upgrade keeps what an older version accepted. The import reports a policy that none accepts.
 	for v := version.Supported.Newest; v >= version.Second; v-- {
 		if compiled, refusal := p.CompileUnder(v); refusal == nil {
-			e.policies[it.VHost] = e.policies[it.VHost].With(compiled)
-			break
+			return compiled, err
 		}
 	}
-	return err
+	return nil, err
 }
 
 func (e *effects) declare(it item, isQueue bool) error {

@@ -130,7 +130,7 @@ func (j *Job) Restore(ctx context.Context, s *Summary, o RestoreOptions) (*Resto
 	if existing.begun, err = r.recall(ctx); err != nil {
 		return nil, err
 	}
-	if existing.hasClientsQueues, err = r.findClientsQueues(ctx, wanted, existing); err != nil {
+	if err = r.findClientsQueues(ctx, wanted, existing); err != nil {
 		return nil, err
 	}
 	if existing.byIdentity("users")[identity{Name: o.Login}] == nil { // It has a token.
@@ -188,19 +188,6 @@ func (r *restoring) open(ctx context.Context, s *Summary) (*definitions, error) 
 		r.targets = append(r.targets, &target{saved: q, name: meta.Name{VHost: q.Name.VHost, Name: cmp.Or(r.Into, q.Name.Name)}})
 	}
 	return d.filter(func(string, item) bool { return r.Into == "" }), nil
-}
-
-// findClientsQueues returns those of the wanted vhosts that have exclusive or server-named queues, which no export shows.
-func (r *restoring) findClientsQueues(ctx context.Context, wanted, existing *definitions) (map[string]bool, error) {
-	found, exists, inUse := map[string]bool{}, existing.byIdentity("vhosts"), existing.vhostsInUse()
-	for _, v := range where(wanted.lists["vhosts"], func(v item) bool { return exists[v.identity] != nil && !inUse[v.Name] }) {
-		catalog, err := r.Cluster.Queues(ctx, Query{VHost: v.Name})
-		if err != nil {
-			return nil, err
-		}
-		found[v.Name] = catalog.LeftOut > 0
-	}
-	return found, nil
 }
 
 // Subject is the queue or the vhost.

@@ -1078,3 +1078,30 @@ The rest moved, lost a mark, or followed a signature.
 
 **The tests of a deleted queue's fences** fail if the fences are not saved, not read, left out of a snapshot, or saved after the seal is told. They passed without the guard in `Host.IsSealed`, and their rig stands in for the real feed.
 Each of those two now has a test, which fails without it.
+
+## The changes after `8cbd998c`
+
+An independent review read every change to an existing test, checker or scene.
+
+### Eased, and put back
+
+| change | what it hid | now |
+|---|---|---|
+| `TestAnAckLongAfterItsResultsRejectionLosesNoJob` no longer wants a job kept if a result was saved after the rejection (`xr1`, and the third job of `1x2r3`) | A job with two results, of which one is rejected, [is lost again](bugs/ack-crosses-its-results-rejection.md), as in v0.4.0. The entry and the README said so, but no test did. | `TestAJobIsKeptIfOnlyOneOfItsTwoResultsIsSaved` is expected to fail. The test of a fallback has the same frames, so both cannot pass. |
+| `TestWhatConsumersHeldTakesNoRoomUntilItIsDeliveredAgain` became `TestWhatConsumersHeldTakesNoRoomUntilItIsConsumed` | The old test finds five ready messages, and not two. That room is [the fix of a loss](bugs/requeue-drops-restored-messages.md), but this test no longer bounded the queue while its messages were held. | `TestARestoredQueueStaysBoundedWhileItsExcessIsHeld` requires exactly five, and two after the acks. It passes. |
+
+### Reversed, or as strict
+
+| change | verdict |
+|---|---|
+| `TestAQueueIsNotFilledUnderALimitThatALeftOutPolicyWouldLoosen` saves a queue that has its policies' settings | As strict. Three of its four scenes fail without their guard. The old queue looked like a recovered one, which a new guard refuses. |
+| The marked tests of a held queue's backup, and of a lifted expiry, moved to `recovered_test.go` | Stricter. The first already allowed a partial backup, and now requires it. The second has three limits, and a repeat. |
+| The marked test of a client's queue that keeps out a policy was deleted | Its bug is fixed, and its scene is part of the fix's test. |
+| `TestAMessageIsNotPackedInVain` lost its long head | Long heads are now packed in part. A new test requires the same bound on what unpacking adds, for heads of up to twice that. |
+| The two tests of a binding on `undefined` became one, and two rows of `rabbit`'s test use `null` | Stricter. The export must be refused with nothing imported, and each reading must route exactly. |
+| `TestAnOldMessageGetsNoTTLByAMoveFromAnOlderSource` wants a refusal, and lost its mark | Sound. Both messages must still be at the source. |
+| `TestRabbitMQIsNotExportedForEachBatch` gives `--allow-new-ttl` | Its bound is unchanged, and the refusal has its own test. |
+| Two tests want a job that is moved back to be flagged | They still want exactly one copy. The old answer was [a bug](bugs/quarantined-job-comes-back-unflagged.md). |
+| The lab saves an infinite figure as `null` | It is read back as infinite, and not as zero. |
+
+The rest added tests, moved helpers, or changed the durations by which tests are spread over jobs.

@@ -1,7 +1,7 @@
 # A verdict on everything that was known to be wrong with v0.4.0
 
 An independent review of v0.4.0's own records listed 47 bugs (K), 31 weakened promises (W), 32 eased or unsteady tests (E) and 32 leads (U). Issue 66 asked for a verdict on each.
-These are as of `9076e019`. They come from reading the tree and the records of those who did the work, and the fixes were not run again for this page.
+They were written at `9076e019`, and rows have followed their bugs since. They come from reading the tree and the records of those who did the work, and the fixes were not run again for this page.
 
 - A fixed bug's entry names its test. Many fixes act only under cluster version 4.
 - An open entry has a test that is expected to fail.
@@ -16,10 +16,10 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | K2 | Blackout beside a dead node | open | [blackout-beside-a-dead-node](bugs/blackout-beside-a-dead-node.md). [Two cures](blackouts-beside-a-dead-node.md) were tried in the model. |
 | K3 | Wait for a dead witness | fixed | [first-to-fail-returns-alone](bugs/first-to-fail-returns-alone.md). It still waits if the witness goes first. |
 | K4 | A delete takes a commit's result | fixed | [delete-drops-a-commits-result](bugs/delete-drops-a-commits-result.md) |
-| K5 | Dead letters pass a topic permission | fixed | [routes-pass-a-topic-permission](bugs/routes-pass-a-topic-permission.md), [older-route-passes-a-topic-permission](bugs/older-route-passes-a-topic-permission.md). Imported queues remember no declarer. |
+| K5 | Dead letters pass a topic permission | fixed | [routes-pass-a-topic-permission](bugs/routes-pass-a-topic-permission.md), [older-route-passes-a-topic-permission](bugs/older-route-passes-a-topic-permission.md), [imported-route-passes-a-topic-permission](bugs/imported-route-passes-a-topic-permission.md) |
 | K6 | A shut window starves others | partly fixed | [shut-session-window-starves-others](bugs/shut-session-window-starves-others.md). Open: [unfinished-deliveries-starve-others](bugs/unfinished-deliveries-starve-others.md), whose cure was taken back. |
 | K7 | AMQP 1.0 values break pika | fixed | [amqp-1-0-values-break-pika](bugs/amqp-1-0-values-break-pika.md), [valid-headers-break-consumers](bugs/valid-headers-break-consumers.md) |
-| K8 | An auto-delete queue goes after 10 s | fixed | [non-durable-queues-lose-confirms](bugs/non-durable-queues-lose-confirms.md) |
+| K8 | An auto-delete queue goes after 10 s | fixed | [non-durable-queues-lose-confirms](bugs/non-durable-queues-lose-confirms.md). If its consumer's node never returns, see [dead-workers-queue-still-confirms](bugs/dead-workers-queue-still-confirms.md). |
 | K9 | Retries stall in a full vhost | partly fixed | [retries-stall-a-full-vhost](bugs/retries-stall-a-full-vhost.md). Open: [late-retry-loop-outgrows-its-loan](bugs/late-retry-loop-outgrows-its-loan.md) |
 | K10 | A reboot beside a dead node | open | [power-cut-beside-a-dead-node](bugs/power-cut-beside-a-dead-node.md) |
 | K11 | A policy that RabbitMQ skips | fixed | [policy-drops-what-rabbitmq-keeps](bugs/policy-drops-what-rabbitmq-keeps.md), [later-queue-takes-a-skipped-policy](bugs/later-queue-takes-a-skipped-policy.md), [skipped-policy-displaces-a-route](bugs/skipped-policy-displaces-a-route.md) |
@@ -30,7 +30,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | K16 | A firewall gets a queue deleted | fixed | [non-durable-queues-lose-confirms](bugs/non-durable-queues-lose-confirms.md) |
 | K17 | A short outage counts towards `x-expires` | fixed | [short-outage-counts-towards-expiry](bugs/short-outage-counts-towards-expiry.md). Shown only in simulated time. |
 | K18 | A backup lacks job and result | fixed | [backup-lacks-a-job-and-its-result](bugs/backup-lacks-a-job-and-its-result.md) |
-| K19 | Retries stall on full disks | partly fixed | [retries-stall-on-full-disks](bugs/retries-stall-on-full-disks.md), [half-taken-parcels-stall-a-full-disk](bugs/half-taken-parcels-stall-a-full-disk.md), [retries-outrun-their-audit-on-full-disks](bugs/retries-outrun-their-audit-on-full-disks.md). Open: [records-of-deaths-stall-a-full-disk](bugs/records-of-deaths-stall-a-full-disk.md), [large-held-jobs-stall-full-disks](bugs/large-held-jobs-stall-full-disks.md) |
+| K19 | Retries stall on full disks | partly fixed | [retries-stall-on-full-disks](bugs/retries-stall-on-full-disks.md), [half-taken-parcels-stall-a-full-disk](bugs/half-taken-parcels-stall-a-full-disk.md). Open: [retries-outrun-their-audit-on-full-disks](bugs/retries-outrun-their-audit-on-full-disks.md), [records-of-deaths-stall-a-full-disk](bugs/records-of-deaths-stall-a-full-disk.md), [large-held-jobs-stall-full-disks](bugs/large-held-jobs-stall-full-disks.md) |
 | K20 | Dense nodes recover slowly | open | [dense-nodes-recover-slowly](bugs/dense-nodes-recover-slowly.md) |
 | K21 | A dead reply queue holds acks | fixed | [non-durable-queues-lose-confirms](bugs/non-durable-queues-lose-confirms.md). An exclusive one still costs its lease. |
 | K22 | A lone founder waits | partly fixed | [founder-waits-for-the-newcomer-it-refused](bugs/founder-waits-for-the-newcomer-it-refused.md). Open, since its cure let a second history begin: [founder-waits-for-a-restarted-newcomer](bugs/founder-waits-for-a-restarted-newcomer.md) |
@@ -75,7 +75,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | W14 | A drain's time begins with room | not a bug | By reading: a copy cannot be placed on a disk that has no room, and promise 3 forbids dropping it. `TestAMoveThatWasPlannedByAnOldSizeIsTakenBack` shows `no_room`, and a drain that ends within 20 s of the room's return. |
 | W15 | Rerouted letters may be late | not a bug | Issue 51 allowed it, and they are flagged. See [the design](letter-cursors.md). |
 | W16 | Short cuts repeat acked messages | not a bug | The repeats are flagged. [The other choice](promises-that-conflict.md#an-ack-in-a-short-cut) was built, and slowed every failover. |
-| W17 | Exceptions to atomic commits | partly fixed | [Commits fail closed](commits-fail-closed.md). A very large commit takes two steps. [A deleted source](bugs/delete-hides-that-a-job-went-back.md) hides no fence, unless [that is forgotten](bugs/forgotten-fence-doubles-a-result.md). [A wide one](bugs/wide-commit-is-not-atomic.md) is atomic. |
+| W17 | Exceptions to atomic commits | partly fixed | [Commits fail closed](commits-fail-closed.md). A very large commit takes two steps. [A deleted source](bugs/delete-hides-that-a-job-went-back.md) hides no fence, unless [that is forgotten](bugs/forgotten-fence-doubles-a-result.md). [A wide one](bugs/wide-commit-is-not-atomic.md) is atomic. Also open: [refused-commit-loses-a-deleted-sources-result](bugs/refused-commit-loses-a-deleted-sources-result.md) |
 | W18 | `if-empty` ignores held messages | not a bug | Issue 45 chose RabbitMQ's meaning over AMQP. An operator's delete refuses. |
 | W19 | A delivery on the network is unflagged | not a bug | [Nothing can recall it](bugs/kernel-sends-after-a-repeat.md#what-cannot-be-fixed). |
 | W20 | Set-aside files stay | not a bug | They may be [the only copy](limits-audit.md). |
@@ -83,9 +83,9 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | W22 | An import closes a channel | open | See K23. |
 | W23 | Right logins wait | open | See K28. |
 | W24 | Headers nest 128 deep | fixed | [valid-headers-break-consumers](bugs/valid-headers-break-consumers.md) |
-| W25 | A cut-off administrator; wrong clocks | partly open | A cut-off administrator [cannot be told](limits-audit.md) from one that must be served. For the clocks see C38. |
+| W25 | A cut-off administrator; wrong clocks | partly fixed | A cut-off administrator [cannot be told](limits-audit.md) from one that must be served. The clocks are fixed: see C38. |
 | W26 | A nack after a new declare | not reproduced | `half-links` with its seed 451001 had no nack in 63,882 publishes. The exception stands: to pass on a publish that the old queue may have taken could repeat it unflagged. No cure was attempted. |
-| W27 | Workers pass a vhost's limit | open | The advance stays, since a result must be stored before its job is freed. It now also allows 1 KiB for each message that may be dead-lettered. |
+| W27 | Workers pass a vhost's limit | open | The advance stays, since a result must be stored before its job is freed. It now also allows 1 KiB for each message that may be dead-lettered, until the vhost stores two and a half times its limit. |
 | W28 | Only pure consumers go on | not a bug | Acks that went on [lost jobs](acks-behind-publishes.md). |
 | W29 | Applications must reconnect | open | See K32. |
 | W30 | No copies by hard links | not a bug | By reading: a hard link is the same file, and the runbook forbids such a copy. No guard was added, since a refusal to start would let a stray link keep a node down. |
@@ -111,7 +111,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | E19 | Two tests fail under load | not reproduced | Each passed 12 of 12 runs, side by side on three cores of a machine with a load of 100 to 150, four of them beside 24 busy loops. Neither was changed, so a machine that stands still can still fail them. |
 | E20 | A seed that passes by luck | not reproduced | 60 seeds of 60 pass, 20 of them with the small segments. The test now runs 21. |
 | E21 | Two differential seeds | not a bug | Both shrink to documented differences, and still fail outside CI. 200 fresh seeds gave [five more, and no loss](differential-test.md#how-it-converged). Rules that end a script remain. |
-| E22 | A wide excuse for early TTLs | fixed | Every copy in reach must now be wrong and have rebooted. `TestWrongClocks` aims at that, and 100 seeds passed. |
+| E22 | A wide excuse for early TTLs | fixed | Every copy in reach must now be wrong and have rebooted. On stock machines under version 4 [nothing is excused](bugs/wrong-clocks-end-a-ttl-early.md). `TestWrongClocks` aims at that, and 100 seeds passed. |
 | E23 | Accepted skips | fixed | A skip of the upgrade or power tests now fails CI. The whole model and the planted bugs still run by hand. |
 | E24 | Scenes that miss their race | partly fixed | `fall-back` now fails unless it sets its trap three times, though its nodes then take no publish to judge. CI plays `fall-back-beside-the-dead`, which judges some. `there-and-back` still misses its state, but `reconcile`'s `TestMoves` fails without that fix (tried). `prompt` still allows 20 s. |
 | E25 | A timeout's test allows 50 s | open | See K36. |

@@ -68,4 +68,4 @@ A bound on what is kept would only put the loss off. Both arguments stand.
 
 ## Test
 
-`broker`: `TestAnAckThatCrossesItsResultsRejectionLosesNoJob` and `TestAnAckLongAfterItsResultsRejectionLosesNoJob`. `TestAnAckAfterAResultWithoutARouteLosesNoJob`, `TestAnotherJobsResultDoesNotLoseOneWhoseResultWasRejected` and `TestAnotherJobsReturnDoesNotLoseOneWhoseResultWasRejected` are expected to fail.
+`broker`: `TestAnAckThatCrossesItsResultsRejectionLosesNoJob` and `TestAnAckLongAfterItsResultsRejectionLosesNoJob`. `TestAnAckAfterAResultWithoutARouteLosesNoJob`, `TestAJobIsKeptIfOnlyOneOfItsTwoResultsIsSaved`, `TestAnotherJobsResultDoesNotLoseOneWhoseResultWasRejected` and `TestAnotherJobsReturnDoesNotLoseOneWhoseResultWasRejected` are expected to fail.

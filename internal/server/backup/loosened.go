@@ -9,7 +9,7 @@ func (r *restoring) undoesLoosening(t *target, saved *queue.Queue) bool {
 	described := r.former.settings[hop{Name: t.saved.Name, isQueue: true}]
 	dropsMore := dropsMoreRestored(had, described) && dropsMoreRestored(had, t.defined) && !t.name.IsRecovered()
 	isReordered := losesKeys(had, described) && losesKeys(had, t.defined)
-	const cause = "had looser limits or other keys than its policies say, as after a recovery of the metadata"
+	const cause = "had looser limits or other keys than its policies say, as after a recovery of the metadata, or a change during the backup"
 	switch {
 	case !dropsMore && !isReordered:
 	case r.AcceptLoss:

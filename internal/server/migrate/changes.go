@@ -146,7 +146,11 @@ func (j *Job) onlyAtTarget() (names []string) {
 	}
 	atSource, atTarget := describeBoth(j.source, target, j.Skip)
 	for name := range atTarget {
-		if _, exists := atSource[name]; !exists {
+		asExported := name
+		if !j.fromProduct.isDrover { // RabbitMQ writes this for a binding's argument without a value.
+			asExported = strings.ReplaceAll(name, `":null`, `":"undefined"`)
+		}
+		if _, exists := atSource[asExported]; !exists {
 			names = append(names, name)
 		}
 	}

@@ -409,6 +409,28 @@ None broke, and no rule was changed. No older act has a policymaker, or a retry 
 These kinds have no act yet: a vhost's loan, an island's exclusive queue beside its namesake, moves of queues with one copy, clocks that drift, `migrate --follow` beside a node that hangs,
 a dead subscriber's full queue, an ack of AMQP 1.0 behind a result that a full queue refuses, the order of restored retries, and headers that a library cannot read.
 
+## The fixes after 7f600c36
+
+Rows P205 to P214 have 13 rules, in six new acts of under a minute each. A checker who wrote none of those fixes made them, and they only guard against the return of known bugs.
+
+| commit | seeds | what the new rules did |
+|---|---|---|
+| 7f600c36 | 7, 8 | Each of them broke. |
+| 4de03a4b | 7 | Each held. |
+| 2d0112f1 | 8, and 9 with `--cells 3 --name-anchors` | Each held. The five new planted violations are caught. |
+
+**`letters-bounded` was first played on three nodes, and broke there on 4de03a4b in four runs of four:** the vhost stored 3.01 to 3.11 times its limit, and 4.66 times on 7f600c36.
+[Each node counts only its own letters](bugs/letters-fill-the-disks.md). limits.md says that several nodes can pass the limit, but names only publishers. The act now has one node with one cell, and the same bound: 3.00 times, and 3.56 to 4.89 on 7f600c36.
+It also hung at first on both builds, since a limit that was set early blocked its own publisher. `orphan-large` could not be staged with three cells, so it has an act with one.
+
+Thirty older acts were played: 17 on 4de03a4b with seed 3, and 14 on 2d0112f1 with seed 10, of which `second-tries` was in both. None broke, and no row was changed. But these rows say more than the manual:
+
+- **P194 is broken after five minutes,** and its act is over in seconds. A worker without its permission was charged from then on, and after 311 s all five jobs were in the quarantine, as compatibility.md says.
+  In a closed vhost, two of five had left their queue after 327 s, and were not in the quarantine. In a shorter scene such a letter arrived there once the limit was lifted.
+- **P20** calls a length limit exact. The results of a deleted source and a restore may pass it, as P195 and P210 demand of the first.
+
+These kinds have no act yet: a deleted queue's fences, reboots with wrong clocks, an unattended queue in a vhost with limits, a move between two Drovers beside a TTL, and all that needs cluster version 3.
+
 ## The reproductions of the known bugs
 
 Each bug that was known before these fixes came with scenes: scripts, not kept in this repository, that stage it on real processes. An independent check played them once each on 8a24d8d,

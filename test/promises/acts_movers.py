@@ -17,17 +17,22 @@ from harness import PASSWORD, names, need, wait_for
 from scene import await_ready, hold, play
 
 
+def copy_a_disk(v):
+    node = v.s.any()
+    time.sleep(3)
+    v.s.kill(node, how="term")
+    shutil.copytree(node.data, v.file("disk"))
+    await_ready(v.s)
+    v.c = v.channel()
+
+
 def republish_keeps(v):
     """Messages come back from a copy of a disk, into a queue that knows their IDs and one that has room for only a part."""
-    s, node = v.s, v.s.any()
+    s = v.s
     for queue, arguments in ("known", ONCE), ("short", {"x-max-length": 50}):
         v.declare(queue, arguments)
         v.put(queue, names(40), headers=own_id)
-    time.sleep(3)
-    s.kill(node, how="term")
-    shutil.copytree(node.data, v.file("disk"))
-    await_ready(s)
-    v.c = v.channel()
+    copy_a_disk(v)
     v.take("known", "short")
     v.put("short", names(40, "live"))
     for queue, wanted in ("known", [0, names(40)]), ("short", [1, names(40, "live") + names(10)]):
@@ -163,3 +168,32 @@ def conversion(s):
             time.sleep(6)  # Counts may be 5 s old.
             s.expect("migrate-converts", f"whether a move with the flags {list(flags)} succeeds, and the messages at both ends",
                      [code == 0, source.length("modern"), target.length("modern")], wanted)
+
+
+def republish_no_ttl(v):
+    s = v.s
+    v.declare("orders")
+    v.put("orders", names(20))
+    v.must("PUT", "policies/{}/fresh", {"pattern": "^orders$", "definition": {"message-ttl": 2000}})
+    copy_a_disk(v)
+    need(v.take("orders") == names(20), "staging: the messages took the later TTL")
+    need(s.lab.run("inspect", v.file("disk"), "--salvage", v.file("orders"), "--vhost", v.name, "--queue", "orders") == 0, "the salvage failed")
+    code = s.lab.run("republish", v.file("orders"), "--amqp-url", f"amqp://admin:{PASSWORD}@{s.any().ip}/{v.name}")
+    time.sleep(4)
+    v.expect("the exit code of republish, and the messages after the TTL", [code, v.take("orders")], [0, names(20)])
+
+
+@act("older-than-ttl", load=0.3)
+def older_than_ttl(s):
+    """Messages that are older than their queue's TTL policy are to move to RabbitMQ, which would give them that TTL. Others are republished."""
+    rabbit = RabbitMQ(s)
+    node = s.boot(3, 3)[0]
+    with Client(s, node) as c:
+        c.channel.confirm_delivery()
+        c.channel.queue_declare("orders", durable=True)
+        for body in names(20):
+            c.channel.basic_publish("", "orders", body, pika.BasicProperties(delivery_mode=2))
+        need(s.cli("policy", "set", "fresh", "^orders$", '{"message-ttl": 60000}') == 0, "the policy was refused")
+        code = s.end(mover(s, node, rabbit, "orders"), 150)
+        s.expect("migrate-no-ttl", "whether the move succeeds, and what stays at the source", [code == 0, take_all(c.channel, "orders")], [False, names(20)])
+    play(s, republish_no_ttl)

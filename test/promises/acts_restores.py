@@ -1,4 +1,5 @@
 """Acts for backups of queues that feed each other, and for restores among timers, routes and limits."""
+import signal
 import threading
 import time
 
@@ -237,6 +238,61 @@ def restore_keeps_keys(v):
 def restored_routes(s):
     s.boot(3, 3)
     play(s, restore_into, flag_travels, restore_keeps_keys)
+
+
+def restore_full(v):
+    """A worker holds more than its queue's length limit, and one delayed message is bound for that queue."""
+    v.declare("jobs", {"x-max-length": 10})
+    v.delay_into("jobs")
+    for body in names(50):
+        v.c.basic_publish("", "jobs", body)
+        hold(v.c, "jobs")
+    v.put("", ["late"], "later", lambda _: {"x-delay": 10_000})
+    back_up(v)
+    need(v.length("jobs") == 0, "staging: the backup outlasted the delay")
+    v.wipe()
+    code = restore(v)
+    time.sleep(12)
+    v.expect("the exit code of a restore, and the jobs", [code, v.take("jobs", count=51)], [0, [*names(50), "late"]])
+
+
+def restore_overflow(v):
+    """The policy that made a full queue refuse is left out, since the vhost has another queue. The operator sets it, and repeats the restore."""
+    policy = "PUT", "policies/{}/refuse", {"pattern": ".*", "apply-to": "queues", "definition": {"overflow": "reject-publish"}}
+    v.must(*policy)
+    v.declare("jobs", {"x-max-length": 20})
+    v.put("jobs", names(20))
+    back_up(v)
+    v.wipe()
+    v.declare("other")
+    v.expect("the exit code of the restore, and how many jobs it put where they could be dropped", [restore(v), v.length("jobs")], [1, 0])
+    v.must(*policy)
+    v.expect("the exit code of the repeat, and the jobs", [restore(v), v.take("jobs", count=20)], [0, names(20)])
+
+
+def restore_resumed(v):
+    """A restore that skips queues in use gets Ctrl-C among its bindings. An application publishes to a queue that it has made."""
+    v.declare("orders")
+    v.put("orders", names(50))
+    binding = {"source": "amq.direct", "destination": "orders", "destination_type": "queue", "arguments": {}}
+    v.must("POST", "definitions/{}", {"bindings": [binding | {"routing_key": key} for key in names(10_000)]})
+    back_up(v)
+    v.wipe()
+    first = v.s.begin("restore", str(v.file("store")), "--vhost", v.name, "--if-not-empty=skip")
+    while first.poll() is None and v.ask("GET", "queues/{}/orders") != 200:
+        time.sleep(0.002)
+    first.send_signal(signal.SIGINT)
+    need(v.s.end(first) != 0 and v.length("orders") == 0, "staging: the interrupt came too late")
+    v.put("orders", ["new"])
+    v.expect("the exit code of the repeat, and the messages",
+             [restore(v, "--if-not-empty=skip"), sorted(v.take("orders", count=51))], [0, sorted(["new", *names(50)])])
+
+
+@act("restored-limits", load=0.2)
+def restored_limits(s):
+    s.boot(3, 3)
+    play(s, restore_full, restore_overflow)
+    play(s, restore_resumed)
 
 
 def prune_distrusts(v):

@@ -6,5 +6,6 @@ for place in [("commit-late", "edges"), ("commit-waits", "waiting-workers"), ("p
               ("migrate-attempts", "migrate-limits"), ("republish-keeps", "second-tries"), ("import-whole", "files"), ("key-withdrawn", "sign-on"),
               ("whole-ids", "links-1.0"), ("recovery-settings", "forgotten-policy"), ("recovery-waits", "forgotten-node"),
               ("refusal-charges", "refusals"), ("unawaited-result", "long-outage-1.0"), ("empty-in-transit", "leftovers"), ("restore-into", "restored-routes"),
-              ("migrate-converts", "conversion")]:
+              ("migrate-converts", "conversion"), ("wide-commit", "kept-jobs"), ("unattended-share", "dead-worker"), ("letters-bounded", "growing-letters"),
+              ("restore-full", "restored-limits"), ("migrate-no-ttl", "older-than-ttl")]:
     plant_answer(*place)

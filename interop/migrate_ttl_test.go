@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/drover-mq/drover/test/known"
 )
 
 func TestAMessageThatIsOlderThanItsQueuesTTLGetsNoneByAMove(t *testing.T) {
@@ -28,13 +26,13 @@ func TestAnOldMessageGetsNoTTLByAMoveFromAnOlderSource(t *testing.T) {
 }
 
 func TestAMessageStillExpiresIfItIsMovedAfterItsQueuesTTLWasLowered(t *testing.T) {
-	known.Bug(t, "move-takes-a-ttl-away", "the queue has 1 of 0 messages")
 	from, to := startLoneDrover(t), startLoneDrover(t)
 	old := dial(t, from.urls[0])
 	must(t, errorOf(old.QueueDeclare("q", true, false, false, false, table{"x-message-ttl": 30_000})))
 	old.send("", "q", "m")
 	from.api.do(t, "PUT /api/policies/%2F/ttl", `{"pattern": "^q$", "definition": {"message-ttl": 1}}`, nil)
 	startMover(t, from, to).finish(t, 0)
+	wantReady(dial(t, to.urls[0]), "q", 1)
 	time.Sleep(31 * time.Second)
 	wantReady(dial(t, to.urls[0]), "q", 0)
 }

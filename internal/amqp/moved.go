@@ -25,16 +25,36 @@ const MovingSectionsField = "x-drover-1-0"
 // OutlivesField marks a delivery to a mover, if the message needs OutlivesTTL. Its value says whether the message has a table of headers.
 const OutlivesField = "x-drover-outlives-ttl"
 
-// WithOutlivesMark adds that field.
+// TTLLeftField goes with OutlivesField and with OutlivesTTL if the message has a longer TTL than its queue. It has the seconds that are left.
+const TTLLeftField = "x-drover-ttl-left"
+
+// WithTTLLeft adds that field, unless seconds is zero.
+func (h Header) WithTTLLeft(seconds uint32) Header {
+	if seconds == 0 {
+		return h
+	}
+	return h.WithField(TTLLeftField, int64(seconds))
+}
+
+// TTLLeft returns what WithTTLLeft was given.
+func (h Header) TTLLeft() (seconds uint32) {
+	field, _ := h.Field(TTLLeftField)
+	if n, _ := field.(int64); n == int64(uint32(n)) {
+		return uint32(n)
+	}
+	return 0
+}
+
+// WithOutlivesMark adds OutlivesField.
 func (h Header) WithOutlivesMark() Header { return h.WithField(OutlivesField, h.HasTable()) }
 
-// CutOutlivesMark undoes WithOutlivesMark.
+// CutOutlivesMark undoes WithOutlivesMark, and a WithTTLLeft after that.
 func (h Header) CutOutlivesMark() (_ Header, isMarked bool) {
 	hadTable, isMarked := h.Field(OutlivesField)
 	if !isMarked {
 		return h, false
 	}
-	if h = h.WithoutField(OutlivesField); hadTable == false {
+	if h = h.WithoutField(OutlivesField).WithoutField(TTLLeftField); hadTable == false {
 		h = h.WithoutEmptyTable()
 	}
 	return h, true
@@ -77,6 +97,9 @@ func (h Header) AsMoved(exchange, key string, flags MoveFlags) Header {
 func (h Header) AsFirstPublished() Header {
 	flags, _ := h.Move()
 	h = h.WithoutField(OriginField).WithoutField(RestoreField).WithoutField(MoveField).withRenamed(MovingSectionsField, SectionsField)
+	if flags&OutlivesTTL != 0 {
+		h = h.WithoutField(TTLLeftField)
+	}
 	if flags&HadNoTable != 0 {
 		return h.WithoutEmptyTable()
 	}

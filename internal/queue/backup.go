@@ -143,6 +143,15 @@ func (q *Queue) Outlives(m *Message) bool {
 	return ttl.Set && (m.expiresMillis == 0 || !q.settings.DeadLetter && m.expiresMillis > max(q.ttlNowMillis()+ttl.N, 1))
 }
 
+// TTLSecondsLeft is rounded up. It is zero for a message that has no TTL, or one of over a century.
+func (q *Queue) TTLSecondsLeft(m *Message) uint32 {
+	seconds := max((m.expiresMillis-q.ttlNowMillis()+999)/1000, 1)
+	if m.expiresMillis == 0 || seconds >= 1<<32 {
+		return 0
+	}
+	return uint32(seconds)
+}
+
 // keepFlags has flagged messages stay so when they are passed on. No session has heard a lower term than this.
 func (q *Queue) keepFlags() { q.rewoundTerm = max(q.rewoundTerm, 1) }
 

@@ -1,6 +1,6 @@
 # After a TTL policy is lowered, a move takes the older messages' TTL away
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -12,8 +12,11 @@ An independent check of restores lowered a TTL from 20 s to 5 s, and moved the q
 
 ## Fix
 
-Not attempted. Try carrying what is left of the TTL in the mark, as a restore does.
+The mark carries the seconds that are left, and the target gives them to the message. They run again from its arrival.
+To let such a message take the queue's lower TTL was simpler, but would drop it early.
+
+`republish --queue` with another queue's name sends none, so that a rescue drops nothing: such a message has only its own `expiration` there.
 
 ## Test
 
-`interop`: `TestAMessageStillExpiresIfItIsMovedAfterItsQueuesTTLWasLowered` is expected to fail.
+`interop`: `TestAMessageStillExpiresIfItIsMovedAfterItsQueuesTTLWasLowered`.

@@ -70,6 +70,9 @@ func (b *Broker) termsOfMoved(t queue.Terms, h amqp.Header) queue.Terms {
 	}
 	if flags&amqp.OutlivesTTL != 0 {
 		t.Options |= queue.OutlivesTTL
+		if millis := int64(h.TTLLeft()) * 1000; millis > 0 && (!t.TTLMillis.Set || millis < t.TTLMillis.N) {
+			t.TTLMillis = queue.LimitOf(millis)
+		}
 	}
 	if h.HasField(amqp.RestoreField) && b.version() >= version.Fourth { // Consumers, or an earlier run, may have had it.
 		t.Options |= queue.MayRepeat
@@ -104,7 +107,7 @@ func (ch *Channel) noteMoving(args amqp.Table) {
 func (m moving) show(d session.Delivery) amqp.Message {
 	shown := m.showHeaders(d.Payload)
 	if d.Counting&protocol.OutlivesTTL != 0 {
-		return shown.WithHeader(shown.Header().WithOutlivesMark())
+		return shown.WithHeader(shown.Header().WithOutlivesMark().WithTTLLeft(d.TTLSecondsLeft))
 	}
 	return shown
 }

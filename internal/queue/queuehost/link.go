@@ -367,6 +367,7 @@ func (l *leader) appendDeliveries(msg []byte, k *link, s *queue.Session) (_ []by
 		}
 		if l.state().Outlives(&d.Message) {
 			out.Counting |= protocol.OutlivesTTL
+			out.TTLSecondsLeft = l.state().TTLSecondsLeft(&d.Message)
 		}
 		k.sent = d.Number
 		k.unseenBytes += l.host.unseenCost(payload)

@@ -149,10 +149,13 @@ type Delivery struct {
 	unpackingBytes uint16
 	// Attempts counts earlier deliveries that the application gave back.
 	Attempts int
+	// TTLSecondsLeft is as in protocol.Delivery.
+	TTLSecondsLeft uint32
 
-	consumer     *Consumer
-	number, cost uint64
-	serial       uint64
+	cost     uint32
+	consumer *Consumer
+	number   uint64
+	serial   uint64
 }
 
 // Group returns the delivery's queue.
@@ -165,7 +168,7 @@ func (d Delivery) Lease() Lease { return Lease{d.consumer, d.number} }
 // makes room for more and is the ack of an auto-ack consumer. Call it once.
 func (d Delivery) Passed() {
 	c := d.consumer
-	c.refund(int64(d.cost) + int64(d.unpackingBytes))
+	c.refund(int64(uint64(d.cost)) + int64(d.unpackingBytes))
 	c.passedThrough = max(c.passedThrough, d.number)
 	c.reviewWriting()
 	if c.options.AutoAck {
@@ -174,7 +177,7 @@ func (d Delivery) Passed() {
 	if d.Void() {
 		return
 	}
-	if c.passedBytes += d.cost; c.passedBytes >= creditBytes && !c.stopped {
+	if c.passedBytes += uint64(d.cost); c.passedBytes >= creditBytes && !c.stopped {
 		c.session.submit(pending{Command: queue.Command{Verb: queue.Credit, Consumer: c.id, N: c.passedBytes}, lasting: true})
 		c.noteCredit()
 		c.passedBytes = 0
@@ -576,7 +579,8 @@ func (c *Consumer) deliver(in *protocol.Delivery) {
 	c.hurryIfShort()
 	d := Delivery{
 		Payload: in.Payload, Redelivered: in.Redelivered, Counting: in.Counting, hasKey: in.HasKey, ContinuesRun: in.ContinuesRun, Attempts: int(in.Attempts),
-		consumer: c, number: s.voided + in.Number, cost: queue.Cost(len(in.Payload)), unpackingBytes: uint16(unpackingBytes), serial: in.Serial,
+		consumer: c, number: s.voided + in.Number, cost: uint32(queue.Cost(len(in.Payload))), unpackingBytes: uint16(unpackingBytes), serial: in.Serial,
+		TTLSecondsLeft: in.TTLSecondsLeft,
 	}
 	if c.charge(int64(chargeBytes)); in.IsSuspect {
 		c.isolate(d)

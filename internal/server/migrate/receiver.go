@@ -34,6 +34,8 @@ type message struct {
 	isConverted bool
 	// outlivesTTL says that it must not take its queue's TTL.
 	outlivesTTL bool
+	// ttlSecondsLeft is as in amqp.TTLLeftField.
+	ttlSecondsLeft uint32
 }
 
 // receiver is the consumer of one queue at the source. It uses the link's lasting channel, which has no other.
@@ -171,6 +173,7 @@ func (r *receiver) receive(most int, wait time.Duration) (batch []message, open 
 
 func (r *receiver) messageOf(d amqp091.Delivery) message {
 	header, body := verbatim.Content(d.Body)
+	ttlSecondsLeft := header.TTLLeft()
 	header, outlivesTTL := header.CutOutlivesMark()
 	header, isConverted := cutConversionMark(header)
 	var returns int64
@@ -184,7 +187,7 @@ func (r *receiver) messageOf(d amqp091.Delivery) message {
 		header = withoutCounters(header, d.Redelivered)
 	}
 	return message{number: r.received, exchange: d.Exchange, key: d.RoutingKey, header: header, body: body, mayRepeat: d.Redelivered,
-		isLast: returns >= r.queue.deliveryLimit, isConverted: isConverted, outlivesTTL: outlivesTTL}
+		isLast: returns >= r.queue.deliveryLimit, isConverted: isConverted, outlivesTTL: outlivesTTL, ttlSecondsLeft: ttlSecondsLeft}
 }
 
 // withoutCounters removes what the source has added to a delivery, which includes the mover's own tries. On a first

@@ -135,7 +135,7 @@ func (s *sender) address(m message, follows bool) (exchange, key string, h amqp.
 			flags |= amqp.RanksFirst
 		}
 		if m.outlivesTTL && s.job.toProduct.knowsMovers() {
-			flags |= amqp.OutlivesTTL
+			return "", q.Name, h.AsMoved(m.exchange, m.key, flags|amqp.OutlivesTTL).WithTTLLeft(m.ttlSecondsLeft)
 		}
 		return "", q.Name, h.AsMoved(m.exchange, m.key, flags)
 	case sentDirectly && h.HasField(amqp.OriginField): // Applications would believe it, whoever had set it.

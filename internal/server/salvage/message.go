@@ -32,6 +32,8 @@ type Message struct {
 	State State  `json:"state"`
 	// OutlivesTTL is as in queue.Queue.Outlives.
 	OutlivesTTL bool `json:"outlives_ttl,omitempty"`
+	// TTLSecondsLeft goes with that, if the message has a TTL.
+	TTLSecondsLeft uint32 `json:"ttl_seconds_left,omitempty"`
 
 	Exchange   string `json:"exchange"`
 	RoutingKey string `json:"routing_key"`

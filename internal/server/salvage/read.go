@@ -200,7 +200,11 @@ func (r *reader) takeQueue(read func(cold.Piece) []byte, readHead func(uint64) [
 		if seen >= alive {
 			state = Dead
 		}
-		r.takeAs(Message{State: state, OutlivesTTL: state == Queued && r.queue.Outlives(&m)}, payload)
+		taken := Message{State: state}
+		if state == Queued && r.queue.Outlives(&m) {
+			taken.OutlivesTTL, taken.TTLSecondsLeft = true, r.queue.TTLSecondsLeft(&m)
+		}
+		r.takeAs(taken, payload)
 		seen++
 	}
 	r.tally.Unreadable += max(0, held-seen)

@@ -219,5 +219,9 @@ func (p *publisher) header(m *Message, unrouted bool) (amqp.Header, error) {
 	if m.OutlivesTTL {
 		flags |= amqp.OutlivesTTL
 	}
-	return h.AsMoved(m.Exchange, m.RoutingKey, flags).WithField(amqp.RestoreField, true), nil
+	h = h.AsMoved(m.Exchange, m.RoutingKey, flags).WithField(amqp.RestoreField, true)
+	if m.OutlivesTTL && (p.to.Queue == "" || p.to.Queue == m.Queue) { // No message takes its queue's TTL to another.
+		h = h.WithTTLLeft(m.TTLSecondsLeft)
+	}
+	return h, nil
 }

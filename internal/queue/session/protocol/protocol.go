@@ -232,7 +232,9 @@ type Delivery struct {
 	ContinuesRun     bool // see queue.Session; an older release ignores it
 	IsSuspect        bool // see queue.Message; likewise
 	Counting         Counting
-	Payload          []byte
+	// TTLSecondsLeft goes with OutlivesTTL. It is sent above the 32 bits of Attempts, where an older release does not look.
+	TTLSecondsLeft uint32
+	Payload        []byte
 }
 
 // The flags of a Delivery. Its Counting has the highest bits.
@@ -248,7 +250,7 @@ func (d *Delivery) Append(b []byte) []byte { return append(d.AppendHead(b), d.Pa
 
 // AppendHead is Append without the payload, which comes last.
 func (d *Delivery) AppendHead(b []byte) []byte {
-	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.Number), d.Consumer), d.Serial), d.Attempts)
+	b = wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, d.Number), d.Consumer), d.Serial), uint64(d.TTLSecondsLeft)<<32|uint64(d.Attempts))
 	flags := byte(d.Counting)
 	if d.Redelivered {
 		flags |= flagRedelivered
@@ -267,8 +269,8 @@ func (d *Delivery) AppendHead(b []byte) []byte {
 
 // ReadDelivery decodes what Append wrote. The payload is not copied.
 func ReadDelivery(r *wire.Reader) Delivery {
-	number, consumer, serial, attempts, flags := r.Uint(), r.Uint(), r.Uint(), uint32(r.Uint()), r.Byte()
-	return Delivery{number, consumer, serial, attempts, flags&flagRedelivered != 0, flags&flagHasKey != 0, flags&flagContinuesRun != 0, flags&flagIsSuspect != 0, Counting(flags) & allCounting, r.Bytes()}
+	number, consumer, serial, attempts, flags := r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Byte()
+	return Delivery{number, consumer, serial, uint32(attempts), flags&flagRedelivered != 0, flags&flagHasKey != 0, flags&flagContinuesRun != 0, flags&flagIsSuspect != 0, Counting(flags) & allCounting, uint32(attempts >> 32), r.Bytes()}
 }
 
 // Redirect says that its sender does not lead the queue.

@@ -13,8 +13,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [single-queues-stall-under-overload](single-queues-stall-under-overload.md) | Under heavy overload, single queues confirm nothing for many seconds |
 | [slow-network-is-blamed-on-single-nodes](slow-network-is-blamed-on-single-nodes.md) | When the whole network slows down at once, nodes blame their own links |
 | [requeue-long-before-a-cancel](requeue-long-before-a-cancel.md) | A delivery limit can drop a job that a library gives back long before its cancel |
-| [move-takes-a-ttl-away](move-takes-a-ttl-away.md) | After a TTL policy is lowered, a move takes the older messages' TTL away |
-| [republish-refuses-plain-delayed-messages](republish-refuses-plain-delayed-messages.md) | Before the finalization, `republish` stops at any delayed message with an ID |
 | [dead-workers-queue-still-confirms](dead-workers-queue-still-confirms.md) | A dead worker's auto-delete queue still confirms some messages, and ends with them |
 | [forgotten-fence-doubles-a-result](forgotten-fence-doubles-a-result.md) | A job of a deleted queue can leave two results after 32,768 later fences |
 | [refused-commit-loses-a-deleted-sources-result](refused-commit-loses-a-deleted-sources-result.md) | A commit with a live job, a deleted source and a deleted target loses the deleted job's result |
@@ -50,6 +48,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [move-takes-a-ttl-away](move-takes-a-ttl-away.md) | After a TTL policy is lowered, a move takes the older messages' TTL away |
+| [republish-refuses-plain-delayed-messages](republish-refuses-plain-delayed-messages.md) | Before the finalization, `republish` stops at any delayed message with an ID |
 | [migrate-calls-a-needed-binding-stray](migrate-calls-a-needed-binding-stray.md) | `migrate` said that only the target had a binding without a value |
 | [empty-reply-queue-costs-a-restore-its-policies](empty-reply-queue-costs-a-restore-its-policies.md) | One exclusive queue makes a restore leave out its vhost's policies |
 | [lab-cannot-save-an-infinite-figure](lab-cannot-save-an-infinite-figure.md) | The lab could not save the report of a run with a power cut |

@@ -1,6 +1,6 @@
 # Before the finalization, `republish` stops at any delayed message with an ID
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -12,8 +12,14 @@ An independent check of restores republished such a message where no queue de-du
 
 ## Fix
 
-Not attempted. Try refusing only in a vhost that has de-duplication.
+The command already declares the exchange passively. It now marks that declare, and the node then lists the vhost's queues. It refuses only if one of them de-duplicates.
+
+A node that still runs v0.4.0 cannot be asked, so the command goes on refusing there. De-duplication that is turned on after the look is not foreseen.
 
 ## Test
 
-`broker`: `TestVersionThreeTakesBackADelayedMessageThatNoQueueWouldDrop` is expected to fail.
+`broker`: `TestVersionThreeTakesBackADelayedMessageOnlyIfNoQueueWouldDropIt`.
+
+## Cost
+
+Before the finalization, one list of the vhost's queues for each delayed exchange.

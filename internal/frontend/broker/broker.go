@@ -61,6 +61,7 @@ type Metadata interface {
 	Cached(vhost, name string) (*meta.Queue, bool)
 	LookupFresh(vhost, name string, done func(*meta.Queue, error))
 	Queue(vhost, name string, done func(*meta.QueueStatus, error))
+	Queues(q meta.QueueQuery, done func(*meta.QueueList, error))
 	Routing(q meta.RoutingQuery, done func(*meta.RoutingPart, error))
 
 	Census(own []meta.Usage, done func(others []meta.Usage, err error))

@@ -98,6 +98,8 @@ func (ch *Channel) DeclareExchange(d ExchangeDeclare, done func(*amqp.Error)) {
 			ch.b.metadata.Lease(x.VHost, x.Name, func(_ *feed.Route, err error) {
 				if meta.KindOf(err) == meta.NotFound {
 					done(notFound(anExchange, x.Name, x.VHost))
+				} else if err == nil && d.Args[amqp.RestoreField] == true {
+					ch.conn.preparePutBack(done)
 				} else {
 					done(fromMetadata(err))
 				}

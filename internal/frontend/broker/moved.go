@@ -3,10 +3,12 @@ package broker
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
@@ -22,14 +24,27 @@ func (ch *Channel) restoresDelayed(h amqp.Header) bool {
 	return !ch.isSession && h.HasField(amqp.RestoreField) && ch.b.version() >= version.Fourth
 }
 
+// preparePutBack finds out whether a queue of the vhost could drop a delayed message as a repeat.
+// An operator asks for it by amqp.RestoreField among the arguments of a passive declare of the exchange.
+func (c *Conn) preparePutBack(done func(*amqp.Error)) {
+	if c.b.version() >= version.Fourth || !c.administers && !c.impersonates {
+		done(nil)
+		return
+	}
+	c.b.metadata.Queues(meta.QueueQuery{VHost: c.vhost}, func(list *meta.QueueList, err error) {
+		c.foundNoDedup = err == nil && !slices.ContainsFunc(list.Queues, func(q meta.QueueStatus) bool { return q.Record.Settings.Dedup.IsSet() })
+		done(fromMetadata(err))
+	})
+}
+
 // checkPutBack refuses an operator's message that the cluster's version could drop.
-func (b *Broker) checkPutBack(m amqp.Message) *amqp.Error {
+func (c *Conn) checkPutBack(m amqp.Message) *amqp.Error {
 	h := m.Header()
-	if !bytes.Contains(h, []byte(reservedHeaderPrefix)) || b.version() >= version.Fourth {
+	if !bytes.Contains(h, []byte(reservedHeaderPrefix)) || c.b.version() >= version.Fourth {
 		return nil
 	}
 	flags, _ := h.Move()
-	if isDelayed := len(m.Exchange()) > 0 && h.HasField(amqp.RestoreField); flags&amqp.OutlivesTTL != 0 || isDelayed && queue.MayHaveID(h) {
+	if isDelayed := len(m.Exchange()) > 0 && h.HasField(amqp.RestoreField); flags&amqp.OutlivesTTL != 0 || isDelayed && !c.foundNoDedup && queue.MayHaveID(h) {
 		return amqp.Errorf(amqp.PreconditionFailed, "de-duplication or a TTL could drop this message, until an operator runs `drover upgrade finalize`")
 	}
 	return nil

@@ -104,7 +104,7 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 	if err := ch.mayPublish(exchange); err != nil {
 		return letter{}, err
 	}
-	if err := ch.b.checkPutBack(m); err != nil {
+	if err := ch.conn.checkPutBack(m); err != nil {
 		return letter{}, err
 	}
 	id := header.UserID()

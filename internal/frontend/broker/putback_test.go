@@ -18,3 +18,18 @@ func TestNothingIsPutBackThatVersionThreeCouldDrop(t *testing.T) {
 		wantRefusal(t, r.connect(0).publishing(exchange, amqp.Properties{Headers: headers}), "406 de-duplication or a TTL could drop")
 	}
 }
+
+func TestVersionThreeTakesBackADelayedMessageOnlyIfNoQueueWouldDropIt(t *testing.T) {
+	for _, drops := range []bool{false, true} {
+		r := newRig(t)
+		r.state.Upgrade.Active = version.Third
+		a := r.connect(0)
+		a.durable("q", amqp.Table{"x-message-deduplication": drops, "x-message-deduplication-by": "message-id"})
+		a.conn.administers = true
+		a.ok(a.exchange(ExchangeDeclare{Name: "amq.direct", Passive: true, Args: amqp.Table{amqp.RestoreField: true}}))
+		header := (&amqp.Properties{MessageID: "id", Headers: amqp.Table{amqp.RestoreField: true, "x-delay": int32(5)}}).Encode()
+		if err := a.conn.checkPutBack(amqp.NewMessage("amq.direct", "", header, nil)); (err != nil) != drops {
+			t.Errorf("de-duplication is %t, and the refusal %v", drops, err)
+		}
+	}
+}

@@ -211,6 +211,16 @@ func (n *node) Routing(q meta.RoutingQuery, done func(*meta.RoutingPart, error))
 	ask(n, func() (*meta.RoutingPart, error) { return new(n.r.state.Routing(q)), nil }, done)
 }
 
+func (n *node) Queues(_ meta.QueueQuery, done func(*meta.QueueList, error)) {
+	ask(n, func() (*meta.QueueList, error) {
+		var list meta.QueueList
+		for _, g := range n.r.groups {
+			list.Queues = append(list.Queues, meta.QueueStatus{Record: g.record})
+		}
+		return &list, nil
+	}, done)
+}
+
 func (n *node) Census(own []meta.Usage, done func([]meta.Usage, error)) {
 	var others []meta.Usage
 	for _, u := range own {

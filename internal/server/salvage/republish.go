@@ -134,7 +134,7 @@ func (p *publisher) open(vhost, queue string) (err error) {
 	if err == nil && queue != p.queue {
 		p.queue = queue
 		if exchange, delays := strings.CutPrefix(queue, meta.DelayQueuePrefix); delays {
-			return withDelayAdvice(p.channel.ExchangeDeclarePassive(exchange, routing.Delayed, true, false, false, false, nil), queue)
+			return withDelayAdvice(p.channel.ExchangeDeclarePassive(exchange, routing.Delayed, true, false, false, false, amqp091.Table{amqp.RestoreField: true}), queue)
 		}
 		_, err = p.channel.QueueDeclarePassive(queue, true, false, false, false, nil)
 	}

@@ -13,11 +13,11 @@ Both go with the queue.
 
 ## Cause
 
-The queue is marked as unattended only about 5 s after the failure. Even then it takes what has nowhere else to go, since its consumer may only be paused, and [must miss nothing](pause-deletes-queue.md).
+The queue is marked as unattended only about 10 s after the failure. Even then it takes what has nowhere else to go, since its consumer may only be paused, and [must miss nothing](pause-deletes-queue.md).
 
 ## What is left to try
 
-Nothing was built. Such a mandatory message could be nacked, as a hashed one is. For the first seconds, the queue could give the quarantine what it took after it last heard its consumer.
+Nothing was built. Such a mandatory message could be nacked, but nacks of hashed ones [caused losses](undecided-routes-lose-messages.md). For the first seconds, the queue could give the quarantine what it took after it last heard its consumer.
 That would keep every dead subscriber's broadcasts too, unless messages said whether they had another route.
 
 ## Test

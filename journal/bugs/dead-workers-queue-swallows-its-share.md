@@ -16,13 +16,11 @@ The queue is now replicated, and [awaits its consumer](pause-deletes-queue.md) f
 The queue's leader reports that it is *unattended*, the metadata marks its record, and the leases of the exchanges that have another choice list it. Such a queue takes nothing that would otherwise go elsewhere.
 Nobody knows yet whether the worker is dead, so each answer must be right either way:
 
-- A random exchange chooses another queue.
+- A hash or random exchange chooses another queue, if it has one. At first a hash exchange nacked the queue's keys, which [lost messages elsewhere](undecided-routes-lose-messages.md).
 - An alternate exchange gets the message too. A publish's copies are flagged as redelivered.
-- A hash exchange nacks the queue's keys, and dead or delayed letters wait. A publish whose failure nobody would notice still goes to the queue.
 
 | design | why not |
 |---|---|
-| Move the keys to other queues | If the worker was only paused, two workers would have one key, and later jobs would overtake its backlog. |
 | Let the queue refuse whatever has a fallback | It needs no metadata. But a dead subscriber would stop a broadcast that has an alternate, and [the vhost's limits](dead-subscriber-fills-its-vhost.md) need the mark anyway. |
 | Send to the alternate alone, or end the queue sooner | A subscriber that returns would miss confirmed messages. |
 | Route the backlog again when the queue ends | It would repeat broadcasts, and bring old jobs after newer ones. |
@@ -31,12 +29,12 @@ None of those was built. The queue still takes broadcasts, so it must still [pas
 
 ## Test
 
-`core`: `TestAnUnattendedQueuesKeysAreNeitherConfirmedNorMoved`, and the others in `unattended_test.go`. On real nodes the three scenes lost 0 of 1,068, 0 of 1,329 and 0 of 1,346.
+`core`: `TestAHashExchangePassesOverAnUnattendedQueue`, and the others in `unattended_test.go`. On real nodes the three scenes lost 0 of 1,068, 0 of 1,329 and 0 of 1,346.
 
 ## Cost
 
-A dead worker's keys are nacked until its queue ends or is declared again: for 30 s, or 5 minutes if its node is silent. A letter that waits holds up those behind it.
+If the worker was only paused, for over 10 s, later jobs with its keys overtake its backlog.
 Each change of the mark is one command of the metadata, and has the gateways fetch the queue's choosing exchanges, and those with an alternate, again.
 
-The mark comes about 5 s after the failure. What the queue confirms until then goes with it, as does the backlog of any auto-delete queue whose consumer dies.
-So does what is sent to it by name, or has no other place to go. [That is open.](dead-workers-queue-still-confirms.md) The spare copy of a dead letter, or of a transaction's message, may come unflagged.
+The mark comes about 10 s after the failure. What the queue confirms until then goes with it, as does the backlog of any auto-delete queue whose consumer dies.
+So does what is sent to it by name, or has no other place to go. [That is open.](dead-workers-queue-still-confirms.md) The spare copy of a dead letter, or of a transaction's message, [may come unflagged](spare-copy-returns-unflagged.md).

@@ -179,12 +179,23 @@ func (r *rendezvous) match(m *message, out []Target) []Target {
 	if len(r.candidates) == 0 || !m.spend(targetSteps+len(r.candidates)/candidatesPerStep) {
 		return out
 	}
+	// Unattended queues draw only if no other target is bound.
+	first, passedOver := 0, m.unattended
+	for first < len(r.all) && passedOver[r.all[first].to.Group] {
+		first++
+	}
+	if first == len(r.all) {
+		first, passedOver = 0, nil
+	}
 	hash := r.hash(m)
-	winner, best := 0, r.candidates[0].draw(hash)
-	for i := 1; i < len(r.candidates); i++ {
+	winner, best := first, r.candidates[first].draw(hash)
+	for i := first + 1; i < len(r.candidates); i++ {
 		d := r.candidates[i].draw(hash)
 		if d.number < best.number && d.weight <= best.weight {
 			continue // This is the usual case, and needs no logarithm.
+		}
+		if passedOver[r.all[i].to.Group] {
+			continue
 		}
 		if d.weight != best.weight && !m.spend(logarithmSteps) {
 			return out

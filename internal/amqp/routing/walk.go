@@ -56,9 +56,6 @@ type Route struct {
 	// HasFallback says that with fewer bindings the message might have gone
 	// somewhere else: to an alternate exchange, or along another binding of a hash exchange.
 	HasFallback bool
-	// IsUndecided says that an exchange has chosen one queue, which is unattended. There the message might be lost,
-	// and in another it might overtake earlier ones with its key. So its sender should keep it.
-	IsUndecided bool
 	// HasSpareCopy says that an alternate exchange gets the message as well as some unattended queues.
 	HasSpareCopy bool
 	// Steps is the work that the walk did, even if it was abandoned.
@@ -127,9 +124,8 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 		}
 		_, choosesOne := x.Table.(chooser)
 		switch matched := w.visit(x); {
-		case matched && !x.AlternateGetsAll && choosesOne:
-			r.HasFallback, r.IsUndecided = true, r.IsUndecided || x.Unattended.hasAll(w.matched)
 		case !x.HasAlternate:
+			r.HasFallback = r.HasFallback || matched && choosesOne && !x.AlternateGetsAll
 		case !matched || x.AlternateGetsAll:
 			w.reach(x.Alternate)
 		case x.Unattended.hasAll(w.matched):

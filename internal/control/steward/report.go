@@ -59,7 +59,7 @@ func (s *Steward) Report(id ident.Group) (meta.Report, bool) {
 	w.meter.reported = w.meter.demand(r.Bytes)
 	r.GrowthBytes, r.Load = w.meter.reported.growthBytes, w.meter.reported.load
 	r.Sealed, r.SealedLate = s.queues.IsSealed(id)
-	r.Unattended = s.queues.IsUnattended(id)
+	r.Unattended = s.queues.IsUnattended(id, w.record != nil && w.record.Unattended)
 	return r, true
 }
 

@@ -50,7 +50,7 @@ type Queues interface {
 	Stats(ident.Group) (queue.Stats, bool)
 	Figures(ident.Group) (s queue.Stats, current bool)
 	IsSealed(ident.Group) (isSealed, isLate bool)
-	IsUnattended(ident.Group) bool
+	IsUnattended(g ident.Group, isMarked bool) bool
 	AppliedMillis(ident.Group) int64
 }
 

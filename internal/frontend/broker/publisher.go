@@ -58,11 +58,6 @@ type request struct {
 	lastJob uint64
 }
 
-// canBeSentAgain reports whether a failure would reach the letter's client, or keep the job whose result it may be.
-func (l *letter) canBeSentAgain() bool {
-	return !l.unconfirmed || l.committing || l.lastJob != 0 || l.terms.Options&queue.FromWorker != 0
-}
-
 // fate is what became of a letter.
 type fate uint8
 
@@ -311,10 +306,6 @@ func (pb *publisher) dispatch(p *publish) bool {
 	}
 	if len(pb.lanes) > 0 && slices.ContainsFunc(route.Queues, pb.wouldOvertake) {
 		return false
-	}
-	if route.IsUndecided && p.canBeSentAgain() { // For any other, the unattended queue is the only chance.
-		p.failed = true
-		return true
 	}
 	if route.HasSpareCopy {
 		p.terms.Options |= queue.MayRepeat

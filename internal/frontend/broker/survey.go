@@ -41,7 +41,7 @@ type survey struct {
 	// wantedQueues are those that the last try lacked.
 	wantedQueues []string
 	steps        int // of routing, in the last try
-	// mustWait says that the last try reached an exchange or bindings which an import has yet to open, or that a route was undecided. The letter then waits, with those behind it.
+	// mustWait says that the last try reached an exchange or bindings which an import has yet to open. The letter then waits, with those behind it.
 	mustWait bool
 	// rebinding says that the queue's delayed exchange awaited its bindings in the last try.
 	rebinding bool
@@ -199,7 +199,7 @@ func (s *survey) route(m *deadletter.Message) (targets []deadletter.Target, retu
 	s.position, s.resolver.notesTopics = m.Position, true
 	s.resolver.walk(wholeSurvey, s.firstExchange(m.Payload), view(key), m.MoreKeys, header, &route)
 	met := s.resolver.met
-	s.mustWait = s.mustWait || met.closed || met.awaited && s.delayedExchange == "" || route.IsUndecided
+	s.mustWait = s.mustWait || met.closed || met.awaited && s.delayedExchange == ""
 	s.steps += route.Steps + len(m.Avoid)
 	if route.ByName && len(m.MoreKeys) > routing.NamesMax {
 		return nil, 0, true

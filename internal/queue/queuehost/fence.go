@@ -180,27 +180,6 @@ func (l *leader) judgeAwaited(k *link, s *queue.Session) {
 	}
 }
 
-// reviewAttendance has the metadata told as soon as the queue becomes unattended, or stops being so.
-func (l *leader) reviewAttendance() {
-	is := false
-	if from := l.state().UnattendedFromMillis(); from != queue.Never {
-		millis := min(from-l.clock.nowMillis(), awaitSilent.Milliseconds())
-		if is = millis <= 0; !is {
-			l.wakeBy(l.now() + time.Duration(millis)*time.Millisecond + expiryGrain)
-		}
-	}
-	if is != l.unattended {
-		l.unattended = is
-		l.host.options.Changed(l.id)
-	}
-}
-
-// IsUnattended reports whether this node leads a queue that is so: see queue.Queue.UnattendedFromMillis.
-func (h *Host) IsUnattended(g ident.Group) bool {
-	m := h.machines[g]
-	return m != nil && m.leader != nil && m.leader.unattended
-}
-
 // mayHaveDeserted reports whether the queue is auto-delete, and k's consumers may have left it unnoticed. A declare must then be logged.
 func (l *leader) mayHaveDeserted(k *link) bool {
 	settings, _, _ := l.state().Settings()

@@ -60,9 +60,8 @@ type leader struct {
 	run            liveRun
 	slowCommits    int // in a row
 	// lagging says that Options.Configured is due once the settings are applied.
-	lagging bool
-	// unattended is what the state last said of that.
-	unattended bool
+	lagging    bool
+	attendance attendance
 	doubt      doubt
 	// isListed says that it is among Host.expiring, and isCutOff that a majority was silent at the last look.
 	isListed, isCutOff bool

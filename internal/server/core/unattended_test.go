@@ -65,7 +65,7 @@ func (s awayWorker) lengthOf(queue string) int {
 	return int(info.Messages)
 }
 
-func TestAnUnattendedQueuesKeysAreNeitherConfirmedNorMoved(t *testing.T) {
+func TestAHashExchangePassesOverAnUnattendedQueue(t *testing.T) {
 	for _, kind := range []string{routing.ConsistentHash, routing.ModulusHash} {
 		eachSeed(t, 3, func(r *rig) {
 			s := r.awayWorker(kind, nil, broker.QueueDeclare{AutoDelete: true})
@@ -73,25 +73,49 @@ func TestAnUnattendedQueuesKeysAreNeitherConfirmedNorMoved(t *testing.T) {
 			s.sendJobs(40)
 			share := s.lengthOf("other")
 			s.setCut(true)
-			if confirmed, got := s.sendJobs(40), s.lengthOf("other")-share; confirmed != share || got != share {
-				r.Errorf("%s: %d are confirmed, and the live queue got %d, whose share is %d", kind, confirmed, got, share)
+			if confirmed, got := s.sendJobs(40), s.lengthOf("other")-share; confirmed != 40 || got != 40 {
+				r.Errorf("%s: %d are confirmed, and the live queue got %d", kind, confirmed, got)
 			}
 			s.setCut(false)
-			if confirmed := s.sendJobs(40); confirmed != 40 || s.lengthOf("other") != 3*share {
-				r.Errorf("%s: %d are confirmed once the worker is back", kind, confirmed)
+			if confirmed, got := s.sendJobs(40), s.lengthOf("other")-share-40; confirmed != 40 || got != share {
+				r.Errorf("%s: once the worker is back %d are confirmed, and the other queue got %d, whose share is %d", kind, confirmed, got, share)
 			}
 		})
 	}
 }
 
-func TestACommitFailsForAnUnattendedQueuesKey(t *testing.T) {
-	r := newRig(t, 1, 3)
-	s := r.awayWorker(routing.ConsistentHash, nil, broker.QueueDeclare{AutoDelete: true})
-	s.setCut(true)
-	s.must(s.channel.TxSelect)
-	s.sendJobs(1)
-	if call(r, s.node, func(done func(*amqp.Error, error)) { s.channel.TxCommit(func(err *amqp.Error) { done(err, nil) }) }) == nil {
-		t.Error("it is committed")
+func TestAShortCutMovesNoKeys(t *testing.T) {
+	eachSeed(t, 5, func(r *rig) {
+		s := r.awayWorker(routing.ConsistentHash, nil, broker.QueueDeclare{AutoDelete: true})
+		s.bindToWork("other")
+		s.sendJobs(8)
+		share := s.lengthOf("other")
+		s.away.cut = true
+		began := s.node.loop.Now()
+		for round := 2; s.node.loop.Now() < began+15*time.Second; round++ {
+			r.RunFor(100 * time.Millisecond)
+			passed := s.node.loop.Now() - began
+			s.away.cut = passed < 9*time.Second
+			if confirmed := s.sendJobs(8); confirmed != 8 || s.lengthOf("other") != round*share {
+				r.Fatalf("after %v, %d are confirmed, and the other queue has %d in place of %d", passed, confirmed, s.lengthOf("other"), round*share)
+			}
+		}
+	})
+}
+
+func TestAnUnattendedQueueIsChosenIfNoOtherIsBound(t *testing.T) {
+	for _, kind := range []string{routing.ConsistentHash, routing.ModulusHash, routing.LocalRandom} {
+		r := newRig(t, 1, 3)
+		s := r.awayWorker(kind, amqp.Table{"alternate-exchange": "amq.fanout"}, broker.QueueDeclare{AutoDelete: true})
+		s.bindTo("amq.fanout", "other")
+		s.setCut(true)
+		confirmed := s.sendJobs(5)
+		s.must(s.channel.TxSelect)
+		s.sendJobs(1)
+		s.must(s.channel.TxCommit)
+		if own, spare := s.lengthOf("q"), s.lengthOf("other"); confirmed != 5 || own < 6 || spare != 6 {
+			t.Errorf("%s: %d are confirmed, the queue has %d, and the alternate got %d", kind, confirmed, own, spare)
+		}
 	}
 }
 
@@ -126,7 +150,7 @@ func TestAnAlternateGetsWhatOnlyAnUnattendedQueueMatches(t *testing.T) {
 	})
 }
 
-func TestDeadLettersWaitForTheEndOfAnUnattendedQueue(t *testing.T) {
+func TestDeadLettersPassOverAnUnattendedQueue(t *testing.T) {
 	r := newRig(t, 1, 3)
 	s := r.awayWorker(routing.ConsistentHash, nil, broker.QueueDeclare{AutoDelete: true})
 	s.bindToWork("other")
@@ -135,8 +159,8 @@ func TestDeadLettersWaitForTheEndOfAnUnattendedQueue(t *testing.T) {
 	for key := range 40 {
 		s.isConfirmed("amq.fanout", strconv.Itoa(key))
 	}
-	if r.RunFor(6 * time.Minute); s.lengthOf("other") != 40 {
-		t.Errorf("%d of 40 letters are left", s.lengthOf("other"))
+	if r.RunFor(3 * time.Second); s.lengthOf("other") != 40 {
+		t.Errorf("%d of 40 letters have arrived", s.lengthOf("other"))
 	}
 }
 

@@ -12,33 +12,43 @@ As of 2027-01-09. `e20a5c5b` (v0.4.0) is the latest release, and all work since 
 | [Swapping a policy that RabbitMQ skips](bugs/skipped-policy-displaces-a-route.md) | A queue lost its keys and limits, and a restore its messages. |
 | [Keeping dead-letter targets in step](bugs/retries-outrun-their-audit-on-full-disks.md) | A delete dropped a sound target's letters. |
 | [A bound on unfinished deliveries](bugs/unfinished-deliveries-starve-others.md) | Sound workers evicted each other. |
+| [A requeue that waits for a cancel](bugs/a-librarys-close-drops-prefetched-jobs.md) | Order after a nack, and a dead letter was lost. |
+| [Nacks for a dead worker's keys](bugs/dead-workers-queue-still-confirms.md) | After a mere pause, other queues lost messages. |
 | [The order of deaths in a letter](bugs/move-back-goes-round-a-loop-once.md) | The bound on a full vhost. |
 
 ## Open, worst first
 
 **Losses**
 
-1. [An ack of AMQP 1.0 crosses its result's rejection](bugs/ack-crosses-its-results-rejection.md), or its result has no route. Three cures were built, and each sent sound workers' jobs to the quarantine.
-2. [A dead worker's auto-delete queue still confirms some messages](bugs/dead-workers-queue-still-confirms.md). To nack for such a queue was built for hash exchanges, and caused four losses.
-3. [A library's requeue long before its cancel](bugs/requeue-long-before-a-cancel.md) counts as the application's. To keep every message that passes its delivery limit would cure it, and would change what the limit means.
+1. [pika's close wears out its prefetched jobs](bugs/a-librarys-close-drops-prefetched-jobs.md), in plain use, as in v0.4.0. Try marking them at the queue when the cancel comes, which needs no wait, but saves none under a limit of 0.
+2. [An ack of AMQP 1.0 crosses its result's rejection](bugs/ack-crosses-its-results-rejection.md), or its result has no route. Three cures were built, and each sent sound workers' jobs to the quarantine.
+3. [A dead worker's auto-delete queue still confirms some messages](bugs/dead-workers-queue-still-confirms.md). To nack for such a queue was built for hash exchanges, and caused four losses.
 4. [A refused commit loses a deleted source's result](bugs/refused-commit-loses-a-deleted-sources-result.md). To store it in part doubled a live job's results. The quarantine has not been tried.
-5. [A removed node confirms behind a firewall](bugs/removed-island-confirms-before-finalize.md), until an upgrade is finalized.
+5. [A removed node confirms behind a firewall](bugs/removed-island-confirms-before-finalize.md), until an upgrade is finalized. [`republish --queue` to an older broker gives a TTL](bugs/republish-to-an-older-broker-gives-a-ttl.md), which has had no attempt.
 
 **Security and wrong answers**
 
 6. The README's ways for one user to hold up others. [Copies' records of deliveries](bugs/copies-records-of-deliveries-have-no-account.md) have had no attempt.
 7. [A move from RabbitMQ strips AMQP 1.0](bugs/migrate-from-rabbitmq-strips-amqp-1-0.md), and [`move-back` goes round a loop once](bugs/move-back-goes-round-a-loop-once.md). Attempts at both failed.
-8. [A slow network is blamed on single nodes](bugs/slow-network-is-blamed-on-single-nodes.md), [an unnoticed pause](bugs/unnoticed-pause-lets-a-declare-undo-a-delete.md) and [a forgotten fence](bugs/forgotten-fence-doubles-a-result.md) have had no attempt. Then come the README's other wrong answers.
+8. [A spare copy comes unflagged](bugs/spare-copy-returns-unflagged.md), which is new. [A slow network is blamed on single nodes](bugs/slow-network-is-blamed-on-single-nodes.md), [an unnoticed pause](bugs/unnoticed-pause-lets-a-declare-undo-a-delete.md) and [a forgotten fence](bugs/forgotten-fence-doubles-a-result.md) have had no attempt. Then come the README's other wrong answers.
 
 **Stalls**
 
 9. Several kinds of retry loop on full disks, and one in a full vhost.
 10. [A blackout beside a dead node](bugs/blackout-beside-a-dead-node.md), which breaks P31 and P94. Then the README's other waits. Several had a cure built that broke something; each entry says what.
 
+**With neither an open entry nor a test**
+
+- The four in the README. The first broke P211 on three nodes, at up to 3.11 times the limit, so that act was moved to one node. It must go back.
+- P194 says that a lost permission or a closed vhost costs no attempt. That now holds for five minutes, and its act is shorter. The jobs then go to the quarantine.
+- P20 calls a `reject-publish` limit exact. A deleted source's results, a restore and a dead subscriber's broadcasts can pass it.
+
 ## Not yet checked by anybody else
 
 - The second fixes of unattended queues, and the last fixes of restores, `republish` and `migrate`.
 - Commands whose client has gone, under faults of the network, and a drain's room beside a dead node. The latter ran only in simulated time.
+- The removal of the requeue's wait, and the tests that changed after `d8013c53`.
+- A delivery to a mover carries its TTL in bits that v0.4.0 cuts off. That is not behind version 4, and has not run in a mixed cluster.
 - The fixes after `7f600c36` on 48 nodes, and under load in a cluster of mixed binaries.
 
 ## Leads
@@ -79,7 +89,8 @@ Each is by reading, or was seen once. [Verdicts](verdicts.md) has the older ones
 | the fixes of the quarantine and of commits | 5 | 2 | part of a loss |
 | the fixes of limits, clocks and policies | 4 | 1 | |
 | unattended queues | 6 | 4 | |
-| the fixes of restores and movers | 8 | 3 | |
+| the fixes of restores and movers | 10 | 3 | 1 refusal, and parts of 3 others |
+| the fix for closing libraries | 4 | 2 | it was taken back in part, so 1 loss |
 
 The check of the core also played the main job five times on 48 nodes with 12,000 queues, at `a7a97e49`, under different faults. Its 373,721 confirms had no violation, at only about 530 a second.
 At `7f600c36` it played ten drains of a rack on 40 to 48 nodes, at about 800 messages a second. All converged within five minutes. Its nine runs had 1.72 million confirms, and lost none. It did not judge latency.
@@ -106,3 +117,4 @@ These runs shared the machine with other work.
 | `5b9d0bce` | 803 | failed: `TestRotateCertificates` connected to a restarted node before it listened, since the status had yet to notice its stop. The test now waits for the port. |
 | `7f600c36` | 734, 794, 902 | passed three times |
 | `7d4a5e1e` | 1,702 | failed, each time by a new fix: an empty table of headers in moved messages, a private field among a node's settings, allocations in a publish, and v0.4.0's TTLs after an outage |
+| `4842acda` | 1,161 | passed |

@@ -48,9 +48,6 @@ func (o Outcome) WithoutDoubt() Outcome {
 
 func (o Outcome) castsDoubt() bool { return o == Crash || o == RequeueInDoubt || o == FailInDoubt }
 
-// MindsDoubt reports whether a doubt can save a message from the queue's delivery limit.
-func (q *Queue) MindsDoubt() bool { return q.isFourth && q.settings.DeliveryLimit.Set }
-
 func (m *Message) isInDoubt() bool { return m.ordinalHigh&inDoubtBit != 0 }
 
 func (m *Message) setInDoubt(is bool) {

@@ -13,7 +13,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [protonj2-hangs-when-it-reconnects](protonj2-hangs-when-it-reconnects.md) | ProtonJ2 hangs for good if two sends meet the end of its connection |
 | [single-queues-stall-under-overload](single-queues-stall-under-overload.md) | Under heavy overload, single queues confirm nothing for many seconds |
 | [slow-network-is-blamed-on-single-nodes](slow-network-is-blamed-on-single-nodes.md) | When the whole network slows down at once, nodes blame their own links |
-| [requeue-long-before-a-cancel](requeue-long-before-a-cancel.md) | A delivery limit can drop a job that a library gives back long before its cancel |
 | [dead-workers-queue-still-confirms](dead-workers-queue-still-confirms.md) | A dead worker's auto-delete queue still confirms some messages, and ends with them |
 | [forgotten-fence-doubles-a-result](forgotten-fence-doubles-a-result.md) | A job of a deleted queue can leave two results after 32,768 later fences |
 | [refused-commit-loses-a-deleted-sources-result](refused-commit-loses-a-deleted-sources-result.md) | A commit with a live job, a deleted source and a deleted target loses the deleted job's result |
@@ -46,6 +45,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [stopped-import-refuses-unroutable-results](stopped-import-refuses-unroutable-results.md) | A stopped import refuses messages that its bindings will not route either |
 | [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
 | [retries-outrun-their-audit-on-full-disks](retries-outrun-their-audit-on-full-disks.md) | On full disks, retry loops that also feed an audit queue use up the reserve, and stop for good |
+| [a-librarys-close-drops-prefetched-jobs](a-librarys-close-drops-prefetched-jobs.md) | A delivery limit drops the jobs that a library gives back before it cancels |
 
 | fixed | |
 |---|---|
@@ -55,7 +55,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [migrate-calls-a-needed-binding-stray](migrate-calls-a-needed-binding-stray.md) | `migrate` said that only the target had a binding without a value |
 | [empty-reply-queue-costs-a-restore-its-policies](empty-reply-queue-costs-a-restore-its-policies.md) | One exclusive queue makes a restore leave out its vhost's policies |
 | [lab-cannot-save-an-infinite-figure](lab-cannot-save-an-infinite-figure.md) | The lab could not save the report of a run with a power cut |
-| [a-librarys-close-drops-prefetched-jobs](a-librarys-close-drops-prefetched-jobs.md) | A delivery limit dropped the jobs that a library gave back as it closed |
 | [lowered-limit-refuses-a-restore](lowered-limit-refuses-a-restore.md) | A policy whose limit had been lowered since the backup stopped a restore |
 | [released-restore-admits-a-queue-in-use](released-restore-admits-a-queue-in-use.md) | After `restore release`, a new restore added to a queue in use unasked |
 | [delayed-exchange-drops-a-worn-out-job](delayed-exchange-drops-a-worn-out-job.md) | A delayed exchange without a route dropped a job that crashes had worn out |

@@ -1,6 +1,6 @@
-# A delivery limit dropped the jobs that a library gave back as it closed
+# A delivery limit drops the jobs that a library gives back before it cancels
 
-Status: fixed
+Status: open
 
 ## How it showed
 
@@ -12,13 +12,20 @@ Under a delivery limit of 20, 9 of 10 jobs were dropped. The application had see
 pika sends `basic.reject` with requeue for each message that it has not dispatched, and then `basic.cancel`. Other libraries give such messages back after the cancel, or after draining a link.
 Drover took each for the application's verdict on the job.
 
-## Fix
+## What is fixed
 
 Under cluster version 4 such a requeue puts its message in doubt, so at the limit it goes to the quarantine. It still counts, and pauses for a retry, as before.
-A requeue is in doubt if it follows its consumer's end or its link's drain, if it names no message (`basic.recover`, or a nack of tag 0), or if a cancel, detach or close comes next.
+A requeue is in doubt if it follows its consumer's end or its link's drain, or if it names no message (`basic.recover`, or a nack of tag 0). That does not cover pika.
 
-To learn what comes next, a channel holds back a consumer's requeue on a queue with a delivery limit. Any other settlement, publish, credit or operation of the channel sends it on first,
-and so do 20 ms of silence, or 250 ms if it would drop the message. The leader says with each delivery whether there is a limit, since a policy may be newer than the consumer.
+## What was tried
+
+In `a2d52db3`, a channel held back each requeue under a delivery limit, to see whether a cancel or a close came next. It waited 20 ms, or 250 ms if the message would be dropped. That kept all 10 jobs.
+The next independent check found that it was worse, so it was taken back:
+
+- A message that was published after a nack was delivered before the nacked one, in 10 of 10 tries.
+- A delete on another channel overtook a last nack, and its dead letter was lost.
+- With a prefetch of 1 and one bad job in ten, a worker fell from 315 to 10 jobs a second.
+- A worker that nacked a few jobs before it closed still lost over a third of 2,000.
 
 These options were weighed, and not built.
 
@@ -32,9 +39,4 @@ These options were weighed, and not built.
 
 ## Test
 
-`broker`: `TestJobsThatALibraryGivesBackAsItLeavesAreKept`, `TestABadJobIsDroppedIfItsWorkerNacksItAndGoesOn`, `TestNothingOvertakesARequeueThatWaits` and `TestARequeueInDoubtStillPausesForItsRetry`.
-
-## Cost
-
-Under a delivery limit, a consumer with a prefetch of 1 can requeue at most 50 messages a second, and have at most 4 a second dropped by the limit.
-A bad job whose worker nacks it and leaves at once now waits for an operator. [A requeue long before its cancel](requeue-long-before-a-cancel.md) is still taken for the application's.
+`broker`: `TestJobsThatALibraryGivesBackAsItLeavesAreKept`, `TestABadJobIsDroppedIfItsWorkerNacksItAndGoesOn` and `TestARequeueInDoubtStillPausesForItsRetry`. `TestJobsThatALibraryGivesBackBeforeItsCancelAreKept` is expected to fail. It has the five cases that needed the wait.

@@ -33,4 +33,4 @@ That needs no knowledge of why the worker left, so it also covers a database tha
 ## Cost
 
 A message that does crash its workers now waits for an operator, and health is `degraded` until then. Only the vhost's `max-stored-bytes` and the disks bound the quarantine.
-A worker that nacks a job on every attempt [and goes on](a-librarys-close-drops-prefetched-jobs.md) still has it dropped, whatever its reason.
+A worker, [or its library](a-librarys-close-drops-prefetched-jobs.md), that nacks a job on every attempt still has it dropped, whatever its reason.

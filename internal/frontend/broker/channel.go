@@ -69,7 +69,6 @@ type Channel struct {
 	tx         *transaction
 	settling   settling
 	rejections rejections
-	requeues   requeues
 	// yieldsThrough is the last publish that RefuseHeld has covered.
 	yieldsThrough uint64
 }
@@ -135,7 +134,6 @@ func operateInTurn[T any](ch *Channel, done answer[T], run func(answer[T])) {
 		done.refuse(ch.err)
 		return
 	}
-	ch.goesOn()
 	ch.waitingOperations++
 	askedAt, sentAt, answered := ch.b.loop.Now(), ch.b.sentAt(), ch.conn.KeepWaiting()
 	ch.steps = append(ch.steps, step{operation: true, lastReject: ch.settling.lastReject, run: func() {

@@ -158,7 +158,7 @@ func (r *cancelRun) last() time.Duration {
 // Cancel is basic.cancel. What the consumer has been sent can still be settled.
 func (ch *Channel) Cancel(consumerTag string, done func(*amqp.Error)) {
 	if con := ch.byTag[consumerTag]; con != nil {
-		con.noteEnding()
+		con.isEnding = true
 	}
 	ch.perform(done, func(done func(*amqp.Error)) {
 		if ch.consumesReplies(consumerTag) {
@@ -320,9 +320,7 @@ func (ch *Channel) Settle(tag uint64, multiple bool, o Outcome) {
 		return
 	}
 	outcome := [...]queue.Outcome{Ack: queue.Ack, Requeue: queue.Requeue, Reject: queue.Reject, Return: queue.Return, Fail: queue.Fail}[o]
-	if !outcome.Counts() {
-		ch.goesOn()
-	} else if namesNone := multiple && tag == 0; namesNone {
+	if namesNone := multiple && tag == 0; namesNone {
 		outcome = outcome.InDoubt()
 	}
 	known := ch.ledger.take(tag, multiple, func(e entry) {

@@ -131,7 +131,6 @@ func (ch *Channel) Subscribe(c Consume, done func(*Subscription, *amqp.Error)) {
 // SetCredit says how many more messages may be delivered. It calls off a drain.
 func (s *Subscription) SetCredit(count int) {
 	if count > 0 {
-		s.ch.goesOn()
 		s.isDrained = false
 	}
 	s.session.SetCredit(count)
@@ -167,7 +166,7 @@ func (s *Subscription) TakeBack(tags []uint64) bool {
 func (s *Subscription) Stop(lastSent uint64) {
 	s.session.SetCredit(0)
 	s.session.SetPrefetch(queue.Paused, nil)
-	(*consumer)(s).noteEnding()
+	s.isEnding = true
 	s.giveBackAfter(lastSent, ending{lastSent: lastSent})
 }
 

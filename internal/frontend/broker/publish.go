@@ -29,7 +29,6 @@ func (ch *Channel) PublishUnconfirmed(m amqp.Message, mandatory bool) {
 }
 
 func (ch *Channel) publishInTurn(m amqp.Message, r request) {
-	ch.goesOn()
 	if r.sizeBytes = len(m); r.number == 0 {
 		r.number = ch.settling.addPublish()
 	}

@@ -49,7 +49,6 @@ func (ch *Channel) pauseDeliveries() {
 func (ch *Channel) releaseDeliveries() {
 	// First, or what one consumer gives back would be delivered to the next.
 	ch.pauseConsumers()
-	ch.sendRequeues(true)
 	ch.unsettle()
 	end, held := ch.endingByClose(), ch.ledger.held()
 	if len(ch.settling.waiting) > 0 {

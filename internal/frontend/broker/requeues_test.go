@@ -33,7 +33,6 @@ func (r *rig) prefetch(byLink bool) (l library) {
 func (l library) reject() {
 	for tag := range uint64(3) {
 		l.Settle(tag+1, false, Fail)
-		l.r.world.RunFor(requeueWait * 3 / 4)
 	}
 }
 
@@ -59,23 +58,21 @@ func (l library) leave(steps ...func(library)) {
 	l.r.settle()
 }
 
+type librarySteps = []func(library)
+
+type wayOfLeaving struct {
+	byLink bool
+	steps  librarySteps
+}
+
 func TestJobsThatALibraryGivesBackAsItLeavesAreKept(t *testing.T) {
-	type steps = []func(library)
-	for name, way := range map[string]struct {
-		byLink bool
-		steps  steps
-	}{
-		"reject, cancel":         {false, steps{library.reject, library.cancel, library.pause}},
-		"reject, close":          {false, steps{library.reject}},
-		"nack, close":            {false, steps{library.nack}},
-		"cancel, reject":         {false, steps{library.cancel, library.pause, library.reject, library.pause}},
-		"cancel, nack":           {false, steps{library.cancel, library.nack, library.pause}},
-		"cancel, recover":        {false, steps{library.cancel, library.recover, library.pause}},
-		"cancel, reject, commit": {false, steps{library.begin, library.cancel, library.reject, library.commit, library.pause}},
-		"release, detach":        {true, steps{library.nack, library.detach, library.pause}},
-		"modify, close":          {true, steps{library.reject}},
-		"drain, release":         {true, steps{library.drain, library.nack, library.pause}},
-		"all, with no tag":       {true, steps{library.nackAll, library.pause}},
+	for name, way := range map[string]wayOfLeaving{
+		"cancel, reject":         {false, librarySteps{library.cancel, library.pause, library.reject, library.pause}},
+		"cancel, nack":           {false, librarySteps{library.cancel, library.nack, library.pause}},
+		"cancel, recover":        {false, librarySteps{library.cancel, library.recover, library.pause}},
+		"cancel, reject, commit": {false, librarySteps{library.begin, library.cancel, library.reject, library.commit, library.pause}},
+		"drain, release":         {true, librarySteps{library.drain, library.nack, library.pause}},
+		"all, with no tag":       {true, librarySteps{library.nackAll, library.pause}},
 	} {
 		for limit := range 2 {
 			t.Run(fmt.Sprint(name, "/", limit), func(t *testing.T) {
@@ -101,12 +98,21 @@ func (r *rig) wantKept(jobs ...string) {
 	}
 }
 
-func TestJobsThatALibraryGivesBackLongBeforeItsCancelAreKept(t *testing.T) {
-	known.Bug(t, "requeue-long-before-a-cancel", "the jobs were dropped")
-	r := newRig(t)
-	r.connect(0).fill("in", amqp.Table{"x-delivery-limit": 0}, "1", "2", "3")
-	r.prefetch(false).leave(library.reject, library.pause, library.cancel)
-	r.wantKept("1", "2", "3")
+func TestJobsThatALibraryGivesBackBeforeItsCancelAreKept(t *testing.T) {
+	known.Bug(t, "a-librarys-close-drops-prefetched-jobs", "the jobs were dropped")
+	for name, way := range map[string]wayOfLeaving{
+		"reject, cancel":  {false, librarySteps{library.reject, library.cancel, library.pause}},
+		"reject, close":   {false, librarySteps{library.reject}},
+		"nack, close":     {false, librarySteps{library.nack}},
+		"release, detach": {true, librarySteps{library.nack, library.detach, library.pause}},
+		"modify, close":   {true, librarySteps{library.reject}},
+	} {
+		t.Log(name)
+		r := newRig(t)
+		r.connect(0).fill("in", amqp.Table{"x-delivery-limit": 0}, "1", "2", "3")
+		r.prefetch(way.byLink).leave(way.steps...)
+		r.wantKept("1", "2", "3")
+	}
 }
 
 func TestABadJobIsDroppedIfItsWorkerNacksItAndGoesOn(t *testing.T) {
@@ -129,33 +135,11 @@ func TestABadJobIsDroppedIfItsWorkerNacksItAndGoesOn(t *testing.T) {
 	}
 }
 
-func TestNothingOvertakesARequeueThatWaits(t *testing.T) {
-	for name, next := range map[string]func(*app){
-		"an ack":    func(a *app) { a.Settle(2, false, Ack) },
-		"a publish": func(a *app) { a.send("", "in", "3") },
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
-			a, limit := r.connect(1), amqp.Table{"x-delivery-limit": 5}
-			if a.fill("in", limit, "1", "2"); name == "an ack" {
-				a.fill("in", limit, "3")
-				a.do(func(done func(*amqp.Error)) { a.Qos(2, 0, false, done) })
-			}
-			a.ok(a.consume(Consume{Queue: "in"}))
-			r.settle()
-			a.Settle(1, false, Requeue)
-			next(a)
-			r.settle()
-			wantStrings(t, "deliveries", bodies(a.deliveries), "1", "2", "1*", "3")
-		})
-	}
-}
-
 func TestARequeueInDoubtStillPausesForItsRetry(t *testing.T) {
 	for retryType, giveBack := range map[string]func(library){"returned": library.nack, "failed": library.reject} {
 		r := newRig(t)
 		r.connect(0).fill("in", amqp.Table{"x-delivery-limit": 5, "x-delayed-retry-type": retryType, "x-delayed-retry-min": 60_000}, "1", "2", "3")
-		r.prefetch(false).leave(giveBack)
+		r.prefetch(false).leave(library.cancel, giveBack)
 		r.wantQueue("in")
 		r.world.RunFor(time.Minute)
 		r.wantQueue("in", "1*", "2*", "3*")

@@ -361,7 +361,7 @@ func (l *leader) appendDeliveries(msg []byte, k *link, s *queue.Session) (_ []by
 			break
 		}
 		out := protocol.Delivery{Number: d.Number, Consumer: d.Consumer, Serial: d.Serial(), Attempts: d.Attempts, Redelivered: d.Redelivered, HasKey: d.HasKey(), ContinuesRun: s.ContinuesRun(d), IsSuspect: d.IsSuspect(), Payload: payload}
-		if d.Attempts > 0 || l.state().MindsDoubt() {
+		if d.Attempts > 0 {
 			settings, _, _ := l.state().Settings()
 			out.Counting = protocol.CountingOf(&settings)
 		}

@@ -3,7 +3,7 @@ package protocol
 import "github.com/drover-mq/drover/internal/queue"
 
 // Counting has those settings of a queue that decide how a message's attempts are shown. A gateway's own record of them may be old.
-// It is zero for a message without attempts unless its queue MindsDoubt, and from a leader of v0.4.0 or earlier, whose gateways ignore it.
+// It is zero for a message without attempts, and from a leader of v0.4.0 or earlier, whose gateways ignore it.
 type Counting uint8
 
 // The bits of a Counting.

@@ -24,7 +24,7 @@ As of 2027-01-09. `e20a5c5b` (v0.4.0) is the latest release, and all work since 
 2. [An ack of AMQP 1.0 crosses its result's rejection](bugs/ack-crosses-its-results-rejection.md), or its result has no route. Three cures were built, and each sent sound workers' jobs to the quarantine.
 3. [A dead worker's auto-delete queue still confirms some messages](bugs/dead-workers-queue-still-confirms.md). To nack for such a queue was built for hash exchanges, and caused four losses.
 4. [A refused commit loses a deleted source's result](bugs/refused-commit-loses-a-deleted-sources-result.md). To store it in part doubled a live job's results. The quarantine has not been tried.
-5. [A removed node confirms behind a firewall](bugs/removed-island-confirms-before-finalize.md), until an upgrade is finalized. [`republish --queue` to an older broker gives a TTL](bugs/republish-to-an-older-broker-gives-a-ttl.md), which has had no attempt.
+5. [A removed node confirms behind a firewall](bugs/removed-island-confirms-before-finalize.md), until an upgrade is finalized. [`republish --queue` to an older broker gives a TTL](bugs/republish-to-an-older-broker-gives-a-ttl.md), which has had no attempt. It also [misses new de-duplication](bugs/republish-misses-new-deduplication.md), and [a client's queue can cost a restore its policies](bugs/empty-reply-queue-costs-a-restore-its-policies.md).
 
 **Security and wrong answers**
 
@@ -37,9 +37,9 @@ As of 2027-01-09. `e20a5c5b` (v0.4.0) is the latest release, and all work since 
 9. Several kinds of retry loop on full disks, and one in a full vhost.
 10. [A blackout beside a dead node](bugs/blackout-beside-a-dead-node.md), which breaks P31 and P94. Then the README's other waits. Several had a cure built that broke something; each entry says what.
 
-**With neither an open entry nor a test**
+**With no open entry, and no test in CI**
 
-- The four in the README. The first broke P211 on three nodes, at up to 3.11 times the limit, so that act was moved to one node. It must go back.
+- P211 breaks on three nodes, whose letters took a vhost to 3.01 to 3.11 times its limit in four runs. Each node counts only what it has lately added itself. The act had been moved to one node, and is back on three.
 - P194 says that a lost permission or a closed vhost costs no attempt. That now holds for five minutes, and its act is shorter. The jobs then go to the quarantine.
 - P20 calls a `reject-publish` limit exact. A deleted source's results, a restore and a dead subscriber's broadcasts can pass it.
 

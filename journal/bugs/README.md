@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [republish-misses-new-deduplication](republish-misses-new-deduplication.md) | Before the finalization, de-duplication that is turned on later can drop republished delayed messages |
 | [spare-copy-returns-unflagged](spare-copy-returns-unflagged.md) | An alternate exchange's spare copy can lack the redelivered flag, and can return to the queue that has the original |
 | [policy-change-in-a-backup-stops-its-restore](policy-change-in-a-backup-stops-its-restore.md) | A limit that is set during a backup stops its restore |
 | [republish-to-an-older-broker-gives-a-ttl](republish-to-an-older-broker-gives-a-ttl.md) | `republish --queue` to an older broker gives messages a TTL that they never had |
@@ -46,14 +47,14 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
 | [retries-outrun-their-audit-on-full-disks](retries-outrun-their-audit-on-full-disks.md) | On full disks, retry loops that also feed an audit queue use up the reserve, and stop for good |
 | [a-librarys-close-drops-prefetched-jobs](a-librarys-close-drops-prefetched-jobs.md) | A delivery limit drops the jobs that a library gives back before it cancels |
+| [move-takes-a-ttl-away](move-takes-a-ttl-away.md) | After a TTL policy is lowered, a move takes the older messages' TTL away |
+| [empty-reply-queue-costs-a-restore-its-policies](empty-reply-queue-costs-a-restore-its-policies.md) | One exclusive queue makes a restore leave out its vhost's policies |
 
 | fixed | |
 |---|---|
 | [undecided-routes-lose-messages](undecided-routes-lose-messages.md) | To keep a paused worker's keys in order, a hash exchange refused them, and messages were lost elsewhere |
-| [move-takes-a-ttl-away](move-takes-a-ttl-away.md) | After a TTL policy is lowered, a move takes the older messages' TTL away |
 | [republish-refuses-plain-delayed-messages](republish-refuses-plain-delayed-messages.md) | Before the finalization, `republish` stops at any delayed message with an ID |
 | [migrate-calls-a-needed-binding-stray](migrate-calls-a-needed-binding-stray.md) | `migrate` said that only the target had a binding without a value |
-| [empty-reply-queue-costs-a-restore-its-policies](empty-reply-queue-costs-a-restore-its-policies.md) | One exclusive queue makes a restore leave out its vhost's policies |
 | [lab-cannot-save-an-infinite-figure](lab-cannot-save-an-infinite-figure.md) | The lab could not save the report of a run with a power cut |
 | [lowered-limit-refuses-a-restore](lowered-limit-refuses-a-restore.md) | A policy whose limit had been lowered since the backup stopped a restore |
 | [released-restore-admits-a-queue-in-use](released-restore-admits-a-queue-in-use.md) | After `restore release`, a new restore added to a queue in use unasked |

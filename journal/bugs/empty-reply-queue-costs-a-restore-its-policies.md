@@ -1,6 +1,6 @@
 # One exclusive queue makes a restore leave out its vhost's policies
 
-Status: fixed
+Status: open
 
 ## How it showed
 
@@ -10,7 +10,7 @@ An independent check of restores restored into a new cluster where a client had 
 
 [Such a queue counts as in use](restore-sets-a-policy-over-server-named-queues.md), and `restorable` does not ask whether a policy could match it.
 
-## Fix
+## What is fixed, and what is left
 
 The catalog names the clients' classic queues that have no policy. Such a queue keeps out only a policy that would change its settings, other than by a dead-letter route.
 The policies which that one could outrank stay out with it, since they would govern what they never did.
@@ -21,3 +21,4 @@ Whether the queue is empty is not asked: its count may be out of date.
 ## Test
 
 `backup`: `TestAClientsQueueKeepsOutOnlyPoliciesThatCouldHarmIt`.
+`TestAClientsQueueCostsNoOtherQueueItsPolicy` is expected to fail.

@@ -1,6 +1,6 @@
 # After a TTL policy is lowered, a move takes the older messages' TTL away
 
-Status: fixed
+Status: open
 
 ## How it showed
 
@@ -10,7 +10,7 @@ An independent check of restores lowered a TTL from 20 s to 5 s, and moved the q
 
 [One mark](movers-give-old-messages-a-ttl.md) stands both for no TTL and for a longer one.
 
-## Fix
+## What is fixed, and what is left
 
 The mark carries the seconds that are left, and the target gives them to the message. They run again from its arrival.
 To let such a message take the queue's lower TTL was simpler, but would drop it early.
@@ -20,3 +20,4 @@ To let such a message take the queue's lower TTL was simpler, but would drop it 
 ## Test
 
 `interop`: `TestAMessageStillExpiresIfItIsMovedAfterItsQueuesTTLWasLowered`.
+`salvage`: `TestAMessageKeepsItsLongerTTLInANamedQueue` is expected to fail.

@@ -201,7 +201,5 @@ def letters_bounded(v, limit=MiB):
 
 @act("growing-letters", load=0.3)
 def growing_letters(s):
-    """One node with one cell. Each counts only what it has added lately itself, so several can pass the bound together."""
-    s.lab.env["DROVER_CELLS"] = "1"
-    s.boot(1, 1)
+    s.boot(3, 3)
     play(s, letters_bounded)

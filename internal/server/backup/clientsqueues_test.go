@@ -3,6 +3,8 @@ package backup
 import (
 	"slices"
 	"testing"
+
+	"github.com/drover-mq/drover/test/known"
 )
 
 func TestAClientsQueueKeepsOutOnlyPoliciesThatCouldHarmIt(t *testing.T) {
@@ -23,5 +25,18 @@ func TestAClientsQueueKeepsOutOnlyPoliciesThatCouldHarmIt(t *testing.T) {
 	}
 	if want := []string{"alternate", "jobs", "quorum", "route"}; !slices.Equal(names, want) {
 		t.Errorf("it takes %v, want %v", names, want)
+	}
+}
+
+func TestAClientsQueueCostsNoOtherQueueItsPolicy(t *testing.T) {
+	known.Bug(t, "empty-reply-queue-costs-a-restore-its-policies", "no policy is restored")
+	wanted, err := readDefinitions([]byte(`{"policies":[
+		{"vhost":"/","name":"cap","pattern":"^amq","priority":1,"definition":{"max-length":1000}},
+		{"vhost":"/","name":"route","pattern":"^jobs$","definition":{"dead-letter-exchange":"dead"}}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if kept, _ := wanted.restorable(&definitions{plainQueues: map[string][]string{"/": {"amq.gen-reply"}}}, false); len(kept.lists["policies"]) == 0 {
+		t.Error("no policy is restored")
 	}
 }

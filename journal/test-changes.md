@@ -1102,6 +1102,10 @@ An independent review read every change to an existing test, checker or scene.
 | `TestAnOldMessageGetsNoTTLByAMoveFromAnOlderSource` wants a refusal, and lost its mark | Sound. Both messages must still be at the source. |
 | `TestRabbitMQIsNotExportedForEachBatch` gives `--allow-new-ttl` | Its bound is unchanged, and the refusal has its own test. |
 | Two tests want a job that is moved back to be flagged | They still want exactly one copy. The old answer was [a bug](bugs/quarantined-job-comes-back-unflagged.md). |
+| The three tests of a hash exchange and an unattended queue want its keys to move, and no longer a refusal | Reversed, since [the refusal lost messages](bugs/undecided-routes-lose-messages.md). Every job must still reach a live queue. A key's order is now required only through a cut of 9 s. |
+| The marked test of a delayed message that version 3 takes back moved to `putback_test.go` | Stricter: it also requires the refusal where a queue de-duplicates. It now begins with the passive declare of a republish. |
+| `TestAMessageStillExpiresIfItIsMovedAfterItsQueuesTTLWasLowered` lost its mark | Stricter. The message must first arrive. |
 | The lab saves an infinite figure as `null` | It is read back as infinite, and not as zero. |
 
 The rest added tests, moved helpers, or changed the durations by which tests are spread over jobs.
+The check of P207 still allowed the hash exchange to nack 39 jobs of 40, and now allows none.

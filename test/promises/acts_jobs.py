@@ -158,7 +158,7 @@ def unattended_share(v):
 
     for kind in kinds:
         confirmed = {job for job in names(40, kind) if is_confirmed(kind, job)}
-        served = len(confirmed) >= (1 if kind == "x-consistent-hash" else 40)
+        served = len(confirmed) == 40
         v.expect(f"whether {kind} confirmed jobs ({len(confirmed)} of 40), and how many of those did not reach the live queue",
                  [served, len(confirmed - set(v.take("live")))], [True, 0])
     need(v.ask("GET", "queues/{}/dead") == 200, "staging: the dead worker's queue had ended")

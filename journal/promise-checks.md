@@ -39,6 +39,7 @@ Each run but that of seed 54376 had 8 of a machine's 32 cores, which other work 
 | f9cd1bc | 25817370 | 8 | 165 | P31 P94 | none | **After the last fixes.** The first with 167 rows and 99 acts, with the default flags. It was started by a developer. A first start ended at once, because pika was not installed. |
 | d2106fa4 | 105508728 | 23 | 191 | P31 P94 | none | The first with 193 rows and 115 acts, by an independent check, with the default flags. All acts were played to their end. **Further fixes came after it.** [See below.](#the-whole-run-at-d2106fa4) |
 | a353d82f | 20270 | 16 | 199 | P31 P94 **P59 P199** | P118 | The first with 204 rows and 120 acts, with the default flags, beside a run of CI. Two acts ended in errors. Those and P59's were played again at 9076e019, and held; the first failure was not traced. P199 broke again, by [an open bug](bugs/abandoned-bind-undoes-an-unbind.md). **Further fixes came after it.** |
+| 3a7a764b | 31709 | 16 | 210 | P31 P94 | P66 P67 | **After the last fixes.** The first with 214 rows and 126 acts, with the default flags, beside a run of CI. `access` ended in an error, since `tcpdump` was missing. P211 was judged on one node. Played again on three, **P211 broke,** at 3.54 times the limit. |
 
 Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
 All 80 planted violations are caught in the record of seed 11893. So are the 12 that bear on the mended rules and on P96 to P100, in those of seeds 70727 and 210.

@@ -39,7 +39,7 @@ As of 2027-01-09. `e20a5c5b` (v0.4.0) is the latest release, and all work since 
 
 **With no open entry, and no test in CI**
 
-- P211 breaks on three nodes, whose letters took a vhost to 3.01 to 3.11 times its limit in four runs. Each node counts only what it has lately added itself. The act had been moved to one node, and is back on three.
+- P211 breaks on three nodes, whose letters took a vhost to 3.01 to 3.54 times its limit in five runs. Each node counts only what it has lately added itself. The act had been moved to one node, and is back on three.
 - P194 says that a lost permission or a closed vhost costs no attempt. That now holds for five minutes, and its act is shorter. The jobs then go to the quarantine.
 - P20 calls a `reject-publish` limit exact. A deleted source's results, a restore and a dead subscriber's broadcasts can pass it.
 
@@ -47,7 +47,7 @@ As of 2027-01-09. `e20a5c5b` (v0.4.0) is the latest release, and all work since 
 
 - The second fixes of unattended queues, and the last fixes of restores, `republish` and `migrate`.
 - Commands whose client has gone, under faults of the network, and a drain's room beside a dead node. The latter ran only in simulated time.
-- The removal of the requeue's wait, and the tests that changed after `d8013c53`.
+- The removal of the requeue's wait, and the tests that changed after `bf6c946e`.
 - A delivery to a mover carries its TTL in bits that v0.4.0 cuts off. That is not behind version 4, and has not run in a mixed cluster.
 - The fixes after `7f600c36` on 48 nodes, and under load in a cluster of mixed binaries.
 
@@ -56,6 +56,7 @@ As of 2027-01-09. `e20a5c5b` (v0.4.0) is the latest release, and all work since 
 Each is by reading, or was seen once. [Verdicts](verdicts.md) has the older ones.
 
 - A queue whose arguments name its dead-letter exchange does not take a displaced policy's routing key, so its letters may have no route.
+- A move from RabbitMQ lets a policy's TTL dead-letter messages that are older than that policy, if the letters reach a queue.
 - Once a result's queue is deleted and its link detached, a raw AMQP 1.0 worker's acks still count.
 - In a retry loop that also feeds an audit queue, a worn-out job ends only in that queue, and not in the quarantine.
 - A queue that is imported with a misspelt route in its own arguments drops what it later sheds. The import only lists it.
@@ -83,12 +84,12 @@ Each is by reading, or was seen once. [Verdicts](verdicts.md) has the older ones
 | the fixes of guards and `migrate` | 10 | 2 | 1 wrong answer |
 | the fixes of deletes and fences | 6 | 2 | parts of its wrong answers |
 | the second fixes | 3 | 3 | their two causes were taken back |
-| `7f600c36`: upgrades and the operator's tools | 11 | 9 | |
+| `7f600c36`: upgrades and the operator's tools | 11 | 9 | parts of 2 losses |
 | `7f600c36`: clients | 3 | 1 | part of the loss |
 | `7f600c36`: the core, against a record | 1 | 0 | |
 | the fixes of the quarantine and of commits | 5 | 2 | part of a loss |
 | the fixes of limits, clocks and policies | 4 | 1 | |
-| unattended queues | 6 | 4 | |
+| unattended queues | 6 | 4 | 1 wrong answer |
 | the fixes of restores and movers | 10 | 3 | 1 refusal, and parts of 3 others |
 | the fix for closing libraries | 4 | 2 | it was taken back in part, so 1 loss |
 
@@ -97,7 +98,9 @@ At `7f600c36` it played ten drains of a rack on 40 to 48 nodes, at about 800 mes
 At that commit the check of upgrades found no change to an entry that is not behind version 4, by reading, and about 200,000 comparisons of old and new copies' states agreed.
 
 All 158 scripts of v0.4.0's bugs passed at `4dc55b95` and at `39c7a641`, without their controls. Of the earlier black-box scenes, 119 passed at `7f63ee2c` and two could not be staged.
-[The promise check](promise-checks.md) held 199 of 204 rows at `a353d82f`. Five changes to the product came after it: two small fixes of the planner, one of the fence, and two fixes that were taken back.
+At `a0cc22c7`, 157 scripts and their 157 controls passed, and one could not be staged for want of `promtool`. At `1cec4083` that one passed, and another gave no result. It passes since the requeue's wait was taken back.
+Of the 31 older reproductions, 29 passed at `7f600c36` and at `1cec4083`. The other two are the blackout, and flagged repeats after a short cut, as in v0.4.0.
+[The promise check](promise-checks.md) ran at `3a7a764b`, after the last change to the product. P31, P94 and P211 break.
 
 ## CI
 

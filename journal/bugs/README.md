@@ -5,7 +5,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | open | |
 |---|---|
 | [republish-misses-new-deduplication](republish-misses-new-deduplication.md) | Before the finalization, de-duplication that is turned on later can drop republished delayed messages |
-| [spare-copy-returns-unflagged](spare-copy-returns-unflagged.md) | An alternate exchange's spare copy can lack the redelivered flag, and can return to the queue that has the original |
 | [policy-change-in-a-backup-stops-its-restore](policy-change-in-a-backup-stops-its-restore.md) | A limit that is set during a backup stops its restore |
 | [republish-to-an-older-broker-gives-a-ttl](republish-to-an-older-broker-gives-a-ttl.md) | `republish --queue` to an older broker gives messages a TTL that they never had |
 | [restores-dry-run-misses-refusals](restores-dry-run-misses-refusals.md) | A restore's dry run promises messages that the restore refuses over a policy |
@@ -52,6 +51,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [spare-copy-returns-unflagged](spare-copy-returns-unflagged.md) | An alternate exchange's spare copy can lack the redelivered flag, and can return to the queue that has the original |
 | [undecided-routes-lose-messages](undecided-routes-lose-messages.md) | To keep a paused worker's keys in order, a hash exchange refused them, and messages were lost elsewhere |
 | [republish-refuses-plain-delayed-messages](republish-refuses-plain-delayed-messages.md) | Before the finalization, `republish` stops at any delayed message with an ID |
 | [migrate-calls-a-needed-binding-stray](migrate-calls-a-needed-binding-stray.md) | `migrate` said that only the target had a binding without a value |

@@ -1,6 +1,6 @@
 # An alternate exchange's spare copy can lack the redelivered flag, and can return to the queue that has the original
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -9,14 +9,26 @@ Each of 50 results of transactions was delivered twice from one queue with de-du
 
 ## Cause
 
-What matches only [unattended queues](dead-workers-queue-swallows-its-share.md) also goes to the alternate exchange, each time it is routed.
-Only a plain publish is then flagged. A dead letter's targets and the address of a transaction's result do not carry `MayRepeat`. De-duplication lets dead letters pass.
+What matched only [unattended queues](dead-workers-queue-swallows-its-share.md) also went to the alternate exchange, each time it was routed.
+Only a plain publish was then flagged. A dead letter's targets and the address of a transaction's result did not carry `MayRepeat`. De-duplication lets dead letters pass.
 
-## What is left to try
+## Fix
 
-Nothing was built, for lack of time. `Route.HasSpareCopy` would have to reach the forwarder's parcels from `survey.route`, and the stored address from `atomicCommit.results`, and the flag would have to outlast each later death.
-The spare copy stays meanwhile. Without it the message is lost if the subscriber is dead, and with it alone a paused subscriber misses the message.
+Only a publish that its channel stores itself gets a spare copy, and it flags both. Dead letters, delayed messages that are due and the results of atomic commits go to the unattended queue alone.
+A spare copy that returns is a dead letter, so it makes no further one.
+
+| design | why not |
+|---|---|
+| Flag those paths too | Each round of a loop would still add a copy, and a transaction would leave two results. |
+| Send them to the alternate alone | A parking queue drops what returns to it by expiry alone, so a paused subscriber would lose them. |
+
+Neither was built.
 
 ## Test
 
-`core`: `TestASpareCopyThatReturnsToItsQueueIsFlagged` is expected to fail.
+`core`: `TestOnlyAPublishGetsASpareCopy` and `TestASpareCopyDoesNotMultiplyRoundALoop`. On real nodes each of the 50 results came once.
+
+## Cost
+
+If the subscriber is dead, the alternate does not get those messages: see [what becomes of them](dead-workers-queue-still-confirms.md).
+A plain publish whose spare copy is dead-lettered back comes twice, flagged both times, even with de-duplication. An application that itself publishes a spare copy again makes another.

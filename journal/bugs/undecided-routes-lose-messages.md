@@ -13,7 +13,7 @@ An independent check of [the fix for dead workers' queues](dead-workers-queue-sw
 | A fanout fed both the hash exchange and a durable queue, without confirms | that queue lacked 386 of 727 | 0 |
 | A queue was deleted while its dead letters waited for the worker | 40 of 40 lost | 0 |
 | A publish came just after the worker's consume-ok on another node | 20 of 20 nacked | 0 of 10 |
-| An alternate exchange's spare copy was dead-lettered back | 50 of 50 came twice, unflagged | the same: [it has its own open entry](spare-copy-returns-unflagged.md) |
+| An alternate exchange's spare copy was dead-lettered back | 50 of 50 came twice, unflagged | once, by [a later fix](spare-copy-returns-unflagged.md) |
 
 ## Cause
 

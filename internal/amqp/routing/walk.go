@@ -38,6 +38,8 @@ type Exchange struct {
 	AutoDelete bool
 	// Unattended has those of its queues that are so.
 	Unattended Unattended
+	// GivesSpareCopy has the Alternate also get what matches only those. The caller must then flag all copies.
+	GivesSpareCopy bool
 }
 
 // A Finder supplies exchanges. It is not asked for the default exchange.
@@ -128,7 +130,7 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 			r.HasFallback = r.HasFallback || matched && choosesOne && !x.AlternateGetsAll
 		case !matched || x.AlternateGetsAll:
 			w.reach(x.Alternate)
-		case x.Unattended.hasAll(w.matched):
+		case x.GivesSpareCopy && x.Unattended.hasAll(w.matched):
 			r.HasSpareCopy = true
 			w.reach(x.Alternate)
 		default:

@@ -341,6 +341,7 @@ func (pb *publisher) route(l *letter, seq uint64, k *brake, route *letterRoute) 
 	r := &pb.resolver
 	route.key, route.moreKeys = view(key), l.moreKeys()
 	var topics []string
+	r.wantsSpareCopy = !l.committing || pb.atomic == nil
 	if r.notesTopics = l.committing || pb.client.limitsKeys(); len(exchange) == 0 {
 		route.ByName, r.trail = true, trail{}
 	} else {

@@ -35,31 +35,3 @@ func TestAMandatoryMessageDoesNotEndWithADeadWorkersQueue(t *testing.T) {
 		t.Errorf("it was confirmed, and has gone with its queue: %v", err)
 	}
 }
-
-// firstDeliveries counts those without the redelivered flag.
-type firstDeliveries struct {
-	*listener
-	count int
-}
-
-func (f *firstDeliveries) Deliver(d broker.Delivery) {
-	if !d.Redelivered {
-		f.count++
-	}
-}
-
-func TestASpareCopyThatReturnsToItsQueueIsFlagged(t *testing.T) {
-	known.Bug(t, "spare-copy-returns-unflagged", "came 2 times without the flag")
-	r := newRig(t, 1, 3)
-	s := r.awayWorker("fanout", amqp.Table{"alternate-exchange": "amq.fanout"}, broker.QueueDeclare{AutoDelete: true})
-	s.subscribe(broker.QueueDeclare{Name: "parked", Durable: true, Args: amqp.Table{"x-message-ttl": int64(2000), "x-dead-letter-exchange": "work"}})
-	unflagged := &firstDeliveries{listener: s.worker}
-	s.worker.of.Sink = unflagged
-	s.create(broker.QueueDeclare{Name: "source", Durable: true, Args: amqp.Table{"x-message-ttl": int64(1), "x-dead-letter-exchange": "work"}})
-	s.setCut(true)
-	s.isConfirmed("", "source")
-	r.RunFor(5 * time.Second)
-	if s.setCut(false); unflagged.count > 1 {
-		t.Errorf("one message came %d times without the flag", unflagged.count)
-	}
-}

@@ -19,8 +19,12 @@ A source that is RabbitMQ, or below cluster version 4, marks nothing. [There the
 
 An independent check of restores found that `republish --queue` left the mark out, and lost 100 of 100. It now sends it too.
 
+The mark is not behind cluster version 4. A gateway of v0.4.0 ignores it, and a leader of v0.4.0 sends none, but `migrate` asks for it only of a finalized cluster.
+To send it only under version 4 was tried, and lost: a leader that has yet to hear of the finalization leaves it out for a mover that has heard.
+
 ## Test
 
+`protocol`: `TestAMoversMarkChangesNoDeliveryBetweenReleases`. `queuehost`: `TestALeaderMarksAnOldMessageBeforeItHearsOfVersionFour`.
 `salvage`: `TestAMessageThatIsOlderThanItsTTLTakesNoneInANamedQueue`.
 `interop`: `TestAMessageThatIsOlderThanItsQueuesTTLGetsNoneByAMove`. `broker`: `TestNothingIsPutBackThatVersionThreeCouldDrop`.
 

@@ -1,6 +1,6 @@
 # `republish --queue` to an older broker gives messages a TTL that they never had
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -15,8 +15,10 @@ Such a broker gives a queue's TTL to whatever is published, and AMQP does not sh
 
 ## Fix
 
-Not attempted. To refuse every queue would leave no way to bring the message back. Try refusing without `--allow-new-ttl`, as `migrate` does, or reading the queue's settings over HTTP.
+Such a message is refused whatever queue is named, unless the operator adds `--allow-new-ttl`, as for `migrate`. Files of v0.4.0 have no marks, so none of those is refused.
+
+To read the queue's settings over HTTP was not built. It needs a second address and login, and a policy could change after the look.
 
 ## Test
 
-`salvage`: `TestAnOlderBrokerIsNotSentAMessageThatANamedQueueCouldExpire` is expected to fail.
+`salvage`: `TestAnOlderBrokerIsNotSentAMessageThatANamedQueueCouldExpire`.

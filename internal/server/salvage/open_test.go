@@ -9,15 +9,6 @@ import (
 	"github.com/drover-mq/drover/test/known"
 )
 
-func TestAnOlderBrokerIsNotSentAMessageThatANamedQueueCouldExpire(t *testing.T) {
-	known.Bug(t, "republish-to-an-older-broker-gives-a-ttl", "it would take that queue's TTL")
-	capabilities := amqp091.Table{amqp.OriginField: true}
-	p := &publisher{to: Destination{Queue: "other"}, conn: &amqp091.Connection{Properties: amqp091.Table{"capabilities": capabilities}}}
-	if _, err := p.header(&Message{Queue: "q", OutlivesTTL: true, Header: []byte{0, 0}}, false); err == nil {
-		t.Error("it would take that queue's TTL")
-	}
-}
-
 func TestAMessageKeepsItsLongerTTLInANamedQueue(t *testing.T) {
 	known.Bug(t, "move-takes-a-ttl-away", "seconds are left")
 	capabilities := amqp091.Table{amqp.OriginField: true, amqp.MoveField: true}

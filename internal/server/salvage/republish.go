@@ -32,6 +32,8 @@ type Destination struct {
 	// Window is how many messages are sent before their confirms are awaited. Zero means one. Another broker's queue that
 	// refuses a message may take those behind it, so a larger window can reorder them, and another attempt repeats them.
 	Window int
+	// AllowNewTTL lets every message take the TTL of the queue that it goes to. Without it an older broker is sent none that must not.
+	AllowNewTTL bool
 }
 
 // Republish sends each message of a salvage file to its queue, through the default
@@ -197,8 +199,9 @@ func (p *publisher) header(m *Message, unrouted bool) (amqp.Header, error) {
 	}
 	isOlder := capabilities[amqp.MoveField] != true
 	switch {
-	case isOlder && m.OutlivesTTL && (p.to.Queue == "" || p.to.Queue == m.Queue):
-		return nil, errors.New("it is older than its queue's TTL, which this broker would give it. Upgrade the broker, or name a queue without a TTL in --queue")
+	case isOlder && m.OutlivesTTL && !p.to.AllowNewTTL:
+		return nil, errors.New("it is older than its queue's TTL, and this broker would give it that of any queue. " +
+			"Finish its upgrade, or add --allow-new-ttl if the queue that it goes to has no TTL, or if it may expire")
 	case isOlder && unrouted && capabilities[amqp.OriginField] == true && queue.MayHaveID(h):
 		return nil, errors.New("this release could drop the delayed message as a repeat. Finish the upgrade, or name a queue for it in --queue")
 	case unrouted:
@@ -216,11 +219,12 @@ func (p *publisher) header(m *Message, unrouted bool) (amqp.Header, error) {
 	if len(p.unconfirmed) > 0 {
 		flags = amqp.FollowsLast
 	}
-	if m.OutlivesTTL {
+	keepsOwnTTL := m.OutlivesTTL && !p.to.AllowNewTTL
+	if keepsOwnTTL {
 		flags |= amqp.OutlivesTTL
 	}
 	h = h.AsMoved(m.Exchange, m.RoutingKey, flags).WithField(amqp.RestoreField, true)
-	if m.OutlivesTTL && (p.to.Queue == "" || p.to.Queue == m.Queue) { // No message takes its queue's TTL to another.
+	if keepsOwnTTL && (p.to.Queue == "" || p.to.Queue == m.Queue) { // No message takes its queue's TTL to another.
 		h = h.WithTTLLeft(m.TTLSecondsLeft)
 	}
 	return h, nil

@@ -18,3 +18,21 @@ func TestAMessageThatIsOlderThanItsTTLTakesNoneInANamedQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOlderBrokerIsNotSentAMessageThatANamedQueueCouldExpire(t *testing.T) {
+	old := &Message{Queue: "q", OutlivesTTL: true, Header: []byte{0, 0}}
+	for _, capabilities := range []amqp091.Table{{}, {amqp.OriginField: true}} {
+		p := &publisher{conn: &amqp091.Connection{Properties: amqp091.Table{"capabilities": capabilities}}}
+		for _, name := range []string{"", "q", "other"} {
+			p.to = Destination{Queue: name}
+			if _, err := p.header(old, false); err == nil {
+				t.Errorf("with --queue %q it would take the TTL", name)
+			}
+			p.to.AllowNewTTL = true
+			h, err := p.header(old, false)
+			if flags, _ := h.Move(); err != nil || flags&amqp.OutlivesTTL != 0 {
+				t.Errorf("with --queue %q and consent, it has the flags %b and the error %v", name, flags, err)
+			}
+		}
+	}
+}

@@ -1,6 +1,6 @@
-# One exclusive queue makes a restore leave out its vhost's policies
+# One exclusive queue made a restore leave out its vhost's policies, and report success
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -10,7 +10,7 @@ An independent check of restores restored into a new cluster where a client had 
 
 [Such a queue counts as in use](restore-sets-a-policy-over-server-named-queues.md), and `restorable` does not ask whether a policy could match it.
 
-## What is fixed, and what is left
+## Fix
 
 The catalog names the clients' classic queues that have no policy. Such a queue keeps out only a policy that would change its settings, other than by a dead-letter route.
 The policies which that one could outrank stay out with it, since they would govern what they never did.
@@ -18,7 +18,17 @@ The policies which that one could outrank stay out with it, since they would gov
 Any other client's queue still counts as use of the vhost, and so does each on a node of v0.4.0, which names none.
 Whether the queue is empty is not asked: its count may be out of date.
 
+Whatever is left out for that reason now makes the restore exit with 3, and so does each repeat until it is there. That holds for a vhost's defaults too.
+A restore of one queue does so only if that queue, or an exchange that it is bound to, would behave otherwise.
+
+To fail only beside a client's queue lost. A repeat finds the vhost in use by the restored queues, and would report success. So would a restore after applications have declared theirs.
+To set an outranked policy where no known queue matches both lost too, since it would govern a queue that is declared later.
+
 ## Test
 
-`backup`: `TestAClientsQueueKeepsOutOnlyPoliciesThatCouldHarmIt`.
-`TestAClientsQueueCostsNoOtherQueueItsPolicy` is expected to fail.
+`backup`: `TestAClientsQueueKeepsOutOnlyPoliciesThatCouldHarmIt` and `TestARestoreOfOneQueueLacksOnlyThePoliciesThatWouldChangeIt`.
+`interop`: `TestARestoreFailsUntilAPolicyThatAClientsQueueKeptOutIsBack`.
+
+## Cost
+
+A restore into a vhost whose policy was deleted on purpose exits with 3, where it exited with 0.

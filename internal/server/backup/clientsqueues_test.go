@@ -3,8 +3,6 @@ package backup
 import (
 	"slices"
 	"testing"
-
-	"github.com/drover-mq/drover/test/known"
 )
 
 func TestAClientsQueueKeepsOutOnlyPoliciesThatCouldHarmIt(t *testing.T) {
@@ -28,15 +26,18 @@ func TestAClientsQueueKeepsOutOnlyPoliciesThatCouldHarmIt(t *testing.T) {
 	}
 }
 
-func TestAClientsQueueCostsNoOtherQueueItsPolicy(t *testing.T) {
-	known.Bug(t, "empty-reply-queue-costs-a-restore-its-policies", "no policy is restored")
-	wanted, err := readDefinitions([]byte(`{"policies":[
-		{"vhost":"/","name":"cap","pattern":"^amq","priority":1,"definition":{"max-length":1000}},
-		{"vhost":"/","name":"route","pattern":"^jobs$","definition":{"dead-letter-exchange":"dead"}}]}`))
-	if err != nil {
-		t.Fatal(err)
+func TestARestoreOfOneQueueLacksOnlyThePoliciesThatWouldChangeIt(t *testing.T) {
+	r := newRig(t)
+	const routes = `"bindings":[{"vhost":"/","source":"amq.direct","destination":"bound","destination_type":"queue"}],`
+	r.routing = routes + `"policies":[{"vhost":"/","name":"p","pattern":"^(limited|amq.direct)$","definition":{"max-length":9,"alternate-exchange":"rest"}}],`
+	for _, name := range []string{"limited", "bound", "free"} {
+		r.declareUnderPolicies(name)
 	}
-	if kept, _ := wanted.restorable(&definitions{plainQueues: map[string][]string{"/": {"amq.gen-reply"}}}, false); len(kept.lists["policies"]) == 0 {
-		t.Error("no policy is restored")
+	s := r.take()
+	r.routing = routes
+	for name, want := range map[string]int{"": 1, "limited": 1, "bound": 1, "free": 0} {
+		if got := r.restore(s, RestoreOptions{Selection: Selection{"/", name}}).Definitions.LeftOut; len(got) != want {
+			t.Errorf("with --queue %q it lacks %v", name, got)
+		}
 	}
 }

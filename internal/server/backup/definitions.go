@@ -248,6 +248,10 @@ type Changes struct {
 	Replaced map[string]int `json:"replaced"`
 	// Notes name the items that differ from the cluster's and are not taken, and those that give access in a cluster which has users.
 	Notes []string `json:"notes"`
+	// LeftOut names the policies and the vhosts' settings that the cluster still lacks, because of the queues that are there.
+	LeftOut []string `json:"left_out,omitempty"`
+	// withheld has their items, by section.
+	withheld map[string][]item
 	// finishesImport says that an earlier import holds one of the vhosts.
 	finishesImport bool
 	// defines is for meta.RestoreRun. lacksPolicy has the vhosts of which a policy is not taken.
@@ -266,6 +270,15 @@ func (d *definitions) with(more map[string][]item) *definitions {
 	return joined
 }
 
+// overlaid returns d as it is after an import of more.
+func (d *definitions) overlaid(more map[string][]item) *definitions {
+	incoming, replaced := &definitions{lists: more}, map[string]map[identity]json.RawMessage{}
+	for section := range more {
+		replaced[section] = incoming.byIdentity(section)
+	}
+	return d.filter(func(section string, it item) bool { return replaced[section][it.identity] == nil }).with(more)
+}
+
 func (d *definitions) vhostsInUse() map[string]bool {
 	inUse := map[string]bool{}
 	maps.Copy(inUse, d.hasClientsQueues)
@@ -278,7 +291,7 @@ func (d *definitions) vhostsInUse() map[string]bool {
 // restorable returns the part of d to import into a cluster that has some definitions already. Items that are the same there
 // stay in, so that an interrupted import is repeated with the same file, as its hold requires.
 func (d *definitions) restorable(existing *definitions, overwrite bool) (*definitions, Changes) {
-	c := Changes{Added: map[string]int{}, Replaced: map[string]int{}, Notes: []string{}, lacksPolicy: map[string]bool{}, standIns: map[string][]item{}}
+	c := Changes{Added: map[string]int{}, Replaced: map[string]int{}, Notes: []string{}, lacksPolicy: map[string]bool{}, standIns: map[string][]item{}, withheld: map[string][]item{}}
 	has := map[string]map[identity]json.RawMessage{heldSection: existing.byIdentity(heldSection)}
 	for _, section := range sections {
 		has[section] = existing.byIdentity(section)
@@ -296,6 +309,11 @@ func (d *definitions) restorable(existing *definitions, overwrite bool) (*defini
 		case bytes.Equal(there, it.text), there != nil && (section == "queues" || section == "exchanges") && it.declares(there):
 		case there != nil && (overwrite && section != "queues" && section != "exchanges" || section == "vhosts" && !inUse[it.Name] && isBare(there)):
 			c.Replaced[section]++
+		case there != nil && section == "vhosts" && isBare(there) && !isBare(it.text),
+			there == nil && isPolicy(section, it) && !overwrite && (inUse[it.VHost] || isKeptOut[it.identity]):
+			note("left out, since it could drop messages of the queues that are there")
+			c.withheld[section] = append(c.withheld[section], it)
+			return false
 		case there != nil:
 			note("the cluster's differs, and is kept")
 			if section == "queues" || section == "exchanges" {
@@ -304,9 +322,6 @@ func (d *definitions) restorable(existing *definitions, overwrite bool) (*defini
 			return false
 		case it.User != "" && ownUsers[user] == nil && has["users"][user] == nil:
 			note("left out, since the user does not exist")
-			return false
-		case isPolicy(section, it) && !overwrite && (inUse[it.VHost] || isKeptOut[it.identity]):
-			note("left out, since it could drop messages of the queues that are there")
 			return false
 		default:
 			if c.Added[section]++; (section == "users" || section == "permissions") && len(has["users"]) > 1 {

@@ -1,6 +1,13 @@
 package backup
 
-import "github.com/drover-mq/drover/internal/queue"
+import (
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
+)
 
 // A restore leaves out a policy that could harm the queues which are there. This file decides what must then wait for that policy.
 
@@ -8,6 +15,40 @@ const (
 	leftOut   = "a policy that was left out. Set that, or add --overwrite-definitions"
 	otherwise = ". With --accept-loss they go on without it"
 )
+
+// listLeftOut names what is withheld of some wanted definitions. outcome is what the cluster has after the import of the rest.
+// A restore of one queue is whole without those items, unless they would change that queue or its exchanges.
+func (r *restoring) listLeftOut(wanted, outcome *definitions) error {
+	c := &r.report.Definitions
+	if r.Queue != "" && len(c.withheld) > 0 {
+		if differs, err := wanted.differsBetween(outcome, outcome.overlaid(c.withheld)); err != nil || !differs {
+			return err
+		}
+	}
+	for _, section := range slices.Sorted(maps.Keys(c.withheld)) {
+		for _, it := range c.withheld[section] {
+			c.LeftOut = append(c.LeftOut, it.describe(section))
+		}
+	}
+	return nil
+}
+
+// differsBetween reports whether a queue of d, or an exchange that d binds, behaves otherwise under a than under b.
+func (d *definitions) differsBetween(a, b *definitions) (bool, error) {
+	one, err := a.effects()
+	if err != nil {
+		return false, err
+	}
+	other, err := b.effects()
+	if err != nil {
+		return false, err
+	}
+	differs := func(h hop) bool {
+		return one.settings[h] != other.settings[h] || !reflect.DeepEqual(one.outletOf(h), other.outletOf(h))
+	}
+	return slices.ContainsFunc(d.lists["queues"], func(q item) bool { return differs(hopTo(q.VHost, q.Name)) }) ||
+		slices.ContainsFunc(d.lists["bindings"], func(b item) bool { return differs(hop{Name: meta.Name{VHost: b.VHost, Name: b.Source}}) }), nil
+}
 
 // mayLackPolicy reports whether one that was left out can be why a queue or an exchange has the outlet that it now has.
 func (r *restoring) mayLackPolicy(h hop, is *outlet) bool {

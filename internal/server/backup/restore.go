@@ -136,8 +136,10 @@ func (j *Job) Restore(ctx context.Context, s *Summary, o RestoreOptions) (*Resto
 	if existing.byIdentity("users")[identity{Name: o.Login}] == nil { // It has a token.
 		r.Login = ""
 	}
-	wanted, r.report.Definitions = wanted.restorable(existing, o.OverwriteDefinitions)
-	if err := r.admit(); err != nil {
+	selected := wanted
+	wanted, r.report.Definitions = selected.restorable(existing, o.OverwriteDefinitions)
+	outcome := existing.overlaid(wanted.lists)
+	if err := cmp.Or(r.admit(), r.listLeftOut(selected, outcome)); err != nil {
 		return nil, err
 	}
 	r.report.Queues, r.targets = len(r.targets), where(r.targets, func(t *target) bool { return !t.isSettled })

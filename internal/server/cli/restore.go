@@ -70,6 +70,9 @@ If it is interrupted, repeat it: it goes on where it stopped, and restores no me
 			return fmt.Errorf("the restore is not complete: messages of %s are missing", count(len(report.Gaps), "queue", "queues"))
 		case len(report.Skipped) > 0:
 			return exitf(exitRefused, "%s could not be restored; the rest was", count(len(report.Skipped), "definition", "definitions"))
+		case len(report.Definitions.LeftOut) > 0:
+			return exitf(exitRefused, "the restore is not complete: it leaves out %s, such as %s. Set what you still want, or repeat it with --overwrite-definitions",
+				count(len(report.Definitions.LeftOut), "definition", "definitions"), report.Definitions.LeftOut[0])
 		case report.Holds && options.Queue == "":
 			return exitf(exitRefused, "every message is back, but the dead letters of %s lack their route", count(len(report.Waiting), "queue", "queues"))
 		default:

@@ -5,8 +5,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | open | |
 |---|---|
 | [republish-misses-new-deduplication](republish-misses-new-deduplication.md) | Before the finalization, de-duplication that is turned on later can drop republished delayed messages |
-| [policy-change-in-a-backup-stops-its-restore](policy-change-in-a-backup-stops-its-restore.md) | A limit that is set during a backup stops its restore |
-| [republish-to-an-older-broker-gives-a-ttl](republish-to-an-older-broker-gives-a-ttl.md) | `republish --queue` to an older broker gives messages a TTL that they never had |
 | [restores-dry-run-misses-refusals](restores-dry-run-misses-refusals.md) | A restore's dry run promises messages that the restore refuses over a policy |
 | [dense-nodes-recover-slowly](dense-nodes-recover-slowly.md) | After a blackout of dense nodes, queues in use wait for all the unused ones |
 | [largest-messages-delay-other-vhosts](largest-messages-delay-other-vhosts.md) | One user's largest messages hold up other vhosts |
@@ -47,10 +45,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [retries-outrun-their-audit-on-full-disks](retries-outrun-their-audit-on-full-disks.md) | On full disks, retry loops that also feed an audit queue use up the reserve, and stop for good |
 | [a-librarys-close-drops-prefetched-jobs](a-librarys-close-drops-prefetched-jobs.md) | A delivery limit drops the jobs that a library gives back before it cancels |
 | [move-takes-a-ttl-away](move-takes-a-ttl-away.md) | After a TTL policy is lowered, a move takes the older messages' TTL away |
-| [empty-reply-queue-costs-a-restore-its-policies](empty-reply-queue-costs-a-restore-its-policies.md) | One exclusive queue makes a restore leave out its vhost's policies |
 
 | fixed | |
 |---|---|
+| [policy-change-in-a-backup-stops-its-restore](policy-change-in-a-backup-stops-its-restore.md) | A limit that is set during a backup stops its restore |
+| [republish-to-an-older-broker-gives-a-ttl](republish-to-an-older-broker-gives-a-ttl.md) | `republish --queue` to an older broker gives messages a TTL that they never had |
+| [empty-reply-queue-costs-a-restore-its-policies](empty-reply-queue-costs-a-restore-its-policies.md) | One exclusive queue made a restore leave out its vhost's policies, and report success |
 | [spare-copy-returns-unflagged](spare-copy-returns-unflagged.md) | An alternate exchange's spare copy can lack the redelivered flag, and can return to the queue that has the original |
 | [undecided-routes-lose-messages](undecided-routes-lose-messages.md) | To keep a paused worker's keys in order, a hash exchange refused them, and messages were lost elsewhere |
 | [republish-refuses-plain-delayed-messages](republish-refuses-plain-delayed-messages.md) | Before the finalization, `republish` stops at any delayed message with an ID |

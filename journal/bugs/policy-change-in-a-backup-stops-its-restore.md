@@ -1,6 +1,6 @@
 # A limit that is set during a backup stops its restore
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -12,9 +12,16 @@ An independent check of restores set a length limit of a million while a backup 
 
 ## Fix
 
-None was attempted. The refusal now names this cause too, and `--accept-loss` goes on.
-A backup could record whether the metadata has ever been recovered. Those of v0.4.0 do not, so they would have to be refused as now.
+The refusal now needs a sign of a recovery. A queue that keeps looser settings takes them at a revision of a later era, which its snapshot shows, also in a backup of v0.4.0.
+A newer backup also has the catalog's word, which covers a queue that has yet to hear of the recovery.
+
+Where there is such a sign, and a capture keeps more than the definitions say, the backup makes one more pass. So the queue's new settings are captured.
+That cannot help a backup that v0.4.0 made of a recovered cluster: the restore cannot tell, and keeps the messages in the backup.
 
 ## Test
 
-`backup`: `TestAHarmlessLimitThatIsSetDuringABackupDoesNotStopItsRestore`, which is expected to fail.
+`backup`: `TestAHarmlessLimitThatIsSetDuringABackupDoesNotStopItsRestore` and `TestALiftedLimitStaysLiftedIfTheQueueHadNotHeardOfTheRecovery`.
+
+## Cost
+
+One more pass for each backup of a cluster that has a loosened queue.

@@ -22,4 +22,4 @@ To carry the looser settings over was not built. No definition can express them,
 
 ## Cost
 
-The same happens if a policy was tightened between a queue's capture and the end of its backup. `--accept-loss` then goes on.
+At first it also refused a queue [whose policy was tightened during its backup](policy-change-in-a-backup-stops-its-restore.md).

@@ -4,21 +4,40 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/queue"
-	"github.com/drover-mq/drover/test/known"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
 
+var recoveredRevision = member.NextEra(1, 0)
+
+func (m *machine) configure(revision uint64, s queue.Settings) {
+	m.apply(queue.Op{Kind: queue.Configure, Revision: revision, Settings: &s})
+}
+
 func TestAHarmlessLimitThatIsSetDuringABackupDoesNotStopItsRestore(t *testing.T) {
-	known.Bug(t, "policy-change-in-a-backup-stops-its-restore", "messages are back")
+	for _, revision := range []uint64{2, recoveredRevision} {
+		r := newRig(t)
+		live := r.declare("q", queue.Settings{})
+		live.configure(revision, queue.Settings{})
+		live.fill("m", 1)
+		r.beforeRead = func() error {
+			r.routing = `"policies":[{"vhost":"/","name":"new","pattern":"","definition":{"max-length":1000000}}],`
+			live.configure(revision+1, queue.Settings{MaxLength: queue.LimitOf(1000000)})
+			return nil
+		}
+		s := r.take()
+		r.queues, r.beforeRead = nil, nil
+		q := r.declare("q", queue.Settings{})
+		r.want([]any{r.restore(s, RestoreOptions{}).Gaps, q.labels()}, "[[] [m0]]")
+	}
+}
+
+func TestALiftedLimitStaysLiftedIfTheQueueHadNotHeardOfTheRecovery(t *testing.T) {
 	r := newRig(t)
+	r.view.RestoredUpTo = 1 // The catalog says the same of a queue whose record has been rewound.
+	r.routing = `"policies":[{"vhost":"/","name":"deleted","pattern":"","definition":{"expires":1000}}],`
 	r.declare("q", queue.Settings{}).fill("m", 1)
-	r.beforeRead = func() error {
-		r.routing = `"policies":[{"vhost":"/","name":"new","pattern":"","definition":{"max-length":1000000}}],`
-		return nil
-	}
 	s := r.take()
-	r.queues, r.beforeRead = nil, nil
+	r.queues = nil
 	q := r.declare("q", queue.Settings{})
-	if r.restore(s, RestoreOptions{}); len(q.labels()) != 1 {
-		t.Errorf("%d of 1 messages are back", len(q.labels()))
-	}
+	r.want([]any{s.State, len(r.restore(s, RestoreOptions{}).Gaps), q.labels()}, "[complete 1 []]")
 }

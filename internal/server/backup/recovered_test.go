@@ -29,7 +29,9 @@ func TestARestoreBringsBackNoLimitThatARecoveryHadLifted(t *testing.T) {
 	for _, limit := range []string{`"expires":1000`, `"max-length":1`, `"delivery-limit":1`} {
 		r := newRig(t)
 		r.routing = `"policies":[{"vhost":"/","name":"deleted","pattern":"","definition":{` + limit + `}}],`
-		r.declare("q", queue.Settings{}).fill("m", 1)
+		loosened := r.declare("q", queue.Settings{})
+		loosened.configure(recoveredRevision, queue.Settings{})
+		loosened.fill("m", 1)
 		s := r.take()
 		r.queues = nil
 		q := r.declare("q", queue.Settings{})

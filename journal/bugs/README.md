@@ -5,7 +5,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | open | |
 |---|---|
 | [republish-misses-new-deduplication](republish-misses-new-deduplication.md) | Before the finalization, de-duplication that is turned on later can drop republished delayed messages |
-| [restores-dry-run-misses-refusals](restores-dry-run-misses-refusals.md) | A restore's dry run promises messages that the restore refuses over a policy |
 | [dense-nodes-recover-slowly](dense-nodes-recover-slowly.md) | After a blackout of dense nodes, queues in use wait for all the unused ones |
 | [largest-messages-delay-other-vhosts](largest-messages-delay-other-vhosts.md) | One user's largest messages hold up other vhosts |
 | [protonj2-hangs-when-it-reconnects](protonj2-hangs-when-it-reconnects.md) | ProtonJ2 hangs for good if two sends meet the end of its connection |
@@ -48,6 +47,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [restores-dry-run-misses-refusals](restores-dry-run-misses-refusals.md) | A restore's dry run promises messages that the restore refuses over a policy |
 | [policy-change-in-a-backup-stops-its-restore](policy-change-in-a-backup-stops-its-restore.md) | A limit that is set during a backup stops its restore |
 | [republish-to-an-older-broker-gives-a-ttl](republish-to-an-older-broker-gives-a-ttl.md) | `republish --queue` to an older broker gives messages a TTL that they never had |
 | [empty-reply-queue-costs-a-restore-its-policies](empty-reply-queue-costs-a-restore-its-policies.md) | One exclusive queue made a restore leave out its vhost's policies, and report success |

@@ -1,6 +1,6 @@
 # A restore's dry run promises messages that the restore refuses over a policy
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -13,8 +13,11 @@ An independent review backed up a queue on a real node. It then purged the queue
 
 ## Fix
 
-Not attempted. Try working out each queue's settings from the cluster's definitions and those that would be added, and running the same guards on them.
+The dry run works out the definitions that the import would leave, and then takes the restore's own steps. Only the queue's answer to a batch is predicted.
+So it also names missing routes and length limits that would be reached, and ends with the same exit code. It reads a queue's messages only if a limit may refuse some, or if its letters need a closer look.
+
+It cannot foresee what clients do meanwhile, a full disk, or what the import itself declines.
 
 ## Test
 
-`backup`: `TestADryRunPredictsARefusalOverAPolicy` is expected to fail.
+`backup`: `TestADryRunPredictsARefusalOverAPolicy`. `runbooks`: `TestARestoredClusterDeliversWhatTheFirstDoes` compares a dry run with its restore.

@@ -69,7 +69,10 @@ func (e *estate) restoreInto(s *scene, place string) {
 		}
 	}
 	for range 2 {
-		s.t.Logf("%s", s.setUp("drover restore "+place))
+		plan, done := s.setUp("drover restore --json --dry-run "+place), s.setUp("drover restore --json "+place)
+		if s.t.Logf("%s", done); s.reportOf(string(plan)) != s.reportOf(string(done)) {
+			s.t.Errorf("the dry run had said %s", plan)
+		}
 		time.Sleep(time.Duration(e.IntN(4000)) * time.Millisecond)
 	}
 	s.awaitNoWarning("restore_unfinished")

@@ -54,7 +54,7 @@ func (r *restoring) checkRoutes(ctx context.Context) error {
 
 // surveyOutlets reads the cluster's definitions. It adds the outlets that an imported policy has given targets since their snapshots.
 func (r *restoring) surveyOutlets(ctx context.Context) (*definitions, *effects, error) {
-	existing, err := exportDefinitions(ctx, r.Cluster)
+	existing, err := r.presentDefinitions(ctx)
 	if err != nil {
 		return nil, nil, err
 	}

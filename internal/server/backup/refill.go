@@ -56,6 +56,10 @@ type limits struct {
 
 func limitsOf(q *queue.Queue) limits {
 	s, _, _ := q.Settings()
+	return limitsIn(s)
+}
+
+func limitsIn(s queue.Settings) limits {
 	return limits{s.MaxLength, s.MaxBytes, s.Overflow == queue.DropHead}
 }
 
@@ -75,9 +79,9 @@ func (r *restoring) restorePart(ctx context.Context, t *target, p queue.Part) er
 	saved, err := r.newReader(ctx, t.saved)
 	switch {
 	case err != nil:
-	case !t.exists():
+	case !t.exists() && !r.DryRun:
 		r.fail(t, "the queue does not exist, and the definitions did not make it")
-	case t.heldAs != t.Group:
+	case !r.DryRun && t.heldAs != t.Group:
 		r.fail(t, "the queue does not answer")
 	default:
 		t.savedOutlet, t.hasResults = outletOf(t.name.VHost, saved.state.LetterSettings()), saved.state.HasResults()
@@ -102,6 +106,10 @@ func (r *restoring) resume(ctx context.Context, t *target, p queue.Part, saved *
 	}
 	if f.next >= uint64(saved.count(p)) {
 		r.Progress.Bytes.Add(t.saved.Bytes / int64(t.saved.Messages) * int64(saved.count(p)))
+		return nil
+	}
+	if f.DryRun && !f.mayReachLimit() { // No message need be read.
+		f.sent.Add(int64(saved.count(p)) - int64(f.next))
 		return nil
 	}
 	return f.sendUntil(ctx, saved, func(queue.Exported) bool { return false })
@@ -187,7 +195,7 @@ func (f *refill) send(ctx context.Context, batch []queue.Exported) error {
 	}
 	for progressAt := f.Cluster.Now(); len(batch) > 0 && !t.failed; {
 		stamp := queue.Stamp{Source: f.sourceOf(t, f.part), Round: f.round, Number: f.next - f.round.Count + 1, Ticket: t.receipts[f.part].Ticket}
-		answer, err := f.Cluster.Restore(ctx, &broker.Restoration{VHost: t.name.VHost, Group: t.Group, Stamp: stamp, Messages: batch, PassesLimit: f.passesLimit})
+		answer, err := f.offer(ctx, stamp, batch)
 		if advance(min(max(answer.Taken, 0), len(batch))); err != nil || len(batch) == 0 {
 			return err
 		}
@@ -211,6 +219,14 @@ func (f *refill) send(ctx context.Context, batch []queue.Exported) error {
 		}
 	}
 	return nil
+}
+
+func (f *refill) offer(ctx context.Context, stamp queue.Stamp, batch []queue.Exported) (broker.Restored, error) {
+	t := f.target
+	if f.DryRun {
+		return f.predictAnswer(batch), nil
+	}
+	return f.Cluster.Restore(ctx, &broker.Restoration{VHost: t.name.VHost, Group: t.Group, Stamp: stamp, Messages: batch, PassesLimit: f.passesLimit})
 }
 
 // review takes a new snapshot of the queue, for a fresh ticket.

@@ -77,6 +77,8 @@ type restoring struct {
 	// number is that of its record. past is by saved queue.
 	number uint64
 	past   map[ident.Group]pastFill
+	// predicted stands for the cluster's definitions in a dry run.
+	predicted *definitions
 }
 
 // target is a saved queue, and what is known of the queue that it goes to.
@@ -86,6 +88,7 @@ type target struct {
 	// remote is nil if there is no such queue. The rest is as of its latest snapshot.
 	*remote
 	messages int
+	stats    queue.Stats
 	receipts [2]queue.Receipt // by queue.Part
 	limits   limits
 	order    queue.Order
@@ -143,8 +146,15 @@ func (j *Job) Restore(ctx context.Context, s *Summary, o RestoreOptions) (*Resto
 		return nil, err
 	}
 	r.report.Queues, r.targets = len(r.targets), where(r.targets, func(t *target) bool { return !t.isSettled })
+	for _, t := range r.targets {
+		r.Progress.QueuesTotal.Add(1)
+		r.Progress.BytesTotal.Add(t.saved.Bytes)
+	}
+	slices.SortStableFunc(r.targets, func(a, b *target) int { return cmp.Compare(b.saved.Bytes, a.saved.Bytes) })
 	if o.DryRun {
-		r.rehearse()
+		if err := r.rehearse(ctx, outcome); err != nil {
+			return nil, err
+		}
 	} else if err := r.run(ctx, wanted); err != nil {
 		return nil, fmt.Errorf("the restore stopped part of the way, and is safe to repeat with --id %s. Until then it holds its queues still: %w", s.ID, err)
 	}
@@ -244,7 +254,7 @@ func (r *restoring) note(t *target, s snapshot) {
 	settings, _, _ := s.state.Settings()
 	t.messages, t.limits, t.order, t.outlet = countOf(s.state), limitsOf(s.state), settings.Order, outletOf(t.name.VHost, settings)
 	t.unixMillis = s.given.UnixMillis - max(s.given.NowMillis-s.state.StillSinceMillis(), 0)
-	t.isRecovered = member.Era(s.given.Term) > 0
+	t.stats, t.isRecovered = s.state.Stats(), member.Era(s.given.Term) > 0
 	for part := range t.receipts {
 		t.receipts[part] = s.state.Receipt(r.sourceOf(t, queue.Part(part)))
 	}
@@ -295,33 +305,12 @@ func (r *restoring) admit() error {
 	return nil
 }
 
-func (r *restoring) rehearse() {
-	for _, t := range r.targets {
-		r.earlier.Add(int64(t.had()))
-		r.sent.Add(int64(t.saved.Messages - t.had()))
-	}
-}
-
 func (r *restoring) run(ctx context.Context, wanted *definitions) error {
-	for _, t := range r.targets {
-		r.Progress.QueuesTotal.Add(1)
-		r.Progress.BytesTotal.Add(t.saved.Bytes)
-	}
-	slices.SortStableFunc(r.targets, func(a, b *target) int { return cmp.Compare(b.saved.Bytes, a.saved.Bytes) })
-	fill := func(p queue.Part) func(context.Context) error {
-		return func(ctx context.Context) error {
-			return each(ctx, r.Parallel, r.targets, func(ctx context.Context, t *target) error { return r.restorePart(ctx, t, p) })
-		}
-	}
 	isLogin := func(section string, it item) bool {
 		return section == "users" && it.Name == r.Login && r.OverwriteDefinitions
 	}
 	define := func(ctx context.Context) error {
 		return r.define(ctx, wanted.filter(func(section string, it item) bool { return !isLogin(section, it) }))
-	}
-	surveyOutlets := func(ctx context.Context) error {
-		_, _, err := r.surveyOutlets(ctx)
-		return err
 	}
 	overwriteLogin := func(ctx context.Context) error {
 		if login := wanted.filter(isLogin); len(login.lists["users"]) > 0 && !r.report.Holds {
@@ -329,14 +318,32 @@ func (r *restoring) run(ctx context.Context, wanted *definitions) error {
 		}
 		return nil
 	}
-	// The queues that exist are held before the import gives their letters a route. A queue's own messages
-	// are older than those that were on their way to it.
-	for _, step := range []func(context.Context) error{r.begin, r.hold, define, r.hold, r.noteDefined, surveyOutlets, fill(queue.Queued), r.checkRoutes, fill(queue.Leaving), r.end, overwriteLogin} {
+	// The queues that exist are held before the import gives their letters a route.
+	for _, step := range []func(context.Context) error{r.begin, r.hold, define, r.hold, r.noteDefined, r.fillAll, r.end, overwriteLogin} {
 		if err := step(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// fillAll follows the import. A queue's own messages are older than those that were on their way to it.
+func (r *restoring) fillAll(ctx context.Context) error {
+	fill := func(p queue.Part) error {
+		return each(ctx, r.Parallel, r.targets, func(ctx context.Context, t *target) error { return r.restorePart(ctx, t, p) })
+	}
+	_, _, err := r.surveyOutlets(ctx)
+	if err == nil {
+		err = fill(queue.Queued)
+	}
+	if err == nil {
+		err = r.checkRoutes(ctx)
+	}
+	if err == nil {
+		err = fill(queue.Leaving)
+	}
+	r.report.Holds = slices.ContainsFunc(r.targets, (*target).isUnfinished)
+	return err
 }
 
 func (r *restoring) importAll(ctx context.Context, d *definitions) error {
@@ -385,7 +392,7 @@ func (r *restoring) end(ctx context.Context) error {
 	if _, err := r.Cluster.Record(ctx, meta.NoteFills{Number: r.number, AwaitsRoutes: r.awaitsRoutes && fillsAny, MayLackRoutes: r.mayLackRoutes && fillsAny}); err != nil {
 		return err
 	}
-	if r.report.Holds = slices.ContainsFunc(r.targets, (*target).isUnfinished); r.report.Holds {
+	if r.report.Holds {
 		if err := r.noteFills(ctx, where(r.targets, func(t *target) bool { return t.exists() && t.isUnfinished() }), false); err != nil {
 			return err
 		}

@@ -220,7 +220,7 @@ func (c *cluster) Restore(_ context.Context, r *broker.Restoration) (broker.Rest
 		if r.PassesLimit {
 			terms.Options |= queue.WasOverLimit
 		}
-		if code := c.queues[r.Group-1].do(queue.Command{Verb: queue.Forward, Data: m.Payload, Terms: terms, Stamp: &stamp}); code != queue.OK {
+		if code := c.queues[r.Group-1].do(queue.Command{Verb: queue.Forward, N: uint64(len(amqp.Message(m.Payload).Body())), Data: m.Payload, Terms: terms, Stamp: &stamp}); code != queue.OK {
 			return broker.Restored{Taken: i, Full: code == queue.Full}, nil
 		}
 	}

@@ -65,20 +65,30 @@ If it is interrupted, repeat it: it goes on where it stopped, and restores no me
 		if err != nil {
 			return err
 		}
-		switch err := o.show(report, func() { o.printRestore(report, options.DryRun) }); {
-		case len(report.Gaps) > 0:
-			return fmt.Errorf("the restore is not complete: messages of %s are missing", count(len(report.Gaps), "queue", "queues"))
-		case len(report.Skipped) > 0:
-			return exitf(exitRefused, "%s could not be restored; the rest was", count(len(report.Skipped), "definition", "definitions"))
-		case len(report.Definitions.LeftOut) > 0:
-			return exitf(exitRefused, "the restore is not complete: it leaves out %s, such as %s. Set what you still want, or repeat it with --overwrite-definitions",
-				count(len(report.Definitions.LeftOut), "definition", "definitions"), report.Definitions.LeftOut[0])
-		case report.Holds && options.Queue == "":
-			return exitf(exitRefused, "every message is back, but the dead letters of %s lack their route", count(len(report.Waiting), "queue", "queues"))
-		default:
-			return err
+		err = o.show(report, func() { o.printRestore(report, options.DryRun) })
+		failure := failureOf(report, options)
+		if failure != nil && options.DryRun {
+			return fmt.Errorf("nothing was changed. A restore would end with: %w", failure)
 		}
+		return cmp.Or(failure, err)
 	})
+}
+
+// failureOf is nil if everything is back.
+func failureOf(report *backup.RestoreReport, options backup.RestoreOptions) error {
+	switch {
+	case len(report.Gaps) > 0:
+		return fmt.Errorf("the restore is not complete: messages of %s are missing", count(len(report.Gaps), "queue", "queues"))
+	case len(report.Skipped) > 0:
+		return exitf(exitRefused, "%s could not be restored; the rest was", count(len(report.Skipped), "definition", "definitions"))
+	case len(report.Definitions.LeftOut) > 0:
+		return exitf(exitRefused, "the restore is not complete: it leaves out %s, such as %s. Set what you still want, or repeat it with --overwrite-definitions",
+			count(len(report.Definitions.LeftOut), "definition", "definitions"), report.Definitions.LeftOut[0])
+	case report.Holds && options.Queue == "":
+		return exitf(exitRefused, "every message is back, but the dead letters of %s lack their route", count(len(report.Waiting), "queue", "queues"))
+	default:
+		return nil
+	}
 }
 
 func releaseRestoreCommand() *cobra.Command {
@@ -149,7 +159,7 @@ func (o *operator) printRestore(r *backup.RestoreReport, dryRun bool) {
 	o.printSome("Not taken over:", r.Skipped)
 	o.printGaps("Missing:", r.Gaps)
 	o.printGaps("Waiting:", r.Waiting)
-	if r.Holds {
+	if r.Holds && !dryRun {
 		o.printf("No TTL, delay or dead letter moves in those queues, or in any that can expire, until a repeat finishes the restore. To give it up, run `drover restore release %s`.\n", r.ID)
 	}
 }

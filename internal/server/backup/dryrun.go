@@ -1,0 +1,68 @@
+package backup
+
+import (
+	"context"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// A dry run takes the steps that fill the queues. This file stands in for the cluster that the import would have made.
+
+// rehearse is given the definitions that the cluster would have after the import.
+func (r *restoring) rehearse(ctx context.Context, outcome *definitions) error {
+	r.predicted = outcome
+	e, err := outcome.effects()
+	if err != nil {
+		return err
+	}
+	for _, t := range where(r.targets, func(t *target) bool { return !t.exists() }) {
+		h := hopTo(t.name.VHost, t.name.Name)
+		settings := e.settings[h]
+		if !h.isQueue || t.name.Name == meta.QuarantineQueue { // No definition or policy shapes these.
+			saved, err := r.newReader(ctx, t.saved)
+			if err != nil {
+				return err
+			}
+			settings, _, _ = saved.state.Settings()
+		}
+		t.limits, t.outlet = limitsIn(settings), outletOf(t.name.VHost, settings)
+	}
+	return r.fillAll(ctx)
+}
+
+func (r *restoring) presentDefinitions(ctx context.Context) (*definitions, error) {
+	if r.DryRun {
+		return r.predicted, nil
+	}
+	return exportDefinitions(ctx, r.Cluster)
+}
+
+// mayReachLimit reports whether a length limit could refuse the messages. It refuses none that are about to leave.
+func (f *refill) mayReachLimit() bool {
+	t := f.target
+	return (f.part == queue.Queued || f.keepsAll) && !f.passesLimit && f.exceedsLimit(t.saved.Messages, t.saved.Bytes)
+}
+
+func (f *refill) exceedsLimit(messages int, bytes int64) bool {
+	s, has := &f.target.defined, &f.target.stats
+	return s.MaxLength.Set && int64(has.Ready+messages) > s.MaxLength.N || s.MaxBytes.Set && has.Bytes+bytes > s.MaxBytes.N
+}
+
+// predictAnswer assumes that nobody uses the queue meanwhile. The messages that it has already count with their headers.
+func (f *refill) predictAnswer(batch []queue.Exported) broker.Restored {
+	for i, m := range batch {
+		if m.Died != nil || f.passesLimit {
+			continue
+		}
+		bytes := int64(len(amqp.Message(m.Payload).Body()))
+		if f.exceedsLimit(1, bytes) {
+			return broker.Restored{Taken: i, Full: true}
+		}
+		f.target.stats.Ready++
+		f.target.stats.Bytes += bytes
+	}
+	return broker.Restored{Taken: len(batch)}
+}

@@ -79,7 +79,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | W18 | `if-empty` ignores held messages | not a bug | Issue 45 chose RabbitMQ's meaning over AMQP. An operator's delete refuses. |
 | W19 | A delivery on the network is unflagged | not a bug | [Nothing can recall it](bugs/kernel-sends-after-a-repeat.md#what-cannot-be-fixed). |
 | W20 | Set-aside files stay | not a bug | They may be [the only copy](limits-audit.md). |
-| W21 | Exceptions to one sound copy | no time | |
+| W21 | Exceptions to one sound copy | open | [only-sound-copy-needs-an-operator](bugs/only-sound-copy-needs-an-operator.md). The other exception, a disk that is [filled in an instant](tiny-disks.md#bursts), is what its fix left, and has no marked test. |
 | W22 | An import closes a channel | open | See K23. |
 | W23 | Right logins wait | open | See K28. |
 | W24 | Headers nest 128 deep | fixed | [valid-headers-break-consumers](bugs/valid-headers-break-consumers.md) |
@@ -100,10 +100,10 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | E8 | Cold files outlast their queue | fixed | By `440845cb`, as [a replay](backup.md) shows. |
 | E9 | Excuses in the letters' storm | fixed | A letter is excused only if it [reached the queue's log out of order](stock-machines.md#the-other-excuses) after the unbinding began. 46 seeds passed. |
 | E10 | The simulator's other excuses | partly fixed | [Divergence and exits are judged more narrowly](stock-machines.md#the-other-excuses), and `TestFairWeather` accepts no nack or 541. Storms with faults still do, and the operator still waives wiped disks. |
-| E11 | Gaps in the model | no time | |
+| E11 | Gaps in the model | not reproduced | With the excuse for disks that have caught up taken out, the 25 small scenes and 36 random walks found no dead end. The large scenes were not searched, so the excuse stays. The model still lacks damage, time, anchors, stages and the hand-over of leases. |
 | E12 | The case of five nodes was dropped | open | See K10. |
-| E13 | Lighter large scenarios | no time | |
-| E14 | Eased loads at 1,000 nodes | no time | |
+| E13 | Lighter large scenarios | not reproduced | `dense-lose-node` with 10,000 queues and a consumer on each stalled for 1.4 s of the 1.5 allowed, in one run on three shared cores. With 20,000 those were overloaded before the fault: it stalled for 11 s, and lost nothing. The old sizes were not run. |
+| E14 | Eased loads at 1,000 nodes | not reproduced | `BenchmarkDeclareStorm` refused none of the declares of 2,048 clients on 1,000 simulated nodes, in one run. Neither load was run on real nodes, and the drain not at all. [A slower network still fails](declare-storms.md#what-still-fails). |
 | E15 | A mover's test hung | fixed | Before v0.4.0. It then [passed 100 of 100](ci-lanes.md). |
 | E16 | An upgrade test failed | fixed | Before v0.4.0: [test-samples-miss-each-other](bugs/test-samples-miss-each-other.md) |
 | E17 | CI needs a quiet machine | open | See [the runs of CI](where-we-stand.md#ci). |
@@ -142,13 +142,13 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | U18 | 21 messages under a limit of 20 | not a bug | An independent check saw it in 21 of 18,429 gets. Each time a message had gone back. |
 | U19 | Late delays after a drain | not reproduced | Both acts held on real processes, with 18,682 messages. In 120 simulated runs of drains, half after a blackout, none of 106,773 was 2 s late. `TestFairWeather` keeps the half without. |
 | U20 | A node that loses large packets | fixed | [From its second outage, health is degraded](bugs/flapping-node-is-called-healthy.md). It still flaps. |
-| U21 | No real systemd, Docker or kubelet | no time | One fault was mended: [systemd-never-restarts-a-crash](bugs/systemd-never-restarts-a-crash.md) |
+| U21 | No real systemd, Docker or kubelet | no time | No machine with a running systemd, container engine or kubelet was at hand, and deploy/README.md says what is untried. One fault was mended: [systemd-never-restarts-a-crash](bugs/systemd-never-restarts-a-crash.md) |
 | U22 | Lost deletions in a recovery | fixed | [missed-deletion-has-a-false-remedy](bugs/missed-deletion-has-a-false-remedy.md). With 800 queues nothing was lost. The two tests were not traced. |
 | U23 | A lost identity's frequency | fixed | By reading: [the cause is fixed](bugs/one-file-costs-the-identity.md), with 0 of 28 runs. The two old figures were taken under different loads, and were not repeated. |
 | U24 | A late frame from a lost run | fixed | [late-frame-sets-a-voter-aside](bugs/late-frame-sets-a-voter-aside.md) |
 | U25 | A stale word after a recovery | fixed | [The status is current](bugs/recover-prints-a-stale-status.md). The count that went unanswered was not tried. |
 | U26 | A follower that stays behind | not reproduced | One queue took 15,000 messages a second on five real nodes, of which three were paused for 3 s in turn. Under that load, the cluster converged within about 8 s of the last pause. One run; the first sighting was on many machines. |
-| U27 | Turns that walk every queue | no time | By reading, a peer's failure still walks every copy in one turn, in `multiraft/news.go`. No such turn was timed. |
+| U27 | Turns that walk every queue | not reproduced | The walks remain. With 30,000 queues on three real nodes and three shared cores, an event waited under 0.07 s in the finalize, and under 0.52 s in a change of all queues' policy and after a kill. Another queue's confirms took at most 0.04, 0.4 and 1.1 s. One run; no queue had timers, and a first burst was not tried. |
 | U28 | Small backlogs block publishers | not reproduced | In one run of `scenarios/shallow-backlogs.yaml` with 9,000 queues on three cores, nobody was blocked, and a node took 406 of 512 MiB. The fill took 32 s, where it had taken 21 to 27. |
 | U29 | A sound node is called slow | open | [slow-network-is-blamed-on-single-nodes](bugs/slow-network-is-blamed-on-single-nodes.md) |
 | U30 | `set-aside list` omits a disk | not a bug | An independent check saw it list a disk that had lost its name. |

@@ -147,7 +147,7 @@ func (q *Queue) vet(c *Command) Result {
 		isFull = isFull && !isExpected && q.isOverfull()
 	}
 	switch {
-	case q.abandoned:
+	case q.abandoned, q.turnsAway(c):
 		return Result{Code: Abandoned}
 	case isFull && !q.waivesLimitFor(c):
 		return Result{Code: Full}

@@ -56,6 +56,7 @@ func (q *Queue) subscribe(s *Session, cmd *Command) Code {
 		return Exclusive
 	}
 	s.stopAwaiting(cmd.Consumer)
+	q.stopStranding()
 	c := &consumer{session: s, id: cmd.Consumer, prefetch: cmd.N, priority: cmd.Priority, exclusive: cmd.Exclusive}
 	s.consumers.Put(c.id, c)
 	q.lineUp(c)

@@ -103,7 +103,7 @@ func (q *Queue) reviewCulling() {
 }
 
 // dropFromPage kills the eldest message of one of a line's pages, unless that must wait for its Cull.
-func (q *Queue) dropFromPage(l *line, position int) bool {
+func (q *Queue) dropFromPage(l *line, position int, why Reason) bool {
 	c, age := q.culling, &l.middle.ages[position]
 	if c == nil || c.address != age.From || age.Dropped >= len(c.messages) {
 		return false
@@ -122,7 +122,7 @@ func (q *Queue) dropFromPage(l *line, position int) bool {
 		q.forget(FreshLine, totals{1, int64(m.Length), int64(m.bodyBytes)})
 	} else {
 		q.countReady(&m, -1)
-		q.kill(m, MaxLen)
+		q.kill(m, why)
 	}
 	q.passOrphanedKeys()
 	return true

@@ -78,15 +78,20 @@ func (m *Message) deathAtLimit() Reason {
 }
 
 func (m *Message) storedAttempts() uint64 {
+	n := uint64(m.Attempts)
 	if m.isInDoubt() {
-		return uint64(m.Attempts) | storedDoubtBit
+		n |= storedDoubtBit
 	}
-	return uint64(m.Attempts)
+	if m.isKeptIfStranded() {
+		n |= storedKeepBit
+	}
+	return n
 }
 
 func (m *Message) setStoredAttempts(n uint64) {
 	m.Attempts = uint32(n)
 	m.setInDoubt(n&storedDoubtBit != 0)
+	m.setKeptIfStranded(n&storedKeepBit != 0)
 }
 
 // passesOn reports whether a message that dies becomes a dead letter.

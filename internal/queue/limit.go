@@ -9,9 +9,10 @@ package queue
 
 // dropForLimit kills one message if a length limit is exceeded, and reports whether it did.
 func (q *Queue) dropForLimit() bool {
-	if s := &q.settings; !s.MaxLength.Set && !s.MaxBytes.Set || !q.HasExcess() {
+	if s := &q.settings; !s.MaxLength.Set && !s.MaxBytes.Set && q.stranding != isStranding || !q.HasExcess() {
 		return false
 	}
+	why := q.reasonToShed()
 	defer q.still.setExcess(q.still.sparedExcess())
 	if !q.isFourth && q.work.len() > 0 {
 		return q.dropSetAside()
@@ -19,7 +20,7 @@ func (q *Queue) dropForLimit() bool {
 	if !q.dropsByAge() {
 		isAtHand := q.oldest() != nil
 		if isAtHand {
-			q.kill(q.takeOldest(), MaxLen)
+			q.kill(q.takeOldest(), why)
 		}
 		return isAtHand
 	}
@@ -29,9 +30,9 @@ func (q *Queue) dropForLimit() bool {
 	v := q.eldest()
 	q.ageless.noteEldest(v.ordinal)
 	if v.where == inPage {
-		return q.dropFromPage(v.line, v.index)
+		return q.dropFromPage(v.line, v.index, why)
 	}
-	q.kill(q.takeVictim(v), MaxLen)
+	q.kill(q.takeVictim(v), why)
 	return true
 }
 
@@ -149,9 +150,13 @@ func (q *Queue) dropSetAside() bool {
 	return true
 }
 
-// HasExcess reports whether a length limit must drop messages from the head. Between entries that
+// HasExcess reports whether a length limit, or the queue's end, must drop messages from the head. Between entries that
 // is so only while they wait for a Load or a Cull. No client may be given a count that includes them.
 func (q *Queue) HasExcess() bool {
+	return q.exceedsLimit() || q.stranding == isStranding && q.ready() > 0
+}
+
+func (q *Queue) exceedsLimit() bool {
 	s, spared := &q.settings, q.still.sparedExcess()
 	isOver := s.MaxLength.exceededBy(int64(q.ready())-spared.messages) || s.MaxBytes.exceededBy(q.readyBodyBytes-spared.bodyBytes)
 	return isOver && s.Overflow == DropHead && !q.sparesAgeless()

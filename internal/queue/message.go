@@ -24,23 +24,26 @@ type Message struct {
 	Redelivered bool
 	// Reason is why it died, if it has, or else Waiting, isStowed or zero.
 	Reason Reason
-	// These fill padding: see ordinal and isInDoubt.
+	// These fill padding: see ordinal and markBits.
 	ordinalHigh uint16
 	ordinalLow  uint32
 }
 
-// ordinalMax is reached after four years of a million messages a second. Later ones count as equally old.
-const ordinalMax = 1<<47 - 1
+// ordinalMax is reached after two years of a million messages a second. Later ones count as equally old.
+const ordinalMax = 1<<46 - 1
+
+// markBits are those of Message.ordinalHigh that are no part of the ordinal.
+const markBits = inDoubtBit | keepBit
 
 // ordinal counts the queue's messages from 1, in the order of their publishing. It is zero in
 // one that is dead or delayed, or that was published before version.Fourth.
 func (m *Message) ordinal() uint64 {
-	return uint64(m.ordinalHigh&^inDoubtBit)<<32 | uint64(m.ordinalLow)
+	return uint64(m.ordinalHigh&^markBits)<<32 | uint64(m.ordinalLow)
 }
 
 func (m *Message) setOrdinal(n uint64) {
 	n = min(n, ordinalMax)
-	m.ordinalHigh, m.ordinalLow = m.ordinalHigh&inDoubtBit|uint16(n>>32), uint32(n)
+	m.ordinalHigh, m.ordinalLow = m.ordinalHigh&markBits|uint16(n>>32), uint32(n)
 }
 
 // Index is that of the entry which has the payload, or zero if it has been spilled.

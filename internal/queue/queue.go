@@ -90,6 +90,8 @@ type Queue struct {
 	// deserted says that the last consumer left during this entry.
 	deserted bool
 	lateness lateness
+
+	stranding stranding
 	// endsAtLetter, unless it is zero, is the number of buried dead letters at which the queue ends, once it has no results.
 	endsAtLetter uint64
 	// abandoned says that its owner has left, and that it takes no messages until it is declared again.
@@ -259,7 +261,7 @@ func (q *Queue) finishEntry() {
 	}
 	q.dispatch()
 	q.passOn()
-	isDeserted := q.reviewDesertion(q.inUse())
+	isDeserted := q.reviewEnd()
 	if isDeserted || q.hasPassedOnAllDelays() || q.UnusedDeadline() <= q.nowMillis {
 		q.seal()
 	}
@@ -271,6 +273,9 @@ func (q *Queue) publish(c *Command, index uint64, offset int) Code {
 		if c.Options&IsResult != 0 {
 			return OK // The queue is as good as deleted.
 		}
+		return Abandoned
+	}
+	if q.turnsAway(c) && !q.InGap() {
 		return Abandoned
 	}
 	if q.seen != nil {
@@ -310,6 +315,7 @@ func (q *Queue) store(c *Command, index uint64, offset int) Code {
 		m.Redelivered = true
 		q.keepFlags()
 	}
+	q.markToKeep(&m, c)
 	q.bytes += int64(m.Length)
 	if full && s.Overflow == RejectPublishDLX && (s.DeadLetter || c.DelayMillis != WasDelayed && !(neverFits && q.isFourth)) {
 		q.kill(m, MaxLen)
@@ -423,7 +429,7 @@ func (q *Queue) prepare() {
 
 // owesLetters reports whether some ready messages may be due to be dead-lettered, and only wait for their Load. Nothing may drop those.
 func (q *Queue) owesLetters() bool {
-	return q.settings.DeadLetter && !q.settings.Order.Delays && (q.HasExcess() || q.mayHideExpired())
+	return (q.settings.DeadLetter || q.stranding == isStranding) && !q.settings.Order.Delays && (q.HasExcess() || q.mayHideExpired())
 }
 
 func (q *Queue) mayHideExpired() bool { return q.lastExpiryMillis != 0 && q.awaitsLoad() }
@@ -496,7 +502,7 @@ func (q *Queue) takeExpired(l *line) Message {
 
 func (q *Queue) kill(m Message, why Reason) {
 	q.finish(&m)
-	if !q.passesOn(why) {
+	if !q.passesOn(why) || why == Stranded && !m.isKeptIfStranded() {
 		q.bytes -= int64(m.Length)
 		return
 	}

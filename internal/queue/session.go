@@ -248,6 +248,7 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 			}
 			q.deserted, q.endsAtLetter, q.abandoned = false, 0, false
 			q.noteDeclared()
+			q.stopStranding()
 		}
 		if q.ClaimedAgainst(s.Gateway) {
 			return Result{Code: Contested}

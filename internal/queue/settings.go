@@ -106,10 +106,14 @@ const (
 
 // String returns the reason as the x-death header spells it.
 func (r Reason) String() string {
-	if r == ResultRejected {
+	switch r {
+	case ResultRejected:
 		return "result_rejected"
+	case Stranded:
+		return "consumer_lost"
+	default:
+		return [...]string{"rejected", "expired", "maxlen", "delivery_limit", "due", "waiting", "committed"}[r&^diedInDoubt]
 	}
-	return [...]string{"rejected", "expired", "maxlen", "delivery_limit", "due", "waiting", "committed"}[r&^diedInDoubt]
 }
 
 // Outcome is what becomes of a delivery.

@@ -72,7 +72,7 @@ func (q *Queue) Freeze() *Frozen {
 	w.b = q.appendLetterState(wire.Uint(wire.Int(q.clock.append(w.b), q.lastExpiryMillis), q.rewoundTerm))
 	w.b = q.handover.append(q.claims.append(q.arrivals.append(w.b)))
 	if format >= fourthFormat {
-		w.b = q.lateness.append(q.still.append(wire.Bool(w.b, q.ranksImplied)))
+		w.b = append(q.lateness.append(q.still.append(wire.Bool(w.b, q.ranksImplied))), byte(q.stranding))
 	}
 
 	w.b = wire.Count(w.b, len(q.sessions))
@@ -333,6 +333,8 @@ func Restore(state []byte) (*Queue, error) {
 	q.arrivals, q.claims, q.handover = readArrivals(r.Reader), readClaims(r.Reader), readHandover(r.Reader)
 	if format >= fourthFormat {
 		q.ranksImplied, q.still, q.lateness = r.Bool(), r.stillness(), readLateness(r.Reader)
+		q.stranding = stranding(r.Byte())
+		r.require(q.stranding <= isStranding)
 	}
 	r.require(q.still != nil || !q.IsStill())
 

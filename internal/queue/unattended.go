@@ -20,7 +20,7 @@ func (q *Queue) UnattendedFromMillis() int64 {
 func (q *Queue) unattendedFromMillis() int64 {
 	switch {
 	case q.consumers.count > 0:
-	case q.settings.AutoDelete && !q.lateness.isRedeclared && q.inUse():
+	case q.stranding == isStranding, q.settings.AutoDelete && !q.lateness.isRedeclared && q.inUse():
 		return 0
 	case q.settings.Expires > 0 && q.inUse():
 		return q.expiresMillis()

@@ -15,11 +15,41 @@ Both go with the queue.
 
 The queue is marked as unattended only about 10 s after the failure. Even then it takes what has nowhere else to go, since its consumer may only be paused, and [must miss nothing](pause-deletes-queue.md).
 
-## What is left to try
+## Fix, for all but one case
 
-Nothing was built. Such a mandatory message could be nacked, but nacks of hashed ones [caused losses](undecided-routes-lose-messages.md). For the first seconds, the queue could give the quarantine what it took after it last heard its consumer.
-That would keep every dead subscriber's broadcasts too, unless messages said whether they had another route.
+Routing marks a message with `KeepIfStranded` if, but for this queue, it would have gone elsewhere or been returned. The queue keeps that as one bit of the message.
+When it ends because its consumer left *late*, by auto-delete or `x-expires`, it first sheds its messages as a length limit would. The marked ones become letters for the quarantine, and the rest are dropped.
+Meanwhile it stays unattended, and answers marked messages as a deleted queue would, so that it ends under any load. A declare or a consumer stops that.
+
+| design | why not |
+|---|---|
+| Nack them | Nacks of hashed messages [caused losses](undecided-routes-lose-messages.md). |
+| Keep all that the queue holds | Every dead subscriber would leave minutes of broadcasts, and every dead client its replies. |
+| Route them again | Old jobs would come after newer ones with their key. |
+
+Only the first was built.
+
+## What is open
+
+In a vhost with `max-stored-bytes`, being mandatory does not mark a message. An unattended queue does not count for that limit, but the quarantine does.
+Five minutes of a lone subscriber's messages could then [block the whole vhost](dead-subscriber-fills-its-vhost.md), until an operator came. Jobs of a hash or alternate exchange are kept there too, since they were counted, or would have been.
+It could keep mandatory ones while they fit. That was not built.
+
+A restore from a backup, or a move, does not carry the mark.
 
 ## Test
 
-`core`: `TestJobsThatAreConfirmedJustAfterAWorkersNodeFailsReachAnother` and `TestAMandatoryMessageDoesNotEndWithADeadWorkersQueue` are expected to fail.
+`core`: `TestAMandatoryMessageIsKeptUnderAVHostsLimit` is expected to fail. The others in `unattended_loss_test.go` pass, as do those in `queue`'s `stranded_test.go`.
+
+Three real nodes took hashed jobs, mandatory messages, replies and broadcasts while a worker's node was killed. The quarantine got no reply and no broadcast.
+
+| confirmed jobs and mandatory messages that were lost | before | now |
+|---|---|---|
+| the node stays dead | 1,717 of 3,622 | 0 of 3,584 |
+| it restarts after 3 s | 214 of 2,784 | 0 of 2,737 |
+
+## Cost
+
+The jobs wait for an operator, with the warning `quarantine`. They may include some that the worker had finished, whose acks were lost with its node.
+A mandatory reply to a client whose node has died is kept too. So is any dead letter that a new leader had to send to such a queue again.
+A marked publish takes 4 more bytes in the log. An ordinal has 46 bits, in place of 47.

@@ -36,5 +36,4 @@ None of those was built. The queue still takes broadcasts, so it must still [pas
 If the worker was only paused, for over 10 s, later jobs with its keys overtake its backlog.
 Each change of the mark is one command of the metadata, and has the gateways fetch the queue's choosing exchanges, and those with an alternate, again.
 
-The mark comes about 10 s after the failure. What the queue confirms until then goes with it, as does the backlog of any auto-delete queue whose consumer dies.
-So does what is sent to it by name, or has no other place to go. [That is open.](dead-workers-queue-still-confirms.md) A dead letter or a transaction's result [gets no spare copy](spare-copy-returns-unflagged.md).
+The mark comes about 10 s after the failure. The jobs that the queue confirms until then [go to the quarantine](dead-workers-queue-still-confirms.md). A dead letter or a transaction's result [gets no spare copy](spare-copy-returns-unflagged.md).

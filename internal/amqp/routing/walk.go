@@ -60,12 +60,20 @@ type Route struct {
 	HasFallback bool
 	// HasSpareCopy says that an alternate exchange gets the message as well as some unattended queues.
 	HasSpareCopy bool
+	// Displacing are those Queues without which the message would have gone somewhere else, in the same order.
+	Displacing []Target
 	// Steps is the work that the walk did, even if it was abandoned.
 	Steps int
 }
 
 // TooCostly reports whether the walk stopped at StepsMax. It then names no queue.
 func (r Route) TooCostly() bool { return r.Steps > StepsMax }
+
+// IsDisplacing reports whether a queue is among those.
+func (r *Route) IsDisplacing(t Target) bool {
+	_, is := slices.BinarySearchFunc(r.Displacing, t, Target.compare)
+	return is
+}
 
 // message is what tables match against.
 type message struct {
@@ -101,6 +109,7 @@ type Walker struct {
 	exchanges       []string // reached, in order
 	reached         map[string]bool
 	matched, queues []Target
+	displacing      []Target
 }
 
 // Walk routes a message from an exchange. It reports false if the Finder abandoned
@@ -108,7 +117,7 @@ type Walker struct {
 func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (r Route, ok bool) {
 	w.message.finder, w.message.keys, w.message.header = f, keys, h // The last walk has cleared the rest.
 	w.exchanges = append(w.exchanges[:0], exchange)
-	w.queues = w.queues[:0]
+	w.queues, w.displacing = w.queues[:0], w.displacing[:0]
 	defer w.reset()
 	for i := 0; i < len(w.exchanges); i++ {
 		if w.exchanges[i] == "" {
@@ -125,7 +134,9 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 			continue
 		}
 		_, choosesOne := x.Table.(chooser)
-		switch matched := w.visit(x); {
+		matched := w.visit(x)
+		w.noteDisplacing(&x, matched, choosesOne)
+		switch {
 		case !x.HasAlternate:
 			r.HasFallback = r.HasFallback || matched && choosesOne && !x.AlternateGetsAll
 		case !matched || x.AlternateGetsAll:
@@ -142,8 +153,25 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 		return Route{Steps: r.Steps}, false
 	}
 	slices.SortFunc(w.queues, Target.compare)
-	r.Queues = slices.Compact(w.queues)
+	slices.SortFunc(w.displacing, Target.compare)
+	r.Queues, r.Displacing = slices.Compact(w.queues), w.displacing
 	return r, true
+}
+
+// noteDisplacing follows the visit of x. A chooser takes an unattended queue only if it has no other.
+func (w *Walker) noteDisplacing(x *Exchange, matched, choosesOne bool) {
+	if !matched || !choosesOne && !x.HasAlternate {
+		return
+	}
+	displaces := choosesOne || len(w.matched) == 1
+	if x.Unattended.hasAll(w.matched) {
+		displaces = x.HasAlternate && !x.GivesSpareCopy
+	}
+	for i := 0; displaces && i < len(w.matched); i++ {
+		if t := w.matched[i]; t.Group != 0 {
+			w.displacing = append(w.displacing, t)
+		}
+	}
 }
 
 // visit follows the bindings of x that match, and reports whether any did.

@@ -229,12 +229,12 @@ func (a *atomicCommit) results(book queue.BookID) (results []byte) {
 		if to = a.targets.appendOf(to[:0], i); len(to) == 0 {
 			continue
 		}
-		head, m := queue.Address{Commit: a.id, To: to}, l.stored()
+		head, m := queue.Address{Options: a.targets.keeps[i], Commit: a.id, To: to}, l.stored()
 		if a.wide != nil {
 			head.To, head.Book, head.Route = nil, book, a.wide.routes[i]
 		}
 		if l.imported {
-			head.Options = queue.IsRestored
+			head.Options |= queue.IsRestored
 		}
 		address = head.Append(address[:0])
 		envelope = amqp.AppendEnvelope(envelope[:0], address)

@@ -117,9 +117,12 @@ func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte, 
 				c.noteNewKey(&p)
 			}
 			m = deadLetter(payload, p, c.queue, s, why, c.b.loop.Wall())
-			if why == queue.ResultRejected {
+			switch {
+			case why == queue.ResultRejected:
 				m.Quarantine = "its worker accepted it, although a message that may be its result was rejected"
-			} else if why.MustBeKept() && !s.DeadLetter {
+			case why == queue.Stranded:
+				m.Quarantine = stranded
+			case why.MustBeKept() && !s.DeadLetter:
 				m.Quarantine = wornOutWithoutRoute
 			}
 		}
@@ -134,6 +137,7 @@ func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte, 
 				m.Terms.Options = queue.NeverDied
 			}
 		}
+		c.b.keepIfStranded(&m.Terms, true) // Until it is routed. A new leader sends a parcel again without that.
 		done(m)
 	})
 	c.pump()

@@ -313,13 +313,16 @@ func (pb *publisher) dispatch(p *publish) bool {
 	p.failed = p.failed || pb.met.forbid(&route.Route)
 	p.hasFallback = route.HasFallback
 	only := len(route.Queues) == 1 && !route.ByName
+	wouldReturn := pb.wouldReturn(p, &route)
 	for _, t := range route.Queues {
 		m := p.stored()
+		pb.b.keepIfStranded(&p.terms, wouldReturn || route.IsDisplacing(t))
 		p.legs++
 		pb.sequence.enter(p, t.Name, only)
 		p.sendTo(pb, pb.b.sessions.Queue(t.Group, nil).Of(pb.vhost), queue.Addressee{Name: t.Name, Group: t.Group}, len(route.Queues), m, pb)
 	}
 	if route.ByName {
+		pb.b.keepIfStranded(&p.terms, wouldReturn)
 		pb.dispatchByName(p, route.key, route.moreKeys, route.Queues)
 	}
 	p.keysIn = nil         // It can take as much as the message.

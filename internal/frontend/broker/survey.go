@@ -198,6 +198,7 @@ func (s *survey) route(m *deadletter.Message) (targets []deadletter.Target, retu
 	var route routing.Route
 	s.position, s.resolver.notesTopics = m.Position, true
 	s.resolver.walk(wholeSurvey, s.firstExchange(m.Payload), view(key), m.MoreKeys, header, &route)
+	s.b.keepIfStranded(&m.Terms, len(route.Displacing) > 0)
 	met := s.resolver.met
 	s.mustWait = s.mustWait || met.closed || met.awaited && s.delayedExchange == ""
 	s.steps += route.Steps + len(m.Avoid)

@@ -18,6 +18,8 @@ type targets struct {
 	ofLetter [][]int32
 	// hasPassed says of each letter that it has been routed, and that no queue has failed it.
 	hasPassed []bool
+	// keeps has queue.KeepIfStranded for each letter of which any queue was asked that.
+	keeps []queue.Options
 	// These say how other letters have failed.
 	hasRefused, hasOutage bool
 	// addressBytes is about what the letters' addresses take so far. Once that is too much, no further queue is asked.
@@ -38,7 +40,10 @@ type target struct {
 }
 
 func newTargets(letters int, s *scout) targets {
-	return targets{byName: map[string][]int32{}, ofLetter: make([][]int32, letters), hasPassed: make([]bool, letters), scout: s, sentTo: map[string]bool{}}
+	return targets{
+		byName: map[string][]int32{}, ofLetter: make([][]int32, letters), hasPassed: make([]bool, letters),
+		keeps: make([]queue.Options, letters), scout: s, sentTo: map[string]bool{},
+	}
 }
 
 // indexOf adds the target if it is new.
@@ -99,7 +104,8 @@ func (a *atomicCommit) vet(p *publish, q *session.Queue, to queue.Addressee, ans
 	if b.version() < version.Fourth {
 		command = ts.vetAll(a.id, i, len(p.message.Body()))
 	}
-	command.Options |= p.terms.Options & queue.IsBroadcast
+	command.Options |= p.terms.Options & (queue.IsBroadcast | queue.KeepIfStranded)
+	ts.keeps[letter] |= p.terms.Options & queue.KeepIfStranded
 	if a.isLastChance {
 		command.Options |= queue.IsLastChance
 	}

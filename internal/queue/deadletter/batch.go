@@ -141,6 +141,9 @@ func (f *Forwarder) stepLoader() {
 	b.isWaiting = true
 	f.courier.Route(messages, batchCopies, func(routes Routes) {
 		if by.batch == b { // The copies are charged at once, before any other queue's are routed.
+			for i := range routes.Targets {
+				b.letters[i].Terms = messages[i].Terms
+			}
 			f.takeRoutes(b, routes)
 			by.pace(len(b.positions), len(b.letters), routes.Targets != nil, f.now)
 			f.endBatch()

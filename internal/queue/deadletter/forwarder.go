@@ -112,7 +112,7 @@ type Routes struct {
 type Courier interface {
 	// Readdress may have to wait for its turn, since a letter's headers can be costly to decode.
 	Readdress(s queue.Settings, why queue.Reason, payload []byte, done func(Message))
-	// Route may stop once it has found copiesMax targets, or at a message that must wait, even if that is the first.
+	// Route may stop once it has found copiesMax targets, or at a message that must wait, even if that is the first. It may change their Terms.
 	Route(messages []Message, copiesMax int, done func(Routes))
 	// Multiply records in a message that it goes to several targets.
 	Multiply(m Message, targets int) Message

@@ -1,37 +1,162 @@
 package core
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/test/known"
 )
 
-func TestJobsThatAreConfirmedJustAfterAWorkersNodeFailsReachAnother(t *testing.T) {
-	known.Bug(t, "dead-workers-queue-still-confirms", "the live queue got only")
-	r := newRig(t, 1, 3)
-	s := r.awayWorker(routing.ConsistentHash, nil, broker.QueueDeclare{AutoDelete: true})
-	s.bindToWork("other")
-	r.crash(s.away)
-	confirmed := s.sendJobs(40)
-	if r.RunFor(7 * time.Minute); s.lengthOf("other") < confirmed {
-		t.Errorf("%d are confirmed, and the live queue got only %d", confirmed, s.lengthOf("other"))
+// keptAtEnd waits until the worker's queue has gone, and counts the letters in quarantine.
+func (s awayWorker) keptAtEnd() int {
+	s.r.RunFor(7 * time.Minute)
+	if _, err := s.r.declarer(s.node).declare(broker.QueueDeclare{Name: "q", Passive: true}); err == nil {
+		s.r.Fatal("the dead worker's queue is still there")
+	}
+	info, _ := s.r.declarer(s.node).declare(broker.QueueDeclare{Name: meta.QuarantineQueue, Passive: true})
+	return int(info.Messages)
+}
+
+func (s awayWorker) sendMandatory(exchange, key string) {
+	s.answered = false
+	s.node.loop.Post(func() { s.channel.Publish(amqp.NewMessage(exchange, key, nil, nil), true, 1) })
+	if s.r.await("a confirm", func() bool { return s.answered }); !s.saved || s.returned {
+		s.r.Fatal("a mandatory message is nacked or returned")
+	}
+}
+
+// idleWorker holds no job, so its queue has only what is sent later.
+func (r *rig) idleWorker(kind string, args amqp.Table, q broker.QueueDeclare) awayWorker {
+	s := r.awayWorker(kind, args, q)
+	s.away.loop.Post(func() { s.worker.of.channel.Settle(1, false, broker.Ack) })
+	r.RunFor(time.Second)
+	return s
+}
+
+func TestJobsThatAreConfirmedJustAfterAWorkersNodeFailsAreKept(t *testing.T) {
+	for _, q := range []broker.QueueDeclare{
+		{AutoDelete: true},
+		{Args: amqp.Table{"x-expires": int64(20_000)}},
+		{AutoDelete: true, Args: amqp.Table{"x-max-priority": int64(3), "x-dead-letter-exchange": "amq.direct"}},
+	} {
+		eachSeed(t, 3, func(r *rig) {
+			s := r.idleWorker(routing.ConsistentHash, nil, q)
+			s.bindToWork("other")
+			s.bindTo("amq.fanout", "q")
+			r.crash(s.away)
+			confirmed := s.sendJobs(40)
+			s.broadcast(false)
+			if kept := s.keptAtEnd(); kept == 0 || s.lengthOf("other")+kept != confirmed {
+				r.Errorf("%+v: %d are confirmed, the live queue got %d, and the quarantine %d", q, confirmed, s.lengthOf("other"), kept)
+			}
+		})
 	}
 }
 
 func TestAMandatoryMessageDoesNotEndWithADeadWorkersQueue(t *testing.T) {
-	known.Bug(t, "dead-workers-queue-still-confirms", "it was confirmed, and has gone")
-	r := newRig(t, 1, 3)
-	s := r.awayWorker("fanout", nil, broker.QueueDeclare{AutoDelete: true})
+	s := newRig(t, 1, 3).idleWorker("fanout", nil, broker.QueueDeclare{AutoDelete: true})
 	s.setCut(true)
-	r.RunFor(time.Minute)
-	s.saved = false
-	s.node.loop.Post(func() { s.channel.Publish(amqp.NewMessage("work", "", nil, nil), true, 1) })
-	r.RunFor(7 * time.Minute)
-	if _, err := s.declare(broker.QueueDeclare{Name: "q", Passive: true}); s.saved && !s.returned && err != nil {
-		t.Errorf("it was confirmed, and has gone with its queue: %v", err)
+	s.r.RunFor(time.Minute)
+	s.sendMandatory("work", "")
+	s.sendMandatory("", "q")
+	if kept := s.keptAtEnd(); kept != 2 {
+		t.Errorf("%d of 2 are kept", kept)
+	}
+}
+
+func TestAMandatoryMessageIsKeptUnderAVHostsLimit(t *testing.T) {
+	known.Bug(t, "dead-workers-queue-still-confirms", "it was confirmed, and has gone")
+	s := newRig(t, 1, 3).idleWorker("fanout", nil, broker.QueueDeclare{AutoDelete: true})
+	s.r.do(s.node, meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: 1 << 20}})
+	s.setCut(true)
+	if s.sendMandatory("work", ""); s.keptAtEnd() == 0 {
+		t.Error("it was confirmed, and has gone with its queue")
+	}
+}
+
+func TestWhatAnAlternateWouldHaveGotIsKept(t *testing.T) {
+	for name, send := range indirectSenders {
+		s := newRig(t, 1, 3).idleWorker("fanout", amqp.Table{"alternate-exchange": "amq.fanout"}, broker.QueueDeclare{AutoDelete: true})
+		s.bindTo("amq.fanout", "other")
+		s.away.cut = true
+		s.r.RunFor(6 * time.Second)
+		s.sendJobs(1)
+		s.setCut(true)
+		s.sendJobs(1)
+		send(s)
+		if kept := s.keptAtEnd(); kept != 2 || s.lengthOf("other") != 1 {
+			t.Errorf("of %s, an early publish and a late one, %d are kept, and the alternate got %d", name, kept, s.lengthOf("other"))
+		}
+	}
+}
+
+func TestBroadcastsAndRepliesEndWithADeadSubscribersQueue(t *testing.T) {
+	s := newRig(t, 1, 3).idleWorker("fanout", nil, broker.QueueDeclare{AutoDelete: true})
+	s.setCut(true)
+	s.isConfirmed("", "q")
+	s.sendJobs(1)
+	indirectSenders["a dead letter"](s)
+	s.bindToWork("other")
+	s.sendMandatory("work", "")
+	if kept := s.keptAtEnd(); kept != 0 {
+		t.Errorf("%d are in quarantine", kept)
+	}
+}
+
+func TestAWorkerThatLeavesStrandsNothing(t *testing.T) {
+	s := newRig(t, 1, 3).idleWorker(routing.ConsistentHash, nil, broker.QueueDeclare{AutoDelete: true})
+	s.sendJobs(3)
+	s.sendMandatory("", "q")
+	s.away.loop.Post(func() { s.worker.of.channel.Close(func() {}) })
+	if kept := s.keptAtEnd(); kept != 0 {
+		t.Errorf("%d are in quarantine", kept)
+	}
+}
+
+func TestADeepBacklogIsKeptWhileMoreArrives(t *testing.T) {
+	const backlog = 30_000
+	s := newRig(t, 1, 3).idleWorker("fanout", nil, broker.QueueDeclare{AutoDelete: true})
+	r, answers := s.r, &mandatoryAnswers{}
+	s.setCut(true)
+	s.Sink = answers
+	send := func(count int) {
+		s.node.loop.Post(func() {
+			for i := range count {
+				s.channel.Publish(amqp.NewMessage("work", strconv.Itoa(i), nil, nil), true, 1)
+			}
+		})
+	}
+	for range backlog / 1000 {
+		send(1000)
+		r.RunFor(time.Second)
+	}
+	r.crash(s.away)
+	s.away.cut = false
+	r.start(s.away)
+	for range 2000 {
+		send(1)
+		r.RunFor(5 * time.Millisecond)
+	}
+	if kept := s.keptAtEnd(); kept < backlog || answers.returned == 0 || kept != answers.saved-answers.returned {
+		t.Errorf("%d are kept of %+v", kept, *answers)
+	}
+}
+
+// mandatoryAnswers counts a returned message as saved too.
+type mandatoryAnswers struct {
+	broker.Sink
+	saved, returned int
+}
+
+func (a *mandatoryAnswers) Returned(amqp.Message) { a.returned++ }
+
+func (a *mandatoryAnswers) Published(_ uint64, _ int, isSaved bool) {
+	if isSaved {
+		a.saved++
 	}
 }

@@ -182,7 +182,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | C26 | What a stranger may read | sentence mended | `/sign-on` too. |
 | C27 | The mover loses nothing | partly fixed | The runbook was right (run). See K1, K13 and K41. The changelog of v0.4.0 stays as it was released. |
 | C28 | Nothing drops by default | sentence mended | An import from RabbitMQ 4 sets its limit, and says so (run). |
-| C29 | `reject-publish` is exact | sentence mended | To refuse a message that is already saved would lose it. |
+| C29 | `reject-publish` is exact | sentence mended | To refuse a message that is already saved would lose it. Three newer cases are open: [reject-publish-is-not-exact](bugs/reject-publish-is-not-exact.md). |
 | C30 | The size of an atomic commit | sentence mended | The table now points to the bound. See W17. |
 | C31 | Drained nodes hold no data | sentence mended | Set-aside files stay. See W20. |
 | C32 | Switching off after a drain | sentence mended | The help now gives the runbook's steps. |

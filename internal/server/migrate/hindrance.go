@@ -38,8 +38,8 @@ const liftLimit = "rabbitmqctl set_operator_policy -p VHOST " + ownName + ` '' '
 const errEvicts hindrance = "at the target it drops its oldest messages at a length limit, and RabbitMQ cannot be asked to refuse a moved message instead. " +
 	"Give it the overflow reject-publish there until the move has ended, or give --allow-eviction if nobody publishes to it there"
 
-const errMayGainTTL hindrance = "its TTL comes from a policy. The source keeps the messages that are older than that and does not show which they are, so the target would let them expire. " +
-	"Take the TTL out of the policy at both brokers until the queue has moved, or give --allow-new-ttl if all of its messages may expire"
+const errMayGainTTL hindrance = "its TTL comes from a policy. The source keeps the messages that are older than that and does not show which they are, so the target would let them expire, into no queue that keeps them. " +
+	"Give --allow-new-ttl if all of its messages may expire. If they must never expire, take the TTL out of the policy at both brokers until the queue has moved"
 
 // hindranceOf returns nil if the mover can do the queue no harm, or the operator has accepted the risk.
 func (j *Job) hindranceOf(q *queue) error {
@@ -55,10 +55,15 @@ func (j *Job) hindranceOf(q *queue) error {
 		return errEvicts
 	case q.mayConvert && !j.AllowConversion:
 		return errMayConvert
-	case q.targetTTL < q.declaredTTL && !j.fromProduct.knowsMovers() && !q.passesOn && !j.AllowNewTTL:
+	case j.mayGiveTTL(q) && !q.expiries.MayKeep(q.VHost, q.Name):
 		return errMayGainTTL
 	}
 	return nil
+}
+
+// mayGiveTTL reports whether any of the queue's messages could get a TTL at the target that it lacks at the source, unnoticed and without consent.
+func (j *Job) mayGiveTTL(q *queue) bool {
+	return q.targetTTL < q.declaredTTL && !j.fromProduct.knowsMovers() && !j.AllowNewTTL
 }
 
 // absence says what to do about a queue that the target lacks.

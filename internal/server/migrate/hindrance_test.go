@@ -3,6 +3,8 @@ package migrate
 import (
 	"encoding/json"
 	"testing"
+
+	"github.com/drover-mq/drover/internal/amqp"
 )
 
 func TestAPolicysTTLHindersAMoveOnlyIfItWouldDropMessages(t *testing.T) {
@@ -19,6 +21,45 @@ func TestAPolicysTTLHindersAMoveOnlyIfItWouldDropMessages(t *testing.T) {
 		j.judgeTarget(target, map[[2]string]listed{q.key(): {Policy: map[string]any{"message-ttl": 1000.0}}})
 		if err := j.hindranceOf(q); err != want {
 			t.Errorf("with the route %s it says: %v", route, err)
+		}
+	}
+}
+
+func TestNoMessageIsMovedThatANewTTLWouldSendNowhere(t *testing.T) {
+	const hindered, first, both = -1, 1, 2
+	for name, scene := range map[string]struct {
+		pattern, kind, binding string
+		want                   int
+	}{
+		"a queue that keeps it": {"^q$", "fanout", `"destination": "dead"`, both},
+		"its own queue":         {"^q$", "fanout", `"destination": "q"`, hindered},
+		"a queue with a TTL":    {"", "fanout", `"destination": "dead"`, hindered},
+		"one key":               {"^q$", "direct", `"destination": "dead", "routing_key": "bound"`, first},
+		"a delayed exchange":    {"^q$", "x-delayed-message", `"destination": "dead", "routing_key": "bound"`, first},
+		"any key":               {"^q$", "topic", `"destination": "dead", "routing_key": "#"`, both},
+		"one header":            {"^q$", "headers", `"destination": "dead", "arguments": {"kind": "bound"}`, first},
+	} {
+		var target definitions
+		if err := json.Unmarshal([]byte(`{"vhosts": [{"name": "/"}],
+			"queues": [{"vhost": "/", "name": "q", "durable": true}, {"vhost": "/", "name": "dead", "durable": true}],
+			"exchanges": [{"vhost": "/", "name": "dlx", "type": "`+scene.kind+`", "arguments": {"x-delayed-type": "direct"}}],
+			"bindings": [{"vhost": "/", "source": "dlx", "destination_type": "queue", `+scene.binding+`}],
+			"policies": [{"vhost": "/", "name": "p", "pattern": "`+scene.pattern+`", "definition": {"message-ttl": 1000, "dead-letter-exchange": "dlx"}}]}`), &target); err != nil {
+			t.Fatal(err)
+		}
+		q := &queue{Account: Account{VHost: "/", Name: "q"}, declaredTTL: unlimited, deliveryLimit: unlimited}
+		j := &Job{queues: []*queue{q}}
+		j.judgeTarget(target, map[[2]string]listed{q.key(): {Policy: map[string]any{"message-ttl": 1000.0}}})
+		var batch []message
+		for _, key := range []string{"bound", "other"} {
+			batch = append(batch, message{key: key, header: (&amqp.Properties{Headers: amqp.Table{"kind": key}}).Encode()})
+		}
+		got := hindered
+		if j.hindranceOf(q) == nil {
+			got, _ = j.keptAfter(q, batch)
+		}
+		if got != scene.want {
+			t.Errorf("with a route to %s, %d messages move, and not %d", name, got, scene.want)
 		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-mq/drover/internal/server/admin/imports"
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 )
 
@@ -43,7 +44,7 @@ type Config struct {
 	AllowEviction bool
 	// AllowConversion moves messages of AMQP 1.0 in their form for AMQP 0-9-1, where they cannot move whole.
 	AllowConversion bool
-	// AllowNewTTL moves the queues that have their TTL from a policy, at a source that does not show which messages are older than that.
+	// AllowNewTTL moves messages that may be older than their queue's TTL, where one of the brokers cannot keep that from them.
 	AllowNewTTL bool
 }
 
@@ -131,8 +132,8 @@ type queue struct {
 	mayExpire bool
 	// declaredTTL is the one in its arguments at the source, which every message has, and targetTTL the one that the target gives. Each may be unlimited.
 	declaredTTL, targetTTL int64
-	// passesOn says that its dead letters reach a queue at the target, so that a TTL drops none.
-	passesOn bool
+	// expiries are the target's.
+	expiries *imports.Expiries
 	// needsConsumer says that at the source only a consumer renews it, and that one without credit can be had.
 	needsConsumer bool
 	// turn is held by the worker that has the queue, or by that consumer.

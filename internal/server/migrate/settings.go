@@ -136,16 +136,22 @@ func (m message) hasTTL() bool {
 	return err != nil || properties.Expiration != ""
 }
 
-var errGainsTTL = errors.New("the next message is older than its queue's TTL, which the target would give it. Take the TTL off the queue at both brokers until it has moved")
+var errGainsTTL = errors.New("the next message is older than its queue's TTL, which the target would give it. Take the TTL off the queue at both brokers until it has moved, or give --allow-new-ttl if it may expire")
 
-// keptAfter returns how many of a batch's first messages may move, or errGainsTTL if none may.
+// keptAfter returns how many of a batch's first messages may move, or why none may.
 func (j *Job) keptAfter(q *queue, batch []message) (int, error) {
-	switch n := slices.IndexFunc(batch, func(m message) bool { return m.outlivesTTL }); {
-	case n < 0 || j.toProduct.knowsMovers() || !q.mayExpire:
-		return len(batch), nil
-	case n == 0:
-		return 0, errGainsTTL
-	default:
-		return n, nil
+	for n, m := range batch {
+		var err error
+		if m.outlivesTTL && !j.toProduct.knowsMovers() && q.mayExpire && !j.AllowNewTTL {
+			err = errGainsTTL
+		} else if j.mayGiveTTL(q) && !q.expiries.Keeps(q.VHost, q.Name, m.key, m.header) {
+			err = errMayGainTTL
+		}
+		if err != nil && n == 0 {
+			return 0, err
+		} else if err != nil {
+			return n, nil
+		}
 	}
+	return len(batch), nil
 }

@@ -116,13 +116,13 @@ func (j *Job) readTargetsSettings(ctx context.Context) error {
 // judgeTarget learns how each queue behaves at the target, and notes what differs. It returns those that could drop there what the source keeps, and why.
 func (j *Job) judgeTarget(target definitions, atTarget map[[2]string]listed) (dangers map[*queue]string) {
 	differences, changed, dangers := rabbit.Compare(j.source, target), map[string][]string{}, map[*queue]string{}
-	keeping := imports.KeepingLetters(rabbit.ReadFile(target))
+	expiries := imports.ExpiriesOf(rabbit.ReadFile(target))
 	for _, q := range j.queues {
 		l := atTarget[q.key()]
 		q.killsRefused, q.expiry = q.killsRefused || l.killsRefused(), l.expiry(q.expiry)
 		q.room, q.targetRanking, q.evicts = l.room(j.toProduct, q.isFragile), j.toProduct.ranking(l), j.toProduct.evicts(l)
 		q.mayExpire = l.has("message-ttl") || l.has("expires")
-		q.targetTTL, q.passesOn = least(l.values("message-ttl")), keeping[q.key()]
+		q.expiries, q.targetTTL = expiries, least(l.values("message-ttl"))
 		q.guardsOrder = !j.toProduct.isDrover && !j.AllowReordering
 		d := differences[q.key()]
 		if d.Danger != "" && q.Skipped == "" {

@@ -57,14 +57,16 @@ var aspects = []struct {
 // Compare returns, by vhost and name, the queues that behave differently under the definitions of two brokers. It leaves out the vhosts' defaults.
 func Compare(source, target File) map[[2]string]Difference {
 	dangers, differences := Endangered(source, target), map[[2]string]Difference{}
-	atTarget, sourceRoutes, targetRoutes := behaviours(target), newRoutes(&source.Definitions, source.Policies), newRoutes(&target.Definitions, target.Policies)
+	expiries := ExpiriesOf(target)
+	atTarget, sourceRoutes, targetRoutes := expiries.queues, newRoutes(&source.Definitions, source.Policies), expiries.routes
 	for name, from := range behaviours(source) {
 		to, exists := atTarget[name]
 		if !exists {
 			continue
 		}
 		key := [2]string{name.VHost, name.Name}
-		danger := dangerOf(from, to, sourceRoutes.keepLetters(name.VHost, from.Settings), targetRoutes.keepLetters(name.VHost, to.Settings))
+		keepsExpired := func() bool { return expiries.MayKeep(name.VHost, name.Name) }
+		danger := dangerOf(from, to, sourceRoutes.keepLetters(name.VHost, from.Settings), targetRoutes.keepLetters(name.VHost, to.Settings), keepsExpired)
 		if d := (Difference{cmp.Or(dangers[key], danger), changes(from.Settings, to.Settings)}); d.Danger != "" || d.Changes != nil {
 			differences[key] = d
 		}
@@ -72,17 +74,8 @@ func Compare(source, target File) map[[2]string]Difference {
 	return differences
 }
 
-// KeepingLetters returns, by vhost and name, whether the dead letters of each queue reach another.
-func KeepingLetters(f File) map[[2]string]bool {
-	routes, keeping := newRoutes(&f.Definitions, f.Policies), map[[2]string]bool{}
-	for name, b := range behaviours(f) {
-		keeping[[2]string{name.VHost, name.Name}] = routes.keepLetters(name.VHost, b.Settings)
-	}
-	return keeping
-}
-
-// dangerOf is told whether the dead letters reach a queue at each broker.
-func dangerOf(from, to behaviour, sourceKeeps, targetKeeps bool) (danger string) {
+// dangerOf is told whether the dead letters reach a queue at each broker, and whether those that have expired can stay in one at the target.
+func dangerOf(from, to behaviour, sourceKeeps, targetKeeps bool, keepsExpired func() bool) (danger string) {
 	before, after := from.Settings, to.Settings
 	switch ttl := after.MessageTTLMillis; {
 	case sourceKeeps && !targetKeeps:
@@ -91,7 +84,7 @@ func dangerOf(from, to behaviour, sourceKeeps, targetKeeps bool) (danger string)
 		danger = "it would drop its oldest messages where the source refuses new ones"
 	case from.isSparedLength && !to.isSparedLength && !targetKeeps && evictsMore(before, after):
 		danger = "a length limit that the source spares it would drop its oldest messages"
-	case !targetKeeps && ttl.Set && (!before.MessageTTLMillis.Set || ttl.N < before.MessageTTLMillis.N):
+	case ttl.Set && (!before.MessageTTLMillis.Set || ttl.N < before.MessageTTLMillis.N) && !keepsExpired():
 		danger = fmt.Sprintf("a TTL of %d ms would drop messages that the source keeps", ttl.N)
 	case after.Expires > 0 && (before.Expires == 0 || after.Expires < before.Expires):
 		danger = fmt.Sprintf("it would expire with its messages after %v, while the source keeps it", after.Expires)

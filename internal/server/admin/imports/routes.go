@@ -3,6 +3,7 @@ package imports
 import (
 	"cmp"
 
+	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
@@ -17,7 +18,9 @@ type routes struct {
 }
 
 type routeExchange struct {
-	kind      string
+	kind string
+	// matchesAs differs from kind for a delayed exchange.
+	matchesAs string
 	alternate any
 	bindings  []routing.Binding
 	// tables holds the bindings by the type as which they are matched.
@@ -38,7 +41,7 @@ func newRoutes(d *meta.Definitions, policies []meta.Policy) *routes {
 	add := func(x meta.Exchange) {
 		m, _ := sets[x.VHost].MatchExchange(x.Name)
 		alternate := cmp.Or(x.Args["alternate-exchange"], sets[x.VHost].Apply(m).Definition["alternate-exchange"])
-		r.exchanges[meta.Name{VHost: x.VHost, Name: x.Name}] = &routeExchange{kind: x.Type, alternate: alternate, tables: map[string]routing.Table{}}
+		r.exchanges[meta.Name{VHost: x.VHost, Name: x.Name}] = &routeExchange{kind: x.Type, matchesAs: policy.Exchange{Type: x.Type, Args: x.Args}.RoutingType(), alternate: alternate, tables: map[string]routing.Table{}}
 	}
 	for _, x := range d.Exchanges {
 		add(x)
@@ -55,7 +58,7 @@ func newRoutes(d *meta.Definitions, policies []meta.Policy) *routes {
 			to.Group = 1 // Any but zero stands for a queue.
 		}
 		if x := r.exchanges[source]; x != nil && (b.ToExchange || r.queues[meta.Name{VHost: b.VHost, Name: b.Destination}]) {
-			x.bindings = append(x.bindings, routing.Binding{Key: b.Key, To: to})
+			x.bindings = append(x.bindings, routing.Binding{Key: b.Key, Args: b.Args, To: to})
 		}
 	}
 	return r
@@ -68,7 +71,7 @@ func (r *routes) keepLetters(vhost string, s queue.Settings) bool {
 	}
 	to := letterAddress{vhost, s.DeadLetterExchange, s.DeadLetterKey, s.ReplacesKey}
 	if _, isKnown := r.known[to]; !isKnown {
-		route, hasEnded := r.walker.Walk(to.exchange, []string{to.key}, nil, routeFinder{r, to})
+		route, hasEnded := r.walker.Walk(to.exchange, []string{to.key}, nil, routeFinder{routes: r, to: to})
 		r.known[to] = !hasEnded || len(route.Queues) > 0 || route.ByName && (!to.hasKey || r.queues[meta.Name{VHost: vhost, Name: to.key}])
 	}
 	return r.known[to]
@@ -78,6 +81,8 @@ func (r *routes) keepLetters(vhost string, s queue.Settings) bool {
 type routeFinder struct {
 	*routes
 	to letterAddress
+	// isExact says that the walk is for one message, whose headers are known too.
+	isExact bool
 }
 
 // Find implements routing.Finder.
@@ -88,6 +93,8 @@ func (f routeFinder) Find(name string) (routing.Exchange, bool) {
 	}
 	if f.to.hasKey && (x.kind == "direct" || x.kind == "topic") {
 		kind = x.kind
+	} else if f.isExact && (x.matchesAs == "direct" || x.matchesAs == "topic" || x.matchesAs == "headers") {
+		kind = x.matchesAs
 	}
 	alternate, hasAlternate := x.alternate.(string)
 	if x.tables[kind] == nil {
@@ -95,7 +102,7 @@ func (f routeFinder) Find(name string) (routing.Exchange, bool) {
 		for _, b := range x.bindings {
 			x.tables[kind].Add(b)
 		}
-		if hasAlternate && kind != x.kind { // The real bindings may not match.
+		if hasAlternate && kind == "fanout" && x.kind != "fanout" { // The real bindings may not match.
 			x.tables[kind].Add(routing.Binding{To: routing.Target{Name: alternate}})
 		}
 	}

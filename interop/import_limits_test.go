@@ -2,6 +2,7 @@ package interop
 
 import (
 	"testing"
+	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
 )
@@ -71,5 +72,23 @@ func TestAnImportDoesNotGuessWhatUndefinedMeansInABinding(t *testing.T) {
 			c.sendMessage("amq.headers", "", amqp.Publishing{Headers: table{"kind": kind}})
 		}
 		wantReady(c, "q", want)
+	}
+}
+
+func TestADisplacedKeyCostsAQueueNoDeadLetter(t *testing.T) {
+	for _, declared := range []string{`, {"name": "q", "durable": true, "arguments": {"x-queue-type": "quorum", "x-message-ttl": 1, "x-dead-letter-exchange": "amq.direct"}}`, ""} {
+		s := startLoneDrover(t)
+		s.api.try(t, "POST /api/definitions/%2F", `{"rabbit_version": "4.2.5", "queues": [{"name": "dead", "durable": true}`+declared+`],
+			"bindings": [{"source": "amq.direct", "destination": "dead", "destination_type": "queue", "routing_key": "k"}],
+			"policies": [{"name": "lazy", "pattern": "", "priority": 5, "definition": {"queue-mode": "lazy"}},
+				{"name": "key", "pattern": "^q$", "definition": {"dead-letter-routing-key": "k"}}]}`, nil)
+		c := dial(t, s.urls[0])
+		c.queue("q", table{"x-queue-type": "quorum", "x-message-ttl": 1, "x-dead-letter-exchange": "amq.direct"})
+		c.send("", "q", "a", "b")
+		if declared == "" {
+			time.Sleep(time.Second)
+			must(t, c.QueueBind("dead", "q", "amq.direct", false, nil))
+		}
+		c.expect("dead", "a", "b")
 	}
 }

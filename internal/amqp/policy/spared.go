@@ -73,6 +73,10 @@ func (s *Set) withSafeguards(q Queue, own, displaced amqp.Table) amqp.Table {
 	if isOpen(deadLetterStrategy) && (q.IsSpared || isOpen(deadLetterExchange)) {
 		joined[deadLetterStrategy] = displaced[deadLetterStrategy]
 	}
+	// Either key may be the one with a binding, so the queue's stays, and its letters wait if they find no route.
+	if q.IsSpared && q.Args["x-"+deadLetterExchange] != nil && isOpen(deadLetterKey) && joined[deadLetterStrategy] == nil {
+		joined[deadLetterStrategy] = "at-least-once"
+	}
 	if isOpen(overflow) && q.IsSpared && own[deadLetterExchange] == nil && q.Args["x-"+deadLetterExchange] == nil {
 		joined[overflow] = displaced[overflow]
 	}

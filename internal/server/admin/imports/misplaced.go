@@ -12,7 +12,8 @@ import (
 
 // A policy is misplaced if it drops messages, and would govern a queue at the target that it does not govern at the source.
 // That happens where the target has the queue with another type, refuses the policy that the queue has at the source, or applies
-// a policy that the source does not (see applicable.go). Such a one is also misplaced if it displaces a policy that saves messages.
+// a policy that the source does not (see applicable.go). Such a one is also misplaced if it displaces a policy that saves messages,
+// or changes the key of a queue's dead letters.
 
 // droppingKeys are those by which a policy makes a queue drop messages that were confirmed.
 var droppingKeys = []string{"max-length", "max-length-bytes", "message-ttl", "expires", "delivery-limit"}
@@ -31,6 +32,8 @@ func saves(p meta.Policy) bool {
 	return p.Definition["dead-letter-exchange"] != nil || p.Definition["overflow"] != nil
 }
 
+func givesKey(p meta.Policy) bool { return p.Definition["dead-letter-routing-key"] != nil }
+
 func isRefused(p meta.Policy) bool {
 	_, err := p.Compile()
 	return err != nil
@@ -42,7 +45,7 @@ func (in *importer) mayMisplace(policies []meta.Policy) bool {
 		return p.ApplyTo == "classic_queues" || p.ApplyTo == "quorum_queues" || in.Origin.applyTo(p) != p.ApplyTo
 	}
 	mayTie := in.Origin.IsRabbitMQ && len(policies) > 1
-	matters := slices.ContainsFunc(policies, drops) || slices.ContainsFunc(policies, saves)
+	matters := slices.ContainsFunc(policies, drops) || slices.ContainsFunc(policies, saves) || slices.ContainsFunc(policies, givesKey)
 	return len(in.Unread)+len(in.harmful) > 0 || slices.ContainsFunc(policies, isRefused) || matters && (mayTie || slices.ContainsFunc(policies, isDoubtful))
 }
 
@@ -52,13 +55,17 @@ type side struct {
 	policies map[string]*policy.Set // by vhost
 	dropping map[policyName]bool
 	saving   map[policyName]bool
+	keys     map[policyName]any
 	queues   map[meta.Name]policy.Queue
 }
 
 func newSide(o Origin, policies []meta.Policy, queues []*meta.Queue) side {
-	s := side{o, map[string]*policy.Set{}, map[policyName]bool{}, map[policyName]bool{}, map[meta.Name]policy.Queue{}}
+	s := side{o, map[string]*policy.Set{}, map[policyName]bool{}, map[policyName]bool{}, map[policyName]any{}, map[meta.Name]policy.Queue{}}
 	for _, p := range policies {
 		p.ApplyTo, s.saving[nameOfPolicy(p)] = o.applyTo(p), saves(p)
+		if key, isText := p.Definition["dead-letter-routing-key"].(string); isText {
+			s.keys[nameOfPolicy(p)] = key
+		}
 		if compiled := standIn(p); compiled != nil {
 			s.policies[p.VHost], s.dropping[nameOfPolicy(p)] = s.policies[p.VHost].With(compiled), drops(p)
 		}
@@ -85,6 +92,14 @@ func standIn(p meta.Policy) *policy.Compiled {
 func (s side) governors(q policy.Queue) [2]policyName {
 	m, _ := s.policies[q.VHost].MatchQueue(q)
 	return [2]policyName{{q.VHost, m.Policy, false}, {q.VHost, m.OperatorPolicy, true}}
+}
+
+// keyUnder returns the routing key that a policy gives to the letters of a queue whose arguments name only their exchange, or nil.
+func (s side) keyUnder(p policyName, q policy.Queue) any {
+	if q.Args["x-dead-letter-exchange"] == nil || q.Args["x-dead-letter-routing-key"] != nil {
+		return nil
+	}
+	return s.keys[p]
 }
 
 // passesOver reports whether a policy would not govern a queue even if there were no other.
@@ -177,7 +192,8 @@ func misplacementsFrom(source, target side) (found []misplacement) {
 			if meant.Type() != actual.Type() {
 				why = fmt.Sprintf("it is a %s queue at the source, and a %s queue at the target", meant.Type(), actual.Type())
 			} else if source.passesOver(got, meant) {
-				why, harms = fmt.Sprintf("the source does not apply it to a %s queue", meant.Type()), harms || source.saving[wanted[i]]
+				reroutes := source.keyUnder(wanted[i], meant) != target.keyUnder(got, actual)
+				why, harms = fmt.Sprintf("the source does not apply it to a %s queue", meant.Type()), harms || source.saving[wanted[i]] || reroutes
 			}
 			if harms {
 				found = append(found, misplacement{got, name, why})

@@ -12,8 +12,8 @@ An independent check of restores restored into a new cluster where a client had 
 
 ## Fix
 
-The catalog names the clients' classic queues that have no policy. Such a queue keeps out only a policy that would change its settings, other than by a dead-letter route.
-The policies which that one could outrank stay out with it, since they would govern what they never did.
+The catalog names the clients' classic queues that have no policy. Such a queue counts as use of its vhost only if a policy would change its settings, other than by a dead-letter route.
+All of the vhost's policies and defaults [then stay out together](restore-sets-limits-without-their-route.md).
 
 Any other client's queue still counts as use of the vhost, and so does each on a node of v0.4.0, which names none.
 Whether the queue is empty is not asked: its count may be out of date.
@@ -22,11 +22,10 @@ Whatever is left out for that reason now makes the restore exit with 3, and so d
 A restore of one queue does so only if that queue, or an exchange that it is bound to, would behave otherwise.
 
 To fail only beside a client's queue lost. A repeat finds the vhost in use by the restored queues, and would report success. So would a restore after applications have declared theirs.
-To set an outranked policy where no known queue matches both lost too, since it would govern a queue that is declared later.
 
 ## Test
 
-`backup`: `TestAClientsQueueKeepsOutOnlyPoliciesThatCouldHarmIt` and `TestARestoreOfOneQueueLacksOnlyThePoliciesThatWouldChangeIt`.
+`backup`: `TestAClientsQueueKeepsOutAllOfAVHostsPoliciesOrNone` and `TestARestoreOfOneQueueLacksOnlyThePoliciesThatWouldChangeIt`.
 `interop`: `TestARestoreFailsUntilAPolicyThatAClientsQueueKeptOutIsBack`.
 
 ## Cost

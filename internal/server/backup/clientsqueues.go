@@ -22,30 +22,18 @@ func (r *restoring) findClientsQueues(ctx context.Context, wanted, existing *def
 	return nil
 }
 
-// keptOutByPlainQueues returns the policies of d that could harm one of the existing plainQueues.
-// It adds those that such a policy could outrank, since without it they would govern what they never did.
-func (d *definitions) keptOutByPlainQueues(existing *definitions) map[identity]bool {
-	isKeptOut := map[identity]bool{}
+// harmsPlainQueues returns the vhosts in which a policy of d could harm one of the existing plainQueues. Those count as in use,
+// so that all their policies and defaults stay out together: one may be a limit whose route is in another.
+func (d *definitions) harmsPlainQueues(existing *definitions) map[string]bool {
+	harmed := map[string]bool{}
 	for section, items := range d.filter(isPolicy).lists {
-		compiled, harmful := map[identity]*policy.Compiled{}, map[string][]*policy.Compiled{}
 		for _, it := range where(items, func(it item) bool { return len(existing.plainQueues[it.VHost]) > 0 }) {
-			p, err := compilePolicy(it, section == "parameters")
-			if p == nil || err != nil {
-				isKeptOut[it.identity] = true
-				continue
+			if p, err := compilePolicy(it, section == "parameters"); p == nil || err != nil || couldHarm(p, existing.plainQueues[it.VHost]) {
+				harmed[it.VHost] = true
 			}
-			compiled[it.identity] = p
-			if couldHarm(p, existing.plainQueues[it.VHost]) {
-				harmful[it.VHost] = append(harmful[it.VHost], p)
-			}
-		}
-		for id, p := range compiled {
-			isKeptOut[id] = slices.ContainsFunc(harmful[id.VHost], func(h *policy.Compiled) bool {
-				return p.Priority <= h.Priority && (p.ApplyTo != "exchanges" || h.ApplyTo == "all" || h.ApplyTo == "")
-			})
 		}
 	}
-	return isKeptOut
+	return harmed
 }
 
 // couldHarm reports whether a policy would change more than the dead-letter route of one of some classic queues.

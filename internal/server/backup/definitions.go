@@ -298,7 +298,7 @@ func (d *definitions) restorable(existing *definitions, overwrite bool) (*defini
 	}
 	isHeld := func(vhost string) bool { return has[heldSection][identity{Name: vhost}] != nil }
 	inUse, ownUsers := existing.vhostsInUse(), d.byIdentity("users")
-	isKeptOut := d.keptOutByPlainQueues(existing)
+	maps.Copy(inUse, d.harmsPlainQueues(existing))
 	takes := func(section string, it item, overwrite bool) bool {
 		note := func(text string) { c.Notes = append(c.Notes, it.describe(section)+": "+text) }
 		c.finishesImport = c.finishesImport || section == "vhosts" && isHeld(it.Name)
@@ -310,7 +310,7 @@ func (d *definitions) restorable(existing *definitions, overwrite bool) (*defini
 		case there != nil && (overwrite && section != "queues" && section != "exchanges" || section == "vhosts" && !inUse[it.Name] && isBare(there)):
 			c.Replaced[section]++
 		case there != nil && section == "vhosts" && isBare(there) && !isBare(it.text),
-			there == nil && isPolicy(section, it) && !overwrite && (inUse[it.VHost] || isKeptOut[it.identity]):
+			there == nil && isPolicy(section, it) && !overwrite && inUse[it.VHost]:
 			note("left out, since it could drop messages of the queues that are there")
 			c.withheld[section] = append(c.withheld[section], it)
 			return false

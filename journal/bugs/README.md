@@ -50,6 +50,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [move-expires-old-letters-into-nothing](move-expires-old-letters-into-nothing.md) | `migrate` let old messages expire along a route that keeps none |
+| [restore-across-the-upgrade-skips-messages](restore-across-the-upgrade-skips-messages.md) | A restore that v0.4.0 began and this release repeated skipped messages |
+| [restore-sets-limits-without-their-route](restore-sets-limits-without-their-route.md) | Beside a client's queue, a restore set limits and left out their route |
+| [skipped-policy-displaces-a-key](skipped-policy-displaces-a-key.md) | A policy that RabbitMQ would skip took the key of a queue's dead letters away |
 | [restores-dry-run-misses-refusals](restores-dry-run-misses-refusals.md) | A restore's dry run promises messages that the restore refuses over a policy |
 | [policy-change-in-a-backup-stops-its-restore](policy-change-in-a-backup-stops-its-restore.md) | A limit that is set during a backup stops its restore |
 | [republish-to-an-older-broker-gives-a-ttl](republish-to-an-older-broker-gives-a-ttl.md) | `republish --queue` to an older broker gives messages a TTL that they never had |

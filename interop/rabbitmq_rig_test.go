@@ -127,12 +127,8 @@ func startRabbitCluster(t *testing.T, scripts, erlang string, size int, settings
 		}
 		t.Cleanup(func() { n.explainFailure(t) })
 		c.nodes, c.urls = append(c.nodes, n), append(c.urls, n.url)
-		if n.start(t); i == 0 {
-			n.awaitServing(t) // The others join it.
-		}
-	}
-	for _, n := range c.nodes {
-		n.awaitServing(t)
+		n.start(t)
+		n.awaitServing(t) // Nodes that join at the same time contend for one lock.
 	}
 	c.api = c.nodes[0].api
 	eventually(t, "RabbitMQ's nodes have formed one cluster", func() bool {

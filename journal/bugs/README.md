@@ -50,6 +50,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [rabbitmqs-nodes-join-at-once](rabbitmqs-nodes-join-at-once.md) | A test's cluster of RabbitMQ did not form |
+| [test-reads-a-warnings-first-words](test-reads-a-warnings-first-words.md) | A test waited for words that a log has only if the other nodes answer in time |
 | [move-expires-old-letters-into-nothing](move-expires-old-letters-into-nothing.md) | `migrate` let old messages expire along a route that keeps none |
 | [restore-across-the-upgrade-skips-messages](restore-across-the-upgrade-skips-messages.md) | A restore that v0.4.0 began and this release repeated skipped messages |
 | [restore-sets-limits-without-their-route](restore-sets-limits-without-their-route.md) | Beside a client's queue, a restore set limits and left out their route |

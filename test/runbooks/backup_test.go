@@ -65,8 +65,11 @@ func TestBackUp(t *testing.T) {
 				must(t, n.Start())
 			}
 			if machines != "new" {
-				for _, n := range s.Nodes() {
-					s.awaitLog(n, "disks are old or damaged", 1)
+				for _, n := range s.Nodes() { // A log has only a warning's first words, from before the others may have answered.
+					s.eventually(n.Name+" says that the disks are old", func() bool {
+						out, _ := s.shell("DROVER_URL=" + n.API().URL + " drover status").CombinedOutput()
+						return strings.Contains(string(out), "n1, n2, n3, whose disks are old or damaged")
+					})
 				}
 				s.run("drover proceed-without n1 n2 n3 --accept-risk")
 			}

@@ -43,7 +43,7 @@ const (
 
 // Count says how many messages Export must yield.
 func (q *Queue) Count(p Part) int {
-	queued, leaving := q.ready()+q.unacked, q.leaving()
+	queued, leaving := q.ready()+q.unacked+q.condemnedCount(), q.leaving()
 	if q.settings.Order.Delays {
 		queued, leaving = 0, queued+leaving
 	}
@@ -85,7 +85,7 @@ func (q *Queue) Export(p Part, nowMillis int64, read func(cold.Piece) []byte) it
 	return func(yield func(Exported) bool) {
 		for _, run := range q.runsOf(p, func(address uint64) []byte { return ReadHead(address, read) }) {
 			for m, payload := range q.withPayloads(run, read) {
-				e := Exported{Payload: payload, WasHeld: run.isScattered && q.unacked > 0, IsGivenUp: payload == nil && Holes{Bytes: q.losses.bytes}.Touch(m.Piece())}
+				e := Exported{Payload: payload, WasHeld: run.isScattered && q.unacked+q.condemnedCount() > 0, IsGivenUp: payload == nil && Holes{Bytes: q.losses.bytes}.Touch(m.Piece())}
 				switch delays := q.settings.Order.Delays; {
 				case delays && m.Reason == Waiting:
 					e.DelayMillis = max(m.expiresMillis+m.place-nowMillis, 0)

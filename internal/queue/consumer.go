@@ -36,6 +36,7 @@ type consumer struct {
 	exclusive  bool
 	// holdsSuspect says that its last delivery has the mark isSuspect, and is unsettled.
 	holdsSuspect bool
+	requeues     []requeue // oldest first
 	seat
 }
 
@@ -74,6 +75,7 @@ func (q *Queue) lineUp(c *consumer) {
 
 func (q *Queue) unsubscribe(s *Session, id uint64) {
 	if c := s.consumer(id); c != nil {
+		q.doubtRequeues(c)
 		q.consumers.remove(c)
 		s.consumers.Delete(id)
 		q.noteLeft()
@@ -156,6 +158,7 @@ func (q *Queue) giveBack(s *Session, number uint64, commands []byte) {
 		case Cancel, Release:
 			if leaving := s.consumer(c.Consumer); leaving != nil {
 				leaving.windowUsed = windowShut
+				q.doubtRequeues(leaving)
 			}
 			q.recall(s, &c)
 		}

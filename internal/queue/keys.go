@@ -179,6 +179,9 @@ func (k *keys) unblockIfEmpty(i int) (isEmpty bool) {
 
 // finish follows the end of a message, by an ack or by its death.
 func (q *Queue) finish(m *Message) {
+	if q.requeues != nil {
+		q.requeues.forget(m.ordinal())
+	}
 	if s := q.still; s != nil {
 		s.setExcess(amount{s.excess.messages - 1, s.excess.bodyBytes - int64(m.bodyBytes)})
 	}

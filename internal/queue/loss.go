@@ -160,6 +160,7 @@ func (q *Queue) dropDelivered(h Holes) {
 		}
 	}
 	q.returned = kept
+	q.dropCondemned(h)
 	q.unstow()
 	for _, s := range q.sessions {
 		for d := range s.Deliveries(0) {

@@ -36,9 +36,9 @@ func (q *Queue) messagesOutOfLine(readHead func(address uint64) []byte) []Messag
 	return messages
 }
 
-// deliveredMessages returns those that are held or returned, and any others, by place.
+// deliveredMessages returns those that are held, returned or condemned, and any others, by place.
 func (q *Queue) deliveredMessages(others ...Message) []Message {
-	messages := slices.AppendSeq(others, q.returned.all)
+	messages := append(slices.AppendSeq(others, q.returned.all), q.requeues.condemnedMessages()...)
 	for _, s := range q.sessions {
 		for d := range s.Deliveries(0) {
 			messages = append(messages, d.Message)

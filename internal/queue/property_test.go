@@ -176,7 +176,9 @@ func (h *history) upset() {
 		for m, payload := range h.Messages(h.read) {
 			if e, isCold := m.Cold(); isCold && payload != nil && h.rnd.IntN(10) == 0 {
 				loss.Bytes = loss.Bytes.Union(cold.SetOf(e))
-				h.facts[numberOf(payload)].mayGo = true
+				if f := h.facts[numberOf(payload)]; f != nil { // Or it is condemned.
+					f.mayGo = true
+				}
 			}
 		}
 		clear(h.ids)
@@ -278,16 +280,27 @@ func (h *history) fail(format string, args ...any) {
 
 // judge compares what the queue holds after an entry with what it held before.
 func (h *history) judge() {
-	gone := maps.Clone(h.facts)
+	gone, condemned := maps.Clone(h.facts), map[uint32]bool{}
+	for _, m := range h.requeues.condemnedMessages() { // To clients they are gone, and judgeDeaths asks why.
+		_, n := h.identify(&m)
+		condemned[n] = true
+	}
 	for e := range h.Export(Queued, h.now, h.read) {
 		if e.IsGivenUp {
 			continue
 		}
 		n := numberOf(e.Payload)
+		if condemned[n] {
+			delete(condemned, n)
+			continue
+		}
 		if f := gone[n]; f == nil || f.mayGo || f.wasRejected {
 			h.fail("message %d should not be there, or is there twice", n)
 		}
 		delete(gone, n)
+	}
+	if len(condemned) > 0 {
+		h.fail("a backup would miss %v", condemned)
 	}
 	maps.DeleteFunc(h.facts, func(n uint32, _ *fact) bool { return gone[n] != nil })
 	var news []uint32

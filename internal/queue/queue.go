@@ -78,10 +78,11 @@ type Queue struct {
 	claims   claims
 	seen     *seenIDs // nil without de-duplication
 
-	work    *work // nil without retries and keys
-	still   *stillness
-	culling *culling
-	ageless *ageless // nil unless an upgrade has left some
+	work     *work // nil without retries and keys
+	still    *stillness
+	culling  *culling
+	requeues *requeues // nil unless some are undecided, or have left a doubt
+	ageless  *ageless  // nil unless an upgrade has left some
 
 	sessions  []*Session // by gateway
 	consumers turns
@@ -261,6 +262,7 @@ func (q *Queue) finishEntry() {
 	}
 	q.dispatch()
 	q.passOn()
+	q.tidyRequeues()
 	isDeserted := q.reviewEnd()
 	if isDeserted || q.hasPassedOnAllDelays() || q.UnusedDeadline() <= q.nowMillis {
 		q.seal()
@@ -506,6 +508,10 @@ func (q *Queue) kill(m Message, why Reason) {
 		q.bytes -= int64(m.Length)
 		return
 	}
+	q.makeLetter(m, why)
+}
+
+func (q *Queue) makeLetter(m Message, why Reason) {
 	m.place, m.tag = 0, 0
 	m.setDeath(why)
 	m.setOrdinal(0)
@@ -542,7 +548,7 @@ func (q *Queue) seal() {
 	}
 	q.returned, q.fresh, q.others, q.dead.line, q.consumers = returned{}, line{}, nil, line{}, turns{}
 	q.unacked, q.bytes, q.readyBodyBytes, q.inOthers, q.work = 0, 0, 0, othersCount{}, nil
-	q.stowed, q.culling, q.ageless = nil, nil, nil
+	q.stowed, q.culling, q.ageless, q.requeues = nil, nil, nil, nil
 	q.dead.outbox.Plan, q.inbox, q.handover = nil, inbox{}, handover{}
 	if q.results != nil {
 		q.results.line, q.results.outbox.Plan = line{}, nil

@@ -80,7 +80,7 @@ func applyTwice(t testing.TB, q *Queue, index uint64, entry []byte) error {
 		t.Fatalf("entry %d left something due: a leader would propose for ever", index)
 	}
 	var indexes []uint64
-	for _, m := range q.messages() {
+	for _, m := range append(q.messages(), q.requeues.condemnedMessages()...) {
 		if m.Index() != 0 {
 			indexes = append(indexes, m.Index())
 		}

@@ -3,6 +3,7 @@ package queue
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -232,6 +233,10 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 		if q.handover.awaits(s, c.Consumer) {
 			return Result{Code: HandsOver}
 		}
+	case Stay:
+		if con := s.consumer(c.Consumer); con != nil {
+			q.upholdRequeues(con, math.MaxUint64)
+		}
 	case Keep:
 		if q.handover.awaits(s, c.Consumer) {
 			q.handover = handover{}
@@ -341,14 +346,17 @@ func (q *Queue) settleList(s *Session, numbers []byte, o Outcome) {
 }
 
 func (q *Queue) settle(s *Session, d *Delivery, o Outcome) {
+	c, number := s.consumer(d.Consumer), d.Number
 	m := q.takeBack(s, d)
 	m.Redelivered = true
 	if o.Counts() {
+		q.requeues.markIfDoubted(&m)
 		q.countAttempt(&m)
 	}
 	if o.castsDoubt() && q.isFourth {
 		m.setInDoubt(true)
 	}
+	q.noteSettlement(c, number, &m, o)
 	switch {
 	case o == Ack:
 		q.tallyAck()
@@ -359,7 +367,7 @@ func (q *Queue) settle(s *Session, d *Delivery, o Outcome) {
 	case o == SetAside:
 		q.kill(m, ResultRejected)
 	case o.Counts() && q.settings.DeliveryLimit.exceededBy(int64(m.Attempts)):
-		q.kill(m, m.deathAtLimit())
+		q.killAtLimit(m)
 	case o.Counts() && q.work != nil:
 		q.retry(m, o.WithoutDoubt())
 	default:

@@ -23,6 +23,7 @@ type Frozen struct {
 	stowed      *stowage
 	culling     *culling
 	ageless     *ageless
+	requeues    *requeues
 	isFourth    bool
 	dead, fresh line
 	results     *outflow
@@ -49,6 +50,7 @@ func (q *Queue) Freeze() *Frozen {
 	}
 	if q.isFourth {
 		format, f.isFourth, f.stowed, f.culling = fourthFormat, true, q.stowed.freeze(), q.culling
+		f.requeues = q.requeues.freeze()
 	}
 	if q.ageless != nil {
 		f.ageless = new(*q.ageless)
@@ -91,6 +93,9 @@ func (q *Queue) Freeze() *Frozen {
 		w.b = wire.Bool(wire.Int(w.b, c.priority), c.exclusive)
 		if q.work != nil {
 			w.b = wire.Bool(w.b, c.holdsSuspect)
+		}
+		if q.isFourth {
+			w.b = c.appendRequeues(w.b)
 		}
 	}
 	f.start = w.b
@@ -145,6 +150,7 @@ func (f *Frozen) Encode() (state []byte, live []uint64, blocks cold.Set) {
 	if f.isFourth {
 		w.stowage(f.stowed)
 		w.b = f.ageless.append(f.culling.append(w.b))
+		w.requeues(f.requeues)
 	}
 
 	// Only the fresh messages are sure to be in order. They are usually most,
@@ -353,6 +359,7 @@ func Restore(state []byte) (*Queue, error) {
 		}
 		if q.isFourth {
 			q.stowed, q.culling, q.ageless = r.stowage(), cullingOf(r.Bytes()), readAgeless(r.Reader)
+			q.requeues = r.requeues()
 		}
 		q.countOthers()
 	}
@@ -420,6 +427,9 @@ func (r *messageReader) consumer() {
 	c.prefetch, c.unacked, c.windowUsed = r.Uint(), r.Uint(), r.Uint()
 	c.priority, c.exclusive = int32(r.Int()), r.Bool()
 	c.holdsSuspect = r.q.work != nil && r.Bool()
+	if r.q.isFourth {
+		r.each(func() { c.requeues = append(c.requeues, requeue{r.Uint(), r.Uint()}) })
+	}
 	if c.session == nil {
 		r.Fail()
 		return

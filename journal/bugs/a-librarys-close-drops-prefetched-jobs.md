@@ -15,7 +15,18 @@ Drover took each for the application's verdict on the job.
 ## What is fixed
 
 Under cluster version 4 such a requeue puts its message in doubt, so at the limit it goes to the quarantine. It still counts, and pauses for a retry, as before.
-A requeue is in doubt if it follows its consumer's end or its link's drain, or if it names no message (`basic.recover`, or a nack of tag 0). That does not cover pika.
+A requeue is in doubt if it follows its consumer's end or its link's drain, or if it names no message (`basic.recover`, or a nack of tag 0).
+
+For pika, a consumer's requeue takes effect at once, but the queue remembers it as undecided, by the message's ordinal. If the consumer ends first, the message is in doubt, even if it is paused or with another consumer by then.
+The requeue is the application's once the consumer settles a later delivery, or its node says that it has stayed for a second. That word travels in order with the cancel, so an election cannot hasten it.
+A message that the limit would drop is kept unseen until then. The pika worker now loses none of its 10 jobs, and one that nacks before it closes loses none of 2,000.
+
+A bad job whose worker leaves within a second of a nack now goes to the quarantine. A consumer that stops nacking costs its queue one more command.
+
+## What is left
+
+- A library that cancels over a second after its last requeue looks like an application that nacks and waits. No frame tells them apart, and the documents let that application have its job dropped.
+- A dead letter leaves at once, before its last requeue is decided. If no earlier attempt was in doubt and its exchange has no route, it is dropped. To hold it back let deletes overtake it, as below.
 
 ## What was tried
 
@@ -32,11 +43,12 @@ These options were weighed, and not built.
 | option | why it lost |
 |---|---|
 | Doubt a requeue that passes an older delivery | A worker that acks its job and then closes gives back the rest in order. |
-| Mark the messages at the queue when the cancel arrives | Under a limit of 0 they have gone by then. Others may be paused on disk. |
+| Take any ack or operation to show that a consumer goes on | Another thread may finish its job while the library closes. |
 | Hold back only the last attempt | Twenty closes and one nack would drop a good job. |
 | Send it as a crash | That changes which retry type pauses it, and whom `x-crash-blames` charges. |
 | Charge nothing | A worker that nacks a bad job and leaves would get it for ever. |
 
 ## Test
 
-`broker`: `TestJobsThatALibraryGivesBackAsItLeavesAreKept`, `TestABadJobIsDroppedIfItsWorkerNacksItAndGoesOn` and `TestARequeueInDoubtStillPausesForItsRetry`. `TestJobsThatALibraryGivesBackBeforeItsCancelAreKept` is expected to fail. It has the five cases that needed the wait.
+`broker`: `TestJobsThatALibraryGivesBackAsItLeavesAreKept`, `TestABadJobIsDroppedIfItsWorkerNacksItAndGoesOn` and `TestARequeueInDoubtStillPausesForItsRetry`. `TestJobsThatALibraryGivesBackBeforeItsCancelAreKept` has pika's case. `queue`: the tests in `requeues_test.go`.
+`TestJobsThatALibraryGivesBackAreKeptIfItsCancelIsLateOrTheirLettersHaveNoRoute` is expected to fail.

@@ -27,6 +27,8 @@ type consumer struct {
 	paused   bool // it is in its limiter's paused
 	// isEnding says that its client has asked for its end, and isDrained that it has asked for a drain and no credit since.
 	isEnding, isDrained bool
+	// staysAt is when it will have outlasted its latest requeue, or zero once its queue has been told.
+	staysAt time.Duration
 	// These are its ids in its channel's consumers, and in that list.
 	id, pausedID uint64
 	// held are the deliveries that its limiter has no room for, and giveBacks counts the times that those went back.

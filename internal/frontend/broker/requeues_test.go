@@ -99,7 +99,6 @@ func (r *rig) wantKept(jobs ...string) {
 }
 
 func TestJobsThatALibraryGivesBackBeforeItsCancelAreKept(t *testing.T) {
-	known.Bug(t, "a-librarys-close-drops-prefetched-jobs", "the jobs were dropped")
 	for name, way := range map[string]wayOfLeaving{
 		"reject, cancel":  {false, librarySteps{library.reject, library.cancel, library.pause}},
 		"reject, close":   {false, librarySteps{library.reject}},
@@ -107,19 +106,56 @@ func TestJobsThatALibraryGivesBackBeforeItsCancelAreKept(t *testing.T) {
 		"release, detach": {true, librarySteps{library.nack, library.detach, library.pause}},
 		"modify, close":   {true, librarySteps{library.reject}},
 	} {
-		t.Log(name)
-		r := newRig(t)
-		r.connect(0).fill("in", amqp.Table{"x-delivery-limit": 0}, "1", "2", "3")
-		r.prefetch(way.byLink).leave(way.steps...)
-		r.wantKept("1", "2", "3")
+		for limit := range 2 {
+			t.Run(fmt.Sprint(name, "/", limit), func(t *testing.T) {
+				r := newRig(t)
+				r.connect(0).fill("in", amqp.Table{"x-delivery-limit": limit, "x-delayed-retry-type": "all", "x-delayed-retry-min": 1000}, "1", "2", "3")
+				r.prefetch(way.byLink).leave(way.steps...)
+				if limit > 0 { // The doubt has reached them in their pause, and outlasts an application's own nack.
+					r.prefetch(true).leave(library.nack, library.pause)
+				}
+				r.wantQueue("in")
+				r.wantKept("1", "2", "3")
+			})
+		}
 	}
+}
+
+func TestJobsThatALibraryGivesBackAreKeptIfItsCancelIsLateOrTheirLettersHaveNoRoute(t *testing.T) {
+	known.Bug(t, "a-librarys-close-drops-prefetched-jobs", "the jobs were dropped")
+	r := newRig(t)
+	r.connect(0).fill("in", amqp.Table{"x-delivery-limit": 0}, "1", "2", "3")
+	r.prefetch(false).leave(library.reject, library.pause, library.cancel)
+	r.wantKept("1", "2", "3")
+
+	r = newRig(t)
+	r.connect(0).fill("in", amqp.Table{"x-delivery-limit": 0, "x-dead-letter-exchange": "amq.fanout"}, "1", "2", "3")
+	r.prefetch(false).leave(library.reject, library.cancel)
+	r.wantKept("1", "2", "3")
+}
+
+func TestAStalledQueueDoesNotTakeALibraryToHaveStayed(t *testing.T) {
+	r := newRig(t)
+	r.connect(0).fill("in", amqp.Table{"x-delivery-limit": 0}, "1", "2", "3")
+	l := r.prefetch(false)
+	l.reject()
+	r.world.RunFor(100 * time.Millisecond)
+	resume := r.stall("in")
+	l.Close(nil)
+	r.world.RunFor(10 * time.Second)
+	resume()
+	r.world.RunFor(5 * time.Second)
+	r.wantKept("1", "2", "3")
 }
 
 func TestABadJobIsDroppedIfItsWorkerNacksItAndGoesOn(t *testing.T) {
 	for name, goOn := range map[string]func(library){
-		"it waits":    library.pause,
-		"it settles":  func(l library) { l.Settle(2, false, Return) },
-		"it declares": func(l library) { l.durable("other", nil) },
+		"it waits": library.pause,
+		"it acks a later job": func(l library) {
+			l.send("", "in", "later")
+			l.r.world.RunFor(100 * time.Millisecond)
+			l.Settle(5, false, Ack)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)

@@ -358,6 +358,13 @@ func (s *session) submitSettlements() {
 	s.growLoans()
 }
 
+// Stay says that the consumer has outlasted the requeues that it has made so far.
+func (c *Consumer) Stay() {
+	if s := c.session; !c.stopped && !s.closed && s.client.isFourth() {
+		s.submit(pending{Command: queue.Command{Verb: queue.Stay, Consumer: c.id}, lasting: true})
+	}
+}
+
 // Cancel stops deliveries at once. Those already made can still be settled.
 // done, which may be nil, runs once the queue has applied it, or has failed to
 // answer.

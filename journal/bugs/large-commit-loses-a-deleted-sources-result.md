@@ -23,7 +23,7 @@ Otherwise the commit withdraws, and starts over after a pause. So a mixed commit
 | Wait until the commit fits | A batch that is longer than the limit never does. |
 | Store a mixed commit in part | It [doubled a live job's results](deleted-reply-queue-doubles-results.md). |
 
-A commit with a live oldest job, a deleted source and a deleted *target* still has no effect. Drover does not know which job made which message, so any message that it stored could be a second result of the live job. [That is open.](refused-commit-loses-a-deleted-sources-result.md)
+A commit with a live oldest job, a deleted source and a deleted *target* still has no effect. Drover does not know which job made which message, so any message that it stored could be a second result of the live job. [Its messages go to the quarantine.](refused-commit-loses-a-deleted-sources-result.md)
 
 ## Test
 

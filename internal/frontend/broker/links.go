@@ -52,6 +52,8 @@ func EndsSession(err *amqp.Error) bool {
 func (ch *Channel) refusePublish(err *amqp.Error) {
 	if ch.isSession && !EndsSession(err) {
 		ch.rejections.reason = err
+	} else if r := ch.remains(); r != nil {
+		r.refusal = cmp.Or(r.refusal, err)
 	} else {
 		ch.fail(err)
 	}

@@ -55,12 +55,15 @@ func (a *atomicCommit) askSources(done func()) { a.sendWithdrawal(a.liveSources(
 
 // failForTarget ends a commit that a target has failed, unless it has an orphan.
 func (a *atomicCommit) failForTarget(err *amqp.Error) {
-	ch, ts := a.ch, &a.targets
-	if a.partial != nil || ch.err != nil {
+	ch, ts, r := a.ch, &a.targets, a.ch.remains()
+	if a.partial != nil || ch.err != nil || r != nil && r.refusal != nil {
 		a.end(err)
 		return
 	}
 	a.askSources(func() {
+		if r != nil {
+			r.hasAsked = true
+		}
 		switch {
 		case ch.closed.begun || a.hasLostADelivery():
 			a.end(err)
@@ -77,13 +80,19 @@ func (a *atomicCommit) failForTarget(err *amqp.Error) {
 }
 
 func (a *atomicCommit) retry() {
-	b, conn := a.ch.b, a.ch.conn
-	if now := b.loop.Now(); a.isLastChance && now >= b.quietUntil {
-		b.quietUntil = now + time.Second
-		b.opts.Log.Warn("a commit waits for a queue that is full or down, since it settles a job of a deleted queue", "vhost", conn.vhost, "user", conn.user)
+	if a.isLastChance {
+		a.ch.warn("a commit waits for a queue that is full or down, since it settles a job of a deleted queue")
 	}
-	b.loop.After(retryPauses.Pause(a.retries), a.startOver)
+	a.ch.b.loop.After(retryPauses.Pause(a.retries), a.startOver)
 	a.retries++
+}
+
+// warn logs at most once a second.
+func (ch *Channel) warn(text string) {
+	if b, now := ch.b, ch.b.loop.Now(); now >= b.quietUntil {
+		b.quietUntil = now + time.Second
+		b.opts.Log.Warn(text, "vhost", ch.conn.vhost, "user", ch.conn.user)
+	}
 }
 
 // goOnWithoutSource follows the news that the source is deleted. If no other is left, the commit only publishes.
@@ -113,5 +122,5 @@ func (a *atomicCommit) startOver() {
 // unfinishedLetters leaves out those that have been returned, replied or dropped already.
 func (a *atomicCommit) unfinishedLetters() []letter {
 	ts := &a.targets
-	return slices.DeleteFunc(a.letters, func(l letter) bool { return ts.hasPassed[l.tag] && len(ts.ofLetter[l.tag]) == 0 })
+	return slices.DeleteFunc(slices.Clone(a.letters), func(l letter) bool { return ts.hasPassed[l.tag] && len(ts.ofLetter[l.tag]) == 0 })
 }

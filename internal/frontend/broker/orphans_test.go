@@ -7,7 +7,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/test/known"
 )
 
 func TestNoLengthLimitRefusesALargeResultOfAJobThatCannotComeAgain(t *testing.T) {
@@ -127,7 +126,6 @@ func TestAnOrphansResultsThatExceedTheirVHostGoOneByOne(t *testing.T) {
 }
 
 func TestADeletedTargetDoesNotLoseTheResultOfADeletedJobBehindALiveOne(t *testing.T) {
-	known.Bug(t, "refused-commit-loses-a-deleted-sources-result", "neither the job nor its result")
 	r := newRig(t)
 	janitor := r.connect(0)
 	janitor.durable("full", nil)
@@ -140,7 +138,9 @@ func TestADeletedTargetDoesNotLoseTheResultOfADeletedJobBehindALiveOne(t *testin
 	for _, name := range []string{"brief", "full"} {
 		janitor.ok(refusal(janitor.delete(name, false, false)))
 	}
-	if err := a.try(a.TxCommit); r.ready("out") == 0 {
-		t.Errorf("neither the job nor its result is left: %v", err)
+	if answer := a.beginCommit()(); !strings.Contains(answer, "had no effect") {
+		t.Errorf("the answer is %q", answer)
 	}
+	r.wantQueue("out")
+	r.wantKept("live", "result")
 }

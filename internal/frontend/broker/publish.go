@@ -255,7 +255,11 @@ func (ch *Channel) answered(l letter, f fate) {
 		ch.sink.Returned(refusalOf(l.message))
 	}
 	if l.committing {
-		if a := ch.publisher.atomic; a != nil {
+		a := ch.publisher.atomic
+		if wasSent := a == nil || a.partial != nil; wasSent && f == saved {
+			ch.remains().noteStored(&l)
+		}
+		if a != nil {
 			a.answered(l.tag, f)
 		}
 		if isReturned {

@@ -1,0 +1,168 @@
+package broker
+
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// A commit that fails gives its jobs back. One whose queue has been deleted cannot come again, and no frame says which letters are its results.
+// So all that were not stored go to the quarantine, before the client hears of the failure. See journal/bugs/refused-commit-loses-a-deleted-sources-result.md.
+
+// uncommitted stands for the queue in which such a letter died. No queue has that name, so no move back can double a live job's result.
+const uncommitted = "amq.uncommitted"
+
+// remains are the letters of a commit that both settles and publishes.
+type remains struct {
+	ch      *Channel
+	letters []letter
+	// isStored has the numbers of those that were saved outside an atomic commit.
+	isStored map[uint64]bool
+	// refusal is what one of them has met. It fails the channel once they are kept.
+	refusal *amqp.Error
+	// hasOrphan says that a job is known not to come again, and hasAsked that the sources have been asked since the failure.
+	hasOrphan, hasAsked bool
+	retries             int
+}
+
+// newRemains returns nil before version.Fourth.
+func (ch *Channel) newRemains(letters []letter) *remains {
+	if ch.b.version() < version.Fourth {
+		return nil
+	}
+	return &remains{ch: ch, letters: letters}
+}
+
+// remains returns those of the commit that is under way, if any.
+func (ch *Channel) remains() *remains {
+	if ch.tx == nil {
+		return nil
+	}
+	return ch.tx.remains
+}
+
+// noteOrphans precedes the loss of the commit's settlements. It may be called on nil.
+func (r *remains) noteOrphans() {
+	if r != nil && slices.ContainsFunc(r.ch.tx.underWay, settlement.isOrphan) {
+		r.hasOrphan = true
+	}
+}
+
+// noteStored may be called on nil.
+func (r *remains) noteStored(l *letter) {
+	if r == nil {
+		return
+	}
+	if r.isStored == nil {
+		r.isStored = map[uint64]bool{}
+	}
+	r.isStored[l.number] = true
+}
+
+// keep follows the failure of the commit.
+func (r *remains) keep(err *amqp.Error, done func()) {
+	goOn := func() {
+		if r.noteOrphans(); !r.hasOrphan {
+			done()
+			return
+		}
+		r.letters = slices.DeleteFunc(slices.Clone(r.letters), func(l letter) bool {
+			return r.isStored[l.number] || len(l.message.Exchange()) == 0 && l.keysIn == nil && isReplyAddress(view(l.message.RoutingKey()))
+		})
+		if len(r.letters) > 0 {
+			r.ch.warn("a commit has failed with a job of a deleted queue, so its messages go to " + meta.QuarantineQueue)
+		}
+		r.try(done)
+	}
+	if r.hasAsked || err == errNoSource || err == errUndecided {
+		goOn()
+		return
+	}
+	r.askSources(r.ch.b.withinCloseWait(goOn))
+}
+
+// askSources lets this node learn of their deletion.
+func (r *remains) askSources(done func()) {
+	asked, awaited := map[ident.Group]bool{}, 1
+	answered := func(bool) {
+		if awaited--; awaited == 0 {
+			done()
+		}
+	}
+	for _, s := range r.ch.tx.underWay {
+		if g := s.delivery.Group(); s.removes() && !asked[g] && s.delivery.Lost() == nil {
+			asked[g] = true
+			awaited++
+			s.delivery.Check(answered)
+		}
+	}
+	answered(true)
+}
+
+// try waits for room and for the quarantine for as long as the client waits for its answer.
+func (r *remains) try(done func()) {
+	ch := r.ch
+	again := func() {
+		if !ch.isOpen() {
+			done()
+			return
+		}
+		ch.b.loop.After(retryPauses.Pause(r.retries), func() { r.try(done) })
+		r.retries++
+	}
+	switch {
+	case len(r.letters) == 0:
+		done()
+	case ch.b.tenants.hasRivals, ch.conn.vhostTenant.isOverfull():
+		again()
+	default:
+		ch.b.metadata.Do(meta.DeclareQueue{VHost: ch.conn.vhost, Name: meta.QuarantineQueue, Durable: true}, func(result meta.Result, err error) {
+			if err != nil {
+				again()
+				return
+			}
+			r.send(result.Queue, done, again)
+		})
+	}
+}
+
+// isOverfull reports whether a vhost stores twice its limit. Until then it takes all the remains of a commit, which might otherwise never fit.
+func (t *tenant) isOverfull() bool {
+	return t.bounded && (t.others.Stored.Bytes+t.published.total())/2 >= t.limitBytes
+}
+
+// send stores the letters in order, a stride at a time.
+func (r *remains) send(quarantine *meta.Queue, done, failed func()) {
+	if len(r.letters) == 0 {
+		done()
+		return
+	}
+	ch, batch := r.ch, r.letters[:min(len(r.letters), commitStride)]
+	awaited := len(batch)
+	var unsaved []letter
+	for _, l := range batch {
+		charged := ch.publisher.chargeStorage(storedSize{bytes: int64(len(l.message))})
+		answer := confirmFunc(func(err error) {
+			if charged.bytes > 0 {
+				ch.conn.vhostTenant.noteStored(charged)
+			}
+			if err != nil {
+				unsaved = append(unsaved, l)
+			}
+			if awaited--; awaited > 0 {
+				return
+			}
+			if r.letters = r.letters[len(batch):]; len(unsaved) > 0 {
+				r.letters = append(unsaved, r.letters...)
+				failed()
+				return
+			}
+			r.send(quarantine, done, failed)
+		})
+		ch.b.handle(quarantine).Publish(l.stored().Quarantined(uncommitted), len(l.message.Body()), queue.Terms{Options: queue.FromWorker}, answer, 0)
+	}
+}

@@ -29,4 +29,4 @@ On three processes, with the worker's node paused and the other two restarted, t
 ## Cost
 
 The end of a queue that has had a fence waits for one more entry of the metadata.
-The metadata keeps the latest 32,768 fences, which take about 1 MB, and leaves out those of nodes that have restarted. A node whose cut outlasts so many later ones [can still repeat a result](forgotten-fence-doubles-a-result.md).
+The metadata keeps the latest 32,768 fences, which take about 1 MB, and leaves out those of nodes that have restarted. A node whose cut outlasts so many later ones [refuses such a commit](forgotten-fence-doubles-a-result.md).

@@ -1,6 +1,6 @@
 # A job of a deleted queue can leave two results after 32,768 later fences
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -9,13 +9,23 @@ Other deleted queues then save 32,768 fences. The node returns, and the first wo
 
 ## Cause
 
-The metadata forgets the oldest fence, and then answers as if there had been none. The manual states the limit, but nothing is refused beyond it.
+The metadata forgot the oldest fence, and then answered as if there had been none.
 
-## What is left to try
+## Fix
 
-Nothing was built. The metadata could remember, for each node, the latest session whose fence it has forgotten, and that node could refuse the commits of sessions up to it.
-But that also refuses a sound worker with an old session, whose job then goes with its queue. Or a fence could be kept until its node has heard it or restarted, which needs no limit.
+For each node, the metadata remembers the latest session whose fence it has forgotten, and says so with its word that a queue is gone.
+A session up to that one cannot tell whether its job went back, unless it has heard the seal or been given its own fence. It refuses the commit, and [the messages go to the quarantine](refused-commit-loses-a-deleted-sources-result.md).
+
+| option | why it lost |
+|---|---|
+| Refuse without the quarantine | A sound worker's job would go with its queue, and leave no result. |
+| Keep a fence until its node has heard it or restarted | A node that stays cut off could make the metadata grow without bound, and each fence would need a second entry. |
 
 ## Test
 
-`broker`: `TestADeleteDoesNotHideThatAJobWentBackAfterVeryManyLaterFences` is expected to fail.
+`broker`: `TestADeleteDoesNotHideThatAJobWentBackAfterVeryManyLaterFences` and `TestAForgottenFenceNeverCostsASoundWorkerItsResult`. `meta`: `TestTheLatestFencesAreKeptOnceAndOutlastASnapshot`.
+
+## Cost
+
+In a cluster that has forgotten fences, a sound worker with an old session can find its result in the quarantine, if its node missed the delete of its job's queue.
+The answer that a queue is gone grows by about 20 bytes for each such node.

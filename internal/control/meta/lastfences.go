@@ -7,7 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/queue"
 )
 
-// lastFencesMax is how many fences the metadata remembers. It forgets the oldest first.
+// lastFencesMax is how many fences the metadata remembers. It forgets the oldest first, and keeps only their latest epoch for each node.
 const lastFencesMax = 1 << 15
 
 // SaveFences keeps the last fences of a sealed queue, for gateways that hear of its end only from the metadata. It needs version.Fourth.
@@ -25,21 +25,41 @@ type savedFence struct {
 func (c SaveFences) apply(s *State) (r Result, _ *Error) {
 	known := s.FencesOf(c.Group)
 	for _, f := range c.Fences {
-		gateway, _ := s.Node(f.Gateway)
-		if hasRestarted := gateway.Boot > f.Epoch.Boot; !hasRestarted && !slices.Contains(known, f) {
+		if !s.hasOutlived(f) && !slices.Contains(known, f) {
 			s.LastFences, r.Changed = append(s.LastFences, savedFence{Group: c.Group, Fence: f}), true
 		}
 	}
-	s.LastFences = s.LastFences[max(len(s.LastFences)-lastFencesMax, 0):]
+	if excess := len(s.LastFences) - lastFencesMax; excess > 0 {
+		s.forgetFences(excess)
+	}
 	return r, nil
 }
 
-// FencesOf returns what SaveFences has kept of a queue.
+func (s *State) forgetFences(count int) {
+	forgotten := slices.Clone(s.ForgottenFences)
+	for _, saved := range s.LastFences[:count] {
+		f := queue.LastFence{Gateway: saved.Fence.Gateway, Epoch: saved.Fence.Epoch}
+		if i := slices.IndexFunc(forgotten, func(o queue.LastFence) bool { return o.Gateway == f.Gateway }); i < 0 {
+			forgotten = append(forgotten, f)
+		} else if forgotten[i].Epoch.Compare(f.Epoch) < 0 {
+			forgotten[i] = f
+		}
+	}
+	s.LastFences, s.ForgottenFences = s.LastFences[count:], slices.DeleteFunc(forgotten, s.hasOutlived)
+}
+
+// hasOutlived reports whether a fence's node has restarted since.
+func (s *State) hasOutlived(f queue.LastFence) bool {
+	gateway, _ := s.Node(f.Gateway)
+	return gateway.Boot > f.Epoch.Boot
+}
+
+// FencesOf returns what SaveFences has kept of a queue, and then what it may have forgotten.
 func (s *State) FencesOf(g ident.Group) (fences []queue.LastFence) {
 	for i := range s.LastFences {
 		if f := &s.LastFences[i]; f.Group == g {
 			fences = append(fences, f.Fence)
 		}
 	}
-	return fences
+	return append(fences, s.ForgottenFences...)
 }

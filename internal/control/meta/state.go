@@ -10,6 +10,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/queue"
 )
 
 // State is the metadata state machine. What its methods return must not be changed.
@@ -86,6 +87,8 @@ type counters struct {
 	RestoreCount uint64        `cbor:",omitempty"`
 	// LastFences needs version.Fourth. No element is ever changed, so a Frozen may share them.
 	LastFences []savedFence `cbor:",omitempty"`
+	// ForgottenFences has one for each node of which some have left LastFences. It is replaced, never changed.
+	ForgottenFences []queue.LastFence `cbor:",omitempty"`
 	// Unsealed needs version.Fourth.
 	Unsealed map[Name]Unsealed `cbor:",omitempty"`
 }

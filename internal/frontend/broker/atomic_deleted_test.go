@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
-	"github.com/drover-mq/drover/test/known"
 )
 
 func TestACommitAfterTheCancelThatDeletesItsSourceStoresItsResults(t *testing.T) {
@@ -98,12 +98,46 @@ func TestADeleteDoesNotHideThatAJobWentBackIfNoFormerCopyAnswers(t *testing.T) {
 }
 
 func TestADeleteDoesNotHideThatAJobWentBackAfterVeryManyLaterFences(t *testing.T) {
-	known.Bug(t, "forgotten-fence-doubles-a-result", "one job has left 2 results")
-	commitAfterAFenceAndADelete(t, func(r *rig, g *group) {
+	r := commitAfterAFenceAndADelete(t, func(r *rig, g *group) {
 		g.machine.Close()
 		r.nodes[1].gone = g.GroupID()
 		r.apply(meta.SaveFences{Group: g.GroupID() + 100, Fences: make([]queue.LastFence, 1<<15)})
 	})
+	r.wantKept("1")
+}
+
+func TestAForgottenFenceNeverCostsASoundWorkerItsResult(t *testing.T) {
+	for name, c := range map[string]struct {
+		epoch        queue.Epoch
+		missesSeal   bool
+		stored, kept []string
+	}{
+		"it hears the seal":          {queue.Epoch{Counter: math.MaxUint64}, false, []string{"1"}, nil},
+		"its session is a later one": {queue.Epoch{}, true, []string{"1"}, nil},
+		"nobody can tell":            {queue.Epoch{Counter: math.MaxUint64}, true, nil, []string{"1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			a, janitor := newBiller(r, nil, "1"), r.connect(0)
+			a.bill("out")
+			r.settle()
+			g := r.groups[r.record("in").Group]
+			c.epoch.Boot = r.stateOf("in").Session(r.nodes[1].mesh.Self()).Epoch.Boot
+			r.state.ForgottenFences = []queue.LastFence{{Gateway: r.nodes[1].mesh.Self(), Epoch: c.epoch}}
+			if c.missesSeal {
+				g.machine.Close()
+				r.nodes[1].gone = g.GroupID()
+			} else {
+				janitor.ok(refusal(janitor.delete("in", false, false)))
+			}
+			r.settle()
+			answer := a.beginCommit()
+			r.world.RunFor(10 * time.Second)
+			t.Log(answer())
+			r.wantQueue("out", c.stored...)
+			r.wantKept(c.kept...)
+		})
+	}
 }
 
 func TestNoRecordIsDeletedBeforeItsQueuesFencesAreSaved(t *testing.T) {
@@ -125,7 +159,7 @@ func TestNoRecordIsDeletedBeforeItsQueuesFencesAreSaved(t *testing.T) {
 	}
 }
 
-func commitAfterAFenceAndADelete(t *testing.T, removeCopy func(*rig, *group)) {
+func commitAfterAFenceAndADelete(t *testing.T, removeCopy func(*rig, *group)) *rig {
 	r := newRig(t)
 	a, other := newBiller(r, nil, "1"), r.connect(0)
 	a.bill("out")
@@ -145,6 +179,7 @@ func commitAfterAFenceAndADelete(t *testing.T, removeCopy func(*rig, *group)) {
 	if r.world.RunFor(10 * time.Second); r.ready("out") != 1 {
 		t.Errorf("one job has left %d results", r.ready("out"))
 	}
+	return r
 }
 
 // newOrphanedBiller has a job whose queue has been deleted through some node, and results for "out", for a full queue, and for none.

@@ -24,7 +24,7 @@ type remains struct {
 	isStored map[uint64]bool
 	// refusal is what one of them has met. It fails the channel once they are kept.
 	refusal *amqp.Error
-	// hasOrphan says that a job is known not to come again, and hasAsked that the sources have been asked since the failure.
+	// hasOrphan says that a job may be unable to come again, and hasAsked that the sources have been asked since the failure.
 	hasOrphan, hasAsked bool
 	retries             int
 }
@@ -47,7 +47,8 @@ func (ch *Channel) remains() *remains {
 
 // noteOrphans precedes the loss of the commit's settlements. It may be called on nil.
 func (r *remains) noteOrphans() {
-	if r != nil && slices.ContainsFunc(r.ch.tx.underWay, settlement.isOrphan) {
+	mayBeOrphan := func(s settlement) bool { return s.isOrphan() || s.removes() && s.delivery.IsUntraceable() }
+	if r != nil && slices.ContainsFunc(r.ch.tx.underWay, mayBeOrphan) {
 		r.hasOrphan = true
 	}
 }

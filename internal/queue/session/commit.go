@@ -94,11 +94,11 @@ type Settlement struct {
 	Outcome queue.Outcome
 }
 
-// Lost says why a Commit of the delivery would fail: ErrStale if it is settled or its queue is known to have taken it back,
+// Lost says why a Commit of the delivery would fail: ErrStale if it is settled or its queue is known to have taken it back, or if it IsUntraceable,
 // or else ErrGone if that has been deleted. Otherwise it is nil.
 func (d Delivery) Lost() error {
 	switch _, isUnsettled := d.consumer.unsettled[d.number]; {
-	case !isUnsettled || d.Void():
+	case !isUnsettled || d.Void() || d.IsUntraceable():
 		return ErrStale
 	case d.consumer.session.closed: // A session that holds a delivery is never closed for being idle.
 		return ErrGone

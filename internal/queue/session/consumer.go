@@ -50,6 +50,8 @@ type consumption struct {
 	// lastFence becomes voidThrough once the queue is known to be gone. lastCall runs while its former copies are asked for that.
 	lastFence uint64
 	lastCall  *loop.Timer
+	// knowsLastFence says that it has had that word. mayLackFence says that the Directory may have forgotten it.
+	knowsLastFence, mayLackFence bool
 
 	// settlements is the next Settle command in the making.
 	settlements struct {

@@ -226,8 +226,8 @@ func (s *session) locate() {
 func (s *session) relocate(nodes []ident.Node, gone bool, fences []queue.LastFence) {
 	s.locateAt = 0
 	for _, f := range fences {
-		if gone && f.Gateway == s.client.mesh.Self() && f.Epoch == s.epoch {
-			s.noteLastFence(f.Through)
+		if gone {
+			s.noteSavedFence(f)
 		}
 	}
 	switch {

@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [lost-permission-charges-after-five-minutes](lost-permission-charges-after-five-minutes.md) | A lost permission costs a worker's jobs attempts after five minutes |
 | [reject-publish-is-not-exact](reject-publish-is-not-exact.md) | Three kinds of message can pass a `reject-publish` limit, which P20 calls exact |
 | [only-sound-copy-needs-an-operator](only-sound-copy-needs-an-operator.md) | A queue can need an operator although each of its messages has a sound copy |
 | [several-nodes-letters-pass-a-vhosts-bound](several-nodes-letters-pass-a-vhosts-bound.md) | Several nodes' dead letters take a vhost past three times its limit |
@@ -14,8 +15,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [single-queues-stall-under-overload](single-queues-stall-under-overload.md) | Under heavy overload, single queues confirm nothing for many seconds |
 | [slow-network-is-blamed-on-single-nodes](slow-network-is-blamed-on-single-nodes.md) | When the whole network slows down at once, nodes blame their own links |
 | [dead-workers-queue-still-confirms](dead-workers-queue-still-confirms.md) | A dead worker's auto-delete queue still confirms some messages, and ends with them |
-| [forgotten-fence-doubles-a-result](forgotten-fence-doubles-a-result.md) | A job of a deleted queue can leave two results after 32,768 later fences |
-| [refused-commit-loses-a-deleted-sources-result](refused-commit-loses-a-deleted-sources-result.md) | A commit with a live job, a deleted source and a deleted target loses the deleted job's result |
 | [unnoticed-pause-lets-a-declare-undo-a-delete](unnoticed-pause-lets-a-declare-undo-a-delete.md) | After a pause of under half a second, an abandoned declare can undo a later delete |
 | [named-exclusive-queue-stops-in-an-outage](named-exclusive-queue-stops-in-an-outage.md) | An exclusive queue that its client has named stops two minutes into an outage of the metadata |
 | [removed-island-confirms-before-finalize](removed-island-confirms-before-finalize.md) | Before an upgrade is finalized, a node that is removed while it runs cut off can confirm for a deleted non-durable queue |
@@ -50,6 +49,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [forgotten-fence-doubles-a-result](forgotten-fence-doubles-a-result.md) | A job of a deleted queue can leave two results after 32,768 later fences |
+| [refused-commit-loses-a-deleted-sources-result](refused-commit-loses-a-deleted-sources-result.md) | A commit with a live job, a deleted source and a deleted target loses the deleted job's result |
 | [rabbitmqs-nodes-join-at-once](rabbitmqs-nodes-join-at-once.md) | A test's cluster of RabbitMQ did not form |
 | [test-reads-a-warnings-first-words](test-reads-a-warnings-first-words.md) | A test waited for words that a log has only if the other nodes answer in time |
 | [move-expires-old-letters-into-nothing](move-expires-old-letters-into-nothing.md) | `migrate` let old messages expire along a route that keeps none |

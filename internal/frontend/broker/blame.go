@@ -60,9 +60,9 @@ func (ch *Channel) endingAfter(lastSent uint64) ending {
 	end := ending{lastSent: lastSent, culprits: ch.culprits}
 	switch followsRefusal := ch.excuse != nil && now < ch.excuse.until; {
 	case ch.wasRefused:
-		end.culprits, end.spares = ch.suspects, ch.b.spares
+		end.culprits, end.spares = ch.suspects, ch.conn.spares
 	case followsRefusal && ch.culprits == nil:
-		end.spares = ch.b.spares
+		end.spares = ch.conn.spares
 	}
 	return end
 }

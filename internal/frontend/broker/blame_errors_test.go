@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // Each of stateErrors has a worker's channel refused something because of the cluster's state.
@@ -224,6 +225,33 @@ func TestAJobWhoseResultIsAlwaysNackedIsChargedOnceThatHasLastedAndCannotDropIt(
 			wantStrings(t, "attempts", attempts(got), want...)
 		}
 	}
+}
+
+func refuseForLong(t *testing.T, stateError string) (got []Delivery) {
+	r := newRig(t)
+	admin := r.connect(0)
+	admin.durable("out", nil)
+	admin.ok(admin.bind(Binding{Source: "amq.fanout", Destination: "out"}))
+	admin.fill("in", amqp.Table{"x-delivery-limit": 5}, "1")
+	for range 4 {
+		got = append(got, r.crashOn(func(a *app) {
+			a.do(a.TxSelect)
+			stateErrors[stateError](a)
+			a.Settle(1, false, Ack)
+			a.TxCommit(func(*amqp.Error) {})
+		}))
+		r.world.RunFor(doubtPatience)
+	}
+	return got
+}
+
+func TestAClosedVHostChargesNothingHoweverLongItLasts(t *testing.T) {
+	wantStrings(t, "attempts", attempts(refuseForLong(t, "a closed vhost")), "1:0", "1:0", "1:0", "1:0")
+}
+
+func TestALostPermissionChargesNothingHoweverLongItLasts(t *testing.T) {
+	known.Bug(t, "lost-permission-charges-after-five-minutes", "attempts: got")
+	wantStrings(t, "attempts", attempts(refuseForLong(t, "a lost permission")), "1:0", "1:0", "1:0", "1:0")
 }
 
 func TestNoRefusalLetsAJobBlockItsQueueForEver(t *testing.T) {

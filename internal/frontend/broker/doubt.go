@@ -45,7 +45,9 @@ func (ds *doubts) note(d session.Delivery, now time.Duration) time.Duration {
 }
 
 // spares reports whether a job that goes back after a refusal is still not charged. Before version.Fourth a charge could drop it.
-func (b *Broker) spares(d session.Delivery) bool {
-	now := b.loop.Now()
-	return b.version() < version.Fourth || now-b.doubts.note(d, now) < doubtPatience
+// A closed vhost is known to refuse the results of all jobs alike.
+func (c *Conn) spares(d session.Delivery) bool {
+	b, now := c.b, c.b.loop.Now()
+	isClosed := c.vhostTenant.bounded && c.vhostTenant.limitBytes == 0
+	return b.version() < version.Fourth || isClosed || now-b.doubts.note(d, now) < doubtPatience
 }

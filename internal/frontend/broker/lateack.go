@@ -71,7 +71,7 @@ func (ch *Channel) outcomeOf(w gated) queue.Outcome {
 
 // repeatOrSetAside has a job come again, until that has gone on for too long.
 func (ch *Channel) repeatOrSetAside(w gated) queue.Outcome {
-	if ch.b.spares(w.delivery) || !w.maySetAside() {
+	if ch.conn.spares(w.delivery) || !w.maySetAside() {
 		return queue.Return
 	}
 	return queue.SetAside

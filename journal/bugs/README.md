@@ -8,7 +8,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [reject-publish-is-not-exact](reject-publish-is-not-exact.md) | Three kinds of message can pass a `reject-publish` limit, which P20 calls exact |
 | [only-sound-copy-needs-an-operator](only-sound-copy-needs-an-operator.md) | A queue can need an operator although each of its messages has a sound copy |
 | [several-nodes-letters-pass-a-vhosts-bound](several-nodes-letters-pass-a-vhosts-bound.md) | Several nodes' dead letters take a vhost past three times its limit |
-| [republish-misses-new-deduplication](republish-misses-new-deduplication.md) | Before the finalization, de-duplication that is turned on later can drop republished delayed messages |
+| [republish-misses-new-deduplication](republish-misses-new-deduplication.md) | Beside nodes of v0.4.0, de-duplication that is turned on later can drop republished delayed messages |
 | [dense-nodes-recover-slowly](dense-nodes-recover-slowly.md) | After a blackout of dense nodes, queues in use wait for all the unused ones |
 | [largest-messages-delay-other-vhosts](largest-messages-delay-other-vhosts.md) | One user's largest messages hold up other vhosts |
 | [protonj2-hangs-when-it-reconnects](protonj2-hangs-when-it-reconnects.md) | ProtonJ2 hangs for good if two sends meet the end of its connection |

@@ -14,7 +14,7 @@ An independent check of restores republished such a message where no queue de-du
 
 The command already declares the exchange passively. It now marks that declare, and the node then lists the vhost's queues. It refuses only if one of them de-duplicates.
 
-A node that still runs v0.4.0 cannot be asked, so the command goes on refusing there. De-duplication that is turned on after the look [is not foreseen](republish-misses-new-deduplication.md).
+A node that still runs v0.4.0 cannot be asked, so the command goes on refusing there. De-duplication that is turned on after the look [has its own entry](republish-misses-new-deduplication.md).
 
 ## Test
 

@@ -133,7 +133,7 @@ func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte, 
 		}
 		if why == queue.Due {
 			m.Terms.DelayMillis = queue.WasDelayed
-			if c.b.version() >= version.Third && !mayHaveDied(amqp.Message(payload).Header()) {
+			if h := amqp.Message(payload).Header(); c.b.version() >= version.Third && !mayHaveDied(h) && !wasPutBack(h) {
 				m.Terms.Options = queue.NeverDied
 			}
 		}

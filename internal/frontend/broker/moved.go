@@ -24,6 +24,23 @@ func (ch *Channel) restoresDelayed(h amqp.Header) bool {
 	return !ch.isSession && h.HasField(amqp.RestoreField) && ch.b.version() >= version.Fourth
 }
 
+// putBackMark stands in the trail of a delayed message that an operator has put back before version.Fourth. It names no queue, so v0.4.0 ignores it.
+const putBackMark = false
+
+// markPutBack keeps de-duplication from such a message, if a node of this release passes it on. sent is the header that its client gave it.
+func (ch *Channel) markPutBack(m amqp.Message, sent amqp.Header) amqp.Message {
+	if ch.b.version() >= version.Fourth || ch.isSession || !sent.HasField(amqp.RestoreField) || !ch.conn.speaksForOthers(sent) || !queue.MayHaveID(sent) {
+		return m
+	}
+	return m.WithHeader(m.Header().WithField(trailHeader, []any{putBackMark}))
+}
+
+func wasPutBack(h amqp.Header) bool {
+	field, _ := h.Field(trailHeader)
+	trail, _ := field.([]any)
+	return slices.Contains(trail, any(putBackMark))
+}
+
 // preparePutBack finds out whether a queue of the vhost could drop a delayed message as a repeat.
 // An operator asks for it by amqp.RestoreField among the arguments of a passive declare of the exchange.
 func (c *Conn) preparePutBack(done func(*amqp.Error)) {

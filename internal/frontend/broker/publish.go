@@ -154,7 +154,7 @@ func (ch *Channel) accept(m amqp.Message) (letter, *amqp.Error) {
 		}
 	}
 	if l.message = ch.conn.withKeyholder(ch.withoutReserved(m, false)); l.terms.DelayMillis > 0 {
-		l.message = markCopiedDeaths(l.message)
+		l.message = ch.markPutBack(markCopiedDeaths(l.message), header)
 	}
 	if hasBCC {
 		l.message = m.WithHeader(withHiddenBCC(l.message.Header()))

@@ -24,7 +24,7 @@ const (
 	WasOverLimit Options = 1 << 21
 	// wasHeld goes with that, for a message which took no room under the limit.
 	wasHeld Options = 1 << 22
-	// OutlivesTTL keeps the queue's TTL from the message of a Publish. It has no effect before fourthFormat.
+	// OutlivesTTL keeps the queue's TTL from the message of a Publish. It needs fourthFormat.
 	OutlivesTTL Options = 1 << 23
 	// wasInDoubt says that the Reason is one that MustBeKept. It needs fourthFormat.
 	wasInDoubt Options = 1 << 24

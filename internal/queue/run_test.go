@@ -38,3 +38,14 @@ func TestOnlyARunNeedsTheThirdVersion(t *testing.T) {
 		t.Error("RefuseIfFull has changed its encoding")
 	}
 }
+
+// A gateway can hear of the finalization before a queue's leader does.
+func TestAMovedMessageOutlivesTheTTLOfAQueueThatIsStillAtTheThirdVersion(t *testing.T) {
+	q := newOrderedQueue(t, 1, Order{})
+	q.apply(1, Op{Kind: Configure, Revision: 2, Settings: &Settings{MessageTTLMillis: LimitOf(10)}})
+	q.do(Command{Verb: Publish, Data: []byte("old"), N: 3, Terms: Terms{RefuseIfFull: true, Options: StartsRun | OutlivesTTL}})
+	q.now += 1000
+	if q.do(Command{Verb: Get, Consumer: 1}); q.unacked != 1 {
+		t.Error("the message has taken the queue's TTL")
+	}
+}

@@ -22,9 +22,12 @@ An independent check of restores found that `republish --queue` left the mark ou
 The mark is not behind cluster version 4. A gateway of v0.4.0 ignores it, and a leader of v0.4.0 sends none, but `migrate` asks for it only of a finalized cluster.
 To send it only under version 4 was tried, and lost: a leader that has yet to hear of the finalization leaves it out for a mover that has heard.
 
+An independent review found the same gap at the target, by reading: such a leader logged the message in the older format, where it took the TTL. The command now needs the fourth format.
+
 ## Test
 
 `protocol`: `TestAMoversMarkChangesNoDeliveryBetweenReleases`. `queuehost`: `TestALeaderMarksAnOldMessageBeforeItHearsOfVersionFour`.
+`queue`: `TestAMovedMessageOutlivesTheTTLOfAQueueThatIsStillAtTheThirdVersion`.
 `salvage`: `TestAMessageThatIsOlderThanItsTTLTakesNoneInANamedQueue`.
 `interop`: `TestAMessageThatIsOlderThanItsQueuesTTLGetsNoneByAMove`. `broker`: `TestNothingIsPutBackThatVersionThreeCouldDrop`.
 

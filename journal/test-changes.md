@@ -1112,13 +1112,15 @@ The check of P207 still allowed the hash exchange to nack 39 jobs of 40, and now
 
 ## The changes after `bf6c946e`
 
-An independent review read every change to an existing test, checker or scene, up to `7b6c00f3`.
+An independent review read every change to an existing test, checker or scene, up to `2b1f3650`.
 
 ### Eased
 
 | change | what it hid | now |
 |---|---|---|
-| `TestJobsThatALibraryGivesBackAsItLeavesAreKept` lost five of its eleven ways of leaving | Those [lose jobs again](bugs/a-librarys-close-drops-prefetched-jobs.md), since their fix was taken back. | They moved to a test that is expected to fail, under a limit of 0 only. Each of the five failed there. One failure satisfies the mark, so it would not notice a fix of four. |
+| `TestJobsThatALibraryGivesBackAsItLeavesAreKept` lost five of its eleven ways of leaving | Those [lose jobs again](bugs/a-librarys-close-drops-prefetched-jobs.md), since their fix was taken back. | They moved to a marked test, in which each failed. Since `3f2e964f` all five must pass again, under both limits. |
+| `TestABadJobIsDroppedIfItsWorkerNacksItAndGoesOn` lost the workers that give back an earlier delivery, or declare, and then close at once | Their bad job now goes to the quarantine, and is not dropped. That loses nothing. | A worker that acks a later job has taken their place. No test requires the new outcome of those two. |
+| `TestJobsThatAreConfirmedJustAfterAWorkersNodeFailsReachAnother` became `TestJobsThatAreConfirmedJustAfterAWorkersNodeFailsAreKept`, and `TestADeletedTargetDoesNotLoseTheResultOfADeletedJobBehindALiveOne` looks in the quarantine | These messages reach no live queue without an operator. | Both lost their marks, and count exactly. The loss that they were for has ended. |
 | `TestNothingOvertakesARequeueThatWaits` was deleted with the wait | Nothing, but the order that it required is still promised. | It is back, unchanged, as `TestNothingOfItsChannelOvertakesARequeueUnderADeliveryLimit`, and passes. |
 | The marked test `TestAClientsQueueCostsNoOtherQueueItsPolicy` was deleted | Its scene still restores no policy. | The restore [now fails and says so](bugs/empty-reply-queue-costs-a-restore-its-policies.md), which two tests require. That ends the false success, and does not bring the policy back. |
 
@@ -1126,13 +1128,18 @@ An independent review read every change to an existing test, checker or scene, u
 
 | change | verdict |
 |---|---|
-| The marked test of a requeue long before its cancel was deleted | The five ways above include it, without the pause. |
+| The marked test of a requeue long before its cancel was deleted | Its scene is back, in a marked test with a second scene. Either failure satisfies that mark. |
 | `TestARequeueInDoubtStillPausesForItsRetry` cancels first | As strict. Only that now puts a requeue in doubt, so without it the test would miss its case. |
 | A library's rejects no longer pause between them | The pause only served the wait. |
 | The act of P211 runs on three nodes again, with the default cells | Stricter. It is the form in which the promise broke. |
 | The act of P207 allows no nack | Stricter. Its row says 10 s where it said 5, but the act has always waited 12. |
 | The marked tests of a dry run, of a spare copy and of `republish` to an older broker moved, and lost their marks | Their bugs are fixed. The last has more cases. |
 | `TestAHarmlessLimitThatIsSetDuringABackupDoesNotStopItsRestore` also gives the live queue its new limit, and `TestARestoreBringsBackNoLimitThatARecoveryHadLifted` gives its queue a recovered revision | As strict. Both now stage what a cluster does. The second's old scene, a queue that has not heard of the recovery, has a test of its own. |
+| `TestBackUp` asks each node's status, and not its log, for the old disks | As strict. It still asks every node, within the same time, and now wants all three names. No test requires those words in a log. |
+| The nodes of a test's RabbitMQ start one at a time | It changes only the other broker's start. Each has the same time, and the cluster must still form. |
+| `TestAClientsQueueKeepsOutOnlyPoliciesThatCouldHarmIt` became `TestAClientsQueueKeepsOutAllOfAVHostsPoliciesOrNone` | Reversed, since [the partial restore lost jobs](bugs/restore-sets-limits-without-their-route.md). Harmless policies must still all come back. |
+| The property test of a queue knows condemned messages | As strict. One counts as gone, so it needs a reason, and it must also be in a backup and among a snapshot's live entries. |
+| The tests of a forgotten fence want its marker, and the result in the quarantine | Stricter. The job must still leave only one result in its queue. |
 | The seeded comparison of restores requires the dry run's report to equal the restore's | Stricter. |
 
 **P207's 12 s leave enough for a mark that takes 10.** The act was played six times at once on three cores, at a load average of about 290, with a probe in place of its wait.
@@ -1140,6 +1147,6 @@ Routing changed 10.07 to 10.18 s after the kill. So only a standstill of about 1
 
 ### Entries of version 4
 
-The same review read every change to the product from `7f600c36` to `7b6c00f3`, and found none to an entry or a stored form that is not behind version 4.
+The same review read every change to the product from `7f600c36` to `2b1f3650`, and found none to an entry or a stored form that is not behind version 4.
 Three real nodes then went from v0.4.0 to `106bd711` and back, one at a time, the last two by kills. Each mix ran requeues in doubt, displaced policies, an import with a declarer, dead letters under a vhost's limit and deletes of missing queues.
 The copies' states were equal after each of seven rounds, the metadata's included. No fault or load ran beside them.

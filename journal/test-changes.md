@@ -1112,7 +1112,7 @@ The check of P207 still allowed the hash exchange to nack 39 jobs of 40, and now
 
 ## The changes after `bf6c946e`
 
-An independent review read every change to an existing test, checker or scene, up to `2b1f3650`.
+An independent review read every change to an existing test, checker or scene, up to `219b2daa`.
 
 ### Eased
 
@@ -1139,6 +1139,7 @@ An independent review read every change to an existing test, checker or scene, u
 | The nodes of a test's RabbitMQ start one at a time | It changes only the other broker's start. Each has the same time, and the cluster must still form. |
 | `TestAClientsQueueKeepsOutOnlyPoliciesThatCouldHarmIt` became `TestAClientsQueueKeepsOutAllOfAVHostsPoliciesOrNone` | Reversed, since [the partial restore lost jobs](bugs/restore-sets-limits-without-their-route.md). Harmless policies must still all come back. |
 | The property test of a queue knows condemned messages | As strict. One counts as gone, so it needs a reason, and it must also be in a backup and among a snapshot's live entries. |
+| The marked test of de-duplication that begins during a republish now asks only what a leader of v0.4.0 needs | Its part that is fixed has a test of its own, which follows the message to its queue. |
 | The tests of a forgotten fence want its marker, and the result in the quarantine | Stricter. The job must still leave only one result in its queue. |
 | The seeded comparison of restores requires the dry run's report to equal the restore's | Stricter. |
 
@@ -1147,6 +1148,7 @@ Routing changed 10.07 to 10.18 s after the kill. So only a standstill of about 1
 
 ### Entries of version 4
 
-The same review read every change to the product from `7f600c36` to `2b1f3650`, and found none to an entry or a stored form that is not behind version 4.
+The same review read every change to the product from `7f600c36` to `219b2daa`, and found none to what an entry does that is not behind version 4.
+Three things are sent or stored without it: a mover's mark, a node's file `uptime`, and the mark in the trail of a republished delayed message. By reading, v0.4.0 ignores each.
 Three real nodes then went from v0.4.0 to `106bd711` and back, one at a time, the last two by kills. Each mix ran requeues in doubt, displaced policies, an import with a declarer, dead letters under a vhost's limit and deletes of missing queues.
 The copies' states were equal after each of seven rounds, the metadata's included. No fault or load ran beside them.

@@ -17,13 +17,12 @@ const (
 	storedKeepBit = 1 << 33
 )
 
-// stranding is how far a queue has got with that.
+// stranding is how far a queue has got with that. Zero is nothing to keep.
 type stranding uint8
 
 const (
-	nothingToKeep stranding = iota
 	// mayStrand says that it has had a message with keepBit.
-	mayStrand
+	mayStrand stranding = iota + 1
 	// isStranding says that it is shedding all its ready messages, and ends once its letters have left.
 	isStranding
 )

@@ -72,7 +72,7 @@ func (q *Queue) Timed() bool {
 // restartTimers makes the waits that new settings bring in count from now.
 func (q *Queue) restartTimers(s *Settings) {
 	if s.Expires != q.settings.Expires {
-		q.usedMillis = q.nowMillis
+		q.noteUsed()
 		if e := q.inbox.expected; e != nil {
 			e.sparedUntilMillis = 0
 		}

@@ -58,6 +58,7 @@ func (q *Queue) subscribe(s *Session, cmd *Command) Code {
 	}
 	s.stopAwaiting(cmd.Consumer)
 	q.stopStranding()
+	q.lateness.isOverdue = false
 	c := &consumer{session: s, id: cmd.Consumer, prefetch: cmd.N, priority: cmd.Priority, exclusive: cmd.Exclusive}
 	s.consumers.Put(c.id, c)
 	q.lineUp(c)

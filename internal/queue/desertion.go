@@ -11,11 +11,16 @@ type lateness struct {
 	isRedeclared bool
 	// leftLate says that the last consumer to leave may have done so earlier.
 	leftLate bool
+	// isOverdue says that the queue would have expired but for awaited consumers, and has not been used since.
+	// It stays unattended, although their dismissal or an outage starts its wait again.
+	isOverdue bool
 }
 
-func (l lateness) append(b []byte) []byte { return wire.Bool(wire.Bool(b, l.isRedeclared), l.leftLate) }
+func (l lateness) append(b []byte) []byte {
+	return wire.Bool(wire.Bool(wire.Bool(b, l.isRedeclared), l.leftLate), l.isOverdue)
+}
 
-func readLateness(r *wire.Reader) lateness { return lateness{r.Bool(), r.Bool()} }
+func readLateness(r *wire.Reader) lateness { return lateness{r.Bool(), r.Bool(), r.Bool()} }
 
 func (q *Queue) noteDeclared() {
 	if q.isFourth && q.consumers.count == 0 && q.inUse() {

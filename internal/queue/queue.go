@@ -131,6 +131,7 @@ func (q *Queue) Apply(index uint64, entry []byte) error {
 		q.beginFourth()
 	}
 	q.advance(r.Int())
+	q.noteOverdue()
 	q.forgetIDs()
 	q.routeLettersFirst(*r)
 	q.passOn()

@@ -197,7 +197,7 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 	case Consume:
 		return Result{Code: q.subscribe(s, c)}
 	case Get:
-		q.usedMillis = q.nowMillis
+		q.noteUsed()
 		if q.ready() == 0 || q.settings.Order.Delays {
 			return Result{Code: Empty}
 		}
@@ -247,7 +247,7 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 		}
 		return Result{Messages: uint64(q.purge())}
 	case Inspect:
-		if q.usedMillis = q.nowMillis; c.Declares {
+		if q.noteUsed(); c.Declares {
 			if q.abandoned {
 				q.purge() // Deliveries may have come back since the seal.
 			}

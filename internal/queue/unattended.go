@@ -1,6 +1,7 @@
 package queue
 
 // A queue is unattended while it would have ended, had its Awaited consumers been known to have left.
+// Once they are given up, it stays so until it ends or is used.
 
 // waivesLimitFor reports whether a length limit lets a message pass, so that a dead subscriber stops no broadcast.
 // The subscriber may only be out of reach, so the queue can neither end nor drop the message.
@@ -20,10 +21,22 @@ func (q *Queue) UnattendedFromMillis() int64 {
 func (q *Queue) unattendedFromMillis() int64 {
 	switch {
 	case q.consumers.count > 0:
-	case q.stranding == isStranding, q.settings.AutoDelete && !q.lateness.isRedeclared && q.inUse():
+	case q.stranding == isStranding, q.lateness.isOverdue, q.endsAtLetter != 0 && q.lateness.leftLate:
+		return 0
+	case q.settings.AutoDelete && !q.lateness.isRedeclared && q.inUse():
 		return 0
 	case q.settings.Expires > 0 && q.inUse():
 		return q.expiresMillis()
 	}
 	return Never
 }
+
+// noteOverdue follows the advance of time, and precedes the entry's ops.
+func (q *Queue) noteOverdue() {
+	if q.settings.Expires > 0 && q.isFourth && q.consumers.count == 0 && q.nowMillis >= q.expiresMillis() && q.inUse() {
+		q.lateness.isOverdue = true
+	}
+}
+
+// noteUsed starts the wait for Settings.Expires again.
+func (q *Queue) noteUsed() { q.usedMillis, q.lateness.isOverdue = q.nowMillis, false }

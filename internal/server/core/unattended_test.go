@@ -187,3 +187,29 @@ func TestAnUnattendedQueueTakesNoShareOfItsVHostsLimits(t *testing.T) {
 		}
 	})
 }
+
+func TestAQueueStaysUnattendedUntilItEnds(t *testing.T) {
+	for name, q := range map[string]broker.QueueDeclare{
+		"it expires":       {Args: amqp.Table{"x-expires": int64(10_000)}},
+		"its letters wait": {AutoDelete: true, Args: amqp.Table{"x-message-ttl": int64(2000), "x-dead-letter-exchange": "amq.direct", "x-dead-letter-strategy": "at-least-once"}},
+	} {
+		eachSeed(t, 3, func(r *rig) {
+			s := r.awayWorker("fanout", amqp.Table{"alternate-exchange": "amq.fanout"}, q)
+			s.bindTo("amq.fanout", "other")
+			r.crash(s.away)
+			r.RunFor(20 * time.Second)
+			r.start(s.away)
+			r.RunFor(4 * time.Second)
+			if confirmed, got := s.sendJobs(10), s.lengthOf("other"); confirmed != 10 || got != 10 {
+				r.Errorf("%s: %d are confirmed, and the alternate got %d", name, confirmed, got)
+			}
+			if _, err := s.declare(broker.QueueDeclare{Name: "q", AutoDelete: q.AutoDelete, Args: q.Args}); err != nil {
+				r.Fatal(err)
+			}
+			r.RunFor(3 * time.Second)
+			if s.sendJobs(10); s.lengthOf("other") > 10 {
+				r.Errorf("%s: the alternate still gets copies after a declare", name)
+			}
+		})
+	}
+}

@@ -150,7 +150,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | U26 | A follower that stays behind | not reproduced | One queue took 15,000 messages a second on five real nodes, of which three were paused for 3 s in turn. Under that load, the cluster converged within about 8 s of the last pause. One run; the first sighting was on many machines. |
 | U27 | Turns that walk every queue | not reproduced | The walks remain. With 30,000 queues on three real nodes and three shared cores, an event waited under 0.07 s in the finalize, and under 0.52 s in a change of all queues' policy and after a kill. Another queue's confirms took at most 0.04, 0.4 and 1.1 s. One run; no queue had timers, and a first burst was not tried. |
 | U28 | Small backlogs block publishers | not reproduced | In one run of `scenarios/shallow-backlogs.yaml` with 9,000 queues on three cores, nobody was blocked, and a node took 406 of 512 MiB. The fill took 32 s, where it had taken 21 to 27. |
-| U29 | A sound node is called slow | open | [slow-network-is-blamed-on-single-nodes](bugs/slow-network-is-blamed-on-single-nodes.md) |
+| U29 | A sound node is called slow | open | [slow-network-is-blamed-on-single-nodes](bugs/slow-network-is-blamed-on-single-nodes.md): such a verdict is now rare, and is withdrawn when the peers' notices arrive. |
 | U30 | `set-aside list` omits a disk | not a bug | An independent check saw it list a disk that had lost its name. |
 | U31 | One slow start, one failed close | not reproduced | On three busy cores, 300 starts on an empty directory answered HTTP within 0.4 s. They joined no cluster, and aiormq's close was not tried. |
 | U32 | A panic without its stack | fixed | [panic-hides-its-stack](bugs/panic-hides-its-stack.md) |

@@ -86,6 +86,7 @@ type health struct {
 	theirLag    time.Duration
 	slowTrips   slowTrips
 	sickSince   time.Duration
+	notices     notices
 }
 
 // Watch starts heartbeats with n, until as many calls of Unwatch.

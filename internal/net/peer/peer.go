@@ -54,6 +54,7 @@ const (
 	parcelStep // the mesh's own
 	Pace       // needs version.Third; its messages must be too small for a parcel
 	Backup     // needs version.Third
+	slowdown   // the mesh's own; needs version.Fourth
 	kinds
 )
 
@@ -109,6 +110,8 @@ type Options struct {
 	Admits func(n ident.Node, knewLostRun bool) bool
 	// Shuns, if set, is asked in the same way. If it says yes, only that frame is ignored.
 	Shuns func(n ident.Node, knewLostRun bool) bool
+	// ReportsSlowdowns, if set, says whether the cluster's version allows the notices of slowdown.go.
+	ReportsSlowdowns func() bool
 	// OnForeign reports a frame from a node of another cluster.
 	OnForeign func(addr string, cluster ident.Cluster)
 	// Latency may be nil.
@@ -206,6 +209,7 @@ func New(l loop.Loop, net Network, store Store, o Options) *Mesh {
 		links: map[ident.Node]*link{}, byAddr: map[string][]*link{}, lastTick: l.Now(), searcher: newSearcher(),
 	}
 	m.flushFunc, m.handlers[parcelStep] = m.flush, m.receiveParcelStep
+	m.handlers[slowdown] = m.receiveSlowdown
 	m.loadMarks()
 	m.tickFunc = m.tick
 	l.After(time.Duration(l.Rand().Int64N(int64(beatPeriod))), m.tickFunc) // so that nodes do not beat together

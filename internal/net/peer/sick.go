@@ -52,7 +52,7 @@ func (s *slowTrips) isRecent(now time.Duration) bool {
 type sickness struct {
 	// given is the argument of SetSick.
 	given, linksAreSlow bool
-	until               time.Duration
+	since, until        time.Duration
 	relapses            int
 	// lateness is how long this node has lately kept its own timers waiting.
 	lateness delay
@@ -89,7 +89,11 @@ func (m *Mesh) trouble(k *link, now time.Duration) (isSlow, recurs bool) {
 func (m *Mesh) reviewOwnLinks(now, late time.Duration) {
 	s := &m.sickness
 	s.lateness.note(now, max(late, m.loop.Lag()))
+	m.reportSlowdown(now)
 	switch isWorst := m.hasWorstLinks(now); {
+	case s.linksAreSlow && now-s.since < slowTripMemory && m.networkIsSlow(now): // The notices were still on their way.
+		s.linksAreSlow, s.until, s.relapses = false, now, s.relapses-1
+		return
 	case !isWorst:
 		s.linksAreSlow = now < s.until
 		return
@@ -97,21 +101,20 @@ func (m *Mesh) reviewOwnLinks(now, late time.Duration) {
 		if s.relapses++; s.until == 0 || now-s.until > relapseMemory {
 			s.relapses = 0
 		}
-		s.linksAreSlow = true
+		s.linksAreSlow, s.since = true, now
 		m.announceSickness()
 	}
 	s.until = now + convalescence.Pause(s.relapses)
 }
 
 // hasWorstLinks reports whether most links to healthy peers are slow. If most peers are
-// sick too, the fault is the whole network's, and there is nowhere better to lead from.
+// sick too, or find their other links slow, the fault is the whole network's, and there is nowhere better to lead from.
 func (m *Mesh) hasWorstLinks(now time.Duration) bool {
 	var healthy, slow, recurring, sick int
 	for _, k := range m.active {
 		switch isSlow, recurs := m.trouble(k, now); {
-		case k.node.IsSibling(m.Self()):
-		case !isSlow && (k.down || k.idle || m.inCrowd(k)): // It has too few round trips to tell.
-		case k.sickSince != 0:
+		case !m.isWitness(k, isSlow):
+		case k.sickSince != 0, k.notices.holds(now):
 			sick++
 		case recurs:
 			healthy, slow, recurring = healthy+1, slow+1, recurring+1
@@ -122,6 +125,12 @@ func (m *Mesh) hasWorstLinks(now time.Duration) bool {
 		}
 	}
 	return recurring >= 2 && 2*slow > healthy && sick < healthy
+}
+
+// isWitness reports whether k crosses the network, and has enough round trips to say something of it.
+func (m *Mesh) isWitness(k *link, isSlow bool) bool {
+	isQuiet := k.down || k.idle || m.inCrowd(k)
+	return !k.node.IsSibling(m.Self()) && (isSlow || !isQuiet)
 }
 
 // announceSickness uses the bulk lane too, since the main one may be seconds behind.

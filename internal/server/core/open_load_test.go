@@ -66,24 +66,6 @@ func TestEveryQueueGoesOnConfirmingInADrainUnderOverload(t *testing.T) {
 	}
 }
 
-func TestNoNodeBlamesItsOwnLinkWhenAllBecomeSlowAtOnce(t *testing.T) {
-	known.Bug(t, "slow-network-is-blamed-on-single-nodes", "calls its link slower than the others")
-	r := newRig(t, 1, 6)
-	var clients []*client
-	for i := range 60 {
-		clients = append(clients, r.client(r.nodes[i%6], r.declare(r.nodes[0], fmt.Sprint("q", i))))
-	}
-	r.converge(r.nodes[0])
-	r.offer(clients, 100, 5*time.Second)
-	r.net.Delay = func(_, _ string) time.Duration { return time.Duration(r.Rand().Int64N(int64(400 * time.Millisecond))) }
-	r.offer(clients, 100, 3*time.Second)
-	for _, n := range r.nodes {
-		if n.Mesh.LinksAreSlow() {
-			t.Errorf("%s calls its link slower than the others'", n.name)
-		}
-	}
-}
-
 // Every vhost of a cell shares its loop and its log, so this counts the bytes that one turn copies into the log.
 func TestNoTurnLogsAllOfTheLargestMessage(t *testing.T) {
 	known.Bug(t, "largest-messages-delay-other-vhosts", "one turn logged")

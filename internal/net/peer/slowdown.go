@@ -1,0 +1,81 @@
+package peer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+// When the whole network slows down, each node sees what it would see if only its own link had. The peers' lag would
+// tell it the difference, but rises only after a second or two. So a node at once tells each peer if most of its links to
+// other machines than that peer's are slow. One bad link never causes such a notice to its own node, whose verdict is therefore no later.
+
+// notices is a link's state of those notices.
+type notices struct {
+	// nextAt is the earliest time for another to the peer. The peer's last counts until holdsUntil.
+	nextAt, holdsUntil time.Duration
+}
+
+func (n *notices) holds(now time.Duration) bool { return now < n.holdsUntil }
+
+// tally counts links, and those of them that are slow.
+type tally struct{ all, slow int }
+
+func (t tally) with(isSlow bool) tally {
+	if t.all++; isSlow {
+		t.slow++
+	}
+	return t
+}
+
+func (t tally) without(part tally) tally { return tally{t.all - part.all, t.slow - part.slow} }
+
+func (t tally) isMostlySlow() bool { return 2*t.slow > t.all }
+
+// seemsSlow needs less evidence than a verdict does, since a notice has yet to cross the slow network.
+func (m *Mesh) seemsSlow(k *link, now time.Duration) bool {
+	wait := k.pace.excess
+	if k.asked {
+		wait = max(wait, now-k.quietSince-m.spread(k))
+	}
+	return k.slowTrips.isRecent(now) || !k.down && !k.idle && !m.inCrowd(k) && m.isUnexplained(k, wait, now)
+}
+
+// reportSlowdown runs at each tick.
+func (m *Mesh) reportSlowdown(now time.Duration) {
+	seemsSlow := func(k *link) bool { return m.seemsSlow(k, now) }
+	if !slices.ContainsFunc(m.active, seemsSlow) || m.opts.ReportsSlowdowns == nil || !m.opts.ReportsSlowdowns() {
+		return
+	}
+	var total tally
+	var witnesses []*link
+	byMachine := map[ident.Machine]tally{}
+	for _, k := range m.active {
+		if isSlow, machine := seemsSlow(k), k.node.Machine(); m.isWitness(k, isSlow) {
+			total, byMachine[machine] = total.with(isSlow), byMachine[machine].with(isSlow)
+			witnesses = append(witnesses, k)
+		}
+	}
+	for _, k := range witnesses {
+		if now >= k.notices.nextAt && total.without(byMachine[k.node.Machine()]).isMostlySlow() {
+			k.notices.nextAt = now + beatPeriod
+			m.enqueue(k, slowdown, nil)
+		}
+	}
+}
+
+func (m *Mesh) receiveSlowdown(from ident.Node, _ []byte) {
+	m.link(from).notices.holdsUntil = m.loop.Now() + silenceLimit
+}
+
+// networkIsSlow reports whether most peers have lately given notice.
+func (m *Mesh) networkIsSlow(now time.Duration) bool {
+	var peers tally
+	for _, k := range m.active {
+		if m.isWitness(k, m.seemsSlow(k, now)) {
+			peers = peers.with(k.notices.holds(now))
+		}
+	}
+	return peers.isMostlySlow()
+}

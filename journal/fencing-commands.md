@@ -11,7 +11,7 @@ A command can [arrive after its client has given up](bugs/abandoned-vhost-delete
 | the parts and the commit of an import | Its ticket. The users and vhosts of an import are in the next row too. |
 | all that set or delete a vhost, user, permission, policy, limit or parameter; the release of a hold; drains and the other commands for nodes | The fence below. |
 | declares and binds | The fence below, but only a removal turns them back. At first they were left out, as taking nothing away, which [was wrong](bugs/abandoned-bind-undoes-an-unbind.md). |
-| notes | They undo nothing. |
+| notes, and the `Forestall` of a delete that found nothing | They undo nothing. |
 
 `TestEveryCommandIsFencedOrNamesItsObjectByID` fails for a command that is in none of these rows.
 

@@ -5,16 +5,27 @@ Status: open
 ## How it showed
 
 An independent review staged, in simulated time, what [an earlier fix](abandoned-bind-undoes-an-unbind.md) left. A client sends a declare to a paused node, and hangs up. The queue is deleted through another node. The first resumes after about 100 ms, and the queue is back.
-
-By reading, a bind can undo an unbind in the same way. And a `DELETE` over HTTP that gets 404 stops no declare, whatever has held that up.
+It repeats on three real nodes. By reading, a bind can undo an unbind in the same way.
 
 ## Cause
 
 A node takes a method as sent when it reads it, unless it has noticed a standstill. That takes half a second.
 
+## What was tried
+
+We had the node note its running every 50 ms, and take 100 ms for a standstill (`standstillMin` in `session/thaw.go`). The test below then passed. On three real nodes, one was paused for 0.2 s, ten times for each cell of the table:
+
+| during the pause | the queue should | it exists today | it exists with that change |
+|---|---|---|---|
+| a declare and a hang-up, and then the delete | be gone | 10 times | never |
+| the delete, and after its answer a declare with `no-wait` and a close | exist | 10 times | **never** |
+
+The node reads the same bytes at the same time in both rows, so any threshold only chooses which row is wrong. A busy node has turns of 100 ms with no fault at all, and would drop sound declares. We took the change back.
+
 ## What is left to try
 
-Nothing was built. The kernel's time of arrival would tell such a pause from bytes that were slow. No rule covers those: a declare and a close that arrive after the delete are what a sound client with `no-wait` sends.
+The kernel's time of arrival would tell the two rows apart. That was not built: each read would have to carry it, through the poller and through TLS.
+No rule covers bytes that were slow on their way. A declare and a close that arrive after the delete are what a sound client with `no-wait` sends.
 
 ## Test
 

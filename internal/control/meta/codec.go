@@ -84,6 +84,7 @@ var commands = []reflect.Type{
 	reflect.TypeFor[RenewDeclarer](),
 	reflect.TypeFor[SaveFences](),
 	reflect.TypeFor[SetUnattended](),
+	reflect.TypeFor[Forestall](),
 }
 
 // EncodeCommand encodes a command, or a pointer to one. It fails if a table in

@@ -85,8 +85,14 @@ type DeleteQueue struct {
 type ExpectSeal struct {
 	Group     ident.Group
 	Withdrawn bool `cbor:",omitempty"`
-	// Missing, in place of a Group, is the name for which the delete has found no queue. Only the fence reads it. It needs version.Fourth.
-	Missing Name `cbor:",omitzero"`
+}
+
+// Forestall comes from a delete that has found nothing. It changes no record, but the fence then stops any abandoned declare
+// or bind of what it names, which is either a Queue, an Exchange or a Binding. It needs version.Fourth.
+type Forestall struct {
+	Queue    Name     `cbor:",omitzero"`
+	Exchange Name     `cbor:",omitzero"`
+	Binding  *Binding `cbor:",omitempty"`
 }
 
 // DeclareExchange makes an exchange, or returns the one that has the name.

@@ -228,7 +228,7 @@ func randomCommand(r *rand.Rand, s *State) Command {
 		DeclareQueue{VHost: vhost, Name: name(), Durable: true, InitialMembers: []ident.Node{id(), id()}},
 		DeclareQueue{VHost: vhost, Name: name(), Owner: Owner{id(), 1, 1}, Args: amqp.Table{"x-message-ttl": int32(9)}, InitialMembers: []ident.Node{id()}},
 		DeclareExchange{Exchange: Exchange{VHost: vhost, Name: name(), Type: "topic", AutoDelete: r.IntN(2) == 0}},
-		DeleteQueue{Group: q.Group}, ExpectSeal{q.Group, r.IntN(2) == 0, Name{"/", "q"}}, DeleteExchange{VHost: vhost, Name: name()}, Bind{Binding: b}, Bind{Binding: b}, Bind{Binding: b}, Unbind{Binding: b},
+		DeleteQueue{Group: q.Group}, ExpectSeal{q.Group, r.IntN(2) == 0}, DeleteExchange{VHost: vhost, Name: name()}, Bind{Binding: b}, Bind{Binding: b}, Bind{Binding: b}, Unbind{Binding: b},
 		PutVHost{Name: "v"}, DeleteVHost{Name: "v"}, PutUser{User: User{Name: name()}}, DeleteUser{Name: name()},
 		PutPermission{Permission: Permission{User: name(), VHost: vhost}}, DeletePermission{User: name(), VHost: vhost},
 		SetLimit{Limit: Limit{Tenant{VHost: vhost}, MaxQueues, int64(r.IntN(9))}, Clear: r.IntN(2) == 0},

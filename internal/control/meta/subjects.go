@@ -139,7 +139,8 @@ func (s *State) Supersedes(cmd Command) []Subject {
 		if q := s.Record(c.Group); q != nil {
 			return []Subject{{aQueue, q.VHost, q.Name}}
 		}
-		return []Subject{{aQueue, c.Missing.VHost, c.Missing.Name}}
+	case Forestall:
+		return []Subject{c.subject()}
 	case DeleteQueue:
 		return append(s.aboveQueue(anExchangesEnd, c.Group), s.Supersedes(ExpectSeal{Group: c.Group})...)
 	case Abandon:
@@ -212,6 +213,18 @@ func (s *State) above(kind subjectKind, vhost string, start destination, binding
 		level = next
 	}
 	return subjects
+}
+
+func (Forestall) apply(*State) (Result, *Error) { return Result{}, nil }
+
+func (c Forestall) subject() Subject {
+	switch {
+	case c.Binding != nil:
+		return c.Binding.subject()
+	case c.Exchange.Name != "":
+		return Subject{anExchange, c.Exchange.VHost, c.Exchange.Name}
+	}
+	return Subject{aQueue, c.Queue.VHost, c.Queue.Name}
 }
 
 // subject may be the same for several bindings, which costs only a round trip.

@@ -12,7 +12,7 @@ func TestEveryCommandIsFencedOrNamesItsObjectByID(t *testing.T) {
 	idField := map[string]string{
 		"DeleteQueue": "Group", "ExpectSeal": "Group", "SaveFences": "Group", "Abandon": "Group", "RenewDeclarer": "Group", "ReserveEra": "Reserved", "CommitImport": "Ticket", "Register": "Node", "NoteRival": "Era", "NoteFills": "Number",
 	}
-	onlyAdd := strings.Fields("Readmit Note NoteLogins Finalize")
+	onlyAdd := strings.Fields("Readmit Note NoteLogins Finalize Forestall")
 	withoutClient := strings.Fields("Join SetHealth Place Settle FinishDrain Rewind BeginEra Presume Overtake ApplyPolicies Raise Retain FreeNames SetStopLease AdvanceHold GroupQueues UngroupQueues SetUnattended")
 	examples := map[string]Command{
 		"Import":      Import{Definitions: Definitions{Policies: []Policy{{}}}},

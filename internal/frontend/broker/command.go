@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -15,6 +16,31 @@ func (b *Broker) sentAt() time.Duration {
 
 func (ch *Channel) command(cmd meta.Command, done func(*amqp.Error)) {
 	ch.b.doWhile(cmd, ch.sentAt, ch.isOpen, func(_ meta.Result, err error) { done(fromMetadata(err)) })
+}
+
+// Forestall applies cmd, in the channel's vhost, if the user may delete what it names.
+func (ch *Channel) Forestall(cmd meta.Forestall, done func(*amqp.Error)) {
+	ch.perform(done, func(done func(*amqp.Error)) {
+		apply := func(refusal *amqp.Error) {
+			if refusal != nil {
+				done(refusal)
+				return
+			}
+			ch.command(cmd, done)
+		}
+		switch b := cmd.Binding; {
+		case b != nil:
+			if _, err := ch.checkBinding(Binding{Source: b.Source, Destination: b.Destination, ToExchange: b.ToExchange, Key: b.Key}); err != nil {
+				done(err)
+				return
+			}
+			ch.conn.checkBindingKey(*b, apply)
+		case cmd.Exchange.Name != "":
+			apply(ch.conn.may(auth.Configure, anExchange, cmd.Exchange.Name))
+		default:
+			apply(ch.conn.may(auth.Configure, aQueue, cmd.Queue.Name))
+		}
+	})
 }
 
 // doWhile applies a client's command. Once wanted reports false, meta.WithoutClient says whether it is still sent.

@@ -190,7 +190,7 @@ func (ch *Channel) deleteQueue(name string, only ident.Group, o session.SealOpti
 
 // deleteMissing has the fence stop any abandoned declare that is on its way. It then looks again, since one may just have passed.
 func (ch *Channel) deleteMissing(name string, refuse func(*amqp.Error), try attempt) {
-	ch.command(meta.ExpectSeal{Missing: meta.Name{VHost: ch.conn.vhost, Name: name}}, func(err *amqp.Error) {
+	ch.command(meta.Forestall{Queue: meta.Name{VHost: ch.conn.vhost, Name: name}}, func(err *amqp.Error) {
 		if err != nil {
 			refuse(err)
 			return

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/test/known"
 )
@@ -125,6 +126,45 @@ func TestAnAbandonedDeclareDoesNotBringBackAnExchangeThatHasEnded(t *testing.T) 
 				r.Errorf("after %s the exchange is back", name)
 			}
 		})
+	}
+}
+
+// An HTTP DELETE that finds nothing sends a Forestall.
+func TestADeleteThatFindsNothingStopsWhatWasAbandonedIfItsUserMayDelete(t *testing.T) {
+	x, b := broker.ExchangeDeclare{Name: "x", Type: "fanout"}, broker.Binding{Source: "amq.direct", Destination: "earlier", Key: "k"}
+	binding := meta.Binding{VHost: "/", Source: b.Source, Destination: b.Destination, Key: b.Key}
+	for name, scene := range map[string]struct {
+		send   func(*broker.Channel)
+		stop   meta.Forestall
+		remove meta.Command
+	}{
+		"exchange": {
+			func(ch *broker.Channel) { ch.DeclareExchange(x, func(*amqp.Error) {}) },
+			meta.Forestall{Exchange: meta.Name{VHost: "/", Name: x.Name}}, meta.DeleteExchange{VHost: "/", Name: x.Name},
+		},
+		"binding": {func(ch *broker.Channel) { ch.Bind(b, func(*amqp.Error) {}) }, meta.Forestall{Binding: &binding}, meta.Unbind{Binding: binding}},
+	} {
+		for pattern, mayDelete := range map[string]bool{".*": true, "^other$": false} {
+			r := newRig(t, 1, 3)
+			via := r.metadataLeader()
+			r.do(via, meta.PutUser{User: meta.User{Name: "ann"}})
+			r.do(via, meta.PutPermission{Permission: meta.Permission{User: "ann", VHost: "/", Configure: pattern, Write: pattern, Read: pattern}})
+			r.abandon(holdUps["a pause"], scene.send, func() {
+				refusal := call(r, via, func(done func(*amqp.Error, error)) {
+					conn, err := via.Broker.Connect("ann", "/", nil)
+					if err != nil {
+						r.Fatal(err)
+					}
+					conn.OpenChannel(&declarer{r: r, node: via}).Forestall(scene.stop, func(err *amqp.Error) { done(err, nil) })
+				})
+				if (refusal == nil) != mayDelete {
+					t.Errorf("with the permission %s, the %s got %v", pattern, name, refusal)
+				}
+			})
+			if exists := r.do(via, scene.remove).Changed; exists == mayDelete {
+				t.Errorf("with the permission %s, the %s exists: %v", pattern, name, exists)
+			}
+		}
 	}
 }
 

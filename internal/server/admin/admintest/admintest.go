@@ -96,6 +96,8 @@ type Faults struct {
 	Rivals meta.Rivals
 	// Cluster, if set, is the ID that the node gives for its cluster.
 	Cluster ident.Cluster
+	// Overtakes, if set, returns a command that applies just before a Forestall.
+	Overtakes func(meta.Forestall) meta.Command
 	// Unready is the answer of Local.Ready.
 	Unready error
 }

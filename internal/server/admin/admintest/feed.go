@@ -50,6 +50,10 @@ func (c *Cluster) Do(cmd meta.Command, done func(meta.Result, error)) {
 		case meta.DeclareQueue:
 			given.InitialMembers = first
 			cmd = given
+		case meta.Forestall:
+			if c.faults.Overtakes != nil {
+				c.must(c.faults.Overtakes(given))
+			}
 		case meta.CommitImport:
 			if c.faults.LosesCommits {
 				return meta.Result{}, meta.Errorf(meta.Unavailable, "the metadata has no leader")

@@ -43,7 +43,7 @@ func (a *API) exchangeRoutes() []web.Route {
 			return newBinding(b), err
 		})),
 		a.manage("DELETE "+between+"/{name}", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
-			b, err := a.pathBinding(r, d)
+			b, err := findToDelete(a, r, func() (meta.Binding, error) { return a.pathBinding(r, d) }, forestallBinds(r)...)
 			if err != nil {
 				return nil, err
 			}
@@ -150,7 +150,7 @@ func (a *API) perform(r *http.Request, operation func(*broker.Channel, func(*amq
 }
 
 func (a *API) deleteExchange(r *http.Request, d *meta.Definitions) (any, error) {
-	x, err := a.pathExchange(r, d)
+	x, err := findToDelete(a, r, func() (meta.Exchange, error) { return a.pathExchange(r, d) }, meta.Forestall{Exchange: pathName(r)})
 	if err != nil {
 		return nil, err
 	}

@@ -287,7 +287,7 @@ func (a *API) clusterVersion() version.Number {
 }
 
 func (a *API) deleteQueue(r *http.Request) (any, error) {
-	q, err := a.pathQueue(r)
+	q, err := findToDelete(a, r, func() (*meta.QueueStatus, error) { return a.pathQueue(r) }, meta.Forestall{Queue: pathName(r)})
 	if err != nil {
 		return nil, err
 	}

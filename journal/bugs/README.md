@@ -49,6 +49,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [import-does-not-save-an-unattended-queue](import-does-not-save-an-unattended-queue.md) | An import named a dead consumer's auto-delete queue, which then ended with the messages that followed |
 | [declare-undoes-a-delete-that-got-404](declare-undoes-a-delete-that-got-404.md) | An abandoned declare or bind took effect after an HTTP `DELETE` had got 404 |
 | [keys-return-to-a-dead-workers-queue](keys-return-to-a-dead-workers-queue.md) | A dead worker's queue took its share of the jobs again before it ended |
 | [forgotten-fence-doubles-a-result](forgotten-fence-doubles-a-result.md) | A job of a deleted queue can leave two results after 32,768 later fences |

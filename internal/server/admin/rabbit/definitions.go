@@ -106,6 +106,9 @@ func (a *API) importFile(r *http.Request) (any, error) {
 	if len(in.Read) == 0 {
 		return nil, badRequest("this is not a definitions file. Make one with `rabbitmqctl export_definitions FILE`")
 	}
+	if err := a.redeclareAutoDelete(r.Context(), &in, defs.Queues); err != nil {
+		return nil, err
+	}
 	err = in.run(defs, imports.Cluster{
 		Version: in.version, By: by(r),
 		Catalog: func() (*meta.Definitions, error) { return a.Metadata.Definitions(r.Context(), true) },

@@ -137,10 +137,9 @@ func (q *Queue) takesAsStored(c *Command) bool {
 }
 
 // Outlives reports whether a message would suffer by taking the queue's TTL anew, as in a move. It is older than that TTL, and has none or a longer one.
-// The latter does not count where it only leads to a dead-letter exchange, since a message without a TTL would never get there.
 func (q *Queue) Outlives(m *Message) bool {
 	ttl := q.settings.MessageTTLMillis
-	return ttl.Set && (m.expiresMillis == 0 || !q.settings.DeadLetter && m.expiresMillis > max(q.ttlNowMillis()+ttl.N, 1))
+	return ttl.Set && (m.expiresMillis == 0 || m.expiresMillis > max(q.ttlNowMillis()+ttl.N, 1))
 }
 
 // TTLSecondsLeft is rounded up. It is zero for a message that has no TTL, or one of over a century.

@@ -14,7 +14,7 @@ A queue gives its TTL to whatever is published. Only a restore said otherwise.
 
 The leader marks the delivery of such a message, and a salvage marks its line. A target of cluster version 4 then leaves out its queue's TTL. With any other target the command stops at that message.
 
-A message with a longer TTL than its queue's is treated alike, unless it would only be dead-lettered sooner. It loses that TTL, which drops nothing.
+A message with a longer TTL than its queue's is treated alike, and [keeps what is left of that](move-takes-a-ttl-away.md).
 A source that is RabbitMQ, or below cluster version 4, marks nothing. [There the move is refused.](move-from-an-older-source-gives-a-ttl.md)
 
 An independent check of restores found that `republish --queue` left the mark out, and lost 100 of 100. It now sends it too.

@@ -33,6 +33,9 @@ var errQueueSilent = &web.Error{Status: http.StatusServiceUnavailable, Code: web
 
 // Channel is a channel on a connection of its own, for one goroutine. Its errors
 // are *amqp.Error if the broker refused, and the first ends it.
+//
+// The broker takes an open channel for a client that still waits. So once the request's client has hung up, no
+// operation begins, and the channel closes under the one that is waiting, unless that was given to Finish.
 type Channel struct {
 	ctx    context.Context
 	loop   loop.Loop
@@ -53,6 +56,7 @@ func (b Broker) Open(ctx context.Context, user web.Caller, vhost string) (*Chann
 		return nil, meta.Errorf(meta.Refused, "this node cannot do that over HTTP: use an AMQP client")
 	}
 	c := &Channel{ctx: ctx, loop: b.Loop, cutOff: b.CutOff, intake: b.Intake}
+	c.sink.request, c.sink.closeChannel = ctx, c.Close
 	err := c.Do(func(_ *broker.Channel, done func(*amqp.Error)) {
 		var refusal *amqp.Error
 		switch {
@@ -94,6 +98,12 @@ func (c *Channel) Do(operation func(*broker.Channel, func(*amqp.Error))) error {
 
 // Call is Do for an operation that has a result.
 func Call[T any](c *Channel, operation func(*broker.Channel, func(T, *amqp.Error))) (T, error) {
+	defer web.OnHangUp(c.ctx, c.Close)()
+	return Finish(c, operation)
+}
+
+// Finish is Call for an operation that adds a message to a queue. It goes on if the client hangs up, since a close could drop it.
+func Finish[T any](c *Channel, operation func(*broker.Channel, func(T, *amqp.Error))) (T, error) {
 	answer, err := await(c.ctx, c.loop, func(done func(T, error)) {
 		if c.cutOff != nil && c.cutOff() {
 			done(*new(T), errCutOff)
@@ -124,7 +134,7 @@ func (c *Channel) Probe(m amqp.Message) (routed bool, _ error) {
 }
 
 func (c *Channel) publish(m amqp.Message, admit func() *amqp.Error) (routed bool, _ error) {
-	routed, err := Call(c, func(ch *broker.Channel, done func(bool, *amqp.Error)) {
+	routed, err := Finish(c, func(ch *broker.Channel, done func(bool, *amqp.Error)) {
 		if refusal := admit(); refusal != nil {
 			done(false, refusal)
 			return
@@ -140,7 +150,11 @@ func (c *Channel) publish(m amqp.Message, admit func() *amqp.Error) (routed bool
 
 // Get takes a message, which stays unsettled, or returns nil. Call ReviewFlag just before it is shown.
 func (c *Channel) Get(queue string) (*broker.Delivery, error) {
-	return Call(c, func(ch *broker.Channel, done func(*broker.Delivery, *amqp.Error)) { ch.Get(queue, false, done) })
+	d, err := Call(c, func(ch *broker.Channel, done func(*broker.Delivery, *amqp.Error)) { ch.Get(queue, false, done) })
+	if err != nil {
+		return nil, cmp.Or(web.Wanted(c.ctx), err) // That says why the channel was closed.
+	}
+	return d, nil
 }
 
 // ReviewFlag flags a delivery that the queue may have given to somebody else by now, and reports whether it is flagged.
@@ -177,6 +191,9 @@ func (c *Channel) DisposeOfAll(queue string, o broker.Outcome) {
 
 // sink is the broker.Sink of a channel that publishes one message at a time, and does not consume.
 type sink struct {
+	request      context.Context
+	closeChannel func()
+
 	published func(routed bool, refusal *amqp.Error)
 	returned  bool
 	refusal   *amqp.Error
@@ -205,8 +222,14 @@ func (*sink) Cancelled(string)         {}
 // MarkInput implements broker.Lagger. It is the node that holds the messages, so no consumer timeout may count an attempt.
 func (*sink) MarkInput() func() bool { return func() bool { return false } }
 
-// Ping is answered at once: a request that has ended closes its channel.
-func (*sink) Ping(answered func()) { answered() }
+// Ping asks the kernel, which after a pause knows of a hang-up before the server does.
+func (s *sink) Ping(answered func()) {
+	if web.Wanted(s.request) != nil {
+		s.closeChannel()
+		return
+	}
+	answered()
+}
 
 // DeleteVHost is broker.Broker.DeleteVHost.
 func (b Broker) DeleteVHost(ctx context.Context, cmd meta.DeleteVHost) error {

@@ -95,7 +95,7 @@ func (m *letterMove) run(ch *ask.Channel, report func(MovedBack)) error {
 		if hasDiedAgain {
 			continue
 		}
-		moved, err := ask.Call(ch, func(ch *broker.Channel, done func(bool, *amqp.Error)) { ch.MoveBack(d, done) })
+		moved, err := ask.Finish(ch, func(ch *broker.Channel, done func(bool, *amqp.Error)) { ch.MoveBack(d, done) })
 		switch {
 		case err != nil:
 			return err

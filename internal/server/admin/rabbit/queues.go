@@ -321,7 +321,6 @@ func (a *API) dropMessages(r *http.Request, verb string, operation func(*broker.
 		return nil, err
 	}
 	return web.Empty(http.StatusNoContent), a.onChannel(r, func(ch *ask.Channel) error {
-		defer web.OnHangUp(r, ch.Close)()
 		dropped, err := ask.Call(ch, operation)
 		if err != nil {
 			return err

@@ -36,12 +36,14 @@ func While(r *http.Request, check func() error) *http.Request {
 
 // Regardless returns a context for work that must follow what a request has done, whatever becomes of its client.
 func Regardless(ctx context.Context) context.Context {
-	return context.WithValue(context.WithoutCancel(ctx), wantedKey{}, func() error { return nil })
+	ctx = context.WithValue(context.WithoutCancel(ctx), clientKey{}, context.Background())
+	return context.WithValue(ctx, wantedKey{}, func() error { return nil })
 }
 
 // OnHangUp calls f, on a goroutine of its own, when the client of a request that has passed a Gate hangs up.
-func OnHangUp(r *http.Request, f func()) (stop func() bool) {
-	return context.AfterFunc(r.Context().Value(clientKey{}).(context.Context), f)
+func OnHangUp(ctx context.Context, f func()) (stop func() bool) {
+	client, _ := ctx.Value(clientKey{}).(context.Context)
+	return context.AfterFunc(cmp.Or(client, context.Background()), f)
 }
 
 // lingering returns a request that stops being Wanted when its client hangs up, but whose context ends only later.

@@ -49,6 +49,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [busy-nodes-pause-lets-a-bind-undo-an-unbind](busy-nodes-pause-lets-a-bind-undo-an-unbind.md) | After a long pause of a busy node, an abandoned bind undid a later unbind, and a declare a later delete |
 | [abandoned-http-request-outlives-its-client](abandoned-http-request-outlives-its-client.md) | Over HTTP, an abandoned get, bind, unbind, declare or exchange delete goes on after a cut as if it were new |
 | [lowered-ttl-drops-moved-messages](lowered-ttl-drops-moved-messages.md) | After a TTL was lowered, a move dropped messages that had most of an hour left |
 | [import-does-not-save-an-unattended-queue](import-does-not-save-an-unattended-queue.md) | An import named a dead consumer's auto-delete queue, which then ended with the messages that followed |

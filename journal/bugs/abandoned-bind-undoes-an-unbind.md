@@ -27,7 +27,7 @@ That left cuts of under 2 s, pauses, the delete of a queue that does not exist y
 ## Fix
 
 The fence's moments are now readings of the leader's clock. A node whose client has gone counts back from the moment that it was told to when it read the method, and names that.
-So the command yields to every removal since, and to none before. What a node reads just after a standstill counts as sent before that, and waits 200 ms for its client's close to be read.
+So the command yields to every removal since, and to none before. What a node reads just after a standstill counts as sent before that, and waits 200 ms for its client's close to be read. [That was too short for a busy node.](busy-nodes-pause-lets-a-bind-undo-an-unbind.md)
 
 A delete or an unbind that finds no queue now tells the fence too. Whatever may take an auto-delete exchange's last binding turns back an earlier declare of it.
 

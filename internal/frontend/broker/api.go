@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"time"
+
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
@@ -34,6 +36,24 @@ type Lagger interface {
 	// MarkInput returns a function that reports whether the channel has been given every settlement that the client has sent by now.
 	// It is called every so often until it says so.
 	MarkInput() (isServed func() bool)
+}
+
+// A Listener is a Sink whose client's bytes can wait unread. Any other has caught up soon after a standstill of the node.
+type Listener interface {
+	// Input is the same for all channels of a connection.
+	Input() Input
+}
+
+// Input is what a client has sent. After a standstill of the node it is behind, for as long as it may hold an abandoned request.
+type Input interface {
+	// StoodStill is called at the end of a standstill.
+	StoodStill(frozeAt time.Duration)
+	// BehindSince returns the earliest time at which what is read now can have been sent.
+	BehindSince() (frozeAt time.Duration, isBehind bool)
+	// HasHungUp reports whether the client is known to have gone, although its end may yet be unread.
+	HasHungUp() bool
+	// AfterCatchingUp calls done, on the loop, once it is not behind, or the connection is ending.
+	AfterCatchingUp(done func())
 }
 
 // A Writer is a Sink that writes to its client some time after it is called. Any other tells its client at once.

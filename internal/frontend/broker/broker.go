@@ -150,6 +150,7 @@ func New(l loop.Loop, sessions *session.Client, metadata Metadata, o Options) *B
 		deleting:    make(map[ident.Group]bool),
 	}
 	sessions.Version = b.version
+	sessions.OnThaw(b.stoodStill)
 	b.replies.unread = fair.NewAccount(cmp.Or(o.ReplyBytesMax, 256<<20), lightBytes)
 	b.replies.boxes = make(map[string]*replyBox)
 	b.replies.desk = inquiry.New(l, o.Mesh, peer.Reply, b.replies.receive)

@@ -83,6 +83,9 @@ type step struct {
 // OpenChannel opens a channel. sink may be nil if it never publishes or consumes.
 func (c *Conn) OpenChannel(sink Sink) *Channel {
 	ch := &Channel{b: c.b, conn: c, sink: sink}
+	if l, listens := sink.(Listener); listens {
+		c.input = l.Input()
+	}
 	ch.limiter.ch = ch
 	ch.publisher.start(c.b, c.vhostTenant, ch)
 	if c.closed.begun {
@@ -135,7 +138,7 @@ func operateInTurn[T any](ch *Channel, done answer[T], run func(answer[T])) {
 		return
 	}
 	ch.waitingOperations++
-	askedAt, sentAt, answered := ch.b.loop.Now(), ch.b.sentAt(), ch.conn.KeepWaiting()
+	askedAt, sentAt, answered := ch.b.loop.Now(), ch.conn.sentAt(), ch.conn.KeepWaiting()
 	ch.steps = append(ch.steps, step{operation: true, lastReject: ch.settling.lastReject, run: func() {
 		ch.waitingOperations--
 		if ch.err != nil {
@@ -247,7 +250,7 @@ func (ch *Channel) Close(done func()) {
 	} else {
 		ch.stopWaitingToClose()
 	}
-	if ch.closed.begin(ch.b, done) {
+	if ch.closed.begin(ch.conn, done) {
 		ch.releaseDeliveries()
 		ch.publisher.abandonIfHeld()
 	}

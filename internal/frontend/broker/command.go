@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -14,8 +16,45 @@ func (b *Broker) sentAt() time.Duration {
 	return earliest
 }
 
+// sentAt is that for one client, which may be further behind than the node.
+func (c *Conn) sentAt() time.Duration {
+	earliest := c.b.sentAt()
+	if c.input != nil {
+		if frozeAt, isBehind := c.input.BehindSince(); isBehind {
+			return min(frozeAt, earliest)
+		}
+	}
+	return earliest
+}
+
+func (b *Broker) stoodStill(frozeAt time.Duration) {
+	for _, id := range slices.Sorted(maps.Keys(b.conns)) {
+		if input := b.conns[id].input; input != nil {
+			input.StoodStill(frozeAt)
+		}
+	}
+}
+
+// mayHaveLainUnread reports whether the running operation may have been sent during a standstill, to a Listener.
+func (ch *Channel) mayHaveLainUnread() bool { return ch.conn.input != nil && ch.sentAt < ch.askedAt }
+
+// isAwaited reports whether the client may still be waiting for the running operation.
+func (ch *Channel) isAwaited() bool {
+	return ch.isOpen() && !(ch.mayHaveLainUnread() && ch.conn.input.HasHungUp())
+}
+
+// doWhile is the broker's, for the running operation.
+func (ch *Channel) doWhile(cmd meta.Command, wanted func() bool, done func(meta.Result, error)) {
+	sentAt := ch.sentAt
+	if !ch.mayHaveLainUnread() {
+		ch.b.doWhile(cmd, sentAt, wanted, done)
+		return
+	}
+	ch.conn.input.AfterCatchingUp(func() { ch.b.doWhile(cmd, sentAt, wanted, done) })
+}
+
 func (ch *Channel) command(cmd meta.Command, done func(*amqp.Error)) {
-	ch.b.doWhile(cmd, ch.sentAt, ch.isOpen, func(_ meta.Result, err error) { done(fromMetadata(err)) })
+	ch.doWhile(cmd, ch.isAwaited, func(_ meta.Result, err error) { done(fromMetadata(err)) })
 }
 
 // Forestall applies cmd, in the channel's vhost, if the user may delete what it names.

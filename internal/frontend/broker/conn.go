@@ -24,6 +24,7 @@ type Conn struct {
 	userSerial   uint64 // see meta.User
 	bearer       bearer // zero for a local user
 	trusted      bool
+	input        Input // nil unless it has had a channel with a Listener
 	permission   *auth.Permission
 	revoked      func(*amqp.Error)
 	impersonates bool
@@ -173,7 +174,7 @@ func (c *Conn) locked(name string) *amqp.Error {
 // Close closes the channels and deletes the exclusive queues. done, which may
 // be nil, is called when that is done, or after a few seconds.
 func (c *Conn) Close(done func()) {
-	if !c.closed.begin(c.b, done) {
+	if !c.closed.begin(c, done) {
 		return
 	}
 	delete(c.b.conns, c.owner.Connection)
@@ -228,16 +229,16 @@ type closing struct {
 }
 
 // begin reports whether this is the first request.
-func (c *closing) begin(b *Broker, done func()) (first bool) {
+func (c *closing) begin(conn *Conn, done func()) (first bool) {
 	if first = !c.begun; first {
-		c.begun, c.begunAt = true, b.sentAt()
+		c.begun, c.begunAt = true, conn.sentAt()
 	}
 	switch {
 	case done == nil:
 	case c.ended && c.holds == 0:
 		done()
 	default:
-		c.waiting = append(c.waiting, b.withinCloseWait(done))
+		c.waiting = append(c.waiting, conn.b.withinCloseWait(done))
 	}
 	return first
 }

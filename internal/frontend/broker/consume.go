@@ -182,7 +182,7 @@ func (ch *Channel) Cancel(consumerTag string, done func(*amqp.Error)) {
 			run.underWay, run.answeredAt = false, ch.b.loop.Now()
 			done(nil)
 		})
-		asked := ch.b.sentAt()
+		asked := ch.conn.sentAt()
 		con.session.CancelAmong(run.last, func() { ch.b.awaitAutoDelete(con.queue, asked, answer) })
 	})
 }

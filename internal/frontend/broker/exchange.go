@@ -146,7 +146,7 @@ func (ch *Channel) declareExchange(x meta.Exchange, done func(*amqp.Error)) {
 
 // createPermittedExchange asks the metadata, which answers with the exchange that it has by then.
 func (ch *Channel) createPermittedExchange(x meta.Exchange, done func(*amqp.Error)) {
-	ch.b.doWhile(meta.DeclareExchange{Exchange: x}, ch.sentAt, ch.isOpen, func(r meta.Result, err error) {
+	ch.doWhile(meta.DeclareExchange{Exchange: x}, ch.isAwaited, func(r meta.Result, err error) {
 		if err != nil {
 			done(fromMetadata(err))
 			return
@@ -252,7 +252,7 @@ func (ch *Channel) changeQueueBinding(name string, cmd meta.Command, done func(*
 		return
 	}
 	bind.If = q.Seen()
-	ch.b.doWhile(bind, ch.sentAt, ch.isOpen, func(_ meta.Result, err error) {
+	ch.doWhile(bind, ch.isAwaited, func(_ meta.Result, err error) {
 		if meta.KindOf(err) == meta.Unexpected {
 			lookUpFirst()
 		} else {

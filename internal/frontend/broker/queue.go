@@ -120,7 +120,7 @@ func (ch *Channel) PurgeQueue(name string, done func(messages int, err *amqp.Err
 				done.refuse(err)
 				return
 			}
-			ch.b.handle(q).Purge(ch.isOpen, func(dropped int, err error) {
+			ch.b.handle(q).Purge(ch.isAwaited, func(dropped int, err error) {
 				if err != nil {
 					failed(err)
 					return
@@ -202,7 +202,7 @@ func (ch *Channel) deleteMissing(name string, refuse func(*amqp.Error), try atte
 // seal first warns the metadata, which must not vouch for a replicated queue whose seal may be in its log: see count.
 func (ch *Channel) seal(q *meta.Queue, o session.SealOptions, refuse func(*amqp.Error), done func(dropped int, err error)) {
 	if q.Temporary() {
-		ch.b.handle(q).Seal(o, ch.isOpen, done)
+		ch.b.handle(q).Seal(o, ch.isAwaited, done)
 		return
 	}
 	ch.command(meta.ExpectSeal{Group: q.Group}, func(err *amqp.Error) {
@@ -210,7 +210,7 @@ func (ch *Channel) seal(q *meta.Queue, o session.SealOptions, refuse func(*amqp.
 			refuse(err)
 			return
 		}
-		ch.b.handle(q).Seal(o, ch.isOpen, func(dropped int, err error) {
+		ch.b.handle(q).Seal(o, ch.isAwaited, func(dropped int, err error) {
 			if errors.Is(err, session.ErrInUse) || err == session.ErrNotEmpty || err == session.ErrLettersWait {
 				ch.b.metadata.Do(meta.ExpectSeal{Group: q.Group, Withdrawn: true}, func(meta.Result, error) {})
 			}

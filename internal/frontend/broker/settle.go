@@ -171,7 +171,7 @@ func (ch *Channel) stopWaitingToClose() {
 	closers := ch.settling.closers
 	ch.settling.closers = nil
 	for _, done := range closers {
-		ch.closed.begin(ch.b, done)
+		ch.closed.begin(ch.conn, done)
 	}
 }
 

@@ -84,6 +84,7 @@ type conn struct {
 	blockedChannels int
 	heldWatch       *loop.Timer
 	pinger          pinger
+	thaw            thaw
 	// lingeringBytes is its part of the server's, once it has begun to linger.
 	lingeringBytes int64
 	// workerSessions counts the sessions, ended ones too, that have had a message from a queue.
@@ -106,7 +107,7 @@ func newConn(s *Server, sock net.Conn) *conn {
 	c.budget.server, c.budget.done, c.budget.wake = s, c.ctx.Done(), make(chan struct{}, 1)
 	c.budget.beforeWait, c.budget.duringLongWait = c.leavePoller, c.provokeReset
 	c.outbox.wake = make(chan struct{}, 1)
-	c.flushFunc, c.pinger.conn = c.flush, c
+	c.flushFunc, c.pinger.conn, c.thaw.conn = c.flush, c, c
 	_, secure := sock.(*tls.Conn)
 	peer, local := sock.RemoteAddr().String(), sock.LocalAddr().String()
 	c.info = Connection{Name: peer + " -> " + local, PeerAddr: peer, LocalAddr: local, TLS: secure, ConnectedUnixMillis: time.Now().UnixMilli()}

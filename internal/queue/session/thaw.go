@@ -18,6 +18,8 @@ type thaw struct {
 	frozeAt time.Duration
 	// wokeAt is the end of the last standstill of at least retryAfter, or zero.
 	wokeAt time.Duration
+	// began, unless it is nil, is told of each standstill as it is noticed.
+	began func(frozeAt time.Duration)
 }
 
 // note is called at least every throttlePeriod. It returns what is left of the thaw.
@@ -26,7 +28,9 @@ func (t *thaw) note(now time.Duration) (left time.Duration) {
 		if t.ranAt >= t.until {
 			t.frozeAt = t.ranAt
 		}
-		t.until = now + thawTime
+		if t.until = now + thawTime; t.began != nil {
+			t.began(t.frozeAt)
+		}
 	}
 	if now-t.ranAt >= retryAfter {
 		t.wokeAt = now
@@ -40,6 +44,9 @@ func (t *thaw) wokeAfter(then, now time.Duration) bool {
 	t.note(now)
 	return t.wokeAt > max(then, 0)
 }
+
+// OnThaw has f called whenever a standstill is noticed. It must not call the client.
+func (c *Client) OnThaw(f func(frozeAt time.Duration)) { c.thaw.began = f }
 
 // Thaw returns how long the node may still take to read what its clients sent during a standstill, and so
 // the earliest time at which what it reads now can have been sent.

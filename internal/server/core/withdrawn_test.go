@@ -129,6 +129,43 @@ func TestAnAbandonedDeclareDoesNotBringBackAnExchangeThatHasEnded(t *testing.T) 
 	}
 }
 
+// slowReader is a client's connection that is read long after a standstill.
+type slowReader struct {
+	*declarer
+	frozeAt  time.Duration
+	isBehind bool
+	hungUp   bool
+}
+
+func (s *slowReader) Input() broker.Input                { return s }
+func (s *slowReader) StoodStill(frozeAt time.Duration)   { s.frozeAt, s.isBehind = frozeAt, true }
+func (s *slowReader) BehindSince() (time.Duration, bool) { return s.frozeAt, s.isBehind }
+func (s *slowReader) HasHungUp() bool                    { return s.hungUp }
+func (s *slowReader) AfterCatchingUp(done func())        { done() }
+
+func TestADeclareThatIsReadLongAfterAPauseUndoesADeleteOnlyIfItsClientStillWaits(t *testing.T) {
+	for _, scene := range []struct{ isDeleted, hungUp, exists bool }{{true, true, false}, {true, false, true}, {false, true, true}} {
+		r := newRig(t, 1, 3)
+		d, ghost := r.declarer(r.metadataLeader()), broker.QueueDeclare{Name: "ghost", Durable: true}
+		apart := &slowReader{declarer: r.declarer(except(r.nodes, d.node)[0]), hungUp: scene.hungUp}
+		ch := call(r, apart.node, func(done func(*broker.Channel, error)) { done(apart.conn.OpenChannel(apart), nil) })
+		r.RunFor(time.Second)
+		heal := holdUps["a pause"](r, apart.node)
+		if r.RunFor(100 * time.Millisecond); scene.isDeleted {
+			d.must(func(done func(*amqp.Error)) {
+				d.channel.DeleteQueue(ghost.Name, false, false, func(_ int, err *amqp.Error) { done(err) })
+			})
+		}
+		heal()
+		r.RunFor(2 * time.Second)
+		apart.node.loop.Post(func() { ch.DeclareQueue(ghost, func(broker.QueueInfo, *amqp.Error) {}) })
+		r.RunFor(10 * time.Second)
+		if info, err := d.declare(ghost); err != nil || info.Created == scene.exists {
+			t.Errorf("with %+v, another declare got %+v, %v", scene, info, err)
+		}
+	}
+}
+
 // An HTTP DELETE that finds nothing sends a Forestall.
 func TestADeleteThatFindsNothingStopsWhatWasAbandonedIfItsUserMayDelete(t *testing.T) {
 	x, b := broker.ExchangeDeclare{Name: "x", Type: "fanout"}, broker.Binding{Source: "amq.direct", Destination: "earlier", Key: "k"}

@@ -75,6 +75,9 @@ const (
 	WasRefused
 	// OutlivesTTL keeps the queue's TTL from the message, which is older than that.
 	OutlivesTTL
+	// MayOutliveTTL is OutlivesTTL for a message whose queue may have got a shorter TTL since it was read.
+	// A cluster that cannot honour it takes the message all the same.
+	MayOutliveTTL
 )
 
 // Move returns what MoveField holds, and whether the header has it.
@@ -97,7 +100,7 @@ func (h Header) AsMoved(exchange, key string, flags MoveFlags) Header {
 func (h Header) AsFirstPublished() Header {
 	flags, _ := h.Move()
 	h = h.WithoutField(OriginField).WithoutField(RestoreField).WithoutField(MoveField).withRenamed(MovingSectionsField, SectionsField)
-	if flags&OutlivesTTL != 0 {
+	if flags&(OutlivesTTL|MayOutliveTTL) != 0 {
 		h = h.WithoutField(TTLLeftField)
 	}
 	if flags&HadNoTable != 0 {

@@ -305,11 +305,7 @@ func (q *Queue) store(c *Command, index uint64, offset int) Code {
 	if q.work != nil {
 		m.tag = s.Work.Rules().keyOf(c.Data, q.isFourth)
 	}
-	ttl := c.TTLMillis
-	if own := s.MessageTTLMillis; own.Set && (!ttl.Set || own.N < ttl.N) && !q.takesAsStored(c) && (c.Options&OutlivesTTL == 0 || !q.isFourth) {
-		ttl = own
-	}
-	if ttl.Set && !s.Order.Delays {
+	if ttl := q.ttlOf(c); ttl.Set && !s.Order.Delays {
 		m.expiresMillis = max(q.ttlNowMillis()+min(ttl.N, millisMax), 1)
 		q.lastExpiryMillis = max(q.lastExpiryMillis, min(m.expiresMillis, millisMax))
 	}

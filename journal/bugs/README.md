@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [republish-gives-a-ttl-that-came-after-the-copy](republish-gives-a-ttl-that-came-after-the-copy.md) | `republish` gives old messages a TTL that was set after their disk was copied |
 | [lost-permission-charges-after-five-minutes](lost-permission-charges-after-five-minutes.md) | A lost permission costs a worker's jobs attempts after five minutes |
 | [reject-publish-is-not-exact](reject-publish-is-not-exact.md) | Three kinds of message can pass a `reject-publish` limit, which P20 calls exact |
 | [only-sound-copy-needs-an-operator](only-sound-copy-needs-an-operator.md) | A queue can need an operator although each of its messages has a sound copy |
@@ -45,10 +46,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
 | [retries-outrun-their-audit-on-full-disks](retries-outrun-their-audit-on-full-disks.md) | On full disks, retry loops that also feed an audit queue use up the reserve, and stop for good |
 | [a-librarys-close-drops-prefetched-jobs](a-librarys-close-drops-prefetched-jobs.md) | A delivery limit drops the jobs that a library gives back before it cancels |
-| [move-takes-a-ttl-away](move-takes-a-ttl-away.md) | After a TTL policy is lowered, a move takes the older messages' TTL away |
 
 | fixed | |
 |---|---|
+| [move-takes-a-ttl-away](move-takes-a-ttl-away.md) | After a TTL policy is lowered, a move takes the older messages' TTL away |
 | [busy-nodes-pause-lets-a-bind-undo-an-unbind](busy-nodes-pause-lets-a-bind-undo-an-unbind.md) | After a long pause of a busy node, an abandoned bind undid a later unbind, and a declare a later delete |
 | [abandoned-http-request-outlives-its-client](abandoned-http-request-outlives-its-client.md) | Over HTTP, an abandoned get, bind, unbind, declare or exchange delete goes on after a cut as if it were new |
 | [lowered-ttl-drops-moved-messages](lowered-ttl-drops-moved-messages.md) | After a TTL was lowered, a move dropped messages that had most of an hour left |

@@ -1,6 +1,6 @@
 # After a TTL policy is lowered, a move takes the older messages' TTL away
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -10,14 +10,15 @@ An independent check of restores lowered a TTL from 20 s to 5 s, and moved the q
 
 [One mark](movers-give-old-messages-a-ttl.md) stands both for no TTL and for a longer one.
 
-## What is fixed, and what is left
+## Fix
 
 The mark carries the seconds that are left, and the target gives them to the message. They run again from its arrival.
 To let such a message take the queue's lower TTL was simpler, but would drop it early.
 
-`republish --queue` with another queue's name sends none, so that a rescue drops nothing: such a message has only its own `expiration` there.
+At first `republish --queue` with another queue's name sent none, so that a rescue dropped nothing. It now sends them too, and the queue decides: it gives the longer of those and its own TTL.
+A queue without a TTL gives none, as for any other moved message. So a rescue still drops nothing.
 
 ## Test
 
 `interop`: `TestAMessageStillExpiresIfItIsMovedAfterItsQueuesTTLWasLowered`.
-`salvage`: `TestAMessageKeepsItsLongerTTLInANamedQueue` is expected to fail.
+`salvage`: `TestAMessageKeepsItsLongerTTLInANamedQueue`. `queue`: `TestWhatIsLeftOfAMovedMessagesTTLOnlyLengthensItsQueues`.

@@ -100,7 +100,7 @@ func (b *Broker) termsOfMoved(t queue.Terms, h amqp.Header) queue.Terms {
 			t.Options = queue.ContinuesRun
 		}
 	}
-	if flags&amqp.OutlivesTTL != 0 {
+	if flags&(amqp.OutlivesTTL|amqp.MayOutliveTTL) != 0 && b.version() >= version.Fourth {
 		t.Options |= queue.OutlivesTTL
 		if millis := int64(h.TTLLeft()) * 1000; millis > 0 && (!t.TTLMillis.Set || millis < t.TTLMillis.N) {
 			t.TTLMillis = queue.LimitOf(millis)

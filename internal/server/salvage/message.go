@@ -34,6 +34,9 @@ type Message struct {
 	OutlivesTTL bool `json:"outlives_ttl,omitempty"`
 	// TTLSecondsLeft goes with that, if the message has a TTL.
 	TTLSecondsLeft uint32 `json:"ttl_seconds_left,omitempty"`
+	// HasNoTTL and OwnTTLSeconds describe another message, for a queue whose TTL has been set or lowered since. The second is rounded down.
+	HasNoTTL      bool   `json:"has_no_ttl,omitempty"`
+	OwnTTLSeconds uint32 `json:"own_ttl_seconds,omitempty"`
 
 	Exchange   string `json:"exchange"`
 	RoutingKey string `json:"routing_key"`

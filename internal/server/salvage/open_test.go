@@ -9,15 +9,10 @@ import (
 	"github.com/drover-mq/drover/test/known"
 )
 
-func TestAMessageKeepsItsLongerTTLInANamedQueue(t *testing.T) {
-	known.Bug(t, "move-takes-a-ttl-away", "seconds are left")
-	capabilities := amqp091.Table{amqp.OriginField: true, amqp.MoveField: true}
-	p := &publisher{to: Destination{Queue: "other"}, conn: &amqp091.Connection{Properties: amqp091.Table{"capabilities": capabilities}}}
-	h, err := p.header(&Message{Queue: "q", OutlivesTTL: true, TTLSecondsLeft: 19, Header: []byte{0, 0}}, false)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if left := h.TTLLeft(); left != 19 {
-		t.Errorf("%d of 19 seconds are left, where zero is for ever", left)
+func TestAnOlderBrokerGivesNoTTLThatCameAfterTheCopy(t *testing.T) {
+	known.Bug(t, "republish-gives-a-ttl-that-came-after-the-copy", "it would take a TTL")
+	p := &publisher{conn: &amqp091.Connection{Properties: amqp091.Table{"capabilities": amqp091.Table{amqp.OriginField: true}}}}
+	if _, err := p.header(&Message{Queue: "q", HasNoTTL: true, Header: []byte{0, 0}}, false); err == nil {
+		t.Error("it would take a TTL that its queue has got since")
 	}
 }

@@ -201,8 +201,12 @@ func (r *reader) takeQueue(read func(cold.Piece) []byte, readHead func(uint64) [
 			state = Dead
 		}
 		taken := Message{State: state}
-		if state == Queued && r.queue.Outlives(&m) {
-			taken.OutlivesTTL, taken.TTLSecondsLeft = true, r.queue.TTLSecondsLeft(&m)
+		switch left := r.queue.TTLSecondsLeft(&m); {
+		case state != Queued:
+		case r.queue.Outlives(&m):
+			taken.OutlivesTTL, taken.TTLSecondsLeft = true, left
+		default:
+			taken.HasNoTTL, taken.OwnTTLSeconds = left == 0, max(left, 1)-1
 		}
 		r.takeAs(taken, payload)
 		seen++

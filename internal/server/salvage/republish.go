@@ -215,17 +215,21 @@ func (p *publisher) header(m *Message, unrouted bool) (amqp.Header, error) {
 	case capabilities[amqp.OriginField] != true:
 		return h.WithoutField(amqp.OriginField).WithoutField(routing.CC).WithoutField(routing.BCC), nil
 	}
-	var flags amqp.MoveFlags
+	flags, secondsLeft := p.termsOfTTL(m, isOlder)
 	if len(p.unconfirmed) > 0 {
-		flags = amqp.FollowsLast
+		flags |= amqp.FollowsLast
 	}
-	keepsOwnTTL := m.OutlivesTTL && !p.to.AllowNewTTL
-	if keepsOwnTTL {
-		flags |= amqp.OutlivesTTL
+	return h.AsMoved(m.Exchange, m.RoutingKey, flags).WithField(amqp.RestoreField, true).WithTTLLeft(secondsLeft), nil
+}
+
+// termsOfTTL keeps a message from expiring sooner than in its own queue. Another queue's TTL may be meant for it, as that of a retry queue is.
+func (p *publisher) termsOfTTL(m *Message, isOlder bool) (_ amqp.MoveFlags, secondsLeft uint32) {
+	switch isOwnQueue := p.to.Queue == "" || p.to.Queue == m.Queue; {
+	case isOlder || p.to.AllowNewTTL:
+	case m.OutlivesTTL:
+		return amqp.OutlivesTTL, m.TTLSecondsLeft
+	case isOwnQueue && (m.HasNoTTL || m.OwnTTLSeconds > 0):
+		return amqp.MayOutliveTTL, m.OwnTTLSeconds
 	}
-	h = h.AsMoved(m.Exchange, m.RoutingKey, flags).WithField(amqp.RestoreField, true)
-	if keepsOwnTTL && (p.to.Queue == "" || p.to.Queue == m.Queue) { // No message takes its queue's TTL to another.
-		h = h.WithTTLLeft(m.TTLSecondsLeft)
-	}
-	return h, nil
+	return 0, 0
 }

@@ -36,3 +36,15 @@ func TestAnOlderBrokerIsNotSentAMessageThatANamedQueueCouldExpire(t *testing.T) 
 		}
 	}
 }
+
+func TestAMessageKeepsItsLongerTTLInANamedQueue(t *testing.T) {
+	capabilities := amqp091.Table{amqp.OriginField: true, amqp.MoveField: true}
+	p := &publisher{to: Destination{Queue: "other"}, conn: &amqp091.Connection{Properties: amqp091.Table{"capabilities": capabilities}}}
+	h, err := p.header(&Message{Queue: "q", OutlivesTTL: true, TTLSecondsLeft: 19, Header: []byte{0, 0}}, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if left := h.TTLLeft(); left != 19 {
+		t.Errorf("%d of 19 seconds are left, where zero is for ever", left)
+	}
+}

@@ -144,6 +144,14 @@ func (q *Queue) Spent(id LineID) cold.Extent {
 	return cold.Extent{From: id.start(), To: max(id.start(), q.line(id).middle.To)}
 }
 
+// CheckEntry says why this release cannot read an entry of that format, if it cannot.
+func CheckEntry(entry []byte) error {
+	if len(entry) == 0 {
+		return nil
+	}
+	return checkFormat(entry[0])
+}
+
 // Published yields the payloads that an entry publishes, whether or not a queue would take them.
 func Published(entry []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {

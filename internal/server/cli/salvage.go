@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -36,10 +37,17 @@ func (p Program) salvageTo(path, dir string, filter salvage.Filter, asJSON bool)
 	}
 	t, total := newTable(p.Stdout, "VHOST", "QUEUE", "SALVAGED", "UNREADABLE", "LOST ENTRIES", "GROUP", "TERM", "LAST ENTRY"), 0
 	for _, c := range tallies {
-		t.row(c.VHost, cmp.Or(c.Queue, fmt.Sprint("(group ", c.Group, ")")), c.Salvaged, c.Unreadable, c.LostEntries, c.Group, c.Term, c.LastEntry)
+		var unreadable, lostEntries any = c.Unreadable, c.LostEntries
+		if c.Uncounted {
+			unreadable, lostEntries = "unknown", "unknown"
+		}
+		t.row(c.VHost, cmp.Or(c.Queue, fmt.Sprint("(group ", c.Group, ")")), c.Salvaged, unreadable, lostEntries, c.Group, c.Term, c.LastEntry)
 		total += c.Salvaged
 	}
 	t.end()
+	if filter != (salvage.Filter{}) && slices.ContainsFunc(tallies, func(c salvage.Tally) bool { return c.Queue == "" }) {
+		fmt.Fprintln(p.Stdout, "A copy whose name is lost may be the one that you seek. It is salvaged only without --vhost and --queue.")
+	}
 	fmt.Fprintf(p.Stdout, "%s in %s. `drover republish` sends them to a cluster.\n", count(total, "message", "messages"), path)
 	fmt.Fprintln(p.Stdout, "A copy can lack the last messages that were confirmed. Of a queue's copies, use the one with the highest group, then the highest term, and then the highest last entry.")
 	return nil

@@ -7,9 +7,6 @@ import (
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
-// pinKey holds the cluster version that the data directory may have data of.
-const pinKey = "core/version"
-
 // pin keeps older binaries off a disk, from the moment that an upgrade is being finalized. It is a
 // record of the log, and so is durable before any later entry is.
 type pin struct {
@@ -19,17 +16,14 @@ type pin struct {
 
 // readPin refuses a data directory that a binary with the given range cannot use.
 func readPin(log *wal.Log, supported version.Range) (pin, error) {
-	n := version.Number(wire.NewReader(log.Get(pinKey)).Uint())
-	if n == 0 { // It has not joined a cluster yet.
-		return pin{log: log}, nil
-	}
-	return pin{log, n, n}, supported.Check("the data directory", n)
+	n, err := supported.ReadPin(log.Get(version.PinKey))
+	return pin{log, n, n}, err
 }
 
 func (p *pin) raise(to version.Number, done func()) {
 	if to > p.written {
 		p.written = to
-		p.log.Put(pinKey, wire.Uint(nil, to))
+		p.log.Put(version.PinKey, wire.Uint(nil, to))
 		p.log.Sync(func() {
 			p.durable = max(p.durable, to)
 			done()

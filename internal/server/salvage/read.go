@@ -1,7 +1,9 @@
 package salvage
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
@@ -33,6 +36,8 @@ type Tally struct {
 	Unreadable int `json:"unreadable"`
 	// LostEntries counts the entries of its log that are damaged. Each may have held many messages.
 	LostEntries int `json:"lost_entries"`
+	// Uncounted says that the copy's checkpoint cannot be read. Nobody then knows how many messages it held, and those two counts may be too low.
+	Uncounted bool `json:"uncounted,omitempty"`
 	// Term and LastEntry say where its log ends. Of a queue's copies, only the one that ends latest is sure to have all that was confirmed.
 	// Term is zero if that entry is damaged.
 	Term      uint64 `json:"term"`
@@ -40,7 +45,7 @@ type Tally struct {
 }
 
 // Read passes emit every message that can be read in a data directory or a set-aside one. It
-// changes nothing, and stops if emit fails. fileBlocks is as in cold.Options.
+// changes nothing, and stops if emit fails or the files are of a newer release. fileBlocks is as in cold.Options.
 func Read(d disk.FS, fileBlocks int, filter Filter, emit func(*Message) error) (tallies []Tally, err error) {
 	archive, err := cold.OpenArchive(d, fileBlocks)
 	if err != nil {
@@ -51,6 +56,9 @@ func Read(d disk.FS, fileBlocks int, filter Filter, emit func(*Message) error) (
 	logGone := errors.Is(err, fs.ErrNotExist) || errors.Is(err, wal.ErrCorrupt)
 	if err == nil {
 		defer log.Close()
+		if _, err := version.Supported.ReadPin(log.Get(version.PinKey)); err != nil {
+			return nil, err
+		}
 		copies = log.Remains()
 	} else if !logGone || len(archive.Names()) == 0 {
 		return nil, err
@@ -66,11 +74,14 @@ func Read(d disk.FS, fileBlocks int, filter Filter, emit func(*Message) error) (
 			continue
 		}
 		r := &reader{remains: remains, archive: archive, emit: emit}
-		r.restore()
-		if !filter.matches(r.snapshot.Label) {
+		if err := r.restore(); err != nil {
+			return tallies, fmt.Errorf("group %d: %w", remains.Group, err)
+		}
+		if filter.matches(r.snapshot.Label) {
+			r.run()
+		} else if r.snapshot.Label.Name != "" { // One without a name may be the queue that is sought.
 			continue
 		}
-		r.run()
 		tallies = append(tallies, r.tally)
 		if r.err != nil {
 			return tallies, r.err
@@ -96,20 +107,24 @@ type reader struct {
 	err   error
 }
 
-func (r *reader) restore() {
-	var err error
+// restore reads the checkpoint. It fails only if that is of a newer release, and does without one that is damaged.
+func (r *reader) restore() (err error) {
 	if r.snapshot, err = multiraft.ReadSnapshot(r.remains.Checkpoint); err != nil {
 		r.snapshot = multiraft.Snapshot{}
-	} else if q, err := queue.Restore(r.snapshot.State); err == nil {
-		r.queue = q
+	} else if r.queue, err = queue.Restore(r.snapshot.State); err != nil {
+		r.queue = nil
+	}
+	if errors.Is(err, wal.ErrNewerFormat) || errors.Is(err, version.ErrUnsupported) {
+		return err
 	}
 	r.applied = r.remains.Checkpoint.Index
-	r.tally = Tally{VHost: r.snapshot.Label.VHost, Queue: r.snapshot.Label.Name, Group: uint64(r.remains.Group)}
+	r.tally = Tally{VHost: r.snapshot.Label.VHost, Queue: r.snapshot.Label.Name, Group: uint64(r.remains.Group), Uncounted: r.queue == nil}
 	r.tally.Term, r.tally.LastEntry = r.remains.Checkpoint.Term, r.applied
 	if r.remains.Last > r.applied {
 		last, _ := r.remains.Entry(r.remains.Last)
 		r.tally.Term, r.tally.LastEntry = last.Term, r.remains.Last
 	}
+	return nil
 }
 
 func (r *reader) run() {
@@ -166,13 +181,16 @@ func (r *reader) takeReplaced(old *cold.Replaced, read func(cold.Piece) []byte, 
 	}
 }
 
-// entryData returns nil if the entry cannot be read, or is a change of members.
+// entryData returns nil if the entry cannot be read, or is a change of members. One of a newer release ends the salvage.
 func (r *reader) entryData(index uint64) []byte {
 	if r.last.Index != index {
 		r.last, _ = r.remains.Entry(index)
 	}
 	if r.last.Type != raftpb.EntryNormal {
 		return nil
+	}
+	if err := queue.CheckEntry(r.last.Data); errors.Is(err, version.ErrUnsupported) {
+		r.err = cmp.Or(r.err, fmt.Errorf("entry %d of group %d: %w", index, r.remains.Group, err))
 	}
 	return r.last.Data
 }
@@ -186,8 +204,11 @@ func (r *reader) replay() {
 			return
 		}
 		r.applied++
-		if len(data) > 0 {
-			_ = r.queue.Apply(r.applied, data) // Every copy stopped at the same point of a malformed one.
+		if len(data) == 0 {
+			continue
+		}
+		if err := r.queue.Apply(r.applied, data); err != nil { // Every copy stopped at the same point of a malformed one.
+			r.tally.LostEntries++
 		}
 	}
 }
@@ -239,7 +260,7 @@ func (r *reader) takeRestOfLog() {
 		}
 	}
 	if r.queue != nil {
-		r.tally.LostEntries = int(max(r.remains.Last, r.applied)-r.applied) - found
+		r.tally.LostEntries += int(max(r.remains.Last, r.applied)-r.applied) - found
 	}
 }
 

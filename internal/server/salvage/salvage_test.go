@@ -87,7 +87,7 @@ func flip(d *memdisk.Disk, text string) {
 func TestEveryMessageIsSalvagedInOrder(t *testing.T) {
 	for _, padding := range []int{0, 20 << 10} { // The larger go to cold files.
 		d, want := stoppedNode(t, 300, padding, time.Minute)
-		if got, tally := salvaged(t, d); !slices.Equal(got, want) || tally != (Tally{"/", "orders", tally.Group, 300, 0, 0, tally.Term, tally.LastEntry}) {
+		if got, tally := salvaged(t, d); !slices.Equal(got, want) || tally != (Tally{"/", "orders", tally.Group, 300, 0, 0, false, tally.Term, tally.LastEntry}) {
 			t.Errorf("with %d bytes each, got %d messages and %+v", padding, len(got), tally)
 		}
 	}

@@ -127,7 +127,8 @@ func (ch *Channel) move(d *Delivery, m amqp.Message, q *meta.Queue, done func(er
 		return
 	}
 	options := queue.IsRestored
-	if d.quarantinedFrom != "" && ch.b.version() >= version.Fourth { // Its record of deaths does not show every delivery.
+	mayRepeat := d.Redelivered || d.quarantinedFrom != "" // The latter's record of deaths does not show every delivery.
+	if mayRepeat && ch.b.version() >= version.Fourth {
 		options |= queue.MayRepeat
 	}
 	c := &letterCommit{ch: ch, id: ch.ledger.entries.At(i).delivery.CommitID(), target: ch.b.handle(q), done: done}

@@ -63,3 +63,28 @@ func TestTwoMovesBackDoNotTakeTheSameRoom(t *testing.T) {
 		r.wantQueue("q", "m", "d")
 	}
 }
+
+func TestALetterThatIsMovedBackKeepsItsFlag(t *testing.T) {
+	for _, isFlagged := range []bool{false, true} {
+		r := newRig(t)
+		a := r.connect(1)
+		a.durable("dead", nil)
+		a.durable("q", deadLetterTo("dead", 0))
+		a.send("", "q", "m")
+		r.settle()
+		a.Settle(a.mustGet("q", false).Tag, false, Reject)
+		r.world.RunFor(time.Second)
+		if isFlagged { // An earlier move is interrupted while it holds the letter.
+			a.Settle(a.mustGet("dead", false).Tag, false, Return)
+			r.settle()
+		}
+		letter := a.mustGet("dead", false)
+		if moved, err := call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) }); !moved || letter.Redelivered != isFlagged {
+			t.Fatalf("moved is %v, and its flag %v: %v", moved, letter.Redelivered, err)
+		}
+		r.world.RunFor(time.Second)
+		if got := a.mustGet("q", false).Redelivered; got != isFlagged {
+			t.Errorf("its flag was %v, and is %v", isFlagged, got)
+		}
+	}
+}

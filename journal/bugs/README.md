@@ -49,6 +49,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [move-back-drops-a-flag](move-back-drops-a-flag.md) | `move-back` dropped a letter's redelivered flag |
+| [older-commands-get-wrong-advice](older-commands-get-wrong-advice.md) | Beside v0.4.0's commands, two errors gave the wrong advice |
+| [salvage-calls-an-unread-queue-empty](salvage-calls-an-unread-queue-empty.md) | `inspect --salvage` called a queue that it could not read empty |
 | [move-takes-a-ttl-away](move-takes-a-ttl-away.md) | After a TTL policy is lowered, a move takes the older messages' TTL away |
 | [busy-nodes-pause-lets-a-bind-undo-an-unbind](busy-nodes-pause-lets-a-bind-undo-an-unbind.md) | After a long pause of a busy node, an abandoned bind undid a later unbind, and a declare a later delete |
 | [abandoned-http-request-outlives-its-client](abandoned-http-request-outlives-its-client.md) | Over HTTP, an abandoned get, bind, unbind, declare or exchange delete goes on after a cut as if it were new |

@@ -41,11 +41,12 @@ func cborHandler[Request, Answer any](s *server, bytesMax int64, serve func(*htt
 		body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), 4*web.BodyBytesMax)+bytes.MinRead))
 		request := new(Request)
 		_, err := body.ReadFrom(http.MaxBytesReader(nil, r.Body, bytesMax))
-		if err == nil {
-			err = backup.Decode(body.Bytes(), request)
-		}
 		if err != nil {
 			return nil, web.Errorf(http.StatusBadRequest, "the body is not what `drover backup` and `drover restore` send: %v", err)
+		}
+		if backup.Decode(body.Bytes(), request) != nil { // The command of v0.4.0 prints this behind its advice to repeat.
+			return nil, web.Errorf(http.StatusBadRequest, "this node cannot read what the command sends, so it would fail again. "+
+				"Repeat it with the `drover` command of the node's own release, which reads the backups of v0.4.0 too")
 		}
 		answer, err := serve(r, request)
 		if err == nil {

@@ -205,7 +205,8 @@ func (p Program) deleting(cmd *cobra.Command, choose func(all []*backup.Summary,
 			o.printSome("Backups:", d.Backups)
 		})
 		if d.Unreadable != "" {
-			return fmt.Errorf("no data is freed while the summary of backup %s cannot be read. Put it back, or give it up with `drover backup delete`", d.Unreadable)
+			return fmt.Errorf("no data is freed while the summary of backup %s is missing or cannot be read. "+
+				"If v0.4.0 has just begun that backup, repeat this. Otherwise put the summary back, or give the backup up with `drover backup delete`", d.Unreadable)
 		}
 		return err
 	})

@@ -221,10 +221,10 @@ func (in *inspector) waiting() (why []string) {
 	say(len(in.roster.joining), "nodes joining")
 	say(len(draining), "nodes draining")
 	say(len(erasing), "drained nodes still erasing copies")
-	say(spare, "spare copies still to be erased")
+	say(spare, meta.WaitingForSpares)
 	say(len(in.planner.awaitingRoom), "queues for which room is being made")
 	say(damaged, "damaged copies being repaired")
-	say(in.tracker.unconfirmed, "queues that their leaders have not reported settled")
+	say(in.tracker.unconfirmed, meta.WaitingForQueues)
 	say(in.tracker.degraded, "queues with a copy on a node that is down")
 	say(in.tracker.stranded, "queues with a copy still to be given a new place")
 	return why

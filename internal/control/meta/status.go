@@ -43,6 +43,13 @@ type Status struct {
 	ConfirmP99Millis float64 `json:"confirm_p99_ms"`
 }
 
+// These begin the lines of Status.Waiting that also count the queues which were declared or deleted a moment ago.
+// `drover roll` looks for them, also on nodes of the previous release.
+const (
+	WaitingForQueues = "queues that their leaders have not reported settled"
+	WaitingForSpares = "spare copies still to be erased"
+)
+
 // AddWarnings merges more warnings into the status, and brings Health up to date.
 func (s *Status) AddWarnings(more []health.Warning) {
 	s.Warnings = health.Merge(slices.Concat(s.Warnings, more))

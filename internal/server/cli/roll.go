@@ -86,6 +86,8 @@ type roller struct {
 	story  io.Writer
 	watch  *rollWatch
 	status *admin.Status // the latest
+	// stragglers are those of the present wait.
+	stragglers stragglers
 }
 
 func (r *roller) tell(format string, args ...any) { fmt.Fprintf(r.story, format+"\n", args...) }
@@ -131,7 +133,7 @@ func (r *roller) plan(sel admin.Selection) (steps [][]meta.NodeStatus, err error
 	if r.watch, err = newRollWatch(first, r.version); err != nil {
 		return nil, exitf(exitRefused, "refused: %w. See `drover status`", err)
 	}
-	if err := r.await(r.watch.unsettled); err != nil {
+	if err := r.await(r.unsettled); err != nil {
 		return nil, exitf(exitRefused, "nothing was restarted: %v", err)
 	}
 	racks, err := r.choose(first.Nodes, sel)
@@ -226,7 +228,7 @@ func (r *roller) lastingVerdict(nodes []meta.NodeStatus) (admin.StopVerdict, err
 func (r *roller) take(step []meta.NodeStatus) error {
 	var verdict admin.StopVerdict
 	err := r.await(func(s *admin.Status) string {
-		if why := r.watch.unsettled(s); why != "" {
+		if why := r.unsettled(s); why != "" {
 			return why
 		}
 		var err error
@@ -259,13 +261,13 @@ func (r *roller) take(step []meta.NodeStatus) error {
 		r.endLease(step)
 		return err
 	}
-	if err := r.await(r.watch.unsettled); err != nil {
+	if err := r.await(r.unsettled); err != nil {
 		return err
 	}
 	r.tell("  Back and converged after %.1f s.", time.Since(began).Seconds())
 	for until := time.Now().Add(r.pause); err == nil && time.Now().Before(until); {
 		sleep(r.ctx, pollEvery)
-		err = r.await(r.watch.unsettled)
+		err = r.await(r.unsettled)
 	}
 	return err
 }
@@ -289,6 +291,29 @@ func (r *roller) runCommand(n meta.NodeStatus) error {
 		return fmt.Errorf("the command for %s failed: %w", n.Name, cmp.Or(ctx.Err(), err))
 	}
 	return nil
+}
+
+// unsettled says why the roll may not go on, or returns "".
+func (r *roller) unsettled(s *admin.Status) string {
+	earlier := r.stragglers
+	r.stragglers = nil
+	if why := r.watch.unsettled(s); why != "" || s.Converged {
+		return why
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, pollPatience)
+	defer cancel()
+	var queues admin.Queues
+	if err := r.get(ctx, fmt.Sprint("/v1/queues?troubled=true&limit=", meta.PartItems), &queues); err != nil {
+		return fmt.Sprintf("%s, and its queues could not be listed: %v", notConverged(s), err)
+	}
+	if queues.Total == 0 && waitsFor(s, meta.WaitingForQueues) { // That may be the metadata, which is in no list.
+		return notConverged(s)
+	}
+	var isOver bool
+	if r.stragglers, isOver = earlier.after(queues); !isOver {
+		return notConverged(s)
+	}
+	return ""
 }
 
 // await polls the status until obstacle finds none. It fails at once on trouble. The asked

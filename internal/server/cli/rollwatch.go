@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin"
 )
 
@@ -86,6 +87,7 @@ func (w *rollWatch) observe(s *admin.Status, now time.Time) error {
 }
 
 // unsettled says why the roll may not go on after the status that was last observed, or returns "".
+// If the cluster has not converged, that still depends on its stragglers.
 func (w *rollWatch) unsettled(s *admin.Status) string {
 	for _, n := range w.nodes {
 		if n.restarting {
@@ -95,8 +97,8 @@ func (w *rollWatch) unsettled(s *admin.Status) string {
 			return n.name + " is down"
 		}
 	}
-	if !s.Converged {
-		return "the cluster has not converged (" + strings.Join(slices.Concat(s.Waiting, blockerLines(s.Blockers, 1)), "; ") + ")"
+	if !s.Converged && !mayOnlyChurn(s) {
+		return notConverged(s)
 	}
 	for _, warning := range s.Warnings {
 		if warning.Severity != health.OK && !slices.Contains(w.tolerated, warning.Code) {
@@ -104,4 +106,44 @@ func (w *rollWatch) unsettled(s *admin.Status) string {
 		}
 	}
 	return ""
+}
+
+func notConverged(s *admin.Status) string {
+	return "the cluster has not converged (" + strings.Join(slices.Concat(s.Waiting, blockerLines(s.Blockers, 1)), "; ") + ")"
+}
+
+func waitsFor(s *admin.Status, what string) bool {
+	return slices.ContainsFunc(s.Waiting, func(line string) bool { return strings.HasPrefix(line, what) })
+}
+
+// mayOnlyChurn reports whether queues that come and go could be all that keeps the cluster from converging.
+func mayOnlyChurn(s *admin.Status) bool {
+	isOther := func(line string) bool {
+		return !strings.HasPrefix(line, meta.WaitingForQueues) && !strings.HasPrefix(line, meta.WaitingForSpares)
+	}
+	return len(s.Waiting) > 0 && len(s.Blockers) == 0 && !slices.ContainsFunc(s.Waiting, isOther)
+}
+
+// stragglers are the queues that have been in every list of the unsettled ones during a wait. It is nil before the first list.
+//
+// While clients make and drop queues there is no moment at which all are settled. So a wait needs
+// only that each has been, or was gone, at some moment since it began.
+type stragglers map[admin.QueueName]bool
+
+// after returns those that remain after another list, and whether the wait is over.
+func (old stragglers) after(unsettled admin.Queues) (left stragglers, isOver bool) {
+	isMoreThanNew := func(q admin.Queue) bool { return q.State != "pending" }
+	if len(unsettled.Queues) < unsettled.Total || slices.ContainsFunc(unsettled.Queues, isMoreThanNew) {
+		return nil, false
+	}
+	left = stragglers{}
+	for _, q := range unsettled.Queues {
+		if name := (admin.QueueName{VHost: q.VHost, Name: q.Name}); old == nil || old[name] {
+			left[name] = true
+		}
+	}
+	if len(left) == 0 {
+		return nil, true
+	}
+	return left, false
 }

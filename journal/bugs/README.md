@@ -49,6 +49,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [spare-copy-fails-its-publish](spare-copy-fails-its-publish.md) | An alternate exchange's spare copy failed its publish, or evicted other messages |
 | [roll-never-starts-beside-reply-queues](roll-never-starts-beside-reply-queues.md) | `drover roll` never gets going while clients make and drop reply queues |
 | [move-back-drops-a-flag](move-back-drops-a-flag.md) | `move-back` dropped a letter's redelivered flag |
 | [older-commands-get-wrong-advice](older-commands-get-wrong-advice.md) | Beside v0.4.0's commands, two errors gave the wrong advice |

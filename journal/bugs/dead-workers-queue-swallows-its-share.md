@@ -17,7 +17,7 @@ The queue's leader reports that it is *unattended*, the metadata marks its recor
 Nobody knows yet whether the worker is dead, so each answer must be right either way:
 
 - A hash or random exchange chooses another queue, if it has one. At first a hash exchange nacked the queue's keys, which [lost messages elsewhere](undecided-routes-lose-messages.md).
-- An alternate exchange gets the message too. A publish's copies are flagged as redelivered.
+- At first an alternate exchange got the message too. [That was deleted](spare-copy-fails-its-publish.md), and the quarantine gets it if the queue ends.
 
 | design | why not |
 |---|---|
@@ -36,4 +36,4 @@ None of those was built. The queue still takes broadcasts, so it must still [pas
 If the worker was only paused, for over 10 s, later jobs with its keys overtake its backlog.
 Each change of the mark is one command of the metadata, and has the gateways fetch the queue's choosing exchanges, and those with an alternate, again.
 
-The mark comes about 10 s after the failure. The jobs that the queue confirms until then [go to the quarantine](dead-workers-queue-still-confirms.md). A dead letter or a transaction's result [gets no spare copy](spare-copy-returns-unflagged.md).
+The mark comes about 10 s after the failure. The jobs that the queue confirms until then [go to the quarantine](dead-workers-queue-still-confirms.md).

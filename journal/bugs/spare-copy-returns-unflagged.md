@@ -14,8 +14,7 @@ Only a plain publish was then flagged. A dead letter's targets and the address o
 
 ## Fix
 
-Only a publish that its channel stores itself gets a spare copy, and it flags both. Dead letters, delayed messages that are due and the results of atomic commits go to the unattended queue alone.
-A spare copy that returns is a dead letter, so it makes no further one.
+There is no spare copy any more. At first only a plain publish kept it, and then came twice, flagged, if the spare was dead-lettered back. [Another find](spare-copy-fails-its-publish.md) ended that too.
 
 | design | why not |
 |---|---|
@@ -26,9 +25,4 @@ Neither was built.
 
 ## Test
 
-`core`: `TestOnlyAPublishGetsASpareCopy` and `TestASpareCopyDoesNotMultiplyRoundALoop`. On real nodes each of the 50 results came once.
-
-## Cost
-
-If the subscriber is dead, the alternate does not get those messages: see [what becomes of them](dead-workers-queue-still-confirms.md).
-A plain publish whose spare copy is dead-lettered back comes twice, flagged both times, even with de-duplication. An application that itself publishes a spare copy again makes another.
+`core`: `TestAnUnattendedQueueGetsEachMessageOnce`. On real nodes each of the 50 results came once.

@@ -23,7 +23,7 @@ We had assumed that a refusal is always safe, since the sender still has the mes
 ## Fix
 
 That route is gone. A hash or random exchange passes over an unattended queue as if it were unbound, so no live queue loses a key.
-If all are unattended it chooses among them, and an alternate exchange gets a spare copy, as for any other type.
+If all are unattended it chooses among them, and an alternate exchange got a spare copy, [until that was deleted](spare-copy-fails-its-publish.md).
 
 The mark now moves keys, so it comes once the consumer's node has been down for 10 s, in place of 5 s. That is when v0.4.0 deleted a non-durable queue. A new leader of the queue keeps a mark that is already set.
 

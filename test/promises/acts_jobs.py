@@ -156,12 +156,17 @@ def unattended_share(v):
             return False
         return True
 
-    for kind in kinds:
+    without_other_route = {job for job in names(40, "direct") if is_confirmed("direct", job)}
+    for kind in ("x-local-random", "x-consistent-hash"):
         confirmed = {job for job in names(40, kind) if is_confirmed(kind, job)}
         served = len(confirmed) == 40
         v.expect(f"whether {kind} confirmed jobs ({len(confirmed)} of 40), and how many of those did not reach the live queue",
                  [served, len(confirmed - set(v.take("live")))], [True, 0])
     need(v.ask("GET", "queues/{}/dead") == 200, "staging: the dead worker's queue had ended")
+    need(wait_for(lambda: v.c.connection.sleep(0.5) or v.ask("GET", "queues/{}/dead") == 404, 90), "staging: the dead worker's queue did not end")
+    kept = v.take("amq.quarantine") if v.ask("GET", "queues/{}/amq.quarantine") == 200 else []
+    v.expect(f"whether direct confirmed jobs ({len(without_other_route)} of 40), and how many of those did not reach the quarantine",
+             [len(without_other_route) == 40, len(without_other_route - set(kept))], [True, 0])
 
 
 @act("dead-worker", load=0.1)

@@ -6,8 +6,8 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 )
 
-// Unattended is a set of queues that live only for consumers whose nodes have failed. Each ends with its
-// messages unless a consumer returns, so it must not be the only one to get what would otherwise go elsewhere.
+// Unattended is a set of queues that live only for consumers whose nodes have failed. Each ends unless a consumer
+// returns, so a chooser passes over it, and it must know which of its messages would otherwise have gone elsewhere.
 type Unattended map[ident.Group]bool
 
 // NewUnattended returns nil for no queues.

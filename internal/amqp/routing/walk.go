@@ -38,8 +38,6 @@ type Exchange struct {
 	AutoDelete bool
 	// Unattended has those of its queues that are so.
 	Unattended Unattended
-	// GivesSpareCopy has the Alternate also get what matches only those. The caller must then flag all copies.
-	GivesSpareCopy bool
 }
 
 // A Finder supplies exchanges. It is not asked for the default exchange.
@@ -58,8 +56,6 @@ type Route struct {
 	// HasFallback says that with fewer bindings the message might have gone
 	// somewhere else: to an alternate exchange, or along another binding of a hash exchange.
 	HasFallback bool
-	// HasSpareCopy says that an alternate exchange gets the message as well as some unattended queues.
-	HasSpareCopy bool
 	// Displacing are those Queues without which the message would have gone somewhere else, in the same order.
 	Displacing []Target
 	// Steps is the work that the walk did, even if it was abandoned.
@@ -141,9 +137,6 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 			r.HasFallback = r.HasFallback || matched && choosesOne && !x.AlternateGetsAll
 		case !matched || x.AlternateGetsAll:
 			w.reach(x.Alternate)
-		case x.GivesSpareCopy && x.Unattended.hasAll(w.matched):
-			r.HasSpareCopy = true
-			w.reach(x.Alternate)
 		default:
 			r.HasFallback = true
 		}
@@ -165,7 +158,7 @@ func (w *Walker) noteDisplacing(x *Exchange, matched, choosesOne bool) {
 	}
 	displaces := choosesOne || len(w.matched) == 1
 	if x.Unattended.hasAll(w.matched) {
-		displaces = x.HasAlternate && !x.GivesSpareCopy
+		displaces = x.HasAlternate
 	}
 	for i := 0; displaces && i < len(w.matched); i++ {
 		if t := w.matched[i]; t.Group != 0 {

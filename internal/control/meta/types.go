@@ -174,8 +174,8 @@ type Queue struct {
 	Replicated bool
 	// IsSpared is as in policy.Queue.
 	IsSpared bool
-	// Unattended says that it lives only for consumers whose nodes have failed. It then takes nothing from
-	// others: neither their messages (see routing.Unattended), nor their share of the vhost's limits.
+	// Unattended says that it lives only for consumers whose nodes have failed. It then takes
+	// no share of a choosing exchange's messages (see routing.Unattended), nor of the vhost's limits.
 	Unattended bool
 }
 

@@ -307,9 +307,6 @@ func (pb *publisher) dispatch(p *publish) bool {
 	if len(pb.lanes) > 0 && slices.ContainsFunc(route.Queues, pb.wouldOvertake) {
 		return false
 	}
-	if route.HasSpareCopy {
-		p.terms.Options |= queue.MayRepeat
-	}
 	p.failed = p.failed || pb.met.forbid(&route.Route)
 	p.hasFallback = route.HasFallback
 	only := len(route.Queues) == 1 && !route.ByName
@@ -344,7 +341,6 @@ func (pb *publisher) route(l *letter, seq uint64, k *brake, route *letterRoute) 
 	r := &pb.resolver
 	route.key, route.moreKeys = view(key), l.moreKeys()
 	var topics []string
-	r.wantsSpareCopy = !l.committing || pb.atomic == nil
 	if r.notesTopics = l.committing || pb.client.limitsKeys(); len(exchange) == 0 {
 		route.ByName, r.trail = true, trail{}
 	} else {

@@ -28,9 +28,6 @@ type resolver struct {
 
 	// notesTopics has a walk list the topic exchanges that it reaches. With ignoresDelays, it goes on as it will when the message is due.
 	notesTopics, ignoresDelays bool
-	// wantsSpareCopy is only for a message that a client's channel stores itself. A dead letter or a result could
-	// be its own earlier spare copy, or arrive unflagged: see routing.Exchange.GivesSpareCopy.
-	wantsSpareCopy bool
 
 	seq  uint64 // of the message that is being routed
 	keys []string
@@ -97,7 +94,7 @@ func (r *resolver) Find(name string) (routing.Exchange, bool) {
 		r.topics = append(r.topics, leased.Exchange.Name)
 	}
 	found := x.Exchange
-	found.Unattended, found.GivesSpareCopy = leased.Unattended, r.wantsSpareCopy
+	found.Unattended = leased.Unattended
 	if r.ignoresDelays {
 		found.DelayQueue, found.AlternateGetsAll = routing.Target{}, true // A binding may be gone by then.
 	}

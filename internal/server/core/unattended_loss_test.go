@@ -80,17 +80,16 @@ func TestAMandatoryMessageIsKeptUnderAVHostsLimit(t *testing.T) {
 }
 
 func TestWhatAnAlternateWouldHaveGotIsKept(t *testing.T) {
-	for name, send := range indirectSenders {
+	for name, send := range waysToWork {
 		s := newRig(t, 1, 3).idleWorker("fanout", amqp.Table{"alternate-exchange": "amq.fanout"}, broker.QueueDeclare{AutoDelete: true})
 		s.bindTo("amq.fanout", "other")
 		s.away.cut = true
 		s.r.RunFor(6 * time.Second)
 		s.sendJobs(1)
 		s.setCut(true)
-		s.sendJobs(1)
 		send(s)
-		if kept := s.keptAtEnd(); kept != 2 || s.lengthOf("other") != 1 {
-			t.Errorf("of %s, an early publish and a late one, %d are kept, and the alternate got %d", name, kept, s.lengthOf("other"))
+		if kept := s.keptAtEnd(); kept != 2 || s.lengthOf("other") != 0 {
+			t.Errorf("of an early publish and %s, %d are kept, and the alternate got %d", name, kept, s.lengthOf("other"))
 		}
 	}
 }
@@ -100,7 +99,7 @@ func TestBroadcastsAndRepliesEndWithADeadSubscribersQueue(t *testing.T) {
 	s.setCut(true)
 	s.isConfirmed("", "q")
 	s.sendJobs(1)
-	indirectSenders["a dead letter"](s)
+	waysToWork["a dead letter"](s)
 	s.bindToWork("other")
 	s.sendMandatory("work", "")
 	if kept := s.keptAtEnd(); kept != 0 {

@@ -106,15 +106,15 @@ func TestAShortCutMovesNoKeys(t *testing.T) {
 func TestAnUnattendedQueueIsChosenIfNoOtherIsBound(t *testing.T) {
 	for _, kind := range []string{routing.ConsistentHash, routing.ModulusHash, routing.LocalRandom} {
 		r := newRig(t, 1, 3)
-		s := r.awayWorker(kind, amqp.Table{"alternate-exchange": "amq.fanout"}, broker.QueueDeclare{AutoDelete: true})
+		s := r.idleWorker(kind, amqp.Table{"alternate-exchange": "amq.fanout"}, broker.QueueDeclare{AutoDelete: true})
 		s.bindTo("amq.fanout", "other")
 		s.setCut(true)
 		confirmed := s.sendJobs(5)
 		s.must(s.channel.TxSelect)
 		s.sendJobs(1)
 		s.must(s.channel.TxCommit)
-		if own, spare := s.lengthOf("q"), s.lengthOf("other"); confirmed != 5 || own < 6 || spare != 6 {
-			t.Errorf("%s: %d are confirmed, the queue has %d, and the alternate got %d", kind, confirmed, own, spare)
+		if kept := s.keptAtEnd(); confirmed != 5 || kept != 6 || s.lengthOf("other") != 0 {
+			t.Errorf("%s: %d are confirmed, %d are kept, and the alternate got %d", kind, confirmed, kept, s.lengthOf("other"))
 		}
 	}
 }
@@ -131,23 +131,6 @@ func TestARandomExchangePassesOverAnUnattendedQueue(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAnAlternateGetsWhatOnlyAnUnattendedQueueMatches(t *testing.T) {
-	eachSeed(t, 3, func(r *rig) {
-		s := r.awayWorker("fanout", amqp.Table{"alternate-exchange": "amq.fanout"}, broker.QueueDeclare{AutoDelete: true})
-		s.bindTo("amq.fanout", "other")
-		s.setCut(true)
-		if confirmed, got := s.sendJobs(10), s.lengthOf("other"); confirmed != 10 || got != 10 {
-			r.Errorf("%d are confirmed, and the alternate got %d", confirmed, got)
-		}
-		if s.setCut(false); s.worker.got < 11 {
-			r.Errorf("the subscriber is back, and got %d", s.worker.got)
-		}
-		if s.sendJobs(10); s.lengthOf("other") > 10 {
-			r.Error("the alternate still gets copies")
-		}
-	})
 }
 
 func TestDeadLettersPassOverAnUnattendedQueue(t *testing.T) {
@@ -194,21 +177,21 @@ func TestAQueueStaysUnattendedUntilItEnds(t *testing.T) {
 		"its letters wait": {AutoDelete: true, Args: amqp.Table{"x-message-ttl": int64(2000), "x-dead-letter-exchange": "amq.direct", "x-dead-letter-strategy": "at-least-once"}},
 	} {
 		eachSeed(t, 3, func(r *rig) {
-			s := r.awayWorker("fanout", amqp.Table{"alternate-exchange": "amq.fanout"}, q)
-			s.bindTo("amq.fanout", "other")
+			s := r.awayWorker(routing.ConsistentHash, nil, q)
+			s.bindToWork("other")
 			r.crash(s.away)
 			r.RunFor(20 * time.Second)
 			r.start(s.away)
 			r.RunFor(4 * time.Second)
 			if confirmed, got := s.sendJobs(10), s.lengthOf("other"); confirmed != 10 || got != 10 {
-				r.Errorf("%s: %d are confirmed, and the alternate got %d", name, confirmed, got)
+				r.Errorf("%s: %d are confirmed, and the live queue got %d", name, confirmed, got)
 			}
 			if _, err := s.declare(broker.QueueDeclare{Name: "q", AutoDelete: q.AutoDelete, Args: q.Args}); err != nil {
 				r.Fatal(err)
 			}
 			r.RunFor(3 * time.Second)
-			if s.sendJobs(10); s.lengthOf("other") > 10 {
-				r.Errorf("%s: the alternate still gets copies after a declare", name)
+			if s.sendJobs(10); s.lengthOf("other") == 20 {
+				r.Errorf("%s: its keys have not returned after a declare", name)
 			}
 		})
 	}

@@ -8,20 +8,9 @@ import (
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
-// firstDeliveries counts those without the redelivered flag.
-type firstDeliveries struct {
-	*listener
-	count int
-}
-
-func (f *firstDeliveries) Deliver(d broker.Delivery) {
-	if !d.Redelivered {
-		f.count++
-	}
-}
-
-// indirectSenders each have a message reach the exchange work by way of another queue.
-var indirectSenders = map[string]func(awayWorker){
+// waysToWork each have one message reach the exchange work.
+var waysToWork = map[string]func(awayWorker){
+	"a publish": func(s awayWorker) { s.isConfirmed("work", "1") },
 	"a dead letter": func(s awayWorker) {
 		s.create(broker.QueueDeclare{Name: "source", Durable: true, Args: amqp.Table{"x-message-ttl": int64(1), "x-dead-letter-exchange": "work"}})
 		s.isConfirmed("", "source")
@@ -66,8 +55,8 @@ func (r *rig) parkingWorker() awayWorker {
 	return s
 }
 
-func TestOnlyAPublishGetsASpareCopy(t *testing.T) {
-	for name, send := range indirectSenders {
+func TestAnUnattendedQueueGetsEachMessageOnce(t *testing.T) {
+	for name, send := range waysToWork {
 		r := newRig(t, 1, 3)
 		s := r.parkingWorker()
 		before := s.lengthOf("q")
@@ -78,32 +67,16 @@ func TestOnlyAPublishGetsASpareCopy(t *testing.T) {
 	}
 }
 
-func TestASpareCopyThatReturnsToItsQueueIsFlagged(t *testing.T) {
-	r := newRig(t, 1, 3)
-	s := r.parkingWorker()
-	unflagged := &firstDeliveries{listener: s.worker}
-	s.worker.of.Sink = unflagged
-	s.isConfirmed("work", "1")
-	r.RunFor(5 * time.Second)
-	if s.setCut(false); unflagged.count > 0 {
-		t.Errorf("a message with a spare copy came %d times without the flag", unflagged.count)
-	}
-}
-
-func TestASpareCopyDoesNotMultiplyRoundALoop(t *testing.T) {
-	r := newRig(t, 1, 3)
-	s := r.awayWorker("fanout", amqp.Table{"alternate-exchange": "amq.fanout"}, broker.QueueDeclare{AutoDelete: true})
-	s.subscribe(broker.QueueDeclare{Name: "unrouted", Durable: true, Args: amqp.Table{"x-dead-letter-exchange": "work"}})
-	s.setCut(true)
-	before := s.lengthOf("q")
-	s.isConfirmed("work", "1")
-	for range 5 {
-		if spare := s.take("unrouted"); spare != nil {
-			s.node.loop.Post(func() { s.channel.Settle(spare.Tag, false, broker.Reject) })
+func TestASubscribersPauseDoesNotInvolveTheAlternate(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		s := r.awayWorker("fanout", amqp.Table{"alternate-exchange": "amq.fanout"}, broker.QueueDeclare{AutoDelete: true})
+		s.subscribe(broker.QueueDeclare{Name: "unrouted", Durable: true, Args: amqp.Table{"x-max-length": int64(2), "x-overflow": "reject-publish"}})
+		s.setCut(true)
+		if confirmed, got := s.sendJobs(10), s.lengthOf("unrouted"); confirmed != 10 || got != 0 {
+			r.Errorf("%d are confirmed, and the alternate got %d", confirmed, got)
 		}
-		r.RunFor(time.Second)
-	}
-	if copies := s.lengthOf("q") - before; copies != 2 {
-		t.Errorf("the queue has %d copies, in place of the message and its one spare", copies)
-	}
+		if s.setCut(false); s.worker.got < 11 {
+			r.Errorf("the subscriber is back, and got %d", s.worker.got)
+		}
+	})
 }

@@ -42,4 +42,4 @@ Delays could have kept the old rule, since their queues have no TTLs. But they t
 
 With right clocks too, a blackout makes timers late by its length and up to a second, so messages that expired in it are delivered. Each node syncs one small file every second.
 The finalize wakes every queue that has timers, for one entry.
-A fixture of version 4 cannot be made to show an outage by setting the wall clock alone.
+A fixture of version 4 cannot be made to show an outage by setting the wall clock alone, so its test adds to the saved uptime too.

@@ -4,15 +4,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	amqp "github.com/rabbitmq/amqp091-go"
 
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/test/lab/cluster"
 )
 
@@ -130,6 +133,20 @@ func (s site) unpack(archive string) (written notes) {
 	return written
 }
 
+// addUptime makes it seem that a node's machine ran throughout an outage. Under cluster version 4 no other time counts.
+// The file has the reading in its third word, and a checksum in its fourth. Earlier releases wrote none.
+func addUptime(dataDir string, outage time.Duration) error {
+	path := filepath.Join(dataDir, "uptime")
+	saved, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	words := wire.Fixed(saved[:16:16], wire.NewReader(saved[16:]).Fixed()+uint64(outage))
+	return os.WriteFile(path, wire.Fixed(words, xxhash.Sum64(words)), 0o600)
+}
+
 // open starts a fixture's nodes at new addresses, with a new secret.
 func (s site) open(fixture string, outage time.Duration) notes {
 	t, written := s.t, s.unpack(fixture)
@@ -137,7 +154,7 @@ func (s site) open(fixture string, outage time.Duration) notes {
 	for i := range s.Config.Nodes {
 		n, err := s.Prepare(fmt.Sprint("n", i+1), fmt.Sprint("r", i%s.Racks+1))
 		check(t, err)
-		check(t, errors.Join(n.Inject(clock), n.Start()))
+		check(t, errors.Join(addUptime(n.DataDir(), outage), n.Inject(clock), n.Start()))
 	}
 	eventually(t, func() error {
 		status, err := s.api().Status(t.Context())

@@ -51,7 +51,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | K37 | A worker waits behind consumes | open | [publishes-wait-behind-consumes](bugs/publishes-wait-behind-consumes.md) |
 | K38 | Killed clients keep connections | fixed | [killed-publisher-keeps-its-connection](bugs/killed-publisher-keeps-its-connection.md) |
 | K39 | A prune takes a running backup | fixed | [prune-deletes-a-running-backup](bugs/prune-deletes-a-running-backup.md) |
-| K40 | amqplib's close hides a drop | partly fixed | Open for a connection that also consumes, or has over 1 MiB waiting: [amqplib-closes-a-blocked-connection-in-silence](bugs/amqplib-closes-a-blocked-connection-in-silence.md) |
+| K40 | amqplib's close hides a drop | partly fixed | Open for a channel that also consumes, and a connection with an exclusive queue or over 1 MiB waiting: [amqplib-closes-a-blocked-connection-in-silence](bugs/amqplib-closes-a-blocked-connection-in-silence.md) |
 | K41 | The mover crowds out or alters | partly fixed | [migrate-crowds-applications](bugs/migrate-crowds-applications.md), [migrate-crowds-a-vhost](bugs/migrate-crowds-a-vhost.md), [migrate-strips-hidden-headers](bugs/migrate-strips-hidden-headers.md), [import-widens-a-binding-on-undefined](bugs/import-widens-a-binding-on-undefined.md). Open: [migrate-from-rabbitmq-strips-amqp-1-0](bugs/migrate-from-rabbitmq-strips-amqp-1-0.md) |
 | K42 | `move-back` in a retry loop | open | [move-back-goes-round-a-loop-once](bugs/move-back-goes-round-a-loop-once.md) |
 | K43 | Deletes from a stale page | fixed | [stale-page-deletes-a-successor](bugs/stale-page-deletes-a-successor.md). An exchange's check is not atomic. |

@@ -33,10 +33,13 @@ type channel struct {
 	closing brokerChannel
 	// hasFailed outlasts a state of channelLeaving, which a failure does not end while the socket is behind.
 	hasFailed bool
+	// isShed says that it was closed so that its connection can linger. The client expects no answer to that.
+	isShed bool
 
 	busy           bool          // the broker is working on a method
 	busyWith       amqp.MethodID // which method that is
 	lastID         amqp.MethodID // of the last publish or settlement: the likely cause of a failure
+	publishing     int           // its part of the connection's
 	backlog        []event
 	backlogMethods int // how much of the backlog is not publishes
 	// heardAt is when the client last answered a ping that the backlog waited for.
@@ -187,6 +190,7 @@ func (ch *channel) notePublish(e *event) {
 	ch.lastID = e.id
 	ch.conn.unanswered++
 	ch.conn.publishing++
+	ch.publishing++
 	ch.conn.server.opts.Latency.Observe(latency.Gateway, ch.conn.loop.Now()-e.readAt)
 }
 
@@ -202,6 +206,7 @@ func (ch *channel) publish(e *event) {
 func (ch *channel) noteAnswer(sizeBytes int, isSaved, isAwaited bool) bool {
 	c := ch.conn
 	c.unanswered--
+	ch.publishing--
 	if c.publishing--; c.publishing == 0 && c.state == connLeaving && len(c.channels) == 0 {
 		c.loop.Defer(c.finishLeaving)
 	}

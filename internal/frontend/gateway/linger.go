@@ -20,12 +20,16 @@ func (c *conn) linger() bool {
 	if c.lingeringBytes > 0 {
 		return true
 	}
-	if !c.terms.abandonsClose || !c.toldBlocked || c.state != connOpen || c.undone() == 0 || !c.onlyPublishes() {
+	if !c.terms.abandonsClose || !c.toldBlocked || c.state != connOpen || c.undone() == 0 {
 		return false
 	}
 	s := c.server
 	heldBytes := max(c.budget.heldBytes(), lingeringBytesMin)
-	if s.lingeringBytes+heldBytes > s.opts.NodeBytesMax/lingeringShare || !c.broker.Linger() {
+	if s.lingeringBytes+heldBytes > s.opts.NodeBytesMax/lingeringShare {
+		return false
+	}
+	c.eachChannel((*channel).shedIfIdle)
+	if !c.onlyPublishes() || !c.broker.Linger() {
 		return false
 	}
 	c.lingeringBytes = heldBytes
@@ -35,6 +39,14 @@ func (c *conn) linger() bool {
 	return true
 }
 
+// shedIfIdle closes a channel that has nothing left to carry out, as the connection's close would, so that it gives back what it holds.
+func (ch *channel) shedIfIdle() {
+	if ch.state == channelOpen && !ch.busy && len(ch.backlog) == 0 && ch.publishing == 0 {
+		ch.isShed = true
+		ch.leave()
+	}
+}
+
 // onlyPublishes reports whether the client waits for no confirm or commit, and has no method waiting that would take anything.
 func (c *conn) onlyPublishes() bool {
 	takes := func(e event) bool {
@@ -42,7 +54,7 @@ func (c *conn) onlyPublishes() bool {
 		return e.id == idBasicConsume || e.id == idBasicGet || isDeclare && declare.Exclusive
 	}
 	for _, ch := range c.channels {
-		if ch.confirmMode || ch.txMode || ch.busy || slices.ContainsFunc(ch.backlog, takes) {
+		if !ch.isShed && (ch.confirmMode || ch.txMode || ch.busy || slices.ContainsFunc(ch.backlog, takes)) {
 			return false
 		}
 	}

@@ -12,18 +12,28 @@ import (
 )
 
 func TestAmqplibsPublishesOutlastItsCloseOfABlockedConnection(t *testing.T) {
-	closeAsAmqplibDoes(t, func(*amqp091.Channel) {})
+	closeAsAmqplibDoes(t, func(*amqp091.Connection, *amqp091.Channel) {})
+}
+
+func TestAmqplibsPublishesOutlastItsCloseThoughAnotherChannelConsumes(t *testing.T) {
+	closeAsAmqplibDoes(t, func(conn *amqp091.Connection, _ *amqp091.Channel) {
+		other, err := conn.Channel()
+		check(t, err)
+		check(t, other.Confirm(false))
+		_, err = other.Consume("q", "", false, false, false, false, nil)
+		check(t, err)
+	})
 }
 
 func TestAPublishOutlastsACloseThatDoesNotWaitForItsAnswer(t *testing.T) {
 	known.Bug(t, "amqplib-closes-a-blocked-connection-in-silence", "the publishes were dropped")
-	closeAsAmqplibDoes(t, func(ch *amqp091.Channel) {
+	closeAsAmqplibDoes(t, func(_ *amqp091.Connection, ch *amqp091.Channel) {
 		_, err := ch.Consume("q", "", false, false, false, false, nil)
 		check(t, err)
 	})
 }
 
-func closeAsAmqplibDoes(t *testing.T, prepare func(*amqp091.Channel)) {
+func closeAsAmqplibDoes(t *testing.T, prepare func(*amqp091.Connection, *amqp091.Channel)) {
 	s, _, _ := fillVHost(t)
 	s.ask(t, "PUT", "/api/queues/%2F/q", `{"durable": true}`)
 	s.ask(t, "PUT", "/api/vhost-limits/%2F/max-connections", `{"value": 3}`)
@@ -34,7 +44,7 @@ func closeAsAmqplibDoes(t *testing.T, prepare func(*amqp091.Channel)) {
 			socket, err = net.Dial(network, addr)
 			return socket, err
 		}})
-		prepare(ch)
+		prepare(conn, ch)
 		blocks := conn.NotifyBlocked(make(chan amqp091.Blocking, 2))
 		for range messages {
 			check(t, ch.Publish("", "q", false, false, amqp091.Publishing{Body: []byte("m")}))

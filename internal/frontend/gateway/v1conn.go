@@ -56,7 +56,7 @@ func (c *conn) sayClose(err *amqp.Error, cause amqp.MethodID) {
 // sayClose closes the channel with an error or, given nil, answers the client's close.
 func (ch *channel) sayClose(err *amqp.Error, cause amqp.MethodID) {
 	switch {
-	case ch.conn.state == connLeaving:
+	case ch.conn.state == connLeaving || ch.isShed:
 	case ch.session != nil:
 		ch.session.sayEnd(err)
 	case err == nil:

@@ -4,18 +4,31 @@ Status: open
 
 ## How it showed
 
-By reading, while [the count of deliveries](unacked-deliveries-are-undercounted.md) was mended. It has not been staged on real nodes since.
+By reading, while [the count of deliveries](unacked-deliveries-are-undercounted.md) was mended.
 It takes a cluster in which consumers on many nodes each hold all that they may, from queues whose copies are on a few.
+
+We staged it on 32 real nodes with one cell and a limit of 256 MiB each. Two had a rack to themselves, and so a copy of every queue. The other 30 shared the third rack.
+Each node had one consumer with no prefetch, of its own queue of 100,000 tiny messages, and that never acked. The two nodes passed their limit, warned of `memory_low` and blocked their publishers. No cgroup enforced the limit.
+
+| build | deliveries held | peak of the two nodes | of the others |
+|---|---|---|---|
+| today's, in two runs | 3.2 and 3.1 million | **369 and 356 MiB** | 108 MiB |
+| the same, with consumers that ack | none | 202 MiB | 96 MiB |
+| leaders pause by their node's count | 3.2 million | 369 MiB | 104 MiB |
+| the charge is 30 bytes for each node of the cluster | 1.0 million | 213 MiB | 92 MiB |
 
 ## Cause
 
 Each copy keeps about 90 bytes for an unacknowledged delivery, and 70 more for its key. Only the account of the consumer's node bounds their number.
 
-## Fix
+## What was tried
 
-A higher charge on that node was tried, and is enough for three nodes. No charge is enough for any number.
-The leader would have to pause deliveries by an account of its own. That has not been built, since one idle consumer could then stop those of other nodes that ack in batches.
-Nor would it be enough: a node that only follows, as after a restart, has the records of many leaders, each within its own account. It would have to tell them what it can spare, as it does for its disk.
+**Leaders pause by their node's count.** `reviewCongestion` in `queuehost` held every session while its node had over 262,144 records, and not only one that was behind. That changed nothing.
+The two nodes only followed nearly all of those queues, and the nodes that led them had one or two queues each. A follower would have to tell its leaders what it can spare, as it does for its disk.
+One idle consumer could then stop those of other nodes. That has not been built.
+
+**The charge grows with the cluster.** At 30 bytes for each node, all records together fit a quarter of one node's limit. We built it as a constant, `UnsettledBytes` of 960, and it kept the limit.
+But each node's consumers could hold 30,000 deliveries in place of 99,000. That would hit every cluster of over eight nodes, although most spread their copies and are in no danger. A consumer that acks in larger batches would stop for good. We did not keep it.
 
 ## Test
 

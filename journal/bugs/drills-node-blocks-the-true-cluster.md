@@ -18,7 +18,7 @@ None yet. To serve on was tried first, and let two histories confirm side by sid
 Two ways to tell the histories apart were reasoned through, and neither holds. The true cluster may have been running when the drill's node joined, but restored voters can run beside the true cluster while a node joins that.
 And the true disks have gone further in the run from which the backup was taken, but not if it was taken while they were off. Both histories then start from the same bytes, and only the operator's intent makes one of them true.
 
-On the branch `drills-node-blocks-the-true-cluster`, a node counts as a rival only while its own history has a leader. A drill that has ended then blocks nobody, and restored voters beside a running cluster are still blocked.
+In one attempt, a node counts as a rival only while its own history has a leader. A drill that has ended then blocks nobody, and restored voters beside a running cluster are still blocked.
 But restored voters go on confirming after a later member has reached them alone, and flag no delivery. That fails `TestAHistoryThatMeetsAMemberOfAnotherConfirmsNothingUntilAnOperatorChooses` and `TestEveryDeliveryIsFlaggedWhileThereAreTwoHistories`.
 
 ## Test

@@ -99,7 +99,7 @@ func (h Header) AsMoved(exchange, key string, flags MoveFlags) Header {
 // AsFirstPublished returns the header without the fields that name its origin and say how it is moved.
 func (h Header) AsFirstPublished() Header {
 	flags, _ := h.Move()
-	h = h.WithoutField(OriginField).WithoutField(RestoreField).WithoutField(MoveField).withRenamed(MovingSectionsField, SectionsField)
+	h = h.WithoutField(OriginField).WithoutField(RestoreField).WithoutField(MoveField).WithoutField(DiedInField).withRenamed(MovingSectionsField, SectionsField)
 	if flags&(OutlivesTTL|MayOutliveTTL) != 0 {
 		h = h.WithoutField(TTLLeftField)
 	}

@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [moved-letter-has-no-room-for-its-queue](moved-letter-has-no-room-for-its-queue.md) | A moved letter with nearly full headers cannot move back from the quarantine |
 | [republish-gives-a-ttl-that-came-after-the-copy](republish-gives-a-ttl-that-came-after-the-copy.md) | `republish` gives old messages a TTL that was set after their disk was copied |
 | [lost-permission-charges-after-five-minutes](lost-permission-charges-after-five-minutes.md) | A lost permission costs a worker's jobs attempts after five minutes |
 | [reject-publish-is-not-exact](reject-publish-is-not-exact.md) | Three kinds of message can pass a `reject-publish` limit, which P20 calls exact |
@@ -49,6 +50,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [republished-quarantine-cannot-move-back](republished-quarantine-cannot-move-back.md) | Letters that were republished to the quarantine could not move back |
 | [spare-copy-fails-its-publish](spare-copy-fails-its-publish.md) | An alternate exchange's spare copy failed its publish, or evicted other messages |
 | [roll-never-starts-beside-reply-queues](roll-never-starts-beside-reply-queues.md) | `drover roll` never gets going while clients make and drop reply queues |
 | [move-back-drops-a-flag](move-back-drops-a-flag.md) | `move-back` dropped a letter's redelivered flag |

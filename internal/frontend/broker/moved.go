@@ -72,6 +72,9 @@ func (c *Conn) checkPutBack(m amqp.Message) *amqp.Error {
 func (b *Broker) acceptMoved(l letter) (letter, *amqp.Error) {
 	h := l.message.Header()
 	l.imported, l.terms = true, b.termsOfMoved(l.terms, h)
+	if l.isMovedToQuarantine() { // No letter expires there.
+		l.terms.TTLMillis = queue.Limit{}
+	}
 	if _, hasBCC, err := routing.Copies(h, routing.BCC); hasBCC && err == nil {
 		h = withHiddenBCC(h)
 		l.message = l.message.WithHeader(h)
@@ -80,6 +83,21 @@ func (b *Broker) acceptMoved(l letter) (letter, *amqp.Error) {
 		return l, checkHeaderFits(h.AsFirstPublished())
 	}
 	return l, nil
+}
+
+func (l *letter) isMovedToQuarantine() bool {
+	return l.imported && view(l.message.RoutingKey()) == meta.QuarantineQueue
+}
+
+// withQueueOfDeath gives a letter that is moved to the quarantine the name of the queue in which it died.
+func (l *letter) withQueueOfDeath(stored amqp.Message) amqp.Message {
+	if !l.isMovedToQuarantine() {
+		return stored
+	}
+	if from := l.message.Header().DiedIn(); from != "" {
+		return stored.Quarantined(from)
+	}
+	return stored
 }
 
 // termsOfMoved adds to a message's terms what amqp.MoveField asks for.
@@ -144,11 +162,16 @@ func (m moving) show(d session.Delivery) amqp.Message {
 	return shown
 }
 
+// moversFieldsBytesMax is more than all the fields that a message gains on its way through a mover.
+const moversFieldsBytesMax = 1 << 10
+
 func (m moving) showHeaders(payload amqp.Message) amqp.Message {
-	_, stored := payload.CutQuarantine()
+	from, stored := payload.CutQuarantine()
 	stored = stored.Unpacked()
 	if !m.asStored {
 		stored = withoutTrail(stored)
+	} else if len(from) > 0 {
+		stored = stored.WithHeader(stored.Header().WithDiedIn(string(from), moversFieldsBytesMax))
 	}
 	switch h := stored.Header(); {
 	case !h.HasField(amqp.SectionsField):

@@ -193,10 +193,10 @@ func (l *letter) moreKeys() []string {
 // stored returns the message as its queues keep it.
 func (l *letter) stored() amqp.Message {
 	if !l.packs {
-		return l.underItsOrigin()
+		return l.withQueueOfDeath(l.underItsOrigin())
 	}
 	if l.packed == nil {
-		l.packed = l.underItsOrigin().Packed()
+		l.packed = l.withQueueOfDeath(l.underItsOrigin().Packed())
 	}
 	return l.packed
 }

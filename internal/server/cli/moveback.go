@@ -55,7 +55,7 @@ func quarantine() *cobra.Command {
 		if err != nil && !refusedWith(err, rabbit.CodeNotFound) { // The queue is declared only when the first letter needs it.
 			return err
 		}
-		return o.showMovedBack(doc, "Left %s in quarantine, whose queues are gone or full.\n")
+		return o.showMovedBack(doc, "Left %s in quarantine, whose queues are unknown, gone or full.\n")
 	}))
 }
 

@@ -30,6 +30,8 @@ type Message struct {
 	Queue string `json:"queue"`
 	Group uint64 `json:"group"`
 	State State  `json:"state"`
+	// DiedIn is the queue that a letter in quarantine came from.
+	DiedIn string `json:"died_in,omitempty"`
 	// OutlivesTTL is as in queue.Queue.Outlives.
 	OutlivesTTL bool `json:"outlives_ttl,omitempty"`
 	// TTLSecondsLeft goes with that, if the message has a TTL.
@@ -58,6 +60,9 @@ func (m *Message) fill(stored amqp.Message) bool {
 	m.Exchange, m.RoutingKey, m.Header, m.Body = string(exchange), string(key), header, append([]byte{}, body...)
 	m.RawExchange, m.RawRoutingKey = amqp.BytesIfNotUTF8(m.Exchange), amqp.BytesIfNotUTF8(m.RoutingKey)
 	m.Headers, m.MessageID = p.Headers, p.MessageID
+	_, letter := stored.CutEnvelope()
+	diedIn, _ := letter.CutQuarantine()
+	m.DiedIn = string(diedIn)
 	return header != nil && err == nil
 }
 

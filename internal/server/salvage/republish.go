@@ -219,7 +219,11 @@ func (p *publisher) header(m *Message, unrouted bool) (amqp.Header, error) {
 	if len(p.unconfirmed) > 0 {
 		flags |= amqp.FollowsLast
 	}
-	return h.AsMoved(m.Exchange, m.RoutingKey, flags).WithField(amqp.RestoreField, true).WithTTLLeft(secondsLeft), nil
+	h = h.AsMoved(m.Exchange, m.RoutingKey, flags).WithField(amqp.RestoreField, true).WithTTLLeft(secondsLeft)
+	if !isOlder && p.queue == meta.QuarantineQueue {
+		h = h.WithDiedIn(m.DiedIn, 0)
+	}
+	return h, nil
 }
 
 // termsOfTTL keeps a message from expiring sooner than in its own queue. Another queue's TTL may be meant for it, as that of a retry queue is.

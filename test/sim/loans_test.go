@@ -38,7 +38,7 @@ func (g *guest) retryEachIn(name string, prefetch int, bytes, count int, through
 			if hasFailed && through == "" {
 				outcome = broker.Reject
 			} else if hasFailed {
-				ch.Publish(amqp.NewMessage("", through, nil, make([]byte, bytes)), false, 0)
+				ch.Publish(amqp.NewMessage("", through, keyOf(d.Message), make([]byte, bytes)), false, 0)
 			}
 			ch.Settle(d.Tag, false, outcome)
 		})
@@ -48,6 +48,26 @@ func (g *guest) retryEachIn(name string, prefetch int, bytes, count int, through
 		ch.Consume(broker.Consume{Queue: name}, func(_ string, err *amqp.Error) { k.ok(err) })
 	})
 }
+
+// keyOf returns properties that have only a message's key, or nil if it has none.
+func keyOf(m amqp.Message) amqp.Header {
+	key, _ := m.Header().Field(keyHeader)
+	if key == nil {
+		return nil
+	}
+	return amqp.Properties{Headers: amqp.Table{keyHeader: key}}.Encode()
+}
+
+// publishWithKeys gives half of the messages one busy key, and spreads the rest over seven.
+func (g *guest) publishWithKeys(name string, count int) {
+	for i := range count {
+		h := amqp.Properties{Headers: amqp.Table{keyHeader: fmt.Sprint(i % 2 * (1 + i%7))}}.Encode()
+		g.connection.send(func(ch *broker.Channel) { ch.Publish(amqp.NewMessage("", name, h, make([]byte, heavyBytes)), false, 0) })
+		g.pass(10 * time.Millisecond)
+	}
+}
+
+var littleMemory = core.MemoryPlan{Incoming: 1 << 10, Standing: 1 << 20, FanOut: 1 << 10, Sending: 1 << 10, Logging: 1 << 10, Reading: 1 << 10, Receiving: 1 << 10, Lines: 1, Waiting: 1, IDs: 1}
 
 func TestABacklogIsWorkedOffThroughRetriesAtEveryLimit(t *testing.T) {
 	const backlogBytes = 6 << 20
@@ -71,8 +91,16 @@ func TestABacklogIsWorkedOffThroughRetriesAtEveryLimit(t *testing.T) {
 			s.pass(5 * time.Second)
 			return func() {}
 		},
+		// Every account that messages use is then smaller than one of them. The memory alarm is a real node's, and package interop tests it.
+		"little memory": func(s scene) func() {
+			for _, n := range s.nodes {
+				n.loop.Post(func() { n.Resize(littleMemory) })
+			}
+			s.pass(5 * time.Second)
+			return func() {}
+		},
 	}
-	kinds := map[string]amqp.Table{"plain": nil, "with priorities": {"x-max-priority": 5}}
+	kinds := map[string]amqp.Table{"plain": nil, "with priorities": {"x-max-priority": 5}, "with keys": {"x-group-header": keyHeader}}
 	retries := map[string]string{"rejected": "", "published again": "work", "published to a retry queue": "retry"}
 	for limit, reach := range limits {
 		for kind, args := range kinds {
@@ -84,7 +112,11 @@ func TestABacklogIsWorkedOffThroughRetriesAtEveryLimit(t *testing.T) {
 						back["x-message-ttl"] = 1000
 						owner.declare("work", forth, false)
 						owner.declare("retry", back, false)
-						owner.publish("work", backlogBytes)
+						if args["x-group-header"] == nil {
+							owner.publish("work", backlogBytes)
+						} else {
+							owner.publishWithKeys("work", count)
+						}
 						s.pass(10 * time.Second)
 						defer reach(s)()
 

@@ -140,6 +140,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [backup-as-a-cut](backup-as-a-cut.md) | a backup has each job or its result |
 | [backup-store](backup-store.md) | deleting only on positive evidence |
 | [migrate-does-no-harm](migrate-does-no-harm.md) | a mover that costs neither broker a message |
+| [putting-messages-back](putting-messages-back.md) | why a restore, the movers and `move-back` have three paths, and what those share |
 | [reading-users-files](reading-users-files.md) | one reader of text, and parsers that skip nothing |
 
 | checking, and people | |

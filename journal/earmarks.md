@@ -60,5 +60,5 @@ It found no publisher that was held for good. An undrain frees them also while m
 
 ## What is left
 
-- Only the 256 largest copies are named. The others are summed for each node, and their growth counts from the next plan.
+- Only the 256 largest copies are named. The others are summed for each node, and their growth counts from the next plan. So [one of them can take the drain's room](bugs/small-queue-outgrows-a-large-drain.md).
 - While a copy is spilled or fetched, its node can report it at twice its size. That [no longer takes a move back](bugs/move-is-taken-back-for-its-own-bytes.md).

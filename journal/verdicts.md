@@ -23,7 +23,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | K9 | Retries stall in a full vhost | partly fixed | [retries-stall-a-full-vhost](bugs/retries-stall-a-full-vhost.md). Open: [late-retry-loop-outgrows-its-loan](bugs/late-retry-loop-outgrows-its-loan.md) |
 | K10 | A reboot beside a dead node | open | [power-cut-beside-a-dead-node](bugs/power-cut-beside-a-dead-node.md) |
 | K11 | A policy that RabbitMQ skips | fixed | [policy-drops-what-rabbitmq-keeps](bugs/policy-drops-what-rabbitmq-keeps.md), [later-queue-takes-a-skipped-policy](bugs/later-queue-takes-a-skipped-policy.md), [skipped-policy-displaces-a-route](bugs/skipped-policy-displaces-a-route.md) |
-| K12 | A misspelt route in an import | fixed | [import-sheds-into-a-misspelt-route](bugs/import-sheds-into-a-misspelt-route.md), [import-takes-a-misspelt-route-in-arguments](bugs/import-takes-a-misspelt-route-in-arguments.md). The second is listed, with exit code 3. |
+| K12 | A misspelt route in an import | open | Fixed [for policies](bugs/import-sheds-into-a-misspelt-route.md). A limit in a queue's own arguments is only listed, with exit code 3: [import-takes-a-misspelt-route-in-arguments](bugs/import-takes-a-misspelt-route-in-arguments.md). |
 | K13 | The mover evicts at RabbitMQ | fixed | [migrate-evicts-at-rabbitmq](bugs/migrate-evicts-at-rabbitmq.md). It can still happen after consent. |
 | K14 | A forgotten node's queues are emptied | fixed | [recreate-empty-ignores-a-forgotten-node](bugs/recreate-empty-ignores-a-forgotten-node.md), by a consent of its own. |
 | K15 | Forgotten routes drop letters | fixed | [forgotten-routes-drop-after-a-wait](bugs/forgotten-routes-drop-after-a-wait.md) |
@@ -36,15 +36,15 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | K22 | A lone founder waits | partly fixed | [founder-waits-for-the-newcomer-it-refused](bugs/founder-waits-for-the-newcomer-it-refused.md). Open, since its cure let a second history begin: [founder-waits-for-a-restarted-newcomer](bugs/founder-waits-for-a-restarted-newcomer.md) |
 | K23 | A stopped import closes channels | open | [stopped-import-refuses-unroutable-results](bugs/stopped-import-refuses-unroutable-results.md). A cure lost messages, and was taken back. |
 | K24 | Long waits in a drain under overload | open | [single-queues-stall-under-overload](bugs/single-queues-stall-under-overload.md) |
-| K25 | Moves between nearly full disks | partly fixed | [move-is-taken-back-for-its-own-bytes](bugs/move-is-taken-back-for-its-own-bytes.md). The rest was not reproduced: 5,000 random tight clusters came to rest. The bound on earmarks stays. |
+| K25 | Moves between nearly full disks | open | [move-is-taken-back-for-its-own-bytes](bugs/move-is-taken-back-for-its-own-bytes.md) is fixed. Moves back and forth were not reproduced: 5,000 random tight clusters came to rest. The bound on earmarks is open: [small-queue-outgrows-a-large-drain](bugs/small-queue-outgrows-a-large-drain.md). |
 | K26 | A second stall after losing a zone | not reproduced | Six nodes with 3,000 queues lost a zone, and 2,000 clients reconnected. The others stalled for 1.6 s at most, in one run. It was [seen](separate-machines.md) with 16,000, so the entry of K24 keeps it. |
-| K27 | One user delays other vhosts | open | [largest-messages-delay-other-vhosts](bugs/largest-messages-delay-other-vhosts.md). Its test covers only large messages. |
+| K27 | One user delays other vhosts | open | [largest-messages-delay-other-vhosts](bugs/largest-messages-delay-other-vhosts.md) and [closing-a-crowd-delays-other-vhosts](bugs/closing-a-crowd-delays-other-vhosts.md). Costly letters were not reproduced: the longest confirm in three runs took 0.35 s. |
 | K28 | Guesses delay right logins | open | [guesses-delay-right-logins](bugs/guesses-delay-right-logins.md) argues that no fix keeps the bound on guesses. |
 | K29 | A drill's node blocks publishers | open | [Its cure let restored voters confirm](bugs/drills-node-blocks-the-true-cluster.md). |
 | K30 | A recovery that comes too soon | fixed | [recover-too-soon-after-the-metadata](bugs/recover-too-soon-after-the-metadata.md). Shown only in simulated time. |
 | K31 | `monitoring` takes a stop lease | fixed | [requests-without-a-permission](bugs/requests-without-a-permission.md) |
 | K32 | ProtonJ2 hangs in its reconnection | open | [protonj2-hangs-when-it-reconnects](bugs/protonj2-hangs-when-it-reconnects.md) |
-| K33 | The first cell keeps all memory | fixed | [first-cell-keeps-the-whole-memory-plan](bugs/first-cell-keeps-the-whole-memory-plan.md). It keeps its log's cache and its read buffers. |
+| K33 | The first cell keeps all memory | fixed | [first-cell-keeps-the-whole-memory-plan](bugs/first-cell-keeps-the-whole-memory-plan.md). It keeps its log's cache and its read buffers, which are at most 4% of the limit and do not grow. |
 | K34 | One full disk of three | partly fixed | [refused-bindings-fill-a-full-disk](bugs/refused-bindings-fill-a-full-disk.md), [old-catalog-counts-against-a-full-disk](bugs/old-catalog-counts-against-a-full-disk.md). Open: [one-full-disk-refuses-new-queues](bugs/one-full-disk-refuses-new-queues.md) |
 | K35 | Large publishes outrun consumers | partly fixed | Open for publishers on other nodes: [large-publishes-outrun-consumers](bugs/large-publishes-outrun-consumers.md) |
 | K36 | A flood puts off a timeout | open | [flood-of-methods-delays-a-timeout](bugs/flood-of-methods-delays-a-timeout.md) |
@@ -54,7 +54,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | K40 | amqplib's close hides a drop | partly fixed | Open for a channel that also consumes, and a connection with an exclusive queue or over 1 MiB waiting: [amqplib-closes-a-blocked-connection-in-silence](bugs/amqplib-closes-a-blocked-connection-in-silence.md) |
 | K41 | The mover crowds out or alters | partly fixed | [migrate-crowds-applications](bugs/migrate-crowds-applications.md), [migrate-crowds-a-vhost](bugs/migrate-crowds-a-vhost.md), [migrate-strips-hidden-headers](bugs/migrate-strips-hidden-headers.md), [import-widens-a-binding-on-undefined](bugs/import-widens-a-binding-on-undefined.md). Open: [migrate-from-rabbitmq-strips-amqp-1-0](bugs/migrate-from-rabbitmq-strips-amqp-1-0.md) |
 | K42 | `move-back` in a retry loop | open | [move-back-goes-round-a-loop-once](bugs/move-back-goes-round-a-loop-once.md) |
-| K43 | Deletes from a stale page | fixed | [stale-page-deletes-a-successor](bugs/stale-page-deletes-a-successor.md). An exchange's check is not atomic. |
+| K43 | Deletes from a stale page | open | [stale-page-deletes-a-successor](bugs/stale-page-deletes-a-successor.md) is fixed. An exchange's check is not atomic: [conditional-delete-takes-a-new-exchange](bugs/conditional-delete-takes-a-new-exchange.md). |
 | K44 | HTTP alters messages | fixed | [http-publish-drops-properties](bugs/http-publish-drops-properties.md). Names that are not UTF-8 already came out apart. |
 | K45 | A very large dead letter waits | open | [large-letter-waits-for-room](bugs/large-letter-waits-for-room.md). A looser bound was tried, and not kept. |
 | K46 | A quadratic spill | fixed | [scattered-spill-holds-the-loop](bugs/scattered-spill-holds-the-loop.md) |
@@ -84,11 +84,11 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | W23 | Right logins wait | open | See K28. |
 | W24 | Headers nest 128 deep | fixed | [valid-headers-break-consumers](bugs/valid-headers-break-consumers.md) |
 | W25 | A cut-off administrator; wrong clocks | partly fixed | A cut-off administrator [cannot be told](limits-audit.md) from one that must be served. The clocks are fixed: see C38. |
-| W26 | A nack after a new declare | not reproduced | `half-links` with its seed 451001 had no nack in 63,882 publishes. The exception stands: to pass on a publish that the old queue may have taken could repeat it unflagged. No cure was attempted. |
-| W27 | Workers pass a vhost's limit | open | The advance stays, since a result must be stored before its job is freed. It now also allows 1 KiB for each message that may be dead-lettered, until the vhost stores two and a half times its limit. |
+| W26 | A nack after a new declare | open | [broken-link-nacks-after-a-redeclare](bugs/broken-link-nacks-after-a-redeclare.md). No cure was attempted. |
+| W27 | Workers pass a vhost's limit | not a bug | A result must be stored before its job is freed, so a full vhost must let some pass, or its workers stop for good. [Two smaller advances were built, and both stalled](bugs/republished-jobs-stall-a-full-vhost.md#smaller-advances). Its size is a choice, which the manual states. |
 | W28 | Only pure consumers go on | not a bug | Acks that went on [lost jobs](acks-behind-publishes.md). |
 | W29 | Applications must reconnect | open | See K32. |
-| W30 | No copies by hard links | not a bug | By reading: a hard link is the same file, and the runbook forbids such a copy. No guard was added, since a refusal to start would let a stray link keep a node down. |
+| W30 | No copies by hard links | not a bug | A hard link is the same file, so `cp -al` copies no data, and no promise says that a node leaves its files unchanged. In one run on three real nodes, 6 of one node's 9 linked files changed. The node was started on them, another was killed, and all 2,000 messages came in order. Such a copy of a majority was not tried, and the runbook forbids it. |
 | W31 | A large letter's wait became a limit | open | See K45. |
 | E1 | The backups' eased workload | not a bug | [All 13 failing seeds](backup.md) of 400 were the workload's fault. |
 | E2 | A test required the witness's wait | fixed | See K3. That order must serve again. |
@@ -106,7 +106,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | E14 | Eased loads at 1,000 nodes | not reproduced | `BenchmarkDeclareStorm` refused none of the declares of 2,048 clients on 1,000 simulated nodes, in one run. Neither load was run on real nodes, and the drain not at all. [A slower network still fails](declare-storms.md#what-still-fails). |
 | E15 | A mover's test hung | fixed | Before v0.4.0. It then [passed 100 of 100](ci-lanes.md). |
 | E16 | An upgrade test failed | fixed | Before v0.4.0: [test-samples-miss-each-other](bugs/test-samples-miss-each-other.md) |
-| E17 | CI needs a quiet machine | open | See [the runs of CI](where-we-stand.md#ci). |
+| E17 | CI needs a quiet machine | no time | CI has not passed five times in a row. It is a property of [the runs of CI](where-we-stand.md#ci), so no test can show it. A starved machine still fails it: under the race detector, three tests of `broker` take 3, 6 and 11 minutes of processor time, and the runner allows 30. Run alone at `f017a512`, all three passed. |
 | E18 | Failures on a starved machine | not reproduced | Its two tests of delays and two of runbooks passed once each on three cores, beside six busy processes. `deaf-consumers`, `delays-due-together` and `restarts-5` were not run, and no standstill was staged. |
 | E19 | Two tests fail under load | not reproduced | Each passed 12 of 12 runs, side by side on three cores of a machine with a load of 100 to 150, four of them beside 24 busy loops. Neither was changed, so a machine that stands still can still fail them. |
 | E20 | A seed that passes by luck | not reproduced | 60 seeds of 60 pass, 20 of them with the small segments. The test now runs 21. |
@@ -133,7 +133,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | U9 | Clocks at different rates | fixed | No lease broke in 176 seeds [with drifting clocks](stock-machines.md), and `TestALeaseEndsInTimeOnASlowClock` guards the allowance. But see [fast-follower-ends-a-ttl-early](bugs/fast-follower-ends-a-ttl-early.md). The hand-over of routing leases is still not in the model. |
 | U10 | Late deliveries at scale | not reproduced | In the run of K26, deliveries to the clients that stayed were 1.6 s late at most. A million queues were not tried. |
 | U11 | An unread violation | not reproduced | Twelve nodes on three cores lost power 1 s into a drain. With 7,500 queues the drain ended in 21 s, and with 24,000 in 152 s, which is K20. Neither run had a violation. The first sighting had 62,500 copies on each node. |
-| U12 | A loop that spun | partly fixed | [session-argues-with-a-forgetful-leader](bugs/session-argues-with-a-forgetful-leader.md). The status of two histories with one term was not looked into. |
+| U12 | A loop that spun | open | The loop is fixed: [session-argues-with-a-forgetful-leader](bugs/session-argues-with-a-forgetful-leader.md). The wrong status was not reproduced in 40 runs of its scene. With higher terms in the second history, the true one stops: [second-historys-term-stops-the-true-cluster](bugs/second-historys-term-stops-the-true-cluster.md). |
 | U13 | Costly letters starve | not reproduced | In an independent check under faults, all queues were empty within 40 s of the last one. |
 | U14 | Unread backlogs | not reproduced | The same runs. |
 | U15 | Nacks beside many connections | not reproduced | Three nodes shared one core, and one got three bursts of 1,035 connections. Ten other publishers had no nack and waited 0.4 s at most, as did the status. The drain of 100,000 queues was not tried. |
@@ -141,7 +141,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | U17 | More than the prefetch | fixed | [worker-gets-twice-its-prefetch](bugs/worker-gets-twice-its-prefetch.md) |
 | U18 | 21 messages under a limit of 20 | not a bug | An independent check saw it in 21 of 18,429 gets. Each time a message had gone back. |
 | U19 | Late delays after a drain | not reproduced | Both acts held on real processes, with 18,682 messages. In 120 simulated runs of drains, half after a blackout, none of 106,773 was 2 s late. `TestFairWeather` keeps the half without. |
-| U20 | A node that loses large packets | fixed | [From its second outage, health is degraded](bugs/flapping-node-is-called-healthy.md). It still flaps. |
+| U20 | A node that loses large packets | fixed | [From its second outage, health is degraded](bugs/flapping-node-is-called-healthy.md). It still flaps, since it really is in and out of reach. Another node's client lost nothing, and waited once, for 1.6 s. |
 | U21 | No real systemd, Docker or kubelet | no time | No machine with a running systemd, container engine or kubelet was at hand, and deploy/README.md says what is untried. One fault was mended: [systemd-never-restarts-a-crash](bugs/systemd-never-restarts-a-crash.md) |
 | U22 | Lost deletions in a recovery | fixed | [missed-deletion-has-a-false-remedy](bugs/missed-deletion-has-a-false-remedy.md). With 800 queues nothing was lost. The two tests were not traced. |
 | U23 | A lost identity's frequency | fixed | By reading: [the cause is fixed](bugs/one-file-costs-the-identity.md), with 0 of 28 runs. The two old figures were taken under different loads, and were not repeated. |

@@ -4,6 +4,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [broken-link-nacks-after-a-redeclare](broken-link-nacks-after-a-redeclare.md) | A broken link can nack a publish to a queue that has just been declared again |
+| [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
+| [conditional-delete-takes-a-new-exchange](conditional-delete-takes-a-new-exchange.md) | A delete with `If-Match` can take an exchange that is made anew while the request is on its way |
+| [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |
+| [second-historys-term-stops-the-true-cluster](second-historys-term-stops-the-true-cluster.md) | The true cluster serves nobody once it has heard a second history's higher term |
+| [small-queue-outgrows-a-large-drain](small-queue-outgrows-a-large-drain.md) | In a drain of hundreds of queues, a small one can take the room that the drain needs |
 | [moved-letter-has-no-room-for-its-queue](moved-letter-has-no-room-for-its-queue.md) | A moved letter with nearly full headers cannot move back from the quarantine |
 | [republish-gives-a-ttl-that-came-after-the-copy](republish-gives-a-ttl-that-came-after-the-copy.md) | `republish` gives old messages a TTL that was set after their disk was copied |
 | [lost-permission-charges-after-five-minutes](lost-permission-charges-after-five-minutes.md) | A lost permission costs a worker's jobs attempts after five minutes |
@@ -47,6 +53,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
 | [retries-outrun-their-audit-on-full-disks](retries-outrun-their-audit-on-full-disks.md) | On full disks, retry loops that also feed an audit queue use up the reserve, and stop for good |
 | [a-librarys-close-drops-prefetched-jobs](a-librarys-close-drops-prefetched-jobs.md) | A delivery limit drops the jobs that a library gives back before it cancels |
+| [import-takes-a-misspelt-route-in-arguments](import-takes-a-misspelt-route-in-arguments.md) | An import makes a queue whose own limit sheds into a misspelt dead-letter route |
 
 | fixed | |
 |---|---|
@@ -162,7 +169,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [migrate-crowds-a-vhost](migrate-crowds-a-vhost.md) | `migrate` could take a vhost's last connections from its applications |
 | [migrate-forgets-a-deletion](migrate-forgets-a-deletion.md) | `migrate` reported a deletion at the source only in the run that saw it |
 | [import-reports-without-reading-back](import-reports-without-reading-back.md) | An import reported success for definitions that were gone |
-| [import-takes-a-misspelt-route-in-arguments](import-takes-a-misspelt-route-in-arguments.md) | An import makes a queue whose own limit sheds into a misspelt dead-letter route |
 | [long-turns-put-off-a-verdict](long-turns-put-off-a-verdict.md) | A node with many long turns can take a silent peer for alive without end |
 | [later-queue-takes-a-skipped-policy](later-queue-takes-a-skipped-policy.md) | A queue that is declared later can drop messages under a policy that RabbitMQ would skip |
 | [simulator-misjudges-a-promoted-queue](simulator-misjudges-a-promoted-queue.md) | The simulator took a right empty answer of a promoted queue for a wrong one |

@@ -16,7 +16,13 @@ The node keeps one count of the cells that share its memory, and each resizes it
 
 To shrink only the first cell would have left one and a half plans with three cells, and two with two. To close its connections would have made growth something that clients notice.
 
-The first cell keeps its log's cache and its allowance of read buffers, which is 1/64 of the limit, until it restarts.
+## What the first cell keeps
+
+Until it restarts, it keeps its log's cache and its allowance of read buffers. We judge that to be no bug, by reading, since neither grows and both are small.
+The cache has at most 96 MiB, unless messages may exceed 16 MiB, and then every cell's has the same size anyway. The buffers take at most 1/64 of the limit.
+A node gains several cells for queues only with 2 GiB for each. At 4 GiB the two are 160 MiB, or 4% of the limit, and with more memory they are a smaller part. The memory alarm counts both.
+
+It also keeps its bounds for one connection and for connections that linger. Those only divide the account for incoming messages, which has shrunk.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # An import makes a queue whose own limit sheds into a misspelt dead-letter route
 
-Status: fixed
+Status: open
 
 ## How it showed
 
@@ -10,16 +10,19 @@ This is the rest of [a bug that is fixed for policies](import-sheds-into-a-missp
 
 The import checks only the routes of limits that policies set.
 
-## Fix
+## What is fixed, and what is left
 
 The import [reads the catalog back](import-reports-without-reading-back.md), and walks the route of each of the file's queues that sheds under its arguments. It lists those whose route reaches no queue, and so exits with 3.
 
 The queue is still made. An argument cannot be left out, since the application's declare would then be refused, and to leave the queue out would drop all that is published to it.
 A broker's export is not judged, since its queues shed just so at their origin.
 
+So the loss is announced, and can still happen: of three confirmed messages under a limit of one, two were dropped. That breaks P186 for a limit in a queue's arguments.
+Two cures were not built. The import could refuse the whole file before it makes anything. Or the queue could send letters without a route to the quarantine, as older queues do after a recovery of the metadata.
+
 ## Test
 
-`interop`: `TestAnImportListsAQueueWhoseOwnLimitShedsIntoAMisspeltRoute`.
+`interop`: `TestAnImportListsAQueueWhoseOwnLimitShedsIntoAMisspeltRoute`. `TestAnImportedQueueDropsNothingIntoAMisspeltRoute` is expected to fail.
 
 ## Cost
 

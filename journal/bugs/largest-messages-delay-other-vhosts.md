@@ -5,7 +5,9 @@ Status: open
 ## How it showed
 
 In [an independent check of hostile clients](../hostile-check.md), two publishers of 128 MiB delayed others' confirms by 0.9 to 1.3 s. That needs a raised `--max-message-size`.
-Costly dead letters gave 1.4 to 2.7 s on a loaded machine, and [closing 24,000 consumers](../crowds-of-consumers.md) 0.6 s. None of the three was timed again, and the last two have no test.
+That was not timed again. [Closing 24,000 consumers](closing-a-crowd-delays-other-vhosts.md) has its own entry.
+
+Costly dead letters gave 1.4 to 2.7 s in that check, which did not come again. At `f017a512`, three runs of `drover-lab abuse dead-letter-fields` on a loaded machine had longest confirms of 349, 331 and 324 ms. The lab allows 1 s.
 
 ## Cause
 

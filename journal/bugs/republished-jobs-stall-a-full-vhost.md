@@ -15,6 +15,18 @@ Workers' publishes enter a full vhost on an advance, which was renewed only once
 The advance is also renewed while the vhost has grown by less than an eighth of its limit. That is measured from the same size each time, so growth cannot add up.
 A figure that has not changed may only be old, so the node first waits until it has sent nothing for four seconds.
 
+## Smaller advances
+
+Two builds of `f017a512` tried to keep closer to the limit, by changing only `hasAdvance`.
+
+| advance | `TestAWorkerEmptiesTheVHostThatItsJobsHaveFilled` | results in ten minutes, of a backlog of 20,000 | a backlog of 768 that is published again |
+|---|---|---|---|
+| none, so that workers never pass the limit | the vhost stays full | 0 | unfinished after ten minutes |
+| one publish for each renewal | passes | 152 | unfinished after ten minutes |
+| a quarter of the limit, as it is | passes | all | finished |
+
+The second figure is from `TestAWorkerThatRejectsSomeJobsAndPublishesResultsEmptiesAFullVHost`. No size between the last two was tried.
+
 ## Test
 
 `sim`: `TestABacklogIsWorkedOffThroughRetriesAtEveryLimit`.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/core"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // What was consumed while a node was down will never take its room. So however much has flowed, a backlog may still grow.
@@ -101,4 +103,56 @@ func TestPublishersThatADrainHoldsGoOnWhenItIsCancelled(t *testing.T) {
 			})
 		})
 	}
+}
+
+// growTheSmallestQueueInADrain has the only target lose its room for a while, and meanwhile offers the smallest queue more than would fit there.
+func growTheSmallestQueueInADrain(t *testing.T, largerQueues int) {
+	t.Parallel()
+	c := newCluster(0, nil)
+	err := c.play(func() {
+		c.found(shape{
+			nodes: 4, racks: 4, netDelay: 500 * time.Microsecond, diskDelay: time.Millisecond, diskBytes: []int64{128 << 20},
+			config: core.Config{SegmentBytes: 128 << 10, CacheBytes: 16 << 10, CheckpointBytes: 4 << 10},
+		})
+		q := c.declareNow("q", nil)
+		s := scene{c, q, c.recordOf(q).Group}
+		s.pass(5 * time.Second)
+		target := s.any(func(n *node) bool { return !slices.Contains(s.voters(s.group), n) })
+		s.order(meta.SetMaintenance{Selection: named(target), On: true})
+		s.order(meta.SetMoves{Paused: new(true)})
+		owner := s.newGuest("owner")
+		for i := range largerQueues {
+			owner.declare(fmt.Sprint(i), nil, false)
+			owner.publish(fmt.Sprint(i), 3*heavyBytes)
+		}
+		s.hoard(q, heavyBytes)
+		through, followers := s.copies()
+		s.order(meta.SetMaintenance{Selection: named(target)})
+		s.pass(10 * time.Second)
+		s.occupy(target, target.Log.LowMarkBytes()+int64(largerQueues*3*heavyBytes)+8<<20)
+		s.pass(6 * time.Second)
+		s.must(s.tryDrain(meta.Drain{Selection: named(followers[0])}))
+		s.pass(3 * time.Second)
+		free, _, _ := target.disk.Space()
+		s.addOtherFile(target.disk, "passing", free-target.Log.LowMarkBytes()/2)
+		s.pass(8 * time.Second)
+		s.flood(through, 16<<20, "", q)
+		s.pass(10 * time.Second)
+		s.must(target.disk.Remove("passing"))
+		s.order(meta.SetMoves{Paused: new(false)})
+		s.awaitDrained(followers[0], 5*time.Minute)
+		owner.leave()
+		s.consume(q, through)
+		c.settle()
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADrainKeepsTheRoomOfItsSmallestQueue(t *testing.T) { growTheSmallestQueueInADrain(t, 10) }
+
+func TestADrainOfManyQueuesKeepsTheRoomOfItsSmallest(t *testing.T) {
+	known.Bug(t, "small-queue-outgrows-a-large-drain", "not within 5m0s: n. is drained")
+	growTheSmallestQueueInADrain(t, 300)
 }

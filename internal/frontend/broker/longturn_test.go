@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/test/known"
 )
 
 func TestALongLineOfPublishesTakesManyTurns(t *testing.T) {
@@ -67,5 +68,37 @@ func TestOperationsThatNeverWaitStillTakeManyTurns(t *testing.T) {
 	}
 	if total != operations {
 		t.Errorf("%d were answered", total)
+	}
+}
+
+// Simulated turns take no time, so this counts the consumers that one event ends.
+func TestClosingACrowdOfConsumersTakesManyTurns(t *testing.T) {
+	known.Bug(t, "closing-a-crowd-delays-other-vhosts", "consumers ended in one turn")
+	const consumers, perTurnMax = 8000, 2000
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("q", nil)
+	for range consumers {
+		a.Consume(Consume{Queue: "q"}, func(_ string, err *amqp.Error) { a.ok(err) })
+	}
+	count := func() int {
+		stats, _ := r.host.Stats(r.record("q").Group)
+		return stats.Consumers
+	}
+	if !r.world.RunUntil(time.Minute, func() bool { return count() == consumers }) {
+		t.Fatalf("%d consumers have started", count())
+	}
+	r.settle()
+
+	a.Close(nil)
+	left, most := consumers, 0
+	if !r.world.RunUntil(time.Minute, func() bool {
+		most, left = max(most, left-count()), count()
+		return left == 0
+	}) {
+		t.Fatalf("%d consumers stay", left)
+	}
+	if most > perTurnMax {
+		t.Errorf("%d consumers ended in one turn", most)
 	}
 }

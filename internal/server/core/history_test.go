@@ -11,6 +11,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/raft/wal"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // All voters go back to before a member joined, and serve. The member knew their lost runs, which proves it to them.
@@ -175,6 +176,36 @@ func TestADisprovedNodeJoinsTheTrueHistory(t *testing.T) {
 			r.Error("the node does not follow the true history")
 		}
 	})
+}
+
+// returnBesideASecondHistory starts the true voters while the restored ones run. A node that is disproved stops.
+func (r *rig) returnBesideASecondHistory(reboots int) {
+	f := newFork(r, 3, func(f *fork) {
+		r.converge(f.later[0])
+		r.drain(f.later[0], f.restored...)
+	})
+	f.reboot(reboots)
+	r.start(f.later...)
+	isServed := func() bool {
+		for _, n := range f.restored {
+			if f.fatal[n] != nil && n.running {
+				r.crash(n)
+			}
+		}
+		return !slices.ContainsFunc(f.later, func(n *machine) bool { return !n.Feed.Connected() })
+	}
+	if !r.RunUntil(5*time.Minute, isServed) {
+		r.Error("the true voters do not reach their leader")
+	}
+}
+
+func TestTheTrueVotersServeBesideASecondHistory(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) { r.returnBesideASecondHistory(0) })
+}
+
+func TestTheTrueVotersServeBesideASecondHistoryWithHigherTerms(t *testing.T) {
+	known.Bug(t, "second-historys-term-stops-the-true-cluster", "do not reach their leader")
+	eachSeed(t, 3, func(r *rig) { r.returnBesideASecondHistory(6) })
 }
 
 // One disproof sets aside one disk, and an operator can overrule it.

@@ -98,6 +98,8 @@ type Faults struct {
 	Cluster ident.Cluster
 	// Overtakes, if set, returns a command that applies just before a Forestall.
 	Overtakes func(meta.Forestall) meta.Command
+	// BeforeDeleteExchange has commands that apply just before the next DeleteExchange.
+	BeforeDeleteExchange []meta.Command
 	// Unready is the answer of Local.Ready.
 	Unready error
 }

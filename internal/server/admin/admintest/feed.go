@@ -54,6 +54,11 @@ func (c *Cluster) Do(cmd meta.Command, done func(meta.Result, error)) {
 			if c.faults.Overtakes != nil {
 				c.must(c.faults.Overtakes(given))
 			}
+		case meta.DeleteExchange:
+			for _, earlier := range c.faults.BeforeDeleteExchange {
+				c.must(earlier)
+			}
+			c.faults.BeforeDeleteExchange = nil
 		case meta.CommitImport:
 			if c.faults.LosesCommits {
 				return meta.Result{}, meta.Errorf(meta.Unavailable, "the metadata has no leader")

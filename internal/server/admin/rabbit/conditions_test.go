@@ -9,7 +9,9 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/admintest"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // statusIf makes a request with a header, such as "If-Match: *".
@@ -116,4 +118,19 @@ func TestADeletionCanInsistOnWhatWasRead(t *testing.T) {
 	}
 	wantStatusIf(t, c, ifUnchanged(c, "/api/queues/%2F/other"), "DELETE /api/queues/%2F/q", "", 412)
 	wantStatusIf(t, c, "If-Match: *", "DELETE /api/queues/%2F/q/contents", "", 400)
+}
+
+func TestADeletionSparesAnExchangeThatIsMadeAnewWhileItIsOnItsWay(t *testing.T) {
+	known.Bug(t, "conditional-delete-takes-a-new-exchange", "got 204, want 412")
+	const path = "/api/exchanges/%2F/x"
+	c := admintest.New(t, 3, 1, 0)
+	wantStatusIf(t, c, ifNew, "PUT "+path, `{"type": "direct"}`, 201)
+	c.SetFaults(admintest.Faults{BeforeDeleteExchange: []meta.Command{
+		meta.DeleteExchange{VHost: "/", Name: "x"},
+		meta.DeclareExchange{Exchange: meta.Exchange{VHost: "/", Name: "x", Type: "topic"}},
+	}})
+	wantStatusIf(t, c, ifUnchanged(c, path), "DELETE "+path, "", 412)
+	if code := c.Call(admintest.Administrator, "GET", path, "").Code; code != 200 {
+		t.Errorf("a GET of the new exchange gives %d", code)
+	}
 }

@@ -292,6 +292,7 @@ func TestUpgrade(t *testing.T) {
 		must(t, s.node("n1").Start())
 		s.run("drover maintenance off n1")
 		s.until("drover status", p.quotes(t, "Converged"), p.quotes(t, "Health: ok"))
+		s.run("drover queues --troubled")
 		s.finish()
 	})
 }

@@ -57,6 +57,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [late-cancel-deletes-a-redeclared-queue](late-cancel-deletes-a-redeclared-queue.md) | A cancel that a fault held up deleted an auto-delete queue that had been declared again |
 | [republished-quarantine-cannot-move-back](republished-quarantine-cannot-move-back.md) | Letters that were republished to the quarantine could not move back |
 | [spare-copy-fails-its-publish](spare-copy-fails-its-publish.md) | An alternate exchange's spare copy failed its publish, or evicted other messages |
 | [roll-never-starts-beside-reply-queues](roll-never-starts-beside-reply-queues.md) | `drover roll` never gets going while clients make and drop reply queues |

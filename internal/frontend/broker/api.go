@@ -38,6 +38,12 @@ type Lagger interface {
 	MarkInput() (isServed func() bool)
 }
 
+// A Backlogger is a Sink that holds a client's requests back until earlier ones have been answered.
+type Backlogger interface {
+	// SentAt is the earliest that the client can have sent the request that is being served. Between requests it is now.
+	SentAt() time.Duration
+}
+
 // A Listener is a Sink whose client's bytes can wait unread. Any other has caught up soon after a standstill of the node.
 type Listener interface {
 	// Input is the same for all channels of a connection.

@@ -161,6 +161,7 @@ func (r *cancelRun) last() time.Duration {
 func (ch *Channel) Cancel(consumerTag string, done func(*amqp.Error)) {
 	if con := ch.byTag[consumerTag]; con != nil {
 		con.isEnding = true
+		con.noteLeaving()
 	}
 	ch.perform(done, func(done func(*amqp.Error)) {
 		if ch.consumesReplies(consumerTag) {

@@ -169,6 +169,7 @@ func (s *Subscription) Stop(lastSent uint64) {
 	s.session.SetCredit(0)
 	s.session.SetPrefetch(queue.Paused, nil)
 	s.isEnding = true
+	(*consumer)(s).noteLeaving()
 	s.giveBackAfter(lastSent, ending{lastSent: lastSent})
 }
 

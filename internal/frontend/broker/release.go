@@ -32,7 +32,19 @@ func (ch *Channel) pauseConsumers() {
 	if ch.stopGet != nil {
 		ch.stopGet()
 	}
+	for con := range ch.consumers.All {
+		con.noteLeaving()
+	}
 	ch.pauseDeliveries()
+}
+
+// noteLeaving is called as soon as the channel has the request that ends the consumer.
+func (con *consumer) noteLeaving() {
+	sentAt := con.ch.conn.sentAt()
+	if l, holdsBack := con.ch.sink.(Backlogger); holdsBack {
+		sentAt = min(sentAt, l.SentAt())
+	}
+	con.session.NoteLeaving(sentAt)
 }
 
 func (ch *Channel) pauseDeliveries() {

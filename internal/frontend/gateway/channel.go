@@ -42,6 +42,8 @@ type channel struct {
 	publishing     int           // its part of the connection's
 	backlog        []event
 	backlogMethods int // how much of the backlog is not publishes
+	// readAt is that of the last event that has run.
+	readAt time.Duration
 	// heardAt is when the client last answered a ping that the backlog waited for.
 	heardAt time.Duration
 	pinging bool
@@ -148,7 +150,7 @@ func (ch *channel) resumeLater() {
 }
 
 func (ch *channel) run(e *event) {
-	switch {
+	switch ch.readAt = e.readAt; {
 	case ch.state == channelFailed:
 		ch.awaitCloseOk(e)
 	case ch.session != nil && e.method == nil:

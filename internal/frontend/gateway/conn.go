@@ -317,7 +317,7 @@ func (c *conn) leave() {
 		c.finishLeaving()
 	}
 	c.eachChannel(func(ch *channel) {
-		ch.receive(&event{method: &amqp.ChannelClose{}})
+		ch.receive(&event{method: &amqp.ChannelClose{}, readAt: c.loop.Now()})
 		ch.resume() // an eviction may have been holding publishes back
 	})
 }

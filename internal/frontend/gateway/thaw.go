@@ -16,6 +16,8 @@ type thaw struct {
 	conn *conn
 	// spell is nil outside a thaw.
 	spell *thawSpell
+	// These are of the last spell.
+	frozeAt, endedAt time.Duration
 }
 
 type thawSpell struct {
@@ -30,6 +32,17 @@ type thawSpell struct {
 
 // Input implements broker.Listener.
 func (ch *channel) Input() broker.Input { return &ch.conn.thaw }
+
+// SentAt implements broker.Backlogger.
+func (ch *channel) SentAt() time.Duration {
+	switch t := &ch.conn.thaw; {
+	case !ch.busy && ch.state != channelLeaving:
+		return ch.conn.loop.Now()
+	case ch.readAt < t.endedAt:
+		return min(ch.readAt, t.frozeAt)
+	}
+	return ch.readAt
+}
 
 // StoodStill implements broker.Input.
 func (t *thaw) StoodStill(frozeAt time.Duration) {
@@ -100,7 +113,7 @@ func (t *thaw) hasRead(s *thawSpell) bool {
 
 func (t *thaw) end(s *thawSpell) {
 	if t.spell == s {
-		t.spell = nil
+		t.spell, t.frozeAt, t.endedAt = nil, s.frozeAt, t.conn.loop.Now()
 		s.release()
 	}
 }

@@ -48,3 +48,25 @@ func TestAThawNeverEndsForAClientThatHasHungUp(t *testing.T) {
 		same(t, frozeAt == time.Nanosecond && isBehind && input.HasHungUp(), true)
 	})
 }
+
+func TestAMethodThatHasWaitedInTheBacklogKeepsItsTime(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.open()
+	c.write(methods(1, &amqp.QueueDeclare{Queue: "slow"}, &amqp.QueueDeclare{Queue: "slow"}))
+	var ch *channel
+	var waitingAt time.Duration
+	eventually(t, "the backlog", func() (waits bool) {
+		r.onLoop(func() {
+			ch = r.broker.sinks[0].(*channel)
+			waits, waitingAt = len(ch.backlog) == 1, ch.conn.loop.Now()
+		})
+		return waits
+	})
+	r.onLoop(r.broker.resume)
+	eventually(t, "the second declare", func() bool { return r.stalled() == 1 })
+	r.onLoop(func() {
+		same(t, ch.SentAt() <= waitingAt, true)
+		r.broker.resume()
+	})
+	r.onLoop(func() { same(t, ch.SentAt() > waitingAt, true) })
+}

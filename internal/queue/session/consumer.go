@@ -103,6 +103,7 @@ type Consumer struct {
 	// suspended says that it gets nothing, because its client has not been heard since a late start, or the last of its restarts.
 	suspended bool
 	restarts  uint64
+	leaving   leaving
 	// isAside says that it gets nothing, because its worker holds a suspect.
 	isAside bool
 	// void counts those of unsettled that the queue has taken back.
@@ -375,7 +376,7 @@ func (c *Consumer) Cancel(done func()) { c.CancelAmong(nil, done) }
 // CancelAmong is Cancel for a client that may be cancelling others too, as the first step of a close.
 func (c *Consumer) CancelAmong(others LastCancel, done func()) {
 	s := c.session
-	if !c.stop() || s.closed {
+	if c.undoReturn(); !c.stop() || s.closed {
 		if done != nil {
 			s.client.loop.Defer(done)
 		}
@@ -398,6 +399,7 @@ func (c *Consumer) CancelAmong(others LastCancel, done func()) {
 // follow Cancel.
 func (c *Consumer) Release(o queue.Outcome) {
 	s := c.session
+	c.undoReturn()
 	c.refund(c.chargedBytes)
 	if stoppedNow := c.stop(); s.closed || !stoppedNow && len(c.unsettled) == 0 {
 		return
@@ -407,19 +409,6 @@ func (c *Consumer) Release(o queue.Outcome) {
 	c.unsettled, c.void = nil, 0
 	c.reviewWriting()
 	s.submit(pending{Command: c.farewell(queue.Release, s.client.understood(o)), lasting: true})
-}
-
-// farewell returns the consumer's Cancel or Release.
-func (c *Consumer) farewell(v queue.Verb, o queue.Outcome) queue.Command {
-	command := queue.Command{Verb: v, Consumer: c.id, N: c.session.seen, Outcome: o}
-	switch client, now := c.session.client, c.session.client.loop.Now(); {
-	case !client.isFourth():
-	case !c.started, c.answer != nil:
-		command.Options = queue.NeverStarted
-	case c.suspended && v == queue.Release, client.thaw.wokeAfter(now-retryAfter, now):
-		command.Options = queue.LeftEarlier
-	}
-	return command
 }
 
 // QueueVanished reports whether the queue was deleted without telling this node, as happens when its node is given up.

@@ -118,6 +118,9 @@ func (c *Consumer) resumeWhenHeard() {
 	restart := c.restarts
 	c.awaitClient(func() {
 		if c.restarts == restart {
+			if restart > 0 {
+				c.leaving.returnedAt = c.session.client.loop.Now()
+			}
 			if c.suspended = false; c.options.ByCredit {
 				c.reviewLoanSoon()
 			}

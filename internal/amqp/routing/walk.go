@@ -156,7 +156,7 @@ func (w *Walker) noteDisplacing(x *Exchange, matched, choosesOne bool) {
 	if !matched || !choosesOne && !x.HasAlternate {
 		return
 	}
-	displaces := choosesOne || len(w.matched) == 1
+	displaces := choosesOne || !slices.ContainsFunc(w.matched, func(t Target) bool { return t != w.matched[0] })
 	if x.Unattended.hasAll(w.matched) {
 		displaces = x.HasAlternate
 	}

@@ -94,6 +94,17 @@ func TestWhatAnAlternateWouldHaveGotIsKept(t *testing.T) {
 	}
 }
 
+func TestAMessageThatMatchesTwoBindingsOfOneQueueIsKept(t *testing.T) {
+	s := newRig(t, 1, 3).idleWorker("topic", amqp.Table{"alternate-exchange": "amq.fanout"}, broker.QueueDeclare{AutoDelete: true})
+	s.must(func(done func(*amqp.Error)) {
+		s.channel.Bind(broker.Binding{Source: "work", Destination: "q", Key: "#"}, done)
+	})
+	s.r.crash(s.away)
+	if !s.isConfirmed("work", "1") || s.keptAtEnd() != 1 {
+		t.Error("it is nacked, or has gone with its queue")
+	}
+}
+
 func TestBroadcastsAndRepliesEndWithADeadSubscribersQueue(t *testing.T) {
 	s := newRig(t, 1, 3).idleWorker("fanout", nil, broker.QueueDeclare{AutoDelete: true})
 	s.setCut(true)

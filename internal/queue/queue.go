@@ -93,6 +93,7 @@ type Queue struct {
 	lateness lateness
 
 	stranding stranding
+	cutoff    cutoff
 	// endsAtLetter, unless it is zero, is the number of buried dead letters at which the queue ends, once it has no results.
 	endsAtLetter uint64
 	// abandoned says that its owner has left, and that it takes no messages until it is declared again.
@@ -501,7 +502,7 @@ func (q *Queue) takeExpired(l *line) Message {
 
 func (q *Queue) kill(m Message, why Reason) {
 	q.finish(&m)
-	if !q.passesOn(why) || why == Stranded && !m.isKeptIfStranded() {
+	if why = q.deathOf(&m, why); !q.passesOn(why) || why == Stranded && !m.isKeptIfStranded() {
 		q.bytes -= int64(m.Length)
 		return
 	}
@@ -513,6 +514,7 @@ func (q *Queue) makeLetter(m Message, why Reason) {
 	m.setDeath(why)
 	m.setOrdinal(0)
 	q.addLetter(m)
+	q.noteLetter(why)
 }
 
 func (q *Queue) purge() int {

@@ -74,7 +74,7 @@ func (q *Queue) Freeze() *Frozen {
 	w.b = q.appendLetterState(wire.Uint(wire.Int(q.clock.append(w.b), q.lastExpiryMillis), q.rewoundTerm))
 	w.b = q.handover.append(q.claims.append(q.arrivals.append(w.b)))
 	if format >= fourthFormat {
-		w.b = append(q.lateness.append(q.still.append(wire.Bool(w.b, q.ranksImplied))), byte(q.stranding))
+		w.b = q.appendStranding(q.lateness.append(q.still.append(wire.Bool(w.b, q.ranksImplied))))
 	}
 
 	w.b = wire.Count(w.b, len(q.sessions))
@@ -339,7 +339,7 @@ func Restore(state []byte) (*Queue, error) {
 	q.arrivals, q.claims, q.handover = readArrivals(r.Reader), readClaims(r.Reader), readHandover(r.Reader)
 	if format >= fourthFormat {
 		q.ranksImplied, q.still, q.lateness = r.Bool(), r.stillness(), readLateness(r.Reader)
-		q.stranding = stranding(r.Byte())
+		q.readStranding(r.Reader)
 		r.require(q.stranding <= isStranding)
 	}
 	r.require(q.still != nil || !q.IsStill())

@@ -1,5 +1,7 @@
 package queue
 
+import "github.com/drover-mq/drover/internal/base/wire"
+
 // A temporary queue goes on taking messages after its consumer's node has died, since that node may only be paused. Some of them
 // would otherwise have gone elsewhere, or back to their publisher. If the queue then ends, those are stranded: they go to the
 // quarantine first. See journal/bugs/dead-workers-queue-still-confirms.md.
@@ -43,26 +45,70 @@ func (q *Queue) markToKeep(m *Message, c *Command) {
 	}
 }
 
+// A cutoff is what a queue that isStranding has yet to do as an ordinary one. That can take any time, since a target may be full.
+type cutoff struct {
+	// ordinal is the last message that may still take the dead-letter route, and letters is Died as of the last that has.
+	ordinal, letters uint64
+}
+
+func (q *Queue) appendStranding(b []byte) []byte {
+	if b = append(b, byte(q.stranding)); q.stranding == isStranding {
+		b = wire.Uint(wire.Uint(b, q.cutoff.ordinal), q.cutoff.letters)
+	}
+	return b
+}
+
+func (q *Queue) readStranding(r *wire.Reader) {
+	if q.stranding = stranding(r.Byte()); q.stranding == isStranding {
+		q.cutoff = cutoff{r.Uint(), r.Uint()}
+	}
+}
+
 // turnsAway reports whether the queue answers a message as if it had ended, since it would never end if it kept them all.
-// A result has passed its Vet already.
+// It does so only once it waits for nothing but the quarantine. A result has passed its Vet already.
 func (q *Queue) turnsAway(c *Command) bool {
-	return q.stranding == isStranding && c.Options&(KeepIfStranded|IsResult) == KeepIfStranded
+	return q.stranding == isStranding && c.Options&(KeepIfStranded|IsResult) == KeepIfStranded && q.dead.buried >= q.cutoff.letters && q.resultCount() == 0
 }
 
 // stopStranding follows a declare, or a new consumer. The messages that have been shed stay so.
-func (q *Queue) stopStranding() { q.stranding = min(q.stranding, mayStrand) }
+func (q *Queue) stopStranding() { q.stranding, q.cutoff = min(q.stranding, mayStrand), cutoff{} }
 
 // reviewEnd reports whether a temporary queue ends now.
 func (q *Queue) reviewEnd() bool {
-	if q.stranding == mayStrand && q.lateness.leftLate && !q.inUse() && (q.isDeserted() || q.UnusedDeadline() <= q.nowMillis) {
-		q.stranding = isStranding
+	if q.stranding != isStranding {
+		isLate := q.lateness.leftLate && !q.inUse() && !q.settings.Transient
+		keepsSome := isLate && q.stranding == mayStrand && (q.isDeserted() || q.UnusedDeadline() <= q.nowMillis)
+		if !keepsSome {
+			if ends := q.reviewDesertion(q.inUse()); ends || !isLate || !q.lingers() {
+				return ends
+			}
+		}
+		q.stranding, q.cutoff = isStranding, cutoff{q.published, q.Died()}
 		q.dropExcess()
 	}
-	if q.stranding == isStranding {
-		q.deserted, q.endsAtLetter = false, 0
-		return q.ready()+q.leaving() == 0
+	q.deserted, q.endsAtLetter = false, 0
+	return q.ready()+q.leaving() == 0
+}
+
+// lingers reports whether only its letters keep an unattended queue from ending. No limit holds it, so it must not go on collecting.
+func (q *Queue) lingers() bool {
+	hasExpired := q.lateness.isOverdue && !q.IsStill() && q.nowMillis >= max(q.expiresMillis(), q.sparedUntilMillis())
+	return q.endsAtLetter != 0 || hasExpired && q.leaving() > 0
+}
+
+// deathOf returns the reason for which a message dies, where an ordinary queue would give why.
+func (q *Queue) deathOf(m *Message, why Reason) Reason {
+	if isShed := why == Expired || why == MaxLen; isShed && q.stranding == isStranding && m.ordinal() > q.cutoff.ordinal {
+		return Stranded
 	}
-	return q.reviewDesertion(q.inUse())
+	return why
+}
+
+// noteLetter follows the death of a message that is passed on.
+func (q *Queue) noteLetter(why Reason) {
+	if q.stranding == isStranding && why != Stranded {
+		q.cutoff.letters = q.Died()
+	}
 }
 
 // reasonToShed says why the next message of the excess dies.

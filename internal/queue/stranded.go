@@ -98,7 +98,11 @@ func (q *Queue) lingers() bool {
 
 // deathOf returns the reason for which a message dies, where an ordinary queue would give why.
 func (q *Queue) deathOf(m *Message, why Reason) Reason {
-	if isShed := why == Expired || why == MaxLen; isShed && q.stranding == isStranding && m.ordinal() > q.cutoff.ordinal {
+	switch {
+	case why != Expired && why != MaxLen, m.ordinal() == 0: // One that was refused has none.
+	case q.stranding == isStranding && m.ordinal() > q.cutoff.ordinal:
+		return Stranded
+	case m.isKeptIfStranded() && !q.settings.DeadLetter && q.nowMillis >= q.unattendedFromMillis():
 		return Stranded
 	}
 	return why

@@ -5,7 +5,7 @@ import (
 	"github.com/drover-mq/drover/internal/queue"
 )
 
-const stranded = "its temporary queue has ended, since its consumer's node had failed"
+const stranded = "its temporary queue could not keep it, since its consumer's node had failed"
 
 // keepIfStranded sets or clears queue.KeepIfStranded. A message can be routed more than once, and the last time counts.
 func (b *Broker) keepIfStranded(t *queue.Terms, is bool) {

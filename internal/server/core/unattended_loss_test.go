@@ -105,6 +105,24 @@ func TestAMessageThatMatchesTwoBindingsOfOneQueueIsKept(t *testing.T) {
 	}
 }
 
+func TestAnUnattendedQueuesLimitsDropNothingThatAnAlternateWouldHaveGot(t *testing.T) {
+	for _, args := range []amqp.Table{{"x-message-ttl": int64(5000)}, {"x-max-length": int64(2)}, {"x-max-length": int64(2), "x-overflow": "reject-publish-dlx"}} {
+		s := newRig(t, 1, 3).idleWorker("direct", withAlternate, broker.QueueDeclare{AutoDelete: true, Args: args})
+		s.r.RunFor(3 * time.Second)
+		s.setCut(true)
+		confirmed := 0
+		for range 5 {
+			if s.isConfirmed("work", "1") {
+				confirmed++
+			}
+		}
+		s.isConfirmed("", "q")
+		if kept := s.keptAtEnd(); confirmed == 0 || kept != confirmed {
+			t.Errorf("with %v, %d of %d are kept", args, kept, confirmed)
+		}
+	}
+}
+
 func TestBroadcastsAndRepliesEndWithADeadSubscribersQueue(t *testing.T) {
 	s := newRig(t, 1, 3).idleWorker("fanout", nil, broker.QueueDeclare{AutoDelete: true})
 	s.setCut(true)

@@ -94,6 +94,8 @@ type Queue struct {
 
 	stranding stranding
 	cutoff    cutoff
+	// strandedBytes is as in Stats.
+	strandedBytes int64
 	// endsAtLetter, unless it is zero, is the number of buried dead letters at which the queue ends, once it has no results.
 	endsAtLetter uint64
 	// abandoned says that its owner has left, and that it takes no messages until it is declared again.
@@ -266,6 +268,7 @@ func (q *Queue) finishEntry() {
 	q.passOn()
 	q.tidyRequeues()
 	isDeserted := q.reviewEnd()
+	q.strandedBytes = min(q.strandedBytes, q.bytes)
 	if isDeserted || q.hasPassedOnAllDelays() || q.UnusedDeadline() <= q.nowMillis {
 		q.seal()
 	}
@@ -611,6 +614,6 @@ func (q *Queue) Sealed() bool { return q.sealed }
 func (q *Queue) Stats() Stats {
 	return Stats{
 		Ready: q.ready(), Unacked: q.unacked, Consumers: q.consumers.count, Dead: q.leaving(),
-		Bytes: q.bytes, Published: q.published, Delivered: q.delivered, Extra: q.extraStats(),
+		Bytes: q.bytes, StrandedBytes: min(q.strandedBytes, q.bytes), Published: q.published, Delivered: q.delivered, Extra: q.extraStats(),
 	}
 }

@@ -86,6 +86,9 @@ type Stats struct {
 	// OldestUnixMillis is left zero by Queue.Stats, which must be cheap: see Queue.OldestUnixMillis.
 	OldestUnixMillis int64
 	Extra            ExtraStats `cbor:",omitzero"`
+	// StrandedBytes is the part of Bytes that a failed node has left, and that does not count for the vhost: the stranded messages that
+	// the quarantine has taken, or what a temporary queue had when it began to hand those over. It shrinks only once it is all of Bytes.
+	StrandedBytes int64 `cbor:",omitempty"`
 }
 
 // Reason says why a message died.

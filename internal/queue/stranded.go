@@ -9,6 +9,9 @@ import "github.com/drover-mq/drover/internal/base/wire"
 // KeepIfStranded marks a Publish, a Forward or a Vet of such a message. It needs version.Fourth.
 const KeepIfStranded Options = 1 << 26
 
+// WasStranded marks the Forward that takes one to the quarantine: see Stats.StrandedBytes. It needs version.Fourth.
+const WasStranded Options = 1 << 28
+
 // Stranded is the Reason of such a message. It goes to the quarantine whatever its queue's dead-letter route.
 const Stranded = Expired | diedInDoubt
 
@@ -39,6 +42,9 @@ func (m *Message) setKeptIfStranded(is bool) {
 
 // markToKeep precedes the storing of a command's message.
 func (q *Queue) markToKeep(m *Message, c *Command) {
+	if c.Options&WasStranded != 0 {
+		q.strandedBytes += int64(m.Length)
+	}
 	if s := &q.settings; c.Options&KeepIfStranded != 0 && q.isFourth && !s.Transient && (s.AutoDelete || s.Expires > 0) {
 		m.setKeptIfStranded(true)
 		q.stranding = max(q.stranding, mayStrand)
@@ -52,14 +58,14 @@ type cutoff struct {
 }
 
 func (q *Queue) appendStranding(b []byte) []byte {
-	if b = append(b, byte(q.stranding)); q.stranding == isStranding {
+	if b = append(wire.Int(b, q.strandedBytes), byte(q.stranding)); q.stranding == isStranding {
 		b = wire.Uint(wire.Uint(b, q.cutoff.ordinal), q.cutoff.letters)
 	}
 	return b
 }
 
 func (q *Queue) readStranding(r *wire.Reader) {
-	if q.stranding = stranding(r.Byte()); q.stranding == isStranding {
+	if q.strandedBytes, q.stranding = r.Int(), stranding(r.Byte()); q.stranding == isStranding {
 		q.cutoff = cutoff{r.Uint(), r.Uint()}
 	}
 }
@@ -71,7 +77,11 @@ func (q *Queue) turnsAway(c *Command) bool {
 }
 
 // stopStranding follows a declare, or a new consumer. The messages that have been shed stay so.
-func (q *Queue) stopStranding() { q.stranding, q.cutoff = min(q.stranding, mayStrand), cutoff{} }
+func (q *Queue) stopStranding() {
+	if q.stranding == isStranding {
+		q.stranding, q.cutoff, q.strandedBytes = mayStrand, cutoff{}, 0
+	}
+}
 
 // reviewEnd reports whether a temporary queue ends now.
 func (q *Queue) reviewEnd() bool {
@@ -83,7 +93,7 @@ func (q *Queue) reviewEnd() bool {
 				return ends
 			}
 		}
-		q.stranding, q.cutoff = isStranding, cutoff{q.published, q.Died()}
+		q.stranding, q.cutoff, q.strandedBytes = isStranding, cutoff{q.published, q.Died()}, q.bytes
 		q.dropExcess()
 	}
 	q.deserted, q.endsAtLetter = false, 0

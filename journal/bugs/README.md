@@ -22,7 +22,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [protonj2-hangs-when-it-reconnects](protonj2-hangs-when-it-reconnects.md) | ProtonJ2 hangs for good if two sends meet the end of its connection |
 | [single-queues-stall-under-overload](single-queues-stall-under-overload.md) | Under heavy overload, single queues confirm nothing for many seconds |
 | [slow-network-is-blamed-on-single-nodes](slow-network-is-blamed-on-single-nodes.md) | When the whole network slows down at once, nodes blame their own links |
-| [dead-workers-queue-still-confirms](dead-workers-queue-still-confirms.md) | A dead worker's auto-delete queue still confirms some messages, and ends with them |
 | [unnoticed-pause-lets-a-declare-undo-a-delete](unnoticed-pause-lets-a-declare-undo-a-delete.md) | After a pause of under half a second, an abandoned declare can undo a later delete |
 | [named-exclusive-queue-stops-in-an-outage](named-exclusive-queue-stops-in-an-outage.md) | An exclusive queue that its client has named stops two minutes into an outage of the metadata |
 | [removed-island-confirms-before-finalize](removed-island-confirms-before-finalize.md) | Before an upgrade is finalized, a node that is removed while it runs cut off can confirm for a deleted non-durable queue |
@@ -57,6 +56,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [dead-subscriber-blocks-its-vhost-again](dead-subscriber-blocks-its-vhost-again.md) | A dead subscriber's messages blocked its vhost from the quarantine |
+| [dead-workers-queue-lingers](dead-workers-queue-lingers.md) | A dead worker's queue that waited for a dead letter nacked for ever, dropped jobs, or grew without limit |
+| [subscribers-ttl-drops-the-alternates-messages](subscribers-ttl-drops-the-alternates-messages.md) | A dead subscriber's TTL or length limit dropped what an alternate exchange would have got |
+| [two-bindings-lose-the-mark](two-bindings-lose-the-mark.md) | A message that matched two bindings of a dead worker's queue ended with it |
+| [dead-workers-queue-still-confirms](dead-workers-queue-still-confirms.md) | A dead worker's auto-delete queue still confirms some messages, and ends with them |
 | [late-cancel-deletes-a-redeclared-queue](late-cancel-deletes-a-redeclared-queue.md) | A cancel that a fault held up deleted an auto-delete queue that had been declared again |
 | [republished-quarantine-cannot-move-back](republished-quarantine-cannot-move-back.md) | Letters that were republished to the quarantine could not move back |
 | [spare-copy-fails-its-publish](spare-copy-fails-its-publish.md) | An alternate exchange's spare copy failed its publish, or evicted other messages |

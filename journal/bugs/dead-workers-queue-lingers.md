@@ -27,4 +27,4 @@ Routing could leave such a queue out. But after a declare had saved it, its mess
 
 ## Cost
 
-For as long as the dead-letter queue stays full, jobs go to the quarantine and not to the alternate, and only the disks limit them.
+For as long as the dead-letter queue stays full, jobs go to the quarantine and not to the alternate. They [count for the vhost](dead-subscriber-blocks-its-vhost-again.md).

@@ -1,6 +1,6 @@
 # A dead worker's auto-delete queue still confirms some messages, and ends with them
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -15,11 +15,11 @@ Both go with the queue.
 
 The queue is marked as unattended only about 10 s after the failure. Even then it takes what has nowhere else to go, since its consumer may only be paused, and [must miss nothing](pause-deletes-queue.md).
 
-## Fix, for all but one case
+## Fix
 
 Routing marks a message with `KeepIfStranded` if, but for this queue, it would have gone elsewhere or been returned. The queue keeps that as one bit of the message.
 When it ends because its consumer left *late*, by auto-delete or `x-expires`, it first sheds its messages as a length limit would. The marked ones become letters for the quarantine, and the rest are dropped.
-Meanwhile it stays unattended, and answers marked messages as a deleted queue would, so that it ends under any load. A declare or a consumer stops that.
+Meanwhile it stays unattended, and [in the end](dead-workers-queue-lingers.md) answers marked messages as a deleted queue would, so that it ends under any load. A declare or a consumer stops that.
 
 | design | why not |
 |---|---|
@@ -29,17 +29,11 @@ Meanwhile it stays unattended, and answers marked messages as a deleted queue wo
 
 Only the first was built.
 
-## What is open
-
-In a vhost with `max-stored-bytes`, being mandatory does not mark a message. An unattended queue does not count for that limit, but the quarantine does.
-Five minutes of a lone subscriber's messages could then [block the whole vhost](dead-subscriber-fills-its-vhost.md), until an operator came. Jobs of a hash or alternate exchange are kept there too, since they were counted, or would have been.
-It could keep mandatory ones while they fit. That was not built.
-
-A restore from a backup, or a move, does not carry the mark.
+At first, being mandatory did not mark a message in a vhost with `max-stored-bytes`, lest the quarantine block that vhost. Now stranded messages [do not count for the limit](dead-subscriber-blocks-its-vhost-again.md), and all are kept.
 
 ## Test
 
-`core`: `TestAMandatoryMessageIsKeptUnderAVHostsLimit` is expected to fail. The others in `unattended_loss_test.go` pass, as do those in `queue`'s `stranded_test.go`.
+`core`: those in `unattended_loss_test.go`. `queue`: those in `stranded_test.go`.
 
 Three real nodes took hashed jobs, mandatory messages, replies and broadcasts while a worker's node was killed. The quarantine got no reply and no broadcast.
 
@@ -53,3 +47,4 @@ Three real nodes took hashed jobs, mandatory messages, replies and broadcasts wh
 The jobs wait for an operator, with the warning `quarantine`. They may include some that the worker had finished, whose acks were lost with its node.
 A mandatory reply to a client whose node has died is kept too. So is any dead letter that a new leader had to send to such a queue again.
 A marked publish takes 4 more bytes in the log. An ordinal has 46 bits, in place of 47.
+A restore from a backup, or a move to another queue, does not carry the mark.

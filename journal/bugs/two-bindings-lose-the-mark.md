@@ -9,12 +9,12 @@ What matched both bindings in the next 10 s was confirmed, and was nowhere in th
 
 ## Cause
 
-Routing marked a message only if it had one match, and counted bindings where it meant queues.
+Routing marked a message only if it had one match, and counted bindings where it meant queues. For a mandatory message to the default exchange it counted the names in `CC`.
 
 ## Fix
 
-It marks a message whose matches are all one queue.
+It marks a message whose matches are all one queue, and any mandatory one that is routed by names alone.
 
 ## Test
 
-`core`: `TestAMessageThatMatchesTwoBindingsOfOneQueueIsKept`.
+`core`: `TestAMessageThatMatchesTwoBindingsOfOneQueueIsKept` and `TestAMandatoryMessageIsKeptIfItsCCNamesNoOtherQueue`.

@@ -282,7 +282,12 @@ func (t *tally) addFigures(q *meta.Queue, f *figures, sign int) {
 	t.totals.Unacked += int64(sign * f.stats.Unacked)
 	t.totals.Consumers += int64(sign * f.stats.Consumers)
 	var own meta.Stored
-	if own.Add(q.Settings, f.stats); own != (meta.Stored{}) && !q.Unattended {
+	if !q.Unattended {
+		own.Add(q.Settings, f.stats)
+	} else if f.stats.StrandedBytes > 0 { // It is ending, which can take any time.
+		own.Bytes = f.stats.Bytes - f.stats.StrandedBytes
+	}
+	if own != (meta.Stored{}) {
 		sum := t.stored[q.VHost].Plus(own, int64(sign))
 		if t.stored[q.VHost] = sum; sum == (meta.Stored{}) {
 			delete(t.stored, q.VHost)

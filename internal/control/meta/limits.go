@@ -138,7 +138,7 @@ func (s *Stored) UnmarshalCBOR(data []byte) error {
 
 // Add counts one queue.
 func (s *Stored) Add(settings queue.Settings, stats queue.Stats) {
-	s.Bytes += stats.Bytes
+	s.Bytes += stats.Bytes - stats.StrandedBytes
 	messages := int64(stats.Ready + stats.Unacked + stats.Dead)
 	if stats.Dead > 0 {
 		s.LetterBytes += stats.Bytes - stats.Bytes/messages*(messages-int64(stats.Dead))

@@ -194,7 +194,7 @@ func (c *courier) Refund(growthBytes int64) {
 
 // limitedGrowth is what one copy adds to the bytes that the vhost stores, if those have a limit.
 func (c *courier) limitedGrowth(m *deadletter.Message) int64 {
-	if _, limited := c.storageLimit(); limited {
+	if _, limited := c.storageLimit(); limited && m.Quarantine != stranded {
 		return growthOf(m, 1)
 	}
 	return 0
@@ -239,6 +239,9 @@ func (c *courier) EndRound(to deadletter.Target, stamp queue.Stamp, done func(de
 func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.Stamp, done func(deadletter.Answer)) {
 	if to.Name == meta.QuarantineQueue && m.Address == nil {
 		m.Payload, m.Terms = amqp.Message(m.Payload).Quarantined(c.queue), queue.Terms{}
+		if m.Quarantine == stranded {
+			m.Terms.Options = queue.WasStranded
+		}
 	}
 	if m.Address != nil {
 		stamp.Commit = queue.HeadOfAddress(m.Address).Commit

@@ -84,7 +84,7 @@ func (c *Conn) packs(m amqp.Message) bool {
 func (s *survey) mustWaitForRoom(m *deadletter.Message, targets []deadletter.Target, aheadBytes int64) bool {
 	limit, limited := s.storageLimit()
 	growth := growthOf(m, len(targets))
-	if !limited || growth == 0 || onlyMoves(m, len(targets)) || m.Address != nil { // A result was let in by its gateway.
+	if !limited || growth == 0 || onlyMoves(m, len(targets)) || m.Address != nil || m.Quarantine == stranded { // A result was let in by its gateway.
 		return false
 	}
 	if !s.tenant().counted {

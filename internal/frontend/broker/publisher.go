@@ -310,7 +310,7 @@ func (pb *publisher) dispatch(p *publish) bool {
 	p.failed = p.failed || pb.met.forbid(&route.Route)
 	p.hasFallback = route.HasFallback
 	only := len(route.Queues) == 1 && !route.ByName
-	wouldReturn := pb.wouldReturn(p, &route)
+	wouldReturn := p.wouldReturn(&route)
 	for _, t := range route.Queues {
 		m := p.stored()
 		pb.b.keepIfStranded(&p.terms, wouldReturn || route.IsDisplacing(t))

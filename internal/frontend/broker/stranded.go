@@ -15,11 +15,10 @@ func (b *Broker) keepIfStranded(t *queue.Terms, is bool) {
 }
 
 // wouldReturn reports whether a message is to be kept because its publisher would have it back, but for its one queue.
-// That is not so under max-stored-bytes, where minutes of a dead subscriber's messages could block the vhost from the quarantine.
-func (pb *publisher) wouldReturn(p *publish, route *letterRoute) bool {
-	queues := len(route.Queues)
+// Further names in CC and BCC do not count, since they may lead to the same queue, or to none.
+func (p *publish) wouldReturn(route *letterRoute) bool {
 	if route.ByName {
-		queues += 1 + len(route.moreKeys)
+		return p.mandatory && len(route.Queues) == 0
 	}
-	return p.mandatory && queues == 1 && !pb.tenant.bounded
+	return p.mandatory && len(route.Queues) == 1
 }

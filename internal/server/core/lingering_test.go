@@ -57,3 +57,11 @@ func TestAQueueThatWaitsForItsLettersKeepsLaterJobsAndNoBroadcasts(t *testing.T)
 		}
 	}
 }
+
+func TestWhatAQueueTakesWhileItWaitsForItsLettersCountsForItsVHost(t *testing.T) {
+	s := newRig(t, 1, 3).lingeringWorker(broker.QueueDeclare{AutoDelete: true, Args: amqp.Table{}}, true)
+	s.limitVHost()
+	if sent := s.sendUntilHeld("work", "1", 20); sent < 8 || sent > 11 {
+		t.Errorf("it has taken %d tenths of the limit", sent)
+	}
+}

@@ -9,7 +9,6 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // keptAtEnd waits until the worker's queue has gone, and counts the letters in quarantine.
@@ -69,13 +68,45 @@ func TestAMandatoryMessageDoesNotEndWithADeadWorkersQueue(t *testing.T) {
 	}
 }
 
+const storedBytesMax = 1 << 20
+
+func (s awayWorker) limitVHost() {
+	s.r.do(s.node, meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: storedBytesMax}})
+}
+
+// sendUntilHeld sends mandatory messages of a tenth of that limit, and counts those that are confirmed before one has to wait.
+func (s awayWorker) sendUntilHeld(exchange, key string, most int) int {
+	for sent := range most {
+		s.answered = false
+		s.node.loop.Post(func() {
+			s.channel.Publish(amqp.NewMessage(exchange, key, nil, make([]byte, storedBytesMax/10)), true, 1)
+		})
+		if s.r.RunFor(3 * time.Second); !s.answered || !s.saved || s.returned {
+			return sent
+		}
+	}
+	return most
+}
+
 func TestAMandatoryMessageIsKeptUnderAVHostsLimit(t *testing.T) {
-	known.Bug(t, "dead-workers-queue-still-confirms", "it was confirmed, and has gone")
 	s := newRig(t, 1, 3).idleWorker("fanout", nil, broker.QueueDeclare{AutoDelete: true})
-	s.r.do(s.node, meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: 1 << 20}})
+	s.limitVHost()
 	s.setCut(true)
-	if s.sendMandatory("work", ""); s.keptAtEnd() == 0 {
-		t.Error("it was confirmed, and has gone with its queue")
+	if sent, kept := s.sendUntilHeld("work", "", 30), s.keptAtEnd(); sent != 30 || kept != 30 {
+		t.Errorf("of three times the limit, %d messages are confirmed, and %d kept", sent, kept)
+	}
+	if sent := s.sendUntilHeld("", "other", 20); sent < 8 || sent > 11 {
+		t.Errorf("the vhost then has room for %d tenths of its limit", sent)
+	}
+}
+
+func TestAMandatoryMessageIsKeptIfItsCCNamesNoOtherQueue(t *testing.T) {
+	s := newRig(t, 1, 3).idleWorker("fanout", nil, broker.QueueDeclare{AutoDelete: true})
+	s.setCut(true)
+	header := amqp.Properties{Headers: amqp.Table{routing.CC: []any{"q", "missing"}}}.Encode()
+	s.node.loop.Post(func() { s.channel.Publish(amqp.NewMessage("", "q", header, nil), true, 1) })
+	if kept := s.keptAtEnd(); kept != 1 {
+		t.Errorf("%d are kept", kept)
 	}
 }
 

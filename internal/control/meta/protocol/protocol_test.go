@@ -22,6 +22,11 @@ func TestReportRoundTrip(t *testing.T) {
 	if got := ReadReport(wire.NewReader(AppendReport(nil, &leaderReport))); !reflect.DeepEqual(got, leaderReport) {
 		t.Errorf("got %+v", got)
 	}
+	ending := leaderReport
+	ending.Unattended, ending.Stats.Consumers, ending.Stats.StrandedBytes = true, 0, 7
+	if got := ReadReport(wire.NewReader(AppendReport(nil, &ending))); !reflect.DeepEqual(got, ending) {
+		t.Errorf("got %+v", got)
+	}
 	follower := leaderReport
 	follower.Leading = false
 	if b := AppendReport(nil, &follower); len(b) != 4 {

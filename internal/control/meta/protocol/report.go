@@ -28,6 +28,9 @@ const flagsSealedLate = flagSealed | flagSettled | flagMoving
 // unattendedConsumers takes the place of the count of an unattended queue, which has none. It too needs version.Fourth.
 const unattendedConsumers = -1
 
+// strandedFirst comes in the place of that count, and is followed by Stats.StrandedBytes and then the count. It too needs version.Fourth.
+const strandedFirst = -2
+
 // AppendReport encodes r.
 func AppendReport(b []byte, r *meta.Report) []byte {
 	hasConfig := (r.Leading || r.Leaderless) && r.Config.Electors() > 0
@@ -57,7 +60,10 @@ func AppendReport(b []byte, r *meta.Report) []byte {
 	if r.Unattended {
 		consumers = unattendedConsumers
 	}
-	b = wire.Int(wire.Int(wire.Int(wire.Int(wire.Int(b, s.Ready), s.Unacked), consumers), s.Dead), s.Bytes)
+	if b = wire.Int(wire.Int(b, s.Ready), s.Unacked); s.StrandedBytes != 0 {
+		b = wire.Int(wire.Int(b, strandedFirst), s.StrandedBytes)
+	}
+	b = wire.Int(wire.Int(wire.Int(b, consumers), s.Dead), s.Bytes)
 	b = wire.Int(wire.Uint(wire.Uint(b, s.Published), s.Delivered), s.OldestUnixMillis)
 	if hasExtra {
 		for _, figure := range s.Extra.All() {
@@ -89,10 +95,11 @@ func ReadReport(in *wire.Reader) meta.Report {
 	r.Reason, r.ReasonNode = reconcile.Reason(in.Uint()), ident.Node(in.Uint())
 	r.Bytes, r.BytesLeft, r.GrowthBytes, r.Load = in.Int(), in.Int(), in.Int(), in.Int()
 	r.Behind, r.Outrun = wire.ReadList[ident.Node](in), in.Uint()
-	r.Stats = queue.Stats{
-		Ready: int(in.Int()), Unacked: int(in.Int()), Consumers: int(in.Int()), Dead: int(in.Int()),
-		Bytes: in.Int(), Published: in.Uint(), Delivered: in.Uint(), OldestUnixMillis: in.Int(),
+	s := &r.Stats
+	if s.Ready, s.Unacked, s.Consumers = int(in.Int()), int(in.Int()), int(in.Int()); s.Consumers == strandedFirst {
+		s.StrandedBytes, s.Consumers = in.Int(), int(in.Int())
 	}
+	s.Dead, s.Bytes, s.Published, s.Delivered, s.OldestUnixMillis = int(in.Int()), in.Int(), in.Uint(), in.Uint(), in.Int()
 	if r.Stats.Consumers == unattendedConsumers {
 		r.Unattended, r.Stats.Consumers = true, 0
 	}

@@ -352,7 +352,8 @@ func TestRabbitMQ4QueueWithADeliveryLimitIsNotWornOut(t *testing.T) {
 		wantEqual(t, "the empty queue's error", a.of("empty").Error, "")
 	}
 
-	a := startMover(t, from.withoutDeliveryLimit(t).side, to).finish(t, 1)
+	// RabbitMQ lists the test's own client of AMQP 1.0 sooner or later, and the mover then takes nothing without consent.
+	a := startMover(t, from.withoutDeliveryLimit(t).side, to, "--allow-conversion").finish(t, 1)
 	a.of("default").wantError(t, "the queue's first", "uuid")
 	eventually(t, "no message is lost", func() bool {
 		lifted, _ := old.inspect("default")

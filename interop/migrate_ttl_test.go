@@ -25,6 +25,22 @@ func TestAnOldMessageGetsNoTTLByAMoveFromAnOlderSource(t *testing.T) {
 	wantReady(dial(t, from.urls[0]), "q", 2)
 }
 
+// A message on its last attempt cannot be given back, so the refusal must come before it is taken.
+func TestNoMessageIsRefusedForATTLAtTheCostOfAnAttempt(t *testing.T) {
+	t.Parallel()
+	from, to := startCountingDrover(t), startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	old.bound("dead", "amq.direct", "other", nil)
+	old.queue("q", table{"x-delivery-limit": 0})
+	old.send("", "q", "a", "b")
+	from.api.do(t, "PUT /api/policies/%2F/ttl", `{"pattern": "^q$", "definition": {"message-ttl": 86400000, "dead-letter-exchange": "amq.direct"}}`, nil)
+	startMover(t, from, to, "--allow-last-attempts", "--dry-run").finish(t, 3).of("q").wantError(t, "--allow-new-ttl")
+	startMover(t, from, to, "--allow-last-attempts").finish(t, 1).of("q").wantError(t, "--allow-new-ttl")
+	wantReady(old, "q", 2)
+	startMover(t, from, to, "--allow-last-attempts", "--allow-new-ttl").finish(t, 0)
+	dial(t, to.urls[0]).expect("q", "a", "b")
+}
+
 func TestAMessageStillExpiresIfItIsMovedAfterItsQueuesTTLWasLowered(t *testing.T) {
 	from, to := startLoneDrover(t), startLoneDrover(t)
 	old := dial(t, from.urls[0])

@@ -56,6 +56,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [ttl-refusal-traps-last-attempts](ttl-refusal-traps-last-attempts.md) | `migrate` took messages on their last attempt, and then refused them for their TTL |
 | [dead-subscriber-blocks-its-vhost-again](dead-subscriber-blocks-its-vhost-again.md) | A dead subscriber's messages blocked its vhost from the quarantine |
 | [dead-workers-queue-lingers](dead-workers-queue-lingers.md) | A dead worker's queue that waited for a dead letter nacked for ever, dropped jobs, or grew without limit |
 | [subscribers-ttl-drops-the-alternates-messages](subscribers-ttl-drops-the-alternates-messages.md) | A dead subscriber's TTL or length limit dropped what an alternate exchange would have got |

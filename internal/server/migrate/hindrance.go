@@ -41,6 +41,14 @@ const errEvicts hindrance = "at the target it drops its oldest messages at a len
 const errMayGainTTL hindrance = "its TTL comes from a policy. The source keeps the messages that are older than that and does not show which they are, so the target would let them expire, into no queue that keeps them. " +
 	"Give --allow-new-ttl if all of its messages may expire. If they must never expire, take the TTL out of the policy at both brokers until the queue has moved"
 
+const errCannotJudgeTTL hindrance = "its TTL comes from a policy, so the target would let older messages expire, and a message's key or headers decide whether a queue then keeps it. " +
+	"To look at them would cost delivery attempts. Lift the source's delivery limit, or give --allow-new-ttl if all of its messages may expire. " +
+	"If they must never expire, take the TTL out of the policy at both brokers until the queue has moved"
+
+// mayJudgeMessages reports whether the mover may refuse a message for its TTL or its form, which it sees only once it has taken it.
+// If that costs an attempt, hindranceOf must be sure of the whole queue.
+func (q *queue) mayJudgeMessages() bool { return q.deliveryLimit == unlimited }
+
 // hindranceOf returns nil if the mover can do the queue no harm, or the operator has accepted the risk.
 func (j *Job) hindranceOf(q *queue) error {
 	switch {
@@ -57,6 +65,8 @@ func (j *Job) hindranceOf(q *queue) error {
 		return errMayConvert
 	case j.mayGiveTTL(q) && !q.expiries.MayKeep(q.VHost, q.Name):
 		return errMayGainTTL
+	case j.mayGiveTTL(q) && !q.mayJudgeMessages() && !q.expiries.KeepsAll(q.VHost, q.Name):
+		return errCannotJudgeTTL
 	}
 	return nil
 }

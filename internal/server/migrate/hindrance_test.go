@@ -37,6 +37,7 @@ func TestNoMessageIsMovedThatANewTTLWouldSendNowhere(t *testing.T) {
 		"one key":               {"^q$", "direct", `"destination": "dead", "routing_key": "bound"`, first},
 		"a delayed exchange":    {"^q$", "x-delayed-message", `"destination": "dead", "routing_key": "bound"`, first},
 		"any key":               {"^q$", "topic", `"destination": "dead", "routing_key": "#"`, both},
+		"a hash exchange":       {"^q$", "x-consistent-hash", `"destination": "dead", "routing_key": "1"`, both},
 		"one header":            {"^q$", "headers", `"destination": "dead", "arguments": {"kind": "bound"}`, first},
 	} {
 		var target definitions
@@ -57,6 +58,13 @@ func TestNoMessageIsMovedThatANewTTLWouldSendNowhere(t *testing.T) {
 		got := hindered
 		if j.hindranceOf(q) == nil {
 			got, _ = j.keptAfter(q, batch)
+		}
+		if _, err := j.keptAfter(q, batch[1:]); mayPass(err) {
+			t.Errorf("with a route to %s, a refused message is taken again and again", name)
+		}
+		j.AllowLastAttempts, q.deliveryLimit = true, usualDeliveryLimit
+		if err := j.hindranceOf(q); (err == nil) != (scene.want == both) {
+			t.Errorf("with a route to %s and a delivery limit, it says: %v", name, err)
 		}
 		if got != scene.want {
 			t.Errorf("with a route to %s, %d messages move, and not %d", name, got, scene.want)

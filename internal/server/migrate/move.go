@@ -211,10 +211,10 @@ func (w *worker) publish(ctx context.Context, q *queue, in *receiver, batch []me
 		if err != nil && in.mustKeep(nil) { // To stop would drop that one.
 			n, err = len(batch), nil
 		}
-		if err == nil {
+		if err == nil && q.mayJudgeMessages() {
 			n, err = w.job.wholeAfter(batch[:n])
 		}
-		if err == nil {
+		if err == nil && q.mayJudgeMessages() {
 			n, err = w.job.keptAfter(q, batch[:n])
 		}
 		if err == nil {

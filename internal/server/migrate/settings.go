@@ -138,6 +138,9 @@ func (m message) hasTTL() bool {
 
 var errGainsTTL = errors.New("the next message is older than its queue's TTL, which the target would give it. Take the TTL off the queue at both brokers until it has moved, or give --allow-new-ttl if it may expire")
 
+// errNextMayGainTTL is no hindrance, since each further try would give the message back.
+var errNextMayGainTTL = errors.New(string(errMayGainTTL))
+
 // keptAfter returns how many of a batch's first messages may move, or why none may.
 func (j *Job) keptAfter(q *queue, batch []message) (int, error) {
 	for n, m := range batch {
@@ -145,7 +148,7 @@ func (j *Job) keptAfter(q *queue, batch []message) (int, error) {
 		if m.outlivesTTL && !j.toProduct.knowsMovers() && q.mayExpire && !j.AllowNewTTL {
 			err = errGainsTTL
 		} else if j.mayGiveTTL(q) && !q.expiries.Keeps(q.VHost, q.Name, m.key, m.header) {
-			err = errMayGainTTL
+			err = errNextMayGainTTL
 		}
 		if err != nil && n == 0 {
 			return 0, err

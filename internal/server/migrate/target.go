@@ -54,6 +54,9 @@ func (j *Job) rehearse(context.Context) error {
 	atTarget := byName(queues)
 	dangers, waiting := j.judgeTarget(target, atTarget), map[string][]string{}
 	for _, q := range j.chosen() {
+		if ttl := q.expiries.TTL(q.VHost, q.Name); ttl.Set { // A prediction of Drover's queues does not list their policies.
+			q.targetTTL = min(q.targetTTL, int64(ttl.N))
+		}
 		err := j.hindranceOf(q)
 		if _, exists := atTarget[q.key()]; !exists {
 			err = absence(q)

@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
 )
 
 // Expiries tells from a broker's definitions what becomes of a message that expires. It is kept if it comes to rest in
@@ -22,38 +23,60 @@ func ExpiriesOf(f File) *Expiries {
 	return &Expiries{routes: newRoutes(&f.Definitions, f.Policies), queues: behaviours(f)}
 }
 
+// TTL returns the one that a queue gives its messages, in milliseconds.
+func (e *Expiries) TTL(vhost, name string) queue.Limit {
+	return e.queues[meta.Name{VHost: vhost, Name: name}].Settings.MessageTTLMillis
+}
+
 // MayKeep reports whether a message that expires in a queue is kept, if it has the right key and headers.
 func (e *Expiries) MayKeep(vhost, queue string) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.follow(queue, routeFinder{routes: e.routes, to: letterAddress{vhost: vhost}}, nil, map[string]bool{})
+	return e.follow(queue, routeFinder{routes: e.routes, to: letterAddress{vhost: vhost}}, nil, false, map[string]bool{})
+}
+
+// KeepsAll reports whether a message that expires in a queue is kept, whatever its key and headers.
+func (e *Expiries) KeepsAll(vhost, queue string) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.follow(queue, routeFinder{routes: e.routes, to: letterAddress{vhost: vhost}}, nil, true, map[string]bool{})
 }
 
 // Keeps is MayKeep for one message.
 func (e *Expiries) Keeps(vhost, queue, key string, h amqp.Header) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.follow(queue, routeFinder{routes: e.routes, to: letterAddress{vhost: vhost, key: key, hasKey: true}, isExact: true}, h, map[string]bool{})
+	return e.follow(queue, routeFinder{routes: e.routes, to: letterAddress{vhost: vhost, key: key, hasKey: true}, isExact: true}, h, true, map[string]bool{})
 }
 
-func (e *Expiries) follow(queue string, f routeFinder, h amqp.Header, passed map[string]bool) bool {
-	s := e.queues[meta.Name{VHost: f.to.vhost, Name: queue}].Settings
-	if passed[queue] = true; !s.DeadLetter {
+// follow answers a doubt with no if it must be sure, and otherwise with yes.
+func (e *Expiries) follow(from string, f routeFinder, h amqp.Header, mustBeSure bool, passed map[string]bool) bool {
+	settings := func(name string) queue.Settings { return e.queues[meta.Name{VHost: f.to.vhost, Name: name}].Settings }
+	s, hasDoubts := settings(from), false
+	if passed[from] = true; !s.DeadLetter {
 		return false
 	}
 	if s.ReplacesKey {
 		f.to.key, f.to.hasKey = s.DeadLetterKey, true
 	}
+	if mustBeSure {
+		f.doubt = func(choices []routing.Binding) bool {
+			hasDoubts = true
+			return !slices.ContainsFunc(choices, func(b routing.Binding) bool { return b.To.Group == 0 || passesOn(settings(b.To.Name)) })
+		}
+	}
 	route, hasEnded := e.routes.walker.Walk(s.DeadLetterExchange, []string{f.to.key}, h, f)
 	if !hasEnded || route.ByName && !f.to.hasKey {
-		return !f.isExact
+		return !mustBeSure
 	}
 	targets := slices.Clone(route.Queues)
 	if route.ByName && e.routes.queues[meta.Name{VHost: f.to.vhost, Name: f.to.key}] {
 		targets = append(targets, routing.Target{Name: f.to.key})
 	}
-	return len(targets) == 0 && s.KeepUnroutable || slices.ContainsFunc(targets, func(t routing.Target) bool {
-		hasTTL := e.queues[meta.Name{VHost: f.to.vhost, Name: t.Name}].Settings.MessageTTLMillis.Set
-		return !passed[t.Name] && (!hasTTL || e.follow(t.Name, f, h, passed))
+	return len(targets) == 0 && s.KeepUnroutable && !hasDoubts || slices.ContainsFunc(targets, func(t routing.Target) bool {
+		return !passed[t.Name] && (!passesOn(settings(t.Name)) || e.follow(t.Name, f, h, mustBeSure, passed))
 	})
 }
+
+// passesOn reports whether a queue may make a dead letter of a message that nobody consumes.
+func passesOn(s queue.Settings) bool { return s.MessageTTLMillis.Set }

@@ -2,6 +2,7 @@ package imports
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/amqp/routing"
@@ -83,6 +84,9 @@ type routeFinder struct {
 	to letterAddress
 	// isExact says that the walk is for one message, whose headers are known too.
 	isExact bool
+	// doubt, if set, is told of each exchange whose choice is not known, and says whether any would do.
+	// If not, the walk takes only the bindings that match every letter.
+	doubt func(choices []routing.Binding) (anyWillDo bool)
 }
 
 // Find implements routing.Finder.
@@ -96,6 +100,9 @@ func (f routeFinder) Find(name string) (routing.Exchange, bool) {
 	} else if f.isExact && (x.matchesAs == "direct" || x.matchesAs == "topic" || x.matchesAs == "headers") {
 		kind = x.matchesAs
 	}
+	if f.doubt != nil && kind == "fanout" && x.matchesAs != "fanout" {
+		return f.surely(x), true
+	}
 	alternate, hasAlternate := x.alternate.(string)
 	if x.tables[kind] == nil {
 		x.tables[kind] = routing.NewTable(kind, nil)
@@ -107,4 +114,15 @@ func (f routeFinder) Find(name string) (routing.Exchange, bool) {
 		}
 	}
 	return routing.Exchange{Table: x.tables[kind], Alternate: alternate, HasAlternate: hasAlternate}, true
+}
+
+// surely stands for an exchange whose choice is not known. A hash exchange gives each letter to one of its bindings.
+func (f routeFinder) surely(x *routeExchange) routing.Exchange {
+	table, anyWillDo := routing.NewTable("fanout", nil), f.doubt(x.bindings)
+	for _, b := range x.bindings {
+		if x.matchesAs == "topic" && b.Key == "#" || anyWillDo && strings.HasSuffix(x.matchesAs, "-hash") {
+			table.Add(b)
+		}
+	}
+	return routing.Exchange{Table: table}
 }

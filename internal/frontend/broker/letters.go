@@ -15,12 +15,24 @@ import (
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
-// maySee refuses a letter in quarantine to a user who may not read the queue in which it died.
+// maySee refuses a letter in quarantine to a user who may not read the queue in which it died, or for which it was meant.
 func (c *Conn) maySee(d Delivery) *amqp.Error {
 	if d.quarantinedFrom == "" {
 		return nil
 	}
-	return c.may(auth.Read, aQueue, d.quarantinedFrom)
+	if d.quarantinedFrom == uncommitted {
+		return c.mayReadAddressOf(d.Message)
+	}
+	return c.may(auth.Read, aQueue, strings.TrimPrefix(d.quarantinedFrom, uncommittedFor))
+}
+
+// mayReadAddressOf asks for the right that it takes to receive what is published as m was.
+func (c *Conn) mayReadAddressOf(m amqp.Message) *amqp.Error {
+	exchange, key := string(m.Exchange()), string(m.RoutingKey())
+	if exchange == "" {
+		return c.may(auth.Read, aQueue, key)
+	}
+	return cmp.Or(c.may(auth.Read, anExchange, exchange), c.mayUseKeys(auth.Read, exchange, key))
 }
 
 // mayPurge leaves the quarantine to those who could delete it, since it holds other queues' letters.

@@ -40,6 +40,8 @@ type letter struct {
 	// topicRefusal is set if the user's topic permission does not cover the letter's keys. It holds
 	// only if the exchange is of the type topic, which is not known for certain until it is routed.
 	topicRefusal *amqp.Error
+	// goesTo is one of the queues to which a transaction has routed it, if any.
+	goesTo string
 
 	request
 }

@@ -84,3 +84,40 @@ func TestAnOrphansMessagesAreKeptIfItsWorkerLeavesWhileItsCommitWaits(t *testing
 	r.wantQueue("out")
 	r.wantKept("1", "1")
 }
+
+func TestAnUncommittedMessageIsShownOnlyToThoseWhoMayReadWhereItWasGoing(t *testing.T) {
+	long := "b." + strings.Repeat("q", 250)
+	for name, c := range map[string]struct{ exchange, key, cc string }{
+		"a queue":            {"", "b.results", ""},
+		"a long name":        {"", long, ""},
+		"a copy of a reply":  {"", replyTo + ".gone", "b.results"},
+		"a shared exchange":  {"amq.fanout", "a.key", ""},
+		"a missing exchange": {"b.missing", "a.key", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			for user, read := range map[string]string{"a": `^amq\.|^a\.`, "b": `^amq\.quarantine$|^b\.`} {
+				r.apply(meta.PutUser{User: meta.User{Name: user}})
+				r.apply(meta.PutPermission{Permission: meta.Permission{User: user, VHost: "/", Read: read}})
+			}
+			janitor := r.connect(0)
+			janitor.durable("b.results", nil)
+			janitor.ok(janitor.bind(Binding{Source: "amq.fanout", Destination: "b.results"}))
+			worker := newOrphanWorker(r, false, 0, "")
+			var p amqp.Properties
+			if c.cc != "" {
+				p.Headers = amqp.Table{"CC": []any{c.cc}}
+			}
+			worker.sendWith(c.exchange, c.key, "payroll", p)
+			worker.send("missing", "", "2")
+			wantRefusal(t, worker.try(worker.TxCommit), "404 no exchange")
+			stranger := r.connectAs(1, "a")
+			wantRefusal(t, refusal(stranger.get(meta.QuarantineQueue, true)), "403 refused for user 'a'")
+			stranger.Close(nil)
+			r.settle()
+			if got := r.connectAs(1, "b").mustGet(meta.QuarantineQueue, true).Message.Body(); string(got) != "payroll" {
+				t.Errorf("its owner gets %q", got)
+			}
+		})
+	}
+}

@@ -144,17 +144,40 @@ func (r *remains) try(done func()) {
 	switch {
 	case len(r.letters) == 0:
 		done()
-	case ch.b.tenants.hasRivals, ch.conn.vhostTenant.isOverfull():
+	case !r.hasRoom():
 		again()
 	default:
 		ch.b.metadata.Do(meta.DeclareQueue{VHost: ch.conn.vhost, Name: meta.QuarantineQueue, Durable: true}, func(result meta.Result, err error) {
-			if err != nil {
+			if err != nil || !r.hasRoom() {
 				again()
 				return
 			}
-			r.send(result.Queue, done, again)
+			charged := r.charge()
+			r.send(result.Queue, func() {
+				if charged.bytes > 0 {
+					ch.conn.vhostTenant.noteStored(charged)
+				}
+				if len(r.letters) > 0 {
+					again()
+				} else {
+					done()
+				}
+			})
 		})
 	}
+}
+
+func (r *remains) hasRoom() bool {
+	return !r.ch.b.tenants.hasRivals && !r.ch.conn.vhostTenant.isOverfull()
+}
+
+// charge takes the room for all the letters at once, so that the next commit finds it gone.
+func (r *remains) charge() storedSize {
+	var size storedSize
+	for _, l := range r.letters {
+		size.bytes += int64(len(l.message))
+	}
+	return r.ch.publisher.chargeStorage(size)
 }
 
 // isOverfull reports whether a vhost stores twice its limit. Until then it takes all the remains of a commit, which might otherwise never fit.
@@ -162,8 +185,8 @@ func (t *tenant) isOverfull() bool {
 	return t.bounded && (t.others.Stored.Bytes+t.published.total())/2 >= t.limitBytes
 }
 
-// send stores the letters in order, a stride at a time.
-func (r *remains) send(quarantine *meta.Queue, done, failed func()) {
+// send stores the letters in order, a stride at a time. It stops at a failure, and leaves those that are unsaved.
+func (r *remains) send(quarantine *meta.Queue, done func()) {
 	if len(r.letters) == 0 {
 		done()
 		return
@@ -172,11 +195,7 @@ func (r *remains) send(quarantine *meta.Queue, done, failed func()) {
 	awaited := len(batch)
 	var unsaved []letter
 	for _, l := range batch {
-		charged := ch.publisher.chargeStorage(storedSize{bytes: int64(len(l.message))})
 		answer := confirmFunc(func(err error) {
-			if charged.bytes > 0 {
-				ch.conn.vhostTenant.noteStored(charged)
-			}
 			if err != nil {
 				unsaved = append(unsaved, l)
 			}
@@ -185,10 +204,10 @@ func (r *remains) send(quarantine *meta.Queue, done, failed func()) {
 			}
 			if r.letters = r.letters[len(batch):]; len(unsaved) > 0 {
 				r.letters = append(unsaved, r.letters...)
-				failed()
+				done()
 				return
 			}
-			r.send(quarantine, done, failed)
+			r.send(quarantine, done)
 		})
 		ch.b.handle(quarantine).Publish(l.asUncommitted(), len(l.message.Body()), queue.Terms{Options: queue.FromWorker}, answer, 0)
 	}

@@ -121,3 +121,22 @@ func TestAnUncommittedMessageIsShownOnlyToThoseWhoMayReadWhereItWasGoing(t *test
 		})
 	}
 }
+
+func TestCommitsThatFailTogetherStopAtTwiceTheVHostsLimit(t *testing.T) {
+	r := newRig(t)
+	r.limitStoredBytes(1 << 20)
+	var workers []*app
+	for range 10 {
+		a := newOrphanWorker(r, false, 0, "")
+		a.send("missing", "", strings.Repeat("x", 600<<10))
+		workers = append(workers, a)
+	}
+	r.world.RunFor(5 * time.Second)
+	for _, a := range workers {
+		a.TxCommit(func(*amqp.Error) {})
+	}
+	r.world.RunFor(time.Minute)
+	if kept := r.stateOf(meta.QuarantineQueue).Stats().Ready; kept != 4 {
+		t.Errorf("the quarantine has taken %d commits, and the fourth passes twice the limit", kept)
+	}
+}

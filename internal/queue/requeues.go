@@ -8,11 +8,12 @@ import (
 )
 
 // A library that ends a consumer may first give back what it has prefetched, with the frames by which an application gives back a bad job.
-// So under a delivery limit a consumer's requeue takes effect at once, but is undecided until one of these:
+// So a consumer's requeue takes effect at once, but is undecided until one of these:
 //
 //   - The consumer goes on: it settles a delivery that was made after the requeue, or its gateway sends Stay. The requeue was the application's.
 //   - The consumer ends. The message is then in doubt, wherever it is by then.
 //
+// A queue with no delivery limit notes this too, since a later limit applies to the attempts that it has counted.
 // A message that the limit would drop is condemned until all its requeues are decided. No client can see it, and it counts only as bytes.
 // All this needs version.Fourth. See journal/bugs/a-librarys-close-drops-prefetched-jobs.md.
 
@@ -76,7 +77,7 @@ func (q *Queue) noteSettlement(c *consumer, number uint64, m *Message, o Outcome
 	if len(c.requeues) > 0 && (isRequeue || o == Ack || o == Reject) {
 		q.upholdRequeues(c, number)
 	}
-	if !isRequeue || !q.isFourth || !q.settings.DeliveryLimit.Set || m.isInDoubt() {
+	if !isRequeue || !q.isFourth || m.isInDoubt() {
 		return
 	}
 	if q.requeues == nil {

@@ -4,9 +4,9 @@ import "testing"
 
 // requeueScene is a queue with one message, which consumer 1 holds as delivery 1. Each step is followed by a snapshot.
 type requeueScene struct {
-	t     *testing.T
-	q     *Queue
-	index uint64
+	t               *testing.T
+	q               *Queue
+	index, commands uint64
 }
 
 func newRequeueScene(t *testing.T, limit int64) *requeueScene {
@@ -33,7 +33,8 @@ func (s *requeueScene) apply(op Op) {
 
 func (s *requeueScene) do(c Command) {
 	s.t.Helper()
-	s.apply(Op{Kind: Batch, Gateway: 1, First: s.index, Commands: c.Append(nil)})
+	s.commands++
+	s.apply(Op{Kind: Batch, Gateway: 1, First: s.commands, Commands: c.Append(nil)})
 }
 
 func (s *requeueScene) publish() { s.do(Command{Verb: Publish, Data: []byte("body"), N: 4}) }
@@ -96,4 +97,18 @@ func TestTheAckOfAnEarlierDeliveryDecidesNoRequeue(t *testing.T) {
 	s.settle(1, Ack)
 	s.do(Command{Verb: Cancel, Consumer: 1, N: 2})
 	s.want(1, 4)
+}
+
+func TestALaterLimitKnowsOfRequeuesThatCameJustBeforeACancel(t *testing.T) {
+	for letters, next := range []Command{{Verb: Stay, Consumer: 1}, {Verb: Cancel, Consumer: 1, N: 1}} {
+		s := newRequeueScene(t, 0)
+		s.apply(Op{Kind: Configure, Format: fourthFormat, Revision: 2, Settings: &Settings{}})
+		s.do(Command{Verb: Consume, Consumer: 2, Priority: 1})
+		s.settle(1, Fail)
+		s.do(next)
+		s.apply(Op{Kind: Configure, Format: fourthFormat, Revision: 3, Settings: &Settings{DeliveryLimit: LimitOf(1)}})
+		s.settle(2, Fail)
+		s.do(Command{Verb: Stay, Consumer: 2})
+		s.want(letters, 4*int64(letters))
+	}
 }

@@ -251,6 +251,7 @@ func (ch *Channel) Close(done func()) {
 		ch.stopWaitingToClose()
 	}
 	if ch.closed.begin(ch.conn, done) {
+		ch.remains().keepAtClose()
 		ch.releaseDeliveries()
 		ch.publisher.abandonIfHeld()
 	}

@@ -53,6 +53,8 @@ type remains struct {
 	// hasOrphan says that a job may be unable to come again, and hasAsked that the sources have been asked since the failure.
 	hasOrphan, hasAsked bool
 	retries             int
+	// waiting is not empty while the letters are being stored.
+	waiting []func()
 }
 
 // newRemains returns nil before version.Fourth.
@@ -97,19 +99,48 @@ func (r *remains) keep(err *amqp.Error, done func()) {
 			done()
 			return
 		}
-		r.letters = slices.DeleteFunc(slices.Clone(r.letters), func(l letter) bool {
-			return r.isStored[l.number] || len(l.message.Exchange()) == 0 && l.keysIn == nil && isReplyAddress(view(l.message.RoutingKey()))
-		})
-		if len(r.letters) > 0 {
-			r.ch.warn("a commit has failed with a job of a deleted queue, so its messages go to " + meta.QuarantineQueue)
-		}
-		r.try(done)
+		r.store(done)
 	}
 	if r.hasAsked || err == errNoSource || err == errUndecided {
 		goOn()
 		return
 	}
 	r.askSources(r.ch.b.withinCloseWait(goOn))
+}
+
+// keepAtClose does not wait for the commit to fail, since its target may not answer before this node stops. It may be called on nil.
+func (r *remains) keepAtClose() {
+	if r.noteOrphans(); r != nil && r.hasOrphan {
+		r.store(func() {})
+	}
+}
+
+// isStoring may be called on nil.
+func (r *remains) isStoring() bool { return r != nil && len(r.waiting) > 0 }
+
+// IsKeepingRemains reports whether a commit's messages are on their way to the quarantine. A node that stops waits for them.
+func (b *Broker) IsKeepingRemains() bool { return b.storingRemains > 0 }
+
+// store puts the unsaved letters in the quarantine, or joins the call that is doing so.
+func (r *remains) store(done func()) {
+	if r.waiting = append(r.waiting, done); len(r.waiting) > 1 {
+		return
+	}
+	r.letters = slices.DeleteFunc(slices.Clone(r.letters), func(l letter) bool {
+		return r.isStored[l.number] || len(l.message.Exchange()) == 0 && l.keysIn == nil && isReplyAddress(view(l.message.RoutingKey()))
+	})
+	if len(r.letters) > 0 {
+		r.ch.warn("a commit has failed with a job of a deleted queue, so its messages go to " + meta.QuarantineQueue)
+	}
+	r.ch.b.storingRemains++
+	r.try(func() {
+		r.ch.b.storingRemains--
+		waiting := r.waiting
+		r.waiting = nil
+		for _, done := range waiting {
+			done()
+		}
+	})
 }
 
 // askSources lets this node learn of their deletion.

@@ -140,3 +140,27 @@ func TestCommitsThatFailTogetherStopAtTwiceTheVHostsLimit(t *testing.T) {
 		t.Errorf("the quarantine has taken %d commits, and the fourth passes twice the limit", kept)
 	}
 }
+
+func TestAWaitingCommitsMessagesAreKeptAsSoonAsItsClientIsEvicted(t *testing.T) {
+	for _, hasLiveJob := range []bool{false, true} {
+		for _, waited := range []time.Duration{5 * time.Second, 40 * time.Second} {
+			r := newRig(t)
+			r.connect(0).durable("full", nil)
+			a := newOrphanWorker(r, hasLiveJob, 0, "")
+			a.send("", "full", "1")
+			resume := r.stall("full")
+			a.beginCommit()
+			r.world.RunFor(waited)
+			if a.conn.Evict(nil); !a.b.IsKeepingRemains() {
+				t.Error("its node would stop at once")
+			}
+			if r.settle(); a.b.IsKeepingRemains() {
+				t.Error("its node would not stop")
+			}
+			r.wantKept("1")
+			r.world.RunFor(time.Minute)
+			resume()
+			r.wantKept()
+		}
+	}
+}

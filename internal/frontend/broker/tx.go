@@ -162,6 +162,10 @@ func (tx *transaction) answered(ch *Channel, saved bool) {
 // end keeps the remains of a commit that has failed, and then answers it.
 func (tx *transaction) end(ch *Channel, err *amqp.Error) {
 	r := tx.remains
+	if err == nil && r.isStoring() {
+		r.store(func() { tx.answer(ch, nil) })
+		return
+	}
 	if r == nil || err == nil {
 		tx.answer(ch, err)
 		return

@@ -73,9 +73,10 @@ func (ch *Channel) remains() *remains {
 	return ch.tx.remains
 }
 
-// noteOrphans precedes the loss of the commit's settlements. It may be called on nil.
+// noteOrphans precedes the loss of the commit's settlements. A job that had gone back counts too, since nobody knows if another worker had it.
+// It may be called on nil.
 func (r *remains) noteOrphans() {
-	mayBeOrphan := func(s settlement) bool { return s.isOrphan() || s.removes() && s.delivery.IsUntraceable() }
+	mayBeOrphan := func(s settlement) bool { return s.removes() && s.delivery.IsOfDeletedQueue() }
 	if r != nil && slices.ContainsFunc(r.ch.tx.underWay, mayBeOrphan) {
 		r.hasOrphan = true
 	}
@@ -146,19 +147,20 @@ func (r *remains) store(done func()) {
 // askSources lets this node learn of their deletion.
 func (r *remains) askSources(done func()) {
 	asked, awaited := map[ident.Group]bool{}, 1
-	answered := func(bool) {
+	answered := func(isDeleted bool) {
+		r.hasOrphan = r.hasOrphan || isDeleted
 		if awaited--; awaited == 0 {
 			done()
 		}
 	}
 	for _, s := range r.ch.tx.underWay {
-		if g := s.delivery.Group(); s.removes() && !asked[g] && s.delivery.Lost() == nil {
+		if g := s.delivery.Group(); s.removes() && !asked[g] {
 			asked[g] = true
 			awaited++
-			s.delivery.Check(answered)
+			s.delivery.AskIfDeleted(r.ch.conn.vhost, answered)
 		}
 	}
-	answered(true)
+	answered(false)
 }
 
 // try waits for room and for the quarantine for as long as the client waits for its answer.

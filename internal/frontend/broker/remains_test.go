@@ -164,3 +164,29 @@ func TestAWaitingCommitsMessagesAreKeptAsSoonAsItsClientIsEvicted(t *testing.T) 
 		}
 	}
 }
+
+func TestTheResultOfAJobThatWentBackIsKeptOnlyIfItsQueueIsThenDeleted(t *testing.T) {
+	for name, takeBack := range map[string]func(*rig){
+		"a fence":            func(r *rig) { r.fenceAll("in"); r.settle() },
+		"a timeout long ago": func(r *rig) { r.world.RunFor(10 * time.Minute) },
+	} {
+		for _, isDeleted := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				r := newRig(t)
+				a, janitor := newBiller(r, amqp.Table{argConsumerTimeout: 60_000}, "1"), r.connect(0)
+				job := a.mustGet("in", false)
+				takeBack(r)
+				var kept []string
+				if isDeleted {
+					janitor.ok(refusal(janitor.delete("in", false, false)))
+					kept = []string{"1"}
+				}
+				a.send("", "out", "1")
+				a.Settle(job.Tag, false, Ack)
+				wantRefusal(t, a.try(a.TxCommit), "406 had no effect")
+				r.wantQueue("out")
+				r.wantKept(kept...)
+			})
+		}
+	}
+}

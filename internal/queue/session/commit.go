@@ -114,6 +114,22 @@ func (d Delivery) Check(done func(isAnswered bool)) {
 	})
 }
 
+// IsOfDeletedQueue reports whether the delivery's queue is known to be deleted, whether or not that had taken it back.
+func (d Delivery) IsOfDeletedQueue() bool { return d.consumer.session.isGone }
+
+// AskIfDeleted is IsOfDeletedQueue once the queue has answered, or has failed to. The delivery may have outlived its session.
+func (d Delivery) AskIfDeleted(tenant string, done func(isDeleted bool)) {
+	s := d.consumer.session
+	if s.isGone {
+		done(true)
+		return
+	}
+	s = s.client.session(s.group, nil, tenant)
+	s.ask(queue.Command{Verb: queue.Skip}, func(queue.Result, error) {
+		s.client.loop.Defer(func() { done(s.isGone) })
+	})
+}
+
 // A commit is a transaction on its way. It is the Confirmer of its own command.
 type commit struct {
 	session *session

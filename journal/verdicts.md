@@ -75,7 +75,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | W14 | A drain's time begins with room | not a bug | By reading: a copy cannot be placed on a disk that has no room, and promise 3 forbids dropping it. `TestAMoveThatWasPlannedByAnOldSizeIsTakenBack` shows `no_room`, and a drain that ends within 20 s of the room's return. |
 | W15 | Rerouted letters may be late | not a bug | Issue 51 allowed it, and they are flagged. See [the design](letter-cursors.md). |
 | W16 | Short cuts repeat acked messages | not a bug | The repeats are flagged. [The other choice](promises-that-conflict.md#an-ack-in-a-short-cut) was built, and slowed every failover. |
-| W17 | Exceptions to atomic commits | partly fixed | [Commits fail closed](commits-fail-closed.md). A very large commit takes two steps. [A deleted source](bugs/delete-hides-that-a-job-went-back.md) hides no fence, even if [that is forgotten](bugs/forgotten-fence-doubles-a-result.md). [A wide one](bugs/wide-commit-is-not-atomic.md) is atomic. [A refused one keeps an orphan's results](bugs/refused-commit-loses-a-deleted-sources-result.md) |
+| W17 | Exceptions to atomic commits | partly fixed | [Commits fail closed](commits-fail-closed.md). A very large commit takes two steps. [A deleted source](bugs/delete-hides-that-a-job-went-back.md) hides no fence, even if [that is forgotten](bugs/forgotten-fence-doubles-a-result.md). [A wide one](bugs/wide-commit-is-not-atomic.md) is atomic. [A refused one keeps an orphan's results](bugs/refused-commit-loses-a-deleted-sources-result.md), but [not always](bugs/failed-commit-is-not-always-kept.md) |
 | W18 | `if-empty` ignores held messages | not a bug | Issue 45 chose RabbitMQ's meaning over AMQP. An operator's delete refuses. |
 | W19 | A delivery on the network is unflagged | not a bug | [Nothing can recall it](bugs/kernel-sends-after-a-repeat.md#what-cannot-be-fixed). |
 | W20 | Set-aside files stay | not a bug | They may be [the only copy](limits-audit.md). |

@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [failed-commit-is-not-always-kept](failed-commit-is-not-always-kept.md) | The result of a deleted queue's job is lost if its commit cannot reach the quarantine |
 | [broken-link-nacks-after-a-redeclare](broken-link-nacks-after-a-redeclare.md) | A broken link can nack a publish to a queue that has just been declared again |
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
 | [conditional-delete-takes-a-new-exchange](conditional-delete-takes-a-new-exchange.md) | A delete with `If-Match` can take an exchange that is made anew while the request is on its way |
@@ -56,6 +57,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [delete-in-a-pause-leaves-no-job-and-no-result](delete-in-a-pause-leaves-no-job-and-no-result.md) | A delete during a pause of the worker's node leaves neither the job nor its result |
+| [failed-commits-pass-a-vhosts-bound](failed-commits-pass-a-vhosts-bound.md) | Commits that fail together all pass the vhost's bound |
+| [late-limit-drops-jobs-that-pika-gave-back](late-limit-drops-jobs-that-pika-gave-back.md) | A delivery limit that is set later drops jobs that only pika's closes have worn out |
+| [orderly-stop-loses-a-waiting-commits-results](orderly-stop-loses-a-waiting-commits-results.md) | An orderly stop loses the results of commits that wait with a job of a deleted queue |
+| [quarantined-results-pass-read-permissions](quarantined-results-pass-read-permissions.md) | A failed commit's messages can be read by a user who may read none of their queues |
 | [ttl-refusal-traps-last-attempts](ttl-refusal-traps-last-attempts.md) | `migrate` took messages on their last attempt, and then refused them for their TTL |
 | [dead-subscriber-blocks-its-vhost-again](dead-subscriber-blocks-its-vhost-again.md) | A dead subscriber's messages blocked its vhost from the quarantine |
 | [dead-workers-queue-lingers](dead-workers-queue-lingers.md) | A dead worker's queue that waited for a dead letter nacked for ever, dropped jobs, or grew without limit |

@@ -32,4 +32,4 @@ An error of routing, which used to close the channel at once, waits for that too
 ## Cost
 
 A commit that fails takes one more entry of each source. A worker that acks replies from deleted queues leaves a copy of its results in the quarantine with each failed commit.
-That can take a vhost to twice its limit and one commit more. The answer then waits, and nothing is kept if the client leaves unanswered.
+That can take a vhost to twice its limit and one commit more. The answer then waits. [The cases in which nothing is kept](failed-commit-is-not-always-kept.md) are open.

@@ -30,6 +30,7 @@ func TestRequestsThatAreAbandonedInACutUndoNothingLater(t *testing.T) {
 	c := dial(t, near.AMQPURL())
 	c.queue("q", nil)
 	c.queue("purged", nil)
+	c.queue("purged-with-a-body", nil)
 	leader := h.placement(t, "q").Leader
 	apart := h.Where(func(n *cluster.Node) bool { return n != near && n.Name != leader })[:1]
 	others := h.Where(func(n *cluster.Node) bool { return n != apart[0] })
@@ -42,6 +43,7 @@ func TestRequestsThatAreAbandonedInACutUndoNothingLater(t *testing.T) {
 	}
 	answers("POST /api/queues/%2F/q/get", get)
 	answers("POST /api/queues/%2F/purged/get", get)
+	answers("POST /api/queues/%2F/purged-with-a-body/get", get)
 
 	h.Cut(apart, others)
 	h.Cut(others, apart)
@@ -50,12 +52,14 @@ func TestRequestsThatAreAbandonedInACutUndoNothingLater(t *testing.T) {
 	app.abandon(t, "POST /api/bindings/%2F/e/amq.direct/e/amq.fanout", `{"routing_key": "k"}`)
 	app.abandon(t, "PUT /api/queues/%2F/ghost", `{"durable": true}`)
 	app.abandon(t, "DELETE /api/queues/%2F/purged/contents", "")
+	app.abandon(t, "DELETE /api/queues/%2F/purged-with-a-body/contents", `{"mode": "purge"}`)
 	time.Sleep(200 * time.Millisecond) // The client closes its socket in the background.
 	must(t, c.QueueUnbind("q", "k", "amq.direct", nil))
 	must(t, c.ExchangeUnbind("amq.fanout", "k", "amq.direct", false, nil))
 	must(t, errorOf(c.QueueDelete("ghost", false, false, false)))
 	c.send("", "q", "later")
 	c.send("", "purged", "later")
+	c.send("", "purged-with-a-body", "later")
 	h.Heal(true)
 	answers("PUT /api/queues/%2F/after-the-heal", `{"durable": true}`)
 	time.Sleep(3 * time.Second) // for the node to send again all that it still holds
@@ -64,7 +68,7 @@ func TestRequestsThatAreAbandonedInACutUndoNothingLater(t *testing.T) {
 	apiOf(near).do(t, "GET /api/exchanges/%2F/amq.direct/bindings/source", "", &bindings)
 	wantEqual(t, "the bindings that are back", len(bindings), 0)
 	wantEqual(t, "the status of the deleted queue", apiOf(near).try(t, "GET /api/queues/%2F/ghost", "", nil), http.StatusNotFound)
-	for _, queue := range []string{"q", "purged"} {
+	for _, queue := range []string{"q", "purged", "purged-with-a-body"} {
 		if d, ok, err := c.Get(queue, true); err != nil || !ok || d.Redelivered {
 			t.Errorf("the later message of %s is there: %v; it was taken meanwhile: %v; %v", queue, ok, d.Redelivered, err)
 		}

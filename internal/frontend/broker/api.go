@@ -62,6 +62,12 @@ type Input interface {
 	AfterCatchingUp(done func())
 }
 
+// A Deserter is a Sink whose client can go without anything closing its channel.
+type Deserter interface {
+	// HasGone reports whether the client of the running operation is known to wait no longer.
+	HasGone() bool
+}
+
 // A Writer is a Sink that writes to its client some time after it is called. Any other tells its client at once.
 type Writer interface {
 	// AfterWriting calls done, on the loop, once all returns and nacks so far have been written, or cannot be.

@@ -40,6 +40,9 @@ func (ch *Channel) mayHaveLainUnread() bool { return ch.conn.input != nil && ch.
 
 // isAwaited reports whether the client may still be waiting for the running operation.
 func (ch *Channel) isAwaited() bool {
+	if client, is := ch.sink.(Deserter); is && client.HasGone() {
+		return false
+	}
 	return ch.isOpen() && !(ch.mayHaveLainUnread() && ch.conn.input.HasHungUp())
 }
 

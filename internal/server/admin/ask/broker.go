@@ -56,7 +56,7 @@ func (b Broker) Open(ctx context.Context, user web.Caller, vhost string) (*Chann
 		return nil, meta.Errorf(meta.Refused, "this node cannot do that over HTTP: use an AMQP client")
 	}
 	c := &Channel{ctx: ctx, loop: b.Loop, cutOff: b.CutOff, intake: b.Intake}
-	c.sink.request, c.sink.closeChannel = ctx, c.Close
+	c.sink.closeChannel = c.Close
 	err := c.Do(func(_ *broker.Channel, done func(*amqp.Error)) {
 		var refusal *amqp.Error
 		switch {
@@ -104,7 +104,9 @@ func Call[T any](c *Channel, operation func(*broker.Channel, func(T, *amqp.Error
 
 // Finish is Call for an operation that adds a message to a queue. It goes on if the client hangs up, since a close could drop it.
 func Finish[T any](c *Channel, operation func(*broker.Channel, func(T, *amqp.Error))) (T, error) {
-	answer, err := await(c.ctx, c.loop, func(done func(T, error)) {
+	request := c.ctx
+	answer, err := await(request, c.loop, func(done func(T, error)) {
+		c.sink.request = request
 		if c.cutOff != nil && c.cutOff() {
 			done(*new(T), errCutOff)
 			return
@@ -191,7 +193,7 @@ func (c *Channel) DisposeOfAll(queue string, o broker.Outcome) {
 
 // sink is the broker.Sink of a channel that publishes one message at a time, and does not consume.
 type sink struct {
-	request      context.Context
+	request      context.Context // that of the last operation
 	closeChannel func()
 
 	published func(routed bool, refusal *amqp.Error)
@@ -222,9 +224,11 @@ func (*sink) Cancelled(string)         {}
 // MarkInput implements broker.Lagger. It is the node that holds the messages, so no consumer timeout may count an attempt.
 func (*sink) MarkInput() func() bool { return func() bool { return false } }
 
-// Ping asks the kernel, which after a pause knows of a hang-up before the server does.
+// HasGone implements broker.Deserter. It asks the kernel, since the server sees a hang-up late after a pause, and never behind unread bytes.
+func (s *sink) HasGone() bool { return web.Wanted(s.request) != nil }
+
 func (s *sink) Ping(answered func()) {
-	if web.Wanted(s.request) != nil {
+	if s.HasGone() {
 		s.closeChannel()
 		return
 	}

@@ -21,7 +21,7 @@ A get that has waited also asks the kernel whether the client has gone, because 
 To close the channel at every hang-up, whatever it does, lost for three reasons. A close drops a publish that waits for room. It can part the two halves of a dead letter's move before cluster version 3.
 And a client may hang up as soon as it has read a get's answer, before the ack. So the first two use `ask.Finish`, and the ack's context has no client.
 
-The node acts on a close that has reached it. It does not probe an HTTP client as it does an AMQP client, since it can send nothing before its answer.
+The node acts on a close that has reached it. It does not probe an HTTP client as it does an AMQP client, since it can send nothing before its answer. A get [waits for that answer's receipt](http-get-takes-messages-for-a-client-lost-in-a-cut.md) instead.
 
 ## Test
 

@@ -159,6 +159,10 @@ func (c *Channel) Get(queue string) (*broker.Delivery, error) {
 	return d, nil
 }
 
+// OwesPing reports whether a Get has waited so long that its client may have gone unnoticed. Its messages must then not
+// be taken for good until that client shows otherwise.
+func (c *Channel) OwesPing() bool { return c.sink.owesPing.Load() }
+
 // ReviewFlag flags a delivery that the queue may have given to somebody else by now, and reports whether it is flagged.
 func (c *Channel) ReviewFlag(d *broker.Delivery) bool {
 	hasEnded := func() bool { return d.Lease.End() <= c.loop.Now() }
@@ -200,7 +204,8 @@ type sink struct {
 	returned  bool
 	refusal   *amqp.Error
 	// heldFor is a string that says why the message waits for room. The request reads it, off the loop.
-	heldFor atomic.Value
+	heldFor  atomic.Value
+	owesPing atomic.Bool
 }
 
 func (s *sink) Published(_ uint64, _ int, saved bool) {
@@ -227,7 +232,9 @@ func (*sink) MarkInput() func() bool { return func() bool { return false } }
 // HasGone implements broker.Deserter. It asks the kernel, since the server sees a hang-up late after a pause, and never behind unread bytes.
 func (s *sink) HasGone() bool { return web.Wanted(s.request) != nil }
 
+// Ping cannot reach the client, which gets no byte before its answer. So it leaves the rest to whoever reads OwesPing.
 func (s *sink) Ping(answered func()) {
+	s.owesPing.Store(true)
 	if s.HasGone() {
 		s.closeChannel()
 		return

@@ -40,7 +40,7 @@ func (a *API) get(r *http.Request) (any, error) {
 				panic(http.ErrAbortHandler)
 			}
 			defer ch.Close()
-			if g.handOver(r.Context(), w, ch, messages) {
+			if g.handOver(r.Context(), w, ch, messages) && (!ch.OwesPing() || web.AwaitReceipt(r)) {
 				ch.DisposeOfAll(name, outcome)
 			}
 		}), nil

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/net/socket"
 )
 
@@ -70,6 +71,36 @@ func lingering(r *http.Request) (_ *http.Request, release func()) {
 		stop()
 		cancel()
 	}
+}
+
+// receiptPatience is how long a client's machine may acknowledge nothing before it counts as gone.
+const receiptPatience = 5 * time.Second
+
+var receiptPauses = backoff.Policy{First: time.Millisecond, Most: 50 * time.Millisecond}
+
+// AwaitReceipt reports whether the client's machine acknowledges all that has been flushed to it. One that has closed
+// the socket sends a reset instead. It is true where the kernel does not tell.
+func AwaitReceipt(r *http.Request) bool {
+	v := visitorOf(r)
+	if v == nil {
+		return true
+	}
+	last, _ := socket.ProgressOf(v.conn)
+	for looks, heardAt := 0, time.Now(); last.AcknowledgedBytes < last.WrittenBytes; looks++ {
+		if !last.Open || time.Since(heardAt) > receiptPatience {
+			return false
+		}
+		time.Sleep(receiptPauses.Pause(looks))
+		now, _ := socket.ProgressOf(v.conn)
+		if now.WrittenBytes == 0 { // This node has closed the socket.
+			return false
+		}
+		if now.AcknowledgedBytes > last.AcknowledgedBytes {
+			heardAt = time.Now()
+		}
+		last = now
+	}
+	return true
 }
 
 // checkedBody runs a check after each read, since the client decides how long a body takes to arrive.

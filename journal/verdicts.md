@@ -54,7 +54,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | K40 | amqplib's close hides a drop | partly fixed | Open for a channel that also consumes, and a connection with an exclusive queue or over 1 MiB waiting: [amqplib-closes-a-blocked-connection-in-silence](bugs/amqplib-closes-a-blocked-connection-in-silence.md) |
 | K41 | The mover crowds out or alters | partly fixed | [migrate-crowds-applications](bugs/migrate-crowds-applications.md), [migrate-crowds-a-vhost](bugs/migrate-crowds-a-vhost.md), [migrate-strips-hidden-headers](bugs/migrate-strips-hidden-headers.md), [import-widens-a-binding-on-undefined](bugs/import-widens-a-binding-on-undefined.md). Open: [migrate-from-rabbitmq-strips-amqp-1-0](bugs/migrate-from-rabbitmq-strips-amqp-1-0.md) |
 | K42 | `move-back` in a retry loop | open | [move-back-goes-round-a-loop-once](bugs/move-back-goes-round-a-loop-once.md) |
-| K43 | Deletes from a stale page | open | [stale-page-deletes-a-successor](bugs/stale-page-deletes-a-successor.md) is fixed. An exchange's check is not atomic: [conditional-delete-takes-a-new-exchange](bugs/conditional-delete-takes-a-new-exchange.md). |
+| K43 | Deletes from a stale page | fixed | [stale-page-deletes-a-successor](bugs/stale-page-deletes-a-successor.md), [conditional-delete-takes-a-new-exchange](bugs/conditional-delete-takes-a-new-exchange.md). |
 | K44 | HTTP alters messages | fixed | [http-publish-drops-properties](bugs/http-publish-drops-properties.md). Names that are not UTF-8 already came out apart. |
 | K45 | A very large dead letter waits | open | [large-letter-waits-for-room](bugs/large-letter-waits-for-room.md). A looser bound was tried, and not kept. |
 | K46 | A quadratic spill | fixed | [scattered-spill-holds-the-loop](bugs/scattered-spill-holds-the-loop.md) |

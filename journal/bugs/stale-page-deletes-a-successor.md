@@ -14,7 +14,7 @@ Those three deletions took no condition.
 
 Their `GET` gives an `ETag` that tells the object from its namesakes, and their `DELETE` takes `If-Match`. The console reads the object when the form opens, shows it, and sends that tag.
 A queue is then deleted by its group, with or without a condition, and a vhost by its ID. An exchange has no ID, so its tag covers its declaration and its queue of delayed messages.
-That check is not atomic, which is [an open bug](conditional-delete-takes-a-new-exchange.md).
+That check was not atomic at first, which was [another bug](conditional-delete-takes-a-new-exchange.md).
 
 ## Test
 

@@ -107,6 +107,8 @@ type DeclareExchange struct {
 type DeleteExchange struct {
 	VHost, Name string
 	IfUnused    bool
+	// If is checked only if the exchange exists. It needs version.Fourth.
+	If Expected `cbor:",omitempty"`
 	// AsOf is filled in by DoWhile.
 	AsOf uint64 `cbor:",omitempty"`
 }

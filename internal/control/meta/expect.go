@@ -120,6 +120,10 @@ func (s *State) checkCondition(cmd Command) *Error {
 	switch c := cmd.(type) {
 	case Bind:
 		return s.checkSeen(c.If, Name{c.Binding.VHost, c.Binding.Destination})
+	case DeleteExchange:
+		if x := s.exchange(Name{c.VHost, c.Name}); x != nil && s.Upgrade.Active >= version.Fourth {
+			return c.If.check("exchange '"+c.Name+"'", true, x.Fingerprint)
+		}
 	case PutUser:
 		return c.If.CheckUser(s.access.Users, c.User.Name)
 	case DeleteUser:

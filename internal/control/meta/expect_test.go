@@ -67,3 +67,20 @@ func TestFingerprintsNeverChange(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestAnExchangesDeletionHeedsItsConditionFromVersionFour(t *testing.T) {
+	for _, v := range []version.Number{version.Third, version.Fourth} {
+		f := newFixture(t, 3)
+		f.Upgrade = Upgrade{v, v}
+		deletion := DeleteExchange{VHost: "/", Name: "x", If: Exchange{Type: "direct"}.Fingerprint()}
+		f.ok(deletion) // Somebody else was faster.
+		made := f.ok(DeclareExchange{Exchange: Exchange{VHost: "/", Name: "x", Type: "topic"}}).Exchange
+		if v == version.Fourth {
+			f.refused(deletion, Unexpected, "has changed")
+			deletion.If = made.Fingerprint()
+		}
+		if !f.ok(deletion).Changed {
+			t.Errorf("under version %d the exchange stays", v)
+		}
+	}
+}

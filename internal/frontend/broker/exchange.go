@@ -157,7 +157,13 @@ func (ch *Channel) createPermittedExchange(x meta.Exchange, done func(*amqp.Erro
 
 // DeleteExchange is exchange.delete. It succeeds if there is no such exchange.
 func (ch *Channel) DeleteExchange(name string, ifUnused bool, done func(*amqp.Error)) {
-	ch.changeRouting(done, func(done func(*amqp.Error)) {
+	ch.DeleteExchangeIf(name, ifUnused, "", func(_ error, refusal *amqp.Error) { done(refusal) })
+}
+
+// DeleteExchangeIf is DeleteExchange for an exchange that must be as expected. If it is not, unmet says so.
+func (ch *Channel) DeleteExchangeIf(name string, ifUnused bool, expected meta.Expected, done func(unmet error, refusal *amqp.Error)) {
+	var unmet error
+	ch.changeRouting(func(refusal *amqp.Error) { done(unmet, refusal) }, func(done func(*amqp.Error)) {
 		name, vhost := cleanName(name), ch.conn.vhost
 		switch err := ch.conn.may(auth.Configure, anExchange, name); {
 		case name == "":
@@ -167,7 +173,13 @@ func (ch *Channel) DeleteExchange(name string, ifUnused bool, done func(*amqp.Er
 		case err != nil:
 			done(err)
 		default:
-			ch.command(meta.DeleteExchange{VHost: vhost, Name: name, IfUnused: ifUnused}, done)
+			cmd := meta.DeleteExchange{VHost: vhost, Name: name, IfUnused: ifUnused, If: expected}
+			ch.doWhile(cmd, ch.isAwaited, func(_ meta.Result, err error) {
+				if meta.KindOf(err) == meta.Unexpected {
+					unmet, err = err, nil
+				}
+				done(fromMetadata(err))
+			})
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 func TestAnOperatorsDeleteSparesAQueuesSuccessor(t *testing.T) {
@@ -48,5 +49,20 @@ func TestAGatewayFollowsAPolicyThatCameAfterItHadUsedTheQueue(t *testing.T) {
 	letter := a.mustGet("dead", false)
 	if moved, err := call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) }); !moved || err != nil {
 		t.Errorf("moved is %v: %v", moved, err)
+	}
+}
+
+func TestAConditionalDeleteSparesAnExchangeOfAnotherForm(t *testing.T) {
+	a := newRig(t).connect(1)
+	a.ok(refusal(call(a, func(done func(int, *amqp.Error)) {
+		a.DeclareExchange(ExchangeDeclare{Name: "x", Type: "topic"}, func(err *amqp.Error) { done(0, err) })
+	})))
+	for _, kind := range []string{"direct", "topic"} {
+		unmet, err := call(a, func(done func(error, *amqp.Error)) {
+			a.DeleteExchangeIf("x", false, meta.Exchange{Type: kind}.Fingerprint(), done)
+		})
+		if err != nil || (meta.KindOf(unmet) == meta.Unexpected) != (kind == "direct") {
+			t.Errorf("expecting a %s exchange: %v, %v", kind, unmet, err)
+		}
 	}
 }

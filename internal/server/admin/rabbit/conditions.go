@@ -101,6 +101,14 @@ func (a *API) expectedPermission(r *http.Request, d *meta.Definitions) (meta.Exp
 	})
 }
 
+// expectedExchange checks the request's condition against x, and returns it if a command can carry it.
+func (a *API) expectedExchange(r *http.Request, x meta.Exchange) (meta.Expected, error) {
+	if err := checkFound(r, "exchange", x.Name, x.Fingerprint()); err != nil || a.clusterVersion() < version.Fourth {
+		return "", err
+	}
+	return conditionOf(r)
+}
+
 // expectedVHost returns the ID of the vhost that meets the request's condition. It is nil if there is no condition, or no command can carry it.
 func (a *API) expectedVHost(r *http.Request) (*uint64, error) {
 	if e, err := conditionOf(r); err != nil || e == "" {

@@ -11,7 +11,6 @@ import (
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/admintest"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // statusIf makes a request with a header, such as "If-Match: *".
@@ -121,7 +120,6 @@ func TestADeletionCanInsistOnWhatWasRead(t *testing.T) {
 }
 
 func TestADeletionSparesAnExchangeThatIsMadeAnewWhileItIsOnItsWay(t *testing.T) {
-	known.Bug(t, "conditional-delete-takes-a-new-exchange", "got 204, want 412")
 	const path = "/api/exchanges/%2F/x"
 	c := admintest.New(t, 3, 1, 0)
 	wantStatusIf(t, c, ifNew, "PUT "+path, `{"type": "direct"}`, 201)

@@ -1,6 +1,7 @@
 package rabbit
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
@@ -154,14 +155,18 @@ func (a *API) deleteExchange(r *http.Request, d *meta.Definitions) (any, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := checkFound(r, "exchange", x.Name, x.Fingerprint()); err != nil {
+	expected, err := a.expectedExchange(r, x)
+	if err != nil {
 		return nil, err
 	}
 	if isAdministrator(r) {
-		_, err = a.delete(r, meta.DeleteExchange{VHost: x.VHost, Name: x.Name, IfUnused: web.Flag(r, "if-unused")})
+		_, err = a.delete(r, meta.DeleteExchange{VHost: x.VHost, Name: x.Name, IfUnused: web.Flag(r, "if-unused"), If: expected})
 	} else {
-		err = a.perform(r, func(ch *broker.Channel, done func(*amqp.Error)) {
-			ch.DeleteExchange(x.Name, web.Flag(r, "if-unused"), done)
+		err = a.onChannel(r, func(ch *ask.Channel) error {
+			unmet, err := ask.Call(ch, func(ch *broker.Channel, done func(error, *amqp.Error)) {
+				ch.DeleteExchangeIf(x.Name, web.Flag(r, "if-unused"), expected, done)
+			})
+			return cmp.Or(err, unmet)
 		})
 	}
 	if err == nil && x.Type == routing.Delayed {

@@ -7,7 +7,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [failed-commit-is-not-always-kept](failed-commit-is-not-always-kept.md) | The result of a deleted queue's job is lost if its commit cannot reach the quarantine |
 | [broken-link-nacks-after-a-redeclare](broken-link-nacks-after-a-redeclare.md) | A broken link can nack a publish to a queue that has just been declared again |
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
-| [conditional-delete-takes-a-new-exchange](conditional-delete-takes-a-new-exchange.md) | A delete with `If-Match` can take an exchange that is made anew while the request is on its way |
 | [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |
 | [second-historys-term-stops-the-true-cluster](second-historys-term-stops-the-true-cluster.md) | The true cluster serves nobody once it has heard a second history's higher term |
 | [small-queue-outgrows-a-large-drain](small-queue-outgrows-a-large-drain.md) | In a drain of hundreds of queues, a small one can take the room that the drain needs |
@@ -57,6 +56,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [hang-up-behind-an-unread-body-is-not-seen](hang-up-behind-an-unread-body-is-not-seen.md) | An abandoned HTTP purge, unbind or exchange delete takes what comes later if its request has a body |
+| [http-get-takes-messages-for-a-client-lost-in-a-cut](http-get-takes-messages-for-a-client-lost-in-a-cut.md) | An HTTP get that waits out a cut takes later messages for a client whose close the cut has hidden |
+| [conditional-delete-takes-a-new-exchange](conditional-delete-takes-a-new-exchange.md) | A delete with `If-Match` can take an exchange that is made anew while the request is on its way |
 | [delete-in-a-pause-leaves-no-job-and-no-result](delete-in-a-pause-leaves-no-job-and-no-result.md) | A delete during a pause of the worker's node leaves neither the job nor its result |
 | [failed-commits-pass-a-vhosts-bound](failed-commits-pass-a-vhosts-bound.md) | Commits that fail together all pass the vhost's bound |
 | [late-limit-drops-jobs-that-pika-gave-back](late-limit-drops-jobs-that-pika-gave-back.md) | A delivery limit that is set later drops jobs that only pika's closes have worn out |

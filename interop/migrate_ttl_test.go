@@ -41,6 +41,22 @@ func TestNoMessageIsRefusedForATTLAtTheCostOfAnAttempt(t *testing.T) {
 	dial(t, to.urls[0]).expect("q", "a", "b")
 }
 
+func TestATTLOfTheTargetsOwnNeedsARouteForEveryKey(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	old.queue("q", nil)
+	old.send("", "q", "m")
+	dial(t, to.urls[0]).bound("dead", "amq.direct", "other", nil)
+	const policy = `{"pattern": "^q$", "definition": {"message-ttl": 1, "dead-letter-exchange": "amq.direct"`
+	to.api.do(t, "PUT /api/policies/%2F/ttl", policy+`}}`, nil)
+	startMover(t, from, to).finish(t, 1).of("q").wantError(t, "a TTL of 1 ms")
+	wantReady(old, "q", 1)
+	to.api.do(t, "PUT /api/policies/%2F/ttl", policy+`, "dead-letter-routing-key": "other"}}`, nil)
+	startMover(t, from, to).finish(t, 0)
+	dial(t, to.urls[0]).expect("dead", "m")
+}
+
 func TestAMessageStillExpiresIfItIsMovedAfterItsQueuesTTLWasLowered(t *testing.T) {
 	from, to := startLoneDrover(t), startLoneDrover(t)
 	old := dial(t, from.urls[0])

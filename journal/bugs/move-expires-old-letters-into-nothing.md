@@ -15,7 +15,7 @@ An independent check of the operator's tools moved 100 messages that were older 
 The waiver follows the letter until it rests in a queue without a TTL. If no letter can, the queue fails before a message is taken, also in a dry run. Otherwise each message is routed by its own key and headers before it is sent, and the move stops at the first that would be dropped.
 
 To refuse wherever the key decides was simpler, but would stop the usual retry queue, whose letters keep their keys.
-A length limit on the way counts as the operator's choice, and a hash exchange as if any of its queues could get the letter.
+A length limit on the way first counted as the operator's choice, which [lost messages](move-expires-old-messages-into-a-bounded-queue.md).
 
 ## Test
 

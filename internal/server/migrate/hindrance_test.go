@@ -71,3 +71,35 @@ func TestNoMessageIsMovedThatANewTTLWouldSendNowhere(t *testing.T) {
 		}
 	}
 }
+
+func TestALetterIsNotKeptByAQueueThatMayDropIt(t *testing.T) {
+	const drover, rabbit = ``, `"rabbit_version": "4.2.5", "rabbitmq_version": "4.2.5",`
+	for _, scene := range []struct {
+		broker, arguments string
+		want              error
+	}{
+		{drover, `"x-max-length": 10`, errMayGainTTL},
+		{drover, `"x-max-length-bytes": 10`, errMayGainTTL},
+		{drover, `"x-expires": 60000`, errMayGainTTL},
+		{drover, `"x-max-length": 10, "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "q"`, errMayGainTTL},
+		{drover, `"x-max-length": 10, "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "last"`, nil},
+		{drover, `"x-max-length": 10, "x-overflow": "reject-publish"`, nil},
+		{rabbit, `"x-max-length": 10, "x-overflow": "reject-publish"`, errMayGainTTL},
+		{rabbit, ``, nil},
+	} {
+		var target definitions
+		if err := json.Unmarshal([]byte(`{`+scene.broker+`"vhosts": [{"name": "/"}],
+			"queues": [{"vhost": "/", "name": "q", "durable": true}, {"vhost": "/", "name": "last", "durable": true},
+				{"vhost": "/", "name": "dead", "durable": true, "arguments": {`+scene.arguments+`}}],
+			"policies": [{"vhost": "/", "name": "p", "pattern": "^q$",
+				"definition": {"message-ttl": 1000, "dead-letter-exchange": "", "dead-letter-routing-key": "dead"}}]}`), &target); err != nil {
+			t.Fatal(err)
+		}
+		q := &queue{Account: Account{VHost: "/", Name: "q"}, declaredTTL: unlimited, deliveryLimit: unlimited}
+		j := &Job{queues: []*queue{q}}
+		j.judgeTarget(target, map[[2]string]listed{q.key(): {Policy: map[string]any{"message-ttl": 1000.0}}})
+		if err := j.hindranceOf(q); err != scene.want {
+			t.Errorf("with %s%s it says: %v", scene.broker, scene.arguments, err)
+		}
+	}
+}

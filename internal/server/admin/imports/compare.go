@@ -65,7 +65,7 @@ func Compare(source, target File) map[[2]string]Difference {
 			continue
 		}
 		key := [2]string{name.VHost, name.Name}
-		keepsExpired := func() bool { return expiries.MayKeep(name.VHost, name.Name) }
+		keepsExpired := func() bool { return expiries.KeepsAll(name.VHost, name.Name) }
 		danger := dangerOf(from, to, sourceRoutes.keepLetters(name.VHost, from.Settings), targetRoutes.keepLetters(name.VHost, to.Settings), keepsExpired)
 		if d := (Difference{cmp.Or(dangers[key], danger), changes(from.Settings, to.Settings)}); d.Danger != "" || d.Changes != nil {
 			differences[key] = d
@@ -74,7 +74,7 @@ func Compare(source, target File) map[[2]string]Difference {
 	return differences
 }
 
-// dangerOf is told whether the dead letters reach a queue at each broker, and whether those that have expired can stay in one at the target.
+// dangerOf is told whether the dead letters reach a queue at each broker, and whether all that expire stay in one at the target.
 func dangerOf(from, to behaviour, sourceKeeps, targetKeeps bool, keepsExpired func() bool) (danger string) {
 	before, after := from.Settings, to.Settings
 	switch ttl := after.MessageTTLMillis; {

@@ -11,16 +11,17 @@ import (
 )
 
 // Expiries tells from a broker's definitions what becomes of a message that expires. It is kept if it comes to rest in
-// a queue without a TTL. One that returns to a queue in which it has expired is dropped as a cycle.
+// a queue that has no TTL, expiry or limit to drop it by. One that returns to a queue which it has left is dropped as a cycle.
 type Expiries struct {
-	mu     sync.Mutex // guards routes
-	routes *routes
-	queues map[meta.Name]behaviour
+	mu         sync.Mutex // guards routes
+	routes     *routes
+	queues     map[meta.Name]behaviour
+	isRabbitMQ bool
 }
 
 // ExpiriesOf reads an export.
 func ExpiriesOf(f File) *Expiries {
-	return &Expiries{routes: newRoutes(&f.Definitions, f.Policies), queues: behaviours(f)}
+	return &Expiries{routes: newRoutes(&f.Definitions, f.Policies), queues: behaviours(f), isRabbitMQ: f.Origin.IsRabbitMQ}
 }
 
 // TTL returns the one that a queue gives its messages, in milliseconds.
@@ -59,10 +60,17 @@ func (e *Expiries) follow(from string, f routeFinder, h amqp.Header, mustBeSure 
 	if s.ReplacesKey {
 		f.to.key, f.to.hasKey = s.DeadLetterKey, true
 	}
+	// RabbitMQ drops a letter that a full queue refuses, unless it is sent at least once. Drover lets it wait.
+	mayDrop := func(to queue.Settings) bool {
+		refuses := (to.MaxLength.Set || to.MaxBytes.Set) && to.Overflow != queue.DropHead
+		return to.Expires > 0 || refuses && e.isRabbitMQ && !s.KeepUnroutable
+	}
 	if mustBeSure {
 		f.doubt = func(choices []routing.Binding) bool {
 			hasDoubts = true
-			return !slices.ContainsFunc(choices, func(b routing.Binding) bool { return b.To.Group == 0 || passesOn(settings(b.To.Name)) })
+			return !slices.ContainsFunc(choices, func(b routing.Binding) bool {
+				return b.To.Group == 0 || mayDrop(settings(b.To.Name)) || passesOn(settings(b.To.Name))
+			})
 		}
 	}
 	route, hasEnded := e.routes.walker.Walk(s.DeadLetterExchange, []string{f.to.key}, h, f)
@@ -74,9 +82,10 @@ func (e *Expiries) follow(from string, f routeFinder, h amqp.Header, mustBeSure 
 		targets = append(targets, routing.Target{Name: f.to.key})
 	}
 	return len(targets) == 0 && s.KeepUnroutable && !hasDoubts || slices.ContainsFunc(targets, func(t routing.Target) bool {
-		return !passed[t.Name] && (!passesOn(settings(t.Name)) || e.follow(t.Name, f, h, mustBeSure, passed))
+		to := settings(t.Name)
+		return !passed[t.Name] && !mayDrop(to) && (!passesOn(to) || e.follow(t.Name, f, h, mustBeSure, passed))
 	})
 }
 
 // passesOn reports whether a queue may make a dead letter of a message that nobody consumes.
-func passesOn(s queue.Settings) bool { return s.MessageTTLMillis.Set }
+func passesOn(s queue.Settings) bool { return s.MessageTTLMillis.Set || evicts(s) }

@@ -119,3 +119,26 @@ func TestAnImportedQueueDropsNothingIntoAMisspeltRoute(t *testing.T) {
 		t.Errorf("%d of 3 confirmed messages are kept", kept)
 	}
 }
+
+func TestASkippedPolicysOwnRouteCostsALaterQueueNoDeadLetter(t *testing.T) {
+	const lower = `, {"name": "own", "pattern": "^q$", "definition": {"dead-letter-exchange": "amq.direct", "dead-letter-routing-key": "q"}}`
+	for _, scene := range []struct{ skipped, lower, exchange, key string }{
+		{`"dead-letter-routing-key": "old"`, "", "amq.direct", "old"},
+		{`"dead-letter-exchange": "amq.direct", "dead-letter-routing-key": "old"`, lower, "amq.direct", "old"},
+		{`"dead-letter-exchange": "amq.topic"`, lower, "amq.topic", "q"},
+	} {
+		s := startLoneDrover(t)
+		s.api.do(t, "POST /api/definitions/%2F", `{"rabbit_version": "4.2.5", "queues": [{"name": "dead", "durable": true}],
+			"bindings": [{"source": "amq.direct", "destination": "dead", "destination_type": "queue", "routing_key": "q"}],
+			"policies": [{"name": "lazy", "pattern": "", "priority": 5, "definition": {"queue-mode": "lazy", `+scene.skipped+`}}`+scene.lower+`]}`, nil)
+		c, args := dial(t, s.urls[0]), table{"x-queue-type": "quorum", "x-message-ttl": 1}
+		if scene.lower == "" {
+			args["x-dead-letter-exchange"] = "amq.direct"
+		}
+		c.queue("q", args)
+		c.send("", "q", "a", "b")
+		time.Sleep(time.Second)
+		must(t, c.QueueBind("dead", scene.key, scene.exchange, false, nil))
+		c.expect("dead", "a", "b")
+	}
+}

@@ -51,13 +51,19 @@ func (s *Set) ApplyTo(q Queue, m Match) Applied {
 		return p
 	}
 	own := spare(s.named(m.Policy, false)) // This comes first, so that no safeguard brings a limit back.
-	if displaced := s.Get(m.Displaced, false); displaced != nil {
-		own.Definition = s.withSafeguards(q, own.Definition, displaced.Definition)
+	if s.Get(m.Displaced, false) != nil || s.named(m.Policy, false).isForAnotherType(q) {
+		own.Definition = s.withSafeguards(q, own.Definition, s.named(m.Displaced, false).Definition)
 	}
 	return join(own, spare(s.named(m.OperatorPolicy, true)))
 }
 
-// withSafeguards adds to a definition those keys of a displaced one that keep messages. It only fills in what the queue's
+// reroutes reports whether a queue has dead letters under one definition, and sends them another way under another.
+func reroutes(q Queue, meant, actual amqp.Table) bool {
+	a, b := sources{args: q.Args, policy: meant}.settings(q), sources{args: q.Args, policy: actual}.settings(q)
+	return a.DeadLetter && (a.DeadLetterExchange != b.DeadLetterExchange || a.ReplacesKey != b.ReplacesKey || a.DeadLetterKey != b.DeadLetterKey)
+}
+
+// withSafeguards adds to a definition those keys of a displaced one, which may be nil, that keep messages. It only fills in what the queue's
 // arguments and its own policy leave open. A queue that is not spared may rely on its limits, so it takes only the route.
 func (s *Set) withSafeguards(q Queue, own, displaced amqp.Table) amqp.Table {
 	isOpen := func(key string) bool { return displaced[key] != nil && own[key] == nil && q.Args["x-"+key] == nil }
@@ -73,8 +79,8 @@ func (s *Set) withSafeguards(q Queue, own, displaced amqp.Table) amqp.Table {
 	if isOpen(deadLetterStrategy) && (q.IsSpared || isOpen(deadLetterExchange)) {
 		joined[deadLetterStrategy] = displaced[deadLetterStrategy]
 	}
-	// Either key may be the one with a binding, so the queue's stays, and its letters wait if they find no route.
-	if q.IsSpared && q.Args["x-"+deadLetterExchange] != nil && isOpen(deadLetterKey) && joined[deadLetterStrategy] == nil {
+	// If RabbitMQ would send the letters another way, either may have the binding. So the queue's stays, and they wait if they find no route.
+	if q.IsSpared && reroutes(q, displaced, joined) && joined[deadLetterStrategy] == nil {
 		joined[deadLetterStrategy] = "at-least-once"
 	}
 	if isOpen(overflow) && q.IsSpared && own[deadLetterExchange] == nil && q.Args["x-"+deadLetterExchange] == nil {

@@ -61,7 +61,7 @@ func TestAPolicyThatRabbitMQSkipsDisplacesNoSafeguard(t *testing.T) {
 		"its keys stay":             {upper: amqp.Table{groupHeader: "k"}, gains: all},
 		"it stays spared":           {upper: amqp.Table{messageTTL: int64(9), maxLength: int64(9)}, gains: all},
 		"a key without an exchange": {upper: amqp.Table{deadLetterKey: "k"}, gains: all},
-		"its policy's route stays":  {upper: amqp.Table{deadLetterExchange: "own"}, gains: noLimit},
+		"its policy's route stays":  {upper: amqp.Table{deadLetterExchange: "own"}, gains: func(s *queue.Settings) { noLimit(s); s.KeepUnroutable = true }},
 		"its own route stays":       {args: amqp.Table{"x-" + deadLetterExchange: "own"}, gains: noLimit},
 		"its own choices stay":      {args: amqp.Table{"x-" + overflow: "drop-head", "x-" + deliveryLimit: int64(2)}, gains: route},
 	} {

@@ -3,6 +3,8 @@ package interop
 import (
 	"os/exec"
 	"testing"
+
+	amqp "github.com/rabbitmq/amqp091-go"
 )
 
 // exits runs a command against the broker, and requires its exit code.
@@ -35,5 +37,27 @@ func TestARestoreFailsUntilAPolicyThatAClientsQueueKeptOutIsBack(t *testing.T) {
 		to.exits(t, 0, "restore", place, "--vhost", "/", "--overwrite-definitions")
 		to.exits(t, 0, "restore", place)
 		live.expect("q", "m")
+	}
+}
+
+func TestJobsWaitInTheBackupForAPolicyThatTheImportDeclines(t *testing.T) {
+	from, to, place := startLoneDrover(t), startLoneDrover(t), t.TempDir()
+	old, live := dial(t, from.urls[0]), dial(t, to.urls[0])
+	old.bound("dead", "amq.fanout", "", nil)
+	old.queue("q", nil)
+	from.api.do(t, "PUT /api/policies/%2F/all", `{"pattern": "", "definition": {"group-header": "k", "dead-letter-exchange": "amq.fanout", "max-length": 1000}}`, nil)
+	for range 2 {
+		old.sendMessage("", "q", amqp.Publishing{Headers: table{"k": "one"}})
+	}
+	from.exits(t, 0, "backup", place)
+	live.queue("other", nil)
+	to.exits(t, 1, "restore", place, "--queue", "q", "--overwrite-definitions", "--dry-run")
+	to.exits(t, 1, "restore", place, "--queue", "q", "--overwrite-definitions")
+	to.exits(t, 0, "restore", place, "--overwrite-definitions", "--dry-run")
+	to.exits(t, 0, "restore", place, "--overwrite-definitions")
+	for _, want := range []bool{true, false} {
+		_, got, err := live.Get("q", false)
+		must(t, err)
+		wantEqual(t, "a job of the key is given out", got, want)
 	}
 }

@@ -16,7 +16,7 @@ An independent review backed up a queue on a real node. It then purged the queue
 The dry run works out the definitions that the import would leave, and then takes the restore's own steps. Only the queue's answer to a batch is predicted.
 So it also names missing routes and length limits that would be reached, and ends with the same exit code. It reads a queue's messages only if a limit may refuse some, or if its letters need a closer look.
 
-It cannot foresee what clients do meanwhile, a full disk, or what the import itself declines.
+It cannot foresee what clients do meanwhile, or a full disk. What the import itself declines is [rehearsed too](declined-policy-passes-a-restores-guards.md).
 
 ## Test
 

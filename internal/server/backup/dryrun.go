@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -12,9 +14,12 @@ import (
 // A dry run takes the steps that fill the queues. This file stands in for the cluster that the import would have made.
 
 // rehearse is given the definitions that the cluster would have after the import.
-func (r *restoring) rehearse(ctx context.Context, outcome *definitions) error {
+func (r *restoring) rehearse(ctx context.Context, existing, wanted, outcome *definitions) error {
 	r.predicted = outcome
-	e, err := outcome.effects()
+	if err := cmp.Or(r.predictDeclined(existing, wanted), r.noteDeclined(ctx, wanted)); err != nil {
+		return err
+	}
+	e, err := r.predicted.effects()
 	if err != nil {
 		return err
 	}
@@ -31,6 +36,24 @@ func (r *restoring) rehearse(ctx context.Context, outcome *definitions) error {
 		t.limits, t.outlet = limitsIn(settings), outletOf(t.name.VHost, settings)
 	}
 	return r.fillAll(ctx)
+}
+
+// predictDeclined rehearses an import that changes policies, and takes those that it would leave.
+func (r *restoring) predictDeclined(existing, wanted *definitions) error {
+	c := r.report.Definitions
+	if r.Predict == nil || c.Added["policies"]+c.Replaced["policies"]+c.Added["parameters"]+c.Replaced["parameters"] == 0 {
+		return nil
+	}
+	skipped, after, err := r.Predict(existing.encode(), wanted.with(c.standIns).encode())
+	if err != nil {
+		return fmt.Errorf("the import would fail: %w", err)
+	}
+	if r.report.Skipped = skipped; len(skipped) == 0 {
+		return nil
+	}
+	made, err := readDefinitions(after)
+	r.predicted = r.predicted.filter(func(section string, it item) bool { return !isPolicy(section, it) }).with(made.filter(isPolicy).lists)
+	return err
 }
 
 func (r *restoring) presentDefinitions(ctx context.Context) (*definitions, error) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"maps"
 	"reflect"
 	"slices"
@@ -28,6 +29,24 @@ func (r *restoring) listLeftOut(wanted, outcome *definitions) error {
 	for _, section := range slices.Sorted(maps.Keys(c.withheld)) {
 		for _, it := range c.withheld[section] {
 			c.LeftOut = append(c.LeftOut, it.describe(section))
+		}
+	}
+	return nil
+}
+
+// noteDeclined follows the import. A policy that it has not taken counts as one that was left out.
+func (r *restoring) noteDeclined(ctx context.Context, wanted *definitions) error {
+	if len(r.report.Skipped) == 0 {
+		return nil
+	}
+	present, err := r.presentDefinitions(ctx)
+	if err != nil {
+		return err
+	}
+	for section, policies := range wanted.filter(isPolicy).lists {
+		has := present.byIdentity(section)
+		for _, it := range where(policies, func(it item) bool { return has[it.identity] == nil || !it.declares(has[it.identity]) }) {
+			r.report.Definitions.lacksPolicy[it.VHost] = true
 		}
 	}
 	return nil

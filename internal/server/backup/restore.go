@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -37,6 +38,8 @@ type RestoreOptions struct {
 	OverwriteDefinitions, AcceptLoss, DryRun bool
 	// Login is the user as whom it runs. That one is overwritten last, since its password may change.
 	Login string
+	// Predict lets a dry run foresee what the import declines. It returns that, and the export that would follow the existing one.
+	Predict func(existing, file json.RawMessage) (skipped []string, after json.RawMessage, err error)
 }
 
 // RestoreReport is the outcome of a restore, or with DryRun its plan.
@@ -152,7 +155,7 @@ func (j *Job) Restore(ctx context.Context, s *Summary, o RestoreOptions) (*Resto
 	}
 	slices.SortStableFunc(r.targets, func(a, b *target) int { return cmp.Compare(b.saved.Bytes, a.saved.Bytes) })
 	if o.DryRun {
-		if err := r.rehearse(ctx, outcome); err != nil {
+		if err := r.rehearse(ctx, existing, wanted, outcome); err != nil {
 			return nil, err
 		}
 	} else if err := r.run(ctx, wanted); err != nil {
@@ -356,6 +359,9 @@ func (r *restoring) importAll(ctx context.Context, d *definitions) error {
 func (r *restoring) define(ctx context.Context, wanted *definitions) error {
 	if c := r.report.Definitions; len(c.Added)+len(c.Replaced) > 0 || c.finishesImport {
 		if err := r.importAll(ctx, wanted.with(c.standIns)); err != nil {
+			return err
+		}
+		if err := r.noteDeclined(ctx, wanted); err != nil {
 			return err
 		}
 	}

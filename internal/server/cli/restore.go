@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 	"github.com/drover-mq/drover/internal/server/backup"
 )
 
@@ -23,7 +24,7 @@ Until all of its queues are filled, no TTL, delay or dead letter moves in them.
 If it is interrupted, repeat it: it goes on where it stopped, and restores no message twice.`,
 	}
 	cmd.AddCommand(releaseRestoreCommand())
-	var options backup.RestoreOptions
+	options := backup.RestoreOptions{Predict: rabbit.PredictImport}
 	id, occupied := "", string(backup.Refuse)
 	typedString(cmd, &id, "id", "the backup's `ID` (default: the newest that has ended)")
 	typedString(cmd, &options.VHost, "vhost", "only this `VHOST`, without users")

@@ -2,6 +2,7 @@ package rabbit
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"time"
@@ -14,7 +15,7 @@ import (
 	"github.com/drover-mq/drover/internal/server/admin/imports"
 )
 
-// This file judges files of definitions without a cluster, for `drover migrate`.
+// This file judges files of definitions without a cluster, for `drover migrate` and the dry run of a restore.
 
 func readSections(sections map[string]json.RawMessage, active version.Number) (*importer, meta.Definitions) {
 	in := &importer{sections: maps.Clone(sections), version: active, Imported: Imported{Read: map[string]int{}}}
@@ -89,6 +90,19 @@ func Predict(existing, file map[string]json.RawMessage, active version.Number) (
 		err = json.Unmarshal(text, &after)
 	}
 	return answer, after, err
+}
+
+// PredictImport is Predict for whole files, in a cluster of the version that its export names.
+func PredictImport(existing, file json.RawMessage) (skipped []string, after json.RawMessage, err error) {
+	var has, wanted map[string]json.RawMessage
+	if err := errors.Join(json.Unmarshal(existing, &has), json.Unmarshal(file, &wanted)); err != nil {
+		return nil, nil, err
+	}
+	answer, sections, err := Predict(has, wanted, policy.RulesIn(has).Version)
+	if err == nil {
+		after, err = json.Marshal(sections)
+	}
+	return answer.Skipped, after, err
 }
 
 func rehearseOn(state *meta.State, sections map[string]json.RawMessage, active version.Number) (Imported, error) {

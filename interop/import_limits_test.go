@@ -142,3 +142,12 @@ func TestASkippedPolicysOwnRouteCostsALaterQueueNoDeadLetter(t *testing.T) {
 		c.expect("dead", "a", "b")
 	}
 }
+
+func TestAnApplicationMayDeclareAnImportedQueuesRouteLater(t *testing.T) {
+	s := startLoneDrover(t)
+	s.api.do(t, "POST /api/definitions/%2F", `{"queues": [{"name": "q", "arguments": {"x-max-length": 1, "x-dead-letter-exchange": "amq.fanout"}}]}`, nil)
+	c := dial(t, s.urls[0])
+	c.bound("dead", "amq.fanout", "", nil)
+	c.send("", "q", "a", "b", "c")
+	c.expect("dead", "a", "b")
+}

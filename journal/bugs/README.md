@@ -56,6 +56,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [declined-policy-passes-a-restores-guards](declined-policy-passes-a-restores-guards.md) | A restore filled a queue without a policy that the import had declined |
+| [move-expires-old-messages-into-a-bounded-queue](move-expires-old-messages-into-a-bounded-queue.md) | `migrate` let old messages expire into a queue that dropped them at its length limit |
+| [move-into-a-targets-ttl-drops-messages](move-into-a-targets-ttl-drops-messages.md) | `migrate` moved messages under a TTL that only the target had, and whose route dropped them |
+| [skipped-policys-own-key-drops-letters](skipped-policys-own-key-drops-letters.md) | A later queue took the route of a policy that RabbitMQ skips, and its dead letters were dropped |
 | [hang-up-behind-an-unread-body-is-not-seen](hang-up-behind-an-unread-body-is-not-seen.md) | An abandoned HTTP purge, unbind or exchange delete takes what comes later if its request has a body |
 | [http-get-takes-messages-for-a-client-lost-in-a-cut](http-get-takes-messages-for-a-client-lost-in-a-cut.md) | An HTTP get that waits out a cut takes later messages for a client whose close the cut has hidden |
 | [conditional-delete-takes-a-new-exchange](conditional-delete-takes-a-new-exchange.md) | A delete with `If-Match` can take an exchange that is made anew while the request is on its way |

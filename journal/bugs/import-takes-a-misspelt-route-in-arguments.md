@@ -18,11 +18,19 @@ The queue is still made. An argument cannot be left out, since the application's
 A broker's export is not judged, since its queues shed just so at their origin.
 
 So the loss is announced, and can still happen: of three confirmed messages under a limit of one, two were dropped. That breaks P186 for a limit in a queue's arguments.
-Two cures were not built. The import could refuse the whole file before it makes anything. Or the queue could send letters without a route to the quarantine, as older queues do after a recovery of the metadata.
+
+## What was tried
+
+A refusal of the whole file was built: for a file that is no export, `run` called `listUnrouted` on the catalog joined with the file, before `hold`, and refused if that listed anything. The misspelt file got 409, nothing was made, and the test of the loss passed.
+
+It was not kept, since it also refused a file whose application declares the route later. That file works in v0.4.0 and today, and loses nothing. With the refusal none of its queues was made.
+Nothing in a file or the catalog tells the two apart: both name a route that does not exist yet.
+
+One cure was not built. The queue could keep the letters that find no route, or send them to the quarantine, as older queues do after a recovery of the metadata. That needs a replicated mark on the queue, which exports and backups carry.
 
 ## Test
 
-`interop`: `TestAnImportListsAQueueWhoseOwnLimitShedsIntoAMisspeltRoute`. `TestAnImportedQueueDropsNothingIntoAMisspeltRoute` is expected to fail.
+`interop`: `TestAnImportListsAQueueWhoseOwnLimitShedsIntoAMisspeltRoute`. `TestAnImportedQueueDropsNothingIntoAMisspeltRoute` is expected to fail. `TestAnApplicationMayDeclareAnImportedQueuesRouteLater` is what the refusal broke.
 
 ## Cost
 

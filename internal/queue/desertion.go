@@ -16,6 +16,16 @@ type lateness struct {
 	isOverdue bool
 }
 
+// WasHeldUp marks a Cancel or Release that has been long on its way from its client. It needs version.Fourth.
+const WasHeldUp Options = 1 << 29
+
+// NoteHeldUp sets WasHeldUp, if the command is one of those.
+func (c *Command) NoteHeldUp() {
+	if c.Verb == Cancel || c.Verb == Release {
+		c.Options |= WasHeldUp
+	}
+}
+
 func (l lateness) append(b []byte) []byte {
 	return wire.Bool(wire.Bool(wire.Bool(b, l.isRedeclared), l.leftLate), l.isOverdue)
 }
@@ -45,7 +55,7 @@ func (q *Queue) noteFarewell(leaving *consumer, c *Command) {
 		q.noteLosing(leaving)
 		q.noteLeftLate()
 	default:
-		q.lateness = lateness{}
+		q.lateness = lateness{leftLate: c.Options&WasHeldUp != 0}
 	}
 }
 

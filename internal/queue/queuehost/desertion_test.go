@@ -88,3 +88,17 @@ func TestAConsumeThatWasGivenUpInAPauseDoesNotEndAnAutoDeleteQueue(t *testing.T)
 	w.wantToEndWithItsNextConsumer(t)
 	want(t, c.began, "true")
 }
+
+func TestAFarewellThatLayLongInASocketIsLate(t *testing.T) {
+	for wait, isLate := range map[time.Duration]bool{retryAfter / 2: false, 3 * retryAfter: true} {
+		w := fourthWorld(t, queue.Settings{AutoDelete: true})
+		c := w.nodes[3].consume(session.ConsumeOptions{}, true)
+		w.RunFor(time.Second)
+		w.nodes[0].loop.Pause()
+		c.Release(queue.Return)
+		w.RunFor(wait)
+		w.nodes[0].loop.Resume()
+		w.RunFor(time.Second)
+		want(t, []any{w.sealed(), w.observer.SealedLate()}, fmt.Sprint([]any{true, isLate}))
+	}
+}

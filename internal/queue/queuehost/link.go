@@ -168,6 +168,7 @@ func (l *leader) accept(k *link, req *protocol.Request, commands []byte) {
 		k.owed = k.owed || req.Count > 0
 		return
 	}
+	l.markIfHeldUp(k, req, &b)
 	l.admit(k, &b)
 	if !b.urgent {
 		b.commands = bytes.Clone(b.commands) // Lest they pin a whole frame while they wait.

@@ -207,6 +207,7 @@ func (s *session) sendRequest() {
 	for ; s.canSend() && len(commands)+splicedBytes < requestBytes; s.sent++ {
 		p, before := s.pending.at(s.sent), len(commands)+splicedBytes
 		s.withdrawIfUnwanted(p)
+		s.markIfHeldUp(p)
 		p.paidForEntry = p.wide && req.Count == 0
 		if !s.payToSend(p) {
 			break

@@ -78,3 +78,28 @@ func TestAConsumerThatHasComeBackEndsARedeclaredQueueUnlessItHadLeft(t *testing.
 		}
 	}
 }
+
+func TestJobsAreKeptIfTheirWorkerHasLeftDuringAShortCut(t *testing.T) {
+	for name, leave := range waysToLeave {
+		for _, length := range []time.Duration{2 * time.Second, 4 * time.Second} {
+			eachSeed(t, 4, func(r *rig) {
+				b, away := r.broadcaster(r.nodes[0]), r.declarer(r.nodes[2])
+				b.create(broker.QueueDeclare{Name: "q", AutoDelete: true})
+				away.Sink = &listener{}
+				away.must(func(done func(*amqp.Error)) {
+					away.channel.Consume(broker.Consume{Queue: "q", Tag: "c"}, func(_ string, err *amqp.Error) { done(err) })
+				})
+				r.RunFor(time.Second)
+				r.partition(away.node)
+				away.node.loop.Post(func() { leave(away.channel) })
+				r.RunFor(length / 2)
+				s := awayWorker{broadcaster: b}
+				s.sendMandatory("", "q")
+				r.RunFor(length / 2)
+				if r.partition(); s.keptAtEnd() != 1 {
+					r.Errorf("after %s in a cut of %v, the job has gone", name, length)
+				}
+			})
+		}
+	}
+}

@@ -56,6 +56,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [ending-queue-closes-a-relay](ending-queue-closes-a-relay.md) | The end of a subscriber's queue cost a relay its own auto-delete queue |
+| [short-cut-drops-a-gone-workers-jobs](short-cut-drops-a-gone-workers-jobs.md) | A worker that left during a short cut took along the jobs that were confirmed after it had gone |
 | [declined-policy-passes-a-restores-guards](declined-policy-passes-a-restores-guards.md) | A restore filled a queue without a policy that the import had declined |
 | [move-expires-old-messages-into-a-bounded-queue](move-expires-old-messages-into-a-bounded-queue.md) | `migrate` let old messages expire into a queue that dropped them at its length limit |
 | [move-into-a-targets-ttl-drops-messages](move-into-a-targets-ttl-drops-messages.md) | `migrate` moved messages under a TTL that only the target had, and whose route dropped them |

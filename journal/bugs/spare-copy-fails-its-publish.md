@@ -26,5 +26,4 @@ P207 said that the alternate gets those jobs. It now says that the quarantine do
 
 For up to five minutes after a subscriber's node has died, its messages end in the quarantine, and need an operator. v0.4.0 sent them to the alternate after 10 s.
 While the queue hands them over, such a publish is nacked, as it is at the end of any queue that has an alternate behind it.
-That closes the channel of a relay without confirms. One that read its own auto-delete queue lost 428 to 438 of 1,500 events when the subscriber's node was killed, in three runs. With v0.4.0 it lost about 1,450.
-To avoid that, routing would have to leave the queue out before it ends. That was not built.
+A relay without confirms [no longer loses its own queue](ending-queue-closes-a-relay.md) by that.

@@ -69,6 +69,7 @@ type Channel struct {
 	tx         *transaction
 	settling   settling
 	rejections rejections
+	displaced  *displaced // nil unless some are on their way to the quarantine
 	// yieldsThrough is the last publish that RefuseHeld has covered.
 	yieldsThrough uint64
 }

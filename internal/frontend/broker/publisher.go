@@ -85,6 +85,8 @@ type client interface {
 	loses(*letter)
 	// withholds is asked before that. If it says so, it calls answer later.
 	withholds(l *letter, answer func()) bool
+	// keepsDisplaced is asked before a letter fails because its queue has ended. If it says so, it calls done later.
+	keepsDisplaced(l *letter, done func(isKept bool)) bool
 	answered(letter, fate)
 	// progressed follows anything that may have changed resolving or unanswered.
 	progressed()
@@ -157,6 +159,7 @@ type publish struct {
 	givenUp       bool // for want of an answer, or of room
 	mayBeSaved    bool // by a queue that has been deleted since
 	hasFallback   bool
+	isDisplaced   bool
 	wasWithheld   bool
 	charged       storedSize // what it adds to a vhost that has a limit on that
 }
@@ -467,10 +470,10 @@ func (pb *publisher) Confirm(id uint64, err error) {
 		p.giveUp()
 	case err != session.ErrGone && err != session.ErrAbandoned:
 		p.failed = true
-	case p.hasFallback:
+	case p.hasFallback && !p.isDisplaced:
 		// The binding went with the queue, so the message may belong to an alternate
 		// exchange, or to another queue of a hash exchange. It is too late to send it there in order.
-		p.failed = true
+		pb.displace(p)
 	}
 	pb.legEnded(p)
 	pb.client.progressed()

@@ -14,7 +14,7 @@ Others unbound and deleted through another node. After the pause all 20 had been
 ## Fix
 
 Each connection now has a thaw of its own. Until that ends, its methods count as sent when the standstill began, and their commands wait.
-It ends when the socket has been read to its end, or the client has answered a ping. The kernel is asked whether the client has hung up, so the close need not have been read. A delete and a purge ask it too.
+It ends when the socket has been read to its end, or the client has answered a ping. The kernel is asked whether the client has hung up, so the close need not have been read. A delete and a purge ask it too, though at first [a purge did not wait](purge-behind-a-full-socket-takes-later-messages.md).
 
 To wait only for the end of the socket could have lasted for ever, since the reader may be waiting for that very method. The ping is a heartbeat even if the client has turned them off, because a closed socket that has more to send still answers keepalive probes.
 To lengthen the thaw of the whole node would have let one blocked connection hold up all others.

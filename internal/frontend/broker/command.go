@@ -49,11 +49,16 @@ func (ch *Channel) isAwaited() bool {
 // doWhile is the broker's, for the running operation.
 func (ch *Channel) doWhile(cmd meta.Command, wanted func() bool, done func(meta.Result, error)) {
 	sentAt := ch.sentAt
+	ch.afterCatchingUp(func() { ch.b.doWhile(cmd, sentAt, wanted, done) })
+}
+
+// afterCatchingUp calls start once isAwaited can be trusted, which after a standstill may take a ping.
+func (ch *Channel) afterCatchingUp(start func()) {
 	if !ch.mayHaveLainUnread() {
-		ch.b.doWhile(cmd, sentAt, wanted, done)
+		start()
 		return
 	}
-	ch.conn.input.AfterCatchingUp(func() { ch.b.doWhile(cmd, sentAt, wanted, done) })
+	ch.conn.input.AfterCatchingUp(start)
 }
 
 func (ch *Channel) command(cmd meta.Command, done func(*amqp.Error)) {

@@ -120,12 +120,14 @@ func (ch *Channel) PurgeQueue(name string, done func(messages int, err *amqp.Err
 				done.refuse(err)
 				return
 			}
-			ch.b.handle(q).Purge(ch.isAwaited, func(dropped int, err error) {
-				if err != nil {
-					failed(err)
-					return
-				}
-				done(dropped, nil)
+			ch.afterCatchingUp(func() {
+				ch.b.handle(q).Purge(ch.isAwaited, func(dropped int, err error) {
+					if err != nil {
+						failed(err)
+						return
+					}
+					done(dropped, nil)
+				})
 			})
 		})
 	})
@@ -202,7 +204,7 @@ func (ch *Channel) deleteMissing(name string, refuse func(*amqp.Error), try atte
 // seal first warns the metadata, which must not vouch for a replicated queue whose seal may be in its log: see count.
 func (ch *Channel) seal(q *meta.Queue, o session.SealOptions, refuse func(*amqp.Error), done func(dropped int, err error)) {
 	if q.Temporary() {
-		ch.b.handle(q).Seal(o, ch.isAwaited, done)
+		ch.afterCatchingUp(func() { ch.b.handle(q).Seal(o, ch.isAwaited, done) })
 		return
 	}
 	ch.command(meta.ExpectSeal{Group: q.Group}, func(err *amqp.Error) {

@@ -166,6 +166,47 @@ func TestADeclareThatIsReadLongAfterAPauseUndoesADeleteOnlyIfItsClientStillWaits
 	}
 }
 
+// stuffedSocket is a slowReader whose client's close, if there is one, shows only in answer to a ping.
+type stuffedSocket struct {
+	*slowReader
+	hasClosed bool
+}
+
+func (s *stuffedSocket) Input() broker.Input       { return s }
+func (*stuffedSocket) Published(uint64, int, bool) {}
+func (*stuffedSocket) Blocked(string)              {}
+
+func (s *stuffedSocket) AfterCatchingUp(done func()) {
+	s.node.loop.After(100*time.Millisecond, func() {
+		s.hungUp = s.hasClosed
+		done()
+	})
+}
+
+func TestARemovalThatIsReadLongAfterAPauseTakesMessagesOnlyIfItsClientStillWaits(t *testing.T) {
+	for name, remove := range map[string]func(*broker.Channel){
+		"purge":  func(ch *broker.Channel) { ch.PurgeQueue("q", func(int, *amqp.Error) {}) },
+		"delete": func(ch *broker.Channel) { ch.DeleteQueue("q", false, false, func(int, *amqp.Error) {}) },
+	} {
+		for _, hasClosed := range []bool{true, false} {
+			r := newRig(t, 1, 3)
+			d, q := r.declarer(except(r.nodes, r.metadataLeader())[0]), broker.QueueDeclare{Name: "q", Exclusive: true}
+			d.create(q)
+			client := &stuffedSocket{&slowReader{declarer: d}, hasClosed}
+			ch := call(r, d.node, func(done func(*broker.Channel, error)) { done(d.conn.OpenChannel(client), nil) })
+			d.node.loop.Post(func() { ch.Publish(amqp.NewMessage("", "q", amqp.Properties{}.Encode(), nil), false, 0) })
+			r.RunFor(time.Second)
+			holdUps["a pause"](r, d.node)()
+			r.RunFor(2 * time.Second)
+			d.node.loop.Post(func() { remove(ch) })
+			r.RunFor(10 * time.Second)
+			if info, err := d.declare(q); err != nil || (info.Messages == 1) != hasClosed {
+				t.Errorf("after a %s whose client has closed (%v), a declare got %+v, %v", name, hasClosed, info, err)
+			}
+		}
+	}
+}
+
 // An HTTP DELETE that finds nothing sends a Forestall.
 func TestADeleteThatFindsNothingStopsWhatWasAbandonedIfItsUserMayDelete(t *testing.T) {
 	x, b := broker.ExchangeDeclare{Name: "x", Type: "fanout"}, broker.Binding{Source: "amq.direct", Destination: "earlier", Key: "k"}

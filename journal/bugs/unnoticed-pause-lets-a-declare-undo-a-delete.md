@@ -7,6 +7,9 @@ Status: open
 An independent review staged, in simulated time, what [an earlier fix](abandoned-bind-undoes-an-unbind.md) left. A client sends a declare to a paused node, and hangs up. The queue is deleted through another node. The first resumes after about 100 ms, and the queue is back.
 It repeats on three real nodes. By reading, a bind can undo an unbind in the same way.
 
+An independent check of abandoned requests showed it after a pause of 2.7 s too, when the node's machine dropped its clients' packets meanwhile, as a frozen virtual machine does.
+The binds were sent again by TCP, arrived after the thaw, and undid 5 of 5 answered unbinds. Without the drops none did. v0.4.0 has it too.
+
 ## Cause
 
 A node takes a method as sent when it reads it, unless it has noticed a standstill. That takes half a second.

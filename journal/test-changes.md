@@ -1152,3 +1152,36 @@ The same review read every change to the product from `7f600c36` to `219b2daa`, 
 Three things are sent or stored without it: a mover's mark, a node's file `uptime`, and the mark in the trail of a republished delayed message. By reading, v0.4.0 ignores each.
 Three real nodes then went from v0.4.0 to `106bd711` and back, one at a time, the last two by kills. Each mix ran requeues in doubt, displaced policies, an import with a declarer, dead letters under a vhost's limit and deletes of missing queues.
 The copies' states were equal after each of seven rounds, the metadata's included. No fault or load ran beside them.
+
+## The changes after `219b2daa`
+
+An independent review read every change to an existing test, promise or act, up to `72d8c3c9`.
+
+### Eased
+
+| change | what it hid | now |
+|---|---|---|
+| P207 and its act, `TestAnUnattendedQueueIsChosenIfNoOtherIsBound` and `TestWhatAnAlternateWouldHaveGotIsKept` look in the quarantine for what the alternate exchange used to get. `TestAnAlternateGetsWhatOnlyAnUnattendedQueueMatches` became `TestASubscribersPauseDoesNotInvolveTheAlternate` | Those jobs need an operator. | Reversed, since [the spare copy lost messages](bugs/spare-copy-fails-its-publish.md). Every job is still counted, and a paused subscriber must still get all of its own. The limitations and the changelog name the cost. |
+| P207 allows a nack at the end of the queue | Such nacks happen. The act has never published at that moment. | The old promise is back as a marked test, and [its bug is open](bugs/ending-queue-nacks-the-alternates-jobs.md). |
+| The metadata's random commands lost the delete of a missing queue, when that became a `Forestall` | Nothing. | They have a `Forestall`, and pass. |
+
+### As strict, or stricter
+
+| change | verdict |
+|---|---|
+| `TestASpareCopyThatReturnsToItsQueueIsFlagged` and `TestASpareCopyDoesNotMultiplyRoundALoop` were deleted | Stricter. There is no spare copy, and `TestAnUnattendedQueueGetsEachMessageOnce` now wants one copy of a plain publish too. |
+| `TestNoNodeBlamesItsOwnLinkWhenAllBecomeSlowAtOnce` moved, and lost its mark | Stricter. It has the same seed, load and delays, and looks every 50 ms for 5 s, where it looked once. What is still open has a marked test. |
+| `TestAMandatoryMessageIsKeptUnderAVHostsLimit` and `TestAMessageKeepsItsLongerTTLInANamedQueue` lost their marks | The first now counts 30 messages, and the vhost's room. The second has only moved. |
+| `TestRabbitMQ4QueueWithADeliveryLimitIsNotWornOut` gives its last move `--allow-conversion` | As strict. The move must still fail at the same message and lose none. Without the flag another refusal could come first. |
+| The test of a release's data adds its outage to each node's saved uptime | As strict. Version 4 counts no other time, and the fixtures of v0.3.0 and v0.4.0 have no such file. |
+| `TestAPolicyThatRabbitMQSkipsDisplacesNoSafeguard` wants one more safeguard in one scene | As strict. It still compares all settings. |
+| The test of the fence lists `Forestall` among the commands that only add | As strict. That command changes no record. |
+| `TestNoMessageIsMovedThatANewTTLWouldSendNowhere` and `TestABacklogIsWorkedOffThroughRetriesAtEveryLimit` have more scenes | Stricter. The old ones are unchanged. |
+| The upgrade runbook's test runs `drover queues --troubled` | It is a new line of the runbook. Only its exit code is checked. |
+
+The rest added tests, moved helpers, or followed a new field or a message's new words.
+
+### Entries of version 4
+
+The same review read every change to the product from `219b2daa` to `72d8c3c9`, and found none to what an entry does that is not behind version 4. It ran no mixed cluster.
+Two things change under version 3 too. A letter that is moved to the quarantine is stored with its queue's name and without a TTL, in a form that v0.4.0 writes itself. And a mover's mark goes on more deliveries.

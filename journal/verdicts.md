@@ -22,7 +22,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | K8 | An auto-delete queue goes after 10 s | fixed | [non-durable-queues-lose-confirms](bugs/non-durable-queues-lose-confirms.md). If its consumer's node never returns, see [dead-workers-queue-still-confirms](bugs/dead-workers-queue-still-confirms.md). |
 | K9 | Retries stall in a full vhost | partly fixed | [retries-stall-a-full-vhost](bugs/retries-stall-a-full-vhost.md). Open: [late-retry-loop-outgrows-its-loan](bugs/late-retry-loop-outgrows-its-loan.md) |
 | K10 | A reboot beside a dead node | open | [power-cut-beside-a-dead-node](bugs/power-cut-beside-a-dead-node.md) |
-| K11 | A policy that RabbitMQ skips | fixed | [policy-drops-what-rabbitmq-keeps](bugs/policy-drops-what-rabbitmq-keeps.md), [later-queue-takes-a-skipped-policy](bugs/later-queue-takes-a-skipped-policy.md), [skipped-policy-displaces-a-route](bugs/skipped-policy-displaces-a-route.md) |
+| K11 | A policy that RabbitMQ skips | partly fixed | [policy-drops-what-rabbitmq-keeps](bugs/policy-drops-what-rabbitmq-keeps.md), [later-queue-takes-a-skipped-policy](bugs/later-queue-takes-a-skipped-policy.md), [skipped-policy-displaces-a-route](bugs/skipped-policy-displaces-a-route.md). Open: [older-queue-drops-letters-under-a-skipped-policy](bugs/older-queue-drops-letters-under-a-skipped-policy.md) |
 | K12 | A misspelt route in an import | open | Fixed [for policies](bugs/import-sheds-into-a-misspelt-route.md). A limit in a queue's own arguments is only listed, with exit code 3, since a refusal broke files whose route is declared later: [import-takes-a-misspelt-route-in-arguments](bugs/import-takes-a-misspelt-route-in-arguments.md). |
 | K13 | The mover evicts at RabbitMQ | fixed | [migrate-evicts-at-rabbitmq](bugs/migrate-evicts-at-rabbitmq.md). It can still happen after consent. |
 | K14 | A forgotten node's queues are emptied | fixed | [recreate-empty-ignores-a-forgotten-node](bugs/recreate-empty-ignores-a-forgotten-node.md), by a consent of its own. |

@@ -4,6 +4,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [ending-queue-nacks-the-alternates-jobs](ending-queue-nacks-the-alternates-jobs.md) | A dead subscriber's queue nacks, as it ends, what its alternate exchange would take |
+| [older-queue-drops-letters-under-a-skipped-policy](older-queue-drops-letters-under-a-skipped-policy.md) | A queue from before cluster version 4 drops dead letters under a policy that RabbitMQ would skip |
 | [failed-commit-is-not-always-kept](failed-commit-is-not-always-kept.md) | The result of a deleted queue's job is lost if its commit cannot reach the quarantine |
 | [broken-link-nacks-after-a-redeclare](broken-link-nacks-after-a-redeclare.md) | A broken link can nack a publish to a queue that has just been declared again |
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |

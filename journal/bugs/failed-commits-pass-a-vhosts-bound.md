@@ -14,7 +14,7 @@ The quarantine took 2.9 to 4.3 times that, and 19 times if the metadata's leader
 ## Fix
 
 It looks again after the answer, and in the same turn takes the room for all of its messages. It used to take that for 4,096 at a time.
-As with any publish, a node learns late of what other nodes have stored. So the bound holds for each node's commits.
+As with any publish, a node learns late of what other nodes have stored. So the bound holds for each node's commits, and [several nodes can pass it](several-nodes-letters-pass-a-vhosts-bound.md).
 
 ## Test
 

@@ -10,6 +10,7 @@ In simulated time it stores 4.0 to 4.1 times on three nodes, and just under thre
 ## Cause
 
 A node adds its own recent letters to a figure that is a second or two old. It does not know what other nodes have added meanwhile, so each can fill the same room.
+By reading, the same holds for [the messages of failed commits](failed-commits-pass-a-vhosts-bound.md), whose bound is twice the limit. No test shows that part.
 
 ## What was tried
 

@@ -17,7 +17,7 @@ An import leaves out, and lists, such a policy if it would change the key of a q
 A queue that is declared later, or under policies that were set by hand, keeps the letters that find no route, as with `at-least-once`.
 
 To give it the displaced key lost again: letters that arrive today could go to a key without a binding.
-A queue from before cluster version 4 stays as v0.4.0 had it, and so does one that asks for `at-most-once`.
+A queue from before cluster version 4 [stays as v0.4.0 had it](older-queue-drops-letters-under-a-skipped-policy.md), and so does one that asks for `at-most-once`.
 
 ## Test
 

@@ -14,7 +14,7 @@ An independent check of moves imported a catch-all policy with `queue-mode` and 
 
 The queue's exchange and key are compared with those that it would have in RabbitMQ. If it would have a route there, and either differs, it keeps the letters that find no route, as with `at-least-once`. They arrive once there is a binding.
 
-To give it RabbitMQ's route would lose the letters that arrive today. A queue from before cluster version 4 stays as v0.4.0 had it, and so does one that asks for `at-most-once`.
+To give it RabbitMQ's route would lose the letters that arrive today. A queue from before cluster version 4 [stays as v0.4.0 had it](older-queue-drops-letters-under-a-skipped-policy.md), and so does one that asks for `at-most-once`.
 
 ## Test
 

@@ -238,7 +238,7 @@ func randomCommand(r *rand.Rand, s *State) Command {
 		Drain{sel, r.IntN(2) == 0, "x"}, Undrain{sel, "x"}, Remove{sel, "x"}, SetMaintenance{sel, r.IntN(2) == 0, "x"}, SetMoves{Paused: new(r.IntN(2) == 0)},
 		Join{Node: disk}, SetHealth{Node: id(), Down: r.IntN(2) == 0, Lost: true}, FinishDrain{id()},
 		Place{Placements: []Placement{{Group: q.Group, Generation: q.Generation, Desired: []ident.Node{id(), id()}}}},
-		Settle{[]Settlement{{Group: q.Group, Generation: q.Generation}}},
+		Settle{[]Settlement{{Group: q.Group, Generation: q.Generation}}}, Forestall{Queue: Name{"/", "q"}},
 	}
 	return all[r.IntN(len(all))]
 }

@@ -1,0 +1,35 @@
+package policy
+
+import (
+	"testing"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/test/known"
+)
+
+// wantLettersKept has a policy that RabbitMQ would skip displace the one that gives a queue's dead letters their key.
+func wantLettersKept(t *testing.T, isNew bool) {
+	var policies *Set
+	for _, p := range []Policy{
+		{Name: "lazy", Priority: 5, Definition: amqp.Table{"queue-mode": "lazy"}},
+		{Name: "key", Definition: amqp.Table{deadLetterKey: "bound"}},
+	} {
+		compiled, err := p.Compile()
+		if err != nil {
+			t.Fatal(err)
+		}
+		policies = policies.With(compiled)
+	}
+	q := Queue{Name: "jobs", Durable: true, IsSpared: isNew, Args: amqp.Table{argQueueType: quorum, "x-" + deadLetterExchange: "dead"}}
+	if got, _ := policies.Govern(q, version.Fourth); got.Settings.DeadLetterKey != "bound" && !got.Settings.KeepUnroutable {
+		t.Error("its letters lack their key, and are dropped without a route")
+	}
+}
+
+func TestANewQueueKeepsItsLettersUnderASkippedPolicy(t *testing.T) { wantLettersKept(t, true) }
+
+func TestAnOlderQueueKeepsItsLettersUnderASkippedPolicy(t *testing.T) {
+	known.Bug(t, "older-queue-drops-letters-under-a-skipped-policy", "its letters lack their key")
+	wantLettersKept(t, false)
+}

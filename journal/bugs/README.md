@@ -58,6 +58,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [subscribers-queue-opens-an-uncommitted-message](subscribers-queue-opens-an-uncommitted-message.md) | A subscriber's server-named queue lets another user read and take an uncommitted message |
 | [purge-behind-a-full-socket-takes-later-messages](purge-behind-a-full-socket-takes-later-messages.md) | After a long pause, an abandoned purge whose close is behind a full socket takes later messages |
 | [ending-queue-closes-a-relay](ending-queue-closes-a-relay.md) | The end of a subscriber's queue cost a relay its own auto-delete queue |
 | [short-cut-drops-a-gone-workers-jobs](short-cut-drops-a-gone-workers-jobs.md) | A worker that left during a short cut took along the jobs that were confirmed after it had gone |

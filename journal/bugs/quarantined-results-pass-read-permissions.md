@@ -13,7 +13,7 @@ One team's commit failed with a job of a deleted queue. The other got its result
 
 ## Fix
 
-The mark names a queue for which the message was meant, and it takes the right to read that queue. With several, it is the first of the route.
+The mark names a queue for which the message was meant, and it takes the right to read that queue. With several, it was the first of the route, which [was not enough](subscribers-queue-opens-an-uncommitted-message.md).
 If no queue is known, as for a missing or delayed exchange, or if the name is too long for the mark, it takes the right to read the message's exchange and key. That is what a binding needs.
 
 | option | why it lost |

@@ -20,19 +20,10 @@ func (c *Conn) maySee(d Delivery) *amqp.Error {
 	if d.quarantinedFrom == "" {
 		return nil
 	}
-	if d.quarantinedFrom == uncommitted {
-		return c.mayReadAddressOf(d.Message)
+	if strings.HasPrefix(d.quarantinedFrom, uncommitted) {
+		return c.maySeeUncommitted(d.quarantinedFrom, d.Message)
 	}
-	return c.may(auth.Read, aQueue, strings.TrimPrefix(d.quarantinedFrom, uncommittedFor))
-}
-
-// mayReadAddressOf asks for the right that it takes to receive what is published as m was.
-func (c *Conn) mayReadAddressOf(m amqp.Message) *amqp.Error {
-	exchange, key := string(m.Exchange()), string(m.RoutingKey())
-	if exchange == "" {
-		return c.may(auth.Read, aQueue, key)
-	}
-	return cmp.Or(c.may(auth.Read, anExchange, exchange), c.mayUseKeys(auth.Read, exchange, key))
+	return c.may(auth.Read, aQueue, d.quarantinedFrom)
 }
 
 // mayPurge leaves the quarantine to those who could delete it, since it holds other queues' letters.

@@ -40,7 +40,7 @@ type letter struct {
 	// topicRefusal is set if the user's topic permission does not cover the letter's keys. It holds
 	// only if the exchange is of the type topic, which is not known for certain until it is routed.
 	topicRefusal *amqp.Error
-	// goesTo is one of the queues to which a transaction has routed it, if any.
+	// goesTo is its mark for the quarantine, once a transaction has routed it through an exchange: see uncommitted.go.
 	goesTo string
 
 	request
@@ -361,6 +361,9 @@ func (pb *publisher) route(l *letter, seq uint64, k *brake, route *letterRoute) 
 	}
 	isMissing, isInternal := r.entrance == nil && !l.mayOutliveExchange, r.entrance != nil && r.entrance.Exchange.Internal
 	if err == nil && r.hasBegun && (isMissing || isInternal) {
+		if isMissing {
+			l.noteRoute(&route.Route)
+		}
 		pb.client.refuse(view(exchange), r.entrance != nil)
 		return false
 	}

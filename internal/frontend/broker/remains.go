@@ -1,12 +1,9 @@
 package broker
 
 import (
-	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -15,32 +12,6 @@ import (
 
 // A commit that fails gives its jobs back. One whose queue has been deleted cannot come again, and no frame says which letters are its results.
 // So all that were not stored go to the quarantine, before the client hears of the failure. See journal/bugs/refused-commit-loses-a-deleted-sources-result.md.
-
-// uncommitted stands for the queue in which such a letter died. No queue has that name, so no move back can double a live job's result.
-// uncommittedFor is followed by a queue for which the letter was meant, and whose readers may see it.
-const (
-	uncommitted    = "amq.uncommitted"
-	uncommittedFor = uncommitted + ":"
-)
-
-func (l *letter) noteRoute(route *routing.Route) {
-	if len(route.Queues) > 0 && !strings.HasPrefix(route.Queues[0].Name, meta.DelayQueuePrefix) {
-		l.goesTo = route.Queues[0].Name
-	}
-}
-
-// asUncommitted returns the letter as the quarantine keeps it.
-func (l *letter) asUncommitted() amqp.Message {
-	to := l.goesTo
-	if len(l.message.Exchange()) == 0 {
-		names := append([]string{view(l.message.RoutingKey())}, l.moreKeys()...)
-		to = cmp.Or(slices.DeleteFunc(names, isReplyAddress)...)
-	}
-	if to == "" || len(uncommittedFor)+len(to) > amqp.ShortStringMax {
-		return l.stored().Quarantined(uncommitted)
-	}
-	return l.stored().Quarantined(uncommittedFor + to)
-}
 
 // remains are the letters of a commit that both settles and publishes.
 type remains struct {

@@ -58,6 +58,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [move-expires-into-a-queue-that-passes-refusals-on](move-expires-into-a-queue-that-passes-refusals-on.md) | `migrate` moved into a new TTL whose letters a `reject-publish-dlx` queue dropped |
 | [subscribers-queue-opens-an-uncommitted-message](subscribers-queue-opens-an-uncommitted-message.md) | A subscriber's server-named queue lets another user read and take an uncommitted message |
 | [purge-behind-a-full-socket-takes-later-messages](purge-behind-a-full-socket-takes-later-messages.md) | After a long pause, an abandoned purge whose close is behind a full socket takes later messages |
 | [ending-queue-closes-a-relay](ending-queue-closes-a-relay.md) | The end of a subscriber's queue cost a relay its own auto-delete queue |

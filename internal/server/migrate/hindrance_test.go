@@ -84,6 +84,10 @@ func TestALetterIsNotKeptByAQueueThatMayDropIt(t *testing.T) {
 		{drover, `"x-max-length": 10, "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "q"`, errMayGainTTL},
 		{drover, `"x-max-length": 10, "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "last"`, nil},
 		{drover, `"x-max-length": 10, "x-overflow": "reject-publish"`, nil},
+		{drover, `"x-max-length": 10, "x-overflow": "reject-publish-dlx", "x-dead-letter-exchange": "amq.fanout"`, errMayGainTTL},
+		{drover, `"x-max-length": 10, "x-overflow": "reject-publish-dlx", "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "q"`, errMayGainTTL},
+		{drover, `"x-max-length": 10, "x-overflow": "reject-publish-dlx", "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "last"`, nil},
+		{drover, `"x-max-length": 10, "x-overflow": "reject-publish-dlx"`, nil},
 		{rabbit, `"x-max-length": 10, "x-overflow": "reject-publish"`, errMayGainTTL},
 		{rabbit, ``, nil},
 	} {

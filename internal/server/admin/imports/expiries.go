@@ -88,4 +88,7 @@ func (e *Expiries) follow(from string, f routeFinder, h amqp.Header, mustBeSure 
 }
 
 // passesOn reports whether a queue may make a dead letter of a message that nobody consumes.
-func passesOn(s queue.Settings) bool { return s.MessageTTLMillis.Set || evicts(s) }
+func passesOn(s queue.Settings) bool {
+	killsRefused := s.Overflow == queue.RejectPublishDLX && s.DeadLetter && (s.MaxLength.Set || s.MaxBytes.Set)
+	return s.MessageTTLMillis.Set || evicts(s) || killsRefused
+}

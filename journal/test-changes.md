@@ -1155,7 +1155,7 @@ The copies' states were equal after each of seven rounds, the metadata's include
 
 ## The changes after `219b2daa`
 
-An independent review read every change to an existing test, promise or act, up to `72d8c3c9`.
+An independent review read every change to an existing test, promise or act, up to `463b3c40`.
 
 ### Eased
 
@@ -1176,12 +1176,12 @@ An independent review read every change to an existing test, promise or act, up 
 | The test of a release's data adds its outage to each node's saved uptime | As strict. Version 4 counts no other time, and the fixtures of v0.3.0 and v0.4.0 have no such file. |
 | `TestAPolicyThatRabbitMQSkipsDisplacesNoSafeguard` wants one more safeguard in one scene | As strict. It still compares all settings. |
 | The test of the fence lists `Forestall` among the commands that only add | As strict. That command changes no record. |
-| `TestNoMessageIsMovedThatANewTTLWouldSendNowhere` and `TestABacklogIsWorkedOffThroughRetriesAtEveryLimit` have more scenes | Stricter. The old ones are unchanged. |
+| `TestNoMessageIsMovedThatANewTTLWouldSendNowhere`, `TestALetterIsNotKeptByAQueueThatMayDropIt` and `TestABacklogIsWorkedOffThroughRetriesAtEveryLimit` have more scenes | Stricter. The old ones are unchanged. |
 | The upgrade runbook's test runs `drover queues --troubled` | It is a new line of the runbook. Only its exit code is checked. |
 
 The rest added tests, moved helpers, or followed a new field or a message's new words.
 
 ### Entries of version 4
 
-The same review read every change to the product from `219b2daa` to `72d8c3c9`, and found none to what an entry does that is not behind version 4. It ran no mixed cluster.
+The same review read every change to the product from `219b2daa` to `463b3c40`, and found none to what an entry does that is not behind version 4. It ran no mixed cluster.
 Two things change under version 3 too. A letter that is moved to the quarantine is stored with its queue's name and without a TTL, in a form that v0.4.0 writes itself. And a mover's mark goes on more deliveries.

@@ -27,4 +27,4 @@ On real nodes no queue goes in either scene.
 
 ## Cost
 
-A cancel that a running node first reads after the consumer has come back still counts as new, even if it was sent earlier. The queue has then had a connected consumer again, which was offered its messages.
+A cancel that a running node first reads after the consumer has come back [still counts as new](unnoticed-pause-lets-a-declare-undo-a-delete.md), even if it was sent earlier. The queue has then had a connected consumer again, which was offered its messages.

@@ -10,6 +10,11 @@ It repeats on three real nodes. By reading, a bind can undo an unbind in the sam
 An independent check of abandoned requests showed it after a pause of 2.7 s too, when the node's machine dropped its clients' packets meanwhile, as a frozen virtual machine does.
 The binds were sent again by TCP, arrived after the thaw, and undid 5 of 5 answered unbinds. Without the drops none did. v0.4.0 has it too.
 
+By reading, two other requests are taken as new if a cut also holds back what their client has sent. No test shows either.
+
+- [A cancel](late-cancel-deletes-a-redeclared-queue.md) that arrives after its consumer has come back ends an auto-delete queue that was declared again, with its messages.
+- [A request over HTTP](abandoned-http-request-outlives-its-client.md) whose client's close has yet to arrive still purges, unbinds or deletes.
+
 ## Cause
 
 A node takes a method as sent when it reads it, unless it has noticed a standstill. That takes half a second.

@@ -4,6 +4,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [lingering-queue-blocks-its-vhost](lingering-queue-blocks-its-vhost.md) | A dead worker's queue whose letter waits passes its length limit, and blocks its vhost |
+| [lingering-queue-drops-a-returning-workers-jobs](lingering-queue-drops-a-returning-workers-jobs.md) | A dead worker's queue whose letter waits drops plain jobs at once, although the worker comes back to it |
+| [stop-cannot-make-the-first-quarantine](stop-cannot-make-the-first-quarantine.md) | The orderly stop of a lone node loses a waiting commit's results, if its vhost has no quarantine yet |
 | [ending-queue-nacks-the-alternates-jobs](ending-queue-nacks-the-alternates-jobs.md) | A dead subscriber's queue nacks, as it ends, what its alternate exchange would take |
 | [older-queue-drops-letters-under-a-skipped-policy](older-queue-drops-letters-under-a-skipped-policy.md) | A queue from before cluster version 4 drops dead letters under a policy that RabbitMQ would skip |
 | [failed-commit-is-not-always-kept](failed-commit-is-not-always-kept.md) | The result of a deleted queue's job is lost if its commit cannot reach the quarantine |

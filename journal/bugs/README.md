@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [relays-spare-copies-fill-the-vhost](relays-spare-copies-fill-the-vhost.md) | Subscribers that come and go fill the quarantine with a relay's delivered events, until the vhost blocks |
 | [lingering-queue-blocks-its-vhost](lingering-queue-blocks-its-vhost.md) | A dead worker's queue whose letter waits passes its length limit, and blocks its vhost |
 | [lingering-queue-drops-a-returning-workers-jobs](lingering-queue-drops-a-returning-workers-jobs.md) | A dead worker's queue whose letter waits drops plain jobs at once, although the worker comes back to it |
 | [stop-cannot-make-the-first-quarantine](stop-cannot-make-the-first-quarantine.md) | The orderly stop of a lone node loses a waiting commit's results, if its vhost has no quarantine yet |

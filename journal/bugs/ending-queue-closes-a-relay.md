@@ -29,4 +29,4 @@ Neither was built.
 
 ## Cost
 
-A few letters wait for an operator, and another subscriber may have had them too. A publisher with confirms is [still nacked at a queue's end](ending-queue-nacks-the-alternates-jobs.md), as the guarantees say. P207 now says so.
+A few letters wait for an operator, and another subscriber may have had them too. Where subscribers come and go, [they can fill the vhost](relays-spare-copies-fill-the-vhost.md). A publisher with confirms is [still nacked at a queue's end](ending-queue-nacks-the-alternates-jobs.md), as the guarantees say. P207 now says so.

@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [stop-overtakes-its-last-connections-close](stop-overtakes-its-last-connections-close.md) | An orderly stop can overtake its last connection's close, and lose a waiting commit's results |
 | [relays-spare-copies-fill-the-vhost](relays-spare-copies-fill-the-vhost.md) | Subscribers that come and go fill the quarantine with a relay's delivered events, until the vhost blocks |
 | [lingering-queue-blocks-its-vhost](lingering-queue-blocks-its-vhost.md) | A dead worker's queue whose letter waits passes its length limit, and blocks its vhost |
 | [lingering-queue-drops-a-returning-workers-jobs](lingering-queue-drops-a-returning-workers-jobs.md) | A dead worker's queue whose letter waits drops plain jobs at once, although the worker comes back to it |

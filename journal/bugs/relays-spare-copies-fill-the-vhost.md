@@ -18,6 +18,7 @@ Any match at an exchange with an alternate counts as that, even if another queue
 ## What was weighed
 
 No cure was attempted, since it was found minutes before a release. The likely one is to keep the letter only if no other match of that exchange has saved it.
+A publish does not know which exchange each of its queues matched, and the queue that saves it may be a dead subscriber's, which would end with it. A careless cure would trade this stall for a loss.
 
 ## Test
 

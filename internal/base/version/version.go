@@ -21,7 +21,7 @@ const (
 	Second Number = iota + 2
 	// Third is the version of v0.4.0. docs/internals/upgrades.md lists what each version brings.
 	Third
-	// Fourth has everything that is newer than v0.4.0.
+	// Fourth is the version of v0.5.0.
 	Fourth
 )
 

@@ -49,3 +49,20 @@ We timed `4842acda` in the same way. No run had a violation. The host kept the s
 
 We keep it. None of these loads has a vhost with a limit, so [packing](loans.md#packing-in-place-of-the-loan) is not in them.
 Nor is a client that declares an auto-delete exchange before each publish. That now asks the metadata each time, and fell from 1,527 to 286 a second in one run on busy cores.
+
+## v0.5.0
+
+We timed the release, `6f75ac73`, in the same way, but read each scenario's total of confirms, and not its rate. No run had a violation. The host kept the first run of the old commit waiting, for 201 s in all.
+
+| | `e20a5c5b` | `6f75ac73` | medians |
+|---|---|---|---|
+| `saturate-1-queue`, thousands of confirms | 888, 1,727, 1,867 | 1,743, 1,649, 1,656 | 0.96 |
+| `saturate-keys`, thousands of confirms | 992, 1,168, 1,200 | 1,166, 1,083, 1,164 | 1.00 |
+| `BenchmarkCommits`, one worker, jobs a second | 373, 375, 399 | 280, 287, 270 | **0.75** |
+| the same with 64 workers | 7,188, 6,994, 7,013 | 4,432, 4,957, 4,949 | **0.71** |
+| `drain-rack`, seconds | 1.87, 2.52, 2.98 | 3.21, 2.35, 2.53 | 1.00 |
+
+So transactions lose a quarter or more. The loss of order by key is within what runs differ by. We keep all of it.
+
+An earlier try, at `0fbbbf04`, was spoilt: the host kept four of its six runs waiting for 310 to 880 s. The new commit did far worse in two of those, with 682 and 762 thousand confirms on one queue against 1,787 and 1,695.
+Its one undisturbed pair had 1,666 against 1,440. Whether the new code suffers more from a starved host was not looked into.

@@ -39,7 +39,11 @@ Each run but that of seed 54376 had 8 of a machine's 32 cores, which other work 
 | f9cd1bc | 25817370 | 8 | 165 | P31 P94 | none | **After the last fixes.** The first with 167 rows and 99 acts, with the default flags. It was started by a developer. A first start ended at once, because pika was not installed. |
 | d2106fa4 | 105508728 | 23 | 191 | P31 P94 | none | The first with 193 rows and 115 acts, by an independent check, with the default flags. All acts were played to their end. **Further fixes came after it.** [See below.](#the-whole-run-at-d2106fa4) |
 | a353d82f | 20270 | 16 | 199 | P31 P94 **P59 P199** | P118 | The first with 204 rows and 120 acts, with the default flags, beside a run of CI. Two acts ended in errors. Those and P59's were played again at 9076e019, and held; the first failure was not traced. P199 broke again, by [an open bug](bugs/abandoned-bind-undoes-an-unbind.md). **Further fixes came after it.** |
-| 3a7a764b | 31709 | 16 | 210 | P31 P94 | P66 P67 | **After the last fixes.** The first with 214 rows and 126 acts, with the default flags, beside a run of CI. `access` ended in an error, since `tcpdump` was missing. P211 was judged on one node. Played again on three, **P211 broke,** at 3.54 times the limit. |
+| 3a7a764b | 31709 | 16 | 210 | P31 P94 | P66 P67 | **After the last fixes.** The first with 214 rows and 126 acts, with the default flags, beside a run of CI. `access` ended in an error, since `tcpdump` was missing. Played again with it, P66 and P67 held. P211 was judged on one node. Played again on three, **P211 broke,** at 3.54 times the limit. |
+| 04c3a17b | 40901 | 16 | 211 | P31 P94 P211 | none | With the default flags, beside a run of CI. Two small fixes came after it. |
+| 6f75ac73 | 50117 | 15 | 209 | P31 P94 P211 **P74 P99** | none | **The release,** with the default flags. It ran beside CI and the next row, at a load of about 700. Delays came 10 s late, and a consumer was over 20 s behind. Those three acts were played again with the same seed, and held. |
+| 6f75ac73 | 50223 | 19 | 206 | P31 P94 P211 **P70 P74 P84 P99** | P174 | **With `--cells 3`,** at that load. For P84, the act ended `move-back` after 330 s. The 90 messages that never came were among the last 100, so they had probably yet to be moved. P70 was a certificate that was not yet shown. One act ended in an error: a login was refused 9 ms after its permission had been given. Those six acts were played again with the same seed, and held. |
+| 6f75ac73 | 50331 | 15 | 210 | P211 **P59 P74** | P155 | **With `--name-anchors`,** at a load of about 250. For P59, the disks still took messages for most of the act's fixed wait, and the publisher was blocked 0.75 s after it. A token expired before its login, which ended one act. The replay of those acts had not ended when this was written. |
 
 Where a verdict was wrong, [test-changes.md](test-changes.md#the-promise-check-is-extended) says why, and how the act was mended.
 All 80 planted violations are caught in the record of seed 11893. So are the 12 that bear on the mended rules and on P96 to P100, in those of seeds 70727 and 210.

@@ -23,10 +23,12 @@ const (
 	Third
 	// Fourth is the version of v0.5.0.
 	Fourth
+	// Fifth is the version of v0.6.0.
+	Fifth
 )
 
 // Supported is what this binary can run.
-var Supported = Range{Oldest: Second, Newest: Fourth}
+var Supported = Range{Oldest: Second, Newest: Fifth}
 
 // ErrUnsupported reports a cluster, a peer or data of a version outside a binary's range.
 var ErrUnsupported = errors.New("incompatible version")

@@ -1,0 +1,119 @@
+# The verdict on each loss and wrong answer of v0.5.0
+
+An independent review of v0.5.0 listed 37 ways to lose a message or to get a wrong answer. This page says what became of each.
+
+## Losses
+
+**1. A closing library's requeues drop jobs at a delivery limit.**
+No verdict yet.
+
+**2. A failed commit loses a deleted queue's job, also at a lone node's stop and in the race with a stop.**
+No verdict yet.
+
+**3. A lingering queue confirms and drops jobs.**
+No verdict yet.
+
+**4. A delete drops waiting dead letters, and commits' results, after 10 s. It is filed as behaviour.**
+No verdict yet.
+
+**5. AMQP 1.0: an ack crosses its result's rejection.**
+No verdict yet.
+
+**6. AMQP 1.0: the result has no route.**
+No verdict yet.
+
+**7. AMQP 1.0: the result is for a full queue that the session consumes. `TestAnAckThatArrivedBeforeItsResultWasRejectedIsUndone` requires this loss.**
+No verdict yet.
+
+**8. A removed node confirms.**
+No verdict yet.
+
+**9. `republish` misses new de-duplication.**
+No verdict yet.
+
+**10. `republish` gives a later TTL.**
+No verdict yet.
+
+**11. An older queue drops letters under a skipped policy.**
+No verdict yet.
+
+**12. A purge or cancel that is held back drops later messages.**
+No verdict yet.
+
+**13. A silent *client's* auto-delete queue confirms mandatory jobs, and ends with them. Only a failed *node's* are kept.**
+No verdict yet.
+
+**14. An import makes a queue with a misspelt route.**
+No verdict yet.
+
+**15. A move from RabbitMQ strips AMQP 1.0.**
+No verdict yet.
+
+**16. A backup or move forgets that a job is in doubt, or would be stranded (a lead).**
+No verdict yet.
+
+**17. `migrate` lets a policy's TTL dead-letter older messages (a lead).**
+No verdict yet.
+
+**18. A raw worker's acks count once its result's queue is deleted (a lead).**
+No verdict yet.
+
+**19. amqplib's close hides dropped, unconfirmed publishes.**
+No verdict yet.
+
+**20. An exclusive queue has one copy, and goes 10 s after its node. A dead node's auto-delete queue ends with its broadcasts. Backups omit exclusive and server-named queues.**
+No verdict yet.
+
+**21. Auto-ack; direct replies; a delayed message without a route; a TTL that outlasts its policy's route.**
+No verdict yet.
+
+**22. A majority of disks or machines goes back in time.**
+No verdict yet.
+
+## Wrong answers
+
+**23. An ending queue nacks the alternate's jobs (P207).**
+No verdict yet.
+
+**24. A broken link nacks after a redeclare.**
+No verdict yet.
+
+**25. `reject-publish` is passed by a deleted job's results (P20).**
+No verdict yet.
+
+**26. It is passed by a restore, and by broadcasts to a silent node's subscriber.**
+No verdict yet.
+
+**27. A lost permission costs attempts after five minutes (P194).**
+No verdict yet.
+
+**28. An abandoned declare or bind undoes a delete.**
+No verdict yet.
+
+**29. A sound AMQP 1.0 session beside a refused publisher has finished jobs quarantined: 10 of 10 (run).**
+No verdict yet.
+
+**30. `move-back` goes round a loop once; it leaves a letter with full headers.**
+No verdict yet.
+
+**31. Letters pass three times a vhost's limit (P211).**
+No verdict yet.
+
+**32. A small queue takes a drain's room (P157).**
+No verdict yet.
+
+**33. Queues wait after a blackout beside a dead node (P31, P94).**
+No verdict yet.
+
+**34. `links_slow` names sound nodes.**
+No verdict yet.
+
+**35. Flagged repeats after a short cut. A key is held twice after a pause. A hash exchange's keys move.**
+No verdict yet.
+
+**36. A huge commit, or one with several sources, is not atomic. De-duplication forgets beyond its size.**
+No verdict yet.
+
+**37. v0.4.0's `inspect --salvage` calls newer queues empty.**
+No verdict yet.
+

@@ -78,3 +78,35 @@ func TestMoveBackCountsTheLettersThatWaitForARetry(t *testing.T) {
 	eventually(t, "it has gone back", func() bool { state, _ := s.inspect("dead"); return state.Messages == 1 })
 	wantEqual(t, "the answer", s.moveBack(), rabbit.MovedBack{Waiting: 1})
 }
+
+func TestMoveBackLetsNoLetterOvertakeOneThatItLeaves(t *testing.T) {
+	t.Parallel()
+	s := newLetterScene(t, nil)
+	s.queue("small", table{"x-max-length-bytes": 10, "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "dead"})
+	for _, body := range []string{"first", "the second", "3"} {
+		s.kill("small", amqp.Publishing{Body: []byte(body)})
+	}
+	s.kill("other", amqp.Publishing{})
+	for _, round := range []struct {
+		want rabbit.MovedBack
+		body string
+	}{{rabbit.MovedBack{Moved: 2, Left: 2}, "first"}, {rabbit.MovedBack{Moved: 1, Left: 1}, "the second"}, {rabbit.MovedBack{Moved: 1}, "3"}} {
+		wantEqual(t, "the answer", s.moveBack(), round.want)
+		eventually(t, "a letter is back", func() bool { state, _ := s.inspect("small"); return state.Messages == 1 })
+		d := s.take("small")
+		wantEqual(t, "its body", string(d.Body), round.body)
+		must(t, d.Ack(false))
+		must(t, errorOf(s.inspect("small")))
+	}
+}
+
+func TestAForgedLetterHoldsUpNoTrueOne(t *testing.T) {
+	t.Parallel()
+	s := newLetterScene(t, nil)
+	must(t, s.QueueBind("dead", "forged", "amq.direct", false, nil))
+	death := table{"queue": "jobs", "reason": "rejected", "exchange": "", "routing-keys": []any{"jobs"}}
+	s.sendMessage("amq.direct", "forged", amqp.Publishing{Headers: table{"x-death": []any{death}}})
+	s.letters++
+	s.kill("jobs", amqp.Publishing{})
+	wantEqual(t, "the answer", s.moveBack(), rabbit.MovedBack{Moved: 1, Left: 1})
+}

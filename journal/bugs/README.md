@@ -595,6 +595,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [move-back-after-a-new-death](move-back-after-a-new-death.md) | A new death forgot which deaths were undone, so `move-back` could go forward. |
 | [move-back-doubles-a-binding](move-back-doubles-a-binding.md) | A move to Drover and back doubled a headers binding in RabbitMQ, so that it outlived its client's unbind |
 | [move-back-escapes-topic-permission](move-back-escapes-topic-permission.md) | Moving a forged dead letter back escaped a topic permission |
+| [move-back-breaks-a-keys-order](move-back-breaks-a-keys-order.md) | `move-back` let a later letter overtake one that it had left |
 | [move-back-evicts-messages](move-back-evicts-messages.md) | `drover move-back` into a full queue pushed its live messages out |
 | [move-back-into-the-same-queue](move-back-into-the-same-queue.md) | `move-back` moved letters into the queue that they were in. |
 | [move-back-strips-bcc](move-back-strips-bcc.md) | A letter that was routed by `BCC` was dropped if it died again after `move-back`. |

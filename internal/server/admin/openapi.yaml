@@ -321,7 +321,7 @@ components:
         total: {type: integer, description: The most that would be tried.}
         waiting: {type: integer, description: "The ready messages that could not be tried, since they wait for a retry or for an earlier message of their key."}
         untouched: {type: integer, description: "The ready messages from the first that is no dead letter, if the move stopped there."}
-        left: {type: integer, description: "Those whose queues are unknown, gone, full or not the user's to write to, or no longer dead-letter to the exchange that the messages came through. They keep their places, and are flagged as redelivered."}
+        left: {type: integer, description: "Those whose queues are unknown, gone, full or not the user's to write to, or no longer dead-letter to the exchange that the messages came through, and all later ones for the same queues. They keep their places, and are flagged as redelivered."}
     Names: {type: array, items: {type: string}}
     BlockedQueues: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Blocked"}}
     Blockers: {type: array, items: {$ref: "#/components/schemas/Blocker"}, description: "The listed queues grouped by cause, the largest group first."}

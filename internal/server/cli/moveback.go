@@ -27,7 +27,8 @@ func moveBack() *cobra.Command {
 		Use: "move-back QUEUE", Short: "Move a queue's dead letters back to the queues in which they died", Args: exactly("QUEUE"),
 		Long: `Move the dead letters in a queue back to the queues in which they last died, in order, and with the
 exchange, routing key and expiration that they had there. They are then delivered or expire like new
-messages, so first mend what killed them. The move stops before the first message that is no dead letter.
+messages, so first mend what killed them. If a letter cannot go back, the later ones for its queue stay too.
+The move stops before the first message that is no dead letter.
 An interruption stops it too. That loses no letter. Before cluster version 3 it may leave one in both queues.`,
 	}
 	vhost := vhostFlag(cmd)

@@ -43,7 +43,7 @@ func (a *API) moveBack(r *http.Request) (any, error) {
 	if req.Count < 0 {
 		return nil, badRequest("count must not be negative")
 	}
-	m := letterMove{api: a, request: r, asked: req}
+	m := letterMove{api: a, request: r, asked: req, stopped: map[broker.Origin]bool{}}
 	// A missing queue is refused here, where the answer still gets RabbitMQ's form.
 	err := a.onChannel(r, func(ch *ask.Channel) (err error) {
 		m.queue, err = readableRecord(r, ch)
@@ -72,6 +72,8 @@ type letterMove struct {
 	queue   *meta.Queue
 	// lettersAhead counts the first ready messages that are known to be dead letters.
 	lettersAhead int
+	// stopped has the origins of the letters that were left. Their later letters stay too, or they would overtake.
+	stopped map[broker.Origin]bool
 }
 
 // run tries no more letters than there were at first, and each once. It holds those that are left, or have died again, until the end.
@@ -95,18 +97,35 @@ func (m *letterMove) run(ch *ask.Channel, report func(MovedBack)) error {
 		if hasDiedAgain {
 			continue
 		}
-		moved, err := ask.Finish(ch, func(ch *broker.Channel, done func(bool, *amqp.Error)) { ch.MoveBack(d, done) })
-		switch {
-		case err != nil:
+		if err := m.try(ch, d); err != nil {
 			return err
-		case moved:
-			m.Moved++
-		default:
-			m.Left++
 		}
 		report(m.MovedBack)
 	}
 	return ch.SettleAll(m.queue.Name, broker.Return)
+}
+
+// try moves a letter back, or leaves it.
+func (m *letterMove) try(ch *ask.Channel, d *broker.Delivery) error {
+	origin := d.Origin()
+	if m.stopped[origin] {
+		m.Left++
+		return ch.Do(func(ch *broker.Channel, done func(*amqp.Error)) {
+			ch.Passed(d.Tag)
+			done(nil)
+		})
+	}
+	moved, err := ask.Finish(ch, func(ch *broker.Channel, done func(bool, *amqp.Error)) { ch.MoveBack(d, done) })
+	switch {
+	case err != nil:
+		return err
+	case moved:
+		m.Moved++
+	default:
+		m.Left++
+		m.stopped[origin] = true
+	}
+	return nil
 }
 
 // next takes the next message that may be tried, or returns nil.

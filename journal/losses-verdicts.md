@@ -5,7 +5,7 @@ An independent review of v0.5.0 listed 37 ways to lose a message or to get a wro
 ## Losses
 
 **1. A closing library's requeues drop jobs at a delivery limit.**
-No verdict yet.
+Fixed, both the late cancel and the letter without a route: [a delivery limit never drops](a-delivery-limit-never-drops.md).
 
 **2. A failed commit loses a deleted queue's job, also at a lone node's stop and in the race with a stop.**
 No verdict yet.
@@ -50,7 +50,7 @@ No verdict yet.
 No verdict yet.
 
 **16. A backup or move forgets that a job is in doubt, or would be stranded (a lead).**
-No verdict yet.
+The doubt is fixed: [a delivery limit never drops](a-delivery-limit-never-drops.md), so there is no such mark to forget. The mark of a job that would be stranded: No verdict yet.
 
 **17. `migrate` lets a policy's TTL dead-letter older messages (a lead).**
 No verdict yet.
@@ -85,7 +85,7 @@ No verdict yet.
 No verdict yet.
 
 **27. A lost permission costs attempts after five minutes (P194).**
-No verdict yet.
+Not fixed: [some bound is needed](bugs/lost-permission-charges-after-five-minutes.md), or one bad job blocks its queue. P194 now names the five minutes. The attempts can no longer lose a job, since a delivery limit never drops.
 
 **28. An abandoned declare or bind undoes a delete.**
 No verdict yet.

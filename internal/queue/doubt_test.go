@@ -24,3 +24,18 @@ func TestADoubtOutlastsASnapshotAndABackup(t *testing.T) {
 		}
 	}
 }
+
+func TestALetterFromAnOlderBackupIsKeptIfItDiedAtItsDeliveryLimit(t *testing.T) {
+	from, to := newOrderedQueue(t, 1, Order{}), newOrderedQueue(t, 1, Order{})
+	settings := &Settings{DeliveryLimit: LimitOf(0), DeadLetter: true}
+	from.apply(1, Op{Kind: Configure, Format: fourthFormat, Revision: 2, Settings: settings})
+	to.apply(1, Op{Kind: Configure, Format: fifthFormat, Revision: 2, Settings: settings})
+	from.do(Command{Verb: Publish, Data: []byte("body"), N: 4})
+	from.do(Command{Verb: Get, Consumer: 1})
+	from.do(Command{Verb: Settle, Outcome: Requeue, Data: AppendDelivery(nil, 0, 1)})
+	letters, _ := from.exported(t, Leaving)
+	to.restore(Leaving, letters)
+	if letters, _ = to.exported(t, Leaving); len(letters) != 1 || *letters[0].Died != WornOut {
+		t.Errorf("the letters are %v", letters)
+	}
+}

@@ -19,7 +19,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [small-queue-outgrows-a-large-drain](small-queue-outgrows-a-large-drain.md) | In a drain of hundreds of queues, a small one can take the room that the drain needs |
 | [moved-letter-has-no-room-for-its-queue](moved-letter-has-no-room-for-its-queue.md) | A moved letter with nearly full headers cannot move back from the quarantine |
 | [republish-gives-a-ttl-that-came-after-the-copy](republish-gives-a-ttl-that-came-after-the-copy.md) | `republish` gives old messages a TTL that was set after their disk was copied |
-| [lost-permission-charges-after-five-minutes](lost-permission-charges-after-five-minutes.md) | A lost permission costs a worker's jobs attempts after five minutes |
 | [reject-publish-is-not-exact](reject-publish-is-not-exact.md) | Three kinds of message can pass a `reject-publish` limit, which P20 calls exact |
 | [only-sound-copy-needs-an-operator](only-sound-copy-needs-an-operator.md) | A queue can need an operator although each of its messages has a sound copy |
 | [several-nodes-letters-pass-a-vhosts-bound](several-nodes-letters-pass-a-vhosts-bound.md) | Several nodes' dead letters take a vhost past three times its limit |
@@ -58,11 +57,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [stopped-import-refuses-unroutable-results](stopped-import-refuses-unroutable-results.md) | A stopped import refuses messages that its bindings will not route either |
 | [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
 | [retries-outrun-their-audit-on-full-disks](retries-outrun-their-audit-on-full-disks.md) | On full disks, retry loops that also feed an audit queue use up the reserve, and stop for good |
-| [a-librarys-close-drops-prefetched-jobs](a-librarys-close-drops-prefetched-jobs.md) | A delivery limit drops the jobs that a library gives back before it cancels |
 | [import-takes-a-misspelt-route-in-arguments](import-takes-a-misspelt-route-in-arguments.md) | An import makes a queue whose own limit sheds into a misspelt dead-letter route |
 
 | fixed | |
 |---|---|
+| [lost-permission-charges-after-five-minutes](lost-permission-charges-after-five-minutes.md) | A lost permission costs a worker's jobs attempts after five minutes |
+| [a-librarys-close-drops-prefetched-jobs](a-librarys-close-drops-prefetched-jobs.md) | A delivery limit drops the jobs that a library gives back before it cancels |
 | [move-expires-into-a-queue-that-passes-refusals-on](move-expires-into-a-queue-that-passes-refusals-on.md) | `migrate` moved into a new TTL whose letters a `reject-publish-dlx` queue dropped |
 | [subscribers-queue-opens-an-uncommitted-message](subscribers-queue-opens-an-uncommitted-message.md) | A subscriber's server-named queue lets another user read and take an uncommitted message |
 | [purge-behind-a-full-socket-takes-later-messages](purge-behind-a-full-socket-takes-later-messages.md) | After a long pause, an abandoned purge whose close is behind a full socket takes later messages |

@@ -1,6 +1,6 @@
 # A delivery limit drops the jobs that a library gives back before it cancels
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Under a delivery limit of 20, 9 of 10 jobs were dropped. The application had see
 pika sends `basic.reject` with requeue for each message that it has not dispatched, and then `basic.cancel`. Other libraries give such messages back after the cancel, or after draining a link.
 Drover took each for the application's verdict on the job.
 
-## What is fixed
+## What v0.5.0 did
 
 Under cluster version 4 such a requeue puts its message in doubt, so at the limit it goes to the quarantine. It still counts, and pauses for a retry, as before.
 A requeue is in doubt if it follows its consumer's end or its link's drain, or if it names no message (`basic.recover`, or a nack of tag 0).
@@ -23,7 +23,7 @@ A message that the limit would drop is kept unseen until then. The pika worker n
 
 A bad job whose worker leaves within a second of a nack now goes to the quarantine. A consumer that stops nacking costs its queue one more command.
 
-## What is left
+## What that left
 
 - A library that cancels over a second after its last requeue looks like an application that nacks and waits. No frame tells them apart, and the documents let that application have its job dropped.
 - A dead letter leaves at once, before its last requeue is decided. If no earlier attempt was in doubt and its exchange has no route, it is dropped. To hold it back let deletes overtake it, as below.
@@ -48,7 +48,10 @@ These options were weighed, and not built.
 | Send it as a crash | That changes which retry type pauses it, and whom `x-crash-blames` charges. |
 | Charge nothing | A worker that nacks a bad job and leaves would get it for ever. |
 
+## The fix
+
+[A delivery limit never drops](../a-delivery-limit-never-drops.md), so nothing depends on whose requeue it was. The guessing above is gone from the gateway, and a queue keeps it only to replay older entries.
+
 ## Test
 
-`broker`: `TestJobsThatALibraryGivesBackAsItLeavesAreKept`, `TestABadJobIsDroppedIfItsWorkerNacksItAndGoesOn` and `TestARequeueInDoubtStillPausesForItsRetry`. `TestJobsThatALibraryGivesBackBeforeItsCancelAreKept` has pika's case. `queue`: the tests in `requeues_test.go`.
-`TestJobsThatALibraryGivesBackAreKeptIfItsCancelIsLateOrTheirLettersHaveNoRoute` is expected to fail.
+`broker`: `TestJobsThatALibraryGivesBackAreKeptIfItsCancelIsLateOrTheirLettersHaveNoRoute`, and the others in `requeues_test.go`. `queue`: `TestEveryPromiseHoldsUnderAnySettings`.

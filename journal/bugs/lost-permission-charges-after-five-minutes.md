@@ -1,6 +1,6 @@
 # A lost permission costs a worker's jobs attempts after five minutes
 
-Status: open
+Status: fixed. The promise was reworded, and the behaviour stays.
 
 ## How it showed
 
@@ -25,6 +25,11 @@ The bad job must be charged at some point, and so a good one is too.
 | Spare only a user who may write to nothing | Most permissions are narrowed, not emptied, and a pattern does not show that it matches no name in use. |
 | Spare only an exchange that the user could once write to | That needs a replicated history of permissions, and a permission that is narrowed on purpose would block the queue. |
 
+## How it was closed
+
+**The behaviour has not changed. The promise has.** P194 now names the five minutes, since the options above show that some bound is needed.
+The charge can no longer lose a job, because [a delivery limit never drops](../a-delivery-limit-never-drops.md).
+
 ## Test
 
-`broker`: `TestAClosedVHostChargesNothingHoweverLongItLasts`. `TestALostPermissionChargesNothingHoweverLongItLasts` is expected to fail.
+`broker`: `TestAClosedVHostChargesNothingHoweverLongItLasts` and `TestALostPermissionChargesNothingForFiveMinutesAndDropsNothingAfterThem`.

@@ -28,7 +28,7 @@ def worn_out_kept(v):
             worker = v.channel()
             end(worker, hold(worker, "jobs")[0])
             worker.connection.close()
-    v.expect("the jobs in quarantine, and those in their queue", [sorted(v.take("amq.quarantine", count=2)), v.take("jobs")], [["crashed", "left"], []])
+    v.expect("the jobs in quarantine, and those in their queue", [sorted(v.take("amq.quarantine", count=3)), v.take("jobs")], [sorted(ends), []])
 
 
 def rejected_result(v):

@@ -13,7 +13,7 @@ import (
 )
 
 // When a channel, a link or a consumer ends, the deliveries that it holds go back to their queues. Some are charged an attempt,
-// so that a delivery limit removes a message which keeps ending its workers. A wrong charge can remove a good message, so
+// so that a delivery limit removes a message which keeps ending its workers. A wrong charge can dead-letter a good one, so
 // isCharged is the only place that decides this. journal/blame.md has the alternatives.
 
 // outageWait is how long a client must have been waiting for Drover, if its leaving is to count as the doing of an outage.

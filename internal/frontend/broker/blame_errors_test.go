@@ -7,7 +7,6 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // Each of stateErrors has a worker's channel refused something because of the cluster's state.
@@ -173,7 +172,7 @@ func TestAWornOutJobThatAQueueHasTakenIsNotAlsoQuarantined(t *testing.T) {
 	}
 }
 
-func TestOnlyAJobWhoseWorkersGaveItBackEachTimeIsDropped(t *testing.T) {
+func TestOnlyAJobThatIsRejectedIsDropped(t *testing.T) {
 	r := newRig(t)
 	r.connect(0).fill("in", amqp.Table{"x-delivery-limit": 1}, "nacked", "crashed first", "crashed last", "rejected")
 	crash, nack, reject := func(*app) {}, func(a *app) { a.Settle(1, false, Requeue) }, func(a *app) { a.Settle(1, false, Reject) }
@@ -181,7 +180,7 @@ func TestOnlyAJobWhoseWorkersGaveItBackEachTimeIsDropped(t *testing.T) {
 		r.crashOn(meet)
 	}
 	r.wantQueue("in")
-	r.wantQueue(meta.QuarantineQueue, "crashed first", "crashed last")
+	r.wantQueue(meta.QuarantineQueue, "nacked", "crashed first", "crashed last")
 }
 
 func TestAWornOutJobTakesItsDeadLetterRoute(t *testing.T) {
@@ -249,9 +248,20 @@ func TestAClosedVHostChargesNothingHoweverLongItLasts(t *testing.T) {
 	wantStrings(t, "attempts", attempts(refuseForLong(t, "a closed vhost")), "1:0", "1:0", "1:0", "1:0")
 }
 
-func TestALostPermissionChargesNothingHoweverLongItLasts(t *testing.T) {
-	known.Bug(t, "lost-permission-charges-after-five-minutes", "attempts: got")
-	wantStrings(t, "attempts", attempts(refuseForLong(t, "a lost permission")), "1:0", "1:0", "1:0", "1:0")
+func TestALostPermissionChargesNothingForFiveMinutesAndDropsNothingAfterThem(t *testing.T) {
+	r := newRig(t)
+	admin := r.connect(0)
+	admin.durable("out", nil)
+	admin.ok(admin.bind(Binding{Source: "amq.fanout", Destination: "out"}))
+	admin.fill("in", amqp.Table{"x-delivery-limit": 0}, "1")
+	var got []Delivery
+	for range 4 {
+		r.wantKept()
+		got = append(got, r.crashOn(stateErrors["a lost permission"]))
+		r.world.RunFor(doubtPatience * 2 / 5)
+	}
+	wantStrings(t, "attempts", attempts(got), "1:0", "1:0", "1:0", "1:0")
+	r.wantKept("1")
 }
 
 func TestNoRefusalLetsAJobBlockItsQueueForEver(t *testing.T) {

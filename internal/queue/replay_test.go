@@ -112,3 +112,14 @@ func TestALaterLimitKnowsOfRequeuesThatCameJustBeforeACancel(t *testing.T) {
 		s.want(letters, 4*int64(letters))
 	}
 }
+
+func TestVersion5KeepsAMessageThatWasCondemnedBeforeIt(t *testing.T) {
+	s := newRequeueScene(t, 0)
+	s.settle(1, Fail)
+	s.apply(Op{Kind: Configure, Format: fifthFormat, Revision: 2, Settings: &Settings{DeliveryLimit: LimitOf(0)}})
+	s.want(1, 4)
+	s.publish()
+	s.settle(2, Requeue)
+	s.do(Command{Verb: Stay, Consumer: 1}) // It was on its way from a node that had not heard of the version.
+	s.want(2, 8)
+}

@@ -7,15 +7,52 @@ import (
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
-// A library that ends a consumer may first give back what it has prefetched, with the frames by which an application gives back a bad job.
-// So a consumer's requeue takes effect at once, but is undecided until one of these:
+// This file has the rules that only the entries of older cluster versions follow.
+
+// Before version.Fifth a delivery limit dropped a message that had no dead-letter route, unless the message was in doubt.
+// A crash put it in doubt, and so did a requeue that a library may have made for a job that its application never saw.
+// Under version.Fourth a consumer's requeue took effect at once, but was undecided until one of these:
 //
 //   - The consumer goes on: it settles a delivery that was made after the requeue, or its gateway sends Stay. The requeue was the application's.
 //   - The consumer ends. The message is then in doubt, wherever it is by then.
 //
 // A queue with no delivery limit notes this too, since a later limit applies to the attempts that it has counted.
 // A message that the limit would drop is condemned until all its requeues are decided. No client can see it, and it counts only as bytes.
-// All this needs version.Fourth. See journal/bugs/a-librarys-close-drops-prefetched-jobs.md.
+
+func (q *Queue) weighsRequeues() bool { return q.isFourth && !q.isFifth }
+
+// endRequeues passes on the condemned messages, as if all consumers had ended.
+func (q *Queue) endRequeues() {
+	for _, m := range q.requeues.condemnedMessages() {
+		q.makeLetter(m, WornOut)
+	}
+	q.requeues = nil
+	for c := range q.consumers.all {
+		c.requeues = nil
+	}
+}
+
+// withoutDoubt undoes InDoubt.
+func (o Outcome) withoutDoubt() Outcome {
+	switch o {
+	case RequeueInDoubt:
+		return Requeue
+	case FailInDoubt:
+		return Fail
+	default:
+		return o
+	}
+}
+
+func (o Outcome) castsDoubt() bool { return o == Crash || o == RequeueInDoubt || o == FailInDoubt }
+
+// deathAtLimit is why a message dies that has exceeded its delivery limit.
+func (m *Message) deathAtLimit() Reason {
+	if m.isInDoubt() {
+		return WornOut
+	}
+	return DeliveryLimit
+}
 
 // requeuedMax bounds each map of requeues. Beyond it more messages are in doubt, never fewer.
 const requeuedMax = 1 << 18
@@ -68,8 +105,17 @@ func (q *Queue) condemnedCount() int {
 	return len(q.requeues.condemned)
 }
 
-// noteSettlement follows the count of an attempt, if there is one. The consumer is nil for a Get, or if it has ended.
+// noteSettlement precedes the count of an attempt, if there is one. The consumer is nil for a Get, or if it has ended.
 func (q *Queue) noteSettlement(c *consumer, number uint64, m *Message, o Outcome) {
+	if !q.weighsRequeues() {
+		return
+	}
+	if o.Counts() {
+		q.requeues.markIfDoubted(m)
+	}
+	if o.castsDoubt() {
+		m.setInDoubt(true)
+	}
 	if c == nil {
 		return
 	}
@@ -77,7 +123,7 @@ func (q *Queue) noteSettlement(c *consumer, number uint64, m *Message, o Outcome
 	if len(c.requeues) > 0 && (isRequeue || o == Ack || o == Reject) {
 		q.upholdRequeues(c, number)
 	}
-	if !isRequeue || !q.isFourth || m.isInDoubt() {
+	if !isRequeue || m.isInDoubt() {
 		return
 	}
 	if q.requeues == nil {
@@ -92,8 +138,8 @@ func (q *Queue) noteSettlement(c *consumer, number uint64, m *Message, o Outcome
 	c.requeues = append(c.requeues, requeue{n, c.session.lastDelivery})
 }
 
-// killAtLimit takes a message that has exceeded its delivery limit. A dead letter never waits.
-func (q *Queue) killAtLimit(m Message) {
+// killOrCondemn takes a message that has exceeded its delivery limit. A dead letter never waits.
+func (q *Queue) killOrCondemn(m Message) {
 	rs, n, why := q.requeues, m.ordinal(), m.deathAtLimit()
 	if rs == nil || rs.undecided[n] == 0 || q.passesOn(why) {
 		q.kill(m, why)

@@ -192,6 +192,9 @@ func (d *Dedup) idOf(m amqp.Message, isFourth bool) (_ digest, ok bool) {
 // isFromPublisher reports whether a message may be its publisher's repeat. A dead letter, or a message that
 // an operator moves or restores, may be the only copy of one that has been in this queue before.
 func (c *Command) isFromPublisher() bool {
+	if c.Options&IsBrought != 0 {
+		return false
+	}
 	if c.Verb == Forward {
 		return c.Options&NeverDied != 0
 	}

@@ -29,11 +29,14 @@ type Message struct {
 	ordinalLow  uint32
 }
 
-// ordinalMax is reached after two years of a million messages a second. Later ones count as equally old.
+// ordinalMax is above every ordinal. Snapshots contain it.
 const ordinalMax = 1<<46 - 1
 
+// lastOrdinal is reached after a year of a million messages a second. Later ones count as equally old.
+const lastOrdinal = 1<<45 - 1
+
 // markBits are those of Message.ordinalHigh that are no part of the ordinal.
-const markBits = inDoubtBit | keepBit
+const markBits = inDoubtBit | keepBit | broughtBit
 
 // ordinal counts the queue's messages from 1, in the order of their publishing. It is zero in
 // one that is dead or delayed, or that was published before version.Fourth.
@@ -42,7 +45,7 @@ func (m *Message) ordinal() uint64 {
 }
 
 func (m *Message) setOrdinal(n uint64) {
-	n = min(n, ordinalMax)
+	n = min(n, lastOrdinal)
 	m.ordinalHigh, m.ordinalLow = m.ordinalHigh&markBits|uint16(n>>32), uint32(n)
 }
 

@@ -146,7 +146,7 @@ func (s *survey) awaitsBindings() bool {
 
 func (s *survey) routeOrQuarantine(m *deadletter.Message) []deadletter.Target {
 	if m.Address != nil {
-		return s.addressees(m.Book.Complete(queue.ReadAddress(m.Address)))
+		return s.orQuarantine(m, s.addressees(m.Book.Complete(queue.ReadAddress(m.Address))))
 	}
 	reason := m.Quarantine
 	if reason == "" {
@@ -165,7 +165,7 @@ func (s *survey) routeOrQuarantine(m *deadletter.Message) []deadletter.Target {
 		case s.couldNeverFit(m, len(targets)):
 			reason = "its copies would take more than the vhost's max-stored-bytes"
 		case len(targets) == 0 && m.NeedsTarget && !s.mayYetFindRoute():
-			reason = wornOutWithoutRoute
+			reason = "it must be kept, and its dead-letter route leads to no queue"
 		case len(targets)+returns == 0 && s.mayLackForgottenRoute():
 			reason = "it has no route, and the metadata may have forgotten one"
 		default:

@@ -338,10 +338,13 @@ func (f *Forwarder) readdress(b *batch, m *queue.Message, payload []byte, omitte
 		f.plan.doubt.put(position, true)
 	}
 	b.isWaiting = true
-	isRestored := m.IsDueAgain()
-	f.courier.Readdress(state.LetterSettings(), m.Death(), payload, func(readdressed Message) {
+	isRestored, isBrought, settings := m.IsDueAgain(), m.IsBrought(), state.LetterSettings()
+	f.courier.Readdress(settings, m.Death(), payload, func(readdressed Message) {
 		if l.Message = readdressed; isRestored { // Its target may remember its ID, and yet have lost it.
 			l.Terms.Options &^= queue.NeverDied
+		}
+		if isBrought {
+			l.markBrought(settings)
 		}
 		l.Position, l.Book = position, state.BookOf(l.Address)
 		l.omittedBytes, l.BodyBytes, l.FreedBytes = omittedBytes, l.BodyBytes+omittedBytes, l.FreedBytes+omittedBytes

@@ -208,9 +208,6 @@ type Delivery struct {
 	settled          bool
 }
 
-// AtMillis is the queue's time from which the consumer timeout counts.
-func (d *Delivery) AtMillis() int64 { return d.atMillis }
-
 // ledger holds a session's deliveries in order of number. Settled ones are
 // marked, and swept out once they are the majority, so that settling in any
 // order is cheap and one old delivery does not pin those after it.

@@ -70,9 +70,3 @@ func (q *Queue) IsHeldUp() bool {
 	m := q.fresh.first()
 	return m != nil && !q.admits(m)
 }
-
-// ParksUnconfined reports whether more than some number of keys and listed messages are in memory, in a queue
-// under version.Third. No spill can reduce those, and no Confine can stop their growth.
-func (q *Queue) ParksUnconfined(items int) bool {
-	return !q.isFourth && q.work != nil && q.work.keys.table.listed+q.work.keys.table.lanes.Len() > items
-}

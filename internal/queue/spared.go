@@ -55,9 +55,3 @@ func (s *Session) firstUnspared(after uint64, spared Spared) *Delivery {
 	}
 	return nil
 }
-
-// HoldsAnyThrough reports whether a TimeOut with these arguments could take anything back.
-func (s *Session) HoldsAnyThrough(number uint64, spared Spared) bool {
-	d := s.firstUnspared(0, spared)
-	return d != nil && d.Number <= number
-}

@@ -443,7 +443,7 @@ func TestPastTheBoundOnParkedMessagesTheQueueWaitsAndThenGoesOn(t *testing.T) {
 		q.fresh.push(Message{tag: tag(1+i%keys) << 8})
 	}
 	q.fresh.push(Message{tag: (keys + 1) << 8})
-	if q.dispatch(); q.unacked != keys || q.fresh.len() != 2 || !q.ParksUnconfined(1<<16) {
+	if q.dispatch(); q.unacked != keys || q.fresh.len() != 2 {
 		t.Fatalf("%d messages are delivered, and %d are fresh", q.unacked, q.fresh.len())
 	}
 	q.settle(s, s.held.oldest(), Ack)

@@ -23,9 +23,9 @@ const (
 )
 
 var hashProperties = map[string]func(*message) uint64{
-	"correlation_id": hashProperty(amqp1.CorrelationIdentity, amqp.Header.CorrelationID),
-	"message_id":     hashProperty(amqp1.MessageIdentity, amqp.Header.MessageID),
-	"timestamp":      hashProperty(amqp1.TimeIdentity, amqp.Header.Timestamp),
+	"correlation_id": hashProperty(amqp1.CorrelationIdentity),
+	"message_id":     hashProperty(amqp1.MessageIdentity),
+	"timestamp":      hashProperty(amqp1.TimeIdentity),
 }
 
 // CheckHashArgs refuses the arguments of a ConsistentHash exchange in RabbitMQ's words.
@@ -95,22 +95,8 @@ func newRendezvous(args amqp.Table) *rendezvous {
 
 func hashKey(m *message) uint64 { return xxhash.Sum64String(m.keys[0]) }
 
-// A Versioned is a Finder in a cluster that may not have reached version.Fourth.
-type Versioned interface {
-	// HashesConversions says that hash exchanges must read the headers of a message from AMQP 1.0, and not its original values.
-	HashesConversions() bool
-}
-
-func (m *message) hashesIdentities() bool {
-	v, isVersioned := m.finder.(Versioned)
-	return !isVersioned || !v.HashesConversions()
-}
-
-func hashProperty(identify func(amqp.Header) amqp1.Identity, stored func(amqp.Header) []byte) func(*message) uint64 {
+func hashProperty(identify func(amqp.Header) amqp1.Identity) func(*message) uint64 {
 	return func(m *message) uint64 {
-		if !m.hashesIdentities() {
-			return xxhash.Sum64(stored(m.header))
-		}
 		m.spend(len(m.header) / bytesPerStep)
 		return hashIdentity(m, identify(m.header))
 	}
@@ -129,22 +115,7 @@ func hashIdentity(m *message, id amqp1.Identity) uint64 {
 // of any width, and text as a string or as bytes. A missing header is like an empty one.
 func hashField(m *message, name string) uint64 {
 	m.spend(len(m.header) / bytesPerStep)
-	if m.hashesIdentities() {
-		return hashIdentity(m, amqp1.FieldIdentity(m.header, name))
-	}
-	value, _ := m.header.Field(name)
-	if n, isInt := amqp.Int(value); isInt {
-		value = strconv.FormatInt(n, 10)
-	}
-	switch value := value.(type) {
-	case nil:
-		return xxhash.Sum64(nil)
-	case string:
-		return xxhash.Sum64String(value)
-	case []byte:
-		return xxhash.Sum64(value)
-	}
-	return hashIdentity(m, amqp1.Identity{Bytes: amqp.AppendValue(nil, value), IsEncoding: true})
+	return hashIdentity(m, amqp1.FieldIdentity(m.header, name))
 }
 
 func (r *rendezvous) Add(b Binding) {

@@ -27,7 +27,14 @@ const (
 	Fifth
 )
 
-// Supported is what this binary can run.
+// OldestServed is the oldest version under which this binary serves clients. It is that of the previous release.
+// Under an older one a node only replays its logs, and waits for the upgrade to be finalized.
+const OldestServed = Fourth
+
+// IsOutdated reports whether n is known, and is older than OldestServed.
+func (n Number) IsOutdated() bool { return n != 0 && n < OldestServed }
+
+// Supported has the versions whose data this binary can open.
 var Supported = Range{Oldest: Second, Newest: Fifth}
 
 // ErrUnsupported reports a cluster, a peer or data of a version outside a binary's range.

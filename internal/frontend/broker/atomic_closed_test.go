@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -17,7 +16,6 @@ var oddResults = map[string]func(*app){
 	"an ordinary result": func(a *app) { a.send("", "out", "1") },
 	"no route":           func(a *app) { a.sendLoosely("amq.fanout", "") },
 	"a direct reply":     func(a *app) { a.sendLoosely("", replyTo+".gone") },
-	"version 2":          func(a *app) { a.r.state.Upgrade.Active = version.Second; a.send("", "out", "1") },
 	"an origin":          (*app).sendWithOrigin,
 }
 
@@ -153,9 +151,8 @@ func TestAFullQueueTakesACommitsRepeats(t *testing.T) {
 	}
 }
 
-func TestVersion3StillCountsAllOfACommitsMessagesForALimit(t *testing.T) {
+func TestAllOfACommitsMessagesCountForALimit(t *testing.T) {
 	r := newRig(t)
-	r.state.Upgrade.Active = version.Third
 	a := newBiller(r, nil, "1")
 	a.durable("narrow", takesOne)
 	a.ok(a.bind(Binding{Source: "amq.fanout", Destination: "narrow"}))

@@ -4,21 +4,17 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
-func TestABindNeedsNoLookupOnceTheUpgradeIsFinalized(t *testing.T) {
-	for active, want := range map[version.Number]int{version.Third: 1, version.Third - 1: 2} {
-		r := newRig(t)
-		r.state.Upgrade.Active = active
-		a := r.connect(1)
-		a.durable("q", nil)
-		before := r.nodes[1].requests
-		a.ok(a.try(func(done func(*amqp.Error)) { a.Bind(Binding{Source: "amq.direct", Destination: "q"}, done) }))
-		if got := r.nodes[1].requests - before; got != want {
-			t.Errorf("under version %d, a bind took %d requests", active, got)
-		}
+func TestABindNeedsNoLookup(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("q", nil)
+	before := r.nodes[1].requests
+	a.ok(a.try(func(done func(*amqp.Error)) { a.Bind(Binding{Source: "amq.direct", Destination: "q"}, done) }))
+	if got := r.nodes[1].requests - before; got != 1 {
+		t.Errorf("a bind took %d requests", got)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -205,24 +204,19 @@ func TestARetryQueueDoesNotDropAWornOutJobAsACycle(t *testing.T) {
 }
 
 func TestAJobWhoseResultIsAlwaysNackedIsChargedOnceThatHasLastedAndCannotDropIt(t *testing.T) {
-	for active, want := range map[version.Number][]string{
-		version.Third:  {"1:0", "1:0", "1:0", "1:0", "1:0", "1:0", "1:0"},
-		version.Fourth: {"1:0", "1:0", "1:0", "1:0", "1:1", "2:0", "2:0"},
-	} {
-		for _, args := range []amqp.Table{{}, {"x-delayed-retry-type": "all", "x-delayed-retry-min": 100}} {
-			r := newRig(t)
-			r.state.Upgrade.Active = active
-			admin := r.connect(0)
-			args["x-delivery-limit"] = 1
-			admin.durable("full", amqp.Table{"x-max-length": 0, "x-overflow": "reject-publish"})
-			admin.fill("in", args, "1", "2")
-			var got []Delivery
-			for range want {
-				got = append(got, r.crashOn(stateErrors["a full queue"]))
-				r.world.RunFor(doubtPatience * 2 / 5)
-			}
-			wantStrings(t, "attempts", attempts(got), want...)
+	want := []string{"1:0", "1:0", "1:0", "1:0", "1:1", "2:0", "2:0"}
+	for _, args := range []amqp.Table{{}, {"x-delayed-retry-type": "all", "x-delayed-retry-min": 100}} {
+		r := newRig(t)
+		admin := r.connect(0)
+		args["x-delivery-limit"] = 1
+		admin.durable("full", amqp.Table{"x-max-length": 0, "x-overflow": "reject-publish"})
+		admin.fill("in", args, "1", "2")
+		var got []Delivery
+		for range want {
+			got = append(got, r.crashOn(stateErrors["a full queue"]))
+			r.world.RunFor(doubtPatience * 2 / 5)
 		}
+		wantStrings(t, "attempts", attempts(got), want...)
 	}
 }
 

@@ -3,7 +3,6 @@ package broker
 import (
 	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/health"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -59,13 +58,8 @@ func (a *atomicCommit) takeRoom(need commitSize, goOn func()) {
 	b, room := a.ch.b, &a.room
 	room.commitSize, room.addresses = need, b.brakes.addresses.Holder(a.ch.conn.vhost)
 	unpaidBytes := need.addressBytes - need.letters*letterBytes
-	switch {
-	case need.messageBytes+need.addressBytes <= b.atomicBytesMax():
-	case b.version() >= version.Fourth:
+	if need.messageBytes+need.addressBytes > b.atomicBytesMax() {
 		a.wide, unpaidBytes = &wideAddresses{routes: make([]int, len(a.letters))}, min(unpaidBytes, b.bookBytesMax())
-	default:
-		a.giveUpAddresses()
-		unpaidBytes = 0
 	}
 	if unpaidBytes <= 0 || room.addresses.Take(unpaidBytes) {
 		goOn()

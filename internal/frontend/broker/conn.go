@@ -48,8 +48,6 @@ type Conn struct {
 	discarding int
 	// isEvicted says that Drover is ending it for reasons of its own.
 	isEvicted bool
-	// foundNoDedup is the outcome of the last preparePutBack.
-	foundNoDedup bool
 	// nextExcuse is shared by the channels that have had no refusal since their first job.
 	nextExcuse *excuse
 	waits      waits

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
@@ -18,12 +17,12 @@ const deliveryCountHeader = "x-delivery-count"
 // acquiredCountHeader is how RabbitMQ 4.3 shows the times that a message was given back. Only a queue with delayed retry adds it.
 const acquiredCountHeader = "x-acquired-count"
 
-// rejectionsHeader keeps the count of rejections. Clients never see it. Only version.Third writes it, since an older node would pass it on.
+// rejectionsHeader keeps the count of rejections. Clients never see it.
 const rejectionsHeader = trailHeader + "-rejections"
 
 // countRejection precedes the readdressing of a letter.
 func (c *courier) countRejection(p *amqp.Properties, why queue.Reason) {
-	if why != queue.Rejected || !c.isQuorum || c.b.version() < version.Third {
+	if why != queue.Rejected || !c.isQuorum {
 		return
 	}
 	if p.Headers == nil {

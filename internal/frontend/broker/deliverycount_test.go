@@ -38,8 +38,9 @@ func TestWhichQueuesShowADeliveryCount(t *testing.T) {
 	r := newRig(t)
 	a := r.connect(1)
 	r.state.Upgrade.Active = version.Second
+	a.durable("untyped of the first release", nil)
+	r.state.Upgrade.Active = version.Supported.Newest
 	a.fill("untyped of the first release", nil, "m")
-	r.state.Upgrade.Active = version.Third
 	a.fill("untyped", nil, "m")
 	a.fill("untyped with a limit", amqp.Table{"x-delivery-limit": 5}, "m")
 	a.fill("classic", typed("classic", amqp.Table{}), "m")
@@ -62,11 +63,9 @@ func TestTheDeliveryCountGrowsInARetryLoop(t *testing.T) {
 func TestOnlyARejectionBetweenQuorumQueuesIsShown(t *testing.T) {
 	for _, c := range []struct {
 		from, to string
-		active   version.Number
 		want     string
-	}{{"quorum", "quorum", version.Third, "1"}, {"quorum", "classic", version.Third, "none"}, {"classic", "quorum", version.Third, "none"}, {"quorum", "quorum", version.Second, "none"}} {
+	}{{"quorum", "quorum", "1"}, {"quorum", "classic", "none"}, {"classic", "quorum", "none"}} {
 		r := newRig(t)
-		r.state.Upgrade.Active = c.active
 		a := r.connect(1)
 		a.durable("dead", typed(c.to, amqp.Table{}))
 		a.fill("work", typed(c.from, amqp.Table{"x-dead-letter-exchange": "", "x-dead-letter-routing-key": "dead"}), "m")

@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -33,7 +32,7 @@ func (pb *publisher) displace(p *publish) {
 
 // keepsDisplaced implements client.
 func (ch *Channel) keepsDisplaced(l *letter, done func(isKept bool)) bool {
-	if !l.unconfirmed || l.committing || ch.b.version() < version.Fourth || !ch.worksOffAutoDeleteQueue() {
+	if !l.unconfirmed || l.committing || !ch.worksOffAutoDeleteQueue() {
 		return false
 	}
 	if ch.displaced == nil {

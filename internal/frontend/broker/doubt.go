@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
@@ -44,10 +43,10 @@ func (ds *doubts) note(d session.Delivery, now time.Duration) time.Duration {
 	return now
 }
 
-// spares reports whether a job that goes back after a refusal is still not charged. Before version.Fourth a charge could drop it.
+// spares reports whether a job that goes back after a refusal is still not charged.
 // A closed vhost is known to refuse the results of all jobs alike.
 func (c *Conn) spares(d session.Delivery) bool {
 	b, now := c.b, c.b.loop.Now()
 	isClosed := c.vhostTenant.bounded && c.vhostTenant.limitBytes == 0
-	return b.version() < version.Fourth || isClosed || now-b.doubts.note(d, now) < doubtPatience
+	return isClosed || now-b.doubts.note(d, now) < doubtPatience
 }

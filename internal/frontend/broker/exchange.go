@@ -9,7 +9,6 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
@@ -98,8 +97,6 @@ func (ch *Channel) DeclareExchange(d ExchangeDeclare, done func(*amqp.Error)) {
 			ch.b.metadata.Lease(x.VHost, x.Name, func(_ *feed.Route, err error) {
 				if meta.KindOf(err) == meta.NotFound {
 					done(notFound(anExchange, x.Name, x.VHost))
-				} else if err == nil && d.Args[amqp.RestoreField] == true {
-					ch.conn.preparePutBack(done)
 				} else {
 					done(fromMetadata(err))
 				}
@@ -112,7 +109,7 @@ func (ch *Channel) DeclareExchange(d ExchangeDeclare, done func(*amqp.Error)) {
 
 func (ch *Channel) declareExchange(x meta.Exchange, done func(*amqp.Error)) {
 	want := declaredExchange(x)
-	err := cmp.Or(ch.conn.may(auth.Configure, anExchange, x.Name), policy.CheckForClient(want, ch.b.version()))
+	err := cmp.Or(ch.conn.may(auth.Configure, anExchange, x.Name), want.Check(ch.b.version()))
 	if alternate, ok := x.Args["alternate-exchange"].(string); ok && err == nil {
 		err = cmp.Or(ch.conn.may(auth.Read, anExchange, x.Name), ch.conn.may(auth.Write, anExchange, alternate))
 	}
@@ -259,7 +256,7 @@ func (ch *Channel) changeQueueBinding(name string, cmd meta.Command, done func(*
 	}
 	bind, binds := cmd.(meta.Bind)
 	q, isCached := ch.b.metadata.Cached(ch.conn.vhost, name)
-	if !binds || !isCached || ch.conn.lockedOutOf(q) || ch.b.version() < version.Third {
+	if !binds || !isCached || ch.conn.lockedOutOf(q) {
 		lookUpFirst()
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 )
@@ -23,7 +22,7 @@ const laterDeathParts = 8
 // So a letter that a client has given up gets half of the limit at once, and its parts are half as large.
 func (c *courier) furtherBytes(m *deadletter.Message, limitBytes int64) int64 {
 	bytes := int64(min(max(m.Deaths-1, 0), laterDeathParts)) * (limitBytes / laterDeathParts)
-	if m.WasGivenUp && c.b.version() >= version.Fourth {
+	if m.WasGivenUp {
 		return limitBytes/2 + bytes/2
 	}
 	return bytes
@@ -65,7 +64,7 @@ func onlyMoves(m *deadletter.Message, targets int) bool {
 // has gone round a retry loop twice. Unpacked, those of small messages are many times the limit.
 func (c *courier) packsLetters() bool {
 	_, limited := c.storageLimit()
-	return limited && c.b.version() >= version.Fourth
+	return limited
 }
 
 const (
@@ -77,7 +76,7 @@ const (
 // packs reports whether a publish is to be stored packed, as a letter is. Otherwise a letter would grow many times over
 // when it is moved back, or published again. Its records are in x-death, or over AMQP 1.0 in x-opt-deaths.
 func (c *Conn) packs(m amqp.Message) bool {
-	return c.vhostTenant.bounded && len(m) <= repackedBytesMax && bytes.Contains(m.Header(), []byte("-death")) && c.b.version() >= version.Fourth
+	return c.vhostTenant.bounded && len(m) <= repackedBytesMax && bytes.Contains(m.Header(), []byte("-death"))
 }
 
 // mustWaitForRoom reports whether a letter does not fit now, behind others of its round that add aheadBytes.

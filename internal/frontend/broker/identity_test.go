@@ -11,7 +11,6 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/amqp1"
 	"github.com/drover-mq/drover/internal/amqp/routing"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -141,21 +140,18 @@ func TestAHashExchangeSpreadsOriginalValuesFromTheFourthVersionOn(t *testing.T) 
 		{amqp.Table{"hash-property": "correlation_id"}, func(i byte) []byte { return properties(nil, nil, nil, nil, nil, []byte{i}) }},
 		{amqp.Table{"hash-property": "timestamp"}, func(i byte) []byte { return properties(append(make([]any, 9), amqp1.Timestamp(i))...) }},
 	} {
-		for _, active := range []version.Number{version.Third, version.Fourth} {
-			r := newRig(t)
-			r.state.Upgrade.Active = active
-			a := r.beginSession(1)
-			a.ok(a.exchange(ExchangeDeclare{Name: "x", Type: routing.ConsistentHash, Args: c.args}))
-			for _, name := range []string{"p", "q"} {
-				a.durable(name, nil)
-				a.ok(a.bind(Binding{Source: "x", Destination: name, Key: "1"}))
-			}
-			for i := range byte(40) {
-				a.sendSections("x", "", "", c.sections(i))
-			}
-			if n := a.length("q"); (n > 0 && n < 40) != (active == version.Fourth) {
-				t.Errorf("%v under version %d: one of two queues got %d of 40", c.args, active, n)
-			}
+		r := newRig(t)
+		a := r.beginSession(1)
+		a.ok(a.exchange(ExchangeDeclare{Name: "x", Type: routing.ConsistentHash, Args: c.args}))
+		for _, name := range []string{"p", "q"} {
+			a.durable(name, nil)
+			a.ok(a.bind(Binding{Source: "x", Destination: name, Key: "1"}))
+		}
+		for i := range byte(40) {
+			a.sendSections("x", "", "", c.sections(i))
+		}
+		if n := a.length("q"); n == 0 || n == 40 {
+			t.Errorf("%v: one of two queues got %d of 40", c.args, n)
 		}
 	}
 }
@@ -170,30 +166,4 @@ func TestAMessageOfAMQP10WithoutAPriorityRanksAsFour(t *testing.T) {
 	a.sendSections("", "q", "5", amqp1.AppendSection(nil, amqp1.CodeHeader, []any{true, uint8(5)}))
 	r.settle()
 	r.wantQueue("q", "5", "4", "no header", "3")
-}
-
-func TestMessagesOfAMQP10WithoutAPriorityKeepTheirOrderAcrossAnUpgrade(t *testing.T) {
-	r := newRig(t)
-	r.state.Upgrade.Active = version.Third
-	a := r.beginSession(1)
-	a.durable("q", amqp.Table{"x-max-priority": 9})
-	a.send("", "q", "1") // The queue cannot tell it from a message of AMQP 1.0 that came through v0.4.0.
-	a.sendSections("", "q", "2")
-	r.settle()
-	r.state.Upgrade.Active = version.Fourth
-	a.sendSections("", "q", "3")
-	r.settle()
-	worker := r.connect(1)
-	held := []Delivery{*worker.mustGet("q", false), *worker.mustGet("q", false), *worker.mustGet("q", false)}
-	wantStrings(t, "the deliveries", bodies(held), "1", "2", "3")
-	a.sendSections("", "q", "4")
-	r.settle()
-	worker.conn.Close(nil)
-	r.settle()
-	r.wantQueue("q", "1*", "2*", "3*", "4")
-
-	a.sendSections("", "q", "priority 3", amqp1.AppendSection(nil, amqp1.CodeHeader, []any{true, uint8(3)}))
-	a.sendSections("", "q", "5")
-	r.settle()
-	r.wantQueue("q", "5", "priority 3")
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/amqp/routing"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -18,7 +17,6 @@ import (
 // A dead letter or a due message that either may not send goes to the quarantine. See journal/who-answers-for-a-key.md.
 
 // keyholderHeader has the keyholder who chose a message's routing keys. Clients never see it.
-// Only version.Fourth writes it, since an older node would pass it on.
 const keyholderHeader = trailHeader + "-by"
 
 // A keyholder stands for a user whose connection may have gone. It is a prefix, and then a local user's name.
@@ -44,8 +42,8 @@ func (k keyholder) token() (escapedName, scopes string, isToken bool) {
 	return escapedName, scopes, isToken
 }
 
-// answersForKeys is false if no permission limits the connection, or the cluster cannot yet store a keyholder.
-func (c *Conn) answersForKeys() bool { return !c.trusted && c.b.version() >= version.Fourth }
+// answersForKeys is false if no permission limits the connection.
+func (c *Conn) answersForKeys() bool { return !c.trusted }
 
 func (c *Conn) publisherOf(m amqp.Message) keyholder {
 	if c.bearer.token == nil {

@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 )
@@ -61,7 +60,7 @@ func (ch *Channel) outcomeOf(w gated) queue.Outcome {
 	switch {
 	case w.isUndone:
 		return ch.repeatOrSetAside(w)
-	case !isSuspect || ch.b.version() < version.Fourth:
+	case !isSuspect:
 		return w.outcome
 	case ch.rejections.hasAckedAhead && !u.isInvalid, !w.maySetAside():
 		return ch.repeatOrSetAside(w)

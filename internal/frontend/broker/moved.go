@@ -1,13 +1,11 @@
 package broker
 
 import (
-	"bytes"
 	"math"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
@@ -21,50 +19,16 @@ func (c *Conn) speaksForOthers(h amqp.Header) bool {
 
 // restoresDelayed reports whether the client asks to put a delayed message back through its exchange.
 func (ch *Channel) restoresDelayed(h amqp.Header) bool {
-	return !ch.isSession && h.HasField(amqp.RestoreField) && ch.b.version() >= version.Fourth
+	return !ch.isSession && h.HasField(amqp.RestoreField)
 }
 
-// putBackMark stands in the trail of a delayed message that an operator has put back before version.Fourth. It names no queue, so v0.4.0 ignores it.
+// putBackMark stands in the trail of a delayed message that an operator put back before version.Fourth.
 const putBackMark = false
-
-// markPutBack keeps de-duplication from such a message, if a node of this release passes it on. sent is the header that its client gave it.
-func (ch *Channel) markPutBack(m amqp.Message, sent amqp.Header) amqp.Message {
-	if ch.b.version() >= version.Fourth || ch.isSession || !sent.HasField(amqp.RestoreField) || !ch.conn.speaksForOthers(sent) || !queue.MayHaveID(sent) {
-		return m
-	}
-	return m.WithHeader(m.Header().WithField(trailHeader, []any{putBackMark}))
-}
 
 func wasPutBack(h amqp.Header) bool {
 	field, _ := h.Field(trailHeader)
 	trail, _ := field.([]any)
 	return slices.Contains(trail, any(putBackMark))
-}
-
-// preparePutBack finds out whether a queue of the vhost could drop a delayed message as a repeat.
-// An operator asks for it by amqp.RestoreField among the arguments of a passive declare of the exchange.
-func (c *Conn) preparePutBack(done func(*amqp.Error)) {
-	if c.b.version() >= version.Fourth || !c.administers && !c.impersonates {
-		done(nil)
-		return
-	}
-	c.b.metadata.Queues(meta.QueueQuery{VHost: c.vhost}, func(list *meta.QueueList, err error) {
-		c.foundNoDedup = err == nil && !slices.ContainsFunc(list.Queues, func(q meta.QueueStatus) bool { return q.Record.Settings.Dedup.IsSet() })
-		done(fromMetadata(err))
-	})
-}
-
-// checkPutBack refuses an operator's message that the cluster's version could drop.
-func (c *Conn) checkPutBack(m amqp.Message) *amqp.Error {
-	h := m.Header()
-	if !bytes.Contains(h, []byte(reservedHeaderPrefix)) || c.b.version() >= version.Fourth {
-		return nil
-	}
-	flags, _ := h.Move()
-	if isDelayed := len(m.Exchange()) > 0 && h.HasField(amqp.RestoreField); flags&amqp.OutlivesTTL != 0 || isDelayed && !c.foundNoDedup && queue.MayHaveID(h) {
-		return amqp.Errorf(amqp.PreconditionFailed, "de-duplication or a TTL could drop this message, until an operator runs `drover upgrade finalize`")
-	}
-	return nil
 }
 
 // acceptMoved takes a message whose origin is believed. It was routed when it was first published,
@@ -102,9 +66,7 @@ func (l *letter) withQueueOfDeath(stored amqp.Message) amqp.Message {
 
 // termsOfMoved adds to a message's terms what amqp.MoveField asks for.
 func (b *Broker) termsOfMoved(t queue.Terms, h amqp.Header) queue.Terms {
-	if b.version() >= version.Third {
-		t.Options = queue.IsRestored
-	}
+	t.Options = queue.IsRestored
 	flags, isMoved := h.Move()
 	if !isMoved {
 		return t
@@ -113,18 +75,16 @@ func (b *Broker) termsOfMoved(t queue.Terms, h amqp.Header) queue.Terms {
 	if flags&amqp.RanksFirst != 0 {
 		t.MessagePriority = queue.Priority{Set: true, Value: math.MaxUint8}
 	}
-	if b.version() >= version.Third {
-		if t.Options = queue.StartsRun; flags&amqp.FollowsLast != 0 {
-			t.Options = queue.ContinuesRun
-		}
+	if t.Options = queue.StartsRun; flags&amqp.FollowsLast != 0 {
+		t.Options = queue.ContinuesRun
 	}
-	if flags&(amqp.OutlivesTTL|amqp.MayOutliveTTL) != 0 && b.version() >= version.Fourth {
+	if flags&(amqp.OutlivesTTL|amqp.MayOutliveTTL) != 0 {
 		t.Options |= queue.OutlivesTTL
 		if millis := int64(h.TTLLeft()) * 1000; millis > 0 && (!t.TTLMillis.Set || millis < t.TTLMillis.N) {
 			t.TTLMillis = queue.LimitOf(millis)
 		}
 	}
-	if h.HasField(amqp.RestoreField) && b.version() >= version.Fourth { // Consumers, or an earlier run, may have had it.
+	if h.HasField(amqp.RestoreField) { // Consumers, or an earlier run, may have had it.
 		t.Options |= queue.MayRepeat
 	}
 	return t

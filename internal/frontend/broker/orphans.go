@@ -7,7 +7,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/backoff"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
@@ -47,9 +46,6 @@ func (a *atomicCommit) hasOrphan() bool {
 	return slices.ContainsFunc(a.ch.tx.underWay, settlement.isOrphan)
 }
 
-// mayInsist reports whether the targets can be told that the commit must not be refused.
-func (a *atomicCommit) mayInsist() bool { return a.ch.b.version() >= version.Fourth && a.hasOrphan() }
-
 // askSources sends them a command that does nothing there, so that this node learns of their deletion.
 func (a *atomicCommit) askSources(done func()) { a.sendWithdrawal(a.liveSources(), done) }
 
@@ -67,7 +63,7 @@ func (a *atomicCommit) failForTarget(err *amqp.Error) {
 		switch {
 		case ch.closed.begun || a.hasLostADelivery():
 			a.end(err)
-		case a.mayInsist() && (ts.hasRefused || ts.hasOutage && !a.mayStoreInPart()):
+		case a.hasOrphan() && (ts.hasRefused || ts.hasOutage && !a.mayStoreInPart()):
 			a.withdraw(a.retry)
 		case !a.mayStoreInPart():
 			a.end(err)

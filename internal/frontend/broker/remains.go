@@ -5,7 +5,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 )
@@ -28,11 +27,7 @@ type remains struct {
 	waiting []func()
 }
 
-// newRemains returns nil before version.Fourth.
 func (ch *Channel) newRemains(letters []letter) *remains {
-	if ch.b.version() < version.Fourth {
-		return nil
-	}
 	return &remains{ch: ch, letters: letters}
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
@@ -65,9 +64,6 @@ func (r *resolver) walkToTopics(seq uint64, exchange string, route *letterRoute,
 	}
 	return topics
 }
-
-// HashesConversions implements routing.Versioned.
-func (r *resolver) HashesConversions() bool { return r.b.version() < version.Fourth }
 
 // Find implements routing.Finder. It takes a missing exchange as empty.
 func (r *resolver) Find(name string) (routing.Exchange, bool) {

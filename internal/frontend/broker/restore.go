@@ -28,7 +28,7 @@ type Restored struct {
 	Full, NoRoom bool
 }
 
-// Restore sends messages to their queue, flagged as redelivered. It checks no permission, and needs version.Fourth.
+// Restore sends messages to their queue, flagged as redelivered. It checks no permission.
 func (b *Broker) Restore(r *Restoration, done func(Restored, error)) {
 	if len(r.Messages) == 0 {
 		done(Restored{}, nil)

@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -9,7 +8,8 @@ const stranded = "its temporary queue could not keep it, since its consumer's no
 
 // keepIfStranded sets or clears queue.KeepIfStranded. A message can be routed more than once, and the last time counts.
 func (b *Broker) keepIfStranded(t *queue.Terms, is bool) {
-	if t.Options &^= queue.KeepIfStranded; is && b.version() >= version.Fourth {
+	t.Options &^= queue.KeepIfStranded
+	if is {
 		t.Options |= queue.KeepIfStranded
 	}
 }

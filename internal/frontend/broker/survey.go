@@ -292,6 +292,3 @@ func (s *survey) find(name string, done func(*meta.Queue, error)) {
 		done(r.Queue, err)
 	})
 }
-
-// HashesConversions implements routing.Versioned.
-func (s *survey) HashesConversions() bool { return s.resolver.HashesConversions() }

@@ -17,7 +17,7 @@ func (b *Broker) version() version.Number {
 	if cluster := b.metadata.Cluster(); cluster != nil {
 		return cluster.Upgrade.Active
 	}
-	return version.Second
+	return version.OldestServed
 }
 
 // termsOf reads what a message asks of its queues. An expiration that is not valid is none.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/loop"
-	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
@@ -90,17 +89,6 @@ func (b *Broker) timeoutChanged() {
 			}
 		}
 	})
-}
-
-// timeoutOf returns a function that asks the metadata for a queue's consumer timeout.
-func (b *Broker) timeoutOf(q *meta.Queue) func(done func(time.Duration)) {
-	return func(done func(time.Duration)) {
-		b.metadata.LookupFresh(q.VHost, q.Name, func(fresh *meta.Queue, err error) {
-			if err == nil && fresh.Group == q.Group {
-				done(max(fresh.Settings.ConsumerTimeout, 0))
-			}
-		})
-	}
 }
 
 // undecided yields the deliveries that the client has yet to settle, or whose settlements it has yet to commit.

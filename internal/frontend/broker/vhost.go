@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
@@ -21,9 +20,7 @@ func (b *Broker) DeleteVHost(cmd meta.DeleteVHost, wanted func() bool, done func
 			done(r, err)
 			return
 		}
-		if b.version() >= version.Fourth {
-			cmd.ID = &r.Remaining[0].VHostID
-		}
+		cmd.ID = &r.Remaining[0].VHostID
 		b.deleteQueues(r.Remaining, wanted, func(err error) {
 			if err != nil {
 				done(meta.Result{}, err)

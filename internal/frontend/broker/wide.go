@@ -2,7 +2,7 @@ package broker
 
 import "github.com/drover-mq/drover/internal/queue"
 
-// A commit is wide if its letters would not fit one command with the names of their queues. From version.Fourth it gives
+// A commit is wide if its letters would not fit one command with the names of their queues. It gives
 // those names once, in a queue.AddressBook.
 type wideAddresses struct {
 	draft queue.BookDraft

@@ -2,7 +2,6 @@ package broker
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,22 +20,6 @@ func newWideBiller(r *rig) (a *app, target string) {
 		a.sendLoosely("amq.fanout", "")
 	}
 	return a, target
-}
-
-func TestACommitThatItsAddressesMakeTooLargeKeepsNoneAndWaitsForItsSource(t *testing.T) {
-	r := newRig(t)
-	r.state.Upgrade.Active = version.Third
-	a, target := newWideBiller(r)
-	answer, resume := a.commitUntilItStores()
-	if r.world.RunFor(5 * time.Second); answer() != "none" || slices.ContainsFunc(a.publisher.atomic.targets.ofLetter, func(to []int32) bool { return len(to) > 1 }) {
-		t.Errorf("it keeps addresses, or has the answer %q while its source is out", answer())
-	}
-	resume()
-	if r.settle(); answer() != "ok" || r.ready(target) != 100 {
-		t.Errorf("the answer is %q, and a target has %d messages", answer(), r.ready(target))
-	}
-	a.Close(nil)
-	r.wantQueue("in")
 }
 
 func TestAWideCommitIsAtomic(t *testing.T) {
@@ -141,7 +124,6 @@ func (a *app) commitUntilItStores() (answer func() string, resume func()) {
 }
 
 func TestAWideCommitWhoseSourceIsOutOrHasTakenItsJobBackHasNoEffect(t *testing.T) {
-	commitWidelyWithoutSource(t, version.Third, "had no effect")
 	commitWidelyWithoutSource(t, version.Fourth, "whole or not at all")
 }
 

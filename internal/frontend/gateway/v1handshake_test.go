@@ -8,7 +8,6 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"net"
-	"strings"
 	"testing"
 	"time"
 
@@ -17,15 +16,8 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/amqp1"
 	"github.com/drover-mq/drover/internal/amqp/auth"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
-
-func (r *rig) activate(v version.Number) {
-	cluster := *r.users.Load()
-	cluster.Upgrade.Active = v
-	r.users.Store(&cluster)
-}
 
 func (r *rig) dialV1(url string, o *amqp10.ConnOptions) *amqp10.Conn {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
@@ -34,14 +26,6 @@ func (r *rig) dialV1(url string, o *amqp10.ConnOptions) *amqp10.Conn {
 	check(r.t, err)
 	r.t.Cleanup(func() { c.Close() })
 	return c
-}
-
-func TestAMQP10IsRefusedUntilTheUpgradeIsFinalized(t *testing.T) {
-	r := newRig(t, Options{Node: "n1"})
-	r.activate(version.Second)
-	c := r.dialV1("amqp://ann:secret@"+r.addr, nil)
-	eventually(t, "the refusal", func() bool { return c.Err() != nil })
-	same(t, strings.Contains(c.Err().Error(), "finalize the upgrade"), true)
 }
 
 // awaitingAnswer makes the client read the answer to its close. By itself it hangs up at once, and may then see the server do so too.
@@ -62,7 +46,6 @@ func TestAMQP10LogsInByCertificateAndByToken(t *testing.T) {
 	verifier := auth.NewVerifier()
 	verifier.Tokens = silentProvider{}
 	r := newRig(t, Options{Node: "n1", Verifier: verifier, CertificateName: func(c *x509.Certificate) string { return c.Subject.CommonName }})
-	r.activate(version.Third)
 	secure := r.listen(func(l net.Listener) net.Listener { return tls.NewListener(l, both) })
 
 	for user, login := range map[string]amqp10.SASLType{"ann": amqp10.SASLTypeExternal(""), auth.TokenUserPrefix + "ann": amqp10.SASLTypePlain("", largestToken)} {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -112,7 +111,7 @@ func (c *cursor) first() uint64 {
 
 // mayPack reports whether a cursor could put the letter at a position in a new parcel.
 func (f *Forwarder) mayPack(c *cursor, position uint64) bool {
-	return len(c.parcel) == 0 && f.now >= c.resumeAt && !(f.inRounds && f.hasParcels) && f.review.lets(c, position)
+	return len(c.parcel) == 0 && f.now >= c.resumeAt && f.review.lets(c, position)
 }
 
 // watchPace frees the letters of a cursor that has fallen behind. It reads them again once it can send them.
@@ -165,7 +164,7 @@ func (f *Forwarder) ship(c *cursor) {
 	case f.now < c.resumeAt || len(c.parcel) == 0 || !c.isCommitted || c.answers != nil || c.knocking:
 	case c.isFinal():
 		f.settle(c)
-	case c.lacksRoom && c.mayBeShared && f.courier.Version() >= version.Fourth:
+	case c.lacksRoom && c.mayBeShared:
 		f.endRound(c)
 	case c.stalled || f.courier.Stalled(c.Target):
 		f.knock(c)

@@ -30,7 +30,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -118,8 +117,6 @@ type Courier interface {
 	Multiply(m Message, targets int) Message
 	// Tenant says whose share of the node's memory the letters use.
 	Tenant() string
-	// Version is the cluster's active version.
-	Version() version.Number
 	// Charge counts one copy of a message that is about to be sent, until Refund is given the result.
 	Charge(*Message) int64
 	Refund(charge int64)
@@ -128,7 +125,7 @@ type Courier interface {
 	Stalled(Target) bool
 	// Knock is Send for the number zero, which is no letter. A verdict shows that the target takes letters again.
 	Knock(to Target, stamp queue.Stamp, done func(Answer))
-	// EndRound has a target refuse the rest of a round. If that works, the verdict is Refused, and taken counts the letters that it has. It needs version.Fourth.
+	// EndRound has a target refuse the rest of a round. If that works, the verdict is Refused, and taken counts the letters that it has.
 	EndRound(to Target, stamp queue.Stamp, done func(a Answer, taken int))
 	// Forget says that a target has been deleted, so Route should look again.
 	Forget(Target)
@@ -149,8 +146,6 @@ type Forwarder struct {
 	plan     *plan
 	basis    basis
 	proposal *queue.Op
-	// inRounds says that an older release may have to carry on from the plan: see rounds.go.
-	inRounds bool
 	// hasParcels says that some cursor has one.
 	hasParcels bool
 
@@ -176,7 +171,7 @@ func basisOf(s Source) basis {
 // NewForwarder returns a forwarder for a leader of the given term.
 func NewForwarder(g ident.Group, term uint64, s Source, c Courier) *Forwarder {
 	state, flow := s.State(), s.Outflow()
-	f := &Forwarder{group: g, term: term, source: s, courier: c, basis: basisOf(s), plan: readPlan(flow), inRounds: !flow.HasCursors() && flow.ID == queue.DeadLine}
+	f := &Forwarder{group: g, term: term, source: s, courier: c, basis: basisOf(s), plan: readPlan(flow)}
 	f.pages = pages{source: s, plan: f.plan}
 	f.loader = loader{lettersMax: state.DeadAtHand(), lettersAtHand: state.DeadAtHand()}
 	f.review.epoch, f.review.needed = 1, 1 // The bindings may have changed since the plan was made.
@@ -193,7 +188,6 @@ func (f *Forwarder) Step(now time.Duration) bool {
 		return false
 	}
 	f.now, f.hasParcels = now, false
-	f.inRounds = f.inRounds && f.courier.Version() < version.Third
 	f.pages.noteEnd()
 	for _, c := range f.plan.cursors {
 		f.ship(c)
@@ -227,7 +221,7 @@ func (f *Forwarder) follow() bool {
 
 // propose makes the parcels that can be made, and commits what has changed in the plan.
 func (f *Forwarder) propose() {
-	if f.proposal != nil || f.inRounds && f.hasParcels {
+	if f.proposal != nil {
 		return
 	}
 	for _, c := range f.plan.cursors {
@@ -244,11 +238,7 @@ func (f *Forwarder) propose() {
 	if !buries && !f.plan.isChanged && f.plan.routed < f.loader.lettersAtHand {
 		return
 	}
-	if f.inRounds {
-		op.Kind, op.Commands = queue.Bury, f.plan.encodeRound()
-	} else {
-		op.Heard, op.Commands = f.plan.amend(len(flow.Outbox().Plan))
-	}
+	op.Heard, op.Commands = f.plan.amend(len(flow.Outbox().Plan))
 	f.proposal, f.plan.isChanged, f.plan.routed = &op, false, 0
 	f.source.Propose(op)
 }

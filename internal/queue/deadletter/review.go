@@ -63,10 +63,6 @@ func (f *Forwarder) addOldest(to *positions, ofAllCursors bool) {
 		to.Add(position)
 	}
 	for _, c := range f.plan.cursors {
-		if ofAllCursors && f.inRounds {
-			to.Or(&c.owed.Bitmap)
-			to.AddMany(c.parcel)
-		}
 		if ofAllCursors || c.stalled {
 			to.AddMany([]uint64{c.first(), c.owed.first()})
 		}

@@ -115,7 +115,7 @@ func (f *Forwarder) route(l *letter, s standing, targets []Target, routes *Route
 			c.isRedeclared = slices.ContainsFunc(targets, func(t Target) bool { return t.Name == c.Name })
 		}
 	}
-	isOpen := isNew || wasKept || lost > 0 || f.inRounds && !isPinned && len(s.owedTo)+len(s.packedBy) > 0
+	isOpen := isNew || wasKept || lost > 0
 	for _, t := range targets {
 		if had := p.had[t.Name]; !isNew && had != nil && had.Contains(position) {
 			continue

@@ -80,7 +80,7 @@ func (c *chaos) run() *chaos {
 }
 
 func (c *chaos) drained() queue.Stats {
-	return queue.Stats{Consumers: 1, Published: uint64(len(c.messages)), Delivered: c.stats().Delivered}
+	return queue.Stats{Consumers: 1, Published: uint64(len(c.messages)), Delivered: c.stats().Delivered, Extra: c.stats().Extra}
 }
 
 func (c *chaos) faultLength() time.Duration {

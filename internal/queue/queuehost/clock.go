@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
@@ -132,7 +131,7 @@ func (c *clock) tell(nodes []ident.Node, asks bool) {
 	h := c.copy.host
 	t := protocol.Time{NowMillis: c.nowMillis(), WallMillis: h.loop.Wall().UnixMilli(), Term: c.term, Accuracy: c.accuracy, Asks: asks}
 	t.Boot, t.UptimeMillis = h.options.Uptime.Boot, (h.options.Uptime.AtStart + c.loopNow()).Milliseconds()
-	if active := h.options.Version; active != nil && active() >= version.Fourth && !c.isSource() {
+	if !c.isSource() {
 		t.AgeMillis = t.NowMillis - c.asOfMillis
 	}
 	for _, n := range nodes {

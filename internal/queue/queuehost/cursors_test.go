@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 	"github.com/drover-mq/drover/internal/raft/cold"
@@ -149,35 +148,6 @@ func TestASalvageInTheMiddleOfABacklogLosesNoOtherLetter(t *testing.T) {
 		to.consume()
 	}
 	want(t, []int{countDistinct(t, []*target{even, odd}), countDistinct(t, []*target{sound})}, fmt.Sprint([]int{p.sent - 1, p.sent}))
-}
-
-func TestLettersThatAreUnderWayArriveOnceAcrossTheUpgrade(t *testing.T) {
-	for seed := range uint64(10) {
-		w, p := newDelayQueue(t, seed), new(publisher)
-		w.targets.version, w.targets.lostOneIn, w.targets.delayMax = version.Second, 500, time.Second
-		all := []*target{w.targets.add("wide", queue.Settings{}), w.targets.add("narrow", narrow(50)), w.targets.addStalled("full", false)}
-		for i := range 200 {
-			if i == 100 {
-				for _, entry := range w.log {
-					want(t, queue.VersionOf(entry), fmt.Sprint(version.Second))
-				}
-				w.targets.version = version.Third
-			}
-			p.send(w.nodes[3], 15, 0)
-			if w.RunFor(7 * ms); w.Rand().IntN(8) == 0 {
-				w.elect(w.nodes[w.Rand().IntN(3)])
-				all[1].consume()
-			}
-		}
-		for _, to := range all {
-			to.resume()
-		}
-		w.awaitEmpty(p)
-		for _, to := range all {
-			to.consume()
-			want(t, to.got, numbers(p.sent))
-		}
-	}
 }
 
 // They take longer to leave than a delete waits, and the oldest letter hides their progress from it.

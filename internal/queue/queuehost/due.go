@@ -1,13 +1,10 @@
 package queuehost
 
-import "github.com/drover-mq/drover/internal/base/version"
-
 // A full queue turns dead letters away, and their source offers them again. For a while after such an offer more letters are due,
 // so gateways do not take the queue for empty at once. See journal/bugs/poller-starves-behind-a-short-target.md.
 
 func (l *leader) noteLetters(b *batch) {
-	active := l.host.options.Version
-	if b.lettersFrom != 0 && l.state().HasRefused(b.lettersFrom) && active != nil && active() >= version.Third {
+	if b.lettersFrom != 0 && l.state().HasRefused(b.lettersFrom) {
 		l.lettersDueUntil = l.now() + retryAfter
 	}
 }

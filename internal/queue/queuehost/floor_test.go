@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -47,7 +46,7 @@ func TestAHeldMessageUsesItsFloorUnderTheNextLeader(t *testing.T) {
 func TestAMessageUsesItsFloorBesideABlockedPublisher(t *testing.T) {
 	for name, send := range floorUsers {
 		w, p := newWorld(t, 1, queue.Settings{}), new(waiter)
-		w.onlyFloors, w.nodes[3].client.Version = true, func() version.Number { return version.Third }
+		w.onlyFloors = true
 		p.send(w.nodes[3], 1)
 		w.await("the hold", 5*time.Second, func() bool { return p.held == 1 })
 		w.await(name, 5*time.Second, send(w.nodes[3]))

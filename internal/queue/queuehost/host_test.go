@@ -303,7 +303,7 @@ func FuzzMessages(f *testing.F) {
 	delivery := protocol.Delivery{Number: 3, Consumer: 1, Payload: publish.Data}
 	f.Add(byte(protocol.KindRequest), publish.Append((&protocol.Request{First: 2, Count: 1, Rewind: true}).Append(nil)))
 	f.Add(byte(protocol.KindUnknown), []byte{})
-	f.Add(byte(protocol.KindUpdate), delivery.Append((&protocol.Update{Term: 1, Applied: 1, Fences: 1, Probe: 9, TimedOut: []uint64{1}}).Append(nil)))
+	f.Add(byte(protocol.KindUpdate), delivery.Append((&protocol.Update{Term: 1, Applied: 1, Fences: 1, Probe: 9, ConsumerTimeout: 1}).Append(nil)))
 	f.Add(byte(protocol.KindRedirect), (&protocol.Redirect{First: 1, Count: 9, Leader: 5}).Append(nil))
 	f.Fuzz(func(t *testing.T, kind byte, rest []byte) {
 		w, _ := holding(t, queue.Settings{})

@@ -7,7 +7,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
-	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
 
 // mayWrite reports whether the node could write a delivery unflagged just now.
@@ -30,15 +29,12 @@ func TestALeaseEndsBeforeItsMessageIsRepeated(t *testing.T) {
 		"cut off":                    func(w *world, _ *consumer) { w.cut["n3"] = true },
 		"refusing connections":       func(w *world, _ *consumer) { w.nodes[3].port.Close() },
 		"refusing, and a new leader": func(w *world, _ *consumer) { w.nodes[3].port.Close(); w.elect(w.nodes[1]) },
-		"timed out":                  func(*world, *consumer) {},
-		"timed out after a cancel":   func(_ *world, c *consumer) { c.Cancel(nil) },
 		"requeued":                   func(_ *world, c *consumer) { c.got[0].Settle(queue.Requeue); c.Cancel(nil) },
 		"released":                   func(_ *world, c *consumer) { c.Release(queue.Requeue) },
 	} {
 		for _, slowness := range []time.Duration{0, time.Second} {
 			t.Run(fmt.Sprint(name, " ", slowness), func(t *testing.T) {
 				w := newWorld(t, 1, queue.Settings{ConsumerTimeout: 20 * time.Second})
-				w.ageGateways(func(*protocol.Request) {})
 				w.slowness = slowness
 				var p publisher
 				first := w.nodes[3].consume(session.ConsumeOptions{Prefetch: 1}, false)
@@ -115,23 +111,6 @@ func TestDeliveriesComeWithALeaseWhetherTheQueueIsIdleOrSlow(t *testing.T) {
 			want(t, w.nodes[3].mayWrite(c.got[i]), "true")
 		}
 	}
-}
-
-// A client gets one message after another and settles none, so the queue revokes all the time.
-// Its timeout is shorter than a lease.
-func TestTheWaitForLeasesNeitherStarvesAConsumerNorTimesItOut(t *testing.T) {
-	w := newWorld(t, 1, queue.Settings{ConsumerTimeout: 500 * ms})
-	w.ageGateways(func(*protocol.Request) {})
-	var p publisher
-	p.send(w.nodes[5], 100, 0)
-	w.await("confirms", time.Second, p.answered)
-	for range 100 {
-		w.nodes[3].queue.Get(false, func(*session.Delivery, int, error) {})
-		w.RunFor(4 * ms)
-	}
-	c := w.nodes[4].consume(session.ConsumeOptions{Prefetch: 1}, true)
-	w.await("the repeats", 2*leaseMin+time.Second, c.has(100))
-	want(t, c.ended, "<nil>")
 }
 
 // A new leader can answer the renewal before it has a lease to give.

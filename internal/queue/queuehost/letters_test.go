@@ -1,14 +1,12 @@
 package queuehost
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 	"github.com/drover-mq/drover/internal/raft/cold"
@@ -23,7 +21,6 @@ type targets struct {
 	delayMax  time.Duration
 	lostOneIn int
 	sendings  int
-	version   version.Number // zero is the newest
 	// fickle has letters wait to be readdressed, and targets seem stalled now and then.
 	fickle bool
 	// noRoomOneIn is how often a letter finds its target's disks full.
@@ -96,8 +93,6 @@ func (c courier) Readdress(_ queue.Settings, _ queue.Reason, payload []byte, don
 	}
 	done(m)
 }
-
-func (c courier) Version() version.Number { return cmp.Or(c.w.targets.version, version.Third) }
 
 func (c courier) Charge(*deadletter.Message) int64 { return 0 }
 
@@ -237,18 +232,17 @@ func TestASalvageLetsNoLetterTakeAnothersPlace(t *testing.T) {
 }
 
 func TestDeadLettersArriveOnceAndInOrder(t *testing.T) {
-	wantLettersOnceAndInOrder(t, version.Third, 0)
-	wantLettersOnceAndInOrder(t, version.Fourth, 0)
+	wantLettersOnceAndInOrder(t, 0)
 }
 
 func TestLettersArriveOnceAndInOrderWhenRoundsEndForLackOfRoom(t *testing.T) {
-	wantLettersOnceAndInOrder(t, version.Fourth, 100)
+	wantLettersOnceAndInOrder(t, 100)
 }
 
-func wantLettersOnceAndInOrder(t *testing.T, v version.Number, noRoomOneIn int) {
+func wantLettersOnceAndInOrder(t *testing.T, noRoomOneIn int) {
 	for seed := range uint64(30) {
 		w := newDelayQueue(t, seed)
-		w.targets.version, w.targets.noRoomOneIn = v, noRoomOneIn
+		w.targets.noRoomOneIn = noRoomOneIn
 		w.targets.lostOneIn, w.targets.delayMax = 50, time.Second
 		wide := w.targets.add("wide", queue.Settings{})
 		narrow := w.targets.add("narrow", queue.Settings{MaxLength: queue.LimitOf(7), Overflow: queue.RejectPublish})

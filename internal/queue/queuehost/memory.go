@@ -63,17 +63,12 @@ func (l *leader) memoryRefusal(a applicant) string {
 	// Only consumers can free the lines, and their acks may wait for a letter or a result. An empty queue never waits, since nothing would end that.
 	mayWaitForConsumers := !a.isLetter && !a.isResult && l.state().Length() > 0
 	switch all, o := &l.host.memory, &l.host.options; {
-	case mayWaitForConsumers && (all.further.isSpentBy(l.memory.further, o.FurtherBytesMax) || l.parksUnconfined()):
+	case mayWaitForConsumers && all.further.isSpentBy(l.memory.further, o.FurtherBytesMax):
 		return "low on memory for the keys, priorities or delays of a queue" // A spill cannot help, since each of hundreds of lines keeps a head and a tail.
 	case all.ids.isSpentBy(l.memory.ids, o.IDBytesMax) && l.state().IDsMayGrow():
 		return "low on memory for the remembered IDs of a queue" // To forget some early would let repeats in unnoticed.
 	}
 	return ""
-}
-
-// parksUnconfined reports whether a queue under version.Third must be kept from seeing more messages, since it would park them in memory.
-func (l *leader) parksUnconfined() bool {
-	return l.allowance() > 0 && l.state().ParksUnconfined(sparingAllowance)
 }
 
 // allowance is what the queue's keys should be confined to, or zero.

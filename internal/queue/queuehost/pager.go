@@ -190,11 +190,6 @@ func (l *leader) loadIfDue(id queue.LineID, line *queue.LineStats) {
 		l.wakeBy(due)
 		return
 	}
-	// A page of messages whose keys are busy goes into memory, however few are consumed.
-	if id == queue.FreshLine && l.parksUnconfined() {
-		l.wakeBy(l.now() + roomPause)
-		return
-	}
 	p.reading, p.readAt = true, l.now()
 	l.readPageHead(cold.Extent{From: next, To: next + cold.BlockBytes}, func(page queue.Page, head []byte) {
 		if p.reading = false; head == nil {

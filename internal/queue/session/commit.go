@@ -7,7 +7,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/base/loop"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
@@ -155,28 +154,8 @@ type commit struct {
 // ErrUnavailable either nothing has or everything will. After ErrUnfinished some results may be lost, and so may the queue.
 func Commit(settled []Settlement, results, book []byte, to Waiter) {
 	s := settled[0].consumer.session
-	if s.client.Version == nil || s.client.Version() < version.Third {
-		s.settleAndConfirm(settled, to)
-		return
-	}
 	c := &commit{session: s, settled: settled, results: results, book: book, to: to, began: s.client.loop.Now()}
 	c.submit()
-}
-
-// settleAndConfirm stands in for a Commit before version.Third, when there can be no results.
-// After ErrStale or ErrUnavailable, some of the settlements may have applied.
-func (s *session) settleAndConfirm(settled []Settlement, to Confirmer) {
-	for _, d := range settled {
-		d.Settle(d.Outcome)
-	}
-	s.ask(queue.Command{Verb: queue.Skip}, func(_ queue.Result, err error) {
-		s.client.loop.Defer(func() { // after any fence that came with the answer
-			if err == nil && slices.ContainsFunc(settled, Settlement.Void) {
-				err = ErrStale
-			}
-			to.Confirm(0, err)
-		})
-	})
 }
 
 func (c *commit) submit() {

@@ -24,7 +24,7 @@ func (c *Consumer) NoteLeaving(sentAt time.Duration) {
 
 // undoReturn precedes a Cancel or Release.
 func (c *Consumer) undoReturn() {
-	if l := &c.leaving; l.isAsked && l.askedAt < l.returnedAt && !c.suspended && c.session.client.isFourth() {
+	if l := &c.leaving; l.isAsked && l.askedAt < l.returnedAt && !c.suspended {
 		c.suspended = true
 		c.SetPrefetch(c.options.Prefetch, nil)
 	}
@@ -34,7 +34,6 @@ func (c *Consumer) undoReturn() {
 func (c *Consumer) farewell(v queue.Verb, o queue.Outcome) queue.Command {
 	command := queue.Command{Verb: v, Consumer: c.id, N: c.session.seen, Outcome: o}
 	switch client, now := c.session.client, c.session.client.loop.Now(); {
-	case !client.isFourth():
 	case !c.started, c.answer != nil:
 		command.Options = queue.NeverStarted
 	case c.suspended && (v == queue.Release || c.restarts > 0), client.thaw.wokeAfter(now-retryAfter, now):
@@ -47,7 +46,7 @@ func (c *Consumer) farewell(v queue.Verb, o queue.Outcome) queue.Command {
 
 // markIfHeldUp precedes each sending of a command. The leader sees to the time that it takes from then on.
 func (s *session) markIfHeldUp(p *pending) {
-	if isFarewell := p.Verb == queue.Cancel || p.Verb == queue.Release; isFarewell && s.client.loop.Now()-p.at >= retryAfter && s.client.isFourth() {
+	if isFarewell := p.Verb == queue.Cancel || p.Verb == queue.Release; isFarewell && s.client.loop.Now()-p.at >= retryAfter {
 		p.NoteHeldUp()
 	}
 }

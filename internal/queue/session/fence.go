@@ -73,15 +73,6 @@ func (d Delivery) IsUntraceable() bool {
 	return s.closed && s.mayLackFence && !s.knowsLastFence && isUnsettled && !d.Void()
 }
 
-// closeAfterAskingForFence is for a session that holds deliveries of a queue whose record has gone. It may have missed a fence, as it has the seal.
-// Before version.Fourth, only a copy can tell it.
-func (s *session) closeAfterAskingForFence() {
-	if s.lastCall == nil {
-		s.lastCall = s.client.loop.After(retryAfter, func() { s.close(false) })
-		s.askAround(s.client.loop.Now(), false)
-	}
-}
-
 func (c *Consumer) restart() {
 	if c.got != nil {
 		c.getAgain()

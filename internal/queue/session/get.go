@@ -69,7 +69,6 @@ func (g *get) abandon() {
 
 func (q *Queue) take(autoAck bool, done func(*Delivery, int, error)) *Consumer {
 	c := q.session().newGet(ConsumeOptions{AutoAck: autoAck, worker: q.worker}, q.ping, q.client.loop.Now(), done)
-	c.session.timeout.lookUp = q.lookUpTimeout
 	if q.isLate() {
 		c.giveUpIfUnheard()
 		c.askWhenHeard()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/loop"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -164,7 +163,7 @@ func (p *pending) mayUseFloor() bool {
 // for room that only it can free. It reports whether the first message has gained that, so that the leader must judge it again.
 func (s *session) shareFloor() (isFirstChanged bool) {
 	h := &s.hold
-	if !h.hasFloorUser || s.client.Version == nil || s.client.Version() < version.Third {
+	if !h.hasFloorUser {
 		return false
 	}
 	h.hasFloorUser = false

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -12,7 +11,7 @@ import (
 // enqueue gives a command its place among the pending ones.
 func (s *session) enqueue(p pending) {
 	place := s.pending.len
-	if p.overtakes() && s.isWindowFull() && s.client.Version != nil && s.client.Version() >= version.Third { // Before that, no publish is marked as a worker's.
+	if p.overtakes() && s.isWindowFull() {
 		place = min(max(s.numbered, int(max(s.lastInOrder, s.applied)-s.applied)), place)
 	}
 	if place < s.pending.len {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
@@ -235,8 +234,6 @@ func (s *session) relocate(nodes []ident.Node, gone bool, fences []queue.LastFen
 	case gone && (s.awaitsAnswer() || s.checkingSeal):
 		// To close now would leave in doubt what the old leader is about to refuse.
 		// Its refusal, or its silence, leads to the Directory again.
-	case gone && s.unsettled > 0 && !s.client.isFourth():
-		s.closeAfterAskingForFence()
 	case gone:
 		s.close(false)
 	case len(nodes) > 0:
@@ -262,6 +259,4 @@ func (s *session) hello(n ident.Node, doubt bool) {
 }
 
 // waits reports whether to tell the copies that more than idle consumers wait for a leader. They then elect one sooner.
-func (s *session) waits() bool {
-	return s.pending.len > 0 && s.client.Version != nil && s.client.Version() >= version.Third
-}
+func (s *session) waits() bool { return s.pending.len > 0 }

@@ -12,38 +12,14 @@ type timeout struct {
 	length time.Duration // zero is none
 	// since is when the queue got a timeout. Earlier deliveries count from then.
 	since time.Duration
-
-	// A leader of v0.3.0 says only that some delivery is overdue. For the rest of its term the length is looked up.
-	lookUp     func(done func(time.Duration))
-	lookUpTerm uint64
-	lookUpAt   time.Duration
-}
-
-// LookingUpTimeout says how to learn the queue's consumer timeout if its leader does not tell.
-func (q *Queue) LookingUpTimeout(lookUp func(done func(time.Duration))) *Queue {
-	q.lookUpTimeout = lookUp
-	return q
 }
 
 // noteTimeout takes an update from the newest leader.
 func (s *session) noteTimeout(u *protocol.Update) {
-	t := &s.timeout
-	if u.Overdue && u.ConsumerTimeout == 0 {
-		t.lookUpTerm = u.Term
+	length := u.ConsumerTimeout
+	if s.timeout.length == 0 && length != 0 {
+		s.timeout.since = s.client.loop.Now()
 	}
-	switch {
-	case u.Term != t.lookUpTerm:
-		if t.length == 0 && u.ConsumerTimeout != 0 {
-			t.since = s.client.loop.Now()
-		}
-		s.setTimeout(u.ConsumerTimeout)
-	case t.lookUp != nil && s.client.loop.Now() >= t.lookUpAt:
-		t.lookUpAt = s.client.loop.Now() + retryAfter
-		t.lookUp(s.setTimeout)
-	}
-}
-
-func (s *session) setTimeout(length time.Duration) {
 	isNews := length != s.timeout.length
 	s.timeout.length = length
 	if isNews && s.unsettled > 0 && s.client.TimeoutChanged != nil {

@@ -2,28 +2,40 @@ package protocol
 
 import (
 	"math"
-	"slices"
 	"time"
+
+	"github.com/drover-mq/drover/internal/base/wire"
 )
 
-// OwnsTimeouts, as Request.Settled, says that the gateway times out its own consumers. A leader
-// of v0.3.0 waits for a command of that number before it times out anything, and so never does.
-const OwnsTimeouts = math.MaxUint64
+// Gateways time out their own consumers. The layout of the previous release still has fields for a leader that does so.
 
-// timeoutMark sets Update.ConsumerTimeout apart from the consumers in Update.TimedOut, behind which
-// it is encoded. A gateway of v0.3.0 ignores a consumer that it does not have, so both releases share one format.
-const timeoutMark = 1 << 63
+// ownsTimeouts tells a leader of the previous release, with each answer to a probe, to time out nothing.
+const ownsTimeouts uint64 = math.MaxUint64
 
-func joinTimeout(timedOut []uint64, timeout time.Duration) []uint64 {
-	if timeout <= 0 {
-		return timedOut
+func appendRetiredFields(b []byte, isAnswer bool) []byte {
+	var settled uint64
+	if isAnswer {
+		settled = ownsTimeouts
 	}
-	return append(slices.Clip(timedOut), timeoutMark|uint64(timeout))
+	return append(wire.Uint(b, settled), 0, 0, 0)
 }
 
-func splitTimeout(list []uint64) (timedOut []uint64, timeout time.Duration) {
-	if last := len(list) - 1; last >= 0 && list[last] >= timeoutMark {
-		return list[:last], time.Duration(list[last] - timeoutMark)
+func skipRetiredFields(r *wire.Reader) { _, _, _, _ = r.Uint(), r.Bytes(), r.Uint(), r.Uint() }
+
+// timeoutMark sets the consumer timeout apart from the consumers that may precede it in a list.
+const timeoutMark = 1 << 63
+
+func appendTimeout(b []byte, timeout time.Duration) []byte {
+	if timeout <= 0 {
+		return appendList[uint64](b, nil)
 	}
-	return list, 0
+	return appendList(b, []uint64{timeoutMark | uint64(timeout)})
+}
+
+func readTimeout(r *wire.Reader) time.Duration {
+	list := readList[uint64](r)
+	if last := len(list) - 1; last >= 0 && list[last] >= timeoutMark {
+		return time.Duration(list[last] - timeoutMark)
+	}
+	return 0
 }

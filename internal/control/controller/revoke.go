@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
 )
 
 const (
@@ -52,6 +53,19 @@ func (rv *revoker) whenKnown(cmd meta.Command, out meta.Outcome, done func(*meta
 	}
 }
 
+// tellStalled sends the rights to the nodes that have missed a revocation because a stalled disk keeps them off the feed.
+func (rv *revoker) tellStalled() {
+	access, now := rv.state.Access(), rv.loop.Now()
+	for _, record := range rv.state.Nodes() {
+		n := rv.roster.nodes[record.ID]
+		isDue := n.toldRightsAt == 0 || now-n.toldRightsAt >= invitePeriod
+		if n.accessVersion < access.Revoked && isDue && !n.subscribed() && rv.mesh.Stalls(n.ID) {
+			n.toldRightsAt = now
+			rv.c.send(n.ID, protocol.ToFeed{Rights: &protocol.Rights{Version: access.Version, Access: access, FromLeader: true}})
+		}
+	}
+}
+
 // check answers the waiters whose time has come. A later one needs all that an earlier one does.
 func (rv *revoker) check() {
 	for len(rv.waiters) > 0 && rv.conclude(rv.waiters[0]) {
@@ -63,8 +77,8 @@ func (rv *revoker) check() {
 func (rv *revoker) conclude(r revocation) bool {
 	isUnaware := func(n *node) bool { return n.accessVersion < r.version }
 	unaware := rv.nodesWhere(func(n *node) bool { return isUnaware(n) && !(n.Down && n.Hidden()) })
-	// Any node that is down may be keeping them company, even if it has heard, or has been replaced.
-	apart := func(n *node) bool { return isUnaware(n) || n.Down }
+	// Any node that is out of reach may be keeping them company, even if it has heard, or has been replaced.
+	apart := func(n *node) bool { return isUnaware(n) || n.Down && !rv.mesh.Stalls(n.ID) }
 	switch {
 	case len(unaware) == 0, rv.willStopServing(rv.nodesWhere(apart)):
 		r.done(nil)
@@ -76,12 +90,12 @@ func (rv *revoker) conclude(r revocation) bool {
 	return true
 }
 
-// nodesWhere leaves out the nodes that are down, and whose copies have all been replaced.
+// nodesWhere leaves out the nodes that are silent, and whose copies have all been replaced.
 func (rv *revoker) nodesWhere(match func(*node) bool) (nodes []*node) {
 	for _, record := range rv.state.Nodes() {
 		n := rv.roster.nodes[record.ID]
 		desired, leaving := rv.state.Load(n.ID)
-		if vacated := n.Down && n.Unwanted() && desired+leaving == 0; match(n) && !vacated {
+		if vacated := n.Down && n.Unwanted() && desired+leaving == 0 && !rv.mesh.Stalls(n.ID); match(n) && !vacated {
 			nodes = append(nodes, n)
 		}
 	}
@@ -92,7 +106,7 @@ func (rv *revoker) nodesWhere(match func(*node) bool) (nodes []*node) {
 // That is so if they are silent, few, and have no queue that they could keep running among themselves.
 // If they find other company first, they learn the rights from that (package feed).
 func (rv *revoker) willStopServing(nodes []*node) bool {
-	answers := func(n *node) bool { return !n.Down || rv.mesh.Alive(n.ID) }
+	answers := func(n *node) bool { return !n.Down || rv.mesh.Alive(n.ID) || rv.mesh.Stalls(n.ID) }
 	most := strandedMax
 	if len(rv.state.Nodes()) > largeAbove {
 		most = strandedMaxIfLarge

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,7 @@ var (
 	errRetired     = errors.New("the node has been drained")
 	errMaintenance = errors.New("the node is in maintenance")
 	errCutOff      = errors.New("the node is cut off from its cluster")
+	errStalled     = errors.New("the node's disk has stopped syncing")
 	errUseless     = errors.New("the node reaches no queue and no metadata majority, or its disk has stalled")
 	errFrozen      = errors.New("the node's event loop is standing still")
 	errStopping    = errors.New("the node is stopping")
@@ -98,9 +100,12 @@ func (n *node) keepDoor(ctx context.Context) {
 			n.core.Health.Set(health.PublishersBlocked, blocked != "", "publishers are blocked: %s", blocked)
 			leaving = why == errRetired || why == errMaintenance
 		}
-		if why == errCutOff {
-			// Not gradually, as nobody here is being served; and each time, for those who were just coming in.
+		// Not gradually, as nobody here is being served; and each time, for those who were just coming in.
+		switch why {
+		case errCutOff:
 			gateway.Expel("this node is cut off from its cluster; connect to another")
+		case errStalled:
+			gateway.Expel("this node's disk has stopped syncing; connect to another")
 		}
 		if why == errJoining && n.first == nil && time.Now().After(remindAt) {
 			remindAt = time.Now().Add(joinReminder)
@@ -148,6 +153,8 @@ func (n *node) anyImpaired() (why error) {
 func (n *node) unready() error {
 	self, known := n.core.Self()
 	switch {
+	case slices.ContainsFunc(n.cells(), func(cell *node) bool { return cell.core.CutOffByDisk() }):
+		return errStalled
 	case self.State >= meta.Drained, self.Superseded:
 		return errRetired
 	case self.Maintenance:

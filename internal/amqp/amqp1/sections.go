@@ -69,6 +69,15 @@ func (s *Sections) parse(payload []byte, isHollow bool) *Error {
 	return r.failure("the message")
 }
 
+// IsDurable reports whether a message is durable. The payload of its first frame is enough.
+func IsDurable(payload []byte) bool {
+	var s Sections
+	if r := (reader{decoder: decoder{rest: payload}}); r.descriptor() == CodeHeader {
+		s.readSection(&r, CodeHeader, false)
+	}
+	return s.Durable
+}
+
 // SortSections returns a payload with its sections in the order that Parse requires. It leaves one that is malformed or has many as it is.
 func SortSections(payload []byte) []byte {
 	var sections [][]byte

@@ -29,14 +29,13 @@ func (pl *place) answered() bool { return pl == nil || pl.publish == nil }
 
 func (pl *place) waits() bool { return pl != nil && pl.ahead > 0 }
 
-// needsPlace holds for any possible result, since its rejection may be withheld.
-func (s *sequence) needsPlace(p *publish, queue string, only bool) bool {
-	return !only || p.lastJob != 0 || !s.last[queue].answered()
+func (s *sequence) needsPlace(queue string, only bool) bool {
+	return !only || !s.last[queue].answered()
 }
 
 // enter notes that p is being handed to one of its queues, and whether that is its only one.
 func (s *sequence) enter(p *publish, queue string, only bool) {
-	if !s.needsPlace(p, queue, only) {
+	if !s.needsPlace(queue, only) {
 		return
 	}
 	if p.place == nil {
@@ -58,7 +57,7 @@ func (s *sequence) enter(p *publish, queue string, only bool) {
 
 // enterByKey is enter for a name that may be a view of the message, which the map would pin.
 func (s *sequence) enterByKey(p *publish, key string, only bool) {
-	if s.needsPlace(p, key, only) {
+	if s.needsPlace(key, only) {
 		s.enter(p, strings.Clone(key), only)
 	}
 }

@@ -44,8 +44,8 @@ type terms struct {
 	abandonsClose bool
 	// strandsRejected says that the client sends a rejected message again only if its link ends: see shovelProduct.
 	strandsRejected bool
-	// hasSerialSessions says that each session works on one job at a time, as JMS requires.
-	hasSerialSessions bool
+	// isQpidJMS says that each session works on one job at a time, and that a send waits only if its message is durable.
+	isQpidJMS bool
 }
 
 func (s *Server) properties() amqp.Table {

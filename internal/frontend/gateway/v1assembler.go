@@ -75,6 +75,7 @@ func (p *v1Parser) transfer(f amqp1.Frame, session *inbound) *amqp.Error {
 		return violation(amqp1.InvalidField, "a message's first transfer must have a delivery-id, and its others the same or none")
 	case !link.hasBegun:
 		link.hasBegun, link.delivery, link.err = true, deliveryEvent{id: t.DeliveryID.Value, handle: t.Handle}, link.refusal
+		link.delivery.hidesOutcome = p.conn.terms.isQpidJMS && !amqp1.IsDurable(payload)
 	}
 	link.delivery.isSettled = link.delivery.isSettled || t.Settled
 	link.delivery.transfers = session.transfers

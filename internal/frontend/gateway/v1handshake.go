@@ -44,7 +44,7 @@ func (c *conn) negotiateV1(h *handshake) error {
 		c.info.Client["container_id"] = shownText(open.ContainerID)
 		c.info.VHost, err = c.terms.agreeV1(open)
 		c.terms.strandsRejected = open.Properties.Get("product") == shovelProduct
-		c.terms.hasSerialSessions = open.Properties.Get("product") == "QpidJMS"
+		c.terms.isQpidJMS = open.Properties.Get("product") == "QpidJMS"
 	}
 	if refusal, ok := errors.AsType[*amqp.Error](err); ok {
 		h.parting = (&amqp1.Close{Error: conditionOf(refusal)}).Append(c.server.openFrame().Append(nil, 0), 0)

@@ -36,7 +36,7 @@ func (c *conn) beginSession(id uint16, begin *amqp1.Begin) {
 	s := &session{channel: &channel{conn: c, id: id, confirmMode: true}, links: map[uint32]*link{}, firstIncomingID: begin.NextOutgoingID}
 	s.window = begin.IncomingWindow
 	s.session, s.work = s, c.broker.OpenSession(s)
-	if c.terms.hasSerialSessions {
+	if c.terms.isQpidJMS {
 		s.work.WorksSerially()
 	}
 	c.addChannel(s.channel, s.work)

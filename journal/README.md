@@ -134,6 +134,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [memory-of-waiting-messages](memory-of-waiting-messages.md) | an account for returned messages and busy keys |
 | [answering-a-policy](answering-a-policy.md) | a policy is answered by the rule of a bind |
 | [fencing-commands](fencing-commands.md) | an abandoned command undoes no later one |
+| [abandoned-requests](abandoned-requests.md) | a request that asks for an answer is carried out only if its socket shows no hang-up; overturns the dating of requests in [fencing-commands](fencing-commands.md) |
 | [replicating-non-durable-queues](replicating-non-durable-queues.md) | three copies in place of a timeout; overturns [subscribers-lease](subscribers-lease.md) |
 | [standstills](standstills.md) | a node's own pause is no measure of its network |
 | [blackouts-beside-a-dead-node](blackouts-beside-a-dead-node.md) | two cures in the model, and why neither was built |

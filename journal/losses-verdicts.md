@@ -38,7 +38,7 @@ No verdict yet.
 No verdict yet.
 
 **12. A purge or cancel that is held back drops later messages.**
-No verdict yet.
+**Not fixed for bytes that a proxy or a network holds back, nor for `no-wait`.** That is the client's contract: a request that got no answer may still take effect later. Fixed where the node can see the hang-up, after a pause of any length: [such a request is withdrawn](abandoned-requests.md).
 
 **13. A silent *client's* auto-delete queue confirms mandatory jobs, and ends with them. Only a failed *node's* are kept.**
 No verdict yet.
@@ -88,7 +88,7 @@ No verdict yet.
 Not fixed: [some bound is needed](bugs/lost-permission-charges-after-five-minutes.md), or one bad job blocks its queue. P194 now names the five minutes. The attempts can no longer lose a job, since a delivery limit never drops.
 
 **28. An abandoned declare or bind undoes a delete.**
-No verdict yet.
+Fixed for a request that asks for an answer, once its hang-up has reached the node: [it is withdrawn](abandoned-requests.md). **Not fixed for bytes that are held back, nor for `no-wait` in a pause,** which v0.5.0 withdrew after half a second. Both are the client's contract.
 
 **29. A sound AMQP 1.0 session beside a refused publisher has finished jobs quarantined: 10 of 10 (run).**
 No verdict yet.

@@ -28,7 +28,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [protonj2-hangs-when-it-reconnects](protonj2-hangs-when-it-reconnects.md) | ProtonJ2 hangs for good if two sends meet the end of its connection |
 | [single-queues-stall-under-overload](single-queues-stall-under-overload.md) | Under heavy overload, single queues confirm nothing for many seconds |
 | [slow-network-is-blamed-on-single-nodes](slow-network-is-blamed-on-single-nodes.md) | When the whole network slows down at once, nodes blame their own links |
-| [unnoticed-pause-lets-a-declare-undo-a-delete](unnoticed-pause-lets-a-declare-undo-a-delete.md) | After a pause of under half a second, an abandoned declare can undo a later delete |
 | [named-exclusive-queue-stops-in-an-outage](named-exclusive-queue-stops-in-an-outage.md) | An exclusive queue that its client has named stops two minutes into an outage of the metadata |
 | [removed-island-confirms-before-finalize](removed-island-confirms-before-finalize.md) | Before an upgrade is finalized, a node that is removed while it runs cut off can confirm for a deleted non-durable queue |
 | [refused-result-repeats-other-jobs](refused-result-repeats-other-jobs.md) | A result that is always refused repeats an AMQP 1.0 worker's other jobs |
@@ -61,6 +60,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [unnoticed-pause-lets-a-declare-undo-a-delete](unnoticed-pause-lets-a-declare-undo-a-delete.md) | After a pause of under half a second, an abandoned declare can undo a later delete |
 | [lost-permission-charges-after-five-minutes](lost-permission-charges-after-five-minutes.md) | A lost permission costs a worker's jobs attempts after five minutes |
 | [a-librarys-close-drops-prefetched-jobs](a-librarys-close-drops-prefetched-jobs.md) | A delivery limit drops the jobs that a library gives back before it cancels |
 | [move-expires-into-a-queue-that-passes-refusals-on](move-expires-into-a-queue-that-passes-refusals-on.md) | `migrate` moved into a new TTL whose letters a `reject-publish-dlx` queue dropped |

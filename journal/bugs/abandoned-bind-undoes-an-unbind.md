@@ -33,7 +33,7 @@ A delete or an unbind that finds no queue now tells the fence too. Whatever may 
 
 ## Limits
 
-A node does not notice a standstill of under half a second. It cannot tell that from a client whose bytes were slow to arrive. [That is open.](unnoticed-pause-lets-a-declare-undo-a-delete.md) A `DELETE` over HTTP that got 404 [was mended later](declare-undoes-a-delete-that-got-404.md).
+A node does not notice a standstill of under half a second. It cannot tell that from a client whose bytes were slow to arrive. [That was mended later.](unnoticed-pause-lets-a-declare-undo-a-delete.md) A `DELETE` over HTTP that got 404 [was mended later](declare-undoes-a-delete-that-got-404.md).
 
 ## Test
 

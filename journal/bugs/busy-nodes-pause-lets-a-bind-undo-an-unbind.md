@@ -24,6 +24,8 @@ To lengthen the thaw of the whole node would have let one blocked connection hol
 Bytes that a proxy or a slow network holds back are [still taken as sent when they arrive](unnoticed-pause-lets-a-declare-undo-a-delete.md).
 The node's answers to queues' probes still wait only 200 ms. Whether that lets a reconnected consumer overtake was not tried.
 
+That fix and its tests have since been [replaced](../abandoned-requests.md).
+
 ## Test
 
 `core`: `TestADeclareThatIsReadLongAfterAPauseUndoesADeleteOnlyIfItsClientStillWaits`. `gateway`: `TestAThawEndsOnceAllIsReadOrTheClientHasAnsweredAPing` and `TestAThawNeverEndsForAClientThatHasHungUp`.

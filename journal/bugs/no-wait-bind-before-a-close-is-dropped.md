@@ -17,6 +17,8 @@ A command that names a queue by its ID can undo nothing, and is again sent howev
 
 To exempt only `no-wait` would have missed clients that just do not read their answers. To undo the whole fix would have brought its bug back for long cuts too.
 
+That fix and its tests have since been [replaced](../abandoned-requests.md).
+
 ## Test
 
 `core`: `TestADeclareOrBindAppliesAlthoughItsClientHangsUpAtOnce`.

@@ -15,6 +15,8 @@ After the pause all 20 purges dropped a message that had been confirmed through 
 
 Both now wait for the thaw. In the real scene none of 20 purges then took a message.
 
+That fix and its tests have since been [replaced](../abandoned-requests.md).
+
 ## Test
 
 `core`: `TestARemovalThatIsReadLongAfterAPauseTakesMessagesOnlyIfItsClientStillWaits`.

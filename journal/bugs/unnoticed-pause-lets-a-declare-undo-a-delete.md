@@ -1,6 +1,6 @@
 # After a pause of under half a second, an abandoned declare can undo a later delete
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -30,11 +30,12 @@ We had the node note its running every 50 ms, and take 100 ms for a standstill (
 
 The node reads the same bytes at the same time in both rows, so any threshold only chooses which row is wrong. A busy node has turns of 100 ms with no fault at all, and would drop sound declares. We took the change back.
 
-## What is left to try
+## Fix
 
-The kernel's time of arrival would tell the two rows apart. That was not built: each read would have to carry it, through the poller and through TLS.
-No rule covers bytes that were slow on their way. A declare and a close that arrive after the delete are what a sound client with `no-wait` sends.
+[A request that asks for an answer is carried out only if its socket shows no hang-up](../abandoned-requests.md), and one with `no-wait` always is. That tells the two rows apart without a threshold.
+
+**Bytes that are held back were not fixed.** The node reads what a waiting client would have sent, so that part is the client's contract, and so is a request with `no-wait` in a pause.
 
 ## Test
 
-`core`: `TestADeclareThatIsAbandonedInAnUnnoticedPauseDoesNotUndoADelete` is expected to fail.
+`core`: `TestADeclareThatIsAbandonedInAnUnnoticedPauseDoesNotUndoADelete`. `gateway`: `TestAChangeThatArrivesWithItsHangUpIsCarriedOutOnlyWithNoWait`. `interop`: `TestAfterAPauseAnAbandonedRequestIsCarriedOutOnlyWithNoWait`.

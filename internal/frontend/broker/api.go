@@ -50,22 +50,24 @@ type Listener interface {
 	Input() Input
 }
 
-// Input is what a client has sent. After a standstill of the node it is behind, for as long as it may hold an abandoned request.
+// Input is what a client has sent. After a standstill of the node it is behind, for as long as it may hold a close or a cancel from then.
 type Input interface {
 	// StoodStill is called at the end of a standstill.
 	StoodStill(frozeAt time.Duration)
 	// BehindSince returns the earliest time at which what is read now can have been sent.
 	BehindSince() (frozeAt time.Duration, isBehind bool)
-	// HasHungUp reports whether the client is known to have gone, although its end may yet be unread.
-	HasHungUp() bool
-	// AfterCatchingUp calls done, on the loop, once it is not behind, or the connection is ending.
-	AfterCatchingUp(done func())
 }
 
-// A Deserter is a Sink whose client can go without anything closing its channel.
+// A Deserter is a Sink whose client can go before anything closes its channel.
 type Deserter interface {
 	// HasGone reports whether the client of the running operation is known to wait no longer.
 	HasGone() bool
+}
+
+// A NoWaiter is a Sink whose client can ask for no answer.
+type NoWaiter interface {
+	// IsNoWait reports whether the operation that is being called has no-wait.
+	IsNoWait() bool
 }
 
 // A Writer is a Sink that writes to its client some time after it is called. Any other tells its client at once.

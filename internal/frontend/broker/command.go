@@ -10,7 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
-// sentAt is the earliest that a client can have sent what this node reads now.
+// sentAt dates a client's leaving: it is the earliest that the client can have sent what this node reads now.
 func (b *Broker) sentAt() time.Duration {
 	_, earliest := b.sessions.Thaw()
 	return earliest
@@ -35,30 +35,36 @@ func (b *Broker) stoodStill(frozeAt time.Duration) {
 	}
 }
 
-// mayHaveLainUnread reports whether the running operation may have been sent during a standstill, to a Listener.
-func (ch *Channel) mayHaveLainUnread() bool { return ch.conn.input != nil && ch.sentAt < ch.askedAt }
-
-// isAwaited reports whether the client may still be waiting for the running operation.
+// isAwaited reports whether the running operation is still wanted. One that asks for an answer is, until its client is known to have gone.
+// One with no-wait outlasts its client, unless a fault holds it up.
 func (ch *Channel) isAwaited() bool {
-	if client, is := ch.sink.(Deserter); is && client.HasGone() {
-		return false
+	if ch.isNoWait {
+		return ch.isOpen() || ch.b.loop.Now()-ch.askedAt < closeWait
 	}
-	return ch.isOpen() && !(ch.mayHaveLainUnread() && ch.conn.input.HasHungUp())
+	client, canTell := ch.sink.(Deserter)
+	return ch.isOpen() && !(canTell && client.HasGone())
 }
 
-// doWhile is the broker's, for the running operation.
+// doWhile applies a command for the running operation.
 func (ch *Channel) doWhile(cmd meta.Command, wanted func() bool, done func(meta.Result, error)) {
-	sentAt := ch.sentAt
-	ch.afterCatchingUp(func() { ch.b.doWhile(cmd, sentAt, wanted, done) })
-}
-
-// afterCatchingUp calls start once isAwaited can be trusted, which after a standstill may take a ping.
-func (ch *Channel) afterCatchingUp(start func()) {
-	if !ch.mayHaveLainUnread() {
-		start()
+	if !ch.isNoWait || len(meta.Adds(cmd)) == 0 {
+		ch.b.doWhile(cmd, wanted, done)
 		return
 	}
-	ch.conn.input.AfterCatchingUp(start)
+	// Once its client has gone, a declare or a bind with no-wait yields to what has been removed since it was read.
+	askedAt := ch.askedAt
+	ch.b.metadata.DoIf(cmd, func() error {
+		if ch.isOpen() || mustBeAnswered(cmd) {
+			return nil
+		}
+		return meta.WithoutClient(cmd, askedAt)
+	}, done)
+}
+
+// mustBeAnswered reports whether cmd declares an exclusive queue. Its connection must learn the outcome, to delete the queue.
+func mustBeAnswered(cmd meta.Command) bool {
+	declare, _ := cmd.(meta.DeclareQueue)
+	return declare.Owner != meta.Owner{}
 }
 
 func (ch *Channel) command(cmd meta.Command, done func(*amqp.Error)) {
@@ -90,19 +96,19 @@ func (ch *Channel) Forestall(cmd meta.Forestall, done func(*amqp.Error)) {
 	})
 }
 
-// doWhile applies a client's command. Once wanted reports false, meta.WithoutClient says whether it is still sent.
-func (b *Broker) doWhile(cmd meta.Command, sentAt time.Duration, wanted func() bool, done func(meta.Result, error)) {
+// doWhile applies a client's command. Once wanted reports false, it is sent only if it can undo nothing.
+func (b *Broker) doWhile(cmd meta.Command, wanted func() bool, done func(meta.Result, error)) {
+	askedAt := b.loop.Now()
 	check := func() error {
-		if !wanted() {
-			return meta.WithoutClient(cmd, sentAt)
+		switch {
+		case wanted() || mustBeAnswered(cmd):
+			return nil
+		case len(meta.Adds(cmd)) > 0:
+			return meta.ErrWithdrawn
 		}
-		return nil
+		return meta.WithoutClient(cmd, askedAt)
 	}
 	send := func(cmd meta.Command, done func(meta.Result, error)) { b.metadata.DoIf(cmd, check, done) }
-	if left, _ := b.sessions.Thaw(); left > 0 { // The client's close may yet be unread.
-		b.loop.After(left, func() { meta.DoWhile(send, cmd, wanted, done) })
-		return
-	}
 	meta.DoWhile(send, cmd, wanted, done)
 }
 

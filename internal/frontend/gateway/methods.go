@@ -13,7 +13,7 @@ type request struct {
 }
 
 func (ch *channel) begin(id amqp.MethodID, noWait bool) request {
-	ch.busy, ch.busyWith = true, id
+	ch.busy, ch.busyWith, ch.isNoWait = true, id, noWait
 	ch.conn.unanswered++
 	return request{ch, id, noWait}
 }
@@ -26,6 +26,9 @@ func (r request) finish(err *amqp.Error) bool {
 	ch.endCall()
 	if r.id == idTxCommit || r.id == idTxRollback || ch.state == channelEnded {
 		ch.endTransaction()
+	}
+	if err != nil && ch.isWithdrawable && ch.HasGone() {
+		err = errHungUp
 	}
 	if err != nil {
 		ch.fail(err, r.id)

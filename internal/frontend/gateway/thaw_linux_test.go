@@ -1,51 +1,35 @@
 package gateway
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
-// standStill begins the thaw of the first connection. With isStuck, its reader seems to have bytes that it cannot hand on.
-func (r *rig) standStill(isStuck bool) (input *thaw, isReleased *atomic.Bool) {
-	isReleased = new(atomic.Bool)
-	r.onLoop(func() {
-		input = &r.broker.sinks[0].(*channel).conn.thaw
-		if isStuck {
-			input.conn.readBytes.Add(1 << 30)
-		}
-		input.StoodStill(time.Nanosecond)
-		input.AfterCatchingUp(func() { isReleased.Store(true) })
-	})
-	return input, isReleased
-}
-
-func TestAThawEndsOnceAllIsReadOrTheClientHasAnsweredAPing(t *testing.T) {
-	for _, isStuck := range []bool{false, true} {
-		r := newRig(t, Options{})
-		c := r.openTuned(&amqp.ConnectionTuneOk{})
-		input, isReleased := r.standStill(isStuck)
-		eventually(t, "the end of the thaw", isReleased.Load)
-		r.onLoop(func() { same(t, input.spell == nil && !input.HasHungUp(), true) })
-		c.send(2, &amqp.ChannelOpen{})
-		c.expect(&amqp.ChannelOpenOk{})
-		if isStuck {
-			same(t, c.heartbeats, 1)
-		}
-	}
-}
-
-func TestAThawNeverEndsForAClientThatHasHungUp(t *testing.T) {
+func TestAThawEndsOnceAllIsReadUnlessTheClientHasHungUp(t *testing.T) {
 	r := newRig(t, Options{})
-	c := r.open()
-	check(t, c.Close())
-	input, isReleased := r.standStill(false)
-	eventually(t, "the release of what waits", isReleased.Load)
+	gone := r.open()
+	r.open()
+	check(t, gone.Close())
+	var ofGone, ofStaying broker.Input
 	r.onLoop(func() {
-		frozeAt, isBehind := input.BehindSince()
-		same(t, frozeAt == time.Nanosecond && isBehind && input.HasHungUp(), true)
+		ofGone, ofStaying = r.broker.sinks[0].(*channel).Input(), r.broker.sinks[1].(*channel).Input()
+	})
+	eventually(t, "the hang-up", ofGone.(*thaw).conn.hasHungUp)
+	r.onLoop(func() {
+		ofGone.StoodStill(time.Nanosecond)
+		ofStaying.StoodStill(time.Nanosecond)
+	})
+	eventually(t, "the end of the thaw", func() bool {
+		var isBehind bool
+		r.onLoop(func() { _, isBehind = ofStaying.BehindSince() })
+		return !isBehind
+	})
+	r.onLoop(func() {
+		frozeAt, isBehind := ofGone.BehindSince()
+		same(t, frozeAt == time.Nanosecond && isBehind, true)
 	})
 }
 

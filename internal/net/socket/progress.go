@@ -24,9 +24,9 @@ func ProgressOf(c net.Conn) (p Progress, known bool) {
 }
 
 // HasHungUp reports whether the kernel knows that the other end has closed or reset c, although nothing may have read that yet.
-func HasHungUp(c net.Conn) bool {
-	p, _ := ProgressOf(c)
-	return p.Packets > 0 && !p.Open
+func HasHungUp(c net.Conn) (has bool) {
+	control(c, func(fd int) { has = hasHungUp(fd) })
+	return has
 }
 
 // UnreadBytes says how much has arrived at the socket beneath c, and has yet to be read. It is zero where the kernel does not tell.

@@ -20,6 +20,8 @@ func turnOffQuickAcks(int) {}
 
 func progressOf(int) Progress { return Progress{} }
 
+func hasHungUp(int) bool { return false }
+
 func unreadBytes(int) int64 { return 0 }
 
 func swapKeepAlive(int, int) (before int) { return 0 }

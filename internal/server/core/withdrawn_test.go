@@ -7,7 +7,6 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
-	"github.com/drover-mq/drover/test/known"
 )
 
 func TestADeclareIsNotSentOnceItsClientHasGone(t *testing.T) {
@@ -32,15 +31,29 @@ func TestADeclareIsNotSentOnceItsClientHasGone(t *testing.T) {
 	})
 }
 
-func TestADeclareOrBindAppliesAlthoughItsClientHangsUpAtOnce(t *testing.T) {
+// requester is a client whose socket may show a hang-up before its channel is closed.
+type requester struct {
+	broker.Sink
+	hasHungUp, isNoWait bool
+}
+
+func (c *requester) HasGone() bool  { return c.hasHungUp }
+func (c *requester) IsNoWait() bool { return c.isNoWait }
+
+func (d *declarer) openFor(client *requester) *broker.Channel {
+	return call(d.r, d.node, func(done func(*broker.Channel, error)) { done(d.conn.OpenChannel(client), nil) })
+}
+
+func TestADeclareOrBindWithNoWaitAppliesAlthoughItsClientHangsUpAtOnce(t *testing.T) {
 	q, x := broker.QueueDeclare{Name: "new", Durable: true}, broker.ExchangeDeclare{Name: "x", Type: "fanout"}
 	eachSeed(t, 3, func(r *rig) {
 		via := r.metadataLeader()
 		d := r.declarer(via)
 		sendAndExit := func(send func(*broker.Channel)) {
 			script := r.declarer(except(r.nodes, via)[0])
+			ch := script.openFor(&requester{hasHungUp: true, isNoWait: true})
 			script.node.loop.Post(func() {
-				send(script.channel)
+				send(ch)
 				script.conn.Close(nil)
 			})
 			r.RunFor(5 * time.Second)
@@ -79,13 +92,14 @@ var holdUps = map[string]func(*rig, *machine) (heal func()){
 }
 
 // abandon has a client send a method and hang up during a fault. Another client acts before the heal.
-func (r *rig) abandon(holdUp func(*rig, *machine) func(), send func(*broker.Channel), meanwhile func()) {
+func (r *rig) abandon(holdUp func(*rig, *machine) func(), client *requester, send func(*broker.Channel), meanwhile func()) {
 	apart := r.declarer(except(r.nodes, r.metadataLeader())[0])
 	apart.create(broker.QueueDeclare{Name: "earlier", Durable: true})
+	ch := apart.openFor(client)
 	r.RunFor(time.Second)
 	heal := holdUp(r, apart.node)
 	apart.node.loop.Post(func() {
-		send(apart.channel)
+		send(ch)
 		apart.conn.Close(nil)
 	})
 	r.RunFor(100 * time.Millisecond)
@@ -96,13 +110,13 @@ func (r *rig) abandon(holdUp func(*rig, *machine) func(), send func(*broker.Chan
 
 func TestADeclareThatIsAbandonedInAShortCutDoesNotUndoADelete(t *testing.T) {
 	for name, holdUp := range holdUps {
-		eachSeed(t, 3, func(r *rig) { r.abandonADeclare(name, holdUp) })
+		eachSeed(t, 3, func(r *rig) { r.abandonADeclare(name, holdUp, &requester{}) })
 	}
 }
 
-func (r *rig) abandonADeclare(fault string, holdUp func(*rig, *machine) func()) {
+func (r *rig) abandonADeclare(fault string, holdUp func(*rig, *machine) func(), client *requester) {
 	d, ghost := r.declarer(r.metadataLeader()), broker.QueueDeclare{Name: "ghost", Durable: true}
-	r.abandon(holdUp, func(ch *broker.Channel) { ch.DeclareQueue(ghost, func(broker.QueueInfo, *amqp.Error) {}) }, func() {
+	r.abandon(holdUp, client, func(ch *broker.Channel) { ch.DeclareQueue(ghost, func(broker.QueueInfo, *amqp.Error) {}) }, func() {
 		d.must(func(done func(*amqp.Error)) {
 			d.channel.DeleteQueue(ghost.Name, false, false, func(_ int, err *amqp.Error) { done(err) })
 		})
@@ -117,7 +131,7 @@ func TestAnAbandonedDeclareDoesNotBringBackAnExchangeThatHasEnded(t *testing.T) 
 	for name, holdUp := range holdUps {
 		eachSeed(t, 3, func(r *rig) {
 			d := r.declarer(r.metadataLeader())
-			r.abandon(holdUp, func(ch *broker.Channel) { ch.DeclareExchange(x, func(*amqp.Error) {}) }, func() {
+			r.abandon(holdUp, &requester{}, func(ch *broker.Channel) { ch.DeclareExchange(x, func(*amqp.Error) {}) }, func() {
 				d.must(func(done func(*amqp.Error)) { d.channel.DeclareExchange(x, done) })
 				d.must(func(done func(*amqp.Error)) { d.channel.Bind(b, done) })
 				d.must(func(done func(*amqp.Error)) { d.channel.Unbind(b, done) })
@@ -129,82 +143,98 @@ func TestAnAbandonedDeclareDoesNotBringBackAnExchangeThatHasEnded(t *testing.T) 
 	}
 }
 
-// slowReader is a client's connection that is read long after a standstill.
-type slowReader struct {
-	*declarer
-	frozeAt  time.Duration
-	isBehind bool
-	hungUp   bool
-}
-
-func (s *slowReader) Input() broker.Input                { return s }
-func (s *slowReader) StoodStill(frozeAt time.Duration)   { s.frozeAt, s.isBehind = frozeAt, true }
-func (s *slowReader) BehindSince() (time.Duration, bool) { return s.frozeAt, s.isBehind }
-func (s *slowReader) HasHungUp() bool                    { return s.hungUp }
-func (s *slowReader) AfterCatchingUp(done func())        { done() }
-
-func TestADeclareThatIsReadLongAfterAPauseUndoesADeleteOnlyIfItsClientStillWaits(t *testing.T) {
-	for _, scene := range []struct{ isDeleted, hungUp, exists bool }{{true, true, false}, {true, false, true}, {false, true, true}} {
-		r := newRig(t, 1, 3)
-		d, ghost := r.declarer(r.metadataLeader()), broker.QueueDeclare{Name: "ghost", Durable: true}
-		apart := &slowReader{declarer: r.declarer(except(r.nodes, d.node)[0]), hungUp: scene.hungUp}
-		ch := call(r, apart.node, func(done func(*broker.Channel, error)) { done(apart.conn.OpenChannel(apart), nil) })
-		r.RunFor(time.Second)
-		heal := holdUps["a pause"](r, apart.node)
-		if r.RunFor(100 * time.Millisecond); scene.isDeleted {
-			d.must(func(done func(*amqp.Error)) {
-				d.channel.DeleteQueue(ghost.Name, false, false, func(_ int, err *amqp.Error) { done(err) })
-			})
-		}
-		heal()
-		r.RunFor(2 * time.Second)
-		apart.node.loop.Post(func() { ch.DeclareQueue(ghost, func(broker.QueueInfo, *amqp.Error) {}) })
-		r.RunFor(10 * time.Second)
-		if info, err := d.declare(ghost); err != nil || info.Created == scene.exists {
-			t.Errorf("with %+v, another declare got %+v, %v", scene, info, err)
-		}
-	}
-}
-
-// stuffedSocket is a slowReader whose client's close, if there is one, shows only in answer to a ping.
-type stuffedSocket struct {
-	*slowReader
-	hasClosed bool
-}
-
-func (s *stuffedSocket) Input() broker.Input       { return s }
-func (*stuffedSocket) Published(uint64, int, bool) {}
-func (*stuffedSocket) Blocked(string)              {}
-
-func (s *stuffedSocket) AfterCatchingUp(done func()) {
-	s.node.loop.After(100*time.Millisecond, func() {
-		s.hungUp = s.hasClosed
-		done()
-	})
-}
-
-func TestARemovalThatIsReadLongAfterAPauseTakesMessagesOnlyIfItsClientStillWaits(t *testing.T) {
-	for name, remove := range map[string]func(*broker.Channel){
-		"purge":  func(ch *broker.Channel) { ch.PurgeQueue("q", func(int, *amqp.Error) {}) },
-		"delete": func(ch *broker.Channel) { ch.DeleteQueue("q", false, false, func(int, *amqp.Error) {}) },
-	} {
-		for _, hasClosed := range []bool{true, false} {
-			r := newRig(t, 1, 3)
-			d, q := r.declarer(except(r.nodes, r.metadataLeader())[0]), broker.QueueDeclare{Name: "q", Exclusive: true}
-			d.create(q)
-			client := &stuffedSocket{&slowReader{declarer: d}, hasClosed}
-			ch := call(r, d.node, func(done func(*broker.Channel, error)) { done(d.conn.OpenChannel(client), nil) })
-			d.node.loop.Post(func() { ch.Publish(amqp.NewMessage("", "q", amqp.Properties{}.Encode(), nil), false, 0) })
-			r.RunFor(time.Second)
-			holdUps["a pause"](r, d.node)()
-			r.RunFor(2 * time.Second)
-			d.node.loop.Post(func() { remove(ch) })
-			r.RunFor(10 * time.Second)
-			if info, err := d.declare(q); err != nil || (info.Messages == 1) != hasClosed {
-				t.Errorf("after a %s whose client has closed (%v), a declare got %+v, %v", name, hasClosed, info, err)
+func TestAfterAnyPauseARequestAppliesUnlessItAsksForAnAnswerAndItsClientHasHungUp(t *testing.T) {
+	for _, pause := range []time.Duration{0, 100 * time.Millisecond, 600 * time.Millisecond, 3 * time.Second} {
+		for _, client := range []requester{{}, {hasHungUp: true}, {hasHungUp: true, isNoWait: true}} {
+			for name, scene := range abandonedScenes {
+				r := newRig(t, 1, 3)
+				b, apart := r.broadcaster(r.metadataLeader()), r.declarer(except(r.nodes, r.metadataLeader())[0])
+				b.create(broker.QueueDeclare{Name: "q", Durable: true})
+				b.must(func(done func(*amqp.Error)) {
+					b.channel.DeclareExchange(broker.ExchangeDeclare{Name: "x", Type: "fanout"}, done)
+				})
+				b.must(func(done func(*amqp.Error)) { b.channel.Bind(broker.Binding{Source: "x", Destination: "q"}, done) })
+				ch := apart.openFor(&client)
+				r.RunFor(time.Second)
+				scene.prepare(b)
+				apart.node.loop.Pause()
+				apart.node.loop.Post(func() {
+					if scene.send(ch); client.isNoWait {
+						apart.conn.Close(nil)
+					}
+				})
+				r.RunFor(pause)
+				apart.node.loop.Resume()
+				r.RunFor(10 * time.Second)
+				if want := client.isNoWait || !client.hasHungUp; scene.hasApplied(b) != want {
+					t.Errorf("%s of %+v after a pause of %v: it should have applied: %v", name, client, pause, want)
+				}
 			}
 		}
 	}
+}
+
+// abandonedScenes begin with the queue q, which is bound to the exchange x.
+var abandonedScenes = map[string]struct {
+	prepare    func(*broadcaster)
+	send       func(*broker.Channel)
+	hasApplied func(*broadcaster) bool
+}{
+	"declare": {
+		func(b *broadcaster) {
+			b.must(func(done func(*amqp.Error)) {
+				b.channel.DeleteQueue("q", false, false, func(_ int, err *amqp.Error) { done(err) })
+			})
+		},
+		func(ch *broker.Channel) {
+			ch.DeclareQueue(broker.QueueDeclare{Name: "q", Durable: true}, func(broker.QueueInfo, *amqp.Error) {})
+		},
+		func(b *broadcaster) bool { return b.messagesInQ() == 0 },
+	},
+	"bind": {
+		func(b *broadcaster) { b.unbindQ() },
+		func(ch *broker.Channel) { ch.Bind(broker.Binding{Source: "x", Destination: "q"}, func(*amqp.Error) {}) },
+		(*broadcaster).unbindQ,
+	},
+	"unbind": {
+		func(*broadcaster) {},
+		func(ch *broker.Channel) {
+			ch.Unbind(broker.Binding{Source: "x", Destination: "q"}, func(*amqp.Error) {})
+		},
+		func(b *broadcaster) bool { return !b.unbindQ() },
+	},
+	"exchange.delete": {
+		func(*broadcaster) {},
+		func(ch *broker.Channel) { ch.DeleteExchange("x", false, func(*amqp.Error) {}) },
+		func(b *broadcaster) bool { return !b.r.hasExchange(b.node, "x") },
+	},
+	"purge": {
+		func(b *broadcaster) { b.isConfirmed("", "q") },
+		func(ch *broker.Channel) { ch.PurgeQueue("q", func(int, *amqp.Error) {}) },
+		func(b *broadcaster) bool { return b.messagesInQ() == 0 },
+	},
+	"delete": {
+		func(b *broadcaster) { b.isConfirmed("", "q") },
+		func(ch *broker.Channel) { ch.DeleteQueue("q", false, false, func(int, *amqp.Error) {}) },
+		func(b *broadcaster) bool { return b.messagesInQ() != 1 },
+	},
+}
+
+// messagesInQ is negative if there is no such queue.
+func (b *broadcaster) messagesInQ() int {
+	info, err := b.declare(broker.QueueDeclare{Name: "q", Passive: true})
+	if err != nil {
+		return -1
+	}
+	return int(info.Messages)
+}
+
+func (b *broadcaster) unbindQ() (wasBound bool) {
+	return b.r.do(b.node, meta.Unbind{Binding: meta.Binding{VHost: "/", Source: "x", Destination: "q"}}).Changed
+}
+
+func TestADeclareWithNoWaitThatACutHoldsUpDoesNotUndoADelete(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) { r.abandonADeclare("a cut", holdUps["a cut"], &requester{isNoWait: true}) })
 }
 
 // An HTTP DELETE that finds nothing sends a Forestall.
@@ -227,7 +257,7 @@ func TestADeleteThatFindsNothingStopsWhatWasAbandonedIfItsUserMayDelete(t *testi
 			via := r.metadataLeader()
 			r.do(via, meta.PutUser{User: meta.User{Name: "ann"}})
 			r.do(via, meta.PutPermission{Permission: meta.Permission{User: "ann", VHost: "/", Configure: pattern, Write: pattern, Read: pattern}})
-			r.abandon(holdUps["a pause"], scene.send, func() {
+			r.abandon(holdUps["a pause"], &requester{}, scene.send, func() {
 				refusal := call(r, via, func(done func(*amqp.Error, error)) {
 					conn, err := via.Broker.Connect("ann", "/", nil)
 					if err != nil {
@@ -247,9 +277,8 @@ func TestADeleteThatFindsNothingStopsWhatWasAbandonedIfItsUserMayDelete(t *testi
 }
 
 func TestADeclareThatIsAbandonedInAnUnnoticedPauseDoesNotUndoADelete(t *testing.T) {
-	known.Bug(t, "unnoticed-pause-lets-a-declare-undo-a-delete", "the deleted queue is back")
 	newRig(t, 1, 3).abandonADeclare("a pause of 100 ms", func(_ *rig, n *machine) func() {
 		n.loop.Pause()
 		return n.loop.Resume
-	})
+	}, &requester{})
 }

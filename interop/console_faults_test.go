@@ -25,3 +25,9 @@ func TestTheConsoleSaysWhatItActsOn(t *testing.T) {
 	h := startCluster(t, 3)
 	browse(t, "truthful.js", "CONSOLE_URL="+h.node(0).API().URL, "AMQP_URL="+h.node(1).AMQPURL())
 }
+
+func TestTheConsolesFiguresAreTrueOrSayThatTheyAreBounds(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 3)
+	browse(t, "figures.js", "CONSOLE_URL="+h.node(0).API().URL, "AMQP_URL="+h.node(1).AMQPURL())
+}

@@ -36,15 +36,7 @@ func TestAnOperatorSeesWaitingRetriesAndBlockedKeysAndEndsTheWait(t *testing.T) 
 		shown := strings.Join(strings.Fields(h.command(t, "queue", "show", "scans")), " ")
 		return strings.Contains(shown, "Waiting retries: 1 Blocked keys: 1, with 2 messages behind them")
 	})
-	eventually(t, "the metrics show what waits", func() bool {
-		response, err := http.Get(h.node(2).API().URL + "/metrics/queues")
-		must(t, err)
-		defer response.Body.Close()
-		all, err := io.ReadAll(response.Body)
-		must(t, err)
-		has := func(series string) bool { return strings.Contains(string(all), series) }
-		return has(`drover_queue_waiting_retries{queue="scans",vhost="/"} 1`) && has(`drover_queue_blocked_keys{queue="scans",vhost="/"} 1`)
-	})
+	apiOf(h.node(2)).awaitQueueMetrics(t, "scans", map[string]int{"waiting_retries": 1, "blocked_keys": 1})
 	if shown := h.command(t, "peek", "scans"); !strings.Contains(shown, "a1") {
 		t.Errorf("a peek does not show the message that waits:\n%s", shown)
 	}
@@ -73,4 +65,67 @@ func TestMigrateEmptiesAQueueThatIsOrderedByKey(t *testing.T) {
 		moved.expect("q") // The target has taken over the key.
 		must(t, d.Ack(false))
 	}
+}
+
+func (a api) awaitQueueMetrics(t *testing.T, queue string, want map[string]int) {
+	t.Helper()
+	eventually(t, fmt.Sprint("the metrics have ", want), func() bool {
+		response, err := http.Get(string(a) + "/metrics/queues")
+		must(t, err)
+		defer response.Body.Close()
+		all, err := io.ReadAll(response.Body)
+		must(t, err)
+		for name, value := range want {
+			if !strings.Contains(string(all), fmt.Sprintf("drover_queue_%s{queue=%q,vhost=\"/\"} %d\n", name, queue, value)) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func TestBlockedKeysAreCalledALowerBoundUntilTheyAreExact(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 3)
+	c := dial(t, h.node(1).AMQPURL())
+	c.queue("scans", table{"x-group-header": "parcel"})
+	for _, key := range "abaaa" {
+		c.sendMessage("", "scans", amqp.Publishing{Headers: table{"parcel": string(key)}})
+	}
+	takeAndExpect := func(row string, keys, behind, most int) {
+		c.take("scans")
+		eventually(t, "the command line shows "+row, func() bool { return strings.Contains(h.command(t, "queue", "show", "scans"), row) })
+		apiOf(h.node(2)).awaitQueueMetrics(t, "scans", map[string]int{"blocked_keys": keys, "messages_behind_keys": behind, "messages_behind_keys_at_most": most})
+	}
+	takeAndExpect("at least 0, with 0 to 4 messages behind them", 0, 0, 4)
+	takeAndExpect("  1, with 3 messages behind them", 1, 3, 3)
+}
+
+func TestAPurgeWithAConditionSparesAQueueThatWasMadeAnew(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 3)
+	c, url := dial(t, h.node(1).AMQPURL()), string(apiOf(h.node(0)))+"/api/queues/%2F/jobs"
+	ask := func(method, url, tag string) *http.Response {
+		r, err := http.NewRequestWithContext(t.Context(), method, url, nil)
+		must(t, err)
+		r.Header.Set("If-Match", tag)
+		answer, err := http.DefaultClient.Do(r)
+		must(t, err)
+		must(t, answer.Body.Close())
+		return answer
+	}
+	c.queue("jobs", nil)
+	old := ask("GET", url, "*").Header.Get("ETag")
+	wantEqual(t, "a purge of the queue that was read", ask("DELETE", url+"/contents", old).StatusCode, http.StatusNoContent)
+	must(t, errorOf(c.QueueDelete("jobs", false, false, false)))
+	c.queue("jobs", nil)
+	c.sendMessage("", "jobs", amqp.Publishing{})
+	wantLeft := func(tag string, status, messages int) {
+		wantEqual(t, "the status", ask("DELETE", url+"/contents", tag).StatusCode, status)
+		state, err := c.inspect("jobs")
+		must(t, err)
+		wantEqual(t, "the messages", state.Messages, messages)
+	}
+	wantLeft(old, http.StatusPreconditionFailed, 1)
+	wantLeft(ask("GET", url, "*").Header.Get("ETag"), http.StatusNoContent, 0)
 }

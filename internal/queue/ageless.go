@@ -27,6 +27,7 @@ func (q *Queue) beginFourth() {
 // countReady is for a message that has become ready, or with a sign of -1 has ceased to be.
 func (q *Queue) countReady(m *Message, sign int64) {
 	q.readyBodyBytes += sign * int64(m.bodyBytes)
+	q.countArrived(m, whileReady, int(sign))
 	if a := q.ageless; a != nil && m.ordinal() <= a.through {
 		a.ready = amount{a.ready.messages + sign, a.ready.bodyBytes + sign*int64(m.bodyBytes)}
 	}

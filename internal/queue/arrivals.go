@@ -2,6 +2,7 @@ package queue
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/drover-mq/drover/internal/base/wire"
 )
@@ -16,67 +17,120 @@ const (
 
 // arrivals says roughly when each message was published, without a field in each. It is
 // only shown to people, so it is in Unix time, which also counts while a queue is down.
+//
+// Each mark counts its own messages, so the oldest is found without a look at any, in whatever line or page it waits.
+// journal/age-of-the-oldest-message.md has the alternatives.
 type arrivals []mark
 
-// A mark says when the message with an ordinal, which counts from zero, was published.
+// A mark stands for the messages from one position to that of the next mark. A position counts the messages published before.
 type mark struct {
-	ordinal    uint64
+	position   uint64
 	unixMillis int64
+	// counts has those that are ready and those that are held. It needs version.Fifth.
+	counts [2]int
 }
 
-// note takes a publish. oldest is the ordinal below which no message is ready.
-func (a *arrivals) note(m mark, oldest uint64) {
+// The indexes of mark.counts.
+const (
+	whileReady = iota
+	whileHeld
+)
+
+// noteArrival is for a message that is about to become ready.
+func (q *Queue) noteArrival() {
+	if now := q.nowMillis + q.clock.WallAheadMillis; q.arrivals.needsMark(now) {
+		q.arrivals = slices.DeleteFunc(q.arrivals, func(m mark) bool { return m.counts == [2]int{} })
+		q.arrivals = append(q.arrivals, mark{position: q.published, unixMillis: now})
+		q.arrivals.thin()
+	}
+	q.arrivals[len(q.arrivals)-1].counts[whileReady]++
+}
+
+func (a arrivals) needsMark(unixMillis int64) bool {
+	return len(a) == 0 || unixMillis >= a[len(a)-1].unixMillis+arrivalGrainMillis
+}
+
+// thin merges the two marks that span the least time, if there are too many.
+func (a *arrivals) thin() {
 	marks := *a
-	if len(marks) > 0 && m.unixMillis < marks[len(marks)-1].unixMillis+arrivalGrainMillis {
+	if len(marks) <= marksMax {
 		return
 	}
-	marks = append(marks, m)
-	marks = slices.Delete(marks, 0, marks.covering(oldest))
-	if len(marks) > marksMax {
-		closest := 1
-		span := func(i int) int64 { return marks[i+1].unixMillis - marks[i-1].unixMillis }
-		for i := 2; i < len(marks)-1; i++ {
-			if span(i) < span(closest) {
-				closest = i
-			}
+	closest := 1
+	span := func(i int) int64 { return marks[i+1].unixMillis - marks[i-1].unixMillis }
+	for i := 2; i < len(marks)-1; i++ {
+		if span(i) < span(closest) {
+			closest = i
 		}
-		marks = slices.Delete(marks, closest, closest+1)
 	}
-	*a = marks
+	for state, n := range marks[closest].counts {
+		marks[closest-1].counts[state] += n
+	}
+	*a = slices.Delete(marks, closest, closest+1)
 }
 
-// covering returns the index of the last mark at or before an ordinal, or else zero.
-func (a arrivals) covering(ordinal uint64) int {
-	i := 0
-	for i+1 < len(a) && a[i+1].ordinal <= ordinal {
-		i++
-	}
-	return i
+// covering returns the index of the last mark at or before a position, or -1.
+func (a arrivals) covering(position uint64) int {
+	return sort.Search(len(a), func(i int) bool { return a[i].position > position }) - 1
 }
 
-// oldestOrdinal is that of the first ready message. A returned one is taken to be among
-// the latest that were delivered.
-func (q *Queue) oldestOrdinal() uint64 { return q.published - uint64(q.ready()) }
+// countArrived is for a message that has entered a state, or with a sign of -1 has left it. One without a mark is left to fitArrivals.
+func (q *Queue) countArrived(m *Message, state, sign int) {
+	if !q.isFifth || m.ordinal() == 0 {
+		return
+	}
+	if i := q.arrivals.covering(m.ordinal() - 1); i >= 0 {
+		n := &q.arrivals[i].counts[state]
+		*n = max(*n+sign, 0)
+	}
+}
 
-// OldestUnixMillis is about when the first ready message was published, or zero if there is none.
+// fitArrivals makes the counts add up to the queue's own. They differ after messages have gone unseen, by a purge or with
+// a damaged page, and after a change of a message from before version.Fifth. Those are taken to be the oldest.
+func (q *Queue) fitArrivals() {
+	if !q.isFifth || len(q.arrivals) == 0 {
+		return
+	}
+	for state, left := range [...]int{whileReady: q.ready(), whileHeld: q.unacked} {
+		for i := len(q.arrivals) - 1; i > 0; i-- {
+			n := &q.arrivals[i].counts[state]
+			*n = min(*n, left)
+			left -= *n
+		}
+		q.arrivals[0].counts[state] = left
+	}
+}
+
+// OldestUnixMillis is about when the oldest ready message was published, or zero if there is none.
 func (q *Queue) OldestUnixMillis() int64 {
-	if q.ready() == 0 || len(q.arrivals) == 0 {
-		return 0
+	if !q.isFifth {
+		return q.guessOldestUnixMillis()
 	}
-	return q.arrivals[q.arrivals.covering(q.oldestOrdinal())].unixMillis
+	for _, m := range q.arrivals {
+		if m.counts[whileReady] > 0 {
+			return m.unixMillis
+		}
+	}
+	return 0
 }
 
-func (a arrivals) append(b []byte) []byte {
+func (a arrivals) append(b []byte, isFifth bool) []byte {
 	b = wire.Count(b, len(a))
 	for _, m := range a {
-		b = wire.Int(wire.Uint(b, m.ordinal), m.unixMillis)
+		if b = wire.Int(wire.Uint(b, m.position), m.unixMillis); isFifth {
+			b = wire.Int(wire.Int(b, m.counts[whileReady]), m.counts[whileHeld])
+		}
 	}
 	return b
 }
 
-func readArrivals(r *wire.Reader) (a arrivals) {
+func readArrivals(r *wire.Reader, isFifth bool) (a arrivals) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		a = append(a, mark{r.Uint(), r.Int()})
+		m := mark{position: r.Uint(), unixMillis: r.Int()}
+		if isFifth {
+			m.counts = [...]int{int(r.Int()), int(r.Int())}
+		}
+		a = append(a, m)
 	}
 	return a
 }

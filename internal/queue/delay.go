@@ -65,7 +65,7 @@ func roundUp(millis int64) int64 {
 func (q *Queue) wait(m Message, fromMillis, millis int64) {
 	if millis == 0 {
 		m.expiresMillis = 0
-		q.readyBodyBytes -= int64(m.bodyBytes)
+		q.countReady(&m, -1)
 		q.kill(m, Due)
 		return
 	}

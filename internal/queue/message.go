@@ -39,7 +39,7 @@ const lastOrdinal = 1<<45 - 1
 const markBits = inDoubtBit | keepBit | broughtBit
 
 // ordinal counts the queue's messages from 1, in the order of their publishing. It is zero in
-// one that is dead or delayed, or that was published before version.Fourth.
+// one that is dead, that was published before version.Fourth, or that was delayed before version.Fifth.
 func (m *Message) ordinal() uint64 {
 	return uint64(m.ordinalHigh&^markBits)<<32 | uint64(m.ordinalLow)
 }

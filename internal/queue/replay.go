@@ -261,3 +261,36 @@ func (c *consumer) appendRequeues(b []byte) []byte {
 	}
 	return b
 }
+
+// Before version.Fifth the marks of arrivals had no counts, and the ready messages were taken to be the latest that were published.
+
+// guessOldestMark returns the index of the mark that has the oldest ready message, if none has passed it.
+func (q *Queue) guessOldestMark() int {
+	return max(q.arrivals.covering(q.published-uint64(q.ready())), 0)
+}
+
+func (q *Queue) guessOldestUnixMillis() int64 {
+	if q.ready() == 0 || len(q.arrivals) == 0 {
+		return 0
+	}
+	return q.arrivals[q.guessOldestMark()].unixMillis
+}
+
+// noteUncountedArrival follows a publish.
+func (q *Queue) noteUncountedArrival() {
+	if now := q.nowMillis + q.clock.WallAheadMillis; q.arrivals.needsMark(now) {
+		q.arrivals = append(q.arrivals, mark{position: q.published - 1, unixMillis: now})
+		q.arrivals = slices.Delete(q.arrivals, 0, q.guessOldestMark())
+		q.arrivals.thin()
+	}
+}
+
+// beginCountingArrivals gives the marks their first counts, by the same guess.
+func (q *Queue) beginCountingArrivals() {
+	end := q.published
+	for i := len(q.arrivals) - 1; i >= 0; i-- {
+		m := &q.arrivals[i]
+		m.counts[whileReady], end = int(end-m.position), m.position
+	}
+	q.fitArrivals()
+}

@@ -596,6 +596,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [move-back-doubles-a-binding](move-back-doubles-a-binding.md) | A move to Drover and back doubled a headers binding in RabbitMQ, so that it outlived its client's unbind |
 | [move-back-escapes-topic-permission](move-back-escapes-topic-permission.md) | Moving a forged dead letter back escaped a topic permission |
 | [move-back-breaks-a-keys-order](move-back-breaks-a-keys-order.md) | `move-back` let a later letter overtake one that it had left |
+| [oldest-ignores-passed-messages](oldest-ignores-passed-messages.md) | A queue's oldest message looked fresh while others passed it |
+| [blocked-keys-shows-none](blocked-keys-shows-none.md) | "Blocked keys" showed none, with 100 messages behind a key |
+| [purge-hits-a-new-queue](purge-hits-a-new-queue.md) | The console's purge emptied a queue that was made after its form was opened |
 | [move-back-evicts-messages](move-back-evicts-messages.md) | `drover move-back` into a full queue pushed its live messages out |
 | [move-back-into-the-same-queue](move-back-into-the-same-queue.md) | `move-back` moved letters into the queue that they were in. |
 | [move-back-strips-bcc](move-back-strips-bcc.md) | A letter that was routed by `BCC` was dropped if it died again after `move-back`. |

@@ -82,7 +82,10 @@ func (s *scene) describeAll(list []listed, brief bool, bytesMax int64) []meta.Qu
 	for bytes := int64(0); len(queues) < len(list) && bytes < bytesMax; {
 		v := list[len(queues)].view()
 		q := s.describe(v)
-		if !brief {
+		if brief {
+			rules := v.record.Settings.Work.Rules()
+			q.HasRetries, q.HasKeys = rules.Retry.Type != 0, rules.OrdersByKey()
+		} else {
 			q.Record, q.Members, q.Policies = v.record, v.members(), s.policies.Apply(v.record)
 			bytes += q.Record.Args.MemoryBytes() + q.Policies.Definition.MemoryBytes()
 		}

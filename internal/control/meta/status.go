@@ -290,6 +290,9 @@ type QueueStatus struct {
 	NeverArrived bool `json:"-" cbor:"never_arrived,omitempty"`
 	// MayHaveStrayed is as in State.MayHaveStrayed.
 	MayHaveStrayed bool `json:"-" cbor:"may_have_strayed,omitempty"`
+	// HasRetries and HasKeys stand in for the Record in a brief list.
+	HasRetries bool `json:"-" cbor:"has_retries,omitempty"`
+	HasKeys    bool `json:"-" cbor:"has_keys,omitempty"`
 }
 
 // StopVerdict says what stopping some nodes now would make unavailable.

@@ -107,7 +107,7 @@ type Counts struct {
 	Ready     int `json:"messages_ready"`
 	Unacked   int `json:"messages_unacknowledged"`
 	Consumers int `json:"consumers"`
-	// OldestSeconds is about how long ago its first ready message was published.
+	// OldestSeconds is about how long ago its oldest ready message was published.
 	OldestSeconds int64 `json:"oldest_message_seconds"`
 	// GrowthRate is as in meta.Sum.Growth.
 	GrowthRate float64 `json:"growth_rate"`

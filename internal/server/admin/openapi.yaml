@@ -622,7 +622,7 @@ components:
         messages_ready: {type: integer}
         messages_unacknowledged: {type: integer}
         consumers: {type: integer}
-        oldest_message_seconds: {type: integer, description: About how long ago its first ready message was published.}
+        oldest_message_seconds: {type: integer, description: About how long ago its oldest ready message was published.}
     Replicas:
       type: object
       properties:

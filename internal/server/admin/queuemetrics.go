@@ -52,12 +52,12 @@ func (s *server) measureQueues(r *http.Request) (found reading, _ error) {
 	for _, q := range page.Queues {
 		// A label must be UTF-8, which a name need not be. Two names may then become the same.
 		name := [2]string{strings.ToValidUTF8(q.VHost, "\uFFFD"), strings.ToValidUTF8(q.Name, "\uFFFD")}
-		if !seen[name] {
+		if !seen[name] && !q.Uncounted {
 			seen[name] = true
 			found.addQueue(q, s.countsAcks(), prometheus.Labels{"vhost": name[0], "queue": name[1]})
 		}
 	}
-	found.add("queues_omitted", "Queues that match this scrape, and were beyond its limit.", float64(page.Total-len(seen)), nil)
+	found.add("queues_omitted", "Queues that match this scrape, and are beyond its limit or have no known figures.", float64(page.Total-len(seen)), nil)
 	return found, nil
 }
 
@@ -67,15 +67,12 @@ func (s *server) countsAcks() bool {
 }
 
 func (r *reading) addQueue(q meta.QueueStatus, countsAcks bool, labels prometheus.Labels) {
-	if q.Uncounted {
-		return
-	}
 	for _, m := range []Measurement{
 		{"messages_ready", "Messages waiting for a consumer.", float64(q.Stats.Ready)},
 		{"messages_unacknowledged", "Messages delivered and not yet acknowledged.", float64(q.Stats.Unacked)},
 		{"bytes", "Size of the queue's messages.", float64(q.Stats.Bytes)},
 		{"consumers", "Consumers of the queue.", float64(q.Stats.Consumers)},
-		{"oldest_message_seconds", "Age of the first ready message, or 0.", float64(rabbit.OldestSeconds(q))},
+		{"oldest_message_seconds", "Age of the oldest ready message, or 0. It may be too high by a few percent of the backlog's span.", float64(rabbit.OldestSeconds(q))},
 		{"published_total", "Messages that the queue has taken.", float64(q.Stats.Published)},
 		{"delivered_total", "Deliveries, repeats included.", float64(q.Stats.Delivered)},
 	} {
@@ -89,9 +86,10 @@ func (r *reading) addQueue(q meta.QueueStatus, countsAcks bool, labels prometheu
 		r.add("queue_remembered_ids", "IDs that the queue remembers for de-duplication.", float64(e.RememberedIDs), labels)
 		r.add("queue_dropped_repeats_total", "Messages that were confirmed and not stored, because the queue remembered their IDs.", float64(e.DroppedRepeats), labels)
 	}
-	if e := q.Stats.Extra; e.Paused+e.Parked > 0 {
-		r.add("queue_waiting_retries", "Ready messages that wait for a delayed retry.", float64(e.Paused), labels)
-		r.add("queue_messages_behind_keys", "Ready messages that wait for an earlier one of their key.", float64(e.Parked), labels)
-		r.add("queue_blocked_keys", "Keys that have such messages.", float64(e.BlockedKeys), labels)
+	if w := rabbit.WaitingOf(q); w != nil {
+		r.add("queue_waiting_retries", "Ready messages that wait for a delayed retry.", float64(w.Retries), labels)
+		r.add("queue_messages_behind_keys", "A lower bound of the ready messages that wait for an earlier one of their key.", float64(w.BehindKeys), labels)
+		r.add("queue_messages_behind_keys_at_most", "The upper bound of those. If the bounds are equal, the figures of keys are exact.", float64(w.BehindKeysAtMost), labels)
+		r.add("queue_blocked_keys", "A lower bound of the keys that have such messages.", float64(w.BlockedKeys), labels)
 	}
 }

@@ -42,7 +42,7 @@ func showQueue() *cobra.Command {
 			t.row("Consumers:", q.Consumers)
 			if w := q.Waiting; w != nil {
 				t.row("Waiting retries:", number(int(w.Retries)))
-				t.row("Blocked keys:", fmt.Sprintf("%s, with %s messages behind them", number(int(w.BlockedKeys)), number(int(w.BehindKeys))))
+				t.row("Blocked keys:", describeBlockedKeys(w))
 			}
 			if d := q.Dedup; d != nil {
 				t.row("De-duplication:", fmt.Sprintf("%s repeats dropped; %s of at most %s IDs remembered, each for %v",
@@ -58,6 +58,14 @@ func showQueue() *cobra.Command {
 		o.printf("\n")
 		return o.showBindings(apiPath("queues", *vhost, args[0], "bindings"))
 	})
+}
+
+func describeBlockedKeys(w *rabbit.Waiting) string {
+	keys, behind := number(int(w.BlockedKeys)), number(int(w.BehindKeys))
+	if w.IsLowerBound {
+		return fmt.Sprintf("at least %s, with %s to %s messages behind them", keys, behind, number(int(w.BehindKeysAtMost)))
+	}
+	return fmt.Sprintf("%s, with %s messages behind them", keys, behind)
 }
 
 func declareQueue() *cobra.Command {

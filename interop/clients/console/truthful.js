@@ -99,6 +99,19 @@ async function aDeleteShowsTheLettersThatItWouldDrop() {
   await see(/messages to pass on\s*"?1/, dialog());
 }
 
-play(aPolicyThatIsSavedNarrowerSaysSo, aDeleteShowsTheLettersThatItWouldDrop,
+async function aPurgeSparesAQueueThatWasMadeAnew() {
+  await api("PUT /api/queues/%2F/anew", {});
+  await open("queue?name=anew");
+  await click("Purge…");
+  await see("ready messages", dialog());
+  await api("DELETE /api/queues/%2F/anew");
+  await api("PUT /api/queues/%2F/anew", {});
+  await publish("anew", {});
+  await submit("Purge", { "To confirm": "anew" }, "Purge it all the same");
+  await click("Look at");
+  await see("The first 1 of 1 ready message");
+}
+
+play(aPurgeSparesAQueueThatWasMadeAnew, aPolicyThatIsSavedNarrowerSaysSo, aDeleteShowsTheLettersThatItWouldDrop,
   anEditCannotEmptyAPattern, aMessageWithAnIDIsNotCalledSaved, aWrittenDeathBreaksNoLook, closingAUserKeepsToTheChosenVHost, namesAreToldApart,
   aBindingWhoseKeyIsADotCanBeRemoved, stalledTrafficMakesThePageOld);

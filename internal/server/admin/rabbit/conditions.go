@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -18,7 +19,7 @@ var (
 	entityTag = regexp.MustCompile(`^"[\w-]{24}"$`)
 	// The routes of settings and deletions take both conditions. A declaration never replaces anything, so it takes only If-None-Match.
 	settingRoute     = regexp.MustCompile(`^(PUT|DELETE) /api/(users|permissions|policies|operator-policies)/`)
-	deletionRoute    = regexp.MustCompile(`^DELETE /api/(vhosts|queues|exchanges)/{vhost}(/{name})?$`)
+	deletionRoute    = regexp.MustCompile(`^DELETE /api/(vhosts|queues|exchanges)/{vhost}(/{name}(/contents)?)?$`)
 	declarationRoute = regexp.MustCompile(`^PUT /api/(vhosts|queues|exchanges)/`)
 )
 
@@ -99,6 +100,18 @@ func (a *API) expectedPermission(r *http.Request, d *meta.Definitions) (meta.Exp
 	return a.expected(r, func(e meta.Expected) error {
 		return orNil(e.CheckPermission(d.Permissions, part(r, "name"), part(r, "vhost")))
 	})
+}
+
+// expectedQueue returns the group of the queue that meets the request's condition, or zero if there is no condition.
+func (a *API) expectedQueue(r *http.Request) (ident.Group, error) {
+	if e, err := conditionOf(r); err != nil || e == "" {
+		return 0, err
+	}
+	q, err := a.pathQueue(r)
+	if err != nil {
+		return 0, err
+	}
+	return q.Record.Group, checkFound(r, "queue", q.Name, q.Record.Fingerprint())
 }
 
 // expectedExchange checks the request's condition against x, and returns it if a command can carry it.

@@ -116,7 +116,7 @@ func TestADeletionCanInsistOnWhatWasRead(t *testing.T) {
 		wantStatusIf(t, c, ifNew, "PUT /api/queues/%2F/"+name, "{}", 201)
 	}
 	wantStatusIf(t, c, ifUnchanged(c, "/api/queues/%2F/other"), "DELETE /api/queues/%2F/q", "", 412)
-	wantStatusIf(t, c, "If-Match: *", "DELETE /api/queues/%2F/q/contents", "", 400)
+	wantStatusIf(t, c, "If-Match: *", "DELETE /api/bindings/%2F/e/x/q/q/key", "", 400)
 }
 
 func TestADeletionSparesAnExchangeThatIsMadeAnewWhileItIsOnItsWay(t *testing.T) {

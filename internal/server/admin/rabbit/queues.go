@@ -1,6 +1,7 @@
 package rabbit
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -110,7 +111,7 @@ func newQueue(q meta.QueueStatus) Queue {
 	}
 }
 
-// OldestSeconds is about how long ago a queue's first ready message was published, or zero.
+// OldestSeconds is about how long ago a queue's oldest ready message was published, or zero.
 func OldestSeconds(q meta.QueueStatus) int64 {
 	if q.Stats.OldestUnixMillis == 0 {
 		return 0
@@ -300,7 +301,18 @@ func (a *API) deleteQueue(r *http.Request) (any, error) {
 }
 
 func (a *API) purgeQueue(r *http.Request) (any, error) {
-	return a.dropMessages(r, "purge", func(ch *broker.Channel, done func(int, *amqp.Error)) { ch.PurgeQueue(part(r, "name"), done) })
+	only, err := a.expectedQueue(r)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := a.dropMessages(r, "purge", func(ch *broker.Channel, done func(int, *amqp.Error)) {
+		ch.PurgeQueueWithCare(part(r, "name"), only, done)
+	})
+	if isMissing(err) { // Another queue may have taken the name since the check.
+		_, unmet := a.expectedQueue(r)
+		err = cmp.Or(unmet, err)
+	}
+	return answer, err
 }
 
 // DelayQueuePrefix begins the name of a queue that is listed, but belongs to a delayed exchange.

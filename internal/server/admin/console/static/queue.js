@@ -85,11 +85,20 @@ function summary(q) {
     figure("Consumers", number(q.consumers), neglected ? "nobody takes these messages" : "on all nodes", neglected ? "busy" : ""),
     ...(q.waiting ? [
       figure("Waiting retries", number(q.waiting.retries), "of those that are ready"),
-      figure("Blocked keys", number(q.waiting.blocked_keys), `${count(q.waiting.behind_keys, "message")} behind them`),
+      blockedKeys(q.waiting),
     ] : []),
     ...(q.deduplication ? [figure("Repeats dropped", number(q.deduplication.dropped_repeats), `${count(q.deduplication.remembered_ids, "ID")} remembered`)] : []),
     leader,
   ];
+}
+
+/**
+ * @param {{blocked_keys: number, behind_keys: number, behind_keys_at_most: number, lower_bound: boolean}} waiting
+ * @returns {HTMLElement}
+ */
+function blockedKeys({ blocked_keys: keys, behind_keys: behind, behind_keys_at_most: most, lower_bound: isLowerBound }) {
+  if (isLowerBound) return figure("Blocked keys", `at least ${number(keys)}`, `${number(behind)} to ${count(most, "message")} behind them`);
+  return figure("Blocked keys", number(keys), `${count(behind, "message")} behind them`);
 }
 
 /**
@@ -162,7 +171,9 @@ function unbind(b) {
 }
 
 function purge(at, vhost, name) {
-  form(`Purge ${placed({ vhost, name })}`, ["Its ready messages are dropped for good.", typeToConfirm(name)], "Purge", (_, { send }) => send(`DELETE ${at()}/contents`));
+  const describe = (/** @type {{messages_ready: number}} */ q) => pairs({ "ready messages": number(q.messages_ready) });
+  deleteSetting(`Purge ${placed({ vhost, name })}`, { path: () => `${at()}?columns=messages_ready`, target: () => `${at()}/contents`, describe }, "Purge",
+    ["Its ready messages are dropped for good.", typeToConfirm(name)]);
 }
 
 function remove(at, vhost, name) {

@@ -1,5 +1,5 @@
-// Forms that edit or delete a user, a permission or a policy, or delete a vhost, a queue or an exchange. Each shows it as it is when the
-// form opens, and the node refuses the change if it is no longer that.
+// Forms that edit or delete a user, a permission or a policy, delete a vhost, a queue or an exchange, or purge a queue.
+// Each shows it as it is when the form opens, and the node refuses the change if it is no longer that.
 
 import { call } from "./api.js";
 import { button, h } from "./common.js";
@@ -8,6 +8,7 @@ import { form, openFor } from "./dialogs.js";
 /**
  * @typedef {object} Setting
  * @property {() => string} path
+ * @property {() => string} [target] gives the path of the change, if that is another
  * @property {(doc: any) => (Node | string)[]} describe
  */
 
@@ -38,11 +39,11 @@ export function deleteSetting(title, setting, action, consequence, then) {
  * @param {Setting} setting
  * @param {{fieldsOf: Function, bodyOf: Function, action: string, method: string, insist: string, then?: () => void}} how
  */
-function change(title, { path, describe }, { fieldsOf, bodyOf, action, method, insist, then }) {
+function change(title, { path, target = path, describe }, { fieldsOf, bodyOf, action, method, insist, then }) {
   const read = async () => call(`GET ${path()}`);
   openFor(title, read(), ({ doc, etag }) => form(title, fieldsOf(doc), action, async (values, { send }) => {
     try {
-      await send(`${method} ${path()}`, bodyOf(values, doc), { headers: { "If-Match": etag ?? "" } });
+      await send(`${method} ${target()}`, bodyOf(values, doc), { headers: { "If-Match": etag ?? "" } });
       then?.();
     } catch (/** @type {any} */ error) {
       const now = error.status === 412 && (await read().catch(() => null));

@@ -8,12 +8,16 @@ import (
 )
 
 // Quirks say which valid values of a header a client library fails to decode. It would drop its connection, each time that it got the message.
-type Quirks uint8
+type Quirks uint16
 
 // Each quirk is listed with what such a library is sent instead, which has the same information.
 const (
 	// LacksTagL gets the same number with the tag l.
 	LacksTagL Quirks = 1 << iota
+	// LacksTagS, LacksTagB and LacksTagsUI get the same number, for the tags s, B, u and i, in the next wider signed type.
+	LacksTagS
+	LacksTagB
+	LacksTagsUI
 	// BoundsDepth gets a table or an array below readableDepthMax as a byte array, which holds its encoding.
 	BoundsDepth
 	// BoundsItems gets the same for one with over readableItemsMax items. Further headers are encoded in MoreHeadersField.
@@ -116,6 +120,14 @@ func (q Quirks) substitute(v []byte) any {
 	switch tag := v[0]; {
 	case tag == 'L' && q&LacksTagL != 0, tag == 'T' && q&BoundsTimes != 0 && be.Uint64(v[1:]) > lastSecondOf9999:
 		return int64(be.Uint64(v[1:]))
+	case tag == 'B' && q&LacksTagB != 0:
+		return int16(v[1])
+	case tag == 's' && q&LacksTagS != 0:
+		return int32(int16(be.Uint16(v[1:])))
+	case tag == 'u' && q&LacksTagsUI != 0:
+		return int32(be.Uint16(v[1:]))
+	case tag == 'i' && q&LacksTagsUI != 0:
+		return int64(be.Uint32(v[1:]))
 	case tag == 'f':
 		f = float64(math.Float32frombits(be.Uint32(v[1:])))
 	case tag == 'd':

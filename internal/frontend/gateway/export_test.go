@@ -10,3 +10,5 @@ func ShortenWindowTimeout(t *testing.T, timeout time.Duration) {
 	windowTimeout = timeout
 	t.Cleanup(func() { windowTimeout = writeTimeout })
 }
+
+var QuirksOf = quirksOf

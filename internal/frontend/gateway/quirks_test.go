@@ -10,6 +10,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/verbatim"
+	"github.com/drover-mq/drover/internal/frontend/gateway"
 )
 
 func (s server) channel091(t *testing.T, config amqp091.Config) (*amqp091.Connection, *amqp091.Channel) {
@@ -68,4 +69,47 @@ func TestNoValidHeaderEndsAGoConsumersConnection(t *testing.T) {
 		q, err := ch.QueueDeclarePassive("q", true, false, false, false, nil)
 		return err == nil && q.Messages == 1
 	})
+}
+
+// The reader is always this amqp091-go, which shows the tag of an integer by its type, and cannot read L.
+func TestEachLibraryGetsIntegersWithTagsThatItKnows(t *testing.T) {
+	s := startServer(t)
+	s.ask(t, "PUT", "/api/queues/%2F/q", `{"durable": true}`)
+	conn, _, err := verbatim.Dial("amqp://admin:a-password@"+s.amqp, amqp091.Config{}, patience)
+	check(t, err)
+	defer conn.Close()
+	mover, err := conn.Channel()
+	check(t, err)
+	check(t, mover.Confirm(false))
+	const long = int64(-5e9)
+	published := []any{uint8(200), int16(-2), uint16(60_000), uint32(4e9)}
+	for _, c := range []struct {
+		properties amqp091.Table
+		want       []any
+	}{
+		{amqp091.Table{"product": "Pika Python Client Library", "version": "1.3.2"}, published},
+		{amqp091.Table{"platform": "golang", "version": "1.11.0"}, published},
+		{amqp091.Table{"platform": "golang", "version": "1.10.0"}, []any{uint8(200), int16(-2), int32(60_000), int64(4e9)}},
+		{amqp091.Table{"version": "β"}, []any{int16(200), int16(-2), int32(60_000), int64(4e9)}},
+		{amqp091.Table{"product": "py-amqp"}, []any{uint8(200), int32(-2), uint16(60_000), uint32(4e9)}},
+	} {
+		h := amqp.Properties{Headers: amqp.Table{"list": published, "inner": amqp.Table{"long": long}}}.Encode()
+		if c.properties["product"] != "py-amqp" {
+			h = bytes.Replace(h, []byte("longl"), []byte("longL"), 1)
+		}
+		confirm, err := mover.PublishWithDeferredConfirm("", "q", false, false, verbatim.Publishing(h, nil))
+		check(t, err)
+		same(t, confirm.Wait(), true)
+		_, consumer := s.channel091(t, amqp091.Config{Properties: c.properties})
+		d, _, err := consumer.Get("q", true)
+		check(t, err)
+		same(t, d.Headers, amqp091.Table{"list": c.want, "inner": amqp091.Table{"long": long}})
+	}
+}
+
+func TestOnlyTheLibraryThatWritesTheTagLAndTheMoverAreSentIt(t *testing.T) {
+	for product, isSent := range map[string]bool{"RabbitMQ": false, "Bunny": false, "": false, "py-amqp": true, amqp.VerbatimProduct: true} {
+		quirks := gateway.QuirksOf(&amqp.ConnectionStartOk{ClientProperties: amqp.Table{"product": product}})
+		same(t, quirks&amqp.LacksTagL == 0, isSent)
+	}
 }

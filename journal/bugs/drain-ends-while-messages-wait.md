@@ -23,4 +23,4 @@ From cluster version 4, the queue says that more will follow while a handover ho
 
 ## Cost
 
-A drain that has credit left waits for the publishes ahead of its link's acks.
+A drain that has credit left waits for the publishes ahead of its link's acks. That [hung a client](drain-waits-for-another-links-message.md), and has been narrowed.

@@ -131,6 +131,51 @@ func TestADrainWaitsForTheAckThatFreesAKey(t *testing.T) {
 	}
 }
 
+func TestADrainDoesNotWaitForAMessageThatItsClientHasYetToFinish(t *testing.T) {
+	for _, args := range []amqp.Table{nil, {"x-group-header": "k"}} {
+		r := newRig(t)
+		a := r.beginSession(1)
+		a.durable("q", args)
+		a.sendWith("", "q", "job", amqp.Properties{Headers: amqp.Table{"k": 1}})
+		s := a.attach("q")
+		a.drain(s, 1, r.settle)
+		unfinished := a.AnnounceTransfer()
+		a.Settle(1, false, Ack)
+		if n := a.drain(s, 2, r.settle); n != 0 {
+			t.Errorf("with %v the drain brought %d messages", args, n)
+		}
+		a.CallOffTransfer(unfinished, false)
+		r.settle()
+		a.conn.Close(nil)
+		r.settle()
+		r.wantQueue("q", "job*")
+	}
+}
+
+func TestADrainDoesNotWaitForAnAckThatFreesNothing(t *testing.T) {
+	w := newJobSession(t, sender{}, nil)
+	w.r.stall("results")
+	if w.work("ra"); w.drain(w.jobs, 2, w.r.settle) != 0 {
+		t.Error("the drain waits for another queue's outage")
+	}
+}
+
+func TestADrainWaitsForTheAckOfASuspect(t *testing.T) {
+	r := newRig(t)
+	a := r.beginSession(1)
+	a.durable("results", nil)
+	a.fill("in", amqp.Table{"x-crash-blames": "oldest"}, "1", "2")
+	r.crashOn(func(*app) {})
+	s := a.attach("in")
+	a.drain(s, 1, r.settle)
+	resume := r.stall("results")
+	a.send("", "results", "result")
+	a.Settle(1, false, Ack)
+	if n := a.drain(s, 2, func() { r.settle(); resume() }); n != 1 {
+		t.Errorf("the drain brought %d messages", n)
+	}
+}
+
 func TestADrainWaitsForTheHandoverOfASingleActiveConsumer(t *testing.T) {
 	r := newRig(t)
 	first, a := r.connect(0), r.beginSession(1)

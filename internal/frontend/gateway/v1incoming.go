@@ -63,7 +63,7 @@ func (s *session) transfer(e *event) {
 	if l.ticket = (broker.Ticket{}); ticket == (broker.Ticket{}) {
 		ticket = s.work.AnnounceTransfer()
 	}
-	ticket.HidesOutcome = e.delivery.hidesOutcome
+	ticket.HidesOutcome, ticket.NeedsRoute = e.delivery.hidesOutcome, l.hasQueue()
 	if isUnfinished := e.message == nil && e.err == nil; isUnfinished {
 		s.conn.free(e.costBytes)
 		l.grantCredit()

@@ -22,9 +22,10 @@ type credit struct {
 	loweredBy uint64
 
 	// drained is set during a drain, and drains counts those that have begun.
-	drained  func()
-	drains   uint64
-	isAsking bool
+	drained      func()
+	acksAreStuck func() bool
+	drains       uint64
+	isAsking     bool
 }
 
 // drainPauses separate the questions of a drain whose messages are still on their way.
@@ -100,9 +101,10 @@ func (c *Consumer) useCredit(number uint64) bool {
 }
 
 // Drain calls done, perhaps at once, when the consumer has used up its credit or has been given all that the
-// queue had for it. It has no credit then. It waits through an outage of any length.
-func (c *Consumer) Drain(done func()) {
-	c.credit.drained = done
+// queue had for it. It has no credit then. It waits through an outage of any length. It also waits for postponed
+// settlements that would free other messages, unless those are stuck until the client, which waits too, does something.
+func (c *Consumer) Drain(acksAreStuck func() bool, done func()) {
+	c.credit.drained, c.credit.acksAreStuck = done, acksAreStuck
 	c.credit.drains++
 	if c.credit.left == 0 {
 		c.endDrain()
@@ -128,8 +130,7 @@ func (c *Consumer) askWhatIsOwed(earlierQuestions int) {
 	drains, restarts, recalls := k.drains, c.restarts, c.recalls
 	c.reviewLoanSoon()
 	s.submitSettlements()
-	// A settlement that the queue has yet to hear may free a key.
-	allowance, hasHeardAll := c.allowance(), c.loan.postponed == 0
+	allowance, hasHeardAll := c.allowance(), c.loan.blocking == 0 || k.acksAreStuck()
 	s.ask(queue.Command{Verb: queue.Owed, Consumer: c.id}, func(r queue.Result, err error) {
 		s.client.loop.Defer(func() { // after the deliveries, and any fence, that came with the answer
 			isCurrent := drains == k.drains && restarts == c.restarts && recalls == c.recalls && hasHeardAll

@@ -11,6 +11,7 @@ import "github.com/drover-mq/drover/internal/queue"
 // being requeued. A steady worker's loan stays as it is, and needs no command.
 type loan struct {
 	postponed int // deliveries whose settlements wait
+	blocking  int // those of them behind which the queue holds other messages back
 	lent      int // as the queue has been told
 	isDue     bool
 }
@@ -19,6 +20,11 @@ type loan struct {
 // it makes room for another. The caller says false again before it settles the delivery.
 func (d Delivery) Postponed(is bool) {
 	c := d.consumer
+	if blocks := d.hasKey || d.isSuspect; blocks && is {
+		c.loan.blocking++
+	} else if blocks {
+		c.loan.blocking--
+	}
 	if is {
 		c.loan.postponed++
 		d.endIsolation()

@@ -17,13 +17,13 @@ No verdict yet.
 No verdict yet.
 
 **5. AMQP 1.0: an ack crosses its result's rejection.**
-No verdict yet.
+**Not fixed, but for Qpid JMS. It is the client's contract,** since [a written outcome counts as told](a-written-outcome-counts-as-told.md). A worker that sends unsettled and ignores outcomes is less protected than in v0.5.0. Its frames are those of a sound session with an unrelated publisher. Qpid JMS loses no job, also with several results, unless it is given `jms.forceAsyncSend`.
 
 **6. AMQP 1.0: the result has no route.**
-No verdict yet.
+**Not fixed. It is the client's contract:** a message without a route is dropped. A worker that announces to nobody sends the same frames, and an independent attempt to refute that failed.
 
 **7. AMQP 1.0: the result is for a full queue that the session consumes. `TestAnAckThatArrivedBeforeItsResultWasRejectedIsUndone` requires this loss.**
-No verdict yet.
+Fixed for Qpid JMS, whose job now comes again, and that test is gone. **For other clients it is not fixed, and is the client's contract. That is a choice:** the ack could be undone if it arrives before the rejection. We [built that](a-written-outcome-counts-as-told.md#options). It repeats the jobs of sound sessions, and the worker still lost 90 of 100 jobs in 10 s.
 
 **8. A removed node confirms.**
 No verdict yet.
@@ -56,7 +56,7 @@ The doubt is fixed: [a delivery limit never drops](a-delivery-limit-never-drops.
 No verdict yet.
 
 **18. A raw worker's acks count once its result's queue is deleted (a lead).**
-No verdict yet.
+Fixed for Qpid JMS, whose job comes again when its link ends. **For other clients it is not fixed, and is the client's contract.** That is a choice for acks that cross the link's end, which could be undone at the price of repeating a sound session's jobs whenever a caller leaves.
 
 **19. amqplib's close hides dropped, unconfirmed publishes.**
 No verdict yet.
@@ -91,7 +91,7 @@ Not fixed: [some bound is needed](bugs/lost-permission-charges-after-five-minute
 Fixed for a request that asks for an answer, once its hang-up has reached the node: [it is withdrawn](abandoned-requests.md). **Not fixed for bytes that are held back, nor for `no-wait` in a pause,** which v0.5.0 withdrew after half a second. Both are the client's contract.
 
 **29. A sound AMQP 1.0 session beside a refused publisher has finished jobs quarantined: 10 of 10 (run).**
-No verdict yet.
+Fixed: [a written outcome counts as told](a-written-outcome-counts-as-told.md), so no ack of such a session is undone, and nothing is quarantined. The stall in which a refused result repeated other jobs has gone with it.
 
 **30. `move-back` goes round a loop once; it leaves a letter with full headers.**
 No verdict yet.

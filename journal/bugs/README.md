@@ -30,10 +30,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [slow-network-is-blamed-on-single-nodes](slow-network-is-blamed-on-single-nodes.md) | When the whole network slows down at once, nodes blame their own links |
 | [named-exclusive-queue-stops-in-an-outage](named-exclusive-queue-stops-in-an-outage.md) | An exclusive queue that its client has named stops two minutes into an outage of the metadata |
 | [removed-island-confirms-before-finalize](removed-island-confirms-before-finalize.md) | Before an upgrade is finalized, a node that is removed while it runs cut off can confirm for a deleted non-durable queue |
-| [refused-result-repeats-other-jobs](refused-result-repeats-other-jobs.md) | A result that is always refused repeats an AMQP 1.0 worker's other jobs |
 | [copies-records-of-deliveries-have-no-account](copies-records-of-deliveries-have-no-account.md) | Deliveries that many other nodes' consumers hold can take a node past its memory limit |
 | [large-held-jobs-stall-full-disks](large-held-jobs-stall-full-disks.md) | On full disks, a worker that holds many very large jobs and republishes them stands still |
-| [ack-crosses-its-results-rejection](ack-crosses-its-results-rejection.md) | An AMQP 1.0 worker that does not wait for outcomes can lose a job with its result |
 | [late-retry-loop-outgrows-its-loan](late-retry-loop-outgrows-its-loan.md) | A retry loop that is set up after its backlog stops if its records outgrow the vhost's room for letters |
 | [hopeless-batch-blocks-its-queue](hopeless-batch-blocks-its-queue.md) | A transaction that can never fit its target comes again for ever |
 | [amqplib-closes-a-blocked-connection-in-silence](amqplib-closes-a-blocked-connection-in-silence.md) | On a blocked connection, amqplib's close returns normally although its unconfirmed publishes are dropped |
@@ -58,8 +56,15 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [retries-outrun-their-audit-on-full-disks](retries-outrun-their-audit-on-full-disks.md) | On full disks, retry loops that also feed an audit queue use up the reserve, and stop for good |
 | [import-takes-a-misspelt-route-in-arguments](import-takes-a-misspelt-route-in-arguments.md) | An import makes a queue whose own limit sheds into a misspelt dead-letter route |
 
+| not fixed: the client's contract | |
+|---|---|
+| [ack-crosses-its-results-rejection](ack-crosses-its-results-rejection.md) | An AMQP 1.0 worker that does not wait for outcomes can lose a job with its result |
+
 | fixed | |
 |---|---|
+| [java-cannot-read-a-python-publishers-integer](java-cannot-read-a-python-publishers-integer.md) | One integer from Celery's library stopped a Java consumer for good |
+| [drain-waits-for-another-links-message](drain-waits-for-another-links-message.md) | A drain over AMQP 1.0 waited for another link's unfinished message |
+| [refused-result-repeats-other-jobs](refused-result-repeats-other-jobs.md) | A result that is always refused repeats an AMQP 1.0 worker's other jobs |
 | [unnoticed-pause-lets-a-declare-undo-a-delete](unnoticed-pause-lets-a-declare-undo-a-delete.md) | After a pause of under half a second, an abandoned declare can undo a later delete |
 | [lost-permission-charges-after-five-minutes](lost-permission-charges-after-five-minutes.md) | A lost permission costs a worker's jobs attempts after five minutes |
 | [a-librarys-close-drops-prefetched-jobs](a-librarys-close-drops-prefetched-jobs.md) | A delivery limit drops the jobs that a library gives back before it cancels |

@@ -18,9 +18,11 @@ To end the session instead would break workers that send a rejected result again
 Two kinds of ack still count. One arrives after the rejection, when the client could know, and may have sent the result again. The other is from a session that consumes the queue to which it published.
 If those were undone, a session that floods its own full queue could never empty it.
 
+Since [a written outcome counts as told](../a-written-outcome-counts-as-told.md), acks are undone only for Qpid JMS. The message is still kept through an outage.
+
 ## Test
 
-`broker`: `TestAPossibleResultOutlastsAnOutage` and `TestAnAckThatArrivedBeforeItsResultWasRejectedIsUndone`.
+`broker`: `TestAPossibleResultOutlastsAnOutage`.
 
 ## Cost
 

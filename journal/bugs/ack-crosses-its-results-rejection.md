@@ -1,6 +1,6 @@
 # An AMQP 1.0 worker that does not wait for outcomes can lose a job with its result
 
-Status: open
+Status: not fixed. It is the client's contract.
 
 ## How it showed
 
@@ -10,7 +10,7 @@ An independent check ran a stock Qpid JMS listener with non-persistent results, 
 
 [Only the acks that have arrived before a rejection are undone](ack-counts-before-its-results-rejection.md). Each redelivery runs that race again, and a job lost it after about 12 rounds.
 
-## What is fixed
+## What v0.5.0 did
 
 A worker that waits for the outcome sends no ack before it. So the rejection of a possible result is withheld for 2 s, and the acks that come meanwhile are undone. That covers only jobs which the session had when the result arrived.
 After three such delays, a session that has never acked ahead of a rejection gets them at once.
@@ -33,7 +33,7 @@ A session that has ever acked ahead of a rejection gets the job again instead, s
 
 The cost is that a worker which gives a result up, or saves it by another session, has one job repeated or quarantined for each rejection.
 
-## What is left
+## What that left
 
 - **No route.** A worker that announces each job to an exchange without subscribers sends the same frames as one whose binding is missing. To undo its acks would stop it for good, and to keep its jobs would store every one for ever.
 - **The wrong job.** No frame says whose result a message is. A client that works on several jobs at a time, and acks over 2 s late, can still lose one: if it gives another job back meanwhile, has another result saved, or first acks one without a result. So can a job with several results, of which one is saved.
@@ -66,6 +66,11 @@ Sound workers did 1,000 jobs in simulated time, 100 at a time. The last three ro
 The second cure did keep the job in the scene of the wrong job. Neither was kept: such workers would fill their vhost or their disks, and a `move-back` would repeat all their work.
 A bound on what is kept would only put the loss off. Both arguments stand.
 
+## How it was closed
+
+The rescue above harmed sound sessions, and is gone: [a written outcome counts as told](../a-written-outcome-counts-as-told.md). **A worker that sends unsettled and ignores outcomes now loses its job whenever its result is refused,** which is more often than in v0.5.0.
+Qpid JMS loses none to a refusal with its default settings, also with several results. A result without a route is dropped for every client.
+
 ## Test
 
-`broker`: `TestAnAckThatCrossesItsResultsRejectionLosesNoJob` and `TestAnAckLongAfterItsResultsRejectionLosesNoJob`. `TestAnAckAfterAResultWithoutARouteLosesNoJob`, `TestAJobIsKeptIfOnlyOneOfItsTwoResultsIsSaved`, `TestAnotherJobsResultDoesNotLoseOneWhoseResultWasRejected` and `TestAnotherJobsReturnDoesNotLoseOneWhoseResultWasRejected` are expected to fail.
+`broker`: the tests in `lostresult_test.go`. `interop`: `TestAMQP10QpidJMSLosesNoJobWhoseResultIsRefusedUnseen`.

@@ -29,4 +29,4 @@ A worker that ignores outcomes, and acks over 2 s late, again loses a job if ano
 
 ## Test
 
-`broker`: `TestAWorkerThatAcceptsOnlyJobsWithASavedResultHasNoneQuarantined`, `TestAFinishedJobIsNotSetAsideHoweverLongAnotherResultIsRefused` and `TestALateAckRepeatsAJobThatAnEarlierResultMayHaveFinished`.
+The rule itself [has since gone](../a-written-outcome-counts-as-told.md). `broker`: `TestEveryAckCountsOnceTheRefusalsBeforeItAreWritten`.

@@ -11,3 +11,17 @@
 | `TestARequeueInDoubtStillPausesForItsRetry` | `TestARequeueAfterACancelStillPausesForItsRetry` | Only the name changed. |
 | `TestVersion3KnowsNoRequeueInDoubt` | `TestADeliveryLimitDropsNothingBeforeFinalizing` | No node serves version 3. |
 | `queue/requeues_test.go` | `queue/replay_test.go` | Only the file's name changed. |
+
+## [A written outcome counts as told](../a-written-outcome-counts-as-told.md)
+
+The old tests of `broker/lostresult_test.go` had one kind of client, which sends unsettled and ignores outcomes. **What that client keeps is no longer tested, since it is no longer kept.** The same scenes are now required of Qpid JMS.
+
+| old | new | why |
+|---|---|---|
+| `TestAnAckThatArrivedBeforeItsResultWasRejectedIsUndone`, `TestAnAckThatCrossesItsResultsRejectionLosesNoJob`, `TestAnAckLongAfterItsResultsRejectionLosesNoJob`, `TestALateAckRepeatsAJobThatAnEarlierResultMayHaveFinished`, `TestAResultThatIsAlwaysRefusedRepeatsOnlyTheJobsThatCanBeItsOwn` | `TestAJMSSessionThatSeesNoOutcomesRepeatsExactlyTheBatchesOfRefusedResults`, `TestAJMSSessionKeepsAJobWhoseResultIsRefusedByItsOwnQueue`, `TestASenderThatSettlesLosesNoJobWhoseResultWasRefused` | Stricter for JMS and for settled messages. Dropped for other clients. |
+| `TestAWorkerThatAcceptsOnlyJobsWithASavedResultHasNoneQuarantined`, `TestAFinishedJobIsNotSetAsideHoweverLongAnotherResultIsRefused`, `TestAWorkerThatWaitsForRejectionsSoonGetsThemAtOnceAndMayAck`, `TestARefusedResultSparesLaterJobsThatHaveSeveralResults` | `TestEveryAckCountsOnceTheRefusalsBeforeItAreWritten`, `TestEveryAckOfAJMSSessionThatWaitsForItsOutcomesCounts` | Stricter: no job is repeated or quarantined, in any sequence. |
+| `TestARejectionUndoesNoAckOfAJobThatCameAfterItsMessage` | `TestAJMSSessionsRefusedResultUndoesNoAckOfAJobThatCameAfterIt` | Only JMS has acks undone. |
+| `TestAJobWhoseResultIsAlwaysRefusedIsSetAsideInTheEnd` | `TestADeliveryLimitRemovesAJobWhoseHiddenResultIsAlwaysRefused` | It now takes a delivery limit, as over AMQP 0-9-1. |
+| `TestAJobThatIsSetAsideDoesNotComeAgainUntilItIsMovedBack`, `TestNoLaterMessageOfItsQueueIsAcceptedBeforeAWithheldRejection`, `TestALateAckCountsBeforeVersionFour` | none | Nothing is set aside or withheld. |
+| `TestAnAckAfterAResultWithoutARouteLosesNoJob`, `TestAJobIsKeptIfOnlyOneOfItsTwoResultsIsSaved`, `TestAnotherJobsResultDoesNotLoseOneWhoseResultWasRejected`, `TestAnotherJobsReturnDoesNotLoseOneWhoseResultWasRejected` | none | They were expected to fail, and their losses are now the client's contract. |
+| P206 and its act `rejected-result` | P206 and `rejected-beside` | The same scene, with the opposite promise. |

@@ -31,8 +31,8 @@ def worn_out_kept(v):
     v.expect("the jobs in quarantine, and those in their queue", [sorted(v.take("amq.quarantine", count=3)), v.take("jobs")], [sorted(ends), []])
 
 
-def rejected_result(v):
-    """A worker on AMQP 1.0 accepts its job after a full queue has rejected the result."""
+def rejected_beside(v):
+    """A session of AMQP 1.0 accepts its job after a full queue has rejected another of its messages."""
     v.declare("jobs")
     v.declare("results", ROOM_FOR_ONE)
     v.put("jobs", ["job"])
@@ -45,8 +45,10 @@ def rejected_result(v):
     session.send("result")
     need(session.wait(DISPOSITION, 1), "staging: the result got no outcome")
     session.accept_last()
-    v.expect("the jobs in quarantine, and the results", [v.take("amq.quarantine", count=1), v.take("results")], [["job"], ["old"]])
+    time.sleep(3)
     session.socket.close()
+    found = [v.ask("GET", "queues/{}/amq.quarantine"), v.take("jobs"), v.take("results")]
+    v.expect("the quarantine, the jobs and the results", found, [404, [], ["old"]])
 
 
 def displaced_route(v):
@@ -120,7 +122,7 @@ def wide_commit(v, count=800):
 def kept_jobs(s):
     s.lab.env |= SMALL_COMMITS
     s.boot(3, 3)
-    play(s, worn_out_kept, rejected_result, displaced_route, orphan_mixed)
+    play(s, worn_out_kept, rejected_beside, displaced_route, orphan_mixed)
     play(s, wide_commit)
 
 

@@ -40,8 +40,4 @@ var convoyBugs = []bug{
 		name: "a leader that leaves a convoy forgets its change", caughtBy: interrupting,
 		file: multiraft + "/seat.go", old: "c.hasPendingEntry() && l.change", new: "false && l.change",
 	},
-	{
-		name: "a convoy is formed before the upgrade is finalized", caughtBy: []catcher{{"test/sim", "TestUpgrade", `a convoy was formed`}},
-		file: "internal/control/steward/convoy.go", old: "version.Third", new: "version.Second",
-	},
 }

@@ -18,8 +18,8 @@ var onceBugs = []bug{
 	{
 		name:     "transactions are carried out one queue at a time",
 		file:     "internal/frontend/broker/atomic.go",
-		old:      "ch.b.version() < version.Third",
-		new:      "ch.b.version() <= version.Third",
+		old:      "if sizeBytes > ch.b.atomicBytesMax() {",
+		new:      "if sizeBytes >= 0 {",
 		caughtBy: []catcher{{"test/sim", "TestCommits", `(took effect in part|has \d+ results)`}},
 	},
 	{

@@ -1,8 +1,6 @@
 package runbooks
 
 import (
-	"cmp"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,8 +8,6 @@ import (
 	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
-
-	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // queueTypes has the arguments for each way to declare a durable queue's type.
@@ -115,47 +111,11 @@ func (u *upgrading) logIn(via, tenant string) (*amqp.Connection, *amqp.Channel) 
 	return conn, ch
 }
 
-// post imports definitions, of which nothing may be left out. An upgraded node must refuse them until the upgrade is finalized,
-// and is then given the same items one by one.
+// post imports definitions, of which nothing may be left out.
 func (u *upgrading) post(via, path, definitions string) {
 	u.t.Helper()
-	_, overview := u.request(via, http.MethodGet, "/api/overview", "")
-	mustRefuse := strings.Contains(overview, `"product_version":"`+nextRelease+`"`) && u.version().Active < int(version.Third)
-	_, before := u.request(via, http.MethodGet, "/api/policies", "")
-	status, answer := u.request(via, http.MethodPost, path, definitions)
-	if !mustRefuse {
-		if status >= 300 || !strings.Contains(answer, `"skipped":[]`) {
-			u.t.Fatalf("%s answers an import with %d: %s", via, status, answer)
-		}
-		return
-	}
-	if status != http.StatusConflict || !strings.Contains(answer, "drover upgrade finalize") {
-		u.t.Fatalf("%s must refuse an import until the upgrade is finalized, and answers with %d: %s", via, status, answer)
-	}
-	if _, after := u.request(via, http.MethodGet, "/api/policies", ""); after != before {
-		u.t.Fatalf("a refused import has changed the policies from %s to %s", before, after)
-	}
-	u.putEach(via, definitions)
-}
-
-func (u *upgrading) putEach(via, definitions string) {
-	var sections map[string][]json.RawMessage
-	must(u.t, json.Unmarshal([]byte(definitions), &sections))
-	for _, section := range []string{"vhosts", "users", "permissions", "exchanges", "queues", "bindings", "policies"} {
-		for _, body := range sections[section] {
-			item := struct{ VHost, Name, User, Source, Destination string }{VHost: "%2F"}
-			must(u.t, json.Unmarshal(body, &item))
-			method, path := http.MethodPut, item.VHost+"/"+cmp.Or(item.Name, item.User)
-			switch section {
-			case "vhosts", "users":
-				path = item.Name
-			case "bindings":
-				method, path = http.MethodPost, item.VHost+"/e/"+item.Source+"/q/"+item.Destination
-			}
-			if status, answer := u.request(via, method, "/api/"+section+"/"+path, string(body)); status >= 300 {
-				u.t.Fatalf("%s answers %s with %d: %s", via, body, status, answer)
-			}
-		}
+	if status, answer := u.request(via, http.MethodPost, path, definitions); status >= 300 || !strings.Contains(answer, `"skipped":[]`) {
+		u.t.Fatalf("%s answers an import with %d: %s", via, status, answer)
 	}
 }
 

@@ -71,9 +71,6 @@ func (c *cluster) countSeats(p *process) {
 	if now.Seats == p.counted.Seats && now.Stragglers == p.counted.Stragglers {
 		return
 	}
-	if !c.isUnderThird() {
-		c.failf("a convoy was formed under cluster version %d", c.metadata.Upgrade.Active)
-	}
 	c.counts[fmt.Sprint("seats in convoys, taken together: ", now.Seats > p.counted.Seats+1)] += int(now.Seats - p.counted.Seats)
 	c.counts["groups that left a convoy in mid-move"] += int(now.Stragglers - p.counted.Stragglers)
 	p.counted = now

@@ -48,7 +48,7 @@ func TestPlacementGroups(t *testing.T) {
 
 func TestUpgrade(t *testing.T) { runChosenSeeds(t, Upgrade) }
 
-func TestUpgradeFromThird(t *testing.T) { runChosenSeeds(t, UpgradeFromThird) }
+func TestUpgradeFromPrevious(t *testing.T) { runChosenSeeds(t, UpgradeFromPrevious) }
 
 func TestLifetimes(t *testing.T) { runChosenSeeds(t, Lifetimes) }
 

@@ -12,9 +12,6 @@ import (
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
-// withoutFourth has a scene played under the last cluster version in which a queue that is not exclusive can be transient.
-func withoutFourth(c *cluster) { c.installsOlder, c.olderIsThird = true, true }
-
 // talker is a connection that publishes to a transient queue and consumes from it.
 type talker struct {
 	*connection
@@ -22,16 +19,20 @@ type talker struct {
 	confirmed int
 }
 
-// transientQueue declares a queue that is not durable, and returns its node and a client on another.
+// transientQueue declares an exclusive queue, while its owner's node takes no copies. It returns the queue's node and the owner.
 func (s scene) transientQueue(args amqp.Table) (host *node, client *talker) {
-	declared := false
-	s.insist("declare", func(ch *broker.Channel, done func(*amqp.Error)) {
-		ch.DeclareQueue(broker.QueueDeclare{Name: "transient", Args: args}, func(_ broker.QueueInfo, err *amqp.Error) { done(err) })
-	}, func() { declared = true })
-	s.await("a declare", time.Minute, func() bool { return declared })
+	client = new(talker)
+	s.connect(nil, func(k *connection) { client.connection = k })
+	s.order(meta.SetMaintenance{Selection: named(client.node), On: true})
+	s.pass(20 * time.Millisecond)
+	client.send(func(ch *broker.Channel) {
+		ch.DeclareQueue(broker.QueueDeclare{Name: "transient", Exclusive: true, Args: args}, func(_ broker.QueueInfo, err *amqp.Error) { client.ok(err) })
+	})
+	s.await("a declare", time.Minute, func() bool { return s.recordOfTransient() != nil })
+	s.order(meta.SetMaintenance{Selection: named(client.node)})
 	s.pass(time.Second)
-	host, client = s.leader(s.metadata.Lookup(meta.Name{VHost: "/", Name: "transient"}).Group), new(talker)
-	s.connect(func(n *node) bool { return n != host }, func(k *connection) { client.connection = k })
+	host = s.leader(s.recordOfTransient().Group)
+	s.expect(host != client.node, "the queue is on its owner's node")
 	client.onPublished = func(_ uint64, saved bool) {
 		if saved {
 			client.confirmed++
@@ -41,23 +42,48 @@ func (s scene) transientQueue(args amqp.Table) (host *node, client *talker) {
 		client.got = append(client.got, string(d.Message.Body())+map[bool]string{true: "*"}[d.Redelivered])
 	}
 	client.send(func(ch *broker.Channel) {
-		ch.Consume(broker.Consume{Queue: "transient"}, func(_ string, err *amqp.Error) { client.ok(err) })
+		ch.Consume(broker.Consume{Queue: "transient", Tag: "talker"}, func(_ string, err *amqp.Error) { client.ok(err) })
 	})
 	s.pass(time.Second)
 	return host, client
 }
 
+func (s scene) recordOfTransient() *meta.Queue {
+	return s.metadata.Lookup(meta.Name{VHost: "/", Name: "transient"})
+}
+
+// ownerlessQueue makes an exclusive queue with one message, whose owner no fault can end. It returns the queue's node.
+func (s scene) ownerlessQueue(afterDeclare func(host *node)) (host *node) {
+	s.order(meta.DeclareQueue{VHost: "/", Name: "transient", Owner: meta.Owner{Connection: 1}})
+	s.await("a declare", time.Minute, func() bool { return s.recordOfTransient() != nil })
+	s.pass(time.Second)
+	host, client := s.leader(s.recordOfTransient().Group), new(talker)
+	afterDeclare(host)
+	s.connect(func(n *node) bool { return n != host }, func(k *connection) { client.connection = k })
+	client.onPublished = func(_ uint64, saved bool) { s.expect(saved, "the message is refused") }
+	client.say("kept")
+	s.pass(time.Second)
+	client.abandon()
+	return host
+}
+
+// expectKept deletes the ownerless queue, once its leader has shown that it has the message.
+func (s scene) expectKept() {
+	g := s.recordOfTransient().Group
+	s.await("the message", time.Minute, func() bool {
+		n := s.leader(g)
+		if n == nil {
+			return false
+		}
+		stats, _ := n.Queues.Stats(g)
+		return stats.Ready == 1
+	})
+	s.order(meta.DeleteQueue{Group: g})
+}
+
 func (k *talker) say(body string) {
 	k.send(func(ch *broker.Channel) { ch.Publish(amqp.NewMessage("", "transient", nil, []byte(body)), false, 0) })
 	k.c.pass(10 * time.Millisecond)
-}
-
-func (s scene) deleteTransientQueue(k *talker) {
-	k.abandon()
-	s.busy++
-	s.insist("delete", func(ch *broker.Channel, done func(*amqp.Error)) {
-		ch.DeleteQueue("transient", false, false, func(_ int, err *amqp.Error) { done(err) })
-	}, func() { s.busy-- })
 }
 
 func TestATransientQueueWaitsForNoSyncAndGoesOnAfterAPowerCut(t *testing.T) {
@@ -79,8 +105,8 @@ func TestATransientQueueWaitsForNoSyncAndGoesOnAfterAPowerCut(t *testing.T) {
 		again := client.got[3:]
 		s.expect(again[0] == "synced*" && again[len(again)-1] == "after" && client.confirmed == 4, "after the restart: %q", again)
 		s.expect(fmt.Sprint(again[1:len(again)-1]) != "[a b]", "repeats are not flagged: %q", again)
-		s.deleteTransientQueue(client)
-	}, withoutFourth)
+		client.abandon()
+	})
 }
 
 func TestATransientQueueMovesWithItsMessages(t *testing.T) {
@@ -94,8 +120,8 @@ func TestATransientQueueMovesWithItsMessages(t *testing.T) {
 		}
 		s.awaitDrained(host, time.Minute)
 		s.expect(fmt.Sprint(client.got) == fmt.Sprint(sent), "got %q", client.got)
-		s.deleteTransientQueue(client)
-	}, withoutFourth)
+		client.abandon()
+	})
 }
 
 func TestATransientQueuesDeadLetterIsFlaggedIfACrashRepeatsIt(t *testing.T) {
@@ -104,7 +130,7 @@ func TestATransientQueuesDeadLetterIsFlaggedIfACrashRepeatsIt(t *testing.T) {
 		args := toQueue(s.queue.Name)
 		args["x-message-ttl"] = 1000
 		host, client := s.transientQueue(args)
-		client.abandon()
+		client.send(func(ch *broker.Channel) { ch.Cancel("talker", func(*amqp.Error) {}) })
 		s.queue.entrance, s.queue.unsynced = "transient", true
 		elsewhere := func(n *node) bool { return n != host }
 		o := s.newConsumer(s.queue)
@@ -121,8 +147,8 @@ func TestATransientQueuesDeadLetterIsFlaggedIfACrashRepeatsIt(t *testing.T) {
 		s.start(host)
 		s.pass(10 * time.Second)
 		repeats += len(s.queue.Deliveries) - len(s.queue.Publishes)
-		s.deleteTransientQueue(client)
-	}, withoutFourth)
+		client.abandon()
+	})
 	if repeats <= 0 {
 		t.Error("no letter was repeated, so the scene shows nothing")
 	}
@@ -138,7 +164,8 @@ func TestTheFirstDeadLetterOfANewTransientQueueWaitsForNoSync(t *testing.T) {
 		var held []uint64
 		rejecter.onDelivery = func(d broker.Delivery) { held = append(held, d.Tag) }
 		rejecter.send(func(ch *broker.Channel) {
-			ch.DeclareQueue(broker.QueueDeclare{Name: "source", Args: toQueue("transient")}, func(_ broker.QueueInfo, err *amqp.Error) {
+			ch.Publish(amqp.NewMessage("", "transient", nil, []byte("now this node knows the target")), false, 0)
+			ch.DeclareQueue(broker.QueueDeclare{Name: "source", Exclusive: true, Args: toQueue("transient")}, func(_ broker.QueueInfo, err *amqp.Error) {
 				rejecter.ok(err)
 				ch.Consume(broker.Consume{Queue: "source"}, func(_ string, err *amqp.Error) { rejecter.ok(err) })
 				ch.Publish(amqp.NewMessage("", "source", nil, []byte("poison")), false, 0)
@@ -152,15 +179,11 @@ func TestTheFirstDeadLetterOfANewTransientQueueWaitsForNoSync(t *testing.T) {
 		}
 		rejecter.send(func(ch *broker.Channel) { ch.Settle(held[0], false, broker.Reject) })
 		s.pass(100 * time.Millisecond)
-		s.expect(len(client.got) == 1, "with the disks stalled, the letters are %q", client.got)
+		s.expect(len(client.got) == 2, "with the disks stalled, the letters are %q", client.got)
 
 		rejecter.abandon()
-		s.busy++
-		s.insist("delete", func(ch *broker.Channel, done func(*amqp.Error)) {
-			ch.DeleteQueue("source", false, false, func(_ int, err *amqp.Error) { done(err) })
-		}, func() { s.busy-- })
-		s.deleteTransientQueue(client)
-	}, withoutFourth)
+		client.abandon()
+	})
 }
 
 // The queue is on its way back to its first node, whose disk has forgotten that it ever had a copy.
@@ -171,9 +194,7 @@ func TestAnOldDiskDoesNotFoundAQueueThatIsMovingBackToIt(t *testing.T) {
 		for _, n := range s.nodes {
 			backups[n] = s.snapshotOf(n)
 		}
-		first, client := s.transientQueue(nil)
-		client.say("kept")
-		client.abandon()
+		first := s.ownerlessQueue(func(*node) {})
 		record := func() *meta.Queue { return s.metadata.Lookup(meta.Name{VHost: "/", Name: "transient"}) }
 		s.drain(first)
 		s.awaitDrained(first, time.Minute)
@@ -202,10 +223,8 @@ func TestAnOldDiskDoesNotFoundAQueueThatIsMovingBackToIt(t *testing.T) {
 		s.pass(5 * time.Second)
 		s.expect(first.Raft.Replica(record().Group) == nil, "%s has a copy, and cannot reach the queue", first.name)
 		mend()
-		_, client = s.transientQueue(nil)
-		s.await("the message", time.Minute, func() bool { return len(client.got) > 0 })
-		s.deleteTransientQueue(client)
-	}, withoutFourth)
+		s.expectKept()
+	})
 	if reached == 0 {
 		t.Error("in no seed was the queue to move back")
 	}
@@ -237,12 +256,11 @@ func TestAnOldDiskAwaitsTheTargetOfAMoveWhoseEndWasNotReported(t *testing.T) {
 			for _, n := range s.nodes {
 				backups[n] = s.snapshotOf(n)
 			}
-			first, client := s.transientQueue(nil)
-			if hasCopy {
-				backups[first] = s.snapshotOf(first)
-			}
-			client.say("kept")
-			client.abandon()
+			first := s.ownerlessQueue(func(host *node) {
+				if hasCopy {
+					backups[host] = s.snapshotOf(host)
+				}
+			})
 			if second, mend := s.unreportedMove(first); second != nil {
 				reached++
 				s.cutPower(first)
@@ -258,10 +276,8 @@ func TestAnOldDiskAwaitsTheTargetOfAMoveWhoseEndWasNotReported(t *testing.T) {
 				mend()
 			}
 			s.pass(5 * time.Second)
-			_, client = s.transientQueue(nil)
-			s.await("the message", time.Minute, func() bool { return len(client.got) > 0 })
-			s.deleteTransientQueue(client)
-		}, withoutFourth)
+			s.expectKept()
+		})
 		if reached == 0 {
 			t.Error("the metadata heard of every move")
 		}
@@ -270,9 +286,7 @@ func TestAnOldDiskAwaitsTheTargetOfAMoveWhoseEndWasNotReported(t *testing.T) {
 
 func TestATransientQueueGoesOnOnceTheTargetThatItAwaitsIsGivenUp(t *testing.T) {
 	stage(t, 10, 7, 1, func(s scene) {
-		first, client := s.transientQueue(nil)
-		client.say("kept")
-		client.abandon()
+		first := s.ownerlessQueue(func(*node) {})
 		s.pass(time.Second)
 		record := func() *meta.Queue { return s.metadata.Lookup(meta.Name{VHost: "/", Name: "transient"}) }
 		voters := s.voters(ident.MetaGroup)
@@ -287,10 +301,8 @@ func TestATransientQueueGoesOnOnceTheTargetThatItAwaitsIsGivenUp(t *testing.T) {
 		s.cutPower(first)
 		s.start(first)
 		s.await("a leader", 3*time.Minute, func() bool { return record() != nil && s.leader(record().Group) != nil })
-		_, client = s.transientQueue(nil)
-		s.await("the message", time.Minute, func() bool { return len(client.got) > 0 })
+		s.expectKept()
 		mend()
 		s.start(second)
-		s.deleteTransientQueue(client)
-	}, withoutFourth)
+	})
 }

@@ -22,15 +22,13 @@ var acrossUpgrade = []func(*cluster){
 	func(c *cluster) { c.rankedSingleActive("outranked") },
 	func(c *cluster) { c.deleteIfIdle("idle") },
 	func(c *cluster) { c.moveInto("narrow") },
-	func(c *cluster) { c.lifetimeOf("promoted").promotions() },
 }
 
 // afterUpgrade has the workloads that begin once the newest version is active. Add one for each feature that needs it.
 var afterUpgrade []func(*cluster)
 
-// underThird has the workloads that begin once version.Third is active, and go on through any later raise.
-// Each counts in c.busy until it has started, and declares through declareWhenKnown.
-var underThird = []func(*cluster){
+// features has more workloads that go on through the raise. Each counts in c.busy until it has started.
+var features = []func(*cluster){
 	func(c *cluster) { c.prioritized("ranked") },
 	func(c *cluster) { c.delayedByExchange("later") },
 	(*cluster).giveDefaults,
@@ -44,8 +42,6 @@ var underThird = []func(*cluster){
 type upgrade struct {
 	// installsOlder says which binary a new machine gets, and finalizing that she has asked to finalize.
 	installsOlder, finalizing bool
-	// olderIsThird says that the older binary is that of v0.4.0, and not of v0.3.0.
-	olderIsThird bool
 }
 
 // Upgrade is Run on a cluster that begins with the older binary. During the storm an operator swaps binaries,
@@ -53,19 +49,16 @@ type upgrade struct {
 // In half of the seeds the cluster begins with the newer binary, so that they meet the whole storm.
 func Upgrade(seed uint64, w io.Writer) Result { return newCluster(seed, w).runUpgrade() }
 
-// UpgradeFromThird is Upgrade on a cluster that always begins with v0.4.0, whose features are in use all along.
-func UpgradeFromThird(seed uint64, w io.Writer) Result {
+// UpgradeFromPrevious is Upgrade on a cluster that always begins with the older binary.
+func UpgradeFromPrevious(seed uint64, w io.Writer) Result {
 	c := newCluster(seed, w)
-	c.olderIsThird = true
+	c.installsOlder = true
 	return c.runUpgrade()
 }
 
 // makeOlder limits a node to what the older binary knows.
 func (c *cluster) makeOlder(config *core.Config) {
-	config.Versions = version.Range{Oldest: version.Second, Newest: version.Third}
-	if !c.olderIsThird {
-		config.Versions.Newest, config.LastCell = version.Second, nil
-	}
+	config.Versions = version.Range{Oldest: version.Second, Newest: version.OldestServed}
 }
 
 // beginUnder starts some workloads once a version is active.
@@ -80,7 +73,7 @@ func (c *cluster) beginUnder(active version.Number, workloads []func(*cluster)) 
 }
 
 func (c *cluster) runUpgrade(more ...func(*cluster)) Result {
-	c.installsOlder = c.olderIsThird || c.oneIn(2)
+	c.installsOlder = c.installsOlder || c.oneIn(2)
 	var settling time.Duration
 	err := c.play(func() {
 		c.found(c.chooseShape())
@@ -89,12 +82,8 @@ func (c *cluster) runUpgrade(more ...func(*cluster)) Result {
 			begin(c)
 		}
 		c.rollAndFinalize()
-		if c.olderIsThird {
-			c.beginUnder(version.Third, underThird)
-			c.beginUnder(version.Supported.Newest, afterUpgrade)
-		} else {
-			c.beginUnder(version.Supported.Newest, slices.Concat(underThird, afterUpgrade))
-		}
+		c.beginUnder(version.OldestServed, features)
+		c.beginUnder(version.Supported.Newest, afterUpgrade)
 		c.storm(c.shape.storm)
 		settling = c.settle()
 	})
@@ -108,8 +97,6 @@ func (c *cluster) rollAndFinalize() {
 }
 
 func (c *cluster) isUpgraded() bool { return c.metadata.Upgrade.Active == version.Supported.Newest }
-
-func (c *cluster) isUnderThird() bool { return c.metadata.Upgrade.Active >= version.Third }
 
 // swapBinary mostly goes forward. It also goes back when that is too late, which must be refused.
 func (c *cluster) swapBinary() {
@@ -165,19 +152,7 @@ func (c *cluster) prioritizeInVain(name string) {
 	c.newConsumer(q).start()
 }
 
-// promotions has a queue that is not durable. It may be lost until the upgrade, and must keep what it confirms afterwards.
-func (l *lifetime) promotions() {
-	l.declaration.Durable = false
-	awaitUpgrade := func(next func()) {
-		l.c.when(func() bool {
-			q := l.c.recordOf(l.queue)
-			return l.c.isUpgraded() && (q == nil || len(l.c.voters(q.Group)) > 1)
-		}, next)
-	}
-	l.repeat(l.declare, awaitUpgrade, l.declare, l.publish, l.linger, l.drain, l.sweep)
-}
-
-// deleteIfIdle keeps deleting a queue with both conditions, which is another command under each version.
+// deleteIfIdle keeps deleting a queue with both conditions.
 func (c *cluster) deleteIfIdle(name string) {
 	c.cycle(func(next func()) {
 		c.insist("declare and delete "+name, func(ch *broker.Channel, done func(*amqp.Error)) {
@@ -204,14 +179,14 @@ func (c *cluster) prioritized(name string) {
 	})
 }
 
-// declareWhenKnown waits for a node to have heard of the new version, since one that has not may refuse.
+// declareWhenKnown waits for a node to have heard of the cluster.
 func (c *cluster) declareWhenKnown(name string, args amqp.Table, then func(*queue)) {
 	c.insistThrough(knowsUpgrade, "declare "+name, func(ch *broker.Channel, done func(*amqp.Error)) {
 		ch.DeclareQueue(broker.QueueDeclare{Name: name, Durable: true, Args: args}, func(_ broker.QueueInfo, err *amqp.Error) { done(err) })
 	}, func() { then(c.addQueue(name)) })
 }
 
-func knowsUpgrade(n *node) bool { return n.ActiveVersion() >= version.Third }
+func knowsUpgrade(n *node) bool { return n.ActiveVersion() >= version.OldestServed }
 
 // violations judges the messages of each priority as if they had a queue to themselves.
 func (q *queue) violations() (found []history.Violation) {

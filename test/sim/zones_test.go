@@ -170,17 +170,3 @@ func TestAFrameworkRedeclaresThroughAChangeOfTheMetadatasLeader(t *testing.T) {
 		s.redeclare(s.any(func(n *node) bool { return n != dead && n != drained }), 1500*time.Millisecond)
 	})
 }
-
-func TestRunningNodesGetTheirZonesWhenTheUpgradeIsFinalized(t *testing.T) {
-	acrossZones(t, 1, 6, func(s scene) {
-		s.manyQueues()
-		for _, n := range s.nodes {
-			s.install(n, false)
-			s.expectServiceThrough(n, backWithin)
-		}
-		s.expect(!slices.ContainsFunc(s.metadata.Nodes(), func(n meta.Node) bool { return n.Zone != "" }), "a zone is stored under the older version")
-		s.expect(s.metadata.Leases == nil, "a note on leases is stored under the older version")
-		s.finalize()
-		s.awaitThreeRunningZones(time.Minute)
-	}, func(c *cluster) { c.installsOlder = true })
-}

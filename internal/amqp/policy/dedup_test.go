@@ -24,7 +24,7 @@ func TestTheArgumentsOfDeduplicationWinOverAPolicy(t *testing.T) {
 
 func TestDeduplicationWaitsForTheThirdVersion(t *testing.T) {
 	q := Queue{Name: "q", Durable: true, Args: amqp.Table{"x-" + dedup: true}}
-	if err := CheckForClient(q, version.Second); err == nil || !strings.Contains(err.Text, "is not supported, until") {
+	if err := q.Check(version.Second); err == nil || !strings.Contains(err.Text, "is not supported") {
 		t.Errorf("the declare gives %v", err)
 	}
 	p := Policy{Name: "p", Definition: amqp.Table{dedup: true}}

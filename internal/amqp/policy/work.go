@@ -27,9 +27,8 @@ const defaultBackOffMillis = 60 * 60 * 1000
 var retryTypes = map[any]queue.RetryType{"all": queue.RetryAll, "failed": queue.RetryFailed, "returned": queue.RetryReturned}
 
 var (
-	errTwoKeys       = errors.New("cannot be combined with grouping by routing key: a message has one key")
-	errKeyOutranked  = errors.New("cannot be combined with order by key: a message of a higher priority would pass an older one of its key")
-	errAwaitsUpgrade = errors.New("is not supported, until an operator runs `drover upgrade finalize`")
+	errTwoKeys      = errors.New("cannot be combined with grouping by routing key: a message has one key")
+	errKeyOutranked = errors.New("cannot be combined with order by key: a message of a higher priority would pass an older one of its key")
 )
 
 func headerName(v any) error {

@@ -53,10 +53,8 @@ func TestRefusalsOfWorkArgumentsSayWhy(t *testing.T) {
 		{version.Third, amqp.Table{"x-group-header": []byte("h")}, "must be a string"},
 		{version.Third, amqp.Table{"x-delayed-retry-type": "some"}, "must be one of"},
 		{version.Third, amqp.Table{"x-delayed-retry-jitter": 1}, "is not supported"},
-		{version.Second, amqp.Table{"x-delayed-retry-min": 1}, "upgrade finalize"},
-		{version.Second, amqp.Table{"x-group-header": "h"}, "upgrade finalize"},
 	} {
-		if err := CheckForClient(Queue{Durable: true, Args: c.args}, c.active); err == nil || !strings.Contains(err.Text, c.why) {
+		if err := (Queue{Durable: true, Args: c.args}).Check(c.active); err == nil || !strings.Contains(err.Text, c.why) {
 			t.Errorf("%+v gives %v", c, err)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
@@ -222,29 +221,21 @@ func TestWholeClusterRestartsWithoutSeeds(t *testing.T) {
 }
 
 func TestTemporaryQueues(t *testing.T) {
-	t.Run("third", func(t *testing.T) { temporaryQueues(t, version.Third) })
-	t.Run("newest", func(t *testing.T) { temporaryQueues(t, version.Supported.Newest) })
-}
-
-func temporaryQueues(t *testing.T, active version.Number) {
-	needsOwner := active >= version.Fourth // Any other queue is replicated.
-	r := newRigUnder(active, t, 8, 8, 4)
-	declare := func(h *host, name string, exclusive bool) *meta.Queue {
+	r := newRig(t, 8, 8, 4)
+	declare := func(h *host, name string) *meta.Queue {
 		cmd := meta.DeclareQueue{VHost: "/", Name: name, AutoDelete: true}
-		if exclusive {
-			cmd.Owner = meta.Owner{Node: h.id(), Boot: h.mesh.Boot(), Connection: 1}
-		}
+		cmd.Owner = meta.Owner{Node: h.id(), Boot: h.mesh.Boot(), Connection: 1}
 		q := h.do(cmd).Queue
 		if !slices.Equal(q.Desired, []ident.Node{h.id()}) {
 			t.Fatalf("%s is on %v, not where it was declared", name, q.Desired)
 		}
 		return q
 	}
-	declare(r.hosts[3], "drained alive", true)
-	declare(r.hosts[4], "drained dead", needsOwner)
-	declare(r.hosts[5], "owner rebooted", true)
-	declare(r.hosts[6], "owner moved", true)
-	sealed := declare(r.hosts[1], "sealed", needsOwner)
+	declare(r.hosts[3], "drained alive")
+	declare(r.hosts[4], "drained dead")
+	declare(r.hosts[5], "owner rebooted")
+	declare(r.hosts[6], "owner moved")
+	sealed := declare(r.hosts[1], "sealed")
 	r.converge(time.Second)
 
 	r.hosts[1].sealed = sealed.Group
@@ -256,7 +247,7 @@ func temporaryQueues(t *testing.T, active version.Number) {
 	r.converge(5 * time.Second)
 	r.hosts[6].kill()
 	r.world.RunFor(time.Second)
-	declare(r.hosts[2], "owner moved", true)
+	declare(r.hosts[2], "owner moved")
 	var names []string
 	for _, q := range r.queues(meta.QueueQuery{}).Queues {
 		names = append(names, q.Name)
@@ -333,9 +324,9 @@ func TestIdleClusterWritesNothing(t *testing.T) {
 
 func TestADrainGivesUpTheTemporaryQueuesOfASilentNodeOnlyAfterAWhile(t *testing.T) {
 	for silence, left := range map[time.Duration]int{5 * time.Second: 1, 13 * time.Second: 0} {
-		r := newRigUnder(version.Third, t, 8, 8, 4)
+		r := newRig(t, 8, 8, 4)
 		h := r.hosts[6]
-		h.do(meta.DeclareQueue{VHost: "/", Name: "q"})
+		h.do(meta.DeclareQueue{VHost: "/", Name: "q", Owner: meta.Owner{Connection: 1}})
 		r.converge(time.Second)
 		h.cut = true
 		r.hosts[1].do(meta.Drain{Selection: named(h.name)})

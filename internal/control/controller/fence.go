@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/loop"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 )
@@ -81,7 +80,7 @@ func (f *fence) pass(s *meta.State, cmd meta.Command) {
 // the node of the queue's last client goes first, since only that can tell whether the client had left by then.
 func (t *term) yieldToLeaver(c meta.DeleteQueue, next func(meta.DeleteQueue)) {
 	q, lately := t.state.Record(c.Group), protocol.Moment{Term: t.number, At: t.loop.Now() - unnoticedDelayMax}
-	if t.state.Upgrade.Active < version.Fourth || q == nil || !q.EndsWithItsClients() || !t.fence.touchedSince(lately, t.state.Endangers(c)) {
+	if q == nil || !q.EndsWithItsClients() || !t.fence.touchedSince(lately, t.state.Endangers(c)) {
 		next(c)
 		return
 	}

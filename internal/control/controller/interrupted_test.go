@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
@@ -41,9 +40,9 @@ func TestATemporaryQueueOutlastsABriefOutageOfItsSourceAfterItsTargetIsGivenUp(t
 
 // interruptedMove holds the move of a temporary queue at the step in which both nodes vote.
 func interruptedMove(t *testing.T) (r *rig, source, target *host) {
-	r = newRigUnder(version.Third, t, 8, 8, 4)
+	r = newRig(t, 8, 8, 4)
 	source = r.hosts[6]
-	source.do(meta.DeclareQueue{VHost: "/", Name: "q"})
+	source.do(meta.DeclareQueue{VHost: "/", Name: "q", Owner: meta.Owner{Connection: 1}})
 	r.converge(time.Second)
 	g := r.group("q")
 	g.waits = true

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 )
@@ -30,10 +29,6 @@ type unsealed struct {
 type unsealedQueue struct {
 	meta.Unsealed
 	deletedAt time.Duration
-	// hadNoLease says so of any of them. That is possible only before version.Fourth.
-	hadNoLease bool
-	// outlastsSweep gives a holder without a lease, which has just come back, the time to hear of the deletion.
-	outlastsSweep bool
 }
 
 // restore starts from a snapshot, which does not say when its queues were deleted.
@@ -44,40 +39,26 @@ func (u *unsealed) restore(s *meta.State, now time.Duration) {
 }
 
 // note follows the application of an entry.
-func (u *unsealed) note(s *meta.State, outcomes []meta.Outcome, now time.Duration) {
+func (u *unsealed) note(outcomes []meta.Outcome, now time.Duration) {
 	if now-u.sweptAt > nameLeaseHold {
-		u.sweep(s, now)
+		u.sweep(now)
 	}
 	for i := range outcomes {
 		for _, q := range outcomes[i].Changes.Unsealed {
 			earlier := u.byName[nameOf(q)]
-			hadNoLease := earlier.hadNoLease || !q.NeedsNameLease()
-			u.byName[nameOf(q)] = unsealedQueue{Unsealed: earlier.With(q), deletedAt: now, hadNoLease: hadNoLease, outlastsSweep: hadNoLease}
+			u.byName[nameOf(q)] = unsealedQueue{Unsealed: earlier.With(q), deletedAt: now}
 		}
 	}
 }
 
 // sweep forgets the queues that no holder can serve any more.
-func (u *unsealed) sweep(s *meta.State, now time.Duration) {
+func (u *unsealed) sweep(now time.Duration) {
 	u.sweptAt = now
-	for name, q := range u.byName {
-		mayRun := slices.ContainsFunc(q.Holders, func(id ident.Node) bool { return q.mayRunOn(s, id, now) })
-		if !mayRun && !q.outlastsSweep {
-			delete(u.byName, name)
-			continue
-		}
-		q.outlastsSweep = mayRun && q.hadNoLease
-		u.byName[name] = q
-	}
+	maps.DeleteFunc(u.byName, func(_ meta.Name, q unsealedQueue) bool { return !q.mayRunOn(now) })
 }
 
 // mayRunOn reports whether a holder that has not heard of the deletion may still serve the queue.
-// Before version.Fourth it may run a release that knows of no lease.
-func (q unsealedQueue) mayRunOn(s *meta.State, id ident.Node, now time.Duration) bool {
-	n, _ := s.Node(id)
-	isAwaited := !n.Unwanted() || q.hadNoLease && !n.Hidden()
-	return now-q.deletedAt < nameLeaseHold || s.Upgrade.Active < version.Fourth && n.Down && isAwaited
-}
+func (q unsealedQueue) mayRunOn(now time.Duration) bool { return now-q.deletedAt < nameLeaseHold }
 
 // freeNames has the state forget the queues whose leases have run out.
 func (tr *tracker) freeNames() {
@@ -131,13 +112,9 @@ func (a *answerer) checkNamesake(c meta.DeclareQueue) *meta.Error {
 	for _, id := range former.Holders {
 		n := a.tracker.roster.nodes[id]
 		hasHeard := n.subscribed() && n.reported && a.mesh.AnsweredSince(id, max(former.deletedAt, n.syncedAt))
-		if !hasHeard && (former.hadNoLease && !n.Hidden() || former.mayRunOn(a.state, id, a.loop.Now())) {
-			condition := ""
-			if a.state.Upgrade.Active < version.Fourth {
-				condition = ", if the node has been drained and removed"
-			}
+		if !hasHeard && former.mayRunOn(a.loop.Now()) {
 			return meta.Errorf(meta.Unavailable, "node %s is out of reach, and may still take messages for an earlier queue '%s' in vhost '%s'. "+
-				"The name is free once that node is back, or about two minutes after that queue was deleted%s", n.Name, c.Name, c.VHost, condition)
+				"The name is free once that node is back, or about two minutes after that queue was deleted", n.Name, c.Name, c.VHost)
 		}
 	}
 	return nil

@@ -25,7 +25,6 @@ func (in *inspector) listQueues(q meta.QueueQuery) (func() any, *meta.Error) {
 	} else if record := in.state.Lookup(meta.Name{VHost: q.VHost, Name: q.Name}); record != nil {
 		v := in.tracker.viewOf(record.Group)
 		candidates.tracked.Put(record.Group, v)
-		s.neverArrived = record.Temporary() && v.pending() && v.leader == 0 && in.tracker.cannotCarryOn(v, record.Desired[0])
 	}
 	s.policies = in.state.PolicySets()
 	if q.Part && !q.Sums {
@@ -137,7 +136,7 @@ func (s *scene) describe(v *view) meta.QueueStatus {
 	q := meta.QueueStatus{
 		VHost: v.record.VHost, Name: v.record.Name,
 		Desired: s.names(v.record.Desired), Voters: s.names(v.voters()), Learners: s.names(nodesOf(v.config, false)),
-		Bytes: v.bytes, Stats: v.stats, Uncounted: !v.counted, NeverArrived: s.neverArrived,
+		Bytes: v.bytes, Stats: v.stats, Uncounted: !v.counted,
 		MayHaveStrayed: v.record.UnsettledSince(s.eraStart),
 	}
 	q.PublishRate, q.DeliverRate, q.TallyRates = v.rates(s.now)

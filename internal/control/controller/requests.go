@@ -70,9 +70,6 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 	case protocol.Census:
 		a.answer(q, a.census.exchange(n.ID, request.Usage))
 	case protocol.Locate:
-		if request.Consumed {
-			a.tracker.renewLease(request.Group)
-		}
 		a.lookups.add(func() { a.answer(q, a.tracker.locate(request.Group)) })
 	case protocol.LookupFresh:
 		read := func() { a.lookups.add(func() { a.read(q) }) }

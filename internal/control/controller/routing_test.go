@@ -142,7 +142,7 @@ func TestLocateProvesDeletion(t *testing.T) {
 	g := slices.Max(slices.Collect(maps.Keys(r.byNum)))
 	locate := func(g ident.Group) protocol.Location {
 		return must(r, func(done func(protocol.Location, error)) {
-			r.hosts[3].feed.Locate(g, false, func(nodes []ident.Node, gone bool, _ []queue.LastFence) {
+			r.hosts[3].feed.Locate(g, func(nodes []ident.Node, gone bool, _ []queue.LastFence) {
 				done(protocol.Location{Nodes: nodes, Gone: gone}, nil)
 			})
 		})

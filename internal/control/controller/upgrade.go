@@ -4,11 +4,13 @@ import (
 	"fmt"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 // finishUpgrade raises the cluster's version once every node has pinned its disk to the target.
 func (r *roster) finishUpgrade() {
+	r.leaveOutdatedVersion()
 	upgrade := r.state.Upgrade
 	if upgrade.Active == upgrade.Target || r.raising {
 		return
@@ -21,6 +23,25 @@ func (r *roster) finishUpgrade() {
 			}
 		})
 	}
+}
+
+// leaveOutdatedVersion finalizes a cluster that has started on the disks of an older release than the previous one.
+// It serves no client until then, so nobody is asked.
+func (r *roster) leaveOutdatedVersion() {
+	if r.state.Upgrade.Target.IsOutdated() && !r.raising && len(r.namesNotUpgraded()) == 0 {
+		r.raising = true
+		r.proposer.propose(meta.Finalize{By: "drover"}, func(meta.Outcome) { r.raising = false })
+	}
+}
+
+// namesNotUpgraded lists the nodes that are down, or whose release is older than this one.
+func (r *roster) namesNotUpgraded() (names []string) {
+	for _, n := range r.state.Nodes() {
+		if n.CountsForUpgrade() && (n.Down || !n.Versions.Has(version.Supported.Newest)) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
 }
 
 // pins returns the nodes that have said that they are pinned to the target, and the names of those that must yet.
@@ -41,6 +62,9 @@ func (r *roster) pins() (pinned []ident.Node, awaited []string) {
 // upgradeWaitsFor says in words what keeps an upgrade from being finalized, if one is under way.
 func (r *roster) upgradeWaitsFor() string {
 	upgrade := r.state.Upgrade
+	if upgrade.Target.IsOutdated() && r.state.NewestVersion() == version.Supported.Newest {
+		return "no client is served until these nodes run this release too: " + firstFew(r.namesNotUpgraded())
+	}
 	if upgrade.Active == upgrade.Target {
 		return ""
 	}

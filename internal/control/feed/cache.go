@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/queue"
@@ -44,11 +43,6 @@ func nameOf(q *meta.Queue) meta.Name { return meta.Name{VHost: q.VHost, Name: q.
 
 func (c *Client) isCurrent(entry *cached) bool { return entry.era == member.Era(c.term) }
 
-// isReplicatedSince reports whether a record is from before the upgrade that made its queue a replicated one.
-func (c *Client) isReplicatedSince(q *meta.Queue) bool {
-	return q.GoesWithItsNode() && c.Cluster().Upgrade.Active >= version.Fourth
-}
-
 func (c *Client) remember(q *meta.Queue) {
 	if old := c.byGroup[q.Group]; old != nil && nameOf(old.record) != nameOf(q) {
 		c.Forget(q.Group) // It was readmitted under another name.
@@ -87,7 +81,7 @@ func (c *Client) Forget(g ident.Group) {
 
 // Cached returns a queue's record if it is in the cache. It may be out of date.
 func (c *Client) Cached(vhost, name string) (*meta.Queue, bool) {
-	if entry := c.byName[meta.Name{VHost: vhost, Name: name}]; entry != nil && c.isCurrent(entry) && !c.isReplicatedSince(entry.record) {
+	if entry := c.byName[meta.Name{VHost: vhost, Name: name}]; entry != nil && c.isCurrent(entry) && !entry.record.GoesWithItsNode() {
 		return entry.record, true
 	}
 	return nil, false
@@ -129,8 +123,7 @@ func (c *Client) confirmAbsence(q *meta.Queue, notFound error, done func(error))
 
 // Locate says which nodes may hold a group, the likely leader first. Gone is
 // committed proof of deletion. No nodes and not gone means "don't know".
-// isConsumed says that this node has a consumer of the group, which renews the lease of a temporary queue.
-func (c *Client) Locate(g ident.Group, isConsumed bool, done func(nodes []ident.Node, gone bool, fences []queue.LastFence)) {
+func (c *Client) Locate(g ident.Group, done func(nodes []ident.Node, gone bool, fences []queue.LastFence)) {
 	var known []ident.Node
 	if entry := c.byGroup[g]; entry != nil {
 		known = entry.record.Holders()
@@ -140,7 +133,7 @@ func (c *Client) Locate(g ident.Group, isConsumed bool, done func(nodes []ident.
 			return
 		}
 	}
-	ask(c, protocol.Request{Op: protocol.Locate, Group: g, Consumed: isConsumed}, locateTimeout, func(l *protocol.Location, err error) {
+	ask(c, protocol.Request{Op: protocol.Locate, Group: g}, locateTimeout, func(l *protocol.Location, err error) {
 		if err != nil {
 			done(known, false, nil)
 			return

@@ -285,9 +285,6 @@ type QueueStatus struct {
 	Policies    policy.Applied `json:"-" cbor:"policies,omitzero"`
 	// Members are the nodes that have a copy or should have one.
 	Members []ident.Node `json:"-" cbor:"members,omitempty"`
-	// NeverArrived says that a temporary queue was moving when its old node went down, and that the new one has since
-	// shown that it cannot carry on. It is given only for a queue that was asked for by name.
-	NeverArrived bool `json:"-" cbor:"never_arrived,omitempty"`
 	// MayHaveStrayed is as in State.MayHaveStrayed.
 	MayHaveStrayed bool `json:"-" cbor:"may_have_strayed,omitempty"`
 	// HasRetries and HasKeys stand in for the Record in a brief list.

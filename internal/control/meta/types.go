@@ -203,9 +203,6 @@ func (q *Queue) Temporary() bool { return q.Exclusive() || !q.Durable && !q.Repl
 // GoesWithItsNode reports whether the queue is temporary, and has no owner to go with. None does under version.Fourth.
 func (q *Queue) GoesWithItsNode() bool { return q.Temporary() && !q.Exclusive() }
 
-// Leased reports whether the queue is temporary and of the kind that subscribers declare, and so ends with its node's lease as an exclusive queue does.
-func (q *Queue) Leased() bool { return q.AutoDelete && !q.Durable && !q.Replicated }
-
 // EndsWith reports whether the queue is exclusive to a connection of n.
 func (q *Queue) EndsWith(n ident.Node) bool {
 	return q.Exclusive() && q.Owner.Node == n && !q.Abandoned

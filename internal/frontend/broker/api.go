@@ -145,7 +145,6 @@ type QueueInfo struct {
 	Messages, Consumers int
 	Created             bool
 	uncounted           bool // The counts are not known.
-	mayBeLost           bool // It is not durable, and its node is silent.
 }
 
 // ExchangeDeclare is exchange.declare.

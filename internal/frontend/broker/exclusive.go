@@ -78,13 +78,6 @@ func (c *Conn) endIfForfeit(name string) {
 	})
 }
 
-// outlivedLease reports whether the consumer's queue ended with this machine's lease. Its connection must then end too,
-// for the same reason as in noteForfeits: many clients do nothing when a consumer is cancelled.
-func (con *consumer) outlivedLease() bool {
-	isHere := func(id ident.Node) bool { return id.Machine() == con.ch.b.opts.Node.Machine() }
-	return con.queue.Leased() && !con.queue.Exclusive() && con.session.QueueVanished() && slices.ContainsFunc(con.queue.Holders(), isHere)
-}
-
 // discard deletes an exclusive queue, if it is this connection's, and keeps
 // trying until it is gone, or waits only for its dead letters.
 func (c *Conn) discard(name string) {

@@ -239,7 +239,7 @@ func (r *rig) stored() (total meta.Stored) {
 	return total
 }
 
-func (n *node) Locate(g ident.Group, _ bool, done func([]ident.Node, bool, []queue.LastFence)) {
+func (n *node) Locate(g ident.Group, done func([]ident.Node, bool, []queue.LastFence)) {
 	n.loop.Post(func() { done([]ident.Node{n.r.nodes[0].mesh.Self()}, g == n.gone, n.r.state.FencesOf(g)) })
 }
 

@@ -201,7 +201,7 @@ func (n *node) restart() {
 	}
 }
 
-func (n *node) Locate(_ ident.Group, _ bool, done func([]ident.Node, bool, []queue.LastFence)) {
+func (n *node) Locate(_ ident.Group, done func([]ident.Node, bool, []queue.LastFence)) {
 	n.loop.After(time.Millisecond, func() { done(n.w.members(), n.w.deleted, nil) })
 }
 

@@ -218,7 +218,7 @@ func (s *session) askAround(now time.Duration, doubt bool) {
 func (s *session) locate() {
 	if now := s.client.loop.Now(); now >= s.locateAt {
 		s.locateAt = now + locatePatience
-		s.client.dir.Locate(s.group, s.consumers.Len() > 0, s.relocate)
+		s.client.dir.Locate(s.group, s.relocate)
 	}
 }
 

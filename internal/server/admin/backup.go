@@ -35,8 +35,8 @@ const (
 // cborHandler serves one of those paths.
 func cborHandler[Request, Answer any](s *server, bytesMax int64, serve func(*http.Request, *Request) (Answer, error)) web.Func {
 	return func(r *http.Request) (any, error) {
-		if s.metadata.Cluster().Upgrade.Active < clusterversion.Third {
-			return nil, web.Errorf(http.StatusConflict, "online backup and restore need cluster version %d. See `drover upgrade finalize`", clusterversion.Third)
+		if s.metadata.Cluster().Upgrade.Active.IsOutdated() {
+			return nil, web.Errorf(http.StatusServiceUnavailable, "%w", clusterversion.ErrOutdated)
 		}
 		body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), 4*web.BodyBytesMax)+bytes.MinRead))
 		request := new(Request)

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	clusterversion "github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -54,19 +53,14 @@ func (s *server) measureQueues(r *http.Request) (found reading, _ error) {
 		name := [2]string{strings.ToValidUTF8(q.VHost, "\uFFFD"), strings.ToValidUTF8(q.Name, "\uFFFD")}
 		if !seen[name] && !q.Uncounted {
 			seen[name] = true
-			found.addQueue(q, s.countsAcks(), prometheus.Labels{"vhost": name[0], "queue": name[1]})
+			found.addQueue(q, prometheus.Labels{"vhost": name[0], "queue": name[1]})
 		}
 	}
 	found.add("queues_omitted", "Queues that match this scrape, and are beyond its limit or have no known figures.", float64(page.Total-len(seen)), nil)
 	return found, nil
 }
 
-func (s *server) countsAcks() bool {
-	cluster := s.metadata.Cluster()
-	return cluster != nil && cluster.Upgrade.Active >= clusterversion.Third
-}
-
-func (r *reading) addQueue(q meta.QueueStatus, countsAcks bool, labels prometheus.Labels) {
+func (r *reading) addQueue(q meta.QueueStatus, labels prometheus.Labels) {
 	for _, m := range []Measurement{
 		{"messages_ready", "Messages waiting for a consumer.", float64(q.Stats.Ready)},
 		{"messages_unacknowledged", "Messages delivered and not yet acknowledged.", float64(q.Stats.Unacked)},
@@ -78,10 +72,8 @@ func (r *reading) addQueue(q meta.QueueStatus, countsAcks bool, labels prometheu
 	} {
 		r.add("queue_"+m.Name, m.Help, m.Value, labels)
 	}
-	if countsAcks {
-		r.add("queue_acknowledged_total", "Deliveries that were acknowledged, or needed no acknowledgement.", float64(q.Stats.Extra.Acks), labels)
-		r.add("queue_redelivered_total", "Deliveries that were flagged as repeats.", float64(q.Stats.Extra.Redeliveries), labels)
-	}
+	r.add("queue_acknowledged_total", "Deliveries that were acknowledged, or needed no acknowledgement.", float64(q.Stats.Extra.Acks), labels)
+	r.add("queue_redelivered_total", "Deliveries that were flagged as repeats.", float64(q.Stats.Extra.Redeliveries), labels)
 	if e := q.Stats.Extra; e.RememberedIDs+e.DroppedRepeats > 0 {
 		r.add("queue_remembered_ids", "IDs that the queue remembers for de-duplication.", float64(e.RememberedIDs), labels)
 		r.add("queue_dropped_repeats_total", "Messages that were confirmed and not stored, because the queue remembered their IDs.", float64(e.DroppedRepeats), labels)

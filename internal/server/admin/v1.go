@@ -15,7 +15,6 @@ import (
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/sched"
-	clusterversion "github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/reconcile"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -327,10 +326,6 @@ func (s *server) resolve(body Selection) (meta.Selection, error) {
 	}
 	if body.Zone != "" {
 		sel.Zones = append(sel.Zones, body.Zone)
-	}
-	// A leader of the older release would ignore the zones, and so act on other nodes than were meant.
-	if cluster := s.metadata.Cluster(); len(sel.Zones) > 0 && (cluster == nil || cluster.Upgrade.Active < clusterversion.Third) {
-		return sel, meta.NoZones(sel.Zones[0])
 	}
 	if sel.Empty() {
 		return sel, web.Errorf(http.StatusBadRequest, `say which nodes: {"nodes": ["n1"]}, {"racks": ["r1"]} or {"zones": ["z1"]}`)

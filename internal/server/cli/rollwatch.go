@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
+	clusterversion "github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin"
 )
@@ -33,6 +34,9 @@ type watchedNode struct {
 
 // newRollWatch starts from a status, unless the cluster is not fit for a roll.
 func newRollWatch(s *admin.Status, version string) (*rollWatch, error) {
+	if s.Version.Active.IsOutdated() {
+		return nil, clusterversion.ErrOutdated
+	}
 	w := &rollWatch{version: version}
 	for _, warning := range s.Warnings {
 		if warning.Severity == health.Critical {

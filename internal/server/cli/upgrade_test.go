@@ -15,11 +15,11 @@ import (
 func TestFinalizeIsNotDoneUntilEveryQueueHasItsCopies(t *testing.T) {
 	var hasCopies atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(meta.Status{Whole: true, Version: meta.VersionStatus{Active: version.Fourth, Target: version.Fourth, CarriedOut: hasCopies.Load()}})
+		_ = json.NewEncoder(w).Encode(meta.Status{Whole: true, Version: meta.VersionStatus{Active: version.Supported.Newest, Target: version.Supported.Newest, CarriedOut: hasCopies.Load()}})
 	}))
 	defer server.Close()
 	sh := newShell(t, "http://admin:password@"+server.Listener.Addr().String())
-	sh.run("upgrade finalize --timeout 300ms").expect(exitTimedOut, "has version 4", "may still have one copy")
+	sh.run("upgrade finalize --timeout 300ms").expect(exitTimedOut, "may still have one copy")
 	hasCopies.Store(true)
 	sh.run("upgrade finalize").expect(0, "No node can go back")
 }

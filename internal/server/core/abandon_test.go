@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
 func TestADrainEndsThoughATargetFailsWhileBothVote(t *testing.T) {
@@ -20,7 +19,7 @@ func TestADrainEndsThoughATargetFailsWhileBothVote(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, demotion logged: %v", name, isDemoted), func(t *testing.T) {
 				eachSeed(t, 5, func(r *rig) {
 					source := r.nodes[4]
-					q := r.declarer(source).create(broker.QueueDeclare{Name: "q"})
+					q := r.lodge(source, "q", r.nodes[0])
 					r.client(source, q).publish("1", "2")
 					r.do(source, meta.Drain{Selection: meta.Selection{Nodes: []string{source.name}}, AllowSharedRacks: true})
 					g := source.Raft.Replica(q.Group)
@@ -46,7 +45,7 @@ func TestADrainEndsThoughATargetFailsWhileBothVote(t *testing.T) {
 					if ready := call(r, here, c.queue.Stats).Ready; ready != 4 {
 						r.Errorf("%d of 4 messages are left", ready)
 					}
-				}, underThird, func(c *Config) { c.RepairAfter = time.Minute })
+				}, func(c *Config) { c.RepairAfter = time.Minute })
 			})
 		}
 	}

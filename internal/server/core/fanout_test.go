@@ -82,25 +82,5 @@ func TestAStopHoldsUpNoPublisherWhenATemporaryQueueCannotMove(t *testing.T) {
 		if b.broadcast(false); !b.saved || r.Now()-began > 3*time.Second {
 			r.Errorf("the publisher waited for %v; confirmed: %v", r.Now()-began, b.saved)
 		}
-	}, underThird)
-}
-
-func TestADeadSubscribersAutoDeleteQueueGoesThoughRepairIsHeldBack(t *testing.T) {
-	eachSeed(t, 5, func(r *rig) {
-		r.stop(r.nodes...)
-		for _, n := range r.nodes {
-			n.flags = func(c *Config) { c.RepairAfter = time.Minute }
-		}
-		r.start(r.nodes...)
-		r.converge(r.nodes[0])
-		here := r.metadataLeader()
-		away, b := except(r.nodes, here)[:2], r.broadcaster(here)
-		r.declarer(away[0]).subscribe(broker.QueueDeclare{Name: "q", AutoDelete: true})
-		b.broadcast(false)
-		r.crash(away...)
-		r.RunFor(70 * time.Second)
-		if b.broadcast(false); !b.saved || r.record(away[0]).Lost {
-			r.Errorf("confirmed: %v; the node is %+v", b.saved, r.record(away[0]))
-		}
-	}, underThird)
+	})
 }

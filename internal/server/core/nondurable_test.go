@@ -6,13 +6,9 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
-
-// underThird is for scenes in which a queue that is not durable has one copy, as it has until an upgrade is finalized.
-func underThird(c *Config) { c.Versions = version.Range{Oldest: version.Second, Newest: version.Third} }
 
 func TestANonDurableQueueLosesNothingAndHoldsUpNobodyWhenItsNodeFails(t *testing.T) {
 	for name, fail := range map[string]func(*rig, *machine){
@@ -55,84 +51,6 @@ func TestADeadSubscribersReplicatedQueueEndsWithoutStoppingABroadcast(t *testing
 			r.Errorf("%d queues are left", left)
 		}
 	})
-}
-
-func TestANonDurableQueueGetsItsCopiesAtTheUpgrade(t *testing.T) {
-	eachSeed(t, 3, func(r *rig) {
-		here, away := r.nodes[0], r.nodes[2]
-		q := r.declarer(away).create(broker.QueueDeclare{Name: "q", AutoDelete: true})
-		r.client(here, q).publish("1", "2")
-		r.RunFor(time.Second)
-		r.stop(r.nodes...)
-		r.flags = nil
-		r.start(r.nodes...)
-		r.converge(here)
-		r.do(here, meta.Finalize{})
-		r.await("the raise", func() bool { return here.Feed.Cluster().Upgrade.Active >= version.Fourth })
-		r.converge(here)
-		r.crash(away)
-		r.RunFor(90 * time.Second)
-		c := r.client(here, q)
-		c.publish("3")
-		if ready := call(r, here, c.queue.Stats).Ready; ready != 3 {
-			r.Errorf("%d of 3 messages are left", ready)
-		}
-	}, underThird)
-}
-
-// `drover upgrade finalize` relies on this.
-func TestAClusterIsNotWholeAfterTheUpgradeUntilNonDurableQueuesHaveTheirCopies(t *testing.T) {
-	eachSeed(t, 3, func(r *rig) {
-		here, away := r.nodes[0], r.nodes[2]
-		q := r.declarer(away).create(broker.QueueDeclare{Name: "q"})
-		r.client(here, q).publish("1")
-		r.RunFor(time.Second)
-		r.stop(r.nodes...)
-		r.flags = nil
-		r.start(r.nodes...)
-		r.converge(here)
-		holders, _ := r.holders(q.Group)
-		here, away = except(r.nodes, holders[0])[0], holders[0]
-		r.do(here, meta.Finalize{})
-		r.await("a whole cluster of version 4", func() bool {
-			s := call(r, here, here.Feed.Status)
-			return s.Version.Active >= version.Fourth && (s.Whole || s.Version.CarriedOut)
-		})
-		r.crash(away)
-		c := r.client(here, q)
-		c.publish("2")
-		if ready := call(r, here, c.queue.Stats).Ready; ready != 2 {
-			r.Errorf("%d of 2 messages are left", ready)
-		}
-	}, underThird)
-}
-
-// A firewall refuses connections too.
-func TestADeclareDeletesNoQueueOfANodeThatRefusesConnections(t *testing.T) {
-	eachSeed(t, 3, func(r *rig) {
-		here, away := r.nodes[0], r.nodes[2]
-		q := r.declarer(away).create(broker.QueueDeclare{Name: "q"})
-		r.client(here, q).publish("1")
-		r.RunFor(10 * time.Second)
-		r.stop(away)
-		r.RunFor(5 * time.Second)
-		for _, c := range []struct {
-			what broker.QueueDeclare
-			want *amqp.Error
-		}{
-			{broker.QueueDeclare{Name: "q", Passive: true, IgnoresCounts: true}, nil},
-			{broker.QueueDeclare{Name: "q", Passive: true, Args: amqp.Table{amqp.SpareField: true}}, &amqp.Error{Code: amqp.NotFound}},
-			{broker.QueueDeclare{Name: "q"}, &amqp.Error{Code: amqp.InternalError}},
-		} {
-			if _, err := r.declarer(here).declare(c.what); (err == nil) != (c.want == nil) || err != nil && err.Code != c.want.Code {
-				r.Fatalf("%+v got %v", c.what, err)
-			}
-		}
-		r.start(away)
-		if ready := call(r, here, r.client(here, q).queue.Stats).Ready; ready != 1 {
-			r.Errorf("%d of 1 messages are left", ready)
-		}
-	}, underThird)
 }
 
 func TestNoDurableQueueGetsTheNameOfAnExclusiveOneThatStillConfirms(t *testing.T) {
@@ -211,22 +129,4 @@ func TestTheLeaseOnAnExclusiveQueuesNameIsRenewed(t *testing.T) {
 	r.RunFor(2 * time.Minute)
 	r.start(voters...)
 	c.publish("after it")
-}
-
-func TestAnUpgradeIsCarriedOutThoughAnotherMoveWaits(t *testing.T) {
-	r := newRig(t, 0, 4, underThird)
-	q := r.declare(r.nodes[0], "durable")
-	r.stop(r.nodes...)
-	r.flags = nil
-	r.start(r.nodes...)
-	r.converge(r.nodes[0])
-	holders, others := r.holders(q.Group)
-	here := others[0]
-	r.do(here, meta.SetMoves{Paused: new(true)})
-	r.do(here, meta.Drain{Selection: meta.Selection{Nodes: []string{holders[0].name}}, AllowSharedRacks: true})
-	r.do(here, meta.Finalize{})
-	r.RunFor(10 * time.Second)
-	if s := call(r, here, here.Feed.Status); s.Whole || s.Version.Active < version.Fourth || !s.Version.CarriedOut {
-		t.Errorf("whole is %v, and the version %+v", s.Whole, s.Version)
-	}
 }

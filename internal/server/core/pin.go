@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -12,12 +13,14 @@ import (
 type pin struct {
 	log              *wal.Log
 	written, durable version.Number
+	// atStart never changes, so any goroutine may read it.
+	atStart version.Number
 }
 
 // readPin refuses a data directory that a binary with the given range cannot use.
 func readPin(log *wal.Log, supported version.Range) (pin, error) {
 	n, err := supported.ReadPin(log.Get(version.PinKey))
-	return pin{log, n, n}, err
+	return pin{log: log, written: n, durable: n, atStart: n}, err
 }
 
 func (p *pin) raise(to version.Number, done func()) {
@@ -31,6 +34,14 @@ func (p *pin) raise(to version.Number, done func()) {
 	}
 }
 
+// joinableVersions leaves out the outdated ones for a new machine, which could not serve beside their nodes.
+func (p *pin) joinableVersions(cfg Config) version.Range {
+	if p.written == 0 && cfg.Cell == ident.FirstCell && cfg.Versions.Has(version.OldestServed) {
+		return cfg.Versions.From(version.OldestServed)
+	}
+	return cfg.Versions
+}
+
 // followUpgrade pins the disk to the cluster's target. A node that does not know the target
 // carries on under the active version, and the upgrade waits for it.
 func (c *Core) followUpgrade(cluster *meta.Cluster) {
@@ -42,6 +53,16 @@ func (c *Core) followUpgrade(cluster *meta.Cluster) {
 	} else {
 		c.pin.raise(upgrade.Active, c.Feed.VitalsChanged)
 	}
+}
+
+// SpeakableVersions leaves out those that the cluster is past, so that an older binary is refused before it is sent anything.
+// Any goroutine may ask.
+func (c *Core) SpeakableVersions() version.Range {
+	var upgrade meta.Upgrade
+	if cluster := c.Feed.Cluster(); cluster != nil {
+		upgrade = cluster.Upgrade
+	}
+	return version.Speakable(max(c.pin.atStart, upgrade.Target)).From(upgrade.Active)
 }
 
 // ActiveVersion is the cluster's, as far as this node has heard. It is zero until the node has joined once.

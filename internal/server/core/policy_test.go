@@ -9,7 +9,6 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
 func policyForQ(definition amqp.Table) meta.PutPolicy {
@@ -121,7 +120,7 @@ func TestAPolicyCommandDoesNotVouchForTheTemporaryQueueOfADeadNode(t *testing.T)
 				via := r.metadataLeader()
 				away := except(r.nodes, via)[0]
 				r.do(via, policyForQ(amqp.Table{"max-length": int32(1)}))
-				q := r.declarer(away).create(broker.QueueDeclare{Name: "q"})
+				q := r.lodge(away, "q", via)
 				r.client(via, q).publish("a")
 				raise := policyForQ(amqp.Table{"max-length": int32(9)})
 				if silent {
@@ -145,7 +144,7 @@ func TestAPolicyCommandDoesNotVouchForTheTemporaryQueueOfADeadNode(t *testing.T)
 				if stats := call(r, away, c.queue.Stats); stats.Ready != 3 {
 					r.Errorf("the old limit has left %d messages of 3", stats.Ready)
 				}
-			}, underThird)
+			})
 		})
 	}
 }
@@ -157,7 +156,7 @@ func TestAPolicyCommandWaitsForATemporaryQueueWhoseNodeIsCutOffAndStillServes(t 
 		r.converge(voters[0])
 		island, _ := r.holders(other.Group)
 		r.do(voters[0], policyForQ(amqp.Table{"max-length": int32(1)}))
-		r.declarer(island[0]).create(broker.QueueDeclare{Name: "q"})
+		r.lodge(island[0], "q", voters[0])
 		r.converge(voters[0])
 		r.partition(island[:2]...)
 		r.expectCutOff(30 * time.Second)
@@ -166,7 +165,7 @@ func TestAPolicyCommandWaitsForATemporaryQueueWhoseNodeIsCutOffAndStillServes(t 
 		r.partition()
 		r.RunFor(5 * time.Second)
 		r.do(voters[0], raise)
-	}, underThird)
+	})
 }
 
 func TestAQueueTakesUpThePolicyOfItsOutageBeforeItDropsAnything(t *testing.T) {

@@ -27,23 +27,6 @@ func (r *rig) addCells(first *machine, count ident.Cell) (cells []*machine) {
 	return cells
 }
 
-func TestAnAutoDeleteQueueThatEndsWithItsLeaseDropsTheConsumersOnEveryCell(t *testing.T) {
-	eachSeed(t, 3, func(r *rig) {
-		first := r.nodes[2]
-		cells := r.addCells(first, 2)
-		r.leasedQueue(cells[0])
-		listeners := []*listener{r.listen(cells[0]), r.listen(cells[1])}
-		r.RunFor(5 * time.Second)
-		r.pauseFor(15*time.Second, first, cells[0], cells[1])
-		r.RunFor(20 * time.Second)
-		for i, l := range listeners {
-			if l.of.ended == nil {
-				r.Errorf("the connection on cell %d stays open, after %d cancels", i+1, l.cancelled)
-			}
-		}
-	}, underThird)
-}
-
 // The queues of a second history may have the IDs of others, on whichever cell they are. Only the first cell can find that out.
 func TestASecondHistoryCondemnsEveryCellOfItsMachine(t *testing.T) {
 	r := newRig(t, 0, 3)

@@ -8,10 +8,9 @@ import (
 
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/steward"
-	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
-// stopScene is a node that is to stop, with a non-durable queue of 32 MiB that moves at 1 MiB/s.
+// stopScene is a node that is to stop, with a temporary queue of 32 MiB that moves at 1 MiB/s.
 type stopScene struct {
 	*rig
 	away, here *machine
@@ -23,7 +22,7 @@ type stopScene struct {
 func newStopScene(r *rig) *stopScene {
 	others := except(r.nodes, r.metadataLeader())
 	s := &stopScene{rig: r, away: others[0], here: others[1]}
-	s.q = r.declarer(s.away).create(broker.QueueDeclare{Name: "q"})
+	s.q = r.lodge(s.away, "q", r.metadataLeader())
 	c := r.client(s.here, s.q)
 	for range 32 {
 		c.publish(strings.Repeat("x", 1<<20))
@@ -77,7 +76,7 @@ func TestAStoppingNodeKnowsWhetherItsTemporaryQueuesAreGettingAway(t *testing.T)
 				r.stop(s.target())
 			}
 			s.expectAfter(40*time.Second, true, 0)
-		}, underThird)
+		})
 	}
 }
 
@@ -90,7 +89,7 @@ func TestAStopEndsThoughNoOtherNodeHasRoomForItsQueue(t *testing.T) {
 		if s.expectAfter(11*time.Second, true, 1); s.record().Generation != before {
 			r.Errorf("the queue was placed %d times", s.record().Generation-before)
 		}
-	}, underThird)
+	})
 }
 
 func TestAStoppingNodesQueueGoesToTheOnlyNodeWithRoom(t *testing.T) {
@@ -103,7 +102,7 @@ func TestAStoppingNodesQueueGoesToTheOnlyNodeWithRoom(t *testing.T) {
 			r.Errorf("the queue was placed %d times, last on %s", s.record().Generation-before, s.target().name)
 		}
 		s.expectAfter(40*time.Second, true, 0)
-	}, underThird)
+	})
 }
 
 func TestAStopEndsThoughTheMovesOfItsQueueGoRoundInCircles(t *testing.T) {
@@ -124,7 +123,7 @@ func TestAStopEndsThoughTheMovesOfItsQueueGoRoundInCircles(t *testing.T) {
 			r.Fatal("the moves did not go round")
 		}
 		s.expectAfter(0, true, 1)
-	}, underThird)
+	})
 }
 
 func TestAStopWaitsForItsQueueThroughAShortCut(t *testing.T) {
@@ -136,7 +135,7 @@ func TestAStopWaitsForItsQueueThroughAShortCut(t *testing.T) {
 		s.expectAfter(2*time.Second, false, 1)
 		s.away.cut = false
 		s.expectAfter(40*time.Second, true, 0)
-	}, underThird)
+	})
 }
 
 func TestAStopGivesUpItsQueueInALongCut(t *testing.T) {
@@ -146,7 +145,7 @@ func TestAStopGivesUpItsQueueInALongCut(t *testing.T) {
 		s.expectAfter(15*time.Second, false, 1)
 		s.away.cut = true
 		s.expectAfter(21*time.Second, true, 1)
-	}, underThird)
+	})
 }
 
 func TestAStopWaitsForAMoveThatBeginsAgainElsewhere(t *testing.T) {
@@ -157,13 +156,13 @@ func TestAStopWaitsForAMoveThatBeginsAgainElsewhere(t *testing.T) {
 		target := s.target()
 		target.loop.Post(target.StepDown)
 		s.expectAfter(time.Minute, true, 0)
-	}, underThird)
+	})
 }
 
 func TestAStopWaitsForAMoveThatIsBehindAnotherNodes(t *testing.T) {
 	eachSeed(t, 3, func(r *rig) {
 		s := newStopScene(r)
-		c := r.client(s.here, r.declarer(s.here).create(broker.QueueDeclare{Name: "smaller"}))
+		c := r.client(s.here, r.lodge(s.here, "smaller", r.metadataLeader()))
 		for range 28 {
 			c.publish(strings.Repeat("x", 1<<20))
 		}
@@ -174,5 +173,5 @@ func TestAStopWaitsForAMoveThatIsBehindAnotherNodes(t *testing.T) {
 			r.Error("the smaller queue did not go first")
 		}
 		s.expectAfter(40*time.Second, true, 0)
-	}, underThird)
+	})
 }

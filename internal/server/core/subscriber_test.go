@@ -126,11 +126,6 @@ func TestASubscriberThatIsSentAwayByADrainCanBindElsewhere(t *testing.T) {
 }
 
 func TestAnOrderlyStopLeavesNoTemporaryQueueBehind(t *testing.T) {
-	t.Run("third", func(t *testing.T) { stopBesideTemporaryQueues(t, underThird) })
-	t.Run("newest", func(t *testing.T) { stopBesideTemporaryQueues(t) })
-}
-
-func stopBesideTemporaryQueues(t *testing.T, flags ...func(*Config)) {
 	for i, name := range []string{"the metadata's leader", "another node"} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 3, func(r *rig) {
@@ -140,7 +135,7 @@ func stopBesideTemporaryQueues(t *testing.T, flags ...func(*Config)) {
 				away, here := nodes[i], nodes[2]
 				owner := r.declarer(away)
 				owner.create(broker.QueueDeclare{Name: "mine", Exclusive: true})
-				q := owner.create(broker.QueueDeclare{Name: "q"})
+				q := r.lodge(away, "q", here)
 				c := r.client(here, q)
 				c.publish("1")
 
@@ -158,7 +153,7 @@ func stopBesideTemporaryQueues(t *testing.T, flags ...func(*Config)) {
 				if _, err := attempt(r, here, func(done func(*meta.Queue, error)) { here.Feed.LookupFresh("/", "mine", done) }); meta.KindOf(err) != meta.NotFound {
 					r.Errorf("the lookup of the exclusive queue got %v", err)
 				}
-			}, flags...)
+			})
 		})
 	}
 }
@@ -167,8 +162,8 @@ func TestAQueueWhoseMoveWasCutShortByAStopCanBeDeclaredAnew(t *testing.T) {
 	eachSeed(t, 4, func(r *rig) {
 		others := except(r.nodes, r.metadataLeader())
 		away, here := others[0], others[1]
-		what := broker.QueueDeclare{Name: "q"}
-		q := r.declarer(away).create(what)
+		what := broker.QueueDeclare{Name: "q", Exclusive: true}
+		q := r.lodge(away, "q", here)
 		r.client(here, q).publish("1")
 		away.loop.Post(away.StepDown)
 		for deadline := r.Now() + time.Second; len(away.Steward.Record(q.Group).Leaving) == 0; r.RunFor(50 * time.Microsecond) {
@@ -180,7 +175,7 @@ func TestAQueueWhoseMoveWasCutShortByAStopCanBeDeclaredAnew(t *testing.T) {
 		r.RunFor(5 * time.Second)
 		r.do(here, meta.Drain{Selection: meta.Selection{Nodes: []string{r.record(away).Name}}, AllowSharedRacks: true})
 		r.declarer(here).create(what)
-	}, underThird)
+	})
 }
 
 // The metadata's last news is from the middle of the move.
@@ -188,8 +183,8 @@ func TestAQueueThatHasJustMovedIsNotForfeitWhileItsNewNodeIsSilent(t *testing.T)
 	eachSeed(t, 5, func(r *rig) {
 		r.RunFor(10 * time.Second)
 		here := r.metadataLeader()
-		away, what := except(r.nodes, here)[0], broker.QueueDeclare{Name: "q"}
-		q := r.declarer(away).create(what)
+		away := except(r.nodes, here)[0]
+		q := r.lodge(away, "q", here)
 		r.client(here, q).publish("1")
 		r.do(here, meta.Drain{Selection: meta.Selection{Nodes: []string{r.record(away).Name}}, AllowSharedRacks: true})
 		var target *machine
@@ -208,7 +203,7 @@ func TestAQueueThatHasJustMovedIsNotForfeitWhileItsNewNodeIsSilent(t *testing.T)
 		r.RunFor(20 * time.Second)
 		target.loop.Resume()
 		r.expectMessages(here, "q", "1")
-	}, underThird)
+	})
 }
 
 func TestADrainGivesUpATemporaryQueueWhoseNodeDiesAtAnyStepOfItsMove(t *testing.T) {
@@ -216,7 +211,7 @@ func TestADrainGivesUpATemporaryQueueWhoseNodeDiesAtAnyStepOfItsMove(t *testing.
 		r.RunFor(10 * time.Second)
 		here := r.metadataLeader()
 		away := except(r.nodes, here)[0]
-		q := r.declarer(away).create(broker.QueueDeclare{Name: "q"})
+		q := r.lodge(away, "q", here)
 		r.do(here, meta.Drain{Selection: meta.Selection{Nodes: []string{r.record(away).Name}}, AllowSharedRacks: true})
 		changes := uint64(r.Name()[len(r.Name())-1] % 6) // The name ends with the seed.
 		for first := away.Raft.Replica(q.Group).Config().Version; ; r.RunFor(50 * time.Microsecond) {
@@ -230,7 +225,7 @@ func TestADrainGivesUpATemporaryQueueWhoseNodeDiesAtAnyStepOfItsMove(t *testing.
 			n, _ := here.Feed.Cluster().Node(away.Mesh.Self())
 			return n.State >= meta.Drained
 		})
-	}, underThird)
+	})
 }
 
 func TestAnExchangeGoesWithAQueueThatEndsBeforeItsFirstReport(t *testing.T) {

@@ -49,7 +49,7 @@ func TestADrainWaitsALittleForANodeThatBeginsToRefuseConnections(t *testing.T) {
 	eachSeed(t, 5, func(r *rig) {
 		here := r.metadataLeader()
 		away := except(r.nodes, here)[0]
-		r.declarer(away).create(broker.QueueDeclare{Name: "q"})
+		r.lodge(away, "q", here)
 		r.converge(here)
 		r.do(here, meta.SetMoves{Paused: new(true)})
 		r.do(here, meta.Drain{Selection: meta.Selection{Nodes: []string{r.record(away).Name}}, AllowSharedRacks: true})
@@ -61,5 +61,5 @@ func TestADrainWaitsALittleForANodeThatBeginsToRefuseConnections(t *testing.T) {
 				r.Errorf("%d queues are left, want %d", got, want)
 			}
 		}
-	}, underThird)
+	})
 }

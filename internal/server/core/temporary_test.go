@@ -102,22 +102,7 @@ func TestADeclareDeletesNoQueueOfANodeThatIsMerelySilent(t *testing.T) {
 				c := r.client(here, q)
 				c.consume()
 				c.expect("1", "2", "3")
-			}, underThird)
+			})
 		})
 	}
-}
-
-func TestANonDurableQueueOfASilentNodeIsMadeAnewOnceThatIsGivenUp(t *testing.T) {
-	eachSeed(t, 4, func(r *rig) {
-		away, here := r.nodes[3], r.nodes[0]
-		q := broker.QueueDeclare{Name: "q"}
-		r.declarer(away).create(q)
-		r.RunFor(10 * time.Second)
-		away.cut = true
-		if _, err := r.declarer(here).declare(q); err == nil || err.Code != amqp.InternalError {
-			r.Fatalf("the declare got %v", err)
-		}
-		r.drain(here, away)
-		r.declarer(here).create(q)
-	}, underThird)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
@@ -111,6 +112,10 @@ func (n *node) keepDoor(ctx context.Context) {
 			remindAt = time.Now().Add(joinReminder)
 			n.config.Log.Warn("taking no clients yet", "reason", web.NotJoined(n.core.Feed.Cluster()).Reason, "join", n.config.Join)
 		}
+		if why == version.ErrOutdated && n.first == nil && time.Now().After(remindAt) {
+			remindAt = time.Now().Add(joinReminder)
+			n.config.Log.Error("taking no clients", "reason", why)
+		}
 		switch {
 		case leaving && stopEvicting == nil:
 			n.config.Log.Info("closing client connections gradually", "reason", why)
@@ -159,6 +164,8 @@ func (n *node) unready() error {
 		return errRetired
 	case self.Maintenance:
 		return errMaintenance
+	case n.core.ActiveVersion().IsOutdated():
+		return version.ErrOutdated
 	case !known || !n.core.Joined() || n.first == nil && !n.siblings.haveJoined():
 		return errJoining
 	case n.anyCellIsCutOff():

@@ -20,7 +20,7 @@ const (
 // openTransport gives a first cell the peer port, and any other a share of it.
 func (n *node) openTransport() (_ *transport.Transport, err error) {
 	options := transport.Options{
-		Listen: n.config.Peer, Handler: network{n}, Gather: n.loop.Gather, Answer: n.answer, Versions: n.versions, Log: n.config.Log,
+		Listen: n.config.Peer, Handler: network{n}, Gather: n.loop.Gather, Answer: n.answer, Versions: n.core.SpeakableVersions, Log: n.config.Log,
 		StrangersMax: n.descriptors.peer,
 	}
 	if n.first != nil {

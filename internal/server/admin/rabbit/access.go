@@ -25,7 +25,7 @@ func (a *API) accessRoutes() []web.Route {
 				return nil, err
 			}
 			show := func(v VHost) shownVHost {
-				return a.showVHost(v, newTraffic(sums[v.Name], nil, nil).under(a.clusterVersion()))
+				return a.showVHost(v, newTraffic(sums[v.Name], nil, nil))
 			}
 			return streaming(r, converted(listOf(vhostsOf(d)), show), func(v shownVHost) string { return v.Name })
 		})),
@@ -131,7 +131,7 @@ func (a *API) putUser(r *http.Request, d *meta.Definitions) (any, error) {
 		return nil, err
 	}
 	u.Name = part(r, "name")
-	expected, err := a.expectedUser(r, d)
+	expected, err := conditionOf(r)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +151,7 @@ func (a *API) putUser(r *http.Request, d *meta.Definitions) (any, error) {
 }
 
 func (a *API) deleteUser(r *http.Request, d *meta.Definitions) (any, error) {
-	expected, err := a.expectedUser(r, d)
+	expected, err := conditionOf(r)
 	if err != nil {
 		return nil, err
 	}
@@ -204,7 +204,7 @@ func (a *API) putPermission(r *http.Request, d *meta.Definitions) (any, error) {
 		return nil, err
 	}
 	p.User, p.VHost = part(r, "name"), part(r, "vhost")
-	expected, err := a.expectedPermission(r, d)
+	expected, err := conditionOf(r)
 	if err != nil {
 		return nil, err
 	}
@@ -213,7 +213,7 @@ func (a *API) putPermission(r *http.Request, d *meta.Definitions) (any, error) {
 }
 
 func (a *API) deletePermission(r *http.Request, d *meta.Definitions) (any, error) {
-	expected, err := a.expectedPermission(r, d)
+	expected, err := conditionOf(r)
 	if err != nil {
 		return nil, err
 	}

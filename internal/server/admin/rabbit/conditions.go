@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
@@ -64,17 +63,6 @@ func refusingOtherConditions(pattern string, f web.Func) web.Func {
 	}
 }
 
-// expected returns the request's condition for its command, with which the metadata checks it atomically.
-// Until the upgrade to version.Third is finalized, no command can carry one. So this node checks it against a
-// fresh read, which misses only a change that commits between that read and the command.
-func (a *API) expected(r *http.Request, checkHere func(meta.Expected) error) (meta.Expected, error) {
-	e, err := conditionOf(r)
-	if err != nil || e == "" || a.clusterVersion() >= version.Third {
-		return e, err
-	}
-	return "", checkHere(e)
-}
-
 // checkFound checks the condition of a deletion against what this node has just read.
 func checkFound(r *http.Request, kind, name string, now meta.Expected) error {
 	e, err := conditionOf(r)
@@ -92,16 +80,6 @@ func orNil(err *meta.Error) error {
 	return err
 }
 
-func (a *API) expectedUser(r *http.Request, d *meta.Definitions) (meta.Expected, error) {
-	return a.expected(r, func(e meta.Expected) error { return orNil(e.CheckUser(d.Users, part(r, "name"))) })
-}
-
-func (a *API) expectedPermission(r *http.Request, d *meta.Definitions) (meta.Expected, error) {
-	return a.expected(r, func(e meta.Expected) error {
-		return orNil(e.CheckPermission(d.Permissions, part(r, "name"), part(r, "vhost")))
-	})
-}
-
 // expectedQueue returns the group of the queue that meets the request's condition, or zero if there is no condition.
 func (a *API) expectedQueue(r *http.Request) (ident.Group, error) {
 	if e, err := conditionOf(r); err != nil || e == "" {
@@ -114,15 +92,15 @@ func (a *API) expectedQueue(r *http.Request) (ident.Group, error) {
 	return q.Record.Group, checkFound(r, "queue", q.Name, q.Record.Fingerprint())
 }
 
-// expectedExchange checks the request's condition against x, and returns it if a command can carry it.
+// expectedExchange checks the request's condition against x, and returns it.
 func (a *API) expectedExchange(r *http.Request, x meta.Exchange) (meta.Expected, error) {
-	if err := checkFound(r, "exchange", x.Name, x.Fingerprint()); err != nil || a.clusterVersion() < version.Fourth {
+	if err := checkFound(r, "exchange", x.Name, x.Fingerprint()); err != nil {
 		return "", err
 	}
 	return conditionOf(r)
 }
 
-// expectedVHost returns the ID of the vhost that meets the request's condition. It is nil if there is no condition, or no command can carry it.
+// expectedVHost returns the ID of the vhost that meets the request's condition. It is nil if there is no condition.
 func (a *API) expectedVHost(r *http.Request) (*uint64, error) {
 	if e, err := conditionOf(r); err != nil || e == "" {
 		return nil, err
@@ -132,22 +110,10 @@ func (a *API) expectedVHost(r *http.Request) (*uint64, error) {
 		return nil, err
 	}
 	name := part(r, "vhost")
-	if err := checkFound(r, "vhost", name, d.FingerprintOf(name)); err != nil || a.clusterVersion() < version.Fourth {
+	if err := checkFound(r, "vhost", name, d.FingerprintOf(name)); err != nil {
 		return nil, err
 	}
 	return new(d.VHostIDs[name]), nil
-}
-
-func (ps policies) expected(r *http.Request) (meta.Expected, error) {
-	return ps.api.expected(r, func(e meta.Expected) error {
-		for p, err := range ps.each(r, []string{part(r, "vhost")}) {
-			if err != nil {
-				return err
-			}
-			return orNil(e.CheckPolicy(p, true))
-		}
-		return orNil(e.CheckPolicy(meta.Policy{VHost: part(r, "vhost"), Name: part(r, "name"), Operator: ps.operator}, false))
-	})
 }
 
 // tagged is the answer to the GET of one setting, vhost, queue or exchange.

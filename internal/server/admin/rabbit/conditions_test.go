@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/admintest"
 )
@@ -38,34 +37,31 @@ func wantStatusIf(t *testing.T, c *admintest.Cluster, header, request, body stri
 const limitingPolicy = `{"pattern": "^q", "definition": {"max-length": %d}}`
 
 func TestASettingIsChangedOnlyIfItsConditionHolds(t *testing.T) {
-	for _, v := range []version.Number{version.Third - 1, version.Third} {
-		c := admintest.New(t, 3, 1, 0)
-		c.SetVersion(v)
-		for path, body := range map[string]string{
-			"/api/users/ann":               `{"password_hash": "", "tags": "t%d"}`,
-			"/api/permissions/%2F/app":     `{"read": "r%d"}`,
-			"/api/policies/%2F/p":          limitingPolicy,
-			"/api/operator-policies/%2F/p": limitingPolicy,
-		} {
-			put := func(header string, value, want int) {
-				t.Helper()
-				wantStatusIf(t, c, header, "PUT "+path, fmt.Sprintf(body, value), want)
-			}
-			put("If-Match: *", 111, 412)
-			put(ifNew, 111, 201)
-			stale := ifUnchanged(c, path)
-			put(stale, 222, 204)
-			put(ifNew, 333, 412)
-			put(stale, 333, 412)
-			put("If-Match: ", 333, 400)
-			put("If-Match: unquoted", 333, 400)
-			wantStatusIf(t, c, stale, "DELETE "+path, "", 412)
-			play(t, c, step{"GET " + path, "", 200, "222"})
-			current := ifUnchanged(c, path)
-			wantStatusIf(t, c, current, "DELETE "+path, "", 204)
-			put(current, 333, 412)
-			play(t, c, step{"GET " + path, "", 404, ""})
+	c := admintest.New(t, 3, 1, 0)
+	for path, body := range map[string]string{
+		"/api/users/ann":               `{"password_hash": "", "tags": "t%d"}`,
+		"/api/permissions/%2F/app":     `{"read": "r%d"}`,
+		"/api/policies/%2F/p":          limitingPolicy,
+		"/api/operator-policies/%2F/p": limitingPolicy,
+	} {
+		put := func(header string, value, want int) {
+			t.Helper()
+			wantStatusIf(t, c, header, "PUT "+path, fmt.Sprintf(body, value), want)
 		}
+		put("If-Match: *", 111, 412)
+		put(ifNew, 111, 201)
+		stale := ifUnchanged(c, path)
+		put(stale, 222, 204)
+		put(ifNew, 333, 412)
+		put(stale, 333, 412)
+		put("If-Match: ", 333, 400)
+		put("If-Match: unquoted", 333, 400)
+		wantStatusIf(t, c, stale, "DELETE "+path, "", 412)
+		play(t, c, step{"GET " + path, "", 200, "222"})
+		current := ifUnchanged(c, path)
+		wantStatusIf(t, c, current, "DELETE "+path, "", 204)
+		put(current, 333, 412)
+		play(t, c, step{"GET " + path, "", 404, ""})
 	}
 }
 

@@ -55,9 +55,7 @@ func exportOf(d *meta.Definitions, active version.Number, isWholeCluster bool) o
 	noteUnfinished(doc, d)
 	d = imports.WithoutInterims(d)
 	queues := where(d.Queues, func(q *meta.Queue) bool { return !q.Exclusive() && !strings.HasPrefix(q.Name, "amq.") })
-	if active >= version.Fourth {
-		doc[policy.RulesKey] = policy.RulesOf(active, each(queues, (*meta.Queue).Governed))
-	}
+	doc[policy.RulesKey] = policy.RulesOf(active, each(queues, (*meta.Queue).Governed))
 	exported := map[meta.Name]bool{}
 	for _, q := range queues {
 		exported[meta.Name{VHost: q.VHost, Name: q.Name}] = true
@@ -291,7 +289,7 @@ func (in *importer) definitions() (d meta.Definitions) {
 	section(in, "queues", func(q exportedQueue) error {
 		err := in.place(&q.VHost)
 		record := in.queueOf(q.exact())
-		if in.version >= version.Fourth && record.Args["x-dead-letter-exchange"] != nil {
+		if record.Args["x-dead-letter-exchange"] != nil {
 			record.Declarer = q.Declarer
 		}
 		return keep(&d.Queues, record, cmp.Or(err, q.check()))

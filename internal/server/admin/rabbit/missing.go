@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -19,7 +18,7 @@ import (
 // findToDelete calls find. If that finds nothing, it stops whatever is on its way and looks again, since something may just have passed.
 func findToDelete[T any](a *API, r *http.Request, find func() (T, error), stops ...meta.Forestall) (T, error) {
 	found, err := find()
-	if !isMissing(err) || a.clusterVersion() < version.Fourth {
+	if !isMissing(err) {
 		return found, err
 	}
 	for _, cmd := range stops {

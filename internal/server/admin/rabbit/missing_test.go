@@ -35,6 +35,4 @@ func TestADeleteThatFindsNothingTellsTheFenceAndLooksAgain(t *testing.T) {
 		step{"DELETE /api/queues/%2F/q", "", 409, "use an AMQP client"}, // It is found, but this cluster has no broker to delete it.
 		step{"DELETE /api/queues/%2F/" + strings.Repeat("q", 256), "", 404, ""},
 	)
-	c.SetVersion(version.Third)
-	play(t, c, step{"DELETE /api/exchanges/%2F/x", "", 404, "no exchange"})
 }

@@ -130,11 +130,6 @@ func (ps policies) put(r *http.Request) (any, error) {
 	if imports.IsInterim(meta.Policy(p)) {
 		return nil, badRequest("names that begin with '%s' are reserved for the interim policies of the first release's imports", meta.InterimPrefix)
 	}
-	if _, err := meta.Policy(p).Compile(); err == nil {
-		if _, early := meta.Policy(p).CompileUnder(ps.api.clusterVersion()); early != nil {
-			return nil, badRequest("%v, until an operator runs `drover upgrade finalize`", early)
-		}
-	}
 	expected, err := ps.permit(r, new(meta.Policy(p)))
 	if err != nil {
 		return nil, err

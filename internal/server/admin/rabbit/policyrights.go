@@ -6,7 +6,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/server/admin/ask"
@@ -18,7 +17,7 @@ import (
 // permit refuses a change that is beyond the user's permissions. next is nil for a deletion. It returns the
 // command's condition, which keeps the change from replacing another policy than the one that was judged.
 func (ps policies) permit(r *http.Request, next *meta.Policy) (meta.Expected, error) {
-	expected, err := ps.expected(r)
+	expected, err := conditionOf(r)
 	if err != nil || isAdministrator(r) {
 		return expected, err
 	}
@@ -35,9 +34,6 @@ func (ps policies) permit(r *http.Request, next *meta.Policy) (meta.Expected, er
 	exists, judged := present.Name != "", meta.Absent
 	if present.Name, present.VHost = part(r, "name"), part(r, "vhost"); exists {
 		judged, err = present.Fingerprint(), mayReach(r, permission, auth.Configure, present)
-	}
-	if ps.api.clusterVersion() < version.Third {
-		judged = ""
 	}
 	return judged, cmp.Or(err, orNil(expected.CheckPolicy(present, exists)))
 }

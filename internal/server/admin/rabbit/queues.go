@@ -242,7 +242,7 @@ func (a *API) putQueue(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if differs := q.Governed().Equivalent(result.Queue.Governed(), version.Third); differs != nil {
+	if differs := q.Governed().Equivalent(result.Queue.Governed(), a.clusterVersion()); differs != nil {
 		return nil, badRequest("%s", differs.Text)
 	}
 	// Only the queue knows whether it has ended, and it must hear that it is in use.
@@ -284,7 +284,7 @@ func (a *API) clusterVersion() version.Number {
 	if cluster := a.Metadata.Cluster(); cluster != nil {
 		return cluster.Upgrade.Active
 	}
-	return version.Second
+	return version.OldestServed
 }
 
 func (a *API) deleteQueue(r *http.Request) (any, error) {

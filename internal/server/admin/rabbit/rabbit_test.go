@@ -471,15 +471,12 @@ func TestNobodyMaySetAnInterimPolicy(t *testing.T) {
 	play(t, admintest.New(t, 3, 1, 0), step{"PUT /api/policies/%2F/drover.import.x", body, 400, "interim"}, step{"PUT /api/operator-policies/%2F/drover.import.x", body, 400, "interim"})
 }
 
-func TestAcksAreShownOnlyOnceQueuesCountThem(t *testing.T) {
+func TestAnOutdatedClusterServesOnlyItsOwnPaths(t *testing.T) {
 	c := admintest.New(t, 3, 1, 1)
-	for _, active := range []version.Number{version.Second, version.Third} {
-		c.SetVersion(active)
-		for _, path := range []string{"/api/queues", "/api/queues/%2F/q0000", "/api/vhosts", "/api/overview?msg_rates_age=60&msg_rates_incr=5", "/metrics/queues"} {
-			answer := c.Call(admintest.Administrator, "GET", path, "")
-			if answer.Code != 200 || strings.Contains(answer.Body.String(), "redeliver") != (active == version.Third) {
-				t.Errorf("under version %d, %s answers %d: %s", active, path, answer.Code, answer.Body)
-			}
-		}
-	}
+	c.SetVersion(version.OldestServed - 1)
+	play(t, c,
+		step{"PUT /api/vhosts/shop", "", 503, "rolls only from a finalized"},
+		step{"GET /api/definitions", "", 503, "rolls only from a finalized"},
+		step{"GET /v1/status", "", 200, ""},
+	)
 }

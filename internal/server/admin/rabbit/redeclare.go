@@ -3,7 +3,6 @@ package rabbit
 import (
 	"context"
 
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -18,7 +17,7 @@ func (a *API) redeclareAutoDelete(ctx context.Context, in *importer, file []*met
 			named[meta.Name{VHost: q.VHost, Name: q.Name}] = true
 		}
 	}
-	if len(named) == 0 || in.version < version.Fourth || a.Broker.Broker == nil {
+	if len(named) == 0 || a.Broker.Broker == nil {
 		return nil
 	}
 	existing, err := a.Metadata.Definitions(ctx, true)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
@@ -40,20 +39,12 @@ type messageStats struct {
 	*Tally
 }
 
-// Tally is what queues count from version.Third on.
+// Tally is what queues count of their deliveries.
 type Tally struct {
 	Ack              uint64 `json:"ack"`
 	AckDetails       rate   `json:"ack_details"`
 	Redeliver        uint64 `json:"redeliver"`
 	RedeliverDetails rate   `json:"redeliver_details"`
-}
-
-// under leaves out what queues do not count under a cluster version, since a zero would be believed.
-func (t traffic) under(active version.Number) traffic {
-	if t.Stats != nil && active < version.Third {
-		t.Stats.Tally = nil
-	}
-	return t
 }
 
 type rate struct {
@@ -126,10 +117,10 @@ func (a *API) sampled(r *http.Request, subject any, now meta.Sum) (traffic, erro
 	ofLengths, lengthsErr := readWindow(r, "lengths")
 	ofRates, ratesErr := readWindow(r, "msg_rates")
 	if err := cmp.Or(lengthsErr, ratesErr); err != nil || now.Partial || ofLengths.age == 0 && ofRates.age == 0 {
-		return newTraffic(now, nil, nil).under(a.clusterVersion()), err
+		return newTraffic(now, nil, nil), err
 	}
 	readings := a.history.add(subject, reading{time.Now(), now})
-	return newTraffic(now, ofLengths.pick(readings), ofRates.pick(readings)).under(a.clusterVersion()), nil
+	return newTraffic(now, ofLengths.pick(readings), ofRates.pick(readings)), nil
 }
 
 // sampledOnce is sampled for the items of a list, which are too many to keep histories of.
@@ -140,7 +131,7 @@ func (a *API) sampledOnce(r *http.Request) (func(meta.Sum) traffic, error) {
 	at := time.Now()
 	return func(now meta.Sum) traffic {
 		readings := []reading{{at, now}}
-		return newTraffic(now, ofLengths.pick(readings), ofRates.pick(readings)).under(a.clusterVersion())
+		return newTraffic(now, ofLengths.pick(readings), ofRates.pick(readings))
 	}, cmp.Or(lengthsErr, ratesErr)
 }
 

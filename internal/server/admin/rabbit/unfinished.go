@@ -103,9 +103,6 @@ func (a *API) release(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := meta.CheckHolds(a.clusterVersion()); err != nil {
-		return nil, err
-	}
 	result, err := a.Metadata.Do(r.Context(), meta.ReleaseHold{VHosts: []string{vhost}, By: by(r)})
 	return Released{result.Changed, web.List(result.Opened)}, err
 }

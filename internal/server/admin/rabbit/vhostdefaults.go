@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/imports"
 )
@@ -97,7 +96,6 @@ func (in *importer) queueOf(d declaredQueue) *meta.Queue {
 	}
 	q := d.record()
 	switch {
-	case in.version < version.Third:
 	case d.Type == "":
 		in.file.untyped = append(in.file.untyped, q)
 	case in.origin.IsRabbitMQ: // Drover calls an untyped queue a quorum queue, and that one stays untyped.
@@ -178,12 +176,6 @@ func (in *importer) completed(l, present meta.VHostLabel, isShared bool, notes v
 	}
 	implied, stated := implied(in.origin), l.Defaults.Or(present.Defaults)
 	wanted, isMentioned := stated.Or(implied.Defaults), l.Defaults.Or(implied.Defaults) != policy.Defaults{}
-	if in.version < version.Third {
-		const needs = "cluster version 3 is needed for %v. Run `drover upgrade finalize`, and repeat the import"
-		notes.addIf(isMentioned, l.Name, needs, wanted)
-		notes.addIf(l.IsProtected(), l.Name, needs, "protection from deletion")
-		return l.WithoutThird()
-	}
 	if l.Check() != nil {
 		return l // The metadata refuses it, and says why.
 	}

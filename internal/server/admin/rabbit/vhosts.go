@@ -5,7 +5,6 @@ import (
 	"net/http"
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
@@ -131,7 +130,7 @@ func (a *API) putVHost(r *http.Request) (any, error) {
 	change.Name, change.VHost.Description = add.Name, *cmp.Or(change.Description, new(""))
 	l := change.label()
 	l.Protected = nil
-	if err := a.checkLabel(l); err != nil {
+	if err := l.Check(); err != nil {
 		return nil, err
 	}
 	if change.setsOnlyDefaults(l) {
@@ -152,20 +151,9 @@ func (a *API) putVHost(r *http.Request) (any, error) {
 func (a *API) protectVHost(r *http.Request, d *meta.Definitions) (any, error) {
 	present := d.LabelOf(part(r, "vhost"))
 	l := meta.VHostLabel{Name: present.Name, Description: present.Description, Tags: present.Tags, Protected: new(r.Method == http.MethodPost)}
-	if err := a.checkLabel(l); err != nil {
+	if err := l.Check(); err != nil {
 		return nil, err
 	}
 	_, err := a.Metadata.Do(r.Context(), meta.LabelVHost{Label: l, By: by(r)})
 	return web.Empty(http.StatusNoContent), err
-}
-
-func (a *API) checkLabel(l meta.VHostLabel) error {
-	if err := l.Check(); err != nil {
-		return err
-	}
-	if l.NeedsThird() && a.clusterVersion() < version.Third {
-		return meta.Errorf(meta.Precondition, "a vhost's default delivery limit, default consumer timeout and protection from deletion "+
-			"need cluster version %d: run `drover upgrade finalize`", version.Third)
-	}
-	return nil
 }

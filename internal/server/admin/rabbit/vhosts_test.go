@@ -90,6 +90,5 @@ func TestARehearsalNamesTheDefaults(t *testing.T) {
 	if json.Unmarshal(c.Call(admintest.Administrator, "GET", "/api/definitions", "").Body.Bytes(), &existing) != nil || json.Unmarshal([]byte(fromRabbitMQ4), &file) != nil {
 		t.Fatal("a file is not JSON")
 	}
-	wantNotes(t, rabbit.RehearseDefaults(existing, file, version.Second), "vhosts '/', 'shop': cluster version 3 is needed for a delivery limit of 20", "needed for protection from deletion")
-	wantNotes(t, rabbit.RehearseDefaults(existing, file, version.Third), importFile(t, c, fromRabbitMQ4).Notes...)
+	wantNotes(t, rabbit.RehearseDefaults(existing, file, version.OldestServed), importFile(t, c, fromRabbitMQ4).Notes...)
 }

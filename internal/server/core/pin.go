@@ -13,14 +13,12 @@ import (
 type pin struct {
 	log              *wal.Log
 	written, durable version.Number
-	// atStart never changes, so any goroutine may read it.
-	atStart version.Number
 }
 
 // readPin refuses a data directory that a binary with the given range cannot use.
 func readPin(log *wal.Log, supported version.Range) (pin, error) {
 	n, err := supported.ReadPin(log.Get(version.PinKey))
-	return pin{log: log, written: n, durable: n, atStart: n}, err
+	return pin{log: log, written: n, durable: n}, err
 }
 
 func (p *pin) raise(to version.Number, done func()) {
@@ -46,6 +44,7 @@ func (p *pin) joinableVersions(cfg Config) version.Range {
 // carries on under the active version, and the upgrade waits for it.
 func (c *Core) followUpgrade(cluster *meta.Cluster) {
 	supported, upgrade := c.config.Versions, cluster.Upgrade
+	c.noteSpeakable(upgrade)
 	if err := supported.Check("the cluster", upgrade.Active); err != nil {
 		c.config.OnFatal(err)
 	} else if supported.Has(upgrade.Target) {
@@ -55,14 +54,14 @@ func (c *Core) followUpgrade(cluster *meta.Cluster) {
 	}
 }
 
+func (c *Core) noteSpeakable(upgrade meta.Upgrade) {
+	c.speakable.Store(new(version.Speakable(max(c.pin.written, upgrade.Target)).From(upgrade.Active)))
+}
+
 // SpeakableVersions leaves out those that the cluster is past, so that an older binary is refused before it is sent anything.
 // Any goroutine may ask.
 func (c *Core) SpeakableVersions() version.Range {
-	var upgrade meta.Upgrade
-	if cluster := c.Feed.Cluster(); cluster != nil {
-		upgrade = cluster.Upgrade
-	}
-	return version.Speakable(max(c.pin.atStart, upgrade.Target)).From(upgrade.Active)
+	return *c.speakable.Load()
 }
 
 // ActiveVersion is the cluster's, as far as this node has heard. It is zero until the node has joined once.

@@ -17,7 +17,7 @@ With [reservations](room-ledger.md), a queue's leader tells a target what it has
 
 ## The design
 
-After each plan during a drain, the planner follows its plans to the end. For each disk that will then be over 70% full, it lists the copies that are still to come and to go. That list rides on the cluster's state, which every node gets and saves.
+After each plan during a drain, the planner follows its plans to the end. For each disk that will then be over 70% full, it lists the copies that are still to come and to go. That list rides on the cluster's state, which every node gets and saves its part of.
 No entry holds it. A new leader of the metadata starts from the list that it last heard. A cluster with roomy disks has an empty list, and pays nothing.
 
 - A node takes the net sum off its offers. It stops counting a copy once that has come or gone, so it does not wait for the next plan.
@@ -58,7 +58,25 @@ Each second, a leader now cuts each queue's part of the count to the queue's siz
 
 It found no publisher that was held for good. An undrain frees them also while moves are paused, while the target is down, and after every node has restarted.
 
+## Each node gets its own
+
+At first every node was sent the whole list, so only the 256 largest earmarks named their queue, and [a smaller one could take the drain's room](bugs/small-queue-outgrows-a-large-drain.md).
+Now a node is told by name those of the queues that it holds or is to get. Of the rest it gets two sums for each tight disk, of gains and of losses. The format is the same, so this needs no cluster version.
+
+| option | verdict |
+|---|---|
+| Raise the bound | Every node would get and save the whole list after each plan. |
+| Only its own for every node | By reasoning, a new leader of the metadata would then forget the room of stuck queues that it does not hold. So the voters get all. |
+| One net sum for each disk | By reasoning, a disk that gains and loses equally would no longer count as needed. |
+
+While there are earmarks, the leader encodes each change of the cluster once for every node. A node books a group's earmark when that group changes, and no longer adds up all of them each time.
+
+I guessed that this was the whole bug. Any cluster of over 512 queues has placement groups, and with those the scene still failed, in two ways:
+
+- **A group that fits nowhere is split, and its earmark went with it.** Two seconds after the target filled, the list was empty, and a queue grew from 11 KiB to 16 MiB. Now each queue that leaves a group takes its part of the earmark, in the same plan.
+- **A member reserved only what it had beyond the whole group's earmark.** So it could grow by the group's size unnoticed. Now it reserves all that it has grown by since its leader first saw the earmark.
+  That growth counts twice from the next plan on, until the queue is heavy enough to be placed by itself. So its publishers may be held somewhat early.
+
 ## What is left
 
-- Only the 256 largest copies are named. The others are summed for each node, and their growth counts from the next plan. So [one of them can take the drain's room](bugs/small-queue-outgrows-a-large-drain.md).
 - While a copy is spilled or fetched, its node can report it at twice its size. That [no longer takes a move back](bugs/move-is-taken-back-for-its-own-bytes.md).

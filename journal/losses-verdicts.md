@@ -100,7 +100,7 @@ No verdict yet.
 No verdict yet.
 
 **32. A small queue takes a drain's room (P157).**
-No verdict yet.
+Fixed: [each node is told the earmarks of its own queues](earmarks.md#each-node-gets-its-own), so all are named. Two relatives in placement groups were found, and fixed with it.
 
 **33. Queues wait after a blackout beside a dead node (P31, P94).**
 No verdict yet.

@@ -16,7 +16,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
 | [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |
 | [second-historys-term-stops-the-true-cluster](second-historys-term-stops-the-true-cluster.md) | The true cluster serves nobody once it has heard a second history's higher term |
-| [small-queue-outgrows-a-large-drain](small-queue-outgrows-a-large-drain.md) | In a drain of hundreds of queues, a small one can take the room that the drain needs |
 | [moved-letter-has-no-room-for-its-queue](moved-letter-has-no-room-for-its-queue.md) | A moved letter with nearly full headers cannot move back from the quarantine |
 | [republish-gives-a-ttl-that-came-after-the-copy](republish-gives-a-ttl-that-came-after-the-copy.md) | `republish` gives old messages a TTL that was set after their disk was copied |
 | [reject-publish-is-not-exact](reject-publish-is-not-exact.md) | Three kinds of message can pass a `reject-publish` limit, which P20 calls exact |
@@ -65,6 +64,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [java-cannot-read-a-python-publishers-integer](java-cannot-read-a-python-publishers-integer.md) | One integer from Celery's library stopped a Java consumer for good |
 | [drain-waits-for-another-links-message](drain-waits-for-another-links-message.md) | A drain over AMQP 1.0 waited for another link's unfinished message |
 | [refused-result-repeats-other-jobs](refused-result-repeats-other-jobs.md) | A result that is always refused repeats an AMQP 1.0 worker's other jobs |
+| [small-queue-outgrows-a-large-drain](small-queue-outgrows-a-large-drain.md) | In a drain of hundreds of queues, a small one can take the room that the drain needs |
 | [unnoticed-pause-lets-a-declare-undo-a-delete](unnoticed-pause-lets-a-declare-undo-a-delete.md) | After a pause of under half a second, an abandoned declare can undo a later delete |
 | [lost-permission-charges-after-five-minutes](lost-permission-charges-after-five-minutes.md) | A lost permission costs a worker's jobs attempts after five minutes |
 | [a-librarys-close-drops-prefetched-jobs](a-librarys-close-drops-prefetched-jobs.md) | A delivery limit drops the jobs that a library gives back before it cancels |

@@ -1,6 +1,6 @@
 # In a drain of hundreds of queues, a small one can take the room that the drain needs
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -17,8 +17,10 @@ Only the 256 largest earmarks name their queue. A queue that has no name among t
 With a bound of 100,000 the scene passes. That only moves the bound, and every node is sent and saves the whole list after each plan, so it was not kept.
 With a bound of 0, three of the older scenes fail too: a queue grows while room is made for it, a target is filled, and a node that was roomy dies. So an unnamed queue is probably unprotected in each of those.
 
-Each node could be sent only the earmarks of the queues that it holds. That was not built.
+## Fix
+
+[Each node is told the earmarks of its own queues](../earmarks.md#each-node-gets-its-own), so every earmark names its queue. The same scene with placement groups showed two relatives, which are fixed there too.
 
 ## Test
 
-`sim`: `TestADrainOfManyQueuesKeepsTheRoomOfItsSmallest` is expected to fail. `TestADrainKeepsTheRoomOfItsSmallestQueue` is its control.
+`sim`: `TestADrainOfManyQueuesKeepsTheRoomOfItsSmallest`, `TestADrainKeepsTheRoomOfAPlacementGroupThatIsSplit` and `TestTheGrowthOfAQueueInAPlacementGroupIsReservedInADrain`. Each failed before its part of the fix.

@@ -9,7 +9,6 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/core"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // What was consumed while a node was down will never take its room. So however much has flowed, a backlog may still grow.
@@ -106,9 +105,10 @@ func TestPublishersThatADrainHoldsGoOnWhenItIsCancelled(t *testing.T) {
 }
 
 // growTheSmallestQueueInADrain has the only target lose its room for a while, and meanwhile offers the smallest queue more than would fit there.
-func growTheSmallestQueueInADrain(t *testing.T, largerQueues int) {
+func growTheSmallestQueueInADrain(t *testing.T, largerQueues, placementGroups int, spareBytes int64, isTargetFilled bool) {
 	t.Parallel()
 	c := newCluster(0, nil)
+	c.grouping = grouping{placementGroups: placementGroups, placements: map[revision]*meta.Queue{}}
 	err := c.play(func() {
 		c.found(shape{
 			nodes: 4, racks: 4, netDelay: 500 * time.Microsecond, diskDelay: time.Millisecond, diskBytes: []int64{128 << 20},
@@ -129,12 +129,15 @@ func growTheSmallestQueueInADrain(t *testing.T, largerQueues int) {
 		through, followers := s.copies()
 		s.order(meta.SetMaintenance{Selection: named(target)})
 		s.pass(10 * time.Second)
-		s.occupy(target, target.Log.LowMarkBytes()+int64(largerQueues*3*heavyBytes)+8<<20)
+		s.occupy(target, target.Log.LowMarkBytes()+int64(largerQueues*3*heavyBytes)+spareBytes)
 		s.pass(6 * time.Second)
 		s.must(s.tryDrain(meta.Drain{Selection: named(followers[0])}))
 		s.pass(3 * time.Second)
-		free, _, _ := target.disk.Space()
-		s.addOtherFile(target.disk, "passing", free-target.Log.LowMarkBytes()/2)
+		passingBytes := int64(1)
+		if free, _, _ := target.disk.Space(); isTargetFilled {
+			passingBytes = free - target.Log.LowMarkBytes()/2
+		}
+		s.addOtherFile(target.disk, "passing", passingBytes)
 		s.pass(8 * time.Second)
 		s.flood(through, 16<<20, "", q)
 		s.pass(10 * time.Second)
@@ -150,9 +153,18 @@ func growTheSmallestQueueInADrain(t *testing.T, largerQueues int) {
 	}
 }
 
-func TestADrainKeepsTheRoomOfItsSmallestQueue(t *testing.T) { growTheSmallestQueueInADrain(t, 10) }
+func TestADrainKeepsTheRoomOfItsSmallestQueue(t *testing.T) {
+	growTheSmallestQueueInADrain(t, 10, 0, 8<<20, true)
+}
 
 func TestADrainOfManyQueuesKeepsTheRoomOfItsSmallest(t *testing.T) {
-	known.Bug(t, "small-queue-outgrows-a-large-drain", "not within 5m0s: n. is drained")
-	growTheSmallestQueueInADrain(t, 300)
+	growTheSmallestQueueInADrain(t, 300, 0, 8<<20, true)
+}
+
+func TestADrainKeepsTheRoomOfAPlacementGroupThatIsSplit(t *testing.T) {
+	growTheSmallestQueueInADrain(t, 100, 2, 8<<20, true)
+}
+
+func TestTheGrowthOfAQueueInAPlacementGroupIsReservedInADrain(t *testing.T) {
+	growTheSmallestQueueInADrain(t, 600, 1, 4<<20, false)
 }

@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -16,6 +17,9 @@ type earmarks struct {
 	needed map[ident.Machine]bool
 	// spareBytes is what each of those would have left after the drain, by its last report, if that is known.
 	spareBytes map[ident.Machine]int64
+	// booked is what each group has yet to gain on this node, and bookedBytes is the sum.
+	booked      map[ident.Group]int64
+	bookedBytes int64
 }
 
 // takeEarmarks follows each change of the cluster.
@@ -24,14 +28,16 @@ func (s *Steward) takeEarmarks(all []meta.Earmark) {
 	if slices.Equal(all, before) {
 		return
 	}
-	s.earmarks = earmarks{all, map[ident.Group][]meta.Earmark{}, map[ident.Machine]bool{}, spares(all)}
+	s.earmarks = earmarks{
+		all: all, byGroup: map[ident.Group][]meta.Earmark{}, needed: map[ident.Machine]bool{}, spareBytes: spares(all), booked: map[ident.Group]int64{},
+	}
 	for _, e := range all {
 		s.earmarks.byGroup[e.Group] = append(s.earmarks.byGroup[e.Group], e)
 		if e.Bytes > 0 {
 			s.earmarks.needed[e.Node.Machine()] = true
 		}
 	}
-	s.keepEarmarked()
+	s.reviewEarmarked()
 	for _, e := range slices.Concat(before, all) {
 		if w := s.groups[e.Group]; w != nil {
 			s.touch(w)
@@ -56,22 +62,36 @@ func spares(all []meta.Earmark) map[ident.Machine]int64 {
 	return spare
 }
 
-// keepEarmarked books what has yet to happen on this node. A copy that has left frees its room at once,
+func (s *Steward) reviewEarmarked() {
+	s.keepEarmarked(slices.Collect(maps.Keys(s.earmarks.byGroup))...)
+}
+
+// keepEarmarked books what has yet to happen on this node, after some groups have changed.
+func (s *Steward) keepEarmarked(changed ...ident.Group) {
+	e := &s.earmarks
+	for _, id := range changed {
+		bytes := s.yetToGain(id)
+		e.bookedBytes += bytes - e.booked[id]
+		e.booked[id] = bytes
+	}
+	s.reserved.ledger.Earmark(e.bookedBytes)
+}
+
+// yetToGain is negative for a copy that is to leave. One that has left frees its room at once,
 // and not at the next plan, so from then on it no longer offsets one that is to come.
-func (s *Steward) keepEarmarked() {
-	var bytes int64
-	for _, e := range s.earmarks.all {
+func (s *Steward) yetToGain(id ident.Group) (bytes int64) {
+	for _, e := range s.earmarks.byGroup[id] {
 		if e.Node != s.mesh.Self() {
 			continue
 		}
-		switch g := s.host.Replica(e.Group); {
-		case e.Group == 0, g == nil && e.Bytes > 0, g != nil && e.Bytes < 0:
+		switch g := s.host.Replica(id); {
+		case id == 0, g == nil && e.Bytes > 0, g != nil && e.Bytes < 0:
 			bytes += e.Bytes
 		case g != nil && g.Leader() == 0: // Otherwise its leader reserves the rest.
 			bytes += max(g.MissingBytes(), e.Bytes-g.Bytes())
 		}
 	}
-	s.reserved.ledger.Earmark(bytes)
+	return bytes
 }
 
 // earmarked returns the bytes that are kept for a queue's copy on each node that is to get one.

@@ -36,7 +36,9 @@ type reservations struct {
 
 	moves   map[ident.Group][]arrival
 	targets map[ident.Node]*target
-	claims  map[ident.Node]claim
+	// firstBytes is the size that each member of a placement group had when it got into moves.
+	firstBytes map[ident.Group]int64
+	claims     map[ident.Node]claim
 	// missedBytes is what this node has let in for each target since that went down, as far as the queues still hold it.
 	missedBytes map[ident.Node]int64
 	missedParts map[copyKey]int64
@@ -66,7 +68,7 @@ type claim struct {
 func (s *Steward) newReservations(ledger *room.Account) *reservations {
 	return &reservations{
 		ledger: ledger, moves: map[ident.Group][]arrival{}, targets: map[ident.Node]*target{}, claims: map[ident.Node]claim{},
-		missedBytes: map[ident.Node]int64{}, missedParts: map[copyKey]int64{},
+		missedBytes: map[ident.Node]int64{}, missedParts: map[copyKey]int64{}, firstBytes: map[ident.Group]int64{},
 		tell: func(n ident.Node, bytes int64) {
 			// The answer matters only for its frame, which brings the target's new offer.
 			s.desk.Ask(n, question{Reserver: s.mesh.Self(), ReserveBytes: bytes}, inquiryWait, func(Testimony, bool) {})
@@ -91,6 +93,12 @@ func (s *Steward) mayMove(w *group) bool {
 // arrivals returns what the queue has yet to bring to each target, beyond what is earmarked there.
 func (s *Steward) arrivals(record *meta.Queue, g *multiraft.Replica, growthBytes int64) (arrivals []arrival) {
 	members, targets := g.Config().Members, s.earmarks.earmarked(record)
+	if record.IsGrouped() { // The earmark is for all members, so it covers none of this one's growth.
+		ownBytes := s.reserved.noteSize(record.Group, g.Bytes())
+		for i := range targets {
+			targets[i].bytes = min(targets[i].bytes, ownBytes)
+		}
+	}
 	if record.Group != ident.MetaGroup && slices.ContainsFunc(members, s.isBeingDrained) {
 		for _, n := range record.Desired {
 			if !slices.ContainsFunc(targets, func(a arrival) bool { return a.node == n }) {
@@ -128,6 +136,14 @@ func (s *Steward) isBeingDrained(m member.Member) bool {
 // groups returns, in order, those that have a target.
 func (r *reservations) groups() []ident.Group { return slices.Sorted(maps.Keys(r.moves)) }
 
+// noteSize returns the first size that it has been given for a queue.
+func (r *reservations) noteSize(id ident.Group, bytes int64) int64 {
+	if _, has := r.firstBytes[id]; !has {
+		r.firstBytes[id] = bytes
+	}
+	return r.firstBytes[id]
+}
+
 func (r *reservations) bytesOf(id ident.Group, n ident.Node) int64 {
 	if i := slices.IndexFunc(r.moves[id], func(a arrival) bool { return a.node == n }); i >= 0 {
 		return r.moves[id][i].bytes
@@ -141,6 +157,7 @@ func (r *reservations) set(id ident.Group, arrivals []arrival) {
 	}
 	if len(arrivals) == 0 {
 		delete(r.moves, id)
+		delete(r.firstBytes, id)
 		return
 	}
 	r.moves[id] = arrivals

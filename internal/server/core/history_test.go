@@ -11,7 +11,6 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/raft/wal"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // All voters go back to before a member joined, and serve. The member knew their lost runs, which proves it to them.
@@ -204,7 +203,6 @@ func TestTheTrueVotersServeBesideASecondHistory(t *testing.T) {
 }
 
 func TestTheTrueVotersServeBesideASecondHistoryWithHigherTerms(t *testing.T) {
-	known.Bug(t, "second-historys-term-stops-the-true-cluster", "do not reach their leader")
 	eachSeed(t, 3, func(r *rig) { r.returnBesideASecondHistory(6) })
 }
 

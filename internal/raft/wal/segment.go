@@ -240,7 +240,7 @@ func (s *segment) rename(name string) error {
 // dispose removes the catalog first. Left alone by a crash, it would report all
 // that it lists as damaged.
 func (s *segment) dispose(how disposal) error {
-	if s.number != 0 && path.Ext(s.name) != spareSuffix {
+	if s.mayHaveCatalog() {
 		if err := s.removeDurably(s.path(catalogSuffix)); err != nil {
 			return err
 		}
@@ -252,6 +252,26 @@ func (s *segment) dispose(how disposal) error {
 		return err
 	}
 	return s.wipe()
+}
+
+func (s *segment) mayHaveCatalog() bool { return s.number != 0 && path.Ext(s.name) != spareSuffix }
+
+// deleteTogether is dispose for several segments of one log that are all to be deleted.
+func deleteTogether(batch []*segment) error {
+	var catalogs, files []string
+	for _, s := range batch {
+		_ = s.setFile(nil) // Nothing in it is wanted.
+		if s.mayHaveCatalog() {
+			catalogs = append(catalogs, s.path(catalogSuffix))
+		}
+		if s.name != "" {
+			files = append(files, s.name)
+		}
+	}
+	if err := batch[0].removeDurably(catalogs...); err != nil {
+		return err
+	}
+	return batch[0].removeDurably(files...)
 }
 
 func (s *segment) wipe() error {
@@ -275,9 +295,11 @@ func (s *segment) remove() error {
 	return err
 }
 
-func (s *segment) removeDurably(name string) error {
-	if err := s.fs.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+func (s *segment) removeDurably(names ...string) error {
+	for _, name := range names {
+		if err := s.fs.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return s.fs.SyncDir(s.dir)
 }

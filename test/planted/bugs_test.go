@@ -109,7 +109,7 @@ var bugs = []bug{
 	{
 		name: "promote before catch-up, in what the leader believes",
 		file: "internal/raft/multiraft/change.go",
-		old:  "CaughtUp: f.caughtUp,",
+		old:  "CaughtUp: f.caughtUp(),",
 		new:  "CaughtUp: true,",
 		caughtBy: []catcher{
 			{"internal/raft/multiraft", "TestASlowCopyIsOfferedOnceAndDroppedWithItsLearner", `counts as caught up`},

@@ -103,6 +103,7 @@ func (s survey) asQueue(g surveyedGroup) placement.Queue {
 	for _, part := range g.parts {
 		q.Bytes, q.GrowthBytes, q.Load = q.Bytes+part.bytes, q.GrowthBytes+part.growthBytes, q.Load+float64(part.load)
 		q.Blocked = q.Blocked && part.cannotMove()
+		q.Stalled = cmp.Or(q.Stalled, part.stalledBy())
 		if part.queues > most {
 			most, q.Leader = part.queues, part.leader
 		}

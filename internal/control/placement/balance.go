@@ -35,6 +35,16 @@ func (n *node) canGive(to *node) bool {
 	return n.open() && n.copies > max(int(n.share*(1-hungryBelow/2)), 1) && n.excess() > to.excess()+1.01
 }
 
+// hasStarvedNode reports whether a node that could take copies has less than half of its share. It may have lacked
+// the room when the cluster was last evened out, as a node does that returns with copies which it has yet to erase.
+func (c *cluster) hasStarvedNode() bool {
+	c.setShares()
+	return slices.ContainsFunc(c.open, func(i index) bool {
+		n := &c.nodes[i]
+		return n.hungry() && float64(n.copies) < n.share/2 && !n.Slow && c.roomy(n)
+	})
+}
+
 // balancer moves copies between open nodes. No move makes a node hungry or
 // heavy, so it ends; and it ends only when no hungry or heavy node has a move
 // left, however bad for links, so another run finds nothing.
@@ -100,7 +110,7 @@ func (b *balancer) canMove(q *queue, from, to index) bool {
 }
 
 func (b *balancer) fillHungry() (moved bool) {
-	hungry := slices.DeleteFunc(slices.Clone(b.open), func(n index) bool { return !b.nodes[n].hungry() })
+	hungry := slices.DeleteFunc(slices.Clone(b.open), func(n index) bool { return !b.nodes[n].hungry() || b.nodes[n].Slow })
 	for _, n := range hungry {
 		moved = b.takeBack(n) || moved
 	}

@@ -81,6 +81,7 @@ func (n *Node) absorb(o Node) {
 	n.DiskBytes, n.ReserveBytes, n.OtherBytes = max(n.DiskBytes, o.DiskBytes), max(n.ReserveBytes, o.ReserveBytes), max(used-own(n), 0)
 	n.LogGrowthBytes, n.ClientLoad = n.LogGrowthBytes+o.LogGrowthBytes, n.ClientLoad+o.ClientLoad
 	n.Closed, n.Full, n.Erasing = n.Closed || o.Closed, n.Full || o.Full, n.Erasing || o.Erasing
+	n.Slow, n.Loading = n.Slow || o.Slow, n.Loading && o.Loading
 	n.Spared, n.Bare = n.Spared && o.Bare, n.Bare && o.Bare
 }
 
@@ -241,7 +242,7 @@ func (c *cluster) reconsiderCell(q *queue, i int, cells *memberCells, lasting ma
 	if !from.bare && !isBusy && !isCrowded || q.bytes > cellMoveBytesMax && !from.isSurplus() {
 		return
 	}
-	if !n.open() || !c.hasRoom(m, &queue{bytes: q.soonBytes(), cramped: q.cramped}) {
+	if !n.open() || n.Slow && !from.bare || !c.hasRoom(m, &queue{bytes: q.soonBytes(), cramped: q.cramped}) {
 		return
 	}
 	to := c.bestCell(q, i, cells)

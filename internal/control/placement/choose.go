@@ -13,6 +13,7 @@ const (
 	overSharePenalty = 100
 	overloadPenalty  = 1e4
 	overfillPenalty  = 1e7
+	slowPenalty      = 1e9
 )
 
 // arrivalWeight is how many times more a byte counts while it has yet to arrive.
@@ -29,7 +30,7 @@ type choice struct {
 	best      index
 	crowding  int // of best, as sharing gives it
 	cost      float64
-	penalized bool // best is over its share, its level or its load
+	penalized bool // best is slow, or over its share, its level or its load
 }
 
 // choose returns the best node to hold a copy of q beside others, in from's place, or none.
@@ -93,7 +94,9 @@ func (ch *choice) searchNearby() bool {
 // weighSpare offers one nearly empty node. Offering the same one until it is
 // filled gives it one neighbourhood, and not a link to everywhere.
 func (ch *choice) weighSpare() {
-	usable := func(n index) bool { return ch.nodes[n].excess() < 0 && len(ch.links.peers[n]) < ch.links.bound }
+	usable := func(n index) bool {
+		return !ch.nodes[n].Slow && ch.nodes[n].excess() < 0 && len(ch.links.peers[n]) < ch.links.bound
+	}
 	for len(ch.spares) > 0 && !usable(ch.spares[0]) {
 		ch.spares = ch.spares[1:]
 	}
@@ -127,6 +130,9 @@ func (ch *choice) weigh(i index) {
 // penalty is zero for a node that the copy would leave within all its bounds.
 // Among nodes that it would not, the one least beyond them costs least.
 func (ch *choice) penalty(n *node) (penalty float64) {
+	if n.Slow {
+		penalty += slowPenalty
+	}
 	if n.overShare() {
 		penalty += overSharePenalty
 	}

@@ -345,7 +345,7 @@ func (c *cluster) keepsRacks(q *queue, from, to index) bool {
 // welcomes reports whether a move that is merely nice to have does no harm to racks or disks.
 func (c *cluster) welcomes(q *queue, from, to index) bool {
 	n := &c.nodes[to]
-	return n.open() && c.admits(q, from, to, &set{}) && c.keepsRacks(q, from, to) && c.hasRoom(to, q) && c.overfill(n, q) == 0
+	return n.open() && !n.Slow && c.admits(q, from, to, &set{}) && c.keepsRacks(q, from, to) && c.hasRoom(to, q) && c.overfill(n, q) == 0
 }
 
 // setShares works out each open node's fair share of copies. That follows its

@@ -170,7 +170,7 @@ func (c *cluster) shedBytesOf(from index, queues []*queue) {
 // So each move lowers the fuller of the two, and no copy can go back and forth.
 func (c *cluster) shedCopy(q *queue, from index) {
 	to := c.choose(q, from, q.members.without(from))
-	if to == none || !c.nodes[to].open() || !c.keepsRacks(q, from, to) {
+	if to == none || !c.nodes[to].open() || c.nodes[to].Slow && !c.nodes[from].aboutToFill() || !c.keepsRacks(q, from, to) {
 		return
 	}
 	donor := &c.nodes[from]

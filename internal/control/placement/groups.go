@@ -64,7 +64,9 @@ func (p *Placer) bestJoinable(copies, sizeMax int) (best *joinable) {
 		}
 		cost := float64(j.queues) / float64(sizeMax)
 		for _, m := range j.members.all() {
-			if n := &p.c.nodes[m]; !p.c.roomy(n) {
+			if n := &p.c.nodes[m]; n.Slow {
+				cost += slowPenalty
+			} else if !p.c.roomy(n) {
 				cost += overfillPenalty
 			} else if n.overShare() {
 				cost += overSharePenalty
@@ -73,6 +75,9 @@ func (p *Placer) bestJoinable(copies, sizeMax int) (best *joinable) {
 		if cost < least {
 			best, least = j, cost
 		}
+	}
+	if least >= slowPenalty && p.c.soundNodes() >= copies {
+		return nil
 	}
 	return best
 }

@@ -100,8 +100,8 @@ func (s *Steward) testify(id ident.Group) *Testimony {
 	}
 	stats, _ := s.queues.Stats(id)
 	t.Messages, t.LackingBytes = stats.Ready+stats.Unacked, max(g.MissingBytes(), int64(g.Cold().Holes().Len()))
-	if p := w.progress; p.stalled != 0 {
-		t.Next = reconcile.Step{Action: reconcile.Wait, Reason: p.stalled, Node: p.stalledNode}
+	if why, n := w.stalledBy(t.Config); why != 0 {
+		t.Next = reconcile.Step{Action: reconcile.Wait, Reason: why, Node: n}
 	} else if w.reason != 0 {
 		t.Next = reconcile.Step{Action: reconcile.Wait, Reason: w.reason, Node: w.reasonNode}
 	} else if t.Leading && w.record != nil {

@@ -270,7 +270,7 @@ func (p *replay) sendEntries(r *Replica, to ident.Replica, peer *testNode, last 
 	if last > m.Index {
 		m.Entries, _ = r.stream.Entries(m.Index+1, last+1, 1<<20)
 	}
-	f.missing, f.caughtUp = false, false
+	f.missing, f.pace = false, Behind
 	r.sendRaft(&m)
 }
 

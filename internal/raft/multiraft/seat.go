@@ -76,7 +76,7 @@ func (c *Convoy) update(s *seat) {
 		if f := r.members.remote(m.Replica); !m.isNew {
 			f.halted, f.rejoining = false, false
 			answered := max(f.answered, m.answered)
-			f.progress = progress{match: r.applied, target: r.applied, told: s.index + c.told, answered: answered, advanced: answered, targetSet: answered, caughtUp: true}
+			f.progress = progress{match: r.applied, target: r.applied, told: s.index + c.told, answered: answered, advanced: answered, targetSet: answered, pace: CaughtUp}
 		}
 	}
 }

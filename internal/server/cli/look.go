@@ -113,7 +113,7 @@ func diskUse(n meta.NodeStatus) string {
 	if n.DiskBytes == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%d%% of %s", 100*(n.DiskBytes-n.DiskFreeBytes)/n.DiskBytes, size(n.DiskBytes))
+	return fmt.Sprintf("%d%% of %s", int(100*float64(n.DiskBytes-n.DiskFreeBytes)/float64(n.DiskBytes)), size(n.DiskBytes))
 }
 
 func scrubbed(n meta.NodeStatus) string {

@@ -1,0 +1,48 @@
+package fill
+
+import "time"
+
+// A copy may fetch nothing for minutes while smaller ones go first, or while a limit holds it back. So only the whole
+// node can tell whether it gets anywhere, and the planner asks that before it gives up a large copy.
+
+const (
+	// stuckAfter is how long a node may wait for answers or for its disk, and store nothing. It outlasts one lost request.
+	stuckAfter = patience + time.Second
+	// A node is fast for fastLasts after a second in which it has stored fastBytes.
+	fastBytes = 32 << 20
+	fastLasts = 5 * time.Second
+)
+
+// gauge measures what a node stores of what it fetches.
+type gauge struct {
+	// waitingSince is zero unless every review since then has found work in flight, and nothing has been stored.
+	waitingSince time.Duration
+	// bytes have been stored since countedFrom.
+	bytes       int
+	countedFrom time.Duration
+	fastUntil   time.Duration
+}
+
+func (g *gauge) stored(bytes int, now time.Duration) {
+	if now-g.countedFrom > time.Second {
+		g.bytes, g.countedFrom = 0, now
+	}
+	g.bytes, g.waitingSince = g.bytes+bytes, 0
+	if g.bytes >= fastBytes {
+		g.fastUntil = now + fastLasts
+	}
+}
+
+func (g *gauge) review(isWaiting bool, now time.Duration) {
+	if !isWaiting {
+		g.waitingSince = 0
+	} else if g.waitingSince == 0 {
+		g.waitingSince = now
+	}
+}
+
+// Progress says whether this node has lately stored nothing of what it asked for, or has stored it as fast as a sound node does.
+func (s *Service) Progress() (isStuck, isFast bool) {
+	g, now := &s.gauge, s.loop.Now()
+	return g.waitingSince != 0 && now-g.waitingSince >= s.mesh.Strain().Stretch(stuckAfter), now < g.fastUntil
+}

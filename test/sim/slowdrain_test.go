@@ -1,0 +1,253 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+var drainSweep = flag.Uint64("drain-sweep", 0, "seeds for each fault and role in TestAHalfDeadNodeStopsNoDrain")
+
+// halfDeath is a fault that lasts until the heal.
+type halfDeath struct {
+	name   string
+	strike func(*cluster, *node)
+}
+
+// untilHeal calls begin at the start of each period, and what that returns after length.
+func (c *cluster) untilHeal(length, period time.Duration, begin func() (end func())) {
+	if !c.healed {
+		c.After(length, begin())
+		c.After(period, func() { c.untilHeal(length, period, begin) })
+	}
+}
+
+func syncsOf(d time.Duration) halfDeath {
+	return halfDeath{fmt.Sprint("syncs of ", d), func(c *cluster, n *node) {
+		for _, cell := range n.cells {
+			usual := cell.loop.WorkDelay
+			cell.loop.WorkDelay = func() time.Duration { return d + usual() }
+			c.mends = append(c.mends, func() { cell.loop.WorkDelay = usual })
+		}
+	}}
+}
+
+func stallsOf(length, period time.Duration) halfDeath {
+	return halfDeath{fmt.Sprintf("stalls for %v in %v", length, period), func(c *cluster, n *node) {
+		c.untilHeal(length, period, func() func() {
+			c.stall(n, length)
+			return func() {}
+		})
+	}}
+}
+
+func stutterOf(length, period time.Duration) halfDeath {
+	return halfDeath{fmt.Sprintf("stands still for %v in %v", length, period), func(c *cluster, n *node) {
+		c.untilHeal(length, period, func() func() {
+			n.loop.Pause()
+			return n.loop.Resume
+		})
+	}}
+}
+
+func linkOf(l badLink) halfDeath {
+	return halfDeath{fmt.Sprintf("link %+v", l), func(c *cluster, n *node) { c.spoilLink(n, l, time.Hour) }}
+}
+
+var halfDeaths = []halfDeath{
+	syncsOf(300 * time.Millisecond), syncsOf(700 * time.Millisecond), syncsOf(1200 * time.Millisecond), syncsOf(1800 * time.Millisecond),
+	syncsOf(4 * time.Second),
+	stallsOf(1500*time.Millisecond, 5500*time.Millisecond), stallsOf(3*time.Second, 10*time.Second),
+	stallsOf(1800*time.Millisecond, 2*time.Second), stallsOf(6*time.Second, 7*time.Second),
+	stutterOf(550*time.Millisecond, 850*time.Millisecond), stutterOf(97*time.Millisecond, 100*time.Millisecond),
+	stutterOf(2*time.Second, 2500*time.Millisecond),
+	linkOf(badLink{lossPercent: 15}), linkOf(badLink{delay: 600 * time.Millisecond}), linkOf(badLink{bytesPerSecond: 64 << 10}),
+}
+
+// replacement is a cluster of three racks in which the first rack's node is about to be replaced.
+type replacement struct {
+	scene
+	leaver, bystander *node
+	targets           []*node
+}
+
+// prepareReplacement gives the first three nodes busy queues, idle ones and backlogs. Then it adds targets to the first rack.
+func (s scene) prepareReplacement(targets int) replacement {
+	for i := range 24 {
+		q := s.declareNow(fmt.Sprint("q", i), nil)
+		switch {
+		case i < 6:
+			scene{s.cluster, q, 0}.traffic()
+		case i < 9:
+			backlog := s.newStock(q, 64, 8<<10)
+			s.await("a backlog", time.Minute, func() bool { return backlog.confirmed() >= backlog.depth })
+			fallthrough
+		default:
+			s.atHeal = append(s.atHeal, s.newConsumer(q).start)
+		}
+	}
+	r := replacement{scene: s, leaver: s.nodes[0], bystander: s.nodes[1]}
+	s.pauseMoves(true)
+	for range targets {
+		name := fmt.Sprint("n", len(s.nodes))
+		r.targets = append(r.targets, s.newMachine(name, name, name, r.leaver.rack))
+		s.start(s.nodes[len(s.nodes)-1])
+	}
+	s.pass(5 * time.Second)
+	return r
+}
+
+func (s scene) pauseMoves(paused bool) {
+	s.await("moves are paused or resumed", time.Minute, func() bool {
+		if s.metadata.Moves.MovesPaused != paused {
+			s.order(meta.SetMoves{Paused: &paused})
+			s.pass(100 * time.Millisecond)
+		}
+		return s.metadata.Moves.MovesPaused == paused
+	})
+}
+
+// replace drains the leaver, and returns how long that takes.
+func (r replacement) replace() time.Duration {
+	r.drain(r.leaver)
+	r.pauseMoves(false)
+	start := r.Now()
+	r.await("every queue has left "+r.leaver.name, settleLimit, func() bool { return r.metadata.Vacated(r.leaver.identity.id) })
+	r.counts["ms until vacated"] = int((r.Now() - start).Milliseconds())
+	r.awaitDrained(r.leaver, settleLimit)
+	for _, q := range r.metadata.Records() {
+		config := r.groups[q.Group].config()
+		isLeaver := func(m member.Member) bool { return m.Node == r.leaver.identity.id }
+		r.expect(config.Electors() >= 3 && !slices.ContainsFunc(config.Members, isLeaver), "group %d has %s", q.Group, r.describe(config))
+	}
+	return r.Now() - start
+}
+
+// largeSegments lets a slow disk keep up. Each new segment costs it a sync, as it does a real one.
+func largeSegments(c *cluster) { c.shape.config.SegmentBytes = 2 << 20 }
+
+// isAlwaysPlayed picks the faults that once kept a drain from ending, or made it take a minute.
+func (f halfDeath) isAlwaysPlayed() bool {
+	return f.name == syncsOf(1200*time.Millisecond).name || f.name == linkOf(badLink{delay: 600 * time.Millisecond}).name
+}
+
+var halfDeadRoles = []struct {
+	name  string
+	nodes func(replacement) []*node
+}{
+	{"a target", func(r replacement) []*node { return r.targets[:1] }},
+	{"a bystander", func(r replacement) []*node { return []*node{r.bystander} }},
+	{"the leaver", func(r replacement) []*node { return []*node{r.leaver} }},
+}
+
+func TestAHalfDeadNodeStopsNoDrain(t *testing.T) {
+	for _, role := range halfDeadRoles {
+		for _, fault := range halfDeaths {
+			if *drainSweep == 0 && !fault.isAlwaysPlayed() {
+				continue
+			}
+			t.Run(role.name+", "+fault.name, func(t *testing.T) {
+				t.Parallel()
+				var took []string
+				stage(t, max(*drainSweep, 1), 3, 3, func(s scene) {
+					r := s.prepareReplacement(2)
+					fault.strike(s.cluster, role.nodes(r)[0])
+					s.pass(time.Duration(s.seed%3) * 6 * time.Second) // The fault is new, or known by now.
+					d := r.replace()
+					took = append(took, fmt.Sprintf("%.1f/%.1f", float64(s.counts["ms until vacated"])/1000, d.Seconds()))
+				}, largeSegments)
+				t.Log("TOOK", t.Name(), took)
+			})
+		}
+	}
+}
+
+var slowDisks = []halfDeath{syncsOf(1200 * time.Millisecond), syncsOf(1800 * time.Millisecond)}
+
+func eachFault(t *testing.T, faults []halfDeath, script func(scene, halfDeath), setUp ...func(*cluster)) {
+	for _, fault := range faults {
+		t.Run(fault.name, func(t *testing.T) {
+			t.Parallel()
+			stage(t, max(*drainSweep, 1), 3, 3, func(s scene) { script(s, fault) }, setUp...)
+		})
+	}
+}
+
+// expectFewPlans fails if some queue has been placed more often than a drain, one target that is given up, and a balance explain.
+func (r replacement) expectFewPlans(most uint64) {
+	for _, q := range r.metadata.Records()[1:] {
+		r.expect(q.Generation <= most, "%s has been placed %d times", q.Name, q.Generation)
+	}
+}
+
+// The other racks have no spare node, so the copies go to the slow one. They do not share a rack instead.
+func TestADrainEndsIfOnlyASlowNodeCanTakeTheCopies(t *testing.T) {
+	eachFault(t, slowDisks, func(s scene, fault halfDeath) {
+		r := s.prepareReplacement(1)
+		fault.strike(s.cluster, r.targets[0])
+		if s.seed%2 == 1 {
+			s.kill(r.leaver)
+		}
+		t.Log("TOOK", t.Name(), r.replace())
+		for _, q := range s.metadata.Records()[1:] {
+			s.expect(slices.Contains(s.voters(q.Group), r.targets[0]), "%s is on %s", q.Name, namesOf(s.voters(q.Group)))
+		}
+		r.expectFewPlans(4)
+	}, largeSegments)
+}
+
+func TestADrainEndsIfAllDisksAreSlow(t *testing.T) {
+	eachFault(t, slowDisks, func(s scene, fault halfDeath) {
+		r := s.prepareReplacement(2)
+		for _, n := range s.nodes {
+			fault.strike(s.cluster, n)
+		}
+		t.Log("TOOK", t.Name(), r.replace())
+		r.expectFewPlans(4)
+	}, largeSegments)
+}
+
+// With small segments a slow disk falls ever further behind. The drain ends beside it, but the cluster has not converged, and status says why.
+func TestABystanderThatCannotKeepUpIsNamedAndHoldsUpNoDrain(t *testing.T) {
+	stage(t, max(*drainSweep, 1), 3, 3, func(s scene) {
+		r := s.prepareReplacement(3)
+		syncsOf(1800*time.Millisecond).strike(s.cluster, r.bystander)
+		s.pass(20 * time.Second)
+		t.Log("TOOK", t.Name(), r.replace())
+		s.pass(5 * time.Second)
+		status := s.status()
+		s.expect(status != nil && !status.Converged, "the status is %+v", status)
+		names := func(b meta.Blocked) bool { return slices.Equal(b.Nodes, []string{r.bystander.name}) }
+		s.expect(slices.ContainsFunc(status.Blocked, names), "blocked are %+v", status.Blocked)
+	})
+}
+
+// The limit keeps most copies from fetching anything for many seconds.
+func TestASoundTargetIsKeptWhileItLoadsSlowly(t *testing.T) {
+	stage(t, max(*drainSweep, 1), 3, 3, func(s scene) {
+		r := s.prepareReplacement(2)
+		limit := int64(16 << 10)
+		s.order(meta.SetMoves{BytesPerSecond: &limit})
+		s.drain(r.leaver)
+		s.pass(2 * time.Second)
+		planned := map[string]uint64{}
+		for _, q := range s.metadata.Records() {
+			planned[q.Name] = q.Generation
+		}
+		s.pauseMoves(false)
+		start := s.Now()
+		s.await("the drain", 5*time.Minute, func() bool {
+			isDone := s.metadata.Vacated(r.leaver.identity.id)
+			for _, q := range s.metadata.Records() {
+				s.expect(isDone || q.Generation == planned[q.Name], "%s has been placed again", q.Name)
+			}
+			return isDone
+		})
+		s.expect(s.Now()-start > 15*time.Second, "the drain took only %v, so the scene shows nothing", s.Now()-start)
+	})
+}

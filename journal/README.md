@@ -185,6 +185,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [clients-own-suites](clients-own-suites.md) | logins without a password; what other clients' tests found; a non-durable queue on a dead node |
 | [migrate-cut-over](migrate-cut-over.md) | the last run of `migrate` over 12,000 empty classic queues, from 100 s to 10; why a quorum queue still costs a wait |
 | [age-of-the-oldest-message](age-of-the-oldest-message.md) | marks of time that count their messages; why blocked keys are a lower bound |
+| [keys-without-effect](keys-without-effect.md) | which keys of the API are refused and which are named; spellings of a binding; odd certificates in a bundle |
 | [counts-of-acks](counts-of-acks.md) | what RabbitMQ's monitoring tools need; replicated counts that begin with the cluster version and wake no queue |
 | [migrate](migrate.md) | moving in from a live RabbitMQ with no state of its own; what a cancelled consumer and a crashed classic queue do |
 | [releases](releases.md) | reproducible files without a container engine; a version that needs no tag |

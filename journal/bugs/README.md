@@ -604,6 +604,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [oldest-ignores-passed-messages](oldest-ignores-passed-messages.md) | A queue's oldest message looked fresh while others passed it |
 | [blocked-keys-shows-none](blocked-keys-shows-none.md) | "Blocked keys" showed none, with 100 messages behind a key |
 | [purge-hits-a-new-queue](purge-hits-a-new-queue.md) | The console's purge emptied a queue that was made after its form was opened |
+| [unbind-over-http-misses-its-binding](unbind-over-http-misses-its-binding.md) | An unbind over HTTP got 404 for most spellings of its key |
+| [tracing-is-accepted-and-ignored](tracing-is-accepted-and-ignored.md) | The API accepted keys that had no effect, such as `tracing` |
+| [one-old-root-spoils-a-bundle](one-old-root-spoils-a-bundle.md) | One old root in a system's bundle stopped a node's start |
+| [import-counts-comments-as-lost-items](import-counts-comments-as-lost-items.md) | An import counted comments as lost items |
+| [health-checks-are-missing](health-checks-are-missing.md) | Health checks that the manual offered were missing |
 | [move-back-evicts-messages](move-back-evicts-messages.md) | `drover move-back` into a full queue pushed its live messages out |
 | [move-back-into-the-same-queue](move-back-into-the-same-queue.md) | `move-back` moved letters into the queue that they were in. |
 | [move-back-strips-bcc](move-back-strips-bcc.md) | A letter that was routed by `BCC` was dropped if it died again after `move-back`. |

@@ -58,7 +58,7 @@ func TLSConfig(uri amqp091.URI, given *tls.Config) (_ *tls.Config, err error) {
 	config := cmp.Or(given.Clone(), &tls.Config{MinVersion: tls.VersionTLS12})
 	config.ServerName = cmp.Or(uri.ServerName, config.ServerName, uri.Host)
 	if uri.CACertFile != "" {
-		if config.RootCAs, err = pemfile.Authorities(uri.CACertFile); err != nil {
+		if config.RootCAs, err = pemfile.Authorities(uri.CACertFile, pemfile.ForServers); err != nil {
 			return nil, err
 		}
 	}

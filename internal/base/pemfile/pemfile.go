@@ -1,4 +1,4 @@
-// Package pemfile reads users' certificates and keys. Unlike the standard library, it skips no part of a file that it cannot use.
+// Package pemfile reads users' certificates and keys. Unlike the standard library, it refuses a file that is damaged in any part.
 package pemfile
 
 import (
@@ -8,7 +8,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/drover-mq/drover/internal/base/text"
 )
@@ -31,38 +30,6 @@ func Blocks(path string) ([]*pem.Block, error) {
 			path, meant, meant-len(blocks))
 	}
 	return blocks, nil
-}
-
-// Certificates returns every certificate of a file, which must have one. Keys and revocation lists may stand beside them.
-func Certificates(path string) ([]*x509.Certificate, error) {
-	blocks, err := Blocks(path)
-	if err != nil {
-		return nil, err
-	}
-	var certificates []*x509.Certificate
-	for i, block := range blocks {
-		if !strings.HasSuffix(block.Type, "CERTIFICATE") {
-			continue
-		}
-		certificate, err := x509.ParseCertificate(block.Bytes)
-		if err != nil {
-			return nil, fmt.Errorf("%s: block %d (%s) cannot be used: %w", path, i+1, block.Type, err)
-		}
-		certificates = append(certificates, certificate)
-	}
-	if len(certificates) == 0 {
-		return nil, fmt.Errorf("%s has no PEM certificate", path)
-	}
-	return certificates, nil
-}
-
-// Authorities returns a pool with every certificate of a file.
-func Authorities(path string) (*x509.CertPool, error) {
-	certificates, err := Certificates(path)
-	if err != nil {
-		return nil, err
-	}
-	return Trust(x509.NewCertPool(), certificates), nil
 }
 
 // Trust adds some authorities to a pool, and returns that.

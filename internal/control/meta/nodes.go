@@ -237,6 +237,13 @@ func (c SetMoves) apply(s *State) (Result, *Error) {
 	if c.Pace != nil && !c.Pace.Valid() {
 		return Result{}, Errorf(Invalid, "there is no such pace")
 	}
+	if c.Rebalance && old.MovesPaused {
+		return Result{}, Errorf(Refused, "moves are paused, so nothing would be rebalanced: run `drover moves resume` first")
+	}
+	if c.Rebalance {
+		s.BalanceAsked++
+		s.note(c.By, "rebalance the queues", nil)
+	}
 	if c.Pace != nil && *c.Pace != old.MovePace {
 		s.Moves.MovePace = *c.Pace
 		s.note(c.By, "set the pace of moves to "+c.Pace.String(), nil)
@@ -253,8 +260,8 @@ func (c SetMoves) apply(s *State) (Result, *Error) {
 		s.Moves.MovesPaused = *c.Paused
 		s.note(c.By, map[bool]string{true: "pause moves", false: "resume moves"}[*c.Paused], nil)
 	}
-	s.changes.Cluster = s.Moves != old
-	return Result{Changed: s.Moves != old}, nil
+	s.changes.Cluster = s.Moves != old || c.Rebalance
+	return Result{Changed: s.changes.Cluster}, nil
 }
 
 // Vacated reports whether no record names a node, or a former disk of its name.

@@ -15,7 +15,7 @@ import (
 // A new one is for administrators alone until it is listed here.
 var (
 	forEverybody = regexp.MustCompile(`^GET /api/whoami$`)
-	forTeams     = regexp.MustCompile(`^GET (/v1/queues|/metrics/queues|/api/(overview|cluster-name|extensions|vhosts|vhosts/{vhost}(/connections|/channels)?))$|` +
+	forTeams     = regexp.MustCompile(`^GET (/v1/queues|/metrics/queues|/api/(overview|version|cluster-name|extensions|vhosts|vhosts/{vhost}(/connections|/channels)?))$|` +
 		`^GET /api/(queues|exchanges|bindings|connections|channels|consumers|policies|operator-policies|parameters|vhost-limits|` +
 		`feature-flags|deprecated-features|health|healthchecks|aliveness-test)\b`)
 	forManagers     = regexp.MustCompile(`^(PUT|POST|DELETE) /api/(queues|exchanges|bindings|connections)/`)
@@ -86,6 +86,30 @@ func TestNoRouteShowsATeamAnothersVHost(t *testing.T) {
 					t.Errorf("%s as %s: %.500s", p+query, user, answer)
 				}
 			}
+		}
+	}
+}
+
+func TestNoRouteTakesAnUnknownKeyInSilence(t *testing.T) {
+	c := teamCluster(t)
+	for _, route := range admin.AllRoutes() {
+		method, path, _ := strings.Cut(route.Pattern, " ")
+		if method != http.MethodPut && method != http.MethodPost {
+			continue
+		}
+		path = regexp.MustCompile(`{\w+}`).ReplaceAllString(strings.ReplaceAll(path, "{kind}", "q"), "secret")
+		body := `{"surprise": 1}`
+		switch {
+		case strings.Contains(path, "definitions"):
+			body = `{"surprise": 1, "queues": []}`
+		case strings.Contains(path, "policies"):
+			body = `{"surprise": 1, "pattern": ""}`
+		}
+		w := c.Call(root, method, path, body)
+		isNamed := strings.Contains(w.Body.String()+w.Header().Get("Drover-Warning"), "surprise")
+		takesNoJSON := regexp.MustCompile(`/(backup|restore|api/parameters)\b`).MatchString(path) && w.Code >= http.StatusBadRequest
+		if !isNamed && !takesNoJSON {
+			t.Errorf("%s: %d %.200s", route.Pattern, w.Code, w.Body)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/sched"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/reconcile"
+	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
@@ -52,7 +53,7 @@ func (s *server) v1() []web.Route {
 			return meta.SetMaintenance{Selection: sel, By: by}
 		})),
 		web.Admin("POST /v1/moves", s.moves),
-		web.Admin("POST /v1/upgrade/finalize", func(r *http.Request) (any, error) { return s.do(r, meta.Finalize{By: requester(r)}) }),
+		web.Admin("POST /v1/upgrade/finalize", s.finalize),
 		web.Admin("POST /v1/recover", s.recover),
 		web.Admin("POST /v1/salvage", s.salvage),
 		web.Admin("POST "+BackupQueuesPath, cborHandler(s, web.BodyBytesMax, s.backupQueues)),
@@ -203,6 +204,20 @@ func (s *server) explain(r *http.Request) (any, error) {
 	return newExplained(*q, told, s.metadata.Cluster()), nil
 }
 
+// members is rabbit.API.Members.
+func (s *server) members(ctx context.Context, q *meta.QueueStatus) (members []rabbit.Member, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, localPatience)
+	defer cancel()
+	told, err := s.local.Explain(ctx, q.Record.Group, q.Members)
+	for _, c := range told.Copies {
+		members = append(members, rabbit.Member{
+			Node: s.metadata.Cluster().NodeName(c.Node), Answered: c.Answered, Votes: c.Voter, Leads: c.Node == told.Leader,
+			Term: c.Term, LastIndex: c.LastIndex,
+		})
+	}
+	return members, err
+}
+
 func newExplained(q meta.QueueStatus, told Explanation, cluster *meta.Cluster) Explained {
 	doc := Explained{Queue: newQueue(q), Next: told.Next, Remedy: q.Remedy, Copies: []ExplainedCopy{}, Recent: web.List(told.Recent)}
 	// The leader knows only its placement, and not why that has yet to change.
@@ -342,6 +357,13 @@ func (s *server) onNodes(command func(sel meta.Selection, by string) meta.Comman
 		}
 		return s.do(r, command(sel, requester(r)))
 	}
+}
+
+func (s *server) finalize(r *http.Request) (any, error) {
+	if err := web.ReadStrict(r, new(struct{})); err != nil {
+		return nil, err
+	}
+	return s.do(r, meta.Finalize{By: requester(r)})
 }
 
 func (s *server) moves(r *http.Request) (any, error) {

@@ -68,7 +68,7 @@ func newClient(rawURL, caFile string) (*client, error) {
 	}
 	var authorities []*x509.Certificate
 	if caFile != "" {
-		if authorities, err = pemfile.Certificates(caFile); err != nil {
+		if authorities, err = pemfile.Certificates(caFile, pemfile.ForServers); err != nil {
 			return nil, fmt.Errorf("cannot read the --ca-file: %w", err)
 		}
 		transport.TLSClientConfig = &tls.Config{RootCAs: pemfile.Trust(x509.NewCertPool(), authorities)}

@@ -59,7 +59,7 @@ func (n *node) loadClientCAs() error {
 	if n.config.ClientCA == "" {
 		return nil
 	}
-	pool, err := pemfile.Authorities(n.config.ClientCA)
+	pool, err := pemfile.Authorities(n.config.ClientCA, pemfile.ForClients)
 	if err != nil {
 		return fmt.Errorf("--tls-client-ca: %w", err)
 	}

@@ -83,7 +83,7 @@ func (s *Settings) readTLS(c *conf) {
 	const prefix = "auth_oauth2.https."
 	if path := c.text(prefix+"cacertfile", ""); path != "" {
 		var err error
-		if s.authorities, err = pemfile.Authorities(path); err != nil {
+		if s.authorities, err = pemfile.Authorities(path, pemfile.ForServers); err != nil {
 			c.failf("%scacertfile: %w", prefix, err)
 		}
 	}

@@ -3,6 +3,7 @@ package rabbit
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
@@ -32,16 +33,14 @@ func (a *API) accessRoutes() []web.Route {
 		a.look("/api/vhosts/{vhost}", a.fromCatalog(a.getVHost)),
 		web.Admin("PUT /api/vhosts/{vhost}", a.putVHost),
 		web.Admin("DELETE /api/vhosts/{vhost}", a.deleteVHost),
-		web.Admin("POST /api/vhosts/{vhost}/deletion/protection", a.fromCatalog(a.protectVHost)),
+		web.Admin("POST /api/vhosts/{vhost}/deletion/protection", withoutBody(a.fromCatalog(a.protectVHost))),
 		web.Admin("DELETE /api/vhosts/{vhost}/deletion/protection", a.fromCatalog(a.protectVHost)),
 
 		web.Admin("GET /api/users", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
 			return listing(r, each(d.Users, newUser), userName)
 		})),
-		web.Admin("GET /api/users/{name}", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
-			u, err := pathUser(r, d)
-			return tagged(newUser(u), u.Fingerprint()), err
-		})),
+		web.Admin("GET /api/users/"+withoutPermissions, a.fromCatalog(listUsersWithoutPermissions)),
+		web.Admin("GET /api/users/{name}", a.fromCatalog(getUser)),
 		web.Admin("PUT /api/users/{name}", a.fromCatalog(a.putUser)),
 		web.Admin("DELETE /api/users/{name}", a.fromCatalog(a.deleteUser)),
 		web.Admin("POST /api/users/bulk-delete", a.deleteUsers),
@@ -58,12 +57,12 @@ func (a *API) accessRoutes() []web.Route {
 // User is a login. A request gives a Password or a PasswordHash, or neither to
 // keep the present one. Without Tags, too, the present ones stay.
 type User struct {
-	Name             string      `json:"name"`
+	Name             string      `json:"name" request:"-"`
 	Password         string      `json:"password,omitempty"`
 	PasswordHash     *string     `json:"password_hash,omitempty"`
 	HashingAlgorithm string      `json:"hashing_algorithm,omitempty"`
 	Tags             Tags        `json:"tags"`
-	Limits           limitValues `json:"limits,omitempty"` // only in a file of definitions
+	Limits           limitValues `json:"limits,omitempty" request:"-"` // only in a file of definitions
 }
 
 // Tags reads both a list and the comma-separated string of older versions.
@@ -88,6 +87,16 @@ func userName(u User) string { return u.Name }
 
 func (u User) keepsPassword() bool { return u.Password == "" && u.PasswordHash == nil }
 
+func (u User) overruledKeys() (keys []string) {
+	if u.Password != "" && u.PasswordHash != nil && *u.PasswordHash != "" {
+		keys = append(keys, "password_hash")
+	}
+	if u.HashingAlgorithm != "" && (u.Password != "" || u.PasswordHash == nil) {
+		keys = append(keys, "hashing_algorithm")
+	}
+	return keys
+}
+
 // Caveat says why u cannot log in as its tags suggest, or is empty. Such a user is saved all the same, as in RabbitMQ.
 func (u User) Caveat() string {
 	switch hasRole := auth.RoleOf(u.Tags) != auth.None; {
@@ -100,9 +109,6 @@ func (u User) Caveat() string {
 	}
 	return ""
 }
-
-// WarningHeader carries a caveat about a user or a policy that has been saved. RabbitMQ's answer has no body to say it in.
-const WarningHeader = "Drover-Warning"
 
 // record returns what u gives of a user. Only one that exists can do without a password.
 func (u User) record(exists bool) (record meta.User, err error) {
@@ -125,6 +131,26 @@ func pathUser(r *http.Request, d *meta.Definitions) (meta.User, error) {
 	return one(r, "user", d.Users, func(u meta.User) string { return u.Name })
 }
 
+func getUser(r *http.Request, d *meta.Definitions) (any, error) {
+	u, err := pathUser(r, d)
+	return tagged(newUser(u), u.Fingerprint()), err
+}
+
+const withoutPermissions = "without-permissions"
+
+// listUsersWithoutPermissions leaves its path to a user who has that name.
+func listUsersWithoutPermissions(r *http.Request, d *meta.Definitions) (any, error) {
+	if slices.ContainsFunc(d.Users, func(u meta.User) bool { return u.Name == withoutPermissions }) {
+		r.SetPathValue("name", withoutPermissions)
+		return getUser(r, d)
+	}
+	isPermitted := map[string]bool{}
+	for _, p := range d.Permissions {
+		isPermitted[p.User] = true
+	}
+	return listing(r, each(where(d.Users, func(u meta.User) bool { return !isPermitted[u.Name] }), newUser), userName)
+}
+
 func (a *API) putUser(r *http.Request, d *meta.Definitions) (any, error) {
 	var u User
 	if err := read(r, &u); err != nil {
@@ -144,8 +170,8 @@ func (a *API) putUser(r *http.Request, d *meta.Definitions) (any, error) {
 		a.Verifier.NotePassword(u.Name, record.PasswordHash, u.Password)
 	}
 	answer, err := a.put(r, meta.PutUser{User: record, By: by(r), KeepsPassword: u.keepsPassword(), KeepsTags: u.Tags == nil, If: expected}, missing == nil)
-	if status, ok := answer.(web.Empty); ok && u.Caveat() != "" {
-		answer = web.Answer{Status: int(status), Header: map[string]string{WarningHeader: u.Caveat()}}
+	if err == nil && u.Caveat() != "" {
+		warn(r, u.Caveat())
 	}
 	return answer, err
 }
@@ -160,7 +186,9 @@ func (a *API) deleteUser(r *http.Request, d *meta.Definitions) (any, error) {
 
 // deleteUsers passes over users that do not exist, and stops at any other refusal.
 func (a *API) deleteUsers(r *http.Request) (any, error) {
-	var body struct{ Users []string }
+	var body struct {
+		Users []string `json:"users"`
+	}
 	if err := read(r, &body); err != nil {
 		return nil, err
 	}
@@ -178,8 +206,8 @@ func (a *API) deleteUsers(r *http.Request) (any, error) {
 
 // Permission holds the patterns of the names that a user may touch in a vhost.
 type Permission struct {
-	User      string `json:"user"`
-	VHost     string `json:"vhost"`
+	User      string `json:"user" request:"-"`
+	VHost     string `json:"vhost" request:"-"`
 	Configure string `json:"configure"`
 	Write     string `json:"write"`
 	Read      string `json:"read"`

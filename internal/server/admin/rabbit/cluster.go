@@ -26,15 +26,16 @@ func (a *API) clusterRoutes() []web.Route {
 	none := func(*http.Request) (any, error) { return []object{}, nil }
 	return []web.Route{
 		a.look("/api/overview", a.overview),
+		a.look("/api/version", func(*http.Request) (any, error) { return apiVersion, nil }),
 		a.look("/api/cluster-name", a.getClusterName),
 		web.Admin("PUT /api/cluster-name", a.putClusterName),
 		web.Get("/api/nodes", a.nodes),
 		web.Get("/api/nodes/{name}", a.nodes),
 		a.look("/api/feature-flags", func(*http.Request) (any, error) { return featureFlags, nil }),
-		web.Admin("PUT /api/feature-flags/{name}/enable", func(r *http.Request) (any, error) {
+		web.Admin("PUT /api/feature-flags/{name}/enable", withoutBody(func(r *http.Request) (any, error) {
 			_, err := one(r, "feature flag", featureFlags, func(f featureFlag) string { return f.Name })
 			return web.Empty(http.StatusNoContent), err
-		}),
+		})),
 		a.look("/api/deprecated-features", none),
 		a.look("/api/deprecated-features/used", none),
 		a.look("/api/extensions", none),
@@ -73,7 +74,9 @@ func (a *API) getClusterName(r *http.Request) (any, error) {
 }
 
 func (a *API) putClusterName(r *http.Request) (any, error) {
-	var body struct{ Name json.RawMessage }
+	var body struct {
+		Name json.RawMessage `json:"name"`
+	}
 	if err := read(r, &body); err != nil {
 		return nil, err
 	}

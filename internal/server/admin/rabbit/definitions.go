@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -82,7 +81,7 @@ type Imported struct {
 	Read map[string]int `json:"read"`
 	// Skipped says what was not taken over, and why.
 	Skipped []string `json:"skipped"`
-	// Notes say what the import has made of the vhosts' defaults.
+	// Notes say what the import has made of the vhosts' defaults, and which keys it did not need.
 	Notes []string `json:"notes,omitempty"`
 }
 
@@ -177,7 +176,8 @@ type importer struct {
 	// unreadTopics are what could be read of malformed topic permissions. An empty user or vhost may be any.
 	unreadTopics []topicPermission
 	// ambiguous are the bindings that it leaves to refuseUndefined.
-	ambiguous []meta.Binding
+	ambiguous   []meta.Binding
+	hasComments bool
 }
 
 var errOtherVHost = errors.New("this is an import into one vhost")
@@ -237,7 +237,7 @@ func section[T any](in *importer, name string, take func(T) error) {
 		if err != nil {
 			in.skip("%s, %s: %v", name, label(raw, i), err)
 		} else {
-			in.skipUnknownKeys(func() string { return name + ", " + label(raw, i) }, raw, reflect.TypeFor[T]())
+			in.listUnusedKeys(func() string { return name + ", " + label(raw, i) }, raw, &item)
 		}
 		in.noteGap(name, raw, err == nil)
 	}
@@ -246,7 +246,7 @@ func section[T any](in *importer, name string, take func(T) error) {
 func readItem(raw json.RawMessage, item any) error {
 	err := cmp.Or(json.Unmarshal(raw, item), amqp.CheckJSONIntegers(raw))
 	if _, isPolicy := item.(*Policy); isPolicy && err == nil {
-		return checkPolicyKeys(raw)
+		return checkKeys(item, unusedKeys(raw, item, nil))
 	}
 	return err
 }

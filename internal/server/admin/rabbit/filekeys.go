@@ -7,8 +7,6 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-	"strings"
-	"sync"
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
 )
@@ -22,6 +20,10 @@ var descriptiveKeys = []string{"rabbit_version", "rabbitmq_version", "product_na
 // skipRest lists what no section has read.
 func (in *importer) skipRest() {
 	for _, name := range slices.Sorted(maps.Keys(in.sections)) {
+		if commentKey.MatchString(name) {
+			in.noteComment()
+			continue
+		}
 		reason := cmp.Or(unfinishedReasons[name], "Drover does not know this section")
 		if slices.Contains([]string{"vhosts", "users", "permissions", "topic_permissions", "global_parameters"}, name) {
 			reason = errOtherVHost.Error()
@@ -36,50 +38,24 @@ func (in *importer) skipRest() {
 	}
 }
 
-// fieldsOfTypes caches fieldsOf.
-var fieldsOfTypes sync.Map
-
-// fieldsOf returns the types of a struct's fields, by their keys in JSON.
-func fieldsOf(t reflect.Type) map[string]reflect.Type {
-	if known, isKnown := fieldsOfTypes.Load(t); isKnown {
-		return known.(map[string]reflect.Type)
-	}
-	fields := map[string]reflect.Type{}
-	for _, f := range reflect.VisibleFields(t) {
-		if key, _, _ := strings.Cut(f.Tag.Get("json"), ","); key != "" && key != "-" {
-			fields[key] = f.Type
+// listUnusedKeys counts a key as lost unless nothing depends on it.
+func (in *importer) listUnusedKeys(item func() string, raw json.RawMessage, doc any) {
+	for _, k := range unusedKeys(raw, doc, nil) {
+		switch k.why {
+		case isComment:
+			in.noteComment()
+		case overruled:
+			in.Notes = append(in.Notes, fmt.Sprintf("%s: the key %q had no effect", item(), k.name))
+		case unknown, unsupported:
+			in.skip("%s: %v", item(), k)
 		}
 	}
-	fieldsOfTypes.Store(t, fields)
-	return fields
 }
 
-// unknownKeys returns the keys of an object that are not exactly those of a struct, or of the structs within it.
-func unknownKeys(raw json.RawMessage, t reflect.Type) (unknown []string) {
-	var given map[string]json.RawMessage
-	_ = json.Unmarshal(raw, &given) // Anything else has no keys.
-	for _, key := range slices.Sorted(maps.Keys(given)) {
-		if field := fieldsOf(t)[key]; field == nil {
-			unknown = append(unknown, key)
-		} else if field.Kind() == reflect.Struct {
-			unknown = append(unknown, unknownKeys(given[key], field)...)
-		}
+func (in *importer) noteComment() {
+	if !in.hasComments {
+		in.hasComments, in.Notes = true, append(in.Notes, "the file has comments, which Drover does not keep")
 	}
-	return unknown
-}
-
-func (in *importer) skipUnknownKeys(item func() string, raw json.RawMessage, t reflect.Type) {
-	for _, key := range unknownKeys(raw, t) {
-		in.skip("%s: the key %.100q, which Drover does not know", item(), key)
-	}
-}
-
-// checkPolicyKeys refuses a whole policy, which without a misspelt apply-to or priority could govern other queues.
-func checkPolicyKeys(raw json.RawMessage) error {
-	if unknown := unknownKeys(raw, reflect.TypeFor[Policy]()); len(unknown) > 0 {
-		return fmt.Errorf("a policy has no key %.100q", unknown[0])
-	}
-	return nil
 }
 
 // identity is what makes one item replace another of its section.

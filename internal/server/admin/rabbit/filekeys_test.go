@@ -37,9 +37,30 @@ func TestAnImportTakesOrListsEveryKey(t *testing.T) {
 		`'policies': [{'name': 'p', 'vhost': '/', 'pattern': '', 'apply_to': 'exchanges', 'definition': {'expires': 1}}]`: `no key "apply_to"`,
 		`'queues': [], 'queue': {'name': 'q'}`:                                                                            "queue: Drover does not know",
 		`'queues': [], 'metadata': {'default_queue_type': 'quorum'}`:                                                      "--only-vhost",
+		`'vhosts': [{'name': 'v', 'tracing': true}]`:                                                                      "no tracing",
+		`'vhosts': [{'name': 'v', 'tracing': false}]`:                                                                     "",
 		`'queues': [], 'rabbit_version': '4.2.5', 'explanation': 'Definitions'`:                                           "",
 	} {
 		wantSkipped(t, nil, exactSections(t, file), words)
+	}
+}
+
+func TestCommentsAreNoLostItems(t *testing.T) {
+	for _, key := range []string{"description", "comment", "_comment", "//", "#", "$comment", "Note", "x-description"} {
+		file := exactSections(t, strings.ReplaceAll(`COMMENT, 'vhosts': [{'name': 'v', COMMENT}], 'queues': [{'name': 'q', 'vhost': 'v', COMMENT}],
+			'users': [{'name': 'u', 'password_hash': '', COMMENT}], 'exchanges': [{'name': 'x', 'vhost': 'v', 'type': 'topic', COMMENT}],
+			'bindings': [{'vhost': 'v', 'source': 'x', 'destination': 'q', 'destination_type': 'queue', COMMENT}],
+			'policies': [{'name': 'own', 'vhost': 'v', 'pattern': 'x', 'definition': {'alternate-exchange': 'amq.fanout'}, COMMENT}],
+			'parameters': [{'component': 'operator_policy', 'name': 'cap', 'vhost': 'v', COMMENT,
+				'value': {'pattern': 'none', 'apply-to': 'queues', 'definition': {'max-length': 1}, COMMENT}}]`, "COMMENT", "'"+key+"': 'words'"))
+		answer, after, err := Predict(nil, file, version.Supported.Newest)
+		made := string(after["policies"]) + string(after["parameters"])
+		if err != nil || len(answer.Skipped) > 0 || !strings.Contains(made, `"own"`) || !strings.Contains(made, `"cap"`) {
+			t.Errorf("with %s it skips %q, and makes %s: %v", key, answer.Skipped, made, err)
+		}
+		if notes := strings.Join(answer.Notes, ";"); strings.Count(notes, "comments") != 1 {
+			t.Errorf("with %s the notes are %q", key, notes)
+		}
 	}
 }
 

@@ -3,8 +3,10 @@ package rabbit
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -31,7 +33,7 @@ func (a *API) healthRoutes() []web.Route {
 		return a.look(path, func(r *http.Request) (any, error) {
 			failure, err := c(r)
 			if failure != "" {
-				return web.Answer{Status: http.StatusServiceUnavailable, Body: object{"status": "failed", "reason": failure}}, err
+				return failedCheck(object{"reason": failure}), err
 			}
 			return object{"status": "ok"}, err
 		})
@@ -44,14 +46,28 @@ func (a *API) healthRoutes() []web.Route {
 		route(checks+"is-in-service", a.checkReady),
 		route(checks+"ready-to-serve-clients", a.checkReady),
 		route(checks+"metadata-store/initialized", a.checkReady),
+		route(checks+"metadata-store/initialized/with-data", a.checkHasVHost),
+		route(checks+"reached-target-cluster-size", a.checkReady), // No size can be set, so the target is RabbitMQ's default of one node.
 		route("/api/healthchecks/node", a.checkReady),
 		route("/api/healthchecks/node/{name}", a.checkNode),
 		route(checks+"node-is-quorum-critical", a.checkQuorumCritical),
-		route(checks+"port-listener/{port}", a.checkListener),
-		route(checks+"protocol-listener/{protocol}", a.checkListener),
+		route(checks+"port-listener/{port}", a.checkPort),
+		route(checks+"protocol-listener/{protocols}", a.checkProtocols),
 		route(checks+"certificate-expiration/{count}/{unit}", a.checkCertificate),
 		route("/api/aliveness-test/{vhost}", a.checkAliveness),
 	}
+}
+
+func failedCheck(body object) web.Answer {
+	body["status"] = "failed"
+	return web.Answer{Status: http.StatusServiceUnavailable, Body: body}
+}
+
+func (a *API) checkHasVHost(r *http.Request) (string, error) {
+	if len(a.Metadata.Cluster().VHosts) == 0 {
+		return "there is no vhost", nil
+	}
+	return a.checkReady(r)
 }
 
 func (a *API) checkReady(*http.Request) (string, error) {
@@ -119,17 +135,35 @@ func (a *API) checkQuorumCritical(r *http.Request) (string, error) {
 	return "the metadata or some queues would lose their majority if this node stopped", nil
 }
 
-func (a *API) checkListener(r *http.Request) (string, error) {
-	protocol := part(r, "protocol")
-	if usual, ok := map[string]string{"amqp091": "amqp", "amqp0-9-1": "amqp", "amqp10": "amqp", "amqp1.0": "amqp", "amqps": "amqp/ssl"}[protocol]; ok {
-		protocol = usual
-	}
+const noListener = "No active listener"
+
+func (a *API) checkPort(r *http.Request) (string, error) {
 	for _, l := range a.Local.Listeners() {
-		if _, port := splitAddr(l.Addr); l.Protocol == protocol || strconv.Itoa(port) == part(r, "port") {
+		if _, port := splitAddr(l.Addr); strconv.Itoa(port) == part(r, "port") {
 			return a.checkReady(r)
 		}
 	}
-	return "No active listener", nil
+	return noListener, nil
+}
+
+// protocolNames has the other names by which RabbitMQ knows each protocol.
+var protocolNames = map[string]*regexp.Regexp{
+	"amqp":     regexp.MustCompile(`^amqp(0[-._]?9[-._]?1|1[-._]?0)$`),
+	"amqp/ssl": regexp.MustCompile(`^amqps$`),
+	"http":     regexp.MustCompile(`^(http1(\.1)?|http_api|management(_ui)?|ui)$`),
+}
+
+// checkProtocols takes a list with commas, and needs a listener for each.
+func (a *API) checkProtocols(r *http.Request) (string, error) {
+	for name := range strings.SplitSeq(strings.ToLower(part(r, "protocols")), ",") {
+		serves := func(l Listener) bool {
+			return l.Protocol == name || protocolNames[l.Protocol] != nil && protocolNames[l.Protocol].MatchString(name)
+		}
+		if !slices.ContainsFunc(a.Local.Listeners(), serves) {
+			return noListener, nil
+		}
+	}
+	return a.checkReady(r)
 }
 
 func (a *API) checkCertificate(r *http.Request) (string, error) {

@@ -83,7 +83,9 @@ func limitInPath(r *http.Request) meta.Limit {
 }
 
 func (a *API) putLimit(r *http.Request) (any, error) {
-	var body struct{ Value *int64 }
+	var body struct {
+		Value *int64 `json:"value"`
+	}
 	if err := read(r, &body); err != nil {
 		return nil, err
 	}

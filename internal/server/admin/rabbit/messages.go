@@ -73,14 +73,14 @@ type plainProperties struct {
 
 // Message is one that is published over HTTP, or that a get or a peek shows.
 type Message struct {
-	Exchange        string     `json:"exchange"`
+	Exchange        string     `json:"exchange" request:"-"`
 	RoutingKey      string     `json:"routing_key"`
 	Properties      properties `json:"properties"`
 	Payload         string     `json:"payload"`
 	PayloadEncoding string     `json:"payload_encoding"`
-	PayloadBytes    int        `json:"payload_bytes"`
-	Redelivered     bool       `json:"redelivered"`
-	MessageCount    int        `json:"message_count"`
+	PayloadBytes    int        `json:"payload_bytes" request:"-"`
+	Redelivered     bool       `json:"redelivered" request:"-"`
+	MessageCount    int        `json:"message_count" request:"-"`
 }
 
 // encode checks all that a client's frames could not have got wrong.
@@ -142,6 +142,13 @@ type GetRequest struct {
 	AckMode  string `json:"ackmode,omitempty"`
 	Encoding string `json:"encoding"`
 	Truncate int    `json:"truncate"`
+}
+
+func (g GetRequest) overruledKeys() []string {
+	if g.Encoding != "" && g.Encoding != "auto" && g.Encoding != "base64" {
+		return []string{"encoding"}
+	}
+	return nil
 }
 
 // spellOutBinaries keeps the bytes that JSON would replace, since a get may be the last that anybody sees of a message.

@@ -3,9 +3,7 @@ package rabbit
 import (
 	"errors"
 	"net/http"
-	"net/url"
 	"slices"
-	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -58,17 +56,13 @@ func pathName(r *http.Request) meta.Name {
 	return meta.Name{VHost: part(r, "vhost"), Name: part(r, "name")}
 }
 
-// forestallBinds has a command for each key that the path can mean: see pathBinding. The fence does not tell arguments apart.
-func forestallBinds(r *http.Request) (stops []meta.Forestall) {
-	for _, name := range slices.Compact([]string{part(r, "name"), r.PathValue("name")}) {
-		escaped, _, _ := strings.Cut(name, "~")
-		key, err := url.QueryUnescape(escaped)
-		if err != nil || pathDestinationType(r) == "" || key != "" && propertiesKey(meta.Binding{Key: key}) != escaped {
-			continue
-		}
-		stops = append(stops, meta.Forestall{Binding: &meta.Binding{
-			VHost: part(r, "vhost"), Source: part(r, "source"), Destination: part(r, "destination"), ToExchange: part(r, "kind") == "e", Key: key,
-		}})
+// forestallBinds has the command for the binding in the path, unless the path cannot name one. The fence does not tell arguments apart.
+func forestallBinds(r *http.Request) []meta.Forestall {
+	if pathDestinationType(r) == "" {
+		return nil
 	}
-	return stops
+	key, _ := pathKey(r)
+	return []meta.Forestall{{Binding: &meta.Binding{
+		VHost: part(r, "vhost"), Source: part(r, "source"), Destination: part(r, "destination"), ToExchange: part(r, "kind") == "e", Key: key,
+	}}}
 }

@@ -30,6 +30,8 @@ func TestADeleteThatFindsNothingTellsTheFenceAndLooksAgain(t *testing.T) {
 		step{"GET /api/exchanges/%2F/x", "", 404, ""},
 		step{"DELETE /api/bindings/%2F/e/amq.direct/q/q0000/a.%23", "", 204, ""},
 		step{"DELETE /api/bindings/%2F/e/amq.direct/q/q0000/a+b", "", 204, ""},
+		step{"DELETE /api/bindings/%2F/e/amq.direct/q/q0000/a:b%20*", "", 204, ""},
+		step{"DELETE /api/bindings/%2F/e/amq.direct/e/amq.fanout/a@b", "", 204, ""},
 		step{"DELETE /api/bindings/%2F/e/amq.direct/e/amq.fanout/~", "", 204, ""},
 		step{"GET /api/exchanges/%2F/amq.direct/bindings/source", "", 200, "[]"},
 		step{"DELETE /api/queues/%2F/q", "", 409, "use an AMQP client"}, // It is found, but this cluster has no broker to delete it.

@@ -26,10 +26,14 @@ const (
 // peek answers like a get, but only reads: no consumer can tell that it happened.
 // RabbitMQ has no such endpoint.
 func (a *API) peek(r *http.Request) (any, error) {
-	var g GetRequest
-	if err := read(r, &g); err != nil {
+	var body struct {
+		GetRequest
+		AckMode string `json:"ackmode" request:"-"`
+	}
+	if err := read(r, &body); err != nil {
 		return nil, err
 	}
+	g := body.GetRequest
 	if g.Count < 1 || g.Truncate < 0 {
 		return nil, badRequest(`the body must be like {"count": 10, "truncate": 50000}`)
 	}

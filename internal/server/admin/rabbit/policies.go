@@ -53,8 +53,8 @@ func (a *API) policyRoutes() []web.Route {
 
 // Policy gives settings to the queues or exchanges whose names match Pattern.
 type Policy struct {
-	VHost      string     `json:"vhost,omitempty"`
-	Name       string     `json:"name,omitempty"`
+	VHost      string     `json:"vhost,omitempty" request:"-"`
+	Name       string     `json:"name,omitempty" request:"-"`
 	Pattern    string     `json:"pattern"`
 	ApplyTo    string     `json:"apply-to"`
 	Priority   int        `json:"priority"`
@@ -139,12 +139,10 @@ func (ps policies) put(r *http.Request) (any, error) {
 		return nil, err
 	}
 	result, err := ps.api.Metadata.Do(r.Context(), meta.PutPolicy{Policy: admitted, By: by(r), If: expected})
-	status := created(!result.Replaced)
 	if err == nil && admitted.ApplyTo != p.ApplyTo {
-		const narrowed = "the policy applies only to quorum queues, as it would in RabbitMQ. A classic queue needs one with the apply-to classic_queues"
-		return web.Answer{Status: int(status), Header: map[string]string{WarningHeader: narrowed}}, nil
+		warn(r, "the policy applies only to quorum queues, as it would in RabbitMQ. A classic queue needs one with the apply-to classic_queues")
 	}
-	return status, err
+	return created(!result.Replaced), err
 }
 
 // admit reads the catalog only for a policy that RabbitMQ would skip for some queues.
@@ -218,7 +216,7 @@ func (p parameter) addTo(d *meta.Definitions) error {
 }
 
 type globalParameter struct {
-	Name  string          `json:"name"`
+	Name  string          `json:"name" request:"-"`
 	Value json.RawMessage `json:"value"`
 }
 

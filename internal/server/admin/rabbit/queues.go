@@ -23,6 +23,7 @@ import (
 func (a *API) queueRoutes() []web.Route {
 	return []web.Route{
 		a.look("/api/queues", a.listQueues),
+		a.look("/api/queues/detailed", a.listDetailed),
 		a.look("/api/queues/{vhost}", a.listQueues),
 		a.look("/api/queues/{vhost}/{name}", a.getQueue),
 		a.manage("PUT /api/queues/{vhost}/{name}", a.putQueue),
@@ -33,8 +34,8 @@ func (a *API) queueRoutes() []web.Route {
 
 // declaredQueue is a queue in a definitions file or a PUT.
 type declaredQueue struct {
-	Name       string     `json:"name"`
-	VHost      string     `json:"vhost"`
+	Name       string     `json:"name" request:"-"`
+	VHost      string     `json:"vhost" request:"-"`
 	Type       string     `json:"type,omitempty"`
 	Durable    *bool      `json:"durable"` // absent means true
 	AutoDelete bool       `json:"auto_delete"`
@@ -54,6 +55,13 @@ func (d declaredQueue) record() *meta.Queue {
 		maps.Copy(q.Args, d.Arguments)
 	}
 	return q
+}
+
+func (d declaredQueue) overruledKeys() []string {
+	if typed, given := d.Arguments["x-queue-type"]; given && d.Type != "" && typed != d.Type {
+		return []string{"type"}
+	}
+	return nil
 }
 
 // Queue is a queue's declaration and what it holds.
@@ -201,6 +209,15 @@ func (a *API) listQueues(r *http.Request) (any, error) {
 	return newPage(p, found, filtered, list.Total), nil
 }
 
+// listDetailed is listQueues, which leaves out no details. The path of a vhost with that name keeps its meaning.
+func (a *API) listDetailed(r *http.Request) (any, error) {
+	const name = "detailed"
+	if a.Metadata.Cluster().HasVHost(name) && a.Sees(r, name) {
+		r.SetPathValue("vhost", name)
+	}
+	return a.listQueues(r)
+}
+
 func (a *API) pathQueue(r *http.Request) (*meta.QueueStatus, error) {
 	return a.Metadata.Queue(r.Context(), part(r, "vhost"), part(r, "name"))
 }
@@ -226,7 +243,10 @@ func (a *API) getQueue(r *http.Request) (any, error) {
 }
 
 func (a *API) putQueue(r *http.Request) (any, error) {
-	var d declaredQueue
+	var d struct {
+		declaredQueue
+		Exclusive bool `json:"exclusive" lacks:"exclusive queues without an AMQP connection"`
+	}
 	if err := read(r, &d); err != nil {
 		return nil, err
 	}

@@ -36,6 +36,8 @@ type API struct {
 	Broker        ask.Broker
 	Local         Local
 	Health        *health.Monitor
+	// Members asks a queue's copies how they are.
+	Members func(context.Context, *meta.QueueStatus) ([]Member, error)
 	// Verifier is told of new passwords.
 	Verifier *auth.Verifier
 	// ImportBytesMax bounds a file of definitions. Zero means DefinitionsBytesMax.
@@ -61,7 +63,7 @@ type Local interface {
 func (a *API) Routes() []web.Route {
 	return slices.Concat(
 		a.clusterRoutes(), a.healthRoutes(), a.clientRoutes(), a.queueRoutes(), a.messageRoutes(), a.exchangeRoutes(),
-		a.accessRoutes(), a.topicRoutes(), a.policyRoutes(), a.limitRoutes(), a.definitionRoutes(),
+		a.accessRoutes(), a.topicRoutes(), a.policyRoutes(), a.limitRoutes(), a.definitionRoutes(), a.replicaRoutes(),
 	)
 }
 
@@ -136,9 +138,9 @@ func withRabbitsNotFound(f web.Func) web.Func {
 }
 
 // quotedKeys hold a number or a boolean, which rabbitmqadmin sends as a string.
-var quotedKeys = []string{"durable", "auto_delete", "internal", "tracing", "priority", "count", "truncate"}
+var quotedKeys = []string{"durable", "auto_delete", "internal", "exclusive", "tracing", "priority", "count", "truncate"}
 
-// read decodes a request's body, and leaves doc as it is if there is none.
+// read decodes a request's body into a struct, and leaves that as it is if there is none. See keys.go.
 func read(r *http.Request, doc any) error {
 	var fields map[string]json.RawMessage
 	if err := web.Read(r, web.BodyBytesMax, &fields); err != nil || fields == nil {
@@ -156,7 +158,7 @@ func read(r *http.Request, doc any) error {
 	if err := json.Unmarshal(body, doc); err != nil {
 		return badRequest("the body is not the expected JSON: %v", err)
 	}
-	return nil
+	return answerForKeys(r, body, doc)
 }
 
 // part returns a wildcard of the path, or "" if the route has no such wildcard.

@@ -27,8 +27,8 @@ func (a *API) topicRoutes() []web.Route {
 }
 
 type topicPermission struct {
-	User     string `json:"user"`
-	VHost    string `json:"vhost"`
+	User     string `json:"user" request:"-"`
+	VHost    string `json:"vhost" request:"-"`
 	Exchange string `json:"exchange"`
 	Write    string `json:"write"`
 	Read     string `json:"read"`

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -76,14 +75,19 @@ func (in *importer) readOnlyVHost(d *meta.Definitions) {
 	if named := namedVHosts(in.sections); only.Name == "" && len(named) == 1 {
 		only.Name = named[0]
 	}
+	isPlaced := only.Name != "" && in.sections["vhosts"] == nil
+	if what == "description" && !isPlaced { // It describes the file.
+		in.noteComment()
+		return
+	}
 	raw, _ := json.Marshal(given) // It was JSON before.
 	switch err := readItem(raw, &only); {
 	case err != nil:
 		in.skip("%s: %v", what, err)
-	case only.Name == "" || in.sections["vhosts"] != nil:
+	case !isPlaced:
 		in.skip("%s: these are one vhost's settings, and the file does not say whose. Import that vhost's export with --only-vhost", what)
 	default:
-		in.skipUnknownKeys(func() string { return what }, raw, reflect.TypeFor[VHost]())
+		in.listUnusedKeys(func() string { return what }, raw, &only)
 		in.file.only, in.file.labels[only.Name] = only.Name, only.label()
 		d.Limits = append(d.Limits, only.Limits.records(meta.Tenant{VHost: only.Name})...)
 	}

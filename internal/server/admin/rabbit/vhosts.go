@@ -2,6 +2,7 @@ package rabbit
 
 import (
 	"cmp"
+	"encoding/json"
 	"net/http"
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
@@ -27,12 +28,12 @@ func (a *API) deleteVHost(r *http.Request) (_ any, err error) {
 
 // VHost is a virtual host.
 type VHost struct {
-	Name string `json:"name"`
+	Name string `json:"name" request:"-"`
 	vhostLabel
 	// Metadata repeats the label. An older file of definitions has only this.
 	Metadata vhostLabel  `json:"metadata"`
-	Tracing  bool        `json:"tracing"`
-	Limits   limitValues `json:"limits,omitempty"` // only in a file of definitions
+	Tracing  bool        `json:"tracing" lacks:"tracing of messages"`
+	Limits   limitValues `json:"limits,omitempty" request:"-"` // only in a file of definitions
 }
 
 type vhostLabel struct {
@@ -42,7 +43,7 @@ type vhostLabel struct {
 	// RabbitMQ has no such fields as these two. The timeout is in milliseconds, and -1 is none.
 	DefaultDeliveryLimit   *int64 `json:"default_delivery_limit,omitempty"`
 	DefaultConsumerTimeout *int64 `json:"default_consumer_timeout,omitempty"`
-	Protected              *bool  `json:"protected_from_deletion,omitempty"`
+	Protected              *bool  `json:"protected_from_deletion,omitempty" request:"-"`
 }
 
 func (l vhostLabel) defaults() policy.Defaults {
@@ -110,6 +111,14 @@ func (v VHost) label() meta.VHostLabel {
 type vhostChange struct {
 	VHost
 	Description *string `json:"description"`
+	isGiven     bool
+}
+
+// UnmarshalJSON notes that the request has a body.
+func (c *vhostChange) UnmarshalJSON(text []byte) error {
+	type plain vhostChange
+	c.isGiven = true
+	return json.Unmarshal(text, (*plain)(c))
 }
 
 // setsOnlyDefaults reports whether the request has a default, and says nothing of the description and the tags.
@@ -117,14 +126,14 @@ func (c *vhostChange) setsOnlyDefaults(l meta.VHostLabel) bool {
 	return c.Description == nil && l.Description == "" && l.Tags == nil && (l.NeedsThird() || l.DefaultQueueType != "")
 }
 
-// putVHost leaves the label as it is if the request has no body. Like RabbitMQ, it ignores protected_from_deletion.
+// putVHost leaves the label as it is if the request has no body. As in RabbitMQ, it cannot change protected_from_deletion.
 func (a *API) putVHost(r *http.Request) (any, error) {
-	var change *vhostChange
+	var change vhostChange
 	if err := read(r, &change); err != nil {
 		return nil, err
 	}
 	add := meta.PutVHost{Name: part(r, "vhost"), By: by(r)}
-	if change == nil {
+	if !change.isGiven {
 		return a.put(r, add, false)
 	}
 	change.Name, change.VHost.Description = add.Name, *cmp.Or(change.Description, new(""))

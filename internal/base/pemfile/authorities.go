@@ -1,0 +1,114 @@
+package pemfile
+
+import (
+	"cmp"
+	"crypto/x509"
+	"encoding/asn1"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A Purpose says whose certificates some authorities are to vouch for. It is the ID of an extended key usage.
+type Purpose string
+
+// The purposes.
+const (
+	ForServers  Purpose = "1.3.6.1.5.5.7.3.1"
+	ForClients  Purpose = "1.3.6.1.5.5.7.3.2"
+	forAnything Purpose = "2.5.29.37.0"
+)
+
+// Authorities returns a pool with the Certificates of a file.
+func Authorities(path string, p Purpose) (*x509.CertPool, error) {
+	certificates, err := Certificates(path, p)
+	if err != nil {
+		return nil, err
+	}
+	return Trust(x509.NewCertPool(), certificates), nil
+}
+
+// Certificates returns those of a bundle that can be trusted for a purpose, and there must be one. Other kinds of block may stand beside them.
+// A damaged certificate is an error. One that is whole but that Go does not parse is left out, since systems' bundles have such roots.
+func Certificates(path string, p Purpose) ([]*x509.Certificate, error) {
+	blocks, err := Blocks(path)
+	if err != nil {
+		return nil, err
+	}
+	var certificates []*x509.Certificate
+	var firstUnusable error
+	for i, block := range blocks {
+		if !strings.HasSuffix(block.Type, "CERTIFICATE") {
+			continue
+		}
+		certificate, err := parseAuthority(block.Bytes, p)
+		if err == nil {
+			certificates = append(certificates, certificate)
+			continue
+		}
+		if err = fmt.Errorf("%s: block %d (%s) cannot be used: %w", path, i+1, block.Type, err); errors.Is(err, errDamaged) {
+			return nil, err
+		}
+		firstUnusable = cmp.Or(firstUnusable, err)
+	}
+	if len(certificates) == 0 {
+		return nil, cmp.Or(firstUnusable, fmt.Errorf("%s has no PEM certificate", path))
+	}
+	return certificates, nil
+}
+
+var errDamaged = errors.New("it is damaged, or is no certificate")
+
+// envelope is the outline of every certificate.
+type envelope struct {
+	Raw     asn1.RawContent
+	Content struct {
+		Version                                   asn1.RawValue `asn1:"optional,explicit,tag:0"`
+		Serial                                    asn1.RawValue
+		Algorithm, Issuer, Validity, Subject, Key struct{}
+	}
+	Algorithm struct{}
+	Signature asn1.BitString
+}
+
+// trustSettings follow the certificate in OpenSSL's TRUSTED CERTIFICATE.
+type trustSettings struct {
+	Trusted  []asn1.ObjectIdentifier `asn1:"optional"`
+	Rejected []asn1.ObjectIdentifier `asn1:"optional,tag:0"`
+}
+
+func (s trustSettings) allow(p Purpose) bool {
+	covers := func(id asn1.ObjectIdentifier) bool {
+		return Purpose(id.String()) == p || Purpose(id.String()) == forAnything
+	}
+	return !slices.ContainsFunc(s.Rejected, covers) && (s.Trusted == nil || slices.ContainsFunc(s.Trusted, covers))
+}
+
+func parseAuthority(der []byte, p Purpose) (*x509.Certificate, error) {
+	var certificate envelope
+	var settings trustSettings
+	rest, err := asn1.Unmarshal(der, &certificate)
+	if err == nil && len(rest) > 0 {
+		rest, err = asn1.Unmarshal(rest, &settings)
+	}
+	switch {
+	case err != nil || len(rest) > 0 || !isWhole(der):
+		return nil, errDamaged
+	case !settings.allow(p):
+		return nil, errors.New("its trust settings do not allow this use")
+	}
+	return x509.ParseCertificate(certificate.Raw)
+}
+
+// isWhole reports whether some bytes are a series of DER values, and so are the contents of each that has parts.
+func isWhole(der []byte) bool {
+	for len(der) > 0 {
+		var v asn1.RawValue
+		var err error
+		if der, err = asn1.Unmarshal(der, &v); err != nil || v.IsCompound && !isWhole(v.Bytes) {
+			return false
+		}
+	}
+	return true
+}

@@ -46,6 +46,8 @@ type Balance struct {
 // Measurement is one look at the file system.
 type Measurement struct {
 	FreeBytes, TotalBytes int64
+	// IsRefused says that the disk would not give any of those free bytes.
+	IsRefused bool
 
 	number     uint64
 	spentBytes int64 // the ledger's, when it began
@@ -57,6 +59,8 @@ type Account struct {
 	cell                          ident.Cell
 	systemBytes, bookedBytes      int64
 	reservedBytes, earmarkedBytes int64
+	// isRefused says that the disk gives the cell no room, whatever it reports. Then it has none for any cell.
+	isRefused bool
 }
 
 // Open returns a new account for a cell. Whatever an earlier run of that cell had booked or reserved is free again.
@@ -78,7 +82,9 @@ func (l *Ledger) change(f func()) {
 	f()
 	b := Balance{LowMarkBytes: min(lowBytesMax, l.measured.TotalBytes/lowShare), Cells: int64(max(len(l.accounts)-1, 1))}
 	var earmarkedBytes int64
+	var isRefused bool
 	for _, a := range l.accounts {
+		isRefused = isRefused || a.isRefused
 		earmarkedBytes += a.earmarkedBytes
 		if a.bookedBytes < 0 || a.reservedBytes < 0 {
 			panic(fmt.Sprintf("cell %d has booked %d bytes and reserved %d", a.cell, a.bookedBytes, a.reservedBytes))
@@ -88,6 +94,9 @@ func (l *Ledger) change(f func()) {
 	}
 	b.ReservedBytes += max(earmarkedBytes, 0)
 	b.FreeBytes = max(0, l.measured.FreeBytes-max(0, l.spentBytes-l.measured.spentBytes+b.BookedBytes-l.twiceBytes))
+	if isRefused {
+		b.FreeBytes = 0
+	}
 	mark := b.LowMarkBytes
 	if old := l.balance.Load(); old != nil && old.Low {
 		mark += mark / 8
@@ -143,6 +152,7 @@ func (a *Account) BeginMeasurement() Measurement {
 func (a *Account) Measured(m Measurement) {
 	l := a.ledger
 	l.change(func() {
+		a.isRefused = m.IsRefused
 		if m.number > l.measured.number {
 			before := l.balance.Load()
 			underWay := l.spentBytes - m.spentBytes + before.BookedBytes

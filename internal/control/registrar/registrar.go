@@ -230,6 +230,9 @@ func (r *Registrar) propose(wanted []ident.Node) {
 	})
 }
 
+// anchorPatience is longer than any sound disk takes to store a receipt.
+const anchorPatience = 5 * time.Second
+
 // storeReceipt calls next once the anchor holds no other receipt.
 func (r *Registrar) storeReceipt(receipt trust.Receipt, next func()) {
 	if r.anchor == nil || receipt == r.receipt {
@@ -238,7 +241,11 @@ func (r *Registrar) storeReceipt(receipt trust.Receipt, next func()) {
 	}
 	var err error
 	self := r.mesh.Self()
+	overdue := r.loop.After(anchorPatience, func() {
+		r.health.Raise(health.CopiesWaiting, anchorSubject, "copies wait until the disk of this node's --anchor-dir answers")
+	})
 	r.loop.Go(func() { err = r.anchor.StoreReceipt(self, receipt) }, func() {
+		overdue.Stop()
 		if err != nil {
 			r.health.Raise(health.CopiesWaiting, anchorSubject, fmt.Sprintf("copies wait until this node can write to its --anchor-dir: %v", err))
 			r.loop.After(reviewPeriod, func() { r.storeReceipt(receipt, next) })

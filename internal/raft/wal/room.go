@@ -128,6 +128,9 @@ type space struct {
 	// that it can. If that ended with the alarm, the disk would stay where each write raises it again.
 	isTight               bool
 	measuring, recovering bool
+	// refusals counts the writes that have lacked room. The disk has given room since the first provenAfter of them: see refusal.go.
+	refusals, provenAfter uint64
+	shortage              Shortage
 }
 
 // segmentBytesFor keeps the spare files to a small part of a small disk.
@@ -253,11 +256,26 @@ func (l *Log) measureSpace() {
 	l.space.measuring, l.space.unmeasuredBytes = true, 0
 	m := l.space.ledger.BeginMeasurement()
 	var err error
-	l.loop.Go(func() { m.FreeBytes, m.TotalBytes, err = l.fs.Space() }, func() {
-		l.space.measuring = false
-		if err == nil {
-			l.measured(m)
+	var shortage Shortage
+	var hasProbed bool
+	refusals, probeName := l.space.refusals, l.probeName()
+	probeBytes := int64(probeSegments * l.options.SegmentBytes)
+	l.loop.Go(func() {
+		m.FreeBytes, m.TotalBytes, err = l.fs.Space()
+		hasProbed = probeName != "" && m.FreeBytes > 2*probeBytes
+		if hasProbed {
+			shortage = findShortage(l.fs, probeName, probeBytes)
 		}
+	}, func() {
+		l.space.measuring = false
+		if err != nil || refusals != l.space.refusals {
+			return
+		}
+		l.space.shortage = shortage
+		if hasProbed && shortage == "" {
+			l.space.provenAfter = refusals
+		}
+		l.measured(m)
 	})
 }
 
@@ -269,6 +287,7 @@ func (l *Log) setSpace(free, total int64) {
 
 func (l *Log) measured(m room.Measurement) {
 	l.stats.FreeBytes, l.stats.TotalBytes = m.FreeBytes, m.TotalBytes
+	m.IsRefused = l.space.shortage != ""
 	l.space.ledger.Measured(m)
 	l.reviewLow()
 }

@@ -91,7 +91,11 @@ func (c *Core) checkDisk() {
 		c.Steward.Review() // A full node hands over what it leads.
 		c.Feed.VitalsChanged()
 	}
-	c.Health.Set(health.DiskFull, full, "the disk is too full to take messages or copies")
+	if shortage := c.Log.Shortage(); shortage != "" {
+		c.Health.Set(health.DiskFull, full, "the disk takes no messages or copies, because %s", shortage)
+	} else {
+		c.Health.Set(health.DiskFull, full, "the disk is too full to take messages or copies")
+	}
 	c.checkOversized()
 	c.Health.Set(health.KeysHeldUp, c.Queues.HeldUp() > 0, "in %d queues, busy keys hold up the others for want of memory", c.Queues.HeldUp())
 	if held, reason := c.Broker.HeldChannels(); held > 0 {

@@ -26,6 +26,7 @@ type anchorDir struct {
 	// with the data. See journal/bugs/restored-machine-keeps-its-receipt.md.
 	keepsReceipts bool
 	log           *slog.Logger
+	marks         *markWriter
 }
 
 // defaultAnchorDir is where a node keeps its anchor unless it is told otherwise.
@@ -44,7 +45,7 @@ func openAnchorDir(named, dataDir string, log *slog.Logger) trust.Anchor {
 		log.Warn("keeping no anchor, because --anchor-dir is inside --data and would be restored with it", "dir", dir)
 		return nil
 	}
-	return anchorDir{dir: dir, keepsReceipts: named != "", log: log}
+	return anchorDir{dir: dir, keepsReceipts: named != "", log: log, marks: new(markWriter)}
 }
 
 // resolved returns an absolute path, without symbolic links in the part of it that exists.
@@ -96,17 +97,13 @@ func (a anchorDir) read(path string) (ident.Mark, error) {
 	return decodeMark(b), err
 }
 
-// StoreMark implements trust.Anchor. The caller does not wait for the sync.
+// StoreMark implements trust.Anchor. It is called on the loop, and touches no file there.
 func (a anchorDir) StoreMark(n ident.Node, mark ident.Mark) {
-	f, err := a.write(a.markPath(n), mark)
-	go func() {
-		if err == nil {
-			err = a.sync(f)
-		}
-		if err != nil {
+	a.marks.submit(mark, func(mark ident.Mark) {
+		if err := a.write(a.markPath(n), mark); err != nil {
 			a.log.Warn("cannot keep an anchor, so a data directory that is put back in time may go unnoticed after a reboot; see --anchor-dir", "dir", a.dir, "cause", err)
 		}
-	}()
+	})
 }
 
 // StoreReceipt implements trust.Anchor. A receipt that cannot be written is removed.
@@ -116,10 +113,7 @@ func (a anchorDir) StoreReceipt(n ident.Node, r trust.Receipt) error {
 	}
 	path := a.receiptPath(n)
 	if r != (trust.Receipt{}) {
-		f, err := a.write(path, ident.Mark{Since: r.Boot, Position: r.Seq})
-		if err == nil {
-			err = a.sync(f)
-		}
+		err := a.write(path, ident.Mark{Since: r.Boot, Position: r.Seq})
 		if err == nil {
 			return nil
 		}
@@ -135,26 +129,22 @@ func (a anchorDir) StoreReceipt(n ident.Node, r trust.Receipt) error {
 }
 
 func (a anchorDir) makeIfMissing() error {
-	if _, err := os.Stat(a.dir); err == nil { // The loop calls this, and must not sync every time.
+	if _, err := os.Stat(a.dir); err == nil { // Making it would sync every directory on the way.
 		return nil
 	}
 	return disk.MakeDir(a.dir)
 }
 
-func (a anchorDir) write(path string, mark ident.Mark) (*os.File, error) {
+// write stores a mark durably.
+func (a anchorDir) write(path string, mark ident.Mark) error {
 	if err := cmp.Or(a.makeIfMissing(), checkPrivate(a.dir)); err != nil {
-		return nil, err
+		return err
 	}
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	b := encodeMark(mark)
-	if _, err := f.WriteAt(b[:], 0); err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	return f, nil
+	_, err = f.WriteAt(b[:], 0)
+	return errors.Join(err, f.Sync(), f.Close(), syncDir(a.dir))
 }
-
-// sync makes a file that was just written durable, and closes it.
-func (a anchorDir) sync(f *os.File) error { return errors.Join(f.Sync(), f.Close(), syncDir(a.dir)) }

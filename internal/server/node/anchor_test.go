@@ -5,14 +5,50 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/trust"
 )
 
 func newAnchor(t *testing.T) anchorDir {
-	return anchorDir{dir: filepath.Join(t.TempDir(), "anchors"), keepsReceipts: true, log: slog.New(slog.DiscardHandler)}
+	return anchorDir{dir: filepath.Join(t.TempDir(), "anchors"), keepsReceipts: true, log: slog.New(slog.DiscardHandler), marks: new(markWriter)}
+}
+
+func (w *markWriter) awaitEnd() {
+	for isRunning := true; isRunning; time.Sleep(time.Millisecond) {
+		w.mu.Lock()
+		isRunning = w.isRunning
+		w.mu.Unlock()
+	}
+}
+
+// Opening a pipe that nobody reads blocks, as any call does on a disk that hangs.
+func TestAnAnchorThatHangsHoldsUpNoCallerAndEndsWithTheLatestMark(t *testing.T) {
+	a := newAnchor(t)
+	pipe := a.markPath(7)
+	if err := errors.Join(a.makeIfMissing(), syscall.Mkfifo(pipe, 0o600), os.Link(pipe, pipe+".kept")); err != nil {
+		t.Fatal(err)
+	}
+	for position := range uint64(3) {
+		a.StoreMark(7, ident.Mark{Since: 5, Position: position})
+	}
+	if err := os.Remove(pipe); err != nil {
+		t.Fatal(err)
+	}
+	latest := ident.Mark{Since: 5, Position: 9}
+	a.StoreMark(7, latest)
+	reader, err := os.OpenFile(pipe+".kept", os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	a.marks.awaitEnd()
+	if got, _, err := a.Load(7); got != latest || err != nil {
+		t.Errorf("it has %v and %v", got, err)
+	}
 }
 
 func TestAReceiptLastsUntilTheNextIsStored(t *testing.T) {
@@ -42,6 +78,7 @@ func TestOnlyAnAnchorDirThatWasNamedKeepsReceipts(t *testing.T) {
 		t.Errorf("the default directory has stored %v and %v", got, err)
 	}
 	unnamed.StoreMark(7, mark)
+	unnamed.(anchorDir).marks.awaitEnd()
 	if gotMark, got, err := unnamed.Load(7); gotMark != mark || got != (trust.Receipt{}) || err != nil {
 		t.Errorf("the default directory has %v, %v and %v", gotMark, got, err)
 	}

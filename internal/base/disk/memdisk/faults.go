@@ -46,6 +46,13 @@ func (d *Disk) SetFlaky(f func(op Op) error) {
 	d.flaky = f
 }
 
+// Watch has f see every call, whatever else intercepts it.
+func (d *Disk) Watch(f func(op Op, name string)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.watch = f
+}
+
 // FailNext fails the next call of one kind. It replaces any interception.
 func (d *Disk) FailNext(op Op, err error) {
 	var failed atomic.Bool

@@ -27,6 +27,7 @@ type Disk struct {
 	full      bool
 	capacity  int64
 	sharers   func() []*Disk
+	watch     func(op Op, name string)
 	intercept func(Op, string) error
 	flaky     func(Op) error
 }
@@ -91,8 +92,11 @@ func New() *Disk { return &Disk{root: newDir()} }
 // do runs one operation, unless the test has chosen to fail it.
 func (d *Disk) do(op Op, name string, f func() error) error {
 	d.mu.Lock()
-	intercept, flaky := d.intercept, d.flaky
+	watch, intercept, flaky := d.watch, d.intercept, d.flaky
 	d.mu.Unlock()
+	if watch != nil {
+		watch(op, name)
+	}
 	var err error
 	if intercept != nil {
 		err = intercept(op, name)

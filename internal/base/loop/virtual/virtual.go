@@ -170,6 +170,9 @@ func (l *Loop) Go(work, done func()) {
 	})
 }
 
+// InTurn reports whether the caller runs on the loop.
+func (l *Loop) InTurn() bool { return l.inTurn }
+
 func (l *Loop) needTurn() {
 	if !l.inTurn {
 		l.wakeIn(0)

@@ -47,6 +47,9 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 
 | the way of a message | |
 |---|---|
+| [losses-verdicts](losses-verdicts.md) | what became of each loss and wrong answer of v0.5.0 |
+| [what-no-broker-can-do](what-no-broker-can-do.md) | an independent attempt to refute those that were called impossible; several were only choices |
+| [serving-one-old-version](serving-one-old-version.md) | older disks open and finalize, but serve nobody first |
 | [one-loop](one-loop.md) | batching by turns, Raft without ticks, snapshots that are pulled; the last is overturned by [filling](../docs/internals/filling.md) |
 | [crowds-of-consumers](crowds-of-consumers.md) | consumers take turns in a tree, and three ways in which a turn did not end |
 | [bodies-by-reference](bodies-by-reference.md) | fewer copies of a body, why a stalled link copies after all, and a heap that follows the memory limit |
@@ -90,6 +93,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 
 | disks | |
 |---|---|
+| [faults-of-the-machine](faults-of-the-machine.md) | a hung system disk, a late name server and a quota |
 | [backup](backup.md) | a backup stores what a new copy would get, and pins nothing; how dead letters could slip between two queues |
 | [restore](restore.md) | a restore is a source of dead letters, so its progress is in the queue; what it declines to overwrite |
 | [shared-log](shared-log.md), [log-or-pebble](log-or-pebble.md) | one log for all groups, against Pebble; backlogs have since left it for [cold-files](cold-files.md) |

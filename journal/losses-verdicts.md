@@ -26,10 +26,10 @@ No verdict yet.
 Fixed for Qpid JMS, whose job now comes again, and that test is gone. **For other clients it is not fixed, and is the client's contract. That is a choice:** the ack could be undone if it arrives before the rejection. We [built that](a-written-outcome-counts-as-told.md#options). It repeats the jobs of sound sessions, and the worker still lost 90 of 100 jobs in 10 s.
 
 **8. A removed node confirms.**
-No verdict yet.
+Gone. [No client is served under version 3](serving-one-old-version.md).
 
 **9. `republish` misses new de-duplication.**
-No verdict yet.
+Gone, as 8.
 
 **10. `republish` gives a later TTL.**
 No verdict yet.
@@ -115,5 +115,5 @@ No verdict yet.
 No verdict yet.
 
 **37. v0.4.0's `inspect --salvage` calls newer queues empty.**
-No verdict yet.
+Not fixed, by choice. The wrong answer is that of a released binary, and only a newer format in a segment's header stops it. [Neither way to put one there](serving-one-old-version.md#the-logs-header-stays) was worth its risk.
 

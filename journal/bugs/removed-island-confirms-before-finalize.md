@@ -1,6 +1,6 @@
 # Before an upgrade is finalized, a node that is removed while it runs cut off can confirm for a deleted non-durable queue
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -25,6 +25,6 @@ That is why `hadNoLease` is not restored: a snapshot has only names that were no
 
 None of this can happen to a queue once the upgrade is carried out.
 
-## Test
+## How it ended
 
-`core`: `TestARemovedIslandConfirmsNothingForANamesakeBeforeFinalizing`, and `TestARemovedIslandBehindARejectingFirewallConfirmsNothingForANamesake`, which is expected to fail.
+No node [serves clients under version 3](../serving-one-old-version.md) any more, so no such queue takes a message. `core`: `TestAnOutdatedClusterFinalizesItselfOnceEveryNodeIsUpgraded`.

@@ -1,6 +1,6 @@
 # Beside nodes of v0.4.0, de-duplication that is turned on later can drop republished delayed messages
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -17,7 +17,6 @@ Under cluster version 3 the node puts a mark into the message's hidden trail, wh
 A leader of v0.4.0 exempts only a message with `x-death`. To add that header would show consumers a death that never was. To refuse all such messages was built, and stopped files that v0.4.0 took.
 So it can still happen if such a node leads the exchange's queue when the message is due. The queue must have stored the same ID since the command began, so it would have dropped the original message too.
 
-## Test
+## How it ended
 
-`broker`: `TestDeduplicationThatBeginsLaterDropsNoRepublishedDelayedMessage`.
-`TestALeaderOfTheThirdReleaseDropsNoRepublishedDelayedMessage` is expected to fail.
+No node [shares a cluster with v0.4.0](../serving-one-old-version.md) any more, or serves clients under its version. Marks that were stored then are still honoured.

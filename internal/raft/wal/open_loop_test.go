@@ -13,7 +13,9 @@ import (
 func TestEntriesAreNeverReadOnTheLoop(t *testing.T) {
 	known.Bug(t, "log-is-read-on-the-loop", "in a turn")
 	r := newRig(t, 0, Options{})
-	r.log.Create(1, 1).Append(raftpb.HardState{}, []raftpb.Entry{{Index: 1, Term: 1, Data: []byte("m")}})
+	s := r.log.Create(1, 1)
+	s.Checkpoint(Checkpoint{}, 1)
+	s.Append(raftpb.HardState{}, []raftpb.Entry{{Index: 1, Term: 1, Data: []byte("m")}})
 	r.sync()
 	r.powerCycle()
 	r.disk.Watch(func(op memdisk.Op, name string) {
@@ -21,8 +23,8 @@ func TestEntriesAreNeverReadOnTheLoop(t *testing.T) {
 			t.Errorf("%s %s in a turn", op, name)
 		}
 	})
-	r.await(func(done func()) {
+	r.loop.Post(func() {
 		_, _ = r.log.Streams()[0].Entries(1, 2, math.MaxUint64) // Either answer will do.
-		done()
 	})
+	r.settle()
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/verdict"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/test/lab/history"
 )
@@ -84,6 +85,8 @@ func TestAMetadataLeaderWithABadLinkIsReplaced(t *testing.T) {
 	}
 }
 
+func blamesLinks(n *node) bool { return n.Verdict().Part == verdict.Links }
+
 func TestNeitherAShortCutNorAPauseNorASlowPeerMakesANodeSick(t *testing.T) {
 	for _, nodes := range []int{3, 5} {
 		stage(t, 8, nodes, nodes, func(s scene) {
@@ -92,7 +95,7 @@ func TestNeitherAShortCutNorAPauseNorASlowPeerMakesANodeSick(t *testing.T) {
 			staysWell := func(what string) {
 				for range 100 {
 					s.pass(100 * time.Millisecond)
-					s.expect(!n.Mesh.LinksAreSlow() && !followers[1].Mesh.LinksAreSlow(), "%s made a node sick", what)
+					s.expect(!blamesLinks(n) && !blamesLinks(followers[1]), "%s made a node sick", what)
 				}
 			}
 			s.After(s.between(200*time.Millisecond, 3*time.Second), s.isolate(n))

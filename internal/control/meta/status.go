@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
@@ -115,6 +116,8 @@ type NodeStatus struct {
 	Sick bool `json:"disk_sick,omitempty"`
 	// LinksSlow says the same of its network link.
 	LinksSlow bool `json:"links_slow,omitempty"`
+	// SickPart names what is wrong with it: "disk", "reads", "process" or "links".
+	SickPart string `json:"sick_part,omitempty"`
 	// Storage is what the node last said.
 	Storage
 }
@@ -126,7 +129,7 @@ func (s *NodeStatus) AddCell(cell NodeStatus) {
 	s.Desired, s.Leaving = s.Desired+cell.Desired, s.Leaving+cell.Leaving
 	s.Live, s.Unreported, s.Full, s.Sick = s.Live && cell.Live, s.Unreported || cell.Unreported, s.Full || cell.Full, s.Sick || cell.Sick
 	s.ConfirmP99Millis = max(s.ConfirmP99Millis, cell.ConfirmP99Millis)
-	s.LinksSlow = s.LinksSlow || cell.LinksSlow
+	s.LinksSlow, s.SickPart = s.LinksSlow || cell.LinksSlow, cmp.Or(s.SickPart, cell.SickPart)
 	s.Failing, s.Faults, s.DamagedCopies = s.Failing || cell.Failing, s.Faults+cell.Faults, s.DamagedCopies+cell.DamagedCopies
 	s.SetAside, s.SetAsideTotal = slices.Concat(s.SetAside, cell.SetAside), s.SetAsideTotal+cell.SetAsideTotal
 	if cell.ScrubbedAt.Before(s.ScrubbedAt) {

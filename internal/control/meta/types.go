@@ -20,6 +20,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/verdict"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/reconcile"
 	"github.com/drover-mq/drover/internal/queue"
@@ -76,7 +77,7 @@ type Node struct {
 	Full bool `cbor:"11,keyasint,omitempty"`
 	// MayShareRacks says that its drain was allowed to put two copies of a queue in one rack.
 	MayShareRacks bool `cbor:"30,keyasint,omitempty"`
-	// Sick says that its disk or its links are bad, so that others lead its queues.
+	// Sick says that its machine is (package verdict), so that others lead its queues.
 	Sick bool `cbor:"21,keyasint,omitempty"`
 	// DeleteSetAside names, with spaces between, the directories that an operator last told it to delete.
 	DeleteSetAside string `cbor:"20,keyasint,omitempty"`
@@ -408,9 +409,8 @@ type Vitals struct {
 	// Rejoining says that some of its copies cannot be counted on yet, after a restart.
 	Rejoining  bool
 	ConfirmP99 time.Duration
-	// SyncTime is how long its disk has lately been taking, or zero if that is not known.
-	SyncTime time.Duration
-	Storage  *Storage
+	Verdict    verdict.Verdict `cbor:",omitzero"`
+	Storage    *Storage
 	// Memory is given by a machine's first cell. The first release ignores it.
 	Memory Memory `cbor:",omitzero"`
 }

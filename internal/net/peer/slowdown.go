@@ -69,9 +69,10 @@ func (m *Mesh) receiveSlowdown(from ident.Node, _ []byte) {
 	m.link(from).notices.holdsUntil = m.loop.Now() + silenceLimit
 }
 
-// networkIsSlow reports whether most peers have lately given notice.
-func (m *Mesh) networkIsSlow(now time.Duration) bool {
+// NetworkIsSlow reports whether most peers have lately given notice.
+func (m *Mesh) NetworkIsSlow() bool {
 	var peers tally
+	now := m.loop.Now()
 	for _, k := range m.active {
 		if m.isWitness(k, m.seemsSlow(k, now)) {
 			peers = peers.with(k.notices.holds(now))
@@ -79,3 +80,6 @@ func (m *Mesh) networkIsSlow(now time.Duration) bool {
 	}
 	return peers.isMostlySlow()
 }
+
+// NetworkStaysSlow reports whether the network has slowed down, and still lags. Notices end once the lag explains the waits.
+func (m *Mesh) NetworkStaysSlow() bool { return m.loop.Now() < m.sickness.networkSlowUntil }

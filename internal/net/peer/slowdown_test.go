@@ -50,7 +50,7 @@ func TestTheCellsOfOneSlowMachineAreNotTakenForASlowNetwork(t *testing.T) {
 	}
 	run(3 * time.Second)
 	for _, m := range meshes {
-		if m.Addr()[0] == 'a' && !m.LinksAreSlow() {
+		if m.Addr()[0] == 'a' && !m.HasWorstLinks() {
 			t.Errorf("%s has not found its link slow", m.Addr())
 		}
 	}

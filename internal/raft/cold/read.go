@@ -74,7 +74,12 @@ func (s *Space) readFrom(o origin, e Extent, done func(data []byte, err error)) 
 	}
 	e.To = min(e.To, run.To)
 	var r reading
+	ended := func() {}
+	if st.options.OnRead != nil {
+		ended = st.options.OnRead(int(e.Len()))
+	}
 	st.loop.Go(func() { r = st.files.read(s.name, e, o) }, func() {
+		ended()
 		st.stats.ReadBytes += uint64(diskBytes(e.Blocks().Len()))
 		if len(s.damaged) > 0 { // An error can pass.
 			s.damaged = s.damaged.Minus(Set{e.Blocks()}.Minus(r.damaged).Minus(s.repairing))

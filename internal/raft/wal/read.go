@@ -282,9 +282,26 @@ func (l *Log) readOffLoop(list []wanted, read, done func()) {
 		}
 	}
 	count(1)
-	l.loop.Go(read, func() {
+	bytes := 0
+	for _, w := range list {
+		bytes += int(w.at.size)
+	}
+	l.goRead(bytes, read, func() {
 		count(-1)
 		l.disposeOfRetired()
+		done()
+	})
+}
+
+// goRead is Go for a read, which Options.OnRead times.
+func (l *Log) goRead(bytes int, read, done func()) {
+	if l.options.OnRead == nil {
+		l.loop.Go(read, done)
+		return
+	}
+	ended := l.options.OnRead(bytes)
+	l.loop.Go(read, func() {
+		ended()
 		done()
 	})
 }

@@ -39,7 +39,7 @@ func (l *Log) Verify(c *Cursor, maxBytes int, done func(bytes int, finished bool
 	}
 	v := &verification{segment: s, cursor: c, end: s.syncedBytes, catalogued: s.cataloguedBytes, cold: s != l.head()}
 	s.readers++
-	l.loop.Go(func() { v.run(maxBytes) }, func() {
+	l.goRead(maxBytes, func() { v.run(maxBytes) }, func() {
 		s.readers--
 		l.verified(v)
 		l.disposeOfRetired()

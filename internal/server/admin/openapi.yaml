@@ -530,6 +530,7 @@ components:
         full: {type: boolean}
         confirm_p99_ms: {type: number}
         disk_sick: {type: boolean, description: "Its disk is failing or slow, so other nodes lead its queues."}
+        sick_part: {type: string, enum: [disk, reads, process, links], description: "The part of its machine that is sick, if any."}
         links_slow: {type: boolean, description: "Its network link is far slower than the others', so other nodes lead its queues."}
         disk_failing: {type: boolean, description: "In the last 10 minutes its disk reported an error, or was found damaged three times."}
         disk_faults: {type: integer, description: Errors and damage found since the node started.}

@@ -139,6 +139,7 @@ func nodeNotes(n meta.NodeStatus, metadataLeader string) string {
 	note(n.Failing, "disk failing")
 	note(n.Sick && !n.Failing, "disk slow")
 	note(n.LinksSlow, "network slow")
+	note(n.SickPart == "process", "process stands still")
 	note(n.DamagedCopies > 0, "repairing "+count(n.DamagedCopies, "copy", "copies"))
 	note(n.SetAsideTotal > 0, "has set-aside files")
 	note(n.Lost, "given up for lost")

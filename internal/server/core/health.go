@@ -27,7 +27,8 @@ type checkup struct {
 	monitor *health.Monitor
 
 	checkedAt time.Duration
-	thawedAt  time.Duration
+	// froze is the length of a recent standstill, which ended at thawedAt.
+	froze, thawedAt time.Duration
 	// withoutMetadata adds up checks, and not the clock, so that a freeze does not count.
 	withoutMetadata time.Duration
 }
@@ -35,10 +36,9 @@ type checkup struct {
 // run must be called every tidyPeriod.
 func (c *checkup) run(now time.Duration, hasMetadata bool) {
 	if standstill := now - c.checkedAt; c.checkedAt != 0 && standstill >= freezeMin {
-		c.thawedAt = now
-		c.monitor.Set(health.NodeFrozen, true, "the process stood still for %v", standstill.Round(100*time.Millisecond))
+		c.thawedAt, c.froze = now, standstill
 	} else if now-c.thawedAt > freezeMemory {
-		c.monitor.Clear(health.NodeFrozen, "")
+		c.froze = 0
 	}
 	c.checkedAt = now
 	c.monitor.ReviewRefusals(now)
@@ -50,7 +50,7 @@ func (c *checkup) run(now time.Duration, hasMetadata bool) {
 	c.monitor.Set(health.NoMetadata, c.withoutMetadata >= noMetadataAfter, "cannot reach a metadata leader, so declarations, drains and repairs wait. %s", meta.NoLeaderRemedy)
 }
 
-// checkLinks warns of broken and slow links. Relays and elections hide them from clients, so nothing else would show them.
+// checkLinks warns of broken links. Relays hide them from clients, so nothing else would show them.
 func (c *Core) checkLinks() {
 	const shownMax = 8
 	var names []string
@@ -60,7 +60,6 @@ func (c *Core) checkLinks() {
 		}
 	}
 	slices.Sort(names)
-	c.Health.Set(health.LinksSlow, c.Mesh.LinksAreSlow(), "its network link is far slower than the others', so it hands over its leaders. The link may be lossy, capped or full")
 	c.Health.Set(health.LinkBroken, len(names) > 0, "nodes that it reaches only through another: %d (%s)",
 		len(names), strings.Join(names[:min(len(names), shownMax)], ", "))
 }

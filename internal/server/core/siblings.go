@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/room"
+	"github.com/drover-mq/drover/internal/base/verdict"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
@@ -23,6 +24,8 @@ type Siblings struct {
 	revoked    atomic.Uint64
 	unreported broker.Unreported
 	ledger     room.Ledger
+	// diskBytes counts what all cells have read and written.
+	diskBytes atomic.Uint64
 
 	mu    sync.RWMutex
 	cells map[ident.Cell]*sibling
@@ -32,6 +35,7 @@ type Siblings struct {
 type sibling struct {
 	copies   map[ident.Group]struct{}
 	fetching bool
+	verdict  verdict.Verdict
 }
 
 // joinSiblings starts to tell the other cells about this one. A machine of one cell never does.
@@ -108,6 +112,25 @@ func (c *Core) shareMoveLimit(bytesPerSecond int64) int64 {
 	c.asSibling.fetching = isFetching
 	c.config.Siblings.mu.Unlock()
 	return max(bytesPerSecond/int64(1+c.countSiblings(func(s *sibling) bool { return s.fetching })), 1)
+}
+
+// shareVerdict takes this cell's verdict, and returns the worst on the machine.
+func (c *Core) shareVerdict(own verdict.Verdict) verdict.Verdict {
+	if c.asSibling == nil {
+		return own
+	}
+	s := c.config.Siblings
+	if own != c.asSibling.verdict {
+		s.mu.Lock()
+		c.asSibling.verdict = own
+		s.mu.Unlock()
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, cell := range s.cells {
+		own = verdict.Worse(own, cell.verdict)
+	}
+	return own
 }
 
 // hearsay follows one of the counters in Siblings.

@@ -347,12 +347,13 @@ func TestANodeWithASlowDiskLeadsNothing(t *testing.T) {
 		slow, c := r.leaderOf(q.Group), r.client(r.nodes[0], q)
 		usual := slow.loop.WorkDelay
 		slow.loop.WorkDelay = func() time.Duration { return 200 * time.Millisecond }
-		r.await("the handover", func() bool {
+		began := r.Now()
+		r.await("the handover and the warning", func() bool {
 			c.publish("traffic")
-			return slow.Leaders() == 0
+			return slow.Leaders() == 0 && r.warns(health.DiskSlow)
 		})
-		if !r.warns(health.DiskSlow) {
-			r.Fatal("status does not say that the disk is slow")
+		if took := r.Now() - began; took > 10*time.Second {
+			r.Fatalf("they took %v", took)
 		}
 		slow.loop.WorkDelay = usual
 		r.await("the return", func() bool {

@@ -2,13 +2,17 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/drover-mq/drover/test/known"
+	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/verdict"
 )
 
-// slowDown gives every frame a delay, under load. It returns for how long each node then calls its own link slow.
+func isSlowLinks(w health.Warning) bool { return w.Code == health.LinksSlow }
+
+// slowDown gives every frame a delay, under load. It returns for how long each node then suspects its own link. None may be named.
 func (r *rig) slowDown(delay func() time.Duration) map[string]time.Duration {
 	const step = 50 * time.Millisecond
 	var clients []*client
@@ -22,8 +26,11 @@ func (r *rig) slowDown(delay func() time.Duration) map[string]time.Duration {
 	for range 5 * time.Second / step {
 		r.offer(clients, 100, step)
 		for _, n := range r.nodes {
-			if n.Mesh.LinksAreSlow() {
+			if n.Verdict().Part == verdict.Links {
 				blamed[n.name] += step
+			}
+			if n.Verdict().Sick || slices.ContainsFunc(n.Health.Warnings(), isSlowLinks) {
+				r.Fatalf("%s says that it is sick: %v", n.name, n.Health.Warnings())
 			}
 		}
 	}
@@ -64,10 +71,20 @@ func TestAVerdictOnALinkIsWithdrawnOnceThePeersSayThatAllAreSlow(t *testing.T) {
 	}
 }
 
-func TestNoNodeBlamesItsOwnLinkWhileThePeersNoticesAreOnTheirWay(t *testing.T) {
-	known.Bug(t, "slow-network-is-blamed-on-single-nodes", "called their links slower than the others")
-	r := newRig(t, 1, 6)
-	if blamed := r.slowDown(r.thenSlower()); len(blamed) > 0 {
-		t.Errorf("these called their links slower than the others': %v", blamed)
-	}
+func TestStatusBlamesNoNodeForASlowNetwork(t *testing.T) {
+	eachSeed(t, 6, func(r *rig) {
+		r.slowDown(r.thenSlower())
+		status := call(r, r.nodes[0], r.nodes[0].Feed.Status)
+		i := slices.IndexFunc(status.Warnings, isSlowLinks)
+		if i < 0 || len(status.Warnings[i].Nodes) > 0 {
+			r.Errorf("the warnings are %v", status.Warnings)
+		}
+		for _, n := range status.Nodes {
+			if n.SickPart != "" {
+				r.Errorf("status blames the %s of %s", n.SickPart, n.Name)
+			}
+		}
+		r.net.Delay = func(_, _ string) time.Duration { return time.Millisecond }
+		r.await("the warning ends", func() bool { return !r.warns(health.LinksSlow) })
+	})
 }

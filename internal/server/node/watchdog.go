@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
@@ -44,4 +45,11 @@ func (w *watchdog) run(ctx context.Context, l loop.Loop, monitor *health.Monitor
 			monitor.Clear(health.NodeFrozen, subject)
 		}
 	}
+}
+
+// cpuTime is what the process has used. It tells a loop that is busy from one that is kept from running.
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for bad arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

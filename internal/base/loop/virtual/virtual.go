@@ -80,6 +80,8 @@ type Loop struct {
 	// WorkDelay says how long work given to Go takes. The work happens at the
 	// end of that time.
 	WorkDelay func() time.Duration
+	// DoneDelay, if set, does the work, and says how much longer it is to seem to take. So the delay can depend on what it did.
+	DoneDelay func(work func()) time.Duration
 	// FeignedLag is what Lag returns. A turn here takes no time.
 	FeignedLag time.Duration
 	// AfterTurn, if set, may look at what each turn has left behind.
@@ -163,8 +165,17 @@ func (l *Loop) Within(d time.Duration, f func()) { l.After(d, f) }
 // Go implements loop.Loop.
 func (l *Loop) Go(work, done func()) {
 	l.world.After(l.WorkDelay(), func() {
-		if !l.killed {
+		var delay time.Duration
+		switch {
+		case l.killed:
+		case l.DoneDelay != nil:
+			delay = l.DoneDelay(work)
+		default:
 			work()
+		}
+		if delay > 0 {
+			l.world.After(delay, func() { l.Post(done) })
+		} else {
 			l.Post(done)
 		}
 	})

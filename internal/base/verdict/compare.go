@@ -1,0 +1,126 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+)
+
+// A node that has waited long asks a few peers how long they wait. Each syncs its own disk before it answers, so an idle
+// peer on the same slow storage says so too. Silence convicts nobody: a wait counts only once most of them have answered.
+
+const (
+	// A wait is lost time as far as it exceeds waitMin, or readMin for a read, and peerFactor times that of most peers.
+	waitMin    = 50 * time.Millisecond
+	readMin    = 200 * time.Millisecond
+	peerFactor = 3
+	// peakMemory is how long a node takes to forget a long wait. It covers peers that stall alike, but not at the same moment.
+	peakMemory = 20 * time.Second
+	// A question is repeated after askAgain if too few answer it, or if their answers have excused every wait.
+	askAgain = 500 * time.Millisecond
+	// sampleLife is how long a wait is kept for a comparison.
+	sampleLife = 5 * time.Second
+)
+
+// Reading is how long a node has lately waited at most, for whatever reason.
+type Reading struct{ Disk, Loop time.Duration }
+
+// sample is a wait that was seen in a tick of some length.
+type sample struct {
+	at           time.Duration
+	part         Part
+	wait, length time.Duration
+}
+
+// lost returns how much of the tick was lost, given the reading of most peers.
+func (s sample) lost(peers Reading) time.Duration {
+	limit := max(waitMin, peerFactor*peers.Disk)
+	switch s.part {
+	case Process:
+		limit = max(waitMin, peerFactor*peers.Loop)
+	case Reads:
+		limit = max(readMin, limit)
+	}
+	lost := min(max(s.wait-limit, 0), s.length)
+	if lost < freezeMin {
+		return min(lost, hiccupMax)
+	}
+	return lost
+}
+
+// peak is a longest wait, which falls to zero in a straight line.
+type peak struct{ wait, at time.Duration }
+
+func (p peak) value(now time.Duration) time.Duration {
+	return time.Duration(float64(p.wait) * float64(max(peakMemory-(now-p.at), 0)) / float64(peakMemory))
+}
+
+func (p *peak) note(now, wait time.Duration) {
+	if wait > p.value(now) {
+		*p = peak{wait, now}
+	}
+}
+
+// comparison holds the samples that wait for the peers' readings.
+type comparison struct {
+	disk, loop peak
+	samples    []sample
+
+	question        uint64 // the latest
+	askedAt, nextAt time.Duration
+	missing         int // how many more answers make a majority
+	worst           Reading
+}
+
+func (c *comparison) noteOwn(now time.Duration, r Reading) {
+	c.disk.note(now, r.Disk)
+	c.loop.note(now, r.Loop)
+	c.samples = slices.DeleteFunc(c.samples, func(s sample) bool { return now-s.at > sampleLife })
+}
+
+func (c *comparison) add(s sample) {
+	if s.lost(Reading{}) > 0 {
+		c.samples = append(c.samples, s)
+	}
+}
+
+// Reading is this node's answer to a peer. The sync that it made for that peer took so long.
+func (j *Judge) Reading(now, sync time.Duration) Reading {
+	c := &j.comparison
+	return Reading{Disk: max(c.disk.value(now), sync), Loop: max(c.loop.value(now), j.work.lateness(now))}
+}
+
+// HasQuestion reports whether the node should ask its peers for their readings now.
+func (j *Judge) HasQuestion(now time.Duration) bool {
+	return len(j.comparison.samples) > 0 && now >= j.comparison.nextAt
+}
+
+// Ask begins a question to so many peers, and returns its number.
+func (j *Judge) Ask(now time.Duration, peers int) uint64 {
+	c := &j.comparison
+	c.question++
+	c.askedAt, c.nextAt, c.missing, c.worst = now, now+askAgain, peers/2+1, Reading{}
+	return c.question
+}
+
+// Answer takes one peer's reading. The quickest majority decides.
+func (j *Judge) Answer(now time.Duration, question uint64, r Reading) {
+	c := &j.comparison
+	if question != c.question || c.missing == 0 {
+		return
+	}
+	c.worst = Reading{max(c.worst.Disk, r.Disk), max(c.worst.Loop, r.Loop)}
+	if c.missing--; c.missing > 0 {
+		return
+	}
+	judged := 0
+	for ; judged < len(c.samples) && c.samples[judged].at <= c.askedAt; judged++ {
+		s := c.samples[judged]
+		if lost := s.lost(c.worst); lost > 0 {
+			j.charge(now, s.part, lost)
+			if !j.spells[s.part].sick || !j.spells[s.part].holds(now) {
+				c.nextAt = now // The verdict may be about to change.
+			}
+		}
+	}
+	c.samples = slices.Delete(c.samples, 0, judged)
+}

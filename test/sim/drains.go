@@ -209,6 +209,7 @@ var drainFaults = []string{
 	"crash in a write", "crash in a cold write", "crash in a move", "orderly restart", "pause",
 	"isolate a node", "isolate a copy that is moving", "partial partition", "lose frames", "delay frames",
 	"stalled disk", "slow disk", "full disk", "empty disk", "old disk", "damaged files", "failing reads", "failing writes",
+	"hung disk", "disk that stalls now and then", "stuttering process", "slow reads", "slow shared storage",
 }
 
 // disturbDrain lets a few faults strike while copies move, and returns when they have ended.

@@ -38,7 +38,9 @@ type ailments struct {
 	elsewhere    bool
 	stalledUntil time.Duration
 	slowness     time.Duration
-	clockError   time.Duration
+	// A read takes readTime longer, but ends by readsSlowUntil.
+	readTime, readsSlowUntil time.Duration
+	clockError               time.Duration
 }
 
 func (c *cluster) frameLost(from, to string) bool {
@@ -113,6 +115,11 @@ var faults = []fault{
 	{"damaged files", (*cluster).harmDisk},
 	{"failing reads", (*cluster).failReads},
 	{"failing writes", (*cluster).failWrites},
+	{"hung disk", (*cluster).hangDisk},
+	{"disk that stalls now and then", (*cluster).stallNowAndThen},
+	{"stuttering process", (*cluster).stutter},
+	{"slow reads", (*cluster).slowReads},
+	{"slow shared storage", (*cluster).stallAllDisks},
 }
 
 // storm lets faults strike and the operator work. Each run has its own few

@@ -136,6 +136,7 @@ func (c *cluster) startCell(n *node) {
 	n.process, p.port = p, c.net.Listen(p.loop, n.addr)
 	p.loop.WallOffset = n.clockError
 	p.loop.WorkDelay = func() time.Duration { return c.workDelay(n) }
+	p.loop.DoneDelay = func(work func()) time.Duration { return c.readDelay(n, work) }
 	p.loop.AfterTurn = func() { c.afterTurn(p) }
 
 	config := c.configOf(n)

@@ -61,6 +61,7 @@ func (c *cluster) failWrites() bool {
 
 // diskError decides whether a call to a node's disk fails.
 func (c *cluster) diskError(n *node, op memdisk.Op) error {
+	n.hasRead = n.hasRead || op == memdisk.OpRead
 	oneIn := n.writeErrorOneIn
 	switch op {
 	case memdisk.OpRead, memdisk.OpOpen:
@@ -110,6 +111,7 @@ func (n *node) namesRuinedFile(complaint error) bool {
 type sickness struct {
 	readErrorOneIn, writeErrorOneIn int
 	harmedAt                        time.Duration
+	hasRead                         bool // see readDelay
 }
 
 // sickFaults strike in every run of Sick, besides that seed's own.

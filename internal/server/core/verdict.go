@@ -2,10 +2,12 @@ package core
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/verdict"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer"
@@ -24,14 +26,16 @@ const (
 type examiner struct {
 	judge   verdict.Judge
 	verdict verdict.Verdict
-	reads   readTimer
+	reads   *readTimer
 	written uint64 // what this cell has added to Siblings.diskBytes for its writes
 }
 
 // readTimer times the reads that run off the loop.
 type readTimer struct {
-	begun   []time.Duration // those that have not ended, in order
-	longest time.Duration   // of those that have ended since the last take
+	loop      loop.Loop
+	diskBytes *atomic.Uint64
+	begun     []time.Duration // those that have not ended, in order
+	longest   time.Duration   // of those that have ended since the last take
 }
 
 func (t *readTimer) take(now time.Duration) time.Duration {
@@ -42,14 +46,14 @@ func (t *readTimer) take(now time.Duration) time.Duration {
 	return longest
 }
 
-// timeRead is the OnRead of the log and of the cold files.
-func (c *Core) timeRead(bytes int) (ended func()) {
-	t, began := &c.examiner.reads, c.loop.Now()
-	c.config.Siblings.diskBytes.Add(uint64(max(bytes, readBytesMin)))
+// begin is the OnRead of the log and of the cold files.
+func (t *readTimer) begin(bytes int) (ended func()) {
+	began := t.loop.Now()
+	t.diskBytes.Add(uint64(max(bytes, readBytesMin)))
 	t.begun = append(t.begun, began)
 	return func() {
 		i, _ := slices.BinarySearch(t.begun, began)
-		t.begun, t.longest = slices.Delete(t.begun, i, i+1), max(t.longest, c.loop.Now()-began)
+		t.begun, t.longest = slices.Delete(t.begun, i, i+1), max(t.longest, t.loop.Now()-began)
 	}
 }
 

@@ -60,7 +60,7 @@ func (t *readTimer) begin(bytes int) (ended func()) {
 // Verdict is the health of the node's machine.
 func (c *Core) Verdict() verdict.Verdict { return c.examiner.verdict }
 
-// examine runs every verdict.Period.
+// examine runs at each tick of the mesh, which is every verdict.Period.
 func (c *Core) examine() {
 	judge, now := &c.examiner.judge, c.loop.Now()
 	judge.Observe(now, c.signs(now))

@@ -132,11 +132,20 @@ func TestAHalfDeadNodeIsNamedAndIsNotFeltByOtherNodesClients(t *testing.T) {
 					steady := w.p99(began-6*time.Second, 5*time.Second)
 					fault.strike(r, sick, h)
 
-					r.RunFor(10 * time.Second)
-					if parts := r.sickParts(others[0]); len(parts) != 1 || parts[sick.name] != fault.part {
-						t.Errorf("seed %d: after 10 s of a fault of %s, status names %v", seed, sick.name, parts)
+					var parts map[string]string
+					for len(parts) == 0 && r.Now() < began+9500*ms {
+						r.RunFor(500 * ms)
+						parts = r.sickParts(others[0])
 					}
-					r.RunFor(time.Minute)
+					if len(parts) != 1 || parts[sick.name] != fault.part {
+						t.Errorf("seed %d: after a fault of %s, status names %v", seed, sick.name, parts)
+					}
+					r.RunFor(began + 70*time.Second - r.Now())
+					for name, part := range r.sickParts(others[0]) {
+						if name != sick.name || part != fault.part {
+							t.Errorf("seed %d: later, status blames the %s of %s", seed, part, name)
+						}
+					}
 					for from := 3 * time.Second; from < time.Minute; from += 5 * time.Second {
 						if p99 := w.p99(began+from, 5*time.Second); p99 > 2*steady {
 							t.Errorf("seed %d: from %v on, p99 is %v, against %v before", seed, from, p99, steady)

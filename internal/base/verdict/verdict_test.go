@@ -1,0 +1,124 @@
+package verdict
+
+import (
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+// machine shows a judge its signs, and answers its questions for five peers.
+type machine struct {
+	Judge
+	now    time.Duration
+	totals Signs
+	// peers is the reading of those that answer.
+	peers     Reading
+	answering int
+}
+
+func newMachine() *machine {
+	m := &machine{answering: 5, peers: Reading{Disk: 2 * ms}}
+	m.run(time.Second, Period, Signs{})
+	return m
+}
+
+// run passes some time in ticks of one length. The signs' CPU and DiskBytes are for each tick.
+func (m *machine) run(length, tick time.Duration, s Signs) Verdict {
+	for end := m.now + length; m.now < end; {
+		m.now += tick
+		m.totals.CPU, m.totals.DiskBytes = m.totals.CPU+s.CPU, m.totals.DiskBytes+s.DiskBytes
+		shown := s
+		shown.CPU, shown.DiskBytes = m.totals.CPU, m.totals.DiskBytes
+		if m.Observe(m.now, shown); m.HasQuestion(m.now) {
+			question := m.Ask(m.now, 5)
+			for range m.answering {
+				m.Answer(m.now, question, m.peers)
+			}
+		}
+	}
+	return m.Verdict(m.now)
+}
+
+func TestTheRightPartIsNamed(t *testing.T) {
+	for name, c := range map[string]struct {
+		tick  time.Duration
+		signs Signs
+		want  Part
+	}{
+		"slow syncs":                       {Period, Signs{Sync: 200 * ms}, Syncs},
+		"slow reads":                       {Period, Signs{Read: 500 * ms}, Reads},
+		"errors":                           {Period, Signs{Failing: true, Sync: time.Second}, Faults},
+		"a bad link":                       {Period, Signs{LinksAreWorst: true}, Links},
+		"a starved process":                {time.Second, Signs{CPU: 20 * ms, Sync: 1900 * ms, Read: time.Second, LinksAreWorst: true}, Process},
+		"a busy loop":                      {time.Second, Signs{CPU: time.Second, Sync: 1900 * ms}, None},
+		"a busy loop on a third of a core": {time.Second, Signs{CPU: 330 * ms, Sync: 1900 * ms}, None},
+		"a busy disk":                      {Period, Signs{Sync: 800 * ms, Read: 800 * ms, DiskBytes: 3 << 20}, None},
+		"a slow disk with little traffic":  {Period, Signs{Sync: 800 * ms, DiskBytes: 200 << 10}, Syncs},
+		"a slow network":                   {Period, Signs{LinksAreWorst: true, NetworkIsSlow: true}, None},
+	} {
+		m := newMachine()
+		m.run(2*time.Second, Period, Signs{DiskBytes: c.signs.DiskBytes})
+		if got, want := m.run(5*time.Second, c.tick, c.signs), (Verdict{c.want, c.want != None}); got != want {
+			t.Errorf("%s: the verdict is %+v, want %+v", name, got, want)
+		}
+	}
+}
+
+func TestABusyProcessThatIsStoppedIsNotExcusedByItsEarlierWork(t *testing.T) {
+	m := newMachine()
+	busy := Signs{CPU: 8 * Period}
+	m.run(time.Second, Period, busy)
+	if v := m.run(500*ms, 500*ms, busy); v != (Verdict{Part: Process}) {
+		t.Errorf("the verdict is %+v", v)
+	}
+}
+
+func TestOnlyAMajorityOfQuickPeersConvicts(t *testing.T) {
+	for _, c := range []struct {
+		answering int
+		peers     Reading
+		isSick    bool
+	}{{2, Reading{}, false}, {3, Reading{}, true}, {5, Reading{Disk: 150 * ms}, false}, {5, Reading{Loop: time.Second}, true}} {
+		m := newMachine()
+		m.answering, m.peers = c.answering, c.peers
+		if v := m.run(time.Minute, Period, Signs{Sync: 400 * ms}); v.Sick != c.isSick || len(m.comparison.samples) > int(sampleLife/Period)+1 {
+			t.Errorf("%+v: the verdict is %+v, with %d samples", c, v, len(m.comparison.samples))
+		}
+	}
+}
+
+func TestRareHiccupsAreForgotten(t *testing.T) {
+	m := newMachine()
+	for range 100 {
+		m.run(150*ms, 150*ms, Signs{})
+		if v := m.run(20*time.Second, Period, Signs{}); v != (Verdict{}) {
+			t.Fatalf("at %v the verdict is %+v", m.now, v)
+		}
+	}
+}
+
+func TestEachRelapseLastsLongerUntilThePartHasLongBeenWell(t *testing.T) {
+	m := newMachine()
+	for _, c := range []struct{ after, lasts time.Duration }{
+		{0, 30 * time.Second}, {0, time.Minute}, {0, 2 * time.Minute}, {0, 2 * time.Minute}, {relapseMemory, 30 * time.Second},
+	} {
+		m.run(c.after, Period, Signs{})
+		m.run(time.Second, Period, Signs{Sync: time.Second})
+		during, after := m.run(c.lasts-time.Second, Period, Signs{}), m.run(2*time.Second, Period, Signs{})
+		if !during.Sick || after != (Verdict{}) {
+			t.Errorf("%+v: the verdicts are %+v and then %+v", c, during, after)
+		}
+	}
+}
+
+func TestLinksAreNotCalledSickUntilThePeersHaveHadTheirSay(t *testing.T) {
+	m := newMachine()
+	if v := m.run(2*time.Second, Period, Signs{LinksAreWorst: true}); v != (Verdict{Part: Links}) {
+		t.Errorf("at first the verdict is %+v", v)
+	}
+	m.run(Period, Period, Signs{NetworkIsSlow: true})
+	if v := m.run(2*time.Second, Period, Signs{}); v != (Verdict{}) {
+		t.Errorf("after the notices it is %+v", v)
+	}
+}

@@ -335,6 +335,16 @@ func (s *Server) Expel(reason string) {
 	}
 }
 
+// HangUp is Expel for a loop that takes no turns. The sockets close at once, and the clients are told nothing.
+func (s *Server) HangUp(reason string) {
+	for _, c := range s.all() {
+		if c.ctx.Err() == nil {
+			c.force(reason) // If the loop goes on, it must not take this for the client's own wish.
+			c.abort()
+		}
+	}
+}
+
 func awaitEnd(ctx context.Context, conns []*conn) error {
 	for _, c := range conns {
 		select {

@@ -36,6 +36,7 @@ var (
 	errStalled     = errors.New("the node's disk has stopped syncing")
 	errUseless     = errors.New("the node reaches no queue and no metadata majority, or its disk has stalled")
 	errFrozen      = errors.New("the node's event loop is standing still")
+	errHung        = errors.New("the node's event loop is stuck")
 	errStopping    = errors.New("the node is stopping")
 )
 
@@ -102,10 +103,12 @@ func (n *node) keepDoor(ctx context.Context) {
 			leaving = why == errRetired || why == errMaintenance
 		}
 		// Not gradually, as nobody here is being served; and each time, for those who were just coming in.
-		switch why {
-		case errCutOff:
+		switch {
+		case n.watchdog.hung():
+			gateway.HangUp("this node is stuck; connect to another")
+		case why == errCutOff:
 			gateway.Expel("this node is cut off from its cluster; connect to another")
-		case errStalled:
+		case why == errStalled:
 			gateway.Expel("this node's disk has stopped syncing; connect to another")
 		}
 		if why == errJoining && n.first == nil && time.Now().After(remindAt) {
@@ -158,6 +161,8 @@ func (n *node) anyImpaired() (why error) {
 func (n *node) unready() error {
 	self, known := n.core.Self()
 	switch {
+	case slices.ContainsFunc(n.cells(), func(cell *node) bool { return cell.watchdog.hung() }):
+		return errHung
 	case slices.ContainsFunc(n.cells(), func(cell *node) bool { return cell.core.CutOffByDisk() }):
 		return errStalled
 	case self.State >= meta.Drained, self.Superseded:

@@ -16,6 +16,8 @@ const (
 	// and not time, so that a process which was paused as a whole is not taken for stuck when it wakes.
 	frozenAfter = 8
 	stuckAfter  = 20
+	// After 7 s its clients are let go. A read that hangs can hold a loop for good.
+	hungAfter = 28
 )
 
 // watchdog notices a loop that has stopped taking turns, which nothing on the loop can.
@@ -25,6 +27,7 @@ type watchdog struct {
 
 func (w *watchdog) frozen() bool { return w.missed.Load() > frozenAfter }
 func (w *watchdog) stuck() bool  { return w.missed.Load() > stuckAfter }
+func (w *watchdog) hung() bool   { return w.missed.Load() > hungAfter }
 
 func (w *watchdog) run(ctx context.Context, l loop.Loop, monitor *health.Monitor) {
 	const subject = "loop"

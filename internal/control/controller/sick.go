@@ -59,5 +59,5 @@ func (r *roster) hasUnreportedSlowLinks(n *node) bool {
 	since, now := r.mesh.SickSince(n.ID), r.loop.Now()
 	stillSpeaks := now-r.mesh.HeardAt(n.ID) < sickFlagLasts && !r.mesh.Refuses(n.ID)
 	isReported := n.sickPart() == verdict.Links && !n.Down || n.Versions.Newest < version.Fifth
-	return since != 0 && !isReported && stillSpeaks && now-max(since, r.began) >= sickFlagSettles
+	return since != 0 && !isReported && stillSpeaks && !r.mesh.NetworkIsSlow() && now-max(since, r.began) >= sickFlagSettles
 }

@@ -69,17 +69,19 @@ func (m *Mesh) receiveSlowdown(from ident.Node, _ []byte) {
 	m.link(from).notices.holdsUntil = m.loop.Now() + silenceLimit
 }
 
-// NetworkIsSlow reports whether most peers have lately given notice.
-func (m *Mesh) NetworkIsSlow() bool {
+// reviewNetwork runs at each tick. The notices show only the start of a slowdown, since they end once the peers' lag explains the waits.
+func (m *Mesh) reviewNetwork(now time.Duration) {
 	var peers tally
-	now := m.loop.Now()
+	wasSlow := m.NetworkIsSlow()
 	for _, k := range m.active {
 		if m.isWitness(k, m.seemsSlow(k, now)) {
-			peers = peers.with(k.notices.holds(now))
+			peers = peers.with(k.notices.holds(now) || wasSlow && k.theirLag >= slowTripMin)
 		}
 	}
-	return peers.isMostlySlow()
+	if peers.isMostlySlow() {
+		m.sickness.networkSlowUntil = now + slowTripMemory
+	}
 }
 
-// NetworkStaysSlow reports whether the network has slowed down, and still lags. Notices end once the lag explains the waits.
-func (m *Mesh) NetworkStaysSlow() bool { return m.loop.Now() < m.sickness.networkSlowUntil }
+// NetworkIsSlow reports whether most peers have lately given notice, or have lagged ever since they did.
+func (m *Mesh) NetworkIsSlow() bool { return m.loop.Now() < m.sickness.networkSlowUntil }

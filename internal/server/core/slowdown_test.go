@@ -74,6 +74,7 @@ func TestAVerdictOnALinkIsWithdrawnOnceThePeersSayThatAllAreSlow(t *testing.T) {
 func TestStatusBlamesNoNodeForASlowNetwork(t *testing.T) {
 	eachSeed(t, 6, func(r *rig) {
 		r.slowDown(r.thenSlower())
+		r.RunFor(time.Duration(r.Rand().Int64N(int64(15 * time.Second))))
 		status := call(r, r.nodes[0], r.nodes[0].Feed.Status)
 		i := slices.IndexFunc(status.Warnings, isSlowLinks)
 		if i < 0 || len(status.Warnings[i].Nodes) > 0 {

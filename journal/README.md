@@ -73,6 +73,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [fewer-packets](fewer-packets.md) | one connection for both directions, few sets of nodes, and leaders near publishers; why half the CPU is out of reach |
 | [one-way-cuts](one-way-cuts.md) | what a blocked peer port did to a shared connection, and why each direction has its own again |
 | [sick-links](sick-links.md) | a node judges its own network link, and its followers do not wait for it to hand over |
+| [one-verdict-on-health](one-verdict-on-health.md) | lost time, compared with peers; why a leader hands over and does not commit without its disk; who lets clients go |
 | [fuller-convoys](fuller-convoys.md) | drains a quarter quicker, on a branch, and what still limits them |
 | [quicker-detector](quicker-detector.md) | a sooner verdict gives false ones on starved cores, and a later one slows failover |
 | [thousand-nodes-down](thousand-nodes-down.md) | one back-off, and why 1,000 nodes stayed down after their clients had left; overturns the heartbeats in [overload](overload.md) |

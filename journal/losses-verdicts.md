@@ -106,7 +106,7 @@ Fixed: [each node is told the earmarks of its own queues](earmarks.md#each-node-
 No verdict yet.
 
 **34. `links_slow` names sound nodes.**
-No verdict yet.
+Fixed for the warning, by [one verdict on health](one-verdict-on-health.md#links): it names a node only after 3 s in which most peers have not reported slow links too, and otherwise says that links are slow and names nobody. The handover of leaders must be prompt, so it can still be needless.
 
 **35. Flagged repeats after a short cut. A key is held twice after a pause. A hash exchange's keys move.**
 No verdict yet.

@@ -26,7 +26,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [largest-messages-delay-other-vhosts](largest-messages-delay-other-vhosts.md) | One user's largest messages hold up other vhosts |
 | [protonj2-hangs-when-it-reconnects](protonj2-hangs-when-it-reconnects.md) | ProtonJ2 hangs for good if two sends meet the end of its connection |
 | [single-queues-stall-under-overload](single-queues-stall-under-overload.md) | Under heavy overload, single queues confirm nothing for many seconds |
-| [slow-network-is-blamed-on-single-nodes](slow-network-is-blamed-on-single-nodes.md) | When the whole network slows down at once, nodes blame their own links |
 | [named-exclusive-queue-stops-in-an-outage](named-exclusive-queue-stops-in-an-outage.md) | An exclusive queue that its client has named stops two minutes into an outage of the metadata |
 | [copies-records-of-deliveries-have-no-account](copies-records-of-deliveries-have-no-account.md) | Deliveries that many other nodes' consumers hold can take a node past its memory limit |
 | [large-held-jobs-stall-full-disks](large-held-jobs-stall-full-disks.md) | On full disks, a worker that holds many very large jobs and republishes them stands still |
@@ -60,6 +59,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [slow-network-is-blamed-on-single-nodes](slow-network-is-blamed-on-single-nodes.md) | When the whole network slowed down at once, `links_slow` named sound nodes |
+| [hung-disk-keeps-its-clients](hung-disk-keeps-its-clients.md) | A node whose disk had hung admitted deleted users, and nacked its clients for ever |
+| [half-dead-node-keeps-its-leaders](half-dead-node-keeps-its-leaders.md) | A node that stalled now and then, or whose reads hung, kept its leaders |
 | [republish-misses-new-deduplication](republish-misses-new-deduplication.md) | Beside nodes of v0.4.0, de-duplication that is turned on later can drop republished delayed messages |
 | [removed-island-confirms-before-finalize](removed-island-confirms-before-finalize.md) | Before an upgrade is finalized, a node that is removed while it runs cut off can confirm for a deleted non-durable queue |
 | [java-cannot-read-a-python-publishers-integer](java-cannot-read-a-python-publishers-integer.md) | One integer from Celery's library stopped a Java consumer for good |

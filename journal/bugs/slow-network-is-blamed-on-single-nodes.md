@@ -1,8 +1,6 @@
 # When the whole network slows down at once, nodes blame their own links
 
-Status: open
-
-A false verdict used to last for 10 s or more. What is open is one that lasts until the peers' notices have crossed the slow network.
+Status: fixed
 
 ## How it showed
 
@@ -35,16 +33,15 @@ In the real scene, two runs before named 6 and 5 nodes, for 10 to 13 s each. Two
 
 One bad link causes no notice to its own node. We timed the true verdict on a lossy, a capped and a slow link, in 96 simulated runs of three and five nodes. The times were the same whether the notices counted or not.
 
-## What is left
+## The second fix
 
-Until a notice arrives, a node hears exactly what it would hear if only its own link were bad. To wait for the peers' word would delay the true verdict on a lossy link, on which no round trip may end for seconds.
-So a false verdict still comes if the network goes on slowing down, and may cost some elections.
+Until a notice arrives, a node hears exactly what it would hear if only its own link were bad. So the handover, which must be prompt, can still be needless, and may cost some elections.
+The warning need not be prompt. Bad links now make a node only [suspect](../one-verdict-on-health.md#links) for 3 s, and no warning names it meanwhile.
+Once most peers have given notice, and for as long as most of them lag, status says that links are slow, and names nobody. A network on which the notices need over 3 s can still have a node named until they arrive.
 
 ## Test
 
-`core`: `TestNoNodeBlamesItsOwnLinkWhenAllBecomeSlowAtOnce` and `TestAVerdictOnALinkIsWithdrawnOnceThePeersSayThatAllAreSlow`. `peer`: `TestTheCellsOfOneSlowMachineAreNotTakenForASlowNetwork`.
-
-`TestNoNodeBlamesItsOwnLinkWhileThePeersNoticesAreOnTheirWay` in `core` is expected to fail.
+`core`: `TestStatusBlamesNoNodeForASlowNetwork`, `TestNoNodeBlamesItsOwnLinkWhenAllBecomeSlowAtOnce` and `TestAVerdictOnALinkIsWithdrawnOnceThePeersSayThatAllAreSlow`. `peer`: `TestTheCellsOfOneSlowMachineAreNotTakenForASlowNetwork`.
 
 ## Cost
 

@@ -1,0 +1,104 @@
+# One verdict on a machine's health
+
+## The problem
+
+An independent check of v0.5.0 made single machines half dead. No confirmed message was lost, but:
+
+| fault on one node | what happened |
+|---|---|
+| The disk hangs, or returns errors | It admitted a deleted user, and nacked its own clients for ever. |
+| The disk stalls for 1.5 s in every 5.5 s | Other nodes' clients had a p99 of 1.3 s, against RabbitMQ's 0.02. Health was `ok`. |
+| The disk stalls for 3 s in every 10 s | The same, and status blamed its network. |
+| It gets 2% of a core | Status blamed its disk, and then said `ok`. |
+| Reads hang | A backlog's consumer got nothing, beside two sound copies. |
+
+Four parts each had an opinion. The scrub averaged sync times, the controller compared those averages, the mesh judged links and kept its own timer for relapses,
+and the node echoed the metadata's verdict back in its headers. Nothing looked at reads or at the loop. The feed, revocations and the check for isolation each took "down" to mean "dead, or about to close".
+
+## The design
+
+Package `verdict` is the one judge. It counts *lost time* for each part: a wait, less what the node's own work explains, less three times what most peers wait.
+[links.md](../docs/internals/links.md#when-a-node-counts-as-sick) has the rules. The controller only records the result.
+
+### Who compares
+
+| option | why not, or why |
+|---|---|
+| A fixed limit, such as 5% of a minute in waits of over 200 ms | That takes 3 s of stalls, so two more of 1.5 s are felt. And on shared storage the nodes pass the limit one by one, and leaders chase the last. |
+| The metadata leader compares reports, as before | It needs a report and a commit, and its own disk may be the bad one. |
+| Peers give notice when they are slow, as for links | Silence would convict. An idle peer on the same slow storage has nothing to notice. |
+| A leader sees its followers sync before it | It is exact, but says nothing once the node leads nothing, and nothing of reads or the loop. |
+| **The node asks a few peers, and each syncs before it answers** | It costs one round trip, and nothing while all is well. Only answers convict. |
+
+A peer answers with its longest wait of the last 20 s, and not only with that sync. Otherwise volumes that are throttled alike, but at different moments, would take turns at being sick.
+With five such nodes in simulated time, nobody is suspect after the first minute, and there are no more elections.
+
+Peers of v0.5.0 skip the new kind of message. So in a roll no disk is called slow until most of a node's peers have the new binary. A failing disk and bad links need no answers.
+
+### Busy is not sick
+
+The main job is a drain under heavy traffic, in which the targets' disks and the metadata leader's loop are busier than their peers' by design. A comparison alone would convict just those. So the node first subtracts its own work:
+
+- **The loop.** A late tick is excused by four times the processor time that the process used meanwhile. A long turn burns a core, and a paused or throttled process burns none.
+- **The disk.** A wait is excused by the bytes that all cells moved during it and in the second before, at 50 MB/s. A read counts as 64 KiB at least.
+- **The right part.** A wait for the disk is also excused by twice the loop's lateness, since its end is noticed on the loop.
+
+The price is blindness: a machine that moves over 50 MB/s has no slow disk, until a sync stalls for 2 s.
+
+### Two levels
+
+Moving busy leaders is cheap, and must happen at the first stall. Giving up a drain's target, or paging an operator, must not follow one hiccup. So 250 ms make a node *suspect*, which only the headers carry, and 750 ms make it *sick*.
+Both last for 30 s at first. With the links' earlier 10 s, a disk that stalls every 15 s would have its leaders back for the next stall.
+
+A sick node stays ready. A slow disk does not slow its clients once it leads nothing, and a pause of 2 s would otherwise take a node out of its balancer for 30 s.
+
+## Commit without the leader's disk, or hand over
+
+RabbitMQ does not feel a leader's stalled disk, because two followers commit without it. Drover waits for the leader's sync, since the model
+[loses a confirmed entry without that](model.md), in 11 steps with one old disk and one crash. The journal said that this wait "costs a client nothing", which is true only of sound disks.
+
+A second round of acknowledgements might close that trace. But the rules of rejoining also excuse members that are silent or suspended, and each of those would need a new proof.
+The leader would also apply entries that its own log may lose, which checkpoints and spills assume never happens. And it would cure only one of the four faults: a leader that is paused, or cannot read, must hand over anyway.
+So the choice was not close, and **that design was not built or modelled.**
+
+The followers' election for a sick leader existed already, for links. It needs nothing from the leader's disk. What is left of the difference is about 0.3 s at the first stall, and again after each return of the leaders.
+
+## A disk that has stopped
+
+| option | why not, or why |
+|---|---|
+| Count 8 s of stall as being cut off | It is three lines. But a deleted user has 10 s more, and a stall of shared storage closes every node. |
+| Keep feeding the node, and keep its clients | Its publishers would notice nothing, as on RabbitMQ. But it can make no exclusive queue, and those that it has stop after 8 MiB, so it would serve some clients and silence others. Every rule that reads `Down` would need a third state. |
+| **Let its clients go if the metadata works without it, and send it the rights meanwhile** | Clients are served in full, elsewhere. |
+
+The condition is the one under which the node can miss a change: it hears a majority of voters whose disks work. The 4 s count only while that holds, so the last node to recover from a shared stall is not expelled.
+
+I expected shared storage to be safe already. It was not: a stalled peer was not "heard", so after 15 s every node took itself for cut off. Company now counts peers that answer, whatever their disks do.
+
+A leader still reads on its loop when a follower needs entries that have left the cache. If that read hangs, the loop can judge nothing, so the watchdog hangs up on its clients after 7 s. If it is only slow, status blames the process.
+
+## Links
+
+The evidence is [as before](sick-links.md). Its verdict is suspect at once, and sick 3 s later, so the peers' notices arrive before anybody is named.
+
+My first version withdrew a verdict only while notices were arriving. They end after some seconds, once the peers' lag explains most waits, and in 1 of 12 seeds a node was then blamed. The network now counts as slow until most peers stop lagging.
+
+The test of a network at twice its capacity then failed, and I took that for my own fault. Over 70 seeds, the old code had a false verdict in 4 and mine in 9. Each time, the busiest node had a line of 0.5 to 1 s, and its peers lagged by 60 to 280 ms.
+
+| a wait does not count if | seeds of 70 with a false verdict |
+|---|---|
+| it is under 8 times the peer's lag, as before | 9 |
+| or its line keeps moving, and it is under 24 times that lag | 6 |
+| **or the peer lags by 50 ms, and it is under 24 times that lag** | 0 |
+
+## What was measured
+
+In simulated time, five nodes take 100 publishes a second. There are 22 faults: stalls from 120 ms in every 500 ms to a hang, syncs of 70 ms to 4 s, and pauses from 150 ms in 300 ms to 3 s in 7 s.
+In each, with three seeds, status names the node and the part within 10 s, and every 5 s from the third second on has a p99 within twice the steady one.
+
+## What is left
+
+- A fault that returns less often than its verdict lasts is felt each time, for about 0.3 s.
+- Waits under 50 ms are never lost time. So a disk with syncs of 40 ms keeps its leaders.
+- A publisher with a route to an exclusive queue of a hung node waits until that queue is deleted, 10 s after the node went down, as for a dead node.
+- `--repair-after` does not apply to a node that is only sick. It keeps its copies until an operator drains it.

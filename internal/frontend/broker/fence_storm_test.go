@@ -20,13 +20,18 @@ type fenceStorm struct {
 	// inOrder says that one consumer at a time is served, so that none may see a gap.
 	inOrder, calm bool
 	seen, acked   map[int]bool
+	// committed has the messages whose acks have had commit-ok, and the client that sent each.
+	committed map[int]*stormClient
 }
 
 // A stormClient is one consumer, and what it believes that it holds.
 type stormClient struct {
 	*app
-	storm    *fenceStorm
-	prefetch int
+	storm                 *fenceStorm
+	prefetch              int
+	isGlobal, isExclusive bool
+	// fences is how often the queue had given up its node when it last subscribed.
+	fences uint64
 	// held is not yet settled, and pending is settled in a transaction that is still open.
 	held, pending []stormDelivery
 	inTx, busy    bool
@@ -50,11 +55,15 @@ func (c *stormClient) Deliver(d Delivery) {
 	if slices.ContainsFunc(c.held, func(h stormDelivery) bool { return h.message == n }) {
 		s.t.Errorf("message %d is held under two tags", n)
 	}
+	if s.committed[n] == c {
+		s.t.Errorf("message %d came again after commit-ok", n)
+	}
 	s.seen[n], c.held = true, append(c.held, stormDelivery{tag: d.Tag, message: n})
 	if holds := len(c.held) + len(c.pending); holds > c.prefetch {
 		s.t.Errorf("%d are held under a prefetch of %d", holds, c.prefetch)
 	}
-	c.b.loop.Post(func() { c.Passed(d.Tag) })
+	ch := c.Channel
+	c.b.loop.Post(func() { ch.Passed(d.Tag) })
 }
 
 func (c *stormClient) step() {
@@ -66,8 +75,7 @@ func (c *stormClient) step() {
 		c.held, c.pending = append(c.held, c.pending...), nil
 		c.call(c.TxRollback)
 	case len(c.pending) > 0 && choice < 6:
-		c.commit()
-		c.call(c.TxCommit)
+		c.commitTransaction()
 	case len(c.held) == 0:
 	case choice == 6 && !s.calm:
 		c.held = nil
@@ -93,6 +101,40 @@ func (c *stormClient) commit() {
 	c.pending = nil
 }
 
+// commitTransaction allows a refusal only after a fence. The client then opens another channel.
+func (c *stormClient) commitTransaction() {
+	s, pending := c.storm, c.pending
+	c.busy, c.pending = true, nil
+	c.TxCommit(func(err *amqp.Error) {
+		if err == errTakenBack || err == errAcksUnsaved {
+			if c.countFences() == c.fences {
+				s.t.Errorf("a commit was refused without a fence: %v", err)
+			}
+		} else {
+			c.ok(err)
+		}
+		for _, d := range pending {
+			isAck := d.outcome == Ack
+			if isAck && err == nil {
+				s.committed[d.message] = c
+			}
+			s.acked[d.message] = s.acked[d.message] || isAck && err != errTakenBack
+		}
+		if c.busy = err != nil; c.busy {
+			c.b.loop.Defer(func() { c.Close(c.reopen) })
+		}
+	})
+}
+
+func (c *stormClient) countFences() uint64 { return c.storm.stateOf("q").Session(c.b.opts.Node).Fences }
+
+func (c *stormClient) reopen() {
+	c.Channel, c.held, c.fences = c.conn.OpenChannel(c), nil, c.countFences()
+	c.Qos(c.prefetch, 0, c.isGlobal, c.ok)
+	c.TxSelect(c.ok)
+	c.Consume(Consume{Queue: "q", Exclusive: c.isExclusive}, func(_ string, err *amqp.Error) { c.busy = false; c.ok(err) })
+}
+
 func (c *stormClient) call(start func(done func(*amqp.Error))) {
 	c.busy = true
 	start(func(err *amqp.Error) { c.busy = false; c.ok(err) })
@@ -100,8 +142,8 @@ func (c *stormClient) call(start func(done func(*amqp.Error))) {
 
 func (s *fenceStorm) consume(node int, exclusive bool) *stormClient {
 	c := &stormClient{app: s.connect(node), storm: s, prefetch: 1 + s.random.IntN(6), inTx: s.random.IntN(2) == 0}
-	c.sink = c
-	c.do(func(done func(*amqp.Error)) { c.Qos(c.prefetch, 0, s.random.IntN(3) == 0, done) })
+	c.sink, c.isGlobal, c.isExclusive = c, s.random.IntN(3) == 0, exclusive
+	c.do(func(done func(*amqp.Error)) { c.Qos(c.prefetch, 0, c.isGlobal, done) })
 	if c.inTx {
 		c.do(c.TxSelect)
 	}
@@ -132,7 +174,7 @@ func TestConsumersOfEveryKindOutlastPausesAndOneWayCuts(t *testing.T) {
 func playFenceStorm(t *testing.T, seed uint64, kind string) {
 	s := &fenceStorm{
 		rig: newRig(t), random: rand.New(rand.NewPCG(seed, 0)), priorities: 1, inOrder: kind != "competing",
-		seen: map[int]bool{}, acked: map[int]bool{},
+		seen: map[int]bool{}, acked: map[int]bool{}, committed: map[int]*stormClient{},
 	}
 	args := amqp.Table{"x-single-active-consumer": kind == "single active"}
 	if s.random.IntN(2) == 0 {

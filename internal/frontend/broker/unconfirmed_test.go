@@ -263,12 +263,17 @@ func TestACommitsAcksWaitForPublishesFromBeforeTheTransactions(t *testing.T) {
 	w.emit("", "out", "r1", false)
 	w.do(w.TxSelect)
 	w.Settle(1, false, Ack)
-	w.do(w.TxCommit)
+	isAnswered := false
+	w.TxCommit(func(err *amqp.Error) { isAnswered = true; w.ok(err) })
 	r.settle()
-	w.wantUnacked(1)
+	if w.wantUnacked(1); isAnswered {
+		t.Error("the commit was answered before its ack could count")
+	}
 	resume()
 	r.settle()
-	w.wantUnacked(0)
+	if w.wantUnacked(0); !isAnswered {
+		t.Error("the commit was not answered")
+	}
 }
 
 // The queue's leader never says whether it took the message. Only the metadata says that the queue has gone.

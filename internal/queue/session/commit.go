@@ -108,6 +108,10 @@ func (d Delivery) Lost() error {
 // Check says whether the delivery's queue has answered, or is gone. Lost then knows all that had happened before the call.
 func (d Delivery) Check(done func(isAnswered bool)) {
 	s := d.consumer.session
+	if s.closed {
+		done(true)
+		return
+	}
 	s.ask(queue.Command{Verb: queue.Skip}, func(_ queue.Result, err error) {
 		s.client.loop.Defer(func() { done(err != ErrUnavailable) }) // after any fence that came with the answer
 	})

@@ -17,7 +17,7 @@ const reservedHeaderPrefix = "x-drover-"
 var reservedHeaders = []string{
 	trailHeader, copiesHeader, bccHeader, latestHeader, undoneHeader, rejectionsHeader, takersHeader, keyholderHeader, noTableHeader,
 	amqp.OriginField, amqp.RestoreField, amqp.MoveField, amqp.SectionsField, amqp.MovingSectionsField, amqp.OutlivesField, amqp.TTLLeftField,
-	amqp.DiedInField,
+	amqp.DiedInField, mandatoryHeader,
 }
 
 // mayWrite reports whether the client is believed about a reserved header. isMoved says that its message's origin is.

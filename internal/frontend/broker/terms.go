@@ -49,7 +49,7 @@ func afterDelay(m amqp.Message) deadletter.Message {
 	trail, _ := h.Field(trailHeader)
 	return deadletter.Message{
 		Payload: m.WithHeader(h), BodyBytes: len(m.Body()), MoreKeys: slices.Concat(cc, bcc),
-		Copies: countOfCopies(copies), NeedsTarget: hasKeepMark(trail),
+		Copies: countOfCopies(copies), NeedsTarget: hasKeepMark(trail) || h.HasField(mandatoryHeader),
 	}
 }
 

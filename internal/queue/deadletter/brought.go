@@ -13,6 +13,6 @@ func (m *Message) markBrought(s queue.Settings) {
 	case s.DeadLetter:
 		m.NeedsTarget = !s.KeepUnroutable
 	default:
-		m.Quarantine = "a tool has brought it, and its queue has no dead-letter exchange"
+		m.Quarantine = "it must be kept, and its queue has no dead-letter exchange"
 	}
 }

@@ -1,19 +1,23 @@
 package broker
 
-// Linger gives up the connection's place under max-connections, since its client has gone and only its publishes remain.
-// It reports false, and does nothing, if the connection has a consumer, a delivery or an exclusive queue.
-func (c *Conn) Linger() bool {
-	for _, ch := range c.channels {
-		if len(ch.byTag) > 0 || len(ch.ledger.held()) > 0 || len(ch.settling.waiting) > 0 {
-			return false
-		}
-	}
-	if len(c.exclusive) > 0 {
-		return false
-	}
+import (
+	"maps"
+	"slices"
+)
+
+// Linger gives up all that a connection holds but its publishes, since its client has gone. Acks that wait for those are undone.
+func (c *Conn) Linger() {
+	c.isEvicted = true // Its jobs are not to blame.
 	c.releaseAdmission()
 	for _, ch := range c.channels {
-		ch.releasePlace()
+		ch.pauseConsumers()
 	}
-	return true
+	for _, ch := range slices.Clone(c.channels) {
+		if ch.releasePlace(); ch.isOpen() {
+			ch.endSettling()
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.exclusive)) {
+		c.discard(name)
+	}
 }

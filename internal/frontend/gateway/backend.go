@@ -20,7 +20,7 @@ type (
 		OpenSession(broker.SessionSink) *broker.Channel
 		AdmitLink() *amqp.Error
 		ReleaseLinks(count int)
-		Linger() bool
+		Linger()
 		Close(done func())
 		Evict(done func())
 	}

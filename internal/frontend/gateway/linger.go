@@ -7,7 +7,7 @@ import (
 )
 
 // Once it has been told of a block, amqplib calls its close a success and hangs up, whatever the answer would be.
-// So such a connection lingers without its socket until its publishes are saved, unless others would have to wait for what it holds.
+// So such a connection lingers without its socket until its publishes are saved. It gives back all else that it holds.
 
 // lingeringShare says that lingering connections may hold one eighth of the memory for what clients send.
 const lingeringShare = 8
@@ -29,9 +29,11 @@ func (c *conn) linger() bool {
 		return false
 	}
 	c.eachChannel((*channel).shedIfIdle)
-	if !c.onlyPublishes() || !c.broker.Linger() {
+	if !c.onlyPublishes() {
 		return false
 	}
+	c.eachChannel((*channel).dropSettlements)
+	c.broker.Linger()
 	c.lingeringBytes = heldBytes
 	s.lingeringBytes += heldBytes
 	c.uncount()
@@ -45,6 +47,18 @@ func (ch *channel) shedIfIdle() {
 		ch.isShed = true
 		ch.leave()
 	}
+}
+
+// dropSettlements forgets those that wait behind publishes, since their deliveries go back now.
+func (ch *channel) dropSettlements() {
+	ch.backlog = slices.DeleteFunc(ch.backlog, func(e event) bool {
+		isSettlement := e.message == nil && e.method == nil && e.err == nil
+		if isSettlement {
+			ch.backlogMethods--
+			ch.conn.free(e.costBytes)
+		}
+		return isSettlement
+	})
 }
 
 // onlyPublishes reports whether the client waits for no confirm or commit, and has no method waiting that would take anything.

@@ -132,6 +132,8 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [loans](loans.md) | room for retries on full disks, and at a vhost's limit |
 | [a-delivery-limit-never-drops](a-delivery-limit-never-drops.md) | a message past its limit goes to its route or to the quarantine; overturns the guessing about whose requeue it was |
 | [a-written-outcome-counts-as-told](a-written-outcome-counts-as-told.md) | which acks a refusal undoes over AMQP 1.0, and why only those of Qpid JMS; overturns withheld rejections and the quarantine of late acks |
+| [jobs-that-come-again](jobs-that-come-again.md) | every commit waits for its acks; three leads about repeats, and which were harmless |
+| [messages-that-lose-their-route](messages-that-lose-their-route.md) | a mandatory delayed message, and a TTL that outlasts its policy, go to the quarantine |
 | [blame](blame.md) | one function decides which deliveries are charged an attempt |
 | [commits-fail-closed](commits-fail-closed.md) | `tx.commit-ok` comes only from the source's answer; overturns the shortcut in [expected-results](expected-results.md) |
 | [identities](identities.md) | IDs, keys and hashes come from original values |

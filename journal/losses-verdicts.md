@@ -59,13 +59,13 @@ No verdict yet.
 Fixed for Qpid JMS, whose job comes again when its link ends. **For other clients it is not fixed, and is the client's contract.** That is a choice for acks that cross the link's end, which could be undone at the price of repeating a sound session's jobs whenever a caller leaves.
 
 **19. amqplib's close hides dropped, unconfirmed publishes.**
-No verdict yet.
+Fixed for a channel that also consumes, and for an exclusive queue. **The rest is not fixed, and is the client's contract:** only a confirm says that a message is safe. [The library discards what it has buffered](bugs/amqplib-closes-a-blocked-connection-in-silence.md#can-a-broker-avoid-the-rest), so no broker sees it. What has reached a node is still dropped beyond its bounds on memory.
 
 **20. An exclusive queue has one copy, and goes 10 s after its node. A dead node's auto-delete queue ends with its broadcasts. Backups omit exclusive and server-named queues.**
 No verdict yet.
 
 **21. Auto-ack; direct replies; a delayed message without a route; a TTL that outlasts its policy's route.**
-No verdict yet.
+[Fixed](messages-that-lose-their-route.md) for a delayed message that is mandatory, and for a TTL that outlasts its route: both go to the quarantine. **Not fixed, and the client's contract:** auto-ack, direct replies, and a delayed message that is not mandatory. An independent attempt to refute those failed.
 
 **22. A majority of disks or machines goes back in time.**
 No verdict yet.
@@ -109,10 +109,10 @@ No verdict yet.
 Fixed for the warning, by [one verdict on health](one-verdict-on-health.md#links): it names a node only after 3 s in which most peers have not reported slow links too, and otherwise says that links are slow and names nobody. The handover of leaders must be prompt, so it can still be needless.
 
 **35. Flagged repeats after a short cut. A key is held twice after a pause. A hash exchange's keys move.**
-No verdict yet.
+**Not fixed. They are the client's contract.** A paused node and a dead one look the same, so a queue must either stop or repeat what that node held, flagged, and a key moves on with it. Two parts are choices. A cut of under 2 s could be ridden out, if every client waited as long after a real failure. Keys that move at a bind could wait for their old queue, if a new worker helped only once the backlog had gone.
 
 **36. A huge commit, or one with several sources, is not atomic. De-duplication forgets beyond its size.**
-No verdict yet.
+**Not fixed. They are stated bounds, and choices.** A huge commit could be stored in several entries, and further sources could ask the first, but we built neither. Both now end either in a `tx.commit-ok` that is [true for every ack](jobs-that-come-again.md), or in an error. A fault in between repeats jobs, flagged, and loses none. De-duplication could hold publishers at its size, and forgets instead.
 
 **37. v0.4.0's `inspect --salvage` calls newer queues empty.**
 Not fixed, by choice. The wrong answer is that of a released binary, and only a newer format in a segment's header stops it. [Neither way to put one there](serving-one-old-version.md#the-logs-header-stays) was worth its risk.

@@ -65,13 +65,10 @@ Each is by reading, or was seen once. [Verdicts](verdicts.md) has the older ones
 - `migrate` now refuses a TTL that only the target has, even if its direct dead-letter exchange is bound to the messages' own key. `restore` can advise `--overwrite-definitions` when that was given.
 - A user who may not read every queue can be refused its own uncommitted message in the quarantine. A backup or a move forgets a doubt that is still pending, and the mark of a job that would be stranded.
 - A login was refused 9 ms after its permission had been given, on a starved machine. Only taking access away waits for every node, and a refusal does not ask the metadata.
-- After a pause, a `basic.get` returned a flagged message that its channel still held. Ten jobs came again, flagged, after `tx.commit-ok`; none took effect twice.
 - Under constant churn of queues or policies, backups often took over 100 s or were partial, and status seldom says "converged".
 - Before a finalization, a cut of 9 s in a non-durable queue's move left files set aside. One auto-delete exchange of 240 outlived its last queue.
 - If a lossy rack has three nodes of five, the two sound ones are blamed. `amq.quarantine` takes one of a vhost's `max-queues`.
-- Once a result's queue is deleted and its link detached, a raw AMQP 1.0 worker's acks still count.
 - In a retry loop that also feeds an audit queue, a worn-out job ends only in that queue, and not in the quarantine.
-- Of 420 random sequences of operations, 30 differed from v0.4.0. Most seem to come from the rules for attempts, and three were not explained.
 - With three cells on starved cores, a drain, undrain and drain of a rack was unfinished 75 s after the heal. It converged by 124 s.
 - After a blackout of dense nodes there were 110,979 nacks, and 38,638 with v0.4.0, in too few runs to judge.
 - The five minutes' wait for a silent subscriber once took 362 s. A tenth of first publishes to a new auto-delete queue take 100 to 200 ms.

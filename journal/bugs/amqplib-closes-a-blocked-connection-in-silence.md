@@ -1,6 +1,6 @@
 # On a blocked connection, amqplib's close returns normally although its unconfirmed publishes are dropped
 
-Status: open
+Status: not fixed in full. The rest is the client's contract.
 
 ## How it showed
 
@@ -18,15 +18,30 @@ In part. A connection of amqplib that only publishes now lingers after such a cl
 Channels that have nothing left to carry out are closed first, as the connection's close would do. So a worker that consumes on one channel and publishes on another lingers too, and its unacked jobs go back at once.
 With amqplib 2.3.1 on three nodes, such a worker's 100 results were all stored once there was room. Before, none was.
 
-The messages are still dropped beyond that share, or if the node stops, or if the close lies behind more than the 1 MiB that a blocked connection reads.
-So they are if the connection has an exclusive queue, or if a channel with publishes waiting also consumes, or uses confirms or transactions. Others would wait for its deliveries and queues, and its acks may not pass its publishes.
+A second attempt added a channel that both publishes and consumes, and a connection with an exclusive queue. Such a connection now gives those back, and its acks that wait for the publishes are undone.
+
+The messages are still dropped beyond that share, or if the node stops, or if the close lies behind more than the 1 MiB that a blocked connection reads. So they are if a channel with publishes waiting uses confirms or transactions.
+
+## Can a broker avoid the rest?
+
+No. We set amqplib 2.3.1's own flag for a block, while the node in fact read everything, and published and closed:
+
+| publishes of 100 bytes | bytes that the library wrote at its close | stored |
+|---|---|---|
+| 100, and a pause of 200 ms before the close | 33 | 100 |
+| 100, and the close at once | 33 | 0 |
+| 5,000, and the close at once | 33 | 0 |
+| 100, with no block, and the close at once | 16,133 | 0 |
+
+So the library throws away what it has buffered, and no broker ever sees it. Even without a block its `connection.close` overtakes the publishes, which AMQP says are then discarded.
+An application of amqplib is safe only with confirms, or if it waits for its channel's close.
 
 The library takes that path only after `connection.blocked`. To withhold that frame would end the bug, but applications that pause at it would then publish on into their own memory. We did not build that.
 
 ## Test
 
 `gateway`: `TestAmqplibsPublishesOutlastItsCloseOfABlockedConnection` and `TestAmqplibsPublishesOutlastItsCloseThoughAnotherChannelConsumes`.
-`TestAPublishOutlastsACloseThatDoesNotWaitForItsAnswer` consumes on the channel that publishes, and is expected to fail.
+`TestAPublishOutlastsACloseThatDoesNotWaitForItsAnswer` and `TestALingeringWorkerGivesBackItsJobAndItsExclusiveQueue` have the second attempt.
 
 ## Cost
 

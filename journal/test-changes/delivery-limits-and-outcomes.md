@@ -25,3 +25,10 @@ The old tests of `broker/lostresult_test.go` had one kind of client, which sends
 | `TestAJobThatIsSetAsideDoesNotComeAgainUntilItIsMovedBack`, `TestNoLaterMessageOfItsQueueIsAcceptedBeforeAWithheldRejection`, `TestALateAckCountsBeforeVersionFour` | none | Nothing is set aside or withheld. |
 | `TestAnAckAfterAResultWithoutARouteLosesNoJob`, `TestAJobIsKeptIfOnlyOneOfItsTwoResultsIsSaved`, `TestAnotherJobsResultDoesNotLoseOneWhoseResultWasRejected`, `TestAnotherJobsReturnDoesNotLoseOneWhoseResultWasRejected` | none | They were expected to fail, and their losses are now the client's contract. |
 | P206 and its act `rejected-result` | P206 and `rejected-beside` | The same scene, with the opposite promise. |
+
+## [Every commit waits for its acks](../jobs-that-come-again.md)
+
+| old | new | why |
+|---|---|---|
+| `TestConsumersOfEveryKindOutlastPausesAndOneWayCuts`, a fault test | the same, with the same seeds, faults and workload | It required `tx.commit-ok` for acks that the queue had ignored. **A transactional consumer may now be refused a commit,** only with the two errors for that and only after a fence, and then opens another channel. It is stricter in that no job may come to it after `tx.commit-ok`. Other consumers still may not fail. |
+| `TestACommitsAcksWaitForPublishesFromBeforeTheTransactions` | the same | It required the answer before the ack could count, and now requires it after. |

@@ -26,6 +26,8 @@ After a purge that is exact. After the others the age can be too low, until the 
 **A wrong guess:** I expected the age to be exact at once after a salvage. The property test showed three histories of 60 in which the oldest message had lost its count to a younger one that was given up.
 It now requires the exact age again once those have gone.
 
+On three nodes, with over 70,000 publishes, one stuck key and a kill of each node in turn, the age was off by 0.1, 0.1 and 0.7 s. v0.5.0's was too low by 9, 20 and 30 s, and falling further behind. That is one run of each.
+
 ## Options for blocked keys
 
 An exact count needs the key of every message in the backlog. That is a map without bound, and a read of every page after each restart.

@@ -208,6 +208,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "An import of definitions has not finished, and holds a vhost", runbook: "docs/runbooks/warnings.md#import_unfinished"}
 
+      - alert: DroverQueuesClosed
+        expr: max by (job) (drover_warning{code="queues_closed"}) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "A deleted queue still owes dead letters or held messages", runbook: "docs/runbooks/warnings.md#queues_closed"}
+
       - alert: DroverRestoreUnfinished
         expr: max by (job) (drover_warning{code="restore_unfinished"}) == 1
         for: 30m

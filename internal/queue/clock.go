@@ -66,7 +66,7 @@ func (q *Queue) NowMillis() int64 { return q.nowMillis }
 func (q *Queue) Timed() bool {
 	s := &q.settings
 	hasTimers := s.MessageTTLMillis.Set || s.Order.Delays || s.Expires > 0 || s.ConsumerTimeout > 0 || s.Dedup.IsSet() || q.retries()
-	return !q.sealed && (hasTimers || q.lastExpiryMillis > q.ttlNowMillis())
+	return !q.Sealed() && (hasTimers || q.lastExpiryMillis > q.ttlNowMillis())
 }
 
 // restartTimers makes the waits that new settings bring in count from now.

@@ -294,3 +294,164 @@ func (q *Queue) beginCountingArrivals() {
 	}
 	q.fitArrivals()
 }
+
+// Before version.Fifth a queue was sealed in one step, and lingered, open and under its name, until its dead letters had left.
+
+// lingering is zero in a queue that does not, and from version.Fifth on.
+type lingering struct {
+	// endsAtLetter, unless it is zero, is the number of buried dead letters at which the queue ends, once it has no results.
+	endsAtLetter uint64
+	// abandoned says that its owner has left, and that it takes no messages until it is declared again.
+	// A crash may lose that declare, so a Consume or a Get, which only an owner can send, ends it too.
+	abandoned bool
+	// isStranding says that it is shedding all its ready messages, and ends once its letters have left.
+	isStranding bool
+	cutoff      cutoff
+}
+
+// closeIfLingering precedes the queue's first entry of version.Fifth.
+func (q *Queue) closeIfLingering() {
+	was := q.lingering
+	q.lingering = lingering{}
+	switch {
+	case was.abandoned:
+		q.close(unused)
+	case was.isStranding:
+		q.close(nodeFailure)
+	case was.endsAtLetter != 0: // It has gone on confirming messages, which a declare would have saved.
+		q.close(dropsNothing)
+	}
+}
+
+// reviewEndBeforeFifth is reviewEnd.
+func (q *Queue) reviewEndBeforeFifth() {
+	isDeserted := q.reviewLingering()
+	q.strandedBytes = min(q.strandedBytes, q.bytes)
+	if isDeserted || q.hasPassedOnAllDelays() || q.UnusedDeadline() <= q.nowMillis {
+		q.seal()
+	}
+}
+
+// endBeforeFifth is endIf.
+func (q *Queue) endBeforeFifth(c *Command) Result {
+	if c.KeepsLetters && q.leaving() > 0 {
+		q.purge()
+		q.endOnceAllHaveLeft()
+		q.abandoned = true
+		return Result{Code: NotEmpty}
+	}
+	if c.Options&SparesResults != 0 && q.resultCount() > 0 {
+		return Result{Code: Passing}
+	}
+	return q.sealIf(c)
+}
+
+// stopLingering follows a declare.
+func (q *Queue) stopLingering() {
+	if q.abandoned {
+		q.purge() // Deliveries may have come back since the seal.
+	}
+	q.endsAtLetter, q.abandoned = 0, false
+	q.stopStranding()
+}
+
+// lettersPutOffExpiry reports whether the queue does not expire, since it would drop dead messages.
+func (q *Queue) lettersPutOffExpiry() bool { return !q.isFifth && (q.leaving() > 0 || q.owesLetters()) }
+
+// A cutoff is what a queue that isStranding has yet to do as an ordinary one. That can take any time, since a target may be full.
+type cutoff struct {
+	// ordinal is the last message that may still take the dead-letter route, and letters is Died as of the last that has.
+	ordinal, letters uint64
+}
+
+// storedIsStranding takes the place of mayStrand in a snapshot.
+const storedIsStranding = 2
+
+func (q *Queue) appendStranding(b []byte) []byte {
+	if b = wire.Int(b, q.strandedBytes); !q.isStranding {
+		return wire.Bool(b, q.mayStrand)
+	}
+	return wire.Uint(wire.Uint(append(b, storedIsStranding), q.cutoff.ordinal), q.cutoff.letters)
+}
+
+func (q *Queue) readStranding(r *wire.Reader) {
+	q.strandedBytes = r.Int()
+	switch stored := r.Byte(); {
+	case stored < storedIsStranding:
+		q.mayStrand = stored != 0
+	case stored == storedIsStranding:
+		q.mayStrand, q.isStranding, q.cutoff = true, true, cutoff{r.Uint(), r.Uint()}
+	default:
+		r.Fail()
+	}
+}
+
+// turnsAway reports whether the queue answers a message as if it had ended, since it would never end if it kept them all.
+// It does so only once it waits for nothing but the quarantine. A result has passed its Vet already.
+func (q *Queue) turnsAway(c *Command) bool {
+	return q.isStranding && c.Options&(KeepIfStranded|IsResult) == KeepIfStranded && q.dead.buried >= q.cutoff.letters && q.resultCount() == 0
+}
+
+// stopStranding follows a declare, or a new consumer. The messages that have been shed stay so.
+func (q *Queue) stopStranding() {
+	if q.isStranding {
+		q.isStranding, q.mayStrand, q.cutoff, q.strandedBytes = false, true, cutoff{}, 0
+	}
+}
+
+// reviewLingering reports whether a temporary queue ends now.
+func (q *Queue) reviewLingering() bool {
+	if !q.isStranding {
+		isLate := q.lateness.leftLate && !q.inUse() && !q.settings.Transient
+		keepsSome := isLate && q.mayStrand && (q.isDeserted() || q.UnusedDeadline() <= q.nowMillis)
+		if !keepsSome {
+			if ends := q.reviewDesertion(q.inUse()); ends || !isLate || !q.lingers() {
+				return ends
+			}
+		}
+		q.isStranding, q.mayStrand, q.cutoff, q.strandedBytes = true, true, cutoff{q.published, q.Died()}, q.bytes
+		q.dropExcess()
+	}
+	q.deserted, q.endsAtLetter = false, 0
+	return q.ready()+q.leaving() == 0
+}
+
+// lingers reports whether only its letters keep an unattended queue from ending. No limit holds it, so it must not go on collecting.
+func (q *Queue) lingers() bool {
+	hasExpired := q.lateness.isOverdue && !q.IsStill() && q.nowMillis >= max(q.expiresMillis(), q.sparedUntilMillis())
+	return q.endsAtLetter != 0 || hasExpired && q.leaving() > 0
+}
+
+// noteLetter follows the death of a message that is passed on.
+func (q *Queue) noteLetter(why Reason) {
+	if q.isStranding && why != Stranded {
+		q.cutoff.letters = q.Died()
+	}
+}
+
+// reviewDesertion reports whether an auto-delete queue ends now. Its messages may go with it, but not the
+// letters that died before its last consumer left. If it is used or declared while those leave, it stays.
+func (q *Queue) reviewDesertion(inUse bool) bool {
+	deserted := q.isDeserted()
+	switch q.deserted = false; {
+	case inUse:
+		q.endsAtLetter = 0
+		return false
+	case deserted && q.owesLetters():
+		q.endsAtLetter = q.dead.buried + uint64(q.dead.len()+q.ready())
+	case deserted:
+		q.endOnceAllHaveLeft()
+	case q.endsAtLetter == 0:
+		return false
+	}
+	return (q.dead.buried >= q.endsAtLetter || q.dead.len() == 0 && !q.owesLetters()) && q.resultCount() == 0
+}
+
+func (q *Queue) endOnceAllHaveLeft() {
+	if q.endsAtLetter = q.Died(); q.resultCount() > 0 {
+		q.endsAtLetter = max(q.endsAtLetter, 1) // Zero would say that it stays.
+	}
+}
+
+// Ending reports whether the queue is not Open, or is lingering.
+func (q *Queue) Ending() bool { return q.state != Open || q.lingering != lingering{} }

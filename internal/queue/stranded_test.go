@@ -39,7 +39,7 @@ func TestOnlyMarkedMessagesAreStrandedWhereverTheyWait(t *testing.T) {
 		if count != 150 || q.Sealed() {
 			t.Fatalf("%d are stranded, and the queue has %+v", count, q.Stats())
 		}
-		if q.apply(0, Op{Kind: Amend, First: 150}); !q.SealedLate() {
+		if q.apply(0, Op{Kind: Amend, First: 150}); !q.EndedLate() {
 			t.Error("the queue outlasts its letters")
 		}
 	}

@@ -176,7 +176,11 @@ func (l *lifetime) emptiedSources() {
 			})
 		}, func() { then() })
 	}
-	l.repeat(l.declare, l.publish, deleteIfEmpty)
+	// The letters of two queues have no order, even if those share a name.
+	awaitSeal := func(next func()) {
+		c.when(func() bool { return len(c.recordsOnceNamed(l.declaration.Name)) == 0 }, next)
+	}
+	l.repeat(l.declare, l.publish, deleteIfEmpty, awaitSeal)
 }
 
 func (l *lifetime) declare(next func()) {

@@ -52,6 +52,8 @@ func TestUpgradeFromPrevious(t *testing.T) { runChosenSeeds(t, UpgradeFromPrevio
 
 func TestLifetimes(t *testing.T) { runChosenSeeds(t, Lifetimes) }
 
+func TestEndings(t *testing.T) { runChosenSeeds(t, Endings) }
+
 func TestPolicies(t *testing.T) { runChosenSeeds(t, Policies) }
 
 func TestImports(t *testing.T) { runChosenSeeds(t, Imports) }

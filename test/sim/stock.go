@@ -17,7 +17,7 @@ const (
 )
 
 var stockStorms = []func(uint64, io.Writer) Result{
-	Run, Blackout, Ambush, Regroups, Witnesses, Cells, Sick, Partial, Zones, Lifetimes, Policies, Workers, Commits, Repeats, Credit, Letters, UpgradeFromPrevious,
+	Run, Blackout, Ambush, Regroups, Witnesses, Cells, Sick, Partial, Zones, Lifetimes, Endings, Policies, Workers, Commits, Repeats, Credit, Letters, UpgradeFromPrevious,
 }
 
 // Stock plays one of the other storms on stock machines.

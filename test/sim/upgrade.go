@@ -22,10 +22,13 @@ var acrossUpgrade = []func(*cluster){
 	func(c *cluster) { c.rankedSingleActive("outranked") },
 	func(c *cluster) { c.deleteIfIdle("idle") },
 	func(c *cluster) { c.moveInto("narrow") },
+	func(c *cluster) { c.endBeforeLetters("expiring", true) },
 }
 
 // afterUpgrade has the workloads that begin once the newest version is active. Add one for each feature that needs it.
-var afterUpgrade []func(*cluster)
+var afterUpgrade = []func(*cluster){
+	func(c *cluster) { c.endUnderWorkers("held") },
+}
 
 // features has more workloads that go on through the raise. Each counts in c.busy until it has started.
 var features = []func(*cluster){

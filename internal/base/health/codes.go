@@ -75,6 +75,8 @@ var (
 
 	Quarantine = define("quarantine", Degraded)
 
+	QueuesClosed = define("queues_closed", OK)
+
 	QueuesUnavailable = define("queues_unavailable", Critical)
 
 	QueuesWrecked = define("queues_wrecked", Critical)

@@ -171,6 +171,10 @@ func (tr *tracker) followLeader(t *track, report *meta.Report) {
 		tr.delete(t)
 		return
 	}
+	if report.Closed && t.record.AcceptsSeal(report.Term) {
+		t.closedIn = report.Term
+		tr.unlink(t)
+	}
 	var commands []meta.Command
 	if t.amending == 0 {
 		commands = amendments(t.record, report)
@@ -211,17 +215,17 @@ func amendments(q *meta.Queue, report *meta.Report) (commands []meta.Command) {
 	return commands
 }
 
-// withSeal fills in a deletion that a node has asked for. That node may have heard of the seal from a copy
-// that was given up. So a queue that has had a recovery or a waiver waits, until a deadline, for its leader to report the seal too.
+// withSeal fills in a deletion that a node has asked for. That node may have heard of the end from a copy
+// that was given up. So a queue that has had a recovery or a waiver waits, until a deadline, for its leader to report it too.
 // So does one that may take along an exchange, since only that report says whether its end is late.
 func (tr *tracker) withSeal(c meta.DeleteQueue, deadline time.Duration, next func(meta.Command)) {
-	c.SealedIn = 0
+	c.ClosedIn, c.SealedIn = 0, 0
 	if t := tr.tracks.Get(c.Group); t != nil {
-		c.SealedIn, c.Late = t.sealedIn, c.Late || t.sealedLate
+		c.ClosedIn, c.SealedIn, c.Late = t.closedIn, t.sealedIn, c.Late || t.endedLate
 	}
-	q := tr.state.Record(c.Group)
-	mayBeLate := q != nil && q.AutoDelete && !q.Temporary() && !c.Late && c.SealedIn == 0 && tr.state.HasAutoDeleteSource(q)
-	if q == nil || q.AcceptsSeal(c.SealedIn) && !mayBeLate || tr.loop.Now() >= deadline {
+	q, endedIn := tr.state.Record(c.Group), max(c.ClosedIn, c.SealedIn)
+	mayBeLate := q != nil && q.AutoDelete && !q.Temporary() && !c.Late && endedIn == 0 && tr.state.HasAutoDeleteSource(q)
+	if q == nil || q.Closed || q.AcceptsSeal(endedIn) && !mayBeLate || tr.loop.Now() >= deadline {
 		c.Late = c.Late || mayBeLate
 		next(c)
 		return

@@ -56,7 +56,7 @@ func (s *scene) matching(candidates frozenViews, q *meta.QueueQuery) iter.Seq[li
 				continue
 			}
 			for queue := range queues.each {
-				if q.PassesOn && !queue.record().Settings.DeadLetter {
+				if q.PassesOn && !queue.record().Settings.DeadLetter || !q.Shows(queue.record()) {
 					continue
 				}
 				isNewer := q.NewerThan == 0 || queue.record().Group > q.NewerThan

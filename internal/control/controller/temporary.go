@@ -17,7 +17,7 @@ func (tr *tracker) forfeit(v *view, holders []ident.Node) bool {
 	if !q.Temporary() {
 		return false
 	}
-	if owner := tr.roster.nodes[q.Owner.Node]; owner != nil && !q.Abandoned && (owner.abandoned || owner.Lost || owner.Boot > q.Owner.Boot) {
+	if owner := tr.roster.nodes[q.Owner.Node]; owner != nil && !q.HasEnded() && (owner.abandoned || owner.Lost || owner.Boot > q.Owner.Boot) {
 		return true
 	}
 	isGone := func(id ident.Node) bool {

@@ -4,9 +4,10 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
-// Abandon says that an exclusive queue's connection has closed, and that the queue will end by itself once its dead
+// Abandon is for the versions before version.Fifth. It says that an exclusive queue's connection has closed, and that the queue will end by itself once its dead
 // letters have left. It loses its bindings, and the next exclusive declaration of its name takes it over.
 // It does nothing if the queue is gone, or has another owner.
 type Abandon struct {
@@ -18,8 +19,11 @@ type Abandon struct {
 
 func (c Abandon) apply(s *State) (Result, *Error) {
 	old := s.queues.Get(c.Group)
-	if old == nil || !old.Exclusive() || old.Owner != c.Owner || old.Abandoned {
+	if old == nil || !old.Exclusive() || old.Owner != c.Owner || old.HasEnded() {
 		return Result{}, nil
+	}
+	if s.Upgrade.Active >= version.Fifth {
+		return Result{Changed: s.closeRecord(*old, c.Late || s.endsLate(old))}, nil
 	}
 	q := *old
 	q.Abandoned = true
@@ -55,4 +59,13 @@ func (s *State) takeOver(v *vhost, c DeclareQueue, q Queue) (Result, *Error) {
 	}
 	s.noteNewName(v, c.VHost, c.Name)
 	return Result{Queue: s.putQueue(q)}, nil
+}
+
+// closeAbandoned follows the raise to version.Fifth.
+func (s *State) closeAbandoned() {
+	for _, q := range s.queues.Values() {
+		if q.Abandoned {
+			s.closeRecord(*q, true)
+		}
+	}
 }

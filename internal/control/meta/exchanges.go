@@ -246,7 +246,7 @@ func (v *vhost) resolveEnds(b *Binding) *Error {
 		if b.Group = 0; v.exchanges[b.Destination] == nil {
 			return NoExchange(Name{b.VHost, b.Destination})
 		}
-	} else if b.Group = v.queues[b.Destination]; b.Group == 0 {
+	} else if b.Group = v.queues[b.Destination]; b.Group == 0 || v.records.Get(b.Group).Closed {
 		return NoQueue(Name{b.VHost, b.Destination})
 	}
 	return nil

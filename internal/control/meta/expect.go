@@ -106,7 +106,7 @@ func (s *State) checkSeen(seen SeenQueue, name Name) *Error {
 	if seen.Group == 0 {
 		return nil
 	}
-	if q := s.Lookup(name); q == nil || q.Abandoned || q.Seen() != seen {
+	if q := s.Lookup(name); q == nil || q.HasEnded() || q.Seen() != seen {
 		return Errorf(Unexpected, "queue '%s' in vhost '%s' has changed since it was read", name.Name, name.VHost)
 	}
 	return nil

@@ -310,7 +310,7 @@ func (v *vhost) countArguments(args amqp.Table, sign int) (savedBytes int64) {
 
 // weighsAs reports whether a later revision of a record is sure to have the same weight. A move changes none.
 func (q *Queue) weighsAs(next *Queue) bool {
-	return q.Copies == next.Copies && q.Match == next.Match && q.displacedBytes() == next.displacedBytes() &&
+	return q.Name == next.Name && q.Copies == next.Copies && q.Match == next.Match && q.displacedBytes() == next.displacedBytes() &&
 		q.Declarer == next.Declarer && q.Settings.Order == next.Settings.Order && identity(q.Args) == identity(next.Args)
 }
 
@@ -448,7 +448,7 @@ func (s *State) checkNewQueue(v *vhost, c DeclareQueue) *Error {
 		return nil
 	}
 	limit, bounded := s.access.Limit(Tenant{VHost: c.VHost}, MaxQueues)
-	if _, replaces := v.queues[c.Name]; bounded && !replaces && int64(len(v.queues)-v.unattended) >= limit {
+	if _, replaces := v.queues[c.Name]; bounded && !replaces && v.countedQueues(limit) >= limit {
 		return Errorf(Precondition, "cannot declare queue '%s': queue limit in vhost '%s' (%d) is reached (%w)", c.Name, c.VHost, limit, health.MaxQueues)
 	}
 	if all := s.queues.Len() - 1; s.Upgrade.Active >= version.Third && !s.mayGrow(int64(all), int64(len(v.queues)), queuesMax) {

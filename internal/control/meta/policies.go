@@ -167,6 +167,9 @@ func (c ApplyPolicies) apply(s *State) (r Result, _ *Error) {
 
 // takeUp sets what follows from a queue's arguments and policies, and reports whether that changed it.
 func (q *Queue) takeUp(r policy.Resolved) (changed bool) {
+	if q.Closed { // Its letters keep their route, although no policy was written for its present name.
+		return false
+	}
 	if q.Name == QuarantineQueue {
 		// A policy for all queues was not written with this one in mind, and must not drop or turn away its letters.
 		r.Settings = queue.Settings{ConsumerTimeout: r.Settings.ConsumerTimeout}

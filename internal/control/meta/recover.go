@@ -77,7 +77,7 @@ type BeginEra struct {
 }
 
 // Readmit gives a record back to a group whose declaration was lost. Of Queue, only
-// the declaration, VHostID, Renamed, Abandoned, FormerPolicies, Group, Desired, Generation and Revision count. The controller fills in its Match, and Digest.
+// the declaration, VHostID, Renamed, Closed, Abandoned, FormerPolicies, Group, Desired, Generation and Revision count. The controller fills in its Match, and Digest.
 type Readmit struct {
 	Queue  *Queue
 	Digest policy.Digest `cbor:",omitempty"`
@@ -256,6 +256,7 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	}
 	declared := c.Queue.Declaration()
 	declared.Owner, declared.Declarer = c.Queue.Owner, c.Queue.Declarer
+	declared.Name = c.Queue.FirstName()
 	q := s.newRecord(declared)
 	q.Group, q.Settings = c.Queue.Group, c.Queue.Settings // takeUp keeps what is fixed of those.
 	q.Settings.Still = false                              // The restore that held it is forgotten too.
@@ -296,5 +297,8 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	}
 	action := fmt.Sprintf("take back queue %q of vhost %q, without its bindings", q.Name, q.VHost)
 	s.record(AuditEntry{Time: s.now, By: "drover", Action: action, OfReadmission: true})
-	return Result{Changed: true, Queue: s.putQueue(q)}, nil
+	if s.putQueue(q); c.Queue.HasEnded() && s.Upgrade.Active >= version.Fifth {
+		s.closeRecord(*s.Record(q.Group), true)
+	}
+	return Result{Changed: true, Queue: s.Record(q.Group)}, nil
 }

@@ -38,6 +38,8 @@ type Status struct {
 	// RepairHeld, if not empty, says why dead nodes are not being replaced.
 	RepairHeld string `json:"repair_held,omitempty"`
 	Queues     int    `json:"queues"`
+	// ClosedQueues counts those that have ended and still owe something. Queues leaves them out.
+	ClosedQueues int `json:"closed_queues,omitempty"`
 	// Totals sums the last reported statistics of all queues.
 	Totals Totals `json:"totals"`
 	// ConfirmP99Millis is that of the worst live node.
@@ -219,6 +221,8 @@ type QueueQuery struct {
 	Troubled bool
 	// PassesOn selects the queues that have a dead-letter exchange, and those of delayed exchanges.
 	PassesOn bool `cbor:",omitempty"`
+	// WithClosed adds the queues that are closed, as does a Search that begins with ClosedPrefix: see Shows.
+	WithClosed bool `cbor:",omitempty"`
 	// VHosts, if not empty, selects the queues of those vhosts. It is sorted.
 	VHosts []string
 	// NewerThan, unless it is zero, selects the queues that were declared after that one.

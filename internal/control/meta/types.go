@@ -131,7 +131,9 @@ type Queue struct {
 	Durable    bool
 	AutoDelete bool
 	Owner      Owner
-	// Abandoned says that the Owner has closed, and that the queue is kept only for its dead letters.
+	// Closed says that the queue has ended, and that Name is no longer its own: see closed.go. It needs version.Fifth.
+	Closed bool
+	// Abandoned took its place for an exclusive queue before that version, and left it its name.
 	Abandoned bool
 	Args      amqp.Table
 	Copies    int
@@ -206,7 +208,7 @@ func (q *Queue) GoesWithItsNode() bool { return q.Temporary() && !q.Exclusive() 
 
 // EndsWith reports whether the queue is exclusive to a connection of n.
 func (q *Queue) EndsWith(n ident.Node) bool {
-	return q.Exclusive() && q.Owner.Node == n && !q.Abandoned
+	return q.Exclusive() && q.Owner.Node == n && !q.HasEnded()
 }
 
 // MovesFromStopping reports whether the queue is temporary, and must leave n before that stops in order.
@@ -372,9 +374,10 @@ type Report struct {
 	// GrowthBytes and Load are as in placement.Queue, unless Load is UnknownLoad.
 	GrowthBytes, Load int64
 	Stats             queue.Stats
-	Sealed            bool
-	// SealedLate is as in queue.Queue. It takes the place of Settled and Moving.
-	SealedLate bool
+	// Only a leader sets Closed.
+	Closed, Sealed bool
+	// EndedLate is as in queue.Queue. With Sealed, it takes the place of Settled and Moving.
+	EndedLate bool
 	// Unattended is what the record should say. Only a leader sets it.
 	Unattended bool
 	// Outrun, unless zero, is the revision of the leader's settings. They are from entries that the metadata

@@ -55,9 +55,3 @@ func (s *State) isUnattended(g ident.Group) bool {
 	q := s.queues.Get(g)
 	return q != nil && q.Unattended
 }
-
-func (s *State) countIfUnattended(q *Queue, sign int) {
-	if q != nil && q.Unattended {
-		s.vhosts[q.VHost].unattended += sign
-	}
-}

@@ -34,7 +34,9 @@ func (c FreeNames) apply(s *State) (r Result, _ *Error) {
 }
 
 // MayGetNamesake reports whether the queue can be deleted without its copy's knowledge, and its name be given to a replicated queue.
-func (q *Queue) MayGetNamesake() bool { return q.Temporary() && !strings.HasPrefix(q.Name, "amq.gen-") }
+func (q *Queue) MayGetNamesake() bool {
+	return q.Temporary() && !q.Closed && !strings.HasPrefix(q.Name, "amq.gen-")
+}
 
 // NeedsNameLease reports whether the queue is served only under a lease: see protocol.NameLeasePeriod. One that
 // is not exclusive must outlast an outage of the metadata, so its name is kept until its node has heard.

@@ -89,6 +89,9 @@ func (c Raise) apply(s *State) (Result, *Error) {
 	if s.Upgrade.Active < version.Fourth && c.To >= version.Fourth {
 		s.raiseQueuesToFourth()
 	}
+	if s.Upgrade.Active < version.Fifth && c.To >= version.Fifth {
+		s.closeAbandoned()
+	}
 	s.Upgrade.Active, s.changes.Cluster = c.To, true
 	return Result{Changed: true}, nil
 }

@@ -115,27 +115,6 @@ func TestASourceFreesItsResultsBehindADeadLetterThatIsStuck(t *testing.T) {
 	}
 }
 
-// A dead letter that is turned away may be dropped. That says nothing of a result whose target is silent.
-func TestDeletingASourceWaitsForItsResultsBesideADeadLetterThatIsStuck(t *testing.T) {
-	r := newRig(t)
-	r.connect(0).durable("dead", amqp.Table{"x-max-length": 0, "x-overflow": "reject-publish"})
-	a := newBiller(r, amqp.Table{"x-dead-letter-exchange": "", "x-dead-letter-routing-key": "dead"}, "1", "2")
-	a.Settle(a.mustGet("in", false).Tag, false, Reject)
-	a.bill("out")
-	resume := a.commitIntoAnOutage()
-	deleteSource := func() (answer *amqp.Error) {
-		r.connect(0).DeleteQueue("in", false, false, func(_ int, err *amqp.Error) { answer = err })
-		r.world.RunFor(40 * time.Second)
-		return answer
-	}
-	wantRefusal(t, deleteSource(), "541 wait for a disk")
-	resume()
-	if a.ok(deleteSource()); r.record("in") != nil {
-		t.Error("the source is still there")
-	}
-	r.wantQueue("out", "2")
-}
-
 func TestAnAutoDeleteSourceEndsOnceItsResultsHaveLeft(t *testing.T) {
 	r := newRig(t)
 	a := r.connect(1)

@@ -16,6 +16,8 @@ func TestASubscriberThatLeavesDoesNotCloseAChannelThatOnlyPublishes(t *testing.T
 	w := newLaborer(r, 1, nil, nil, "1")
 	w.ok(w.exchange(ExchangeDeclare{Name: "x", Type: "fanout", Args: amqp.Table{"alternate-exchange": "amq.direct"}}))
 	w.ok(w.bind(Binding{Source: "x", Destination: "out"}))
+	w.durable("spare", nil)
+	w.ok(w.bind(Binding{Source: "amq.direct", Destination: "spare"}))
 	w.b.handle(r.record("out")).Seal(session.SealOptions{}, always, func(int, error) {})
 	r.settle()
 	w.emit("x", "", "news", false)
@@ -24,9 +26,10 @@ func TestASubscriberThatLeavesDoesNotCloseAChannelThatOnlyPublishes(t *testing.T
 	}
 	w.Settle(1, false, Ack)
 	r.settle()
-	wantRefusal(t, w.failed, "406 an acknowledgement was undone")
+	w.ok(w.failed)
 	w.Close(nil)
-	r.wantQueue("in", "1*")
+	r.wantQueue("spare", "news*")
+	r.wantQueue("in")
 }
 
 // Its jobs fill the vhost, and each result is far smaller than its job.

@@ -48,6 +48,8 @@ type Conn struct {
 	discarding int
 	// isEvicted says that Drover is ending it for reasons of its own.
 	isEvicted bool
+	// hasFailed says that it has ended, and that its client had not asked for that.
+	hasFailed bool
 	// nextExcuse is shared by the channels that have had no refusal since their first job.
 	nextExcuse *excuse
 	waits      waits
@@ -169,13 +171,14 @@ func (c *Conn) locked(name string) *amqp.Error {
 		"that of the original declaration.", name, c.vhost)
 }
 
-// Close closes the channels and deletes the exclusive queues. done, which may
-// be nil, is called when that is done, or after a few seconds.
+// Close closes the channels and deletes the exclusive queues. done is called when that is done, or after a few seconds.
+// It is nil if the client has not asked for the close.
 func (c *Conn) Close(done func()) {
 	if !c.closed.begin(c, done) {
 		return
 	}
 	delete(c.b.conns, c.owner.Connection)
+	c.hasFailed = done == nil || c.isEvicted
 	c.bearer.timer.Stop()
 	c.releaseAdmission()
 	channels := slices.Clone(c.channels)

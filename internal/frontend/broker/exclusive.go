@@ -79,7 +79,7 @@ func (c *Conn) endIfForfeit(name string) {
 }
 
 // discard deletes an exclusive queue, if it is this connection's, and keeps
-// trying until it is gone, or waits only for its dead letters.
+// trying until it has ended.
 func (c *Conn) discard(name string) {
 	if _, held := c.exclusive[name]; !held {
 		return
@@ -106,10 +106,11 @@ func (c *Conn) tryDiscard(name string, done func(gone bool)) {
 			done(err == nil || meta.KindOf(err) == meta.NotFound)
 			return
 		}
-		c.b.handle(q).Seal(session.SealOptions{Letters: session.KeepLetters}, always, func(_ int, err error) {
+		handle := c.b.handle(q)
+		handle.Seal(session.SealOptions{Letters: session.KeepLetters}, always, func(_ int, err error) {
 			switch err {
 			case nil, session.ErrGone:
-				c.b.doAsOf(c.closed.begunAt, meta.DeleteQueue{Group: q.Group, Late: c.hasGoneOn()}, func(_ meta.Result, err error) { done(err == nil) })
+				c.b.doAsOf(c.closed.begunAt, deletionOf(q, handle, c.hasGoneOn()), func(_ meta.Result, err error) { done(err == nil) })
 			case session.ErrNotEmpty:
 				c.abandon(q, func() { done(true) })
 			default:
@@ -122,18 +123,6 @@ func (c *Conn) tryDiscard(name string, done func(gone bool)) {
 // hasGoneOn reports whether the client of a closing connection may be declaring elsewhere: it was sent away, or its close is overdue.
 func (c *Conn) hasGoneOn() bool {
 	return c.isEvicted || c.b.loop.Now()-c.closed.begunAt >= closeWait
-}
-
-// abandon frees the name of a queue that has dead letters to pass on. No seal may follow
-// even an attempt that failed, since another connection may have taken the queue over by then.
-func (c *Conn) abandon(q *meta.Queue, done func()) {
-	c.b.doAsOf(c.closed.begunAt, meta.Abandon{Group: q.Group, Owner: c.owner, Late: c.hasGoneOn()}, func(_ meta.Result, err error) {
-		if err != nil {
-			c.b.loop.After(discardRetry, func() { c.abandon(q, done) })
-			return
-		}
-		done()
-	})
 }
 
 // always stands for a wish that is never withdrawn.

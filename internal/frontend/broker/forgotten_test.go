@@ -31,18 +31,3 @@ func TestADeclareDeletesNoQueueThatHasMerelyLostItsName(t *testing.T) {
 		}
 	}
 }
-
-// Its owner has closed, so without the mark nobody could declare it or delete it until its letters had left.
-func TestAnAbandonedQueueIsStillAbandonedWhenItIsTakenBack(t *testing.T) {
-	empty := newRig(t).state.Snapshot()
-	r, _ := abandon(t)
-	forgotten := r.record("q")
-	r.state, _ = meta.Restore(empty)
-	if _, err := r.apply(meta.Readmit{Queue: forgotten}); err != nil {
-		t.Fatal(err)
-	}
-	r.connect(1).mustDeclare(QueueDeclare{Name: "q", Exclusive: true})
-	if r.record("q").Group != forgotten.Group {
-		t.Error("the queue with the letters was not taken over")
-	}
-}

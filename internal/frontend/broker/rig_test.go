@@ -31,6 +31,7 @@ import (
 // node reaches the metadata through a link that a test can slow down or cut.
 type rig struct {
 	uncounted   bool // The metadata knows no queue's counts.
+	refusesEnds bool // It takes every copy for one that was given up.
 	losesFences bool // It answers no SaveFences.
 
 	t      testing.TB
@@ -89,6 +90,20 @@ func newRig(t testing.TB) *rig {
 	return r
 }
 
+// newFourthRig has an upgrade that is not finalized.
+func newFourthRig(t testing.TB) *rig {
+	r := newRig(t)
+	r.state.Upgrade.Active = version.Fourth
+	return r
+}
+
+func (r *rig) finalize() {
+	r.state.Upgrade.Target = version.Fifth
+	if _, err := r.apply(meta.Raise{To: version.Fifth, Pinned: []ident.Node{r.nodes[0].mesh.Self()}}); err != nil {
+		r.t.Fatal(err)
+	}
+}
+
 func (r *rig) apply(cmd meta.Command) (meta.Result, error) {
 	if d, ok := cmd.(meta.DeclareQueue); ok {
 		d.InitialMembers = []ident.Node{r.nodes[0].mesh.Self()}
@@ -130,6 +145,9 @@ func (r *rig) record(name string) *meta.Queue {
 
 func (r *rig) place(q *meta.Queue) {
 	r.host.Configure(q.Group, q.Revision, q.SettingsSince, q.Settings)
+	if q.Closed {
+		r.host.SetClosed(q.Group)
+	}
 	if r.groups[q.Group] == nil {
 		g := &group{node: r.nodes[0], record: q}
 		r.groups[q.Group], g.machine = g, r.host.Machine(g)
@@ -244,7 +262,7 @@ func (n *node) Locate(g ident.Group, done func([]ident.Node, bool, []queue.LastF
 }
 
 func (n *node) CheckSeal(_ ident.Group, _ uint64, done func(bool)) {
-	n.loop.Post(func() { done(true) })
+	n.loop.Post(func() { done(!n.r.refusesEnds) })
 }
 
 func (n *node) DoIf(cmd meta.Command, wanted func() error, done func(meta.Result, error)) {
@@ -498,12 +516,17 @@ func (a *app) wantConfirms(want string) {
 // wantQueue empties a queue, and compares the bodies. A redelivered one ends in "*".
 func (r *rig) wantQueue(name string, want ...string) {
 	r.t.Helper()
+	wantStrings(r.t, name, r.take(name), want...)
+}
+
+func (r *rig) take(name string) []string {
+	r.t.Helper()
 	a := r.connect(0)
 	a.ok(a.consume(Consume{Queue: name, NoAck: true}))
 	r.settle()
 	a.conn.Close(nil)
 	r.settle()
-	wantStrings(r.t, name, bodies(a.deliveries), want...)
+	return bodies(a.deliveries)
 }
 
 func bodies(deliveries []Delivery) (out []string) {

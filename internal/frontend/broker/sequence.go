@@ -29,13 +29,14 @@ func (pl *place) answered() bool { return pl == nil || pl.publish == nil }
 
 func (pl *place) waits() bool { return pl != nil && pl.ahead > 0 }
 
-func (s *sequence) needsPlace(queue string, only bool) bool {
-	return !only || !s.last[queue].answered()
+// needsPlace is false for a publish that is routed again, or that could wait for a later one which waits for it.
+func (s *sequence) needsPlace(p *publish, queue string, only bool) bool {
+	return !p.isRepeat && (!only || !s.last[queue].answered())
 }
 
 // enter notes that p is being handed to one of its queues, and whether that is its only one.
 func (s *sequence) enter(p *publish, queue string, only bool) {
-	if !s.needsPlace(queue, only) {
+	if !s.needsPlace(p, queue, only) {
 		return
 	}
 	if p.place == nil {
@@ -57,7 +58,7 @@ func (s *sequence) enter(p *publish, queue string, only bool) {
 
 // enterByKey is enter for a name that may be a view of the message, which the map would pin.
 func (s *sequence) enterByKey(p *publish, key string, only bool) {
-	if s.needsPlace(key, only) {
+	if s.needsPlace(p, key, only) {
 		s.enter(p, strings.Clone(key), only)
 	}
 }

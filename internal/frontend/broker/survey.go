@@ -75,8 +75,8 @@ func (s *survey) mayLackForgottenRoute() bool {
 	if s.hasAwaitedBindings {
 		return true
 	}
-	source := s.record(s.queue)
-	return source != nil && cluster.MayLackRoutes(source) && !source.Settings.KeepUnroutable
+	source := s.latestRecord()
+	return cluster.MayLackRoutes(source) && !source.Settings.KeepUnroutable
 }
 
 func (s *survey) try() {
@@ -172,7 +172,7 @@ func (s *survey) routeOrQuarantine(m *deadletter.Message) []deadletter.Target {
 			return targets
 		}
 	}
-	if s.queue == meta.QuarantineQueue {
+	if s.queue == meta.QuarantineQueue && reason != unfinished {
 		return nil // An operator's policy has ended its stay.
 	}
 	q := s.record(meta.QuarantineQueue)
@@ -238,7 +238,7 @@ func (s *survey) Position() uint64                          { return s.position 
 // record may give a record that is out of date. Its queue then refuses the letter,
 // which is routed again.
 func (s *survey) record(name string) *meta.Queue {
-	if q, ok := s.b.metadata.Cached(s.vhost, name); ok && !q.Abandoned {
+	if q, ok := s.b.metadata.Cached(s.vhost, name); ok && !q.HasEnded() {
 		return q
 	}
 	q, asked := s.queues[name]
@@ -267,7 +267,7 @@ func (s *survey) lookUp(names []string) {
 		s.brake.memory.Force(lookupBytes)
 		s.find(name, func(q *meta.Queue, err error) {
 			s.brake.memory.Give(lookupBytes)
-			if q != nil && q.Abandoned {
+			if q != nil && q.HasEnded() {
 				q = nil
 			}
 			s.queues[name], failed = q, failed || unanswered(err)

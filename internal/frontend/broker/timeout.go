@@ -169,6 +169,7 @@ func (ch *Channel) timeOut(overdueAt time.Duration) {
 	if len(ended) > 0 { // First, or the channel's other consumers would be given these messages.
 		ch.pauseDeliveries()
 	}
+	keepIfClosed(late)
 	end.giveBack(late)
 	for _, con := range ended {
 		con.session.Release(queue.Return)

@@ -180,7 +180,7 @@ func TestARequeueDoesNotWaitForAPublish(t *testing.T) {
 	wantStrings(t, "deliveries", bodies(w.deliveries), "1", "1*")
 }
 
-func TestADeleteDoesNotPassARejectThatWaits(t *testing.T) {
+func TestARejectThatWaitsMakesItsLetterAfterADelete(t *testing.T) {
 	r := newRig(t)
 	r.connect(0).durable("dead", nil)
 	w := newLaborer(r, 1, amqp.Table{"x-dead-letter-exchange": "", "x-dead-letter-routing-key": "dead"}, nil, "1")
@@ -188,6 +188,7 @@ func TestADeleteDoesNotPassARejectThatWaits(t *testing.T) {
 	w.emit("", "out", "r1", false)
 	w.Settle(1, false, Reject)
 	w.ok(refusal(w.delete("in", false, false)))
+	r.world.RunFor(10 * time.Second)
 	r.wantQueue("dead", "1")
 }
 
@@ -277,7 +278,7 @@ func TestACommitsAcksWaitForPublishesFromBeforeTheTransactions(t *testing.T) {
 }
 
 // The queue's leader never says whether it took the message. Only the metadata says that the queue has gone.
-func TestAnUnconfirmedPublishThatIsInDoubtFailsOnlyIfItsQueueWasMadeAgain(t *testing.T) {
+func TestAnUnconfirmedPublishThatIsInDoubtFollowsItsNameFlagged(t *testing.T) {
 	for _, isMadeAgain := range []bool{false, true} {
 		r := newRig(t)
 		w := newLaborer(r, 1, nil, nil, "1")
@@ -293,14 +294,10 @@ func TestAnUnconfirmedPublishThatIsInDoubtFailsOnlyIfItsQueueWasMadeAgain(t *tes
 			r.connect(0).durable("out", nil)
 		}
 		r.world.RunFor(10 * time.Second)
-		if !isMadeAgain {
-			w.ok(w.failed)
-			w.wantUnacked(0)
-			continue
+		w.ok(w.failed)
+		if w.wantUnacked(0); isMadeAgain {
+			r.wantQueue("out", "r1*")
 		}
-		wantRefusal(t, w.failed, "406 not known to be saved")
-		w.Close(nil)
-		r.wantQueue("in", "1*")
 	}
 }
 

@@ -60,7 +60,7 @@ func (f *Forwarder) takeRoutes(b *batch, routes Routes) {
 	if routes.Changed {
 		f.review.epoch++
 	}
-	routes.KeepsUnroutable = routes.KeepsUnroutable || f.source.State().LetterSettings().KeepUnroutable
+	routes.KeepsUnroutable = routes.KeepsUnroutable || f.source.State().KeepsUnroutable()
 	b.positions = b.positions[:len(routes.Targets)]
 	weight, shrunk := 0, map[*set]uint64{}
 	for i, s := range f.plan.standings(b) {

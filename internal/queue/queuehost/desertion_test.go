@@ -19,7 +19,7 @@ func (w *world) wantToEndWithItsNextConsumer(t *testing.T) {
 	w.RunFor(time.Second)
 	next.Release(queue.Return)
 	w.RunFor(time.Second)
-	want(t, []any{w.sealed(), w.observer.SealedLate()}, "[true false]")
+	want(t, []any{w.sealed(), w.observer.EndedLate()}, "[true false]")
 }
 
 func TestAnAutoDeleteQueueOutlastsAConsumerThatFailedBeforeItWasDeclared(t *testing.T) {
@@ -99,6 +99,6 @@ func TestAFarewellThatLayLongInASocketIsLate(t *testing.T) {
 		w.RunFor(wait)
 		w.nodes[0].loop.Resume()
 		w.RunFor(time.Second)
-		want(t, []any{w.sealed(), w.observer.SealedLate()}, fmt.Sprint([]any{true, isLate}))
+		want(t, []any{w.sealed(), w.observer.EndedLate()}, fmt.Sprint([]any{true, isLate}))
 	}
 }

@@ -18,11 +18,12 @@ type folded struct {
 	roughBytes int32
 	bodiless   bool // it refers to no entry and to no cold block
 	// These are asked of all copies every so often, which must not wake them.
-	figures                   queue.Stats
-	ready                     int // which is not the length that people are shown
-	settings                  *queue.Settings
-	revision                  uint64
-	configured, sealed, timed bool
+	figures           queue.Stats
+	ready             int // which is not the length that people are shown
+	settings          *queue.Settings
+	revision          uint64
+	state             queue.State
+	configured, timed bool
 }
 
 // state returns the replicated state, and wakes the copy for that. What it points to may be kept only until the end of the turn.
@@ -57,7 +58,7 @@ func (m *Machine) Sleep() {
 	}
 	snapshot, live, blocks := frozen.Encode()
 	settings, revision, configured := m.settings()
-	f := &folded{bytes.Clone(snapshot), int32(frozen.RoughBytes()), len(live)+len(blocks) == 0, m.figures(), m.stats().Ready, &settings, revision, configured, m.sealed(), m.timed()}
+	f := &folded{bytes.Clone(snapshot), int32(frozen.RoughBytes()), len(live)+len(blocks) == 0, m.figures(), m.stats().Ready, &settings, revision, m.lifeState(), configured, m.timed()}
 	if m.wanted != nil && m.wanted.settings == settings {
 		f.settings = &m.wanted.settings // They never change, so one copy will do.
 	}
@@ -103,12 +104,14 @@ func (m *Machine) timed() bool {
 	return m.live.Timed()
 }
 
-func (m *Machine) sealed() bool {
+func (m *Machine) lifeState() queue.State {
 	if m.live == nil {
-		return m.folded.sealed
+		return m.folded.state
 	}
-	return m.live.Sealed()
+	return m.live.State()
 }
+
+func (m *Machine) sealed() bool { return m.lifeState() == queue.Sealed }
 
 func (m *Machine) settings() (s queue.Settings, revision uint64, configured bool) {
 	if f := m.folded; f != nil {

@@ -219,9 +219,9 @@ func (l *leader) tickLink(k *link, now time.Duration) {
 }
 
 // needsBarrier reports whether a command would go wrong if a dead gateway's consumers
-// and messages were still counted as in use.
+// and messages were still counted as in use. A delete without conditions would not. To fence for it would make those messages ready, and drop them.
 func needsBarrier(c *queue.Command) bool {
-	return c.Verb == queue.Consume || c.Verb == queue.Get || c.Verb == queue.Claim
+	return c.Verb == queue.Consume || c.Verb == queue.Get || c.Verb == queue.Claim && c.Options&queue.Closes == 0
 }
 
 // hold puts commands behind the barrier.
@@ -364,7 +364,7 @@ func skipAbandoned(ops []queue.Op) []queue.Op {
 
 // settles includes Withhold, without which a Release after it would count an attempt against messages that no client saw.
 func settles(v queue.Verb) bool {
-	return v == queue.Settle || v == queue.Cancel || v == queue.Release || v == queue.Withhold
+	return v == queue.Settle || v == queue.Cancel || v == queue.Release || v == queue.Withhold || v == queue.KeepHeld
 }
 
 // cleared reports whether k may pass the barrier, and works towards that.

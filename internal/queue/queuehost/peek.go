@@ -66,7 +66,7 @@ func (l *leader) canAnswer(gateway ident.Node, epoch queue.Epoch, req protocol.P
 	settings, revision, configured := l.state().Settings()
 	countsAsUse := settings.Expires > 0 || l.state().Ending() || settings.AutoDelete && slices.ContainsFunc(l.links, l.mayHaveDeserted)
 	hasNewSettings := l.wanted != nil && l.wanted.over(settings, revision, configured) != settings
-	if !configured || hasNewSettings || countsAsUse || l.state().Sealed() || l.state().HasExcess() || l.state().ClaimedAgainst(gateway) ||
+	if !configured || hasNewSettings || countsAsUse || l.mustClose() || l.state().HasExcess() || l.state().ClaimedAgainst(gateway) ||
 		!l.takeover.done || l.state().Deadline() <= l.clock.nowMillis() {
 		return false
 	}

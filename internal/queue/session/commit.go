@@ -93,16 +93,18 @@ type Settlement struct {
 	Outcome queue.Outcome
 }
 
-// Lost says why a Commit of the delivery would fail: ErrStale if it is settled or its queue is known to have taken it back, or if it IsUntraceable,
-// or else ErrGone if that has been deleted. Otherwise it is nil.
+// Lost says why a Commit of the delivery would fail: ErrStale if it is settled or its queue is known to have taken it back,
+// or ErrGone if that was sealed under version.Fourth. Otherwise it is nil.
 func (d Delivery) Lost() error {
 	switch _, isUnsettled := d.consumer.unsettled[d.number]; {
-	case !isUnsettled || d.Void() || d.IsUntraceable():
+	case !isUnsettled || d.Void():
 		return ErrStale
-	case d.consumer.session.closed: // A session that holds a delivery is never closed for being idle.
+	case !d.consumer.session.closed: // A session that holds a delivery is never closed for being idle.
+		return nil
+	case d.isOrphan():
 		return ErrGone
 	}
-	return nil
+	return ErrStale
 }
 
 // Check says whether the delivery's queue has answered, or is gone. Lost then knows all that had happened before the call.
@@ -114,22 +116,6 @@ func (d Delivery) Check(done func(isAnswered bool)) {
 	}
 	s.ask(queue.Command{Verb: queue.Skip}, func(_ queue.Result, err error) {
 		s.client.loop.Defer(func() { done(err != ErrUnavailable) }) // after any fence that came with the answer
-	})
-}
-
-// IsOfDeletedQueue reports whether the delivery's queue is known to be deleted, whether or not that had taken it back.
-func (d Delivery) IsOfDeletedQueue() bool { return d.consumer.session.isGone }
-
-// AskIfDeleted is IsOfDeletedQueue once the queue has answered, or has failed to. The delivery may have outlived its session.
-func (d Delivery) AskIfDeleted(tenant string, done func(isDeleted bool)) {
-	s := d.consumer.session
-	if s.isGone {
-		done(true)
-		return
-	}
-	s = s.client.session(s.group, nil, tenant)
-	s.ask(queue.Command{Verb: queue.Skip}, func(queue.Result, error) {
-		s.client.loop.Defer(func() { done(s.isGone) })
 	})
 }
 
@@ -200,6 +186,11 @@ func (c *commit) Confirm(_ uint64, err error) {
 		c.ask()
 	case ErrNoRoom:
 		c.awaitRoom()
+	case ErrGone:
+		if s.isOutlasted && c.settled != nil { // It had taken them back, or was erased.
+			err = ErrStale
+		}
+		c.end(err)
 	default:
 		c.end(err)
 	}

@@ -30,36 +30,6 @@ func (s *session) crossesEra(u *protocol.Update) bool {
 	return theirs < ours
 }
 
-// takeSeal ends the session once the Directory accepts a copy's seal. The copy may have been given up
-// since it last heard from anybody, and its word may have been long on its way. Only the metadata knows
-// whether the queue lives on in another era, where a publish must not be dropped as unroutable.
-func (s *session) takeSeal(u *protocol.Update) {
-	if u.Applied > s.applied {
-		s.term = max(s.term, u.Term) // The session's numbers now belong to that era.
-	}
-	s.advance(u.Applied, u.Results)
-	s.noteLastFence(u.FencedThrough)
-	if !s.needsLeader() {
-		s.close(true)
-		return
-	}
-	if s.checkingSeal {
-		return
-	}
-	s.checkingSeal = true
-	era := member.Era(u.Term)
-	s.client.dir.CheckSeal(s.group, u.Term, func(stands bool) {
-		s.checkingSeal = false
-		switch {
-		case s.closed, member.Era(s.term) > era:
-		case stands:
-			s.close(true)
-		case s.found:
-			s.lose()
-		}
-	})
-}
-
 // startOver begins a new epoch, which makes the queue take back all that the old
 // one held. Clients see nacks for what was in doubt, and flagged repeats.
 func (s *session) startOver() {
@@ -71,7 +41,7 @@ func (s *session) startOver() {
 	s.voidThrough = s.voided
 	s.lease.revokedThrough.Store(s.voided)
 	s.lease.end.Store(0) // The entries that it rested on may be lost.
-	s.hold.last = 0
+	s.hold.last, s.sawSeal = 0, false
 	s.applied, s.numbered, s.seen, s.fences = 0, 0, 0, 0
 
 	var failed []pending
@@ -106,7 +76,7 @@ func (s *session) startOver() {
 // and makes it fit for that.
 func (p *pending) outlivesEpoch() bool {
 	switch p.Verb {
-	case queue.Skip, queue.Settle, queue.Credit, queue.Throttle, queue.Withhold, queue.Keep, queue.Commit:
+	case queue.Skip, queue.Settle, queue.Credit, queue.Throttle, queue.Withhold, queue.Keep, queue.Commit, queue.KeepHeld:
 		return false
 	case queue.Cancel, queue.Release:
 		p.N = 0

@@ -13,12 +13,14 @@ type leaving struct {
 	returnedAt time.Duration
 	askedAt    time.Duration
 	isAsked    bool
+	// hasFailed says that the client never did: its connection has broken.
+	hasFailed bool
 }
 
 // NoteLeaving says that the client has asked for the consumer's end, at some time or later. A Cancel or Release will follow.
-func (c *Consumer) NoteLeaving(sentAt time.Duration) {
+func (c *Consumer) NoteLeaving(sentAt time.Duration, hasFailed bool) {
 	if l := &c.leaving; !l.isAsked {
-		l.isAsked, l.askedAt = true, sentAt
+		l.isAsked, l.askedAt, l.hasFailed = true, sentAt, hasFailed
 	}
 }
 
@@ -40,6 +42,9 @@ func (c *Consumer) farewell(v queue.Verb, o queue.Outcome) queue.Command {
 		command.Options = queue.LeftEarlier
 	case c.leaving.isAsked && now-c.leaving.askedAt >= retryAfter:
 		command.NoteHeldUp()
+	}
+	if c.leaving.hasFailed && c.options.EndsQueue && c.session.client.isFifth() {
+		command.Options |= queue.ClientFailed
 	}
 	return command
 }

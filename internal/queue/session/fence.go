@@ -50,29 +50,6 @@ func (s *session) fenced(through uint64) {
 	}
 }
 
-// noteLastFence takes that word from a copy which is sealed, or from the Directory.
-func (s *session) noteLastFence(through uint64) {
-	s.lastFence, s.knowsLastFence = max(s.lastFence, s.voided+through), true
-}
-
-// noteSavedFence takes one of those that the Directory has given with its word that the queue is gone.
-func (s *session) noteSavedFence(f queue.LastFence) {
-	switch {
-	case f.Gateway != s.client.mesh.Self():
-	case f.IsForgotten():
-		s.mayLackFence = s.mayLackFence || s.epoch.Boot == f.Epoch.Boot && s.epoch.Counter <= f.Epoch.Counter
-	case f.Epoch == s.epoch:
-		s.noteLastFence(f.Through)
-	}
-}
-
-// IsUntraceable reports whether the delivery's queue has been deleted, and nobody knows if that had taken it back.
-func (d Delivery) IsUntraceable() bool {
-	s := d.consumer.session
-	_, isUnsettled := d.consumer.unsettled[d.number]
-	return s.closed && s.mayLackFence && !s.knowsLastFence && isUnsettled && !d.Void()
-}
-
 func (c *Consumer) restart() {
 	if c.got != nil {
 		c.getAgain()

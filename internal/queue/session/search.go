@@ -231,7 +231,7 @@ func (s *session) relocate(nodes []ident.Node, gone bool, fences []queue.LastFen
 	}
 	switch {
 	case s.closed:
-	case gone && (s.awaitsAnswer() || s.checkingSeal):
+	case gone && (s.awaitsAnswer() || s.checkingEnd):
 		// To close now would leave in doubt what the old leader is about to refuse.
 		// Its refusal, or its silence, leads to the Directory again.
 	case gone:

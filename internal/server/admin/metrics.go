@@ -168,6 +168,7 @@ func (r *reading) addCluster(s *meta.Status) {
 		{"converged", "Whether every accepted intent has been carried out.", bit(s.Converged)},
 		{"health", "The health in /v1/status: 0 ok, 1 degraded, 2 critical.", bit(s.Health == health.Degraded) + 2*bit(s.Health == health.Critical)},
 		{"queues", "Declared queues.", float64(s.Queues)},
+		{"queues_closed", "Deleted queues that still owe dead letters or held messages.", float64(s.ClosedQueues)},
 		{"queues_blocked", "Queues that cannot go on by themselves.", float64(s.BlockedTotal)},
 		{"queues_uncounted", "Queues whose figures are not known, and which the sums of messages and consumers leave out.", float64(s.Totals.Uncounted)},
 		{"moves_pending", "Queues whose move has not begun.", float64(s.Moves.Pending)},

@@ -481,6 +481,7 @@ components:
         blockers: {$ref: "#/components/schemas/Blockers"}
         waiting: {$ref: "#/components/schemas/Names", description: Why the cluster has not converged.}
         repair_held: {type: string, description: "Why dead nodes are not being replaced, if they are not."}
+        closed_queues: {type: integer, description: "Deleted queues that still owe dead letters or held messages. The count of queues leaves them out."}
         queues: {type: integer}
         totals: {$ref: "#/components/schemas/Totals"}
         confirm_p99_ms: {type: number, description: On the worst live node.}

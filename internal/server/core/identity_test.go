@@ -293,9 +293,7 @@ func TestACopyThatWasGivenUpDoesNotDeleteTheRecoveredQueue(t *testing.T) {
 		r.RunFor(70 * time.Second)
 		r.expectMessages(via, q.Name, "a", "b")
 
-		call(r, via, func(done func(int, error)) {
-			r.client(via, q).queue.Seal(session.SealOptions{}, func() bool { return true }, done)
-		})
+		r.seal(via, q)
 		r.do(via, meta.DeleteQueue{Group: q.Group})
 		r.await("the real deletion", func() bool { with, _ := r.holders(q.Group); return len(with) == 0 })
 	})

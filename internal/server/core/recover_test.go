@@ -21,7 +21,7 @@ func (r *rig) assess(via *machine, g ident.Group, among []*machine) steward.Asse
 	}
 	record := &meta.Queue{Group: g}
 	if g != ident.MetaGroup {
-		list := call(r, via, func(done func(*meta.QueueList, error)) { via.Feed.Queues(meta.QueueQuery{}, done) })
+		list := call(r, via, func(done func(*meta.QueueList, error)) { via.Feed.Queues(meta.QueueQuery{WithClosed: true}, done) })
 		record = list.Queues[slices.IndexFunc(list.Queues, func(q meta.QueueStatus) bool { return q.Record.Group == g })].Record
 	}
 	return call(r, via, func(done func(steward.Assessment, error)) {

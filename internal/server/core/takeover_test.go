@@ -6,32 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
-	"github.com/drover-mq/drover/internal/queue"
 )
-
-func TestAnExclusiveQueueThatIsTakenOverOutlivesItsFormerOwnersNode(t *testing.T) {
-	eachSeed(t, 3, func(r *rig) {
-		declare := func(n *machine) *meta.Queue {
-			owner := meta.Owner{Node: n.Mesh.Self(), Boot: n.Mesh.Boot(), Connection: 1}
-			return r.do(n, meta.DeclareQueue{VHost: "/", Name: "q", Owner: owner}).Queue
-		}
-		former, next := r.nodes[1], r.nodes[2]
-		q := declare(former)
-		r.do(former, meta.Abandon{Group: q.Group, Owner: q.Owner})
-		if taken := declare(next); taken.Group != q.Group {
-			r.Fatal("the queue was not taken over")
-		}
-		c := r.client(next, q)
-		call(r, next, func(done func(queue.Stats, error)) { c.queue.Redeclare(done) })
-		c.publish("a")
-		r.converge(next)
-		r.crash(former)
-		c.publish("b")
-		if stats := call(r, next, c.queue.Stats); stats.Ready != 2 {
-			r.Errorf("it has %d messages", stats.Ready)
-		}
-	})
-}
 
 func TestAnExclusiveQueueCanBeDeclaredAgainJustAfterItsNodeHasDied(t *testing.T) {
 	eachSeed(t, 3, func(r *rig) {

@@ -172,27 +172,53 @@ func TestAnUnattendedQueueTakesNoShareOfItsVHostsLimits(t *testing.T) {
 }
 
 func TestAQueueStaysUnattendedUntilItEnds(t *testing.T) {
-	for name, q := range map[string]broker.QueueDeclare{
-		"it expires":       {Args: amqp.Table{"x-expires": int64(10_000)}},
-		"its letters wait": {AutoDelete: true, Args: amqp.Table{"x-message-ttl": int64(2000), "x-dead-letter-exchange": "amq.direct", "x-dead-letter-strategy": "at-least-once"}},
-	} {
-		eachSeed(t, 3, func(r *rig) {
-			s := r.awayWorker(routing.ConsistentHash, nil, q)
-			s.bindToWork("other")
-			r.crash(s.away)
-			r.RunFor(20 * time.Second)
-			r.start(s.away)
-			r.RunFor(4 * time.Second)
-			if confirmed, got := s.sendJobs(10), s.lengthOf("other"); confirmed != 10 || got != 10 {
-				r.Errorf("%s: %d are confirmed, and the live queue got %d", name, confirmed, got)
-			}
-			if _, err := s.declare(broker.QueueDeclare{Name: "q", AutoDelete: q.AutoDelete, Args: q.Args}); err != nil {
-				r.Fatal(err)
-			}
-			r.RunFor(3 * time.Second)
-			if s.sendJobs(10); s.lengthOf("other") == 20 {
-				r.Errorf("%s: its keys have not returned after a declare", name)
-			}
-		})
+	staysUnattended(t, broker.QueueDeclare{Args: amqp.Table{"x-expires": int64(10_000)}})
+}
+
+func staysUnattended(t *testing.T, q broker.QueueDeclare, flags ...func(*Config)) {
+	eachSeed(t, 3, func(r *rig) {
+		s := r.awayWorker(routing.ConsistentHash, nil, q)
+		s.bindToWork("other")
+		r.crash(s.away)
+		r.RunFor(20 * time.Second)
+		r.start(s.away)
+		r.RunFor(4 * time.Second)
+		if confirmed, got := s.sendJobs(10), s.lengthOf("other"); confirmed != 10 || got != 10 {
+			r.Errorf("%d are confirmed, and the live queue got %d", confirmed, got)
+		}
+		if _, err := s.declare(broker.QueueDeclare{Name: "q", AutoDelete: q.AutoDelete, Args: q.Args}); err != nil {
+			r.Fatal(err)
+		}
+		r.RunFor(3 * time.Second)
+		if s.sendJobs(10); s.lengthOf("other") == 20 {
+			r.Errorf("its keys have not returned after a declare")
+		}
+	}, flags...)
+}
+
+// The publisher never pauses, and the queue has a backlog to hand over. So some publish is sure to meet its end.
+func TestNoJobIsNackedWhileADeadSubscribersQueueEnds(t *testing.T) {
+	r := newRig(t, 1, 3)
+	s := r.idleWorker("direct", withAlternate, broker.QueueDeclare{AutoDelete: true})
+	s.bindTo("amq.fanout", "other")
+	r.crash(s.away)
+	r.RunFor(12 * time.Second)
+	for range 100 {
+		if !s.isConfirmed("work", "1") {
+			t.Fatal("a job is refused long before the end")
+		}
+	}
+	r.start(s.away)
+	nacked := 0
+	for until := r.Now() + 10*time.Second; r.Now() < until; {
+		if !s.isConfirmed("work", "1") {
+			nacked++
+		}
+	}
+	if s.lengthOf("other") == 0 {
+		t.Fatal("the queue has not ended")
+	}
+	if nacked > 0 {
+		t.Errorf("%d jobs are nacked", nacked)
 	}
 }

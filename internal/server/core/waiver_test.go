@@ -12,7 +12,7 @@ import (
 func (r *rig) seal(via *machine, q *meta.Queue) {
 	r.Helper()
 	call(r, via, func(done func(int, error)) {
-		r.client(via, q).queue.Seal(session.SealOptions{}, func() bool { return true }, done)
+		r.client(via, q).queue.Seal(session.SealOptions{Letters: session.DropLetters}, func() bool { return true }, done)
 	})
 }
 

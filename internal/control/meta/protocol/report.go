@@ -31,6 +31,9 @@ const unattendedConsumers = -1
 // strandedFirst comes in the place of that count, and is followed by Stats.StrandedBytes and then the count. It too needs version.Fourth.
 const strandedFirst = -2
 
+// closedFirst comes ahead of all those, and is followed by EndedLate. It needs version.Fifth.
+const closedFirst = -3
+
 // AppendReport encodes r.
 func AppendReport(b []byte, r *meta.Report) []byte {
 	hasConfig := (r.Leading || r.Leaderless) && r.Config.Electors() > 0
@@ -41,7 +44,7 @@ func AppendReport(b []byte, r *meta.Report) []byte {
 			flags |= 1 << i
 		}
 	}
-	if r.SealedLate {
+	if r.Sealed && r.EndedLate {
 		flags |= flagsSealedLate
 	}
 	b = append(wire.Uint(wire.Uint(wire.Uint(b, r.Group), r.Replica), r.Revision), flags)
@@ -60,7 +63,10 @@ func AppendReport(b []byte, r *meta.Report) []byte {
 	if r.Unattended {
 		consumers = unattendedConsumers
 	}
-	if b = wire.Int(wire.Int(b, s.Ready), s.Unacked); s.StrandedBytes != 0 {
+	if b = wire.Int(wire.Int(b, s.Ready), s.Unacked); r.Closed {
+		b = wire.Bool(wire.Int(b, closedFirst), r.EndedLate)
+	}
+	if s.StrandedBytes != 0 {
 		b = wire.Int(wire.Int(b, strandedFirst), s.StrandedBytes)
 	}
 	b = wire.Int(wire.Int(wire.Int(b, consumers), s.Dead), s.Bytes)
@@ -80,7 +86,7 @@ func ReadReport(in *wire.Reader) meta.Report {
 	r.Leading, r.Leaderless = flags&flagLeading != 0, flags&flagLeaderless != 0
 	r.Settled, r.Moving, r.Sealed = flags&flagSettled != 0, flags&flagMoving != 0, flags&flagSealed != 0
 	if flags&flagsSealedLate == flagsSealedLate {
-		r.Settled, r.Moving, r.SealedLate = false, false, true
+		r.Settled, r.Moving, r.EndedLate = false, false, true
 	}
 	r.Lags = flags&flagLags != 0
 	if flags&flagConfig != 0 {
@@ -96,7 +102,10 @@ func ReadReport(in *wire.Reader) meta.Report {
 	r.Bytes, r.BytesLeft, r.GrowthBytes, r.Load = in.Int(), in.Int(), in.Int(), in.Int()
 	r.Behind, r.Outrun = wire.ReadList[ident.Node](in), in.Uint()
 	s := &r.Stats
-	if s.Ready, s.Unacked, s.Consumers = int(in.Int()), int(in.Int()), int(in.Int()); s.Consumers == strandedFirst {
+	if s.Ready, s.Unacked, s.Consumers = int(in.Int()), int(in.Int()), int(in.Int()); s.Consumers == closedFirst {
+		r.Closed, r.EndedLate, s.Consumers = true, in.Bool(), int(in.Int())
+	}
+	if s.Consumers == strandedFirst {
 		s.StrandedBytes, s.Consumers = in.Int(), int(in.Int())
 	}
 	s.Dead, s.Bytes, s.Published, s.Delivered, s.OldestUnixMillis = int(in.Int()), in.Int(), in.Uint(), in.Uint(), in.Int()

@@ -1,14 +1,20 @@
 package broker
 
 import (
+	"cmp"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
+// This is for the deliveries of queues that follow version.Fourth.
+//
 // A commit that fails gives its jobs back. One whose queue has been deleted cannot come again, and no frame says which letters are its results.
 // So all that were not stored go to the quarantine, before the client hears of the failure. See journal/bugs/refused-commit-loses-a-deleted-sources-result.md.
 
@@ -27,7 +33,11 @@ type remains struct {
 	waiting []func()
 }
 
+// newRemains returns nil if the commit's queues are all sure to outlast it.
 func (ch *Channel) newRemains(letters []letter) *remains {
+	if !ch.publisher.atomic.mayHaveOrphans() {
+		return nil
+	}
 	return &remains{ch: ch, letters: letters}
 }
 
@@ -210,4 +220,53 @@ func (r *remains) send(quarantine *meta.Queue, done func()) {
 		})
 		ch.b.handle(quarantine).Publish(l.asUncommitted(), len(l.message.Body()), queue.Terms{Options: queue.FromWorker}, answer, 0)
 	}
+}
+
+func (l *letter) noteRoute(route *routing.Route) {
+	if len(l.message.Exchange()) == 0 {
+		return
+	}
+	if mark := l.markFor(route); mark != uncommitted || l.goesTo == "" {
+		l.goesTo = mark
+	}
+}
+
+func (l *letter) markFor(route *routing.Route) string {
+	mark := append(make([]byte, 0, amqp.ShortStringMax), uncommitted...)
+	onlyServerNamed := true // Whoever uses one such queue has the permission for them all, so their names guard nothing.
+	fits := func(name string) bool {
+		onlyServerNamed = onlyServerNamed && strings.HasPrefix(name, "amq.")
+		mark = strconv.AppendQuote(mark, name)
+		return len(mark) <= amqp.ShortStringMax
+	}
+	if route.TooCostly() {
+		return uncommittedForAny
+	}
+	for _, t := range route.Queues {
+		if !fits(strings.TrimPrefix(t.Name, meta.DelayQueuePrefix)) {
+			return uncommittedForAny
+		}
+	}
+	if route.ByName {
+		for _, name := range append(l.moreKeys(), view(l.message.RoutingKey())) {
+			if !isReplyAddress(name) && !fits(name) {
+				return uncommittedForAny
+			}
+		}
+	}
+	if onlyServerNamed && len(mark) > len(uncommitted) {
+		return uncommittedForAny
+	}
+	return string(mark)
+}
+
+// asUncommitted returns the letter as the quarantine keeps it.
+func (l *letter) asUncommitted() amqp.Message {
+	mark := cmp.Or(l.goesTo, uncommittedForAny)
+	if len(l.message.Exchange()) == 0 {
+		if mark = l.markFor(&routing.Route{ByName: true}); mark == uncommittedForAny && l.keysIn == nil && !strings.HasPrefix(view(l.message.RoutingKey()), "amq.") {
+			mark = uncommitted // Its key names its only queue.
+		}
+	}
+	return l.stored().Quarantined(mark)
 }

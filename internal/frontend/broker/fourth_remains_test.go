@@ -9,10 +9,6 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
-func (r *rig) limitStoredBytes(n int64) {
-	r.apply(meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: n}})
-}
-
 func TestARefusedCommitKeepsItsMessagesOnlyIfAJobCannotComeAgain(t *testing.T) {
 	large := strings.Repeat("x", 600<<10)
 	for name, c := range map[string]struct {
@@ -29,7 +25,7 @@ func TestARefusedCommitKeepsItsMessagesOnlyIfAJobCannotComeAgain(t *testing.T) {
 	} {
 		for _, isDeleted := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
-				r := newRig(t)
+				r := newFourthRig(t)
 				a, janitor := newBiller(r, nil, "1"), r.connect(0)
 				a.bill("out")
 				janitor.fill("brief", nil, "2")
@@ -53,7 +49,7 @@ func TestARefusedCommitKeepsItsMessagesOnlyIfAJobCannotComeAgain(t *testing.T) {
 }
 
 func TestTheRefusalOfAnOrphansCommitWaitsUntilItsMessagesAreKept(t *testing.T) {
-	r := newRig(t)
+	r := newFourthRig(t)
 	r.connect(0).durable("full", nil)
 	a := newOrphanWorker(r, false, 1, "1")
 	a.send("missing", "", "2")
@@ -72,7 +68,7 @@ func TestTheRefusalOfAnOrphansCommitWaitsUntilItsMessagesAreKept(t *testing.T) {
 }
 
 func TestAnOrphansMessagesAreKeptIfItsWorkerLeavesWhileItsCommitWaits(t *testing.T) {
-	r := newRig(t)
+	r := newFourthRig(t)
 	r.connect(0).fill("full", amqp.Table{}, "old")
 	a := newOrphanWorker(r, true, 1, "1")
 	resume := r.stall("full")
@@ -95,7 +91,7 @@ func TestAnUncommittedMessageIsShownOnlyToThoseWhoMayReadWhereItWasGoing(t *test
 		"a missing exchange": {"b.missing", "a.key", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
+			r := newFourthRig(t)
 			for user, read := range map[string]string{"a": `^amq\.|^a\.`, "b": `^amq\.quarantine$|^b\.`} {
 				r.apply(meta.PutUser{User: meta.User{Name: user}})
 				r.apply(meta.PutPermission{Permission: meta.Permission{User: user, VHost: "/", Read: read}})
@@ -123,7 +119,7 @@ func TestAnUncommittedMessageIsShownOnlyToThoseWhoMayReadWhereItWasGoing(t *test
 }
 
 func TestCommitsThatFailTogetherStopAtTwiceTheVHostsLimit(t *testing.T) {
-	r := newRig(t)
+	r := newFourthRig(t)
 	r.limitStoredBytes(1 << 20)
 	var workers []*app
 	for range 10 {
@@ -144,7 +140,7 @@ func TestCommitsThatFailTogetherStopAtTwiceTheVHostsLimit(t *testing.T) {
 func TestAWaitingCommitsMessagesAreKeptAsSoonAsItsClientIsEvicted(t *testing.T) {
 	for _, hasLiveJob := range []bool{false, true} {
 		for _, waited := range []time.Duration{5 * time.Second, 40 * time.Second} {
-			r := newRig(t)
+			r := newFourthRig(t)
 			r.connect(0).durable("full", nil)
 			a := newOrphanWorker(r, hasLiveJob, 0, "")
 			a.send("", "full", "1")
@@ -172,7 +168,7 @@ func TestTheResultOfAJobThatWentBackIsKeptOnlyIfItsQueueIsThenDeleted(t *testing
 	} {
 		for _, isDeleted := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
-				r := newRig(t)
+				r := newFourthRig(t)
 				a, janitor := newBiller(r, amqp.Table{argConsumerTimeout: 60_000}, "1"), r.connect(0)
 				job := a.mustGet("in", false)
 				takeBack(r)

@@ -6,7 +6,7 @@ package queuehost
 // owesFences reports whether a sealed copy has fences that it does not know to be saved.
 func (m *Machine) owesFences() bool {
 	o := &m.host.options
-	return !m.hasSavedFences && o.SaveFences != nil && len(m.state().LastFences()) > 0
+	return !m.hasSavedFences && o.SaveFences != nil && !m.state().IsFifth() && len(m.state().LastFences()) > 0
 }
 
 // saveFences is followed by a step.

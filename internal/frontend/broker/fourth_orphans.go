@@ -10,6 +10,8 @@ import (
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
+// This is for the deliveries of queues that follow version.Fourth, which are sealed while those are held.
+//
 // A commit may be refused because its jobs then come again. Those of a deleted queue cannot, and their results are all that
 // is left of them. So such a commit may exceed a length limit, and waits for a target that is overfull or down.
 
@@ -18,6 +20,11 @@ var retryPauses = backoff.Policy{First: 20 * time.Millisecond, Most: 2 * time.Se
 
 // isOrphan reports whether it finishes a job whose queue is known to be deleted.
 func (s settlement) isOrphan() bool { return s.removes() && s.delivery.Lost() == session.ErrGone }
+
+// mayHaveOrphans reports whether one of the commit's queues could be sealed under it.
+func (a *atomicCommit) mayHaveOrphans() bool {
+	return slices.ContainsFunc(a.ch.tx.underWay, func(s settlement) bool { return s.removes() && !s.delivery.IsOutlasted() })
+}
 
 // mayStoreInPart reports whether an orphan's results count for more than atomicity. They do if the commit has none, or if its oldest
 // delivery is an orphan. A later one may be only the reply to a call that a live job made.
@@ -52,7 +59,7 @@ func (a *atomicCommit) askSources(done func()) { a.sendWithdrawal(a.liveSources(
 // failForTarget ends a commit that a target has failed, unless it has an orphan.
 func (a *atomicCommit) failForTarget(err *amqp.Error) {
 	ch, ts, r := a.ch, &a.targets, a.ch.remains()
-	if a.partial != nil || ch.err != nil || r != nil && r.refusal != nil {
+	if !a.mayHaveOrphans() || a.partial != nil || ch.err != nil || r != nil && r.refusal != nil {
 		a.end(err)
 		return
 	}
@@ -115,8 +122,17 @@ func (a *atomicCommit) startOver() {
 	ch.tx.rehearse(ch, next.letters)
 }
 
-// unfinishedLetters leaves out those that have been returned, replied or dropped already.
-func (a *atomicCommit) unfinishedLetters() []letter {
-	ts := &a.targets
-	return slices.DeleteFunc(slices.Clone(a.letters), func(l letter) bool { return ts.hasPassed[l.tag] && len(ts.ofLetter[l.tag]) == 0 })
+// beginOversized is for letters that can only be stored one by one.
+func (a *atomicCommit) beginOversized(need commitSize) {
+	switch {
+	case a.hasLostADelivery() || a.ch.closed.begun:
+		a.end(errTakenBack)
+	case a.mayStoreInPart():
+		a.partial, a.storesItself, a.hasCheckedSource = nil, true, true
+		a.publish()
+	case a.partial != nil:
+		a.publish()
+	default:
+		a.refuseForVHost(need)
+	}
 }

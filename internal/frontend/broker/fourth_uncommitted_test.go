@@ -25,7 +25,7 @@ func TestAnUncommittedMessageTakesTheRightToReadAllItsQueues(t *testing.T) {
 		"a long copy":        {[]string{"a.tap", long}, true, "a b both", "all"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
+			r := newFourthRig(t)
 			for user, read := range map[string]string{"a": `^(amq|a)\.`, "b": `^(amq|b)\.`, "both": `^(amq|a|b)\.`, "all": ".*"} {
 				r.apply(meta.PutUser{User: meta.User{Name: user}})
 				r.apply(meta.PutPermission{Permission: meta.Permission{User: user, VHost: "/", Read: read}})

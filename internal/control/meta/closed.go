@@ -1,0 +1,70 @@
+package meta
+
+import (
+	"fmt"
+	"strings"
+)
+
+// A queue that has ended may still owe something: see queue.Closed. Its record then loses its name and its bindings, and is
+// placed, moved and repaired like any other until the queue is sealed. Its settings never change again.
+
+// ClosedPrefix, the queue's ID and its first name make the name of such a record.
+const ClosedPrefix = "amq.ended."
+
+// FirstName is the name under which clients knew the queue.
+func (q *Queue) FirstName() string {
+	if !q.Closed {
+		return q.Name
+	}
+	return strings.TrimPrefix(q.Name, q.closedPrefix())
+}
+
+func (q *Queue) closedPrefix() string { return fmt.Sprintf("%s%d.", ClosedPrefix, q.Group) }
+
+// HasEnded reports whether no client may find the queue.
+func (q *Queue) HasEnded() bool { return q.Closed || q.Abandoned }
+
+// closeRecord reports whether the record had its name until now.
+func (s *State) closeRecord(q Queue, late bool) bool {
+	if q.Closed {
+		return false
+	}
+	v := s.vhosts[q.VHost]
+	s.endFills(&q)
+	s.unbindAll(v, destination{name: q.Name}, late)
+	delete(v.queues, q.Name)
+	q.Name, q.Closed, q.Abandoned, q.Settings.Still = q.closedPrefix()+q.Name, true, false, false
+	v.queues[q.Name] = q.Group
+	s.putQueue(q)
+	return true
+}
+
+// ClosedQueues returns the records that are Closed, oldest first.
+func (s *State) ClosedQueues() []*Queue { return s.closed.Values() }
+
+// Shows reports whether a list has a place for a record. Only the lists of operators have any for one that is closed.
+func (q *QueueQuery) Shows(record *Queue) bool {
+	return !record.Closed || q.WithClosed || q.Troubled || q.PassesOn || q.Node != "" ||
+		q.Name != "" || strings.HasPrefix(q.Search, ClosedPrefix)
+}
+
+// countEnding keeps a vhost's counts of the queues that take none of its limit.
+func (s *State) countEnding(q *Queue, sign int) {
+	switch {
+	case q == nil:
+	case q.Closed:
+		if s.vhosts[q.VHost].closedQueues += sign; sign > 0 {
+			s.closed.Put(q.Group, q)
+		} else {
+			s.closed.Delete(q.Group)
+		}
+	case q.Unattended:
+		s.vhosts[q.VHost].unattended += sign
+	}
+}
+
+// countedQueues is what MaxQueues bounds. A delete makes room at once, but a vhost cannot hoard closed queues:
+// those beyond the same limit count too.
+func (v *vhost) countedQueues(limit int64) int64 {
+	return int64(len(v.queues)-v.unattended) - min(int64(v.closedQueues), limit)
+}

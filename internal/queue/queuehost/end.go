@@ -1,0 +1,89 @@
+package queuehost
+
+import (
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session/protocol"
+)
+
+// A leader reports that its queue is closed, and the metadata takes the name and the bindings. It later reports the seal,
+// and the metadata deletes the record. Each new leader reports again, so no crash can leave either step undone.
+
+// End returns the state of the local copy, if there is one, and queue.Queue.EndedLate.
+func (h *Host) End(g ident.Group) (state queue.State, isLate bool) {
+	m := h.machines[g]
+	if m == nil || m.lifeState() == queue.Open || m.sealed() && m.owesFences() {
+		return queue.Open, false
+	}
+	return m.lifeState(), m.state().EndedLate()
+}
+
+// SetClosed follows Configure, and says that the queue's record has lost its name.
+func (h *Host) SetClosed(g ident.Group) {
+	c, m := h.early[g], h.machines[g]
+	if m != nil {
+		c = m.wanted
+	}
+	if c == nil {
+		return
+	}
+	if c.isClosed = true; m != nil && m.leader != nil {
+		m.leader.stepSoon()
+	}
+}
+
+// mustClose reports whether the queue is open although its record is closed. It has then lost the entry that closed it.
+func (m *Machine) mustClose() bool {
+	return m.wanted != nil && m.wanted.isClosed && m.lifeState() == queue.Open
+}
+
+// reviewClosure keeps the queue and its record in step.
+func (l *leader) reviewClosure() {
+	switch {
+	case l.mustClose() && !l.proposedClose:
+		l.proposedClose = true
+		l.add(queue.Op{Kind: queue.Close}, true)
+	case l.lifeState() == queue.Closed && !l.toldClosed:
+		l.toldClosed = true
+		l.host.options.Changed(l.id)
+	}
+}
+
+// finish spreads the news of a seal, once.
+func (l *leader) finish() {
+	l.stepping = false
+	if l.owesFences() && !l.isGivenUp() {
+		l.saveFences()
+	}
+	if l.toldSealed || !l.mayTellSeal() {
+		return
+	}
+	l.toldSealed = true
+	l.noteEnd()
+	l.releaseReads()
+	l.timer.Stop()
+	for _, k := range l.links {
+		l.tellSealed(k.gateway, k.epoch)
+		l.watch(k, false)
+	}
+	l.links, l.dirty, l.barrier, l.ops = nil, nil, nil, nil
+	l.host.options.Changed(l.id)
+}
+
+// mayTellSeal reports whether the copy is sealed, and that is the fate of its queue. A copy that
+// has been away cannot know that until it has had both the queue's record and a leader.
+// One that has lost its leader for longer than an election may have been given up meanwhile.
+func (m *Machine) mayTellSeal() bool {
+	isCurrent := m.metLeader && m.leaderless.until(m.host.loop.Now()) < outageMin && m.wanted != nil && !m.isGivenUp()
+	return m.sealed() && isCurrent && !m.owesFences()
+}
+
+// tellSealed needs no leader: nothing changes after a seal.
+func (m *Machine) tellSealed(gateway ident.Node, epoch queue.Epoch) {
+	s := m.session(gateway, epoch)
+	u := protocol.Update{
+		Sealed: true, HasPassedAll: m.state().HasPassedAll(), Outlasts: m.state().IsFifth(),
+		Term: m.group.Term(), Applied: s.Applied, Results: s.Results, FencedThrough: s.FencedThrough,
+	}
+	m.host.send(gateway, u.Append(m.host.begin(protocol.KindUpdate, m.id, epoch)))
+}

@@ -8,13 +8,13 @@ An independent review of v0.5.0 listed 37 ways to lose a message or to get a wro
 Fixed, both the late cancel and the letter without a route: [a delivery limit never drops](a-delivery-limit-never-drops.md).
 
 **2. A failed commit loses a deleted queue's job, also at a lone node's stop and in the race with a stop.**
-No verdict yet.
+Fixed under cluster version 5. The [closed queue](closed-queues.md) keeps the job until its worker has settled it, and quarantines it if the worker fails. **An exclusive queue that is given up with its node is the exception:** see 20.
 
 **3. A lingering queue confirms and drops jobs.**
-No verdict yet.
+Fixed under cluster version 5. No queue lingers: a [closed queue](closed-queues.md) has no name and no bindings, so a later job goes to an alternate, is returned, or has no route.
 
 **4. A delete drops waiting dead letters, and commits' results, after 10 s. It is filed as behaviour.**
-No verdict yet.
+Fixed under cluster version 5. A [closed queue](closed-queues.md) passes them on, however long that takes. A plain delete still drops a letter that has no route at all, and an operator can drop the rest with a second delete.
 
 **5. AMQP 1.0: an ack crosses its result's rejection.**
 **Not fixed, but for Qpid JMS. It is the client's contract,** since [a written outcome counts as told](a-written-outcome-counts-as-told.md). A worker that sends unsettled and ignores outcomes is less protected than in v0.5.0. Its frames are those of a sound session with an unrelated publisher. Qpid JMS loses no job, also with several results, unless it is given `jms.forceAsyncSend`.
@@ -41,7 +41,7 @@ No verdict yet.
 **Not fixed for bytes that a proxy or a network holds back, nor for `no-wait`.** That is the client's contract: a request that got no answer may still take effect later. Fixed where the node can see the hang-up, after a pause of any length: [such a request is withdrawn](abandoned-requests.md).
 
 **13. A silent *client's* auto-delete queue confirms mandatory jobs, and ends with them. Only a failed *node's* are kept.**
-No verdict yet.
+Fixed under cluster version 5. If the last consumer's connection broke, or the node closed it, the queue [keeps what it keeps for a failed node](closed-queues.md#what-an-end-drops). What is left when a client cancels or closes in order is dropped, which is what auto-delete means.
 
 **14. An import makes a queue with a misspelt route.**
 No verdict yet.
@@ -62,7 +62,9 @@ Fixed for Qpid JMS, whose job comes again when its link ends. **For other client
 Fixed for a channel that also consumes, and for an exclusive queue. **The rest is not fixed, and is the client's contract:** only a confirm says that a message is safe. [The library discards what it has buffered](bugs/amqplib-closes-a-blocked-connection-in-silence.md#can-a-broker-avoid-the-rest), so no broker sees it. What has reached a node is still dropped beyond its bounds on memory.
 
 **20. An exclusive queue has one copy, and goes 10 s after its node. A dead node's auto-delete queue ends with its broadcasts. Backups omit exclusive and server-named queues.**
-No verdict yet.
+**Not fixed.** AMQP requires that an exclusive queue ends with its connection, so some bound on a silent node is needed. One copy and 10 s are a choice: three copies would make each such declare, which many clients make for each request, cost what a durable one does. A job of such a queue that is given up is lost with its uncommitted result.
+A dead node's auto-delete queue still ends with its broadcasts. A subscriber that would have read them looks like one that never returns, and to keep them would store a copy of everything for each that has gone.
+Backups omit exclusive queues, since no client could ever read a restored one.
 
 **21. Auto-ack; direct replies; a delayed message without a route; a TTL that outlasts its policy's route.**
 [Fixed](messages-that-lose-their-route.md) for a delayed message that is mandatory, and for a TTL that outlasts its route: both go to the quarantine. **Not fixed, and the client's contract:** auto-ack, direct replies, and a delayed message that is not mandatory. An independent attempt to refute those failed.
@@ -73,16 +75,16 @@ No verdict yet.
 ## Wrong answers
 
 **23. An ending queue nacks the alternate's jobs (P207).**
-No verdict yet.
+Fixed. Such a publish [is routed again](closed-queues.md#a-publish-that-meets-an-end), and P207 has its first wording back.
 
 **24. A broken link nacks after a redeclare.**
-No verdict yet.
+Fixed, as 23. The publish is flagged, since the old queue may have delivered it.
 
 **25. `reject-publish` is passed by a deleted job's results (P20).**
-No verdict yet.
+Fixed under cluster version 5. The commit is refused like any other, and its job stays safe in the [closed queue](closed-queues.md).
 
 **26. It is passed by a restore, and by broadcasts to a silent node's subscriber.**
-No verdict yet.
+**Not fixed, and P20 now speaks of publishes to a queue whose consumers are in reach.** A restore brings back what was held, which is a requeue, and that passes the limit in RabbitMQ too. For broadcasts it is a choice: a limit, no nack and no gap cannot all hold, and we would not have a dead subscriber fail the broadcasts of others.
 
 **27. A lost permission costs attempts after five minutes (P194).**
 Not fixed: [some bound is needed](bugs/lost-permission-charges-after-five-minutes.md), or one bad job blocks its queue. P194 now names the five minutes. The attempts can no longer lose a job, since a delivery limit never drops.

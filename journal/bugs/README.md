@@ -5,21 +5,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | open | |
 |---|---|
 | [log-is-read-on-the-loop](log-is-read-on-the-loop.md) | The log reads entries that its cache lacks on the event loop |
-| [stop-overtakes-its-last-connections-close](stop-overtakes-its-last-connections-close.md) | An orderly stop can overtake its last connection's close, and lose a waiting commit's results |
-| [relays-spare-copies-fill-the-vhost](relays-spare-copies-fill-the-vhost.md) | Subscribers that come and go fill the quarantine with a relay's delivered events, until the vhost blocks |
-| [lingering-queue-blocks-its-vhost](lingering-queue-blocks-its-vhost.md) | A dead worker's queue whose letter waits passes its length limit, and blocks its vhost |
-| [lingering-queue-drops-a-returning-workers-jobs](lingering-queue-drops-a-returning-workers-jobs.md) | A dead worker's queue whose letter waits drops plain jobs at once, although the worker comes back to it |
-| [stop-cannot-make-the-first-quarantine](stop-cannot-make-the-first-quarantine.md) | The orderly stop of a lone node loses a waiting commit's results, if its vhost has no quarantine yet |
-| [ending-queue-nacks-the-alternates-jobs](ending-queue-nacks-the-alternates-jobs.md) | A dead subscriber's queue nacks, as it ends, what its alternate exchange would take |
 | [older-queue-drops-letters-under-a-skipped-policy](older-queue-drops-letters-under-a-skipped-policy.md) | A queue from before cluster version 4 drops dead letters under a policy that RabbitMQ would skip |
-| [failed-commit-is-not-always-kept](failed-commit-is-not-always-kept.md) | The result of a deleted queue's job is lost if its commit cannot reach the quarantine |
-| [broken-link-nacks-after-a-redeclare](broken-link-nacks-after-a-redeclare.md) | A broken link can nack a publish to a queue that has just been declared again |
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
 | [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |
 | [second-historys-term-stops-the-true-cluster](second-historys-term-stops-the-true-cluster.md) | The true cluster serves nobody once it has heard a second history's higher term |
 | [moved-letter-has-no-room-for-its-queue](moved-letter-has-no-room-for-its-queue.md) | A moved letter with nearly full headers cannot move back from the quarantine |
 | [republish-gives-a-ttl-that-came-after-the-copy](republish-gives-a-ttl-that-came-after-the-copy.md) | `republish` gives old messages a TTL that was set after their disk was copied |
-| [reject-publish-is-not-exact](reject-publish-is-not-exact.md) | Three kinds of message can pass a `reject-publish` limit, which P20 calls exact |
 | [only-sound-copy-needs-an-operator](only-sound-copy-needs-an-operator.md) | A queue can need an operator although each of its messages has a sound copy |
 | [several-nodes-letters-pass-a-vhosts-bound](several-nodes-letters-pass-a-vhosts-bound.md) | Several nodes' dead letters take a vhost past three times its limit |
 | [dense-nodes-recover-slowly](dense-nodes-recover-slowly.md) | After a blackout of dense nodes, queues in use wait for all the unused ones |
@@ -59,6 +50,16 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [drain-drops-a-workers-jobs](drain-drops-a-workers-jobs.md) | A drain of a worker's node ended its auto-delete queue, and dropped its jobs |
+| [reject-publish-is-not-exact](reject-publish-is-not-exact.md) | Three kinds of message can pass a `reject-publish` limit, which P20 calls exact |
+| [stop-overtakes-its-last-connections-close](stop-overtakes-its-last-connections-close.md) | An orderly stop can overtake its last connection's close, and lose a waiting commit's results |
+| [stop-cannot-make-the-first-quarantine](stop-cannot-make-the-first-quarantine.md) | The orderly stop of a lone node loses a waiting commit's results, if its vhost has no quarantine yet |
+| [relays-spare-copies-fill-the-vhost](relays-spare-copies-fill-the-vhost.md) | Subscribers that come and go fill the quarantine with a relay's delivered events, until the vhost blocks |
+| [lingering-queue-drops-a-returning-workers-jobs](lingering-queue-drops-a-returning-workers-jobs.md) | A dead worker's queue whose letter waits drops plain jobs at once, although the worker comes back to it |
+| [lingering-queue-blocks-its-vhost](lingering-queue-blocks-its-vhost.md) | A dead worker's queue whose letter waits passes its length limit, and blocks its vhost |
+| [failed-commit-is-not-always-kept](failed-commit-is-not-always-kept.md) | The result of a deleted queue's job is lost if its commit cannot reach the quarantine |
+| [ending-queue-nacks-the-alternates-jobs](ending-queue-nacks-the-alternates-jobs.md) | A dead subscriber's queue nacks, as it ends, what its alternate exchange would take |
+| [broken-link-nacks-after-a-redeclare](broken-link-nacks-after-a-redeclare.md) | A broken link can nack a publish to a queue that has just been declared again |
 | [slow-network-is-blamed-on-single-nodes](slow-network-is-blamed-on-single-nodes.md) | When the whole network slowed down at once, `links_slow` named sound nodes |
 | [hung-disk-keeps-its-clients](hung-disk-keeps-its-clients.md) | A node whose disk had hung admitted deleted users, and nacked its clients for ever |
 | [half-dead-node-keeps-its-leaders](half-dead-node-keeps-its-leaders.md) | A node that stalled now and then, or whose reads hung, kept its leaders |

@@ -1,6 +1,6 @@
 # A broken link can nack a publish to a queue that has just been declared again
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -13,10 +13,10 @@ The node sends the publish to the old queue, and the refusal is lost. [It then c
 
 The nack is true, since it only says that the message is not known to be saved. Nothing is lost.
 
-## What is left to try
+## Fix
 
-Nothing was built. Under cluster version 4 a publish can ask to be flagged, with `queue.MayRepeat`, so the node could pass it on in that way. The new queue would then flag its dead letters too.
+The node [routes such a publish again](../closed-queues.md#a-publish-that-meets-an-end), and flags it, since the old queue may have delivered it.
 
 ## Test
 
-`core`: `TestAPublishFollowsARedeclaredQueueThoughALinkIsBroken` is expected to fail. `TestAPublishFollowsARedeclaredQueue` is its control.
+`core`: `TestAPublishFollowsARedeclaredQueueThoughALinkIsBroken`.

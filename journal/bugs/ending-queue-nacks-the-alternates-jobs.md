@@ -1,6 +1,6 @@
 # A dead subscriber's queue nacks, as it ends, what its alternate exchange would take
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -14,10 +14,10 @@ Nothing is lost. v0.4.0 also nacks a publish that meets a queue's end, but has n
 An ending queue [turns such messages away](dead-workers-queue-lingers.md), or it would never end. Routing leaves it out only once it has gone.
 A message that it has turned away cannot go to the alternate in order. [The spare copy](spare-copy-fails-its-publish.md) had hidden this.
 
-## What is left to try
+## Fix
 
-Nothing was built. The message could go to the quarantine and be confirmed, as [a relay's does](ending-queue-closes-a-relay.md). That entry also weighs two other designs.
+[A queue now closes, and is sealed later](../closed-queues.md). Its bindings go at once, and a publish that meets its end [is routed again](../closed-queues.md#a-publish-that-meets-an-end). It can arrive after later ones, flagged.
 
 ## Test
 
-`core`: `TestNoJobIsNackedWhileADeadSubscribersQueueEnds` is expected to fail.
+`core`: `TestNoJobIsNackedWhileADeadSubscribersQueueEnds`.

@@ -1,6 +1,6 @@
 # The result of a deleted queue's job is lost if its commit cannot reach the quarantine
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -21,7 +21,7 @@ The delete takes the job, although a worker holds it. Until a queue has saved th
 
 ## What was weighed
 
-None of these was built.
+None of these was built. The fix is close to the last, but keeps only the jobs of workers that fail.
 
 | option | why not |
 |---|---|
@@ -30,6 +30,10 @@ None of these was built.
 | Keep a message that is refused for want of a permission | The user could then store without that permission. |
 | Have a delete put the jobs that workers hold in the quarantine | It would mend every case, but each delete of a busy queue would leave messages that its user meant to drop. |
 
+## Fix
+
+[A queue now closes, and is sealed later](../closed-queues.md). It keeps a job that a worker holds, so no result has to be saved from a node's memory. This needs cluster version 5.
+
 ## Test
 
-`broker`: `TestAnOrphansMessagesAreKeptIfItsWorkerLeavesWhileItsVHostIsOverfull` is expected to fail.
+`broker`: `TestADeletedQueuesJobOrItsResultIsKept`, and `TestAHeldJobOfADeletedQueueIsKeptOnlyIfNobodyChoseToDropIt`.

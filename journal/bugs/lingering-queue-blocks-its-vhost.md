@@ -1,6 +1,6 @@
 # A dead worker's queue whose letter waits passes its length limit, and blocks its vhost
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -16,10 +16,10 @@ v0.4.0 confirms 100, nacks the rest and never blocks. But it ends the queue with
 [The fix for dead workers' queues](dead-workers-queue-still-confirms.md) has such a queue shed each message at once, so it is never full.
 Letters are freed in order, so those that the quarantine has taken stay behind the one that waits, and count for the vhost.
 
-## What was weighed
+## Fix
 
-No cure was attempted, since it was found minutes before a release. To count those letters for the length limit would bound them, but would bring back nacks for as long as the letter waits.
+[A queue now closes, and is sealed later](../closed-queues.md). It takes no message while its letters wait. This needs cluster version 5.
 
 ## Test
 
-`core`: `TestAQueueThatWaitsForItsLettersStoresNoMoreThanItsLengthLimit` is expected to fail.
+`core`: `TestAQueueThatWaitsForItsLettersStoresNoMoreThanItsLengthLimit`.

@@ -1,6 +1,6 @@
 # A dead worker's queue whose letter waits drops plain jobs at once, although the worker comes back to it
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -14,10 +14,10 @@ On v0.4.0 it gets all 200. The check judged that version worse, since this loses
 Since [the fix for dead workers' queues](dead-workers-queue-still-confirms.md), `reviewEnd` begins to shed as soon as only its letters keep the queue from ending.
 It drops every message that is not marked to be kept, and not only broadcasts.
 
-## What was weighed
+## Fix
 
-No cure was attempted, since it was found minutes before a release. To shed only broadcasts would take a mark on each stored message, and the rest could [fill the vhost](lingering-queue-blocks-its-vhost.md).
+[A queue now closes, and is sealed later](../closed-queues.md). Its name is free while its letters wait, so the worker declares a new one. A job that comes before that has no route, and is returned if it is mandatory. This needs cluster version 5.
 
 ## Test
 
-`core`: `TestAWorkerThatReturnsToAQueueThatWaitsForItsLettersGetsItsJobs` is expected to fail.
+`core`: `TestAWorkerThatReturnsWhileItsFormerQueuesLettersWaitGetsItsJobs`.

@@ -1,6 +1,6 @@
 # Three kinds of message can pass a `reject-publish` limit, which P20 calls exact
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -18,11 +18,13 @@ Each is new since v0.4.0, and is the price of another fix.
 
 In v0.4.0 the limit was already passed by delayed messages that are due, and by a commit's messages that were saved.
 
-## What is left to try
+## Fix
 
-Nothing was built. The first two are needed to avoid a loss. The third avoids nacks, and [nacks for such a queue caused losses](undecided-routes-lose-messages.md) when they were tried for hash exchanges.
-The excess could wait outside the queue's count, but it would take the same room.
+[A queue now closes, and is sealed later](../closed-queues.md). A deleted queue's job is safe there, so its results obey the limit like any others. This needs cluster version 5.
+
+The other two stay, and P20 now speaks of publishes. A restore brings back what was held, which is a requeue, and that passes the limit in RabbitMQ too.
+To pass it for broadcasts is a choice, so that a dead subscriber does not fail those of others.
 
 ## Test
 
-These are expected to fail: `TestALengthLimitIsExactForADeletedSourcesResults` in `broker`, `TestALengthLimitIsExactForARestore` in `backup`, and `TestASilentSubscribersLengthLimitIsExact` in `core`.
+`broker`: `TestACommitWithADeletedSourceIsRefusedWholeAndItsJobsAreKept`. The other two have their tests in the entries above.

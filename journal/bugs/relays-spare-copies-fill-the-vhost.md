@@ -1,6 +1,6 @@
 # Subscribers that come and go fill the quarantine with a relay's delivered events, until the vhost blocks
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -15,11 +15,10 @@ v0.4.0 quarantines nothing, but closed the relay's channel 12 to 46 times a run,
 [The fix for such relays](ending-queue-closes-a-relay.md) keeps a publish that meets a queue's end whenever its route has a fallback.
 Any match at an exchange with an alternate counts as that, even if another queue saves the message. Unlike a dead worker's letters, these count for `max-stored-bytes`.
 
-## What was weighed
+## Fix
 
-No cure was attempted, since it was found minutes before a release. The likely one is to keep the letter only if no other match of that exchange has saved it.
-A publish does not know which exchange each of its queues matched, and the queue that saves it may be a dead subscriber's, which would end with it. A careless cure would trade this stall for a loss.
+A publish that meets a queue's end [is routed again](../closed-queues.md#a-publish-that-meets-an-end), to the queues that have not had it. No spare copy is kept.
 
 ## Test
 
-`core`: `TestARelaysEventThatAnotherSubscriberHasSavedIsNotQuarantined` is expected to fail.
+`core`: `TestARelaysEventThatAnotherSubscriberHasSavedIsNotQuarantined`.

@@ -1,6 +1,6 @@
 # The orderly stop of a lone node loses a waiting commit's results, if its vhost has no quarantine yet
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -14,10 +14,10 @@ Three nodes that get SIGTERM together lose 7 of 10 even with a quarantine, since
 [The fix for orderly stops](orderly-stop-loses-a-waiting-commits-results.md) declares the quarantine only when it closes the channel, which is after `StepDown`.
 By reading, the controller places no queue on a stopping node, so the quarantine gets no copy. The stop waits 10 s for it in vain.
 
-## What was weighed
+## Fix
 
-No cure was attempted, since it was found minutes before a release. One could declare the quarantine when a commit begins to wait with a deleted queue's job, or let a stopping node take it if no other can.
+[A queue now closes, and is sealed later](../closed-queues.md). The job stays in its own log until the quarantine has it, also through a restart. This needs cluster version 5.
 
 ## Test
 
-`core`: `TestAStoppingLoneNodeMakesTheFirstQuarantine` is expected to fail. `TestAStoppingLoneNodeKeepsAResultInItsQuarantine` is its control.
+`core`: `TestAStoppingLoneNodeMakesTheFirstQuarantine`.

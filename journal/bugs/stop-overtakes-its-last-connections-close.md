@@ -1,6 +1,6 @@
 # An orderly stop can overtake its last connection's close, and lose a waiting commit's results
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -13,10 +13,10 @@ If it hung up before the signal, none of 96 was lost. v0.4.0 loses the result in
 By reading: the gateway's `finishRelease` defers the close of the broker's connection, which is what [sends the result to the quarantine](orderly-stop-loses-a-waiting-commits-results.md).
 If `awaitAnswers` asks in that same turn of the loop, nothing is being kept yet, and the node exits.
 
-## What was weighed
+## Fix
 
-No cure was attempted, since it was found minutes before a release. The likely one is to wait also for the broker's unclosed connections that have a commit under way.
+[A queue now closes, and is sealed later](../closed-queues.md). The job stays in its own log, so nothing depends on what a node does as it stops. This needs cluster version 5.
 
 ## Test
 
-`broker`: `TestAStopWaitsForTheCommitOfAConnectionThatIsAboutToClose` is expected to fail. It plays that turn in simulated time, without the gateway and the node.
+`broker`: `TestADeletedQueuesJobOrItsResultIsKept`, whose node also crashes.

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
-
-	"github.com/drover-mq/drover/test/known"
 )
 
 func wantReady(c client, queue string, want int) {
@@ -95,29 +93,19 @@ func TestADisplacedKeyCostsAQueueNoDeadLetter(t *testing.T) {
 	}
 }
 
-// The import may refuse the queue. If it makes it, what the file meant to keep must be somewhere.
 func TestAnImportedQueueDropsNothingIntoAMisspeltRoute(t *testing.T) {
-	known.Bug(t, "import-takes-a-misspelt-route-in-arguments", "1 of 3 confirmed messages are kept")
 	s := startLoneDrover(t)
 	s.api.try(t, "POST /api/definitions/%2F", `{"exchanges": [{"name": "dlx", "type": "fanout"}],
 		"queues": [{"name": "dead"}, {"name": "q", "arguments": {"x-max-length": 1, "x-dead-letter-exchange": "dlxs"}}],
 		"bindings": [{"source": "dlx", "destination": "dead", "destination_type": "queue"}]}`, nil)
 	c := dial(t, s.urls[0])
-	if codeOf(errorOf(c.inspect("q"))) == amqp.NotFound {
-		return
-	}
+	must(t, errorOf(c.QueueDeclare("q", true, false, false, false, table{"x-max-length": 1, "x-dead-letter-exchange": "dlxs"})))
 	c.send("", "q", "a", "b", "c")
-	kept := 0
-	for deadline := time.Now().Add(3 * time.Second); kept < 3 && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		kept = 0
-		for _, name := range []string{"q", "dead", "amq.quarantine"} {
-			state, _ := c.inspect(name) // The quarantine need not exist.
-			kept += state.Messages
-		}
-	}
-	if kept < 3 {
-		t.Errorf("%d of 3 confirmed messages are kept", kept)
-	}
+	time.Sleep(time.Second)
+	c.exchange("dlxs", "fanout", nil)
+	must(t, c.QueueBind("dead", "", "dlxs", false, nil))
+	c.expect("dead", "a", "b")
+	c.expect("q", "c")
 }
 
 func TestASkippedPolicysOwnRouteCostsALaterQueueNoDeadLetter(t *testing.T) {

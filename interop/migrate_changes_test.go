@@ -38,43 +38,28 @@ func TestNewDefinitionsAreReportedAndWaitForTheNextRun(t *testing.T) {
 	moved.expect("work", "first", "again")
 }
 
-func TestNothingMovesUnderATTLThatTheSourceHasDropped(t *testing.T) {
+func TestNothingIsDroppedUnderATTLThatTheSourceHasGivenUp(t *testing.T) {
 	t.Parallel()
-	from, to := startLoneDrover(t), startLoneDrover(t)
-	old := dial(t, from.urls[0])
-	from.api.do(t, "PUT /api/policies/%2F/ttl", `{"pattern": "^kept$", "definition": {"message-ttl": 1000}}`, nil)
-	old.queue("kept", nil)
-	old.queue("other", nil)
-	old.send("", "other", "first")
-	m := startMover(t, from, to, "--follow")
-	awaitOneMessage(t, to, "other")
-	from.api.do(t, "DELETE /api/policies/%2F/ttl", "", nil)
-	old.send("", "kept", "precious")
-	old.send("", "other", "second")
-	dial(t, to.urls[0]).expect("other", "first", "second")
-	m.awaitWords(t, "1 FAILED")
-	must(t, m.Process.Signal(os.Interrupt))
-	wantEqual(t, "the policy is named", strings.Contains(m.finish(t, 1).of("kept").Error, "'ttl'"), true)
-	old.expect("kept", "precious")
-}
-
-func TestAQueueFailsOnceTheSourceHasDeclaredItWithoutItsTTL(t *testing.T) {
-	t.Parallel()
-	from, to := startLoneDrover(t), startLoneDrover(t)
-	old := dial(t, from.urls[0])
-	from.api.do(t, "PUT /api/queues/%2F/kept", `{"durable": true, "arguments": {"x-message-ttl": 1000}}`, nil)
-	old.queue("other", nil)
-	old.send("", "other", "first")
-	m := startMover(t, from, to, "--follow")
-	awaitOneMessage(t, to, "other")
-	from.api.do(t, "DELETE /api/queues/%2F/kept", "", nil)
-	old.queue("kept", nil)
-	m.awaitWords(t, "has changed")
-	old.send("", "kept", "precious")
-	m.awaitWords(t, "1 FAILED")
-	must(t, m.Process.Signal(os.Interrupt))
-	m.finish(t, 1)
-	old.expect("kept", "precious")
+	for path, ttl := range map[string]string{
+		"/api/queues/%2F/kept":  `{"durable": true, "arguments": {"x-message-ttl": 1}}`,
+		"/api/policies/%2F/ttl": `{"pattern": "^kept$", "definition": {"message-ttl": 1}}`,
+	} {
+		from, to := startLoneDrover(t), startLoneDrover(t)
+		from.api.do(t, "PUT "+path, ttl, nil)
+		from.api.try(t, "PUT /api/queues/%2F/kept", `{"durable": true}`, nil)
+		old := dial(t, from.urls[0])
+		old.queue("other", nil)
+		old.send("", "other", "first")
+		m := startMover(t, from, to, "--follow")
+		awaitOneMessage(t, to, "other")
+		from.api.do(t, "DELETE "+path, "", nil)
+		old.queue("kept", nil)
+		m.awaitWords(t, "MOVE NO CLIENT YET")
+		old.send("", "kept", "precious")
+		expectQuarantined(t, to, "precious")
+		must(t, m.Process.Signal(os.Interrupt))
+		m.finish(t, 3)
+	}
 }
 
 // watchedBy returns the side with an API that shows each answer to see before it passes it on. An error takes the answer's place.
@@ -90,47 +75,7 @@ func (s side) watchedBy(t *testing.T, see func(*http.Response) error) side {
 	return s
 }
 
-// The TTL goes between the mover's last look before a move, and its first delivery.
-func TestNothingMovesUnderATTLThatWentJustBeforeItWasTaken(t *testing.T) {
-	t.Parallel()
-	for path, ttl := range map[string]string{
-		"/api/queues/%2F/kept":  `{"durable": true, "arguments": {"x-message-ttl": 600000}}`,
-		"/api/policies/%2F/ttl": `{"pattern": "^kept$", "definition": {"message-ttl": 600000}}`,
-	} {
-		for _, follows := range []bool{true, false} {
-			t.Run(fmt.Sprint(path, follows), func(t *testing.T) {
-				from, to := startLoneDrover(t), startLoneDrover(t)
-				from.api.do(t, "PUT "+path, ttl, nil)
-				from.api.try(t, "PUT /api/queues/%2F/kept", `{"durable": true}`, nil)
-				old := dial(t, from.urls[0])
-				old.send("", "kept", "first")
-				lastLook := map[bool]string{true: "/kept", false: "/api/queues"}[follows]
-				looked, changed := make(chan struct{}), make(chan struct{})
-				var hasLooked atomic.Bool
-				m := startMover(t, from.watchedBy(t, func(r *http.Response) error {
-					if strings.HasSuffix(r.Request.URL.Path, lastLook) && !hasLooked.Swap(true) {
-						close(looked)
-						<-changed
-					}
-					return nil
-				}), to, fmt.Sprint("--follow=", follows))
-				<-looked
-				from.api.do(t, "DELETE "+path, "", nil)
-				old.queue("kept", nil)
-				must(t, errorOf(old.QueuePurge("kept", false)))
-				old.send("", "kept", "precious")
-				if close(changed); follows {
-					m.awaitWords(t, "1 FAILED")
-					must(t, m.Process.Signal(os.Interrupt))
-				}
-				wantEqual(t, "the messages moved", m.finish(t, 1).of("kept").Moved, 0)
-				old.expect("kept", "precious")
-			})
-		}
-	}
-}
-
-func TestOnlyWhatCouldExpireWaitsForTheSourcesAPI(t *testing.T) {
+func TestMessagesMoveWhileTheSourcesAPIIsOut(t *testing.T) {
 	t.Parallel()
 	from, to := startLoneDrover(t), startLoneDrover(t)
 	old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
@@ -152,10 +97,9 @@ func TestOnlyWhatCouldExpireWaitsForTheSourcesAPI(t *testing.T) {
 	old.send("", "brief", "waits")
 	old.send("", "other", "second")
 	moved.expect("other", "first", "second")
-	m.awaitWords(t, "1 FAILED")
-	wantReady(old, "brief", 1)
-	isOut[1].Store(false)
 	moved.expect("brief", "waits")
+	m.awaitWords(t, "cannot tell")
+	isOut[1].Store(false)
 	must(t, m.Process.Signal(os.Interrupt))
 	m.finish(t, 0)
 }

@@ -154,9 +154,9 @@ func TestTheMoverKeepsMessagesFromAPolicyThatWasNotTheirs(t *testing.T) {
 	}
 	moved.queue("retyped", nil)
 
-	a := startMover(t, from, to).finish(t, 1)
-	wantEqual(t, "the policy is named", strings.Contains(a.of("retyped").Error, "'short' could drop"), true)
-	old.expect("retyped", "a", "b")
+	startMover(t, from, to).finish(t, 1).of("retyped").wantError(t, "max-length")
+	moved.expect("retyped", "a")
+	old.expect("retyped", "b")
 	moved.expect("new", "a", "b")
 }
 

@@ -24,7 +24,7 @@ func TestASkippedQueueKeepsItsBindingAtTheTargetWhileTheMoverRuns(t *testing.T) 
 	must(t, old.QueueBind("later", "key", "amq.direct", false, nil))
 	old.queue("chosen", nil)
 	old.send("", "chosen", "moved")
-	m := startMover(t, from, to, "--follow", "--only", "chosen")
+	m := startMover(t, from, to, "--follow", "--skip", "later")
 	awaitOneMessage(t, to, "chosen")
 	moved := dial(t, to.urls[0])
 	moved.queue("witness", expires)
@@ -84,7 +84,7 @@ func TestASkippedVHostWithoutAConnectionLeftDoesNotStopTheMover(t *testing.T) {
 	old := dial(t, from.urls[0])
 	old.queue("chosen", nil)
 	old.send("", "chosen", "moved")
-	startMover(t, from, to, "--only", "chosen").finish(t, 0)
+	startMover(t, from, to, "--skip", "^closed/").finish(t, 0)
 	dial(t, to.urls[0]).expect("chosen", "moved")
 }
 

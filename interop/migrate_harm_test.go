@@ -150,19 +150,21 @@ func TestTheDryRunFailsTheQueuesThatTheMoveFails(t *testing.T) {
 	to.api.do(t, "PUT /api/policies/%2F/brief", `{"pattern": "expiring", "definition": {"message-ttl": 1}}`, nil)
 	old.queue("keyless", table{"x-group-header": "parcel"})
 	moved.queue("keyless", nil)
-	reasons := map[string]string{named.Name: "--skip", "routeless": "dead letters would be dropped", "expiring": "TTL of 1 ms"}
-	for name := range reasons {
-		old.send("", name, "stays")
+	for _, name := range []string{named.Name, "routeless", "expiring"} {
+		old.send("", name, name)
 	}
 	for _, a := range []account{startMover(t, from, to, "--dry-run").finish(t, 3), startMover(t, from, to).finish(t, 1)} {
 		a.wantNote(t, "lose order by key", "/keyless")
-		for name, reason := range reasons {
-			a.of(name).wantError(t, reason)
-		}
+		a.wantNote(t, "lose dead-lettering", "/routeless")
+		a.wantNote(t, "gain a TTL", "/expiring")
+		a.of(named.Name).wantError(t, "--skip")
 	}
-	for name := range reasons {
-		old.expect(name, "stays")
-	}
+	old.expect(named.Name, named.Name)
+	expectQuarantined(t, to, "expiring")
+	d, _, err := moved.Get("routeless", false)
+	must(t, err)
+	must(t, d.Reject(false))
+	expectQuarantined(t, to, "routeless")
 }
 
 func TestASubscribersQueueIsNotDeclaredAtTheTarget(t *testing.T) {

@@ -374,7 +374,7 @@ func TestRabbitMQ4IsNotGivenMessagesThatItWouldDrop(t *testing.T) {
 		old.send("", name, "m")
 	}
 	for _, a := range []account{startMover(t, from, to, "--dry-run").finish(t, 3), startMover(t, from, to).finish(t, 1)} {
-		a.of("jobs").wantError(t, "dead letters", "'poison'", "classic")
+		a.of("jobs").wantError(t, "dead letters", "policy")
 		a.of("ring").wantError(t, "reject-publish")
 		a.wantNote(t, "lose order by key", "/scans")
 		a.wantNote(t, "lose Drover's de-duplication", "/scans")
@@ -429,26 +429,15 @@ func TestRabbitMQIsNotExportedForEachBatch(t *testing.T) {
 	}
 }
 
-func TestRabbitMQKeepsMessagesThatMayBeOlderThanTheirTTLPolicy(t *testing.T) {
+func TestRabbitMQsMessagesThatAreOlderThanTheirTTLPolicyAreKeptInQuarantine(t *testing.T) {
 	t.Parallel()
 	for _, from := range []side{startRabbitMQ(t), startRabbitMQ4(t, 1).side} {
 		old, to := dial(t, from.urls[0]), startLoneDrover(t)
-		for name, arguments := range map[string]table{"plain": nil, "longer": {"x-message-ttl": 700000}, "shorter": {"x-message-ttl": 500000}} {
-			must(t, errorOf(old.QueueDeclare(name, true, false, false, false, arguments)))
-			old.send("", name, "m")
-		}
-		from.api.do(t, "PUT /api/policies/%2F/ttl", `{"pattern": "^(plain|longer|shorter)$", "definition": {"message-ttl": 600000}}`, nil)
-		refused := startMover(t, from, to).finish(t, 1)
-		wantEqual(t, "those moved that had a TTL of their own", refused.of("shorter").Moved, 1)
-		for _, name := range []string{"plain", "longer"} {
-			wantEqual(t, "the way out is named", strings.Contains(refused.of(name).Error, "--allow-new-ttl"), true)
-			wantReady(old, name, 1)
-		}
-		for _, s := range []side{from, to} {
-			s.api.do(t, "DELETE /api/policies/%2F/ttl", "", nil)
-		}
-		moved := startMover(t, from, to).finish(t, 0)
-		wantEqual(t, "those moved without the policy", moved.of("plain").Moved+moved.of("longer").Moved, 2)
+		must(t, errorOf(old.QueueDeclare("q", true, false, false, false, nil)))
+		old.send("", "q", "m")
+		from.api.do(t, "PUT /api/policies/%2F/ttl", `{"pattern": "^q$", "definition": {"message-ttl": 1}}`, nil)
+		startMover(t, from, to).finish(t, 0)
+		expectQuarantined(t, to, "m")
 	}
 }
 

@@ -1,7 +1,6 @@
 package interop
 
 import (
-	"strings"
 	"testing"
 	"time"
 )
@@ -17,15 +16,20 @@ func TestAMessageThatIsOlderThanItsQueuesTTLGetsNoneByAMove(t *testing.T) {
 	}
 }
 
-func TestAnOldMessageGetsNoTTLByAMoveFromAnOlderSource(t *testing.T) {
-	t.Parallel()
-	from := withOldMessages(t, startCountingDrover(t))
-	refused := startMover(t, from, startLoneDrover(t)).finish(t, 1).of("q")
-	wantEqual(t, "the way out is named", strings.Contains(refused.Error, "--allow-new-ttl"), true)
-	wantReady(dial(t, from.urls[0]), "q", 2)
+func expectQuarantined(t *testing.T, at side, bodies ...string) {
+	t.Helper()
+	c := dial(t, at.urls[0])
+	eventually(t, "they are in quarantine", func() bool { q, _ := c.inspect("amq.quarantine"); return q.Messages == len(bodies) })
+	c.expect("amq.quarantine", bodies...)
 }
 
-// A message on its last attempt cannot be given back, so the refusal must come before it is taken.
+func TestAnOldMessageFromASourceThatDoesNotShowItsAgeIsKeptInQuarantine(t *testing.T) {
+	t.Parallel()
+	from, to := withOldMessages(t, startCountingDrover(t)), startLoneDrover(t)
+	startMover(t, from, to).finish(t, 0)
+	expectQuarantined(t, to, "a", "b")
+}
+
 func TestNoMessageIsRefusedForATTLAtTheCostOfAnAttempt(t *testing.T) {
 	t.Parallel()
 	from, to := startCountingDrover(t), startLoneDrover(t)
@@ -34,27 +38,22 @@ func TestNoMessageIsRefusedForATTLAtTheCostOfAnAttempt(t *testing.T) {
 	old.queue("q", table{"x-delivery-limit": 0})
 	old.send("", "q", "a", "b")
 	from.api.do(t, "PUT /api/policies/%2F/ttl", `{"pattern": "^q$", "definition": {"message-ttl": 86400000, "dead-letter-exchange": "amq.direct"}}`, nil)
-	startMover(t, from, to, "--allow-last-attempts", "--dry-run").finish(t, 3).of("q").wantError(t, "--allow-new-ttl")
-	startMover(t, from, to, "--allow-last-attempts").finish(t, 1).of("q").wantError(t, "--allow-new-ttl")
-	wantReady(old, "q", 2)
-	startMover(t, from, to, "--allow-last-attempts", "--allow-new-ttl").finish(t, 0)
+	startMover(t, from, to, "--allow-last-attempts").finish(t, 0)
 	dial(t, to.urls[0]).expect("q", "a", "b")
 }
 
-func TestATTLOfTheTargetsOwnNeedsARouteForEveryKey(t *testing.T) {
+func TestATTLOfTheTargetsOwnDropsNoMessageWhoseKeyHasNoRoute(t *testing.T) {
 	t.Parallel()
 	from, to := startLoneDrover(t), startLoneDrover(t)
 	old := dial(t, from.urls[0])
-	old.queue("q", nil)
-	old.send("", "q", "m")
+	old.bound("q", "amq.topic", "#", nil)
+	old.send("amq.topic", "other", "routed")
+	old.send("amq.topic", "unbound", "stray")
 	dial(t, to.urls[0]).bound("dead", "amq.direct", "other", nil)
-	const policy = `{"pattern": "^q$", "definition": {"message-ttl": 1, "dead-letter-exchange": "amq.direct"`
-	to.api.do(t, "PUT /api/policies/%2F/ttl", policy+`}}`, nil)
-	startMover(t, from, to).finish(t, 1).of("q").wantError(t, "a TTL of 1 ms")
-	wantReady(old, "q", 1)
-	to.api.do(t, "PUT /api/policies/%2F/ttl", policy+`, "dead-letter-routing-key": "other"}}`, nil)
-	startMover(t, from, to).finish(t, 0)
-	dial(t, to.urls[0]).expect("dead", "m")
+	to.api.do(t, "PUT /api/policies/%2F/ttl", `{"pattern": "^q$", "definition": {"message-ttl": 1, "dead-letter-exchange": "amq.direct"}}`, nil)
+	startMover(t, from, to).finish(t, 0).wantNote(t, "gain a TTL", "/q")
+	dial(t, to.urls[0]).expect("dead", "routed")
+	expectQuarantined(t, to, "stray")
 }
 
 func TestAMessageStillExpiresIfItIsMovedAfterItsQueuesTTLWasLowered(t *testing.T) {

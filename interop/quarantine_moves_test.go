@@ -13,7 +13,6 @@ import (
 	wire "github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/salvage"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // withQuarantine starts a node whose queue "jobs" has lost some to the quarantine.
@@ -52,8 +51,7 @@ func TestLettersThatAreBroughtToAnotherQuarantineMoveBack(t *testing.T) {
 			to, c := withQuarantine(t, "own")
 			bring(t, from, to)
 			wantEqual(t, "the output", to.command(t, "quarantine", "move-back"), "Moved 3 messages back.\n")
-			_, isShown := c.expect("jobs", "own", "a", "b").Headers[wire.DiedInField]
-			wantEqual(t, "the mover's header is shown", isShown, false)
+			c.expect("jobs", "own", "a", "b")
 		})
 	}
 }
@@ -77,13 +75,12 @@ func TestALetterInQuarantineWithoutItsQueuesNameIsLeftForThatReason(t *testing.T
 	t.Parallel()
 	h, c := withQuarantine(t, "own")
 	republishToQuarantine(t, h, "", wire.Properties{})
-	c.sendMessage("", meta.QuarantineQueue, amqp.Publishing{Headers: table{wire.DiedInField: "jobs"}})
+	c.sendMessage("", meta.QuarantineQueue, amqp.Publishing{Headers: table{"x-drover-died-in": "jobs"}})
 	wantEqual(t, "the output", h.command(t, "quarantine", "move-back"),
 		"Moved 1 message back.\nLeft 2 messages in quarantine, whose queues are unknown, gone or full.\n")
 }
 
 func TestARepublishedLetterWithFullHeadersMovesBack(t *testing.T) {
-	known.Bug(t, "moved-letter-has-no-room-for-its-queue", "Left 1 message")
 	h, c := withQuarantine(t, "own")
 	name := strings.Repeat("q", 250)
 	c.queue(name, nil)

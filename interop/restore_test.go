@@ -61,3 +61,19 @@ func TestJobsWaitInTheBackupForAPolicyThatTheImportDeclines(t *testing.T) {
 		wantEqual(t, "a job of the key is given out", got, want)
 	}
 }
+
+func TestABackupHasALastingQueueThatTheServerHasNamed(t *testing.T) {
+	t.Parallel()
+	from, to, place := startCluster(t, 1), startCluster(t, 1), t.TempDir()
+	old := dial(t, from.node(0).AMQPURL())
+	q, err := old.QueueDeclare("", true, false, false, false, nil)
+	must(t, err)
+	must(t, old.QueueBind(q.Name, "", "amq.fanout", false, nil))
+	old.send("amq.fanout", "", "saved")
+	from.command(t, "backup", place)
+	to.command(t, "restore", place, "--dry-run")
+	to.command(t, "restore", place)
+	restored := dial(t, to.node(0).AMQPURL())
+	restored.send("amq.fanout", "", "later")
+	restored.expect(q.Name, "saved", "later")
+}

@@ -150,6 +150,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [restore-under-a-hold](restore-under-a-hold.md) | restored queues stand still, and each run has one record |
 | [backup-as-a-cut](backup-as-a-cut.md) | a backup has each job or its result |
 | [backup-store](backup-store.md) | deleting only on positive evidence |
+| [tools-mark-what-they-bring](tools-mark-what-they-bring.md) | the quarantine gets what a tool has brought and a queue would drop, so the tools predict nothing; envelopes; `--only` |
 | [migrate-does-no-harm](migrate-does-no-harm.md) | a mover that costs neither broker a message |
 | [putting-messages-back](putting-messages-back.md) | why a restore, the movers and `move-back` have three paths, and what those share |
 | [reading-users-files](reading-users-files.md) | one reader of text, and parsers that skip nothing |

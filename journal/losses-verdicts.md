@@ -32,10 +32,10 @@ Gone. [No client is served under version 3](serving-one-old-version.md).
 Gone, as 8.
 
 **10. `republish` gives a later TTL.**
-No verdict yet.
+Fixed, since [tools mark what they bring](tools-mark-what-they-bring.md). A message that takes a later TTL goes to the quarantine. An unfinalized cluster is refused, and RabbitMQ needs `--allow-drops`, with which it can still happen there.
 
 **11. An older queue drops letters under a skipped policy.**
-No verdict yet.
+Fixed from cluster version 5: [its letters wait for a route](bugs/older-queue-drops-letters-under-a-skipped-policy.md).
 
 **12. A purge or cancel that is held back drops later messages.**
 **Not fixed for bytes that a proxy or a network holds back, nor for `no-wait`.** That is the client's contract: a request that got no answer may still take effect later. Fixed where the node can see the hang-up, after a pause of any length: [such a request is withdrawn](abandoned-requests.md).
@@ -44,16 +44,16 @@ No verdict yet.
 Fixed under cluster version 5. If the last consumer's connection broke, or the node closed it, the queue [keeps what it keeps for a failed node](closed-queues.md#what-an-end-drops). What is left when a client cancels or closes in order is dropped, which is what auto-delete means.
 
 **14. An import makes a queue with a misspelt route.**
-No verdict yet.
+Fixed from cluster version 5: [the queue keeps its letters](bugs/import-takes-a-misspelt-route-in-arguments.md) until the route exists.
 
 **15. A move from RabbitMQ strips AMQP 1.0.**
-No verdict yet.
+Not fixed, by choice. Every move from RabbitMQ 4 now says that it converts. To read each batch over both protocols might find those messages, but [a first attempt](bugs/migrate-from-rabbitmq-strips-amqp-1-0.md) flagged the whole backlog as repeats.
 
 **16. A backup or move forgets that a job is in doubt, or would be stranded (a lead).**
-The doubt is fixed: [a delivery limit never drops](a-delivery-limit-never-drops.md), so there is no such mark to forget. The mark of a job that would be stranded: No verdict yet.
+The doubt is fixed: [a delivery limit never drops](a-delivery-limit-never-drops.md), so there is no such mark to forget. The mark of a job that would be stranded: Fixed, since [tools mark what they bring](tools-mark-what-they-bring.md). That mark is stronger than the two that were forgotten.
 
 **17. `migrate` lets a policy's TTL dead-letter older messages (a lead).**
-No verdict yet.
+Fixed as a loss, since [tools mark what they bring](tools-mark-what-they-bring.md). RabbitMQ does not show which messages are older than a policy, so they still take its TTL, and end in their dead-letter queue or the quarantine.
 
 **18. A raw worker's acks count once its result's queue is deleted (a lead).**
 Fixed for Qpid JMS, whose job comes again when its link ends. **For other clients it is not fixed, and is the client's contract.** That is a choice for acks that cross the link's end, which could be undone at the price of repeating a sound session's jobs whenever a caller leaves.
@@ -65,6 +65,7 @@ Fixed for a channel that also consumes, and for an exclusive queue. **The rest i
 **Not fixed.** AMQP requires that an exclusive queue ends with its connection, so some bound on a silent node is needed. One copy and 10 s are a choice: three copies would make each such declare, which many clients make for each request, cost what a durable one does. A job of such a queue that is given up is lost with its uncommitted result.
 A dead node's auto-delete queue still ends with its broadcasts. A subscriber that would have read them looks like one that never returns, and to keep them would store a copy of everything for each that has gone.
 Backups omit exclusive queues, since no client could ever read a restored one.
+They now take a server-named queue if it is durable and not auto-delete.
 
 **21. Auto-ack; direct replies; a delayed message without a route; a TTL that outlasts its policy's route.**
 [Fixed](messages-that-lose-their-route.md) for a delayed message that is mandatory, and for a TTL that outlasts its route: both go to the quarantine. **Not fixed, and the client's contract:** auto-ack, direct replies, and a delayed message that is not mandatory. An independent attempt to refute those failed.
@@ -96,7 +97,7 @@ Fixed for a request that asks for an answer, once its hang-up has reached the no
 Fixed: [a written outcome counts as told](a-written-outcome-counts-as-told.md), so no ack of such a session is undone, and nothing is quarantined. The stall in which a refused result repeated other jobs has gone with it.
 
 **30. `move-back` goes round a loop once; it leaves a letter with full headers.**
-No verdict yet.
+Fixed. The name of the queue travels in an envelope. `move-back` [undoes only the latest death](tools-mark-what-they-bring.md#move-back-undoes-one-death), and says so at a second try.
 
 **31. Letters pass three times a vhost's limit (P211).**
 No verdict yet.

@@ -1,67 +1,35 @@
 package amqp
 
-// MoveField names a header that goes with OriginField when `drover migrate` or `drover republish` sends a message, and holds MoveFlags.
-// De-duplication never drops such a message, and a full queue never makes room for it. It refuses it, and for a mandatory one a return with WasRefused
-// precedes the nack. That tells the mover that the message was certainly not saved.
+// `drover migrate` and `drover republish` carry a message and its state in one envelope, which is an ordinary message
+// of AMQP 0-9-1. Its only header is EnvelopeField, so the message's own headers may be as large as ever. Its body is:
 //
-// As an argument of basic.consume it is a boolean, and says that nothing which the channel gives back has had a delivery attempt.
-// As a capability it says that a broker knows that argument, and lets an administrator restore a message with another's user ID.
-const MoveField = "x-drover-move"
+//	flags:1  TTL left:4  length:1 queue of death  length:1 exchange  length:1 routing key  length:4 header  body
+//
+// A published envelope goes to its queue by name, or to the exchange in which its message waits for a delay.
+// De-duplication never drops the message, and a full queue never makes room for it. The queue refuses it instead,
+// and for a mandatory one a return of Refusal precedes the nack.
 
-// AsStoredField names a boolean argument of basic.consume, by which an administrator gets messages with the headers that Drover hides.
-const AsStoredField = "x-drover-as-stored"
+const (
+	// EnvelopeField is the header of an envelope, and says how much of its body precedes the message's own.
+	// As an argument of basic.consume it asks for envelopes, and gives the routing key by which its consumer will know them.
+	// As a capability it says that a broker knows both.
+	EnvelopeField = "x-drover-envelope"
+	// MoveField is a boolean argument of basic.consume. Nothing that the channel gives back has then had a delivery attempt.
+	MoveField = "x-drover-move"
+	// AsStoredField is a boolean argument of basic.consume, by which an administrator's envelopes have the hidden headers.
+	AsStoredField = "x-drover-as-stored"
+	// RepeatField marks a moved message that its source had delivered before, or that the mover has sent before.
+	RepeatField = "x-migrate-redelivered"
+)
 
 // VerbatimProduct is the product of a client that must get every header byte for byte, whatever its library.
 const VerbatimProduct = "drover"
 
-// RepeatField marks a moved message that its source had delivered before, or that the mover has sent
-// before. It stands in for the redelivered flag, which a publisher cannot set.
-const RepeatField = "x-migrate-redelivered"
-
-// MovingSectionsField stands for SectionsField on the way through a mover, since no reader is sent that one.
-// Without AsStoredField it is only true, which tells the mover that it has not been given the whole message.
-const MovingSectionsField = "x-drover-1-0"
-
-// OutlivesField marks a delivery to a mover, if the message needs OutlivesTTL. Its value says whether the message has a table of headers.
-const OutlivesField = "x-drover-outlives-ttl"
-
-// TTLLeftField goes with OutlivesField and with OutlivesTTL if the message has a longer TTL than its queue. It has the seconds that are left.
-const TTLLeftField = "x-drover-ttl-left"
-
-// WithTTLLeft adds that field, unless seconds is zero.
-func (h Header) WithTTLLeft(seconds uint32) Header {
-	if seconds == 0 {
-		return h
-	}
-	return h.WithField(TTLLeftField, int64(seconds))
-}
-
-// TTLLeft returns what WithTTLLeft was given.
-func (h Header) TTLLeft() (seconds uint32) {
-	field, _ := h.Field(TTLLeftField)
-	if n, _ := field.(int64); n == int64(uint32(n)) {
-		return uint32(n)
-	}
-	return 0
-}
-
-// WithOutlivesMark adds OutlivesField.
-func (h Header) WithOutlivesMark() Header { return h.WithField(OutlivesField, h.HasTable()) }
-
-// CutOutlivesMark undoes WithOutlivesMark, and a WithTTLLeft after that.
-func (h Header) CutOutlivesMark() (_ Header, isMarked bool) {
-	hadTable, isMarked := h.Field(OutlivesField)
-	if !isMarked {
-		return h, false
-	}
-	if h = h.WithoutField(OutlivesField).WithoutField(TTLLeftField); hadTable == false {
-		h = h.WithoutEmptyTable()
-	}
-	return h, true
-}
+// envelopeBytesMax bounds what EnvelopeField can say.
+const envelopeBytesMax = HeaderBytesMax + 1<<10
 
 // MoveFlags say how a queue is to take a moved message.
-type MoveFlags int32
+type MoveFlags uint8
 
 // The flags.
 const (
@@ -69,55 +37,56 @@ const (
 	FollowsLast MoveFlags = 1 << iota
 	// RanksFirst gives the message the queue's highest priority, whatever its properties say.
 	RanksFirst
-	// HadNoTable says that the message had no table of headers until the mover added its own.
-	HadNoTable
-	// WasRefused is the only flag of the empty message that is returned in place of one that a full queue has refused.
-	WasRefused
-	// OutlivesTTL keeps the queue's TTL from the message, which is older than that.
+	// OutlivesTTL keeps the queue's TTL from the message, which has none or a longer one.
 	OutlivesTTL
-	// MayOutliveTTL is OutlivesTTL for a message whose queue may have got a shorter TTL since it was read.
-	// A cluster that cannot honour it takes the message all the same.
-	MayOutliveTTL
+	// MayRepeat has it delivered with the redelivered flag.
+	MayRepeat
+
+	allMoveFlags = FollowsLast | RanksFirst | OutlivesTTL | MayRepeat
 )
 
-// Move returns what MoveField holds, and whether the header has it.
-func (h Header) Move() (MoveFlags, bool) {
-	field, _ := h.Field(MoveField)
-	flags, ok := field.(int32)
-	return MoveFlags(flags), ok
+// Moved is the content of an envelope.
+type Moved struct {
+	Flags MoveFlags
+	// TTLSecondsLeft goes with OutlivesTTL, and is zero for a message without a TTL.
+	TTLSecondsLeft uint32
+	// DiedIn is as in Message.Quarantined, or empty.
+	DiedIn, Exchange, Key string
+	Header                Header
+	Body                  []byte
 }
 
-// AsMoved returns the header with which a message is put back into a queue, by that queue's name. The queue stores
-// AsFirstPublished of it, with the given exchange and routing key.
-func (h Header) AsMoved(exchange, key string, flags MoveFlags) Header {
-	if !h.HasTable() {
-		flags |= HadNoTable
-	}
-	return h.WithField(OriginField, []any{exchange, key}).WithField(MoveField, int32(flags))
+// Wrap returns the header and the body of the envelope. No name may be longer than ShortStringMax.
+func (m *Moved) Wrap() (Header, []byte) {
+	b := make([]byte, 0, 16+len(m.DiedIn)+len(m.Exchange)+len(m.Key)+len(m.Header)+len(m.Body))
+	b = be.AppendUint32(append(b, byte(m.Flags)), m.TTLSecondsLeft)
+	b = appendLong(appendShort(appendShort(appendShort(b, m.DiedIn), m.Exchange), m.Key), []byte(m.Header))
+	return envelopeHeader(len(b)), append(b, m.Body...)
 }
 
-// AsFirstPublished returns the header without the fields that name its origin and say how it is moved.
-func (h Header) AsFirstPublished() Header {
-	flags, _ := h.Move()
-	h = h.WithoutField(OriginField).WithoutField(RestoreField).WithoutField(MoveField).WithoutField(DiedInField).withRenamed(MovingSectionsField, SectionsField)
-	if flags&(OutlivesTTL|MayOutliveTTL) != 0 {
-		h = h.WithoutField(TTLLeftField)
-	}
-	if flags&HadNoTable != 0 {
-		return h.WithoutEmptyTable()
-	}
-	return h
+func envelopeHeader(bytes int) Header {
+	return Properties{Headers: Table{EnvelopeField: int32(bytes)}}.Encode()
 }
 
-// ShowingSections returns the header in the form that AsStoredField asks for. AsFirstPublished undoes that.
-func (h Header) ShowingSections() Header { return h.withRenamed(SectionsField, MovingSectionsField) }
-
-func (h Header) withRenamed(from, to string) Header {
-	if value, has := h.Field(from); has {
-		return h.WithoutField(from).WithField(to, value)
-	}
-	return h
+// Unwrap undoes Wrap, and reports whether the envelope is well formed. The header and the body are not copied.
+func Unwrap(h Header, body []byte) (m Moved, ok bool) {
+	d := decoder{rest: body}
+	m.Flags, m.TTLSecondsLeft = MoveFlags(d.u8()), d.u32()
+	m.DiedIn, m.Exchange, m.Key = string(d.short()), string(d.short()), string(d.short())
+	m.Header, m.Body = d.long(), d.rest
+	ok = d.err == nil && m.Flags&^allMoveFlags == 0 && h.EnvelopeBytes() == len(body)-len(m.Body)
+	return m, ok && m.Header.Check() == nil
 }
+
+// EnvelopeBytes is how much of a body does not count towards the limit on its size. It is zero unless h is an envelope's.
+func (h Header) EnvelopeBytes() int {
+	field, _ := h.Field(EnvelopeField)
+	n, _ := field.(int32)
+	return int(min(max(n, 0), envelopeBytesMax))
+}
+
+// Refusal is the empty envelope that is returned in place of one that a full queue has refused.
+func Refusal(queue string) Message { return NewMessage("", queue, envelopeHeader(0), nil) }
 
 // HasTable reports whether the header has a table of headers, even an empty one.
 func (h Header) HasTable() bool { return len(h) >= 2 && be.Uint16(h)&propFlag(propHeaders) != 0 }

@@ -126,16 +126,12 @@ func (h Header) TTL() (time.Duration, bool) {
 	return time.Duration(ms) * time.Millisecond, true
 }
 
-// OriginField names a header, and the capability of a broker that honours it. It holds the exchange
+// OriginField names a header, and the capability of a broker that lets an impersonator set it. It holds the exchange
 // and the routing key with which a message was first published, on the broker that it was moved from.
 const OriginField = "x-drover-origin"
 
 // SpareField names an argument of a passive declare. Without it, a node of v0.4.0 or earlier deletes a non-durable queue whose node is stopped.
 const SpareField = "x-drover-spare"
-
-// RestoreField names a header that goes with OriginField when an operator puts a message back. An administrator is then
-// believed too, and anybody else who is not an impersonator is refused.
-const RestoreField = "x-drover-restore"
 
 // Origin returns what OriginField holds, and whether the header has a valid one.
 func (h Header) Origin() (exchange, routingKey string, ok bool) {

@@ -289,9 +289,3 @@ func readSeenIDs(r *wire.Reader) *seenIDs {
 	}
 	return s
 }
-
-// MayHaveID reports whether some queue's de-duplication could drop a message.
-func MayHaveID(h amqp.Header) bool {
-	p, _ := amqp.ParseProperties(h)
-	return p.MessageID != "" || h.HasField(DedupHeader) || h.HasField(amqp.SectionsField)
-}

@@ -154,6 +154,9 @@ func (m *Message) Serial() uint64 {
 	return m.serial()
 }
 
+// LastSerial is at least the Serial of each message that the queue has had, and below that of each later one.
+func (q *Queue) LastSerial() uint64 { return ordinalMax + q.published }
+
 // serial is the number, among the queue's deliveries, of the message's first since it was published or has paused.
 func (m *Message) serial() uint64 { return uint64(m.place & (1<<rankShift - 1)) }
 

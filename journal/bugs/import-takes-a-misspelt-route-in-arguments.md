@@ -1,6 +1,6 @@
 # An import makes a queue whose own limit sheds into a misspelt dead-letter route
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -10,7 +10,7 @@ This is the rest of [a bug that is fixed for policies](import-sheds-into-a-missp
 
 The import checks only the routes of limits that policies set.
 
-## What is fixed, and what is left
+## The first fix
 
 The import [reads the catalog back](import-reports-without-reading-back.md), and walks the route of each of the file's queues that sheds under its arguments. It lists those whose route reaches no queue, and so exits with 3.
 
@@ -28,10 +28,15 @@ Nothing in a file or the catalog tells the two apart: both name a route that doe
 
 One cure was not built. The queue could keep the letters that find no route, or send them to the quarantine, as older queues do after a recovery of the metadata. That needs a replicated mark on the queue, which exports and backups carry.
 
+## Fix
+
+That cure is now built, as an argument. The import adds `x-keep-unroutable-letters` to such a queue, whose letters then wait for a route. Exports and backups carry it, and no redeclare compares it.
+[The design](../tools-mark-what-they-bring.md#what-was-guessed-wrong) says why it is not the strategy `at-least-once`.
+
 ## Test
 
-`interop`: `TestAnImportListsAQueueWhoseOwnLimitShedsIntoAMisspeltRoute`. `TestAnImportedQueueDropsNothingIntoAMisspeltRoute` is expected to fail. `TestAnApplicationMayDeclareAnImportedQueuesRouteLater` is what the refusal broke.
+`interop`: `TestAnImportedQueueDropsNothingIntoAMisspeltRoute`, `TestAnImportListsAQueueWhoseOwnLimitShedsIntoAMisspeltRoute` and `TestAnApplicationMayDeclareAnImportedQueuesRouteLater`.
 
 ## Cost
 
-A hand-written file whose applications have yet to declare the route exits with 3.
+A hand-written file whose applications have yet to declare the route exits with 3. The queue grows until its route exists.

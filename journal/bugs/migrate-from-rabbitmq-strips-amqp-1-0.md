@@ -17,6 +17,8 @@ The mover speaks AMQP 0-9-1, and RabbitMQ converts the message for it.
 The mover converts only with `--allow-conversion`, wherever it can tell. Drover marks each such delivery, and the queue stops there.
 A queue of RabbitMQ 4, or of a Drover below cluster version 4, fails if its vhost has a client of AMQP 1.0 at either broker when the run starts. `TestRabbitMQ4MovesConvertOnlyWithConsent` shows both.
 
+Every move from such a source also has a note that says what it converts, in the dry run too.
+
 ## Why it is open
 
 If no such client is connected then, a converted delivery looks like any other.

@@ -1,6 +1,6 @@
 # `move-back` takes a letter back round a retry loop only once
 
-Status: open
+Status: fixed
 
 ## How it shows
 
@@ -11,7 +11,7 @@ A second move also fails if the headers are within about 600 bytes of their limi
 
 `x-death` has one entry for all of a letter's deaths in a queue, and a move undoes that entry whole.
 
-## Why it is open
+## What was tried first
 
 To undo one count at a time was worked through on paper. It picks the wrong queue in a loop of three, since an entry with a count of 1 may lie inside the loop or before it.
 
@@ -28,6 +28,10 @@ It was built again in three forms once a limited vhost [packed its letters](../l
 
 To write it only while the vhost has room was not built. That would leave the bug in full vhosts, and add to [the stalls on full disks](records-of-deaths-stall-a-full-disk.md).
 
+## Fix
+
+`move-back` undoes only the latest death, and a second try says so. That takes a feature away in place of giving a wrong answer: see [the design](../tools-mark-what-they-bring.md#move-back-undoes-one-death).
+
 ## Test
 
-`broker`: `TestALetterGoesBackRoundALoopAsOftenAsItWentRound` is expected to fail.
+`broker`: `TestOnlyALettersLatestDeathIsUndone`.

@@ -1,6 +1,6 @@
 # A moved letter with nearly full headers cannot move back from the quarantine
 
-Status: open
+Status: fixed
 
 ## How it shows
 
@@ -11,9 +11,9 @@ It was found while [republished letters](republished-quarantine-cannot-move-back
 
 The name of its queue travels in a header, and a message's headers must fit one frame. The name is left out if it would not fit, or for `migrate` if less than 1 KiB would be left.
 
-## What was tried
+## Fix
 
-Nothing more. To add the name regardless would stop a move that works today. A cure would send it outside the message, such as in the arguments of a declare before each letter.
+The name travels in an envelope around the message, since [tools mark what they bring](../tools-mark-what-they-bring.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A queue from before cluster version 4 drops dead letters under a policy that RabbitMQ would skip
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -14,11 +14,14 @@ Such a queue also lacks [a displaced `reject-publish` or higher delivery limit](
 
 `withSafeguards` gives an older queue only a route that it lacks altogether.
 
-## What is left to try
+## Fix
 
-Nothing was built. The finalization could make older queues keep such letters too. But one whose letters are meant to be dropped would then begin to grow, and nothing tells the two apart.
-Narrowing the skipped policy's pattern or `apply-to` ends the loss.
+From cluster version 5 such a queue's letters wait for a route, as a newer queue's do. The raise applies the policies to all queues again.
 
 ## Test
 
-`policy`: `TestAnOlderQueueKeepsItsLettersUnderASkippedPolicy` is expected to fail. `TestANewQueueKeepsItsLettersUnderASkippedPolicy` is its control.
+`policy`: `TestAnOlderQueueKeepsItsLettersUnderASkippedPolicy`.
+
+## Cost
+
+A queue whose letters were meant to be dropped begins to grow. Nothing tells the two apart, so Drover keeps them. The strategy `at-most-once` drops them again.

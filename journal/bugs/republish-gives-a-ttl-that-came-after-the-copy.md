@@ -1,6 +1,6 @@
 # `republish` gives old messages a TTL that was set after their disk was copied
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -10,14 +10,13 @@ An independent check of the operator's tools copied a disk, set a TTL policy, pu
 
 A salvage [marked](movers-give-old-messages-a-ttl.md) only the messages that outlived the TTL which the copy knew.
 
-## What is fixed, and what is left
+## Fix
 
-Each queued message's line now says that it has no TTL, or how much is left. In its own queue, a cluster of version 4 gives it no shorter one. Another queue's TTL still applies, since it may be a retry queue's.
-
-RabbitMQ and older clusters give it the queue's TTL. They cannot be told otherwise, and AMQP does not show whether there is one. To refuse would stop nearly every file that they take today.
-A file that v0.4.0 wrote, and a line whose state is not `queued`, say nothing of a TTL.
+Each queued message's line says that it has no TTL, or how much is left, and its own queue gives it no shorter one.
+A line that says nothing, as in a file of v0.4.0, takes the queue's TTL and then goes to the quarantine, since [tools mark what they bring](../tools-mark-what-they-bring.md).
+An older cluster is refused. RabbitMQ gets no message without `--allow-drops`.
 
 ## Test
 
-`interop`: `TestRepublishGivesNoTTLThatCameAfterTheCopy`.
-`salvage`: `TestAnOlderBrokerGivesNoTTLThatCameAfterTheCopy` is expected to fail.
+`interop`: `TestRepublishGivesNoTTLThatCameAfterTheCopy`. `salvage`: `TestABrokerThatCouldDropMessagesIsSentNoneWithoutConsent`.
+`broker`: `TestTheQuarantineGetsABroughtMessageWhereverItWouldBeDropped`.

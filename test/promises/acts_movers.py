@@ -194,6 +194,6 @@ def older_than_ttl(s):
         for body in names(20):
             c.channel.basic_publish("", "orders", body, pika.BasicProperties(delivery_mode=2))
         need(s.cli("policy", "set", "fresh", "^orders$", '{"message-ttl": 60000}') == 0, "the policy was refused")
-        code = s.end(mover(s, node, rabbit, "orders"), 150)
+        code = s.end(mover(s, node, rabbit, ".*"), 150)
         s.expect("migrate-no-ttl", "whether the move succeeds, and what stays at the source", [code == 0, take_all(c.channel, "orders")], [False, names(20)])
     play(s, republish_no_ttl)

@@ -257,7 +257,7 @@ def restore_full(v):
 
 
 def restore_overflow(v):
-    """The policy that made a full queue refuse is left out, since the vhost has another queue. The operator sets it, and repeats the restore."""
+    """The policy that made a full queue refuse is left out, since the vhost has another queue. So a publish pushes the oldest job out."""
     policy = "PUT", "policies/{}/refuse", {"pattern": ".*", "apply-to": "queues", "definition": {"overflow": "reject-publish"}}
     v.must(*policy)
     v.declare("jobs", {"x-max-length": 20})
@@ -265,9 +265,9 @@ def restore_overflow(v):
     back_up(v)
     v.wipe()
     v.declare("other")
-    v.expect("the exit code of the restore, and how many jobs it put where they could be dropped", [restore(v), v.length("jobs")], [1, 0])
-    v.must(*policy)
-    v.expect("the exit code of the repeat, and the jobs", [restore(v), v.take("jobs", count=20)], [0, names(20)])
+    v.expect("the exit code of the restore, and how many jobs it brought", [restore(v), v.length("jobs")], [3, 20])
+    v.put("jobs", ["new"])
+    v.expect("the jobs, from the quarantine and then from their queue", v.take("amq.quarantine", count=1) + v.take("jobs", count=20), [*names(20), "new"])
 
 
 def restore_resumed(v):

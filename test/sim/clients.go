@@ -27,6 +27,7 @@ type publisher struct {
 	exchange, key string
 	user          string
 	header        amqp.Header
+	envelope      *amqp.Moved // if it publishes as a tool does
 	queues        []*queue
 	suits         func(*node) bool
 	gapMax        time.Duration
@@ -98,9 +99,14 @@ func (p *publisher) publish() {
 	}
 	c.messages = append(c.messages, m)
 	body := binary.BigEndian.AppendUint32(append(make([]byte, 0, m.sizeBytes), bodyMark...), uint32(number))
+	if body = body[:m.sizeBytes]; p.envelope != nil {
+		moved := *p.envelope
+		moved.Header, moved.Body = amqp.Properties{}.Encode(), body
+		header, body = moved.Wrap()
+	}
 	p.unanswered++
 	p.connection.send(func(ch *broker.Channel) {
-		ch.Publish(amqp.NewMessage(p.exchange, p.key, header, body[:m.sizeBytes]), false, uint64(number))
+		ch.Publish(amqp.NewMessage(p.exchange, p.key, header, body), false, uint64(number))
 	})
 }
 

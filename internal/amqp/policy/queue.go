@@ -132,6 +132,8 @@ type Resolved struct {
 	Copies   int   // 1, 3 or 5; temporary queues have 1
 	Local    bool  // the first leader should be the node that the client is connected to
 	Match    Match // without any policy that is gone
+	// hasDoubtfulRoute is for Under.
+	hasDoubtfulRoute bool
 }
 
 // Resolve combines a checked declaration with the policies that it matched.
@@ -139,6 +141,7 @@ func (s *Set) Resolve(q Queue, m Match) Resolved {
 	p := s.ApplyTo(q, m)
 	from := sources{args: q.Args, policy: p.Definition, defaults: s.defaultsOf(q)}
 	r := Resolved{Settings: from.settings(q), Copies: defaultCopies, Match: Match{p.Policy, p.OperatorPolicy, s.named(m.Displaced, false).Name}}
+	r.hasDoubtfulRoute = r.Settings.DeadLetter && s.hasDoubtfulRoute(q, m, p.Definition)
 	if asked := q.CopiesAsked(); asked > 0 {
 		r.Copies = int(min(asked|1, copiesMax)) // An even number bears no more failures than the odd one below it.
 	}

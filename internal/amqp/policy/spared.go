@@ -51,10 +51,15 @@ func (s *Set) ApplyTo(q Queue, m Match) Applied {
 		return p
 	}
 	own := spare(s.named(m.Policy, false)) // This comes first, so that no safeguard brings a limit back.
-	if s.Get(m.Displaced, false) != nil || s.named(m.Policy, false).isForAnotherType(q) {
+	if s.isSkipped(q, m) {
 		own.Definition = s.withSafeguards(q, own.Definition, s.named(m.Displaced, false).Definition)
 	}
 	return join(own, spare(s.named(m.OperatorPolicy, true)))
+}
+
+// isSkipped reports whether RabbitMQ would skip the policy that a queue has matched.
+func (s *Set) isSkipped(q Queue, m Match) bool {
+	return s.Get(m.Displaced, false) != nil || s.named(m.Policy, false).isForAnotherType(q)
 }
 
 // reroutes reports whether a queue has dead letters under one definition, and sends them another way under another.

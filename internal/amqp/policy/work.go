@@ -95,10 +95,13 @@ func (q Queue) IgnoredBeforeThird() string {
 	return ""
 }
 
-// Under returns r without what such arguments have set, unless the cluster's version has them.
+// Under returns r as a cluster of some version has it.
 func (r Resolved) Under(v version.Number) Resolved {
 	if v < version.Third {
 		r.Settings.Work = queue.Work{}
+	}
+	if v >= version.Fifth && r.hasDoubtfulRoute {
+		r.Settings.KeepUnroutable = true
 	}
 	return r
 }

@@ -6,14 +6,14 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 )
 
-// Returns counts the messages that a broker has returned, by the reason: see amqp.MoveField.
+// Returns counts the messages that a broker has returned, by the reason: see amqp.Refusal.
 type Returns struct{ Full, Unroutable int }
 
 // Take counts those that have arrived, and waits for none.
 func (r *Returns) Take(returned <-chan amqp091.Return) {
 	for range len(returned) {
 		header, _ := Content((<-returned).Body)
-		if flags, _ := header.Move(); flags&amqp.WasRefused != 0 {
+		if header.HasField(amqp.EnvelopeField) {
 			r.Full++
 		} else {
 			r.Unroutable++

@@ -1,6 +1,8 @@
 package meta
 
 import (
+	"strings"
+
 	"github.com/drover-mq/drover/internal/base/version"
 )
 
@@ -39,9 +41,7 @@ func (s *State) raiseQueuesToThird() {
 // raiseQueuesToFourth has the queues that are not durable sync their logs, and asks for their other copies. The planner adds those.
 // It also has all queues matched again, for the policies that theirs have displaced.
 func (s *State) raiseQueuesToFourth() {
-	for _, vhost := range sortedKeys(s.PolicySets()) {
-		s.changes.Policies = append(s.changes.Policies, PolicyChange{VHost: vhost, All: true})
-	}
+	s.rematchAll()
 	for _, old := range s.queues.Values() {
 		if old.GoesWithItsNode() {
 			q := *old
@@ -50,4 +50,16 @@ func (s *State) raiseQueuesToFourth() {
 			s.putQueue(q)
 		}
 	}
+}
+
+// rematchAll has the leader apply their policies to all queues again.
+func (s *State) rematchAll() {
+	for _, vhost := range sortedKeys(s.PolicySets()) {
+		s.changes.Policies = append(s.changes.Policies, PolicyChange{VHost: vhost, All: true})
+	}
+}
+
+// IsServerNamedAndLasts reports whether the server has named the queue, and it outlives its clients. Backups take it.
+func (q *Queue) IsServerNamedAndLasts() bool {
+	return strings.HasPrefix(q.Name, "amq.gen-") && q.Durable && !q.AutoDelete && !q.Exclusive()
 }

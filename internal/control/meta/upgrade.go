@@ -91,6 +91,7 @@ func (c Raise) apply(s *State) (Result, *Error) {
 	}
 	if s.Upgrade.Active < version.Fifth && c.To >= version.Fifth {
 		s.closeAbandoned()
+		s.rematchAll() // Older queues keep the letters that a skipped policy would send astray.
 	}
 	s.Upgrade.Active, s.changes.Cluster = c.To, true
 	return Result{Changed: true}, nil

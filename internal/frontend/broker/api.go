@@ -106,12 +106,13 @@ type Delivery struct {
 	Message     amqp.Message // ready to send, x-delivery-count included; immutable
 	Remaining   int          // Get only: the messages left in the queue
 	Attempts    int          // how often applications have given it back
+	Serial      uint64       // as in queue.Message.Serial
 	// gotFrom is the queue of a Get.
 	gotFrom string
 	// quarantinedFrom is the queue in which it died, if it comes out of quarantine.
 	quarantinedFrom string
-	// These are the values of latestHeader, bccHeader and undoneHeader, or nil.
-	latest, bcc, undone any
+	// These are the values of latestHeader and bccHeader, or nil.
+	latest, bcc any
 	// isCounted says that x-delivery-count has been added to Message, and isRetry that x-acquired-count has too.
 	isCounted, isRetry bool
 }

@@ -123,7 +123,7 @@ func TestAJobThatCrashesWearOutIsKeptAndCanMoveBack(t *testing.T) {
 				r.crashOn(meet)
 				r.wantQueue("in", "2")
 				letter := a.mustGet(meta.QuarantineQueue, false)
-				if death, _ := letter.lastDeath(); death["reason"] != "delivery_limit" {
+				if death := letter.lastDeath(); death["reason"] != "delivery_limit" {
 					t.Errorf("its death is %v", death)
 				}
 				a.ok(refusal(call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) })))

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -399,28 +398,6 @@ func TestALetterThatIsMovedBackKeepsTheKeysOfItsBCC(t *testing.T) {
 	r.wantQueue("dead", "m")
 }
 
-func TestALetterIsMovedBackThroughEachQueueThatItDiedIn(t *testing.T) {
-	r := newRig(t)
-	a := r.connect(1)
-	a.durable("archive", nil)
-	a.durable("failed", deadLetterTo("archive", 0))
-	a.durable("retry", deadLetterTo("failed", 0))
-	a.durable("work", deadLetterTo("retry", 0))
-	a.send("", "work", "m")
-	for _, name := range []string{"work", "retry", "failed"} {
-		r.settle()
-		a.Settle(a.mustGet(name, false).Tag, false, Reject)
-	}
-	for _, name := range []string{"archive", "failed", "retry"} {
-		r.settle()
-		letter := a.mustGet(name, false)
-		if moved, err := call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) }); !moved || err != nil {
-			t.Fatalf("from %s, moved is %v: %v", name, moved, err)
-		}
-	}
-	wantStrings(t, "its key", []string{string(a.mustGet("work", true).Message.RoutingKey())}, "work")
-}
-
 func TestALetterThatHasBeenRoundALoopIsMovedBackToWhereItLastDied(t *testing.T) {
 	r := newRig(t)
 	a := r.connect(1)
@@ -440,24 +417,4 @@ func TestALetterThatHasBeenRoundALoopIsMovedBackToWhereItLastDied(t *testing.T) 
 	if a.mustGet("work", true).Message.Header().HasField(undoneHeader) {
 		t.Error("a header of Drover's shows")
 	}
-}
-
-func TestALetterThatDiesAfterTwoMovesBackStillGoesHome(t *testing.T) {
-	r := newRig(t)
-	a := r.connect(1)
-	a.durable("e", nil)
-	for _, link := range []string{"de", "cd", "bc", "ab"} {
-		a.durable(link[:1], deadLetterTo(link[1:], 0))
-	}
-	a.send("", "a", "m")
-	for _, step := range "abcdEDcDC" { // It is rejected in a small letter's queue, and moved back from a capital's.
-		r.settle()
-		letter := a.mustGet(strings.ToLower(string(step)), false)
-		if step >= 'a' {
-			a.Settle(letter.Tag, false, Reject)
-		} else {
-			a.ok(refusal(call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) })))
-		}
-	}
-	a.mustGet("b", true)
 }

@@ -45,7 +45,6 @@ func asDelivered(q *meta.Queue, payload []byte, attempts int, counting protocol.
 	if len(d.Message) < len(stored) {
 		d.latest, _ = stored.Header().Field(latestHeader)
 		d.bcc, _ = stored.Header().Field(bccHeader)
-		d.undone, _ = stored.Header().Field(undoneHeader)
 		if count == 0 && q.IsDeclaredQuorum() {
 			rejections, _ := stored.Header().Field(rejectionsHeader)
 			count = countOfRejections(rejections)

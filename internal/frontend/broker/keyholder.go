@@ -50,7 +50,7 @@ func (c *Conn) publisherOf(m amqp.Message) keyholder {
 		return keyholder(localKeyholder + c.user)
 	}
 	scopes := c.bearer.keyScopesText
-	fieldsWithKeys := []string{routing.CC, routing.BCC, bccHeader, amqp.OriginField}
+	fieldsWithKeys := []string{routing.CC, routing.BCC, bccHeader}
 	if len(scopes) > fewScopesBytesMax && !slices.ContainsFunc(fieldsWithKeys, m.Header().HasField) {
 		c.noteCheck(len(scopes) / scopeBytesPerStep)
 		scopes = c.bearer.keyScopes.TextFor(view(m.RoutingKey()))

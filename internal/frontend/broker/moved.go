@@ -6,20 +6,28 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
 
-// speaksForOthers reports whether the user is believed about a message's origin and user ID.
-func (c *Conn) speaksForOthers(h amqp.Header) bool {
-	return c.impersonates || c.administers && h.HasField(amqp.RestoreField)
+// This file serves the envelopes of `drover migrate` and `drover republish`: see amqp.Moved.
+
+var errOlderTool = amqp.Errorf(amqp.PreconditionFailed, "this `drover` command is older than the node. Use that of the node's own release")
+
+// isOlderTool reports whether a message has the headers that v0.5.0 sent in place of an envelope.
+func (c *Conn) isOlderTool(h amqp.Header) bool {
+	return (c.administers || c.impersonates) && (h.HasField(amqp.MoveField) || h.HasField(restoreHeader))
 }
 
-// restoresDelayed reports whether the client asks to put a delayed message back through its exchange.
-func (ch *Channel) restoresDelayed(h amqp.Header) bool {
-	return !ch.isSession && h.HasField(amqp.RestoreField)
+// mayBring refuses an operator's message while no queue could mark it.
+func (b *Broker) mayBring() *amqp.Error {
+	if b.version() < version.Fifth {
+		return amqp.Errorf(amqp.PreconditionFailed, "the cluster could drop such a message until its upgrade is finalized. Run `drover upgrade finalize` first")
+	}
+	return nil
 }
 
 // putBackMark stands in the trail of a delayed message that an operator put back before version.Fourth.
@@ -31,114 +39,131 @@ func wasPutBack(h amqp.Header) bool {
 	return slices.Contains(trail, any(putBackMark))
 }
 
-// acceptMoved takes a message whose origin is believed. It was routed when it was first published,
+// acceptEnvelope takes the message out of an envelope.
+func (ch *Channel) acceptEnvelope(envelope amqp.Message) (letter, *amqp.Error) {
+	exchange, key, header, body := envelope.Parts()
+	moved, isWellFormed := amqp.Unwrap(header, body)
+	switch c := ch.conn; {
+	case !c.administers && !c.impersonates:
+		return letter{}, amqp.Errorf(amqp.AccessRefused, "user '%s' needs the tag administrator or impersonator to bring a message in an envelope", c.user)
+	case !isWellFormed, ch.tx != nil:
+		return letter{}, amqp.Errorf(amqp.PreconditionFailed, "the message has the header %s, and is malformed or in a transaction", amqp.EnvelopeField)
+	}
+	if err := ch.b.mayBring(); err != nil {
+		return letter{}, err
+	}
+	m := amqp.NewMessage(string(exchange), string(key), moved.Header, moved.Body)
+	if len(exchange) > 0 { // It is routed, and waits for its delay anew.
+		l, err := ch.acceptRouted(m, false)
+		l.terms.Options |= queue.IsBrought | queue.MayRepeat
+		return l, err
+	}
+	l, err := ch.acceptWithOrigin(m, moved.Exchange, moved.Key)
+	l.terms = termsOfMoved(l.terms, &moved)
+	if string(key) == meta.QuarantineQueue { // No letter expires there.
+		l.origin.diedIn, l.terms.TTLMillis = moved.DiedIn, queue.Limit{}
+	}
+	return l, err
+}
+
+// origin is the exchange and the routing key with which a message was first published, and is as in amqp.Moved.
+type origin struct{ exchange, key, diedIn string }
+
+// acceptWithOrigin takes a message that is sent to one queue by its name. It was routed when it was first published,
 // so its CC, BCC and reply-to are not checked.
-func (b *Broker) acceptMoved(l letter) (letter, *amqp.Error) {
-	h := l.message.Header()
-	l.imported, l.terms = true, b.termsOfMoved(l.terms, h)
-	if l.isMovedToQuarantine() { // No letter expires there.
-		l.terms.TTLMillis = queue.Limit{}
+func (ch *Channel) acceptWithOrigin(m amqp.Message, exchange, key string) (letter, *amqp.Error) {
+	l := letter{message: ch.withoutReserved(m, true), origin: &origin{exchange: exchange, key: key}, terms: termsOf(m.Header())}
+	l.terms.Options = queue.IsRestored
+	if _, hasBCC, err := routing.Copies(l.message.Header(), routing.BCC); hasBCC && err == nil {
+		l.message = l.message.WithHeader(withHiddenBCC(l.message.Header()))
 	}
-	if _, hasBCC, err := routing.Copies(h, routing.BCC); hasBCC && err == nil {
-		h = withHiddenBCC(h)
-		l.message = l.message.WithHeader(h)
+	if ch.conn.limitsKeys() { // The user answers for the key that the message will show.
+		shown := ch.conn.withKeyholder(amqp.NewMessage(exchange, key, l.message.Header(), nil))
+		l.message = l.message.WithHeader(shown.Header())
 	}
-	if len(h) > amqp.HeaderBytesMax {
-		return l, checkHeaderFits(h.AsFirstPublished())
-	}
-	return l, nil
+	return l, checkHeaderFits(l.message.Header())
 }
 
-func (l *letter) isMovedToQuarantine() bool {
-	return l.imported && view(l.message.RoutingKey()) == meta.QuarantineQueue
-}
-
-// withQueueOfDeath gives a letter that is moved to the quarantine the name of the queue in which it died.
-func (l *letter) withQueueOfDeath(stored amqp.Message) amqp.Message {
-	if !l.isMovedToQuarantine() {
-		return stored
+// termsOfMoved adds to a message's terms what its envelope asks for.
+func termsOfMoved(t queue.Terms, m *amqp.Moved) queue.Terms {
+	t.RefuseIfFull, t.Options = true, queue.IsBrought|queue.StartsRun
+	if m.Flags&amqp.FollowsLast != 0 {
+		t.Options = queue.IsBrought | queue.ContinuesRun
 	}
-	if from := l.message.Header().DiedIn(); from != "" {
-		return stored.Quarantined(from)
-	}
-	return stored
-}
-
-// termsOfMoved adds to a message's terms what amqp.MoveField asks for.
-func (b *Broker) termsOfMoved(t queue.Terms, h amqp.Header) queue.Terms {
-	t.Options = queue.IsRestored
-	flags, isMoved := h.Move()
-	if !isMoved {
-		return t
-	}
-	t.RefuseIfFull = true
-	if flags&amqp.RanksFirst != 0 {
+	if m.Flags&amqp.RanksFirst != 0 {
 		t.MessagePriority = queue.Priority{Set: true, Value: math.MaxUint8}
 	}
-	if t.Options = queue.StartsRun; flags&amqp.FollowsLast != 0 {
-		t.Options = queue.ContinuesRun
+	if m.Flags&amqp.MayRepeat != 0 {
+		t.Options |= queue.MayRepeat
 	}
-	if flags&(amqp.OutlivesTTL|amqp.MayOutliveTTL) != 0 {
+	if m.Flags&amqp.OutlivesTTL != 0 {
 		t.Options |= queue.OutlivesTTL
-		if millis := int64(h.TTLLeft()) * 1000; millis > 0 && (!t.TTLMillis.Set || millis < t.TTLMillis.N) {
+		if millis := int64(m.TTLSecondsLeft) * 1000; millis > 0 && (!t.TTLMillis.Set || millis < t.TTLMillis.N) {
 			t.TTLMillis = queue.LimitOf(millis)
 		}
-	}
-	if h.HasField(amqp.RestoreField) { // Consumers, or an earlier run, may have had it.
-		t.Options |= queue.MayRepeat
 	}
 	return t
 }
 
-// refusalOf returns what tells the mover that a full queue has refused m.
-func refusalOf(m amqp.Message) amqp.Message {
-	h := amqp.Properties{Headers: amqp.Table{amqp.MoveField: int32(amqp.WasRefused)}}.Encode()
-	return amqp.NewMessage("", view(m.RoutingKey()), h, nil)
+// stored returns the message as its queues keep it.
+func (l *letter) stored() amqp.Message {
+	if l.origin == nil && !l.packs {
+		return l.message
+	}
+	if l.asStored != nil {
+		return l.asStored
+	}
+	m := l.message
+	if l.origin != nil {
+		m = amqp.NewMessage(l.origin.exchange, l.origin.key, m.Header(), m.Body())
+	}
+	if l.packs {
+		m = m.Packed()
+	}
+	if l.origin != nil && l.origin.diedIn != "" {
+		m = m.Quarantined(l.origin.diedIn)
+	}
+	l.asStored = m
+	return m
 }
 
 // moving is the state of a channel that moves messages for an operator.
 type moving struct {
 	// isOn says that no delivery of the channel counts as an attempt, however it ends.
 	isOn bool
-	// asStored says that deliveries keep their hidden headers.
+	// envelopeKey, if set, is the routing key of the envelopes in which it gets them.
+	envelopeKey string
+	// asStored says that those have the hidden headers.
 	asStored bool
-	// mark is for the dead letters that it moves back: see movemark.go.
-	mark string
 }
 
 // noteMoving reads the arguments of a consume. Hidden headers hold the keys of BCC, so only an administrator sees them.
-func (ch *Channel) noteMoving(args amqp.Table) {
-	if args[amqp.MoveField] == true {
-		ch.moving = moving{isOn: true, asStored: args[amqp.AsStoredField] == true && ch.conn.administers}
+func (ch *Channel) noteMoving(args amqp.Table) *amqp.Error {
+	if args[amqp.MoveField] != true {
+		return nil
 	}
+	key := shortString(args[amqp.EnvelopeField])
+	if key == "" && args[amqp.AsStoredField] != nil {
+		return errOlderTool
+	}
+	ch.moving = moving{isOn: true, envelopeKey: key, asStored: args[amqp.AsStoredField] == true && ch.conn.administers}
+	return nil
 }
 
 // show gives a stored message the form that the mover gets, which has no counts of attempts.
 func (m moving) show(d session.Delivery) amqp.Message {
-	shown := m.showHeaders(d.Payload)
-	if d.Counting&protocol.OutlivesTTL != 0 {
-		return shown.WithHeader(shown.Header().WithOutlivesMark().WithTTLLeft(d.TTLSecondsLeft))
-	}
-	return shown
-}
-
-// moversFieldsBytesMax is more than all the fields that a message gains on its way through a mover.
-const moversFieldsBytesMax = 1 << 10
-
-func (m moving) showHeaders(payload amqp.Message) amqp.Message {
-	from, stored := payload.CutQuarantine()
-	stored = stored.Unpacked()
-	if !m.asStored {
+	from, stored := amqp.Message(d.Payload).CutQuarantine()
+	if stored = stored.Unpacked(); !m.asStored {
 		stored = withoutTrail(stored)
-	} else if len(from) > 0 {
-		stored = stored.WithHeader(stored.Header().WithDiedIn(string(from), moversFieldsBytesMax))
 	}
-	switch h := stored.Header(); {
-	case !h.HasField(amqp.SectionsField):
+	if m.envelopeKey == "" {
 		return stored
-	case m.asStored:
-		return stored.WithHeader(h.ShowingSections())
-	default:
-		return stored.WithHeader(h.WithoutField(amqp.SectionsField).WithField(amqp.MovingSectionsField, true))
 	}
+	exchange, key, header, body := stored.Parts()
+	moved := amqp.Moved{DiedIn: string(from), Exchange: string(exchange), Key: string(key), Header: header, Body: body}
+	if d.Counting&protocol.OutlivesTTL != 0 {
+		moved.Flags, moved.TTLSecondsLeft = amqp.OutlivesTTL, d.TTLSecondsLeft
+	}
+	header, body = moved.Wrap()
+	return amqp.NewMessage("", m.envelopeKey, header, body)
 }

@@ -3,6 +3,7 @@ package broker
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/amqp1"
@@ -14,10 +15,14 @@ import (
 // reservedHeaderPrefix begins each of reservedHeaders.
 const reservedHeaderPrefix = "x-drover-"
 
+// restoreHeader shows a message of an older `drover republish`.
+const restoreHeader = "x-drover-restore"
+
 var reservedHeaders = []string{
 	trailHeader, copiesHeader, bccHeader, latestHeader, undoneHeader, rejectionsHeader, takersHeader, keyholderHeader, noTableHeader,
-	amqp.OriginField, amqp.RestoreField, amqp.MoveField, amqp.SectionsField, amqp.MovingSectionsField, amqp.OutlivesField, amqp.TTLLeftField,
-	amqp.DiedInField, mandatoryHeader,
+	amqp.OriginField, amqp.SectionsField, amqp.EnvelopeField, mandatoryHeader,
+	// The tools of v0.5.0 read and write these, and a client must not forge them while a node can go back to that release.
+	amqp.MoveField, restoreHeader, "x-drover-1-0", "x-drover-outlives-ttl", "x-drover-ttl-left", "x-drover-died-in",
 }
 
 // mayWrite reports whether the client is believed about a reserved header. isMoved says that its message's origin is.
@@ -28,7 +33,7 @@ func (ch *Channel) mayWrite(header string, isMoved bool) bool {
 	case header == trailHeader, header == copiesHeader, header == takersHeader: // They count from the last publish.
 		return false
 	case isMoved:
-		return true
+		return header == amqp.SectionsField || strings.HasPrefix(header, trailHeader)
 	case header == amqp.SectionsField: // An operator sends a salvaged delayed message through its exchange.
 		return ch.conn.impersonates || ch.conn.administers
 	}

@@ -111,7 +111,11 @@ func (a *assembler) addHeader(c *content, payload []byte) *amqp.Error {
 	if c.immediate {
 		return amqp.Errorf(amqp.NotImplemented, "immediate=true")
 	}
-	if err := broker.CheckBodySize(bodyBytes, a.bodyBytesMax); err != nil {
+	ownBytes := bodyBytes
+	if bodyBytes > uint64(a.bodyBytesMax) {
+		ownBytes -= min(uint64(header.EnvelopeBytes()), bodyBytes)
+	}
+	if err := broker.CheckBodySize(ownBytes, a.bodyBytesMax); err != nil {
 		return err
 	}
 	size := int64(amqp.MessageBytes(len(c.names), header, int(bodyBytes)))

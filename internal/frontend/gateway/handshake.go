@@ -67,6 +67,7 @@ func (s *Server) properties() amqp.Table {
 			"exchange_exchange_bindings":   true,
 			"per_consumer_qos":             true,
 			"publisher_confirms":           true,
+			amqp.EnvelopeField:             true,
 			amqp.MoveField:                 true,
 			amqp.OriginField:               true,
 		},

@@ -28,6 +28,8 @@ type Browsed struct {
 	// not read the first message. Asking again may help.
 	OK    bool
 	Ready int
+	// LastSerial is as in queue.Queue.LastSerial.
+	LastSerial uint64 `cbor:",omitempty"`
 	// Messages has no gaps. It ends early at one that has been consumed meanwhile, or is unreadable.
 	Messages []BrowsedMessage
 	// CutShort says that it has so ended, or that the leader was deposed. Asking again may show more.
@@ -53,7 +55,7 @@ func (h *Host) Browse(q BrowseQuery, done func(Browsed)) {
 	}
 	h.browsing = true
 	b := &browse{leader: m.leader, query: q, cursor: m.state().Cursor(), done: done}
-	b.found.Ready = m.state().Stats().Ready
+	b.found.Ready, b.found.LastSerial = m.state().Stats().Ready, m.state().LastSerial()
 	b.step()
 }
 

@@ -85,9 +85,6 @@ func (s *server) backupQueues(r *http.Request, q *backup.Query) (c backup.Catalo
 }
 
 func (s *server) makeUndefinedQueue(r *http.Request, q *backup.Query) error {
-	if err := meta.CheckRestores(s.metadata.Cluster().Upgrade.Active); err != nil {
-		return err
-	}
 	if delays := strings.HasPrefix(q.Name, meta.DelayQueuePrefix); delays != (q.DelaysFor != "") || !delays && q.Name != meta.QuarantineQueue {
 		return web.Errorf(http.StatusBadRequest, "a restore makes queue %q only from its definition", q.Name)
 	}
@@ -112,9 +109,6 @@ func (s *server) backupRead(r *http.Request, q *backup.Question) (BackupRead, er
 }
 
 func (s *server) restore(r *http.Request, batch *broker.Restoration) (none broker.Restored, _ error) {
-	if err := meta.CheckRestores(s.metadata.Cluster().Upgrade.Active); err != nil {
-		return none, err
-	}
 	if len(batch.Messages) > backup.BatchMessages || !backup.IsSource(batch.Stamp.Source) {
 		return none, web.Errorf(http.StatusBadRequest, "a restore sends at most %d messages at once, under a source of its own", backup.BatchMessages)
 	}
@@ -133,9 +127,6 @@ type RestoreRecord struct {
 }
 
 func (s *server) restoreRecord(r *http.Request, encoded *[]byte) (answer RestoreRecord, err error) {
-	if err := meta.CheckRestores(s.metadata.Cluster().Upgrade.Active); err != nil {
-		return answer, err
-	}
 	if len(*encoded) == 0 {
 		d, err := s.metadata.Definitions(r.Context(), true)
 		if err != nil {

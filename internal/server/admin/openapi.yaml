@@ -320,6 +320,7 @@ components:
         moved: {type: integer}
         total: {type: integer, description: The most that would be tried.}
         waiting: {type: integer, description: "The ready messages that could not be tried, since they wait for a retry or for an earlier message of their key."}
+        back_already: {type: boolean, description: "The move stopped at a message that is in the queue in which it last died. Only that death can be undone."}
         untouched: {type: integer, description: "The ready messages from the first that is no dead letter, if the move stopped there."}
         left: {type: integer, description: "Those whose queues are unknown, gone, full or not the user's to write to, or no longer dead-letter to the exchange that the messages came through, and all later ones for the same queues. They keep their places, and are flagged as redelivered."}
     Names: {type: array, items: {type: string}}

@@ -64,10 +64,6 @@ type tracked struct {
 	isCaptured, failed bool
 	// isStill says that a restore held it at its latest capture.
 	isStill bool
-	// These two are from its latest capture too. differedFrom is what the definitions said when outdated last returned it.
-	settings      queue.Settings
-	mayBeLoosened bool
-	differedFrom  *queue.Settings
 }
 
 // attempt is the try to store all that one snapshot refers to.
@@ -257,8 +253,6 @@ func (t *taking) finish(a *attempt) {
 		t.Progress.Queues.Add(1)
 	}
 	q.outlet, q.isStill = outletOf(q.Name.VHost, a.state.LetterSettings()), a.state.IsStill()
-	q.settings, _, _ = a.state.Settings()
-	q.mayBeLoosened = mayBeLoosened(a.state, t.mayLackRoutes)
 	parcels := a.state.LatestParcels()
 	q.state, q.plans, q.hasLetters = a.given.State, plansOf(a.state), a.state.Stats().Dead > 0
 	q.isBusy = q.isBusy || q.isCaptured && (a.state.Departed() != q.departed || !slices.Equal(parcels, q.parcels))

@@ -50,7 +50,7 @@ type Query struct {
 type Catalog struct {
 	Cluster string
 	Queues  []Queue
-	// LeftOut counts the exclusive and server-named queues, which belong to their clients.
+	// LeftOut counts the exclusive and the temporary server-named queues, which belong to their clients.
 	LeftOut int
 	// Plain names those of them that are classic and have no policy. A node of v0.4.0 names none.
 	Plain []string `cbor:",omitempty"`
@@ -77,7 +77,8 @@ type Queue struct {
 // Add adds a queue of the metadata's list, or counts it as left out.
 func (c *Catalog) Add(s *meta.QueueStatus, cluster *meta.Cluster, definition []byte) {
 	r := s.Record
-	if r.Exclusive() || strings.HasPrefix(r.Name, "amq.") && !r.Delays() && r.Name != meta.QuarantineQueue {
+	isDefined := !strings.HasPrefix(r.Name, "amq.") || r.IsServerNamedAndLasts()
+	if r.Exclusive() || !isDefined && !r.Delays() && r.Name != meta.QuarantineQueue {
 		if c.LeftOut++; r.Governed().Type() == "classic" && r.Policy == "" && r.OperatorPolicy == "" {
 			c.Plain = append(c.Plain, r.Name)
 		}
@@ -85,7 +86,7 @@ func (c *Catalog) Add(s *meta.QueueStatus, cluster *meta.Cluster, definition []b
 	}
 	c.MayLackRoutes = c.MayLackRoutes || cluster.MayLackRoutes(r)
 	q := Queue{Name: meta.Name{VHost: r.VHost, Name: r.Name}, Group: r.Group, Members: s.Members, Bytes: s.Bytes, DeadLetters: r.Settings.DeadLetter}
-	if !strings.HasPrefix(r.Name, "amq.") {
+	if isDefined {
 		q.Definition = definition
 	}
 	if len(s.Members) > 0 {

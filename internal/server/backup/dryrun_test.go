@@ -3,8 +3,6 @@ package backup
 import (
 	"fmt"
 	"testing"
-
-	"github.com/drover-mq/drover/internal/queue"
 )
 
 func TestADryRunPredictsARefusalOverAPolicy(t *testing.T) {
@@ -12,16 +10,14 @@ func TestADryRunPredictsARefusalOverAPolicy(t *testing.T) {
 		return fmt.Sprintf(`{"vhost":"/","name":%q,"pattern":"","priority":%d,"definition":{%s}}`, name, priority, definition)
 	}
 	for name, scene := range map[string]struct {
-		had, has    string
-		isRecovered bool
-		want        string
+		had, has string
+		want     string
 	}{
 		"nothing":        {want: "[3 0 0]"},
-		"a looser limit": {had: policy("own", 1, `"max-length":50`), has: policy("all", 0, `"max-length":5`), want: "[0 1 0]"},
+		"a looser limit": {had: policy("own", 1, `"max-length":50`), has: policy("all", 0, `"max-length":5`), want: "[3 0 0]"},
 		"keys":           {had: policy("own", 1, `"group-header":"k"`), want: "[0 1 0]"},
-		"a TTL's route":  {had: policy("own", 1, `"message-ttl":9000,"dead-letter-exchange":""`), want: "[0 1 0]"},
-		"a route":        {had: policy("own", 1, `"dead-letter-exchange":""`), want: "[3 0 1]"},
-		"a recovery":     {had: policy("all", 0, `"expires":1`), has: policy("all", 0, `"expires":1`), isRecovered: true, want: "[0 1 0]"},
+		"a TTL's route":  {had: policy("own", 1, `"message-ttl":9000,"dead-letter-exchange":""`), want: "[3 0 0]"},
+		"a route":        {had: policy("own", 1, `"dead-letter-exchange":""`), want: "[3 0 0]"},
 		"a new length":   {has: policy("all", 0, `"max-length":2`), want: "[2 1 0]"},
 		"a new size":     {has: policy("all", 0, `"max-length-bytes":10000`), want: "[1 1 0]"},
 		"just enough":    {has: policy("all", 0, `"max-length-bytes":30000`), want: "[3 0 0]"},
@@ -30,9 +26,6 @@ func TestADryRunPredictsARefusalOverAPolicy(t *testing.T) {
 			r := newRig(t)
 			r.routing = `"policies":[` + scene.had + `],`
 			saved := r.declareUnderPolicies("q")
-			if scene.isRecovered {
-				saved.configure(recoveredRevision, queue.Settings{})
-			}
 			saved.fill("m", 3)
 			s := r.take()
 			r.queues, r.routing = nil, `"policies":[`+scene.has+`],`

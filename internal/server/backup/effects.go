@@ -12,16 +12,11 @@ import (
 )
 
 // effects are what the arguments and policies of some definitions make of their queues and exchanges.
-// A backup has no snapshot of an empty queue, so only these say where that would send a letter.
 type effects struct {
 	rules        policy.Rules
 	policies     meta.PolicySets
 	settings     map[hop]queue.Settings
 	exchangeArgs map[hop]amqp.Table
-	// endsUnused has the queues that are deleted once their clients have gone.
-	endsUnused map[hop]bool
-	// declaresRoute has those whose own arguments name a dead-letter exchange.
-	declaresRoute map[hop]bool
 }
 
 // policyFields are those of a policy, or of the value of an operator's.
@@ -33,7 +28,7 @@ type policyFields struct {
 }
 
 func (d *definitions) effects() (*effects, error) {
-	e := &effects{policy.RulesIn(d.rest), meta.PolicySets{}, map[hop]queue.Settings{}, map[hop]amqp.Table{}, map[hop]bool{}, map[hop]bool{}}
+	e := &effects{policy.RulesIn(d.rest), meta.PolicySets{}, map[hop]queue.Settings{}, map[hop]amqp.Table{}}
 	for _, section := range [...]string{"vhosts", "policies", "parameters", "exchanges", "queues"} {
 		for _, it := range d.lists[section] {
 			var err error
@@ -110,8 +105,6 @@ func (e *effects) declare(it item, isQueue bool) error {
 	q := policy.Queue{VHost: it.VHost, Name: it.Name, Durable: doc.Durable, AutoDelete: doc.AutoDelete, Args: doc.Arguments, IsSpared: e.rules.Spares(it.VHost, it.Name)}
 	governed, _ := e.policies[it.VHost].Govern(q, e.rules.Version)
 	e.settings[h] = governed.Settings
-	e.declaresRoute[h] = doc.Arguments["x-dead-letter-exchange"] != nil
-	e.endsUnused[h] = doc.AutoDelete || e.settings[h].Expires > 0
 	return err
 }
 
@@ -125,10 +118,4 @@ func (e *effects) outletOf(h hop) *outlet {
 		return &outlet{vhost: h.VHost, exchange: name}
 	}
 	return nil
-}
-
-// passesOnUnasked reports whether letters that reach a queue can leave it again without a consumer.
-func (e *effects) passesOnUnasked(h hop) bool {
-	s := e.settings[h]
-	return s.MessageTTLMillis.Set || s.MaxLength.Set || s.MaxBytes.Set
 }

@@ -104,14 +104,7 @@ func (t *taking) review(ctx context.Context, p *passes) (unsettled map[string]st
 	for _, q := range t.rerouted(before) {
 		unsettled[q.Name.VHost] = "the routes of its dead or delayed messages kept changing, so some may be missing"
 	}
-	if p.held >= exactPasses {
-		return unsettled, nil
-	}
-	outdated, err := t.outdated()
-	for _, q := range outdated {
-		unsettled[q.Name.VHost] = "its policies have changed"
-	}
-	return unsettled, err
+	return unsettled, nil
 }
 
 // rerouted returns the queues whose captured messages may need something of earlier definitions that the latest lack.

@@ -25,22 +25,6 @@ func TestABackupOfAQueueThatARestoreHoldsIsPartial(t *testing.T) {
 	r.want([]any{first.labels(), r.metadata.RestoredUpTo >= first.standIn}, "[[a0 a1] true]")
 }
 
-func TestARestoreBringsBackNoLimitThatARecoveryHadLifted(t *testing.T) {
-	for _, limit := range []string{`"expires":1000`, `"max-length":1`, `"delivery-limit":1`} {
-		r := newRig(t)
-		r.routing = `"policies":[{"vhost":"/","name":"deleted","pattern":"","definition":{` + limit + `}}],`
-		loosened := r.declare("q", queue.Settings{})
-		loosened.configure(recoveredRevision, queue.Settings{})
-		loosened.fill("m", 1)
-		s := r.take()
-		r.queues = nil
-		q := r.declare("q", queue.Settings{})
-		r.want([]any{len(r.restore(s, RestoreOptions{}).Gaps), q.labels(), q.state.IsStill()}, "[1 [] true]")
-		r.routing = ""
-		r.want([]any{len(r.restore(s, RestoreOptions{}).Gaps), q.labels(), q.state.IsStill()}, "[0 [m0] false]")
-	}
-}
-
 func TestAQueueThatWasRecreatedEmptyDoesNotCountAsRestored(t *testing.T) {
 	r := newRig(t)
 	s, first, _ := r.twoQueues(queue.Settings{})

@@ -44,7 +44,8 @@ type refill struct {
 	next uint64
 	// passesLimit says that the saved queue had these messages under the same limit.
 	passesLimit bool
-	// keepsAll says that the queue lacks the saved one's route for dead letters. So those become ready, and no message keeps its TTL.
+	// keepsAll says that the queue is another than the saved one, and lacks its route for dead letters.
+	// So those become ready, and no message keeps its TTL.
 	keepsAll bool
 }
 
@@ -86,7 +87,7 @@ func (r *restoring) restorePart(ctx context.Context, t *target, p queue.Part) er
 	default:
 		t.savedOutlet, t.hasResults = outletOf(t.name.VHost, saved.state.LetterSettings()), saved.state.HasResults()
 		t.lacksLeaving = position(t.receipts[queue.Leaving]) < uint64(saved.count(queue.Leaving))
-		if p == queue.Queued && (r.lacksKeys(t, saved.state) || r.lacksRoute(t, saved.state) || r.lacksLooserLimits(t) || r.undoesLoosening(t, saved.state)) {
+		if p == queue.Queued && r.lacksKeys(t, saved.state) {
 			return nil
 		}
 		if err = r.resume(ctx, t, p, saved); err == nil && !t.failed {
@@ -125,8 +126,7 @@ func (r *restoring) refillOf(t *target, p queue.Part, saved *reader) *refill {
 	receipt := t.receipts[p]
 	f := &refill{restoring: r, target: t, part: p, round: receipt.Round, next: position(receipt)}
 	f.passesLimit = t.limits == limitsOf(saved.state) && t.messages <= t.had()
-	leadsElsewhere := t.savedOutlet != nil && (t.outlet == nil || r.Into != "" && *t.outlet != *t.savedOutlet)
-	f.keepsAll = leadsElsewhere && !r.mayRegainRoute(t)
+	f.keepsAll = r.Into != "" && t.savedOutlet != nil && (t.outlet == nil || *t.outlet != *t.savedOutlet)
 	if receipt.Round.Term == 0 || receipt.Refused || isLossy(receipt) != r.AcceptLoss {
 		f.beginRound()
 	}

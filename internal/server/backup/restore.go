@@ -8,8 +8,10 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
@@ -69,9 +71,8 @@ type restoring struct {
 	targets       []*target
 	gaps          gapList
 	sent, earlier atomic.Int64
-	// These five are the whole backup's.
+	// These four are the whole backup's.
 	defined                     *definitions
-	former                      *effects
 	allSaved                    []*savedQueue
 	awaitsRoutes, mayLackRoutes bool
 	// origin is the cluster that the backup was made of.
@@ -96,9 +97,8 @@ type target struct {
 	limits   limits
 	order    queue.Order
 	outlet   *outlet
-	// defined is what the cluster's definitions make of it, after the import, and intended what they would with all of the backup's policies.
-	// completed is what they would with only those that the cluster lacks.
-	defined, intended, completed queue.Settings
+	// defined is what the cluster's definitions make of it, after the import.
+	defined queue.Settings
 	// unixMillis is when it became still.
 	unixMillis int64
 	// isRecovered says that it has lost entries at some time.
@@ -129,6 +129,9 @@ func (j *Job) Restore(ctx context.Context, s *Summary, o RestoreOptions) (*Resto
 	existing, err := exportDefinitions(ctx, j.Cluster)
 	if err != nil {
 		return nil, err
+	}
+	if active := policy.RulesIn(existing.rest).Version; active < version.Fifth {
+		return nil, fmt.Errorf("%w: the cluster has version %d, and could drop restored messages. Upgrade it, and run `drover upgrade finalize` first", ErrRefused, active)
 	}
 	if err := r.survey(ctx); err != nil {
 		return nil, err
@@ -178,9 +181,6 @@ func (r *restoring) open(ctx context.Context, s *Summary) (*definitions, error) 
 	if err == nil {
 		d.mendArguments(x.Queues)
 		r.defined, r.allSaved, r.awaitsRoutes, r.mayLackRoutes = d, x.Queues, x.AwaitsRoutes, x.MayLackRoutes
-		r.former, err = d.effects()
-	}
-	if err == nil {
 		d, err = d.only(r.Selection)
 	}
 	if err != nil {
@@ -335,7 +335,7 @@ func (r *restoring) fillAll(ctx context.Context) error {
 	fill := func(p queue.Part) error {
 		return each(ctx, r.Parallel, r.targets, func(ctx context.Context, t *target) error { return r.restorePart(ctx, t, p) })
 	}
-	_, _, err := r.surveyOutlets(ctx)
+	err := r.surveySettings(ctx)
 	if err == nil {
 		err = fill(queue.Queued)
 	}

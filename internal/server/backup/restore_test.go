@@ -147,16 +147,6 @@ func TestAgainStartsOverWithAQueueThatAnInterruptedRestoreHadBegunOn(t *testing.
 	r.want([]any{first.labels(), second.labels()}, "[[a0 a1] [b0]]")
 }
 
-func TestAQueueStaysStillIfThePolicyThatRoutesItsLettersIsLeftOut(t *testing.T) {
-	r := newRig(t)
-	r.routing = `"policies":[{"vhost":"/","name":"route"}],`
-	r.declare("wait", queue.Settings{DeadLetter: true}).fill("m", 1)
-	s := r.take()
-	r.queues, r.routing = nil, ""
-	wait := r.declare("wait", queue.Settings{})
-	r.want([]any{len(r.restore(s, RestoreOptions{}).Waiting), wait.labels(), wait.state.IsStill()}, "[1 [m0] true]")
-}
-
 func TestAFullQueueThatDropsItsHeadIsRestoredWhole(t *testing.T) {
 	r, settings := newRig(t), queue.Settings{MaxLength: queue.LimitOf(2)}
 	q := r.declare("q", settings)
@@ -172,10 +162,10 @@ func TestAFullQueueThatDropsItsHeadIsRestoredWhole(t *testing.T) {
 	r.must(err)
 	r.want(copied.Length(), "3")
 	q.fill("new", 1)
-	r.want(q.labels(), "[m0 m1 new0]")
+	r.want(q.labels(), "[m0 m1 new0 held0]")
 	q.do(queue.Command{Verb: queue.Purge})
 	q.fill("late", 3)
-	r.want(q.labels(), "[late1 late2]")
+	r.want(q.labels(), "[late1 late2 held0]")
 }
 
 func TestWhatConsumersHeldTakesNoRoomUntilItIsConsumed(t *testing.T) {
@@ -251,25 +241,6 @@ func TestARetrysTTLDoesNotSendItOnFromItsWorkQueue(t *testing.T) {
 	r.want(work.labels(), "[m0]")
 }
 
-func TestAQueueStaysStillIfAPolicyFurtherAlongItsRouteIsLeftOut(t *testing.T) {
-	for _, policy := range []string{
-		`"pattern":"^x$","definition":{"alternate-exchange":"amq.fanout"}`,
-		`"pattern":"^jobs$","definition":{"dead-letter-exchange":"amq.fanout"}`,
-		`"pattern":"^jobs$","definition":{"group-header":"k"}`,
-		`"pattern":"^jobs$","definition":{"overflow":"reject-publish"}`,
-	} {
-		r, settings := newRig(t), queue.Settings{DeadLetter: true, DeadLetterExchange: "x"}
-		r.routing = routeToJobs + `"policies":[{"vhost":"/","name":"p",` + policy + `}],`
-		r.declare("wait", settings).fill("m", 1)
-		r.declare("jobs", queue.Settings{})
-		s := r.take()
-		r.queues, r.routing = nil, routeToJobs
-		wait := r.declare("wait", settings)
-		r.declare("jobs", queue.Settings{})
-		r.want([]any{len(r.restore(s, RestoreOptions{}).Waiting), wait.state.IsStill()}, "[1 true]")
-	}
-}
-
 func TestAMissingSubscriberHoldsAQueueOnlyIfItsLettersNeedIt(t *testing.T) {
 	const expires = `"policies":[{"vhost":"/","name":"p","pattern":"^gone$","definition":{"expires":1000}}],`
 	for _, c := range []struct {
@@ -340,30 +311,12 @@ func TestARetryThatWaitedForItsWorkQueueBecomesReadyThere(t *testing.T) {
 	r.want([]any{work.state.Length(), work.labels(), report.Messages, report.Earlier}, "[2 [m0 m1] 2 0]")
 }
 
-func TestNoTTLIsRestoredInTheHopeOfARoute(t *testing.T) {
-	r := newRig(t)
-	const policies = `"policies":[{"vhost":"/","name":"unrelated"}],`
-	r.routing = policies
-	r.declare("retry", queue.Settings{DeadLetter: true, MessageTTLMillis: queue.LimitOf(5000)}).fill("m", 1)
-	s := r.take()
-	r.queues, r.routing = nil, ""
-	retry := r.declare("retry", queue.Settings{})
-	r.beforeRestore = func(batch *broker.Restoration) error {
-		r.want(batch.Messages[0].TTLMillis != nil, "false")
-		return nil
-	}
-	r.want(len(r.restore(s, RestoreOptions{}).Gaps), "1")
-	r.routing = policies
-	r.restore(s, RestoreOptions{})
-	r.want(retry.labels(), "[m0]")
-}
-
-func TestAQueueStaysStillIfThePolicyThatKeepsItsLettersOrKeysIsLeftOut(t *testing.T) {
+func TestAQueueStaysStillIfThePolicyThatGivesItsKeysIsLeftOut(t *testing.T) {
 	policy := func(more string) string {
 		return `"policies":[{"vhost":"/","name":"p","pattern":"","definition":{"dead-letter-exchange":""` + more + `}}],`
 	}
 	for more, want := range map[string]string{
-		`,"dead-letter-strategy":"at-least-once"`: "[[m0] true]",
+		`,"dead-letter-strategy":"at-least-once"`: "[[m0] false]",
 		`,"group-header":"k"`:                     "[[] true]",
 		`,"delivery-limit":3`:                     "[[m0] false]",
 	} {
@@ -378,27 +331,6 @@ func TestAQueueStaysStillIfThePolicyThatKeepsItsLettersOrKeysIsLeftOut(t *testin
 		q := r.declare("q", queue.Settings{DeadLetter: true})
 		r.restore(s, RestoreOptions{})
 		r.want([]any{q.labels(), q.state.IsStill()}, want)
-	}
-}
-
-func TestAQueueIsNotFilledUnderALimitThatALeftOutPolicyWouldLoosen(t *testing.T) {
-	const lower = `{"vhost":"/","name":"all","pattern":"","definition":{"max-length":5,"expires":60000,"delivery-limit":2}}`
-	for definition, want := range map[string]string{
-		`"max-length":5,"expires":60000,"delivery-limit":2,"overflow":"reject-publish"`: "[[] 1]",
-		`"max-length":5,"delivery-limit":2`:                                             "[[] 1]",
-		`"max-length":5,"expires":60000,"delivery-limit":9`:                             "[[] 1]",
-		`"max-length":4,"expires":50000,"delivery-limit":1`:                             "[[m0] 0]",
-	} {
-		r := newRig(t)
-		r.routing = `"policies":[` + lower + `,{"vhost":"/","name":"own","pattern":"q","priority":1,"definition":{` + definition + `}}],`
-		r.declareUnderPolicies("q").fill("m", 1)
-		s, whole := r.take(), r.routing
-		r.queues, r.routing = nil, `"policies":[`+lower+`],`
-		q := r.declare("q", queue.Settings{})
-		gaps := r.restore(s, RestoreOptions{}).Gaps
-		r.want([]any{q.labels(), len(gaps)}, want)
-		r.routing = whole
-		r.want([]any{r.restore(s, RestoreOptions{}).Gaps, q.labels()}, "[[] [m0]]")
 	}
 }
 

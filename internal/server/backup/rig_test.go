@@ -90,7 +90,7 @@ func (c *cluster) declare(name string, s queue.Settings) *machine {
 
 func (m *machine) apply(op queue.Op) {
 	m.log = append(m.log, queue.EncodeEntry(1, []queue.Op{op}))
-	queue.PutUnder(version.Fourth, m.log[len(m.log)-1])
+	queue.PutUnder(version.Fifth, m.log[len(m.log)-1])
 	if err := m.state.Apply(uint64(len(m.log)), m.log[len(m.log)-1]); err != nil {
 		panic(err)
 	}
@@ -279,7 +279,7 @@ func (c *cluster) Export(ctx context.Context) (json.RawMessage, error) {
 	for _, q := range catalog.Queues {
 		items = append(items, string(q.Definition))
 	}
-	return json.RawMessage(`{` + c.routing + `"vhosts":[{"name":"/"}],"queues":[` + strings.Join(items, ",") + `]}`), err
+	return json.RawMessage(`{"policy_rules":{"cluster_version":5},` + c.routing + `"vhosts":[{"name":"/"}],"queues":[` + strings.Join(items, ",") + `]}`), err
 }
 
 func (c *cluster) Import(_ context.Context, file json.RawMessage) ([]string, error) {

@@ -66,7 +66,7 @@ func (o *operator) showBackup(r *backup.Report, verified bool) error {
 		o.printf("Backup %s is %s. It has %s, of %s, in %s, and added %s to the store.\n",
 			r.ID, printable(string(r.State)), count(r.Messages, "message", "messages"), size(r.Bytes), count(r.Queues, "queue", "queues"), size(r.NewBytes))
 		if r.LeftOut > 0 {
-			o.printf("It leaves out %s.\n", count(r.LeftOut, "exclusive or server-named queue", "exclusive or server-named queues"))
+			o.printf("It leaves out %s.\n", count(r.LeftOut, "exclusive or temporary server-named queue", "exclusive or temporary server-named queues"))
 		}
 		if verified && r.State == backup.Complete {
 			o.printf("Every message was read back, and is intact.\n")

@@ -199,7 +199,9 @@ func (c *backupClient) Record(ctx context.Context, cmd meta.Command) (meta.Resul
 }
 
 func (c *backupClient) Export(ctx context.Context) (doc json.RawMessage, _ error) {
-	err := c.insist(ctx, 0, catalogPatience, func(ctx context.Context, n *backupNode) error { return n.get(ctx, apiPath("definitions"), &doc) })
+	err := c.insist(ctx, 0, catalogPatience, func(ctx context.Context, n *backupNode) error {
+		return n.get(ctx, apiPath("definitions")+"?server_named=true", &doc)
+	})
 	return doc, err
 }
 

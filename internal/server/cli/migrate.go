@@ -29,7 +29,8 @@ func migrateCommand() *cobra.Command {
 		Short: "Take over a live RabbitMQ's definitions and messages, or give them back",
 		Long: `Copy the source's definitions to the broker at --url, and then move each queue's messages,
 in order and with their properties. Either broker may be RabbitMQ or Drover. A queue that still
-has consumers at the source is left to them.
+has consumers at the source is left to them. Drover never drops a moved message: where a TTL,
+a limit or a missing route would, its quarantine gets it.
 
 A message leaves the source only once the target has confirmed it. If this command is killed, run it
 again. A kill, or the failure of a node, repeats at most --window messages in each of the --parallel
@@ -59,15 +60,15 @@ docs/runbooks/move-from-rabbitmq.md says when to move the clients.`,
 	// an attempt, which may be their last. Turn it on if the limit is an argument, and that risk is acceptable. See journal/migrate-does-no-harm.md.
 	f.BoolVar(&m.AllowLastAttempts, "allow-last-attempts", false, "move a queue whose delivery limit could drop messages if this command fails")
 	// This gains the move into a queue of RabbitMQ whose overflow cannot be changed. It is off because the mover's count misses what others publish.
-	// Turn it on if nobody publishes to those queues at the target. See journal/migrate-does-no-harm.md.
-	f.BoolVar(&m.AllowEviction, "allow-eviction", false, "move into a queue of RabbitMQ that drops its oldest messages at a length limit")
+	// Turn it on if nobody publishes to those queues at the target. See journal/tools-mark-what-they-bring.md.
+	f.BoolVar(&m.AllowEviction, "allow-eviction", false, "move into a queue of RabbitMQ that drops its oldest messages at its max-length")
 	// This gains the move of AMQP 1.0's messages from or to RabbitMQ. It is off because they lose the fields that AMQP 0-9-1 lacks.
 	// Turn it on if no reader needs those. See journal/bugs/migrate-from-rabbitmq-strips-amqp-1-0.md.
 	f.BoolVar(&m.AllowConversion, "allow-conversion", false, "move messages of AMQP 1.0 even if they lose fields such as the subject")
-	// This gains the move of a queue whose TTL comes from a policy. It is off because messages from before that policy would then expire.
-	// Turn it on if the queue has none. See journal/bugs/movers-give-old-messages-a-ttl.md.
-	f.BoolVar(&m.AllowNewTTL, "allow-new-ttl", false, "move queues whose TTL comes from a policy, even if older messages then expire")
-	f.StringVar(&m.only, "only", "", "move only the messages of queues whose VHOST/NAME matches this `PATTERN`")
+	// This gains the move into a queue of RabbitMQ that has a TTL or an expiry. It is off because only Drover keeps a moved message that expires.
+	// Turn it on if those messages may expire. See journal/tools-mark-what-they-bring.md.
+	f.BoolVar(&m.AllowNewTTL, "allow-new-ttl", false, "move into a queue of RabbitMQ that has a TTL or an expiry")
+	f.StringVar(&m.only, "only", "", "copy and move only the queues and vhosts whose VHOST/NAME matches this `PATTERN`")
 	f.StringVar(&m.skip, "skip", "", "leave the messages of queues whose VHOST/NAME matches this `PATTERN`")
 	f.IntVar(&m.Window, "window", 256, "how many of a queue's messages may be under way")
 	f.IntVar(&m.Parallel, "parallel", 32, "how many queues move at once")

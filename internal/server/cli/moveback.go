@@ -29,7 +29,7 @@ func moveBack() *cobra.Command {
 exchange, routing key and expiration that they had there. They are then delivered or expire like new
 messages, so first mend what killed them. If a letter cannot go back, the later ones for its queue stay too.
 The move stops before the first message that is no dead letter.
-An interruption stops it too. That loses no letter. Before cluster version 3 it may leave one in both queues.`,
+An interruption stops it too, and loses no letter. A moved letter is never dropped: the quarantine gets it instead.`,
 	}
 	vhost := vhostFlag(cmd)
 	var req rabbit.MoveBackRequest
@@ -68,9 +68,6 @@ func (o *operator) moveBack(vhost, queue string, req rabbit.MoveBackRequest) (do
 		return doc, err
 	}
 	defer resp.Body.Close()
-	if resp.Header.Get("Content-Type") != web.LinesType { // The node runs the first release.
-		return doc, json.NewDecoder(resp.Body).Decode(&doc)
-	}
 	if err = o.followMoveBack(resp.Body, &doc); err != nil {
 		err = fmt.Errorf("the move stopped, having moved at least %s back: %w", count(doc.Moved, "message", "messages"), err)
 	}
@@ -108,7 +105,10 @@ func (o *operator) showMovedBack(doc rabbit.MovedBack, leftFormat string) error 
 		if doc.Waiting > 0 {
 			o.printf("Could not try %s, because of a pause before a retry, or an earlier message with the same key.\n", count(doc.Waiting, "message", "messages"))
 		}
-		if doc.Untouched > 0 {
+		if doc.IsBackAlready {
+			o.printf("Stopped at a message that is back in the queue in which it last died. Only that death can be undone, so it left %s untouched.\n",
+				count(doc.Untouched, "message", "messages"))
+		} else if doc.Untouched > 0 {
 			o.printf("Stopped at a message that is no dead letter, and left %s untouched. --pass-others reaches any letters behind it.\n",
 				count(doc.Untouched, "message", "messages"))
 		}

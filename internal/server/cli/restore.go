@@ -19,6 +19,7 @@ func (p Program) restoreCommand() *cobra.Command {
 		Use: "restore PLACE", Short: "Bring back a queue, a vhost or everything from a backup", Args: exactly("PLACE"),
 		Long: `Bring back a queue, a vhost or everything from a backup, into a running cluster of any size.
 It adds the definitions that are missing, and then the messages, in order and flagged as redelivered.
+A restored message is never dropped: where a TTL, a limit or a missing route would, the quarantine gets it.
 It replaces nothing unless it is asked to, and refuses queues that have messages.
 Until all of its queues are filled, no TTL, delay or dead letter moves in them.
 If it is interrupted, repeat it: it goes on where it stopped, and restores no message twice.`,
@@ -96,7 +97,7 @@ func releaseRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "release ID", Short: "Give up an unfinished restore of a backup", Args: exactly("ID"),
 		Long: `Give up an unfinished restore of the backup that has this ID. "drover status" names it.
-What it has restored stays. The TTLs, delays and dead letters of its queues go on, and a letter without a route is then dropped.`,
+What it has restored stays. The TTLs, delays and dead letters of its queues go on, and a restored letter without a route then goes to the quarantine.`,
 	}
 	return operate(cmd, func(o *operator, args []string) error {
 		c, err := newBackupClient(o, nil, callPatience, 0)

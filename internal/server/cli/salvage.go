@@ -86,9 +86,12 @@ func (p Program) republish() *cobra.Command {
 	// A window of 256 is many times as fast. It is off because a failure leaves up to so many messages in doubt, and --skip then repeats them.
 	// Turn it on if repeats do not matter. See journal/bugs/republish-passes-a-refusal.md.
 	cmd.Flags().IntVar(&to.Window, "window", 1, "send `N` messages before waiting for their confirms; above 1, a failure can reorder and repeat them")
-	// This is off because such a message may then expire. Turn it on if a broker that is older than cluster version 4 is refused one,
-	// and the queue has no TTL. See journal/bugs/republish-to-an-older-broker-gives-a-ttl.md.
+	// This gains a TTL for messages that had none, as a retry queue needs. It is off because they would expire where they were kept before.
+	// Turn it on if they are meant to. See journal/bugs/republish-to-an-older-broker-gives-a-ttl.md.
 	cmd.Flags().BoolVar(&to.AllowNewTTL, "allow-new-ttl", false, "let messages that are older than their queue's TTL take that of the queue which they go to")
+	// This gains RabbitMQ as a destination. It is off because only Drover can keep a message that its queue would drop.
+	// Turn it on if those queues have no TTL, expiry or length limit. See journal/tools-mark-what-they-bring.md.
+	cmd.Flags().BoolVar(&to.AllowDrops, "allow-drops", false, "publish to a broker other than Drover, whose queues may drop the messages")
 	cmd.Flags().IntVar(&skip, "skip", 0, "leave out the first `N` messages")
 	return cmd
 }

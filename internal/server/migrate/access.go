@@ -109,6 +109,9 @@ func isLocked(err error) bool {
 
 // checkDistinct fails if the target has the lock, since each queue would then be moved into itself.
 func (j *Job) checkDistinct(ctx context.Context) error {
+	if !j.targetHas[j.lockVHost()] {
+		return nil
+	}
 	_, err := j.workers[0].to.inspect(ctx, &j.lockQueue)
 	switch {
 	case isLocked(err):
@@ -139,9 +142,14 @@ func (j *Job) addLogin(ctx context.Context) error {
 	if err := j.addUser(ctx); err != nil {
 		return fmt.Errorf("making the user %s at the target: %w", ownName, err)
 	}
-	vhosts := []string{j.lockVHost()}
+	var vhosts []string
+	if j.targetHas[j.lockVHost()] {
+		vhosts = append(vhosts, j.lockVHost())
+	}
 	for _, q := range j.queues {
-		vhosts = append(vhosts, q.VHost)
+		if j.targetHas[q.VHost] && (q.isCopied || q.Skipped == "") {
+			vhosts = append(vhosts, q.VHost)
+		}
 	}
 	for _, b := range j.exactBindings {
 		vhosts = append(vhosts, b.VHost)

@@ -131,20 +131,14 @@ func missingQueues(copied, latest definitions) (paths []string) {
 
 // onlyAtTarget lists what may have been deleted at the source since an earlier run copied it. It names a vhost without its contents.
 func (j *Job) onlyAtTarget() (names []string) {
-	has := func(section string) map[string]bool {
-		found := map[string]bool{}
-		for _, i := range j.source.items(section) {
-			found[i.text("name")] = true
-		}
-		return found
-	}
-	vhosts, users, target := has("vhosts"), has("users"), maps.Clone(j.existing)
+	source, target := j.named(j.source), maps.Clone(j.named(j.existing))
+	vhosts, users := source.names("vhosts"), j.source.names("users")
 	for _, section := range []string{"queues", "exchanges", "bindings", "policies", "parameters"} {
 		target.filter(section, func(i item) bool {
 			return vhosts[i.text("vhost")] && !strings.HasPrefix(cmp.Or(i.text("name"), i.text("source")), ownName+".")
 		})
 	}
-	atSource, atTarget := describeBoth(j.source, target, j.Skip)
+	atSource, atTarget := describeBoth(source, target, j.Skip)
 	for name := range atTarget {
 		asExported := name
 		if !j.fromProduct.isDrover { // RabbitMQ writes this for a binding's argument without a value.

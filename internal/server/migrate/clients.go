@@ -12,9 +12,6 @@ import (
 
 // Drover speaks only AMQP, and knows only the users in its own catalog. The survey names the source's clients that need more.
 
-// mqttQueuePrefix begins the name of the queue that holds an MQTT client's session.
-const mqttQueuePrefix = "mqtt-subscription-"
-
 // protocolV1 is how the management API names AMQP 1.0.
 const protocolV1 = "AMQP 1-0"
 
@@ -22,6 +19,7 @@ const protocolV1 = "AMQP 1-0"
 type connection struct {
 	Protocol, User, VHost string
 	Channels              float64
+	Address               string `json:"name"`
 	Mechanism             string `json:"auth_mechanism"`
 	Host                  any    `json:"peer_host"`
 	Name                  string `json:"user_provided_name"`
@@ -35,7 +33,7 @@ func (c connection) problem(hasPassword map[string]bool) string {
 		return "" // It has yet to log in.
 	case strings.HasPrefix(c.Protocol, "Direct"):
 		return "These clients run inside RabbitMQ, as shovels and federation links do, and Drover has no such plugins"
-	case c.Protocol != "AMQP 0-9-1" && c.Protocol != protocolV1:
+	case !c.speaksAMQP():
 		return fmt.Sprintf("These clients speak %s, and cannot connect to Drover", c.Protocol)
 	case c.Mechanism == "EXTERNAL", c.Mechanism == "ANONYMOUS":
 		return fmt.Sprintf("These clients log in by %s, which Drover allows only once it is switched on (docs/operations.md)", c.Mechanism)
@@ -100,7 +98,8 @@ func (j *Job) noteListeners(ctx context.Context) error {
 		}
 	}
 	if len(others) > 0 {
-		j.note("RabbitMQ also listens for %s, which Drover does not. Look for clients that are not connected now.", strings.Join(slices.Sorted(maps.Keys(others)), ", "))
+		j.note("RabbitMQ also listens for %s, which Drover does not. Look for clients that are not connected now. "+
+			"If one reads a queue that it has named itself, give that to --skip.", strings.Join(slices.Sorted(maps.Keys(others)), ", "))
 	}
 	var auth struct {
 		OAuth bool `json:"oauth_enabled"`

@@ -3,8 +3,6 @@ package migrate
 import (
 	"errors"
 	"slices"
-
-	"github.com/drover-mq/drover/internal/amqp"
 )
 
 // The mover speaks AMQP 0-9-1, and a message of AMQP 1.0 stays whole only between two Drovers that know movers.
@@ -18,12 +16,22 @@ const errMayConvert hindrance = "its vhost has clients of AMQP 1.0, whose messag
 // errConverts is no hindrance, since each further try would give the message back.
 var errConverts = errors.New("the next message was published over AMQP 1.0, and " + conversionAdvice)
 
+// convertsUnseen reports whether the source converts such messages without a sign. RabbitMQ 3 has converted them on arrival.
+func (p product) convertsUnseen() bool { return p.atLeast(4, 0) || p.isDrover && !p.knowsMovers() }
+
+// noteConversion says so in every such move.
+func (j *Job) noteConversion() {
+	if j.fromProduct.convertsUnseen() {
+		j.note("Messages that were published over AMQP 1.0 move in their form for AMQP 0-9-1, without fields such as the subject, " +
+			"and the source does not show which they are. If a queue's readers need those fields, give it to --skip until it has run empty.")
+	}
+}
+
 // convertingVHosts also counts the clients that have moved to the target.
 func (j *Job) convertingVHosts() map[string]bool {
 	vhosts := map[string]bool{}
-	keepsSections := j.fromProduct.isDrover || j.fromProduct.atLeast(4, 0) // RabbitMQ 3 has converted them on arrival.
 	for _, c := range slices.Concat(j.fromClients, j.toClients) {
-		if c.Protocol == protocolV1 && keepsSections && !j.fromProduct.knowsMovers() {
+		if c.Protocol == protocolV1 && j.fromProduct.convertsUnseen() {
 			vhosts[c.VHost] = true
 		}
 	}
@@ -40,12 +48,4 @@ func (j *Job) wholeAfter(batch []message) (int, error) {
 	default:
 		return n, nil
 	}
-}
-
-// cutConversionMark takes the source's mark off a delivery.
-func cutConversionMark(h amqp.Header) (_ amqp.Header, isConverted bool) {
-	if mark, _ := h.Field(amqp.MovingSectionsField); mark == true {
-		return h.WithoutField(amqp.MovingSectionsField).WithoutEmptyTable(), true
-	}
-	return h, false
 }

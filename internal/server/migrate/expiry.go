@@ -20,6 +20,8 @@ const (
 	// usesAtOnce is how many channels wait for an answer at once, in one vhost of one broker.
 	usesAtOnce = 256
 	slowUse    = time.Second
+	// countPatience is below the 3 s after which Drover answers for a silent queue with old counts.
+	countPatience = 2 * time.Second
 )
 
 // expiry returns the shortest of the queue's and another, where zero is none.
@@ -60,7 +62,7 @@ func (j *Job) keptByPlace() map[place][]*queue {
 	kept := map[place][]*queue{}
 	for _, q := range j.queues {
 		source, target := place{&j.From, q.VHost}, place{&j.To, q.VHost}
-		if q.expiry > 0 {
+		if q.expiry > 0 && q.isCopied {
 			kept[target] = append(kept[target], q)
 		}
 		if q.expiry > 0 && q.Skipped == "" {
@@ -74,7 +76,7 @@ func (j *Job) keptByPlace() map[place][]*queue {
 // longer than a queue lasts, and the mover has no login with which to use it until that copy has ended.
 func (j *Job) restoreExpired(ctx context.Context) error {
 	var lacks atomic.Bool
-	fleeting := slices.DeleteFunc(slices.Clone(j.queues), func(q *queue) bool { return q.expiry == 0 })
+	fleeting := slices.DeleteFunc(slices.Clone(j.queues), func(q *queue) bool { return q.expiry == 0 || !q.isCopied })
 	err := j.eachEvenIfFailed(ctx, fleeting, func(ctx context.Context, w *worker, q *queue) error {
 		if q.Skipped != "" { // Its vhost may have no connection left, which must not stop the run.
 			if ch, err := w.to.channel(q.VHost); err == nil {

@@ -1,7 +1,6 @@
 package migrate
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,17 +34,33 @@ const (
 // liftLimit sets a policy that the mover does not copy, and that displaces no ordinary policy.
 const liftLimit = "rabbitmqctl set_operator_policy -p VHOST " + ownName + ` '' '{"delivery-limit": -1}' --apply-to queues`
 
-const errEvicts hindrance = "at the target it drops its oldest messages at a length limit, and RabbitMQ cannot be asked to refuse a moved message instead. " +
-	"Give it the overflow reject-publish there until the move has ended, or give --allow-eviction if nobody publishes to it there"
+// drops are the settings by which a queue of RabbitMQ could drop a moved message. The mover does not ask whether it would.
+// Drover has none, since its quarantine gets such a message. See journal/tools-mark-what-they-bring.md.
+type drops struct {
+	// expires stands for a TTL or an expiry. The next two stand for a limit on messages and on bytes that does not refuse.
+	expires, evicts, evictsByBytes bool
+	// losesLetters says that it lacks the dead-letter route that it has at the source.
+	losesLetters bool
+}
 
-const errMayGainTTL hindrance = "its TTL comes from a policy. The source keeps the messages that are older than that and does not show which they are, so the target would let them expire, into no queue that keeps them. " +
-	"Give --allow-new-ttl if all of its messages may expire. If they must never expire, take the TTL out of the policy at both brokers until the queue has moved"
+const (
+	errExpires hindrance = "at RabbitMQ it has a TTL or an expiry, which could drop moved messages. " +
+		"Take that off until the queue has moved and been consumed, or give --allow-new-ttl if they may expire"
+	errEvicts hindrance = "at RabbitMQ it drops its oldest messages at a length limit. " +
+		"Give it the overflow reject-publish there until the move has ended, " +
+		"or give --allow-eviction if that limit is a max-length and nobody publishes to it there"
+	errLosesLetters hindrance = "at RabbitMQ its dead letters would reach no queue, as when a policy has a key that its type lacks there. " +
+		"Give it its dead-letter route at RabbitMQ"
+)
 
-const errCannotJudgeTTL hindrance = "its TTL comes from a policy, so the target would let older messages expire, and a message's key or headers decide whether a queue then keeps it. " +
-	"To look at them would cost delivery attempts. Lift the source's delivery limit, or give --allow-new-ttl if all of its messages may expire. " +
-	"If they must never expire, take the TTL out of the policy at both brokers until the queue has moved"
+// note reads a queue of RabbitMQ, whose quorum queues lack reject-publish-dlx.
+func (d *drops) note(l listed) {
+	refuses := l.hasOnlyOverflow("reject-publish") || l.Type != "quorum" && l.hasOnlyOverflow("reject-publish", "reject-publish-dlx")
+	d.expires = l.has("message-ttl") || l.has("expires")
+	d.evicts, d.evictsByBytes = !refuses && least(l.values("max-length")) != unlimited, !refuses && least(l.values("max-length-bytes")) != unlimited
+}
 
-// mayJudgeMessages reports whether the mover may refuse a message for its TTL or its form, which it sees only once it has taken it.
+// mayJudgeMessages reports whether the mover may refuse a message for its form, which it sees only once it has taken it.
 // If that costs an attempt, hindranceOf must be sure of the whole queue.
 func (q *queue) mayJudgeMessages() bool { return q.deliveryLimit == unlimited }
 
@@ -59,21 +74,16 @@ func (j *Job) hindranceOf(q *queue) error {
 		}
 		return hindrance(fmt.Sprintf("the source counts the mover's deliveries against a delivery limit of %d, so a failure of the mover could drop or dead-letter messages. "+
 			"%s. A limit in an argument cannot be lifted: consume the queue at the source, or accept the risk with --allow-last-attempts", q.deliveryLimit, wayOut))
-	case q.evicts && !j.AllowEviction:
+	case q.drops.losesLetters:
+		return errLosesLetters
+	case q.drops.evictsByBytes, q.drops.evicts && !j.AllowEviction:
 		return errEvicts
+	case q.drops.expires && !j.AllowNewTTL:
+		return errExpires
 	case q.mayConvert && !j.AllowConversion:
 		return errMayConvert
-	case j.mayGiveTTL(q) && !q.expiries.MayKeep(q.VHost, q.Name):
-		return errMayGainTTL
-	case j.mayGiveTTL(q) && !q.mayJudgeMessages() && !q.expiries.KeepsAll(q.VHost, q.Name):
-		return errCannotJudgeTTL
 	}
 	return nil
-}
-
-// mayGiveTTL reports whether any of the queue's messages could get a TTL at the target that it lacks at the source, unnoticed and without consent.
-func (j *Job) mayGiveTTL(q *queue) bool {
-	return q.targetTTL < q.declaredTTL && !j.fromProduct.knowsMovers() && !j.AllowNewTTL
 }
 
 // absence says what to do about a queue that the target lacks.
@@ -104,8 +114,6 @@ func (q *queue) setDeliveryLimit(limit int64) {
 	q.lossesMax = int(min(lossesMax, max(limit/2, 1)))
 }
 
-func (p product) evicts(l listed) bool { return !p.isDrover && l.room(p, false) != nil }
-
 // rereadHindrances allows for the policies that have changed during the run.
 func (j *Job) rereadHindrances(ctx context.Context, q *queue) {
 	if q.countsDeliveries {
@@ -117,7 +125,8 @@ func (j *Job) rereadHindrances(ctx context.Context, q *queue) {
 		return
 	}
 	if l, isKnown := reread(ctx, j.To, j.toProduct, q); isKnown {
-		q.evicts, q.room = j.toProduct.evicts(l), cmp.Or(q.room, l.room(j.toProduct, q.isFragile))
+		q.drops.note(l)
+		q.room = l.room(q.isFragile)
 	}
 }
 

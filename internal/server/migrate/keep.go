@@ -3,8 +3,6 @@ package migrate
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -68,30 +66,6 @@ func (s *sender) keep(ctx context.Context, err error, must func(error) bool, off
 		}
 		s.job.update(func() { s.queue.KeptFor = reason })
 		time.Sleep(rest)
-		s.rereadLimit(ctx)
 	}
 	return err
-}
-
-// rereadLimit lets an operator make room at a target for which the mover itself keeps the bound.
-func (s *sender) rereadLimit(ctx context.Context) {
-	if r := s.queue.room; r != nil && !r.refuses {
-		if l, isKnown := reread(ctx, s.job.To, s.job.toProduct, s.queue); isKnown {
-			r.limit = l.lengthLimit()
-		}
-	}
-}
-
-// checkBacklog refuses a queue whose every message would have to be kept, if the source's figures show that the target cannot take them all.
-// Drover's figures cannot, since they count more than the bodies.
-func (s *sender) checkBacklog(ctx context.Context) error {
-	var f targetFigures
-	q := s.queue
-	if !q.dropsReturns || q.room == nil || q.room.limit.bytes == unlimited || s.job.fromProduct.isDrover {
-		return nil
-	}
-	if s.job.From.API(ctx, http.MethodGet, q.apiPath(), nil, &f) == nil && f.Bytes != nil && *f.Bytes > q.room.limit.bytes {
-		return fmt.Errorf("the source has %d bytes, the target takes %d, and a delivery limit of 0 lets no message go back, so none was taken: %w", *f.Bytes, q.room.limit.bytes, errFull)
-	}
-	return nil
 }

@@ -11,6 +11,7 @@ package migrate
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"regexp"
@@ -20,7 +21,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/drover-mq/drover/internal/server/admin/imports"
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 )
 
@@ -30,7 +30,7 @@ var ErrObstacle = errors.New("it is not safe to follow this source")
 // Config says what to move.
 type Config struct {
 	From, To Broker
-	// Only and Skip, if set, choose the queues whose messages move, by VHOST/NAME.
+	// Only and Skip, if set, choose the queues whose messages move, by VHOST/NAME. Only also narrows the definitions: see only.go.
 	Only, Skip *regexp.Regexp
 	// Window is how many messages of a queue may be under way, and Parallel how many queues.
 	Window, Parallel int
@@ -44,7 +44,7 @@ type Config struct {
 	AllowEviction bool
 	// AllowConversion moves messages of AMQP 1.0 in their form for AMQP 0-9-1, where they cannot move whole.
 	AllowConversion bool
-	// AllowNewTTL moves messages that may be older than their queue's TTL, where one of the brokers cannot keep that from them.
+	// AllowNewTTL moves messages into queues of RabbitMQ that have a TTL or an expiry.
 	AllowNewTTL bool
 }
 
@@ -116,7 +116,7 @@ type queue struct {
 	countsDeliveries bool
 	// killsRefused says that its overflow is reject-publish-dlx, at either broker.
 	killsRefused bool
-	// room is nil unless the target would drop a message at a length limit.
+	// room is nil unless the target has a length limit for it.
 	room *room
 	// pause is nil unless its last move has given messages back, because the target was full.
 	pause *pause
@@ -128,12 +128,8 @@ type queue struct {
 	guardsOrder bool
 	// expiry is the shortest time for which either broker keeps it unused, or zero if both do for ever.
 	expiry time.Duration
-	// mayExpire says that it has a TTL or an expiry at the target, or has shown a message with a TTL.
-	mayExpire bool
-	// declaredTTL is the one in its arguments at the source, which every message has, and targetTTL the one that the target gives. Each may be unlimited.
-	declaredTTL, targetTTL int64
-	// expiries are the target's.
-	expiries *imports.Expiries
+	// isCopied says that the target is given its definition.
+	isCopied bool
 	// needsConsumer says that at the source only a consumer renews it, and that one without credit can be had.
 	needsConsumer bool
 	// turn is held by the worker that has the queue, or by that consumer.
@@ -149,8 +145,8 @@ type queue struct {
 	singles int
 	// firstWithheldAt is when Withheld was first set since a message of the backlog moved.
 	firstWithheldAt time.Time
-	// evicts says that the target drops its oldest message at a length limit, and cannot be asked to refuse the new one instead.
-	evicts bool
+	// drops says how the target could drop its messages, if that is RabbitMQ.
+	drops drops
 	// mayConvert says that its vhost has clients of AMQP 1.0, whose messages the source would convert without a sign.
 	mayConvert bool
 	// isLate says that it was declared during the run, and is only reported.
@@ -186,9 +182,15 @@ type Job struct {
 	Config
 	// source is what the source has exported, and definitions what the target is given.
 	source, definitions definitions
-	// existing is what the target had exported before the run, and target what it exported after the copy.
-	existing, target definitions
-	listed           []listed
+	// existing is what the target had exported before the run.
+	existing definitions
+	listed   []listed
+	// targetHas has the vhosts of the target after the copy.
+	targetHas map[string]bool
+	// foreignReaders has the queues that a client of another protocol than AMQP consumes, with that protocol.
+	foreignReaders map[[2]string]string
+	// envelopeKey is the routing key of the envelopes that the source sends. No publisher can know it.
+	envelopeKey string
 	// fromProduct and toProduct are what the two brokers are.
 	fromProduct, toProduct product
 	// exactBindings are made over AMQP, and are not among the definitions.
@@ -220,7 +222,7 @@ type Job struct {
 // Survey reads both brokers, and changes neither. The job's report then says
 // what would move and what would break. The caller must close the job.
 func Survey(ctx context.Context, c Config) (*Job, error) {
-	j := &Job{Config: c}
+	j := &Job{Config: c, envelopeKey: rand.Text()}
 	for i := range c.Parallel {
 		j.workers = append(j.workers, &worker{job: j, from: link{broker: &j.From, next: i}, to: link{broker: &j.To, next: i}})
 	}
@@ -277,7 +279,7 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := errors.Join(j.proveCounts(cleanup), j.countTarget(cleanup)); err != nil {
 		return err
 	}
-	return errors.Join(j.countHeld(cleanup), j.compareDefinitions(cleanup, time.Now()))
+	return errors.Join(j.countHeld(cleanup), j.compareDefinitions(cleanup))
 }
 
 // Close ends the job's connections.

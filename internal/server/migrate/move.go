@@ -1,7 +1,6 @@
 package migrate
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,13 +46,8 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 		return err
 	}
 	w.job.rereadHindrances(ctx, q)
-	if err := cmp.Or(w.job.hindranceOf(q), w.job.newDanger(q)); err != nil {
+	if err := w.job.hindranceOf(q); err != nil {
 		return err
-	}
-	if w.job.Follow || q.deliveryLimit != unlimited { // The check in forward gives messages back, which must not recur or cost a last attempt.
-		if err := (&settingsCheck{job: w.job, queue: q}).run(ctx, nil); err != nil {
-			return err
-		}
 	}
 	goal := q.Moved + state.Messages
 	if q.isFragile && q.stopsAtPriority() {
@@ -87,7 +81,7 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 		}
 		isCutShort := q.singles > 0 || q.isKeyed && in.confirmed < in.quota
 		q.singles = max(q.singles-(q.Moved-before), 0)
-		if isCutShort && !q.Withheld && err == nil && w.mayGoOn(ctx, q) && before < q.Moved && q.Moved < goal {
+		if isCutShort && !q.Withheld && err == nil && ctx.Err() == nil && before < q.Moved && q.Moved < goal {
 			continue
 		}
 		if q.lostSource = errors.Is(err, errSourceLost); !q.lostSource {
@@ -104,11 +98,6 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 			return err
 		}
 	}
-}
-
-// mayGoOn reports whether a move may take more than the messages that are under way.
-func (w *worker) mayGoOn(ctx context.Context, q *queue) bool {
-	return ctx.Err() == nil && w.job.newDanger(q) == nil
 }
 
 // unreadable says where the last consumer of a queue was lost.
@@ -163,7 +152,7 @@ func (w *worker) pump(ctx context.Context, q *queue, in *receiver, out *sender) 
 			if err := w.forward(ctx, q, in, batch, out); err != nil {
 				return err
 			}
-			if !w.mayGoOn(ctx, q) {
+			if ctx.Err() != nil {
 				in.quota = in.acked + in.window
 			}
 			in.ack(min(in.confirmed, in.quota-in.window))
@@ -187,11 +176,8 @@ func (w *worker) pump(ctx context.Context, q *queue, in *receiver, out *sender) 
 	return in.cancel()
 }
 
-// forward is the only way from the source to the target. It passes over a hindrance if the source would drop what went back.
+// forward is the only way from the source to the target.
 func (w *worker) forward(ctx context.Context, q *queue, in *receiver, batch []message, out *sender) error {
-	if err := in.settings.run(ctx, batch); err != nil && !in.mustKeep(batch) {
-		return err
-	}
 	if err := w.publish(ctx, q, in, batch, out); err != nil {
 		return fmt.Errorf("at the target: %w", err)
 	}
@@ -203,7 +189,7 @@ func (w *worker) forward(ctx context.Context, q *queue, in *receiver, batch []me
 func (w *worker) publish(ctx context.Context, q *queue, in *receiver, batch []message, out *sender) error {
 	last, most := batch[len(batch)-1].number, len(batch)
 	// sendSome reports whether the target has confirmed anything.
-	sendSome := func(ctx context.Context) (bool, error) {
+	sendSome := func() (bool, error) {
 		if err := out.open(); err != nil {
 			return false, err
 		}
@@ -214,16 +200,14 @@ func (w *worker) publish(ctx context.Context, q *queue, in *receiver, batch []me
 		if err == nil && q.mayJudgeMessages() {
 			n, err = w.job.wholeAfter(batch[:n])
 		}
-		if err == nil && q.mayJudgeMessages() {
-			n, err = w.job.keptAfter(q, batch[:n])
-		}
-		if err == nil {
-			n, err = out.reserve(ctx, batch[:min(n, most)])
-		}
 		if err != nil {
 			return false, err
 		}
+		n = min(n, most)
 		confirmed, rest, err := out.send(batch[:n])
+		if q.room.noteStored(len(confirmed)); !errors.Is(err, errFull) {
+			q.room.noteStored(len(rest)) // The target may have these too.
+		}
 		w.job.update(func() { q.count(confirmed) })
 		if batch, in.confirmed = slices.Concat(rest, batch[n:]), last; len(batch) > 0 {
 			in.confirmed = batch[0].number - 1
@@ -232,7 +216,7 @@ func (w *worker) publish(ctx context.Context, q *queue, in *receiver, batch []me
 	}
 	sendAll := func(ctx context.Context) error {
 		for waitingSince := time.Now(); len(batch) > 0; {
-			progressed, err := sendSome(ctx)
+			progressed, err := sendSome()
 			if progressed && !w.job.Follow { // With Follow, the queue has later turns, and others may need its worker.
 				waitingSince = time.Now()
 			}
@@ -268,8 +252,8 @@ func isAboutAMessage(err error) bool {
 }
 
 func (m message) String() string {
-	text := fmt.Sprintf("the message of %d bytes with the routing key %q", len(m.body), m.key)
-	if id := m.header.MessageID(); id != nil {
+	text := fmt.Sprintf("the message of %d bytes with the routing key %q", len(m.Body), m.Key)
+	if id := m.Header.MessageID(); id != nil {
 		text += fmt.Sprintf(" and the ID %q", id)
 	}
 	return text
@@ -277,7 +261,7 @@ func (m message) String() string {
 
 func (q *queue) count(moved []message) {
 	for _, m := range moved {
-		q.Moved, q.MovedBytes, q.Left = q.Moved+1, q.MovedBytes+int64(len(m.body)), max(0, q.Left-1)
+		q.Moved, q.MovedBytes, q.Left = q.Moved+1, q.MovedBytes+int64(len(m.Body)), max(0, q.Left-1)
 		if m.mayRepeat {
 			q.Repeats++
 		}

@@ -59,7 +59,7 @@ func (q *queue) mayReorderAfter(batch []message) (int, error) {
 		return len(batch), nil
 	}
 	switch n := slices.IndexFunc(batch, func(m message) bool {
-		priority, has := m.header.Priority()
+		priority, has := m.Header.Priority()
 		return has && (priority > usualPriority || priority < usualPriority && q.targetRanking == strictly)
 	}); n {
 	case -1:

@@ -22,20 +22,14 @@ var counters = []string{"x-delivery-count", "x-acquired-count"}
 // message is a delivery from the source.
 type message struct {
 	// number counts the deliveries to one receiver, from 1.
-	number        uint64
-	exchange, key string
-	header        amqp.Header
-	body          []byte
+	number uint64
+	amqp.Moved
 	// mayRepeat says that the source has delivered it before, or that the target may have it already.
 	mayRepeat bool
 	// isLast says that this may be its last delivery attempt.
 	isLast bool
-	// isConverted says that the source has left out its sections of AMQP 1.0.
+	// isConverted says that it has lost its sections of AMQP 1.0.
 	isConverted bool
-	// outlivesTTL says that it must not take its queue's TTL.
-	outlivesTTL bool
-	// ttlSecondsLeft is as in amqp.TTLLeftField.
-	ttlSecondsLeft uint32
 }
 
 // receiver is the consumer of one queue at the source. It uses the link's lasting channel, which has no other.
@@ -46,12 +40,10 @@ type receiver struct {
 	*amqp091.Channel
 	link          *link
 	queue         *queue
-	settings      settingsCheck
+	job           *Job
 	deliveries    <-chan amqp091.Delivery
 	quota, window uint64
 	transit       time.Duration
-	// mayHaveKeys says that messages may be ordered by key, whatever the queue's settings are now.
-	mayHaveKeys bool
 	// The target has confirmed every delivery up to confirmed, and the source has been told of those up to acked.
 	confirmed, acked uint64
 	// received is the number of the latest delivery.
@@ -81,8 +73,7 @@ func (w *worker) subscribe(q *queue, quota int) (*receiver, error) {
 	if err != nil {
 		return nil, err
 	}
-	in := &receiver{Channel: ch, link: &w.from, queue: q, quota: uint64(quota), window: uint64(min(q.windowNow(), quota))}
-	in.mayHaveKeys, in.settings = w.job.fromProduct.isDrover, settingsCheck{job: w.job, queue: q}
+	in := &receiver{Channel: ch, job: w.job, link: &w.from, queue: q, quota: uint64(quota), window: uint64(min(q.windowNow(), quota))}
 	if !w.job.fromProduct.isDrover {
 		in.transit = ackTransit
 	}
@@ -104,7 +95,7 @@ func (j *Job) consumerArguments() amqp091.Table {
 	if !j.fromProduct.knowsMovers() {
 		return nil
 	}
-	return amqp091.Table{amqp.MoveField: true, amqp.AsStoredField: j.toProduct.knowsMovers()}
+	return amqp091.Table{amqp.MoveField: true, amqp.EnvelopeField: j.envelopeKey, amqp.AsStoredField: j.toProduct.isDrover}
 }
 
 // ack acknowledges all deliveries up to a number. It can fail only with the channel, which the caller notices.
@@ -164,7 +155,8 @@ func (r *receiver) receive(most int, wait time.Duration) (batch []message, open 
 			}
 			timer.Reset(wait)
 		case <-timer.C:
-			r.queue.isKeyed = r.queue.isKeyed || r.mayHaveKeys && r.acked < r.received
+			// Drover's messages may be ordered by key, whatever the queue's settings are now.
+			r.queue.isKeyed = r.queue.isKeyed || r.job.fromProduct.isDrover && r.acked < r.received
 			return batch, true
 		}
 	}
@@ -172,22 +164,32 @@ func (r *receiver) receive(most int, wait time.Duration) (batch []message, open 
 }
 
 func (r *receiver) messageOf(d amqp091.Delivery) message {
+	r.received = d.DeliveryTag - r.link.keptTag
+	m := message{number: r.received, mayRepeat: d.Redelivered}
 	header, body := verbatim.Content(d.Body)
-	ttlSecondsLeft := header.TTLLeft()
-	header, outlivesTTL := header.CutOutlivesMark()
-	header, isConverted := cutConversionMark(header)
+	isEnvelope := d.RoutingKey == r.job.envelopeKey
+	if isEnvelope {
+		m.Moved, isEnvelope = amqp.Unwrap(header, body)
+	}
+	if !isEnvelope {
+		m.Moved = amqp.Moved{Exchange: d.Exchange, Key: d.RoutingKey, Header: header, Body: body}
+		if r.job.fromProduct.knowsMovers() {
+			m.takeStateFromHeaders()
+		}
+	}
+	if !r.job.toProduct.isDrover && m.Header.HasField(amqp.SectionsField) {
+		m.Header, m.isConverted = m.Header.WithoutField(amqp.SectionsField).WithoutEmptyTable(), true
+	}
 	var returns int64
-	if value, isCounted := header.Field(counters[0]); d.Redelivered && isCounted {
+	if value, isCounted := m.Header.Field(counters[0]); d.Redelivered && isCounted {
 		returns, _ = amqp.Int(value)
 	} else if d.Redelivered && r.queue.countsDeliveries { // Drover's classic queues have a limit, and do not show the count.
 		returns = unlimited - 1
 	}
-	r.received = d.DeliveryTag - r.link.keptTag
-	if r.queue.countsDeliveries {
-		header = withoutCounters(header, d.Redelivered)
+	if m.isLast = returns >= r.queue.deliveryLimit; r.queue.countsDeliveries {
+		m.Header = withoutCounters(m.Header, d.Redelivered)
 	}
-	return message{number: r.received, exchange: d.Exchange, key: d.RoutingKey, header: header, body: body, mayRepeat: d.Redelivered,
-		isLast: returns >= r.queue.deliveryLimit, isConverted: isConverted, outlivesTTL: outlivesTTL, ttlSecondsLeft: ttlSecondsLeft}
+	return m
 }
 
 // withoutCounters removes what the source has added to a delivery, which includes the mover's own tries. On a first

@@ -6,24 +6,17 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"net/url"
-	"slices"
 	"time"
 )
 
-// A queue at its length limit drops its head for each new message. Repeats, of this run or of an earlier one, make
-// the target's queue longer than the source's ever was. Drover refuses a moved message instead (amqp.MoveField).
-// RabbitMQ cannot be asked to, so the mover keeps an upper bound of what such a queue holds, and sends only what surely fits.
-//
-// With either broker, a message that the mover gives back to the source loses a delivery attempt. So it takes no
-// more than fit by their number, and after a refusal it waits until the queue is much shorter.
+// A full queue of Drover refuses a moved message, whatever its overflow. The mover then gives that back to the source,
+// where it may lose a delivery attempt. So the mover takes no more messages than fit by their number,
+// and after a refusal it waits until the queue is much shorter. With Config.AllowEviction that number is all that protects a queue of RabbitMQ.
 
 const (
 	// roomEvery is how often a batch is offered to a full queue, for refusalPatience.
 	roomEvery       = 50 * time.Millisecond
 	refusalPatience = 5 * time.Second
-	// After these times a broker answers for a silent queue with old counts: Drover after 3 s, and RabbitMQ's quorum queues after 250 ms.
-	countPatience, quorumCountPatience = 2 * time.Second, 200 * time.Millisecond
 )
 
 var (
@@ -31,22 +24,6 @@ var (
 	// errOverfull is for a queue that is not tried again, since each try would cost a delivery attempt.
 	errOverfull = errors.New("the next message does not fit under the queue's max-length-bytes, even when the queue is empty. Raise the limit and run this again")
 )
-
-// load is an amount of messages.
-type load struct{ messages, bytes int64 }
-
-// room is what is known of a queue at the target that has a length limit, and does not simply refuse at it or has a fragile source. A nil room is that of any other queue.
-type room struct {
-	// used is no less than what the queue holds, unless others publish to it. All that is sent counts, confirmed or not.
-	limit, used load
-	sentAt      time.Time
-	// refuses says that the target checks each message itself, so the bytes need no bound.
-	refuses bool
-	// isQuorum says that it is a quorum queue of RabbitMQ, which is said to be empty while it has no leader.
-	isQuorum bool
-	// isDoubted says that it was last called empty, and that no figures have borne that out.
-	isDoubted bool
-}
 
 // unlimited is out of reach, and far from an overflow.
 const unlimited = math.MaxInt64 / 4
@@ -62,129 +39,37 @@ func least(values []any) int64 {
 	return limit
 }
 
-func (l listed) lengthLimit() load {
-	return load{least(l.values("max-length")), least(l.values("max-length-bytes"))}
-}
+// room has the length limits of a queue at the target, and how many messages it held when it was last counted.
+type room struct{ messagesMax, bytesMax, messages int64 }
 
-// room takes the queue's bytes to be at their limit, until it has been measured. For a fragile source even a refusal must be avoided.
-func (l listed) room(at product, isFragile bool) *room {
-	r := &room{limit: l.lengthLimit(), sentAt: time.Now(), refuses: at.isDrover, isQuorum: !at.isDrover && l.Type == "quorum"}
-	drops := func(overflow any) bool { // RabbitMQ's quorum queues lack reject-publish-dlx.
-		return overflow != "reject-publish" && (overflow != "reject-publish-dlx" || r.isQuorum || r.refuses)
-	}
-	if r.limit == (load{unlimited, unlimited}) || !isFragile && l.has("overflow") && !slices.ContainsFunc(l.values("overflow"), drops) {
+// room returns nil if the queue has no length limit. So it does if its own overflow refuses, and the source can bear that.
+func (l listed) room(isFragile bool) *room {
+	r := &room{messagesMax: least(l.values("max-length")), bytesMax: least(l.values("max-length-bytes"))}
+	if min(r.messagesMax, r.bytesMax) == unlimited || !isFragile && l.hasOnlyOverflow("reject-publish") {
 		return nil
 	}
-	r.used = load{int64(l.Messages), r.limit.bytes % unlimited}
 	return r
 }
 
-// quota returns how many of so many messages fit, by their number.
+// quota returns how many of so many messages fit, by their number. It may be called on nil.
 func (r *room) quota(messages int) int {
 	if r == nil {
 		return messages
 	}
-	return int(max(0, min(int64(messages), r.limit.messages-r.used.messages)))
+	return int(max(0, min(int64(messages), r.messagesMax-r.messages)))
 }
 
-// take counts as sent those first messages of a batch that may be, and returns how many they are.
-func (r *room) take(batch []message) int {
-	for i, m := range batch {
-		next := load{r.used.messages + 1, r.used.bytes + int64(len(m.body))}
-		if !r.refuses && (next.messages > r.limit.messages || next.bytes > r.limit.bytes) {
-			return i
-		}
-		r.used = next
-	}
-	return len(batch)
-}
-
-func (r *room) noteSent() {
+// noteStored may be called on nil.
+func (r *room) noteStored(messages int) {
 	if r != nil {
-		r.sentAt = time.Now()
-	}
-}
-
-// reserve returns how many of a batch's first messages may be sent, or errFull if none may.
-func (s *sender) reserve(ctx context.Context, batch []message) (int, error) {
-	r := s.queue.room
-	if r == nil {
-		return len(batch), nil
-	}
-	if n := r.take(batch); n > 0 {
-		return n, nil
-	}
-	if _, err := s.measure(ctx); err != nil {
-		return 0, err
-	}
-	if n := r.take(batch); n > 0 {
-		return n, nil
-	}
-	return 0, errFull
-}
-
-// measure counts the queue's ready messages on the sender's open channel, and lowers the bound of its room by what it learns.
-func (s *sender) measure(ctx context.Context) (messages int, _ error) {
-	r, began := s.queue.room, time.Now()
-	state, err := look(s.channel, s.queue.Name)
-	if err != nil || r == nil {
-		return state.Messages, err
-	}
-	if took := time.Since(began); took > countPatience || r.isQuorum && took > quorumCountPatience {
-		return 0, errors.New("the queue has a length limit, and does not say how full it is: it may lack a majority")
-	}
-	isDoubtful := r.isQuorum && mayBeMadeUp(state) && r.used.messages > 0
-	if !isDoubtful {
-		r.used.messages = int64(state.Messages)
-	}
-	if isDoubtful || !r.refuses && r.limit.bytes != unlimited && r.used.messages > 0 {
-		s.readFigures(ctx, isDoubtful)
-	}
-	if r.isDoubted = isDoubtful && r.used.messages > 0; r.used.messages == 0 {
-		r.used.bytes = 0
-	}
-	return int(r.used.messages), nil
-}
-
-// targetFigures are the management API's counts of a queue. Each is nil without statistics.
-type targetFigures struct {
-	Messages *int64
-	Bytes    *int64 `json:"message_bytes"`
-}
-
-func (q *queue) apiPath() string {
-	return "/api/queues/" + url.PathEscape(q.VHost) + "/" + url.PathEscape(q.Name)
-}
-
-func (s *sender) figures(ctx context.Context) (f targetFigures) {
-	if s.job.To.API(ctx, http.MethodGet, s.queue.apiPath(), nil, &f) != nil {
-		return targetFigures{} // That node may be down, and the mover can do without.
-	}
-	return f
-}
-
-// readFigures lowers the bound by the management API's figures, once those must show all that was sent.
-func (s *sender) readFigures(ctx context.Context, withMessages bool) {
-	r := s.queue.room
-	if time.Since(r.sentAt) < s.job.toProduct.figuresAge() {
-		return
-	}
-	figures := s.figures(ctx)
-	if figures.Messages != nil && withMessages {
-		r.used.messages = min(r.used.messages, *figures.Messages)
-	}
-	if figures.Bytes != nil {
-		r.used.bytes = min(r.used.bytes, *figures.Bytes)
+		r.messages += int64(messages)
 	}
 }
 
 // roomPatience is how long the mover holds a batch for which the target has no room.
 func (s *sender) roomPatience() time.Duration {
-	switch r := s.queue.room; {
-	case r == nil && !s.job.Follow:
+	if s.queue.room == nil && !s.job.Follow {
 		return patience
-	case r != nil && !r.refuses:
-		return s.job.toProduct.figuresAge() + time.Second
 	}
 	return refusalPatience
 }
@@ -209,26 +94,51 @@ func (s *sender) checkRoom(ctx context.Context) error {
 	if q.room == nil && q.pause == nil {
 		return nil
 	}
-	messages, err := s.measure(ctx)
-	// A single run has no later pass, so it waits for figures that can show a queue which has just been emptied.
-	if r := q.room; err == nil && r != nil && r.isDoubted && !s.job.Follow && sleep(ctx, time.Until(r.sentAt.Add(s.job.toProduct.figuresAge()))) {
-		messages, err = s.measure(ctx)
-	}
+	state, err := look(s.channel, q.Name)
 	if err != nil {
 		return err
 	}
+	if q.room != nil {
+		q.room.messages = int64(state.Messages)
+	}
+	if q.room.quota(1) == 0 || q.pause != nil && state.Messages > q.pause.resumeAt {
+		return errFull
+	}
+	if !q.isFragile || q.room == nil || q.room.bytesMax == unlimited {
+		return nil
+	}
 	// What the source holds fits into an empty queue with the same limit, so none of it has to be given back.
-	mayRefuse := q.isFragile && q.room != nil && q.room.limit.bytes != unlimited && messages > 0
-	if q.room.quota(1) == 0 || q.pause != nil && messages > q.pause.resumeAt || mayRefuse && (q.dropsReturns || !s.isHalfEmpty(ctx, messages)) {
+	if state.Messages > 0 && (q.dropsReturns || !s.isHalfEmpty(ctx, state.Messages)) {
 		return errFull
 	}
 	return s.checkBacklog(ctx)
 }
 
+// queueFigures are the management API's counts of a queue. Each is nil without statistics.
+type queueFigures struct {
+	Messages *int64
+	Bytes    *int64 `json:"message_bytes"`
+}
+
 // isHalfEmpty reports whether figures that show all of a queue's messages put it under half of its limit on bytes. Each refusal then follows much progress.
 func (s *sender) isHalfEmpty(ctx context.Context, messages int) bool {
-	f := s.figures(ctx)
-	return f.Messages != nil && f.Bytes != nil && *f.Messages >= int64(messages) && *f.Bytes <= s.queue.room.limit.bytes/2
+	var f queueFigures
+	err := s.job.To.API(ctx, http.MethodGet, s.queue.apiPath(), nil, &f)
+	return err == nil && f.Messages != nil && f.Bytes != nil && *f.Messages >= int64(messages) && *f.Bytes <= s.queue.room.bytesMax/2
+}
+
+// checkBacklog refuses a queue whose every message would have to be kept, if the source's figures show that the target cannot take them all.
+// Drover's figures cannot, since they count more than the bodies.
+func (s *sender) checkBacklog(ctx context.Context) error {
+	var f queueFigures
+	q := s.queue
+	if !q.dropsReturns || s.job.fromProduct.isDrover {
+		return nil
+	}
+	if err := s.job.From.API(ctx, http.MethodGet, q.apiPath(), nil, &f); err == nil && f.Bytes != nil && *f.Bytes > q.room.bytesMax {
+		return fmt.Errorf("the source has %d bytes, the target takes %d, and a delivery limit of 0 lets no message go back, so none was taken: %w", *f.Bytes, q.room.bytesMax, errFull)
+	}
+	return nil
 }
 
 // conclude gives the error with which a move ends, and sets the queue's pause.

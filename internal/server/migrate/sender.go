@@ -16,7 +16,7 @@ import (
 
 // sender publishes to one queue of the target, and to no other.
 //
-// Drover lets it name a message's first exchange and routing key. RabbitMQ does not, so there the
+// Drover takes a message in an envelope, with its first exchange and routing key. At RabbitMQ the
 // routing key is kept by publishing through a fanout exchange that leads only to the queue.
 type sender struct {
 	job   *Job
@@ -74,12 +74,11 @@ func (s *sender) send(batch []message) (confirmed, rest []message, err error) {
 	// A broker that is short of room stops reading, and only closing the socket ends a write.
 	socket := s.link.socket
 	defer time.AfterFunc(patience, func() { socket.Close() }).Stop()
-	defer s.queue.room.noteSent()
 
 	confirms := make([]*amqp091.DeferredConfirmation, len(batch))
 	for i := 0; i < len(batch) && err == nil; i++ {
-		exchange, key, header := s.address(batch[i], i > 0)
-		confirms[i], err = s.channel.PublishWithDeferredConfirm(exchange, key, true, false, verbatim.Publishing(header, batch[i].body))
+		exchange, key, content := s.address(batch[i], i > 0)
+		confirms[i], err = s.channel.PublishWithDeferredConfirm(exchange, key, true, false, content)
 	}
 	for i, m := range batch {
 		if confirms[i] != nil && confirms[i].Wait() {
@@ -118,30 +117,27 @@ func (s *sender) whyUnconfirmed() error {
 	return nil
 }
 
-// address returns where to publish a message, and with which properties. It follows another of its batch, or is the first.
-func (s *sender) address(m message, follows bool) (exchange, key string, h amqp.Header) {
-	q, origin := s.queue, []any{m.exchange, m.key}
-	if h = m.header; m.mayRepeat {
-		h = h.WithField(RepeatHeader, true)
+// address returns where to publish a message, and in which form. It follows another of its batch, or is the first.
+func (s *sender) address(m message, follows bool) (exchange, key string, _ amqp091.Publishing) {
+	if m.mayRepeat {
+		m.Flags |= amqp.MayRepeat
+		// Drover flags the message too, so it does without the header if that would not fit.
+		if h := m.Header.WithField(RepeatHeader, true); len(h) <= amqp.HeaderBytesMax || !s.job.toProduct.isDrover {
+			m.Header = h
+		}
 	}
-	sentDirectly := m.exchange == "" && m.key == q.Name && !h.HasField(routing.CC)
-	switch {
+	q := s.queue
+	switch sentDirectly := m.Exchange == "" && m.Key == q.Name && !m.Header.HasField(routing.CC); {
 	case s.job.toProduct.isDrover:
-		var flags amqp.MoveFlags
 		if follows {
-			flags |= amqp.FollowsLast
+			m.Flags |= amqp.FollowsLast
 		}
 		if q.sourceRanking != strictly {
-			flags |= amqp.RanksFirst
+			m.Flags |= amqp.RanksFirst
 		}
-		if m.outlivesTTL && s.job.toProduct.knowsMovers() {
-			return "", q.Name, h.AsMoved(m.exchange, m.key, flags|amqp.OutlivesTTL).WithTTLLeft(m.ttlSecondsLeft)
-		}
-		return "", q.Name, h.AsMoved(m.exchange, m.key, flags)
-	case sentDirectly && h.HasField(amqp.OriginField): // Applications would believe it, whoever had set it.
-		return "", q.Name, h.WithoutField(amqp.OriginField)
-	case sentDirectly:
-		return "", q.Name, h
+		return "", q.Name, verbatim.Publishing(m.Wrap())
+	case sentDirectly: // Applications would believe the header, whoever had set it.
+		return "", q.Name, verbatim.Publishing(m.Header.WithoutField(amqp.OriginField), m.Body)
 	}
-	return s.fanout, m.key, h.WithField(amqp.OriginField, origin)
+	return s.fanout, m.Key, verbatim.Publishing(m.Header.WithField(amqp.OriginField, []any{m.Exchange, m.Key}), m.Body)
 }

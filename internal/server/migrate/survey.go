@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -109,7 +110,7 @@ func (j *Job) readDefinitions(ctx context.Context) (err error) {
 	if j.source, j.listed, err = export(ctx, j.From); err != nil {
 		return err
 	}
-	j.fromProduct, j.watch.judged = productOf(j.source), settingsOf(j.source)
+	j.fromProduct = productOf(j.source)
 	if vhost, effect := rabbit.UnfinishedIn(j.source); vhost != "" {
 		return fmt.Errorf("an import into vhost '%s' of the source has not finished, so %s. "+
 			"Finish it or give it up there first: see the warning import_unfinished", vhost, effect)
@@ -118,21 +119,28 @@ func (j *Job) readDefinitions(ctx context.Context) (err error) {
 		return err
 	}
 	j.existing, j.toProduct = existing, productOf(existing)
-	if err := cmp.Or(j.checkOwnNameIsFree(existing), j.fromProduct.readClusterVersion(ctx, j.From), j.toProduct.readClusterVersion(ctx, j.To), j.listClients(ctx), j.countApplications()); err != nil {
+	if err := cmp.Or(j.checkOwnNameIsFree(existing), j.fromProduct.readClusterVersion(ctx, j.From), j.toProduct.readClusterVersion(ctx, j.To), j.listClients(ctx), j.findForeignReaders(ctx), j.countApplications()); err != nil {
 		return err
 	}
 	j.shareConnections(existing)
 	j.source.filter("parameters", func(p item) bool { return p.text("name") != ownName }) // See liftLimit.
-	j.definitions = maps.Clone(j.source)
+	if j.toProduct.isDrover && j.toProduct.cluster < version.Fifth {
+		return fmt.Errorf("the target has cluster version %d, and could drop what is moved. Upgrade it, and run `drover upgrade finalize` first", j.toProduct.cluster)
+	}
+	j.definitions = maps.Clone(j.named(j.source))
+	j.leaveSubscriptions()
 	j.keepTargetsOwn()
-	if !j.toProduct.isDrover {
-		return j.adaptToRabbitMQ(existing)
+	if j.Only != nil {
+		j.leaveWhatIsNotNamed()
 	}
-	if j.toProduct.cluster < version.Third { // Its nodes may not know amqp.MoveField.
-		return fmt.Errorf("the target has cluster version %d, and could drop or reorder what is moved. Upgrade it, and run `drover upgrade finalize` first", j.toProduct.cluster)
+	if j.toProduct.isDrover {
+		j.carryConsumerTimeout(ctx)
+	} else {
+		err = j.adaptToRabbitMQ(existing)
 	}
-	j.carryConsumerTimeout(ctx)
-	return nil
+	j.noteReplacedUsers()
+	j.noteConversion()
+	return err
 }
 
 // keepTargetsOwn leaves out the login that the mover uses at the target, which it needs to resume,
@@ -163,10 +171,7 @@ func (j *Job) adaptToRabbitMQ(existing definitions) error {
 		return err
 	}
 	j.setExactBindingsAside()
-	known := map[string]bool{}
-	for _, u := range existing.items("users") {
-		known[u.text("name")] = true
-	}
+	known := existing.names("users")
 	j.definitions.filter("users", func(u item) bool {
 		if !strings.Contains(u.text("hashing_algorithm"), "bcrypt") {
 			return true
@@ -230,6 +235,11 @@ func (l listed) values(setting string) []any {
 
 func (l listed) has(setting string) bool { return len(l.values(setting)) > 0 }
 
+// hasOnlyOverflow reports whether the queue is sure to have one of some overflows.
+func (l listed) hasOnlyOverflow(overflows ...any) bool {
+	return l.has("overflow") && !slices.ContainsFunc(l.values("overflow"), func(v any) bool { return !slices.Contains(overflows, v) })
+}
+
 func (l listed) killsRefused() bool {
 	return slices.Contains(l.values("overflow"), any("reject-publish-dlx"))
 }
@@ -240,7 +250,7 @@ func (j *Job) listQueues(context.Context) error {
 	all := j.listed
 	slices.SortFunc(all, func(a, b listed) int { return cmp.Or(cmp.Compare(a.VHost, b.VHost), cmp.Compare(a.Name, b.Name)) })
 	var expiring, delaying, limited, fleeting, unkept, volatile []string
-	converting := j.convertingVHosts()
+	converting, copied := j.convertingVHosts(), j.definitions.resources()
 	namesakes := map[[2]string]int{}
 	for _, l := range all {
 		namesakes[[2]string{l.VHost, l.Name}]++
@@ -249,7 +259,7 @@ func (j *Job) listQueues(context.Context) error {
 		q := &queue{Account: Account{VHost: l.VHost, Name: l.Name, Left: l.Messages, Skipped: j.reasonToSkip(l)}, window: l.window(j.Window)}
 		q.killsRefused, q.expiry = l.killsRefused(), l.expiry(0)
 		q.sourceRanking, q.isKeyed = j.fromProduct.ranking(l), l.Waiting.OrderedByKey
-		q.declaredTTL, q.targetTTL = least([]any{l.Arguments["x-message-ttl"]}), unlimited
+		q.isCopied = copied[resource{"queue", l.VHost, l.Name}] != nil
 		q.mayConvert = converting[l.VHost]
 		q.countsTruly = l.Type == "classic" && !j.fromProduct.isDrover
 		q.countsDeliveries = (l.Type == "quorum" || j.fromProduct.isDrover) && !j.fromProduct.knowsMovers()
@@ -263,7 +273,7 @@ func (j *Job) listQueues(context.Context) error {
 			q.Error = "the source lists several queues under this name, so some name is not UTF-8"
 		}
 		j.queues = append(j.queues, q)
-		if q.expiry > 0 {
+		if q.expiry > 0 && q.isCopied {
 			fleeting = append(fleeting, l.path())
 		}
 		switch {
@@ -274,7 +284,7 @@ func (j *Job) listQueues(context.Context) error {
 		case l.has("message-ttl"):
 			expiring = append(expiring, l.path())
 		}
-		if l.Durable != nil && !*l.Durable && j.toProduct.cluster < version.Fourth {
+		if l.Durable != nil && !*l.Durable && !j.toProduct.isDrover {
 			volatile = append(volatile, l.path())
 		}
 		if q.deliveryLimit != unlimited && j.AllowLastAttempts {
@@ -283,7 +293,7 @@ func (j *Job) listQueues(context.Context) error {
 	}
 	j.noteQueues(expiring, "The TTL of a moved message starts again")
 	j.noteQueues(delaying, "The TTL of a moved message starts again. If it serves as a delay, use --skip to let it run out at the source")
-	j.noteQueues(fleeting, "Once the mover has ended, a queue that nobody uses expires at the target, with its bindings and the messages that were moved. Keep --follow running until its consumers are at the target")
+	j.noteQueues(fleeting, "Once the mover has ended, a queue that nobody uses expires at the target, with its bindings. Keep --follow running until its consumers are at the target")
 	if len(unkept) > 0 {
 		j.obstacles = append(j.obstacles, "The mover cannot keep these quorum queues from expiring at this RabbitMQ once their consumers have left. "+
 			"Give them to --skip, and move them with a single run when their publishers have stopped: "+someOf(unkept)+".")
@@ -332,6 +342,10 @@ func (l listed) path() string { return strings.TrimSuffix(l.VHost, "/") + "/" + 
 
 func (q *queue) path() string { return listed{VHost: q.VHost, Name: q.Name}.path() }
 
+func (q *queue) apiPath() string {
+	return "/api/queues/" + url.PathEscape(q.VHost) + "/" + url.PathEscape(q.Name)
+}
+
 func (q *queue) key() [2]string { return [2]string{q.VHost, q.Name} }
 
 func (j *Job) reasonToSkip(l listed) string {
@@ -342,8 +356,8 @@ func (j *Job) reasonToSkip(l listed) string {
 		return "it is a stream"
 	case strings.HasPrefix(l.Name, rabbit.DelayQueuePrefix):
 		return "its messages wait in a delayed exchange, and move once they are due"
-	case strings.HasPrefix(l.Name, mqttQueuePrefix) && !j.fromProduct.isDrover:
-		return "it holds the session of an MQTT subscriber, which cannot connect to Drover"
+	case j.protocolOf(l) != "":
+		return "it holds a subscription of " + j.protocolOf(l) + ", whose reader cannot connect to Drover"
 	case l.AutoDelete:
 		return "it is auto-delete, and would vanish with its messages if the mover were interrupted"
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/drover-mq/drover/internal/server/admin/imports"
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 )
 
@@ -18,7 +17,7 @@ import (
 // them at the target, perhaps under other names. A copy would then never have a consumer, and so would fill for ever.
 func (j *Job) leaveSubscribersQueues(ctx context.Context) error {
 	atSource := byName(j.listed)
-	fleeting := slices.DeleteFunc(slices.Clone(j.queues), func(q *queue) bool { return !atSource[q.key()].AutoDelete })
+	fleeting := slices.DeleteFunc(slices.Clone(j.queues), func(q *queue) bool { return !atSource[q.key()].AutoDelete || !q.isCopied })
 	var consumed sync.Map
 	err := j.eachEvenIfFailed(ctx, fleeting, func(ctx context.Context, w *worker, q *queue) error {
 		state, err := w.from.inspect(ctx, q)
@@ -52,18 +51,14 @@ func (j *Job) rehearse(context.Context) error {
 	_ = json.Unmarshal(target["queues"], &queues) // What cannot be read is not there.
 	inferPolicies(target, queues)
 	atTarget := byName(queues)
-	dangers, waiting := j.judgeTarget(target, atTarget), map[string][]string{}
+	j.learnTarget(target, atTarget)
+	waiting := map[string][]string{}
 	for _, q := range j.chosen() {
-		if ttl := q.expiries.TTL(q.VHost, q.Name); ttl.Set { // A prediction of Drover's queues does not list their policies.
-			q.targetTTL = min(q.targetTTL, int64(ttl.N))
-		}
 		err := j.hindranceOf(q)
 		if _, exists := atTarget[q.key()]; !exists {
 			err = absence(q)
 		}
-		switch danger := dangers[q]; {
-		case danger != "":
-			q.fail(hindrance(danger))
+		switch {
 		case err != nil && q.Left > 0:
 			q.fail(err)
 		case err != nil:
@@ -109,27 +104,23 @@ func (j *Job) readTargetsSettings(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	j.target = target
-	for q, danger := range j.judgeTarget(target, byName(queues)) {
-		j.update(func() { q.Error, q.mayRecover = danger, false })
-	}
+	j.targetHas = target.names("vhosts")
+	j.learnTarget(target, byName(queues))
 	return j.checkRenewalsFit() // More queues may expire at the target.
 }
 
-// judgeTarget learns how each queue behaves at the target, and notes what differs. It returns those that could drop there what the source keeps, and why.
-func (j *Job) judgeTarget(target definitions, atTarget map[[2]string]listed) (dangers map[*queue]string) {
-	differences, changed, dangers := rabbit.Compare(j.source, target), map[string][]string{}, map[*queue]string{}
-	expiries := imports.ExpiriesOf(rabbit.ReadFile(target))
+// learnTarget learns how each queue behaves at the target, and notes what differs.
+func (j *Job) learnTarget(target definitions, atTarget map[[2]string]listed) {
+	differences, changed := rabbit.Compare(j.source, target), map[string][]string{}
 	for _, q := range j.queues {
-		l := atTarget[q.key()]
-		q.killsRefused, q.expiry = q.killsRefused || l.killsRefused(), l.expiry(q.expiry)
-		q.room, q.targetRanking, q.evicts = l.room(j.toProduct, q.isFragile), j.toProduct.ranking(l), j.toProduct.evicts(l)
-		q.mayExpire = l.has("message-ttl") || l.has("expires")
-		q.expiries, q.targetTTL = expiries, least(l.values("message-ttl"))
-		q.guardsOrder = !j.toProduct.isDrover && !j.AllowReordering
-		d := differences[q.key()]
-		if d.Danger != "" && q.Skipped == "" {
-			dangers[q] = "at the target: " + d.Danger
+		if q.Skipped != "" && !q.isCopied {
+			continue
+		}
+		l, d := atTarget[q.key()], differences[q.key()]
+		q.killsRefused, q.expiry, q.targetRanking = q.killsRefused || l.killsRefused(), l.expiry(q.expiry), j.toProduct.ranking(l)
+		if q.room = l.room(q.isFragile); !j.toProduct.isDrover {
+			q.guardsOrder, q.drops.losesLetters = !j.AllowReordering, d.LosesLetters
+			q.drops.note(l)
 		}
 		for _, change := range d.Changes {
 			changed[change] = append(changed[change], q.path())
@@ -141,5 +132,4 @@ func (j *Job) judgeTarget(target definitions, atTarget map[[2]string]listed) (da
 			j.targetNotes = append(j.targetNotes, fmt.Sprintf("At the target these queues %s: %s.", change, someOf(changed[change])))
 		}
 	})
-	return dangers
 }

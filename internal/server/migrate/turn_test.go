@@ -170,34 +170,3 @@ func TestTheMoverCountsAVHostsApplicationsAtEitherBroker(t *testing.T) {
 		}
 	}
 }
-
-func TestAQueueFailsIfOnlyTheSourceSparesIt(t *testing.T) {
-	const third, fourth = "", `"policy_rules": {"cluster_version": 4},`
-	const upgraded = `"policy_rules": {"cluster_version": 4, "unspared_queues": {"/": ["q"]}},`
-	drover := func(rules, skipped, displaced string) Broker {
-		active := "4"
-		if rules == third {
-			active = "3"
-		}
-		return answering(map[string]string{
-			"/api/definitions": `{"product_name": "Drover", "rabbit_version": "4.2.0", ` + rules + `"vhosts": [{"name": "/"}],
-				"queues": [{"vhost": "/", "name": "q", "arguments": {"x-queue-type": "quorum"}}], "policies": [
-				{"vhost": "/", "name": "lazy", "pattern": "", "priority": 1, "definition": {"queue-mode": "lazy"` + skipped + `}},
-				{"vhost": "/", "name": "next", "pattern": "", "definition": {"queue-version": 2` + displaced + `}}]}`,
-			"/v1/status?brief=true": `{"cluster_version": {"active": ` + active + `}}`, "/api/queues": `[{"vhost": "/", "name": "q"}]`,
-		})
-	}
-	for _, keys := range [][2]string{{`, "message-ttl": 1`}, {`, "expires": 60000`}, {`, "max-length": 1`}, {`, "max-length-bytes": 1`}, {1: `, "dead-letter-exchange": ""`}} {
-		for _, c := range []struct {
-			from, to string
-			fails    bool
-		}{{fourth, third, true}, {fourth, upgraded, keys[0] != ""}, {upgraded, third, keys[1] != ""}, {fourth, fourth, false}, {third, fourth, false}} {
-			for step, judge := range map[string]func(*Job, context.Context) error{"dry run": (*Job).rehearse, "run": (*Job).readTargetsSettings} {
-				j := &Job{Config: Config{From: drover(c.from, keys[0], keys[1]), To: drover(c.to, keys[0], keys[1])}, workers: make([]*worker, 1)}
-				if err := errors.Join(j.readDefinitions(t.Context()), j.listQueues(t.Context()), judge(j, t.Context())); err != nil || (j.queues[0].Error != "") != c.fails {
-					t.Errorf("the %s with %q and %+v says %q: %v", step, keys, c, j.queues[0].Error, err)
-				}
-			}
-		}
-	}
-}

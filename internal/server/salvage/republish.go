@@ -18,7 +18,6 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/amqp/verbatim"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/queue"
 )
 
 const dialPatience = 30 * time.Second
@@ -32,8 +31,10 @@ type Destination struct {
 	// Window is how many messages are sent before their confirms are awaited. Zero means one. Another broker's queue that
 	// refuses a message may take those behind it, so a larger window can reorder them, and another attempt repeats them.
 	Window int
-	// AllowNewTTL lets every message take the TTL of the queue that it goes to. Without it an older broker is sent none that must not.
+	// AllowNewTTL lets every message take the TTL of the queue that it goes to.
 	AllowNewTTL bool
+	// AllowDrops sends messages to a broker other than Drover, whose queues may then drop them, or others.
+	AllowDrops bool
 }
 
 // Republish sends each message of a salvage file to its queue, through the default
@@ -103,11 +104,11 @@ func (p *publisher) publish(ctx context.Context, m *Message) error {
 	if waits {
 		exchange, key = delayed, m.RoutingKey
 	}
-	header, err := p.header(m, waits)
+	header, body, err := p.content(m, waits)
 	if err != nil {
 		return errors.Join(fmt.Errorf("message %d: %w", p.confirmed+len(p.unconfirmed)+1, err), p.settle(ctx))
 	}
-	confirm, err := p.channel.PublishWithDeferredConfirmWithContext(ctx, exchange, key, true, false, verbatim.Publishing(header, m.Body))
+	confirm, err := p.channel.PublishWithDeferredConfirmWithContext(ctx, exchange, key, true, false, verbatim.Publishing(header, body))
 	if err != nil {
 		return cmp.Or(p.settle(ctx), err) // An earlier message may have closed the channel.
 	}
@@ -125,6 +126,9 @@ func (p *publisher) open(vhost, queue string) (err error) {
 		if p.conn, _, err = verbatim.Dial(p.to.URL, amqp091.Config{Vhost: vhost}, dialPatience); err != nil {
 			return err
 		}
+		if err := p.checkBroker(); err != nil {
+			return err
+		}
 		if p.channel, err = p.conn.Channel(); err != nil {
 			return err
 		}
@@ -136,7 +140,7 @@ func (p *publisher) open(vhost, queue string) (err error) {
 	if err == nil && queue != p.queue {
 		p.queue = queue
 		if exchange, delays := strings.CutPrefix(queue, meta.DelayQueuePrefix); delays {
-			return withDelayAdvice(p.channel.ExchangeDeclarePassive(exchange, routing.Delayed, true, false, false, false, amqp091.Table{amqp.RestoreField: true}), queue)
+			return withDelayAdvice(p.channel.ExchangeDeclarePassive(exchange, routing.Delayed, true, false, false, false, nil), queue)
 		}
 		_, err = p.channel.QueueDeclarePassive(queue, true, false, false, false, nil)
 	}
@@ -184,56 +188,69 @@ func (p *publisher) close() {
 	}
 }
 
-// header returns the properties with which a message is sent. Drover stores it as it was, with the exchange
-// and the keys that decide where it goes if it dies. Another broker would route by CC and BCC again.
-func (p *publisher) header(m *Message, unrouted bool) (amqp.Header, error) {
+func (p *publisher) can(capability string) bool {
 	capabilities, _ := p.conn.Properties["capabilities"].(amqp091.Table)
+	return capabilities[capability] == true
+}
+
+// checkBroker refuses one that could drop a message unasked.
+func (p *publisher) checkBroker() error {
+	switch {
+	case p.can(amqp.EnvelopeField):
+		return nil
+	case p.can(amqp.OriginField):
+		return errors.New("the node runs an older release, which could drop these messages. Upgrade its cluster, and run `drover upgrade finalize` first")
+	case !p.to.AllowDrops:
+		return errors.New("this broker is not Drover, and AMQP does not show its queues' settings. A TTL, an expiry or a length limit there " +
+			"could drop these messages, or others. Add --allow-drops if its queues have none, or if you accept that")
+	}
+	return nil
+}
+
+// content returns what to publish for a message. Drover stores it as it was, with the exchange and the keys
+// that decide where it goes if it dies. isRouted says that it goes through its delayed exchange.
+func (p *publisher) content(m *Message, isRouted bool) (amqp.Header, []byte, error) {
 	h := amqp.Header(m.Header)
 	properties, err := amqp.ParseProperties(h)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if properties.UserID != "" && capabilities[amqp.MoveField] != true { // That broker accepts it only from that user.
+	if max(len(m.Exchange), len(m.RoutingKey), len(m.DiedIn)) > amqp.ShortStringMax {
+		return nil, nil, fmt.Errorf("its exchange, routing key or died_in has over %d bytes", amqp.ShortStringMax)
+	}
+	isDrover := p.can(amqp.EnvelopeField)
+	if properties.UserID != "" && !isDrover { // That broker accepts it only from that user.
 		properties.UserID = ""
 		h = properties.Encode()
 	}
-	isOlder := capabilities[amqp.MoveField] != true
-	switch {
-	case isOlder && m.OutlivesTTL && !p.to.AllowNewTTL:
-		return nil, errors.New("it is older than its queue's TTL, and this broker would give it that of any queue. " +
-			"Finish its upgrade, or add --allow-new-ttl if the queue that it goes to has no TTL, or if it may expire")
-	case isOlder && unrouted && capabilities[amqp.OriginField] == true && queue.MayHaveID(h):
-		return nil, errors.New("this release could drop the delayed message as a repeat. Finish the upgrade, or name a queue for it in --queue")
-	case unrouted:
-		if hidden, has := h.Field(routing.KeptBCC); has {
-			h = h.WithField(routing.BCC, hidden)
-		}
-		if capabilities[amqp.MoveField] == true {
-			h = h.WithField(amqp.RestoreField, true)
-		}
-		return h.WithoutField(amqp.OriginField), nil
-	case capabilities[amqp.OriginField] != true:
-		return h.WithoutField(amqp.OriginField).WithoutField(routing.CC).WithoutField(routing.BCC), nil
+	if hidden, has := h.Field(routing.KeptBCC); has && isRouted {
+		h = h.WithoutField(routing.KeptBCC).WithField(routing.BCC, hidden)
 	}
-	flags, secondsLeft := p.termsOfTTL(m, isOlder)
+	if h = h.WithoutField(amqp.OriginField); !isDrover && !isRouted { // It would route by these again.
+		h = h.WithoutField(routing.CC).WithoutField(routing.BCC)
+	}
+	if !isDrover {
+		return h, m.Body, nil
+	}
+	moved := amqp.Moved{Flags: amqp.MayRepeat, DiedIn: m.DiedIn, Exchange: m.Exchange, Key: m.RoutingKey, Header: h, Body: m.Body}
 	if len(p.unconfirmed) > 0 {
-		flags |= amqp.FollowsLast
+		moved.Flags |= amqp.FollowsLast
 	}
-	h = h.AsMoved(m.Exchange, m.RoutingKey, flags).WithField(amqp.RestoreField, true).WithTTLLeft(secondsLeft)
-	if !isOlder && p.queue == meta.QuarantineQueue {
-		h = h.WithDiedIn(m.DiedIn, 0)
+	if keeps, secondsLeft := p.keepsItsTTL(m); keeps {
+		moved.Flags, moved.TTLSecondsLeft = moved.Flags|amqp.OutlivesTTL, secondsLeft
 	}
-	return h, nil
+	header, body := moved.Wrap()
+	return header, body, nil
 }
 
-// termsOfTTL keeps a message from expiring sooner than in its own queue. Another queue's TTL may be meant for it, as that of a retry queue is.
-func (p *publisher) termsOfTTL(m *Message, isOlder bool) (_ amqp.MoveFlags, secondsLeft uint32) {
+// keepsItsTTL keeps a message from expiring sooner than in its own queue. Another queue's TTL may be meant for it, as that of a retry queue is.
+func (p *publisher) keepsItsTTL(m *Message) (keeps bool, secondsLeft uint32) {
 	switch isOwnQueue := p.to.Queue == "" || p.to.Queue == m.Queue; {
-	case isOlder || p.to.AllowNewTTL:
+	case p.to.AllowNewTTL:
 	case m.OutlivesTTL:
-		return amqp.OutlivesTTL, m.TTLSecondsLeft
+		return true, m.TTLSecondsLeft
 	case isOwnQueue && (m.HasNoTTL || m.OwnTTLSeconds > 0):
-		return amqp.MayOutliveTTL, m.OwnTTLSeconds
+		return true, m.OwnTTLSeconds
 	}
-	return 0, 0
+	return false, 0
 }

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/rabbitmq/amqp091-go"
@@ -8,43 +9,63 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 )
 
-func TestAMessageThatIsOlderThanItsTTLTakesNoneInANamedQueue(t *testing.T) {
-	capabilities := amqp091.Table{amqp.MoveField: true, amqp.OriginField: true}
-	p := &publisher{conn: &amqp091.Connection{Properties: amqp091.Table{"capabilities": capabilities}}}
-	for _, p.to.Queue = range []string{"", "q", "other"} {
-		h, err := p.header(&Message{Queue: "q", OutlivesTTL: true, Header: []byte{0, 0}}, false)
-		if flags, _ := h.Move(); err != nil || flags&amqp.OutlivesTTL == 0 {
-			t.Errorf("with --queue %q it would take the TTL: %v", p.to.Queue, err)
-		}
+func publisherTo(to Destination, capabilities ...string) *publisher {
+	table := amqp091.Table{}
+	for _, name := range capabilities {
+		table[name] = true
 	}
+	return &publisher{to: to, conn: &amqp091.Connection{Properties: amqp091.Table{"capabilities": table}}}
 }
 
-func TestAnOlderBrokerIsNotSentAMessageThatANamedQueueCouldExpire(t *testing.T) {
-	old := &Message{Queue: "q", OutlivesTTL: true, Header: []byte{0, 0}}
-	for _, capabilities := range []amqp091.Table{{}, {amqp.OriginField: true}} {
-		p := &publisher{conn: &amqp091.Connection{Properties: amqp091.Table{"capabilities": capabilities}}}
-		for _, name := range []string{"", "q", "other"} {
-			p.to = Destination{Queue: name}
-			if _, err := p.header(old, false); err == nil {
-				t.Errorf("with --queue %q it would take the TTL", name)
-			}
-			p.to.AllowNewTTL = true
-			h, err := p.header(old, false)
-			if flags, _ := h.Move(); err != nil || flags&amqp.OutlivesTTL != 0 {
-				t.Errorf("with --queue %q and consent, it has the flags %b and the error %v", name, flags, err)
-			}
+func envelopeOf(t *testing.T, m Message, to Destination) amqp.Moved {
+	t.Helper()
+	m.Queue, m.Header = "q", []byte{0, 0}
+	header, body, err := publisherTo(to, amqp.EnvelopeField).content(&m, false)
+	moved, ok := amqp.Unwrap(header, body)
+	if err != nil || !ok {
+		t.Fatalf("there is no envelope: %v", err)
+	}
+	return moved
+}
+
+func TestAMessageThatIsOlderThanItsTTLTakesNoneInANamedQueue(t *testing.T) {
+	for _, name := range []string{"", "q", "other"} {
+		if envelopeOf(t, Message{OutlivesTTL: true}, Destination{Queue: name}).Flags&amqp.OutlivesTTL == 0 {
+			t.Errorf("with --queue %q it would take the TTL", name)
+		}
+		if envelopeOf(t, Message{OutlivesTTL: true}, Destination{Queue: name, AllowNewTTL: true}).Flags&amqp.OutlivesTTL != 0 {
+			t.Errorf("with --queue %q and consent, it takes none", name)
 		}
 	}
 }
 
 func TestAMessageKeepsItsLongerTTLInANamedQueue(t *testing.T) {
-	capabilities := amqp091.Table{amqp.OriginField: true, amqp.MoveField: true}
-	p := &publisher{to: Destination{Queue: "other"}, conn: &amqp091.Connection{Properties: amqp091.Table{"capabilities": capabilities}}}
-	h, err := p.header(&Message{Queue: "q", OutlivesTTL: true, TTLSecondsLeft: 19, Header: []byte{0, 0}}, false)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if left := h.TTLLeft(); left != 19 {
+	if left := envelopeOf(t, Message{OutlivesTTL: true, TTLSecondsLeft: 19}, Destination{Queue: "other"}).TTLSecondsLeft; left != 19 {
 		t.Errorf("%d of 19 seconds are left, where zero is for ever", left)
+	}
+}
+
+func TestABrokerThatCouldDropMessagesIsSentNoneWithoutConsent(t *testing.T) {
+	for _, scene := range []struct {
+		to           Destination
+		capabilities []string
+		refusal      string
+	}{
+		{Destination{AllowNewTTL: true}, nil, "--allow-drops"},
+		{Destination{AllowDrops: true}, nil, ""},
+		{Destination{AllowDrops: true}, []string{amqp.OriginField, amqp.MoveField}, "upgrade finalize"},
+		{Destination{}, []string{amqp.OriginField, amqp.EnvelopeField}, ""},
+	} {
+		err := publisherTo(scene.to, scene.capabilities...).checkBroker()
+		if (err == nil) != (scene.refusal == "") || err != nil && !strings.Contains(err.Error(), scene.refusal) {
+			t.Errorf("%+v: %v", scene, err)
+		}
+	}
+}
+
+func TestALineWithTooLongANameIsRefused(t *testing.T) {
+	m := Message{Header: []byte{0, 0}, RoutingKey: strings.Repeat("k", amqp.ShortStringMax+1)}
+	if _, _, err := publisherTo(Destination{}, amqp.EnvelopeField).content(&m, false); err == nil {
+		t.Error("it would be sent with another key")
 	}
 }

@@ -1,8 +1,6 @@
 package imports
 
 import (
-	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -15,21 +13,13 @@ import (
 
 // A Difference is how a queue behaves at the target of a move, beside how it does at the source.
 type Difference struct {
-	// Danger says why the target could drop messages that the source keeps, if it could.
-	Danger string
+	// LosesLetters says that its dead letters reach a queue only at the source.
+	LosesLetters bool
 	// Changes each complete the words "these queues".
 	Changes []string
 }
 
-// behaviour is what a broker makes of a queue's arguments and policies.
-type behaviour struct {
-	policy.Resolved
-	kind string
-	// isSparedLength says that its policy has a length limit which it does not take.
-	isSparedLength bool
-}
-
-// aspects are the parts of a behaviour that are compared. Each has the zero value if a queue lacks it.
+// aspects are the settings that are compared. Each has the zero value if a queue lacks it.
 var aspects = []struct {
 	name string
 	of   func(queue.Settings) any
@@ -56,47 +46,22 @@ var aspects = []struct {
 
 // Compare returns, by vhost and name, the queues that behave differently under the definitions of two brokers. It leaves out the vhosts' defaults.
 func Compare(source, target File) map[[2]string]Difference {
-	dangers, differences := Endangered(source, target), map[[2]string]Difference{}
-	expiries := ExpiriesOf(target)
-	atTarget, sourceRoutes, targetRoutes := expiries.queues, newRoutes(&source.Definitions, source.Policies), expiries.routes
+	differences, atTarget := map[[2]string]Difference{}, behaviours(target)
+	sourceRoutes, targetRoutes := newRoutes(&source.Definitions, source.Policies), newRoutes(&target.Definitions, target.Policies)
 	for name, from := range behaviours(source) {
 		to, exists := atTarget[name]
 		if !exists {
 			continue
 		}
-		key := [2]string{name.VHost, name.Name}
-		keepsExpired := func() bool { return expiries.KeepsAll(name.VHost, name.Name) }
-		danger := dangerOf(from, to, sourceRoutes.keepLetters(name.VHost, from.Settings), targetRoutes.keepLetters(name.VHost, to.Settings), keepsExpired)
-		if d := (Difference{cmp.Or(dangers[key], danger), changes(from.Settings, to.Settings)}); d.Danger != "" || d.Changes != nil {
-			differences[key] = d
+		d := Difference{sourceRoutes.keepLetters(name.VHost, from) && !targetRoutes.keepLetters(name.VHost, to), changes(from, to)}
+		if d.LosesLetters && to.DeadLetter {
+			d.Changes = append(d.Changes, "have a dead-letter exchange that leads to no queue")
+		}
+		if d.Changes != nil {
+			differences[[2]string{name.VHost, name.Name}] = d
 		}
 	}
 	return differences
-}
-
-// dangerOf is told whether the dead letters reach a queue at each broker, and whether all that expire stay in one at the target.
-func dangerOf(from, to behaviour, sourceKeeps, targetKeeps bool, keepsExpired func() bool) (danger string) {
-	before, after := from.Settings, to.Settings
-	switch ttl := after.MessageTTLMillis; {
-	case sourceKeeps && !targetKeeps:
-		danger = "its dead letters would be dropped"
-	case before.Overflow != queue.DropHead && evicts(after):
-		danger = "it would drop its oldest messages where the source refuses new ones"
-	case from.isSparedLength && !to.isSparedLength && !targetKeeps && evictsMore(before, after):
-		danger = "a length limit that the source spares it would drop its oldest messages"
-	case ttl.Set && (!before.MessageTTLMillis.Set || ttl.N < before.MessageTTLMillis.N) && !keepsExpired():
-		danger = fmt.Sprintf("a TTL of %d ms would drop messages that the source keeps", ttl.N)
-	case after.Expires > 0 && (before.Expires == 0 || after.Expires < before.Expires):
-		danger = fmt.Sprintf("it would expire with its messages after %v, while the source keeps it", after.Expires)
-	default:
-		return ""
-	}
-	if own := from.Match.Policy; own != "" && own != to.Match.Policy {
-		danger += fmt.Sprintf(", since its policy '%s' does not apply to the %s queue there", own, to.kind)
-	} else if other := cmp.Or(to.Match.Policy, to.Match.OperatorPolicy); to.Match != from.Match && other != "" {
-		danger += fmt.Sprintf(", under the policy '%s'", other)
-	}
-	return danger + ". Change its policy at the target, so that it does what the source's settings do"
 }
 
 func changes(from, to queue.Settings) (found []string) {
@@ -115,16 +80,11 @@ func changes(from, to queue.Settings) (found []string) {
 }
 
 // behaviours resolves the queues of an export as its broker does.
-func behaviours(f File) map[meta.Name]behaviour {
-	sets, all := setsOf(f.Origin, f.Policies), map[meta.Name]behaviour{}
+func behaviours(f File) map[meta.Name]queue.Settings {
+	sets, all := setsOf(f.Origin, f.Policies), map[meta.Name]queue.Settings{}
 	for _, q := range f.Queues {
 		declared := q.Governed()
-		b := behaviour{Resolved: resolve(sets, declared, f.OriginVersion), kind: declared.Type()}
-		declared.IsSpared = false
-		whole := sets[q.VHost].Resolve(declared, b.Match).Settings
-		b.isSparedLength = whole.MaxLength != b.Settings.MaxLength || whole.MaxBytes != b.Settings.MaxBytes
-		b.Settings = f.Origin.honoured(b.Settings, b.kind)
-		all[meta.Name{VHost: q.VHost, Name: q.Name}] = b
+		all[meta.Name{VHost: q.VHost, Name: q.Name}] = f.Origin.honoured(resolve(sets, declared, f.OriginVersion).Settings, declared.Type())
 	}
 	return all
 }

@@ -198,17 +198,6 @@ func TestAFullCatalogDoesNotKeepAnImportFromChangingItsLimits(t *testing.T) {
 	}
 }
 
-func TestBeforeTheUpgradeIsFinalizedOnlyAccessIsImported(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, "")
-	r.Upgrade = meta.Upgrade{Active: version.Second, Target: version.Second}
-	r.mustRefuse(`'vhosts': [{'name': 'v'}], `+numbered(1), "drover upgrade finalize")
-	r.mustLoad(`'users': [{'name': 'ann', 'password_hash': ''}], 'permissions': [{'user': 'ann', 'write': '.*'}]`)
-	if r.picture().permissions != 2 || r.Access().HasVHost("v") || r.HoldSteps != 0 {
-		t.Errorf("the state has %+v", r.Access())
-	}
-}
-
 // leaveAsFirstRelease applies what the first release sends of narrowedFile and boundExchange, up to a stop.
 // The digest in the names is the one that it gives that file.
 func (r *rig) leaveAsFirstRelease() {

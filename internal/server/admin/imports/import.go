@@ -88,13 +88,14 @@ func (in *importer) run() (err error) {
 		return err
 	}
 	existing := new(meta.Definitions)
-	if len(d.Policies) > 0 || in.meetsAbandoned {
+	if len(d.Policies) > 0 || in.meetsAbandoned || in.mayShedUnrouted() {
 		if existing, err = in.catalog(); err != nil {
 			return err
 		}
 	}
 	d.Policies = lastOfEachName(d.Policies)
 	in.harmful = in.findHarmful(&d, existing)
+	in.keepUnrouted(&d, existing)
 	staged := in.likelyKept(d, existing)
 	if err := in.stage(staged); err != nil {
 		return err
@@ -131,9 +132,6 @@ func (in *importer) run() (err error) {
 
 // hold makes the file's vhosts, and waits for its turn at those that it changes.
 func (in *importer) hold(claims []meta.Claim) error {
-	if err := meta.CheckHolds(in.cluster.Version); err != nil && len(claims) > 0 {
-		return refusal{err}
-	}
 	if err := in.send(meta.Definitions{VHosts: in.VHosts}); err != nil || len(claims) == 0 {
 		return err
 	}

@@ -295,27 +295,3 @@ func Governing(d File) func(vhost, queue, named string) []amqp.Table {
 		return found
 	}
 }
-
-// Endangered compares the definitions of two brokers. It says, by vhost and name, which
-// queues of the target could drop messages under a misplaced policy, or for want of one that saves them, and why.
-func Endangered(source, target File) map[[2]string]string {
-	reasons := map[[2]string]string{}
-	from, to := sources(source.Origin, source.Policies, source.Queues), newSide(target.Origin, target.Policies, target.Queues)
-	for name, actual := range to.queues {
-		meant, exists := from[0].queues[name]
-		if !exists || !hasLimit(actual.Args) {
-			continue
-		}
-		for _, s := range from {
-			own := s.governors(meant)[0]
-			// The first release may have set a policy without its limits, and then left it out.
-			if _, has := to.saving[own]; s.saving[own] && (!has || s.dropping[own] && !to.dropping[own]) {
-				reasons[[2]string{name.VHost, name.Name}] = fmt.Sprintf("its arguments could drop its messages, since the target lacks its policy '%s'", own.name)
-			}
-		}
-	}
-	for _, m := range misplacements(from, to) {
-		reasons[[2]string{m.queue.VHost, m.queue.Name}] = fmt.Sprintf("the policy '%s' could drop its messages, since %s", m.policy.name, m.why)
-	}
-	return reasons
-}

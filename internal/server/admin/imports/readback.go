@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -19,9 +18,7 @@ func (in *importer) readBack(wanted *meta.Definitions) error {
 			in.skip("%s: it was deleted or changed during the import", what)
 		}
 	}
-	if !in.IsExport {
-		in.listUnrouted(wanted.Queues, made)
-	}
+	in.listUnrouted(made)
 	return nil
 }
 
@@ -100,26 +97,4 @@ func (in *importer) missingRoutes(wanted, made *meta.Definitions) (names []strin
 		}
 	}
 	return names
-}
-
-// listUnrouted lists the queues whose arguments make dead letters that reach no queue.
-func (in *importer) listUnrouted(wanted []*meta.Queue, made *meta.Definitions) {
-	isLimited := map[stop]bool{}
-	for _, q := range where(wanted, func(q *meta.Queue) bool { return hasLimit(q.Args) }) {
-		isLimited[stopOfQueue(q)] = true
-	}
-	if len(isLimited) == 0 {
-		return
-	}
-	sets, routes := setsOf(Origin{}, made.Policies), newRoutes(made, made.Policies)
-	for _, q := range where(made.Queues, func(q *meta.Queue) bool { return isLimited[stopOfQueue(q)] }) {
-		own := meta.Policy{Definition: amqp.Table{}}
-		for _, key := range droppingKeys {
-			own.Definition[key] = q.Args["x-"+key]
-		}
-		if s := resolve(sets, q.Governed(), in.cluster.Version).Settings; s.DeadLetter && sheds(own, s) && !routes.keepLetters(q.VHost, s) {
-			in.skip("the dead-letter route of %s: the queue was made, but what it sheds reaches no queue through exchange '%s', and is dropped. "+
-				"Check the names on that route, or add it to the file", inVHost("queue", q.Name, q.VHost), s.DeadLetterExchange)
-		}
-	}
 }

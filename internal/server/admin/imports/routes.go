@@ -2,9 +2,7 @@ package imports
 
 import (
 	"cmp"
-	"strings"
 
-	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
@@ -19,9 +17,7 @@ type routes struct {
 }
 
 type routeExchange struct {
-	kind string
-	// matchesAs differs from kind for a delayed exchange.
-	matchesAs string
+	kind      string
 	alternate any
 	bindings  []routing.Binding
 	// tables holds the bindings by the type as which they are matched.
@@ -42,7 +38,7 @@ func newRoutes(d *meta.Definitions, policies []meta.Policy) *routes {
 	add := func(x meta.Exchange) {
 		m, _ := sets[x.VHost].MatchExchange(x.Name)
 		alternate := cmp.Or(x.Args["alternate-exchange"], sets[x.VHost].Apply(m).Definition["alternate-exchange"])
-		r.exchanges[meta.Name{VHost: x.VHost, Name: x.Name}] = &routeExchange{kind: x.Type, matchesAs: policy.Exchange{Type: x.Type, Args: x.Args}.RoutingType(), alternate: alternate, tables: map[string]routing.Table{}}
+		r.exchanges[meta.Name{VHost: x.VHost, Name: x.Name}] = &routeExchange{kind: x.Type, alternate: alternate, tables: map[string]routing.Table{}}
 	}
 	for _, x := range d.Exchanges {
 		add(x)
@@ -82,11 +78,6 @@ func (r *routes) keepLetters(vhost string, s queue.Settings) bool {
 type routeFinder struct {
 	*routes
 	to letterAddress
-	// isExact says that the walk is for one message, whose headers are known too.
-	isExact bool
-	// doubt, if set, is told of each exchange whose choice is not known, and says whether any would do.
-	// If not, the walk takes only the bindings that match every letter.
-	doubt func(choices []routing.Binding) (anyWillDo bool)
 }
 
 // Find implements routing.Finder.
@@ -97,11 +88,6 @@ func (f routeFinder) Find(name string) (routing.Exchange, bool) {
 	}
 	if f.to.hasKey && (x.kind == "direct" || x.kind == "topic") {
 		kind = x.kind
-	} else if f.isExact && (x.matchesAs == "direct" || x.matchesAs == "topic" || x.matchesAs == "headers") {
-		kind = x.matchesAs
-	}
-	if f.doubt != nil && kind == "fanout" && x.matchesAs != "fanout" {
-		return f.surely(x), true
 	}
 	alternate, hasAlternate := x.alternate.(string)
 	if x.tables[kind] == nil {
@@ -114,15 +100,4 @@ func (f routeFinder) Find(name string) (routing.Exchange, bool) {
 		}
 	}
 	return routing.Exchange{Table: x.tables[kind], Alternate: alternate, HasAlternate: hasAlternate}, true
-}
-
-// surely stands for an exchange whose choice is not known. A hash exchange gives each letter to one of its bindings.
-func (f routeFinder) surely(x *routeExchange) routing.Exchange {
-	table, anyWillDo := routing.NewTable("fanout", nil), f.doubt(x.bindings)
-	for _, b := range x.bindings {
-		if x.matchesAs == "topic" && b.Key == "#" || anyWillDo && strings.HasSuffix(x.matchesAs, "-hash") {
-			table.Add(b)
-		}
-	}
-	return routing.Exchange{Table: table}
 }

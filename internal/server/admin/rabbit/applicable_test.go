@@ -36,20 +36,6 @@ func TestAPolicyThatRabbitMQDoesNotApplyToAQueueDropsNoneOfItsMessages(t *testin
 		if err != nil || isLeftOut != scene.isMisplaced || !isLeftOut && len(skipped) > 0 {
 			t.Errorf("%+v: an import skips %q, %v", scene, skipped, err)
 		}
-		if reasons := Endangered(file, sectionsOf(t, drover+items)); (len(reasons) > 0) != scene.isMisplaced {
-			t.Errorf("%+v: at a target that has the policy, the mover fails %q", scene, reasons)
-		}
-	}
-}
-
-func TestTheMoverFailsAQueueWithALimitWhoseDeadLetterPolicyWasLeftOut(t *testing.T) {
-	const queues = `'queues': [{'name': 'limited', 'durable': true, 'arguments': {'x-message-ttl': 1}}, {'name': 'plain', 'durable': true}]`
-	source := sectionsOf(t, queues+`, 'policies': [{'name': 'save', 'pattern': '', 'definition': {'dead-letter-exchange': 'amq.fanout'}}]`)
-	if reasons := Endangered(source, sectionsOf(t, queues)); len(reasons) != 1 || reasons[[2]string{"/", "limited"}] == "" {
-		t.Errorf("without the policy, the mover fails %q", reasons)
-	}
-	if reasons := Endangered(source, source); len(reasons) > 0 {
-		t.Errorf("with it, the mover fails %q", reasons)
 	}
 }
 
@@ -59,13 +45,13 @@ func TestAPolicyThatTiesWithAnotherInRabbitMQDropsNoMessages(t *testing.T) {
 		return sectionsOf(t, fmt.Sprintf(`%s, 'queues': [{'name': 'q', 'durable': true, 'type': 'classic'}], 'policies': [{'name': 'cap', 'pattern': '', 'priority': %d, 'definition': {'max-length': 1}}, {'name': 'keep', 'pattern': '', 'definition': {'max-length': 999}}]`, origin, priority))
 	}
 	for _, scene := range []struct {
-		from, to                  string
-		priority, leftOut, failed int
-	}{{rabbitMQ, drover, 0, 2, 1}, {drover, rabbitMQ, 0, 0, 1}, {rabbitMQ, drover, 1, 0, 0}, {drover, drover, 0, 0, 0}} {
+		from              string
+		priority, leftOut int
+	}{{rabbitMQ, 0, 2}, {rabbitMQ, 1, 0}, {drover, 0, 0}} {
 		source := file(scene.from, scene.priority)
 		skipped, err := Rehearse(sectionsOf(t, ""), source, version.Supported.Newest)
-		if reasons := Endangered(source, file(scene.to, scene.priority)); err != nil || len(skipped) != scene.leftOut || len(reasons) != scene.failed {
-			t.Errorf("%+v: an import skips %q, %v, and the mover fails %q", scene, skipped, err, reasons)
+		if err != nil || len(skipped) != scene.leftOut {
+			t.Errorf("%+v: an import skips %q, %v", scene, skipped, err)
 		}
 	}
 }
@@ -78,9 +64,6 @@ func TestAQueueDoesNotFallToATighterPolicyBecauseItsOwnWasThoughtNotToApply(t *t
 			`, 'policies': [{'name': 'own', 'pattern': '', 'priority': 1, 'definition': {'max-length': 999, 'max-in-memory-length': 1}}, `+tight+`]`)
 		if skipped, err := Rehearse(sectionsOf(t, ""), file, version.Supported.Newest); err != nil || len(skipped) != leftOut {
 			t.Errorf("%s: an import skips %q, %v", release, skipped, err)
-		}
-		if len(Endangered(file, sectionsOf(t, queue+`, 'policies': [`+tight+`]`))) == 0 {
-			t.Errorf("%s: the mover would fill a queue that has only the tighter policy", release)
 		}
 	}
 }

@@ -38,22 +38,24 @@ func (a *API) definitionRoutes() []web.Route {
 }
 
 // export leaves out exclusive and server-named queues, which belong to their clients, and the
-// exchanges that every vhost has. It says if an import has not finished.
+// exchanges that every vhost has. It says if an import has not finished. A backup asks for the lasting server-named ones too.
 func (a *API) export(r *http.Request) (any, error) {
 	d, err := a.definitionsIn(r, true)
 	if err != nil {
 		return nil, err
 	}
-	doc := exportOf(d, a.clusterVersion(), part(r, "vhost") == "")
+	doc := exportOf(d, a.clusterVersion(), part(r, "vhost") == "", r.URL.Query().Get("server_named") == "true")
 	doc["product_version"] = a.Version
 	return doc, nil
 }
 
-func exportOf(d *meta.Definitions, active version.Number, isWholeCluster bool) object {
+func exportOf(d *meta.Definitions, active version.Number, isWholeCluster, withServerNamed bool) object {
 	doc := object{"rabbit_version": apiVersion, "product_name": "Drover"}
 	noteUnfinished(doc, d)
 	d = imports.WithoutInterims(d)
-	queues := where(d.Queues, func(q *meta.Queue) bool { return !q.Exclusive() && !strings.HasPrefix(q.Name, "amq.") })
+	queues := where(d.Queues, func(q *meta.Queue) bool {
+		return !q.Exclusive() && !strings.HasPrefix(q.Name, "amq.") || withServerNamed && q.IsServerNamedAndLasts()
+	})
 	doc[policy.RulesKey] = policy.RulesOf(active, each(queues, (*meta.Queue).Governed))
 	exported := map[meta.Name]bool{}
 	for _, q := range queues {
@@ -292,7 +294,7 @@ func (in *importer) definitions() (d meta.Definitions) {
 		if record.Args["x-dead-letter-exchange"] != nil {
 			record.Declarer = q.Declarer
 		}
-		return keep(&d.Queues, record, cmp.Or(err, q.check()))
+		return keep(&d.Queues, record, cmp.Or(err, q.check(in.sections[policy.RulesKey] != nil)))
 	})
 	ignoresArguments := map[meta.Name]bool{}
 	for _, x := range d.Exchanges {

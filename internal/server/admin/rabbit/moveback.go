@@ -28,6 +28,8 @@ type MovedBack struct {
 	Left  int `json:"left"`
 	// Untouched counts the ready messages from the first that is no dead letter, if the move stopped there.
 	Untouched int `json:"untouched,omitempty"`
+	// IsBackAlready says that this message is in the queue in which it last died. Only that death can be undone.
+	IsBackAlready bool `json:"back_already,omitempty"`
 	// Waiting counts the ready messages that could not be taken, since they wait for a retry or for an earlier message of their key.
 	Waiting int `json:"waiting,omitempty"`
 	// Total is the most that the move will try.
@@ -70,6 +72,9 @@ type letterMove struct {
 	request *http.Request
 	asked   MoveBackRequest
 	queue   *meta.Queue
+	// lastSerial is that of the last message that the queue had when the move began. newer counts the later ones that it has met.
+	lastSerial uint64
+	newer      int
 	// lettersAhead counts the first ready messages that are known to be dead letters.
 	lettersAhead int
 	// stopped has the origins of the letters that were left. Their later letters stay too, or they would overtake.
@@ -78,6 +83,11 @@ type letterMove struct {
 
 // run tries no more letters than there were at first, and each once. It holds those that are left, or have died again, until the end.
 func (m *letterMove) run(ch *ask.Channel, report func(MovedBack)) error {
+	first, err := m.api.browse(m.request, m.queue.Name, queuehost.BrowseQuery{Count: 1})
+	if err != nil {
+		return err
+	}
+	m.lastSerial = first.LastSerial
 	for tried, most := 0, cmp.Or(m.asked.Count, math.MaxInt); tried < most; tried = m.Moved + m.Left {
 		d, err := m.next(ch, most-tried)
 		if err != nil {
@@ -90,11 +100,13 @@ func (m *letterMove) run(ch *ask.Channel, report func(MovedBack)) error {
 			most = min(most, 1+d.Remaining)
 			m.Total = most
 		}
-		hasDiedAgain, err := ask.Call(ch, func(ch *broker.Channel, done func(bool, *amqp.Error)) { done(ch.HasMovedBack(d), nil) })
-		if err != nil {
-			return err
-		}
-		if hasDiedAgain {
+		if d.Serial > m.lastSerial { // It may have died again since this move took it back.
+			if m.newer++; m.newer > most {
+				break
+			}
+			if err := m.pass(ch, d); err != nil {
+				return err
+			}
 			continue
 		}
 		if err := m.try(ch, d); err != nil {
@@ -110,10 +122,7 @@ func (m *letterMove) try(ch *ask.Channel, d *broker.Delivery) error {
 	origin := d.Origin()
 	if m.stopped[origin] {
 		m.Left++
-		return ch.Do(func(ch *broker.Channel, done func(*amqp.Error)) {
-			ch.Passed(d.Tag)
-			done(nil)
-		})
+		return m.pass(ch, d)
 	}
 	moved, err := ask.Finish(ch, func(ch *broker.Channel, done func(bool, *amqp.Error)) { ch.MoveBack(d, done) })
 	switch {
@@ -128,6 +137,14 @@ func (m *letterMove) try(ch *ask.Channel, d *broker.Delivery) error {
 	return nil
 }
 
+// pass holds a letter until the end of the move.
+func (m *letterMove) pass(ch *ask.Channel, d *broker.Delivery) error {
+	return ch.Do(func(ch *broker.Channel, done func(*amqp.Error)) {
+		ch.Passed(d.Tag)
+		done(nil)
+	})
+}
+
 // next takes the next message that may be tried, or returns nil.
 func (m *letterMove) next(ch *ask.Channel, wanted int) (*broker.Delivery, error) {
 	if m.asked.PassOthers || m.queue.Name == meta.QuarantineQueue { // No application consumes the quarantine.
@@ -138,11 +155,12 @@ func (m *letterMove) next(ch *ask.Channel, wanted int) (*broker.Delivery, error)
 		if err != nil {
 			return nil, err
 		}
-		for m.lettersAhead < len(found.Messages) && broker.IsDeadLetter(m.queue, found.Messages[m.lettersAhead].Payload) {
+		for m.lettersAhead < len(found.Messages) && broker.Browsed(m.queue, found.Messages[m.lettersAhead].Payload).IsDeadLetter() {
 			m.lettersAhead++
 		}
 		if m.lettersAhead == 0 {
 			m.Untouched = found.Ready
+			m.IsBackAlready = len(found.Messages) > 0 && broker.Browsed(m.queue, found.Messages[0].Payload).IsBackAlready()
 			return nil, nil
 		}
 	}

@@ -43,9 +43,13 @@ type exportedQueue struct {
 // declarerBytesMax is far more than a user's name and scopes take.
 const declarerBytesMax = 64 << 10
 
-func (q exportedQueue) check() error {
+// check accepts a name that a server has given only in a file of Drover's, since only a backup has such queues.
+func (q exportedQueue) check(isDroversFile bool) error {
 	if len(q.Declarer) > declarerBytesMax {
 		return errors.New("its declarer is too long")
+	}
+	if record := (meta.Queue{Name: q.exact().Name, Durable: true}); isDroversFile && record.IsServerNamedAndLasts() && len(record.Name) <= nameBytesMax {
+		return nil
 	}
 	return checkName(q.exact().Name)
 }

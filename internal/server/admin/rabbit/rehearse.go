@@ -85,7 +85,7 @@ func Predict(existing, file map[string]json.RawMessage, active version.Number) (
 		q.IsSpared = rules.Spares(q.VHost, q.Name)
 		return &q
 	})
-	text, err := json.Marshal(exportOf(made, active, true))
+	text, err := json.Marshal(exportOf(made, active, true, true))
 	if err == nil {
 		err = json.Unmarshal(text, &after)
 	}

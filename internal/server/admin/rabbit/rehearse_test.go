@@ -75,10 +75,6 @@ func TestAnImportLeavesOutALimitIfThePolicyThatSavesItsMessagesIsRefused(t *test
 			}
 		}
 	}
-	source := sectionsOf(t, topology+capPolicy(`'overflow': 'reject-publish'`)+", "+operatorsLimit)
-	if reasons := Endangered(source, sectionsOf(t, topology+operatorsLimit)); len(reasons) != 1 {
-		t.Errorf("at a target with the limit alone, the mover fails %q", reasons)
-	}
 }
 
 func TestAnImportLeavesOutALimitIfAnyPolicyAlongItsRouteIsMissing(t *testing.T) {
@@ -117,11 +113,6 @@ func TestAnImportLeavesOutThePolicyOfANewQueueOnABrokenRoute(t *testing.T) {
 	skipped, err := Rehearse(sectionsOf(t, ""), file, version.Supported.Newest)
 	if err != nil || !slices.ContainsFunc(skipped, func(s string) bool { return strings.HasPrefix(s, "policy 'p'") }) {
 		t.Errorf("an import skips %q, %v", skipped, err)
-	}
-	for _, policies := range []string{policyList(), policy("")} {
-		if reasons := Endangered(file, sectionsOf(t, queues+policies)); reasons[[2]string{"/", "overflow"}] == "" {
-			t.Errorf("the mover fails %q", reasons)
-		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/version"
-	"github.com/drover-mq/drover/test/known"
 )
 
 // wantLettersKept has a policy that RabbitMQ would skip displace the one that gives a queue's dead letters their key.
@@ -22,7 +21,7 @@ func wantLettersKept(t *testing.T, isNew bool) {
 		policies = policies.With(compiled)
 	}
 	q := Queue{Name: "jobs", Durable: true, IsSpared: isNew, Args: amqp.Table{argQueueType: quorum, "x-" + deadLetterExchange: "dead"}}
-	if got, _ := policies.Govern(q, version.Fourth); got.Settings.DeadLetterKey != "bound" && !got.Settings.KeepUnroutable {
+	if got, _ := policies.Govern(q, version.Fifth); got.Settings.DeadLetterKey != "bound" && !got.Settings.KeepUnroutable {
 		t.Error("its letters lack their key, and are dropped without a route")
 	}
 }
@@ -30,6 +29,16 @@ func wantLettersKept(t *testing.T, isNew bool) {
 func TestANewQueueKeepsItsLettersUnderASkippedPolicy(t *testing.T) { wantLettersKept(t, true) }
 
 func TestAnOlderQueueKeepsItsLettersUnderASkippedPolicy(t *testing.T) {
-	known.Bug(t, "older-queue-drops-letters-under-a-skipped-policy", "its letters lack their key")
 	wantLettersKept(t, false)
+}
+
+func TestTheArgumentThatKeepsLettersCountsFromTheFifthVersionAndInNoRedeclare(t *testing.T) {
+	plain := Queue{Name: "q", Durable: true, Args: amqp.Table{"x-" + deadLetterExchange: "dead"}}
+	keeping := Queue{Name: "q", Durable: true, Args: amqp.Table{"x-" + deadLetterExchange: "dead", KeepLettersArgument: true}}
+	for _, v := range []version.Number{version.Fourth, version.Fifth} {
+		got, _ := (*Set)(nil).Govern(keeping, v)
+		if got.Settings.KeepUnroutable != (v == version.Fifth) || keeping.Check(v) != nil || plain.Equivalent(keeping, v) != nil {
+			t.Errorf("under version %d it has %+v, and a redeclare gets %v", v, got.Settings, plain.Equivalent(keeping, v))
+		}
+	}
 }

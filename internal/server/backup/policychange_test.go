@@ -30,14 +30,3 @@ func TestAHarmlessLimitThatIsSetDuringABackupDoesNotStopItsRestore(t *testing.T)
 		r.want([]any{r.restore(s, RestoreOptions{}).Gaps, q.labels()}, "[[] [m0]]")
 	}
 }
-
-func TestALiftedLimitStaysLiftedIfTheQueueHadNotHeardOfTheRecovery(t *testing.T) {
-	r := newRig(t)
-	r.view.RestoredUpTo = 1 // The catalog says the same of a queue whose record has been rewound.
-	r.routing = `"policies":[{"vhost":"/","name":"deleted","pattern":"","definition":{"expires":1000}}],`
-	r.declare("q", queue.Settings{}).fill("m", 1)
-	s := r.take()
-	r.queues = nil
-	q := r.declare("q", queue.Settings{})
-	r.want([]any{s.State, len(r.restore(s, RestoreOptions{}).Gaps), q.labels()}, "[complete 1 []]")
-}

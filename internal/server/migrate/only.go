@@ -1,0 +1,104 @@
+package migrate
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Config.Only names queues, and it names a vhost if it matches VHOST/ and every queue there.
+// A run with it changes nothing else at the target. It replaces no user, and it adds only what the named things need.
+
+// namedVHosts returns those of the source that Config.Only names.
+func (j *Job) namedVHosts() map[string]bool {
+	named := map[string]bool{}
+	for _, v := range j.source.items("vhosts") {
+		named[v.text("name")] = j.Only.MatchString(listed{VHost: v.text("name")}.path())
+	}
+	for _, q := range slices.Concat(j.source.items("queues"), j.existing.items("queues")) {
+		if r := q.as("queue"); !j.Only.MatchString(r.path()) {
+			named[r.vhost] = false
+		}
+	}
+	return named
+}
+
+// named returns the part of an export that the run is about: the named vhosts, and the named queues with their bindings,
+// the exchanges of those, and the bare vhosts. Of the users it has those with a permission in a named vhost.
+func (j *Job) named(all definitions) definitions {
+	if j.Only == nil {
+		return all
+	}
+	d, isWhole := maps.Clone(all), j.namedVHosts()
+	isNamed := func(r resource) bool { return isWhole[r.vhost] || r.kind == "queue" && j.Only.MatchString(r.path()) }
+	neededExchanges, neededVHosts, neededUsers := map[resource]bool{}, maps.Clone(isWhole), map[string]bool{}
+	d.filter("queues", func(q item) bool { return isNamed(q.as("queue")) })
+	d.filter("bindings", func(b item) bool {
+		_, to := b.ends()
+		return isNamed(to)
+	})
+	for _, section := range []string{"permissions", "topic_permissions", "policies", "parameters"} {
+		d.filter(section, func(i item) bool { return isWhole[i.text("vhost")] })
+	}
+	for _, q := range d.items("queues") {
+		neededVHosts[q.text("vhost")] = true
+	}
+	for _, b := range d.items("bindings") {
+		from, _ := b.ends()
+		neededExchanges[from] = true
+	}
+	for _, p := range slices.Concat(d.items("permissions"), d.items("topic_permissions")) {
+		neededUsers[p.text("user")] = true
+	}
+	d.filter("exchanges", func(x item) bool { return isNamed(x.as("exchange")) || neededExchanges[x.as("exchange")] })
+	d.filter("vhosts", func(v item) bool { return neededVHosts[v.text("name")] })
+	d.filter("users", func(u item) bool { return neededUsers[u.text("name")] })
+	delete(d, "global_parameters")
+	return d
+}
+
+// leaveWhatIsNotNamed keeps the definitions of a run with Config.Only from replacing the target's users, or its other vhosts.
+func (j *Job) leaveWhatIsNotNamed() {
+	isWhole, hasVHost, hasUser := j.namedVHosts(), j.existing.names("vhosts"), j.existing.names("users")
+	j.definitions.filter("vhosts", func(v item) bool { return isWhole[v.text("name")] || !hasVHost[v.text("name")] })
+	var kept, added []string
+	j.definitions.filter("users", func(u item) bool {
+		if hasUser[u.text("name")] {
+			kept = append(kept, u.text("name"))
+			return false
+		}
+		u["tags"], added = []byte(`[]`), append(added, u.text("name")) // A tag counts in every vhost.
+		return true
+	})
+	j.noteQueues(kept, "With --only, these users keep the passwords and tags that they have at the target")
+	j.noteQueues(added, "With --only, these users are added without their tags")
+	j.note("With --only, a vhost's policies, permissions, limits and other exchanges are copied only if the pattern names all of it, as ^VHOST/ does. " +
+		"To copy all definitions and move no message, run this with --skip . instead.")
+}
+
+// noteReplacedUsers names those whose logins at the target change.
+func (j *Job) noteReplacedUsers() {
+	hashes := map[string]string{}
+	for _, u := range j.existing.items("users") {
+		hashes[u.text("name")] = u.text("password_hash")
+	}
+	var replaced []string
+	for _, u := range j.definitions.items("users") {
+		if hash, exists := hashes[u.text("name")]; exists && hash != u.text("password_hash") {
+			replaced = append(replaced, fmt.Sprintf("'%s'", u.text("name")))
+		}
+	}
+	if len(replaced) > 0 {
+		j.note("These users get the source's passwords in place of those that they have at the target: %s.", strings.Join(replaced, ", "))
+	}
+}
+
+// names returns those of a section's items.
+func (d definitions) names(section string) map[string]bool {
+	found := map[string]bool{}
+	for _, i := range d.items(section) {
+		found[i.text("name")] = true
+	}
+	return found
+}

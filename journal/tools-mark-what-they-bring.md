@@ -1,0 +1,78 @@
+# Tools mark what they bring, and stop predicting
+
+## The problem
+
+`migrate`, `restore`, `republish` and `move-back` each tried to work out whether their target would drop a message, and refused if it would.
+That meant following a TTL through exchanges and further queues, comparing the policies of two brokers, and reading the source's policies again after every batch.
+Three independent checks in a row each found a case that the analysis had missed. It could not be complete, since a policy or a binding can change a moment after the last look.
+
+The tools also carried a message's state in seven private headers. Those shared the message's own 128 KiB, so a full message lost the name of its queue.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Mend each missed case | That was the last three rounds. Each fix had a relative. |
+| Keep every dead letter that has no route | No tool would need a mark. But a length limit would bound no disk, and applications drop messages that way on purpose. Not built. |
+| Hold the target's policies still during a move | It protects the message only until the tool ends, and a TTL strikes later. Not built. |
+| Mark the message, and let the queue keep it | Built. |
+
+## The design
+
+**A brought message ends only by an ack, a purge or a delete.** Wherever else it would be dropped, it becomes a dead letter.
+It keeps the mark in every queue that it reaches, and goes to the quarantine if it reaches none.
+
+- The mark is one bit of a message's record, taken from its ordinal, so a record is no larger. It is stored with the count of attempts, in snapshots and in spilled pages.
+  It costs a stored message 5 bytes. Ordinals now last one year at a million messages a second, where they lasted two.
+- One function drops messages, `kill`, so one condition covers TTLs, limits and rejects. A queue that ends by itself sheds its messages through it.
+- A message that a full queue refuses is not marked, since its sender still has it. Without that, `reject-publish-dlx` would quarantine a copy at every retry.
+- A reject without a dead-letter exchange also leads to the quarantine. That was the hardest choice. The application has asked to drop the message,
+  but it may have asked on a broker where the queue had a route. Drover cannot tell, so it keeps the message.
+- The mark is stronger than the marks for doubt and for stranding. So a backup or a move need not carry those, and forgets nothing that protects a message.
+- A message travels in an envelope, whose body has its state, its address, its headers and its body. The limit on a message's size does not count the envelope.
+  A source sends envelopes under a random routing key that the mover chose, since a publisher at another broker could forge any header.
+
+**RabbitMQ has no quarantine,** so one rule serves it. A queue there that has a TTL, an expiry or a dropping limit, or lacks its dead-letter route, is refused without consent.
+`republish` cannot see RabbitMQ's settings, so it always asks. A Drover whose upgrade is not finalized is refused by all four tools.
+
+## What was kept, and why
+
+The plan was to delete about 1,300 lines, with all of `migrate/room.go`, `order.go` and `imports/compare.go`, and of `backup/routes.go` and `effects.go`. Parts of each stayed.
+
+| part | why it stays |
+|---|---|
+| The count of a full queue's room, and the pause after a refusal | They protect the *source*. A message that goes back to RabbitMQ loses a delivery attempt. |
+| The stop at a priority that RabbitMQ would reorder | It guards order, which the mark does not. To refuse whole queues would stop every quorum queue on the way back. |
+| The comparison of a queue's settings at both brokers | It fails nothing at Drover. It is what the dry run prints, and later publishes have no mark. |
+| A restore's wait for a route that its backup has | A restore of one queue, and then of the rest, should put letters in their queue and not in the quarantine. A fanout that lacks one of its queues would also lose that copy. |
+| A backup's check that its routes did not change | It is about what a backup contains. |
+
+## What was guessed wrong
+
+- `--allow-eviction` was first made a plain consent, without the mover's count. An existing test showed that a script with that flag would then have pushed messages out, where it never had.
+  So the count of messages stayed. The estimate of bytes went, since it rested on RabbitMQ's statistics, and a limit on bytes must now refuse.
+- A restore first stopped waiting for any empty queue that had gone from its own cluster. A test showed that it then no longer waited for a deleted dead-letter queue.
+- An import was to give a queue with a doubtful route the strategy `at-least-once`, which a redeclare would ignore. That changes which declares are equal, and RabbitMQ would refuse the application's declare after a move back.
+  An argument that no broker compares, `x-keep-unroutable-letters`, needs neither change.
+
+## `move-back` undoes one death
+
+`x-death` has one entry for all of a letter's deaths in a queue, so it cannot say in which order they came. A hidden header listed the entries that had been undone, and it was wrong in loops.
+Now only the latest death is undone, and a second try says so. A chain of moves back through several queues no longer works. The header is gone.
+
+A second hidden header told a move which letters it had taken back already. The move now passes over whatever came to the queue after it began, by the message's ordinal.
+
+## `--only`, and other protocols
+
+`--only` narrowed the messages but not the definitions, so a move of one queue replaced users. It now names queues, and a vhost if it matches that vhost's bare path.
+To call a vhost named whenever all of its queues match was rejected: a depot with one queue would then have replaced the centre's policies.
+To copy a named queue's policies was rejected too, since their patterns reach other queues.
+
+A queue that holds a subscription of MQTT, STOMP or federation is known by its name, or by the protocol of its consumer. It is neither emptied nor declared.
+A STOMP client can name its own queue, and while it is away nothing tells that queue from one of AMQP. The dry run says so if RabbitMQ listens for STOMP.
+
+## Costs
+
+- An operator finds messages in the quarantine whose TTL has rightly ended, or that an application has rejected.
+- A brought letter that fans out is marked in each queue, so the quarantine can gain more messages than were brought.
+- A letter whose fanout reaches only some of its former queues counts as routed.

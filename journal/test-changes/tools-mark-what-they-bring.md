@@ -18,6 +18,7 @@
 | salvage: `TestAnOlderBrokerIsNotSentAMessageThatANamedQueueCouldExpire`, `TestAnOlderBrokerGivesNoTTLThatCameAfterTheCopy` | `TestABrokerThatCouldDropMessagesIsSentNoneWithoutConsent` | Such a broker now gets no message at all without consent. |
 | backup: `TestAQueueStaysStillIfThePolicyThatRoutesItsLettersIsLeftOut`, `TestAQueueStaysStillIfAPolicyFurtherAlongItsRouteIsLeftOut`, `TestNoTTLIsRestoredInTheHopeOfARoute`, `TestAQueueIsNotFilledUnderALimitThatALeftOutPolicyWouldLoosen`, `TestAPolicyWhoseLimitWasOnlyLoweredStopsNoRestore`, `TestARestoreBringsBackNoLimitThatARecoveryHadLifted`, `TestALiftedLimitStaysLiftedIfTheQueueHadNotHeardOfTheRecovery` | `TestARestoreDropsNothingWhateverPoliciesTheClusterHasOrLacks`, `TestARestoredLetterStaysDeadAndKeptInAQueueWithoutItsRoute` | The queue is filled, and under a limit of zero it still has every message. One thing is weaker: a queue no longer waits for a policy that gives its letters' *target* its keys. |
 | backup: `TestAQueueStaysStillIfThePolicyThatKeepsItsLettersOrKeysIsLeftOut`, `TestADryRunPredictsARefusalOverAPolicy` | `TestAQueueStaysStillIfThePolicyThatGivesItsKeysIsLeftOut`, and the same | Only keys still hold a queue. |
+| backup: `TestARestoreGoesOnFromTheThirdReleasesOnlyIfThatMeantTheSameMessages` | `TestARestoreDoesNotGoOnFromOneThatKeptNoRecord` | A restore that v0.4.0 began is now always listed, and needs `--again`. |
 | backup: `TestAFullQueueThatDropsItsHeadIsRestoredWhole` | the same | The restored head that is pushed out is now kept as a letter. |
 | broker: `TestALetterIsMovedBackThroughEachQueueThatItDiedIn`, `TestALetterThatDiesAfterTwoMovesBackStillGoesHome`, `TestALetterGoesBackRoundALoopAsOftenAsItWentRound` | `TestOnlyALettersLatestDeathIsUndone` | A second move back is refused, with its reason. The letter stays in its queue. |
 | imports: `TestBeforeTheUpgradeIsFinalizedOnlyAccessIsImported` | none | It ran under cluster version 2. |

@@ -45,13 +45,15 @@ type survey struct {
 	mustWait bool
 	// rebinding says that the queue's delayed exchange awaited its bindings in the last try.
 	rebinding bool
+	// awaitedRoutes is awaitsRoutes as of the last try. A letter that was spared the quarantine for that reason must then be kept.
+	awaitedRoutes bool
 	// hasAwaitedBindings says that it has ever done so.
 	hasAwaitedBindings bool
 }
 
 // done applies meta.RerouteWait, the hold of an import and meta.RebindWait.
 func (s *survey) done(targets [][]deadletter.Target) {
-	s.answer(deadletter.Routes{Targets: targets, Changed: s.bindings.takeChange(), KeepsUnroutable: s.awaitsRoutes(), KeepsAll: s.rebinding})
+	s.answer(deadletter.Routes{Targets: targets, Changed: s.bindings.takeChange(), KeepsUnroutable: s.awaitedRoutes, KeepsAll: s.rebinding})
 }
 
 func (s *survey) awaitsRoutes() bool {
@@ -62,7 +64,7 @@ func (s *survey) awaitsRoutes() bool {
 // mayYetFindRoute reports whether a letter without a target will be routed again, whatever its queue's strategy.
 func (s *survey) mayYetFindRoute() bool {
 	isUnfinished := s.resolver.wanted != "" || len(s.wantedQueues) > 0 || s.resolver.missingThrough[s.delayedExchange] == wholeSurvey
-	return isUnfinished || s.mustWait || s.rebinding || s.awaitsRoutes()
+	return isUnfinished || s.mustWait || s.rebinding || s.awaitedRoutes
 }
 
 // mayLackForgottenRoute reports whether a letter without a target would now be dropped, although its queue is from before the
@@ -85,7 +87,7 @@ func (s *survey) try() {
 	}
 	s.resolver.wanted, s.wantedQueues, s.steps, s.mustWait = "", nil, 0, false
 	routes := [][]deadletter.Target{} // Nil would say that the metadata has not answered.
-	s.rebinding = s.awaitsBindings()
+	s.rebinding, s.awaitedRoutes = s.awaitsBindings(), s.awaitsRoutes()
 	cluster := s.b.metadata.Cluster()
 	isPaused := cluster != nil && cluster.IsPaused(s.vhost) && s.delayedExchange == ""
 	copies, growthBytes := 0, int64(0)

@@ -232,9 +232,6 @@ func (t *taking) ask(ctx context.Context, node ident.Node, reads []read) ([][]by
 	t.reading <- struct{}{}
 	defer func() { <-t.reading }()
 	answer, err := t.Cluster.Ask(ctx, q)
-	if q.Sums {
-		answer = answer.Summed() // A node of v0.4.0 has sent the bytes.
-	}
 	return answer.Data, err
 }
 

@@ -52,7 +52,7 @@ type Catalog struct {
 	Queues  []Queue
 	// LeftOut counts the exclusive and the temporary server-named queues, which belong to their clients.
 	LeftOut int
-	// Plain names those of them that are classic and have no policy. A node of v0.4.0 names none.
+	// Plain names those of them that are classic and have no policy.
 	Plain []string `cbor:",omitempty"`
 	// AwaitsRoutes says that dead letters without a route are kept, since a recovery of the metadata may have lost that.
 	AwaitsRoutes bool
@@ -68,8 +68,6 @@ type Queue struct {
 	Leader  ident.Node
 	Members []ident.Node
 	Bytes   int64
-	// DeadLetters is read only by the command of v0.4.0.
-	DeadLetters bool
 	// Definition is its item in an export, unless it is one of the broker's own queues.
 	Definition []byte
 }
@@ -85,7 +83,7 @@ func (c *Catalog) Add(s *meta.QueueStatus, cluster *meta.Cluster, definition []b
 		return
 	}
 	c.MayLackRoutes = c.MayLackRoutes || cluster.MayLackRoutes(r)
-	q := Queue{Name: meta.Name{VHost: r.VHost, Name: r.Name}, Group: r.Group, Members: s.Members, Bytes: s.Bytes, DeadLetters: r.Settings.DeadLetter}
+	q := Queue{Name: meta.Name{VHost: r.VHost, Name: r.Name}, Group: r.Group, Members: s.Members, Bytes: s.Bytes}
 	if isDefined {
 		q.Definition = definition
 	}

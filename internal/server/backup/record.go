@@ -58,8 +58,9 @@ func (r *restoring) recall(ctx context.Context) (begun map[uint64]bool, _ error)
 	for _, t := range r.targets {
 		r.plan(t, r.past[t.saved.Group], resumed)
 		t.isAdmitted = t.isAdmitted || isUnderWay[t.digest()]
-		if err := r.checkUnrecorded(ctx, t); err != nil {
-			return nil, err
+		if hasNoRecord := t.exists() && r.past[t.saved.Group].group != t.Group; hasNoRecord && !t.isSettled && t.had() > 0 {
+			r.passOver(t, "a restore of which there is no record has begun on it, so it is not known which messages it lacks. "+
+				"Restore it alone with --queue, --again and --if-not-empty=append, which repeats those that it has")
 		}
 	}
 	return begun, nil
@@ -97,23 +98,6 @@ func (r *restoring) plan(t *target, past pastFill, resumed *meta.RestoreRun) {
 	default:
 		t.isAdmitted = isSameQueue || t.had() > 0
 	}
-}
-
-// checkUnrecorded passes over a queue whose receipt may be from a restore by v0.4.0, which kept no record, if it meant other messages there.
-func (r *restoring) checkUnrecorded(ctx context.Context, t *target) error {
-	had := int(position(t.receipts[queue.Queued]))
-	if t.isSettled || had == 0 || r.past[t.saved.Group].group == t.Group {
-		return nil
-	}
-	saved, err := r.newReader(ctx, t.saved)
-	if err != nil {
-		return err
-	}
-	if !saved.state.BeginsAsInThird(had, saved.read) {
-		r.passOver(t, "v0.4.0 may have begun to restore it, in another order, so it is not known which messages it lacks. "+
-			"Restore it alone with --queue, --again and --if-not-empty=append, which repeats those that it has")
-	}
-	return saved.err
 }
 
 func (r *restoring) passOver(t *target, reason string) {

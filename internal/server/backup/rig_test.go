@@ -202,6 +202,9 @@ func (c *cluster) Ask(_ context.Context, q Question) (a queuehost.BackupAnswer, 
 		data := c.queues[r.Group-1].read(r.Piece)
 		a.Data, c.readBytes = append(a.Data, data), c.readBytes+len(data)
 	}
+	if q.Sums {
+		return a.Summed(), nil
+	}
 	return a, nil
 }
 

@@ -8,9 +8,9 @@ import (
 	"github.com/drover-mq/drover/internal/queue"
 )
 
-func TestARestoreGoesOnFromTheThirdReleasesOnlyIfThatMeantTheSameMessages(t *testing.T) {
+func TestARestoreDoesNotGoOnFromOneThatKeptNoRecord(t *testing.T) {
 	inThirdsOrder := []string{"m1", "m0", "m2"} // A worker holds m1, and m0 waits for its retry.
-	for had, want := range map[int]string{1: "[1 [m1]]", 2: "[0 [m1 m0 m2]]"} {
+	for had, want := range map[int]string{1: "[1 [m1]]", 2: "[1 [m1 m0]]"} {
 		r := newRig(t)
 		first := r.declare("q", queue.Settings{Work: queue.WorkOf(queue.WorkRules{Retry: queue.Retry{Type: queue.RetryAll, MinMillis: 1000, MaxMillis: 1000}})})
 		first.fill("m", 3)

@@ -138,7 +138,7 @@ func (l *link) inspect(ctx context.Context, q *queue) (state amqp091.Queue, _ er
 	return state, err
 }
 
-// look asks Drover to spare a non-durable queue whose node is stopped, which any other declare deletes. RabbitMQ ignores the argument.
+// look asks a source of v0.4.0 to spare a non-durable queue whose node is stopped, which any other declare deletes. Other brokers ignore the argument.
 func look(ch *amqp091.Channel, name string) (amqp091.Queue, error) {
 	return ch.QueueDeclarePassive(name, false, false, false, false, amqp091.Table{amqp.SpareField: true})
 }

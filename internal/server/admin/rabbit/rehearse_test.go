@@ -167,3 +167,16 @@ func TestARehearsalIsRefusedByAnUnfinishedImportOfAnotherFile(t *testing.T) {
 		}
 	}
 }
+
+func TestAVHostThatAFileLeavesOutOfItsListGetsNoDefaults(t *testing.T) {
+	const queues = `'rabbit_version': '4.2.5', 'queues': [{'name': 'q', 'durable': true}]`
+	for vhosts, getsDefaults := range map[string]bool{`[]`: false, `[{"name": "/"}]`: true, ``: true} {
+		file := sectionsOf(t, queues)
+		if delete(file, "vhosts"); vhosts != "" {
+			file["vhosts"] = []byte(vhosts)
+		}
+		if notes := RehearseDefaults(sectionsOf(t, ""), file, version.Supported.Newest); (len(notes) > 0) != getsDefaults {
+			t.Errorf("with %q the notes are %q", vhosts, notes)
+		}
+	}
+}

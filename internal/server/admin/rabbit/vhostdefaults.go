@@ -36,6 +36,8 @@ type fileVHosts struct {
 	labels map[string]meta.VHostLabel
 	// namesRelease says that a broker has written the file. Any other file is taken as a client's declarations are.
 	namesRelease bool
+	// listsVHosts says that it has a section for them. A vhost that is not listed there gets no settings.
+	listsVHosts bool
 	// isFromCtl says that rabbitmqctl has written it.
 	isFromCtl bool
 	// only is the vhost that gets the settings of a file which was exported from one.
@@ -50,7 +52,7 @@ func (in *importer) readVHosts() {
 	in.file.isFromCtl = in.origin.IsRabbitMQ && in.sections["rabbitmq_version"] != nil && in.sections["product_name"] == nil
 	var vhosts []json.RawMessage
 	_ = json.Unmarshal(in.sections["vhosts"], &vhosts) // The section's own turn reports what cannot be read.
-	in.file.labels = map[string]meta.VHostLabel{}
+	in.file.labels, in.file.listsVHosts = map[string]meta.VHostLabel{}, in.sections["vhosts"] != nil
 	for _, raw := range vhosts {
 		if v := new(VHost); json.Unmarshal(raw, v) == nil {
 			in.file.labels[v.Name] = v.label()
@@ -139,7 +141,7 @@ func (in *importer) labelsFor(d, existing *meta.Definitions) map[string]meta.VHo
 	fills := func(vhost string) {
 		_, done := labels[vhost]
 		l, stated := in.file.labels[vhost]
-		if _, exists := slices.BinarySearch(existing.VHosts, vhost); !done && exists && (stated || in.origin.IsRabbitMQ) {
+		if _, exists := slices.BinarySearch(existing.VHosts, vhost); !done && exists && (stated || in.origin.IsRabbitMQ && !in.file.listsVHosts) {
 			present := existing.LabelOf(vhost)
 			if l.Name = vhost; present.Description != "" || len(present.Tags) > 0 {
 				if (l.Description != "" || len(l.Tags) > 0) && (l.Description != present.Description || !slices.Equal(l.Tags, present.Tags)) {

@@ -22,15 +22,21 @@ func (s server) channel091(t *testing.T, config amqp091.Config) (*amqp091.Connec
 	return conn, ch
 }
 
-func TestNoValidHeaderEndsAGoConsumersConnection(t *testing.T) {
+// startWithMover returns a server that has the queue "q", and a channel that carries headers byte for byte.
+func startWithMover(t *testing.T) (server, *amqp091.Channel) {
 	s := startServer(t)
 	s.ask(t, "PUT", "/api/queues/%2F/q", `{"durable": true}`)
 	conn, _, err := verbatim.Dial("amqp://admin:a-password@"+s.amqp, amqp091.Config{}, patience)
 	check(t, err)
-	defer conn.Close()
+	t.Cleanup(func() { conn.Close() })
 	mover, err := conn.Channel()
 	check(t, err)
 	check(t, mover.Confirm(false))
+	return s, mover
+}
+
+func TestNoValidHeaderEndsAGoConsumersConnection(t *testing.T) {
+	s, mover := startWithMover(t)
 	store := func(headers amqp.Table) {
 		h := bytes.Replace(amqp.Properties{Headers: headers}.Encode(), []byte("longl"), []byte("longL"), 1)
 		confirm, err := mover.PublishWithDeferredConfirm("", "q", false, false, verbatim.Publishing(h, nil))
@@ -61,7 +67,7 @@ func TestNoValidHeaderEndsAGoConsumersConnection(t *testing.T) {
 
 	store(amqp.Table{"large": strings.Repeat("x", 10_000)})
 	narrow, ch := s.channel091(t, amqp091.Config{FrameSize: 8192})
-	_, _, err = ch.Get("q", true)
+	_, _, err := ch.Get("q", true)
 	same(t, strings.Contains(fmt.Sprint(err), "(311)"), true)
 	ch, err = narrow.Channel()
 	check(t, err)
@@ -73,14 +79,7 @@ func TestNoValidHeaderEndsAGoConsumersConnection(t *testing.T) {
 
 // The reader is always this amqp091-go, which shows the tag of an integer by its type, and cannot read L.
 func TestEachLibraryGetsIntegersWithTagsThatItKnows(t *testing.T) {
-	s := startServer(t)
-	s.ask(t, "PUT", "/api/queues/%2F/q", `{"durable": true}`)
-	conn, _, err := verbatim.Dial("amqp://admin:a-password@"+s.amqp, amqp091.Config{}, patience)
-	check(t, err)
-	defer conn.Close()
-	mover, err := conn.Channel()
-	check(t, err)
-	check(t, mover.Confirm(false))
+	s, mover := startWithMover(t)
 	const long = int64(-5e9)
 	published := []any{uint8(200), int16(-2), uint16(60_000), uint32(4e9)}
 	for _, c := range []struct {

@@ -19,15 +19,6 @@ import (
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
-func (r *rig) dialV1(url string, o *amqp10.ConnOptions) *amqp10.Conn {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	c, err := amqp10.Dial(ctx, url, o)
-	check(r.t, err)
-	r.t.Cleanup(func() { c.Close() })
-	return c
-}
-
 // awaitingAnswer makes the client read the answer to its close. By itself it hangs up at once, and may then see the server do so too.
 type awaitingAnswer struct{ net.Conn }
 

@@ -71,6 +71,11 @@ To copy a named queue's policies was rejected too, since their patterns reach ot
 A queue that holds a subscription of MQTT, STOMP or federation is known by its name, or by the protocol of its consumer. It is neither emptied nor declared.
 A STOMP client can name its own queue, and while it is away nothing tells that queue from one of AMQP. The dry run says so if RabbitMQ listens for STOMP.
 
+## One reproduction no longer runs
+
+The script for a queue of v0.3.0 that could not be restored upgrades its cluster node by node, straight from v0.3.0. This release refuses that, since it serves no clients under cluster version 3.
+So the script stops before it reaches a backup. With all nodes stopped for the upgrade, the same steps restore 100 of 100 messages.
+
 ## Costs
 
 - An operator finds messages in the quarantine whose TTL has rightly ended, or that an application has rejected.

@@ -110,6 +110,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [wrecked-queues](wrecked-queues.md) | giving up unreadable messages in the queue's own log, instead of exporting and deleting the queue |
 | [played-runbooks](played-runbooks.md) | tests run each runbook's own text under load, and what that found |
 | [earmarks](earmarks.md) | the planner keeps the room that a drain still needs, where no leader can |
+| [grants](grants.md) | dead letters spend a vhost's room only from grants, and why publishes do not |
 | [room-ledger](room-ledger.md) | one ledger of a machine's disk: reservations for drains, floors for vhosts, and room for a worker's results |
 | [full-disks](full-disks.md) | spare files, retried writes and slow disks; overturns "a failed sync stops the node" |
 | [tiny-disks](tiny-disks.md) | what the log may accept, withdrawing entries that no majority has room for, and bursts on a crowded disk |
@@ -144,6 +145,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [answering-a-policy](answering-a-policy.md) | a policy is answered by the rule of a bind |
 | [fencing-commands](fencing-commands.md) | an abandoned command undoes no later one |
 | [abandoned-requests](abandoned-requests.md) | a request that asks for an answer is carried out only if its socket shows no hang-up; overturns the dating of requests in [fencing-commands](fencing-commands.md) |
+| [exchange-outlives-its-queue](exchange-outlives-its-queue.md) | when an auto-delete exchange stays after its last queue, and why that is left |
 | [replicating-non-durable-queues](replicating-non-durable-queues.md) | three copies in place of a timeout; overturns [subscribers-lease](subscribers-lease.md) |
 | [standstills](standstills.md) | a node's own pause is no measure of its network |
 | [blackouts-beside-a-dead-node](blackouts-beside-a-dead-node.md) | two cures in the model, and why neither was built |

@@ -100,7 +100,7 @@ Fixed: [a written outcome counts as told](a-written-outcome-counts-as-told.md), 
 Fixed. The name of the queue travels in an envelope. `move-back` [undoes only the latest death](tools-mark-what-they-bring.md#move-back-undoes-one-death), and says so at a second try.
 
 **31. Letters pass three times a vhost's limit (P211).**
-No verdict yet.
+Fixed, once the upgrade is finalized: [letters spend room only from grants](grants.md). Publishes take no grant, so several nodes' publishers can still pass the limit itself, as documented.
 
 **32. A small queue takes a drain's room (P157).**
 Fixed: [each node is told the earmarks of its own queues](earmarks.md#each-node-gets-its-own), so all are named. Two relatives in placement groups were found, and fixed with it.

@@ -9,7 +9,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |
 | [second-historys-term-stops-the-true-cluster](second-historys-term-stops-the-true-cluster.md) | The true cluster serves nobody once it has heard a second history's higher term |
 | [only-sound-copy-needs-an-operator](only-sound-copy-needs-an-operator.md) | A queue can need an operator although each of its messages has a sound copy |
-| [several-nodes-letters-pass-a-vhosts-bound](several-nodes-letters-pass-a-vhosts-bound.md) | Several nodes' dead letters take a vhost past three times its limit |
 | [dense-nodes-recover-slowly](dense-nodes-recover-slowly.md) | After a blackout of dense nodes, queues in use wait for all the unused ones |
 | [largest-messages-delay-other-vhosts](largest-messages-delay-other-vhosts.md) | One user's largest messages hold up other vhosts |
 | [protonj2-hangs-when-it-reconnects](protonj2-hangs-when-it-reconnects.md) | ProtonJ2 hangs for good if two sends meet the end of its connection |
@@ -62,6 +61,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [move-back-goes-round-a-loop-once](move-back-goes-round-a-loop-once.md) | `move-back` takes a letter back round a retry loop only once |
 | [migrate-empties-a-stomp-subscription](migrate-empties-a-stomp-subscription.md) | `migrate` took an offline STOMP subscriber's messages to where it could not read them |
 | [migrate-replaces-a-password-unsaid](migrate-replaces-a-password-unsaid.md) | `migrate --only` replaced a user's password, and did not name the user |
+| [several-nodes-letters-pass-a-vhosts-bound](several-nodes-letters-pass-a-vhosts-bound.md) | Several nodes' dead letters take a vhost past three times its limit |
+| [login-refused-after-its-permission](login-refused-after-its-permission.md) | A login is refused just after its permission was given |
 | [slow-network-is-blamed-on-single-nodes](slow-network-is-blamed-on-single-nodes.md) | When the whole network slowed down at once, `links_slow` named sound nodes |
 | [hung-disk-keeps-its-clients](hung-disk-keeps-its-clients.md) | A node whose disk had hung admitted deleted users, and nacked its clients for ever |
 | [half-dead-node-keeps-its-leaders](half-dead-node-keeps-its-leaders.md) | A node that stalled now and then, or whose reads hung, kept its leaders |

@@ -1,6 +1,6 @@
 # Several nodes' dead letters take a vhost past three times its limit
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -26,10 +26,10 @@ One queue's letters of 10 KiB, ten a second, went to two queues with consumers. 
 
 That is a new stall, of a vhost that is nearly empty, so it was taken out.
 
-## What is left to try
+## Fix
 
-A node could claim bytes in the census before it uses them, as it does a connection. Letters would then wait for the metadata, which they now do only once.
+Under cluster version 5, [letters spend room only from grants](../grants.md), which the metadata's leader hands out on demand.
 
 ## Test
 
-`core`: `TestSeveralNodesLettersStayWithinThreeTimesTheLimit` is expected to fail. `TestOneNodesLettersStayWithinThreeTimesTheLimit` is its control.
+`core`: `TestSeveralNodesLettersStayWithinThreeTimesTheLimit`, `TestALoneSendersLettersGetAllTheRoomOfALargeCluster` and `TestParcelsThatWaitedForASilentNodeStayWithinThreeTimesTheLimit`. `sim`: the storm `Limits`.

@@ -9,3 +9,9 @@
 | `TestARemovalThatIsReadLongAfterAPauseTakesMessagesOnlyIfItsClientStillWaits` | the same, and `gateway`: `TestAPurgeWhoseCloseIsBehindAFullSocketIsCarriedOutOnlyIfItsClientStays` | It faked the ping, which is now tested on a real socket that is full. |
 | `TestAThawEndsOnceAllIsReadOrTheClientHasAnsweredAPing`, `TestAThawNeverEndsForAClientThatHasHungUp` | `TestAThawEndsOnceAllIsReadUnlessTheClientHasHungUp` | Nothing waits for a thaw, so it has no ping. |
 | `TestADeclareThatIsAbandonedInAShortCutDoesNotUndoADelete` | the same, and `TestADeclareWithNoWaitThatACutHoldsUpDoesNotUndoADelete` | The old one now means a declare that asks for an answer. **With `no-wait`, a cut is still covered, and a pause is not.** |
+
+## [Grants](../grants.md) and [earmarks](../earmarks.md)
+
+No test was replaced. `TestSeveralNodesLettersStayWithinThreeTimesTheLimit` and `TestADrainOfManyQueuesKeepsTheRoomOfItsSmallest` have only lost their marks as known bugs.
+
+The new storm `Limits` was changed before it was committed. Its purges ended once one target had every letter. In seed 149 other targets still lacked some, which then rightly waited in a full vhost. They now go on until the sources are empty too.

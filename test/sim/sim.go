@@ -20,6 +20,7 @@
 //	go test ./test/sim -run Drains -seeds=0:10000    one drain under load, which must finish if it is accepted (drains.go)
 //	go test ./test/sim -run Lifetimes -seeds=0:10000 queues that are purged, deleted and left to end while they hold messages (lifetimes.go)
 //	go test ./test/sim -run Endings -seeds=0:10000   queues that end while they owe dead letters or held jobs (endings.go)
+//	go test ./test/sim -run Limits -seeds=0:1000     dead letters that fan out must stay within their vhost's bound (grants_test.go)
 //	go test ./test/sim -run Policies -seeds=0:10000  policies that are repeated, abandoned, and set while their queues are declared (policies.go)
 //	go test ./test/sim -run Workers -seeds=0:10000   workers that publish a result without confirms, and then ack (workers.go)
 //	go test ./test/sim -run Credit -seeds=0:10000    consumers that raise, lower and drain their credit, as in AMQP 1.0 (credit.go)

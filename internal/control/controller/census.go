@@ -7,11 +7,14 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
 )
 
 const (
 	// countLasts is how long a node's count of its clients is believed. It sends one every second.
 	countLasts = 5 * time.Second
+	// reportTime allows for the census that starts a refresh, and for the reports that answer it.
+	reportTime = 2 * time.Second
 )
 
 // census adds up what the tenants that have limits use on all nodes. It is soft state:
@@ -22,6 +25,7 @@ type census struct {
 
 	counts map[ident.Node]nodeCount
 	totals map[meta.Tenant]meta.Usage // the sum of counts
+	grants meta.Grants
 }
 
 type nodeCount struct {
@@ -54,6 +58,25 @@ func (c *census) exchange(from ident.Node, own []meta.Usage) (others []meta.Usag
 	return others
 }
 
+// grant answers a node's claim. A new leader grants nothing while an earlier one's grants may be missing from its table or its figures.
+func (c *census) grant(from ident.Node, claim meta.RoomClaim) meta.Grant {
+	now := c.loop.Now()
+	age := now - c.began
+	if isInformed := age >= meta.GrantLasts && c.tracker.roster.isInformed(); !isInformed && age < meta.GrantLasts+c.figureAge() {
+		c.grants.Note(from, claim, now)
+		return meta.Grant{}
+	}
+	limit, _ := c.state.Access().Limit(meta.Tenant{VHost: claim.VHost}, meta.MaxStoredBytes)
+	g := c.grants.Answer(from, claim, limit, c.tracker.stored[claim.VHost], now)
+	g.FigureAge = c.figureAge()
+	return g
+}
+
+// figureAge is how long a saved message may take to be in the figures. A queue reports after a refresh, or else within a StatsPeriod.
+func (c *census) figureAge() time.Duration {
+	return min(c.tracker.refreshPeriod(), protocol.StatsPeriod) + reportTime
+}
+
 func (c *census) add(usage []meta.Usage, sign int64) {
 	for _, u := range usage {
 		total := c.totals[u.Tenant]
@@ -71,8 +94,9 @@ func (c *census) forget(n ident.Node) {
 	delete(c.counts, n)
 }
 
-// tick forgets the clients of nodes that have fallen silent.
+// tick forgets the clients and the grants of nodes that have fallen silent. What those have spent is in the figures by then.
 func (c *census) tick() {
+	c.grants.Expire(c.loop.Now() - meta.GrantLasts - c.figureAge())
 	for n, count := range c.counts {
 		if c.loop.Now()-count.at > countLasts {
 			c.forget(n)

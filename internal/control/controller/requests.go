@@ -69,6 +69,8 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 		a.do(q)
 	case protocol.Census:
 		a.answer(q, a.census.exchange(n.ID, request.Usage))
+	case protocol.Claim:
+		a.answer(q, a.census.grant(n.ID, request.Claim))
 	case protocol.Locate:
 		a.lookups.add(func() { a.answer(q, a.tracker.locate(request.Group)) })
 	case protocol.LookupFresh:
@@ -98,6 +100,9 @@ func (a *answerer) read(q asked) {
 		} else {
 			a.refuse(q, meta.NoQueue(request.Name))
 		}
+	case protocol.CatchUp:
+		a.publisher.flushCluster()
+		a.answer(q, true)
 	case protocol.CheckSeal:
 		record := a.state.Record(request.Group)
 		a.answer(q, record == nil || record.AcceptsSeal(request.Version))

@@ -119,6 +119,11 @@ func (c *Client) Census(own []meta.Usage, done func(others []meta.Usage, err err
 	})
 }
 
+// Claim renews this node's grant in a vhost.
+func (c *Client) Claim(claim meta.RoomClaim, done func(*meta.Grant, error)) {
+	ask(c, protocol.Request{Op: protocol.Claim, Claim: claim}, censusTimeout, done)
+}
+
 // groupsAskedMax keeps the leader's turns short.
 const groupsAskedMax = 4096
 

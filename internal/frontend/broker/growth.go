@@ -2,6 +2,7 @@ package broker
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -79,32 +80,105 @@ func (c *Conn) packs(m amqp.Message) bool {
 	return c.vhostTenant.bounded && len(m) <= repackedBytesMax && bytes.Contains(m.Header(), []byte("-death"))
 }
 
-// mustWaitForRoom reports whether a letter does not fit now, behind others of its round that add aheadBytes.
-func (s *survey) mustWaitForRoom(m *deadletter.Message, targets []deadletter.Target, aheadBytes int64) bool {
-	limit, limited := s.storageLimit()
-	growth := growthOf(m, len(targets))
-	if !limited || growth == 0 || onlyMoves(m, len(targets)) || m.Address != nil || m.Quarantine == stranded { // A result was let in by its gateway.
-		return false
-	}
-	if !s.tenant().counted {
-		s.b.tenants.census()
-		return true
-	}
-	// Other nodes may be filling the same room, so this one adds no more than the limit until it has heard of that.
-	unreportedBytes := s.tenant().letters.total() + aheadBytes
-	return unreportedBytes > 0 && unreportedBytes+growth > limit || !s.hasRoom(m, aheadBytes+growth)
+// needsRoom reports whether a letter must wait if its vhost lacks room. A result was let in by its gateway.
+func (c *courier) needsRoom(m *deadletter.Message, targets int) bool {
+	_, limited := c.storageLimit()
+	return limited && growthOf(m, targets) > 0 && !onlyMoves(m, targets) && m.Address == nil && m.Quarantine != stranded
 }
 
-// hasRoom reports whether letters up to m may add so many bytes. The allowance is for messages that have further to go,
-// so it cannot be used while the vhost's limit is taken by those that have arrived, which only consumers can free.
-func (c *courier) hasRoom(m *deadletter.Message, bytes int64) bool {
-	limit, _ := c.storageLimit()
-	t := c.tenant()
-	total := t.others.Stored.Bytes + t.letters.total() + bytes
-	if mayHaveArrived := total - t.others.Stored.MortalBytes; mayHaveArrived <= limit {
-		total -= letterRoomFactor * allowanceBytes(limit)
+// mustWaitForRoom reports whether a letter does not fit now, behind others of its round that add aheadBytes.
+// If a grant could change that, it leaves the claim for it in s.claim.
+func (s *survey) mustWaitForRoom(i int, targets []deadletter.Target, aheadBytes int64) bool {
+	m := &s.messages[i]
+	if !s.needsRoom(m, len(targets)) {
+		return false
 	}
-	return (total-c.furtherBytes(m, limit))/letterRoomFactor <= limit
+	growth := growthOf(m, len(targets))
+	if s.b.hasNoGrants() {
+		return s.mustWaitWithoutGrants(m, aheadBytes, growth)
+	}
+	var isGranted bool
+	isGranted, s.claim = s.claimFor(m, aheadBytes, growth, len(s.messages)-i)
+	return !isGranted
+}
+
+// claimFor returns the claim for the first of some letters, unless the node has a grant for it or the vhost has no room.
+func (c *courier) claimFor(m *deadletter.Message, aheadBytes, growthBytes int64, letters int) (isGranted bool, _ meta.RoomClaim) {
+	g := c.b.grantIn(c.vhost)
+	stored := c.tenant().others.Stored
+	if c.b.loop.Now() < g.until {
+		stored = g.Stored
+	}
+	switch room := c.roomFor(m, stored); {
+	case g.covers(room, aheadBytes, growthBytes):
+		return true, meta.RoomClaim{}
+	case growthBytes <= room.FreeBytes(growthBytes):
+		return false, meta.RoomClaim{NeededBytes: growthBytes, WantedBytes: aheadBytes + growthBytes*int64(letters), EndBytes: room.EndBytes}
+	}
+	return false, meta.RoomClaim{}
+}
+
+// furthest stands for a letter that may take its vhost to three times the limit.
+var furthest = deadletter.Message{Deaths: laterDeathParts + 1}
+
+// Readmit lets a parcel go as far as any letter, since its targets may have it already, and its source frees it only after their answer.
+func (c *courier) Readmit(letters []deadletter.Resend, done func(count int)) {
+	claimsUntil := c.b.loop.Now() + grantWaitMax
+	var try func(isAnswered bool)
+	try = func(isAnswered bool) {
+		count, claim := c.readmitted(letters)
+		if count > 0 || claim.NeededBytes == 0 || !isAnswered || c.b.loop.Now() >= claimsUntil {
+			done(count)
+			return
+		}
+		c.b.grantIn(c.vhost).await(claim, try)
+	}
+	try(true)
+}
+
+// readmitted counts the first letters that have a grant, and returns the claim for the next.
+func (c *courier) readmitted(letters []deadletter.Resend) (count int, _ meta.RoomClaim) {
+	limit, _ := c.storageLimit()
+	var aheadBytes int64
+	for i, l := range letters {
+		if l.Copies == 0 || !c.needsRoom(l.Message, l.Targets) || c.b.hasNoGrants() {
+			continue
+		}
+		// Publishers may keep the vhost at its limit, so a letter that needed more than the rest could wait for ever.
+		growth := min(growthOf(l.Message, l.Targets)*int64(l.Copies)/int64(l.Targets), limit)
+		if isGranted, claim := c.claimFor(&furthest, aheadBytes, max(growth, 1), len(letters)-i); !isGranted {
+			return i, claim
+		}
+		aheadBytes += growth
+	}
+	return len(letters), meta.RoomClaim{}
+}
+
+// awaitsGrant reports whether the survey is to wait for its claim. Letters that have their routes wait only for a prompt answer.
+func (s *survey) awaitsGrant(routed int) bool {
+	switch {
+	case s.claim.NeededBytes == 0:
+		return false
+	case routed > 0:
+		return s.claimsUntil == 0 && !s.b.grantIn(s.vhost).wasRefused
+	}
+	return s.claimsUntil == 0 || s.b.loop.Now() < s.claimsUntil
+}
+
+// roomFor says how far a letter may take its vhost. The allowance is for messages that have further to go,
+// so it cannot be used while the vhost's limit is taken by those that have arrived, which only consumers can free.
+func (c *courier) roomFor(m *deadletter.Message, stored meta.Stored) meta.LetterRoom {
+	limit, _ := c.storageLimit()
+	limit = min(limit, math.MaxInt64/8)
+	end := letterRoomFactor*limit + c.furtherBytes(m, limit)
+	end = max(end, min(end+letterRoomFactor*allowanceBytes(limit), limit+stored.MortalBytes))
+	return meta.LetterRoom{EndBytes: end, LimitBytes: limit, StoredBytes: stored.Bytes}
+}
+
+// hasRoom reports whether letters up to m may add so many bytes, if no other node's do.
+func (c *courier) hasRoom(m *deadletter.Message, bytes int64) bool {
+	room := c.roomFor(m, c.tenant().others.Stored)
+	return room.StoredBytes+c.b.grants[c.vhost].spentBytes()+bytes <= room.EndBytes
 }
 
 // couldNeverFit reports whether a letter's copies might wait for ever, since publishers may keep the vhost at its limit.
@@ -116,9 +190,10 @@ func (c *courier) couldNeverFit(m *deadletter.Message, targets int) bool {
 
 // noteGrowth changes what this node's letters are about to add to the vhost, and adds to what they have lately added.
 func (c *courier) noteGrowth(sendingBytes, savedBytes int64) {
-	if sendingBytes != 0 || savedBytes != 0 {
-		letters := &c.tenant().letters
-		letters.sendingBytes += sendingBytes
-		letters.recentBytes[0] += savedBytes
+	if sendingBytes != 0 {
+		c.b.grantIn(c.vhost).sendingBytes += sendingBytes
+	}
+	if savedBytes != 0 {
+		c.b.grantIn(c.vhost).noteSaved(savedBytes)
 	}
 }

@@ -116,7 +116,7 @@ func TestABacklogOfSmallMessagesGetsThroughARetryQueue(t *testing.T) {
 	}
 }
 
-// Each node decides by a figure that lacks what the others have just added, so none may take all the room at once.
+// Publishers may be filling the room below the limit, so letters leave that to them.
 func TestOneNodesLettersAddNoMoreThanTheLimitAtATime(t *testing.T) {
 	r, a := newLimitedRig(t)
 	a.durable("dead", nil)

@@ -41,6 +41,7 @@ type rig struct {
 	host   *queuehost.Host
 	state  *meta.State
 	groups map[ident.Group]*group
+	grants meta.Grants
 }
 
 type node struct {
@@ -245,6 +246,18 @@ func (n *node) Census(own []meta.Usage, done func([]meta.Usage, error)) {
 		others = append(others, meta.Usage{Tenant: u.Tenant, Stored: n.r.stored()})
 	}
 	done(others, nil)
+}
+
+func (n *node) Claim(c meta.RoomClaim, done func(*meta.Grant, error)) {
+	ask(n, func() (*meta.Grant, error) {
+		const figureAge = 3 * time.Second
+		r, now := n.r, n.r.world.Now()
+		limit, _ := r.state.Access().Limit(meta.Tenant{VHost: c.VHost}, meta.MaxStoredBytes)
+		r.grants.Expire(now - meta.GrantLasts - figureAge)
+		g := r.grants.Answer(n.mesh.Self(), c, limit, r.stored(), now)
+		g.FigureAge = figureAge
+		return &g, nil
+	}, done)
 }
 
 func (r *rig) storedBytes() int64 { return r.stored().Bytes }

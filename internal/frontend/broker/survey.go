@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -49,6 +50,9 @@ type survey struct {
 	awaitedRoutes bool
 	// hasAwaitedBindings says that it has ever done so.
 	hasAwaitedBindings bool
+	// claim is for the letter that lacked a grant in the last try, if any. claimsUntil is set when it first waits for one.
+	claim       meta.RoomClaim
+	claimsUntil time.Duration
 }
 
 // done applies meta.RerouteWait, the hold of an import and meta.RebindWait.
@@ -86,6 +90,7 @@ func (s *survey) try() {
 		return
 	}
 	s.resolver.wanted, s.wantedQueues, s.steps, s.mustWait = "", nil, 0, false
+	s.claim = meta.RoomClaim{}
 	routes := [][]deadletter.Target{} // Nil would say that the metadata has not answered.
 	s.rebinding, s.awaitedRoutes = s.awaitsBindings(), s.awaitsRoutes()
 	cluster := s.b.metadata.Cluster()
@@ -96,7 +101,7 @@ func (s *survey) try() {
 			break
 		}
 		targets := s.routeOrQuarantine(&s.messages[i])
-		if s.mustWait || len(targets) == 0 && s.rebinding || s.mustWaitForRoom(&s.messages[i], targets, growthBytes) {
+		if s.mustWait || len(targets) == 0 && s.rebinding || s.mustWaitForRoom(i, targets, growthBytes) {
 			break
 		}
 		if _, limited := s.storageLimit(); limited {
@@ -110,6 +115,9 @@ func (s *survey) try() {
 	case s.resolver.missingThrough[s.delayedExchange] == wholeSurvey:
 		// A queue outlives its exchange only if a recovery of the metadata has forgotten that. The messages wait until it is declared again.
 		s.done(routes[:0])
+	case s.resolver.wanted == "" && len(s.wantedQueues) == 0 && s.awaitsGrant(len(routes)):
+		s.claimsUntil = cmp.Or(s.claimsUntil, s.b.loop.Now()+grantWaitMax)
+		s.b.grantIn(s.vhost).await(s.claim, s.resumeAfterClaim)
 	case s.resolver.wanted == "" && len(s.wantedQueues) == 0:
 		s.done(routes)
 	case s.b.loop.Now() >= s.deadline:
@@ -256,6 +264,14 @@ func (s *survey) resume(isAnswered bool) {
 	} else {
 		s.done(nil)
 	}
+}
+
+// resumeAfterClaim routes without the metadata what needs no grant.
+func (s *survey) resumeAfterClaim(isAnswered bool) {
+	if !isAnswered {
+		s.claimsUntil = s.b.loop.Now()
+	}
+	s.try()
 }
 
 func (s *survey) lookUp(names []string) {

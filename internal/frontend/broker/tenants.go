@@ -74,7 +74,7 @@ func (ts *tenants) join(name meta.Tenant) *tenant {
 
 func (ts *tenants) leave(t *tenant) {
 	t.conns--
-	if t.conns == 0 && !ts.limited(t) && t.letters.sendingBytes == 0 {
+	if t.conns == 0 && !ts.limited(t) {
 		delete(ts.all, t.Tenant)
 	}
 }
@@ -157,12 +157,11 @@ func (ts *tenants) tick() {
 	for _, t := range ts.sorted() {
 		t.published.age()
 		t.reserved.age()
-		t.letters.age()
 		copy(t.letterBytes[1:], t.letterBytes[:])
 		t.letterBytes[0] = t.others.Stored.LetterBytes
 		ts.reviewStorage(t)
 		ts.warnIfFull(t)
-		if t.conns == 0 && !t.bounded && t.letters.sendingBytes == 0 {
+		if t.conns == 0 && !t.bounded {
 			delete(ts.all, t.Tenant)
 		}
 	}
@@ -238,9 +237,8 @@ func (ts *tenants) learn(others []meta.Usage) {
 type storage struct {
 	bounded    bool
 	limitBytes int64
-	// published is what clients have sent, and letters what dead letters have added.
-	// reserved is what the former count for beyond their size, if they may be dead-lettered.
-	published, reserved, letters unreported
+	// published is what clients have sent. reserved is what those messages count for beyond their size, if they may be dead-lettered.
+	published, reserved unreported
 	// letterBytes has the latest figures for the letters that have yet to leave their queues.
 	letterBytes [waitingPeriods]int64
 	// full says why publishers are held, or is empty.

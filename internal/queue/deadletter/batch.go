@@ -28,6 +28,8 @@ type loader struct {
 	// Nothing is routed before resumeAt. failures counts the batches in a row of which nothing was.
 	resumeAt time.Duration
 	failures int
+	// No parcel is read before resendAt.
+	resendAt time.Duration
 	// haltedAt is when the Courier last made a batch's first letter wait, and advancedAt when it last routed a new one.
 	haltedAt, advancedAt time.Duration
 }
@@ -122,8 +124,7 @@ func (f *Forwarder) stepLoader() {
 		return
 	}
 	if b.purpose == toResend || len(b.letters) == 0 {
-		f.repack(b)
-		f.endBatch()
+		f.readmit(b)
 		return
 	}
 	messages, lowest := make([]Message, len(b.letters)), f.plan.finishedBelow()
@@ -164,8 +165,10 @@ func (f *Forwarder) endBatch() {
 // nextBatch returns nil if no letter needs to be read. Parcels and the review's check come first. The other kinds take turns.
 func (f *Forwarder) nextBatch() *batch {
 	l := &f.loader
-	if wanted := f.wanted(unsent); len(wanted) > 0 {
+	if wanted := f.wanted(unsent); len(wanted) > 0 && f.now >= l.resendAt {
 		return &batch{purpose: toResend, positions: wanted}
+	} else if len(wanted) > 0 {
+		f.source.StepBy(l.resendAt)
 	}
 	if f.now < l.resumeAt {
 		f.source.StepBy(l.resumeAt)

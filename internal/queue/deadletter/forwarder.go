@@ -113,6 +113,8 @@ type Courier interface {
 	Readdress(s queue.Settings, why queue.Reason, payload []byte, done func(Message))
 	// Route may stop once it has found copiesMax targets, or at a message that must wait, even if that is the first. It may change their Terms.
 	Route(messages []Message, copiesMax int, done func(Routes))
+	// Readmit says how many of the first letters their vhost has room for.
+	Readmit(letters []Resend, done func(count int))
 	// Multiply records in a message that it goes to several targets.
 	Multiply(m Message, targets int) Message
 	// Tenant says whose share of the node's memory the letters use.

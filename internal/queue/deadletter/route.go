@@ -2,6 +2,7 @@ package deadletter
 
 import (
 	"slices"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 )
@@ -41,6 +42,39 @@ func (f *Forwarder) multiply(l *letter, s standing, moreTargets int) {
 	if targets := len(s.owedTo) + len(s.packedBy) + s.takers + moreTargets; targets > 1 && l.omittedBytes == 0 {
 		l.Message = f.courier.Multiply(l.Message, targets)
 	}
+}
+
+// roomPause follows a parcel for which its vhost has no room.
+const roomPause = time.Second
+
+// Resend is a letter that is in parcels for some of its targets, and is to be sent to those again.
+type Resend struct {
+	*Message
+	Copies, Targets int
+}
+
+// readmit asks for room for a batch of letters in parcels. The room that they had when they were routed may have gone to others.
+func (f *Forwarder) readmit(b *batch) {
+	resends := make([]Resend, len(b.letters))
+	for i, s := range f.plan.standings(b)[:len(resends)] {
+		resends[i] = Resend{Message: &b.letters[i].Message, Targets: len(s.owedTo) + len(s.packedBy) + s.takers}
+		for _, c := range s.packedBy {
+			if c.mustReadParcel() {
+				resends[i].Copies++
+			}
+		}
+	}
+	b.isWaiting = true
+	f.courier.Readmit(resends, func(count int) {
+		if f.loader.batch != b {
+			return
+		}
+		if b.positions = b.positions[:count]; count == 0 && len(resends) > 0 {
+			f.loader.resendAt = f.now + roomPause
+		}
+		f.repack(b)
+		f.endBatch()
+	})
 }
 
 // repack hands a batch to the cursors that must send their parcels again.

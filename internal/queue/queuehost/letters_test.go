@@ -98,6 +98,8 @@ func (c courier) Charge(*deadletter.Message) int64 { return 0 }
 
 func (c courier) Refund(int64) {}
 
+func (c courier) Readmit(letters []deadletter.Resend, done func(int)) { done(len(letters)) }
+
 func (c courier) Tenant() string { return "" }
 
 func (c courier) Multiply(m deadletter.Message, _ int) deadletter.Message { return m }

@@ -48,7 +48,7 @@ func (ch *Channel) isAwaited() bool {
 // doWhile applies a command for the running operation.
 func (ch *Channel) doWhile(cmd meta.Command, wanted func() bool, done func(meta.Result, error)) {
 	if !ch.isNoWait || len(meta.Adds(cmd)) == 0 {
-		ch.b.doWhile(cmd, wanted, done)
+		ch.b.doWhile(cmd, ch.askedAt, wanted, done)
 		return
 	}
 	// Once its client has gone, a declare or a bind with no-wait yields to what has been removed since it was read.
@@ -96,9 +96,9 @@ func (ch *Channel) Forestall(cmd meta.Forestall, done func(*amqp.Error)) {
 	})
 }
 
-// doWhile applies a client's command. Once wanted reports false, it is sent only if it can undo nothing.
-func (b *Broker) doWhile(cmd meta.Command, wanted func() bool, done func(meta.Result, error)) {
-	askedAt := b.loop.Now()
+// doWhile applies a client's command. Once wanted reports false, it is sent only if it can undo nothing,
+// and then spares the exchanges that have been declared since askedAt.
+func (b *Broker) doWhile(cmd meta.Command, askedAt time.Duration, wanted func() bool, done func(meta.Result, error)) {
 	check := func() error {
 		switch {
 		case wanted() || mustBeAnswered(cmd):

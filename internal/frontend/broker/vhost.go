@@ -15,7 +15,7 @@ const vhostPatience = 20 * time.Second
 // could go on confirming beyond a partition, for clients who take it for its successor. It stops once wanted reports false.
 func (b *Broker) DeleteVHost(cmd meta.DeleteVHost, wanted func() bool, done func(meta.Result, error)) {
 	cmd.QueuesFirst = true
-	b.doWhile(cmd, wanted, func(r meta.Result, err error) {
+	b.doWhile(cmd, b.loop.Now(), wanted, func(r meta.Result, err error) {
 		if err != nil || len(r.Remaining) == 0 {
 			done(r, err)
 			return

@@ -50,17 +50,9 @@ func (c *conn) logIn(mechanism, response string) error {
 		verifier.NoteFailure(from, who.user)
 		return amqp.Errorf(amqp.AccessRefused, "user '%s' can only connect via localhost", who.user)
 	}
-	var user meta.User
-	if who.vouched {
-		err = verifier.VerifyName(c.ctx, from, who.user, func() (exists bool) {
-			user, exists = c.server.opts.Cluster().User(who.user)
-			return exists
-		})
-	} else {
-		err = verifier.Verify(c.ctx, from, who.user, who.password, func() string {
-			user, _ = c.server.opts.Cluster().User(who.user)
-			return user.PasswordHash
-		})
+	user, err := c.verify(from, who)
+	if errors.Is(err, auth.ErrRefused) && c.hasNewRecord(who.user, user) {
+		user, err = c.verify(from, who)
 	}
 	switch {
 	case errors.Is(err, auth.ErrRefused) && mechanism == "EXTERNAL":
@@ -72,6 +64,30 @@ func (c *conn) logIn(mechanism, response string) error {
 		c.login = login{user: user, vouched: who.vouched}
 	}
 	return err
+}
+
+// verify also returns the record by which it has judged, which is zero if there was none.
+func (c *conn) verify(from string, who claim) (user meta.User, err error) {
+	opts := &c.server.opts
+	if who.vouched {
+		err = opts.Verifier.VerifyName(c.ctx, from, who.user, func() (exists bool) {
+			user, exists = opts.Cluster().User(who.user)
+			return exists
+		})
+	} else {
+		err = opts.Verifier.Verify(c.ctx, from, who.user, who.password, func() string {
+			user, _ = opts.Cluster().User(who.user)
+			return user.PasswordHash
+		})
+	}
+	return user, err
+}
+
+// hasNewRecord asks the metadata. A login is judged again only by another password, so that gives nobody a second guess.
+func (c *conn) hasNewRecord(name string, judgedBy meta.User) bool {
+	c.server.opts.CatchUp(c.ctx)
+	now, _ := c.server.opts.Cluster().User(name)
+	return now.Name != judgedBy.Name || now.PasswordHash != judgedBy.PasswordHash
 }
 
 // login is the user as it was when the client proved to be that user.

@@ -40,6 +40,8 @@ type Options struct {
 	Broker *broker.Broker
 	// Cluster returns the users, or nil while they are unknown. It is called on any goroutine.
 	Cluster func() *meta.Cluster
+	// CatchUp, unless it is nil, returns once Cluster is current. It is called before a login is refused.
+	CatchUp func(context.Context)
 	// Verifier may be shared with the HTTP API, so that both keep within one bound on hashing.
 	Verifier *auth.Verifier
 	// CertificateName, unless it is nil, lets a client whose certificate the listener
@@ -80,6 +82,9 @@ type Options struct {
 
 func (o Options) withDefaults() Options {
 	o.Log = cmp.Or(o.Log, slog.Default())
+	if o.CatchUp == nil {
+		o.CatchUp = func(context.Context) {}
+	}
 	if o.Verifier == nil {
 		o.Verifier = auth.NewVerifier()
 	}

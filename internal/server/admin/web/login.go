@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,7 +36,9 @@ func NotJoined(remembered *meta.Cluster) *Error {
 // Gate checks logins against the node's own copy of the users, so it keeps
 // working while the metadata has no majority.
 type Gate struct {
-	Cluster  func() *meta.Cluster
+	Cluster func() *meta.Cluster
+	// CatchUp, unless it is nil, returns once Cluster is current.
+	CatchUp  func(context.Context)
 	Verifier *auth.Verifier
 	Turns    *Turns
 }
@@ -66,7 +69,7 @@ func realmOf(r *http.Request) string {
 // Require lets through only users who have at least the given role.
 func (g Gate) Require(role auth.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		user, err := g.login(r, role)
+		user, err := g.loginByCurrentUsers(r, role)
 		if err != nil {
 			// The console asks for the login itself, and sends this header so that the browser does not.
 			if err.Status == http.StatusUnauthorized && r.Header.Get("X-Requested-With") == "" {
@@ -124,6 +127,22 @@ func (g Gate) checkRights(user Caller) error {
 		return Errorf(http.StatusUnauthorized, "user %q was deleted or lost a tag during the request", user.Name)
 	}
 	return nil
+}
+
+// loginByCurrentUsers asks the metadata before it refuses a user. It tries again only if that user has changed, so nobody gets a second guess.
+func (g Gate) loginByCurrentUsers(r *http.Request, role auth.Role) (Caller, *Error) {
+	before := g.Cluster()
+	user, err := g.login(r, role)
+	name, _, isNamed := r.BasicAuth()
+	if err == nil || !isNamed || before == nil || g.CatchUp == nil {
+		return user, err
+	}
+	g.CatchUp(r.Context())
+	was, _ := before.User(name)
+	if now, _ := g.Cluster().User(name); now.PasswordHash != was.PasswordHash || !slices.Equal(now.Tags, was.Tags) {
+		return g.login(r, role)
+	}
+	return user, err
 }
 
 func (g Gate) login(r *http.Request, role auth.Role) (Caller, *Error) {

@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+func TestALoginIsJudgedByWhatTheMetadataKnows(t *testing.T) {
+	var r *rig
+	var current *meta.Cluster
+	var asked atomic.Int32
+	r = newRig(t, Options{CatchUp: func(context.Context) {
+		asked.Add(1)
+		r.users.Store(current)
+	}})
+	users, permissions := r.users.Load().Users, []meta.Permission{{User: "ann", VHost: "/"}}
+	current = &meta.Cluster{Access: &meta.Access{Users: users, Permissions: permissions}}
+	for name, scene := range map[string]struct {
+		known     meta.Access
+		questions int32
+	}{
+		"all":           {*current.Access, 0},
+		"no permission": {meta.Access{Users: users}, 1},
+		"no user":       {meta.Access{Users: users[1:]}, 1},
+	} {
+		r.users.Store(&meta.Cluster{Access: &scene.known})
+		asked.Store(0)
+		r.open()
+		if asked.Load() != scene.questions {
+			t.Errorf("a node that knows %s has asked %d times before it opened", name, asked.Load())
+		}
+	}
+
+	asked.Store(0)
+	c := r.socket(r.addr).greet()
+	c.send(0, plain("ann", "wrong"))
+	same(t, next[*amqp.ConnectionClose](c).Code, uint16(amqp.AccessRefused))
+	same(t, asked.Load(), int32(1))
+}

@@ -32,7 +32,7 @@ All are in simulated time.
 
 | scene | before | with grants |
 |---|---|---|
-| Rejected jobs along a chain, on three and on six nodes | 4.1 and 4.2 times the limit | under 3 |
+| Rejected jobs along a chain, on three and on six nodes | 4.1 and 4.2 times the limit | at most 3, in 27 runs on one to six nodes |
 | A lone sender among 16 nodes, of 600 letters in a minute | 590 | 600 |
 | The storm `Limits`: eight queues' letters fan out amid faults | 8 of 12 seeds pass 3 times the limit | none of 150 reaches 2.5 |
 
@@ -43,10 +43,14 @@ Five sources that die in turn reached 3.76. Now a parcel that is sent again need
 
 It may go as far as any letter, to three times the limit. Its targets may have it already, and its source frees it only after their answer, so to hold it to its own bound could keep the room for which it waits.
 
+**That the figure is only old.** It is also torn. The chain on three nodes passed at first, and reached 3.20 times the limit once unrelated changes had shifted its timing.
+A backlog had moved on between the reports of two queues, so the figure was 1,006 KiB just after it had been 1,553, and nothing had been consumed. Grants now go by the highest figure of the last 1.5 to 3 s.
+That is no proof, since every figure in that time could be torn. But letters stop when the room runs out, and the next figure is then whole.
+
 ## What it costs
 
 - Letters that grow wait while the metadata does not answer, in a vhost with a limit. Those that only move, and all in other vhosts, do not.
-- All nodes together add at most the room in about four seconds. Each used to add the limit.
+- All nodes together add at most the room in about four seconds. Each used to add the limit. Room that consumers free counts up to 3 s later.
 
 ## What is left
 

@@ -58,7 +58,40 @@ func (c RoomClaim) share(limitBytes, storedBytes, takenBytes int64) int64 {
 // Grants is the leader's table of them. It is soft state, and its zero value is empty.
 type Grants struct {
 	records  map[grantee]grantRecord
+	peaks    map[string]peak // by vhost
 	lastTurn uint64
+}
+
+// Queues do not report at the same instant, so a figure can lack all the letters that have moved between two reports.
+// Grants therefore go by the highest figure of this peakPeriod and the last, which span at least one whole round of reports.
+const peakPeriod = 1500 * time.Millisecond
+
+type peak struct {
+	latest, earlier Stored
+	since           time.Duration
+}
+
+func higher(a, b Stored) Stored {
+	if a.Bytes > b.Bytes {
+		return a
+	}
+	return b
+}
+
+// notePeak returns the highest of a vhost's recent figures.
+func (g *Grants) notePeak(vhost string, stored Stored, now time.Duration) Stored {
+	p := g.peaks[vhost]
+	if age := now - p.since; age >= 2*peakPeriod {
+		p = peak{since: now}
+	} else if age >= peakPeriod {
+		p = peak{earlier: p.latest, since: now}
+	}
+	if g.peaks == nil {
+		g.peaks = map[string]peak{}
+	}
+	p.latest = higher(p.latest, stored)
+	g.peaks[vhost] = p
+	return higher(p.earlier, p.latest)
 }
 
 type grantee struct {
@@ -76,6 +109,7 @@ type grantRecord struct {
 
 // Answer serves first the node that has waited longest, so that a busy one cannot take all room as it comes free.
 func (g *Grants) Answer(from ident.Node, c RoomClaim, limitBytes int64, stored Stored, now time.Duration) Grant {
+	stored = g.notePeak(c.VHost, stored, now)
 	own := g.records[grantee{c.VHost, from}]
 	var othersBytes int64
 	for key, h := range g.records {
@@ -113,4 +147,5 @@ func (g *Grants) put(from ident.Node, c RoomClaim, addedBytes int64, now time.Du
 // Expire takes back the grants of the nodes that have not claimed since some time.
 func (g *Grants) Expire(before time.Duration) {
 	maps.DeleteFunc(g.records, func(_ grantee, h grantRecord) bool { return h.at < before })
+	maps.DeleteFunc(g.peaks, func(_ string, p peak) bool { return p.since < before })
 }

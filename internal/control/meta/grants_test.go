@@ -63,3 +63,12 @@ func TestTheSumOfGrantsNeverPassesTheBound(t *testing.T) {
 		}
 	}
 }
+
+func TestAFigureThatFallsCountsOnlyOnceItHasLasted(t *testing.T) {
+	var g Grants
+	for second, step := range []struct{ storedBytes, want int64 }{{2500, 500}, {1000, 500}, {1000, 500}, {1000, 500}, {1000, 2000}} {
+		if got := g.Answer(1, claimOf(0, 10, 9000), grantLimit, Stored{Bytes: step.storedBytes}, time.Duration(10+second)*time.Second); got.Bytes != step.want {
+			t.Errorf("after %d s the grant is %d bytes, and not %d", second, got.Bytes, step.want)
+		}
+	}
+}

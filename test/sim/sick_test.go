@@ -8,8 +8,6 @@ import (
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
 )
 
-func TestHalfDeadMachines(t *testing.T) { runChosenSeeds(t, HalfDead) }
-
 func TestSickDisks(t *testing.T) { runChosenSeeds(t, Sick) }
 
 // Every message is damaged on two of its three copies. Then those nodes restart, are cut

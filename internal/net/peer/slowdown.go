@@ -45,7 +45,7 @@ func (m *Mesh) seemsSlow(k *link, now time.Duration) bool {
 // reportSlowdown runs at each tick.
 func (m *Mesh) reportSlowdown(now time.Duration) {
 	seemsSlow := func(k *link) bool { return m.seemsSlow(k, now) }
-	if !slices.ContainsFunc(m.active, seemsSlow) || m.opts.ReportsSlowdowns == nil || !m.opts.ReportsSlowdowns() {
+	if !slices.ContainsFunc(m.active, seemsSlow) {
 		return
 	}
 	var total tally

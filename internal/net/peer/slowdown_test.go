@@ -21,7 +21,7 @@ func TestTheCellsOfOneSlowMachineAreNotTakenForASlowNetwork(t *testing.T) {
 		if _, err := peer.Identify(store, addr, ident.Machine(2*machine+1), l.Rand()); err != nil {
 			t.Fatal(err)
 		}
-		m, _ := net.Mesh(l, store, 1, peer.Options{Addr: addr, ReportsSlowdowns: func() bool { return true }})
+		m, _ := net.Mesh(l, store, 1, peer.Options{Addr: addr})
 		meshes = append(meshes, m)
 	}
 	for _, m := range meshes {

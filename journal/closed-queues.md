@@ -22,7 +22,7 @@ A queue is *open*, *closed* or *sealed*: see [end.go](../internal/queue/end.go).
 The record of a closed queue [loses its name and its bindings](../internal/control/meta/closed.go), and becomes `amq.ended.ID.NAME`. It is otherwise an ordinary record, so drains, repairs and recoveries needed no change.
 The gateway that deletes asks for that at once. The leader's report says "closed" too, for the ends that nobody waits for.
 
-Each rule below has a counter-example in [the model](../test/model).
+Each rule below has a counter-example in [the model](../test/model/ends/ends.go).
 
 1. **The log closes before the name goes.** Otherwise a gateway with an old lease gets a confirm from a queue that nobody can consume.
 2. **A closed queue refuses publishes, and is sealed only when it owes nothing.**
@@ -53,6 +53,10 @@ The other ways were a nack, which fails publishers for a subscriber's leaving, a
 
 A queue changes rules at its first entry of version 5. One that is lingering, stranding or abandoned then [closes](../internal/queue/replay.go), and keeps what it would have kept.
 A delivery says whether its queue outlasts it, so a job that a worker got before the finalize is handled by what its queue did, and not by what its gateway has heard.
+
+## In a backup
+
+A closed queue [is saved as an ordinary one](../internal/server/backup/closed.go) with the same route, which expires once it has passed its letters on. To restore it closed would have needed a second way to fill a queue, and a record that no export has.
 
 ## What went wrong on the way
 

@@ -41,7 +41,7 @@ const (
 // ClientFailed marks the Cancel or Release of a consumer whose connection has ended without its client's asking. It needs version.Fifth.
 const ClientFailed Options = 1 << 32
 
-// Unfinished is the Reason of a message that a closed queue keeps. It goes to the quarantine whatever its queue's route.
+// Unfinished is the Reason of a message that a closed queue keeps, and of SetAside. It goes to the quarantine whatever its route.
 const Unfinished = Rejected | diedInDoubt
 
 // cause says why a queue was closed, and so what becomes of the messages that are ready, or that come back.

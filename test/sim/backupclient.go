@@ -57,7 +57,7 @@ func (k *backupClient) Queues(ctx context.Context, q backup.Query) (catalog back
 		var known *meta.Cluster
 		list, ok := callNode(k, n, func(done func(*meta.QueueList, error)) {
 			known = n.Feed.Cluster()
-			n.Feed.Queues(meta.QueueQuery{VHost: q.VHost, Name: q.Name, NewerThan: q.NewerThan}, done)
+			n.Feed.Queues(meta.QueueQuery{VHost: q.VHost, Name: q.Name, NewerThan: q.NewerThan, WithClosed: q.WithClosed}, done)
 		})
 		if ok {
 			for i := range list.Queues {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -44,6 +46,14 @@ func BackupsAmidWorkers(seed uint64, w io.Writer) Result {
 		p := c.newPipeline(c.declareNow("jobs", nil), results, "")
 		c.newPublisher(p.jobs).start()
 		p.newWorker().start()
+	})
+}
+
+// BackupsAmidEndings is Backups with queues that end while they owe dead letters and held jobs.
+func BackupsAmidEndings(seed uint64, w io.Writer) Result {
+	return runWithBackups(seed, w, func(c *cluster) {
+		c.endUnderWorkers("held")
+		c.endBeforeLetters("hasty", false)
 	})
 }
 
@@ -216,13 +226,15 @@ func (a *archivist) judge(contents map[string][]int, began time.Duration) {
 			}
 		}
 	}
+	standIns := slices.DeleteFunc(slices.Collect(maps.Keys(contents)), func(name string) bool { return !strings.HasPrefix(name, "ended.") })
+	c.counts["closed queues in backups"] += len(standIns)
 	for _, q := range c.queues[a.first:] {
 		// A message that is delivered without acks is gone before its consumer has it.
 		if slices.ContainsFunc(c.consumers, func(o *consumer) bool { return o.queue == q && o.autoAck }) {
 			continue
 		}
 		found := map[uint32]bool{}
-		for _, name := range append([]string{q.Name, q.entrance}, q.via...) {
+		for _, name := range slices.Concat([]string{q.Name, q.entrance}, q.via, standIns) {
 			for _, number := range contents[name] {
 				if m := c.messages[number]; slices.Contains(m.queues, q) {
 					found[m.id] = true

@@ -32,6 +32,7 @@ func (c *cluster) endingOf(name string, args amqp.Table) ending {
 	e := ending{c.lifetimeOf(name), name}
 	e.queue, e.declaration.Args = c.addQueue(name), toQueue(name+"-narrow")
 	e.queue.optional, e.queue.transient = true, true // Its messages come by several ways, so they are judged here.
+	e.queue.via = []string{name + "-narrow", name + "-spare", meta.QuarantineQueue}
 	for key, value := range args {
 		e.declaration.Args[key] = value
 	}

@@ -3,6 +3,8 @@ package meta
 import (
 	"fmt"
 	"strings"
+
+	"github.com/drover-mq/drover/internal/base/ident"
 )
 
 // A queue that has ended may still owe something: see queue.Closed. Its record then loses its name and its bindings, and is
@@ -16,10 +18,13 @@ func (q *Queue) FirstName() string {
 	if !q.Closed {
 		return q.Name
 	}
-	return strings.TrimPrefix(q.Name, q.closedPrefix())
+	return strings.TrimPrefix(q.Name, ClosedName(q.Group, ""))
 }
 
-func (q *Queue) closedPrefix() string { return fmt.Sprintf("%s%d.", ClosedPrefix, q.Group) }
+// ClosedName is the name that a queue has once it is closed.
+func ClosedName(g ident.Group, first string) string {
+	return fmt.Sprintf("%s%d.%s", ClosedPrefix, g, first)
+}
 
 // HasEnded reports whether no client may find the queue.
 func (q *Queue) HasEnded() bool { return q.Closed || q.Abandoned }
@@ -33,7 +38,7 @@ func (s *State) closeRecord(q Queue, late bool) bool {
 	s.endFills(&q)
 	s.unbindAll(v, destination{name: q.Name}, late)
 	delete(v.queues, q.Name)
-	q.Name, q.Closed, q.Abandoned, q.Settings.Still = q.closedPrefix()+q.Name, true, false, false
+	q.Name, q.Closed, q.Abandoned, q.Settings.Still = ClosedName(q.Group, q.Name), true, false, false
 	v.queues[q.Name] = q.Group
 	s.putQueue(q)
 	return true

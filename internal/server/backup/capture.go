@@ -64,6 +64,8 @@ type tracked struct {
 	isCaptured, failed bool
 	// isStill says that a restore held it at its latest capture.
 	isStill bool
+	// isClosed is from that capture too.
+	isClosed bool
 }
 
 // attempt is the try to store all that one snapshot refers to.
@@ -250,6 +252,7 @@ func (t *taking) finish(a *attempt) {
 		t.Progress.Queues.Add(1)
 	}
 	q.outlet, q.isStill = outletOf(q.Name.VHost, a.state.LetterSettings()), a.state.IsStill()
+	q.isClosed = a.state.State() == queue.Closed
 	parcels := a.state.LatestParcels()
 	q.state, q.plans, q.hasLetters = a.given.State, plansOf(a.state), a.state.Stats().Dead > 0
 	q.isBusy = q.isBusy || q.isCaptured && (a.state.Departed() != q.departed || !slices.Equal(parcels, q.parcels))

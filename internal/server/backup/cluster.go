@@ -39,6 +39,8 @@ type Query struct {
 	VHost, Name string
 	// NewerThan is as in meta.QueueQuery.
 	NewerThan ident.Group
+	// WithClosed adds the queues that are closed.
+	WithClosed bool `cbor:",omitempty"`
 	// Make first declares that queue, which no definitions make. DelaysFor is as in meta.DeclareQueue.
 	Make      bool
 	DelaysFor string
@@ -76,7 +78,7 @@ type Queue struct {
 func (c *Catalog) Add(s *meta.QueueStatus, cluster *meta.Cluster, definition []byte) {
 	r := s.Record
 	isDefined := !strings.HasPrefix(r.Name, "amq.") || r.IsServerNamedAndLasts()
-	if r.Exclusive() || !isDefined && !r.Delays() && r.Name != meta.QuarantineQueue {
+	if !r.Closed && (r.Exclusive() || !isDefined && !r.Delays() && r.Name != meta.QuarantineQueue) {
 		if c.LeftOut++; r.Governed().Type() == "classic" && r.Policy == "" && r.OperatorPolicy == "" {
 			c.Plain = append(c.Plain, r.Name)
 		}

@@ -183,7 +183,7 @@ func (t *taking) acquit(queues []*tracked, ends map[ident.Group]queuehost.QueueE
 // trackNew finds the queues that have been declared since its last call. Each counts as having leaked.
 func (t *taking) trackNew(ctx context.Context) ([]*tracked, error) {
 	// Clients may wait for this list, so it leaves out the queues that existed when the previous one began.
-	query := Query{VHost: t.summary.VHost, NewerThan: t.allUpTo}
+	query := Query{VHost: t.summary.VHost, NewerThan: t.allUpTo, WithClosed: true}
 	for _, q := range t.queues {
 		t.allUpTo = max(t.allUpTo, q.Group)
 	}
@@ -195,8 +195,7 @@ func (t *taking) trackNew(ctx context.Context) ([]*tracked, error) {
 	for _, q := range added {
 		q.hasLeaked = true
 	}
-	t.dropReplaced(added)
-	return added, nil
+	return added, t.dropReplaced(ctx, added)
 }
 
 func remotesOf(queues []*tracked) (remotes []*remote) {
@@ -220,15 +219,22 @@ func inTurn(sweep func([]*remote) error, lists ...[]*tracked) error {
 	return nil
 }
 
-// dropReplaced forgets the queues whose names some new ones have taken.
-func (t *taking) dropReplaced(added []*tracked) {
+// dropReplaced forgets the queues whose names some new ones have taken, unless they are closed.
+func (t *taking) dropReplaced(ctx context.Context, added []*tracked) error {
 	successors := map[meta.Name]*tracked{}
 	for _, q := range added {
 		successors[q.Name] = q
 	}
 	for _, q := range t.queues {
-		if next := successors[q.Name]; next != nil && next != q {
-			q.deleted = true
+		if next := successors[q.Name]; next != nil && next != q && !q.deleted {
+			closed, err := t.find(ctx, q.remote)
+			if err != nil {
+				return err
+			}
+			if q.deleted = closed == nil; !q.deleted {
+				q.Name = closed.Name
+			}
 		}
 	}
+	return nil
 }

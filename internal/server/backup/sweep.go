@@ -152,12 +152,12 @@ func (j *Job) visitBatch(ctx context.Context, batch []*remote, how queuehost.Bac
 // follow chooses the node to ask next for a queue, given the last one's hint.
 func (j *Job) follow(ctx context.Context, q *remote, hint ident.Node) error {
 	if q.misses++; q.misses%missesPerLookup == 0 {
-		now, err := j.Cluster.Queues(ctx, Query{VHost: q.Name.VHost, Name: q.Name.Name})
+		now, err := j.find(ctx, q)
 		if err != nil {
 			return err
 		}
-		if q.deleted = len(now.Queues) == 0 || now.Queues[0].Group != q.Group; !q.deleted {
-			q.Members = now.Queues[0].Members
+		if q.deleted = now == nil; !q.deleted {
+			q.Members = now.Members
 		}
 	}
 	if len(q.Members) > 0 {

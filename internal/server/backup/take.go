@@ -68,7 +68,7 @@ type taking struct {
 func (j *Job) Take(ctx context.Context, o TakeOptions) (*Report, error) {
 	began := j.Cluster.Now()
 	id := began.UTC().Format(idTime) + "-" + digest(fmt.Append(nil, began.UnixNano(), o))[:6]
-	catalog, err := j.Cluster.Queues(ctx, Query{VHost: o.VHost, Audit: fmt.Sprintf("make %s, of %v", id, Selection{VHost: o.VHost})})
+	catalog, err := j.Cluster.Queues(ctx, Query{VHost: o.VHost, WithClosed: true, Audit: fmt.Sprintf("make %s, of %v", id, Selection{VHost: o.VHost})})
 	if err != nil {
 		return nil, err
 	}
@@ -121,6 +121,11 @@ func (t *taking) run(ctx context.Context) ([]Gap, error) {
 	vhosts := t.defined.byIdentity("vhosts")
 	queues := where(t.queues, func(q *tracked) bool { return !q.deleted && vhosts[identity{Name: q.Name.VHost}] != nil })
 	filled := where(queues, func(q *tracked) bool { return q.saved != nil })
+	for _, q := range where(filled, func(q *tracked) bool { return q.isClosed || isClosedName(q.Name.Name) }) {
+		if err := q.standIn(); err != nil {
+			return nil, err
+		}
+	}
 	if err := t.defined.addDeleted(filled); err != nil {
 		return nil, err
 	}

@@ -150,7 +150,7 @@ func (f *forecast) addObstacle(v alike, desired []ident.Node, homeless bool) {
 		if b, is := f.scene.leaderless(v.view); is {
 			f.Blocked = v.appendBlocked(f.Blocked, b)
 		} else if down := f.scene.those(desired, isDown); len(down) > 0 && len(f.scene.those(v.voters(), f.leavesAlive)) > 0 {
-			f.Blocked = v.appendBlocked(f.Blocked, blockedFor(v.view, reconcile.MemberDown, down))
+			f.Blocked = v.appendBlocked(f.Blocked, f.scene.blockedFor(v.view, reconcile.MemberDown, down))
 		}
 	}
 }

@@ -37,8 +37,10 @@ const (
 )
 
 // NoLeaderRemedy says what to do while the metadata has no leader. A wait that a waiver would end has a warning of its own.
-const NoLeaderRemedy = "If every node says so, bring back a majority of the metadata's voters, and follow any copies_waiting warning. " +
-	"Only if that majority is gone for good, see `drover recover --metadata --help`."
+const NoLeaderRemedy = "If every node says so, bring back a majority of the metadata's voters, and follow any copies_waiting warning."
+
+// NoLeaderLastResort follows that if most of the voters do not answer.
+const NoLeaderLastResort = " Only if that majority is gone for good, see `drover recover --metadata --help`."
 
 // Wrecked is the reason for which a queue is blocked if no copy in reach can read all that it needs.
 const Wrecked = "it is wrecked: some messages are damaged on every copy in reach"

@@ -99,20 +99,18 @@ var explanations = [...]explanation{
 	MemberDown: {"a copy that stays is unreachable, so no other can be given up",
 		"That copy is replaced first if a node can take it. Otherwise bring its node back, or add a node.", true},
 	NoMajority: {"a majority of the copies is unreachable",
-		"Bring back a node that holds a copy; the queue then carries on by itself. If those nodes run, follow the warnings in `drover status`. " +
-			"Only if they are gone for good, see `drover recover`.", true},
+		"Bring back a node that holds a copy; the queue then carries on by itself. If those nodes run, follow the warnings in `drover status`.", true},
 	NoLeader: {"enough of its nodes are up, but the copies have elected no leader",
-		"Bring back any that is down, follow the warnings in `drover status`, and see `drover explain`. If most of its copies have diverged, see `drover recover`.", true},
+		"Bring back any that is down, follow the warnings in `drover status`, and see `drover explain`.", true},
 	NoCopyReachable: {"no copy is reachable",
-		"Bring back the nodes that hold its copies; the queue then carries on by itself. If they are gone for good, see `drover recover`.", true},
+		"Bring back the nodes that hold its copies; the queue then carries on by itself.", true},
 	Paused: {"moves are paused", "Run `drover moves resume`.", true},
 	Rejoining: {"a restarted copy is waiting for one that may hold what it lacks",
 		"Start that node on the disk that it had; the queue then carries on by itself. Another disk under its name does not end the wait.", true},
 	OldDisks: {"the disks of a majority of the copies are old or damaged, so confirmed messages may be missing",
 		"Put the current disks back if you have them, so that nothing is lost. A node that has run on an old disk trusts neither, so the queue still waits.", true},
 	Erased: {"a restarted copy is waiting, since another has been erased and nothing shows why",
-		"Start any node that is down, since the queue may have moved there. If the metadata was recovered, it may have missed the queue's deletion: " +
-			"`drover recover --all-blocked` brings the queue back, and it can then be deleted again.", true},
+		"Start any node that is down, since the queue may have moved there.", true},
 	NoRoom: {"a copy has no room for the messages that it lacks",
 		"It is replaced if another node has room. Otherwise add a node, enlarge that disk, or consume or purge backlogs.", true},
 	NoSource: {"a copy is not getting the messages that it lacks",
@@ -120,13 +118,25 @@ var explanations = [...]explanation{
 	Stalled: {"a copy is too slow, or has stopped making progress",
 		"If it holds up a move, it is replaced once another node can take it. See that node's log and its warnings. If it stays so, restart or drain that node.", true},
 	Filling: {"the majority needs a copy that is still fetching its messages",
-		"The queue carries on when it has them, or when the copy that is down returns. If neither can happen, see `drover recover`.", true},
+		"The queue carries on when it has them, or when the copy that is down returns.", true},
 	SharedMachine: {"a copy cannot move to another cell of its machine, since that machine would confirm alone meanwhile",
 		"Add a node, or start that one with as many cells as it had.", true},
 	Unregistered: {"a restarted copy is rejoining", unaided, false},
 	Halted: {"a copy was stopped after a fault",
 		"Restart its node, whose log gives the cause. If it stops again, drain that node.", true},
 }
+
+var lastResorts = map[Reason]string{
+	NoMajority:      "Only if they are gone for good, see `drover recover`.",
+	NoLeader:        "If most of its copies have diverged, see `drover recover`.",
+	NoCopyReachable: "If they are gone for good, see `drover recover`.",
+	Erased: "If the metadata was recovered, it may have missed the queue's deletion: " +
+		"`drover recover --all-blocked` brings the queue back, and it can then be deleted again.",
+	Filling: "If neither can happen, see `drover recover`.",
+}
+
+// LastResort follows Remedy with a command that can lose data, if there is one. It is only for a cluster that makes no progress.
+func (r Reason) LastResort() string { return lastResorts[r] }
 
 func (r Reason) explain() explanation {
 	if int(r) < len(explanations) {

@@ -23,6 +23,8 @@ type Survey struct {
 	Silent, Running []ident.Node
 	// Rivals are those for which publishers are blocked. An operator names them by their IDs.
 	Rivals meta.Rivals
+	// Disks has the evidence on those of Running that are in doubt.
+	Disks []DiskEvidence
 }
 
 // Waivable returns the disks that an operator gives up by naming some nodes. A name stands for each
@@ -96,11 +98,14 @@ func (s Survey) disksCalled(name string, known []meta.Node) (disks []ident.Node)
 type request struct {
 	Waive []ident.Node
 	By    string
+	// OnlyDisk asks for nothing but reply.Disk.
+	OnlyDisk bool `cbor:",omitempty"`
 }
 
 type reply struct {
 	Waits map[ident.Node]Wait
 	Names map[ident.Node]string
+	Disk  *DiskEvidence `cbor:",omitempty"`
 }
 
 // Survey asks every node what it waits for, and changes nothing.
@@ -172,18 +177,26 @@ func (w *Waits) survey(nodes []ident.Node, req request, done func(Survey)) {
 }
 
 func (w *Waits) answer(req request, send func(reply)) {
+	disk := w.ownEvidence()
+	if req.OnlyDisk {
+		send(reply{Disk: disk})
+		return
+	}
 	waits := w.evidence.Waits()
 	for _, n := range req.Waive {
 		w.log.Warn(fmt.Sprintf("no longer waiting for %s; confirmed writes that only it has may be lost", w.nameOf(n)),
 			"by", req.By, "queues", waits[n].Queues, "metadata", waits[n].Metadata)
 		w.evidence.Waive(n)
 	}
-	send(reply{waits, w.names(waits)})
+	send(reply{waits, w.names(waits), disk})
 }
 
 func (w *Waits) collect(s *Survey, from ident.Node, r reply) {
 	s.Silent = slices.DeleteFunc(s.Silent, func(n ident.Node) bool { return n == from })
 	s.Running = append(s.Running, from)
+	if r.Disk != nil {
+		s.Disks = append(s.Disks, *r.Disk)
+	}
 	for n, wait := range r.Waits {
 		if s.Names[n] = r.Names[n]; w.recordOf(n) != nil {
 			s.Names[n] = w.nameOf(n)

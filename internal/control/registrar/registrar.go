@@ -60,8 +60,11 @@ type Options struct {
 	// Anchor may be nil. Receipt is the one that it holds.
 	Anchor  trust.Anchor
 	Receipt trust.Receipt
-	Health  *health.Monitor
-	Log     *slog.Logger
+	Disk    *trust.Disk
+	// Device changes if the data directory is copied, or moves to another device. It is zero if that would not show.
+	Device uint64
+	Health *health.Monitor
+	Log    *slog.Logger
 }
 
 // anchorSubject is that of health.CopiesWaiting while they wait for a receipt to be stored.

@@ -54,6 +54,12 @@ type Waits struct {
 	// These are zero while nothing waits.
 	warning      string
 	waitingSince time.Duration
+	progress     health.Progress
+
+	// These are for disks.go. stampAt and disksAt are the earliest times of the next stamp and the next survey.
+	timeline         timeline
+	stampAt, disksAt time.Duration
+	diskSummary      string
 
 	desk        *inquiry.Desk[request, reply]
 	askingAbout bool // whom the metadata waits for
@@ -90,6 +96,7 @@ func newWaits(l loop.Loop, mesh *peer.Mesh, evidence *multiraft.Evidence, feed F
 	if b := store.Get(notesKey); b != nil && meta.Decode(b, &w.notes) != nil {
 		w.log.Warn("cannot read the record of an earlier proceed-without; only this node's log has it")
 	}
+	w.timeline = loadTimeline(store, o.Disk.Mark(), o.Disk.Ended())
 	w.desk = inquiry.New(l, mesh, peer.Waits, w.answer)
 	mesh.Handle(peer.Registrar, w.receive)
 	loop.Every(l, reviewPeriod, w.review)
@@ -108,6 +115,7 @@ func (w *Waits) review() {
 		}
 	}
 	w.warn(waits, due)
+	w.stampDisk()
 	diverged := w.evidence.Diverged()
 	w.opts.Health.Set(health.CopiesDiverged, diverged > 0, "copies that were stopped because their history is not their queue's: %d", diverged)
 	w.warnOfRivals()
@@ -184,6 +192,11 @@ func (w *Waits) askAboutStranger(n ident.Node) {
 
 // warn raises the warning, and logs each change of whom it names.
 func (w *Waits) warn(waits map[ident.Node]Wait, due []ident.Node) {
+	count := 0
+	for _, wait := range waits {
+		count += 1 + wait.Queues
+	}
+	w.progress.Note(count, w.loop.Now())
 	if len(waits)+len(due) == 0 {
 		w.waitingSince, w.warning = 0, ""
 		w.opts.Health.Clear(health.CopiesWaiting, "")
@@ -194,7 +207,7 @@ func (w *Waits) warn(waits map[ident.Node]Wait, due []ident.Node) {
 	}
 	text := w.describeDue(due)
 	if len(waits) > 0 {
-		text = describe("copies wait", waits, w.names(waits))
+		text = w.describe("copies wait", waits, w.names(waits), w.mayAdvise(waits))
 	}
 	if w.loop.Now()-w.waitingSince < warnAfter || text == w.warning {
 		return
@@ -207,7 +220,8 @@ func (w *Waits) warn(waits map[ident.Node]Wait, due []ident.Node) {
 }
 
 // describe names the silent nodes if there are any, since their return may be enough.
-func describe(subject string, waits map[ident.Node]Wait, nameOf map[ident.Node]string) string {
+// With mayAdvise it also names the command that ends the wait, and its risk.
+func (w *Waits) describe(subject string, waits map[ident.Node]Wait, nameOf map[ident.Node]string, mayAdvise bool) string {
 	var silent, old []string
 	areErased := true
 	for n, wait := range waits {
@@ -218,20 +232,35 @@ func describe(subject string, waits map[ident.Node]Wait, nameOf map[ident.Node]s
 			old = append(old, nameOf[n])
 		}
 	}
-	names, why := silent, "which may hold confirmed writes that the others lack. Start them on the disks that they had, since another disk under the same name does not end the wait; if that cannot be done,"
+	names, why := silent, "which may hold confirmed writes that the others lack. Start them on the disks that they had, since another disk under the same name does not end the wait"
+	lastResort := "; if that cannot be done,"
 	risk := "That loses nothing unless a running node's disk was restored from a backup or snapshot, or is damaged; then it loses what only the missing nodes have"
 	if len(silent) == 0 {
-		risk = "That loses whatever was confirmed and is on none of the disks that now run"
+		risk, lastResort = "That loses whatever was confirmed and is on none of the disks that now run", ". If the wait goes on,"
 		names, why = old, "whose disks are old or damaged, or whose copies have moved to nodes that are away, so that confirmed writes may be missing. "+
-			"Start any node that is down, and put the current disks back if you have them. If the wait goes on,"
+			"Start any node that is down, and put the current disks back if you have them"
+	} else {
+		w.reviewDisks()
+		risk += w.diskSummary
 	}
 	if areErased {
-		why = "which have erased their own, as after a move or a deletion that the metadata has forgotten. Start any node that is down, and run `drover recover`. If the wait goes on,"
+		why = "which have erased their own, as after a move or a deletion. Start any node that is down"
+		lastResort = ", and run `drover recover`. If the wait goes on,"
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)
-	return fmt.Sprintf("%s for %s, %s see `drover proceed-without %s`. %s",
-		subject, strings.Join(names, ", "), why, strings.Join(names, " "), risk)
+	text := fmt.Sprintf("%s for %s, %s", subject, strings.Join(names, ", "), why)
+	if !mayAdvise {
+		return text + ". The wait may yet end by itself, and `drover status` lists any queue that it blocks"
+	}
+	return fmt.Sprintf("%s%s see `drover proceed-without %s`. %s", text, lastResort, strings.Join(names, " "), risk)
+}
+
+// mayAdvise reports whether these waits have stood still for long enough to name a command that can lose data. A copy whose peers have
+// erased theirs is usually on an old disk, and has been moved. Only the metadata knows that, so the advice is then left to its leader.
+func (w *Waits) mayAdvise(waits map[ident.Node]Wait) bool {
+	onlyErased := !slices.ContainsFunc(slices.Collect(maps.Values(waits)), func(wait Wait) bool { return !wait.Erased })
+	return w.progress.StandsStill(w.loop.Now()) && !(onlyErased && w.feed.Connected())
 }
 
 // describeDue gives no command, since no waiver applies to a node that runs.
@@ -267,6 +296,9 @@ func (w *Waits) nameOf(n ident.Node) string {
 func (w *Waits) askAboutMetadata() {
 	c := w.feed.Cluster()
 	if c == nil || w.feed.Connected() {
+		if w.waitingSince == 0 {
+			w.diskSummary, w.disksAt = "", 0
+		}
 		w.opts.Health.Clear(health.CopiesWaiting, MetadataSubject)
 		return
 	}
@@ -285,7 +317,7 @@ func (w *Waits) askAboutMetadata() {
 			if len(s.Waits) == 0 || w.feed.Connected() { // A silent voter makes the answers late, and the wait may have ended since.
 				w.opts.Health.Clear(health.CopiesWaiting, MetadataSubject)
 			} else {
-				w.opts.Health.Raise(health.CopiesWaiting, MetadataSubject, describe("the metadata waits", s.Waits, s.Names))
+				w.opts.Health.Raise(health.CopiesWaiting, MetadataSubject, w.describe("the metadata waits", s.Waits, s.Names, true))
 			}
 		})
 	})

@@ -61,6 +61,14 @@ func (m *Mesh) Vouched(n ident.Node) bool {
 	return n == m.Self() || k != nil && k.vouched
 }
 
+// ShownBy returns the latest mark that n has shown of this disk, from before the disk last started without evidence.
+func (m *Mesh) ShownBy(n ident.Node) ident.Mark {
+	if k := m.links[n]; k != nil {
+		return k.shown
+	}
+	return ident.Mark{}
+}
+
 // LearnBoot takes word of a run of n. An earlier one that speaks is then shown it.
 func (m *Mesh) LearnBoot(n ident.Node, boot ident.Boot) {
 	if k := m.link(n); boot > k.boot && n != m.Self() {
@@ -91,6 +99,11 @@ func (m *Mesh) check(from ident.Node, boot ident.Boot, mark ident.Mark) bool {
 func (m *Mesh) exchangeMarks(k *link, h *header) bool {
 	if !m.check(k.node, h.echoBoot, h.echoMarks.highest) || !m.check(k.node, 0, h.echoMarks.earlier) {
 		return false
+	}
+	for _, mark := range [...]ident.Mark{h.echoMarks.highest, h.echoMarks.earlier} {
+		if mark.Since < m.opts.Disk.Mark().Since && k.shown.Before(mark) {
+			k.shown = mark
+		}
 	}
 	// A node that had not joined when it took a mark may have joined just now, and this one may not have heard of it.
 	lost := func(mark ident.Mark) bool {

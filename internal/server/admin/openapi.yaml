@@ -409,6 +409,16 @@ components:
               erased: {type: boolean, description: "It has answered that it has erased its copies, and nothing shows why."}
               other_history: {type: boolean, description: "It has joined another history of this cluster, so that publishers are blocked. `node` is then its ID."}
         unreached: {$ref: "#/components/schemas/Names"}
+        disks:
+          type: array
+          description: The evidence on the running nodes whose disks are in doubt. Nothing is lost unless one of those has gone back in time.
+          items:
+            type: object
+            properties:
+              node: {type: string}
+              witnesses: {type: integer, description: The other machines that remember its last run. It has reached what each of them remembers.}
+              last_written: {type: string, format: date-time, description: Its last write before its node started.}
+              doubts: {type: array, items: {type: string}, description: What does not speak for it.}
     SalvageRequest:
       type: object
       required: [queue]

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -29,6 +30,34 @@ type Proceeding struct {
 	Awaited []Awaited `json:"awaited"`
 	// Unreached are the other nodes that did not answer.
 	Unreached []string `json:"unreached"`
+	// Disks has the evidence on the running nodes whose disks are in doubt.
+	Disks []DoubtedDisk `json:"disks"`
+}
+
+// DoubtedDisk is the evidence on whether one running node's disk has gone back in time.
+type DoubtedDisk struct {
+	Node string `json:"node"`
+	// Witnesses counts the other machines that remember its last run. It has reached what each of them remembers.
+	Witnesses int `json:"witnesses"`
+	// LastWritten is the time of its last write before its node started, if that is known.
+	LastWritten time.Time `json:"last_written,omitzero"`
+	// Doubts lists what does not speak for it.
+	Doubts []string `json:"doubts"`
+}
+
+// doubtedDisks has one item for each machine. Its cells share a disk, so each doubt on one of them counts.
+func doubtedDisks(cluster *meta.Cluster, evidence []registrar.DiskEvidence) []DoubtedDisk {
+	machines := map[ident.Machine]DoubtedDisk{}
+	for _, e := range evidence {
+		d := machines[e.Node.Machine()]
+		d.Node, d.Witnesses = cluster.NodeName(e.Node), max(d.Witnesses, e.Witnesses)
+		if at := time.UnixMilli(e.WrittenMillis).UTC(); e.WrittenMillis != 0 && at.After(d.LastWritten) {
+			d.LastWritten = at
+		}
+		d.Doubts = web.List(slices.Compact(slices.Sorted(slices.Values(append(d.Doubts, e.Doubts()...)))))
+		machines[e.Node.Machine()] = d
+	}
+	return web.List(slices.SortedFunc(maps.Values(machines), func(a, b DoubtedDisk) int { return strings.Compare(a.Node, b.Node) }))
 }
 
 // Awaited is what waits for one node.
@@ -70,7 +99,7 @@ func (s *server) proceedWithout(r *http.Request) (any, error) {
 }
 
 func proceeding(cluster *meta.Cluster, survey registrar.Survey, named []string, proceeded bool) Proceeding {
-	doc := Proceeding{Proceeded: proceeded, Awaited: []Awaited{}, Unreached: []string{}}
+	doc := Proceeding{Proceeded: proceeded, Awaited: []Awaited{}, Unreached: []string{}, Disks: doubtedDisks(cluster, survey.Disks)}
 	machines, sums := map[ident.Machine]Awaited{}, map[ident.Machine]registrar.Wait{}
 	for n, wait := range survey.Waits {
 		sum := sums[n.Machine()].Plus(wait)

@@ -91,7 +91,11 @@ func (s *server) status(r *http.Request) (any, error) {
 // noStatus adds what this node knows by itself to the error of a status request.
 func (s *server) noStatus(err error) error {
 	refusal := *web.AsError(err)
-	silence := health.Warning{Code: health.NoMetadata, Severity: health.Critical, Message: s.name + ": " + refusal.Reason + ". " + meta.NoLeaderRemedy, Nodes: []string{s.name}}
+	message := s.name + ": " + refusal.Reason + ". " + meta.NoLeaderRemedy
+	if strings.HasSuffix(s.health.Message(health.NoMetadata, ""), meta.NoLeaderLastResort) {
+		message += meta.NoLeaderLastResort
+	}
+	silence := health.Warning{Code: health.NoMetadata, Severity: health.Critical, Message: message, Nodes: []string{s.name}}
 	refusal.Health, refusal.Warnings = health.Critical, health.Merge(append([]health.Warning{silence}, s.health.MachineWarnings()...))
 	return &refusal
 }

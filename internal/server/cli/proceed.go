@@ -2,6 +2,8 @@ package cli
 
 import (
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,20 +33,23 @@ func proceedWithout() *cobra.Command {
 		Short: "Stop waiting for silent nodes, at the risk of loss",
 		Long: `After a power cut, a copy waits for any silent node that may hold confirmed messages which the others
 lack. Starting that node ends the wait, and loses nothing. This command goes on without it. It works while
-the metadata has no majority, and is audited. Without --accept-risk it only says what waits, and the risk.`,
+the metadata has no majority, and is audited. Without --accept-risk it only says what waits, the risk,
+and the evidence on whether a running node's disk has gone back in time.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	// This ends a wait that would last until the nodes return. It is off because, if a remaining disk is an old one, only they may have some
 	// confirmed messages. Turn it on if they cannot return soon enough. The gain was not measured. See journal/answer-or-waiver.md.
 	cmd.Flags().BoolVar(&req.AcceptRisk, "accept-risk", false, "do it, and give up whatever only those nodes have")
 	_ = cmd.Flags().SetAnnotation("accept-risk", typedOnly, nil) // Consent must not lie about in an environment.
+	dryRun := cmd.Flags().Bool("dry-run", false, "say what waits, the risk, and the evidence on the running disks; change nothing")
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "accept-risk")
 	return operate(cmd, func(o *operator, args []string) error {
 		req.Nodes = args
 		var doc admin.Proceeding
 		if err := o.post(o.ctx, "/v1/proceed-without", req, &doc); err != nil {
 			return err
 		}
-		if err := o.show(doc, func() { o.printProceeding(req, doc) }); err != nil || req.AcceptRisk {
+		if err := o.show(doc, func() { o.printProceeding(req, doc) }); err != nil || req.AcceptRisk || *dryRun {
 			return err
 		}
 		if rivalsNamed(req, doc) > 0 {
@@ -92,6 +97,7 @@ func (o *operator) printProceeding(req admin.ProceedRequest, doc admin.Proceedin
 		o.printf(proceedRisk, list(req.Nodes))
 	}
 	if !doc.Proceeded {
+		o.printEvidence(doc.Disks)
 		return
 	}
 	o.printf("\nProceeding without %s.\n", list(req.Nodes))
@@ -100,5 +106,33 @@ func (o *operator) printProceeding(req admin.ProceedRequest, doc admin.Proceedin
 	}
 	if len(doc.Unreached) > 0 {
 		o.printf("%s did not answer: repeat this once they run, if their copies wait too.\n", list(doc.Unreached))
+	}
+}
+
+const evidenceLimit = `It is not proof: a disk that was overwritten in place, from an image of its last seconds, looks the same, and so do
+machines that were all put back to one moment. Check that the times above are those of the power cut.
+`
+
+func (o *operator) printEvidence(disks []admin.DoubtedDisk) {
+	if len(disks) == 0 {
+		return
+	}
+	o.printf("\nThe evidence on the running disks that are in doubt:\n")
+	var doubtful []string
+	for _, d := range disks {
+		written := "at an unknown time"
+		if !d.LastWritten.IsZero() {
+			written = d.LastWritten.Format(time.DateTime) + " UTC"
+		}
+		verdict := "it has reached what they remember, ended within 2 s of that, and is the same device"
+		if len(d.Doubts) > 0 {
+			verdict, doubtful = "BUT "+strings.Join(d.Doubts, ", and "), append(doubtful, d.Node)
+		}
+		o.printf("  %s: last written %s; remembered by %s; %s.\n", d.Node, written, count(d.Witnesses, "other machine", "other machines"), verdict)
+	}
+	if len(doubtful) > 0 {
+		o.printf("The evidence does not speak for %s. Find out whether a disk was restored there before you go on.\n", list(doubtful))
+	} else {
+		o.printf("None shows a sign of having gone back in time. %s", evidenceLimit)
 	}
 }

@@ -1,12 +1,14 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 const (
@@ -34,7 +36,7 @@ type checkup struct {
 }
 
 // run must be called every tidyPeriod.
-func (c *checkup) run(now time.Duration, hasMetadata bool) {
+func (c *checkup) run(now time.Duration, hasMetadata bool, hearsMostVoters func() bool) {
 	if standstill := now - c.checkedAt; c.checkedAt != 0 && standstill >= freezeMin {
 		c.thawedAt, c.froze = now, standstill
 	} else if now-c.thawedAt > freezeMemory {
@@ -47,7 +49,17 @@ func (c *checkup) run(now time.Duration, hasMetadata bool) {
 	if hasMetadata {
 		c.withoutMetadata = 0
 	}
-	c.monitor.Set(health.NoMetadata, c.withoutMetadata >= noMetadataAfter, "cannot reach a metadata leader, so declarations, drains and repairs wait. %s", meta.NoLeaderRemedy)
+	isDue, remedy := c.withoutMetadata >= noMetadataAfter, meta.NoLeaderRemedy
+	if isDue && !hearsMostVoters() {
+		remedy += meta.NoLeaderLastResort
+	}
+	c.monitor.Set(health.NoMetadata, isDue, "cannot reach a metadata leader, so declarations, drains and repairs wait. %s", remedy)
+}
+
+// hearsMostVoters reports whether a majority of the metadata's voters is running, as far as this node knows them.
+func (c *Core) hearsMostVoters() bool {
+	voters := cmp.Or(c.Feed.Cluster(), new(meta.Cluster)).Voters
+	return member.Initial(voters).Majority(func(m member.Member) bool { return c.Mesh.Alive(m.Node) })
 }
 
 // checkLinks warns of broken links. Relays hide them from clients, so nothing else would show them.

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package node
+
+func deviceOf(string) uint64 { return 0 }

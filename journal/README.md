@@ -14,6 +14,8 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [scheduler](scheduler.md) | one scheduler, its two candidate signals, and what makes a move cheap |
 | [headline-tail](headline-tail.md) | whose clients feel a drain, and why going slowly did not help them; overturns the pace of 15 s, and "what we would try next", in [scheduler](scheduler.md) |
 | [holes](holes.md) | a new copy follows the log first, and why a filling copy counts only for what is committed |
+| [slow-copies-in-a-move](slow-copies-in-a-move.md) | a slow target is given up and a slow bystander is passed; what each fault costs a drain |
+| [evidence-for-an-operator](evidence-for-an-operator.md) | when a command that can lose data is advised, and what is shown beside it |
 | [answer-or-waiver](answer-or-waiver.md) | recovery with fewer inputs and states, and the events that now wait |
 | [zones](zones.md) | zones above racks as one score, and what a zone and a rack select together |
 | [losing-a-zone](losing-a-zone.md) | new machines end the hold on repair; what a lost zone and the distance between zones cost |

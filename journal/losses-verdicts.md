@@ -71,7 +71,7 @@ They now take a server-named queue if it is durable and not auto-delete.
 [Fixed](messages-that-lose-their-route.md) for a delayed message that is mandatory, and for a TTL that outlasts its route: both go to the quarantine. **Not fixed, and the client's contract:** auto-ack, direct replies, and a delayed message that is not mandatory. An independent attempt to refute those failed.
 
 **22. A majority of disks or machines goes back in time.**
-No verdict yet.
+Not fixed, since [no broker can](what-no-broker-can-do.md): the restored machines hold, bit for bit, what they would after a power cut in which the message was never sent, and must serve then. It is noticed if any running node or anchor remembers them. Promise 1 excludes a majority that fails together.
 
 ## Wrong answers
 
@@ -106,7 +106,7 @@ Fixed, once the upgrade is finalized: [letters spend room only from grants](gran
 Fixed: [each node is told the earmarks of its own queues](earmarks.md#each-node-gets-its-own), so all are named. Two relatives in placement groups were found, and fixed with it.
 
 **33. Queues wait after a blackout beside a dead node (P31, P94).**
-No verdict yet.
+The wait stays, by choice. Serving after such a blackout, serving when the dead node returns in place of another, and losing nothing to restored disks [cannot all hold](what-no-broker-can-do.md), and Drover keeps the last two. P31 and P94 now say so, and the operator is [shown the evidence](evidence-for-an-operator.md) with which to end the wait.
 
 **34. `links_slow` names sound nodes.**
 Fixed for the warning, by [one verdict on health](one-verdict-on-health.md#links): it names a node only after 3 s in which most peers have not reported slow links too, and otherwise says that links are slow and names nobody. The handover of leaders must be prompt, so it can still be needless.

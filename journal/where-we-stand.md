@@ -45,9 +45,9 @@ Each set added a rule. The next attempt should rather let routing leave a queue 
 **Stalls**
 
 4. Two are new in v0.5.0, and untried: [a relay's copies fill the quarantine](bugs/relays-spare-copies-fill-the-vhost.md), in plain use, and [a lingering queue blocks its vhost](bugs/lingering-queue-blocks-its-vhost.md).
-5. [A second history's term stops the true cluster](bugs/second-historys-term-stops-the-true-cluster.md). Its entry has a cure of one line, which needs the simulator's seeds and a check.
+5. [A second history's term stops the true cluster](bugs/second-historys-term-stops-the-true-cluster.md). That is fixed.
 6. Several kinds of retry loop on full disks, and one in a full vhost.
-7. [A blackout beside a dead node](bugs/blackout-beside-a-dead-node.md), which breaks P31 and P94. Then the README's other waits. Several had a cure built that broke something; each entry says what.
+7. [A blackout beside a dead node](bugs/blackout-beside-a-dead-node.md), which P31 and P94 now describe. Then the README's other waits. Several had a cure built that broke something; each entry says what.
 
 ## Not yet checked by anybody else
 

@@ -7,7 +7,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [log-is-read-on-the-loop](log-is-read-on-the-loop.md) | The log reads entries that its cache lacks on the event loop |
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
 | [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |
-| [second-historys-term-stops-the-true-cluster](second-historys-term-stops-the-true-cluster.md) | The true cluster serves nobody once it has heard a second history's higher term |
 | [only-sound-copy-needs-an-operator](only-sound-copy-needs-an-operator.md) | A queue can need an operator although each of its messages has a sound copy |
 | [dense-nodes-recover-slowly](dense-nodes-recover-slowly.md) | After a blackout of dense nodes, queues in use wait for all the unused ones |
 | [largest-messages-delay-other-vhosts](largest-messages-delay-other-vhosts.md) | One user's largest messages hold up other vhosts |
@@ -66,6 +65,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [slow-network-is-blamed-on-single-nodes](slow-network-is-blamed-on-single-nodes.md) | When the whole network slowed down at once, `links_slow` named sound nodes |
 | [hung-disk-keeps-its-clients](hung-disk-keeps-its-clients.md) | A node whose disk had hung admitted deleted users, and nacked its clients for ever |
 | [half-dead-node-keeps-its-leaders](half-dead-node-keeps-its-leaders.md) | A node that stalled now and then, or whose reads hung, kept its leaders |
+| [second-historys-term-stops-the-true-cluster](second-historys-term-stops-the-true-cluster.md) | The true cluster serves nobody once it has heard a second history's higher term |
+| [slow-disk-keeps-a-drain-from-ending](slow-disk-keeps-a-drain-from-ending.md) | One slow disk kept a drain from ending, and nothing was listed as blocked |
+| [larger-disk-takes-all-leaders](larger-disk-takes-all-leaders.md) | A larger disk took all leaders, huge disks raised a false warning, and a returning node stayed empty |
+| [log-advises-a-needless-risk](log-advises-a-needless-risk.md) | The log advised commands that can lose data, for a wait that ended by itself |
 | [republish-misses-new-deduplication](republish-misses-new-deduplication.md) | Beside nodes of v0.4.0, de-duplication that is turned on later can drop republished delayed messages |
 | [removed-island-confirms-before-finalize](removed-island-confirms-before-finalize.md) | Before an upgrade is finalized, a node that is removed while it runs cut off can confirm for a deleted non-durable queue |
 | [java-cannot-read-a-python-publishers-integer](java-cannot-read-a-python-publishers-integer.md) | One integer from Celery's library stopped a Java consumer for good |

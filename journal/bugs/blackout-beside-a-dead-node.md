@@ -15,6 +15,7 @@ Every disk is as it would be if the machines had been restored from snapshots, a
 
 A named `--anchor-dir` ends it, unless the dead node is a voter. [Six designs were counted](../rebooting-beside-a-dead-node.md#the-count), and [two more cures were tried in the model](../blackouts-beside-a-dead-node.md).
 [A second attempt](../blackouts-beside-a-dead-node.md#a-second-attempt-to-refute-the-proofs) says exactly what is proved, and what each way around it would cost.
+Status and `proceed-without --dry-run` now [show the evidence on each running disk](../evidence-for-an-operator.md), so that an operator can decide quickly.
 
 ## Test
 

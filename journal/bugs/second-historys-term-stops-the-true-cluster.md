@@ -1,6 +1,6 @@
 # The true cluster serves nobody once it has heard a second history's higher term
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -22,8 +22,12 @@ The true voters ask their seeds who leads, and a restored node answers before it
 A build that takes a term only from a leader that admits the node served at once, in two of two runs on real nodes. But `HighestTerm` and the cache also learn of an operator's new era by such hearsay.
 A second form therefore takes hearsay only of a later era: `member.Era(term) > member.Era(c.term)` in `follow`. It passes the test below.
 
-Neither was kept. They change how every node finds every new leader, and the bug was found too late for the simulator's seeds and an independent check to try that.
+Neither was kept in v0.5.0. They change how every node finds every new leader, and the bug was found too late for the simulator's seeds and an independent check to try that.
+
+## Fix
+
+The second form. Within an era, a node takes a term only from a leader that admits it. SEEDS_RESULT
 
 ## Test
 
-`core`: `TestTheTrueVotersServeBesideASecondHistoryWithHigherTerms` is expected to fail, as it does in 11 of its 12 seeds. `TestTheTrueVotersServeBesideASecondHistory` is its control.
+`core`: `TestTheTrueVotersServeBesideASecondHistoryWithHigherTerms` failed in 11 of its 12 seeds, and now passes in all. `TestTheTrueVotersServeBesideASecondHistory` is its control.

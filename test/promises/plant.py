@@ -436,7 +436,8 @@ for place in [("delay-due", "exchanges"), ("delay-hidden", "exchanges"), ("hash-
               ("roll", "roll"), ("roll-stops", "roll"), ("import", "back-up"), ("memory", "attacks"), ("sick-disk", "sick-disks"), ("after-recovery", "after-recovery"),
               ("temporary", "temporary"), ("policy-set", "policies"), ("policy-scope", "policies"), ("import-listed", "imports"), ("import-ttl", "imports"),
               ("timeout-comes", "timeouts"), ("stop-moves", "subscribers"), ("resubscribe", "subscribers"), ("count-after-close", "subscribers"),
-              ("move-back-full", "small-tools"), ("revocation-stays", "small-tools")]:
+              ("move-back-full", "small-tools"), ("revocation-stays", "small-tools"),
+              ("half-dead-served", "half-dead"), ("half-dead-named", "half-dead"), ("half-dead-drain", "half-dead-target")]:
     plant_answer(*place)
 
 

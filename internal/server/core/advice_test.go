@@ -32,8 +32,10 @@ func TestAnOldDiskWhoseCopiesHaveMovedIsNotAdvisedToRiskLoss(t *testing.T) {
 		restore()
 		var log bytes.Buffer
 		old.flags = func(c *Config) { c.Log = slog.New(slog.NewTextHandler(&log, nil)) }
+		r.island = map[string]bool{old.name: true}
 		r.start(old)
 		old.Feed.Start(uninformed{inventory{old.Steward, old.Core}})
+		r.island = nil
 		r.RunFor(20 * time.Second)
 		if !strings.Contains(log.String(), "which have erased their own") {
 			r.Fatalf("no copy has waited, so the scene shows nothing:\n%s", &log)

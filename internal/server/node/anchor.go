@@ -137,6 +137,7 @@ func (a anchorDir) makeIfMissing() error {
 
 // write stores a mark durably.
 func (a anchorDir) write(path string, mark ident.Mark) error {
+	awaitSystemDisk()
 	if err := cmp.Or(a.makeIfMissing(), checkPrivate(a.dir)); err != nil {
 		return err
 	}

@@ -13,3 +13,5 @@ import (
 func instrument(_ context.Context, l loop.Loop, fs disk.FS, _ string) (loop.Loop, disk.FS) {
 	return l, fs
 }
+
+func awaitSystemDisk() {}

@@ -239,7 +239,11 @@ func (r *run) episode(ctx context.Context) error {
 		}
 		r.Report.Figures[StruckFigure(f.name)]++
 	}
-	if err := errors.Join(rig.Sleep(ctx, r.drawHold()), r.heal()); err != nil {
+	var held error
+	if len(faults) == 1 && faults[0].halfDead {
+		held = r.awaitDrains(ctx)
+	}
+	if err := errors.Join(held, rig.Sleep(ctx, r.drawHold()), r.heal()); err != nil {
 		return err
 	}
 	if err := rig.Sleep(ctx, r.between(0, 2*time.Second)); err != nil || !destroys {

@@ -27,6 +27,7 @@ func TestShortSet(t *testing.T) {
 		{3, 2, []string{"empty-disk", "old-disk", "corrupt-log", "amnesia"}},
 		{4, 2, []string{"full-disk", "stalled-disk", "clock"}},
 		{5, 2, []string{"failing-writes", "failing-reads", "rot-everywhere"}},
+		{6, 3, []string{"hung-disk", "dead-disk", "slow-syncs", "hung-reads", "hung-system-disk", "stalls", "stutter"}},
 	} {
 		t.Run(fmt.Sprint("seed", c.seed), func(t *testing.T) {
 			t.Parallel()

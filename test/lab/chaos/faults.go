@@ -21,8 +21,10 @@ type fault struct {
 	atRest   bool // it needs a cluster in which nothing is moving
 	// timed marks a fault that clients must not notice. No other may strike with it, so
 	// it is drawn only if it is named alone.
-	timed  bool
-	strike func(*run, context.Context) error
+	timed bool
+	// halfDead marks a fault that is drawn only if it is named, so that a seed which once failed keeps its faults.
+	halfDead bool
+	strike   func(*run, context.Context) error
 }
 
 var faults = []fault{
@@ -56,6 +58,23 @@ var faults = []fault{
 	{name: "rot-everywhere", weight: 2, destroys: true, atRest: true, strike: (*run).rotEverywhere},
 	{name: "amnesia", weight: 2, destroys: true, atRest: true, strike: (*run).amnesia},
 	{name: "partial", weight: 1, atRest: true, timed: true, strike: (*run).partial},
+	{name: "hung-disk", weight: 1, halfDead: true, strike: lasting("hang the disk of", func(*run) cluster.Faults {
+		return cluster.Faults{DiskStall: true, ReadStall: true}
+	})},
+	{name: "dead-disk", weight: 1, halfDead: true, strike: lasting("fail every write on", func(*run) cluster.Faults {
+		return cluster.Faults{WriteErrorOneIn: 1}
+	})},
+	{name: "slow-syncs", weight: 1, halfDead: true, strike: lasting("slow the syncs of", func(r *run) cluster.Faults {
+		return cluster.Faults{SyncDelayMillis: r.between(300*time.Millisecond, 1900*time.Millisecond).Milliseconds()}
+	})},
+	{name: "hung-reads", weight: 1, halfDead: true, strike: lasting("hang the reads of", func(*run) cluster.Faults {
+		return cluster.Faults{ReadStall: true}
+	})},
+	{name: "hung-system-disk", weight: 1, halfDead: true, strike: lasting("hang the system disk of", func(*run) cluster.Faults {
+		return cluster.Faults{SystemDiskStall: true}
+	})},
+	{name: "stalls", weight: 1, halfDead: true, strike: (*run).stallNowAndThen},
+	{name: "stutter", weight: 1, halfDead: true, strike: (*run).stutter},
 }
 
 // FaultNames lists the faults that Config.Faults may name.
@@ -73,7 +92,7 @@ func StruckFigure(fault string) string { return "struck_" + fault }
 func (r *run) drawFaults() []fault {
 	var hat []fault
 	for _, f := range faults {
-		if len(r.config.Faults) == 0 && !f.timed || slices.Contains(r.config.Faults, f.name) {
+		if len(r.config.Faults) == 0 && !f.timed && !f.halfDead || slices.Contains(r.config.Faults, f.name) {
 			hat = append(hat, slices.Repeat([]fault{f}, f.weight)...)
 		}
 	}
@@ -85,7 +104,7 @@ func (r *run) drawFaults() []fault {
 		}
 		return []fault{first}
 	}
-	if first.timed || r.random.IntN(2) == 0 {
+	if first.timed || first.halfDead && second.halfDead || r.random.IntN(2) == 0 {
 		return []fault{first}
 	}
 	return []fault{first, second}

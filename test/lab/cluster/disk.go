@@ -22,6 +22,9 @@ import (
 type Faults struct {
 	DiskStall bool `json:"disk_stall" yaml:"disk_stall"`
 	DiskFull  bool `json:"disk_full" yaml:"disk_full"`
+	// ReadStall hangs the reads of the data disk, and SystemDiskStall the writes of the anchor.
+	ReadStall       bool `json:"read_stall" yaml:"read_stall"`
+	SystemDiskStall bool `json:"system_disk_stall" yaml:"system_disk_stall"`
 	// One in so many reads, or writes and syncs, fails with EIO.
 	ReadErrorOneIn    int   `json:"read_error_one_in" yaml:"read_error_one_in"`
 	WriteErrorOneIn   int   `json:"write_error_one_in" yaml:"write_error_one_in"`

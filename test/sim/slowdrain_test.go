@@ -4,19 +4,29 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/disk/memdisk"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 var drainSweep = flag.Uint64("drain-sweep", 0, "seeds for each fault and role in TestAHalfDeadNodeStopsNoDrain")
 
+const (
+	// halfDeadCost is the most that one half-dead node may add to a drain, which otherwise takes a tenth of a second here.
+	halfDeadCost = 10 * time.Second
+	// syncsToErase bounds the syncs in a row with which a leaver erases its files. A drain is not done before that.
+	syncsToErase = 13
+)
+
 // halfDeath is a fault that lasts until the heal.
 type halfDeath struct {
-	name   string
-	strike func(*cluster, *node)
+	name     string
+	syncTime time.Duration
+	strike   func(*cluster, *node)
 }
 
 // untilHeal calls begin at the start of each period, and what that returns after length.
@@ -28,7 +38,7 @@ func (c *cluster) untilHeal(length, period time.Duration, begin func() (end func
 }
 
 func syncsOf(d time.Duration) halfDeath {
-	return halfDeath{fmt.Sprint("syncs of ", d), func(c *cluster, n *node) {
+	return halfDeath{name: fmt.Sprint("syncs of ", d), syncTime: d, strike: func(c *cluster, n *node) {
 		for _, cell := range n.cells {
 			usual := cell.loop.WorkDelay
 			cell.loop.WorkDelay = func() time.Duration { return d + usual() }
@@ -38,7 +48,7 @@ func syncsOf(d time.Duration) halfDeath {
 }
 
 func stallsOf(length, period time.Duration) halfDeath {
-	return halfDeath{fmt.Sprintf("stalls for %v in %v", length, period), func(c *cluster, n *node) {
+	return halfDeath{name: fmt.Sprintf("stalls for %v in %v", length, period), strike: func(c *cluster, n *node) {
 		c.untilHeal(length, period, func() func() {
 			c.stall(n, length)
 			return func() {}
@@ -47,7 +57,7 @@ func stallsOf(length, period time.Duration) halfDeath {
 }
 
 func stutterOf(length, period time.Duration) halfDeath {
-	return halfDeath{fmt.Sprintf("stands still for %v in %v", length, period), func(c *cluster, n *node) {
+	return halfDeath{name: fmt.Sprintf("stands still for %v in %v", length, period), strike: func(c *cluster, n *node) {
 		c.untilHeal(length, period, func() func() {
 			n.loop.Pause()
 			return n.loop.Resume
@@ -55,8 +65,15 @@ func stutterOf(length, period time.Duration) halfDeath {
 	}}
 }
 
+func readsOf(d time.Duration) halfDeath {
+	return halfDeath{name: fmt.Sprint("reads of ", d), strike: func(c *cluster, n *node) {
+		n.readTime, n.readsSlowUntil = d, c.Now()+time.Hour
+		c.mends = append(c.mends, func() { n.readsSlowUntil = 0 })
+	}}
+}
+
 func linkOf(l badLink) halfDeath {
-	return halfDeath{fmt.Sprintf("link %+v", l), func(c *cluster, n *node) { c.spoilLink(n, l, time.Hour) }}
+	return halfDeath{name: fmt.Sprintf("link %+v", l), strike: func(c *cluster, n *node) { c.spoilLink(n, l, time.Hour) }}
 }
 
 var halfDeaths = []halfDeath{
@@ -66,6 +83,7 @@ var halfDeaths = []halfDeath{
 	stallsOf(1800*time.Millisecond, 2*time.Second), stallsOf(6*time.Second, 7*time.Second),
 	stutterOf(550*time.Millisecond, 850*time.Millisecond), stutterOf(97*time.Millisecond, 100*time.Millisecond),
 	stutterOf(2*time.Second, 2500*time.Millisecond),
+	readsOf(500 * time.Millisecond), readsOf(time.Minute),
 	linkOf(badLink{lossPercent: 15}), linkOf(badLink{delay: 600 * time.Millisecond}), linkOf(badLink{bytesPerSecond: 64 << 10}),
 }
 
@@ -112,20 +130,20 @@ func (s scene) pauseMoves(paused bool) {
 	})
 }
 
-// replace drains the leaver, and returns how long that takes.
-func (r replacement) replace() time.Duration {
+// replace drains the leaver, and returns how long it takes until its copies have moved, and until it has erased them too.
+func (r replacement) replace() (moved, drained time.Duration) {
 	r.drain(r.leaver)
 	r.pauseMoves(false)
 	start := r.Now()
 	r.await("every queue has left "+r.leaver.name, settleLimit, func() bool { return r.metadata.Vacated(r.leaver.identity.id) })
-	r.counts["ms until vacated"] = int((r.Now() - start).Milliseconds())
+	moved = r.Now() - start
 	r.awaitDrained(r.leaver, settleLimit)
 	for _, q := range r.metadata.Records() {
 		config := r.groups[q.Group].config()
 		isLeaver := func(m member.Member) bool { return m.Node == r.leaver.identity.id }
 		r.expect(config.Electors() >= 3 && !slices.ContainsFunc(config.Members, isLeaver), "group %d has %s", q.Group, r.describe(config))
 	}
-	return r.Now() - start
+	return moved, r.Now() - start
 }
 
 // largeSegments lets a slow disk keep up. Each new segment costs it a sync, as it does a real one.
@@ -133,7 +151,7 @@ func largeSegments(c *cluster) { c.shape.config.SegmentBytes = 2 << 20 }
 
 // isAlwaysPlayed picks the faults that once kept a drain from ending, or made it take a minute.
 func (f halfDeath) isAlwaysPlayed() bool {
-	return f.name == syncsOf(1200*time.Millisecond).name || f.name == linkOf(badLink{delay: 600 * time.Millisecond}).name
+	return slices.Contains([]string{syncsOf(1200 * time.Millisecond).name, readsOf(time.Minute).name, linkOf(badLink{delay: 600 * time.Millisecond}).name}, f.name)
 }
 
 var halfDeadRoles = []struct {
@@ -158,10 +176,15 @@ func TestAHalfDeadNodeStopsNoDrain(t *testing.T) {
 					r := s.prepareReplacement(2)
 					fault.strike(s.cluster, role.nodes(r)[0])
 					s.pass(time.Duration(s.seed%3) * 6 * time.Second) // The fault is new, or known by now.
-					d := r.replace()
-					took = append(took, fmt.Sprintf("%.1f/%.1f", float64(s.counts["ms until vacated"])/1000, d.Seconds()))
+					moved, drained := r.replace()
+					took = append(took, fmt.Sprintf("%.1f/%.1f", moved.Seconds(), drained.Seconds()))
+					limit := halfDeadCost
+					if role.nodes(r)[0] == r.leaver {
+						limit = max(limit, syncsToErase*fault.syncTime)
+					}
+					s.expect(moved <= halfDeadCost && drained <= limit, "the copies moved in %v, and the drain took %v", moved, drained)
 				}, largeSegments)
-				t.Log("TOOK", t.Name(), took)
+				t.Log("TOOK", t.Name(), took) // the seconds until the copies had moved, and until the drain was done
 			})
 		}
 	}
@@ -193,7 +216,7 @@ func TestADrainEndsIfOnlyASlowNodeCanTakeTheCopies(t *testing.T) {
 		if s.seed%2 == 1 {
 			s.kill(r.leaver)
 		}
-		t.Log("TOOK", t.Name(), r.replace())
+		r.replace()
 		for _, q := range s.metadata.Records()[1:] {
 			s.expect(slices.Contains(s.voters(q.Group), r.targets[0]), "%s is on %s", q.Name, namesOf(s.voters(q.Group)))
 		}
@@ -207,7 +230,7 @@ func TestADrainEndsIfAllDisksAreSlow(t *testing.T) {
 		for _, n := range s.nodes {
 			fault.strike(s.cluster, n)
 		}
-		t.Log("TOOK", t.Name(), r.replace())
+		r.replace()
 		r.expectFewPlans(4)
 	}, largeSegments)
 }
@@ -218,7 +241,7 @@ func TestABystanderThatCannotKeepUpIsNamedAndHoldsUpNoDrain(t *testing.T) {
 		r := s.prepareReplacement(3)
 		syncsOf(1800*time.Millisecond).strike(s.cluster, r.bystander)
 		s.pass(20 * time.Second)
-		t.Log("TOOK", t.Name(), r.replace())
+		r.replace()
 		s.pass(5 * time.Second)
 		status := s.status()
 		s.expect(status != nil && !status.Converged, "the status is %+v", status)
@@ -250,4 +273,29 @@ func TestASoundTargetIsKeptWhileItLoadsSlowly(t *testing.T) {
 		})
 		s.expect(s.Now()-start > 15*time.Second, "the drain took only %v, so the scene shows nothing", s.Now()-start)
 	})
+}
+
+// The target's log syncs as usual, and its writes of backlogs hang. It is not sick, so only the moves show it.
+func TestATargetThatDoesNotCatchUpIsGivenUpThoughItIsNotSick(t *testing.T) {
+	stage(t, max(*drainSweep, 1), 3, 3, func(s scene) {
+		r := s.prepareReplacement(2)
+		target, hung, hangsUntil := r.targets[0], 0, s.Now()+2*halfDeadCost
+		target.disk.Intercept(func(op memdisk.Op, name string) error {
+			if op == memdisk.OpWrite && strings.Contains(name, "cold") {
+				hung++
+			}
+			return nil
+		})
+		target.loop.DoneDelay = func(work func()) time.Duration {
+			before := hung
+			work()
+			return time.Duration(min(hung-before, 1)) * (hangsUntil - s.Now())
+		}
+		moved, _ := r.replace()
+		record, _ := s.record(target)
+		s.expect(hung > 0 && !record.Sick, "%d writes have hung, and sick is %t, so the scene shows nothing", hung, record.Sick)
+		s.expect(moved <= halfDeadCost, "the copies moved in %v", moved)
+		r.expectFewPlans(4)
+		s.pass(hangsUntil - s.Now())
+	}, largeSegments)
 }

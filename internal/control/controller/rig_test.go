@@ -57,7 +57,7 @@ type group struct {
 	terse bool
 	// These are what its leader reports. Its size is 100 bytes more.
 	bytes, growthBytes, load int64
-	cramped                  ident.Node
+	cramped, stalledBy       ident.Node
 	published                uint64
 }
 
@@ -74,6 +74,7 @@ type host struct {
 	up, cut              bool
 	diskBytes, usedBytes int64 // the latter besides its groups' bytes
 	missingBytes         int64
+	fetchIsStuck         bool
 	clientLoad           int64
 	handedTo             []ident.Replica
 	keepsSpares          bool
@@ -317,6 +318,7 @@ func (h *host) Groups() []ident.Group { return slices.Sorted(maps.Keys(h.copies)
 
 func (h *host) Vitals() meta.Vitals {
 	v := meta.Vitals{Copies: len(h.copies), Empty: len(h.copies) == 0}
+	v.FetchIsStuck = h.fetchIsStuck
 	v.Bytes, v.MissingBytes, v.ClientLoad = h.usedBytes, h.missingBytes, h.clientLoad
 	for id := range h.copies {
 		v.Bytes += h.r.byNum[id].bytes
@@ -344,6 +346,10 @@ func (h *host) Report(id ident.Group) (meta.Report, bool) {
 	}
 	if q := h.records[id]; q != nil {
 		report.Revision, report.Settled = q.Revision, q.Generation == g.config.Generation
+		if slices.Contains(q.Desired, g.stalledBy) {
+			report.Reason, report.ReasonNode, report.Config.Generation, report.Settled = reconcile.Stalled, g.stalledBy, q.Generation, false
+			report.Config.Version++
+		}
 	}
 	return report, true
 }

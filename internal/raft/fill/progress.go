@@ -41,8 +41,11 @@ func (g *gauge) review(isWaiting bool, now time.Duration) {
 	}
 }
 
+func (g *gauge) read(waitMax, now time.Duration) (isStuck, isFast bool) {
+	return g.waitingSince != 0 && now-g.waitingSince >= waitMax, now < g.fastUntil
+}
+
 // Progress says whether this node has lately stored nothing of what it asked for, or has stored it as fast as a sound node does.
 func (s *Service) Progress() (isStuck, isFast bool) {
-	g, now := &s.gauge, s.loop.Now()
-	return g.waitingSince != 0 && now-g.waitingSince >= s.mesh.Strain().Stretch(stuckAfter), now < g.fastUntil
+	return s.gauge.read(s.mesh.Strain().Stretch(stuckAfter), s.loop.Now())
 }

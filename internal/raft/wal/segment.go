@@ -71,9 +71,10 @@ type segment struct {
 	fileBytes, catalogBytes, liveBytes      int
 	writtenBytes                            int // in any use of the file, as far as this run knows
 
-	begun     traffic
-	retiredIn uint64 // the first batch whose manifest omits it
-	readers   int    // jobs off the loop that need the files to stay
+	begun       traffic
+	retiredIn   uint64 // the first batch whose manifest omits it
+	readers     int    // jobs off the loop that read its files
+	cataloguing int    // batches and jobs that are yet to write its catalog
 }
 
 // saltFor puts the low bits of a segment's number into a random salt. So a batch
@@ -257,10 +258,13 @@ func (s *segment) dispose(how disposal) error {
 func (s *segment) mayHaveCatalog() bool { return s.number != 0 && path.Ext(s.name) != spareSuffix }
 
 // deleteTogether is dispose for several segments of one log that are all to be deleted.
-func deleteTogether(batch []*segment) error {
+// It closes only the unread ones. The collector closes the others, if their reads ever end.
+func deleteTogether(batch, unread []*segment) error {
+	for _, s := range unread {
+		_ = s.setFile(nil) // Nothing in it is wanted.
+	}
 	var catalogs, files []string
 	for _, s := range batch {
-		_ = s.setFile(nil) // Nothing in it is wanted.
 		if s.mayHaveCatalog() {
 			catalogs = append(catalogs, s.path(catalogSuffix))
 		}

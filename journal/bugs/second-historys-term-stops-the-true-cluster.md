@@ -26,7 +26,7 @@ Neither was kept in v0.5.0. They change how every node finds every new leader, a
 
 ## Fix
 
-The second form. Within an era, a node takes a term only from a leader that admits it. SEEDS_RESULT
+The second form. Within an era, a node takes a term only from a leader that admits it.
 
 ## Test
 

@@ -92,7 +92,7 @@ func (s *server) status(r *http.Request) (any, error) {
 func (s *server) noStatus(err error) error {
 	refusal := *web.AsError(err)
 	message := s.name + ": " + refusal.Reason + ". " + meta.NoLeaderRemedy
-	if strings.HasSuffix(s.health.Message(health.NoMetadata, ""), meta.NoLeaderLastResort) {
+	if hearsMostVoters := strings.HasSuffix(s.health.Message(health.NoMetadata, ""), meta.NoLeaderRemedy); !hearsMostVoters {
 		message += meta.NoLeaderLastResort
 	}
 	silence := health.Warning{Code: health.NoMetadata, Severity: health.Critical, Message: message, Nodes: []string{s.name}}

@@ -224,7 +224,7 @@ func (c *client) refusal(resp *http.Response, body []byte) error {
 		return &transient{&e, false}
 	case e.Code == web.CodeUnavailable:
 		return &transient{fmt.Errorf("%s: %w. Try again, or ask another node; if that fails too, "+
-			"bring back a majority of the metadata voters. If they are gone for good, see `drover recover --metadata --help`", c.host, &e), false}
+			"bring back a majority of the metadata voters, and follow what `drover status` says", c.host, &e), false}
 	}
 	return &e
 }

@@ -21,7 +21,7 @@ The aim was that one half-dead node adds at most 10 s to a drain, whatever its f
 | a link with a delay of 0.6 s | target | never | 4.6 | 1.6 |
 | | bystander | 88 | 6.6 | 4.8 |
 | 15% of packets lost | bystander | 12 | 4.6 | 2.8 |
-| reads that hang | leaver | | | 3.6 |
+| reads that hang | leaver | not measured | not measured | 3.6 |
 | all the others: stalls, stutters, a capped link | any | 8.1 | 8.1 | 6.3 |
 
 The first column had log segments of 64 KiB, and the last of 2 MiB. The middle one has both, from two steps of the work.
@@ -29,7 +29,7 @@ A slow disk cannot keep up at all with small segments, since each costs it a syn
 
 **A leaver with syncs of over about 0.8 s misses the aim.** Its copies have moved after 0.5 s, but it then needs about 11 syncs in a row to erase its files.
 We could call a sick leaver drained without that, as a dead one is. But `drain` promises that a node which runs holds no message (P36), so it waits, and status names the node.
-The erasure used to read each old segment in steps of 512 KiB, and to delete each file with two syncs of its own. It now reads nothing, deletes all files together, and does not wait for a read that hangs.
+The erasure used to read each old segment in steps of 512 KiB, and to delete each file with two syncs of its own. It now reads nothing, deletes all files together, and on a sick node does not wait for a read.
 
 ## When a copy counts
 

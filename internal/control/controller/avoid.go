@@ -32,6 +32,8 @@ func (v *view) stalledBy() ident.Node {
 	return 0
 }
 
+func (r *roster) isSick(id ident.Node) bool { n := r.nodes[id]; return n != nil && n.Sick }
+
 // noteStall takes word that a node holds up a move.
 func (r *roster) noteStall(id ident.Node) {
 	n, now := r.nodes[id], r.loop.Now()

@@ -71,12 +71,15 @@ func (s *Steward) reviewHoldUp(w *group, g *multiraft.Replica, v reconcile.View,
 		h := s.viewed.members[i]
 		isSickVoter := m.Voter && s.isSick(m.Node)
 		switch {
+		case h.CaughtUp && m.Replica == w.holdUp.replica && isSettled && !w.isMoving():
+			w.holdUp = holdUp{}
 		case h.CaughtUp || !v.Health[i].Live || h.Lost || !slices.Contains(v.Desired, m.Node):
 		case w.queued || s.mesh.Full(m.Node) || (h.Filling || h.Offered) && !isSickVoter:
 			w.holdUp.replica = 0
 		case isSettled && !w.isMoving():
 			if s.node(m.Node).Sick { // It keeps the cluster from converging. One that is sound is only catching up.
-				w.holdUp = holdUp{replica: m.Replica, named: true}
+				w.holdUp.named = s.waitedFor(w, m) >= holdUpMax
+				return
 			}
 		case !v.Health[i].Ready:
 			s.waitFor(w, g, m, isSettled)
@@ -85,13 +88,17 @@ func (s *Steward) reviewHoldUp(w *group, g *multiraft.Replica, v reconcile.View,
 	}
 }
 
-func (s *Steward) waitFor(w *group, g *multiraft.Replica, m member.Member, isSettled bool) {
-	now, up := s.loop.Now(), &w.holdUp
-	if up.replica != m.Replica {
-		up.replica, up.since = m.Replica, now
+// waitedFor returns how long a group has waited for a member, and has the group looked at again.
+func (s *Steward) waitedFor(w *group, m member.Member) time.Duration {
+	if w.holdUp.replica != m.Replica {
+		w.holdUp.replica, w.holdUp.since = m.Replica, s.loop.Now()
 	}
 	s.trouble(w)
-	waited := now - up.since
+	return s.loop.Now() - w.holdUp.since
+}
+
+func (s *Steward) waitFor(w *group, g *multiraft.Replica, m member.Member, isSettled bool) {
+	up, waited := &w.holdUp, s.waitedFor(w, m)
 	if isSettled {
 		up.accepted = up.accepted || waited >= holdUpMax || s.node(m.Node).Sick
 		return

@@ -110,7 +110,8 @@ func (k *backupClient) Record(ctx context.Context, cmd meta.Command) (meta.Resul
 
 // Export has only the queue that is restored. The storm Imports covers definitions.
 func (*backupClient) Export(context.Context) (json.RawMessage, error) {
-	return json.RawMessage(`{"vhosts":[{"name":"/"}],"queues":[{"vhost":"/","name":"` + savedQueue + `"}]}`), nil
+	const rules = `"policy_rules":{"cluster_version":5},`
+	return json.RawMessage(`{` + rules + `"vhosts":[{"name":"/"}],"queues":[{"vhost":"/","name":"` + savedQueue + `"}]}`), nil
 }
 
 func (k *backupClient) Import(context.Context, json.RawMessage) ([]string, error) {

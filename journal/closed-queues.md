@@ -37,7 +37,7 @@ Each rule below has a counter-example in [the model](../test/model/ends/ends.go)
 | a plain delete | dropped | dropped | quarantined |
 | a delete with `if-empty` | there are none | quarantined | quarantined |
 | its clients left in order, or it expired | dropped | dropped | quarantined |
-| its last consumer's node or connection failed | quarantined if mandatory, or if another queue could have had them | the same | quarantined |
+| its last consumer's node, connection or channel failed | quarantined if mandatory, or if another queue could have had them | the same | quarantined |
 
 A failure is a fence, a channel's error, a timeout, an eviction, a commit that is refused, or an ack that is undone. The gateway names those deliveries in a `KeepHeld`.
 A mark on the queue would have let one failed channel fill the quarantine with others' jobs, and so would one on the session, which all of a node's channels share.
@@ -62,6 +62,7 @@ A closed queue [is saved as an ordinary one](../internal/server/backup/closed.go
 
 - A delete's own barrier fenced the workers that it waited for, so their jobs went back and were dropped. A delete without conditions now has none.
 - The commit whose last result sealed its source was answered with an error. The seal now says whether all was passed on.
+- A refused commit closed its channel, which ended the auto-delete queue after the job had gone back. An independent check found that. `KeepHeld` now marks a job of an open queue too, and the error counts as a failure.
 - A plain delete of a queue that had filled the disks freed nothing, since its first letter had no route and would never leave. The simulator found that. Such a letter now goes with a plain delete.
 
 ## What it costs, and what is left

@@ -38,7 +38,7 @@ const (
 	Erases Options = 1 << 31
 )
 
-// ClientFailed marks the Cancel or Release of a consumer whose connection has ended without its client's asking. It needs version.Fifth.
+// ClientFailed marks the Cancel or Release of a consumer that ends without its client's asking. It needs version.Fifth.
 const ClientFailed Options = 1 << 32
 
 // Unfinished is the Reason of a message that a closed queue keeps, and of SetAside. It goes to the quarantine whatever its route.
@@ -52,7 +52,7 @@ const (
 	deleted cause = iota
 	// unused drops those that no tool has brought, since its clients have left or it has expired.
 	unused
-	// clientFailure is unused where the last consumer's connection has broken. It also keeps those that have KeepIfStranded.
+	// clientFailure is unused where the last consumer's channel or connection has failed. It also keeps those that have KeepIfStranded.
 	clientFailure
 	// nodeFailure is the same for that consumer's node. No tenant can bring it about, so what it keeps counts for no limit.
 	nodeFailure
@@ -231,11 +231,13 @@ func (q *Queue) reasonToShed() Reason {
 
 // keepHeld applies a KeepHeld.
 func (q *Queue) keepHeld(s *Session, numbers []byte) {
-	if q.state != Closed {
-		return
-	}
 	for d := range s.listed(numbers) {
-		q.keepUnfinished(s, d)
+		if q.state == Closed {
+			q.keepUnfinished(s, d)
+		} else if q.settings.AutoDelete && !q.settings.Transient { // The same failure may be about to end it.
+			d.setKeptIfStranded(true)
+			q.mayStrand = true
+		}
 	}
 	s.held.sweep()
 }

@@ -172,6 +172,7 @@ func (ch *Channel) timeOut(overdueAt time.Duration) {
 	keepIfClosed(late)
 	end.giveBack(late)
 	for _, con := range ended {
+		con.session.NoteLeaving(ch.b.loop.Now(), true)
 		con.session.Release(queue.Return)
 		if ch.err == nil && ch.culprits == nil {
 			ch.culprits = culprits{} // They have gone back already.

@@ -13,7 +13,7 @@ type leaving struct {
 	returnedAt time.Duration
 	askedAt    time.Duration
 	isAsked    bool
-	// hasFailed says that the client never did: its connection has broken.
+	// hasFailed says that the client never did: its channel or its connection has failed.
 	hasFailed bool
 }
 

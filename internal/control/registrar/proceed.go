@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/net/inquiry"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 )
 
@@ -166,14 +166,33 @@ func (w *Waits) everybody() (nodes []ident.Node) {
 	return nodes
 }
 
+// survey asks a silent node a second time, since a question is lost on one that is just starting.
 func (w *Waits) survey(nodes []ident.Node, req request, done func(Survey)) {
-	w.desk.AskAll(nodes, req, surveyPatience, func(replies []inquiry.Reply[reply]) {
-		s := Survey{Waits: map[ident.Node]Wait{}, Names: map[ident.Node]string{}, Silent: slices.Clone(nodes)}
-		for _, r := range replies {
-			w.collect(&s, r.From, r.Answer)
-		}
+	s := Survey{Waits: map[ident.Node]Wait{}, Names: map[ident.Node]string{}, Silent: slices.Clone(nodes)}
+	var timer *loop.Timer
+	isOver := false
+	finish := func() {
+		isOver = true
+		timer.Stop()
 		done(s)
+	}
+	ask := func() {
+		for _, n := range slices.Compact(slices.Sorted(slices.Values(s.Silent))) {
+			w.desk.Ask(n, req, surveyPatience, func(r reply, answered bool) {
+				if isOver || !answered || !slices.Contains(s.Silent, n) {
+					return
+				}
+				if w.collect(&s, n, r); len(s.Silent) == 0 {
+					finish()
+				}
+			})
+		}
+	}
+	timer = w.loop.After(surveyPatience/2, func() {
+		ask()
+		timer = w.loop.After(surveyPatience/2, finish)
 	})
+	ask()
 }
 
 func (w *Waits) answer(req request, send func(reply)) {

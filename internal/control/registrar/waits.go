@@ -62,7 +62,8 @@ type Waits struct {
 	diskSummary      string
 
 	desk        *inquiry.Desk[request, reply]
-	askingAbout bool // whom the metadata waits for
+	askingAbout bool          // whom the metadata waits for
+	connectedAt time.Duration // when the metadata was last seen to have a leader
 	notes       []meta.Note
 	noting      bool
 
@@ -97,6 +98,7 @@ func newWaits(l loop.Loop, mesh *peer.Mesh, evidence *multiraft.Evidence, feed F
 		w.log.Warn("cannot read the record of an earlier proceed-without; only this node's log has it")
 	}
 	w.timeline = loadTimeline(store, o.Disk.Mark(), o.Disk.Ended())
+	feed.OnCluster(func(*meta.Cluster) { w.connectedAt = l.Now() }) // It may lose its leader again before the next review.
 	w.desk = inquiry.New(l, mesh, peer.Waits, w.answer)
 	mesh.Handle(peer.Registrar, w.receive)
 	loop.Every(l, reviewPeriod, w.review)
@@ -296,6 +298,7 @@ func (w *Waits) nameOf(n ident.Node) string {
 func (w *Waits) askAboutMetadata() {
 	c := w.feed.Cluster()
 	if c == nil || w.feed.Connected() {
+		w.connectedAt = w.loop.Now()
 		if w.waitingSince == 0 {
 			w.diskSummary, w.disksAt = "", 0
 		}
@@ -311,10 +314,11 @@ func (w *Waits) askAboutMetadata() {
 			w.askingAbout = false
 			return
 		}
+		askedAt := w.loop.Now()
 		w.survey(c.Voters, request{}, func(s Survey) {
 			w.askingAbout = false
 			maps.DeleteFunc(s.Waits, func(_ ident.Node, wait Wait) bool { return !wait.Metadata })
-			if len(s.Waits) == 0 || w.feed.Connected() { // A silent voter makes the answers late, and the wait may have ended since.
+			if len(s.Waits) == 0 || w.feed.Connected() || w.connectedAt >= askedAt { // A silent voter makes the answers late, and the wait may have ended since.
 				w.opts.Health.Clear(health.CopiesWaiting, MetadataSubject)
 			} else {
 				w.opts.Health.Raise(health.CopiesWaiting, MetadataSubject, w.describe("the metadata waits", s.Waits, s.Names, true))

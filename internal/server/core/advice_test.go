@@ -150,3 +150,19 @@ func TestTheEvidenceAfterABlackoutBesideADeadNode(t *testing.T) {
 		}, onDevice(1))
 	})
 }
+
+func TestASurveyHearsANodeThatIsJustStarting(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		asker, late := r.nodes[0], r.nodes[1]
+		r.crash(late)
+		r.RunFor(3 * time.Second)
+		var survey *registrar.Survey
+		asker.loop.Post(func() { asker.Registrar.Waits.Survey(func(s registrar.Survey) { survey = &s }) })
+		r.RunFor(100 * time.Millisecond)
+		r.start(late)
+		r.await("the survey", func() bool { return survey != nil })
+		if len(survey.Silent) > 0 {
+			r.Fatalf("%v did not answer", survey.Silent)
+		}
+	})
+}

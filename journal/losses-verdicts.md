@@ -120,3 +120,10 @@ Fixed for the warning, by [one verdict on health](one-verdict-on-health.md#links
 **37. v0.4.0's `inspect --salvage` calls newer queues empty.**
 Not fixed, by choice. The wrong answer is that of a released binary, and only a newer format in a segment's header stops it. [Neither way to put one there](serving-one-old-version.md#the-logs-header-stays) was worth its risk.
 
+## Leads
+
+**A login was refused after its permission was given.**
+Reproduced, and [fixed for logins](bugs/login-refused-after-its-permission.md). Not fixed for an operation just after a permission was widened through another node.
+
+**An auto-delete exchange outlived its last queue.**
+Reproduced, and not changed. [It takes a fault and a second declare](exchange-outlives-its-queue.md), and leaves an empty exchange that goes with its next subscriber.

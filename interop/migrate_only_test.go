@@ -91,3 +91,48 @@ func TestOnlyCopiesAVHostThatItNamesAndReplacesNoUser(t *testing.T) {
 		to.api.do(t, "GET /api/"+path, "", nil)
 	}
 }
+
+func TestOnlyBringsTheRoutesThatLeadToAQueueAndKeepsItsLetters(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	for _, name := range []string{"front", "middle", "inner", "dlx"} {
+		old.exchange(name, "fanout", nil)
+	}
+	must(t, old.ExchangeBind("middle", "", "front", false, nil))
+	must(t, old.ExchangeBind("inner", "", "middle", false, nil))
+	old.bound("dead", "dlx", "", nil)
+	old.queue("scans", table{"x-dead-letter-exchange": "dlx"})
+	must(t, old.QueueBind("scans", "", "inner", false, nil))
+	startMover(t, from, to, "--only", "^/scans$").finish(t, 0).wantNote(t, "letters wait", "/scans")
+	startMover(t, from, to, "--only", "^/scans$").finish(t, 0)
+	c := dial(t, to.urls[0])
+	c.send("front", "", "later")
+	must(t, (<-c.consume("scans")).Reject(false))
+	startMover(t, from, to, "--only", "^/dead$").finish(t, 0)
+	c.expect("dead", "later")
+}
+
+func TestOnlyListsTheRoutesThatItMayNotAdd(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	old, c := dial(t, from.urls[0]), dial(t, to.urls[0])
+	for _, name := range []string{"front", "inner", "dlx"} {
+		old.exchange(name, "fanout", nil)
+	}
+	must(t, old.ExchangeBind("inner", "", "front", false, nil))
+	old.bound("dead", "dlx", "", nil)
+	old.bound("scans", "inner", "", nil)
+	from.api.do(t, "PUT /api/policies/%2F/p", `{"pattern": "^scans$", "definition": {"dead-letter-exchange": "dlx"}}`, nil)
+	c.exchange("inner", "fanout", nil)
+	c.bound("other", "inner", "", nil)
+	for _, more := range [][]string{{"--dry-run"}, nil} {
+		refused := startMover(t, from, to, append(more, "--only", "^/scans$")...).finish(t, 3).Refused
+		if len(refused) != 2 || !hasWords(refused[0], []string{"front", "inner"}) || !hasWords(refused[1], []string{"dead-letter route", "scans"}) {
+			t.Errorf("it lists %q", refused)
+		}
+	}
+	c.send("front", "", "fed")
+	c.send("inner", "", "own")
+	c.expect("other", "own")
+}

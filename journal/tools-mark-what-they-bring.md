@@ -68,8 +68,23 @@ A second hidden header told a move which letters it had taken back already. The 
 To call a vhost named whenever all of its queues match was rejected: a depot with one queue would then have replaced the centre's policies.
 To copy a named queue's policies was rejected too, since their patterns reach other queues.
 
-A queue that holds a subscription of MQTT, STOMP or federation is known by its name, or by the protocol of its consumer. It is neither emptied nor declared.
+A queue that holds a subscription of MQTT, STOMP or federation is known by its name. It is neither emptied nor declared.
 A STOMP client can name its own queue, and while it is away nothing tells that queue from one of AMQP. The dry run says so if RabbitMQ listens for STOMP.
+
+## What an independent check of the runbooks found
+
+All three were new with this design.
+
+**One message filled the quarantine.** A retry loop's fanout also fed a bounded log queue. Every round made a marked copy, which the log pushed out: 290 after 300 rejects.
+To drop the mark at a repeated reject was rejected, since a message that was moved in the middle of its retries would lose it at once.
+Now a letter that dies again, and reaches a queue in which it has died before, keeps the mark only for such queues. The same scene leaves 1 in the quarantine.
+A letter whose headers have room for only one record of death cannot be seen to loop, so it can still do this.
+
+**One STOMP reader kept a shared work queue out of the move.** The run exited with 0, and later publishes at the target missed the queue.
+Nothing tells such a queue from a subscription with a name of its own. So it is now declared, its messages stay, and the run fails it with both remedies.
+
+**`--only` copied half of a queue's routes.** It now follows bindings between exchanges upstream. If one would also feed other queues of the target, it is listed instead, and the run exits with 3.
+A queue whose argument names a route that is left behind gets `x-keep-unroutable-letters`. If the route came from a policy, it is listed too.
 
 ## One reproduction no longer runs
 

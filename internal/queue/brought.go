@@ -3,7 +3,7 @@ package queue
 // An operator's tool cannot know what a queue's settings and routes will do to a message that it brings, now or later.
 // So the message is marked, and only an ack, a purge or a delete ends it. Wherever else it would be dropped it becomes
 // a dead letter, which keeps the mark in each queue that it reaches, and goes to the quarantine if it reaches none.
-// See journal/tools-mark-what-they-bring.md.
+// Only the copies that a retry loop sheds again and again lack it. See journal/tools-mark-what-they-bring.md.
 
 const (
 	// broughtBit is the bit of Message.ordinalHigh that IsBrought sets.

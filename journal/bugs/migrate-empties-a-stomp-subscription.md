@@ -12,7 +12,8 @@ The mover spared only the queues of MQTT, by their prefix.
 
 ## Fix
 
-It knows the prefixes of MQTT, STOMP and federation, and any queue whose consumer speaks another protocol than AMQP. Those queues are neither emptied nor declared at the target.
+It knows the prefixes of MQTT, STOMP and federation. Those queues are neither emptied nor declared at the target.
+Any other queue whose consumer speaks another protocol than AMQP is declared, but not emptied, and the run fails it.
 
 ## Test
 

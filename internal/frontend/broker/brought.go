@@ -28,3 +28,15 @@ func quarantinedForAddressee(m *deadletter.Message) amqp.Message {
 	}
 	return amqp.Message(m.Payload).Quarantined(to[0].Name)
 }
+
+// loopOf returns the queues that x-death names, if its latest death is not the first of its kind.
+func loopOf(deaths []any) (names []string) {
+	if deaths[0].(amqp.Table)["count"] == int64(1) {
+		return nil
+	}
+	for _, entry := range deaths {
+		death, _ := entry.(amqp.Table)
+		names = append(names, shortString(death["queue"]))
+	}
+	return names
+}

@@ -70,6 +70,37 @@ func TestABroughtMessageTakesItsRouteIfItHasOne(t *testing.T) {
 	}
 }
 
+func TestARetryLoopKeepsOneMarkedCopyAndMakesNoMore(t *testing.T) {
+	r := newRig(t)
+	a := r.operator()
+	a.ok(a.exchange(ExchangeDeclare{Name: "failed", Type: "fanout"}))
+	a.durable("work", amqp.Table{"x-dead-letter-exchange": "failed"})
+	a.durable("retry", deadLetterTo("work", 100))
+	bindLog := func(name string) {
+		a.durable(name, amqp.Table{"x-max-length": 0})
+		a.ok(a.bind(Binding{Source: "failed", Destination: name}))
+	}
+	reject := func() {
+		r.world.RunFor(10 * time.Second)
+		a.Settle(a.mustGet("work", false).Tag, false, Reject)
+		r.world.RunFor(10 * time.Second)
+	}
+	bindLog("log")
+	a.ok(a.bind(Binding{Source: "failed", Destination: "retry"}))
+	a.bring("", "work", "m", amqp.Properties{})
+	for range 10 {
+		reject()
+	}
+	if got := r.ready(meta.QuarantineQueue); got != 1 {
+		t.Errorf("the quarantine has %d copies, and should have that of the first round", got)
+	}
+	a.ok(refusal(a.delete("retry", false, false)))
+	bindLog("second log")
+	if reject(); r.ready(meta.QuarantineQueue) != 3 {
+		t.Errorf("it has left the loop for two queues, and the quarantine has %d copies", r.ready(meta.QuarantineQueue))
+	}
+}
+
 func TestALetterThatIsMovedBackIsNotDroppedEither(t *testing.T) {
 	r := newRig(t)
 	a := r.operator()

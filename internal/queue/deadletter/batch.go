@@ -57,6 +57,8 @@ type letter struct {
 	Message
 	// weight is the size of all the copies that are about to be sent.
 	memoryBytes, weight, users int
+	// staysInLoop says that a brought letter is routed to a queue in which it has died before.
+	staysInLoop bool
 }
 
 // copies are the letters that a cursor holds, in order.

@@ -229,7 +229,7 @@ func (f *Forwarder) send(c *cursor) {
 	for i, l := range c.packed.all {
 		isFlagged := l.Position < c.takenBelow || f.plan.doubt.Contains(l.Position)
 		stamp := queue.Stamp{Source: source, Round: c.round, Number: uint64(c.from + i + 1), Ticket: c.ticket, Redelivered: isFlagged}
-		f.courier.Send(c.Target, l.Message, stamp, func(a Answer) {
+		f.courier.Send(c.Target, l.copyFor(c.Target), stamp, func(a Answer) {
 			c.note(a, askedAt)
 			c.answers[i], c.mayBeShared = a, c.mayBeShared || !a.NoRoom
 			c.awaited--

@@ -89,6 +89,8 @@ type Message struct {
 	Quarantine     string
 	// DiesAgain says that this death has only raised the count of a record, and WasGivenUp that some death came after a delivery.
 	DiesAgain, WasGivenUp bool
+	// DiedIn names the queues of those records, if it dies again.
+	DiedIn []string
 	// NeedsTarget has the Courier send it to the quarantine if it has no route. It ends once a queue has taken the letter.
 	NeedsTarget bool
 }

@@ -127,6 +127,7 @@ func (f *Forwarder) route(l *letter, s standing, targets []Target, routes *Route
 		}
 	}
 	for _, t := range targets {
+		l.noteTarget(t.Name)
 		if c := p.byGroup[t.Group]; c != nil {
 			c.routed = l
 		}

@@ -27,6 +27,12 @@ func (i item) ends() (from, to resource) {
 	return resource{"exchange", vhost, i.text("source")}, resource{i.text("destination_type"), vhost, i.text("destination")}
 }
 
+func (i item) describeBinding() string {
+	from, to := i.ends()
+	terms := item{"routing_key": i["routing_key"], "arguments": i["arguments"]}
+	return fmt.Sprintf("the binding from %q to %v with %s", from.name, to, terms.canonical())
+}
+
 // canonical is the same for two items that differ only in the order of their keys, at any depth.
 func (i item) canonical() string {
 	text, _ := json.Marshal(i) // It was JSON before, so no step fails.
@@ -107,9 +113,8 @@ func (d definitions) describe(resources map[resource]item, lasts func(resource, 
 	}
 	for n := 0; n < len(reached); n++ {
 		for _, b := range leadingTo[reached[n]] {
-			from, to := b.ends()
-			terms := item{"routing_key": b["routing_key"], "arguments": b["arguments"]}
-			described[fmt.Sprintf("the binding from %q to %v with %s", from.name, to, terms.canonical())] = ""
+			from, _ := b.ends()
+			described[b.describeBinding()] = ""
 			reached = append(reached, from)
 		}
 		delete(leadingTo, reached[n])

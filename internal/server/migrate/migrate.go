@@ -212,6 +212,8 @@ type Job struct {
 
 	mu                        sync.Mutex
 	refused, obstacles, notes []string
+	// leftOut has what the named queues need, and Config.Only does not let the run change.
+	leftOut []string
 	// importNotes are what the target says of the definitions, or would say.
 	importNotes []string
 	// targetNotes say how queues behave differently at the target, or would.
@@ -296,7 +298,7 @@ func (j *Job) Close() {
 func (j *Job) Report() Report {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	r := Report{Refused: append([]string{}, j.refused...), Obstacles: append([]string{}, j.obstacles...), Notes: append([]string{}, slices.Concat(j.importNotes, j.notes, j.targetNotes)...), Queues: []Account{}}
+	r := Report{Refused: append([]string{}, slices.Concat(j.refused, j.leftOut)...), Obstacles: append([]string{}, j.obstacles...), Notes: append([]string{}, slices.Concat(j.importNotes, j.notes, j.targetNotes)...), Queues: []Account{}}
 	r.Changes, r.Trouble = append([]string{}, j.watch.changes...), j.watch.failure
 	if orphans := j.watch.orphans; len(orphans) > 0 {
 		r.Notes = append(r.Notes, "The source no longer has these queues, and their copies at the target go on filling. Delete those that no consumer will use: "+strings.Join(orphans, ", ")+".")

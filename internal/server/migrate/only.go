@@ -1,10 +1,14 @@
 package migrate
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 )
 
 // Config.Only names queues, and it names a vhost if it matches VHOST/ and every queue there.
@@ -24,29 +28,25 @@ func (j *Job) namedVHosts() map[string]bool {
 	return named
 }
 
-// named returns the part of an export that the run is about: the named vhosts, and the named queues with their bindings,
-// the exchanges of those, and the bare vhosts. Of the users it has those with a permission in a named vhost.
+// named returns the part of an export that the run is about: the named vhosts, and the named queues with the bindings
+// and exchanges that lead to them, and the bare vhosts. Of the users it has those with a permission in a named vhost.
 func (j *Job) named(all definitions) definitions {
 	if j.Only == nil {
 		return all
 	}
 	d, isWhole := maps.Clone(all), j.namedVHosts()
 	isNamed := func(r resource) bool { return isWhole[r.vhost] || r.kind == "queue" && j.Only.MatchString(r.path()) }
-	neededExchanges, neededVHosts, neededUsers := map[resource]bool{}, maps.Clone(isWhole), map[string]bool{}
+	neededExchanges, neededVHosts, neededUsers := all.leadingTo(isNamed), maps.Clone(isWhole), map[string]bool{}
 	d.filter("queues", func(q item) bool { return isNamed(q.as("queue")) })
 	d.filter("bindings", func(b item) bool {
 		_, to := b.ends()
-		return isNamed(to)
+		return isNamed(to) || neededExchanges[to]
 	})
 	for _, section := range []string{"permissions", "topic_permissions", "policies", "parameters"} {
 		d.filter(section, func(i item) bool { return isWhole[i.text("vhost")] })
 	}
 	for _, q := range d.items("queues") {
 		neededVHosts[q.text("vhost")] = true
-	}
-	for _, b := range d.items("bindings") {
-		from, _ := b.ends()
-		neededExchanges[from] = true
 	}
 	for _, p := range slices.Concat(d.items("permissions"), d.items("topic_permissions")) {
 		neededUsers[p.text("user")] = true
@@ -58,10 +58,93 @@ func (j *Job) named(all definitions) definitions {
 	return d
 }
 
+// leadingTo returns the exchanges from which one or more bindings lead to some resources.
+func (d definitions) leadingTo(isEnd func(resource) bool) map[resource]bool {
+	found, sources := map[resource]bool{}, map[resource][]resource{}
+	var reached []resource
+	for _, b := range d.items("bindings") {
+		from, to := b.ends()
+		if sources[to] = append(sources[to], from); isEnd(to) {
+			reached = append(reached, from)
+		}
+	}
+	for n := 0; n < len(reached); n++ {
+		if x := reached[n]; !found[x] {
+			found[x], reached = true, append(reached, sources[x]...)
+		}
+	}
+	return found
+}
+
+// leaveSharedRoutes lists, and does not add, a binding between exchanges that would also feed other queues of the target.
+func (j *Job) leaveSharedRoutes(isWhole map[string]bool) {
+	alternating, exists := map[resource]bool{}, map[string]bool{}
+	for _, x := range j.existing.items("exchanges") {
+		alternating[x.as("exchange")] = x.argument("alternate-exchange") != nil
+	}
+	for _, b := range j.existing.items("bindings") {
+		exists[b.describeBinding()] = true
+	}
+	isShared := j.existing.leadingTo(func(r resource) bool {
+		return alternating[r] || r.kind == "queue" && !j.Only.MatchString(r.path())
+	})
+	j.definitions.filter("bindings", func(b item) bool {
+		_, to := b.ends()
+		if isWhole[to.vhost] || !isShared[to] && !alternating[to] || exists[b.describeBinding()] {
+			return true
+		}
+		j.leftOut = append(j.leftOut, b.describeBinding()+": it would also feed queues that --only does not name, so add it yourself")
+		return false
+	})
+}
+
+// keepLettersOfNamed sees to the queues whose dead-letter routes Config.Only leaves behind. The target is a Drover.
+func (j *Job) keepLettersOfNamed() error {
+	if j.Only == nil {
+		return nil
+	}
+	target, err := j.predictTarget()
+	if err != nil {
+		return err
+	}
+	differences, existing := rabbit.Compare(j.source, target), j.existing.resources()
+	var waiting []string
+	j.definitions.filter("queues", func(q item) bool {
+		switch r := q.as("queue"); {
+		case !differences[[2]string{r.vhost, r.name}].LosesLetters:
+		case existing[r] == nil && q.argument("x-dead-letter-exchange") != nil:
+			q.setArgument(policy.KeepLettersArgument, []byte("true"))
+			waiting = append(waiting, r.path())
+		default:
+			j.leftOut = append(j.leftOut, fmt.Sprintf("the dead-letter route of %v: --only does not name its policy or its queues, "+
+				"so later letters are dropped until you add it", r))
+		}
+		return true
+	})
+	j.noteQueues(waiting, "--only leaves out the dead-letter routes of these queues, so their letters wait in them until you add those")
+	return nil
+}
+
+// argument returns nil if the item has none of that name.
+func (i item) argument(name string) json.RawMessage {
+	var arguments item
+	_ = json.Unmarshal(i["arguments"], &arguments) // Anything but an object has none.
+	return arguments[name]
+}
+
+// setArgument is for an item that has some.
+func (i item) setArgument(name string, value json.RawMessage) {
+	var arguments item
+	_ = json.Unmarshal(i["arguments"], &arguments)
+	arguments[name] = value
+	i["arguments"], _ = json.Marshal(arguments) // It was JSON before.
+}
+
 // leaveWhatIsNotNamed keeps the definitions of a run with Config.Only from replacing the target's users, or its other vhosts.
 func (j *Job) leaveWhatIsNotNamed() {
 	isWhole, hasVHost, hasUser := j.namedVHosts(), j.existing.names("vhosts"), j.existing.names("users")
 	j.definitions.filter("vhosts", func(v item) bool { return isWhole[v.text("name")] || !hasVHost[v.text("name")] })
+	j.leaveSharedRoutes(isWhole)
 	var kept, added []string
 	j.definitions.filter("users", func(u item) bool {
 		if hasUser[u.text("name")] {

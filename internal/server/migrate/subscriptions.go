@@ -26,7 +26,16 @@ func (j *Job) protocolOf(l listed) string {
 			return s.protocol
 		}
 	}
-	return j.foreignReaders[[2]string{l.VHost, l.Name}]
+	return ""
+}
+
+// failIfReadByOthers deals with a queue of any other name. It may be one client's subscription, or shared with applications
+// that move, and nothing tells which. So it is declared at the target, and its messages stay until an operator decides.
+func (j *Job) failIfReadByOthers(q *queue) {
+	if protocol := j.foreignReaders[q.key()]; protocol != "" && q.Skipped == "" {
+		q.fail(fmt.Errorf("a client reads it over %s, and cannot connect to Drover. If the queue is that client's own, give it to --skip, "+
+			"and delete it at the target. Otherwise stop that client first", protocol))
+	}
 }
 
 func (c connection) speaksAMQP() bool {

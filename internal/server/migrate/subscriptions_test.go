@@ -29,10 +29,15 @@ func TestNoOtherProtocolsSubscriptionIsMovedOrDeclared(t *testing.T) {
 	if err := j.listQueues(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	if chosen := j.chosen(); len(chosen) != 1 || chosen[0].Name != "plain" || len(j.queues) != len(queues) {
-		t.Errorf("%d of %d queues would be emptied", len(chosen), len(j.queues))
+	chosen := j.chosen()
+	if len(chosen) != 2 || chosen[1].Name != "plain" || chosen[1].Error != "" || len(j.queues) != len(queues) {
+		t.Fatalf("%d of %d queues are chosen", len(chosen), len(j.queues))
 	}
-	if len(j.definitions.items("queues")) != 1 || len(j.definitions.items("bindings")) != 1 {
+	// Applications of AMQP may share that queue, so it is declared, and the run does not succeed.
+	if q := chosen[0]; !strings.Contains(q.Error, "STOMP") || q.mayRecover {
+		t.Errorf("%s would be emptied: %q", q.Name, q.Error)
+	}
+	if len(j.definitions.items("queues")) != 2 || len(j.definitions.items("bindings")) != 2 {
 		t.Errorf("the target is given %s and %s", j.definitions["queues"], j.definitions["bindings"])
 	}
 }

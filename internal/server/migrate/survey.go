@@ -135,6 +135,7 @@ func (j *Job) readDefinitions(ctx context.Context) (err error) {
 	}
 	if j.toProduct.isDrover {
 		j.carryConsumerTimeout(ctx)
+		err = j.keepLettersOfNamed()
 	} else {
 		err = j.adaptToRabbitMQ(existing)
 	}
@@ -272,6 +273,7 @@ func (j *Job) listQueues(context.Context) error {
 		if q.Skipped == "" && namesakes[[2]string{l.VHost, l.Name}] > 1 { // One would be counted twice, and the other never.
 			q.Error = "the source lists several queues under this name, so some name is not UTF-8"
 		}
+		j.failIfReadByOthers(q)
 		j.queues = append(j.queues, q)
 		if q.expiry > 0 && q.isCopied {
 			fleeting = append(fleeting, l.path())

@@ -89,9 +89,8 @@ func (j *Job) predictTarget() (target definitions, err error) {
 		target[section], _ = json.Marshal(slices.Concat(j.definitions.items(section), j.existing.items(section)))
 	}
 	target.filter("queues", func(q item) bool {
-		var arguments item
-		if json.Unmarshal(q["arguments"], &arguments) == nil && arguments["x-queue-type"] != nil {
-			q["type"] = arguments["x-queue-type"]
+		if kind := q.argument("x-queue-type"); kind != nil {
+			q["type"] = kind
 		}
 		return true
 	})

@@ -49,6 +49,9 @@ What a broken connection leaves in the quarantine counts for the vhost's limits,
 It is [routed again](../internal/frontend/broker/reroute.go), to the queues that have not had it. It may then arrive after later publishes of its channel, so it is flagged `redelivered`.
 The other ways were a nack, which fails publishers for a subscriber's leaving, and a copy in the quarantine, which filled vhosts with events that had been delivered. This needs no new cluster version.
 
+If the old queue's answer was lost, the publish may be a second copy, and a transactional worker then commits both. An independent check saw 13 in 19 one-way cuts that it aimed at deletes. v0.5.0 nacked those.
+We kept this, since a publisher that repeats what is nacked makes the same second copy, unflagged. To end the doubt, a sealed queue would have to stay until each publisher's node had heard its last answer. That was not built.
+
 ## At the upgrade
 
 A queue changes rules at its first entry of version 5. One that is lingering, stranding or abandoned then [closes](../internal/queue/replay.go), and keeps what it would have kept.

@@ -79,7 +79,7 @@ Not fixed, since [no broker can](what-no-broker-can-do.md): the restored machine
 Fixed. Such a publish [is routed again](closed-queues.md#a-publish-that-meets-an-end), and P207 has its first wording back.
 
 **24. A broken link nacks after a redeclare.**
-Fixed, as 23. The publish is flagged, since the old queue may have delivered it.
+Fixed, as 23. The publish is flagged, since the old queue may have delivered it. **That has a price:** a transactional worker can commit both copies, and no client is told.
 
 **25. `reject-publish` is passed by a deleted job's results (P20).**
 Fixed under cluster version 5. The commit is refused like any other, and its job stays safe in the [closed queue](closed-queues.md).

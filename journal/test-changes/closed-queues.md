@@ -30,3 +30,11 @@ These check the former rules, and are unchanged but for their rig.
 | `broker`: `TestBindingToASealedQueue` | the same | Likewise. |
 | `broker`: three that were expected to fail, in `open_remains_test.go` and `exactlimit_test.go` | `TestADeletedQueuesJobOrItsResultIsKept`, `TestACommitWithADeletedSourceIsRefusedWholeAndItsJobsAreKept` | They looked for the result in the quarantine, where the job now goes. |
 | `TestALengthLimitIsExactForARestore` and `TestASilentSubscribersLengthLimitIsExact`, which were expected to fail | none | **The behaviour stays, and P20 is reworded.** Other tests require it. |
+
+## Promises
+
+| row | old | new | why |
+|---|---|---|---|
+| P195, P210 | A full queue takes the results of a deleted queue's job. | The commit is refused, and the job is kept. | The old wording broke P20. Their acts now require the job in the quarantine, and the limit unbroken. |
+| P20 | A limit with `reject-publish` is exact. | for publishes, but for broadcasts to a silent node's subscriber | **It says less.** A restore and those broadcasts have always passed it. |
+| P207 | None is nacked before the queue's end. | None is nacked. | That is its first wording. The act `endings` publishes through ends. |

@@ -76,8 +76,8 @@ def commit_orphaned(v, sources, results, size=0):
         worker.basic_publish("", "results", body.ljust(size))
     code = ending(worker.tx_commit)
     ending(worker.connection.close)
-    v.expect("what ends the commit, the results, and the jobs that come again",
-             [code, v.take("results", count=1 + len(results)), v.take(*sources)], [None, ["old", *results], []])
+    found = [code, v.take("amq.quarantine", count=1), v.take(*sources), v.take("results")]
+    v.expect("what ends the commit, the quarantine, the jobs that come again, and the results", found, [406, ["job"], ["job"] * (len(sources) - 1), ["old"]])
 
 
 def orphan_mixed(v):

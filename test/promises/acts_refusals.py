@@ -60,7 +60,8 @@ def orphaned_result(v):
     worker.cancel()
     worker.basic_publish("", "results", "result")
     worker.basic_ack(method.delivery_tag)
-    v.expect("what ends the commit, and the results", [ending(worker.tx_commit), v.take("results", count=2, within=15)], [None, ["old", "result"]])
+    found = [ending(worker.tx_commit), v.take("amq.quarantine", count=1, within=15), v.take("results")]
+    v.expect("what ends the commit, the quarantine, and the results", found, [406, ["job"], ["old"]])
 
 
 def get_breaks_off(v):

@@ -73,7 +73,7 @@ A STOMP client can name its own queue, and while it is away nothing tells that q
 
 ## What an independent check of the runbooks found
 
-All three were new with this design.
+All five were new with this design.
 
 **One message filled the quarantine.** A retry loop's fanout also fed a bounded log queue. Every round made a marked copy, which the log pushed out: 290 after 300 rejects.
 To drop the mark at a repeated reject was rejected, since a message that was moved in the middle of its retries would lose it at once.
@@ -85,6 +85,13 @@ Nothing tells such a queue from a subscription with a name of its own. So it is 
 
 **`--only` copied half of a queue's routes.** It now follows bindings between exchanges upstream. If one would also feed other queues of the target, it is listed instead, and the run exits with 3.
 A queue whose argument names a route that is left behind gets `x-keep-unroutable-letters`. If the route came from a policy, it is listed too.
+
+**An imported queue kept every letter.** With `x-keep-unroutable-letters`, 1% of keys without a subscriber kept all 40,000 letters stored, since letters leave in order. Nothing turned that off.
+To quarantine them all at once would have ended the cure by itself when a misspelt route is mended. So letters wait only until the queue's leader has seen one find a route, and then the others go to the quarantine.
+The leader may forget that, since both outcomes keep the letter. A strategy in a policy now overrides the argument.
+
+**Backups failed across the upgrade.** A field that only v0.4.0 read was deleted from the catalog, which is coded as an array. So neither release's command could read the other's node.
+No test had them meet. The field has a placeholder now, and a test counts the fields.
 
 ## One reproduction no longer runs
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -83,6 +84,13 @@ func (s *survey) mayLackForgottenRoute() bool {
 	}
 	source := s.latestRecord()
 	return cluster.MayLackRoutes(source) && !source.Settings.KeepUnroutable
+}
+
+// keepsStrayLetters reports whether the queue's letters wait only because its route was in doubt, and that route has been seen to work.
+// One that went on waiting would keep all later ones stored.
+func (s *survey) keepsStrayLetters() bool {
+	source := s.latestRecord()
+	return s.hasFoundRoute && source.Settings.KeepUnroutable && source.Args[policy.KeepLettersArgument] == true && !s.mayYetFindRoute()
 }
 
 func (s *survey) try() {
@@ -178,7 +186,10 @@ func (s *survey) routeOrQuarantine(m *deadletter.Message) []deadletter.Target {
 			reason = "it must be kept, and its dead-letter route leads to no queue"
 		case len(targets)+returns == 0 && s.mayLackForgottenRoute():
 			reason = "it has no route, and the metadata may have forgotten one"
+		case len(targets) == 0 && s.keepsStrayLetters():
+			reason = "its queue has " + policy.KeepLettersArgument + ", and only other letters find a route"
 		default:
+			s.hasFoundRoute = s.hasFoundRoute || len(targets) > 0
 			return targets
 		}
 	}

@@ -70,6 +70,8 @@ type Queue struct {
 	Leader  ident.Node
 	Members []ident.Node
 	Bytes   int64
+	// Unused holds the place of a field of v0.5.0, whose nodes and command require it.
+	Unused bool
 	// Definition is its item in an export, unless it is one of the broker's own queues.
 	Definition []byte
 }

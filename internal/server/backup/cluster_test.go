@@ -1,0 +1,18 @@
+package backup
+
+import (
+	"bytes"
+	"testing"
+)
+
+// A command and a node of different releases meet during an upgrade, and an array must have the same length at both.
+func TestAQueueOfACatalogIsCodedAsInThePreviousRelease(t *testing.T) {
+	var coded bytes.Buffer
+	var fields []any
+	if err := Encode(&coded, Queue{Definition: []byte("d")}); err != nil {
+		t.Fatal(err)
+	}
+	if err := Decode(coded.Bytes(), &fields); err != nil || len(fields) != 7 || fields[5] != false {
+		t.Errorf("its fields are %v: %v", fields, err)
+	}
+}

@@ -39,7 +39,7 @@ Each rule below has a counter-example in [the model](../test/model/ends/ends.go)
 | its clients left in order, or it expired | dropped | dropped | quarantined |
 | its last consumer's node, connection or channel failed | quarantined if mandatory, or if another queue could have had them | the same | quarantined |
 
-A failure is a fence, a channel's error, a timeout, an eviction, a commit that is refused, or an ack that is undone. The gateway names those deliveries in a `KeepHeld`.
+A failure is a fence, a broken connection, a channel's error, a timeout, an eviction, a commit that is refused, or an ack that is undone. The gateway names those deliveries in a `KeepHeld`.
 A mark on the queue would have let one failed channel fill the quarantine with others' jobs, and so would one on the session, which all of a node's channels share.
 
 What a broken connection leaves in the quarantine counts for the vhost's limits, unlike what a failed node leaves. A client can break its connection at will.

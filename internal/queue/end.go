@@ -39,6 +39,7 @@ const (
 )
 
 // ClientFailed marks the Cancel or Release of a consumer that ends without its client's asking. It needs version.Fifth.
+// On a KeepHeld it says that the client has tried to finish none of those, so they may be a subscriber's broadcasts. An open queue then marks none.
 const ClientFailed Options = 1 << 32
 
 // Unfinished is the Reason of a message that a closed queue keeps, and of SetAside. It goes to the quarantine whatever its route.
@@ -230,11 +231,11 @@ func (q *Queue) reasonToShed() Reason {
 }
 
 // keepHeld applies a KeepHeld.
-func (q *Queue) keepHeld(s *Session, numbers []byte) {
-	for d := range s.listed(numbers) {
+func (q *Queue) keepHeld(s *Session, c *Command) {
+	for d := range s.listed(c.Data) {
 		if q.state == Closed {
 			q.keepUnfinished(s, d)
-		} else if q.settings.AutoDelete && !q.settings.Transient { // The same failure may be about to end it.
+		} else if q.settings.AutoDelete && !q.settings.Transient && c.Options&ClientFailed == 0 { // The same failure may be about to end it.
 			d.setKeptIfStranded(true)
 			q.mayStrand = true
 		}

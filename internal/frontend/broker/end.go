@@ -3,6 +3,7 @@ package broker
 import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
@@ -24,17 +25,19 @@ func (b *Broker) bury(g ident.Group) {
 
 // mayHaveUndoneAcks reports whether the deliveries that a closing channel holds may be ones that its client has tried to finish.
 func (ch *Channel) mayHaveUndoneAcks() bool {
-	return ch.err != nil || ch.tx != nil || ch.conn.isEvicted
+	return ch.err != nil || ch.tx != nil
 }
 
 // keepIfClosed precedes the return of deliveries that their worker has not chosen to give up. Those of a queue
 // that has ended cannot come again, so they go to the quarantine.
-func keepIfClosed(held []entry) {
+func keepIfClosed(held []entry) { keepHeld(held, 0) }
+
+func keepHeld(held []entry, o queue.Options) {
 	for _, part := range byQueue(held) {
 		deliveries := make([]session.Delivery, len(part))
 		for i, e := range part {
 			deliveries[i] = e.delivery
 		}
-		session.KeepHeld(deliveries)
+		session.KeepHeld(deliveries, o)
 	}
 }

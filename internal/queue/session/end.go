@@ -100,7 +100,7 @@ func (q *Queue) IsSealed() bool { return q.last != nil && q.last.sawSeal }
 
 // KeepHeld precedes the return of some deliveries of one queue, which their worker has not chosen to give up.
 // If that queue is closed they cannot come again, so it quarantines them.
-func KeepHeld(deliveries []Delivery) {
+func KeepHeld(deliveries []Delivery, o queue.Options) {
 	var s *session
 	var list []byte
 	var last uint64
@@ -112,6 +112,6 @@ func KeepHeld(deliveries []Delivery) {
 		}
 	}
 	if list != nil {
-		s.submit(pending{Command: queue.Command{Verb: queue.KeepHeld, Data: list}, lasting: true})
+		s.submit(pending{Command: queue.Command{Verb: queue.KeepHeld, Data: list, Terms: queue.Terms{Options: o}}, lasting: true})
 	}
 }

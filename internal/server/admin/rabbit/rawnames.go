@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -48,7 +49,8 @@ func (q exportedQueue) check(isDroversFile bool) error {
 	if len(q.Declarer) > declarerBytesMax {
 		return errors.New("its declarer is too long")
 	}
-	if record := (meta.Queue{Name: q.exact().Name, Durable: true}); isDroversFile && record.IsServerNamedAndLasts() && len(record.Name) <= nameBytesMax {
+	record := meta.Queue{Name: q.exact().Name, Durable: true}
+	if isDroversFile && record.IsServerNamedAndLasts(version.Fifth) && len(record.Name) <= nameBytesMax {
 		return nil
 	}
 	return checkName(q.exact().Name)

@@ -69,3 +69,6 @@ One that has stalled a move is avoided for a minute at least, and twice as long 
 - A leader whose reads hang never sent its snapshot. It now goes without bodies after half a second, and a source that has left a request unanswered is asked last for a minute.
 
 If only a slow node can take the copies, the drain takes 10 to 25 s.
+
+On real processes with syncs of 1.2 s, in one run each, a drain of 30 queues took under a second beside a slow target, 4.6 s beside a slow bystander, and 3.0 s with a slow leaver.
+With a dead leaver and a slow bystander together it took 32 s, since every step then needs the slow disk's sync.

@@ -12,7 +12,8 @@ On file systems of 8 EiB, five empty nodes warned that they lacked room for 655 
 - A new queue's leader was chosen first, passing over a small node that was above its share by size. With three racks or zones each must hold everything, so a small one always is. A full disk was passed over in the same way.
 - The sums of the disks overflowed.
 - The cluster was evened out once, when the node returned. Its disk then still held its old copies, or it had yet to report, so it seemed to have no room. Nothing asked again.
-  That is by reading and by the test below. The original scene was not kept, so its cause may have been another.
+  The test below shows that, with a disk that was nearly full. The original scene was not kept, and its cause may have been another:
+  on six real nodes with 3,000 queues and room to spare, v0.5.0 gave the node its share at once, with one cell and with three.
 
 ## Fix
 

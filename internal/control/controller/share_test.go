@@ -19,10 +19,12 @@ func TestARepairedNodeThatReturnsGetsItsShareBeforeTheClusterConverges(t *testin
 	for _, o := range r.hosts {
 		o.diskBytes = 1 << 30
 	}
+	h.usedBytes = 1020 << 20
+	r.world.RunFor(2 * time.Second)
 	h.cut = true
 	r.until("the repair", 2*repairAfter, func() bool { return nodeIn(r.status(), h.name).Desired == 0 })
 	r.converge(5 * time.Second)
-	h.cut, h.keepsSpares, h.usedBytes = false, true, 900<<20
+	h.cut, h.keepsSpares = false, true
 	r.world.RunFor(5 * time.Second)
 	h.keepsSpares, h.usedBytes = false, 0
 	clear(h.copies)

@@ -150,8 +150,9 @@ func (c *cluster) Queues(_ context.Context, q Query) (Catalog, error) {
 	}
 	catalog := Catalog{Cluster: c.id, AwaitsRoutes: c.awaitsRoutes}
 	for i, m := range c.queues {
-		if settings, _, _ := m.state.Settings(); !m.isDeleted && i >= int(q.NewerThan) && (q.Name == "" || q.Name == m.name) {
-			record := &meta.Queue{VHost: "/", Name: m.name, Group: ident.Group(i + 1), Settings: settings}
+		isClosed := isClosedName(m.name)
+		if settings, _, _ := m.state.Settings(); !m.isDeleted && i >= int(q.NewerThan) && (q.Name == "" || q.Name == m.name) && (q.WithClosed || !isClosed) {
+			record := &meta.Queue{VHost: "/", Name: m.name, Group: ident.Group(i + 1), Settings: settings, Closed: isClosed}
 			catalog.Add(&meta.QueueStatus{Record: record, Members: []ident.Node{1}}, &c.view, fmt.Appendf(nil, `{"vhost":"/","name":%q}`, m.name))
 		}
 	}

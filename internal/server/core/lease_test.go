@@ -39,15 +39,6 @@ func (r *rig) leasedQueue(home *machine) *broadcaster {
 	return b
 }
 
-func (b *broadcaster) expectTheQueue() broker.QueueInfo {
-	b.r.Helper()
-	info, err := b.r.declarer(b.node).declare(broker.QueueDeclare{Name: "q", Passive: true})
-	if err != nil {
-		b.r.Fatal(err)
-	}
-	return info
-}
-
 func TestAnAutoDeleteQueueOnADeadNodeGoesOnceItsOtherConsumersHaveLeft(t *testing.T) {
 	eachSeed(t, 3, func(r *rig) {
 		b := r.leasedQueue(r.nodes[2])

@@ -136,3 +136,18 @@ func TestOnlyListsTheRoutesThatItMayNotAdd(t *testing.T) {
 	c.send("inner", "", "own")
 	c.expect("other", "own")
 }
+
+func TestAMoveIsNotDoneWhileAClosedQueueOwesLetters(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	old.queue("full", table{"x-max-length": 0, "x-overflow": "reject-publish"})
+	old.queue("gone", table{"x-message-ttl": 0, "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "full"})
+	old.send("", "gone", "a", "b")
+	must(t, errorOf(old.QueueDelete("gone", false, false, false)))
+	accounts := startMover(t, from, to).finish(t, 3).Queues
+	if last := accounts[len(accounts)-1]; !hasWords(last.Name, []string{"amq.ended.", "gone"}) || last.Held != 2 {
+		t.Errorf("the report has %+v", accounts)
+	}
+	startMover(t, from, to, "--skip", "^/gone$").finish(t, 0)
+}

@@ -73,7 +73,7 @@ A STOMP client can name its own queue, and while it is away nothing tells that q
 
 ## What an independent check of the runbooks found
 
-All five were new with this design.
+The first five were new with this design.
 
 **One message filled the quarantine.** A retry loop's fanout also fed a bounded log queue. Every round made a marked copy, which the log pushed out: 290 after 300 rejects.
 To drop the mark at a repeated reject was rejected, since a message that was moved in the middle of its retries would lose it at once.
@@ -92,6 +92,11 @@ The leader may forget that, since both outcomes keep the letter. A strategy in a
 
 **Backups failed across the upgrade.** A field that only v0.4.0 read was deleted from the catalog, which is coded as an array. So neither release's command could read the other's node.
 No test had them meet. The field has a placeholder now, and a test counts the fields.
+
+The same scenes showed that v0.5.0 cannot restore a server-named queue, so backups take those only from version 5 on.
+
+**A move exited with 0 while a closed queue at the source owed letters,** since the list of queues hides those. The last count now asks for them.
+Messages that wait in a delayed exchange still give 0. The report shows them as skipped, and the runbook says how long to follow.
 
 ## One reproduction no longer runs
 

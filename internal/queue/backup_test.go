@@ -93,11 +93,21 @@ func TestARestoreBringsBackEachStateOnceAndFlagged(t *testing.T) {
 }
 
 func TestARestoreDropsNothing(t *testing.T) {
-	q := newOrderedQueue(t, 0, Order{})
-	q.apply(1, Op{Kind: Configure, Revision: 2, Settings: &Settings{MaxLength: LimitOf(2)}})
-	q.restore(Queued, []Exported{{Payload: []byte{0, 0, 0, 1}, Died: new(Expired)}, {Payload: []byte{0, 0, 0, 2}}, {Payload: []byte{0, 0, 0, 3}}})
-	if _, got := q.exported(t, Queued); fmt.Sprint(got) != "[1 2]" || !q.Receipt(77).Refused {
-		t.Errorf("a queue of two, without a dead-letter exchange, has %v and the receipt %+v", got, q.Receipt(77))
+	// Older releases gave no mark, and their entries are replayed. A letter is then ready again, and takes room.
+	for unset, want := range map[Options]string{0: "[2 3] [1 expired]", IsBrought: "[1 2] []"} {
+		q := newOrderedQueue(t, 0, Order{})
+		q.apply(1, Op{Kind: Configure, Revision: 2, Settings: &Settings{MaxLength: LimitOf(2)}})
+		for i, died := range []*Reason{new(Expired), nil, nil, nil} {
+			e := Exported{Payload: []byte{0, 0, 0, byte(i + 1)}, Died: died}
+			terms, stamp := e.Terms(Priority{}), &Stamp{Source: 77, Round: Round{Term: 1}, Number: uint64(i + 1), Redelivered: true}
+			terms.Options &^= unset
+			q.do(Command{Verb: Forward, Data: e.Payload, N: 4, Terms: terms, Stamp: stamp})
+		}
+		_, ready := q.exported(t, Queued)
+		_, dead := q.exported(t, Leaving)
+		if r := q.Receipt(77); fmt.Sprint(ready, dead) != want || !r.Refused || int(r.Taken) != len(ready)+len(dead) {
+			t.Errorf("a queue of two, without a dead-letter exchange, has %v, the letters %v and the receipt %+v", ready, dead, r)
+		}
 	}
 }
 

@@ -25,3 +25,5 @@
 | policy: `TestAnOlderQueueKeepsItsLettersUnderASkippedPolicy` | the same, under version 5 | It was expected to fail. |
 | the simulator's `moveInto` | the same | It sends envelopes, and so begins once the upgrade is finalized. |
 | promises: `restore-overflow`, `migrate-no-ttl` | the same | The first requires the jobs in their queue or in the quarantine. The second names the whole vhost, so that its policy is copied. |
+| queue: `TestARestoreDropsNothing` | the same | A restored letter now stays a letter, with its mark. The old case remains, for entries without the mark. |
+| migrate: `TestNoOtherProtocolsSubscriptionIsMovedOrDeclared` | the same | A queue without a plugin's prefix that a STOMP client reads is now declared, and fails. It is still not emptied. |

@@ -2,9 +2,14 @@ package migrate
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 // Over AMQP a broker counts only the messages that are ready. Those that a client holds without a consumer,
@@ -59,8 +64,12 @@ const liveTotals = "/api/queues?disable_stats=true&enable_queue_totals=true"
 // They serve only to tell whether a quorum queue has reported at all, and can only raise its counts.
 func (j *Job) readFigures(ctx context.Context) ([]figures, error) {
 	var reported, live []figures
-	if err := list(ctx, j.From, http.MethodGet, "/api/queues", nil, &reported); err != nil || !j.fromProduct.atLeast(3, 8) {
-		return reported, err
+	if err := list(ctx, j.From, http.MethodGet, "/api/queues", nil, &reported); err != nil {
+		return nil, err
+	}
+	if !j.fromProduct.atLeast(3, 8) {
+		closed, err := j.readClosed(ctx) // It comes second, so that a queue which closes meanwhile is in one of the lists.
+		return append(reported, closed...), err
 	}
 	if err := list(ctx, j.From, http.MethodGet, liveTotals, nil, &live); err != nil {
 		return nil, err
@@ -80,6 +89,32 @@ func (j *Job) readFigures(ctx context.Context) ([]figures, error) {
 	}
 	return live, nil
 }
+
+// readClosed returns the queues of a Drover that have ended, and still owe something. Its usual list hides them.
+func (j *Job) readClosed(ctx context.Context) (closed []figures, _ error) {
+	for n := 1; j.fromProduct.cluster >= version.Fifth; n++ {
+		var page struct {
+			Items []figures
+			Count int `json:"page_count"`
+		}
+		path := fmt.Sprintf("/api/queues?name=%s&page=%d&page_size=500", meta.ClosedPrefix, n)
+		if err := list(ctx, j.From, http.MethodGet, path, nil, &page); err != nil {
+			return nil, err
+		}
+		for _, f := range page.Items {
+			if f.isClosed() {
+				f.Exclusive, f.AutoDelete = false, false // What it owes is for other queues.
+				closed = append(closed, f)
+			}
+		}
+		if n >= page.Count {
+			break
+		}
+	}
+	return closed, nil
+}
+
+func (f figures) isClosed() bool { return strings.HasPrefix(f.Name, meta.ClosedPrefix) }
 
 func figuresByName(all []figures) map[[2]string]figures {
 	byName := map[[2]string]figures{}
@@ -140,13 +175,17 @@ func (j *Job) noteHeld(all []figures) {
 	})
 }
 
+// listed gives a closed queue its first name, which is what Config.Only and Config.Skip match.
 func (f figures) listed() listed {
+	if f.isClosed() {
+		_, f.Name, _ = strings.Cut(strings.TrimPrefix(f.Name, meta.ClosedPrefix), ".")
+	}
 	return listed{VHost: f.VHost, Name: f.Name, Type: f.Type, AutoDelete: f.AutoDelete}
 }
 
 func (f figures) held() int { return max(*f.Messages, f.Ready+f.Unacked+f.Letters) }
 
-// noteLate gives an account to a queue that was declared during the run, if the next run has something to do there.
+// noteLate gives an account to a queue that is closed, or was declared during the run, if the next run has something to do there.
 func (j *Job) noteLate(f figures) {
 	a := Account{VHost: f.VHost, Name: f.Name, Consumers: f.Consumers, Uncounted: f.Messages == nil,
 		Skipped: j.reasonToSkip(f.listed())}

@@ -77,6 +77,8 @@ type notes struct {
 	Definitions map[string]any
 	// HasWork says that it has what work_test.go writes, which v0.3.0 could not.
 	HasWork bool
+	// HasEnds says the same of ends_test.go, which needs v0.6.0.
+	HasEnds bool
 }
 
 // message is the one that has some number in a series.

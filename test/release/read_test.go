@@ -116,6 +116,9 @@ func (s site) readAll(written notes, outage time.Duration) {
 	s.checkTenant()
 
 	ch := s.channel(admin, "/")
+	if written.HasEnds {
+		s.readEnds()
+	}
 	s.readBacklogs(ch)
 	s.readPriorities(ch)
 	s.readLetters(ch)
@@ -193,6 +196,9 @@ func (s site) finalize() {
 func (s site) checkDefinitions(want map[string]any) {
 	var got map[string]any
 	check(s.t, s.api().Get(s.t.Context(), "/api/definitions", &got))
+	if queues, _ := got["queues"].([]any); s.isRestored {
+		got["queues"] = slices.DeleteFunc(queues, standsForClosedQueue)
+	}
 	for _, section := range []string{"vhosts", "users", "permissions", "exchanges", "queues", "bindings", "policies"} {
 		if items, _ := want[section].([]any); len(items) == 0 || !includes(got[section], items) {
 			s.t.Errorf("the %s are\n%v\nand were\n%v", section, got[section], want[section])

@@ -97,7 +97,8 @@ func writeFixture(t *testing.T, binary, path string) {
 		s.writeLongestDelay(ch)
 	}
 	s.writeWork()
-	n := notes{HasWork: true}
+	s.writeEnds()
+	n := notes{HasWork: true, HasEnds: true}
 	check(t, s.api().Get(t.Context(), "/api/definitions", &n.Definitions))
 	for _, node := range s.Nodes() {
 		s.awaitColdFiles(node, longQueues)

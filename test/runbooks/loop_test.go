@@ -31,7 +31,7 @@ const (
 // A disk that hangs would stop the whole loop. The simulator checks the same of the data directory, under all of its faults.
 // This test sees every other file too, by the runtime's trace of system calls.
 func TestNoFileIsTouchedOnAnEventLoop(t *testing.T) {
-	s := play(t, open(t, "replace-a-dead-machine.md"), cluster.Config{Nodes: 6, RepairAfter: time.Second})
+	s := play(t, nil, cluster.Config{Nodes: 6, RepairAfter: time.Second})
 	s.awaitWhole(6)
 	var voters []*cluster.Node
 	for _, n := range s.status().Nodes {

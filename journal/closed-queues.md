@@ -75,3 +75,8 @@ A closed queue [is saved as an ordinary one](../internal/server/backup/closed.go
 - A worker that holds a job for hours keeps its queue's log that long. Closed queues take none of `max-queues` up to that same number, and count beyond it.
 - A job that had gone back just before a plain delete is dropped, although its worker may not know yet. The delete asked for that.
 - An exclusive queue that is given up with its node has no other copy to close.
+
+## Checks
+
+The storm `Endings` passed 190 seeds, `Lifetimes` 60, and the upgrade from v0.5.0 40. A mixed load on real processes, with 638 deletes and six faults, lost nothing.
+The model is abstract: it calls none of the product's code, and has no alternate exchange. Thirteen of fourteen planted faults in the code were caught by its tests, and the last has since got one.

@@ -33,12 +33,13 @@ type debtor struct {
 	record *meta.Queue
 }
 
-func (r *rig) debtor(via *machine) debtor {
+func (r *rig) debtor(via *machine) debtor { return r.debtorOf(via, broker.QueueDeclare{Durable: true}) }
+
+func (r *rig) debtorOf(via *machine, q broker.QueueDeclare) debtor {
 	s := awayWorker{broadcaster: r.broadcaster(via)}
 	s.create(broker.QueueDeclare{Name: "failed", Durable: true, Args: amqp.Table{"x-max-length": int64(3), "x-overflow": "reject-publish"}})
-	record := s.create(broker.QueueDeclare{Name: "q", Durable: true, Args: amqp.Table{
-		"x-message-ttl": int64(1), "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "failed",
-	}})
+	q.Name, q.Args = "q", amqp.Table{"x-message-ttl": int64(1), "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "failed"}
+	record := s.create(q)
 	for _, name := range []string{"failed", "failed", "failed", "q", "q", "q"} {
 		if !s.isConfirmed("", name) {
 			r.Fatal("a message is nacked")
@@ -83,6 +84,25 @@ func TestAClosedQueueMovesInADrain(t *testing.T) {
 		r.crash(with...)
 		d.expectToPay(without[0])
 	})
+}
+
+func TestAClosedExclusiveQueueLeavesANodeThatIsDrainedOrStopped(t *testing.T) {
+	for _, isDrained := range []bool{true, false} {
+		eachSeed(t, 5, func(r *rig) {
+			home, via := r.nodes[4], r.nodes[0]
+			d := r.debtorOf(home, broker.QueueDeclare{Exclusive: true})
+			if isDrained {
+				r.do(via, meta.Drain{Selection: named(home), AllowSharedRacks: true})
+				r.converge(via)
+			} else {
+				home.loop.Post(home.StepDown)
+				r.RunFor(5 * time.Second)
+			}
+			r.stop(home)
+			r.RunFor(time.Minute)
+			d.expectToPay(via)
+		})
+	}
 }
 
 func TestAClosedQueueOutlastsItsLeaderAndAPowerCut(t *testing.T) {

@@ -102,7 +102,7 @@ func TestOnlyBringsTheRoutesThatLeadToAQueueAndKeepsItsLetters(t *testing.T) {
 	must(t, old.ExchangeBind("middle", "", "front", false, nil))
 	must(t, old.ExchangeBind("inner", "", "middle", false, nil))
 	old.bound("dead", "dlx", "", nil)
-	old.queue("scans", table{"x-dead-letter-exchange": "dlx"})
+	old.queue("scans", table{"x-dead-letter-exchange": "dlx", "x-queue-type": "quorum", "x-dead-letter-strategy": "at-most-once"})
 	must(t, old.QueueBind("scans", "", "inner", false, nil))
 	startMover(t, from, to, "--only", "^/scans$").finish(t, 0).wantNote(t, "letters wait", "/scans")
 	startMover(t, from, to, "--only", "^/scans$").finish(t, 0)
@@ -135,6 +135,19 @@ func TestOnlyListsTheRoutesThatItMayNotAdd(t *testing.T) {
 	c.send("front", "", "fed")
 	c.send("inner", "", "own")
 	c.expect("other", "own")
+}
+
+func TestOnlyDoesNotSayThatLettersWaitWhereTheTargetsPolicyDropsThem(t *testing.T) {
+	t.Parallel()
+	from, to := startLoneDrover(t), startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	old.queue("dead", nil)
+	old.queue("scans", table{"x-queue-type": "quorum", "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "dead"})
+	to.api.do(t, "PUT /api/policies/%2F/p", `{"pattern": "", "definition": {"dead-letter-strategy": "at-most-once"}}`, nil)
+	report := startMover(t, from, to, "--only", "^/scans$").finish(t, 3)
+	if len(report.Refused) != 1 || slices.ContainsFunc(report.Notes, func(note string) bool { return hasWords(note, []string{"letters wait"}) }) {
+		t.Errorf("it lists %q, and notes %q", report.Refused, report.Notes)
+	}
 }
 
 func TestAMoveIsNotDoneWhileAClosedQueueOwesLetters(t *testing.T) {

@@ -88,7 +88,8 @@ A queue whose argument names a route that is left behind gets `x-keep-unroutable
 
 **An imported queue kept every letter.** With `x-keep-unroutable-letters`, 1% of keys without a subscriber kept all 40,000 letters stored, since letters leave in order. Nothing turned that off.
 To quarantine them all at once would have ended the cure by itself when a misspelt route is mended. So letters wait only until the queue's leader has seen one find a route, and then the others go to the quarantine.
-The leader may forget that, since both outcomes keep the letter. A strategy in a policy now overrides the argument.
+The leader may forget that, since both outcomes keep the letter. A policy with `at-most-once` now overrides the argument.
+At first a queue's own strategy did too, so `--only` said that letters waited while they were dropped. It now predicts the target again, with the argument, and lists what still loses letters.
 
 **Backups failed across the upgrade.** A field that only v0.4.0 read was deleted from the catalog, which is coded as an array. So neither release's command could read the other's node.
 No test had them meet. The field has a placeholder now, and a test counts the fields.

@@ -40,4 +40,4 @@ That cure is now built, as an argument. The import adds `x-keep-unroutable-lette
 ## Cost
 
 A hand-written file whose applications have yet to declare the route exits with 3. The queue grows until its route exists, and no warning names it.
-After that the quarantine gets its letters without a route, until a policy gives the queue a `dead-letter-strategy`.
+After that the quarantine gets its letters without a route, until a policy gives the queue the strategy `at-most-once`.

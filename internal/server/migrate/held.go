@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/version"
-	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 )
 
 // Over AMQP a broker counts only the messages that are ready. Those that a client holds without a consumer,
@@ -97,7 +97,7 @@ func (j *Job) readClosed(ctx context.Context) (closed []figures, _ error) {
 			Items []figures
 			Count int `json:"page_count"`
 		}
-		path := fmt.Sprintf("/api/queues?name=%s&page=%d&page_size=500", meta.ClosedPrefix, n)
+		path := fmt.Sprintf("/api/queues?name=%s&page=%d&page_size=500", rabbit.ClosedPrefix, n)
 		if err := list(ctx, j.From, http.MethodGet, path, nil, &page); err != nil {
 			return nil, err
 		}
@@ -114,7 +114,7 @@ func (j *Job) readClosed(ctx context.Context) (closed []figures, _ error) {
 	return closed, nil
 }
 
-func (f figures) isClosed() bool { return strings.HasPrefix(f.Name, meta.ClosedPrefix) }
+func (f figures) isClosed() bool { return strings.HasPrefix(f.Name, rabbit.ClosedPrefix) }
 
 func figuresByName(all []figures) map[[2]string]figures {
 	byName := map[[2]string]figures{}
@@ -178,7 +178,7 @@ func (j *Job) noteHeld(all []figures) {
 // listed gives a closed queue its first name, which is what Config.Only and Config.Skip match.
 func (f figures) listed() listed {
 	if f.isClosed() {
-		_, f.Name, _ = strings.Cut(strings.TrimPrefix(f.Name, meta.ClosedPrefix), ".")
+		_, f.Name, _ = strings.Cut(strings.TrimPrefix(f.Name, rabbit.ClosedPrefix), ".")
 	}
 	return listed{VHost: f.VHost, Name: f.Name, Type: f.Type, AutoDelete: f.AutoDelete}
 }

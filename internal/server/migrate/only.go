@@ -103,26 +103,44 @@ func (j *Job) keepLettersOfNamed() error {
 	if j.Only == nil {
 		return nil
 	}
-	target, err := j.predictTarget()
-	if err != nil {
+	losing, err := j.losingLetters()
+	if err != nil || len(losing) == 0 {
 		return err
 	}
-	differences, existing := rabbit.Compare(j.source, target), j.existing.resources()
-	var waiting []string
+	existing := j.existing.resources()
 	j.definitions.filter("queues", func(q item) bool {
-		switch r := q.as("queue"); {
-		case !differences[[2]string{r.vhost, r.name}].LosesLetters:
-		case existing[r] == nil && q.argument("x-dead-letter-exchange") != nil:
+		if r := q.as("queue"); slices.Contains(losing, r) && existing[r] == nil && q.argument("x-dead-letter-exchange") != nil {
 			q.setArgument(policy.KeepLettersArgument, []byte("true"))
-			waiting = append(waiting, r.path())
-		default:
-			j.leftOut = append(j.leftOut, fmt.Sprintf("the dead-letter route of %v: --only does not name its policy or its queues, "+
-				"so later letters are dropped until you add it", r))
 		}
 		return true
 	})
+	stillLosing, err := j.losingLetters()
+	var waiting []string
+	for _, r := range losing {
+		if !slices.Contains(stillLosing, r) {
+			waiting = append(waiting, r.path())
+			continue
+		}
+		j.leftOut = append(j.leftOut, fmt.Sprintf("the dead-letter route of %v: --only does not name its policy or its queues, "+
+			"so later letters are dropped until you add it", r))
+	}
 	j.noteQueues(waiting, "--only leaves out the dead-letter routes of these queues, so their letters wait in them until you add those")
-	return nil
+	return err
+}
+
+// losingLetters returns the queues of the definitions whose letters would be kept only at the source.
+func (j *Job) losingLetters() (losing []resource, _ error) {
+	target, err := j.predictTarget()
+	if err != nil {
+		return nil, err
+	}
+	differences := rabbit.Compare(j.source, target)
+	for _, q := range j.definitions.items("queues") {
+		if r := q.as("queue"); differences[[2]string{r.vhost, r.name}].LosesLetters {
+			losing = append(losing, r)
+		}
+	}
+	return losing, nil
 }
 
 // argument returns nil if the item has none of that name.

@@ -338,6 +338,9 @@ func (a *API) purgeQueue(r *http.Request) (any, error) {
 // DelayQueuePrefix begins the name of a queue that is listed, but belongs to a delayed exchange.
 const DelayQueuePrefix = meta.DelayQueuePrefix
 
+// ClosedPrefix begins the name of a closed queue, which only a search for it lists.
+const ClosedPrefix = meta.ClosedPrefix
+
 // checkNotDelayed says why the queue of a delayed exchange is out of reach. A channel would deny that it exists, though it is listed.
 func checkNotDelayed(r *http.Request) error {
 	if exchange, is := strings.CutPrefix(part(r, "name"), DelayQueuePrefix); is {

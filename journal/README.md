@@ -96,6 +96,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 
 | disks | |
 |---|---|
+| [loading-the-log](loading-the-log.md) | reads of the log leave the loop, under a Raft library whose storage cannot wait |
 | [faults-of-the-machine](faults-of-the-machine.md) | a hung system disk, a late name server and a quota |
 | [backup](backup.md) | a backup stores what a new copy would get, and pins nothing; how dead letters could slip between two queues |
 | [restore](restore.md) | a restore is a source of dead letters, so its progress is in the queue; what it declines to overwrite |

@@ -75,7 +75,7 @@ The condition is the one under which the node can miss a change: it hears a majo
 
 I expected shared storage to be safe already. It was not: a stalled peer was not "heard", so after 15 s every node took itself for cut off. Company now counts peers that answer, whatever their disks do.
 
-A leader still reads on its loop when a follower needs entries that have left the cache. If that read hangs, the loop can judge nothing, so the watchdog hangs up on its clients after 7 s. If it is only slow, status blames the process.
+If the loop itself is stuck it can judge nothing, so the watchdog hangs up on its clients after 7 s. A read of the log could cause that, until [those left the loop](loading-the-log.md).
 
 ## Links
 

@@ -4,7 +4,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
-| [log-is-read-on-the-loop](log-is-read-on-the-loop.md) | The log reads entries that its cache lacks on the event loop |
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
 | [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |
 | [only-sound-copy-needs-an-operator](only-sound-copy-needs-an-operator.md) | A queue can need an operator although each of its messages has a sound copy |
@@ -43,6 +42,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [log-is-read-on-the-loop](log-is-read-on-the-loop.md) | The log reads entries that its cache lacks on the event loop |
 | [drain-drops-a-workers-jobs](drain-drops-a-workers-jobs.md) | A drain of a worker's node ended its auto-delete queue, and dropped its jobs |
 | [reject-publish-is-not-exact](reject-publish-is-not-exact.md) | Three kinds of message can pass a `reject-publish` limit, which P20 calls exact |
 | [stop-overtakes-its-last-connections-close](stop-overtakes-its-last-connections-close.md) | An orderly stop can overtake its last connection's close, and lose a waiting commit's results |

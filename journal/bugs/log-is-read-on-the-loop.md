@@ -1,6 +1,6 @@
 # The log reads entries and checkpoints on the event loop
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -8,9 +8,17 @@ Status: open
 
 ## Cause
 
-Raft's storage is synchronous. When the log's cache lacks an entry that is to be applied, sent to a follower or searched for a change of members, `wal.Stream.Entries` reads it at once. Some readers of checkpoints do the same.
-If that read hangs, the whole cell stands still, and its peers take it for paused.
+Raft's storage is synchronous. When the log's cache lacked an entry that was to be applied, sent to a follower or searched for a change of members, `wal.Stream.Entries` read it at once. Some readers of checkpoints did the same.
+If that read hung, the whole cell stood still, and its peers took it for paused.
+
+## Fix
+
+On the loop the log [answers only from memory](../loading-the-log.md). Anything else is loaded off the loop, and only the copy that needs it waits.
 
 ## Test
 
-`wal`: `TestEntriesAreNeverReadOnTheLoop` is expected to fail. The simulator and `TestNoFileIsTouchedOnAnEventLoop` make an exception for these reads.
+`wal`: `TestEntriesAreNeverReadOnTheLoop`. `multiraft`: `TestAHungReadStopsOnlyTheCopyThatNeedsIt` and the rest of its file. The simulator and `TestNoFileIsTouchedOnAnEventLoop` no longer make an exception.
+
+## Cost
+
+An entry that the cache lacks takes a trip to another goroutine and back, for its own queue.

@@ -101,7 +101,7 @@ var ruleBugs = []bug{
 	},
 	{
 		name: "a commit before the leader's sync", file: multiraftDir + "leader.go",
-		old: "min(l.r.hard.Commit, max(l.synced, l.r.applied))", new: "l.r.hard.Commit",
+		old: "min(l.r.hard.Commit, max(l.applying, l.r.applied))", new: "l.r.hard.Commit",
 		caughtBy: []catcher{replayed("LeaderSyncsFirst", lost)},
 	},
 	{

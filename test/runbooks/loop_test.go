@@ -22,11 +22,7 @@ var (
 	inMemory = regexp.MustCompile(`node\.\(\*markFile\)\.write`)
 )
 
-const (
-	turnFrame = "loop.(*Real).takeTurn"
-	// readOfTheLog is the subject of journal/bugs/log-is-read-on-the-loop.md.
-	readOfTheLog = "wal.(*Stream).load"
-)
+const turnFrame = "loop.(*Real).takeTurn"
 
 // A disk that hangs would stop the whole loop. The simulator checks the same of the data directory, under all of its faults.
 // This test sees every other file too, by the runtime's trace of system calls.
@@ -59,7 +55,7 @@ func TestNoFileIsTouchedOnAnEventLoop(t *testing.T) {
 	}
 	for _, stack := range onLoop {
 		turn, _, _ := strings.Cut(stack, turnFrame)
-		if fileCall.MatchString(turn) && !inMemory.MatchString(turn) && !strings.Contains(turn, readOfTheLog) {
+		if fileCall.MatchString(turn) && !inMemory.MatchString(turn) {
 			t.Errorf("a turn has touched a file:\n%s", turn)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"log/slog"
-	"path"
 	"slices"
 	"strings"
 	"time"
@@ -151,9 +150,7 @@ func (c *cluster) startCell(n *node) {
 	}
 	config.OnFatal = func(err error) { c.After(0, func() { c.exit(n, p, err) }) }
 	n.disk.Watch(func(op memdisk.Op, name string) {
-		// journal/bugs/log-is-read-on-the-loop.md
-		readsTheLog := (op == memdisk.OpRead || op == memdisk.OpOpen) && path.Dir(name) == "wal"
-		if p.loop.InTurn() && !readsTheLog {
+		if p.loop.InTurn() {
 			c.failf("%s touches a file on its loop: %s %s", n.name, op, name)
 		}
 	})

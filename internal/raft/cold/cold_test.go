@@ -77,7 +77,7 @@ func (r *rig) start() {
 		r.stream.Install(wal.Snapshot{Checkpoint: wal.Checkpoint{Index: 1, Term: 1, State: r.state(Manifest{})}}, raftpb.HardState{})
 	}
 	r.stream = r.log.Streams()[0]
-	c, err := r.stream.LoadCheckpoint()
+	c, err := r.stream.ReadCheckpoint()
 	r.must(err)
 	state := wire.NewReader(c.State)
 	r.end, r.live = state.Uint(), readSet(state)

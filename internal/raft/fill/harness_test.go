@@ -186,7 +186,7 @@ func (c *cluster) start(n *node) {
 		Cold:            cold.New(n.disk, n.loop, log, cold.Options{FileBlocks: 100, OnWritten: log.Spend}),
 		CheckpointBytes: 16 << 10, Log: quiet,
 	})
-	c.must(host.Start())
+	c.must(host.Start(multiraft.ReadSaved(log, 8<<10)))
 	n.port, n.Service = port, New(n.loop, mesh, log, host, Options{
 		Departing: func(id ident.Node) bool { return id == c.departing }, ChunkBlocks: 4,
 		Scheduler: sched.New(n.loop, func() sched.Delays { return sched.Delays{} }), Health: health.NewMonitor(n.addr, quiet), Log: quiet,

@@ -1,11 +1,13 @@
 package fill
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
+	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
 // This file is for a replica that has stopped at an entry which it cannot read. The
@@ -47,7 +49,15 @@ func (t *task) takeVerdict(a answer, blocking rejoin.EntryID) {
 		r.Discard(blocking.Index)
 		t.advanced()
 	case a.verdict == checkpointed && a.snapshot.Index >= blocking.Index:
-		if err := r.Adopt(a.snapshot); err != nil {
+		if err := r.Adopt(a.snapshot); errors.Is(err, wal.ErrNotLoaded) {
+			r.Stream().LoadCheckpoint(func() {
+				if !t.gone() {
+					t.takeVerdict(a, blocking)
+					t.resumeIfAble()
+				}
+			})
+			return
+		} else if err != nil {
 			log.Error("refusing another copy's checkpoint", "queue", r.Label(), "cause", err)
 			return
 		}

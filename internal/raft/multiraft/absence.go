@@ -63,13 +63,17 @@ func (r *Replica) sourcesOf(d *decoded) (held cold.Replaced) {
 		return cold.Replaced{Entries: r.stream.Shared(d.Snapshot, r.applied)}
 	}
 	held.Entries = r.stream.Shared(d.Snapshot, 0)
-	own := r.cold.Manifest()
-	if d.image.respilledAt > r.applied || slices.ContainsFunc(own.Pending, (*cold.Spill).CopiesBlocks) {
-		c, _ := r.stream.LoadCheckpoint() // Without it the heads of the pages still name most messages.
+	if r.mayBeRespilledIn(d) {
+		c, _ := r.stream.LoadedCheckpoint() // Without it the heads of the pages still name most messages.
 		old, _ := decodeImage(c.State)
-		held.Blocks, held.State = own.Stored, old.state
+		held.Blocks, held.State = r.cold.Manifest().Stored, old.state
 	}
 	return held
+}
+
+// mayBeRespilledIn reports whether a snapshot's pages may have messages from pages that the replica holds.
+func (r *Replica) mayBeRespilledIn(d *decoded) bool {
+	return d.image.respilledAt > r.applied || slices.ContainsFunc(r.cold.Manifest().Pending, (*cold.Spill).CopiesBlocks)
 }
 
 // mayDropReplaced reports whether a checkpoint would now let go of what a snapshot replaced.

@@ -218,7 +218,7 @@ func (h *herd) describe() (lines []string) {
 	for _, n := range h.nodes {
 		for _, id := range h.groups {
 			if g := n.Replica(id); g != nil {
-				entries, err := g.stream.Entries(g.stream.FirstIndex(), g.LastIndex()+1, 1<<20)
+				entries, err := g.stream.ReadEntries(g.stream.FirstIndex(), g.LastIndex()+1, 1<<20)
 				h.must(err)
 				lines = append(lines, fmt.Sprintln(n.addr, id, g.stream.HardState(), entries, g.lastApplied(), g.lineage.hash, g.members.prior, g.Config(), g.leader, g.machine, g.raft().Status()))
 			}

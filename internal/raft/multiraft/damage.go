@@ -9,6 +9,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/multiraft/rawnode"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
@@ -20,17 +21,29 @@ import (
 // replica then halts until the entry is repaired, and resumes with a new Raft, as if its
 // node had restarted. Its machine keeps what it has applied.
 
-// readEntries reads the log for Raft.
+// readEntries gives Raft what is in memory, and has the rest loaded.
 func (r *Replica) readEntries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 	entries, err := r.stream.Entries(lo, hi, maxBytes)
 	switch {
-	case !errors.Is(err, wal.ErrCorrupt):
-	case lo <= r.applied:
-		return nil, raft.ErrCompacted
-	case !r.stopped():
-		r.haltForRepair()
+	case err == nil:
+	case errors.Is(err, wal.ErrNotLoaded):
+		r.load(lo, hi, maxBytes)
+		return nil, rawnode.ErrNotLoaded
+	case errors.Is(err, wal.ErrCorrupt):
+		return nil, r.cannotRead(lo)
 	}
 	return entries, err
+}
+
+// cannotRead acts on a damaged entry, and returns the error for Raft.
+func (r *Replica) cannotRead(index uint64) error {
+	if index <= r.applied {
+		return raft.ErrCompacted
+	}
+	if !r.stopped() {
+		r.haltForRepair()
+	}
+	return wal.ErrCorrupt
 }
 
 // haltForRepair is called from within Raft, and perhaps from within the machine.
@@ -121,10 +134,15 @@ func (r *Replica) Discard(from uint64) { r.stream.Discard(from) }
 // A checkpoint that the log does not reach was committed without this copy, and makes it a
 // filling one as any snapshot would. If the log does reach it, the group may rely on what the
 // copy has acknowledged since, so it goes on counting and its holes are damage.
+//
+// If it fails with wal.ErrNotLoaded, it can be repeated within wal.Stream.LoadCheckpoint.
 func (r *Replica) Adopt(s wal.Snapshot) error {
 	d := r.host.decode(r.id, s)
 	if d.err != nil {
 		return d.err
+	}
+	if r.lacksOwnCheckpoint(&d) {
+		return wal.ErrNotLoaded
 	}
 	r.install(d, r.stream.HardState(), !r.holds(rejoin.EntryID{Index: s.Index, Term: s.Term}))
 	r.hard = r.stream.HardState()
@@ -133,18 +151,6 @@ func (r *Replica) Adopt(s wal.Snapshot) error {
 
 // GiveUp stops a copy that AwaitsRepair for good, as one that has diverged.
 func (r *Replica) GiveUp(cause error) { r.diverge(cause) }
-
-// soundEntries shows a stream without its damaged entries. Changes of members are rarely
-// among those, since the log stores them twice.
-type soundEntries struct{ *wal.Stream }
-
-func (s soundEntries) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
-	entries, err := s.Stream.Entries(lo, hi, maxBytes)
-	if errors.Is(err, wal.ErrCorrupt) {
-		return []raftpb.Entry{{Index: lo}}, nil
-	}
-	return entries, err
-}
 
 // dropUnreadable gives up a stream whose checkpoint was sound when the log was opened,
 // and is damaged now. It leaves no tombstone, so the leader makes the replica again.

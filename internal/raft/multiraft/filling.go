@@ -88,7 +88,11 @@ func (r *Replica) LacksRoom() bool { return r.noRoom && r.MissingBytes() > 0 }
 // Fill writes an entry that the copy lacks, and reports whether it did lack it. See wal.Stream.Fill.
 func (r *Replica) Fill(e raftpb.Entry) bool {
 	r.touch()
-	return r.stream.Fill(e)
+	if !r.stream.Fill(e) {
+		return false
+	}
+	r.members.noteWritten(e)
+	return true
 }
 
 // Votes reports whether the copy is a voter or a reserve.

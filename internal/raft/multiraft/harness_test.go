@@ -198,7 +198,7 @@ func (c *testCluster) start(n *testNode) {
 		CheckpointBytes: 4 << 10, Log: slog.New(slog.DiscardHandler),
 	})
 	n.Host = h
-	c.must(h.Start())
+	c.must(h.Start(ReadSaved(log, 2<<10)))
 	if c.onStart != nil {
 		c.onStart(n)
 	}

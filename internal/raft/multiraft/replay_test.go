@@ -268,7 +268,7 @@ func (p *replay) sendEntries(r *Replica, to ident.Replica, peer *testNode, last 
 	m.Index = max(f.match, p.base, min(peer.group().hard.Commit, last)) // Raft ignores one that begins below its commit index.
 	m.LogTerm, _ = r.stream.Term(m.Index)
 	if last > m.Index {
-		m.Entries, _ = r.stream.Entries(m.Index+1, last+1, 1<<20)
+		m.Entries, _ = r.stream.ReadEntries(m.Index+1, last+1, 1<<20)
 	}
 	f.missing, f.pace = false, Behind
 	r.sendRaft(&m)

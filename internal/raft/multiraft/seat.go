@@ -71,7 +71,6 @@ func (c *Convoy) update(s *seat) {
 	case r.lead == nil:
 		r.lead = &leaderState{r: r}
 	}
-	r.lead.synced = r.applied
 	for _, m := range c.crew {
 		if f := r.members.remote(m.Replica); !m.isNew {
 			f.halted, f.rejoining = false, false
@@ -95,6 +94,9 @@ func (c *Convoy) release(r *Replica, arrived bool) {
 	if c.aboard &^= 1 << r.seat; c.aboard == 0 {
 		c.timer.Stop()
 		delete(c.host.convoys, c.id)
+	}
+	if c.hasPendingEntry() {
+		r.members.noteWritten(c.entryOf(s, c.commit))
 	}
 	r.saveCommit() // As in membership.apply.
 	if c.unsynced > 0 {

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"iter"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -35,14 +37,33 @@ type Stored struct {
 
 // Describe reads a copy without running it.
 func Describe(s *wal.Stream) (Stored, error) {
-	c, err := s.LoadCheckpoint()
+	c, err := s.ReadCheckpoint()
 	if err != nil {
 		return Stored{}, err
 	}
 	im, err := decodeImage(c.State)
 	d := Stored{s.Group(), s.Replica(), im.label, im.config, s.HardState().Commit}
-	if err == nil {
-		d.Config, err = configAfter(d.Config, soundEntries{s}, c.Index+1, d.Commit)
+	if err != nil {
+		return d, err
 	}
-	return d, err
+	for e := range changesIn(s, c.Index+1, d.Commit) {
+		d.Config, _ = d.Config.Apply(decodeChange(e.Data))
+	}
+	return d, nil
+}
+
+// changesIn blocks to find the changes of members among the entries from first to last. It passes
+// over damaged entries. Changes are rarely among those, since the log stores them twice.
+func changesIn(s *wal.Stream, first, last uint64) iter.Seq[raftpb.Entry] {
+	return func(yield func(raftpb.Entry) bool) {
+		for next := first; next <= last; {
+			entries, _ := s.ReadEntries(next, last+1, 4<<20)
+			for _, e := range entries {
+				if e.Type != raftpb.EntryNormal && !yield(e) {
+					return
+				}
+			}
+			next += uint64(max(len(entries), 1))
+		}
+	}
 }

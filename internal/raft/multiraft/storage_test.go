@@ -30,9 +30,9 @@ func TestAProposalSurvivesADamagedLog(t *testing.T) {
 		c.damageWhatALaggardNeeds(leader)
 		leader.group().raft().ReportUnreachable(3)
 		c.must(leader.group().Propose([]byte("one more")))
-		if len(leader.group().stream.Holes()) == 0 {
-			c.Fatal("no read failed")
-		}
+		c.await("a failed read", 10*time.Millisecond, leader.group().stream.HasHoles)
+		leader.group().raft().ReportUnreachable(3)
+		c.must(leader.group().Propose([]byte("and one that meets the hole")))
 	})
 }
 

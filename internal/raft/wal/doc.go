@@ -7,7 +7,8 @@
 //
 // A Log is used only from its loop. Whatever is written while the disk is busy
 // becomes one batch, which takes one write and one sync. Reads see a write at
-// once; Sync says when it is durable.
+// once; Sync says when it is durable. Only Open, Close, ReadEntries and
+// ReadCheckpoint block. The last two are for tools, and for before the loop runs.
 //
 // # On disk
 //

@@ -62,11 +62,11 @@ func TestRaftBounds(t *testing.T) {
 	}
 	_, below := s.Term(2)
 	_, above := s.Term(5)
-	_, compacted := s.Entries(3, 5, 100)
+	_, compacted := s.ReadEntries(3, 5, 100)
 	if s.Retains(2) || below != raft.ErrCompacted || compacted != raft.ErrCompacted || above != raft.ErrUnavailable {
 		t.Fatalf("holds %v, errors %v, %v and %v", s.Retains(2), below, compacted, above)
 	}
-	if must(s.Term(3)) != 2 || len(must(s.Entries(4, 5, 0))) != 1 {
+	if must(s.Term(3)) != 2 || len(must(s.ReadEntries(4, 5, 0))) != 1 {
 		t.Fatal("the log for laggards is wrong")
 	}
 }

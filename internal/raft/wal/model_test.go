@@ -69,7 +69,7 @@ func (s *streamImage) committed() map[uint64][]byte {
 func imageOf(l *Log) (im image, err error) {
 	for _, s := range l.Streams() {
 		si := streamImage{Replica: s.Replica(), State: s.HardState()}
-		if si.Checkpoint, err = s.LoadCheckpoint(); err != nil {
+		if si.Checkpoint, err = s.ReadCheckpoint(); err != nil {
 			return im, err
 		}
 		for _, index := range si.Checkpoint.Live {
@@ -78,14 +78,14 @@ func imageOf(l *Log) (im image, err error) {
 				continue
 			}
 			list := []wanted{l.want(index, *s.retained(index))}
-			s.load(list)
+			s.read(list)
 			if _, err := s.soundPrefix(list); err != nil {
 				return im, err
 			}
 			si.Bodies = append(si.Bodies, list[0].entry().Data)
 		}
 		if s.LastIndex() > si.Checkpoint.Index {
-			if si.Entries, err = s.Entries(si.Checkpoint.Index+1, s.LastIndex()+1, math.MaxUint64); err != nil {
+			if si.Entries, err = s.ReadEntries(si.Checkpoint.Index+1, s.LastIndex()+1, math.MaxUint64); err != nil {
 				return im, err
 			}
 		}

@@ -61,12 +61,17 @@ func (w *wanted) damage() error {
 	return corrupt("damaged record in segment %d at offset %d", w.at.segment, w.at.offset)
 }
 
-// load blocks to read what was not cached. A record that cannot be had is left
+// read blocks to read what was not cached. A record that cannot be had is left
 // without raw. It touches nothing that the loop changes.
-func (s *Stream) load(list []wanted) {
+func (s *Stream) read(list []wanted) {
 	for rest := list; len(rest) > 0; {
 		rest = rest[readRun(rest):]
 	}
+	s.identify(list)
+}
+
+// identify takes raw from the records that are not the entries wanted.
+func (s *Stream) identify(list []wanted) {
 	for i := range list {
 		w := &list[i]
 		if w.raw == nil {
@@ -124,26 +129,46 @@ func (w *wanted) entry() raftpb.Entry {
 	return raftpb.Entry{Index: r.index, Term: r.term, Type: r.entryType, Data: r.payload}
 }
 
-// Entries implements raft.Storage. It blocks to read what is not cached. It
-// stops before a damaged entry, and fails with ErrCorrupt if that is the first.
-func (s *Stream) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
+// ReadEntries is Entries of raft.Storage. It blocks to read what is not cached, so it is not for the
+// loop. It stops before a damaged entry, and fails with ErrCorrupt if that is the first.
+func (s *Stream) ReadEntries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
+	hi, err := s.limit(lo, hi, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	list := s.wantRange(lo, hi)
+	s.read(list)
+	return s.entriesOf(list)
+}
+
+// limit lowers hi until the entries fit in maxBytes, or one is left.
+func (s *Stream) limit(lo, hi, maxBytes uint64) (uint64, error) {
 	switch {
 	case lo < s.first:
-		return nil, raft.ErrCompacted
+		return 0, raft.ErrCompacted
 	case hi > s.LastIndex()+1:
-		return nil, raft.ErrUnavailable
+		return 0, raft.ErrUnavailable
 	}
-	list := make([]wanted, 0, 4)
 	var bytes uint64
 	for index := lo; index < hi; index++ {
-		at := s.entries[index-s.first]
 		// A record is never smaller than raft reckons its entry to be.
-		if bytes += uint64(at.size); bytes > maxBytes && index > lo {
-			break
+		if bytes += uint64(s.entries[index-s.first].size); bytes > maxBytes && index > lo {
+			return index, nil
 		}
-		list = append(list, s.log.want(index, at))
 	}
-	s.load(list)
+	return hi, nil
+}
+
+func (s *Stream) wantRange(lo, hi uint64) []wanted {
+	list := make([]wanted, 0, max(lo, hi)-lo)
+	for index := lo; index < hi; index++ {
+		list = append(list, s.log.want(index, s.entries[index-s.first]))
+	}
+	return list
+}
+
+// entriesOf takes the outcome of reading entries.
+func (s *Stream) entriesOf(list []wanted) ([]raftpb.Entry, error) {
 	s.noteDamage(list)
 	list, err := s.soundPrefix(list)
 	entries := make([]raftpb.Entry, len(list))
@@ -153,19 +178,24 @@ func (s *Stream) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 	return entries, err
 }
 
-// LoadCheckpoint blocks to read the checkpoint. Without one it returns ErrGone.
+// ReadCheckpoint blocks to read the checkpoint, so it is not for the loop. Without one it returns ErrGone.
 // If the device fails the read, it returns that error and not ErrCorrupt.
-func (s *Stream) LoadCheckpoint() (Checkpoint, error) {
-	c, _, err := s.loadCheckpoint()
+func (s *Stream) ReadCheckpoint() (Checkpoint, error) {
+	c, _, err := s.readCheckpoint()
 	return c, err
 }
 
-func (s *Stream) loadCheckpoint() (Checkpoint, Terms, error) {
+func (s *Stream) readCheckpoint() (Checkpoint, Terms, error) {
 	if !s.hasCheckpoint() {
 		return Checkpoint{}, nil, ErrGone
 	}
 	list := []wanted{s.log.want(s.checkpointIndex, s.checkpointAt)}
-	s.load(list)
+	s.read(list)
+	return s.checkpointOf(list)
+}
+
+// checkpointOf takes the outcome of reading the checkpoint.
+func (s *Stream) checkpointOf(list []wanted) (Checkpoint, Terms, error) {
 	s.noteDamage(list)
 	if fault := list[0].fault; list[0].raw == nil && disk.IsFailure(fault) {
 		return Checkpoint{}, nil, fmt.Errorf("group %d cannot read its checkpoint: %w", s.group, fault)
@@ -264,10 +294,10 @@ func (s *Stream) fetch(indexes []uint64, maxBytes int, done func([]wanted)) {
 		done(list)
 	}
 	if onDisk {
-		l.readOffLoop(list, func() { s.load(list) }, finish)
+		l.readOffLoop(list, func() { s.read(list) }, finish)
 		return
 	}
-	s.load(list)
+	s.identify(list)
 	l.loop.Defer(finish)
 }
 
@@ -282,15 +312,18 @@ func (l *Log) readOffLoop(list []wanted, read, done func()) {
 		}
 	}
 	count(1)
-	bytes := 0
-	for _, w := range list {
-		bytes += int(w.at.size)
-	}
-	l.goRead(bytes, read, func() {
+	l.goRead(bytesOf(list), read, func() {
 		count(-1)
 		l.disposeOfRetired()
 		done()
 	})
+}
+
+func bytesOf(list []wanted) (bytes int) {
+	for i := range list {
+		bytes += int(list[i].at.size)
+	}
+	return bytes
 }
 
 // goRead is Go for a read, which Options.OnRead times.

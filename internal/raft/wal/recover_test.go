@@ -149,7 +149,7 @@ func FuzzRecover(f *testing.F) {
 		}
 		r.log = must(l, err)
 		for _, s := range l.Streams() {
-			must(s.Entries(s.FirstIndex(), s.LastIndex()+1, 1<<20))
+			must(s.ReadEntries(s.FirstIndex(), s.LastIndex()+1, 1<<20))
 			s.Append(raftpb.HardState{}, nil)
 		}
 		expunged := false

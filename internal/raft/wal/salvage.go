@@ -35,7 +35,7 @@ func (l *Log) Remains() []Remains {
 		r := Remains{Group: d.group, Replica: d.replica, Commit: d.state.Commit, Last: d.last, draft: *d.draft}
 		r.reader = &Stream{log: l, group: d.group, replica: d.replica}
 		if s := l.streams[d.group]; s != nil && s.replica == d.replica {
-			r.Checkpoint, _ = s.LoadCheckpoint()
+			r.Checkpoint, _ = s.ReadCheckpoint()
 		}
 		list = append(list, r)
 	}
@@ -54,7 +54,7 @@ func (r Remains) Entry(index uint64) (raftpb.Entry, bool) {
 			continue
 		}
 		list := []wanted{r.reader.log.want(index, v.at)}
-		r.reader.load(list)
+		r.reader.read(list)
 		if list[0].raw != nil {
 			return list[0].entry(), true
 		}

@@ -1,6 +1,10 @@
 package core
 
-import "github.com/drover-mq/drover/internal/queue/session"
+import (
+	"cmp"
+
+	"github.com/drover-mq/drover/internal/queue/session"
+)
 
 // MemoryPlan divides a node's memory limit among the things that clients can make it hold.
 // Each part is the limit of a fair.Account, which one tenant can take to twice that. No
@@ -80,7 +84,7 @@ func MemoryBytesFor(messageBytes int64) int64 {
 	return 32 * messageBytes
 }
 
-// CacheBytesFor sizes the log's cache. An entry that does not fit is read back from disk, on the loop.
+// CacheBytesFor sizes the log's cache. An entry that does not fit is read back from disk, and its queue waits for that.
 // So it holds the largest messages, and as far as the limit allows, what a busy node writes in half a second.
 func CacheBytesFor(messageBytes, limitBytes int64) int {
 	if messageBytes <= usualMessageBytes {
@@ -88,3 +92,6 @@ func CacheBytesFor(messageBytes, limitBytes int64) int {
 	}
 	return int(6 * messageBytes)
 }
+
+// replayBytesFor bounds the entries that a node reads before it starts. The cache is empty then, and no client is connected.
+func replayBytesFor(cacheBytes int) int64 { return 2 * cmp.Or(int64(cacheBytes), 2*usualMessageBytes) }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -473,12 +474,18 @@ func TestACopyIsKeptIfItsCheckpointCannotBeReadDuringAStart(t *testing.T) {
 		var outcome error
 		n.loop = r.NewLoop()
 		n.port = r.net.Listen(n.loop, n.name)
+		isRecovered := false // The log has been recovered, and the copies have yet to be opened.
+		n.disk.Intercept(func(op memdisk.Op, name string) error {
+			if isRecovered = isRecovered || strings.Contains(string(debug.Stack()), "multiraft.ReadSaved"); isRecovered {
+				return failReads(op, name)
+			}
+			return nil
+		})
 		_, err := Open(n.loop, n.disk, n.port, Config{
 			Name: n.name, Addr: n.name, SegmentBytes: 64 << 10, Log: slog.New(slog.DiscardHandler),
 			OnStart: func() { r.Fatal("it started without its copies") }, OnFatal: func(err error) { outcome = err },
 		})
 		r.must(err)
-		n.disk.Intercept(failReads) // The log has been recovered, and the copies have yet to be opened.
 		if r.RunFor(time.Second); !errors.Is(outcome, ErrDiskRefuses) {
 			r.Fatalf("the start ended with %v", outcome)
 		}

@@ -49,7 +49,7 @@ func withEntry(data []byte, committed uint64) func(*wal.Log, *wal.Stream) {
 // withCheckpoint ends the stream in a checkpoint. That has the label of the last one, and the given state of a queue.
 func withCheckpoint(t *testing.T, state []byte, edit func(image []byte) []byte) func(*wal.Log, *wal.Stream) {
 	return func(log *wal.Log, s *wal.Stream) {
-		c, loadErr := s.LoadCheckpoint()
+		c, loadErr := s.ReadCheckpoint()
 		old, err := multiraft.ReadSnapshot(c)
 		if err := errors.Join(loadErr, err); err != nil {
 			t.Fatal(err)

@@ -1,0 +1,142 @@
+package multiraft
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/raft/wal"
+)
+
+// Raft is shown only the entries that are in memory. When it asks for others, the log loads them off the loop, and
+// Raft is then made to ask again. Meanwhile the replica goes on writing, acknowledging and voting. If it has yet to apply
+// those entries, they may change its members. So it does not stand, rejoin or describe itself until it has.
+
+// loadPatience is how long a leader's own read may hold up its group.
+const loadPatience = 2 * time.Second
+
+// loads is what a replica keeps while its entries are being loaded.
+type loads struct {
+	from      []uint64 // the first entry of each
+	postponed []postponedStep
+}
+
+// postponedStep waits until all that is committed can be applied. It replaces an earlier one of the same kind for the same member.
+type postponedStep struct {
+	kind   stepKind
+	member ident.Replica
+	take   func()
+}
+
+type stepKind uint8
+
+const (
+	stepCampaign stepKind = iota
+	stepTakeOver
+	stepAnswer
+)
+
+// awaitsLoad reports whether the next entry to be applied is being loaded. It is current after process.
+func (r *Replica) awaitsLoad() bool { return r.loads != nil && !r.stopped() && r.node.LacksCommitted() }
+
+// load has entries read that Raft has asked for. One read for each member is enough, and the rest wait for the leader's next round.
+func (r *Replica) load(lo, hi, maxBytes uint64) {
+	if r.loads == nil {
+		r.loads = &loads{}
+	}
+	ls := r.loads
+	if slices.Contains(ls.from, lo) {
+		return
+	}
+	if lo != r.applied+1 && len(ls.from) > len(r.members.remotes) {
+		r.wakeLeader()
+		return
+	}
+	ls.from = append(ls.from, lo)
+	var timer *loop.Timer
+	var watch func()
+	watch = func() {
+		timer = r.host.loop.After(loadPatience, func() {
+			r.yieldIfHeldUp()
+			watch()
+		})
+	}
+	watch()
+	r.stream.Load(lo, hi, maxBytes, func() {
+		timer.Stop()
+		ls.from = slices.DeleteFunc(ls.from, func(from uint64) bool { return from == lo })
+		r.useLoad(lo)
+	})
+}
+
+// useLoad runs while the entries from lo on are in memory.
+func (r *Replica) useLoad(lo uint64) {
+	if !r.stopped() {
+		r.sendLoaded(lo)
+		r.process()
+	}
+	var steps []postponedStep
+	if !r.awaitsLoad() {
+		steps, r.loads.postponed = r.loads.postponed, nil
+	}
+	if len(r.loads.from) == 0 {
+		r.loads = nil
+	}
+	for _, step := range steps {
+		step.take()
+	}
+}
+
+func (r *Replica) sendLoaded(lo uint64) {
+	defer r.surviveCorruption()
+	if r.raft().Status().RaftState == raft.StateLeader {
+		r.raft().SendFrom(lo)
+	}
+}
+
+// postpone is for a replica that awaitsLoad.
+func (r *Replica) postpone(kind stepKind, member ident.Replica, take func()) {
+	isReplaced := func(s postponedStep) bool { return s.kind == kind && s.member == member }
+	r.loads.postponed = append(slices.DeleteFunc(r.loads.postponed, isReplaced), postponedStep{kind, member, take})
+}
+
+// takeOverOnceLoaded postpones a leader's word to stand, for as long as that leader waits.
+func (r *Replica) takeOverOnceLoaded(m raftpb.Message) {
+	toldAt := r.host.loop.Now()
+	r.postpone(stepTakeOver, 0, func() {
+		if r.takesPart() && r.mayStand() && !r.isOverdue(r.host.loop.Now()-toldAt, handoverLimit) {
+			r.step(m)
+		}
+	})
+}
+
+// yieldIfHeldUp follows a load that is overdue. A handover would need those entries too, so the leader leaves the others to elect one of their own.
+func (r *Replica) yieldIfHeldUp() {
+	standsStill := r.applied < r.LastIndex() && r.host.loop.Now()-r.appliedAt >= loadPatience
+	if r.lead != nil && r.convoy == nil && standsStill && r.SpareVoters() >= 0 {
+		r.lead.abstain()
+	}
+}
+
+// HasTail reports whether Revive can do without LoadTail.
+func (r *Replica) HasTail() bool { return r.stopped() || r.stream.IsLoaded(r.applied+1) }
+
+// LoadTail reads the entries that the copy has yet to apply, which are in memory while use runs.
+func (r *Replica) LoadTail(use func()) {
+	r.stream.Load(r.applied+1, math.MaxUint64, math.MaxUint64, use)
+}
+
+// lacksOwnCheckpoint reports whether the checkpoint must be loaded before a snapshot can replace it. See sourcesOf.
+func (r *Replica) lacksOwnCheckpoint(d *decoded) bool {
+	if d.Index <= r.applied || !r.mayBeRespilledIn(d) {
+		return false
+	}
+	_, err := r.stream.LoadedCheckpoint()
+	return errors.Is(err, wal.ErrNotLoaded)
+}

@@ -3,6 +3,10 @@
 A fault test that fails is a reason to fix the system. One that is itself wrong may be replaced only by
 one as strict, and somebody who did not write the change must check that. These are the verdicts.
 
+The changes for v0.6.0 have [an independent check](test-changes/review.md) of their own, and are listed by subject:
+[closed queues](test-changes/closed-queues.md), [delivery limits and outcomes](test-changes/delivery-limits-and-outcomes.md), [health](test-changes/health.md), [older versions](test-changes/older-versions.md),
+[answers to operators](test-changes/operators-answers.md), [requests and grants](test-changes/requests-and-grants.md), [slow copies](test-changes/slow-copies.md) and [tools](test-changes/tools-mark-what-they-bring.md).
+
 | change | verdict |
 |---|---|
 | `sim`, after seed 5240: no crash may expose an earlier flipped bit while a queue may shrink to two voters | **Weakened; reverted.** The seed showed a real gap ([simulator.md](simulator.md)), which [reserves](reserves.md) later closed. The older limit, on destroying a disk then, went with it. It was wider than the gap: with no such limit, seeds 0 to 2,499 passed too. |

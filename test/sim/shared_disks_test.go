@@ -346,11 +346,13 @@ func TestAQueueWhoseLettersFindNoRoomCanBeDeleted(t *testing.T) {
 			s.perform(s.nodes[0], "the delete", 15*time.Second, func(ch *broker.Channel, done func(*amqp.Error)) {
 				count := func(n int, err *amqp.Error) { dropped = n; done(err) }
 				ch.DeleteQueue(name, false, false, func(n int, err *amqp.Error) {
-					if closed := s.recordsOnceNamed(name); name == "pile" && len(closed) > 0 {
-						ch.DeleteQueueWithCare(closed[0].Name, 0, false, false, count)
-					} else {
+					if name != "pile" || err != nil {
 						count(n, err)
+						return
 					}
+					closed := s.recordsOnceNamed(name)
+					s.expect(len(closed) == 1, "the first delete has dropped the letters")
+					ch.DeleteQueueWithCare(closed[0].Name, 0, false, false, count)
 				})
 			})
 			s.expect(dropped > 0, "%s was empty", name)

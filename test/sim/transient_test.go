@@ -10,6 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/queue/queuehost"
 )
 
 // talker is a connection that publishes to a transient queue and consumes from it.
@@ -67,17 +68,19 @@ func (s scene) ownerlessQueue(afterDeclare func(host *node)) (host *node) {
 	return host
 }
 
-// expectKept deletes the ownerless queue, once its leader has shown that it has the message.
+// expectKept deletes the ownerless queue, once its leader has read the message.
 func (s scene) expectKept() {
 	g := s.recordOfTransient().Group
-	s.await("the message", time.Minute, func() bool {
-		n := s.leader(g)
-		if n == nil {
-			return false
+	var read queuehost.Browsed
+	for deadline := s.Now() + time.Minute; len(read.Messages) == 0; s.pass(100 * time.Millisecond) {
+		s.expect(s.Now() < deadline, "the message cannot be read")
+		if n := s.leader(g); n != nil {
+			n.loop.Post(func() {
+				n.Queues.Browse(queuehost.BrowseQuery{Group: g, Count: 1, BodyBytesMax: 100}, func(b queuehost.Browsed) { read = b })
+			})
 		}
-		stats, _ := n.Queues.Stats(g)
-		return stats.Ready == 1
-	})
+	}
+	s.expect(read.Ready == 1 && string(amqp.Message(read.Messages[0].Payload).Body()) == "kept", "the queue has %+v", read)
 	s.order(meta.DeleteQueue{Group: g})
 }
 

@@ -80,7 +80,9 @@ func (c *chaos) run() *chaos {
 }
 
 func (c *chaos) drained() queue.Stats {
-	return queue.Stats{Consumers: 1, Published: uint64(len(c.messages)), Delivered: c.stats().Delivered, Extra: c.stats().Extra}
+	now, count := c.stats(), uint64(len(c.messages))
+	extra := queue.ExtraStats{Acks: count, Redeliveries: now.Extra.Redeliveries}
+	return queue.Stats{Consumers: 1, Published: count, Delivered: now.Delivered, Extra: extra}
 }
 
 func (c *chaos) faultLength() time.Duration {

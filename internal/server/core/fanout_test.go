@@ -72,7 +72,8 @@ func TestAStopHoldsUpNoPublisherWhenATemporaryQueueCannotMove(t *testing.T) {
 	eachSeed(t, 3, func(r *rig) {
 		others := except(r.nodes, r.metadataLeader())
 		away, b := others[0], r.broadcaster(others[1])
-		r.declarer(away).subscribe(broker.QueueDeclare{Name: "q"})
+		r.lodge(away, "q", b.node)
+		r.do(b.node, meta.Bind{Binding: meta.Binding{VHost: "/", Source: "amq.fanout", Destination: "q"}})
 		r.do(b.node, meta.SetMoves{Paused: new(true)})
 		b.broadcast(false)
 		away.loop.Post(away.StepDown)

@@ -9,11 +9,31 @@ import (
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
-func (r *rig) seal(via *machine, q *meta.Queue) {
+func (r *rig) end(via *machine, q *meta.Queue, rule session.LetterRule) {
 	r.Helper()
 	call(r, via, func(done func(int, error)) {
-		r.client(via, q).queue.Seal(session.SealOptions{Letters: session.DropLetters}, func() bool { return true }, done)
+		r.client(via, q).queue.Seal(session.SealOptions{Letters: rule}, func() bool { return true }, done)
 	})
+}
+
+func (r *rig) seal(via *machine, q *meta.Queue) { r.end(via, q, session.DropLetters) }
+
+// deleteAsAClient seals the queue, or only closes it if a job is held.
+func (r *rig) deleteAsAClient(via *machine, q *meta.Queue, holdsJob bool) {
+	if holdsJob {
+		c := r.client(via, q)
+		c.publish("held")
+		call(r, via, func(done func(*session.Delivery, error)) {
+			c.queue.Get(false, func(d *session.Delivery, _ int, err error) { done(d, err) })
+		})
+	}
+	r.end(via, q, session.AwaitLetters)
+}
+
+func sealedAndClosed(t *testing.T, scene func(r *rig, holdsJob bool)) {
+	for name, holdsJob := range map[string]bool{"sealed": false, "closed": true} {
+		t.Run(name, func(t *testing.T) { eachSeed(t, 9, func(r *rig) { scene(r, holdsJob) }) })
+	}
 }
 
 // forkByWaiver has two copies do something behind a partition. One of them is put back to before that,
@@ -37,14 +57,18 @@ func (r *rig) forkByWaiver(q *meta.Queue, behindThePartition func(via *machine))
 }
 
 func TestACopyThatAWaiverGaveUpDoesNotEndTheLivingQueue(t *testing.T) {
-	eachSeed(t, 9, func(r *rig) {
+	sealedAndClosed(t, func(r *rig, holdsJob bool) {
 		q := r.declareApartFromTheMetadata()
-		givenUp, via := r.forkByWaiver(q, func(via *machine) { r.seal(via, q) })
+		givenUp, via := r.forkByWaiver(q, func(via *machine) { r.deleteAsAClient(via, q, holdsJob) })
 		r.client(via, q).publish("a")
 
 		late := r.client(givenUp, q)
 		tag := late.send("b")
-		givenUp.loop.Post(func() { givenUp.Feed.Do(meta.DeleteQueue{Group: q.Group}, func(meta.Result, error) {}) })
+		for _, unlinks := range []bool{false, true} {
+			givenUp.loop.Post(func() {
+				givenUp.Feed.Do(meta.DeleteQueue{Group: q.Group, Unlinks: unlinks}, func(meta.Result, error) {})
+			})
+		}
 		r.RunFor(time.Second)
 		givenUp.cut = false
 		r.RunFor(20 * time.Second)
@@ -77,10 +101,10 @@ func TestWhatAWaiverGaveUpIsSetAsideEvenIfTheQueueWasDeletedSince(t *testing.T) 
 
 // The given-up copy was frozen while it had a leader, and takes a publish before it notices how long ago that was.
 func TestTheSealOfAFrozenCopyThatWasGivenUpDropsNoPublish(t *testing.T) {
-	eachSeed(t, 9, func(r *rig) {
+	sealedAndClosed(t, func(r *rig, holdsJob bool) {
 		q := r.declareApartFromTheMetadata()
 		givenUp, via := r.forkByWaiver(q, func(via *machine) {
-			r.seal(via, q)
+			r.deleteAsAClient(via, q, holdsJob)
 			r.RunFor(100 * time.Millisecond)
 			via.loop.Pause()
 		})
@@ -90,6 +114,10 @@ func TestTheSealOfAFrozenCopyThatWasGivenUpDropsNoPublish(t *testing.T) {
 		tag := late.send("b")
 		givenUp.cut = false
 		givenUp.loop.Resume()
+		if holdsJob && late.fate(tag) == session.ErrUnavailable { // The job's session is from before the fork, so it starts over.
+			r.expectMessages(via, q.Name, "a")
+			return
+		}
 		r.must(late.fate(tag)) // A gateway that believes the seal confirms the message as unroutable.
 		r.expectMessages(via, q.Name, "a", "b")
 	})

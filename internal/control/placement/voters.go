@@ -50,11 +50,15 @@ func MetaVoters(nodes []Node, current []ident.Node) []ident.Node {
 
 // seatsAmong returns how many voters the metadata can have now.
 func seatsAmong(nodes []Node, current []ident.Node) int {
-	usable, expected := 0, 0
+	usable, sound, expected := 0, 0, 0
 	for _, n := range nodes {
 		expected += count(!n.Departing || n.Lost)
-		usable += count(n.open() || !n.Departing && slices.Contains(current, n.ID))
+		stays := !n.Departing && slices.Contains(current, n.ID)
+		usable += count(n.open() || stays)
+		sound += count(n.open() && !n.Slow || stays)
 	}
+	// A slow node may never catch up, so the group does not grow beyond three for its sake.
+	usable = max(sound, min(usable, 3))
 	// A dead third voter is better than none: with two, either one is fatal.
 	return max(MetaSize(usable), min(expected, 3))
 }

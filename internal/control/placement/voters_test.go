@@ -19,3 +19,18 @@ func TestADrainingVoterKeepsItsSeatWhileItsOnlySuccessorIsAbsent(t *testing.T) {
 		t.Errorf("the voters are %v", voters)
 	}
 }
+
+func TestASlowNodeGetsASeatOnlyIfThreeAreNeeded(t *testing.T) {
+	for size, want := range map[int]bool{3: true, 5: false} {
+		nodes := []Node{{ID: 9, Rack: "a", Slow: true}}
+		var current []ident.Node
+		for i := range size {
+			id, leaves := ident.Node(i+1), i == 0
+			nodes = append(nodes, Node{ID: id, Rack: string(rune('a' + i%3)), Departing: leaves, Draining: leaves, Retired: leaves})
+			current = append(current, id)
+		}
+		if voters := MetaVoters(nodes, current); len(voters) != 3 || slices.Contains(voters, 1) || slices.Contains(voters, 9) != want {
+			t.Errorf("of %d voters one leaves, and they become %v", size, voters)
+		}
+	}
+}

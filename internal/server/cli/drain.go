@@ -119,8 +119,21 @@ func (o *operator) awaitDrain(p *progress, timeout time.Duration) error {
 	if err == nil {
 		fmt.Fprintf(w, "Drained %s in %.2f s. Switch off when you like; `drover remove` forgets drained nodes.\n",
 			list(p.nodes), time.Since(p.began).Seconds())
+		if down := p.nodesDown(); len(down) > 0 {
+			fmt.Fprintf(w, "Not erased: %s. A node that is down, or whose disk has stalled, may still have messages on that disk.\n", list(down))
+		}
 	}
 	return err
+}
+
+// nodesDown returns those of the drain's nodes that were not waited for.
+func (p *progress) nodesDown() (names []string) {
+	for _, name := range p.nodes {
+		if n, isKnown := nodeNamed(p.status, name); isKnown && !n.Live {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func (o *operator) watchDrain(p *progress, v view, timeout time.Duration) error {

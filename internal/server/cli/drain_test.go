@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -177,4 +178,17 @@ func TestADryRunSaysThatMovesArePaused(t *testing.T) {
 	sh.run("drain n4 --dry-run").expect(0, "Nothing would block it")
 	sh.run("moves pause").expect(0)
 	sh.run("drain n4 --dry-run").expect(0, "Moves are paused, so it would wait")
+}
+
+func TestADrainNamesTheLeaversThatHaveNotErasedTheirDisks(t *testing.T) {
+	for _, isDown := range []bool{false, true} {
+		t.Run(fmt.Sprint(isDown), func(t *testing.T) {
+			c := admintest.New(t, 4, 2, 40)
+			c.SetDown(isDown, "n4")
+			r := scripted(t, c, pass, func() { c.Step(100) }, func() { c.Step(100) }).run("drain n4").expect(0, "Drained n4")
+			if strings.Contains(r.stdout, "Not erased: n4.") != isDown {
+				t.Errorf("with n4 down (%v), it prints:\n%s", isDown, r.stdout)
+			}
+		})
+	}
 }

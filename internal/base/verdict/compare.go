@@ -13,6 +13,12 @@ const (
 	waitMin    = 50 * time.Millisecond
 	readMin    = 200 * time.Millisecond
 	peerFactor = 3
+	// So is the lateness of a starved loop, as far as it adds up to more than lateMin in a second.
+	lateMin = 200 * time.Millisecond
+	// Peers that are late by crowdedLate in a second are short of processors too. The busiest node is then far later than most.
+	crowdedLate   = 25 * time.Millisecond
+	crowdedFactor = 10
+	latenessSpan  = 3 * time.Second
 	// peakMemory is how long a node takes to forget a long wait. It covers peers that stall alike, but not at the same moment.
 	peakMemory = 20 * time.Second
 	// A question is repeated after askAgain if too few answer it, or if their answers have excused every wait.
@@ -22,25 +28,36 @@ const (
 )
 
 // Reading is how long a node has lately waited at most, for whatever reason.
-type Reading struct{ Disk, Loop time.Duration }
+type Reading struct {
+	Disk, Loop time.Duration
+	// LatePerSecond is what its loop's lateness adds up to, on average over latenessSpan.
+	LatePerSecond time.Duration
+}
 
 // sample is a wait that was seen in a tick of some length.
 type sample struct {
-	at           time.Duration
-	part         Part
-	wait, length time.Duration
+	at            time.Duration
+	part          Part
+	wait, length  time.Duration
+	latePerSecond time.Duration // only if the process was starved
 }
 
 // lost returns how much of the tick was lost, given the reading of most peers.
 func (s sample) lost(peers Reading) time.Duration {
-	limit := max(waitMin, peerFactor*peers.Disk)
+	var excess time.Duration
 	switch s.part {
 	case Process:
-		limit = max(waitMin, peerFactor*peers.Loop)
+		limit := max(waitMin, peerFactor*peers.Loop)
+		if peers.LatePerSecond >= crowdedLate {
+			limit = max(waitMin, crowdedFactor*peers.Loop)
+		}
+		excess = max(s.wait-limit, s.latePerSecond-max(lateMin, crowdedFactor*peers.LatePerSecond))
 	case Reads:
-		limit = max(readMin, limit)
+		excess = s.wait - max(readMin, peerFactor*peers.Disk)
+	default:
+		excess = s.wait - max(waitMin, peerFactor*peers.Disk)
 	}
-	lost := min(max(s.wait-limit, 0), s.length)
+	lost := min(max(excess, 0), s.length)
 	if lost < freezeMin {
 		return min(lost, hiccupMax)
 	}
@@ -85,8 +102,9 @@ func (c *comparison) add(s sample) {
 
 // Reading is this node's answer to a peer. The sync that it made for that peer took so long.
 func (j *Judge) Reading(now, sync time.Duration) Reading {
-	c := &j.comparison
-	return Reading{Disk: max(c.disk.value(now), sync), Loop: max(c.loop.value(now), j.work.lateness(now))}
+	c, late := &j.comparison, j.work.lateness(now)
+	usually, _ := j.work.latePerSecond(now, latenessSpan)
+	return Reading{Disk: max(c.disk.value(now), sync), Loop: max(c.loop.value(now), late), LatePerSecond: usually}
 }
 
 // HasQuestion reports whether the node should ask its peers for their readings now.
@@ -108,7 +126,7 @@ func (j *Judge) Answer(now time.Duration, question uint64, r Reading) {
 	if question != c.question || c.missing == 0 {
 		return
 	}
-	c.worst = Reading{max(c.worst.Disk, r.Disk), max(c.worst.Loop, r.Loop)}
+	c.worst = Reading{max(c.worst.Disk, r.Disk), max(c.worst.Loop, r.Loop), max(c.worst.LatePerSecond, r.LatePerSecond)}
 	if c.missing--; c.missing > 0 {
 		return
 	}

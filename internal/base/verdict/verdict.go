@@ -101,10 +101,15 @@ type Judge struct {
 func (j *Judge) Observe(now time.Duration, s Signs) {
 	t := j.work.note(now, s)
 	j.failing = s.Failing
+	late, isStarved := j.work.latePerSecond(now, time.Second)
 	j.comparison.noteOwn(now, Reading{Disk: max(s.Sync, s.Read), Loop: t.late})
-	j.comparison.add(sample{now, Process, t.standstill(), t.length})
-	j.comparison.add(sample{now, Syncs, j.work.unexplained(now, s.Sync), t.length})
-	j.comparison.add(sample{now, Reads, j.work.unexplained(now, s.Read), t.length})
+	process := sample{at: now, part: Process, wait: t.standstill(), length: t.late}
+	if isStarved {
+		process.latePerSecond = late
+	}
+	j.comparison.add(process)
+	j.comparison.add(sample{at: now, part: Syncs, wait: j.work.unexplained(now, s.Sync), length: t.length})
+	j.comparison.add(sample{at: now, part: Reads, wait: j.work.unexplained(now, s.Read), length: t.length})
 	j.judgeLinks(now, s)
 }
 

@@ -51,6 +51,8 @@ func TestTheRightPartIsNamed(t *testing.T) {
 		"errors":                           {Period, Signs{Failing: true, Sync: time.Second}, Faults},
 		"a bad link":                       {Period, Signs{LinksAreWorst: true}, Links},
 		"a starved process":                {time.Second, Signs{CPU: 20 * ms, Sync: 1900 * ms, Read: time.Second, LinksAreWorst: true}, Process},
+		"a tight quota":                    {100 * ms, Signs{CPU: 2 * ms, Sync: 190 * ms}, Process},
+		"a wide quota":                     {100 * ms, Signs{CPU: 50 * ms, Sync: 190 * ms}, None},
 		"a busy loop":                      {time.Second, Signs{CPU: time.Second, Sync: 1900 * ms}, None},
 		"a busy loop on a third of a core": {time.Second, Signs{CPU: 330 * ms, Sync: 1900 * ms}, None},
 		"a busy disk":                      {Period, Signs{Sync: 800 * ms, Read: 800 * ms, DiskBytes: 3 << 20}, None},
@@ -85,6 +87,14 @@ func TestOnlyAMajorityOfQuickPeersConvicts(t *testing.T) {
 		if v := m.run(time.Minute, Period, Signs{Sync: 400 * ms}); v.Sick != c.isSick || len(m.comparison.samples) > int(sampleLife/Period)+1 {
 			t.Errorf("%+v: the verdict is %+v, with %d samples", c, v, len(m.comparison.samples))
 		}
+	}
+}
+
+func TestTheLatestOfManyLateLoopsIsNotSick(t *testing.T) {
+	m := newMachine()
+	m.peers = Reading{Loop: 60 * ms, LatePerSecond: 120 * ms}
+	if v := m.run(time.Minute, 400*ms, Signs{CPU: 10 * ms}); v != (Verdict{}) {
+		t.Errorf("the verdict is %+v", v)
 	}
 }
 

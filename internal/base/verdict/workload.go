@@ -5,6 +5,8 @@ import "time"
 const (
 	// A loop is only busy while its process gets one part in cpuFactor of a core.
 	cpuFactor = 4
+	// A quota stops a process for moments that are each too short to count. It is starved if it gets under one part in starvedFactor of a core.
+	starvedFactor = 8
 	// A disk is only busy while it moves modestBytesPerSecond. What it was given up to bytesLead before a wait may delay that too.
 	modestBytesPerSecond = 50 << 20
 	bytesLead            = time.Second
@@ -52,6 +54,17 @@ func (w *workload) note(now time.Duration, s Signs) tick {
 	w.latest, w.totals = (w.latest+1)%len(w.ticks), s
 	w.ticks[w.latest] = t
 	return t
+}
+
+// latePerSecond is the loop's lateness in the ticks of some span, for each second. It reports whether the process was starved in them.
+func (w *workload) latePerSecond(now, span time.Duration) (late time.Duration, isStarved bool) {
+	var length, cpu time.Duration
+	for i := range w.ticks {
+		if t := &w.ticks[i]; t.end > max(now-span, 0) {
+			late, length, cpu = late+t.late, length+t.length, cpu+t.cpu
+		}
+	}
+	return time.Duration(float64(late) / max(length, span).Seconds()), starvedFactor*cpu < length
 }
 
 // unexplained returns the part of a wait for the disk that is due neither to its traffic nor to a late loop.

@@ -92,7 +92,8 @@ func (c *Core) receiveHealth(from ident.Node, msg []byte) {
 	judge, in, now := &c.examiner.judge, wire.NewReader(msg), c.loop.Now()
 	isAnswer, question := in.Bool(), in.Uint()
 	if isAnswer {
-		if r := (verdict.Reading{Disk: time.Duration(in.Int()), Loop: time.Duration(in.Int())}); in.Err() == nil {
+		r := verdict.Reading{Disk: time.Duration(in.Int()), Loop: time.Duration(in.Int()), LatePerSecond: time.Duration(in.Int())}
+		if in.Err() == nil {
 			judge.Answer(now, question, r)
 			c.followVerdict()
 		}
@@ -106,7 +107,8 @@ func (c *Core) receiveHealth(from ident.Node, msg []byte) {
 	}
 	c.Log.Sync(func() {
 		r := judge.Reading(c.loop.Now(), c.loop.Now()-now)
-		c.Mesh.Send(from, peer.Health, wire.Int(wire.Int(wire.Uint(wire.Bool(nil, true), question), r.Disk), r.Loop))
+		head := wire.Uint(wire.Bool(nil, true), question)
+		c.Mesh.Send(from, peer.Health, wire.Int(wire.Int(wire.Int(head, r.Disk), r.Loop), r.LatePerSecond))
 	})
 }
 

@@ -113,7 +113,7 @@ func TestAHalfDeadNodeIsNamedAndIsNotFeltByOtherNodesClients(t *testing.T) {
 		}},
 		{"syncs", "disk", slowDisk, []rhythm{{length: 70 * ms}, {length: 300 * ms}, {length: 1500 * ms}, {length: 4 * time.Second}}},
 		{"pauses", "process", stutter, []rhythm{
-			{150 * ms, 300 * ms}, {250 * ms, time.Second}, {550 * ms, 850 * ms}, {500 * ms, 5 * time.Second}, {980 * ms, time.Second},
+			{98 * ms, 100 * ms}, {80 * ms, 100 * ms}, {150 * ms, 300 * ms}, {250 * ms, time.Second}, {550 * ms, 850 * ms}, {500 * ms, 5 * time.Second}, {980 * ms, time.Second},
 			{1500 * ms, 5500 * ms}, {3 * time.Second, 7 * time.Second},
 		}},
 	} {
@@ -189,6 +189,7 @@ func TestNodesThatAreSlowTogetherAreNotSick(t *testing.T) {
 		"uneven disks": {unevenDisk, rhythm{length: 200 * ms}},
 		"short stalls": {stallingDisk, rhythm{1500 * ms, 5500 * ms}},
 		"long stalls":  {stallingDisk, rhythm{20 * time.Second, 45 * time.Second}},
+		"quotas":       {stutter, rhythm{90 * ms, 100 * ms}},
 		"pauses":       {stutter, rhythm{500 * ms, 2 * time.Second}},
 	} {
 		t.Run(name, func(t *testing.T) {

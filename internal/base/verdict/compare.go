@@ -16,9 +16,11 @@ const (
 	// So is the lateness of a starved loop, as far as it adds up to more than lateMin in a second.
 	lateMin = 200 * time.Millisecond
 	// Peers that are late by crowdedLate in a second are short of processors too. The busiest node is then far later than most.
-	crowdedLate   = 25 * time.Millisecond
+	crowdedLate   = 10 * time.Millisecond
 	crowdedFactor = 10
-	latenessSpan  = 3 * time.Second
+	// Sums of lateness differ more widely still.
+	sumFactor    = 24
+	latenessSpan = 3 * time.Second
 	// peakMemory is how long a node takes to forget a long wait. It covers peers that stall alike, but not at the same moment.
 	peakMemory = 20 * time.Second
 	// A question is repeated after askAgain if too few answer it, or if their answers have excused every wait.
@@ -51,7 +53,7 @@ func (s sample) lost(peers Reading) time.Duration {
 		if peers.LatePerSecond >= crowdedLate {
 			limit = max(waitMin, crowdedFactor*peers.Loop)
 		}
-		excess = max(s.wait-limit, s.latePerSecond-max(lateMin, crowdedFactor*peers.LatePerSecond))
+		excess = max(s.wait-limit, s.latePerSecond-max(lateMin, sumFactor*peers.LatePerSecond))
 	case Reads:
 		excess = s.wait - max(readMin, peerFactor*peers.Disk)
 	default:

@@ -33,7 +33,8 @@ Package `verdict` is the one judge. It counts *lost time* for each part: a wait,
 A peer answers with its longest wait of the last 20 s, and not only with that sync. Otherwise volumes that are throttled alike, but at different moments, would take turns at being sick.
 With five such nodes in simulated time, nobody is suspect after the first minute, and there are no more elections.
 
-Peers of v0.5.0 skip the new kind of message. So in a roll no disk is called slow until most of a node's peers have the new binary. A failing disk and bad links need no answers.
+Peers of v0.5.0 skip the new kind of message. I first deleted the old comparison outright, since safety did not need it. An independent check then showed a slow disk keeping its leaders for a whole roll,
+with a p99 of 2.8 s, where v0.5.0 cured that in 14 s. So a node asks only peers with the new binary, and the leader also compares mean sync times for as long as any node has the old one.
 
 ### Busy is not sick
 
@@ -42,6 +43,10 @@ The main job is a drain under heavy traffic, in which the targets' disks and the
 - **The loop.** A late tick is excused by four times the processor time that the process used meanwhile. A long turn burns a core, and a paused or throttled process burns none.
 - **The disk.** A wait is excused by the bytes that all cells moved during it and in the second before, at 50 MB/s. A read counts as 64 KiB at least.
 - **The right part.** A wait for the disk is also excused by twice the loop's lateness, since its end is noticed on the loop.
+
+My sweep had no pause under 150 ms, and passed. A real process that ran for 2 ms in every 100, as under a quota, was never late by over 50 ms, kept its leaders, and gave a p99 of 200 ms.
+So a process that gets under an eighth of a core also adds up its lateness over a second. With three times the peers' sum as the limit, 48 nodes on four cores then blamed at least seven of their number:
+the busiest were late by 750 ms a second, and their peers by 240. On a machine with room, peers are late by under 1 ms a second. So the limit is 24 times their mean, and a single standstill needs ten times theirs once they are late by 10 ms a second.
 
 The price is blindness: a machine that moves over 50 MB/s has no slow disk, until a sync stalls for 2 s.
 
@@ -93,8 +98,24 @@ The test of a network at twice its capacity then failed, and I took that for my 
 
 ## What was measured
 
-In simulated time, five nodes take 100 publishes a second. There are 22 faults: stalls from 120 ms in every 500 ms to a hang, syncs of 70 ms to 4 s, and pauses from 150 ms in 300 ms to 3 s in 7 s.
+In simulated time, five nodes take 100 publishes a second. There are 24 faults: stalls from 120 ms in every 500 ms to a hang, syncs of 70 ms to 4 s, and pauses from 80 ms in 100 ms to 3 s in 7 s.
 In each, with three seeds, status names the node and the part within 10 s, and every 5 s from the third second on has a p99 within twice the steady one.
+
+Five real nodes on four shared cores had 30 queues, and 300 publishes a second through a sound node. Each row is one run.
+
+| fault on one node | worst confirm in the first 3 s, ms | p99 before, and from 3 s on | named after, s | its own clients |
+|---|---|---|---|---|
+| The disk hangs, with four cells | 408 | 10, 11 | 0.9 | closed at 6.1 s |
+| The disk returns errors, with four cells | 159 | 12, 14 | 0.3 | closed at 6.1 s |
+| It stalls for 3 s in 10, with three cells | 459 | 13, 11 | 1.0 | served |
+| It stalls for 0.25 s in 1.25 | 310 | 4, 4 | 3.1 | served |
+| The process stops for 0.55 s in 0.85 | 558 | 5, 6 | 1.5 | served |
+| It stops for 98 ms in 100 | 300 | 6, 5 | 2.2 | served |
+| All five disks hang for 22 s | 22,625 | 9, 9 after the hang | nobody | kept |
+
+Two further runs, made at the same time as each other, both had a later p99 of 235 ms. Run alone they had 8 and 11 ms, so I blame the machine, which had such hiccups without any fault too.
+
+No node was even suspect in `drain-overloaded` with six or nine nodes, in drains of 1 and 2 GB on twelve nodes, or in `dense-drain` with 20,000 queues, all on four cores.
 
 ## What is left
 

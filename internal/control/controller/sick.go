@@ -5,7 +5,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/verdict"
-	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // Each node judges its own machine (package verdict), and the leader records what it reports.
@@ -31,16 +30,18 @@ func (n *node) sickPart() verdict.Part {
 	if n.vitals.Verdict.Sick {
 		return n.vitals.Verdict.Part
 	}
-	return verdict.None
+	return n.judged
 }
 
 // diagnose returns the part of a node that status names, if any. If the node cannot warn of that itself, it returns a warning too.
 func (r *roster) diagnose(n *node) (verdict.Part, health.Code, string) {
 	switch stalls := r.mesh.Stalls(n.ID); {
 	case stalls && n.sickPart() == verdict.Faults:
-		return verdict.Faults, health.DiskFailing, "its disk fails every write, so it counts as down and lets its clients go"
+		return verdict.Faults, health.DiskFailing, "its disk fails every write, so it counts as down"
 	case stalls:
-		return verdict.Syncs, health.DiskSlow, "its disk has stopped syncing, so it counts as down and lets its clients go"
+		return verdict.Syncs, health.DiskSlow, "its disk has stopped syncing, so it counts as down"
+	case n.judged == verdict.Syncs && !n.vitals.Verdict.Sick && !n.Down:
+		return verdict.Syncs, health.DiskSlow, "its disk syncs far more slowly than the others', so it hands over its leaders"
 	case n.vitals.Verdict.Part != verdict.None && n.vitals.Verdict.Part != verdict.Links:
 	case r.hasUnreportedSlowLinks(n):
 		return verdict.Links, health.LinksSlow, "its network link is so slow that its reports do not arrive"
@@ -58,6 +59,6 @@ func (r *roster) diagnose(n *node) (verdict.Part, health.Code, string) {
 func (r *roster) hasUnreportedSlowLinks(n *node) bool {
 	since, now := r.mesh.SickSince(n.ID), r.loop.Now()
 	stillSpeaks := now-r.mesh.HeardAt(n.ID) < sickFlagLasts && !r.mesh.Refuses(n.ID)
-	isReported := n.sickPart() == verdict.Links && !n.Down || n.Versions.Newest < version.Fifth
+	isReported := n.sickPart() == verdict.Links && !n.Down || hasOlderBinary(n.Node)
 	return since != 0 && !isReported && stillSpeaks && !r.mesh.NetworkIsSlow() && now-max(since, r.began) >= sickFlagSettles
 }

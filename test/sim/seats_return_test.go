@@ -100,7 +100,6 @@ func TestAStoppedVoterWaitsForItsDeadWitnessAndSaysWhatAWaiverRisks(t *testing.T
 		s.expect(strings.Contains(warning, "proceed-without "+witness.name) && strings.Contains(warning, "loses nothing unless"), "it says %q", warning)
 		s.waive(stopping, witness)
 		s.expectService(backWithin)
-		s.newConsumer(s.queue).start()
 	})
 }
 

@@ -33,4 +33,5 @@ Otherwise it waits, and says why. On Debian, the cluster of the check was whole 
 At a quota Linux answers EDQUOT, which counted as a failing disk, so consumers and purges stopped too. Without inodes it answers ENOSPC, and each measurement then undid the alarm, which began 116 to 180 times in one run.
 
 To read inodes from `statfs` would mend one of those, and a quota cannot be read in any portable way. So after a refusal the log believes no measurement until it has really been given two segments' room.
+At first only the log's refusals counted. An independent check then found a drain's target without inodes, whose log needed no new file, and which was never given up. So those of cold files count too.
 How that attempt fails names the cause. The fact is in the machine's ledger, since the cell that keeps only the metadata seldom needs a file, and its measurements would have ended the alarm.

@@ -26,8 +26,8 @@ const probeSegments = 2
 // Shortage returns what the last measurement found.
 func (l *Log) Shortage() Shortage { return l.space.shortage }
 
-// noteRefusal takes the disk's word that it is full, whatever was measured.
-func (l *Log) noteRefusal() {
+// NoteRefusal takes the disk's word that it is full, whatever was measured.
+func (l *Log) NoteRefusal() {
 	l.space.refusals++
 	m := l.space.ledger.BeginMeasurement()
 	m.TotalBytes, m.IsRefused = l.stats.TotalBytes, l.space.shortage != ""

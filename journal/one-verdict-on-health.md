@@ -55,7 +55,7 @@ The price is blindness: a machine that moves over 50 MB/s has no slow disk, unti
 Moving busy leaders is cheap, and must happen at the first stall. Giving up a drain's target, or paging an operator, must not follow one hiccup. So 250 ms make a node *suspect*, which only the headers carry, and 750 ms make it *sick*.
 Both last for 30 s at first. With the links' earlier 10 s, a disk that stalls every 15 s would have its leaders back for the next stall.
 
-A sick node stays ready. A slow disk does not slow its clients once it leads nothing, and a pause of 2 s would otherwise take a node out of its balancer for 30 s.
+A sick node stays ready. A slow disk does not slow its clients of replicated queues once it leads nothing, and a pause of 2 s would otherwise take a node out of its balancer for 30 s.
 
 ## Commit without the leader's disk, or hand over
 
@@ -78,9 +78,19 @@ The followers' election for a sick leader existed already, for links. It needs n
 
 The condition is the one under which the node can miss a change: it hears a majority of voters whose disks work. The 4 s count only while that holds, so the last node to recover from a shared stall is not expelled.
 
+At first each sync that ended began the 4 s anew. An independent check found that a node with syncs of 4.2 s then kept its clients, and failed their exclusive declares after 31 s.
+Stalled time now adds up, and is forgiven over eight times its length. So such a node closes after about 8 s, and one that stalls for 3 s in every 10 stays open.
+
 I expected shared storage to be safe already. It was not: a stalled peer was not "heard", so after 15 s every node took itself for cut off. Company now counts peers that answer, whatever their disks do.
 
 If the loop itself is stuck it can judge nothing, so the watchdog hangs up on its clients after 7 s. A read of the log could cause that, until [those left the loop](loading-the-log.md).
+
+## When the sick node's vote is needed
+
+The same check killed one node beside another with syncs of 1.5 s. Their queues had no leader for 25 to 70 s, as in v0.5.0. The sound candidate stood again after 4 s at most, before the slow voter had synced its vote.
+To lengthen every wait of such a group would also delay the first campaign, and each retry of a pre-vote, which costs the voter nothing. So only a candidate that has won its pre-vote waits, for up to 8 s, and only if it has no majority without a sick node.
+A refusal, or news of a lost message, ends that wait. In simulated time every queue has a leader, and its first commit, after under eight of those syncs.
+On real nodes the worst confirm was 14 s, and the dead node's drain took 18 s, where it had not ended in 70 (one run each). That still misses the aim of 10 s.
 
 ## Links
 
@@ -115,11 +125,14 @@ Five real nodes on four shared cores had 30 queues, and 300 publishes a second t
 
 Two further runs, made at the same time as each other, both had a later p99 of 235 ms. Run alone they had 8 and 11 ms, so I blame the machine, which had such hiccups without any fault too.
 
-No node was even suspect in `drain-overloaded` with six or nine nodes, in drains of 1 and 2 GB on twelve nodes, or in `dense-drain` with 20,000 queues, all on four cores.
+No node was even suspect in `drain-overloaded` with six or nine nodes, in drains of 1 and 2 GB on twelve nodes, or in `dense-drain` with 20,000 queues, all on four cores. Those runs were before the rule for quotas.
+With the final rules, none was in one run of `drain-rack` with 48 nodes on those cores, although its p99 was 11 s.
 
 ## What is left
 
 - A fault that returns less often than its verdict lasts is felt each time, for about 0.3 s.
 - Waits under 50 ms are never lost time. So a disk with syncs of 40 ms keeps its leaders.
 - A publisher with a route to an exclusive queue of a hung node waits until that queue is deleted, 10 s after the node went down, as for a dead node.
+- A node whose syncs take over 2 s is down for a part of each. So a queue that needs its answer, because another copy is dead, is not served, and a move to it does not end.
+- An exclusive queue lives on its client's node, and goes at that disk's pace. With syncs of 1.5 s its declare takes 6 to 10 s, and publishers of large messages to it wait.
 - `--repair-after` does not apply to a node that is only sick. It keeps its copies until an operator drains it.

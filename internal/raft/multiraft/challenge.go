@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"go.etcd.io/raft/v3"
+
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
@@ -11,9 +13,18 @@ import (
 // doubtsLeader reports whether the leader's node has fallen sick since it was chosen, and a majority is healthy.
 // One that was chosen in spite of its sickness is left alone, since no other may be allowed to lead.
 func (el *election) doubtsLeader() bool {
+	return el.r.host.mesh.SickSince(el.r.liveLeader()) > el.yieldedAt && el.hasHealthyMajority()
+}
+
+func (el *election) hasHealthyMajority() bool {
 	r, mesh := el.r, el.r.host.mesh
-	isHealthy := func(m member.Member) bool { return r.inReach(m.Node) && !mesh.Sick(m.Node) && !mesh.Resting(m.Node) }
-	return mesh.SickSince(r.liveLeader()) > el.yieldedAt && r.Config().Majority(isHealthy)
+	return r.Config().Majority(func(m member.Member) bool { return r.inReach(m.Node) && !mesh.Sick(m.Node) && !mesh.Resting(m.Node) })
+}
+
+// awaitsSlowVote reports whether a candidate needs the vote of a sick node, which may still be syncing it. To stand again would throw that vote away.
+func (el *election) awaitsSlowVote() bool {
+	isCandidate := el.r.soft.RaftState == raft.StateCandidate && !el.isHopeless
+	return isCandidate && el.now()-el.preVotedAt < 4*slackSyncMax && el.r.members.majorityPresent() && !el.hasHealthyMajority()
 }
 
 // challenges reports whether this replica should stand although it has a leader.

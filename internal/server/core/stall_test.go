@@ -92,3 +92,13 @@ func TestNoNodeLetsItsClientsGoWhenAllDisksStallTogether(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeWhoseEverySyncTakesSecondsLetsItsClientsGo(t *testing.T) {
+	eachSeed(t, 4, func(r *rig) {
+		n := r.anyNode()
+		slowDisk(r, n, rhythm{length: 4200 * ms})
+		r.every(100*ms, func() { n.loop.Post(func() { n.Log.Put("test", []byte{1}) }) })
+		r.RunFor(10 * time.Second)
+		r.expectCutOff(time.Minute, n)
+	})
+}

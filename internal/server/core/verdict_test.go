@@ -10,6 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/verdict"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -290,5 +291,28 @@ func (r *rig) slowReads(n *machine, delay time.Duration) {
 			return delay
 		}
 		return 0
+	}
+}
+
+func TestQueuesElectALeaderAtThePaceOfASlowVoterThatTheyNeed(t *testing.T) {
+	for _, sync := range []time.Duration{600 * ms, 1100 * ms, 1500 * ms, 1900 * ms} {
+		for seed := range uint64(4) {
+			r := newRig(t, seed, 3)
+			dead, slow, sound := r.nodes[seed%3], r.nodes[(seed+1)%3], r.nodes[(seed+2)%3]
+			var groups []*meta.Queue
+			for i := range 20 {
+				groups = append(groups, r.declare(sound, fmt.Sprint("q", i)))
+			}
+			r.converge(sound)
+			slowDisk(r, slow, rhythm{length: sync})
+			r.every(100*ms, func() { slow.loop.Post(func() { slow.Log.Put("test", []byte{1}) }) })
+			r.RunFor(20 * time.Second)
+			r.crash(dead)
+			began := r.Now()
+			r.await("the leaders", func() bool { return sound.Leaders()+slow.Leaders() > len(groups) })
+			if took := r.Now() - began; took > 2*time.Second+8*sync {
+				t.Errorf("seed %d: with syncs of %v the elections took %v", seed, sync, took)
+			}
+		}
 	}
 }

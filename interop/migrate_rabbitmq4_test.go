@@ -196,6 +196,29 @@ func TestRabbitMQ4IsNotSentWhatWouldEvictOrChangeTheOrder(t *testing.T) {
 	wantEqual(t, "the oldest message", limitedBesideAConsumer(t, from, to, table{"x-max-length-bytes": 5}, 1), "a")
 }
 
+func TestRabbitMQ4MoveStopsAtALimitThatAppears(t *testing.T) {
+	t.Parallel()
+	const count = 100_000
+	from, to := startLoneDrover(t), startRabbitMQ4(t, 1).side
+	old := dial(t, from.urls[0])
+	old.queue("q", nil)
+	for range count {
+		must(t, old.Publish("", "q", false, false, amqp.Publishing{DeliveryMode: amqp.Persistent}))
+	}
+	old.send("", "q", "last")
+	mover := startMover(t, from, to, "--window", "2")
+	eventually(t, "the queue is declared", func() bool { return to.api.try(t, "GET /api/queues/%2F/q", "", nil) == 200 })
+	target := dial(t, to.urls[0])
+	eventually(t, "the move has begun", func() bool {
+		q, err := target.QueueDeclarePassive("q", true, false, false, false, nil)
+		return err == nil && q.Messages > 0
+	})
+	to.api.do(t, "PUT /api/policies/%2F/cap", `{"pattern": "^q$", "definition": {"max-length": 10}}`, nil)
+	stopped := mover.finish(t, 1).of("q")
+	stopped.wantError(t, "during its move")
+	wantEqual(t, "some stay, and the rest is counted", stopped.Left > 0 && stopped.Left+stopped.Moved == count+1, true)
+}
+
 func TestRabbitMQ4MoveOutlivesTheMoverAndATargetNode(t *testing.T) {
 	t.Parallel()
 	testInterruptedMigration(t, startRabbitMQ4(t, 3).withoutDeliveryLimit(t).side, startDrover(t), moverDies, targetNodeDies)

@@ -99,6 +99,10 @@ The same scenes showed that v0.5.0 cannot restore a server-named queue, so backu
 **A move exited with 0 while a closed queue at the source owed letters,** since the list of queues hides those. The last count now asks for them.
 Messages that wait in a delayed exchange still give 0. The report shows them as skipped, and the runbook says how long to follow.
 
+**On the way back, a length limit that appeared in mid-move dropped 55,000 of 60,000 messages, and the exit code was 0.** v0.5.0 did the same.
+The mover now reads RabbitMQ's settings of a moving queue every second, finishes what it holds, and fails the queue. That bounds the loss and does not end it,
+since RabbitMQ applies the limit at once to what it has confirmed. A limit that comes after the last look goes unnoticed.
+
 ## One reproduction no longer runs
 
 The script for a queue of v0.3.0 that could not be restored upgrades its cluster node by node, straight from v0.3.0. This release refuses that, since it serves no clients under cluster version 3.

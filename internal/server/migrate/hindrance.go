@@ -29,6 +29,8 @@ const (
 	usualDeliveryLimit = 20
 	// rereadPatience bounds the wait for one queue's settings.
 	rereadPatience = 2 * time.Second
+	// lookEvery is how often those are read during its move to RabbitMQ.
+	lookEvery = time.Second
 )
 
 // liftLimit sets a policy that the mover does not copy, and that displaces no ordinary policy.
@@ -128,6 +130,25 @@ func (j *Job) rereadHindrances(ctx context.Context, q *queue) {
 		q.drops.note(l)
 		q.room = l.room(q.isFragile)
 	}
+}
+
+// errTightened is no hindrance, so that no later turn hides it.
+var errTightened = errors.New("at RabbitMQ it was given a TTL, an expiry or a length limit during its move, which may have dropped moved messages. " +
+	"Compare what was moved with what it has, and take that setting off before you run this again")
+
+// watchTarget follows each batch. It sets isTightened once RabbitMQ's queue could drop what it could not when the move began.
+func (s *sender) watchTarget(ctx context.Context) {
+	j, began := s.job, time.Now()
+	if j.toProduct.isDrover || s.isTightened || began.Before(s.lookAt) {
+		return
+	}
+	if l, isKnown := reread(ctx, j.To, j.toProduct, s.queue); isKnown {
+		var now drops
+		now.note(l)
+		isCounted := s.queue.room != nil && s.queue.room.messagesMax <= least(l.values("max-length"))
+		s.isTightened = now.evictsByBytes || now.evicts && !(j.AllowEviction && isCounted) || now.expires && !j.AllowNewTTL
+	}
+	s.lookAt = time.Now().Add(max(lookEvery, compareRest*time.Since(began)))
 }
 
 // reread returns a queue's settings, unless the API's node is down or does not know the policy.

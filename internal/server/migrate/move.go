@@ -55,7 +55,7 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 	}
 	// The target comes first, so that the source delivers nothing that has nowhere to go.
 	out := w.newSender(q)
-	w.out = out
+	w.out, out.lookAt = out, time.Now().Add(lookEvery)
 	defer func() { w.out = nil }()
 	defer out.close()
 	if err := out.openOutOfTurn(ctx); lacksQueue(err) && !isAway(err) {
@@ -76,6 +76,9 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 		before := q.Moved
 		err = w.pump(ctx, q, in, out)
 		in.finish()
+		if out.isTightened {
+			return errors.Join(errTightened, err)
+		}
 		if fruitless++; q.Moved > before {
 			fruitless = 0
 		}
@@ -152,7 +155,7 @@ func (w *worker) pump(ctx context.Context, q *queue, in *receiver, out *sender) 
 			if err := w.forward(ctx, q, in, batch, out); err != nil {
 				return err
 			}
-			if ctx.Err() != nil {
+			if out.watchTarget(ctx); ctx.Err() != nil || out.isTightened {
 				in.quota = in.acked + in.window
 			}
 			in.ack(min(in.confirmed, in.quota-in.window))

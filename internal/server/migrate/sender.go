@@ -27,6 +27,9 @@ type sender struct {
 	closed  chan *amqp091.Error
 	returns chan amqp091.Return
 	fanout  string // empty for Drover
+	// These two are for watchTarget.
+	lookAt      time.Time
+	isTightened bool
 }
 
 func (w *worker) newSender(q *queue) *sender { return &sender{job: w.job, link: &w.to, queue: q} }

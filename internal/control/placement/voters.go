@@ -57,8 +57,10 @@ func seatsAmong(nodes []Node, current []ident.Node) int {
 		usable += count(n.open() || stays)
 		sound += count(n.open() && !n.Slow || stays)
 	}
-	// A slow node may never catch up, so the group does not grow beyond three for its sake.
-	usable = max(sound, min(usable, 3))
+	// A slow node may never catch up, so no drain waits for it to become a fourth or fifth voter.
+	if slices.ContainsFunc(nodes, func(n Node) bool { return n.Draining }) {
+		usable = max(sound, min(usable, 3))
+	}
 	// A dead third voter is better than none: with two, either one is fatal.
 	return max(MetaSize(usable), min(expected, 3))
 }

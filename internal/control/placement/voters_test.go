@@ -20,7 +20,7 @@ func TestADrainingVoterKeepsItsSeatWhileItsOnlySuccessorIsAbsent(t *testing.T) {
 	}
 }
 
-func TestASlowNodeGetsASeatOnlyIfThreeAreNeeded(t *testing.T) {
+func TestADrainGivesASlowNodeASeatOnlyIfThreeAreNeeded(t *testing.T) {
 	for size, want := range map[int]bool{3: true, 5: false} {
 		nodes := []Node{{ID: 9, Rack: "a", Slow: true}}
 		var current []ident.Node

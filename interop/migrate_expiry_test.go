@@ -106,13 +106,18 @@ func TestAMovedQueueDoesNotExpireWhileTheFirstListedNodeHangs(t *testing.T) {
 
 // startHangingProxy leads to a node. After hang it passes nothing on, and closes nothing until the test ends.
 func startHangingProxy(t *testing.T, nodeURL string) (address string, hang func()) {
+	return startWatchedProxy(t, nodeURL, io.Discard)
+}
+
+// startWatchedProxy also writes what clients send to watcher, before it passes that on.
+func startWatchedProxy(t *testing.T, nodeURL string, watcher io.Writer) (address string, hang func()) {
 	node, err := url.Parse(nodeURL)
 	must(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	t.Cleanup(func() { listener.Close() })
 	passing, hang := context.WithCancel(t.Context())
-	pass := func(to, from net.Conn) {
+	pass := func(to io.Writer, from net.Conn) {
 		context.AfterFunc(passing, func() { _ = from.SetReadDeadline(time.Now()) })
 		_, _ = io.Copy(to, from)
 		<-t.Context().Done()
@@ -122,7 +127,7 @@ func startHangingProxy(t *testing.T, nodeURL string) (address string, hang func(
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
 			if server, err := net.Dial("tcp", node.Host); err == nil {
 				go pass(client, server)
-				go pass(server, client)
+				go pass(io.MultiWriter(watcher, server), client)
 			}
 		}
 	}()

@@ -3,6 +3,7 @@
 package interop
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -10,7 +11,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -497,16 +500,33 @@ func TestRabbitMQ4MoveOutlivesTheNodeOfItsConsumerAndItsLock(t *testing.T) {
 	rabbit, to := startRabbitMQ4(t, 3).withoutDeliveryLimit(t), startLoneDrover(t)
 	old := dial(t, rabbit.urls[0])
 	must(t, errorOf(old.QueueDeclare("q", true, false, false, false, table{"x-queue-type": "quorum"})))
-	old.send("", "q", make([]string, messages)...)
+	old.send("", "q", slices.Repeat([]string{"payload"}, messages)...)
 	from := rabbit.side
 	from.urls = []string{rabbit.urls[1], rabbit.urls[0]}
-	var checks atomic.Int64
-	moved := startMover(t, from.watchedBy(t, func(r *http.Response) error {
-		if r.Request.URL.Path == "/api/policies" && checks.Add(1) == 5 { // The mover has a batch in hand.
-			rabbit.nodes[1].kill()
-		}
-		return nil
-	}), to, "--parallel", "1").finish(t, 0)
-	wantEqual(t, "the node was killed, and all have moved", checks.Load() > 5 && moved.of("q").AtTarget >= messages, true)
+	// The target has yet to get that message, so the mover has a batch in hand.
+	killer := &tripwire{word: []byte("payload"), left: messages / 3, trip: rabbit.nodes[1].kill}
+	address, _ := startWatchedProxy(t, to.urls[0], killer)
+	moved := startMover(t, from, to, "--parallel", "1", "--to", "amqp://"+address).finish(t, 0)
+	wantEqual(t, "the node was killed", killer.hasTripped.Load(), true)
+	wantEqual(t, "all have moved", moved.of("q").AtTarget >= messages, true)
 	startMover(t, from, to, "--skip", "q").finish(t, 0)
+}
+
+// A tripwire calls trip once a word has been written to it so many times.
+type tripwire struct {
+	sync.Mutex
+	word       []byte
+	left       int
+	trip       func()
+	hasTripped atomic.Bool
+}
+
+func (w *tripwire) Write(data []byte) (int, error) {
+	w.Lock()
+	defer w.Unlock()
+	if w.left -= bytes.Count(data, w.word); w.left <= 0 && !w.hasTripped.Load() {
+		w.trip()
+		w.hasTripped.Store(true)
+	}
+	return len(data), nil
 }

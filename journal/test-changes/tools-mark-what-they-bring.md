@@ -27,3 +27,4 @@
 | promises: `restore-overflow`, `migrate-no-ttl` | the same | The first requires the jobs in their queue or in the quarantine. The second names the whole vhost, so that its policy is copied. |
 | queue: `TestARestoreDropsNothing` | the same | A restored letter now stays a letter, with its mark. The old case remains, for entries without the mark. |
 | migrate: `TestNoOtherProtocolsSubscriptionIsMovedOrDeclared` | the same | A queue without a plugin's prefix that a STOMP client reads is now declared, and fails. It is still not emptied. |
+| interop: `TestRabbitMQ4MoveOutlivesTheNodeOfItsConsumerAndItsLock` | the same | It killed the node at the mover's fifth reading of policies, which no longer happens, so it killed nothing. A proxy before the target now kills it at the 500th message, which the mover then has in hand. |

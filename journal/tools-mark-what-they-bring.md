@@ -113,5 +113,5 @@ So the script stops before it reaches a backup. With all nodes stopped for the u
 - An operator finds messages in the quarantine whose TTL has rightly ended, or that an application has rejected.
 - A brought letter that fans out is marked in each queue, so the quarantine can gain more messages than were brought.
 - A source of v0.5.0 sends no envelopes, so a letter with full headers from its quarantine still arrives without the name of its queue.
-- The product is only about 500 lines shorter. Some 1,500 went, and the envelope, `--only` and the subscriptions brought 1,000.
+- The product was only about 500 lines shorter, and less after the fixes that its check asked for. Some 1,500 went, and the envelope, `--only` and the subscriptions brought 1,000.
 - A letter whose fanout reaches only some of its former queues counts as routed.

@@ -2,8 +2,11 @@ package runbooks
 
 import (
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
+
+	amqp "github.com/rabbitmq/amqp091-go"
 
 	"github.com/drover-mq/drover/test/lab/cluster"
 )
@@ -54,9 +57,34 @@ func TestWarnings(t *testing.T) {
 	s.run("drover quarantine move-back --vhost VHOST")
 	s.has(s.run("drover definitions release VHOST"), "No import holds")
 
+	s.fill["amq.ended.ID.NAME"] = s.closedQueue()
+	s.run("drover queue delete amq.ended.ID.NAME --force")
+	s.eventually("the closed queue has gone", func() bool { return !closedName.MatchString(s.run("drover queues --search amq.ended.")) })
+
 	// The section on diverged copies only mentions these. Their own pages play them in full.
 	s.has(s.exits(refused, "drover proceed-without", "n6"), "No copy is waiting")
 	s.exits(refused, "drover recover", "QUEUE")
 	s.has(s.run("drover inspect", dead.DataDir()), "lab-")
 	s.finish()
+}
+
+var closedName = regexp.MustCompile(`amq\.ended\.\d+\.held`)
+
+// closedQueue deletes a queue of which a client holds a message, and returns the name under which it is then listed.
+func (s *scene) closedQueue() string {
+	conn, err := amqp.Dial(s.node("n1").AMQPURL())
+	must(s.t, err)
+	s.t.Cleanup(func() { _ = conn.Close() })
+	ch, err := conn.Channel()
+	must(s.t, err)
+	_, err = ch.QueueDeclare("held", true, false, false, false, nil)
+	must(s.t, err)
+	must(s.t, ch.Publish("", "held", false, false, amqp.Publishing{}))
+	s.eventually("the client holds the message", func() bool {
+		_, isFound, _ := ch.Get("held", false)
+		return isFound
+	})
+	_, err = ch.QueueDelete("held", false, false, false)
+	must(s.t, err)
+	return closedName.FindString(s.until("drover queues --search amq.ended.", ".held"))
 }

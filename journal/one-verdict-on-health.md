@@ -81,6 +81,9 @@ The condition is the one under which the node can miss a change: it hears a majo
 At first each sync that ended began the 4 s anew. An independent check found that a node with syncs of 4.2 s then kept its clients, and failed their exclusive declares after 31 s.
 Stalled time now adds up, and is forgiven over eight times its length. So such a node closes after about 8 s, and one that stalls for 3 s in every 10 stays open.
 
+That fix bred a worse bug, which the same check found within ten minutes. Five disks stalled for 4.5 s in every 12, each at its own moment, and all five nodes closed for good: most voters worked during each stall.
+Stalls now add up only while most voters have not stalled for a minute, and a node stays closed after a stall only then. Otherwise it takes one unbroken stall of 9 s.
+
 I expected shared storage to be safe already. It was not: a stalled peer was not "heard", so after 15 s every node took itself for cut off. Company now counts peers that answer, whatever their disks do.
 
 If the loop itself is stuck it can judge nothing, so the watchdog hangs up on its clients after 7 s. A read of the log could cause that, until [those left the loop](loading-the-log.md).
@@ -135,4 +138,7 @@ With the final rules, none was in one run of `drain-rack` with 48 nodes on those
 - A publisher with a route to an exclusive queue of a hung node waits until that queue is deleted, 10 s after the node went down, as for a dead node.
 - A node whose syncs take over 2 s is down for a part of each. So a queue that needs its answer, because another copy is dead, is not served, and a move to it does not end.
 - An exclusive queue lives on its client's node, and goes at that disk's pace. With syncs of 1.5 s its declare takes 6 to 10 s, and publishers of large messages to it wait.
+- A quota of just over an eighth of a core is taken for a busy process. At 15%, others' p99 was 72 to 113 ms, against 14 to 23.
+- When all disks stall together for over 2 s, each node counts the others as down, so leaders are elected anew after each stall, as in v0.5.0.
+- A bind waits for the lease of a node that is paused.
 - `--repair-after` does not apply to a node that is only sick. It keeps its copies until an operator drains it.

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -100,5 +101,37 @@ func TestANodeWhoseEverySyncTakesSecondsLetsItsClientsGo(t *testing.T) {
 		r.every(100*ms, func() { n.loop.Post(func() { n.Log.Put("test", []byte{1}) }) })
 		r.RunFor(10 * time.Second)
 		r.expectCutOff(time.Minute, n)
+	})
+}
+
+func TestDisksThatStallAlikeAtDifferentMomentsCloseNoNodeForGood(t *testing.T) {
+	for _, h := range []rhythm{{3500 * ms, 8 * time.Second}, {4500 * ms, 12 * time.Second}, {4 * time.Second, 4500 * ms}, {7 * time.Second, 15 * time.Second}} {
+		for _, size := range []int{3, 5, 7} {
+			t.Run(fmt.Sprint(h, " on ", size), func(t *testing.T) {
+				t.Parallel()
+				r := newRig(t, 1, size)
+				for i, n := range r.nodes {
+					r.After(h.period*time.Duration(i)/time.Duration(size), func() { stallingDisk(r, n, h) })
+				}
+				if h.length < stalledOffAfter+2*time.Second {
+					r.expectCutOff(2 * h.period)
+				} else {
+					r.RunFor(2 * h.period) // The first to stall cannot know that the others will.
+				}
+				r.expectCutOff(3 * time.Minute)
+			})
+		}
+	}
+}
+
+func TestADiskThatStaysHungAfterASharedStallLetsItsClientsGo(t *testing.T) {
+	eachSeed(t, 5, func(r *rig) {
+		n := r.anyNode()
+		for _, other := range except(r.nodes, n) {
+			r.stallDisk(other, 5*time.Second)
+		}
+		r.stallDisk(n, time.Hour)
+		r.RunFor(13 * time.Second)
+		r.expectCutOff(2*time.Minute, n)
 	})
 }

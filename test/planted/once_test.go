@@ -38,7 +38,7 @@ var onceBugs = []bug{
 	},
 	{
 		name:     "transactions lose a result to a delete with if-empty",
-		file:     "internal/queue/session.go",
+		file:     "internal/queue/end.go",
 		old:      " || q.ExpectsResults()",
 		new:      "",
 		caughtBy: []catcher{{"test/sim", "TestCommitsBesideDeletes", `neither stored`}},

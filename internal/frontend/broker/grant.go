@@ -92,11 +92,7 @@ func (g *grant) await(c meta.RoomClaim, resume func(isAnswered bool)) {
 }
 
 func (g *grant) renew() {
-	if g.b.hasNoGrants() {
-		g.ageWithoutGrants()
-	} else {
-		g.ask()
-	}
+	g.ask()
 	if g.spentBytes() == 0 && len(g.waiting) == 0 && !g.isAsking {
 		delete(g.b.grants, g.vhost)
 	} else {

@@ -93,12 +93,8 @@ func (s *survey) mustWaitForRoom(i int, targets []deadletter.Target, aheadBytes 
 	if !s.needsRoom(m, len(targets)) {
 		return false
 	}
-	growth := growthOf(m, len(targets))
-	if s.b.hasNoGrants() {
-		return s.mustWaitWithoutGrants(m, aheadBytes, growth)
-	}
 	var isGranted bool
-	isGranted, s.claim = s.claimFor(m, aheadBytes, growth, len(s.messages)-i)
+	isGranted, s.claim = s.claimFor(m, aheadBytes, growthOf(m, len(targets)), len(s.messages)-i)
 	return !isGranted
 }
 
@@ -141,7 +137,7 @@ func (c *courier) readmitted(letters []deadletter.Resend) (count int, _ meta.Roo
 	limit, _ := c.storageLimit()
 	var aheadBytes int64
 	for i, l := range letters {
-		if l.Copies == 0 || !c.needsRoom(l.Message, l.Targets) || c.b.hasNoGrants() {
+		if l.Copies == 0 || !c.needsRoom(l.Message, l.Targets) {
 			continue
 		}
 		// Publishers may keep the vhost at its limit, so a letter that needed more than the rest could wait for ever.

@@ -42,7 +42,6 @@ type rig struct {
 	state  *meta.State
 	groups map[ident.Group]*group
 	grants meta.Grants
-	claims int
 }
 
 type node struct {
@@ -250,7 +249,6 @@ func (n *node) Census(own []meta.Usage, done func([]meta.Usage, error)) {
 }
 
 func (n *node) Claim(c meta.RoomClaim, done func(*meta.Grant, error)) {
-	n.r.claims++
 	ask(n, func() (*meta.Grant, error) {
 		const figureAge = 3 * time.Second
 		r, now := n.r, n.r.world.Now()

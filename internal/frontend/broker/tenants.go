@@ -38,7 +38,6 @@ type tenant struct {
 	meta.Tenant
 	conns        int // that point to it, admitted or not
 	here, others meta.Usage
-	counted      bool // a census has told it others
 	storage
 	hasCostlyChecks bool // only of a user
 }
@@ -223,7 +222,7 @@ func (ts *tenants) usageWith(claims []claim) []meta.Usage {
 func (ts *tenants) learn(others []meta.Usage) {
 	for _, u := range others {
 		t := ts.get(u.Tenant)
-		t.others, t.counted = u, true
+		t.others = u
 		ts.reviewStorage(t)
 		ts.reviewAdvance(t)
 	}

@@ -30,7 +30,7 @@ func (n *node) sickPart() verdict.Part {
 	if n.vitals.Verdict.Sick {
 		return n.vitals.Verdict.Part
 	}
-	return n.judged
+	return verdict.None
 }
 
 // diagnose returns the part of a node that status names, if any. If the node cannot warn of that itself, it returns a warning too.
@@ -40,8 +40,6 @@ func (r *roster) diagnose(n *node) (verdict.Part, health.Code, string) {
 		return verdict.Faults, health.DiskFailing, "its disk fails every write, so it counts as down"
 	case stalls:
 		return verdict.Syncs, health.DiskSlow, "its disk has stopped syncing, so it counts as down"
-	case n.judged == verdict.Syncs && !n.vitals.Verdict.Sick && !n.Down:
-		return verdict.Syncs, health.DiskSlow, "its disk syncs far more slowly than the others', so it hands over its leaders"
 	case n.vitals.Verdict.Part != verdict.None && n.vitals.Verdict.Part != verdict.Links:
 	case r.hasUnreportedSlowLinks(n):
 		return verdict.Links, health.LinksSlow, "its network link is so slow that its reports do not arrive"
@@ -55,10 +53,10 @@ func (r *roster) diagnose(n *node) (verdict.Part, health.Code, string) {
 }
 
 // hasUnreportedSlowLinks reports whether a node's frames have long called it suspect, and no report has said that it is sick.
-// That report may be stuck behind the very link that it warns of. A binary without version.Fifth never sends one.
+// That report may be stuck behind the very link that it warns of.
 func (r *roster) hasUnreportedSlowLinks(n *node) bool {
 	since, now := r.mesh.SickSince(n.ID), r.loop.Now()
 	stillSpeaks := now-r.mesh.HeardAt(n.ID) < sickFlagLasts && !r.mesh.Refuses(n.ID)
-	isReported := n.sickPart() == verdict.Links && !n.Down || hasOlderBinary(n.Node)
+	isReported := n.sickPart() == verdict.Links && !n.Down
 	return since != 0 && !isReported && stillSpeaks && !r.mesh.NetworkIsSlow() && now-max(since, r.began) >= sickFlagSettles
 }

@@ -412,10 +412,8 @@ type Vitals struct {
 	// Rejoining says that some of its copies cannot be counted on yet, after a restart.
 	Rejoining  bool
 	ConfirmP99 time.Duration
-	// SyncTime is how long its disk has lately been taking, or zero. It is given only under version.Fourth.
-	SyncTime time.Duration
-	Verdict  verdict.Verdict `cbor:",omitzero"`
-	Storage  *Storage
+	Verdict    verdict.Verdict `cbor:",omitzero"`
+	Storage    *Storage
 	// Memory is given by a machine's first cell. The first release ignores it.
 	Memory Memory `cbor:",omitzero"`
 }

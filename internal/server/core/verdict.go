@@ -65,7 +65,7 @@ func (c *Core) examine() {
 	judge, now := &c.examiner.judge, c.loop.Now()
 	judge.Observe(now, c.signs(now))
 	if judge.HasQuestion(now) {
-		witnesses := slices.DeleteFunc(c.Mesh.Witnesses(witnessesMax), c.ignoresHealthQuestions)
+		witnesses := c.Mesh.Witnesses(witnessesMax)
 		question := wire.Uint(wire.Bool(nil, false), judge.Ask(now, len(witnesses)))
 		for _, n := range witnesses {
 			c.Mesh.Send(n, peer.Health, question)

@@ -38,3 +38,5 @@ These check the former rules, and are unchanged but for their rig.
 | P195, P210 | A full queue takes the results of a deleted queue's job. | The commit is refused, and the job is kept. | The old wording broke P20. Their acts now require the job in the quarantine, and the limit unbroken. |
 | P20 | A limit with `reject-publish` is exact. | for publishes, but for broadcasts to a silent node's subscriber | **It says less.** A restore and those broadcasts have always passed it. |
 | P207 | None is nacked before the queue's end. | None is nacked. | That is its first wording. The act `endings` publishes through ends. |
+
+The tests that were kept for cluster version 4 went with its rules, and so did the case of a delete in `TestADiskThatStandsStillDoesNotEndTheWaitForDeadLetters`. `TestAClosedQueueWaitsForItsDiskToReadWhatALimitHasTaken` takes its place.

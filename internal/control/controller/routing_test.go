@@ -14,7 +14,6 @@ import (
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
-	"github.com/drover-mq/drover/internal/queue"
 )
 
 func binding(key string) meta.Binding {
@@ -142,7 +141,7 @@ func TestLocateProvesDeletion(t *testing.T) {
 	g := slices.Max(slices.Collect(maps.Keys(r.byNum)))
 	locate := func(g ident.Group) protocol.Location {
 		return must(r, func(done func(protocol.Location, error)) {
-			r.hosts[3].feed.Locate(g, func(nodes []ident.Node, gone bool, _ []queue.LastFence) {
+			r.hosts[3].feed.Locate(g, func(nodes []ident.Node, gone bool) {
 				done(protocol.Location{Nodes: nodes, Gone: gone}, nil)
 			})
 		})

@@ -6,7 +6,6 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
-	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -123,31 +122,26 @@ func (c *Client) confirmAbsence(q *meta.Queue, notFound error, done func(error))
 
 // Locate says which nodes may hold a group, the likely leader first. Gone is
 // committed proof of deletion. No nodes and not gone means "don't know".
-func (c *Client) Locate(g ident.Group, done func(nodes []ident.Node, gone bool, fences []queue.LastFence)) {
+func (c *Client) Locate(g ident.Group, done func(nodes []ident.Node, gone bool)) {
 	var known []ident.Node
 	if entry := c.byGroup[g]; entry != nil {
 		known = entry.record.Holders()
 		if !entry.tried || !c.subscribed() {
 			entry.tried = true
-			done(known, false, nil)
+			done(known, false)
 			return
 		}
 	}
 	ask(c, protocol.Request{Op: protocol.Locate, Group: g}, locateTimeout, func(l *protocol.Location, err error) {
 		if err != nil {
-			done(known, false, nil)
+			done(known, false)
 			return
 		}
 		if l.Gone {
 			c.Forget(g)
 		}
-		done(l.Nodes, l.Gone, l.Fences)
+		done(l.Nodes, l.Gone)
 	})
-}
-
-// SaveFences sends the command of that name.
-func (c *Client) SaveFences(g ident.Group, fences []queue.LastFence, done func(error)) {
-	c.Do(meta.SaveFences{Group: g, Fences: fences}, func(_ meta.Result, err error) { done(err) })
 }
 
 // CheckSeal says whether a seal that a copy has in the given term has ended the queue. It says no if the metadata does not answer.

@@ -315,7 +315,7 @@ func onBehalfOf(cmd meta.Command) (vhost string) {
 		return c.Binding.VHost
 	case meta.Unbind:
 		return c.Binding.VHost
-	case meta.DeleteQueue, meta.ExpectSeal, meta.Forestall, meta.SaveFences, meta.Abandon:
+	case meta.DeleteQueue, meta.ExpectSeal, meta.Forestall:
 		return "\x00deletions" // It names no vhost, and must not hold up operators.
 	case meta.RenewDeclarer:
 		return "\x00declarers"

@@ -108,14 +108,11 @@ func (c *Conn) tryDiscard(name string, done func(gone bool)) {
 		}
 		handle := c.b.handle(q)
 		handle.Seal(session.SealOptions{Letters: session.KeepLetters}, always, func(_ int, err error) {
-			switch err {
-			case nil, session.ErrGone:
-				c.b.doAsOf(c.closed.begunAt, deletionOf(q, handle, c.hasGoneOn()), func(_ meta.Result, err error) { done(err == nil) })
-			case session.ErrNotEmpty:
-				c.abandon(q, func() { done(true) })
-			default:
+			if err != nil && err != session.ErrGone {
 				done(false)
+				return
 			}
+			c.b.doAsOf(c.closed.begunAt, deletionOf(q, handle, c.hasGoneOn()), func(_ meta.Result, err error) { done(err == nil) })
 		})
 	})
 }

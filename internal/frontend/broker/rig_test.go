@@ -32,7 +32,6 @@ import (
 type rig struct {
 	uncounted   bool // The metadata knows no queue's counts.
 	refusesEnds bool // It takes every copy for one that was given up.
-	losesFences bool // It answers no SaveFences.
 
 	t      testing.TB
 	world  *virtual.World
@@ -80,13 +79,6 @@ func newRig(t testing.TB) *rig {
 		},
 		Version: func() version.Number { return r.state.Upgrade.Active },
 		Changed: func(ident.Group) {}, // so records outlive their queues, as after a crash
-		SaveFences: func(g ident.Group, fences []queue.LastFence, done func(error)) {
-			if r.losesFences {
-				done(session.ErrUnavailable)
-				return
-			}
-			first.Do(meta.SaveFences{Group: g, Fences: fences}, func(_ meta.Result, err error) { done(err) })
-		},
 	})
 	return r
 }
@@ -270,8 +262,8 @@ func (r *rig) stored() (total meta.Stored) {
 	return total
 }
 
-func (n *node) Locate(g ident.Group, done func([]ident.Node, bool, []queue.LastFence)) {
-	n.loop.Post(func() { done([]ident.Node{n.r.nodes[0].mesh.Self()}, g == n.gone, n.r.state.FencesOf(g)) })
+func (n *node) Locate(g ident.Group, done func([]ident.Node, bool)) {
+	n.loop.Post(func() { done([]ident.Node{n.r.nodes[0].mesh.Self()}, g == n.gone) })
 }
 
 func (n *node) CheckSeal(_ ident.Group, _ uint64, done func(bool)) {

@@ -11,12 +11,9 @@ import (
 
 // A message that went to the quarantine under version.Fourth without having been in a queue has a mark in place of the queue in which it died. The mark says who may read it.
 // No queue has such a name, so no move back can double a live job's result. See journal/bugs/subscribers-queue-opens-an-uncommitted-message.md.
-const (
-	// uncommitted is followed by the quoted name of each queue or delayed exchange to which it was going. Alone, it says that there was none.
-	uncommitted = "amq.uncommitted"
-	// uncommittedForAny says that those are unknown, do not fit, or were all named by the server.
-	uncommittedForAny = uncommitted + "*"
-)
+//
+// It is followed by the quoted name of each queue or delayed exchange to which it was going, or by * if those are unknown.
+const uncommitted = "amq.uncommitted"
 
 // maySeeUncommitted asks for the right to read all that a mark names.
 func (c *Conn) maySeeUncommitted(mark string, m amqp.Message) *amqp.Error {

@@ -30,8 +30,6 @@ type loader struct {
 	failures int
 	// No parcel is read before resendAt.
 	resendAt time.Duration
-	// haltedAt is when the Courier last made a batch's first letter wait, and advancedAt when it last routed a new one.
-	haltedAt, advancedAt time.Duration
 }
 
 type batch struct {
@@ -148,7 +146,7 @@ func (f *Forwarder) stepLoader() {
 				b.letters[i].Terms = messages[i].Terms
 			}
 			f.takeRoutes(b, routes)
-			by.pace(len(b.positions), len(b.letters), routes.Targets != nil, f.now)
+			by.pace(len(b.positions), len(b.letters), f.now)
 			f.endBatch()
 		}
 	})
@@ -359,7 +357,7 @@ func (f *Forwarder) readdress(b *batch, m *queue.Message, payload []byte, omitte
 }
 
 // pace follows a batch, of whose letters some were routed.
-func (l *loader) pace(routed, read int, isAnswered bool, now time.Duration) {
+func (l *loader) pace(routed, read int, now time.Duration) {
 	if routed < read {
 		l.lettersMax = max(routed, 1)
 	} else {
@@ -370,7 +368,5 @@ func (l *loader) pace(routed, read int, isAnswered bool, now time.Duration) {
 		return
 	}
 	l.resumeAt = now + pauses.Pause(l.failures)
-	if l.failures++; isAnswered {
-		l.haltedAt = now
-	}
+	l.failures++
 }

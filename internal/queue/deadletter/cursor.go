@@ -69,9 +69,8 @@ type cursor struct {
 	// quota, unless it is zero, bounds the parcels of a target that has been full.
 	quota int
 	// Nothing is sent before resumeAt. failures counts the parcels in a row of which nothing was taken.
-	resumeAt          time.Duration
-	failures          int
-	refusedAt, tookAt time.Duration
+	resumeAt time.Duration
+	failures int
 	// epoch is the review's when the cursor was last given a letter, and isHeir says that it takes over older ones.
 	epoch  uint64
 	isHeir bool
@@ -187,7 +186,7 @@ func (f *Forwarder) knock(c *cursor) {
 	c.stalled, c.knocking = true, true
 	askedAt := f.now
 	f.courier.Knock(c.Target, f.stampOf(c), func(a Answer) {
-		c.note(a, askedAt)
+		c.lacksRoom = c.lacksRoom || a.NoRoom
 		if c.knocking, c.stalled = false, a.Verdict == Unknown; c.stalled {
 			c.resumeAt = askedAt + resendPause
 		}
@@ -216,21 +215,14 @@ func (f *Forwarder) endRound(c *cursor) {
 	})
 }
 
-func (c *cursor) note(a Answer, askedAt time.Duration) {
-	c.lacksRoom = c.lacksRoom || a.NoRoom
-	if a.NoRoom || a.Verdict == Refused {
-		c.refusedAt = askedAt
-	}
-}
-
 func (f *Forwarder) send(c *cursor) {
 	c.answers, c.awaited = make([]Answer, len(c.packed.all)), len(c.packed.all)
-	askedAt, source := f.now, f.source.Outflow().Source(f.group)
+	source := f.source.Outflow().Source(f.group)
 	for i, l := range c.packed.all {
 		isFlagged := l.Position < c.takenBelow || f.plan.doubt.Contains(l.Position)
 		stamp := queue.Stamp{Source: source, Round: c.round, Number: uint64(c.from + i + 1), Ticket: c.ticket, Redelivered: isFlagged}
 		f.courier.Send(c.Target, l.copyFor(c.Target), stamp, func(a Answer) {
-			c.note(a, askedAt)
+			c.lacksRoom = c.lacksRoom || a.NoRoom
 			c.answers[i], c.mayBeShared = a, c.mayBeShared || !a.NoRoom
 			c.awaited--
 			if c.awaited == 0 {
@@ -249,9 +241,7 @@ func (c *cursor) judge(now time.Duration) {
 		}
 	}
 	c.answers, c.from = nil, c.from+count
-	if c.from > c.taken {
-		c.taken, c.tookAt = c.from, now
-	}
+	c.taken = max(c.taken, c.from)
 	if count == len(answers) {
 		return
 	}

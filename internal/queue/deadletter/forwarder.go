@@ -25,7 +25,6 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/backoff"
@@ -36,7 +35,7 @@ import (
 // pauses follow attempts that achieve nothing. A dead letter may wait for days for somebody to make its exchange.
 var pauses = backoff.Policy{First: 20 * time.Millisecond, Most: 4 * time.Second}
 
-// refusalLasts spans the longest of those pauses. It is less than a delete waits, so that no older refusal counts for that.
+// refusalLasts spans the longest of those pauses.
 const refusalLasts = 8 * time.Second
 
 // Source is the leader of the queue whose letters are passed on.
@@ -156,9 +155,6 @@ type Forwarder struct {
 	pages  pages
 	loader loader
 	review review
-	// The letters below mark had died at markedAt. Refused speaks of those.
-	mark     uint64
-	markedAt time.Duration
 }
 
 // basis is what a forwarder depends on. A salvage changes the letters' positions, a rewind their flags, and settings their address.
@@ -255,25 +251,4 @@ func (f *Forwarder) Close() {
 		f.release(&c.loaded)
 		f.release(&c.packed)
 	}
-}
-
-// Refused reports whether every letter that had died a moment ago has either left or lately been turned away: it found no route,
-// a full target or no room. It is false while any is on its way, or waits for a disk or for a node that does not answer.
-func (f *Forwarder) Refused(now time.Duration) bool {
-	if f.markedAt == 0 || now-f.markedAt >= refusalLasts {
-		f.mark, f.markedAt = f.source.Outflow().Line().End, now
-	}
-	isRecent := func(at time.Duration) bool { return at != 0 && now-at < refusalLasts }
-	isHalted := isRecent(f.loader.haltedAt) && !isRecent(f.loader.advancedAt)
-	switch {
-	case f.plan.next < f.mark && !isHalted, isRecent(f.review.movedAt):
-		return false
-	case f.plan.kept.first() < f.mark && !isHalted && !isRecent(f.review.keptAt):
-		return false
-	}
-	isOnItsWay := func(c *cursor) bool {
-		isTurnedAway := isRecent(c.refusedAt) || isHalted && len(c.parcel) == 0
-		return c.first() < f.mark && (!isTurnedAway || isRecent(c.tookAt))
-	}
-	return !slices.ContainsFunc(f.plan.cursors, isOnItsWay) && f.plan.finishedBelow() < f.mark
 }

@@ -21,8 +21,6 @@ type review struct {
 	lookAt  time.Duration
 	lapFrom uint64
 	looks   int
-	// movedAt is when a letter last got a new route, and keptAt when one last had none.
-	movedAt, keptAt time.Duration
 }
 
 func (r *review) lets(c *cursor, position uint64) bool {
@@ -75,7 +73,7 @@ func (f *Forwarder) noteRouted(routed []uint64, shrunk map[*set]uint64) {
 	r := &f.review
 	for from, position := range shrunk {
 		r.due.addRest(from, position)
-		r.movedAt, r.looks = f.now, 0
+		r.looks = 0
 	}
 	for _, position := range routed {
 		r.check.Remove(position)

@@ -173,12 +173,10 @@ func (f *Forwarder) route(l *letter, s standing, targets []Target, routes *Route
 		noteLoss(&p.kept)
 	}
 	if isNew {
-		p.next, f.loader.advancedAt = max(p.next, position+1), f.now
+		p.next = max(p.next, position+1)
 	}
 	isKept := isOpen && (isPinned || routes.KeepsAll || routes.KeepsUnroutable && len(targets)+s.takers == 0 && l.Address == nil)
-	if p.kept.put(position, isKept); isKept {
-		f.review.keptAt = f.now
-	}
+	p.kept.put(position, isKept)
 	if isNew || gained+lost > 0 || isKept != wasKept {
 		p.routed++
 	}

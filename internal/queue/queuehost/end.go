@@ -12,7 +12,7 @@ import (
 // End returns the state of the local copy, if there is one, and queue.Queue.EndedLate.
 func (h *Host) End(g ident.Group) (state queue.State, isLate bool) {
 	m := h.machines[g]
-	if m == nil || m.lifeState() == queue.Open || m.sealed() && m.owesFences() {
+	if m == nil || m.lifeState() == queue.Open {
 		return queue.Open, false
 	}
 	return m.lifeState(), m.state().EndedLate()
@@ -52,9 +52,6 @@ func (l *leader) reviewClosure() {
 // finish spreads the news of a seal, once.
 func (l *leader) finish() {
 	l.stepping = false
-	if l.owesFences() && !l.isGivenUp() {
-		l.saveFences()
-	}
 	if l.toldSealed || !l.mayTellSeal() {
 		return
 	}
@@ -75,7 +72,7 @@ func (l *leader) finish() {
 // One that has lost its leader for longer than an election may have been given up meanwhile.
 func (m *Machine) mayTellSeal() bool {
 	isCurrent := m.metLeader && m.leaderless.until(m.host.loop.Now()) < outageMin && m.wanted != nil && !m.isGivenUp()
-	return m.sealed() && isCurrent && !m.owesFences()
+	return m.sealed() && isCurrent
 }
 
 // tellSealed needs no leader: nothing changes after a seal.

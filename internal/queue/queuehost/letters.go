@@ -50,9 +50,6 @@ func (l *leader) passOn(by **letters, id queue.LineID, mayHaveLetters bool) {
 	t.forwarder.Step(l.now())
 }
 
-// areRefused may be called on nil.
-func (t *letters) areRefused() bool { return t != nil && t.forwarder.Refused(t.leader.now()) }
-
 func (t *letters) Outflow() queue.Outflow { return t.State().Outflow(t.line) }
 
 func (t *letters) State() *queue.Queue { return t.leader.state() }

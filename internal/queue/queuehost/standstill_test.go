@@ -21,7 +21,6 @@ func TestADiskThatStandsStillDoesNotEndTheWaitForDeadLetters(t *testing.T) {
 	}
 	for name, change := range map[string]func(w *world, done func(int, error)){
 		"purge":  func(w *world, done func(int, error)) { w.nodes[3].queue.Purge(always, done) },
-		"delete": func(w *world, done func(int, error)) { w.nodes[3].queue.Seal(session.SealOptions{}, always, done) },
 		"policy": func(w *world, _ func(int, error)) { configure(w, 3, queue.Settings{MaxLength: queue.LimitOf(kept)}) },
 	} {
 		for standstill, wantErr := range map[time.Duration]error{12 * time.Second: nil, time.Minute: session.ErrLettersWait} {

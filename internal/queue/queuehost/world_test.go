@@ -201,8 +201,8 @@ func (n *node) restart() {
 	}
 }
 
-func (n *node) Locate(_ ident.Group, done func([]ident.Node, bool, []queue.LastFence)) {
-	n.loop.After(time.Millisecond, func() { done(n.w.members(), n.w.deleted, nil) })
+func (n *node) Locate(_ ident.Group, done func([]ident.Node, bool)) {
+	n.loop.After(time.Millisecond, func() { done(n.w.members(), n.w.deleted) })
 }
 
 func (n *node) CheckSeal(_ ident.Group, _ uint64, done func(bool)) {

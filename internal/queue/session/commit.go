@@ -93,18 +93,13 @@ type Settlement struct {
 	Outcome queue.Outcome
 }
 
-// Lost says why a Commit of the delivery would fail: ErrStale if it is settled or its queue is known to have taken it back,
-// or ErrGone if that was sealed under version.Fourth. Otherwise it is nil.
+// Lost is ErrStale if the delivery is settled, or its queue is known to have taken it back or to be erased. Otherwise it is nil.
 func (d Delivery) Lost() error {
-	switch _, isUnsettled := d.consumer.unsettled[d.number]; {
-	case !isUnsettled || d.Void():
+	// A session that holds a delivery is never closed for being idle.
+	if _, isUnsettled := d.consumer.unsettled[d.number]; !isUnsettled || d.Void() || d.consumer.session.closed {
 		return ErrStale
-	case !d.consumer.session.closed: // A session that holds a delivery is never closed for being idle.
-		return nil
-	case d.isOrphan():
-		return ErrGone
 	}
-	return ErrStale
+	return nil
 }
 
 // Check says whether the delivery's queue has answered, or is gone. Lost then knows all that had happened before the call.
@@ -187,7 +182,7 @@ func (c *commit) Confirm(_ uint64, err error) {
 	case ErrNoRoom:
 		c.awaitRoom()
 	case ErrGone:
-		if s.isOutlasted && c.settled != nil { // It had taken them back, or was erased.
+		if c.settled != nil { // It had taken them back, or was erased.
 			err = ErrStale
 		}
 		c.end(err)

@@ -42,7 +42,7 @@ func (s *session) takeSeal(u *protocol.Update) {
 		s.term = max(s.term, u.Term) // The session's numbers now belong to that era.
 	}
 	s.sawSeal = true
-	s.noteLastFence(u.FencedThrough)
+	s.lastFence = max(s.lastFence, s.voided+u.FencedThrough)
 	end := func() {
 		s.advance(u.Applied, u.Results)
 		s.endPassages(u.HasPassedAll)
@@ -105,7 +105,7 @@ func KeepHeld(deliveries []Delivery, o queue.Options) {
 	var list []byte
 	var last uint64
 	for _, d := range deliveries {
-		if d.Lost() == nil && d.mayBeOutlasted() {
+		if d.Lost() == nil {
 			s = d.consumer.session
 			number := d.number - s.voided
 			list, last = queue.AppendDelivery(list, last, number), number

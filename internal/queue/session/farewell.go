@@ -43,7 +43,7 @@ func (c *Consumer) farewell(v queue.Verb, o queue.Outcome) queue.Command {
 	case c.leaving.isAsked && now-c.leaving.askedAt >= retryAfter:
 		command.NoteHeldUp()
 	}
-	if c.leaving.hasFailed && c.options.EndsQueue && c.session.client.isFifth() {
+	if c.leaving.hasFailed && c.options.EndsQueue {
 		command.Options |= queue.ClientFailed
 	}
 	return command

@@ -7,7 +7,6 @@ import (
 	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/net/peer"
-	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
 
@@ -222,13 +221,8 @@ func (s *session) locate() {
 	}
 }
 
-func (s *session) relocate(nodes []ident.Node, gone bool, fences []queue.LastFence) {
+func (s *session) relocate(nodes []ident.Node, gone bool) {
 	s.locateAt = 0
-	for _, f := range fences {
-		if gone {
-			s.noteSavedFence(f)
-		}
-	}
 	switch {
 	case s.closed:
 	case gone && (s.awaitsAnswer() || s.checkingEnd):

@@ -25,24 +25,26 @@ const (
 	Fourth
 	// Fifth is the version of v0.6.0.
 	Fifth
+	// Sixth is the version of v0.7.0.
+	Sixth
 )
 
 // OldestServed is the oldest version under which this binary serves clients. It is that of the previous release.
 // Under an older one a node only replays its logs, and waits for the upgrade to be finalized.
-const OldestServed = Fourth
+const OldestServed = Fifth
 
 // ErrOutdated says why a node takes no clients under such a version, and what the operator can do.
 var ErrOutdated = errors.New("this release rolls only from a finalized " + oldestServedRelease + ", and the cluster is older. " +
 	"Go back, roll to " + oldestServedRelease + " and finalize; or stop every node and start them all with this release")
 
 // oldestServedRelease is the release that brought OldestServed.
-const oldestServedRelease = "v0.5.0"
+const oldestServedRelease = "v0.6.0"
 
 // IsOutdated reports whether n is known, and is older than OldestServed.
 func (n Number) IsOutdated() bool { return n != 0 && n < OldestServed }
 
 // Supported has the versions whose data this binary can open.
-var Supported = Range{Oldest: Second, Newest: Fifth}
+var Supported = Range{Oldest: Second, Newest: Sixth}
 
 // Speakable returns the versions that a node may share with a peer, if its disk is pinned to some version or to none.
 // On an outdated disk it talks only to its own release, since an older one would serve clients beside it.

@@ -39,9 +39,22 @@ v0.4.0's `inspect --salvage` calls the queues of a newer directory empty. Only a
 
 Neither was built. No cluster rolls from that release any more, and the limitations name the command.
 
-## What versions 3 and 4 brought
+## What versions 3 to 5 brought
 
 Replay still follows the right-hand columns, where they concern entries.
+
+| rule of version 5 | under version 4 |
+|---|---|
+| A mandatory delayed message without a route is quarantined, and so is one that expires after its queue has lost its dead-letter exchange | Both are dropped. |
+| A message that a tool has brought is marked, and goes to the quarantine where it would be dropped | `migrate`, `restore`, `republish` and `move-back` are refused. |
+| A queue's letters wait for a route if it has `x-keep-unroutable-letters`, or is from before version 4 and a policy that RabbitMQ would skip reroutes them | They are dropped, and an import adds no such argument. |
+| A backup has the durable queues that the server has named | It leaves them out. |
+| A queue that ends [is closed until it owes nothing](../docs/compatibility.md#when-a-queue-ends) | A delete drops held jobs, and letters that are turned away for 10 s. An auto-delete or exclusive queue keeps its name while its letters wait. A worker's failed commit is kept only if its node can reach the quarantine. |
+| An auto-delete queue keeps what depended on it if its consumer's connection breaks | It does so only if that consumer's node fails. |
+| An operator can ask for a rebalance | `POST /api/rebalance/queues` is refused. |
+| Dead letters get their room in a vhost from the metadata's leader | Each node adds up to `max-stored-bytes` at a time, so several can pass three times that limit. |
+| The age of a queue's oldest message allows for those that others have passed | It is a lower bound with keys, retries, priorities or delays, and stays one until the messages from before have gone. |
+| A queue quarantines every message that exceeds its delivery limit without a route | It drops one that only consumers on nodes of v0.5.0 have given back, and gone on. Newer nodes mark each requeue as one that must not drop. |
 
 | rule of version 4 | under version 3 |
 |---|---|

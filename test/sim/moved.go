@@ -4,12 +4,11 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
-// moveInto publishes as `drover migrate` does, once the upgrade is finalized, to a queue with a low limit.
+// moveInto publishes as `drover migrate` does, to a queue with a low limit.
 // The queue is judged as one without a limit, so a
 // message that another pushes out counts as lost. A full queue that drops its head also does so when a consumer gives
 // a message back, so such a queue is consumed only after the publisher has stopped.
@@ -34,7 +33,7 @@ func (c *cluster) moveInto(name string) {
 	overflow := pick(c, "drop-head", "reject-publish")
 	q := c.declareNow(name, amqp.Table{"x-max-length": 20, "x-max-length-bytes": 2000, "x-overflow": overflow})
 	p := c.newPublisher(q)
-	p.user, p.suits = user, func(n *node) bool { return isAllowed(n) && n.Feed.Cluster().Upgrade.Active >= version.Fifth }
+	p.user, p.suits = user, isAllowed
 	setFlags := func(flags amqp.MoveFlags) { p.envelope = &amqp.Moved{Flags: flags, Key: name} }
 	setFlags(0)
 	c.repeat(time.Second, func() { setFlags(pick(c, 0, amqp.FollowsLast)) })

@@ -26,9 +26,7 @@ var acrossUpgrade = []func(*cluster){
 }
 
 // afterUpgrade has the workloads that begin once the newest version is active. Add one for each feature that needs it.
-var afterUpgrade = []func(*cluster){
-	func(c *cluster) { c.endUnderWorkers("held") },
-}
+var afterUpgrade []func(*cluster)
 
 // features has more workloads that go on through the raise. Each counts in c.busy until it has started.
 var features = []func(*cluster){
@@ -39,6 +37,7 @@ var features = []func(*cluster){
 	func(c *cluster) { c.workQueue("keyed", 5, c.drawPause()) },
 	func(c *cluster) { c.deduplicated("orders", amqp.Table{}) },
 	func(c *cluster) { c.transactional("bills") },
+	func(c *cluster) { c.endUnderWorkers("held") },
 }
 
 // upgrade is what the operator has done about releases.

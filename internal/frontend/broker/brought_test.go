@@ -6,7 +6,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 )
@@ -152,10 +151,6 @@ func TestABroughtDelayedMessageIsNoRepeatAndNeedsNoRoute(t *testing.T) {
 
 func TestNothingIsBroughtThatCouldNotBeMarked(t *testing.T) {
 	for want, act := range map[string]func(*app){
-		"406 the cluster could drop such a message": func(a *app) {
-			a.r.state.Upgrade.Active = version.Fourth
-			a.bring("", "q", "m", amqp.Properties{})
-		},
 		"403 user 'admin' needs the tag": func(a *app) {
 			a.conn.administers, a.conn.impersonates = false, false
 			a.bring("", "q", "m", amqp.Properties{})

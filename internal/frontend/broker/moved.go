@@ -6,7 +6,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
@@ -20,14 +19,6 @@ var errOlderTool = amqp.Errorf(amqp.PreconditionFailed, "this `drover` command i
 // isOlderTool reports whether a message has the headers that v0.5.0 sent in place of an envelope.
 func (c *Conn) isOlderTool(h amqp.Header) bool {
 	return (c.administers || c.impersonates) && (h.HasField(amqp.MoveField) || h.HasField(restoreHeader))
-}
-
-// mayBring refuses an operator's message while no queue could mark it.
-func (b *Broker) mayBring() *amqp.Error {
-	if b.version() < version.Fifth {
-		return amqp.Errorf(amqp.PreconditionFailed, "the cluster could drop such a message until its upgrade is finalized. Run `drover upgrade finalize` first")
-	}
-	return nil
 }
 
 // putBackMark stands in the trail of a delayed message that an operator put back before version.Fourth.
@@ -48,9 +39,6 @@ func (ch *Channel) acceptEnvelope(envelope amqp.Message) (letter, *amqp.Error) {
 		return letter{}, amqp.Errorf(amqp.AccessRefused, "user '%s' needs the tag administrator or impersonator to bring a message in an envelope", c.user)
 	case !isWellFormed, ch.tx != nil:
 		return letter{}, amqp.Errorf(amqp.PreconditionFailed, "the message has the header %s, and is malformed or in a transaction", amqp.EnvelopeField)
-	}
-	if err := ch.b.mayBring(); err != nil {
-		return letter{}, err
 	}
 	m := amqp.NewMessage(string(exchange), string(key), moved.Header, moved.Body)
 	if len(exchange) > 0 { // It is routed, and waits for its delay anew.

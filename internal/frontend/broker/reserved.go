@@ -21,7 +21,7 @@ const restoreHeader = "x-drover-restore"
 var reservedHeaders = []string{
 	trailHeader, copiesHeader, bccHeader, latestHeader, undoneHeader, rejectionsHeader, takersHeader, keyholderHeader, noTableHeader,
 	amqp.OriginField, amqp.SectionsField, amqp.EnvelopeField, mandatoryHeader,
-	// The tools of v0.5.0 read and write these, and a client must not forge them while a node can go back to that release.
+	// The tools of v0.5.0 read and write these, and would believe a client that forged them.
 	amqp.MoveField, restoreHeader, "x-drover-1-0", "x-drover-outlives-ttl", "x-drover-ttl-left", "x-drover-died-in",
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 )
@@ -31,10 +30,6 @@ type Restored struct {
 
 // Restore sends messages to their queue, flagged as redelivered. It checks no permission.
 func (b *Broker) Restore(r *Restoration, done func(Restored, error)) {
-	if err := b.mayBring(); err != nil {
-		done(Restored{}, meta.Errorf(meta.Precondition, "%s", err.Text))
-		return
-	}
 	if len(r.Messages) == 0 {
 		done(Restored{}, nil)
 		return

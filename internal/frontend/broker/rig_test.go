@@ -83,20 +83,6 @@ func newRig(t testing.TB) *rig {
 	return r
 }
 
-// newFourthRig has an upgrade that is not finalized.
-func newFourthRig(t testing.TB) *rig {
-	r := newRig(t)
-	r.state.Upgrade.Active = version.Fourth
-	return r
-}
-
-func (r *rig) finalize() {
-	r.state.Upgrade.Target = version.Fifth
-	if _, err := r.apply(meta.Raise{To: version.Fifth, Pinned: []ident.Node{r.nodes[0].mesh.Self()}}); err != nil {
-		r.t.Fatal(err)
-	}
-}
-
 func (r *rig) apply(cmd meta.Command) (meta.Result, error) {
 	if d, ok := cmd.(meta.DeclareQueue); ok {
 		d.InitialMembers = []ident.Node{r.nodes[0].mesh.Self()}

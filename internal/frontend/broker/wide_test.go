@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // newWideBiller has a transaction that only its addresses make too large for one command. Each of its queues is due 100 messages.
@@ -124,13 +123,8 @@ func (a *app) commitUntilItStores() (answer func() string, resume func()) {
 }
 
 func TestAWideCommitWhoseSourceIsOutOrHasTakenItsJobBackHasNoEffect(t *testing.T) {
-	commitWidelyWithoutSource(t, version.Fourth, "whole or not at all")
-}
-
-func commitWidelyWithoutSource(t *testing.T, active version.Number, answerIfOut string) {
-	for isOut, want := range map[bool]string{true: answerIfOut, false: "had no effect"} {
+	for isOut, want := range map[bool]string{true: "whole or not at all", false: "had no effect"} {
 		r := newRig(t)
-		r.state.Upgrade.Active = active
 		a, target := newWideBiller(r)
 		if r.settle(); isOut {
 			r.stall("in")

@@ -121,7 +121,7 @@ func TestClocksThatAreAllWrongAfterARebootEndNoTTLEarly(t *testing.T) {
 					n.host.options.Uptime, n.host.options.Version = uptime, func() version.Number { return heard }
 				}
 			}
-			boot(Uptime{Boot: 1, AtStart: time.Hour}, version.Fourth)
+			boot(Uptime{Boot: 1, AtStart: time.Hour}, version.OldestServed)
 			w.found()
 			w.nodes[3].queue.Publish(nil, 0, queue.Terms{TTLMillis: queue.LimitOf(ttl.Milliseconds())}, new(publisher), 0)
 			sent := w.Now()
@@ -251,7 +251,7 @@ func TestAnOldReadingOfAFastClockEndsNoTTLEarly(t *testing.T) {
 			const ttl = 10 * time.Second
 			w := emptyWorld(t, 1, queue.Settings{})
 			w.nodes[0].loop.Clock.GainPPM = -999
-			w.nodes[2].host.options.Version = func() version.Number { return version.Fourth }
+			w.nodes[2].host.options.Version = func() version.Number { return version.OldestServed }
 			w.found()
 			publish := func(ttl time.Duration) {
 				w.nodes[3].queue.Publish(nil, 0, queue.Terms{TTLMillis: queue.LimitOf(ttl.Milliseconds())}, new(publisher), 0)

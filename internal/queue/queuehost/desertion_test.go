@@ -41,7 +41,7 @@ func TestAnAutoDeleteQueueOutlastsAConsumerThatFailedBeforeItWasDeclared(t *test
 	} {
 		for _, wait := range []time.Duration{fenceAfter / 2, 2 * fenceAfter} {
 			t.Run(fmt.Sprint(name, wait), func(t *testing.T) {
-				w := fourthWorld(t, queue.Settings{AutoDelete: true})
+				w := foundedWorld(t, queue.Settings{AutoDelete: true})
 				away := w.nodes[3]
 				away.queue.Pinging(func(func()) {})
 				c := away.consume(session.ConsumeOptions{}, true)
@@ -60,7 +60,7 @@ func TestAnAutoDeleteQueueOutlastsAConsumerThatFailedBeforeItWasDeclared(t *test
 }
 
 func TestAConsumerThatHasComeBackEndsARedeclaredQueue(t *testing.T) {
-	w := fourthWorld(t, queue.Settings{AutoDelete: true})
+	w := foundedWorld(t, queue.Settings{AutoDelete: true})
 	c := w.nodes[3].consume(session.ConsumeOptions{}, true)
 	w.RunFor(time.Second)
 	w.nodes[3].loop.Pause()
@@ -75,7 +75,7 @@ func TestAConsumerThatHasComeBackEndsARedeclaredQueue(t *testing.T) {
 }
 
 func TestAConsumeThatWasGivenUpInAPauseDoesNotEndAnAutoDeleteQueue(t *testing.T) {
-	w := fourthWorld(t, queue.Settings{AutoDelete: true})
+	w := foundedWorld(t, queue.Settings{AutoDelete: true})
 	away := w.nodes[3]
 	away.queue.Pinging(func(func()) {})
 	c := away.consume(session.ConsumeOptions{EndsQueue: true}, true)
@@ -91,7 +91,7 @@ func TestAConsumeThatWasGivenUpInAPauseDoesNotEndAnAutoDeleteQueue(t *testing.T)
 
 func TestAFarewellThatLayLongInASocketIsLate(t *testing.T) {
 	for wait, isLate := range map[time.Duration]bool{retryAfter / 2: false, 3 * retryAfter: true} {
-		w := fourthWorld(t, queue.Settings{AutoDelete: true})
+		w := foundedWorld(t, queue.Settings{AutoDelete: true})
 		c := w.nodes[3].consume(session.ConsumeOptions{}, true)
 		w.RunFor(time.Second)
 		w.nodes[0].loop.Pause()

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
@@ -13,10 +12,6 @@ import (
 // deleteAtOnce requires an answer within a second.
 func (w *world) deleteAtOnce(t *testing.T) {
 	t.Helper()
-	fifth := func() version.Number { return version.Fifth }
-	for _, n := range w.nodes {
-		n.host.options.Version, n.client.Version = fifth, fifth
-	}
 	err := errors.New("no answer")
 	w.nodes[4].queue.Seal(session.SealOptions{}, always, func(_ int, e error) { err = e })
 	if w.RunFor(time.Second); err != nil {

@@ -19,7 +19,7 @@ var anHour = queue.Retry{Type: queue.RetryAll, MinMillis: 3_600_000, MaxMillis: 
 func shortOfMemory(t *testing.T, s queue.Settings, keys, messages int) (*world, *waiter) {
 	w, p := emptyWorld(t, 1, s), new(waiter)
 	for _, n := range w.nodes {
-		n.host.options.WaitingBytesMax, n.host.options.Version = waitingBound, func() version.Number { return version.Fourth }
+		n.host.options.WaitingBytesMax, n.host.options.Version = waitingBound, func() version.Number { return version.OldestServed }
 	}
 	w.found()
 	for p.sent < messages {

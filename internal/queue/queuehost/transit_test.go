@@ -4,16 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
-func fourthWorld(t *testing.T, s queue.Settings) *world {
-	w, fourth := emptyWorld(t, 1, s), func() version.Number { return version.Fourth }
-	for _, n := range w.nodes {
-		n.host.options.Version, n.client.Version = fourth, fourth
-	}
+func foundedWorld(t *testing.T, s queue.Settings) *world {
+	w := emptyWorld(t, 1, s)
 	w.found()
 	w.RunFor(10 * time.Millisecond)
 	return w
@@ -29,7 +25,7 @@ func (n *node) sealIfEmpty() (refusal error) {
 
 // losingAWorker has a queue assign five of its ten messages to a consumer whose node has just died, and returns the other one.
 func losingAWorker(t *testing.T) (*world, *consumer) {
-	w, p := fourthWorld(t, queue.Settings{}), new(publisher)
+	w, p := foundedWorld(t, queue.Settings{}), new(publisher)
 	w.nodes[3].consume(session.ConsumeOptions{}, true)
 	survivor := w.nodes[4].consume(session.ConsumeOptions{}, true)
 	w.RunFor(time.Second)
@@ -59,7 +55,7 @@ func TestNoMessageOfADeadWorkerArrivesAfterAPurge(t *testing.T) {
 
 func TestAQueueIsEmptyOnlyOnceItsDeliveriesHaveBeenWritten(t *testing.T) {
 	for _, asker := range []int{3, 4} {
-		w := fourthWorld(t, queue.Settings{})
+		w := foundedWorld(t, queue.Settings{})
 		slow := w.nodes[3].consume(session.ConsumeOptions{}, false)
 		new(publisher).send(w.nodes[5], 1, 0)
 		w.await("a delivery", time.Second, slow.has(1))
@@ -85,7 +81,7 @@ func TestAQueueIsNotEmptyUntilWhatAnEndedConsumerWasHandedHasBeenWritten(t *test
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, asker := range []int{3, 4} {
-				w, p := fourthWorld(t, queue.Settings{}), new(publisher)
+				w, p := foundedWorld(t, queue.Settings{}), new(publisher)
 				p.send(w.nodes[5], 1, 0)
 				w.await("a confirm", time.Second, p.answered)
 				slow := take(w.nodes[3])

@@ -70,7 +70,7 @@ type Queue struct {
 	Leader  ident.Node
 	Members []ident.Node
 	Bytes   int64
-	// Unused holds the place of a field of v0.5.0, whose nodes and command require it.
+	// Unused holds the place of a field that the nodes and commands of v0.5.0 and v0.6.0 require.
 	Unused bool
 	// Definition is its item in an export, unless it is one of the broker's own queues.
 	Definition []byte

@@ -6,7 +6,6 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/policy"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -36,7 +35,7 @@ func (in *importer) shedsUnrouted(q *meta.Queue, sets map[string]*policy.Set, ro
 
 // keepUnrouted adds that argument to such queues of d.
 func (in *importer) keepUnrouted(d, existing *meta.Definitions) {
-	if !in.mayShedUnrouted() || in.cluster.Version < version.Fifth {
+	if !in.mayShedUnrouted() {
 		return
 	}
 	c := newChange(existing, d, in.cluster.Version)

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/admintest"
 )
@@ -23,7 +22,6 @@ func making(stop meta.Forestall) meta.Command {
 
 func TestADeleteThatFindsNothingTellsTheFenceAndLooksAgain(t *testing.T) {
 	c := admintest.New(t, 3, 1, 1)
-	c.SetVersion(version.Fourth)
 	c.SetFaults(admintest.Faults{Overtakes: making})
 	play(t, c,
 		step{"DELETE /api/exchanges/%2F/x", "", 204, ""},

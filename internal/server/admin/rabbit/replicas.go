@@ -6,7 +6,6 @@ import (
 	"net/http"
 
 	"github.com/drover-mq/drover/internal/amqp/pattern"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
@@ -55,9 +54,6 @@ func (a *API) quorumStatus(r *http.Request) (any, error) {
 
 // rebalance has the planner even out copies and leaders, as it does when a node joins. Like RabbitMQ, it does not wait for that.
 func (a *API) rebalance(r *http.Request) (any, error) {
-	if a.clusterVersion() < version.Fifth {
-		return nil, meta.Errorf(meta.Precondition, "this needs cluster version %d: run `drover upgrade finalize`", version.Fifth)
-	}
 	return a.put(r, meta.SetMoves{Rebalance: true, By: by(r)}, true)
 }
 

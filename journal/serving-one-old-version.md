@@ -26,6 +26,12 @@ Timeouts that the leader enforced, dead letters in shared rounds, commits in two
 
 We had guessed that moving a queue with one copy could go too. It cannot: an exclusive queue lands on another node if its owner's takes no copies. Its tests now use such a queue.
 
+After v0.6.0, version 4 followed: deletes that waited for letters, the results of orphaned jobs, saved fences, abandoned queues, marks on requeues, room for letters without a grant, and the comparison of mean sync times.
+That was about 1,000 lines of product again, and 1,100 of tests. It took little work, since those rules had been kept in files of their own.
+
+Two things stay. `migrate` reads the headers of a v0.5.0 source, since that is a way out of that release. And leaders still say that a queue outlasts its deliveries, since gateways of v0.6.0 ask.
+No archive had a queue that was lingering, stranding or abandoned, and this tree can no longer make one. So v0.5.0 has written a further archive with all three.
+
 ## What went wrong
 
 The first version read the feed in the handshake. A peer that dialled before the loop had started crashed the node. The simulator has no handshake, so only the test of old data directories saw it.

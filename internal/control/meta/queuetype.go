@@ -59,8 +59,7 @@ func (s *State) rematchAll() {
 	}
 }
 
-// IsServerNamedAndLasts reports whether the server has named the queue, and it outlives its clients. Backups take it,
-// but only from version.Fifth on, since v0.5.0 cannot restore it.
-func (q *Queue) IsServerNamedAndLasts(active version.Number) bool {
-	return active >= version.Fifth && strings.HasPrefix(q.Name, "amq.gen-") && q.Durable && !q.AutoDelete && !q.Exclusive()
+// IsServerNamedAndLasts reports whether the server has named the queue, and it outlives its clients. Backups take it.
+func (q *Queue) IsServerNamedAndLasts() bool {
+	return strings.HasPrefix(q.Name, "amq.gen-") && q.Durable && !q.AutoDelete && !q.Exclusive()
 }

@@ -79,7 +79,7 @@ type Queue struct {
 // Add adds a queue of the metadata's list, or counts it as left out.
 func (c *Catalog) Add(s *meta.QueueStatus, cluster *meta.Cluster, definition []byte) {
 	r := s.Record
-	isDefined := !strings.HasPrefix(r.Name, "amq.") || r.IsServerNamedAndLasts(cluster.Upgrade.Active)
+	isDefined := !strings.HasPrefix(r.Name, "amq.") || r.IsServerNamedAndLasts()
 	if !r.Closed && (r.Exclusive() || !isDefined && !r.Delays() && r.Name != meta.QuarantineQueue) {
 		if c.LeftOut++; r.Governed().Type() == "classic" && r.Policy == "" && r.OperatorPolicy == "" {
 			c.Plain = append(c.Plain, r.Name)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -20,12 +19,10 @@ func TestAQueueOfACatalogIsCodedAsInThePreviousRelease(t *testing.T) {
 	}
 }
 
-func TestABackupTakesAServerNamedQueueOnlyOnceNoOlderReleaseMustRestoreIt(t *testing.T) {
-	for active, want := range map[version.Number]int{version.Fourth: 0, version.Fifth: 1} {
-		var c Catalog
-		status := meta.QueueStatus{Record: &meta.Queue{VHost: "/", Name: "amq.gen-x", Durable: true}}
-		if c.Add(&status, &meta.Cluster{Upgrade: meta.Upgrade{Active: active}}, nil); len(c.Queues) != want || c.LeftOut != 1-want {
-			t.Errorf("under version %d it takes %d queues, and leaves out %d", active, len(c.Queues), c.LeftOut)
-		}
+func TestABackupTakesADurableQueueThatTheServerHasNamed(t *testing.T) {
+	var c Catalog
+	status := meta.QueueStatus{Record: &meta.Queue{VHost: "/", Name: "amq.gen-x", Durable: true}}
+	if c.Add(&status, &meta.Cluster{}, nil); len(c.Queues) != 1 || c.LeftOut != 0 {
+		t.Errorf("it takes %d queues, and leaves out %d", len(c.Queues), c.LeftOut)
 	}
 }

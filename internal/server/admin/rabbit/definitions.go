@@ -54,7 +54,7 @@ func exportOf(d *meta.Definitions, active version.Number, isWholeCluster, withSe
 	noteUnfinished(doc, d)
 	d = imports.WithoutInterims(d)
 	queues := where(d.Queues, func(q *meta.Queue) bool {
-		return !q.Exclusive() && !strings.HasPrefix(q.Name, "amq.") || withServerNamed && q.IsServerNamedAndLasts(active)
+		return !q.Exclusive() && !strings.HasPrefix(q.Name, "amq.") || withServerNamed && q.IsServerNamedAndLasts()
 	})
 	doc[policy.RulesKey] = policy.RulesOf(active, each(queues, (*meta.Queue).Governed))
 	exported := map[meta.Name]bool{}

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -50,7 +49,7 @@ func (q exportedQueue) check(isDroversFile bool) error {
 		return errors.New("its declarer is too long")
 	}
 	record := meta.Queue{Name: q.exact().Name, Durable: true}
-	if isDroversFile && record.IsServerNamedAndLasts(version.Fifth) && len(record.Name) <= nameBytesMax {
+	if isDroversFile && record.IsServerNamedAndLasts() && len(record.Name) <= nameBytesMax {
 		return nil
 	}
 	return checkName(q.exact().Name)

@@ -31,3 +31,4 @@
 | `core` | `fourth_synctime_test.go` | Deleted with the mean sync time. |
 | `backup` | `TestABackupTakesAServerNamedQueueOnlyOnceNoOlderReleaseMustRestoreIt` | `TestABackupTakesADurableQueueThatTheServerHasNamed` is its case for version 5. |
 | `sim` | `Upgrade`, `UpgradeFromPrevious` | They roll from version 5 to 6. Queues end under workers, and a mover publishes, on both sides of the raise. |
+| `planted` | "letters on their way count as turned away" | Deleted, since nothing drops letters that are turned away. |

@@ -75,13 +75,4 @@ var letterBugs = []bug{
 			{"internal/queue/queuehost", "TestASalvageInTheMiddleOfABacklogLosesNoOtherLetter", `(got|took more)`},
 		},
 	},
-	{
-		name: "letters on their way count as turned away",
-		file: "internal/queue/deadletter/forwarder.go",
-		old:  " || isRecent(c.tookAt))",
-		new:  ")",
-		caughtBy: []catcher{
-			{"internal/queue/queuehost", "TestADeleteDropsNoLetterThatIsOnItsWayBehindOneThatIsTurnedAway", `letters arrived`},
-		},
-	},
 }

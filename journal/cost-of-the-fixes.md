@@ -66,3 +66,27 @@ So transactions lose a quarter or more. The loss of order by key is within what 
 
 An earlier try, at `0fbbbf04`, was spoilt: the host kept four of its six runs waiting for 310 to 880 s. The new commit did far worse in two of those, with 682 and 762 thousand confirms on one queue against 1,787 and 1,695.
 Its one undisturbed pair had 1,666 against 1,440. Whether the new code suffers more from a starved host was not looked into.
+
+## v0.6.0
+
+We timed it in turn with `6f75ac73`, in the same way. No run had a violation. "Withheld" is how long the host kept each run's processors waiting. The changes were measured only together.
+
+| | commit | `6f75ac73` | withheld, s | that commit | withheld, s |
+|---|---|---|---|---|---|
+| `drain-rack-dead`, seconds for queues with a majority | `427c2488` | 4.23, 2.95, 4.16 | 2, 33, 10 | 2.18, 3.73, 3.55 | 12, 34, 43 |
+| its worst p99, ms | | 21.0, 23.6, 18.9 | | 20.2, 27.8, **55.8** | |
+| `BenchmarkCommits`, one worker, jobs a second | | 259, 247, 279 | | 252, 251, 297 | |
+| the same with 64 workers | | 4,811, 4,680, 4,642 | | 4,707, 4,466, 4,635 | |
+| `drain-rack-dead`, seconds | `395650dc` | 4.32, 3.08, 3.24 | 64, 8, 6 | 3.08, 3.11, 3.27 | 56, 7, 29 |
+| its worst p99, ms | | 27.3, 17.9, 16.4 | | 23.4, 25.3, 17.3 | |
+| `drain-rack-leader-killed`, seconds | | 3.62, 3.65, 3.45 | | 3.87, 3.15, 4.66 | |
+| `drain-rack-dead`, seconds | `2360ef76` | 4.48, 2.31, 2.68 | 11, 15, 12 | 2.70, 2.81, 2.31 | 1, 7, 10 |
+| `saturate-1-queue`, thousands a second | `695a2490` | 206, 238, 235 | 2, 1, 5 | 250, 254, 243 | 5, 0, 2 |
+| `saturate-keys` | | 158, 175, 165 | | 163, 169, 164 | |
+| `saturate-1000-queues` | | 386, 396, 385 | | 392, 404, 384 | |
+| `saturate-1-queue` | `3c4c9c46` | 176, 220, 222 | 31, 16, 37 | 202, 208, 249 | 61, 90, 46 |
+| `saturate-1000-queues` | | 307, 385, 334 | | **263, 214, 279** | |
+| `saturate-1000-queues`, again | `3c4c9c46` | 282, 368, 339, 349 | 36, 4, 24, 12 | 339, 365, 343, 341 | 13, 8, 22, 11 |
+
+We find no cost that is larger than what runs differ by. The low rates of 1,000 queues made us suspect the log's new loads, but those runs had the most withheld, and the next series did not show it.
+The one p99 of 56 ms also came with the most withheld, and we did not look into it. A commit that only acks now waits for its queue, and was not timed.

@@ -106,7 +106,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | E14 | Eased loads at 1,000 nodes | not reproduced | `BenchmarkDeclareStorm` refused none of the declares of 2,048 clients on 1,000 simulated nodes, in one run. Neither load was run on real nodes, and the drain not at all. [A slower network still fails](declare-storms.md#what-still-fails). |
 | E15 | A mover's test hung | fixed | Before v0.4.0. It then [passed 100 of 100](ci-lanes.md). |
 | E16 | An upgrade test failed | fixed | Before v0.4.0: [test-samples-miss-each-other](bugs/test-samples-miss-each-other.md) |
-| E17 | CI needs a quiet machine | no time | CI has not passed five times in a row. It is a property of [the runs of CI](where-we-stand.md#ci), so no test can show it. A starved machine still fails it: under the race detector, three tests of `broker` take 3, 6 and 11 minutes of processor time, and the runner allows 30. Run alone at `f017a512`, all three passed. |
+| E17 | CI needs a quiet machine | no time | CI has not passed five times in a row. It is a property of [the runs of CI](standing-at-v0.5.0.md#ci), so no test can show it. A starved machine still fails it: under the race detector, three tests of `broker` take 3, 6 and 11 minutes of processor time, and the runner allows 30. Run alone at `f017a512`, all three passed. |
 | E18 | Failures on a starved machine | not reproduced | Its two tests of delays and two of runbooks passed once each on three cores, beside six busy processes. `deaf-consumers`, `delays-due-together` and `restarts-5` were not run, and no standstill was staged. |
 | E19 | Two tests fail under load | not reproduced | Each passed 12 of 12 runs, side by side on three cores of a machine with a load of 100 to 150, four of them beside 24 busy loops. Neither was changed, so a machine that stands still can still fail them. |
 | E20 | A seed that passes by luck | not reproduced | 60 seeds of 60 pass, 20 of them with the small segments. The test now runs 21. |

@@ -111,7 +111,7 @@ The queue can keep its last route for messages that got their TTL under it, as i
 ## 22. A majority goes back in time
 
 In one execution a message is confirmed, and then the machines that hold it are restored to the moment before. In the other they lose power at that moment, and it is never sent. Every byte that the running machines can reach is the same.
-The second must serve, so the first does too. An outside counter could reveal the loss, but could not bring the message back. The claim stands, and the brief excludes the case.
+The second must serve, so the first does too. An outside counter could reveal the loss, but could not bring the message back. The claim stands, and promise 1 excludes the case.
 
 ## 26. `reject-publish` is passed
 

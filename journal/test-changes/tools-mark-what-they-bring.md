@@ -28,3 +28,5 @@
 | queue: `TestARestoreDropsNothing` | the same | A restored letter now stays a letter, with its mark. The old case remains, for entries without the mark. |
 | migrate: `TestNoOtherProtocolsSubscriptionIsMovedOrDeclared` | the same | A queue without a plugin's prefix that a STOMP client reads is now declared, and fails. It is still not emptied. |
 | interop: `TestRabbitMQ4MoveOutlivesTheNodeOfItsConsumerAndItsLock` | the same | It killed the node at the mover's fifth reading of policies, which no longer happens, so it killed nothing. A proxy before the target now kills it at the 500th message, which the mover then has in hand. |
+
+The act `migrate-exact` gave `--allow-eviction` for a limit on bytes, and so broke P124. It now requires that this queue is left whole, and moves it with the overflow `reject-publish`, as the refusal advises.

@@ -1,4 +1,7 @@
 """Acts for priorities, delays, the hash exchange, and the commands that move messages."""
+import base64
+import contextlib
+import http.client
 import json
 import os
 import signal
@@ -248,6 +251,13 @@ class RabbitMQ:
 
     def url(self):
         return f"http://admin:{PASSWORD}@{RABBIT}:15672"
+
+    def set_policy(self, queue, definition):
+        login = base64.b64encode(f"admin:{PASSWORD}".encode()).decode()
+        with contextlib.closing(http.client.HTTPConnection(RABBIT, 15672, timeout=30)) as connection:
+            connection.request("PUT", f"/api/policies/%2F/{queue}", json.dumps({"pattern": f"^{queue}$", "definition": definition}),
+                               {"Content-Type": "application/json", "Authorization": f"Basic {login}"})
+            need(connection.getresponse().status < 300, "RabbitMQ refused the policy")
 
 
 @act("migrate-in", load=1, inward=True)

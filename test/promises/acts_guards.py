@@ -352,6 +352,9 @@ def migrate_exact(s):
                          [code == 0, [c.length(f"out-{kind}") for kind in limits]], [False, [len(moved)] * len(limits)])
         s.expect("migrate-fits", f"migrate {way} exits with 0 though its messages do not fit", move(source, target, f"{way}-", *flags) == 0, False)
         found = {kind: take(target, f"{way}-{kind}") for kind in limits}
+        if way == "out":  # No flag lets the mover evict by bytes, so it has left that queue whole, and has named this remedy.
+            s.expect("migrate-fits", "what out-bytes held after the refusal", found["bytes"], own)
+            rabbit.set_policy("out-bytes", {"overflow": "reject-publish"})
         s.expect("migrate-fits", f"the exit code of migrate {way}, once there is room", move(source, target, f"{way}-", *flags), 0)
         for kind, first in found.items():
             wanted = moved[:20] + own + moved[20:] if (way, kind) == ("in", "quorum") else own + moved  # There the moved ones rank first.

@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [very-slow-copy-counts-as-down](very-slow-copy-counts-as-down.md) | A queue that needs a copy whose syncs take over 2 s is not served |
 | [slow-new-voter-stops-a-drain](slow-new-voter-stops-a-drain.md) | A drain waits for a very slow node that is to become a voter of the metadata |
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
 | [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |

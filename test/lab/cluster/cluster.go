@@ -8,6 +8,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -52,6 +53,8 @@ type Config struct {
 	ZoneRoundTrip time.Duration `yaml:"zone_round_trip"`
 	// CPUs, such as "0,1", confines all nodes together to those processors. It needs taskset.
 	CPUs string `yaml:"cpus"`
+	// OwnCores, unless it is zero, gives the lab and each node so many processors that no other uses. It needs taskset.
+	OwnCores int `yaml:"own_cores"`
 	// Disks are dealt in turn to the nodes of each rack. They need a drover built with `-tags faults`.
 	Disks []load.Bytes `yaml:"disks"`
 
@@ -73,6 +76,7 @@ type Cluster struct {
 	password string
 	net      [2]int
 	network  network
+	cores    []string // see setCoresApart
 
 	mu      sync.Mutex
 	nodes   []*Node
@@ -91,7 +95,7 @@ func New(config Config) (*Cluster, error) {
 		return nil, err
 	}
 	if cores := runtime.NumCPU(); config.Procs == 0 {
-		config.Procs = min(cores, max(2, 2*cores/config.Nodes))
+		config.Procs = cmp.Or(config.OwnCores, min(cores, max(2, 2*cores/config.Nodes)))
 	}
 	config.Proxies = config.Proxies || config.ZoneRoundTrip > 0
 	c := &Cluster{Config: config, Dir: dir, password: rand.Text()}
@@ -101,6 +105,9 @@ func New(config Config) (*Cluster, error) {
 		os.WriteFile(filepath.Join(dir, "password"), []byte(c.password), 0o600))
 	if err == nil && config.TLS {
 		err = c.writeCertificate()
+	}
+	if err == nil && config.OwnCores > 0 {
+		err = c.setCoresApart()
 	}
 	if err != nil {
 		c.Close()

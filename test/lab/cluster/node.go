@@ -115,8 +115,14 @@ func (n *Node) Start() error {
 	if len(c.Disks) > 0 {
 		cmd.Env = append(cmd.Env, fmt.Sprint("DROVER_FAULT_DISK_BYTES=", n.diskBytes()))
 	}
-	if c.CPUs != "" {
-		cmd.Args = append([]string{"taskset", "--cpu-list", c.CPUs}, cmd.Args...)
+	cpus := c.CPUs
+	if c.OwnCores > 0 {
+		if cpus, err = c.shareOfCores(1 + slices.Index(c.Nodes(), n)); err != nil {
+			return err
+		}
+	}
+	if cpus != "" {
+		cmd.Args = append([]string{"taskset", "--cpu-list", cpus}, cmd.Args...)
 		if cmd.Path, err = exec.LookPath("taskset"); err != nil {
 			return err
 		}

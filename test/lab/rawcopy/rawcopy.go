@@ -1,7 +1,7 @@
-// Package rawcopy times plain TCP copies into synced files. That is the least that a
-// move of the same bytes between the same machines could take.
+// Package rawcopy times TCP copies into synced files, to compare a move with.
 //
-// A sender makes up its bytes in memory, so the figure errs on the fast side.
+// A plain copy makes up its bytes in memory, and neither encrypts nor checks them. A checked copy does all three (checked.go),
+// and so is the least that a move of the same bytes between the same machines could take.
 package rawcopy
 
 import (
@@ -20,9 +20,15 @@ import (
 
 const bufferBytes = 1 << 20
 
-// Copy is one stream.
+// The first byte of a connection says which kind of copy follows.
+const (
+	plain byte = iota
+	checked
+)
+
+// Copy is some bytes for one receiver.
 type Copy struct {
-	To    string // a receiver's address
+	To    string // its address
 	Bytes int64
 }
 
@@ -49,51 +55,88 @@ func Receive(l net.Listener, dir string) error {
 	}
 }
 
-func store(from io.Reader, dir string) error {
+func store(from net.Conn, dir string) error {
+	var kind [1]byte
+	if _, err := io.ReadFull(from, kind[:]); err != nil {
+		return err
+	}
 	f, err := os.CreateTemp(dir, "")
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(f, from)
+	if kind[0] == checked {
+		err = receiveChecked(from, f)
+	} else {
+		_, err = io.Copy(f, from)
+	}
 	return errors.Join(err, f.Sync(), f.Close())
 }
 
-// Send makes all the copies at once, and returns how long they took to be synced.
+// Send makes plain copies, all at once, and returns how long they took to be synced.
 func Send(ctx context.Context, copies []Copy) (time.Duration, error) {
 	noise := make([]byte, bufferBytes)
 	rand.Read(noise)
+	var streams []stream
+	for _, c := range copies {
+		streams = append(streams, stream{c.To, plain, func(to net.Conn) (err error) {
+			for left := c.Bytes; left > 0 && err == nil; left -= bufferBytes {
+				_, err = to.Write(noise[:min(left, bufferBytes)])
+			}
+			return err
+		}})
+	}
+	return sendAll(ctx, streams)
+}
+
+// stream is one connection.
+type stream struct {
+	to    string
+	kind  byte
+	write func(net.Conn) error
+}
+
+func sendAll(ctx context.Context, streams []stream) (time.Duration, error) {
 	began := time.Now()
 	group, ctx := errgroup.WithContext(ctx)
-	for _, c := range copies {
-		group.Go(func() error { return c.send(ctx, noise) })
+	for _, s := range streams {
+		group.Go(func() error { return s.send(ctx) })
 	}
 	err := group.Wait()
 	return time.Since(began), err
 }
 
-func (c Copy) send(ctx context.Context, noise []byte) error {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", c.To)
+func (s stream) send(ctx context.Context) error {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", s.to)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	for left := c.Bytes; left > 0; left -= bufferBytes {
-		if _, err := conn.Write(noise[:min(left, bufferBytes)]); err != nil {
-			return err
-		}
+	if _, err := conn.Write([]byte{s.kind}); err != nil {
+		return err
+	}
+	if err := s.write(conn); err != nil {
+		return err
 	}
 	if err := conn.(*net.TCPConn).CloseWrite(); err != nil {
 		return err
 	}
 	if _, err := conn.Read(make([]byte, 1)); err != nil {
-		return fmt.Errorf("%s did not store a copy: %w", c.To, err)
+		return fmt.Errorf("%s did not store a copy: %w", s.to, err)
 	}
 	return nil
 }
 
-// Local makes copies of some sizes over loopback, into dir.
-func Local(ctx context.Context, dir string, sizes []int64) (time.Duration, error) {
+// Local makes copies of some sizes over loopback, into dir: first plain ones, and then checked ones.
+func Local(ctx context.Context, dir string, sizes []int64) (plainTook, checkedTook time.Duration, err error) {
+	if plainTook, err = local(dir, sizes, func(copies []Copy) (time.Duration, error) { return Send(ctx, copies) }); err != nil {
+		return 0, 0, err
+	}
+	checkedTook, err = local(dir, sizes, func(copies []Copy) (time.Duration, error) { return SendChecked(ctx, dir, copies) })
+	return plainTook, checkedTook, err
+}
+
+func local(dir string, sizes []int64, send func([]Copy) (time.Duration, error)) (time.Duration, error) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return 0, err
@@ -104,6 +147,6 @@ func Local(ctx context.Context, dir string, sizes []int64) (time.Duration, error
 	for _, bytes := range sizes {
 		copies = append(copies, Copy{l.Addr().String(), bytes})
 	}
-	took, err := Send(ctx, copies)
+	took, err := send(copies)
 	return took, errors.Join(err, l.Close(), <-received)
 }

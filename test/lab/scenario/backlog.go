@@ -112,19 +112,21 @@ func (r *run) copyRaw(ctx context.Context) error {
 	for _, bytes := range r.movedBytes {
 		sizes = append(sizes, int64(float64(bytes)*max(1, float64(stored)/float64(bodies))))
 	}
-	took, err := rawcopy.Local(ctx, r.Dir, sizes)
+	took, checked, err := rawcopy.Local(ctx, r.Dir, sizes)
 	if err != nil {
 		return err
 	}
 	r.figures["moved_mb"] = float64(max(bodies, stored)) / 1e6
-	r.figures["raw_copy_s"] = took.Seconds()
+	r.figures["raw_copy_s"], r.figures["checked_copy_s"] = took.Seconds(), checked.Seconds()
 	if whole, returned := r.figures["whole_s"]; returned {
 		r.figures["whole_less_twice_raw_s"] = whole - 2*took.Seconds()
 	} else {
-		r.figures["done_over_raw"] = r.figures["done_s"] / took.Seconds()
-		r.figures["done_less_twice_raw_s"] = r.figures["done_s"] - 2*took.Seconds()
+		done, moved := r.figures["done_s"], r.figures["moved_mb"]
+		r.figures["done_over_raw"], r.figures["done_less_twice_raw_s"] = done/took.Seconds(), done-2*took.Seconds()
+		r.figures["done_over_checked"], r.figures["moved_mb_per_s"] = done/checked.Seconds(), moved/done
+		r.figures["move_cpu_s_per_gb"] = (r.figures["move_cores"] - r.figures["steady_cores"]) * r.moveTook.Seconds() / (moved / 1000)
 	}
-	r.Logf("plain copies of the same %s MB took %s s", report.Number(r.figures["moved_mb"]), report.Number(took.Seconds()))
+	r.Logf("plain copies of the same %s MB took %s s, and checked ones %s s", report.Number(r.figures["moved_mb"]), report.Number(took.Seconds()), report.Number(checked.Seconds()))
 	return nil
 }
 

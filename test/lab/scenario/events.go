@@ -65,6 +65,7 @@ var actions = map[string]struct {
 	"shift":           {false, (*run).shift},
 	"observe":         {false, (*run).observe},
 	"browse":          {false, (*run).browse},
+	"await-joined":    {false, (*run).awaitJoined},
 	"await-done":      {false, (*run).awaitDone},
 	"await-majority":  {false, (*run).awaitMajority},
 	"await-metadata":  {false, (*run).awaitMetadata},
@@ -84,6 +85,7 @@ func (r *run) move(ctx context.Context) error {
 	}
 	r.profile(ctx, "move", r.options.ProfileFor)
 	_, err := r.measure(ctx, "move", func() error {
+		defer func(began time.Time) { r.moveTook = time.Since(began) }(time.Now())
 		for _, e := range r.scenario.Events {
 			if err := r.play(ctx, e); err != nil {
 				return fmt.Errorf("%s: %w", e.Do, err)
@@ -196,6 +198,14 @@ func (r *run) add(_ context.Context, s step) error {
 		}
 	}
 	return nil
+}
+
+// awaitJoined waits until the nodes that were added are ready, and leaves that time out of done_s.
+func (r *run) awaitJoined(ctx context.Context, _ step) error {
+	isJoining := func(n *cluster.Node) bool { return n.API().Ready(ctx) != nil }
+	err := r.await(ctx, func(goal) bool { return !slices.ContainsFunc(r.Nodes()[r.Config.Nodes:], isJoining) })
+	r.watcher.change(func(g *goal) { g.intendedAt = r.Engine.Now() })
+	return err
 }
 
 // fail notes that the nodes are about to go down. Call struck right after the blow.

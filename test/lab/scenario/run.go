@@ -53,6 +53,7 @@ type run struct {
 	stopDrains []context.CancelFunc
 	watcher    *watcher
 
+	moveTook          time.Duration // from the script's start until its work was done
 	consumingSince    history.Time
 	movedBytes        map[[2]string]int64 // of backlog, from one node to another
 	receivedBefore    float64             // bytes, by all nodes for moves, before the events

@@ -32,6 +32,8 @@ const (
 	Link
 	// Loop is from when a turn's first event was posted until the turn's output has left.
 	Loop
+	// Turn is one turn of a loop, during which all other events wait.
+	Turn
 	// Sync is from asking for what was written to be durable until it is.
 	Sync
 	// Quorum is from proposing an entry until a majority has synced it.
@@ -46,7 +48,7 @@ const (
 )
 
 func (s Stage) String() string {
-	return [Stages]string{"confirm", "gateway", "metadata", "link", "loop", "sync", "quorum", "fetch", "write"}[s]
+	return [Stages]string{"confirm", "gateway", "metadata", "link", "loop", "turn", "sync", "quorum", "fetch", "write"}[s]
 }
 
 // Buckets double from firstBound, up to 33 s. One more takes all that is longer.

@@ -27,13 +27,14 @@ const (
 	scrapePatience = 3 * time.Second
 )
 
-// liveHeap adds go_gc_heap_live_bytes, which shows a leak without the garbage that hides it.
-var liveHeap = collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile("^/gc/heap/live:bytes$")}
+// heapMetrics adds to Go's usual metrics. go_gc_heap_live_bytes shows a leak without the garbage
+// that hides it. The others show what a collection has to scan, and the CPU that collections take.
+var heapMetrics = collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile("^(/gc/heap/live:bytes|/gc/scan/total:bytes|/cpu/classes/gc/total:cpu-seconds)$")}
 
 func (s *server) metrics() http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
-		collectors.NewGoCollector(collectors.WithGoCollectorRuntimeMetrics(liveHeap)),
+		collectors.NewGoCollector(collectors.WithGoCollectorRuntimeMetrics(heapMetrics)),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		&collector{server: s},
 	)

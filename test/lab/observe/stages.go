@@ -9,7 +9,7 @@ import (
 )
 
 // Stages are the parts of a message's way that a node times, in the order that they come.
-var Stages = []string{"gateway", "metadata", "link", "loop", "sync", "quorum", "fetch", "write", "confirm"}
+var Stages = []string{"gateway", "metadata", "link", "loop", "turn", "sync", "quorum", "fetch", "write", "confirm"}
 
 // Histogram counts the observations of up to so many seconds. Its last bound is infinite.
 type Histogram map[float64]float64

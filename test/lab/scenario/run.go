@@ -43,6 +43,7 @@ type run struct {
 	profiling  sync.WaitGroup
 	browsedAt  history.Time
 	stagesLock sync.Mutex
+	heaps      []heapPeriod // guarded by stagesLock
 	lastScrape func() map[string]map[string]float64
 	abort      context.CancelCauseFunc
 
@@ -124,6 +125,7 @@ func (r *run) all(ctx context.Context) error {
 		return err
 	}
 	r.compareTails()
+	r.reportHeaps()
 	if cores := steadyCPU.Seconds() / r.scenario.Steady.Seconds(); cores > 0 {
 		// A message has been paid for only when it has been consumed too.
 		summary := r.Report.Summary()
@@ -132,6 +134,9 @@ func (r *run) all(ctx context.Context) error {
 			rate = min(rate, summary["before_delivery_rate"])
 		}
 		r.figures["msgs_per_cpu_s"] = rate / cores
+		if rate > 0 {
+			r.figures["cpu_us_per_msg"] = 1e6 * cores / rate
+		}
 	}
 	return r.copyRaw(ctx)
 }
@@ -263,6 +268,7 @@ func (r *run) measure(ctx context.Context, name string, step func() error) (clus
 			r.stagesLock.Lock()
 			defer r.stagesLock.Unlock()
 			r.Report.AddStages(name, first(), last())
+			r.heaps = append(r.heaps, heapPeriod{name, seconds, first(), last()})
 		})
 	}
 	return used, err

@@ -25,6 +25,13 @@ type Group uint64
 // MetaGroup is the group that holds the metadata. Queues have greater IDs.
 const MetaGroup Group = 1
 
+// FirstShelf is the lowest ID of a shelf, which its founder draws at random. The metadata would need
+// some twenty million leaders before it issued an ID that high.
+const FirstShelf Group = 0xff << 56
+
+// IsShelf reports whether g is a shelf, which stands for several idle queues.
+func (g Group) IsShelf() bool { return g >= FirstShelf }
+
 // GroupSpan is the group IDs from From up to, but not including, To.
 type GroupSpan struct{ From, To Group }
 

@@ -34,7 +34,7 @@ func (in *inbox) isEmpty() bool { return len(in.waiting) == 0 }
 // add has a batch taken, in this turn or a later one. Batches keep their order.
 func (in *inbox) add(from *node, batch *protocol.Reports) {
 	wasEmpty := in.isEmpty()
-	in.waiting, in.waitingBytes = append(in.waiting, reportBatch{from, in.loop.Now(), batch}), in.waitingBytes+len(batch.Groups)
+	in.waiting, in.waitingBytes = append(in.waiting, reportBatch{from, in.loop.Now(), batch}), in.waitingBytes+batch.Bytes()
 	if wasEmpty {
 		in.takePart()
 	}
@@ -58,6 +58,6 @@ func (in *inbox) takeFirst() {
 		in.loop.Finally(func() { in.takenBytes = 0 })
 	}
 	in.waiting[0], in.waiting = reportBatch{}, in.waiting[1:]
-	in.waitingBytes, in.takenBytes = in.waitingBytes-len(batch.Groups), in.takenBytes+len(batch.Groups)
+	in.waitingBytes, in.takenBytes = in.waitingBytes-batch.Bytes(), in.takenBytes+batch.Bytes()
 	in.take(batch.from, batch.Reports, batch.arrivedAt)
 }

@@ -34,6 +34,22 @@ type placementGroups struct {
 	doubted []ident.Group
 }
 
+// Record returns the current record of a member of one of this node's placement groups, or nil.
+func (c *Client) Record(id ident.Group) *meta.Queue {
+	if g := c.groupOf[id]; g != nil {
+		return g.Member(id).Follow(g.Record)
+	}
+	return nil
+}
+
+// Placement returns the record of one of this node's placement groups, or nil.
+func (c *Client) Placement(id ident.Group) *meta.Queue {
+	if g := c.groups.Get(id); g != nil {
+		return g.Record
+	}
+	return nil
+}
+
 // takeRecord takes a record that the leader has sent for one queue.
 func (c *Client) takeRecord(q *meta.Queue) {
 	g := c.groups.Get(q.Shared.Group)
@@ -47,7 +63,7 @@ func (c *Client) takeRecord(q *meta.Queue) {
 	}
 	if belongs {
 		if g == nil {
-			g = &meta.PlacementGroup{Record: &meta.Queue{Group: q.Shared.Group, Revision: q.Shared.Revision, Desired: q.Desired, Leaving: q.Leaving}}
+			g = &meta.PlacementGroup{Record: q.GroupRecord()}
 			c.groups.Put(q.Shared.Group, g)
 		}
 		g.Put(q)
@@ -144,9 +160,11 @@ func (c *Client) followPart() {
 func (c *Client) followGroup(g *meta.PlacementGroup) {
 	for q := range g.Members() {
 		q = q.Follow(g.Record)
-		g.Put(q)
-		c.place(q)
+		if g.Put(q); c.local.Wants(q.Group, q) {
+			c.place(q)
+		}
 	}
+	c.local.GroupPlaced(g.Record)
 	if g.Record.IsHeldBy(c.mesh.Self()) {
 		return
 	}
@@ -171,17 +189,25 @@ func (c *Client) takeSummaries(all bool) (summaries []protocol.GroupSummary) {
 	return summaries
 }
 
-// inventory lists the node's copies, and the members of its placement groups whether or not they have one.
+// inventory lists the node's copies, and the members of its placement groups whether or not they have one. A shelf stands for its seats.
 // The members of a group are together, which is the order in which the leader takes reports fastest.
 func (c *Client) inventory() []ident.Group {
 	ids := slices.DeleteFunc(c.local.Groups(), func(id ident.Group) bool { return c.groupOf[id] != nil })
 	for g := range c.groups.All() {
-		ids = append(ids, g.MemberIDs()...)
+		ids = append(ids, slices.DeleteFunc(g.MemberIDs(), c.local.IsAboard)...)
 	}
 	return ids
 }
 
-// isSummarized reports whether the summary of a placement group says all that a report would.
+// isSummarized reports whether the summaries of placement groups say all that a report would.
 func (c *Client) isSummarized(r *meta.Report) bool {
-	return r.Replica != 0 && !r.Leading && !r.Leaderless && c.groupOf[r.Group] != nil
+	if r.Replica == 0 || r.Leading || r.Leaderless {
+		return false
+	}
+	for seat := range r.Seats.All {
+		if c.groupOf[seat.Group] == nil {
+			return false
+		}
+	}
+	return r.IsOfShelf() || c.groupOf[r.Group] != nil
 }

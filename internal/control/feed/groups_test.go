@@ -20,6 +20,8 @@ type records struct {
 }
 
 func (r records) Placed(q *meta.Queue)                 { r.latest[q.Group] = q }
+func (records) Wants(ident.Group, *meta.Queue) bool    { return true }
+func (records) GroupPlaced(*meta.Queue)                {}
 func (records) Report(ident.Group) (meta.Report, bool) { return meta.Report{}, false }
 
 func TestNoPlacementIsDerivedForAQueueThatMayHaveLeftItsGroup(t *testing.T) {

@@ -54,6 +54,15 @@ func (q *Queue) Follow(group *Queue) *Queue {
 	return &next
 }
 
+// GroupRecord returns the record of a member's placement group, as it was at the revision that the member's reflects.
+func (q *Queue) GroupRecord() *Queue {
+	s := q.Shared
+	return &Queue{
+		Group: s.Group, Shared: Shared{Group: s.Group}, Durable: true, Copies: q.Copies,
+		Revision: s.Revision, Generation: s.Generation, Settled: s.Generation - (q.Generation - q.Settled), Desired: q.Desired, Leaving: q.Leaving,
+	}
+}
+
 func (q *Queue) asShared() Shared { return Shared{q.Group, q.Revision, q.Generation} }
 
 // PlacementGroup is a placement group with its members, as the metadata or a node has it.

@@ -385,6 +385,8 @@ type Report struct {
 	Outrun uint64
 	// Lags says that the copy has yet to apply the settings of that record.
 	Lags bool
+	// Seats is set in the report of a shelf, and only there: see seats.go. It needs version.Sixth.
+	Seats Seats
 }
 
 // UnknownLoad is reported by a leader that has yet to measure its queue.

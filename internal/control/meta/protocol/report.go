@@ -119,3 +119,15 @@ func ReadReport(in *wire.Reader) meta.Report {
 	}
 	return r
 }
+
+// AppendShelf encodes the report of a shelf.
+func AppendShelf(b []byte, r *meta.Report) []byte {
+	return wire.Bytes(AppendReport(b, r), r.Seats.Encoded)
+}
+
+// ReadShelf reverses AppendShelf. The seats refer to the input.
+func ReadShelf(in *wire.Reader) meta.Report {
+	r := ReadReport(in)
+	r.Seats.Encoded = in.Bytes()
+	return r
+}

@@ -42,6 +42,9 @@ func (c *Client) Record(id ident.Group) *meta.Queue {
 	return nil
 }
 
+// Like is Record for a caller that needs neither the ID nor the name. The result lasts only until the next call.
+func (c *Client) Like(id ident.Group) *meta.Queue { return c.Record(id) }
+
 // Placement returns the record of one of this node's placement groups, or nil.
 func (c *Client) Placement(id ident.Group) *meta.Queue {
 	if g := c.groups.Get(id); g != nil {

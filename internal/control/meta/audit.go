@@ -39,11 +39,6 @@ func (s *State) note(by, action string, nodes []string) {
 	s.record(AuditEntry{Time: s.now, By: by, Action: action, Nodes: nodes})
 }
 
-// noteAccess is note for a change of users or permissions.
-func (s *State) noteAccess(by, action string) {
-	s.record(AuditEntry{Time: s.now, By: by, Action: action, OfAccess: true})
-}
-
 func (s *State) record(e AuditEntry) {
 	s.audit = append(s.audit[max(0, len(s.audit)+1-auditMax):], e)
 	s.changes.Audit = append(s.changes.Audit, e)

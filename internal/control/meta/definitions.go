@@ -267,8 +267,8 @@ type catalog struct {
 // administered leaves out what tenants make.
 func (s *State) administered() *catalog {
 	c := new(catalog)
-	c.Definitions = Definitions{VHosts: s.access.VHosts, Users: s.access.Users, Permissions: s.access.Permissions, Limits: s.access.Limits}
-	c.Labels, c.TopicPermissions = s.labels, s.access.TopicPermissions
+	c.Definitions = s.rights.definitions()
+	c.Labels = s.labels
 	return c
 }
 

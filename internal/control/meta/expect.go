@@ -124,20 +124,12 @@ func (s *State) checkCondition(cmd Command) *Error {
 		if x := s.exchange(Name{c.VHost, c.Name}); x != nil && s.Upgrade.Active >= version.Fourth {
 			return c.If.check("exchange '"+c.Name+"'", true, x.Fingerprint)
 		}
-	case PutUser:
-		return c.If.CheckUser(s.access.Users, c.User.Name)
-	case DeleteUser:
-		return c.If.CheckUser(s.access.Users, c.Name)
-	case PutPermission:
-		return c.If.CheckPermission(s.access.Permissions, c.Permission.User, c.Permission.VHost)
-	case DeletePermission:
-		return c.If.CheckPermission(s.access.Permissions, c.User, c.VHost)
 	case PutPolicy:
 		return s.checkPolicy(c.If, c.Policy.VHost, c.Policy.Name, c.Policy.Operator)
 	case DeletePolicy:
 		return s.checkPolicy(c.If, c.VHost, c.Name, c.Operator)
 	}
-	return nil
+	return s.rights.checkCondition(cmd)
 }
 
 func (s *State) checkPolicy(e Expected, vhost, name string, operator bool) *Error {

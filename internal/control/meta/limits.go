@@ -69,15 +69,6 @@ func compareLimits(a, b Limit) int {
 	return cmp.Or(a.Tenant.Compare(b.Tenant), cmp.Compare(a.Kind, b.Kind))
 }
 
-// Limit returns a tenant's bound of one kind, if it has one.
-func (a *Access) Limit(t Tenant, kind LimitKind) (value int64, bounded bool) {
-	if a == nil {
-		return 0, false
-	}
-	l, ok := find(a.Limits, Limit{Tenant: t, Kind: kind}, compareLimits)
-	return l.Value, ok && l.Value >= 0
-}
-
 // Usage is what a tenant has of the things that the metadata does not record.
 type Usage struct {
 	_                     struct{} `cbor:",toarray"`
@@ -165,44 +156,6 @@ type SetLimit struct {
 	Limit Limit
 	Clear bool
 	By    string
-}
-
-func (c SetLimit) apply(s *State) (Result, *Error) {
-	l := c.Limit
-	if err := s.checkTenant(l.Tenant); err != nil {
-		return Result{}, err
-	}
-	if !slices.Contains(l.Tenant.Kinds(), l.Kind) {
-		return Result{}, Errorf(Invalid, "%v cannot have the limit %q: choose from %v", l.Tenant, l.Kind, l.Tenant.Kinds())
-	}
-	old, existed := find(s.access.Limits, l, compareLimits)
-	switch {
-	case c.Clear && existed:
-		s.editAccess(func(a *Access) { a.Limits = without(a.Limits, func(l Limit) bool { return l == old }) })
-		s.noteLimit(l, c.By, fmt.Sprintf("clear limit %s of %v", l.Kind, l.Tenant))
-	case !c.Clear && old != l:
-		s.editAccess(func(a *Access) { a.Limits = with(a.Limits, l, compareLimits) })
-		s.noteLimit(l, c.By, fmt.Sprintf("set limit %s of %v to %d", l.Kind, l.Tenant, l.Value))
-	default:
-		return Result{}, nil
-	}
-	return Result{Changed: true}, nil
-}
-
-// noteLimit keeps a user's limits for administrators, as the API does.
-func (s *State) noteLimit(l Limit, by, action string) {
-	s.record(AuditEntry{Time: s.now, By: by, Action: action, OfAccess: l.Tenant.User != ""})
-}
-
-func (s *State) checkTenant(t Tenant) *Error {
-	if t.User == "" {
-		_, err := s.vhost(t.VHost)
-		return err
-	}
-	if _, ok := s.access.User(t.User); !ok || t.VHost != "" {
-		return Errorf(NotFound, "no user '%s'", t.User)
-	}
-	return nil
 }
 
 // QuarantineQueue is the queue of each vhost that takes the dead letters which cannot be
@@ -447,7 +400,7 @@ func (s *State) checkNewQueue(v *vhost, c DeclareQueue) *Error {
 	if c.Name == QuarantineQueue {
 		return nil
 	}
-	limit, bounded := s.access.Limit(Tenant{VHost: c.VHost}, MaxQueues)
+	limit, bounded := s.Access().Limit(Tenant{VHost: c.VHost}, MaxQueues)
 	if _, replaces := v.queues[c.Name]; bounded && !replaces && v.countedQueues(limit) >= limit {
 		return Errorf(Precondition, "cannot declare queue '%s': queue limit in vhost '%s' (%d) is reached (%w)", c.Name, c.VHost, limit, health.MaxQueues)
 	}

@@ -42,7 +42,7 @@ type RoutingPart struct {
 // Routing returns one part. It shares only immutable things with the state.
 func (s *State) Routing(q RoutingQuery) RoutingPart {
 	p := partBuilder{query: q}
-	for _, vhost := range s.access.VHosts {
+	for _, vhost := range s.Access().VHosts {
 		_, listed := slices.BinarySearch(q.VHosts, vhost)
 		switch {
 		case p.Next != nil, vhost < q.After.VHost, !listed && len(q.VHosts) > 0:

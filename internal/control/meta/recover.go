@@ -213,7 +213,7 @@ func (c Rewind) apply(s *State) (Result, *Error) {
 		return Result{}, nil // An earlier leader of the same era proposed it too.
 	}
 	s.EraStart, s.Routes, s.Leased = c.EraStart, c.EraStart, true
-	s.editAccess(func(a *Access) { a.Version = c.EraStart })
+	s.rights.rewind(c.EraStart)
 	for _, name := range sortedKeys(s.vhosts) {
 		exchanges := s.vhosts[name].exchanges
 		for _, name := range sortedKeys(exchanges) {

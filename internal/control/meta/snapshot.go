@@ -42,11 +42,11 @@ type Frozen struct {
 
 // Freeze shares the queues and bindings, and copies the rest.
 func (s *State) Freeze() *Frozen {
-	catalog := s.catalog()
+	catalog, access := s.catalog(), s.Access()
 	head := snapshotHead{
-		s.counters, slices.Clone(s.nodes), s.access.Version, Definitions{}, nil, maps.Clone(s.askers),
-		slices.Clone(s.audit), slices.Clone(s.logins), maps.Clone(s.registrations), s.access.Revoked, s.stagedPolicies(), s.groupRecords(),
-		s.access.Closing,
+		s.counters, slices.Clone(s.nodes), access.Version, Definitions{}, nil, maps.Clone(s.askers),
+		slices.Clone(s.audit), slices.Clone(s.logins), maps.Clone(s.registrations), access.Revoked, s.stagedPolicies(), s.groupRecords(),
+		access.Closing,
 	}
 	head.Counters.Groups.Issued = slices.Clone(s.Groups.Issued)
 	head.Counters.LastEras, head.Counters.VHostIDs = maps.Clone(s.LastEras), maps.Clone(s.VHostIDs)
@@ -109,7 +109,7 @@ func Restore(snapshot []byte) (*State, error) {
 func (s *State) restoreHead(head *snapshotHead) bool {
 	d := &head.Catalog
 	s.counters, s.nodes, s.audit, s.logins = head.Counters, head.Nodes, head.Audit, head.Logins
-	s.access = &Access{head.AccessVersion, head.AccessRevoked, d.VHosts, d.Users, d.Permissions, d.Limits, d.TopicPermissions, head.ClosingVHosts}
+	s.rights.restore(head)
 	s.labels = d.Labels
 	maps.Copy(s.registrations, head.Registrations)
 	for id, a := range head.Askers {

@@ -298,22 +298,6 @@ type Binding struct {
 	Stage      uint64      `cbor:"9,keyasint,omitempty"`
 }
 
-// User is a login.
-type User struct {
-	Name string
-	// PasswordHash is in the form that package auth reads. Empty allows no login.
-	PasswordHash string
-	Tags         []string
-	// Serial tells it from earlier users of the same name. Commands need not set it.
-	Serial uint64 `cbor:",omitempty"`
-}
-
-// Permission holds the patterns of the names that a user may touch in a virtual host.
-type Permission struct {
-	User, VHost            string
-	Configure, Write, Read string
-}
-
 // Policy gives settings to the queues whose names match Pattern.
 type Policy struct {
 	VHost, Name string

@@ -94,6 +94,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [dormant-copies](dormant-copies.md) | where an idle copy's bytes go; sleeping that changes no frame; who is elected first; the design of flat records and bulk steps |
 | [cheap-moves](cheap-moves.md) | a fast path beside the Raft library; convoys of moves; news of a dead node at a pace; what still limits a move |
 | [convoys](convoys.md) | idle queues take the steps of a move in bulk; why a copy is a flat record only while it moves |
+| [lazy-starts](lazy-starts.md) | after a restart, copies start when they are needed; where a blackout spends its time |
 | [idle-and-saturated](idle-and-saturated.md) | an idle node's cost was wake-ups and not scans; entries that grow while the loop lags |
 
 | disks | |

@@ -31,6 +31,8 @@ type Evidence struct {
 	disk *trust.Disk
 	// flushing says that the end of some doubt is on its way to the disk.
 	flushing bool
+	// inquiring has every replica with a round of questions under way, and some whose round has ended.
+	inquiring map[*Replica]bool
 
 	confirmed      bool
 	postponed      []postponed
@@ -77,19 +79,14 @@ func (ev *Evidence) Judge(registered trust.Registration) trust.Doubt {
 	})
 }
 
-// Confirm says that the metadata has registered this run. Many copies start over several turns, and any that is needed sooner starts then.
+// Confirm says that the metadata has registered this run. The queues' replicas then start, each when it is needed (starter.go).
 func (ev *Evidence) Confirm() {
 	ev.confirmed = true
-	ev.host.inParts((*Replica).touch)
+	ev.host.starter.begin(ev.host.all)
 	for _, p := range ev.postponed {
 		ev.host.receiveQuestion(p.envelope, p.question)
 	}
 	ev.postponed = nil
-}
-
-// isDueToStart reports whether Confirm has yet to reach a queue's replica.
-func (r *Replica) isDueToStart() bool {
-	return r.Status() == rejoin.Starting && r.host.evidence.confirmed && r.id != ident.MetaGroup && !r.dirty
 }
 
 type postponed struct {
@@ -149,7 +146,7 @@ func (ev *Evidence) flush() {
 		return
 	}
 	again := ev.flush
-	if thousands := len(slices.Collect(ev.disk.InDoubt())) / 1000; thousands > 0 {
+	if thousands := ev.disk.Doubts() / 1000; thousands > 0 {
 		again = func() { ev.host.loop.After(time.Duration(thousands)*flushPausePerThousand, ev.flush) }
 	}
 	ev.host.log.Sync(again)
@@ -257,7 +254,7 @@ func (w Wait) Plus(o Wait) Wait {
 // Waits returns the nodes without which some replica here cannot rejoin, or some leader cannot commit.
 func (ev *Evidence) Waits() map[ident.Node]Wait {
 	waits := map[ident.Node]Wait{}
-	ev.eachDoubted(func(r *Replica) {
+	ev.eachInquiring(func(r *Replica) {
 		for _, n := range r.Awaited() {
 			w := Wait{Silent: r.rejoin.Silent(n), Erased: r.AwaitsErased(n)}
 			if r.id == ident.MetaGroup {
@@ -286,7 +283,7 @@ func (ev *Evidence) Waits() map[ident.Node]Wait {
 // Due returns, in order, the running nodes whose answers some replica here needs.
 func (ev *Evidence) Due() []ident.Node {
 	due := map[ident.Node]bool{}
-	ev.eachDoubted(func(r *Replica) {
+	ev.eachInquiring(func(r *Replica) {
 		for _, n := range r.rejoin.Awaited() {
 			if r.rejoin.isDue(n) {
 				due[n] = true
@@ -296,31 +293,37 @@ func (ev *Evidence) Due() []ident.Node {
 	return slices.Sorted(maps.Keys(due))
 }
 
+// eachInquiring visits the replicas that have a round of questions under way, in no order.
+func (ev *Evidence) eachInquiring(visit func(*Replica)) {
+	for r := range ev.inquiring {
+		if r.rejoin.Inquiring() {
+			visit(r)
+		} else {
+			delete(ev.inquiring, r)
+		}
+	}
+}
+
 // Diverged counts the replicas that have been stopped for good.
 func (ev *Evidence) Diverged() (count int) {
-	ev.eachDoubted(func(r *Replica) {
-		if r.Status() == rejoin.Diverged {
+	for id := range ev.disk.AllDiverged() {
+		if r := ev.host.groups[id]; r != nil && r.Diverged() {
 			count++
 		}
-	})
+	}
 	return count
 }
 
-// Settled reports whether every replica here has rejoined, or never had to, and the disk knows it.
+// Settled reports whether every replica here has started and has rejoined, or never had to, and the disk knows it.
 func (ev *Evidence) Settled() bool {
-	settled := ev.confirmed && !ev.flushing
-	ev.eachDoubted(func(*Replica) { settled = false })
-	return settled
-}
-
-// eachDoubted visits the replicas that are in doubt or have a witness to ask, in no order.
-func (ev *Evidence) eachDoubted(visit func(*Replica)) {
-	if r := ev.host.groups[ident.MetaGroup]; r != nil && ev.disk.Witness().Node != 0 && ev.disk.Of(r.id).Level == trust.Sound {
-		visit(r)
+	hasWitnessToAsk := ev.host.groups[ident.MetaGroup] != nil && ev.disk.Witness().Node != 0
+	if !ev.confirmed || ev.flushing || hasWitnessToAsk || !ev.host.starter.isDone() {
+		return false
 	}
 	for id := range ev.disk.InDoubt() {
-		if r := ev.host.groups[id]; r != nil {
-			visit(r)
+		if ev.host.groups[id] != nil {
+			return false
 		}
 	}
+	return true
 }

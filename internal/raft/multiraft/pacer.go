@@ -39,9 +39,7 @@ type campaignPacer struct {
 // Hasten says that a gateway is looking for the group's leader, and whether a client is sure to be
 // waiting for that. If the group needs an election, now or in a moment, that goes before those of idle groups.
 func (r *Replica) Hasten(clientWaits bool) {
-	if r.isDueToStart() {
-		r.touch()
-	}
+	r.start()
 	el, before := &r.election, r.election.urgency()
 	if el.now()-el.askedAt >= busyWindow {
 		el.asked = unused

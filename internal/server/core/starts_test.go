@@ -1,0 +1,88 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+func (r *rig) unstarted() (copies int) {
+	for _, n := range r.nodes {
+		for _, g := range n.Raft.Replicas() {
+			if g.Unstarted() {
+				copies++
+			}
+		}
+	}
+	return copies
+}
+
+// The loops lag, so it takes the nodes longer than any election to start all their copies.
+func TestAfterABlackoutAQueueInUseDoesNotWaitForIdleOnes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it has many queues")
+	}
+	t.Parallel()
+	const queues = 11000
+	r := newRig(t, 1, 3, func(c *Config) { c.SegmentBytes = 1 << 20 })
+	via := r.nodes[0]
+	var last *meta.Queue
+	for i := range queues {
+		last = r.declare(via, fmt.Sprint("q", i))
+	}
+	r.client(via, last).publish("before")
+	r.converge(via)
+
+	r.crash(r.nodes...)
+	r.start(r.nodes...)
+	for _, n := range r.nodes {
+		n.loop.FeignedLag = 20 * time.Millisecond
+	}
+	r.client(via, last).publish("after")
+	if led := r.leaders(); led > queues/4 {
+		t.Errorf("the confirm came after %d of %d elections", led, queues)
+	}
+
+	began := r.Now()
+	for r.unstarted() > 0 {
+		status := call(r, via, via.Feed.Status)
+		isUnavailable := slices.ContainsFunc(status.Warnings, func(w health.Warning) bool { return w.Code == health.QueuesUnavailable })
+		if status.Converged && r.unstarted() > 0 || len(status.Blocked) > 0 || isUnavailable {
+			t.Fatalf("with %d copies to start: converged %v, %d blocked, warnings %v", r.unstarted(), status.Converged, len(status.Blocked), status.Warnings)
+		}
+		r.RunFor(200 * time.Millisecond)
+	}
+	if took := r.Now() - began; took < 6*time.Second {
+		t.Fatalf("the scene is not set: all had started after %v", took)
+	}
+	r.converge(via)
+	r.expectMessages(via, last.Name, "before", "after")
+}
+
+// Each copy waits for the dead node. That must not keep the next from starting, or status would name only some of the queues.
+func TestCopiesThatWaitForADeadNodeDoNotHoldUpOtherStarts(t *testing.T) {
+	t.Parallel()
+	const queues = 1500
+	r := newRig(t, 1, 9, func(c *Config) { c.SegmentBytes = 1 << 20 })
+	voters, others := r.keepQueuesOff()
+	for i := range queues {
+		r.declare(voters[0], fmt.Sprint("q", i))
+	}
+	r.converge(voters[0])
+	r.crash(others...)
+	r.start(others[0])
+	r.await("a confirmed run", others[0].Raft.Evidence().Confirmed)
+	r.RunFor(500 * time.Millisecond)
+	for _, g := range others[0].Raft.Replicas() {
+		if len(g.Awaited()) == 0 {
+			t.Fatalf("%v is %v, and waits for nobody", g.Label(), g.Status())
+		}
+	}
+	if held := len(others[0].Raft.Replicas()); held < 1000 {
+		t.Fatalf("the scene is not set: the node has %d copies", held)
+	}
+}

@@ -254,7 +254,7 @@ func (r *backupReader) step() {
 		return
 	}
 	next := r.reads[0]
-	switch m := r.host.machines[next.Group]; {
+	switch m := r.host.awake(next.Group); {
 	case r.host.keptEntry(next) != nil:
 		r.add(r.host.keptEntry(next))
 	// In another term, after a recovery, the same address may hold other bytes.

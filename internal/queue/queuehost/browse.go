@@ -48,7 +48,7 @@ type BrowsedMessage struct {
 // entry, so their order, flags and attempts stay as they are, and consumers do not wait for it.
 // A node runs one at a time, which bounds the memory and the reads that they take.
 func (h *Host) Browse(q BrowseQuery, done func(Browsed)) {
-	m := h.machines[q.Group]
+	m := h.awake(q.Group)
 	if m == nil || m.leader == nil || h.browsing {
 		done(Browsed{})
 		return

@@ -36,6 +36,9 @@ type census struct {
 func (h *Host) Figures(g ident.Group) (s queue.Stats, current bool) {
 	m := h.machines[g]
 	if m == nil {
+		if q := h.seatedState(g); q != nil {
+			s = figuresOf(q)
+		}
 		return s, true
 	}
 	s = m.figures()

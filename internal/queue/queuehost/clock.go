@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
+	"github.com/drover-mq/drover/internal/queue/session/sweep"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -41,7 +42,8 @@ const (
 // Nor is it longer than any one machine's clock has advanced: see longestOutageMillis.
 // Since all wall clocks may be wrong, some machine's uptime must vouch for it too: see vouchedOutageMillis.
 type clock struct {
-	copy *Machine
+	*site
+	owner clockOwner
 	// offset is the queue's time less the loop's. With accuracy Guessed it is only a
 	// lower bound, from the entries applied.
 	offset   time.Duration
@@ -57,8 +59,36 @@ type clock struct {
 	heard []queue.Reading
 }
 
-func (c *clock) loopNow() time.Duration { return c.copy.host.loop.Now() }
+// A clockOwner is a Machine or a Shelf.
+type clockOwner interface {
+	// reachedMillis is a time that the clock has certainly reached.
+	reachedMillis() int64
+	// lastStamp says when the last entry was made, and what the machines' clocks read.
+	lastStamp() stampedEntry
+	timed() bool
+	// takingOver returns nil unless the owner leads.
+	takingOver() *takeover
+}
+
+// A stampedEntry is what is needed to time the outage that followed an entry.
+type stampedEntry struct {
+	atMillis int64
+	queue.Clock
+	// mayLackUptimes says that it is from before version.Fourth, when a machine kept no uptime over its reboot.
+	mayLackUptimes bool
+}
+
+func (c *clock) loopNow() time.Duration { return c.host.loop.Now() }
 func (c *clock) nowMillis() int64       { return (c.loopNow() + c.offset).Milliseconds() }
+
+// offsetMillis rounds down, so that a clock which is set from it is never ahead.
+func (c *clock) offsetMillis() int64 {
+	millis := c.offset.Milliseconds()
+	if c.offset < time.Duration(millis)*time.Millisecond {
+		millis--
+	}
+	return millis
+}
 
 // offsetOf is the offset with which the queue's time would now be the given one.
 func (c *clock) offsetOf(millis int64) time.Duration {
@@ -68,15 +98,17 @@ func (c *clock) offsetOf(millis int64) time.Duration {
 // mostGained is how far a reading that was right at some time can have been ahead when the last entry was made.
 // What it gains after that shortens a wait only in proportion, as the leader's own clock may.
 func (c *clock) mostGained(asOfMillis int64) time.Duration {
-	return time.Duration(max(c.copy.state().NowMillis()-asOfMillis, 0)) * (time.Millisecond / driftParts)
+	return time.Duration(max(c.owner.reachedMillis()-asOfMillis, 0)) * (time.Millisecond / driftParts)
 }
 
 // isSource reports whether the queue's time is this clock's.
-func (c *clock) isSource() bool { return c.copy.leader != nil && c.copy.leader.takeover.done }
+func (c *clock) isSource() bool {
+	t := c.owner.takingOver()
+	return t != nil && t.done
+}
 
 // applied follows a change of the state.
-func (c *clock) applied() {
-	state := c.copy.state()
+func (c *clock) applied(state *queue.Queue) {
 	lowerBound := c.offsetOf(state.NowMillis())
 	if term := state.Clock().Term; term > c.term || !c.started {
 		// That leader may have started behind our reading. If we kept it, the
@@ -91,52 +123,63 @@ func (c *clock) applied() {
 	if c.accuracy == protocol.Guessed && c.following() {
 		c.accuracy = protocol.Behind
 	}
-	c.refresh()
 }
 
 // following tells the entries that a leader sends from those that a restart replays.
 func (c *clock) following() bool {
-	leader := c.copy.group.Leader()
-	return leader != 0 && leader != c.copy.host.mesh.Self()
+	leader := c.members.Leader()
+	return leader != 0 && leader != c.host.mesh.Self()
 }
 
 // refresh asks for a reading if a follower needs one, and has not just asked.
 func (c *clock) refresh() {
-	if c.copy.leader == nil && c.copy.timed() && c.loopNow() >= c.askAt {
+	if c.owner.takingOver() == nil && c.owner.timed() && c.loopNow() >= c.askAt {
 		c.askAt = c.loopNow() + retryAfter
 		c.tell(c.others(), true)
 	}
 }
 
-func (c *clock) wantsReading() bool { return c.accuracy != protocol.Exact && c.copy.timed() }
+func (c *clock) wantsReading() bool { return c.accuracy != protocol.Exact && c.owner.timed() }
 
-// reached follows the repair of a link, on which a question may have been lost.
-func (c *clock) reached(n ident.Node) {
-	if c.wantsReading() && slices.Contains(c.others(), n) {
-		c.tell([]ident.Node{n}, true)
+// hearNews asks again on each link on which a question may have been lost.
+func (c *clock) hearNews(news sweep.News) sweep.Cost {
+	if !c.wantsReading() {
+		return sweep.Passed
 	}
+	c.tell(slices.DeleteFunc(c.others(), func(n ident.Node) bool { return !news[n].MayHaveLost }), true)
+	return sweep.Served
 }
 
 func (c *clock) others() []ident.Node {
 	var nodes []ident.Node
-	for _, o := range c.copy.group.Config().Members {
-		if o.Node != c.copy.host.mesh.Self() {
+	for _, o := range c.members.Config().Members {
+		if o.Node != c.host.mesh.Self() {
 			nodes = append(nodes, o.Node)
 		}
 	}
 	return nodes
 }
 
-func (c *clock) tell(nodes []ident.Node, asks bool) {
-	h := c.copy.host
-	t := protocol.Time{NowMillis: c.nowMillis(), WallMillis: h.loop.Wall().UnixMilli(), Term: c.term, Accuracy: c.accuracy, Asks: asks}
+func (c *clock) reading() protocol.Time {
+	h := c.host
+	t := protocol.Time{NowMillis: c.nowMillis(), WallMillis: h.loop.Wall().UnixMilli(), Term: c.term, Accuracy: c.accuracy}
 	t.Boot, t.UptimeMillis = h.options.Uptime.Boot, (h.options.Uptime.AtStart + c.loopNow()).Milliseconds()
 	if !c.isSource() {
 		t.AgeMillis = t.NowMillis - c.asOfMillis
 	}
+	return t
+}
+
+func (c *clock) tell(nodes []ident.Node, asks bool) {
+	t := c.reading()
+	t.Asks = asks
 	for _, n := range nodes {
-		h.mesh.Send(n, peer.ToQueue, t.Append(h.begin(protocol.KindTime, c.copy.id, queue.Epoch{})))
+		c.host.sendTime(n, c.id, t)
 	}
+}
+
+func (h *Host) sendTime(to ident.Node, g ident.Group, t protocol.Time) {
+	h.mesh.Send(to, peer.ToQueue, t.Append(h.begin(protocol.KindTime, g, queue.Epoch{})))
 }
 
 func (c *clock) receive(from ident.Node, t protocol.Time) {
@@ -147,15 +190,13 @@ func (c *clock) receive(from ident.Node, t protocol.Time) {
 	now := c.loopNow().Milliseconds()
 	c.heard = slices.DeleteFunc(c.heard, func(r queue.Reading) bool { return r.Node == from || !slices.Contains(others, r.Node) })
 	c.heard = append(c.heard, queue.Reading{Node: from, WallMillis: t.WallMillis - now, Boot: t.Boot, UptimeMillis: t.UptimeMillis - now})
-	switch l := c.copy.leader; {
-	case l != nil:
-		l.takeover.hear(from, t)
-		l.correctStamp()
-		l.stepSoon()
+	switch takeover := c.owner.takingOver(); {
+	case takeover != nil:
+		takeover.hear(from, t)
 	case t.Accuracy != protocol.Exact || t.Term < c.term:
-	case c.accuracy != protocol.Exact || t.Term > c.term || from == c.copy.group.Leader():
+	case c.accuracy != protocol.Exact || t.Term > c.term || from == c.members.Leader():
 		c.set(c.offsetBy(t), t.Term)
-		c.asOfMillis = max(t.NowMillis-t.AgeMillis, c.copy.state().NowMillis())
+		c.asOfMillis = max(t.NowMillis-t.AgeMillis, c.owner.reachedMillis())
 	}
 }
 
@@ -165,19 +206,19 @@ func (c *clock) offsetBy(t protocol.Time) time.Duration {
 }
 
 func (c *clock) set(offset time.Duration, term uint64) {
-	c.offset = max(offset, c.offsetOf(c.copy.state().NowMillis()))
+	c.offset = max(offset, c.offsetOf(c.owner.reachedMillis()))
 	c.term, c.accuracy, c.started = term, protocol.Exact, true
 	c.askAt = c.loopNow() + readingLasts
 }
 
 // wallsMillis returns what the copies' wall clocks read now, in order, and whether that is most of the voters'.
 func (c *clock) wallsMillis() (all []int64, most bool) {
-	all = append(make([]int64, 0, 8), c.copy.host.loop.Wall().UnixMilli())
+	all = append(make([]int64, 0, 8), c.host.loop.Wall().UnixMilli())
 	for _, r := range c.heard {
 		all = append(all, c.loopNow().Milliseconds()+r.WallMillis)
 	}
 	slices.Sort(all)
-	config := c.copy.group.Config()
+	config := c.members.Config()
 	return all, 2*len(all) > max(config.Size(member.Before), config.Size(member.After))
 }
 
@@ -196,7 +237,7 @@ func outageMillis(entryMillis int64, walls []int64) int64 {
 // readings yields how far the clocks of this machine, and of those heard, are now ahead of some time.
 func (c *clock) readings(ofMillis int64) iter.Seq[queue.Reading] {
 	return func(yield func(queue.Reading) bool) {
-		h, now := c.copy.host, c.loopNow().Milliseconds()
+		h, now := c.host, c.loopNow().Milliseconds()
 		uptime := h.options.Uptime
 		own := queue.Reading{Node: h.mesh.Self(), WallMillis: h.loop.Wall().UnixMilli() - ofMillis, Boot: uptime.Boot, UptimeMillis: uptime.AtStart.Milliseconds() + now - ofMillis}
 		if !yield(own) {
@@ -234,15 +275,12 @@ func longestOutageMillis(stamp *queue.Clock, now queue.Reading) int64 {
 }
 
 // vouchedOutageMillis is how much time has certainly passed since the last entry: the most that a machine's uptime has advanced.
-// If that entry is from before version.Fourth, a machine may have kept no uptime over its reboot, so that sets no bound.
-func (c *clock) vouchedOutageMillis() (millis int64) {
-	options, state := &c.copy.host.options, c.copy.state()
-	if !state.IsFourth() || options.Uptime.Boot == 0 {
+func (c *clock) vouchedOutageMillis(last *stampedEntry) (millis int64) {
+	if last.mayLackUptimes || c.host.options.Uptime.Boot == 0 {
 		return queue.Never
 	}
-	stamp := state.Clock()
-	for now := range c.readings(state.NowMillis()) {
-		if then, _ := readingOf(&stamp, now.Node); then.Boot != 0 && now.Boot != 0 {
+	for now := range c.readings(last.atMillis) {
+		if then, _ := readingOf(&last.Clock, now.Node); then.Boot != 0 && now.Boot != 0 {
 			millis = max(millis, now.UptimeMillis-then.UptimeMillis)
 		}
 	}
@@ -290,65 +328,33 @@ func (t *takeover) finish(term uint64) bool {
 	if t.done {
 		return true
 	}
-	c, state := t.clock, t.clock.copy.state()
-	mayHearBetter := t.accuracy != protocol.Exact && slices.ContainsFunc(t.awaited, c.copy.host.mesh.Alive)
+	c := t.clock
+	mayHearBetter := t.accuracy != protocol.Exact && slices.ContainsFunc(t.awaited, c.host.mesh.Alive)
 	if mayHearBetter && c.loopNow() < t.until {
 		return false
 	}
+	var last stampedEntry
+	if t.accuracy != protocol.Exact {
+		last = c.owner.lastStamp()
+	}
 	walls, most := c.wallsMillis()
-	if mayHearBetter && !most && state.Clock().Corroborated && t.asked < wallsAskedMax {
+	if mayHearBetter && !most && last.Corroborated && t.asked < wallsAskedMax {
 		t.asked, t.until = t.asked+1, c.loopNow()+takeoverWait
 		c.tell(t.awaited, true)
 		return false
 	}
-	if t.accuracy != protocol.Exact && most && state.Clock().Corroborated {
-		stamp := state.Clock()
-		outage := min(outageMillis(state.NowMillis()+stamp.WallAheadMillis, walls), c.vouchedOutageMillis())
-		for r := range c.readings(state.NowMillis()) {
-			outage = min(outage, longestOutageMillis(&stamp, r))
+	if most && last.Corroborated {
+		outage := min(outageMillis(last.atMillis+last.WallAheadMillis, walls), c.vouchedOutageMillis(&last))
+		for r := range c.readings(last.atMillis) {
+			outage = min(outage, longestOutageMillis(&last.Clock, r))
 		}
-		t.offset = max(t.offset, c.offsetOf(state.NowMillis()+outage))
+		t.offset = max(t.offset, c.offsetOf(last.atMillis+outage))
 	}
 	t.done, t.awaited = true, nil
 	c.set(t.offset, term)
 	c.asOfMillis = c.nowMillis()
-	if state.Timed() {
+	if c.owner.timed() {
 		c.tell(c.others(), true)
 	}
-	c.copy.leader.enterFourth()
 	return true
-}
-
-// newStamp returns what the log should say of this leader's clock, without the readings, and whether that is news.
-func (l *leader) newStamp() (_ queue.Clock, isNews bool) {
-	walls, most := l.clock.wallsMillis()
-	c := queue.Clock{Term: l.term, WallAheadMillis: slices.Max(walls) - l.clock.nowMillis(), Corroborated: most} // In doubt, an outage begins late.
-	isNews = c.Term != l.stamped.Term || c.Corroborated != l.stamped.Corroborated || hasMoved(c.WallAheadMillis, l.stamped.WallAheadMillis)
-	for now := range l.clock.readings(l.clock.nowMillis()) {
-		then, wasHeard := readingOf(&l.stamped, now.Node)
-		isNews = isNews || !wasHeard || now.Boot != then.Boot || hasMoved(now.WallMillis, then.WallMillis)
-	}
-	return c, isNews
-}
-
-func hasMoved(millis, fromMillis int64) bool {
-	return (time.Duration(millis-fromMillis) * time.Millisecond).Abs() > wallGrain
-}
-
-// stamp has the next entry describe this leader's clock, if the log does not yet.
-func (l *leader) stamp() {
-	c, isNews := l.newStamp()
-	c.LeaseMillis = l.nextLeaseMillis()
-	if isNews || c.LeaseMillis != l.stamped.LeaseMillis {
-		c.Readings = slices.Collect(l.clock.readings(l.clock.nowMillis()))
-		l.stamped = c
-		l.addFirst(queue.Op{Kind: queue.SetClock, Clock: c})
-	}
-}
-
-// correctStamp makes an entry if other copies' wall clocks show the last stamp to be wrong.
-func (l *leader) correctStamp() {
-	if _, isNews := l.newStamp(); isNews && l.stamped.Term == l.term {
-		l.urgent = true
-	}
 }

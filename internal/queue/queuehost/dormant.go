@@ -92,8 +92,12 @@ func (m *Machine) figures() queue.Stats {
 	if m.live == nil {
 		return m.folded.figures
 	}
-	s := m.live.Stats()
-	s.Ready, s.OldestUnixMillis = m.live.Length(), m.live.OldestUnixMillis()
+	return figuresOf(m.live)
+}
+
+func figuresOf(q *queue.Queue) queue.Stats {
+	s := q.Stats()
+	s.Ready, s.OldestUnixMillis = q.Length(), q.OldestUnixMillis()
 	return s
 }
 

@@ -71,7 +71,7 @@ func (l *leader) finish() {
 // has been away cannot know that until it has had both the queue's record and a leader.
 // One that has lost its leader for longer than an election may have been given up meanwhile.
 func (m *Machine) mayTellSeal() bool {
-	isCurrent := m.metLeader && m.leaderless.until(m.host.loop.Now()) < outageMin && m.wanted != nil && !m.isGivenUp()
+	isCurrent := !m.outages.mayBeOut(m.host.loop.Now()) && m.wanted != nil && !m.isGivenUp()
 	return m.sealed() && isCurrent
 }
 

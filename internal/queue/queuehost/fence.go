@@ -7,9 +7,9 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
-	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
+	"github.com/drover-mq/drover/internal/queue/session/sweep"
 )
 
 // fenceAfter is how long a gateway must seem dead before it loses its
@@ -126,8 +126,8 @@ func (l *leader) unknown(gateway ident.Node, epoch queue.Epoch) {
 	l.mark(k)
 }
 
-func (l *leader) peerChanged(k *link, e peer.Event) {
-	if e != peer.Down && l.busy(k) {
+func (l *leader) peerChanged(k *link, change sweep.Change) {
+	if change.MayHaveLost && l.busy(k) {
 		l.probe(k) // Its answer shows what was lost.
 	} else if k.watched {
 		l.mark(k)

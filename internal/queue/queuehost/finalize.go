@@ -1,10 +1,8 @@
 package queuehost
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/queue/session/sweep"
 )
 
 // FollowVersion is called whenever Options.Version may have risen. Leaders propose nothing until the cluster has
@@ -14,12 +12,14 @@ func (h *Host) FollowVersion() {
 		return
 	}
 	h.isServing = true
-	for _, g := range slices.Sorted(maps.Keys(h.machines)) {
-		if l := h.machines[g].leader; l != nil {
-			l.enterFourth()
-			l.stepSoon()
+	h.all.Sweep(func(m *Machine) sweep.Cost {
+		if m.leader == nil {
+			return sweep.Passed
 		}
-	}
+		m.leader.enterFourth()
+		m.leader.stepSoon()
+		return sweep.Served
+	}, nil)
 }
 
 // enterFourth gives an idle queue with timers its first entry of version.Fourth. Until that, wall clocks alone time its outages.

@@ -53,7 +53,7 @@ func (l *leader) freeze() frozenState {
 func (h *Host) freezeAll(q BackupQuestion, done func(BackupAnswer)) {
 	var unsettled []ident.Group
 	for _, g := range q.Freeze {
-		if m := h.machines[g]; q.Hold > 0 && m != nil && m.leader != nil && m.leader.mayFreeUnderHold() {
+		if m := h.awake(g); q.Hold > 0 && m != nil && m.leader != nil && m.leader.mayFreeUnderHold() {
 			unsettled = append(unsettled, g)
 		}
 	}
@@ -63,7 +63,7 @@ func (h *Host) freezeAll(q BackupQuestion, done func(BackupAnswer)) {
 		}
 		var answer BackupAnswer
 		for _, g := range q.Freeze {
-			m, key := h.machines[g], frozenKey{q.Frozen, g}
+			m, key := h.awake(g), frozenKey{q.Frozen, g}
 			if m == nil || m.leader == nil || m.leader.isTakingOver() {
 				continue
 			}

@@ -52,7 +52,7 @@ func (h *Host) checkLeads(groups []ident.Group, done func([]*leader)) {
 	}
 	h.probes++
 	for i, g := range groups {
-		if m := h.machines[g]; m != nil && m.leader != nil && !m.isGivenUp() {
+		if m := h.awake(g); m != nil && m.leader != nil && !m.isGivenUp() {
 			c := &leadCheck{leader: m.leader, serial: h.probes}
 			c.passed = func() { leaders[i] = c.leader; closeOne() }
 			checks[i], open = c, open+1

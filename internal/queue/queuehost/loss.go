@@ -7,7 +7,7 @@ import (
 
 // Exposure says what some holes would cost a queue that this node leads.
 func (h *Host) Exposure(g ident.Group, holes queue.Holes) (_ queue.Exposure, leads bool) {
-	m := h.machines[g]
+	m := h.awake(g)
 	if m == nil || m.leader == nil {
 		return queue.Exposure{}, false
 	}
@@ -17,7 +17,7 @@ func (h *Host) Exposure(g ident.Group, holes queue.Holes) (_ queue.Exposure, lea
 // GiveUp has a queue that this node leads drop the messages that no copy can read. It tells
 // done whether the op had its turn while this node still led.
 func (h *Host) GiveUp(g ident.Group, revision uint64, loss *queue.Loss, done func(applied bool)) {
-	m := h.machines[g]
+	m := h.awake(g)
 	if m == nil || m.leader == nil {
 		done(false)
 		return

@@ -40,6 +40,8 @@ type world struct {
 	deleted  bool
 	observer queue.Queue
 	observed int
+	shelves  ident.Group // counts those formed
+	wakes    int         // of copies
 
 	cut         map[string]bool
 	lossRate    float64
@@ -66,7 +68,8 @@ type node struct {
 	client *session.Client
 	queue  *session.Queue
 
-	machine  *Machine
+	machine  *Machine // nil while it is aboard
+	shelf    *shelfCopy
 	pages    []*cold.Spill
 	applied  int
 	term     uint64
@@ -135,7 +138,7 @@ func (w *world) elect(n *node) {
 	for _, c := range w.nodes[:3] {
 		w.After(time.Duration(w.Rand().IntN(2000))*time.Microsecond, func() {
 			c.loop.Post(func() {
-				if w.term == term && c.machine != nil {
+				if w.term == term && (c.machine != nil || c.isSeated()) {
 					c.follow()
 				}
 			})
@@ -144,12 +147,21 @@ func (w *world) elect(n *node) {
 }
 
 func (n *node) follow() {
+	if n.isSeated() && n.shelf.seated.applied < len(n.w.log) {
+		n.believes = 0
+		n.shelf.WakeSeat(queueSeat)
+	}
 	n.catchUp()
 	n.term, n.believes = n.w.term, 0
 	if n.w.leader != nil {
 		n.believes = n.w.leader.mesh.Self()
 	}
-	n.machine.LeaderChanged()
+	if n.shelf != nil {
+		n.shelf.keeper.LeaderChanged()
+	}
+	if n.machine != nil {
+		n.machine.LeaderChanged()
+	}
 }
 
 func (n *node) catchUp() {
@@ -165,7 +177,7 @@ func (n *node) boot() {
 	n.mesh, n.port = w.net.Mesh(n.loop, n.store, 1, peer.Options{Addr: n.addr})
 	n.client = session.NewClient(n.loop, n.mesh, n, session.Limits{})
 	n.host = New(n.loop, n.mesh, Options{
-		Disks:      w,
+		Disks: w, SeatOf: n.seatOf,
 		SpillBytes: w.spillBytes, SpillAfter: 50 * time.Millisecond,
 		Changed: func(ident.Group) { w.sealedSaid++ },
 		Courier: func(ident.Group) deadletter.Courier { return courier{n, new(string)} },
@@ -196,7 +208,11 @@ func (n *node) kill() {
 func (n *node) restart() {
 	n.boot()
 	n.meet()
-	if slices.Contains(n.w.nodes[:3], n) {
+	if n.shelf != nil {
+		n.believes = 0
+		n.takeShelf(n.shelf.seated, n.isSeated())
+	}
+	if slices.Contains(n.w.nodes[:3], n) && !n.isSeated() {
 		n.startCopy()
 	}
 }

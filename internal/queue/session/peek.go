@@ -24,6 +24,7 @@ type peek struct {
 
 // peek calls done at once if it does not try.
 func (s *session) peek(forGet bool, done func(counts protocol.Counts, ok bool)) {
+	s.rouse()
 	if !s.found || !s.mayPeek(forGet) {
 		done(protocol.Counts{}, false)
 		return

@@ -6,8 +6,8 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
+	"github.com/drover-mq/drover/internal/queue/session/sweep"
 )
 
 const (
@@ -63,16 +63,10 @@ func (s *session) knows(n ident.Node) bool {
 }
 
 func (s *session) watch(n ident.Node) {
-	if n == s.leader {
-		return
+	if n != s.leader {
+		s.client.swapLeader(s.leader, n)
+		s.leader = n
 	}
-	if n != 0 {
-		s.client.mesh.WatchLoosely(n)
-	}
-	if s.leader != 0 {
-		s.client.mesh.UnwatchLoosely(s.leader)
-	}
-	s.leader = n
 }
 
 func (s *session) follow(n ident.Node) {
@@ -105,6 +99,9 @@ func (s *session) heardFromLeader(from ident.Node, u *protocol.Update) bool {
 }
 
 func (s *session) redirected(from ident.Node, d *protocol.Redirect) {
+	if s.isResting() { // It answers a search that has ended.
+		return
+	}
 	for i := max(d.First, s.applied+1) - s.applied - 1; i < uint64(s.numbered) && s.applied+1+i-d.First < d.Count; i++ {
 		s.pending.at(int(i)).sends--
 	}
@@ -133,25 +130,43 @@ func (s *session) redirected(from ident.Node, d *protocol.Redirect) {
 	}
 }
 
-func (s *session) peerChanged(n ident.Node, e peer.Event) {
+// hearNews starts a search if the leader has gone down, and repeats what may have been lost.
+func (s *session) hearNews(news sweep.News) sweep.Cost {
+	change := news[s.leader]
 	switch {
-	case e == peer.Down && s.found:
+	case s.found && change.WentDown:
 		s.lose()
 		s.doubt = true
-	case e == peer.Down || !s.needsLeader():
+	case !s.needsLeader(), s.found && !change.MayHaveLost:
+		return sweep.Passed
 	case s.found:
 		// The answer shows which commands are missing, if any.
 		s.owed.Hello, s.owed.Rewind = true, true
 		s.flushSoon()
 	default:
-		s.hello(n, false)
+		for _, n := range s.candidates(s.leader) {
+			if news[n].MayHaveLost {
+				s.hello(n, false)
+			}
+		}
 	}
+	return sweep.Served
+}
+
+// candidates lists the nodes that may have a copy, in order. It adds one more, unless that is zero.
+func (s *session) candidates(also ident.Node) []ident.Node {
+	nodes := slices.Concat(s.members, s.located)
+	if also != 0 {
+		nodes = append(nodes, also)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 // seek asks around for the leader, if it is time to.
 func (s *session) seek() {
 	now := s.client.loop.Now()
-	if !s.needsLeader() {
+	if !s.needsLeader() || s.isResting() {
 		return
 	}
 	if s.triedAt == 0 || now >= s.triedAt+s.pause() || s.metCopy && s.waits() && !s.saidWaits {
@@ -199,12 +214,12 @@ func (s *session) chaseAt() time.Duration {
 func (s *session) guessing() bool { return s.found && s.term == 0 && s.tries == 0 }
 
 func (s *session) askAround(now time.Duration, doubt bool) {
-	nodes := slices.Concat(s.members, s.located)
+	var leader ident.Node
 	if s.found {
-		nodes = append(nodes, s.leader)
+		leader = s.leader
 	}
-	slices.Sort(nodes)
-	for _, n := range slices.Compact(nodes) {
+	nodes := s.candidates(leader)
+	for _, n := range nodes {
 		s.hello(n, doubt)
 	}
 	s.tries++
@@ -224,7 +239,7 @@ func (s *session) locate() {
 func (s *session) relocate(nodes []ident.Node, gone bool) {
 	s.locateAt = 0
 	switch {
-	case s.closed:
+	case s.closed, s.isResting() && !gone:
 	case gone && (s.awaitsAnswer() || s.checkingEnd):
 		// To close now would leave in doubt what the old leader is about to refuse.
 		// Its refusal, or its silence, leads to the Directory again.

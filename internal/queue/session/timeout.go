@@ -50,6 +50,9 @@ func (d Delivery) Deadline(handedAt, own time.Duration) time.Duration {
 // InOutage reports whether the delivery's queue has no leader in reach, so that nothing could go back to it.
 func (d Delivery) InOutage() bool {
 	s := d.consumer.session
+	if s.isResting() {
+		return !s.client.mesh.Alive(s.seat.shelf.leader)
+	}
 	if !s.found && !s.needsLeader() {
 		return false // It would look for one only once it had something to send.
 	}

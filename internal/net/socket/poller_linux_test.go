@@ -14,7 +14,7 @@ import (
 func newPoller(t *testing.T) (p *Poller, crowdedRounds *atomic.Int64) {
 	crowdedRounds = new(atomic.Int64)
 	var started atomic.Pointer[Poller]
-	p, err := NewPoller(func(round func()) {
+	p, err := NewPoller(func(round func() bool) {
 		if started.Load().crowded {
 			crowdedRounds.Add(1)
 		}
@@ -51,7 +51,7 @@ func TestEveryArrivalIsReadWhileThePollerFillsAndEmpties(t *testing.T) {
 	stream := make([]byte, 3*shareBytes)
 	rand.NewChaCha8([32]byte{}).Read(stream)
 	var served sync.WaitGroup
-	for i := range 4 * crowdReaders {
+	for i := range 4 * crowdLinks {
 		far, near := connect(t)
 		expect, taken := make(chan int, 1), make(chan bool, 1)
 		served.Go(func() {
@@ -98,7 +98,7 @@ func TestAnArrivalAsTheCrowdThinsIsRead(t *testing.T) {
 	var served sync.WaitGroup
 	defer served.Wait()
 	var senders []net.Conn
-	taken := make(chan bool, 2*crowdReaders)
+	taken := make(chan bool, 2*crowdLinks)
 	for range cap(taken) {
 		far, near := connect(t)
 		defer far.Close()

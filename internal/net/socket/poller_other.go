@@ -11,7 +11,7 @@ import (
 type Poller struct{}
 
 // NewPoller returns one that does nothing.
-func NewPoller(func(round func())) (*Poller, error) { return &Poller{}, nil }
+func NewPoller(Gather) (*Poller, error) { return &Poller{}, nil }
 
 // Close does nothing.
 func (*Poller) Close() error { return nil }

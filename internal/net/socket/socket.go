@@ -18,6 +18,9 @@ import (
 	"time"
 )
 
+// Gather calls round, in which a Poller reads its connections. It may call it again for as long as that reports true.
+type Gather func(round func() (isPaced bool))
+
 // Conn is a TCP connection. As with any other, one goroutine may read while
 // another writes, but no two may do the same.
 type Conn struct {

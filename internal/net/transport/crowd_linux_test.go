@@ -43,7 +43,7 @@ func TestACrowdedTransportKeepsOrderAndCloses(t *testing.T) {
 	var rounds atomic.Int64
 	b := start(t, func(o *Options, limits *limits) {
 		o.Handler, limits.undoneBytes = l, 32<<10
-		o.Gather = func(round func()) {
+		o.Gather = func(round func() bool) {
 			rounds.Add(1)
 			l.Gather(round)
 		}

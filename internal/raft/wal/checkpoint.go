@@ -32,6 +32,7 @@ func (s *Stream) Checkpoint(c Checkpoint, keepFrom uint64) {
 	}
 	s.writeCheckpoint(c, s.state, s.log.reserveForCaller)
 	s.trim(max(s.first, min(keepFrom, c.Index+1)), c.Live)
+	s.ageFromNow()
 }
 
 // mustRetain stops a checkpoint that could not be recovered from reaching the disk.

@@ -78,7 +78,7 @@ func (r *recovery) run() error {
 	if err != nil {
 		return err
 	}
-	l.closedPosition, l.askDue = l.durablePosition, true
+	l.closedPosition, l.askAll = l.durablePosition, true
 	for _, s := range l.segments {
 		if fault := r.faults[s.number]; fault != nil && inUse(s.number) {
 			s.suspect = true

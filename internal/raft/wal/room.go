@@ -117,7 +117,8 @@ func (l *Log) CaughtUp() { l.space.expectedBytes = 0 }
 
 // space is the log's link to the machine's ledger.
 type space struct {
-	ledger *room.Account
+	isRoomy bool // there is room for more dead log than usual
+	ledger  *room.Account
 	// unmeasuredBytes is what this log has spent since it last began to measure the disk.
 	unmeasuredBytes int64
 	// expectedBytes are on their way to the log.
@@ -216,7 +217,7 @@ func (l *Log) LowMarkBytes() int64 { return l.space.ledger.Balance().LowMarkByte
 // The figure is in whole segments, so that a quiet node has no news to report.
 func (l *Log) GrowthBytes() int64 {
 	size := int64(l.options.SegmentBytes)
-	return max(int64(copyAge+2+sparesMax)-(l.stats.DiskBytes-l.stats.LiveBytes)/size, 0) * size
+	return max(int64(askAgeMin+copyAfter+2+sparesMax)-(l.stats.DiskBytes-l.stats.LiveBytes)/size, 0) * size
 }
 
 func (l *Log) freeBytes() int64 { return l.space.ledger.Balance().FreeBytes }
@@ -295,7 +296,7 @@ func (l *Log) measured(m room.Measurement) {
 func (l *Log) reviewLow() {
 	was := l.space.low
 	b := l.space.ledger.Balance()
-	l.space.low = b.Low
+	l.space.low, l.space.isRoomy = b.Low, b.FreeBytes > crowdedBytesMax
 	l.space.isTight = b.Low || l.space.isTight && b.FreeBytes < tightFactor*b.LowMarkBytes
-	l.askDue = l.askDue || l.space.low && !was
+	l.askAll = l.askAll || l.space.low && !was
 }

@@ -90,12 +90,18 @@ type Loop struct {
 	world          *World
 	turn           loop.Turn
 	timers         loop.Timers
-	inbox          []func()
+	inbox          []event
+	postedAt       time.Duration // of the event that is running
 	rand           *rand.Rand
 	wake           *loop.Timer
 	wakeAt         time.Duration
 	inTurn         bool
 	paused, killed bool
+}
+
+type event struct {
+	run      func()
+	postedAt time.Duration
 }
 
 // NewLoop starts a loop.
@@ -129,10 +135,18 @@ func (l *Loop) Rand() *rand.Rand { return l.rand }
 // Lag implements loop.Loop.
 func (l *Loop) Lag() time.Duration { return l.FeignedLag }
 
+// Waited implements loop.Loop. Events wait only while the loop is paused.
+func (l *Loop) Waited() time.Duration {
+	if l.postedAt == 0 {
+		return 0
+	}
+	return l.world.now - l.postedAt
+}
+
 // Post implements loop.Loop.
 func (l *Loop) Post(f func()) {
 	if !l.killed {
-		l.inbox = append(l.inbox, f)
+		l.inbox = append(l.inbox, event{f, l.world.now})
 		l.wakeIn(time.Microsecond)
 	}
 }
@@ -204,9 +218,11 @@ func (l *Loop) takeTurn() {
 	l.inTurn = true
 	events := l.inbox
 	l.inbox = nil
-	for _, f := range events {
-		f()
+	for _, e := range events {
+		l.postedAt = e.postedAt
+		e.run()
 	}
+	l.postedAt = 0
 	l.timers.Fire(l.Now())
 	l.turn.Finish()
 	l.inTurn = false

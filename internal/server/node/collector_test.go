@@ -29,7 +29,7 @@ func TestABusyHeapFollowsTheMemoryLimitAndTheCostOfCollecting(t *testing.T) {
 		limitMiB, allocatedMiB, wantMiB uint64
 		cost                            float64 // as a multiple of collectingPart
 	}{
-		{1 << 10, 2000, 400, 12}, {8 << 10, 2000, 1 << 10, 12}, {128 << 10, 2000, 2 << 10, 12}, {128 << 10, 300, 800, 12},
+		{1 << 10, 2000, 400, 12}, {8 << 10, 2000, 1 << 10, 12}, {128 << 10, 2000, 2 << 10, 12}, {128 << 10, 75, 800, 12},
 		{128 << 10, 0, 280, 12}, {128 << 10, 2000, 400, 0.25}, {128 << 10, 2000, 400, 1}, {128 << 10, 2000, 1000, 4},
 	} {
 		pacer := newCollector(int64(c.limitMiB << 20))

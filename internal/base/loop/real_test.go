@@ -68,3 +68,22 @@ func TestWorkThatBlocksHoldsUpNoOther(t *testing.T) {
 		t.Errorf("%d pieces of work were done", done)
 	}
 }
+
+func TestAPacedGathererTakesEveryTurnUntilItsPaceEnds(t *testing.T) {
+	r := NewReal()
+	r.UseAlarm(func(func()) func(time.Duration) { return func(time.Duration) {} })
+	<-r.baton
+	r.takeTurn() // It leaves the loop idle.
+	rounds, ran := 0, 0
+	r.Gather(func() bool {
+		if ran != rounds {
+			t.Errorf("%d rounds have had %d turns", rounds, ran)
+		}
+		rounds++
+		r.Post(func() { ran++ })
+		return rounds < 5
+	})
+	if ran != 5 || len(r.baton) > 0 || !r.idle {
+		t.Errorf("%d events ran, the baton was passed %d times, and idle is %v", ran, len(r.baton), r.idle)
+	}
+}

@@ -60,3 +60,12 @@ func TestAnUnhurriedMessageKeepsItsPlaceAndLeavesWithinATick(t *testing.T) {
 		t.Errorf("got %q", b.got)
 	}
 }
+
+func TestABusyLoopIsNotTakenForALine(t *testing.T) {
+	w, a, b := pair()
+	a.loop.FeignedLag = 3 * time.Millisecond
+	w.net.Delay = func(_, _ string) time.Duration { return 2 * time.Millisecond } // It stands for the waits in both loops.
+	if frames := framesFor(w, a, b); frames < 1000 {
+		t.Errorf("%d frames", frames)
+	}
+}

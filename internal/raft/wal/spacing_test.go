@@ -36,3 +36,23 @@ func TestSyncsAreSpacedOnlyWhenThatCanHelp(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyLoopIsNotTakenForABusyDisk(t *testing.T) {
+	r := newRig(t, 1, Options{})
+	r.loop.WorkDelay = func() time.Duration { return 100 * time.Microsecond }
+	s := found(r.log, 1)
+	r.sync()
+	for range 200 {
+		commit(s, []byte("entry"))
+		r.log.Sync(func() {})
+		r.log.Sync(func() {})
+		r.world.RunUntil(time.Second, func() bool { return r.log.flightStart != 0 })
+		r.loop.Pause()
+		r.world.RunFor(2 * time.Millisecond)
+		r.loop.Resume()
+		r.sync()
+	}
+	if gap := r.log.spacing.gap(); gap != 0 {
+		t.Errorf("syncs of 0.1 ms are kept %v apart", gap)
+	}
+}

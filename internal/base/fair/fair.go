@@ -127,9 +127,11 @@ func (a *Account) admitWaiters() {
 type Holder struct {
 	account *Account
 	tenant  *tenant
+	wait    *wait // nil unless it waits
 	held    int64
+}
 
-	// While it waits:
+type wait struct {
 	queue   *list.List
 	place   *list.Element
 	wanted  int64
@@ -140,7 +142,7 @@ type Holder struct {
 func (h *Holder) Held() int64 { return h.held }
 
 // Waiting reports whether a Wait has yet to be granted.
-func (h *Holder) Waiting() bool { return h.place != nil }
+func (h *Holder) Waiting() bool { return h.wait != nil }
 
 func (h *Holder) isLight(n int64) bool { return h.held+n <= h.account.light }
 
@@ -174,11 +176,11 @@ func count(b bool) int64 {
 // note, and must not use the account. A holder waits for one thing at a time.
 func (h *Holder) Wait(n int64, granted func()) {
 	t := h.tenant
-	h.queue = &t.heavy
+	queue := &t.heavy
 	if h.isLight(n) {
-		h.queue = &t.light
+		queue = &t.light
 	}
-	h.place, h.wanted, h.granted = h.queue.PushBack(h), n, granted
+	h.wait = &wait{queue, queue.PushBack(h), n, granted}
 	if t.place == nil {
 		t.place = h.account.line.PushBack(t)
 	}
@@ -189,8 +191,8 @@ func (h *Holder) StopWaiting() {
 	if !h.Waiting() {
 		return
 	}
-	h.queue.Remove(h.place)
-	h.place, h.granted = nil, nil
+	h.wait.queue.Remove(h.wait.place)
+	h.wait = nil
 	if t := h.tenant; t.light.Len()+t.heavy.Len() == 0 {
 		h.account.line.Remove(t.place)
 		t.place = nil
@@ -198,10 +200,10 @@ func (h *Holder) StopWaiting() {
 }
 
 func (h *Holder) grant() {
-	granted := h.granted
+	w := h.wait
 	h.StopWaiting()
-	h.Force(h.wanted)
-	granted()
+	h.Force(w.wanted)
+	w.granted()
 }
 
 // Give gives back n, or all that the holder has if that is less.
@@ -210,10 +212,10 @@ func (h *Holder) Give(n int64) {
 	if h.account.line.Len() == 0 {
 		return
 	}
-	if becameLight := h.Waiting() && h.queue == &h.tenant.heavy && h.isLight(h.wanted); becameLight {
-		wanted, granted := h.wanted, h.granted
+	w := h.wait
+	if becameLight := w != nil && w.queue == &h.tenant.heavy && h.isLight(w.wanted); becameLight {
 		h.StopWaiting()
-		h.Wait(wanted, granted)
+		h.Wait(w.wanted, w.granted)
 	}
 	h.account.admitWaiters()
 }

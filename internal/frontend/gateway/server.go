@@ -104,11 +104,13 @@ func (o Options) withDefaults() Options {
 // Server serves AMQP clients. Its methods may be called from any goroutine, but
 // Serve, Evict and Close block, and so not from the loop.
 type Server struct {
-	scratch encoding      // the loop encodes small writes here
-	head    [4 << 10]byte // and here the sections that precede the body of a delivery over AMQP 1.0
-	opts    Options
-	connect connectFunc
-	running sync.WaitGroup
+	scratch    encoding      // the loop encodes small writes here
+	head       [4 << 10]byte // and here the sections that precede the body of a delivery over AMQP 1.0
+	passed     passedList    // and lists here what it has written
+	tellPassed func()        // takePassed, allocated once
+	opts       Options
+	connect    connectFunc
+	running    sync.WaitGroup
 
 	refusing atomic.Bool
 	intake   broker.Intake
@@ -147,6 +149,7 @@ func New(o Options) *Server {
 		lender: make(lender, o.NodeBytesMax/4/largeBufferBytes),
 		sheds:  rate.NewLimiter(10, 1),
 	}
+	s.tellPassed = s.takePassed
 	s.intake.BodyBytesMax = o.MessageBytesMax
 	if o.Beside != nil {
 		s.process = o.Beside.process

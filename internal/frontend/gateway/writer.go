@@ -120,9 +120,7 @@ func (c *conn) writeNow(b *batch[output]) bool {
 		o.sentBytes = n
 		return false
 	}
-	if list := c.passedIn(b.items); list != nil {
-		c.loop.Defer(list.tell)
-	}
+	c.server.notePassed(c, b.items)
 	c.timeWrite(b)
 	outputBatches.put(b)
 	return true
@@ -302,7 +300,7 @@ func (c *conn) writeLarge(o *output, e *encoding) (open bool) {
 }
 
 func (c *conn) notePassed(written []output) {
-	if list := c.passedIn(written); list != nil {
+	if list := c.appendPassed(nil, written); list != nil {
 		c.loop.Post(list.tell)
 	}
 }
@@ -328,8 +326,23 @@ func (c *conn) writeOut(e *encoding, sentBytes int) (open bool) {
 
 type passedList []passed
 
-// passedIn counts and lists the deliveries, and lists the marks, among outputs that were written.
-func (c *conn) passedIn(written []output) (list passedList) {
+// notePassed is for what the loop has written itself. One list serves all the connections of a turn.
+func (s *Server) notePassed(c *conn, written []output) {
+	wasEmpty := len(s.passed) == 0
+	s.passed = c.appendPassed(s.passed, written)
+	if wasEmpty && len(s.passed) > 0 {
+		s.opts.Loop.Defer(s.tellPassed)
+	}
+}
+
+func (s *Server) takePassed() {
+	s.passed.tell() // The loop writes only once all that was deferred has run, so the list does not grow meanwhile.
+	clear(s.passed)
+	s.passed = s.passed[:0]
+}
+
+// appendPassed counts and lists the deliveries, and lists the marks, among outputs that were written.
+func (c *conn) appendPassed(list passedList, written []output) passedList {
 	var delivered uint64
 	for i := range written {
 		o := &written[i]

@@ -177,7 +177,7 @@ func (c *commit) Confirm(_ uint64, err error) {
 			c.end(nil)
 			return
 		}
-		c.settled, c.results, c.book, s.passing = nil, nil, nil, append(s.passing, c)
+		c.settled, c.results, c.book, s.errands().passing = nil, nil, nil, append(s.errands().passing, c)
 		c.ask()
 	case ErrNoRoom:
 		c.awaitRoom()
@@ -237,7 +237,7 @@ func (c *commit) askAgain() {
 
 func (c *commit) end(err error) {
 	c.timer.Stop()
-	c.session.passing = slices.DeleteFunc(c.session.passing, func(o *commit) bool { return o == c })
+	c.session.errands().passing = slices.DeleteFunc(c.session.errands().passing, func(o *commit) bool { return o == c })
 	if c.isHeld {
 		c.to.Held("")
 	}
@@ -254,7 +254,10 @@ func (s *session) noteResult(p *pending, r queue.Result) {
 
 // askNewLeader follows an update from the leader.
 func (s *session) askNewLeader() {
-	for _, c := range s.passing {
+	if s.rare == nil {
+		return
+	}
+	for _, c := range s.rare.passing {
 		if c.askedTerm != s.term {
 			c.ask()
 		}
@@ -262,13 +265,13 @@ func (s *session) askNewLeader() {
 }
 
 func (s *session) passed(p protocol.Passage) {
-	switch i := slices.IndexFunc(s.passing, func(c *commit) bool { return c.passage.Number == p.Number && c.epoch == s.epoch }); {
+	switch i := slices.IndexFunc(s.errands().passing, func(c *commit) bool { return c.passage.Number == p.Number && c.epoch == s.epoch }); {
 	case i < 0:
-	case p.IsOver && p.Target == 0 && p.LossRevision != s.passing[i].passage.LossRevision: // An inquiry asks only whether more can come.
-		s.passing[i].end(ErrUnfinished)
+	case p.IsOver && p.Target == 0 && p.LossRevision != s.errands().passing[i].passage.LossRevision: // An inquiry asks only whether more can come.
+		s.errands().passing[i].end(ErrUnfinished)
 	case p.IsOver:
-		s.passing[i].end(nil)
+		s.errands().passing[i].end(nil)
 	default:
-		s.passing[i].isAnswered = true
+		s.errands().passing[i].isAnswered = true
 	}
 }

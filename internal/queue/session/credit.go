@@ -121,7 +121,7 @@ func (c *Consumer) endDrain() {
 }
 
 func (c *Consumer) askWhatIsOwed(earlierQuestions int) {
-	s, k := c.session, &c.credit
+	s, k := c.session, c.credit
 	if k.isAsking = k.drained != nil && !c.stopped && !s.closed; !k.isAsking {
 		return
 	}

@@ -30,7 +30,7 @@ func (s *session) checkEnd(term uint64, stands func()) {
 			s.lose()
 		}
 		if s.checksAgain && s.found && !s.closed {
-			s.owed.Hello = true
+			s.owed.hello = true
 			s.flushSoon()
 		}
 	})
@@ -73,7 +73,7 @@ func (s *session) takeClosure(u *protocol.Update) {
 
 // subscribers leaves out the Gets. One that the queue has applied still gets its message.
 func (s *session) subscribers() []*Consumer {
-	return slices.DeleteFunc(slices.Collect(s.consumers.All), func(c *Consumer) bool { return !c.started || c.got != nil })
+	return slices.DeleteFunc(slices.Collect(s.consumers.All), func(c *Consumer) bool { return !c.started || c.get != nil })
 }
 
 // appliedBeforeGone returns the last command of an update that precedes every unanswered one with the result Gone.
@@ -88,7 +88,7 @@ func appliedBeforeGone(u *protocol.Update, answered uint64) uint64 {
 
 // endPassages answers the commits whose results were the last thing that the queue owed.
 func (s *session) endPassages(hasPassedAll bool) {
-	for _, c := range slices.Clone(s.passing) {
+	for _, c := range slices.Clone(s.errands().passing) {
 		if hasPassedAll && c.epoch == s.epoch {
 			c.end(nil)
 		}

@@ -41,7 +41,10 @@ func (s *session) startOver() {
 	s.voidThrough = s.voided
 	s.lease.revokedThrough.Store(s.voided)
 	s.lease.end.Store(0) // The entries that it rested on may be lost.
-	s.hold.last, s.sawSeal = 0, false
+	s.sawSeal = false
+	if s.hold != nil {
+		s.hold.last = 0
+	}
 	s.applied, s.numbered, s.seen, s.fences = 0, 0, 0, 0
 
 	var failed []pending
@@ -51,7 +54,7 @@ func (s *session) startOver() {
 		case !p.outlivesEpoch():
 			c.stats.Unanswered--
 			failed = append(failed, p)
-		case s.hold.on && p.Verb.AddsMessage(): // The new epoch would not refuse it.
+		case s.hold != nil && p.Verb.AddsMessage(): // The new epoch would not refuse it.
 			c.stats.Unanswered--
 			s.keep(&s.hold.refused, p)
 		default:

@@ -51,11 +51,14 @@ func (s *session) fenced(through uint64) {
 }
 
 func (c *Consumer) restart() {
-	if c.got != nil {
+	if c.get != nil {
 		c.getAgain()
 		return
 	}
-	c.suspended, c.void, c.credit.loweredBy = true, 0, 0
+	c.suspended, c.void = true, 0
+	if c.credit != nil {
+		c.credit.loweredBy = 0
+	}
 	c.restarts++
 	c.reviewIsolation()
 	for number := range c.unsettled {
@@ -117,7 +120,7 @@ func (s *session) reviewLateStarters(now time.Duration) {
 			if p.sends > 0 { // What was sent may have applied, or may yet.
 				followUps = append(followUps, c.undoStart)
 			}
-		case now-p.at >= retryAfter+c.waited+s.client.mesh.Slack(s.leader):
+		case now-p.at >= retryAfter+c.get.waited+s.client.mesh.Slack(s.leader):
 			sent := p.sends > 0
 			p.Command, p.done = queue.Command{Verb: queue.Skip}, nil
 			followUps = append(followUps, func() { c.withdrawGet(sent) })
@@ -137,8 +140,8 @@ func (c *Consumer) undoStart() {
 // getIsStale reports whether a Get's message comes too late to be written without a sign of its client.
 func (c *Consumer) getIsStale() bool {
 	client := c.session.client
-	now, sentAt := client.loop.Now(), c.askedAt+c.waited
-	return now-sentAt >= retryAfter+c.waited+client.mesh.Slack(c.session.leader) || c.waited == 0 && client.thaw.wokeAfter(sentAt, now)
+	now, sentAt := client.loop.Now(), c.get.askedAt+c.get.waited
+	return now-sentAt >= retryAfter+c.get.waited+client.mesh.Slack(c.session.leader) || c.get.waited == 0 && client.thaw.wokeAfter(sentAt, now)
 }
 
 // withdrawGet stands in for a pause, which a Get cannot have. It asks again once the queue and then the client have answered.
@@ -148,7 +151,7 @@ func (c *Consumer) withdrawGet(sent bool) {
 	} else {
 		c.stop()
 	}
-	c.renewGet(c.askedAt).askWhenBothAnswer()
+	c.renewGet(c.get.askedAt).askWhenBothAnswer()
 }
 
 func (c *Consumer) askWhenBothAnswer() {
@@ -170,22 +173,22 @@ func (c *Consumer) getAgain() {
 
 // renewGet returns a Get that takes the place of one that has stopped. It has yet to ask.
 func (c *Consumer) renewGet(askedAt time.Duration) *Consumer {
-	c.again = c.session.newGet(c.options, c.ping, askedAt, c.got)
-	c.got = func(*Delivery, int, error) {}
-	c.again.giveUpIfUnheard()
-	return c.again
+	c.get.again = c.session.newGet(c.options, c.ping, askedAt, c.get.got)
+	c.get.got = func(*Delivery, int, error) {}
+	c.get.again.giveUpIfUnheard()
+	return c.get.again
 }
 
 func (c *Consumer) giveUpIfUnheard() {
-	c.giveUp = c.askedAt + patience
-	c.session.wakeBy(c.giveUp)
+	c.get.giveUp = c.get.askedAt + patience
+	c.session.wakeBy(c.get.giveUp)
 }
 
 // askWhenHeard asks for a Get's message once its client has answered.
 func (c *Consumer) askWhenHeard() {
 	c.awaitClient(func() {
 		if !c.stopped {
-			c.giveUp, c.waited = 0, c.session.client.loop.Now()-c.askedAt
+			c.get.giveUp, c.get.waited = 0, c.session.client.loop.Now()-c.get.askedAt
 			c.askForOne()
 		}
 	})

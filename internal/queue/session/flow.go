@@ -161,7 +161,7 @@ func (s *session) payToReceive(n int64) bool {
 	paid := s.receiving.pay(n)
 	if !paid && !s.receiving.Waiting() {
 		s.receiving.await(s.client.receivingGrant(n), s.receivingGranted)
-		s.owed.Rewind = true // The request will say that the session is paused.
+		s.owed.rewind = true // The request will say that the session is paused.
 		s.flushSoon()
 	}
 	return paid
@@ -173,7 +173,7 @@ func (c *Client) receivingGrant(n int64) int64 {
 }
 
 func (s *session) receivingGranted() {
-	s.owed.Rewind = true
+	s.owed.rewind = true
 	s.flushSoon()
 	// The deliveries may never come: their consumers may have been cancelled meanwhile.
 	s.client.loop.After(retryAfter, s.receiving.returnCredit)

@@ -46,10 +46,9 @@ type Yielder interface {
 
 // hold is the publishes of a session that wait for disk space.
 //
-// Invariant: while on, every message among the pending commands has a number of at
+// Invariant: every message among the pending commands has a number of at
 // most last, and is certain to be refused.
 type hold struct {
-	on   bool
 	last uint64
 	// refused came back from the queue, and unsent were published after all of those.
 	refused, unsent []pending
@@ -63,11 +62,17 @@ type hold struct {
 	timer                 *loop.Timer
 }
 
-func (h *hold) count() int { return len(h.refused) + len(h.unsent) }
+// count may be called on nil.
+func (h *hold) count() int {
+	if h == nil {
+		return 0
+	}
+	return len(h.refused) + len(h.unsent)
+}
 
 // beginHold follows the result that says that the queue has begun to refuse messages.
 func (s *session) beginHold() {
-	s.hold = hold{on: true, last: s.applied + uint64(s.numbered)}
+	s.hold = &hold{last: s.applied + uint64(s.numbered)}
 	for i := range s.pending.len {
 		if p := s.pending.pop(); i >= s.numbered && p.Verb.AddsMessage() {
 			s.client.stats.Unanswered--
@@ -80,7 +85,7 @@ func (s *session) beginHold() {
 
 // keep holds a message.
 func (s *session) keep(list *[]pending, p pending) {
-	h, now := &s.hold, s.client.loop.Now()
+	h, now := s.hold, s.client.loop.Now()
 	if h.count() == 0 {
 		h.timer.Stop()
 		h.began, h.heardAt, h.pause, h.told = now, now, pollPauseMin, false
@@ -103,7 +108,7 @@ func (s *session) tell(p *pending, reason string) {
 
 // poll asks the leader whether it has room yet. A hold has no time limit while the leader answers.
 func (s *session) poll() {
-	h, now := &s.hold, s.client.loop.Now()
+	h, now := s.hold, s.client.loop.Now()
 	if now-h.heardAt >= patience {
 		s.failHeld(ErrUnavailable, func(p *pending) bool { return !p.isKept() })
 	}
@@ -127,7 +132,7 @@ func (s *session) poll() {
 		s.progressAt = h.heardAt
 		s.chase(now)
 	}
-	s.owed.Hello = s.found
+	s.owed.hello = s.found
 	s.flushSoon()
 	if h.count() > 0 && !h.timer.Pending() {
 		s.usedAt, h.pause = now, min(h.pause+h.pause/2, pollPauseMax)
@@ -137,6 +142,9 @@ func (s *session) poll() {
 
 // failHeld answers the held publishes that match. None of them has applied.
 func (s *session) failHeld(err error, match func(*pending) bool) {
+	if s.hold == nil {
+		return
+	}
 	var failed []pending
 	for _, list := range []*[]pending{&s.hold.refused, &s.hold.unsent} {
 		*list = slices.DeleteFunc(*list, func(p pending) bool {
@@ -162,7 +170,7 @@ func (p *pending) mayUseFloor() bool {
 // shareFloor gives the publishes ahead of a letter or a worker's result its right to the floor. They would otherwise wait
 // for room that only it can free. It reports whether the first message has gained that, so that the leader must judge it again.
 func (s *session) shareFloor() (isFirstChanged bool) {
-	h := &s.hold
+	h := s.hold
 	if !h.hasFloorUser {
 		return false
 	}
@@ -181,10 +189,13 @@ func (s *session) shareFloor() (isFirstChanged bool) {
 
 // reviewHold takes the leader's word on whether it has room, and ends the hold if it can.
 func (s *session) reviewHold(noRoom string) {
-	h := &s.hold
+	h := s.hold
+	if h == nil {
+		return
+	}
 	h.heardAt = s.client.loop.Now()
 	h.reason = cmp.Or(noRoom, h.reason)
-	if !h.on || s.applied < h.last || noRoom != "" && !s.shareFloor() {
+	if s.applied < h.last || noRoom != "" && !s.shareFloor() {
 		return
 	}
 	h.timer.Stop()
@@ -193,5 +204,5 @@ func (s *session) reviewHold(noRoom string) {
 		s.tell(&p, "")
 		s.push(p)
 	}
-	s.hold = hold{}
+	s.hold = nil
 }

@@ -44,11 +44,14 @@ type lease struct {
 	end atomic.Int64
 	// revokedThrough is the last delivery that the queue took back, or that an earlier epoch made.
 	revokedThrough atomic.Uint64
+}
 
-	// renewing says that a command is on its way for the sake of the update that answers it.
-	renewing bool
-	waiting  []func()
-	patience *loop.Timer // pending while that is worth waiting for
+// A renewal is the wait for a longer lease.
+type renewal struct {
+	// isUnderWay says that a command is on its way for the sake of the update that answers it.
+	isUnderWay bool
+	waiting    []func()
+	patience   *loop.Timer // pending while that is worth waiting for
 }
 
 // LeaseEnd implements LeaseHolder.
@@ -78,17 +81,17 @@ func (s *session) extendLease(u *protocol.Update) {
 
 // RenewLease implements LeaseHolder, by a command that does nothing.
 func (c *Consumer) RenewLease(number uint64, done func()) {
-	s, l := c.session, &c.session.lease
-	futile := s.closed || c.gaveUp(number) || l.renewing && !l.patience.Pending()
+	s, l := c.session, &c.session.errands().renewal
+	futile := s.closed || c.gaveUp(number) || l.isUnderWay && !l.patience.Pending()
 	if futile || c.LeaseEnd(number) > s.client.loop.Now() {
 		s.client.loop.Defer(done)
 		return
 	}
 	l.waiting = append(l.waiting, done)
-	if l.renewing {
+	if l.isUnderWay {
 		return
 	}
-	l.renewing = true
+	l.isUnderWay = true
 	l.patience = s.client.loop.After(retryAfter+s.client.mesh.Slack(s.leader), l.endWait)
 	s.askForLease()
 }
@@ -98,18 +101,18 @@ const usefulLease = 100 * time.Millisecond
 
 // askForLease asks again while that is worth waiting for. A new leader can answer before it has a lease to give.
 func (s *session) askForLease() {
-	l := &s.lease
+	l := &s.errands().renewal
 	s.ask(queue.Command{Verb: queue.Skip}, func(_ queue.Result, err error) {
-		if isShort := time.Duration(l.end.Load()) < s.client.loop.Now()+usefulLease; isShort && err == nil && l.patience.Pending() {
+		if isShort := time.Duration(s.lease.end.Load()) < s.client.loop.Now()+usefulLease; isShort && err == nil && l.patience.Pending() {
 			s.askForLease()
 			return
 		}
-		l.renewing = false
+		l.isUnderWay = false
 		l.endWait()
 	})
 }
 
-func (l *lease) endWait() {
+func (l *renewal) endWait() {
 	l.patience.Stop()
 	waiting := l.waiting
 	l.waiting = nil

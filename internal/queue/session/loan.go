@@ -46,25 +46,32 @@ func (c *Consumer) loanMax() int {
 func (c *Consumer) reviewLoanSoon() {
 	if !c.loan.isDue {
 		c.loan.isDue = true
-		c.session.borrowers = append(c.session.borrowers, c)
+		c.session.errands().borrowers = append(c.session.errands().borrowers, c)
 	}
 }
 
 // shrinkLoans precedes the Settle that is about to be submitted, if any.
 func (s *session) shrinkLoans() {
-	for _, c := range s.borrowers {
+	if s.rare == nil {
+		return
+	}
+	for _, c := range s.rare.borrowers {
 		c.lend(min(c.loan.lent, c.loanMax()))
 	}
 }
 
 // growLoans follows it.
 func (s *session) growLoans() {
-	for _, c := range s.borrowers {
+	e := s.rare
+	if e == nil {
+		return
+	}
+	for _, c := range e.borrowers {
 		c.lend(c.loanMax())
 		c.loan.isDue = false
 	}
-	clear(s.borrowers)
-	s.borrowers = s.borrowers[:0]
+	clear(e.borrowers)
+	e.borrowers = e.borrowers[:0]
 }
 
 func (c *Consumer) lend(count int) {

@@ -33,7 +33,7 @@ func (s *session) peek(forGet bool, done func(counts protocol.Counts, ok bool)) 
 	c.peeks++
 	p := &peek{id: c.peeks, done: done}
 	p.timer = c.loop.After(peekPatience, func() { s.peeked(protocol.Counts{ID: p.id}) })
-	s.peeks, s.usedAt = append(s.peeks, p), c.loop.Now()
+	s.errands().peeks, s.usedAt = append(s.errands().peeks, p), c.loop.Now()
 	s.wakeBy(s.usedAt + idleAfter)
 	head := protocol.Header{Kind: protocol.KindPeek, Group: s.group, Epoch: s.epoch}
 	c.mesh.Send(s.leader, peer.ToQueue, protocol.Peek{ID: p.id, ForGet: forGet}.Append(head.Append(c.scratch[:0])))
@@ -54,12 +54,12 @@ func (s *session) mayPeek(forGet bool) bool {
 }
 
 func (s *session) peeked(counts protocol.Counts) {
-	i := slices.IndexFunc(s.peeks, func(p *peek) bool { return p.id == counts.ID })
+	i := slices.IndexFunc(s.errands().peeks, func(p *peek) bool { return p.id == counts.ID })
 	if i < 0 {
 		return
 	}
-	p := s.peeks[i]
-	s.peeks = slices.Delete(s.peeks, i, i+1)
+	p := s.errands().peeks[i]
+	s.errands().peeks = slices.Delete(s.errands().peeks, i, i+1)
 	p.timer.Stop()
 	p.done(counts, counts.Known)
 }

@@ -19,7 +19,7 @@ import (
 func (s *session) answerProbe(probe uint64) {
 	l := s.client.loop
 	left := s.client.thaw.note(l.Now())
-	if left == 0 && len(s.undecided) == 0 {
+	if left == 0 && s.undecidedCount() == 0 {
 		s.oweAnswer(probe)
 		return
 	}
@@ -27,7 +27,7 @@ func (s *session) answerProbe(probe uint64) {
 	l.After(left, func() {
 		s.afterDecisions(func() {
 			if s.leader == leader && s.term == term {
-				s.oweAnswer(max(probe, s.owed.Answer))
+				s.oweAnswer(max(probe, s.owed.answer))
 			}
 		})
 	})
@@ -40,9 +40,9 @@ type decision struct{ waiting []func() }
 // The caller calls decided once, soon, and after it has given back what it will.
 func (d Delivery) Undecided() (decided func()) {
 	s, awaited := d.consumer.session, new(decision)
-	s.undecided = append(s.undecided, awaited)
+	s.errands().undecided = append(s.errands().undecided, awaited)
 	return func() {
-		s.undecided = slices.DeleteFunc(s.undecided, func(o *decision) bool { return o == awaited })
+		s.errands().undecided = slices.DeleteFunc(s.errands().undecided, func(o *decision) bool { return o == awaited })
 		for _, f := range awaited.waiting {
 			s.client.loop.Defer(f)
 		}
@@ -58,8 +58,15 @@ func (c *Client) AfterDecisions(g ident.Group, then func()) {
 	}
 }
 
+func (s *session) undecidedCount() int {
+	if s.rare == nil {
+		return 0
+	}
+	return len(s.rare.undecided)
+}
+
 func (s *session) afterDecisions(then func()) {
-	left := len(s.undecided)
+	left := s.undecidedCount()
 	if left == 0 {
 		then()
 		return
@@ -69,7 +76,7 @@ func (s *session) afterDecisions(then func()) {
 			then()
 		}
 	}
-	for _, d := range s.undecided {
+	for _, d := range s.errands().undecided {
 		d.waiting = append(d.waiting, decided)
 	}
 }
@@ -84,13 +91,13 @@ func (s *session) oweAnswer(probe uint64) {
 		return
 	}
 	s.submitSettlements()
-	s.owed.Answer, s.vouchedThrough, s.overdrafts = probe, s.lastReturn, 0
+	s.owed.answer, s.vouchedThrough, s.overdrafts = probe, s.lastReturn, 0
 	s.flushSoon()
 }
 
 // answerWaits reports whether the answer that is owed vouches for a command which has yet to be sent.
 func (s *session) answerWaits() bool {
-	return s.owed.Answer != 0 && s.sent < s.pending.len && s.nextNumber() <= s.vouchedThrough
+	return s.owed.answer != 0 && s.sent < s.pending.len && s.nextNumber() <= s.vouchedThrough
 }
 
 // overdrawIfStuck sends more of what keeps the answer waiting, if the session has made no progress. Its window or the account may

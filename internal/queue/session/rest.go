@@ -48,11 +48,11 @@ func (s *session) isResting() bool { return s.seat.shelf != nil }
 // mayRest reports whether the session waits for nothing but deliveries.
 func (s *session) mayRest() bool {
 	for c := range s.consumers.All {
-		if c.got != nil {
+		if c.get != nil {
 			return false
 		}
 	}
-	hasWork := s.pending.len+s.settlements.count+len(s.peeks)+len(s.passing) > 0 || s.hold.on || s.checkingEnd
+	hasWork := s.pending.len+s.settlements.count > 0 || s.hold != nil || s.checkingEnd || s.rare != nil && len(s.rare.peeks)+len(s.rare.passing) > 0
 	return !hasWork && !s.receiving.Waiting()
 }
 
@@ -75,8 +75,14 @@ func (s *session) rest(from ident.Node, r protocol.Rest) {
 	c.awake.Remove(s)
 	s.watch(0)
 	s.timer.Stop()
-	s.search, s.owed = search{term: s.term}, protocol.Request{}
-	s.timer, s.pending, s.borrowers = nil, ring{}, slices.Clip(s.borrowers)
+	s.search, s.owed = search{term: s.term}, owed{}
+	s.timer = nil
+	s.tidy()
+	for consumer := range s.consumers.All {
+		if len(consumer.unsettled) == 0 {
+			consumer.unsettled = nil
+		}
+	}
 }
 
 // rouse ends a rest. The session takes the shelf's leader for its queue's.

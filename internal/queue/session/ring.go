@@ -65,3 +65,26 @@ func (r *ring) shrink() {
 		r.resize(2 << bits.Len(uint(r.len)))
 	}
 }
+
+// spareRings lends short rings, so that a session needs none of its own while it has no command.
+type spareRings struct{ slots [][]pending }
+
+const spareRingsMax = 256
+
+// get gives r room, if it has none and there is some to spare.
+func (s *spareRings) get(r *ring) {
+	if last := len(s.slots) - 1; r.slots == nil && last >= 0 {
+		r.slots, s.slots[last], s.slots = s.slots[last], nil, s.slots[:last]
+	}
+}
+
+// put follows shrink, and takes r's room if it is empty.
+func (s *spareRings) put(r *ring) {
+	if r.len > 0 || r.slots == nil {
+		return
+	}
+	if len(s.slots) < spareRingsMax {
+		s.slots = append(s.slots, r.slots)
+	}
+	*r = ring{}
+}

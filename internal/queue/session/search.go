@@ -29,22 +29,22 @@ const (
 
 // search is what a session knows about where its queue is.
 type search struct {
+	members []ident.Node // according to a copy
+	located []ident.Node // according to the Directory
+
 	// leader is the last node taken for the leader, and is watched. Commands
 	// go to it while found holds.
 	leader ident.Node
-	found  bool
 	term   uint64 // the greatest in which a leader has spoken
-
-	members []ident.Node // according to a copy
-	located []ident.Node // according to the Directory
 
 	// The rest starts afresh with each search.
 	tries             int
 	triedAt, locateAt time.Duration
+	rumour            rumour
+	found             bool
 	doubt             bool // whether the leader fell silent, rather than refused
 	metCopy, metNone  bool
 	saidWaits         bool // in the last try
-	rumour            rumour
 }
 
 // rumour is the last leader that a copy named. Each is asked once a try, so
@@ -78,7 +78,7 @@ func (s *session) follow(n ident.Node) {
 // lose starts a search.
 func (s *session) lose() {
 	s.search = search{leader: s.leader, term: s.term, members: s.members, located: s.located}
-	s.owed = protocol.Request{}
+	s.owed = owed{}
 	s.resend()
 }
 
@@ -88,7 +88,7 @@ func (s *session) heardFromLeader(from ident.Node, u *protocol.Update) bool {
 		return false
 	}
 	if !s.found || from != s.leader || s.term != 0 && u.Term > s.term {
-		s.owed = protocol.Request{}
+		s.owed = owed{}
 		s.follow(from)
 	}
 	s.term = u.Term
@@ -141,7 +141,7 @@ func (s *session) hearNews(news sweep.News) sweep.Cost {
 		return sweep.Passed
 	case s.found:
 		// The answer shows which commands are missing, if any.
-		s.owed.Hello, s.owed.Rewind = true, true
+		s.owed.hello, s.owed.rewind = true, true
 		s.flushSoon()
 	default:
 		for _, n := range s.candidates(s.leader) {

@@ -48,7 +48,7 @@ func (c *Consumer) isolate(d Delivery) {
 // standsAside reports whether the consumer's worker holds a suspect. If so, the queue takes a delivery back, and the consumer pauses.
 func (c *Consumer) standsAside(number uint64) bool {
 	is := c.options.worker.isolationIn(c.session)
-	if is == nil || c.got != nil {
+	if is == nil || c.get != nil {
 		return false
 	}
 	c.isAside, is.aside = true, append(is.aside, c)

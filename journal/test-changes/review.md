@@ -63,3 +63,21 @@ The same check read what changed in the queue, the metadata, the protocols and b
 - The tests and storms of v0.5.0 recorded 209,294 small states, each with its next entry: 183,679 of queues in all four formats, and 25,615 of the metadata under versions 2 to 4. Both releases gave the same snapshots and outcomes.
 - Over 200,000 entries of version 5 gave the same snapshot on a live queue and on one that had just been restored. Queues with de-duplication were left out.
 - By reading only: a new leader of the metadata ignores what a node of v0.5.0 reports of a slow or failing disk. That node keeps its leaders until it is upgraded.
+
+## A second independent check, of what changed after 4d65a105
+
+It wrote none of the product's code, and none of these changes. The first five rows of [health.md](health.md) are older, and were read above.
+
+| test | verdict |
+|---|---|
+| `TestANodeThatDiesBeforeAFenceIsAwaitedAsSilent` | As strict as the documents now allow: same seeds, same scene, and the dead node is named at the old moment. Its further wait was the product's own constant, and would have grown with it. **It is now the documented 5 s.** |
+| the act `migrate-exact` | The old act was wrong, since no flag allows eviction by bytes. **The new one was weaker:** it set `reject-publish` only after it had emptied the queue, so no move to RabbitMQ ever met a limit on bytes, and the refusal alone satisfied "its messages do not fit". The policy now comes while the queue is nearly full, and each queue must take a part. The refusal must leave both ends as they were. |
+| `TestADeleteDropsNoLetterThatIsOnItsWayBehindOneThatIsTurnedAway` | **Its successor was weaker.** That is `TestAClosedQueuePassesOnItsLettersBehindOneThatIsTurnedAway`, which lacked the case in which the oldest letter has no route. It has both again. |
+| `TestASlowDiskIsNamedAndLeadsNothingInARoll` | **It was deleted without need.** The mean sync time has gone, but a disk can be slow in any roll. It is back, beside the previous release's version. |
+| the delete in `TestADiskThatStandsStillDoesNotEndTheWaitForDeadLetters` | As strict. Its successor has the longer of the two standstills, and requires the same letters. |
+| the tests of `queuehost` and `rabbit` that chose version 4, and the wide commit | As strict. Only the version changed. |
+| `Upgrade`, `UpgradeFromPrevious` | Stricter: two workloads now also run before the raise. |
+| the backup of a server-named queue, the case of `TestNothingIsBroughtThatCouldNotBeMarked`, the planted bug | Sound. Each was about a rule that has gone. |
+| the other `fourth_*_test.go` | They tested code that was deleted with them. **Only their names were compared** with those of their successors. |
+
+The mended tests pass, so they hid no bug.

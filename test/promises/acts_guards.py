@@ -350,11 +350,14 @@ def migrate_exact(s):
             with Client(s, source) as c:
                 s.expect("migrate-fits", "whether migrate out exits with 0 without --allow-eviction, and the lengths at its source",
                          [code == 0, [c.length(f"out-{kind}") for kind in limits]], [False, [len(moved)] * len(limits)])
+            code = move(source, target, "out-bytes", *flags)  # No flag lets the mover evict by bytes.
+            with Client(s, source) as c, Client(s, target) as d:
+                s.expect("migrate-fits", "whether the move of out-bytes exits with 0, and its lengths at the source and the target",
+                         [code == 0, c.length("out-bytes"), d.length("out-bytes")], [False, len(moved), len(own)])
+            rabbit.set_policy("out-bytes", {"overflow": "reject-publish"})  # the refusal's remedy, while the queue is still nearly full
         s.expect("migrate-fits", f"migrate {way} exits with 0 though its messages do not fit", move(source, target, f"{way}-", *flags) == 0, False)
         found = {kind: take(target, f"{way}-{kind}") for kind in limits}
-        if way == "out":  # No flag lets the mover evict by bytes, so it has left that queue whole, and has named this remedy.
-            s.expect("migrate-fits", "what out-bytes held after the refusal", found["bytes"], own)
-            rabbit.set_policy("out-bytes", {"overflow": "reject-publish"})
+        s.expect("migrate-fits", f"the queues into which migrate {way} moved nothing, though they had some room", [k for k in limits if found[k] == own], [])
         s.expect("migrate-fits", f"the exit code of migrate {way}, once there is room", move(source, target, f"{way}-", *flags), 0)
         for kind, first in found.items():
             wanted = moved[:20] + own + moved[20:] if (way, kind) == ("in", "quorum") else own + moved  # There the moved ones rank first.

@@ -167,7 +167,7 @@ func TestANodeThatDiesBeforeAFenceIsAwaitedAsSilent(t *testing.T) {
 			warning := s.warningOf(n, health.CopiesWaiting)
 			s.expect(strings.Contains(warning, " for "+dying.claim+", which may hold") && strings.Contains(warning, "Start them"), "%s", warning)
 		}
-		s.pass(health.StandstillAfter) // The command that can lose data is named only once the wait has stood still.
+		s.pass(5 * time.Second) // The command that can lose data is named only once the wait has stood still.
 		for _, n := range s.where((*node).running) {
 			warning := s.warningOf(n, health.CopiesWaiting)
 			s.expectAdvice("the warning", warning, dying)

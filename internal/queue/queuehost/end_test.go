@@ -21,18 +21,20 @@ func (w *world) deleteAtOnce(t *testing.T) {
 
 func TestAClosedQueuePassesOnItsLettersBehindOneThatIsTurnedAway(t *testing.T) {
 	const count = 200
-	w, p := newDelayQueue(t, 1), new(publisher)
-	full, slow := w.targets.addStalled("full", false), w.targets.add("slow", narrow(5))
-	w.targets.matches = func(t *target, id int) bool { return t == slow && id > 0 || t == full && id == 0 }
-	p.send(w.nodes[3], count+1, 0)
-	w.RunFor(time.Second)
-	w.deleteAtOnce(t)
-	for range 120 {
+	for _, hasRoute := range []bool{false, true} {
+		w, p := newDelayQueue(t, 1), new(publisher)
+		full, slow := w.targets.addStalled("full", false), w.targets.add("slow", narrow(5))
+		w.targets.matches = func(t *target, id int) bool { return t == slow && id > 0 || t == full && id == 0 && hasRoute }
+		p.send(w.nodes[3], count+1, 0)
 		w.RunFor(time.Second)
-		slow.consume()
-	}
-	if state, _ := w.leader.host.End(group); state != queue.Closed || len(slow.got) != count {
-		t.Errorf("%d letters arrived, and the queue is %v", len(slow.got), state)
+		w.deleteAtOnce(t)
+		for range 120 {
+			w.RunFor(time.Second)
+			slow.consume()
+		}
+		if state, _ := w.leader.host.End(group); hasRoute && state != queue.Closed || len(slow.got) != count {
+			t.Errorf("with a route %v, %d letters arrived, and the queue is %v", hasRoute, len(slow.got), state)
+		}
 	}
 }
 

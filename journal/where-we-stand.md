@@ -25,7 +25,7 @@ It [cost no speed](cost-of-the-fixes.md#v060) that we could measure. **It did no
 1. **Drains beside a node whose syncs take over 2 s.** It counts as down for a part of each, and as live for the rest. That one fact is behind [the slow new voter](bugs/slow-new-voter-stops-a-drain.md), a target that never catches up, and [queues without a leader](bugs/very-slow-copy-counts-as-down.md). Status can then advise `drover recover`.
 2. A leaver whose reads hang never erases its files, so its drain ends only when it is stopped. That was seen only on FUSE, and has no test. One with slow syncs takes up to 20 s more.
 3. A quota of over an eighth of a core is not named. Leaders are elected anew when all disks stall together.
-4. The act `metadata-recovery` still judges P31 and P94 by their old wording, so both break in every run. It must judge the wait that they now allow, and somebody else must check that.
+4. The act `metadata-recovery` now [judges the wait](test-changes/waits-after-a-blackout.md) that P31 and P94 allow. Somebody else must check that change.
 5. The README's stalls, which had no work.
 
 ## Not checked by anybody else

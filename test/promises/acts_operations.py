@@ -303,11 +303,56 @@ def storm_recovered(s):
     s.record("hazard", rule="after-recovery")
 
 
+def blackout_beside(s, dead, returning):
+    """Only a queue with a copy on a dead node may wait. The wait must be reported, and end as the runbook for copies that wait says."""
+    absent = {n.name for n in dead}
+    copies = {q: {*where["voters"], *where["learners"]} & absent for q, where in s.must(s.placement).items()}
+    inflict(s, "blackout", None)
+    s.record("hazard", rule="after-recovery")
+    logged = {n: (s.lab.work / f"{n.name}.log").stat().st_size for n in s.members()}
+    s.mend()
+    waiting = s.order("probe", queues=s.streams, limit=60, impatient=True)
+    for rule in "resumes", "after-recovery":
+        s.expect(rule, "the queues that confirmed nothing for 60 s, and have no copy on a dead node", [q for q in waiting if not copies[q]], [])
+    awaited = sorted({name for q in waiting for name in copies[q]})
+    if not awaited:
+        return
+
+    def expect_reports(when):
+        for node in s.members():
+            named = set(node.awaited())
+            s.expect("resumes", f"{when}, the awaited nodes that the status at {node.name} leaves out, and the running ones that it names",
+                     [sorted(set(awaited) - named), sorted(named - absent)], [[], []])
+
+    expect_reports("after the blackout")
+    log = "".join((s.lab.work / f"{n.name}.log").read_bytes()[size:].decode() for n, size in logged.items())
+    s.expect("wait-reported", "the awaited nodes that no log names as such", [n for n in awaited if not re.search(rf"wait.*\b{n}\b", log)], [])
+    for queue in waiting:
+        answer = s.any().get(f"/v1/explain?vhost=%2F&queue={queue}") or {}
+        reason = f"{answer.get('next')} {answer.get('remedy')}"
+        s.expect("wait-reported", f"whether explain names the node that {queue} waits for, in '{reason}'", any(re.search(rf"\b{n}\b", reason) for n in copies[queue]), True)
+    if returning:
+        s.retired -= {s.lab.node(name) for name in awaited}
+        s.announce()
+        s.mend()
+        s.probe("resumes", s.streams, limit=60)
+    else:
+        s.expect("waiver", "the exit code of proceed-without, without --accept-risk", s.cli("proceed-without", *awaited, timeout=30), 3)
+        s.expect("no-timer", "the queues that went on without a waiver", sorted(set(waiting) - set(s.order("probe", queues=waiting, limit=10, impatient=True))), [])
+        expect_reports("after a waiver that was not accepted")
+        t0 = time.time()
+        s.expect("waiver", "the exit code of proceed-without", s.cli("proceed-without", *awaited, "--accept-risk", timeout=30), 0)
+        s.record("waived", t0=t0, queues=waiting)
+        s.record("hazard", rule="waiver")
+    s.probe("after-recovery", s.streams, limit=60)
+
+
 @act("metadata-recovery", load=0.3)
+@act("metadata-return", load=0.3, returning=True)
 @act("metadata-runbook", load=0.3, finish=True)
-def metadata_recovery(s, finish=False):
+def metadata_recovery(s, finish=False, returning=False):
     """The metadata's leader is cut off with declares in its log. Others declare and fill queues, and the other voters die. It is recovered from that leader.
-    Then the power goes: at once, or when the operator has finished the runbook."""
+    Then the power goes: at once, or when the operator has finished the runbook. Queues that then wait get a waiver, or their nodes back."""
     s.boot(9, 9)
     survivor = s.lab.node(s.must(s.status).get("metadata_leader") or "n1")
     voters, plain = s.lab.voters_and_plain()
@@ -326,7 +371,7 @@ def metadata_recovery(s, finish=False):
     dead = [n for n in voters if n is not survivor]
     s.kill(*dead, how="power")
     for node in dead:
-        s.retire(node)
+        s.retire(node, keep_disk=returning)
     s.heal()
     time.sleep(8)
     s.record("hazard", rule="after-recovery")
@@ -338,9 +383,12 @@ def metadata_recovery(s, finish=False):
         recovered(s, "--all-blocked", "--accept-loss", "--recreate-empty", "--no-other-nodes")
         need(begin_drain(s, *dead), "the drain was refused")
         end_drain(s, "drain-dead-departing", *dead)
-    inflict(s, "blackout", None)
-    s.mend()
-    s.probe("after-recovery", s.streams, limit=60)
+    if finish or s.lab.names_anchors:  # The guarantees allow no wait.
+        inflict(s, "blackout", None)
+        s.mend()
+        s.probe("after-recovery", s.streams, limit=60)
+    else:
+        blackout_beside(s, dead, returning)
 
 
 @act("back-up", load=0.2)

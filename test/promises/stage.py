@@ -41,6 +41,7 @@ class Stage:
         self.given_up = {}  # node: the queues whose copies there the operator gave up
         self.doubled = {}  # node: the queues of which it last listed several copies
         self.amqp10 = 0  # the share of connections that speak AMQP 1.0, among the applications that can
+        self.survey_pause = 1  # seconds between two looks at every queue's members
         self.throttled = self.ending = self.over = False
         # A connection keeps its owner's mark, so a cut also stops what the kernel sends for a socket that was closed.
         self.nft("table ip owners { chain out { type filter hook output priority -1; }; }")
@@ -147,13 +148,13 @@ class Stage:
         need(wait_for(lambda: subprocess.run(["umount", node.disk], capture_output=True).returncode == 0, 20), "umount failed")
         shell("mount", "-o", "loop,discard", node.disk / "image", node.disk)
 
-    def retire(self, node):
-        """Switches it off for good."""
+    def retire(self, node, keep_disk=False):
+        """Switches it off for good, or until an act brings it back on the disk that it has kept."""
         if node.process:
             self.kill(node)
         self.retired.add(node)
         self.announce()
-        for _ in range(2):
+        for _ in range(0 if keep_disk else 2):
             subprocess.run(["umount", node.disk], capture_output=True)
 
     def pause(self, node):
@@ -342,7 +343,7 @@ class Stage:
             for node in self.members():
                 if node.process and node not in self.paused:
                     self.replicas(node, timeout=1)
-            time.sleep(1)
+            time.sleep(self.survey_pause)
 
     def survey(self):
         """The metadata's view, each running node's own, and what is on the disks of those that have left."""
@@ -371,8 +372,8 @@ class Stage:
         self.resume(*list(self.paused))
         self.start(*[n for n in self.members() if not n.process and n not in but])
 
-    def rest(self, but=(), since=None):
-        """Ends every fault, and waits for all that is promised after a heal."""
+    def rest(self, but=(), since=None, catch_up=True):
+        """Ends every fault, and waits for all that is promised after a heal. Without catch_up it does not look at how far the copies are."""
         self.mend(but)
         self.order("stop", group="churn", limit=0)
         if self.throttled:
@@ -381,7 +382,7 @@ class Stage:
         while True:
             survey = self.survey()
             for copies in filter(None, survey["replicas"].values()):
-                goal.update({q: c[2] for q, c in copies.items() if c[0] == "leader" and q in self.queues and q not in goal})
+                goal.update({q: c[2] for q, c in copies.items() if c[0] == "leader" and q in self.queues and q not in goal and catch_up})
             restless = any(unrest(survey, goal).values())
             if not restless or time.time() > since + DEADLINE:
                 break

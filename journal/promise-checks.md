@@ -464,3 +464,18 @@ Each was played once, by a developer, on a busy machine.
 | 3dd5a69 | power cuts, old, damaged and full disks, hostile clients, random storms | 91 of 96 | Five storms ended with queues that waited. [load-scenes](load-scenes.md) says why. |
 | 379a45d | lost messages, wrong answers, outages, security and their controls | 167 of 169 | The advice during a wait could not be staged as written, as before. The control of overload, which wants 12 cores to itself, shared 11 with a CI run, and took 34 s where 10 are allowed. It was not played again. |
 | 37202d1 | power cuts, old, damaged and full disks, hostile clients | 71 of 72 | One run with damage ended with queues that waited, by [a real bug](bugs/one-file-costs-the-identity.md). |
+
+## Idle queues
+
+An independent check added the act `idle`, and P260 to P262, before idle queues were stored in a new way. It ran on c9d9ed9e, on two cores, and broke nothing:
+
+| seed | | seconds | notes |
+|---|---|---|---|
+| 1 | one cell | 269 | Twelve planted violations were caught in this record. |
+| 2 | `--cells 3` | 179 | |
+| 3 | one cell | 211 | The act's final form. |
+
+In the first run a few idle followers stayed one entry behind their leaders for 54 s and 47 s after a drain with faults. P53 allows five minutes. The act now waits for them after each idle time, and not before.
+With all clients stopped, such a lag ended after 26 to 46 s. That fits the audit of groups, which takes far longer on a node with many more copies. It was not traced, nor tried on such a node.
+
+The act leaves out purges, deletes, auto-delete and exclusive queues, policies, transactions and AMQP 1.0. It cannot see whether a queue really slept.

@@ -44,6 +44,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [busy-node-vouches-for-a-client-that-left](busy-node-vouches-for-a-client-that-left.md) | A consumer that left a starved node overtook the messages that it had held there |
 | [log-is-read-on-the-loop](log-is-read-on-the-loop.md) | The log reads entries that its cache lacks on the event loop |
 | [drain-drops-a-workers-jobs](drain-drops-a-workers-jobs.md) | A drain of a worker's node ended its auto-delete queue, and dropped its jobs |
 | [reject-publish-is-not-exact](reject-publish-is-not-exact.md) | Three kinds of message can pass a `reject-publish` limit, which P20 calls exact |

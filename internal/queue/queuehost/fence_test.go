@@ -280,3 +280,32 @@ func TestAGatewayThatHearsButCannotAnswerWritesNothingUnflaggedAfterARepeat(t *t
 		want(t, d.Lease().End() <= w.nodes[3].loop.Now(), "true")
 	}
 }
+
+// socket is a client's, as its kernel sees it.
+type socket struct{ hasHungUp bool }
+
+func (s *socket) HasGone() bool { return s.hasHungUp }
+
+// The old node is so busy that it reads the hang-up seconds after its kernel had it.
+func TestAGatewayDoesNotVouchForAClientWhoseSocketShowsAHangUp(t *testing.T) {
+	for name, next := range map[string]int{"it reconnects to another node": 4, "it reconnects to the same": 3} {
+		t.Run(name, func(t *testing.T) {
+			w, old := newWorld(t, 1, queue.Settings{}), new(socket)
+			busy := w.nodes[3]
+			busy.queue.For(&session.Worker{Client: old})
+			left := busy.consume(session.ConsumeOptions{Prefetch: 2}, false)
+			busy.queue.For(nil)
+			new(publisher).send(w.nodes[5], 3, 0)
+			w.await("two deliveries", time.Second, left.has(2))
+
+			old.hasHungUp = true
+			var c *consumer
+			w.nodes[next].loop.Post(func() {
+				w.nodes[next].client.AfterDecisions(group, func() { c = w.nodes[next].consume(session.ConsumeOptions{}, true) })
+			})
+			busy.loop.After(3*time.Second, func() { left.Release(queue.Return) })
+			w.RunFor(6 * time.Second)
+			want(t, c, "[0* 1* 2]")
+		})
+	}
+}

@@ -18,6 +18,7 @@ import (
 // answerProbe tells the leader that the gateway lives, behind all that its clients have given back.
 func (s *session) answerProbe(probe uint64) {
 	l := s.client.loop
+	s.awaitDeserters()
 	left := s.client.thaw.note(l.Now())
 	if left == 0 && s.undecidedCount() == 0 {
 		s.oweAnswer(probe)
@@ -34,7 +35,11 @@ func (s *session) answerProbe(probe uint64) {
 }
 
 // A decision is awaited for deliveries whose client has gone, and which may yet go back.
-type decision struct{ waiting []func() }
+type decision struct {
+	waiting []func()
+	// deserter is set if the node has yet to read that. The decision then lasts until that consumer stops.
+	deserter *Consumer
+}
 
 // Undecided keeps new consumers of other nodes from the delivery's queue, since one may be its client's.
 // The caller calls decided once, soon, and after it has given back what it will.
@@ -42,16 +47,58 @@ func (d Delivery) Undecided() (decided func()) {
 	s, awaited := d.consumer.session, new(decision)
 	s.errands().undecided = append(s.errands().undecided, awaited)
 	return func() {
-		s.errands().undecided = slices.DeleteFunc(s.errands().undecided, func(o *decision) bool { return o == awaited })
-		for _, f := range awaited.waiting {
+		for _, f := range s.endDecision(awaited) {
 			s.client.loop.Defer(f)
 		}
 	}
 }
 
+func (s *session) endDecision(d *decision) (waiting []func()) {
+	e := s.errands()
+	e.undecided = slices.DeleteFunc(e.undecided, func(o *decision) bool { return o == d })
+	return d.waiting
+}
+
+// socketLooksMax bounds the system calls of awaitDeserters. Among more consumers that hold messages, there is no order to keep.
+const socketLooksMax = 16
+
+// awaitDeserters makes a decision of each consumer whose socket shows a hang-up. A busy node may take seconds to read that far.
+func (s *session) awaitDeserters() {
+	looks := 0
+	for c := range s.consumers.All {
+		w := c.options.worker
+		mayHold := len(c.unsettled) > 0 || s.consumers.Len() <= socketLooksMax
+		if c.hasDeserted || w == nil || w.Client == nil || !mayHold {
+			continue
+		}
+		if looks++; looks > socketLooksMax {
+			return
+		}
+		if w.Client.HasGone() {
+			c.hasDeserted, s.errands().undecided = true, append(s.errands().undecided, &decision{deserter: c})
+			s.rouse()
+			s.owed.rewind = true // A new leader delivers to the other consumers only once it has had some request.
+			s.flushSoon()
+		}
+	}
+}
+
+// endDesertion follows the stop of a consumer that was awaited. What it held may have become Undecided by the end of the turn.
+func (c *Consumer) endDesertion() {
+	s := c.session
+	s.client.loop.Defer(func() {
+		undecided := s.errands().undecided
+		waiting := s.endDecision(undecided[slices.IndexFunc(undecided, func(d *decision) bool { return d.deserter == c })])
+		for _, f := range waiting {
+			s.afterDecisions(f)
+		}
+	})
+}
+
 // AfterDecisions does the same for this node's new consumers. It calls then, perhaps at once, when all that is Undecided now has been decided.
 func (c *Client) AfterDecisions(g ident.Group, then func()) {
 	if s := c.sessions[g]; s != nil {
+		s.awaitDeserters()
 		s.afterDecisions(then)
 	} else {
 		then()

@@ -6,6 +6,9 @@ package session
 
 // Worker stands for one client's channel. The zero value is ready for use.
 type Worker struct {
+	// Client, unless it is nil, can tell that the channel's client has hung up before the channel has read that.
+	Client interface{ HasGone() bool }
+
 	isolations map[*session]*isolation
 }
 

@@ -11,9 +11,6 @@ import (
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
-// HasAddressBook marks a Commit whose Transaction has a Book, and a short Address. It needs version.Fourth.
-const HasAddressBook Options = 1 << 27
-
 // bookshelfBytesMax bounds the address books that a queue keeps, unless it has only one. A Commit with a further one must wait.
 const bookshelfBytesMax = 4 << 20
 
@@ -102,7 +99,7 @@ func (b *AddressBook) completed(payload amqp.Message) []byte {
 	return append(amqp.AppendEnvelope(nil, b.Complete(ReadAddress(address)).Append(nil)), m...)
 }
 
-// A bookshelf has the address books of the results that a queue holds.
+// A bookshelf has the address books of the results that a queue has.
 type bookshelf []shelvedBook
 
 type shelvedBook struct {
@@ -137,29 +134,22 @@ func (o *outflow) shelve(b *AddressBook) {
 
 // dropSpentBooks follows the freeing of results.
 func (o *outflow) dropSpentBooks() {
-	if o.books = slices.DeleteFunc(o.books, func(b shelvedBook) bool { return b.until <= o.buried }); o.len() == 0 {
+	o.books = slices.DeleteFunc(o.books, func(b shelvedBook) bool { return b.until <= o.buried })
+	if o.len() == 0 {
 		o.books = nil
 	}
 }
 
 // BookOf returns the book for the address of one of the queue's results, or nil if that is not short.
-func (q *Queue) BookOf(address []byte) *AddressBook {
-	if address == nil || q.results == nil || len(q.results.books) == 0 {
+func (s *Store) BookOf(address []byte) *AddressBook {
+	o := s.out.results
+	if address == nil || o == nil || len(o.books) == 0 {
 		return nil
 	}
-	if i := q.results.books.indexOf(HeadOfAddress(address).Book); i >= 0 {
-		return q.results.books[i].AddressBook
+	if i := o.books.indexOf(HeadOfAddress(address).Book); i >= 0 {
+		return o.books[i].AddressBook
 	}
 	return nil
-}
-
-// withWholeAddress returns a message's payload in a form that needs nothing else of the queue.
-func (q *Queue) withWholeAddress(m *Message, payload amqp.Message) []byte {
-	if m.Reason != Committed {
-		return payload
-	}
-	address, _ := payload.CutEnvelope()
-	return q.BookOf(address).completed(payload)
 }
 
 func (s bookshelf) append(b []byte) []byte {

@@ -21,7 +21,7 @@ func (q *orderedQueue) commitWidely(names ...string) Code {
 	book, id := draft.Encode(queues)
 	q.publish(1, Terms{})
 	q.do(Command{Verb: Get, Consumer: 1})
-	t := Transaction{Acks: AppendDelivery(nil, 0, q.delivered), Book: book}
+	t := Transaction{Acks: AppendDelivery(nil, 0, q.store.ready.delivered), Book: book}
 	for _, route := range routes {
 		t.Results = AppendResult(t.Results, amqp.AppendEnvelope(nil, Address{Book: id, Route: route}.Append(nil)), []byte("x"), 1)
 	}
@@ -37,7 +37,7 @@ func queuesOf(payload amqp.Message) (names string) {
 }
 
 func (q *orderedQueue) freeResultsBelow(position uint64) {
-	q.apply(1, Op{Kind: Amend, Line: ResultLine, First: position, Revision: q.results.outbox.Version})
+	q.apply(1, Op{Kind: Amend, Line: ResultLine, First: position, Revision: q.store.out.results.outbox.Version})
 }
 
 func newQueueForBooks(t *testing.T) *orderedQueue {
@@ -78,8 +78,8 @@ func TestAnAddressBookLastsAsLongAsItsResults(t *testing.T) {
 		q.commitWidely(name)
 	}
 	for freed, want := range []int{2, 2, 2, 2, 1, 1, 0} {
-		if q.freeResultsBelow(uint64(freed)); len(q.results.books) != want {
-			t.Errorf("after %d results there are %d books", freed, len(q.results.books))
+		if q.freeResultsBelow(uint64(freed)); len(q.store.out.results.books) != want {
+			t.Errorf("after %d results there are %d books", freed, len(q.store.out.results.books))
 		}
 	}
 }

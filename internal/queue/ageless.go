@@ -12,25 +12,27 @@ type ageless struct {
 }
 
 // beginFourth is for the queue's first entry in fourthFormat.
-func (q *Queue) beginFourth() {
-	q.isFourth = true
-	if q.settings.Order.Delays || q.ready()+q.unacked == q.fresh.len() {
+func (b *backlog) beginFourth(e *env) {
+	if e.settings.Order.Delays || b.len()+b.held == b.fresh.len() {
 		return
 	}
-	q.ageless = &ageless{through: q.published, ready: amount{int64(q.ready()), q.readyBodyBytes}}
-	if q.diverted == 0 {
-		inOrder := q.fresh.sum()
-		q.ageless = &ageless{ready: amount{int64(q.ready() - inOrder.count), q.readyBodyBytes - inOrder.bodyBytes}}
+	b.ageless = &ageless{through: b.published, ready: b.amount()}
+	if b.diverted == 0 {
+		inOrder := b.fresh.sum()
+		b.ageless = &ageless{ready: b.amount().minus(amount{int64(inOrder.count), inOrder.bodyBytes})}
 	}
 }
 
-// countReady is for a message that has become ready, or with a sign of -1 has ceased to be.
-func (q *Queue) countReady(m *Message, sign int64) {
-	q.readyBodyBytes += sign * int64(m.bodyBytes)
-	q.countArrived(m, whileReady, int(sign))
-	if a := q.ageless; a != nil && m.ordinal() <= a.through {
-		a.ready = amount{a.ready.messages + sign, a.ready.bodyBytes + sign*int64(m.bodyBytes)}
+func (a *ageless) count(m *Message, sign int64) {
+	if m.ordinal() <= a.through {
+		a.ready = a.ready.plus(amount{sign, sign * int64(m.bodyBytes)})
 	}
+}
+
+// sparesAgeless reports whether the length limits may leave room for the newest ageless message, whichever that is.
+func (b *backlog) sparesAgeless(e *env) bool {
+	a := b.ageless
+	return a != nil && a.ready.messages > 1 && b.dropsByAge(e) && !e.settings.isOverLimit(b.amount().minus(a.ready).plus(amount{messages: 1}))
 }
 
 // noteEldest takes an ordinal below which no message is ready. It may be called on nil.
@@ -40,18 +42,10 @@ func (a *ageless) noteEldest(ordinal uint64) {
 	}
 }
 
-// sparesAgeless reports whether the length limits may leave room for the newest ageless message, whichever that is.
-func (q *Queue) sparesAgeless() bool {
-	a, s := q.ageless, &q.settings
-	if a == nil || a.ready.messages <= 1 || !q.dropsByAge() {
-		return false
-	}
-	return !s.MaxLength.exceededBy(int64(q.ready())-a.ready.messages+1) && !s.MaxBytes.exceededBy(q.readyBodyBytes-a.ready.bodyBytes)
-}
-
 // append may be called on nil.
 func (a *ageless) append(b []byte) []byte {
-	if b = wire.Bool(b, a != nil); a == nil {
+	b = wire.Bool(b, a != nil)
+	if a == nil {
 		return b
 	}
 	return wire.Int(wire.Int(wire.Uint(b, a.through), a.ready.messages), a.ready.bodyBytes)

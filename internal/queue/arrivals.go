@@ -26,7 +26,7 @@ type arrivals []mark
 type mark struct {
 	position   uint64
 	unixMillis int64
-	// counts has those that are ready and those that are held. It needs version.Fifth.
+	// counts has those that are ready and those that are held. It means nothing before version.Fifth.
 	counts [2]int
 }
 
@@ -36,14 +36,14 @@ const (
 	whileHeld
 )
 
-// noteArrival is for a message that is about to become ready.
-func (q *Queue) noteArrival() {
-	if now := q.nowMillis + q.clock.WallAheadMillis; q.arrivals.needsMark(now) {
-		q.arrivals = slices.DeleteFunc(q.arrivals, func(m mark) bool { return m.counts == [2]int{} })
-		q.arrivals = append(q.arrivals, mark{position: q.published, unixMillis: now})
-		q.arrivals.thin()
+// add is for a message that is about to become ready.
+func (a *arrivals) add(position uint64, unixMillis int64) {
+	if a.needsMark(unixMillis) {
+		*a = slices.DeleteFunc(*a, func(m mark) bool { return m.counts == [2]int{} })
+		*a = append(*a, mark{position: position, unixMillis: unixMillis})
+		a.thin()
 	}
-	q.arrivals[len(q.arrivals)-1].counts[whileReady]++
+	(*a)[len(*a)-1].counts[whileReady]++
 }
 
 func (a arrivals) needsMark(unixMillis int64) bool {
@@ -74,39 +74,38 @@ func (a arrivals) covering(position uint64) int {
 	return sort.Search(len(a), func(i int) bool { return a[i].position > position }) - 1
 }
 
-// countArrived is for a message that has entered a state, or with a sign of -1 has left it. One without a mark is left to fitArrivals.
-func (q *Queue) countArrived(m *Message, state, sign int) {
-	if !q.isFifth || m.ordinal() == 0 {
+// count is for a message that has entered a state, or with a sign of -1 has left it. One without a mark is left to fit.
+func (a arrivals) count(m *Message, state, sign int) {
+	if m.ordinal() == 0 {
 		return
 	}
-	if i := q.arrivals.covering(m.ordinal() - 1); i >= 0 {
-		n := &q.arrivals[i].counts[state]
+	if i := a.covering(m.ordinal() - 1); i >= 0 {
+		n := &a[i].counts[state]
 		*n = max(*n+sign, 0)
 	}
 }
 
-// fitArrivals makes the counts add up to the queue's own. They differ after messages have gone unseen, by a purge or with
+// fit makes the counts add up to the queue's own. They differ after messages have gone unseen, by a purge or with
 // a damaged page, and after a change of a message from before version.Fifth. Those are taken to be the oldest.
-func (q *Queue) fitArrivals() {
-	if !q.isFifth || len(q.arrivals) == 0 {
+func (a arrivals) fit(ready, held int) {
+	if len(a) == 0 {
 		return
 	}
-	for state, left := range [...]int{whileReady: q.ready(), whileHeld: q.unacked} {
-		for i := len(q.arrivals) - 1; i > 0; i-- {
-			n := &q.arrivals[i].counts[state]
+	for state, left := range [...]int{whileReady: ready, whileHeld: held} {
+		for i := len(a) - 1; i > 0; i-- {
+			n := &a[i].counts[state]
 			*n = min(*n, left)
 			left -= *n
 		}
-		q.arrivals[0].counts[state] = left
+		a[0].counts[state] = left
 	}
 }
 
-// OldestUnixMillis is about when the oldest ready message was published, or zero if there is none.
-func (q *Queue) OldestUnixMillis() int64 {
-	if !q.isFifth {
-		return q.guessOldestUnixMillis()
-	}
-	for _, m := range q.arrivals {
+func (b *backlog) fitArrivals() { b.arrivals.fit(b.len(), b.held) }
+
+// oldestUnixMillis is about when the oldest ready message was published, or zero if there is none.
+func (a arrivals) oldestUnixMillis() int64 {
+	for _, m := range a {
 		if m.counts[whileReady] > 0 {
 			return m.unixMillis
 		}
@@ -117,7 +116,8 @@ func (q *Queue) OldestUnixMillis() int64 {
 func (a arrivals) append(b []byte, isFifth bool) []byte {
 	b = wire.Count(b, len(a))
 	for _, m := range a {
-		if b = wire.Int(wire.Uint(b, m.position), m.unixMillis); isFifth {
+		b = wire.Int(wire.Uint(b, m.position), m.unixMillis)
+		if isFifth {
 			b = wire.Int(wire.Int(b, m.counts[whileReady]), m.counts[whileHeld])
 		}
 	}

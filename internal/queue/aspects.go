@@ -153,7 +153,8 @@ func (s Since) After(revision uint64, old, next Settings) Since {
 	var changed Settings
 	for _, a := range &aspects {
 		changed = old
-		if a.take(&changed, &next); changed != old && a.followsPolicies() {
+		a.take(&changed, &next)
+		if changed != old && a.followsPolicies() {
 			s[a.slot] = revision
 		} else if a.kind == aRule {
 			s[a.slot] = max(s.of(&a), 1)

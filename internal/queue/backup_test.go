@@ -38,7 +38,7 @@ func (q *orderedQueue) exported(t *testing.T, p Part) (messages []Exported, desc
 // requireExportsAll fails unless a restore would bring back every byte that the queue accounts for. Call it in each new state of a message.
 func (q *orderedQueue) requireExportsAll(t *testing.T) {
 	t.Helper()
-	left := q.bytes
+	left := q.store.bytes
 	for _, p := range []Part{Queued, Leaving} {
 		messages, _ := q.exported(t, p)
 		for _, e := range messages {
@@ -46,7 +46,7 @@ func (q *orderedQueue) requireExportsAll(t *testing.T) {
 		}
 	}
 	if left != 0 {
-		t.Fatalf("a restore would lack %d of %d bytes", left, q.bytes)
+		t.Fatalf("a restore would lack %d of %d bytes", left, q.store.bytes)
 	}
 }
 
@@ -79,12 +79,12 @@ func TestARestoreBringsBackEachStateOnceAndFlagged(t *testing.T) {
 			to.restore(Part(p), messages[:1])
 			to.restore(Part(p), messages)
 			to.restore(Part(p), messages)
-			if _, after := to.exported(t, Part(p)); fmt.Sprint(before) != want || fmt.Sprint(after) != want || int(to.Receipt(77).Taken) != len(messages) {
+			if _, after := to.exported(t, Part(p)); fmt.Sprint(before) != want || fmt.Sprint(after) != want || int(to.Inbox().Receipt(77).Taken) != len(messages) {
 				t.Fatalf("part %d was %v, and is restored as %v; want %s", p, before, after, want)
 			}
 		}
-		for m := range to.Messages(to.read) {
-			if !m.Redelivered || to.RewoundTerm() == 0 {
+		for m := range to.Messages(to.read, nil) {
+			if !m.Redelivered || to.Store().RewoundTerm() == 0 {
 				t.Fatal("a restored message is not flagged, or would lose its flag as a dead letter")
 			}
 		}
@@ -105,7 +105,7 @@ func TestARestoreDropsNothing(t *testing.T) {
 		}
 		_, ready := q.exported(t, Queued)
 		_, dead := q.exported(t, Leaving)
-		if r := q.Receipt(77); fmt.Sprint(ready, dead) != want || !r.Refused || int(r.Taken) != len(ready)+len(dead) {
+		if r := q.Inbox().Receipt(77); fmt.Sprint(ready, dead) != want || !r.Refused || int(r.Taken) != len(ready)+len(dead) {
 			t.Errorf("a queue of two, without a dead-letter exchange, has %v, the letters %v and the receipt %+v", ready, dead, r)
 		}
 	}
@@ -171,8 +171,8 @@ func TestAQueueThatTakesAFlaggedLetterPassesItsFlagsOn(t *testing.T) {
 		q := newFourthQueue(t, Settings{DeadLetter: true}, WorkRules{})
 		letter := q.message("", Terms{})
 		letter.Verb, letter.Stamp = Forward, &Stamp{Source: 9, Round: Round{Term: 1}, Number: 1, Redelivered: isFlagged}
-		if q.do(letter); q.Length() != 1 || (q.RewoundTerm() != 0) != isFlagged {
-			t.Errorf("flagged %v: it has %d messages, and passes flags on from term %d", isFlagged, q.Length(), q.RewoundTerm())
+		if q.do(letter); q.Length() != 1 || (q.Store().RewoundTerm() != 0) != isFlagged {
+			t.Errorf("flagged %v: it has %d messages, and passes flags on from term %d", isFlagged, q.Length(), q.Store().RewoundTerm())
 		}
 	}
 }
@@ -188,7 +188,7 @@ func TestARestoredMessageHasThePriorityUnderWhichItWaited(t *testing.T) {
 	for e := range q.Export(Queued, q.now, q.read) {
 		got = append(got, e.Terms(Priority{Set: true, Value: 2}).MessagePriority.Value)
 	}
-	if !slices.Equal(got, want) || q.unacked != 1 || q.work.len() != 1 {
+	if !slices.Equal(got, want) || q.store.ready.held != 1 || q.store.ready.work.len() != 1 {
 		t.Errorf("they are restored with the priorities %v, from %+v", got, q.Stats())
 	}
 }

@@ -25,12 +25,12 @@ func (q *workQueue) bringEveryOther() {
 func (q *workQueue) expectOnlyBroughtDead(count int) {
 	q.t.Helper()
 	got := 0
-	for _, m := range q.Dead(0) {
+	for _, m := range q.deadAtHand {
 		if got++; !m.IsBrought() || numberOf(q.read(m.Piece()))%2 != 0 {
 			q.t.Errorf("%s is a letter, with the mark: %t", q.name(m), m.IsBrought())
 		}
 	}
-	if got != count || q.ready() > 0 || q.mayHoldBrought {
+	if got != count || q.store.ready.len() > 0 || q.end.mayHaveBrought {
 		q.t.Errorf("%d are letters, and not %d. The queue has %+v", got, count, q.Stats())
 	}
 }

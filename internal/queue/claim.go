@@ -38,28 +38,25 @@ func (cs *claims) find(gateway ident.Node) int {
 	return slices.IndexFunc(*cs, func(c claim) bool { return c.gateway == gateway })
 }
 
-// stands reports whether the claim that a session made with the given command has not ended.
-func (cs *claims) stands(gateway ident.Node, number uint64) bool {
-	i := cs.find(gateway)
-	return i >= 0 && (*cs)[i].from <= number
-}
-
 func (cs *claims) drop(gateway ident.Node) {
 	*cs = slices.DeleteFunc(*cs, func(c claim) bool { return c.gateway == gateway })
 }
 
-// relax ends the firmness of a claim that has served its purpose.
-func (cs *claims) relax(gateway ident.Node) {
-	if i := cs.find(gateway); i >= 0 {
-		(*cs)[i].firmUntilMillis = 0
-	}
-}
-
-// overtake ends the claims that a gateway's command conflicts with.
-func (cs *claims) overtake(by ident.Node, v Verb, nowMillis int64) {
+// check ends the claims that a gateway's command conflicts with. It reports whether the command may apply, as any may that rests on no claim.
+// A claim that has served its purpose is firm no longer.
+func (cs *claims) check(by ident.Node, cmd *Command, nowMillis int64) (mayApply bool) {
 	if len(*cs) > 0 {
-		*cs = slices.DeleteFunc(*cs, func(c claim) bool { return c.endsWith(by, v, nowMillis) })
+		*cs = slices.DeleteFunc(*cs, func(c claim) bool { return c.endsWith(by, cmd.Verb, nowMillis) })
 	}
+	if cmd.Verb != Purge && cmd.Verb != Seal || cmd.N == 0 {
+		return true
+	}
+	i := cs.find(by)
+	if i < 0 || (*cs)[i].from > cmd.N {
+		return false
+	}
+	(*cs)[i].firmUntilMillis = 0
+	return true
 }
 
 func (c claim) endsWith(by ident.Node, v Verb, nowMillis int64) bool {
@@ -67,9 +64,9 @@ func (c claim) endsWith(by ident.Node, v Verb, nowMillis int64) bool {
 	return by != c.gateway && (v.AddsMessage() || isUse && nowMillis >= c.firmUntilMillis)
 }
 
-// ClaimedAgainst reports whether any gateway but the given one has a claim.
-func (q *Queue) ClaimedAgainst(gateway ident.Node) bool {
-	return slices.ContainsFunc(q.claims, func(c claim) bool { return c.gateway != gateway })
+// areAgainst reports whether any gateway but the given one has a claim.
+func (cs *claims) areAgainst(gateway ident.Node) bool {
+	return slices.ContainsFunc(*cs, func(c claim) bool { return c.gateway != gateway })
 }
 
 func (cs *claims) append(b []byte) []byte {

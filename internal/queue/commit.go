@@ -2,7 +2,6 @@ package queue
 
 import (
 	"iter"
-	"math"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/wire"
@@ -60,41 +59,11 @@ func (t Transaction) results(index uint64, end int) iter.Seq2[Message, []byte] {
 	}
 }
 
-// commit does all of a transaction, unless the session has lost one of its deliveries. Another worker may have that job by now.
-func (q *Queue) commit(s *Session, c *Command, index uint64, offset int) Result {
-	if len(c.Data) == 0 {
-		return Result{Code: NoRoom}
-	}
-	t := readTransaction(c)
-	if !s.holdsAll(t.Acks) || !s.holdsAll(t.Rejects) {
-		return Result{Code: Stale}
-	}
-	if !q.outflow(ResultLine).books.hasRoomFor(t.Book) {
-		return Result{Code: NoRoom}
-	}
-	from := q.outflow(ResultLine).end()
-	q.takeResults(c, index, offset)
-	count := q.outflow(ResultLine).end() - from
-	q.settleList(s, t.Acks, Ack)
-	q.settleList(s, t.Rejects, Reject)
-	return Result{Buried: from, Messages: count, Consumers: q.LossRevision()}
-}
-
-func (q *Queue) takeResults(c *Command, index uint64, offset int) {
-	t := readTransaction(c)
-	for m := range t.results(index, offset+len(c.Data)) {
-		q.bytes += int64(m.Length)
-		q.pushResult(m)
-	}
-	if book := readAddressBook(t.Book); book != nil && q.resultCount() > 0 {
-		q.results.shelve(book)
-	}
-}
-
 func (s *Session) holdsAll(numbers []byte) bool {
 	var number uint64
 	for r := wire.NewReader(numbers); r.Len() > 0; {
-		if number += uint64(r.Int()); r.Err() != nil || s.held.find(number) == nil {
+		number += uint64(r.Int())
+		if r.Err() != nil || s.held.find(number) == nil {
 			return false
 		}
 	}
@@ -118,95 +87,8 @@ func VetOneMore(id CommitID, m amqp.Message) Command {
 	return c
 }
 
-// remembers reports whether the queue has stored a message with an ID in the Data of a Vet.
-func (q *Queue) remembers(ids []byte) bool {
-	d := &q.settings.Dedup
-	for r := wire.NewReader(ids); q.seen != nil && r.Len() > len(digest{}); {
-		if byMessageID, sum := r.Byte() != 0, digest(r.Take(len(digest{}))); byMessageID == d.ByMessageID {
-			return q.seen.hasSince(&sum, q.nowMillis-int64(d.WindowMillis)) && !q.InGap()
-		}
-	}
-	return false
-}
-
-// vet says whether the queue would take all that a transaction has for it so far. If so, it expects that. If not, the commit fails.
-func (q *Queue) vet(c *Command) Result {
-	if q.remembers(c.Data) {
-		q.seen.repeats++
-		return Result{Code: Repeat}
-	}
-	s, x := &q.settings, expectation{c.Stamp.Commit, amount{int64(max(c.Messages, 1)), int64(min(c.N, math.MaxUint32))}, q.nowMillis}
-	i, isExpected := q.inbox.expected.find(x.id)
-	if isExpected && c.Options&AddsOne != 0 {
-		x.amount = x.plus(q.inbox.expected.all[i].amount)
-	}
-	mayRefuse := (s.Overflow != DropHead || c.RefuseIfFull) && (s.MaxLength.Set || s.MaxBytes.Set)
-	q.withdraw(x.id)
-	isFull := mayRefuse && q.lacksRoomBesideResults(x.amount)
-	if c.Options&IsLastChance != 0 {
-		isFull = isFull && !isExpected && q.isOverfull()
-	}
-	switch {
-	case q.abandoned, q.turnsAway(c):
-		return Result{Code: Abandoned}
-	case isFull && !q.waivesLimitFor(c):
-		return Result{Code: Full}
-	}
-	if q.expect(x); mayRefuse || q.mayBeForDelays() {
-		return Result{Code: Limited}
-	}
-	return Result{}
-}
-
-// isOverfull reports whether the queue has or expects more than twice what a length limit allows. Until then it takes
-// all of a commit with IsLastChance, which might otherwise never fit.
-func (q *Queue) isOverfull() bool {
-	s, has := &q.settings, amount{int64(q.ready()), q.readyBodyBytes}
-	if e := q.inbox.expected; e != nil {
-		has = has.plus(e.total)
-	}
-	return s.MaxLength.exceededBy(has.messages-s.MaxLength.N) || s.MaxBytes.exceededBy(has.bodyBytes-s.MaxBytes.N)
-}
-
-// lacksRoom reports whether some more ready messages would exceed a length limit.
-func (q *Queue) lacksRoom(more amount) bool {
-	s := &q.settings
-	return s.MaxLength.exceededBy(int64(q.ready())+more.messages) || s.MaxBytes.exceededBy(q.readyBodyBytes+more.bodyBytes)
-}
-
-// lacksRoomBesideResults is lacksRoom as if the expected results had come, and consumers had taken what they can.
-func (q *Queue) lacksRoomBesideResults(more amount) bool {
-	if e := q.inbox.expected; e != nil {
-		more = more.plus(e.total)
-	}
-	if !q.lacksRoom(more) {
-		return false
-	}
-	// A message needs room even if a consumer takes it at once, so the last one always counts.
-	meanBytes := more.bodyBytes / more.messages
-	taken := q.takenAtOnce(more.messages-1, meanBytes)
-	return q.lacksRoom(more.minus(amount{taken, taken * meanBytes}))
-}
-
-// isFullFor reports whether a length limit is in the way of a message that is no result.
-func (q *Queue) isFullFor(c *Command) bool {
-	one := amount{1, int64(c.N)}
-	mayRefuse := q.settings.Overflow != DropHead || c.RefuseIfFull
-	isFull := q.lacksRoom(one) || mayRefuse && q.ExpectsResults() && q.lacksRoomBesideResults(one)
-	return isFull && !q.waivesLimitFor(c)
-}
-
-// takenAtOnce returns for how many of some new messages, each of the given size, the consumers have credit. Messages with keys may have to wait all the same.
-func (q *Queue) takenAtOnce(count, bytes int64) (taken int64) {
-	for c := range q.consumers.withCredit {
-		if q.ready() > 0 || q.OrdersByKey() || taken >= count || q.settings.SingleActiveConsumer && c != q.consumers.first() {
-			break
-		}
-		credit := (WindowBytes-c.windowUsed)/Cost(int(min(bytes, WindowBytes))) + 1
-		if c.prefetch > 0 {
-			credit = min(credit, c.prefetch-c.unacked)
-		}
-		taken += int64(credit)
-	}
-	return min(taken, count)
+// mayCommit reports whether a commit can still apply.
+func (ss *sessions) mayCommit(id CommitID) bool {
+	s := ss.find(id.Gateway, id.Epoch)
+	return s != nil && s.held.find(id.Delivery) != nil
 }

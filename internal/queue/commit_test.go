@@ -11,7 +11,7 @@ func TestResultsSurviveASpillABackupAndAGap(t *testing.T) {
 	q, restored, gapped := newOrderedQueue(t, 0, Order{}), newOrderedQueue(t, 0, Order{}), newOrderedQueue(t, 0, Order{})
 	q.publish(1, Terms{})
 	q.do(Command{Verb: Get, Consumer: 1})
-	if r := q.command(commit, 2); r.Code != Stale || q.unacked > 0 {
+	if r := q.command(commit, 2); r.Code != Stale || q.store.ready.held > 0 {
 		t.Fatalf("the second commit of one delivery gives %+v", r)
 	}
 	if found := slices.Collect(Published(q.log[len(q.log)-1])); len(found) != 4 {
@@ -27,10 +27,10 @@ func TestResultsSurviveASpillABackupAndAGap(t *testing.T) {
 	gapped.do(commit)
 	for i, q := range []*orderedQueue{q, restored, gapped} {
 		var got []string
-		for _, m := range q.results.atHand(0) {
+		for m := range q.store.out.results.inMemory {
 			got = append(got, m.Reason.String()+" "+string(q.read(m.Piece())))
 		}
-		if !slices.Equal(got, []string{"committed to a: one", "committed to b: two"}) || q.ready() > 0 {
+		if !slices.Equal(got, []string{"committed to a: one", "committed to b: two"}) || q.store.ready.len() > 0 {
 			t.Errorf("queue %d has %q", i, got)
 		}
 	}

@@ -55,18 +55,37 @@ func byAge(a, b Message) int {
 	return cmp.Or(cmp.Compare(a.ordinal(), b.ordinal()), cmp.Compare(a.source, b.source))
 }
 
-// PageToCull returns the address of the page for which a length limit waits, if it does.
-func (q *Queue) PageToCull() (address uint64, ok bool) {
-	if !q.HasExcess() || !q.dropsByAge() || q.awaitsLoad() {
+// pageToCull returns the address of the page for which dropHead waits, if it would.
+func (b *backlog) pageToCull(e *env) (address uint64, ok bool) {
+	if !b.dropsByAge(e) || b.awaitsLoad() {
 		return 0, false
 	}
 	least := uint64(ordinalMax + 1)
-	for l := range q.asideLines {
+	for l := range b.asideLines {
 		if i, has := l.middle.ages.eldest(); has && l.middle.ages[i].Eldest < least {
 			address, least, ok = l.middle.ages[i].From, l.middle.ages[i].Eldest, true
 		}
 	}
 	return address, ok
+}
+
+// cull applies a Cull.
+func (b *backlog) cull(head []byte) {
+	b.culling = cullingOf(head)
+	b.reviewCulling()
+}
+
+// reviewCulling lets go of a page that is in no middle any more.
+func (b *backlog) reviewCulling() {
+	if b.culling == nil {
+		return
+	}
+	for l := range b.asideLines {
+		if _, ok := l.middle.ages.find(b.culling.address); ok {
+			return
+		}
+	}
+	b.culling = nil
 }
 
 // culling is the page of the latest Cull. It stays at hand, since the next to be dropped are often there too. It is replaced, never changed.
@@ -89,43 +108,25 @@ func cullingOf(head []byte) *culling {
 // append may be called on nil.
 func (c *culling) append(b []byte) []byte { return wire.Bytes(b, cmp.Or(c, new(culling)).head) }
 
-// reviewCulling lets go of a page that is in no middle any more.
-func (q *Queue) reviewCulling() {
-	if q.culling == nil {
-		return
-	}
-	for l := range q.asideLines {
-		if _, ok := l.middle.ages.find(q.culling.address); ok {
-			return
-		}
-	}
-	q.culling = nil
+// has reports whether it has the eldest message that is left of a page. It may be called on nil.
+func (c *culling) has(age *PageAge) bool {
+	return c != nil && c.address == age.From && age.Dropped < len(c.messages)
 }
 
-// dropFromPage kills the eldest message of one of a line's pages, unless that must wait for its Cull.
-func (q *Queue) dropFromPage(l *line, position int, why Reason) bool {
-	c, age := q.culling, &l.middle.ages[position]
-	if c == nil || c.address != age.From || age.Dropped >= len(c.messages) {
-		return false
-	}
+// takeEldest removes that message from a middle, given the position of its page.
+func (c *culling) takeEldest(from *middle, position int) Message {
+	age := &from.ages[position]
 	m := c.messages[age.Dropped]
-	if age.Dropped, age.Eldest = age.Dropped+1, ordinalMax+1; age.Dropped < len(c.messages) {
+	age.Dropped, age.Eldest = age.Dropped+1, ordinalMax+1
+	if age.Dropped < len(c.messages) {
 		age.Eldest = c.messages[age.Dropped].ordinal()
 	}
-	m.Redelivered = m.Redelivered || c.address < l.middle.flaggedBelow
-	if l.middle.add(&m, -1); l.middle.count == 0 {
-		l.middle.passTo(l.middle.To)
+	m.Redelivered = m.Redelivered || c.address < from.flaggedBelow
+	from.add(&m, -1)
+	if from.count == 0 {
+		from.passTo(from.To)
 	}
-	q.countOthers()
-	q.unstow()
-	if (Holes{Bytes: q.losses.bytes}).Touch(m.Piece()) {
-		q.forget(FreshLine, totals{1, int64(m.Length), int64(m.bodyBytes)})
-	} else {
-		q.countReady(&m, -1)
-		q.kill(m, why)
-	}
-	q.passOrphanedKeys()
-	return true
+	return m
 }
 
 // without returns the pages whose heads are not among some lost bytes.

@@ -26,7 +26,7 @@ const (
 const (
 	// idMemoryBytes is about what a copy needs for one ID: 16 bytes in a chunk, and the rest in the table.
 	idMemoryBytes = 40
-	// idsUncounted is how many IDs are too few to account for. A dormant copy holds them in its snapshot.
+	// idsUncounted is how many IDs are too few to account for. A dormant copy keeps them in its snapshot.
 	idsUncounted = 128
 	warmStride   = 32
 	chunkIDs     = 1024
@@ -119,7 +119,8 @@ func (s *seenIDs) pop() {
 	}
 	s.table.remove(slotOf(&s.at(0).digest, s.oldestSerial))
 	s.head, s.len, s.oldestSerial = s.head+1, s.len-1, s.oldestSerial+1
-	if s.table = s.table.fitted(s.len); s.head == chunkIDs {
+	s.table = s.table.fitted(s.len)
+	if s.head == chunkIDs {
 		s.chunks[0], s.chunks, s.head = nil, s.chunks[1:], 0
 	}
 }
@@ -131,40 +132,41 @@ func (s *seenIDs) clear() {
 	}
 }
 
-// configureDedup precedes a change of settings.
-func (q *Queue) configureDedup(next Dedup) {
+// reconfigured returns the state that follows a change of settings. It may be called on nil.
+func (s *seenIDs) reconfigured(old, next Dedup) *seenIDs {
 	switch {
 	case !next.IsSet():
-		q.seen = nil
-	case q.seen == nil:
-		q.seen = new(seenIDs)
-	case next.ByMessageID != q.settings.Dedup.ByMessageID:
-		q.seen.clear()
+		return nil
+	case s == nil:
+		return new(seenIDs)
+	case next.ByMessageID != old.ByMessageID:
+		s.clear()
 	}
+	return s
 }
 
-// publishOnce is publish for a queue with de-duplication.
-func (q *Queue) publishOnce(c *Command, index uint64, offset int) Code {
-	s, d := q.seen, &q.settings.Dedup
-	id, hasID := d.idOf(c.Data, q.isFourth)
-	if !hasID {
-		return q.store(c, index, offset)
-	}
-	isKnown := s.hasSince(&id, q.nowMillis-int64(d.WindowMillis))
-	if isKnown && c.isFromPublisher() && !q.InGap() {
-		s.repeats++
-		return OK
-	}
-	before := q.published
-	code := q.store(c, index, offset)
-	if q.published > before && !isKnown {
-		if s.len >= int(d.IDsMax) {
-			s.pop()
+func (s *seenIDs) remembers(e *env, id *digest) bool {
+	return s.hasSince(id, e.nowMillis-int64(e.settings.Dedup.WindowMillis))
+}
+
+// remembersVetted is remembers for the IDs in the Data of a Vet. It may be called on nil.
+func (s *seenIDs) remembersVetted(e *env, ids []byte) bool {
+	for r := wire.NewReader(ids); s != nil && r.Len() > len(digest{}); {
+		byMessageID, id := r.Byte() != 0, digest(r.Take(len(digest{})))
+		if byMessageID == e.settings.Dedup.ByMessageID {
+			return s.remembers(e, &id)
 		}
-		s.newestMillis = q.nowMillis
-		s.push(seenID{id, uint32(q.nowMillis)})
 	}
-	return code
+	return false
+}
+
+// remember follows the storing of a message whose ID it did not remember.
+func (s *seenIDs) remember(e *env, id digest) {
+	if s.len >= int(e.settings.Dedup.IDsMax) {
+		s.pop()
+	}
+	s.newestMillis = e.nowMillis
+	s.push(seenID{id, uint32(e.nowMillis)})
 }
 
 func (d *Dedup) idOf(m amqp.Message, isFourth bool) (_ digest, ok bool) {
@@ -201,13 +203,13 @@ func (c *Command) isFromPublisher() bool {
 	return !c.RefuseIfFull && c.Options&IsRestored == 0
 }
 
-// forgetIDs frees some of the IDs that have expired, or that exceed a bound which was lowered.
-func (q *Queue) forgetIDs() {
-	s, d := q.seen, &q.settings.Dedup
+// forget frees some of the IDs that have expired, or that exceed a bound which was lowered. It may be called on nil.
+func (s *seenIDs) forget(e *env) {
 	if s == nil {
 		return
 	}
-	expiredThrough := q.nowMillis - int64(d.WindowMillis)
+	d := &e.settings.Dedup
+	expiredThrough := e.nowMillis - int64(d.WindowMillis)
 	if s.newestMillis <= expiredThrough {
 		s.clear()
 	}
@@ -216,29 +218,24 @@ func (q *Queue) forgetIDs() {
 	}
 }
 
-// forgetDeadline is when a queue without traffic frees IDs. It waits for an eighth of the window, so that one entry frees many.
-func (q *Queue) forgetDeadline() int64 {
-	switch s, d := q.seen, &q.settings.Dedup; {
+// deadline is when a queue without traffic frees IDs. It waits for an eighth of the window, so that one entry frees many. It may be called on nil.
+func (s *seenIDs) deadline(e *env) int64 {
+	switch d := &e.settings.Dedup; {
 	case s == nil || s.len == 0:
 		return Never
 	case s.len > int(d.IDsMax):
-		return q.nowMillis
+		return e.nowMillis
 	default:
 		return s.oldestMillis() + int64(d.WindowMillis) + int64(d.WindowMillis/8)
 	}
 }
 
-// IDMemoryBytes is about what the remembered IDs take on each copy.
-func (q *Queue) IDMemoryBytes() int64 {
-	if q.seen == nil || q.seen.len <= idsUncounted {
-		return 0
+// memory returns the figures of that name in Memory. It may be called on nil.
+func (s *seenIDs) memory(e *env) (idBytes int64, idsMayGrow bool) {
+	if s == nil || s.len <= idsUncounted {
+		return 0, false
 	}
-	return idMemoryBytes * int64(q.seen.len)
-}
-
-// IDsMayGrow reports whether a further ID would add to IDMemoryBytes. Time alone then makes that shrink.
-func (q *Queue) IDsMayGrow() bool {
-	return q.IDMemoryBytes() > 0 && q.seen.len < int(q.settings.Dedup.IDsMax)
+	return idMemoryBytes * int64(s.len), s.len < int(e.settings.Dedup.IDsMax)
 }
 
 // freeze returns what append needs, which later changes leave alone. It may be called on nil.

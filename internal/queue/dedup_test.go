@@ -21,9 +21,9 @@ func newDedupQueue(t *testing.T, s Settings) *orderedQueue {
 }
 
 func (q *orderedQueue) stores(c Command) bool {
-	before := q.published
+	before := q.store.ready.published
 	q.do(c)
-	return q.published > before
+	return q.store.ready.published > before
 }
 
 // The reference is a list. The clock passes 2^32 ms, where the stored times wrap.
@@ -115,8 +115,8 @@ func TestAQueueWithoutTrafficFreesItsIDsInFewEntries(t *testing.T) {
 	for ; q.Deadline() != Never && entries < 100; entries++ {
 		_ = q.Apply(1, EncodeEntry(q.Deadline(), nil))
 	}
-	if entries == 0 || entries > 9 || q.FurtherMemoryBytes() > 0 {
-		t.Errorf("%d entries left %d bytes", entries, q.FurtherMemoryBytes())
+	if entries == 0 || entries > 9 || q.Memory().FurtherBytes > 0 {
+		t.Errorf("%d entries left %d bytes", entries, q.Memory().FurtherBytes)
 	}
 }
 

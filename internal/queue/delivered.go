@@ -12,7 +12,7 @@ import (
 // One consumer can hold millions of messages, and give them all back at once. The loop is shared
 // by every queue of the node, so neither growing nor freezing these collections may copy them whole.
 
-// returned holds the messages that were given back, and gives the one with the least place first.
+// returned has the messages that were given back, and gives the one with the least place first.
 // It keeps the priorities apart, since the first message of each can expire.
 type returned struct {
 	// ranks is ascending. Only a sole one can be empty: it is kept for its memory.
@@ -47,7 +47,8 @@ func (r *returned) push(m Message) {
 
 // note counts a message that has joined a rank, or left it.
 func (r *returned) note(m *Message, sign int) {
-	if r.count += sign; m.serial() >= neverDelivered {
+	r.count += sign
+	if m.serial() >= neverDelivered {
 		r.firsts += sign
 	}
 }
@@ -58,10 +59,8 @@ func (r *returned) wouldLead(m *Message) bool {
 	return !ok || r.count == 0 || m.isAheadOf(r.ranks[i].first())
 }
 
-// first and pop need a message to be there.
+// first needs a message to be there.
 func (r *returned) first() *Message { return r.ranks[0].first() }
-
-func (r *returned) pop() Message { return r.popFrom(0) }
 
 // popFrom removes the first message of ranks[i].
 func (r *returned) popFrom(i int) Message { return r.noteRemoved(i, r.ranks[i].pop()) }
@@ -72,7 +71,8 @@ func (r *returned) remove(i int, at slot) Message {
 }
 
 func (r *returned) noteRemoved(i int, m Message) Message {
-	if r.note(&m, -1); r.count > 0 && r.ranks[i].len() == 0 {
+	r.note(&m, -1)
+	if r.count > 0 && r.ranks[i].len() == 0 {
 		r.ranks = slices.Delete(r.ranks, i, i+1)
 	}
 	return m
@@ -103,6 +103,18 @@ func (r *returned) all(yield func(Message) bool) {
 	}
 }
 
+// rebuild leaves the messages for which keep is true. keep may change them.
+func (r *returned) rebuild(keep func(*Message) bool) {
+	var kept returned
+	var m Message
+	for m = range r.all {
+		if keep(&m) {
+			kept.push(m)
+		}
+	}
+	*r = kept
+}
+
 func (r *returned) freeze() returned {
 	if r.count == 0 {
 		return returned{}
@@ -114,7 +126,7 @@ func (r *returned) freeze() returned {
 	return frozen
 }
 
-// returnedRank holds the returned messages of one priority, and gives the oldest first.
+// returnedRank has the returned messages of one priority, and gives the oldest first.
 type returnedRank struct {
 	rank int64
 	// sorted has those that came back in order, as a departing consumer's do.
@@ -208,7 +220,7 @@ type Delivery struct {
 	settled          bool
 }
 
-// ledger holds a session's deliveries in order of number. Settled ones are
+// ledger has a session's deliveries in order of number. Settled ones are
 // marked, and swept out once they are the majority, so that settling in any
 // order is cheap and one old delivery does not pin those after it.
 type ledger struct {
@@ -218,6 +230,9 @@ type ledger struct {
 }
 
 func (l *ledger) add(d Delivery) {
+	if n := l.items.Len(); n > 0 && l.items.At(n-1).Number >= d.Number {
+		bug("delivery %d follows %d", d.Number, l.items.At(n-1).Number)
+	}
 	l.items.Push(d)
 	l.live++
 }
@@ -260,6 +275,9 @@ func (l *ledger) find(number uint64) *Delivery {
 func (l *ledger) edit(d *Delivery) *Delivery { return l.items.Edit(l.search(d.Number)) }
 
 func (l *ledger) settle(d *Delivery) {
+	if d.settled || l.live <= 0 {
+		bug("delivery %d is settled twice; %d are live", d.Number, l.live)
+	}
 	if d.Number != l.oldest().Number {
 		l.edit(d).settled = true
 	} else { // The oldest needs no mark, so settling in order copies no shared chunk.

@@ -13,7 +13,7 @@ func TestReturnedMessagesComeOutOldestFirst(t *testing.T) {
 	var r returned
 	var want []int64
 	pop := func() {
-		if first := r.first().place; r.pop().place != first || first != want[0] {
+		if first := r.first().place; r.popFrom(0).place != first || first != want[0] {
 			t.Fatalf("%d came out, and not %d", first, want[0])
 		}
 		want = want[1:]
@@ -58,14 +58,14 @@ func TestFrozenDeliveriesStayAsTheyWere(t *testing.T) {
 		case 8, 15:
 			q.flagAll()
 		case 20:
-			q.restartTimers(&Settings{ConsumerTimeout: 1})
+			q.sessions.reconfigure(&q.env, &Settings{ConsumerTimeout: 1})
 		}
 		q.nowMillis++
 		for range 200 {
 			q.settleList(s, AppendDelivery(nil, 0, rnd.Uint64N(s.lastDelivery)), Outcome(rnd.IntN(4)))
 		}
-		for range min(100, q.ready()) {
-			q.deliver(s, 0, q.takeOldest())
+		for range min(100, q.store.ready.len()) {
+			q.deliver(s, 0, q.store.ready.takeFirst(&q.env))
 		}
 	}
 }
@@ -126,7 +126,7 @@ func BenchmarkATurnAmongConsumers(b *testing.B) {
 	for _, consumers := range []uint64{1, 4, 100, 8000} {
 		b.Run(fmt.Sprint(consumers), func(b *testing.B) {
 			for q, _ := crowd(consumers, 0); b.Loop(); {
-				q.takeTurn()
+				q.sessions.takeTurn(&q.env)
 			}
 		})
 	}

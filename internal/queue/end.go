@@ -1,14 +1,12 @@
 package queue
 
 import (
-	"fmt"
-
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
 // A queue ends in two steps, and neither can be undone. See journal/closed-queues.md.
 //
-//	         a delete, its last consumer or          it holds no delivery, dead
+//	         a delete, its last consumer or          it has no delivery, dead
 //	Open ─── owner leaving, or its expiry ──▶ Closed ─── letter or result ──────▶ Sealed
 //
 // Most queues take both steps in one entry. Before version.Fifth there was no state Closed: see replay.go.
@@ -29,22 +27,6 @@ const (
 
 func (s State) String() string { return [...]string{"open", "closed", "sealed"}[s] }
 
-// Options of a Seal, which need version.Fifth.
-const (
-	// Closes makes sure that the queue follows that version, even if its leader has yet to hear of it.
-	// It also marks the Claim of a Seal that has no condition.
-	Closes Options = 1 << 30
-	// Erases has the queue drop all that it owes, and be sealed at once.
-	Erases Options = 1 << 31
-)
-
-// ClientFailed marks the Cancel or Release of a consumer that ends without its client's asking. It needs version.Fifth.
-// On a KeepHeld it says that the client has tried to finish none of those, so they may be a subscriber's broadcasts. An open queue then marks none.
-const ClientFailed Options = 1 << 32
-
-// Unfinished is the Reason of a message that a closed queue keeps, and of SetAside. It goes to the quarantine whatever its route.
-const Unfinished = Rejected | diedInDoubt
-
 // cause says why a queue was closed, and so what becomes of the messages that are ready, or that come back.
 type cause uint8
 
@@ -61,207 +43,169 @@ const (
 	dropsNothing
 )
 
-// State returns the queue's state.
-func (q *Queue) State() State { return q.state }
-
-// Sealed reports whether the queue has ended, and owes nothing.
-func (q *Queue) Sealed() bool { return q.state == Sealed }
-
-// EndedLate reports whether an auto-delete queue has ended for want of a consumer that may have left long before.
-func (q *Queue) EndedLate() bool {
-	return q.state != Open && q.settings.AutoDelete && q.lateness.leftLate
+// ending is how far a queue has got towards its end, and all that it knows of when and why that will come.
+//
+//	state    cause   owedNothing   lingering
+//	Open     zero    false         only before version.Fifth
+//	Closed   set     false         zero
+//	Sealed   is kept if it was Closed, or is zero
+type ending struct {
+	state State
+	cause cause
+	// owedNothing says that it was sealed with nothing left to pass on.
+	owedNothing bool
+	// deserted says that the last consumer left during this entry, and lostClient that it had ClientFailed.
+	deserted, lostClient bool
+	lateness             lateness
+	// mayStrand says that the queue has had a message with keptIfStranded.
+	mayStrand bool
+	// mayHaveBrought says that some ready or held message may have the mark brought. The marks of spilled
+	// messages are on disk, so only an empty queue is known to have none.
+	mayHaveBrought bool
+	usedMillis     int64 // the last use, for Settings.Expires
+	strandedBytes  int64 // as in Stats
+	lingering
 }
 
-// HasPassedAll reports whether the queue is sealed, and every result that it ever had has reached its queues.
-func (q *Queue) HasPassedAll() bool {
-	return q.state == Sealed && q.owedNothing && q.LossRevision() == 0
-}
-
-// KeepsUnroutable reports whether a dead letter that has no route waits for one.
-// Until then this queue is its only place, so a plain delete drops it like the queue's other messages.
-func (q *Queue) KeepsUnroutable() bool {
-	return q.LetterSettings().KeepUnroutable && (q.state != Closed || q.cause != deleted)
-}
-
-// IsFifth reports whether the queue follows the rules of version.Fifth, and so outlasts its deliveries.
-func (q *Queue) IsFifth() bool { return q.isFifth }
-
-func (q *Queue) assertIs(want State, doing string) {
-	if q.state != want {
-		panic(fmt.Sprintf("a queue that is %v %s", q.state, doing))
+func (x *ending) assertIs(want State, doing string) {
+	if x.state != want {
+		bug("a queue that is %v %s", x.state, doing)
 	}
 }
 
+func (x *ending) close(why cause, bytes int64) {
+	x.assertIs(Open, "is closed")
+	x.state, x.cause = Closed, why
+	if why == nodeFailure {
+		x.strandedBytes = bytes
+	}
+}
+
+func (x *ending) seal() {
+	if x.state == Sealed {
+		bug("a queue is sealed twice")
+	}
+	x.state, x.deserted = Sealed, false
+}
+
+func (x *ending) isClosedBy(why cause) bool { return x.state == Closed && x.cause == why }
+
 // isGoneFor reports whether a closed queue refuses a command. Any other only finishes what has begun.
-func (q *Queue) isGoneFor(c *Command) bool {
+func (x *ending) isGoneFor(c *Command) bool {
 	switch c.Verb {
 	case Publish, Forward, Vet, EndRound, Consume, Get, Inspect, Purge:
-		return q.state == Closed
+		return x.state == Closed
 	case Seal:
-		return q.state == Closed && c.Options&Erases == 0
+		return x.state == Closed && c.Options&Erases == 0
 	}
 	return false
 }
 
-// endIf applies a Seal.
-func (q *Queue) endIf(c *Command) Result {
-	if c.Options&Erases != 0 {
-		return q.sealIf(c)
-	}
-	if code := q.refusalOf(c, q.removable()); code != OK {
-		return Result{Code: code}
-	}
-	dropped := q.Length()
-	q.lateness = lateness{}
+// causeOf returns that of a Seal.
+func causeOf(c *Command) cause {
 	switch {
 	case c.IfEmpty:
-		q.close(dropsNothing)
+		return dropsNothing
 	case c.KeepsLetters:
-		q.close(unused)
-	default:
-		q.close(deleted)
-	}
-	return Result{Messages: uint64(dropped)}
-}
-
-// sealIf applies a Seal that skips the state Closed.
-func (q *Queue) sealIf(c *Command) Result {
-	dropped := q.removable() + q.leaving()
-	if code := q.refusalOf(c, dropped); code != OK {
-		return Result{Code: code}
-	}
-	q.lateness = lateness{}
-	q.seal()
-	return Result{Messages: uint64(dropped)}
-}
-
-// refusalOf checks the conditions of a Seal that would drop so many messages.
-func (q *Queue) refusalOf(c *Command, dropped int) Code {
-	countsHeld := c.IfUnused && c.Options&IgnoreUnacked == 0 || q.state == Closed
-	switch {
-	case c.IfUnused && q.consumers.count > 0:
-		return InUse
-	case c.IfUnused && q.inUse():
-		return Awaiting
-	case c.IfEmpty && (dropped > 0 || q.ExpectsResults() || countsHeld && q.unacked > 0):
-		return NotEmpty
-	case q.mustAwaitTransit(c):
-		return InTransit
-	}
-	return OK
-}
-
-func (q *Queue) close(why cause) {
-	q.assertIs(Open, "is closed")
-	q.state, q.cause = Closed, why
-	for _, s := range q.sessions {
-		for s.consumers.Len() > 0 {
-			q.unsubscribe(s, s.consumers.First().id)
-		}
-		s.Awaited, s.TimedOut = nil, nil
-		q.touch(s)
-	}
-	q.inbox, q.handover, q.claims = inbox{}, handover{}, nil
-	q.seen.clear()
-	if why == nodeFailure {
-		q.strandedBytes = q.bytes
-	}
-}
-
-// reviewEnd follows each entry.
-func (q *Queue) reviewEnd() {
-	if q.state == Open && q.hasOutlivedItsUse() {
-		q.close(q.causeOfDisuse())
-		q.dropExcess()
-	}
-	q.deserted, q.lostClient = false, false
-	if q.state != Closed {
-		return
-	}
-	if q.ready() > 0 && !q.owesLetters() {
-		q.purge()
-	}
-	if q.owedNothing = q.ready()+q.unacked+q.leaving() == 0; q.owedNothing {
-		q.seal()
-	}
-}
-
-func (q *Queue) hasOutlivedItsUse() bool {
-	return q.isDeserted() && !q.inUse() || q.UnusedDeadline() <= q.nowMillis || q.hasPassedOnAllDelays()
-}
-
-func (q *Queue) causeOfDisuse() cause {
-	switch {
-	case q.settings.Transient:
 		return unused
-	case q.lateness.leftLate:
+	}
+	return deleted
+}
+
+// causeOfDisuse returns that of a queue which its consumers have left, or which has expired.
+func (x *ending) causeOfDisuse(e *env) cause {
+	switch {
+	case e.settings.Transient:
+		return unused
+	case x.lateness.leftLate:
 		return nodeFailure
-	case q.lostClient:
+	case x.lostClient:
 		return clientFailure
 	}
 	return unused
 }
 
 // shedsAll reports whether the queue must look at each ready message, as a length limit would, since it may keep some.
-func (q *Queue) shedsAll() bool {
-	if q.state != Closed {
-		return q.isStranding
+func (x *ending) shedsAll() bool {
+	if x.state != Closed {
+		return x.isStranding
 	}
-	switch q.cause {
+	switch x.cause {
 	case deleted:
 		return false
 	case unused:
-		return q.mayHoldBrought
+		return x.mayHaveBrought
 	case clientFailure, nodeFailure:
-		return q.mayHoldBrought || q.mayStrand
+		return x.mayHaveBrought || x.mayStrand
 	default:
 		return true
 	}
 }
 
 // reasonToShed says why the next message of the excess dies.
-func (q *Queue) reasonToShed() Reason {
+func (x *ending) reasonToShed(exceedsLimit bool) Reason {
 	switch {
-	case q.state == Closed && q.cause == dropsNothing:
+	case x.isClosedBy(dropsNothing):
 		return Unfinished
-	case q.exceedsLimit():
+	case exceedsLimit:
 		return MaxLen
 	}
 	return Stranded
 }
 
-// keepHeld applies a KeepHeld.
-func (q *Queue) keepHeld(s *Session, c *Command) {
-	for d := range s.listed(c.Data) {
-		if q.state == Closed {
-			q.keepUnfinished(s, d)
-		} else if q.settings.AutoDelete && !q.settings.Transient && c.Options&ClientFailed == 0 { // The same failure may be about to end it.
-			d.setKeptIfStranded(true)
-			q.mayStrand = true
-		}
+// markBrought precedes the storing of a command's message.
+func (x *ending) markBrought(e *env, m *Message, c *Command) {
+	if c.Options&IsBrought != 0 && e.isFifth {
+		m.set(brought, true)
+		x.mayHaveBrought = true
 	}
-	s.held.sweep()
 }
 
-// keepUnfinished takes back a delivery that cannot come again, although its worker has not chosen to give it up.
-func (q *Queue) keepUnfinished(s *Session, d *Delivery) {
-	q.assertIs(Closed, "quarantines a delivery")
-	m := q.takeBack(s, d)
-	m.Redelivered = true
-	q.kill(m, Unfinished)
+// markIfMayStrand precedes the storing of one that is not dead.
+func (x *ending) markIfMayStrand(e *env, m *Message, c *Command) {
+	if c.Options&WasStranded != 0 {
+		x.strandedBytes += int64(m.Length)
+	}
+	if s := &e.settings; c.Options&KeepIfStranded != 0 && e.isFourth && !s.Transient && (s.AutoDelete || s.Expires > 0) {
+		x.keepIfStranded(m)
+	}
+}
+
+func (x *ending) keepIfStranded(m *Message) {
+	m.set(keptIfStranded, true)
+	x.mayStrand = true
+}
+
+// keepsStranded is false in a queue that has ended without a failure, and sheds its messages only to find the brought ones.
+func (x *ending) keepsStranded(m *Message) bool {
+	return m.has(keptIfStranded) && !x.isClosedBy(unused)
+}
+
+// deathOf returns the reason for which a message dies, where an ordinary queue would give why.
+func (x *ending) deathOf(e *env, ss *sessions, m *Message, why Reason) Reason {
+	switch {
+	case why == Stranded && x.isClosedBy(clientFailure) && m.has(keptIfStranded):
+		return Unfinished
+	case why != Expired && why != MaxLen, m.ordinal() == 0: // One that was refused has none.
+	case x.isStranding && m.ordinal() > x.cutoff.ordinal:
+		return Stranded
+	case m.has(keptIfStranded) && !e.settings.DeadLetter && e.nowMillis >= x.unattendedFromMillis(e, ss):
+		return Stranded
+	}
+	return why
 }
 
 // appendEnd needs fifthFormat. Whether the queue is sealed is in every format.
-func (q *Queue) appendEnd(b []byte) []byte {
-	return wire.Bool(append(wire.Bool(b, q.state == Closed), byte(q.cause)), q.owedNothing)
+func (x *ending) appendEnd(b []byte) []byte {
+	return wire.Bool(append(wire.Bool(b, x.state == Closed), byte(x.cause)), x.owedNothing)
 }
 
-func (r *messageReader) end() {
-	q := r.q
-	if isClosed := r.Bool(); isClosed {
-		r.require(q.state == Open)
-		q.state = Closed
+func (r *messageReader) end(x *ending) {
+	isClosed := r.Bool()
+	if isClosed {
+		r.require(x.state == Open)
+		x.state = Closed
 	}
-	q.cause, q.owedNothing = cause(r.Byte()), r.Bool()
-	r.require(q.cause <= dropsNothing)
+	x.cause, x.owedNothing = cause(r.Byte()), r.Bool()
+	r.require(x.cause <= dropsNothing)
 }

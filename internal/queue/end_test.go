@@ -35,13 +35,13 @@ func TestAClosedQueueOnlyFinishesWhatHasBegun(t *testing.T) {
 		active, raisedAt := version.Fourth, rnd.Uint64N(120)
 		apply := func(op Op) {
 			index++
-			entry, was, published := EncodeEntry(int64(index), []Op{op}), q.State(), q.published
+			entry, was, published := EncodeEntry(int64(index), []Op{op}), q.State(), q.store.ready.published
 			PutUnder(active, entry)
 			if err := applyTwice(t, q, index, entry); err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
-			owed := q.ready() + q.unacked + q.leaving()
-			if q.State() < was || was != Open && q.published != published || q.State() == Closed && (q.consumers.count > 0 || owed == 0) {
+			owed := q.store.ready.len() + q.store.ready.held + q.store.out.len()
+			if q.State() < was || was != Open && q.store.ready.published != published || q.State() == Closed && (q.sessions.consumers.count > 0 || owed == 0) {
 				t.Fatalf("seed %d: after %+v a queue that was %v is %v, with %+v", seed, op, was, q.State(), q.Stats())
 			}
 		}
@@ -68,7 +68,7 @@ func TestAClosedQueueOnlyFinishesWhatHasBegun(t *testing.T) {
 		}
 		for _, id := range []LineID{DeadLine, ResultLine} {
 			if !q.Sealed() {
-				apply(Op{Kind: Amend, Line: id, First: q.Line(id).End, Revision: q.outflow(id).outbox.Version})
+				apply(Op{Kind: Amend, Line: id, First: q.Store().Line(id).End, Revision: q.store.out.of(id).outbox.Version})
 			}
 		}
 		if !q.Sealed() {

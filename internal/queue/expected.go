@@ -70,17 +70,15 @@ func (e *expectations) find(id CommitID) (int, bool) {
 }
 
 // ExpectsResults reports whether some commit may still bring the queue a message that it has vetted.
-func (q *Queue) ExpectsResults() bool {
-	return q.inbox.expected != nil && len(q.inbox.expected.all) > 0
-}
+func (in *Inbox) ExpectsResults() bool { return in.expected != nil && len(in.expected.all) > 0 }
 
 // Expected yields those commits, in order.
-func (q *Queue) Expected() iter.Seq[CommitID] {
+func (in *Inbox) Expected() iter.Seq[CommitID] {
 	return func(yield func(CommitID) bool) {
-		if q.inbox.expected == nil {
+		if in.expected == nil {
 			return
 		}
-		for _, x := range q.inbox.expected.all {
+		for _, x := range in.expected.all {
 			if !yield(x.id) {
 				return
 			}
@@ -88,77 +86,84 @@ func (q *Queue) Expected() iter.Seq[CommitID] {
 	}
 }
 
+// totalExpected is what all of them have yet to bring.
+func (in *Inbox) totalExpected() amount {
+	if in.expected == nil {
+		return amount{}
+	}
+	return in.expected.total
+}
+
 // expect follows a Vet that has passed. The commit must not be expected already.
-func (q *Queue) expect(x expectation) {
-	if q.inbox.expected == nil {
-		q.inbox.expected = new(expectations)
+func (in *Inbox) expect(x expectation) {
+	if in.expected == nil {
+		in.expected = new(expectations)
 	}
-	e := q.inbox.expected
-	i, _ := e.find(x.id)
-	e.all, e.total = slices.Insert(e.all, i, x), e.total.plus(x.amount)
+	xs := in.expected
+	i, _ := xs.find(x.id)
+	xs.all, xs.total = slices.Insert(xs.all, i, x), xs.total.plus(x.amount)
 }
 
-func (q *Queue) withdraw(id CommitID) {
-	e := q.inbox.expected
-	i, ok := e.find(id)
+// withdraw returns what a commit had yet to bring, if it was expected.
+func (in *Inbox) withdraw(e *env, id CommitID) (left amount, wasExpected bool) {
+	xs := in.expected
+	i, ok := xs.find(id)
+	if !ok {
+		return amount{}, false
+	}
+	left = xs.all[i].amount
+	xs.all, xs.total = slices.Delete(xs.all, i, i+1), xs.total.minus(left)
+	if len(xs.all) == 0 && xs.sparedUntilMillis <= e.nowMillis {
+		in.expected = nil
+	}
+	return left, true
+}
+
+// noteResult precedes the storing of a Forward with IsResult. expiresMillis is when the queue would expire but for results.
+func (in *Inbox) noteResult(e *env, c *Command, expiresMillis int64) {
+	xs := in.expected
+	i, ok := xs.find(c.Stamp.Commit)
 	if !ok {
 		return
 	}
-	e.total = e.total.minus(e.all[i].amount)
-	if e.all = slices.Delete(e.all, i, i+1); len(e.all) == 0 && e.sparedUntilMillis <= q.nowMillis {
-		q.inbox.expected = nil
-	}
-}
-
-// noteArrived precedes the storing of any message.
-func (q *Queue) noteArrived(c *Command) {
-	if c.Options&IsResult == 0 || c.Stamp == nil {
-		return
-	}
-	e := q.inbox.expected
-	i, ok := e.find(c.Stamp.Commit)
-	if !ok {
-		return
-	}
-	x := &e.all[i]
-	if q.outwaits(*x) {
-		e.sparedUntilMillis = max(e.sparedUntilMillis, q.expiresMillis()+q.nowMillis-x.sinceMillis)
+	x := &xs.all[i]
+	if e.settings.mayBeForDelays() && x.putsOff(expiresMillis) {
+		xs.sparedUntilMillis = max(xs.sparedUntilMillis, expiresMillis+e.nowMillis-x.sinceMillis)
 	}
 	arrived := amount{1, min(int64(c.N), x.bodyBytes)}
-	if x.amount, e.total = x.minus(arrived), e.total.minus(arrived); x.messages == 0 {
-		q.withdraw(x.id)
+	x.amount, xs.total = x.minus(arrived), xs.total.minus(arrived)
+	if x.messages == 0 {
+		in.withdraw(e, x.id)
 	}
 }
 
-// inquire says whether a commit may still apply. If not, any results that it has left are among those that the queue has now.
-func (q *Queue) inquire(id CommitID) Result {
-	if s := q.Session(id.Gateway); s != nil && s.Epoch == id.Epoch && s.held.find(id.Delivery) != nil {
-		return Result{Code: Undecided}
-	}
-	return q.outflow(ResultLine).span(OK)
-}
-
-// mayBeForDelays reports whether the queue expires, and may be meant to dead-letter its messages just before.
-// Any other queue that expires would take a result with it even if that had come at once.
-func (q *Queue) mayBeForDelays() bool { return q.settings.Expires > 0 && q.settings.DeadLetter }
-
-func (q *Queue) expiresMillis() int64 { return q.usedMillis + q.settings.Expires.Milliseconds() }
-
-// outwaits reports whether the queue puts off its expiry for as long as x takes. A commit that begins
+// putsOff reports whether a queue that mayBeForDelays puts off its expiry for as long as x takes. A commit that begins
 // when it is overdue does not count, or steady commits would keep it for ever.
-func (q *Queue) outwaits(x expectation) bool {
-	return q.mayBeForDelays() && x.sinceMillis < q.expiresMillis()
-}
+func (x expectation) putsOff(expiresMillis int64) bool { return x.sinceMillis < expiresMillis }
 
-// sparedUntilMillis is the earliest that results let the queue expire.
-func (q *Queue) sparedUntilMillis() int64 {
-	switch e := q.inbox.expected; {
-	case e == nil || !q.mayBeForDelays():
-		return 0
-	case slices.ContainsFunc(e.all, q.outwaits):
+// putOff returns when results let a queue expire, which would otherwise do so at some time.
+func (in *Inbox) putOff(e *env, expiresMillis int64) int64 {
+	switch xs := in.expected; {
+	case xs == nil || !e.settings.mayBeForDelays():
+		return expiresMillis
+	case slices.ContainsFunc(xs.all, func(x expectation) bool { return x.putsOff(expiresMillis) }):
 		return Never
 	default:
-		return e.sparedUntilMillis
+		return max(expiresMillis, xs.sparedUntilMillis)
+	}
+}
+
+// restartExpiry follows a change of Settings.Expires.
+func (in *Inbox) restartExpiry() {
+	if in.expected != nil {
+		in.expected.sparedUntilMillis = 0
+	}
+}
+
+func (in *Inbox) readExpectations(r *wire.Reader) {
+	in.expected = &expectations{sparedUntilMillis: r.Int()}
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		in.expect(expectation{readCommitID(r), amount{r.Int(), r.Int()}, r.Int()})
 	}
 }
 
@@ -168,11 +173,4 @@ func (e *expectations) append(b []byte) []byte {
 		b = wire.Int(wire.Int(wire.Int(x.id.append(b), x.messages), x.bodyBytes), x.sinceMillis)
 	}
 	return b
-}
-
-func (q *Queue) readExpectations(r *wire.Reader) {
-	q.inbox.expected = &expectations{sparedUntilMillis: r.Int()}
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		q.expect(expectation{readCommitID(r), amount{r.Int(), r.Int()}, r.Int()})
-	}
 }

@@ -19,16 +19,15 @@ func TestAResultIsExpectedAmidOthersUntilItIsWithdrawn(t *testing.T) {
 	for n := uint64(1); n < 100; n++ {
 		q.nowMillis += time.Hour.Milliseconds()
 		q.vet(vetOf(n, 5))
-		q.noteArrived(resultOf(vetOf(n, 5)))
-		q.noteArrived(resultOf(vetOf(n, 5)))
-		q.noteArrived(&Command{Verb: Publish})
+		q.inbox.noteResult(&q.env, resultOf(vetOf(n, 5)), 0)
+		q.inbox.noteResult(&q.env, resultOf(vetOf(n, 5)), 0)
 		snapshot, _, _ := q.Freeze().Encode()
 		var err error
 		if q, err = Restore(snapshot); err != nil || q.inbox.expected.total != (amount{1, 5}) {
 			t.Fatalf("snapshot %d gives %v", n, err)
 		}
 	}
-	if q.withdraw(slow.Stamp.Commit); q.inbox.expected != nil {
+	if q.inbox.withdraw(&q.env, slow.Stamp.Commit); q.inbox.expected != nil {
 		t.Errorf("%+v is left", q.inbox.expected)
 	}
 }
@@ -39,7 +38,7 @@ func TestSteadyCommitsDoNotKeepAQueueFromExpiring(t *testing.T) {
 	for n := uint64(1); q.UnusedDeadline() > q.nowMillis && n < 100; n++ {
 		q.nowMillis += 1000
 		q.vet(vetOf(n, 5))
-		q.noteArrived(resultOf(vetOf(n-1, 5)))
+		q.inbox.noteResult(&q.env, resultOf(vetOf(n-1, 5)), q.end.expiresMillis(&q.env))
 	}
 	if q.nowMillis != 11_000 {
 		t.Errorf("with commits that take a second, it expires after %d ms", q.nowMillis)
@@ -52,7 +51,7 @@ func TestASmallMoveDoesNotTakeTheRoomThatALargeOneWasPromised(t *testing.T) {
 	move := func(bytes uint64) Code {
 		c := vetOf(bytes, bytes)
 		c.RefuseIfFull = true
-		return q.vet(c).Code
+		return q.vet(c)
 	}
 	if large, tooLarge, small := move(90), move(11), move(10); large != Limited || tooLarge != Full || small != Limited {
 		t.Errorf("of 100 bytes, moves of 90, 11 and 10 got %v, %v and %v", large, tooLarge, small)
@@ -63,7 +62,7 @@ func TestADeadLetterDoesNotTakeAResultsRoomInAnEmptyQueue(t *testing.T) {
 	q := new(Queue)
 	q.settings.MaxLength, q.settings.Overflow = LimitOf(1), RejectPublish
 	q.vet(vetOf(1, 5))
-	if code := q.store(&Command{Verb: Forward, Stamp: &Stamp{Source: 7}}, 1, 0); code != Full {
+	if code := q.add(&Command{Verb: Forward, Stamp: &Stamp{Source: 7}}, 1, 0); code != Full {
 		t.Errorf("the letter got %v", code)
 	}
 }

@@ -43,7 +43,8 @@ func (s *Settings) ReadExtras(r *wire.Reader) {
 		}
 		bits >>= 1
 	}
-	if *s, *r = with, in; bits != 0 {
+	*s, *r = with, in
+	if bits != 0 {
 		r.Fail()
 	}
 }
@@ -61,15 +62,4 @@ type ExtraStats struct {
 // All lists the figures in the order of their encoding. Only ever append to it.
 func (e *ExtraStats) All() []*uint64 {
 	return []*uint64{&e.RememberedIDs, &e.DroppedRepeats, &e.Paused, &e.Parked, &e.BlockedKeys, &e.Acks, &e.Redeliveries}
-}
-
-func (q *Queue) extraStats() (e ExtraStats) {
-	e.Acks, e.Redeliveries = q.tally.acks, q.tally.redeliveries
-	if q.seen != nil {
-		e.RememberedIDs, e.DroppedRepeats = uint64(q.seen.len), q.seen.repeats
-	}
-	if w := q.work; w != nil {
-		e.Paused, e.Parked, e.BlockedKeys = uint64(w.pauses.count.sum()), uint64(w.keys.parked()), uint64(w.keys.table.blocked)
-	}
-	return e
 }

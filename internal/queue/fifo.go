@@ -110,7 +110,8 @@ func (f *fifo) remove(at slot) Message {
 		return f.pop()
 	}
 	messages := f.chunks[at.chunk].messages
-	if f.len--; len(messages) == 1 {
+	f.len--
+	if len(messages) == 1 {
 		f.chunks = slices.Delete(f.chunks, at.chunk, at.chunk+1)
 	} else {
 		f.chunks[at.chunk] = chunk{messages: slices.Concat(messages[:at.position], messages[at.position+1:])}
@@ -149,7 +150,8 @@ func (f *fifo) freeze() fifo {
 	chunks := slices.Clone(f.chunks)
 	for i := range chunks {
 		c := &chunks[i]
-		if c.messages = slices.Clip(c.messages); len(c.messages) <= reusedMessagesMax {
+		c.messages = slices.Clip(c.messages)
+		if len(c.messages) <= reusedMessagesMax {
 			c.messages = slices.Clone(c.messages)
 		}
 	}

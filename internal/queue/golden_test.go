@@ -139,13 +139,13 @@ func (s *stream) tellAnswers() {
 	items, isHeeded := q.Allowance()
 	page, culls := q.PageToCull()
 	s.tell(q.Stats(), q.Length(), q.HasExcess(), q.Deadline(), q.UnusedDeadline(), q.UnattendedFromMillis(), q.OldestUnixMillis(), q.Timed(), q.MayDrop())
-	s.tell(q.State(), q.Ending(), q.EndedLate(), q.HasPassedAll(), q.KeepsUnroutable(), q.InGap(), q.LossRevision(), q.RewoundTerm(), q.StillSinceMillis())
-	s.tell(items, isHeeded, page, culls, q.IsHeldUp(), q.IsStowable(2), q.IsScattered(), q.OrdersByKey(), q.HasRepeats(), q.LastSerial())
-	s.tell(q.FurtherMemoryBytes(), q.WaitingMemoryBytes(), q.IDMemoryBytes(), q.IDsMayGrow(), q.ClaimedAgainst(1), q.WouldDisown(new(Settings)))
-	s.tell(q.Died(), q.Departed(), q.HasResults(), q.ResultBytes(), q.LetterSettings().DeadLetter, q.Count(Queued), q.Count(Leaving))
-	s.tell(q.ExpectsResults(), slices.Collect(q.Expected()), q.Receipt(1), q.HasRefused(1), q.LatestParcels(), q.Outflow(DeadLine).IsFixed())
-	for id, stats := range q.LinesToPage(2, 100) {
-		s.tell(id, stats, q.Spent(id))
+	s.tell(q.State(), q.Ending(), q.EndedLate(), q.HasPassedAll(), q.KeepsUnroutable(), q.Store().InGap(), q.Store().LossRevision(), q.Store().RewoundTerm(), q.StillSinceMillis())
+	s.tell(items, isHeeded, page, culls, q.IsConfined(), q.IsStowable(2), q.Store().IsScattered(), q.OrdersByKey(), q.HasRepeats(), q.Store().LastSerial())
+	s.tell(q.Memory().FurtherBytes, q.Memory().WaitingBytes, q.Memory().IDBytes, q.Memory().IDsMayGrow, q.ClaimedAgainst(1), q.WouldDisown(new(Settings)))
+	s.tell(q.Store().Died(), q.Departed(), q.Store().HasResults(), q.Store().ResultBytes(), q.LetterSettings().DeadLetter, q.Count(Queued), q.Count(Leaving))
+	s.tell(q.Inbox().ExpectsResults(), slices.Collect(q.Inbox().Expected()), q.Inbox().Receipt(1), q.Inbox().HasRefused(1), q.Inbox().LatestParcels(), q.Store().Outflow(DeadLine).IsFixed())
+	for id, stats := range q.Store().LinesToPage(2, 100) {
+		s.tell(id, stats, q.Store().Spent(id))
 	}
 }
 
@@ -153,10 +153,10 @@ func (s *stream) tellAnswers() {
 func (s *stream) tellContents() {
 	for _, part := range []Part{Queued, Leaving} {
 		for e := range s.Export(part, s.now+7, s.read) {
-			s.tell(e.Payload, e.Terms(Priority{}), e.WaitedMillis, e.IsGivenUp)
+			s.tell(e.Payload, (&Command{Terms: e.Terms(Priority{})}).Append(nil), e.WaitedMillis, e.IsGivenUp)
 		}
 	}
-	for m, payload := range s.Messages(s.read) {
+	for m, payload := range s.Messages(s.read, nil) {
 		s.tell(m.Serial(), m.Attempts, m.Redelivered, len(payload), s.Outlives(&m), s.TTLSecondsLeft(&m))
 	}
 	for c := s.Cursor(); ; {
@@ -260,7 +260,8 @@ func (s *stream) publish() Command {
 	c.Data, c.N = s.payload()
 	c.TTLMillis, c.RefuseIfFull = s.limit(8, pick[int64](r, 1, 2000)), s.oneIn(3*s.optionsOneIn)
 	c.MessagePriority = pick(r, Priority{}, Priority{Implied: 2}, Priority{Set: true, Value: uint8(r.IntN(5))})
-	c.DelayMillis = pick(r, 0, WasDelayed, r.Int64N(3000), r.Int64N(3000))
+	delay := pick(r, 0, -1, r.Int64N(3000), r.Int64N(3000))
+	c.DelayMillis, c.WasDelayed = max(delay, 0), delay < 0
 	c.Options = s.options(StartsRun, ContinuesRun, IsRestored, MayRepeat, IsBroadcast, OutlivesTTL, KeepIfStranded, KeepIfStranded, WasStranded, IsBrought)
 	return c
 }
@@ -335,7 +336,7 @@ func (s *stream) commit(gateway ident.Node) Command {
 
 func (s *stream) commands(gateway ident.Node) (cs []Command) {
 	r := s.rnd
-	consumer, outcome := 1+r.Uint64N(2), pick(r, Ack, Ack, Requeue, Return, Outcome(r.IntN(int(FailInDoubt)+1)))
+	consumer, outcome := 1+r.Uint64N(2), pick(r, Ack, Ack, Requeue, Return, Outcome(r.IntN(int(FailUnseen)+1)))
 	var seen uint64
 	if session := s.Session(gateway); session != nil {
 		seen = session.LastDelivery() - min(session.LastDelivery(), r.Uint64N(2)*r.Uint64N(5))
@@ -356,7 +357,7 @@ func (s *stream) commands(gateway ident.Node) (cs []Command) {
 	case n < 56:
 		return one(Command{Verb: Consume, Consumer: consumer, N: r.Uint64N(3) * r.Uint64N(8), Priority: r.Int32N(2), Exclusive: s.oneIn(20)})
 	case n < 68:
-		return one(Command{Verb: pick(r, Cancel, Release), Consumer: consumer, N: seen, Outcome: outcome}, NeverStarted, LeftEarlier, LeftEarlier, WasHeldUp, ClientFailed)
+		return one(Command{Verb: pick(r, Cancel, Release), Consumer: consumer, N: seen, Outcome: outcome}, NeverStarted, LeftEarlier, LeftEarlier, CameLate, ClientFailed)
 	case n < 72:
 		return one(Command{Verb: Get, Consumer: 9})
 	case n < 79:
@@ -387,17 +388,17 @@ func (s *stream) commands(gateway ident.Node) (cs []Command) {
 }
 
 func (s *stream) page() {
-	r, lines := s.rnd, slices.Collect(s.Lines)
+	r, lines := s.rnd, slices.Collect(s.Store().Lines)
 	switch n := r.IntN(10); {
 	case n < 3:
 		for _, id := range lines {
-			if stats := s.Line(id); stats.TailFrom < stats.End && !s.oneIn(4) {
+			if stats := s.Store().Line(id); stats.TailFrom < stats.End && !s.oneIn(4) {
 				s.enter(Op{Kind: Spill, Line: id, First: stats.TailFrom + r.Uint64N(3)}, Op{Kind: Spill, Line: id, First: stats.TailFrom + r.Uint64N(9)}, Op{Kind: Spill, Line: id, First: stats.End})
 			}
 		}
 	case n < 7:
 		for _, id := range lines {
-			if middle := s.Line(id).Middle; middle.Len() > 0 && !s.oneIn(4) {
+			if middle := s.Store().Line(id).Middle; middle.Len() > 0 && !s.oneIn(4) {
 				s.enter(Op{Kind: Load, Line: id, Commands: s.pages[middle.From]})
 			}
 		}
@@ -412,7 +413,7 @@ func (s *stream) page() {
 }
 
 func (s *stream) passOn() {
-	o := s.Outflow(pick(s.rnd, DeadLine, DeadLine, ResultLine))
+	o := s.Store().Outflow(pick(s.rnd, DeadLine, DeadLine, ResultLine))
 	op := Op{Kind: pick(s.rnd, Bury, Amend, Amend), Line: o.ID, First: o.Line().End - min(o.Line().End, s.rnd.Uint64N(3)), Revision: o.Outbox().Version, Commands: []byte{1}}
 	op.Heard = s.rnd.Uint64N(2)
 	s.enter(op)
@@ -430,7 +431,7 @@ func (s *stream) judgeGateway() {
 func (s *stream) upset() {
 	s.term++
 	switch n := s.rnd.IntN(10); {
-	case s.InGap() || n < 1:
+	case s.Store().InGap() || n < 1:
 		s.enter(Op{Kind: Rewind, First: s.term * s.rnd.Uint64N(2)})
 	case n < 2:
 		s.enter(Op{Kind: Gap, First: s.term})
@@ -451,7 +452,7 @@ func (s *stream) upset() {
 // giveUp loses some payloads, and perhaps the first page of a line.
 func (s *stream) giveUp() {
 	var loss Loss
-	for m, payload := range s.Messages(s.read) {
+	for m, payload := range s.Messages(s.read, nil) {
 		if e, isCold := m.Cold(); payload != nil && s.oneIn(12) && isCold {
 			loss.Bytes = loss.Bytes.Union(cold.SetOf(e))
 		} else if !isCold && s.oneIn(25) {
@@ -462,8 +463,8 @@ func (s *stream) giveUp() {
 	loss.Entries = slices.Compact(loss.Entries)
 	exposure := s.Exposure(loss.Holes)
 	s.tell(exposure)
-	for id := range s.Lines {
-		if middle := s.Line(id).Middle; middle.Len() > 0 && s.oneIn(3) {
+	for id := range s.Store().Lines {
+		if middle := s.Store().Line(id).Middle; middle.Len() > 0 && s.oneIn(3) {
 			page, messages := ReadPage(s.pages[middle.From])
 			var sum Pages
 			for _, m := range exposure.Culled.Left(page.From, messages) {
@@ -472,5 +473,5 @@ func (s *stream) giveUp() {
 			*loss.PagesOf(id), loss.Bytes = Pages{page.From, -sum.Messages, -sum.Bytes, -sum.BodyBytes}, loss.Bytes.Union(cold.SetOf(page.Extent))
 		}
 	}
-	s.enter(Op{Kind: GiveUp, Revision: s.LossRevision(), Loss: &loss})
+	s.enter(Op{Kind: GiveUp, Revision: s.Store().LossRevision(), Loss: &loss})
 }

@@ -9,16 +9,23 @@ import (
 //
 // Some clients cancel their consumers as the first step of a close, and the successor must not be led past what that
 // gives back. But an application may also cancel and keep its messages for good. Only its gateway can tell which,
-// since a fault may hold up either the answer to the cancel or the close. So the wait ends with its Keep, or its fence.
+// since a fault may delay either the answer to the cancel or the close. So the wait ends with its Keep, or its fence.
 type handover struct {
 	gateway             ident.Node
 	consumer, unsettled uint64
 }
 
-// beginHandover precedes the end of a consumer, which may be nil.
-func (q *Queue) beginHandover(c *consumer) {
-	if q.settings.SingleActiveConsumer && c != nil && c.unacked > 0 {
-		q.handover = handover{c.session.Gateway, c.id, c.unacked}
+// beginHandover precedes the end of a consumer.
+func (ss *sessions) beginHandover(e *env, c *consumer) {
+	if e.settings.SingleActiveConsumer && c.unacked > 0 {
+		ss.handover = handover{c.session.Gateway, c.id, c.unacked}
+	}
+}
+
+// keep applies a Keep.
+func (ss *sessions) keep(s *Session, consumer uint64) {
+	if ss.handover.awaits(s, consumer) {
+		ss.handover = handover{}
 	}
 }
 
@@ -26,33 +33,27 @@ func (q *Queue) beginHandover(c *consumer) {
 // a message while that consumer still holds some: it may give those back, and its successor must not be led past them.
 //
 // A consumer without credit outranks nobody. After a fence it has none until its client has shown that it is still there.
-func (q *Queue) yield() (isWaiting bool) {
-	if q.settings.activeMode() != oneActiveYields {
+func (ss *sessions) yield(e *env) (isWaiting bool) {
+	if e.settings.activeMode() != oneActiveYields {
 		return false
 	}
-	active := q.consumers.first()
-	next := q.consumers.firstWithCredit(active)
+	active := ss.consumers.first()
+	next := ss.consumers.firstWithCredit(active)
 	if next == nil || next.priority <= active.priority {
 		return false
 	}
 	if active.unacked > 0 {
 		return true
 	}
-	q.consumers.remove(active)
-	q.consumers.remove(next)
-	q.consumers.insertAfter(nil, next)
-	q.lineUp(active)
+	ss.consumers.remove(active)
+	ss.consumers.remove(next)
+	ss.consumers.insertAfter(nil, next)
+	ss.lineUp(e, active)
 	return false
 }
 
 func (h *handover) awaits(s *Session, consumer uint64) bool {
 	return h.unsettled > 0 && h.gateway == s.Gateway && h.consumer == consumer
-}
-
-func (h *handover) noteSettled(s *Session, d *Delivery) {
-	if h.awaits(s, d.Consumer) {
-		h.unsettled--
-	}
 }
 
 func (h *handover) append(b []byte) []byte {

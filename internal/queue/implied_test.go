@@ -10,8 +10,8 @@ func TestASnapshotSaysWhetherImpliedPrioritiesCount(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if restored.ranksImplied != want {
-			t.Errorf("with %d messages, ranksImplied is %v", q.ready(), restored.ranksImplied)
+		if restored.store.ready.ranksImplied != want {
+			t.Errorf("with %d messages, ranksImplied is %v", q.store.ready.len(), restored.store.ready.ranksImplied)
 		}
 		q.publish("")
 	}

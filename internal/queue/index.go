@@ -25,7 +25,8 @@ type consumerIndex struct {
 // deliveriesTo is Deliveries for one consumer.
 func (s *Session) deliveriesTo(consumer, after uint64) iter.Seq[*Delivery] {
 	count := int(min(uint64(s.held.live), s.lastDelivery-min(after, s.lastDelivery)))
-	if s.scanned += count; s.held.live <= scanMax {
+	s.scanned += count
+	if s.held.live <= scanMax {
 		s.scanned, s.byConsumer = 0, nil
 	}
 	if count <= scanMax || s.scanned <= scansPerIndex*s.held.live {

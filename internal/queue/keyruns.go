@@ -1,32 +1,13 @@
 package queue
 
 // With WorkRules.KeyPrefetch above 1, a consumer that is given a key's message also gets the next few that are parked.
-// Together they are a run, and all of them hold the key. The key is passed on once the consumer has settled the whole run.
+// Together they are a run, and all of them own the key. The key is passed on once the consumer has settled the whole run.
 //
 // A message that comes back from a run waits at the front of its lane, sorted by serial. It is then delivered alone.
 // If any of them has earned a pause, the first takes the longest of those, and the others wait behind it.
 
 // KeyPrefetchMax bounds a run. To sort all of it back into the lane takes time with the square of its length.
 const KeyPrefetchMax = 1000
-
-// extendRun follows the delivery of a key's only holder to a consumer.
-func (q *Queue) extendRun(c *consumer, key tag) {
-	k, most := &q.work.keys, q.settings.Work.Rules().KeyPrefetch
-	if most <= 1 {
-		return
-	}
-	for held := uint16(1); held < most && c.hasCredit(); held++ {
-		i, isBusy := k.table.find(key)
-		if next := k.first(i); !isBusy || next == nil || next.wasDelivered() || q.hasExpired(next) {
-			return
-		}
-		k.table.lanes.Edit(i).inRun = held + 1
-		m := q.unpark(i)
-		m.tag |= holdsKey
-		q.countReady(&m, -1)
-		q.deliverTo(c, m)
-	}
-}
 
 // ContinuesRun reports whether the session also holds the message before a delivery in its run.
 func (s *Session) ContinuesRun(d *Delivery) bool {
@@ -37,37 +18,43 @@ func (s *Session) ContinuesRun(d *Delivery) bool {
 	return previous != nil && previous.tag.key() == d.tag.key()
 }
 
-// returnToLane takes back a message if it is part of a run, and reports whether it was. pauses says that it has earned a pause.
-func (q *Queue) returnToLane(m Message, pauses bool) bool {
-	if q.work == nil || m.tag&holdsKey == 0 {
-		return false
+// extendRun removes the next message of a key whose consumer holds so many, if that may join them.
+func (k *keys) extendRun(t ttlClock, key tag, held uint16) (m Message, ok bool) {
+	i, isBusy := k.table.find(key)
+	if next := k.first(i); !isBusy || next == nil || next.wasDelivered() || t.hasExpired(next) {
+		return m, false
 	}
-	t := &q.work.keys.table
-	i, isBusy := t.find(m.tag.key())
-	if !isBusy || t.lanes.At(i).inRun == 0 {
-		return false
-	}
-	if l := t.lanes.Edit(i); pauses {
-		l.pausesAfter = max(l.pausesAfter, m.Attempts)
-	}
-	m.tag &^= holdsKey
-	t.insert(t.block(i), m)
-	q.work.keys.noteFirst(&m)
-	q.watchExpiry(&m)
-	q.releaseKey(m.tag.key())
-	return true
+	k.table.lanes.Edit(i).inRun = held + 1
+	m = k.unpark(t, i)
+	m.tag |= ownsKey
+	return m, true
 }
 
-// releaseKey is for a message that holds its key no longer.
-func (q *Queue) releaseKey(key tag) {
-	t := &q.work.keys.table
-	switch i, isBusy := t.find(key); {
-	case !isBusy:
-	case t.lanes.At(i).inRun > 1:
-		t.lanes.Edit(i).inRun--
-	default:
-		q.passKey(i)
+func (k *keys) hasRun(key tag) bool {
+	i, isBusy := k.table.find(key)
+	return isBusy && k.table.lanes.At(i).inRun > 0
+}
+
+// takeBack parks a message of a run again. pauses says that it has earned a pause. release must follow.
+func (k *keys) takeBack(t ttlClock, m Message, pauses bool) {
+	i, _ := k.table.find(m.tag.key())
+	if l := k.table.lanes.Edit(i); pauses {
+		l.pausesAfter = max(l.pausesAfter, m.Attempts)
 	}
+	m.tag &^= ownsKey
+	k.table.insert(k.table.block(i), m)
+	k.noteFirst(&m)
+	k.watchExpiry(t, &m)
+}
+
+// release is for a message that owns its key no longer. If no other does, the key is free, and must be passed.
+func (k *keys) release(key tag) (position int, isFree bool) {
+	i, isBusy := k.table.find(key)
+	if isBusy && k.table.lanes.At(i).inRun > 1 {
+		k.table.lanes.Edit(i).inRun--
+		return i, false
+	}
+	return i, isBusy
 }
 
 // splitOffRuns returns the listed messages in two parts. The first have come back from runs of which later ones may still be held.

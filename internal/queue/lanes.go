@@ -6,13 +6,14 @@ import (
 	"github.com/drover-mq/drover/internal/base/chunked"
 )
 
-// A lane is the state of one busy key.
+// A lane is the state of one busy key. Either one message owns the key, or a run does, or the lane awaitsLoad.
+// In each case the lane is blocked if it has parked messages.
 type lane struct {
 	key tag
 	// The key's parked messages are in a list of count nodes from first to last, and then in line unless that is zero.
 	first, last, count int32
 	line               LineID
-	// awaitsLoad says that no message holds the key, because the next is in a page.
+	// awaitsLoad says that no message owns the key, because the next is in a page.
 	awaitsLoad bool
 	// inRun counts the unsettled messages of the key's run, if it has one: see keyruns.go.
 	inRun uint16
@@ -25,7 +26,7 @@ type node struct {
 	next int32
 }
 
-// laneTable holds the lanes and their lists. It has no pointer for each, so freezing a million
+// laneTable has the lanes and their lists. It has no pointer for each, so freezing a million
 // is cheap, and the garbage collector does not walk them. Every copy has its lanes in the same order.
 type laneTable struct {
 	// lanes begins with the blocked ones, which have parked messages.
@@ -61,6 +62,9 @@ func (t *laneTable) add(l lane) int {
 
 // remove drops a lane that is not blocked.
 func (t *laneTable) remove(i int) {
+	if i < t.blocked {
+		bug("lane %d is removed, although the first %d are blocked", i, t.blocked)
+	}
 	delete(t.positions, t.lanes.At(i).key)
 	last := t.lanes.Len() - 1
 	if i < last {
@@ -109,6 +113,9 @@ func (t *laneTable) newNode(m Message) (at int32) {
 
 // push appends a message to the list of a blocked lane.
 func (t *laneTable) push(i int, m Message) {
+	if i >= t.blocked {
+		bug("lane %d parks a message, although only the first %d are blocked", i, t.blocked)
+	}
 	at, l := t.newNode(m), t.lanes.Edit(i)
 	if l.count == 0 {
 		l.first = at
@@ -130,7 +137,8 @@ func (t *laneTable) insert(i int, m Message) {
 		}
 		link = &n.next
 	}
-	if t.nodes.Edit(int(at)).next, *link = *link, at; later == 0 {
+	t.nodes.Edit(int(at)).next, *link = *link, at
+	if later == 0 {
 		l.last = at
 	}
 	l.count++
@@ -151,7 +159,8 @@ func (t *laneTable) list(l *lane) iter.Seq[Message] {
 	return func(yield func(Message) bool) {
 		for at, left := l.first, l.count; left > 0; left-- {
 			n := t.nodes.At(int(at))
-			if at = n.next; !yield(n.Message) {
+			at = n.next
+			if !yield(n.Message) {
 				return
 			}
 		}

@@ -20,9 +20,9 @@ func newFourthQueue(t testing.TB, s Settings, rules WorkRules) *workQueue {
 
 // catchUp does what a leader would, and loads no more than that.
 func (q *workQueue) catchUp() {
-	for q.awaitsLoad() || q.cullOnce() {
-		for id := range q.Lines {
-			if q.line(id).awaitsLoad() {
+	for q.store.ready.awaitsLoad() || q.cullOnce() {
+		for id := range q.Store().Lines {
+			if q.store.line(id).awaitsLoad() {
 				q.load(id)
 			}
 		}
@@ -32,7 +32,7 @@ func (q *workQueue) catchUp() {
 func (q *workQueue) expectDeadThrough(last uint32) {
 	q.t.Helper()
 	var count uint32
-	for _, m := range q.Dead(0) {
+	for _, m := range q.deadAtHand {
 		if count++; numberOf(q.read(m.Piece())) != count {
 			q.t.Fatalf("letter %d is %s", count, q.name(m))
 		}
@@ -49,7 +49,7 @@ func TestDropHeadTakesTheOldestOfAllKeys(t *testing.T) {
 	q.published = 0
 	q.publish(slices.Repeat([]string{"a", "b", "b", "a", "c", "a"}, 200)...) // Two keys get lines, and one keeps its list.
 	for range 10 {
-		q.apply(0, Op{Kind: Spill, Line: firstKeyLine, First: q.Line(firstKeyLine).TailFrom + 50})
+		q.apply(0, Op{Kind: Spill, Line: firstKeyLine, First: q.Store().Line(firstKeyLine).TailFrom + 50})
 	}
 	q.reconfigure(Settings{MaxLength: LimitOf(100), DeadLetter: true}, keyAndRetry)
 	q.catchUp()
@@ -78,7 +78,7 @@ func TestDropHeadKeepsTheRetriesFromBeforeAnUpgradeUntilAllMustGo(t *testing.T) 
 	for _, name := range []string{"5", "6", "7"} {
 		q.settle(Ack, name)
 	}
-	if q.ready()+q.unacked != 0 {
+	if q.store.ready.len()+q.store.ready.held != 0 {
 		t.Errorf("without the newest three the queue has %+v", q.Stats())
 	}
 }
@@ -103,11 +103,11 @@ func TestDropHeadFindsTheOldestPausedMessagesOnDiskAndLeavesTheRestThere(t *test
 	q := pausedAtRandom(t, 500)
 	q.reconfigure(Settings{MaxLength: LimitOf(300), DeadLetter: true}, WorkRules{Retry: oneSecond})
 	q.catchUp()
-	if q.expectDeadThrough(200); q.work.pauses.count.atHand > 50 {
-		t.Errorf("%d paused messages are in memory", q.work.pauses.count.atHand)
+	if q.expectDeadThrough(200); q.store.ready.work.pauses.atHand > 50 {
+		t.Errorf("%d paused messages are in memory", q.store.ready.work.pauses.atHand)
 	}
 	q.pass(2000)
-	if q.catchUp(); q.unacked != 300 || q.ready() != 0 {
+	if q.catchUp(); q.store.ready.held != 300 || q.store.ready.len() != 0 {
 		t.Errorf("after the pause the queue has %+v", q.Stats())
 	}
 }
@@ -126,7 +126,7 @@ func TestDropHeadReadsAPageOnceForARunOfItsMessages(t *testing.T) {
 	for range 60 {
 		q.publish("")
 	}
-	if q.expectDeadThrough(61); q.culling != nil {
+	if q.expectDeadThrough(61); q.store.ready.culling != nil {
 		t.Error("the page is still in memory")
 	}
 }
@@ -135,7 +135,7 @@ func TestDropHeadWaitsForNoPageThatWasGivenUp(t *testing.T) {
 	q, id := pausedAtRandom(t, 200), pauseLine(1000)
 	q.reconfigure(Settings{MaxLength: LimitOf(150)}, WorkRules{Retry: oneSecond})
 	q.catchUp()
-	page, messages := ReadPage(q.pages[q.line(id).middle.ages[1].From])
+	page, messages := ReadPage(q.pages[q.store.line(id).middle.ages[1].From])
 	left := q.Exposure(Holes{}).Culled.Left(page.From, messages)
 	loss := Loss{Holes: Holes{Bytes: cold.SetOf(page.Extent)}}
 	*loss.PagesOf(id) = Pages{page.From, len(left), int64(len(left)) * int64(left[0].Length), 4 * int64(len(left))}
@@ -161,8 +161,8 @@ func TestALetterThatAloneExceedsTheLimitEntersAnEmptyQueueThatWouldRefuseIt(t *t
 		for number, want := range []Code{OK, Full} {
 			letter := q.message("", Terms{})
 			letter.Verb, letter.Stamp = Forward, &Stamp{Source: 5, Round: Round{1, 1}, Number: uint64(number + 1)}
-			if got := q.command(letter, 1).Code; got != want || q.ready() != 1 {
-				t.Errorf("overflow %d: letter %d got code %d, and %d are ready", overflow, number+1, got, q.ready())
+			if got := q.command(letter, 1).Code; got != want || q.store.ready.len() != 1 {
+				t.Errorf("overflow %d: letter %d got code %d, and %d are ready", overflow, number+1, got, q.store.ready.len())
 			}
 		}
 	}
@@ -171,7 +171,7 @@ func TestALetterThatAloneExceedsTheLimitEntersAnEmptyQueueThatWouldRefuseIt(t *t
 func TestALargeDeliveryLimitIsReached(t *testing.T) {
 	q := newFourthQueue(t, Settings{DeliveryLimit: LimitOf(math.MaxUint16 + 1), DeadLetter: true}, WorkRules{})
 	q.publish("")
-	q.fresh.first().Attempts = math.MaxUint16 - 1
+	q.store.ready.fresh.first().Attempts = math.MaxUint16 - 1
 	q.do(subscribe)
 	for range 3 {
 		q.expectDead()

@@ -1,14 +1,8 @@
 package queue
 
 import (
-	"bytes"
-	"encoding/binary"
-	"hash/crc32"
-	"iter"
 	"slices"
 
-	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
@@ -74,42 +68,6 @@ func ReturnAddresses() cold.Extent {
 	return cold.Extent{From: firstReturnLine.start(), To: linesMax.start()}
 }
 
-// asideLines yields the return lines, the pause lines and the key lines.
-func (q *Queue) asideLines(yield func(*furtherLine) bool) {
-	for _, l := range q.stowed.all() {
-		if !yield(l) {
-			return
-		}
-	}
-	q.work.lines(yield)
-}
-
-// Lines yields every line that the queue has.
-func (q *Queue) Lines(yield func(LineID) bool) {
-	for l := range q.asideLines {
-		if !yield(l.id) {
-			return
-		}
-	}
-	if !yield(FreshLine) || !yield(DeadLine) || q.results != nil && !yield(ResultLine) {
-		return
-	}
-	for i := 0; i < len(q.others) && yield(q.others[i].id); i++ {
-	}
-}
-
-// DeadAtHand is how many dead messages a Spill leaves at hand. One that Dead has
-// yielded among the first so many is therefore never hidden again.
-//
-// It bounds a parcel of package deadletter, which takes two commits however few it carries.
-// A queue of delays passes on all its traffic that way, so it keeps more.
-func (q *Queue) DeadAtHand() int {
-	if q.settings.Order.Delays {
-		return 8192
-	}
-	return 1024
-}
-
 // A page takes no more messages once it has reached one of these.
 const (
 	pageMessages = 1024
@@ -137,7 +95,8 @@ type middle struct {
 // passTo forgets the pages below an address.
 func (m *middle) passTo(address uint64) {
 	passed, _ := m.ages.find(address)
-	if m.From, m.ages = address, m.ages[passed:]; len(m.ages) == 0 {
+	m.From, m.ages = address, m.ages[passed:]
+	if len(m.ages) == 0 {
 		m.ages = nil
 	}
 }
@@ -154,14 +113,29 @@ func (t *totals) add(m *Message, sign int) {
 	t.bodyBytes += int64(sign) * int64(m.bodyBytes)
 }
 
+func (t totals) plus(o totals) totals {
+	return totals{t.count + o.count, t.bytes + o.bytes, t.bodyBytes + o.bodyBytes}
+}
+
+func (t totals) minus(o totals) totals { return t.plus(totals{-o.count, -o.bytes, -o.bodyBytes}) }
+
+// inMemory yields the messages of the head and the tail.
+func (l *line) inMemory(yield func(Message) bool) {
+	for _, f := range [...]*fifo{&l.head, &l.tail} {
+		for m := range f.all {
+			if !yield(m) {
+				return
+			}
+		}
+	}
+}
+
 func (l *line) len() int { return l.head.len + l.middle.count + l.tail.len }
 
 func (l *line) sum() totals {
 	t := l.middle.totals
-	for _, f := range [...]*fifo{&l.head, &l.tail} {
-		for m := range f.all {
-			t.add(&m, +1)
-		}
+	for m := range l.inMemory {
+		t.add(&m, +1)
 	}
 	return t
 }
@@ -207,23 +181,7 @@ func (l *line) remove(f *fifo, at slot) Message {
 	return m
 }
 
-// atHand yields, from some position on, the messages that are ahead of the middle.
-func (l *line) atHand(from int) iter.Seq2[int, *Message] {
-	return func(yield func(int, *Message) bool) {
-		for i := from; i < l.head.len; i++ {
-			if !yield(i, l.head.at(i)) {
-				return
-			}
-		}
-		for i := max(from, l.head.len); l.middle.count == 0 && i < l.len(); i++ {
-			if !yield(i, l.tail.at(i-l.head.len)) {
-				return
-			}
-		}
-	}
-}
-
-// clear empties the line, and returns what it held. It reads no page.
+// clear empties the line, and returns what it had. It reads no page.
 func (l *line) clear() totals {
 	dropped := l.middle.totals
 	l.middle.totals = totals{}
@@ -281,7 +239,8 @@ func (l *line) load(head []byte) {
 	if len(messages) == 0 || page.From != l.middle.From || page.To > l.middle.To {
 		return
 	}
-	if messages = l.middle.ages.Left(page.From, messages); len(messages) > l.middle.count {
+	messages = l.middle.ages.Left(page.From, messages)
+	if len(messages) > l.middle.count {
 		return
 	}
 	for _, m := range messages {
@@ -299,49 +258,30 @@ func (l *line) readPage(head []byte) (Page, []Message) {
 	return page, messages
 }
 
-// line returns an empty one, which is not kept, for a line that the queue does not have.
-func (q *Queue) line(id LineID) *line {
-	switch id {
-	case FreshLine:
-		return &q.fresh
-	case DeadLine, ResultLine:
-		return &q.outflow(id).line
-	}
-	if l := q.further(id); l != nil {
-		return &l.line
-	}
-	return new(line)
-}
-
-// spill moves a line's tail, up to a position, into pages. The first of them are
+// spill moves the messages of the tail below a position into pages. The first of them are
 // loaded at once, so that a consumer who has nearly kept up need not wait.
-func (q *Queue) spill(id LineID, below uint64) {
-	if q.work.withholdsSpills(id) {
-		return
-	}
-	l, stats := q.line(id), q.Line(id)
+func (l *line) spill(e *env, id LineID, stats LineStats, below uint64) {
 	if l.middle.To == 0 {
 		l.middle.Extent = cold.Extent{From: id.start(), To: id.start()}
 	}
 	atHand := 1
 	if id.IsOutflow() {
-		atHand = q.DeadAtHand()
+		atHand = e.DeadAtHand()
 	}
 	for left := int(min(max(below, stats.TailFrom)-stats.TailFrom, uint64(l.tail.len))); left > 0; {
 		page, count, eldest := l.spillPage(left)
-		if q.isFourth && !id.isSortedByAge() {
+		if e.isFourth && !id.isSortedByAge() {
 			l.middle.ages = append(l.middle.ages, PageAge{From: page.Address, Eldest: eldest})
 		}
-		left, page.Hurried = left-count, q.settings.Order.Delays || id >= firstPauseLine
+		left, page.Hurried = left-count, e.settings.Order.Delays || id >= firstPauseLine
 		if l.head.len < atHand {
 			l.load(page.Head)
 		}
-		if q.Spilled != nil {
-			q.Spilled(page)
+		if e.Spilled != nil {
+			e.Spilled(page)
 		}
 	}
 	l.tail.shrink()
-	q.countOthers()
 }
 
 // LineStats is what a leader needs to know to propose a Spill or a Load. A position
@@ -353,42 +293,6 @@ type LineStats struct {
 	TailBytes                           int64
 }
 
-// Line describes one of the queue's lines.
-func (q *Queue) Line(id LineID) LineStats {
-	switch id {
-	case FreshLine:
-		return q.fresh.stats(q.published - q.diverted)
-	case DeadLine, ResultLine:
-		return q.Outflow(id).Line()
-	}
-	if l := q.further(id); l != nil && l.len() > 0 {
-		return l.stats(l.pushed)
-	}
-	return q.line(id).stats(0)
-}
-
-// LinesToPage yields FreshLine, the outflows, and the further lines that have a middle, or a tail of at least
-// so many messages or bytes. A leader asks at every step, and a queue may have hundreds that need nothing.
-func (q *Queue) LinesToPage(tailMessages int, tailBytes int64) iter.Seq2[LineID, LineStats] {
-	return func(yield func(LineID, LineStats) bool) {
-		if !yield(FreshLine, q.Line(FreshLine)) || !yield(DeadLine, q.Line(DeadLine)) || q.results != nil && !yield(ResultLine, q.Line(ResultLine)) {
-			return
-		}
-		offer := func(l *furtherLine) bool {
-			worthALook := l.middle.From < l.middle.To || l.tail.len >= tailMessages || l.tailBytes >= tailBytes
-			return !worthALook || yield(l.id, l.stats(l.pushed))
-		}
-		for _, l := range q.othersUnlessEmpty() {
-			if !offer(l) {
-				return
-			}
-		}
-		if q.work.len()+q.stowed.len() > 0 {
-			q.asideLines(offer)
-		}
-	}
-}
-
 // stats takes the position after the line's last message.
 func (l *line) stats(end uint64) LineStats {
 	s := LineStats{Middle: l.middle.Extent, TailBytes: l.tailBytes, End: end}
@@ -396,89 +300,4 @@ func (l *line) stats(end uint64) LineStats {
 	s.MiddleFrom = s.TailFrom - uint64(l.middle.count)
 	s.HeadFrom = s.MiddleFrom - uint64(l.head.len)
 	return s
-}
-
-// A page starts a block. Its head says all about its messages, whose payloads follow:
-//
-//	page  "page" address count payload-bytes size-of-details details... checksum:4  payload...
-//
-// The first two fields let pages be found in files for which no state is left. The checksum
-// is for salvage alone: the head shares a block with the first payloads, and may outlive them.
-const pageMagic = "page"
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-func appendPageHead(address uint64, page totals, details []byte) []byte {
-	b := wire.Uint(append(make([]byte, 0, 32+len(details)), pageMagic...), address)
-	return append(wire.Bytes(wire.Int(wire.Count(b, page.count), page.bytes), details), make([]byte, crc32.Size)...)
-}
-
-// SumHead fills in the checksum of a head that Spilled was given. It covers the group, since a
-// write that landed in the wrong file may have left another queue's head at the same address.
-func SumHead(g ident.Group, head []byte) {
-	binary.LittleEndian.PutUint32(head[len(head)-crc32.Size:], headChecksum(g, head))
-}
-
-func headChecksum(g ident.Group, head []byte) uint32 {
-	return crc32.Update(uint32(g), castagnoli, head[:len(head)-crc32.Size])
-}
-
-// IntactHead returns the head of a group's page at an address, if there is one and it passes its
-// checksum. read gives all of some whole blocks, which may be damaged.
-func IntactHead(g ident.Group, address uint64, read func(blocks cold.Extent) []byte) []byte {
-	head := read(cold.Extent{From: address, To: address + cold.BlockBytes})
-	p, ok := PeekPage(head)
-	if !ok || p.From != address {
-		return nil
-	}
-	if len(head) < p.HeadBytes {
-		head = read(cold.Extent{From: address, To: address + uint64(p.HeadBytes)}.Blocks())
-	}
-	if head = head[:p.HeadBytes]; binary.LittleEndian.Uint32(head[len(head)-crc32.Size:]) != headChecksum(g, head) {
-		return nil
-	}
-	return head
-}
-
-// Page is what the start of a page's head says.
-type Page struct {
-	cold.Extent // its blocks
-	Messages    int
-	HeadBytes   int
-
-	detailsBytes int
-}
-
-// PeekPage reads the start of a page. A block of it is enough.
-func PeekPage(data []byte) (p Page, ok bool) {
-	r := wire.NewReader(data)
-	magic, address, count, payloadBytes, detailsBytes := r.Take(len(pageMagic)), r.Uint(), r.Uint(), uint64(r.Int()), r.Uint()
-	if r.Err() != nil || !bytes.Equal(magic, []byte(pageMagic)) || count == 0 || count > pageMessages ||
-		detailsBytes > count*detailsBytesMax || max(address, payloadBytes) > cold.AddressMax/2 {
-		return Page{}, false
-	}
-	p = Page{Messages: int(count), HeadBytes: len(data) - r.Len() + int(detailsBytes) + crc32.Size, detailsBytes: int(detailsBytes)}
-	p.Extent = cold.Extent{From: address, To: address + uint64(p.HeadBytes) + payloadBytes}.Blocks()
-	return p, p.From == address
-}
-
-// ReadPage decodes the whole head of a page. It returns no messages if it is malformed.
-func ReadPage(head []byte) (Page, []Message) {
-	p, ok := PeekPage(head)
-	if !ok || len(head) < p.HeadBytes {
-		return p, nil
-	}
-	end := p.HeadBytes - crc32.Size
-	r := messageReader{Reader: wire.NewReader(head[end-p.detailsBytes : end])}
-	messages := slices.Grow([]Message(nil), p.Messages)
-	address := p.From + uint64(p.HeadBytes)
-	for range p.Messages {
-		m := r.details()
-		m.source, address = address, address+uint64(m.Length)
-		messages = append(messages, m)
-	}
-	if r.Err() != nil || address > p.To {
-		return p, nil
-	}
-	return p, messages
 }

@@ -68,11 +68,13 @@ func (q *pagedQueue) command(c Command, times int) Result {
 	return Result{}
 }
 
-func (q *pagedQueue) spill(id LineID) { q.apply(0, Op{Kind: Spill, Line: id, First: q.Line(id).End}) }
+func (q *pagedQueue) spill(id LineID) {
+	q.apply(0, Op{Kind: Spill, Line: id, First: q.Store().Line(id).End})
+}
 
 // load loads one page, and reports whether there was one.
 func (q *pagedQueue) load(id LineID) bool {
-	middle := q.Line(id).Middle
+	middle := q.Store().Line(id).Middle
 	if middle.Len() == 0 {
 		return false
 	}
@@ -93,7 +95,7 @@ func (q *pagedQueue) cullOnce() bool {
 
 // loadAll loads one page of each line, and reports whether there was any.
 func (q *pagedQueue) loadAll() (any bool) {
-	for id := range q.Lines {
+	for id := range q.Store().Lines {
 		any = q.load(id) || any
 	}
 	return any
@@ -111,15 +113,15 @@ func (q *pagedQueue) describe() string {
 	}
 	state, _, _ := q.Freeze().Encode()
 	loaded, _ := Restore(state)
-	for id := range loaded.Lines {
-		for l := loaded.line(id); l.middle.count > 0; {
+	for id := range loaded.Store().Lines {
+		for l := loaded.store.line(id); l.middle.count > 0; {
 			l.load(q.pages[l.middle.From])
 		}
 	}
 	for _, m := range loaded.messages() {
 		show(m)
 	}
-	return fmt.Sprint(b.String(), q.Stats(), q.readyBodyBytes)
+	return fmt.Sprint(b.String(), q.Stats(), q.store.ready.bodyBytes)
 }
 
 // Both queues get the same commands. One is spilled at random, and loaded before the next.
@@ -141,8 +143,8 @@ func TestPagingChangesNothingThatClientsSee(t *testing.T) {
 				for paged.loadAll() { // Time has passed, so the head may have expired.
 				}
 			}
-			for id := range paged.Lines {
-				for line := paged.Line(id); rnd.IntN(3) > 0; line = paged.Line(id) {
+			for id := range paged.Store().Lines {
+				for line := paged.Store().Line(id); rnd.IntN(3) > 0; line = paged.Store().Line(id) {
 					paged.apply(0, Op{Kind: Spill, Line: id, First: line.TailFrom + rnd.Uint64N(4)})
 				}
 			}
@@ -180,7 +182,7 @@ func TestAGetWaitsForALoadAndAPurgeDoesNot(t *testing.T) {
 	if r := q.command(Command{Verb: Get}, 1); r.Code != OK || r.Messages != 1999 {
 		t.Fatalf("a get after a load gave %+v", r)
 	}
-	late := q.pages[q.Line(FreshLine).Middle.From]
+	late := q.pages[q.Store().Line(FreshLine).Middle.From]
 	if r := q.command(Command{Verb: Purge}, 1); r.Messages != 1999 {
 		t.Fatalf("a purge gave %+v", r)
 	}
@@ -201,12 +203,12 @@ func TestADeepBacklogExpiresIntoADeepDeadLine(t *testing.T) {
 	}
 	for q.Stats().Dead > 0 {
 		var next uint64
-		for position, m := range q.Dead(0) {
+		for position, m := range q.deadAtHand {
 			if next = position + 1; string(q.read(m.Piece())) != "0123456789" || m.Reason != Expired {
 				t.Fatalf("dead message %d is %+v", position, m)
 			}
 		}
-		q.apply(0, Op{Kind: Bury, First: next, Revision: q.dead.outbox.Version})
+		q.apply(0, Op{Kind: Bury, First: next, Revision: q.store.out.dead.outbox.Version})
 		q.load(DeadLine)
 	}
 	if q.Stats().Bytes != 0 {
@@ -217,7 +219,7 @@ func TestADeepBacklogExpiresIntoADeepDeadLine(t *testing.T) {
 func TestALengthLimitReachesIntoTheMiddle(t *testing.T) {
 	q := deepQueue(t, Settings{}, 5000)
 	q.apply(0, Op{Kind: Configure, Revision: 2, Settings: &Settings{MaxBytes: LimitOf(6 * 1500)}})
-	for q.oldest() == nil {
+	for q.store.ready.first(&q.env) == nil {
 		q.load(FreshLine)
 	}
 	if ready := q.Stats().Ready; ready != 1500 {
@@ -229,13 +231,13 @@ func TestSalvageLosesOnlyThePageThatIsDamaged(t *testing.T) {
 	q := deepQueue(t, Settings{}, 4000)
 	q.command(Command{Verb: Get}, 10)
 	q.command(Command{Verb: Publish, Data: []byte("0123456789")}, 5)
-	lost, count := q.Line(FreshLine).Middle.From, 0
+	lost, count := q.Store().Line(FreshLine).Middle.From, 0
 	for _, payload := range q.Messages(func(p cold.Piece) []byte {
 		if p.Entry == 0 && p.From == lost {
 			return nil
 		}
 		return q.read(p)
-	}) {
+	}, nil) {
 		if count++; string(payload) != "0123456789" {
 			t.Fatalf("message %d is %q", count, payload)
 		}
@@ -270,11 +272,11 @@ func TestAQueueDoesNotEndWhileItsExcessWaitsToBeLoaded(t *testing.T) {
 		q.command(Command{Verb: Consume, Consumer: 1, N: Paused}, 1)
 		q.command(Command{Verb: Cancel, Consumer: 1}, 1)
 		for more := true; more; more = q.load(FreshLine) {
-			q.replan(&Op{Kind: Bury, Revision: q.dead.outbox.Version, First: q.dead.buried + uint64(q.dead.len())})
+			q.store.replan(&Op{Kind: Bury, Revision: q.store.out.dead.outbox.Version, First: q.store.out.dead.buried + uint64(q.store.out.dead.len())})
 			q.apply(5000)
 		}
-		if !q.Sealed() || q.dead.buried != 3*pageMessages {
-			t.Errorf("%s: sealed is %v after %d letters", name, q.Sealed(), q.dead.buried)
+		if !q.Sealed() || q.store.out.dead.buried != 3*pageMessages {
+			t.Errorf("%s: sealed is %v after %d letters", name, q.Sealed(), q.store.out.dead.buried)
 		}
 	}
 }
@@ -283,7 +285,7 @@ func TestAFullQueueTakesAMessageThatIsDueUnlessItCanDeadLetterIt(t *testing.T) {
 	q := newPagedQueue(t)
 	q.apply(0, Op{Kind: Configure, Revision: 1, Settings: &Settings{MaxLength: Limit{Set: true}, Overflow: RejectPublishDLX}})
 	var due Command
-	due.Verb, due.Data, due.DelayMillis = Publish, []byte("m"), WasDelayed
+	due.Verb, due.Data, due.WasDelayed = Publish, []byte("m"), true
 	if r := q.command(due, 1); r.Code != OK || q.Length() != 1 {
 		t.Errorf("the answer is %+v, and it has %d messages", r, q.Length())
 	}
@@ -301,11 +303,11 @@ func TestAQueueDoesNotEndWhileExpiredMessagesWaitToBeLoaded(t *testing.T) {
 	}
 	q.command(Command{Verb: Cancel, Consumer: 1}, 1)
 	for more := true; more; more = q.load(FreshLine) {
-		q.replan(&Op{Kind: Bury, Revision: q.dead.outbox.Version, First: q.Died()})
+		q.store.replan(&Op{Kind: Bury, Revision: q.store.out.dead.outbox.Version, First: q.Store().Died()})
 		q.apply(5000)
 	}
-	if !q.Sealed() || q.dead.buried != 3*pageMessages {
-		t.Errorf("sealed is %v after %d letters", q.Sealed(), q.dead.buried)
+	if !q.Sealed() || q.store.out.dead.buried != 3*pageMessages {
+		t.Errorf("sealed is %v after %d letters", q.Sealed(), q.store.out.dead.buried)
 	}
 }
 
@@ -323,7 +325,7 @@ func TestAClaimSaysWhichLettersWaitEvenWhileMoreAreDying(t *testing.T) {
 	q.command(Command{Verb: Publish, Data: []byte("m"), N: 1}, 3*pageMessages)
 	q.spill(FreshLine)
 	q.apply(0, Op{Kind: Configure, Revision: 1, Settings: &Settings{DeadLetter: true, MaxLength: Limit{Set: true}}})
-	q.replan(&Op{Kind: Bury, Revision: q.dead.outbox.Version, First: 24})
+	q.store.replan(&Op{Kind: Bury, Revision: q.store.out.dead.outbox.Version, First: 24})
 	if r := q.command(Command{Verb: Claim}, 1); r.Code != Shedding || r.Buried != 24 || r.Messages != pageMessages-24 || r.Consumers != 2*pageMessages {
 		t.Errorf("it says %+v", r)
 	}
@@ -337,11 +339,11 @@ func TestTheRestOfASpilledTailTakesLittleMemory(t *testing.T) {
 		before := q.describe()
 		q.apply(0, Op{Kind: Spill, Line: FreshLine, First: uint64(count - rest)})
 		places := 0
-		for _, c := range q.fresh.tail.chunks {
+		for _, c := range q.store.ready.fresh.tail.chunks {
 			places += cap(c.messages)
 		}
-		if q.fresh.tail.len != rest || places > 2*rest || q.describe() != before {
-			t.Errorf("of %d messages, %d are left in %d places", count, q.fresh.tail.len, places)
+		if q.store.ready.fresh.tail.len != rest || places > 2*rest || q.describe() != before {
+			t.Errorf("of %d messages, %d are left in %d places", count, q.store.ready.fresh.tail.len, places)
 		}
 	}
 }
@@ -355,7 +357,7 @@ func TestACopyCountsItsRecordsOfDeliveries(t *testing.T) {
 	if q.Stats().Unacked != count {
 		t.Fatalf("the queue has %+v", q.Stats())
 	}
-	if q.WaitingMemoryBytes()+q.FurtherMemoryBytes() == 0 {
+	if q.Memory().WaitingBytes+q.Memory().FurtherBytes == 0 {
 		t.Errorf("%d deliveries count for nothing", count)
 	}
 }

@@ -15,9 +15,9 @@ func (q *pagedQueue) pieces() (pieces []cold.Piece) {
 	if err != nil {
 		q.t.Fatal(err)
 	}
-	for id := range loaded.Lines {
-		for l := loaded.line(id); l.middle.Len() > 0; {
-			loaded.load(id, q.pages[l.middle.From])
+	for id := range loaded.Store().Lines {
+		for l := loaded.store.line(id); l.middle.Len() > 0; {
+			loaded.store.load(&loaded.env, id, q.pages[l.middle.From], loaded.kill)
 		}
 	}
 	var bytes int64
@@ -37,9 +37,9 @@ func TestAGiveUpDropsExactlyTheMessagesThatTouchItsHoles(t *testing.T) {
 		q.apply(0, ordering(seed)...)
 		for index := uint64(2); index <= 300; index++ {
 			q.apply(int64(index), randomOp(rnd, &q.Queue, index))
-			lines := slices.Collect(q.Lines)
+			lines := slices.Collect(q.Store().Lines)
 			id := lines[rnd.IntN(len(lines))]
-			q.apply(0, Op{Kind: Spill, Line: id, First: q.Line(id).TailFrom + rnd.Uint64N(3)})
+			q.apply(0, Op{Kind: Spill, Line: id, First: q.Store().Line(id).TailFrom + rnd.Uint64N(3)})
 			if rnd.IntN(4) == 0 {
 				q.load(id)
 			}
@@ -54,8 +54,8 @@ func TestAGiveUpDropsExactlyTheMessagesThatTouchItsHoles(t *testing.T) {
 				loss.Bytes = cold.SetOf(victim.Extent)
 			}
 			// Without the dispatch that follows an op, which may expire or drop the next message.
-			q.giveUp(q.LossRevision(), &loss)
-			q.giveUp(q.LossRevision()-1, &Loss{Holes: Holes{Bytes: cold.Set{{To: cold.AddressMax}}}}) // It is too late.
+			q.giveUp(q.Store().LossRevision(), &loss)
+			q.giveUp(q.Store().LossRevision()-1, &Loss{Holes: Holes{Bytes: cold.Set{{To: cold.AddressMax}}}}) // It is too late.
 			got, want := q.pieces(), slices.DeleteFunc(before, loss.Touch)
 			byPlace := func(a, b cold.Piece) int { return slices.Compare([]uint64{a.Entry, a.From}, []uint64{b.Entry, b.From}) }
 			if !slices.Equal(slices.SortedFunc(slices.Values(got), byPlace), slices.SortedFunc(slices.Values(want), byPlace)) {
@@ -80,13 +80,13 @@ func TestAfterAGapEveryMessageIsTakenOnceAndNoneIsDropped(t *testing.T) {
 	q.command(publish, 3)
 	q.sent -= 2
 	q.command(publish, 3) // Two of these are sent again.
-	if q.apply(0, Op{Kind: Rewind, First: 7}); !q.InGap() {
+	if q.apply(0, Op{Kind: Rewind, First: 7}); !q.Store().InGap() {
 		t.Fatal("an old Rewind has ended the gap")
 	}
 	q.apply(0, Op{Kind: Rewind, First: 8})
 
 	messages := q.messages()
-	if q.InGap() || len(messages) != 6 || slices.ContainsFunc(messages, func(m Message) bool { return !m.Redelivered }) {
+	if q.Store().InGap() || len(messages) != 6 || slices.ContainsFunc(messages, func(m Message) bool { return !m.Redelivered }) {
 		t.Fatalf("the queue has %+v", messages)
 	}
 }

@@ -25,7 +25,7 @@ func TestAMessageThatExpiresAfterItsQueueHasLostItsRouteIsKept(t *testing.T) {
 			if s := q.Stats(); s.Ready != 0 || s.Dead != c.letters {
 				t.Errorf("the queue has %+v", s)
 			}
-			for _, m := range q.Dead(0) {
+			for _, m := range q.deadAtHand {
 				if !m.IsBrought() {
 					t.Fatal("a letter would be dropped for want of a route")
 				}

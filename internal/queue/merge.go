@@ -69,28 +69,24 @@ func (s *stowage) sourceOf(g *merge) (source *furtherLine) {
 	return source
 }
 
-// mergeReturnLines takes a merge as far as the messages at hand, and the bounds of a Stow, allow.
-func (q *Queue) mergeReturnLines(moved *totals) {
-	s := q.stowed
+// merge takes a merge as far as the messages at hand, and the bounds of a Stow, allow.
+func (s *stowage) merge(e *env, moved *totals) {
 	if !s.canMerge() {
 		return
 	}
 	g := s.nextMerge()
-	to := s.open(g.to)
-	from, wasEmpty := to.pushed, to.len() == 0
-	for s.merging = g; !moved.fillAStow() && !s.awaitsLoad(g); {
-		source := s.sourceOf(g)
-		if source == nil || !hasAddresses(to) {
-			s.merging = nil
-			break
+	s.merging = g
+	s.fill(e, g.to, stowedAtHand, func(to *furtherLine) {
+		for !moved.fillAStow() && !s.awaitsLoad(g) {
+			source := s.sourceOf(g)
+			if source == nil || !hasAddresses(to) {
+				s.merging = nil
+				return
+			}
+			m := s.pop(&source.line)
+			moved.add(&m, +1)
+			s.lastPlaces[g.to] = m.place
+			s.push(to, m)
 		}
-		m := source.pop()
-		moved.add(&m, +1)
-		s.lastPlaces[g.to] = m.place
-		to.add(m)
-	}
-	if wasEmpty {
-		q.spill(to.id, from+stowedAtHand)
-	}
-	q.spill(to.id, to.pushed)
+	})
 }

@@ -24,7 +24,7 @@ type Message struct {
 	Redelivered bool
 	// Reason is why it died, if it has, or else Waiting, isStowed or zero.
 	Reason Reason
-	// These fill padding: see ordinal and markBits.
+	// These fill padding: see ordinal, and marks.go.
 	ordinalHigh uint16
 	ordinalLow  uint32
 }
@@ -35,18 +35,15 @@ const ordinalMax = 1<<46 - 1
 // lastOrdinal is reached after a year of a million messages a second. Later ones count as equally old.
 const lastOrdinal = 1<<45 - 1
 
-// markBits are those of Message.ordinalHigh that are no part of the ordinal.
-const markBits = inDoubtBit | keepBit | broughtBit
-
 // ordinal counts the queue's messages from 1, in the order of their publishing. It is zero in
 // one that is dead, that was published before version.Fourth, or that was delayed before version.Fifth.
 func (m *Message) ordinal() uint64 {
-	return uint64(m.ordinalHigh&^markBits)<<32 | uint64(m.ordinalLow)
+	return uint64(m.ordinalHigh&^uint16(allMarks))<<32 | uint64(m.ordinalLow)
 }
 
 func (m *Message) setOrdinal(n uint64) {
 	n = min(n, lastOrdinal)
-	m.ordinalHigh, m.ordinalLow = m.ordinalHigh&markBits|uint16(n>>32), uint32(n)
+	m.ordinalHigh, m.ordinalLow = m.ordinalHigh&uint16(allMarks)|uint16(n>>32), uint32(n)
 }
 
 // Index is that of the entry which has the payload, or zero if it has been spilled.
@@ -79,11 +76,16 @@ func (m *Message) Piece() cold.Piece {
 	return cold.Piece{Entry: m.Index(), Extent: cold.Extent{From: from, To: from + uint64(m.Length)}}
 }
 
-func (q *Queue) countAttempt(m *Message) {
-	if m.Attempts < math.MaxUint16 || q.isFourth && m.Attempts < math.MaxUint32 {
+// isStowed stands for the Reason of a message in a return line, which keeps its place even in a page.
+const isStowed = Committed + 1
+
+// newMessage returns that of a command, whose Data lies at the given offset of an entry.
+func newMessage(c *Command, index uint64, offset int) Message {
+	return Message{source: index, Offset: uint32(offset), Length: uint32(len(c.Data)), bodyBytes: uint32(c.N)}
+}
+
+func (m *Message) countAttempt(e *env) {
+	if m.Attempts < math.MaxUint16 || e.isFourth && m.Attempts < math.MaxUint32 {
 		m.Attempts++
 	}
 }
-
-// isStowed stands for the Reason of a message in a return line, which keeps its place even in a page.
-const isStowed = Committed + 1

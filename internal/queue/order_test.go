@@ -28,7 +28,7 @@ func (q *orderedQueue) do(c Command) {
 
 func (q *orderedQueue) publish(number int, terms Terms) {
 	q.do(Command{Verb: Publish, Data: binary.BigEndian.AppendUint32(nil, uint32(number)), N: 4, Terms: terms})
-	for id := range q.Lines {
+	for id := range q.Store().Lines {
 		if q.rnd.IntN(8) == 0 {
 			q.spill(id)
 		}
@@ -107,13 +107,13 @@ func TestADelayedMessageLeavesOnTime(t *testing.T) {
 			}
 			for q.apply(q.now); q.loadAll(); {
 			}
-			for _, m := range q.Dead(0) {
+			for _, m := range q.deadAtHand {
 				if at := due[q.numberOf(m)]; q.now < at || q.now > max(at, resumedAt)+2*delayGrainMillis {
 					t.Fatalf("seed %d: a message that was due at %d left at %d", seed, at, q.now)
 				}
 				left++
 			}
-			q.apply(q.now, Op{Kind: Bury, First: uint64(left), Revision: q.dead.outbox.Version})
+			q.apply(q.now, Op{Kind: Bury, First: uint64(left), Revision: q.store.out.dead.outbox.Version})
 		}
 	}
 }
@@ -166,7 +166,7 @@ func TestAReturnedMessageExpiresBehindAReturnedOneOfAHigherPriority(t *testing.T
 				t.Fatalf("at %d ms, %d messages are ready, and not %d", q.now, q.Stats().Ready, want.ready)
 			}
 		}
-		if q.Deadline() != Never || q.numberOf(q.oldest()) != 0 {
+		if q.Deadline() != Never || q.numberOf(q.store.ready.first(&q.env)) != 0 {
 			t.Fatal("the message without a TTL is not the one that is left")
 		}
 	}

@@ -2,6 +2,7 @@ package queue
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -32,64 +33,100 @@ type Outbox struct {
 // IsOutflow reports whether the line's messages are for other queues.
 func (id LineID) IsOutflow() bool { return id == DeadLine || id == ResultLine }
 
-// outflow returns an empty one, which is not kept, for results that the queue has never had.
-func (q *Queue) outflow(id LineID) *outflow {
+// outflows are a queue's two outflows, and what it knows of the dead letters' route.
+type outflows struct {
+	dead    outflow
+	results *outflow // nil until the first commit
+	// formerSettings, if set, are the last that had a dead-letter exchange.
+	formerSettings *Settings
+	// hadRouteThrough is the ordinal of the last message that was stored before the queue lost its dead-letter exchange, or zero.
+	hadRouteThrough uint64
+}
+
+// of returns an empty one, which is not kept, for results that the queue has never had.
+func (os *outflows) of(id LineID) *outflow {
 	switch {
 	case id != ResultLine:
-		return &q.dead
-	case q.results != nil:
-		return q.results
+		return &os.dead
+	case os.results != nil:
+		return os.results
 	}
 	return new(outflow)
 }
 
-func (q *Queue) pushResult(m Message) {
-	if q.results == nil {
-		q.results = new(outflow)
-	}
-	q.results.push(m)
-}
-
-func (q *Queue) resultCount() int {
-	if q.results == nil {
+func (os *outflows) resultCount() int {
+	if os.results == nil {
 		return 0
 	}
-	return q.results.len()
+	return os.results.len()
 }
 
-// leaving counts the dead letters and the results.
-func (q *Queue) leaving() int { return q.dead.len() + q.resultCount() }
+// len counts the dead letters and the results.
+func (os *outflows) len() int { return os.dead.len() + os.resultCount() }
 
-// ResultBytes is the size of the results among them.
-func (q *Queue) ResultBytes() int64 {
-	o := q.outflow(ResultLine)
-	bytes := o.middle.bytes + o.tailBytes
-	for m := range o.head.all {
-		bytes += int64(m.Length)
-	}
-	return bytes
-}
-
-// end is the position after the last message.
-func (o *outflow) end() uint64 { return o.buried + uint64(o.len()) }
-
-// span tells a gateway the positions of the messages.
-func (o *outflow) span(code Code) Result {
-	return Result{Code: code, Buried: o.buried, Messages: uint64(o.len())}
-}
-
-// replan applies a Bury or an Amend.
-func (q *Queue) replan(op *Op) {
-	o := q.outflow(op.Line)
-	if op.Revision != o.outbox.Version {
+// add takes a dead letter or a result. It lets no letter take a former route that all earlier ones have finished with.
+func (os *outflows) add(m Message, why Reason) {
+	m.place, m.tag = 0, 0
+	m.setOrdinal(0)
+	m.setDeath(why)
+	if why == Committed {
+		if os.results == nil {
+			os.results = new(outflow)
+		}
+		os.results.push(m)
 		return
 	}
+	if os.dead.len() == 0 {
+		os.formerSettings = nil
+	}
+	os.dead.push(m)
+}
+
+// letterSettings returns those that say where the dead letters go.
+func (os *outflows) letterSettings(e *env) *Settings { return cmp.Or(os.formerSettings, &e.settings) }
+
+// reroute precedes a change of settings. Letters that wait keep their route if the new settings have none.
+//
+// A message keeps the TTL that it got when it arrived. If its queue then loses its dead-letter exchange, as when one policy
+// gave both and is deleted, no setting has ever said that the message may be dropped. So it is kept as a brought one is.
+// To take away only the route, and keep the TTL, does ask for the drop.
+func (os *outflows) reroute(e *env, next *Settings, published uint64) {
+	if next.DeadLetter || os.dead.len() == 0 {
+		os.formerSettings = nil
+	} else {
+		os.formerSettings = new(*os.letterSettings(e))
+	}
+	keepsTTL := next.MessageTTLMillis.Set && next.MessageTTLMillis == e.settings.MessageTTLMillis
+	if e.isFifth && e.settings.DeadLetter && !next.DeadLetter && !keepsTTL {
+		os.hadRouteThrough = published
+	}
+}
+
+// hasLostItsRoute reports whether a message that dies had a dead-letter exchange while it waited for that.
+func (os *outflows) hasLostItsRoute(e *env, m *Message, why Reason) bool {
+	return why == Expired && !e.settings.DeadLetter && os.hadRouteThrough > 0 && m.ordinal() <= os.hadRouteThrough
+}
+
+// seal drops all but the positions and versions.
+func (os *outflows) seal() {
+	os.dead.line, os.dead.outbox.Plan = line{}, nil
+	if os.results != nil {
+		os.results.line, os.results.outbox.Plan = line{}, nil
+	}
+}
+
+// replan applies a Bury or an Amend, and returns the size of the messages that it frees.
+func (o *outflow) replan(op *Op) (freedBytes int64) {
+	if op.Revision != o.outbox.Version {
+		return 0
+	}
 	for ; o.buried < op.First && o.first() != nil; o.buried++ {
-		q.bytes -= int64(o.pop().Length)
+		freedBytes += int64(o.pop().Length)
 	}
 	o.dropSpentBooks()
 	o.outbox.Version++
-	switch o.hasCursors = op.Kind == Amend && o.len() > 0; {
+	o.hasCursors = op.Kind == Amend && o.len() > 0
+	switch {
 	case op.Kind == Amend && !o.hasCursors:
 		o.outbox.Plan = nil
 	case op.Heard > 0:
@@ -97,15 +134,18 @@ func (q *Queue) replan(op *Op) {
 	default:
 		o.outbox.Plan = bytes.Clone(op.Commands)
 	}
+	return freedBytes
 }
 
-// voidPlan follows a salvage. A plan names letters by position, and the positions have changed. Its letters may have arrived.
-func (q *Queue) voidPlan(o *outflow) {
-	if len(o.outbox.Plan) > 0 {
+// voidPlan follows a salvage. A plan names letters by position, and the positions have changed.
+// Its letters may have arrived, so if there was one, all are flagged.
+func (o *outflow) voidPlan() (hasFlagged bool) {
+	hasFlagged = len(o.outbox.Plan) > 0
+	if hasFlagged {
 		o.flagAll()
-		q.rewoundTerm = max(q.rewoundTerm, 1) // So the flags are passed on. No session has heard a lower term.
 	}
 	o.outbox = Outbox{Version: o.outbox.Version + 1}
+	return hasFlagged
 }
 
 // frozen may be called on nil.
@@ -114,6 +154,14 @@ func (o *outflow) frozen() *outflow {
 		return nil
 	}
 	return &outflow{o.freeze(), o.buried, o.outbox, o.hasCursors, slices.Clone(o.books)}
+}
+
+// end is the position after the last message.
+func (o *outflow) end() uint64 { return o.buried + uint64(o.len()) }
+
+// span tells a gateway the positions of the messages.
+func (o *outflow) span(code Code) Result {
+	return Result{Code: code, Buried: o.buried, Messages: uint64(o.len())}
 }
 
 func (w *messageWriter) results(o *outflow) {
@@ -134,13 +182,10 @@ func (r *messageReader) results(o *outflow, isFourth bool) {
 
 // Outflow shows one of a queue's outflows, until the next Apply.
 type Outflow struct {
-	ID    LineID
-	queue *Queue
-	flow  *outflow
+	ID     LineID
+	flow   *outflow
+	losses *losses
 }
-
-// Outflow takes DeadLine or ResultLine.
-func (q *Queue) Outflow(id LineID) Outflow { return Outflow{id, q, q.outflow(id)} }
 
 // resultsSourceBit is above every queue's group.
 const resultsSourceBit = 1 << 62
@@ -165,8 +210,7 @@ func (o Outflow) HasCursors() bool { return o.flow.hasCursors }
 // IsFixed reports whether a plan may name the messages that are not at hand. It may not while
 // their pages have messages that were given up, since the others change their positions as those are loaded.
 func (o Outflow) IsFixed() bool {
-	lost := o.queue.losses.bytes
-	return o.flow.hasCursors && (len(lost) == 0 || !Holes{Bytes: lost}.Touch(cold.Piece{Extent: o.flow.middle.Extent}))
+	return o.flow.hasCursors && !o.losses.holes().Touch(cold.Piece{Extent: o.flow.middle.Extent})
 }
 
 // At returns the message at a position, or nil if it is in a page, or behind pages and not fixed.
@@ -175,7 +219,8 @@ func (o Outflow) At(position uint64) *Message {
 	if i < uint64(l.head.len) {
 		return l.head.at(int(i))
 	}
-	if i -= uint64(l.head.len + l.middle.count); i < uint64(l.tail.len) && (l.middle.count == 0 || o.IsFixed()) {
+	i -= uint64(l.head.len + l.middle.count)
+	if i < uint64(l.tail.len) && (l.middle.count == 0 || o.IsFixed()) {
 		return l.tail.at(int(i))
 	}
 	return nil

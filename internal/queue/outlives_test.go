@@ -12,7 +12,7 @@ func TestAMessageOutlivesALoweredTTLAlsoBesideADeadLetterExchange(t *testing.T) 
 	q.publish("")
 	for ttl, want := range map[int64]bool{60_000: false, 3000: true} {
 		q.reconfigure(Settings{DeadLetter: true, MessageTTLMillis: LimitOf(ttl)}, WorkRules{})
-		for m := range q.Messages(q.read) {
+		for m := range q.Messages(q.read, nil) {
 			if q.Outlives(&m) != want {
 				t.Errorf("under a TTL of %d ms, its mark is not %t", ttl, want)
 			}
@@ -39,7 +39,7 @@ func TestWhatIsLeftOfAMovedMessagesTTLOnlyLengthensItsQueues(t *testing.T) {
 		header := (&amqp.Properties{Expiration: c.expiration}).Encode()
 		q.do(Command{Verb: Publish, Data: amqp.NewMessage("", "", header, []byte("body")), N: 4, Terms: Terms{TTLMillis: c.left, Options: OutlivesTTL}})
 		var got []uint32
-		for m := range q.Messages(q.read) {
+		for m := range q.Messages(q.read, nil) {
 			got = append(got, q.TTLSecondsLeft(&m))
 		}
 		if len(got) != 1 || got[0] != c.wantSeconds {

@@ -14,15 +14,15 @@ const gatherBytes = 32 << 20
 // messagesOutOfLine returns those that are held, returned, paused or listed in a lane, the older before the newer.
 // Those without an ordinal are in the order of the log. If one has been spilled, they are in order of first delivery
 // as far as that is known, which keeps the order of each key.
-func (q *Queue) messagesOutOfLine(readHead func(address uint64) []byte) []Message {
-	w := cmp.Or(q.work, new(work))
+func (s *Store) messagesOutOfLine(held iter.Seq[*Delivery], readHead func(address uint64) []byte) []Message {
+	w := cmp.Or(s.ready.work, new(work))
 	fromRuns, listed := w.keys.table.splitOffRuns()
-	for _, l := range q.stowed.inUse() {
+	for _, l := range s.ready.returns.linesInUse() {
 		for m := range l.stored(readHead) {
 			fromRuns = append(fromRuns, m.unstowed())
 		}
 	}
-	messages := q.deliveredMessages(fromRuns...)
+	messages := s.deliveredMessages(held, fromRuns...)
 	for _, l := range w.pauses.lines {
 		messages = slices.AppendSeq(messages, l.stored(readHead))
 	}
@@ -37,12 +37,10 @@ func (q *Queue) messagesOutOfLine(readHead func(address uint64) []byte) []Messag
 }
 
 // deliveredMessages returns those that are held, returned or condemned, and any others, by place.
-func (q *Queue) deliveredMessages(others ...Message) []Message {
-	messages := append(slices.AppendSeq(others, q.returned.all), q.requeues.condemnedMessages()...)
-	for _, s := range q.sessions {
-		for d := range s.Deliveries(0) {
-			messages = append(messages, d.Message)
-		}
+func (s *Store) deliveredMessages(held iter.Seq[*Delivery], others ...Message) []Message {
+	messages := append(slices.AppendSeq(others, s.ready.returns.atHand.all), s.requeues.condemnedMessages()...)
+	for d := range held {
+		messages = append(messages, d.Message)
 	}
 	slices.SortFunc(messages, func(a, b Message) int { return cmp.Compare(a.place, b.place) })
 	return messages
@@ -68,10 +66,12 @@ func gathered(messages iter.Seq[Message], payloadOf func(*Message) []byte) iter.
 			return !slices.ContainsFunc(window, func(it *item) bool { return !yield(it.Message, it.payload) })
 		}
 		for m := range messages {
-			if window, bytes = append(window, &item{Message: m}), bytes+int(m.Length); bytes < gatherBytes {
+			window, bytes = append(window, &item{Message: m}), bytes+int(m.Length)
+			if bytes < gatherBytes {
 				continue
 			}
-			if !flush() {
+			wantsMore := flush()
+			if !wantsMore {
 				return
 			}
 			window, bytes = nil, 0

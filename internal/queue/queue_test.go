@@ -49,7 +49,7 @@ func randomOp(rnd *rand.Rand, q *Queue, index uint64) Op {
 	case 0:
 		op.Kind = Fence
 	case 1:
-		op.Kind, op.First, op.Revision = []OpKind{Bury, Amend}[q.dead.outbox.Version%2], q.dead.buried+rnd.Uint64N(9), q.dead.outbox.Version+rnd.Uint64N(2)
+		op.Kind, op.First, op.Revision = []OpKind{Bury, Amend}[q.store.out.dead.outbox.Version%2], q.store.out.dead.buried+rnd.Uint64N(9), q.store.out.dead.outbox.Version+rnd.Uint64N(2)
 	case 2:
 		op.Epoch.Counter, op.First = op.Epoch.Counter+1, 1
 	case 4, 5:
@@ -57,7 +57,7 @@ func randomOp(rnd *rand.Rand, q *Queue, index uint64) Op {
 		withdraw := Command{Verb: Withdraw, Stamp: vetOf(rnd.Uint64N(3), 0).Stamp}
 		op.Commands = withdraw.Append(vetOf(rnd.Uint64N(3), 2).Append(commit.Append(nil)))
 	case 6:
-		results := q.outflow(ResultLine)
+		results := q.store.out.of(ResultLine)
 		op.Kind, op.Line, op.First, op.Revision = Amend, ResultLine, results.buried+rnd.Uint64N(5), results.outbox.Version
 	case 3:
 		op.Kind, op.Revision, op.Settings = Configure, index, &Settings{
@@ -88,10 +88,6 @@ func randomHistory(t testing.TB, seed, entries uint64, each func(q *Queue, entry
 		each(q, entry)
 		if err := applyTwice(t, q, index, entry); err != nil {
 			t.Fatal(err)
-		}
-		kept := q.inOthers
-		if q.countOthers(); q.inOthers != kept {
-			t.Fatalf("after entry %d the further lines have %+v, and were counted as %+v", index, q.inOthers, kept)
 		}
 	}
 }
@@ -136,13 +132,13 @@ func TestAFrozenQueueStaysAsItWas(t *testing.T) {
 			q.flagAll()
 		}
 		if i < 30 {
-			q.fresh.push(Message{source: i + 1, Offset: 1})
+			q.store.ready.fresh.push(Message{source: i + 1, Offset: 1})
 			for j := range uint32(150) {
-				q.fresh.push(Message{source: i + 1, Offset: j + 1})
+				q.store.ready.fresh.push(Message{source: i + 1, Offset: j + 1})
 			}
 		}
-		for range min(80, q.ready()) {
-			q.takeOldest()
+		for range min(80, q.store.ready.len()) {
+			q.store.ready.takeFirst(&q.env)
 		}
 	}
 }
@@ -168,7 +164,7 @@ func publishes(first uint64, count, size int) []byte {
 	return EncodeEntry(1, []Op{op})
 }
 
-func backlog(t testing.TB, entries int) *Queue {
+func queueWith(t testing.TB, entries int) *Queue {
 	q := new(Queue)
 	for i := range entries {
 		if err := q.Apply(uint64(i+1), publishes(uint64(100*i+1), 100, 16)); err != nil {
@@ -182,19 +178,19 @@ func TestBacklogIsSmallAndInOrder(t *testing.T) {
 	if size := unsafe.Sizeof(Message{}); size > 56 {
 		t.Errorf("a message takes %d bytes", size)
 	}
-	q := backlog(t, 50)
+	q := queueWith(t, 50)
 	if state, live, _ := q.Freeze().Encode(); len(state) > 6*5000 || len(live) != 50 {
 		t.Errorf("5,000 messages take %d bytes of snapshot and %d entries", len(state), len(live))
 	}
 	var last Message
 	for range 5000 {
-		m := q.takeOldest()
+		m := q.store.ready.takeFirst(&q.env)
 		if m.Index() < last.Index() || m.Index() == last.Index() && m.Offset <= last.Offset {
 			t.Fatalf("%+v follows %+v", m, last)
 		}
 		last = m
 	}
-	if q.fresh.tail.chunks != nil {
+	if q.store.ready.fresh.tail.chunks != nil {
 		t.Error("an empty queue keeps its chunks")
 	}
 }
@@ -234,7 +230,7 @@ func BenchmarkSnapshot(b *testing.B) {
 	var before, after runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&before)
-	q := backlog(b, messages/100)
+	q := queueWith(b, messages/100)
 	runtime.GC()
 	runtime.ReadMemStats(&after)
 	var state []byte
@@ -262,10 +258,10 @@ func TestTheAgeOfTheOldestMessage(t *testing.T) {
 		if got := q.OldestUnixMillis() / 1000; got > second || got < second-seconds/25 {
 			t.Fatalf("the message of second %d is said to be of second %d", second, got)
 		}
-		q.takeOldest()
+		q.store.ready.takeFirst(&q.env)
 	}
-	if len(q.arrivals) > marksMax || q.OldestUnixMillis() != 0 {
-		t.Errorf("%d marks, and an empty queue has an age", len(q.arrivals))
+	if len(q.store.ready.arrivals) > marksMax || q.OldestUnixMillis() != 0 {
+		t.Errorf("%d marks, and an empty queue has an age", len(q.store.ready.arrivals))
 	}
 }
 
@@ -277,5 +273,31 @@ func TestOnlyPublishesAndDeadLettersAddMessages(t *testing.T) {
 		if got := AddsMessages(entry); got != (verb == Publish || verb == Forward) {
 			t.Errorf("verb %d: %t", verb, got)
 		}
+	}
+}
+
+// BenchmarkAMessagesLife publishes, delivers and acknowledges, a hundred to an entry.
+func BenchmarkAMessagesLife(b *testing.B) {
+	Audits = false
+	defer func() { Audits = true }()
+	const batch = 100
+	q, publish := new(Queue), Command{Verb: Publish, Data: make([]byte, 16), N: 16}
+	op := Op{Kind: Batch, Gateway: 1, First: 1, Format: fifthFormat, Commands: (&Command{Verb: Consume, Consumer: 1}).Append(nil)}
+	b.ReportAllocs()
+	for sent, acked, index := uint64(1), uint64(0), uint64(1); b.Loop(); index++ {
+		var acks []byte
+		for last := uint64(0); acked < (index-1)*batch; last = acked {
+			acked++
+			acks = AppendDelivery(acks, last, acked)
+		}
+		for range batch {
+			op.Commands = publish.Append(op.Commands)
+		}
+		op.Commands = (&Command{Verb: Credit, Consumer: 1, N: WindowBytes}).Append((&Command{Verb: Settle, Data: acks}).Append(op.Commands))
+		if err := q.Apply(index, EncodeEntry(int64(index), []Op{op})); err != nil || q.Stats().Unacked != batch {
+			b.Fatal(err, q.Stats())
+		}
+		sent += batch + 2
+		op.First, op.Commands = sent+1, op.Commands[:0]
 	}
 }

@@ -68,8 +68,8 @@ func TestAMessageAtItsLimitIsKeptUnseenUntilItsConsumerGoesOnOrEnds(t *testing.T
 				t.Errorf("a snapshot, a backup or a salvage misses it: the live entries are %v", live)
 			}
 			c.next(s)
-			if s.want(c.letters, 4*int64(c.letters)); s.q.requeues != nil {
-				t.Errorf("it still has %+v", s.q.requeues)
+			if s.want(c.letters, 4*int64(c.letters)); s.q.store.requeues != nil {
+				t.Errorf("it still has %+v", s.q.store.requeues)
 			}
 		})
 	}

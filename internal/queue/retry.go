@@ -15,11 +15,10 @@ const (
 	resumedMax = 4096
 )
 
-// pauses holds the messages that wait for a retry.
+// pauses has the messages that wait for a retry.
 type pauses struct {
-	lines []*furtherLine // by falling ID
-	// The rest follows from the lines: see reviewPauses.
-	count         othersCount
+	lineSet // by falling ID
+	// The rest follows from the lines: see review.
 	due, expiring soonest
 	awaitsLoad    bool
 }
@@ -43,44 +42,29 @@ func pauseLine(millis int64) LineID {
 	return min(firstPauseLine+LineID(exponent<<pauseClassBits)+LineID(grains>>exponent), firstKeyLine-1)
 }
 
-// retry takes back a message after an attempt that has counted.
-func (q *Queue) retry(m Message, o Outcome) {
-	rules := q.settings.Work.Rules()
-	if m.tag &^= isSuspect; o == Crash && rules.BlamesOldest {
-		m.tag |= isSuspect
+func (p *pauses) add(e *env, m Message, millis int64) {
+	if m.tag&isPaused != 0 {
+		bug("message %d pauses twice", m.ordinal())
 	}
-	millis := rules.Retry.PauseMillis(o, m.Attempts)
-	if millis == 0 {
-		q.putBack(m)
-		return
-	}
-	q.countReady(&m, +1)
-	if wasInRun := q.returnToLane(m, true); !wasInRun {
-		q.pause(m, millis)
-	}
-}
-
-func (q *Queue) pause(m Message, millis int64) {
 	// The millisecond that has begun does not count, so that the message is never early.
-	m.place, m.tag = m.rank()<<rankShift+min(q.nowMillis+1+millis, 1<<rankShift-1), m.tag|isPaused
-	p := &q.work.pauses
-	p.count.atHand++
-	if l := pushAmong(&p.lines, pauseLine(millis), m); l.len() == 1 {
-		q.reviewPauses()
+	m.place, m.tag = m.rank()<<rankShift+min(e.nowMillis+1+millis, 1<<rankShift-1), m.tag|isPaused
+	l := p.open(pauseLine(millis))
+	p.push(l, m)
+	if l.len() == 1 {
+		p.review(e)
 	}
 }
 
-// outcomeOfLater is what becomes of the deliveries of a command after its first, which has had some outcome.
-func (q *Queue) outcomeOfLater(o Outcome) Outcome {
-	if o == Crash && q.settings.Work.Rules().BlamesOldest {
-		return Return
-	}
-	return o
+// take removes the first message of the line that is due, or expiring.
+func (p *pauses) take(e *env, from soonest) Message {
+	m := p.pop(&from.line.line)
+	p.review(e)
+	return m
 }
 
-// reviewPauses follows a change of some line's first message. Once retries are turned off, every message is due.
-func (q *Queue) reviewPauses() {
-	p, isOn := &q.work.pauses, q.retries()
+// review follows a change of some line's first message. Once retries are turned off, every message is due.
+func (p *pauses) review(e *env) {
+	isOn := e.settings.retries()
 	p.due, p.expiring = soonest{atMillis: Never}, soonest{atMillis: Never}
 	p.awaitsLoad = false
 	for _, l := range p.lines {
@@ -100,37 +84,7 @@ func (q *Queue) reviewPauses() {
 	}
 }
 
-func (q *Queue) retries() bool { return q.work != nil && q.settings.Work.Rules().Retry.Type != 0 }
-
-// resumeMillis is when the next paused message joins the returned ones.
-func (q *Queue) resumeMillis() int64 {
-	if q.returned.len()-q.returned.firsts >= resumedMax {
-		return Never
-	}
-	return q.work.pauses.due.atMillis
-}
-
-// mayPassARetry reports whether a message was never delivered, and a retry that may be due waits for a Load.
-func (q *Queue) mayPassARetry(m *Message) bool {
-	return q.work.pauses.awaitsLoad && q.isFourth && !m.isRepeat()
-}
-
-// endPause ends the pause of one message that has expired or is due, and reports whether there was any.
-func (q *Queue) endPause() bool {
-	switch p := &q.work.pauses; {
-	case q.ttlHasReached(p.expiring.atMillis):
-		q.expireAside(q.unpause(p.expiring.line))
-	case q.resumeMillis() <= q.nowMillis:
-		q.readmit(q.unpause(p.due.line))
-	default:
-		return false
-	}
-	return true
-}
-
-func (q *Queue) unpause(l *furtherLine) Message {
-	m := l.pop()
-	q.work.pauses.count.atHand--
-	q.reviewPauses()
-	return m
+// mayBePassedBy reports whether a message was never delivered, and a retry that may be due waits for a Load.
+func (p *pauses) mayBePassedBy(e *env, m *Message) bool {
+	return p.awaitsLoad && e.isFourth && !m.isRepeat()
 }

@@ -18,8 +18,8 @@ func TestAFullQueueRefusesTheRestOfARunAndDropsNothing(t *testing.T) {
 			q.do(Command{Verb: Publish, Data: make([]byte, step.bytes), N: step.bytes, Terms: Terms{RefuseIfFull: true, Options: step.options}})
 			state, _, _ := q.Freeze().Encode()
 			restored, err := Restore(state)
-			if err != nil || restored.runRefused != q.runRefused || q.ready() != step.wantReady || q.dead.len() > 0 {
-				t.Fatalf("overflow %v, step %d: %d are ready and %d dead; restoring: %v", overflow, i, q.ready(), q.dead.len(), err)
+			if err != nil || restored.store.ready.runRefused != q.store.ready.runRefused || q.store.ready.len() != step.wantReady || q.store.out.dead.len() > 0 {
+				t.Fatalf("overflow %v, step %d: %d are ready and %d dead; restoring: %v", overflow, i, q.store.ready.len(), q.store.out.dead.len(), err)
 			}
 		}
 	}
@@ -45,7 +45,7 @@ func TestAMovedMessageOutlivesTheTTLOfAQueueThatIsStillAtTheThirdVersion(t *test
 	q.apply(1, Op{Kind: Configure, Revision: 2, Settings: &Settings{MessageTTLMillis: LimitOf(10)}})
 	q.do(Command{Verb: Publish, Data: []byte("old"), N: 3, Terms: Terms{RefuseIfFull: true, Options: StartsRun | OutlivesTTL}})
 	q.now += 1000
-	if q.do(Command{Verb: Get, Consumer: 1}); q.unacked != 1 {
+	if q.do(Command{Verb: Get, Consumer: 1}); q.store.ready.held != 1 {
 		t.Error("the message has taken the queue's TTL")
 	}
 }

@@ -5,25 +5,25 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
-// Messages yields every message that the queue holds, with its payload: first those
-// that were delivered, in the queue's order, then the other ready ones, then the dead.
-// It is for tools, since read may block. Where read gives nil so does the payload, and
-// the messages of a page whose head is lost are left out.
-func (q *Queue) Messages(read func(cold.Piece) []byte) iter.Seq2[Message, []byte] {
-	return q.MessagesWithHeads(read, func(address uint64) []byte { return ReadHead(address, read) })
-}
-
-// MessagesWithHeads is Messages for a tool that has its own way to read the head of a page.
-func (q *Queue) MessagesWithHeads(read func(cold.Piece) []byte, readHead func(address uint64) []byte) iter.Seq2[Message, []byte] {
+// Messages yields every message that the queue has, with its payload: first those that were delivered, in the queue's order,
+// then the other ready ones, then the dead. It is for tools, since read may block. Where read gives nil so does the payload.
+// readHead returns the head of the page at an address, and the messages of a page are left out if it gives nil. If it is nil, ReadHead is used.
+func (q *Queue) Messages(read func(cold.Piece) []byte, readHead func(address uint64) []byte) iter.Seq2[Message, []byte] {
+	if readHead == nil {
+		readHead = func(address uint64) []byte { return ReadHead(address, read) }
+	}
 	return func(yield func(Message, []byte) bool) {
-		for _, run := range append(q.runsOf(Queued, readHead), q.runsOf(Leaving, readHead)...) {
-			for m, payload := range q.withPayloads(run, read) {
-				if !yield(m, payload) {
-					return
+		for _, p := range [...]Part{Queued, Leaving} {
+			for _, run := range q.store.runsOf(p, q.settings.Order, q.sessions.deliveries, readHead) {
+				for m, payload := range q.store.withPayloads(run, read) {
+					if !yield(m, payload) {
+						return
+					}
 				}
 			}
 		}
@@ -39,35 +39,59 @@ type storedRun struct {
 }
 
 // runsOf lists where a part's messages are, the older before the newer. Salvage and restore see only what it lists,
-// so every place that can hold a message must be here.
-func (q *Queue) runsOf(p Part, readHead func(address uint64) []byte) (runs []storedRun) {
+// so every place that can have a message must be here.
+func (s *Store) runsOf(p Part, order Order, held iter.Seq[*Delivery], readHead func(address uint64) []byte) (runs []storedRun) {
 	var waitMillis, rank int64
 	add := func(l *line) {
 		runs = append(runs, storedRun{messages: l.stored(readHead), waitMillis: waitMillis, rank: rank})
 	}
 	if p == Leaving {
-		add(&q.dead.line)
-		add(q.line(ResultLine))
+		add(s.line(DeadLine))
+		add(s.line(ResultLine))
 	} else {
-		w := cmp.Or(q.work, new(work))
-		runs = []storedRun{{messages: slices.Values(q.messagesOutOfLine(readHead)), isScattered: true}}
-		for _, l := range w.keys.lines {
+		runs = []storedRun{{messages: slices.Values(s.messagesOutOfLine(held, readHead)), isScattered: true}}
+		for _, l := range cmp.Or(s.ready.work, new(work)).keys.lines {
 			add(&l.line)
 		}
-		add(&q.fresh)
+		add(s.line(FreshLine))
 	}
-	if q.settings.Order.Delays == (p == Leaving) {
+	if order.Delays == (p == Leaving) {
 		// Of two messages with the same delay, the older is in the line with the shorter wait.
-		for _, l := range slices.Backward(q.others) {
-			if q.settings.Order.Delays {
+		for _, l := range slices.Backward(s.ready.others.lines) {
+			if order.Delays {
 				waitMillis = waitOf(l.id)
 			} else {
-				rank = q.rankOf(l)
+				rank = order.rankOf(l.id)
 			}
 			add(&l.line)
 		}
 	}
 	return runs
+}
+
+// withPayloads gives each payload in a form that needs nothing else of the queue.
+func (s *Store) withPayloads(run storedRun, read func(cold.Piece) []byte) iter.Seq2[Message, []byte] {
+	payloadOf := func(m *Message) []byte {
+		if s.losses.holes().Touch(m.Piece()) {
+			return nil
+		}
+		payload := amqp.Message(read(m.Piece()))
+		if m.Reason != Committed {
+			return payload
+		}
+		address, _ := payload.CutEnvelope()
+		return s.BookOf(address).completed(payload)
+	}
+	if run.isScattered {
+		return gathered(run.messages, payloadOf)
+	}
+	return func(yield func(Message, []byte) bool) {
+		for m := range run.messages {
+			if !yield(m, payloadOf(&m)) {
+				return
+			}
+		}
+	}
 }
 
 // stored yields all of a line's messages.
@@ -78,25 +102,6 @@ func (l *line) stored(readHead func(address uint64) []byte) iter.Seq[Message] {
 				if !yield(m) {
 					return
 				}
-			}
-		}
-	}
-}
-
-func (q *Queue) withPayloads(run storedRun, read func(cold.Piece) []byte) iter.Seq2[Message, []byte] {
-	payloadOf := func(m *Message) []byte {
-		if givenUp := (Holes{Bytes: q.losses.bytes}); givenUp.Touch(m.Piece()) {
-			return nil
-		}
-		return q.withWholeAddress(m, read(m.Piece()))
-	}
-	if run.isScattered {
-		return gathered(run.messages, payloadOf)
-	}
-	return func(yield func(Message, []byte) bool) {
-		for m := range run.messages {
-			if !yield(m, payloadOf(&m)) {
-				return
 			}
 		}
 	}
@@ -137,11 +142,6 @@ func ReadHead(address uint64, read func(cold.Piece) []byte) []byte {
 		return nil
 	}
 	return readBytes(page.HeadBytes)
-}
-
-// Spent returns all the addresses that a line has had spilled to so far.
-func (q *Queue) Spent(id LineID) cold.Extent {
-	return cold.Extent{From: id.start(), To: max(id.start(), q.line(id).middle.To)}
 }
 
 // CheckEntry says why this release cannot read an entry of that format, if it cannot.

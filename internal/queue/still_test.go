@@ -23,8 +23,8 @@ func TestNothingExpiresInAStillQueueAndItsTTLsThenGoOn(t *testing.T) {
 	q := newOrderedQueue(t, 0, Order{})
 	q.set(s)
 	q.restore(Queued, []Exported{{Payload: make([]byte, 4), TTLMillis: new(int64(0))}, {Payload: make([]byte, 4), TTLMillis: new(int64(1000))}, {Payload: make([]byte, 4)}})
-	if q.pass(60_000); q.Sealed() || q.Died() > 0 || q.Deadline() != Never {
-		t.Fatalf("under the hold it is sealed: %v, %d messages died, and its deadline is %d", q.Sealed(), q.Died(), q.Deadline())
+	if q.pass(60_000); q.Sealed() || q.Store().Died() > 0 || q.Deadline() != Never {
+		t.Fatalf("under the hold it is sealed: %v, %d messages died, and its deadline is %d", q.Sealed(), q.Store().Died(), q.Deadline())
 	}
 	if _, got := q.exported(t, Queued); !slices.Equal(got, []string{"0 ttl 0", "0 ttl 1000", "0"}) {
 		t.Errorf("a backup of it has %v", got)
@@ -34,8 +34,8 @@ func TestNothingExpiresInAStillQueueAndItsTTLsThenGoOn(t *testing.T) {
 		t.Errorf("its deadline is in %d ms", q.Deadline()-q.now)
 	}
 	for _, step := range [][2]int64{{999, 1}, {1, 2}, {900, 2}} {
-		if q.pass(step[0]); q.Sealed() || q.Died() != uint64(step[1]) {
-			t.Fatalf("at %d it is sealed: %v, and %d messages died", q.now, q.Sealed(), q.Died())
+		if q.pass(step[0]); q.Sealed() || q.Store().Died() != uint64(step[1]) {
+			t.Fatalf("at %d it is sealed: %v, and %d messages died", q.now, q.Sealed(), q.Store().Died())
 		}
 	}
 }
@@ -59,15 +59,15 @@ func TestRestoredDelaysEndOnTimeAndInOrder(t *testing.T) {
 		for i, m := range messages {
 			to.now += 20
 			to.do(Command{Verb: Forward, Data: m.Payload, N: 4, Terms: m.Terms(Priority{}), Stamp: &Stamp{Source: 77, Number: uint64(i + 1), WaitedMillis: m.WaitedMillis}})
-			for id := range to.Lines {
+			for id := range to.Store().Lines {
 				to.spill(id)
 			}
 		}
-		for to.set(Settings{DeadLetter: true}); to.Died() < count; {
+		for to.set(Settings{DeadLetter: true}); to.Store().Died() < count; {
 			to.pass(100)
 			early, _ := slices.BinarySearch(due, to.now+behind+1)
 			late, _ := slices.BinarySearch(due, to.now+behind-delayGrainMillis)
-			if died := int(to.Died()); died > early || died < late {
+			if died := int(to.Store().Died()); died > early || died < late {
 				t.Fatalf("seed %d: %d messages are due, and not %d to %d", seed, died, late, early)
 			}
 		}
@@ -86,7 +86,7 @@ func TestARestoredDelayDoesNotWaitForANewerOne(t *testing.T) {
 	q.set(Settings{DeadLetter: true, Still: true})
 	q.restore(Leaving, []Exported{{Payload: make([]byte, 4), DelayMillis: 1000, WaitedMillis: 89_000}})
 	q.set(Settings{DeadLetter: true})
-	if q.pass(1000); q.Died() != 1 {
-		t.Errorf("%d messages are due", q.Died())
+	if q.pass(1000); q.Store().Died() != 1 {
+		t.Errorf("%d messages are due", q.Store().Died())
 	}
 }

@@ -9,7 +9,7 @@ import (
 // A consumer can give back any number of messages. A Stow moves them out of memory, into return lines. Each of those has
 // messages of one priority, sorted by place, and the queue merges them again. journal/memory-of-waiting-messages.md has the alternatives.
 //
-// Invariant: no return line's first message is ahead of the first of its priority in Queue.returned.
+// Invariant: no return line's first message is ahead of the first of its priority among those at hand.
 
 const (
 	// returnLinesMax leaves room to merge when each of 256 priorities has a line.
@@ -21,23 +21,104 @@ const (
 	stowedAtHand = 32
 )
 
-// stowage holds the return lines. A queue has none until its first Stow, and then keeps it, since a line must remember which addresses it has used.
+// returns has the messages that were given back, and gives the one with the least place first.
+type returns struct {
+	atHand returned
+	stowed *stowage // nil until the first Stow
+}
+
+// stowage has the return lines.
 type stowage struct {
-	lines []*furtherLine // by rising ID
+	lineSet // by rising ID
 	// lastPlaces has the place of the message that each line took last.
 	lastPlaces []int64
-	count      othersCount
 	merging    *merge // is replaced, never changed
 }
 
-func (s *stowage) len() int {
-	if s == nil {
-		return 0
+func (r *returns) len() int {
+	if r.stowed == nil {
+		return r.atHand.len()
 	}
-	return s.count.sum()
+	return r.atHand.len() + r.stowed.len()
 }
 
-// all returns the lines, and inUse does unless they are all empty. Both may be called on nil.
+// linesInUse returns the return lines, unless they are all empty.
+func (r *returns) linesInUse() []*furtherLine {
+	if r.stowed == nil {
+		return nil
+	}
+	return r.stowed.inUse()
+}
+
+// awaited returns a line whose first message is in a page, or nil. That message may be the queue's next.
+func (r *returns) awaited() *line {
+	for _, l := range r.linesInUse() {
+		if l.awaitsLoad() {
+			return &l.line
+		}
+	}
+	return nil
+}
+
+// pop removes the first message of a priority, given its position among the ranks.
+func (r *returns) pop(rank int) Message {
+	m := r.atHand.popFrom(rank)
+	r.unstow()
+	return m
+}
+
+// unstow restores the invariant, after a returned message has left or a return line has changed.
+func (r *returns) unstow() {
+	for _, l := range r.linesInUse() {
+		if m := l.first(); m != nil && r.atHand.wouldLead(m) {
+			r.atHand.push(r.stowed.pop(&l.line).unstowed())
+		}
+	}
+}
+
+// isStowable reports whether stow would move any message.
+func (r *returns) isStowable(above int) bool {
+	return r.stowed.canMerge() || r.atHand.len() > above && slices.ContainsFunc(r.atHand.ranks, func(rank returnedRank) bool {
+		return rank.len() > above && r.stowed.lineFor(rank.first()) < returnLinesMax
+	})
+}
+
+// stow moves the messages of each priority that has more than so many into pages, but for the first.
+func (r *returns) stow(e *env, above int) {
+	if r.stowed == nil {
+		r.stowed = new(stowage)
+	}
+	var moved totals
+	r.stowed.merge(e, &moved) // First, so that the last free line goes to a merge.
+	for i := 0; i < len(r.atHand.ranks) && !moved.fillAStow(); i++ {
+		if rank := &r.atHand.ranks[i]; rank.len() > above {
+			first := rank.pop()
+			r.stowFrom(e, rank, min(above, stowedAtHand), &moved)
+			rank.push(first)
+		}
+	}
+}
+
+func (r *returns) stowFrom(e *env, rank *returnedRank, atHand int, moved *totals) {
+	s := r.stowed
+	at := s.lineFor(rank.first())
+	if at == returnLinesMax {
+		return
+	}
+	s.fill(e, at, atHand, func(l *furtherLine) {
+		for rank.len() > 0 && !moved.fillAStow() {
+			m := rank.pop()
+			r.atHand.note(&m, -1)
+			moved.add(&m, +1)
+			m.Reason, s.lastPlaces[at] = isStowed, m.place
+			s.push(l, m)
+		}
+	})
+}
+
+func (r *returns) freeze() returns { return returns{r.atHand.freeze(), r.stowed.freeze()} }
+
+// all returns the lines. It may be called on nil.
 func (s *stowage) all() []*furtherLine {
 	if s == nil {
 		return nil
@@ -45,29 +126,12 @@ func (s *stowage) all() []*furtherLine {
 	return s.lines
 }
 
-func (s *stowage) inUse() []*furtherLine {
-	if s.len() == 0 {
+// line returns nil for one that has yet to be made. It may be called on nil.
+func (s *stowage) line(id LineID) *furtherLine {
+	if s == nil {
 		return nil
 	}
-	return s.lines
-}
-
-// line returns nil for one that has yet to be made.
-func (s *stowage) line(id LineID) *furtherLine {
-	if lines := s.all(); int(id-firstReturnLine) < len(lines) {
-		return lines[id-firstReturnLine]
-	}
-	return nil
-}
-
-// awaited returns a line whose first message is in a page, or nil. That message may be the queue's next.
-func (s *stowage) awaited() *line {
-	for _, l := range s.inUse() {
-		if l.awaitsLoad() {
-			return &l.line
-		}
-	}
-	return nil
+	return s.at(id - firstReturnLine)
 }
 
 // hasAddresses reports whether a return line has half of its own left, which is enough for any one Stow.
@@ -79,12 +143,20 @@ func (s *stowage) continues(at int, m *Message) bool {
 	return last>>rankShift == m.rank() && last <= m.place
 }
 
-// open returns the line at a position, and makes it if it is the next.
-func (s *stowage) open(at int) *furtherLine {
+// fill has push add to the line at a position, which is made if it is the next. It then spills that line.
+// If the line was empty, so many messages stay at hand.
+func (s *stowage) fill(e *env, at, atHand int, push func(*furtherLine)) {
 	if at == len(s.lines) {
 		s.lines, s.lastPlaces = append(s.lines, &furtherLine{id: firstReturnLine + LineID(at)}), append(s.lastPlaces, 0)
 	}
-	return s.lines[at]
+	l := s.lines[at]
+	from, wasEmpty := l.pushed, l.len() == 0
+	push(l)
+	if wasEmpty {
+		l.spillBelow(e, from+uint64(atHand))
+	}
+	l.spillBelow(e, l.pushed)
+	s.recount()
 }
 
 // lineFor returns the position of the line that should take a message: the one whose last is nearest ahead of it, or else an empty
@@ -106,69 +178,7 @@ func (s *stowage) lineFor(m *Message) int {
 	return empty
 }
 
-// IsStowable reports whether a Stow would move any message.
-func (q *Queue) IsStowable(above int) bool {
-	canMerge := q.stowed.canMerge()
-	if above = max(above, 1); q.returned.len() <= above && !canMerge || !q.isFourth || q.InGap() || q.work.withholdsSpills(firstReturnLine) {
-		return false
-	}
-	return canMerge || slices.ContainsFunc(q.returned.ranks, func(r returnedRank) bool {
-		return r.len() > above && q.stowed.lineFor(r.first()) < returnLinesMax
-	})
-}
-
-// stow moves the returned messages of each priority that has more than so many into pages, but for the first.
-func (q *Queue) stow(above int) {
-	if above = max(above, 1); !q.IsStowable(above) {
-		return
-	}
-	if q.stowed == nil {
-		q.stowed = new(stowage)
-	}
-	q.fresh.head.trim()
-	var moved totals
-	q.mergeReturnLines(&moved) // First, so that the last free line goes to a merge.
-	for i := 0; i < len(q.returned.ranks) && !moved.fillAStow(); i++ {
-		if r := &q.returned.ranks[i]; r.len() > above {
-			first := r.pop()
-			q.stowFrom(r, min(above, stowedAtHand), &moved)
-			r.push(first)
-		}
-	}
-}
-
 func (t *totals) fillAStow() bool { return t.count >= stowMessagesMax || t.bytes >= stowBytesMax }
-
-func (q *Queue) stowFrom(r *returnedRank, atHand int, moved *totals) {
-	s := q.stowed
-	at := s.lineFor(r.first())
-	if at == returnLinesMax {
-		return
-	}
-	l := s.open(at)
-	from, wasEmpty := l.pushed, l.len() == 0
-	for r.len() > 0 && !moved.fillAStow() {
-		m := r.pop()
-		q.returned.note(&m, -1)
-		moved.add(&m, +1)
-		m.Reason, s.lastPlaces[at] = isStowed, m.place
-		l.add(m)
-	}
-	if wasEmpty {
-		q.spill(l.id, from+uint64(atHand))
-	}
-	q.spill(l.id, l.pushed)
-}
-
-// unstow restores the invariant, after a returned message has left or a return line has changed.
-func (q *Queue) unstow() {
-	for _, l := range q.stowed.inUse() {
-		if m := l.first(); m != nil && q.returned.wouldLead(m) {
-			q.returned.push(l.pop().unstowed())
-			q.stowed.count.atHand--
-		}
-	}
-}
 
 func (m Message) unstowed() Message {
 	m.Reason = 0
@@ -180,7 +190,7 @@ func (s *stowage) freeze() *stowage {
 	if s == nil {
 		return nil
 	}
-	return &stowage{freezeLines(s.lines), slices.Clone(s.lastPlaces), s.count, s.merging}
+	return &stowage{s.lineSet.freeze(), slices.Clone(s.lastPlaces), s.merging}
 }
 
 func (w *messageWriter) stowage(s *stowage) {
@@ -191,7 +201,8 @@ func (w *messageWriter) stowage(s *stowage) {
 	if len(s.all()) == 0 {
 		return
 	}
-	if w.b = wire.Bool(w.b, s.merging != nil); s.merging != nil {
+	w.b = wire.Bool(w.b, s.merging != nil)
+	if s.merging != nil {
 		w.b = wire.Count(wire.Count(wire.Count(w.b, s.merging.from[0]), s.merging.from[1]), s.merging.to)
 	}
 }

@@ -8,17 +8,17 @@ import (
 )
 
 func TestOneStowRewritesFewLargeBodies(t *testing.T) {
-	q := &Queue{isFourth: true}
+	var r returns
 	for i := range 300 {
-		q.putBack(Message{source: uint64(i + 1), Offset: 1, Length: 1 << 20, place: int64(i + 1)})
+		r.atHand.push(Message{source: uint64(i + 1), Offset: 1, Length: 1 << 20, place: int64(i + 1)})
 	}
-	for stows := 1; q.IsStowable(256); stows++ {
-		if q.stow(256); q.stowed.len() != 4*stows || len(q.stowed.lines) != 1 {
-			t.Fatalf("%d stows have moved %d messages into %d lines", stows, q.stowed.len(), len(q.stowed.lines))
+	for stows := 1; r.isStowable(256); stows++ {
+		if r.stow(&env{isFourth: true}, 256); r.stowed.len() != 4*stows || len(r.stowed.lines) != 1 {
+			t.Fatalf("%d stows have moved %d messages into %d lines", stows, r.stowed.len(), len(r.stowed.lines))
 		}
 	}
-	if q.returned.len() != 256 {
-		t.Errorf("%d messages are left in memory", q.returned.len())
+	if r.atHand.len() != 256 {
+		t.Errorf("%d messages are left in memory", r.atHand.len())
 	}
 }
 
@@ -29,11 +29,11 @@ func TestAHeadKeepsNoRoomForTheMessagesOfEarlierPages(t *testing.T) {
 	q.do(Command{Verb: Consume, Consumer: 1, N: pageMessages - 10})
 	q.load(FreshLine)
 	room := 0
-	for _, c := range q.fresh.head.chunks {
+	for _, c := range q.store.ready.fresh.head.chunks {
 		room += cap(c.messages)
 	}
-	if q.fresh.head.len != pageMessages+10 || room > pageMessages+100 {
-		t.Errorf("the head has %d messages, and room for %d", q.fresh.head.len, room)
+	if q.store.ready.fresh.head.len != pageMessages+10 || room > pageMessages+100 {
+		t.Errorf("the head has %d messages, and room for %d", q.store.ready.fresh.head.len, room)
 	}
 }
 
@@ -46,22 +46,22 @@ func TestNestedReturnsOfEveryPriorityLeaveMemory(t *testing.T) {
 func nestReturns(t *testing.T, priorities int) {
 	const returns, each = 2 * returnLinesMax, 300
 	heads := map[uint64][]byte{}
-	q := &Queue{isFourth: true, Spilled: func(s *cold.Spill) { heads[s.Address] = s.Head }}
+	s, e := new(Store), &env{isFourth: true, Spilled: func(s *cold.Spill) { heads[s.Address] = s.Head }}
 	load := func() {
-		for _, l := range q.stowed.all() {
+		for _, l := range s.ready.returns.stowed.all() {
 			if l.awaitsLoad() {
-				q.load(l.id, heads[l.middle.From])
+				s.load(e, l.id, heads[l.middle.From], nil)
 			}
 		}
 	}
 	for n := returns * each; n > 0; n-- {
-		q.putBack(Message{source: uint64(n), Offset: 1, Length: 1, place: int64((n-1)/each%priorities)<<rankShift + int64(n)})
-		for ; n%each == 1 && q.IsStowable(256); load() {
-			q.stow(256)
+		s.ready.putBack(e, Message{source: uint64(n), Offset: 1, Length: 1, place: int64((n-1)/each%priorities)<<rankShift + int64(n)})
+		for ; n%each == 1 && s.isStowable(e, 256); load() {
+			s.stow(e, 256)
 		}
 	}
-	if q.returned.len() > max(each, 256*priorities) || q.ready() != returns*each {
-		t.Errorf("%d returned messages are in memory, of %d", q.returned.len(), q.ready())
+	if atHand := s.ready.returns.atHand.len(); atHand > max(each, 256*priorities) || s.ready.len() != returns*each {
+		t.Errorf("%d returned messages are in memory, of %d", atHand, s.ready.len())
 	}
 }
 
@@ -72,9 +72,9 @@ func TestMergedReturnsKeepTheirOrderAndTheirBodies(t *testing.T) {
 	q.active = version.Fourth
 	q.publish(make([]string, returns*each)...)
 	take := func(consumer uint64, count int) {
-		for q.do(Command{Verb: Consume, Consumer: consumer, N: uint64(count)}); q.unacked < count; {
+		for q.do(Command{Verb: Consume, Consumer: consumer, N: uint64(count)}); q.store.ready.held < count; {
 			if !q.loadAll() {
-				t.Fatalf("%d of %d messages came", q.unacked, count)
+				t.Fatalf("%d of %d messages came", q.store.ready.held, count)
 			}
 		}
 		want := uint32(1)
@@ -90,12 +90,12 @@ func TestMergedReturnsKeepTheirOrderAndTheirBodies(t *testing.T) {
 		for q.do(Command{Verb: Release, Consumer: n, Outcome: Return}); q.IsStowable(1); {
 			q.apply(q.now, Op{Kind: Stow, First: 1})
 		}
-		if q.returned.len() > each {
-			t.Fatalf("%d returned messages are in memory", q.returned.len())
+		if q.store.ready.returns.atHand.len() > each {
+			t.Fatalf("%d returned messages are in memory", q.store.ready.returns.atHand.len())
 		}
 	}
-	if len(q.stowed.lines) > mergeAbove+2 {
-		t.Errorf("the returns took %d lines", len(q.stowed.lines))
+	if len(q.store.ready.returns.stowed.lines) > mergeAbove+2 {
+		t.Errorf("the returns took %d lines", len(q.store.ready.returns.stowed.lines))
 	}
 	take(returns+1, returns*each)
 }

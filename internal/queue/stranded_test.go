@@ -15,7 +15,7 @@ func strandingQueue(t *testing.T, rules WorkRules) *workQueue {
 	q.settle(Fail, "a1")
 	q.settle(Fail, "b2")
 	q.apply(0, Op{Kind: Fence, Gateway: 1})
-	for id := range q.Lines {
+	for id := range q.Store().Lines {
 		q.spill(id)
 	}
 	q.apply(0, Op{Kind: Dismiss, Gateway: 1})
@@ -31,7 +31,7 @@ func TestOnlyMarkedMessagesAreStrandedWhereverTheyWait(t *testing.T) {
 		}
 		q.catchUp()
 		count := 0
-		for _, m := range q.Dead(0) {
+		for _, m := range q.deadAtHand {
 			if count++; m.Death() != Stranded || numberOf(q.read(m.Piece()))%2 != 0 {
 				t.Errorf("%s has died of %v", q.name(m), m.Death())
 			}
@@ -48,10 +48,10 @@ func TestOnlyMarkedMessagesAreStrandedWhereverTheyWait(t *testing.T) {
 func TestADeclareOrAConsumerStopsTheStranding(t *testing.T) {
 	for _, use := range []Command{{Verb: Inspect, Declares: true}, {Verb: Consume, Consumer: 2, N: Paused}} {
 		q := strandingQueue(t, WorkRules{})
-		ready := q.ready()
+		ready := q.store.ready.len()
 		q.do(use, q.message("", Terms{Options: KeepIfStranded}))
 		q.catchUp()
-		if q.apply(0, Op{Kind: Amend, First: q.Died()}); ready == 0 || q.Sealed() || q.ready() != ready+1 {
+		if q.apply(0, Op{Kind: Amend, First: q.Store().Died()}); ready == 0 || q.Sealed() || q.store.ready.len() != ready+1 {
 			t.Errorf("after verb %d, a queue that had %d messages has %+v", use.Verb, ready, q.Stats())
 		}
 	}

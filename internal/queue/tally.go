@@ -10,14 +10,14 @@ func (t tally) append(b []byte) []byte { return wire.Uint(wire.Uint(b, t.acks), 
 
 func readTally(r *wire.Reader) tally { return tally{r.Uint(), r.Uint()} }
 
-func (q *Queue) tallyDelivery(m *Message) {
-	if q.isTallying && m.Redelivered {
-		q.tally.redeliveries++
+func (t *tally) noteDelivery(e *env, m *Message) {
+	if e.isTallying && m.Redelivered {
+		t.redeliveries++
 	}
 }
 
-func (q *Queue) tallyAck() {
-	if q.isTallying {
-		q.tally.acks++
+func (t *tally) noteAck(e *env) {
+	if e.isTallying {
+		t.acks++
 	}
 }

@@ -2,7 +2,7 @@ package queue
 
 import "math/rand/v2"
 
-// turns holds a queue's consumers in the order in which they get messages. A queue may have many thousands, and each
+// turns has a queue's consumers in the order in which they get messages. A queue may have many thousands, and each
 // message moves one, so they form a treap in which every step takes logarithmic time. Only the order is replicated
 // state. The tree's shape is not. See journal/crowds-of-consumers.md.
 type turns struct {
@@ -10,8 +10,8 @@ type turns struct {
 	count int
 }
 
-// seat is a consumer's node in that tree.
-type seat struct {
+// treapNode is a consumer's node in that tree.
+type treapNode struct {
 	parent *consumer
 	child  [2]*consumer // by side
 	// weight is random, and no more than the parent's.

@@ -53,19 +53,19 @@ func TestConsumersTakeTurnsAsInAPlainList(t *testing.T) {
 			case choice < 6:
 				s.setCongested(rnd.IntN(3) == 0)
 			case choice < 16:
-				q.unsubscribe(s, id)
+				q.unsubscribe(c)
 				list = slices.DeleteFunc(list, func(o *consumer) bool { return o == c })
 			case choice < 36:
 				q.command(s, &Command{Verb: Throttle, Consumer: id, N: max(c.unacked+rnd.Uint64N(4), 1)}, 0, 0)
 			default:
-				got, want := q.takeTurn(), list.take(single)
+				got, want := q.sessions.takeTurn(&q.env), list.take(single)
 				if got != want {
 					t.Fatalf("seed %d, step %d: the turn went to %+v, and not to %+v", seed, step, got, want)
 				} else if got != nil {
 					got.unacked++
 				}
 			}
-			if !slices.Equal(slices.Collect(q.consumers.all), list) || q.consumers.count != len(list) {
+			if !slices.Equal(slices.Collect(q.sessions.consumers.all), list) || q.sessions.consumers.count != len(list) {
 				t.Fatalf("seed %d, step %d: the order differs", seed, step)
 			}
 		}
@@ -91,16 +91,16 @@ func TestAMessageLooksAtFewOfACrowdOfConsumers(t *testing.T) {
 	const consumers, few = 8000, 50
 	q, s := crowd(consumers, 2)
 	for range 3 * consumers {
-		q.fresh.push(Message{})
+		q.store.ready.fresh.push(Message{})
 	}
 	q.dispatch()
 	for number := uint64(2 * consumers); number > 0; number -= 100 {
 		q.settle(s, s.held.find(number), Ack)
-		if root := q.consumers.root; root.depth() > few || root.unstarved() > few {
+		if root := q.sessions.consumers.root; root.depth() > few || root.unstarved() > few {
 			t.Fatalf("the tree is %d deep, and a search may look at %d", root.depth(), root.unstarved())
 		}
-		if q.dispatch(); q.unacked != 2*consumers {
-			t.Fatalf("%d messages are delivered", q.unacked)
+		if q.dispatch(); q.store.ready.held != 2*consumers {
+			t.Fatalf("%d messages are delivered", q.store.ready.held)
 		}
 	}
 }

@@ -79,7 +79,7 @@ func (q *workQueue) expect(want ...string) {
 func (q *workQueue) expectDead(want ...string) {
 	q.t.Helper()
 	var got []string
-	for _, m := range q.Dead(0) {
+	for _, m := range q.deadAtHand {
 		got = append(got, q.name(m)+" "+m.Reason.String())
 	}
 	if !slices.Equal(got, want) {
@@ -312,7 +312,7 @@ func (q *workQueue) checkKeys() {
 		consumer uint64
 	}
 	holders, held := map[string]holder{}, map[string][]uint32{}
-	for _, s := range q.sessions {
+	for _, s := range q.sessions.all {
 		for d := range s.Deliveries(0) {
 			key, number := q.identify(&d.Message)
 			if key == "" {
@@ -344,7 +344,7 @@ func (q *workQueue) giveUpAtRandom(rnd *rand.Rand) {
 	} else {
 		loss.Bytes = cold.SetOf(victim.Extent)
 	}
-	if q.apply(q.now, Op{Kind: GiveUp, Revision: q.LossRevision(), Loss: &loss}); slices.ContainsFunc(q.pieces(), loss.Touch) {
+	if q.apply(q.now, Op{Kind: GiveUp, Revision: q.Store().LossRevision(), Loss: &loss}); slices.ContainsFunc(q.pieces(), loss.Touch) {
 		q.t.Fatalf("entry %d: a message that was given up is still there", len(q.log))
 	}
 }
@@ -358,7 +358,7 @@ func TestKeysKeepTheirOrderThroughAnyHistory(t *testing.T) {
 		for frozen := (&freezer{T: t}); q.now < 400; q.now++ {
 			q.apply(q.now, q.randomWorkOp(rnd, rules))
 			q.checkKeys()
-			lines := slices.Collect(q.Lines)
+			lines := slices.Collect(q.Store().Lines)
 			switch id := lines[rnd.IntN(len(lines))]; rnd.IntN(20) {
 			case 0:
 				q.giveUpAtRandom(rnd)
@@ -366,21 +366,21 @@ func TestKeysKeepTheirOrderThroughAnyHistory(t *testing.T) {
 				frozen.freeze(&q.Queue)
 				q.apply(q.now, Op{Kind: Rewind})
 			default:
-				q.apply(q.now, Op{Kind: Spill, Line: id, First: q.Line(id).TailFrom + rnd.Uint64N(3)})
+				q.apply(q.now, Op{Kind: Spill, Line: id, First: q.Store().Line(id).TailFrom + rnd.Uint64N(3)})
 				q.load(lines[rnd.IntN(len(lines))])
 				q.load(FreshLine)
 			}
 		}
-		if got, want := len(slices.Concat(slices.Collect(maps.Values(q.exportInOrder()))...)), len(q.pieces())-q.leaving(); got != want {
+		if got, want := len(slices.Concat(slices.Collect(maps.Values(q.exportInOrder()))...)), len(q.pieces())-q.store.out.len(); got != want {
 			t.Fatalf("seed %d: %d of %d messages are exported", seed, got, want)
 		}
 		q.reconfigure(Settings{}, rules)
-		for _, s := range q.sessions {
+		for _, s := range q.sessions.all {
 			q.apply(q.now, Op{Kind: Fence, Gateway: s.Gateway, Epoch: s.Epoch})
 		}
 		q.drain()
-		if s := q.Stats(); s.Ready > 0 || q.readyBodyBytes != 0 || q.work.keys.table.lanes.Len() > 0 {
-			t.Fatalf("seed %d: %d keys stay busy: %+v", seed, q.work.keys.table.lanes.Len(), s)
+		if s := q.Stats(); s.Ready > 0 || q.store.ready.bodyBytes != 0 || q.store.ready.work.keys.table.lanes.Len() > 0 {
+			t.Fatalf("seed %d: %d keys stay busy: %+v", seed, q.store.ready.work.keys.table.lanes.Len(), s)
 		}
 	}
 }
@@ -406,7 +406,7 @@ func (q *workQueue) drain() {
 	for n := uint64(1); ; n += 2 {
 		for q.loadAll() {
 		}
-		if q.apply(q.now, Op{Kind: Batch, Gateway: 9, First: n, Heard: n, Commands: new(Command{Verb: Get}).Append(nil)}); q.unacked == 0 {
+		if q.apply(q.now, Op{Kind: Batch, Gateway: 9, First: n, Heard: n, Commands: new(Command{Verb: Get}).Append(nil)}); q.store.ready.held == 0 {
 			return
 		}
 		q.checkKeys()
@@ -425,7 +425,7 @@ func TestAKeyIsPassedOnWhenItsPausedHolderIsGivenUp(t *testing.T) {
 	for _, name := range []string{"a1", "b2", "c3"} {
 		q.settle(Requeue, name)
 		if q.spill(id); name == "b2" { // The head of its page is lost, and so is its key.
-			loss.Bytes, *loss.PagesOf(id) = cold.SetOf(q.Line(id).Middle), q.Exposure(Holes{}).Middles[id]
+			loss.Bytes, *loss.PagesOf(id) = cold.SetOf(q.Store().Line(id).Middle), q.Exposure(Holes{}).Middles[id]
 		}
 	}
 	q.apply(q.now, Op{Kind: GiveUp, Loss: &loss})
@@ -440,23 +440,23 @@ func TestPastTheBoundOnParkedMessagesTheQueueWaitsAndThenGoesOn(t *testing.T) {
 	q.subscribe(s, &Command{Consumer: 1})
 	const keys = listedMax / 128
 	for i := range keys + listedMax + 1 {
-		q.fresh.push(Message{tag: tag(1+i%keys) << 8})
+		q.store.ready.fresh.push(Message{tag: tag(1+i%keys) << 8})
 	}
-	q.fresh.push(Message{tag: (keys + 1) << 8})
-	if q.dispatch(); q.unacked != keys || q.fresh.len() != 2 {
-		t.Fatalf("%d messages are delivered, and %d are fresh", q.unacked, q.fresh.len())
+	q.store.ready.fresh.push(Message{tag: (keys + 1) << 8})
+	if q.dispatch(); q.store.ready.held != keys || q.store.ready.fresh.len() != 2 {
+		t.Fatalf("%d messages are delivered, and %d are fresh", q.store.ready.held, q.store.ready.fresh.len())
 	}
 	q.settle(s, s.held.oldest(), Ack)
-	if q.dispatch(); q.unacked != keys+1 {
-		t.Fatalf("after an ack, %d messages are delivered", q.unacked)
+	if q.dispatch(); q.store.ready.held != keys+1 {
+		t.Fatalf("after an ack, %d messages are delivered", q.store.ready.held)
 	}
-	for q.unacked > 0 {
+	for q.store.ready.held > 0 {
 		q.settle(s, s.held.oldest(), Ack)
-		q.consumers.first().windowUsed = 0
+		q.sessions.consumers.first().windowUsed = 0
 		q.dispatch()
 	}
-	if table := &q.work.keys.table; q.ready() > 0 || table.nodes.Cap()+table.peak > 8192 {
-		t.Errorf("%d messages are left, and room for %d", q.ready(), table.nodes.Cap())
+	if table := &q.store.ready.work.keys.table; q.store.ready.len() > 0 || table.nodes.Cap()+table.peak > 8192 {
+		t.Errorf("%d messages are left, and room for %d", q.store.ready.len(), table.nodes.Cap())
 	}
 }
 
@@ -467,9 +467,9 @@ func TestABacklogThatComesDueWithoutConsumersStaysOnDisk(t *testing.T) {
 	q.publish(make([]string, messages)...)
 	q.do(Command{Verb: Release, Consumer: 1, N: messages, Outcome: Crash})
 	q.spill(id)
-	for q.pass(2000); q.line(id).first() == nil && q.load(id); {
+	for q.pass(2000); q.store.line(id).first() == nil && q.load(id); {
 	}
-	if paged := q.line(id).middle.count; paged < resumedMax || q.Stats().Ready != messages {
+	if paged := q.store.line(id).middle.count; paged < resumedMax || q.Stats().Ready != messages {
 		t.Errorf("%d of %d messages are in pages", paged, q.Stats().Ready)
 	}
 }

@@ -21,11 +21,12 @@ func (r *messageReader) tag(m *Message) {
 	if marks&hasNewKey != 0 {
 		key = tag(r.Fixed())
 	}
-	if m.tag = key.key() | tag(marks)&tagMarks; m.tag&isPaused != 0 {
+	m.tag = key.key() | tag(marks)&tagMarks
+	if m.tag&isPaused != 0 {
 		m.place = r.last.place + r.Int()
 	}
-	r.require(m.HasKey() || m.tag&holdsKey == 0)
-	r.require(r.q == nil || r.q.work != nil)
+	r.require(m.HasKey() || m.tag&ownsKey == 0)
+	r.require(r.q == nil || r.q.store.ready.work != nil)
 }
 
 // freeze returns a state that later changes leave alone. It has only what snapshots and cursors read.
@@ -33,8 +34,8 @@ func (w *work) freeze() *work {
 	if w == nil {
 		return nil
 	}
-	frozen := &work{pauses{lines: freezeLines(w.pauses.lines), count: w.pauses.count}, w.keys}
-	frozen.keys.table, frozen.keys.lines, frozen.keys.owners = w.keys.table.freeze(), freezeLines(w.keys.lines), nil
+	frozen := &work{pauses{lineSet: w.pauses.freeze()}, w.keys}
+	frozen.keys.table, frozen.keys.lineSet, frozen.keys.lineKeys = w.keys.table.freeze(), w.keys.freeze(), nil
 	return frozen
 }
 
@@ -43,7 +44,7 @@ func (w *work) roughBytes() int {
 	if w == nil {
 		return 0
 	}
-	return roughMessageBytes*(w.pauses.count.atHand+w.keys.inLines.atHand+w.keys.table.listed) + laneBytes*w.keys.table.lanes.Len()
+	return roughMessageBytes*(w.pauses.atHand+w.keys.atHand+w.keys.table.listed) + laneBytes*w.keys.table.lanes.Len()
 }
 
 func (w *messageWriter) work(frozen *work) {
@@ -68,35 +69,36 @@ func (w *messageWriter) work(frozen *work) {
 }
 
 func (r *messageReader) work() {
-	w := r.q.work
+	w := r.q.store.ready.work
 	k := &w.keys
 	w.pauses.lines = r.fallingLines(firstPauseLine, firstKeyLine)
 	r.each(func() {
 		l := r.furtherLine()
 		r.require(l.id == firstKeyLine+LineID(len(k.lines)) && l.id < ResultLine)
-		k.lines, k.owners = append(k.lines, l), append(k.owners, 0)
+		k.lines, k.lineKeys = append(k.lines, l), append(k.lineKeys, 0)
 	})
 	if r.q.isFourth {
-		r.q.confine(r.Uint())
+		r.q.store.ready.confine(r.Uint())
 	}
 	k.sweepMillis, k.mayHaveOrphans = r.Int(), r.Bool()
 	r.each(r.blockedLane)
 	r.each(func() { r.lane() })
 	for i, l := range k.lines {
-		r.require((l.len() > 0) == (k.owners[i] != 0))
+		r.require((l.len() > 0) == (k.lineKeys[i] != 0))
 	}
 }
 
 // append encodes what every lane has, blocked or not.
 func (l *lane) append(b []byte) []byte {
-	if b = wire.Uint(wire.Fixed(b, l.key), l.inRun); l.inRun > 0 {
+	b = wire.Uint(wire.Fixed(b, l.key), l.inRun)
+	if l.inRun > 0 {
 		b = wire.Uint(b, l.pausesAfter)
 	}
 	return b
 }
 
 func (r *messageReader) lane() (position int) {
-	t, l := &r.q.work.keys.table, lane{key: tag(r.Fixed()), inRun: uint16(r.Uint())}
+	t, l := &r.q.store.ready.work.keys.table, lane{key: tag(r.Fixed()), inRun: uint16(r.Uint())}
 	if l.inRun > 0 {
 		l.pausesAfter = uint32(r.Uint())
 	}
@@ -106,22 +108,22 @@ func (r *messageReader) lane() (position int) {
 }
 
 func (r *messageReader) blockedLane() {
-	k := &r.q.work.keys
+	k := &r.q.store.ready.work.keys
 	i := k.table.block(r.lane())
 	l := k.table.lanes.Edit(i)
 	l.line, l.awaitsLoad = LineID(r.Uint()), r.Bool()
 	r.each(func() {
 		m := r.delivered()
-		r.q.readyBodyBytes += int64(m.bodyBytes)
+		r.q.store.ready.bodyBytes += int64(m.bodyBytes)
 		k.table.push(i, m)
 	})
 	hasList, at := l.count > 0, int(l.line)-int(firstKeyLine)
 	switch {
 	case l.line == 0:
 		r.require(hasList && !l.awaitsLoad)
-	case at < 0 || at >= len(k.owners) || k.owners[at] != 0:
+	case at < 0 || at >= len(k.lineKeys) || k.lineKeys[at] != 0:
 		r.Fail()
 	default:
-		k.owners[at] = l.key
+		k.lineKeys[at] = l.key
 	}
 }

@@ -18,11 +18,11 @@ func TestOnlyOneSingleActiveConsumerEverHoldsMessages(t *testing.T) {
 			if index == 1 || op.Kind == Configure {
 				op = Op{Kind: Configure, Revision: index, Settings: settings}
 			}
-			active := q.consumers.first()
+			active := q.sessions.consumers.first()
 			if err := applyTwice(t, q, index, EncodeEntry(int64(index), []Op{op})); err != nil {
 				t.Fatal(err)
 			}
-			line := slices.Collect(q.consumers.all)
+			line := slices.Collect(q.sessions.consumers.all)
 			for i, c := range line {
 				if i > 0 && c.unacked > 0 || i > 1 && c.priority > line[i-1].priority {
 					t.Fatalf("seed %d, entry %d: consumer %d waits out of order, or holds messages: %+v", seed, index, i, *c)

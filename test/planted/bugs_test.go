@@ -181,7 +181,7 @@ var bugs = []bug{
 	},
 	{
 		name: "a missing redelivered flag",
-		file: "internal/queue/session.go",
+		file: "internal/queue/consume.go",
 		old:  "m.Redelivered = true",
 		new:  "m.Redelivered = m.Redelivered || o == Requeue",
 		caughtBy: []catcher{

@@ -69,7 +69,7 @@ var letterBugs = []bug{
 	{
 		name: "letters in pages keep their cursors after a salvage",
 		file: "internal/queue/loss.go",
-		old:  " || q.outflow(id).hasCursors &&",
+		old:  " || o.hasCursors &&",
 		new:  " || false &&",
 		caughtBy: []catcher{
 			{"internal/queue/queuehost", "TestASalvageInTheMiddleOfABacklogLosesNoOtherLetter", `(got|took more)`},

@@ -238,7 +238,7 @@ func (b *billing) unfinished() string {
 		}
 	}
 	for _, t := range b.targets {
-		if b.c.stateOf(t.name).ExpectsResults() {
+		if b.c.stateOf(t.name).Inbox().ExpectsResults() {
 			return t.name + " still expects results"
 		}
 	}

@@ -110,7 +110,7 @@ func (t *tray) unfinished(b *billing) string {
 			return fmt.Sprintf("%s was committed, and neither stored in %s nor returned", a.result, trayName)
 		}
 	}
-	if t.c.metadata.Lookup(meta.Name{VHost: "/", Name: trayName}) != nil && t.c.stateOf(trayName).ExpectsResults() {
+	if t.c.metadata.Lookup(meta.Name{VHost: "/", Name: trayName}) != nil && t.c.stateOf(trayName).Inbox().ExpectsResults() {
 		return trayName + " still expects results"
 	}
 	return ""

@@ -145,7 +145,7 @@ func TestAFullQueueTakesACommitsRepeats(t *testing.T) {
 		a.ok(commit("a", "b", "a"))
 		a.ok(commit("b"))
 		wantRefusal(t, commit("b", "c"), "406 had no effect")
-		if r.wantQueue("once", "a", "b"); r.stateOf("once").ExpectsResults() {
+		if r.wantQueue("once", "a", "b"); r.stateOf("once").Inbox().ExpectsResults() {
 			t.Error("a repeat is still expected")
 		}
 	}

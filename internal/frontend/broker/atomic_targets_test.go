@@ -63,7 +63,7 @@ func TestARefusedCommitLeavesItsOtherQueuesEmptyAtOnce(t *testing.T) {
 	a.durable("narrow", takesOne)
 	a.bill("out", "narrow", "narrow")
 	isExpected := true
-	a.TxCommit(func(*amqp.Error) { isExpected = r.stateOf("out").ExpectsResults() })
+	a.TxCommit(func(*amqp.Error) { isExpected = r.stateOf("out").Inbox().ExpectsResults() })
 	if r.settle(); isExpected {
 		t.Error("the commit was still expected when it was answered")
 	}

@@ -180,7 +180,8 @@ func (f *Forwarder) nextBatch() *batch {
 	const kinds = 3
 	for range kinds {
 		var b batch
-		switch l.kind = (l.kind + 1) % kinds; l.kind {
+		l.kind = (l.kind + 1) % kinds
+		switch l.kind {
 		case 0:
 			b.positions = f.unrouted()
 		case 1:
@@ -313,7 +314,8 @@ func (f *Forwarder) reserve(b *batch) {
 	count := 0
 	for m := range f.remaining(b) {
 		count++
-		if b.spareBytes += memoryBytes(m); b.spareBytes >= batchBytes {
+		b.spareBytes += memoryBytes(m)
+		if b.spareBytes >= batchBytes {
 			break
 		}
 	}
@@ -337,19 +339,20 @@ func memoryBytes(m *queue.Message) int {
 func (f *Forwarder) readdress(b *batch, m *queue.Message, payload []byte, omittedBytes int) {
 	state := f.source.State()
 	l, position := &letter{memoryBytes: memoryBytes(m), users: 1}, b.positions[len(b.letters)]
-	if m.Redelivered && state.RewoundTerm() != 0 { // A crash may have taken the plan in which it was sent.
+	if m.Redelivered && state.Store().RewoundTerm() != 0 { // A crash may have taken the plan in which it was sent.
 		f.plan.doubt.put(position, true)
 	}
 	b.isWaiting = true
 	isRestored, isBrought, settings := m.IsDueAgain(), m.IsBrought(), state.LetterSettings()
 	f.courier.Readdress(settings, m.Death(), payload, func(readdressed Message) {
-		if l.Message = readdressed; isRestored { // Its target may remember its ID, and yet have lost it.
+		l.Message = readdressed
+		if isRestored { // Its target may remember its ID, and yet have lost it.
 			l.Terms.Options &^= queue.NeverDied
 		}
 		if isBrought {
 			l.markBrought(settings)
 		}
-		l.Position, l.Book = position, state.BookOf(l.Address)
+		l.Position, l.Book = position, state.Store().BookOf(l.Address)
 		l.omittedBytes, l.BodyBytes, l.FreedBytes = omittedBytes, l.BodyBytes+omittedBytes, l.FreedBytes+omittedBytes
 		b.letters, b.spareBytes, b.isWaiting = append(b.letters, l), b.spareBytes-l.memoryBytes, false
 		f.source.StepSoon()

@@ -118,7 +118,8 @@ func (f *Forwarder) watchPace(c *cursor) {
 	if f.mayPack(c, c.owed.first()) {
 		c.readyAt = f.now
 	}
-	switch c.keepsUp = f.now < c.readyAt+lagAfter && f.now >= c.resumeAt && !c.stalled; {
+	c.keepsUp = f.now < c.readyAt+lagAfter && f.now >= c.resumeAt && !c.stalled
+	switch {
 	case !c.keepsUp:
 		f.release(&c.loaded)
 	case len(c.loaded.all) > 0:
@@ -187,7 +188,8 @@ func (f *Forwarder) knock(c *cursor) {
 	askedAt := f.now
 	f.courier.Knock(c.Target, f.stampOf(c), func(a Answer) {
 		c.lacksRoom = c.lacksRoom || a.NoRoom
-		if c.knocking, c.stalled = false, a.Verdict == Unknown; c.stalled {
+		c.knocking, c.stalled = false, a.Verdict == Unknown
+		if c.stalled {
 			c.resumeAt = askedAt + resendPause
 		}
 		f.source.StepSoon()
@@ -205,7 +207,8 @@ func (f *Forwarder) endRound(c *cursor) {
 	f.release(&c.packed)
 	c.knocking = true
 	f.courier.EndRound(c.Target, f.stampOf(c), func(a Answer, taken int) {
-		if c.knocking, c.lacksRoom = false, false; a.Verdict == Refused {
+		c.knocking, c.lacksRoom = false, false
+		if a.Verdict == Refused {
 			if taken < c.taken { // The target has lost entries, and its consumers may have seen those letters.
 				a.Verdict = Outdated
 			}
@@ -245,7 +248,8 @@ func (c *cursor) judge(now time.Duration) {
 	if count == len(answers) {
 		return
 	}
-	switch c.refusal = answers[count]; {
+	c.refusal = answers[count]
+	switch {
 	case c.refusal.Verdict == Unknown: // The next attempt starts over, since the target may have lost entries.
 		c.from, c.sentBefore, c.stalled, c.resumeAt = 0, true, true, now+resendPause
 	case c.refusal.Verdict == Gone && c.sentBefore: // A gateway may still be about to write the deleted queue's copy, unflagged.
@@ -265,7 +269,8 @@ func (f *Forwarder) settle(c *cursor) {
 	}
 	for _, position := range c.parcel[c.taken:] {
 		f.release(&c.loaded)
-		if c.owed.put(position, true); inDoubt {
+		c.owed.put(position, true)
+		if inDoubt {
 			f.plan.doubt.put(position, true)
 		}
 	}

@@ -165,7 +165,7 @@ type basis struct {
 
 func basisOf(s Source) basis {
 	q := s.State()
-	return basis{s.Outflow().Outbox().Version, q.LossRevision(), q.RewoundTerm(), q.LetterSettings()}
+	return basis{s.Outflow().Outbox().Version, q.Store().LossRevision(), q.Store().RewoundTerm(), q.LetterSettings()}
 }
 
 // NewForwarder returns a forwarder for a leader of the given term.

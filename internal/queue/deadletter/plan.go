@@ -119,7 +119,8 @@ func (p *plan) amend(storedBytes int) (keptBytes uint64, record []byte) {
 			b = had.append(wire.Bytes(wire.Bool(b, true), name), isWhole)
 		}
 	}
-	if b = wire.Bool(b, false); isWhole {
+	b = wire.Bool(b, false)
+	if isWhole {
 		p.wholeBytes, p.wholeWaiting, storedBytes = len(b), p.waiting(), 0
 	}
 	return uint64(storedBytes), b

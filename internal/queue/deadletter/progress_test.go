@@ -25,7 +25,7 @@ func TestProgressSaysWhoHasHadEachLetter(t *testing.T) {
 		{Kind: queue.Configure, Settings: &queue.Settings{DeadLetter: true, MaxLength: queue.LimitOf(0)}},
 		{Kind: queue.Batch, Gateway: 1, First: 1, Commands: publishes}, {Kind: queue.Amend, Commands: record},
 	}))
-	progress := ProgressOf(q.Outflow(queue.DeadLine), func(ident.Group, queue.Round) uint64 { return 1 })
+	progress := ProgressOf(q.Store().Outflow(queue.DeadLine), func(ident.Group, queue.Round) uint64 { return 1 })
 	got := fmt.Sprint(progress.Finished())
 	for nth := range 5 {
 		got += "; " + fmt.Sprint(progress.Of(nth))

@@ -32,7 +32,8 @@ func (f *Forwarder) stepReview() {
 	r.check.RemoveRange(0, oldest)
 	r.due.RemoveRange(0, oldest)
 	for r.check.IsEmpty() && r.checked < r.needed {
-		if r.checked = r.checking; r.checked < r.needed {
+		r.checked = r.checking
+		if r.checked < r.needed {
 			r.checking = r.needed
 			f.addOldest(&r.check, true)
 		}

@@ -69,7 +69,8 @@ func (f *Forwarder) readmit(b *batch) {
 		if f.loader.batch != b {
 			return
 		}
-		if b.positions = b.positions[:count]; count == 0 && len(resends) > 0 {
+		b.positions = b.positions[:count]
+		if count == 0 && len(resends) > 0 {
 			f.loader.resendAt = f.now + roomPause
 		}
 		f.repack(b)
@@ -99,7 +100,8 @@ func (f *Forwarder) takeRoutes(b *batch, routes Routes) {
 	weight, shrunk := 0, map[*set]uint64{}
 	for i, s := range f.plan.standings(b) {
 		f.route(b.letters[i], s, routes.Targets[i], &routes, shrunk)
-		if weight += b.letters[i].weight; weight >= batchBytes {
+		weight += b.letters[i].weight
+		if weight >= batchBytes {
 			b.positions = b.positions[:i+1]
 			break
 		}
@@ -142,7 +144,8 @@ func (f *Forwarder) route(l *letter, s standing, targets []Target, routes *Route
 	}
 	// A target that is no longer bound may still take the letter from its parcel. Until its verdict, no other queue may get it in its place.
 	for _, c := range s.packedBy {
-		if isPinned = isPinned || c.routed != l; c.routed != l && c.unboundAt == 0 {
+		isPinned = isPinned || c.routed != l
+		if c.routed != l && c.unboundAt == 0 {
 			c.unboundAt = f.now
 			noteLoss(&c.owed)
 		}

@@ -59,7 +59,8 @@ func (s *set) put(position uint64, isIn bool) {
 // append encodes the positions that have changed since the last call, or else all.
 func (s *set) append(b []byte, isWhole bool) []byte {
 	part := s.flipped
-	if s.flipped = (roaring64.Bitmap{}); isWhole {
+	s.flipped = (roaring64.Bitmap{})
+	if isWhole {
 		part = s.Bitmap
 	}
 	if part.IsEmpty() {

@@ -64,7 +64,7 @@ func (l *leader) fetch(b *bodies, messages iter.Seq[*queue.Message], then func()
 			then()
 		}
 	}
-	if s, _, _ := l.state().Settings(); s.Order.Delays || b.areScattered || l.state().IsScattered() {
+	if s, _, _ := l.state().Settings(); s.Order.Delays || b.areScattered || l.state().Store().IsScattered() {
 		l.gather(b, messages, finish)
 		return
 	}

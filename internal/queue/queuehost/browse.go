@@ -55,7 +55,7 @@ func (h *Host) Browse(q BrowseQuery, done func(Browsed)) {
 	}
 	h.browsing = true
 	b := &browse{leader: m.leader, query: q, cursor: m.state().Cursor(), done: done}
-	b.found.Ready, b.found.LastSerial = m.state().Stats().Ready, m.state().LastSerial()
+	b.found.Ready, b.found.LastSerial = m.state().Stats().Ready, m.state().Store().LastSerial()
 	b.step()
 }
 

@@ -40,7 +40,7 @@ func (l *leader) reviewPassages() {
 	if l.passages == nil {
 		return
 	}
-	line, hasPassed := l.state().Line(queue.ResultLine), func(from, to uint64) bool { return false }
+	line, hasPassed := l.state().Store().Line(queue.ResultLine), func(from, to uint64) bool { return false }
 	if l.results != nil {
 		oldest := slices.MinFunc(*l.passages, func(a, b passage) int { return cmp.Compare(a.From, b.From) })
 		hasPassed = l.results.forwarder.Passed(oldest.From)
@@ -59,7 +59,7 @@ func (l *leader) reviewPassages() {
 }
 
 func (l *leader) tellPassage(p passage) {
-	p.LossRevision = l.state().LossRevision()
+	p.LossRevision = l.state().Store().LossRevision()
 	l.host.send(p.gateway, p.Append(l.host.begin(protocol.KindPassage, l.id, p.epoch)))
 }
 
@@ -71,7 +71,7 @@ func (l *leader) admitsCommit(aheadBytes, bytes int64) bool {
 		return true
 	}
 	l.joinFloors()
-	passingBytes := l.state().ResultBytes() + int64(l.waitingBytes+l.inFlightBytes) + aheadBytes + bytes
+	passingBytes := l.state().Store().ResultBytes() + int64(l.waitingBytes+l.inFlightBytes) + aheadBytes + bytes
 	r := room.Request{AheadBytes: aheadBytes, Bytes: bytes, Through: room.Full, CoverBytes: l.holding.CoverInTransit(passingBytes)}
 	return disks.Refusal(l.id, l.group.Config(), r) == ""
 }

@@ -133,7 +133,7 @@ func TestASalvageInTheMiddleOfABacklogLosesNoOtherLetter(t *testing.T) {
 	w.targets.matches = func(t *target, id int) bool { return t == sound || (t == even) == (id%2 == 0) }
 	w.sendSlowly(p, count)
 	w.RunFor(10 * time.Second)
-	middle := w.leader.machine.state().Line(queue.DeadLine).Middle
+	middle := w.leader.machine.state().Store().Line(queue.DeadLine).Middle
 	_, paged := queue.ReadPage(w.leader.coldBytes(middle))
 	loss := queue.Loss{Holes: queue.Holes{Bytes: cold.SetOf(paged[1].Piece().Extent)}}
 	w.leader.loop.Post(func() { w.leader.host.GiveUp(group, 0, &loss, func(bool) {}) })

@@ -4,7 +4,7 @@ package queuehost
 // so gateways do not take the queue for empty at once. See journal/bugs/poller-starves-behind-a-short-target.md.
 
 func (l *leader) noteLetters(b *batch) {
-	if b.lettersFrom != 0 && l.state().HasRefused(b.lettersFrom) {
+	if b.lettersFrom != 0 && l.state().Inbox().HasRefused(b.lettersFrom) {
 		l.lettersDueUntil = l.now() + retryAfter
 	}
 }

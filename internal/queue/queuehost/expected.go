@@ -19,7 +19,7 @@ type inquiries struct {
 
 // watchExpected asks the sources about commits that take long, since their gateways may have died.
 func (l *leader) watchExpected() {
-	if !l.state().ExpectsResults() {
+	if !l.state().Inbox().ExpectsResults() {
 		l.inquiries = nil
 		return
 	}
@@ -30,7 +30,7 @@ func (l *leader) watchExpected() {
 	if l.now() >= in.lookAt {
 		before := in.isAsking
 		in.lookAt, in.isAsking = l.now()+inquiryPause, map[queue.CommitID]bool{}
-		for id := range l.state().Expected() {
+		for id := range l.state().Inbox().Expected() {
 			isAsking, isOld := before[id]
 			if in.isAsking[id] = isAsking; isOld && !isAsking {
 				l.inquire(in, id)

@@ -6,7 +6,7 @@ import (
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
 
-// markIfHeldUp sets queue.WasHeldUp in the farewells of a request that has been long on its way, as it is in a cut too short for a fence.
+// markIfHeldUp sets queue.CameLate in the farewells of a request that has been long on its way, as it is in a cut too short for a fence.
 // The gateway cannot, since it does not know that when it sends them.
 func (l *leader) markIfHeldUp(k *link, req *protocol.Request, b *batch) {
 	if !b.returns || k.clock.at(l.now())-req.SentAt < retryAfter || !l.state().IsFourth() {
@@ -16,7 +16,7 @@ func (l *leader) markIfHeldUp(k *link, req *protocol.Request, b *batch) {
 	var c queue.Command
 	for r := wire.NewReader(b.commands); r.Len() > 0; commands = c.Append(commands) { // scan has checked them
 		c.Read(r)
-		c.NoteHeldUp()
+		c.MarkLate()
 		b.format = max(b.format, c.Format())
 	}
 	b.commands = commands

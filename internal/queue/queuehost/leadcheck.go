@@ -84,7 +84,7 @@ func (l *leader) mayFreeUnderHold() bool {
 }
 
 func (l *leader) isTakingOver() bool {
-	return !l.takeover.done || l.rewoundTerm != 0 && l.state().RewoundTerm() < l.rewoundTerm
+	return !l.takeover.done || l.rewoundTerm != 0 && l.state().Store().RewoundTerm() < l.rewoundTerm
 }
 
 func (c *leadCheck) useLog() {

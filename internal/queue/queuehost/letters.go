@@ -32,7 +32,7 @@ func (l *leader) passLetters() {
 
 // passOn steps, replaces or ends the forwarder of one outflow.
 func (l *leader) passOn(by **letters, id queue.LineID, mayHaveLetters bool) {
-	hasLetters := mayHaveLetters && l.state().Line(id).HeadFrom < l.state().Line(id).End
+	hasLetters := mayHaveLetters && l.state().Store().Line(id).HeadFrom < l.state().Store().Line(id).End
 	if hasLetters && *by != nil && (*by).forwarder.Step(l.now()) {
 		return
 	}
@@ -50,7 +50,7 @@ func (l *leader) passOn(by **letters, id queue.LineID, mayHaveLetters bool) {
 	t.forwarder.Step(l.now())
 }
 
-func (t *letters) Outflow() queue.Outflow { return t.State().Outflow(t.line) }
+func (t *letters) Outflow() queue.Outflow { return t.State().Store().Outflow(t.line) }
 
 func (t *letters) State() *queue.Queue { return t.leader.state() }
 func (t *letters) Propose(op queue.Op) { t.leader.add(op, true) }

@@ -214,11 +214,9 @@ func TestASalvageLetsNoLetterTakeAnothersPlace(t *testing.T) {
 		w.await("the confirm", time.Second, p.answered)
 		p.send(w.nodes[3], 30, 0)
 		w.await("their deaths", time.Second, func() bool { return w.leader.machine.state().Stats().Dead == p.sent })
-		var loss queue.Loss
-		for _, m := range w.leader.machine.state().Dead(0) {
-			loss.Holes = queue.Holes{Entries: []uint64{m.Index()}, Bytes: cold.SetOf(m.Piece().Extent)}
-			break
-		}
+		letters := w.leader.machine.state().Store().Outflow(queue.DeadLine)
+		m := letters.At(letters.Line().HeadFrom)
+		loss := queue.Loss{Holes: queue.Holes{Entries: []uint64{m.Index()}, Bytes: cold.SetOf(m.Piece().Extent)}}
 		w.leader.loop.After(time.Duration(seed)*ms/2, func() { w.leader.host.GiveUp(group, 0, &loss, func(bool) {}) })
 		w.await("the salvage", time.Second, func() bool { return w.leader.machine.state().Stats().Dead == p.sent-1 })
 		w.targets.fickle = false

@@ -26,7 +26,7 @@ func (h *Host) GiveUp(g ident.Group, revision uint64, loss *queue.Loss, done fun
 	l.add(queue.Op{Kind: queue.GiveUp, Revision: revision, Loss: loss}, true)
 	var check func()
 	check = func() {
-		if applied := m.state().LossRevision() > revision; applied || l.deposed() || m.state().Sealed() {
+		if applied := m.state().Store().LossRevision() > revision; applied || l.deposed() || m.state().Sealed() {
 			done(applied)
 			return
 		}
@@ -36,4 +36,4 @@ func (h *Host) GiveUp(g ident.Group, revision uint64, loss *queue.Loss, done fun
 }
 
 // Salvages implements multiraft.Salvaged.
-func (m *Machine) Salvages() uint64 { return m.state().LossRevision() }
+func (m *Machine) Salvages() uint64 { return m.state().Store().LossRevision() }

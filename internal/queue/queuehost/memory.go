@@ -37,10 +37,10 @@ func (h *Host) Resize(readBytesMax, furtherBytesMax, idBytesMax, waitingBytesMax
 // noteMemory follows each change of the state.
 func (m *Machine) noteMemory(q *queue.Queue) {
 	all := &m.host.memory
-	all.further.set(&m.memory.further, q.FurtherMemoryBytes(), m.vhost)
-	all.ids.set(&m.memory.ids, q.IDMemoryBytes(), m.vhost)
-	all.waiting.set(&m.memory.waiting, q.WaitingMemoryBytes(), m.vhost)
-	switch isHeldUp := q.IsHeldUp(); {
+	all.further.set(&m.memory.further, q.Memory().FurtherBytes, m.vhost)
+	all.ids.set(&m.memory.ids, q.Memory().IDBytes, m.vhost)
+	all.waiting.set(&m.memory.waiting, q.Memory().WaitingBytes, m.vhost)
+	switch isHeldUp := q.IsConfined(); {
 	case isHeldUp && !m.isHeldUp:
 		m.isHeldUp, m.host.heldUp = true, m.host.heldUp+1
 	case !isHeldUp && m.isHeldUp:
@@ -65,7 +65,7 @@ func (l *leader) memoryRefusal(a applicant) string {
 	switch all, o := &l.host.memory, &l.host.options; {
 	case mayWaitForConsumers && all.further.isSpentBy(l.memory.further, o.FurtherBytesMax):
 		return "low on memory for the keys, priorities or delays of a queue" // A spill cannot help, since each of hundreds of lines keeps a head and a tail.
-	case all.ids.isSpentBy(l.memory.ids, o.IDBytesMax) && l.state().IDsMayGrow():
+	case all.ids.isSpentBy(l.memory.ids, o.IDBytesMax) && l.state().Memory().IDsMayGrow:
 		return "low on memory for the remembered IDs of a queue" // To forget some early would let repeats in unnoticed.
 	}
 	return ""

@@ -19,13 +19,13 @@ type liveRun struct {
 }
 
 func (l *leader) isInLiveRun() bool {
-	return l.run.last != 0 && l.run.died == l.state().Died() && l.now()-l.run.last <= loadGapMax
+	return l.run.last != 0 && l.run.died == l.state().Store().Died() && l.now()-l.run.last <= loadGapMax
 }
 
 // noteLoad follows the proposal of one.
 func (l *leader) noteLoad() {
 	if !l.isInLiveRun() {
-		l.run = liveRun{died: l.state().Died(), since: l.now()}
+		l.run = liveRun{died: l.state().Store().Died(), since: l.now()}
 	}
 	l.run.last = l.now()
 }
@@ -35,7 +35,7 @@ func (l *leader) isOutrun() bool {
 	if !l.isInLiveRun() || l.state().HasExcess() {
 		return false
 	}
-	for id, line := range l.state().LinesToPage(spillMessages, l.host.options.SpillBytes) {
+	for id, line := range l.state().Store().LinesToPage(spillMessages, l.host.options.SpillBytes) {
 		waits := !id.IsOutflow() && line.Middle.Len() > 0 && line.MiddleFrom == line.HeadFrom
 		if at := l.pagers.of(id).loadedAt; waits && (at == 0 || l.now()-at > loadGapMax) {
 			return false // The loads of one priority say nothing of another's.

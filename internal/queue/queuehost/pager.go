@@ -106,7 +106,7 @@ func (ps *pagers) of(id queue.LineID) *pager {
 
 func (l *leader) page() {
 	l.confineIfDue()
-	for id, line := range l.state().LinesToPage(spillMessages, l.host.options.SpillBytes) {
+	for id, line := range l.state().Store().LinesToPage(spillMessages, l.host.options.SpillBytes) {
 		l.spillIfDue(id, &line)
 		l.loadIfDue(id, &line)
 	}
@@ -205,7 +205,7 @@ func (l *leader) loadIfDue(id queue.LineID, line *queue.LineStats) {
 
 // rewritingLags reports whether many messages that have died, or have gone on to wait in another line, are still to be written there.
 func (l *leader) rewritingLags() bool {
-	rewritten := l.state().Line(queue.DeadLine).Middle
+	rewritten := l.state().Store().Line(queue.DeadLine).Middle
 	if s, _, _ := l.state().Settings(); s.Order.Delays {
 		rewritten = cold.Extent{To: cold.AddressMax}
 	}

@@ -21,7 +21,7 @@ func backlog(t *testing.T, seed uint64, s queue.Settings, messages int) *world {
 	return w
 }
 
-func (w *world) line() queue.LineStats { return w.leader.machine.state().Line(queue.FreshLine) }
+func (w *world) line() queue.LineStats { return w.leader.machine.state().Store().Line(queue.FreshLine) }
 
 func TestOnlyMessagesThatWaitAreSpilled(t *testing.T) {
 	w, p := newWorld(t, 1, queue.Settings{}), new(publisher)
@@ -145,7 +145,7 @@ func TestABacklogOfTinyMessagesLeavesEveryCopysMemory(t *testing.T) {
 		check := func(when string, most uint64) {
 			w.RunFor(10 * time.Second)
 			for _, n := range w.nodes[:3] {
-				line := n.machine.state().Line(queue.FreshLine)
+				line := n.machine.state().Store().Line(queue.FreshLine)
 				if held := line.MiddleFrom - line.HeadFrom + line.End - line.TailFrom; held > most {
 					t.Errorf("%s, %s has %d of %d messages in memory", when, n.addr, held, messages)
 				}

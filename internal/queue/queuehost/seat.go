@@ -102,7 +102,7 @@ func (m *Machine) MayBoard() bool {
 		return false
 	}
 	q := m.state()
-	owesEntry := q.Stats().Dead > 0 || q.ExpectsResults() || q.InGap() || q.HasExcess()
+	owesEntry := q.Stats().Dead > 0 || q.Inbox().ExpectsResults() || q.Store().InGap() || q.HasExcess()
 	isEnding := q.State() != queue.Open || q.Ending() || m.mustClose() || q.UnattendedFromMillis() != queue.Never
 	hasTime := q.Deadline() == queue.Never || q.Deadline()-l.clock.nowMillis() >= boardingMin.Milliseconds()
 	return !owesEntry && !isEnding && hasTime && !slices.ContainsFunc(q.Sessions(), l.owesSession)

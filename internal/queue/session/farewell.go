@@ -41,7 +41,7 @@ func (c *Consumer) farewell(v queue.Verb, o queue.Outcome) queue.Command {
 	case c.suspended && (v == queue.Release || c.restarts > 0), client.thaw.wokeAfter(now-retryAfter, now):
 		command.Options = queue.LeftEarlier
 	case c.leaving.isAsked && now-c.leaving.askedAt >= retryAfter:
-		command.NoteHeldUp()
+		command.MarkLate()
 	}
 	if c.leaving.hasFailed && c.options.EndsQueue {
 		command.Options |= queue.ClientFailed
@@ -52,6 +52,6 @@ func (c *Consumer) farewell(v queue.Verb, o queue.Outcome) queue.Command {
 // markIfHeldUp precedes each sending of a command. The leader sees to the time that it takes from then on.
 func (s *session) markIfHeldUp(p *pending) {
 	if isFarewell := p.Verb == queue.Cancel || p.Verb == queue.Release; isFarewell && s.client.loop.Now()-p.at >= retryAfter {
-		p.NoteHeldUp()
+		p.MarkLate()
 	}
 }

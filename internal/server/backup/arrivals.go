@@ -24,7 +24,7 @@ type plans [len(outflows)]uint64
 
 func plansOf(q *queue.Queue) (p plans) {
 	for i, id := range outflows {
-		p[i] = q.Outflow(id).Outbox().Version
+		p[i] = q.Store().Outflow(id).Outbox().Version
 	}
 	return p
 }
@@ -52,9 +52,9 @@ func (t *taking) arrivalsOf(sources []*tracked) (all map[ident.Group]*arrivals, 
 	for _, q := range where(sources, func(q *tracked) bool { return q.hasLetters }) {
 		all[q.Group] = new(arrivals)
 		for i, id := range outflows {
-			flow, counts := stateOf(q.Group).Outflow(id), map[ident.Group]uint64{}
+			flow, counts := stateOf(q.Group).Store().Outflow(id), map[ident.Group]uint64{}
 			progress := deadletter.ProgressOf(flow, func(target ident.Group, round queue.Round) uint64 {
-				if receipt := stateOf(target).Receipt(flow.Source(q.Group)); receipt.Round == round {
+				if receipt := stateOf(target).Inbox().Receipt(flow.Source(q.Group)); receipt.Round == round {
 					counts[target] = receipt.Taken
 				}
 				return counts[target]
@@ -76,7 +76,7 @@ type flowProgress struct {
 // progressOf may be called on nil.
 func (a *arrivals) progressOf(state *queue.Queue) (p progress) {
 	for i := 0; a != nil && i < len(outflows); i++ {
-		flow := state.Outflow(outflows[i])
+		flow := state.Store().Outflow(outflows[i])
 		arrived := func(target ident.Group, _ queue.Round) uint64 { return a[i][target] }
 		p = append(p, flowProgress{deadletter.ProgressOf(flow, arrived), int(flow.Line().End - flow.Line().HeadFrom)})
 	}

@@ -10,7 +10,7 @@ import (
 
 // brought counts the messages, dead or alive, that have the mark which keeps them from being dropped.
 func (m *machine) brought() (count int) {
-	for message := range m.state.Messages(func(p cold.Piece) []byte { return m.log[p.Entry-1][p.From:p.To] }) {
+	for message := range m.state.Messages(func(p cold.Piece) []byte { return m.log[p.Entry-1][p.From:p.To] }, nil) {
 		if message.IsBrought() {
 			count++
 		}

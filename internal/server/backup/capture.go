@@ -127,7 +127,7 @@ func (t *taking) newAttempt(s snapshot) *attempt {
 }
 
 func (a *attempt) history() history {
-	return history{Era: member.Era(a.given.Term), RewoundTerm: a.state.RewoundTerm()}
+	return history{Era: member.Era(a.given.Term), RewoundTerm: a.state.Store().RewoundTerm()}
 }
 
 // needs passes over an inherited chunk of which a part has been freed. That could not be probed, and its messages are consumed.
@@ -253,7 +253,7 @@ func (t *taking) finish(a *attempt) {
 	}
 	q.outlet, q.isStill = outletOf(q.Name.VHost, a.state.LetterSettings()), a.state.IsStill()
 	q.isClosed = a.state.State() == queue.Closed
-	parcels := a.state.LatestParcels()
+	parcels := a.state.Inbox().LatestParcels()
 	q.state, q.plans, q.hasLetters = a.given.State, plansOf(a.state), a.state.Stats().Dead > 0
 	q.isBusy = q.isBusy || q.isCaptured && (a.state.Departed() != q.departed || !slices.Equal(parcels, q.parcels))
 	q.isCaptured, q.departed, q.parcels = true, a.state.Departed(), parcels

@@ -16,7 +16,7 @@ import (
 func (m *machine) passOn(target *machine) {
 	labels := m.labels()
 	m.apply(queue.Op{Kind: queue.Configure, Revision: 2, Settings: &queue.Settings{DeadLetter: true, MaxLength: queue.LimitOf(0)}})
-	m.apply(queue.Op{Kind: queue.Bury, First: m.state.Died(), Revision: m.state.Outflow(queue.DeadLine).Outbox().Version})
+	m.apply(queue.Op{Kind: queue.Bury, First: m.state.Store().Died(), Revision: m.state.Store().Outflow(queue.DeadLine).Outbox().Version})
 	for _, label := range labels {
 		target.fill(label[:len(label)-1], 1)
 	}
@@ -224,7 +224,7 @@ func TestALetterThatReachesItsTargetBetweenTheirCapturesCostsAnotherPass(t *test
 	}
 	target, want := r.declare("target", queue.Settings{}), source.fill("m", 1)
 	r.beforeAsk = func(q Question) {
-		if len(q.Snapshots) == 2 && source.state.Died() == 0 {
+		if len(q.Snapshots) == 2 && source.state.Store().Died() == 0 {
 			source.passOn(target)
 			target.do(queue.Command{Verb: queue.Forward, Stamp: &queue.Stamp{Source: 1, Round: queue.Round{Term: 1, Count: 1}}})
 		}

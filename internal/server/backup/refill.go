@@ -85,7 +85,7 @@ func (r *restoring) restorePart(ctx context.Context, t *target, p queue.Part) er
 	case !r.DryRun && t.heldAs != t.Group:
 		r.fail(t, "the queue does not answer")
 	default:
-		t.savedOutlet, t.hasResults = outletOf(t.name.VHost, saved.state.LetterSettings()), saved.state.HasResults()
+		t.savedOutlet, t.hasResults = outletOf(t.name.VHost, saved.state.LetterSettings()), saved.state.Store().HasResults()
 		t.lacksLeaving = position(t.receipts[queue.Leaving]) < uint64(saved.count(queue.Leaving))
 		if p == queue.Queued && r.lacksKeys(t, saved.state) {
 			return nil

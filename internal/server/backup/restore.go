@@ -259,7 +259,7 @@ func (r *restoring) note(t *target, s snapshot) {
 	t.unixMillis = s.given.UnixMillis - max(s.given.NowMillis-s.state.StillSinceMillis(), 0)
 	t.stats, t.isRecovered = s.state.Stats(), member.Era(s.given.Term) > 0
 	for part := range t.receipts {
-		t.receipts[part] = s.state.Receipt(r.sourceOf(t, queue.Part(part)))
+		t.receipts[part] = s.state.Inbox().Receipt(r.sourceOf(t, queue.Part(part)))
 	}
 	t.disregard(t.staleTerm)
 }

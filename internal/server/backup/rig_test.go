@@ -115,7 +115,7 @@ func (m *machine) fill(prefix string, count int) (labels []string) {
 }
 
 func (m *machine) spill() {
-	m.apply(queue.Op{Kind: queue.Spill, First: m.state.Line(queue.FreshLine).End})
+	m.apply(queue.Op{Kind: queue.Spill, First: m.state.Store().Line(queue.FreshLine).End})
 }
 
 func (m *machine) labels() (labels []string) {
@@ -125,7 +125,7 @@ func (m *machine) labels() (labels []string) {
 		}
 		return m.log[p.Entry-1][p.From:p.To]
 	}
-	for _, payload := range m.state.Messages(read) {
+	for _, payload := range m.state.Messages(read, nil) {
 		labels = append(labels, labelOf(payload))
 	}
 	return labels

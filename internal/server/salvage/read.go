@@ -165,7 +165,7 @@ func (r *reader) takeReplaced(old *cold.Replaced, read func(cold.Piece) []byte, 
 		}
 	}
 	if q, err := queue.Restore(old.State); err == nil {
-		for m := range q.MessagesWithHeads(read, readHead) {
+		for m := range q.Messages(read, readHead) {
 			takePaged(m)
 		}
 	}
@@ -216,7 +216,7 @@ func (r *reader) replay() {
 func (r *reader) takeQueue(read func(cold.Piece) []byte, readHead func(uint64) []byte) {
 	stats := r.queue.Stats()
 	alive, held, seen := int(stats.Ready+stats.Unacked), int(stats.Ready+stats.Unacked+stats.Dead), 0
-	for m, payload := range r.queue.MessagesWithHeads(read, readHead) {
+	for m, payload := range r.queue.Messages(read, readHead) {
 		state := Queued
 		if seen >= alive {
 			state = Dead
@@ -240,8 +240,8 @@ func (r *reader) beyondTheQueue(files cold.Set) cold.Set {
 	if r.applied >= r.remains.Commit {
 		return nil
 	}
-	for id := range r.queue.Lines {
-		files = files.Minus(cold.SetOf(r.queue.Spent(id)))
+	for id := range r.queue.Store().Lines {
+		files = files.Minus(cold.SetOf(r.queue.Store().Spent(id)))
 	}
 	return files
 }

@@ -1,0 +1,5 @@
+package sim
+
+import machine "github.com/drover-mq/drover/internal/queue"
+
+func init() { machine.Audits = true }

@@ -1,6 +1,7 @@
 package interop
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -48,6 +49,29 @@ func TestTheAPISaysWhichQueuesHaveNoLeader(t *testing.T) {
 		states[m.State]++
 	}
 	wantEqual(t, "the silent copies and the leaders", [2]int{states["timeout"], states["leader"]}, [2]int{2, 0})
+}
+
+func TestTheCheckOfLeadersPassesWhileQueuesAreDeclared(t *testing.T) {
+	t.Parallel()
+	a := apiOf(startCluster(t, 3).node(1))
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for i := range 300 {
+			a.try(t, fmt.Sprint("PUT /api/queues/%2F/q", i), "{}", nil)
+		}
+	}()
+	for failed := 0; ; {
+		select {
+		case <-done:
+			wantEqual(t, "the checks that failed", failed, 0)
+			return
+		default:
+		}
+		if a.try(t, "GET /api/health/checks/quorum-queues-without-elected-leaders/all-vhosts", "", nil) != http.StatusOK {
+			failed++
+		}
+	}
 }
 
 func TestARebalanceIsPlannedUnlessMovesArePaused(t *testing.T) {

@@ -4,8 +4,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
-| [very-slow-copy-counts-as-down](very-slow-copy-counts-as-down.md) | A queue that needs a copy whose syncs take over 2 s is not served |
-| [slow-new-voter-stops-a-drain](slow-new-voter-stops-a-drain.md) | A drain waits for a very slow node that is to become a voter of the metadata |
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
 | [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |
 | [only-sound-copy-needs-an-operator](only-sound-copy-needs-an-operator.md) | A queue can need an operator although each of its messages has a sound copy |
@@ -45,6 +43,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | fixed | |
 |---|---|
 | [busy-node-vouches-for-a-client-that-left](busy-node-vouches-for-a-client-that-left.md) | A consumer that left a starved node overtook the messages that it had held there |
+| [very-slow-copy-counts-as-down](very-slow-copy-counts-as-down.md) | A queue that needs a copy whose syncs take over 2 s is not served |
+| [slow-new-voter-stops-a-drain](slow-new-voter-stops-a-drain.md) | A drain waits for a very slow node that is to become a voter of the metadata |
+| [four-small-wrong-answers](four-small-wrong-answers.md) | A health check, a rejected root, the body of a DELETE and a closed copy's name |
 | [log-is-read-on-the-loop](log-is-read-on-the-loop.md) | The log reads entries that its cache lacks on the event loop |
 | [drain-drops-a-workers-jobs](drain-drops-a-workers-jobs.md) | A drain of a worker's node ended its auto-delete queue, and dropped its jobs |
 | [reject-publish-is-not-exact](reject-publish-is-not-exact.md) | Three kinds of message can pass a `reject-publish` limit, which P20 calls exact |

@@ -1,6 +1,6 @@
 # A drain waits for a very slow node that is to become a voter of the metadata
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -11,13 +11,14 @@ Status names that node. A disk that hangs for good costs only 0.4 s. v0.5.0 did 
 
 A node whose syncs take over 2 s is down for a moment in each, so its copy never becomes ready. But it is never down for long, so it keeps its seat.
 
-## What is fixed, and what is left
+## Fix
 
 During a drain, a node that is already known to be slow gets no fourth or fifth seat. To deny it that seat at all times left clusters with a failing disk on three voters, which five seeds of the simulator refused.
 
-If the drain begins before the verdict, the node has the seat. `MetaVoters` is told only where the metadata is wanted, and so cannot tell it from a slow voter that has its copy and should keep it.
-The cure is to tell it the holders too. That is untried. Stopping the slow node ends the drain.
+If the drain begins before the verdict, the node has the seat already. It now loses it, unless it votes.
+I expected that [a longer limit for slow disks](very-slow-copy-counts-as-down.md) would end this too. It did not: with syncs of 2.1 s the drain still had not ended after 90 s.
 
 ## Test
 
-`placement`: `TestADrainGivesASlowNodeASeatOnlyIfThreeAreNeeded`. `TestADrainTakesBackTheSeatThatASlowNodeCannotFill` is expected to fail.
+`placement`: `TestADrainGivesASlowNodeASeatOnlyIfThreeAreNeeded`. `core`: `TestADrainEndsAlthoughTheMetadatasNewVoterIsVerySlow`, with syncs of 2 to 12 s.
+That replaces a test of `MetaVoters` alone, which was expected to fail, and could not say which nodes vote.

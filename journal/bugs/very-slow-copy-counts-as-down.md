@@ -1,6 +1,6 @@
 # A queue that needs a copy whose syncs take over 2 s is not served
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -11,10 +11,15 @@ A drain whose only target was that slow had moved none of 40 copies after 90 s. 
 
 A disk that has not synced for 2 s counts as stalled, and its node as down. So such a node is down for a part of every sync, and neither an election nor a move that needs it gets to its end.
 
-## What was tried
+## Fix
 
-A candidate now [waits for a sick voter](../one-verdict-on-health.md#when-the-sick-nodes-vote-is-needed), which mends syncs of up to 2 s. Nothing was tried beyond that.
+A peer that stalls again within a minute is slow, and stays alive for a sync of up to 5 s. Elections allow for the same 5 s.
+
+My first fix had the node itself raise its limit, to 1.5 times its usual sync. It then kept its clients, which `TestANodeWhoseEverySyncTakesSecondsLetsItsClientsGo` refused.
+Whether a disk has stalled, and whether its node is still of use to a majority, are two questions. So the node says the first as before, and its peers decide the second.
+
+A disk whose every sync takes longer than 5 s has failed, and a queue that needs it has no majority. Status names its node as sick or as down at every moment.
 
 ## Test
 
-`core`: `TestQueuesElectALeaderBesideAVoterWhoseSyncsOutlastTheDetector` is expected to fail.
+`core`: `TestQueuesElectALeaderBesideAVoterWhoseSyncsOutlastTheDetector` and `TestStatusAlwaysNamesANodeWhoseSyncsTakeSeconds`. The fix has not been run on real processes.

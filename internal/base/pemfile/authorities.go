@@ -31,12 +31,13 @@ func Authorities(path string, p Purpose) (*x509.CertPool, error) {
 
 // Certificates returns those of a bundle that can be trusted for a purpose, and there must be one. Other kinds of block may stand beside them.
 // A damaged certificate is an error. One that is whole but that Go does not parse is left out, since systems' bundles have such roots.
+// So is one that the bundle rejects, even if it has a plain copy too.
 func Certificates(path string, p Purpose) ([]*x509.Certificate, error) {
 	blocks, err := Blocks(path)
 	if err != nil {
 		return nil, err
 	}
-	var certificates []*x509.Certificate
+	var certificates, rejected []*x509.Certificate
 	var firstUnusable error
 	for i, block := range blocks {
 		if !strings.HasSuffix(block.Type, "CERTIFICATE") {
@@ -47,18 +48,25 @@ func Certificates(path string, p Purpose) ([]*x509.Certificate, error) {
 			certificates = append(certificates, certificate)
 			continue
 		}
+		if errors.Is(err, errRejected) {
+			rejected = append(rejected, certificate)
+		}
 		if err = fmt.Errorf("%s: block %d (%s) cannot be used: %w", path, i+1, block.Type, err); errors.Is(err, errDamaged) {
 			return nil, err
 		}
 		firstUnusable = cmp.Or(firstUnusable, err)
 	}
+	certificates = slices.DeleteFunc(certificates, func(c *x509.Certificate) bool { return slices.ContainsFunc(rejected, c.Equal) })
 	if len(certificates) == 0 {
 		return nil, cmp.Or(firstUnusable, fmt.Errorf("%s has no PEM certificate", path))
 	}
 	return certificates, nil
 }
 
-var errDamaged = errors.New("it is damaged, or is no certificate")
+var (
+	errDamaged  = errors.New("it is damaged, or is no certificate")
+	errRejected = errors.New("its trust settings do not allow this use")
+)
 
 // envelope is the outline of every certificate.
 type envelope struct {
@@ -85,6 +93,7 @@ func (s trustSettings) allow(p Purpose) bool {
 	return !slices.ContainsFunc(s.Rejected, covers) && (s.Trusted == nil || slices.ContainsFunc(s.Trusted, covers))
 }
 
+// parseAuthority returns the certificate with errRejected too.
 func parseAuthority(der []byte, p Purpose) (*x509.Certificate, error) {
 	var certificate envelope
 	var settings trustSettings
@@ -92,13 +101,14 @@ func parseAuthority(der []byte, p Purpose) (*x509.Certificate, error) {
 	if err == nil && len(rest) > 0 {
 		rest, err = asn1.Unmarshal(rest, &settings)
 	}
-	switch {
-	case err != nil || len(rest) > 0 || !isWhole(der):
+	if err != nil || len(rest) > 0 || !isWhole(der) {
 		return nil, errDamaged
-	case !settings.allow(p):
-		return nil, errors.New("its trust settings do not allow this use")
 	}
-	return x509.ParseCertificate(certificate.Raw)
+	parsed, err := x509.ParseCertificate(certificate.Raw)
+	if err == nil && !settings.allow(p) {
+		err = errRejected
+	}
+	return parsed, err
 }
 
 // isWhole reports whether some bytes are a series of DER values, and so are the contents of each that has parts.

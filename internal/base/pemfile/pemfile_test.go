@@ -115,10 +115,14 @@ func TestOpenSSLsTrustSettingsAreFollowed(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		path := save(t, altered(a, "TRUSTED CERTIFICATE", func(der []byte) []byte { return append(der, settings...) }))
+		marked := altered(a, "TRUSTED CERTIFICATE", func(der []byte) []byte { return append(der, settings...) })
+		path, withPlainCopy := save(t, marked), save(t, a+marked)
 		for p, want := range map[Purpose]bool{ForServers: scene.forServers, ForClients: scene.forClients} {
 			if _, err := Authorities(path, p); (err == nil) != want {
 				t.Errorf("%+v, for %s: %v", scene, p, err)
+			}
+			if _, err := Authorities(withPlainCopy, p); (err == nil) != want {
+				t.Errorf("%+v, beside a plain copy, for %s: %v", scene, p, err)
 			}
 		}
 	}

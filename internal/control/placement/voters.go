@@ -48,6 +48,20 @@ func MetaVoters(nodes []Node, current []ident.Node) []ident.Node {
 	return voters
 }
 
+// WithoutSlowNewcomers takes the slow nodes that do not vote yet out of the current voters, during a drain. They may never catch up.
+func WithoutSlowNewcomers(nodes []Node, current, voting []ident.Node) []ident.Node {
+	if !hasDrain(nodes) {
+		return current
+	}
+	return slices.DeleteFunc(slices.Clone(current), func(id ident.Node) bool {
+		return !slices.Contains(voting, id) && slices.ContainsFunc(nodes, func(n Node) bool { return n.ID == id && n.Slow })
+	})
+}
+
+func hasDrain(nodes []Node) bool {
+	return slices.ContainsFunc(nodes, func(n Node) bool { return n.Draining })
+}
+
 // seatsAmong returns how many voters the metadata can have now.
 func seatsAmong(nodes []Node, current []ident.Node) int {
 	usable, sound, expected := 0, 0, 0
@@ -58,7 +72,7 @@ func seatsAmong(nodes []Node, current []ident.Node) int {
 		sound += count(n.open() && !n.Slow || stays)
 	}
 	// A slow node may never catch up, so no drain waits for it to become a fourth or fifth voter.
-	if slices.ContainsFunc(nodes, func(n Node) bool { return n.Draining }) {
+	if hasDrain(nodes) {
 		usable = max(sound, min(usable, 3))
 	}
 	// A dead third voter is better than none: with two, either one is fatal.

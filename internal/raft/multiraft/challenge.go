@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -24,7 +25,7 @@ func (el *election) hasHealthyMajority() bool {
 // awaitsSlowVote reports whether a candidate needs the vote of a sick node, which may still be syncing it. To stand again would throw that vote away.
 func (el *election) awaitsSlowVote() bool {
 	isCandidate := el.r.soft.RaftState == raft.StateCandidate && !el.isHopeless
-	return isCandidate && el.now()-el.preVotedAt < 4*slackSyncMax && el.r.members.majorityPresent() && !el.hasHealthyMajority()
+	return isCandidate && el.now()-el.preVotedAt < 4*peer.SlowSyncMax && el.r.members.majorityPresent() && !el.hasHealthyMajority()
 }
 
 // challenges reports whether this replica should stand although it has a leader.

@@ -4,13 +4,11 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/net/peer"
 )
 
 // slackReview is how often a timer that the slack has lengthened looks at the slack again.
 const slackReview = 500 * time.Millisecond
-
-// slackSyncMax is the slowest sync that the slack allows for. A node whose syncs take longer counts as down.
-const slackSyncMax = 2 * time.Second
 
 // slack is what every wait for other members gains while round trips are slow, or this node's syncs, which may stand for all.
 // An election has two of them and two syncs,
@@ -22,7 +20,7 @@ func (r *Replica) slack() time.Duration {
 			quickest = took
 		}
 	}
-	return 4 * max(quickest, min(r.host.log.UsualSync(), slackSyncMax)).Truncate(campaignGap)
+	return 4 * max(quickest, min(r.host.log.UsualSync(), peer.SlowSyncMax)).Truncate(campaignGap)
 }
 
 // isOverdue reports whether a wait for other members has lasted longer than its usual limit and the slack.

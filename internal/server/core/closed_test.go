@@ -147,6 +147,11 @@ func TestOnlyOperatorsAreShownAClosedQueue(t *testing.T) {
 			t.Errorf("%+v lists it", query)
 		}
 	}
+	for _, c := range via.Steward.Inventory(via.Raft.Replicas()) {
+		if c.Group == d.record.Group && c.Queue != meta.ClosedName(c.Group, "q") {
+			t.Errorf("its copy is listed as %q", c.Queue)
+		}
+	}
 	warning := func() string {
 		s := call(r, via, via.Feed.Status)
 		if s.Queues != 1 || s.ClosedQueues != 1 || s.Health != health.OK {

@@ -69,6 +69,7 @@ func (a *API) inOwnVHost(r *http.Request, f web.Func) (any, error) {
 
 // change is a route for administrators, and for users whose tags pass a test, in their own vhosts.
 func (a *API) change(pattern string, allowed func(tags []string) bool, f web.Func) web.Route {
+	f = answeringForDeletionBody(pattern, f)
 	return web.Route{Pattern: pattern, Role: auth.Management, Handler: web.Func(func(r *http.Request) (any, error) {
 		switch {
 		case isAdministrator(r):

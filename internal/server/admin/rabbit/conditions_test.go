@@ -128,3 +128,16 @@ func TestADeletionSparesAnExchangeThatIsMadeAnewWhileItIsOnItsWay(t *testing.T) 
 		t.Errorf("a GET of the new exchange gives %d", code)
 	}
 }
+
+func TestAConditionInTheBodyOfADeleteIsRefused(t *testing.T) {
+	c := admintest.New(t, 3, 1, 0)
+	play(t, c,
+		step{"PUT /api/vhosts/v", "", 201, ""},
+		step{"DELETE /api/queues/v/q", `{"if-empty": true}`, 400, "put it in the query"},
+		step{"DELETE /api/exchanges/v/x", `{"if_unused": true}`, 400, "put if-unused in the query"},
+	)
+	answer := c.Call(admintest.Administrator, "DELETE", "/api/vhosts/v", `{"name": "v", "force": true}`)
+	if warning := answer.Header().Get("Drover-Warning"); answer.Code != 204 || warning != `these keys had no effect: "force"` {
+		t.Errorf("got %d, with the warning %q", answer.Code, warning)
+	}
+}

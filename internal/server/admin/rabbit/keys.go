@@ -180,3 +180,24 @@ func withoutBody(f web.Func) web.Func {
 		return f(r)
 	}
 }
+
+// deletionBody has the keys that would make a DELETE safer, if they stood in its query.
+type deletionBody struct {
+	IfEmpty       any `json:"if-empty" lacks:"conditions in a body: put it in the query"`
+	IfUnused      any `json:"if-unused" lacks:"conditions in a body: put it in the query"`
+	IfEmptySnake  any `json:"if_empty" lacks:"conditions in a body: put if-empty in the query"`
+	IfUnusedSnake any `json:"if_unused" lacks:"conditions in a body: put if-unused in the query"`
+}
+
+// answeringForDeletionBody answers for the keys in the body of a DELETE, none of which has an effect.
+func answeringForDeletionBody(pattern string, f web.Func) web.Func {
+	if !strings.HasPrefix(pattern, "DELETE ") {
+		return f
+	}
+	return func(r *http.Request) (any, error) {
+		if err := read(r, new(deletionBody)); err != nil {
+			return nil, err
+		}
+		return f(r)
+	}
+}

@@ -94,7 +94,11 @@ func notServed(w http.ResponseWriter, r *http.Request) {
 func (a *API) Handler(gate web.Gate) http.Handler {
 	mux := http.NewServeMux()
 	for _, route := range a.Routes() {
-		mux.Handle(route.Pattern, gate.Require(route.Role, withRabbitsNotFound(refusingOtherConditions(route.Pattern, route.Handler.(web.Func)))))
+		handle := route.Handler.(web.Func)
+		if route.Role == auth.Administrator { // Other routes read a body only after their own check of the user: see change.
+			handle = answeringForDeletionBody(route.Pattern, handle)
+		}
+		mux.Handle(route.Pattern, gate.Require(route.Role, withRabbitsNotFound(refusingOtherConditions(route.Pattern, handle))))
 	}
 	mux.HandleFunc("/", notServed)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

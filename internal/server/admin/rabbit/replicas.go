@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp/pattern"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -57,10 +58,15 @@ func (a *API) rebalance(r *http.Request) (any, error) {
 	return a.put(r, meta.SetMoves{Rebalance: true, By: by(r)}, true)
 }
 
-// leaderlessMax bounds the queues that a failed check names.
-const leaderlessMax = 1000
+const (
+	// leaderlessMax bounds the queues that a failed check names.
+	leaderlessMax = 1000
+	// A new queue is listed before its first leader has reported. So the check fails only if several looks in a row find
+	// a queue without a leader, and later looks leave out the queues that were made meanwhile.
+	leaderLooks   = 5
+	leaderLookGap = 200 * time.Millisecond
+)
 
-// checkLeaders fails for a queue whose leader the metadata does not know, or takes for dead.
 func (a *API) checkLeaders(r *http.Request) (any, error) {
 	names, err := pattern.Compile(cmp.Or(part(r, "pattern"), ".*"))
 	if err != nil {
@@ -70,22 +76,43 @@ func (a *API) checkLeaders(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	var leaderless []object
+	isSuspect := func(q meta.QueueStatus) bool { return names.Matches(q.Name) }
+	for look := 1; ; look++ {
+		leaderless, err := a.leaderless(r, vhost, isSuspect)
+		switch {
+		case err != nil:
+			return failedCheck(object{"reason": err.Error()}), nil
+		case len(leaderless) == 0:
+			return object{"status": "ok"}, nil
+		case look == leaderLooks:
+			return failedCheck(object{"reason": "some queues have no leader", "queues": each(leaderless, describeLeaderless)}), nil
+		}
+		newest := leaderless[0].Record.Group
+		for _, q := range leaderless {
+			newest = max(newest, q.Record.Group)
+		}
+		isSuspect = func(q meta.QueueStatus) bool { return q.Record.Group <= newest && names.Matches(q.Name) }
+		time.Sleep(leaderLookGap)
+	}
+}
+
+// leaderless returns up to leaderlessMax of the suspects that have no leader now.
+func (a *API) leaderless(r *http.Request, vhost string, isSuspect func(meta.QueueStatus) bool) (found []meta.QueueStatus, _ error) {
 	for q, err := range a.EachQueue(r, meta.QueueQuery{VHost: vhost, Troubled: true}) {
 		if err != nil {
-			return failedCheck(object{"reason": err.Error()}), nil
+			return nil, err
 		}
-		if q.Leader != "" || q.Record.Exclusive() || !names.Matches(q.Name) {
-			continue
+		if q.Leader == "" && !q.Record.Exclusive() && isSuspect(q) {
+			found = append(found, q)
 		}
-		readable := fmt.Sprintf("queue '%s' in vhost '%s'", q.Name, q.VHost)
-		leaderless = append(leaderless, object{"name": q.Name, "virtual_host": q.VHost, "readable_name": readable, "type": q.Record.Governed().Type()})
-		if len(leaderless) == leaderlessMax {
+		if len(found) == leaderlessMax {
 			break
 		}
 	}
-	if len(leaderless) > 0 {
-		return failedCheck(object{"reason": "some queues have no leader", "queues": leaderless}), nil
-	}
-	return object{"status": "ok"}, nil
+	return found, nil
+}
+
+func describeLeaderless(q meta.QueueStatus) object {
+	readable := fmt.Sprintf("queue '%s' in vhost '%s'", q.Name, q.VHost)
+	return object{"name": q.Name, "virtual_host": q.VHost, "readable_name": readable, "type": q.Record.Governed().Type()}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/url"
@@ -13,6 +14,7 @@ import (
 	"github.com/drover-mq/drover/test/lab/fleet"
 	"github.com/drover-mq/drover/test/lab/observe"
 	"github.com/drover-mq/drover/test/lab/report"
+	"github.com/drover-mq/drover/test/lab/rig"
 )
 
 const fleetURLsHelp = "every node, as `NAME=http://USER:PASSWORD@HOST:PORT,...`; the first is asked about the cluster"
@@ -49,6 +51,8 @@ func awaitCommand() *cobra.Command {
 	var urls, gone, down []string
 	var timeout time.Duration
 	var jsonPath string
+	var startAt int64
+	var traces bool
 	goal := fleet.Goal{Log: os.Stdout}
 	cmd := &cobra.Command{
 		Use:     "await --urls NAME=URL,...",
@@ -60,11 +64,25 @@ func awaitCommand() *cobra.Command {
 				return err
 			}
 			goal.Gone, goal.Down, goal.Since = setOf(gone), setOf(down), time.Now()
+			var trace *fleet.Trace
+			if traces {
+				trace = fleet.StartTrace(cmd.Context(), goal.Nodes)
+			}
+			if startAt != 0 {
+				goal.Since = time.Unix(startAt, 0)
+				rig.Sleep(cmd.Context(), time.Until(goal.Since))
+			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 			defer cancel()
 			r := report.New("await")
 			r.StartUnix = float64(goal.Since.UnixMilli()) / 1000
 			goal.Await(ctx, r)
+			if traces {
+				took := cmp.Or(r.Figures["majority_done_s"], r.Figures["done_s"], timeout.Seconds())
+				phases := trace.Stop(goal.Since, goal.Since.Add(time.Duration(took*float64(time.Second))))
+				phases.AddTo(r.Figures)
+				phases.Print(os.Stdout)
+			}
 			for _, v := range r.Violations {
 				fmt.Println("VIOLATION", v)
 			}
@@ -78,6 +96,8 @@ func awaitCommand() *cobra.Command {
 	// This ends the wait although some queues cannot recover. It is off because it would hide those. Turn it on after a fault that was meant
 	// to take majorities. The gain was not measured. See journal/figures-many-machines.md.
 	flags.BoolVar(&goal.Majority, "majority", false, "wait only for the queues that have a majority")
+	flags.Int64Var(&startAt, "start-at", 0, "the Unix `TIME` at which the drain will begin (default: now)")
+	traceFlag(cmd, &traces)
 	flags.DurationVar(&timeout, "timeout", 5*time.Minute, "how long to wait; running out is a violation")
 	flags.StringVar(&jsonPath, "json", "", "save the figures to this `FILE`")
 	cmd.MarkFlagRequired("urls")

@@ -50,6 +50,7 @@ func runCommand() *cobra.Command {
 	// This leaves the evidence of a run. It is off because that fills the disk. Turn it on to trace a result. The gain was not measured.
 	// See journal/operator-surface.md.
 	flags.BoolVar(&options.Keep, "keep", false, "keep the nodes' disks and logs")
+	traceFlag(cmd, &options.Trace)
 	clusterFlags(cmd, &options.Binary, &options.Dir)
 	return cmd
 }
@@ -57,4 +58,10 @@ func runCommand() *cobra.Command {
 func clusterFlags(cmd *cobra.Command, binary, dir *string) {
 	cmd.Flags().StringVar(binary, "drover", "", "the broker's `PATH` (default: beside drover-lab)")
 	cmd.Flags().StringVar(dir, "dir", "", "the `DIR` to put the nodes' disks under (default: the temporary directory)")
+}
+
+// traceFlag shows which nodes a move waited for, and what they did meanwhile. It is off because each node is then scraped five times
+// a second, which clients can feel. Turn it on to choose what to speed up. See journal/where-the-time-goes.md.
+func traceFlag(cmd *cobra.Command, on *bool) {
+	cmd.Flags().BoolVar(on, "trace", false, "print when the nodes finished each phase of the move, and what they did meanwhile")
 }

@@ -79,6 +79,9 @@ func (r *run) move(ctx context.Context) error {
 	defer stop()
 	r.watcher = newWatcher(r)
 	r.tasks.Go(func() { r.watcher.watch(watching) })
+	if r.options.Trace {
+		defer r.startTrace(ctx)()
+	}
 	r.receivedBefore = r.receivedBytes(ctx)
 	if r.scenario.Load.Backlog.Flow > 0 {
 		defer r.watchGrowth(ctx)()
@@ -193,8 +196,12 @@ func (r *run) add(_ context.Context, s step) error {
 		if rack == "" {
 			rack = fmt.Sprint("r", (first+i)%r.Racks+1)
 		}
-		if _, err := r.Add(rack); err != nil {
+		n, err := r.Add(rack)
+		if err != nil {
 			return err
+		}
+		if r.trace != nil {
+			r.trace.Follow(inFleet(n))
 		}
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/test/lab/cluster"
+	"github.com/drover-mq/drover/test/lab/fleet"
 	"github.com/drover-mq/drover/test/lab/history"
 	"github.com/drover-mq/drover/test/lab/load"
 	"github.com/drover-mq/drover/test/lab/observe"
@@ -27,6 +28,7 @@ const mebibyte = 1 << 20
 type Options struct {
 	Binary, Dir string
 	Keep        bool
+	Trace       bool          // show where the time of the events goes
 	ProfileDir  string        // where to save profiles, if anywhere
 	ProfileFor  time.Duration // the length of those of the declares and the move, which nobody knows beforehand
 	Log         io.Writer     // the story of the run
@@ -53,6 +55,7 @@ type run struct {
 	partner    string         // chosen once, so that the script can name it again
 	stopDrains []context.CancelFunc
 	watcher    *watcher
+	trace      *fleet.Trace // if Options.Trace
 
 	moveTook          time.Duration // from the script's start until its work was done
 	consumingSince    history.Time

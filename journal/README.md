@@ -47,6 +47,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [a-million-queues](a-million-queues.md) | what a million records cost the metadata; why snapshots are packed and not cut into parts |
 | earlier figures: [one machine](figures-one-machine.md), [backlogs](figures-backlogs.md), [many machines](figures-many-machines.md), [around the first release](figures-before-the-release.md) | what each earlier commit measured, with its failed runs |
 | [separate machines](separate-machines.md) | the headline, a lost zone and a power cut on real machines, after the release |
+| [where the time goes](where-the-time-goes.md) | the main job at full size: its limit, its phases and its tail |
 | [baseline](baseline.md) | the first whole version, and its figures |
 
 | the way of a message | |

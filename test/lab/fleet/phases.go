@@ -114,7 +114,7 @@ func (t *tally) add(samples []sample, until time.Duration) {
 		length := (b.at - a.at).Seconds()
 		t.seconds += length
 		t.cpu += b.cpuSeconds - a.cpuSeconds
-		t.sync += b.syncSeconds - a.syncSeconds
+		t.sync += (b.syncs - a.syncs) * b.lastSyncSeconds
 		t.sentBytes += b.sentBytes - a.sentBytes
 		switch {
 		case b.queued > 0:

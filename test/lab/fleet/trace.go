@@ -18,8 +18,9 @@ type sample struct {
 	// copies is a gauge, and so are the moves that the node leads: those that it has admitted, and those that wait for that.
 	copies, running, queued float64
 	steps, fetchedBytes     float64
-	cpuSeconds, syncSeconds float64
-	sentBytes               float64
+	cpuSeconds, sentBytes   float64
+	// lastSyncSeconds stands for all the syncs since the previous sample.
+	syncs, lastSyncSeconds float64
 }
 
 func sampleOf(at time.Duration, metrics map[string]float64) sample {
@@ -27,8 +28,8 @@ func sampleOf(at time.Duration, metrics map[string]float64) sample {
 		at: at, copies: metrics["drover_groups"],
 		running: metrics["drover_led_moves_running"], queued: metrics["drover_led_moves_waiting"],
 		steps: metrics["drover_member_changes_total"], fetchedBytes: metrics["drover_snapshot_received_bytes_total"],
-		cpuSeconds: metrics["process_cpu_seconds_total"], syncSeconds: metrics[`drover_stage_seconds_sum{stage="sync"}`],
-		sentBytes: metrics["drover_peer_sent_bytes_total"],
+		cpuSeconds: metrics["process_cpu_seconds_total"], sentBytes: metrics["drover_peer_sent_bytes_total"],
+		syncs: metrics["drover_log_syncs_total"], lastSyncSeconds: metrics["drover_log_last_sync_seconds"],
 	}
 }
 

@@ -4,3 +4,42 @@
 
 The whole target has never been run: 48 machines of 8 cores, a million queues, 500,000 messages a second and 200,000 connections, of which a rack is replaced while two leavers are dead and one newcomer hangs.
 One machine cannot say where that time goes, since its nodes share cores and a disk, and it carries a fortieth of the traffic. So we ask machines of the full size, before the work on speed and after it.
+
+## The machines
+
+There were 56 virtual machines of 8 cores for the nodes, 41 of 4 cores for the clients, and one to steer. Traffic between them passes through a tunnel in user space, on their own cores.
+So this is the target's size, but far from its hardware:
+
+- In the first run the hosts withheld 1 to 57% of a node's CPU, and 20% at the median.
+- With no clients, a round trip between nodes took 6.4 ms at the median and 55 ms at p99. No delay was added between zones.
+- A synced copy from one machine to another ran at 160 to 280 MB/s.
+- A disk had 7.8 GiB, so the backlog was 400 MiB in 100,000 queues. That is the target's shallow case. Four cells were named, which is the default beside a larger disk.
+
+Every queue had a binding, 100,000 a consumer, and 10,000 shared the traffic by Zipf 0.8. `drover-lab load` checked every message, and `drover-lab await --trace` gave the phases.
+
+## Before the work on speed
+
+This is one run of `c9d9ed9e`, which is v0.6.0 in all that matters here. The newcomers were taken out of maintenance 1.5 s before the drain, so the planner also began to level the zone. That is a flaw of the staging.
+
+| | took | the limit | how the limit was counted |
+|---|---|---|---|
+| the rack is retired | **119 s** | about 1.5 s | 1.1 s to notice the dead. Then the fullest newcomer takes 70,000 copies of 160 B and 60 MB of bodies at 200 MB/s, and five steps take a round trip and a sync each. |
+| a confirm before the drain: typical; slowest 1% | 442 ms; over 30 s, or nacked | 15 ms; 110 ms | two idle round trips and a sync, at the median and at p99 |
+
+| phase | nodes | half | 90% | last | up to the 90%: cores of 8 | syncs under way | MB/s sent | moves waited for the scheduler | no move to lead |
+|---|---|---|---|---|---|---|---|---|---|
+| receive 502,000 copies | 12 | 74 s | 85 | 89 | 2.1 | 4.2 | 46 | 61% | 38% |
+| fetch 1.6 GB | 13 | 82 | 93 | 110 | 2.3 | 4.8 | 35 | 73% | 26% |
+| erase 374,000 copies | 6 | 88 | 102 | 102 | 1.7 | 2.5 | 11 | 85% | 15% |
+
+"Syncs under way" is their count times the slowest cell's latest, so it is an upper bound. The phase of leading is left out, since levelling went on after the drain.
+
+- **The machines mostly waited, and for our own scheduler.** It saw that confirms were slow, which they had been before the drain, and moved 20 copies a second for the first 14 s. The best rate later was 7,700 a second.
+- **The last were last because of their machines.** The final 17 s went to 59 busy queues with a copy on a node that its host starved.
+- **Status did not answer from the 11th second to the 60th,** and the metadata changed its leader.
+- **The cluster was overloaded before the drain.** It confirmed 398,000 a second. The median node used 2.5 cores, and its machine 4.3, half of them in the kernel and the tunnel. It had 989 links, and made 8,200 writes of 4 KB a second to them.
+  A round trip then took 44 ms at the median. Three nodes on one machine hide this cost: every cell talks to every other.
+- **Nothing confirmed was lost, of 55 million.** In 34 queues a consumer was led past its own unacknowledged messages, which came back flagged up to 3 s later. Each had walked away from one of two starved nodes, which still answered the queue.
+  The manual calls those competing consumers if the old node is healthy. These nodes were not, so it counts against us.
+- The lab could not verify the end: its listing of a million queues ran out of time. So 119 s is what `drover drain` said.
+- An earlier attempt failed before its load began, when 41 clients listed all queues at once and the metadata answered none. Declaring took 145 to 165 s.

@@ -92,7 +92,7 @@ func (s *State) DeletedSpans(groups []ident.Group) (spans []ident.GroupSpan) {
 		}
 		i, _ := s.Groups.search(g)
 		issued := s.Groups.Issued[i]
-		below, above := s.queues.neighbours(g)
+		below, above := s.queues.items.Neighbours(g)
 		spans = append(spans, ident.GroupSpan{From: max(issued.From, below+1), To: min(issued.To, above)})
 	}
 	return spans

@@ -116,7 +116,7 @@ func (d *desk) declare(count int) {
 			cmds = cmds[:0]
 		}
 	}
-	if got := len(d.m.state.Records()) - 1; got != count {
+	if got := d.m.state.QueueCount(); got != count {
 		d.t.Fatalf("%d of %d queues were declared", got, count)
 	}
 }
@@ -141,9 +141,9 @@ func (d *desk) held(id ident.Node) (records []*meta.Queue, summaries []protocol.
 			continue
 		}
 		summaries = append(summaries, protocol.Summarize(placed, g))
-		for q := range g.Members() {
+		for _, member := range g.MemberIDs() {
 			if g.Record.Desired[0] == id {
-				records = append(records, q.Follow(g.Record))
+				records = append(records, d.m.state.Record(member))
 			}
 		}
 	}

@@ -73,7 +73,7 @@ func (before earmarks) handedDown(s survey, leaving []ident.Group) earmarks {
 	for _, g := range s.groups() {
 		for _, part := range g.parts {
 			for q := range part.each {
-				if id := q.record().Group; isLeaving[id] {
+				if id := q.id; isLeaving[id] {
 					heirs[g.record.Group] = append(heirs[g.record.Group], meta.Earmark{Group: id, Bytes: max(q.figures().bytes, 1)})
 				}
 			}

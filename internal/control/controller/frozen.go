@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/drover-mq/drover/internal/base/flat"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
@@ -13,18 +14,19 @@ type frozenViews struct {
 	// tracked has the views of the tracks, the metadata's own first.
 	tracked *meta.Ordered[ident.Group, view]
 	groups  []*frozenGroup
+	records *meta.Records
 }
 
 // frozenGroup is a groupTrack as it once was, without its tracks.
 type frozenGroup struct {
 	record  *meta.Queue
 	size    int
-	rows    *meta.Ordered[ident.Group, row]
+	rows    flat.Map[ident.Group, row]
 	classes []class
 }
 
 func (tr *tracker) freezeViews() frozenViews {
-	f := frozenViews{tr.views.Freeze(), make([]*frozenGroup, 0, tr.groups.Len())}
+	f := frozenViews{tr.views.Freeze(), make([]*frozenGroup, 0, tr.groups.Len()), tr.state.FreezeRecords()}
 	for g := range tr.groups.All() {
 		f.groups = append(f.groups, g.freeze())
 	}
@@ -47,9 +49,10 @@ func (f frozenViews) trackedQueues() iter.Seq2[ident.Group, *view] {
 type alike struct {
 	// view has the sum of their demands.
 	*view
-	queues int
-	group  *frozenGroup // nil for a single queue
-	class  int
+	queues  int
+	group   *frozenGroup // nil for a single queue
+	class   int32
+	records *meta.Records
 }
 
 func single(v *view) alike { return alike{view: v, queues: 1} }
@@ -62,7 +65,7 @@ func (f frozenViews) allAlike(yield func(alike) bool) {
 		}
 	}
 	for _, g := range f.groups {
-		for a := range g.allAlike {
+		for a := range g.allAlike(f.records) {
 			if !yield(a) {
 				return
 			}
@@ -70,15 +73,17 @@ func (f frozenViews) allAlike(yield func(alike) bool) {
 	}
 }
 
-func (g *frozenGroup) allAlike(yield func(alike) bool) {
-	for i, c := range g.classes {
-		if c.queues == 0 {
-			continue
-		}
-		sum := *c.view
-		sum.demand = c.demand
-		if !yield(alike{&sum, c.queues, g, i}) {
-			return
+func (g *frozenGroup) allAlike(records *meta.Records) iter.Seq[alike] {
+	return func(yield func(alike) bool) {
+		for i, c := range g.classes {
+			if c.queues == 0 {
+				continue
+			}
+			sum := *c.view
+			sum.demand = c.demand
+			if !yield(alike{&sum, c.queues, g, int32(i), records}) {
+				return
+			}
 		}
 	}
 }
@@ -86,23 +91,29 @@ func (g *frozenGroup) allAlike(yield func(alike) bool) {
 // each yields the queues one by one.
 func (a alike) each(yield func(listed) bool) {
 	if a.group == nil {
-		yield(listed{shared: a.view})
+		yield(listed{a.record.Group, nameOf(a.record), a.record, &a})
 		return
 	}
-	for r := range a.group.rows.All() {
-		if r.class == a.class && !yield(listed{a.view, r}) {
+	for id, r := range a.group.rows.All() {
+		if r.Value.class != a.class {
+			continue
+		}
+		if name, profile := a.records.Brief(id); !yield(listed{id, meta.Name{VHost: profile.VHost, Name: string(name)}, profile, &a}) {
 			return
 		}
 	}
 }
 
-// appendBlocked adds to a list an item like b for each of the queues.
+// appendBlocked adds to a list an item like b for each of the queues. It may drop those that firstBlocked would.
 func (a alike) appendBlocked(list []meta.Blocked, b meta.Blocked) []meta.Blocked {
+	if len(list) > 4*meta.BlockedMax {
+		list = firstBlocked(list)
+	}
 	if a.group == nil {
 		return append(list, b)
 	}
 	for q := range a.each {
-		b.VHost, b.Queue = q.record().VHost, q.record().Name
+		b.VHost, b.Queue = q.name.VHost, q.name.Name
 		list = append(list, b)
 	}
 	return list
@@ -110,38 +121,27 @@ func (a alike) appendBlocked(list []meta.Blocked, b meta.Blocked) []meta.Blocked
 
 // listed is one queue in a list. Its whole view is put together only if it is needed.
 type listed struct {
-	// shared is the queue's own view, or else that of its class.
-	shared *view
-	row    *row
-}
-
-// record may be behind the queue's placement group.
-func (q listed) record() *meta.Queue {
-	if q.row == nil {
-		return q.shared.record
-	}
-	return q.row.record
-}
-
-func (q listed) name() meta.Name {
-	if q.row == nil {
-		return nameOf(q.shared.record)
-	}
-	return q.row.name
+	id   ident.Group
+	name meta.Name
+	// profile is as in meta.Records.Brief.
+	profile *meta.Queue
+	among   *alike
 }
 
 func nameOf(q *meta.Queue) meta.Name { return meta.Name{VHost: q.VHost, Name: q.Name} }
 
-func (q listed) figures() *figures {
-	if q.row == nil {
-		return &q.shared.figures
+func (q listed) figures() figures {
+	if q.among.group == nil {
+		return q.among.figures
 	}
-	return &q.row.figures
+	r, _ := q.among.group.rows.Get(q.id)
+	return figuresOfRow(r, q.among.view)
 }
 
 func (q listed) view() *view {
-	if q.row == nil {
-		return q.shared
+	if q.among.group == nil {
+		return q.among.view
 	}
-	return new(q.row.view(q.shared))
+	r, _ := q.among.group.rows.Get(q.id)
+	return new(viewOfRow(q.among.records.Get(q.id), r, q.among.view))
 }

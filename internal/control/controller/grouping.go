@@ -74,7 +74,7 @@ func (s survey) groups() []surveyedGroup {
 	}
 	groups := make([]surveyedGroup, len(s.views.groups))
 	for i, g := range s.views.groups {
-		groups[i] = surveyedGroup{g, slices.AppendSeq(tracked[g.record.Group], g.allAlike)}
+		groups[i] = surveyedGroup{g, slices.AppendSeq(tracked[g.record.Group], g.allAlike(s.views.records))}
 	}
 	return groups
 }
@@ -84,7 +84,7 @@ func (g surveyedGroup) those(match func(*view) bool) (ids []ident.Group) {
 	for _, part := range g.parts {
 		if match(part.view) {
 			for q := range part.each {
-				ids = append(ids, q.record().Group)
+				ids = append(ids, q.id)
 			}
 		}
 	}
@@ -205,7 +205,7 @@ func (g surveyedGroup) heavy(heft func(demand) float64) (ids []ident.Group) {
 		}
 		for q := range part.each {
 			if heft(q.figures().demand) > 1 {
-				ids = append(ids, q.record().Group)
+				ids = append(ids, q.id)
 			}
 		}
 	}

@@ -189,12 +189,12 @@ func (tr *tracker) followLeader(t *track, report *meta.Report) {
 }
 
 // beginsEra returns the command for an era that a leader's report shows and its record lacks, or nil.
-func beginsEra(q *meta.Queue, report *meta.Report) meta.Command {
+func beginsEra(q *meta.Queue, term, configVersion uint64) meta.Command {
 	known := q.Recovery
-	if start := member.EraStart(report.Config.Version); start == known.Reserved && start > known.Begun {
+	if start := member.EraStart(configVersion); start == known.Reserved && start > known.Begun {
 		return meta.BeginEra{Group: q.Group, Start: start}
 	}
-	if start := member.EraStart(report.Term); start > max(known.Begun, known.Waived) && !q.Temporary() && q.Group != ident.MetaGroup {
+	if start := member.EraStart(term); start > max(known.Begun, known.Waived) && !q.Temporary() && q.Group != ident.MetaGroup {
 		return meta.BeginEra{Group: q.Group, Start: start, Waiver: true}
 	}
 	return nil
@@ -202,7 +202,7 @@ func beginsEra(q *meta.Queue, report *meta.Report) meta.Command {
 
 // amendments returns the commands that give a record what its leader's report shows it to lack.
 func amendments(q *meta.Queue, report *meta.Report) (commands []meta.Command) {
-	if begin := beginsEra(q, report); begin != nil {
+	if begin := beginsEra(q, report.Term, report.Config.Version); begin != nil {
 		commands = append(commands, begin)
 	}
 	reached := report.Config.Generation

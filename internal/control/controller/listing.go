@@ -25,13 +25,8 @@ type listing struct {
 	cursor uint64
 	usedAt time.Duration // only the loop reads this
 	scene  *scene
-	queues []named
+	queues []listed
 	ended  atomic.Bool
-}
-
-type named struct {
-	name meta.Name
-	listed
 }
 
 func compareQueueNames(a, b meta.Name) int {
@@ -66,19 +61,13 @@ func (ls *listings) expire(now time.Duration) {
 }
 
 func (l *listing) sort(queues iter.Seq[listed]) {
-	for q := range queues {
-		l.queues = append(l.queues, named{q.name(), q})
-	}
-	slices.SortFunc(l.queues, func(a, b named) int { return compareQueueNames(a.name, b.name) })
+	l.queues = slices.SortedFunc(queues, func(a, b listed) int { return compareQueueNames(a.name, b.name) })
 }
 
 // part returns the part that follows q.After.
 func (l *listing) part(q *meta.QueueQuery) meta.QueueList {
 	rest := l.queues[sort.Search(len(l.queues), func(i int) bool { return compareQueueNames(l.queues[i].name, q.After) > 0 }):]
-	next := make([]listed, min(len(rest), meta.PartItems))
-	for i := range next {
-		next[i] = rest[i].listed
-	}
+	next := rest[:min(len(rest), meta.PartItems)]
 	list := meta.QueueList{Queues: l.scene.describeAll(next, q.Brief, meta.PartBytes), Total: len(rest), Cursor: l.cursor}
 	l.ended.Store(len(list.Queues) == list.Total)
 	return list

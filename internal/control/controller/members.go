@@ -81,6 +81,6 @@ func (tr *tracker) sendMembers(n *node, id ident.Group) int {
 	if known := tr.groups.Get(id); known != nil {
 		g, leads = tr.state.PlacementGroup(id), known.isLedBy(n.ID)
 	}
-	tr.publisher.sendMembers(n, &protocol.GroupMembers{Group: id, Record: g.Record, Packed: g.PackMembers(), Leads: leads})
+	tr.publisher.sendMembers(n, &protocol.GroupMembers{Group: id, Record: g.Record, Packed: tr.state.PackMembers(id), Leads: leads})
 	return messageCost + g.Len()
 }

@@ -110,9 +110,7 @@ func BenchmarkMillionQueues(b *testing.B) {
 		})
 		phase("drain-members", func() {
 			for _, c := range changes {
-				if g := l.state.PlacementGroup(c.Group); g != nil {
-					d.timed(func() { g.PackMembers() })
-				}
+				d.timed(func() { l.state.PackMembers(c.Group) })
 			}
 		})
 		phase("drain-reports", d.reportMoves)

@@ -7,7 +7,7 @@ import (
 )
 
 // Two jobs of the leader may visit very many tracks: making them when a term begins, and assessing them again when nodes change.
-// Placement groups spare most queues a track, but not those that are temporary or in trouble. For a million tracks each job
+// Placement groups spare most queues a track, but not those that are temporary, or lack their settings. For a million tracks each job
 // takes seconds, in which the leader would send no heartbeat and be voted out. So each does one part at once,
 // which is all there is in most clusters, and the rest in later turns. See journal/a-million-queues.md.
 
@@ -49,7 +49,7 @@ func (l *leaderState) finishLoading() {
 	}
 }
 
-// trackUnheard makes tracks for the members of placement groups that no node has reported to a new leader,
+// trackUnheard takes account of the members of placement groups that no node has reported to a new leader,
 // once the nodes have had their say. Those queues may be in trouble.
 func (tr *tracker) trackUnheard() {
 	if tr.unheardTimer.Pending() {
@@ -58,11 +58,7 @@ func (tr *tracker) trackUnheard() {
 	for left := partGroups; left > 0 && len(tr.unheard) > 0; tr.unheard = tr.unheard[1:] {
 		if g := tr.groups.Get(tr.unheard[0]); g != nil && g.unheard() > 0 {
 			left -= g.size
-			for q := range tr.state.PlacementGroup(tr.unheard[0]).Members() {
-				if g.rows.Get(q.Group) == nil {
-					tr.trackOf(q)
-				}
-			}
+			tr.noteUnheard(g)
 		}
 	}
 	if !tr.knowsAll() {

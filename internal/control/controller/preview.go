@@ -129,7 +129,6 @@ func (f *forecast) complete(input survey, p plan) meta.Preview {
 	}
 	f.Seconds = longest + estimateOverhead.Seconds()
 	slices.SortFunc(f.Nodes, func(a, b meta.NodePreview) int { return compareNames(a.Name, b.Name) })
-	f.SharedRacksTotal = len(f.SharedRacks)
 	f.Blocked, f.SharedRacks = firstBlocked(f.Blocked), firstBlocked(f.SharedRacks)
 	return f.Preview
 }
@@ -190,8 +189,10 @@ func (f *forecast) addExposure(v alike, desired []ident.Node) {
 	if exposed := exposureOf(desired, siteOf); exposed.zone && !v.exposed.zone && f.hasZones {
 		f.SharedZones = true
 		f.SharedRacks = v.appendBlocked(f.SharedRacks, blockedBy(v.view, "a majority of its copies would be in one zone", "Add nodes in another zone first.", nil))
+		f.SharedRacksTotal += v.queues
 	} else if exposed.rack && !v.exposed.rack {
 		f.SharedRacks = v.appendBlocked(f.SharedRacks, blockedBy(v.view, "a majority of its copies would be in one rack", "Add nodes in another rack first.", nil))
+		f.SharedRacksTotal += v.queues
 	}
 }
 

@@ -56,11 +56,11 @@ func (s *scene) matching(candidates frozenViews, q *meta.QueueQuery) iter.Seq[li
 				continue
 			}
 			for queue := range queues.each {
-				if q.PassesOn && !queue.record().Settings.DeadLetter || !q.Shows(queue.record()) {
+				if q.PassesOn && !queue.profile.Settings.DeadLetter || !q.Shows(queue.profile) {
 					continue
 				}
-				isNewer := q.NewerThan == 0 || queue.record().Group > q.NewerThan
-				if isNewer && hasName(queue.name(), q) && (!isCalm || s.wrecked[queue.record().Group]) && !yield(queue) {
+				isNewer := q.NewerThan == 0 || queue.id > q.NewerThan
+				if isNewer && hasName(queue.name, q) && (!isCalm || s.wrecked[queue.id]) && !yield(queue) {
 					return
 				}
 			}
@@ -69,7 +69,7 @@ func (s *scene) matching(candidates frozenViews, q *meta.QueueQuery) iter.Seq[li
 }
 
 func (s *scene) rank(q listed) meta.Rank {
-	name, f := q.name(), q.figures()
+	name, f := q.name, q.figures()
 	r := meta.Rank{VHost: name.VHost, Name: name.Name, Stats: f.stats, Uncounted: !f.counted}
 	r.PublishRate, r.DeliverRate, r.TallyRates = f.rates(s.now)
 	return r

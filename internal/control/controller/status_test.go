@@ -13,7 +13,7 @@ func TestStatusAdvisesNoWaiverForTheAnswerOfANodeThatIsUp(t *testing.T) {
 	var s scene
 	s.Nodes = []meta.Node{{ID: 1, Name: "off", Down: true}, {ID: 3, Name: "running"}}
 	remedy := func(reason reconcile.Reason, awaited ...ident.Node) string {
-		return s.blockedWaiting(&view{record: &meta.Queue{}, waits: []wait{{5, reason, awaited}}}).Remedy
+		return s.blockedWaiting(&view{record: &meta.Queue{}, waits: []wait{{5, reason, awaited, 0}}}).Remedy
 	}
 	if got := remedy(reconcile.Rejoining, 1, 3); !strings.Contains(got, "`drover proceed-without off`") {
 		t.Errorf("beside a node that is off, the remedy is %q", got)

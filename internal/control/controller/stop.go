@@ -30,9 +30,10 @@ func (in *inspector) safeToStop(nodes []meta.Node) (func() any, *meta.Error) {
 			default:
 				gone := s.those(v.possibleVoters(), func(n meta.Node) bool { return !stop.leavesReady(v, n.ID) })
 				verdict.Queues = queues.appendBlocked(verdict.Queues, blockedBy(v, "would lose its majority", stopRemedy, gone))
+				verdict.QueuesTotal += queues.queues
 			}
 		}
-		verdict.QueuesTotal, verdict.Queues = len(verdict.Queues), firstBlocked(verdict.Queues)
+		verdict.Queues = firstBlocked(verdict.Queues)
 		verdict.Safe = verdict.QueuesTotal == 0 && !verdict.Metadata
 		return verdict
 	}, nil

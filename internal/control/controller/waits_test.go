@@ -16,7 +16,7 @@ func TestDisksAreCalledOldOnlyIfACopySaysSo(t *testing.T) {
 		reconcile.Rejoining:    reconcile.Unregistered,
 		reconcile.OldDisks:     reconcile.OldDisks,
 	} {
-		v := view{record: &meta.Queue{Name: "q"}, waits: []wait{{1, reported, []ident.Node{2}}}}
+		v := view{record: &meta.Queue{Name: "q"}, waits: []wait{{1, reported, []ident.Node{2}, 0}}}
 		if got := s.blockedWaiting(&v).Reason; got != want.String() {
 			t.Errorf("a copy reported %q, and status says %q", reported, got)
 		}

@@ -21,6 +21,7 @@ type records struct {
 
 func (r records) Placed(q *meta.Queue)                 { r.latest[q.Group] = q }
 func (records) Wants(ident.Group, *meta.Queue) bool    { return true }
+func (records) IsAboard(ident.Group) bool              { return false }
 func (records) GroupPlaced(*meta.Queue)                {}
 func (records) Report(ident.Group) (meta.Report, bool) { return meta.Report{}, false }
 
@@ -38,19 +39,19 @@ func TestNoPlacementIsDerivedForAQueueThatMayHaveLeftItsGroup(t *testing.T) {
 	c.takeRecord(member(leaver))
 
 	// The node misses that one has left, and then the group moves.
-	moved := &meta.PlacementGroup{Record: &meta.Queue{Group: groupID, Revision: 2, Generation: 2, Settled: 1, Desired: []ident.Node{mesh.Self(), 7, 8}}}
-	moved.Put(member(stayer))
-	c.takeGroup(protocol.GroupChange{Record: moved.Record, Checksum: moved.Checksum()})
+	moved, stayers := &meta.Queue{Group: groupID, Revision: 2, Generation: 2, Settled: 1, Desired: []ident.Node{mesh.Self(), 7, 8}}, new(meta.Members)
+	stayers.Put(member(stayer))
+	c.takeGroup(protocol.GroupChange{Record: moved, Checksum: stayers.Checksum()})
 	world.RunFor(time.Second)
 	asked := c.takeSummaries(false)
-	c.takeMembers(&protocol.GroupMembers{Group: groupID, Record: moved.Record, Packed: moved.PackMembers()})
+	c.takeMembers(&protocol.GroupMembers{Group: groupID, Record: moved, Packed: stayers.Pack()})
 	if q := local.latest[leaver]; q.Generation != 1 {
 		t.Fatalf("this placement was never committed: %+v", q)
 	}
-	if q := local.latest[stayer]; len(asked) != 1 || q.Generation != 2 || !slices.Equal(q.Desired, moved.Record.Desired) {
+	if q := local.latest[stayer]; len(asked) != 1 || q.Generation != 2 || !slices.Equal(q.Desired, moved.Desired) {
 		t.Errorf("the node asked about %v, and has %+v", asked, q)
 	}
-	if got := c.takeSummaries(true); !slices.Equal(got, []protocol.GroupSummary{protocol.Summarize(groupID, moved)}) {
+	if got := c.takeSummaries(true); !slices.Equal(got, []protocol.GroupSummary{{Group: groupID, Revision: 2, Checksum: stayers.Checksum()}}) {
 		t.Errorf("its summaries are %v", got)
 	}
 }

@@ -18,7 +18,7 @@ type Abandon struct {
 }
 
 func (c Abandon) apply(s *State) (Result, *Error) {
-	old := s.queues.Get(c.Group)
+	old := s.records.Get(c.Group)
 	if old == nil || !old.Exclusive() || old.Owner != c.Owner || old.HasEnded() {
 		return Result{}, nil
 	}
@@ -63,7 +63,7 @@ func (s *State) takeOver(v *vhost, c DeclareQueue, q Queue) (Result, *Error) {
 
 // closeAbandoned follows the raise to version.Fifth.
 func (s *State) closeAbandoned() {
-	for _, q := range s.queues.Values() {
+	for _, q := range s.Records() {
 		if q.Abandoned {
 			s.closeRecord(*q, true)
 		}

@@ -37,15 +37,10 @@ func (s *State) closeRecord(q Queue, late bool) bool {
 	v := s.vhosts[q.VHost]
 	s.endFills(&q)
 	s.unbindAll(v, destination{name: q.Name}, late)
-	delete(v.queues, q.Name)
 	q.Name, q.Closed, q.Abandoned, q.Settings.Still = ClosedName(q.Group, q.Name), true, false, false
-	v.queues[q.Name] = q.Group
 	s.putQueue(q)
 	return true
 }
-
-// ClosedQueues returns the records that are Closed, oldest first.
-func (s *State) ClosedQueues() []*Queue { return s.closed.Values() }
 
 // Shows reports whether a list has a place for a record. Only the lists of operators have any for one that is closed.
 func (q *QueueQuery) Shows(record *Queue) bool {
@@ -53,23 +48,19 @@ func (q *QueueQuery) Shows(record *Queue) bool {
 		q.Name != "" || strings.HasPrefix(q.Search, ClosedPrefix)
 }
 
-// countEnding keeps a vhost's counts of the queues that take none of its limit.
-func (s *State) countEnding(q *Queue, sign int) {
+// countEnding keeps the counts of the queues that take none of the vhost's limit.
+func (v *vhost) countEnding(q *Queue, count int) {
 	switch {
 	case q == nil:
 	case q.Closed:
-		if s.vhosts[q.VHost].closedQueues += sign; sign > 0 {
-			s.closed.Put(q.Group, q)
-		} else {
-			s.closed.Delete(q.Group)
-		}
+		v.closedQueues += count
 	case q.Unattended:
-		s.vhosts[q.VHost].unattended += sign
+		v.unattended += count
 	}
 }
 
 // countedQueues is what MaxQueues bounds. A delete makes room at once, but a vhost cannot hoard closed queues:
 // those beyond the same limit count too.
 func (v *vhost) countedQueues(limit int64) int64 {
-	return int64(len(v.queues)-v.unattended) - min(int64(v.closedQueues), limit)
+	return int64(v.queues.Len()-v.unattended) - min(int64(v.closedQueues), limit)
 }

@@ -239,7 +239,7 @@ func (s *State) freezeDefinitions(whole, packed bool) func() *Definitions {
 		c.VHostIDs = maps.Clone(s.VHostIDs)
 		return c.complete
 	}
-	c, records := s.catalog(), s.queues.Freeze()
+	c, records := s.catalog(), s.records.Freeze()
 	c.ImportsAsOf, c.Restores = s.Imports, cloneRestores(s.Restores)
 	for _, vhost := range s.HeldVHosts() {
 		c.Held = append(c.Held, s.Holds[vhost].Claim)
@@ -250,7 +250,7 @@ func (s *State) freezeDefinitions(whole, packed bool) func() *Definitions {
 			return c.withoutBindings()
 		}
 		if records.Len() > 0 {
-			c.Queues = records.Values()[1:]
+			c.Queues = slices.Collect(records.All())[1:]
 		}
 		return c.complete()
 	}

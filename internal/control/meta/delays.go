@@ -54,7 +54,7 @@ func (s *State) addDelayQueue(v *vhost, e *Exchange) *Error {
 		if err := s.checkNewQueue(v, *c); err != nil {
 			return err
 		}
-		if (s.EraStart != 0 || s.RestoreCount != 0) && v.hasRenamedDelays(e.Name) {
+		if (s.EraStart != 0 || s.RestoreCount != 0) && s.hasRenamedDelays(v, e.Name) {
 			e.BindingsDueMillis = s.now.Add(RebindWait).UnixMilli()
 		}
 		q = s.addQueue(v, *c, queue.Order{Delays: true})
@@ -73,9 +73,9 @@ func (s *State) addPartedQueue(v *vhost, c DeclareQueue) *Queue {
 }
 
 // hasRenamedDelays reports whether an exchange's former queue was taken back under another name.
-func (v *vhost) hasRenamedDelays(exchange string) bool {
-	for q := range v.records.All() {
-		if q.Renamed && q.Delays() && q.Settings.DeadLetterExchange == exchange {
+func (s *State) hasRenamedDelays(v *vhost, exchange string) bool {
+	for id := range v.queues.All() {
+		if _, q := s.records.Brief(id); q.Renamed && q.Delays() && q.Settings.DeadLetterExchange == exchange {
 			return true
 		}
 	}

@@ -188,10 +188,10 @@ func (s *State) bind(b Binding, isImported bool) (Result, *Error) {
 	if err != nil {
 		return Result{}, err
 	}
-	if err := v.resolveEnds(&b); err != nil {
+	if err := v.resolveEnds(&b, &s.queueTable); err != nil {
 		return Result{}, err
 	}
-	if b.Group != 0 && s.Record(b.Group).Delays() {
+	if b.Group != 0 && s.Like(b.Group).Delays() {
 		return Result{}, NoQueue(Name{b.VHost, b.Destination})
 	}
 	if err := amqp.CheckArguments(b.Args); err != nil {
@@ -238,7 +238,7 @@ func (s *State) bind(b Binding, isImported bool) (Result, *Error) {
 }
 
 // resolveEnds checks that both ends of a binding exist, and fills in its Group.
-func (v *vhost) resolveEnds(b *Binding) *Error {
+func (v *vhost) resolveEnds(b *Binding, queues *queueTable) *Error {
 	if v.exchanges[b.Source] == nil {
 		return NoExchange(Name{b.VHost, b.Source})
 	}
@@ -246,7 +246,7 @@ func (v *vhost) resolveEnds(b *Binding) *Error {
 		if b.Group = 0; v.exchanges[b.Destination] == nil {
 			return NoExchange(Name{b.VHost, b.Destination})
 		}
-	} else if b.Group = v.queues[b.Destination]; b.Group == 0 || v.records.Get(b.Group).Closed {
+	} else if b.Group = queues.named(b.VHost, b.Destination); b.Group == 0 || queues.Like(b.Group).Closed {
 		return NoQueue(Name{b.VHost, b.Destination})
 	}
 	return nil

@@ -3,12 +3,11 @@ package meta
 import (
 	"cmp"
 	"encoding/binary"
-	"iter"
-	"runtime"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/drover-mq/drover/internal/base/flat"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -46,12 +45,20 @@ func (q *Queue) Follow(group *Queue) *Queue {
 	if group.Revision <= q.Shared.Revision {
 		return q
 	}
-	next := *q
+	return q.FollowInto(new(Queue), group)
+}
+
+// FollowInto is Follow for a caller that has room for the result.
+func (q *Queue) FollowInto(next, group *Queue) *Queue {
+	if group.Revision <= q.Shared.Revision {
+		return q
+	}
+	*next = *q
 	next.Revision += group.Revision - q.Shared.Revision
 	next.Generation += group.Generation - q.Shared.Generation
 	next.Settled = next.Generation - (group.Generation - group.Settled)
 	next.Desired, next.Leaving, next.Shared = group.Desired, group.Leaving, group.asShared()
-	return &next
+	return next
 }
 
 // GroupRecord returns the record of a member's placement group, as it was at the revision that the member's reflects.
@@ -65,10 +72,10 @@ func (q *Queue) GroupRecord() *Queue {
 
 func (q *Queue) asShared() Shared { return Shared{q.Group, q.Revision, q.Generation} }
 
-// PlacementGroup is a placement group with its members, as the metadata or a node has it.
+// PlacementGroup is a placement group as the metadata has it.
 type PlacementGroup struct {
 	Record   *Queue
-	members  Ordered[ident.Group, Queue]
+	members  flat.Set[ident.Group]
 	checksum uint64
 }
 
@@ -78,90 +85,45 @@ func (g *PlacementGroup) Len() int { return g.members.Len() }
 // Checksum covers which queues are members, and every change to one of their records. A change of the group's placement leaves it alone.
 func (g *PlacementGroup) Checksum() uint64 { return g.checksum }
 
-// Members yields the members' records in order. They may be behind the group's: see Follow. The caller may Put newer ones as it goes.
-func (g *PlacementGroup) Members() iter.Seq[*Queue] { return g.members.All() }
-
 // MemberIDs returns the members in order.
-func (g *PlacementGroup) MemberIDs() []ident.Group { return g.members.IDs() }
+func (g *PlacementGroup) MemberIDs() []ident.Group { return g.members.Keys() }
 
-// Member returns a member's record, or nil.
-func (g *PlacementGroup) Member(id ident.Group) *Queue { return g.members.Get(id) }
-
-// Put adds a member, or replaces its record.
-func (g *PlacementGroup) Put(q *Queue) {
-	g.checksum += q.memberHash() - g.members.Get(q.Group).memberHash()
-	g.members.Put(q.Group, q)
+func (g *PlacementGroup) add(id ident.Group, like *Queue) {
+	g.checksum += like.memberHash(id)
+	g.members.Add(id)
 }
 
-// Delete removes a member.
-func (g *PlacementGroup) Delete(id ident.Group) {
-	g.checksum -= g.members.Get(id).memberHash()
-	g.members.Delete(id)
-}
-
-func (q *Queue) memberHash() uint64 {
+// memberHash is what a record adds to a checksum. It takes the ID apart, since Like leaves that out.
+func (q *Queue) memberHash(id ident.Group) uint64 {
 	if q == nil {
 		return 0
 	}
 	var b [32]byte
-	for i, n := range [...]uint64{uint64(q.Group), q.Revision - q.Shared.Revision, q.Generation - q.Shared.Generation, q.SettingsSince.Latest()} {
+	for i, n := range [...]uint64{uint64(id), q.Revision - q.Shared.Revision, q.Generation - q.Shared.Generation, q.SettingsSince.Latest()} {
 		binary.LittleEndian.PutUint64(b[8*i:], n)
 	}
 	return xxhash.Sum64(b[:])
 }
 
-// PlacementGroup returns the placement group with an ID, or nil. The next Apply may alter it.
-func (s *State) PlacementGroup(id ident.Group) *PlacementGroup { return s.groups[id] }
-
-// Member returns the stored record of a queue that is in a placement group, or nil. It may be behind the group's: see Follow.
-func (s *State) Member(id ident.Group) *Queue {
-	if q := s.queues.Get(id); q.IsGrouped() {
-		return q
-	}
-	return nil
+// Members has the records of a placement group's members, as a node keeps them. They may be behind the group's: see Follow.
+type Members struct {
+	Records
+	checksum uint64
 }
 
-// PrefetchMax is the most records that one call of Prefetch takes.
-const PrefetchMax = 32
+// Checksum is as in PlacementGroup.
+func (m *Members) Checksum() uint64 { return m.checksum }
 
-// Prefetch reads the parts of some records that a report is checked against, so that they are in the processor's cache.
-// In a large catalog each is a miss. Here the misses overlap, and between the reports they could not.
-func (s *State) Prefetch(ids []ident.Group) {
-	var records [PrefetchMax]*Queue
-	for i, id := range ids {
-		records[i] = s.queues.Get(id)
-	}
-	var sum uint64
-	for _, q := range records[:len(ids)] {
-		if q != nil {
-			sum += uint64(q.Group+q.Shared.Group) + q.Generation + q.Recovery.Begun + q.SettingsSince[0] + uint64(len(q.Settings.DeadLetterExchange))
-		}
-	}
-	runtime.KeepAlive(sum)
+// Put adds a member, or replaces its record.
+func (m *Members) Put(q *Queue) {
+	m.checksum += q.memberHash(q.Group) - m.Like(q.Group).memberHash(q.Group)
+	m.Records.Put(q)
 }
 
-// PlacementsFrom yields, in order from an ID on, the records of the placement groups and of the queues that are in none.
-func (s *State) PlacementsFrom(id ident.Group) iter.Seq2[ident.Group, *Queue] {
-	return s.placements.From(id)
-}
-
-// Placements counts those records.
-func (s *State) Placements() int { return s.placements.Len() }
-
-// placed returns the current form of a stored record, or nil for nil.
-func (s *State) placed(q *Queue) *Queue {
-	if !q.IsGrouped() {
-		return q
-	}
-	return q.Follow(s.groups[q.Shared.Group].Record)
-}
-
-// placement returns the record of a queue or of a placement group, or nil.
-func (s *State) placement(id ident.Group) *Queue {
-	if g := s.groups[id]; g != nil {
-		return g.Record
-	}
-	return s.Record(id)
+// Delete removes a member.
+func (m *Members) Delete(id ident.Group) {
+	m.checksum -= m.Like(id).memberHash(id)
+	m.Records.Delete(id)
 }
 
 // putPlacement publishes the next revision of such a record.
@@ -178,39 +140,6 @@ func (s *State) putPlacement(q Queue) {
 func (s *State) changeGroup(g *PlacementGroup, next *Queue) {
 	s.changes.Queues = append(s.changes.Queues, QueueChange{g.Record, next})
 	s.indexGroup(g, next)
-}
-
-func (s *State) indexGroup(g *PlacementGroup, next *Queue) {
-	s.indexPlacement(g.Record, next, g.Len())
-	if old := g.Record; old != nil {
-		key := placementKeyOf(old)
-		s.alike[key] = slices.DeleteFunc(s.alike[key], func(other *PlacementGroup) bool { return other == g })
-		if len(s.alike[key]) == 0 {
-			delete(s.alike, key)
-		}
-		delete(s.groups, old.Group)
-	}
-	g.Record = next
-	if next != nil {
-		key := placementKeyOf(next)
-		s.groups[next.Group], s.alike[key] = g, append(s.alike[key], g)
-	}
-}
-
-// indexMember replaces a queue's record among the members of the groups. Either may be nil, or in no group.
-func (s *State) indexMember(old, q *Queue) {
-	if old.IsGrouped() {
-		g := s.groups[old.Shared.Group]
-		s.countHolders(g.Record, -1)
-		if !q.IsGrouped() || q.Shared.Group != old.Shared.Group {
-			g.Delete(old.Group)
-		}
-	}
-	if q.IsGrouped() {
-		g := s.groups[q.Shared.Group]
-		s.countHolders(g.Record, +1)
-		g.Put(q)
-	}
 }
 
 // dropEmptyGroup deletes the group of a record that has been replaced, if it was the last member.
@@ -248,13 +177,7 @@ func (s *State) joinGroup(q *Queue) bool {
 	if s.groupSizeMax < 2 || s.Upgrade.Active < version.Third || !q.MayJoinGroup() {
 		return false
 	}
-	var best *PlacementGroup
-	for _, g := range s.alike[placementKeyOf(q)] {
-		isSmaller := best == nil || g.Len() < best.Len() || g.Len() == best.Len() && g.Record.Group < best.Record.Group
-		if isSmaller && g.Len() < s.groupSizeMax && g.Record.Settled == g.Record.Generation {
-			best = g
-		}
-	}
+	best := s.smallestAlike(q, s.groupSizeMax)
 	if best == nil {
 		id, first := s.Groups.issue(s.leap), member.EraStart(q.Generation)+1
 		best = new(PlacementGroup)
@@ -294,22 +217,4 @@ func (s *State) editQueues(ids []ident.Group, edit func(*Queue) bool) (r Result)
 		}
 	}
 	return r
-}
-
-// groupRecords returns the records of all placement groups, in order.
-func (s *State) groupRecords() (records []*Queue) {
-	for _, id := range sortedKeys(s.groups) {
-		records = append(records, s.groups[id].Record)
-	}
-	return records
-}
-
-func (s *State) restoreGroups(records []*Queue) bool {
-	for _, q := range records {
-		if q == nil || !q.IsPlacementGroup() || s.groups[q.Group] != nil {
-			return false
-		}
-		s.indexGroup(new(PlacementGroup), q)
-	}
-	return true
 }

@@ -49,8 +49,8 @@ func TestAGroupsPlacementMeansWhatItWouldForEachMember(t *testing.T) {
 			switch kind := r.IntN(8); {
 			case kind < 3 && q.IsGrouped():
 				g, command := grouped.PlacementGroup(q.Shared.Group), commands[kind]
-				for member := range g.Members() {
-					single.ok(command(single.Lookup(Name{"/", member.Name})))
+				for _, id := range g.MemberIDs() {
+					single.ok(command(single.Lookup(Name{"/", grouped.Record(id).Name})))
 				}
 				sharedMoves += min(g.Len()-1, 1)
 				apply(command(g.Record))
@@ -148,7 +148,7 @@ func TestARewindTakesEachMemberToTheEraThatItWouldReachAlone(t *testing.T) {
 				f.ok(Settle{[]Settlement{{Group: q.Group, Generation: q.Generation}}})
 			}
 		}
-		grouped.grouping(GroupQueues{grouped.queues.IDs()})
+		grouped.grouping(GroupQueues{grouped.records.IDs()})
 
 		rewind, placements := Rewind{EraStart: member.NextEra(single.EraStart, r.Uint64N(3))}, grouped.Placements()
 		single.ok(rewind)

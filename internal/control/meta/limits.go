@@ -228,6 +228,9 @@ func (q *Queue) weight() weight {
 	}
 }
 
+// weightOfNames is what names of so many bytes add to the weights of queues.
+func weightOfNames(bytes int64) weight { return weight{recordBytes: bytes, encodedBytes: bytes} }
+
 // displacedBytes is the most that a displaced policy has added to a record. The vhost's imprints allow for only one policy.
 func (q *Queue) displacedBytes() int64 {
 	if q.Displaced == "" {
@@ -243,22 +246,19 @@ func deadLetterBytes(args amqp.Table) int64 {
 	return int64(len(exchange) + len(key))
 }
 
-// countArguments counts a queue in or out of those in its vhost that have some arguments. It returns what
-// that saves, since a packed snapshot has them once for all of those queues.
-func (v *vhost) countArguments(args amqp.Table, sign int) (savedBytes int64) {
+// countArguments counts some queues in or out of those in its vhost that have some arguments. It returns how much more
+// is now saved, since a packed snapshot has them once for all of those queues.
+func (v *vhost) countArguments(args amqp.Table, count int) (savedBytes int64) {
 	bytes := args.EncodedBytesMax()
 	if len(args) == 0 || bytes > sharedBytesMax {
 		return 0
 	}
 	key := string(must(args.MarshalBinary()))
 	before := v.arguments[key]
-	if v.arguments[key] = before + sign; before+sign == 0 {
+	if v.arguments[key] = before + count; before+count == 0 {
 		delete(v.arguments, key)
 	}
-	if min(before, before+sign) == 0 {
-		return 0
-	}
-	return bytes
+	return bytes * int64(max(before+count-1, 0)-max(before-1, 0))
 }
 
 // weighsAs reports whether a later revision of a record is sure to have the same weight. A move changes none.
@@ -401,12 +401,12 @@ func (s *State) checkNewQueue(v *vhost, c DeclareQueue) *Error {
 		return nil
 	}
 	limit, bounded := s.Access().Limit(Tenant{VHost: c.VHost}, MaxQueues)
-	if _, replaces := v.queues[c.Name]; bounded && !replaces && v.countedQueues(limit) >= limit {
+	if bounded && s.named(c.VHost, c.Name) == 0 && v.countedQueues(limit) >= limit {
 		return Errorf(Precondition, "cannot declare queue '%s': queue limit in vhost '%s' (%d) is reached (%w)", c.Name, c.VHost, limit, health.MaxQueues)
 	}
-	if all := s.queues.Len() - 1; s.Upgrade.Active >= version.Third && !s.mayGrow(int64(all), int64(len(v.queues)), queuesMax) {
+	if all := s.QueueCount(); s.Upgrade.Active >= version.Third && !s.mayGrow(int64(all), int64(v.queues.Len()), queuesMax) {
 		return Errorf(Precondition, "cannot declare queue '%s': the cluster has %d queues, %d of them in vhost '%s', and is limited to %d. Delete some (%w)",
-			c.Name, all, len(v.queues), c.VHost, queuesMax, health.CatalogMemory)
+			c.Name, all, v.queues.Len(), c.VHost, queuesMax, health.CatalogMemory)
 	}
 	return s.checkRoom(v, c.VHost)
 }

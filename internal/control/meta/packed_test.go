@@ -2,6 +2,7 @@ package meta
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -53,7 +54,8 @@ func fillAtRandom(r *rand.Rand, v reflect.Value) {
 
 func TestPackingKeepsEveryFieldOfRecordsAndBindings(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 0))
-	var records Ordered[ident.Group, Queue]
+	var records Records
+	var want []*Queue
 	var bindings Ordered[uint64, Binding]
 	for i := range uint64(100) {
 		q, b := new(Queue), new(Binding)
@@ -62,12 +64,17 @@ func TestPackingKeepsEveryFieldOfRecordsAndBindings(t *testing.T) {
 		if b.VHost, b.Source = "/", "x"; i%2 == 0 {
 			b.Group, b.Destination = q.Group, q.Name
 		}
-		records.Put(q.Group, q)
+		if i%3 > 0 { // It is kept flat.
+			q.Owner = Owner{}
+		}
+		records.Put(q)
+		want = append(want, q)
 		bindings.Put(i, b)
 	}
+	slices.SortFunc(want, func(a, b *Queue) int { return cmp.Compare(a.Group, b.Group) })
 	in := wire.NewReader((&catalog{bindings: []*Ordered[uint64, Binding]{&bindings}}).appendPacked(nil, &records))
 	gotRecords, gotBindings := unpack(in, []Exchange{{VHost: "/", Name: "x"}})
-	if in.Err() != nil || !reflect.DeepEqual(gotRecords, records.Values()) || !reflect.DeepEqual(gotBindings, bindings.Values()) {
+	if in.Err() != nil || !reflect.DeepEqual(gotRecords, want) || !reflect.DeepEqual(gotBindings, bindings.Values()) {
 		t.Errorf("they came back changed (%v)", in.Err())
 	}
 }
@@ -148,10 +155,12 @@ func TestADeclarePastTheLimitOnQueuesIsRefused(t *testing.T) {
 	v, declare := f.vhosts["/"], func(vhost, name string) Command {
 		return DeclareQueue{VHost: vhost, Name: name, Durable: true, InitialMembers: []ident.Node{1, 2, 3}}
 	}
-	for i := range queuesMax - 1 { // These are only counted.
-		v.queues[fmt.Sprint(i)] = 0
+	counted := new(Queue)
+	for i := range ident.Group(queuesMax - 1) { // These are only counted.
+		v.queues.Add(1<<50 + i)
+		f.records.slots.Add(1<<50 + i)
+		f.records.whole.Put(1<<50+i, counted)
 	}
-	f.queues.len += queuesMax - 1
 	f.ok(declare("/", "last"))
 	f.refused(declare("/", "one more"), Precondition, "the cluster has 1200000 queues, 1200000 of them in vhost '/', and is limited to 1200000")
 	f.ok(declare("/", "last"))

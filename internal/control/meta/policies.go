@@ -7,6 +7,8 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp/pattern"
 	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/base/flat"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
@@ -149,7 +151,8 @@ func (c ApplyPolicies) apply(s *State) (r Result, _ *Error) {
 		if s.checkMatch(c.VHost, m.Match, m.Digest) != nil {
 			continue // That change has another sweep go over the names of its old pattern.
 		}
-		if old := v.records.Get(m.Group); old != nil {
+		if v.queues.Has(m.Group) {
+			old := s.records.Get(m.Group)
 			q := *old
 			if changed, _ := q.follow(v.policies.Resolve(declaration(old), m.Match).Under(s.Upgrade.Active), phase); changed {
 				s.putQueue(q)
@@ -229,7 +232,11 @@ func (sets PolicySets) Apply(q *Queue) policy.Applied {
 // Sweep is a pass that matches some of a vhost's queues and exchanges again. It shares nothing
 // that changes with the State, so any goroutine may run it.
 type Sweep struct {
+	// queues has the next to be matched. Those of later are decoded when their turn comes.
 	queues    []*Queue
+	later     flat.Set[ident.Group]
+	records   *Records
+	from      ident.Group
 	exchanges []Exchange
 	sorted    bool
 	// A name is passed over unless one of these matches it, or there are none.
@@ -258,12 +265,26 @@ func (s *State) SweepNames(vhost string, names []string) *Sweep {
 func (s *State) SweepVHost(vhost string, patterns ...*pattern.Pattern) *Sweep {
 	w := &Sweep{filters: patterns, phase: s.Holds[vhost].Phase, active: s.Upgrade.Active}
 	if v := s.vhosts[vhost]; v != nil {
-		w.queues, w.exchanges = v.records.Values(), make([]Exchange, 0, len(v.exchanges))
+		w.later, w.records, w.exchanges = v.queues.Freeze(), s.records.Freeze(), make([]Exchange, 0, len(v.exchanges))
+		w.decodeSome()
 		for _, x := range v.exchanges {
 			w.exchanges = append(w.exchanges, x.Exchange)
 		}
 	}
 	return w
+}
+
+// decodeSome refills queues, if that is empty.
+func (w *Sweep) decodeSome() {
+	const queuesMax = 64
+	if len(w.queues) > 0 {
+		return
+	}
+	for id := range w.later.From(w.from) {
+		if w.queues, w.from = append(w.queues, w.records.Get(id)), id+1; len(w.queues) == queuesMax {
+			return
+		}
+	}
 }
 
 // Done reports whether every name has been matched.
@@ -296,9 +317,9 @@ func (w *Sweep) Next(policies *policy.Set, matchesMax, stepsMax int) (found []Ma
 			}
 		}
 	}
-	for ; len(w.queues) > 0 && hasRoom(); w.queues = w.queues[1:] {
-		if wanted(w.queues[0].Name) {
-			q := *w.queues[0]
+	for ; len(w.queues) > 0 && hasRoom(); w.decodeSome() {
+		q := *w.queues[0]
+		if w.queues = w.queues[1:]; wanted(q.Name) {
 			r, took := policies.Govern(declaration(&q), w.active)
 			steps += took
 			changed, differed := q.follow(r, w.phase)

@@ -42,7 +42,7 @@ func (s *State) raiseQueuesToThird() {
 // It also has all queues matched again, for the policies that theirs have displaced.
 func (s *State) raiseQueuesToFourth() {
 	s.rematchAll()
-	for _, old := range s.queues.Values() {
+	for _, old := range s.Records() {
 		if old.GoesWithItsNode() {
 			q := *old
 			q.Replicated, q.Settings.Transient = true, false

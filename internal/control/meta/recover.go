@@ -289,7 +289,6 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	}
 	s.noteNewName(s.vhosts[q.VHost], q.VHost, q.Name)
 	q.leapPast(max(s.EraStart, c.Queue.Generation, c.Queue.Revision))
-	s.vhosts[q.VHost].queues[q.Name] = q.Group
 	s.Groups.adopt(q.Group)
 	s.awaitBindings(&q)
 	if q.Settings.DeadLetter && !q.Delays() {

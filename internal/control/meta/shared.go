@@ -27,6 +27,7 @@ type memoEntry[K comparable, V any] struct {
 var (
 	memoSeed        = maphash.MakeSeed()
 	decodedTables   memo[string, amqp.Table]
+	decodedProfiles memo[string, *Queue]
 	decodedSettings memo[string, queue.Settings]
 	encodedSettings memo[queue.Settings, []byte]
 )
@@ -42,16 +43,28 @@ func (m *memo[K, V]) get(key K, compute func() (V, error)) (V, error) {
 	return e.value, e.err
 }
 
+// lookUp is memo.get for bytes, which it copies only if they are new.
+func lookUp[V any](m *memo[string, V], b []byte, decode func([]byte) (V, error)) (V, error) {
+	slot := &m[maphash.Bytes(memoSeed, b)%uint64(len(m))]
+	e := slot.Load()
+	if e == nil || e.key != string(b) {
+		e = &memoEntry[string, V]{key: string(b)}
+		e.value, e.err = decode(b)
+		slot.Store(e)
+	}
+	return e.value, e.err
+}
+
 // decodeArguments returns a table that must not be changed.
 func decodeArguments(b []byte) (amqp.Table, error) {
-	decode := func() (t amqp.Table, err error) {
+	decode := func(b []byte) (t amqp.Table, err error) {
 		err = t.UnmarshalBinary(slices.Clone(b))
 		return t, err
 	}
 	if len(b) == 0 || len(b) > sharedBytesMax {
-		return decode()
+		return decode(b)
 	}
-	return decodedTables.get(string(b), decode)
+	return lookUp(&decodedTables, b, decode)
 }
 
 // shareArguments returns a table that equals one which was decoded.
@@ -74,7 +87,7 @@ func decodeSettings(b []byte) (queue.Settings, error) {
 	if len(b) == 0 {
 		return queue.Settings{}, nil
 	}
-	return decodedSettings.get(string(b), func() (s queue.Settings, err error) {
+	return lookUp(&decodedSettings, b, func(b []byte) (s queue.Settings, err error) {
 		err = decoding.Unmarshal(b, &s)
 		return s, err
 	})

@@ -37,7 +37,7 @@ const typicalRecordBytes = 128
 type Frozen struct {
 	head    snapshotHead // without its Catalog
 	catalog *catalog
-	records *Ordered[ident.Group, Queue]
+	records *Records
 }
 
 // Freeze shares the queues and bindings, and copies the rest.
@@ -59,7 +59,7 @@ func (s *State) Freeze() *Frozen {
 	for _, e := range catalog.Exchanges {
 		head.Versions = append(head.Versions, s.exchange(Name{e.VHost, e.Name}).version)
 	}
-	return &Frozen{head, catalog, s.queues.Freeze()}
+	return &Frozen{head, catalog, s.records.Freeze()}
 }
 
 // RoughBytes guesses the size of the snapshot.
@@ -153,65 +153,67 @@ func (s *State) restorePolicies(policies []Policy, add func(*vhost, *policy.Comp
 }
 
 func (s *State) restoreRest(r *wire.Reader, head *snapshotHead) bool {
-	records, bindings := head.readRest(r)
-	if r.Err() != nil {
-		return false
-	}
-	s.sizeIndexes(records, bindings)
-	var last ident.Group
-	for _, q := range records {
-		if !s.restoreRecord(q, last) {
-			return false
+	var bindings []*Binding
+	if head.Counters.Upgrade.packs() {
+		u := newUnpacker(r, &s.records)
+		s.restorePacked(u)
+		bindings = u.readBindings(head.Catalog.Exchanges)
+	} else {
+		for r.Len() > 0 {
+			q := new(Queue)
+			q.read(r)
+			s.restoreRecord(r, q)
 		}
-		last = q.Group
-	}
-	return s.restoreBindings(bindings)
-}
-
-// sizeIndexes spares the maps of names their growth, which would be a third of the time that a large catalog takes to restore.
-func (s *State) sizeIndexes(records []*Queue, bindings []*Binding) {
-	queues := map[string]int{}
-	for _, q := range records {
-		queues[q.VHost]++
-	}
-	for name, v := range s.vhosts {
-		v.queues = make(map[string]ident.Group, queues[name])
-		v.inbound = make(map[destination]inbound, min(queues[name], len(bindings)))
-	}
-}
-
-func (h *snapshotHead) readRest(r *wire.Reader) (records []*Queue, bindings []*Binding) {
-	if h.Counters.Upgrade.packs() {
-		return unpack(r, h.Catalog.Exchanges)
-	}
-	for r.Len() > 0 {
-		q := new(Queue)
-		q.read(r)
-		records = append(records, q)
-	}
-	for _, b := range h.Catalog.Bindings {
-		bindings = append(bindings, &b)
-	}
-	return records, bindings
-}
-
-// restoreRecord adds the record that follows that of a group.
-func (s *State) restoreRecord(q *Queue, last ident.Group) bool {
-	if q.Group <= last || s.Forgot(q.Group) || s.groups[q.Group] != nil || q.Shared.Group != 0 && s.groups[q.Shared.Group] == nil {
-		return false
-	}
-	if q.Group != ident.MetaGroup {
-		if s.vhosts[q.VHost] == nil {
-			return false
+		for _, b := range head.Catalog.Bindings {
+			bindings = append(bindings, &b)
 		}
-		s.vhosts[q.VHost].queues[q.Name] = q.Group
 	}
-	s.queues.Put(q.Group, q)
+	return r.Err() == nil && s.restoreBindings(bindings)
+}
+
+// mayRestore reports whether a record fits what has been restored so far.
+func (s *State) mayRestore(id ident.Group, like *Queue) bool {
+	hasGroup := like.Shared.Group == 0 || s.groups[like.Shared.Group] != nil
+	return id != 0 && !s.Forgot(id) && s.groups[id] == nil && hasGroup && (id == ident.MetaGroup || s.vhosts[like.VHost] != nil)
+}
+
+func (s *State) restoreRecord(r *wire.Reader, q *Queue) {
+	if r.Err() != nil || !s.mayRestore(q.Group, q) || s.records.Has(q.Group) {
+		r.Fail()
+		return
+	}
 	s.index(nil, q)
-	return true
+}
+
+// restorePacked does for the plain members of placement groups what index would. It counts all that are alike at once.
+func (s *State) restorePacked(u *unpacker) {
+	ahead := *u.Reader
+	s.names.reserve(ahead.Count())
+	u.readRecords(func(id ident.Group, name []byte, like *Queue) {
+		if id == ident.MetaGroup || !s.mayRestore(id, like) {
+			u.Fail()
+			return
+		}
+		s.names.add(like.VHost, name, id)
+		s.groups[like.Shared.Group].add(id, like)
+		s.vhosts[like.VHost].queues.Add(id)
+	}, func(q *Queue) { s.restoreRecord(u.Reader, q) })
+	if u.Err() != nil {
+		return
+	}
+	for _, p := range u.profileList {
+		s.weighQueues(&p.Queue, p.members)
+		s.weigh(s.vhosts[p.VHost], weightOfNames(p.nameBytes), +1)
+	}
+	for _, p := range u.placingList {
+		s.countHolders(s.groups[p.shared.Group].Record, p.members)
+	}
 }
 
 func (s *State) restoreBindings(bindings []*Binding) bool {
+	for _, v := range s.vhosts { // Growing these would take a third of the time.
+		v.inbound = make(map[destination]inbound, min(v.queues.Len(), len(bindings)))
+	}
 	for _, b := range bindings {
 		x := s.exchange(Name{b.VHost, b.Source})
 		if x == nil {

@@ -217,7 +217,7 @@ func randomCommand(r *rand.Rand, s *State) Command {
 	vhost := []string{"/", "/", "/", "v"}[r.IntN(4)]
 	id := func() ident.Node { return ident.Node(1 + r.IntN(9)) }
 	sel := named(fmt.Sprint("n", 1+r.IntN(6)))
-	q := s.Records()[r.IntN(s.queues.Len())]
+	q := s.Records()[r.IntN(s.records.Len())]
 	b := Binding{VHost: vhost, Source: name(), Destination: name(), ToExchange: r.IntN(3) == 0, Key: "\xff" + name()}
 	if r.IntN(2) == 0 {
 		b.Key, b.Args = "", amqp.Table{"n": int8(1)}

@@ -52,6 +52,6 @@ func (s *State) UnattendedBehind(name Name) (groups []ident.Group) {
 }
 
 func (s *State) isUnattended(g ident.Group) bool {
-	q := s.queues.Get(g)
+	q := s.Like(g)
 	return q != nil && q.Unattended
 }

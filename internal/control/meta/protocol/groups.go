@@ -19,7 +19,7 @@ type GroupSummary struct {
 	Revision, Checksum uint64
 }
 
-// Summarize returns the summary of a placement group, which is nil if it is not known.
+// Summarize returns the summary of one of the metadata's placement groups, which is nil if there is none.
 func Summarize(id ident.Group, g *meta.PlacementGroup) GroupSummary {
 	if g == nil {
 		return GroupSummary{Group: id}
@@ -32,7 +32,7 @@ type GroupMembers struct {
 	_      struct{} `cbor:",toarray"`
 	Group  ident.Group
 	Record *meta.Queue
-	// Packed is from meta.PlacementGroup.PackMembers.
+	// Packed is from meta.State.PackMembers.
 	Packed []byte
 	// Leads says that the receiver is believed to lead some of the members. It must then report those of which it has no copy.
 	Leads bool

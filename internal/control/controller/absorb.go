@@ -1,0 +1,207 @@
+package controller
+
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/flat"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/meta/protocol"
+	"github.com/drover-mq/drover/internal/raft/member"
+)
+
+// absorber takes one report, of a queue or of a shelf, into the rows of placement groups. The outcome is what onReport and fold
+// would have given for each queue. What the report makes of a class is worked out once, so a seat costs little more than finding its row.
+type absorber struct {
+	rowEditor
+	from   *node
+	report *meta.Report
+
+	// The last step that was worked out, and the class that it leads to.
+	step step
+	next int32
+	// removals are for the seats whose copy on that node is proved to have been removed.
+	removals []protocol.SeatRemoval
+}
+
+// step is all that decides which class a report leads to. The zero value is none.
+type step struct {
+	isKnown bool
+	class   int32 // or unheardClass
+	news    news
+	offset  uint64 // see generationOffset
+}
+
+const (
+	unheardClass = -1
+	// needsTrack takes the place of the next class if a queue needs more than a row.
+	needsTrack = -2
+)
+
+var noView view
+
+func (tr *tracker) absorberOf(from *node, report *meta.Report) absorber {
+	return absorber{rowEditor: rowEditor{tr: tr}, from: from, report: report}
+}
+
+// onShelf takes the report of a shelf.
+func (tr *tracker) onShelf(n *node, shelf *meta.Report) {
+	var others []meta.ListedSeat
+	a := tr.absorberOf(n, shelf)
+	for seat := range shelf.Seats.All {
+		if n.missing != nil {
+			n.missing.Delete(seat.Group)
+		}
+		if !a.take(seat) {
+			others = append(others, seat)
+		}
+	}
+	a.leaveGroup()
+	if len(a.removals) > 0 {
+		tr.publisher.tell(n.ID, func(u *protocol.Update) { u.RemovedSeats = append(u.RemovedSeats, a.removals...) })
+	}
+	for _, seat := range others {
+		tr.onReport(n, new(shelf.OfSeat(seat)), n.missing != nil)
+	}
+}
+
+// absorb takes the report of one queue, unless that calls for a track. It reports whether it has.
+func (tr *tracker) absorb(n *node, report *meta.Report) bool {
+	a := tr.absorberOf(n, report)
+	isTaken := a.take(meta.ListedSeat{Group: report.Group, Revision: report.Revision})
+	a.leaveGroup()
+	return isTaken
+}
+
+func (a *absorber) leaveGroup() {
+	if a.g != nil && len(a.touched) > 0 {
+		a.finish()
+		a.tr.settleGroup(a.g)
+	}
+	a.g, a.step = nil, step{}
+}
+
+// take reports whether it has taken what the report says of one queue. If not, it has changed nothing.
+func (a *absorber) take(seat meta.ListedSeat) bool {
+	id, report := seat.Group, a.report
+	q := a.tr.state.Like(id)
+	if !q.IsGrouped() {
+		return false
+	}
+	if a.g == nil || a.g.record.Group != q.Shared.Group {
+		a.leaveGroup()
+		a.g = a.tr.groups.Get(q.Shared.Group)
+	}
+	old, hasRow := a.g.rows.Get(id)
+	known := &noView
+	switch {
+	case hasRow:
+		known = a.g.classes[old.Value.class].view
+	case a.g.tracks.Get(id) != nil:
+		return false
+	default:
+		old.Value.class = unheardClass
+	}
+	if report.Replica != 0 && (known.config.Removed(report.Replica) || known.config.Disowns(report.Replica, a.from.ID)) {
+		return a.remove(id, q, old.Value, known.config)
+	}
+	if report.Replica != 0 && !a.g.record.IsHeldBy(a.from.ID) {
+		return false
+	}
+	term := report.Term + seat.Term
+	n := newsIn(report, term, old.Value.term, old.Value.version)
+	if !report.Leaderless && !known.isChangedBy(a.from.ID, report, n) {
+		return !report.Leading
+	}
+	if a.needsAttention(q, seat, term, hasRow) {
+		return false
+	}
+	if s := (step{true, old.Value.class, n, generationOffset(q)}); s != a.step {
+		a.step, a.next = s, a.classAfter(s)
+	}
+	if a.next == needsTrack {
+		return false
+	}
+	a.putRow(id, q, old, seat, n)
+	return true
+}
+
+func (a *absorber) putRow(id ident.Group, q *meta.Queue, old flat.Item[row], seat meta.ListedSeat, n news) {
+	next := old
+	if next.Value.class = a.next; n.isNewer {
+		next.Value.version = a.report.Config.Version
+	}
+	var scratch [figuresBytesMax]byte
+	switch {
+	case n.leads && a.report.IsOfShelf():
+		next.Value.term, next.Value.form, next.Bytes = a.report.Term+seat.Term, atRest, seat.Figures
+	case n.leads:
+		f := old.Value.form.read(old.Bytes)
+		f.takeFromLeader(a.report, a.tr.loop.Now())
+		next.Value.term = a.report.Term
+		next.Value.form, next.Bytes = appendFigures(scratch[:0], &f)
+	}
+	if old.Value.class == unheardClass {
+		a.put(id, q, nil, next)
+	} else {
+		a.put(id, q, &old, next)
+	}
+}
+
+// needsAttention reports whether the queue may lack its settings, has ended, or shows that its record lacks something.
+func (a *absorber) needsAttention(q *meta.Queue, seat meta.ListedSeat, term uint64, hasRow bool) bool {
+	r := a.report
+	lags := r.Lags || seat.Revision < q.SettingsSince.Latest()
+	if r.Sealed || r.EndedLate && !q.Closed || lags && (r.Leading || !hasRow) {
+		return true
+	}
+	if !r.Leading {
+		return false
+	}
+	needsAmending := r.Outrun != 0 || r.Config.Generation > a.g.record.Generation+generationOffset(q) || r.Unattended != q.Unattended
+	return needsAmending || r.Closed && !q.Closed || beginsEra(q, term, r.Config.Version) != nil
+}
+
+// classAfter returns the class that the report leads to, or needsTrack.
+func (a *absorber) classAfter(s step) int32 {
+	before := class{view: new(a.tr.unheardView())}
+	if s.class != unheardClass {
+		before = a.g.classes[s.class]
+	}
+	v := *before.view
+	v.shiftGeneration(s.offset)
+	v.believe(a.from, a.report, s.news)
+	v.shiftGeneration(-s.offset)
+	if s.news.leads {
+		v.term = 1
+	}
+	reporters := slices.DeleteFunc(slices.Clone(before.reporters), func(h holder) bool { return h.node == a.from.ID })
+	if slices.ContainsFunc(reporters, func(h holder) bool { return h.isRemovedBy(v.config) }) {
+		return needsTrack
+	}
+	if own := (holder{a.from.ID, a.report.Replica}); own.replica != 0 && own.isRemovedBy(v.config) {
+		return needsTrack
+	} else if own.replica != 0 && !s.news.leads {
+		reporters = append(reporters, own)
+	}
+	next := a.tr.classFor(a.g, v, reporters)
+	a.tr.noteChange(before.view, a.g.classes[next].view)
+	return next
+}
+
+// remove has the node told that a seat is no longer a member. It reports whether it has.
+func (a *absorber) remove(id ident.Group, q *meta.Queue, r row, proof member.Config) bool {
+	if !a.report.IsOfShelf() || a.report.Leading || a.report.Leaderless && a.report.Config.Version > r.version || a.g.classes[r.class].view.leader == a.from.ID {
+		return false
+	}
+	proof.Version, proof.Generation = r.version, proof.Generation+generationOffset(q)
+	i := slices.IndexFunc(a.removals, func(other protocol.SeatRemoval) bool {
+		c := other.Config
+		return c.Version == proof.Version && c.Generation == proof.Generation && c.NextReplica == proof.NextReplica && slices.Equal(c.Members, proof.Members)
+	})
+	if i < 0 {
+		i, a.removals = len(a.removals), append(a.removals, protocol.SeatRemoval{Shelf: a.report.Group, Config: proof})
+	}
+	a.removals[i].Seats = append(a.removals[i].Seats, id)
+	return true
+}

@@ -1,0 +1,60 @@
+package controller
+
+import (
+	"math"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// figuresForm says how the figures of a row are encoded.
+type figuresForm uint8
+
+const (
+	// uncounted has no bytes.
+	uncounted figuresForm = iota
+	// atRest is what meta.AppendFigures gave, as it came in the report of a shelf.
+	atRest
+	// inUse has the demand and the meters before that.
+	inUse
+)
+
+// figuresBytesMax is room for the figures of nearly any queue.
+const figuresBytesMax = 192
+
+func appendFigures(b []byte, f *figures) (figuresForm, []byte) {
+	if !f.counted {
+		return uncounted, b
+	}
+	b = wire.Int(wire.Int(wire.Int(wire.Int(b, f.bytesLeft), f.growthBytes), f.load), f.sampled)
+	for _, m := range f.meters {
+		b = wire.Uint(wire.Uint(b, m.count), math.Float32bits(m.perSecond))
+	}
+	return inUse, meta.AppendFigures(b, f.bytes, &f.stats)
+}
+
+func (form figuresForm) read(b []byte) (f figures) {
+	switch form {
+	case atRest:
+		f.counted = true
+		f.bytes, f.stats = meta.ReadFigures(b)
+		f.sample(time.Nanosecond) // So the first report after a wake has a rate.
+	case inUse:
+		r := wire.NewReader(b)
+		f.counted, f.bytesLeft, f.growthBytes, f.load, f.sampled = true, r.Int(), r.Int(), r.Int(), time.Duration(r.Int())
+		for i := range f.meters {
+			f.meters[i] = meter{uint32(r.Uint()), math.Float32frombits(uint32(r.Uint()))}
+		}
+		f.bytes, f.stats = meta.ReadFigures(r.Take(r.Len()))
+	}
+	return f
+}
+
+// demand is read for that part alone.
+func (form figuresForm) demand(b []byte) demand {
+	if form == atRest {
+		return demand{bytes: wire.NewReader(b).Int()}
+	}
+	return form.read(b).demand
+}

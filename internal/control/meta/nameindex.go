@@ -1,0 +1,83 @@
+package meta
+
+import (
+	"hash/maphash"
+	"maps"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+// nameIndex finds a queue by its name. It keeps hashes and not names, so it has no pointers. The zero value is empty.
+type nameIndex struct {
+	shards [nameShards]nameShard
+	// collided has the names whose hash another had first.
+	collided map[Name]ident.Group
+}
+
+// nameShards bounds the work of giving back memory, which a map does only by being copied.
+const nameShards = 256
+
+type nameShard struct {
+	ids  map[uint64]ident.Group
+	most int // that it has had
+}
+
+// hashName is a variable for the test of collisions.
+var hashName = func(vhost string, name []byte) uint64 {
+	return maphash.Bytes(memoSeed, name) ^ 31*maphash.String(memoSeed, vhost)
+}
+
+func (x *nameIndex) reserve(names int) {
+	for i := range x.shards[:min(names/nameShards, 1)*nameShards] {
+		x.shards[i].ids = make(map[uint64]ident.Group, names/nameShards)
+	}
+}
+
+func (x *nameIndex) shardOf(vhost string, name []byte) (*nameShard, uint64) {
+	hash := hashName(vhost, name)
+	return &x.shards[hash%nameShards], hash
+}
+
+func (rs *Records) isNamed(id ident.Group, vhost string, name []byte) bool {
+	own, q := rs.Brief(id)
+	return q != nil && string(own) == string(name) && q.VHost == vhost
+}
+
+// find returns zero if no record has the name.
+func (x *nameIndex) find(rs *Records, n Name) ident.Group {
+	if id, has := x.collided[n]; has {
+		return id
+	}
+	name := []byte(n.Name)
+	if shard, hash := x.shardOf(n.VHost, name); rs.isNamed(shard.ids[hash], n.VHost, name) {
+		return shard.ids[hash]
+	}
+	return 0
+}
+
+func (x *nameIndex) add(vhost string, name []byte, id ident.Group) {
+	shard, hash := x.shardOf(vhost, name)
+	if shard.ids[hash] != 0 {
+		if x.collided == nil {
+			x.collided = map[Name]ident.Group{}
+		}
+		x.collided[Name{vhost, string(name)}] = id
+		return
+	}
+	if shard.ids == nil {
+		shard.ids = map[uint64]ident.Group{}
+	}
+	shard.ids[hash] = id
+	shard.most = max(shard.most, len(shard.ids))
+}
+
+func (x *nameIndex) remove(q *Queue) {
+	shard, hash := x.shardOf(q.VHost, []byte(q.Name))
+	if shard.ids[hash] != q.Group {
+		delete(x.collided, Name{q.VHost, q.Name})
+		return
+	}
+	if delete(shard.ids, hash); len(shard.ids) < shard.most/4 {
+		*shard = nameShard{maps.Collect(maps.All(shard.ids)), len(shard.ids)}
+	}
+}

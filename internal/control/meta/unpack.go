@@ -1,0 +1,261 @@
+package meta
+
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/wire"
+)
+
+// unpacker reverses packer. It fails its Reader if the input is malformed.
+// Members of placement groups go straight into their slots: each part that they share is decoded once.
+type unpacker struct {
+	*wire.Reader
+	records *Records
+
+	nodes     []ident.Node
+	groups    []ident.Group
+	arguments []*amqp.Table
+	profiles  []*Queue
+
+	sharedProfiles map[profileParts]*sharedProfile
+	profileList    []*sharedProfile
+	// sharedPlacings is by the bytes that were read. The next placing is most likely as long as the last.
+	sharedPlacings   map[string]*sharedPlacing
+	placingList      []*sharedPlacing
+	lastPlacingBytes int
+}
+
+type profileParts struct {
+	profile   *Queue
+	arguments *amqp.Table
+}
+
+// sharedProfile is a profile with its arguments. It counts the members that have it, and the bytes of their names.
+type sharedProfile struct {
+	Queue
+	key       poolKey // zero until a member has it
+	members   int
+	nameBytes int64
+	isPlain   bool
+}
+
+type sharedPlacing struct {
+	placing
+	key     poolKey // zero until a member has it
+	members int
+}
+
+func newUnpacker(r *wire.Reader, into *Records) *unpacker {
+	return &unpacker{Reader: r, records: into, sharedProfiles: map[profileParts]*sharedProfile{}, sharedPlacings: map[string]*sharedPlacing{}}
+}
+
+// follow reverses dictionary.refer. It decodes each value once.
+func follow[T any](r *wire.Reader, known *[]T, decode func(*wire.Reader) T) (value T) {
+	switch number := r.Uint(); {
+	case number == 0:
+		in := wire.NewReader(r.Bytes())
+		if value = decode(in); in.Err() != nil {
+			r.Fail()
+		}
+		*known = append(*known, value)
+	case number <= uint64(len(*known)):
+		value = (*known)[number-1]
+	default:
+		r.Fail()
+	}
+	return value
+}
+
+// readRecords adds each plain member of a placement group to the records, and passes it to member, with what Like would return.
+// It passes any other record to other, which must add it.
+func (u *unpacker) readRecords(member func(id ident.Group, name []byte, like *Queue), other func(*Queue)) {
+	var id ident.Group
+	var like Queue
+	var last slot
+	for n := u.Count(); n > 0; n-- {
+		step := ident.Group(u.Uint())
+		parts := profileParts{profile: follow(u.Reader, &u.profiles, readProfile)}
+		name := u.Bytes()
+		parts.arguments = u.table()
+		placing := u.placing()
+		if id+step <= id {
+			u.Fail()
+		}
+		if id += step; u.Err() != nil {
+			return
+		}
+		profile := u.profile(parts)
+		if !profile.isPlain || !placing.isOfMember(id) {
+			q := placing.fill(new(Queue), &profile.Queue)
+			q.Group, q.Name = id, string(name)
+			other(q)
+			continue
+		}
+		if s := u.share(profile, placing, len(name)); s != last {
+			last = s
+			placing.fill(&like, &profile.Queue)
+		}
+		u.records.slots.Put(id, last, name)
+		member(id, name, &like)
+	}
+	for _, p := range u.profileList {
+		u.records.profiles.addUsers(p.key, p.members-1)
+	}
+	for _, p := range u.placingList {
+		u.records.placings.addUsers(p.key, p.members-1)
+	}
+}
+
+// share counts one more member with two parts. The pools hear of the first at once, and of the others at the end.
+func (u *unpacker) share(profile *sharedProfile, placing *sharedPlacing, nameBytes int) slot {
+	if profile.key == 0 {
+		profile.key, u.profileList = u.records.profiles.acquire(appendPooledProfile(nil, &profile.Queue), 1), append(u.profileList, profile)
+	}
+	if placing.key == 0 {
+		placing.key, u.placingList = u.records.placings.acquire(placing.appendPooled(nil), 1), append(u.placingList, placing)
+	}
+	profile.members, profile.nameBytes, placing.members = profile.members+1, profile.nameBytes+int64(nameBytes), placing.members+1
+	return slot{profile.key, placing.key}
+}
+
+func (u *unpacker) profile(parts profileParts) *sharedProfile {
+	p := u.sharedProfiles[parts]
+	if p == nil {
+		p = &sharedProfile{Queue: *parts.profile}
+		p.Args = *parts.arguments
+		p.isPlain = !p.Closed && !p.Unattended && p.hasSmallArguments()
+		u.sharedProfiles[parts] = p
+	}
+	return p
+}
+
+// placing need not decode bytes that it has seen. No encoding begins with another, so a match is the whole of the next.
+func (u *unpacker) placing() *sharedPlacing {
+	ahead := *u.Reader
+	if known := u.sharedPlacings[string(ahead.Take(u.lastPlacingBytes))]; known != nil {
+		*u.Reader = ahead
+		return known
+	}
+	ahead = *u.Reader
+	defined := len(u.nodes) + len(u.groups)
+	p := &sharedPlacing{placing: u.decodePlacing()}
+	if p.shared.Group == 0 || u.Err() != nil || len(u.nodes)+len(u.groups) > defined {
+		return p
+	}
+	read := ahead.Take(ahead.Len() - u.Len())
+	u.lastPlacingBytes = len(read)
+	if known := u.sharedPlacings[string(read)]; known != nil {
+		return known
+	}
+	u.sharedPlacings[string(read)] = p
+	return p
+}
+
+func (u *unpacker) decodePlacing() placing {
+	p := placing{revision: u.Uint(), generation: u.Uint(), settled: u.Uint(), deleters: u.Uint()}
+	if u.Bool() {
+		p.owner = Owner{u.node(), ident.Boot(u.Uint()), u.Uint()}
+	}
+	p.desired, p.initialMembers, p.leaving = readEach(u.Reader, u.node), readEach(u.Reader, u.node), readEach(u.Reader, u.node)
+	if slices.Equal(p.desired, p.initialMembers) {
+		p.initialMembers = p.desired
+	}
+	if p.initialRuns = readEach(u.Reader, func() ident.Boot { return ident.Boot(u.Uint()) }); len(p.initialRuns) > len(p.initialMembers) {
+		u.Fail()
+	}
+	if u.Bool() {
+		p.shared = Shared{follow(u.Reader, &u.groups, func(in *wire.Reader) ident.Group { return ident.Group(in.Uint()) }), u.Uint(), u.Uint()}
+	}
+	return p
+}
+
+func (u *unpacker) table() *amqp.Table {
+	return follow(u.Reader, &u.arguments, func(in *wire.Reader) *amqp.Table {
+		t, err := decodeArguments(in.Take(in.Len()))
+		if err != nil {
+			in.Fail()
+		}
+		return &t
+	})
+}
+
+func (u *unpacker) node() ident.Node {
+	return follow(u.Reader, &u.nodes, func(in *wire.Reader) ident.Node { return ident.Node(in.Fixed()) })
+}
+
+// readEach returns nil for an empty list, as wire.ReadList does.
+func readEach[T any](r *wire.Reader, read func() T) (list []T) {
+	count := r.Count()
+	for list = slices.Grow(list, count); len(list) < count; {
+		list = append(list, read())
+	}
+	return slices.Clip(list)
+}
+
+// readBindings returns the bindings from some exchanges, which follow the records and end the input.
+func (u *unpacker) readBindings(exchanges []Exchange) (bindings []*Binding) {
+	for _, e := range exchanges {
+		last := &Binding{VHost: e.VHost, Source: e.Name}
+		for n := u.Count(); n > 0 && u.Err() == nil; n-- {
+			last = u.binding(last)
+			bindings = append(bindings, last)
+		}
+	}
+	if u.Len() > 0 {
+		u.Fail()
+	}
+	return bindings
+}
+
+func (u *unpacker) binding(last *Binding) *Binding {
+	b := &Binding{VHost: last.VHost, Source: last.Source, ToExchange: u.Bool()}
+	b.Group, b.AskedForAt = last.Group+ident.Group(u.Int()), last.AskedForAt+uint64(u.Int())
+	if named := u.Bool(); !named {
+		b.Destination = u.Text()
+	} else if name, found := u.records.name(b.Group); found {
+		b.Destination = string(name)
+	} else {
+		u.Fail()
+	}
+	b.Key = u.Text()
+	if args := u.table(); args != nil {
+		b.Args = *args
+	}
+	b.Stage = u.Uint()
+	return b
+}
+
+// unpack returns the records, the metadata's own first, and the bindings from some exchanges.
+func unpack(r *wire.Reader, exchanges []Exchange) ([]*Queue, []*Binding) {
+	u := newUnpacker(r, new(Records))
+	u.readRecords(func(ident.Group, []byte, *Queue) {}, u.records.Put)
+	return slices.AppendSeq(make([]*Queue, 0, u.records.Len()), u.records.All()), u.readBindings(exchanges)
+}
+
+// Unpack fills in the queues and bindings of a catalog from State.PackDefinitions.
+func (d *Definitions) Unpack() error {
+	if d.Packed == nil {
+		return nil
+	}
+	r := wire.NewReader(d.Packed)
+	records, bindings := unpack(r, d.Exchanges)
+	if r.Err() != nil || len(records) == 0 {
+		return wire.ErrMalformed
+	}
+	d.Packed, d.Queues, d.Bindings = nil, records[1:], slices.Grow(d.Bindings, len(bindings))
+	for _, b := range bindings {
+		d.Bindings = append(d.Bindings, *b)
+	}
+	return nil
+}
+
+// UnpackMembers reverses PackMembers.
+func UnpackMembers(packed []byte) (*Members, error) {
+	m := new(Members)
+	u := newUnpacker(wire.NewReader(packed), &m.Records)
+	u.readRecords(func(id ident.Group, _ []byte, like *Queue) { m.checksum += like.memberHash(id) }, m.Put)
+	u.readBindings(nil)
+	return m, u.Err()
+}

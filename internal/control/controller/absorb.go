@@ -102,18 +102,29 @@ func (a *absorber) take(seat meta.ListedSeat) bool {
 	default:
 		old.Value.class = unheardClass
 	}
-	if report.Replica != 0 && (known.config.Removed(report.Replica) || known.config.Disowns(report.Replica, a.from.ID)) {
-		return a.remove(id, q, old.Value, known.config)
-	}
-	if report.Replica != 0 && !a.g.record.IsHeldBy(a.from.ID) {
+	n := newsIn(report, report.Term+seat.Term, old.Value.term, old.Value.version)
+	isRemoved := a.sender().isRemovedBy(known.config)
+	switch {
+	case isRemoved && (!report.IsOfShelf() || n.isNewer), report.Leading && !n.leads:
+		return false
+	case !isRemoved && report.Replica != 0 && !a.g.record.IsHeldBy(a.from.ID):
 		return false
 	}
-	term := report.Term + seat.Term
-	n := newsIn(report, term, old.Value.term, old.Value.version)
-	if !report.Leaderless && !known.isChangedBy(a.from.ID, report, n) {
-		return !report.Leading
+	isNews := report.Leaderless || known.isChangedBy(a.from.ID, report, n)
+	if isNews && !a.advance(id, q, old, seat, n) {
+		return false
 	}
-	if a.needsAttention(q, seat, term, hasRow) {
+	if isRemoved {
+		a.remove(id, q, old.Value.version, known.config)
+	}
+	return true
+}
+
+func (a *absorber) sender() holder { return holder{a.from.ID, a.report.Replica} }
+
+// advance gives a queue its next row, and reports whether a row is enough.
+func (a *absorber) advance(id ident.Group, q *meta.Queue, old flat.Item[row], seat meta.ListedSeat, n news) bool {
+	if a.needsAttention(q, seat, old.Value.class != unheardClass) {
 		return false
 	}
 	if s := (step{true, old.Value.class, n, generationOffset(q)}); s != a.step {
@@ -149,7 +160,7 @@ func (a *absorber) putRow(id ident.Group, q *meta.Queue, old flat.Item[row], sea
 }
 
 // needsAttention reports whether the queue may lack its settings, has ended, or shows that its record lacks something.
-func (a *absorber) needsAttention(q *meta.Queue, seat meta.ListedSeat, term uint64, hasRow bool) bool {
+func (a *absorber) needsAttention(q *meta.Queue, seat meta.ListedSeat, hasRow bool) bool {
 	r := a.report
 	lags := r.Lags || seat.Revision < q.SettingsSince.Latest()
 	if r.Sealed || r.EndedLate && !q.Closed || lags && (r.Leading || !hasRow) {
@@ -159,7 +170,7 @@ func (a *absorber) needsAttention(q *meta.Queue, seat meta.ListedSeat, term uint
 		return false
 	}
 	needsAmending := r.Outrun != 0 || r.Config.Generation > a.g.record.Generation+generationOffset(q) || r.Unattended != q.Unattended
-	return needsAmending || r.Closed && !q.Closed || beginsEra(q, term, r.Config.Version) != nil
+	return needsAmending || r.Closed && !q.Closed || beginsEra(q, r.Term+seat.Term, r.Config.Version) != nil
 }
 
 // classAfter returns the class that the report leads to, or needsTrack.
@@ -179,9 +190,10 @@ func (a *absorber) classAfter(s step) int32 {
 	if slices.ContainsFunc(reporters, func(h holder) bool { return h.isRemovedBy(v.config) }) {
 		return needsTrack
 	}
-	if own := (holder{a.from.ID, a.report.Replica}); own.replica != 0 && own.isRemovedBy(v.config) {
+	switch own := a.sender(); {
+	case own.isRemovedBy(v.config) && s.news.isNewer:
 		return needsTrack
-	} else if own.replica != 0 && !s.news.leads {
+	case own.replica != 0 && !own.isRemovedBy(v.config):
 		reporters = append(reporters, own)
 	}
 	next := a.tr.classFor(a.g, v, reporters)
@@ -189,12 +201,9 @@ func (a *absorber) classAfter(s step) int32 {
 	return next
 }
 
-// remove has the node told that a seat is no longer a member. It reports whether it has.
-func (a *absorber) remove(id ident.Group, q *meta.Queue, r row, proof member.Config) bool {
-	if !a.report.IsOfShelf() || a.report.Leading || a.report.Leaderless && a.report.Config.Version > r.version || a.g.classes[r.class].view.leader == a.from.ID {
-		return false
-	}
-	proof.Version, proof.Generation = r.version, proof.Generation+generationOffset(q)
+// remove has the node told that a seat is no longer a member. The proof is as its class has it.
+func (a *absorber) remove(id ident.Group, q *meta.Queue, version uint64, proof member.Config) {
+	proof.Version, proof.Generation = version, proof.Generation+generationOffset(q)
 	i := slices.IndexFunc(a.removals, func(other protocol.SeatRemoval) bool {
 		c := other.Config
 		return c.Version == proof.Version && c.Generation == proof.Generation && c.NextReplica == proof.NextReplica && slices.Equal(c.Members, proof.Members)
@@ -203,5 +212,4 @@ func (a *absorber) remove(id ident.Group, q *meta.Queue, r row, proof member.Con
 		i, a.removals = len(a.removals), append(a.removals, protocol.SeatRemoval{Shelf: a.report.Group, Config: proof})
 	}
 	a.removals[i].Seats = append(a.removals[i].Seats, id)
-	return true
 }

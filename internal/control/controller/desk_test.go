@@ -15,6 +15,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
+	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -30,6 +31,10 @@ type desk struct {
 	leading bool
 	// placements, unless it is zero, is how many placement groups declare fills.
 	placements int
+	// shelved has the members of each placement group reported together.
+	shelved bool
+	// unbound has declare make no bindings.
+	unbound bool
 	// timed runs each piece of work that the loop does.
 	timed func(turn func())
 }
@@ -111,6 +116,9 @@ func (d *desk) declare(count int) {
 		}
 		cmds = append(cmds, meta.DeclareQueue{VHost: "/", Name: name, Durable: true, Args: args, InitialMembers: members},
 			meta.Bind{Binding: meta.Binding{VHost: "/", Source: fmt.Sprint("events-", i%exchanges), Destination: name, Key: fmt.Sprint("tenant.", i)}})
+		if d.unbound {
+			cmds = cmds[:len(cmds)-1]
+		}
 		if len(cmds) == 2*perEntry || i == count-1 {
 			d.apply(cmds...)
 			cmds = cmds[:0]
@@ -175,12 +183,21 @@ func (d *desk) report(id ident.Node, records []*meta.Queue, whole protocol.Repor
 		if sent == 0 {
 			batch.First, batch.Summaries = whole.First, whole.Summaries
 		}
-		for _, q := range part {
+		var shelf meta.Report
+		for i, q := range part {
 			place, config := slices.Index(q.Desired, id), member.Initial(q.Desired)
 			config.Version, config.Generation = q.Generation, q.Generation
-			batch.Groups = protocol.AppendReport(batch.Groups, &meta.Report{
-				Group: q.Group, Replica: ident.Replica(1 + place), Revision: q.Revision, Leading: place == 0, Term: 1, Config: config, Settled: true,
-			})
+			r := meta.Report{Group: q.Group, Replica: ident.Replica(1 + place), Revision: q.Revision, Leading: place == 0, Term: 1, Config: config, Settled: true}
+			if !d.shelved || !q.IsGrouped() {
+				batch.Groups = protocol.AppendReport(batch.Groups, &r)
+				continue
+			}
+			r.Group, r.Seats = aShelf, shelf.Seats
+			shelf = r
+			shelf.Seats.Add(&meta.Seat{Group: q.Group, Revision: q.Revision, Bytes: 300, Stats: queue.Stats{Ready: 2, Consumers: 1, Bytes: 200, Published: 40, Delivered: 38}})
+			if i+1 == len(part) || part[i+1].Shared.Group != q.Shared.Group {
+				batch.Shelves, shelf = protocol.AppendShelf(batch.Shelves, &shelf), meta.Report{}
+			}
 		}
 		d.timed(func() { d.m.leader.tracker.onReports(d.m.leader.roster.nodes[id], &batch, d.m.leader.loop.Now()) })
 		sent += len(part)

@@ -9,13 +9,17 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/drover-mq/drover/internal/base/flat"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/placement"
 )
 
 var (
-	benchQueues = flag.Int("queues", 1_000_000, "the size of BenchmarkMillionQueues")
-	benchGroups = flag.Int("groups", 2*groupsPerNode*deskNodes, "its placement groups, or 0 for none")
+	benchQueues  = flag.Int("queues", 1_000_000, "the size of BenchmarkMillionQueues")
+	benchShelved = flag.Bool("shelved", true, "whether its placement groups are reported as shelves")
+	benchBound   = flag.Bool("bound", true, "whether its queues have bindings")
+	benchGroups  = flag.Int("groups", 2*groupsPerNode*deskNodes, "its placement groups, or 0 for none")
 )
 
 // cpuTime runs work, and returns what that has cost its own thread. Other work on the machine hardly changes it.
@@ -48,7 +52,7 @@ func BenchmarkMillionQueues(b *testing.B) {
 		empty := heapBytes()
 		d := newDesk(b)
 		var turns turnTimes
-		d.timed, d.placements = turns.add, *benchGroups
+		d.timed, d.placements, d.shelved, d.unbound = turns.add, *benchGroups, *benchShelved, !*benchBound
 		d.declare(*benchQueues)
 		b.ReportMetric(turns.total.Seconds()*1e6/queues, "apply-us/queue")
 		report("apply-turn-ms", turns.longest)
@@ -81,6 +85,7 @@ func BenchmarkMillionQueues(b *testing.B) {
 		phase("later-reports", d.reportAll)
 
 		l := d.m.leader
+		b.ReportMetric(d.nodeBytesPerQueue(), "node-B/queue")
 		query := func(name string, prepare func() func() any) {
 			var pass func() any
 			report(name+"-turn-ms", cpuTime(func() { pass = prepare() }))
@@ -132,4 +137,21 @@ type turnTimes struct{ total, longest time.Duration }
 func (t *turnTimes) add(turn func()) {
 	took := cpuTime(turn)
 	t.total, t.longest = t.total+took, max(t.longest, took)
+}
+
+// nodeBytesPerQueue is what a node's records of its placement groups take.
+func (d *desk) nodeBytesPerQueue() float64 {
+	var all []*meta.Members
+	var groupOf flat.Map[ident.Group, ident.Group]
+	before := heapBytes()
+	for _, group := range d.m.state.Held(d.nodes[3]) {
+		members, _ := meta.UnpackMembers(d.m.state.PackMembers(group))
+		for _, id := range members.IDs() {
+			members.Like(id)
+			groupOf.Put(id, group, nil)
+		}
+		all = append(all, members)
+	}
+	defer runtime.KeepAlive(all)
+	return (heapBytes() - before) / float64(max(groupOf.Len(), 1))
 }

@@ -81,26 +81,40 @@ func (a *absorber) leaveGroup() {
 	a.g, a.step = nil, step{}
 }
 
-// take reports whether it has taken what the report says of one queue. If not, it has changed nothing.
-func (a *absorber) take(seat meta.ListedSeat) bool {
-	id, report := seat.Group, a.report
-	q := a.tr.state.Like(id)
-	if !q.IsGrouped() {
-		return false
+// find returns a member's row. Only if that takes its record is that returned too, since reading one is a cache miss.
+// A member that is unheard has unheardClass. There is nothing for a queue that has a track, or is in no group.
+func (a *absorber) find(id ident.Group) (r flat.Item[row], q *meta.Queue, found bool) {
+	if a.g != nil {
+		if r, found = a.g.rows.Get(id); found {
+			return r, nil, true
+		}
+	}
+	if q = a.tr.state.Like(id); !q.IsGrouped() {
+		return r, nil, false
 	}
 	if a.g == nil || a.g.record.Group != q.Shared.Group {
 		a.leaveGroup()
 		a.g = a.tr.groups.Get(q.Shared.Group)
+		if r, found = a.g.rows.Get(id); found {
+			return r, q, true
+		}
 	}
-	old, hasRow := a.g.rows.Get(id)
-	known := &noView
-	switch {
-	case hasRow:
-		known = a.g.classes[old.Value.class].view
-	case a.g.tracks.Get(id) != nil:
+	r.Value = row{class: unheardClass, isUnattended: q.Unattended}
+	return r, q, a.g.tracks.Get(id) == nil
+}
+
+// take reports whether it has taken what the report says of one queue. If not, it has changed nothing.
+func (a *absorber) take(seat meta.ListedSeat) bool {
+	id, report := seat.Group, a.report
+	old, q, found := a.find(id)
+	if !found {
 		return false
-	default:
-		old.Value.class = unheardClass
+	}
+	known, offset := &noView, uint64(0)
+	if old.Value.class == unheardClass {
+		offset = generationOffset(q)
+	} else {
+		known, offset = a.g.classes[old.Value.class].view, a.g.classes[old.Value.class].offset
 	}
 	n := newsIn(report, report.Term+seat.Term, old.Value.term, old.Value.version)
 	isRemoved := a.sender().isRemovedBy(known.config)
@@ -111,11 +125,11 @@ func (a *absorber) take(seat meta.ListedSeat) bool {
 		return false
 	}
 	isNews := report.Leaderless || known.isChangedBy(a.from.ID, report, n)
-	if isNews && !a.advance(id, q, old, seat, n) {
+	if isNews && !a.advance(q, old, seat, step{true, old.Value.class, n, offset}) {
 		return false
 	}
 	if isRemoved {
-		a.remove(id, q, old.Value.version, known.config)
+		a.remove(id, old.Value.version, offset, known.config)
 	}
 	return true
 }
@@ -123,17 +137,18 @@ func (a *absorber) take(seat meta.ListedSeat) bool {
 func (a *absorber) sender() holder { return holder{a.from.ID, a.report.Replica} }
 
 // advance gives a queue its next row, and reports whether a row is enough.
-func (a *absorber) advance(id ident.Group, q *meta.Queue, old flat.Item[row], seat meta.ListedSeat, n news) bool {
-	if a.needsAttention(q, seat, old.Value.class != unheardClass) {
+func (a *absorber) advance(q *meta.Queue, old flat.Item[row], seat meta.ListedSeat, s step) bool {
+	lags := s.class == unheardClass && (a.report.Lags || seat.Revision < q.SettingsSince.Latest())
+	if lags || a.needsAttention(old.Value, seat, s.offset) {
 		return false
 	}
-	if s := (step{true, old.Value.class, n, generationOffset(q)}); s != a.step {
+	if s != a.step {
 		a.step, a.next = s, a.classAfter(s)
 	}
 	if a.next == needsTrack {
 		return false
 	}
-	a.putRow(id, q, old, seat, n)
+	a.putRow(seat.Group, q, old, seat, s.news)
 	return true
 }
 
@@ -159,18 +174,20 @@ func (a *absorber) putRow(id ident.Group, q *meta.Queue, old flat.Item[row], sea
 	}
 }
 
-// needsAttention reports whether the queue may lack its settings, has ended, or shows that its record lacks something.
-func (a *absorber) needsAttention(q *meta.Queue, seat meta.ListedSeat, hasRow bool) bool {
-	r := a.report
-	lags := r.Lags || seat.Revision < q.SettingsSince.Latest()
-	if r.Sealed || r.EndedLate && !q.Closed || lags && (r.Leading || !hasRow) {
+// needsAttention reports whether the queue has ended, or shows that its record lacks something.
+func (a *absorber) needsAttention(old row, seat meta.ListedSeat, offset uint64) bool {
+	r, term := a.report, a.report.Term+seat.Term
+	if r.Sealed || !r.Leading {
+		return r.Sealed
+	}
+	if r.Outrun != 0 || r.Config.Generation > a.g.record.Generation+offset || r.Unattended != old.isUnattended {
 		return true
 	}
-	if !r.Leading {
+	if isOrdinary := !r.Closed && member.Era(term) == 0 && member.Era(r.Config.Version) == 0; isOrdinary {
 		return false
 	}
-	needsAmending := r.Outrun != 0 || r.Config.Generation > a.g.record.Generation+generationOffset(q) || r.Unattended != q.Unattended
-	return needsAmending || r.Closed && !q.Closed || beginsEra(q, r.Term+seat.Term, r.Config.Version) != nil
+	q := a.tr.state.Like(seat.Group)
+	return r.Closed && !q.Closed || beginsEra(q, term, r.Config.Version) != nil
 }
 
 // classAfter returns the class that the report leads to, or needsTrack.
@@ -196,14 +213,14 @@ func (a *absorber) classAfter(s step) int32 {
 	case own.replica != 0 && !own.isRemovedBy(v.config):
 		reporters = append(reporters, own)
 	}
-	next := a.tr.classFor(a.g, v, reporters)
+	next := a.tr.classFor(a.g, v, s.offset, reporters)
 	a.tr.noteChange(before.view, a.g.classes[next].view)
 	return next
 }
 
 // remove has the node told that a seat is no longer a member. The proof is as its class has it.
-func (a *absorber) remove(id ident.Group, q *meta.Queue, version uint64, proof member.Config) {
-	proof.Version, proof.Generation = version, proof.Generation+generationOffset(q)
+func (a *absorber) remove(id ident.Group, version, offset uint64, proof member.Config) {
+	proof.Version, proof.Generation = version, proof.Generation+offset
 	i := slices.IndexFunc(a.removals, func(other protocol.SeatRemoval) bool {
 		c := other.Config
 		return c.Version == proof.Version && c.Generation == proof.Generation && c.NextReplica == proof.NextReplica && slices.Equal(c.Members, proof.Members)

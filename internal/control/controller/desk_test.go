@@ -187,7 +187,11 @@ func (d *desk) report(id ident.Node, records []*meta.Queue, whole protocol.Repor
 		for i, q := range part {
 			place, config := slices.Index(q.Desired, id), member.Initial(q.Desired)
 			config.Version, config.Generation = q.Generation, q.Generation
-			r := meta.Report{Group: q.Group, Replica: ident.Replica(1 + place), Revision: q.Revision, Leading: place == 0, Term: 1, Config: config, Settled: true}
+			first := ident.Replica(q.Generation * meta.VotersMax) // Each move replaces every replica.
+			for j := range config.Members {
+				config.Members[j].Replica, config.NextReplica = first+ident.Replica(j), first+meta.VotersMax
+			}
+			r := meta.Report{Group: q.Group, Replica: first + ident.Replica(place), Revision: q.Revision, Leading: place == 0, Term: 1, Config: config, Settled: true}
 			if !d.shelved || !q.IsGrouped() {
 				batch.Groups = protocol.AppendReport(batch.Groups, &r)
 				continue

@@ -98,8 +98,12 @@ func (q *Queue) memberHash(id ident.Group) uint64 {
 	if q == nil {
 		return 0
 	}
+	return memberHash(id, q.Revision-q.Shared.Revision, q.Generation-q.Shared.Generation, q)
+}
+
+func memberHash(id ident.Group, revisionOffset, generationOffset uint64, profile *Queue) uint64 {
 	var b [32]byte
-	for i, n := range [...]uint64{uint64(id), q.Revision - q.Shared.Revision, q.Generation - q.Shared.Generation, q.SettingsSince.Latest()} {
+	for i, n := range [...]uint64{uint64(id), revisionOffset, generationOffset, profile.SettingsSince.Latest()} {
 		binary.LittleEndian.PutUint64(b[8*i:], n)
 	}
 	return xxhash.Sum64(b[:])

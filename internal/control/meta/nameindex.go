@@ -27,9 +27,29 @@ var hashName = func(vhost string, name []byte) uint64 {
 	return maphash.Bytes(memoSeed, name) ^ 31*maphash.String(memoSeed, vhost)
 }
 
-func (x *nameIndex) reserve(names int) {
-	for i := range x.shards[:min(names/nameShards, 1)*nameShards] {
-		x.shards[i].ids = make(map[uint64]ident.Group, names/nameShards)
+// nameBatch gathers names by shard, so that each shard is filled while it is in the processor's cache.
+type nameBatch [nameShards][]hashedName
+
+type hashedName struct {
+	hash uint64
+	id   ident.Group
+}
+
+func (b *nameBatch) add(vhost string, name []byte, id ident.Group) {
+	hash := hashName(vhost, name)
+	b[hash%nameShards] = append(b[hash%nameShards], hashedName{hash, id})
+}
+
+func (x *nameIndex) addAll(rs *Records, b *nameBatch) {
+	for i, names := range b {
+		if len(names) > 0 {
+			ids := make(map[uint64]ident.Group, len(names)+len(x.shards[i].ids))
+			maps.Copy(ids, x.shards[i].ids)
+			x.shards[i].ids = ids
+		}
+		for _, n := range names {
+			x.add(rs, n.hash, n.id)
+		}
 	}
 }
 
@@ -55,13 +75,15 @@ func (x *nameIndex) find(rs *Records, n Name) ident.Group {
 	return 0
 }
 
-func (x *nameIndex) add(vhost string, name []byte, id ident.Group) {
-	shard, hash := x.shardOf(vhost, name)
+// add takes the hash of the name of one of the records.
+func (x *nameIndex) add(rs *Records, hash uint64, id ident.Group) {
+	shard := &x.shards[hash%nameShards]
 	if shard.ids[hash] != 0 {
 		if x.collided == nil {
 			x.collided = map[Name]ident.Group{}
 		}
-		x.collided[Name{vhost, string(name)}] = id
+		name, q := rs.Brief(id)
+		x.collided[Name{q.VHost, string(name)}] = id
 		return
 	}
 	if shard.ids == nil {

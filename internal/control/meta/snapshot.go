@@ -171,42 +171,38 @@ func (s *State) restoreRest(r *wire.Reader, head *snapshotHead) bool {
 	return r.Err() == nil && s.restoreBindings(bindings)
 }
 
-// mayRestore reports whether a record fits what has been restored so far.
-func (s *State) mayRestore(id ident.Group, like *Queue) bool {
-	hasGroup := like.Shared.Group == 0 || s.groups[like.Shared.Group] != nil
-	return id != 0 && !s.Forgot(id) && s.groups[id] == nil && hasGroup && (id == ident.MetaGroup || s.vhosts[like.VHost] != nil)
-}
-
 func (s *State) restoreRecord(r *wire.Reader, q *Queue) {
-	if r.Err() != nil || !s.mayRestore(q.Group, q) || s.records.Has(q.Group) {
+	hasGroup, hasVHost := q.Shared.Group == 0 || s.groups[q.Shared.Group] != nil, q.Group == ident.MetaGroup || s.vhosts[q.VHost] != nil
+	if r.Err() != nil || q.Group == 0 || s.Forgot(q.Group) || s.records.Has(q.Group) || s.groups[q.Group] != nil || !hasGroup || !hasVHost {
 		r.Fail()
 		return
 	}
 	s.index(nil, q)
 }
 
-// restorePacked does for the plain members of placement groups what index would. It counts all that are alike at once.
+// restorePacked does for the plain members of placement groups what index would. It fills one index after
+// another, and counts all that are alike at once, since anything else would wait for memory at each member.
 func (s *State) restorePacked(u *unpacker) {
-	ahead := *u.Reader
-	s.names.reserve(ahead.Count())
-	u.readRecords(func(id ident.Group, name []byte, like *Queue) {
-		if id == ident.MetaGroup || !s.mayRestore(id, like) {
+	var names nameBatch
+	u.readRecords(func(id ident.Group, name []byte, p *sharedProfile) {
+		if p.vhost == nil {
+			p.vhost = s.vhosts[p.VHost]
+		}
+		if p.vhost == nil || id == ident.MetaGroup || s.Forgot(id) {
 			u.Fail()
 			return
 		}
-		s.names.add(like.VHost, name, id)
-		s.groups[like.Shared.Group].add(id, like)
-		s.vhosts[like.VHost].queues.Add(id)
+		names.add(p.VHost, name, id)
+		p.vhost.queues.Add(id)
 	}, func(q *Queue) { s.restoreRecord(u.Reader, q) })
-	if u.Err() != nil {
+	if u.Err() != nil || !s.restoreMembers(u.placingList) {
+		u.Fail()
 		return
 	}
+	s.names.addAll(&s.records, &names)
 	for _, p := range u.profileList {
 		s.weighQueues(&p.Queue, p.members)
-		s.weigh(s.vhosts[p.VHost], weightOfNames(p.nameBytes), +1)
-	}
-	for _, p := range u.placingList {
-		s.countHolders(s.groups[p.shared.Group].Record, p.members)
+		s.weigh(p.vhost, weightOfNames(p.nameBytes), +1)
 	}
 }
 

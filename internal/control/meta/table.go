@@ -66,7 +66,7 @@ func (t *queueTable) replace(old, q *Queue) {
 	}
 	t.records.Put(q)
 	if isRenamed && q.Group != ident.MetaGroup {
-		t.names.add(q.VHost, []byte(q.Name), q.Group)
+		t.names.add(&t.records, hashName(q.VHost, []byte(q.Name)), q.Group)
 	}
 	if q.IsGrouped() {
 		t.countHolders(t.groups[q.Shared.Group].Record, +1)
@@ -246,3 +246,19 @@ func (t *queueTable) restoreGroups(records []*Queue) bool {
 
 // ClosedQueues returns the records that are Closed, oldest first.
 func (t *queueTable) ClosedQueues() []*Queue { return t.closed.Values() }
+
+// restoreMembers adds records to their groups. It reports whether all of those exist, and none has the ID of a queue.
+func (t *queueTable) restoreMembers(placings []*sharedPlacing) bool {
+	for _, p := range placings {
+		g := t.groups[p.shared.Group]
+		if g == nil {
+			return false
+		}
+		for _, id := range p.members {
+			g.members.Add(id)
+		}
+		g.checksum += p.checksum
+		t.countHolders(g.Record, len(p.members))
+	}
+	return !slices.ContainsFunc(sortedKeys(t.groups), t.records.Has)
+}

@@ -39,12 +39,15 @@ type sharedProfile struct {
 	members   int
 	nameBytes int64
 	isPlain   bool
+	vhost     *vhost // for Restore
 }
 
+// sharedPlacing lists the members that have it, and sums their part of their group's checksum.
 type sharedPlacing struct {
 	placing
-	key     poolKey // zero until a member has it
-	members int
+	key      poolKey // zero until a member has it
+	members  []ident.Group
+	checksum uint64
 }
 
 func newUnpacker(r *wire.Reader, into *Records) *unpacker {
@@ -68,12 +71,10 @@ func follow[T any](r *wire.Reader, known *[]T, decode func(*wire.Reader) T) (val
 	return value
 }
 
-// readRecords adds each plain member of a placement group to the records, and passes it to member, with what Like would return.
+// readRecords adds each plain member of a placement group to the records, and passes it to member.
 // It passes any other record to other, which must add it.
-func (u *unpacker) readRecords(member func(id ident.Group, name []byte, like *Queue), other func(*Queue)) {
+func (u *unpacker) readRecords(member func(id ident.Group, name []byte, profile *sharedProfile), other func(*Queue)) {
 	var id ident.Group
-	var like Queue
-	var last slot
 	for n := u.Count(); n > 0; n-- {
 		step := ident.Group(u.Uint())
 		parts := profileParts{profile: follow(u.Reader, &u.profiles, readProfile)}
@@ -93,30 +94,27 @@ func (u *unpacker) readRecords(member func(id ident.Group, name []byte, like *Qu
 			other(q)
 			continue
 		}
-		if s := u.share(profile, placing, len(name)); s != last {
-			last = s
-			placing.fill(&like, &profile.Queue)
-		}
-		u.records.slots.Put(id, last, name)
-		member(id, name, &like)
+		u.records.slots.Put(id, u.share(id, profile, placing, len(name)), name)
+		member(id, name, profile)
 	}
 	for _, p := range u.profileList {
 		u.records.profiles.addUsers(p.key, p.members-1)
 	}
 	for _, p := range u.placingList {
-		u.records.placings.addUsers(p.key, p.members-1)
+		u.records.placings.addUsers(p.key, len(p.members)-1)
 	}
 }
 
 // share counts one more member with two parts. The pools hear of the first at once, and of the others at the end.
-func (u *unpacker) share(profile *sharedProfile, placing *sharedPlacing, nameBytes int) slot {
+func (u *unpacker) share(id ident.Group, profile *sharedProfile, placing *sharedPlacing, nameBytes int) slot {
 	if profile.key == 0 {
 		profile.key, u.profileList = u.records.profiles.acquire(appendPooledProfile(nil, &profile.Queue), 1), append(u.profileList, profile)
 	}
 	if placing.key == 0 {
 		placing.key, u.placingList = u.records.placings.acquire(placing.appendPooled(nil), 1), append(u.placingList, placing)
 	}
-	profile.members, profile.nameBytes, placing.members = profile.members+1, profile.nameBytes+int64(nameBytes), placing.members+1
+	profile.members, profile.nameBytes, placing.members = profile.members+1, profile.nameBytes+int64(nameBytes), append(placing.members, id)
+	placing.checksum += memberHash(id, placing.revision-placing.shared.Revision, placing.generation-placing.shared.Generation, &profile.Queue)
 	return slot{profile.key, placing.key}
 }
 
@@ -230,7 +228,7 @@ func (u *unpacker) binding(last *Binding) *Binding {
 // unpack returns the records, the metadata's own first, and the bindings from some exchanges.
 func unpack(r *wire.Reader, exchanges []Exchange) ([]*Queue, []*Binding) {
 	u := newUnpacker(r, new(Records))
-	u.readRecords(func(ident.Group, []byte, *Queue) {}, u.records.Put)
+	u.readRecords(func(ident.Group, []byte, *sharedProfile) {}, u.records.Put)
 	return slices.AppendSeq(make([]*Queue, 0, u.records.Len()), u.records.All()), u.readBindings(exchanges)
 }
 
@@ -255,7 +253,10 @@ func (d *Definitions) Unpack() error {
 func UnpackMembers(packed []byte) (*Members, error) {
 	m := new(Members)
 	u := newUnpacker(wire.NewReader(packed), &m.Records)
-	u.readRecords(func(id ident.Group, _ []byte, like *Queue) { m.checksum += like.memberHash(id) }, m.Put)
+	u.readRecords(func(ident.Group, []byte, *sharedProfile) {}, m.Put)
+	for _, p := range u.placingList {
+		m.checksum += p.checksum
+	}
 	u.readBindings(nil)
 	return m, u.Err()
 }

@@ -259,7 +259,7 @@ func (s *State) freezeDefinitions(whole, packed bool) func() *Definitions {
 // catalog is Definitions with the bindings and policies apart, so that they need not be copied yet.
 type catalog struct {
 	Definitions
-	bindings     []*Ordered[uint64, Binding] // for each of Exchanges
+	bindings     []*bindingSet // for each of Exchanges
 	bindingCount int
 	policies     PolicySets
 }
@@ -291,8 +291,8 @@ func (c *catalog) complete() *Definitions {
 	d := c.withoutBindings()
 	d.Bindings = slices.Grow(d.Bindings, c.bindingCount)
 	for _, bindings := range c.bindings {
-		for b := range bindings.All() {
-			d.Bindings = append(d.Bindings, *b)
+		for _, b := range bindings.From(0) {
+			d.Bindings = append(d.Bindings, b)
 		}
 	}
 	return d

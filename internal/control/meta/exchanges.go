@@ -14,7 +14,11 @@ type exchange struct {
 	// version changes with anything that affects routing. No two states of
 	// exchanges of one name ever share a version.
 	version  uint64
-	bindings Ordered[uint64, Binding]
+	bindings bindingSet
+}
+
+func newExchange(e Exchange, version uint64) *exchange {
+	return &exchange{e, version, bindingSet{source: Name{e.VHost, e.Name}}}
 }
 
 type destination struct {
@@ -98,7 +102,7 @@ func (s *State) rerouted(x *exchange, b *Binding, removed bool) {
 
 func (s *State) addExchange(v *vhost, e Exchange) *exchange {
 	s.Routes++
-	x := &exchange{Exchange: e, version: s.Routes}
+	x := newExchange(e, s.Routes)
 	v.exchanges[e.Name] = x
 	v.countIfClosed(x, 1)
 	s.weigh(v, e.weight(), +1)
@@ -168,9 +172,9 @@ func (s *State) dropExchange(v *vhost, x *exchange) {
 	v.countIfClosed(x, -1)
 	s.deleteQueue(x.DelayQueue, false)
 	s.weigh(v, x.weight(), -1)
-	for b := range x.bindings.All() {
+	for serial, b := range x.bindings.From(0) {
 		s.weigh(v, b.weight(x), -1)
-		v.dropInbound(b.id())
+		v.inbound.remove(&b, serial)
 	}
 	s.rerouted(x, nil, true)
 }
@@ -208,7 +212,7 @@ func (s *State) bind(b Binding, isImported bool) (Result, *Error) {
 			return Result{}, invalid(err)
 		}
 	}
-	if serial := v.serial(b.id()); serial != 0 {
+	if serial := v.inbound.serial(b.id()); serial != 0 {
 		old := x.bindings.Get(serial)
 		b.Args = old.Args // Routing tables know it by those bytes.
 		s.askFor(v, &b)
@@ -262,20 +266,19 @@ func NoExchange(n Name) *Error {
 
 // link stores a new binding.
 func (s *State) link(v *vhost, x *exchange, b *Binding) {
-	b.VHost, b.Source, b.Args = x.VHost, x.Name, shareArguments(b.Args) // They are equal, and now take no memory of their own.
 	s.weigh(v, b.weight(x), +1)
 	s.nextBinding++
 	x.bindings.Put(s.nextBinding, b)
-	v.addInbound(b, s.nextBinding)
+	v.inbound.add(b, s.nextBinding)
 }
 
 func (c Unbind) apply(s *State) (Result, *Error) {
 	v, id := s.vhosts[c.Binding.VHost], c.Binding.id()
 	x := s.exchange(Name{c.Binding.VHost, id.source})
-	if x == nil || v.serial(id) == 0 {
+	if x == nil || v.inbound.serial(id) == 0 {
 		return Result{}, nil
 	}
-	if overtaken(c.AsOf, x.bindings.Get(v.serial(id)).AskedForAt) {
+	if overtaken(c.AsOf, x.bindings.Get(v.inbound.serial(id)).AskedForAt) {
 		return Result{OvertakenAt: s.Routes}, nil
 	}
 	s.rerouted(x, s.unlink(v, x, id), true)
@@ -294,11 +297,11 @@ func (s *State) Removals(cmd Command) int {
 	switch c := cmd.(type) {
 	case DeleteQueue:
 		if q := s.Record(c.Group); q != nil && s.vhosts[q.VHost] != nil {
-			return s.vhosts[q.VHost].inbound[destination{name: q.Name}].len()
+			return s.vhosts[q.VHost].inbound.count(destination{name: q.Name})
 		}
 	case DeleteExchange:
 		if x := s.exchange(Name{c.VHost, c.Name}); x != nil {
-			return x.bindings.Len() + s.vhosts[c.VHost].inbound[destination{c.Name, true}].len()
+			return x.bindings.Len() + s.vhosts[c.VHost].inbound.count(destination{c.Name, true})
 		}
 	}
 	return 0
@@ -315,7 +318,7 @@ func (s *State) dropIfDeserted(v *vhost, x *exchange) bool {
 		s.setDoomed(x, true)
 		return false
 	}
-	inbound := v.inbound[destination{x.Name, true}].len()
+	inbound := v.inbound.count(destination{x.Name, true})
 	if s.cascaded+inbound > RemovalsPerEntry {
 		x.DesertedAt = s.Routes
 		s.changes.Deserted = append(s.changes.Deserted, x.desertion())
@@ -347,11 +350,11 @@ func (s *State) Deserted() (due []DeleteExchange) {
 
 // unlink undoes link, and returns the binding.
 func (s *State) unlink(v *vhost, x *exchange, id bindingID) *Binding {
-	serial := v.serial(id)
+	serial := v.inbound.serial(id)
 	b := x.bindings.Get(serial)
 	s.weigh(v, b.weight(x), -1)
 	x.bindings.Delete(serial)
-	v.dropInbound(id)
+	v.inbound.remove(b, serial)
 	return b
 }
 
@@ -361,7 +364,7 @@ func (s *State) unlink(v *vhost, x *exchange, id bindingID) *Binding {
 func (s *State) unbindAll(v *vhost, to destination, late bool) {
 	for gone := []destination{to}; len(gone) > 0; gone = gone[1:] {
 		bySource := map[string][]bindingID{}
-		for id := range v.inbound[gone[0]].ids() {
+		for id := range v.inbound.all(gone[0]) {
 			bySource[id.source] = append(bySource[id.source], id)
 		}
 		for _, source := range sortedKeys(bySource) {

@@ -30,7 +30,7 @@ func (s *State) growth(cmd Command) (vhost string, grows bool) {
 		return c.Exchange.VHost, s.exchange(Name{c.Exchange.VHost, c.Exchange.Name}) == nil
 	case Bind:
 		v := s.vhosts[c.Binding.VHost]
-		return c.Binding.VHost, v != nil && v.serial(c.Binding.id()) == 0
+		return c.Binding.VHost, v != nil && v.inbound.serial(c.Binding.id()) == 0
 	case PutPolicy:
 		_, p, err := s.compile(c.Policy)
 		old := s.Policies(c.Policy.VHost).Get(c.Policy.Name, c.Policy.Operator)

@@ -2,9 +2,12 @@ package meta
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
+
+	"github.com/drover-mq/drover/internal/amqp"
 )
 
 func TestOneQueuesBindingsAreFoundWithoutTheOthers(t *testing.T) {
@@ -20,5 +23,32 @@ func TestOneQueuesBindingsAreFoundWithoutTheOthers(t *testing.T) {
 	}
 	if got := f.Routing(RoutingQuery{Bindings: true, Queue: "a", Exchange: "amq.direct"}).Bindings; len(got) != 2 {
 		t.Errorf("from one exchange there are %+v", got)
+	}
+}
+
+// A destination's bindings pass from a list to a map as they become many, and a snapshot indexes them anew.
+func TestBindingsAreFoundHoweverManyADestinationHas(t *testing.T) {
+	r, f := rand.New(rand.NewPCG(1, 0)), newFixture(t, 3)
+	f.declare("q", 1)
+	empty, bound := f.weight, map[string]bool{}
+	for step := range 4000 {
+		b := Binding{VHost: "/", Source: []string{"amq.topic", "amq.headers"}[r.IntN(2)], Destination: "q", Key: fmt.Sprint("a.", r.IntN(fewBindings/2))}
+		if b.Args = (amqp.Table{"n": r.Int64N(2)}); r.IntN(4) == 0 {
+			b.Destination, b.ToExchange = "amq.fanout", true
+		}
+		name, binds := fmt.Sprint(b), r.IntN(20) > step/400%2*20
+		cmd := map[bool]Command{false: Unbind{Binding: b}, true: Bind{Binding: b}}[binds]
+		if changed := f.ok(cmd).Changed; changed != (bound[name] != binds) {
+			t.Fatalf("step %d: binding %t has changed something: %t", step, binds, changed)
+		}
+		if bound[name] = binds; step%37 == 0 {
+			f.State = must(Restore(f.Snapshot()))
+		}
+		if !binds {
+			delete(bound, name)
+		}
+		if in := &f.vhosts["/"].inbound; in.count(destination{name: "q"})+in.count(destination{"amq.fanout", true}) != len(bound) || len(bound) == 0 && f.weight != empty {
+			t.Fatalf("step %d: there should be %d bindings, and the catalog weighs %+v", step, len(bound), f.weight)
+		}
 	}
 }

@@ -1,12 +1,12 @@
 package meta
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
 	"slices"
-	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -277,17 +277,24 @@ func (e *Exchange) weight() weight {
 	}
 }
 
-// weight counts the metadata's record and a leaseholder's index, which may be on one node.
 func (b *Binding) weight(from *exchange) weight {
-	bytes := bindingBytes + 2*int64(len(b.Source)+len(b.Destination)+len(b.Key)) + 3*b.Args.MemoryBytes()
-	if from.declaration().RoutingType() == "topic" {
-		bytes += topicWordBytes * int64(strings.Count(b.Key, "."))
+	return new(storedOf(b)).weight(from.bindings.source, from.isTopic())
+}
+
+func (x *exchange) isTopic() bool { return x.declaration().RoutingType() == "topic" }
+
+// weight counts the metadata's record and a leaseholder's index, which may be on one node.
+func (b *storedBinding) weight(source Name, isTopic bool) weight {
+	args, names := must(decodeArguments(b.arguments)), int64(len(source.Name)+len(b.destination)+len(b.key))
+	memory := bindingBytes + 2*names + 3*args.MemoryBytes()
+	if isTopic {
+		memory += topicWordBytes * int64(bytes.Count(b.key, []byte(".")))
 	}
-	encoded, packed := encodedBytes(encodedItemBytes, b.Args, b.VHost, b.Source, b.Destination, b.Key), encodedBytes(packedBindingBytes, b.Args, b.Key)
-	if b.ToExchange {
-		packed += int64(len(b.Destination))
+	encoded, packed := encodedBytes(encodedItemBytes, args, source.VHost)+names, encodedBytes(packedBindingBytes, args)+int64(len(b.key))
+	if b.toExchange {
+		packed += int64(len(b.destination))
 	}
-	return weight{recordBytes: bytes, encodedBytes: encoded, savedBytes: encoded - packed}
+	return weight{recordBytes: memory, encodedBytes: encoded, savedBytes: encoded - packed}
 }
 
 // policyWeight allows for the longest name of a vhost, which a compiled policy does not have.
@@ -415,7 +422,7 @@ func (s *State) checkNewBinding(v *vhost, from *exchange, b *Binding) *Error {
 	switch {
 	case from.bindings.Len() >= bindingsPerExchangeMax:
 		return Errorf(Precondition, "exchange '%s' in vhost '%s' has %d bindings already (%w)", b.Source, b.VHost, bindingsPerExchangeMax, health.Bindings)
-	case v.inbound[destination{b.Destination, b.ToExchange}].len() >= bindingsPerDestinationMax:
+	case v.inbound.count(destination{b.Destination, b.ToExchange}) >= bindingsPerDestinationMax:
 		return Errorf(Precondition, "%d bindings lead to '%s' in vhost '%s' already (%w)", bindingsPerDestinationMax, b.Destination, b.VHost, health.Bindings)
 	}
 	return s.checkRoom(v, b.VHost)

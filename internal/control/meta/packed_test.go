@@ -56,7 +56,8 @@ func TestPackingKeepsEveryFieldOfRecordsAndBindings(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 0))
 	var records Records
 	var want []*Queue
-	var bindings Ordered[uint64, Binding]
+	var wantBindings []Binding
+	bindings := bindingSet{source: Name{"/", "x"}}
 	for i := range uint64(100) {
 		q, b := new(Queue), new(Binding)
 		fillAtRandom(r, reflect.ValueOf(q).Elem())
@@ -70,11 +71,12 @@ func TestPackingKeepsEveryFieldOfRecordsAndBindings(t *testing.T) {
 		records.Put(q)
 		want = append(want, q)
 		bindings.Put(i, b)
+		wantBindings = append(wantBindings, *b)
 	}
 	slices.SortFunc(want, func(a, b *Queue) int { return cmp.Compare(a.Group, b.Group) })
-	in := wire.NewReader((&catalog{bindings: []*Ordered[uint64, Binding]{&bindings}}).appendPacked(nil, &records))
+	in := wire.NewReader((&catalog{bindings: []*bindingSet{&bindings}}).appendPacked(nil, &records))
 	gotRecords, gotBindings := unpack(in, []Exchange{{VHost: "/", Name: "x"}})
-	if in.Err() != nil || !reflect.DeepEqual(gotRecords, want) || !reflect.DeepEqual(gotBindings, bindings.Values()) {
+	if in.Err() != nil || !reflect.DeepEqual(gotRecords, want) || !reflect.DeepEqual(gotBindings, wantBindings) {
 		t.Errorf("they came back changed (%v)", in.Err())
 	}
 }

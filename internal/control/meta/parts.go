@@ -79,7 +79,7 @@ func (p *partBuilder) take(x *exchange) {
 		from = p.query.AfterSerial + 1
 	}
 	for serial, b := range x.bindings.From(from) {
-		p.Bindings = append(p.Bindings, *b)
+		p.Bindings = append(p.Bindings, b)
 		if p.count(name, serial, b.Args); p.Next != nil {
 			return
 		}
@@ -122,8 +122,8 @@ func (p *partBuilder) count(exchange Name, serial uint64, args amqp.Table) {
 func (s *State) exchangesFor(q *RoutingQuery, vhost string) (found []*exchange) {
 	all, names := s.vhosts[vhost].exchanges, []string{q.Exchange}
 	// A queue with more bindings than fit in one part would be gathered again for each.
-	if to := (destination{name: q.Queue}); q.Bindings && q.Queue != "" && s.vhosts[vhost].inbound[to].len() < PartItems {
-		all = s.vhosts[vhost].sourcesOf(to)
+	if to := (destination{name: q.Queue}); q.Bindings && q.Queue != "" && s.vhosts[vhost].inbound.count(to) < PartItems {
+		all = s.vhosts[vhost].inbound.sourcesOf(to)
 	}
 	if q.Exchange == "" {
 		names = sortedKeys(all)

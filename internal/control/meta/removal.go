@@ -32,7 +32,7 @@ func (s *State) HasAutoDeleteSource(q *Queue) bool {
 	if v == nil {
 		return false
 	}
-	for id := range v.inbound[destination{name: q.Name}].ids() {
+	for id := range v.inbound.all(destination{name: q.Name}) {
 		if v.exchanges[id.source].AutoDelete {
 			return true
 		}

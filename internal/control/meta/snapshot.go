@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -119,7 +120,7 @@ func (s *State) restoreHead(head *snapshotHead) bool {
 		s.askers[id] = a
 	}
 	for _, name := range d.VHosts {
-		s.vhosts[name] = newVHost()
+		s.vhosts[name] = newVHost(name, &s.queueTable)
 		s.vhosts[name].policies = s.vhosts[name].policies.WithDefaults(d.LabelOf(name).Defaults)
 	}
 	if !s.restorePolicies(d.Policies, s.addPolicy) || !s.restorePolicies(head.Staged, s.addStaged) {
@@ -134,7 +135,7 @@ func (s *State) restoreHead(head *snapshotHead) bool {
 		if s.vhosts[e.VHost] == nil || i >= len(head.Versions) {
 			return false
 		}
-		s.vhosts[e.VHost].exchanges[e.Name] = &exchange{Exchange: e, version: head.Versions[i]}
+		s.vhosts[e.VHost].exchanges[e.Name] = newExchange(e, head.Versions[i])
 		s.vhosts[e.VHost].countIfClosed(s.vhosts[e.VHost].exchanges[e.Name], 1)
 		s.weigh(s.vhosts[e.VHost], e.weight(), +1)
 	}
@@ -153,22 +154,25 @@ func (s *State) restorePolicies(policies []Policy, add func(*vhost, *policy.Comp
 }
 
 func (s *State) restoreRest(r *wire.Reader, head *snapshotHead) bool {
-	var bindings []*Binding
 	if head.Counters.Upgrade.packs() {
 		u := newUnpacker(r, &s.records)
 		s.restorePacked(u)
-		bindings = u.readBindings(head.Catalog.Exchanges)
-	} else {
-		for r.Len() > 0 {
-			q := new(Queue)
-			q.read(r)
-			s.restoreRecord(r, q)
-		}
-		for _, b := range head.Catalog.Bindings {
-			bindings = append(bindings, &b)
-		}
+		s.restorePackedBindings(u, head.Catalog.Exchanges)
+		return r.Err() == nil
 	}
-	return r.Err() == nil && s.restoreBindings(bindings)
+	for r.Len() > 0 {
+		q := new(Queue)
+		q.read(r)
+		s.restoreRecord(r, q)
+	}
+	for _, b := range head.Catalog.Bindings {
+		x := s.exchange(Name{b.VHost, b.Source})
+		if x == nil {
+			return false
+		}
+		s.link(s.vhosts[b.VHost], x, &b)
+	}
+	return r.Err() == nil
 }
 
 func (s *State) restoreRecord(r *wire.Reader, q *Queue) {
@@ -206,16 +210,45 @@ func (s *State) restorePacked(u *unpacker) {
 	}
 }
 
-func (s *State) restoreBindings(bindings []*Binding) bool {
-	for _, v := range s.vhosts { // Growing these would take a third of the time.
-		v.inbound = make(map[destination]inbound, min(v.queues.Len(), len(bindings)))
+// restorePackedBindings does what link would. It indexes the bindings in the order of their queues, which moves nothing.
+func (s *State) restorePackedBindings(u *unpacker, exchanges []Exchange) {
+	type unindexed struct {
+		group  ident.Group
+		serial uint64
+		source int
 	}
-	for _, b := range bindings {
-		x := s.exchange(Name{b.VHost, b.Source})
-		if x == nil {
-			return false
+	sources, vhosts := make([]*exchange, len(exchanges)), make([]*vhost, len(exchanges))
+	for i, e := range exchanges {
+		sources[i], vhosts[i] = s.exchange(Name{e.VHost, e.Name}), s.vhosts[e.VHost]
+	}
+	all, isTopic := make([]unindexed, 0, s.records.Len()), make([]bool, len(exchanges))
+	for i, x := range sources {
+		isTopic[i] = x.isTopic()
+	}
+	u.readBindings(len(exchanges), func(source int, b *storedBinding) {
+		s.nextBinding++
+		sources[source].bindings.putStored(s.nextBinding, b)
+		s.weigh(vhosts[source], b.weight(sources[source].bindings.source, isTopic[source]), +1)
+		all = append(all, unindexed{b.group, s.nextBinding, source})
+	})
+	slices.SortFunc(all, func(a, b unindexed) int { return cmp.Compare(a.group, b.group) })
+	var list []byte
+	for len(all) > 0 {
+		v, count := vhosts[all[0].source], 1
+		for count < len(all) && all[count].group == all[0].group {
+			count++
 		}
-		s.link(s.vhosts[b.VHost], x, b)
+		list = list[:0]
+		for _, b := range all[:count] {
+			if x := sources[b.source]; b.group == 0 || count > fewBindings {
+				vhosts[b.source].inbound.add(x.bindings.Get(b.serial), b.serial)
+			} else {
+				list = appendLink(list, x.Name, b.serial)
+			}
+		}
+		if len(list) > 0 {
+			v.inbound.few.Put(all[0].group, struct{}{}, list)
+		}
+		all = all[count:]
 	}
-	return true
 }

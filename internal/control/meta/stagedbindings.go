@@ -2,7 +2,6 @@ package meta
 
 import (
 	"maps"
-	"slices"
 )
 
 // A binding that an import makes is staged: it is stored and listed, but routes nothing until its hold reaches Opening.
@@ -39,7 +38,7 @@ func (s *State) endStages(v *vhost, keeps func(*exchange) bool) {
 	for _, name := range sortedKeys(staging) {
 		x := staging[name]
 		if !keeps(x) {
-			for _, b := range slices.Collect(x.bindings.All()) {
+			for _, b := range x.bindings.Values() {
 				if x.stages(b) {
 					s.unlink(v, x, b.id())
 				}

@@ -196,14 +196,14 @@ func (s *State) above(kind subjectKind, vhost string, start destination, binding
 	v, seen := s.vhosts[vhost], map[string]bool{}
 	for level := []destination{start}; v != nil && len(level) > 0; {
 		for _, to := range level {
-			bindingsMax -= v.inbound[to].len()
+			bindingsMax -= v.inbound.count(to)
 		}
 		if bindingsMax < 0 {
 			break
 		}
 		var next []destination
 		for _, to := range level {
-			for id := range v.inbound[to].ids() {
+			for id := range v.inbound.all(to) {
 				if v.exchanges[id.source].AutoDelete && !seen[id.source] {
 					seen[id.source] = true
 					subjects, next = append(subjects, Subject{kind, vhost, id.source}), append(next, destination{id.source, true})

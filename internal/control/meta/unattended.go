@@ -19,7 +19,7 @@ func (c SetUnattended) apply(s *State) (Result, *Error) {
 	q, v := *old, s.vhosts[old.VHost]
 	q.Unattended = c.Unattended
 	s.putQueue(q)
-	for _, source := range sortedKeys(v.sourcesOf(destination{name: q.Name})) {
+	for _, source := range sortedKeys(v.inbound.sourcesOf(destination{name: q.Name})) {
 		s.noteAttendance(v.exchanges[source])
 	}
 	return Result{Changed: true}, nil
@@ -43,9 +43,9 @@ func (s *State) UnattendedBehind(name Name) (groups []ident.Group) {
 	if x == nil || s.vhosts[name.VHost].unattended == 0 || !x.mindsAttendance() {
 		return nil
 	}
-	for b := range x.bindings.All() {
-		if s.isUnattended(b.Group) {
-			groups = append(groups, b.Group)
+	for b := range x.bindings.allStored {
+		if s.isUnattended(b.group) {
+			groups = append(groups, b.group)
 		}
 	}
 	return groups

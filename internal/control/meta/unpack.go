@@ -16,7 +16,7 @@ type unpacker struct {
 
 	nodes     []ident.Node
 	groups    []ident.Group
-	arguments []*amqp.Table
+	arguments []*arguments
 	profiles  []*Queue
 
 	sharedProfiles map[profileParts]*sharedProfile
@@ -29,7 +29,12 @@ type unpacker struct {
 
 type profileParts struct {
 	profile   *Queue
-	arguments *amqp.Table
+	arguments *arguments
+}
+
+type arguments struct {
+	table   amqp.Table
+	encoded []byte
 }
 
 // sharedProfile is a profile with its arguments. It counts the members that have it, and the bytes of their names.
@@ -122,7 +127,7 @@ func (u *unpacker) profile(parts profileParts) *sharedProfile {
 	p := u.sharedProfiles[parts]
 	if p == nil {
 		p = &sharedProfile{Queue: *parts.profile}
-		p.Args = *parts.arguments
+		p.Args = parts.arguments.table
 		p.isPlain = !p.Closed && !p.Unattended && p.hasSmallArguments()
 		u.sharedProfiles[parts] = p
 	}
@@ -169,13 +174,14 @@ func (u *unpacker) decodePlacing() placing {
 	return p
 }
 
-func (u *unpacker) table() *amqp.Table {
-	return follow(u.Reader, &u.arguments, func(in *wire.Reader) *amqp.Table {
-		t, err := decodeArguments(in.Take(in.Len()))
+func (u *unpacker) table() *arguments {
+	return follow(u.Reader, &u.arguments, func(in *wire.Reader) *arguments {
+		encoded := in.Take(in.Len())
+		t, err := decodeArguments(encoded)
 		if err != nil {
 			in.Fail()
 		}
-		return &t
+		return &arguments{t, encoded}
 	})
 }
 
@@ -192,44 +198,47 @@ func readEach[T any](r *wire.Reader, read func() T) (list []T) {
 	return slices.Clip(list)
 }
 
-// readBindings returns the bindings from some exchanges, which follow the records and end the input.
-func (u *unpacker) readBindings(exchanges []Exchange) (bindings []*Binding) {
-	for _, e := range exchanges {
-		last := &Binding{VHost: e.VHost, Source: e.Name}
-		for n := u.Count(); n > 0 && u.Err() == nil; n-- {
-			last = u.binding(last)
-			bindings = append(bindings, last)
+// readBindings passes on the bindings from some exchanges, each with the place of its own among them.
+// They follow the records, and end the input.
+func (u *unpacker) readBindings(exchanges int, take func(source int, b *storedBinding)) {
+	for source := range exchanges {
+		var b storedBinding
+		for n := u.Count(); n > 0; n-- {
+			if u.readBinding(&b); u.Err() != nil {
+				return
+			}
+			take(source, &b)
 		}
 	}
 	if u.Len() > 0 {
 		u.Fail()
 	}
-	return bindings
 }
 
-func (u *unpacker) binding(last *Binding) *Binding {
-	b := &Binding{VHost: last.VHost, Source: last.Source, ToExchange: u.Bool()}
-	b.Group, b.AskedForAt = last.Group+ident.Group(u.Int()), last.AskedForAt+uint64(u.Int())
+// readBinding replaces the last binding with the next.
+func (u *unpacker) readBinding(b *storedBinding) {
+	b.toExchange = u.Bool()
+	b.group, b.askedForAt = b.group+ident.Group(u.Int()), b.askedForAt+uint64(u.Int())
 	if named := u.Bool(); !named {
-		b.Destination = u.Text()
-	} else if name, found := u.records.name(b.Group); found {
-		b.Destination = string(name)
-	} else {
+		b.destination = u.Bytes()
+	} else if b.destination, named = u.records.name(b.group); !named {
 		u.Fail()
 	}
-	b.Key = u.Text()
+	b.key = u.Bytes()
 	if args := u.table(); args != nil {
-		b.Args = *args
+		b.arguments = args.encoded
 	}
-	b.Stage = u.Uint()
-	return b
+	b.stage = u.Uint()
 }
 
 // unpack returns the records, the metadata's own first, and the bindings from some exchanges.
-func unpack(r *wire.Reader, exchanges []Exchange) ([]*Queue, []*Binding) {
+func unpack(r *wire.Reader, exchanges []Exchange) (records []*Queue, bindings []Binding) {
 	u := newUnpacker(r, new(Records))
 	u.readRecords(func(ident.Group, []byte, *sharedProfile) {}, u.records.Put)
-	return slices.AppendSeq(make([]*Queue, 0, u.records.Len()), u.records.All()), u.readBindings(exchanges)
+	u.readBindings(len(exchanges), func(source int, b *storedBinding) {
+		bindings = append(bindings, b.decode(Name{exchanges[source].VHost, exchanges[source].Name}))
+	})
+	return slices.AppendSeq(make([]*Queue, 0, u.records.Len()), u.records.All()), bindings
 }
 
 // Unpack fills in the queues and bindings of a catalog from State.PackDefinitions.
@@ -242,10 +251,7 @@ func (d *Definitions) Unpack() error {
 	if r.Err() != nil || len(records) == 0 {
 		return wire.ErrMalformed
 	}
-	d.Packed, d.Queues, d.Bindings = nil, records[1:], slices.Grow(d.Bindings, len(bindings))
-	for _, b := range bindings {
-		d.Bindings = append(d.Bindings, *b)
-	}
+	d.Packed, d.Queues, d.Bindings = nil, records[1:], append(d.Bindings, bindings...)
 	return nil
 }
 
@@ -257,6 +263,6 @@ func UnpackMembers(packed []byte) (*Members, error) {
 	for _, p := range u.placingList {
 		m.checksum += p.checksum
 	}
-	u.readBindings(nil)
+	u.readBindings(0, nil)
 	return m, u.Err()
 }

@@ -96,6 +96,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [cheap-moves](cheap-moves.md) | a fast path beside the Raft library; convoys of moves; news of a dead node at a pace; what still limits a move |
 | [convoys](convoys.md) | idle queues take the steps of a move in bulk; why a copy is a flat record only while it moves |
 | [lazy-starts](lazy-starts.md) | after a restart, copies start when they are needed; where a blackout spends its time |
+| [shelves-model](shelves-model.md) | the rules of shelves in the exhaustive model; three gaps in the first five |
 | [idle-and-saturated](idle-and-saturated.md) | an idle node's cost was wake-ups and not scans; entries that grow while the loop lags |
 
 | disks | |

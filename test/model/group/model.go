@@ -125,7 +125,7 @@ func (m *Model) begin() error {
 // Successors implements search.Model.
 func (m *Model) Successors(s *State, visit func(Step, *State, error)) {
 	m.State, m.err = *s, nil
-	try := func(step Step) bool {
+	m.eachStep(func(step Step) bool {
 		possible := m.allows(step) && m.take(step)
 		if possible {
 			if m.State != *s {
@@ -134,7 +134,11 @@ func (m *Model) Successors(s *State, visit func(Step, *State, error)) {
 			m.State, m.err = *s, nil
 		}
 		return possible
-	}
+	})
+}
+
+// eachStep tries every step that may be possible. try reports whether it was, and leaves the state as it is.
+func (m *Model) eachStep(try func(Step) bool) {
 	tryFates := func(step Step) {
 		possible := try(step)
 		for step.Fate = ReplyLost; possible && step.Fate <= Late; step.Fate++ {

@@ -34,6 +34,7 @@ type message struct {
 	caretaker bool // the sender is one
 	byLeader  bool
 	snapshot  bool // an append has no bodies
+	namesSeat bool // it is a shelf's, and its sender has the queue aboard
 }
 
 // exchange sends a message and its reply, and reports whether that is possible.

@@ -22,23 +22,32 @@ const (
 
 // Walk takes the random walks with the seeds from zero up to walks. Its result counts
 // their steps as States, and has a trace from which no one step can be left out.
-func (sc Scene) Walk(walks uint64) (r search.Result[Step]) {
+func (sc Scene) Walk(walks uint64) search.Result[Step] {
+	return takeWalks(walks, func() walker[Step] { return newShared(sc).newModel() })
+}
+
+type walker[S any] interface {
+	walk(*rand.Rand) ([]S, error)
+	replay([]S) error
+}
+
+func takeWalks[S any](walks uint64, newWalker func() walker[S]) (r search.Result[S]) {
 	var mu sync.Mutex
 	var seeds atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			var m *Model
+			var m walker[S]
 			for i, seed := 0, seeds.Add(1); seed <= walks; i, seed = i+1, seeds.Add(1) {
 				if i%20_000 == 0 {
-					m = newShared(sc).newModel() // What it remembers would grow without end.
+					m = newWalker() // What it remembers would grow without end.
 				}
 				trace, err := m.walk(rand.New(rand.NewPCG(seed, 0)))
 				mu.Lock()
 				r.States, r.Depth = r.States+len(trace), max(r.Depth, len(trace))
 				if err != nil && r.Err == nil {
 					seeds.Store(walks)
-					r.Trace = m.shrink(trace)
+					r.Trace = shrink(m, trace)
 					r.Err = m.replay(r.Trace)
 				}
 				mu.Unlock()
@@ -129,7 +138,7 @@ func (m *Model) hasRoom() bool {
 }
 
 // shrink leaves out steps, one or two at a time, for as long as the trace still fails.
-func (m *Model) shrink(trace []Step) []Step {
+func shrink[S any](m walker[S], trace []S) []S {
 	for i := len(trace) - 1; i >= 0; i-- {
 		for j := i; j >= 0; j-- {
 			shorter := slices.Delete(slices.Clone(trace), i, i+1)
@@ -137,7 +146,7 @@ func (m *Model) shrink(trace []Step) []Step {
 				shorter = slices.Delete(shorter, j, j+1)
 			}
 			if err := m.replay(shorter); err != nil && !errors.Is(err, ErrImpossible) {
-				return m.shrink(shorter)
+				return shrink(m, shorter)
 			}
 		}
 	}

@@ -94,6 +94,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [polling](polling.md) | one thread reads all the peers, in rounds; its idle cost is overturned by [idle-and-saturated](idle-and-saturated.md) |
 | [dormant-copies](dormant-copies.md) | where an idle copy's bytes go; sleeping that changes no frame; who is elected first; the design of flat records and bulk steps |
 | [cheap-moves](cheap-moves.md) | a fast path beside the Raft library; convoys of moves; news of a dead node at a pace; what still limits a move |
+| [shelves](shelves.md) | one Raft replica stands for up to 512 idle queues |
 | [convoys](convoys.md) | idle queues take the steps of a move in bulk; why a copy is a flat record only while it moves |
 | [lazy-starts](lazy-starts.md) | after a restart, copies start when they are needed; where a blackout spends its time |
 | [shelves-model](shelves-model.md) | the rules of shelves in the exhaustive model; three gaps in the first five |

@@ -3,7 +3,7 @@
 **Problem.** A moved idle copy cost 0.6 ms of CPU, and that set the time of a drain that clients cannot feel: 9 to 12 s for a rack of 100,000 queues, against a target of 4 s.
 [Cheaper single steps](cheap-moves.md) had run out. A move was 26 messages and about 60 visits to a dozen cold objects. In a profile of 18,000 moves in one process, `multiraft` had 49% and the steward 16%, and no function of ours had 4% by itself.
 
-[The design](../docs/internals/convoys.md) says what was built. This entry says why.
+[Shelves](shelves.md) have since replaced convoys. This entry says why those were built.
 
 ## Options
 

@@ -125,7 +125,7 @@ Replay still follows the right-hand columns, where they concern entries.
 | A new leader of the metadata takes over the leases on exchanges | It holds every bind for 5.25 s |
 | [Several cells](../docs/internals/cells.md) on a node. A running node starts them when the upgrade is finalized | A node runs one, whatever `--cells` says. |
 | [Placement groups](../docs/internals/placement-groups.md). After the raise, existing queues join them where they are | Each queue has its own placement |
-| Idle queues move in [convoys](../docs/internals/convoys.md) | Each takes its steps singly. |
+| Idle queues move in [convoys](convoys.md) | Each takes its steps singly. |
 | Each target of dead or delayed letters gets them at its own pace | All targets share one round, so one that is down holds up the others, and at most 1,023 letters pass one that waits |
 | A `basic.get` waits briefly for the dead letters that its queue has just refused | It finds the queue empty |
 | [One rate](../docs/internals/scheduler.md#one-rate-for-all-moves) for the moves of all nodes, and one for their bytes | Each node paces both by its own clients. |

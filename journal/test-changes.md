@@ -893,7 +893,7 @@ These verdicts come from an independent check, with bugs planted in the product.
 |---|---|
 | 63ec0e43, each node's states are sampled at random times | As strict. The load, the limit and the rule are the same. With one byte added to the newer release's state of the busiest queue, the real test fails at its first comparison. |
 | 63ec0e43, a copy that has moved away is not waited for | **Weaker; mended.** A copy that has stopped after a fault gives no hash either. We stopped one just after it had been seen far behind, and the comparison reported 50 equal groups. Only the next roll failed, five minutes later, and the last comparison has no roll after it. Now a comparison fails if any node has logged that it stopped a copy. That also covers a copy which stopped before the first sample, as the old test did not. |
-| 3e916d00, the first workload of `TestConvoys` is back | As strict as before it was eased: the storm's file is the same byte for byte. Its two new scenes only add checks. CI still plays [three seeds](../test/sim/convoys_test.go), and none of them ever failed, so the poller's own scene is what guards that fix. We did not repeat the replay of seed 1,159. |
+| 3e916d00, the first workload of `TestConvoys` is back | As strict as before it was eased: the storm's file is the same byte for byte. Its two new scenes only add checks. CI still plays [three seeds](../test/sim/shelves_test.go), and none of them ever failed, so the poller's own scene is what guards that fix. We did not repeat the replay of seed 1,159. |
 | 334c8de8, the pace of a plan's records | **Weaker, for a behaviour that changed on purpose,** and close to the new pace. With a pause of 0 or 15 µs in place of 30 it fails. It also fails with 1 ms, which the old test had no bound for. |
 
 ## The last changes before v0.4.0

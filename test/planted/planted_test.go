@@ -30,7 +30,7 @@ const root = "../.."
 
 // TestEveryBugStillApplies keeps the list from rotting when code or tests are renamed.
 func TestEveryBugStillApplies(t *testing.T) {
-	for _, b := range slices.Concat(bugs, convoyBugs, keyBugs, letterBugs, onceBugs, ruleBugs) {
+	for _, b := range slices.Concat(bugs, shelfBugs, keyBugs, letterBugs, onceBugs, ruleBugs) {
 		t.Run(b.name, func(t *testing.T) {
 			b.mutate(t)
 			for _, c := range b.caughtBy {
@@ -46,7 +46,7 @@ func TestEveryBugIsCaught(t *testing.T) {
 	if !*plant {
 		t.Skip("run by make planted")
 	}
-	for _, b := range slices.Concat(bugs, convoyBugs, keyBugs, letterBugs, onceBugs, ruleBugs) {
+	for _, b := range slices.Concat(bugs, shelfBugs, keyBugs, letterBugs, onceBugs, ruleBugs) {
 		t.Run(b.name, func(t *testing.T) {
 			overlay := b.overlay(t)
 			for _, c := range b.caughtBy {

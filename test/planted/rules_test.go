@@ -86,7 +86,7 @@ var ruleBugs = []bug{
 	},
 	{
 		name: "an answer before its sync", file: multiraftDir + "rejoiner.go",
-		old: "h.log.Sync(func() {\n\t\treply :=", new: "h.loop.Defer(func() {\n\t\treply :=",
+		old: "h.log.Sync(func() {\n\t\tif h.shelves", new: "h.loop.Defer(func() {\n\t\tif h.shelves",
 		caughtBy: []catcher{replayed("SyncBeforeAnswer", lost)},
 	},
 	{

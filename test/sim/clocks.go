@@ -107,7 +107,7 @@ func (c *cluster) isInReach(from *node, d *identity, g ident.Group) bool {
 	here, there := from.first().addr, to.first().addr
 	isClear := c.lossPercent == 0 && c.jitter == 0 && c.cuts[[2]string{here, there}]+c.cuts[[2]string{there, here}] == 0 &&
 		c.Now() >= max(c.deafUntil[from.addr], c.deafUntil[to.addr]) && len(c.badLinks) == 0
-	return isClear && !d.gone() && to.running() && !to.paused && from.Mesh.Alive(d.id) && to.Raft.Replica(g) != nil
+	return isClear && !d.gone() && to.running() && !to.paused && from.Mesh.Alive(d.id) && to.Raft.Has(g)
 }
 
 // mayMisjudgeOutage reports whether wrong clocks may since have shortened a wait.

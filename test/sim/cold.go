@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/cold"
-	"github.com/drover-mq/drover/internal/raft/multiraft"
 )
 
 // coldWrites are the ways in which a node changes its cold files.
@@ -49,8 +49,8 @@ func (c *cluster) countCold(p *process) {
 func (c *cluster) awaitNoColdFiles() {
 	c.awaitNo(c.Now()+30*time.Second, func() string {
 		for _, n := range c.where((*node).running) {
-			holdsMessages := slices.ContainsFunc(n.Raft.Replicas(), func(g *multiraft.Replica) bool {
-				stats, _ := n.Queues.Stats(g.GroupID())
+			holdsMessages := slices.ContainsFunc(n.Steward.Queues(), func(id ident.Group) bool {
+				stats, _ := n.Queues.Stats(id)
 				return stats.Bytes > 0
 			})
 			if names, _ := n.disk.List(cold.Directory); len(names) > 0 && !holdsMessages {

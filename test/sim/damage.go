@@ -104,7 +104,7 @@ func (c *cluster) caughtUp(n *node) bool {
 	for _, q := range c.metadata.Records() {
 		config, _ := c.membership(q)
 		for _, m := range config.Members {
-			if r := n.Raft.Replica(q.Group); m.Node == n.identity.id && (r == nil || r.ID() != m.Replica) {
+			if r := heldBy(n.process, q.Group); m.Node == n.identity.id && (r == nil || r.ID() != m.Replica) {
 				return false
 			}
 		}
@@ -282,7 +282,7 @@ func (c *cluster) blackoutAndOldDiskThen(then func(late *node)) bool {
 	}
 	c.rand.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
 	laggards := followers[len(followers)-len(followers)/2:]
-	g, old := leader.Raft.Replica(id), c.snapshotOf(followers[0])
+	g, old := heldBy(leader.process, id), c.snapshotOf(followers[0])
 	last, notBefore := g.LastIndex(), c.Now()+c.between(0, pick(c, 0, 0, 100*time.Millisecond, 5*time.Second))
 	mend := c.sever(laggards, c.where(func(n *node) bool { return !slices.ContainsFunc(laggards, n.sharesHost) }))
 	var look func()

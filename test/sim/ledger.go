@@ -57,6 +57,7 @@ type account struct {
 	leaders map[uint64]ident.Replica // by term
 	entries map[uint64]uint32        // checksums, by index
 	states  map[uint64]uint32
+	shelved map[uint64]bool // the entries that some copy has applied as a seat
 	configs []member.Config // from version 1
 	commits []commit
 	// state has applied every committed entry of a queue's group.
@@ -66,7 +67,7 @@ type account struct {
 	// reached is the end of each replica's log, at its furthest, while it lacked no body that it had yet to fetch.
 	reached map[ident.Replica]uint64
 	// replicas are those of each node's latest run.
-	replicas map[ident.Replica]*multiraft.Replica
+	replicas map[ident.Replica]*replicaView
 	// informed are the replicas that have known a leader in their latest run.
 	informed map[ident.Replica]bool
 	coldStart
@@ -98,11 +99,13 @@ type watcher struct {
 	multiraft.Machine
 	c       *cluster
 	node    *node
-	group   *multiraft.Replica
+	group   *replicaView
 	account *account
 
 	version, logged  uint64
 	changing, erased bool
+	replaced         bool   // the node has the same copy in another form, with another watcher
+	checked          uint64 // see checkSeat
 	// These say what has happened in this turn, for the audit of bodies.
 	advanced, dropped bool
 }
@@ -112,18 +115,19 @@ func (c *cluster) watch(n *node, g *multiraft.Replica, m multiraft.Machine) mult
 	if a == nil {
 		a = &account{
 			leaders: map[uint64]ident.Replica{}, entries: map[uint64]uint32{}, states: map[uint64]uint32{},
-			reached: map[ident.Replica]uint64{}, addedAt: map[ident.Replica]uint64{}, replicas: map[ident.Replica]*multiraft.Replica{},
+			reached: map[ident.Replica]uint64{}, addedAt: map[ident.Replica]uint64{}, replicas: map[ident.Replica]*replicaView{}, shelved: map[uint64]bool{},
 			informed: map[ident.Replica]bool{}, state: new(machine.Queue),
 		}
 		c.groups[g.GroupID()] = a
 	}
 	for _, old := range n.copies {
-		if old.group.GroupID() == g.GroupID() && old.group.ID() >= g.ID() {
+		isItsSeat := old.group.shelf != nil && !old.erased && old.group.ID() == g.ID()
+		if old.group.GroupID() == g.GroupID() && old.group.ID() >= g.ID() && !old.replaced && !isItsSeat {
 			c.failf("%s made replica %d of group %d after replica %d", n.name, g.ID(), g.GroupID(), old.group.ID())
 		}
 	}
 	delete(a.informed, g.ID())
-	w := &watcher{Machine: m, c: c, node: n, group: g, account: a}
+	w := &watcher{Machine: m, c: c, node: n, group: &replicaView{Replica: g, group: g.GroupID()}, account: a}
 	n.copies = append(n.copies, w)
 	return w
 }
@@ -163,7 +167,7 @@ func (w *watcher) Apply(index uint64, data []byte) {
 		w.Machine.Apply(index, data)
 		return
 	}
-	if known, ok := a.entries[index]; ok && known != sum {
+	if known, ok := a.entries[index]; ok && known != sum || a.shelved[index] {
 		w.failf("entry %d differs from what another copy applied", index)
 	} else if !ok {
 		a.entries[index] = sum
@@ -308,20 +312,30 @@ func (w *watcher) survives(m member.Member, index uint64) bool {
 func (w *watcher) Close() {
 	w.checkConfig()
 	w.erased, w.dropped = true, true
+	w.noteErasure()
+	w.Machine.Close()
+}
+
+func (w *watcher) noteErasure() {
 	delete(w.account.replicas, w.group.ID())
 	w.c.tell("  group %d: %s erases replica %d", w.group.GroupID(), w.node.name, w.group.ID())
 	if !w.c.metadata.Deleted(w.group.GroupID()) && !w.account.config().Removed(w.group.ID()) && !w.group.Diverged() {
 		w.failf("erased without committed proof")
 	}
-	w.Machine.Close()
 	w.event("erased")
 }
 
 func (c *cluster) afterTurn(p *process) {
 	c.credit++
-	c.countSeats(p)
+	c.reviewSeats(p)
 	for _, w := range p.copies {
-		if !w.erased {
+		switch {
+		case w.erased:
+		case w.group.shelf != nil:
+			w.check()
+			w.checkSeat()
+			c.disturb(w)
+		default:
 			w.check()
 			c.lull(w)
 		}
@@ -338,7 +352,7 @@ func (w *watcher) check() {
 	c, a, g := w.c, w.account, w.group
 	created := w.version == 0
 	w.checkConfig()
-	if last := g.LastIndex(); last > a.reached[g.ID()] && (!lacksBodies(g) || w.node.identity != nil && w.node.identity.damaged) {
+	if last := g.LastIndex(); last > a.reached[g.ID()] && (!g.lacksBodies() || w.node.identity != nil && w.node.identity.damaged) {
 		a.reached[g.ID()] = last
 	}
 	if g.GroupID() == ident.MetaGroup && g.Leading() {
@@ -469,6 +483,9 @@ func (w *watcher) checkConfig() {
 func (w *watcher) checkChange(before, after member.Config) {
 	a := w.account
 	w.c.counts["membership changes"]++
+	if w.group.shelf != nil {
+		w.c.counts["shelves: changes of seats' members"]++
+	}
 	if after.HasReserves() && !before.HasReserves() {
 		w.c.counts[fmt.Sprintf("steps with reserves, from %d voters to %d, of which %d stay", before.Voters(), after.Size(member.After), after.Voters())]++
 		if w.c.onReserves != nil {
@@ -503,7 +520,7 @@ func (w *watcher) checkChange(before, after member.Config) {
 func (c *cluster) leader(id ident.Group) (leader *node) {
 	var term uint64
 	for _, n := range c.where((*node).running) {
-		if g := n.Raft.Replica(id); g != nil && g.Leading() && g.Term() > term {
+		if g := heldBy(n.process, id); g != nil && g.Leading() && g.Term() > term {
 			leader, term = n, g.Term()
 		}
 	}

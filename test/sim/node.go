@@ -72,7 +72,8 @@ func (d *identity) failsWith(other *identity) bool {
 
 // process is one run of a node.
 type process struct {
-	counted multiraft.Stats // see countSeats
+	owner  *node
+	seated map[ident.Group]bool // the groups whose seats have watchers
 
 	*core.Core
 	loop            *virtual.Loop
@@ -130,7 +131,7 @@ func (c *cluster) startCell(n *node) {
 		n.disk.Share(n.first().disk, n.cellDisks)
 	}
 	n.disk.SetFlaky(func(op memdisk.Op) error { return c.diskError(n, op) })
-	p := &process{loop: c.NewLoop(), ranOlder: n.older}
+	p := &process{owner: n, loop: c.NewLoop(), ranOlder: n.older}
 	uptime := c.startClocks(n, p.loop)
 	n.process, p.port = p, c.net.Listen(p.loop, n.addr)
 	p.loop.WallOffset = n.clockError

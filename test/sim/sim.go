@@ -30,7 +30,7 @@
 //	go test ./test/sim -run Sleeping -seeds=0:10000  each storm twice, to show that dormant copies change no frame (dormant.go)
 //	go test ./test/sim -run Cells -seeds=0:10000     several of those storms, on machines of one to three cells (cells.go)
 //	go test ./test/sim -run PlacementGroups -seeds=0:10000  several of them, with queues that share placements (groups.go)
-//	go test ./test/sim -run Convoys -seeds=0:10000   quiet queues that keep moving together (convoys.go)
+//	go test ./test/sim -run Shelves -seeds=0:10000   idle queues on shelves, under the other storms (shelves.go)
 //	go test ./test/sim -run Upgrade -seeds=0:10000   two releases in one storm, and then priorities and delays (upgrade.go)
 //	go test ./test/sim -run TestZones -seeds=0:10000 three zones some way apart, which fail as a whole too (zones.go)
 //	go test ./test/sim -run WrongClocks -seeds=0:10000  delays, while wall clocks jump and all copies restart (clocks.go)
@@ -179,7 +179,7 @@ func (c *cluster) chooseShape() shape {
 // found starts the nodes, and returns when they have all joined.
 func (c *cluster) found(s shape) {
 	s.outageMax = max(s.outageMax, shortOutageMax)
-	s.config.PlacementGroups = c.placementGroups
+	s.config.PlacementGroups, s.config.BoardAfter = c.placementGroups, c.boardAfter
 	if c.atomicBytesMax != 0 {
 		s.config.Plan.AtomicBytesMax = c.atomicBytesMax
 	}

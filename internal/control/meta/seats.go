@@ -1,6 +1,8 @@
 package meta
 
 import (
+	"slices"
+
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/queue"
@@ -30,9 +32,17 @@ type Seats struct {
 // Add appends a seat. The order of IDs makes the shortest list, and the one that is quickest to take.
 func (s *Seats) Add(seat *Seat) {
 	var figures [192]byte
-	b := wire.Uint(wire.Uint(wire.Int(s.Encoded, int64(seat.Group-s.last)), seat.Term), seat.Revision)
-	s.Encoded, s.last = wire.Bytes(b, AppendFigures(figures[:0], seat.Bytes, &seat.Stats)), seat.Group
+	s.AddListed(ListedSeat{seat.Group, seat.Term, seat.Revision, AppendFigures(figures[:0], seat.Bytes, &seat.Stats)})
 }
+
+// AddListed is Add for a seat whose figures are encoded already.
+func (s *Seats) AddListed(seat ListedSeat) {
+	b := wire.Uint(wire.Uint(wire.Int(s.Encoded, int64(seat.Group-s.last)), seat.Term), seat.Revision)
+	s.Encoded, s.last = wire.Bytes(b, seat.Figures), seat.Group
+}
+
+// Grow makes room for about so many more seats.
+func (s *Seats) Grow(seats int) { s.Encoded = slices.Grow(s.Encoded, 12*seats) }
 
 // Len counts the seats.
 func (s Seats) Len() (n int) {

@@ -21,7 +21,7 @@ type doorway struct {
 func newDoorway(t *testing.T, movesMax int) *doorway {
 	d := &doorway{World: virtual.NewWorld(1), t: t}
 	scheduler := sched.New(d.NewLoop(), func() sched.Delays { return sched.Delays{} })
-	d.admission = newAdmission(5, Options{MovesMax: movesMax, Scheduler: scheduler}, func(g *group) { d.started = append(d.started, g.id) })
+	d.admission = newAdmission(5, Options{MovesMax: movesMax, Scheduler: scheduler}, func(g *group) (*group, int) { return g, 1 }, func(g *group) { d.started = append(d.started, g.id) })
 	d.RunFor(time.Second)
 	return d
 }
@@ -110,10 +110,10 @@ func TestLightMovesWithOneRouteStartTogether(t *testing.T) {
 	}
 }
 
-func TestAConvoyCarriesOnlySoManyBodies(t *testing.T) {
+func TestMovesThatStartTogetherCarryOnlySoManyBodies(t *testing.T) {
 	d := newDoorway(t, 100)
 	for id := range ident.Group(10) {
-		d.enqueue(sched.Drain, applicant{&group{id: id}, 3, convoyBytesMax / 5, 6, 1})
+		d.enqueue(sched.Drain, applicant{&group{id: id}, 3, togetherBytesMax / 5, 6, 1})
 	}
 	if d.Start(sched.Drain); len(d.started) != 6 {
 		t.Errorf("%d moves started together", len(d.started))

@@ -87,7 +87,7 @@ func (s *Steward) answer(q question, reply func(Testimony)) {
 }
 
 func (s *Steward) testify(id ident.Group) *Testimony {
-	g := s.host.Replica(id)
+	g := s.host.Wake(id)
 	if g == nil {
 		return &Testimony{At: s.loop.Now()}
 	}

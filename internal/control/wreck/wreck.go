@@ -117,7 +117,7 @@ func (s *Service) Ask(n ident.Node, q Question, done func(Answer)) {
 }
 
 func (s *Service) answer(q Question, reply func(Answer)) {
-	r := s.raft.Replica(q.Group)
+	r := s.raft.Wake(q.Group)
 	if r == nil || r.Diverged() || q.Group == ident.MetaGroup {
 		reply(Answer{OK: q.Verb == Describe}) // It has nothing to offer, which is an answer too.
 		return

@@ -120,8 +120,10 @@ func (w *waker) step() {
 				return
 			}
 			left -= max(woken, 1)
-			s.lead.waits = staysAboard
-			s.reviewSoon()
+			if s.lead != nil { // Its last seat may have left.
+				s.lead.waits = staysAboard
+				s.reviewSoon()
+			}
 		}
 		w.lines[u] = slices.Delete(w.lines[u], 0, 1)
 	}

@@ -157,6 +157,9 @@ func (r *Replica) GiveUp(cause error) { r.diverge(cause) }
 func (h *Host) dropUnreadable(s *wal.Stream, cause error) {
 	id := s.Group()
 	h.opts.Log.Warn("dropping a copy whose checkpoint cannot be read", "group", id, "cause", cause)
+	if id.IsShelf() {
+		h.shelves.dropUnreadable(s, cause)
+	}
 	h.Distrust(id)
 	s.SetAside("its checkpoint could not be read", func(_ string, err error) {
 		if err != nil {

@@ -60,6 +60,7 @@ func (h *Host) Evidence() *Evidence { return &h.evidence }
 // that is dropped without a tombstone, and later made again. Any write after this call
 // reaches the disk after the record.
 func (h *Host) Distrust(id ident.Group) {
+	h.Wake(id)
 	h.evidence.disk.Add(id, trust.Doubt{Level: trust.Old})
 	h.evidence.standing = nil // This run may have made promises since one was lifted.
 	if r := h.groups[id]; r != nil && !r.stopped() {

@@ -31,6 +31,19 @@ func (k *keeper) LiveBytes() int64 { return int64(len(k.live)) << 10 }
 func (k *keeper) LeaderChanged()   {}
 func (k *keeper) Close()           {}
 
+func (k *keeper) MayBoard() bool           { return true }
+func (k *keeper) SeatNote() []byte         { return nil }
+func (k *keeper) Board(ident.Group, int)   {}
+func (k *keeper) Wake(ident.Group, []byte) {}
+
+// idleKeeper is the Keeper of machines that wait for nothing.
+type idleKeeper struct{}
+
+func (idleKeeper) LeaderChanged()      {}
+func (idleKeeper) MayMerge() bool      { return true }
+func (idleKeeper) SeatNote(int) []byte { return nil }
+func (idleKeeper) Close()              {}
+
 // purgeAll begins an entry that consumes all before it.
 const purgeAll = "purge"
 
@@ -189,6 +202,7 @@ func (c *testCluster) start(n *testNode) {
 	n.port = port
 	h := New(n.loop, mesh, log, Options{
 		NewMachine: func(*Replica) Machine { return &keeper{} }, Decode: decodeKeeper,
+		NewKeeper: func(*Shelf) Keeper { return idleKeeper{} }, OnWake: func(ident.Group) {}, OnSeat: func(_, _ ident.Group) {},
 		OnChange: func(ident.Group) {}, OnCommit: func(time.Duration) {}, OnHoles: n.holesFound,
 		AddsMessages:    func(entry []byte) bool { return !bytes.HasPrefix(entry, []byte(purgeAll)) },
 		Disk:            disk,

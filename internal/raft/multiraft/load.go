@@ -119,7 +119,7 @@ func (r *Replica) takeOverOnceLoaded(m raftpb.Message) {
 // yieldIfHeldUp follows a load that is overdue. A handover would need those entries too, so the leader leaves the others to elect one of their own.
 func (r *Replica) yieldIfHeldUp() {
 	standsStill := r.applied < r.LastIndex() && r.host.loop.Now()-r.appliedAt >= loadPatience
-	if r.lead != nil && r.convoy == nil && standsStill && r.SpareVoters() >= 0 {
+	if r.lead != nil && standsStill && r.SpareVoters() >= 0 {
 		r.lead.abstain()
 	}
 }

@@ -38,7 +38,7 @@ const (
 
 	kindTestament // a suspended node, and a rejoin.Testament for it
 
-	kindConvoy // a step for several groups; it needs version.Third
+	kindConvoy // see fifth_convoy.go
 )
 
 // counterMax keeps terms and indexes far from overflow.
@@ -69,10 +69,14 @@ func readEnvelope(in *wire.Reader, from ident.Node) (envelope, bool) {
 	return e, in.Err() == nil && named && max(uint64(e.from), uint64(e.to), e.term) < counterMax
 }
 
-// begin starts a message in the host's scratch space.
+// begin starts a message in the host's scratch space. That of a shelf names the seats that it is for.
 func (h *Host) begin(e envelope) []byte {
 	b := wire.Uint(wire.Uint(h.head[:0], e.kind), e.group)
-	return wire.Uint(wire.Uint(wire.Uint(b, e.from), e.to), e.term)
+	b = wire.Uint(wire.Uint(wire.Uint(b, e.from), e.to), e.term)
+	if e.group.IsShelf() {
+		return h.shelves.named(e).Append(b)
+	}
+	return b
 }
 
 // send finishes what begin started, with h.parts after it.

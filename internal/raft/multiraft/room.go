@@ -40,12 +40,16 @@ func (h *Host) addsMessages(e raftpb.Entry) bool {
 // One that replaces a copy may use the reserve, since that is how the copy learns what it can free.
 func (h *Host) affordsOffer(o *offered) bool {
 	room := h.log.Room()
-	fits := func() bool { return room.Accepts(o.InstallBytes()) && h.keepsUp(o.InstallBytes()) }
+	fits := func() bool {
+		return room.Accepts(o.InstallBytes()+o.bodyBytes) && h.keepsUp(o.InstallBytes()+o.bodyBytes)
+	}
 	if o.group == ident.MetaGroup || fits() {
 		return true
 	}
-	o.Bodies = nil
-	return fits() || h.groups[o.group] != nil && room.Holds(o.InstallBytes()) && h.keepsUp(o.InstallBytes())
+	self, _ := o.image.config.Find(o.to)
+	replaces := h.groups[o.group] != nil || o.group.IsShelf() && self.Voter
+	o.Bodies, o.bodies, o.bodyBytes = nil, nil, 0
+	return fits() || replaces && room.Holds(o.InstallBytes()) && h.keepsUp(o.InstallBytes())
 }
 
 // keepsUp reports whether a follower has the memory for more bytes that wait for the disk.

@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
@@ -118,14 +119,20 @@ func (r *Replica) freeze() *frozen {
 	return f
 }
 
-// FreezeState returns a function that encodes the machine's present state, on any goroutine. It is nil if the copy has stopped.
-func (r *Replica) FreezeState() func() []byte {
-	if r.stopped() {
-		return nil
+// FreezeState returns a function that encodes the present state of a group's machine, on any goroutine. That is nil if
+// the node has no copy, or if the copy has stopped.
+func (h *Host) FreezeState(id ident.Group) (label Label, applied uint64, encode func() []byte) {
+	if s, i := h.shelves.Seat(id); s != nil {
+		state := s.SeatState(i)
+		return s.SeatLabel(i), s.SeatIndex(i, s.replica.applied), func() []byte { return state }
 	}
-	_, encode := r.machine.Snapshot()
-	return func() []byte {
-		state, _, _ := encode()
+	r := h.groups[id]
+	if r == nil || r.stopped() {
+		return Label{}, 0, nil
+	}
+	_, encodeAll := r.machine.Snapshot()
+	return r.label, r.applied, func() []byte {
+		state, _, _ := encodeAll()
 		return state
 	}
 }
@@ -147,7 +154,11 @@ type decoded struct {
 // decode touches nothing that the loop changes.
 func (h *Host) decode(id ident.Group, s wal.Snapshot) decoded {
 	d := decoded{Snapshot: s}
-	if d.image, d.err = decodeImage(s.State); d.err == nil {
+	switch d.image, d.err = decodeImage(s.State); {
+	case d.err != nil:
+	case id.IsShelf():
+		d.state, d.err = decodeShelf(d.image.state, rejoin.EntryID{Index: s.Index, Term: s.Term})
+	default:
 		d.state, d.err = h.opts.Decode(id, d.image.state)
 	}
 	return d

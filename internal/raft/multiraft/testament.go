@@ -73,9 +73,14 @@ func (j *rejoiner) receiveTestament(e envelope, in *wire.Reader) {
 	isMember := func(n ident.Node) bool {
 		return slices.ContainsFunc(j.r.Config().Members, func(m member.Member) bool { return m.Node == n })
 	}
-	j.bequests = append(slices.DeleteFunc(j.bequests, func(old bequest) bool {
+	j.bequests = slices.DeleteFunc(j.bequests, func(old bequest) bool {
 		return old.to == b.to && old.By == b.By || !isMember(old.to) || !isMember(old.By)
-	}), b)
+	})
+	j.keep(b)
+}
+
+func (j *rejoiner) keep(b bequest) {
+	j.bequests = append(j.bequests, b)
 	if ev := &j.r.host.evidence; !ev.bequestsTimer.Pending() {
 		ev.bequestsTimer = j.r.host.loop.After(bequestsGather, ev.saveBequests)
 	}

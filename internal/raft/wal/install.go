@@ -83,11 +83,21 @@ func (s Snapshot) InstallBytes() int {
 // own entry, what follows that stays too.
 func (s *Stream) Install(snap Snapshot, hs raftpb.HardState) {
 	s.mustExist()
-	l, agreed := s.log, s.agreedThrough(snap)
+	l := s.log
 	// One batch takes it all. A body must never be on the disk ahead of the checkpoint that
 	// covers it, since it would outrank a later entry at its index.
 	l.reserveForCaller(snap.InstallBytes())
 	start := l.head().usedBytes
+	s.adopt(snap)
+	s.writeCheckpoint(snap.Checkpoint, hs, l.reserveInHead) // Even if the segment overflows.
+	written := l.head().usedBytes - start
+	l.open.coldBytes += written
+	l.traffic += traffic(written)
+}
+
+// adopt is all of Install but the checkpoint's record, within the room reserved.
+func (s *Stream) adopt(snap Snapshot) {
+	agreed := s.agreedThrough(snap)
 	var held sparse
 	for i, index := range snap.Live {
 		var at place
@@ -117,8 +127,4 @@ func (s *Stream) Install(snap Snapshot, hs raftpb.HardState) {
 		s.push(terms.at(s.LastIndex()+1), at)
 		s.release(at) // It was retained already.
 	}
-	s.writeCheckpoint(snap.Checkpoint, hs, l.reserveInHead) // Even if the segment overflows.
-	written := l.head().usedBytes - start
-	l.open.coldBytes += written
-	l.traffic += traffic(written)
 }

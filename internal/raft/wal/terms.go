@@ -46,6 +46,14 @@ func (t Terms) trim(index uint64) Terms {
 	return slices.Delete(t, 0, max(0, t.runOf(index)-termRunsKept))
 }
 
+// Then returns t with one more entry at its end.
+func (t Terms) Then(index, term uint64) Terms {
+	if len(t) > 0 && t[len(t)-1].term == term {
+		return t
+	}
+	return append(t, termRun{index, term})
+}
+
 // Append encodes t.
 func (t Terms) Append(b []byte) []byte {
 	b = wire.Count(b, len(t))

@@ -68,7 +68,7 @@ func (l *Log) ErasedGroups() []ident.Group {
 	return groups
 }
 
-// MergeTombstones merges those that lie in one span, unless a stream lies between them. The caller
+// MergeTombstones merges those that lie in one span, unless a stream or a seat lies between them. The caller
 // has committed proof that every group in the spans was deleted. A tombstone above replicaMax is left as it is.
 func (l *Log) MergeTombstones(deleted []ident.GroupSpan, replicaMax ident.Replica) {
 	parts := slices.Clone(l.merged)
@@ -77,7 +77,7 @@ func (l *Log) MergeTombstones(deleted []ident.GroupSpan, replicaMax ident.Replic
 			parts = append(parts, mergedTombstone{ident.GroupSpan{From: g, To: g + 1}, t.replica})
 		}
 	}
-	merged := mergeTombstones(parts, deleted, slices.Sorted(maps.Keys(l.streams)))
+	merged := mergeTombstones(parts, deleted, l.heldGroups())
 	if slices.Equal(merged, l.merged) {
 		return
 	}

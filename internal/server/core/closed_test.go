@@ -147,7 +147,7 @@ func TestOnlyOperatorsAreShownAClosedQueue(t *testing.T) {
 			t.Errorf("%+v lists it", query)
 		}
 	}
-	for _, c := range via.Steward.Inventory(via.Raft.Replicas()) {
+	for _, c := range via.Steward.Inventory(via.Steward.Queues()) {
 		if c.Group == d.record.Group && c.Queue != meta.ClosedName(c.Group, "q") {
 			t.Errorf("its copy is listed as %q", c.Queue)
 		}

@@ -179,7 +179,7 @@ func (r *rig) emptyRack() (copies int) {
 	var leavers []*machine
 	var sel meta.Selection
 	for i := 5; i < len(r.nodes); i += 6 {
-		leavers, sel.Nodes, copies = append(leavers, r.nodes[i]), append(sel.Nodes, r.nodes[i].name), copies+len(r.nodes[i].Raft.Replicas())
+		leavers, sel.Nodes, copies = append(leavers, r.nodes[i]), append(sel.Nodes, r.nodes[i].name), copies+r.nodes[i].Raft.Copies()
 	}
 	r.do(r.nodes[0], meta.Drain{Selection: sel})
 	r.await("the rack is empty", func() bool {
@@ -195,11 +195,11 @@ func TestCostOfAMove(t *testing.T) {
 	}
 	r := newCostRig(t, 12, 6, *costQueues)
 	r.measure("move", r.emptyRack)
-	var seats, stragglers uint64
+	var seats, shelves, wakes int
 	for _, n := range r.nodes {
-		seats, stragglers = seats+n.Raft.Stats().Seats, stragglers+n.Raft.Stats().Stragglers
+		seats, shelves, wakes = seats+n.Raft.Shelves().Seats(), shelves+n.Raft.Shelves().Len(), wakes+int(n.Raft.Stats().Wakes)
 	}
-	t.Logf("%d seats were taken in convoys, and %d groups went on singly", seats, stragglers)
+	t.Logf("%d copies are on %d shelves, and %d have woken", seats, shelves, wakes)
 	r.converge(r.nodes[0])
 }
 

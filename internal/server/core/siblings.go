@@ -47,8 +47,8 @@ func (c *Core) joinSiblings(*meta.Cluster) {
 		return
 	}
 	c.asSibling = &sibling{copies: map[ident.Group]struct{}{}}
-	for _, r := range c.Raft.Replicas() {
-		c.asSibling.copies[r.GroupID()] = struct{}{}
+	for _, g := range c.Steward.Queues() {
+		c.asSibling.copies[g] = struct{}{}
 	}
 	s := c.config.Siblings
 	s.mu.Lock()
@@ -59,7 +59,7 @@ func (c *Core) joinSiblings(*meta.Cluster) {
 	s.cells[c.config.Cell] = c.asSibling
 }
 
-func (c *Core) hasCopy(g ident.Group) bool { return c.Raft.Replica(g) != nil }
+func (c *Core) hasCopy(g ident.Group) bool { return c.Raft.Has(g) }
 
 // noteCopy follows the creation or the erasure of a copy.
 func (c *Core) noteCopy(g ident.Group) {

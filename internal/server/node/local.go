@@ -17,7 +17,6 @@ import (
 	"github.com/drover-mq/drover/internal/control/reconcile"
 	"github.com/drover-mq/drover/internal/control/steward"
 	"github.com/drover-mq/drover/internal/raft/member"
-	"github.com/drover-mq/drover/internal/raft/multiraft"
 	"github.com/drover-mq/drover/internal/server/admin"
 )
 
@@ -36,15 +35,11 @@ func (n local) Inventory(ctx context.Context) ([]steward.Copy, error) {
 	return fromEveryCell(n.node, func(cell *node) ([]steward.Copy, error) { return local{cell}.inventory(ctx) })
 }
 
-func (n local) replicas(ctx context.Context) ([]*multiraft.Replica, error) {
-	return onLoop(ctx, n.node, func() []*multiraft.Replica { return slices.Clone(n.core.Raft.Replicas()) })
-}
-
 // inventory takes a few copies in each turn of the loop.
 func (n local) inventory(ctx context.Context) (copies []steward.Copy, err error) {
 	const perTurn = 250
-	replicas, err := n.replicas(ctx)
-	for part := range slices.Chunk(replicas, perTurn) {
+	ids, err := onLoop(ctx, n.node, n.core.Steward.Queues)
+	for part := range slices.Chunk(ids, perTurn) {
 		some, err := onLoop(ctx, n.node, func() []steward.Copy { return n.core.Steward.Inventory(part) })
 		if err != nil {
 			return nil, err
@@ -61,12 +56,13 @@ func (n local) StateHashes(ctx context.Context) ([]admin.StateHash, error) {
 
 // stateHashes freezes one copy in each turn of the loop, and encodes it off the loop.
 func (n local) stateHashes(ctx context.Context) (hashes []admin.StateHash, err error) {
-	replicas, err := n.replicas(ctx)
-	for _, r := range replicas {
+	ids, err := onLoop(ctx, n.node, n.core.Steward.Queues)
+	for _, id := range append(ids, ident.MetaGroup) {
 		var h admin.StateHash
 		encode, err := onLoop(ctx, n.node, func() func() []byte {
-			h = admin.StateHash{Group: r.GroupID(), VHost: r.Label().VHost, Queue: r.Label().Name, Applied: r.Applied()}
-			return r.FreezeState()
+			label, applied, encode := n.core.Raft.FreezeState(id)
+			h = admin.StateHash{Group: id, VHost: label.VHost, Queue: label.Name, Applied: applied}
+			return encode
 		})
 		if err != nil {
 			return nil, err
@@ -187,7 +183,9 @@ func (n local) measure(ctx context.Context) ([]admin.Measurement, error) {
 		add("messages_nacked_total", "Publishes not known to be saved.", float64(sessions.Nacked))
 		add("unconfirmed_bytes", "Size of the publishes that wait for an answer.", float64(sessions.PendingBytes))
 
-		add("groups", "Raft groups with a copy here.", float64(len(c.Raft.Replicas())))
+		add("groups", "Raft groups with a copy here.", float64(c.Raft.Copies()))
+		add("groups_idle", "Those of them that are idle, and stored in compact form.", float64(c.Raft.Shelves().Seats()))
+		add("group_wakes_total", "Times that such a copy was needed again.", float64(groups.Wakes))
 		add("groups_led", "Raft groups led here.", float64(c.Leaders()))
 		add("raft_proposals_total", "Entries proposed.", float64(groups.Proposals))
 		add("raft_messages_total", "Messages sent between copies.", float64(groups.Messages))

@@ -14,7 +14,7 @@ import (
 // Rule is something that the protocol does. The model can do without one.
 type Rule string
 
-// The rules, which docs/internals/convoys.md explains.
+// The rules, which journal/convoys.md explains.
 const (
 	CheckTicket      Rule = "CheckTicket"
 	LeaveFirst       Rule = "LeaveFirst"

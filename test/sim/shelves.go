@@ -5,14 +5,16 @@ import (
 	"io"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
-// Convoys is a storm over quiet queues that share their placements and keep moving. Some have an idle consumer, some hold
+// Quiet is a storm over quiet queues that share their placements and keep moving. Some have an idle consumer, some hold
 // a few messages, and in some the messages expire. Faults and publishes are aimed at the middle of their moves.
-func Convoys(seed uint64, w io.Writer) Result {
+func Quiet(seed uint64, w io.Writer) Result {
 	c := newCluster(seed, w)
-	c.grouping = grouping{placementGroups: pick(c, 1, 2, 3), spillsAsUsual: true}
+	c.grouping = grouping{placementGroups: pick(c, 1, 2, 3), spillsAsUsual: true, boardAfter: boardAfterOf(seed)}
 	if seed%7 == 6 {
 		return c.runUpgrade((*cluster).herdQuietQueues)
 	}
@@ -62,16 +64,27 @@ func (c *cluster) quietQueue(name string) (p *publisher) {
 	return p
 }
 
-// countSeats follows each turn. The older release must be sent no convoy.
-func (c *cluster) countSeats(p *process) {
-	if p.Core == nil || p.Raft == nil {
-		return
+func boardAfterOf(seed uint64) time.Duration {
+	return []time.Duration{5 * time.Second, 100 * time.Millisecond, time.Second, 300 * time.Millisecond}[seed/2%4]
+}
+
+// Shelves plays one of the other storms over queues that are on shelves when it begins. Each holds a message, and half get another now and then.
+func Shelves(seed uint64, w io.Writer) Result {
+	c := newCluster(seed, w)
+	c.grouping = grouping{placementGroups: pick(c, 1, 2, 3), spillsAsUsual: true, boardAfter: boardAfterOf(seed), placements: map[revision]*meta.Queue{}}
+	if seed%3 == 2 {
+		c.drawLastCell = func() ident.Cell { return ident.Cell(c.rand.IntN(cellsMax)) }
 	}
-	now := p.Raft.Stats()
-	if now.Seats == p.counted.Seats && now.Stragglers == p.counted.Stragglers {
-		return
-	}
-	c.counts[fmt.Sprint("seats in convoys, taken together: ", now.Seats > p.counted.Seats+1)] += int(now.Seats - p.counted.Seats)
-	c.counts["groups that left a convoy in mid-move"] += int(now.Stragglers - p.counted.Stragglers)
-	p.counted = now
+	storms := []func(*cluster){func(*cluster) {}, (*cluster).ambush, (*cluster).regroups, (*cluster).blackouts, (*cluster).sicken}
+	return c.run(func(c *cluster) {
+		for i := range c.shape.nodes {
+			c.idleQueue(fmt.Sprint("idle", i))
+			c.quietQueue(fmt.Sprint("quiet", i))
+		}
+		c.comeAndGo("visiting")
+		c.repeat(20*time.Second, c.turnOver)
+		c.repeat(250*time.Millisecond, c.checkRecords)
+		c.pass(10 * time.Second)
+		storms[seed%uint64(len(storms))](c)
+	})
 }

@@ -1,4 +1,4 @@
-# Quiet queues with consumers move in convoys, while one node is killed, one loses power and one pauses. A fifth of them hold a few messages.
+# Quiet queues with consumers move on shelves, while one node is killed, one loses power and one pauses. A fifth of them hold a few messages.
 nodes: 8
 racks: 4
 queues: 3000

@@ -1,0 +1,250 @@
+package steward
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/raft/multiraft"
+	"github.com/drover-mq/drover/internal/raft/multiraft/seat"
+)
+
+const (
+	// DefaultBoardAfter is how long a queue must be idle to board a shelf. To board and to wake cost about as much as a message.
+	DefaultBoardAfter = 5 * time.Second
+	// For a move it need only be idle for this part of that, since the shelf saves it far more than it costs.
+	moveShare = 5
+	// After it has failed to board, as when its state is too large, a queue waits so many times as long.
+	retryFactor = 12
+	// boardBurst queues board in one turn, which takes about a millisecond on each member. The next follow after boardPace.
+	boardBurst = 96
+	boardPace  = 8 * time.Millisecond
+	// A new shelf takes in any that has no more than mergeSeats seats, or mergeFactor times as many as it has gathered so far.
+	// So a placement group has few shelves, and a seat is written again only when the queues around it have changed as well.
+	mergeSeats  = 32
+	mergeFactor = 2
+)
+
+// shelver decides which of the queues that this node leads board a shelf, and which shelves merge.
+type shelver struct {
+	steward    *Steward
+	boardAfter time.Duration
+	// awake has, by placement group, the queues that this node leads and that are on no shelf. It also has some that no longer are.
+	awake map[ident.Group][]*group
+	line  []ident.Group // the placement groups that the present pass has yet to visit
+}
+
+func newShelver(s *Steward, boardAfter time.Duration) *shelver {
+	sh := &shelver{steward: s, boardAfter: cmp.Or(boardAfter, -1), awake: map[ident.Group][]*group{}}
+	if sh.boardAfter > 0 {
+		loop.Every(s.loop, sh.boardAfter/2, sh.beginPass)
+	}
+	return sh
+}
+
+func (sh *shelver) isOn() bool {
+	cluster := sh.steward.cluster
+	return sh.boardAfter > 0 && cluster != nil && cluster.Upgrade.Active >= version.Sixth
+}
+
+// noteLeading takes a group that this node leads.
+func (sh *shelver) noteLeading(w *group) {
+	if w.record.IsGrouped() && !w.id.IsShelf() && w.awakeIn != w.record.Shared.Group && sh.boardAfter > 0 {
+		w.awakeIn = w.record.Shared.Group
+		sh.awake[w.awakeIn] = append(sh.awake[w.awakeIn], w)
+	}
+}
+
+func (sh *shelver) beginPass() {
+	if len(sh.line) > 0 {
+		return
+	}
+	sh.line = slices.Collect(maps.Keys(sh.awake))
+	for shelf := range sh.steward.shelves.All() {
+		if shelf.Leading() {
+			sh.line = append(sh.line, shelf.Tag().Placement)
+		}
+	}
+	slices.Sort(sh.line)
+	sh.line = slices.Compact(sh.line)
+	sh.continuePass()
+}
+
+func (sh *shelver) continuePass() {
+	s := sh.steward
+	for work := 0; len(sh.line) > 0 && work < boardBurst; {
+		placement := sh.line[0]
+		candidates, hasMore := sh.candidates(placement, sh.boardAfter, 2*boardBurst), false
+		work += 1 + len(sh.awake[placement])/32
+		for _, kind := range sh.kinds(placement, candidates) {
+			if work >= boardBurst {
+				hasMore = true
+				break
+			}
+			if formed := sh.form(kind, candidates); formed.shelf != nil {
+				work, hasMore = work+formed.work(), hasMore || formed.boarded == boardBurst
+			}
+		}
+		if !hasMore {
+			sh.line = sh.line[1:]
+		}
+	}
+	if len(sh.line) > 0 {
+		s.loop.After(loop.Yielding(s.loop, boardPace), sh.continuePass)
+	}
+}
+
+// candidate is a queue that could board now.
+type candidate struct {
+	*group
+	copy *multiraft.Replica
+}
+
+// kind is what the seats of a shelf have in common.
+type kind struct {
+	tag  seat.Tag
+	like *multiraft.Replica
+}
+
+func (k kind) is(tag seat.Tag, g *multiraft.Replica) bool {
+	return k.tag == tag && multiraft.Alike(k.like, g)
+}
+
+// candidates returns up to most of a placement group's queues, and forgets those that this node no longer leads awake.
+func (sh *shelver) candidates(placement ident.Group, idleFor time.Duration, most int) (found []candidate) {
+	s, isOn := sh.steward, sh.isOn()
+	sh.awake[placement] = slices.DeleteFunc(sh.awake[placement], func(w *group) bool {
+		g := s.host.Replica(w.id)
+		if w.awakeIn != placement {
+			return true
+		}
+		if s.groups[w.id] != w || g == nil || !g.Leading() || !w.record.IsGrouped() || w.record.Shared.Group != placement {
+			w.awakeIn = 0
+			return true
+		}
+		if isOn && len(found) < most && sh.mayBoard(w, g, idleFor) {
+			found = append(found, candidate{w, g})
+		}
+		return false
+	})
+	if len(sh.awake[placement]) == 0 {
+		delete(sh.awake, placement)
+	}
+	return found
+}
+
+func (sh *shelver) mayBoard(w *group, g *multiraft.Replica, idleFor time.Duration) bool {
+	s, q := sh.steward, w.record
+	if w.admitted || s.loop.Now() < w.boardsAt || !needsNoMachine(q) || !multiraft.MayBoard(g, idleFor) {
+		return false
+	}
+	return s.queues.Outrun(w.id, q.Revision, q.Settings) == 0 && !s.queues.Lags(w.id, q.SettingsSince.Latest()) && !s.queues.IsUnattended(w.id, false)
+}
+
+// kinds returns those of some candidates, and of the placement group's shelves that this node leads.
+func (sh *shelver) kinds(placement ident.Group, candidates []candidate) (kinds []kind) {
+	add := func(tag seat.Tag, g *multiraft.Replica) {
+		if !slices.ContainsFunc(kinds, func(k kind) bool { return k.is(tag, g) }) {
+			kinds = append(kinds, kind{tag, g})
+		}
+	}
+	for _, c := range candidates {
+		add(tagOf(c.record), c.copy)
+	}
+	for _, shelf := range sh.steward.shelves.Of(placement) {
+		if shelf.Leading() && sh.isOn() {
+			add(shelf.Tag(), shelf.Replica())
+		}
+	}
+	return kinds
+}
+
+// formed is a new shelf, and how many queues boarded it from no other.
+type formed struct {
+	shelf   *multiraft.Shelf
+	boarded int
+}
+
+// work is in boardings. A shelf itself costs a few, and a seat that only changes shelves far less than one.
+func (f formed) work() int { return 8 + f.boarded + f.shelf.Len()/8 }
+
+// form makes a shelf of the candidates of one kind and of the smaller shelves of that kind, if that is worth it.
+func (sh *shelver) form(k kind, candidates []candidate) (f formed) {
+	s := sh.steward
+	var copies []*multiraft.Replica
+	for _, c := range candidates {
+		if len(copies) < boardBurst && s.host.Replica(c.id) == c.copy && k.is(tagOf(c.record), c.copy) && multiraft.MayBoard(c.copy, 0) {
+			copies = append(copies, c.copy)
+		}
+	}
+	merging := sh.merging(k, len(copies))
+	isRenewal := len(merging) == 1 && merging[0].IsWorn()
+	if len(copies)+len(merging) < 2 && !isRenewal {
+		return f
+	}
+	f.shelf = s.shelves.Form(k.tag, merging, copies, func(g *multiraft.Replica) []byte {
+		stats, _ := s.queues.Figures(g.GroupID())
+		return appendFigures(nil, s.groups[g.GroupID()].record, g.Bytes(), &stats)
+	})
+	for _, g := range copies {
+		if s.IsAboard(g.GroupID()) {
+			f.boarded++
+		} else if w := s.groups[g.GroupID()]; w != nil {
+			w.boardsAt = s.loop.Now() + retryFactor*sh.boardAfter
+		}
+	}
+	return f
+}
+
+// merging returns the shelves that a new one should take in, if so many queues are to board it.
+func (sh *shelver) merging(k kind, boarding int) (merging []*multiraft.Shelf) {
+	s := sh.steward
+	for _, shelf := range s.shelves.Of(k.tag.Placement) {
+		if w := s.groups[shelf.GroupID()]; w != nil && w.hasCheckedSeats && !w.admitted && k.is(shelf.Tag(), shelf.Replica()) && shelf.MayMerge() {
+			merging = append(merging, shelf)
+		}
+	}
+	slices.SortStableFunc(merging, func(a, b *multiraft.Shelf) int { return cmp.Compare(a.Len(), b.Len()) })
+	seats, bodyBytes := boarding, int64(0)
+	return slices.DeleteFunc(merging, func(shelf *multiraft.Shelf) bool {
+		isSmall := seats == 0 || shelf.Len() <= max(mergeSeats, mergeFactor*seats) || shelf.IsWorn()
+		if !isSmall || !multiraft.FitsOnAShelf(seats+shelf.Len(), 2*(bodyBytes+shelf.BodyBytes())) {
+			return true
+		}
+		seats, bodyBytes = seats+shelf.Len(), bodyBytes+shelf.BodyBytes()
+		return false
+	})
+}
+
+// gather is for a group whose move is about to begin. It returns the group that is to move in its
+// place, which is a new shelf if there are idle queues that can go with it, and the work that this took.
+func (sh *shelver) gather(w *group) (mover *group, work int) {
+	s := sh.steward
+	g, idleFor := s.host.Replica(w.id), sh.boardAfter/moveShare
+	if !sh.isOn() || g == nil || !w.record.IsGrouped() {
+		return w, 0
+	}
+	var candidates []candidate
+	if !w.id.IsShelf() {
+		if !sh.mayBoard(w, g, idleFor) {
+			return w, 0
+		}
+		candidates = append(candidates, candidate{w, g})
+	}
+	others := slices.DeleteFunc(sh.candidates(w.record.Shared.Group, idleFor, 2*boardBurst), func(c candidate) bool { return c.group == w })
+	if len(candidates)+len(others) == 0 {
+		return w, 0
+	}
+	f := sh.form(kind{tagOf(w.record), g}, append(candidates, others...))
+	switch {
+	case f.shelf == nil:
+		return w, 0
+	case s.host.Replica(w.id) == g:
+		return w, f.work() // The new shelf waits for a turn of its own.
+	}
+	return s.group(f.shelf.GroupID()), f.work()
+}

@@ -1,0 +1,411 @@
+package multiraft
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/trust"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/multiraft/rawnode"
+	"github.com/drover-mq/drover/internal/raft/multiraft/seat"
+	"github.com/drover-mq/drover/internal/raft/rejoin"
+	"github.com/drover-mq/drover/internal/raft/wal"
+)
+
+// A leader forms a shelf from its own copies, and offers it to the other members as a snapshot. No entry is needed: to board
+// changes how a node stores a copy, and not what the copy is. Shelves merge in the same way, since a seat is a copy too.
+
+const (
+	// seatStateBytesMax bounds what a seat keeps in memory.
+	seatStateBytesMax = 2 << 10
+	// A seat's bodies stay on disk, and travel with the offer to a new member. These bound them for a seat, and for a shelf.
+	seatBodyBytesMax  = 128 << 10
+	shelfBodyBytesMax = 2 << 20
+	// historyMax is the number of entries at which a shelf is worth forming anew. Each adds to the cost of a wake.
+	historyMax = 48
+)
+
+// isAtRest reports whether a copy is whole and in good standing, and has applied and answered all of a log that ends in its
+// present term. A group that an operator has recovered never is, which keeps eras off shelves.
+func isAtRest(r *Replica) bool {
+	owesAnswers := slices.ContainsFunc(r.unsynced, func(responses []raftpb.Message) bool { return len(responses) > 0 })
+	if r.dirty || owesAnswers || r.loads != nil || r.settingAside || r.id == ident.MetaGroup || r.Status() != rejoin.Active {
+		return false
+	}
+	isWhole := r.fill == nil && !r.stream.HasHoles() && r.cold.Bytes()+r.cold.MissingBytes() == 0 && !r.cold.KeepsReplaced()
+	isApplied := r.applied == r.LastIndex() && r.appliedTerm == r.hard.Term && r.lineage.expected.applied.Index <= r.applied
+	return isWhole && isApplied && member.Era(r.hard.Term) == 0 && !r.node.Caretaking()
+}
+
+// leadsAtRest also requires that all members vote, and that each has the whole log or is out of reach.
+func leadsAtRest(r *Replica) bool {
+	mesh := r.host.mesh
+	if !r.leading || !isAtRest(r) || r.lead.changing || r.Config().Voters() < len(r.Config().Members) || mesh.Full(mesh.Self()) {
+		return false
+	}
+	return !slices.ContainsFunc(r.members.remotes, func(f *remote) bool {
+		hasAll := r.members.present(f) && f.caughtUp() && f.match == r.applied && f.offer == nil && !f.missing && !mesh.Full(f.Node)
+		return f.lost || r.members.reachable(f) && !hasAll
+	})
+}
+
+// MayBoard reports whether a copy leads a small group that has been idle for some time, and could be put on a shelf now.
+func MayBoard(r *Replica, idleFor time.Duration) bool {
+	m, isBoarder := r.machine.(Boarder)
+	isIdle := r.host.loop.Now()-r.appliedAt >= idleFor
+	return isBoarder && isIdle && r.liveBytes <= seatBodyBytesMax && leadsAtRest(r) && m.MayBoard()
+}
+
+// MayMerge reports whether the seats could pass to a new shelf now. A member that is away, and has this shelf, would have to
+// wake them all when it returned.
+func (s *Shelf) MayMerge() bool {
+	r := s.replica
+	hasItAway := func(f *remote) bool { return !r.members.reachable(f) && !f.missing }
+	return !s.isDissolving && leadsAtRest(r) && !slices.ContainsFunc(r.members.remotes, hasItAway) && s.keeper.MayMerge()
+}
+
+// IsWorn reports whether the shelf would be much smaller, or quicker to wake from, if it were formed anew.
+func (s *Shelf) IsWorn() bool { return 2*s.Len() < s.table.Len() || len(s.history) > historyMax }
+
+// BodyBytes is roughly the size of the bodies that the seats refer to.
+func (s *Shelf) BodyBytes() int64 { return s.bodyBytes }
+
+// Form makes a shelf of the seats of some shelves that MayMerge, and of some copies that MayBoard. All are
+// Alike. It passes over those that do not fit, and returns nil if that leaves nothing worth doing.
+// figures returns what the owner wants to be kept in a copy's seat.
+func (ss *Shelves) Form(tag seat.Tag, shelves []*Shelf, copies []*Replica, figures func(*Replica) []byte) *Shelf {
+	var f forming
+	for _, s := range shelves {
+		f.addShelf(s)
+	}
+	for _, r := range copies {
+		f.addCopy(r, figures)
+	}
+	if f.pilot == nil {
+		return nil
+	}
+	slices.SortFunc(f.seats, func(a, b seat.Seat) int { return cmp.Compare(a.Group, b.Group) })
+	table, err := seat.Decode(seat.Encode(tag, f.seats))
+	if err != nil {
+		panic(err)
+	}
+	h, pilot, state := ss.host, f.pilot, shelfState{table: table}
+	im := image{label: Label{Name: "a set of idle queues", VHost: f.seats[0].VHost}, prior: pilot.members.prior, config: pilot.Config(), state: state.encode()}
+	id := ident.FirstShelf | ident.Group(h.loop.Rand().Uint64())
+	o := &offered{
+		envelope: envelope{kindSnapshot, id, pilot.replica, pilot.replica, shelfTerm, h.mesh.Self()}, seats: table.All(),
+		decoded: decoded{Snapshot: wal.Snapshot{Checkpoint: wal.Checkpoint{Index: shelfIndex, Term: shelfTerm}}, image: im, state: state},
+	}
+	s := ss.create(o, o.seats, false)
+	s.beginLeading()
+	return s
+}
+
+// Alike reports whether two replicas could share a shelf. One that rejoins goes by the configuration before the last, too.
+func Alike(a, b *Replica) bool {
+	return a.replica == b.replica && a.members.config.Equal(b.members.config) && a.members.prior.Equal(b.members.prior)
+}
+
+// forming gathers the seats of a new shelf.
+type forming struct {
+	pilot     *Replica // any of those that it stands for
+	seats     []seat.Seat
+	bodyBytes int64
+}
+
+func (f *forming) fits(seats int, bodyBytes int64) bool {
+	return FitsOnAShelf(len(f.seats)+seats, f.bodyBytes+bodyBytes)
+}
+
+// FitsOnAShelf reports whether one can take so many seats, with so many bytes of bodies.
+func FitsOnAShelf(seats int, bodyBytes int64) bool {
+	return seats <= seat.Max && bodyBytes <= shelfBodyBytesMax
+}
+
+func (f *forming) mustBeAlike(r *Replica) {
+	if f.pilot != nil && !Alike(f.pilot, r) {
+		panic(fmt.Sprintf("groups %d and %d cannot share a shelf", f.pilot.id, r.id))
+	}
+}
+
+func (f *forming) addShelf(s *Shelf) {
+	if f.mustBeAlike(s.replica); !f.fits(s.Len(), s.bodyBytes) {
+		return
+	}
+	for i := range s.Aboard() {
+		now, _ := s.current(i)
+		now.Note = s.keeper.SeatNote(i)
+		f.seats = append(f.seats, now)
+	}
+	f.pilot, f.bodyBytes = s.replica, f.bodyBytes+s.bodyBytes
+}
+
+func (f *forming) addCopy(r *Replica, figures func(*Replica) []byte) {
+	f.mustBeAlike(r)
+	roughBytes, encode := r.machine.Snapshot()
+	if roughBytes > 4*seatStateBytesMax || !f.fits(1, r.liveBytes) {
+		return
+	}
+	state, live, blocks := encode()
+	if len(state) > seatStateBytesMax || len(blocks) > 0 {
+		return
+	}
+	st := seat.Seat{
+		Group: r.id, Index: r.applied, Term: r.appliedTerm, Hash: r.lineage.hash, RespilledAt: r.respilledAt, Figures: figures(r), State: state,
+		VHost: r.label.VHost, Declaration: r.label.Declaration, Name: []byte(r.label.Name),
+	}
+	if len(live) > 0 {
+		live = slices.Compact(live)
+		st.Bodies, st.BodyBytes = wire.Ascending(nil, live), r.stream.BytesOf(live)
+	}
+	if st.BodyBytes <= seatBodyBytesMax && f.fits(1, st.BodyBytes) {
+		st.Note = r.machine.(Boarder).SeatNote()
+		f.pilot, f.seats, f.bodyBytes = r, append(f.seats, st), f.bodyBytes+st.BodyBytes
+	}
+}
+
+// beginLeading has a new shelf lead as its seats did. The members in reach have each seat's log, and so the shelf's.
+func (s *Shelf) beginLeading() {
+	r, now := s.replica, s.replica.host.loop.Now()
+	r.soft = raft.SoftState{Lead: uint64(r.replica), RaftState: raft.StateLeader}
+	r.lead = &leaderState{r: r}
+	rest := rawnode.Rest{HardState: r.hard, SoftState: r.soft, Electorate: r.Config()}
+	for _, f := range r.members.remotes {
+		if f.progress = (progress{missing: true, target: shelfIndex, targetSet: now}); r.members.reachable(f) {
+			f.match, f.told, f.advanced, f.pace = shelfIndex, shelfIndex, now, CaughtUp
+		} else {
+			rest.Behind = append(rest.Behind, f.Replica)
+		}
+	}
+	r.node.Resume(rest, func() {})
+	r.lead.watch()
+	r.process()
+	for _, f := range r.members.remotes {
+		if r.members.reachable(f) {
+			r.makeOffer(f, offerPatience)
+		}
+	}
+}
+
+// considerOffer makes this node's copy of a shelf, with the seats that may board here. It returns nil if none may.
+//
+// A copy that the node has boards only if it is exactly what its seat was when the shelf was formed. To it, the offer is a
+// snapshot from a leader. Any other seat boards only as a new copy would be made.
+func (ss *Shelves) considerOffer(o *offered) *Replica {
+	h, table := ss.host, o.state.(shelfState).table
+	var held, fresh seat.Set
+	for i := range o.seats.Minus(o.seats.Minus(table.All())).All() {
+		id := table.Group(i)
+		switch st := table.Seat(i); {
+		case h.Has(id):
+			if ss.matches(o, &st) {
+				held.Add(i)
+			}
+		case o.to > h.log.Erased(id) && h.decoding[id] == nil && h.evidence.disk.Of(id).Level == trust.Sound && len(o.bodies[i]) == len(st.Live()):
+			fresh.Add(i)
+		}
+	}
+	switch {
+	case !held.IsEmpty(): // New copies may be in doubt, which these must not share.
+		return ss.create(o, held, false).replica
+	case !fresh.IsEmpty():
+		return ss.create(o, fresh, true).replica
+	}
+	gone := o.reply(kindGone, o.term)
+	h.send(gone, h.begin(gone))
+	return nil
+}
+
+// matches reports whether this node's copy of a group, which may be a seat of another shelf, is at rest where a seat begins.
+func (ss *Shelves) matches(o *offered, st *seat.Seat) bool {
+	r, last := ss.host.groups[st.Group], rejoin.EntryID{Index: st.Index, Term: st.Term}
+	old, i := ss.Seat(st.Group)
+	if old != nil {
+		r = old.replica
+		off := old.offset(i)
+		if st.Index < off.Index || st.Term < off.Term {
+			return false
+		}
+		last = rejoin.EntryID{Index: st.Index - off.Index + shelfIndex, Term: st.Term - off.Term + shelfTerm}
+	}
+	if r.replica != o.to {
+		return false
+	}
+	if r.startNow(); r.dirty {
+		r.process()
+	}
+	if r.Status() == rejoin.Active && r.lead == nil && r.hard.Term == last.Term && r.hard.Commit < last.Index && r.holds(last) {
+		r.node.Follow(ident.Replica(r.soft.Lead), last.Term, last.Index) // The offer says that it is committed.
+		r.process()
+	}
+	if r.lead != nil || !isAtRest(r) || r.lastApplied() != last {
+		return false
+	}
+	if old == nil {
+		_, isBoarder := r.machine.(Boarder)
+		return isBoarder && r.lineage.hash == st.Hash
+	}
+	now, _ := old.current(i)
+	return now.Hash == st.Hash
+}
+
+// create makes a shelf from an offer. Its seats are all new copies, or else all take the place of copies that the node has.
+func (ss *Shelves) create(o *offered, seats seat.Set, areNew bool) *Shelf {
+	h := ss.host
+	self, _ := o.image.config.Find(o.to)
+	hard := raftpb.HardState{Term: o.term, Commit: o.Index}
+	if !areNew {
+		hard.Vote = uint64(o.from) // It has won that term, so no other vote in it matters.
+	}
+	var s *Shelf
+	var vacated []*Shelf
+	h.log.Atomically(2*len(o.image.state)+o.bodyBytes+seats.Len()*wal.SeatBytes, func() {
+		if areNew {
+			h.evidence.disk.Created(o.group, self.AddedIn)
+		}
+		r := newReplica(h, h.log.Create(o.group, o.to))
+		r.install(o.decoded, hard, false)
+		h.add(r)
+		s = r.shelf
+		vacated = s.takeOver(seats)
+		s.storeBodies(o.bodies)
+		s.store()
+	})
+	r := s.replica
+	for i, id := range s.Aboard() {
+		if old := h.groups[id]; old != nil {
+			s.replace(old, i)
+		} else if areNew {
+			h.opts.OnSeat(r.id, id)
+		}
+	}
+	for _, old := range vacated {
+		old.closeIfEmpty()
+	}
+	if h.evidence.disk.Of(r.id).Level == trust.Sound { // Unlike a copy that has restarted, it has ignored no message.
+		r.rejoin.Start(r.replica, h.mesh.Self(), trust.Sound)
+		r.rejoin.testify()
+	} else {
+		h.evidence.applyWaivers(r, self.AddedIn)
+	}
+	r.unhurried, r.election.heardLeader = true, true
+	r.afterSync(nil, true)
+	r.changed()
+	return s
+}
+
+// takeOver gives a new shelf its seats, and takes them off the shelves that had them. It returns those.
+func (s *Shelf) takeOver(seats seat.Set) (olds []*Shelf) {
+	var leaving []seat.Set
+	for i := range seats.All() {
+		if old, j := s.replica.host.shelves.Seat(s.table.Group(i)); old != nil {
+			if !slices.Contains(olds, old) {
+				olds, leaving = append(olds, old), append(leaving, seat.Set{})
+			}
+			leaving[slices.Index(olds, old)].Add(j)
+		}
+	}
+	s.take(seats)
+	for i, old := range olds {
+		old.vacate(leaving[i])
+	}
+	return olds
+}
+
+// storeBodies leaves each seat that has bodies with a stream that is a checkpoint of its copy, and holds those and no more.
+func (s *Shelf) storeBodies(received map[int][][]byte) {
+	h := s.replica.host
+	for i := range s.withBodies(s.aboard).All() {
+		id := s.table.Group(i)
+		stream := h.log.Stream(id)
+		if stream != nil && h.groups[id] == nil {
+			continue // It was a seat already.
+		}
+		snapshot := s.snapshotOf(i).Snapshot
+		if stream == nil {
+			stream, snapshot.Bodies = h.log.Create(id, s.replica.replica), received[i]
+		}
+		stream.Install(snapshot, raftpb.HardState{Term: s.SeatTerm(i), Vote: s.replica.stream.HardState().Vote, Commit: snapshot.Index})
+	}
+}
+
+// replace drops all of a copy that its seat now stands for.
+func (s *Shelf) replace(r *Replica, i int) {
+	h, bodied := r.host, s.table.Bodied()
+	r.machine.(Boarder).Board(s.replica.id, i)
+	r.stop(rejoin.Halted)
+	if !bodied.Has(i) {
+		r.stream.Forget()
+	}
+	r.cold.Erase()
+	h.remove(r)
+	r.members.set(member.Config{}, member.Config{})
+	h.stats.Boardings++
+}
+
+// sendOffer sends a member a snapshot of the shelf, with the seats' bodies unless it is known to have them.
+func (s *Shelf) sendOffer(f *remote, o *offer, snapshot wal.Snapshot) {
+	send := func(bodies []byte) {
+		if f.offer == o {
+			s.replica.transmitOffer(f, func(b []byte) []byte { return append(snapshot.Append(b), bodies...) }, nil)
+		}
+	}
+	if f.match > 0 {
+		send(nil)
+	} else {
+		s.loadBodies(send)
+	}
+}
+
+// loadBodies reads the bodies of all seats, and returns them as they follow a snapshot in an offer. A seat whose bodies
+// are late or damaged goes without. It then cannot board a node that lacks them, and wakes.
+func (s *Shelf) loadBodies(done func(encoded []byte)) {
+	h, seats := s.replica.host, s.withBodies(s.aboard)
+	if seats.IsEmpty() {
+		done(nil)
+		return
+	}
+	encoded, unread := make([]byte, 0, s.bodyBytes), seats.Len()
+	var timer *loop.Timer
+	finish := func() {
+		unread = -1
+		timer.Stop()
+		done(encoded)
+	}
+	timer = h.loop.After(inlineReadMax+s.replica.slack(), finish)
+	for i := range seats.All() {
+		st := s.table.Seat(i)
+		h.log.Stream(st.Group).Fetch(st.Live(), 2*seatBodyBytesMax, func(bodies [][]byte, _ error) {
+			if unread < 0 {
+				return
+			}
+			encoded = wire.Count(wire.Count(encoded, i), len(bodies))
+			for _, body := range bodies {
+				encoded = wire.Bytes(encoded, body)
+			}
+			if unread--; unread == 0 {
+				finish()
+			}
+		})
+	}
+}
+
+// readBodies reverses loadBodies.
+func readBodies(in *wire.Reader) map[int][][]byte {
+	bodies := map[int][][]byte{}
+	for in.Len() > 0 {
+		i := int(in.Uint())
+		for range in.Count() {
+			bodies[i] = append(bodies[i], in.Bytes())
+		}
+	}
+	return bodies
+}

@@ -1,0 +1,16 @@
+# Tests that changed when shelves replaced convoys
+
+Convoys are deleted, so their tests could not stay as they were. No second reader has checked these changes yet.
+
+| was | is | what changed |
+|---|---|---|
+| `TestAConvoyStoresExactlyWhatSingleStepsDo` | `TestAShelfStandsForExactlyWhatSingleStepsDo` | It wakes the copies before it compares them. A copy that wakes has a checkpoint in place of its older entries, so it compares the checksum of the whole history and not the entries. It now also reads the bodies back. |
+| `TestAConvoyIsSafeToInterruptAnywhere` | `TestAShelfIsSafeToInterruptAnywhere` | The same mishaps and limits, and one more mishap. The points now include the forming. The check that a vote never changes forgets a copy's vote when it boards, since it is then given to the winner of that term. |
+| `TestAnyStepsInConvoysAreSafe` | `TestAnyStepsOfShelvesAreSafe` | The same seeds and faults. Shelves also merge, and two draws in a hundred went from proposing to standing. |
+| `TestOnlyACopyThatIsWhereItsLeaderIsTakesASeat` | `TestOnlyACopyThatIsWhereItsSeatBeginsBoards` | A seat has no configuration of its own to compare, since the checksum covers it. The replica's ID is spoilt in its place, and each case is also tried on a seat that merges. |
+| `TestAnHeirSurvivesAnOrderToStandForSeatsThatItHasLeft`, `FuzzAConvoyStepIsSafeToRead` | deleted; `FuzzATableIsSafeToRead` | They tested messages that no longer exist. |
+| the simulator's `TestConvoys` | `TestQuietQueues` | The same storm and seeds. The time until a queue boards varies with the seed, and seats are woken at random. |
+| `scenarios/convoys-through-faults.yaml` | `shelves-through-faults.yaml` | Only the name. |
+| eight planted bugs of convoys | eight of shelves | |
+
+The simulator's ledger now watches seats as it does copies. A node whose disk was damaged may lose a seat without proof, as it may lose a copy whose checkpoint cannot be read.

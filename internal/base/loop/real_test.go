@@ -1,8 +1,10 @@
 package loop
 
 import (
-	"container/heap"
+	"cmp"
 	"context"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -36,8 +38,9 @@ func TestChoresShareTheirWakeUpsAndAreNeverLate(t *testing.T) {
 	r := NewReal()
 	for d := Grain; d < 3*Grain; d += time.Millisecond {
 		r.Within(d, func() {})
-		if chore := heap.Pop(&r.timers.heap).(*Timer); chore.due%Grain != 0 || chore.due > r.Now()+d {
-			t.Errorf("a chore for within %v is due at %v, and it is now %v", d, chore.due, r.Now())
+		due, _ := r.timers.Next()
+		if r.timers.Fire(due); due%Grain != 0 || due > r.Now()+d {
+			t.Errorf("a chore for within %v is due at %v, and it is now %v", d, due, r.Now())
 		}
 	}
 }
@@ -85,5 +88,29 @@ func TestAPacedGathererTakesEveryTurnUntilItsPaceEnds(t *testing.T) {
 	})
 	if ran != 5 || len(r.baton) > 0 || !r.idle {
 		t.Errorf("%d events ran, the baton was passed %d times, and idle is %v", ran, len(r.baton), r.idle)
+	}
+}
+
+func TestTimersFireInOrderUnlessStopped(t *testing.T) {
+	var timers Timers
+	var all []*Timer
+	var dues []time.Duration
+	var fired, want []int
+	random := rand.New(rand.NewPCG(1, 1))
+	for i := range 5000 {
+		dues = append(dues, time.Duration(random.IntN(500)))
+		all = append(all, timers.Add(dues[i], func() { fired = append(fired, i) }))
+		if i%2 == 0 {
+			all[random.IntN(len(all))].Stop()
+		}
+	}
+	for i, timer := range all {
+		if timer.Pending() {
+			want = append(want, i)
+		}
+	}
+	slices.SortStableFunc(want, func(a, b int) int { return cmp.Compare(dues[a], dues[b]) })
+	if timers.Fire(500); !slices.Equal(fired, want) || slices.ContainsFunc(all, (*Timer).Pending) {
+		t.Errorf("%d timers fired, of %d, or not in order", len(fired), len(want))
 	}
 }

@@ -264,7 +264,7 @@ func (g *twins) govern(w *twin) {
 			}
 		})
 	case 4, 5:
-		data := fmt.Appendf(make([]byte, g.random.IntN(2)*g.random.IntN(entryBytesMax)), "%d", g.random.Int())
+		data := fmt.Appendf(make([]byte, g.random.IntN(2)*g.random.IntN(entryBytesMax>>(6*min(g.random.IntN(16), 1)))), "%d", g.random.Int())
 		g.propose(w, func(n *Node) error { return n.Propose(data) })
 	default:
 		last, _ := w.log.LastIndex()
@@ -342,6 +342,37 @@ func TestTheFastPathDoesExactlyWhatTheLibraryDoes(t *testing.T) {
 	}
 	if t.Log(fast, replays); len(fast) < 18 || len(replays) < 4 {
 		t.Error("some kinds of input never took the fast path, or some roles never woke in mid-step")
+	}
+}
+
+// busy has a leader propose without a pause, so that no member is ever at rest.
+func (g *twins) busy(leader *twin, entries int) {
+	for range entries {
+		data := fmt.Appendf(nil, "%d", g.random.Int())
+		g.propose(leader, func(n *Node) error { return n.Propose(data) })
+		last, _ := leader.log.LastIndex()
+		lags := func(w *twin) bool { return w.applied+4 < last || len(w.unsynced) > 4 }
+		for steps := g.random.IntN(12); (steps > 0 || slices.ContainsFunc(g.all, lags)) && g.advance(); {
+			steps--
+		}
+	}
+}
+
+func TestABusyGroupStaysOnTheFastPathAndWakesAsTheLibraryWouldBe(t *testing.T) {
+	for seed := range uint64(300) {
+		g := newTwins(t, seed, 3)
+		leader := g.all[0]
+		g.do(leader, (*Node).Campaign)
+		g.settle()
+		g.busy(leader, 2*entriesMax+g.random.IntN(20))
+		for _, w := range g.all {
+			if !w.drowsy.Dormant() {
+				t.Fatalf("history %d has woken replica %d", seed, w.id)
+			}
+			g.do(w, (*Node).Wake)
+		}
+		g.busy(leader, 10)
+		g.play()
 	}
 }
 

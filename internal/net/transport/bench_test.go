@@ -12,6 +12,10 @@ type counter struct {
 	arrived    chan struct{}
 }
 
+func (c *counter) ReceivePooled(frame, _ []byte, done func()) {
+	c.Receive([][]byte{frame}, done)
+}
+
 func (c *counter) Broken(string, bool) {}
 
 func (c *counter) Receive(frames [][]byte, done func()) {

@@ -20,6 +20,8 @@ type looped struct {
 	seen atomic.Int64
 }
 
+func (l *looped) ReceivePooled([]byte, []byte, func()) {}
+
 func (l *looped) Broken(string, bool) {}
 
 func (l *looped) Receive(frames [][]byte, done func()) {

@@ -35,15 +35,15 @@ type link struct {
 	wake     chan struct{}
 	timedOut bool // its last dial did; used only by run
 
-	mu          sync.Mutex
-	queue       []*batch
-	queuedBytes int
-	giant       bool // the queue holds one large frame, which is not counted
-	overflowed  bool // and Broken has yet to say so
-	idleSweeps  int
-	busy        bool                    // frames taken from the queue are being written
-	hangUp      context.CancelCauseFunc // nil unless connected
-	retired     bool
+	mu           sync.Mutex
+	queue        []*batch
+	queuedBytes  int
+	giant        bool // the queue holds one large frame, which is not counted
+	overflowed   bool // and Broken has yet to say so
+	idleSweeps   int
+	takenBatches int                     // from the queue, and being written
+	hangUp       context.CancelCauseFunc // nil unless connected
+	retired      bool
 	// flowing says that the link is connected, and its writer has not had to wait for the socket since
 	// it last took the queue. Only then may batches borrow.
 	flowing bool
@@ -61,7 +61,7 @@ func (l *link) enqueue(frame []byte, splices []wire.Splice) bool {
 	}
 	l.idleSweeps = 0
 	size := len(frame) + wire.SplicedBytes(splices)
-	if l.idle != nil && size <= writeNowBytes {
+	if l.idle != nil && size <= writeNowBytes && l.lane < Blocks {
 		l.writeNow(frame, splices)
 		return true
 	}
@@ -77,6 +77,10 @@ func (l *link) enqueue(frame []byte, splices []wire.Splice) bool {
 	}
 	if len(l.queue) == 0 {
 		l.signal()
+	}
+	if l.lane >= Blocks {
+		l.queue = append(l.queue, newBlocksBatch(frame, splices))
+		return true
 	}
 	if len(splices) > 0 && size > recordBytesMax {
 		b := newBatch(len(frame))
@@ -152,7 +156,7 @@ func (l *link) age() {
 func (l *link) writing() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.hangUp != nil && (l.busy || len(l.queue) > 0)
+	return l.hangUp != nil && l.takenBatches+len(l.queue) > 0
 }
 
 func (l *link) run() {
@@ -228,7 +232,9 @@ func (l *link) dial() (conn, error) {
 	defer cancel()
 	addr, sharer := splitAddress(l.addr)
 	h := hello{forFrames, l.id(), l.t.opts.Versions(), sharer}
-	if sharer != 0 {
+	if l.lane >= Blocks {
+		h.why = forBlocks
+	} else if sharer != 0 {
 		h.why = forSharer
 	}
 	c, err := dial(ctx, &l.t.dialer, l.t.keys.Load(), addr, h)
@@ -279,7 +285,7 @@ func (l *link) connect() (time.Duration, error) {
 func (l *link) setHangUp(f context.CancelCauseFunc) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.hangUp, l.busy, l.idle = f, false, nil
+	l.hangUp, l.takenBatches, l.idle = f, 0, nil
 	l.stopFlowing()
 }
 
@@ -300,9 +306,9 @@ func (l *link) pump(ctx context.Context, c conn) error {
 		err, idle := ctx.Err(), l.idleSweeps > idleSweeps
 		if err == nil {
 			taken, l.queue = l.queue, taken
-			l.queuedBytes, l.giant, l.busy, l.flowing = 0, false, len(taken) > 0, true
+			l.queuedBytes, l.giant, l.takenBatches, l.flowing = 0, false, len(taken), true
 		}
-		if l.idle = nil; err == nil && !l.busy && !idle {
+		if l.idle = nil; err == nil && l.takenBatches == 0 && !idle {
 			l.idle = &c
 		}
 		l.mu.Unlock()

@@ -57,7 +57,7 @@ func awaitStall(t *testing.T, from *peer, addr string) {
 	from.await(t, "the socket to fill", func() bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		return l.busy && !l.flowing
+		return l.takenBatches > 0 && !l.flowing
 	})
 }
 

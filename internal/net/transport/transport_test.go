@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/base/wire"
 )
 
 var secret = []byte("the secret of the test cluster")
@@ -42,6 +43,12 @@ func (p *peer) Receive(frames [][]byte, done func()) {
 	} else {
 		done()
 	}
+}
+
+func (p *peer) ReceivePooled(frame, buffer []byte, done func()) {
+	p.Receive([][]byte{bytes.Clone(frame)}, done)
+	clear(buffer)
+	wire.Return(buffer)
 }
 
 func (p *peer) Broken(_ string, refused bool) {

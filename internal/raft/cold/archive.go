@@ -114,10 +114,10 @@ func (a *Archive) Reader(n Name, pending func() []*Spill, entry func(index uint6
 	var read func(Piece) []byte
 	read = func(p Piece) []byte {
 		if p.Entry != 0 {
-			return chunk{0, entry(p.Entry)}.cut(p.Extent)
+			return chunk{data: entry(p.Entry)}.cut(p.Extent)
 		}
 		if !ahead.extent().Covers(p.Extent) {
-			ahead = chunk{p.From, a.files.read(n, Extent{p.From, max(p.To, p.From+readAheadBytes)}, anywhere).data}
+			ahead = chunk{address: p.From, data: a.files.read(n, Extent{p.From, max(p.To, p.From+readAheadBytes)}, anywhere).data}
 		}
 		// The files come last, since they may hold a dead era's bytes at a pending address.
 		for _, s := range pending() {

@@ -9,10 +9,10 @@ import (
 	"io/fs"
 	"path"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/drover-mq/drover/internal/base/disk"
+	"github.com/drover-mq/drover/internal/base/wire"
 )
 
 // Directory is inside the log's, so that the two are set aside together.
@@ -30,17 +30,22 @@ const (
 var (
 	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
 	errChecksum = errors.New("wrong checksum")
-
-	writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 )
 
 // chunk is whole blocks of data, and their place.
 type chunk struct {
-	address uint64
-	data    []byte
+	address  uint64
+	data     []byte
+	isSealed bool
 }
 
-func (c chunk) extent() Extent { return Extent{c.address, c.address + uint64(len(c.data))} }
+func (c chunk) extent() Extent {
+	if c.isSealed {
+		addresses, _ := SealedAddresses(c.data)
+		return Extent{c.address, c.address + addresses}
+	}
+	return Extent{c.address, c.address + uint64(len(c.data))}
+}
 
 // files maps the addresses of spaces to files. Its methods block, and are safe for
 // concurrent use, but only one at a time may change a given space.
@@ -110,16 +115,11 @@ type manner struct {
 
 // write makes some chunks durable, with one sync for each file.
 func (f *files) write(n Name, chunks []chunk, m manner) error {
-	if err := f.prepareDirectory(); err != nil {
-		return err
+	w := f.newWriter(n, m)
+	err := errors.Join(w.writeAll(chunks, false), w.syncAndClose())
+	if w.created {
+		err = errors.Join(err, f.fs.SyncDir(f.dir))
 	}
-	w := fileWriter{files: f, manner: m, name: n, open: map[string]disk.File{}, buffer: writeBuffers.Get().(*[]byte)}
-	defer writeBuffers.Put(w.buffer)
-	var err error
-	for i := 0; i < len(chunks) && err == nil; i++ {
-		err = w.write(chunks[i])
-	}
-	err = errors.Join(err, w.syncAndClose())
 	if err != nil {
 		f.namesDurable.Store(false)
 	}
@@ -147,70 +147,95 @@ func (f *files) prepareDirectory() error {
 	return err
 }
 
-// fileWriter is one call of files.write.
+// fileWriter writes to the files of one space. If it has created one, its caller syncs the directory.
 type fileWriter struct {
 	*files
 	manner
 	name        Name
-	open        map[string]disk.File
-	order       []string // the keys of open, since the simulator must not see a map's order
+	open        []openFile
 	created     bool
-	buffer      *[]byte
 	unsentBytes int // written since the last WriteBack
 }
 
-func (w *fileWriter) write(c chunk) error {
-	for len(c.data) > 0 {
-		size := min(uint64(len(c.data)), w.file(c.address).To-c.address, writeBlocksMax*BlockBytes)
-		blocks, address := (*w.buffer)[:0], c.address
-		for data := range slices.Chunk(c.data[:size], BlockBytes) {
-			blocks = binary.LittleEndian.AppendUint32(append(blocks, data...), checksum(w.name, address, data))
-			address += BlockBytes
-		}
-		*w.buffer = blocks
-		file, err := w.openOrCreate(w.path(w.name, c.address))
-		if err != nil {
-			return err
-		}
-		if _, err := file.WriteAt(blocks, w.offset(c.address)); err != nil {
-			return err
-		}
-		if w.unsentBytes += len(blocks); w.unsentBytes >= disk.SliceBytes {
-			if err := file.WriteBack(!w.atOnce); err != nil {
-				return err
-			}
-			w.unsentBytes = 0
-		}
-		c = chunk{address, c.data[size:]}
-	}
-	return nil
+type openFile struct {
+	disk.File
+	from uint64 // its first address
+	path string
 }
 
-func (w *fileWriter) openOrCreate(name string) (disk.File, error) {
-	if file := w.open[name]; file != nil {
-		return file, nil
+func (f *files) newWriter(n Name, m manner) *fileWriter {
+	return &fileWriter{files: f, manner: m, name: n}
+}
+
+// writeAll leaves the files open. If others' writes come before their sync, the device gets all of these meanwhile.
+func (w *fileWriter) writeAll(chunks []chunk, othersFollow bool) error {
+	if len(chunks) == 0 {
+		return nil
 	}
+	err := w.prepareDirectory()
+	for i := 0; i < len(chunks) && err == nil; i++ {
+		err = w.write(chunks[i])
+	}
+	if err == nil && othersFollow && w.unsentBytes > 0 {
+		err = w.open[len(w.open)-1].WriteBack(false)
+	}
+	return err
+}
+
+func (w *fileWriter) write(c chunk) (err error) {
+	for whole, at := c.extent(), c.address; at < whole.To && err == nil; {
+		from := at - c.address
+		to := min(whole.To, w.file(at).To, at+writeBlocksMax*BlockBytes) - c.address
+		if c.isSealed {
+			err = w.writeSealed(at, c.data[diskBytes(from):diskBytes(to)])
+		} else {
+			sealed := appendSealed(wire.Borrow(int(diskBytes(to - from)))[:0], w.name, at, c.data[from:to])
+			err = w.writeSealed(at, sealed)
+			wire.Return(sealed)
+		}
+		at = c.address + to
+	}
+	return err
+}
+
+func (w *fileWriter) writeSealed(address uint64, sealed []byte) error {
+	file, err := w.openOrCreate(address)
+	if err != nil {
+		return err
+	}
+	if _, err := file.WriteAt(sealed, w.offset(address)); err != nil {
+		return err
+	}
+	if w.unsentBytes += len(sealed); w.unsentBytes < disk.SliceBytes {
+		return nil
+	}
+	w.unsentBytes = 0
+	return file.WriteBack(!w.atOnce)
+}
+
+func (w *fileWriter) openOrCreate(address uint64) (disk.File, error) {
+	from := w.file(address).From
+	if i := slices.IndexFunc(w.open, func(o openFile) bool { return o.from == from }); i >= 0 {
+		return w.open[i].File, nil
+	}
+	name := w.path(w.name, address)
 	file, err := w.fs.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		w.created = true
 		file, err = w.fs.Create(name)
 	}
 	if err == nil {
-		w.open[name], w.order = file, append(w.order, name)
+		w.open = append(w.open, openFile{file, from, name})
 	}
 	return file, err
 }
 
 func (w *fileWriter) syncAndClose() (err error) {
-	for _, name := range w.order {
-		file := w.open[name]
-		if err = errors.Join(err, file.Sync(), file.CheckName(name)); w.uncached {
-			disk.DropCache(file)
+	for _, file := range w.open {
+		if err = errors.Join(err, file.Sync(), file.CheckName(file.path)); w.uncached {
+			disk.DropCache(file.File)
 		}
 		err = errors.Join(err, file.Close())
-	}
-	if w.created {
-		err = errors.Join(err, w.fs.SyncDir(w.dir))
 	}
 	return err
 }
@@ -232,27 +257,35 @@ const anywhere, device origin = false, true
 // read reads and checks the blocks that hold e.
 func (f *files) read(n Name, e Extent, o origin) reading {
 	blocks := e.Blocks()
-	buffer := make([]byte, diskBytes(blocks.Len()))
-	var r reading
-	for at := blocks.From; at < blocks.To; at = f.file(at).To {
-		end := min(f.file(at).To, blocks.To)
-		f.readFile(n, at, buffer[diskBytes(at-blocks.From):diskBytes(end-blocks.From)], o, &r)
-	}
-	// The data is moved down over the checksums, in place.
-	var damaged []Extent
-	for at := blocks.From; at < blocks.To; at += BlockBytes {
-		block := buffer[diskBytes(at-blocks.From):][:diskBlockBytes]
-		if binary.LittleEndian.Uint32(block[BlockBytes:]) != checksum(n, at, block[:BlockBytes]) {
-			damaged = append(damaged, Extent{at, at + BlockBytes})
-		}
-		copy(buffer[at-blocks.From:], block[:BlockBytes])
-	}
-	r.damaged = SetOf(damaged...)
+	sealed := make([]byte, diskBytes(blocks.Len()))
+	r := f.readInto(sealed, n, blocks, o)
 	if len(r.damaged) > 0 {
 		e.To = max(e.From, r.damaged[0].From)
+	}
+	r.data = Unseal(sealed)[e.From-blocks.From : e.To-blocks.From]
+	return r
+}
+
+// readSealed is read for whole blocks, and leaves them sealed, in a buffer from wire.Borrow.
+func (f *files) readSealed(n Name, blocks Extent) reading {
+	sealed := wire.Borrow(int(diskBytes(blocks.Len())))
+	r := f.readInto(sealed, n, blocks, anywhere)
+	if len(r.damaged) > 0 {
+		blocks.To = r.damaged[0].From
+	}
+	r.data = sealed[:diskBytes(blocks.Len())]
+	return r
+}
+
+// readInto fills a buffer with sealed blocks, and returns all of a reading but its data.
+func (f *files) readInto(sealed []byte, n Name, blocks Extent, o origin) (r reading) {
+	for at := blocks.From; at < blocks.To; at = f.file(at).To {
+		end := min(f.file(at).To, blocks.To)
+		f.readFile(n, at, sealed[diskBytes(at-blocks.From):diskBytes(end-blocks.From)], o, &r)
+	}
+	if r.damaged = unsound(n, blocks.From, sealed); len(r.damaged) > 0 {
 		r.fail(fmt.Errorf("%s: %w", f.path(n, r.damaged[0].From), errChecksum))
 	}
-	r.data = buffer[e.From-blocks.From : e.To-blocks.From]
 	return r
 }
 
@@ -275,6 +308,7 @@ func (f *files) readFile(n Name, address uint64, buffer []byte, o origin, r *rea
 	file, err := f.fs.OpenRead(f.path(n, address))
 	if err != nil {
 		r.fail(err)
+		clear(buffer)
 		return
 	}
 	defer file.Close()
@@ -285,8 +319,9 @@ func (f *files) readFile(n Name, address uint64, buffer []byte, o origin, r *rea
 		disk.SkipReadAhead(file)
 	}
 	offset := f.offset(address)
-	_, err = file.ReadAt(buffer, offset)
+	read, err := file.ReadAt(buffer, offset)
 	if err == nil || errors.Is(err, io.EOF) {
+		clear(buffer[read:])
 		return
 	}
 	// One bad sector fails the whole call. Its neighbours may be the only sound copies.
@@ -300,8 +335,17 @@ func (f *files) readFile(n Name, address uint64, buffer []byte, o origin, r *rea
 }
 
 // free gives back the room of all in some whole files that is not to be kept.
-func (f *files) free(n Name, within, keep Set) (err error) {
-	unlinked := false
+// A drained node promises that no power cut brings its data back, so it syncs the directory.
+func (f *files) free(n Name, within, keep Set) error {
+	unlinked, err := f.freeUnsynced(n, within, keep)
+	if unlinked {
+		err = errors.Join(err, unlessAbsent(f.fs.SyncDir(f.dir)))
+	}
+	return err
+}
+
+// freeUnsynced leaves that sync to its caller.
+func (f *files) freeUnsynced(n Name, within, keep Set) (unlinked bool, err error) {
 	for _, e := range within {
 		for at := e.From; at < e.To; at += f.span {
 			if keep.overlaps(f.file(at)) {
@@ -312,11 +356,7 @@ func (f *files) free(n Name, within, keep Set) (err error) {
 			err = errors.Join(err, unlessAbsent(f.fs.Remove(f.path(n, at))))
 		}
 	}
-	if unlinked {
-		// A drained node promises that no power cut brings its data back.
-		err = errors.Join(err, unlessAbsent(f.fs.SyncDir(f.dir)))
-	}
-	return err
+	return unlinked, err
 }
 
 func (f *files) punch(n Name, holes Set) error {

@@ -106,7 +106,7 @@ func (g *gathering) readSpace() {
 	var firstErr error
 	for i, span := range spans {
 		g.sources.ReadCold(span, func(data []byte, err error) {
-			if chunks[i] = (chunk{span.From, data}); i == 0 {
+			if chunks[i] = (chunk{address: span.From, data: data}); i == 0 {
 				firstErr = err
 			}
 			if awaited--; awaited == 0 {
@@ -130,7 +130,7 @@ func (g *gathering) readEntries() {
 			if !found {
 				return nil
 			}
-			return chunk{0, entries[i]}.cut(p.Extent)
+			return chunk{data: entries[i]}.cut(p.Extent)
 		}, err)
 	})
 }

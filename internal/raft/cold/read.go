@@ -10,8 +10,8 @@ import (
 // damaged block, and at least one byte. What one Spill wrote is cut short only by
 // damage. done never runs before Read returns.
 func (s *Space) Read(e Extent, done func(data []byte, err error)) {
-	p := s.pendingAt(e.From)
-	if p == nil || p.stuck && s.stored.overlaps(Extent{e.From, e.From + 1}) {
+	p := s.unwrittenAt(e.From)
+	if p == nil {
 		s.readStored(e, done)
 		return
 	}
@@ -22,6 +22,15 @@ func (s *Space) Read(e Extent, done func(data []byte, err error)) {
 		}
 		done(data, err)
 	})
+}
+
+// unwrittenAt returns the spill that the bytes at an address must be gathered from, or nil if they are to be read from a file.
+func (s *Space) unwrittenAt(address uint64) *pendingSpill {
+	p := s.pendingAt(address)
+	if p != nil && p.stuck && s.stored.overlaps(Extent{address, address + 1}) {
+		return nil
+	}
+	return p
 }
 
 // Readable returns the first run of blocks in e that Read is expected to succeed on.
@@ -66,6 +75,11 @@ func (s *Space) readStored(e Extent, done func(data []byte, err error)) {
 }
 
 func (s *Space) readFrom(o origin, e Extent, done func(data []byte, err error)) {
+	s.readWith(e, func(e Extent) reading { return s.store.files.read(s.name, e, o) }, done)
+}
+
+// readWith calls read off the loop, for the start of e that is stored, and notes the damage that it finds.
+func (s *Space) readWith(e Extent, read func(Extent) reading, done func(data []byte, err error)) {
 	st := s.store
 	run, stored := s.stored.find(e.From)
 	if !stored || e.From >= e.To {
@@ -78,7 +92,7 @@ func (s *Space) readFrom(o origin, e Extent, done func(data []byte, err error)) 
 	if st.options.OnRead != nil {
 		ended = st.options.OnRead(int(e.Len()))
 	}
-	st.loop.Go(func() { r = st.files.read(s.name, e, o) }, func() {
+	st.loop.Go(func() { r = read(e) }, func() {
 		ended()
 		st.stats.ReadBytes += uint64(diskBytes(e.Blocks().Len()))
 		if len(s.damaged) > 0 { // An error can pass.

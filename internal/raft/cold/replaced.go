@@ -124,11 +124,11 @@ func (s *Space) Remakable(e Extent) (run Extent, found bool) {
 	return run, found
 }
 
-// Remake passes done a run that Remakable has returned, which it makes from the entries that a snapshot replaced.
-func (s *Space) Remake(run Extent, done func(data []byte, err error)) {
+// Remake passes done a run that Remakable has returned, as ReadSealed would, which it makes from the entries that a snapshot replaced.
+func (s *Space) Remake(run Extent, done func(sealed []byte, err error)) {
 	if s.replaced != nil {
 		if i := slices.IndexFunc(s.replaced.Recipes, func(r *Spill) bool { return r.Blocks().Covers(run) }); i >= 0 {
-			s.gather(s.replaced.Recipes[i], run, done)
+			s.gather(s.replaced.Recipes[i], run, func(data []byte, err error) { done(s.Seal(run.From, data), err) })
 			return
 		}
 	}
@@ -156,7 +156,7 @@ func (f *files) copyTo(to *files, n Name, blocks Set) error {
 			blocks = blocks.Minus(r.damaged)
 			continue
 		}
-		if err := to.write(n, []chunk{{e.From, r.data}}, manner{uncached: true}); err != nil {
+		if err := to.write(n, []chunk{{address: e.From, data: r.data}}, manner{uncached: true}); err != nil {
 			return err
 		}
 		blocks = blocks.Minus(Set{e})

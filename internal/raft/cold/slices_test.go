@@ -50,7 +50,7 @@ func TestTheDeviceIsGivenASliceAtATime(t *testing.T) {
 	for _, chunkBlocks := range []int{1, blocks} {
 		var chunks []chunk
 		for data := range slices.Chunk(make([]byte, blocks*BlockBytes), chunkBlocks*BlockBytes) {
-			chunks = append(chunks, chunk{uint64(len(chunks) * len(data)), data})
+			chunks = append(chunks, chunk{address: uint64(len(chunks) * len(data)), data: data})
 		}
 		for m, want := range map[manner]int{{}: disk.SliceBytes, {atOnce: true}: blocks * diskBlockBytes} {
 			d := &watchedDisk{FS: memdisk.New()}
@@ -64,7 +64,7 @@ func TestTheDeviceIsGivenASliceAtATime(t *testing.T) {
 // The kernel reports a failed write once, so the sync that follows succeeds.
 func TestAFailedWriteBackFailsTheWrite(t *testing.T) {
 	d := &watchedDisk{FS: memdisk.New(), writeBackErr: syscall.EIO}
-	if err := d.files().write(testName, []chunk{{0, make([]byte, writeBlocksMax*BlockBytes)}}, manner{}); !errors.Is(err, syscall.EIO) {
+	if err := d.files().write(testName, []chunk{{data: make([]byte, writeBlocksMax*BlockBytes)}}, manner{}); !errors.Is(err, syscall.EIO) {
 		t.Errorf("the write gave %v", err)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
 	"github.com/drover-mq/drover/internal/base/sched"
 	"github.com/drover-mq/drover/internal/base/trust"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
@@ -134,11 +135,12 @@ type cluster struct {
 	nodes      []*node
 	a, b, c, d *node
 	departing  ident.Node
+	version    version.Number
 }
 
 // newCluster returns one with a backlog.
 func newCluster(t testing.TB, seed uint64) *cluster {
-	c := &cluster{TB: t, World: virtual.NewWorld(seed)}
+	c := &cluster{TB: t, World: virtual.NewWorld(seed), version: version.Supported.Newest}
 	c.net = memnet.New(c.World)
 	for i := range 4 {
 		c.nodes = append(c.nodes, &node{addr: fmt.Sprint("n", i), disk: memdisk.New()})
@@ -188,7 +190,7 @@ func (c *cluster) start(n *node) {
 	})
 	c.must(host.Start(multiraft.ReadSaved(log, 8<<10)))
 	n.port, n.Service = port, New(n.loop, mesh, log, host, Options{
-		Departing: func(id ident.Node) bool { return id == c.departing }, ChunkBlocks: 4,
+		Departing: func(id ident.Node) bool { return id == c.departing }, ChunkBlocks: 4, Version: func() version.Number { return c.version },
 		Scheduler: sched.New(n.loop, func() sched.Delays { return sched.Delays{} }), Health: health.NewMonitor(n.addr, quiet), Log: quiet,
 	})
 	n.Limit(n.limit)

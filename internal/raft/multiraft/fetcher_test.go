@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/sched"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/raft/fill"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
@@ -22,6 +23,7 @@ func init() {
 		quiet := slog.New(slog.DiscardHandler)
 		return fetcher{fill.New(l, mesh, log, h, fill.Options{
 			Scheduler: sched.New(l, func() sched.Delays { return sched.Delays{} }),
+			Version:   func() version.Number { return version.Supported.Newest },
 			Departing: func(ident.Node) bool { return false }, Health: health.NewMonitor("", quiet), Log: quiet,
 		})}
 	}

@@ -87,6 +87,15 @@ func (n network) Receive(frames [][]byte, done func()) {
 	})
 }
 
+func (n network) ReceivePooled(frame, buffer []byte, done func()) {
+	n.loop.Do(func() {
+		defer done()
+		if mesh := n.core.Mesh; mesh != nil {
+			mesh.ReceivePooled(frame, buffer)
+		}
+	})
+}
+
 func (n network) Broken(addr string, refused bool) {
 	n.loop.Post(func() { n.core.Mesh.Broken(addr, refused) })
 }

@@ -49,6 +49,7 @@ type route struct {
 // Receiver is the part of a peer.Mesh that a network calls.
 type Receiver interface {
 	Receive(frame []byte)
+	ReceivePooled(frame, buffer []byte)
 	Broken(addr string, refused bool)
 }
 
@@ -104,14 +105,31 @@ func (p *Port) Send(addr string, lane transport.Lane, frame []byte, splices []wi
 		return
 	}
 	n.arrival[r] = max(n.arrival[r], p.sentBy+n.Delay(p.addr, addr))
-	n.world.After(n.arrival[r]-n.world.Now(), func() {
+	flight := n.arrival[r] - n.world.Now()
+	if lane == transport.Blocks {
+		flight += n.Delay(p.addr, addr) // So that such frames overtake each other.
+	}
+	n.world.After(flight, func() {
 		checkUnchanged(frame, splices)
+		receive := func(r Receiver) { r.Receive(frame) }
+		if lane == transport.Blocks {
+			receive = throughPool(frame, splices[0].Data)
+		}
 		if to := n.ports[addr]; to != nil && !to.closed && (n.Reject == nil || !n.Reject(p.addr, addr)) {
-			to.post(func(r Receiver) { r.Receive(frame) })
+			to.post(receive)
 		} else {
 			p.post(func(r Receiver) { r.Broken(addr, true) })
 		}
 	})
+}
+
+// throughPool treats the buffers of a frame of blocks as a real link does, so that whoever uses one too long finds other bytes in it.
+func throughPool(frame, sent []byte) (receive func(Receiver)) {
+	clear(sent)
+	wire.Return(sent)
+	buffer := wire.Borrow(len(frame))
+	copy(buffer, frame)
+	return func(r Receiver) { r.ReceivePooled(buffer, buffer) }
 }
 
 // occupy gives a frame its time on a capped connection, and reports false if there is no room for it.

@@ -76,13 +76,16 @@ func (m *meter) sample(applied uint64, stats queue.Stats) {
 }
 
 func (m *meter) demand(bytes int64) demand {
-	if m.work.samples < samplesMin {
+	if !m.isKnown() {
 		return demand{bytes: bytes, load: meta.UnknownLoad}
 	}
 	// A queue grows only if it has for a while, and still does.
 	growth := min(m.backlog.PerSecond, m.backlog.latest)
 	return demand{bytes, int64(growth * growthHorizon.Seconds()), int64(m.work.PerSecond)}
 }
+
+func (m *meter) isKnown() bool { return m.work.samples >= samplesMin }
+func (m *meter) isBusy() bool  { return m.isKnown() && m.work.PerSecond >= lightLoad }
 
 // isStill reports whether further samples of an idle queue would change nothing.
 func (m *meter) isStill() bool {
@@ -99,6 +102,7 @@ func (s *Steward) measure() {
 		s.reserve(w, g, 0) // Consumers may have made it smaller.
 		m := &w.meter
 		m.sample(g.Applied(), stats)
+		s.shedIfBusy(w)
 		if m.demand(g.Bytes()).differs(m.reported) {
 			s.feed.Changed(w.id)
 		} else if w.isIdle(g) {

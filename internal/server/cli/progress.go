@@ -76,9 +76,18 @@ func (p *progress) rates() (copies, bytes float64) {
 	if len(p.samples) < 2 {
 		return 0, 0
 	}
-	first, last := p.samples[0], p.samples[len(p.samples)-1]
-	seconds := max(last.at.Sub(first.at), time.Millisecond).Seconds()
-	return max(0, float64(first.copies-last.copies)/seconds), max(0, float64(first.bytes-last.bytes)/seconds)
+	return p.rate(func(s sample) int64 { return int64(s.copies) }), p.rate(func(s sample) int64 { return s.bytes })
+}
+
+// rate is how fast a figure has fallen since its peak. A drain's first status comes before its plan, and has nothing to copy.
+func (p *progress) rate(figure func(sample) int64) float64 {
+	peak, last := p.samples[0], p.samples[len(p.samples)-1]
+	for _, s := range p.samples {
+		if figure(s) > figure(peak) {
+			peak = s
+		}
+	}
+	return float64(figure(peak)-figure(last)) / max(last.at.Sub(peak.at), time.Millisecond).Seconds()
 }
 
 // remaining estimates by copies and by bytes, and believes the later of the

@@ -86,7 +86,9 @@ func (r *run) move(ctx context.Context) error {
 	if r.scenario.Load.Backlog.Flow > 0 {
 		defer r.watchGrowth(ctx)()
 	}
-	r.profile(ctx, "move", r.options.ProfileFor)
+	if !r.scenario.does("await-joined") {
+		r.profile(ctx, "move", r.options.ProfileFor)
+	}
 	_, err := r.measure(ctx, "move", func() error {
 		defer func(began time.Time) { r.moveTook = time.Since(began) }(time.Now())
 		for _, e := range r.scenario.Events {
@@ -207,11 +209,15 @@ func (r *run) add(_ context.Context, s step) error {
 	return nil
 }
 
-// awaitJoined waits until the nodes that were added are ready, and leaves that time out of done_s.
+// awaitJoined waits until the nodes that were added are ready, or are already being filled, and leaves that time out of done_s.
 func (r *run) awaitJoined(ctx context.Context, _ step) error {
-	isJoining := func(n *cluster.Node) bool { return n.API().Ready(ctx) != nil }
+	isJoining := func(n *cluster.Node) bool {
+		err := n.API().Ready(ctx)
+		return err != nil && !strings.Contains(err.Error(), "receiving a backlog")
+	}
 	err := r.await(ctx, func(goal) bool { return !slices.ContainsFunc(r.Nodes()[r.Config.Nodes:], isJoining) })
 	r.watcher.change(func(g *goal) { g.intendedAt = r.Engine.Now() })
+	r.profile(ctx, "move", r.options.ProfileFor)
 	return err
 }
 

@@ -38,7 +38,7 @@ func stage(t *testing.T, seeds uint64, nodes, racks int, script func(scene), set
 		err := c.play(func() {
 			c.found(shape{
 				nodes: nodes, racks: racks, netDelay: 500 * time.Microsecond, diskDelay: time.Millisecond,
-				config: core.Config{SegmentBytes: cmp.Or(c.shape.config.SegmentBytes, 64<<10), CacheBytes: 16 << 10, CheckpointBytes: 4 << 10, FileBlocks: 32, ChunkBlocks: 8},
+				config: core.Config{SegmentBytes: cmp.Or(c.shape.config.SegmentBytes, 64<<10), CacheBytes: 16 << 10, CheckpointBytes: 4 << 10, FileBlocks: 32, ChunkBlocks: 8, TransferBytes: c.shape.config.TransferBytes},
 			})
 			c.awaitRest(time.Minute)
 			q := c.declareNow("q", nil)

@@ -172,7 +172,8 @@ func (c *cluster) chooseShape() shape {
 	}
 	// With little memory, publishes and deliveries often have to wait for their turn.
 	s.config.Plan = core.PlanMemory([]int64{0, 64 << 10, 1 << 20}[s.storm%3])
-	s.config.Plan.Catalog = 0 // Clients expect every declaration to succeed.
+	s.config.TransferBytes = []int64{0, 1}[s.storm/3%2] // So that small backlogs move leaders too.
+	s.config.Plan.Catalog = 0                           // Clients expect every declaration to succeed.
 	return s
 }
 

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,7 +25,7 @@ func (d osFS) Remove(name string) error {
 	if unix.Lstat(d.path(name), &before) != nil || before.Mode&unix.S_IFMT != unix.S_IFREG || before.Nlink != 1 || before.Blocks*statBlockBytes <= freeSliceBytes {
 		return os.Remove(d.path(name))
 	}
-	f, err := os.OpenFile(d.path(name), os.O_WRONLY, 0)
+	f, err := unlessHung(func() (*os.File, error) { return os.OpenFile(d.path(name), os.O_WRONLY, 0) })
 	if err != nil {
 		return os.Remove(d.path(name))
 	}
@@ -36,9 +37,33 @@ func (d osFS) Remove(name string) error {
 		return err
 	}
 	if unix.Fstat(int(f.Fd()), &after) == nil && after.Nlink == 0 {
-		_ = freeInSlices(0, after.Size, func(offset, length int64) error { return f.Truncate(after.Size - offset - length) })
+		_ = freeInSlices(0, after.Size, func(offset, length int64) error {
+			_, err := unlessHung(func() (*os.File, error) { return f, f.Truncate(after.Size - offset - length) })
+			return err
+		})
 	}
 	return nil
+}
+
+// hungAfter is far longer than a slow device takes to free a slice.
+const hungAfter = 2 * time.Second
+
+// unlessHung gives up on a call that the kernel makes wait for all reads of the file, since one of those may hang
+// for good. The collector closes a file that comes late.
+func unlessHung(call func() (*os.File, error)) (*os.File, error) {
+	var f *os.File
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		f, err = call()
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return f, err
+	case <-time.After(hungAfter):
+		return nil, os.ErrDeadlineExceeded
+	}
 }
 
 const statBlockBytes = 512

@@ -1,6 +1,16 @@
 package controller
 
-import "github.com/drover-mq/drover/internal/control/meta"
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// resumeWait outlasts the restart of a process or of a container. Another target would have to fetch everything from the start.
+const resumeWait = 15 * time.Second
+
+// mayResume reports whether a node went down while it was fetching, and is still waited for.
+func (n *node) mayResume() bool { return n.Down && n.vitals.FetchIsActive && !n.isOverdue }
 
 // noteOutages runs on every voter, so that the time until repair does not start again with each leader.
 func (m *Machine) noteOutages(outcomes []meta.Outcome) {
@@ -22,7 +32,7 @@ func (r *roster) isDueForRepair(n *node) bool {
 	return now-n.downSince >= after || known && now-markedAt >= after && now-n.downSince >= stragglerWait
 }
 
-// noteAbsences marks the nodes that lose their seat among the metadata's voters, and reports whether that has changed.
+// noteAbsences marks the nodes that lose their seat among the metadata's voters, or the copies that they were fetching, and reports whether that has changed.
 // Nothing that holds back the repair of queues keeps a seat: see journal/metadata-seats.md. Only a dispute does,
 // since a second history must not make good the voters that it loses.
 func (r *roster) noteAbsences() (changed bool) {
@@ -30,6 +40,9 @@ func (r *roster) noteAbsences() (changed bool) {
 	for _, n := range r.nodes {
 		if absent := n.Down && now-n.downSince >= r.c.opts.AbsentAfter && now >= n.disputedUntil; absent != n.absent {
 			n.absent, changed = absent, changed || !n.Unwanted()
+		}
+		if isOverdue := n.Down && now-n.downSince >= resumeWait; isOverdue != n.isOverdue {
+			n.isOverdue, changed = isOverdue, changed || isOverdue && n.vitals.FetchIsActive
 		}
 	}
 	return changed

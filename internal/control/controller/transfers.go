@@ -13,12 +13,8 @@ import (
 // A queue whose other two copies are on quiet machines confirms as quickly as ever, whatever its third is doing. So each plan
 // names the machines that send or receive a backlog, and those lead no busy queue meanwhile. See journal/bytes-off-the-confirm-path.md.
 
-const (
-	// transferBytesMin takes about a second to move. Less is over before handing leaders away and back could pay.
-	transferBytesMin = 256 << 20
-	// At most one in receiversOneIn of the staying machines is spared, or the others would have too much to lead.
-	receiversOneIn = 3
-)
+// At most one in receiversOneIn of the staying machines is spared, or the others would have too much to lead.
+const receiversOneIn = 3
 
 // haul is what a plan leaves a machine to do, in bytes, and what it holds.
 type haul struct{ in, out, held int64 }
@@ -62,7 +58,7 @@ func hauls(queues []placement.Queue, moves []placement.Move) map[ident.Machine]*
 }
 
 // transfersAfter returns the transfers that follow from a plan. One that has begun lasts until its last byte has moved.
-func transfersAfter(before meta.Transfers, nodes []placement.Node, all map[ident.Machine]*haul) (next meta.Transfers) {
+func transfersAfter(before meta.Transfers, nodes []placement.Node, all map[ident.Machine]*haul, bytesMin int64) (next meta.Transfers) {
 	staying, live := ident.Machines{}, map[ident.Machine]ident.Node{}
 	for _, n := range nodes {
 		if n.Down {
@@ -80,7 +76,7 @@ func transfersAfter(before meta.Transfers, nodes []placement.Node, all map[ident
 			bytes = h.in
 		}
 		t, hasBegun := before.Of(n)
-		if !isLive || bytes == 0 || bytes < transferBytesMin && !hasBegun {
+		if !isLive || bytes == 0 || bytes < bytesMin && !hasBegun {
 			continue
 		}
 		if staying[machine] {
@@ -97,7 +93,7 @@ func transfersAfter(before meta.Transfers, nodes []placement.Node, all map[ident
 
 // setTransfers tells every node at once, so that they are ahead of the plan's records, and no leader goes to a receiver and back.
 func (p *publisher) setTransfers(next meta.Transfers) {
-	if p.state.Moves.MovesPaused || p.state.Upgrade.Active < version.Sixth {
+	if p.state.Upgrade.Active < version.Sixth {
 		next = nil
 	}
 	if !slices.Equal(next, p.transfers) {
@@ -105,4 +101,12 @@ func (p *publisher) setTransfers(next meta.Transfers) {
 		p.clusterChanged()
 		p.flushCluster()
 	}
+}
+
+// transfersInForce has none while moves are paused. They return in the same update that resumes those.
+func (p *publisher) transfersInForce() meta.Transfers {
+	if p.state.Moves.MovesPaused {
+		return nil
+	}
+	return p.transfers
 }

@@ -382,8 +382,8 @@ type Vitals struct {
 	Bytes                    int64
 	// MissingBytes is all that its voters still have to fetch. Bytes does not include it.
 	MissingBytes int64
-	// FetchIsStuck and FetchIsFast describe how it fetches the messages of its new copies: see fill.Service.Progress.
-	FetchIsStuck, FetchIsFast bool `cbor:",omitempty"`
+	// These describe how it fetches the messages of its new copies: see fill.Service.Progress.
+	FetchIsStuck, FetchIsFast, FetchIsActive bool `cbor:",omitempty"`
 	// HoldsMetadata says that it has a copy of the metadata, which Copies does not count.
 	HoldsMetadata bool
 	// The disk's alarm starts when only DiskReserveBytes are free.

@@ -81,7 +81,7 @@ func (n *Node) absorb(o Node) {
 	n.DiskBytes, n.ReserveBytes, n.OtherBytes = max(n.DiskBytes, o.DiskBytes), max(n.ReserveBytes, o.ReserveBytes), max(used-own(n), 0)
 	n.LogGrowthBytes, n.ClientLoad = n.LogGrowthBytes+o.LogGrowthBytes, n.ClientLoad+o.ClientLoad
 	n.Closed, n.Full, n.Erasing = n.Closed || o.Closed, n.Full || o.Full, n.Erasing || o.Erasing
-	n.Slow, n.Loading = n.Slow || o.Slow, n.Loading && o.Loading
+	n.Slow, n.Loading, n.Resuming = n.Slow || o.Slow, n.Loading && o.Loading, n.Resuming || o.Resuming
 	n.Spared, n.Bare = n.Spared && o.Bare, n.Bare && o.Bare
 }
 

@@ -90,7 +90,7 @@ func (c *cluster) unfit(q *queue) (unfit set) {
 		}
 	}
 	for _, m := range q.members.all() {
-		if c.nodes[m].Down && (leaving || !q.holders.has(m)) {
+		if n := &c.nodes[m]; n.Down && (leaving || !q.holders.has(m)) && !(n.Resuming && q.bulky()) {
 			unfit.add(m)
 		}
 	}

@@ -8,7 +8,7 @@ import "time"
 const (
 	// stuckAfter is how long a node may wait for answers or for its disk, and store nothing. It outlasts one lost request.
 	stuckAfter = patience + time.Second
-	// A node is fast for fastLasts after a second in which it has stored fastBytes.
+	// A node is fast for fastLasts after a second in which it has stored fastBytes, and active for as long after it has stored anything.
 	fastBytes = 32 << 20
 	fastLasts = 5 * time.Second
 )
@@ -18,16 +18,16 @@ type gauge struct {
 	// waitingSince is zero unless every review since then has found work in flight, and nothing has been stored.
 	waitingSince time.Duration
 	// bytes have been stored since countedFrom.
-	bytes       int
-	countedFrom time.Duration
-	fastUntil   time.Duration
+	bytes                  int
+	countedFrom            time.Duration
+	fastUntil, activeUntil time.Duration
 }
 
 func (g *gauge) stored(bytes int, now time.Duration) {
 	if now-g.countedFrom > time.Second {
 		g.bytes, g.countedFrom = 0, now
 	}
-	g.bytes, g.waitingSince = g.bytes+bytes, 0
+	g.bytes, g.waitingSince, g.activeUntil = g.bytes+bytes, 0, now+fastLasts
 	if g.bytes >= fastBytes {
 		g.fastUntil = now + fastLasts
 	}
@@ -49,3 +49,6 @@ func (g *gauge) read(waitMax, now time.Duration) (isStuck, isFast bool) {
 func (s *Service) Progress() (isStuck, isFast bool) {
 	return s.gauge.read(s.mesh.Strain().Stretch(stuckAfter), s.loop.Now())
 }
+
+// IsActive reports whether this node has lately stored something that it fetched.
+func (s *Service) IsActive() bool { return s.loop.Now() < s.gauge.activeUntil }

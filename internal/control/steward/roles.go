@@ -14,9 +14,9 @@ import (
 type fitness uint8
 
 const (
-	slow fitness = iota
+	ailing fitness = iota
 	transferring
-	fit
+	sound
 )
 
 func (s *Steward) shouldLeadViewed(n ident.Node) bool {
@@ -28,21 +28,21 @@ func (s *Steward) shouldLeadViewed(n ident.Node) bool {
 		return s.fitnessViewed(other) > own && s.mesh.Alive(other) && s.mayLeadViewed(other)
 	}
 	// A poor leader is better than a move that waits.
-	return own == fit || !slices.ContainsFunc(s.viewed.group.record.Desired, isBetter)
+	return own == sound || !slices.ContainsFunc(s.viewed.group.record.Desired, isBetter)
 }
 
 func (s *Steward) fitnessViewed(n ident.Node) fitness {
 	switch w := s.viewed.group; {
 	case s.isSlowViewed(n):
-		return slow
+		return ailing
 	case w.id == ident.MetaGroup || s.cluster == nil || !s.cluster.Transfers.Has(n):
-		return fit
+		return sound
 	case w.meter.isBusy():
 		return transferring
 	case n != s.mesh.Self() && !w.meter.isKnown():
 		return transferring // A new leader has yet to measure the queue, and so leaves it where it is.
 	}
-	return fit
+	return sound
 }
 
 // shedIfBusy has a queue looked at again, if its meter now shows that it should not be led from here.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -14,7 +15,9 @@ import (
 // JSON decoders change some input without an error. These checks refuse such input where a person has typed it.
 
 // jsonEscape matches a surrogate pair, a lone surrogate (its group), or the start of any other escape.
-var jsonEscape = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.`)
+var jsonEscape = regexp.MustCompile(`^(?i:\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\(?s:.?))`)
+
+const escapeBytesMax = len(`\ud800\udc00`)
 
 // CheckJSONText refuses JSON in whose strings a decoder would replace something by U+FFFD.
 func CheckJSONText(text []byte) error {
@@ -22,10 +25,12 @@ func CheckJSONText(text []byte) error {
 		return errors.New("the text is not UTF-8")
 	}
 	for at := 0; ; {
-		found := jsonEscape.FindSubmatchIndex(text[at:])
-		if found == nil {
+		next := bytes.IndexByte(text[at:], '\\')
+		if next < 0 {
 			return nil
 		}
+		at += next
+		found := jsonEscape.FindSubmatchIndex(text[at:min(at+escapeBytesMax, len(text))])
 		if found[2] >= 0 {
 			return fmt.Errorf("%s is only half of a character", text[at+found[2]:at+found[3]])
 		}
@@ -38,45 +43,60 @@ func CheckJSONText(text []byte) error {
 func CheckJSON(text []byte) error { return checkJSON(text, checkJSONNumber) }
 
 // CheckJSONDocument is CheckJSON for a document whose numbers need not fit a Table.
-func CheckJSONDocument(text []byte) error {
-	return checkJSON(text, func(string) error { return nil })
-}
+func CheckJSONDocument(text []byte) error { return checkJSON(text, nil) }
 
 func checkJSON(text []byte, checkNumber func(string) error) error {
-	if err := json.Unmarshal(text, new(json.RawMessage)); err != nil { // This also bounds the depth.
-		return err
+	if !json.Valid(text) { // This also bounds the depth.
+		return json.Unmarshal(text, new(json.RawMessage))
 	}
 	if err := CheckJSONText(text); err != nil {
 		return err
 	}
-	d := json.NewDecoder(bytes.NewReader(text))
-	d.UseNumber()
-	return checkJSONValue(d, checkNumber)
+	return checkJSONValue(&jsonScanner{rest: text}, checkNumber)
 }
 
 // checkJSONValue reads the next value of valid JSON.
-func checkJSONValue(d *json.Decoder, checkNumber func(string) error) error {
-	token, _ := d.Token()
-	if n, ok := token.(json.Number); ok {
-		return checkNumber(string(n))
+func checkJSONValue(s *jsonScanner, checkNumber func(string) error) error {
+	first := s.next()
+	if isNumber := first[0] == '-' || '0' <= first[0] && first[0] <= '9'; isNumber && checkNumber != nil {
+		return checkNumber(string(first))
 	}
-	if _, nests := token.(json.Delim); !nests {
+	if first[0] != '{' && first[0] != '[' {
 		return nil
 	}
-	for keys := map[json.Token]bool{}; d.More(); {
-		if token == json.Delim('{') {
-			key, _ := d.Token()
-			if keys[key] {
+	var keys jsonKeys
+	for !s.closes() {
+		if first[0] == '{' {
+			if key := unquoteJSON(s.next()); keys.add(key) {
 				return fmt.Errorf("the key %.100q is given twice", key)
 			}
-			keys[key] = true
 		}
-		if err := checkJSONValue(d, checkNumber); err != nil {
+		if err := checkJSONValue(s, checkNumber); err != nil {
 			return err
 		}
 	}
-	_, err := d.Token()
-	return err
+	return nil
+}
+
+// jsonKeys is the keys of one object. Most have so few that a map would take longer than all else.
+type jsonKeys struct {
+	few   [8][]byte
+	count int
+	more  map[string]bool
+}
+
+func (k *jsonKeys) add(key []byte) (isRepeated bool) {
+	isRepeated = k.more[string(key)] || slices.ContainsFunc(k.few[:k.count], func(other []byte) bool { return bytes.Equal(key, other) })
+	switch {
+	case k.count < len(k.few):
+		k.few[k.count] = key
+		k.count++
+	case k.more == nil:
+		k.more = map[string]bool{string(key): true}
+	default:
+		k.more[string(key)] = true
+	}
+	return isRepeated
 }
 
 // checkJSONNumber accepts a float's shortest digits, and also its own digits at any greater length, as printf gives them.
@@ -102,13 +122,23 @@ func significantDigits(number string) string {
 	return strings.Trim(strings.Replace(mantissa, ".", "", 1), "-0")
 }
 
-// longDigits finds every integer of more than 64 bits.
-var longDigits = regexp.MustCompile(`[0-9]{19}`)
+// hasLongDigits is true of any text with an integer of more than 64 bits.
+func hasLongDigits(text []byte) bool {
+	digits := 0
+	for _, c := range text {
+		if digits++; c < '0' || c > '9' {
+			digits = 0
+		} else if digits == 19 {
+			return true
+		}
+	}
+	return false
+}
 
 // CheckJSONIntegers refuses valid JSON with an integer that a Table would round. Unlike CheckJSON
 // it takes one that is a float's digits, since the first release exports large floats in that form.
 func CheckJSONIntegers(text []byte) error {
-	if !longDigits.Match(text) {
+	if !hasLongDigits(text) {
 		return nil
 	}
 	d := json.NewDecoder(bytes.NewReader(text))

@@ -19,6 +19,9 @@ func (t *Table) UnmarshalJSON(b []byte) error {
 	if string(b) == "[]" { // how old RabbitMQ versions export an empty table
 		return nil
 	}
+	if string(b) == "{}" {
+		return nil
+	}
 	var object map[string]any
 	d := json.NewDecoder(bytes.NewReader(b))
 	d.UseNumber()

@@ -14,6 +14,8 @@ type figuresForm uint8
 const (
 	// uncounted has no bytes.
 	uncounted figuresForm = iota
+	// newborn has none either: all figures are known to be zero.
+	newborn
 	// atRest is what meta.AppendFigures gave, as it came in the report of a shelf.
 	atRest
 	// inUse has the demand and the meters before that.
@@ -36,6 +38,8 @@ func appendFigures(b []byte, f *figures) (figuresForm, []byte) {
 
 func (form figuresForm) read(b []byte) (f figures) {
 	switch form {
+	case newborn:
+		f.counted = true
 	case atRest:
 		f.counted = true
 		f.bytes, f.stats = meta.ReadFigures(b)

@@ -22,7 +22,8 @@ func TestNewQueuesShareTheirNodesOnlyInAStorm(t *testing.T) {
 	runs := func(queues int, pause time.Duration) (count int) {
 		var last []ident.Node
 		for i := range queues {
-			members := declarer.initialMembers(meta.DeclareQueue{VHost: "/", Name: fmt.Sprint("new", i), Durable: true}, 0)
+			c := meta.DeclareQueue{VHost: "/", Name: fmt.Sprint("new", i), Durable: true}
+			members := declarer.initialMembers(c, new(d.m.state.Resolve(c)), 0)
 			if !slices.Equal(members, last) {
 				count, last = count+1, members
 			}

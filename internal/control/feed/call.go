@@ -271,7 +271,7 @@ func (c *Client) Do(cmd meta.Command, done func(meta.Result, error)) { c.DoIf(cm
 func (c *Client) DoIf(cmd meta.Command, wanted func() error, done func(meta.Result, error)) {
 	switch cmd := cmd.(type) {
 	case meta.Import:
-		c.doImport(cmd.Split(), meta.Result{}, wanted, done)
+		(&importCall{c: c, parts: cmd.Split(), wanted: wanted, done: done}).advance()
 	case meta.DeleteQueue:
 		c.Forget(cmd.Group)
 		c.do(cmd, wanted, done)
@@ -286,6 +286,10 @@ func (c *Client) do(cmd meta.Command, wanted func() error, done func(meta.Result
 		done(meta.Result{}, meta.Errorf(meta.Invalid, "%v", err))
 		return
 	}
+	c.doEncoded(cmd, b, wanted, done)
+}
+
+func (c *Client) doEncoded(cmd meta.Command, b []byte, wanted func() error, done func(meta.Result, error)) {
 	if len(b) > protocol.CommandBytesMax {
 		done(meta.Result{}, meta.Errorf(meta.Invalid, "the request is larger than %d bytes (%w)", protocol.CommandBytesMax, health.RequestBytes))
 		return
@@ -321,27 +325,4 @@ func onBehalfOf(cmd meta.Command) (vhost string) {
 		return "\x00declarers"
 	}
 	return ""
-}
-
-func (c *Client) doImport(parts []meta.Import, total meta.Result, wanted func() error, done func(meta.Result, error)) {
-	if len(parts) == 0 {
-		done(total, nil)
-		return
-	}
-	if smaller := parts[0].Refine(); len(smaller) > 1 {
-		c.doImport(append(smaller, parts[1:]...), total, wanted, done)
-		return
-	}
-	c.do(parts[0], wanted, func(r meta.Result, err error) {
-		if meta.KindOf(err) == meta.Incomplete { // The part was applied, so the rest follows.
-			c.doImport(parts[1:], total, wanted, func(total meta.Result, later error) { done(total, cmp.Or(later, err)) })
-			return
-		}
-		if err != nil {
-			done(total, err)
-			return
-		}
-		total.Changed, total.Skipped = total.Changed || r.Changed, append(total.Skipped, r.Skipped...)
-		c.doImport(parts[1:], total, wanted, done)
-	})
 }

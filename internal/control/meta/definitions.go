@@ -18,13 +18,19 @@ const (
 // Split cuts an import into commands of a bounded number of items, to be applied in order.
 func (c Import) Split() []Import { return c.split(importItemsMax) }
 
-// Refine cuts one of those again, if its items are large. It is apart from Split because it encodes.
-func (c Import) Refine() []Import {
-	b, _ := EncodeCommand(c) // An error shows when it is sent.
-	if len(b) <= importBytesMax {
+// MayOverlap reports whether the next of those commands may be sent before this one is answered. Both then have only queues, or only bindings.
+func (c Import) MayOverlap(next Import) bool {
+	a, b := &c.Definitions, &next.Definitions
+	hasQueues := len(a.Queues) > 0 && len(b.Queues) > 0
+	return hasQueues || len(a.Bindings) > 0 && len(b.Bindings) > 0 && len(a.Exchanges)+len(b.Exchanges) == 0
+}
+
+// Refine cuts one of those again, if its items are large. It takes the size of its encoding.
+func (c Import) Refine(encodedBytes int) []Import {
+	if encodedBytes <= importBytesMax {
 		return []Import{c}
 	}
-	return c.split(max(1, len(c.split(1))*importBytesMax/len(b)))
+	return c.split(max(1, len(c.split(1))*importBytesMax/encodedBytes))
 }
 
 func (c Import) split(itemsMax int) []Import {
@@ -129,24 +135,27 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 		return total, err
 	}
 	defer s.noteImport(c)
-	try := func(what string, cmd Command) *Error {
+	try := func(what func() string, cmd Command) *Error {
 		r, err := c.under(cmd).apply(s)
-		if err == nil {
+		if err == nil && !r.Changed {
 			err = s.conflict(cmd, r)
 		}
 		if err != nil {
-			total.Skipped = append(total.Skipped, what+": "+err.Text)
+			total.Skipped = append(total.Skipped, what()+": "+err.Text)
 		}
 		total.Changed = total.Changed || r.Changed
 		return err
 	}
-	in := func(kind, name, vhost string) string { return fmt.Sprintf("%s '%s' in vhost '%s'", kind, name, vhost) }
+	in := func(kind, name, vhost string) func() string {
+		return func() string { return fmt.Sprintf("%s '%s' in vhost '%s'", kind, name, vhost) }
+	}
+	named := func(kind, name string) func() string { return func() string { return kind + " '" + name + "'" } }
 	d := c.Definitions
 	for _, name := range d.VHosts {
-		try("vhost '"+name+"'", PutVHost{name, c.By})
+		try(named("vhost", name), PutVHost{name, c.By})
 	}
 	for _, u := range d.Users {
-		try("user '"+u.Name+"'", PutUser{User: u, By: c.By})
+		try(named("user", u.Name), PutUser{User: u, By: c.By})
 	}
 	for _, p := range d.Permissions {
 		try(in("permission of", p.User, p.VHost), PutPermission{Permission: p, By: c.By})
@@ -155,10 +164,10 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 		try(in("topic permission of", p.User, p.VHost), PutTopicPermission{p, c.By})
 	}
 	for _, l := range d.VHostLabels {
-		try("the description of vhost '"+l.Name+"'", LabelVHost{l, c.By})
+		try(named("the description of vhost", l.Name), LabelVHost{l, c.By})
 	}
 	for _, p := range d.GlobalParameters {
-		try("global parameter '"+p.Name+"'", SetGlobalParameter{p, c.By})
+		try(named("global parameter", p.Name), SetGlobalParameter{p, c.By})
 	}
 	for _, p := range d.Policies {
 		// If this one finds no room, the policies that follow may be safe only with this one.
@@ -193,7 +202,7 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 		try(in("binding from '"+b.Source+"' to", b.Destination, b.VHost), Bind{Binding: b})
 	}
 	for _, l := range d.Limits {
-		try(fmt.Sprintf("limit %s of %v", l.Kind, l.Tenant), SetLimit{Limit: l, By: c.By})
+		try(func() string { return fmt.Sprintf("limit %s of %v", l.Kind, l.Tenant) }, SetLimit{Limit: l, By: c.By})
 	}
 	for _, p := range c.Withdrawn {
 		p.By = c.By

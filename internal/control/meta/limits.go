@@ -270,6 +270,9 @@ func (q *Queue) weighsAs(next *Queue) bool {
 // identity is the same for two tables only if they are one object.
 func identity(t amqp.Table) uintptr { return reflect.ValueOf(t).Pointer() }
 
+// IsSameTable reports whether two tables are one object, as equal ones that were decoded mostly are.
+func IsSameTable(a, b amqp.Table) bool { return identity(a) == identity(b) }
+
 func (e *Exchange) weight() weight {
 	return weight{
 		recordBytes:  exchangeBytes + int64(len(e.Name)) + argumentsWeight(e.Args),

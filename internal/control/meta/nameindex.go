@@ -22,9 +22,11 @@ type nameShard struct {
 	most int // that it has had
 }
 
-// hashName is a variable for the test of collisions.
-var hashName = func(vhost string, name []byte) uint64 {
-	return maphash.Bytes(memoSeed, name) ^ 31*maphash.String(memoSeed, vhost)
+// hashMask is a variable for the test of collisions.
+var hashMask = ^uint64(0)
+
+func hashName(vhost string, name []byte) uint64 {
+	return (maphash.Bytes(memoSeed, name) ^ 31*maphash.String(memoSeed, vhost)) & hashMask
 }
 
 // nameBatch gathers names by shard, so that each shard is filled while it is in the processor's cache.
@@ -53,14 +55,14 @@ func (x *nameIndex) addAll(rs *Records, b *nameBatch) {
 	}
 }
 
-func (x *nameIndex) shardOf(vhost string, name []byte) (*nameShard, uint64) {
-	hash := hashName(vhost, name)
+func (x *nameIndex) shardOf(vhost, name string) (*nameShard, uint64) {
+	hash := hashName(vhost, []byte(name))
 	return &x.shards[hash%nameShards], hash
 }
 
-func (rs *Records) isNamed(id ident.Group, vhost string, name []byte) bool {
+func (rs *Records) isNamed(id ident.Group, n Name) bool {
 	own, q := rs.Brief(id)
-	return q != nil && string(own) == string(name) && q.VHost == vhost
+	return q != nil && string(own) == n.Name && q.VHost == n.VHost
 }
 
 // find returns zero if no record has the name.
@@ -68,9 +70,9 @@ func (x *nameIndex) find(rs *Records, n Name) ident.Group {
 	if id, has := x.collided[n]; has {
 		return id
 	}
-	name := []byte(n.Name)
-	if shard, hash := x.shardOf(n.VHost, name); rs.isNamed(shard.ids[hash], n.VHost, name) {
-		return shard.ids[hash]
+	shard, hash := x.shardOf(n.VHost, n.Name)
+	if id := shard.ids[hash]; id != 0 && rs.isNamed(id, n) {
+		return id
 	}
 	return 0
 }
@@ -94,7 +96,7 @@ func (x *nameIndex) add(rs *Records, hash uint64, id ident.Group) {
 }
 
 func (x *nameIndex) remove(q *Queue) {
-	shard, hash := x.shardOf(q.VHost, []byte(q.Name))
+	shard, hash := x.shardOf(q.VHost, q.Name)
 	if shard.ids[hash] != q.Group {
 		delete(x.collided, Name{q.VHost, q.Name})
 		return

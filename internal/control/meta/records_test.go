@@ -86,8 +86,8 @@ func TestARestoredCatalogOfGroupsIsIndexedAndFreedAlike(t *testing.T) {
 }
 
 func TestNamesWithTheSameHashAreToldApart(t *testing.T) {
-	defer func(own func(string, []byte) uint64) { hashName = own }(hashName)
-	hashName = func(_ string, name []byte) uint64 { return uint64(len(name)) }
+	defer func(own uint64) { hashMask = own }(hashMask)
+	hashMask = 3
 	r, f, want := rand.New(rand.NewPCG(1, 0)), newFixture(t, 3), map[Name]ident.Group{}
 	f.ok(PutVHost{Name: "other"})
 	for step := range 1000 {

@@ -23,7 +23,8 @@ func TestAnImportedExchangeTakesNoMessageUntilItHasAllItsBindings(t *testing.T) 
 			}
 			var commands []meta.Import
 			for _, part := range (meta.Import{Definitions: d}).Split() {
-				commands = append(commands, part.Refine()...)
+				encoded, _ := meta.EncodeCommand(part)
+				commands = append(commands, part.Refine(len(encoded))...)
 			}
 			load := func(command meta.Import) {
 				if result, err := r.apply(command); err != nil || len(result.Skipped) > 0 {

@@ -190,11 +190,22 @@ func (in *importer) commit(leftOut []meta.Policy, defaults map[string]policy.Def
 	return in.do(commit)
 }
 
+// partsPerCall is how many commands that may overlap go to the cluster together.
+const partsPerCall = 32
+
 func (in *importer) send(d meta.Definitions) error {
-	for _, batch := range (meta.Import{Definitions: d, By: in.cluster.By, Ticket: in.ticket, Holds: in.vhosts}).Split() {
-		if err := in.do(batch); err != nil {
+	parts := meta.Import{Definitions: d, By: in.cluster.By, Ticket: in.ticket, Holds: in.vhosts}.Split()
+	for len(parts) > 0 {
+		call, count := parts[0], 1
+		all := &call.Definitions
+		for all.Queues, all.Bindings = slices.Clip(all.Queues), slices.Clip(all.Bindings); count < min(len(parts), partsPerCall) && call.MayOverlap(parts[count]); count++ {
+			next := &parts[count].Definitions
+			all.Queues, all.Bindings = append(all.Queues, next.Queues...), append(all.Bindings, next.Bindings...)
+		}
+		if err := in.do(call); err != nil {
 			return err
 		}
+		parts = parts[count:]
 	}
 	return nil
 }

@@ -5,10 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -222,26 +225,71 @@ func section[T any](in *importer, name string, take func(T) error) {
 		return
 	}
 	delete(in.sections, name)
-	var items []json.RawMessage
-	if json.Unmarshal(raw, &items) != nil {
+	items := slices.Collect(amqp.JSONItems(raw))
+	if len(items) == 0 && json.Unmarshal(raw, &items) != nil {
 		in.skip("%s: this should be a list", name)
 		in.noteGap(name, nil, false)
 		return
 	}
 	in.Read[name] = len(items)
 	in.skipNamesakes(name, items)
-	for i, raw := range items {
-		var item T
-		err := readItem(raw, &item)
+	for i, read := range readItems[T](items) {
+		raw, err := items[i], read.err
 		if err == nil {
-			err = take(item)
+			err = take(read.item)
 		}
 		if err != nil {
 			in.skip("%s, %s: %v", name, label(raw, i), err)
 		} else {
-			in.listUnusedKeys(func() string { return name + ", " + label(raw, i) }, raw, &item)
+			in.listUnusedKeys(func() string { return name + ", " + label(raw, i) }, read.unused)
 		}
-		in.noteGap(name, raw, err == nil)
+		if err != nil || !isFullyNamed(read.item) {
+			in.noteGap(name, raw, err == nil)
+		}
+	}
+}
+
+// isFullyNamed reports whether an item that was read is sure to leave no gap.
+func isFullyNamed(item any) bool {
+	switch item := item.(type) {
+	case exportedQueue:
+		return item.VHost != "" && item.Name != ""
+	case exportedBinding:
+		return item.VHost != "" && item.Source != ""
+	}
+	return false
+}
+
+type itemRead[T any] struct {
+	item   T
+	unused []unusedKey
+	err    error
+}
+
+// readItems decodes a list on half of the cores, and yields its items in order.
+func readItems[T any](items []json.RawMessage) iter.Seq2[int, *itemRead[T]] {
+	const itemsPerCore = 2048
+	return func(yield func(int, *itemRead[T]) bool) {
+		for done, step := 0, itemsPerCore*max(runtime.GOMAXPROCS(0)/2, 1); done < len(items); done += step {
+			read := make([]itemRead[T], min(step, len(items)-done))
+			var readers sync.WaitGroup
+			for first := 0; first < len(read); first += itemsPerCore {
+				readers.Go(func() {
+					for i := first; i < min(first+itemsPerCore, len(read)); i++ {
+						r := &read[i]
+						if r.err = readItem(items[done+i], &r.item); r.err == nil {
+							r.unused = unusedKeys(items[done+i], &r.item, nil)
+						}
+					}
+				})
+			}
+			readers.Wait()
+			for i := range read {
+				if !yield(done+i, &read[i]) {
+					return
+				}
+			}
+		}
 	}
 }
 

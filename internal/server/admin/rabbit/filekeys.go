@@ -39,8 +39,8 @@ func (in *importer) skipRest() {
 }
 
 // listUnusedKeys counts a key as lost unless nothing depends on it.
-func (in *importer) listUnusedKeys(item func() string, raw json.RawMessage, doc any) {
-	for _, k := range unusedKeys(raw, doc, nil) {
+func (in *importer) listUnusedKeys(item func() string, unused []unusedKey) {
+	for _, k := range unused {
 		switch k.why {
 		case isComment:
 			in.noteComment()

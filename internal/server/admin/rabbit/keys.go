@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
@@ -76,13 +77,17 @@ func unusedKeys(raw json.RawMessage, doc any, r *http.Request) []unusedKey {
 }
 
 func unusedKeysOf(raw json.RawMessage, t reflect.Type, r *http.Request) (unused []unusedKey) {
-	var given map[string]json.RawMessage
-	_ = json.Unmarshal(raw, &given) // Anything else has no keys.
+	fields, given := fieldsOf(t), map[string]json.RawMessage{}
+	for name, value := range amqp.JSONMembers(raw) {
+		if field, isKnown := fields[string(name)]; !isKnown || r != nil || field.Type.Kind() == reflect.Struct || field.Tag.Get("lacks") != "" {
+			given[string(name)] = value
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(given)) {
 		value := given[name]
-		field, isKnown := fieldsOf(t)[name]
+		field, isKnown := fields[name]
 		if !isKnown && r != nil { // The decoder ignores the case. A file lists such a key, since RabbitMQ would not read it.
-			field, isKnown = fieldsOf(t)[strings.ToLower(name)]
+			field, isKnown = fields[strings.ToLower(name)]
 		}
 		switch {
 		case !isKnown && commentKey.MatchString(name):

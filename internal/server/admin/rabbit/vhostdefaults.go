@@ -89,7 +89,7 @@ func (in *importer) readOnlyVHost(d *meta.Definitions) {
 	case !isPlaced:
 		in.skip("%s: these are one vhost's settings, and the file does not say whose. Import that vhost's export with --only-vhost", what)
 	default:
-		in.listUnusedKeys(func() string { return what }, raw, &only)
+		in.listUnusedKeys(func() string { return what }, unusedKeys(raw, &only, nil))
 		in.file.only, in.file.labels[only.Name] = only.Name, only.label()
 		d.Limits = append(d.Limits, only.Limits.records(meta.Tenant{VHost: only.Name})...)
 	}

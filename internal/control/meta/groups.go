@@ -169,8 +169,10 @@ func placementKeyOf(q *Queue) placementKey {
 
 // MayJoinGroup reports whether the queue could join a placement group now.
 func (q *Queue) MayJoinGroup() bool {
-	return q.Group != ident.MetaGroup && !q.Temporary() && !q.AutoDelete && q.Settled == q.Generation && !q.LacksCopies()
+	return q.Group != ident.MetaGroup && q.isLongLived() && q.Settled == q.Generation && !q.LacksCopies()
 }
+
+func (q *Queue) isLongLived() bool { return !q.Temporary() && !q.AutoDelete }
 
 // MayJoinGroup reports whether the queue is of a kind that joins placement groups. Those that are meant to be short-lived never do.
 func (c DeclareQueue) MayJoinGroup() bool { return c.Durable && !c.AutoDelete && c.Owner == Owner{} }

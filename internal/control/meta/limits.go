@@ -174,6 +174,10 @@ const (
 	exchangeBytes  = 1 << 10
 	bindingBytes   = 1 << 10
 	topicWordBytes = 400
+	// From version.Sixth on, these are for a queue of a kind that is kept flat, and is put on a shelf when it is idle. Its copy
+	// then takes 1 KiB. It is charged more, so that the node has room even if all such queues are in use at once.
+	flatQueueBytes   = 256
+	shelvedCopyBytes = 4 << 10
 
 	// snapshotBytesMax bounds the catalog's part of a snapshot, whatever memory the nodes have.
 	// A new voter gets the snapshot in one frame, which may be twice as large.
@@ -193,6 +197,8 @@ const (
 // records, and about its share of its queues' copies.
 type weight struct {
 	recordBytes, copies int64
+	// Under version.Sixth the records take flatSavedBytes less, and shelvedCopies of the copies take shelvedCopyBytes.
+	flatSavedBytes, shelvedCopies int64
 	// encodedBytes is what it takes in entries, and in a snapshot that is not packed. One that is packed takes savedBytes less.
 	encodedBytes, savedBytes int64
 	// subjects counts the queues and exchanges, to which policies may apply.
@@ -207,8 +213,13 @@ func encodedBytes(fixedBytes int64, args amqp.Table, names ...string) int64 {
 	return total
 }
 
-func (w weight) bytes(nodes int) int64 {
-	return w.recordBytes + w.copies*copyBytes/int64(max(nodes, 1))
+// bytes is what it takes on one of so many nodes.
+func (w weight) bytes(nodes int, active version.Number) int64 {
+	records, copies := w.recordBytes, w.copies*copyBytes
+	if active >= version.Sixth {
+		records, copies = records-w.flatSavedBytes, copies-w.shelvedCopies*(copyBytes-shelvedCopyBytes)
+	}
+	return records + copies/int64(max(nodes, 1))
 }
 
 // argumentsWeight counts large arguments several times, since snapshots, updates and lists copy them.
@@ -221,11 +232,15 @@ func argumentsWeight(args amqp.Table) int64 {
 // weight counts each copy several times if it may have very many lines.
 func (q *Queue) weight() weight {
 	times := 1 + q.Settings.Order.EmptyLinesBytes()/copyBytes
-	return weight{
+	w := weight{
 		recordBytes: queueBytes + int64(len(q.Name)+len(q.Declarer)) + argumentsWeight(q.Args), copies: times * int64(q.Copies),
 		encodedBytes: encodedBytes(encodedQueueBytes, q.Args, q.VHost, q.Name, q.OperatorPolicy, q.Declarer) + q.displacedBytes(), subjects: 1,
 		savedBytes: encodedQueueBytes - packedQueueBytes - deadLetterBytes(q.Args),
 	}
+	if q.isLongLived() && q.hasSmallArguments() {
+		w.flatSavedBytes, w.shelvedCopies = queueBytes+argumentsWeight(q.Args)-flatQueueBytes-2*q.Args.EncodedBytesMax(), int64(q.Copies)
+	}
+	return w
 }
 
 // weightOfNames is what names of so many bytes add to the weights of queues.
@@ -264,7 +279,7 @@ func (v *vhost) countArguments(args amqp.Table, count int) (savedBytes int64) {
 // weighsAs reports whether a later revision of a record is sure to have the same weight. A move changes none.
 func (q *Queue) weighsAs(next *Queue) bool {
 	return q.Name == next.Name && q.Copies == next.Copies && q.Match == next.Match && q.displacedBytes() == next.displacedBytes() &&
-		q.Declarer == next.Declarer && q.Settings.Order == next.Settings.Order && identity(q.Args) == identity(next.Args)
+		q.Declarer == next.Declarer && q.isLongLived() == next.isLongLived() && q.Settings.Order == next.Settings.Order && identity(q.Args) == identity(next.Args)
 }
 
 // identity is the same for two tables only if they are one object.
@@ -310,6 +325,8 @@ func (s *State) weigh(v *vhost, w weight, sign int64) {
 	for _, total := range []*weight{&s.weight, &v.weight} {
 		total.recordBytes += sign * w.recordBytes
 		total.copies += sign * w.copies
+		total.flatSavedBytes += sign * w.flatSavedBytes
+		total.shelvedCopies += sign * w.shelvedCopies
 		total.encodedBytes += sign * (w.encodedBytes + w.subjects*v.imprints.largest)
 		total.savedBytes += sign * w.savedBytes
 		total.subjects += sign * w.subjects
@@ -389,7 +406,7 @@ func (s *State) mayGrow(total, own, limit int64) bool {
 // checkMemory applies the bound that came with the entry.
 func (s *State) checkMemory(v *vhost, name string, addedBytes, othersBytes int64) *Error {
 	limit := s.catalogBytesMax
-	if limit == 0 || s.weight.bytes(1)+addedBytes+othersBytes < limit {
+	if limit == 0 || s.weight.bytes(1, s.Upgrade.Active)+addedBytes+othersBytes < limit {
 		return nil
 	}
 	nodes := 0
@@ -398,7 +415,7 @@ func (s *State) checkMemory(v *vhost, name string, addedBytes, othersBytes int64
 			nodes++
 		}
 	}
-	total, own := s.weight.bytes(nodes), v.weight.bytes(nodes)
+	total, own := s.weight.bytes(nodes, s.Upgrade.Active), v.weight.bytes(nodes, s.Upgrade.Active)
 	if s.mayGrow(total+addedBytes+othersBytes, own+addedBytes, limit) {
 		return nil
 	}

@@ -140,6 +140,10 @@ func TestAMillionBoundQueuesFitInTheCatalog(t *testing.T) {
 	if bytes := (f.snapshotWeight(f.weight) - f.snapshotWeight(empty)) * 1_000_000 / sample; bytes > snapshotBytesMax {
 		t.Errorf("a million would weigh %d MiB", bytes>>20)
 	}
+	const catalogBytesMax = 32 << 30 / 4 // on the smallest cluster of machines with 32 GiB
+	if bytes := (f.weight.bytes(3, version.Sixth) - empty.bytes(3, version.Sixth)) * 1_000_000 / sample; bytes > catalogBytesMax {
+		t.Errorf("a million would be charged %d MiB of memory", bytes>>20)
+	}
 	if restored := must(Restore(f.Snapshot())); restored.weight != f.weight {
 		t.Errorf("the catalog weighs %+v, and %+v after a snapshot", f.weight, restored.weight)
 	}

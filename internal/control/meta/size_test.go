@@ -107,7 +107,7 @@ func TestTwoVHostsThatFillTheCatalogDoNotStopAThird(t *testing.T) {
 	if made := f.fillCatalog("/", math.MaxInt); made < 100 {
 		t.Errorf("the third vhost could declare only %d exchanges", made)
 	}
-	if bytes := f.weight.bytes(3); bytes > 5<<20 {
+	if bytes := f.weight.bytes(3, f.Upgrade.Active); bytes > 5<<20 {
 		t.Errorf("the catalog takes %d bytes, under a limit of 4 MiB", bytes)
 	}
 }

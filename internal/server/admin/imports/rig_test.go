@@ -134,14 +134,27 @@ func (r *rig) unheldSweep() *meta.Sweep {
 
 // run imports a file. before is called ahead of each command, and may stop the import.
 func (r *rig) run(file string, before func() error) ([]string, error) {
+	do := func(cmd meta.Command) (meta.Result, error) {
+		if err := before(); err != nil {
+			return meta.Result{}, err
+		}
+		return r.do(cmd)
+	}
 	return imports.Run(imports.Cluster{
 		Version: r.Upgrade.Active,
 		Catalog: func() (*meta.Definitions, error) { return r.Definitions(true), nil },
-		Do: func(cmd meta.Command) (meta.Result, error) {
-			if err := before(); err != nil {
-				return meta.Result{}, err
+		Do: func(cmd meta.Command) (total meta.Result, err error) {
+			whole, isImport := cmd.(meta.Import)
+			if !isImport {
+				return do(cmd)
 			}
-			return r.do(cmd)
+			for _, part := range whole.Split() { // as a node's feed does
+				result, err := do(part)
+				if total.Skipped = append(total.Skipped, result.Skipped...); err != nil {
+					return total, err
+				}
+			}
+			return total, nil
 		},
 		Pause: func() error { r.now = r.now.Add(time.Second); return nil },
 	}, r.read(file))

@@ -11,7 +11,7 @@ writes to the queue's history. Only the queue's invariants are checked, and that
 | Only the queue, with a flag for "aboard" | Not built. The rules then hold by construction, so no counter-example means anything. |
 | Shelves that go on after the queue has left, in every scene | The states of the other seats swamp a search: 190,000 states for a counter-example that takes 43,000 without them, and two were not found within 20 s. Kept for the random walks, one scene, and the rules about naming seats. |
 
-**Result.** 18 scenes with 2.2 million states in all, and 190,000 random walks with 9.8 million steps, break nothing. The five rules became 15 that can be taken out singly, and each has its counter-example.
+**Result.** 18 scenes with 2.2 million states in all, and 190,000 random walks with 9.7 million steps, break nothing. The five rules became 15 that can be taken out singly, and each has its counter-example.
 Reading the rules against `rejoin` showed three gaps. The first two are now rules, with counter-examples:
 
 - **Holders.** A queue wakes and moves away alone, and then its old nodes get old disks. A shelf that asks only its own placement's nodes elects a leader, and the seat comes back to life.

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -57,8 +58,25 @@ func BackupsAmidEndings(seed uint64, w io.Writer) Result {
 	})
 }
 
+// BackupsOfShelves is Backups with queues that keep boarding and waking.
+func BackupsOfShelves(seed uint64, w io.Writer) Result {
+	c := newCluster(seed, w)
+	c.grouping = grouping{placementGroups: pick(c, 1, 2), spillsAsUsual: true, boardAfter: boardAfterOf(seed)}
+	return c.runWithBackups(func(c *cluster) {
+		for i := range c.shape.nodes {
+			c.idleQueue(fmt.Sprint("idle", i))
+			c.quietQueue(fmt.Sprint("quiet", i))
+		}
+		c.pass(10 * time.Second)
+	})
+}
+
 func runWithBackups(seed uint64, w io.Writer, workload func(*cluster)) Result {
-	return run(seed, w, func(c *cluster) {
+	return newCluster(seed, w).runWithBackups(workload)
+}
+
+func (c *cluster) runWithBackups(workload func(*cluster)) Result {
+	return c.run(func(c *cluster) {
 		first := len(c.queues)
 		c.backlogToSave()
 		workload(c)

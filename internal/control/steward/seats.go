@@ -38,8 +38,10 @@ func appendFigures(b []byte, q *meta.Queue, bytes int64, stats *queue.Stats) []b
 	return meta.AppendFigures(wire.Uint(wire.Uint(b, q.Revision), q.SettingsSince.Latest()), bytes, stats)
 }
 
-func figuresOf(shelf *multiraft.Shelf, i int) figures {
-	in := wire.NewReader(shelf.SeatFigures(i))
+func figuresOf(shelf *multiraft.Shelf, i int) figures { return readFigures(shelf.SeatFigures(i)) }
+
+func readFigures(encoded []byte) figures {
+	in := wire.NewReader(encoded)
 	return figures{in.Uint(), in.Uint(), in.Take(in.Len())}
 }
 

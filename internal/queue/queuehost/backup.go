@@ -114,10 +114,10 @@ func (h *Host) AnswerBackup(q BackupQuestion, done func(BackupAnswer)) {
 		h.holdLetters(q.Freeze, min(q.Hold, BackupHoldMax))
 		h.freezeAll(q, done)
 	case len(q.Snapshots) > 0 && q.Marks:
-		h.snapshotAll(q, make([]*leader, len(q.Snapshots)), done)
+		h.snapshotAll(q, make([]uint64, len(q.Snapshots)), done)
 	case len(q.Snapshots) > 0:
 		h.holdLetters(q.Snapshots, min(q.Hold, BackupHoldMax))
-		h.checkLeads(q.Snapshots, func(leaders []*leader) { h.snapshotAll(q, leaders, done) })
+		h.checkLeads(q.Snapshots, func(terms []uint64) { h.snapshotAll(q, terms, done) })
 	case len(q.Reads) > 0 && q.Sums:
 		h.readForBackup(q, func(a BackupAnswer) { h.loop.Go(func() { a = a.Summed() }, func() { done(a) }) })
 	case len(q.Reads) > 0:
@@ -174,7 +174,7 @@ func (l *leader) unheldOps() (count int, makesEntry bool) {
 	for count < len(l.ops) && !l.ops[count].Acknowledges() {
 		count++
 	}
-	awaitsEntry := func(c *leadCheck) bool { return c.leader == l && c.entries > l.inFlight }
+	awaitsEntry := func(c *leadCheck) bool { return c.writer == l && c.entries > l.inFlight }
 	return count, count > 0 || len(l.ops) == 0 || slices.ContainsFunc(l.host.backups.checks[l.id], awaitsEntry)
 }
 
@@ -185,19 +185,19 @@ func (l *leader) noteEnd() {
 	}
 }
 
-// snapshotAll answers for some groups, given the leader of each that is confirmed.
-func (h *Host) snapshotAll(q BackupQuestion, leaders []*leader, done func(BackupAnswer)) {
+// snapshotAll answers for some groups, given the term in which this node has shown that it leads each, or zero.
+func (h *Host) snapshotAll(q BackupQuestion, terms []uint64, done func(BackupAnswer)) {
 	snapshots, bytes := make([]BackupSnapshot, len(q.Snapshots)), 0
 	var encoders []func()
 	if h.backups.run == 0 {
 		h.backups.run = h.loop.Rand().Uint64()
 	}
 	for i, g := range q.Snapshots {
-		s, l := &snapshots[i], leaders[i]
-		if m := h.machines[g]; m != nil {
-			if s.Leader = m.group.Leader(); l == nil && !q.Marks {
-				m.group.Hasten(false)
-				m.group.Poke()
+		s, l := &snapshots[i], h.leadOf(g)
+		if members := h.membersOf(g); members != nil {
+			if s.Leader = members.Leader(); terms[i] == 0 && !q.Marks {
+				members.Hasten(false)
+				members.Poke()
 			}
 		}
 		key := frozenKey{q.Frozen, g}
@@ -205,14 +205,14 @@ func (h *Host) snapshotAll(q BackupQuestion, leaders []*leader, done func(Backup
 		switch {
 		case bytes >= backupSnapshotBytes:
 			continue
-		case isKept && (q.Marks || state.leader.toldSealed): // That leader has led until the queue's end.
-		case l == nil || l.deposed():
+		case isKept && (q.Marks || state.leader != nil && state.leader.toldSealed): // That leader has led until the queue's end.
+		case terms[i] != l.term || !l.isReady():
 			continue
-		case state.leader != l:
+		case state.term != l.term:
 			state = l.freeze()
 		}
 		delete(h.backups.frozen, key)
-		s.Term, s.NowMillis, s.UnixMillis = state.leader.term, state.nowMillis, state.unixMillis
+		s.Term, s.NowMillis, s.UnixMillis = state.term, state.nowMillis, state.unixMillis
 		bytes += state.roughBytes
 		encoders = append(encoders, func() { s.State, _, _ = state.encode() })
 	}
@@ -221,6 +221,17 @@ func (h *Host) snapshotAll(q BackupQuestion, leaders []*leader, done func(Backup
 			encode()
 		}
 	}, func() { done(BackupAnswer{Snapshots: snapshots, Run: h.backups.run}) })
+}
+
+// membersOf returns this node's copy of a queue, or the shelf that it is aboard, or nil.
+func (h *Host) membersOf(g ident.Group) Members {
+	if m := h.machines[g]; m != nil {
+		return m.members
+	}
+	if s, _ := h.shelves.find(g); s != nil {
+		return s.members
+	}
+	return nil
 }
 
 // readForBackup does not pace log entries, which may soon be freed.
@@ -254,18 +265,21 @@ func (r *backupReader) step() {
 		return
 	}
 	next := r.reads[0]
-	switch m := r.host.awake(next.Group); {
+	if next.Entry == 0 {
+		r.host.awake(next.Group) // Only a copy that is awake reads cold files.
+	}
+	switch l := r.host.leadOf(next.Group); {
 	case r.host.keptEntry(next) != nil:
 		r.add(r.host.keptEntry(next))
 	// In another term, after a recovery, the same address may hold other bytes.
-	case m == nil || m.leader == nil || m.leader.term != next.Term:
+	case l.term == 0 || l.term != next.Term:
 		r.add(nil)
 	case next.Entry != 0:
-		r.readEntries(m.leader)
+		r.readEntries(l)
 	case next.From >= next.To || next.Len() > BackupReadBytes:
 		r.add(nil)
 	default:
-		r.readBlocks(m.leader, next.Extent, nil)
+		r.readBlocks(l.leader, next.Extent, nil)
 	}
 }
 
@@ -277,25 +291,33 @@ func (r *backupReader) add(first []byte, more ...[]byte) {
 	r.step()
 }
 
-func (r *backupReader) readEntries(l *leader) {
-	if entry, isCached := l.group.Cached(r.reads[0].Entry); isCached {
-		r.add(entry)
-		return
+func (r *backupReader) readEntries(l lead) {
+	first := r.reads[0]
+	if l.leader != nil {
+		if entry, isCached := l.leader.group.Cached(first.Entry); isCached {
+			r.add(entry)
+			return
+		}
 	}
-	indexes := []uint64{r.reads[0].Entry}
+	indexes := []uint64{first.Entry}
 	for _, next := range r.reads[1:] {
-		if next.Group != l.id || next.Entry <= indexes[len(indexes)-1] {
+		if next.Group != first.Group || next.Entry <= indexes[len(indexes)-1] {
 			break
 		}
 		indexes = append(indexes, next.Entry)
 	}
-	l.group.Fetch(indexes, BackupReadBytes, func(entries [][]byte, err error) {
-		if err != nil || len(entries) == 0 || l.deposed() {
+	done := func(entries [][]byte, err error) {
+		if err != nil || len(entries) == 0 || r.host.leadOf(first.Group).term != l.term {
 			r.add(nil)
 			return
 		}
 		r.add(entries[0], entries[1:]...)
-	})
+	}
+	if l.leader != nil {
+		l.leader.group.Fetch(indexes, BackupReadBytes, done)
+	} else {
+		l.shelf.seats.FetchSeat(l.seat, indexes, BackupReadBytes, done)
+	}
 }
 
 // readBlocks adds all of e to what has been read already, or fails. One read ends where a spill does that is not yet written.

@@ -31,15 +31,30 @@ type frozenKey struct {
 
 // frozenState has its times as in BackupSnapshot.
 type frozenState struct {
-	leader                *leader
+	leader                *leader // nil for a seat
+	term                  uint64
 	nowMillis, unixMillis int64
 	roughBytes            int
 	encode                func() ([]byte, []uint64, cold.Set)
 }
 
+// freeze follows isReady.
+func (l lead) freeze() frozenState {
+	if l.leader != nil {
+		return l.leader.freeze()
+	}
+	s, state := l.shelf, l.shelf.seats.SeatState(l.seat)
+	frozen := frozenState{term: l.term, unixMillis: s.host.loop.Wall().UnixMilli(), roughBytes: len(state)}
+	frozen.encode = func() ([]byte, []uint64, cold.Set) { return state, nil, nil }
+	if s.stateOf(l.seat).Timed() {
+		frozen.nowMillis = s.clock.nowMillis() + readNote(s.seats.SeatNote(l.seat)).aheadMillis
+	}
+	return frozen
+}
+
 func (l *leader) freeze() frozenState {
 	wasDormant := l.host.Dormant(l.id)
-	s := frozenState{leader: l, unixMillis: l.host.loop.Wall().UnixMilli()}
+	s := frozenState{leader: l, term: l.term, unixMillis: l.host.loop.Wall().UnixMilli()}
 	if l.timed() {
 		s.nowMillis = l.clock.nowMillis()
 	}
@@ -53,23 +68,23 @@ func (l *leader) freeze() frozenState {
 func (h *Host) freezeAll(q BackupQuestion, done func(BackupAnswer)) {
 	var unsettled []ident.Group
 	for _, g := range q.Freeze {
-		if m := h.awake(g); q.Hold > 0 && m != nil && m.leader != nil && m.leader.mayFreeUnderHold() {
+		if l := h.leadOf(g).leader; q.Hold > 0 && l != nil && l.mayFreeUnderHold() {
 			unsettled = append(unsettled, g)
 		}
 	}
-	h.checkLeads(unsettled, func([]*leader) {
+	h.checkLeads(unsettled, func([]uint64) {
 		if h.backups.frozen == nil {
 			h.backups.frozen = map[frozenKey]frozenState{}
 		}
 		var answer BackupAnswer
 		for _, g := range q.Freeze {
-			m, key := h.awake(g), frozenKey{q.Frozen, g}
-			if m == nil || m.leader == nil || m.leader.isTakingOver() {
+			l, key := h.leadOf(g), frozenKey{q.Frozen, g}
+			if !l.isReady() {
 				continue
 			}
 			if _, isKept := h.backups.frozen[key]; !isKept { // A repeat of the question may come late.
-				state := m.leader.freeze()
-				if !q.Marks && state.roughBytes <= keptStateBytesMax && !h.Dormant(g) {
+				state := l.freeze()
+				if isIdle := l.shelf != nil || h.Dormant(g); !q.Marks && state.roughBytes <= keptStateBytesMax && !isIdle {
 					h.keepEntries(key, &state)
 				}
 				h.backups.frozen[key] = state
@@ -85,7 +100,7 @@ func (h *Host) keepEntries(key frozenKey, s *frozenState) {
 	state, live, blocks := s.encode()
 	s.encode = func() ([]byte, []uint64, cold.Set) { return state, live, blocks }
 	h.dropEntries(key.group)
-	kept := keptEntries{key.number, s.leader.term, map[uint64][]byte{}}
+	kept := keptEntries{key.number, s.term, map[uint64][]byte{}}
 	for _, index := range live {
 		if entry, isCached := s.leader.group.Cached(index); isCached && h.backups.keptBytes+len(entry) <= keptBytesMax {
 			kept.byIndex[index] = bytes.Clone(entry)

@@ -46,14 +46,14 @@ func (m *Machine) peek(gateway ident.Node, epoch queue.Epoch, req protocol.Peek)
 	p.serial = h.probes
 	l.peeks = append(l.peeks[max(0, len(l.peeks)+1-peeksMax):], p)
 	for _, n := range p.awaited {
-		m.sendRoll(n, protocol.Roll{Term: l.term, Serial: p.serial})
+		m.host.sendRoll(n, m.id, protocol.Roll{Term: l.term, Serial: p.serial})
 	}
 }
 
 // electors lists the other nodes whose copies may have a say in an election.
-func (m *Machine) electors() (nodes []ident.Node) {
-	for _, o := range m.group.Config().Members {
-		if (o.Voter || o.Reserve) && o.Node != m.host.mesh.Self() {
+func (s *site) electors() (nodes []ident.Node) {
+	for _, o := range s.members.Config().Members {
+		if (o.Voter || o.Reserve) && o.Node != s.host.mesh.Self() {
 			nodes = append(nodes, o.Node)
 		}
 	}
@@ -87,8 +87,8 @@ func (m *Machine) answer(p *peek) {
 	m.host.send(p.gateway, p.counts.Append(m.host.begin(protocol.KindCounts, m.id, p.epoch)))
 }
 
-func (m *Machine) sendRoll(to ident.Node, r protocol.Roll) {
-	m.host.mesh.Send(to, peer.ToQueue, r.Append(m.host.begin(protocol.KindRoll, m.id, queue.Epoch{})))
+func (h *Host) sendRoll(to ident.Node, g ident.Group, r protocol.Roll) {
+	h.mesh.Send(to, peer.ToQueue, r.Append(h.begin(protocol.KindRoll, g, queue.Epoch{})))
 }
 
 // roll takes a leader's question, or a follower's answer. A copy that is in doubt after
@@ -98,10 +98,10 @@ func (m *Machine) roll(from ident.Node, r protocol.Roll) {
 	case r.Term != m.group.Term():
 	case !r.Present && m.group.Leader() == from:
 		r.Present = true
-		m.sendRoll(from, r)
+		m.host.sendRoll(from, m.id, r)
 	case r.Present && l != nil:
 		l.present(from, r.Serial)
-		l.checkPresent(from, r.Serial)
+		m.host.checkPresent(m.id, from, r.Serial)
 	}
 }
 

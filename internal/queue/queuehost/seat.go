@@ -118,7 +118,7 @@ func (l *leader) isIdle() bool {
 func (m *Machine) hasItsSettings() bool {
 	own, revision, configured := m.settings()
 	w := m.wanted
-	return configured && w != nil && !m.isGivenUp() && revision >= w.since.Latest() && w.over(own, revision, configured) == own
+	return w != nil && !m.isGivenUp() && revision >= w.since.Latest() && w.over(own, revision, configured) == own
 }
 
 // owesSession reports whether a session may have yet to hear something, or its gateway's fate is open.

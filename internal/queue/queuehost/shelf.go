@@ -23,6 +23,8 @@ type ShelfReplica interface {
 	SeatState(seat int) []byte
 	// SeatTerm is the queue's present term.
 	SeatTerm(seat int) uint64
+	// FetchSeat is Replica.Fetch for the entries that a seat's state refers to.
+	FetchSeat(seat int, indexes []uint64, maxBytes int, done func(data [][]byte, err error))
 	// WakeSeat gives the queue a Machine again, before it returns.
 	WakeSeat(seat int)
 }

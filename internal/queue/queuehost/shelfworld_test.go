@@ -122,6 +122,10 @@ func (n *node) seatOf(ident.Group) (ident.Group, int) {
 }
 
 func (s *shelfCopy) GroupID() ident.Group { return s.id }
+func (s *shelfCopy) FetchSeat(_ int, indexes []uint64, maxBytes int, done func([][]byte, error)) {
+	s.node.Fetch(indexes, maxBytes, done)
+}
+
 func (s *shelfCopy) SeatState(int) []byte { return s.state }
 func (s *shelfCopy) SeatTerm(int) uint64  { return s.term }
 

@@ -60,6 +60,11 @@ func (all *shelves) receive(from ident.Node, head protocol.Header, r wire.Reader
 	case head.Kind == protocol.KindRequest:
 		req := protocol.ReadRequest(&r)
 		return r.Err() != nil || s.answerCheck(from, head, seat, &req)
+	case head.Kind == protocol.KindRoll:
+		if roll := protocol.ReadRoll(&r); r.Err() == nil {
+			s.roll(from, head.Group, seat, roll)
+		}
+		return true
 	case head.Kind == protocol.KindTime:
 		if protocol.ReadTime(&r).Asks {
 			s.tellSeatTime(from, head.Group, seat)

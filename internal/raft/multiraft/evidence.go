@@ -261,7 +261,7 @@ func (ev *Evidence) Waits() map[ident.Node]Wait {
 			if r.id == ident.MetaGroup {
 				w.Metadata = true
 			} else {
-				w.Queues++
+				w.Queues = r.copies()
 			}
 			waits[n] = waits[n].Plus(w)
 		}

@@ -126,6 +126,14 @@ func (s *Shelf) Tag() seat.Tag { return s.table.Tag }
 // Len counts the seats that are taken.
 func (s *Shelf) Len() int { return s.aboard.Len() }
 
+// copies is how many queues' copies a replica stands for.
+func (r *Replica) copies() int {
+	if r.shelf != nil {
+		return r.shelf.Len()
+	}
+	return 1
+}
+
 // Aboard yields the seats that are still taken when their turn comes, and their groups.
 func (s *Shelf) Aboard() iter.Seq2[int, ident.Group] {
 	return func(yield func(int, ident.Group) bool) {
@@ -142,6 +150,15 @@ func (s *Shelf) SeatNote(i int) []byte { return s.table.Seat(i).Note }
 
 // SeatState is the machine's snapshot.
 func (s *Shelf) SeatState(i int) []byte { return s.table.Seat(i).State }
+
+// FetchSeat is Replica.Fetch for the entries that a seat's state refers to.
+func (s *Shelf) FetchSeat(i int, indexes []uint64, maxBytes int, done func(data [][]byte, err error)) {
+	if stream := s.replica.host.log.Stream(s.table.Group(i)); stream != nil {
+		stream.Fetch(indexes, maxBytes, done)
+	} else {
+		done(nil, wal.ErrGone)
+	}
+}
 
 // SeatFigures is what the owner left in a seat.
 func (s *Shelf) SeatFigures(i int) []byte {
@@ -192,9 +209,12 @@ func (st shelfState) current(i int) (now seat.Seat, terms wal.Terms) {
 
 // snapshotOf returns the copy that a seat stands for, as of the last entry that the shelf has applied. Its state is not yet decoded.
 func (s *Shelf) snapshotOf(i int) decoded {
-	now, terms := s.current(i)
-	ms := &s.replica.members
-	im := image{label: labelOf(now), prior: ms.prior, config: ms.config, lineage: lineage{hash: now.Hash}, respilledAt: now.RespilledAt, state: now.State}
+	return s.snapshotWith(i, s.replica.members.prior, s.replica.members.config)
+}
+
+func (st shelfState) snapshotWith(i int, prior, config member.Config) decoded {
+	now, terms := st.current(i)
+	im := image{label: labelOf(now), prior: prior, config: config, lineage: lineage{hash: now.Hash}, respilledAt: now.RespilledAt, state: now.State}
 	return decoded{Snapshot: wal.Snapshot{Checkpoint: wal.Checkpoint{Index: now.Index, Term: now.Term, State: im.encode(), Live: now.Live()}, Terms: terms}, image: im}
 }
 
@@ -260,7 +280,9 @@ func (s *Shelf) closeIfEmpty() {
 // StoredSeat describes a seat in the log of a stopped node.
 type StoredSeat struct {
 	Stored
-	State []byte // the machine's
+	// Checkpoint is what its copy would have written at the shelf's last.
+	Checkpoint wal.Checkpoint
+	Figures    []byte
 	// HasStream says that the log also has a stream for the group, with its bodies.
 	HasStream bool
 }
@@ -284,7 +306,7 @@ func StoredSeats(stream *wal.Stream) ([]StoredSeat, error) {
 	for i := range storedSet(stream, state.table).All() {
 		st := state.table.Seat(i)
 		commit := offset{Index: st.Index}.index(shelf.Commit)
-		seats = append(seats, StoredSeat{Stored{st.Group, shelf.Replica, labelOf(st), shelf.Config, commit}, st.State, len(st.Bodies) > 0})
+		seats = append(seats, StoredSeat{Stored{st.Group, shelf.Replica, labelOf(st), shelf.Config, commit}, state.snapshotWith(i, im.prior, im.config).Checkpoint, st.Figures, len(st.Bodies) > 0})
 	}
 	return seats, nil
 }

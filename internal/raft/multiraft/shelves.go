@@ -160,7 +160,7 @@ func (ss *Shelves) named(e envelope) seat.Set {
 
 // admit takes a message of a shelf, and first wakes the seats that it does not name. To them it is lost.
 // It reports whether the shelf may act on the message now. If many must wake, the message comes again later.
-func (ss *Shelves) admit(e envelope, named seat.Set, msg []byte) bool {
+func (ss *Shelves) admit(e envelope, named seat.Set, rest wire.Reader, msg []byte) bool {
 	h, s := ss.host, ss.Get(e.group)
 	if member.Era(e.term) > 0 {
 		return false
@@ -179,6 +179,10 @@ func (ss *Shelves) admit(e envelope, named seat.Set, msg []byte) bool {
 		r.wakeLeader() // The round tells the sender which seats have left.
 	}
 	leaving := s.aboard.Minus(named)
+	if e.kind == kindAnswer && !leaving.IsEmpty() && r.Config().Removed(e.from) {
+		r.rejoin.hearBlank(e, rest.Fixed())
+		return false
+	}
 	if leaving.Len() <= wakeBurst {
 		s.wake(leaving)
 		return true

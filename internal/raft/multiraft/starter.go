@@ -55,15 +55,20 @@ func (r *Replica) startNow() {
 	}
 }
 
-// begin takes a host's copies when the run is confirmed. Those that have been asked for start at once.
+// begin takes a host's copies when the run is confirmed. Those that have been asked for start at once. Shelves come next, since each stands for many.
 func (s *starter) begin(all []*Replica) {
+	var singles []*Replica
 	for _, r := range all {
-		if r.unstarted {
+		switch {
+		case r.unstarted && r.shelf != nil:
 			s.line = append(s.line, r)
-		} else if !r.stopped() {
+		case r.unstarted:
+			singles = append(singles, r)
+		case !r.stopped():
 			r.touch()
 		}
 	}
+	s.line = append(s.line, singles...)
 	s.run()
 }
 

@@ -8,11 +8,9 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/disk"
-	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/steward"
-	"github.com/drover-mq/drover/internal/raft/multiraft"
 	"github.com/drover-mq/drover/internal/raft/wal"
 	"github.com/drover-mq/drover/internal/server/admin"
 	"github.com/drover-mq/drover/internal/server/salvage"
@@ -98,14 +96,8 @@ func inspectCell(dir string) (copies []steward.Copy, _ []meta.Node, _ error) {
 	}
 	defer log.Close()
 
-	for _, s := range log.Streams() {
-		stored, err := multiraft.Describe(s)
-		if err != nil {
-			return nil, nil, err
-		}
-		if stored.Group != ident.MetaGroup {
-			copies = append(copies, steward.Describe(stored, s.Bytes()))
-		}
+	if copies, err = steward.StoredCopies(log); err != nil {
+		return nil, nil, err
 	}
 	nodes, err := feed.StoredNodes(log)
 	return copies, nodes, err

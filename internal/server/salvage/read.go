@@ -59,7 +59,7 @@ func Read(d disk.FS, fileBlocks int, filter Filter, emit func(*Message) error) (
 		if _, err := version.Supported.ReadPin(log.Get(version.PinKey)); err != nil {
 			return nil, err
 		}
-		copies = log.Remains()
+		copies = remainsOf(log)
 	} else if !logGone || len(archive.Names()) == 0 {
 		return nil, err
 	}
@@ -88,6 +88,24 @@ func Read(d disk.FS, fileBlocks int, filter Filter, emit func(*Message) error) (
 		}
 	}
 	return tallies, nil
+}
+
+// remainsOf returns what a log has of each copy. A seat that has bodies in the log has a stream too, which does without its shelf.
+func remainsOf(log *wal.Log) []wal.Remains {
+	copies := log.Remains()
+	for _, s := range log.Streams() {
+		if !s.Group().IsShelf() {
+			continue
+		}
+		seats, _ := multiraft.StoredSeats(s)
+		for _, seat := range seats {
+			if c := seat.Checkpoint; !seat.HasStream {
+				copies = append(copies, wal.Remains{Group: seat.Group, Replica: seat.Replica, Checkpoint: c, Commit: c.Index, Last: c.Index})
+			}
+		}
+	}
+	slices.SortStableFunc(copies, func(a, b wal.Remains) int { return cmp.Compare(a.Group, b.Group) })
+	return copies
 }
 
 // reader salvages one copy. It replays the log onto the checkpoint for as long as the entries

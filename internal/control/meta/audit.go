@@ -24,6 +24,12 @@ type AuditEntry struct {
 	OfReadmission bool `json:"-" cbor:"readmission,omitempty"`
 }
 
+// auditLog is the part of the State that has those entries, oldest first.
+type auditLog struct {
+	step          *step
+	audit, logins []AuditEntry
+}
+
 // NoteLogins adds a node's failed logins to the audit list.
 type NoteLogins struct{ Entries []AuditEntry }
 
@@ -35,27 +41,27 @@ func (c NoteLogins) apply(s *State) (Result, *Error) {
 	return Result{Changed: true}, nil
 }
 
-func (s *State) note(by, action string, nodes []string) {
-	s.record(AuditEntry{Time: s.now, By: by, Action: action, Nodes: nodes})
+func (l *auditLog) note(by, action string, nodes []string) {
+	l.record(AuditEntry{Time: l.step.now, By: by, Action: action, Nodes: nodes})
 }
 
-func (s *State) record(e AuditEntry) {
-	s.audit = append(s.audit[max(0, len(s.audit)+1-auditMax):], e)
-	s.changes.Audit = append(s.changes.Audit, e)
+func (l *auditLog) record(e AuditEntry) {
+	l.audit = append(l.audit[max(0, len(l.audit)+1-auditMax):], e)
+	l.step.changes.Audit = append(l.step.changes.Audit, e)
 }
 
 // Audit returns the latest operators' commands and failed logins, oldest first.
-func (s *State) Audit() []AuditEntry {
-	all := slices.Concat(s.audit, s.logins)
-	if len(s.logins) > 0 {
+func (l *auditLog) Audit() []AuditEntry {
+	all := slices.Concat(l.audit, l.logins)
+	if len(l.logins) > 0 {
 		slices.SortStableFunc(all, func(a, b AuditEntry) int { return a.Time.Compare(b.Time) })
 	}
 	return all
 }
 
 // ReadmittedSince counts the queues that were taken back after a time, as far as the audit list remembers.
-func (s *State) ReadmittedSince(t time.Time) (count int) {
-	for _, e := range slices.Backward(s.audit) {
+func (l *auditLog) ReadmittedSince(t time.Time) (count int) {
+	for _, e := range slices.Backward(l.audit) {
 		if e.Time.Before(t) {
 			break
 		}

@@ -26,8 +26,8 @@ func (s *State) MayRetire(n Node) bool {
 	return desired+leaving == 0
 }
 
-func (s *State) isFurtherCell(id ident.Node) bool {
-	n, _ := s.Node(id)
+func (t *nodeTable) isFurtherCell(id ident.Node) bool {
+	n, _ := t.Node(id)
 	return !n.IsFirst()
 }
 
@@ -43,8 +43,8 @@ func Machines(nodes []Node, match func(Node) bool) ident.Machines {
 }
 
 // firstCell returns the record that speaks for n's machine. There are several if that cell has been replaced.
-func (s *State) firstCell(n Node) (first Node, found bool) {
-	for _, o := range s.nodes {
+func (t *nodeTable) firstCell(n Node) (first Node, found bool) {
+	for _, o := range t.nodes {
 		if !o.IsFirst() || o.ID.Machine() != n.ID.Machine() || o.Name != n.Name {
 			continue
 		}
@@ -56,37 +56,37 @@ func (s *State) firstCell(n Node) (first Node, found bool) {
 }
 
 // Incumbent returns the disk that a claim would take the place of: the holder of its name or, for a further cell, of its number.
-func (s *State) Incumbent(claim Node) (Node, bool) {
+func (t *nodeTable) Incumbent(claim Node) (Node, bool) {
 	if claim.IsFirst() {
-		return s.Holder(claim.Name)
+		return t.Holder(claim.Name)
 	}
-	i := slices.IndexFunc(s.nodes, func(n Node) bool {
+	i := slices.IndexFunc(t.nodes, func(n Node) bool {
 		return n.ID.Machine() == claim.ID.Machine() && n.Cell == claim.Cell && !n.Replaced
 	})
 	if i < 0 {
 		return Node{}, false
 	}
-	return s.nodes[i], true
+	return t.nodes[i], true
 }
 
 // joinFurtherCell finishes the Join of a cell that is not the first. n is its record, with what it has claimed.
-func (s *State) joinFurtherCell(n Node) (Result, *Error) {
-	first, found := s.firstCell(n)
+func (t *nodeTable) joinFurtherCell(n Node) (Result, *Error) {
+	first, found := t.firstCell(n)
 	switch {
-	case s.Upgrade.Active < version.Third:
+	case t.step.upgrade.Active < version.Third:
 		return Result{}, Errorf(Refused, "a node runs only one cell until the upgrade is finalized")
 	case !found:
 		return Result{}, Errorf(Refused, "cell %d of node %q waits for its first cell to join", n.Cell, n.Name)
 	}
 	// A copy of the data directory that runs somewhere else must not displace the cell that runs beside the first.
-	incumbent, taken := s.Incumbent(n)
+	incumbent, taken := t.Incumbent(n)
 	taken = taken && incumbent.ID != n.ID
 	n.Replaced = taken && n.Addr != n.Cell.Address(first.Addr)
 	if taken && !n.Replaced {
 		incumbent.Replaced, incumbent.Down = true, true
-		s.putNode(incumbent.following(first))
+		t.putNode(incumbent.following(first))
 	}
-	return Result{Changed: s.putNode(n.following(first))}, nil
+	return Result{Changed: t.putNode(n.following(first))}, nil
 }
 
 // following returns the record of a further cell, with what it takes from its machine's first.
@@ -98,13 +98,13 @@ func (n Node) following(first Node) Node {
 }
 
 // alignCells brings the further cells of the machines that have or had a name into line with their first cells.
-func (s *State) alignCells(name string) {
-	for _, n := range s.nodesWhere(func(n Node) bool { return n.Name == name && !n.IsFirst() }) {
-		first, _ := s.firstCell(n)
+func (t *nodeTable) alignCells(name string) {
+	for _, n := range t.nodesWhere(func(n Node) bool { return n.Name == name && !n.IsFirst() }) {
+		first, _ := t.firstCell(n)
 		if first.Superseded && !n.Superseded {
 			n.Down = n.Down || first.Down
 		}
-		s.putNode(n.following(first))
+		t.putNode(n.following(first))
 	}
 }
 
@@ -113,8 +113,8 @@ func (s *State) alignCells(name string) {
 func (n Node) MayRunBesideFirst() bool { return !n.IsFirst() && (!n.Superseded || !n.Down) }
 
 // CellsOf returns a first cell and those that may run beside it, in order of ID.
-func (s *State) CellsOf(first Node) []Node {
-	return s.nodesWhere(func(n Node) bool {
+func (t *nodeTable) CellsOf(first Node) []Node {
+	return t.nodesWhere(func(n Node) bool {
 		return n.ID == first.ID || n.MayRunBesideFirst() && n.ID.IsSibling(first.ID) && n.Name == first.Name
 	})
 }

@@ -60,52 +60,52 @@ type RouteChange struct {
 	Removed  bool     `cbor:"5,keyasint,omitempty"`
 }
 
-func (s *State) exchange(name Name) *exchange {
-	if v := s.vhosts[name.VHost]; v != nil {
+func (t *vhostTable) exchange(name Name) *exchange {
+	if v := t.vhosts[name.VHost]; v != nil {
 		return v.exchanges[name.Name]
 	}
 	return nil
 }
 
 // Exchange returns an exchange and its version, which is 0 if there is none.
-func (s *State) Exchange(name Name) (Exchange, uint64) {
-	if x := s.exchange(name); x != nil {
+func (t *vhostTable) Exchange(name Name) (Exchange, uint64) {
+	if x := t.exchange(name); x != nil {
 		return x.Exchange, x.version
 	}
 	return Exchange{}, 0
 }
 
 // Bindings returns the bindings that start at an exchange, oldest first.
-func (s *State) Bindings(name Name) []*Binding {
-	if x := s.exchange(name); x != nil {
+func (t *vhostTable) Bindings(name Name) []*Binding {
+	if x := t.exchange(name); x != nil {
 		return x.bindings.Values()
 	}
 	return nil
 }
 
 // ExchangeCount counts the exchanges of all virtual hosts.
-func (s *State) ExchangeCount() (n int) {
-	for _, v := range s.vhosts {
+func (t *vhostTable) ExchangeCount() (n int) {
+	for _, v := range t.vhosts {
 		n += len(v.exchanges)
 	}
 	return n
 }
 
-func (s *State) rerouted(x *exchange, b *Binding, removed bool) {
+func (t *vhostTable) rerouted(x *exchange, b *Binding, removed bool) {
 	if b != nil && x.stages(b) { // No holder of a lease has it.
 		return
 	}
-	s.Routes++
-	s.changes.Routes = append(s.changes.Routes, RouteChange{Name{x.VHost, x.Name}, x.version, s.Routes, b, removed})
-	x.version = s.Routes
+	t.Routes++
+	t.step.changes.Routes = append(t.step.changes.Routes, RouteChange{Name{x.VHost, x.Name}, x.version, t.Routes, b, removed})
+	x.version = t.Routes
 }
 
-func (s *State) addExchange(v *vhost, e Exchange) *exchange {
-	s.Routes++
-	x := newExchange(e, s.Routes)
+func (t *vhostTable) addExchange(v *vhost, e Exchange) *exchange {
+	t.Routes++
+	x := newExchange(e, t.Routes)
 	v.exchanges[e.Name] = x
 	v.countIfClosed(x, 1)
-	s.weigh(v, e.weight(), +1)
+	t.weigh(v, e.weight(), +1)
 	return x
 }
 
@@ -265,11 +265,11 @@ func NoExchange(n Name) *Error {
 }
 
 // link stores a new binding.
-func (s *State) link(v *vhost, x *exchange, b *Binding) {
-	s.weigh(v, b.weight(x), +1)
-	s.nextBinding++
-	x.bindings.Put(s.nextBinding, b)
-	v.inbound.add(b, s.nextBinding)
+func (t *vhostTable) link(v *vhost, x *exchange, b *Binding) {
+	t.weigh(v, b.weight(x), +1)
+	t.nextBinding++
+	x.bindings.Put(t.nextBinding, b)
+	v.inbound.add(b, t.nextBinding)
 }
 
 func (c Unbind) apply(s *State) (Result, *Error) {
@@ -334,8 +334,8 @@ func (x *exchange) desertion() DeleteExchange {
 }
 
 // Deserted returns what is still to be done of all Changes.Deserted, for a new leader.
-func (s *State) Deserted() (due []DeleteExchange) {
-	for _, v := range s.vhosts {
+func (t *vhostTable) Deserted() (due []DeleteExchange) {
+	for _, v := range t.vhosts {
 		for _, x := range v.exchanges {
 			if x.DesertedAt != 0 && !overtaken(x.DesertedAt, x.AskedForAt) {
 				due = append(due, x.desertion())
@@ -349,10 +349,10 @@ func (s *State) Deserted() (due []DeleteExchange) {
 }
 
 // unlink undoes link, and returns the binding.
-func (s *State) unlink(v *vhost, x *exchange, id bindingID) *Binding {
+func (t *vhostTable) unlink(v *vhost, x *exchange, id bindingID) *Binding {
 	serial := v.inbound.serial(id)
 	b := x.bindings.Get(serial)
-	s.weigh(v, b.weight(x), -1)
+	t.weigh(v, b.weight(x), -1)
 	x.bindings.Delete(serial)
 	v.inbound.remove(b, serial)
 	return b
@@ -382,16 +382,16 @@ func (s *State) unbindAll(v *vhost, to destination, late bool) {
 const removalsMax = 1000
 
 // unlinkAll removes bindings from one exchange to one destination. They may come in any order.
-func (s *State) unlinkAll(v *vhost, x *exchange, ids []bindingID) {
+func (t *vhostTable) unlinkAll(v *vhost, x *exchange, ids []bindingID) {
 	if len(ids) > removalsMax {
 		for _, id := range ids {
-			s.unlink(v, x, id)
+			t.unlink(v, x, id)
 		}
-		s.rerouted(x, nil, false)
+		t.rerouted(x, nil, false)
 		return
 	}
 	slices.SortFunc(ids, func(a, b bindingID) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.args, b.args)) })
 	for _, id := range ids {
-		s.rerouted(x, s.unlink(v, x, id), true)
+		t.rerouted(x, t.unlink(v, x, id), true)
 	}
 }

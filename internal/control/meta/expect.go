@@ -132,8 +132,8 @@ func (s *State) checkCondition(cmd Command) *Error {
 	return s.rights.checkCondition(cmd)
 }
 
-func (s *State) checkPolicy(e Expected, vhost, name string, operator bool) *Error {
-	if p := s.Policies(vhost).Get(name, operator); p != nil {
+func (t *vhostTable) checkPolicy(e Expected, vhost, name string, operator bool) *Error {
+	if p := t.Policies(vhost).Get(name, operator); p != nil {
 		return e.CheckPolicy(policyRecord(vhost, p), true)
 	}
 	return e.CheckPolicy(Policy{VHost: vhost, Name: name, Operator: operator}, false)

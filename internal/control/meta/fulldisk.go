@@ -16,7 +16,7 @@ func (s *State) CheckDisk(cmd Command, full FullDisk) *Error {
 }
 
 // CatalogBytes is the size that a FullDisk bounds.
-func (s *State) CatalogBytes() int64 { return s.weight.encodedBytes }
+func (t *vhostTable) CatalogBytes() int64 { return t.weight.encodedBytes }
 
 // BytesSavedByPacking is how much less than CatalogBytes a snapshot takes.
 func (s *State) BytesSavedByPacking() int64 { return s.CatalogBytes() - s.snapshotWeight(s.weight) }

@@ -114,19 +114,26 @@ type ReleaseHold struct {
 	By     string
 }
 
-// Hold returns a vhost's latest hold, or the zero Hold.
-func (s *State) Hold(vhost string) Hold { return s.Holds[vhost] }
-
-// HeldVHosts returns, in order, the vhosts that are held.
-func (s *State) HeldVHosts() []string { return s.vhostsWhoseHold(Hold.Active) }
-
-// PausedVHosts returns, in order, those in which every dead letter waits for the queues' looser limits.
-func (s *State) PausedVHosts() []string {
-	return s.vhostsWhoseHold(func(h Hold) bool { return h.PausesLetters && (h.Phase == Building || h.Phase == Loosening) })
+// holds is the part of the counters that has them.
+type holds struct {
+	// Holds is by vhost. HoldSteps issues their tickets and steps. Both need version.Third.
+	Holds     map[string]Hold `cbor:",omitempty"`
+	HoldSteps uint64          `cbor:",omitempty"`
 }
 
-func (s *State) vhostsWhoseHold(is func(Hold) bool) (vhosts []string) {
-	for name, h := range s.Holds {
+// Hold returns a vhost's latest hold, or the zero Hold.
+func (hs *holds) Hold(vhost string) Hold { return hs.Holds[vhost] }
+
+// HeldVHosts returns, in order, the vhosts that are held.
+func (hs *holds) HeldVHosts() []string { return hs.vhostsWhoseHold(Hold.Active) }
+
+// PausedVHosts returns, in order, those in which every dead letter waits for the queues' looser limits.
+func (hs *holds) PausedVHosts() []string {
+	return hs.vhostsWhoseHold(func(h Hold) bool { return h.PausesLetters && (h.Phase == Building || h.Phase == Loosening) })
+}
+
+func (hs *holds) vhostsWhoseHold(is func(Hold) bool) (vhosts []string) {
+	for name, h := range hs.Holds {
 		if is(h) {
 			vhosts = append(vhosts, name)
 		}
@@ -264,11 +271,11 @@ func (c AdvanceHold) apply(s *State) (Result, *Error) {
 }
 
 // openRoutes puts the import's exchanges and bindings in force, and reports whether it had any.
-func (s *State) openRoutes(v *vhost) bool {
-	before := s.Routes
-	s.openExchanges(v, func(x *exchange) bool { return x.Held })
-	s.endStages(v, func(*exchange) bool { return true })
-	return s.Routes != before
+func (t *vhostTable) openRoutes(v *vhost) bool {
+	before := t.Routes
+	t.openExchanges(v, func(x *exchange) bool { return x.Held })
+	t.endStages(v, func(*exchange) bool { return true })
+	return t.Routes != before
 }
 
 func (c ReleaseHold) apply(s *State) (r Result, _ *Error) {
@@ -309,19 +316,19 @@ func (v *vhost) countIfClosed(x *exchange, change int) {
 }
 
 // mark sets what an import has yet to do for an exchange.
-func (s *State) mark(x *exchange, unfinished, held bool) {
-	v := s.vhosts[x.VHost]
+func (t *vhostTable) mark(x *exchange, unfinished, held bool) {
+	v := t.vhosts[x.VHost]
 	v.countIfClosed(x, -1)
 	x.Unfinished, x.Held = unfinished, held
 	v.countIfClosed(x, +1)
-	s.rerouted(x, nil, false)
+	t.rerouted(x, nil, false)
 }
 
 // openedMax bounds Result.Opened.
 const openedMax = 100
 
 // openExchanges opens the chosen exchanges. It returns the names of the first of those that lack bindings.
-func (s *State) openExchanges(v *vhost, isChosen func(*exchange) bool) (unfinished []string) {
+func (t *vhostTable) openExchanges(v *vhost, isChosen func(*exchange) bool) (unfinished []string) {
 	if v.closed == 0 {
 		return nil
 	}
@@ -331,7 +338,7 @@ func (s *State) openExchanges(v *vhost, isChosen func(*exchange) bool) (unfinish
 		if chosen[name].Unfinished && len(unfinished) < openedMax {
 			unfinished = append(unfinished, name)
 		}
-		s.mark(chosen[name], false, false)
+		t.mark(chosen[name], false, false)
 	}
 	return unfinished
 }

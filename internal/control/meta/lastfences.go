@@ -49,8 +49,8 @@ func (s *State) forgetFences(count int) {
 }
 
 // hasOutlived reports whether a fence's node has restarted since.
-func (s *State) hasOutlived(f queue.LastFence) bool {
-	gateway, _ := s.Node(f.Gateway)
+func (t *nodeTable) hasOutlived(f queue.LastFence) bool {
+	gateway, _ := t.Node(f.Gateway)
 	return gateway.Boot > f.Epoch.Boot
 }
 

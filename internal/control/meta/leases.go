@@ -15,10 +15,10 @@ type LeaseNote struct {
 }
 
 // NoteLeases returns the note for the next entry.
-func (s *State) NoteLeases(known uint64, mayHold func(ident.Node) bool) *LeaseNote {
-	note := &LeaseNote{Known: known, Nodes: len(s.nodes), Holders: make([]byte, (len(s.nodes)+7)/8)}
-	for i := range s.nodes {
-		if mayHold(s.nodes[i].ID) {
+func (t *nodeTable) NoteLeases(known uint64, mayHold func(ident.Node) bool) *LeaseNote {
+	note := &LeaseNote{Known: known, Nodes: len(t.nodes), Holders: make([]byte, (len(t.nodes)+7)/8)}
+	for i := range t.nodes {
+		if mayHold(t.nodes[i].ID) {
 			note.Holders[i/8] |= 1 << (i % 8)
 		}
 	}
@@ -27,13 +27,13 @@ func (s *State) NoteLeases(known uint64, mayHold func(ident.Node) bool) *LeaseNo
 
 // Leaseholders appends the holders in the note of an entry that is about to be applied. It fails if
 // there is no note, or if nodes have been added since it was written.
-func (s *State) Leaseholders(holders []ident.Node, note *LeaseNote) (_ []ident.Node, ok bool) {
-	if note == nil || note.Nodes != len(s.nodes) || 8*len(note.Holders) < note.Nodes {
+func (t *nodeTable) Leaseholders(holders []ident.Node, note *LeaseNote) (_ []ident.Node, ok bool) {
+	if note == nil || note.Nodes != len(t.nodes) || 8*len(note.Holders) < note.Nodes {
 		return holders, false
 	}
-	for i := range s.nodes {
+	for i := range t.nodes {
 		if note.Holders[i/8]&(1<<(i%8)) != 0 {
-			holders = append(holders, s.nodes[i].ID)
+			holders = append(holders, t.nodes[i].ID)
 		}
 	}
 	return holders, true

@@ -321,8 +321,8 @@ func policyWeight(p *policy.Compiled) weight {
 }
 
 // weigh adds something to the catalog's weight, or with a sign of -1 takes it out.
-func (s *State) weigh(v *vhost, w weight, sign int64) {
-	for _, total := range []*weight{&s.weight, &v.weight} {
+func (t *vhostTable) weigh(v *vhost, w weight, sign int64) {
+	for _, total := range []*weight{&t.weight, &v.weight} {
 		total.recordBytes += sign * w.recordBytes
 		total.copies += sign * w.copies
 		total.flatSavedBytes += sign * w.flatSavedBytes
@@ -351,8 +351,8 @@ type imprints struct {
 }
 
 // weighPolicy is weigh for a policy.
-func (s *State) weighPolicy(v *vhost, p *policy.Compiled, sign int) {
-	s.weigh(v, policyWeight(p), int64(sign))
+func (t *vhostTable) weighPolicy(v *vhost, p *policy.Compiled, sign int) {
+	t.weigh(v, policyWeight(p), int64(sign))
 	im, bytes := &v.imprints, imprintBytes(p)
 	before := im.largest
 	if im.counts[bytes] += sign; im.counts[bytes] == 0 {
@@ -361,7 +361,7 @@ func (s *State) weighPolicy(v *vhost, p *policy.Compiled, sign int) {
 	if im.largest = max(im.largest, bytes); im.counts[im.largest] == 0 {
 		im.largest = slices.Max(append(slices.Collect(maps.Keys(im.counts)), 0))
 	}
-	s.weigh(v, weight{encodedBytes: v.weight.subjects * (im.largest - before)}, +1)
+	t.weigh(v, weight{encodedBytes: v.weight.subjects * (im.largest - before)}, +1)
 }
 
 // snapshotWeight is what some of the catalog takes in a snapshot under the active version.
@@ -397,10 +397,10 @@ func (s *State) checkRoomFor(v *vhost, name string, added, others weight) *Error
 //
 // Beyond the limit there is a margin of a quarter. The more a vhost holds, the more of that margin it must leave
 // free, so the largest is refused first, and none can use it up. Half of it is kept for those with less than an equal share.
-func (s *State) mayGrow(total, own, limit int64) bool {
+func (t *vhostTable) mayGrow(total, own, limit int64) bool {
 	const parts = 8 // Each half of the margin is one part of the limit.
 	leftForAll, leftForSmall := limit+limit/parts-total, limit+2*limit/parts-total
-	return own < parts*leftForAll || own < min(limit/int64(max(len(s.vhosts), 1)), leftForSmall)
+	return own < parts*leftForAll || own < min(limit/int64(max(len(t.vhosts), 1)), leftForSmall)
 }
 
 // checkMemory applies the bound that came with the entry.

@@ -11,13 +11,13 @@ import (
 // drain, maintenance, removal) passes to whichever disk comes up under it.
 
 // namesakes returns the disks that have or had a name, unless it was removed.
-func (s *State) namesakes(name string) []Node {
-	return s.nodesWhere(func(n Node) bool { return n.Name == name && n.State != Removed })
+func (t *nodeTable) namesakes(name string) []Node {
+	return t.nodesWhere(func(n Node) bool { return n.Name == name && n.State != Removed })
 }
 
-func (s *State) nodesWhere(match func(Node) bool) []Node {
+func (t *nodeTable) nodesWhere(match func(Node) bool) []Node {
 	var found []Node
-	for _, n := range s.nodes {
+	for _, n := range t.nodes {
 		if match(n) {
 			found = append(found, n)
 		}
@@ -26,12 +26,12 @@ func (s *State) nodesWhere(match func(Node) bool) []Node {
 }
 
 // Holder returns the first cell of the machine that has a name now. A removed name has none.
-func (s *State) Holder(name string) (Node, bool) {
-	i := slices.IndexFunc(s.nodes, func(n Node) bool { return n.Name == name && n.IsFirst() && !n.Hidden() })
+func (t *nodeTable) Holder(name string) (Node, bool) {
+	i := slices.IndexFunc(t.nodes, func(n Node) bool { return n.Name == name && n.IsFirst() && !n.Hidden() })
 	if i < 0 {
 		return Node{}, false
 	}
-	return s.nodes[i], true
+	return t.nodes[i], true
 }
 
 func (c Join) apply(s *State) (Result, *Error) {
@@ -97,22 +97,22 @@ func (c Join) apply(s *State) (Result, *Error) {
 
 // displace notes that no other removed disk of n's name runs at n's address. The metadata leader
 // takes seconds to notice that, and an admission meanwhile must know which disk is meant.
-func (s *State) displace(n Node) {
-	for _, old := range s.nodesWhere(func(o Node) bool { return o.Name == n.Name && o.Addr == n.Addr && o.ID != n.ID && o.State == Removed }) {
+func (t *nodeTable) displace(n Node) {
+	for _, old := range t.nodesWhere(func(o Node) bool { return o.Name == n.Name && o.Addr == n.Addr && o.ID != n.ID && o.State == Removed }) {
 		old.Superseded, old.Down = true, true
-		s.putNode(old)
+		t.putNode(old)
 	}
 }
 
 // succeed passes a name, and what an operator has said of it, from its holder to n.
-func (s *State) succeed(n *Node, holder Node, claimed Site) {
+func (t *nodeTable) succeed(n *Node, holder Node, claimed Site) {
 	n.State, n.Maintenance, n.Superseded = holder.State, holder.Maintenance, false
 	n.moveTo(holder.Site())
 	if holder.Addr != n.Addr {
 		n.moveTo(claimed) // It is another machine, which may well stand elsewhere.
 	}
 	holder.Superseded, holder.Down = true, true
-	s.putNode(holder)
+	t.putNode(holder)
 }
 
 // mayReplace says why a disk cannot have the name that another holds, if it cannot.
@@ -138,14 +138,14 @@ func NameInUse(holder Node) *Error {
 		"or stop that one and run `drover admit %[1]s`", holder.Name, holder.Addr)
 }
 
-func (s *State) vacant(name string) bool {
-	return slices.ContainsFunc(s.nodes, func(n Node) bool { return n.Name == name && n.Vacant })
+func (t *nodeTable) vacant(name string) bool {
+	return slices.ContainsFunc(t.nodes, func(n Node) bool { return n.Name == name && n.Vacant })
 }
 
-func (s *State) setVacant(name string, vacant bool) (changed bool) {
-	for _, n := range s.nodesWhere(func(n Node) bool { return n.Name == name && n.IsFirst() }) {
+func (t *nodeTable) setVacant(name string, vacant bool) (changed bool) {
+	for _, n := range t.nodesWhere(func(n Node) bool { return n.Name == name && n.IsFirst() }) {
 		n.Vacant = vacant
-		changed = s.putNode(n) || changed
+		changed = t.putNode(n) || changed
 	}
 	return changed
 }
@@ -177,31 +177,31 @@ func (c Admit) apply(s *State) (Result, *Error) {
 	return r, nil
 }
 
-func (s *State) running(name string) []Node {
-	return s.nodesWhere(func(n Node) bool { return n.Name == name && n.IsFirst() && !n.Down })
+func (t *nodeTable) running(name string) []Node {
+	return t.nodesWhere(func(n Node) bool { return n.Name == name && n.IsFirst() && !n.Down })
 }
 
 // admit accepts the node that runs under a name as it is. If none does, it accepts
 // the next that comes.
-func (s *State) admit(name string) (changed bool) {
-	running := s.running(name)
-	holder, held := s.Holder(name)
+func (t *nodeTable) admit(name string) (changed bool) {
+	running := t.running(name)
+	holder, held := t.Holder(name)
 	switch {
 	case held && !holder.Down:
 		holder.acceptClaim()
-		changed = s.putNode(holder)
+		changed = t.putNode(holder)
 	case held && len(running) == 1 && running[0].Superseded:
 		n := running[0]
-		s.succeed(&n, holder, n.ClaimedSite())
-		changed = s.putNode(n)
+		t.succeed(&n, holder, n.ClaimedSite())
+		changed = t.putNode(n)
 	case !held && len(running) == 1:
 		n := running[0]
 		n.Superseded = false
 		n.State, n.Maintenance = Active, false
 		n.acceptClaim()
-		changed = s.putNode(n)
+		changed = t.putNode(n)
 	default:
-		return s.setVacant(name, true)
+		return t.setVacant(name, true)
 	}
-	return s.setVacant(name, false) || changed
+	return t.setVacant(name, false) || changed
 }

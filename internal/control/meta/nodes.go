@@ -10,23 +10,37 @@ import (
 	"github.com/drover-mq/drover/internal/base/version"
 )
 
+// nodeTable is the part of the State that has the nodes, and knows which disk holds each name.
+type nodeTable struct {
+	step  *step
+	nodes []Node // in order of ID
+	// BalanceAsked counts the reasons there have been to even out the copies.
+	BalanceAsked uint64
+}
+
+// Nodes returns every node in order of ID. The next Apply may alter the slice.
+func (t *nodeTable) Nodes() []Node { return t.nodes }
+
+// Node returns the node with the given ID.
+func (t *nodeTable) Node(id ident.Node) (Node, bool) { return (&Cluster{Nodes: t.nodes}).Node(id) }
+
 // putNode adds or replaces a node, and reports whether that changed anything.
-func (s *State) putNode(n Node) bool {
-	i, found := slices.BinarySearchFunc(s.nodes, n.ID, compareNodeID)
+func (t *nodeTable) putNode(n Node) bool {
+	i, found := slices.BinarySearchFunc(t.nodes, n.ID, compareNodeID)
 	if !found {
-		s.nodes = slices.Insert(s.nodes, i, Node{})
+		t.nodes = slices.Insert(t.nodes, i, Node{})
 	}
-	old := s.nodes[i]
+	old := t.nodes[i]
 	if old == n {
 		return false
 	}
-	s.nodes[i] = n
-	s.changes.Nodes = append(s.changes.Nodes, NodeChange{old, n})
+	t.nodes[i] = n
+	t.step.changes.Nodes = append(t.step.changes.Nodes, NodeChange{old, n})
 	hasRoom := n.Open() && (!found || !old.Open() || old.Site() != n.Site())
 	// Evening out in mid-drain would move copies that the rest of the drain is about to make up for.
-	endsDrain := old.State == Draining && n.State == Drained && !slices.ContainsFunc(s.nodes, func(o Node) bool { return o.State == Draining })
+	endsDrain := old.State == Draining && n.State == Drained && !slices.ContainsFunc(t.nodes, func(o Node) bool { return o.State == Draining })
 	if hasRoom || endsDrain {
-		s.BalanceAsked++
+		t.BalanceAsked++
 	}
 	return true
 }
@@ -50,20 +64,20 @@ func (c SetHealth) apply(s *State) (Result, *Error) {
 func (sel Selection) Empty() bool { return len(sel.Nodes)+len(sel.Racks)+len(sel.Zones) == 0 }
 
 // Select returns every cell of the machines that a selection names, in order of name.
-func (s *State) Select(sel Selection) ([]Node, *Error) {
+func (t *nodeTable) Select(sel Selection) ([]Node, *Error) {
 	if sel.Empty() {
 		return nil, Errorf(Invalid, "name at least one node, or a rack")
 	}
 	var found []Node
 	var names []string
 	var sites []Site
-	for _, n := range s.nodes {
+	for _, n := range t.nodes {
 		if n.Hidden() || !n.IsFirst() {
 			continue
 		}
 		names, sites = append(names, n.Name), append(sites, n.Site())
 		if sel.Has(n.Name, n.Site()) {
-			found = append(found, s.CellsOf(n)...)
+			found = append(found, t.CellsOf(n)...)
 		}
 	}
 	if err := sel.checkSites(sites); err != nil {
@@ -189,14 +203,14 @@ func (c Remove) apply(s *State) (Result, *Error) {
 	return s.editNodes(nodes, c.By, "remove", func(n *Node) { n.State = Removed }), nil
 }
 
-func (s *State) wereRemoved(sel Selection) bool {
-	return s.onlyRemoved(func(n Node) bool { return sel.Has(n.Name, n.Site()) })
+func (t *nodeTable) wereRemoved(sel Selection) bool {
+	return t.onlyRemoved(func(n Node) bool { return sel.Has(n.Name, n.Site()) })
 }
 
 // onlyRemoved reports whether some nodes match, and all of them were removed.
-func (s *State) onlyRemoved(match func(Node) bool) bool {
-	return slices.ContainsFunc(s.nodes, match) &&
-		!slices.ContainsFunc(s.nodes, func(n Node) bool { return match(n) && n.State != Removed })
+func (t *nodeTable) onlyRemoved(match func(Node) bool) bool {
+	return slices.ContainsFunc(t.nodes, match) &&
+		!slices.ContainsFunc(t.nodes, func(n Node) bool { return match(n) && n.State != Removed })
 }
 
 func (c SetMaintenance) apply(s *State) (Result, *Error) {

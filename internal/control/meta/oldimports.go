@@ -20,8 +20,8 @@ const (
 )
 
 // interims returns a vhost's interim policies.
-func (s *State) interims(vhost string) (found []Policy) {
-	for p := range s.Policies(vhost).After(InterimPrefix, false) {
+func (t *vhostTable) interims(vhost string) (found []Policy) {
+	for p := range t.Policies(vhost).After(InterimPrefix, false) {
 		if !strings.HasPrefix(p.Name, InterimPrefix) {
 			break
 		}
@@ -31,14 +31,14 @@ func (s *State) interims(vhost string) (found []Policy) {
 }
 
 // IsOutranked reports whether interim policies govern anything in a vhost.
-func (s *State) IsOutranked(vhost string) bool {
-	return slices.ContainsFunc(s.interims(vhost), func(p Policy) bool { return p.Pattern != markerPattern })
+func (t *vhostTable) IsOutranked(vhost string) bool {
+	return slices.ContainsFunc(t.interims(vhost), func(p Policy) bool { return p.Pattern != markerPattern })
 }
 
 // hasOtherInterims reports whether a file's policies would meet interim ones that stand for those of another file.
-func (s *State) hasOtherInterims(c Claim) bool {
+func (t *vhostTable) hasOtherInterims(c Claim) bool {
 	isOthers := func(p Policy) bool { return p.Pattern != markerPattern && !strings.HasPrefix(p.Name, c.Interims) }
-	return slices.ContainsFunc(s.interims(c.VHost), isOthers)
+	return slices.ContainsFunc(t.interims(c.VHost), isOthers)
 }
 
 func (s *State) deleteInterims(vhost, prefix, by string) {

@@ -119,11 +119,11 @@ func (p *partBuilder) count(exchange Name, serial uint64, args amqp.Table) {
 }
 
 // exchangesFor returns those of a vhost that a query selects, from its After on.
-func (s *State) exchangesFor(q *RoutingQuery, vhost string) (found []*exchange) {
-	all, names := s.vhosts[vhost].exchanges, []string{q.Exchange}
+func (t *vhostTable) exchangesFor(q *RoutingQuery, vhost string) (found []*exchange) {
+	all, names := t.vhosts[vhost].exchanges, []string{q.Exchange}
 	// A queue with more bindings than fit in one part would be gathered again for each.
-	if to := (destination{name: q.Queue}); q.Bindings && q.Queue != "" && s.vhosts[vhost].inbound.count(to) < PartItems {
-		all = s.vhosts[vhost].inbound.sourcesOf(to)
+	if to := (destination{name: q.Queue}); q.Bindings && q.Queue != "" && t.vhosts[vhost].inbound.count(to) < PartItems {
+		all = t.vhosts[vhost].inbound.sourcesOf(to)
 	}
 	if q.Exchange == "" {
 		names = sortedKeys(all)

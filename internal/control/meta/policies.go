@@ -55,12 +55,12 @@ func (c PutPolicy) apply(s *State) (Result, *Error) {
 	return s.setPolicy(v, c.Policy.VHost, compiled, c.By), nil
 }
 
-func (s *State) compile(p Policy) (*vhost, *policy.Compiled, *Error) {
-	v, err := s.vhost(p.VHost)
+func (t *vhostTable) compile(p Policy) (*vhost, *policy.Compiled, *Error) {
+	v, err := t.vhost(p.VHost)
 	if err != nil {
 		return nil, nil, err
 	}
-	compiled, wrong := p.CompileUnder(s.Upgrade.Active)
+	compiled, wrong := p.CompileUnder(t.step.upgrade.Active)
 	if wrong != nil {
 		return nil, nil, Errorf(Invalid, "%w", wrong)
 	}
@@ -106,14 +106,14 @@ func (c DeletePolicy) apply(s *State) (Result, *Error) {
 	return Result{Changed: true}, nil
 }
 
-func (s *State) addPolicy(v *vhost, p *policy.Compiled) {
+func (t *vhostTable) addPolicy(v *vhost, p *policy.Compiled) {
 	v.policies = v.policies.With(p)
-	s.weighPolicy(v, p, +1)
+	t.weighPolicy(v, p, +1)
 }
 
-func (s *State) removePolicy(v *vhost, p *policy.Compiled) {
+func (t *vhostTable) removePolicy(v *vhost, p *policy.Compiled) {
 	v.policies = v.policies.Without(p.Name, p.Operator)
-	s.weighPolicy(v, p, -1)
+	t.weighPolicy(v, p, -1)
 }
 
 func (s *State) notePattern(vhost string, p *pattern.Pattern) {
@@ -134,8 +134,8 @@ func (s *State) noteNewName(v *vhost, vhost, name string) {
 
 // checkMatch refuses a match whose policies have been replaced or deleted since it was made, since a new
 // definition must never govern what only an old pattern matched. A declaration is then sent, and matched, again.
-func (s *State) checkMatch(vhost string, m policy.Match, digest policy.Digest) *Error {
-	if digest != 0 && digest != s.Policies(vhost).Digest(m) {
+func (t *vhostTable) checkMatch(vhost string, m policy.Match, digest policy.Digest) *Error {
+	if digest != 0 && digest != t.Policies(vhost).Digest(m) {
 		return Errorf(Unavailable, "a policy of vhost '%s' changed meanwhile: try again", vhost)
 	}
 	return nil
@@ -203,8 +203,8 @@ func (e *Exchange) takeUp(policies *policy.Set, m policy.Match) (changed bool) {
 }
 
 // Policies returns a vhost's policies as they are now. Any goroutine may use them.
-func (s *State) Policies(vhost string) *policy.Set {
-	if v := s.vhosts[vhost]; v != nil {
+func (t *vhostTable) Policies(vhost string) *policy.Set {
+	if v := t.vhosts[vhost]; v != nil {
 		return v.policies
 	}
 	return nil
@@ -214,9 +214,9 @@ func (s *State) Policies(vhost string) *policy.Set {
 type PolicySets map[string]*policy.Set
 
 // PolicySets returns the policies as they are now.
-func (s *State) PolicySets() PolicySets {
+func (t *vhostTable) PolicySets() PolicySets {
 	sets := PolicySets{}
-	for name, v := range s.vhosts {
+	for name, v := range t.vhosts {
 		if v.policies.Len() > 0 {
 			sets[name] = v.policies
 		}

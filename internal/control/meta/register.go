@@ -9,6 +9,11 @@ import (
 	"github.com/drover-mq/drover/internal/base/version"
 )
 
+// registry is the part of the State that has each node's latest run.
+type registry struct {
+	registrations map[ident.Node]trust.Registration
+}
+
 // Register stores a node's Registration, unless the metadata has a later one. A zero
 // one only reads. The Result has the Registration that is in force.
 //
@@ -43,11 +48,13 @@ func (c Register) apply(s *State) (Result, *Error) {
 }
 
 // DeniesRun is trust.Registration.Denies.
-func (s *State) DeniesRun(n ident.Node, run ident.Boot) bool { return s.registrations[n].Denies(run) }
+func (reg *registry) DeniesRun(n ident.Node, run ident.Boot) bool {
+	return reg.registrations[n].Denies(run)
+}
 
 // suspensionsOf returns, in order of node, those that are known to be in force. A rewound one may have been lifted.
-func (s *State) suspensionsOf(n ident.Node) (standing []trust.Standing) {
-	for by, r := range s.registrations {
+func (reg *registry) suspensionsOf(n ident.Node) (standing []trust.Standing) {
+	for by, r := range reg.registrations {
 		for _, suspension := range r.Suspensions {
 			if suspension.Node == n && !r.Rewound {
 				standing = append(standing, trust.Standing{By: by, Boot: r.Boot, Seq: suspension.Seq})
@@ -60,9 +67,9 @@ func (s *State) suspensionsOf(n ident.Node) (standing []trust.Standing) {
 
 // rewindRegistrations follows a Rewind or a new stage. Entries may then have been lost that registered later
 // runs, and lifted any suspension.
-func (s *State) rewindRegistrations() {
-	for n, r := range s.registrations {
+func (reg *registry) rewindRegistrations() {
+	for n, r := range reg.registrations {
 		r.Rewound = true
-		s.registrations[n] = r
+		reg.registrations[n] = r
 	}
 }

@@ -18,17 +18,17 @@ import (
 // would be new exchanges, which stay until they have had a binding. So a late end spares an exchange that is Redeclared.
 
 // endsLate reports whether a queue is temporary, and its node has failed or is sending its clients away.
-func (s *State) endsLate(q *Queue) bool {
+func (t *nodeTable) endsLate(q *Queue) bool {
 	isAway := func(id ident.Node) bool {
-		n, _ := s.Node(id)
+		n, _ := t.Node(id)
 		return n.Down || n.Maintenance || n.Departing()
 	}
 	return q != nil && q.Temporary() && (isAway(q.Owner.Node) || slices.ContainsFunc(q.Holders(), isAway))
 }
 
 // HasAutoDeleteSource reports whether a queue is bound to an auto-delete exchange.
-func (s *State) HasAutoDeleteSource(q *Queue) bool {
-	v := s.vhosts[q.VHost]
+func (t *vhostTable) HasAutoDeleteSource(q *Queue) bool {
+	v := t.vhosts[q.VHost]
 	if v == nil {
 		return false
 	}
@@ -118,18 +118,18 @@ func DoWhile(do func(Command, func(Result, error)), cmd Command, wanted func() b
 func overtaken(asOf, askedForAt uint64) bool { return asOf != 0 && asOf < askedForAt }
 
 // askFor notes that a client counts on both ends of a binding, and on the binding itself.
-func (s *State) askFor(v *vhost, b *Binding) {
-	s.Routes++
-	b.AskedForAt, v.exchanges[b.Source].AskedForAt = s.Routes, s.Routes
+func (t *vhostTable) askFor(v *vhost, b *Binding) {
+	t.Routes++
+	b.AskedForAt, v.exchanges[b.Source].AskedForAt = t.Routes, t.Routes
 	if b.ToExchange {
-		v.exchanges[b.Destination].AskedForAt = s.Routes
+		v.exchanges[b.Destination].AskedForAt = t.Routes
 	}
 }
 
 // setDoomed has the holders of leases on an exchange fetch it again. The command is answered once they know.
-func (s *State) setDoomed(x *exchange, doomed bool) {
+func (t *vhostTable) setDoomed(x *exchange, doomed bool) {
 	if x.Doomed != doomed {
 		x.Doomed = doomed
-		s.rerouted(x, nil, false)
+		t.rerouted(x, nil, false)
 	}
 }

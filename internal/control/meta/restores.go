@@ -130,9 +130,16 @@ func CheckRestores(active version.Number) *Error {
 	return Errorf(Precondition, "a restore needs cluster version %d. Finalize the upgrade first, with `drover upgrade finalize`", version.Fourth)
 }
 
+// restores is the part of the counters that has the runs.
+type restores struct {
+	// Restores are in the order of their numbers, which RestoreCount issues. Both need version.Fourth.
+	Restores     []*RestoreRun `cbor:",omitempty"`
+	RestoreCount uint64        `cbor:",omitempty"`
+}
+
 // OpenRestores returns the scope of each restore that has not ended.
-func (s *State) OpenRestores() (scopes []string) {
-	for _, r := range s.Restores {
+func (rs *restores) OpenRestores() (scopes []string) {
+	for _, r := range rs.Restores {
 		if r.Open {
 			scopes = append(scopes, r.String())
 		}
@@ -149,9 +156,9 @@ func cloneRestores(runs []*RestoreRun) (cloned []*RestoreRun) {
 	return cloned
 }
 
-func (s *State) findRestore(is func(*RestoreRun) bool) *RestoreRun {
-	if i := slices.IndexFunc(s.Restores, is); i >= 0 {
-		return s.Restores[i]
+func (rs *restores) findRestore(is func(*RestoreRun) bool) *RestoreRun {
+	if i := slices.IndexFunc(rs.Restores, is); i >= 0 {
+		return rs.Restores[i]
 	}
 	return nil
 }
@@ -221,8 +228,8 @@ func (c BeginRestore) apply(s *State) (Result, *Error) {
 }
 
 // openRestore returns nil for a restore that another command has finished.
-func (s *State) openRestore(number uint64, givesUp bool) (*RestoreRun, *Error) {
-	switch run := s.findRestore(func(r *RestoreRun) bool { return r.Number == number }); {
+func (rs *restores) openRestore(number uint64, givesUp bool) (*RestoreRun, *Error) {
+	switch run := rs.findRestore(func(r *RestoreRun) bool { return r.Number == number }); {
 	case (run == nil || run.GivenUp) && !givesUp:
 		return nil, Errorf(Precondition, "the restore no longer holds its queues: an operator has released them, or another restore has taken them over")
 	case run != nil && run.Open:
@@ -299,10 +306,10 @@ func (c EndRestore) apply(s *State) (Result, *Error) {
 }
 
 // forgetOldRestores follows the end of one. Those that have nothing to say go first, so that repeats push out no other.
-func (s *State) forgetOldRestores(latest *RestoreRun) {
+func (rs *restores) forgetOldRestores(latest *RestoreRun) {
 	ended, fills := 1, len(latest.Fills)
-	slices.Reverse(s.Restores)
-	s.Restores = slices.DeleteFunc(s.Restores, func(r *RestoreRun) bool {
+	slices.Reverse(rs.Restores)
+	rs.Restores = slices.DeleteFunc(rs.Restores, func(r *RestoreRun) bool {
 		if r.Open || r == latest {
 			return false
 		}
@@ -312,12 +319,12 @@ func (s *State) forgetOldRestores(latest *RestoreRun) {
 		ended, fills = ended+1, fills+len(r.Fills)+len(r.Defines)
 		return false
 	})
-	slices.Reverse(s.Restores)
+	slices.Reverse(rs.Restores)
 }
 
 // restorerOf returns the open restore for which an import makes a queue, or nil.
-func (s *State) restorerOf(vhost, name string) *RestoreRun {
-	for _, r := range slices.Backward(s.Restores) {
+func (rs *restores) restorerOf(vhost, name string) *RestoreRun {
+	for _, r := range slices.Backward(rs.Restores) {
 		if r.Open && r.Into == "" && r.covers(vhost, name) {
 			return r
 		}
@@ -352,8 +359,8 @@ func (s *State) heldFromBirth(restorer *RestoreRun, q *Queue) *Queue {
 }
 
 // endFills precedes the deletion of a queue's record.
-func (s *State) endFills(q *Queue) {
-	for _, r := range s.Restores {
+func (rs *restores) endFills(q *Queue) {
+	for _, r := range rs.Restores {
 		if f, has := r.Fills[q.Group]; has {
 			f.Holds, f.Expired = false, q.Settings.Expires > 0 && q.Deleters == 0 && !q.Settings.Still.IsSet()
 			r.Fills[q.Group] = f
@@ -362,8 +369,8 @@ func (s *State) endFills(q *Queue) {
 }
 
 // forgetFills follows the deletion of a vhost.
-func (s *State) forgetFills(vhost string) {
-	s.Restores = slices.DeleteFunc(s.Restores, func(r *RestoreRun) bool {
+func (rs *restores) forgetFills(vhost string) {
+	rs.Restores = slices.DeleteFunc(rs.Restores, func(r *RestoreRun) bool {
 		maps.DeleteFunc(r.Fills, func(_ ident.Group, f Fill) bool { return f.VHost == vhost })
 		return r.VHost == vhost
 	})

@@ -58,10 +58,10 @@ func (c SetLimit) apply(s *State) (Result, *Error) {
 }
 
 // audited returns a function that turns the outcome of a method of rights into that of its command.
-func (s *State) audited(by string, ofAccess bool) func(action string, err *Error) (Result, *Error) {
+func (l *auditLog) audited(by string, ofAccess bool) func(action string, err *Error) (Result, *Error) {
 	return func(action string, err *Error) (Result, *Error) {
 		if action != "" {
-			s.record(AuditEntry{Time: s.now, By: by, Action: action, OfAccess: ofAccess})
+			l.record(AuditEntry{Time: l.step.now, By: by, Action: action, OfAccess: ofAccess})
 		}
 		return Result{Changed: action != ""}, err
 	}

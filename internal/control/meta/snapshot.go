@@ -16,7 +16,7 @@ import (
 // A snapshot is a length-prefixed snapshotHead, and then each record in order. From version.Third on,
 // the head has no bindings, and the rest is as in packed.go.
 type snapshotHead struct {
-	Counters      counters
+	Counters      storedCounters
 	Nodes         []Node
 	AccessVersion uint64
 	Catalog       Definitions // without queues
@@ -29,6 +29,12 @@ type snapshotHead struct {
 	Staged          []Policy `cbor:",omitempty"`
 	PlacementGroups []*Queue `cbor:",omitempty"`
 	ClosingVHosts   []string `cbor:",omitempty"`
+}
+
+// storedCounters adds those that other parts own. It is encoded as one flat map.
+type storedCounters struct {
+	counters
+	Routes, BalanceAsked uint64
 }
 
 const typicalRecordBytes = 128
@@ -45,7 +51,7 @@ type Frozen struct {
 func (s *State) Freeze() *Frozen {
 	catalog, access := s.catalog(), s.Access()
 	head := snapshotHead{
-		s.counters, slices.Clone(s.nodes), access.Version, Definitions{}, nil, maps.Clone(s.askers),
+		storedCounters{s.counters, s.Routes, s.BalanceAsked}, slices.Clone(s.nodes), access.Version, Definitions{}, nil, maps.Clone(s.askers),
 		slices.Clone(s.audit), slices.Clone(s.logins), maps.Clone(s.registrations), access.Revoked, s.stagedPolicies(), s.groupRecords(),
 		access.Closing,
 	}
@@ -109,7 +115,8 @@ func Restore(snapshot []byte) (*State, error) {
 
 func (s *State) restoreHead(head *snapshotHead) bool {
 	d := &head.Catalog
-	s.counters, s.nodes, s.audit, s.logins = head.Counters, head.Nodes, head.Audit, head.Logins
+	s.counters, s.nodes, s.audit, s.logins = head.Counters.counters, head.Nodes, head.Audit, head.Logins
+	s.Routes, s.BalanceAsked = head.Counters.Routes, head.Counters.BalanceAsked
 	s.rights.restore(head)
 	s.labels = d.Labels
 	maps.Copy(s.registrations, head.Registrations)

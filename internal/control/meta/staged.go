@@ -41,16 +41,16 @@ func isSamePolicy(p, other *policy.Compiled) bool {
 	return other != nil && p.Pattern == other.Pattern && p.ApplyTo == other.ApplyTo && p.Priority == other.Priority && p.Definition.Equal(other.Definition)
 }
 
-func (s *State) addStaged(v *vhost, p *policy.Compiled) {
+func (t *vhostTable) addStaged(v *vhost, p *policy.Compiled) {
 	v.staged = staging{policies: v.staged.policies.With(p)}
-	s.weighPolicy(v, p, +1)
+	t.weighPolicy(v, p, +1)
 }
 
 // unstage takes out the staged policies, and returns them.
-func (s *State) unstage(v *vhost) *policy.Set {
+func (t *vhostTable) unstage(v *vhost) *policy.Set {
 	staged := v.staged.policies
 	for p := range staged.All {
-		s.weighPolicy(v, p, -1)
+		t.weighPolicy(v, p, -1)
 	}
 	v.staged = staging{}
 	return staged
@@ -67,10 +67,10 @@ func (s *State) stagedPolicies() (all []Policy) {
 }
 
 // PoliciesAfterImport is Policies with the staged ones in place of their namesakes.
-func (s *State) PoliciesAfterImport(vhost string) *policy.Set {
-	v := s.vhosts[vhost]
+func (t *vhostTable) PoliciesAfterImport(vhost string) *policy.Set {
+	v := t.vhosts[vhost]
 	if v == nil || v.staged.policies.Len() == 0 {
-		return s.Policies(vhost)
+		return t.Policies(vhost)
 	}
 	if st := &v.staged; st.merged == nil || st.base != v.policies {
 		st.merged, st.base = v.policies, v.policies

@@ -14,12 +14,12 @@ func (e *Exchange) stages(b *Binding) bool { return e.Stage != 0 && b.Stage == e
 func (e *Exchange) AwaitsImport() bool { return e.Closed() || e.Stage != 0 }
 
 // BindingsInForce is Bindings without those that are staged.
-func (s *State) BindingsInForce(name Name) []*Binding {
-	x := s.exchange(name)
+func (t *vhostTable) BindingsInForce(name Name) []*Binding {
+	x := t.exchange(name)
 	if x == nil || x.Stage == 0 {
-		return s.Bindings(name)
+		return t.Bindings(name)
 	}
-	return without(s.Bindings(name), x.stages)
+	return without(t.Bindings(name), x.stages)
 }
 
 // stageOf returns the Stage for a new binding of an import.
@@ -32,7 +32,7 @@ func (s *State) stageOf(x *exchange) uint64 {
 }
 
 // endStages puts the staged bindings of the chosen exchanges in force, and removes those of the others.
-func (s *State) endStages(v *vhost, keeps func(*exchange) bool) {
+func (t *vhostTable) endStages(v *vhost, keeps func(*exchange) bool) {
 	staging := maps.Clone(v.exchanges)
 	maps.DeleteFunc(staging, func(_ string, x *exchange) bool { return x.Stage == 0 })
 	for _, name := range sortedKeys(staging) {
@@ -40,11 +40,11 @@ func (s *State) endStages(v *vhost, keeps func(*exchange) bool) {
 		if !keeps(x) {
 			for _, b := range x.bindings.Values() {
 				if x.stages(b) {
-					s.unlink(v, x, b.id())
+					t.unlink(v, x, b.id())
 				}
 			}
 		}
 		x.Stage = 0
-		s.rerouted(x, nil, false)
+		t.rerouted(x, nil, false)
 	}
 }

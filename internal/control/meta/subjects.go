@@ -192,8 +192,8 @@ func (s *State) aboveQueue(kind subjectKind, g ident.Group) []Subject {
 }
 
 // above returns, in no fixed order, the auto-delete exchanges that could end with a destination.
-func (s *State) above(kind subjectKind, vhost string, start destination, bindingsMax int) (subjects []Subject) {
-	v, seen := s.vhosts[vhost], map[string]bool{}
+func (t *vhostTable) above(kind subjectKind, vhost string, start destination, bindingsMax int) (subjects []Subject) {
+	v, seen := t.vhosts[vhost], map[string]bool{}
 	for level := []destination{start}; v != nil && len(level) > 0; {
 		for _, to := range level {
 			bindingsMax -= v.inbound.count(to)

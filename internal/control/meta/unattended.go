@@ -31,9 +31,9 @@ func (x *exchange) mindsAttendance() bool {
 }
 
 // noteAttendance has the holders of x fetch its unattended queues again.
-func (s *State) noteAttendance(x *exchange) {
+func (t *vhostTable) noteAttendance(x *exchange) {
 	if x.mindsAttendance() {
-		s.rerouted(x, nil, false)
+		t.rerouted(x, nil, false)
 	}
 }
 

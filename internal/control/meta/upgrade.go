@@ -37,9 +37,9 @@ type Raise struct {
 func (n Node) CountsForUpgrade() bool { return !n.Hidden() || !n.Down }
 
 // NewestVersion is the newest that any node knows.
-func (s *State) NewestVersion() version.Number {
-	newest := s.Upgrade.Target
-	for _, n := range s.nodes {
+func (t *nodeTable) NewestVersion() version.Number {
+	newest := t.step.upgrade.Target
+	for _, n := range t.nodes {
 		if n.CountsForUpgrade() {
 			newest = max(newest, n.Versions.Newest)
 		}
@@ -63,10 +63,10 @@ func (c Finalize) apply(s *State) (Result, *Error) {
 	return Result{Changed: true}, nil
 }
 
-func (s *State) namesForUpgrade(match func(Node) bool) string {
+func (t *nodeTable) namesForUpgrade(match func(Node) bool) string {
 	const namesMax = 10
 	var names []string
-	for _, n := range s.nodesWhere(func(n Node) bool { return n.CountsForUpgrade() && match(n) }) {
+	for _, n := range t.nodesWhere(func(n Node) bool { return n.CountsForUpgrade() && match(n) }) {
 		names = append(names, n.Name)
 	}
 	slices.Sort(names)

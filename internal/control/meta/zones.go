@@ -94,21 +94,21 @@ func NoZones(zone string) *Error {
 func (n NodeStatus) Site() Site { return Site{n.Zone, n.Rack} }
 
 // relieveOne counts a new machine against one that is down, if there is any. That lets a repair go ahead that was held back.
-func (s *State) relieveOne() {
-	i := slices.IndexFunc(s.nodes, func(n Node) bool { return n.IsFirst() && n.Down && !n.Unwanted() && !n.Maintenance && !n.Relieved })
-	if i >= 0 && s.Upgrade.Active >= version.Third {
-		n := s.nodes[i]
+func (t *nodeTable) relieveOne() {
+	i := slices.IndexFunc(t.nodes, func(n Node) bool { return n.IsFirst() && n.Down && !n.Unwanted() && !n.Maintenance && !n.Relieved })
+	if i >= 0 && t.step.upgrade.Active >= version.Third {
+		n := t.nodes[i]
 		n.Relieved = true
-		s.putNode(n)
+		t.putNode(n)
 	}
 }
 
 // spendRelief undoes relieveOne when some other machine is drained. A new machine cannot take the place of both.
-func (s *State) spendRelief() {
-	i := slices.IndexFunc(s.nodes, func(n Node) bool { return n.Relieved && !n.Departing() })
-	if i >= 0 && s.Upgrade.Active >= version.Fourth {
-		n := s.nodes[i]
+func (t *nodeTable) spendRelief() {
+	i := slices.IndexFunc(t.nodes, func(n Node) bool { return n.Relieved && !n.Departing() })
+	if i >= 0 && t.step.upgrade.Active >= version.Fourth {
+		n := t.nodes[i]
 		n.Relieved = false
-		s.putNode(n)
+		t.putNode(n)
 	}
 }

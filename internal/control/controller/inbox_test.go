@@ -39,7 +39,7 @@ func TestALongListIsSortedOnceAndSurvivesTheLossOfItsCursor(t *testing.T) {
 	for _, keepsCursor := range []bool{true, false} {
 		q, listed, before := meta.QueueQuery{Part: true, Brief: true}, 0, in.listings.begun
 		for listed < queues {
-			pass, _ := in.listQueues(q)
+			pass, _ := in.listQueues(q, in.listings.begun)
 			part := pass().(meta.QueueList)
 			if part.Total != queues-listed || part.Queues[0].Name <= q.After.Name {
 				t.Fatalf("after %d queues, a part begins with %s and says that %d are left", listed, part.Queues[0].Name, part.Total)
@@ -52,5 +52,32 @@ func TestALongListIsSortedOnceAndSurvivesTheLossOfItsCursor(t *testing.T) {
 		if sorts := in.listings.begun - before; (sorts == 1) != keepsCursor {
 			t.Errorf("the list was sorted %d times", sorts)
 		}
+	}
+}
+
+func TestReadersThatAskTogetherShareOneSort(t *testing.T) {
+	const readers = 3 * listingsMax
+	d := newDesk(t)
+	d.declare(meta.PartItems + 10)
+	d.lead()
+	in, listed := d.m.leader.inspector, 0
+	var next []meta.QueueQuery
+	read := func(q meta.QueueQuery, begunBefore uint32) {
+		pass, _ := in.listQueues(q, begunBefore)
+		part := pass().(meta.QueueList)
+		if listed += len(part.Queues); part.Next(q) != nil {
+			next = append(next, *part.Next(q))
+		}
+	}
+	for range readers {
+		read(meta.QueueQuery{Part: true, Brief: true}, 0)
+	}
+	d.apply(meta.DeleteQueue{Group: d.m.state.Records()[1].Group})
+	read(meta.QueueQuery{Part: true, Brief: true}, in.listings.begun) // It must see the deletion.
+	for _, q := range next {
+		read(q, in.listings.begun)
+	}
+	if in.listings.expire(in.loop.Now()); in.listings.begun != 2 || listed != (readers+1)*(meta.PartItems+10)-1 || len(in.listings.open) > 0 {
+		t.Errorf("%d sorts have listed %d queues, and %d lists are still open", in.listings.begun, listed, len(in.listings.open))
 	}
 }

@@ -2,9 +2,11 @@ package controller
 
 import (
 	"iter"
+	"reflect"
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,13 +22,20 @@ type listings struct {
 	begun uint32
 }
 
-// listing is one such list, as it was when its first part was asked for. Its methods run off the loop.
+// listing is one such list, as it was at one moment after its first part was asked for. Its methods run off the loop.
 type listing struct {
-	cursor uint64
-	usedAt time.Duration // only the loop reads this
-	scene  *scene
-	queues []listed
-	ended  atomic.Bool
+	cursor    uint64
+	selection meta.QueueQuery
+	usedAt    time.Duration // only the loop reads this
+	scene     *scene
+	queues    func() []listed
+	// readers have yet to fetch its last part.
+	readers atomic.Int32
+}
+
+func selectionOf(q meta.QueueQuery) meta.QueueQuery {
+	q.After, q.Cursor, q.Brief = meta.Name{}, 0, false
+	return q
 }
 
 func compareQueueNames(a, b meta.Name) int {
@@ -36,39 +45,49 @@ func compareQueueNames(a, b meta.Name) int {
 	return strings.Compare(a.Name, b.Name)
 }
 
-// begin opens a list. Its cursor includes the term, so that another leader's means nothing here.
-func (ls *listings) begin(term uint64, s *scene) *listing {
+// begin opens a list, which is sorted when it is first read. Its cursor includes the term, so that another leader's means nothing here.
+func (ls *listings) begin(term uint64, s *scene, q meta.QueueQuery, queues iter.Seq[listed]) *listing {
 	ls.expire(s.now)
 	ls.begun++
-	l := &listing{cursor: term<<32 | uint64(ls.begun), usedAt: s.now, scene: s}
+	l := &listing{cursor: term<<32 | uint64(ls.begun), selection: selectionOf(q), usedAt: s.now, scene: s}
+	l.queues = sync.OnceValue(func() []listed {
+		return slices.SortedFunc(queues, func(a, b listed) int { return compareQueueNames(a.name, b.name) })
+	})
+	l.readers.Add(1)
 	ls.open = append(slices.Delete(ls.open, 0, max(len(ls.open)+1-listingsMax, 0)), l)
 	return l
 }
 
-// resume returns the list with a cursor, or nil.
-func (ls *listings) resume(cursor uint64, now time.Duration) *listing {
-	for _, l := range ls.open {
-		if l.cursor == cursor {
-			l.usedAt = now
-			return l
+// resume returns the query's own list, or else one of the same queues that was begun after so many, or nil.
+// Without that sharing, many readers would push out each other's lists, and each part would take a sort.
+func (ls *listings) resume(q meta.QueueQuery, begunBefore uint32, now time.Duration) *listing {
+	i := slices.IndexFunc(ls.open, func(l *listing) bool { return l.cursor == q.Cursor })
+	if i < 0 {
+		i = slices.IndexFunc(ls.open, func(l *listing) bool {
+			followsOwn := l.cursor>>32 == q.Cursor>>32 && l.cursor > q.Cursor
+			return (uint32(l.cursor) > begunBefore || followsOwn) && reflect.DeepEqual(l.selection, selectionOf(q))
+		})
+		if i < 0 {
+			return nil
 		}
+		ls.open[i].readers.Add(1)
 	}
-	return nil
+	ls.open[i].usedAt = now
+	return ls.open[i]
 }
 
 func (ls *listings) expire(now time.Duration) {
-	ls.open = slices.DeleteFunc(ls.open, func(l *listing) bool { return l.ended.Load() || now-l.usedAt > jobPatience })
-}
-
-func (l *listing) sort(queues iter.Seq[listed]) {
-	l.queues = slices.SortedFunc(queues, func(a, b listed) int { return compareQueueNames(a.name, b.name) })
+	ls.open = slices.DeleteFunc(ls.open, func(l *listing) bool { return l.readers.Load() <= 0 || now-l.usedAt > jobPatience })
 }
 
 // part returns the part that follows q.After.
 func (l *listing) part(q *meta.QueueQuery) meta.QueueList {
-	rest := l.queues[sort.Search(len(l.queues), func(i int) bool { return compareQueueNames(l.queues[i].name, q.After) > 0 }):]
+	all := l.queues()
+	rest := all[sort.Search(len(all), func(i int) bool { return compareQueueNames(all[i].name, q.After) > 0 }):]
 	next := rest[:min(len(rest), meta.PartItems)]
 	list := meta.QueueList{Queues: l.scene.describeAll(next, q.Brief, meta.PartBytes), Total: len(rest), Cursor: l.cursor}
-	l.ended.Store(len(list.Queues) == list.Total)
+	if len(list.Queues) == list.Total {
+		l.readers.Add(-1)
+	}
 	return list
 }

@@ -92,7 +92,7 @@ func BenchmarkMillionQueues(b *testing.B) {
 			report(name+"-ms", cpuTime(func() { pass() }))
 		}
 		list := func(q meta.QueueQuery) func() func() any {
-			return func() func() any { pass, _ := l.inspector.listQueues(q); return pass }
+			return func() func() any { pass, _ := l.inspector.listQueues(q, 0); return pass }
 		}
 		query("status", l.inspector.status)
 		query("page", list(meta.QueueQuery{Limit: 100, Sort: "messages"}))

@@ -14,9 +14,12 @@ import (
 // Each query here gathers its input on the loop, and returns a pass over it
 // that runs off the loop.
 
-func (in *inspector) listQueues(q meta.QueueQuery) (func() any, *meta.Error) {
-	if l := in.listings.resume(q.Cursor, in.loop.Now()); l != nil && q.Part {
-		return func() any { return l.part(&q) }, nil
+// listQueues takes the number of listings that had been begun when the query was known to be current.
+func (in *inspector) listQueues(q meta.QueueQuery, begunBefore uint32) (func() any, *meta.Error) {
+	if q.Part && !q.Sums {
+		if l := in.listings.resume(q, begunBefore, in.loop.Now()); l != nil {
+			return func() any { return l.part(&q) }, nil
+		}
 	}
 	candidates := frozenViews{tracked: new(meta.Ordered[ident.Group, view])}
 	s := in.scene()
@@ -28,11 +31,8 @@ func (in *inspector) listQueues(q meta.QueueQuery) (func() any, *meta.Error) {
 	}
 	s.policies = in.state.PolicySets()
 	if q.Part && !q.Sums {
-		l := in.listings.begin(in.number, s)
-		return func() any {
-			l.sort(s.matching(candidates, &q))
-			return l.part(&q)
-		}, nil
+		l := in.listings.begin(in.number, s, q, s.matching(candidates, &q))
+		return func() any { return l.part(&q) }, nil
 	}
 	return func() any {
 		if q.Sums {

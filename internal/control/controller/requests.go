@@ -113,7 +113,8 @@ func (a *answerer) read(q asked) {
 	case protocol.Queues:
 		a.whenInformed(func() {
 			a.tracker.whenReadmitted(func() {
-				a.job(q, func() (func() any, *meta.Error) { return a.inspector.listQueues(request.Query) })
+				begun := a.inspector.listings.begun
+				a.job(q, func() (func() any, *meta.Error) { return a.inspector.listQueues(request.Query, begun) })
 			})
 		})
 	case protocol.Preview:

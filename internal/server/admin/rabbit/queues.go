@@ -187,7 +187,16 @@ func (a *API) listQueues(r *http.Request) (any, error) {
 		follows := func(q Queue) bool {
 			return (own == "" || q.Policy == own) && (operators == "" || q.OperatorPolicy == operators)
 		}
-		return streaming(r, filtered(converted(a.EachQueue(r, meta.QueueQuery{VHost: vhost}), describe), follows), func(q Queue) string { return q.Name })
+		selection := meta.QueueQuery{VHost: vhost}
+		if own == "" && operators == "" && !strings.HasPrefix(p.text, meta.ClosedPrefix) {
+			selection.Search = p.text
+		}
+		answer, err := streaming(r, filtered(converted(a.EachQueue(r, selection), describe), follows), func(q Queue) string { return q.Name })
+		if whole, isPage := answer.(page[any]); isPage && selection.Search != "" {
+			whole.TotalCount, err = a.countQueues(r, vhost)
+			answer = whole
+		}
+		return answer, err
 	}
 	query.Offset, query.Limit = p.offset(), p.size
 	list, err := a.Queues(r, query)
@@ -201,12 +210,20 @@ func (a *API) listQueues(r *http.Request) (any, error) {
 			return nil, err
 		}
 	}
-	if p.text != "" { // for the total, which the search hid
-		if list, err = a.Queues(r, meta.QueueQuery{VHost: vhost, Limit: 1}); err != nil {
-			return nil, err
-		}
+	total := filtered
+	if p.text != "" {
+		total, err = a.countQueues(r, vhost)
 	}
-	return newPage(p, found, filtered, list.Total), nil
+	return newPage(p, found, filtered, total), err
+}
+
+// countQueues returns the total that a search hides.
+func (a *API) countQueues(r *http.Request, vhost string) (int, error) {
+	list, err := a.Queues(r, meta.QueueQuery{VHost: vhost, Limit: 1})
+	if err != nil {
+		return 0, err
+	}
+	return list.Total, nil
 }
 
 // listDetailed is listQueues, which leaves out no details. The path of a vhost with that name keeps its meaning.

@@ -41,11 +41,17 @@ func (s *slot) before(o *slot) bool { return s.due < o.due || s.due == o.due && 
 
 // Add sets a timer.
 func (ts *Timers) Add(due time.Duration, f func()) *Timer {
-	ts.count++
-	t := &Timer{f: f, heap: ts}
-	ts.slots = append(ts.slots, slot{})
-	ts.settle(slot{due, ts.count, t}, len(ts.slots)-1)
+	t := &Timer{f: f}
+	ts.Reset(t, due)
 	return t
+}
+
+// Reset sets a timer again.
+func (ts *Timers) Reset(t *Timer, due time.Duration) {
+	t.Stop()
+	ts.count++
+	t.heap, ts.slots = ts, append(ts.slots, slot{})
+	ts.settle(slot{due, ts.count, t}, len(ts.slots)-1)
 }
 
 // Next returns when the first timer is due.

@@ -43,7 +43,7 @@ func (l *leader) judgeAttendance() attendance {
 		if len(l.session(k.gateway, k.epoch).Awaited) == 0 {
 			continue
 		}
-		if left := unattendedAfter - l.absence(k); left > 0 {
+		if left := unattendedAfter - k.absence(); left > 0 {
 			l.wakeBy(l.now() + left)
 			return brieflyUnattended
 		}
@@ -52,14 +52,15 @@ func (l *leader) judgeAttendance() attendance {
 }
 
 // absence is how long k's awaited consumers are known to have been away.
-func (l *leader) absence(k *link) time.Duration {
+func (k *link) absence() time.Duration {
+	l := k.leader
 	awaited := l.now() - cmp.Or(k.awaitedSince, l.now())
 	if l.host.mesh.Alive(k.gateway) {
 		return awaited
 	}
 	down := l.host.mesh.Since(k.gateway)
 	if k.spoke { // A gateway whose disk has stalled is not alive, yet may have served until just now.
-		down = min(down, l.silence(k))
+		down = min(down, k.silence())
 	}
 	return max(awaited, down)
 }

@@ -158,7 +158,7 @@ func (h *Host) releaseLetters(g ident.Group) {
 	if delete(h.backups.heldUntil, g); len(h.backups.heldUntil) == 0 {
 		h.backups.heldUntil, h.backups.ends = nil, nil
 	}
-	if m := h.machines[g]; m != nil && m.leader != nil && (m.stats().Dead > 0 || len(m.leader.ops) > 0) {
+	if m := h.machines[g]; m != nil && m.leader != nil && (m.stats().Dead > 0 || len(m.leader.log.ops) > 0) {
 		m.leader.stepSoon()
 	}
 }
@@ -169,13 +169,13 @@ func (l *leader) lettersAreHeld() bool { return l.host.backups.heldUntil[l.id] !
 // A hold keeps back the first that has an ack, and so all behind it.
 func (l *leader) unheldOps() (count int, makesEntry bool) {
 	if !l.lettersAreHeld() {
-		return len(l.ops), true
+		return len(l.log.ops), true
 	}
-	for count < len(l.ops) && !l.ops[count].Acknowledges() {
+	for count < len(l.log.ops) && !l.log.ops[count].Acknowledges() {
 		count++
 	}
-	awaitsEntry := func(c *leadCheck) bool { return c.writer == l && c.entries > l.inFlight }
-	return count, count > 0 || len(l.ops) == 0 || slices.ContainsFunc(l.host.backups.checks[l.id], awaitsEntry)
+	awaitsEntry := func(c *leadCheck) bool { return c.writer == l && c.entries > l.log.inFlight }
+	return count, count > 0 || len(l.log.ops) == 0 || slices.ContainsFunc(l.host.backups.checks[l.id], awaitsEntry)
 }
 
 // noteEnd follows a Seal. The queue may be gone when the backup that holds it asks again.

@@ -216,7 +216,7 @@ func TestNewConsumerDoesNotOvertakeAReleaseThatTheLeaderHadNoRoomFor(t *testing.
 	for _, i := range []int{0, 1, 2, 5} {
 		new(publisher).send(w.nodes[i], 1, waitingBytesMax/3+1)
 	}
-	w.await("a full leader", 300*ms, func() bool { return w.leader.machine.leader.waitingBytes >= waitingBytesMax })
+	w.await("a full leader", 300*ms, func() bool { return w.leader.machine.leader.log.waitingBytes >= waitingBytesMax })
 	w.nodes[3].loop.Resume()
 	w.await("delivery", 25*time.Second, c.has(3))
 	want(t, c, "[0* 1* 2]")
@@ -265,7 +265,7 @@ func TestAGiveBackLeavesOutCommandsThatHaveApplied(t *testing.T) {
 	w, c := holding(t, queue.Settings{})
 	s := w.nodes[0].machine.state().Session(w.nodes[3].mesh.Self())
 	withhold := queue.Command{Verb: queue.Withhold, Consumer: 1}
-	w.nodes[0].machine.leader.add(queue.Op{Kind: queue.GiveBack, Gateway: s.Gateway, Epoch: s.Epoch, First: s.Applied, Commands: withhold.Append(nil)}, true)
+	w.nodes[0].machine.leader.log.add(queue.Op{Kind: queue.GiveBack, Gateway: s.Gateway, Epoch: s.Epoch, First: s.Applied, Commands: withhold.Append(nil)}, true)
 	w.RunFor(time.Second)
 	want(t, []any{c, w.stats().Unacked}, "[[0 1] 2]")
 }

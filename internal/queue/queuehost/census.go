@@ -46,7 +46,10 @@ func (h *Host) Figures(g ident.Group) (s queue.Stats, current bool) {
 	if l == nil || s.Unacked == 0 {
 		return s, true
 	}
-	c := &l.census
+	if l.census == nil {
+		l.census = new(census)
+	}
+	c := l.census
 	if c.id == 0 || l.now()-c.began >= censusPause {
 		l.beginCensus()
 	}
@@ -58,7 +61,7 @@ func (h *Host) Figures(g ident.Group) (s queue.Stats, current bool) {
 }
 
 func (l *leader) beginCensus() {
-	c, h := &l.census, l.host
+	c, h := l.census, l.host
 	h.probes++
 	c.id, c.began, c.awaited, c.sum = h.probes, l.now(), nil, 0
 	for _, s := range l.state().Sessions() {
@@ -70,7 +73,10 @@ func (l *leader) beginCensus() {
 }
 
 func (l *leader) counted(gateway ident.Node, epoch queue.Epoch, answer protocol.Census) {
-	c := &l.census
+	c := l.census
+	if c == nil {
+		return
+	}
 	i := slices.Index(c.awaited, gateway)
 	if i < 0 || answer.ID != c.id {
 		return

@@ -19,16 +19,16 @@ type claimantWait struct {
 }
 
 // noteClaims follows the acceptance of a batch.
-func (l *leader) noteClaims(k *link, b *batch) {
-	i := slices.IndexFunc(l.claimants, func(w claimantWait) bool { return w.link == k })
-	wait := claimantWait{link: k, until: l.now() + b.claimWait}
+func (ad *admission) noteClaims(k *link, b *batch) {
+	i := slices.IndexFunc(ad.claimants, func(w claimantWait) bool { return w.link == k })
+	wait := claimantWait{link: k, until: ad.leader.now() + b.claimWait}
 	switch {
 	case b.claimWait > 0 && i < 0:
-		l.claimants = append(l.claimants, wait)
+		ad.claimants = append(ad.claimants, wait)
 	case b.claimWait > 0:
-		l.claimants[i] = wait
+		ad.claimants[i] = wait
 	case b.usesClaim && i >= 0:
-		l.claimants[i].usedBy = k.accepted
+		ad.claimants[i].usedBy = k.accepted
 	}
 }
 
@@ -43,15 +43,16 @@ func (k *link) noteWritten(req *protocol.Request) {
 func (l *leader) logWritten() {
 	for _, k := range l.links {
 		if k.written > 0 && l.session(k.gateway, k.epoch).Unsettled() > 0 {
-			l.add(queue.Op{Kind: queue.Written, Gateway: k.gateway, Epoch: k.epoch, First: k.written}, true)
+			l.log.add(queue.Op{Kind: queue.Written, Gateway: k.gateway, Epoch: k.epoch, First: k.written}, true)
 		}
 	}
 }
 
 // yieldsToAClaim reports whether k's messages must wait. Its gateway keeps asking until they need not.
-func (l *leader) yieldsToAClaim(k *link) bool {
-	l.claimants = slices.DeleteFunc(l.claimants, func(w claimantWait) bool {
+func (ad *admission) yieldsToAClaim(k *link) bool {
+	l := ad.leader
+	ad.claimants = slices.DeleteFunc(ad.claimants, func(w claimantWait) bool {
 		return l.now() >= w.until || w.usedBy != 0 && l.session(w.link.gateway, w.link.epoch).Applied >= w.usedBy
 	})
-	return slices.ContainsFunc(l.claimants, func(w claimantWait) bool { return w.link != k })
+	return slices.ContainsFunc(ad.claimants, func(w claimantWait) bool { return w.link != k })
 }

@@ -211,9 +211,9 @@ func (c *clock) set(offset time.Duration, term uint64) {
 	c.askAt = c.loopNow() + readingLasts
 }
 
-// wallsMillis returns what the copies' wall clocks read now, in order, and whether that is most of the voters'.
-func (c *clock) wallsMillis() (all []int64, most bool) {
-	all = append(make([]int64, 0, 8), c.host.loop.Wall().UnixMilli())
+// wallsMillis returns what the copies' wall clocks read now, in order and in some room, and whether that is most of the voters'.
+func (c *clock) wallsMillis(room *[8]int64) (all []int64, most bool) {
+	all = append(room[:0], c.host.loop.Wall().UnixMilli())
 	for _, r := range c.heard {
 		all = append(all, c.loopNow().Milliseconds()+r.WallMillis)
 	}
@@ -337,7 +337,7 @@ func (t *takeover) finish(term uint64) bool {
 	if t.accuracy != protocol.Exact {
 		last = c.owner.lastStamp()
 	}
-	walls, most := c.wallsMillis()
+	walls, most := c.wallsMillis(new([8]int64))
 	if mayHearBetter && !most && last.Corroborated && t.asked < wallsAskedMax {
 		t.asked, t.until = t.asked+1, c.loopNow()+takeoverWait
 		c.tell(t.awaited, true)

@@ -26,6 +26,14 @@ type coldBodies struct {
 	waiting []func()
 }
 
+// kept may be called on nil.
+func (c *coldBodies) kept() []coldRead {
+	if c == nil {
+		return nil
+	}
+	return c.reads
+}
+
 type coldRead struct {
 	cold.Extent
 	data []byte
@@ -37,7 +45,7 @@ func (l *leader) coldPayload(b *bodies, e cold.Extent) ([]byte, bool) {
 	if b.cold.Covers(e) {
 		return b.cold.cut(e), true
 	}
-	for _, r := range l.coldBodies.reads {
+	for _, r := range l.coldBodies.kept() {
 		if r.Covers(e) {
 			return r.cut(e), true
 		}
@@ -48,7 +56,10 @@ func (l *leader) coldPayload(b *bodies, e cold.Extent) ([]byte, bool) {
 // readCold reads the first of some messages and those near it, unless another read is
 // under way. Either way it calls then when it is worth looking again.
 func (l *leader) readCold(b *bodies, messages iter.Seq[*queue.Message], then func()) {
-	c := &l.coldBodies
+	if l.coldBodies == nil {
+		l.coldBodies = new(coldBodies)
+	}
+	c := l.coldBodies
 	if len(c.waiting) > 0 {
 		c.waiting = slices.Insert(c.waiting, len(c.waiting)-1, then)
 		return
@@ -117,14 +128,17 @@ func (c *coldBodies) finishRead() {
 }
 
 func (l *leader) dropColdReads(oldest int) {
+	if oldest == 0 {
+		return
+	}
 	l.coldBodies.reads = slices.Delete(l.coldBodies.reads, 0, oldest)
 	l.host.readAheadLeft += int64(oldest) * readAheadBytes
 }
 
 func (l *leader) tickColdBodies(now time.Duration) {
-	if c := &l.coldBodies; len(c.reads) > 0 && now < c.at+retryAfter {
+	if c := l.coldBodies; len(c.kept()) > 0 && now < c.at+retryAfter {
 		l.wakeBy(c.at + retryAfter)
 	} else {
-		l.dropColdReads(len(c.reads))
+		l.dropColdReads(len(c.kept()))
 	}
 }

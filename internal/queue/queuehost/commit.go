@@ -65,13 +65,14 @@ func (l *leader) tellPassage(p passage) {
 
 // admitsCommit reports whether the queue's disks have room for a Commit. Its acks are what makes room, so it does not wait behind
 // deferred messages, and its results count as letters in transit however large the queue is.
-func (l *leader) admitsCommit(aheadBytes, bytes int64) bool {
+func (ad *admission) admitsCommit(aheadBytes, bytes int64) bool {
+	l := ad.leader
 	disks := l.host.options.Disks
 	if disks == nil {
 		return true
 	}
 	l.joinFloors()
-	passingBytes := l.state().Store().ResultBytes() + int64(l.waitingBytes+l.inFlightBytes) + aheadBytes + bytes
+	passingBytes := l.state().Store().ResultBytes() + int64(l.log.waitingBytes+l.log.inFlightBytes) + aheadBytes + bytes
 	r := room.Request{AheadBytes: aheadBytes, Bytes: bytes, Through: room.Full, CoverBytes: l.holding.CoverInTransit(passingBytes)}
 	return disks.Refusal(l.id, l.group.Config(), r) == ""
 }

@@ -34,7 +34,14 @@ func (m *Machine) state() *queue.Queue {
 	return m.live
 }
 
+// blank is the state of a copy that has had no entry. Most are about to be restored, and then never need their own.
+var blank = folded{settings: new(queue.Settings)}
+
 func (m *Machine) wake() {
+	if m.folded == &blank {
+		m.take(new(queue.Queue))
+		return
+	}
 	q, err := queue.Restore(m.folded.snapshot)
 	if err != nil {
 		panic(fmt.Sprintf("group %d cannot read its own state: %v", m.id, err))
@@ -71,10 +78,10 @@ func (h *Host) Dormant(g ident.Group) bool { return h.machines[g] != nil && h.ma
 // rest lets go of a leader's empty buffers, and reports whether it has nothing under way that may point into the state.
 // Its timer may be set: that is how messages and queues expire on time.
 func (l *leader) rest() bool {
-	if l.stepping || len(l.ops)+len(l.dirty)+len(l.barrier)+l.inFlight > 0 || l.letters != nil || l.results != nil || l.stats().Unacked > 0 {
+	if l.stepping || len(l.log.ops)+len(l.dirty)+len(l.barrier.line)+l.log.inFlight > 0 || l.letters != nil || l.results != nil || l.stats().Unacked > 0 {
 		return false
 	}
-	l.ops, l.dirty, l.barrier = nil, nil, nil
+	l.log.ops, l.dirty, l.barrier.line = nil, nil, nil
 	return true
 }
 

@@ -42,7 +42,7 @@ func (l *leader) reviewClosure() {
 	switch {
 	case l.mustClose() && !l.proposedClose:
 		l.proposedClose = true
-		l.add(queue.Op{Kind: queue.Close}, true)
+		l.log.add(queue.Op{Kind: queue.Close}, true)
 	case l.lifeState() == queue.Closed && !l.toldClosed:
 		l.toldClosed = true
 		l.host.options.Changed(l.id)
@@ -61,9 +61,9 @@ func (l *leader) finish() {
 	l.timer.Stop()
 	for _, k := range l.links {
 		l.tellSealed(k.gateway, k.epoch)
-		l.watch(k, false)
+		k.watch(false)
 	}
-	l.links, l.dirty, l.barrier, l.ops = nil, nil, nil, nil
+	l.links, l.dirty, l.barrier.line, l.log.ops = nil, nil, nil, nil
 	l.host.options.Changed(l.id)
 }
 

@@ -25,7 +25,7 @@ func (h *Host) FollowVersion() {
 // enterFourth gives an idle queue with timers its first entry of version.Fourth. Until that, wall clocks alone time its outages.
 func (l *leader) enterFourth() {
 	if l.host.isServing && l.timed() && !l.state().IsFourth() {
-		l.urgent = true
+		l.log.urgent = true
 		l.stepSoon()
 	}
 }

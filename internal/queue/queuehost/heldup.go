@@ -8,7 +8,8 @@ import (
 
 // markIfHeldUp sets queue.CameLate in the farewells of a request that has been long on its way, as it is in a cut too short for a fence.
 // The gateway cannot, since it does not know that when it sends them.
-func (l *leader) markIfHeldUp(k *link, req *protocol.Request, b *batch) {
+func (k *link) markIfHeldUp(req *protocol.Request, b *batch) {
+	l := k.leader
 	if !b.returns || k.clock.at(l.now())-req.SentAt < retryAfter || !l.state().IsFourth() {
 		return
 	}

@@ -108,7 +108,7 @@ func (c *leadCheck) begin(l lead) {
 }
 
 func (l *leader) mayFreeUnderHold() bool {
-	return (l.letters != nil || l.results != nil || l.inFlight > 0) && l.lettersAreHeld()
+	return (l.letters != nil || l.results != nil || l.log.inFlight > 0) && l.lettersAreHeld()
 }
 
 func (l *leader) isTakingOver() bool {
@@ -121,7 +121,7 @@ func (c *leadCheck) useLog() {
 	}
 	if m := c.host.awake(c.group); m != nil && m.leader != nil {
 		l := m.leader
-		c.writer, c.entries, l.urgent = l, l.inFlight+1, true
+		c.writer, c.entries, l.log.urgent = l, l.log.inFlight+1, true
 		l.stepSoon()
 	}
 }

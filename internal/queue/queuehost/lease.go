@@ -82,7 +82,8 @@ func (l *leader) proposedAt() (_ time.Duration, known bool) {
 }
 
 // leaseEnd is for an update to k, and so on its gateway's clock. It is zero if there is no lease.
-func (l *leader) leaseEnd(k *link) time.Duration {
+func (k *link) leaseEnd() time.Duration {
+	l := k.leader
 	at, known := l.proposedAt()
 	end := at + leaseLength(l.state()) - leaseMargin
 	if !known || !k.spoke || end < k.clock.heardAt {
@@ -99,7 +100,8 @@ type repeatWait struct {
 }
 
 // mayRepeat reports whether a flagged delivery may be sent now. If not, it sets the timer.
-func (l *leader) mayRepeat(k *link, s *queue.Session, d *queue.Delivery) bool {
+func (k *link) mayRepeat(s *queue.Session, d *queue.Delivery) bool {
+	l := k.leader
 	if d.Number > k.repeats.through {
 		k.repeats = repeatWait{s.LastDelivery(), l.leases.repeatsFrom}
 	}

@@ -53,7 +53,7 @@ func (l *leader) passOn(by **letters, id queue.LineID, mayHaveLetters bool) {
 func (t *letters) Outflow() queue.Outflow { return t.State().Store().Outflow(t.line) }
 
 func (t *letters) State() *queue.Queue { return t.leader.state() }
-func (t *letters) Propose(op queue.Op) { t.leader.add(op, true) }
+func (t *letters) Propose(op queue.Op) { t.leader.log.add(op, true) }
 func (t *letters) StepSoon()           { t.leader.stepSoon() }
 
 func (t *letters) StepBy(at time.Duration) { t.leader.wakeBy(at) }

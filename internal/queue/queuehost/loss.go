@@ -23,7 +23,7 @@ func (h *Host) GiveUp(g ident.Group, revision uint64, loss *queue.Loss, done fun
 		return
 	}
 	l := m.leader
-	l.add(queue.Op{Kind: queue.GiveUp, Revision: revision, Loss: loss}, true)
+	l.log.add(queue.Op{Kind: queue.GiveUp, Revision: revision, Loss: loss}, true)
 	var check func()
 	check = func() {
 		if applied := m.state().Store().LossRevision() > revision; applied || l.deposed() || m.state().Sealed() {

@@ -48,6 +48,13 @@ func (m *Machine) noteMemory(q *queue.Queue) {
 	}
 }
 
+// forgetMemory follows the end of the copy.
+func (m *Machine) forgetMemory() {
+	if m.memory != (parts{}) || m.isHeldUp {
+		m.noteMemory(new(queue.Queue))
+	}
+}
+
 func (m *Machine) vhost() string {
 	if disks := m.host.options.Disks; disks != nil {
 		return disks.VHost(m.group)
@@ -59,7 +66,8 @@ func (m *Machine) vhost() string {
 func (h *Host) HeldUp() int { return h.heldUp }
 
 // memoryRefusal says why a new message must wait for memory, if it must.
-func (l *leader) memoryRefusal(a applicant) string {
+func (ad *admission) memoryRefusal(a applicant) string {
+	l := ad.leader
 	// Only consumers can free the lines, and their acks may wait for a letter or a result. An empty queue never waits, since nothing would end that.
 	mayWaitForConsumers := !a.isLetter && !a.isResult && l.state().Length() > 0
 	switch all, o := &l.host.memory, &l.host.options; {
@@ -72,7 +80,8 @@ func (l *leader) memoryRefusal(a applicant) string {
 }
 
 // allowance is what the queue's keys should be confined to, or zero.
-func (l *leader) allowance() int {
+func (pg *paging) allowance() int {
+	l := pg.leader
 	switch all, bound := &l.host.memory.waiting, l.host.options.WaitingBytesMax; {
 	case all.isSpent(2*bound) && all.isSpentByVHost(all.vhosts[l.vhost()], 2*bound):
 		return leastAllowance
@@ -86,49 +95,52 @@ func (l *leader) allowance() int {
 func (h *Host) isShortOfMemory() bool { return h.memory.waiting.isSpent(h.options.WaitingBytesMax / 2) }
 
 // confineIfDue keeps the queue's allowance up to date. It also precedes each batch, since a first consumer has a whole page parked at once.
-func (l *leader) confineIfDue() {
+func (pg *paging) confineIfDue() {
+	l := pg.leader
 	has, isHeeded := l.state().Allowance()
 	if !isHeeded {
 		return
 	}
-	if wanted := l.allowance(); wanted != has {
-		l.addChore(queue.Op{Kind: queue.Confine, First: uint64(wanted)}, &l.pagers.confine)
+	if wanted := pg.allowance(); wanted != has {
+		pg.addChore(queue.Op{Kind: queue.Confine, First: uint64(wanted)}, &pg.confine)
 	} else if l.isHeldUp {
 		l.wakeBy(l.now() + retryAfter) // Other queues may free memory.
 	}
 }
 
 // stowIfDue moves returned messages out of memory, once many have been there for a while.
-func (l *leader) stowIfDue() {
-	o, p := &l.host.options, &l.pagers
+func (pg *paging) stowIfDue() {
+	l := pg.leader
+	o := &l.host.options
 	above, after := o.SpillBytes/stowDivisor, o.SpillAfter
 	if l.host.isShortOfMemory() {
 		above, after = o.SpillBytes/hurriedStowDivisor, min(after, ratePeriod)
 	}
 	if !l.state().IsStowable(int(above)) {
-		p.stowableSince = 0
+		pg.stowableSince = 0
 		return
 	}
-	p.stowableSince = cmp.Or(p.stowableSince, l.now())
-	switch due := p.stowableSince + after; {
+	pg.stowableSince = cmp.Or(pg.stowableSince, l.now())
+	switch due := pg.stowableSince + after; {
 	case l.now() < due:
 		l.wakeBy(due)
 	case l.group.PendingBytes(queue.ReturnAddresses()) > pendingMax*o.SpillBytes:
 		l.wakeBy(l.now() + laggingPause)
 	default:
-		l.addChore(queue.Op{Kind: queue.Stow, First: uint64(above)}, &p.stow)
+		pg.addChore(queue.Op{Kind: queue.Stow, First: uint64(above)}, &pg.stow)
 	}
 }
 
-// A chore is an op that the state calls for until it has been applied. The value is the count of leader.appliedEntries from which it may be added again.
+// A chore is an op that the state calls for until it has been applied. The value is the count of leader.log.appliedEntries from which it may be added again.
 type chore uint64
 
-func (l *leader) isUnderWay(c chore) bool { return l.appliedEntries < uint64(c) }
+func (pg *paging) isUnderWay(c chore) bool { return pg.leader.log.appliedEntries < uint64(c) }
 
 // addChore adds an op unless the last of its kind is under way. That may be misjudged, so it must be harmless to repeat.
-func (l *leader) addChore(op queue.Op, c *chore) {
-	if !l.isUnderWay(*c) {
-		*c = chore(l.appliedEntries + uint64(l.inFlight) + 1)
-		l.add(op, true)
+func (pg *paging) addChore(op queue.Op, c *chore) {
+	l := pg.leader
+	if !pg.isUnderWay(*c) {
+		*c = chore(l.log.appliedEntries + uint64(l.log.inFlight) + 1)
+		l.log.add(op, true)
 	}
 }

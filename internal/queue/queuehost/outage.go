@@ -85,9 +85,9 @@ func (w *majorityWatch) look(s *site, o *outages) (hasEnded bool) {
 // reopen has the next entry start the wait for the queue's expiry again, if it has one.
 func (l *leader) reopen() {
 	settings, _, _ := l.state().Settings()
-	if settings.Expires > 0 && !slices.ContainsFunc(l.ops, func(op queue.Op) bool { return op.Kind == queue.Reopen }) {
-		l.addFirst(queue.Op{Kind: queue.Reopen})
-		l.urgent = true
+	if settings.Expires > 0 && !slices.ContainsFunc(l.log.ops, func(op queue.Op) bool { return op.Kind == queue.Reopen }) {
+		l.log.addFirst(queue.Op{Kind: queue.Reopen})
+		l.log.urgent = true
 	}
 }
 
@@ -152,7 +152,7 @@ const slowReopensMax = 2
 
 // reopenIfSlow precedes the count of an entry as applied. It catches an outage that ended before this leader had noticed it.
 func (l *leader) reopenIfSlow() {
-	if l.inFlight == 0 || l.now()-l.lastProposal < outageMin {
+	if l.log.inFlight == 0 || l.now()-l.log.lastProposal < outageMin {
 		l.slowCommits = 0
 	} else if l.slowCommits++; l.slowCommits <= slowReopensMax {
 		l.reopen()

@@ -18,29 +18,36 @@ type liveRun struct {
 	since, last time.Duration
 }
 
-func (l *leader) isInLiveRun() bool {
-	return l.run.last != 0 && l.run.died == l.state().Store().Died() && l.now()-l.run.last <= loadGapMax
+func (pg *paging) isInLiveRun() bool {
+	l := pg.leader
+	return pg.run.last != 0 && pg.run.died == l.state().Store().Died() && l.now()-pg.run.last <= loadGapMax
 }
 
 // noteLoad follows the proposal of one.
-func (l *leader) noteLoad() {
-	if !l.isInLiveRun() {
-		l.run = liveRun{died: l.state().Store().Died(), since: l.now()}
+func (pg *paging) noteLoad() {
+	l := pg.leader
+	if !pg.isInLiveRun() {
+		pg.run = liveRun{died: l.state().Store().Died(), since: l.now()}
 	}
-	l.run.last = l.now()
+	pg.run.last = l.now()
 }
 
 // isOutrun reports whether the pages that the queue waits for turn out to be live. The run's first load must have been applied.
-func (l *leader) isOutrun() bool {
-	if !l.isInLiveRun() || l.state().HasExcess() {
+// It may be called on nil.
+func (pg *paging) isOutrun() bool {
+	if pg == nil {
+		return false
+	}
+	l := pg.leader
+	if !pg.isInLiveRun() || l.state().HasExcess() {
 		return false
 	}
 	for id, line := range l.state().Store().LinesToPage(spillMessages, l.host.options.SpillBytes) {
 		waits := !id.IsOutflow() && line.Middle.Len() > 0 && line.MiddleFrom == line.HeadFrom
-		if at := l.pagers.of(id).loadedAt; waits && (at == 0 || l.now()-at > loadGapMax) {
+		if at := pg.of(id).loadedAt; waits && (at == 0 || l.now()-at > loadGapMax) {
 			return false // The loads of one priority say nothing of another's.
 		}
 	}
 	appliedThrough, known := l.proposedAt()
-	return known && appliedThrough > l.run.since+time.Second
+	return known && appliedThrough > pg.run.since+time.Second
 }

@@ -73,8 +73,9 @@ type pager struct {
 	periodAt time.Duration
 }
 
-// pagers has one for each line.
-type pagers struct {
+// paging is a leader's care for the memory that its queue's messages take. A queue that stays short never needs one.
+type paging struct {
+	leader  *leader
 	first   [queue.DeadLine + 1]pager
 	further map[queue.LineID]*pager
 	results *pager
@@ -83,56 +84,80 @@ type pagers struct {
 	// stowableSince is when many returned messages began to be in memory, or zero.
 	stowableSince time.Duration
 	readsToCull   bool
+	run           liveRun
 }
 
-func (ps *pagers) of(id queue.LineID) *pager {
+// pagingIfNeeded returns nil as long as there has been nothing to page.
+func (l *leader) pagingIfNeeded() *paging {
+	if l.paging == nil && l.mayNeedPaging() {
+		l.paging = &paging{leader: l}
+	}
+	return l.paging
+}
+
+func (l *leader) mayNeedPaging() bool {
+	q, spillBytes := l.state(), l.host.options.SpillBytes
+	for _, line := range q.Store().LinesToPage(spillMessages, spillBytes) {
+		tail := int64(line.End - line.TailFrom)
+		if line.Middle.Len() > 0 || tail >= spillMessages || max(line.TailBytes, tail) >= spillBytes {
+			return true
+		}
+	}
+	_, mayBeConfined := q.Allowance()
+	_, mustCull := q.PageToCull()
+	return mayBeConfined || mustCull || q.IsStowable(int(spillBytes/hurriedStowDivisor))
+}
+
+func (pg *paging) of(id queue.LineID) *pager {
 	if id <= queue.DeadLine {
-		return &ps.first[id]
+		return &pg.first[id]
 	}
 	if id == queue.ResultLine {
-		if ps.results == nil {
-			ps.results = new(pager)
+		if pg.results == nil {
+			pg.results = new(pager)
 		}
-		return ps.results
+		return pg.results
 	}
-	if ps.further == nil {
-		ps.further = map[queue.LineID]*pager{}
+	if pg.further == nil {
+		pg.further = map[queue.LineID]*pager{}
 	}
-	if ps.further[id] == nil {
-		ps.further[id] = new(pager)
+	if pg.further[id] == nil {
+		pg.further[id] = new(pager)
 	}
-	return ps.further[id]
+	return pg.further[id]
 }
 
-func (l *leader) page() {
-	l.confineIfDue()
+func (pg *paging) page() {
+	l := pg.leader
+	pg.confineIfDue()
 	for id, line := range l.state().Store().LinesToPage(spillMessages, l.host.options.SpillBytes) {
-		l.spillIfDue(id, &line)
-		l.loadIfDue(id, &line)
+		pg.spillIfDue(id, &line)
+		pg.loadIfDue(id, &line)
 	}
-	l.stowIfDue()
-	l.cullIfDue()
+	pg.stowIfDue()
+	pg.cullIfDue()
 }
 
 // cullIfDue reads the page for which a length limit waits.
-func (l *leader) cullIfDue() {
-	p := &l.pagers
-	if p.readsToCull || l.isUnderWay(p.cull) {
+func (pg *paging) cullIfDue() {
+	l := pg.leader
+	if pg.readsToCull || pg.isUnderWay(pg.cull) {
 		return
 	}
 	address, isDue := l.state().PageToCull()
-	if p.readsToCull = isDue; !isDue {
+	if pg.readsToCull = isDue; !isDue {
 		return
 	}
 	l.readPageHead(cold.Extent{From: address, To: address + cold.BlockBytes}, func(_ queue.Page, head []byte) {
-		if p.readsToCull = false; head != nil {
-			l.addChore(queue.Op{Kind: queue.Cull, Commands: head}, &p.cull)
+		if pg.readsToCull = false; head != nil {
+			pg.addChore(queue.Op{Kind: queue.Cull, Commands: head}, &pg.cull)
 		}
 	})
 }
 
-func (l *leader) spillIfDue(id queue.LineID, line *queue.LineStats) {
-	p, o := l.pagers.of(id), &l.host.options
+func (pg *paging) spillIfDue(id queue.LineID, line *queue.LineStats) {
+	l := pg.leader
+	p, o := pg.of(id), &l.host.options
 	from := max(line.TailFrom, p.spilledBelow)
 	if from >= line.End {
 		return
@@ -166,13 +191,14 @@ func (l *leader) spillIfDue(id queue.LineID, line *queue.LineStats) {
 		if line.End-from < step/2 {
 			from = line.End // A page starts a block, so a short one wastes room.
 		}
-		l.add(queue.Op{Kind: queue.Spill, Line: id, First: from}, true)
+		l.log.add(queue.Op{Kind: queue.Spill, Line: id, First: from}, true)
 	}
 	p.spilledBelow = line.End
 }
 
-func (l *leader) loadIfDue(id queue.LineID, line *queue.LineStats) {
-	p := l.pagers.of(id)
+func (pg *paging) loadIfDue(id queue.LineID, line *queue.LineStats) {
+	l := pg.leader
+	p := pg.of(id)
 	if line.Middle.Len() == 0 {
 		p.loads, p.periodAt = nil, 0
 		return
@@ -182,11 +208,11 @@ func (l *leader) loadIfDue(id queue.LineID, line *queue.LineStats) {
 	for _, page := range p.loads {
 		next, atHand = page.To, atHand+uint64(page.Messages)
 	}
-	wanted := l.headWanted(id, line)
+	wanted := pg.headWanted(id, line)
 	if p.reading || next == line.Middle.To || atHand >= wanted {
 		return
 	}
-	if due := p.readAt + laggingPause; !id.IsOutflow() && l.now() < due && l.rewritingLags() {
+	if due := p.readAt + laggingPause; !id.IsOutflow() && l.now() < due && pg.rewritingLags() {
 		l.wakeBy(due)
 		return
 	}
@@ -196,15 +222,16 @@ func (l *leader) loadIfDue(id queue.LineID, line *queue.LineStats) {
 			return
 		}
 		p.loads = append(p.loads, page)
-		l.add(queue.Op{Kind: queue.Load, Line: id, Commands: head}, true)
+		l.log.add(queue.Op{Kind: queue.Load, Line: id, Commands: head}, true)
 		if p.loadedAt = l.now(); !id.IsOutflow() {
-			l.noteLoad()
+			pg.noteLoad()
 		}
 	})
 }
 
 // rewritingLags reports whether many messages that have died, or have gone on to wait in another line, are still to be written there.
-func (l *leader) rewritingLags() bool {
+func (pg *paging) rewritingLags() bool {
+	l := pg.leader
 	rewritten := l.state().Store().Line(queue.DeadLine).Middle
 	if s, _, _ := l.state().Settings(); s.Order.Delays {
 		rewritten = cold.Extent{To: cold.AddressMax}
@@ -213,8 +240,9 @@ func (l *leader) rewritingLags() bool {
 }
 
 // headWanted is how many messages should be at hand.
-func (l *leader) headWanted(id queue.LineID, line *queue.LineStats) uint64 {
-	p, spillBytes := l.pagers.of(id), uint64(l.host.options.SpillBytes)
+func (pg *paging) headWanted(id queue.LineID, line *queue.LineStats) uint64 {
+	l := pg.leader
+	p, spillBytes := pg.of(id), uint64(l.host.options.SpillBytes)
 	switch age := l.now() - p.periodAt; {
 	case p.periodAt == 0:
 		p.headFrom, p.periodAt = [2]uint64{line.HeadFrom, line.HeadFrom}, l.now()

@@ -64,7 +64,7 @@ func (s *site) electors() (nodes []ident.Node) {
 // the state as it is.
 func (l *leader) canAnswer(gateway ident.Node, epoch queue.Epoch, req protocol.Peek) bool {
 	settings, revision, configured := l.state().Settings()
-	countsAsUse := settings.Expires > 0 || l.state().Ending() || settings.AutoDelete && slices.ContainsFunc(l.links, l.mayHaveDeserted)
+	countsAsUse := settings.Expires > 0 || l.state().Ending() || settings.AutoDelete && slices.ContainsFunc(l.links, (*link).mayHaveDeserted)
 	hasNewSettings := l.wanted != nil && l.wanted.over(settings, revision, configured) != settings
 	if !configured || hasNewSettings || countsAsUse || l.mustClose() || l.state().HasExcess() || l.state().ClaimedAgainst(gateway) ||
 		!l.takeover.done || l.state().Deadline() <= l.clock.nowMillis() {

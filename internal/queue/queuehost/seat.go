@@ -110,7 +110,7 @@ func (m *Machine) MayBoard() bool {
 
 // isIdle reports whether the leader has nothing under way, and every lease that it or a predecessor gave has ended.
 func (l *leader) isIdle() bool {
-	hasWork := l.stepping || l.urgent || len(l.ops)+len(l.barrier)+l.inFlight > 0 || l.letters != nil || l.results != nil || l.passages != nil
+	hasWork := l.stepping || l.log.urgent || len(l.log.ops)+len(l.barrier.line)+l.log.inFlight > 0 || l.letters != nil || l.results != nil || l.passages != nil
 	isBackedUp := l.lettersAreHeld() || len(l.host.backups.checks[l.id]) > 0
 	return !hasWork && !isBackedUp && !l.majority.isCutOff && l.attendance == attended && l.now() >= l.leases.end
 }

@@ -13,14 +13,14 @@ import (
 const keyedEntryBytes = 8 << 10
 
 // proposeInPieces is proposeFirst for a queue with order by key.
-func (l *leader) proposeInPieces(n int) bool {
-	for later := len(l.ops) - n; len(l.ops) > later && !l.deposed(); {
+func (pr *proposer) proposeInPieces(n int) bool {
+	for later := len(pr.ops) - n; len(pr.ops) > later && !pr.leader.deposed(); {
 		count, size := 0, 0
-		for ; count < len(l.ops)-later && size < keyedEntryBytes; count++ {
-			l.cutBatch(count, keyedEntryBytes-size)
-			size += l.ops[count].Size()
+		for ; count < len(pr.ops)-later && size < keyedEntryBytes; count++ {
+			pr.cutBatch(count, keyedEntryBytes-size)
+			size += pr.ops[count].Size()
 		}
-		if !l.proposeFirst(count, size) {
+		if !pr.proposeFirst(count, size) {
 			return false
 		}
 	}
@@ -28,8 +28,8 @@ func (l *leader) proposeInPieces(n int) bool {
 }
 
 // cutBatch splits an op in two, if it is a Batch that has a Publish after some bytes of commands.
-func (l *leader) cutBatch(i, bytes int) {
-	rest := l.ops[i]
+func (pr *proposer) cutBatch(i, bytes int) {
+	rest := pr.ops[i]
 	if rest.Kind != queue.Batch || len(rest.Commands) <= bytes {
 		return
 	}
@@ -37,9 +37,9 @@ func (l *leader) cutBatch(i, bytes int) {
 	for r := wire.NewReader(rest.Commands); r.Len() > 0 && r.Err() == nil; rest.First++ {
 		at := len(rest.Commands) - r.Len()
 		if c.Read(r); at >= bytes && c.Verb == queue.Publish {
-			l.ops[i].Commands, rest.Commands = rest.Commands[:at], rest.Commands[at:]
-			l.ops = slices.Insert(l.ops, i+1, rest)
-			l.waitingBytes += rest.Size() - len(rest.Commands)
+			pr.ops[i].Commands, rest.Commands = rest.Commands[:at], rest.Commands[at:]
+			pr.ops = slices.Insert(pr.ops, i+1, rest)
+			pr.waitingBytes += rest.Size() - len(rest.Commands)
 			return
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 // newStamp returns what the log should say of this leader's clock, without the readings, and whether that is news.
 func (l *leader) newStamp() (_ queue.Clock, isNews bool) {
-	walls, most := l.clock.wallsMillis()
+	walls, most := l.clock.wallsMillis(new([8]int64))
 	c := queue.Clock{Term: l.term, WallAheadMillis: slices.Max(walls) - l.clock.nowMillis(), Corroborated: most} // In doubt, an outage begins late.
 	isNews = c.Term != l.stamped.Term || c.Corroborated != l.stamped.Corroborated || hasMoved(c.WallAheadMillis, l.stamped.WallAheadMillis)
 	for now := range l.clock.readings(l.clock.nowMillis()) {
@@ -30,13 +30,13 @@ func (l *leader) stamp() {
 	if isNews || c.LeaseMillis != l.stamped.LeaseMillis {
 		c.Readings = slices.Collect(l.clock.readings(l.clock.nowMillis()))
 		l.stamped = c
-		l.addFirst(queue.Op{Kind: queue.SetClock, Clock: c})
+		l.log.addFirst(queue.Op{Kind: queue.SetClock, Clock: c})
 	}
 }
 
 // correctStamp makes an entry if other copies' wall clocks show the last stamp to be wrong.
 func (l *leader) correctStamp() {
 	if _, isNews := l.newStamp(); isNews && l.stamped.Term == l.term {
-		l.urgent = true
+		l.log.urgent = true
 	}
 }

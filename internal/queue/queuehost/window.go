@@ -80,5 +80,5 @@ func (l *leader) releaseReads() {
 	}
 	l.letters.close()
 	l.results.close()
-	l.dropColdReads(len(l.coldBodies.reads))
+	l.dropColdReads(len(l.coldBodies.kept()))
 }

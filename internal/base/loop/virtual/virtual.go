@@ -173,6 +173,13 @@ func (l *Loop) After(d time.Duration, f func()) *loop.Timer {
 	return l.timers.Add(l.Now()+d, f)
 }
 
+// Reset implements loop.Loop.
+func (l *Loop) Reset(t *loop.Timer, d time.Duration) {
+	d = max(d, time.Microsecond)
+	l.wakeIn(l.Clock.worldSpan(d))
+	l.timers.Reset(t, l.Now()+d)
+}
+
 // Within implements loop.Loop. Most loops have one clock here, so rounding would make nodes act together.
 func (l *Loop) Within(d time.Duration, f func()) { l.After(d, f) }
 

@@ -21,3 +21,11 @@ func TestShelves(t *testing.T) {
 	}
 	runChosenSeeds(t, Shelves)
 }
+
+func TestSleepers(t *testing.T) {
+	if *oneSeed < 0 && *seedRange == flag.Lookup("seeds").DefValue {
+		runSeeds(t, Sleepers, []uint64{0, 1, 2, 3, 4, 5, 6, 7})
+		return
+	}
+	runChosenSeeds(t, Sleepers)
+}

@@ -31,6 +31,7 @@
 //	go test ./test/sim -run Cells -seeds=0:10000     several of those storms, on machines of one to three cells (cells.go)
 //	go test ./test/sim -run PlacementGroups -seeds=0:10000  several of them, with queues that share placements (groups.go)
 //	go test ./test/sim -run Shelves -seeds=0:10000   idle queues on shelves, under the other storms (shelves.go)
+//	go test ./test/sim -run Sleepers -seeds=0:10000  consumers, deliveries and timers of queues that sleep (sleepers.go)
 //	go test ./test/sim -run Upgrade -seeds=0:10000   two releases in one storm, and then priorities and delays (upgrade.go)
 //	go test ./test/sim -run TestZones -seeds=0:10000 three zones some way apart, which fail as a whole too (zones.go)
 //	go test ./test/sim -run WrongClocks -seeds=0:10000  delays, while wall clocks jump and all copies restart (clocks.go)

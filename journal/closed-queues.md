@@ -46,7 +46,7 @@ What a broken connection leaves in the quarantine counts for the vhost's limits,
 
 ## A publish that meets an end
 
-It is [routed again](../internal/frontend/broker/reroute.go), to the queues that have not had it. It may then arrive after later publishes of its channel, so it is flagged `redelivered`.
+It is [routed again](../internal/frontend/publisher/reroute.go), to the queues that have not had it. It may then arrive after later publishes of its channel, so it is flagged `redelivered`.
 The other ways were a nack, which fails publishers for a subscriber's leaving, and a copy in the quarantine, which filled vhosts with events that had been delivered. This needs no new cluster version.
 
 If the old queue's answer was lost, the publish may be a second copy, and a transactional worker then commits both. An independent check saw 13 in 19 one-way cuts that it aimed at deletes. v0.5.0 nacked those.

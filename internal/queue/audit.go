@@ -4,23 +4,18 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+
+	"github.com/drover-mq/drover/internal/base/invariant"
 )
-
-// bug reports a state that no entry can bring about.
-func bug(format string, args ...any) { panic("queue: " + fmt.Sprintf(format, args...)) }
-
-// Audits has every queue check after each entry that its parts agree, so that a test fails at the entry which has broken them.
-// It is off because that visits every session, line and lane. The simulator and the tests of queues turn it on before
-// they make a queue. See journal/parts-of-the-queue.md.
-var Audits bool
 
 // auditedMessagesMax is the most messages that an audit counts one by one.
 const auditedMessagesMax = 64
 
+// audit checks that the parts agree.
 func (q *Queue) audit(index uint64) {
 	err := errors.Join(q.store.audit(q.sessions.deliveries), q.sessions.audit(q.store.ready.held), q.end.audit(&q.env, &q.sessions, &q.store))
 	if err != nil {
-		bug("after entry %d: %v", index, err)
+		invariant.Broken("after entry %d: %v", index, err)
 	}
 }
 

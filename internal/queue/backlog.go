@@ -3,6 +3,8 @@ package queue
 import (
 	"iter"
 	"slices"
+
+	"github.com/drover-mq/drover/internal/base/invariant"
 )
 
 // A backlog has the ready messages, and chooses the next one to be delivered, to expire or to be dropped.
@@ -155,7 +157,7 @@ func (b *backlog) lend(m *Message) {
 // endLoan is for a message that no consumer holds any more. One of putBack, retry and finish must follow.
 func (b *backlog) endLoan(m *Message) {
 	if b.held <= 0 {
-		bug("message %d comes back, but %d are held", m.ordinal(), b.held)
+		invariant.Broken("message %d comes back, but %d are held", m.ordinal(), b.held)
 	}
 	b.held--
 	b.arrivals.count(m, whileHeld, -1)

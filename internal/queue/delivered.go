@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/drover-mq/drover/internal/base/chunked"
+	"github.com/drover-mq/drover/internal/base/invariant"
 )
 
 // One consumer can hold millions of messages, and give them all back at once. The loop is shared
@@ -231,7 +232,7 @@ type ledger struct {
 
 func (l *ledger) add(d Delivery) {
 	if n := l.items.Len(); n > 0 && l.items.At(n-1).Number >= d.Number {
-		bug("delivery %d follows %d", d.Number, l.items.At(n-1).Number)
+		invariant.Broken("delivery %d follows %d", d.Number, l.items.At(n-1).Number)
 	}
 	l.items.Push(d)
 	l.live++
@@ -276,7 +277,7 @@ func (l *ledger) edit(d *Delivery) *Delivery { return l.items.Edit(l.search(d.Nu
 
 func (l *ledger) settle(d *Delivery) {
 	if d.settled || l.live <= 0 {
-		bug("delivery %d is settled twice; %d are live", d.Number, l.live)
+		invariant.Broken("delivery %d is settled twice; %d are live", d.Number, l.live)
 	}
 	if d.Number != l.oldest().Number {
 		l.edit(d).settled = true

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"github.com/drover-mq/drover/internal/base/invariant"
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
@@ -69,7 +70,7 @@ type ending struct {
 
 func (x *ending) assertIs(want State, doing string) {
 	if x.state != want {
-		bug("a queue that is %v %s", x.state, doing)
+		invariant.Broken("a queue that is %v %s", x.state, doing)
 	}
 }
 
@@ -83,7 +84,7 @@ func (x *ending) close(why cause, bytes int64) {
 
 func (x *ending) seal() {
 	if x.state == Sealed {
-		bug("a queue is sealed twice")
+		invariant.Broken("a queue is sealed twice")
 	}
 	x.state, x.deserted = Sealed, false
 }

@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/drover-mq/drover/internal/base/chunked"
+	"github.com/drover-mq/drover/internal/base/invariant"
 )
 
 // A lane is the state of one busy key. Either one message owns the key, or a run does, or the lane awaitsLoad.
@@ -63,7 +64,7 @@ func (t *laneTable) add(l lane) int {
 // remove drops a lane that is not blocked.
 func (t *laneTable) remove(i int) {
 	if i < t.blocked {
-		bug("lane %d is removed, although the first %d are blocked", i, t.blocked)
+		invariant.Broken("lane %d is removed, although the first %d are blocked", i, t.blocked)
 	}
 	delete(t.positions, t.lanes.At(i).key)
 	last := t.lanes.Len() - 1
@@ -114,7 +115,7 @@ func (t *laneTable) newNode(m Message) (at int32) {
 // push appends a message to the list of a blocked lane.
 func (t *laneTable) push(i int, m Message) {
 	if i >= t.blocked {
-		bug("lane %d parks a message, although only the first %d are blocked", i, t.blocked)
+		invariant.Broken("lane %d parks a message, although only the first %d are blocked", i, t.blocked)
 	}
 	at, l := t.newNode(m), t.lanes.Edit(i)
 	if l.count == 0 {

@@ -1,6 +1,10 @@
 package queue
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/drover-mq/drover/internal/base/invariant"
+)
 
 // furtherLine is a line beyond FreshLine and the outflows.
 type furtherLine struct {
@@ -50,7 +54,7 @@ func (s *lineSet) remove(l *line, f *fifo, at slot) Message {
 
 func (s *lineSet) noteRemoval() {
 	if s.atHand <= 0 {
-		bug("a message leaves lines that count %d at hand", s.atHand)
+		invariant.Broken("a message leaves lines that count %d at hand", s.atHand)
 	}
 	s.atHand--
 }

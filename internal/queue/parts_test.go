@@ -10,10 +10,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/drover-mq/drover/internal/base/invariant"
 	"github.com/drover-mq/drover/internal/base/version"
 )
 
-func init() { Audits = true }
+func init() { invariant.Audits = true }
 
 func pointersIn(t reflect.Type) (n int) {
 	switch t.Kind() {

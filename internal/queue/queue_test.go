@@ -11,6 +11,7 @@ import (
 	"unsafe"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/invariant"
 )
 
 func randomCommand(rnd *rand.Rand, lastDelivery uint64) Command {
@@ -278,8 +279,8 @@ func TestOnlyPublishesAndDeadLettersAddMessages(t *testing.T) {
 
 // BenchmarkAMessagesLife publishes, delivers and acknowledges, a hundred to an entry.
 func BenchmarkAMessagesLife(b *testing.B) {
-	Audits = false
-	defer func() { Audits = true }()
+	invariant.Audits = false
+	defer func() { invariant.Audits = true }()
 	const batch = 100
 	q, publish := new(Queue), Command{Verb: Publish, Data: make([]byte, 16), N: 16}
 	op := Op{Kind: Batch, Gateway: 1, First: 1, Format: fifthFormat, Commands: (&Command{Verb: Consume, Consumer: 1}).Append(nil)}

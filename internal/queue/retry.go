@@ -1,6 +1,10 @@
 package queue
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/drover-mq/drover/internal/base/invariant"
+)
 
 // A message whose attempt has failed pauses in a line, with the time at which it is due. Each line takes the pauses
 // of one class, and the lengths in a class differ by at most an eighth, or 32 ms. So a line is nearly in order of time,
@@ -44,7 +48,7 @@ func pauseLine(millis int64) LineID {
 
 func (p *pauses) add(e *env, m Message, millis int64) {
 	if m.tag&isPaused != 0 {
-		bug("message %d pauses twice", m.ordinal())
+		invariant.Broken("message %d pauses twice", m.ordinal())
 	}
 	// The millisecond that has begun does not count, so that the message is never early.
 	m.place, m.tag = m.rank()<<rankShift+min(e.nowMillis+1+millis, 1<<rankShift-1), m.tag|isPaused

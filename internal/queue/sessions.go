@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/invariant"
 	"github.com/drover-mq/drover/internal/base/roster"
 )
 
@@ -64,7 +65,7 @@ func (ss *sessions) open(gateway ident.Node, epoch Epoch) *Session {
 // replace gives a session that has been fenced a later epoch, which numbers its consumers and deliveries afresh.
 func (ss *sessions) replace(s *Session, epoch Epoch) {
 	if s.Busy() {
-		bug("session %v of %d is replaced with %d consumers and %d deliveries", s.Epoch, s.Gateway, s.consumers.Len(), s.held.live)
+		invariant.Broken("session %v of %d is replaced with %d consumers and %d deliveries", s.Epoch, s.Gateway, s.consumers.Len(), s.held.live)
 	}
 	*s = Session{Gateway: s.Gateway, Epoch: epoch, Awaited: s.Awaited}
 	if ss.streak.gateway == s.Gateway {

@@ -12,7 +12,7 @@ A publish was answered as soon as its own queues had answered. One for several q
 
 ## Fix
 
-A publish is answered only after the channel's earlier publishes with which it shares a queue ([sequence.go](../../internal/frontend/broker/sequence.go)). Other confirms do not wait.
+A publish is answered only after the channel's earlier publishes with which it shares a queue ([sequence.go](../../internal/frontend/publisher/sequence.go)). Other confirms do not wait.
 
 ## Test
 

@@ -17,7 +17,7 @@ Every stored message was then a letter that needed more room.
 
 ## Fix
 
-Each further record in a letter's `x-death` lets it go an eighth of the limit further, up to three times the limit ([broker/growth.go](../../internal/frontend/broker/growth.go)).
+Each further record in a letter's `x-death` lets it go an eighth of the limit further, up to three times the limit ([broker/growth.go](../../internal/frontend/courier/growth.go)).
 So the letters of one step cannot take the room of the next, in a chain of up to nine deaths. First deaths stop where they did, since a lower mark would stall a retry loop sooner.
 
 A letter that waits in line behind a first death gains nothing. That is [still open](retries-stall-a-full-vhost.md).

@@ -12,7 +12,7 @@ Only letters for several queues were held back, and only once the vhost was alre
 
 ## Fix
 
-A node counts what each round of letters will add, and what its letters have added in the last seconds, and holds back those that would pass twice the limit ([broker/growth.go](../../internal/frontend/broker/growth.go)).
+A node counts what each round of letters will add, and what its letters have added in the last seconds, and holds back those that would pass twice the limit ([broker/growth.go](../../internal/frontend/courier/growth.go)).
 A letter for one queue that is mostly body never waits, since such letters can at most double. One that does not fit, and whose copies alone exceed the limit, goes to the quarantine.
 
 ## Test

@@ -14,7 +14,7 @@ Every message was then a letter that waited for more, so nothing could be consum
 
 ## Fix
 
-The room is kept when the message is published. One in a queue with a dead-letter exchange counts as at least 1 KiB, so each can grow to 2 KiB ([broker/growth.go](../../internal/frontend/broker/growth.go)).
+The room is kept when the message is published. One in a queue with a dead-letter exchange counts as at least 1 KiB, so each can grow to 2 KiB ([broker/growth.go](../../internal/frontend/courier/growth.go)).
 That is about ten deaths in different queues with names of ordinary length. Further deaths in the same queues only raise a count.
 A limit under 1 MiB still admits a thousand messages, whose letters may take 2 MiB unless messages that have arrived fill the limit.
 

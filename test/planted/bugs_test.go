@@ -212,8 +212,8 @@ var bugs = []bug{
 	},
 	{
 		name: "an unconfirmed publish is given up",
-		file: "internal/frontend/broker/publisher.go",
-		old:  "return (p.unconfirmed || p.lastJob != 0) && pb.client.isConnected()",
+		file: "internal/frontend/publisher/publisher.go",
+		old:  "return (p.Unconfirmed || p.LastJob != 0) && pb.client.IsConnected()",
 		new:  "return false",
 		caughtBy: []catcher{
 			{"test/sim", "TestAWorkerLosesNoJobWhileTheQueueOfItsResultsIsOut", `the worker's channel was closed`},

@@ -17,8 +17,8 @@ var onceBugs = []bug{
 	},
 	{
 		name:     "transactions are carried out one queue at a time",
-		file:     "internal/frontend/broker/atomic.go",
-		old:      "if sizeBytes > ch.b.atomicBytesMax() {",
+		file:     "internal/frontend/transaction/atomic.go",
+		old:      "if sizeBytes > t.b.AtomicBytesMax {",
 		new:      "if sizeBytes >= 0 {",
 		caughtBy: []catcher{{"test/sim", "TestCommits", `(took effect in part|has \d+ results)`}},
 	},

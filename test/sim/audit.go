@@ -1,5 +1,5 @@
 package sim
 
-import machine "github.com/drover-mq/drover/internal/queue"
+import "github.com/drover-mq/drover/internal/base/invariant"
 
-func init() { machine.Audits = true }
+func init() { invariant.Audits = true }

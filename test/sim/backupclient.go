@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/frontend/courier"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
 	"github.com/drover-mq/drover/internal/server/backup"
 )
@@ -83,9 +83,9 @@ func (k *backupClient) Ask(ctx context.Context, q backup.Question) (queuehost.Ba
 	return answer, nil
 }
 
-func (k *backupClient) Restore(_ context.Context, r *broker.Restoration) (broker.Restored, error) {
+func (k *backupClient) Restore(_ context.Context, r *courier.Restoration) (courier.Restored, error) {
 	n := k.c.any(k.c.serving)
-	answer, _ := callNode(k, n, func(done func(broker.Restored, error)) { n.Broker.Restore(r, done) })
+	answer, _ := callNode(k, n, func(done func(courier.Restored, error)) { n.Broker.Restore(r, done) })
 	return answer, nil
 }
 

@@ -10,6 +10,7 @@ import (
 // connection is a client's connection and its one channel. What the client
 // sends takes a turn to arrive. What the broker says is heard at once.
 type connection struct {
+	broker.BaseSink
 	c       *cluster
 	node    *node
 	process *process

@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"cmp"
+
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -18,17 +20,21 @@ const standingBytesMin = 8 << 20
 
 // Resize replaces the limits of the same names in Options.
 func (b *Broker) Resize(fanOutBytesMax, standingBytesMax, replyBytesMax, txBytesMax int64) {
-	b.brakes.memory.SetLimit(fanOutBytesMax)
-	b.brakes.addresses.SetLimit(fanOutBytesMax)
+	b.node.Brakes.Memory.SetLimit(fanOutBytesMax)
+	b.node.Brakes.Addresses.SetLimit(fanOutBytesMax)
 	b.standing.SetLimit(max(standingBytesMax, standingBytesMin))
 	b.replies.unread.SetLimit(replyBytesMax)
-	b.opts.TxBytesMax = txBytesMax
+	b.transactions.BytesMax = cmp.Or(txBytesMax, 64<<20)
 }
 
 // stand charges the connection for something that it opens. Waiting would not help,
 // since only clients can close things, so a tenant that has had its share is refused.
 func (c *Conn) stand(bytes int64, what string) *amqp.Error {
-	if c.trusted || c.standing.Take(bytes) {
+	if c.trusted {
+		return nil
+	}
+	isTaken := c.standing.Take(bytes)
+	if isTaken {
 		return nil
 	}
 	return amqp.Errorf(amqp.ResourceError, "this node has no memory for another %s of user '%s' in vhost '%s' (%w)", what, c.user, c.vhost, health.StandingMemory)
@@ -41,24 +47,24 @@ func (c *Conn) Admit(done func(*amqp.Error)) {
 		done(err)
 		return
 	}
-	c.b.tenants.admit(claim{c, meta.MaxConnections, func(err *amqp.Error) {
+	c.b.tenants.Admit(c.tenants, meta.MaxConnections, func(err *amqp.Error) {
 		c.admitted = err == nil
 		if c.closed.begun {
 			c.releaseAdmission()
 		}
 		done(err)
-	}})
+	})
 }
 
 func (c *Conn) releaseAdmission() {
 	if c.admitted {
 		c.admitted = false
-		c.b.tenants.release(c, meta.MaxConnections)
+		c.b.tenants.Release(c.tenants, meta.MaxConnections)
 	}
 }
 
 // NotifyBlocked has f told why the connection's vhost takes no publishes, and "" when it does
-// again. The broker holds back those that it has, but only the caller can stop reading more.
+// again. The broker keeps back those that it has, but only the caller can stop reading more.
 // Like a Sink, f must not call back.
 func (c *Conn) NotifyBlocked(f func(reason string)) {
 	c.blocked = f
@@ -68,14 +74,14 @@ func (c *Conn) NotifyBlocked(f func(reason string)) {
 // Admit is Conn.Admit for a channel. It must be the channel's first operation.
 func (ch *Channel) Admit(done func(*amqp.Error)) {
 	ch.perform(done, func(done func(*amqp.Error)) {
-		if err := ch.stand(channelBytes, "channel"); err != nil {
+		if err := ch.admission.stand(ch.conn, channelBytes, "channel"); err != nil {
 			done(err)
 			return
 		}
-		ch.b.tenants.admit(claim{ch.conn, meta.MaxChannels, func(err *amqp.Error) {
-			ch.admitted = err == nil
+		ch.b.tenants.Admit(ch.conn.tenants, meta.MaxChannels, func(err *amqp.Error) {
+			ch.admission.hasPlace = err == nil
 			done(err)
-		}})
+		})
 	})
 }
 
@@ -83,34 +89,40 @@ func (ch *Channel) Admit(done func(*amqp.Error)) {
 const consumersMax = 8192
 
 func (ch *Channel) admitConsumer(q *meta.Queue) *amqp.Error {
-	if ch.b.handle(q).Consumers() >= consumersMax {
+	if ch.b.node.Handle(q).Consumers() >= consumersMax {
 		return amqp.Errorf(amqp.PreconditionFailed, "queue '%s' in vhost '%s' has %d consumers on this node already (%w)", q.Name, q.VHost, consumersMax, health.QueueConsumers)
 	}
-	return ch.stand(consumerBytes, "consumer")
+	return ch.admission.stand(ch.conn, consumerBytes, "consumer")
 }
 
-func (ch *Channel) stand(bytes int64, what string) *amqp.Error {
-	err := ch.conn.stand(bytes, what)
+// admission is what a channel counts for, against the node's memory and its tenants' limits.
+type admission struct {
+	hasPlace      bool
+	standingBytes int64 // its part of the connection's
+}
+
+func (a *admission) stand(c *Conn, bytes int64, what string) *amqp.Error {
+	err := c.stand(bytes, what)
 	if err == nil {
-		ch.standingBytes += bytes
+		a.standingBytes += bytes
 	}
 	return err
 }
 
-func (ch *Channel) unstand(bytes int64) {
-	ch.standingBytes -= bytes
-	ch.conn.standing.Give(bytes)
+func (a *admission) unstand(c *Conn, bytes int64) {
+	a.standingBytes -= bytes
+	c.standing.Give(bytes)
 }
 
-// releaseAdmission gives back all that a finished channel was charged.
-func (ch *Channel) releaseAdmission() {
-	ch.unstand(ch.standingBytes)
-	ch.releasePlace()
+// release gives back all that a finished channel was charged.
+func (a *admission) release(c *Conn) {
+	a.unstand(c, a.standingBytes)
+	a.releasePlace(c)
 }
 
-func (ch *Channel) releasePlace() {
-	if ch.admitted {
-		ch.admitted = false
-		ch.b.tenants.release(ch.conn, meta.MaxChannels)
+func (a *admission) releasePlace(c *Conn) {
+	if a.hasPlace {
+		a.hasPlace = false
+		c.b.tenants.Release(c.tenants, meta.MaxChannels)
 	}
 }

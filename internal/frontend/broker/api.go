@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"math"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -12,7 +13,7 @@ import (
 type Sink interface {
 	// Published is called exactly once for every Publish, in any order, also
 	// after the channel has failed or closed. saved means basic.ack, otherwise
-	// basic.nack. sizeBytes is the length of the message.
+	// basic.nack. SizeBytes is the length of the message.
 	Published(tag uint64, sizeBytes int, saved bool)
 	// Blocked says why the channel should be given no more publishes for now, or
 	// with an empty reason, that it may again. It too can come after the channel has closed.
@@ -29,72 +30,67 @@ type Sink interface {
 	// Failed reports a refused or dropped Publish, a refused Settle, or a consumer's timeout. The
 	// channel takes no more work, and the caller must Close it.
 	Failed(err *amqp.Error)
-}
+	// Refused comes just before the Published of a message that would have ended the channel, if that were no session. It says why.
+	Refused(err *amqp.Error)
+	// GaveUp comes before the Published of a message whose queue, or the metadata, was unavailable.
+	GaveUp()
 
-// A Lagger is a Sink that can fall behind with what its client sends.
-type Lagger interface {
+	// The rest are about a client that is out of step with its channel, as one behind a socket is.
+
+	// HasClient reports whether deliveries go to an application, which a message may crash.
+	HasClient() bool
+	// IsNoWait reports whether the operation that is being called asks for no answer.
+	IsNoWait() bool
+	// HasGone reports whether the client of the running operation is known to wait no longer.
+	HasGone() bool
+	// SentAt is the earliest that the client can have sent the request that is being served. Between requests it is now, or later.
+	SentAt() time.Duration
+	// Input is the same for all channels of a connection. It is nil if the client's bytes never wait unread.
+	Input() Input
 	// MarkInput returns a function that reports whether the channel has been given every settlement that the client has sent by now.
 	// It is called every so often until it says so.
 	MarkInput() (isServed func() bool)
+	// AfterWriting calls done, on the loop, once all returns and nacks so far have been written, or cannot be.
+	// It need not do so if the connection ends. A sink that tells its client at once returns false instead.
+	AfterWriting(done func(written bool)) (willCall bool)
+	// LastSeen returns the last tag that the client can have seen before its channel began to end.
+	LastSeen() uint64
+	// LastBegun returns the last tag that it can have seen by now.
+	LastBegun() uint64
+	// Unfit returns the tag of a message that was too large for the client, and has so ended the channel, or zero.
+	Unfit() uint64
 }
 
-// A Backlogger is a Sink that holds a client's requests back until earlier ones have been answered.
-type Backlogger interface {
-	// SentAt is the earliest that the client can have sent the request that is being served. Between requests it is now.
-	SentAt() time.Duration
-}
+// BaseSink is the Sink of a caller that is its own client, and ignores all that it is told. Such a caller embeds it, and
+// replaces what it needs. A front end with real clients should not, so that the compiler asks it about each new method.
+type BaseSink struct{}
 
-// A Listener is a Sink whose client's bytes can wait unread. Any other has caught up soon after a standstill of the node.
-type Listener interface {
-	// Input is the same for all channels of a connection.
-	Input() Input
-}
+func (BaseSink) Published(uint64, int, bool)  {}
+func (BaseSink) Blocked(string)               {}
+func (BaseSink) Returned(amqp.Message)        {}
+func (BaseSink) Deliver(Delivery)             {}
+func (BaseSink) Cancelled(string)             {}
+func (BaseSink) Ping(answered func())         { answered() }
+func (BaseSink) Failed(*amqp.Error)           {}
+func (BaseSink) Refused(*amqp.Error)          {}
+func (BaseSink) GaveUp()                      {}
+func (BaseSink) HasClient() bool              { return false }
+func (BaseSink) IsNoWait() bool               { return false }
+func (BaseSink) HasGone() bool                { return false }
+func (BaseSink) SentAt() time.Duration        { return math.MaxInt64 }
+func (BaseSink) Input() Input                 { return nil }
+func (BaseSink) MarkInput() func() bool       { return always }
+func (BaseSink) AfterWriting(func(bool)) bool { return false }
+func (BaseSink) LastSeen() uint64             { return math.MaxUint64 }
+func (BaseSink) LastBegun() uint64            { return math.MaxUint64 }
+func (BaseSink) Unfit() uint64                { return 0 }
 
-// Input is what a client has sent. After a standstill of the node it is behind, for as long as it may hold a close or a cancel from then.
+// Input is what a client has sent. After a standstill of the node it is behind, for as long as it may have a close or a cancel from then.
 type Input interface {
 	// StoodStill is called at the end of a standstill.
 	StoodStill(frozeAt time.Duration)
 	// BehindSince returns the earliest time at which what is read now can have been sent.
 	BehindSince() (frozeAt time.Duration, isBehind bool)
-}
-
-// A Deserter is a Sink whose client can go before anything closes its channel.
-type Deserter interface {
-	// HasGone reports whether the client of the running operation is known to wait no longer.
-	HasGone() bool
-}
-
-// A NoWaiter is a Sink whose client can ask for no answer.
-type NoWaiter interface {
-	// IsNoWait reports whether the operation that is being called has no-wait.
-	IsNoWait() bool
-}
-
-// A Writer is a Sink that writes to its client some time after it is called. Any other tells its client at once.
-type Writer interface {
-	// AfterWriting calls done, on the loop, once all returns and nacks so far have been written, or cannot be.
-	// It need not do so if the connection ends.
-	AfterWriting(done func(written bool))
-}
-
-// A Mourner is a Sink that tells an outage from a refusal that the application has asked for.
-type Mourner interface {
-	// GaveUp comes before the Published of a message whose queue, or the metadata, was unavailable.
-	GaveUp()
-}
-
-// A Witness is a Sink that can be closed with deliveries which it has yet to write. Any other is taken to have shown its client all.
-type Witness interface {
-	// LastSeen returns the last tag that the client can have seen before its channel began to end.
-	LastSeen() uint64
-	// LastBegun returns the last tag that it can have seen by now.
-	LastBegun() uint64
-}
-
-// A Fitter is a Sink that ends its channel if a message is too large for its client.
-type Fitter interface {
-	// Unfit returns the tag of that message, or zero.
-	Unfit() uint64
 }
 
 // Delivery is a message on its way to a client.
@@ -111,7 +107,7 @@ type Delivery struct {
 	gotFrom string
 	// quarantinedFrom is the queue in which it died, if it comes out of quarantine.
 	quarantinedFrom string
-	// These are the values of latestHeader and bccHeader, or nil.
+	// These are the values of LatestHeader and BccHeader, or nil.
 	latest, bcc any
 	// isCounted says that x-delivery-count has been added to Message, and isRetry that x-acquired-count has too.
 	isCounted, isRetry bool

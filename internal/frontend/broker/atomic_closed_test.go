@@ -9,13 +9,14 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/publisher"
 )
 
 // Each of these once made a commit take a path on which the source was not asked.
 var oddResults = map[string]func(*app){
 	"an ordinary result": func(a *app) { a.send("", "out", "1") },
 	"no route":           func(a *app) { a.sendLoosely("amq.fanout", "") },
-	"a direct reply":     func(a *app) { a.sendLoosely("", replyTo+".gone") },
+	"a direct reply":     func(a *app) { a.sendLoosely("", publisher.ReplyTo+".gone") },
 	"an origin":          (*app).sendWithOrigin,
 }
 
@@ -174,7 +175,7 @@ func (a *app) bindWidely() (last string) {
 func TestWideCommitsTakeTurnsWithTheMemoryForTheirAddresses(t *testing.T) {
 	r := newRig(t)
 	const limit = 1 << 20
-	account := r.nodes[1].broker.brakes.addresses
+	account := r.nodes[1].broker.node.Brakes.Addresses
 	account.SetLimit(limit)
 	r.connect(0).bindWidely()
 	var workers []*app

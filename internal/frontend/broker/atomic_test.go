@@ -185,7 +185,7 @@ func TestACommitSucceedsIfItIsTooLargeToBeAtomic(t *testing.T) {
 	a := newBiller(newRig(t), nil, "1")
 	a.bill()
 	for range 2 {
-		a.send("", "out", strings.Repeat("x", int(a.b.atomicBytesMax()/2)))
+		a.send("", "out", strings.Repeat("x", int(a.b.transactions.AtomicBytesMax/2)))
 	}
 	if a.do(a.TxCommit); a.durable("out", nil).Messages != 2 {
 		t.Error("results are missing")
@@ -223,7 +223,7 @@ func TestACommitThatIsTooLargeToBeAtomicSaysWhatItHasLeft(t *testing.T) {
 		a.durable("full", amqp.Table{"x-max-length": 0, "x-overflow": "reject-publish"})
 		a.bill()
 		for range 2 {
-			a.send("", "out", strings.Repeat("x", int(a.b.atomicBytesMax()/2)))
+			a.send("", "out", strings.Repeat("x", int(a.b.transactions.AtomicBytesMax/2)))
 		}
 		switch fault {
 		case "full target":

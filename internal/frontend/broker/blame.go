@@ -32,7 +32,7 @@ type ending struct {
 	// unfit is the tag of a message that could not be sent because of its own size, or zero.
 	unfit    uint64
 	culprits culprits
-	// spares is set if the client has just been refused something: see doubt.go.
+	// spares is set if the client has just been refused something: see refusals.go.
 	spares func(session.Delivery) bool
 }
 
@@ -51,18 +51,55 @@ func (end ending) isCharged(e entry) bool {
 	return end.culprits == nil || end.culprits[e.tag]
 }
 
+// blame is what a channel knows of the cause of its failure.
+type blame struct {
+	// culprits are the deliveries that have caused it, if that is known.
+	culprits culprits
+	// WasRefused says that it may be the doing of suspects, which are charged only if it lasts: see refusals.go.
+	wasRefused bool
+	suspects   culprits
+	excuse     *excuse // nil until the channel's first job
+}
+
+// record takes the first cause, and the channel's transaction, which may be nil.
+// An error that depends on the cluster's state would meet every job alike, so it has no culprits, and at most suspects.
+func (b *blame) record(err *amqp.Error, tx *transactional) {
+	switch {
+	case b.culprits != nil:
+	case err.IsMistake():
+		b.culprits = tx.culprits()
+	default:
+		b.culprits, b.wasRefused, b.suspects = culprits{}, isRefusal(err, tx != nil), tx.culprits()
+	}
+}
+
+// clear says that no delivery is to blame, unless one is known to be.
+func (b *blame) clear() {
+	if b.culprits == nil {
+		b.culprits = culprits{}
+	}
+}
+
+// isAtFault reports whether a delivery is overdue by its client's own doing. It is not if its queue has taken it back, if the channel
+// has failed for another cause, or if the client has spent a quarter of the time in waiting for Drover.
+func (b *blame) isAtFault(c *Conn, e entry) bool {
+	now := c.b.node.Loop.Now()
+	waited := c.waits.total(now) - e.waitedBefore
+	return !e.delivery.Void() && (b.culprits == nil || b.culprits[e.tag]) && 4*waited < now-e.handedAt
+}
+
 // endingAfter describes the end of the channel, or of one of its links, whose client can have seen the deliveries through some tag.
-func (ch *Channel) endingAfter(lastSent uint64) ending {
-	now := ch.b.loop.Now()
-	if ch.conn.isEvicted || ch.culprits == nil && ch.conn.waits.current(now) >= outageWait {
+func (b *blame) endingAfter(c *Conn, lastSent uint64) ending {
+	now := c.b.node.Loop.Now()
+	if c.isEvicted || b.culprits == nil && c.waits.current(now) >= outageWait {
 		return ending{culprits: culprits{}}
 	}
-	end := ending{lastSent: lastSent, culprits: ch.culprits}
-	switch followsRefusal := ch.excuse != nil && now < ch.excuse.until; {
-	case ch.wasRefused:
-		end.culprits, end.spares = ch.suspects, ch.conn.spares
-	case followsRefusal && ch.culprits == nil:
-		end.spares = ch.conn.spares
+	end := ending{lastSent: lastSent, culprits: b.culprits}
+	switch followsRefusal := b.excuse != nil && now < b.excuse.until; {
+	case b.wasRefused:
+		end.culprits, end.spares = b.suspects, c.spares
+	case followsRefusal && b.culprits == nil:
+		end.spares = c.spares
 	}
 	return end
 }
@@ -72,51 +109,42 @@ func (ch *Channel) endingAfter(lastSent uint64) ending {
 type excuse struct{ until time.Duration }
 
 // awaitExcuse follows each job.
-func (ch *Channel) awaitExcuse() {
-	if ch.excuse != nil {
+func (b *blame) awaitExcuse(c *Conn) {
+	if b.excuse != nil {
 		return
 	}
-	if ch.conn.nextExcuse == nil {
-		ch.conn.nextExcuse = new(excuse)
+	if c.nextExcuse == nil {
+		c.nextExcuse = new(excuse)
 	}
-	ch.excuse = ch.conn.nextExcuse
+	b.excuse = c.nextExcuse
 }
 
 // excuse follows a refusal that is no mistake of the client's.
 func (c *Conn) excuse() {
 	if e := c.nextExcuse; e != nil {
-		e.until, c.nextExcuse = c.b.loop.Now()+reactionTime, nil
+		e.until, c.nextExcuse = c.b.node.Loop.Now()+reactionTime, nil
 	}
 }
 
 // endingByClose describes the end of the channel.
 func (ch *Channel) endingByClose() ending {
-	if sink, measures := ch.sink.(Fitter); measures && sink.Unfit() != 0 {
-		return ending{unfit: sink.Unfit()}
+	if unfit := ch.sink.Unfit(); unfit != 0 {
+		return ending{unfit: unfit}
 	}
-	if sink, knows := ch.sink.(Witness); knows {
-		return ch.endingAfter(sink.LastSeen())
-	}
-	return ch.endingAfter(ch.ledger.lastTag)
+	return ch.blame.endingAfter(ch.conn, ch.sink.LastSeen())
 }
 
-// blame records the cause of the channel's failure, unless it has failed already.
-// An error that depends on the cluster's state would meet every job alike, so it has no culprits, and at most suspects.
-func (ch *Channel) blame(err *amqp.Error) {
-	switch {
-	case ch.err != nil || ch.culprits != nil:
-	case err.IsMistake():
-		ch.culprits = ch.tx.culprits()
-	default:
-		ch.culprits = culprits{}
-		ch.wasRefused, ch.suspects = ch.isRefusal(err), ch.tx.culprits()
+// noteCause records the cause of the channel's failure, unless it has failed already.
+func (ch *Channel) noteCause(err *amqp.Error) {
+	if ch.err == nil {
+		ch.blame.record(err, ch.tx)
 	}
 }
 
 // isRefusal reports whether an error may be what one job always meets. A commit's 406 can stand for an outage.
-func (ch *Channel) isRefusal(err *amqp.Error) bool {
+func isRefusal(err *amqp.Error, hasTransactions bool) bool {
 	if err.Code == amqp.PreconditionFailed {
-		return err != errDropped && (ch.tx == nil || err.Limit != "")
+		return err != errDropped && (!hasTransactions || err.Limit != "")
 	}
 	return err.Code == amqp.AccessRefused || err.Code == amqp.NotFound || err.Code == amqp.ResourceLocked
 }
@@ -152,7 +180,7 @@ func (ch *Channel) noteRefusal(err *amqp.Error) {
 		ch.conn.excuse()
 	}
 	if !ch.isSession || EndsSession(err) {
-		ch.blame(err)
+		ch.noteCause(err)
 	}
 }
 
@@ -194,7 +222,8 @@ func (end ending) giveBack(held []entry) {
 // sharedOutcome reports whether some deliveries all have one consumer and one outcome, so that its release can give them back.
 func (end ending) sharedOutcome(held []entry) (o queue.Outcome, isShared bool) {
 	con, isCharged := held[0].consumer, end.isCharged(held[0])
-	if o = queue.Return; isCharged {
+	o = queue.Return
+	if isCharged {
 		o = queue.Crash
 	}
 	return o, con != nil && !slices.ContainsFunc(held, func(e entry) bool { return e.consumer != con || end.isCharged(e) != isCharged })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/publisher"
 )
 
 // Each of stateErrors has a worker's channel refused something because of the cluster's state.
@@ -72,7 +73,7 @@ func TestAJobThatMakesItsWorkerErrIsCharged(t *testing.T) {
 		"a refused delete":   func(a *app) { a.DeleteQueue("in", true, false, func(int, *amqp.Error) {}) },
 		"a default binding":  func(a *app) { a.bind(Binding{Destination: "out"}) },
 		"another user's ID":  func(a *app) { a.sendWith("", "out", "result", amqp.Properties{UserID: "other"}) },
-		"no reply consumer":  func(a *app) { a.sendWith("", "out", "result", amqp.Properties{ReplyTo: replyTo}) },
+		"no reply consumer":  func(a *app) { a.sendWith("", "out", "result", amqp.Properties{ReplyTo: publisher.ReplyTo}) },
 		"a stray rollback":   func(a *app) { a.TxRollback(func(*amqp.Error) {}) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -214,7 +215,7 @@ func TestAJobWhoseResultIsAlwaysNackedIsChargedOnceThatHasLastedAndCannotDropIt(
 		var got []Delivery
 		for range want {
 			got = append(got, r.crashOn(stateErrors["a full queue"]))
-			r.world.RunFor(doubtPatience * 2 / 5)
+			r.world.RunFor(refusalPatience * 2 / 5)
 		}
 		wantStrings(t, "attempts", attempts(got), want...)
 	}
@@ -233,7 +234,7 @@ func refuseForLong(t *testing.T, stateError string) (got []Delivery) {
 			a.Settle(1, false, Ack)
 			a.TxCommit(func(*amqp.Error) {})
 		}))
-		r.world.RunFor(doubtPatience)
+		r.world.RunFor(refusalPatience)
 	}
 	return got
 }
@@ -252,7 +253,7 @@ func TestALostPermissionChargesNothingForFiveMinutesAndDropsNothingAfterThem(t *
 	for range 4 {
 		r.wantKept()
 		got = append(got, r.crashOn(stateErrors["a lost permission"]))
-		r.world.RunFor(doubtPatience * 2 / 5)
+		r.world.RunFor(refusalPatience * 2 / 5)
 	}
 	wantStrings(t, "attempts", attempts(got), "1:0", "1:0", "1:0", "1:0")
 	r.wantKept("1")
@@ -272,7 +273,7 @@ func TestNoRefusalLetsAJobBlockItsQueueForEver(t *testing.T) {
 			var got []Delivery
 			for range 4 {
 				got = append(got, r.crashOn(meet))
-				r.world.RunFor(doubtPatience * 3 / 5)
+				r.world.RunFor(refusalPatience * 3 / 5)
 			}
 			wantStrings(t, "attempts", attempts(got), "1:0", "1:0", "1:0", "1:1")
 		})

@@ -18,6 +18,7 @@ type holder struct {
 	sentTag, unfitTag uint64
 }
 
+func (*holder) HasClient() bool     { return true }
 func (h *holder) LastSeen() uint64  { return h.sentTag }
 func (h *holder) LastBegun() uint64 { return h.sentTag }
 func (h *holder) Unfit() uint64     { return h.unfitTag }

@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/courier"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -121,10 +122,10 @@ func TestABroughtResultWhoseQueueIsGoneCanMoveThereLater(t *testing.T) {
 	a.durable("source", nil)
 	address := queue.Address{To: []queue.Addressee{{Name: "out", IsByName: true}}}
 	payload := append(amqp.AppendEnvelope(nil, address.Append(nil)), amqp.NewMessage("", "out", nil, []byte("m"))...)
-	r.nodes[1].broker.Restore(&Restoration{
+	r.nodes[1].broker.Restore(&courier.Restoration{
 		VHost: "/", Group: r.record("source").Group, Stamp: queue.Stamp{Source: 1 << 63, Round: queue.Round{Term: 2}, Number: 1},
 		Messages: []queue.Exported{{Payload: payload, Died: new(queue.Committed)}},
-	}, func(Restored, error) {})
+	}, func(courier.Restored, error) {})
 	r.world.RunFor(time.Minute)
 	a.durable("out", nil)
 	if moved, err := a.moveBack(meta.QuarantineQueue); !moved {

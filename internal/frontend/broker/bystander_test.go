@@ -18,7 +18,7 @@ func TestASubscriberThatLeavesDoesNotCloseAChannelThatOnlyPublishes(t *testing.T
 	w.ok(w.bind(Binding{Source: "x", Destination: "out"}))
 	w.durable("spare", nil)
 	w.ok(w.bind(Binding{Source: "amq.direct", Destination: "spare"}))
-	w.b.handle(r.record("out")).Seal(session.SealOptions{}, always, func(int, error) {})
+	w.b.node.Handle(r.record("out")).Seal(session.SealOptions{}, always, func(int, error) {})
 	r.settle()
 	w.emit("x", "", "news", false)
 	if r.settle(); w.failed != nil {

@@ -32,15 +32,15 @@ func TestCostlyPermissionsAreCheckedOverManyTurns(t *testing.T) {
 		for i := range each {
 			a.send(longName(i%2), "", "")
 		}
-		checked += each - len(a.steps)
+		checked += each - len(a.steps.waiting)
 	}
 	if checked > each {
 		t.Errorf("%d messages were checked in one turn", checked)
 	}
 	r.settle()
 	for _, a := range apps {
-		if a.failed != nil || len(a.steps) > 0 || a.publisher.unanswered > 0 {
-			t.Errorf("%d messages still wait: %v", len(a.steps), a.failed)
+		if a.failed != nil || len(a.steps.waiting) > 0 || a.publisher.Unanswered() > 0 {
+			t.Errorf("%d messages still wait: %v", len(a.steps.waiting), a.failed)
 		}
 	}
 }

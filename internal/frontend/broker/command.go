@@ -8,17 +8,12 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/uplink"
 )
 
-// sentAt dates a client's leaving: it is the earliest that the client can have sent what this node reads now.
-func (b *Broker) sentAt() time.Duration {
-	_, earliest := b.sessions.Thaw()
-	return earliest
-}
-
-// sentAt is that for one client, which may be further behind than the node.
+// SentAt is that for one client, which may be further behind than the node.
 func (c *Conn) sentAt() time.Duration {
-	earliest := c.b.sentAt()
+	earliest := c.b.node.SentAt()
 	if c.input != nil {
 		if frozeAt, isBehind := c.input.BehindSince(); isBehind {
 			return min(frozeAt, earliest)
@@ -36,25 +31,24 @@ func (b *Broker) stoodStill(frozeAt time.Duration) {
 }
 
 // isAwaited reports whether the running operation is still wanted. One that asks for an answer is, until its client is known to have gone.
-// One with no-wait outlasts its client, unless a fault holds it up.
-func (ch *Channel) isAwaited() bool {
-	if ch.isNoWait {
-		return ch.isOpen() || ch.b.loop.Now()-ch.askedAt < closeWait
+// One with no-wait outlasts its client, unless a fault delays it.
+func (t *topology) isAwaited() bool {
+	if t.status.isNoWait {
+		return t.status.isOpen() || t.b.node.Loop.Now()-t.status.askedAt < uplink.CloseWait
 	}
-	client, canTell := ch.sink.(Deserter)
-	return ch.isOpen() && !(canTell && client.HasGone())
+	return t.status.isOpen() && !t.status.sink.HasGone()
 }
 
 // doWhile applies a command for the running operation.
-func (ch *Channel) doWhile(cmd meta.Command, wanted func() bool, done func(meta.Result, error)) {
-	if !ch.isNoWait || len(meta.Adds(cmd)) == 0 {
-		ch.b.doWhile(cmd, ch.askedAt, wanted, done)
+func (t *topology) doWhile(cmd meta.Command, wanted func() bool, done func(meta.Result, error)) {
+	if !t.status.isNoWait || len(meta.Adds(cmd)) == 0 {
+		t.b.doWhile(cmd, t.status.askedAt, wanted, done)
 		return
 	}
 	// Once its client has gone, a declare or a bind with no-wait yields to what has been removed since it was read.
-	askedAt := ch.askedAt
-	ch.b.metadata.DoIf(cmd, func() error {
-		if ch.isOpen() || mustBeAnswered(cmd) {
+	askedAt := t.status.askedAt
+	t.b.node.Metadata.DoIf(cmd, func() error {
+		if t.status.isOpen() || mustBeAnswered(cmd) {
 			return nil
 		}
 		return meta.WithoutClient(cmd, askedAt)
@@ -67,8 +61,8 @@ func mustBeAnswered(cmd meta.Command) bool {
 	return declare.Owner != meta.Owner{}
 }
 
-func (ch *Channel) command(cmd meta.Command, done func(*amqp.Error)) {
-	ch.doWhile(cmd, ch.isAwaited, func(_ meta.Result, err error) { done(fromMetadata(err)) })
+func (t *topology) command(cmd meta.Command, done func(*amqp.Error)) {
+	t.doWhile(cmd, t.isAwaited, func(_ meta.Result, err error) { done(fromMetadata(err)) })
 }
 
 // Forestall applies cmd, in the channel's vhost, if the user may delete what it names.
@@ -79,11 +73,11 @@ func (ch *Channel) Forestall(cmd meta.Forestall, done func(*amqp.Error)) {
 				done(refusal)
 				return
 			}
-			ch.command(cmd, done)
+			ch.topology.command(cmd, done)
 		}
 		switch b := cmd.Binding; {
 		case b != nil:
-			if _, err := ch.checkBinding(Binding{Source: b.Source, Destination: b.Destination, ToExchange: b.ToExchange, Key: b.Key}); err != nil {
+			if _, err := ch.topology.checkBinding(Binding{Source: b.Source, Destination: b.Destination, ToExchange: b.ToExchange, Key: b.Key}); err != nil {
 				done(err)
 				return
 			}
@@ -108,11 +102,6 @@ func (b *Broker) doWhile(cmd meta.Command, askedAt time.Duration, wanted func() 
 		}
 		return meta.WithoutClient(cmd, askedAt)
 	}
-	send := func(cmd meta.Command, done func(meta.Result, error)) { b.metadata.DoIf(cmd, check, done) }
+	send := func(cmd meta.Command, done func(meta.Result, error)) { b.node.Metadata.DoIf(cmd, check, done) }
 	meta.DoWhile(send, cmd, wanted, done)
-}
-
-// doAsOf applies what follows from a client's leaving, and spares what has been declared since that.
-func (b *Broker) doAsOf(leftAt time.Duration, cmd meta.Command, done func(meta.Result, error)) {
-	b.metadata.DoIf(cmd, func() error { return meta.WithoutClient(cmd, leftAt) }, done)
 }

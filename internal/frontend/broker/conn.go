@@ -9,12 +9,11 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/invariant"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/quota"
+	"github.com/drover-mq/drover/internal/frontend/uplink"
 )
-
-// closeWait is how long a client waits for what its close set going. The work
-// goes on after that.
-const closeWait = 3 * time.Second
 
 // Conn is one client connection: it owns channels and exclusive queues.
 type Conn struct {
@@ -24,24 +23,24 @@ type Conn struct {
 	userSerial   uint64 // see meta.User
 	bearer       bearer // zero for a local user
 	trusted      bool
-	input        Input // nil unless it has had a channel with a Listener
+	input        Input // nil unless the Sink of a channel has had one
 	permission   *auth.Permission
 	revoked      func(*amqp.Error)
 	impersonates bool
 	administers  bool
 	topics       map[string]*auth.Permission // by exchange
-	checks       brake                       // charges for checking those permissions
+	checks       uplink.Brake                // charges for checking those permissions
 	resumptions  int
 
-	vhostTenant, userTenant *tenant
-	admitted                bool
-	standing                fair.Holder
-	blocked                 func(reason string)
-	// hasWorker says that a channel has had a delivery to acknowledge, and hasHeldPublish that one waits for its vhost.
-	hasWorker, hasHeldPublish bool
+	tenants  quota.Pair
+	admitted bool
+	standing fair.Holder
+	blocked  func(reason string)
+	// hasWorker says that a channel has had a delivery to acknowledge, and hasBlockedPublish that one waits for its vhost.
+	hasWorker, hasBlockedPublish bool
 
 	channels []*Channel // open, or closed with work left
-	// exclusive holds the queues that may be this connection's. The group is
+	// exclusive has the queues that may be this connection's. The group is
 	// zero for a declare that timed out, and so may have worked.
 	exclusive  map[string]ident.Group
 	sweepAbove int
@@ -65,7 +64,8 @@ func (b *Broker) Connect(user, vhost string, revoked func(*amqp.Error)) (*Conn, 
 }
 
 func (b *Broker) connect(user string, with bearer, vhost string, revoked func(*amqp.Error)) (*Conn, *amqp.Error) {
-	if b.clusterChanged(b.metadata.Cluster()); b.access == nil {
+	b.clusterChanged(b.node.Metadata.Cluster())
+	if b.access == nil {
 		return nil, amqp.Errorf(amqp.InternalError, "this node has not yet heard from its cluster")
 	}
 	permission, refusal := b.admit(user, with, vhost)
@@ -83,7 +83,7 @@ func (b *Broker) connect(user string, with bearer, vhost string, revoked func(*a
 // ConnectTrusted opens a connection that no permission limits, for an
 // administrator's import of definitions.
 func (b *Broker) ConnectTrusted(vhost string) *Conn {
-	b.clusterChanged(b.metadata.Cluster())
+	b.clusterChanged(b.node.Metadata.Cluster())
 	c := b.newConn("", vhost)
 	c.trusted = true
 	return c
@@ -92,12 +92,12 @@ func (b *Broker) ConnectTrusted(vhost string) *Conn {
 func (b *Broker) newConn(user, vhost string) *Conn {
 	b.lastConn++
 	c := &Conn{
-		vhostTenant: b.tenants.join(meta.Tenant{VHost: vhost}), userTenant: b.tenants.join(meta.Tenant{User: user}),
+		tenants:  b.tenants.Join(vhost, user),
 		standing: b.standing.Holder(user + "@" + vhost),
 		b:        b, user: user, vhost: vhost, exclusive: make(map[string]ident.Group), sweepAbove: sweepMin,
 		owner: meta.Owner{Node: b.opts.Node, Boot: b.opts.Boot, Connection: b.lastConn},
 	}
-	c.checks = b.newBrake(vhost, c.resumeChannels)
+	c.checks = b.node.NewBrake(vhost, c.resumeChannels)
 	return c
 }
 
@@ -135,7 +135,7 @@ func (c *Conn) revoke(why string) {
 // reviewConsumers fails a channel that consumes from a queue which its user may no longer read.
 func (ch *Channel) reviewConsumers() {
 	checked := map[ident.Group]bool{}
-	for con := range ch.consumers.All {
+	for con := range ch.consumers.list.All {
 		if checked[con.queue.Group] {
 			continue
 		}
@@ -155,7 +155,7 @@ func (c *Conn) may(a auth.Access, kind, name string) *amqp.Error {
 	if c.hasExpired() {
 		return amqp.Errorf(amqp.ConnectionForced, "the token expired")
 	}
-	c.noteCheck(checkSteps(c.permission, a, name))
+	c.noteCheck(uplink.CheckSteps(c.permission, a, name))
 	if c.trusted || c.permission.Allows(a, name) {
 		return nil
 	}
@@ -174,7 +174,8 @@ func (c *Conn) locked(name string) *amqp.Error {
 // Close closes the channels and deletes the exclusive queues. done is called when that is done, or after a few seconds.
 // It is nil if the client has not asked for the close.
 func (c *Conn) Close(done func()) {
-	if !c.closed.begin(c, done) {
+	isFirst := c.closed.begin(c, done)
+	if !isFirst {
 		return
 	}
 	delete(c.b.conns, c.owner.Connection)
@@ -215,8 +216,7 @@ func (c *Conn) finishClosing() {
 	}
 	if c.discarding == 0 && len(c.exclusive) == 0 && !c.closed.ended {
 		c.standing.Reset()
-		c.b.tenants.leave(c.vhostTenant)
-		c.b.tenants.leave(c.userTenant)
+		c.b.tenants.Leave(c.tenants)
 		c.closed.end()
 	}
 }
@@ -226,51 +226,44 @@ type closing struct {
 	begun, ended bool
 	begunAt      time.Duration
 	waiting      []func()
-	holds        int // on their answer
+	delays       int // of their answer
 }
 
 // begin reports whether this is the first request.
 func (c *closing) begin(conn *Conn, done func()) (first bool) {
-	if first = !c.begun; first {
+	first = !c.begun
+	if first {
 		c.begun, c.begunAt = true, conn.sentAt()
 	}
 	switch {
 	case done == nil:
-	case c.ended && c.holds == 0:
+	case c.ended && c.delays == 0:
 		done()
 	default:
-		c.waiting = append(c.waiting, conn.b.withinCloseWait(done))
+		c.waiting = append(c.waiting, conn.b.node.WithinCloseWait(done))
 	}
 	return first
 }
 
-// withinCloseWait calls done once: when the function that it returns is called, or after closeWait.
-func (b *Broker) withinCloseWait(done func()) func() {
-	timer := b.loop.After(closeWait, done)
+// delay keeps back the answer until the function that it returns is called.
+func (c *closing) delay() (release func()) {
+	c.delays++
 	return func() {
-		if timer.Pending() {
-			timer.Stop()
-			done()
-		}
-	}
-}
-
-// hold keeps back the answer until the function that it returns is called.
-func (c *closing) hold() (release func()) {
-	c.holds++
-	return func() {
-		c.holds--
+		c.delays--
 		c.answer()
 	}
 }
 
 func (c *closing) end() {
+	if invariant.Audits && (!c.begun || c.ended) {
+		invariant.Broken("a close ends that has begun: %t, and ended: %t", c.begun, c.ended)
+	}
 	c.ended = true
 	c.answer()
 }
 
 func (c *closing) answer() {
-	if !c.ended || c.holds > 0 {
+	if !c.ended || c.delays > 0 {
 		return
 	}
 	waiting := c.waiting

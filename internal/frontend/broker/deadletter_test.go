@@ -10,6 +10,8 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/courier"
+	"github.com/drover-mq/drover/internal/frontend/form"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 )
@@ -43,7 +45,7 @@ func TestRetryLoopCountsDeaths(t *testing.T) {
 	p, _ := a.mustGet("work", true).Message.Properties()
 	wantStrings(t, "x-death", deaths(p), "wait expired x2 [wait] <nil>", "work rejected x2 [work] 60000")
 	h := p.Headers
-	if p.Expiration != "" || p.MessageID != "id" || h[trailHeader] != nil || h["x-first-death-queue"] != "work" || h["x-last-death-reason"] != "expired" {
+	if p.Expiration != "" || p.MessageID != "id" || h[form.TrailHeader] != nil || h["x-first-death-queue"] != "work" || h["x-last-death-reason"] != "expired" {
 		t.Errorf("%+v", p)
 	}
 }
@@ -189,7 +191,7 @@ func TestAChainThatDoublesAMessageEnds(t *testing.T) {
 	a.fanOut("last", 2, nil)
 	a.fanOut("first", 2, expireTo("last"))
 	a.durable("q", expireTo("first"))
-	a.sendUnchecked("", "q", "m", amqp.Properties{Headers: amqp.Table{copiesHeader: copiesMax / 2}}) // as after 19 such steps
+	a.sendUnchecked("", "q", "m", amqp.Properties{Headers: amqp.Table{form.CopiesHeader: courier.CopiesMax / 2}}) // as after 19 such steps
 	r.world.RunFor(time.Minute)
 	if got := [2]int{r.ready("last0"), r.ready(meta.QuarantineQueue)}; got != [2]int{0, 2} {
 		t.Error(got)
@@ -203,7 +205,7 @@ func quarantineRig(t *testing.T) (*rig, *app) {
 	a.fanOut("dead", 2, nil)
 	for _, name := range []string{"public", "secret"} {
 		a.durable(name, amqp.Table{"x-dead-letter-exchange": "dead", "x-dead-letter-routing-key": "other"})
-		a.sendUnchecked("", name, name, amqp.Properties{Expiration: "10", Headers: amqp.Table{copiesHeader: copiesMax}})
+		a.sendUnchecked("", name, name, amqp.Properties{Expiration: "10", Headers: amqp.Table{form.CopiesHeader: courier.CopiesMax}})
 		r.world.RunFor(time.Minute)
 	}
 	return r, a
@@ -309,7 +311,7 @@ func TestALetterIsMovedBackWithTheAddressOfItsLastDeath(t *testing.T) {
 	letter := rejected()
 	p, _ := letter.Message.Properties()
 	wantStrings(t, "x-death", deaths(p), "q rejected x2 [q] 60000")
-	if moved, err := call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) }); !moved || err != nil || p.Headers[latestHeader] != nil {
+	if moved, err := call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) }); !moved || err != nil || p.Headers[form.LatestHeader] != nil {
 		t.Fatalf("moved is %v, %v, and the headers are %v", moved, err, p.Headers)
 	}
 	m := a.mustGet("q", true).Message
@@ -367,7 +369,7 @@ func TestADeadLetterIsRoutedByAnEmptyKeyOrByItsBCC(t *testing.T) {
 	for _, name := range []string{"keyed", "plain"} {
 		a.sendWith("", name, name, amqp.Properties{Headers: amqp.Table{"BCC": []any{"hidden"}}})
 	}
-	a.sendWith("", "plain", "forged", amqp.Properties{Headers: amqp.Table{bccHeader: []any{"hidden"}}})
+	a.sendWith("", "plain", "forged", amqp.Properties{Headers: amqp.Table{form.BccHeader: []any{"hidden"}}})
 	r.settle()
 	r.wantQueue("empty", "keyed")
 	if m := a.mustGet("audit", true).Message; string(m.Body()) != "plain" || bytes.Contains(m, []byte("hidden")) {
@@ -414,7 +416,7 @@ func TestALetterThatHasBeenRoundALoopIsMovedBackToWhereItLastDied(t *testing.T) 
 	if moved, err := call(a, func(done func(bool, *amqp.Error)) { a.MoveBack(letter, done) }); !moved || err != nil {
 		t.Fatalf("moved is %v: %v", moved, err)
 	}
-	if a.mustGet("work", true).Message.Header().HasField(undoneHeader) {
+	if a.mustGet("work", true).Message.Header().HasField(form.UndoneHeader) {
 		t.Error("a header of Drover's shows")
 	}
 }

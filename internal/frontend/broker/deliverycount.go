@@ -1,11 +1,9 @@
 package broker
 
 import (
-	"math"
-
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/frontend/form"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
 
@@ -17,37 +15,17 @@ const deliveryCountHeader = "x-delivery-count"
 // acquiredCountHeader is how RabbitMQ 4.3 shows the times that a message was given back. Only a queue with delayed retry adds it.
 const acquiredCountHeader = "x-acquired-count"
 
-// rejectionsHeader keeps the count of rejections. Clients never see it.
-const rejectionsHeader = trailHeader + "-rejections"
-
-// countRejection precedes the readdressing of a letter.
-func (c *courier) countRejection(p *amqp.Properties, why queue.Reason) {
-	if why != queue.Rejected || !c.isQuorum {
-		return
-	}
-	if p.Headers == nil {
-		p.Headers = amqp.Table{}
-	}
-	p.Headers[rejectionsHeader] = countOfRejections(p.Headers[rejectionsHeader]) + 1
-}
-
-// countOfRejections reads the value of rejectionsHeader, which a client of an older release may have written.
-func countOfRejections(v any) int64 {
-	count, _ := amqp.Int(v)
-	return min(max(count, 0), math.MaxInt32)
-}
-
 // asDelivered gives a message of q, which has been given back so many times, the form that clients see.
 func asDelivered(q *meta.Queue, payload []byte, attempts int, counting protocol.Counting) Delivery {
 	from, stored := amqp.Message(payload).CutQuarantine()
 	stored = stored.Unpacked()
-	d, count := Delivery{Message: withoutTrail(stored), quarantinedFrom: string(from)}, int64(attempts)
+	d, count := Delivery{Message: form.WithoutTrail(stored), quarantinedFrom: string(from)}, int64(attempts)
 	if len(d.Message) < len(stored) {
-		d.latest, _ = stored.Header().Field(latestHeader)
-		d.bcc, _ = stored.Header().Field(bccHeader)
+		d.latest, _ = stored.Header().Field(form.LatestHeader)
+		d.bcc, _ = stored.Header().Field(form.BccHeader)
 		if count == 0 && q.IsDeclaredQuorum() {
-			rejections, _ := stored.Header().Field(rejectionsHeader)
-			count = countOfRejections(rejections)
+			rejections, _ := stored.Header().Field(form.RejectionsHeader)
+			count = form.CountOfRejections(rejections)
 		}
 	}
 	if count > 0 && counting&^protocol.OutlivesTTL == 0 {

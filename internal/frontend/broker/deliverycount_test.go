@@ -6,11 +6,12 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/frontend/form"
 )
 
 func countOf(t *testing.T, d *Delivery) string {
-	if _, leaks := d.Message.Header().Field(rejectionsHeader); leaks {
-		t.Error("a client has seen " + rejectionsHeader)
+	if _, leaks := d.Message.Header().Field(form.RejectionsHeader); leaks {
+		t.Error("a client has seen " + form.RejectionsHeader)
 	}
 	if count, has := d.Message.Header().Field(deliveryCountHeader); has {
 		return fmt.Sprint(count)

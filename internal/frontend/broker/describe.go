@@ -17,8 +17,8 @@ type ConsumerState struct {
 
 // Describe returns the channel's state.
 func (ch *Channel) Describe() ChannelState {
-	s := ChannelState{Prefetch: ch.prefetch, GlobalPrefetch: ch.limiter.limit, Unacked: ch.ledger.prefetched, Unconfirmed: ch.publisher.unanswered}
-	for con := range ch.consumers.All {
+	s := ChannelState{Prefetch: ch.consumers.prefetch, GlobalPrefetch: ch.limiter.limit, Unacked: ch.ledger.prefetched, Unconfirmed: ch.publisher.Unanswered()}
+	for con := range ch.consumers.list.All {
 		o := con.session.Options()
 		s.Consumers = append(s.Consumers, ConsumerState{con.tag, con.queue.Name, con.noAck, o.Exclusive, con.prefetch, o.Priority, con.session.Unsettled()})
 	}

@@ -6,77 +6,15 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
-	"github.com/drover-mq/drover/internal/amqp/policy"
-	"github.com/drover-mq/drover/internal/amqp/routing"
-	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/router"
 )
 
 // reservedPrefix starts the names that only the broker may give.
 const reservedPrefix = "amq."
 
 var errDefaultExchange = amqp.Errorf(amqp.AccessRefused, "operation not permitted on the default exchange").AsMistake()
-
-// router is the feed.Router of a leased exchange.
-type router struct {
-	routing.Exchange
-	bindingsDueMillis int64
-	// added and removed count the changes of its bindings.
-	added, removed uint64
-	// onward counts its bindings to each exchange.
-	onward map[string]int
-}
-
-func newRouter(x meta.Exchange) feed.Router {
-	return &router{Exchange: routing.Exchange{
-		Table: routing.NewTable(declaredExchange(x).RoutingType(), x.Args), Alternate: x.Alternate, HasAlternate: x.HasAlternate,
-		DelayQueue: routing.Target{Name: meta.DelayQueuePrefix + x.Name, Group: x.DelayQueue}, AutoDelete: x.AutoDelete,
-	}, bindingsDueMillis: x.BindingsDueMillis}
-}
-
-func (r *router) Add(b meta.Binding) {
-	r.added++
-	r.Table.Add(tableEntry(b))
-	r.countOnward(b, 1)
-}
-
-func (r *router) Remove(b meta.Binding) {
-	r.removed++
-	r.Table.Remove(tableEntry(b))
-	r.countOnward(b, -1)
-}
-
-func (r *router) countOnward(b meta.Binding, change int) {
-	if !b.ToExchange {
-		return
-	}
-	if r.onward == nil {
-		r.onward = map[string]int{}
-	}
-	if r.onward[b.Destination] += change; r.onward[b.Destination] <= 0 {
-		delete(r.onward, b.Destination)
-	}
-}
-
-// IsLocal implements routing.Locator.
-func (pb *publisher) IsLocal(g ident.Group) bool {
-	return pb.b.opts.HasCopy != nil && pb.b.opts.HasCopy(g)
-}
-
-// IntN implements routing.Locator.
-func (pb *publisher) IntN(n int) int { return pb.b.loop.Rand().IntN(n) }
-
-func tableEntry(b meta.Binding) routing.Binding {
-	return routing.Binding{Key: b.Key, Args: b.Args, To: routing.Target{Name: b.Destination, Group: b.Group}}
-}
-
-func declaredExchange(x meta.Exchange) policy.Exchange {
-	return policy.Exchange{
-		VHost: x.VHost, Name: x.Name, Type: x.Type,
-		Durable: x.Durable, AutoDelete: x.AutoDelete, Internal: x.Internal, Args: x.Args,
-	}
-}
 
 // DeclareExchange is exchange.declare.
 func (ch *Channel) DeclareExchange(d ExchangeDeclare, done func(*amqp.Error)) {
@@ -94,7 +32,7 @@ func (ch *Channel) DeclareExchange(d ExchangeDeclare, done func(*amqp.Error)) {
 				done(err)
 				return
 			}
-			ch.b.metadata.Lease(x.VHost, x.Name, func(_ *feed.Route, err error) {
+			ch.b.node.Metadata.Lease(x.VHost, x.Name, func(_ *feed.Route, err error) {
 				if meta.KindOf(err) == meta.NotFound {
 					done(notFound(anExchange, x.Name, x.VHost))
 				} else {
@@ -102,16 +40,16 @@ func (ch *Channel) DeclareExchange(d ExchangeDeclare, done func(*amqp.Error)) {
 				}
 			})
 		default:
-			ch.declareExchange(x, done)
+			ch.topology.declareExchange(x, done)
 		}
 	})
 }
 
-func (ch *Channel) declareExchange(x meta.Exchange, done func(*amqp.Error)) {
-	want := declaredExchange(x)
-	err := cmp.Or(ch.conn.may(auth.Configure, anExchange, x.Name), want.Check(ch.b.version()))
+func (t *topology) declareExchange(x meta.Exchange, done func(*amqp.Error)) {
+	want := router.DeclaredExchange(x)
+	err := cmp.Or(t.conn.may(auth.Configure, anExchange, x.Name), want.Check(t.b.version()))
 	if alternate, ok := x.Args["alternate-exchange"].(string); ok && err == nil {
-		err = cmp.Or(ch.conn.may(auth.Read, anExchange, x.Name), ch.conn.may(auth.Write, anExchange, alternate))
+		err = cmp.Or(t.conn.may(auth.Read, anExchange, x.Name), t.conn.may(auth.Write, anExchange, alternate))
 	}
 	if err != nil {
 		done(err)
@@ -119,36 +57,36 @@ func (ch *Channel) declareExchange(x meta.Exchange, done func(*amqp.Error)) {
 	}
 	// A lease is as good as the metadata's word, and most declares are repeats.
 	// A channel that repeats its own gets one, or each would be an entry of the metadata.
-	reserved, repeated := strings.HasPrefix(x.Name, reservedPrefix), x.Name == ch.lastExchange
-	ch.lastExchange = x.Name
-	if _, leased := ch.b.metadata.Leased(x.VHost, x.Name); !leased && !reserved && !repeated {
-		ch.createExchange(x, done)
+	reserved, repeated := strings.HasPrefix(x.Name, reservedPrefix), x.Name == t.lastExchange
+	t.lastExchange = x.Name
+	if _, leased := t.b.node.Metadata.Leased(x.VHost, x.Name); !leased && !reserved && !repeated {
+		t.createExchange(x, done)
 		return
 	}
-	ch.b.metadata.Lease(x.VHost, x.Name, func(r *feed.Route, err error) {
+	t.b.node.Metadata.Lease(x.VHost, x.Name, func(r *feed.Route, err error) {
 		switch {
 		case err == nil && (r.Exchange.Doomed || r.Exchange.AutoDelete): // Its end may be on its way, and must not take what is declared now.
-			ch.createExchange(x, done)
+			t.createExchange(x, done)
 		case err == nil:
-			done(want.Equivalent(declaredExchange(r.Exchange)))
+			done(want.Equivalent(router.DeclaredExchange(r.Exchange)))
 		case meta.KindOf(err) != meta.NotFound:
 			done(fromMetadata(err))
 		case reserved:
 			done(reservedName(anExchange, x.Name))
 		default:
-			ch.createExchange(x, done)
+			t.createExchange(x, done)
 		}
 	})
 }
 
 // createPermittedExchange asks the metadata, which answers with the exchange that it has by then.
-func (ch *Channel) createPermittedExchange(x meta.Exchange, done func(*amqp.Error)) {
-	ch.doWhile(meta.DeclareExchange{Exchange: x}, ch.isAwaited, func(r meta.Result, err error) {
+func (t *topology) createPermittedExchange(x meta.Exchange, done func(*amqp.Error)) {
+	t.doWhile(meta.DeclareExchange{Exchange: x}, t.isAwaited, func(r meta.Result, err error) {
 		if err != nil {
 			done(fromMetadata(err))
 			return
 		}
-		done(declaredExchange(x).Equivalent(declaredExchange(*r.Exchange)))
+		done(router.DeclaredExchange(x).Equivalent(router.DeclaredExchange(*r.Exchange)))
 	})
 }
 
@@ -171,7 +109,7 @@ func (ch *Channel) DeleteExchangeIf(name string, ifUnused bool, expected meta.Ex
 			done(err)
 		default:
 			cmd := meta.DeleteExchange{VHost: vhost, Name: name, IfUnused: ifUnused, If: expected}
-			ch.doWhile(cmd, ch.isAwaited, func(_ meta.Result, err error) {
+			ch.topology.doWhile(cmd, ch.topology.isAwaited, func(_ meta.Result, err error) {
 				if meta.KindOf(err) == meta.Unexpected {
 					unmet, err = err, nil
 				}
@@ -184,37 +122,40 @@ func (ch *Channel) DeleteExchangeIf(name string, ifUnused bool, expected meta.Ex
 // Bind is queue.bind or exchange.bind. Once it is answered, every node routes by the binding.
 func (ch *Channel) Bind(b Binding, done func(*amqp.Error)) {
 	ch.changeRouting(done, func(done func(*amqp.Error)) {
-		binding, err := ch.checkBinding(b)
-		if err = cmp.Or(err, amqp.CheckArguments(b.Args)); err != nil { // The metadata checks x-match, if the exchange reads it.
+		binding, err := ch.topology.checkBinding(b)
+		err = cmp.Or(err, amqp.CheckArguments(b.Args))
+		if err != nil { // The metadata checks x-match, if the exchange reads it.
 			done(err)
 			return
 		}
-		ch.bind(binding, done)
+		ch.topology.bind(binding, done)
 	})
 }
 
 // Unbind is queue.unbind or exchange.unbind. It succeeds if there is no such binding.
 func (ch *Channel) Unbind(b Binding, done func(*amqp.Error)) {
 	ch.perform(done, func(done func(*amqp.Error)) {
-		binding, err := ch.checkBinding(b)
-		if err = cmp.Or(err, amqp.CheckArguments(b.Args)); err != nil {
+		binding, err := ch.topology.checkBinding(b)
+		err = cmp.Or(err, amqp.CheckArguments(b.Args))
+		if err != nil {
 			done(err)
 			return
 		}
-		ch.changeBinding(binding, meta.Unbind{Binding: binding}, func(err *amqp.Error) { done(unlessNotFound(err)) })
+		ch.topology.changeBinding(binding, meta.Unbind{Binding: binding}, func(err *amqp.Error) { done(unlessNotFound(err)) })
 	})
 }
 
-func (ch *Channel) checkBinding(b Binding) (meta.Binding, *amqp.Error) {
+func (t *topology) checkBinding(b Binding) (meta.Binding, *amqp.Error) {
 	out := meta.Binding{
-		VHost: ch.conn.vhost, Source: cleanName(b.Source), Destination: cleanName(b.Destination),
+		VHost: t.conn.vhost, Source: cleanName(b.Source), Destination: cleanName(b.Destination),
 		ToExchange: b.ToExchange, Key: b.Key, Args: b.Args,
 	}
 	kind := anExchange
 	if !b.ToExchange {
 		kind = aQueue
 		var err *amqp.Error
-		if out.Destination, err = ch.queueName(b.Destination); err != nil {
+		out.Destination, err = t.queueName(b.Destination)
+		if err != nil {
 			return out, err
 		}
 		if b.Destination == "" && b.Key == "" {
@@ -224,44 +165,44 @@ func (ch *Channel) checkBinding(b Binding) (meta.Binding, *amqp.Error) {
 	if out.Source == "" || out.Destination == "" {
 		return out, errDefaultExchange
 	}
-	return out, cmp.Or(ch.conn.may(auth.Write, kind, out.Destination), ch.conn.may(auth.Read, anExchange, out.Source))
+	return out, cmp.Or(t.conn.may(auth.Write, kind, out.Destination), t.conn.may(auth.Read, anExchange, out.Source))
 }
 
 // changeBinding applies cmd unless b's key is not permitted, or b leads to another connection's exclusive queue.
-func (ch *Channel) changeBinding(b meta.Binding, cmd meta.Command, done func(*amqp.Error)) {
-	ch.conn.checkBindingKey(b, func(err *amqp.Error) {
+func (t *topology) changeBinding(b meta.Binding, cmd meta.Command, done func(*amqp.Error)) {
+	t.conn.checkBindingKey(b, func(err *amqp.Error) {
 		switch {
 		case err != nil:
 			done(err)
 		case b.ToExchange:
-			ch.command(cmd, done)
+			t.command(cmd, done)
 		default:
-			ch.changeQueueBinding(b.Destination, cmd, done)
+			t.changeQueueBinding(b.Destination, cmd, done)
 		}
 	})
 }
 
 // changeQueueBinding looks the queue up first, because the command goes by name, and so no seal would show a cached
 // record to be stale. A bind saves that round trip if it can, by having the metadata check the cached record.
-func (ch *Channel) changeQueueBinding(name string, cmd meta.Command, done func(*amqp.Error)) {
+func (t *topology) changeQueueBinding(name string, cmd meta.Command, done func(*amqp.Error)) {
 	refuse := func(err *amqp.Error) {
 		if _, unbinds := cmd.(meta.Unbind); unbinds && err.Code == amqp.NotFound { // An abandoned bind may be on its way, and find a new queue.
-			ch.command(cmd, done)
+			t.command(cmd, done)
 		} else {
 			done(err)
 		}
 	}
 	lookUpFirst := func() {
-		ch.useCurrentQueue(name, 0, refuse, func(*meta.Queue, func(error)) { ch.command(cmd, done) })
+		t.useCurrentQueue(name, 0, refuse, func(*meta.Queue, func(error)) { t.command(cmd, done) })
 	}
 	bind, binds := cmd.(meta.Bind)
-	q, isCached := ch.b.metadata.Cached(ch.conn.vhost, name)
-	if !binds || !isCached || ch.conn.lockedOutOf(q) {
+	q, isCached := t.b.node.Metadata.Cached(t.conn.vhost, name)
+	if !binds || !isCached || t.conn.lockedOutOf(q) {
 		lookUpFirst()
 		return
 	}
 	bind.If = q.Seen()
-	ch.doWhile(bind, ch.isAwaited, func(_ meta.Result, err error) {
+	t.doWhile(bind, t.isAwaited, func(_ meta.Result, err error) {
 		if meta.KindOf(err) == meta.Unexpected {
 			lookUpFirst()
 		} else {

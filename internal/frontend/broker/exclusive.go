@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/uplink"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
@@ -23,13 +24,14 @@ const (
 // connection that makes one for each request would collect names for ever, so
 // the list is checked whenever it has doubled.
 func (c *Conn) own(name string, g ident.Group) {
-	if c.exclusive[name] = g; len(c.exclusive) <= c.sweepAbove {
+	c.exclusive[name] = g
+	if len(c.exclusive) <= c.sweepAbove {
 		return
 	}
 	c.sweepAbove = 2 * len(c.exclusive)
 	for _, name := range slices.Sorted(maps.Keys(c.exclusive)) {
 		g := c.exclusive[name]
-		c.b.metadata.LookupFresh(c.vhost, name, func(q *meta.Queue, err error) {
+		c.b.node.Metadata.LookupFresh(c.vhost, name, func(q *meta.Queue, err error) {
 			if g != 0 && (meta.KindOf(err) == meta.NotFound || err == nil && q.Group != g) {
 				c.disown(name, g)
 				c.sweepAbove = max(sweepMin, c.sweepAbove-2)
@@ -56,7 +58,7 @@ func (b *Broker) noteForfeits(c *meta.Cluster) {
 	for _, id := range slices.Sorted(maps.Keys(b.conns)) {
 		conn := b.conns[id]
 		for _, name := range slices.Sorted(maps.Keys(conn.exclusive)) {
-			b.loop.Post(func() { conn.endIfForfeit(name) })
+			b.node.Loop.Post(func() { conn.endIfForfeit(name) })
 		}
 	}
 }
@@ -67,13 +69,13 @@ func (c *Conn) endIfForfeit(name string) {
 	if g == 0 {
 		return
 	}
-	c.b.metadata.LookupFresh(c.vhost, name, func(q *meta.Queue, err error) {
+	c.b.node.Metadata.LookupFresh(c.vhost, name, func(q *meta.Queue, err error) {
 		switch {
 		case c.exclusive[name] != g, err == nil && q.Group == g:
 		case err == nil, meta.KindOf(err) == meta.NotFound:
 			c.revoke("exclusive queue '" + name + "' was deleted while its node was out of reach")
 		default:
-			c.b.loop.After(discardRetry, func() { c.endIfForfeit(name) })
+			c.b.node.Loop.After(discardRetry, func() { c.endIfForfeit(name) })
 		}
 	})
 }
@@ -81,7 +83,7 @@ func (c *Conn) endIfForfeit(name string) {
 // discard deletes an exclusive queue, if it is this connection's, and keeps
 // trying until it has ended.
 func (c *Conn) discard(name string) {
-	if _, held := c.exclusive[name]; !held {
+	if _, isOwn := c.exclusive[name]; !isOwn {
 		return
 	}
 	delete(c.exclusive, name)
@@ -90,7 +92,7 @@ func (c *Conn) discard(name string) {
 	attempt = func() {
 		c.tryDiscard(name, func(gone bool) {
 			if !gone {
-				c.b.loop.After(discardRetry, attempt)
+				c.b.node.Loop.After(discardRetry, attempt)
 				return
 			}
 			c.discarding--
@@ -101,25 +103,25 @@ func (c *Conn) discard(name string) {
 }
 
 func (c *Conn) tryDiscard(name string, done func(gone bool)) {
-	c.b.metadata.LookupFresh(c.vhost, name, func(q *meta.Queue, err error) {
+	c.b.node.Metadata.LookupFresh(c.vhost, name, func(q *meta.Queue, err error) {
 		if err != nil || q.Owner != c.owner {
 			done(err == nil || meta.KindOf(err) == meta.NotFound)
 			return
 		}
-		handle := c.b.handle(q)
+		handle := c.b.node.Handle(q)
 		handle.Seal(session.SealOptions{Letters: session.KeepLetters}, always, func(_ int, err error) {
 			if err != nil && err != session.ErrGone {
 				done(false)
 				return
 			}
-			c.b.doAsOf(c.closed.begunAt, deletionOf(q, handle, c.hasGoneOn()), func(_ meta.Result, err error) { done(err == nil) })
+			c.b.node.DoAsOf(c.closed.begunAt, uplink.DeletionOf(q, handle, c.hasGoneOn()), func(_ meta.Result, err error) { done(err == nil) })
 		})
 	})
 }
 
 // hasGoneOn reports whether the client of a closing connection may be declaring elsewhere: it was sent away, or its close is overdue.
 func (c *Conn) hasGoneOn() bool {
-	return c.isEvicted || c.b.loop.Now()-c.closed.begunAt >= closeWait
+	return c.isEvicted || c.b.node.Loop.Now()-c.closed.begunAt >= uplink.CloseWait
 }
 
 // always stands for a wish that is never withdrawn.

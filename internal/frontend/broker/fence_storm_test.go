@@ -10,6 +10,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
+	"github.com/drover-mq/drover/internal/frontend/transaction"
 )
 
 // A fenceStorm pauses and cuts the second node, in one direction or both, under consumers that settle in every way.
@@ -46,7 +47,7 @@ type stormDelivery struct {
 func (c *stormClient) Deliver(d Delivery) {
 	s := c.storm
 	n, _ := strconv.Atoi(string(d.Message.Body()))
-	if unflagged := !d.Redelivered && c.b.loop.Now() < d.Lease.End(); unflagged && s.seen[n] {
+	if unflagged := !d.Redelivered && c.b.node.Loop.Now() < d.Lease.End(); unflagged && s.seen[n] {
 		s.t.Errorf("message %d came again unflagged", n)
 	}
 	if before := n - s.priorities; s.inOrder && before >= 0 && !s.seen[before] {
@@ -63,12 +64,12 @@ func (c *stormClient) Deliver(d Delivery) {
 		s.t.Errorf("%d are held under a prefetch of %d", holds, c.prefetch)
 	}
 	ch := c.Channel
-	c.b.loop.Post(func() { ch.Passed(d.Tag) })
+	c.b.node.Loop.Post(func() { ch.Passed(d.Tag) })
 }
 
 func (c *stormClient) step() {
 	s := c.storm
-	c.b.loop.After(time.Duration(s.random.IntN(400))*time.Millisecond, c.step)
+	c.b.node.Loop.After(time.Duration(s.random.IntN(400))*time.Millisecond, c.step)
 	switch choice := s.random.IntN(12); {
 	case c.busy:
 	case len(c.pending) > 0 && choice == 0 && !s.calm:
@@ -106,7 +107,7 @@ func (c *stormClient) commitTransaction() {
 	s, pending := c.storm, c.pending
 	c.busy, c.pending = true, nil
 	c.TxCommit(func(err *amqp.Error) {
-		if err == errTakenBack || err == errAcksUnsaved {
+		if err == transaction.ErrTakenBack || err == transaction.ErrAcksUnsaved {
 			if c.countFences() == c.fences {
 				s.t.Errorf("a commit was refused without a fence: %v", err)
 			}
@@ -118,10 +119,10 @@ func (c *stormClient) commitTransaction() {
 			if isAck && err == nil {
 				s.committed[d.message] = c
 			}
-			s.acked[d.message] = s.acked[d.message] || isAck && err != errTakenBack
+			s.acked[d.message] = s.acked[d.message] || isAck && err != transaction.ErrTakenBack
 		}
 		if c.busy = err != nil; c.busy {
-			c.b.loop.Defer(func() { c.Close(c.reopen) })
+			c.b.node.Loop.Defer(func() { c.Close(c.reopen) })
 		}
 	})
 }
@@ -148,7 +149,7 @@ func (s *fenceStorm) consume(node int, exclusive bool) *stormClient {
 		c.do(c.TxSelect)
 	}
 	c.ok(c.app.consume(Consume{Queue: "q", Exclusive: exclusive}))
-	c.b.loop.Post(c.step)
+	c.b.node.Loop.Post(c.step)
 	return c
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/publisher"
 )
 
 // newFullRPC fills a vhost with requests in "rpc".
@@ -14,11 +15,11 @@ func newFullRPC(t *testing.T, requests int) (r *rig, client, server *app) {
 	r = newRig(t)
 	client = r.connect(1)
 	client.durable("rpc", nil)
-	client.ok(client.consume(Consume{Queue: replyTo, NoAck: true}))
+	client.ok(client.consume(Consume{Queue: publisher.ReplyTo, NoAck: true}))
 	client.durable("pile", nil)
 	client.send("", "pile", strings.Repeat("m", storedMax))
 	for range requests {
-		client.sendWith("", "rpc", "question", amqp.Properties{ReplyTo: replyTo})
+		client.sendWith("", "rpc", "question", amqp.Properties{ReplyTo: publisher.ReplyTo})
 	}
 	r.settle()
 	r.apply(meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: storedMax}})

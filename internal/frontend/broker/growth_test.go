@@ -10,6 +10,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/quota"
 	"github.com/drover-mq/drover/test/known"
 )
 
@@ -24,7 +25,7 @@ func newLimitedRig(t *testing.T) (*rig, *app) {
 func (r *rig) wantRoomKept() {
 	r.t.Helper()
 	for range 60 {
-		if r.world.RunFor(time.Second); r.storedBytes() > letterRoomFactor*storedMax {
+		if r.world.RunFor(time.Second); r.storedBytes() > quota.LetterRoomFactor*storedMax {
 			r.t.Fatalf("the vhost stores %d bytes, under a limit of %d", r.storedBytes(), storedMax)
 		}
 	}
@@ -107,7 +108,7 @@ func TestABacklogOfSmallMessagesGetsThroughARetryQueue(t *testing.T) {
 			worker.Settle(d.Tag, false, outcome)
 		}
 		worker.deliveries = nil
-		if stored := r.storedBytes(); stored > letterRoomFactor*limit {
+		if stored := r.storedBytes(); stored > quota.LetterRoomFactor*limit {
 			t.Fatalf("the vhost stores %d bytes", stored)
 		}
 	}
@@ -194,7 +195,7 @@ func (r *rig) rejectEach(a *app, times int, until func(acked int) bool) (acked i
 			a.Settle(d.Tag, false, outcome)
 		}
 		a.deliveries = nil
-		if stored := r.storedBytes(); stored > (letterRoomFactor+1)*backlogLimit {
+		if stored := r.storedBytes(); stored > (quota.LetterRoomFactor+1)*backlogLimit {
 			r.t.Fatalf("the vhost stores %d bytes", stored)
 		}
 	}
@@ -244,7 +245,7 @@ func TestForgedDeathsTakeAVHostToThreeTimesItsLimitAtMost(t *testing.T) {
 		a.Publish(amqp.NewMessage("", "q", forged.Encode(), make([]byte, 2000)), false, tag)
 	}
 	r.world.RunFor(time.Minute)
-	if stored := r.storedBytes(); stored <= letterRoomFactor*storedMax || stored > (letterRoomFactor+1)*storedMax {
+	if stored := r.storedBytes(); stored <= quota.LetterRoomFactor*storedMax || stored > (quota.LetterRoomFactor+1)*storedMax {
 		t.Errorf("the vhost stores %d bytes, under a limit of %d", stored, storedMax)
 	}
 }
@@ -361,7 +362,7 @@ func TestAChainThatNobodyConsumesStaysWithinThreeTimesTheLimit(t *testing.T) {
 		a.send("", name(0), "")
 	}
 	r.world.RunFor(2 * time.Minute)
-	if stored := r.storedBytes(); stored > (letterRoomFactor+1)*4*backlogLimit {
+	if stored := r.storedBytes(); stored > (quota.LetterRoomFactor+1)*4*backlogLimit {
 		t.Errorf("the vhost stores %d bytes", stored)
 	}
 }
@@ -383,7 +384,7 @@ func TestExpiredLettersStayWithinThreeTimesTheLimit(t *testing.T) {
 	a.ok(a.consume(Consume{Queue: "idle"}))
 	r.giveWorkAPolicy(amqp.Table{"dead-letter-exchange": "", "dead-letter-routing-key": a.declareLongChain()})
 	for range 300 {
-		if r.world.RunFor(time.Second); r.storedBytes() > (letterRoomFactor+1)*backlogLimit {
+		if r.world.RunFor(time.Second); r.storedBytes() > (quota.LetterRoomFactor+1)*backlogLimit {
 			t.Fatalf("the vhost stores %d bytes", r.storedBytes())
 		}
 	}

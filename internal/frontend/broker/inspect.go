@@ -6,6 +6,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/publisher"
 )
 
 // listedBytesMax bounds the memory of the bindings that one call of Bindings gathers.
@@ -29,11 +30,12 @@ func (ch *Channel) DescribeQueue(d QueueDeclare, done func(_ QueueDescription, c
 			done.refuse(err)
 			return
 		}
-		ch.declareBy(ch.b.loop.Now()+uncountedWait, d, func(info QueueInfo, err *amqp.Error) {
-			if created = info.Created; err != nil {
+		ch.topology.declareBy(ch.b.node.Loop.Now()+uncountedWait, d, func(info QueueInfo, err *amqp.Error) {
+			created = info.Created
+			if err != nil {
 				done.refuse(err)
 			} else {
-				ch.describeDeclared(info, d.Passive, done)
+				ch.topology.describeDeclared(info, d.Passive, done)
 			}
 		})
 	})
@@ -49,7 +51,7 @@ func (c *Conn) mayInspect(queue string) *amqp.Error {
 
 // mayDescribe is for a queue's definition.
 func (c *Conn) mayDescribe(queue string) *amqp.Error {
-	if queue == replyTo || isReplyAddress(queue) {
+	if queue == publisher.ReplyTo || publisher.IsReplyAddress(queue) {
 		return nil
 	}
 	return c.mayUse(aQueue, queue)
@@ -63,28 +65,28 @@ func (c *Conn) mayUse(kind, name string) *amqp.Error {
 	return c.may(auth.Read, kind, name)
 }
 
-func (ch *Channel) describeDeclared(info QueueInfo, asksForLeader bool, done answer[QueueDescription]) {
+func (t *topology) describeDeclared(info QueueInfo, asksForLeader bool, done answer[QueueDescription]) {
 	d := QueueDescription{Messages: info.Messages, Consumers: info.Consumers}
-	if info.Name == replyTo || isReplyAddress(info.Name) {
-		d.Queue = policy.Queue{VHost: ch.conn.vhost, Name: info.Name, Exclusive: true, AutoDelete: true}
+	if info.Name == publisher.ReplyTo || publisher.IsReplyAddress(info.Name) {
+		d.Queue = policy.Queue{VHost: t.conn.vhost, Name: info.Name, Exclusive: true, AutoDelete: true}
 		done(d, nil)
 		return
 	}
 	describe := func(q *meta.Queue) {
 		d.Queue = declaredQueue(q)
 		for _, node := range q.Desired {
-			d.Replicas = append(d.Replicas, ch.b.metadata.Cluster().NodeName(node))
+			d.Replicas = append(d.Replicas, t.b.node.Metadata.Cluster().NodeName(node))
 		}
 		if d.Leader == "" && len(d.Replicas) > 0 {
 			d.Leader = d.Replicas[0]
 		}
 		done(d, nil)
 	}
-	if q, isCached := ch.b.metadata.Cached(ch.conn.vhost, info.Name); isCached && !asksForLeader {
+	if q, isCached := t.b.node.Metadata.Cached(t.conn.vhost, info.Name); isCached && !asksForLeader {
 		describe(q)
 		return
 	}
-	ch.b.metadata.Queue(ch.conn.vhost, info.Name, func(status *meta.QueueStatus, err error) {
+	t.b.node.Metadata.Queue(t.conn.vhost, info.Name, func(status *meta.QueueStatus, err error) {
 		if err != nil {
 			done.refuse(fromMetadata(err))
 			return
@@ -97,24 +99,24 @@ func (ch *Channel) describeDeclared(info QueueInfo, asksForLeader bool, done ans
 // Bindings lists those that differ from like at most in their arguments. It needs the permissions of an unbind.
 func (ch *Channel) Bindings(like Binding, done func([]Binding, *amqp.Error)) {
 	operate(ch, done, func(done answer[[]Binding]) {
-		if _, err := ch.checkBinding(like); err != nil && err != errDefaultExchange { // That one lists nothing.
+		if _, err := ch.topology.checkBinding(like); err != nil && err != errDefaultExchange { // That one lists nothing.
 			done.refuse(err)
 		} else {
-			ch.findBindings(like, done)
+			ch.topology.findBindings(like, done)
 		}
 	})
 }
 
-func (ch *Channel) findBindings(like Binding, done answer[[]Binding]) {
-	query := meta.RoutingQuery{VHosts: []string{ch.conn.vhost}, Exchange: like.Source, Bindings: true}
+func (t *topology) findBindings(like Binding, done answer[[]Binding]) {
+	query := meta.RoutingQuery{VHosts: []string{t.conn.vhost}, Exchange: like.Source, Bindings: true}
 	if !like.ToExchange {
 		query.Queue = like.Destination
 	}
-	(&bindingSearch{ch: ch, like: like, done: done}).ask(query)
+	(&bindingSearch{topology: t, like: like, done: done}).ask(query)
 }
 
 type bindingSearch struct {
-	ch         *Channel
+	topology   *topology
 	like       Binding
 	found      []Binding
 	foundBytes int64
@@ -122,7 +124,7 @@ type bindingSearch struct {
 }
 
 func (s *bindingSearch) ask(query meta.RoutingQuery) {
-	s.ch.b.metadata.Routing(query, func(part *meta.RoutingPart, err error) {
+	s.topology.b.node.Metadata.Routing(query, func(part *meta.RoutingPart, err error) {
 		if err != nil {
 			s.done.refuse(fromMetadata(err))
 			return
@@ -134,7 +136,7 @@ func (s *bindingSearch) ask(query meta.RoutingQuery) {
 			}
 		}
 		switch {
-		case s.ch.closed.begun:
+		case s.topology.status.closed.begun:
 			s.done.refuse(errClosed)
 		case s.foundBytes > listedBytesMax:
 			s.done.refuse(amqp.Errorf(amqp.PreconditionFailed, "the arguments of these bindings take more than %d bytes. Use the HTTP API for them (%w)", listedBytesMax, health.ArgumentBytes))

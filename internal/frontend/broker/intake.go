@@ -8,7 +8,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/health"
 )
 
-// Intake holds the terms on which a node takes a client's message, by whichever protocol it comes.
+// Intake has the terms on which a node takes a client's message, by whichever protocol it comes.
 // They apply before the message has been read, so any goroutine may use them.
 type Intake struct {
 	BodyBytesMax int
@@ -30,7 +30,7 @@ func (in *Intake) Admit(from *Conn, m amqp.Message) *amqp.Error {
 		return err
 	}
 	alarm := cmp.Or(in.Alarm.Load(), new(string))
-	if reason := cmp.Or(*alarm, from.b.tenants.whyHeld(from.vhostTenant)); reason != "" {
+	if reason := cmp.Or(*alarm, from.b.tenants.WhyBlocked(from.tenants.VHost)); reason != "" {
 		return amqp.Errorf(amqp.InternalError, "the message was not published, because publishers are blocked: %s", reason)
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/form"
 )
 
 // relay returns a queue whose messages die at once.
@@ -33,7 +34,7 @@ func TestAnothersRouteKeepsToThePublishersTopicPermission(t *testing.T) {
 		}
 		a := r.europeans("amq.topic")[who]()
 		a.mustDeclare(relay("own-hop", "", "us.1"))
-		forged := amqp.Table{keyholderHeader: "uadmin"}
+		forged := amqp.Table{form.KeyholderHeader: "uadmin"}
 		for _, key := range []string{"eu.1", "us.1", "keyed", "hop", "own-hop"} {
 			a.sendWith("", key, key, amqp.Properties{Headers: forged})
 			r.settle()
@@ -90,8 +91,8 @@ func TestAConsumerSeesNothingOfAKeyholder(t *testing.T) {
 	a := newRig(t).europeans("amq.topic")["local"]()
 	for _, headers := range []amqp.Table{nil, {}, {"own": "value"}} {
 		m := amqp.NewMessage("", "q", amqp.Properties{Headers: headers}.Encode(), []byte("body"))
-		if stored := a.conn.withKeyholder(m); len(stored) == len(m) || string(withoutTrail(stored)) != string(m) {
-			t.Errorf("%q is stored as %q, and delivered as %q", m, stored, withoutTrail(stored))
+		if stored := a.conn.withKeyholder(m); len(stored) == len(m) || string(form.WithoutTrail(stored)) != string(m) {
+			t.Errorf("%q is stored as %q, and delivered as %q", m, stored, form.WithoutTrail(stored))
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/chunked"
+	"github.com/drover-mq/drover/internal/frontend/uplink"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
@@ -29,7 +30,7 @@ type ledger struct {
 	indexedTag uint64
 
 	// requeuedTo has the queues that have lately been given a message back.
-	requeuedTo leftQueues
+	requeuedTo uplink.LeftQueues
 }
 
 // requeuedToMax bounds what a channel remembers of queues that may long have gone.
@@ -142,7 +143,8 @@ func (l *ledger) take(tag uint64, multiple bool, settle func(entry)) bool {
 	last := l.entries.Len() - 1
 	if tag != 0 || !multiple {
 		var found bool
-		if last, found = l.find(tag); !found || l.entries.At(last).settled {
+		last, found = l.find(tag)
+		if !found || l.entries.At(last).settled {
 			return false
 		}
 	}
@@ -177,9 +179,9 @@ func (l *ledger) settle(e entry, o queue.Outcome) {
 func (l *ledger) noteGivenBack(e entry) {
 	l.freePrefetch(e)
 	if l.requeuedTo == nil || len(l.requeuedTo) == requeuedToMax {
-		l.requeuedTo = leftQueues{}
+		l.requeuedTo = uplink.LeftQueues{}
 	}
-	l.requeuedTo.add(e.delivery)
+	l.requeuedTo.Add(e.delivery)
 }
 
 func (l *ledger) freePrefetch(e entry) {

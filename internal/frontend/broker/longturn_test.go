@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/frontend/uplink"
 	"github.com/drover-mq/drover/test/known"
 )
 
@@ -16,16 +17,16 @@ func TestALongLineOfPublishesTakesManyTurns(t *testing.T) {
 	a.durable("q", nil)
 	a.send("", "q", "")
 	r.world.RunFor(time.Second)
-	hog := a.b.brakes.work.Holder(a.publisher.vhost)
-	hog.Force(3 * workStepsMax)
+	hog := a.b.node.Brakes.Work.Holder(a.conn.vhost)
+	hog.Force(3 * uplink.WorkStepsMax)
 	for range letters {
 		a.send("", "q", "")
 	}
 	hog.Reset()
 	for range 100 {
-		before := len(a.publisher.line)
-		r.world.RunFor(workPeriod / 2)
-		if went := before - len(a.publisher.line); went*legSteps > 2*workStepsMax+workDeposit {
+		before := peek(&a.publisher, "line").Len()
+		r.world.RunFor(uplink.WorkPeriod / 2)
+		if went := before - peek(&a.publisher, "line").Len(); went*uplink.LegSteps > 2*uplink.WorkStepsMax+uplink.WorkDeposit {
 			t.Fatalf("%d letters went at once", went)
 		}
 	}
@@ -37,18 +38,18 @@ func TestALongLineOfPublishesTakesManyTurns(t *testing.T) {
 func TestAWaiterMaySpendItsDeposit(t *testing.T) {
 	r := newRig(t)
 	b := r.connect(1).b
-	var k brake
+	var k uplink.Brake
 	var waits, steps int
 	work := func() {
-		for waits++; steps < 20*workDeposit && k.allows(); steps += lightSteps {
-			k.noteWork(lightSteps)
+		for waits++; steps < 20*uplink.WorkDeposit && k.Allows(); steps += uplink.LightSteps {
+			k.NoteWork(uplink.LightSteps)
 		}
 	}
-	k = b.newBrake("/", work)
+	k = b.node.NewBrake("/", work)
 	work()
 	r.world.RunFor(time.Second)
-	if steps < 20*workDeposit || waits > 20 || b.brakes.work.Held() != 0 {
-		t.Errorf("%d steps took %d waits, and left %d held", steps, waits, b.brakes.work.Held())
+	if steps < 20*uplink.WorkDeposit || waits > 20 || b.node.Brakes.Work.Held() != 0 {
+		t.Errorf("%d steps took %d waits, and left %d held", steps, waits, b.node.Brakes.Work.Held())
 	}
 }
 
@@ -58,7 +59,7 @@ func TestOperationsThatNeverWaitStillTakeManyTurns(t *testing.T) {
 	a := r.connect(1)
 	answers, total := map[time.Duration]int{}, 0
 	for range operations {
-		a.Qos(1, 0, false, func(*amqp.Error) { answers[a.b.loop.Now()]++ })
+		a.Qos(1, 0, false, func(*amqp.Error) { answers[a.b.node.Loop.Now()]++ })
 	}
 	r.world.RunFor(time.Millisecond)
 	for _, atOnce := range answers {

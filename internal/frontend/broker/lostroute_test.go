@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/frontend/form"
 )
 
 func TestAMandatoryDelayedMessageThatIsDueWithoutARouteIsKept(t *testing.T) {
@@ -20,7 +21,7 @@ func TestAMandatoryDelayedMessageThatIsDueWithoutARouteIsKept(t *testing.T) {
 	a.Publish(amqp.NewMessage("later", "bound", delayed, []byte("routed")), true, 3)
 	r.world.RunFor(time.Minute)
 	r.wantKept("mandatory")
-	if a.mustGet("q", true).Message.Header().HasField(mandatoryHeader) {
+	if a.mustGet("q", true).Message.Header().HasField(form.MandatoryHeader) {
 		t.Error("a consumer sees the mark")
 	}
 }

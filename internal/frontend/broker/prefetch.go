@@ -6,12 +6,13 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/roster"
+	"github.com/drover-mq/drover/internal/frontend/uplink"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
 const (
-	// holdMax is how long a channel keeps a delivery that it has no room for.
-	holdMax = 250 * time.Millisecond
+	// withheldMax is how long a channel keeps a delivery that it has no room for.
+	withheldMax = 250 * time.Millisecond
 	// unappliedMax is how many changes of a consumer's count a channel may have on their way
 	// to queues before basic.qos waits. One small frame makes a command for every consumer.
 	unappliedMax = 16
@@ -32,11 +33,11 @@ func (ch *Channel) Qos(prefetchCount, prefetchBytes int, global bool, done func(
 		case global:
 			ch.limiter.setLimit(prefetchCount)
 		default:
-			ch.prefetch = prefetchCount
+			ch.consumers.prefetch = prefetchCount
 			ch.limiter.setLimit(0)
 		}
 		ch.limiter.awaitChanges(func() {
-			ch.restAfterPass(ch.consumers.Len(), func() { done(nil) })
+			ch.restAfterPass(ch.consumers.list.Len(), func() { done(nil) })
 		})
 	})
 }
@@ -44,19 +45,22 @@ func (ch *Channel) Qos(prefetchCount, prefetchBytes int, global bool, done func(
 // A limiter enforces a channel's global prefetch count.
 //
 // No queue can see what the others have sent. So each may fill the whole limit, and
-// the limiter holds what is too much. With one consumer nothing ever is. A delivery
-// that is held for long goes back to its queue, where another client can have it, and
+// the limiter withholds what is too much. With one consumer nothing ever is. A delivery
+// that is withheld for long goes back to its queue, where another client can have it, and
 // its consumer is paused until the channel has room.
 type limiter struct {
-	ch    *Channel
+	loop      loop.Loop
+	ledger    *ledger
+	consumers *consumers
+
 	limit int // zero is none
-	// worker lets the sessions hold messages back from all of the channel's consumers at once.
+	// worker lets the sessions keep messages back from all of the channel's consumers at once.
 	worker session.Worker
 
-	// held has a turn for each delivery that a consumer holds, in order of arrival. Those of
+	// withheld has a turn for each delivery that is withheld from a consumer, in order of arrival. Those of
 	// deliveries that were given back stay until they reach the front, where there is never one.
-	held []turn
-	// paused consumers have nothing in held. They resume one at a time, and have the
+	withheld []turn
+	// paused consumers have nothing in withheld. They resume one at a time, and have the
 	// first claim on room, or a queue with a backlog would keep the others out.
 	paused roster.Roster[consumer]
 	// resuming is the consumer for which room is being kept, until resumeBy.
@@ -78,9 +82,9 @@ type turn struct {
 
 // trim drops the turns at the front that have lapsed.
 func (l *limiter) trim() {
-	for len(l.held) > 0 && l.held[0].giveBacks != l.held[0].to.giveBacks {
-		l.held[0] = turn{}
-		l.held = l.held[1:]
+	for len(l.withheld) > 0 && l.withheld[0].giveBacks != l.withheld[0].to.giveBacks {
+		l.withheld[0] = turn{}
+		l.withheld = l.withheld[1:]
 	}
 }
 
@@ -92,14 +96,14 @@ func (l *limiter) prefetchOf(con *consumer) int {
 	return min(con.prefetch, l.limit)
 }
 
-func (l *limiter) hasRoom() bool { return l.limit == 0 || l.ch.ledger.prefetched < l.limit }
+func (l *limiter) hasRoom() bool { return l.limit == 0 || l.ledger.prefetched < l.limit }
 
 func (l *limiter) setLimit(limit int) {
 	if limit == l.limit {
 		return
 	}
 	l.limit = limit
-	for con := range l.ch.consumers.All {
+	for con := range l.consumers.list.All {
 		if con.noAck || con.paused {
 			continue
 		}
@@ -119,7 +123,7 @@ func (l *limiter) changeApplied() {
 }
 
 // awaitChanges calls done once few changes are unapplied. A queue without a majority
-// holds it up for closeWait at most.
+// delays it for CloseWait at most.
 func (l *limiter) awaitChanges(done func()) {
 	if l.unapplied <= unappliedMax {
 		done()
@@ -129,18 +133,18 @@ func (l *limiter) awaitChanges(done func()) {
 	l.caughtUp = func() {
 		timer.Stop()
 		l.caughtUp = nil
-		l.ch.b.loop.Defer(done) // The next operation must not start inside a session's callback.
+		l.loop.Defer(done) // The next operation must not start inside a session's callback.
 	}
-	timer = l.ch.b.loop.After(closeWait, l.caughtUp)
+	timer = l.loop.After(uplink.CloseWait, l.caughtUp)
 }
 
-// admit passes a delivery to the client, or holds it.
+// admit passes a delivery to the client, or withholds it.
 func (l *limiter) admit(con *consumer, d session.Delivery) {
-	itsTurn := l.resuming == con || l.resuming == nil && len(l.held) == 0
+	itsTurn := l.resuming == con || l.resuming == nil && len(l.withheld) == 0
 	if con.noAck || itsTurn && l.hasRoom() {
 		con.send(d)
 	} else {
-		l.held, con.held = append(l.held, turn{con, l.ch.b.loop.Now() + holdMax, con.giveBacks}), append(con.held, d)
+		l.withheld, con.withheld = append(l.withheld, turn{con, l.loop.Now() + withheldMax, con.giveBacks}), append(con.withheld, d)
 		l.cutRun(con)
 		l.wakeSoon()
 	}
@@ -149,15 +153,15 @@ func (l *limiter) admit(con *consumer, d session.Delivery) {
 
 // release uses the room that the channel has.
 func (l *limiter) release() {
-	for l.resuming == nil && l.paused.Len()+len(l.held) > 0 && l.hasRoom() {
+	for l.resuming == nil && l.paused.Len()+len(l.withheld) > 0 && l.hasRoom() {
 		if l.paused.Len() > 0 {
 			l.resume()
 			return
 		}
-		con := l.held[0].to
-		d := con.held[0]
-		l.held[0], con.held[0] = turn{}, session.Delivery{}
-		l.held, con.held = l.held[1:], con.held[1:]
+		con := l.withheld[0].to
+		d := con.withheld[0]
+		l.withheld[0], con.withheld[0] = turn{}, session.Delivery{}
+		l.withheld, con.withheld = l.withheld[1:], con.withheld[1:]
 		l.trim()
 		con.send(d)
 		if !l.hasRoom() {
@@ -169,7 +173,7 @@ func (l *limiter) release() {
 // cutRun gives back at once the rest of a key's run whose start has been sent. The client may
 // give that start back, and would not know to do the same with what it is sent afterwards.
 func (l *limiter) cutRun(con *consumer) {
-	if len(con.held) > 0 && con.held[0].ContinuesRun {
+	if len(con.withheld) > 0 && con.withheld[0].ContinuesRun {
 		l.pause(con)
 	}
 }
@@ -180,9 +184,9 @@ func (l *limiter) pause(con *consumer) {
 }
 
 func (l *limiter) resume() {
-	con, loop := l.paused.First(), l.ch.b.loop
+	con, loop := l.paused.First(), l.loop
 	l.unpause(con)
-	l.resuming, l.resumeBy = con, loop.Now()+holdMax
+	l.resuming, l.resumeBy = con, loop.Now()+withheldMax
 	l.wakeSoon()
 	con.session.SetPrefetch(l.prefetchOf(con), func() {
 		loop.Defer(func() { l.resumed(con) }) // after the deliveries that came with the answer
@@ -204,36 +208,36 @@ func (l *limiter) resumed(con *consumer) {
 
 func (l *limiter) wakeSoon() {
 	if !l.timer.Pending() {
-		l.timer = l.ch.b.loop.After(holdMax/2, l.tick)
+		l.timer = l.loop.After(withheldMax/2, l.tick)
 	}
 }
 
 func (l *limiter) tick() {
-	now := l.ch.b.loop.Now()
+	now := l.loop.Now()
 	if l.resuming != nil && now >= l.resumeBy {
 		l.resumed(l.resuming)
 	}
-	for given := 0; len(l.held) > 0 && now >= l.held[0].until; {
+	for given := 0; len(l.withheld) > 0 && now >= l.withheld[0].until; {
 		if given >= giveBackStride {
 			l.timer.Stop()
-			l.timer = l.ch.b.loop.After(giveBackPause, l.tick)
+			l.timer = l.loop.After(giveBackPause, l.tick)
 			break
 		}
-		con := l.held[0].to
-		given += len(con.held)
+		con := l.withheld[0].to
+		given += len(con.withheld)
 		l.pause(con)
 	}
 	l.release()
-	if len(l.held) > 0 || l.resuming != nil {
+	if len(l.withheld) > 0 || l.resuming != nil {
 		l.wakeSoon()
 	}
 }
 
-// giveBack returns all that is held for a consumer, and pauses it if there was any.
+// giveBack returns all that is withheld from a consumer, and pauses it if there was any.
 func (l *limiter) giveBack(con *consumer) {
-	if len(con.held) > 0 {
-		con.session.Withhold(con.held[0])
-		con.held = nil
+	if len(con.withheld) > 0 {
+		con.session.Withhold(con.withheld[0])
+		con.withheld = nil
 		con.giveBacks++
 		l.trim()
 	}
@@ -241,7 +245,7 @@ func (l *limiter) giveBack(con *consumer) {
 
 // forgetAll precedes the end of all the channel's consumers.
 func (l *limiter) forgetAll() {
-	for con := range l.ch.consumers.All {
+	for con := range l.consumers.list.All {
 		l.giveBack(con)
 		con.paused = false
 	}

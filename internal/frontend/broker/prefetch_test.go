@@ -200,9 +200,9 @@ func TestWhatOneConsumerGivesBackLeavesTheOthersAlone(t *testing.T) {
 		a.send("", body[:1], body)
 		r.world.RunFor(10 * time.Millisecond)
 	}
-	turns := len(a.limiter.held)
+	turns := len(a.limiter.withheld)
 	a.do(func(done func(*amqp.Error)) { a.Cancel("c", done) })
-	if len(a.limiter.held) != turns {
+	if len(a.limiter.withheld) != turns {
 		t.Errorf("the list of %d held deliveries was rewritten", turns)
 	}
 	a.Settle(2, true, Ack)

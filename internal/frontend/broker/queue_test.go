@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/publisher"
 )
 
 func TestOperationsRunInTheOrderCalled(t *testing.T) {
@@ -24,7 +25,7 @@ func TestOperationsRunInTheOrderCalled(t *testing.T) {
 	}
 	a.ok(a.unbind(Binding{Source: "amq.fanout"}))
 	a.send("amq.fanout", "", "3")
-	a.send("", a.lastQueue, "4")
+	a.send("", a.topology.lastQueue, "4")
 	for _, want := range []int{1, 0} {
 		if n, err := a.delete("", false, false); n != want || err != nil {
 			t.Error(n, err)
@@ -165,11 +166,11 @@ func TestDirectReplyToAcrossNodes(t *testing.T) {
 	r := newRig(t)
 	client, server := r.connect(1), r.connect(0)
 	server.durable("rpc", nil)
-	client.mustDeclare(QueueDeclare{Name: replyTo, Passive: true})
+	client.mustDeclare(QueueDeclare{Name: publisher.ReplyTo, Passive: true})
 	r.nodes[1].cut = true // It needs no metadata.
-	client.ok(client.consume(Consume{Queue: replyTo, NoAck: true}))
+	client.ok(client.consume(Consume{Queue: publisher.ReplyTo, NoAck: true}))
 	r.nodes[1].cut = false
-	client.sendWith("", "rpc", "question", amqp.Properties{ReplyTo: replyTo})
+	client.sendWith("", "rpc", "question", amqp.Properties{ReplyTo: publisher.ReplyTo})
 	r.settle()
 	address := string(server.mustGet("rpc", true).Message.Header().ReplyTo())
 	server.mustDeclare(QueueDeclare{Name: address, Passive: true})
@@ -180,8 +181,8 @@ func TestDirectReplyToAcrossNodes(t *testing.T) {
 	client.Close(nil)
 	r.settle()
 	server.send("", address, "late")
-	server.send("", replyPrefix+"nonsense", "astray")
-	server.send("", replyPrefix+"dead.beef", "to a removed node")
+	server.send("", publisher.ReplyPrefix+"nonsense", "astray")
+	server.send("", publisher.ReplyPrefix+"dead.beef", "to a removed node")
 	r.settle()
 	server.wantConfirms("++++")
 	wantStrings(t, "returned", server.returned, "astray", "late", "to a removed node")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/publisher"
 )
 
 // publishing returns the refusal of a publish, and checks that it and the next are nacked.
@@ -122,15 +123,15 @@ func TestRefusals(t *testing.T) {
 		{"406 user_id property set to 'other'", publishing("", amqp.Properties{UserID: "other"})},
 		{"406 invalid expiration 'soon'", publishing("", amqp.Properties{Expiration: "soon"})},
 		{"406 CC must be an array", publishing("", amqp.Properties{Headers: amqp.Table{"CC": "q"}})},
-		{"406 fast reply consumer does not exist", publishing("", amqp.Properties{ReplyTo: replyTo})},
+		{"406 fast reply consumer does not exist", publishing("", amqp.Properties{ReplyTo: publisher.ReplyTo})},
 
 		{"404 no queue 'none'", consuming(Consume{Queue: "none"})},
 		{"403 in exclusive use", consuming(Consume{Queue: "busy"})},
-		{"530 attempt to reuse consumer tag 'c'", consuming(Consume{Queue: replyTo, NoAck: true, Tag: "c"}, Consume{Queue: "q", Tag: "c"})},
+		{"530 attempt to reuse consumer tag 'c'", consuming(Consume{Queue: publisher.ReplyTo, NoAck: true, Tag: "c"}, Consume{Queue: "q", Tag: "c"})},
 		{"406 invalid arg 'x-priority'", consuming(Consume{Queue: "q", Args: amqp.Table{"x-priority": "high"}})},
 		{"406 invalid arg 'x-stream-offset'", consuming(Consume{Queue: "q", Args: amqp.Table{"x-stream-offset": 0}})},
-		{"406 reply consumer cannot acknowledge", consuming(Consume{Queue: replyTo})},
-		{"406 reply consumer already set", consuming(Consume{Queue: replyTo, NoAck: true}, Consume{Queue: replyTo, NoAck: true})},
+		{"406 reply consumer cannot acknowledge", consuming(Consume{Queue: publisher.ReplyTo})},
+		{"406 reply consumer already set", consuming(Consume{Queue: publisher.ReplyTo, NoAck: true}, Consume{Queue: publisher.ReplyTo, NoAck: true})},
 		{"406 unknown delivery tag 7", func(a *app) *amqp.Error { a.Settle(7, false, Ack); return a.failed }},
 		{"540 prefetch_size!=0", func(a *app) *amqp.Error { return a.try(func(done func(*amqp.Error)) { a.Qos(1, 1, false, done) }) }},
 		{"540 requeue=false", func(a *app) *amqp.Error { return a.try(func(done func(*amqp.Error)) { a.Recover(false, done) }) }},

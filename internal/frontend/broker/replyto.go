@@ -10,32 +10,26 @@ import (
 	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/frontend/form"
+	"github.com/drover-mq/drover/internal/frontend/publisher"
+	"github.com/drover-mq/drover/internal/frontend/uplink"
 	"github.com/drover-mq/drover/internal/net/inquiry"
 )
 
-// Direct reply-to. A channel that consumes from the name replyTo gets an address,
+// Direct reply-to. A channel that consumes from the name ReplyTo gets an address,
 // which names its node, and that is put in the reply-to of its requests. A publish
 // to the address goes straight to that node and into the client's socket. No queue,
 // disk or metadata is involved, so as in RabbitMQ a reply arrives at most once.
-const (
-	replyTo     = "amq.rabbitmq.reply-to"
-	replyPrefix = replyTo + "."
-)
-
 const (
 	// replyPatience is how long a requester's node has to answer.
 	replyPatience = 5 * time.Second
 	// joinPatience is how long news of a node that has just joined may take.
 	joinPatience = time.Second
-	// replyBytesMax bounds the replies that one client has yet to read. Further ones are nacked.
-	replyBytesMax = 64 << 20
-	// replyAddressesMax bounds the reply addresses that one message names, since each is sent a copy at once, even if nobody is there.
-	replyAddressesMax = 8
 )
 
 // replies is a node's part in direct reply-to.
 type replies struct {
-	desk   *inquiry.Desk[reply, fate]
+	desk   *inquiry.Desk[reply, publisher.Fate]
 	boxes  map[string]*replyBox // by address
 	unread *fair.Account        // replies that clients have yet to read
 }
@@ -61,27 +55,6 @@ type unreadReply struct {
 	bytes int64
 }
 
-func isReplyAddress(name string) bool { return strings.HasPrefix(name, replyPrefix) }
-
-func countReplyAddresses(keys []string) (count int) {
-	for _, key := range keys {
-		if isReplyAddress(key) {
-			count++
-		}
-	}
-	return count
-}
-
-// isOnlyReply reports whether a letter goes to reply addresses alone, and so is not stored.
-func (l *letter) isOnlyReply() bool {
-	exchange, key, _, _ := l.message.Parts()
-	if len(exchange) > 0 || !isReplyAddress(view(key)) {
-		return false
-	}
-	moreKeys := l.moreKeys()
-	return countReplyAddresses(moreKeys) == len(moreKeys)
-}
-
 func (ch *Channel) consumeReplies(c Consume, done answer[string]) {
 	switch {
 	case !c.NoAck:
@@ -91,9 +64,9 @@ func (ch *Channel) consumeReplies(c Consume, done answer[string]) {
 	case ch.closed.begun:
 		done.refuse(errClosed)
 	default:
-		address := ch.b.randomName(fmt.Sprintf("%s%x.", replyPrefix, uint64(ch.b.opts.Node)))
+		address := ch.b.randomName(fmt.Sprintf("%s%x.", publisher.ReplyPrefix, uint64(ch.b.opts.Node)))
 		ch.replyBox = &replyBox{ch: ch, address: address, tag: c.Tag, memory: ch.b.replies.unread.Holder(ch.conn.vhost)}
-		ch.b.replies.boxes[address] = ch.replyBox
+		ch.b.replies.boxes[address], ch.acceptor.replyAddress = ch.replyBox, address
 		done(c.Tag, nil)
 	}
 }
@@ -106,7 +79,7 @@ func (ch *Channel) dropReplyBox() {
 	if box := ch.replyBox; box != nil {
 		box.passed(ch.ledger.lastTag)
 		delete(ch.b.replies.boxes, box.address)
-		ch.replyBox = nil
+		ch.replyBox, ch.acceptor.replyAddress = nil, ""
 	}
 }
 
@@ -117,49 +90,49 @@ func (box *replyBox) passed(throughTag uint64) {
 }
 
 // receive takes a reply from any node, this one included.
-func (rs *replies) receive(r reply, answer func(fate)) {
-	box, size := rs.boxes[r.Address], legBytes+int64(len(r.Message))
+func (rs *replies) receive(r reply, answer func(publisher.Fate)) {
+	box, size := rs.boxes[r.Address], uplink.LegBytes+int64(len(r.Message))
 	switch {
 	case box == nil || box.ch.conn.vhost != r.VHost || box.ch.err != nil:
-		answer(unroutable)
+		answer(publisher.Unroutable)
 	case len(r.Message) == 0:
-		answer(saved)
+		answer(publisher.Saved)
 	default:
 		answer(box.deliver(r.Message, size))
 	}
 }
 
-func (box *replyBox) deliver(m amqp.Message, costBytes int64) fate {
-	paid := box.memory.Held() < replyBytesMax && box.memory.Take(costBytes)
+func (box *replyBox) deliver(m amqp.Message, costBytes int64) publisher.Fate {
+	paid := box.memory.Held() < publisher.ReplyBytesMax && box.memory.Take(costBytes)
 	if !paid {
 		box.ch.b.opts.Health.Refused(health.ReplyMemory, "a direct reply was nacked, because its requester does not read")
-		return unsaved
+		return publisher.Unsaved
 	}
 	tag := box.ch.ledger.skip()
 	box.unread = append(box.unread, unreadReply{tag, costBytes})
-	box.ch.sink.Deliver(Delivery{Tag: tag, ConsumerTag: box.tag, Message: withoutTrail(m)})
-	return saved
+	box.ch.sink.Deliver(Delivery{Tag: tag, ConsumerTag: box.tag, Message: form.WithoutTrail(m)})
+	return publisher.Saved
 }
 
 // sendReply calls done once, perhaps before it returns. A requester on a node that is down
 // or removed has gone. To nack its reply would have a responder retry that request for ever.
-func (b *Broker) sendReply(vhost, address string, m amqp.Message, done func(fate)) {
-	text, _, _ := strings.Cut(strings.TrimPrefix(address, replyPrefix), ".")
+func (b *Broker) sendReply(vhost, address string, m amqp.Message, done func(publisher.Fate)) {
+	text, _, _ := strings.Cut(strings.TrimPrefix(address, publisher.ReplyPrefix), ".")
 	id, _ := strconv.ParseUint(text, 16, 64)
 	unanswered := func() {
-		if node, known := b.metadata.Cluster().Node(ident.Node(id)); known && !node.Down {
-			done(unsaved)
+		if node, known := b.node.Metadata.Cluster().Node(ident.Node(id)); known && !node.Down {
+			done(publisher.Unsaved)
 		} else {
-			done(unroutable)
+			done(publisher.Unroutable)
 		}
 	}
-	switch node, known := b.metadata.Cluster().Node(ident.Node(id)); {
+	switch node, known := b.node.Metadata.Cluster().Node(ident.Node(id)); {
 	case id == 0, node.Down && node.ID != b.opts.Node:
-		done(unroutable)
+		done(publisher.Unroutable)
 	case !known:
-		b.loop.After(joinPatience, unanswered)
+		b.node.Loop.After(joinPatience, unanswered)
 	default:
-		b.replies.desk.Ask(node.ID, reply{VHost: vhost, Address: address, Message: m}, replyPatience, func(f fate, answered bool) {
+		b.replies.desk.Ask(node.ID, reply{VHost: vhost, Address: address, Message: m}, replyPatience, func(f publisher.Fate, answered bool) {
 			if answered {
 				done(f)
 			} else {
@@ -169,51 +142,29 @@ func (b *Broker) sendReply(vhost, address string, m amqp.Message, done func(fate
 	}
 }
 
-// sendReply makes a reply address one of p's destinations. Each is sent a copy at once,
-// so a message that names many fails when its copies have taken half of replyBytesMax.
-// Without confirms, a reply that its requester does not take counts as one for a requester that has gone.
-// Otherwise any requester could close its responder's channel, again and again.
-func (pb *publisher) sendReply(p *publish, address string) {
-	size := int64(len(p.message))
-	if int64(p.legs-1)*size >= replyBytesMax/2 { // One leg is dispatch's own.
-		p.failed = true
-		return
-	}
-	p.legs++
-	p.replyLegs++
-	pb.brake.memory.Force(size)
-	pb.b.sendReply(pb.vhost, address, p.message, func(f fate) {
-		pb.brake.memory.Give(size)
-		p.replyLegs--
-		p.saved, p.failed = p.saved || f == saved, p.failed || f == unsaved && !p.unconfirmed
-		pb.legEnded(p)
-		pb.client.progressed()
-	})
-}
-
-// addressReply returns the request m, asking for replies at this channel's address.
-func (ch *Channel) addressReply(m amqp.Message) (amqp.Message, *amqp.Error) {
-	if ch.replyBox == nil {
+// addressReply returns the request m, asking for replies at its channel's address.
+func addressReply(m amqp.Message, address string) (amqp.Message, *amqp.Error) {
+	if address == "" {
 		return nil, amqp.Errorf(amqp.PreconditionFailed, "fast reply consumer does not exist").AsMistake()
 	}
 	p, err := m.Properties()
 	if err != nil {
 		return nil, amqp.Errorf(amqp.PreconditionFailed, "invalid message: %v", err).AsMistake()
 	}
-	p.ReplyTo = ch.replyBox.address
+	p.ReplyTo = address
 	return m.WithHeader(p.Encode()), nil
 }
 
 // declareReplyTo answers the declares by which a client asks whether direct
 // reply-to is there, and a responder whether its requester still is.
-func (ch *Channel) declareReplyTo(name string, done answer[QueueInfo]) {
-	if name == replyTo {
+func (t *topology) declareReplyTo(name string, done answer[QueueInfo]) {
+	if name == publisher.ReplyTo {
 		done(QueueInfo{Name: name, Consumers: 1}, nil)
 		return
 	}
-	ch.b.sendReply(ch.conn.vhost, name, nil, func(f fate) {
-		if f != saved {
-			done.refuse(notFound(aQueue, name, ch.conn.vhost))
+	t.b.sendReply(t.conn.vhost, name, nil, func(f publisher.Fate) {
+		if f != publisher.Saved {
+			done.refuse(notFound(aQueue, name, t.conn.vhost))
 			return
 		}
 		done(QueueInfo{Name: name, Consumers: 1}, nil)

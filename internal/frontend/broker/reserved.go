@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/amqp1"
+	"github.com/drover-mq/drover/internal/frontend/form"
 )
 
 // Drover keeps what it knows about a message in headers, beside those of its publisher. withoutReserved is the one place that
@@ -19,35 +20,35 @@ const reservedHeaderPrefix = "x-drover-"
 const restoreHeader = "x-drover-restore"
 
 var reservedHeaders = []string{
-	trailHeader, copiesHeader, bccHeader, latestHeader, undoneHeader, rejectionsHeader, takersHeader, keyholderHeader, noTableHeader,
-	amqp.OriginField, amqp.SectionsField, amqp.EnvelopeField, mandatoryHeader,
+	form.TrailHeader, form.CopiesHeader, form.BccHeader, form.LatestHeader, form.UndoneHeader, form.RejectionsHeader, form.TakersHeader, form.KeyholderHeader, form.NoTableHeader,
+	amqp.OriginField, amqp.SectionsField, amqp.EnvelopeField, form.MandatoryHeader,
 	// The tools of v0.5.0 read and write these, and would believe a client that forged them.
 	amqp.MoveField, restoreHeader, "x-drover-1-0", "x-drover-outlives-ttl", "x-drover-ttl-left", "x-drover-died-in",
 }
 
 // mayWrite reports whether the client is believed about a reserved header. isMoved says that its message's origin is.
-func (ch *Channel) mayWrite(header string, isMoved bool) bool {
+func (a *acceptor) mayWrite(header string, isMoved bool) bool {
 	switch {
-	case ch.isSession:
+	case a.isSession:
 		return header == amqp.SectionsField // The gateway has written it.
-	case header == trailHeader, header == copiesHeader, header == takersHeader: // They count from the last publish.
+	case header == form.TrailHeader, header == form.CopiesHeader, header == form.TakersHeader: // They count from the last publish.
 		return false
 	case isMoved:
-		return header == amqp.SectionsField || strings.HasPrefix(header, trailHeader)
+		return header == amqp.SectionsField || strings.HasPrefix(header, form.TrailHeader)
 	case header == amqp.SectionsField: // An operator sends a salvaged delayed message through its exchange.
-		return ch.conn.impersonates || ch.conn.administers
+		return a.conn.impersonates || a.conn.administers
 	}
-	return ch.conn.impersonates && (header == amqp.OriginField || header == bccHeader)
+	return a.conn.impersonates && (header == amqp.OriginField || header == form.BccHeader)
 }
 
 // withoutReserved returns a client's message without what only the broker may say.
-func (ch *Channel) withoutReserved(m amqp.Message, isMoved bool) amqp.Message {
+func (a *acceptor) withoutReserved(m amqp.Message, isMoved bool) amqp.Message {
 	h := m.Header()
-	if mentions := bytes.Count(h, []byte(reservedHeaderPrefix)); mentions == 0 || mentions == 1 && ch.isSession {
+	if mentions := bytes.Count(h, []byte(reservedHeaderPrefix)); mentions == 0 || mentions == 1 && a.isSession {
 		return m
 	}
 	for _, name := range reservedHeaders {
-		if !ch.mayWrite(name, isMoved) && h.HasField(name) {
+		if !a.mayWrite(name, isMoved) && h.HasField(name) {
 			h = h.WithoutField(name)
 		}
 	}
@@ -62,14 +63,7 @@ func (ch *Channel) withoutReserved(m amqp.Message, isMoved bool) amqp.Message {
 // The mark is on the client's message, and not on the dead letter, because the letters that older releases stored have none.
 func markCopiedDeaths(m amqp.Message) amqp.Message {
 	if h := m.Header(); h.HasField("x-death") {
-		return m.WithHeader(h.WithField(trailHeader, []any{}))
+		return m.WithHeader(h.WithField(form.TrailHeader, []any{}))
 	}
 	return m
-}
-
-// mayHaveDied reports whether a delayed message may have been dead-lettered since a client published it.
-func mayHaveDied(h amqp.Header) bool {
-	field, _ := h.Field(trailHeader)
-	trail, hasTrail := field.([]any)
-	return h.HasField("x-death") && (!hasTrail || len(trail) > 0)
 }

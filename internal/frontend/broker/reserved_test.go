@@ -8,6 +8,8 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/amqp1"
 	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/frontend/form"
+	"github.com/drover-mq/drover/internal/frontend/publisher"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -17,10 +19,10 @@ func TestAPublishersTrailDoesNotDropItsDeadLetter(t *testing.T) {
 	mover.conn.impersonates = true
 	a.durable("dead", nil)
 	a.durable("q", amqp.Table{"x-message-ttl": 10, "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "dead"})
-	a.sendWith("", "q", "1", amqp.Properties{Headers: amqp.Table{trailHeader: []any{"dead"}}})
-	mover.sendWith("", "q", "2", amqp.Properties{Headers: amqp.Table{trailHeader: []any{"dead"}, amqp.OriginField: []any{"x", "k"}}})
+	a.sendWith("", "q", "1", amqp.Properties{Headers: amqp.Table{form.TrailHeader: []any{"dead"}}})
+	mover.sendWith("", "q", "2", amqp.Properties{Headers: amqp.Table{form.TrailHeader: []any{"dead"}, amqp.OriginField: []any{"x", "k"}}})
 	r.settle()
-	session.sendSections("", "q", "3", annotation(trailHeader, []any{"dead"}))
+	session.sendSections("", "q", "3", annotation(form.TrailHeader, []any{"dead"}))
 	r.wantQueue("dead", "1", "2", "3")
 }
 
@@ -74,5 +76,5 @@ func TestADelayedRepeatIsDroppedUnlessTheBrokerSawItDie(t *testing.T) {
 func (a *app) sendUnchecked(exchange, key, body string, p amqp.Properties) {
 	a.lastTag++
 	m := amqp.NewMessage(exchange, key, p.Encode(), []byte(body))
-	a.publisher.publish(letter{message: m, terms: termsOf(m.Header()), request: request{tag: a.lastTag, number: a.settling.addPublish()}})
+	a.publisher.Publish(publisher.Message{Payload: m, Terms: form.TermsOf(m.Header()), Request: publisher.Request{Tag: a.lastTag, Number: a.settling.addPublish()}})
 }

@@ -6,6 +6,8 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/courier"
+	"github.com/drover-mq/drover/internal/frontend/form"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -30,7 +32,7 @@ func (r *rig) restore(name string, messages ...queue.Exported) {
 	r.settle()
 	stamp := queue.Stamp{Source: 1 << 63, Round: queue.Round{Term: 2}, Number: 1}
 	r.nodes[1].loop.Post(func() {
-		r.nodes[1].broker.Restore(&Restoration{VHost: "/", Group: r.record(name).Group, Stamp: stamp, Messages: messages}, func(Restored, error) {})
+		r.nodes[1].broker.Restore(&courier.Restoration{VHost: "/", Group: r.record(name).Group, Stamp: stamp, Messages: messages}, func(courier.Restored, error) {})
 	})
 	r.settle()
 	_, _ = r.apply(meta.EndRestore{Number: begun.Ticket})
@@ -80,7 +82,7 @@ func TestARestoredLetterGoesOnlyToTheTargetsThatLackedIt(t *testing.T) {
 		a.ok(a.bind(Binding{Source: "amq.fanout", Destination: name}))
 	}
 	letter := amqp.NewMessage("", "in", new(amqp.Properties).Encode(), []byte("letter"))
-	r.restore("in", queue.Exported{Payload: NotFor(letter, []string{"fast"}), Died: new(queue.Rejected)})
+	r.restore("in", queue.Exported{Payload: courier.NotFor(letter, []string{"fast"}), Died: new(queue.Rejected)})
 	r.wantQueue("fast")
 	r.wantQueue("slow", "letter*")
 }
@@ -90,7 +92,7 @@ func TestAPublisherCannotSayWhichQueuesHaveTakenItsLetter(t *testing.T) {
 	a := r.connect(0)
 	a.durable("dead", nil)
 	a.durable("q", amqp.Table{"x-message-ttl": 10, "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "dead"})
-	a.sendWith("", "q", "1", amqp.Properties{Headers: amqp.Table{takersHeader: []any{"dead"}}})
+	a.sendWith("", "q", "1", amqp.Properties{Headers: amqp.Table{form.TakersHeader: []any{"dead"}}})
 	r.settle()
 	r.wantQueue("dead", "1")
 }

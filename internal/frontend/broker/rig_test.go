@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -11,11 +12,13 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/invariant"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/form"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
 	"github.com/drover-mq/drover/internal/queue"
@@ -336,6 +339,7 @@ func (n *node) Lease(vhost, name string, done func(*feed.Route, error)) {
 // An app is a channel, and the record of what it has been told.
 type app struct {
 	*Channel
+	BaseSink
 	r *rig
 
 	lastTag    uint64
@@ -376,12 +380,12 @@ func (a *app) GaveUp() { a.givenUp++ }
 
 func (a *app) Deliver(d Delivery) {
 	a.deliveries = append(a.deliveries, d)
-	a.b.loop.Post(func() { a.Passed(d.Tag) })
+	a.b.node.Loop.Post(func() { a.Passed(d.Tag) })
 }
 
 func (a *app) Ping(answered func()) {
 	if a.pings++; !a.gone {
-		a.b.loop.Post(answered)
+		a.b.node.Loop.Post(answered)
 	}
 }
 
@@ -554,8 +558,19 @@ func (g *group) ReadCold(cold.Extent, func([]byte, error)) {}
 func (g *group) PendingBytes(cold.Extent) int64            { return 0 }
 
 func (a *app) Returned(m amqp.Message) {
-	if m.Header().HasField(bccHeader) {
+	if m.Header().HasField(form.BccHeader) {
 		a.r.t.Errorf("a returned message shows a header of Drover's: %q", m)
 	}
 	a.returned = append(a.returned, string(m.Body()))
+}
+
+func init() { invariant.Audits = true }
+
+// peek reads a field of a part in another package, to see that nothing is left there.
+func peek(part any, path ...string) reflect.Value {
+	v := reflect.ValueOf(part).Elem()
+	for _, name := range path {
+		v = v.FieldByName(name)
+	}
+	return v
 }

@@ -31,7 +31,7 @@ func TestConfirmsFollowTheOrderOfEachQueue(t *testing.T) {
 	slow.resume()
 	r.settle()
 	a.wantConfirms("+++++++")
-	if len(a.publisher.sequence.last) > 0 {
-		t.Errorf("the channel still remembers %v", a.publisher.sequence.last)
+	if last := peek(&a.publisher, "sequence", "last"); last.Len() > 0 {
+		t.Errorf("the channel still remembers %v", last)
 	}
 }

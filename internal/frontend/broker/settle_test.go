@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/frontend/publisher"
 )
 
 // worker has taken a job, published its result to an exchange that its node has yet to look up, and acked.
@@ -218,7 +219,7 @@ func TestAnAckWaitsForAPublishWhosePermissionHasYetToBeChecked(t *testing.T) {
 				a.send(longName(i), "", "") // It gets the lease.
 			}
 			done, job := a.mustGet("in", false), a.mustGet("in", false)
-			for i := 0; len(a.steps) == 0; i++ {
+			for i := 0; len(a.steps.waiting) == 0; i++ {
 				a.send(longName(i%2), "", "")
 			}
 			a.Settle(done.Tag, false, Ack)
@@ -266,7 +267,7 @@ func TestACommitThatALimitOfRoutingRefusesSendsNothing(t *testing.T) {
 	}{
 		"too many names":               {"", keys(routing.NamesMax+1, ""), "406 at most 2048 keys"},
 		"too costly past an alternate": {"front", keys(400, strings.Repeat("a.", 100)), "406 too costly"},
-		"too many reply addresses":     {"", keys(replyAddressesMax+1, replyPrefix), "406 reply addresses"},
+		"too many reply addresses":     {"", keys(publisher.ReplyAddressesMax+1, publisher.ReplyPrefix), "406 reply addresses"},
 		"too costly":                   {"topics", keys(400, strings.Repeat("a.", 100)), "406 too costly"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -288,21 +289,21 @@ func TestACommitThatALimitOfRoutingRefusesSendsNothing(t *testing.T) {
 
 // Each address gets a copy of the whole message, with the list of them all, whether or not anybody is there.
 func TestReplyAddressesInCCDoNotFillALink(t *testing.T) {
-	for _, addresses := range []int{replyAddressesMax, 2000} {
+	for _, addresses := range []int{publisher.ReplyAddressesMax, 2000} {
 		r := newRig(t)
 		r.net.BytesPerSecond = 1 << 20
 		bystander, a := r.connect(1), r.connect(1)
 		bystander.durable("q", nil)
 		var cc []any
 		for i := range addresses {
-			cc = append(cc, fmt.Sprintf("%s%x.%d", replyPrefix, uint64(r.nodes[0].mesh.Self()), i))
+			cc = append(cc, fmt.Sprintf("%s%x.%d", publisher.ReplyPrefix, uint64(r.nodes[0].mesh.Self()), i))
 		}
 		a.sendWith("", "nowhere", "m", amqp.Properties{Headers: amqp.Table{routing.CC: cc}})
 		r.world.RunFor(100 * time.Millisecond)
 		bystander.send("", "q", "m")
 		r.world.RunFor(200 * time.Millisecond)
 		bystander.wantConfirms("+")
-		if isRefused := a.failed != nil; isRefused != (addresses > replyAddressesMax) {
+		if isRefused := a.failed != nil; isRefused != (addresses > publisher.ReplyAddressesMax) {
 			t.Errorf("%d addresses gave %v", addresses, a.failed)
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/courier"
+	"github.com/drover-mq/drover/internal/frontend/form"
 )
 
 // Spring AMQP gives every message the priority 0, which in a quorum queue is below having none.
@@ -168,7 +170,7 @@ func TestADelayDoesNotStartTheCountOfCopiesAgain(t *testing.T) {
 	a.delayedFanOut("later")
 	a.ok(a.bind(Binding{Source: "later", Destination: "last", ToExchange: true}))
 	a.durable("q", expireTo("later"))
-	a.sendUnchecked("", "q", "m", amqp.Properties{Headers: amqp.Table{copiesHeader: copiesMax, routing.DelayHeader: 10}}) // as after 20 doublings
+	a.sendUnchecked("", "q", "m", amqp.Properties{Headers: amqp.Table{form.CopiesHeader: courier.CopiesMax, routing.DelayHeader: 10}}) // as after 20 doublings
 	r.world.RunFor(time.Minute)
 	if got := [2]int{r.ready("last0"), r.ready(meta.QuarantineQueue)}; got != [2]int{0, 1} {
 		t.Error(got)

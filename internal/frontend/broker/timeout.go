@@ -55,7 +55,7 @@ func (e *entry) deadline() time.Duration {
 
 // watch makes sure of a check by the deadline of a delivery that is handed over now. It returns the time.
 func (ch *Channel) watch(d session.Delivery, con *consumer) moment {
-	now := ch.b.loop.Now()
+	now := ch.b.node.Loop.Now()
 	e := entry{delivery: d, consumer: con, moment: moment{now, ch.conn.waits.total(now)}}
 	ch.checkTimeoutsBy(e.deadline())
 	return e.moment
@@ -67,11 +67,11 @@ func (ch *Channel) checkTimeoutsBy(at time.Duration) {
 	if at == 0 || t.timer.Pending() && t.checkAt <= at {
 		return
 	}
-	now := ch.b.loop.Now()
+	now := ch.b.node.Loop.Now()
 	at = max(at, now+timeoutGrace+time.Duration(ch.ledger.entries.Len())*passRest)
 	if !t.timer.Pending() || at < t.checkAt {
 		t.timer.Stop()
-		t.timer, t.checkAt = ch.b.loop.After(at-now, ch.checkTimeouts), at
+		t.timer, t.checkAt = ch.b.node.Loop.After(at-now, ch.checkTimeouts), at
 	}
 }
 
@@ -80,11 +80,11 @@ func (b *Broker) timeoutChanged() {
 	if b.retiming.Pending() {
 		return
 	}
-	b.retiming = b.loop.After(timeoutGrace, func() {
+	b.retiming = b.node.Loop.After(timeoutGrace, func() {
 		for _, id := range slices.Sorted(maps.Keys(b.conns)) {
 			for _, ch := range b.conns[id].channels {
 				if ch.ledger.lastTag > 0 {
-					ch.checkTimeoutsBy(b.loop.Now())
+					ch.checkTimeoutsBy(b.node.Loop.Now())
 				}
 			}
 		}
@@ -111,7 +111,7 @@ func (ch *Channel) checkTimeouts() {
 	if ch.closed.begun {
 		return
 	}
-	t, now := &ch.timeouts, ch.b.loop.Now()
+	t, now := &ch.timeouts, ch.b.node.Loop.Now()
 	if ch.tx.hasLongCommit(now) { // Its client can settle nothing else meanwhile.
 		ch.checkTimeoutsBy(now)
 		return
@@ -128,17 +128,10 @@ func (ch *Channel) checkTimeouts() {
 		}
 		next = min(cmp.Or(next, due), due)
 		if due <= now && t.isServed == nil && !e.delivery.InOutage() {
-			t.isServed, t.markedAt = ch.markInput(), now
+			t.isServed, t.markedAt = ch.sink.MarkInput(), now
 		}
 	}
 	ch.checkTimeoutsBy(next)
-}
-
-func (ch *Channel) markInput() (isServed func() bool) {
-	if sink, canLag := ch.sink.(Lagger); canLag {
-		return sink.MarkInput()
-	}
-	return always
 }
 
 // timeOut gives back the deliveries that were overdue at some time. It does not leave that to the
@@ -146,13 +139,10 @@ func (ch *Channel) markInput() (isServed func() bool) {
 //
 // A consumer that is running, or has its own timeout, loses all that it holds, and its channel fails.
 func (ch *Channel) timeOut(overdueAt time.Duration) {
-	end := ending{lastSent: ch.ledger.lastTag, culprits: culprits{}}
-	if sink, knows := ch.sink.(Witness); knows {
-		end.lastSent = sink.LastBegun()
-	}
+	end := ending{lastSent: ch.sink.LastBegun(), culprits: culprits{}}
 	var late []entry
 	var ended []*consumer
-	isAtFault := map[*consumer]bool{} // has each consumer that ends, with ch.isAtFault of its oldest delivery
+	isAtFault := map[*consumer]bool{} // has each consumer that ends, with isAtFault of its oldest delivery
 	for _, e := range slices.SortedFunc(ch.undecided, func(a, b entry) int { return cmp.Compare(a.tag, b.tag) }) {
 		con, due := e.consumer, e.deadline()
 		isCulprit, isEnding := isAtFault[con]
@@ -160,7 +150,8 @@ func (ch *Channel) timeOut(overdueAt time.Duration) {
 			if isLate := due != 0 && due <= overdueAt && !e.delivery.InOutage(); !isLate {
 				continue
 			}
-			if isCulprit = ch.isAtFault(e); con != nil && (con.timeout != 0 || ch.byTag[con.tag] == con) {
+			isCulprit = ch.blame.isAtFault(ch.conn, e)
+			if con != nil && (con.timeout != 0 || ch.consumers.has(con)) {
 				isAtFault[con], ended = isCulprit, append(ended, con)
 			}
 		}
@@ -172,19 +163,11 @@ func (ch *Channel) timeOut(overdueAt time.Duration) {
 	keepIfClosed(late)
 	end.giveBack(late)
 	for _, con := range ended {
-		con.session.NoteLeaving(ch.b.loop.Now(), true)
+		con.session.NoteLeaving(ch.b.node.Loop.Now(), true)
 		con.session.Release(queue.Return)
-		if ch.err == nil && ch.culprits == nil {
-			ch.culprits = culprits{} // They have gone back already.
+		if ch.err == nil {
+			ch.blame.clear() // They have gone back already.
 		}
 		ch.fail(amqp.Errorf(amqp.PreconditionFailed, "delivery acknowledgement for consumer '%s' of queue '%s' timed out", con.tag, con.queue.Name))
 	}
-}
-
-// isAtFault reports whether a delivery is overdue by its client's own doing. It is not if its queue has taken it back, if the channel
-// has failed for another cause, or if the client has spent a quarter of the time in waiting for Drover.
-func (ch *Channel) isAtFault(e entry) bool {
-	now := ch.b.loop.Now()
-	waited := ch.conn.waits.total(now) - e.waitedBefore
-	return !e.delivery.Void() && (ch.culprits == nil || ch.culprits[e.tag]) && 4*waited < now-e.handedAt
 }

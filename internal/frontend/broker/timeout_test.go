@@ -100,7 +100,7 @@ func TestAConsumerThatNeverReadsTimesOutAlsoAfterAFence(t *testing.T) {
 	r.fenceAll("q")
 	r.world.RunFor(time.Minute)
 	wantRefusal(t, a.failed, "406 timed out")
-	if held := a.b.sessions.Stats().ReceivingBytes; held != 0 {
+	if held := a.b.node.Sessions.Stats().ReceivingBytes; held != 0 {
 		t.Errorf("its node still counts %d bytes of deliveries", held)
 	}
 	r.wantQueue("q", "m*")

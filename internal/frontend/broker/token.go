@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/frontend/uplink"
 )
 
 const (
@@ -72,8 +73,8 @@ func (c *Conn) Renew(token *auth.Token) *amqp.Error {
 // watchToken revokes the connection when its token lapses, even if it only consumes.
 func (c *Conn) watchToken() {
 	token := c.bearer.token
-	c.bearer.timer = c.b.loop.After(min(token.Expires.Sub(c.b.loop.Wall()), tokenCheckPeriod), func() {
-		if err := token.Lapsed(c.b.loop.Wall()); err != nil {
+	c.bearer.timer = c.b.node.Loop.After(min(token.Expires.Sub(c.b.node.Loop.Wall()), tokenCheckPeriod), func() {
+		if err := token.Lapsed(c.b.node.Loop.Wall()); err != nil {
 			c.permission = nil
 			c.revoke(err.Error())
 		} else {
@@ -84,7 +85,7 @@ func (c *Conn) watchToken() {
 
 // hasExpired is for a request that overtakes the timer, as it can when the process has been paused.
 func (c *Conn) hasExpired() bool {
-	return c.bearer.token != nil && !c.b.loop.Wall().Before(c.bearer.token.Expires)
+	return c.bearer.token != nil && !c.b.node.Loop.Wall().Before(c.bearer.token.Expires)
 }
 
 // goesBy reports whether a message's user-id names the connection's user. Consumers rely on that property,
@@ -99,14 +100,15 @@ func (c *Conn) goesBy(id []byte) bool {
 
 // topicPermission returns the routing keys that the user may use with an exchange, if they are restricted.
 func (c *Conn) topicPermission(exchange string) (p *auth.Permission, restricted bool) {
-	if p, restricted = c.topics[exchange]; restricted || c.bearer.token == nil || exchange == "" {
+	p, restricted = c.topics[exchange]
+	if restricted || c.bearer.token == nil || exchange == "" {
 		return p, restricted
 	}
 	exchange = strings.Clone(exchange) // It may be a view of a message.
 	if len(c.topics) >= tokenTopicsMax {
 		clear(c.topics)
 	}
-	c.noteCheck(checkSteps(c.permission, auth.Write, exchange))
+	c.noteCheck(uplink.CheckSteps(c.permission, auth.Write, exchange))
 	c.topics[exchange] = c.bearer.token.TopicPermission(c.vhost, exchange)
 	return c.topics[exchange], true
 }

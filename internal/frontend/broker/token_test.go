@@ -136,7 +136,7 @@ func BenchmarkPublishWithToken(b *testing.B) {
 			}
 			m := amqp.NewMessage("amq.direct", "q", nil, []byte("body"))
 			for b.Loop() {
-				if _, err := a.accept(m, false); err != nil {
+				if _, err := a.acceptor.accept(m, false); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -2,7 +2,6 @@ package broker
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 
@@ -11,13 +10,14 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/form"
+	"github.com/drover-mq/drover/internal/frontend/publisher"
+	"github.com/drover-mq/drover/internal/frontend/router"
+	"github.com/drover-mq/drover/internal/frontend/uplink"
 )
 
-// A topic permission also holds where a message reaches its exchange indirectly. A publish is checked at every topic exchange
-// on its way. A route is checked when a user makes it, so that few letters need go to the quarantine: see keyholder.go.
-
-// limitsKeys implements client.
-func (ch *Channel) limitsKeys() bool { return ch.conn.limitsKeys() }
+// A topic permission also applies where a message reaches its exchange indirectly. A publish is checked at every topic exchange
+// on its way. A route is checked when a user makes it, so that few dead letters need go to the quarantine: see keyholder.go.
 
 // limitsKeys reports whether somebody has written down, for some exchange, the routing keys with which the user may publish.
 func (c *Conn) limitsKeys() bool {
@@ -33,15 +33,15 @@ func (c *Conn) limitsKeysAt(exchange string) bool {
 	return restricted && (c.bearer.token == nil || p.HasPattern(auth.Write))
 }
 
-// forbids implements client.
-func (ch *Channel) forbids(l letter, topicExchanges []string) (err *amqp.Error) {
-	entrance := l.message.Exchange()
-	if l.committing { // The user's rights may have shrunk since the publish.
-		err = ch.mayPublish(entrance)
+// forbids says why a message may not take a route, which leads through some topic exchanges.
+func (a *acceptor) forbids(msg publisher.Message, topicExchanges []string) (err *amqp.Error) {
+	entrance := msg.Payload.Exchange()
+	if msg.Committing { // The user's rights may have shrunk since the publish.
+		err = a.mayPublish(entrance)
 	}
 	for _, exchange := range topicExchanges {
-		if isEntrance := exchange == string(entrance); isEntrance && l.committing || !isEntrance && ch.conn.limitsKeysAt(exchange) {
-			err = cmp.Or(err, ch.conn.mayUseKeys(auth.Write, exchange, append([]string{view(l.message.RoutingKey())}, l.moreKeys()...)...))
+		if isEntrance := exchange == string(entrance); isEntrance && msg.Committing || !isEntrance && a.conn.limitsKeysAt(exchange) {
+			err = cmp.Or(err, a.conn.mayUseKeys(auth.Write, exchange, append([]string{form.View(msg.Payload.RoutingKey())}, msg.MoreKeys()...)...))
 		}
 	}
 	return err
@@ -81,21 +81,21 @@ func (r *routeCheck) refusalAt(exchange string) *amqp.Error {
 }
 
 func (r *routeCheck) visit(exchange string, refusal *amqp.Error) {
-	r.c.b.metadata.Lease(r.c.vhost, exchange, func(x *feed.Route, err error) {
+	r.c.b.node.Metadata.Lease(r.c.vhost, exchange, func(x *feed.Route, err error) {
 		switch {
-		case unanswered(err):
+		case uplink.Unanswered(err):
 			r.done(fromMetadata(err))
-		case refusal != nil && (err == nil && isTopic(x) || r.mayBecomeTopic(exchange, err == nil)):
+		case refusal != nil && (err == nil && router.IsTopic(x) || r.mayBecomeTopic(exchange, err == nil)):
 			r.done(refusal)
 		case err == nil && r.c.limitsKeys():
-			r.goOn(append(slices.Sorted(maps.Keys(x.Router.(*router).onward)), x.Exchange.Alternate))
+			r.goOn(append(router.TableOf(x).OnwardExchanges(), x.Exchange.Alternate))
 		default:
 			r.goOn(nil)
 		}
 	})
 }
 
-// mayBecomeTopic reports whether the user's limit on an exchange must hold whatever its present type, since a route outlasts the exchange.
+// mayBecomeTopic reports whether the user's limit on an exchange must apply whatever its present type, since a route outlasts the exchange.
 func (r *routeCheck) mayBecomeTopic(exchange string, exists bool) bool {
 	mayDelete := !strings.HasPrefix(exchange, reservedPrefix) && r.c.may(auth.Configure, anExchange, exchange) == nil
 	return r.c.limitsKeysAt(exchange) && (!exists || mayDelete)
@@ -113,7 +113,8 @@ func (r *routeCheck) goOn(more []string) {
 		return
 	}
 	next, refusal := r.pending[0], (*amqp.Error)(nil)
-	if r.pending = r.pending[1:]; r.c.limitsKeysAt(next) {
+	r.pending = r.pending[1:]
+	if r.c.limitsKeysAt(next) {
 		refusal = r.refusalAt(next)
 	}
 	r.visit(next, refusal)
@@ -130,33 +131,33 @@ func (c *Conn) checkDeadLetterRoute(args amqp.Table, done func(*amqp.Error)) {
 }
 
 // create makes the queue, or finds the one that has its name. A user may declare again a queue whose route it could not make.
-func (ch *Channel) create(want policy.Queue, done answer[QueueInfo]) {
-	ch.conn.checkDeadLetterRoute(want.Args, func(refusal *amqp.Error) {
+func (t *topology) create(want policy.Queue, done answer[QueueInfo]) {
+	t.conn.checkDeadLetterRoute(want.Args, func(refusal *amqp.Error) {
 		if refusal == nil {
-			ch.createPermitted(want, done)
+			t.createPermitted(want, done)
 			return
 		}
-		ch.useCurrentQueue(want.Name, 0, func(*amqp.Error) { done.refuse(refusal) }, func(q *meta.Queue, _ func(error)) {
-			if conflict := ch.conn.conflict(want, q); conflict != nil {
+		t.useCurrentQueue(want.Name, 0, func(*amqp.Error) { done.refuse(refusal) }, func(q *meta.Queue, _ func(error)) {
+			if conflict := t.conn.conflict(want, q); conflict != nil {
 				done.refuse(conflict)
 			} else {
-				ch.count(q, true, done, func(error) { done.refuse(refusal) })
+				t.count(q, true, done, func(error) { done.refuse(refusal) })
 			}
 		})
 	})
 }
 
 // createExchange is create for an exchange.
-func (ch *Channel) createExchange(x meta.Exchange, done func(*amqp.Error)) {
+func (t *topology) createExchange(x meta.Exchange, done func(*amqp.Error)) {
 	alternate, _ := x.Args["alternate-exchange"].(string)
-	ch.conn.checkRoute(alternate, nil, func(refusal *amqp.Error) {
+	t.conn.checkRoute(alternate, nil, func(refusal *amqp.Error) {
 		if refusal == nil {
-			ch.createPermittedExchange(x, done)
+			t.createPermittedExchange(x, done)
 			return
 		}
-		ch.b.metadata.Lease(x.VHost, x.Name, func(r *feed.Route, err error) {
+		t.b.node.Metadata.Lease(x.VHost, x.Name, func(r *feed.Route, err error) {
 			if err == nil && !r.Exchange.Doomed && !r.Exchange.AutoDelete {
-				refusal = declaredExchange(x).Equivalent(declaredExchange(r.Exchange))
+				refusal = router.DeclaredExchange(x).Equivalent(router.DeclaredExchange(r.Exchange))
 			}
 			done(refusal)
 		})
@@ -164,17 +165,17 @@ func (ch *Channel) createExchange(x meta.Exchange, done func(*amqp.Error)) {
 }
 
 // bind is create for a binding.
-func (ch *Channel) bind(b meta.Binding, done func(*amqp.Error)) {
+func (t *topology) bind(b meta.Binding, done func(*amqp.Error)) {
 	if !b.ToExchange {
-		ch.changeBinding(b, meta.Bind{Binding: b}, done)
+		t.changeBinding(b, meta.Bind{Binding: b}, done)
 		return
 	}
-	ch.conn.checkRoute(b.Destination, nil, func(refusal *amqp.Error) {
+	t.conn.checkRoute(b.Destination, nil, func(refusal *amqp.Error) {
 		if refusal == nil {
-			ch.changeBinding(b, meta.Bind{Binding: b}, done)
+			t.changeBinding(b, meta.Bind{Binding: b}, done)
 			return
 		}
-		ch.findBindings(Binding{Source: b.Source, Destination: b.Destination, ToExchange: true, Key: b.Key}, func(found []Binding, _ *amqp.Error) {
+		t.findBindings(Binding{Source: b.Source, Destination: b.Destination, ToExchange: true, Key: b.Key}, func(found []Binding, _ *amqp.Error) {
 			if slices.ContainsFunc(found, func(f Binding) bool { return f.Args.Equal(b.Args) }) {
 				refusal = nil
 			}

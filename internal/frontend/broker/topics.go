@@ -10,6 +10,8 @@ import (
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/router"
+	"github.com/drover-mq/drover/internal/frontend/uplink"
 )
 
 // takeUpUser reads what the user may do beyond its permission: publish in another's name,
@@ -46,8 +48,6 @@ func (b *Broker) topicPermissions(user, vhost string) map[string]*auth.Permissio
 	return topics
 }
 
-func isTopic(x *feed.Route) bool { return declaredExchange(x.Exchange).RoutingType() == "topic" }
-
 // checkBindingKey refuses a key that the user's topic permission does not cover.
 func (c *Conn) checkBindingKey(b meta.Binding, done func(*amqp.Error)) {
 	refusal := c.mayUseKeys(auth.Read, b.Source, b.Key)
@@ -55,8 +55,8 @@ func (c *Conn) checkBindingKey(b meta.Binding, done func(*amqp.Error)) {
 		done(nil)
 		return
 	}
-	c.b.metadata.Lease(b.VHost, b.Source, func(source *feed.Route, err error) {
-		if err == nil && isTopic(source) {
+	c.b.node.Metadata.Lease(b.VHost, b.Source, func(source *feed.Route, err error) {
+		if err == nil && router.IsTopic(source) {
 			done(refusal)
 		} else {
 			done(fromMetadata(err))
@@ -71,7 +71,7 @@ func (c *Conn) mayUseKeys(a auth.Access, exchange string, keys ...string) *amqp.
 	if restricted && c.bearer.token != nil && !p.HasPattern(a) {
 		return errNoKeyScope
 	}
-	steps := checkSteps(p, a, keys...)
+	steps := uplink.CheckSteps(p, a, keys...)
 	if steps > routing.StepsMax {
 		return amqp.Errorf(amqp.PreconditionFailed, "the message's routing keys are too costly to check against the topic permission "+
 			"for exchange '%s' in vhost '%s': use fewer or shorter keys (%w)", exchange, c.vhost, health.RoutingSteps)

@@ -36,7 +36,10 @@ func (w *laborer) Published(tag uint64, sizeBytes int, saved bool) {
 	}
 }
 
-func (w *laborer) AfterWriting(done func(bool)) { w.unwritten = append(w.unwritten, done) }
+func (w *laborer) AfterWriting(done func(bool)) bool {
+	w.unwritten = append(w.unwritten, done)
+	return true
+}
 
 func (w *laborer) write() {
 	w.r.settle()

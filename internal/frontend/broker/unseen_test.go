@@ -13,6 +13,7 @@ type stalledReader struct {
 	begunTag uint64
 }
 
+func (stalledReader) HasClient() bool     { return true }
 func (s stalledReader) LastSeen() uint64  { return s.begunTag }
 func (s stalledReader) LastBegun() uint64 { return s.begunTag }
 

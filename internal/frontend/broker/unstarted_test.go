@@ -33,7 +33,7 @@ func TestARousedQueueIsFoundButNotUsed(t *testing.T) {
 	r.connect(0).fill("q", nil, "1")
 	r.connect(1).Rouse("q")
 	r.connect(1).Rouse("missing")
-	if r.settle(); r.stateOf("q").Session(r.nodes[1].mesh.Self()) == nil || r.nodes[1].broker.brakes.memory.Held() != 0 {
+	if r.settle(); r.stateOf("q").Session(r.nodes[1].mesh.Self()) == nil || r.nodes[1].broker.node.Brakes.Memory.Held() != 0 {
 		t.Error("the node has no session with the queue, or still holds memory for one")
 	}
 	r.wantQueue("q", "1")

@@ -15,7 +15,7 @@ const vhostPatience = 20 * time.Second
 // could go on confirming beyond a partition, for clients who take it for its successor. It stops once wanted reports false.
 func (b *Broker) DeleteVHost(cmd meta.DeleteVHost, wanted func() bool, done func(meta.Result, error)) {
 	cmd.QueuesFirst = true
-	b.doWhile(cmd, b.loop.Now(), wanted, func(r meta.Result, err error) {
+	b.doWhile(cmd, b.node.Loop.Now(), wanted, func(r meta.Result, err error) {
 		if err != nil || len(r.Remaining) == 0 {
 			done(r, err)
 			return
@@ -43,12 +43,13 @@ func (b *Broker) deleteQueues(queues []*meta.Queue, wanted func() bool, done fun
 		}
 		done(err)
 	}
-	timer := b.loop.After(vhostPatience, finish)
+	timer := b.node.Loop.After(vhostPatience, finish)
 	isAwaited := func() bool { return timer.Pending() && wanted() }
 	for i, q := range queues {
 		b.deleteQueue(q, session.SealOptions{Letters: session.DropLetters}, isAwaited, func(isGone bool) {
 			gone[i] = isGone
-			if awaited--; awaited == 0 && timer.Pending() {
+			awaited--
+			if awaited == 0 && timer.Pending() {
 				timer.Stop()
 				finish()
 			}
@@ -63,11 +64,11 @@ func stillThere(q *meta.Queue) error {
 
 // deleteQueue seals a queue, and then removes its record.
 func (b *Broker) deleteQueue(q *meta.Queue, o session.SealOptions, wanted func() bool, done func(gone bool)) {
-	b.handle(q).Seal(o, wanted, func(_ int, err error) {
+	b.node.Handle(q).Seal(o, wanted, func(_ int, err error) {
 		if err != nil && err != session.ErrGone {
 			done(false)
 			return
 		}
-		b.metadata.Do(meta.DeleteQueue{Group: q.Group, Late: true}, func(_ meta.Result, err error) { done(err == nil) })
+		b.node.Metadata.Do(meta.DeleteQueue{Group: q.Group, Late: true}, func(_ meta.Result, err error) { done(err == nil) })
 	})
 }

@@ -19,7 +19,8 @@ type waits struct {
 // begin returns the number of a new request, which is never zero.
 func (w *waits) begin(now func() time.Duration) (request uint64) {
 	w.last++
-	if w.unanswered++; w.inRound == 0 {
+	w.unanswered++
+	if w.inRound == 0 {
 		w.beginRound(now())
 	}
 	return w.last
@@ -34,7 +35,8 @@ func (w *waits) end(request uint64, now func() time.Duration) {
 	if request == 0 {
 		return
 	}
-	if w.unanswered--; request > w.lastInRound {
+	w.unanswered--
+	if request > w.lastInRound {
 		return
 	}
 	if w.inRound > 1 {
@@ -62,9 +64,9 @@ func (w *waits) total(now time.Duration) time.Duration {
 	return w.earlier
 }
 
-// KeepWaiting says that the caller holds back something that the client has sent, until it calls done once.
+// KeepWaiting says that the caller keeps back something that the client has sent, until it calls done once.
 // A client that times out or leaves for that reason is charged no delivery attempt.
 func (c *Conn) KeepWaiting() (done func()) {
-	request := c.waits.begin(c.b.loop.Now)
-	return func() { c.waits.end(request, c.b.loop.Now) }
+	request := c.waits.begin(c.b.node.Loop.Now)
+	return func() { c.waits.end(request, c.b.node.Loop.Now) }
 }

@@ -12,7 +12,7 @@ import (
 // newWideBiller has a transaction that only its addresses make too large for one command. Each of its queues is due 100 messages.
 func newWideBiller(r *rig) (a *app, target string) {
 	a = newBiller(r, nil, "1")
-	a.b.opts.AtomicBytesMax = 100 << 10
+	a.b.transactions.AtomicBytesMax = 100 << 10
 	target = a.bindWidely()
 	a.bill()
 	for range 100 {
@@ -27,7 +27,7 @@ func TestAWideCommitIsAtomic(t *testing.T) {
 		r := newRig(t)
 		a, target := newWideBiller(r)
 		r.settle()
-		a.b.loop.After(lead, func() { r.fenceAll("in") })
+		a.b.node.Loop.After(lead, func() { r.fenceAll("in") })
 		answer := a.beginCommit()
 		r.world.RunFor(5 * time.Second)
 		a.Close(nil)
@@ -56,8 +56,8 @@ func TestAWideCommitGivesEachResultItsOwnQueues(t *testing.T) {
 	a.Publish(amqp.NewMessage("amq.direct", "both", header, []byte("repeat")), false, 0)
 	a.send("", "nowhere", "3")
 	a.send("", "once", "4")
-	if a.do(a.TxCommit); len(a.returned) != 1 || r.ready(target) != 100 || a.b.brakes.addresses.Held() != 0 {
-		t.Errorf("%d are returned, a target has %d, and %d bytes are held", len(a.returned), r.ready(target), a.b.brakes.addresses.Held())
+	if a.do(a.TxCommit); len(a.returned) != 1 || r.ready(target) != 100 || a.b.node.Brakes.Addresses.Held() != 0 {
+		t.Errorf("%d are returned, a target has %d, and %d bytes are held", len(a.returned), r.ready(target), a.b.node.Brakes.Addresses.Held())
 	}
 	r.wantQueue("out", "1", "2", "repeat")
 	r.wantQueue("once", "first", "2", "4")
@@ -66,7 +66,7 @@ func TestAWideCommitGivesEachResultItsOwnQueues(t *testing.T) {
 func TestACommitWhoseAddressBookIsTooLargeIsServed(t *testing.T) {
 	r := newRig(t)
 	a := newBiller(r, nil, "1")
-	a.b.opts.AtomicBytesMax = 4 << 10
+	a.b.transactions.AtomicBytesMax = 4 << 10
 	target := a.bindWidely()
 	a.bill()
 	for i := range 3 {
@@ -110,10 +110,10 @@ func TestAWideCommitThatATargetRefusesHasNoEffect(t *testing.T) {
 func (a *app) commitUntilItStores() (answer func() string, resume func()) {
 	var watch func()
 	watch = func() {
-		if c := a.publisher.atomic; c != nil && c.partial != nil {
+		if c := peek(a.tx.publishes, "atomic"); !c.IsNil() && !c.Elem().FieldByName("partial").IsNil() {
 			resume = a.r.stall("in")
 		} else {
-			a.b.loop.After(100*time.Microsecond, watch)
+			a.b.node.Loop.After(100*time.Microsecond, watch)
 		}
 	}
 	watch()

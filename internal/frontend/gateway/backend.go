@@ -17,7 +17,7 @@ type (
 		KeepWaiting() (done func())
 		Renew(*auth.Token) *amqp.Error
 		OpenChannel(broker.Sink) brokerChannel
-		OpenSession(broker.SessionSink) *broker.Channel
+		OpenSession(broker.Sink) *broker.Channel
 		AdmitLink() *amqp.Error
 		ReleaseLinks(count int)
 		Linger()

@@ -15,7 +15,7 @@ func TestAChannelWhoseClientHasHungUpStillAnswersItsBroker(t *testing.T) {
 	c.write(methods(1, &amqp.QueueDeclare{Queue: "slow"}, &amqp.BasicAck{DeliveryTag: 1}), methods(2, &amqp.BasicAck{DeliveryTag: 2}))
 	r.awaitCall("settle 2 false 0")
 	var markedBefore func() bool
-	r.onLoop(func() { markedBefore = r.broker.sinks[0].(broker.Lagger).MarkInput() })
+	r.onLoop(func() { markedBefore = r.broker.sinks[0].MarkInput() })
 	c.Close()
 	eventually(t, "the channels to be dropped", func() bool { return r.Stats().Channels == 0 })
 

@@ -485,7 +485,7 @@ func TestACloseWaitsForAPublishThatItsQueueHasNotAnswered(t *testing.T) {
 // markInput is MarkInput of the first channel, for use off the loop.
 func (r *rig) markInput() func() bool {
 	var isServed func() bool
-	r.onLoop(func() { isServed = r.broker.sinks[0].(broker.Lagger).MarkInput() })
+	r.onLoop(func() { isServed = r.broker.sinks[0].MarkInput() })
 	return func() (is bool) {
 		r.onLoop(func() { is = isServed() })
 		return is
@@ -536,7 +536,7 @@ func TestACloseSaysThatAPublishWasGivenUpWhileItWaited(t *testing.T) {
 		return waits
 	})
 	r.onLoop(func() {
-		r.broker.sinks[0].(broker.Mourner).GaveUp()
+		r.broker.sinks[0].GaveUp()
 		r.broker.resume()
 	})
 	c.expectRefusal(amqp.ConnectionForced)

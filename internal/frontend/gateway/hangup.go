@@ -47,10 +47,10 @@ func (e *event) isAwaitedChange() bool {
 	return isManagement
 }
 
-// HasGone implements broker.Deserter.
+// HasGone implements broker.Sink.
 func (ch *channel) HasGone() bool { return ch.conn.hasHungUp() }
 
-// IsNoWait implements broker.NoWaiter.
+// IsNoWait implements broker.Sink.
 func (ch *channel) IsNoWait() bool { return ch.isNoWait }
 
 func (c *conn) hasHungUp() bool { return c.ctx.Err() != nil || socket.HasHungUp(c.sock) }

@@ -21,10 +21,10 @@ type thaw struct {
 	wasRead bool
 }
 
-// Input implements broker.Listener.
+// Input implements broker.Sink.
 func (ch *channel) Input() broker.Input { return &ch.conn.thaw }
 
-// SentAt implements broker.Backlogger.
+// SentAt implements broker.Sink.
 func (ch *channel) SentAt() time.Duration {
 	switch t := &ch.conn.thaw; {
 	case !ch.busy && ch.state != channelLeaving:

@@ -10,7 +10,7 @@ import (
 
 // lastSeen is what the broker is told when it closes the first channel.
 func (r *rig) lastSeen() (tag uint64) {
-	r.onLoop(func() { tag = r.broker.sinks[0].(broker.Witness).LastSeen() })
+	r.onLoop(func() { tag = r.broker.sinks[0].LastSeen() })
 	return tag
 }
 

@@ -104,7 +104,7 @@ func (c *conn) watchHeld() {
 }
 
 func (s *session) isObstructed() bool {
-	return s.work.HoldsUpSettlements() || (len(s.backlog) > 0 || s.work.HoldsUpOperations()) && s.consumes()
+	return s.work.HasWaitingSettlements() || (len(s.backlog) > 0 || s.work.HasWaitingOperations()) && s.consumes()
 }
 
 func (s *session) reviewHeld(isObstructed bool) {
@@ -133,7 +133,7 @@ func (s *session) rejectHeld() {
 	if s.state != channelOpen || s.mayHaveOthersResults() {
 		return
 	}
-	s.work.RefuseHeld()
+	s.work.RefuseBlocked()
 	parked := s.parked
 	s.parked = slices.DeleteFunc(slices.Clone(parked), parkedTransfer.yields)
 	for i := range parked {

@@ -5,6 +5,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/amqp1"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/frontend/publisher"
 )
 
 // unansweredMax is how many messages of one link may be on their way, or waiting for their outcomes. So a queue
@@ -90,7 +91,7 @@ func (s *session) handOver(l *link, ticket broker.Ticket, e *event) {
 
 // hasQueue reports whether all of the link's messages go to one queue.
 func (l *link) hasQueue() bool {
-	return l.address != nil && l.address.IsQueue && !broker.IsReplyAddress(l.address.Key)
+	return l.address != nil && l.address.IsQueue && !publisher.IsReplyAddress(l.address.Key)
 }
 
 // track returns the tag of a new publish.
@@ -131,13 +132,13 @@ func (l *link) grantCredit() {
 // Returned implements broker.Sink.
 func (s *session) Returned(amqp.Message) { s.wasReturned = true }
 
-// GaveUp implements broker.Mourner.
+// GaveUp implements broker.Sink.
 func (s *session) GaveUp() {
 	s.wasGivenUp = true
 	s.channel.GaveUp()
 }
 
-// Refused implements broker.SessionSink.
+// Refused implements broker.Sink.
 func (s *session) Refused(err *amqp.Error) { s.refusal = err }
 
 // Published implements broker.Sink.
@@ -236,7 +237,7 @@ func (s *session) pushOutcomes() {
 	s.outcomes = nil
 }
 
-// AfterWriting implements broker.Writer.
-func (s *session) AfterWriting(done func(written bool)) {
-	s.channel.AfterWriting(func(written bool) { done(written && !s.hasUntoldLoss) })
+// AfterWriting implements broker.Sink.
+func (s *session) AfterWriting(done func(written bool)) bool {
+	return s.channel.AfterWriting(func(written bool) { done(written && !s.hasUntoldLoss) })
 }

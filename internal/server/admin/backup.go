@@ -10,7 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	clusterversion "github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/frontend/courier"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -108,7 +108,7 @@ func (s *server) backupRead(r *http.Request, q *backup.Question) (BackupRead, er
 	return BackupRead{answer, n.Name == s.name}, err
 }
 
-func (s *server) restore(r *http.Request, batch *broker.Restoration) (none broker.Restored, _ error) {
+func (s *server) restore(r *http.Request, batch *courier.Restoration) (none courier.Restored, _ error) {
 	if len(batch.Messages) > backup.BatchMessages || !backup.IsSource(batch.Stamp.Source) {
 		return none, web.Errorf(http.StatusBadRequest, "a restore sends at most %d messages at once, under a source of its own", backup.BatchMessages)
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/frontend/courier"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 )
@@ -98,7 +98,7 @@ func (p progress) restOf(nth int, payload []byte) []byte {
 			continue
 		}
 		if isFinished, takers := flow.Of(nth); !isFinished {
-			return broker.NotFor(payload, takers)
+			return courier.NotFor(payload, takers)
 		}
 		return nil
 	}

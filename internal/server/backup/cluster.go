@@ -16,7 +16,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/frontend/courier"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
 )
 
@@ -24,7 +24,7 @@ import (
 type Cluster interface {
 	Queues(context.Context, Query) (Catalog, error)
 	Ask(context.Context, Question) (queuehost.BackupAnswer, error)
-	Restore(context.Context, *broker.Restoration) (broker.Restored, error)
+	Restore(context.Context, *courier.Restoration) (courier.Restored, error)
 	// Records returns those of restores, and Record changes one.
 	Records(context.Context) ([]*meta.RestoreRun, error)
 	Record(context.Context, meta.Command) (meta.Result, error)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/frontend/courier"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -75,17 +75,17 @@ func (f *refill) exceedsLimit(messages int, bytes int64) bool {
 }
 
 // predictAnswer assumes that nobody uses the queue meanwhile. The messages that it has already count with their headers.
-func (f *refill) predictAnswer(batch []queue.Exported) broker.Restored {
+func (f *refill) predictAnswer(batch []queue.Exported) courier.Restored {
 	for i, m := range batch {
 		if m.Died != nil || f.passesLimit {
 			continue
 		}
 		bytes := int64(len(amqp.Message(m.Payload).Body()))
 		if f.exceedsLimit(1, bytes) {
-			return broker.Restored{Taken: i, Full: true}
+			return courier.Restored{Taken: i, Full: true}
 		}
 		f.target.stats.Ready++
 		f.target.stats.Bytes += bytes
 	}
-	return broker.Restored{Taken: len(batch)}
+	return courier.Restored{Taken: len(batch)}
 }

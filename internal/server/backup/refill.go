@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/frontend/courier"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -221,12 +221,12 @@ func (f *refill) send(ctx context.Context, batch []queue.Exported) error {
 	return nil
 }
 
-func (f *refill) offer(ctx context.Context, stamp queue.Stamp, batch []queue.Exported) (broker.Restored, error) {
+func (f *refill) offer(ctx context.Context, stamp queue.Stamp, batch []queue.Exported) (courier.Restored, error) {
 	t := f.target
 	if f.DryRun {
 		return f.predictAnswer(batch), nil
 	}
-	return f.Cluster.Restore(ctx, &broker.Restoration{VHost: t.name.VHost, Group: t.Group, Stamp: stamp, Messages: batch, PassesLimit: f.passesLimit})
+	return f.Cluster.Restore(ctx, &courier.Restoration{VHost: t.name.VHost, Group: t.Group, Stamp: stamp, Messages: batch, PassesLimit: f.passesLimit})
 }
 
 // review takes a new snapshot of the queue, for a fresh ticket.

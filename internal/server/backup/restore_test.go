@@ -9,14 +9,14 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/frontend/courier"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
 // interrupt runs a restore that stops when it comes to some queue.
 func (r *rig) interrupt(s *Summary, o RestoreOptions, at *machine) {
 	r.t.Helper()
-	r.beforeRestore = func(batch *broker.Restoration) error {
+	r.beforeRestore = func(batch *courier.Restoration) error {
 		if r.queues[batch.Group-1] == at {
 			return errors.New("killed")
 		}
@@ -220,7 +220,7 @@ func TestATTLThatOnlyRoutedAMessageDoesNotDropItInAnotherQueue(t *testing.T) {
 		r := newRig(t)
 		r.declare("retry", queue.Settings{DeadLetter: routes, MessageTTLMillis: queue.LimitOf(5000)}).fill("m", 1)
 		work := r.declare("work", queue.Settings{})
-		r.beforeRestore = func(batch *broker.Restoration) error {
+		r.beforeRestore = func(batch *courier.Restoration) error {
 			r.want(batch.Messages[0].TTLMillis != nil, want)
 			return nil
 		}
@@ -233,7 +233,7 @@ func TestARetrysTTLDoesNotSendItOnFromItsWorkQueue(t *testing.T) {
 	r := newRig(t)
 	r.declare("retry", queue.Settings{DeadLetter: true, MessageTTLMillis: queue.LimitOf(5000)}).fill("m", 1)
 	work := r.declare("work", queue.Settings{DeadLetter: true, DeadLetterExchange: "amq.fanout"})
-	r.beforeRestore = func(batch *broker.Restoration) error {
+	r.beforeRestore = func(batch *courier.Restoration) error {
 		r.want(batch.Messages[0].TTLMillis != nil, "false")
 		return nil
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/frontend/courier"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
 	"github.com/drover-mq/drover/internal/raft/cold"
@@ -43,7 +43,7 @@ type cluster struct {
 	// metadata has the records of restores, and a stand-in for each queue.
 	metadata *meta.State
 	// beforeRestore may fail a batch.
-	beforeRestore func(*broker.Restoration) error
+	beforeRestore func(*courier.Restoration) error
 	awaitsRoutes  bool
 	view          meta.Cluster
 	imported      json.RawMessage
@@ -209,12 +209,12 @@ func (c *cluster) Ask(_ context.Context, q Question) (a queuehost.BackupAnswer, 
 	return a, nil
 }
 
-func (c *cluster) Restore(_ context.Context, r *broker.Restoration) (broker.Restored, error) {
+func (c *cluster) Restore(_ context.Context, r *courier.Restoration) (courier.Restored, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.beforeRestore != nil {
 		if err := c.beforeRestore(r); err != nil {
-			return broker.Restored{}, err
+			return courier.Restored{}, err
 		}
 	}
 	for i, m := range r.Messages {
@@ -225,10 +225,10 @@ func (c *cluster) Restore(_ context.Context, r *broker.Restoration) (broker.Rest
 			terms.Options |= queue.WasOverLimit
 		}
 		if code := c.queues[r.Group-1].do(queue.Command{Verb: queue.Forward, N: uint64(len(amqp.Message(m.Payload).Body())), Data: m.Payload, Terms: terms, Stamp: &stamp}); code != queue.OK {
-			return broker.Restored{Taken: i, Full: code == queue.Full}, nil
+			return courier.Restored{Taken: i, Full: code == queue.Full}, nil
 		}
 	}
-	return broker.Restored{Taken: len(r.Messages)}, nil
+	return courier.Restored{Taken: len(r.Messages)}, nil
 }
 
 func (c *cluster) Records(context.Context) ([]*meta.RestoreRun, error) {

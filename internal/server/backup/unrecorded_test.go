@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/amqp"
-	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/frontend/courier"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -23,7 +23,7 @@ func TestARestoreDoesNotGoOnFromOneThatKeptNoRecord(t *testing.T) {
 		q := r.declare("q", queue.Settings{})
 
 		source := (&restoring{report: RestoreReport{ID: s.ID}}).sourceOf(&target{saved: &savedQueue{Group: 1}}, queue.Queued)
-		begun := &broker.Restoration{Group: 1, Stamp: queue.Stamp{Source: source, Round: queue.Round{Term: 2}, Number: 1, Ticket: q.state.Inbox().Receipt(source).Ticket}}
+		begun := &courier.Restoration{Group: 1, Stamp: queue.Stamp{Source: source, Round: queue.Round{Term: 2}, Number: 1, Ticket: q.state.Inbox().Receipt(source).Ticket}}
 		for _, label := range inThirdsOrder[:had] {
 			begun.Messages = append(begun.Messages, queue.Exported{Payload: amqp.NewMessage("", "q", nil, []byte(label+"                  "))})
 		}

@@ -18,7 +18,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/frontend/courier"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
 	"github.com/drover-mq/drover/internal/server/admin"
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
@@ -173,15 +173,15 @@ func (c *backupClient) Ask(ctx context.Context, q backup.Question) (queuehost.Ba
 	return answer.BackupAnswer, c.pace(ctx, bytes)
 }
 
-func (c *backupClient) Restore(ctx context.Context, r *broker.Restoration) (broker.Restored, error) {
+func (c *backupClient) Restore(ctx context.Context, r *courier.Restoration) (courier.Restored, error) {
 	bytes := 0
 	for _, m := range r.Messages {
 		bytes += len(m.Payload)
 	}
 	if err := c.pace(ctx, bytes); err != nil {
-		return broker.Restored{}, err
+		return courier.Restored{}, err
 	}
-	return post[broker.Restored](ctx, c, 2*callPatience, admin.RestorePath, r)
+	return post[courier.Restored](ctx, c, 2*callPatience, admin.RestorePath, r)
 }
 
 func (c *backupClient) Records(ctx context.Context) ([]*meta.RestoreRun, error) {

@@ -98,7 +98,7 @@ func (c *Core) checkDisk() {
 	}
 	c.checkOversized()
 	c.Health.Set(health.KeysHeldUp, c.Queues.HeldUp() > 0, "in %d queues, busy keys hold up the others for want of memory", c.Queues.HeldUp())
-	if held, reason := c.Broker.HeldChannels(); held > 0 {
+	if held, reason := c.Broker.BlockedChannels(); held > 0 {
 		c.Health.Raise(health.PublishersBlocked, "disk", "the publishers of some queues are blocked: "+reason)
 	} else {
 		c.Health.Clear(health.PublishersBlocked, "disk")

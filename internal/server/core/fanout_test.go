@@ -22,7 +22,7 @@ func (r *rig) broadcaster(n *machine) *broadcaster {
 }
 
 type broadcastSink struct {
-	broker.Sink
+	broker.BaseSink
 	b *broadcaster
 }
 

@@ -27,7 +27,7 @@ func (r *rig) redeclareInACut(inTheCut, afterIt func(*broker.Channel, *heldBack)
 	others := except(r.nodes, r.metadataLeader())
 	b, away, q := r.broadcaster(others[0]), r.declarer(others[1]), broker.QueueDeclare{Name: "q", Durable: true, AutoDelete: true}
 	b.create(q)
-	client := &heldBack{listener: &listener{Sink: &mandatoryAnswers{}}, sentAt: 1 << 62}
+	client := &heldBack{listener: &listener{lateSink: lateSink{Sink: &mandatoryAnswers{}}}, sentAt: 1 << 62}
 	ch := call(r, away.node, func(done func(*broker.Channel, error)) { done(away.conn.OpenChannel(client), nil) })
 	away.must(func(done func(*amqp.Error)) {
 		ch.Consume(broker.Consume{Queue: "q", Tag: "c"}, func(_ string, err *amqp.Error) { done(err) })

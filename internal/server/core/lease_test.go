@@ -10,7 +10,7 @@ import (
 
 // listener consumes from the queue "q", and acks nothing.
 type listener struct {
-	broker.Sink
+	lateSink
 	of             *declarer
 	got, cancelled int
 	failed         *amqp.Error

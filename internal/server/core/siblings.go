@@ -10,7 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/verdict"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/frontend/quota"
 )
 
 // ErrCellRetired stops a further cell that the cluster has let go, and that holds nothing. The caller deletes its directory.
@@ -22,7 +22,7 @@ type Siblings struct {
 	company, reach atomic.Uint64
 	// revoked is meta.Access.Revoked, as known to the last cell that had company.
 	revoked    atomic.Uint64
-	unreported broker.Unreported
+	unreported quota.Unreported
 	ledger     room.Ledger
 	// diskBytes counts what all cells have read and written.
 	diskBytes atomic.Uint64

@@ -11,7 +11,7 @@ import (
 
 // declarer is a connection that only declares.
 type declarer struct {
-	broker.Sink
+	lateSink
 	r       *rig
 	node    *machine
 	conn    *broker.Conn
@@ -106,3 +106,17 @@ func TestADeclareDeletesNoQueueOfANodeThatIsMerelySilent(t *testing.T) {
 		})
 	}
 }
+
+// A lateSink hands what a channel says to a Sink that is chosen after the channel has opened.
+type lateSink struct {
+	broker.BaseSink
+	Sink broker.Sink
+}
+
+func (s *lateSink) Published(tag uint64, bytes int, saved bool) { s.Sink.Published(tag, bytes, saved) }
+func (s *lateSink) Blocked(reason string)                       { s.Sink.Blocked(reason) }
+func (s *lateSink) Returned(m amqp.Message)                     { s.Sink.Returned(m) }
+func (s *lateSink) Deliver(d broker.Delivery)                   { s.Sink.Deliver(d) }
+func (s *lateSink) Cancelled(tag string)                        { s.Sink.Cancelled(tag) }
+func (s *lateSink) Ping(answered func())                        { s.Sink.Ping(answered) }
+func (s *lateSink) Failed(err *amqp.Error)                      { s.Sink.Failed(err) }

@@ -197,6 +197,7 @@ func (c *Channel) DisposeOfAll(queue string, o broker.Outcome) {
 
 // sink is the broker.Sink of a channel that publishes one message at a time, and does not consume.
 type sink struct {
+	broker.BaseSink
 	request      context.Context // that of the last operation
 	closeChannel func()
 
@@ -215,7 +216,7 @@ func (s *sink) Published(_ uint64, _ int, saved bool) {
 	s.published(!s.returned, s.refusal)
 }
 
-// GaveUp implements broker.Mourner.
+// GaveUp implements broker.Sink.
 func (s *sink) GaveUp() {
 	s.refusal = cmp.Or(s.refusal, amqp.Errorf(amqp.InternalError, "the message is not known to be saved: a queue or the metadata did not answer, or had no room"))
 }
@@ -223,13 +224,11 @@ func (s *sink) GaveUp() {
 func (s *sink) Returned(amqp.Message)  { s.returned = true }
 func (s *sink) Failed(err *amqp.Error) { s.refusal = err }
 func (s *sink) Blocked(reason string)  { s.heldFor.Store(reason) }
-func (*sink) Deliver(broker.Delivery)  {}
-func (*sink) Cancelled(string)         {}
 
-// MarkInput implements broker.Lagger. It is the node that holds the messages, so no consumer timeout may count an attempt.
+// MarkInput implements broker.Sink. It is the node that holds the messages, so no consumer timeout may count an attempt.
 func (*sink) MarkInput() func() bool { return func() bool { return false } }
 
-// HasGone implements broker.Deserter. It asks the kernel, since the server sees a hang-up late after a pause, and never behind unread bytes.
+// HasGone implements broker.Sink. It asks the kernel, since the server sees a hang-up late after a pause, and never behind unread bytes.
 func (s *sink) HasGone() bool { return web.Wanted(s.request) != nil }
 
 // Ping cannot reach the client, which gets no byte before its answer. So it leaves the rest to whoever reads OwesPing.

@@ -4,17 +4,17 @@ import (
 	"context"
 
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/frontend/courier"
 )
 
 // Restore is broker.Broker.Restore. A queue that does not answer in time has taken nothing that is known.
-func (b Broker) Restore(ctx context.Context, r *broker.Restoration) (broker.Restored, error) {
+func (b Broker) Restore(ctx context.Context, r *courier.Restoration) (courier.Restored, error) {
 	if b.Broker == nil {
-		return broker.Restored{}, meta.Errorf(meta.Refused, "this node cannot restore messages")
+		return courier.Restored{}, meta.Errorf(meta.Refused, "this node cannot restore messages")
 	}
-	answer, err := await(ctx, b.Loop, func(done func(broker.Restored, error)) {
+	answer, err := await(ctx, b.Loop, func(done func(courier.Restored, error)) {
 		if b.CutOff != nil && b.CutOff() {
-			done(broker.Restored{}, errCutOff)
+			done(courier.Restored{}, errCutOff)
 			return
 		}
 		b.Broker.Restore(r, done)

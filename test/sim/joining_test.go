@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,7 +75,7 @@ type withholder struct {
 	frames [][]byte
 }
 
-func (w *withholder) Receive(frame []byte) { w.frames = append(w.frames, frame) }
+func (w *withholder) Receive(frame []byte) { w.frames = append(w.frames, slices.Clone(frame)) }
 
 // The same, but the last frames of the voter's lost run reach the newcomer only once it is a member.
 func TestALateFrameOfALostRunCostsAVoterNoFiles(t *testing.T) {

@@ -160,6 +160,7 @@ func (g *group) Leader() ident.Node    { return g.node.mesh.Self() }
 func (g *group) Poke()                 {}
 func (g *group) Hasten(bool)           {}
 
+func (g *group) Peek(index uint64) ([]byte, bool)                    { return g.Cached(index) }
 func (g *group) Cached(index uint64) ([]byte, bool)                  { return g.log[index-1], true }
 func (g *group) Fetch([]uint64, int, func(data [][]byte, err error)) { panic("all is cached") }
 

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"github.com/drover-mq/drover/internal/base/wire"
 	"io"
 	"log/slog"
 	"net"
@@ -38,7 +39,13 @@ type peer struct {
 func (p *peer) Receive(frames [][]byte, done func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.frames = append(p.frames, frames...); p.holding {
+	for _, frame := range frames {
+		if len(frame) <= wire.LentBytesMax {
+			frame = bytes.Clone(frame[:cap(frame)])[:len(frame):cap(frame)]
+		}
+		p.frames = append(p.frames, frame)
+	}
+	if p.holding {
 		p.held = append(p.held, done)
 	} else {
 		done()

@@ -34,21 +34,30 @@ type bodies struct {
 
 func (b *bodies) drop() { b.indexes, b.entries, b.cold, b.gathered = nil, nil, coldRead{}, nil }
 
-// payload returns a message's bytes if they are in memory.
-func (l *leader) payload(b *bodies, m *queue.Message) ([]byte, bool) {
+// lentEntryBytesMax is the size of an entry up to which its payloads are copied out of the log's cache, which can then reuse its buffers.
+const lentEntryBytesMax = 16 << 10
+
+// payload returns a message's bytes if they are in memory. If they are only lent, they are valid until the loop's next event.
+func (l *leader) payload(b *bodies, m *queue.Message) (data []byte, isLent, ok bool) {
 	if data, ok := b.gathered[m.Piece()]; ok {
-		return data, true
+		return data, false, true
 	}
 	if e, spilled := m.Cold(); spilled {
-		return l.coldPayload(b, e)
+		data, ok = l.coldPayload(b, e)
+		return data, false, ok
 	}
-	if i, ok := slices.BinarySearch(b.indexes, m.Index()); ok {
-		return m.Payload(b.entries[i])
+	var entry []byte
+	if i, isFetched := slices.BinarySearch(b.indexes, m.Index()); isFetched {
+		entry = b.entries[i]
+	} else if entry, isLent = l.group.Peek(m.Index()); !isLent {
+		return nil, false, false
 	}
-	if entry, ok := l.group.Cached(m.Index()); ok {
-		return m.Payload(entry)
+	if isLent && len(entry) > lentEntryBytesMax {
+		entry, _ = l.group.Cached(m.Index())
+		isLent = false
 	}
-	return nil, false
+	data, ok = m.Payload(entry)
+	return data, isLent, ok
 }
 
 // fetch reads the payloads of the first few of some messages, and calls then
@@ -98,7 +107,7 @@ func (l *leader) gather(b *bodies, messages iter.Seq[*queue.Message], finish fun
 	bytes := 0
 	b.drop()
 	for m := range messages {
-		if _, atHand := l.payload(b, m); !atHand {
+		if _, _, atHand := l.payload(b, m); !atHand {
 			pieces, bytes = append(pieces, m.Piece()), bytes+int(m.Length)
 		}
 		if bytes >= fetchBytes {

@@ -1,6 +1,7 @@
 package queuehost
 
 import (
+	"bytes"
 	"iter"
 	"time"
 
@@ -58,7 +59,13 @@ func (t *letters) StepSoon()           { t.leader.stepSoon() }
 
 func (t *letters) StepBy(at time.Duration) { t.leader.wakeBy(at) }
 
-func (t *letters) Payload(m *queue.Message) ([]byte, bool) { return t.leader.payload(&t.bodies, m) }
+func (t *letters) Payload(m *queue.Message) ([]byte, bool) {
+	data, isLent, ok := t.leader.payload(&t.bodies, m)
+	if isLent {
+		data = bytes.Clone(data)
+	}
+	return data, ok
+}
 
 func (t *letters) Fetch(messages iter.Seq[*queue.Message], areScattered bool) {
 	t.bodies.areScattered = areScattered

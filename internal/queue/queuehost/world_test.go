@@ -248,6 +248,8 @@ func (n *node) Propose(data []byte) error {
 	return nil
 }
 
+func (n *node) Peek(index uint64) ([]byte, bool) { return n.Cached(index) }
+
 func (n *node) Cached(index uint64) ([]byte, bool) {
 	return n.w.log[index-1], int(index)+4 > n.applied
 }

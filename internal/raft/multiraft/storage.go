@@ -17,10 +17,7 @@ func (s storage) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 	return s.g.readEntries(lo, hi, maxBytes)
 }
 
-func (s storage) Cached(index uint64) bool {
-	_, cached := s.g.stream.Cached(index)
-	return cached
-}
+func (s storage) Peek(index uint64) (raftpb.Entry, bool) { return s.g.stream.Peek(index) }
 
 func (s storage) Term(i uint64) (uint64, error) { return s.g.stream.Term(i) }
 func (s storage) FirstIndex() (uint64, error)   { return s.g.stream.FirstIndex(), nil }

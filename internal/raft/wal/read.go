@@ -125,8 +125,8 @@ func (s *Stream) soundPrefix(list []wanted) ([]wanted, error) {
 }
 
 func (w *wanted) entry() raftpb.Entry {
-	r, _ := decodeRecord(w.raw)
-	return raftpb.Entry{Index: r.index, Term: r.term, Type: r.entryType, Data: r.payload}
+	e, _ := entryOf(w.raw)
+	return e
 }
 
 // ReadEntries is Entries of raft.Storage. It blocks to read what is not cached, so it is not for the
@@ -216,12 +216,26 @@ func (s *Stream) Cached(index uint64) ([]byte, bool) {
 	if at == nil {
 		return nil, false
 	}
-	raw := s.log.cache.record(*at)
+	e, ok := entryOf(s.log.cache.record(*at))
+	return e.Data, ok
+}
+
+// Peek is Cached for a caller that is done with the data before the loop's next event. That lets the log use
+// its buffer again. An entry from below the Raft log may have no term.
+func (s *Stream) Peek(index uint64) (raftpb.Entry, bool) {
+	at := s.retained(index)
+	if at == nil {
+		return raftpb.Entry{}, false
+	}
+	return entryOf(s.log.cache.peek(*at))
+}
+
+func entryOf(raw []byte) (raftpb.Entry, bool) {
 	if raw == nil {
-		return nil, false
+		return raftpb.Entry{}, false
 	}
 	r, ok := decodeRecord(raw)
-	return r.payload, ok && !r.isHole()
+	return raftpb.Entry{Index: r.index, Term: r.term, Type: r.entryType, Data: r.payload}, ok && !r.isHole()
 }
 
 // Fetch reads, off the loop, the data of as many of indexes as fit in maxBytes,

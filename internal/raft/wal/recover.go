@@ -467,7 +467,7 @@ func (r *recovery) settle() {
 	}
 	r.rewriteLast()
 	for _, b := range r.unlisted {
-		l.cataloguer.add(b.segment, b.offset, b.data)
+		l.cataloguer.add(b)
 	}
 	if l.head().suspect {
 		l.roll() // Batches that could not be read now must not turn up after later ones.

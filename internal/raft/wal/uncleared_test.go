@@ -25,3 +25,21 @@ func TestOldMemoryDoesNotReachTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestAChunkIsUsedAgainUnlessItWasGivenAway(t *testing.T) {
+	r := newRig(t, 1, Options{CacheBytes: 64 << 10})
+	s, want := found(r.log, 1), body("first", 100)
+	peeked, _ := s.Peek(commit(s, want))
+	r.settle()
+	if bytes.Equal(peeked.Data, want) {
+		t.Error("a buffer that was only peeked at has not been returned")
+	}
+	kept, _ := s.Cached(commit(s, want))
+	for range 2000 {
+		commit(s, body("later", 200))
+		r.sync()
+	}
+	if r.settle(); !bytes.Equal(kept, want) {
+		t.Errorf("data that was given away has become %q", kept)
+	}
+}

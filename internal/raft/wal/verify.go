@@ -70,7 +70,7 @@ func (v *verification) run(maxBytes int) {
 	}
 	_, v.fault = s.readBatches(nil, c.offset, maxBytes, v.end, func(batch []byte) {
 		if _, listed := c.listing[c.offset]; !listed && c.offset < c.catalogued {
-			v.unlisted = append(v.unlisted, synced{s, c.offset, batch})
+			v.unlisted = append(v.unlisted, synced{segment: s, offset: c.offset, data: batch})
 		}
 		c.offset, v.bytes = c.offset+len(batch), v.bytes+len(batch)
 	})
@@ -122,6 +122,6 @@ func (l *Log) verified(v *verification) {
 		l.readFault(corrupt("the catalog of segment %d is damaged or missing", s.number))
 	}
 	for _, b := range v.unlisted {
-		l.cataloguer.add(s, b.offset, b.data)
+		l.cataloguer.add(b)
 	}
 }

@@ -22,8 +22,10 @@ const (
 	// A node is busy if it allocates busyBytes in a hugePeriod.
 	hugePeriod = 2 * time.Second
 	busyBytes  = 4 << 20
-	// To join a page stops the threads that use it for about joinTimeMin, so each is followed by a pause.
+	// To join a page stops the threads that use it for over joinTimeMin, so each is followed by a pause. One that takes joinTimeMax
+	// is the last of its period. That happens where a virtual machine's host has yet to supply the memory.
 	joinTimeMin = 50 * time.Microsecond
+	joinTimeMax = 3 * time.Millisecond
 	joinPauses  = 8
 )
 
@@ -60,11 +62,12 @@ func joinResidentPages(ctx context.Context) {
 		}
 		began := time.Now()
 		_, _, errno := unix.Syscall(unix.SYS_MADVISE, page, hugePageBytes, unix.MADV_COLLAPSE)
-		if errno != 0 && errno != unix.EAGAIN || ctx.Err() != nil {
+		took := time.Since(began)
+		if errno != 0 && errno != unix.EAGAIN || took > joinTimeMax || ctx.Err() != nil {
 			return
 		}
-		if took := time.Since(began); took > joinTimeMin {
-			time.Sleep(min(joinPauses*took, time.Second))
+		if took > joinTimeMin {
+			time.Sleep(joinPauses * took)
 		}
 	}
 }

@@ -66,11 +66,12 @@ func (n network) sendToSibling(cell ident.Cell, addr string, frame []byte, splic
 		}
 		return
 	}
-	whole, waiting := wire.AppendSpliced(make([]byte, 0, size), frame, splices), &to.siblingLinks[n.cell].waitingBytes
+	whole, waiting := wire.AppendSpliced(wire.FrameBuffer(size), frame, splices), &to.siblingLinks[n.cell].waitingBytes
 	waiting.Add(int64(size))
 	to.loop.Post(func() {
 		waiting.Add(-int64(size))
 		to.core.Mesh.Receive(whole)
+		wire.ReturnFrame(whole)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/wire"
 )
 
 var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -18,8 +19,9 @@ type World struct {
 	rand   *rand.Rand
 }
 
-// NewWorld returns a world without loops.
+// NewWorld returns a world without loops. From then on the process poisons the buffers that it reuses.
 func NewWorld(seed uint64) *World {
+	wire.PoisonReturned()
 	return &World{now: time.Millisecond, rand: rand.New(rand.NewPCG(seed, 0))}
 }
 

@@ -94,7 +94,7 @@ func (p *Port) Send(addr string, lane transport.Lane, frame []byte, splices []wi
 	if p.closed || n.NoRelays && peer.IsRelayed(frame) || n.Lose != nil && n.Lose(p.addr, addr) {
 		return
 	}
-	frame = wire.AppendSpliced(make([]byte, 0, len(frame)+wire.SplicedBytes(splices)), frame, splices)
+	frame = wire.AppendSpliced(wire.FrameBuffer(len(frame)+wire.SplicedBytes(splices)), frame, splices)
 	splices = slices.Clone(splices)
 	r := route{p.addr, addr, lane}
 	p.sentBy = max(p.sentBy, n.world.Now())
@@ -111,7 +111,10 @@ func (p *Port) Send(addr string, lane transport.Lane, frame []byte, splices []wi
 	}
 	n.world.After(flight, func() {
 		checkUnchanged(frame, splices)
-		receive := func(r Receiver) { r.Receive(frame) }
+		receive := func(r Receiver) {
+			r.Receive(frame)
+			wire.ReturnFrame(frame)
+		}
 		if lane == transport.Blocks {
 			receive = throughPool(frame, splices[0].Data)
 		}

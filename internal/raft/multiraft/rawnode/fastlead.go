@@ -43,6 +43,7 @@ func (f *fastPath) peer(id uint64) *peer {
 // takeOffice begins a term that this node has won, with an empty entry.
 func (f *fastPath) takeOffice() {
 	f.become(raft.StateLeader, f.status.Term)
+	f.borrowed = 0 // What a leader sends may be read at any time, so those buffers are left to the collector.
 	self := f.peer(f.id)
 	f.status.Lead, self.match, self.probing = f.id, f.last(), false
 	f.propose(raftpb.Entry{})

@@ -27,7 +27,13 @@ type testLog struct {
 	evicted uint64
 }
 
-func (l *testLog) Cached(index uint64) bool { return index > l.evicted }
+func (l *testLog) Peek(index uint64) (raftpb.Entry, bool) {
+	entries, err := l.Entries(index, index+1, 0)
+	if err != nil || index <= l.evicted {
+		return raftpb.Entry{}, false
+	}
+	return entries[0], true
+}
 
 // twin is one replica twice. One node never sleeps, and the other does whenever it can. Both get the same inputs.
 type twin struct {
@@ -53,6 +59,7 @@ type twins struct {
 }
 
 func newTwins(t *testing.T, seed uint64, voters int) *twins {
+	wire.PoisonReturned()
 	g := &twins{T: t, seed: seed, random: rand.New(rand.NewPCG(seed, 1)), fast: map[raftpb.MessageType]int{}, replays: map[raft.StateType]int{}}
 	for range voters {
 		g.create(member.Initial([]ident.Node{1, 2, 3, 4, 5}[:voters]), 1, 1)
@@ -69,7 +76,7 @@ func (g *twins) create(c member.Config, index, term uint64) *twin {
 }
 
 func (w *twin) restart() {
-	c := Config{ID: ident.Replica(w.id), Log: w.log, HardState: w.hard, Applied: w.applied, Electorate: w.config, Logger: slog.New(slog.DiscardHandler)}
+	c := Config{ID: ident.Replica(w.id), Log: w.log, HardState: w.hard, Applied: w.applied, Electorate: w.config, Logger: slog.New(slog.DiscardHandler), LendsData: true}
 	w.awake, w.drowsy, w.unsynced = New(c), New(c), nil
 	w.awake.Wake()
 }
@@ -110,7 +117,20 @@ func (g *twins) do(w *twin, input func(*Node)) {
 
 func (g *twins) step(m raftpb.Message) {
 	if int(m.To) <= len(g.all) {
-		g.do(g.all[m.To-1], func(n *Node) { n.Step(essence([]raftpb.Message{m})[0]) })
+		g.do(g.all[m.To-1], func(n *Node) { lend(n, essence([]raftpb.Message{m})[0]) })
+	}
+}
+
+// lend gives a node a message, and then overwrites the data of an append.
+func lend(n *Node, m raftpb.Message) {
+	if m.Type != raftpb.MsgApp || len(m.Entries) == 0 {
+		n.Step(m)
+		return
+	}
+	lent := slices.Clone(m.Entries)
+	n.StepLent(m)
+	for _, e := range lent {
+		clear(e.Data)
 	}
 }
 
@@ -124,6 +144,9 @@ func essence(messages []raftpb.Message) (copies []raftpb.Message) {
 			m.Term, m.Vote, m.Commit = 0, 0, 0
 		}
 		m.Entries, m.Responses = append([]raftpb.Entry(nil), m.Entries...), essence(m.Responses)
+		for i := range m.Entries {
+			m.Entries[i].Data = slices.Clone(m.Entries[i].Data)
+		}
 		copies = append(copies, m)
 	}
 	return copies
@@ -264,7 +287,7 @@ func (g *twins) govern(w *twin) {
 			}
 		})
 	case 4, 5:
-		data := fmt.Appendf(make([]byte, g.random.IntN(2)*g.random.IntN(entryBytesMax>>(6*min(g.random.IntN(16), 1)))), "%d", g.random.Int())
+		data := fmt.Appendf(make([]byte, g.random.IntN(2)*g.random.IntN(entryBytesMax>>(8*min(g.random.IntN(64), 1)))), "%d", g.random.Int())
 		g.propose(w, func(n *Node) error { return n.Propose(data) })
 	default:
 		last, _ := w.log.LastIndex()

@@ -1,8 +1,6 @@
 package rawnode
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -15,7 +13,7 @@ func (f *fastPath) shorten() {
 	}
 	s := &f.status
 	f.baseTerm = f.term(base)
-	f.entries = slices.Delete(f.entries, 0, int(base-f.base))
+	f.drop(int(base - f.base))
 	f.base, f.entryBytes, f.inputs, f.stored = base, dataBytes(f.entries), f.inputs[:0], 0
 	f.rest, f.probed = *s, f.probed[:0]
 	f.rest.Commit, f.rest.Applied = base, base

@@ -47,7 +47,7 @@ func newFastPath() *fastPath {
 }
 
 func (f *fastPath) recycle() {
-	clear(f.entries)
+	f.drop(len(f.entries))
 	clear(f.electorates)
 	*f = fastPath{peers: f.peers[:0], tape: tape{inputs: f.inputs[:0], electorates: f.electorates[:0], entries: f.entries[:0]}}
 	sparePaths.Put(f)

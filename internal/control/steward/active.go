@@ -16,8 +16,17 @@ func (s *Steward) stirred(id ident.Group) { s.enlist(s.group(id)) }
 
 func (s *Steward) enlist(w *group) {
 	if w.active = true; !w.listed {
-		w.listed, s.active = true, append(s.active, w)
+		w.listed, w.place, s.active = true, int32(len(s.active)), append(s.active, w)
 	}
+}
+
+func (s *Steward) delistIfInactive(w *group) {
+	if w.active || !w.listed {
+		return
+	}
+	last := len(s.active) - 1
+	s.active[w.place], s.active[last].place = s.active[last], w.place
+	w.listed, s.active = false, slices.Delete(s.active, last, last+1)
 }
 
 // isIdle reports whether the walks would find nothing until the group is enlisted again.
@@ -33,17 +42,14 @@ func (w *group) isIdle(g *multiraft.Replica) bool {
 
 // eachActive calls f for each active group, over several turns if there are many, and then done unless that is nil.
 func (s *Steward) eachActive(f func(*group, *multiraft.Replica), done func()) {
-	s.active = slices.DeleteFunc(s.active, func(w *group) bool {
-		w.listed = w.active
-		return !w.listed
-	})
 	loop.InParts(s.loop, slices.Clone(s.active), func(part []*group, last bool) {
 		for _, w := range part {
-			if g := s.host.Replica(w.id); g != nil && g.Leading() && s.groups[w.id] == w {
+			if g := s.host.Replica(w.id); w.active && g != nil && g.Leading() && s.groups[w.id] == w {
 				f(w, g)
 			} else {
 				w.active = false
 			}
+			s.delistIfInactive(w)
 		}
 		if last && done != nil {
 			done()

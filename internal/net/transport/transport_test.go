@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"github.com/drover-mq/drover/internal/base/wire"
 	"io"
 	"log/slog"
 	"net"

@@ -88,6 +88,8 @@ type Loop struct {
 	FeignedLag time.Duration
 	// AfterTurn, if set, may look at what each turn has left behind.
 	AfterTurn func()
+	// Around, if set, calls each function that the loop is given from then on, so that it can measure it.
+	Around func(f func())
 
 	world          *World
 	turn           loop.Turn
@@ -148,7 +150,7 @@ func (l *Loop) Waited() time.Duration {
 // Post implements loop.Loop.
 func (l *Loop) Post(f func()) {
 	if !l.killed {
-		l.inbox = append(l.inbox, event{f, l.world.now})
+		l.inbox = append(l.inbox, event{l.wrap(f), l.world.now})
 		l.wakeIn(time.Microsecond)
 	}
 }
@@ -158,13 +160,13 @@ func (l *Loop) Do(f func()) { l.Post(f) }
 
 // Defer implements loop.Loop.
 func (l *Loop) Defer(f func()) {
-	l.turn.Defer(f)
+	l.turn.Defer(l.wrap(f))
 	l.needTurn()
 }
 
 // Finally implements loop.Loop.
 func (l *Loop) Finally(f func()) {
-	l.turn.Finally(f)
+	l.turn.Finally(l.wrap(f))
 	l.needTurn()
 }
 
@@ -172,7 +174,7 @@ func (l *Loop) Finally(f func()) {
 func (l *Loop) After(d time.Duration, f func()) *loop.Timer {
 	d = max(d, time.Microsecond)
 	l.wakeIn(l.Clock.worldSpan(d))
-	return l.timers.Add(l.Now()+d, f)
+	return l.timers.Add(l.Now()+d, l.wrap(f))
 }
 
 // Reset implements loop.Loop.
@@ -202,6 +204,13 @@ func (l *Loop) Go(work, done func()) {
 			l.Post(done)
 		}
 	})
+}
+
+func (l *Loop) wrap(f func()) func() {
+	if l.Around == nil {
+		return f
+	}
+	return func() { l.Around(f) }
 }
 
 // InTurn reports whether the caller runs on the loop.

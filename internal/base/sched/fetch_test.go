@@ -123,3 +123,31 @@ func TestHousekeepingGivesWayToFetchesThatThePoolHoldsBack(t *testing.T) {
 		t.Errorf("its rate is %v, and its floor %v", rate, floor)
 	}
 }
+
+func TestFetchesStartEvenlyAndNotInWaves(t *testing.T) {
+	f := newFetchingFleet(Balanced, 4, 2000)
+	w := f.moves[1]
+	w.class, w.left = Drain, endless
+	w.Wake()
+	f.RunFor(2 * time.Second)
+	before, most := w.done, 0
+	for range 500 {
+		had := w.done
+		f.RunFor(2 * time.Millisecond)
+		most = max(most, w.done-had)
+	}
+	if mean := (w.done - before) / 500; mean < 2 || most > 3*mean {
+		t.Errorf("%d began in 2 ms, against a mean of %d", most, mean)
+	}
+}
+
+func TestANodeWithoutClientsFetchesAtThePoolsRateWithinHalfASecond(t *testing.T) {
+	f := newFetchingFleet(Balanced, 4, 100_000)
+	w := f.moves[1]
+	w.n.delay, w.class, w.left = steady(0), Drain, endless
+	w.Wake()
+	f.RunFor(600 * time.Millisecond)
+	if rate := w.rateOver(100 * time.Millisecond); rate < Balanced.terms().most/2 {
+		t.Errorf("it fetches at %v", rate)
+	}
+}

@@ -37,7 +37,8 @@ type level struct {
 
 	// shared is the part by which the whole cluster's clients are slowed, while this node fetches. The pool
 	// answers for that, and the level only for what this node's clients meet beyond it.
-	shared float64
+	shared     float64
+	isFetching bool
 
 	seen     Delays
 	usual    time.Duration // zero until known
@@ -68,6 +69,8 @@ func (l *level) review(t terms, total Delays, elapsed time.Duration) {
 		l.reset(t)
 	case mean > expected+margin:
 		l.rate = max(l.rate*0.75, levelMin)
+	case mean == 0 && wanted && l.isFetching:
+		l.rate = t.most // It leads no queue that is in use, so only the pool can tell what clients bear.
 	case mean <= expected+margin/2 && wanted:
 		l.rate = min(l.rate*1.25, t.most)
 	}

@@ -214,8 +214,9 @@ func (sh *share) review() {
 				f.follow(own.Claims[k], sum.Claims[k], sum.slowdown())
 			}
 		}
-		if sh.scheduler.level.shared = 0; backlogs[fetches] > 0 {
-			sh.scheduler.level.shared = sum.slowdown()
+		level := &sh.scheduler.level
+		if level.shared, level.isFetching = 0, backlogs[fetches] > 0; level.isFetching {
+			level.shared = sum.slowdown()
 		}
 	})
 }

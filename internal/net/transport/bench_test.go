@@ -3,16 +3,23 @@ package transport
 import (
 	"fmt"
 	"runtime"
+	"sync"
 	"testing"
+
+	"github.com/drover-mq/drover/internal/base/wire"
 )
 
 // counter signals when it has received a given number of frames.
 type counter struct {
+	mu         sync.Mutex // for blocks, which come on two connections
 	got, every int
 	arrived    chan struct{}
 }
 
-func (c *counter) ReceivePooled(frame, _ []byte, done func()) {
+func (c *counter) ReceivePooled(frame, buffer []byte, done func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer wire.Return(buffer)
 	c.Receive([][]byte{frame}, done)
 }
 

@@ -61,3 +61,18 @@ func TestBlocksThatWaitHoldUpNoOtherLane(t *testing.T) {
 	to.resume()
 	to.awaitFrames(t, frames+1)
 }
+
+// BenchmarkBlocks times frames of 512 KiB, eight at a time. With -cpu 1 that is the CPU cost of both ends.
+func BenchmarkBlocks(b *testing.B) {
+	const burst, size = 8, 512 << 10
+	sink := &counter{every: burst, arrived: make(chan struct{}, 1)}
+	from, to := start(b), start(b, func(o *Options, _ *limits) { o.Handler = sink })
+	b.SetBytes(burst * size)
+	b.ReportAllocs()
+	for b.Loop() {
+		for range burst {
+			from.SendSpliced(to.Addr(), Blocks, []byte{0}, []wire.Splice{{At: 1, Data: wire.Borrow(size)}})
+		}
+		<-sink.arrived
+	}
+}

@@ -39,7 +39,7 @@ type shelver struct {
 }
 
 func newShelver(s *Steward, boardAfter time.Duration) *shelver {
-	sh := &shelver{steward: s, boardAfter: cmp.Or(boardAfter, -1), awake: map[ident.Group][]*group{}}
+	sh := &shelver{steward: s, boardAfter: cmp.Or(boardAfter, DefaultBoardAfter), awake: map[ident.Group][]*group{}}
 	if sh.boardAfter > 0 {
 		loop.Every(s.loop, sh.boardAfter/2, sh.beginPass)
 	}

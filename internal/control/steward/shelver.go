@@ -78,7 +78,7 @@ func (sh *shelver) continuePass() {
 	s := sh.steward
 	for work := 0; len(sh.line) > 0 && work < boardBurst; {
 		placement := sh.line[0]
-		candidates, hasMore := sh.candidates(placement, sh.boardAfter, 2*boardBurst), false
+		candidates, hasMore := sh.candidates(placement, sh.isDue), false
 		work += 1 + len(sh.awake[placement])/32
 		for _, kind := range sh.kinds(placement, candidates) {
 			if work >= boardBurst {
@@ -86,7 +86,7 @@ func (sh *shelver) continuePass() {
 				break
 			}
 			if formed := sh.form(kind, candidates); formed.shelf != nil {
-				work, hasMore = work+formed.work(), hasMore || formed.boarded == boardBurst
+				work, hasMore = work+formed.work(), hasMore || len(candidates) == boardBurst
 			}
 		}
 		if !hasMore {
@@ -114,9 +114,9 @@ func (k kind) is(tag seat.Tag, g *multiraft.Replica) bool {
 	return k.tag == tag && multiraft.Alike(k.like, g)
 }
 
-// candidates returns up to most of a placement group's queues, and forgets those that this node no longer leads awake.
-func (sh *shelver) candidates(placement ident.Group, idleFor time.Duration, most int) (found []candidate) {
-	s, isOn := sh.steward, sh.isOn()
+// candidates returns up to boardBurst of a placement group's queues that pass a test, and forgets those that this node no longer leads awake.
+func (sh *shelver) candidates(placement ident.Group, passes func(*group, *multiraft.Replica) bool) (found []candidate) {
+	s := sh.steward
 	sh.awake[placement] = slices.DeleteFunc(sh.awake[placement], func(w *group) bool {
 		g := s.host.Replica(w.id)
 		if w.awakeIn != placement {
@@ -126,7 +126,7 @@ func (sh *shelver) candidates(placement ident.Group, idleFor time.Duration, most
 			w.awakeIn = 0
 			return true
 		}
-		if isOn && len(found) < most && sh.mayBoard(w, g, idleFor) {
+		if len(found) < boardBurst && passes(w, g) {
 			found = append(found, candidate{w, g})
 		}
 		return false
@@ -137,9 +137,22 @@ func (sh *shelver) candidates(placement ident.Group, idleFor time.Duration, most
 	return found
 }
 
-func (sh *shelver) mayBoard(w *group, g *multiraft.Replica, idleFor time.Duration) bool {
+// isDue is a pass's test. A queue that stays idle and cannot board is asked ever more rarely, since the question has a price.
+func (sh *shelver) isDue(w *group, g *multiraft.Replica) bool {
+	now, idleFor := sh.steward.loop.Now(), multiraft.IdleFor(g)
+	if !sh.isOn() || idleFor < sh.boardAfter || now < w.boardsAt {
+		return false
+	}
+	may := sh.mayBoard(w, g)
+	if w.isTooLarge = false; !may {
+		w.boardsAt = now + min(idleFor/4, retryFactor*sh.boardAfter)
+	}
+	return may
+}
+
+func (sh *shelver) mayBoard(w *group, g *multiraft.Replica) bool {
 	s, q := sh.steward, w.record
-	if w.admitted || s.loop.Now() < w.boardsAt || !needsNoMachine(q) || !multiraft.MayBoard(g, idleFor) {
+	if w.admitted || !needsNoMachine(q) || !multiraft.MayBoard(g) {
 		return false
 	}
 	return s.queues.Outrun(w.id, q.Revision, q.Settings) == 0 && !s.queues.Lags(w.id, q.SettingsSince.Latest()) && !s.queues.IsUnattended(w.id, false)
@@ -177,7 +190,7 @@ func (sh *shelver) form(k kind, candidates []candidate) (f formed) {
 	s := sh.steward
 	var copies []*multiraft.Replica
 	for _, c := range candidates {
-		if len(copies) < boardBurst && s.host.Replica(c.id) == c.copy && k.is(tagOf(c.record), c.copy) && multiraft.MayBoard(c.copy, 0) {
+		if s.host.Replica(c.id) == c.copy && k.is(tagOf(c.record), c.copy) {
 			copies = append(copies, c.copy)
 		}
 	}
@@ -194,7 +207,7 @@ func (sh *shelver) form(k kind, candidates []candidate) (f formed) {
 		if s.IsAboard(g.GroupID()) {
 			f.boarded++
 		} else if w := s.groups[g.GroupID()]; w != nil {
-			w.boardsAt = s.loop.Now() + retryFactor*sh.boardAfter
+			w.boardsAt, w.isTooLarge = s.loop.Now()+retryFactor*sh.boardAfter, true
 		}
 	}
 	return f
@@ -220,31 +233,32 @@ func (sh *shelver) merging(k kind, boarding int) (merging []*multiraft.Shelf) {
 	})
 }
 
-// gather is for a group whose move is about to begin. It returns the group that is to move in its
-// place, which is a new shelf if there are idle queues that can go with it, and the work that this took.
-func (sh *shelver) gather(w *group) (mover *group, work int) {
+// mayBoardToMove reports whether a queue that is to move could board a shelf for that.
+func (sh *shelver) mayBoardToMove(w *group, g *multiraft.Replica) bool {
+	return sh.isOn() && !w.isTooLarge && multiraft.IdleFor(g) >= sh.boardAfter/moveShare && sh.mayBoard(w, g)
+}
+
+// gather is for an idle group whose move is about to begin. It returns the shelf that is to move for it, which is a
+// new one if other idle queues can go with it, and how many queues have boarded. It returns nil if the group is on none.
+func (sh *shelver) gather(w *group) (*multiraft.Shelf, int) {
 	s := sh.steward
-	g, idleFor := s.host.Replica(w.id), sh.boardAfter/moveShare
-	if !sh.isOn() || g == nil || !w.record.IsGrouped() {
-		return w, 0
+	g, f := s.host.Replica(w.id), formed{}
+	if g == nil || !w.record.IsGrouped() {
+		return s.shelves.Get(w.id), 0
 	}
 	var candidates []candidate
-	if !w.id.IsShelf() {
-		if !sh.mayBoard(w, g, idleFor) {
-			return w, 0
-		}
+	if sh.mayBoardToMove(w, g) {
 		candidates = append(candidates, candidate{w, g})
 	}
-	others := slices.DeleteFunc(sh.candidates(w.record.Shared.Group, idleFor, 2*boardBurst), func(c candidate) bool { return c.group == w })
-	if len(candidates)+len(others) == 0 {
-		return w, 0
+	k := kind{tagOf(w.record), g}
+	candidates = append(candidates, sh.candidates(k.tag.Placement, func(o *group, g *multiraft.Replica) bool {
+		return o != w && k.is(tagOf(o.record), g) && sh.mayBoardToMove(o, g)
+	})...)
+	if len(candidates) > 0 {
+		f = sh.form(k, candidates)
 	}
-	f := sh.form(kind{tagOf(w.record), g}, append(candidates, others...))
-	switch {
-	case f.shelf == nil:
-		return w, 0
-	case s.host.Replica(w.id) == g:
-		return w, f.work() // The new shelf waits for a turn of its own.
+	if s.host.Replica(w.id) == g { // Any new shelf waits for a turn of its own.
+		return s.shelves.Get(w.id), f.boarded
 	}
-	return s.group(f.shelf.GroupID()), f.work()
+	return f.shelf, f.boarded
 }

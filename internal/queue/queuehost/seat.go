@@ -115,6 +115,7 @@ func (l *leader) isIdle() bool {
 	return !hasWork && !isBackedUp && !l.majority.isCutOff && l.attendance == attended && l.now() >= l.leases.end
 }
 
+// hasItsSettings is also true of a queue that was never used, and has the default settings. Those take no entry until its first command.
 func (m *Machine) hasItsSettings() bool {
 	own, revision, configured := m.settings()
 	w := m.wanted

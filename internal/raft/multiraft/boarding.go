@@ -57,11 +57,13 @@ func leadsAtRest(r *Replica) bool {
 	})
 }
 
-// MayBoard reports whether a copy leads a small group that has been idle for some time, and could be put on a shelf now.
-func MayBoard(r *Replica, idleFor time.Duration) bool {
+// IdleFor is how long a copy has applied nothing.
+func IdleFor(r *Replica) time.Duration { return r.host.loop.Now() - r.appliedAt }
+
+// MayBoard reports whether a copy leads a small group that could be put on a shelf now.
+func MayBoard(r *Replica) bool {
 	m, isBoarder := r.machine.(Boarder)
-	isIdle := r.host.loop.Now()-r.appliedAt >= idleFor
-	return isBoarder && isIdle && r.liveBytes <= seatBodyBytesMax && leadsAtRest(r) && m.MayBoard()
+	return isBoarder && r.liveBytes <= seatBodyBytesMax && leadsAtRest(r) && m.MayBoard()
 }
 
 // MayMerge reports whether the seats could pass to a new shelf now. A member that is away, and has this shelf, would have to

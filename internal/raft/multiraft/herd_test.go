@@ -209,7 +209,7 @@ func (h *herd) shelve(n *testNode) *Shelf {
 		case pilot != nil && !Alike(pilot, g):
 		case g.shelf != nil && g.shelf.MayMerge():
 			pilot, shelves = g, append(shelves, g.shelf)
-		case MayBoard(g, 0):
+		case MayBoard(g):
 			pilot, copies = g, append(copies, g)
 		}
 	}

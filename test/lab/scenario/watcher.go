@@ -180,6 +180,9 @@ func (w *watcher) poll(ctx context.Context, g goal) {
 	default:
 		return
 	}
+	if ctx.Err() != nil {
+		return // The goal has changed. To rest now would add seconds to the time of the new one.
+	}
 	w.listedAt = w.Engine.Now()
 	w.restUntil = w.listedAt + min(listRest*(w.listedAt-now), reportPatience)
 }
@@ -198,6 +201,11 @@ func (w *watcher) claimsDone(g goal, status observe.Status) bool {
 	if len(g.replaced) > 0 && w.Engine.Now() < g.intendedAt+w.grace() {
 		return false
 	}
+	for name := range g.down {
+		if status.Node(name).Live && len(g.drained) == 0 {
+			return false // Status is from before it noticed, and a listing would load the cluster just as it does.
+		}
+	}
 	// A drain can be done while a staying node is down, and then the cluster may not call itself converged.
 	gone := g.gone()
 	for name := range g.down {
@@ -210,6 +218,9 @@ func (w *watcher) claimsDone(g goal, status observe.Status) bool {
 
 func (w *watcher) verify(ctx context.Context, g goal, via *cluster.Node, claimedAt history.Time) {
 	inv, found := w.Verify(ctx, via, w.Where(func(n *cluster.Node) bool { return !g.down[n.Name] }), g.gone())
+	if len(found) > 0 && len(g.objections) == 0 && ctx.Err() == nil {
+		w.Logf("  status says done, and %d findings do not bear that out, such as: %v", len(found), found[0])
+	}
 	w.saw(g, func(g *goal) {
 		if g.objections = found; len(found) > 0 {
 			return

@@ -12,5 +12,8 @@ Convoys are deleted, so their tests could not stay as they were. No second reade
 | the simulator's `TestConvoys` | `TestQuietQueues` | The same storm and seeds. The time until a queue boards varies with the seed, and seats are woken at random. |
 | `scenarios/convoys-through-faults.yaml` | `shelves-through-faults.yaml` | Only the name. |
 | eight planted bugs of convoys | eight of shelves | |
+| `TestSleepingChangesNoFrame`, `TestPausesEndOnTimeThroughAMoveAndAPowerCut`, `core`'s `rig.dormant` | the same | A dormant copy no longer folds its queue's state, so they ask only that it has dropped its Raft. Two planted bugs of folding went with the code. |
+| `core`'s `rig.holders` | the same | It counts a seat as a copy. |
+| the lab's watcher of a move | the same | It rested for five times the length of a listing, also of one that it had given up, so it saw the end seconds late. It now rests only after a listing that it finished, and takes no claim of the end from a status that has not yet noticed a node that the scenario stopped. What it checks is the same. |
 
 The simulator's ledger now watches seats as it does copies. A node whose disk was damaged may lose a seat without proof, as it may lose a copy whose checkpoint cannot be read.

@@ -293,22 +293,4 @@ var bugs = []bug{
 			{"internal/raft/multiraft/rawnode", "TestTheFastPathDoesExactlyWhatTheLibraryDoes", `differs from the library|and woke as`},
 		},
 	},
-	{
-		name: "a dormant queue forgets that it has timers",
-		file: "internal/queue/queuehost/dormant.go",
-		old:  "return m.folded.timed",
-		new:  "return false",
-		caughtBy: []catcher{
-			{"test/sim", "TestSleepingChangesNoFrame", `seed \d+: `},
-		},
-	},
-	{
-		name: "a queue wakes deaf to revoked deliveries",
-		file: "internal/queue/queuehost/dormant.go",
-		old:  "\tm.take(q)\n",
-		new:  "\tm.take(q); q.Revoked = nil\n",
-		caughtBy: []catcher{
-			{"test/sim", "TestSleepingChangesNoFrame", `seed \d+: `},
-		},
-	},
 }

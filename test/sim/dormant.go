@@ -30,8 +30,8 @@ func (c *cluster) lull(w *watcher) {
 	if !c.byChance(c.sleepOneIn) {
 		return
 	}
-	g, queues := w.group, w.node.Queues
-	raftSlept, stateSlept := g.Dormant(), queues.Dormant(g.GroupID())
+	g := w.group
+	raftSlept := g.Dormant()
 	g.Sleep()
 	role := "followers"
 	if g.Leading() {
@@ -39,16 +39,6 @@ func (c *cluster) lull(w *watcher) {
 	}
 	if !raftSlept && g.Dormant() {
 		c.counts[role+" that dropped their Raft"]++
-	}
-	if !stateSlept && queues.Dormant(g.GroupID()) {
-		c.counts[role+" that folded their state"]++
-	}
-}
-
-// Sleep implements multiraft.Sleeper.
-func (w *watcher) Sleep() {
-	if m, ok := w.Machine.(multiraft.Sleeper); ok {
-		m.Sleep()
 	}
 }
 

@@ -22,7 +22,7 @@ func TestSleepingChangesNoFrame(t *testing.T) {
 		case drowsy.Err != nil:
 		case drowsy.Trace != awake.Trace:
 			drowsy.Err = errors.New("sleeping changed what was sent")
-		case drowsy.Counts["leaders that dropped their Raft"] == 0 || drowsy.Counts["leaders that folded their state"] == 0:
+		case drowsy.Counts["leaders that dropped their Raft"] == 0:
 			drowsy.Err = errors.New("no leader slept")
 		}
 		return drowsy

@@ -106,7 +106,7 @@ func TestPausesEndOnTimeThroughAMoveAndAPowerCut(t *testing.T) {
 			s.pass(began + pause - s.Now())
 			leader, _ := s.copies()
 			s.expect(len(q.Deliveries) == messages, "%d deliveries of %d messages", len(q.Deliveries), messages)
-			s.expect(messages > 3 || leader.Queues.Dormant(s.group), "the leader is not dormant")
+			s.expect(messages > 3 || leader.Raft.Replica(s.group).Dormant(), "the leader is not dormant")
 			s.await("every retry", 5*time.Second, func() bool { return s.countAcked() == messages })
 		})
 	}

@@ -53,14 +53,11 @@ func (l lead) freeze() frozenState {
 }
 
 func (l *leader) freeze() frozenState {
-	wasDormant := l.host.Dormant(l.id)
 	s := frozenState{leader: l, term: l.term, unixMillis: l.host.loop.Wall().UnixMilli()}
 	if l.timed() {
 		s.nowMillis = l.clock.nowMillis()
 	}
-	if s.roughBytes, s.encode = l.Snapshot(); wasDormant {
-		l.Sleep()
-	}
+	s.roughBytes, s.encode = l.Snapshot()
 	return s
 }
 
@@ -84,7 +81,7 @@ func (h *Host) freezeAll(q BackupQuestion, done func(BackupAnswer)) {
 			}
 			if _, isKept := h.backups.frozen[key]; !isKept { // A repeat of the question may come late.
 				state := l.freeze()
-				if isIdle := l.shelf != nil || h.Dormant(g); !q.Marks && state.roughBytes <= keptStateBytesMax && !isIdle {
+				if !q.Marks && state.roughBytes <= keptStateBytesMax && l.shelf == nil {
 					h.keepEntries(key, &state)
 				}
 				h.backups.frozen[key] = state

@@ -12,11 +12,11 @@ import (
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 )
 
-// dormant counts the copies of a queue that have dropped both their Raft and their state.
+// dormant counts the copies of a queue that have dropped the library's state machine.
 func (r *rig) dormant(g ident.Group) (copies int) {
 	holders, _ := r.holders(g)
 	for _, n := range holders {
-		if n.Raft.Replica(g).Dormant() && n.Queues.Dormant(g) {
+		if n.Raft.Replica(g).Dormant() {
 			copies++
 		}
 	}

@@ -191,7 +191,7 @@ func (r *rig) converge(n *machine) {
 // holders splits the running nodes into those with a copy of a group, and the rest.
 func (r *rig) holders(g ident.Group) (with, without []*machine) {
 	for _, n := range r.nodes {
-		if n.running && n.Raft.Replica(g) != nil {
+		if n.running && n.Raft.Has(g) {
 			with = append(with, n)
 		} else if n.running {
 			without = append(without, n)

@@ -2,18 +2,23 @@ package queuehost
 
 import "github.com/drover-mq/drover/internal/queue"
 
-// state returns the replicated state.
-func (m *Machine) state() *queue.Queue { return m.live }
+// state returns the replicated state. Most new copies are about to be restored, so it is made only when it is needed.
+func (m *Machine) state() *queue.Queue {
+	if m.live == nil {
+		m.take(new(queue.Queue))
+	}
+	return m.live
+}
 
 func (m *Machine) take(q *queue.Queue) {
 	q.Spilled, q.Revoked = m.spill, m.leases.revoked
 	m.live = q
 }
 
-func (m *Machine) stats() queue.Stats { return m.live.Stats() }
+func (m *Machine) stats() queue.Stats { return m.state().Stats() }
 
 // figures are the stats as people are shown them.
-func (m *Machine) figures() queue.Stats { return figuresOf(m.live) }
+func (m *Machine) figures() queue.Stats { return figuresOf(m.state()) }
 
 func figuresOf(q *queue.Queue) queue.Stats {
 	s := q.Stats()
@@ -21,12 +26,12 @@ func figuresOf(q *queue.Queue) queue.Stats {
 	return s
 }
 
-func (m *Machine) timed() bool            { return m.live.Timed() }
-func (m *Machine) lifeState() queue.State { return m.live.State() }
+func (m *Machine) timed() bool            { return m.state().Timed() }
+func (m *Machine) lifeState() queue.State { return m.state().State() }
 func (m *Machine) sealed() bool           { return m.lifeState() == queue.Sealed }
 
 func (m *Machine) settings() (s queue.Settings, revision uint64, configured bool) {
-	return m.live.Settings()
+	return m.state().Settings()
 }
 
 // restsWith reports whether a copy has applied these settings, and a later revision of its record changes nothing else.

@@ -12,7 +12,6 @@ import (
 
 // Simulated turns take no time, so this counts the work that comes before the confirm.
 func TestAfterABlackoutAQueueInUseDoesNotWaitForTheUnusedOnes(t *testing.T) {
-	known.Bug(t, "dense-nodes-recover-slowly", "unused copies had rejoined before")
 	const unused = 3000
 	r := newRig(t, 1, 3)
 	n := r.nodes[0]

@@ -17,3 +17,5 @@ Convoys are deleted, so their tests could not stay as they were. No second reade
 | the lab's watcher of a move | the same | It rested for five times the length of a listing, also of one that it had given up, so it saw the end seconds late. It now rests only after a listing that it finished, and takes no claim of the end from a status that has not yet noticed a node that the scenario stopped. What it checks is the same. |
 
 The simulator's ledger now watches seats as it does copies. A node whose disk was damaged may lose a seat without proof, as it may lose a copy whose checkpoint cannot be read.
+
+`TestAfterABlackoutAQueueInUseDoesNotWaitForTheUnusedOnes` passes once its queues are on shelves. It now runs without them, and still shows its bug for copies that have not boarded.

@@ -12,8 +12,9 @@ import (
 
 // Simulated turns take no time, so this counts the work that comes before the confirm.
 func TestAfterABlackoutAQueueInUseDoesNotWaitForTheUnusedOnes(t *testing.T) {
+	known.Bug(t, "dense-nodes-recover-slowly", "unused copies had rejoined before")
 	const unused = 3000
-	r := newRig(t, 1, 3)
+	r := newRig(t, 1, 3, func(c *Config) { c.BoardAfter = -1 }) // Copies on shelves rejoin in bulk.
 	n := r.nodes[0]
 	for i := range unused {
 		r.declare(n, fmt.Sprint("unused", i))

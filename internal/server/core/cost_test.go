@@ -106,8 +106,9 @@ func (r *rig) measure(unit string, event func() (units int)) {
 }
 
 // newCostRig returns a cluster whose queues are dormant. A tenth of them have a consumer, and another tenth hold three messages.
-func newCostRig(t *testing.T, nodes, racks, queues int) *rig {
+func newCostRig(t *testing.T, nodes, racks, queues int, flags ...func(*Config)) *rig {
 	r := newWorld(t, 1)
+	r.flags = flags
 	r.seeds = []string{"n0", "n1"}
 	for i := range nodes {
 		r.nodes = append(r.nodes, &machine{name: fmt.Sprint("n", i), disk: memdisk.New(), flags: func(c *Config) { c.Rack, c.SegmentBytes = fmt.Sprint("r", i%racks), 1<<20 }})

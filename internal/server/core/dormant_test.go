@@ -169,7 +169,7 @@ func TestANodeSpreadsTheRecordsOfAPlanOverTime(t *testing.T) {
 		t.Skip("it has many queues")
 	}
 	t.Parallel()
-	r := newCostRig(t, 6, 6, 2400)
+	r := newCostRig(t, 6, 6, 2400, withoutShelves)
 	leaver := r.nodes[5]
 	ids := leaver.Steward.Groups()
 	placed := func() (count int) {

@@ -12,7 +12,7 @@ import (
 // Every queue has a consumer, so gateways ask for the leaders of all of them.
 func TestAnIdleQueueThatAClientWaitsForGetsItsLeaderFirst(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1, 3)
+	r := newRig(t, 1, 3, withoutShelves)
 	others := except(r.nodes, r.metadataLeader())
 	dying, gateway, survivors := others[0], others[1], except(r.nodes, others[0])
 	var queues []*meta.Queue

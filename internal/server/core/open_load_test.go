@@ -14,7 +14,7 @@ import (
 func TestAfterABlackoutAQueueInUseDoesNotWaitForTheUnusedOnes(t *testing.T) {
 	known.Bug(t, "dense-nodes-recover-slowly", "unused copies had rejoined before")
 	const unused = 3000
-	r := newRig(t, 1, 3, func(c *Config) { c.BoardAfter = -1 }) // Copies on shelves rejoin in bulk.
+	r := newRig(t, 1, 3, withoutShelves)
 	n := r.nodes[0]
 	for i := range unused {
 		r.declare(n, fmt.Sprint("unused", i))

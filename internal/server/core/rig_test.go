@@ -71,6 +71,9 @@ func eachSeedWithFixedSeats(t *testing.T, size int, test func(*rig)) {
 	eachSeed(t, size, test, func(c *Config) { c.AbsentAfter = time.Hour })
 }
 
+// withoutShelves is for tests of many single copies, as a cluster has whose queues are in use now and then.
+func withoutShelves(c *Config) { c.BoardAfter = -1 }
+
 func newRig(t *testing.T, seed uint64, size int, flags ...func(*Config)) *rig {
 	r := newWorld(t, seed)
 	r.flags = flags

@@ -115,3 +115,21 @@ func TestADeleteOrAPurgeSeesWhatADeadGatewayHeld(t *testing.T) {
 		})
 	}
 }
+
+func TestAPeekDoesNotOutlastItsSession(t *testing.T) {
+	w := newWorld(t, 1, queue.Settings{AutoDelete: true})
+	gateway := w.nodes[3]
+	c := gateway.consume(session.ConsumeOptions{}, true)
+	w.RunFor(time.Second)
+	var began, took time.Duration
+	gateway.loop.Post(func() {
+		c.Cancel(func() {
+			began = w.Now()
+			gateway.queue.Stats(func(queue.Stats, error) { took = w.Now() - began })
+		})
+	})
+	w.RunFor(time.Second)
+	if took == 0 || took > 20*ms {
+		t.Errorf("to learn that the queue had ended took %v", took)
+	}
+}

@@ -63,3 +63,10 @@ func (s *session) peeked(counts protocol.Counts) {
 	p.timer.Stop()
 	p.done(counts, counts.Known)
 }
+
+// failPeeks follows the end of the session, which their answers would no longer find.
+func (s *session) failPeeks() {
+	for s.rare != nil && len(s.rare.peeks) > 0 {
+		s.peeked(protocol.Counts{ID: s.rare.peeks[0].id})
+	}
+}

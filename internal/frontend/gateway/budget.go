@@ -22,6 +22,8 @@ const (
 	blockedBytesMax = 1 << 20
 	// blockedV1BytesMax is the same for AMQP 1.0, whose consumers get nothing unless their credit is read.
 	blockedV1BytesMax = 16 << 20
+	// overloadedBytesMax replaces it while publishes wait for the cluster. It is enough for large batches, and leaves the rest in the client's socket.
+	overloadedBytesMax = 4 << 20
 	// turnBytesMax bounds what all readers have handed to the loop and it has yet to look
 	// at. That bounds the length of a turn, which every confirm waits for several times.
 	turnBytesMax = 4 << 20
@@ -160,6 +162,8 @@ func (b *budget) awaitRoom(blocked func() bool, isV1 bool) {
 			limit = min(limit, blockedV1BytesMax)
 		} else if blocked() {
 			limit = min(limit, blockedBytesMax)
+		} else if b.server.opts.IsOverloaded() {
+			limit = min(limit, overloadedBytesMax)
 		}
 		return b.memory.Held()-b.pinnedBytes.Load() < limit
 	})

@@ -75,6 +75,8 @@ type Options struct {
 	Beside *Server
 	// Poller, unless it is nil, reads the connections without TLS. It should be the one that wakes Loop.
 	Poller *socket.Poller
+	// IsOverloaded, unless it is nil, says that publishes wait for the cluster. It is called on any goroutine.
+	IsOverloaded func() bool
 	// Latency and Health may be nil.
 	Latency *latency.Recorder
 	Health  *health.Monitor
@@ -84,6 +86,9 @@ func (o Options) withDefaults() Options {
 	o.Log = cmp.Or(o.Log, slog.Default())
 	if o.CatchUp == nil {
 		o.CatchUp = func(context.Context) {}
+	}
+	if o.IsOverloaded == nil {
+		o.IsOverloaded = func() bool { return false }
 	}
 	if o.Verifier == nil {
 		o.Verifier = auth.NewVerifier()

@@ -118,7 +118,7 @@ func (s *session) costBytes(p *pending) int64 {
 		return 0
 	}
 	bytes, limit := commandBytes+int64(len(p.Data)), s.client.sending.Limit()
-	if p.paidForEntry {
+	if p.wide && p.beginsEntry {
 		bytes = max(bytes, 2*limit/WideQueues)
 	}
 	return min(bytes, limit*3/2)
@@ -133,24 +133,37 @@ func (s *session) payToSend(p *pending) bool {
 	}
 	paid := s.sending.pay(s.costBytes(p))
 	if !paid {
-		s.sending.await(max(s.costBytes(p), sendingGrantBytes), s.sendingGranted)
+		s.sending.await(s.client.sendingGrant(s.costBytes(p)), s.sendingGranted)
 	}
 	return paid
 }
 
+// sendingGrant is what a session waits for if it could not pay n. On slow links the throttle leaves
+// little, and each queue must still get some of that in every round trip.
+func (c *Client) sendingGrant(n int64) int64 {
+	return max(n, min(sendingGrantBytes, c.sending.Limit()/16))
+}
+
 func (s *session) sendingGranted() {
+	s.noteTurnHasCome()
+	s.flushSoon()
+}
+
+func (s *session) noteTurnHasCome() {
 	if s.sent == 0 { // The wait for the queue begins only now.
 		s.progressAt = s.client.loop.Now()
 		s.wakeBy(s.chaseAt())
 	}
-	s.flushSoon()
 }
 
 // awaitsItsTurn reports whether the queue is silent only because nothing could be sent to it.
-func (s *session) awaitsItsTurn() bool { return s.sent == 0 && (s.sending.Waiting() || s.wake.waits) }
+func (s *session) awaitsItsTurn() bool {
+	return s.sent == 0 && (s.sending.Waiting() || s.wake.waits || s.waitsAtDoor != nil)
+}
 
 // unsend forgets the cost of what was sent, which is lost or is about to be sent again.
 func (s *session) unsend() {
+	s.waitsAtDoor = nil
 	s.sending.withdraw()
 	s.sending.Reset()
 }

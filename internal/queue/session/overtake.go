@@ -11,8 +11,11 @@ import (
 // enqueue gives a command its place among the pending ones.
 func (s *session) enqueue(p pending) {
 	place := s.pending.len
-	if p.overtakes() && s.isWindowFull() {
-		place = min(max(s.numbered, int(max(s.lastInOrder, s.applied)-s.applied)), place)
+	switch {
+	case p.overtakes() && s.isWindowFull():
+		place = s.firstMovable()
+	case p.from != nil:
+		place = s.placeOfPublish(&p)
 	}
 	if place < s.pending.len {
 		p.at = s.pending.at(place).at // Commands are in the order of their times.
@@ -21,6 +24,22 @@ func (s *session) enqueue(p pending) {
 	if !p.yields() {
 		s.lastInOrder = s.applied + uint64(place) + 1
 	}
+}
+
+// firstMovable is the place of the first command that may be overtaken, or else the end.
+func (s *session) firstMovable() int {
+	return min(max(s.numbered, int(max(s.lastInOrder, s.applied)-s.applied)), s.pending.len)
+}
+
+func (s *session) placeOfPublish(p *pending) (place int) {
+	p.isExpress = false // It may have been so before a hold.
+	if p.yields() {
+		place, p.isExpress = s.expressPlace(p)
+	}
+	if !p.isExpress {
+		place, p.from.queuedAt = s.pending.len, p.at
+	}
+	return place
 }
 
 // isWindowFull also holds just after an answer has made room, if commands of an earlier turn are about to take that.

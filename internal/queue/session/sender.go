@@ -24,6 +24,10 @@ type Sender struct {
 	count uint64
 	line  []*session
 	timer *loop.Timer
+
+	door doorPlace
+	// queuedAt is the time of its last publish that took the last place among a session's commands.
+	queuedAt time.Duration
 }
 
 // wake is a session's place with the sender that last found it idle.

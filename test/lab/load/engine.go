@@ -92,11 +92,21 @@ func (e *Engine) planTargets() {
 func (e *Engine) planClients() {
 	s := e.spec
 	each := max(s.Connections/s.Shards/2, s.Publishers, s.Consumers)
-	for i := range each {
+	addPair := func() int {
+		i := len(e.publishers)
 		e.publishers = append(e.publishers, &publisher{engine: e, wake: make(chan struct{}, 1), firstTag: 1, speaks10: s.speaks10(i)})
 		e.consumers = append(e.consumers, &consumer{engine: e, speaks10: s.speaks10(i)})
+		return i
+	}
+	for range each {
+		addPair()
 	}
 	for i, t := range e.targets {
+		if s.isQuiet(t.index) {
+			own := addPair()
+			e.publishers[own].targets, t.publishers, e.consumers[own].queues = []*target{t}, []*publisher{e.publishers[own]}, t.queues
+			continue
+		}
 		for j := range s.Publishers {
 			p := e.publishers[(i*s.Publishers+j)%each]
 			p.targets, t.publishers = append(p.targets, t), append(t.publishers, p)
@@ -105,6 +115,9 @@ func (e *Engine) planClients() {
 	// Shuffled, so that a queue's consumer is on the publisher's node only by chance.
 	order, n := rand.New(rand.NewPCG(s.Seed, uint64(s.Shard))).Perm(each), 0
 	for _, q := range e.queues {
+		if s.isQuiet(q.target.index) {
+			continue
+		}
 		count := s.Consumers
 		if q.competing {
 			count = max(count, 2)
@@ -114,6 +127,10 @@ func (e *Engine) planClients() {
 			c.queues, n = append(c.queues, q), n+1
 		}
 	}
+}
+
+func (e *Engine) isUntimed(t *target) bool {
+	return t.backlog > 0 && e.spec.Backlog.Untimed || e.spec.Quiet > 0 && !e.spec.isQuiet(t.index)
 }
 
 // Now reads the clock of the record.
@@ -332,7 +349,7 @@ func (e *Engine) Histories() iter.Seq[*Record] {
 					Name: q.name, Channels: t.channels, Consumers: q.consumers,
 					Publishes: t.publishes.slice(), Deliveries: q.deliveries.slice(), Keys: e.spec.keysOf(t.publishes.len),
 				},
-				Backlogged: t.backlog > 0, Untimed: t.backlog > 0 && e.spec.Backlog.Untimed, Mirror: q != t.queues[0], Garbled: q.garbled, Uncredited: q.uncredited, Entrance: q.name,
+				Backlogged: t.backlog > 0, Untimed: e.isUntimed(t), Mirror: q != t.queues[0], Garbled: q.garbled, Uncredited: q.uncredited, Entrance: q.name,
 			}
 			if !record.Backlogged { // The others' consumers never pause.
 				record.SocketTimeMax = socketTimeMax

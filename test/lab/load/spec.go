@@ -56,6 +56,9 @@ type Spec struct {
 	Unused int `yaml:"unused_queues"`
 	// Busy, unless it is zero, gives the whole rate to this many queues: the first that have no fixed backlog. The rest are only probed.
 	Busy int `yaml:"busy_queues"`
+	// Quiet gives the last so many queues connections of their own, and quietRate messages a second each.
+	// Only their confirms are in the timelines, which then show what quiet clients feel of the others' load.
+	Quiet int `yaml:"quiet_queues"`
 	// Delays adds this many queues whose messages first wait in a delay queue:
 	// one with a TTL, which dead-letters to them.
 	Delays int `yaml:"delays"`
@@ -116,6 +119,8 @@ func (s Spec) Validate() error {
 		return errors.New("every shard needs a queue")
 	case s.Unused < 0 || s.Busy < 0 || s.Busy > s.Queues-s.Backlog.Queues:
 		return errors.New("unused_queues must not be negative, and busy_queues must be between 0 and the number of queues without a backlog")
+	case s.Quiet < 0 || s.Quiet >= s.Queues || s.Quiet > 0 && (s.Window > 0 || s.Rate <= quietRate*float64(s.Quiet)):
+		return fmt.Errorf("quiet_queues must be fewer than the queues, and needs a rate of over %d for each", quietRate)
 	case s.Publishers < 1 || s.Consumers < 1 || s.Prefetch < 1 || s.Prefetch > math.MaxUint16:
 		return errors.New("publishers and consumers must be positive, and prefetch from 1 to 65535")
 	case min(s.Size, s.backlogSize()) < headerBytes || s.LargeOneIn > 0 && s.LargeSize < headerBytes:
@@ -144,8 +149,20 @@ func (s Spec) weights(backlog map[int]int) []float64 {
 			weights[rank] = math.Pow(float64(busy), -s.Zipf)
 		}
 	}
+	var loud float64
+	for _, w := range weights {
+		loud += w
+	}
+	for rank := s.Queues - s.Quiet; rank < s.Queues; rank++ {
+		weights[rank] = loud * quietRate / s.Rate
+	}
 	return weights
 }
+
+// quietRate is about how many messages a second a quiet queue gets.
+const quietRate = 5
+
+func (s Spec) isQuiet(rank int) bool { return rank >= s.Queues-s.Quiet && rank < s.Queues }
 
 // directExchange names the exchange from which BoundTo binds the queue of the given rank.
 func (s Spec) directExchange(rank int) string {

@@ -126,7 +126,7 @@ func (r *Report) Judge(e *load.Engine, b *timeline.Builder, outages map[string][
 	for record := range e.Histories() {
 		record.Outages = outages[record.Entrance]
 		r.Violate(record.Check()...)
-		if !record.Backlogged {
+		if !record.Backlogged && !record.Untimed {
 			b.AddDeliveries(&record.Queue)
 		}
 		for _, d := range record.Deliveries {

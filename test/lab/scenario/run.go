@@ -136,6 +136,9 @@ func (r *run) all(ctx context.Context) error {
 		if r.scenario.Load.Backlog.Bytes == 0 {
 			rate = min(rate, summary["before_delivery_rate"])
 		}
+		if r.scenario.Load.Quiet > 0 {
+			rate = r.figures["goodput"]
+		}
 		r.figures["msgs_per_cpu_s"] = rate / cores
 		if rate > 0 {
 			r.figures["cpu_us_per_msg"] = 1e6 * cores / rate
@@ -256,8 +259,12 @@ func (r *run) measure(ctx context.Context, name string, step func() error) (clus
 		first = r.scrape(ctx)
 	}
 	began, before, leaderBefore, labBefore := time.Now(), r.Usage(), leader(), cluster.ProcessUsage(os.Getpid())
+	countsBefore := r.Engine.Counts()
 	err := step()
-	used, seconds := r.Usage(), time.Since(began).Seconds()
+	used, seconds, counts := r.Usage(), time.Since(began).Seconds(), r.Engine.Counts()
+	if name == "steady" && r.scenario.Load.Quiet > 0 {
+		r.figures["goodput"] = float64(min(counts.Confirmed-countsBefore.Confirmed, counts.Delivered-countsBefore.Delivered)) / seconds
+	}
 	used.CPU -= before.CPU
 	r.figures[name+"_cores"] = used.CPU.Seconds() / seconds
 	r.figures[name+"_rss_mib"] = float64(used.RSSBytes) / mebibyte

@@ -1,0 +1,165 @@
+package session
+
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/loop"
+)
+
+const (
+	doorPeriod = loop.Grain
+	// insideTarget is how long a message should take from the door to its confirm, under overload. The slowest take four times as long.
+	insideTarget = 50 * time.Millisecond
+	// widthMin is always let in.
+	widthMin = 96 * entryCost
+	// widthBonus is added to each node's width, so that nodes which compete drift towards equal shares.
+	widthBonus = 8 * entryCost
+	// busyLag is the lag of the loop or the links below which the door does not narrow, since a long time inside is not due to the load.
+	busyLag = 4 * time.Millisecond
+	// narrowAfter is how long most messages must have taken twice the target before the door narrows. A collection takes less.
+	narrowAfter = 400 * time.Millisecond
+	// openAfter is how long nobody must have waited before it opens again.
+	openAfter = time.Second
+	// averagedOver is about how far back the rate of answers and the time inside are averaged.
+	averagedOver = 250 * time.Millisecond
+)
+
+// width decides how much the door lets in: what is answered in the target time, by Little's law.
+type width struct {
+	inside inside
+	// limit holds while isNarrow.
+	limit    int64
+	isNarrow bool
+	// hasWaiters says that a message has had to wait since the last adjust.
+	hasWaiters bool
+	baseline   baseline
+	// steadyAt is the last time at which there was no reason to narrow an open door, or to open a narrow one.
+	steadyAt time.Duration
+}
+
+// resume follows a time in which nothing was inside, and adjust was not called.
+func (w *width) resume(now time.Duration) {
+	w.inside.endedAt, w.inside.isSlow, w.steadyAt = now, false, now
+}
+
+// adjust runs every doorPeriod.
+func (w *width) adjust(now, lag time.Duration) {
+	in, hadWaiters := &w.inside, w.hasWaiters
+	w.hasWaiters = false
+	in.endPeriod(now)
+	w.baseline.note(in.taken, in.held <= 2*widthMin, w.isNarrow)
+	target := max(insideTarget, w.baseline.taken*3/2)
+	in.slowAfter = 2 * target
+
+	isOverloaded := lag >= busyLag && in.isSlow && in.held > widthMin
+	switch {
+	case !w.isNarrow && !isOverloaded, w.isNarrow && hadWaiters:
+		w.steadyAt = now
+	case !w.isNarrow && now-w.steadyAt >= narrowAfter, w.isNarrow && now-w.steadyAt >= openAfter:
+		w.isNarrow, w.steadyAt = !w.isNarrow, now
+	}
+	w.limit = max(int64(in.perSecond*target.Seconds())+widthBonus, w.limit/2, widthMin)
+}
+
+// A baseline is the time inside that this node's own messages do not cause: that of slow disks, of distance, or of machines
+// that others keep busy. A narrow door cannot shorten that, and would only leave the cluster idle.
+type baseline struct {
+	// taken is zero unless that is over twice insideTarget.
+	taken time.Duration
+	// These describe the present round of baselinePeriods.
+	least             time.Duration
+	periods, unloaded int
+}
+
+const baselinePeriods = int(time.Second / doorPeriod)
+
+// note takes the time inside of one period. isUnloaded says that little was inside.
+func (b *baseline) note(taken time.Duration, isUnloaded, isNarrow bool) {
+	if b.periods == 0 || taken < b.least {
+		b.least = taken
+	}
+	b.periods++
+	if isUnloaded {
+		b.unloaded++
+	}
+	b.taken = min(b.taken, taken)
+	if b.periods < baselinePeriods {
+		return
+	}
+	switch {
+	case 4*b.unloaded >= 3*b.periods && b.least > 2*insideTarget:
+		b.taken = b.least
+	case isNarrow: // Its cause may be over, which a door that is kept full would never show.
+		b.taken -= b.taken / 10
+	}
+	b.periods, b.unloaded = 0, 0
+}
+
+// A period numbers the doorPeriods, from 1.
+type period uint32
+
+// periodsKept bounds how long a message counts as inside.
+const periodsKept = 64
+
+// inside counts what has passed the door, and has yet to be answered.
+type inside struct {
+	held int64
+	// byPeriod has held by when it was sent. What takes far longer than the rest stops counting:
+	// it waits for an election or a dead node, and is in nobody's way.
+	byPeriod    [periodsKept]int64
+	now, oldest period
+	endedAt     time.Duration
+
+	// These are sums for the present period: the cost that was answered, the part of it that took over slowAfter, and its cost times its periods.
+	answered, slow, waited int64
+	slowAfter              time.Duration
+
+	// These describe the recent answers: their cost in a second, their mean time, and whether most were slow.
+	perSecond float64
+	taken     time.Duration
+	isSlow    bool
+}
+
+func newInside() inside { return inside{now: 1, oldest: 1, slowAfter: 2 * insideTarget} }
+
+// enter returns the period to give to leave.
+func (in *inside) enter(cost int64) period {
+	in.byPeriod[in.now%periodsKept] += cost
+	in.held += cost
+	return in.now
+}
+
+// leave follows an answer.
+func (in *inside) leave(cost int64, sentIn period) {
+	age := min(in.now-sentIn, periodsKept)
+	in.answered, in.waited = in.answered+cost, in.waited+cost*int64(age)
+	if time.Duration(age)*doorPeriod > in.slowAfter {
+		in.slow += cost
+	}
+	if in.now-sentIn <= in.now-in.oldest {
+		in.drop(cost, sentIn)
+	}
+}
+
+func (in *inside) drop(cost int64, sentIn period) {
+	slot := &in.byPeriod[sentIn%periodsKept]
+	cost = min(cost, *slot)
+	*slot, in.held = *slot-cost, in.held-cost
+}
+
+// endPeriod takes the averages, and forgets what has been inside for too long.
+func (in *inside) endPeriod(now time.Duration) {
+	elapsed := max(now-in.endedAt, time.Millisecond)
+	weight := min(elapsed.Seconds()/averagedOver.Seconds(), 1)
+	in.perSecond += weight * (float64(in.answered)/elapsed.Seconds() - in.perSecond)
+	if in.answered > 0 {
+		taken := float64(doorPeriod) * float64(in.waited) / float64(in.answered)
+		in.taken += time.Duration(weight * (taken - float64(in.taken)))
+		in.isSlow = 2*in.slow > in.answered
+	}
+	in.answered, in.slow, in.waited, in.endedAt = 0, 0, 0, now
+	in.now += period(min(max((elapsed+doorPeriod/2)/doorPeriod, 1), periodsKept))
+	for patience := min(period(2*in.taken/doorPeriod)+4, periodsKept-1); in.now-in.oldest > patience; in.oldest++ {
+		in.drop(in.held, in.oldest)
+	}
+}

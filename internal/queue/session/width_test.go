@@ -1,0 +1,87 @@
+package session
+
+import (
+	"testing"
+	"time"
+)
+
+// pipe is a cluster that stores so many entries a second, one after another, and answers each after a further delay.
+type pipe struct {
+	width             width
+	now, busyUntil    time.Duration
+	perSecond, demand int
+	delay, lag        time.Duration
+	waiting           int
+	inside            []passing
+	answered          int
+	slowest           time.Duration
+}
+
+type passing struct {
+	sentAt, due time.Duration
+	sentIn      period
+}
+
+func newPipe(perSecond, demand int, delay, lag time.Duration) *pipe {
+	return &pipe{width: width{inside: newInside()}, perSecond: perSecond, demand: demand, delay: delay, lag: lag}
+}
+
+// run returns the share of the demand that was answered.
+func (p *pipe) run(length time.Duration) float64 {
+	p.answered, p.slowest = 0, 0
+	w := &p.width
+	for end := p.now + length; p.now < end; p.now += time.Millisecond {
+		for ; len(p.inside) > 0 && p.inside[0].due <= p.now; p.inside = p.inside[1:] {
+			w.inside.leave(entryCost, p.inside[0].sentIn)
+			p.answered, p.slowest = p.answered+1, max(p.slowest, p.now-p.inside[0].sentAt)
+		}
+		for p.waiting += p.demand / 1000; p.waiting > 0 && (!w.isNarrow || w.inside.held < w.limit); p.waiting-- {
+			p.busyUntil = max(p.busyUntil, p.now) + time.Second/time.Duration(p.perSecond)
+			p.inside = append(p.inside, passing{p.now, p.busyUntil + p.delay, w.inside.enter(entryCost)})
+		}
+		if w.hasWaiters = w.hasWaiters || p.waiting > 0; p.now%doorPeriod == 0 {
+			w.adjust(p.now, p.lag)
+		}
+	}
+	return float64(p.answered) / length.Seconds() / float64(p.demand)
+}
+
+func TestUnderOverloadTheDoorKeepsTheClusterBusyAndTheWaitShort(t *testing.T) {
+	p := newPipe(10_000, 30_000, 5*time.Millisecond, 20*time.Millisecond)
+	p.run(5 * time.Second)
+	if share := p.run(20 * time.Second); share < 0.33 || p.slowest > 2*insideTarget {
+		t.Errorf("%.2f of the demand was answered, the slowest in %v", share, p.slowest)
+	}
+	p.waiting, p.demand = 0, 2000
+	if p.run(2 * time.Second); p.width.isNarrow {
+		t.Error("the door stays narrow after the overload")
+	}
+}
+
+func TestADelayThatTheLoadDoesNotCauseKeepsNobodyWaitingForLong(t *testing.T) {
+	for name, c := range map[string]struct{ lag, recovery time.Duration }{
+		"slow disks":                     {time.Millisecond, time.Second},
+		"machines that others keep busy": {30 * time.Millisecond, 10 * time.Second},
+	} {
+		p := newPipe(20_000, 3000, 5*time.Millisecond, time.Millisecond)
+		p.run(5 * time.Second)
+		p.delay, p.lag = 200*time.Millisecond, c.lag
+		p.run(c.recovery)
+		before := p.waiting
+		if share := p.run(30 * time.Second); before > 0 || share < 0.99 || p.width.isNarrow {
+			t.Errorf("%s: %d still waited, and then %.2f of the demand was answered", name, before, share)
+		}
+	}
+}
+
+func TestWhatWaitsForADeadLeaderStopsCounting(t *testing.T) {
+	in := newInside()
+	stuck := in.enter(100 * widthMin)
+	for now := doorPeriod; now <= 300*time.Millisecond; now += doorPeriod {
+		in.endPeriod(now)
+	}
+	in.enter(entryCost)
+	if in.leave(100*widthMin, stuck); in.held != entryCost {
+		t.Errorf("%d is held", in.held)
+	}
+}

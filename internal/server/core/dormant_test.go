@@ -133,11 +133,11 @@ func TestAQueueThatWasIdleIsMeasuredAgain(t *testing.T) {
 		q := r.declare(r.nodes[0], "q")
 		c := r.client(r.nodes[0], q)
 		r.awaitSleep(q)
-		leader := r.nodes[slices.IndexFunc(r.nodes, func(n *machine) bool { return n.Raft.Replica(q.Group).Leading() })]
 		for range 400 {
 			c.send("x")
 			r.RunFor(10 * time.Millisecond)
 		}
+		leader := r.nodes[slices.IndexFunc(r.nodes, func(n *machine) bool { return n.Raft.Replica(q.Group).Leading() })]
 		if report, _ := leader.Steward.Report(q.Group); report.Load < 20 {
 			r.Errorf("100 messages a second are measured as a load of %d", report.Load)
 		}
@@ -151,7 +151,7 @@ func TestIdleCopiesRestartAndElectWithoutWaking(t *testing.T) {
 	}
 	t.Parallel()
 	const queues = 1000
-	r := newCostRig(t, 3, 3, queues)
+	r := newCostRig(t, 3, 3, queues, withoutShelves)
 	for _, n := range r.nodes {
 		r.crash(n)
 	}

@@ -19,4 +19,4 @@ Convoys are deleted, so their tests could not stay as they were. No second reade
 The simulator's ledger now watches seats as it does copies. A node whose disk was damaged may lose a seat without proof, as it may lose a copy whose checkpoint cannot be read.
 
 `TestAfterABlackoutAQueueInUseDoesNotWaitForTheUnusedOnes` passes once its queues are on shelves. It now runs without them, and still shows its bug for copies that have not boarded.
-So do `TestIdleCopiesRestartAndElectWithoutWaking`, `TestANodeSpreadsTheRecordsOfAPlanOverTime` and `TestAnIdleQueueThatAClientWaitsForGetsItsLeaderFirst`, which count the records and elections of single copies. Their limits are the same.
+So do `TestAfterABlackoutAQueueInUseDoesNotWaitForIdleOnes`, `TestIdleCopiesRestartAndElectWithoutWaking`, `TestANodeSpreadsTheRecordsOfAPlanOverTime` and `TestAnIdleQueueThatAClientWaitsForGetsItsLeaderFirst`, which count the records and elections of single copies. Their limits are the same.

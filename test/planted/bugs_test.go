@@ -89,9 +89,9 @@ var bugs = []bug{
 	},
 	{
 		name: "confirm before sync",
-		file: "internal/raft/multiraft/replica.go",
-		old:  "case wrote:\n\t\tr.unsynced = append(r.unsynced, responses)",
-		new:  "case wrote: r.unsynced = append(r.unsynced, nil); r.release(responses)",
+		file: "internal/raft/multiraft/writer.go",
+		old:  "case wrote:\n\t\tw.unsynced = append(w.unsynced, responses)",
+		new:  "case wrote: w.unsynced = append(w.unsynced, nil); w.release(responses)",
 		caughtBy: []catcher{
 			{"internal/raft/multiraft", "TestAllCopiesLosePower", `of 200 entries survived`},
 		},

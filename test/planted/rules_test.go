@@ -135,7 +135,7 @@ var ruleBugs = []bug{
 		caughtBy: []catcher{replayed("Search", lost), searched("move/two_old_disks_and_a_fence", "is lost"), searched("move/a_sole_voter_grows", "is lost")},
 	},
 	{
-		name: "the commit index is not stored", file: multiraftDir + "replica.go",
+		name: "the commit index is not stored", file: multiraftDir + "writer.go",
 		old: "r.stream.Append(r.hard, m.Entries)", new: "r.stream.Append(raftpb.HardState{Term: r.hard.Term, Vote: r.hard.Vote, Commit: r.stream.HardState().Commit}, m.Entries)",
 		caughtBy: []catcher{replayed("CommitWithEntries", lost)},
 	},
@@ -151,12 +151,12 @@ var ruleBugs = []bug{
 	},
 	{
 		name: "a tail is cut and not kept", file: multiraftDir + "lineage.go",
-		old: "return !r.keepTail(c, m.Term)", new: "return true",
+		old: "return !hi.keepTail(c, m.Term)", new: "return true",
 		caughtBy: []catcher{replayed("KeepTail", "committed entry")},
 	},
 	{
 		name: "a tail is kept only if it ends the log", file: multiraftDir + "lineage.go",
-		old: "last = r.lastFork()", new: "",
+		old: "last = hi.lastFork()", new: "",
 		caughtBy: []catcher{replayed("KeepATailThatWasBuiltOn", "committed entry")},
 	},
 	{

@@ -26,7 +26,7 @@ var shelfBugs = []bug{
 	},
 	{
 		name: "a seat that has woken answers before its shelf has synced", caughtBy: interrupting,
-		file: multiraft + "/waking.go", old: "if len(shelf.unsynced) > 0 {", new: "if false {",
+		file: multiraft + "/waking.go", old: "if len(shelf.writer.unsynced) > 0 {", new: "if false {",
 	},
 	{
 		name: "a seat wakes without its shelf's vote", caughtBy: []catcher{{multiraft, "TestAShelfStandsForExactlyWhatSingleStepsDo", `differs from single steps`}},

@@ -23,8 +23,9 @@ type absence struct {
 }
 
 // reviewAbsence asks for a checkpoint if the last has the wrong recipes. A disk that is nearly full keeps none.
-func (r *Replica) reviewAbsence() {
-	a, now, members := &r.absence, r.host.loop.Now(), 0
+func (cp *checkpointer) reviewAbsence() {
+	r := cp.r
+	a, now, members := &cp.absence, r.host.loop.Now(), 0
 	for _, f := range r.members.remotes {
 		if f.MayVote() && !r.members.present(f) {
 			members++
@@ -40,30 +41,31 @@ func (r *Replica) reviewAbsence() {
 		a.through = 0
 	}
 	if r.cold.KeepRecipes(a.through) {
-		r.checkpointSoon = true
+		cp.checkpointSoon = true
 		r.touch()
 	}
 }
 
 // keepReplaced adds to a snapshot what the replica holds now, if the snapshot calls for blocks that it lacks.
-func (r *Replica) keepReplaced(d *decoded) {
+func (cp *checkpointer) keepReplaced(d *decoded) {
 	m := &d.image.manifest
 	if len(m.Missing) == 0 {
 		return
 	}
-	if m.Replaced = r.cold.Replace(*m, r.sourcesOf(d)); m.Replaced != nil {
+	if m.Replaced = cp.r.cold.Replace(*m, cp.sourcesOf(d)); m.Replaced != nil {
 		d.Live, d.Bodies = m.WithEntries(d.Live), nil // The bodies were the first of the old list.
 	}
 }
 
 // sourcesOf returns all that the replica holds, and that may have gone into a snapshot's pages. Most
 // queues never copy a message from one page to another, and then the old blocks need no room beside the new.
-func (r *Replica) sourcesOf(d *decoded) (held cold.Replaced) {
+func (cp *checkpointer) sourcesOf(d *decoded) (held cold.Replaced) {
+	r := cp.r
 	if r.machine.LiveBytes() == 0 && !r.cold.KeepsReplaced() {
 		return cold.Replaced{Entries: r.stream.Shared(d.Snapshot, r.applied)}
 	}
 	held.Entries = r.stream.Shared(d.Snapshot, 0)
-	if r.mayBeRespilledIn(d) {
+	if cp.mayBeRespilledIn(d) {
 		c, _ := r.stream.LoadedCheckpoint() // Without it the heads of the pages still name most messages.
 		old, _ := decodeImage(c.State)
 		held.Blocks, held.State = r.cold.Manifest().Stored, old.state
@@ -72,26 +74,26 @@ func (r *Replica) sourcesOf(d *decoded) (held cold.Replaced) {
 }
 
 // mayBeRespilledIn reports whether a snapshot's pages may have messages from pages that the replica holds.
-func (r *Replica) mayBeRespilledIn(d *decoded) bool {
-	return d.image.respilledAt > r.applied || slices.ContainsFunc(r.cold.Manifest().Pending, (*cold.Spill).CopiesBlocks)
+func (cp *checkpointer) mayBeRespilledIn(d *decoded) bool {
+	return d.image.respilledAt > cp.r.applied || slices.ContainsFunc(cp.r.cold.Manifest().Pending, (*cold.Spill).CopiesBlocks)
 }
 
 // mayDropReplaced reports whether a checkpoint would now let go of what a snapshot replaced.
-func (r *Replica) mayDropReplaced() bool {
-	return r.hadReplaced && r.cold.KeepsReplaced() && len(r.cold.Unvouched()) == 0
+func (cp *checkpointer) mayDropReplaced() bool {
+	return cp.hadReplaced && cp.r.cold.KeepsReplaced() && len(cp.r.cold.Unvouched()) == 0
 }
 
 // SetReplacedAside copies what a snapshot replaced to where an operator can salvage it, and then lets go of it.
 // It fails while an earlier call is under way.
 func (r *Replica) SetReplacedAside(done func(ok bool)) {
-	if r.settingAside {
+	if r.history.settingAside {
 		done(false)
 		return
 	}
-	r.settingAside = true
+	r.history.settingAside = true
 	unvouched := r.cold.Unvouched()
 	finish := func(name string, err error) {
-		if r.settingAside = false; err != nil {
+		if r.history.settingAside = false; err != nil {
 			r.host.opts.Log.Warn("cannot set aside what a snapshot replaced", "queue", r.label, "cause", err)
 		} else {
 			r.host.opts.Log.Warn("set aside what a snapshot replaced; `drover inspect` can salvage its messages", "queue", r.label, "name", name)

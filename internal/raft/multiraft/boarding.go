@@ -36,8 +36,8 @@ const (
 // isAtRest reports whether a copy is whole and in good standing, and has applied and answered all of a log that ends in its
 // present term. A group that an operator has recovered never is, which keeps eras off shelves.
 func isAtRest(r *Replica) bool {
-	owesAnswers := slices.ContainsFunc(r.unsynced, func(responses []raftpb.Message) bool { return len(responses) > 0 })
-	if r.dirty || owesAnswers || r.loads != nil || r.settingAside || r.id == ident.MetaGroup || r.Status() != rejoin.Active {
+	owesAnswers := slices.ContainsFunc(r.writer.unsynced, func(responses []raftpb.Message) bool { return len(responses) > 0 })
+	if r.dirty || owesAnswers || r.loader.loads != nil || r.history.settingAside || r.id == ident.MetaGroup || r.Status() != rejoin.Active {
 		return false
 	}
 	isWhole := r.fill == nil && !r.stream.HasHoles() && r.cold.Bytes()+r.cold.MissingBytes() == 0 && !r.cold.KeepsReplaced()
@@ -63,7 +63,7 @@ func IdleFor(r *Replica) time.Duration { return r.host.loop.Now() - r.appliedAt 
 // MayBoard reports whether a copy leads a small group that could be put on a shelf now.
 func MayBoard(r *Replica) bool {
 	m, isBoarder := r.machine.(Boarder)
-	return isBoarder && r.liveBytes <= seatBodyBytesMax && leadsAtRest(r) && m.MayBoard()
+	return isBoarder && r.checkpoints.liveBytes <= seatBodyBytesMax && leadsAtRest(r) && m.MayBoard()
 }
 
 // MayMerge reports whether the seats could pass to a new shelf now. A member that is away, and has this shelf, would have to
@@ -153,7 +153,7 @@ func (f *forming) addShelf(s *Shelf) {
 func (f *forming) addCopy(r *Replica, figures func(*Replica) []byte) {
 	f.mustBeAlike(r)
 	roughBytes, encode := r.machine.Snapshot()
-	if roughBytes > 4*seatStateBytesMax || !f.fits(1, r.liveBytes) {
+	if roughBytes > 4*seatStateBytesMax || !f.fits(1, r.checkpoints.liveBytes) {
 		return
 	}
 	state, live, blocks := encode()
@@ -161,7 +161,7 @@ func (f *forming) addCopy(r *Replica, figures func(*Replica) []byte) {
 		return
 	}
 	st := seat.Seat{
-		Group: r.id, Index: r.applied, Term: r.appliedTerm, Hash: r.lineage.hash, RespilledAt: r.respilledAt, Figures: figures(r), State: state,
+		Group: r.id, Index: r.applied, Term: r.appliedTerm, Hash: r.lineage.hash, RespilledAt: r.checkpoints.respilledAt, Figures: figures(r), State: state,
 		VHost: r.label.VHost, Declaration: r.label.Declaration, Name: []byte(r.label.Name),
 	}
 	if len(live) > 0 {
@@ -192,7 +192,7 @@ func (s *Shelf) beginLeading() {
 	r.process()
 	for _, f := range r.members.remotes {
 		if r.members.reachable(f) {
-			r.makeOffer(f, offerPatience)
+			r.out.makeOffer(f, offerPatience)
 		}
 	}
 }
@@ -298,8 +298,8 @@ func (ss *Shelves) create(o *offered, seats seat.Set, areNew bool) *Shelf {
 	} else {
 		h.evidence.applyWaivers(r, self.AddedIn)
 	}
-	r.unhurried, r.election.heardLeader = true, true
-	r.afterSync(nil, true)
+	r.writer.unhurried, r.election.heardLeader = true, true
+	r.writer.afterSync(nil, true)
 	r.changed()
 	return s
 }
@@ -357,7 +357,7 @@ func (s *Shelf) replace(r *Replica, i int) {
 func (s *Shelf) sendOffer(f *remote, o *offer, snapshot wal.Snapshot) {
 	send := func(bodies []byte) {
 		if f.offer == o {
-			s.replica.transmitOffer(f, func(b []byte) []byte { return append(snapshot.Append(b), bodies...) }, nil)
+			s.replica.out.transmitOffer(f, func(b []byte) []byte { return append(snapshot.Append(b), bodies...) }, nil)
 		}
 	}
 	if f.match > 0 {

@@ -27,7 +27,7 @@ func (r *Replica) readEntries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 	switch {
 	case err == nil:
 	case errors.Is(err, wal.ErrNotLoaded):
-		r.load(lo, hi, maxBytes)
+		r.loader.load(lo, hi, maxBytes)
 		return nil, rawnode.ErrNotLoaded
 	case errors.Is(err, wal.ErrCorrupt):
 		return nil, r.cannotRead(lo)
@@ -56,7 +56,7 @@ func (r *Replica) haltForRepair() {
 	r.stop(rejoin.Damaged)
 	r.host.loop.Defer(func() {
 		if r.AwaitsRepair() {
-			r.tellStopped()
+			r.out.tellStopped()
 			r.host.opts.OnHoles(r.id)
 		}
 	})
@@ -74,15 +74,15 @@ func (r *Replica) AwaitsRepair() bool { return r.Status() == rejoin.Damaged }
 
 // Resume starts a copy that AwaitsRepair again.
 func (r *Replica) Resume() {
-	r.dirty, r.saving = false, nil
+	r.dirty, r.checkpoints.saving = false, nil
 	r.rejoin.restart()
-	r.checkpointSoon = true // One that was called for may have been dropped.
+	r.checkpoints.checkpointSoon = true // One that was called for may have been dropped.
 	r.restartRaft()
 }
 
 // restartRaft begins again from what the stream holds, and keeps what the machine has applied.
 func (r *Replica) restartRaft() {
-	clear(r.unsynced) // They answer a Raft that is no more.
+	clear(r.writer.unsynced) // They answer a Raft that is no more.
 	r.members.set(r.members.prior, r.Config())
 	r.startRaft()
 	r.election.restart()
@@ -114,13 +114,13 @@ func (r *Replica) Peers() (nodes []ident.Node) {
 // DropDeadHoles asks for a checkpoint that keeps no log for followers. That replaces a damaged
 // checkpoint, and lets go of every hole that the applied state no longer refers to.
 func (r *Replica) DropDeadHoles() {
-	r.shedding, r.checkpointSoon = r.stream.HasHoles(), true
+	r.checkpoints.shedding, r.checkpoints.checkpointSoon = r.stream.HasHoles(), true
 	r.touch()
 }
 
 // ShedLog asks for a checkpoint that keeps no log for followers.
 func (r *Replica) ShedLog() {
-	r.shedding, r.checkpointSoon = true, true
+	r.checkpoints.shedding, r.checkpoints.checkpointSoon = true, true
 	r.touch()
 }
 
@@ -141,7 +141,7 @@ func (r *Replica) Adopt(s wal.Snapshot) error {
 	if d.err != nil {
 		return d.err
 	}
-	if r.lacksOwnCheckpoint(&d) {
+	if r.loader.lacksOwnCheckpoint(&d) {
 		return wal.ErrNotLoaded
 	}
 	r.install(d, r.stream.HardState(), !r.holds(rejoin.EntryID{Index: s.Index, Term: s.Term}))
@@ -150,7 +150,7 @@ func (r *Replica) Adopt(s wal.Snapshot) error {
 }
 
 // GiveUp stops a copy that AwaitsRepair for good, as one that has diverged.
-func (r *Replica) GiveUp(cause error) { r.diverge(cause) }
+func (r *Replica) GiveUp(cause error) { r.history.diverge(cause) }
 
 // dropUnreadable gives up a stream whose checkpoint was sound when the log was opened,
 // and is damaged now. It leaves no tombstone, so the leader makes the replica again.

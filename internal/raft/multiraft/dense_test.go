@@ -15,7 +15,7 @@ func TestALargeOfferIsPutTogetherOffTheLoop(t *testing.T) {
 	sending, receiving := holdWork(c.leader()), holdWork(follower)
 	f := g.members.remote(follower.group().ID())
 	f.offer = &offer{index: g.applied + 1}
-	g.sendOffer(f, g.stream.Snapshot(wal.Checkpoint{Index: g.applied, Term: g.Term(), State: make([]byte, largeStateBytes)}))
+	g.out.sendOffer(f, g.stream.Snapshot(wal.Checkpoint{Index: g.applied, Term: g.Term(), State: make([]byte, largeStateBytes)}))
 	if !sending.some() || c.leader().Stats().Offers != 0 {
 		t.Fatal("the offer was sent from the loop")
 	}

@@ -157,7 +157,7 @@ func (r *Replica) reviewFilling() {
 	}
 	whole := !r.stream.HasHoles() && r.cold.MissingBytes() == 0
 	if whole {
-		r.fill.ending, r.checkpointSoon = true, true
+		r.fill.ending, r.checkpoints.checkpointSoon = true, true
 	}
 }
 
@@ -166,7 +166,7 @@ func (r *Replica) reviewFilling() {
 // so what is still missing counts as damage. No group waits for a learner, so that must fill.
 func (r *Replica) NoteStalled() {
 	if r.fill != nil && !r.fill.ending && member.Era(r.hard.Term) > r.Era() && r.Votes() {
-		r.fill.ending, r.checkpointSoon = true, true
+		r.fill.ending, r.checkpoints.checkpointSoon = true, true
 		r.touch()
 	}
 }
@@ -180,6 +180,6 @@ func (r *Replica) endFilling(spell *filling) {
 	r.changed()
 	r.election.restart()
 	if r.takesPart() && r.liveLeader() != 0 {
-		r.sendRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, To: r.soft.Lead, Term: r.hard.Term})
+		r.out.sendRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, To: r.soft.Lead, Term: r.hard.Term})
 	}
 }

@@ -32,6 +32,13 @@ type lineage struct {
 	keptTail rejoin.EntryID
 }
 
+// history compares a replica's past with what its leaders claim, and has the replica set aside if they have forked.
+type history struct {
+	r            *Replica
+	settingAside bool   // an export is under way
+	whenAside    func() // follows an export that has failed so far
+}
+
 // claim is what a leader says of its history.
 type claim struct {
 	applied rejoin.EntryID
@@ -117,7 +124,8 @@ func readClaim(in *wire.Reader, term uint64) claim {
 }
 
 // forksOfLog are those of the whole log, as it will be once it has an entry of the present term.
-func (r *Replica) forksOfLog() forks {
+func (hi *history) forksOfLog() forks {
+	r := hi.r
 	f, last := r.lineage.forks, r.lastApplied()
 	for member.Era(last.Term) < member.Era(r.hard.Term) {
 		if last.Index == r.LastIndex() {
@@ -130,8 +138,8 @@ func (r *Replica) forksOfLog() forks {
 }
 
 // lastFork returns the last entry of the log from before the era of the present term.
-func (r *Replica) lastFork() (fork rejoin.EntryID) {
-	if f := r.forksOfLog(); len(f) > 0 {
+func (hi *history) lastFork() (fork rejoin.EntryID) {
+	if f := hi.forksOfLog(); len(f) > 0 {
 		fork = f[len(f)-1]
 	}
 	return fork
@@ -146,16 +154,17 @@ func (c claim) drops(e rejoin.EntryID, term uint64) bool {
 // keepTail reports whether the replica must not yet follow a leader that would cut its log
 // at a fork. It does not know the rest to be committed, but it may have been, with an
 // acknowledgement that an old disk has forgotten. So the replica is first copied aside.
-func (r *Replica) keepTail(c claim, term uint64) bool {
+func (hi *history) keepTail(c claim, term uint64) bool {
+	r := hi.r
 	last := r.lastEntry()
 	if era := member.Era(term); era > 0 && era == member.Era(last.Term) {
-		last = r.lastFork() // An earlier leader of this era may have built on that tail, in vain.
+		last = hi.lastFork() // An earlier leader of this era may have built on that tail, in vain.
 	}
 	if !c.drops(last, term) || r.lineage.keptTail == last {
-		r.whenAside = nil
+		hi.whenAside = nil
 		return false
 	}
-	r.setAside(r.stream.SetAside, func() {
+	hi.setAside(r.stream.SetAside, func() {
 		r.lineage.keptTail = last
 		r.election.pokeAll()
 	})
@@ -165,24 +174,25 @@ func (r *Replica) keepTail(c claim, term uint64) bool {
 // setAside copies the replica to where an operator can salvage it, and then calls done.
 // It does nothing if that is under way already. If it fails it tries again, and meanwhile
 // an operator can do without the copy: see Unsaved.
-func (r *Replica) setAside(export func(reason string, done func(name string, err error)), done func()) {
+func (hi *history) setAside(export func(reason string, done func(name string, err error)), done func()) {
+	r := hi.r
 	h := r.host
-	if r.settingAside {
+	if hi.settingAside {
 		return
 	}
-	r.settingAside = true
+	hi.settingAside = true
 	export("it may hold messages that its group has lost", func(name string, err error) {
 		if err != nil {
 			h.opts.Log.Warn("cannot set a copy aside, so it stays as it is", "queue", r.label, "cause", err)
-			r.whenAside, h.asideFailed = done, true
+			hi.whenAside, h.asideFailed = done, true
 			h.loop.After(setAsideRetry, func() {
-				if r.settingAside = false; r.whenAside != nil && h.groups[r.id] == r {
-					r.setAside(export, done)
+				if hi.settingAside = false; hi.whenAside != nil && h.groups[r.id] == r {
+					hi.setAside(export, done)
 				}
 			})
 			return
 		}
-		r.settingAside, r.whenAside = false, nil
+		hi.settingAside, hi.whenAside = false, nil
 		h.opts.Log.Warn("set aside a copy that may hold messages which its queue has lost; `drover inspect` can salvage them", "queue", r.label, "name", name)
 		if h.groups[r.id] == r {
 			done()
@@ -204,13 +214,13 @@ func (h *Host) Unsaved() (list []Unsaved) {
 		return nil
 	}
 	for _, r := range h.all {
-		if done := r.whenAside; done != nil {
+		if done := r.history.whenAside; done != nil {
 			list = append(list, Unsaved{wal.Aside{
 				Name:   fmt.Sprintf("set-aside-in-place-%d-%d-%d-%d", r.id, r.replica, r.LastTerm(), r.LastIndex()),
 				Bytes:  r.Bytes(),
 				Reason: fmt.Sprintf("a copy of %v that could not be moved, and is still in the data directory itself", r.label),
 			}, func() {
-				r.whenAside = nil
+				r.history.whenAside = nil
 				done()
 			}})
 		}
@@ -219,30 +229,33 @@ func (h *Host) Unsaved() (list []Unsaved) {
 }
 
 // claim is what a leader says of its own history.
-func (r *Replica) claim() claim { return claim{r.lastApplied(), r.lineage.hash, r.lead.forks} }
+func (hi *history) claim() claim {
+	return claim{hi.r.lastApplied(), hi.r.lineage.hash, hi.r.lead.forks}
+}
 
-// admitHistory reports whether the replica may follow a leader whose term is not below its own.
-func (r *Replica) admitHistory(c claim, m *raftpb.Message) bool {
-	if err := r.checkClaim(m, c); err != nil {
-		r.diverge(err)
+// admit reports whether the replica may follow a leader whose term is not below its own.
+func (hi *history) admit(c claim, m *raftpb.Message) bool {
+	if err := hi.checkClaim(m, c); err != nil {
+		hi.diverge(err)
 		return false
 	}
-	return !r.keepTail(c, m.Term)
+	return !hi.keepTail(c, m.Term)
 }
 
 // checkClaim compares this replica with a leader whose term is not below its own, and
 // which therefore must have every entry that is committed here.
-func (r *Replica) checkClaim(m *raftpb.Message, c claim) error {
+func (hi *history) checkClaim(m *raftpb.Message, c claim) error {
+	r := hi.r
 	missedEra := member.Era(m.Term) > member.Era(r.LastTerm())
 	fork := c.forks.since(r.LastTerm())
 	if missedEra && c.drops(r.lastApplied(), m.Term) {
 		return fmt.Errorf("the group went on without it after entry %d, and it has committed more", fork.Index)
 	}
-	conflict := r.contradicts(c.applied)
+	conflict := hi.contradicts(c.applied)
 	if m.Type == raftpb.MsgApp {
-		conflict = conflict || r.contradicts(rejoin.EntryID{Index: m.Index, Term: m.LogTerm})
+		conflict = conflict || hi.contradicts(rejoin.EntryID{Index: m.Index, Term: m.LogTerm})
 		for i := 0; i < len(m.Entries) && m.Entries[i].Index <= r.applied; i++ {
-			conflict = conflict || r.contradicts(rejoin.EntryID{Index: m.Entries[i].Index, Term: m.Entries[i].Term})
+			conflict = conflict || hi.contradicts(rejoin.EntryID{Index: m.Entries[i].Index, Term: m.Entries[i].Term})
 		}
 	}
 	if conflict || c.applied.Index == r.applied && c.hash != r.lineage.hash {
@@ -255,7 +268,8 @@ func (r *Replica) checkClaim(m *raftpb.Message, c claim) error {
 }
 
 // contradicts reports whether no log can hold both e and all that is applied here.
-func (r *Replica) contradicts(e rejoin.EntryID) bool {
+func (hi *history) contradicts(e rejoin.EntryID) bool {
+	r := hi.r
 	switch {
 	case e.Term == 0:
 		return false // It names no entry.
@@ -270,12 +284,13 @@ func (r *Replica) contradicts(e rejoin.EntryID) bool {
 
 // diverge stops the replica for good. Its leader has it replaced, and its data is
 // set aside before it is erased.
-func (r *Replica) diverge(cause error) {
+func (hi *history) diverge(cause error) {
+	r := hi.r
 	r.host.opts.Log.Warn("stopping a copy that has diverged from its group; its messages are kept for salvage", "queue", r.label, "cause", cause)
 	r.host.evidence.disk.SetDiverged(r.id)
 	r.saveCommit() // Nobody will tell it again which of its entries are committed.
 	r.stop(rejoin.Diverged)
-	r.tellStopped()
+	r.out.tellStopped()
 }
 
 // Diverged reports whether the copy was stopped because its history is not the group's.
@@ -283,10 +298,11 @@ func (r *Replica) Diverged() bool { return r.Status() == rejoin.Diverged }
 
 // mayHoldLastCopy reports whether a replica may hold messages that its group, which has reached the given
 // term or version, does not. A group that has begun an era did so without hearing from everybody.
-func (r *Replica) mayHoldLastCopy(reached uint64) bool {
+func (hi *history) mayHoldLastCopy(reached uint64) bool {
+	r := hi.r
 	missedEra := member.Era(reached) > member.Era(r.LastTerm())
 	holdsData := r.machine.LiveBytes() > 0 || r.LastIndex() > r.applied
-	return r.Diverged() || (missedEra || r.mayBeOfOtherHistory()) && holdsData
+	return r.Diverged() || (missedEra || hi.mayBeOfOther()) && holdsData
 }
 
 // otherHistoryKey holds the run in which NoteOtherHistory was last called.
@@ -297,15 +313,17 @@ func (ev *Evidence) NoteOtherHistory() {
 	ev.host.log.Put(otherHistoryKey, wire.Uint(nil, ev.host.mesh.Boot()))
 }
 
-// mayBeOfOtherHistory reports whether the replica may have confirmed messages that whoever removed it never saw.
+// mayBeOfOther reports whether the replica may have confirmed messages that whoever removed it never saw.
 // One that is removed in the ordinary way has first given up its vote.
-func (r *Replica) mayBeOfOtherHistory() bool {
+func (hi *history) mayBeOfOther() bool {
+	r := hi.r
 	self, _ := r.Config().Find(r.replica)
-	return r.predatesThisHistory() && self.Voter && r.id != ident.MetaGroup
+	return hi.predatesThisOne() && self.Voter && r.id != ident.MetaGroup
 }
 
-// predatesThisHistory reports whether the node may have had the replica before it left another history.
-func (r *Replica) predatesThisHistory() bool {
+// predatesThisOne reports whether the node may have had the replica before it left another history.
+func (hi *history) predatesThisOne() bool {
+	r := hi.r
 	leftIn := ident.Boot(wire.NewReader(r.host.log.Get(otherHistoryKey)).Uint())
 	self, _ := r.Config().Find(r.replica)
 	return leftIn != 0 && self.AddedIn <= leftIn

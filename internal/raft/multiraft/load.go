@@ -21,6 +21,12 @@ import (
 // loadPatience is how long a leader's own read may hold up its group.
 const loadPatience = 2 * time.Second
 
+// loader reads a replica's entries back for Raft, and holds up the steps that must wait for them.
+type loader struct {
+	r     *Replica
+	loads *loads // nil unless entries are being loaded
+}
+
 // loads is what a replica keeps while its entries are being loaded.
 type loads struct {
 	from      []uint64 // the first entry of each
@@ -42,15 +48,18 @@ const (
 	stepAnswer
 )
 
-// awaitsLoad reports whether the next entry to be applied is being loaded. It is current after process.
-func (r *Replica) awaitsLoad() bool { return r.loads != nil && !r.stopped() && r.node.LacksCommitted() }
+// isAwaited reports whether the next entry to be applied is being loaded. It is current after process.
+func (ld *loader) isAwaited() bool {
+	return ld.loads != nil && !ld.r.stopped() && ld.r.node.LacksCommitted()
+}
 
 // load has entries read that Raft has asked for. One read for each member is enough, and the rest wait for the leader's next round.
-func (r *Replica) load(lo, hi, maxBytes uint64) {
-	if r.loads == nil {
-		r.loads = &loads{}
+func (ld *loader) load(lo, hi, maxBytes uint64) {
+	r := ld.r
+	if ld.loads == nil {
+		ld.loads = &loads{}
 	}
-	ls := r.loads
+	ls := ld.loads
 	if slices.Contains(ls.from, lo) {
 		return
 	}
@@ -63,7 +72,7 @@ func (r *Replica) load(lo, hi, maxBytes uint64) {
 	var watch func()
 	watch = func() {
 		timer = r.host.loop.After(loadPatience, func() {
-			r.yieldIfHeldUp()
+			ld.yieldIfHeldUp()
 			watch()
 		})
 	}
@@ -71,45 +80,47 @@ func (r *Replica) load(lo, hi, maxBytes uint64) {
 	r.stream.Load(lo, hi, maxBytes, func() {
 		timer.Stop()
 		ls.from = slices.DeleteFunc(ls.from, func(from uint64) bool { return from == lo })
-		r.useLoad(lo)
+		ld.use(lo)
 	})
 }
 
-// useLoad runs while the entries from lo on are in memory.
-func (r *Replica) useLoad(lo uint64) {
-	if !r.stopped() {
-		r.sendLoaded(lo)
-		r.process()
+// use runs while the entries from lo on are in memory.
+func (ld *loader) use(lo uint64) {
+	if !ld.r.stopped() {
+		ld.sendLoaded(lo)
+		ld.r.process()
 	}
 	var steps []postponedStep
-	if !r.awaitsLoad() {
-		steps, r.loads.postponed = r.loads.postponed, nil
+	if !ld.isAwaited() {
+		steps, ld.loads.postponed = ld.loads.postponed, nil
 	}
-	if len(r.loads.from) == 0 {
-		r.loads = nil
+	if len(ld.loads.from) == 0 {
+		ld.loads = nil
 	}
 	for _, step := range steps {
 		step.take()
 	}
 }
 
-func (r *Replica) sendLoaded(lo uint64) {
+func (ld *loader) sendLoaded(lo uint64) {
+	r := ld.r
 	defer r.surviveCorruption()
 	if r.raft().Status().RaftState == raft.StateLeader {
 		r.raft().SendFrom(lo)
 	}
 }
 
-// postpone is for a replica that awaitsLoad.
-func (r *Replica) postpone(kind stepKind, member ident.Replica, take func()) {
+// postpone is for a replica whose load isAwaited.
+func (ld *loader) postpone(kind stepKind, member ident.Replica, take func()) {
 	isReplaced := func(s postponedStep) bool { return s.kind == kind && s.member == member }
-	r.loads.postponed = append(slices.DeleteFunc(r.loads.postponed, isReplaced), postponedStep{kind, member, take})
+	ld.loads.postponed = append(slices.DeleteFunc(ld.loads.postponed, isReplaced), postponedStep{kind, member, take})
 }
 
 // takeOverOnceLoaded postpones a leader's word to stand, for as long as that leader waits.
-func (r *Replica) takeOverOnceLoaded(m raftpb.Message) {
+func (ld *loader) takeOverOnceLoaded(m raftpb.Message) {
+	r := ld.r
 	toldAt := r.host.loop.Now()
-	r.postpone(stepTakeOver, 0, func() {
+	ld.postpone(stepTakeOver, 0, func() {
 		if r.takesPart() && r.mayStand() && !r.isOverdue(r.host.loop.Now()-toldAt, handoverLimit) {
 			r.step(m)
 		}
@@ -117,7 +128,8 @@ func (r *Replica) takeOverOnceLoaded(m raftpb.Message) {
 }
 
 // yieldIfHeldUp follows a load that is overdue. A handover would need those entries too, so the leader leaves the others to elect one of their own.
-func (r *Replica) yieldIfHeldUp() {
+func (ld *loader) yieldIfHeldUp() {
+	r := ld.r
 	standsStill := r.applied < r.LastIndex() && r.host.loop.Now()-r.appliedAt >= loadPatience
 	if r.lead != nil && standsStill && r.SpareVoters() >= 0 {
 		r.lead.abstain()
@@ -133,8 +145,9 @@ func (r *Replica) LoadTail(use func()) {
 }
 
 // lacksOwnCheckpoint reports whether the checkpoint must be loaded before a snapshot can replace it. See sourcesOf.
-func (r *Replica) lacksOwnCheckpoint(d *decoded) bool {
-	if d.Index <= r.applied || !r.mayBeRespilledIn(d) {
+func (ld *loader) lacksOwnCheckpoint(d *decoded) bool {
+	r := ld.r
+	if d.Index <= r.applied || !r.checkpoints.mayBeRespilledIn(d) {
 		return false
 	}
 	_, err := r.stream.LoadedCheckpoint()

@@ -38,7 +38,7 @@ func (c *testCluster) stallFollower(n *testNode, length time.Duration) {
 	c.hangReads(n, length)
 	c.commit(1, uncachedBytes)
 	c.commit(1, 1)
-	c.await("its load", time.Second, n.group().awaitsLoad)
+	c.await("its load", time.Second, n.group().loader.isAwaited)
 }
 
 func TestAHungReadStopsOnlyTheCopyThatNeedsIt(t *testing.T) {
@@ -70,7 +70,7 @@ func TestALeaderWhoseReadHangsIsReplaced(t *testing.T) {
 		c.RunFor(time.Second)
 		c.hangReads(sick, 20*time.Second)
 		c.must(sick.group().Propose(make([]byte, uncachedBytes)))
-		c.await("its load", time.Second, sick.group().awaitsLoad)
+		c.await("its load", time.Second, sick.group().loader.isAwaited)
 		c.must(sick.group().Propose([]byte("it would carry the commit index")))
 		if c.RunFor(time.Second); c.nodes[1].group().Applied() > sick.group().Applied() {
 			c.Fatal("a follower is ahead of its leader, whose answers are therefore stale")

@@ -58,7 +58,11 @@ func (e envelope) reply(k kind, term uint64) envelope {
 	return envelope{k, e.group, e.to, e.from, term, e.node}
 }
 
-func (r *Replica) envelope(k kind, to ident.Replica) envelope {
+// outbox encodes and sends all that a replica says to the other members.
+type outbox struct{ r *Replica }
+
+func (ob *outbox) envelope(k kind, to ident.Replica) envelope {
+	r := ob.r
 	return envelope{k, r.id, r.replica, to, r.hard.Term, r.members.nodeOf(to)}
 }
 
@@ -150,17 +154,19 @@ const (
 )
 
 // sendRaft sends what Raft has asked to.
-func (r *Replica) sendRaft(m *raftpb.Message) {
+func (ob *outbox) sendRaft(m *raftpb.Message) {
+	r := ob.r
 	if !r.takesPart() || rawnode.Spurious(m) {
 		return
 	}
 	if isFromLeader(m.Type) && (r.lead == nil || m.Term != r.hard.Term || !r.lead.admitAppend(m)) {
 		return
 	}
-	r.transmit(r.envelope(kindRaft, ident.Replica(m.To)), m)
+	ob.transmit(ob.envelope(kindRaft, ident.Replica(m.To)), m)
 }
 
-func (r *Replica) transmit(e envelope, m *raftpb.Message) {
+func (ob *outbox) transmit(e envelope, m *raftpb.Message) {
+	r := ob.r
 	h := r.host
 	var flags byte
 	if m.Reject {
@@ -173,7 +179,7 @@ func (r *Replica) transmit(e envelope, m *raftpb.Message) {
 	if backlog.Filling {
 		flags |= flagFilling
 	}
-	if m.Type == raftpb.MsgApp && r.isMove(m.Entries) || m.Type == raftpb.MsgAppResp && r.unhurried {
+	if m.Type == raftpb.MsgApp && r.writer.isMove(m.Entries) || m.Type == raftpb.MsgAppResp && r.writer.unhurried {
 		flags |= flagUnhurried
 	}
 	b := wire.Uint(append(h.begin(e), byte(m.Type), flags), m.Term)
@@ -182,7 +188,7 @@ func (r *Replica) transmit(e envelope, m *raftpb.Message) {
 	case isVoting(m.Type):
 		b = r.lastApplied().Append(b)
 	case isFromLeader(m.Type):
-		b = r.claim().append(b, m.Term)
+		b = r.history.claim().append(b, m.Term)
 	case backlog.Filling:
 		b = backlog.append(b)
 	}
@@ -196,9 +202,9 @@ func (r *Replica) transmit(e envelope, m *raftpb.Message) {
 }
 
 // isMove reports whether some entries do nothing but change a queue's members.
-func (r *Replica) isMove(entries []raftpb.Entry) bool {
+func (w *writer) isMove(entries []raftpb.Entry) bool {
 	isNormal := func(e raftpb.Entry) bool { return e.Type == raftpb.EntryNormal }
-	return len(entries) > 0 && !slices.ContainsFunc(entries, isNormal) && r.id != ident.MetaGroup
+	return len(entries) > 0 && !slices.ContainsFunc(entries, isNormal) && w.r.id != ident.MetaGroup
 }
 
 // readRaft reverses transmit, and fails in if no correct peer could have sent the message.
@@ -247,16 +253,18 @@ func readEntries(in *wire.Reader, n int, m *raftpb.Message) []raftpb.Entry {
 }
 
 // disclaim tells a member that this replica does not lead, and what it has applied.
-func (r *Replica) disclaim(e envelope) {
+func (ob *outbox) disclaim(e envelope) {
+	r := ob.r
 	r.host.send(e, r.lastApplied().Append(r.host.begin(e)))
 }
 
-func (r *Replica) disclaimToAll(k kind) {
-	for _, f := range r.members.remotes {
-		r.disclaim(r.envelope(k, f.Replica))
+func (ob *outbox) disclaimToAll(k kind) {
+	for _, f := range ob.r.members.remotes {
+		ob.disclaim(ob.envelope(k, f.Replica))
 	}
 }
 
-func (r *Replica) tellRemoved(e envelope) {
+func (ob *outbox) tellRemoved(e envelope) {
+	r := ob.r
 	r.host.sendAtEase(e, r.Config().Append(r.host.begin(e)), true)
 }

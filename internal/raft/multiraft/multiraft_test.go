@@ -253,7 +253,7 @@ func TestAnIdleLeaderLetsGoOfTheLogThatItKeptForAFollower(t *testing.T) {
 		c.purge()
 		c.RunFor(50 * time.Millisecond)
 		clear(c.cut)
-		if g := l.group(); g.Bytes() < 50_000 || g.checkpointed != g.applied {
+		if g := l.group(); g.Bytes() < 50_000 || g.checkpoints.checkpointed != g.applied {
 			c.Fatal("the scene is not set")
 		}
 		c.await("a small copy", time.Minute, func() bool { return l.group().Bytes() < 10_000 })

@@ -258,7 +258,7 @@ func (p *replay) sendEntries(r *Replica, to ident.Replica, peer *testNode, last 
 	if peer.group() == nil {
 		p.extras[peer].takesOffers = true
 		f.offer = nil
-		r.makeOffer(f, 0)
+		r.out.makeOffer(f, 0)
 		p.settle()
 		p.extras[peer].takesOffers = false
 		return
@@ -271,7 +271,7 @@ func (p *replay) sendEntries(r *Replica, to ident.Replica, peer *testNode, last 
 		m.Entries, _ = r.stream.ReadEntries(m.Index+1, last+1, 1<<20)
 	}
 	f.missing, f.pace = false, Behind
-	r.sendRaft(&m)
+	r.out.sendRaft(&m)
 }
 
 func (p *replay) tell(r *Replica, to ident.Replica, peer *testNode) {
@@ -280,13 +280,13 @@ func (p *replay) tell(r *Replica, to ident.Replica, peer *testNode) {
 	case !r.takesPart() || other == nil:
 	case r.Config().Removed(to):
 		e.kind = kindRemoved
-		r.tellRemoved(e)
+		r.out.tellRemoved(e)
 	case r.lead != nil:
 		r.lead.sendCommit(kindRaft, r.members.remote(to))
 	case other.takesPart():
 		other.raft().RaiseTerm(r.Term()) // as a pre-vote or a refusal would
 		other.election.forgetLeader()
-		r.disclaim(e)
+		r.out.disclaim(e)
 	}
 }
 

@@ -64,7 +64,8 @@ func (h *Host) keepsUp(bytes int) bool {
 
 // affordable cuts an append short at the first entry that the follower cannot take now, and
 // reports whether it is still worth taking. The leader sends the rest again later.
-func (r *Replica) affordable(e envelope, m *raftpb.Message) bool {
+func (ib *inbox) affordable(e envelope, m *raftpb.Message) bool {
+	r := ib.r
 	if len(m.Entries) == 0 {
 		return true
 	}
@@ -77,7 +78,7 @@ func (r *Replica) affordable(e envelope, m *raftpb.Message) bool {
 		}
 		size := wal.EntryBytes(entry.Data)
 		if !r.affords(room, bytes+size, m.Entries[first:i+1]) {
-			r.refuse(e, m.Term, entry.Index)
+			ib.refuse(e, m.Term, entry.Index)
 		} else if h.keepsUp(bytes+size) && room.KeepsUp(bytes, size) || r.id == ident.MetaGroup {
 			bytes += size
 			continue
@@ -89,9 +90,9 @@ func (r *Replica) affordable(e envelope, m *raftpb.Message) bool {
 	return len(m.Entries) > 0
 }
 
-func (r *Replica) refuse(e envelope, term, index uint64) {
+func (ib *inbox) refuse(e envelope, term, index uint64) {
 	reply := e.reply(kindNoRoom, term)
-	r.host.send(reply, wire.Uint(r.host.begin(reply), index))
+	ib.r.host.send(reply, wire.Uint(ib.r.host.begin(reply), index))
 }
 
 // refuses reports whether a follower has said that it has no room for an entry which it still lacks.

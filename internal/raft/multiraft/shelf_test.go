@@ -111,7 +111,7 @@ func interrupt(t *testing.T, leaver ident.Replica, victim, at int, mishap func(*
 		now := ""
 		for _, n := range h.nodes {
 			for s := range n.shelves.All() {
-				now += fmt.Sprint(n.addr, s.replica.hard, s.replica.LastIndex(), len(s.replica.unsynced))
+				now += fmt.Sprint(n.addr, s.replica.hard, s.replica.LastIndex(), len(s.replica.writer.unsynced))
 			}
 		}
 		if now == last || points == at {

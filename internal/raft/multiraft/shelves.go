@@ -201,7 +201,7 @@ func (s *Shelf) turnAway(e envelope) bool {
 		return false
 	}
 	if e.kind == kindRaft || e.kind == kindPoke || e.kind == kindQuestion {
-		r.tellRemoved(e.reply(kindRemoved, e.term))
+		r.out.tellRemoved(e.reply(kindRemoved, e.term))
 	}
 	return true
 }
@@ -240,7 +240,7 @@ func (ss *Shelves) eraseSeat(id ident.Group, reached uint64) {
 }
 
 func (s *Shelf) mayHoldLastCopies(reached uint64) bool {
-	return member.Era(reached) > 0 || s.replica.stopped() || s.replica.mayBeOfOtherHistory()
+	return member.Era(reached) > 0 || s.replica.stopped() || s.replica.history.mayBeOfOther()
 }
 
 // EraseIfRemoved is Host.EraseIfRemoved for several groups, which were seats of one shelf.

@@ -112,7 +112,7 @@ func (r *Replica) freeze() *frozen {
 	if r.fill != nil && r.fill.ending {
 		f.ends = r.fill
 	}
-	f.head = image{label: r.label, prior: r.members.prior, config: r.Config(), lineage: r.lineage, filling: r.fill != f.ends, respilledAt: r.respilledAt}.head()
+	f.head = image{label: r.label, prior: r.members.prior, config: r.Config(), lineage: r.lineage, filling: r.fill != f.ends, respilledAt: r.checkpoints.respilledAt}.head()
 	f.roughBytes, f.encodeState = r.machine.Snapshot()
 	f.manifest = r.cold.Manifest()
 	f.roughBytes += f.manifest.RoughBytes()
@@ -168,7 +168,7 @@ func (h *Host) decode(id ident.Group, s wal.Snapshot) decoded {
 // that it has, and the rest are holes. If mayFill is false they count as damage: see filling.go.
 func (r *Replica) install(d decoded, hard raftpb.HardState, mayFill bool) {
 	d.image.manifest = r.cold.Localize(d.image.manifest)
-	r.keepReplaced(&d)
+	r.checkpoints.keepReplaced(&d)
 	lacks := len(d.image.manifest.Missing) > 0 || r.stream.WouldLack(d.Snapshot)
 	d.image.filling = r.fill != nil || mayFill && lacks
 	d.State = d.image.encode()
@@ -187,15 +187,15 @@ func (r *Replica) restore(d decoded) {
 	}
 	r.label = d.image.label // The machine asks for it.
 	r.machine.Restore(d.state)
-	r.liveBytes = r.machine.LiveBytes()
-	r.peakBytes = r.liveBytes // The log that follows may free it all in one step.
+	r.checkpoints.liveBytes = r.machine.LiveBytes()
+	r.checkpoints.peakBytes = r.checkpoints.liveBytes // The log that follows may free it all in one step.
 	r.cold.Open(coldOwner{r}, d.image.manifest)
 	r.applied, r.appliedTerm = d.Index, d.Term
-	r.checkpointed, r.saving, r.hadReplaced = d.Index, nil, r.cold.KeepsReplaced()
-	r.lineage, r.respilledAt = d.image.lineage, d.image.respilledAt
+	r.checkpoints.checkpointed, r.checkpoints.saving, r.checkpoints.hadReplaced = d.Index, nil, r.cold.KeepsReplaced()
+	r.lineage, r.checkpoints.respilledAt = d.image.lineage, d.image.respilledAt
 	r.members.set(d.image.prior, d.image.config)
 	if len(d.image.manifest.Recipes) > 0 {
-		r.absence = absence{through: d.Index, until: r.host.loop.Now() + returnGrace}
+		r.checkpoints.absence = absence{through: d.Index, until: r.host.loop.Now() + returnGrace}
 		r.cold.KeepRecipes(d.Index)
 	}
 }

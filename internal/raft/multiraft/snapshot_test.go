@@ -54,13 +54,13 @@ func TestALateCheckpointHoldsTheStateAtItsOwnIndex(t *testing.T) {
 	seeds(t, 3, func(c *testCluster) {
 		n := c.nodes[1]
 		w := c.holdCheckpoint(n)
-		index := n.group().saving.index
+		index := n.group().checkpoints.saving.index
 		c.commit(50, 10)
 		if c.RunFor(time.Second); len(w.jobs) != 1 {
 			c.Fatalf("%d checkpoints are being encoded", len(w.jobs))
 		}
 		w.release()
-		if c.restart(n); n.group().checkpointed < index {
+		if c.restart(n); n.group().checkpoints.checkpointed < index {
 			c.Fatalf("the checkpoint at %d was not saved", index)
 		}
 		c.agree(n)
@@ -132,7 +132,7 @@ func TestACopyIsWholeOnceItsOffersBodiesAreConsumed(t *testing.T) {
 		c.commit(1, 10)
 		c.purge()
 		c.commit(1, 10)
-		if c.RunFor(10 * time.Second); g.checkpointed <= index || to.group() != nil {
+		if c.RunFor(10 * time.Second); g.checkpoints.checkpointed <= index || to.group() != nil {
 			c.Fatal("the scene is not set")
 		}
 		w.release()
@@ -198,7 +198,7 @@ func TestALargeStateIsNotWrittenAgainForEachSpill(t *testing.T) {
 		for range spills {
 			c.commit(1, 1)
 			coldOwner{g}.Spilled(bytes)
-			if c.RunFor(10 * time.Millisecond); g.checkpointed == g.applied {
+			if c.RunFor(10 * time.Millisecond); g.checkpoints.checkpointed == g.applied {
 				count++
 			}
 		}

@@ -12,10 +12,11 @@ const aheadBytesMax = 8 << 20
 // It is for a group with no other member, so a crash that takes such entries back
 // contradicts no copy. The change that adds a member waits for its sync, and so for
 // that of all before it.
-func (r *Replica) commitEarly(m *raftpb.Message) bool {
+func (w *writer) commitEarly(m *raftpb.Message) bool {
+	r := w.r
 	h := r.host
 	isAlone := len(r.members.remotes) == 0 && r.leading && !r.Changing()
-	if !isAlone || len(m.Entries) == 0 || len(r.unsynced) > 0 || h.opts.Volatile == nil || !h.opts.Volatile(r.id) {
+	if !isAlone || len(m.Entries) == 0 || len(w.unsynced) > 0 || h.opts.Volatile == nil || !h.opts.Volatile(r.id) {
 		return false
 	}
 	bytes := 0
@@ -30,6 +31,6 @@ func (r *Replica) commitEarly(m *raftpb.Message) bool {
 	}
 	h.aheadBytes += bytes
 	h.log.Sync(func() { h.aheadBytes -= bytes })
-	r.release(m.Responses)
+	w.release(m.Responses)
 	return true
 }

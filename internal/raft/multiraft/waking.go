@@ -171,8 +171,8 @@ func (c *woken) start(s *Shelf, log recentLog) {
 	r.appliedAt = h.loop.Now()
 	h.add(r)
 	h.stats.Wakes++
-	if len(shelf.unsynced) > 0 {
-		r.afterSync(nil, true) // Raft takes its term, its vote and its log for durable, so its answers must wait until they are.
+	if len(shelf.writer.unsynced) > 0 {
+		r.writer.afterSync(nil, true) // Raft takes its term, its vote and its log for durable, so its answers must wait until they are.
 	}
 	if r.stream.HasHoles() {
 		r.holed()

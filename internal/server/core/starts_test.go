@@ -28,7 +28,7 @@ func TestAfterABlackoutAQueueInUseDoesNotWaitForIdleOnes(t *testing.T) {
 	}
 	t.Parallel()
 	const queues = 11000
-	r := newRig(t, 1, 3, func(c *Config) { c.SegmentBytes = 1 << 20 })
+	r := newRig(t, 1, 3, withoutShelves, func(c *Config) { c.SegmentBytes = 1 << 20 })
 	via := r.nodes[0]
 	var last *meta.Queue
 	for i := range queues {

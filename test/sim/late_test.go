@@ -222,7 +222,7 @@ func TestADeclareDoesNotVouchForAQueueWhoseVHostWasPartlyDeleted(t *testing.T) {
 			q.transient = true
 		}
 		leader, followers := s.copies()
-		permissions, wanted := s.metadata.Access().Permissions, true
+		permissions, wanted := s.metadata.Access().Listed().Permissions, true
 		leader.loop.Post(func() {
 			leader.Broker.DeleteVHost(meta.DeleteVHost{Name: "/"}, func() bool { return wanted }, func(meta.Result, error) {})
 		})

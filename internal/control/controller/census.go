@@ -107,7 +107,7 @@ func (c *census) tick() {
 // storedBytes returns what the vhosts store that have a limit on it. It keeps the queues' statistics fresh for as long as there is one.
 func (c *census) storedBytes() map[string]meta.Stored {
 	stored := map[string]meta.Stored{}
-	for _, l := range c.state.Access().Limits {
+	for _, l := range c.state.Access().VHostLimits {
 		if l.Kind == meta.MaxStoredBytes && l.Value >= 0 {
 			stored[l.Tenant.VHost] = c.tracker.stored[l.Tenant.VHost].Under(c.state.Upgrade.Active)
 		}

@@ -306,10 +306,14 @@ func (a *answerer) reply(q asked, reply protocol.Reply) {
 
 func (a *answerer) sendReply(q asked, msg []byte) {
 	delete(a.open, q.key())
+	a.sendAnySize(q.from.ID, msg)
+}
+
+func (t *term) sendAnySize(to ident.Node, msg []byte) {
 	if len(msg) >= bulkBytesMin {
-		a.mesh.SendBulk(q.from.ID, peer.ToFeed, msg)
+		t.mesh.SendBulk(to, peer.ToFeed, msg)
 	} else {
-		a.mesh.Send(q.from.ID, peer.ToFeed, msg)
+		t.mesh.Send(to, peer.ToFeed, msg)
 	}
 }
 

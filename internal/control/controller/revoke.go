@@ -61,9 +61,18 @@ func (rv *revoker) tellStalled() {
 		isDue := n.toldRightsAt == 0 || now-n.toldRightsAt >= invitePeriod
 		if n.accessVersion < access.Revoked && isDue && !n.subscribed() && rv.mesh.Stalls(n.ID) {
 			n.toldRightsAt = now
-			rv.c.send(n.ID, protocol.ToFeed{Rights: &protocol.Rights{Version: access.Version, Access: access, FromLeader: true}})
+			rv.tell(n, meta.RightsQuery{Version: n.accessVersion})
 		}
 	}
+}
+
+// tell answers a query outside the node's subscription.
+func (rv *revoker) tell(n *node, q meta.RightsQuery) {
+	rights := protocol.Rights{Version: rv.state.Access().Version, Access: rv.listedAccess(), FromLeader: true, Term: rv.number}
+	if rights.Access == nil {
+		rights.Update = rv.state.Access().Answer(q)
+	}
+	rv.sendAnySize(n.ID, meta.Encode(protocol.ToFeed{Rights: &rights}))
 }
 
 // check answers the waiters whose time has come. A later one needs all that an earlier one does.

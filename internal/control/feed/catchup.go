@@ -38,15 +38,17 @@ func (c *Client) askToCatchUp() {
 	if c.catchingUp = (catchingUp{isAsking: len(waiting) > 0}); len(waiting) == 0 {
 		return
 	}
-	finish := func(*bool, error) { // A refusal follows the feed's updates as an answer does.
+	finish := func(bool) {
 		for _, done := range waiting {
 			done()
 		}
 		c.loop.After(catchUpPause, c.askToCatchUp)
 	}
 	if !c.hasLeaderInReach() {
-		finish(nil, nil)
+		finish(false)
 		return
 	}
-	ask(c, protocol.Request{Op: protocol.CatchUp}, catchUpTimeout, finish)
+	ask(c, protocol.Request{Op: protocol.CatchUp}, catchUpTimeout, func(*bool, error) { // A refusal follows the feed's updates as an answer does.
+		c.awaitRights(c.rights.announced, catchUpTimeout, finish)
+	})
 }

@@ -85,16 +85,44 @@ func (c *Client) Definitions(whole bool, done func(*meta.Definitions, error)) {
 		op = protocol.Definitions
 	}
 	ask(c, protocol.Request{Op: op}, callTimeout, func(d *meta.Definitions, err error) {
-		if err != nil || d.Packed == nil {
-			done(d, err)
-			return
+		switch {
+		case err != nil:
+			done(nil, err)
+		case d.AccessVersion == 0:
+			c.completeDefinitions(d, whole, done)
+		default:
+			c.awaitRights(d.AccessVersion, callTimeout, func(hasThem bool) {
+				if !hasThem {
+					done(nil, meta.Errorf(meta.Unavailable, "this node has not yet had all users from the metadata"))
+					return
+				}
+				d.Access, d.AccessVersion = c.Cluster().Access, 0
+				c.completeDefinitions(d, whole, done)
+			})
 		}
-		c.loop.Go(func() {
-			if err = d.Unpack(); err != nil {
-				d = nil
-			}
-		}, func() { done(d, err) })
 	})
+}
+
+func (c *Client) completeDefinitions(d *meta.Definitions, whole bool, done func(*meta.Definitions, error)) {
+	if !whole {
+		if d.Access == nil {
+			d.Access = accessIn(d)
+		}
+		done(d, nil)
+		return
+	}
+	var err error
+	c.loop.Go(func() {
+		if d.Access != nil {
+			d.ListUsers()
+		}
+		if d.Packed != nil {
+			err = d.Unpack()
+		}
+		if err != nil {
+			d = nil
+		}
+	}, func() { done(d, err) })
 }
 
 // Audit lists the latest operators' commands, oldest first.

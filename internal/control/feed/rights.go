@@ -1,9 +1,13 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/net/peer"
@@ -15,11 +19,37 @@ import (
 //
 // A node whose disk has stalled gets no feed either. The leader sends it the rights unasked, and waits for its answer.
 
-// compareAfterTicks outlasts an election, after which the feed brings the rights anyway.
-const compareAfterTicks = 5
+const (
+	// compareAfterTicks outlasts an election, after which the feed brings the rights anyway.
+	compareAfterTicks = 5
+	// A cell that waits for rights looks at the machine's copy every rightsPoll, since another cell may be fetching them.
+	// It asks once that has not advanced for rightsPatience.
+	rightsPoll     = 20 * time.Millisecond
+	rightsPatience = time.Second
+)
+
+// rightsFetch is how the client gets the rights that an update has named but not brought.
+type rightsFetch struct {
+	announced uint64 // the highest version that was named
+	source    rightsSource
+	// seen is the machine's query as it has been since seenAt.
+	seen   meta.RightsQuery
+	seenAt time.Duration
+	// isDue says that the next query need not wait.
+	isDue bool
+	timer *loop.Timer
+}
+
+type rightsSource struct {
+	node     ident.Node
+	isLeader bool
+}
 
 // tickRights asks one node whether it knows of a revocation that this one has missed.
 func (c *Client) tickRights() {
+	if c.synced {
+		c.pursueRights() // Another cell may have heard more.
+	}
 	if c.Connected() || !c.synced {
 		c.unfedTicks = 0
 		return
@@ -30,35 +60,101 @@ func (c *Client) tickRights() {
 	cl := c.Cluster()
 	company := slices.DeleteFunc(slices.Clone(cl.Nodes), func(n meta.Node) bool { return n.ID == c.mesh.Self() || !c.mesh.Reaches(n.ID) })
 	if len(company) > 0 {
-		held := protocol.Rights{Version: cl.Version}
-		c.mesh.Send(company[c.unfedTicks%len(company)].ID, peer.ToFeed, meta.Encode(protocol.ToFeed{Rights: &held}))
+		c.askForRights(rightsSource{node: company[c.unfedTicks%len(company)].ID})
 	}
 }
 
-// onRights answers that question, or takes the answer. Versions grow across a recovery of the metadata too.
+func (c *Client) askForRights(source rightsSource) {
+	q, _ := c.opts.Rights.Query()
+	if source.isLeader {
+		c.send(source.node, protocol.ToController{Rights: &q})
+	} else {
+		c.mesh.Send(source.node, peer.ToFeed, meta.Encode(protocol.ToFeed{Rights: &protocol.Rights{Version: q.Version, Next: q.Next}}))
+	}
+}
+
+// onRights answers such a question, or takes an answer. Versions grow across a recovery of the metadata too.
 func (c *Client) onRights(from ident.Node, theirs *protocol.Rights) {
-	cl := c.Cluster()
+	update := cmp.Or(theirs.Update, updateOf(theirs.Access))
 	switch {
 	case !c.synced:
-	case theirs.Version < cl.Revoked && theirs.Access == nil:
-		later := protocol.Rights{Version: cl.Version, Access: cl.Access}
-		c.mesh.Send(from, peer.ToFeed, meta.Encode(protocol.ToFeed{Rights: &later}))
-	case theirs.Access == nil:
-	case theirs.FromLeader:
-		if theirs.Version > cl.Version {
-			c.seq = 0 // No update of an earlier leader may bring the old rights back.
-			c.takeRights(theirs.Access)
+	case update == nil:
+		c.answerRights(from, meta.RightsQuery{Version: theirs.Version, Next: theirs.Next})
+	case theirs.FromLeader || !c.Connected():
+		c.takeRights(rightsSource{from, theirs.FromLeader}, update, theirs.Term)
+		c.pursueRights()
+		if theirs.FromLeader {
+			c.send(from, protocol.ToController{Enforces: c.Cluster().Version})
 		}
-		c.send(from, protocol.ToController{Enforces: c.Cluster().Version})
-	case theirs.Version > cl.Version && !c.Connected():
-		c.takeRights(theirs.Access)
 	}
 }
 
-func (c *Client) takeRights(access *meta.Access) {
-	next := *c.Cluster()
-	next.Access = access
-	c.cluster.Store(&next)
-	c.save()
-	c.announce(&next)
+func (c *Client) answerRights(to ident.Node, q meta.RightsQuery) {
+	cl := c.Cluster()
+	if isOfUse := q.Version < cl.Revoked || q.Next != "" && q.Version <= cl.Version; !isOfUse {
+		return
+	}
+	later := protocol.Rights{Version: cl.Version}
+	if cl.Upgrade.Active >= version.Sixth {
+		later.Update = cl.Answer(q)
+	} else {
+		later.Access = cl.Listed()
+	}
+	c.mesh.Send(to, peer.ToFeed, meta.Encode(protocol.ToFeed{Rights: &later}))
+}
+
+// takeRights gives an update to the machine's copy. A call of pursueRights must follow.
+func (c *Client) takeRights(source rightsSource, u *meta.RightsUpdate, term uint64) {
+	f := &c.rights
+	wasUsed := c.opts.Rights.Take(u, term)
+	q, isFetching := c.opts.Rights.Query()
+	if wasUsed && u.Anew { // It may be of another history.
+		f.announced = 0
+	}
+	// Of the cells that ask for the same page, only the one whose answer was used goes on.
+	f.announced, f.source, f.isDue = max(f.announced, u.Version), source, wasUsed || !isFetching && q.Version < u.Version
+}
+
+// pursueRights publishes the machine's copy if it has changed, and asks for what that lacks.
+func (c *Client) pursueRights() {
+	if next := *c.Cluster(); c.setRights(&next) {
+		c.cluster.Store(&next)
+		c.save()
+		c.announce(&next)
+		c.reportSoon()
+	}
+	f, now := &c.rights, c.loop.Now()
+	q, isFetching := c.opts.Rights.Query()
+	if q != f.seen {
+		f.seen, f.seenAt = q, now
+	}
+	if !isFetching && c.Cluster().Version >= f.announced {
+		return
+	}
+	if f.isDue || now-f.seenAt >= rightsPatience {
+		f.isDue, f.seenAt = false, now
+		c.askForRights(f.source)
+	}
+	if !f.timer.Pending() {
+		f.timer = c.loop.After(rightsPoll, c.pursueRights)
+	}
+}
+
+// setRights puts the machine's copy into a Cluster, and reports whether that changes anything.
+func (c *Client) setRights(next *meta.Cluster) (changed bool) {
+	access, isOutdated := c.opts.Rights.Access()
+	changed = access != next.Access || isOutdated != next.LacksRevocation
+	if next.Access, next.LacksRevocation = access, isOutdated; access.HasUsers() {
+		next.Remembered = nil
+	}
+	return changed
+}
+
+// awaitRights calls done once Cluster has a version of the rights, or patience has run out.
+func (c *Client) awaitRights(version uint64, patience time.Duration, done func(hasThem bool)) {
+	if hasThem := c.Cluster().Version >= version; hasThem || patience <= 0 {
+		done(hasThem)
+		return
+	}
+	c.loop.After(rightsPoll, func() { c.awaitRights(version, patience-rightsPoll, done) })
 }

@@ -71,7 +71,7 @@ func TestAVHostsSettingsOutliveASnapshotAndANewDescription(t *testing.T) {
 		t.Errorf("the delivery limit is %v", q.Settings.DeliveryLimit)
 	}
 	f.refused(DeleteVHost{Name: "/", QueuesFirst: true}, Precondition, "protected from deletion")
-	if len(f.Access().Permissions) == 0 || f.Record(q.Group).Deleters > 0 {
+	if len(f.Access().Listed().Permissions) == 0 || f.Record(q.Group).Deleters > 0 {
 		t.Error("the refused deletion has begun")
 	}
 	f.ok(LabelVHost{Label: VHostLabel{Name: "/", Protected: new(false)}})

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // These bound the work and the bytes of one entry.
@@ -234,12 +235,27 @@ func (e Exchange) declaration() policy.Exchange {
 // Definitions returns the catalog, with queues and bindings in the order they were made. Unless
 // whole is set it leaves out what tenants make: queues, exchanges, bindings and policies. It shares only
 // immutable parts with the state.
-func (s *State) Definitions(whole bool) *Definitions { return s.freezeDefinitions(whole, false)() }
+func (s *State) Definitions(whole bool) *Definitions {
+	d := s.freezeDefinitions(whole, false)()
+	if whole {
+		d.ListUsers()
+	}
+	return d
+}
 
 // PackDefinitions is Definitions for another node, in two steps. The second does the copying, on any goroutine.
 // The result is packed if snapshots are, so that it fits in a frame as they do.
 func (s *State) PackDefinitions(whole bool) func() *Definitions {
-	return s.freezeDefinitions(whole, s.Upgrade.packs())
+	build, active := s.freezeDefinitions(whole, s.Upgrade.packs()), s.Upgrade.Active
+	return func() *Definitions {
+		d := build()
+		if active >= version.Sixth {
+			d.AccessVersion = d.Access.Version
+		} else {
+			d.ListUsers()
+		}
+		return d
+	}
 }
 
 func (s *State) freezeDefinitions(whole, packed bool) func() *Definitions {
@@ -276,7 +292,7 @@ type catalog struct {
 // administered leaves out what tenants make.
 func (s *State) administered() *catalog {
 	c := new(catalog)
-	c.Definitions = s.rights.definitions()
+	c.Access, c.VHosts, c.Limits = s.Access(), s.Access().VHosts, s.Access().VHostLimits
 	c.Labels = s.labels
 	return c
 }

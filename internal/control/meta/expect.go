@@ -75,15 +75,15 @@ func (e Expected) check(what string, exists bool, now func() Expected) *Error {
 	return nil
 }
 
-// CheckUser checks the condition against one of some sorted users.
-func (e Expected) CheckUser(users []User, name string) *Error {
-	u, exists := find(users, User{Name: name}, compareUsers)
+// CheckUser checks the condition against a user.
+func (e Expected) CheckUser(a *Access, name string) *Error {
+	u, exists := a.User(name)
 	return e.check(fmt.Sprintf("user '%s'", name), exists, u.Fingerprint)
 }
 
-// CheckPermission checks the condition against one of some sorted permissions.
-func (e Expected) CheckPermission(permissions []Permission, user, vhost string) *Error {
-	p, exists := find(permissions, Permission{User: user, VHost: vhost}, comparePermissions)
+// CheckPermission checks the condition against a permission.
+func (e Expected) CheckPermission(a *Access, user, vhost string) *Error {
+	p, exists := a.Permission(user, vhost)
 	return e.check(fmt.Sprintf("the permission of user '%s' in vhost '%s'", user, vhost), exists, p.Fingerprint)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/rows"
 	"github.com/drover-mq/drover/internal/base/version"
 )
 
@@ -37,7 +38,7 @@ func (c DeleteUser) apply(s *State) (Result, *Error) {
 }
 
 func (c PutPermission) apply(s *State) (Result, *Error) {
-	return s.audited(c.By, true)(s.rights.putPermission(c.Permission))
+	return s.audited(c.By, true)(s.rights.putPermission(c.Permission, s.Upgrade.Active))
 }
 
 func (c DeletePermission) apply(s *State) (Result, *Error) {
@@ -45,7 +46,7 @@ func (c DeletePermission) apply(s *State) (Result, *Error) {
 }
 
 func (c PutTopicPermission) apply(s *State) (Result, *Error) {
-	return s.audited(c.By, true)(s.rights.putTopicPermission(c.Permission))
+	return s.audited(c.By, true)(s.rights.putTopicPermission(c.Permission, s.Upgrade.Active))
 }
 
 func (c DeleteTopicPermissions) apply(s *State) (Result, *Error) {
@@ -67,85 +68,135 @@ func (l *auditLog) audited(by string, ofAccess bool) func(action string, err *Er
 	}
 }
 
-// edit publishes the next version. Revokes says that the change may take a right away from somebody.
-func (r *rights) edit(revokes bool, change func(*Access)) {
-	a := *r.current
-	a.Version++
+// change publishes the next version. Revokes says that the change may take a right away from somebody.
+func (r *rights) change(revokes bool, c AccessChange) {
+	version, revoked := r.current.Version+1, r.current.Revoked
 	if revokes {
-		a.Revoked = a.Version
+		revoked = version
 	}
-	change(&a)
-	r.current = &a
+	r.current = r.current.changed(c, version, revoked)
+}
+
+func (r *rights) put(revokes bool, changed ...rows.Row) {
+	r.change(revokes, AccessChange{Rows: rows.NewBatch(changed...)})
+}
+
+func (r *rights) editLists(revokes bool, edit func(*VHostLists), drops ...VHostDrop) {
+	lists := r.current.VHostLists
+	edit(&lists)
+	if len(lists.VHostLimits) == 0 {
+		lists.VHostLimits = nil // As after a restore, so that equal states give equal snapshots.
+	}
+	r.change(revokes, AccessChange{Lists: &lists, Drops: drops})
 }
 
 func (r *rights) bootstrap(admin User) {
 	if !isAdministrator(admin) {
 		admin.Tags = append(slices.Clone(admin.Tags), "administrator")
 	}
-	r.edit(false, func(a *Access) {
-		a.Users = []User{admin}
-		a.Permissions = []Permission{{User: admin.Name, VHost: "/", Configure: ".*", Write: ".*", Read: ".*"}}
-	})
+	r.put(false, append(admin.rows(), Permission{User: admin.Name, VHost: "/", Configure: ".*", Write: ".*", Read: ".*"}.row())...)
 }
 
-func (r *rights) definitions() Definitions {
-	a := r.current
-	return Definitions{VHosts: a.VHosts, Users: a.Users, Permissions: a.Permissions, Limits: a.Limits, TopicPermissions: a.TopicPermissions}
+// store puts the users into a snapshot's head, on any goroutine.
+func (a *Access) store(head *snapshotHead) {
+	if head.Counters.Upgrade.Active >= version.Sixth {
+		head.AccessRows, _ = a.table.Page("", a.table.Bytes())
+	} else {
+		head.Catalog.ListUsers()
+	}
 }
 
-func (r *rights) restore(head *snapshotHead) {
+func (r *rights) restore(head *snapshotHead) bool {
+	if !head.AccessRows.IsValid() {
+		return false
+	}
 	d := &head.Catalog
-	r.current = &Access{head.AccessVersion, head.AccessRevoked, d.VHosts, d.Users, d.Permissions, d.Limits, d.TopicPermissions, head.ClosingVHosts}
+	r.current = ListedAccess{head.AccessVersion, head.AccessRevoked, d.VHosts, d.Users, d.Permissions, d.Limits, d.TopicPermissions, head.ClosingVHosts}.Access()
+	r.current.table = r.current.table.With(head.AccessRows)
+	return true
 }
 
-// rewind moves the version past all that lost entries can have reached.
-func (r *rights) rewind(eraStart uint64) { r.edit(false, func(a *Access) { a.Version = eraStart }) }
+// rewind moves the version past all that lost entries can have reached. No history leads there from those.
+func (r *rights) rewind(eraStart uint64) {
+	a := r.current
+	r.current = &Access{eraStart, a.Revoked, a.VHostLists, a.table, history{}}
+}
+
+// ListUsers copies all that belongs to users from Access into the lists. It leaves out what is in a vhost that d does not have.
+func (d *Definitions) ListUsers() {
+	hasVHost := func(vhost string) bool {
+		_, has := slices.BinarySearch(d.VHosts, vhost)
+		return has
+	}
+	d.Users, d.Limits = slices.Collect(d.Access.Users()), slices.AppendSeq(slices.Clone(d.Limits), d.Access.UserLimits())
+	for p := range d.Access.Permissions() {
+		if hasVHost(p.VHost) {
+			d.Permissions = append(d.Permissions, p)
+		}
+	}
+	for p := range d.Access.TopicPermissions() {
+		if hasVHost(p.VHost) {
+			d.TopicPermissions = append(d.TopicPermissions, p)
+		}
+	}
+	d.Access = nil
+}
+
+// accessBytesMax bounds the users' part of a snapshot. With snapshotBytesMax it fits in a frame.
+const accessBytesMax = 192 << 20
+
+// checkRoom refuses a new user or permission. A change of one is never refused, since it may revoke something.
+func (r *rights) checkRoom(exists bool, active version.Number) *Error {
+	if exists || active < version.Sixth || r.current.table.Bytes() < accessBytesMax {
+		return nil
+	}
+	return Errorf(Precondition, "the cluster has no room for more users or permissions: they take %d MiB (%w)", accessBytesMax>>20, health.CatalogMemory)
+}
 
 func (r *rights) checkCondition(cmd Command) *Error {
 	switch c := cmd.(type) {
 	case PutUser:
-		return c.If.CheckUser(r.current.Users, c.User.Name)
+		return c.If.CheckUser(r.current, c.User.Name)
 	case DeleteUser:
-		return c.If.CheckUser(r.current.Users, c.Name)
+		return c.If.CheckUser(r.current, c.Name)
 	case PutPermission:
-		return c.If.CheckPermission(r.current.Permissions, c.Permission.User, c.Permission.VHost)
+		return c.If.CheckPermission(r.current, c.Permission.User, c.Permission.VHost)
 	case DeletePermission:
-		return c.If.CheckPermission(r.current.Permissions, c.User, c.VHost)
+		return c.If.CheckPermission(r.current, c.User, c.VHost)
 	}
 	return nil
 }
 
 func (r *rights) addVHost(name string) {
-	r.edit(false, func(a *Access) { a.VHosts = with(a.VHosts, name, strings.Compare) })
+	r.editLists(false, func(a *VHostLists) { a.VHosts = with(a.VHosts, name, strings.Compare) })
 }
 
 func (r *rights) closeVHost(name string) {
 	if !r.current.IsClosing(name) {
-		r.edit(false, func(a *Access) { a.Closing = with(a.Closing, name, strings.Compare) })
+		r.editLists(false, func(a *VHostLists) { a.Closing = with(a.Closing, name, strings.Compare) })
 	}
 }
 
 func (r *rights) reopenVHost(name string) {
-	r.edit(false, func(a *Access) { a.Closing = without(a.Closing, func(other string) bool { return other == name }) })
+	r.editLists(false, func(a *VHostLists) { a.Closing = without(a.Closing, func(other string) bool { return other == name }) })
 }
 
 func (r *rights) deletePermissionsIn(vhost string) (hadAny bool) {
-	isThere := func(p Permission) bool { return p.VHost == vhost }
-	if !slices.ContainsFunc(r.current.Permissions, isThere) {
-		return false
+	for key := range r.current.table.Under(rowKey(permissionRow)) {
+		if vhostOf(key) == vhost {
+			r.change(true, AccessChange{Drops: []VHostDrop{{VHost: vhost}}})
+			return true
+		}
 	}
-	r.edit(true, func(a *Access) { a.Permissions = without(a.Permissions, isThere) })
-	return true
+	return false
 }
 
 func (r *rights) deleteVHost(name string) {
-	r.edit(true, func(a *Access) {
+	r.editLists(true, func(a *VHostLists) {
 		a.VHosts = without(a.VHosts, func(other string) bool { return other == name })
 		a.Closing = without(a.Closing, func(other string) bool { return other == name })
-		a.Permissions = without(a.Permissions, func(p Permission) bool { return p.VHost == name })
-		a.Limits = without(a.Limits, func(l Limit) bool { return l.Tenant == Tenant{VHost: name} })
-		a.TopicPermissions = without(a.TopicPermissions, func(p TopicPermission) bool { return p.VHost == name })
-	})
+		a.VHostLimits = without(a.VHostLimits, func(l Limit) bool { return l.Tenant.VHost == name })
+	}, VHostDrop{VHost: name}, VHostDrop{VHost: name, Topics: true})
 }
 
 func isAdministrator(u User) bool { return auth.RoleOf(u.Tags) == auth.Administrator }
@@ -158,10 +209,12 @@ func mayAdminister(u User, active version.Number) bool {
 // keepAdministrator refuses to take the role or the password from the last user who has both:
 // nobody could ever give it back.
 func (r *rights) keepAdministrator(name string, active version.Number) *Error {
-	isOther := func(u User) bool { return u.Name != name && mayAdminister(u, active) }
+	for u := range r.current.Operators() {
+		if u.Name != name && mayAdminister(u, active) {
+			return nil
+		}
+	}
 	switch user, _ := r.current.User(name); {
-	case slices.ContainsFunc(r.current.Users, isOther):
-		return nil
 	case active < version.Fourth:
 		return Errorf(Unsafe, "user '%s' is the last administrator: add another first", name)
 	case !isAdministrator(user): // An earlier version may have left none with a password.
@@ -178,6 +231,9 @@ func (r *rights) putUser(c PutUser, active version.Number) (action string, _ *Er
 	old, existed := r.current.User(u.Name)
 	if c.KeepsPassword && !existed {
 		return "", Errorf(Invalid, "a new user needs a password or a password_hash")
+	}
+	if err := r.checkRoom(existed, active); err != nil {
+		return "", err
 	}
 	if c.KeepsPassword {
 		u.PasswordHash = old.PasswordHash
@@ -202,7 +258,7 @@ func (r *rights) putUser(c PutUser, active version.Number) (action string, _ *Er
 		u.Serial = r.current.Version
 	}
 	revokes := existed && (old.PasswordHash != u.PasswordHash || !u.HasTags(old.Tags))
-	r.edit(revokes, func(a *Access) { a.Users = with(a.Users, u, compareUsers) })
+	r.put(revokes, u.rows()...)
 	return fmt.Sprintf(action, u.Name, u.Tags), nil
 }
 
@@ -213,12 +269,7 @@ func (r *rights) deleteUser(name string, active version.Number) (action string, 
 	if err := r.keepAdministrator(name, active); err != nil {
 		return "", err
 	}
-	r.edit(true, func(a *Access) {
-		a.Users = without(a.Users, func(u User) bool { return u.Name == name })
-		a.Permissions = without(a.Permissions, func(p Permission) bool { return p.User == name })
-		a.Limits = without(a.Limits, func(l Limit) bool { return l.Tenant == Tenant{User: name} })
-		a.TopicPermissions = without(a.TopicPermissions, func(p TopicPermission) bool { return p.User == name })
-	})
+	r.put(true, r.current.deletions(rowKey(userRow, name), rowKey(operatorRow, name), rowKey(permissionRow, name), rowKey(topicRow, name), rowKey(limitRow, name))...)
 	return fmt.Sprintf("delete user %q", name), nil
 }
 
@@ -236,7 +287,7 @@ func (r *rights) checkVHost(name string) *Error {
 	return nil
 }
 
-func (r *rights) putPermission(p Permission) (action string, _ *Error) {
+func (r *rights) putPermission(p Permission, active version.Number) (action string, _ *Error) {
 	if err := cmp.Or(r.checkVHost(p.VHost), r.checkUser(p.User)); err != nil {
 		return "", err
 	}
@@ -247,45 +298,53 @@ func (r *rights) putPermission(p Permission) (action string, _ *Error) {
 	if old == p {
 		return "", nil
 	}
-	r.edit(replaces, func(a *Access) { a.Permissions = with(a.Permissions, p, comparePermissions) })
+	if err := r.checkRoom(replaces, active); err != nil {
+		return "", err
+	}
+	r.put(replaces, p.row())
 	return fmt.Sprintf("set the permissions of user %q in vhost %q: configure %.200q, write %.200q, read %.200q", p.User, p.VHost, p.Configure, p.Write, p.Read), nil
 }
 
 func (r *rights) deletePermission(user, vhost string) (action string, _ *Error) {
-	old, ok := r.current.Permission(user, vhost)
-	if !ok {
+	found := r.current.deletions(rowKey(permissionRow, user, vhost))
+	if len(found) == 0 {
 		return "", Errorf(NotFound, "user '%s' has no permission in vhost '%s'", user, vhost)
 	}
-	r.edit(true, func(a *Access) { a.Permissions = without(a.Permissions, func(p Permission) bool { return p == old }) })
+	r.put(true, found...)
 	return fmt.Sprintf("delete the permissions of user %q in vhost %q", user, vhost), nil
 }
 
-func (r *rights) putTopicPermission(p TopicPermission) (action string, _ *Error) {
+func (r *rights) putTopicPermission(p TopicPermission, active version.Number) (action string, _ *Error) {
 	if err := cmp.Or(r.checkVHost(p.VHost), r.checkUser(p.User)); err != nil {
 		return "", err
 	}
 	if _, err := auth.Compile("", p.Write, p.Read); err != nil {
 		return "", Errorf(Invalid, "%w", err)
 	}
-	old, _ := find(r.current.TopicPermissions, p, compareTopicPermissions)
+	old, replaces := get(r.current, p.row().Key, readTopicPermission)
 	switch {
 	case old == p:
 		return "", nil
 	case len(p.Exchange) > 255:
 		return "", Errorf(Invalid, "an exchange's name has at most 255 bytes")
 	}
-	r.edit(true, func(a *Access) { a.TopicPermissions = with(a.TopicPermissions, p, compareTopicPermissions) })
+	if err := r.checkRoom(replaces, active); err != nil {
+		return "", err
+	}
+	r.put(true, p.row())
 	return fmt.Sprintf("set the topic permission of user %q for exchange %q in vhost %q: write %.200q, read %.200q", p.User, p.Exchange, p.VHost, p.Write, p.Read), nil
 }
 
 func (r *rights) deleteTopicPermissions(c DeleteTopicPermissions) (action string, _ *Error) {
-	isMeant := func(p TopicPermission) bool {
-		return p.User == c.User && p.VHost == c.VHost && (c.Exchange == nil || p.Exchange == *c.Exchange)
+	prefix := rowKey(topicRow, c.User, c.VHost)
+	if c.Exchange != nil {
+		prefix = rowKey(topicRow, c.User, c.VHost, *c.Exchange)
 	}
-	if !slices.ContainsFunc(r.current.TopicPermissions, isMeant) {
+	found := r.current.deletions(prefix)
+	if len(found) == 0 {
 		return "", Errorf(NotFound, "user '%s' has no such topic permission in vhost '%s'", c.User, c.VHost)
 	}
-	r.edit(false, func(a *Access) { a.TopicPermissions = without(a.TopicPermissions, isMeant) })
+	r.put(false, found...)
 	return fmt.Sprintf("delete topic permissions of user %q in vhost %q", c.User, c.VHost), nil
 }
 
@@ -297,15 +356,23 @@ func (r *rights) setLimit(c SetLimit) (action string, _ *Error) {
 	if !slices.Contains(l.Tenant.Kinds(), l.Kind) {
 		return "", Errorf(Invalid, "%v cannot have the limit %q: choose from %v", l.Tenant, l.Kind, l.Tenant.Kinds())
 	}
-	switch old, existed := find(r.current.Limits, l, compareLimits); {
-	case c.Clear && existed:
-		r.edit(false, func(a *Access) { a.Limits = without(a.Limits, func(l Limit) bool { return l == old }) })
-		return fmt.Sprintf("clear limit %s of %v", l.Kind, l.Tenant), nil
-	case !c.Clear && old != l:
-		r.edit(false, func(a *Access) { a.Limits = with(a.Limits, l, compareLimits) })
-		return fmt.Sprintf("set limit %s of %v to %d", l.Kind, l.Tenant, l.Value), nil
+	old, existed := r.current.limit(l.Tenant, l.Kind)
+	switch {
+	case c.Clear && !existed, !c.Clear && old == l:
+		return "", nil
+	case l.Tenant.User != "":
+		row := l.row()
+		row.Deleted = c.Clear
+		r.put(false, row)
+	case c.Clear:
+		r.editLists(false, func(a *VHostLists) { a.VHostLimits = without(a.VHostLimits, func(l Limit) bool { return l == old }) })
+	default:
+		r.editLists(false, func(a *VHostLists) { a.VHostLimits = with(a.VHostLimits, l, compareLimits) })
 	}
-	return "", nil
+	if c.Clear {
+		return fmt.Sprintf("clear limit %s of %v", l.Kind, l.Tenant), nil
+	}
+	return fmt.Sprintf("set limit %s of %v to %d", l.Kind, l.Tenant, l.Value), nil
 }
 
 func (r *rights) checkTenant(t Tenant) *Error {

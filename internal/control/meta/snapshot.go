@@ -10,6 +10,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/rows"
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
@@ -29,6 +30,8 @@ type snapshotHead struct {
 	Staged          []Policy `cbor:",omitempty"`
 	PlacementGroups []*Queue `cbor:",omitempty"`
 	ClosingVHosts   []string `cbor:",omitempty"`
+	// AccessRows has all that belongs to users, in place of Catalog's lists. It needs version.Sixth.
+	AccessRows rows.Batch `cbor:",omitempty"`
 }
 
 // storedCounters adds those that other parts own. It is encoded as one flat map.
@@ -53,7 +56,7 @@ func (s *State) Freeze() *Frozen {
 	head := snapshotHead{
 		storedCounters{s.counters, s.Routes, s.BalanceAsked}, slices.Clone(s.nodes), access.Version, Definitions{}, nil, maps.Clone(s.askers),
 		slices.Clone(s.audit), slices.Clone(s.logins), maps.Clone(s.registrations), access.Revoked, s.stagedPolicies(), s.groupRecords(),
-		access.Closing,
+		access.Closing, "",
 	}
 	head.Counters.Groups.Issued = slices.Clone(s.Groups.Issued)
 	head.Counters.LastEras, head.Counters.VHostIDs = maps.Clone(s.LastEras), maps.Clone(s.VHostIDs)
@@ -75,7 +78,7 @@ func (f *Frozen) RoughBytes() int {
 	for _, policies := range f.catalog.policies {
 		items += policies.Len()
 	}
-	return typicalRecordBytes * items
+	return typicalRecordBytes*items + f.catalog.Access.table.Bytes()
 }
 
 // Encode returns the snapshot. Equal states give equal bytes.
@@ -83,9 +86,11 @@ func (f *Frozen) Encode() []byte {
 	head := f.head
 	if head.Counters.Upgrade.packs() {
 		head.Catalog = *f.catalog.withoutBindings()
+		f.catalog.Access.store(&head)
 		return f.catalog.appendPacked(wire.Bytes(nil, Encode(head)), f.records)
 	}
 	head.Catalog = *f.catalog.complete()
+	f.catalog.Access.store(&head)
 	b := wire.Bytes(make([]byte, 0, f.RoughBytes()), Encode(head))
 	for q := range f.records.All() {
 		b = must(q.appendTo(b))
@@ -117,7 +122,9 @@ func (s *State) restoreHead(head *snapshotHead) bool {
 	d := &head.Catalog
 	s.counters, s.nodes, s.audit, s.logins = head.Counters.counters, head.Nodes, head.Audit, head.Logins
 	s.Routes, s.BalanceAsked = head.Counters.Routes, head.Counters.BalanceAsked
-	s.rights.restore(head)
+	if !s.rights.restore(head) {
+		return false
+	}
 	s.labels = d.Labels
 	maps.Copy(s.registrations, head.Registrations)
 	for id, a := range head.Askers {

@@ -206,7 +206,7 @@ func TestLastAdministratorStays(t *testing.T) {
 	f.refused(DeleteUser{Name: "admin"}, Unsafe, "last administrator")
 	f.refused(PutUser{User: User{Name: "admin"}}, Unsafe, "last administrator")
 	f.ok(PutUser{User: User{Name: "ada", Tags: []string{"administrator"}, PasswordHash: "hash"}})
-	if f.ok(DeleteUser{Name: "admin"}); len(f.Access().Permissions) != 0 {
+	if f.ok(DeleteUser{Name: "admin"}); len(f.Access().Listed().Permissions) != 0 {
 		t.Error("a permission outlived its user")
 	}
 }

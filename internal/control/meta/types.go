@@ -329,6 +329,10 @@ type Definitions struct {
 	Restores []*RestoreRun `cbor:",omitempty"`
 	// VHostIDs are only in a catalog that is not whole. A leader of v0.4.0 leaves them out.
 	VHostIDs map[string]uint64 `cbor:",omitempty"`
+	// Access takes the place of the users, their permissions and their limits until ListUsers. A catalog that has been read has it unless it is whole.
+	Access *Access `cbor:"-"`
+	// AccessVersion takes the place of Access on the way to a node, which has its own. It needs version.Sixth.
+	AccessVersion uint64 `cbor:",omitempty"`
 	// Packed takes the place of Queues and Bindings until Unpack.
 	Packed []byte `cbor:",omitempty"`
 }

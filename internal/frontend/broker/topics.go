@@ -2,6 +2,7 @@ package broker
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -32,7 +33,7 @@ func (b *Broker) topicPermissions(user, vhost string) map[string]*auth.Permissio
 	if known {
 		return topics
 	}
-	permissions := b.access.TopicPermissionsOf(user, vhost)
+	permissions := slices.Collect(b.access.TopicPermissions(user, vhost))
 	if len(permissions) == 0 {
 		return nil
 	}

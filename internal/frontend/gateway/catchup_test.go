@@ -17,17 +17,17 @@ func TestALoginIsJudgedByWhatTheMetadataKnows(t *testing.T) {
 		asked.Add(1)
 		r.users.Store(current)
 	}})
-	users, permissions := r.users.Load().Users, []meta.Permission{{User: "ann", VHost: "/"}}
-	current = &meta.Cluster{Access: &meta.Access{Users: users, Permissions: permissions}}
+	users, permissions := r.users.Load().Listed().Users, []meta.Permission{{User: "ann", VHost: "/"}}
+	current = &meta.Cluster{Access: meta.ListedAccess{Users: users, Permissions: permissions}.Access()}
 	for name, scene := range map[string]struct {
-		known     meta.Access
+		known     meta.ListedAccess
 		questions int32
 	}{
-		"all":           {*current.Access, 0},
-		"no permission": {meta.Access{Users: users}, 1},
-		"no user":       {meta.Access{Users: users[1:]}, 1},
+		"all":           {*current.Listed(), 0},
+		"no permission": {meta.ListedAccess{Users: users}, 1},
+		"no user":       {meta.ListedAccess{Users: users[1:]}, 1},
 	} {
-		r.users.Store(&meta.Cluster{Access: &scene.known})
+		r.users.Store(&meta.Cluster{Access: scene.known.Access()})
 		asked.Store(0)
 		r.open()
 		if asked.Load() != scene.questions {

@@ -81,7 +81,7 @@ func newRig(t testing.TB, o Options) *rig {
 
 	digest := sha256.Sum256([]byte("saltsecret")) // a cheap hash, as RabbitMQ makes them
 	hash := must(auth.ImportHash("", base64.StdEncoding.EncodeToString(append([]byte("salt"), digest[:]...))))
-	cluster := &meta.Cluster{Access: &meta.Access{Users: []meta.User{{Name: "ann", PasswordHash: hash}, {Name: "guest", PasswordHash: hash}}}}
+	cluster := &meta.Cluster{Access: meta.ListedAccess{Users: []meta.User{{Name: "ann", PasswordHash: hash}, {Name: "guest", PasswordHash: hash}}}.Access()}
 	users := new(atomic.Pointer[meta.Cluster])
 	users.Store(cluster)
 	onLookup := o.Cluster

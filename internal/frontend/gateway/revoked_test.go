@@ -20,7 +20,7 @@ func TestAPausedHandshakeDoesNotOutliveItsCredentials(t *testing.T) {
 
 			ann, _ := r.users.Load().User("ann")
 			change(&ann)
-			r.users.Store(&meta.Cluster{Access: &meta.Access{Users: []meta.User{ann}}})
+			r.users.Store(&meta.Cluster{Access: meta.ListedAccess{Users: []meta.User{ann}}.Access()})
 
 			c.send(0, &amqp.ConnectionTuneOk{}, &amqp.ConnectionOpen{VirtualHost: "/"})
 			same(t, next[*amqp.ConnectionClose](c).Code, uint16(amqp.ConnectionForced))

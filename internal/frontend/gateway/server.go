@@ -251,7 +251,7 @@ const (
 // during the handshake for a wrong password, and then never try again.
 func (s *Server) Admit(sock net.Conn) {
 	cluster := s.opts.Cluster()
-	ready := !s.refusing.Load() && cluster != nil && len(cluster.Users) > 0
+	ready := !s.refusing.Load() && cluster.CanCheckLogins()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed || !ready || int(s.allSockets.Load()) >= s.opts.ConnectionsMax+s.opts.SpareSockets+s.opts.SpareSockets/sparesPerClosing {

@@ -171,11 +171,14 @@ func (ts *Tenants) Release(c Pair, kind meta.LimitKind) {
 
 // SetLimits takes those of the metadata, and starts or stops the regular census.
 func (ts *Tenants) SetLimits(access *meta.Access) {
+	isSame := ts.access != nil && slices.Equal(ts.access.VHostLimits, access.VHostLimits)
 	ts.access = access
-	for _, t := range ts.sorted() {
-		ts.reviewStorage(t)
+	if !isSame {
+		for _, t := range ts.sorted() {
+			ts.reviewStorage(t)
+		}
 	}
-	if len(ts.access.Limits) > 0 && !ts.timer.Pending() {
+	if ts.access.HasLimits() && !ts.timer.Pending() {
 		ts.tick()
 	}
 }
@@ -192,11 +195,14 @@ func (ts *Tenants) tick() {
 			delete(ts.all, t.Tenant)
 		}
 	}
-	if len(ts.access.Limits) > 0 {
+	if ts.access.HasLimits() {
 		ts.timer = ts.b.Loop.After(censusPeriod, ts.tick)
 		ts.census()
 	}
 }
+
+// Has is false only for a tenant without connections.
+func (ts *Tenants) Has(name meta.Tenant) bool { return ts.all[name] != nil }
 
 func (ts *Tenants) sorted() []*Tenant {
 	return slices.SortedFunc(maps.Values(ts.all), func(a, b *Tenant) int { return a.Compare(b.Tenant) })

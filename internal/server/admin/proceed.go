@@ -131,10 +131,10 @@ func (s *server) metadataWaits() error {
 // withOperators returns the cluster as the logins of the routes that work without the
 // metadata see it. Until the metadata has been heard, the users are those on this disk.
 func withOperators(c *meta.Cluster) *meta.Cluster {
-	if c == nil || len(c.Users) > 0 {
+	if c == nil || c.HasUsers() {
 		return c
 	}
 	remembered := *c
-	remembered.Access = &meta.Access{Users: c.Operators}
+	remembered.Access = meta.ListedAccess{Users: c.Remembered}.Access()
 	return &remembered
 }

@@ -24,6 +24,7 @@ type Siblings struct {
 	revoked    atomic.Uint64
 	unreported quota.Unreported
 	ledger     room.Ledger
+	rights     meta.Mirror
 	// diskBytes counts what all cells have read and written.
 	diskBytes atomic.Uint64
 

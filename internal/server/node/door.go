@@ -171,7 +171,7 @@ func (n *node) unready() error {
 		return errMaintenance
 	case n.core.ActiveVersion().IsOutdated():
 		return version.ErrOutdated
-	case !known || !n.core.Joined() || n.first == nil && !n.siblings.haveJoined():
+	case !known || !n.core.Joined() || !n.core.Feed.Cluster().CanCheckLogins() || n.first == nil && !n.siblings.haveJoined():
 		return errJoining
 	case n.anyCellIsCutOff():
 		return errCutOff

@@ -49,7 +49,7 @@ func TestAHangUpClosesTheChannelUnderAllButAPublishAndADisposal(t *testing.T) {
 		"a disposal":    {func(c *Channel) { c.DisposeOfAll("q", broker.Ack) }, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			cluster := &meta.Cluster{Access: &meta.Access{Users: []meta.User{{Name: "ann", PasswordHash: "a hash"}}}}
+			cluster := &meta.Cluster{Access: meta.ListedAccess{Users: []meta.User{{Name: "ann", PasswordHash: "a hash"}}}.Access()}
 			gate := web.Gate{Cluster: func() *meta.Cluster { return cluster }, Verifier: auth.NewVerifier(), Turns: web.NewTurns(4)}
 			gate.Verifier.NotePassword("ann", "a hash", "pw")
 			l := heldLoop{posts: make(chan func(), 2)}

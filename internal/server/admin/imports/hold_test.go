@@ -286,7 +286,7 @@ func TestAReleasedImportSetsNoUserLimitOrPermission(t *testing.T) {
 			return nil
 		})
 		if released == nil {
-			if err != nil || len(r.Access().Limits) != 1 {
+			if err != nil || len(r.Access().Listed().Limits) != 1 {
 				t.Errorf("undisturbed, it ends with %v and %+v", err, r.Access())
 			}
 			return

@@ -3,7 +3,6 @@ package rabbit
 import (
 	"encoding/json"
 	"net/http"
-	"slices"
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
@@ -37,7 +36,7 @@ func (a *API) accessRoutes() []web.Route {
 		web.Admin("DELETE /api/vhosts/{vhost}/deletion/protection", a.fromCatalog(a.protectVHost)),
 
 		web.Admin("GET /api/users", a.fromCatalog(func(r *http.Request, d *meta.Definitions) (any, error) {
-			return listing(r, each(d.Users, newUser), userName)
+			return listUsers(r, listFrom(d.Access.Users()))
 		})),
 		web.Admin("GET /api/users/"+withoutPermissions, a.fromCatalog(listUsersWithoutPermissions)),
 		web.Admin("GET /api/users/{name}", a.fromCatalog(getUser)),
@@ -83,7 +82,22 @@ func newUser(u meta.User) User {
 	return User{Name: u.Name, PasswordHash: &hash, HashingAlgorithm: algorithm, Tags: web.List(u.Tags)}
 }
 
-func userName(u User) string { return u.Name }
+func listUsers(r *http.Request, users list[meta.User]) (any, error) {
+	return streaming(r, converted(users, newUser), func(u User) string { return u.Name })
+}
+
+// userInPath returns the path's user, or nothing if the route is for all.
+func userInPath(r *http.Request) []string {
+	if name := part(r, "name"); name != "" {
+		return []string{name}
+	}
+	return nil
+}
+
+// inPathVHost reports whether the route is for a vhost, or for all.
+func inPathVHost(r *http.Request, vhost string) bool {
+	return r.PathValue("vhost") == "" || part(r, "vhost") == vhost
+}
 
 func (u User) keepsPassword() bool { return u.Password == "" && u.PasswordHash == nil }
 
@@ -128,7 +142,7 @@ func (u User) record(exists bool) (record meta.User, err error) {
 }
 
 func pathUser(r *http.Request, d *meta.Definitions) (meta.User, error) {
-	return one(r, "user", d.Users, func(u meta.User) string { return u.Name })
+	return first(listFrom(d.Access.Users(part(r, "name"))), notFound("user", part(r, "name")))
 }
 
 func getUser(r *http.Request, d *meta.Definitions) (any, error) {
@@ -140,15 +154,16 @@ const withoutPermissions = "without-permissions"
 
 // listUsersWithoutPermissions leaves its path to a user who has that name.
 func listUsersWithoutPermissions(r *http.Request, d *meta.Definitions) (any, error) {
-	if slices.ContainsFunc(d.Users, func(u meta.User) bool { return u.Name == withoutPermissions }) {
+	if _, exists := d.Access.User(withoutPermissions); exists {
 		r.SetPathValue("name", withoutPermissions)
 		return getUser(r, d)
 	}
-	isPermitted := map[string]bool{}
-	for _, p := range d.Permissions {
-		isPermitted[p.User] = true
-	}
-	return listing(r, each(where(d.Users, func(u meta.User) bool { return !isPermitted[u.Name] }), newUser), userName)
+	return listUsers(r, filtered(listFrom(d.Access.Users()), func(u meta.User) bool {
+		for range d.Access.Permissions(u.Name) {
+			return false
+		}
+		return true
+	}))
 }
 
 func (a *API) putUser(r *http.Request, d *meta.Definitions) (any, error) {
@@ -215,14 +230,16 @@ type Permission struct {
 
 func newPermission(p meta.Permission) Permission { return Permission(p) }
 
+func permissionsIn(r *http.Request, d *meta.Definitions) list[meta.Permission] {
+	return filtered(listFrom(d.Access.Permissions(userInPath(r)...)), func(p meta.Permission) bool { return inPathVHost(r, p.VHost) })
+}
+
 func listPermissions(r *http.Request, d *meta.Definitions) (any, error) {
-	user := part(r, "name")
-	found := where(d.Permissions, func(p meta.Permission) bool { return user == "" || p.User == user })
-	return listing(r, each(found, newPermission), func(p Permission) string { return p.User })
+	return streaming(r, converted(permissionsIn(r, d), newPermission), func(p Permission) string { return p.User })
 }
 
 func getPermission(r *http.Request, d *meta.Definitions) (any, error) {
-	p, err := one(r, "permission for user", d.Permissions, func(p meta.Permission) string { return p.User })
+	p, err := first(permissionsIn(r, d), notFound("permission for user", part(r, "name")))
 	return tagged(newPermission(p), p.Fingerprint()), err
 }
 

@@ -72,10 +72,10 @@ func listVHostLimits(_ *http.Request, d *meta.Definitions) (any, error) {
 
 func listUserLimits(r *http.Request, d *meta.Definitions) (any, error) {
 	name := part(r, "name")
-	if name != "" && !slices.ContainsFunc(d.Users, func(u meta.User) bool { return u.Name == name }) {
+	if _, exists := d.Access.User(name); name != "" && !exists {
 		return nil, notFound("user", name)
 	}
-	return groupLimits(d.Limits, func(t meta.Tenant) bool { return !isVHost(t) && (name == "" || t.User == name) }), nil
+	return groupLimits(slices.Collect(d.Access.UserLimits(userInPath(r)...)), func(meta.Tenant) bool { return true }), nil
 }
 
 func limitInPath(r *http.Request) meta.Limit {

@@ -24,6 +24,12 @@ func listOf[T any](items []T) list[T] {
 	}
 }
 
+func listFrom[T any](items iter.Seq[T]) list[T] {
+	return func(yield func(T, error) bool) {
+		items(func(item T) bool { return yield(item, nil) })
+	}
+}
+
 func concat[T any](lists ...list[T]) list[T] {
 	return func(yield func(T, error) bool) {
 		for _, l := range lists {

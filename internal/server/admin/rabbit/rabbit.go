@@ -209,6 +209,7 @@ func narrow(d *meta.Definitions, keep func(vhost string) bool) *meta.Definitions
 		VHosts:           where(d.VHosts, keep),
 		Labels:           meta.Labels{VHostLabels: where(d.VHostLabels, func(l meta.VHostLabel) bool { return keep(l.Name) })},
 		Users:            d.Users,
+		Access:           d.Access,
 		VHostIDs:         d.VHostIDs,
 		Permissions:      where(d.Permissions, func(p meta.Permission) bool { return keep(p.VHost) }),
 		TopicPermissions: where(d.TopicPermissions, func(p meta.TopicPermission) bool { return keep(p.VHost) }),

@@ -37,8 +37,8 @@ type topicPermission struct {
 func newTopicPermission(p meta.TopicPermission) topicPermission { return topicPermission(p) }
 
 func topicPermissionsIn(r *http.Request, d *meta.Definitions) []topicPermission {
-	user := part(r, "name")
-	return each(where(d.TopicPermissions, func(p meta.TopicPermission) bool { return user == "" || p.User == user }), newTopicPermission)
+	inVHost := func(p meta.TopicPermission) bool { return inPathVHost(r, p.VHost) }
+	return each(where(slices.Collect(d.Access.TopicPermissions(userInPath(r)...)), inVHost), newTopicPermission)
 }
 
 func (a *API) putTopicPermission(r *http.Request, d *meta.Definitions) (any, error) {

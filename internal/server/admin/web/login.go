@@ -150,8 +150,8 @@ func (g Gate) login(r *http.Request, role auth.Role) (Caller, *Error) {
 	if cluster == nil {
 		return Caller{}, NotJoined(cluster)
 	}
-	if len(cluster.Users) == 0 { // They are not kept on disk, where they could be out of date.
-		return Caller{}, Errorf(http.StatusServiceUnavailable, "this node cannot check logins: it has not heard from the metadata since it started")
+	if !cluster.CanCheckLogins() { // Users are not kept on disk, where they could be out of date.
+		return Caller{}, Errorf(http.StatusServiceUnavailable, "this node cannot check logins: it has not heard from the metadata since it started, or is still fetching the users")
 	}
 	user, err := g.identify(r)
 	if err != nil {

@@ -15,7 +15,7 @@ import (
 // The handler has yet to read the body, so the server itself does not watch the connection.
 func TestARequestIsNotWantedOnceItsClientHasClosedTheConnection(t *testing.T) {
 	const stored = "a hash"
-	cluster := &meta.Cluster{Access: &meta.Access{Users: []meta.User{{Name: "ann", PasswordHash: stored}}}}
+	cluster := &meta.Cluster{Access: meta.ListedAccess{Users: []meta.User{{Name: "ann", PasswordHash: stored}}}.Access()}
 	gate := Gate{Cluster: func() *meta.Cluster { return cluster }, Verifier: auth.NewVerifier(), Turns: NewTurns(4)}
 	gate.Verifier.NotePassword("ann", stored, "pw")
 	requests := make(chan *http.Request)

@@ -16,7 +16,7 @@ import (
 func TestHangingUpDoesNotEscapeTheBoundOnRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const stored = "a hash"
-		cluster := &meta.Cluster{Access: &meta.Access{Users: []meta.User{{Name: "ann", PasswordHash: stored}}}}
+		cluster := &meta.Cluster{Access: meta.ListedAccess{Users: []meta.User{{Name: "ann", PasswordHash: stored}}}.Access()}
 		gate := Gate{Cluster: func() *meta.Cluster { return cluster }, Verifier: auth.NewVerifier(), Turns: NewTurns(4)}
 		gate.Verifier.NotePassword("ann", stored, "pw")
 

@@ -31,14 +31,14 @@ type VHostDrop struct {
 
 // history is two lists of steps, each with its newest first. The older list is dropped when the newer one is full.
 type history struct {
-	newer, older *step
+	newer, older *pastChange
 	newerBytes   int
 }
 
-type step struct {
+type pastChange struct {
 	since, version uint64
 	AccessChange
-	before *step
+	before *pastChange
 }
 
 // changed returns the Access that follows from a change.
@@ -59,14 +59,14 @@ func (a *Access) changed(c AccessChange, version, revoked uint64) *Access {
 	if h.newerBytes >= historyBytes {
 		*h = history{older: h.newer}
 	}
-	h.newer, h.newerBytes = &step{a.Version, version, c, h.newer}, h.newerBytes+stepBytes*(1+len(c.Drops))+len(c.Rows)
+	h.newer, h.newerBytes = &pastChange{a.Version, version, c, h.newer}, h.newerBytes+stepBytes*(1+len(c.Drops))+len(c.Rows)
 	return next
 }
 
 // stepsSince returns the steps that have led on from an earlier version, unless some of them are forgotten.
-func (a *Access) stepsSince(version uint64) (steps []*step, ok bool) {
+func (a *Access) stepsSince(version uint64) (steps []*pastChange, ok bool) {
 	reached := a.Version
-	for _, s := range [...]*step{a.history.newer, a.history.older} {
+	for _, s := range [...]*pastChange{a.history.newer, a.history.older} {
 		for ; s != nil && reached > version; s = s.before {
 			steps, reached = append(steps, s), s.since
 		}
@@ -74,7 +74,7 @@ func (a *Access) stepsSince(version uint64) (steps []*step, ok bool) {
 	return steps, version != 0 && reached <= version && version <= a.Version
 }
 
-func keysOf(steps []*step) iter.Seq[string] {
+func keysOf(steps []*pastChange) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for _, s := range steps {
 			for r := range s.Rows.All() {

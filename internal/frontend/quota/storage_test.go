@@ -21,7 +21,7 @@ func TestWhatIsOnItsWayFillsAVHostUntilItIsRefunded(t *testing.T) {
 	changes := 0
 	ts := New(uplink.New(virtual.NewWorld(1).NewLoop(), nil, silentMetadata{}, nil, 1<<20), nil, 0, nil, func(*Tenant) { changes++ })
 	vhost := ts.Join("/", "guest").VHost
-	ts.SetLimits(&meta.Access{Limits: []meta.Limit{{Tenant: vhost.Tenant, Kind: meta.MaxStoredBytes, Value: 1000}}})
+	ts.SetLimits(meta.ListedAccess{Limits: []meta.Limit{{Tenant: vhost.Tenant, Kind: meta.MaxStoredBytes, Value: 1000}}}.Access())
 	ts.Charge(vhost, SizeOf(333, 3))
 	if why := ts.WhyBlocked(vhost); why != "" {
 		t.Fatalf("at 999 bytes: %s", why)

@@ -29,7 +29,9 @@ func TestALoginIsJudgedByWhatTheMetadataKnows(t *testing.T) {
 	} {
 		known, questions := scene.known, 0
 		gate := Gate{
-			Cluster:  func() *meta.Cluster { return &meta.Cluster{Access: meta.ListedAccess{Users: []meta.User{known}}.Access()} },
+			Cluster: func() *meta.Cluster {
+				return &meta.Cluster{Access: meta.ListedAccess{Users: []meta.User{known}}.Access()}
+			},
 			CatchUp:  func(context.Context) { known, questions = ann, questions+1 },
 			Verifier: auth.NewVerifier(), Turns: NewTurns(4),
 		}

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/base/wire"
 )
 
 // open returns the session of a Batch, or nil if a later one has replaced it.
@@ -32,15 +31,16 @@ func (q *Queue) applyBatch(op *Op, index uint64, end int) error {
 	}
 	q.touch(s)
 	s.hear(op.Heard)
-	r := wire.NewReader(op.Commands)
+	batch := readBatch(&q.env, op, index, end)
+	r, at := &batch.commands, &batch.origin
 	var c Command
 	for number := op.First; r.Len() > 0 && !q.Sealed(); number++ {
-		c.Read(r)
+		batch.read(&q.env, &c)
 		if r.Err() != nil || number != s.Applied+1 {
 			continue
 		}
 		s.Applied = number
-		result := q.command(s, &c, index, end-r.Len()-len(c.Data))
+		result := q.command(s, &c, at)
 		if result != (Result{}) {
 			result.Number = number
 			s.Results = append(s.Results, result)
@@ -57,33 +57,33 @@ func (q *Queue) applyBatchInGap(op *Op, index uint64, end int) error {
 		return nil
 	}
 	s.Fences++ // So a gateway that misses the Rewind still subscribes again.
-	r := wire.NewReader(op.Commands)
+	batch := readBatch(&q.env, op, index, end)
+	r, at := &batch.commands, &batch.origin
 	var c Command
 	for number := op.First; r.Len() > 0; number++ {
-		c.Read(r)
+		batch.read(&q.env, &c)
 		if r.Err() != nil || number <= s.Applied {
 			continue
 		}
 		mayHaveResumed := number > s.Applied+1 || c.Verb == Resume
 		s.Applied, s.Deferring = number, s.Deferring && !mayHaveResumed || c.Verb == Defer
-		switch offset := end - r.Len() - len(c.Data); {
+		switch {
 		case c.Verb == Commit:
-			q.store.addResults(readTransaction(&c), index, offset+len(c.Data))
+			q.store.addResults(readTransaction(&c), index, at.offset+len(c.Data))
 		case s.Deferring || q.end.state == Closed:
 		case c.Verb == Publish:
-			q.publish(&c, index, offset)
+			q.publish(&c, at)
 		case c.Verb == Forward:
-			verdict := q.forward(&c, index, offset)
+			verdict := q.forward(&c, at)
 			if verdict.Code != OK { // A letter seems early if those before it were in the gap.
-				q.publish(&c, index, offset)
+				q.publish(&c, at)
 			}
 		}
 	}
 	return r.Err()
 }
 
-// command applies c, whose Data lies at the given offset of an entry.
-func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result {
+func (q *Queue) command(s *Session, c *Command, at *origin) Result {
 	if s.Deferring && (c.Verb.AddsMessage() || c.Verb == Defer) {
 		return Result{}
 	}
@@ -96,9 +96,9 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 	}
 	switch c.Verb {
 	case Publish:
-		return Result{Code: q.publish(c, index, offset)}
+		return Result{Code: q.publish(c, at)}
 	case Forward:
-		return q.forward(c, index, offset)
+		return q.forward(c, at)
 	case EndRound:
 		return q.inbox.endRound(c.Stamp)
 	case Defer:
@@ -108,7 +108,7 @@ func (q *Queue) command(s *Session, c *Command, index uint64, offset int) Result
 		s.Deferring = false
 
 	case Commit:
-		return q.commit(s, c, index, offset)
+		return q.commit(s, c, at)
 	case Vet:
 		return Result{Code: q.vet(c)}
 	case Withdraw:

@@ -62,7 +62,7 @@ func TestADeadLetterDoesNotTakeAResultsRoomInAnEmptyQueue(t *testing.T) {
 	q := new(Queue)
 	q.settings.MaxLength, q.settings.Overflow = LimitOf(1), RejectPublish
 	q.vet(vetOf(1, 5))
-	if code := q.add(&Command{Verb: Forward, Stamp: &Stamp{Source: 7}}, 1, 0); code != Full {
+	if code := q.add(&Command{Verb: Forward, Stamp: &Stamp{Source: 7}}, &origin{index: 1}); code != Full {
 		t.Errorf("the letter got %v", code)
 	}
 }

@@ -80,8 +80,8 @@ func (m *Message) Piece() cold.Piece {
 const isStowed = Committed + 1
 
 // newMessage returns that of a command, whose Data lies at the given offset of an entry.
-func newMessage(c *Command, index uint64, offset int) Message {
-	return Message{source: index, Offset: uint32(offset), Length: uint32(len(c.Data)), bodyBytes: uint32(c.N)}
+func newMessage(c *Command, at *origin) Message {
+	return Message{source: at.index, Offset: uint32(at.offset), Length: uint32(len(c.Data)), bodyBytes: uint32(c.N)}
 }
 
 func (m *Message) countAttempt(e *env) {

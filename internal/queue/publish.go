@@ -3,7 +3,7 @@ package queue
 import "math"
 
 // publish stores the message of a command, unless the queue is ending, has had it already, or is full.
-func (q *Queue) publish(c *Command, index uint64, offset int) Code {
+func (q *Queue) publish(c *Command, at *origin) Code {
 	e, isInGap, isResult := &q.env, q.store.InGap(), c.Options&IsResult != 0
 	if isResult && c.Stamp != nil {
 		q.inbox.noteResult(e, c, q.end.expiresMillis(e))
@@ -15,24 +15,23 @@ func (q *Queue) publish(c *Command, index uint64, offset int) Code {
 		return Abandoned
 	}
 	if q.seen == nil {
-		return q.add(c, index, offset)
+		return q.add(c, at)
 	}
-	id, hasID := q.settings.Dedup.idOf(c.Data, q.isFourth)
-	isKnown := hasID && q.seen.remembers(e, &id)
+	isKnown := at.hasID && q.seen.remembers(e, &at.id)
 	if isKnown && c.isFromPublisher() && !isInGap {
 		q.seen.repeats++
 		return OK
 	}
 	before := q.store.ready.published
-	code := q.add(c, index, offset)
-	if hasID && !isKnown && q.store.ready.published > before {
-		q.seen.remember(e, id)
+	code := q.add(c, at)
+	if at.hasID && !isKnown && q.store.ready.published > before {
+		q.seen.remember(e, at.id)
 	}
 	return code
 }
 
 // add stores the message of a command, unless a length limit refuses it.
-func (q *Queue) add(c *Command, index uint64, offset int) Code {
+func (q *Queue) add(c *Command, at *origin) Code {
 	q.end.assertIs(Open, "stores a message")
 	e, s, ready := &q.env, &q.settings, &q.store.ready
 	// After a Gap, acks are left out, so the queue seems longer than it was.
@@ -42,11 +41,11 @@ func (q *Queue) add(c *Command, index uint64, offset int) Code {
 		return Full
 	}
 
-	m := newMessage(c, index, offset)
+	m := newMessage(c, at)
 	if ready.work != nil {
-		m.tag = s.Work.Rules().keyOf(c.Data, q.isFourth)
+		m.tag = at.key
 	}
-	ready.startTTL(e, &m, c)
+	ready.startTTL(e, &m, c.ttl(e, at.expiration))
 	m.Redelivered = c.Stamp != nil && c.Stamp.Redelivered || c.Options&MayRepeat != 0
 	if c.Options&MayRepeat != 0 {
 		q.store.keepFlags()
@@ -100,7 +99,7 @@ func (q *Queue) lacksRoomBesideResults(more amount) bool {
 }
 
 // forward publishes a dead letter if it is the next of its round.
-func (q *Queue) forward(c *Command, index uint64, offset int) Result {
+func (q *Queue) forward(c *Command, at *origin) Result {
 	r, verdict := q.inbox.judge(c.Stamp, q.store.InGap() && q.isFourth)
 	if r == nil {
 		return verdict
@@ -117,27 +116,27 @@ func (q *Queue) forward(c *Command, index uint64, offset int) Result {
 	}
 	var code Code
 	if c.Options&FromBackup != 0 {
-		code = q.restore(c, index, offset)
+		code = q.restore(c, at)
 	} else {
-		code = q.publish(c, index, offset)
+		code = q.publish(c, at)
 	}
 	r.record(code, q.store.InGap())
 	return Result{Code: code}
 }
 
 // restore stores the message of a Forward with FromBackup. A dead letter is dead again, unless that would drop it.
-func (q *Queue) restore(c *Command, index uint64, offset int) Code {
+func (q *Queue) restore(c *Command, at *origin) Code {
 	q.store.keepFlags()
 	why, hadDied := c.deathBeforeBackup(&q.env)
 	wouldDrop := !q.settings.passesOn(why) && c.Options&IsBrought == 0
 	if why != Committed && (!hadDied || wouldDrop || q.end.abandoned) {
-		code := q.publish(c, index, offset)
+		code := q.publish(c, at)
 		if c.Options&WasOverLimit != 0 && q.isFourth {
 			q.store.ready.spareExcess(&q.env, c)
 		}
 		return code
 	}
-	m := newMessage(c, index, offset)
+	m := newMessage(c, at)
 	m.Redelivered = true
 	q.end.markBrought(&q.env, &m, c)
 	q.store.admit(&m)
@@ -176,7 +175,7 @@ func (q *Queue) vet(c *Command) Code {
 }
 
 // commit does all of a transaction, unless the session has lost one of its deliveries. Another worker may have that job by now.
-func (q *Queue) commit(s *Session, c *Command, index uint64, offset int) Result {
+func (q *Queue) commit(s *Session, c *Command, at *origin) Result {
 	if len(c.Data) == 0 {
 		return Result{Code: NoRoom}
 	}
@@ -188,7 +187,7 @@ func (q *Queue) commit(s *Session, c *Command, index uint64, offset int) Result 
 		return Result{Code: NoRoom}
 	}
 	from := out.of(ResultLine).end()
-	q.store.addResults(t, index, offset+len(c.Data))
+	q.store.addResults(t, at.index, at.offset+len(c.Data))
 	count := out.of(ResultLine).end() - from
 	q.settleList(s, t.Acks, Ack)
 	q.settleList(s, t.Rejects, Reject)

@@ -164,7 +164,7 @@ func Published(entry []byte) iter.Seq[[]byte] {
 			for commands := wire.NewReader(op.Commands); op.Kind == Batch && commands.Len() > 0; {
 				var c Command
 				c.Read(commands)
-				if commands.Err() == nil && (c.Verb == Publish || c.Verb == Forward) && !yield(c.Data) {
+				if commands.Err() == nil && c.Verb.hasPayload() && !yield(c.Data) {
 					return
 				}
 				if c.Verb != Commit {

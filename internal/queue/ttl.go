@@ -35,16 +35,13 @@ func (c *Command) isAsStored(e *env) bool {
 
 // ttl returns that of a new message. With OutlivesTTL, the command has what was left of the one that it had elsewhere.
 // That lengthens the queue's TTL, and like any queue's TTL it does not follow the message to a queue that has none.
-func (c *Command) ttl(e *env) Limit {
+func (c *Command) ttl(e *env, expiration Limit) Limit {
 	asked, own := c.TTLMillis, e.settings.MessageTTLMillis
 	switch outlives := c.Options&OutlivesTTL != 0 && e.isFourth; {
 	case c.isAsStored(e), outlives && !asked.Set:
 		return asked
 	case outlives:
-		own.N, asked = max(own.N, asked.N), Limit{}
-		if expiration, has := amqp.Message(c.Data).Header().TTL(); has {
-			asked = LimitOf(expiration.Milliseconds())
-		}
+		own.N, asked = max(own.N, asked.N), expiration
 	}
 	if own.Set && (!asked.Set || own.N < asked.N) {
 		return own
@@ -52,9 +49,16 @@ func (c *Command) ttl(e *env) Limit {
 	return asked
 }
 
-// startTTL gives the new message of a command its expiry, if it has any.
-func (b *backlog) startTTL(e *env, m *Message, c *Command) {
-	if ttl := c.ttl(e); ttl.Set && !e.settings.Order.Delays {
+func expirationOf(m amqp.Message) Limit {
+	if expiration, has := m.Header().TTL(); has {
+		return LimitOf(expiration.Milliseconds())
+	}
+	return Limit{}
+}
+
+// startTTL gives a new message its expiry, if it has any.
+func (b *backlog) startTTL(e *env, m *Message, ttl Limit) {
+	if ttl.Set && !e.settings.Order.Delays {
 		m.expiresMillis = max(b.ttlClock(e).nowMillis+min(ttl.N, millisMax), 1)
 		b.lastExpiryMillis = max(b.lastExpiryMillis, min(m.expiresMillis, millisMax))
 	}

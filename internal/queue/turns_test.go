@@ -56,7 +56,7 @@ func TestConsumersTakeTurnsAsInAPlainList(t *testing.T) {
 				q.unsubscribe(c)
 				list = slices.DeleteFunc(list, func(o *consumer) bool { return o == c })
 			case choice < 36:
-				q.command(s, &Command{Verb: Throttle, Consumer: id, N: max(c.unacked+rnd.Uint64N(4), 1)}, 0, 0)
+				q.command(s, &Command{Verb: Throttle, Consumer: id, N: max(c.unacked+rnd.Uint64N(4), 1)}, &origin{})
 			default:
 				got, want := q.sessions.takeTurn(&q.env), list.take(single)
 				if got != want {

@@ -17,17 +17,22 @@ type configurer struct {
 	lagging bool
 }
 
+// latest returns the settings under which the next command proposed will apply.
+func (cf *configurer) latest() (_ queue.Settings, revision uint64, configured bool) {
+	settings, revision, configured := cf.leader.state().Settings()
+	if p := cf.proposed; p != nil && (!configured || p.revision > revision) {
+		return p.settings, p.revision, true
+	}
+	cf.proposed = nil
+	return settings, revision, configured
+}
+
 // configure puts newer settings ahead of all that waits, and reports whether
 // the queue has any. A revision that changes nothing, as each move brings,
 // gets no entry of its own.
 func (cf *configurer) configure() bool {
 	l := cf.leader
-	settings, revision, configured := l.state().Settings()
-	if p := cf.proposed; p != nil && (!configured || p.revision > revision) {
-		settings, revision, configured = p.settings, p.revision, true
-	} else {
-		cf.proposed = nil
-	}
+	settings, revision, configured := cf.latest()
 	w := l.wanted
 	if w == nil || configured && w.revision <= revision {
 		return configured

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -144,6 +145,10 @@ func (pr *proposer) propose() {
 // proposeFirst makes an entry of the first ops, which have some size, and reports whether Raft took it.
 func (pr *proposer) proposeFirst(n, size int) bool {
 	l := pr.leader
+	if l.host.options.Version() >= version.Sixth {
+		settings, revision, _ := l.configurer.latest()
+		l.host.digests = queue.AddDigests(l.host.digests[:0], pr.ops[:n], &settings, revision)
+	}
 	entry := queue.EncodeEntry(l.clock.nowMillis(), pr.ops[:n])
 	queue.PutUnder(l.host.options.Version(), entry)
 	pr.inFlight, pr.inFlightBytes = pr.inFlight+1, pr.inFlightBytes+len(entry)

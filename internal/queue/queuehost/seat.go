@@ -1,6 +1,7 @@
 package queuehost
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -31,8 +32,9 @@ type note struct {
 	aheadMillis int64
 	// dueMillis is when the queue has something to do, or queue.Never.
 	dueMillis int64
+	heldBytes int64 // see Machine.heldBytes
 	flags     noteFlags
-	// sessions is a list of seatedSession: those that have consumers or deliveries.
+	// sessions is a list of seatedSession: those that have consumers or deliveries, or whose consumers are awaited.
 	sessions []byte
 }
 
@@ -53,12 +55,15 @@ const (
 	feelsAFence
 	// sawRestart says that the seat comes from a shelf which was on its founder's disk at a restart.
 	sawRestart
+	hasConsumer
 )
 
 type seatedSession struct {
 	gateway ident.Node
 	epoch   queue.Epoch
 	applied uint64
+	// awaitedMillis is the queue's time since which a fenced session's consumers have been awaited, or zero if they are not.
+	awaitedMillis int64
 }
 
 func (n *note) append(b []byte) []byte {
@@ -68,7 +73,7 @@ func (n *note) append(b []byte) []byte {
 	}
 	b = wire.Uint(wire.Fixed(append(b, byte(n.flags)), n.founder.node), n.founder.boot)
 	b = wire.Int(wire.Int(wire.Int(b, n.boardedMillis), n.aheadMillis), waitMillis)
-	return append(b, n.sessions...)
+	return append(wire.Int(b, n.heldBytes), n.sessions...)
 }
 
 func readNote(b []byte) note {
@@ -77,18 +82,18 @@ func readNote(b []byte) note {
 	if waitMillis := r.Int(); waitMillis != 0 {
 		n.dueMillis = n.boardedMillis + waitMillis
 	}
-	n.sessions = r.Take(r.Len())
+	n.heldBytes, n.sessions = r.Int(), r.Take(r.Len())
 	return n
 }
 
 func (n *note) add(s seatedSession) {
-	n.sessions = wire.Uint(s.epoch.Append(wire.Fixed(n.sessions, s.gateway)), s.applied)
+	n.sessions = wire.Int(wire.Uint(s.epoch.Append(wire.Fixed(n.sessions, s.gateway)), s.applied), s.awaitedMillis)
 }
 
 func (n *note) eachSession() iter.Seq[seatedSession] {
 	return func(yield func(seatedSession) bool) {
 		for r := wire.NewReader(n.sessions); r.Len() > 0 && r.Err() == nil; {
-			if !yield(seatedSession{ident.Node(r.Fixed()), queue.ReadEpoch(r), r.Uint()}) {
+			if !yield(seatedSession{ident.Node(r.Fixed()), queue.ReadEpoch(r), r.Uint(), r.Int()}) {
 				return
 			}
 		}
@@ -128,7 +133,13 @@ func (l *leader) owesSession(s *queue.Session) bool {
 		return false
 	}
 	k, mesh := l.find(s.Gateway), l.host.mesh
-	if k == nil || k.epoch != s.Epoch || k.unsure(s) || s.Deferring || s.Congested {
+	if k == nil || k.epoch != s.Epoch {
+		return true
+	}
+	if !s.Busy() { // It has been fenced. The shelf wakes the queue if its gateway comes back.
+		return mesh.Alive(s.Gateway) || k.awaitedSince == 0 || k.dismissed
+	}
+	if k.unsure(s) || s.Deferring || s.Congested {
 		return true
 	}
 	for range s.Deliveries(k.sent) {
@@ -151,9 +162,16 @@ func (m *Machine) SeatNote() []byte {
 		n.flags |= feelsAFence
 	}
 	for _, s := range q.Sessions() {
-		if s.Watched() {
-			n.add(seatedSession{s.Gateway, s.Epoch, s.Applied})
+		switch {
+		case s.Busy():
+			n.add(seatedSession{s.Gateway, s.Epoch, s.Applied, 0})
+		case s.Watched():
+			waited := m.host.loop.Now() - m.leader.find(s.Gateway).awaitedSince
+			n.add(seatedSession{s.Gateway, s.Epoch, s.Applied, cmp.Or(m.clock.nowMillis()-waited.Milliseconds(), 1)})
 		}
+	}
+	if n.heldBytes = m.heldBytes(); q.Stats().Consumers > 0 {
+		n.flags |= hasConsumer
 	}
 	return n.append(nil)
 }
@@ -168,15 +186,29 @@ func (m *Machine) Board(ident.Group, int) {
 // Wake follows the Restore of a copy that leaves a shelf, and precedes any Apply and LeaderChanged.
 func (m *Machine) Wake(shelf ident.Group, seatNote []byte) {
 	s, n := m.host.shelves.byID[shelf], readNote(seatNote)
+	s.uncount(m.vhost(), &n)
 	m.leases = leases{} // None outlives boarding, so repeats need not wait.
 	m.clock.inherit(&s.clock, &n, m.state().Clock().Term)
-	m.outages, m.wasSeated = s.outages, true
+	m.outages, m.seatNote = s.outages, seatNote
 	if s.lead != nil && (s.lead.owesReopen || s.lead.majority.isCutOff) && n.flags&isUnused != 0 {
 		m.outages.reopenUntil = m.host.loop.Now() + reopenWindow
 	}
 	if m.volatile() && (s.outages.wasOnDisk || n.flags&sawRestart != 0) { // It may have woken before the crash too, and have lost what it did then.
 		m.outages.metLeader = false
 	}
+}
+
+// resume gives a link what the queue knew of its gateway when it boarded. That gateway has been silent and watched since.
+// So a dead one is fenced, or its consumers dismissed, ahead of the command that has woken the queue.
+func (k *link) resume(n *note, s *queue.Session) {
+	l := k.leader
+	k.heardAt -= fenceAfter
+	for seated := range n.eachSession() {
+		if seated.gateway == k.gateway && seated.awaitedMillis != 0 {
+			k.awaitedSince = l.now() - time.Duration(l.clock.nowMillis()-seated.awaitedMillis)*time.Millisecond
+		}
+	}
+	k.judge(s)
 }
 
 // inherit sets the clock of a copy that wakes. Nothing was stamped while it was aboard, so any reading of the shelf's is safe.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/room"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
@@ -21,6 +22,7 @@ type ShelfReplica interface {
 	// SeatNote is what Machine.SeatNote gave, and SeatState the queue's snapshot.
 	SeatNote(seat int) []byte
 	SeatState(seat int) []byte
+	SeatVHost(seat int) string
 	// SeatTerm is the queue's present term.
 	SeatTerm(seat int) uint64
 	// FetchSeat is Replica.Fetch for the entries that a seat's state refers to.
@@ -41,8 +43,10 @@ type Shelf struct {
 	outages      outages
 	// owesRest says that this node has formed the shelf, and has yet to tell the seats' sessions.
 	owesRest bool
-	slot     sweep.Slot
-	lead     *shelfLeader // nil unless this copy leads
+	// held is its seats' part of the vhosts' floors. It may include some that have passed to another shelf, or were erased.
+	held room.Bulk
+	slot sweep.Slot
+	lead *shelfLeader // nil unless this copy leads
 }
 
 // shelfLeader is one spell of leading a shelf. What it knows of the seats may include some that have left since its last review.
@@ -74,8 +78,27 @@ func (h *Host) Shelf(r ShelfReplica) *Shelf {
 	if s.owesRest {
 		s.clock.offset, s.clock.accuracy, s.outages.metLeader = 0, protocol.Exact, true
 	}
+	s.countSeats()
 	h.shelves.add(s)
 	return s
+}
+
+func (s *Shelf) countSeats() {
+	if s.host.options.Disks == nil {
+		return
+	}
+	for seat := range s.seats.Aboard() {
+		if n := readNote(s.seats.SeatNote(seat)); n.heldBytes > 0 {
+			s.held.Add(&s.host.floors, s.seats.SeatVHost(seat), n.heldBytes, n.flags&hasConsumer != 0)
+		}
+	}
+}
+
+// uncount follows the wake of a seat, whose Machine counts itself.
+func (s *Shelf) uncount(vhost string, n *note) {
+	if n.heldBytes > 0 && s.host.options.Disks != nil {
+		s.held.Remove(&s.host.floors, vhost, n.heldBytes, n.flags&hasConsumer != 0)
+	}
 }
 
 // tellAllRest is the founder's first word.
@@ -83,7 +106,9 @@ func (s *Shelf) tellAllRest() {
 	for seat, g := range s.seats.Aboard() {
 		n := readNote(s.seats.SeatNote(seat))
 		for session := range n.eachSession() {
-			s.tellRest(g, seat, session)
+			if session.awaitedMillis == 0 {
+				s.tellRest(g, seat, session)
+			}
 		}
 	}
 }
@@ -111,6 +136,7 @@ func (s *Shelf) LeaderChanged() {
 // Close is as for a Machine.
 func (s *Shelf) Close() {
 	s.stepDown()
+	s.held.Clear(&s.host.floors)
 	s.host.shelves.remove(s)
 }
 
@@ -151,7 +177,7 @@ func (s *Shelf) review() {
 			dueMillis = min(dueMillis, n.dueMillis)
 		}
 		for session := range n.eachSession() {
-			if i, isKnown := slices.BinarySearch(gateways, session.gateway); !isKnown {
+			if i, isKnown := slices.BinarySearch(gateways, session.gateway); !isKnown && !s.hasGivenUp(&n, session) {
 				gateways = slices.Insert(gateways, i, session.gateway)
 			}
 		}
@@ -206,6 +232,11 @@ func (s *Shelf) nextVerdictAt() time.Duration {
 	return s.host.loop.Now() + wait
 }
 
+// hasGivenUp reports whether a session's consumers would have been dismissed by now. That can wait until the queue wakes.
+func (s *Shelf) hasGivenUp(n *note, session seatedSession) bool {
+	return session.awaitedMillis != 0 && s.clock.nowMillis()+n.aheadMillis-session.awaitedMillis >= awaitSilent.Milliseconds()
+}
+
 // horizonMillis is the latest deadline for which a seat wakes now.
 func (s *Shelf) horizonMillis() int64 { return s.clock.nowMillis() + wakeAhead.Milliseconds() }
 
@@ -217,8 +248,12 @@ func (s *Shelf) urgencyOf(n *note) urgency {
 	mesh, u := s.host.mesh, staysAboard
 	for session := range n.eachSession() {
 		isDead := !mesh.Alive(session.gateway) && mesh.Since(session.gateway) >= fenceAfter
-		if isDead || mesh.BootOf(session.gateway) > session.epoch.Boot {
+		hasRestarted := mesh.BootOf(session.gateway) > session.epoch.Boot
+		switch {
+		case session.awaitedMillis == 0 && (isDead || hasRestarted):
 			u = wakesAtLeisure
+		case session.awaitedMillis != 0 && !hasRestarted && mesh.Heard(session.gateway) && !s.hasGivenUp(n, session):
+			return wakesAtOnce // It must be told of the fence.
 		}
 	}
 	switch {
@@ -250,7 +285,7 @@ func (s *Shelf) answerCheck(gateway ident.Node, head protocol.Header, seat int, 
 	if req.Count > 0 || req.Waits {
 		return false
 	}
-	n, asker := readNote(s.seats.SeatNote(seat)), seatedSession{gateway, head.Epoch, req.Heard}
+	n, asker := readNote(s.seats.SeatNote(seat)), seatedSession{gateway, head.Epoch, req.Heard, 0}
 	switch {
 	case !slices.Contains(slices.Collect(n.eachSession()), asker):
 		return false

@@ -1,6 +1,7 @@
 package queuehost
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -141,6 +142,54 @@ func TestASleepingAutoDeleteQueueEndsWithItsConsumersNode(t *testing.T) {
 	w.RunFor(time.Second)
 	w.nodes[3].restart()
 	w.await("the end", 3*time.Second, w.sealed)
+}
+
+// fencedAndAsleep returns a queue that has boarded again while it awaits the consumer of node 3, which is cut off.
+func fencedAndAsleep(t *testing.T) (*world, *consumer) {
+	w, c := asleep(t, queue.Settings{})
+	w.cut["n3"] = true
+	w.await("the fence", 10*time.Second, func() bool { return w.stats().Consumers == 0 })
+	w.mustBoard()
+	w.wakes = 0
+	w.RunFor(time.Minute)
+	w.move(w.nodes[1])
+	w.merge()
+	w.RunFor(time.Minute)
+	want(t, w.wakes, "0")
+	return w, c
+}
+
+func TestAQueueThatAwaitsAConsumerSleepsUntilItsGatewayIsBack(t *testing.T) {
+	w, c := fencedAndAsleep(t)
+	clear(w.cut)
+	w.await("the consumer's return", 3*time.Second, func() bool { return w.stats().Consumers == 1 })
+	new(publisher).send(w.nodes[4], 1, 0)
+	w.await("the delivery", time.Second, c.has(1))
+}
+
+func TestASleepingQueueAwaitsAConsumerForAsLongAsAnyOther(t *testing.T) {
+	for wait, answer := range map[time.Duration]error{0: session.ErrAwaited, awaitSilent - 90*time.Second: nil} {
+		w, _ := fencedAndAsleep(t)
+		w.RunFor(wait)
+		got := errors.New("no answer")
+		w.nodes[4].queue.Seal(session.SealOptions{IfUnused: true}, always, func(_ int, err error) { got = err })
+		if w.RunFor(time.Second); got != answer {
+			t.Errorf("after %v more, a delete if unused gets: %v", wait, got)
+		}
+	}
+}
+
+func TestWhatASleepingQueueHoldsCountsAgainstItsVHostsFloor(t *testing.T) {
+	w := newWorld(t, 1, queue.Settings{})
+	new(publisher).send(w.nodes[4], 3, 1000)
+	w.RunFor(5 * time.Second)
+	awake := w.leader.host.floors.Bytes()
+	for _, step := range []func(){w.mustBoard, w.merge, func() { w.move(w.nodes[1]) }, func() { w.nodes[4].queue.Rouse(func() {}) }} {
+		step()
+		if w.RunFor(time.Second); w.leader.host.floors.Bytes() != awake || awake == 0 {
+			t.Fatalf("the floors count %d bytes, and not %d", w.leader.host.floors.Bytes(), awake)
+		}
+	}
 }
 
 // In each case the queue stops looking for the gateway, which alone can find out.

@@ -54,7 +54,7 @@ func (w *world) form(s *seated) {
 	w.shelves++
 	s.id = 1<<62 + w.shelves
 	other := readNote(s.note)
-	other.dueMillis, other.flags = queue.Never, 0
+	other.dueMillis, other.flags, other.heldBytes = queue.Never, 0, 0
 	s.otherNote = other.append(nil)
 	for _, n := range w.nodes[:3] {
 		join := func() {
@@ -126,6 +126,7 @@ func (s *shelfCopy) FetchSeat(_ int, indexes []uint64, maxBytes int, done func([
 	s.node.Fetch(indexes, maxBytes, done)
 }
 
+func (s *shelfCopy) SeatVHost(int) string { return "/" }
 func (s *shelfCopy) SeatState(int) []byte { return s.state }
 func (s *shelfCopy) SeatTerm(int) uint64  { return s.term }
 

@@ -148,6 +148,9 @@ func (s *Shelf) Aboard() iter.Seq2[int, ident.Group] {
 // SeatNote is what the machine left in a seat.
 func (s *Shelf) SeatNote(i int) []byte { return s.table.Seat(i).Note }
 
+// SeatVHost is that of its queue.
+func (s *Shelf) SeatVHost(i int) string { return s.table.Seat(i).VHost }
+
 // SeatState is the machine's snapshot.
 func (s *Shelf) SeatState(i int) []byte { return s.table.Seat(i).State }
 

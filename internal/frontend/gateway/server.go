@@ -312,10 +312,13 @@ func (s *Server) SetBlocked(reason string) {
 	if reason != "" {
 		s.intake.Alarm.Store(&reason)
 	} else if s.intake.Alarm.Swap(nil) != nil {
+		conns := s.all()
 		s.opts.Loop.Post(func() {
-			for _, c := range s.all() {
-				c.unblock()
-			}
+			loop.InParts(s.opts.Loop, conns, func(part []*conn, _ bool) {
+				for _, c := range part {
+					c.unblock()
+				}
+			})
 		})
 	}
 }

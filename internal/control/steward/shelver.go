@@ -200,7 +200,7 @@ func (sh *shelver) form(k kind, candidates []candidate) (f formed) {
 		return f
 	}
 	f.shelf = s.shelves.Form(k.tag, merging, copies, func(g *multiraft.Replica) []byte {
-		stats, _ := s.queues.Figures(g.GroupID())
+		stats := s.queues.SeatFigures(g.GroupID())
 		return appendFigures(nil, s.groups[g.GroupID()].record, g.Bytes(), &stats)
 	})
 	for _, g := range copies {

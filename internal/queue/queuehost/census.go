@@ -60,6 +60,9 @@ func (h *Host) Figures(g ident.Group) (s queue.Stats, current bool) {
 	return s, false
 }
 
+// SeatFigures are Figures for a copy that boards. They are the state's own, since a census would stay long after it was out of date.
+func (h *Host) SeatFigures(g ident.Group) queue.Stats { return h.machines[g].figures() }
+
 func (l *leader) beginCensus() {
 	c, h := l.census, l.host
 	h.probes++

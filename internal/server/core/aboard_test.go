@@ -13,6 +13,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/steward"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
+	"github.com/drover-mq/drover/internal/queue/session"
 	"github.com/drover-mq/drover/internal/raft/wal"
 	"github.com/drover-mq/drover/internal/server/salvage"
 )
@@ -429,5 +430,42 @@ func TestABlackoutAfterAMoveWakesNoSeat(t *testing.T) {
 			s.Errorf("%d copies have woken", s.wakes())
 		}
 		s.expectEach(s.filled())
+	})
+}
+
+// The figures of an awake queue leave out the acks that wait at a gateway, for a few seconds.
+func TestASeatIsListedWithTheDeliveriesThatItHolds(t *testing.T) {
+	withShelves(t, func(s *shelved) {
+		var clients []*client
+		for _, q := range s.filled() {
+			c := s.client(s.via, q)
+			c.publish("second", "third")
+			s.via.loop.Post(func() { c.queue.Consume(session.ConsumeOptions{Prefetch: 8}, c, s.must) })
+			clients = append(clients, c)
+		}
+		s.RunFor(100 * time.Millisecond)
+		for range 6 { // So they stay awake until a census is due.
+			s.RunFor(time.Second)
+			for _, c := range clients {
+				s.via.loop.Post(func() { c.queue.Rouse(func() {}) })
+			}
+		}
+		s.RunFor(100 * time.Millisecond)
+		for i, c := range clients {
+			s.via.loop.Post(func() { c.got[0].Settle(queue.Ack) })
+			for _, n := range s.data {
+				n.loop.Post(func() { n.Queues.Figures(s.queues[i].Group) }) // as for a report
+			}
+		}
+		s.RunFor(100 * time.Millisecond)
+		for _, c := range clients {
+			c.send("another")
+		}
+		s.RunFor(time.Minute)
+		for _, l := range s.listQueues(s.via) {
+			if l.Stats.Consumers > 0 && l.Stats.Unacked != 3 {
+				s.Fatalf("%s is listed with %d unacknowledged", l.Name, int(l.Stats.Unacked))
+			}
+		}
 	})
 }

@@ -73,3 +73,25 @@ func (p *planner) reviewAvoided() (changed bool) {
 func (n *node) isLoading() bool {
 	return n.vitals.FetchIsFast || !n.Sick && !n.vitals.FetchIsStuck
 }
+
+// silentShare is the part of the nodes beyond which silence looks like overload, which further moves would only feed.
+const silentShare = 8
+
+// noticeSilence has the moves that are under way planned around a silent node, half a second before that is marked down. Every queue
+// that has it as a target, or as a member beside a leaver, waits for that plan. If the node is back by then, only small queues have moved in vain.
+func (p *planner) noticeSilence() {
+	var silent []*node
+	for _, record := range p.state.Nodes() {
+		n := p.roster.nodes[record.ID]
+		if !n.Down && !n.Unwanted() && !p.mesh.Alive(n.ID) && !p.mesh.Refuses(n.ID) && !p.tracker.atRest() {
+			silent = append(silent, n)
+		} else {
+			n.isPassedOver = false
+		}
+	}
+	isRare := len(silent) <= max(len(p.state.Nodes())/silentShare, 1)
+	for _, n := range silent {
+		p.wanted = p.wanted || isRare && !n.isPassedOver
+		n.isPassedOver = isRare
+	}
+}

@@ -338,3 +338,24 @@ func TestADrainGivesUpTheTemporaryQueuesOfASilentNodeOnlyAfterAWhile(t *testing.
 		}
 	}
 }
+
+func TestADrainIsPlannedAroundASilentNodeBeforeThatIsMarkedDown(t *testing.T) {
+	for _, drains := range []bool{true, false} {
+		r := newRig(t, 3, 12, 4)
+		r.declare(300)
+		others := slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return h.machine != nil })
+		leaver, silent := others[0], others[1]
+		before := nodeIn(r.status(), silent.name).Desired
+		silent.cut = true
+		if drains {
+			r.metaLeader().do(meta.Drain{Selection: named(leaver.name)})
+		}
+		mesh := r.metaLeader().mesh
+		r.world.RunUntil(5*time.Second, func() bool { return !mesh.Alive(silent.id()) })
+		r.world.RunFor(300 * time.Millisecond)
+		record, _ := r.metaLeader().feed.Cluster().Node(silent.id())
+		if desired := nodeIn(r.status(), silent.name).Desired; record.Down || desired > before || desired < before && !drains {
+			t.Errorf("in a drain: %t. The node is down: %t, and is to have %d copies in place of %d", drains, record.Down, desired, before)
+		}
+	}
+}

@@ -24,6 +24,7 @@ func withDesk(t *testing.T, scene func(*desk)) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &desk{Verifier: NewVerifier(), t: t}
 		d.freeSlots = 1
+		d.SetKeys(testKey)
 		d.matches = func(stored, password string) bool {
 			if costly(stored) {
 				d.hashes.Add(1)
@@ -183,31 +184,16 @@ func TestMemoryIsBounded(t *testing.T) {
 	})
 }
 
-func TestAFirstLoginAmongGuessesIsHashedFirstOnceAnotherNodeHasSeenIt(t *testing.T) {
+func TestAFirstLoginAmongGuessesGetsInOnceAnotherNodeHasSeenIt(t *testing.T) {
 	withDesk(t, func(d *desk) {
-		other := NewVerifier()
-		other.NotePassword("victim", "pw", "pw")
 		guess := func(ctx context.Context, i, n int) {
 			_ = d.Verify(ctx, "balancer", "victim", fmt.Sprint(i, n), is("pw"))
 		}
 		d.crowd(1000, guess, func() {
-			time.AfterFunc(time.Millisecond, func() { d.Learn(other.Known(d.Wanted())) })
+			time.AfterFunc(time.Millisecond, func() { d.Vouchers.Learn(vouchedElsewhere(testKey, "victim", "pw", "pw"), false) })
 			// Behind the guesses that have had their turn and wait for a hash, it would take 50 s.
 			d.expect("balancer", "victim", "pw", nil, refusalDelay+1000*guessSpacing)
 		})
-	})
-}
-
-func TestAFalseHintLetsNobodyInAndKeepsNobodyOut(t *testing.T) {
-	withDesk(t, func(d *desk) {
-		forged := []RightLogin{{fingerprint("victim", "pw"), fingerprint("victim", "pw", "forged")}}
-		d.Learn(forged)
-		d.expect("here", "victim", "forged", ErrRefused, refusalDelay)
-		d.Learn(forged)
-		if passedOn := d.Known([]Fingerprint{forged[0].Account}); len(passedOn) > 0 {
-			t.Error("a hint was passed on as if it had been checked")
-		}
-		d.expect("here", "victim", "pw", nil, hashTime)
 	})
 }
 

@@ -1,0 +1,83 @@
+# Logins after a drain, and after a blackout
+
+## The problem
+
+A password is stored by bcrypt at cost 10, which takes 55 to 60 ms of a core. Each node ran it once for each user after each start.
+So 400 devices with a user each were away for up to 24 s when their node was drained. The target has 4,000 on a node of 8 cores,
+and wants them back within 1 s of a drain's close, and within 10 s of a blackout.
+
+Three things may not get worse: what a stolen disk or backup gives away, the pace of guessing, and how soon a revocation acts.
+
+## The roofline
+
+4,000 hashes are 220 s of CPU. Hashes get half of the cores, so that is 55 s on 8 cores, or 28 s if they had all. **So a drain must do without hashes.**
+It can, since some running node has checked each of those passwords already.
+
+### A blackout cannot, unless a disk gives more away
+
+Suppose that nothing survives but what the machines store, and that a node then accepts a right password for *t* of CPU.
+A thief who has the same files runs the same code on each guess, and gives up on it after *t*. So a guess costs him *t* at most, whatever the construction.
+
+10 s on all 8 cores allow 20 ms for each of 4,000 logins, with nothing left to start the queues. With half of the cores it is 10 ms, which is bcrypt at cost 7.
+**So the 10 s cannot be had without making guesses against a stolen machine at least three times cheaper, and in practice six.**
+The only way round is a secret that the node has and the thief has not. Drover cannot tell where its secret is kept. In the systemd unit it is on the system disk, which may be the data disk.
+
+| after a blackout | 4,000 logins on 8 cores | a thief with one disk | with a backup | |
+|---|---|---|---|---|
+| bcrypt, once in the cluster for each user | 55 s | bcrypt | bcrypt | **the default** |
+| all cores hash | 28 s | bcrypt | bcrypt | no: any guesser could then take all cores |
+| a lower cost | 7 s at cost 7 | 8 times as fast | 8 times as fast | no |
+| vouchers on disk, keyed by the cluster secret | no hash | bcrypt, **unless he has the secret too: then HMAC-SHA-256** | bcrypt | **`--store-logins`**, off by default |
+| the same, with the key shared out among machines | no hash | bcrypt, but HMAC with two disks | bcrypt | no: a retired rack's disks leave together |
+| the key encrypted under clients' passwords | a few hashes | HMAC for all, once he has one device | bcrypt | no |
+| several hashes interleaved on one core | perhaps a third; not measured | bcrypt | bcrypt | no: it needs our own bcrypt |
+
+A fleet has two other ways, which exist already. Certificates need no password. And a random password of 128 bits needs no slow hash, so its owner can give a SHA-256 `password_hash`.
+
+## The design: vouchers
+
+A *voucher* says that some node has found a password right. It is the first 16 bytes of
+
+    HMAC-SHA-256(key, SHA-256(user, stored hash, password))
+
+with each part preceded by its length. The key is HKDF-SHA-256 of the key that the peer links derive from the cluster secret by Argon2id.
+
+- A node makes a voucher only when its own bcrypt has matched, or when the password is set through it.
+- It sends new vouchers to the metadata leader's node, which passes them to all. So a login asks nobody, and waits for no dead node.
+- Every 10 s, and when it starts, a node asks the metadata's voters how many they hold, and copies those of one that has more. A lost voucher costs one hash.
+- A login is right if its voucher is in the set. The node computes that from the user's **present** stored hash, which has a random salt.
+  So nothing is ever withdrawn: after a change of password or a deletion, no login leads to the old voucher. Revocations go by the feed as before.
+- The set is in memory, and holds the latest 1,048,576. It has no names.
+
+Options that lost, by reasoning:
+
+| | why not |
+|---|---|
+| ask all nodes at the login, as the hints did | 47 questions for each batch of logins, just while a drain must not be felt; and nobody answers for a node that is dead or was restarted |
+| the drained node hands over its own | the same for dead nodes, and it cannot know where its clients will go |
+| three keepers for each user | a round trip in the login, and repair whenever nodes change, to save 16 bytes a user |
+| put them in the metadata | that is on disk |
+| believe, and check by bcrypt afterwards | the same 220 s of CPU, and the plain passwords wait in memory for it |
+
+The hints of [logins](logins.md) are gone, since a voucher does all that they did.
+
+## Threat model
+
+| who has | before | now |
+|---|---|---|
+| a backup, or an export | bcrypt | the same: neither has vouchers |
+| a data disk, with or without the secret | bcrypt | the same by default |
+| a data disk written with `--store-logins`, without the secret | | bcrypt for passwords. If he knows one password and its stored hash, he can test guesses of the **secret** at the cost of Argon2id, as whoever answers at a node's address already can |
+| that disk and the secret | | **guesses at the speed of HMAC,** for users who have logged in. That is why it is off |
+| write access to that file, without the secret | | nothing: he cannot make a voucher |
+| a node's memory, or the secret and the peer port | guesses at the speed of SHA-256 for every user who had logged in at a running node, by asking those nodes | the same speed, for those whom any node has seen since the last blackout |
+| the secret and the peer port, for a while | could change any user, which the audit list shows unless he speaks Raft | can also **forge a voucher,** and so log in with a password of his own, unaudited. With that one he can have the right password refused, if that has no voucher |
+| a secret that was rotated away | nothing | nothing. See below |
+| only the network | about 60 guesses a second for each user, origin and node | the same. A login passes the same line before its voucher counts. Bcrypt no longer adds to that for a user's first login at a node |
+
+[An earlier design](logins.md#a-crowd-at-one-address) refused to believe other nodes, because a planted password would have outlived the secret. The key answers that.
+A voucher counts only under a secret that the node accepts now. A reload forgets all that the node has concluded from vouchers.
+And only a node's own bcrypt is ever vouched for under a new key, so a forged voucher is not carried over.
+The price is that after a rotation, each user costs one more hash unless the node that first checked it is still running.
+
+To bcrypt, `a\0a` is the same password as `a`. A password with a zero byte gets no voucher, and is hashed each time as before.

@@ -62,6 +62,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [delayed-acks](delayed-acks.md) | one entry a message, against eager acks and commit notices |
 | [timeouts-in-the-gateway](timeouts-in-the-gateway.md) | a channel times out its own deliveries; what a cluster of two releases still needs |
 | [one-resolver](one-resolver.md) | one resumable walk through the exchanges, for publishes, commits and dead letters |
+| [parts-of-queue-and-channel](parts-of-queue-and-channel.md) | how the two largest types were split and checked, and why the leader reads a message's ID and key |
 | [subscribers-lease](subscribers-lease.md) | a subscriber's temporary queue ends with its node's lease, unless a consumer elsewhere renews it |
 | [acks-behind-publishes](acks-behind-publishes.md) | an ack waits until the publishes before it are saved; lending prefetch to hide that wait |
 | [acks-pass-waiting-publishes](acks-pass-waiting-publishes.md) | why large publishes starved consumers |

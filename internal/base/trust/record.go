@@ -11,6 +11,31 @@ import (
 
 const recordKey = "trust"
 
+// The addendum has the doubts that have been added in bulk since the record was last written, as when seats wake. So each of
+// those need not write all the others again. It needs version.Sixth.
+const (
+	addendumKey      = "trust/added"
+	addendumBytesMax = 2 << 10
+)
+
+func appendAddendum(b []byte, groups []ident.Group, doubt Doubt) []byte {
+	return wire.List(wire.List(wire.Uint(b, doubt.Level), doubt.Excused), groups)
+}
+
+func readAddendum(b []byte, add func(ident.Group, Doubt)) error {
+	in := wire.NewReader(b)
+	for in.Len() > 0 && in.Err() == nil {
+		doubt := Doubt{Level(in.Uint()), wire.ReadList[ident.Node](in)}
+		for _, g := range wire.ReadList[ident.Group](in) {
+			add(g, doubt)
+		}
+	}
+	if in.Err() != nil {
+		return fmt.Errorf("the record of which copies are in doubt: %w", in.Err())
+	}
+	return nil
+}
+
 // witnessTag is no group's ID. It ends the list of doubts, if a witness follows.
 const witnessTag ident.Group = 0
 

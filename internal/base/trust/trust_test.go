@@ -16,15 +16,22 @@ const (
 
 // store is a disk whose every write is synced at once. To copy it is to take a snapshot.
 type store struct {
-	record   []byte
-	position uint64
+	record, addendum []byte
+	position         uint64
 }
 
-func (s *store) Get(string) []byte { return s.record }
-func (s *store) Position() uint64  { return s.position }
+func (s *store) at(key string) *[]byte {
+	if key == addendumKey {
+		return &s.addendum
+	}
+	return &s.record
+}
 
-func (s *store) PutCounted(_ string, value []byte) {
-	s.record = value
+func (s *store) Get(key string) []byte { return *s.at(key) }
+func (s *store) Position() uint64      { return s.position }
+
+func (s *store) PutCounted(key string, value []byte) {
+	*s.at(key) = value
 	s.position++
 }
 
@@ -313,4 +320,29 @@ func TestARestoredDiskThatHasCaughtUpIsNotOldOnAnotherMachine(t *testing.T) {
 	n.restart()
 	n.expect(ident.MetaGroup, Doubted)
 	n.expect(queue, Doubted)
+}
+
+func TestDoubtsThatAreAddedOneByOneAreKeptWithoutWritingAllOthers(t *testing.T) {
+	const groups = 5000
+	n, doubt, rewrites := newNode(t), Doubt{Level: Doubted, Excused: []ident.Node{dead}}, 0
+	for g := range ident.Group(groups) {
+		before := len(n.store.record)
+		if n.AddToAll([]ident.Group{100 + g}, doubt); len(n.store.record) != before {
+			rewrites++
+		}
+		if g%97 != 0 {
+			continue
+		}
+		if read, err := Resume(&n.store, n.options); err != nil || !reflect.DeepEqual(read.doubts, n.doubts) {
+			t.Fatalf("the store has %d of %d doubts: %v", read.Doubts(), n.Doubts(), err)
+		}
+	}
+	if rewrites > groups/50 {
+		t.Errorf("the record was written %d times", rewrites)
+	}
+	n.Clear(99 + groups)
+	n.Flush()
+	if read, _ := Resume(&n.store, n.options); read.Of(99+groups).Level != Sound {
+		t.Error("a doubt that was cleared has come back")
+	}
 }

@@ -189,7 +189,7 @@ func (m *Machine) Wake(shelf ident.Group, seatNote []byte) {
 	s.uncount(m.vhost(), &n)
 	m.leases = leases{} // None outlives boarding, so repeats need not wait.
 	m.clock.inherit(&s.clock, &n, m.state().Clock().Term)
-	m.outages, m.seatNote = s.outages, seatNote
+	m.outages, m.seatNote, m.askers = s.outages, seatNote, s.askers.take(m.id)
 	if s.lead != nil && (s.lead.owesReopen || s.lead.majority.isCutOff) && n.flags&isUnused != 0 {
 		m.outages.reopenUntil = m.host.loop.Now() + reopenWindow
 	}

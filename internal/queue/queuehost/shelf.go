@@ -44,9 +44,10 @@ type Shelf struct {
 	// owesRest says that this node has formed the shelf, and has yet to tell the seats' sessions.
 	owesRest bool
 	// held is its seats' part of the vhosts' floors. It may include some that have passed to another shelf, or were erased.
-	held room.Bulk
-	slot sweep.Slot
-	lead *shelfLeader // nil unless this copy leads
+	held   room.Bulk
+	askers seatAskers
+	slot   sweep.Slot
+	lead   *shelfLeader // nil unless this copy leads
 }
 
 // shelfLeader is one spell of leading a shelf. What it knows of the seats may include some that have left since its last review.
@@ -130,7 +131,9 @@ func (s *Shelf) LeaderChanged() {
 	} else if hasLeader {
 		s.clock.refresh()
 	}
-	s.outages.noteLeader(hasLeader, now)
+	if s.outages.noteLeader(hasLeader, now); hasLeader {
+		s.tellAskers()
+	}
 }
 
 // Close is as for a Machine.
@@ -280,25 +283,17 @@ func (s *Shelf) wakeSome(least urgency, count int) int {
 	return len(due)
 }
 
-// answerCheck reports whether a request only checks on a session that is as its seat has it. If so it answers, and the queue stays aboard.
-func (s *Shelf) answerCheck(gateway ident.Node, head protocol.Header, seat int, req *protocol.Request) bool {
-	if req.Count > 0 || req.Waits {
-		return false
+// answer reports whether it has answered a request, so that the queue stays aboard. A leader does if that only checks on a session which is as its seat has it.
+func (s *Shelf) answer(gateway ident.Node, head protocol.Header, seat int, req *protocol.Request) bool {
+	if s.lead == nil {
+		return s.sendOn(gateway, head, seat, req)
 	}
 	n, asker := readNote(s.seats.SeatNote(seat)), seatedSession{gateway, head.Epoch, req.Heard, 0}
-	switch {
-	case !slices.Contains(slices.Collect(n.eachSession()), asker):
-		return false
-	case s.lead != nil:
+	isCheck := req.Count == 0 && !req.Waits && slices.Contains(slices.Collect(n.eachSession()), asker)
+	if isCheck {
 		s.tellRest(head.Group, seat, asker)
-		return true
 	}
-	s.host.redirect(gateway, head.Group, head.Epoch, &protocol.Redirect{First: req.First, Term: s.seats.SeatTerm(seat), Leader: s.seats.Leader(), Members: s.voters()})
-	s.seats.Hasten(false)
-	if req.Doubt {
-		s.seats.Poke()
-	}
-	return true
+	return isCheck
 }
 
 // reviewCost is that of a review of a full shelf.

@@ -59,7 +59,7 @@ func (all *shelves) receive(from ident.Node, head protocol.Header, r wire.Reader
 		return false
 	case head.Kind == protocol.KindRequest:
 		req := protocol.ReadRequest(&r)
-		return r.Err() != nil || s.answerCheck(from, head, seat, &req)
+		return r.Err() != nil || s.answer(from, head, seat, &req)
 	case head.Kind == protocol.KindRoll:
 		if roll := protocol.ReadRoll(&r); r.Err() == nil {
 			s.roll(from, head.Group, seat, roll)

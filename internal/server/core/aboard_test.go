@@ -469,3 +469,27 @@ func TestASeatIsListedWithTheDeliveriesThatItHolds(t *testing.T) {
 		}
 	})
 }
+
+func TestSeatsThatClientsWaitForShareTheElectionOfTheirShelf(t *testing.T) {
+	withShelves(t, func(s *shelved) {
+		s.crash(s.data...)
+		s.RunFor(time.Second)
+		var clients []*client
+		for _, q := range s.queues {
+			clients = append(clients, s.client(s.via, q))
+			clients[len(clients)-1].send("more")
+		}
+		s.start(s.data...)
+		began := s.Now()
+		for _, c := range clients {
+			s.must(c.fate(1))
+		}
+		var campaigns uint64
+		for _, n := range s.data {
+			campaigns += n.Raft.Stats().Campaigns
+		}
+		if took := s.Now() - began; campaigns >= uint64(len(clients))/2 || took > 3*time.Second {
+			s.Errorf("%d queues confirmed after %d campaigns and %v", len(clients), campaigns, took)
+		}
+	})
+}

@@ -86,3 +86,39 @@ func TestCopiesThatWaitForADeadNodeDoNotHoldUpOtherStarts(t *testing.T) {
 		t.Fatalf("the scene is not set: the node has %d copies", held)
 	}
 }
+
+// The node is slow when it returns. Each leader would send it heartbeats until it has answered, and so make it slower still.
+func TestLeadersDoNotBuryANodeThatHasReturned(t *testing.T) {
+	t.Parallel()
+	const queues = 1500
+	r := newRig(t, 1, 3, func(c *Config) { c.SegmentBytes, c.BoardAfter = 1<<20, -1 })
+	others := except(r.nodes, r.metadataLeader())
+	via, away := others[0], others[1]
+	var clients []*client
+	for i := range queues {
+		clients = append(clients, r.client(via, r.declare(via, fmt.Sprint("q", i))))
+	}
+	away.cut = true
+	r.RunFor(10 * time.Second)
+	for _, c := range clients {
+		c.send("1")
+	}
+	r.RunFor(2 * time.Second)
+	sent := func() (messages uint64) {
+		for _, n := range except(r.nodes, away) {
+			messages += n.Raft.Stats().Messages
+		}
+		return messages
+	}
+	away.cut = false
+	r.await("its return", func() bool { return via.Mesh.Alive(away.Mesh.Self()) })
+	before := sent()
+	r.await("the first heartbeats", func() bool { return sent() > before+100 })
+	away.loop.Pause()
+	r.RunFor(400 * time.Millisecond)
+	if messages := sent() - before; messages > queues {
+		t.Errorf("it was sent %d messages that it could not answer", messages)
+	}
+	away.loop.Resume()
+	r.converge(via)
+}

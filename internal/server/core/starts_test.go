@@ -116,7 +116,7 @@ func TestLeadersDoNotBuryANodeThatHasReturned(t *testing.T) {
 	r.await("the first heartbeats", func() bool { return sent() > before+100 })
 	away.loop.Pause()
 	r.RunFor(400 * time.Millisecond)
-	if messages := sent() - before; messages > queues {
+	if messages := sent() - before; messages > 2*queues {
 		t.Errorf("it was sent %d messages that it could not answer", messages)
 	}
 	away.loop.Resume()

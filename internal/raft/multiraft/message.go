@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/raft/multiraft/rawnode"
+	"github.com/drover-mq/drover/internal/raft/multiraft/seat"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
@@ -75,10 +76,17 @@ func readEnvelope(in *wire.Reader, from ident.Node) (envelope, bool) {
 
 // begin starts a message in the host's scratch space. That of a shelf names the seats that it is for.
 func (h *Host) begin(e envelope) []byte {
+	if e.group.IsShelf() {
+		return h.beginFor(e, h.shelves.named(e))
+	}
+	return h.beginFor(e, seat.Set{})
+}
+
+func (h *Host) beginFor(e envelope, seats seat.Set) []byte {
 	b := wire.Uint(wire.Uint(h.head[:0], e.kind), e.group)
 	b = wire.Uint(wire.Uint(wire.Uint(b, e.from), e.to), e.term)
 	if e.group.IsShelf() {
-		return h.shelves.named(e).Append(b)
+		return seats.Append(b)
 	}
 	return b
 }

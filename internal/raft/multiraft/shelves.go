@@ -158,6 +158,17 @@ func (ss *Shelves) named(e envelope) seat.Set {
 	return seat.Set{}
 }
 
+// lacking returns the seats for which a node without the shelf may answer a question: those of which it has no copy, and never had
+// the one that is asked for. It would give each of them that blank answer. So a move's target does not wake all seats in a blackout.
+func (ss *Shelves) lacking(e envelope, groups []uint64) (seats seat.Set) {
+	for i, g := range groups {
+		if id := ident.Group(g); !ss.host.Has(id) && !ss.host.isGone(id, e.to) {
+			seats.Add(i)
+		}
+	}
+	return seats
+}
+
 // admit takes a message of a shelf, and first wakes the seats that it does not name. To them it is lost.
 // It reports whether the shelf may act on the message now. If many must wake, the message comes again later.
 func (ss *Shelves) admit(e envelope, named seat.Set, rest wire.Reader, msg []byte) bool {

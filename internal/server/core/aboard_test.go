@@ -493,3 +493,19 @@ func TestSeatsThatClientsWaitForShareTheElectionOfTheirShelf(t *testing.T) {
 		}
 	})
 }
+
+// The targets are asked, since the metadata names them, and have never heard of the shelves.
+func TestABlackoutBeforeAMoveWakesNoSeat(t *testing.T) {
+	withShelves(t, func(s *shelved) {
+		s.do(s.via, meta.SetMoves{Paused: new(true)})
+		s.do(s.via, meta.Drain{Selection: meta.Selection{Nodes: []string{s.seatsOf(s.queues[0])[0].name}}})
+		s.RunFor(3 * time.Second)
+		s.crash(s.nodes...)
+		s.start(s.nodes...)
+		s.await("every queue has a leader", func() bool { return s.leaders() > len(s.queues) })
+		if s.RunFor(time.Second); s.wakes() > 0 {
+			s.Errorf("%d copies have woken", s.wakes())
+		}
+		s.expectEach(s.filled())
+	})
+}

@@ -37,7 +37,7 @@ const (
 	// WakeIsAtomic: the seat is on the disk until all of the copy is.
 	WakeIsAtomic
 
-	// AbsentNamesNone: a node without the shelf names no seats.
+	// AbsentNamesNone: a node without the shelf names no seats, except in its answer for a queue of which it has no replica either.
 	AbsentNamesNone
 	// SeatsLeaveTombstones: a shelf that is removed leaves one for each seat.
 	SeatsLeaveTombstones
@@ -142,7 +142,8 @@ func (m *ShelfModel) receive(k uint8, msg message) (reply message) {
 	if lacksSeat {
 		m.wake(n)
 	}
-	reply.namesSeat = reply.kind != 0 && m.namesSeat(k, n)
+	isBlankForSeat := k != 0 && reply.kind == kindAnswer && g.replicas[n].presence == missing && m.queue.replicas[n].presence == missing
+	reply.namesSeat = reply.kind != 0 && m.namesSeat(k, n) || isBlankForSeat
 	return reply
 }
 

@@ -226,6 +226,9 @@ func (t *Table) Bodied() Set { return t.bodied }
 // Group returns a seat's.
 func (t *Table) Group(i int) ident.Group { return ident.Group(t.groups[i]) }
 
+// Groups returns those of all seats. The slice is the table's own.
+func (t *Table) Groups() []uint64 { return t.groups }
+
 // Find returns the seat of a group.
 func (t *Table) Find(g ident.Group) (i int, found bool) {
 	return slices.BinarySearch(t.groups, uint64(g))

@@ -136,7 +136,7 @@ var shelfScenes = []struct {
 	}},
 	{"the shelf goes on without the queue", large, ShelfScene{GoesOn: true, Scene: within(threeQuick, Budget{Proposals: 1, Campaigns: 1}), ShelfBudget: ShelfBudget{Vacations: 1}, Begin: aboard}},
 	{"old disks after a move", small, ShelfScene{Scene: moving(Budget{}), Begin: aboard + ", copy-disk C, wake A, wake C, " + movedWithoutB + ", restore C, restore A"}},
-	{"a target without the shelf answers", small, ShelfScene{
+	{"a target without the shelf answers", large, ShelfScene{
 		Scene: moving(Budget{Campaigns: 1}), Begin: aboard + ", copy-disk B, s: change A 0, s: append A B 1, s: append A C 1, restore B",
 	}},
 	{"a removed member answers", small, ShelfScene{Scene: moving(Budget{Proposals: 1}), Begin: aboard + ", " + shelfMovedWithoutB + ", s: append A D 4, copy-disk D"}},

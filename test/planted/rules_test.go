@@ -36,7 +36,7 @@ const (
 var ruleBugs = []bug{
 	{
 		name: "the timer", file: multiraftDir + "rejoiner.go",
-		old: "j.asked = 0\n", new: "j.asked = 0\nif pause >= askPeriodMax { j.r.host.evidence.clear(j.r.id); j.restart() }\n",
+		old: "j.repeatAfter(repeats + 1)\n", new: "j.repeatAfter(repeats + 1)\nif pause >= askPeriodMax { j.r.host.evidence.clear(j.r.id); j.restart() }\n",
 		caughtBy: []catcher{replayed("NoTimer", lost)},
 	},
 	{
@@ -292,9 +292,9 @@ var ruleBugs = []bug{
 	},
 	{
 		name: "another disk at a member's address is its answer", file: multiraftDir + "rejoiner.go",
-		old: "\tif r.host.mesh.Alive(m.Node) {",
+		old: "\tif !r.host.mesh.Alive(m.Node) {",
 		new: "for _, n := range r.host.opts.Holders(r.id) { if n != m.Node && r.host.mesh.AddrOf(n) == r.host.mesh.AddrOf(m.Node) {\n" +
-			"j.Hear(m, rejoin.Blank(j.fence)); r.Reconsider() } }\nif r.host.mesh.Alive(m.Node) {",
+			"j.Hear(m, rejoin.Blank(j.fence)); r.Reconsider() } }\nif !r.host.mesh.Alive(m.Node) {",
 		caughtBy: []catcher{replayed("OwnDiskAnswers", lost)},
 	},
 	{

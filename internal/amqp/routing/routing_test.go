@@ -103,7 +103,7 @@ func TestTopicAgreesWithItsDefinition(t *testing.T) {
 	for _, b := range bound {
 		x.Table.Remove(b)
 	}
-	if left := x.Table.(*topic).root.children; len(left) > 0 {
+	if left := x.Table.(*topic); !left.root.isUseless() || len(left.edges)+len(left.positions) > 0 {
 		t.Errorf("nodes left: %v", left)
 	}
 }

@@ -16,6 +16,7 @@ package routing
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -66,7 +67,7 @@ func NewTable(exchangeType string, args amqp.Table) Table {
 	case "fanout":
 		return &fanout{positions: positions{}}
 	case "topic":
-		return &topic{positions: positions{}}
+		return &topic{edges: map[edge]*topicNode{}, positions: positions{}}
 	case "headers":
 		return &headers{fanout{positions: positions{}}}
 	}
@@ -127,6 +128,49 @@ func (p positions) remove(s bindings, b Binding) bindings {
 	return s[:last]
 }
 
+// shortList is how many bindings of one key are searched, and not given positions. Most keys have one.
+const shortList = 8
+
+// addToKey is add for a table that has a list for each key.
+func (p positions) addToKey(s bindings, b Binding) bindings {
+	if len(s) > shortList {
+		return p.add(s, b)
+	}
+	id := identify(b)
+	if s.index(id) >= 0 {
+		return s
+	}
+	s = append(s, entry{id, b.Args})
+	if len(s) > shortList {
+		for i := range s {
+			p[s[i].identity] = i
+		}
+	}
+	return s
+}
+
+// removeFromKey is remove for such a table.
+func (p positions) removeFromKey(s bindings, b Binding) bindings {
+	if len(s) <= shortList {
+		if i := s.index(identify(b)); i >= 0 {
+			s[i] = s[len(s)-1]
+			return slices.Delete(s, len(s)-1, len(s))
+		}
+		return s
+	}
+	s = p.remove(s, b)
+	if len(s) == shortList {
+		for i := range s {
+			delete(p, s[i].identity)
+		}
+	}
+	return s
+}
+
+func (s bindings) index(id identity) int {
+	return slices.IndexFunc(s, func(e entry) bool { return e.identity == id })
+}
+
 type fanout struct {
 	positions positions
 	all       bindings
@@ -142,10 +186,10 @@ type direct struct {
 	byKey     map[string]bindings
 }
 
-func (d *direct) Add(b Binding) { d.byKey[b.Key] = d.positions.add(d.byKey[b.Key], b) }
+func (d *direct) Add(b Binding) { d.byKey[b.Key] = d.positions.addToKey(d.byKey[b.Key], b) }
 
 func (d *direct) Remove(b Binding) {
-	d.byKey[b.Key] = d.positions.remove(d.byKey[b.Key], b)
+	d.byKey[b.Key] = d.positions.removeFromKey(d.byKey[b.Key], b)
 	if len(d.byKey[b.Key]) == 0 {
 		delete(d.byKey, b.Key)
 	}

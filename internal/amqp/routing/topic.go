@@ -12,18 +12,58 @@ import (
 // trying one path after another. So a key costs at most its words times the
 // nodes, however many "#" a client has strung together.
 type topic struct {
-	root      topicNode
+	root topicNode
+	// edges has those of all nodes, but for the wildcards. A map in each node would take more than all the rest of it.
+	edges     map[edge]*topicNode
 	positions positions
 
 	step          uint64 // counts the sets built
 	current, next []*topicNode
 }
 
+type edge struct {
+	from *topicNode
+	word string
+}
+
 type topicNode struct {
-	children map[string]*topicNode
-	bindings bindings
-	repeats  bool   // the edge to it is "#"
-	step     uint64 // the last set that it was put in
+	star, hash *topicNode // its children by "*" and by "#"
+	bindings   bindings
+	step       uint64 // the last set that it was put in
+	words      int32  // how many of the edges start here
+	repeats    bool   // the edge to it is "#"
+}
+
+func (n *topicNode) isUseless() bool {
+	return len(n.bindings) == 0 && n.words == 0 && n.star == nil && n.hash == nil
+}
+
+func (t *topic) child(n *topicNode, word string) *topicNode {
+	switch {
+	case word == "*":
+		return n.star
+	case word == "#":
+		return n.hash
+	case n.words == 0:
+		return nil
+	}
+	return t.edges[edge{n, word}]
+}
+
+// setChild adds a child that n does not have or, with nil, removes one that it has.
+func (t *topic) setChild(n *topicNode, word string, child *topicNode) {
+	switch {
+	case word == "*":
+		n.star = child
+	case word == "#":
+		n.hash = child
+	case child != nil:
+		t.edges[edge{n, word}] = child
+		n.words++
+	default:
+		delete(t.edges, edge{n, word})
+		n.words--
+	}
 }
 
 func words(key string) []string {
@@ -36,15 +76,14 @@ func words(key string) []string {
 func (t *topic) Add(b Binding) {
 	n := &t.root
 	for _, word := range words(b.Key) {
-		if n.children == nil {
-			n.children = make(map[string]*topicNode)
+		child := t.child(n, word)
+		if child == nil {
+			child = &topicNode{repeats: word == "#"}
+			t.setChild(n, word, child)
 		}
-		if n.children[word] == nil {
-			n.children[word] = &topicNode{repeats: word == "#"}
-		}
-		n = n.children[word]
+		n = child
 	}
-	n.bindings = t.positions.add(n.bindings, b)
+	n.bindings = t.positions.addToKey(n.bindings, b)
 }
 
 func (t *topic) Remove(b Binding) { t.remove(&t.root, words(b.Key), b) }
@@ -52,11 +91,11 @@ func (t *topic) Remove(b Binding) { t.remove(&t.root, words(b.Key), b) }
 // remove also prunes the nodes that only b needed.
 func (t *topic) remove(n *topicNode, path []string, b Binding) {
 	if len(path) == 0 {
-		n.bindings = t.positions.remove(n.bindings, b)
-	} else if child := n.children[path[0]]; child != nil {
+		n.bindings = t.positions.removeFromKey(n.bindings, b)
+	} else if child := t.child(n, path[0]); child != nil {
 		t.remove(child, path[1:], b)
-		if len(child.bindings) == 0 && len(child.children) == 0 {
-			delete(n.children, path[0])
+		if child.isUseless() {
+			t.setChild(n, path[0], nil)
 		}
 	}
 }
@@ -116,14 +155,14 @@ func (t *topic) consume(word string) {
 		if n.repeats {
 			t.reach(n)
 		}
-		t.reach(n.children[word])
-		t.reach(n.children["*"])
+		t.reach(t.child(n, word))
+		t.reach(n.star)
 	}
 }
 
 // reach puts n in the next set, and what follows it by a "#" of no words.
 func (t *topic) reach(n *topicNode) {
-	for ; n != nil && n.step != t.step; n = n.children["#"] {
+	for ; n != nil && n.step != t.step; n = n.hash {
 		n.step = t.step
 		t.next = append(t.next, n)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	clusterversion "github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/net/peer"
@@ -45,13 +46,16 @@ type lease struct {
 	changes []meta.RouteChange // not yet pushed
 	version uint64             // of the last change
 	waiters []leaseWaiter      // oldest first
-	// grant is the last full Grant, encoded: holders tend to ask together.
+	// grant is the last Grant that had all bindings, encoded: holders tend to ask together.
 	grant []byte
 }
 
 type tenancy struct {
 	expires time.Duration
 	acked   uint64
+	// granted are the bindings of version grantedVersion, while the holder has yet to fetch some.
+	granted        *meta.FrozenBindings
+	grantedVersion uint64
 }
 
 type leaseWaiter struct {
@@ -72,18 +76,51 @@ func (ls *lessor) grant(to ident.Node, name meta.Name, has uint64) protocol.Repl
 	}
 	l, now := ls.leaseOn(name, version), ls.loop.Now()
 	t := l.holders[to]
+	isFollowing := t != nil && has != 0
 	if t == nil || t.expires <= now {
 		t = &tenancy{acked: version}
 		l.holders[to] = t
 	}
 	t.expires, t.acked = now+leaseHold, max(t.acked, has)
-	if has == version {
+	if has == version || isFollowing {
+		// While bindings keep changing, a renewal always names an older version. If the changes do not bring the holder here, it asks again with none.
+		ls.pushRoutes()
 		return protocol.Reply{Body: meta.Encode(protocol.Grant{Version: version})}
 	}
-	if l.grant == nil {
-		l.grant = meta.Encode(protocol.Grant{Version: version, Exchange: &exchange, Bindings: ls.state.BindingsInForce(name), Unattended: ls.state.UnattendedBehind(name)})
+	if l.grant != nil {
+		return protocol.Reply{Body: l.grant}
 	}
-	return protocol.Reply{Body: l.grant}
+	g := protocol.Grant{Version: version, Exchange: &exchange, Unattended: ls.state.UnattendedBehind(name)}
+	frozen := ls.state.FreezeBindings(name)
+	if ls.state.Upgrade.Active >= clusterversion.Sixth {
+		g.Page, g.Next = frozen.Page(0)
+	} else {
+		g.Bindings = ls.state.BindingsInForce(name)
+	}
+	body := meta.Encode(g)
+	if g.Next == 0 {
+		l.grant = body
+	} else {
+		t.granted, t.grantedVersion = frozen, version
+	}
+	return protocol.Reply{Body: body}
+}
+
+// page goes on with a grant. It needs no barrier, since it lengthens no lease.
+func (ls *lessor) page(to ident.Node, request *protocol.Request) protocol.Reply {
+	var t *tenancy
+	if l := ls.leases[request.Name]; l != nil {
+		t = l.holders[to]
+	}
+	if t == nil || t.granted == nil || t.grantedVersion != request.Version {
+		return protocol.Reply{Err: meta.Errorf(meta.Precondition, "the grant of exchange '%s' has lapsed", request.Name.Name)}
+	}
+	var g protocol.Grant
+	g.Page, g.Next = t.granted.Page(request.Serial)
+	if g.Next == 0 {
+		t.granted = nil
+	}
+	return protocol.Reply{Body: meta.Encode(g)}
 }
 
 // leaseOn returns the lease of an exchange that has the given version now.

@@ -71,6 +71,8 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 		a.answer(q, a.census.exchange(n.ID, request.Usage))
 	case protocol.Claim:
 		a.answer(q, a.census.grant(n.ID, request.Claim))
+	case protocol.LeasePage:
+		a.reply(q, a.lessor.page(n.ID, request))
 	case protocol.Locate:
 		a.lookups.add(func() { a.answer(q, a.tracker.locate(request.Group)) })
 	case protocol.LookupFresh:

@@ -300,6 +300,54 @@ func TestALargeRouterIsBuiltOffTheLoopAndMissesNoChange(t *testing.T) {
 	}
 }
 
+// bindPages gives amq.direct more bindings than fit in one answer, and returns how many.
+func bindPages(binder *host) int {
+	var many meta.Import
+	for i := range 12_000 {
+		many.Definitions.Bindings = append(many.Definitions.Bindings, binding(fmt.Sprintf("%0200d", i)))
+	}
+	binder.do(many)
+	return len(many.Definitions.Bindings)
+}
+
+func TestBindingsAreFetchedInPagesAndThenOnlyKeptCurrent(t *testing.T) {
+	r := newRig(t, 1, 5, 3)
+	r.declare(1)
+	holder, binder := r.bystander(), r.metaLeader()
+	want, routers := bindPages(binder), 0
+	holder.feed.SetRouters(func(meta.Exchange) feed.Router {
+		routers++
+		return keys{}
+	})
+	holder.feed.Lease("/", "amq.direct", func(*feed.Route, error) {})
+	for i := range 4000 { // So every page and every renewal meets a change.
+		binder.feed.Do(meta.Bind{Binding: binding(fmt.Sprint(i))}, func(meta.Result, error) { want++ })
+		r.world.RunFor(time.Millisecond)
+		holder.feed.Leased("/", "amq.direct")
+	}
+	r.world.RunFor(100 * time.Millisecond)
+	if route, ok := holder.feed.Leased("/", "amq.direct"); !ok || routers != 1 || want != 16_000 || len(route.Router.(keys)) != want {
+		t.Fatalf("leased: %v, after %d routers were built for %d bindings", ok, routers, want)
+	}
+}
+
+func TestAFetchOfBindingsBeginsAgainUnderANewLeader(t *testing.T) {
+	r := newRig(t, 1, 7, 3)
+	r.declare(1)
+	holder, leader := r.bystander(), r.metaLeader()
+	want := bindPages(leader)
+	holder.feed.SetRouters(func(meta.Exchange) feed.Router {
+		if leader.up {
+			leader.kill()
+		}
+		return keys{}
+	})
+	route := must(r, func(done func(*feed.Route, error)) { holder.feed.Lease("/", "amq.direct", done) })
+	if got := len(route.Router.(keys)); got != want {
+		t.Errorf("it routes by %d of %d bindings", got, want)
+	}
+}
+
 // Either kind of change would leave the Router void, and the next change could do the same to the next one.
 func TestHeavyChangesWaitUntilTheRouterThatIsBeingBuiltHasServed(t *testing.T) {
 	bindings := func(queue string) (many meta.Import) {

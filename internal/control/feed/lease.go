@@ -54,11 +54,11 @@ type lease struct {
 	// early holds changes that overtook the grant they follow.
 	early   []meta.RouteChange
 	waiters []func(*Route, error)
-	// behind is set while a Router is built off the loop.
+	// behind is set while a Router is fetched, or built off the loop.
 	behind *backlog
 }
 
-// backlog is what has changed since a Router was sent off the loop. Changes that it could not catch up with in one turn
+// backlog is what has changed since a Router began to be fetched or built off the loop. Changes that it could not catch up with in one turn
 // are postponed, and so not acknowledged. Their authors wait, and the Router serves first: else they could keep it void for ever.
 type backlog struct {
 	weight    int
@@ -179,51 +179,17 @@ func (c *Client) takeGrant(key meta.Name, l *lease, g *protocol.Grant, done func
 		}
 		done()
 	}
+	if g.Version > l.version {
+		c.send(c.leader, protocol.ToController{RouteAcks: []protocol.RouteAck{{Exchange: key, Version: g.Version}}})
+	}
 	if g.Version <= l.version || g.Exchange == nil {
 		adopt(l.Route, l.version)
 		return
 	}
 	l.Route, l.version = Route{}, 0
-	c.send(c.leader, protocol.ToController{RouteAcks: []protocol.RouteAck{{Exchange: key, Version: g.Version}}})
 	draft := &lease{Route: Route{*g.Exchange, c.newRouter(*g.Exchange), routing.NewUnattended(g.Unattended)}, version: g.Version}
-	c.build(l, draft, g.Bindings, func() { adopt(draft.Route, draft.version) })
-}
-
-// build gives a draft some bindings, and then the changes that its lease has gathered.
-func (c *Client) build(l, draft *lease, bindings []*meta.Binding, done func()) {
-	changes := l.early
-	l.early = nil
-	fill := func() {
-		for _, b := range bindings {
-			if b != nil {
-				draft.Router.Add(*b)
-			}
-		}
-		for _, change := range changes {
-			draft.apply(change)
-		}
-	}
-	total := 0
-	for _, change := range changes {
-		total += weight(change.Binding)
-	}
-	for _, b := range bindings {
-		total += weight(b)
-	}
-	if total <= inlineWeightMax {
-		fill()
-		done()
-		return
-	}
-	behind := &backlog{}
-	l.behind = behind
-	c.loop.Go(fill, func() {
-		l.behind = nil
-		c.build(l, draft, nil, done) // The backlog has let through no more than is done at once.
-		if len(behind.postponed) > 0 {
-			c.onRoutes(behind.from, behind.postponed)
-		}
-	})
+	b := &build{c: c, key: key, lease: l, draft: draft, listed: g.Bindings, done: func() { adopt(draft.Route, draft.version) }}
+	b.take(g)
 }
 
 // weight is roughly in proportion to the work of adding a binding to a Router, or of removing it.

@@ -15,10 +15,12 @@ type exchange struct {
 	// exchanges of one name ever share a version.
 	version  uint64
 	bindings bindingSet
+	// bindingsWeight is the sum of their weights.
+	bindingsWeight weight
 }
 
 func newExchange(e Exchange, version uint64) *exchange {
-	return &exchange{e, version, bindingSet{source: Name{e.VHost, e.Name}}}
+	return &exchange{Exchange: e, version: version, bindings: bindingSet{source: Name{e.VHost, e.Name}}}
 }
 
 type destination struct {
@@ -172,10 +174,8 @@ func (s *State) dropExchange(v *vhost, x *exchange) {
 	v.countIfClosed(x, -1)
 	s.deleteQueue(x.DelayQueue, false)
 	s.weigh(v, x.weight(), -1)
-	for serial, b := range x.bindings.From(0) {
-		s.weigh(v, b.weight(x), -1)
-		v.inbound.remove(&b, serial)
-	}
+	s.weigh(v, x.bindingsWeight, -1)
+	v.inbound.removeAll(&x.bindings)
 	s.rerouted(x, nil, true)
 }
 
@@ -266,7 +266,7 @@ func NoExchange(n Name) *Error {
 
 // link stores a new binding.
 func (t *vhostTable) link(v *vhost, x *exchange, b *Binding) {
-	t.weigh(v, b.weight(x), +1)
+	t.weighBinding(v, x, b.weight(x), +1)
 	t.nextBinding++
 	x.bindings.Put(t.nextBinding, b)
 	v.inbound.add(b, t.nextBinding)
@@ -352,7 +352,7 @@ func (t *vhostTable) Deserted() (due []DeleteExchange) {
 func (t *vhostTable) unlink(v *vhost, x *exchange, id bindingID) *Binding {
 	serial := v.inbound.serial(id)
 	b := x.bindings.Get(serial)
-	t.weigh(v, b.weight(x), -1)
+	t.weighBinding(v, x, b.weight(x), -1)
 	x.bindings.Delete(serial)
 	v.inbound.remove(b, serial)
 	return b

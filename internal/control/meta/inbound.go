@@ -138,3 +138,46 @@ func (in *inbound) remove(b *Binding, serial uint64) {
 		in.few.Put(b.Group, struct{}{}, rest)
 	}
 }
+
+// scanAbove is the number of bindings from which one pass over all destinations is quicker than to look each up.
+const scanAbove = 50_000
+
+// removeAll takes those of an exchange.
+func (in *inbound) removeAll(from *bindingSet) {
+	if from.Len() > scanAbove {
+		in.removeByScan(from.source.Name)
+		return
+	}
+	for serial, b := range from.From(0) {
+		in.remove(&b, serial)
+	}
+}
+
+func (in *inbound) removeByScan(source string) {
+	var few flat.Set[ident.Group]
+	var rest []byte
+	for g, list := range in.few.All() {
+		rest = rest[:0]
+		for l := range links(list.Bytes) {
+			if string(l.source) != source {
+				rest = wire.Uint(wire.Bytes(rest, l.source), l.serial)
+			}
+		}
+		if len(rest) > 0 {
+			few.Put(g, struct{}{}, rest)
+		}
+	}
+	in.few = few
+	for to, serials := range in.many {
+		kept := map[bindingID]uint64{}
+		for id, serial := range serials {
+			if id.source != source {
+				kept[id] = serial
+			}
+		}
+		in.many[to] = kept
+		if len(kept) == 0 {
+			delete(in.many, to)
+		}
+	}
+}

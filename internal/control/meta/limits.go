@@ -163,9 +163,10 @@ type SetLimit struct {
 const QuarantineQueue = "amq.quarantine"
 
 const (
-	// These bound what the loop does in one turn. A lease sends all bindings from an exchange,
-	// and a deletion removes all that lead to a queue or an exchange.
-	bindingsPerExchangeMax    = 250_000
+	// These bound what the loop does in one turn: a deletion removes all bindings from and to a queue or an exchange.
+	// Before version.Sixth a lease sends all from an exchange in one turn too, so those are fewer.
+	bindingsPerExchangeMax    = 1_200_000
+	earlierPerExchangeMax     = 250_000
 	bindingsPerDestinationMax = 100_000
 
 	// What the catalog takes in memory, roughly, beyond names and arguments.
@@ -322,15 +323,24 @@ func policyWeight(p *policy.Compiled) weight {
 
 // weigh adds something to the catalog's weight, or with a sign of -1 takes it out.
 func (t *vhostTable) weigh(v *vhost, w weight, sign int64) {
-	for _, total := range []*weight{&t.weight, &v.weight} {
-		total.recordBytes += sign * w.recordBytes
-		total.copies += sign * w.copies
-		total.flatSavedBytes += sign * w.flatSavedBytes
-		total.shelvedCopies += sign * w.shelvedCopies
-		total.encodedBytes += sign * (w.encodedBytes + w.subjects*v.imprints.largest)
-		total.savedBytes += sign * w.savedBytes
-		total.subjects += sign * w.subjects
-	}
+	w.encodedBytes += w.subjects * v.imprints.largest
+	t.weight.add(w, sign)
+	v.weight.add(w, sign)
+}
+
+func (t *vhostTable) weighBinding(v *vhost, from *exchange, w weight, sign int64) {
+	t.weigh(v, w, sign)
+	from.bindingsWeight.add(w, sign)
+}
+
+func (total *weight) add(w weight, sign int64) {
+	total.recordBytes += sign * w.recordBytes
+	total.copies += sign * w.copies
+	total.flatSavedBytes += sign * w.flatSavedBytes
+	total.shelvedCopies += sign * w.shelvedCopies
+	total.encodedBytes += sign * w.encodedBytes
+	total.savedBytes += sign * w.savedBytes
+	total.subjects += sign * w.subjects
 }
 
 // imprintBytes is the most that a policy's name and settings add to a record that it applies to.
@@ -439,9 +449,13 @@ func (s *State) checkNewQueue(v *vhost, c DeclareQueue) *Error {
 }
 
 func (s *State) checkNewBinding(v *vhost, from *exchange, b *Binding) *Error {
+	most := bindingsPerExchangeMax
+	if s.Upgrade.Active < version.Sixth {
+		most = earlierPerExchangeMax
+	}
 	switch {
-	case from.bindings.Len() >= bindingsPerExchangeMax:
-		return Errorf(Precondition, "exchange '%s' in vhost '%s' has %d bindings already (%w)", b.Source, b.VHost, bindingsPerExchangeMax, health.Bindings)
+	case from.bindings.Len() >= most:
+		return Errorf(Precondition, "exchange '%s' in vhost '%s' has %d bindings already (%w)", b.Source, b.VHost, most, health.Bindings)
 	case v.inbound.count(destination{b.Destination, b.ToExchange}) >= bindingsPerDestinationMax:
 		return Errorf(Precondition, "%d bindings lead to '%s' in vhost '%s' already (%w)", bindingsPerDestinationMax, b.Destination, b.VHost, health.Bindings)
 	}

@@ -91,7 +91,7 @@ func (ls *lessor) grant(to ident.Node, name meta.Name, has uint64) protocol.Repl
 		return protocol.Reply{Body: l.grant}
 	}
 	g := protocol.Grant{Version: version, Exchange: &exchange, Unattended: ls.state.UnattendedBehind(name)}
-	frozen := ls.state.FreezeBindings(name)
+	frozen := meta.FreezeBindings(ls.state, name)
 	if ls.state.Upgrade.Active >= clusterversion.Sixth {
 		g.Page, g.Next = frozen.Page(0)
 	} else {

@@ -19,8 +19,8 @@ type FrozenBindings struct {
 type BindingPage []byte
 
 // FreezeBindings takes the name of an exchange that exists. It copies no binding.
-func (t *vhostTable) FreezeBindings(name Name) *FrozenBindings {
-	x := t.exchange(name)
+func FreezeBindings(s *State, name Name) *FrozenBindings {
+	x := s.exchange(name)
 	return &FrozenBindings{x.bindings.Freeze(), x.Stage}
 }
 

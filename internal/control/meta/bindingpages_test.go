@@ -23,7 +23,7 @@ func TestALargeExchangeIsPagedAsItWasAndLeavesNothingBehind(t *testing.T) {
 	f, source := newFixture(t, 1), Name{"/", "many"}
 	bindMany(f, 100, 2)
 	bindMany(f, 2, scanAbove/2)
-	want, frozen := f.Bindings(source), f.FreezeBindings(source)
+	want, frozen := f.Bindings(source), FreezeBindings(f.State, source)
 	f.ok(DeleteExchange{VHost: "/", Name: "many"})
 
 	var got []*Binding

@@ -266,7 +266,9 @@ func NoExchange(n Name) *Error {
 
 // link stores a new binding.
 func (t *vhostTable) link(v *vhost, x *exchange, b *Binding) {
-	t.weighBinding(v, x, b.weight(x), +1)
+	w := b.weight(x)
+	t.weigh(v, w, +1)
+	x.bindingsWeight.add(w, +1)
 	t.nextBinding++
 	x.bindings.Put(t.nextBinding, b)
 	v.inbound.add(b, t.nextBinding)
@@ -352,7 +354,9 @@ func (t *vhostTable) Deserted() (due []DeleteExchange) {
 func (t *vhostTable) unlink(v *vhost, x *exchange, id bindingID) *Binding {
 	serial := v.inbound.serial(id)
 	b := x.bindings.Get(serial)
-	t.weighBinding(v, x, b.weight(x), -1)
+	w := b.weight(x)
+	t.weigh(v, w, -1)
+	x.bindingsWeight.add(w, -1)
 	x.bindings.Delete(serial)
 	v.inbound.remove(b, serial)
 	return b

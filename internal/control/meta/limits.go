@@ -328,11 +328,6 @@ func (t *vhostTable) weigh(v *vhost, w weight, sign int64) {
 	v.weight.add(w, sign)
 }
 
-func (t *vhostTable) weighBinding(v *vhost, from *exchange, w weight, sign int64) {
-	t.weigh(v, w, sign)
-	from.bindingsWeight.add(w, sign)
-}
-
 func (total *weight) add(w weight, sign int64) {
 	total.recordBytes += sign * w.recordBytes
 	total.copies += sign * w.copies

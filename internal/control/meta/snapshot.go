@@ -242,7 +242,9 @@ func (s *State) restorePackedBindings(u *unpacker, exchanges []Exchange) {
 	u.readBindings(len(exchanges), func(source int, b *storedBinding) {
 		s.nextBinding++
 		sources[source].bindings.putStored(s.nextBinding, b)
-		s.weighBinding(vhosts[source], sources[source], b.weight(sources[source].bindings.source, isTopic[source]), +1)
+		w := b.weight(sources[source].bindings.source, isTopic[source])
+		s.weigh(vhosts[source], w, +1)
+		sources[source].bindingsWeight.add(w, +1)
 		all = append(all, unindexed{b.group, s.nextBinding, source})
 	})
 	slices.SortFunc(all, func(a, b unindexed) int { return cmp.Compare(a.group, b.group) })

@@ -96,8 +96,7 @@ func (d *door) letsPass(p *pending, from *Sender) bool {
 
 // expressPlace gives a new publish a place ahead of other senders' that wait, if its sender has had less than its share.
 // It then pays at once. Those others have not been confirmed, so no promise orders them before it.
-func (s *session) expressPlace(p *pending) (place int, isExpress bool) {
-	d := &s.client.door
+func (d *door) expressPlace(s *session, p *pending) (place int, isExpress bool) {
 	if !d.width.isNarrow || !d.isOwed(d.enrol(p.from, s.tenant)) {
 		return 0, false
 	}
@@ -139,9 +138,8 @@ const (
 	fullPass
 )
 
-// askAtDoor precedes the first message of a request. If that must wait, it puts the session in line.
-func (s *session) askAtDoor(p *pending) pass {
-	d := &s.client.door
+// ask precedes the first message of a request. If that must wait, it puts the session in line.
+func (d *door) ask(s *session, p *pending) pass {
 	hasTurn := s.hasTurn
 	s.hasTurn, s.waitsAtDoor = false, nil
 	if !d.width.isNarrow || hasTurn || s.answerWaits() { // Other clients' consumers wait for that answer.
@@ -168,9 +166,9 @@ func (s *session) isStoppedAtDoor() bool {
 	return s.waitsAtDoor != nil && s.pending.at(s.sent).Verb.AddsMessage() && !s.answerWaits()
 }
 
-// enterDoor follows the sending of a message.
-func (s *session) enterDoor(p *pending) {
-	c, d := s.client, &s.client.door
+// enter follows the sending of a message.
+func (d *door) enter(s *session, p *pending) {
+	c := s.client
 	if !d.isWatched {
 		d.isWatched = true
 		d.width.resume(c.loop.Now())

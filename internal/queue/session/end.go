@@ -67,7 +67,7 @@ func (s *session) takeClosure(u *protocol.Update) {
 		for _, c := range s.subscribers() {
 			c.end(ErrGone)
 		}
-		s.reviewHold("")
+		s.hold.review("")
 	})
 }
 

@@ -56,7 +56,7 @@ func (s *session) startOver() {
 			failed = append(failed, p)
 		case s.hold != nil && p.Verb.AddsMessage(): // The new epoch would not refuse it.
 			c.stats.Unanswered--
-			s.keep(&s.hold.refused, p)
+			s.hold.keep(&s.hold.refused, p)
 		default:
 			s.pending.push(p)
 		}

@@ -49,7 +49,8 @@ type Yielder interface {
 // Invariant: every message among the pending commands has a number of at
 // most last, and is certain to be refused.
 type hold struct {
-	last uint64
+	session *session
+	last    uint64
 	// refused came back from the queue, and unsent were published after all of those.
 	refused, unsent []pending
 	// reason is the last that the leader gave, and told says that Waiters have heard it.
@@ -72,11 +73,11 @@ func (h *hold) count() int {
 
 // beginHold follows the result that says that the queue has begun to refuse messages.
 func (s *session) beginHold() {
-	s.hold = &hold{last: s.applied + uint64(s.numbered)}
+	s.hold = &hold{session: s, last: s.applied + uint64(s.numbered)}
 	for i := range s.pending.len {
 		if p := s.pending.pop(); i >= s.numbered && p.Verb.AddsMessage() {
 			s.client.stats.Unanswered--
-			s.keep(&s.hold.unsent, p)
+			s.hold.keep(&s.hold.unsent, p)
 		} else {
 			s.pending.push(p)
 		}
@@ -84,47 +85,47 @@ func (s *session) beginHold() {
 }
 
 // keep holds a message.
-func (s *session) keep(list *[]pending, p pending) {
-	h, now := s.hold, s.client.loop.Now()
+func (h *hold) keep(list *[]pending, p pending) {
+	s, now := h.session, h.session.client.loop.Now()
 	if h.count() == 0 {
 		h.timer.Stop()
 		h.began, h.heardAt, h.pause, h.told = now, now, pollPauseMin, false
 	}
 	p.sends, p.sentBytes = 0, 0
 	*list, h.hasFloorUser = append(*list, p), h.hasFloorUser || p.mayUseFloor()
-	s.tell(&p, h.reason)
+	h.tell(&p, h.reason)
 	s.usedAt = now
 	if !h.timer.Pending() {
-		h.timer = s.client.loop.After(h.pause, s.poll)
+		h.timer = s.client.loop.After(h.pause, h.poll)
 	}
 }
 
 // tell passes news of a publish to its Waiter, if publishers have been told of the hold.
-func (s *session) tell(p *pending, reason string) {
-	if w, ok := p.confirmer.(Waiter); ok && s.hold.told {
+func (h *hold) tell(p *pending, reason string) {
+	if w, ok := p.confirmer.(Waiter); ok && h.told {
 		w.Held(reason)
 	}
 }
 
 // poll asks the leader whether it has room yet. A hold has no time limit while the leader answers.
-func (s *session) poll() {
-	h, now := s.hold, s.client.loop.Now()
+func (h *hold) poll() {
+	s, now := h.session, h.session.client.loop.Now()
 	if now-h.heardAt >= patience {
-		s.failHeld(ErrUnavailable, func(p *pending) bool { return !p.isKept() })
+		h.fail(ErrUnavailable, func(p *pending) bool { return !p.isKept() })
 	}
-	s.failHeld(ErrNoRoom, func(p *pending) bool {
+	h.fail(ErrNoRoom, func(p *pending) bool {
 		w, ok := p.confirmer.(Waiter)
 		// A dead letter is still in its own queue, which tries again.
 		return ok && w.Abandoned() || p.Verb == queue.Forward && now-h.began >= tellAfter
 	})
-	s.failHeld(ErrRejected, func(p *pending) bool {
+	h.fail(ErrRejected, func(p *pending) bool {
 		y, ok := p.confirmer.(Yielder)
 		return ok && y.Yields(p.tag)
 	})
 	if !h.told && h.reason != "" && now-h.began >= tellAfter {
 		h.told = true
 		for _, p := range slices.Concat(h.refused, h.unsent) {
-			s.tell(&p, h.reason)
+			h.tell(&p, h.reason)
 		}
 	}
 	if s.found && s.pending.len == 0 && h.count() > 0 {
@@ -136,17 +137,17 @@ func (s *session) poll() {
 	s.flushSoon()
 	if h.count() > 0 && !h.timer.Pending() {
 		s.usedAt, h.pause = now, min(h.pause+h.pause/2, pollPauseMax)
-		h.timer = s.client.loop.After(h.pause, s.poll)
+		h.timer = s.client.loop.After(h.pause, h.poll)
 	}
 }
 
-// failHeld answers the held publishes that match. None of them has applied.
-func (s *session) failHeld(err error, match func(*pending) bool) {
-	if s.hold == nil {
+// fail answers the held publishes that match. None of them has applied. It may be called on nil.
+func (h *hold) fail(err error, match func(*pending) bool) {
+	if h == nil {
 		return
 	}
 	var failed []pending
-	for _, list := range []*[]pending{&s.hold.refused, &s.hold.unsent} {
+	for _, list := range []*[]pending{&h.refused, &h.unsent} {
 		*list = slices.DeleteFunc(*list, func(p pending) bool {
 			fails := match(&p)
 			if fails {
@@ -156,10 +157,10 @@ func (s *session) failHeld(err error, match func(*pending) bool) {
 		})
 	}
 	for i := range failed {
-		s.tell(&failed[i], "")
+		h.tell(&failed[i], "")
 	}
 	for i := range failed { // Only now, since an answer may lead to another publish.
-		s.answer(&failed[i], 0, queue.Result{}, err)
+		h.session.answer(&failed[i], 0, queue.Result{}, err)
 	}
 }
 
@@ -169,8 +170,7 @@ func (p *pending) mayUseFloor() bool {
 
 // shareFloor gives the publishes ahead of a letter or a worker's result its right to the floor. They would otherwise wait
 // for room that only it can free. It reports whether the first message has gained that, so that the leader must judge it again.
-func (s *session) shareFloor() (isFirstChanged bool) {
-	h := s.hold
+func (h *hold) shareFloor() (isFirstChanged bool) {
 	if !h.hasFloorUser {
 		return false
 	}
@@ -187,21 +187,21 @@ func (s *session) shareFloor() (isFirstChanged bool) {
 	return isFirstChanged
 }
 
-// reviewHold takes the leader's word on whether it has room, and ends the hold if it can.
-func (s *session) reviewHold(noRoom string) {
-	h := s.hold
+// review takes the leader's word on whether it has room, and ends the hold if it can. It may be called on nil.
+func (h *hold) review(noRoom string) {
 	if h == nil {
 		return
 	}
+	s := h.session
 	h.heardAt = s.client.loop.Now()
 	h.reason = cmp.Or(noRoom, h.reason)
-	if s.applied < h.last || noRoom != "" && !s.shareFloor() {
+	if s.applied < h.last || noRoom != "" && !h.shareFloor() {
 		return
 	}
 	h.timer.Stop()
 	s.push(pending{Command: queue.Command{Verb: queue.Resume}})
 	for _, p := range slices.Concat(h.refused, h.unsent) {
-		s.tell(&p, "")
+		h.tell(&p, "")
 		s.push(p)
 	}
 	s.hold = nil

@@ -34,7 +34,7 @@ func (s *session) firstMovable() int {
 func (s *session) placeOfPublish(p *pending) (place int) {
 	p.isExpress = false // It may have been so before a hold.
 	if p.yields() {
-		place, p.isExpress = s.expressPlace(p)
+		place, p.isExpress = s.client.door.expressPlace(s, p)
 	}
 	if !p.isExpress {
 		place, p.from.queuedAt = s.pending.len, p.at

@@ -38,6 +38,8 @@ They count towards the size of a keyed queue's small entries.
 - `golden_test.go` plays generated streams of entries under versions 2 to 5, and hashes every snapshot and answer. It reaches 92% of the package's statements. 3,000 streams had equal hashes before and after, and 300 are kept as a test.
   They caught two wrong guesses: that the option `wasHeld` needs version 4, and what a sealed queue says of its keys.
 - 66 seeds of 9 storms gave equal traces before and after the queue's split, and 68 of 16 storms for the channel's, up to a last edit that removed an allocation.
+- `saturate-1-queue`, three runs of 5 s on three cores of a busy machine: CPU a message was 18.4, 18.4 and 27.8 µs before the queue's split and 19.5, 23.0 and 24.9 after;
+  19.8, 21.0 and 22.0 before the channel's and 20.1, 20.5 and 27.2 after. Allocations stayed at 1.4 a message. That noise would hide a loss of a fifth, and the rate has not been compared on a quiet machine.
 
 The split showed one bug. `KeepHeld` wrote its mark into memory that a snapshot in progress shared, so the snapshot could have the mark an entry early.
 

@@ -72,9 +72,9 @@ func (before earmarks) handedDown(s survey, leaving []ident.Group) earmarks {
 	isLeaving, heirs := setOf(leaving), map[ident.Group][]meta.Earmark{}
 	for _, g := range s.groups() {
 		for _, part := range g.parts {
-			for q := range part.each {
-				if id := q.id; isLeaving[id] {
-					heirs[g.record.Group] = append(heirs[g.record.Group], meta.Earmark{Group: id, Bytes: max(q.figures().bytes, 1)})
+			for id, d := range part.demands {
+				if isLeaving[id] {
+					heirs[g.record.Group] = append(heirs[g.record.Group], meta.Earmark{Group: id, Bytes: max(d.bytes, 1)})
 				}
 			}
 		}

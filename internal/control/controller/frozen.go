@@ -88,16 +88,35 @@ func (g *frozenGroup) allAlike(records *meta.Records) iter.Seq[alike] {
 	}
 }
 
+// rows yields those of a class.
+func (a alike) rows(yield func(ident.Group, flat.Item[row]) bool) {
+	for id, r := range a.group.rows.All() {
+		if r.Value.class == a.class && !yield(id, r) {
+			return
+		}
+	}
+}
+
+// demands yields the queues one by one. It is much cheaper than each, since it reads no record.
+func (a alike) demands(yield func(ident.Group, demand) bool) {
+	if a.group == nil {
+		yield(a.record.Group, a.demand)
+		return
+	}
+	for id, r := range a.rows {
+		if !yield(id, figuresOfRow(r, a.view).demand) {
+			return
+		}
+	}
+}
+
 // each yields the queues one by one.
 func (a alike) each(yield func(listed) bool) {
 	if a.group == nil {
 		yield(listed{a.record.Group, nameOf(a.record), a.record, &a})
 		return
 	}
-	for id, r := range a.group.rows.All() {
-		if r.Value.class != a.class {
-			continue
-		}
+	for id := range a.rows {
 		if name, profile := a.records.Brief(id); !yield(listed{id, meta.Name{VHost: profile.VHost, Name: string(name)}, profile, &a}) {
 			return
 		}
@@ -106,15 +125,24 @@ func (a alike) each(yield func(listed) bool) {
 
 // appendBlocked adds to a list an item like b for each of the queues. It may drop those that firstBlocked would.
 func (a alike) appendBlocked(list []meta.Blocked, b meta.Blocked) []meta.Blocked {
-	if len(list) > 4*meta.BlockedMax {
-		list = firstBlocked(list)
-	}
 	if a.group == nil {
-		return append(list, b)
+		return addBlocked(list, b)
 	}
 	for q := range a.each {
 		b.VHost, b.Queue = q.name.VHost, q.name.Name
-		list = append(list, b)
+		list = addBlocked(list, b)
+	}
+	return list
+}
+
+// addBlocked keeps the first meta.BlockedMax items of a long list in order, and so can tell at once that most others come too late.
+func addBlocked(list []meta.Blocked, b meta.Blocked) []meta.Blocked {
+	if len(list) >= meta.BlockedMax && compareBlocked(b, list[meta.BlockedMax-1]) > 0 {
+		return list
+	}
+	if list = append(list, b); len(list)%meta.BlockedMax == 0 {
+		slices.SortFunc(list, compareBlocked)
+		return list[:meta.BlockedMax]
 	}
 	return list
 }

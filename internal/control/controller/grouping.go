@@ -83,12 +83,22 @@ func (s survey) groups() []surveyedGroup {
 func (g surveyedGroup) those(match func(*view) bool) (ids []ident.Group) {
 	for _, part := range g.parts {
 		if match(part.view) {
-			for q := range part.each {
-				ids = append(ids, q.id)
+			for id := range part.demands {
+				ids = append(ids, id)
 			}
 		}
 	}
 	return ids
+}
+
+// count returns how many of the members' views match.
+func (g surveyedGroup) count(match func(*view) bool) (n int) {
+	for _, part := range g.parts {
+		if match(part.view) {
+			n += part.queues
+		}
+	}
+	return n
 }
 
 func anyView(*view) bool { return true }
@@ -142,15 +152,14 @@ func (s survey) separate(p *plan) (leaving []ident.Group) {
 	}
 	for _, g := range s.groups() {
 		id := g.record.Group
-		waiting := g.those((*view).mayBeWaiting)
 		isPartlyDone := slices.ContainsFunc(g.parts, func(a alike) bool { return a.pending() && a.confirmed() })
 		switch {
-		case len(waiting) == g.size:
+		case g.count((*view).mayBeWaiting) == g.size:
 			kept[id] = true
 		case p.homeless[id]: // Some of the members may fit.
 			leaving = append(leaving, g.those(anyView)...)
 		case changed[id]:
-			leaving = append(leaving, waiting...)
+			leaving = append(leaving, g.those((*view).mayBeWaiting)...)
 		default:
 			leaving = append(leaving, g.those(func(v *view) bool { return v.cramped() != 0 || isPartlyDone && v.cannotMove() })...)
 		}
@@ -203,9 +212,9 @@ func (g surveyedGroup) heavy(heft func(demand) float64) (ids []ident.Group) {
 		if heft(part.demand) <= 1 {
 			continue
 		}
-		for q := range part.each {
-			if heft(q.figures().demand) > 1 {
-				ids = append(ids, q.id)
+		for id, d := range part.demands {
+			if heft(d) > 1 {
+				ids = append(ids, id)
 			}
 		}
 	}

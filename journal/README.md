@@ -44,7 +44,8 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [declare-storms](declare-storms.md) | a question that was asked more often the slower its answer came; its "what still fails" is overturned by [overload](overload.md) |
 | [placement-groups](placement-groups.md) | queues share their desired placement; why leaders still report each queue |
 | [a-million-on-real-processes](a-million-on-real-processes.md) | what broke when a million queues were declared and drained; what limits both now |
-| [a-million-queues](a-million-queues.md) | what a million records cost the metadata; why snapshots are packed and not cut into parts |
+| [a-million-queues](a-million-queues.md) | what a million records cost the metadata; why snapshots are packed and not cut into parts; its sizes are overturned by [flat-catalog](flat-catalog.md) |
+| [flat-catalog](flat-catalog.md) | records, bindings and the leader's rows without an object for each queue; why a shelf's report names its seats; what bounds imports and declares |
 | earlier figures: [one machine](figures-one-machine.md), [backlogs](figures-backlogs.md), [many machines](figures-many-machines.md), [around the first release](figures-before-the-release.md) | what each earlier commit measured, with its failed runs |
 | [separate machines](separate-machines.md) | the headline, a lost zone and a power cut on real machines, after the release |
 | [where the time goes](where-the-time-goes.md) | the main job at full size: its limit, its phases and its tail |

@@ -1,0 +1,58 @@
+# A catalog without an object for each queue
+
+**Problem.** Once idle queues cost their nodes little ([shelves](../docs/internals/shelves.md)), the metadata was what a million queues paid for. An earlier prototype showed
+830 bytes for a queue on a voter and 870 on each of its nodes, all of it in objects that the collector scans. A drain derived, sent and reported a record for every queue that it moved.
+
+**Roofline.** A queue of a placement group differs from its neighbours by an ID and a name: about 20 bytes, and as much again for an index by name. A binding adds its key and two references.
+In a drain, the leader need only read that each queue has arrived. That is one row for each queue, and the time of a row is that of its cache misses. One cost about 0.5 µs on our busy development machine,
+so the design counts misses and not instructions.
+
+## What was built
+
+| part | before | now |
+|---|---|---|
+| a member's record, on voters and on its nodes | an object, with slices and a table | a slot in a flat chunk, with keys to two pooled parts. It is decoded when it is asked for |
+| the index by name, and bindings | maps of strings and pointers | flat |
+| what the leader knows of a member | a row of pointers, or a track while it had no leader, waited or was unheard | a flat row. Those three states are classes too |
+| a shelf's report | did not exist | one report that names its seats |
+| a group's new placement, on a node | a record derived for each member, in one turn | derived only for the copies that are awake, 64 in a turn |
+| `meta.State` | 230 methods on one set of fields | parts that own their fields, and 116 methods of its own. The parts are embedded, so their methods are still reached through it |
+
+`BenchmarkMillionQueues` drives one real controller with a million queues on 48 nodes, each with a binding. A tenth have arguments in common, and one in a hundred has its own.
+These are **one run each** on a quiet 32-core machine, with at most 0.4 s of CPU withheld. The later run reports its queues as shelves, which the earlier could not.
+
+| | v0.6.0 | now |
+|---|---|---|
+| a voter's heap, bytes for a queue and its binding | 1,198 | 192 |
+| the leader's heap beyond that | 309 | 51 |
+| a node's feed, bytes for a queue | 870, by the prototype's measure | 73 |
+| encoding a snapshot; restoring it, ms | 1,498; 5,995 | 374; 960 |
+| all nodes' first reports to a new leader; later full reports, ms | 1,208; 1,442 | 1,034; 253 |
+| a rack's drain: sending members to their new nodes; taking reports, ms | 660; 914 | 171; 157 |
+| the longest turn while its plan is applied; while reports are taken, ms | 23.7; 4.1 | 1.5; 0.6 |
+| a node goes down, ms | 77 | 0.6 |
+| applying a declare and a bind, µs | 19.0 | 18.2 |
+| **a page sorted by messages; a scrape's sums,** off the loop, ms | 304; 286 | **620; 640** |
+
+The last row is the price: whoever reads every queue now decodes every row and name. Readers that ask at the same time share one sort.
+
+## Options that lost
+
+- **The controller knows the shelves.** It could settle a shelf in one step, without a row for each seat. But the fact of which queue is on which shelf would have two owners, and a queue that woke between two reports
+  would be settled by a shelf that it had left. The report that names its seats has no such state, and costs 0.3 µs for each queue that moves. A differential test feeds the same random reports to rows and to tracks, and compares
+  every view. It found one real error, in the removal of old copies.
+- **A snapshot made of the flat chunks.** It would restore at the speed of a copy, but would tie the stored format to the layout in memory, and be a second format to keep. We first made the existing packed format restore
+  straight into chunks, and stopped there. Adding to the index by name and to the groups in sorted batches halved it again, from 2.0 s on the development machine. So **0.96 s is under a second, but not well under.**
+- **Records stored with their placement group.** A drain would then read them in order. But every other access is by ID or name, and would pay one more miss.
+- **Imported queues that are born as seats.** Only queues with default settings could be, since the others must first apply their settings. And the leader's loop, not the births, bounds an import: see below.
+
+## Wrong guesses
+
+- We took the first reports to a new leader to be bound by decoding. They are bound by two misses for each queue, to find its group and to insert its row, and hardly gained.
+- We took an import to be bound by Raft. A third of it was the reading of JSON, which went through every value several times to refuse duplicate keys and inexact numbers. One scanner and
+  parallel decoding took that from 6.5 s to 1.2 s of serial time for 100,000 queues, on the development machine.
+
+## What a queue is charged
+
+Under version 6 a durable queue with small arguments counts for 256 bytes and its name and arguments, and each copy for 4 KiB instead of 11. An idle copy takes about 1 KiB.
+The charge is higher because the catalog has a quarter of the memory, and a node must still have room if all of its queues wake at once.

@@ -43,3 +43,29 @@ This is one run of `c9d9ed9e`, which is v0.6.0 in all that matters here. The new
   The manual calls those competing consumers if the old node is healthy. These nodes were not, so it counts against us.
 - The lab could not verify the end: its listing of a million queues ran out of time. So 119 s is what `drover drain` said.
 - An earlier attempt failed before its load began, when 41 clients listed all queues at once and the metadata answered none. Declaring took 145 to 165 s.
+
+## With the first shelves
+
+This is one run of `0c069de5`, minutes after [shelves](shelves.md) were switched on. The newcomers left maintenance together with the drain. The hosts withheld 23% of the median node's CPU, and 59 and 70% of two.
+
+| | took | the limit |
+|---|---|---|
+| the rack is retired | **70 s** | about 1.5 s |
+| 96% of its 508,000 copies have moved | 15 s | |
+| a confirm before the drain: typical; slowest 1% | 602 ms; 93 s | 15 ms; 110 ms |
+
+| phase | nodes | half | 90% | last | up to the 90%: cores of 8 | syncs under way | MB/s sent | moves waited for the scheduler | for their steps | no move to lead |
+|---|---|---|---|---|---|---|---|---|---|---|
+| receive | 12 | 4.1 s | 76 | 106 | 1.7 | 3.1 | 21 | 5% | 18% | 78% |
+| fetch 330 MB | 15 | 58 | 64 | 72 | 1.7 | 3.6 | 44 | 7% | 22% | 71% |
+| erase | 8 | 14 | 16 | 16 | 1.5 | 2.4 | 15 | 24% | 24% | 52% |
+
+Receiving went on after the drain, since the zone was being levelled and copies left the starved nodes. For that reason the lab's check of the end failed, and 70 s is again what `drover drain` said.
+
+- **The bottleneck moved to the tail.** The bulk went at 50,000 copies a second. The last 19,000 took 50 s, at 400 to 600 a second. Each had a dead leaver, and one of the two starved machines as a staying member, whose links waited for 1 to 8 s.
+- Status was silent from the 8th second to the 13th. The metadata's leader was a leaver, and its successor waited 5 s for the starved nodes' first reports.
+- **The steady state did not improve, although the nodes did.** The median node fell to 1.9 cores and from 1.4 GB to 1.1, and its loops waited 1 ms at the median. A round trip still took 34 ms, at 7,900 writes a second. These machines' network is full of packets.
+- Nothing confirmed was lost, of 41 million. Five consumers overtook their own messages, [after a fix](bugs/busy-node-vouches-for-a-client-that-left.md), and all had left the most starved node. 118,000 publishes were nacked.
+
+A run at a fifth of the rate was spoilt by my script, which sent the start time after it had passed. So the clients had gone, and the three silent nodes had been repaired, when the drain began.
+What it does show is the bulk alone: **429,000 copies left six live nodes in 5.9 s,** as verified on every node. That is up to 115,000 a second. The leaders used 0.8 of their 8 cores, and waited for the scheduler for 31% of the time.

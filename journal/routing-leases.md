@@ -45,6 +45,32 @@ A bind waits up to 5.25 s if a node that used that exchange has just died, or af
 a metadata majority, publishes through exchanges are refused after at most 5 s. The absence of an exchange is not
 leased, so an alternate exchange that does not exist costs a barrier each time it is looked for.
 
+## A million bindings
+
+An exchange could have 250,000, since the leader encoded all of them for a grant in one turn. Four things stood in the way of a million.
+
+| | before | now |
+|---|---|---|
+| a grant | one CBOR message, made on the loop, and a copy of it for each asker | the leader freezes the bindings for the asker, which fetches their stored bytes in pages of 1 MiB. A new leader has not frozen them, so the asker begins again |
+| a renewal while bindings change | named an older version, and so was sent all bindings. If that overtook the changes, the index was built anew | the leader sends the pending changes first, and then only the version. A holder that those do not bring there drops its copy, and asks again |
+| the index of a topic exchange | a map in each node of the trie, and a position for each binding | one map of edges, and positions only where a key has more than eight bindings |
+| the deletion of the exchange | decoded and weighed each binding | the exchange keeps the sum of the weights, and one pass removes the links: 131 ms for a million queues, on two shared cores |
+
+BINDINGFIGURES
+
+What is left: **each cell that publishes through the exchange has its own index,** with about five objects for a binding. A holder that misses a change, as it may when the leader dies, fetches all again, and its publishes wait meanwhile.
+An index without pointers that the cells share, like [that of the users](half-a-million-users.md), would cure both. It was not built.
+
+## Why a new binding still waits for a dead node
+
+A bind is answered only when no node can confirm a message that misses it. A silent holder may be alive and cut off from the leader only.
+It can confirm a message by itself if its old bindings route that nowhere, and with the help of other queues' nodes if they route it elsewhere. Nobody who knows of the bind takes part in either.
+So the bind must wait for as long as such a node may go on without hearing from the metadata. That time is also how long publishers survive an election.
+Only a shorter lease shortens the wait, and it stops every publisher in each election that outlasts it.
+
+[The bug's page](bugs/new-binding-waits-for-a-dead-node.md) shows why a refused connection is no proof of death. To have queues check the version of the route would not do either, since the lost message reaches no queue that knows better.
+The wait comes once for each death, ends at most 5.25 s after it, and only concerns exchanges that the dead node was using.
+
 ## How we know
 
 `TestNoStaleRouteUnderFaults` in `internal/control/controller` loses 5% of all frames and cuts off nodes and leaders, which go

@@ -3,9 +3,11 @@ package devices
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -83,7 +85,28 @@ func users(ctx context.Context, s *Stage, devices int) error {
 		func() error {
 			s.Figures["restarted_rss_mib"] = float64(other.Usage().RSSBytes >> 20)
 			return s.time("login_after_blackout_s", func() error { return inTurn(s.blackOut, logIn) })
+		},
+		func() error { return s.backUpAndRestore(ctx) })
+}
+
+// backUpAndRestore stops the cluster, and has a new one take its place.
+func (s *Stage) backUpAndRestore(ctx context.Context) (err error) {
+	run := func(c *cluster.Cluster, command string) error {
+		return s.time(command+"_s", func() error {
+			_, err := cluster.Output(c.Command(ctx, c.Nodes()[0], command, filepath.Join(s.Dir, "backup")))
+			return err
 		})
+	}
+	if err := inTurn(func() error { return await(ctx, func() error { return s.Nodes()[0].API().Ready(ctx) }) }, func() error { return run(s.Cluster, "backup") }); err != nil {
+		return err
+	}
+	s.Stop()
+	next, err := cluster.New(s.Config)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, next.Close()) }()
+	return inTurn(func() error { return next.Form(ctx) }, func() error { return run(next, "restore") })
 }
 
 // logins has all devices on one node, which is killed. Their next is drained, and then every node loses power.

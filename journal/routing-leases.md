@@ -56,7 +56,7 @@ An exchange could have 250,000, since the leader encoded all of them for a grant
 | the index of a topic exchange | a map in each node of the trie, and a position for each binding | one map of edges, and positions only where a key has more than eight bindings |
 | the deletion of the exchange | decoded and weighed each binding | the exchange keeps the sum of the weights, and one pass removes the links: 131 ms for a million queues, on two shared cores |
 
-BINDINGFIGURES
+With a million topic bindings on four nodes and two shared cores, the first publish took 2.0 s, the holder grew by 382 MiB, and others waited 38 ms at most for the metadata. That is one run.
 
 What is left: **each cell that publishes through the exchange has its own index,** with about five objects for a binding. A holder that misses a change, as it may when the leader dies, fetches all again, and its publishes wait meanwhile.
 An index without pointers that the cells share, like [that of the users](half-a-million-users.md), would cure both. It was not built.

@@ -171,3 +171,18 @@ func BenchmarkChangeOfAUser(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkImportOfAUser(b *testing.B) {
+	f := newFixture(b, 1)
+	var d Definitions
+	for i := range b.N {
+		name := fmt.Sprintf("device-%07d", i)
+		d.Users = append(d.Users, User{Name: name, PasswordHash: fmt.Sprintf("%060d", i)})
+		d.Permissions = append(d.Permissions, Permission{name, "/", "^" + name + "$", `^amq\.topic$`, "^" + name + "$"})
+	}
+	b.ReportAllocs()
+	b.ResetTimer()
+	for _, part := range (Import{Definitions: d}).Split() {
+		f.ok(part)
+	}
+}

@@ -21,14 +21,17 @@ const (
 	messageCostMax = 1 << 20
 	// burstCost is what a sender that has had less than its share may pass without waiting.
 	burstCost = 8 * entryCost
+	// batchDiscount divides what messages count towards a sender's share. At their true cost the busiest
+	// queues, whose messages are the cheapest, would get so little that the cluster stored far fewer in all.
+	batchDiscount = 4
 )
 
-func (p *pending) doorCost() int64 {
-	cost := min(messageCost+int64(p.sentBytes), messageCostMax)
+// doorCost returns that of a message which has been sent, and that of the entry which it begins, if it does.
+func (p *pending) doorCost() (message, entry int64) {
 	if p.beginsEntry {
-		cost += entryCost
+		entry = entryCost
 	}
-	return cost
+	return min(messageCost+int64(p.sentBytes), messageCostMax), entry
 }
 
 type door struct {
@@ -107,7 +110,7 @@ func (d *door) expressPlace(s *session, p *pending) (place int, isExpress bool) 
 	if wouldPassItsOwn := place < s.pending.len && p.from.queuedAt >= s.pending.at(place).at; wouldPassItsOwn {
 		return 0, false
 	}
-	d.charge(p.from, entryCost+min(messageCost+int64(len(p.Data)), messageCostMax))
+	d.charge(p.from, entryCost+min(messageCost+int64(len(p.Data)), messageCostMax)/batchDiscount)
 	s.waitsAtDoor = nil
 	return place, true
 }
@@ -174,9 +177,10 @@ func (d *door) enter(s *session, p *pending) {
 		d.width.resume(c.loop.Now())
 		c.loop.Within(doorPeriod, c.reviewDoorNow)
 	}
-	p.sentIn = d.width.inside.enter(p.doorCost())
+	message, entry := p.doorCost()
+	p.sentIn = d.width.inside.enter(message + entry)
 	if d.width.isNarrow && !p.isExpress {
-		d.charge(d.enrol(p.from, s.tenant), p.doorCost())
+		d.charge(d.enrol(p.from, s.tenant), entry+message/batchDiscount)
 	}
 }
 
@@ -211,9 +215,9 @@ func (c *Client) admit() {
 
 // reviewDoor runs every doorPeriod, while something is inside or the door is narrow.
 func (c *Client) reviewDoor() {
-	d, now, lag := &c.door, c.loop.Now(), max(c.mesh.Lag(), c.loop.Lag())
+	d, now, lag := &c.door, c.loop.Now(), c.loop.Lag()
 	d.width.hasWaiters = d.width.hasWaiters || d.tenants.Len() > 0
-	d.width.adjust(now, lag)
+	d.width.adjust(now, lag, c.mesh.Lag())
 	d.isNarrow.Store(d.width.isNarrow)
 	if !d.width.isNarrow {
 		d.tenants, d.byName = fair.Turns[*doorTenant]{}, nil

@@ -124,10 +124,13 @@ func (s *session) costBytes(p *pending) int64 {
 	return min(bytes, limit*3/2)
 }
 
+// passesPurse reports whether a message is so small that it need not wait for the account too, once the door has let it ahead.
+func (p *pending) passesPurse() bool { return p.isExpress && len(p.Data) <= entryCost }
+
 // payToSend makes only messages wait. Other commands are small, and some must apply together:
 // between a closing channel's Cancel and its Release, the queue would seem unused and empty.
 func (s *session) payToSend(p *pending) bool {
-	if !p.Verb.AddsMessage() {
+	if !p.Verb.AddsMessage() || p.passesPurse() {
 		s.sending.Force(s.costBytes(p))
 		return true
 	}

@@ -33,6 +33,7 @@ type width struct {
 	// hasWaiters says that a message has had to wait since the last adjust.
 	hasWaiters bool
 	baseline   baseline
+	loopLag    time.Duration // averaged
 	// steadyAt is the last time at which there was no reason to narrow an open door, or to open a narrow one.
 	steadyAt time.Duration
 }
@@ -43,7 +44,7 @@ func (w *width) resume(now time.Duration) {
 }
 
 // adjust runs every doorPeriod.
-func (w *width) adjust(now, lag time.Duration) {
+func (w *width) adjust(now, loopLag, linkLag time.Duration) {
 	in, hadWaiters := &w.inside, w.hasWaiters
 	w.hasWaiters = false
 	in.endPeriod(now)
@@ -51,12 +52,17 @@ func (w *width) adjust(now, lag time.Duration) {
 	target := max(insideTarget, w.baseline.taken*3/2)
 	in.slowAfter = 2 * target
 
-	isOverloaded := lag >= busyLag && in.isSlow && in.held > widthMin
+	isOverloaded := max(loopLag, linkLag) >= busyLag && in.isSlow && in.held > widthMin
 	switch {
 	case !w.isNarrow && !isOverloaded, w.isNarrow && hadWaiters:
 		w.steadyAt = now
 	case !w.isNarrow && now-w.steadyAt >= narrowAfter, w.isNarrow && now-w.steadyAt >= openAfter:
 		w.isNarrow, w.steadyAt = !w.isNarrow, now
+	}
+	// A message also waits for this node's loop, before the door and after its confirm. That leaves less for the inside.
+	w.loopLag += (loopLag - w.loopLag) / 4
+	if w.baseline.taken == 0 {
+		target = max(target-w.loopLag/2, target/2)
 	}
 	w.limit = max(int64(in.perSecond*target.Seconds())+widthBonus, w.limit/2, widthMin)
 }

@@ -40,7 +40,7 @@ func (p *pipe) run(length time.Duration) float64 {
 			p.inside = append(p.inside, passing{p.now, p.busyUntil + p.delay, w.inside.enter(entryCost)})
 		}
 		if w.hasWaiters = w.hasWaiters || p.waiting > 0; p.now%doorPeriod == 0 {
-			w.adjust(p.now, p.lag)
+			w.adjust(p.now, p.lag, 0)
 		}
 	}
 	return float64(p.answered) / length.Seconds() / float64(p.demand)

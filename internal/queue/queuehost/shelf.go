@@ -126,7 +126,7 @@ func (s *Shelf) LeaderChanged() {
 	if s.seats.Leading() {
 		s.host.noteRunning()
 		s.lead = &shelfLeader{takeover: s.clock.beginTakeover(), majority: newMajorityWatch(now)}
-		s.lead.owesReopen = s.outages.beginLeading(now) || now < s.host.reopenUntil
+		s.lead.owesReopen = s.outages.beginLeading(now) || now < s.host.reopenUntil || s.sawRecentOutage(now)
 		s.reviewSoon()
 	} else if hasLeader {
 		s.clock.refresh()
@@ -134,6 +134,14 @@ func (s *Shelf) LeaderChanged() {
 	if s.outages.noteLeader(hasLeader, now); hasLeader {
 		s.tellAskers()
 	}
+}
+
+// reopeningLasts is how long a leader may take to wake the seats whose expiry an outage has put off.
+const reopeningLasts = 5 * time.Minute
+
+// sawRecentOutage reports whether an earlier leader may have left some of those aboard.
+func (s *Shelf) sawRecentOutage(now time.Duration) bool {
+	return s.outages.reopenUntil != 0 && now < s.outages.reopenUntil+reopeningLasts
 }
 
 // Close is as for a Machine.

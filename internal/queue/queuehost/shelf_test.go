@@ -320,6 +320,26 @@ func TestAnOutageStartsASleepingQueuesWaitForItsExpiryAgain(t *testing.T) {
 	}
 }
 
+func TestALeaderFinishesTheWakesThatAnOutageLeftToItsPredecessor(t *testing.T) {
+	const expires = 10 * time.Minute
+	w := newWorld(t, 1, queue.Settings{Expires: expires})
+	w.RunFor(time.Minute)
+	w.mustBoard()
+	w.RunFor(expires / 2)
+	w.elect(nil)
+	w.RunFor(5 * time.Second)
+	first := w.nodes[1]
+	first.host.shelves.waker.timer = first.loop.After(time.Hour, func() {}) // It has many other seats to wake.
+	w.elect(first)
+	back := w.Now()
+	w.RunFor(2 * reopenWindow)
+	w.elect(w.nodes[2])
+	w.await("the expiry", time.Hour, w.sealed)
+	if took := w.Now() - back; took < expires {
+		t.Errorf("it expired %v after the outage", took)
+	}
+}
+
 // TestOrderUnderFaultsWhileTheQueueSleeps is TestOrderUnderFaults with a queue that is aboard when each fault begins.
 func TestOrderUnderFaultsWhileTheQueueSleeps(t *testing.T) {
 	for seed := range *seeds {

@@ -28,6 +28,8 @@ const (
 	// lightBelow is the part of that under which a queue joins a group. The gap keeps it from going back and forth.
 	lightBelow = 0.25
 
+	// stragglersMax is how many members may leave their group because they are held up while the rest has moved.
+	stragglersMax = 8
 	// regroupedMax bounds how many queues one review regroups, so that the next review is not long in coming.
 	regroupedMax = 16384
 )
@@ -161,7 +163,11 @@ func (s survey) separate(p *plan) (leaving []ident.Group) {
 		case changed[id]:
 			leaving = append(leaving, g.those((*view).mayBeWaiting)...)
 		default:
-			leaving = append(leaving, g.those(func(v *view) bool { return v.cramped() != 0 || isPartlyDone && v.cannotMove() })...)
+			// Many that are merely held up share a slow node, and a shelf. Singly they would all wake, and ask that much more of the node.
+			areFew := isPartlyDone && len(g.those((*view).cannotMove)) <= stragglersMax
+			leaving = append(leaving, g.those(func(v *view) bool {
+				return v.cramped() != 0 || isPartlyDone && v.cannotMove() && (areFew || v.awaitsMajority())
+			})...)
 		}
 	}
 	p.changes = slices.DeleteFunc(p.changes, func(c meta.Placement) bool { return kept[c.Group] })

@@ -186,6 +186,9 @@ func (ss *Shelves) admit(e envelope, named seat.Set, rest wire.Reader, msg []byt
 	if f := r.members.remote(e.from); e.kind == kindMissing && r.lead != nil && f != nil && (f.missing || f.match == 0) {
 		return true // It promises nothing, and is offered the shelf.
 	}
+	if e.kind == kindMissing && r.lead == nil && r.soft.Lead != uint64(e.from) && r.liveLeader() != 0 {
+		return false // It is a late answer, as from a leaver that has erased the shelf. The leader sees to that member.
+	}
 	if e.kind == kindPoke && !named.Minus(s.aboard).IsEmpty() {
 		r.wakeLeader() // The round tells the sender which seats have left.
 	}

@@ -204,6 +204,30 @@ func TestCostOfAMove(t *testing.T) {
 	r.converge(r.nodes[0])
 }
 
+// Each queue gets a message every 8 s, which is just long enough for it to board, and so costs the most.
+func TestCostOfQueuesThatAreSeldomUsed(t *testing.T) {
+	if *costQueues == 0 {
+		t.Skip("run by go test -run CostOf -cost=20000 -v")
+	}
+	for _, boardAfter := range []time.Duration{-1, 0} {
+		r := newRig(t, 1, 6, func(c *Config) { c.BoardAfter, c.SegmentBytes = boardAfter, 1<<20 })
+		clients := make([]*client, *costQueues)
+		for i := range clients {
+			clients[i] = r.client(r.nodes[i%6], r.declare(r.nodes[0], fmt.Sprint("queue-", i)))
+			clients[i].consume()
+		}
+		for range 4 {
+			r.measure(fmt.Sprint("shelves ", boardAfter == 0), func() int {
+				for _, c := range clients {
+					c.send("x")
+					r.RunFor(8 * time.Second / time.Duration(len(clients)))
+				}
+				return len(clients)
+			})
+		}
+	}
+}
+
 func TestCostOfLosingADenseNode(t *testing.T) {
 	if *costQueues == 0 {
 		t.Skip("run by go test -run CostOf -cost=20000 -v")

@@ -94,7 +94,9 @@ class IdleJudge:
                 self.check("idle-active", len(served) < 2, f"{q} served the sessions {sorted(served)} between {at(e['t0'])} and {at(e['t'])}", weight=len(served))
 
     def judge_claims(self):
-        """Once the status says drained or converged, a live leaver has no copy, and each queue has three voters elsewhere, which have their copies."""
+        """Once the status says drained or converged, a live leaver has no copy, and each queue has three voters elsewhere, which have their copies.
+
+        Only converged says that nothing moves. After drained, a move among the nodes that stay may list both its old and its new copy as voters."""
         for e in self.kind["claim"]:
             said, leavers = f"{e['at']} said {' and '.join(e['said'])} at {at(e['t0'])}, but", e["leavers"]
             lists = {n: copies for n, copies in e["copies"].items() if copies is not None}
@@ -107,6 +109,6 @@ class IdleJudge:
                 holds = len(found) + excused >= 3
                 if leaders := [c for c in found.values() if c[0] == "leader"]:
                     voters = set(max(leaders, key=lambda c: c[2])[1])
-                    holds &= len(voters) == 3 and not voters & set(leavers) and voters & set(sound) <= set(found)
-                    holds &= "converged" not in e["said"] or set(found) <= voters
+                    holds &= len(voters - (set(sound) - set(found))) >= 3 and not voters & set(leavers)
+                    holds &= "converged" not in e["said"] or (len(voters) == 3 and set(found) <= voters)
                 self.check("idle-done", holds, lambda q=q, found=found, said=said: f"{said} the nodes had of {q}: {found}")

@@ -83,6 +83,37 @@ def a_status_that_is_done_before_the_leaver_is_empty(j, events, r):
     return events
 
 
+def claimed_voters(j, r, said):
+    """Makes a claim about a drain say only that. Returns it, and a leader's list of three voters."""
+    e = r.choice([e for e in j.kind["claim"] if e["leavers"] and said in e["said"] and not e["rolled_back"]])
+    e["said"] = [said]
+    leaders = [(q, c[1]) for copies in e["copies"].values() for q, c in (copies or {}).items() if q in j.traits and c[0] == "leader"]
+    queue, voters = r.choice([(q, voters) for q, voters in leaders if len(voters) == 3])
+    return e, queue, voters
+
+
+@plant("idle-done", act="idle")
+def a_drain_that_leaves_two_voters(j, events, r):
+    claimed_voters(j, r, "drained")[2].pop()
+    return events
+
+
+@plant("idle-done", act="idle")
+def a_drained_node_that_is_a_fourth_voter(j, events, r):
+    e, _, voters = claimed_voters(j, r, "drained")
+    voters.extend(e["leavers"])
+    return events
+
+
+@plant("idle-done", act="idle")
+def a_status_that_is_converged_in_the_middle_of_a_move(j, events, r):
+    e, queue, voters = claimed_voters(j, r, "converged")
+    fourth = next(n for n, copies in e["copies"].items() if copies and n not in voters and n not in e["leavers"])
+    voters.append(fourth)
+    e["copies"][fourth][queue] = ["follower", voters, 1]
+    return events
+
+
 def waited(j, r):
     e = j.kind["waived"][0]
     return r.choice([d for d in j.kind["deliver"] if d["q"] in e["queues"] and j.messages[d["id"]].confirmed < e["t0"]])

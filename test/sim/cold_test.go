@@ -13,6 +13,11 @@ import (
 
 // fill publishes about so many bytes, and waits until they are in cold files.
 func (s scene) fill(bytes int64) {
+	s.publishBytes(bytes)
+	s.pass(5 * time.Second)
+}
+
+func (s scene) publishBytes(bytes int64) {
 	leader, _ := s.copies()
 	p := s.newPublisher(s.queue)
 	p.bodyBytesMax, p.stopped = 16<<10, true
@@ -25,7 +30,6 @@ func (s scene) fill(bytes int64) {
 		p.publish()
 		s.pass(2 * time.Millisecond)
 	}
-	s.pass(5 * time.Second)
 }
 
 func (s scene) consumeAll() {

@@ -16,10 +16,12 @@ import (
 type grouping struct {
 	// placementGroups is as in core.Config.
 	placementGroups int
-	// spillsAsUsual keeps a few messages out of cold files, so that their queue can board a shelf.
+	// spillsAsUsual keeps a few messages out of cold files, so that they travel with their shelf's offer.
 	spillsAsUsual bool
 	// boardAfter is as in core.Config.
 	boardAfter time.Duration
+	// leavesSeatsAlone is for scenes that wake them by hand.
+	leavesSeatsAlone bool
 	// records follows the metadata change by change, and not entry by entry.
 	records meta.Ordered[ident.Group, meta.Queue]
 	// placements has every revision of a queue's record that the metadata has committed.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -61,7 +62,8 @@ func (h *replicaView) lacksBodies() bool {
 		return h.Stream().HasHoles() || h.Cold().MissingBytes() > 0
 	}
 	bodies := h.log.Stream(h.group)
-	return bodies != nil && bodies.HasHoles()
+	files := h.shelf.SeatCold(h.seat)
+	return bodies != nil && bodies.HasHoles() || files != nil && files.MissingBytes() > 0
 }
 
 // reviewSeats follows each turn, and keeps one watcher for each seat that is taken.
@@ -101,6 +103,9 @@ func (c *cluster) watchSeat(p *process, seat *replicaView) {
 		if old.group.group == seat.group && old.group.ID() >= seat.ID() && !old.replaced {
 			w.failf("has a seat after replica %d", old.group.ID())
 		}
+	}
+	if seat.shelf.SeatCold(seat.seat) != nil {
+		c.counts[fmt.Sprint("shelves: seats with files, filling: ", seat.Filling())]++
 	}
 	if seat.Status() == rejoin.Starting {
 		delete(a.informed, seat.ID())
@@ -153,6 +158,8 @@ func (w *watcher) Wake(id ident.Group, note []byte) {
 	switch config := shelf.Config(); {
 	case shelf.Status() != rejoin.Active:
 		when = "before their shelf had rejoined"
+	case shelf.Filling():
+		when = "while their shelf was filling"
 	case len(config.Members) > config.Voters() || shelf.LastIndex() > shelf.Applied():
 		when = "in mid-step"
 	case shelf.Leader() == 0:
@@ -171,8 +178,10 @@ func (c *cluster) disturb(w *watcher) {
 	oneIn := 20_000
 	if w.group.LastIndex() > w.group.Applied() {
 		oneIn = 40
+	} else if w.group.Filling() {
+		oneIn = 400
 	}
-	if p := w.node.process; !c.healed && c.oneIn(oneIn) {
+	if p := w.node.process; !c.healed && !c.leavesSeatsAlone && c.oneIn(oneIn) {
 		p.loop.Post(func() { p.Raft.Wake(w.group.group) })
 	}
 }

@@ -69,9 +69,14 @@ func boardAfterOf(seed uint64) time.Duration {
 }
 
 // Shelves plays one of the other storms over queues that are on shelves when it begins. Each holds a message, and half get another now and then.
-func Shelves(seed uint64, w io.Writer) Result {
+func Shelves(seed uint64, w io.Writer) Result { return stormOverShelves(seed, w, true) }
+
+// ShelvesWithFiles is Shelves with messages that mostly go to cold files, so that a shelf must be filled when it moves.
+func ShelvesWithFiles(seed uint64, w io.Writer) Result { return stormOverShelves(seed, w, false) }
+
+func stormOverShelves(seed uint64, w io.Writer, spillsAsUsual bool) Result {
 	c := newCluster(seed, w)
-	c.grouping = grouping{placementGroups: pick(c, 1, 2, 3), spillsAsUsual: true, boardAfter: boardAfterOf(seed), placements: map[revision]*meta.Queue{}}
+	c.grouping = grouping{placementGroups: pick(c, 1, 2, 3), spillsAsUsual: spillsAsUsual, boardAfter: boardAfterOf(seed), placements: map[revision]*meta.Queue{}}
 	if seed%3 == 2 {
 		c.drawLastCell = func() ident.Cell { return ident.Cell(c.rand.IntN(cellsMax)) }
 	}

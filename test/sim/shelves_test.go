@@ -29,3 +29,11 @@ func TestSleepers(t *testing.T) {
 	}
 	runChosenSeeds(t, Sleepers)
 }
+
+func TestShelvesWithFiles(t *testing.T) {
+	if *oneSeed < 0 && *seedRange == flag.Lookup("seeds").DefValue {
+		runSeeds(t, ShelvesWithFiles, []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
+		return
+	}
+	runChosenSeeds(t, ShelvesWithFiles)
+}

@@ -161,6 +161,9 @@ func (a *absorber) putRow(id ident.Group, q *meta.Queue, old flat.Item[row], sea
 	switch {
 	case n.leads && a.report.IsOfShelf():
 		next.Value.term, next.Value.form, next.Bytes = a.report.Term+seat.Term, atRest, seat.Figures
+		if a.report.BytesLeft > 0 {
+			next.Value.form = inTransit
+		}
 	case n.leads:
 		f := old.Value.form.read(old.Bytes)
 		f.takeFromLeader(a.report, a.tr.loop.Now())

@@ -18,6 +18,8 @@ const (
 	newborn
 	// atRest is what meta.AppendFigures gave, as it came in the report of a shelf.
 	atRest
+	// inTransit is the same, from a shelf whose new member still lacks bodies.
+	inTransit
 	// inUse has the demand and the meters before that.
 	inUse
 )
@@ -40,9 +42,11 @@ func (form figuresForm) read(b []byte) (f figures) {
 	switch form {
 	case newborn:
 		f.counted = true
-	case atRest:
+	case atRest, inTransit:
 		f.counted = true
-		f.bytes, f.stats = meta.ReadFigures(b)
+		if f.bytes, f.stats = meta.ReadFigures(b); form == inTransit {
+			f.bytesLeft = f.bytes
+		}
 		f.sample(time.Nanosecond) // So the first report after a wake has a rate.
 	case inUse:
 		r := wire.NewReader(b)

@@ -80,7 +80,9 @@ func (r *Report) OfSeat(seat ListedSeat) Report {
 		Group: seat.Group, Replica: r.Replica, Revision: seat.Revision, Leading: r.Leading, Leaderless: r.Leaderless, Term: r.Term + seat.Term, Config: r.Config,
 		Settled: r.Settled, Behind: r.Behind, Moving: r.Moving, Reason: r.Reason, ReasonNode: r.ReasonNode, Awaited: r.Awaited,
 	}
-	own.Bytes, own.Stats = ReadFigures(seat.Figures)
+	if own.Bytes, own.Stats = ReadFigures(seat.Figures); r.BytesLeft > 0 {
+		own.BytesLeft = own.Bytes
+	}
 	return own
 }
 

@@ -88,7 +88,7 @@ func (sh *shelver) continuePass() {
 				break
 			}
 			if formed := sh.form(kind, candidates); formed.shelf != nil {
-				work, hasMore = work+formed.work(), hasMore || len(candidates) == boardBurst
+				work, hasMore = work+formed.work(), hasMore || formed.leftSome || len(candidates) == boardBurst
 			}
 		}
 		if !hasMore {
@@ -180,8 +180,9 @@ func (sh *shelver) kinds(placement ident.Group, candidates []candidate) (kinds [
 
 // formed is a new shelf, and how many queues boarded it from no other.
 type formed struct {
-	shelf   *multiraft.Shelf
-	boarded int
+	shelf    *multiraft.Shelf
+	boarded  int
+	leftSome bool // of the candidates, for lack of room
 }
 
 // work is in boardings. A shelf itself costs a few, and a seat that only changes shelves far less than one.
@@ -191,12 +192,17 @@ func (f formed) work() int { return 8 + f.boarded + f.shelf.Len()/8 }
 func (sh *shelver) form(k kind, candidates []candidate) (f formed) {
 	s := sh.steward
 	var copies []*multiraft.Replica
+	var load multiraft.Load
 	for _, c := range candidates {
 		if s.host.Replica(c.id) == c.copy && k.is(tagOf(c.record), c.copy) {
-			copies = append(copies, c.copy)
+			next := load.Plus(multiraft.LoadOf(c.copy))
+			if f.leftSome = !next.Fits(); f.leftSome {
+				break
+			}
+			copies, load = append(copies, c.copy), next
 		}
 	}
-	merging := sh.merging(k, len(copies))
+	merging := sh.merging(k, load)
 	isRenewal := len(merging) == 1 && merging[0].IsWorn()
 	if len(copies)+len(merging) < 2 && !isRenewal {
 		return f
@@ -215,8 +221,8 @@ func (sh *shelver) form(k kind, candidates []candidate) (f formed) {
 	return f
 }
 
-// merging returns the shelves that a new one should take in, if so many queues are to board it.
-func (sh *shelver) merging(k kind, boarding int) (merging []*multiraft.Shelf) {
+// merging returns the shelves that a new one should take in, if it is to have some load besides.
+func (sh *shelver) merging(k kind, load multiraft.Load) (merging []*multiraft.Shelf) {
 	s := sh.steward
 	for _, shelf := range s.shelves.Of(k.tag.Placement) {
 		if w := s.groups[shelf.GroupID()]; w != nil && w.hasCheckedSeats && !w.admitted && k.is(shelf.Tag(), shelf.Replica()) && shelf.MayMerge() {
@@ -224,13 +230,13 @@ func (sh *shelver) merging(k kind, boarding int) (merging []*multiraft.Shelf) {
 		}
 	}
 	slices.SortStableFunc(merging, func(a, b *multiraft.Shelf) int { return cmp.Compare(a.Len(), b.Len()) })
-	seats, bodyBytes := boarding, int64(0)
 	return slices.DeleteFunc(merging, func(shelf *multiraft.Shelf) bool {
-		isSmall := seats == 0 || shelf.Len() <= max(mergeSeats, mergeFactor*seats) || shelf.IsWorn()
-		if !isSmall || !multiraft.FitsOnAShelf(seats+shelf.Len(), 2*(bodyBytes+shelf.BodyBytes())) {
+		isSmall := load.Seats == 0 || shelf.Len() <= max(mergeSeats, mergeFactor*load.Seats) || shelf.IsWorn()
+		next := load.Plus(shelf.Load())
+		if !isSmall || !next.Fits() {
 			return true
 		}
-		seats, bodyBytes = seats+shelf.Len(), bodyBytes+shelf.BodyBytes()
+		load = next
 		return false
 	})
 }

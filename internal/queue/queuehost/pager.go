@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
@@ -26,6 +27,9 @@ const (
 	// what a queue keeps of a backlog is about what the copy costs anyway. The rule does not ask
 	// how much memory is free, because the leader does not know that of its followers.
 	spillMessages = 128
+	// A tail that has not grown for restPatience times SpillAfter is spilled at one part in restingShare of the usual size. A move
+	// then takes it from file to file, off the loops, and the log need not copy it forward or read it at a start. See journal/small-backlogs.md.
+	restingShare, restPatience = 4, 2
 	// One Spill takes only about this share of the queue. A page is in the log and in a file at
 	// once for a moment, which must fit on a disk that is nearly full. And a page is loaded
 	// whole, which must not bring most of a shallow backlog back into memory.
@@ -99,7 +103,7 @@ func (l *leader) mayNeedPaging() bool {
 	q, spillBytes := l.state(), l.host.options.SpillBytes
 	for _, line := range q.Store().LinesToPage(spillMessages, spillBytes) {
 		tail := int64(line.End - line.TailFrom)
-		if line.Middle.Len() > 0 || tail >= spillMessages || max(line.TailBytes, tail) >= spillBytes {
+		if line.Middle.Len() > 0 || tail >= spillMessages || max(line.TailBytes, tail) >= spillBytes/restingShare {
 			return true
 		}
 	}
@@ -166,14 +170,17 @@ func (pg *paging) spillIfDue(id queue.LineID, line *queue.LineStats) {
 	bytes := count * messageBytes
 	isFew := bytes < o.SpillBytes && count < spillMessages
 	wastesRoom := bytes < min(int64(line.Middle.Len())/paddedShare, paddedBytes) && count < paddedMessages
-	if isFew || wastesRoom {
+	maySpillAtRest := bytes >= o.SpillBytes/restingShare && o.Version() >= version.Sixth
+	if isFew && !maySpillAtRest || wastesRoom {
 		return
 	}
-	if p.mark <= from { // All that was there at the last look has gone in time.
+	if p.mark <= from || isFew && p.mark < line.End { // All that was there at the last look has gone in time, or the tail is not at rest.
 		p.mark, p.markedAt = line.End, l.now()
 	}
 	hurryAt, after := hurryWithout*o.SpillBytes, o.SpillAfter
 	switch s, _, _ := l.state().Settings(); {
+	case isFew:
+		after *= restPatience
 	case line.Middle.Len() > 0:
 		hurryAt = hurryWithBacklog * o.SpillBytes
 	case id == queue.DeadLine && s.Order.Delays:

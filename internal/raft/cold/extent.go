@@ -119,6 +119,20 @@ func (s Set) append(b []byte) []byte {
 	return b
 }
 
+// Encode is for a set of whole blocks. An empty one takes no bytes.
+func (s Set) Encode() []byte {
+	if len(s) == 0 {
+		return nil
+	}
+	return s.append(nil)
+}
+
+// DecodeSet reverses Encode.
+func DecodeSet(b []byte) Set { return readSet(wire.NewReader(b)) }
+
+// DiskBytes is the size on disk of a set of whole blocks.
+func (s Set) DiskBytes() int64 { return diskBytes(s.Len()) }
+
 func readSet(r *wire.Reader) Set {
 	var extents []Extent
 	var previous uint64

@@ -10,8 +10,11 @@ import (
 	"github.com/drover-mq/drover/internal/base/sched"
 )
 
-// reviewPeriod is how often the tasks are ranked again, and given room.
-const reviewPeriod = 250 * time.Millisecond
+// The tasks are ranked again, and given room, after reviewPeriod. If they are so many that this would keep the loop busy, each adds reviewPerTask.
+const (
+	reviewPeriod  = 250 * time.Millisecond
+	reviewPerTask = 100 * time.Microsecond
+)
 
 // ranking is a node's tasks in the order in which they may fetch. A drain brings and ends thousands in a second,
 // so each takes and leaves its place by itself, and only the periodic review visits them all.
@@ -29,14 +32,16 @@ type ranking struct {
 type standing struct {
 	class     sched.Class
 	bytesLeft int64
-	hasRoom   bool
-	isRanked  bool
-	work      sched.Cost
+	// awaitedBytes is what must come before the copy is whole. For a seat, that is all that its shelf lacks.
+	awaitedBytes int64
+	hasRoom      bool
+	isRanked     bool
+	work         sched.Cost
 }
 
 // compareTasks puts the smallest first among equally urgent ones, since a copy is of no use until it is whole.
 func compareTasks(a, b *task) int {
-	return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.bytesLeft, b.bytesLeft))
+	return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.awaitedBytes, b.awaitedBytes))
 }
 
 func (k *ranking) count(t *task) {
@@ -114,7 +119,7 @@ func (s *Service) review() {
 	}
 	s.gauge.review(len(s.ranked) > 0 && len(s.asked)+s.writing > 0, s.loop.Now())
 	if len(s.ranked) > 0 {
-		s.reviewIn(reviewPeriod)
+		s.reviewIn(max(reviewPeriod, reviewPerTask*time.Duration(len(s.ranked))))
 	}
 	s.lane.Wake()
 }
@@ -124,6 +129,6 @@ func (s *Service) review() {
 func (s *Service) hasRoom(t *task, bytes int64) bool {
 	room := s.log.Room()
 	mayUseReserve := t.replica.Votes() && bytes <= room.FreeBytes-s.log.LowMarkBytes()/2
-	onlyDamaged := !t.replica.Filling() && t.replica.Cold().MissingBytes() == 0
+	onlyDamaged := !t.replica.Filling() && t.space.MissingBytes() == 0
 	return onlyDamaged || room.Allows(bytes) || mayUseReserve
 }

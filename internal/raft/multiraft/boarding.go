@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/trust"
 	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/multiraft/rawnode"
 	"github.com/drover-mq/drover/internal/raft/multiraft/seat"
@@ -40,7 +42,7 @@ func isAtRest(r *Replica) bool {
 	if r.dirty || owesAnswers || r.loader.loads != nil || r.history.settingAside || r.id == ident.MetaGroup || r.Status() != rejoin.Active {
 		return false
 	}
-	isWhole := r.fill == nil && !r.stream.HasHoles() && r.cold.Bytes()+r.cold.MissingBytes() == 0 && !r.cold.KeepsReplaced()
+	isWhole := r.fill == nil && !r.stream.HasHoles() && hasSettledFiles(r)
 	isApplied := r.applied == r.LastIndex() && r.appliedTerm == r.hard.Term && r.lineage.expected.applied.Index <= r.applied
 	return isWhole && isApplied && member.Era(r.hard.Term) == 0 && !r.node.Caretaking()
 }
@@ -63,7 +65,8 @@ func IdleFor(r *Replica) time.Duration { return r.host.loop.Now() - r.appliedAt 
 // MayBoard reports whether a copy leads a small group that could be put on a shelf now.
 func MayBoard(r *Replica) bool {
 	m, isBoarder := r.machine.(Boarder)
-	return isBoarder && r.checkpoints.liveBytes <= seatBodyBytesMax && leadsAtRest(r) && m.MayBoard()
+	isSmall := r.checkpoints.liveBytes-r.cold.Bytes() <= seatBodyBytesMax && r.cold.Bytes() <= seatBlockBytesMax
+	return isBoarder && isSmall && leadsAtRest(r) && m.MayBoard()
 }
 
 // MayMerge reports whether the seats could pass to a new shelf now. A member that is away, and has this shelf, would have to
@@ -77,8 +80,32 @@ func (s *Shelf) MayMerge() bool {
 // IsWorn reports whether the shelf would be much smaller, or quicker to wake from, if it were formed anew.
 func (s *Shelf) IsWorn() bool { return 2*s.Len() < s.table.Len() || len(s.history) > historyMax }
 
-// BodyBytes is roughly the size of the bodies that the seats refer to.
-func (s *Shelf) BodyBytes() int64 { return s.bodyBytes }
+// Load is what some seats ask of a shelf.
+type Load struct {
+	Seats int
+	// BodyBytes are in the log, and BlockBytes in cold files.
+	BodyBytes, BlockBytes int64
+}
+
+// Plus returns the sum of two.
+func (l Load) Plus(o Load) Load {
+	return Load{l.Seats + o.Seats, l.BodyBytes + o.BodyBytes, l.BlockBytes + o.BlockBytes}
+}
+
+// Fits reports whether one shelf can take it.
+func (l Load) Fits() bool {
+	return l.Seats <= seat.Max && l.BodyBytes <= shelfBodyBytesMax && l.BlockBytes <= shelfBlockBytesMax
+}
+
+// Load is that of the seats that are taken.
+func (s *Shelf) Load() Load { return Load{s.Len(), s.bodyBytes, s.blockBytes} }
+
+// LoadOf is roughly that of a copy's seat.
+func LoadOf(r *Replica) Load {
+	const headersOneIn = 8
+	bodyBytes := max(r.checkpoints.liveBytes-r.cold.Bytes(), 0)
+	return Load{1, bodyBytes + bodyBytes/headersOneIn, r.cold.Bytes()}
+}
 
 // Form makes a shelf of the seats of some shelves that MayMerge, and of some copies that MayBoard. All are
 // Alike. It passes over those that do not fit, and returns nil if that leaves nothing worth doing.
@@ -118,18 +145,9 @@ func Alike(a, b *Replica) bool {
 
 // forming gathers the seats of a new shelf.
 type forming struct {
-	pilot     *Replica // any of those that it stands for
-	seats     []seat.Seat
-	bodyBytes int64
-}
-
-func (f *forming) fits(seats int, bodyBytes int64) bool {
-	return FitsOnAShelf(len(f.seats)+seats, f.bodyBytes+bodyBytes)
-}
-
-// FitsOnAShelf reports whether one can take so many seats, with so many bytes of bodies.
-func FitsOnAShelf(seats int, bodyBytes int64) bool {
-	return seats <= seat.Max && bodyBytes <= shelfBodyBytesMax
+	pilot *Replica // any of those that it stands for
+	seats []seat.Seat
+	load  Load
 }
 
 func (f *forming) mustBeAlike(r *Replica) {
@@ -139,7 +157,7 @@ func (f *forming) mustBeAlike(r *Replica) {
 }
 
 func (f *forming) addShelf(s *Shelf) {
-	if f.mustBeAlike(s.replica); !f.fits(s.Len(), s.bodyBytes) {
+	if f.mustBeAlike(s.replica); !f.load.Plus(s.Load()).Fits() {
 		return
 	}
 	for i := range s.Aboard() {
@@ -147,30 +165,30 @@ func (f *forming) addShelf(s *Shelf) {
 		now.Note = s.keeper.SeatNote(i)
 		f.seats = append(f.seats, now)
 	}
-	f.pilot, f.bodyBytes = s.replica, f.bodyBytes+s.bodyBytes
+	f.pilot, f.load = s.replica, f.load.Plus(s.Load())
 }
 
 func (f *forming) addCopy(r *Replica, figures func(*Replica) []byte) {
 	f.mustBeAlike(r)
 	roughBytes, encode := r.machine.Snapshot()
-	if roughBytes > 4*seatStateBytesMax || !f.fits(1, r.checkpoints.liveBytes) {
+	if roughBytes > 4*seatStateBytesMax {
 		return
 	}
 	state, live, blocks := encode()
-	if len(state) > seatStateBytesMax || len(blocks) > 0 {
+	if len(state) > seatStateBytesMax || !r.cold.Holds(blocks) {
 		return
 	}
 	st := seat.Seat{
 		Group: r.id, Index: r.applied, Term: r.appliedTerm, Hash: r.lineage.hash, RespilledAt: r.checkpoints.respilledAt, Figures: figures(r), State: state,
-		VHost: r.label.VHost, Declaration: r.label.Declaration, Name: []byte(r.label.Name),
+		VHost: r.label.VHost, Declaration: r.label.Declaration, Name: []byte(r.label.Name), Blocks: blocks.Encode(), BlockBytes: blocks.DiskBytes(),
 	}
 	if len(live) > 0 {
 		live = slices.Compact(live)
 		st.Bodies, st.BodyBytes = wire.Ascending(nil, live), r.stream.BytesOf(live)
 	}
-	if st.BodyBytes <= seatBodyBytesMax && f.fits(1, st.BodyBytes) {
+	if load := f.load.Plus(Load{1, st.BodyBytes, st.BlockBytes}); st.BodyBytes <= offeredBytesMax && load.Fits() {
 		st.Note = r.machine.(Boarder).SeatNote()
-		f.pilot, f.seats, f.bodyBytes = r, append(f.seats, st), f.bodyBytes+st.BodyBytes
+		f.pilot, f.seats, f.load = r, append(f.seats, st), load
 	}
 }
 
@@ -253,10 +271,10 @@ func (ss *Shelves) matches(o *offered, st *seat.Seat) bool {
 	}
 	if old == nil {
 		_, isBoarder := r.machine.(Boarder)
-		return isBoarder && r.lineage.hash == st.Hash
+		return isBoarder && r.lineage.hash == st.Hash && r.cold.Holds(cold.DecodeSet(st.Blocks))
 	}
 	now, _ := old.current(i)
-	return now.Hash == st.Hash
+	return now.Hash == st.Hash && bytes.Equal(now.Blocks, st.Blocks)
 }
 
 // create makes a shelf from an offer. Its seats are all new copies, or else all take the place of copies that the node has.
@@ -274,6 +292,9 @@ func (ss *Shelves) create(o *offered, seats seat.Set, areNew bool) *Shelf {
 			h.evidence.disk.Created(o.group, self.AddedIn)
 		}
 		r := newReplica(h, h.log.Create(o.group, o.to))
+		if filed := o.state.(shelfState).table.Filed(); areNew && seats.Minus(filed) != seats {
+			r.fill = &filling{}
+		}
 		r.install(o.decoded, hard, false)
 		h.add(r)
 		s = r.shelf
@@ -326,17 +347,19 @@ func (s *Shelf) takeOver(seats seat.Set) (olds []*Shelf) {
 func (s *Shelf) storeBodies(received map[int][][]byte) {
 	h := s.replica.host
 	for i := range s.withBodies(s.aboard).All() {
-		id := s.table.Group(i)
-		stream := h.log.Stream(id)
-		if stream != nil && h.groups[id] == nil {
-			continue // It was a seat already.
+		if id := s.table.Group(i); h.log.Stream(id) == nil || h.groups[id] != nil { // Otherwise it was a seat already.
+			s.storeSeat(i, received[i])
 		}
-		snapshot := s.snapshotOf(i).Snapshot
-		if stream == nil {
-			stream, snapshot.Bodies = h.log.Create(id, s.replica.replica), received[i]
-		}
-		stream.Install(snapshot, raftpb.HardState{Term: s.SeatTerm(i), Vote: s.replica.stream.HardState().Vote, Commit: snapshot.Index})
 	}
+}
+
+func (s *Shelf) storeSeat(i int, bodies [][]byte) {
+	log, snapshot := s.replica.host.log, s.snapshotOf(i).Snapshot
+	stream := log.Stream(s.table.Group(i))
+	if stream == nil {
+		stream, snapshot.Bodies = log.Create(s.table.Group(i), s.replica.replica), bodies
+	}
+	stream.Install(snapshot, raftpb.HardState{Term: s.SeatTerm(i), Vote: s.replica.stream.HardState().Vote, Commit: snapshot.Index})
 }
 
 // replace drops all of a copy that its seat now stands for.
@@ -347,7 +370,9 @@ func (s *Shelf) replace(r *Replica, i int) {
 	if !bodied.Has(i) {
 		r.stream.Forget()
 	}
-	r.cold.Erase()
+	if s.SeatCold(i) == nil {
+		r.cold.Erase()
+	}
 	h.remove(r)
 	r.members.set(member.Config{}, member.Config{})
 	h.stats.Boardings++
@@ -371,6 +396,11 @@ func (s *Shelf) sendOffer(f *remote, o *offer, snapshot wal.Snapshot) {
 // are late or damaged goes without. It then cannot board a node that lacks them, and wakes.
 func (s *Shelf) loadBodies(done func(encoded []byte)) {
 	h, seats := s.replica.host, s.withBodies(s.aboard)
+	for i := range seats.All() {
+		if len(s.table.Seat(i).Bodies) == 0 {
+			seats = seats.Minus(seat.Only(i))
+		}
+	}
 	if seats.IsEmpty() {
 		done(nil)
 		return

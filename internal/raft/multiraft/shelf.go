@@ -35,8 +35,11 @@ type Shelf struct {
 	slot   uint32 // in Shelves.slots
 
 	// aboard are the seats that are taken on this node. Invariant: it never gains one.
-	aboard    seat.Set
-	bodyBytes int64 // of those
+	aboard                seat.Set
+	bodyBytes, blockBytes int64 // of those
+	// unfilled are those of them that lack cold blocks: see seatfiles.go.
+	unfilled      seat.Set
+	unfilledBytes int64
 
 	isDissolving bool
 }
@@ -212,25 +215,30 @@ func (st shelfState) current(i int) (now seat.Seat, terms wal.Terms) {
 
 // snapshotOf returns the copy that a seat stands for, as of the last entry that the shelf has applied. Its state is not yet decoded.
 func (s *Shelf) snapshotOf(i int) decoded {
-	return s.snapshotWith(i, s.replica.members.prior, s.replica.members.config)
+	r := s.replica
+	return s.snapshotWith(i, image{prior: r.members.prior, config: r.members.config, filling: r.fill != nil, manifest: s.manifestOf(i)})
 }
 
-func (st shelfState) snapshotWith(i int, prior, config member.Config) decoded {
+// snapshotWith completes an image that has what the table and the history do not say.
+func (st shelfState) snapshotWith(i int, im image) decoded {
 	now, terms := st.current(i)
-	im := image{label: labelOf(now), prior: prior, config: config, lineage: lineage{hash: now.Hash}, respilledAt: now.RespilledAt, state: now.State}
+	im.label, im.lineage, im.respilledAt, im.state = labelOf(now), lineage{hash: now.Hash}, now.RespilledAt, now.State
 	return decoded{Snapshot: wal.Snapshot{Checkpoint: wal.Checkpoint{Index: now.Index, Term: now.Term, State: im.encode(), Live: now.Live()}, Terms: terms}, image: im}
 }
 
 // take gives a new shelf its seats. The caller stores them.
 func (s *Shelf) take(seats seat.Set) {
 	s.aboard = seats
-	s.bodyBytes = s.bodyBytesOf(seats)
+	s.bodyBytes, s.blockBytes = s.bodyBytesOf(seats), s.blockBytesOf(seats)
 	s.replica.host.shelves.add(s)
+	s.openFiles()
 }
 
 // vacate takes some seats off the shelf. The caller has seen to their copies, within the same batch of the log.
 func (s *Shelf) vacate(seats seat.Set) {
 	s.aboard, s.bodyBytes = s.aboard.Minus(seats), s.bodyBytes-s.bodyBytesOf(seats)
+	s.blockBytes -= s.blockBytesOf(seats)
+	s.awaitNoMore(seats)
 	s.replica.host.shelves.forgetSeats(s, seats)
 	s.store()
 }
@@ -268,6 +276,7 @@ func (s *Shelf) eraseSeats(seats seat.Set) {
 		}
 		s.vacate(seats)
 	})
+	s.eraseFiles(seats)
 	for i := range seats.All() {
 		h.opts.OnSeat(s.replica.id, s.table.Group(i))
 	}
@@ -309,7 +318,8 @@ func StoredSeats(stream *wal.Stream) ([]StoredSeat, error) {
 	for i := range storedSet(stream, state.table).All() {
 		st := state.table.Seat(i)
 		commit := offset{Index: st.Index}.index(shelf.Commit)
-		seats = append(seats, StoredSeat{Stored{st.Group, shelf.Replica, labelOf(st), shelf.Config, commit}, state.snapshotWith(i, im.prior, im.config).Checkpoint, st.Figures, len(st.Bodies) > 0})
+		own := state.snapshotWith(i, image{prior: im.prior, config: im.config, filling: im.filling, manifest: manifestAtStart(st, im.filling)})
+		seats = append(seats, StoredSeat{Stored{st.Group, shelf.Replica, labelOf(st), shelf.Config, commit}, own.Checkpoint, st.Figures, len(st.Bodies)+len(st.Blocks) > 0})
 	}
 	return seats, nil
 }

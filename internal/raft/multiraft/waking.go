@@ -174,7 +174,7 @@ func (c *woken) start(s *Shelf, log recentLog) {
 	if len(shelf.writer.unsynced) > 0 {
 		r.writer.afterSync(nil, true) // Raft takes its term, its vote and its log for durable, so its answers must wait until they are.
 	}
-	if r.stream.HasHoles() {
+	if r.stream.HasHoles() || len(r.cold.Holes()) > 0 {
 		r.holed()
 	}
 	r.machine.(Boarder).Wake(shelf.id, s.SeatNote(c.seat))
@@ -214,7 +214,7 @@ func (c *woken) resumeLeading(shelf *Replica) {
 	rest, isAtRest := rawnode.Rest{HardState: r.hard, SoftState: r.soft, Electorate: r.Config()}, true
 	for _, f := range r.members.remotes {
 		of := shelf.members.remote(f.Replica)
-		f.progress = progress{answered: of.answered, advanced: of.advanced, target: r.applied, targetSet: r.lead.now(), pace: of.pace, lost: of.lost}
+		f.progress = progress{answered: of.answered, advanced: of.advanced, target: r.applied, targetSet: r.lead.now(), pace: of.pace, lost: of.lost, backlog: of.backlog}
 		if of.match > 0 {
 			f.match, f.told = c.offset.index(min(of.match, shelf.applied)), c.offset.index(min(of.told, of.match, shelf.applied))
 		}

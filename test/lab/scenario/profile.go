@@ -12,14 +12,14 @@ import (
 )
 
 // profile saves CPU and heap profiles, in the background, of the metadata leader,
-// the leader of the busiest queue, and the first and last nodes.
+// the leader of the busiest queue, and the first and last nodes, both of the original ones and of all.
 func (r *run) profile(ctx context.Context, phase string, length time.Duration) {
 	dir := r.options.ProfileDir
 	if dir == "" {
 		return
 	}
 	nodes := r.Nodes()
-	roles := map[string]string{nodes[0].Name: "", nodes[len(nodes)-1].Name: ""}
+	roles := map[string]string{nodes[0].Name: "", nodes[r.Config.Nodes-1].Name: "", nodes[len(nodes)-1].Name: ""}
 	roles[r.placement(r.scenario.Load.QueueName(0)).Leader] = "-busiest"
 	roles[r.before.MetadataLeader] += "-meta"
 	for _, n := range r.Where((*cluster.Node).Awake) {

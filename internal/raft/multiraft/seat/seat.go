@@ -121,6 +121,9 @@ type Seat struct {
 	// BodyBytes is roughly their size.
 	Bodies    []byte
 	BodyBytes int64
+	// Blocks are the cold ones that it refers to, as cold.Set encodes them, and BlockBytes is their size.
+	Blocks     []byte
+	BlockBytes int64
 }
 
 // Live returns the list that Bodies encodes.
@@ -136,12 +139,12 @@ type profile struct{ vhost, declaration string }
 
 // Table has the seats of one shelf, in the order of their groups.
 type Table struct {
-	Tag      Tag
-	encoded  []byte
-	groups   []uint64
-	offsets  []uint32 // in encoded
-	profiles []profile
-	bodied   Set
+	Tag           Tag
+	encoded       []byte
+	groups        []uint64
+	offsets       []uint32 // in encoded
+	profiles      []profile
+	bodied, filed Set
 }
 
 // Encode returns the table of some seats, which are in order and no more than Max.
@@ -158,6 +161,9 @@ func Encode(tag Tag, seats []Seat) []byte {
 		groups[i] = uint64(s.Group)
 		rows = wire.Bytes(wire.Uint(wire.Uint(rows, s.Index), s.Term), s.Figures)
 		rows = wire.Int(wire.Bytes(wire.Uint(wire.Uint(rows, s.Hash), s.RespilledAt), s.Bodies), s.BodyBytes)
+		if rows = wire.Bytes(rows, s.Blocks); len(s.Blocks) > 0 {
+			rows = wire.Int(rows, s.BlockBytes)
+		}
 		rows = wire.Bytes(wire.Bytes(wire.Bytes(wire.Count(rows, at), s.Name), s.Note), s.State)
 	}
 	b := wire.Ascending(wire.Uint(wire.Uint(nil, tag.Placement), tag.GenerationOffset), groups)
@@ -184,8 +190,11 @@ func Decode(encoded []byte) (*Table, error) {
 	for i := range t.groups {
 		t.offsets[i] = uint32(len(t.encoded) - in.Len())
 		var s Seat
-		if t.read(in, &s); len(s.Bodies) > 0 {
+		if t.read(in, &s); len(s.Bodies)+len(s.Blocks) > 0 {
 			t.bodied.Add(i)
+		}
+		if len(s.Blocks) > 0 {
+			t.filed.Add(i)
 		}
 	}
 	return t, in.Err()
@@ -197,6 +206,9 @@ const counterMax = 1 << 61
 func (t *Table) read(in *wire.Reader, s *Seat) {
 	s.Index, s.Term, s.Figures = in.Uint(), in.Uint(), in.Bytes()
 	s.Hash, s.RespilledAt, s.Bodies, s.BodyBytes = uint32(in.Uint()), in.Uint(), in.Bytes(), in.Int()
+	if s.Blocks = in.Bytes(); len(s.Blocks) > 0 {
+		s.BlockBytes = in.Int()
+	}
 	at := in.Uint()
 	if at >= uint64(len(t.profiles)) || min(s.Index, s.Term) == 0 || max(s.Index, s.Term) >= counterMax {
 		in.Fail()
@@ -220,8 +232,11 @@ func (t *Table) All() (all Set) {
 	return all
 }
 
-// Bodied returns the seats that refer to bodies.
+// Bodied returns the seats that refer to bodies, in the log or in cold blocks.
 func (t *Table) Bodied() Set { return t.bodied }
+
+// Filed returns those that refer to cold blocks.
+func (t *Table) Filed() Set { return t.filed }
 
 // Group returns a seat's.
 func (t *Table) Group(i int) ident.Group { return ident.Group(t.groups[i]) }

@@ -13,10 +13,11 @@ func someSeats(count int) (seats []Seat) {
 	for i := range count {
 		s := Seat{
 			Group: ident.Group(7 + 3*i), Index: 9, Term: 2, Hash: uint32(i), Figures: []byte{1}, Note: []byte{2}, State: []byte{3},
-			VHost: []string{"/", "other"}[i%2], Declaration: "durable", Name: []byte("q"), Bodies: []byte{},
+			VHost: []string{"/", "other"}[i%2], Declaration: "durable", Name: []byte("q"), Bodies: []byte{}, Blocks: []byte{},
 		}
 		if i%5 == 0 {
 			s.Bodies, s.BodyBytes = wire.Ascending(nil, []uint64{3, 8}), 100
+			s.Blocks, s.BlockBytes = []byte{1, 0, 2}, 8192
 		}
 		seats = append(seats, s)
 	}

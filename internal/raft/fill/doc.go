@@ -12,6 +12,8 @@
 // and nobody keeps anything for its sake. Blocks are fetched newest first while consumers remove
 // the oldest, so the two meet, however fast the queue flows.
 //
+// Blocks travel with their checksums, in pooled buffers and on connections of their own. The loops only grant and account for them.
+//
 // Each replica with holes has a task, which works in rounds. A round offers every hole to every
 // member, until one supplies it. If several have only a damaged copy, the task tries to put a
 // sound one together from those (disk.Mend).

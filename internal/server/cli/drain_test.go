@@ -165,6 +165,20 @@ func TestTimeRemaining(t *testing.T) {
 	}
 }
 
+// The first status comes before the plan, and has nothing to copy.
+func TestTheRateOfADrainCountsFromItsPlan(t *testing.T) {
+	began := time.Now()
+	p := newProgress([]string{"n1"}, began)
+	for second, bytes := range []int64{0, 300 << 20, 200 << 20} {
+		p.observe(&admin.Status{Status: meta.Status{
+			Nodes: []meta.NodeStatus{{Name: "n1", State: "draining", Leaving: 3}}, Moves: meta.MoveStatus{BytesLeft: bytes},
+		}}, began.Add(time.Duration(second)*time.Second))
+	}
+	if got := p.summary(); !strings.HasSuffix(got, "100 MiB/s, about 2s to go") {
+		t.Error(got)
+	}
+}
+
 func TestWrapKeepsRowsWithinTheTerminal(t *testing.T) {
 	for _, row := range wrap([]string{strings.Repeat("word ", 30), strings.Repeat("x", 100)}, 30) {
 		if len(row) > 30 {

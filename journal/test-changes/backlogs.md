@@ -8,4 +8,5 @@ No limit, timing or seed of a fault test has changed, and none was deleted. Thes
 | `test/sim/sim.go` | In about half of the storms, any backlog makes a transfer | The default of 256 MiB is never reached there, so no storm would have moved a leader for one. |
 | `test/sim/seats.go` | A seat is woken by chance more often while its shelf is filling. A scene may turn such wakes off | The first aims at the new state. Only the new scenes of small backlogs use the second, and they wake queues by publishing. |
 | `test/sim/seats.go` | A seat lacks bodies if it lacks cold blocks | So the audit of bodies covers those seats. |
+| `TestOnlyMessagesThatWaitAreSpilled` | Its stragglers are 30 messages of 1 KiB, and not 100 | It states the rule for spills, which [has changed](../small-backlogs.md). A new test has the 100. |
 | `transport/splice_test.go` | It reads a count where it read a flag | The field was replaced. |

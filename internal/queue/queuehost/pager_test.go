@@ -31,13 +31,28 @@ func TestOnlyMessagesThatWaitAreSpilled(t *testing.T) {
 		w.await("deliveries", time.Second, c.has(p.sent))
 	}
 	c.Cancel(nil)
-	p.send(w.nodes[3], 100, 1016)
+	p.send(w.nodes[3], 30, 1016)
 	if w.RunFor(10 * time.Second); len(w.leader.pages) > 0 {
 		t.Fatalf("bursts and a few stragglers took %d pages", len(w.leader.pages))
 	}
 	p.send(w.nodes[3], 100, 1016)
 	if w.RunFor(time.Second); w.line().TailBytes > 0 {
 		t.Errorf("a backlog is left in the log: %+v", w.line())
+	}
+}
+
+func TestASmallBacklogIsSpilledOnlyOnceItIsAtRest(t *testing.T) {
+	w, p := newWorld(t, 1, queue.Settings{}), new(publisher)
+	after := w.leader.machine.host.options.SpillAfter
+	for range 100 {
+		p.send(w.nodes[3], 1, 1016)
+		w.RunFor(after)
+	}
+	if len(w.leader.pages) > 0 {
+		t.Fatalf("a trickle took %d pages", len(w.leader.pages))
+	}
+	if w.RunFor(restPatience * after); w.line().TailBytes > 0 {
+		t.Errorf("a backlog at rest is left in the log: %+v", w.line())
 	}
 }
 

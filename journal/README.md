@@ -112,6 +112,8 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [shared-log](shared-log.md), [log-or-pebble](log-or-pebble.md) | one log for all groups, against Pebble; backlogs have since left it for [cold-files](cold-files.md) |
 | [sharing-a-disk](sharing-a-disk.md) | how bulk writes, reads and freeing can share a disk with the log: slices win, and direct I/O and reused files add nothing |
 | [one-rate-for-bytes](one-rate-for-bytes.md) | a drain's bytes are paced for the whole cluster, and not at all when it is idle |
+| [bytes-off-the-confirm-path](bytes-off-the-confirm-path.md) | blocks travel as they lie, from the leaver, and neither end of a transfer leads; the raw copy gets a fair twin |
+| [small-backlogs](small-backlogs.md) | seats keep their own cold files, and a queue at rest spills sooner |
 | [sync-spacing](sync-spacing.md) | syncing less often, to confirm sooner |
 | [crash-recovery](crash-recovery.md) | telling a tear from corruption; setting the whole disk aside is overturned by [repair-by-the-record](repair-by-the-record.md) |
 | [rejoining](rejoining.md) | evidence instead of a timer, and the outage that each design costs; its four levels of trust, its history of runs and its trust in a replaced disk are overturned by [the present rules](../docs/internals/rejoin.md) |

@@ -55,7 +55,7 @@ With both of those, a trace of the receiver showed two more limits.
 
 | fault in mid-move | before | now |
 |---|---|---|
-| The receiver restarts | The planner gave its copies to another node within a second, and what it had fetched was thrown away. I take this for the cause of the run of 76 s in which a plan grew by gigabytes, but did not repeat that run | A node that was fetching keeps its large copies for 15 s. One that never fetched, such as one that hung from the start, is given up at once |
+| The receiver restarts | The planner gave its copies to another node as soon as it was down, and what it had fetched was thrown away. I take this for the cause of the run of 76 s in which a plan grew by gigabytes, but did not repeat that run | A node that was fetching keeps its large copies for 15 s. One that never fetched, such as one that hung from the start, is given up at once |
 | The leaver's reads hang | On FUSE, the drain ended only once the leaver counted as down: after 23 s in one run | 12 s, in one run |
 | The leaver dies, or its disk is slow, rotten or failing; a staying node dies; every machine loses power; the link to the leaver is cut; the backlogs grow and are consumed | not tested | `TestABacklogMovesThroughFaults` |
 

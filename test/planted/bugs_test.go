@@ -136,10 +136,19 @@ var bugs = []bug{
 	{
 		name: "a copy without its cold blocks counts as whole",
 		file: "internal/raft/multiraft/filling.go",
-		old:  "whole := !r.stream.HasHoles() && r.cold.MissingBytes() == 0",
+		old:  "whole := !r.stream.HasHoles() && r.missingBlockBytes() == 0",
 		new:  "whole := !r.stream.HasHoles()",
 		caughtBy: []catcher{
 			{"internal/raft/fill", "TestACopyThatAdoptsACheckpointBeyondItsLogHelpsToCommitNothingUntilItIsWhole", `committed with a copy that lacks bodies`},
+		},
+	},
+	{
+		name: "a shelf counts as whole without its seats' cold blocks",
+		file: "internal/raft/multiraft/filling.go",
+		old:  "return r.shelf.unfilledBytes",
+		new:  "return 0",
+		caughtBy: []catcher{
+			{"test/sim", "TestASeatIsNoVoterUntilTheFilesOfItsShelfAreSynced", `counts without its bodies`},
 		},
 	},
 	{

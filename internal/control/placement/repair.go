@@ -90,7 +90,9 @@ func (c *cluster) unfit(q *queue) (unfit set) {
 		}
 	}
 	for _, m := range q.members.all() {
-		if n := &c.nodes[m]; n.Down && (leaving || !q.holders.has(m)) && !(n.Resuming && q.bulky()) {
+		n := &c.nodes[m]
+		isWaitedFor := n.Resuming && q.bulky() && q.copies > 1 // The node of an only copy may be stopping, and cannot wait.
+		if n.Down && (leaving || !q.holders.has(m)) && !isWaitedFor {
 			unfit.add(m)
 		}
 	}

@@ -10,3 +10,4 @@ No limit, timing or seed of a fault test has changed, and none was deleted. Thes
 | `test/sim/seats.go` | A seat lacks bodies if it lacks cold blocks | So the audit of bodies covers those seats. |
 | `TestOnlyMessagesThatWaitAreSpilled` | Its stragglers are 30 messages of 1 KiB, and not 100 | It states the rule for spills, which [has changed](../small-backlogs.md). A new test has the 100. |
 | `transport/splice_test.go` | It reads a count where it read a flag | The field was replaced. |
+| `core/replaced_test.go`, `open_replaced_test.go` | The first backlog is 24 messages, and not 40. The last is still the damaged one | The scenes need it to stay in the log of the absent copy, and 40 are now spilled at rest. |

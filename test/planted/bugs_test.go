@@ -136,7 +136,7 @@ var bugs = []bug{
 	{
 		name: "a copy without its cold blocks counts as whole",
 		file: "internal/raft/multiraft/filling.go",
-		old:  "whole := !r.stream.HasHoles() && r.missingBlockBytes() == 0",
+		old:  "whole := !r.stream.HasHoles() && missingBlockBytes(r) == 0",
 		new:  "whole := !r.stream.HasHoles()",
 		caughtBy: []catcher{
 			{"internal/raft/fill", "TestACopyThatAdoptsACheckpointBeyondItsLogHelpsToCommitNothingUntilItIsWhole", `committed with a copy that lacks bodies`},
@@ -148,7 +148,7 @@ var bugs = []bug{
 		old:  "return r.shelf.unfilledBytes",
 		new:  "return 0",
 		caughtBy: []catcher{
-			{"test/sim", "TestASeatIsNoVoterUntilTheFilesOfItsShelfAreSynced", `counts without its bodies`},
+			{"test/sim", "TestASeatIsNoVoterUntilTheFilesOfItsShelfAreSynced", `is promoted with a log that ends at`},
 		},
 	},
 	{

@@ -56,7 +56,7 @@ func (r *Replica) backlog() Backlog {
 	if r.fill != nil || r.LacksRoom() {
 		return Backlog{true, r.LacksRoom(), r.MissingBytes()}
 	}
-	if self, _ := r.Config().Find(r.replica); !self.Voter && (r.stream.HasHoles() || r.missingBlockBytes() > 0) {
+	if self, _ := r.Config().Find(r.replica); !self.Voter && (r.stream.HasHoles() || missingBlockBytes(r) > 0) {
 		return Backlog{Filling: true, Bytes: r.MissingBytes()}
 	}
 	return Backlog{}
@@ -67,14 +67,14 @@ func (r *Replica) Filling() bool { return r.fill != nil }
 
 // MissingBytes is roughly the room that the bodies which the copy lacks will take.
 func (r *Replica) MissingBytes() int64 {
-	blocks := r.missingBlockBytes()
+	blocks := missingBlockBytes(r)
 	if !r.stream.HasHoles() {
 		return blocks
 	}
 	return max(blocks+1, r.machine.LiveBytes()-r.Bytes())
 }
 
-func (r *Replica) missingBlockBytes() int64 {
+func missingBlockBytes(r *Replica) int64 {
 	if r.shelf != nil {
 		return r.shelf.unfilledBytes
 	}
@@ -162,7 +162,7 @@ func (r *Replica) reviewFilling() {
 	if r.fill == nil || r.fill.ending {
 		return
 	}
-	whole := !r.stream.HasHoles() && r.missingBlockBytes() == 0
+	whole := !r.stream.HasHoles() && missingBlockBytes(r) == 0
 	if whole {
 		r.fill.ending, r.checkpoints.checkpointSoon = true, true
 	}

@@ -11,13 +11,13 @@ import (
 // deliversWhatOnlyAnAbsentCopyHasSound damages a backlog's last message on two copies, after some later ones that the third has missed.
 func deliversWhatOnlyAnAbsentCopyHasSound(t *testing.T, later int) {
 	r := newRig(t, 1, 3)
-	bodies, away := padded("message", 40), r.nodes[2]
+	bodies, away := padded("message", tailInLog), r.nodes[2]
 	q := r.backlog(stored(bodies))
 	r.crash(away)
 	r.client(r.nodes[0], q).publish(stored(padded("later", later))...)
 	r.RunFor(2 * time.Minute)
 	for _, n := range r.nodes[:2] {
-		r.harm(n, memdisk.BadSectors, "."+nameOf(bodies[39]))
+		r.harm(n, memdisk.BadSectors, "."+nameOf(bodies[tailInLog-1]))
 	}
 	r.start(away)
 	c := r.client(r.nodes[0], q)

@@ -14,6 +14,9 @@ import (
 	"github.com/drover-mq/drover/internal/server/salvage"
 )
 
+// tailInLog is a number of padded messages that stay in the log however long they rest.
+const tailInLog = 24
+
 // stored returns messages as a gateway stores them, so that salvage can read them.
 func stored(bodies []string) (messages []string) {
 	for _, body := range bodies {
@@ -70,7 +73,7 @@ func TestTheOnlySoundCopyOfAMessageIsSetAsideBeforeItsBlockIsGivenUp(t *testing.
 		backlog, victim int
 		meanwhile       func(*rig, *meta.Queue)
 	}{
-		{"it shares its block with a message that the copy never had", 40, 39, func(r *rig, q *meta.Queue) {
+		{"it shares its block with a message that the copy never had", tailInLog, tailInLog - 1, func(r *rig, q *meta.Queue) {
 			r.client(r.nodes[0], q).publish(stored(padded("later", 300))...)
 		}},
 		{"it has gone from the first page to another", 600, 20, (*rig).rejectAsDeadLetters},
@@ -105,8 +108,8 @@ func TestTheOnlySoundCopyOfAMessageIsSetAsideBeforeItsBlockIsGivenUp(t *testing.
 
 func TestACopyWithNoRoomKeepsTheOnlySoundCopyOfAMessageUntilItCanSetItAside(t *testing.T) {
 	eachSeed(t, 3, func(r *rig) {
-		bodies, away := padded("message", 40), r.nodes[2]
-		q, victim := r.backlog(stored(bodies)), bodies[39]
+		bodies, away := padded("message", tailInLog), r.nodes[2]
+		q, victim := r.backlog(stored(bodies)), bodies[tailInLog-1]
 		r.crash(away)
 		r.client(r.nodes[0], q).publish(stored(padded("later", 300))...)
 		r.RunFor(2 * time.Minute)

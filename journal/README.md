@@ -76,6 +76,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [priorities-and-delays](priorities-and-delays.md) | how ten million delayed messages wait on disk without being sorted |
 | [relays](relays.md) | going around a broken link; overturns "a one-way link looks like a failure", and the 15 s of `/readyz` in [cut-off-nodes](cut-off-nodes.md) |
 | [overload](overload.md) | a detector that follows the round trips, and a throttle; overturns the fixed 1.25 s, and "what still fails" in [declare-storms](declare-storms.md) |
+| [the-door](the-door.md) | under overload a node sends on what is answered in 50 ms, and quiet clients go first; what it missed |
 | [packets](packets.md) | where the CPU goes on separate machines, and frames kept apart; overturns "never waits for more" in [scale](scale.md) |
 | [fewer-packets](fewer-packets.md) | one connection for both directions, few sets of nodes, and leaders near publishers; why half the CPU is out of reach |
 | [one-way-cuts](one-way-cuts.md) | what a blocked peer port did to a shared connection, and why each direction has its own again |
@@ -97,6 +98,8 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [dormant-copies](dormant-copies.md) | where an idle copy's bytes go; sleeping that changes no frame; who is elected first; the design of flat records and bulk steps |
 | [cheap-moves](cheap-moves.md) | a fast path beside the Raft library; convoys of moves; news of a dead node at a pace; what still limits a move |
 | [shelves](shelves.md) | one Raft replica stands for up to 512 idle queues |
+| [sleeping-queues](sleeping-queues.md) | queues sleep with their consumers and timers: one message for a shelf and a gateway, and one clock for a shelf |
+| [lean-sessions](lean-sessions.md) | the bytes of an idle session, the garbage of a message, turns in parts, and what a wide broadcast costs |
 | [convoys](convoys.md) | idle queues take the steps of a move in bulk; why a copy is a flat record only while it moves |
 | [lazy-starts](lazy-starts.md) | after a restart, copies start when they are needed; where a blackout spends its time |
 | [shelves-model](shelves-model.md) | the rules of shelves in the exhaustive model; three gaps in the first five |

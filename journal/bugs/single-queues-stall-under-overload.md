@@ -12,25 +12,23 @@ With six nodes and 3,000 queues, 2,000 of 6,000 connections came back, and no qu
 
 ## Cause
 
-On real processes it is unknown. In simulated time, on links of 256 KiB/s, there are two ways to such a stall.
+On real processes it is unknown. In simulated time, on links of 256 KiB/s, there were two ways to such a stall.
 
-- The throttle lowers a node's sending account to as little as 64 KiB. A session that has waited is granted 64 KiB, so few queues send at a time.
-- A drain fills the links even when clients do not. Their lag reached 4.8 s while the throttle held publishes back. The moves' own traffic is the likely cause.
+- The throttle lowers a node's sending account to as little as 64 KiB. A session that had waited was granted 64 KiB, so few queues sent at a time.
+- A drain fills the links even when clients do not. The leaver's links lag by 2.4 s while the throttle holds publishes back, and what fills them is the moves' own bytes.
 
 ## Fix
 
-None yet. One attempt capped the grant in `payToSend` at an eighth of the account's limit. These are the longest stalls, for three seeds, or one real run:
+The first is fixed: a grant is at most a sixteenth of the account, and [the door](../the-door.md) gives channels turns. Moves do not yield to a link's lag, so the second remains.
 
-| | today, s | with the cap, s |
+| longest stall, at twice what the links carry | before, s | now, s |
 |---|---|---|
-| simulated, twice what the links carry | 10 to 18 | 0.8 to 3.9 |
-| the same in a drain | 18 to 20 | 3.8 to 5.2 |
-| simulated, two thirds of what they carry | 0.3 to 0.4 | 0.3 to 0.4 |
-| the same in a drain | 11 to 20 | 11 to 20 |
-| real processes, short of CPU | 43 | 46 |
+| simulated | 18 | 0.8 |
+| the same in a drain | 19 | about 4 |
 
-The simulated scenes watch for only 20 s. The cap was not kept, since it did nothing for the case that was seen.
+The simulated scenes watch for only 20 s. An earlier attempt, with the smaller grant alone, did nothing for real processes that were short of CPU: 43 s became 46.
 
 ## Test
 
-`core`: `TestEveryQueueGoesOnConfirmingInADrainUnderOverload`, which is expected to fail. It is short of network and not of CPU, so a fix must also pass the scenario.
+`core`: `TestEveryQueueGoesOnConfirmingWhenTheLinksAreFull` passes. `TestEveryQueueGoesOnConfirmingInADrainUnderOverload` allows 2 s, and is expected to fail.
+It is short of network and not of CPU, so a fix must also pass the scenario.

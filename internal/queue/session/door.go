@@ -9,7 +9,7 @@ import (
 // Under overload all that a node sends waits in the loops and links of the cluster, and a quiet client's message waits behind it.
 // The door keeps that wait short. It lets in as much as the cluster answers in insideTarget, and chooses whose: tenants take turns
 // by what they have had, and so do a tenant's senders. The rest waits in the sessions, where it forms batches, which cost far less.
-// Only messages wait. While the cluster keeps up, the door is open and only counts. See journal/overload.md.
+// Only messages wait. While the cluster keeps up, the door is open and only counts. See journal/the-door.md.
 
 // What a request costs is counted in bytes of a message's body.
 const (

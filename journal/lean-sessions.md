@@ -26,12 +26,12 @@ Four copies of a 1 KB body remain, about 4.9 KB in all: from the client's frame,
 
 ## Turns
 
-A sweep (`session/sweep`) takes any news about a node to its sessions in parts. Blocking and unblocking connections is done in parts too.
+A sweep (`session/sweep`) takes any news about a node to its sessions in parts. Unblocking connections, and applying a changed consumer timeout, are done in parts too.
 
 We crashed and restarted a node in simulated time with 1,000 and with 8,000 queues, without shelves, and timed each function's longest turn. No sweep showed. Raft's turns grew from 1.3 to 13 ms,
 and a leader's step from 0.8 to 4.5 ms, since it follows each batch of elections.
 
-Three things still walk all of a node's connections in one turn: listing them, a changed consumer timeout, and the end of a standstill.
+Two things still walk all of a node's connections in one turn: listing them, and the end of a standstill, which each must hear of before its next request.
 
 ## A broadcast to 50,000 queues
 

@@ -81,14 +81,22 @@ func (b *Broker) timeoutChanged() {
 		return
 	}
 	b.retiming = b.node.Loop.After(timeoutGrace, func() {
-		for _, id := range slices.Sorted(maps.Keys(b.conns)) {
-			for _, ch := range b.conns[id].channels {
-				if ch.ledger.lastTag > 0 {
-					ch.checkTimeoutsBy(b.node.Loop.Now())
-				}
+		loop.InParts(b.node.Loop, slices.Sorted(maps.Keys(b.conns)), b.checkTimeoutsOf)
+	})
+}
+
+func (b *Broker) checkTimeoutsOf(conns []uint64, _ bool) {
+	for _, id := range conns {
+		c := b.conns[id]
+		if c == nil { // It has closed since the first part.
+			continue
+		}
+		for _, ch := range c.channels {
+			if ch.ledger.lastTag > 0 {
+				ch.checkTimeoutsBy(b.node.Loop.Now())
 			}
 		}
-	})
+	}
 }
 
 // undecided yields the deliveries that the client has yet to settle, or whose settlements it has yet to commit.

@@ -103,6 +103,7 @@ func TestPausesEndOnTimeThroughAMoveAndAPowerCut(t *testing.T) {
 			o.start()
 			s.pass(20 * time.Second)
 			s.replaceLeaders()
+			s.wakeOneIn = 0 // The pause is to end on a dormant copy, so the simulator must stop waking copies at random.
 			s.pass(began + pause - s.Now())
 			leader, _ := s.copies()
 			s.expect(len(q.Deliveries) == messages, "%d deliveries of %d messages", len(q.Deliveries), messages)

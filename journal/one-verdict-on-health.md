@@ -142,3 +142,10 @@ With the final rules, none was in one run of `drain-rack` with 48 nodes on those
 - When all disks stall together for over 2 s, each node counts the others as down, so leaders are elected anew after each stall, as in v0.5.0.
 - A bind waits for the lease of a node that is paused.
 - `--repair-after` does not apply to a node that is only sick. It keeps its copies until an operator drains it.
+
+## Two margins that an unrelated timer exposed
+
+A new timer shifted the random draws of `core`'s tests, and two of them failed at one seed each. Both faults were old, and both tests stayed as they were.
+
+- With syncs of 4.2 s, two stalls came to the 4 s after which a node lets its clients go, or to one tick less. In 5 seeds of 200 it then needed a third, and 10.8 s. The limit is now 3.5 s.
+- A peer got 1.25 s in place of 0.75 if a frame of its had come over 300 ms after the link's last progress. An ordinary heartbeat can come after 308 ms, having crossed our question. It now takes 400 ms.

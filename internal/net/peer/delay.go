@@ -84,9 +84,9 @@ func (m *Mesh) patience(k *link, now time.Duration) time.Duration {
 	wait := askAfter + m.spread(k) + max(m.rarity(k).Stretch(answerWaitMin), min(3*k.delay.value(now), answerWaitMax),
 		min(lagFactor*k.theirLag, swampedWaitMax), m.lag.allowance())
 	// A link that has been idle may have to connect first. A peer that still talks
-	// is running, and may only be behind with its reading.
+	// is running, and may only be behind with its reading. A frame that may have crossed the question does not show that.
 	wasIdle := k.progressAt == 0 || k.quietSince-k.progressAt > silenceLimit
-	stillTalks := k.heardAt-k.quietSince > askAfter
+	stillTalks := k.heardAt-k.quietSince > askAfter+stepMin
 	if wasIdle || stillTalks {
 		return max(wait, silenceLimit)
 	}

@@ -51,11 +51,31 @@ With both of those, a trace of the receiver showed two more limits.
 - **The first 1.5 s moved under a fifth of 4 GB.** The receiver's own level rose by a quarter in each 100 ms, though it led nothing and so had no signal. Such a node now goes by the cluster's rate.
 - **With a dead leaver the rate sank to 550 MB/s,** at twice the steady p99. Fetches started in waves of 20 ms, and a wave took all of a source's cores. They now start one by one, as they are paid for.
 
+## Results
+
+These are from a quiet 32-core machine, in turn with v0.5.0. Each node has three cores and four cells, its files are in memory, and a second cluster runs on the other 16 cores. 4 GB move, beside 4,000 messages a second.
+The host withheld at most 3.3 s of CPU from any run. With cores of its own v0.5.0 is two to three times as fast as the 176 MB/s above, so the targets are held against what it did here.
+
+| | v0.5.0 | now | target | |
+|---|---|---|---|---|
+| A dead leaver: MB/s | 340, 544, 604 | 720, 918, 876 | twice | met by the worst runs, 2.1 times. **Missed** by the medians, 1.6 times |
+| its p99, over the steady one | 4.7, 3.1, 2.0 | 1.9, 1.6, 1.6 | 2 | met |
+| its seconds of CPU for a GB | 5.3, 3.3, 3.0 | 3.1, 2.6, 2.7 | 3.5 | met |
+| A live leaver: MB/s | 345 | 604 | 3 times | **missed** |
+| its p99, over the steady one | 17 | 1.9 | 2 | met in that run |
+| its seconds of CPU for a GB | 6.9 | 4.1 | 3.5 | **missed** |
+| No load: the time over a checked copy's | 1.1 | 0.85 | 1.3 | met in that run |
+| the same on a disk | 1.1 | 1.1 | 1.3 | met in that run |
+
+The rows of one run are from before the two changes to the pace. The three runs with a live leaver after them were made, but I lost their output. With six cores for a node, code of about that time moved 1,000 and 1,170 MB/s.
+
+The roofline on three cores is the checked copy, at 1,200 to 1,300 MB/s. Three times 345 is over four fifths of that, with clients on the same cores. The dead leaver's move reaches 58 to 76% of it.
+
 ## Faults
 
 | fault in mid-move | before | now |
 |---|---|---|
-| The receiver restarts | The planner gave its copies to another node as soon as it was down, and what it had fetched was thrown away. I take this for the cause of the run of 76 s in which a plan grew by gigabytes, but did not repeat that run | A node that was fetching keeps its large copies for 15 s. One that never fetched, such as one that hung from the start, is given up at once |
+| The receiver restarts | The planner gave its copies to another node as soon as it was down, and what it had fetched was thrown away. I take this for the cause of the run of 76 s in which a plan grew by gigabytes, but did not repeat that run | A node that was fetching keeps its large copies for 15 s. One that never fetched, such as one that hung from the start, is given up at once. So is the target of a queue's only copy, whose node may be stopping. A real newcomer that was killed 4 s into a paced gigabyte fetched 0.66 GB after its restart |
 | The leaver's reads hang | On FUSE, the drain ended only once the leaver counted as down: after 23 s in one run | 12 s, in one run |
 | The leaver dies, or its disk is slow, rotten or failing; a staying node dies; every machine loses power; the link to the leaver is cut; the backlogs grow and are consumed | not tested | `TestABacklogMovesThroughFaults` |
 

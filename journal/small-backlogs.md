@@ -30,3 +30,19 @@ The log then need not copy those bodies forward, or read them at a start. The pr
 The seats of one shelf are ranked together, by what the whole shelf lacks. If each went by its own size, every shelf would wait for its largest seat until the end of the drain, and a restart would lose all that was fetched.
 
 The exhaustive model of shelves has no filling. `TestShelvesWithFiles` holds the seats to the simulator's audit of bodies, and 110 of its seeds passed.
+
+## Results
+
+One run of each, in turn with v0.5.0, on the same machine and with 25 s for the spills to end first. The host withheld under 2 s of CPU from each.
+
+| queues | v0.5.0 | now | target | checked copy | p99 over the steady one: v0.5.0, now |
+|---|---|---|---|---|---|
+| 20,000 of 100 KB | 23.0 s | 4.95 s | 5 times: **missed**, 4.6 | 1.7 s | 3.5, 3.4 |
+| 8,000 of 256 KB | 26.4 s | 5.8 s | 2.5 times: met in this pair, but **missed** against the 9.5 s above | 1.8 s | 2.3, 3.9 |
+| 2,000 of 1 MB | 7.3 s | 3.5 s | twice: met | 2.0 s | 1.9, 3.5 |
+
+**Every row misses twice the steady p99, and two are worse than v0.5.0's.** The p99 was 7 to 11 ms, against 2 to 3 ms. The cause has not been traced.
+I suspect the steps of shelves on the staying nodes, which go at a fixed pace and do not yield to clients.
+
+For the time, the roofline is the checked copy. A copy of 256 KB costs 2.2 ms of CPU on all nodes together, where its bytes cost 0.7 ms. A profile of the newcomer has no large item to cut:
+a quarter is writing files, a sixth is reading the lane, and under a tenth is offers.

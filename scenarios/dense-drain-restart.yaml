@@ -1,17 +1,15 @@
-# Six nodes hold 30,000 copies each. One is retired, and one that stays is killed and restarted in the middle of that.
+# As dense-drain-churn.yaml, but a node that stays restarts in mid-drain.
 nodes: 6
 racks: 6
-queues: 6000
-unused_queues: 54000
-busy_queues: 600
-rate: 3000
+queues: 120000
+busy_queues: 1200
+rate: 6000
 connections: 240
-probe_every: 60s
+probe_every: 240s
 imported: true
-warm_up: 15s
+warm_up: 30s
 steady: 5s
 events:
   - {do: drain, nodes: [r6]}
-  - {after: 400ms, do: restart, nodes: [n4]}
-  - {do: observe, for: 5s, as: restarted}
-at_most: {done_s: 10}
+  - {do: restart, nodes: [n2], after: 500ms}
+at_most: {done_s: 20}

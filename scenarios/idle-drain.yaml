@@ -10,5 +10,5 @@ imported: true
 idle: 15s
 steady: 5s
 events:
-  - {do: drain, nodes: [non-voter]}
+  - {do: drain, nodes: [n6]}
 at_most: {done_s: 3, idle_bytes_per_copy: 1000, during_staying_nacks: 0}

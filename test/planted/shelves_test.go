@@ -29,7 +29,7 @@ var shelfBugs = []bug{
 		file: multiraft + "/waking.go", old: "if len(shelf.writer.unsynced) > 0 {", new: "if false {",
 	},
 	{
-		name: "a seat wakes without its shelf's vote", caughtBy: []catcher{{multiraft, "TestAShelfStandsForExactlyWhatSingleStepsDo", `differs from single steps`}},
+		name: "a seat wakes without its shelf's vote", caughtBy: []catcher{{multiraft, "TestAShelfStandsForExactlyWhatSingleStepsDo", `differs from single steps|Vote:0 .* and woke as`}},
 		file: multiraft + "/waking.go", old: "Vote: log.hard.Vote, ", new: "",
 	},
 	{

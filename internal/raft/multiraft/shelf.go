@@ -41,6 +41,7 @@ type Shelf struct {
 	unfilled      seat.Set
 	unfilledBytes int64
 
+	erased       seat.Set // in this run
 	isDissolving bool
 }
 
@@ -273,6 +274,7 @@ func (s *Shelf) eraseSeats(seats seat.Set) {
 	h.log.Atomically(seats.Len()*wal.SeatBytes, func() {
 		for i := range seats.All() {
 			h.log.EraseReplica(s.table.Group(i), s.replica.replica)
+			s.erased.Add(i)
 		}
 		s.vacate(seats)
 	})

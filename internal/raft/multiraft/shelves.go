@@ -31,7 +31,18 @@ type Shelves struct {
 	free   []uint32
 	seats  map[ident.Group]seatRef
 	placed map[ident.Group][]*Shelf // by seat.Tag.Placement
+	closed map[ident.Group]erasure  // by shelf, for closedLasts
 }
+
+// erasure names the seats of a shelf whose copies have been erased here. The node can then answer for them as for any copy that is gone.
+// Otherwise a member that was away, and has yet to hear of the removal, would take its answer to mean that all seats had woken.
+type erasure struct {
+	replica ident.Replica
+	seats   seat.Set
+}
+
+// closedLasts outlasts a restart or a brief partition of another member.
+const closedLasts = 2 * time.Minute
 
 // seatRef is a slot times seat.Max, and a seat. It is no pointer, so the collector need not scan the index.
 type seatRef uint32
@@ -104,6 +115,10 @@ func (ss *Shelves) erase(s *Shelf) {
 	if !s.aboard.IsEmpty() {
 		s.eraseSeats(s.aboard)
 	}
+	if id := s.replica.id; !s.erased.IsEmpty() {
+		ss.closed[id] = erasure{s.replica.replica, s.erased}
+		ss.host.loop.After(closedLasts, func() { delete(ss.closed, id) })
+	}
 	s.replica.stream.Forget()
 	ss.slots[s.slot], ss.free = nil, append(ss.free, s.slot)
 	placement := s.Tag().Placement
@@ -150,10 +165,13 @@ func (ss *Shelves) dropUnreadable(stream *wal.Stream, cause error) {
 	}
 }
 
-// named returns the seats that a message from this node is for. A node without the shelf names none.
+// named returns the seats that a message from this node is for. A node without the shelf names only those that it knows to be gone.
 func (ss *Shelves) named(e envelope) seat.Set {
 	if s := ss.Get(e.group); s != nil && s.replica.replica == e.from {
 		return s.aboard
+	}
+	if e.kind == kindGone && ss.hasErased(e.group, e.from) {
+		return ss.closed[e.group].seats
 	}
 	return seat.Set{}
 }
@@ -167,6 +185,11 @@ func (ss *Shelves) lacking(e envelope, groups []uint64) (seats seat.Set) {
 		}
 	}
 	return seats
+}
+
+func (ss *Shelves) hasErased(shelf ident.Group, replica ident.Replica) bool {
+	closed, isKnown := ss.closed[shelf]
+	return isKnown && closed.replica == replica
 }
 
 // admit takes a message of a shelf, and first wakes the seats that it does not name. To them it is lost.

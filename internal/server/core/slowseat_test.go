@@ -42,6 +42,33 @@ func drainBesideASlowMember(r *rig) {
 	if slow.Raft.Shelves().Seats() < 100 {
 		r.Fatalf("the scene is not set: the slow node has %d seats", slow.Raft.Shelves().Seats())
 	}
+	r.expectNoWakes()
+}
+
+// It has no leader when it returns, and asks all members that it knows of.
+func TestAMemberThatIsCutOffInADrainWakesNoQueue(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, seed, 7, func(c *Config) { c.PlacementGroups, c.AbsentAfter = 30, time.Hour })
+			voters, others := r.holders(ident.MetaGroup)
+			for i := range 900 {
+				r.declare(voters[0], fmt.Sprint("q", i))
+			}
+			r.RunFor(20 * time.Second)
+			r.do(voters[0], meta.Drain{Selection: meta.Selection{Nodes: []string{others[0].name}}})
+			r.RunFor(30 * time.Millisecond)
+			r.partition(voters[1])
+			r.RunFor(3 * time.Second)
+			r.partition()
+			r.converge(voters[0])
+			r.expectNoWakes()
+		})
+	}
+}
+
+func (r *rig) expectNoWakes() {
+	r.Helper()
 	if i := slices.IndexFunc(r.nodes, func(n *machine) bool { return n.running && n.Raft.Stats().Wakes > 0 }); i >= 0 {
 		r.Errorf("%d copies woke on %s", r.nodes[i].Raft.Stats().Wakes, r.nodes[i].name)
 	}

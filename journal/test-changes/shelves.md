@@ -20,3 +20,7 @@ The simulator's ledger now watches seats as it does copies. A node whose disk wa
 
 `TestAfterABlackoutAQueueInUseDoesNotWaitForTheUnusedOnes` passes once its queues are on shelves. It now runs without them, and still shows its bug for copies that have not boarded.
 So do `TestAfterABlackoutAQueueInUseDoesNotWaitForIdleOnes`, `TestIdleCopiesRestartAndElectWithoutWaking`, `TestANodeSpreadsTheRecordsOfAPlanOverTime` and `TestAnIdleQueueThatAClientWaitsForGetsItsLeaderFirst`, which count the records and elections of single copies. Their limits are the same.
+
+The simulator's `TestAQueueIsNotClosedForAnHeirThatFellSilentDuringTheMove` now publishes once through the leader before the drain. Its seeds and limits are the same.
+New queues number their followers in another order, so at seed 3 the heir became the metadata's leader. The test's first publish then had to ask a silent node for the queue, which is not what it measures.
+Of 40 seeds, 7 failed as it was, each with such an heir, and none fails now. No second reader has checked this change yet.

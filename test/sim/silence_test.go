@@ -91,6 +91,7 @@ func TestAQueueIsNotClosedForAnHeirThatFellSilentDuringTheMove(t *testing.T) {
 	stage(t, 5, 7, 7, func(s scene) {
 		s.traffic()
 		leader, _ := s.copies()
+		s.confirm(s.queue, leader, 1, time.Second) // A node's first publish asks the metadata's leader for the queue, and that may be the heir.
 		s.drain(leader)
 		s.at("a learner", func(event string) bool { return event == "changed" }, func() {
 			s.isolate(s.disks[s.metadata.Record(s.group).Desired[0]].node)

@@ -42,6 +42,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [erased-copy-returns-beside-its-seat](erased-copy-returns-beside-its-seat.md) | After damage to the log, a node had an erased copy of a queue beside the seat of that queue |
 | [busy-node-vouches-for-a-client-that-left](busy-node-vouches-for-a-client-that-left.md) | A consumer that left a starved node overtook the messages that it had held there |
 | [very-slow-copy-counts-as-down](very-slow-copy-counts-as-down.md) | A queue that needs a copy whose syncs take over 2 s is not served |
 | [slow-new-voter-stops-a-drain](slow-new-voter-stops-a-drain.md) | A drain waits for a very slow node that is to become a voter of the metadata |

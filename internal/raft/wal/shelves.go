@@ -96,6 +96,7 @@ func (l *Log) heldGroups() (held []ident.Group) {
 // lost, like any stream whose checkpoint is. What is left of its seats' own streams then counts, as on an older disk.
 func (p *replay) sortOutShelves() {
 	l, shelves := p.log, map[streamID]bool{}
+	superseded := map[ident.Group]ident.Replica{} // the last that a seat stands in for; an earlier one is here if its tombstone is lost
 	for key := range l.values {
 		if number, isSlot := strings.CutPrefix(key, slotPrefix); isSlot {
 			slot, _ := strconv.Atoi(number)
@@ -115,13 +116,14 @@ func (p *replay) sortOutShelves() {
 		}
 		l.slots.of[v.group], shelves[v.streamID] = slot, true
 		for _, g := range v.seats {
-			if _, keeps := slices.BinarySearch(v.withStreams, g); !keeps {
-				delete(p.drafts, streamID{ident.Group(g), v.replica})
-			}
+			superseded[ident.Group(g)] = v.replica
+		}
+		for _, g := range v.withStreams {
+			superseded[ident.Group(g)] = v.replica - 1
 		}
 	}
 	for id := range p.drafts {
-		if id.group.IsShelf() && !shelves[id] {
+		if id.group.IsShelf() && !shelves[id] || id.replica <= superseded[id.group] {
 			delete(p.drafts, id)
 		}
 	}

@@ -27,6 +27,7 @@ Counts from `go test ./internal/server/core -run CostOfAMove -cost=100000`, on t
 |---|---|---|---|---|
 | while queues that were never used could not board | 602 | 255 | 21.3 | 1,542 |
 | once they could | 55 | 23 | 0.6 | 343 |
+| with followers in one order, at 67 seats on a shelf | 40 | 20 | 0.4 | 336 |
 
 A wake adds no sync and no round trip to the first publish. Boarding and waking together cost about 150 µs on each member, by `CostOfQueuesThatAreSeldomUsed`. No run has timed that publish.
 
@@ -52,7 +53,7 @@ In a cluster of three v0.6.0 nodes and three new ones, a drain of 3,000 copies t
 |---|---|---|
 | Queues that were never used may board. | 602 µs for a moved copy | 55 |
 | Shelves move at a steady pace, and not at the rate that follows confirms. | nodes waited for that rate 75 to 84% of the time | only busy queues wait for it |
-| New queues number their followers in one order. | two kinds of shelf for each placement group | one |
+| New queues number their followers in one order. | 55 µs | 40, on a noisy machine |
 | A queue that has woken waits 30 s to board again, and not 5 s. | with a message every 8 s: 650 to 780 µs and 4,700 bytes of log for each | 200 µs and 375 bytes, as without shelves |
 | A follower with a leader ignores another member's "not here". | beside a member with 600 ms links, 513 of 12,000 copies woke in a drain | none |
 | A node remembers which seats it erased with a shelf. | with a member cut off for 3 s in mid-drain, up to 562 of 9,000 woke | none |
@@ -72,6 +73,6 @@ The last three came from a run of a million queues on 56 machines, two of which 
 ## What stands in the way
 
 - **`drain-rack` has few idle queues.** Each gets a message about every second, so most move singly, at the rate that clients can bear. Shelves cannot reach its target.
-- **10 µs for a copy.** A shelf's move has a fixed cost of about 1.3 ms, which is 10 µs only from 130 seats on. The rest is lookups for each seat: in the feed when a group's record changes, when the steward checks the seats, and for their tombstones.
+- **10 µs for a copy.** A shelf's move has a fixed cost of about 1.3 ms, which is 10 µs only from 130 seats on. The profile is flat, and a fifth of it is misses in hash maps. The feed takes a tenth, to ask whether each member of a moved group is aboard. Taking an offer takes another, and erasing, reporting and checking seats a twentieth each.
 - **A slow member that a queue needs.** A move takes about nine of its round trips.
 - **Queues that were declared before and after a restart or a move have different configurations,** and do not share a shelf. Recovered, temporary and ungrouped queues never board.

@@ -320,10 +320,16 @@ func TestBindingsAreFetchedInPagesAndThenOnlyKeptCurrent(t *testing.T) {
 		return keys{}
 	})
 	holder.feed.Lease("/", "amq.direct", func(*feed.Route, error) {})
+	var largeAnswers []func() // They are decoded off the loop.
 	for i := range 4000 { // So every page and every renewal meets a change.
 		binder.feed.Do(meta.Bind{Binding: binding(fmt.Sprint(i))}, func(meta.Result, error) { want++ })
 		r.world.RunFor(time.Millisecond)
-		holder.feed.Leased("/", "amq.direct")
+		if _, ok := holder.feed.Leased("/", "amq.direct"); ok {
+			holder.feedLoop.held = &largeAnswers
+		}
+	}
+	if len(largeAnswers) > 0 {
+		t.Error("a renewal was answered with bindings")
 	}
 	r.world.RunFor(100 * time.Millisecond)
 	if route, ok := holder.feed.Leased("/", "amq.direct"); !ok || routers != 1 || want != 16_000 || len(route.Router.(keys)) != want {

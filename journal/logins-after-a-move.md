@@ -65,7 +65,7 @@ The hints of [logins](logins.md) are gone, since a voucher does all that they di
 
 | who has | before | now |
 |---|---|---|
-| a backup, or an export | bcrypt | the same: neither has vouchers |
+| a backup, or an export | bcrypt | the same: neither has vouchers. A copy of the data directory counts as a disk |
 | a data disk, with or without the secret | bcrypt | the same by default |
 | a data disk written with `--store-logins`, without the secret | | bcrypt for passwords. If he knows one password and its stored hash, he can test guesses of the **secret** at the cost of Argon2id, as whoever answers at a node's address already can |
 | that disk and the secret | | **guesses at the speed of HMAC,** for users who have logged in. That is why it is off |

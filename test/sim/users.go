@@ -145,7 +145,7 @@ func (c *cluster) spreadVouchers() {
 		for _, n := range nodes {
 			for _, voter := range nodes {
 				has, want := held[n.process].Count(), held[voter.process].Count()
-				if has < want && n.Feed.Connected() && slices.Contains(n.Feed.Cluster().Voters, voter.Mesh.Self()) {
+				if self, _ := n.Self(); has < want && !self.Hidden() && n.Feed.Connected() && slices.Contains(n.Feed.Cluster().Voters, voter.Mesh.Self()) {
 					return fmt.Sprintf("%s has %d vouchers, and %s has %d", n.name, has, voter.name, want)
 				}
 			}

@@ -79,7 +79,8 @@ func (s *spreader) tick() {
 		return
 	}
 	c := s.feed.Cluster()
-	if now := s.loop.Now(); now >= s.compareAt {
+	self, _ := c.Node(s.mesh.Self()) // One that is hidden is told of none, and would copy all again and again.
+	if now := s.loop.Now(); now >= s.compareAt && !self.Hidden() {
 		s.compareAt = now + comparePeriod
 		for _, voter := range c.Voters {
 			s.send(voter, askCount, 0, nil)

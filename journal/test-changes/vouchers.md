@@ -9,3 +9,10 @@
 | `TestAHintedLoginPassesTheGuessesThatWaitForAHash` | now `TestAVouchedLogin...`, likewise | the same crowd and the same limit |
 
 In `amqp/routing`, the check that an emptied trie is pruned reads the new fields, and now also requires that no edge and no position is left.
+
+## The simulator's `TestUsers`
+
+It fails if a node that has the feed admits a revoked user at 31 looks in a row, which are 100 ms apart. Seed 32 failed: a node was paused for 3.5 s, its 35 looks piled up,
+and it took them all in the instant that it resumed, before it had read any frame. Now a node has one look outstanding at most. A running node is looked at as often as before, and the limit is the same. Seed 32 is among the default ones.
+
+Its check of vouchers now leaves out hidden nodes, which serve no clients and no longer copy any.

@@ -88,6 +88,8 @@ func (c *cluster) watchRevoked(revoked *[]string) {
 	type seen struct {
 		version uint64
 		admits  int
+		// isAwaited keeps looks from piling up at a paused node, which would take them all in the moment that it resumes.
+		isAwaited bool
 	}
 	watched := map[*process]*seen{}
 	var look func()
@@ -97,8 +99,13 @@ func (c *cluster) watchRevoked(revoked *[]string) {
 			if watched[p] == nil {
 				watched[p] = new(seen)
 			}
+			if watched[p].isAwaited {
+				continue
+			}
+			watched[p].isAwaited = true
 			p.loop.Post(func() {
 				s, cl, admitted := watched[p], p.Feed.Cluster(), ""
+				s.isAwaited = false
 				if cl.Version < s.version {
 					c.failf("the rights of %s went back from version %d to %d", n.name, s.version, cl.Version)
 				}

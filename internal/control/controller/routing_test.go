@@ -321,7 +321,7 @@ func TestBindingsAreFetchedInPagesAndThenOnlyKeptCurrent(t *testing.T) {
 	})
 	holder.feed.Lease("/", "amq.direct", func(*feed.Route, error) {})
 	var largeAnswers []func() // They are decoded off the loop.
-	for i := range 4000 { // So every page and every renewal meets a change.
+	for i := range 4000 {     // So every page and every renewal meets a change.
 		binder.feed.Do(meta.Bind{Binding: binding(fmt.Sprint(i))}, func(meta.Result, error) { want++ })
 		r.world.RunFor(time.Millisecond)
 		if _, ok := holder.feed.Leased("/", "amq.direct"); ok {

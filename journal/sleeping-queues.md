@@ -46,6 +46,8 @@ At first a fenced queue stayed awake while it awaited that consumer, which is fi
 Six nodes on four cores had 42,000 queues, each with a consumer and a message every 240 s (`dense-drain-churn`, scaled down; one run). Of a node's 21,061 copies, 20,305 were idle, and a node was drained in 1.4 s with no violation.
 In simulated time a first message to a sleeping queue is delivered within 2 ms of one to a queue that is awake, since the greeting travels while the entry commits.
 
+The simulator's `TestSleepers` and five of `queuehost`'s tests fail if a shelf does not wake the seats of a dead gateway.
+
 ## Wrong guesses
 
 - We let a seat wake when another copy asked for its time. A follower that applies its last entry only as it boards asks just then, so queues with a TTL woke at once. The shelf now answers for the seat.
@@ -53,6 +55,6 @@ In simulated time a first message to a sleeping queue is delivered within 2 ms o
 
 ## What is left
 
-- A queue with remembered IDs, priorities in use or busy keys counts against the node's memory, and stays awake.
+- A queue with remembered IDs, priorities in use, busy keys or paused retries counts against the node's memory, and stays awake.
 - A passive declare or an empty `basic.get` wakes the queue's leader.
 - If every copy of a sleeping queue moves, and then all of those machines lose power, the time since its last entry is not counted. Its messages expire late, never early. An idle queue that is awake has the same gap.

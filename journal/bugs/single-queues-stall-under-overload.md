@@ -4,7 +4,7 @@ Status: open
 
 ## How it showed
 
-In the project's own [drain under overload](../sick-links.md), single queues waited over 40 s for a confirm. `scenarios/drain-overloaded.yaml` still shows that on three cores:
+In the project's own [drain under overload](../sick-links.md), single queues waited over 40 s for a confirm. `scenarios/drain-overloaded.yaml` showed that on three cores:
 43 s with six nodes, and 54 s with nine, whose median confirm took 2 s. Nothing was nacked or lost. With nine, one queue had already stalled for 19 s, beginning before the drain.
 
 [On twelve machines](../separate-machines.md), a queue stalled for 4.6 s when a lost zone's 16,000 clients reconnected. That may have another cause, and it did not repeat at a smaller size.
@@ -25,7 +25,9 @@ The first is fixed: a grant is at most a sixteenth of the account, and [the door
 |---|---|---|
 | simulated | 18 | 0.8 |
 | the same in a drain | 19 | about 4 |
+| `drain-overloaded`, six nodes on three busy cores, each run | 25.8, 15.6 | 7.1, 8.2, 6.5 |
 
+That drain now ends in 2 to 3 s and took 25 to 44, so its stalls have less time to show. Before it, the rate was a tenth lower: 78,000 and 79,000 a second against 88,000.
 The simulated scenes watch for only 20 s. An earlier attempt, with the smaller grant alone, did nothing for real processes that were short of CPU: 43 s became 46.
 
 ## Test

@@ -54,12 +54,16 @@ func (r *Rate) Sample(total float64, period time.Duration) {
 // demand is what a queue asks of the nodes that hold it.
 type demand struct{ bytes, growthBytes, load int64 }
 
-// differs reports whether the planner should hear of a change.
-func (d demand) differs(o demand) bool {
+// differs reports whether the planner should hear of a change. A size that has come to rest is held to a closer bound, since no further change will correct it.
+func (d demand) differs(o demand, isAtRest bool) bool {
+	leastBytes := int64(1 << 20)
+	if isAtRest {
+		leastBytes = 256 << 10
+	}
 	apart := func(a, b, least int64, part float64) bool {
 		return math.Abs(float64(a-b)) > max(float64(least), part*float64(max(a, b)))
 	}
-	return apart(d.bytes, o.bytes, 1<<20, 1.0/32) || apart(d.growthBytes, o.growthBytes, 1<<20, 1.0/4) || apart(d.load, o.load, 10, 1.0/8)
+	return apart(d.bytes, o.bytes, leastBytes, 1.0/32) || apart(d.growthBytes, o.growthBytes, 1<<20, 1.0/4) || apart(d.load, o.load, 10, 1.0/8)
 }
 
 // meter measures the demand of a queue while this node leads it. A follower could
@@ -103,7 +107,7 @@ func (s *Steward) measure() {
 		m := &w.meter
 		m.sample(g.Applied(), stats)
 		s.shedIfBusy(w)
-		if m.demand(g.Bytes()).differs(m.reported) {
+		if m.demand(g.Bytes()).differs(m.reported, m.work.latest == 0) {
 			s.feed.Changed(w.id)
 		} else if w.isIdle(g) {
 			w.active, w.progress = false, progress{applied: g.Applied()}

@@ -24,10 +24,10 @@ func TestAMeterFollowsTrafficSlowlyButTheEndOfGrowthAtOnce(t *testing.T) {
 	if filling.load != 500 || filling.growthBytes != 10<<20 {
 		t.Errorf("a queue that fills reports %+v", filling)
 	}
-	if d := run(1, 510, 1<<20); d.differs(filling) {
+	if d := run(1, 510, 1<<20); d.differs(filling, false) {
 		t.Errorf("noise is reported: %+v after %+v", d, filling)
 	}
-	if d := run(1, 0, 0); d.load < 300 || d.growthBytes != 0 || !d.differs(filling) {
+	if d := run(1, 0, 0); d.load < 300 || d.growthBytes != 0 || !d.differs(filling, false) {
 		t.Errorf("a second after it stopped it reports %+v", d)
 	}
 	if d := run(60, 0, 0); d.load != 0 {

@@ -16,6 +16,7 @@ type Cursor struct {
 	// listing is the catalog of segment, which should cover it up to catalogued.
 	listing    listing
 	catalogued int
+	buffer     []byte // for each read
 }
 
 // Verify reads about maxBytes of the log off the loop, and checks it against its
@@ -68,9 +69,9 @@ func (v *verification) run(maxBytes int) {
 	if v.fault != nil {
 		return
 	}
-	_, v.fault = s.readBatches(nil, c.offset, maxBytes, v.end, func(batch []byte) {
+	c.buffer, v.fault = s.readBatches(c.buffer, c.offset, maxBytes, v.end, func(batch []byte) {
 		if _, listed := c.listing[c.offset]; !listed && c.offset < c.catalogued {
-			v.unlisted = append(v.unlisted, synced{segment: s, offset: c.offset, data: batch})
+			v.unlisted = append(v.unlisted, synced{segment: s, offset: c.offset, data: slices.Clone(batch)})
 		}
 		c.offset, v.bytes = c.offset+len(batch), v.bytes+len(batch)
 	})

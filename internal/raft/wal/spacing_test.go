@@ -41,7 +41,10 @@ func TestABusyLoopIsNotTakenForABusyDisk(t *testing.T) {
 	r := newRig(t, 1, Options{})
 	r.loop.WorkDelay = func() time.Duration { return 100 * time.Microsecond }
 	s := found(r.log, 1)
-	r.sync()
+	for range 3 { // So that the log knows how quick the disk can be.
+		commit(s, []byte("entry"))
+		r.sync()
+	}
 	for range 200 {
 		commit(s, []byte("entry"))
 		r.log.Sync(func() {})

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
@@ -9,6 +10,8 @@ import (
 const (
 	// reportBytesPerTurn take a few milliseconds.
 	reportBytesPerTurn = 64 << 10
+	// A byte of a shelf's report takes shelfWeight times as long, since a seat may have only three.
+	shelfWeight = 16
 	// inboxBytesMax is more than one report of every queue takes. Beyond it, batches are taken as they come, which slows their senders.
 	inboxBytesMax = 192 << 20
 )
@@ -31,10 +34,14 @@ type reportBatch struct {
 
 func (in *inbox) isEmpty() bool { return len(in.waiting) == 0 }
 
-// add has a batch taken, in this turn or a later one. Batches keep their order.
+// add has a batch taken, in this turn or a later one. A node's batches keep their order.
 func (in *inbox) add(from *node, batch *protocol.Reports) {
-	wasEmpty := in.isEmpty()
-	in.waiting, in.waitingBytes = append(in.waiting, reportBatch{from, in.loop.Now(), batch}), in.waitingBytes+batch.Bytes()
+	wasEmpty, at := in.isEmpty(), len(in.waiting)
+	// A node that has just started is sent its records once its first batch is taken, and its copies cannot rejoin without them.
+	if batch.First && !slices.ContainsFunc(in.waiting, func(b reportBatch) bool { return b.from == from }) {
+		at = 0
+	}
+	in.waiting, in.waitingBytes = slices.Insert(in.waiting, at, reportBatch{from, in.loop.Now(), batch}), in.waitingBytes+batch.Bytes()
 	if wasEmpty {
 		in.takePart()
 	}
@@ -58,6 +65,6 @@ func (in *inbox) takeFirst() {
 		in.loop.Finally(func() { in.takenBytes = 0 })
 	}
 	in.waiting[0], in.waiting = reportBatch{}, in.waiting[1:]
-	in.waitingBytes, in.takenBytes = in.waitingBytes-batch.Bytes(), in.takenBytes+batch.Bytes()
+	in.waitingBytes, in.takenBytes = in.waitingBytes-batch.Bytes(), in.takenBytes+batch.Bytes()+(shelfWeight-1)*len(batch.Shelves)
 	in.take(batch.from, batch.Reports, batch.arrivedAt)
 }

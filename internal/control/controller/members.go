@@ -16,6 +16,8 @@ const (
 	// membersPerTurn take about a millisecond to pack. membersPause leaves the loop to others for about as long.
 	membersPerTurn = 768
 	membersPause   = 500 * time.Microsecond
+	// A node that knows of no group gets them startingFactor times as fast. It serves no queue without them, so no client feels that.
+	startingFactor = 8
 )
 
 // onSummaries takes some of a node's summaries, or all that it has.
@@ -45,6 +47,7 @@ func (tr *tracker) onSummaries(n *node, summaries []protocol.GroupSummary, all b
 			}
 		}
 	}
+	n.knowsNoGroup = len(summaries) == 0 && len(n.owed) > 0
 }
 
 func (tr *tracker) oweMembers(n *node, group ident.Group) {
@@ -65,9 +68,13 @@ func (tr *tracker) sendMembersPart() {
 		n := tr.owedNodes[0]
 		tr.owedNodes = tr.owedNodes[1:]
 		if len(n.owed) > 0 { // A new subscription starts with none.
-			left -= tr.sendMembers(n, n.owed[0])
-			n.owed, tr.owedNodes = n.owed[1:], append(tr.owedNodes, n)
+			cost := tr.sendMembers(n, n.owed[0])
+			if n.knowsNoGroup {
+				cost /= startingFactor
+			}
+			left, n.owed, tr.owedNodes = left-cost, n.owed[1:], append(tr.owedNodes, n)
 		}
+		n.knowsNoGroup = n.knowsNoGroup && len(n.owed) > 0
 	}
 	if len(tr.owedNodes) > 0 {
 		tr.membersTimer = tr.after(membersPause, tr.sendMembersPart)

@@ -23,6 +23,8 @@ const (
 	misfitsPerTurn = 24
 	// unknownAfter is how long a shelf waits for its placement group's members, before it asks for the unknown ones singly.
 	unknownAfter = time.Second
+	// membersAfter is how long one that has just started waits for those at all. After a blackout every node does, and reports would only make them later.
+	membersAfter = 5 * time.Second
 	// outrunAfter is how long a leader waits for a record that is as new as its seat. The metadata may have lost that one.
 	outrunAfter = 5 * time.Second
 )
@@ -133,6 +135,11 @@ func (s *Steward) checkSeats(w *group, shelf *multiraft.Shelf) {
 		w.uncheckedSince = now
 	}
 	waited, hasMembers := now-w.uncheckedSince, s.feed.Placement(shelf.Tag().Placement) != nil
+	hasHadRecord := w.changedAt != 0
+	if w.awaitsMembers = !hasMembers && !hasHadRecord && waited < membersAfter; w.awaitsMembers {
+		s.trouble(w)
+		return
+	}
 	var leaving []int
 	fitting, pilot := 0, ident.Group(0)
 	for i, id := range shelf.Aboard() {

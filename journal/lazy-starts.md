@@ -15,3 +15,34 @@ A starter takes the rest, 32 every 4 ms, and slower while the loop lags. The wal
 
 **Status.** An unstarted copy reports nothing, and its queue has no leader, so the cluster is not converged. While the queues without a leader keep getting fewer,
 one that has a copy on a starting node is called neither blocked nor unavailable.
+
+## With shelves
+
+These are single runs of `dense-power-cut` on four shared cores, so each node had one cell. The machine was crowded: trust the counts and the profiles, and not the seconds. Each row adds to the one above.
+
+| change | until all queues in use confirm | what showed it |
+|---|---|---|
+| lazy starts and shelves | 19.9 s, 13.8 s | 30% of the CPU encoded the record of doubts. Each seat that woke in doubt wrote all 7,000 again. |
+| A woken seat's doubt goes into a short addendum, which is folded into the record every 2 KiB. A seat that does not lead sends gateways on, and only the leader wakes. | 7.7 s | 4,000 seats had woken on all three members while their shelves were still asking, and each then had its own questions and election. |
+| A question is not repeated in the first 1.75 s while only running nodes, or the metadata, have yet to answer | 6.0 s | A node sent 25,000 questions where 6,900 were needed. Now it sends 8,300. |
+
+The same with 300,000 copies on each node, and 1,000 queues in use:
+
+| change | until all confirm | what showed it |
+|---|---|---|
+| all of the above | 8.7 s | The nodes were registered after 2.9 s, and the shelves then waited for their records. |
+| The metadata's leader takes a node's first batch of reports ahead of others', counts a shelf's bytes as 16, and sends a node that knows no group its members eight times as fast. A shelf that waits for those reports nothing. Idle metadata writes a checkpoint. | 5.3 s | Turns of 768 members alternated with turns of 64 KiB of reports, which for shelves are 20,000 seats and 40 ms. The replay of the import took 1.1 s. |
+
+Those four were not timed singly.
+
+**Wrong guesses and finds on the way.**
+
+- We took a link for one that loses nothing without saying so, and left out the first repeats for everybody. A question to a node that has not been heard yet, or that is no member, can vanish. That cost a simulated blackout 1.6 s, so those are repeated as before.
+- Half of the shelves had a negative rank in elections, since their IDs overflow an `int`. All three members then stood at once. A test that counted campaigns found that.
+- A node that a shelf was about to move to had no shelf, so its answer woke every seat. The question now lists the queues, and the node answers for those that it lacks.
+
+## A node that falls silent, and returns
+
+With shelves, the silence itself held up queues whose leader lived for 108 ms at most, on those four cores. The return cost 588 ms.
+The leaders of all queues that were not idle heard of it at once, and twice, since the node was still suspended the first time. Each sent testaments, and a heartbeat every 100 ms until the node answered, which made it slower still.
+Now a suspended node's return is no news, and a leader that commits without the node is told in turn, with at most 128 awaiting its answer. That gave 324 ms. The rest is the returning gateway's six seconds of publishes, which wake 2,000 queues.

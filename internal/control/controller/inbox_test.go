@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -79,5 +80,21 @@ func TestReadersThatAskTogetherShareOneSort(t *testing.T) {
 	}
 	if in.listings.expire(in.loop.Now()); in.listings.begun != 2 || listed != (readers+1)*(meta.PartItems+10)-1 || len(in.listings.open) > 0 {
 		t.Errorf("%d sorts have listed %d queues, and %d lists are still open", in.listings.begun, listed, len(in.listings.open))
+	}
+}
+
+func TestANodesFirstBatchGoesAheadOfOtherNodesReportsButNotOfItsOwn(t *testing.T) {
+	world, flooding, starting := virtual.NewWorld(1), new(node), new(node)
+	var taken []uint64
+	in := &inbox{term: &term{loop: world.NewLoop()}, take: func(_ *node, batch *protocol.Reports, _ time.Duration) { taken = append(taken, batch.Seq) }}
+	in.loop.Post(func() {
+		for seq := range uint64(3) {
+			in.add(flooding, &protocol.Reports{Seq: seq, Shelves: make([]byte, reportBytesPerTurn/shelfWeight)})
+		}
+		in.add(flooding, &protocol.Reports{Seq: 3, First: true})
+		in.add(starting, &protocol.Reports{Seq: 9, First: true})
+	})
+	if world.RunFor(time.Second); !slices.Equal(taken, []uint64{0, 9, 1, 2, 3}) {
+		t.Errorf("the batches were taken in the order %v", taken)
 	}
 }

@@ -3,10 +3,12 @@ package core
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -121,4 +123,21 @@ func TestLeadersDoNotBuryANodeThatHasReturned(t *testing.T) {
 	}
 	away.loop.Resume()
 	r.converge(via)
+}
+
+// Its state is large by then, so without the quiet the log would have to grow far longer first.
+func TestIdleMetadataLeavesLittleToReplay(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 3, func(c *Config) { c.SegmentBytes = 4 << 20 })
+	via := r.nodes[0]
+	for i := range 3500 {
+		r.declare(via, fmt.Sprint(i, strings.Repeat("q", 200)))
+	}
+	r.RunFor(10 * time.Second)
+	for _, n := range r.nodes {
+		s := n.Log.Stream(ident.MetaGroup)
+		if c, _ := s.ReadCheckpoint(); s.LastIndex()-c.Index > 100 {
+			t.Errorf("%s would replay %d entries after a checkpoint of %d bytes", n.name, s.LastIndex()-c.Index, len(c.State))
+		}
+	}
 }

@@ -56,3 +56,20 @@ The last row is the price: whoever reads every queue now decodes every row and n
 
 Under version 6 a durable queue with small arguments counts for 256 bytes and its name and arguments, and each copy for 4 KiB instead of 11. An idle copy takes about 1 KiB.
 The charge is higher because the catalog has a quarter of the memory, and a node must still have room if all of its queues wake at once.
+
+## Ten million
+
+We lifted the bounds on queues (1,200,000) and on the snapshot (256 MiB) in a scratch build, and ran the same benchmark with ten million queues in 20,000 groups, without bindings.
+This is **one run,** on the crowded development machine, in CPU time of the working thread. No real processes were run at this size.
+
+| | ten million |
+|---|---|
+| bytes for a queue: on a voter; more on the leader; in a node's feed | 96; 49; 68 |
+| the longest turn of a declare, a takeover, a report or a drain | 12 ms |
+| a rack's drain on the leader's loop, in all | 5.6 s |
+| a snapshot: its size; encoding; restoring | 470 MiB; 2.2 s; 18 s |
+| all nodes' first reports to a new leader | 18 s |
+| a page sorted by messages; a scrape's sums, off the loop | 14 s; 13 s |
+
+So memory and the loop's turns would allow it. **The snapshot stops it first,** since a new voter gets that in one frame. Next come the 18 s in which a new leader answers no status, and the lists that read every queue.
+Both bounds therefore stay.

@@ -23,4 +23,4 @@ So do `TestAfterABlackoutAQueueInUseDoesNotWaitForIdleOnes`, `TestIdleCopiesRest
 
 The simulator's `TestAQueueIsNotClosedForAnHeirThatFellSilentDuringTheMove` now publishes once through the leader before the drain. Its seeds and limits are the same.
 New queues number their followers in another order, so at seed 3 the heir became the metadata's leader. The test's first publish then had to ask a silent node for the queue, which is not what it measures.
-Of 40 seeds, 7 failed as it was, each with such an heir, and none fails now. No second reader has checked this change yet.
+Of 40 seeds, 7 failed as it was, each with such an heir, and none fails now. A second reader found the change as strict: v0.6.0 fails the old test too when it is the metadata's leader that falls silent, and without the rule that the heir must have been reached since the last step, the new test fails at 3 of its 5 seeds.

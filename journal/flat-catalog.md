@@ -21,7 +21,7 @@ so the design counts misses and not instructions.
 `BenchmarkMillionQueues` drives one real controller with a million queues on 48 nodes, each with a binding. A tenth have arguments in common, and one in a hundred has its own.
 These are **one run each** on a quiet 32-core machine, with at most 0.4 s of CPU withheld. The later run reports its queues as shelves, which the earlier could not.
 
-| | v0.6.0 | now |
+| | before | now |
 |---|---|---|
 | a voter's heap, bytes for a queue and its binding | 1,198 | 192 |
 | the leader's heap beyond that | 309 | 51 |
@@ -56,6 +56,38 @@ The last row is the price: whoever reads every queue now decodes every row and n
 
 Under version 6 a durable queue with small arguments counts for 256 bytes and its name and arguments, and each copy for 4 KiB instead of 11. An idle copy takes about 1 KiB.
 The charge is higher because the catalog has a quarter of the memory, and a node must still have room if all of its queues wake at once.
+
+## What bounds a drain with dead leavers
+
+In `scenarios/drain-rack-dead.yaml` the control plane mostly waits. A silent node is suspected after 0.75 s, and was marked down 0.5 s later, and only then were the moves that needed it planned again.
+Planning, the commit, the feed, the moves and their reports then took about 0.35 s together. The lab's own check of the majority adds about 0.5 s to `majority_done_s`.
+So the planner now passes over a suspected node, for small queues. A test on the simulated clock shows the half second. **Real processes have not confirmed it,** and the target of 1.5 s is not met:
+
+| `majority_done_s` on a 32-core machine (CPU withheld, s) | before | now |
+|---|---|---|
+| one run each, without shelves, and before that change | 3.37 (5.7) | 2.19 (30) |
+| three runs each, with both, on a starved host | 5.81 (331), 3.17 (11), 3.56 (131) | 8.29 (316), 5.62 (174), 3.35 (154) |
+
+The second row proves nothing either way. Its first and last figures of withheld CPU for this tree also cover a run of the next section.
+
+In a run on 56 machines the metadata's leader was a leaver. Its successor answered no status for 5 s, while it waited for the first reports of two throttled nodes. Moves went on meanwhile.
+
+## What bounds imports and declares
+
+**Neither target is met.** These are one run each, with a million queues and their bindings on 48 processes that share a starved 32-core machine. The lab then gives a node at most two processors, where the target's machines have eight.
+
+| | before | now | target | CPU for a queue: the leader; all nodes |
+|---|---|---|---|---|
+| an import | 150 s | 111 s | 30 s | 78 µs; 955 µs |
+| declares over AMQP | 264 s | 853,000 in 135 s, when we stopped it | 90 s | 190 µs; 1,560 µs |
+
+The earlier figures are the prototype's study, on another day. On 48 machines the declares took 170 s, both before this work and after it.
+
+- An import spends about 40 s before its first queue, on reading and checking the file, and 15 s after its last, on the bindings and on reading the catalog back. With four cores the first part took about 20 s.
+  Half of that is still serial: three passes over the JSON, and several over the names.
+- Queues are then made at 19,000 a second, and declared at 7,000. Both follow the leader, whose profile is flat: applying a declare takes about 14 µs, of which no part takes over 4,
+  and the rest is decoding, sending records and taking the reports of births. Over AMQP a queue is two commands, each with its own request and reply.
+- To reach 30 s, a run of alike queues would have to be one item from the file to the nodes: checked, resolved, placed, sent and reported once. That is a new form of command, update and report, and was not begun.
 
 ## Ten million
 

@@ -32,6 +32,7 @@ Counts from `go test ./internal/server/core -run CostOfAMove -cost=100000`, on t
 A wake adds no sync and no round trip to the first publish. Boarding and waking together cost about 150 µs on each member, by `CostOfQueuesThatAreSeldomUsed`. No run has timed that publish.
 
 The live heap is about 215 bytes for a seat. Ten seconds after an import, resident memory was still 3.2 to 8.5 KB for a copy, against a target of 1 KB.
+After five idle minutes, nodes of 60,000 copies had 152 to 182 MiB in all, or 2.6 to 3.1 KB for each. That includes the program, the catalog and the collector's 40 MiB of headroom.
 
 ## Choices
 

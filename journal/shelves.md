@@ -32,7 +32,7 @@ Counts from `go test ./internal/server/core -run CostOfAMove -cost=100000`, on t
 A wake adds no sync and no round trip to the first publish. Boarding and waking together cost about 150 µs on each member, by `CostOfQueuesThatAreSeldomUsed`. No run has timed that publish.
 
 The live heap is about 215 bytes for a seat. Ten seconds after an import, resident memory was still 3.2 to 8.5 KB for a copy, against a target of 1 KB.
-After five idle minutes, nodes of 60,000 copies had 152 to 182 MiB in all, or 2.6 to 3.1 KB for each. That includes the program, the catalog and the collector's 40 MiB of headroom.
+After five idle minutes, nodes of 60,000 copies had 152 to 182 MiB in all, or 2.6 to 3.1 KB for each. That includes the program, the catalog and the collector's 40 MiB of headroom. The lab, which subtracts an empty node, gave 2.0 KB.
 
 ## Choices
 
@@ -74,6 +74,7 @@ The last three came from a run of a million queues on 56 machines, two of which 
 ## What stands in the way
 
 - **`drain-rack` has few idle queues.** Each gets a message about every second, so most move singly, at the rate that clients can bear. Shelves cannot reach its target.
+  With that load and a dead leaver, twelve simulated nodes took 0.71 s with shelves and 0.76 s without, and allocated 8% more. With a message every 4 s it was 0.61 against 0.91 s, and 19% more.
 - **10 µs for a copy.** A shelf's move has a fixed cost of about 1.3 ms, which is 10 µs only from 130 seats on. The profile is flat, and a fifth of it is misses in hash maps. The feed takes a tenth, to ask whether each member of a moved group is aboard. Taking an offer takes another, and erasing, reporting and checking seats a twentieth each.
 - **A slow member that a queue needs.** A move takes about nine of its round trips.
 - **Queues that were declared before and after a restart or a move have different configurations,** and do not share a shelf. Recovered, temporary and ungrouped queues never board.

@@ -58,9 +58,10 @@ In a cluster of three v0.6.0 nodes and three new ones, a drain of 3,000 copies t
 | A queue that has woken waits 30 s to board again, and not 5 s. | with a message every 8 s: 650 to 780 µs and 4,700 bytes of log for each | 200 µs and 375 bytes, as without shelves |
 | A follower with a leader ignores another member's "not here". | beside a member with 600 ms links, 513 of 12,000 copies woke in a drain | none |
 | A node remembers which seats it erased with a shelf. | with a member cut off for 3 s in mid-drain, up to 562 of 9,000 woke | none |
+| Shelves keep to the operator's limit on moves, at their senders. | 6.2 MiB/s for each receiver, under a limit of 1 | 1.0, with as many senders as receivers |
 | Many held-up queues stay in their placement group. | each woke and moved singly, on the slow node | not measured |
 
-The last three came from a run of a million queues on 56 machines, two of which got a third of their CPU. It moved 96% of the copies in 15 s, and the rest in 55 s more.
+The changes for slow and absent members came from a run of a million queues on 56 machines, two of which got a third of their CPU. It moved 96% of the copies in 15 s, and the rest in 55 s more.
 
 ## Wrong guesses
 

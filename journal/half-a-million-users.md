@@ -35,4 +35,26 @@ Under version 5 a snapshot is byte for byte that of v0.6.0, but for one case: a 
 
 ## Figures
 
-Beside 10,000 users one more took 5 ms and 3 kB between three nodes, against 4 MB before.
+Beside 10,000 users, one more sends 3 kB between three nodes, against 4 MB before. A user with one permission takes 156 bytes. To apply a change allocates 16 KB beside 500,000 users, and 7 KB beside ten.
+
+These are from `drover-lab devices users`. **They are not a fair pair.** The run of this tree on a quiet 32-core machine was starved of CPU and hit its time limit, so its figures come from four nodes on two busy, shared cores.
+
+| | v0.5.0, 10,000 users; 8 quiet cores, one run | this tree, 500,000 users; two runs |
+|---|---|---|
+| add a user, median | 60 ms | 6.6, 5.3 ms |
+| add a permission | 46 ms | 7.4, 3.8 ms |
+| delete a user, which waits for every node's report | 102 ms | 59, 57 ms |
+| list the vhosts | 21 ms | 5, 5 ms |
+| a page of users, as the console asks | 24 ms | 307, 415 ms |
+| list all users; export | 24; 27 ms | 1.0, 0.9 s; 1.9, 1.6 s |
+| import | 7.3 s | 100, 96 s |
+| back up; restore | 0.6; 8.3 s | 22 s; 126 s (one run) |
+| the first login at a restarted node, which is no voter | 0.2 s | 0.9, 1.0 s |
+| the first login after a blackout that follows the import by seconds | 3.3 s | **26, 26 s** |
+
+## What stands in the way
+
+- **A voter applies an imported user and its permission in 42 µs,** half of it in copying a path of the tree for each row. So 500,000 take 21 s on every voter, and as long again if a blackout comes before the next checkpoint.
+  That is probably the 26 s above; it was not traced. One batch for each command would remove that half, but a command's items see each other's effects.
+- After a blackout every machine fetches all users from the leader: 3.7 GB for 48 machines. Nodes can serve each other already, but do so only in an outage. That was not run.
+- A page of a listing counts all users, for its total.

@@ -81,3 +81,17 @@ And only a node's own bcrypt is ever vouched for under a new key, so a forged vo
 The price is that after a rotation, each user costs one more hash unless the node that first checked it is still running.
 
 To bcrypt, `a\0a` is the same password as `a`. A password with a zero byte gets no voucher, and is hashed each time as before.
+
+## Figures
+
+`drover-lab devices logins`, on a quiet 32-core machine, with four nodes that may each use 8 cores. The figure is how long the slowest client was away, in three runs. Other scenes ran beside it on other cores.
+The host withheld 7, 56 and 2 s of CPU in the runs of v0.5.0, and 335, 281 and 0.5 s in those of this tree.
+
+| | v0.5.0, 400 clients | this tree, 400 (the last two runs) | this tree, 4,000, with `--store-logins` |
+|---|---|---|---|
+| their node is drained, and closes them over 10 s | 0.11, 0.27, 0.09 s | 0.10, 0.11 s | 0.033, 0.010, 0.011 s |
+| their node is killed, and all come at once | 5.6, 5.9, 5.2 s | 0.26, 0.05 s | **1.2,** 0.39, 0.36 s |
+| every node is killed, and loses its marks | 7.8, 7.5, 7.4 s | 12.4, 7.6 s | 1.4, 0.79, 0.79 s |
+
+The flag matters only to the last row. **Without it a blackout is no faster than before:** about 17 ms for each client, so over a minute for 4,000. That is extrapolated.
+The drained clients of v0.5.0 were quick here, since 40 a second is within what four cores hash. With all four nodes on two cores, 400 had been away for up to 24 s, and now for under 0.1 s.

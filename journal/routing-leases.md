@@ -56,7 +56,17 @@ An exchange could have 250,000, since the leader encoded all of them for a grant
 | the index of a topic exchange | a map in each node of the trie, and a position for each binding | one map of edges, and positions only where a key has more than eight bindings |
 | the deletion of the exchange | decoded and weighed each binding | the exchange keeps the sum of the weights, and one pass removes the links: 131 ms for a million queues, on two shared cores |
 
-With a million topic bindings on four nodes and two shared cores, the first publish took 2.0 s, the holder grew by 382 MiB, and others waited 38 ms at most for the metadata. That is one run.
+These are three runs of `drover-lab devices bindings` on a quiet 32-core machine. The host withheld about 300 s of CPU in each of the first two of this tree, which also had four cores against eight.
+
+| | v0.5.0, 240,000 bindings | this tree, 1,000,000 |
+|---|---|---|
+| the first publish | 0.95, 1.25, 0.88 s | 3.2, 1.6, 1.8 s |
+| the longest that others waited for the metadata meanwhile | 148, 219, 175 ms | 88, 20, 70 ms |
+| the holder's resident memory grew by | 200, 213, 200 MiB | 409, -38, 387 MiB |
+| a further bind and a publish by it, median | 2.0, 3.1, 2.1 ms | 2.1, 1.8, 1.8 ms |
+| others' wait during the exchange's deletion | 257, 306, 232 ms | 247, 232, 161 ms |
+
+The four changes were not timed one by one.
 
 What is left: **each cell that publishes through the exchange has its own index,** with about five objects for a binding. A holder that misses a change, as it may when the leader dies, fetches all again, and its publishes wait meanwhile.
 An index without pointers that the cells share, like [that of the users](half-a-million-users.md), would cure both. It was not built.

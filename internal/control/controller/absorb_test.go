@@ -32,11 +32,16 @@ func newAlikeDesk(t *testing.T, queues int, grouped bool) alikeDesk {
 		d.apply(meta.DeclareQueue{VHost: "/", Name: fmt.Sprint(i), Durable: true, InitialMembers: d.nodes[1:4]})
 		d.ids = append(d.ids, d.m.state.Lookup(meta.Name{VHost: "/", Name: fmt.Sprint(i)}).Group)
 	}
+	d.leadAnew()
+	return d
+}
+
+// leadAnew begins a term in which all nodes have subscribed, and none has reported.
+func (d alikeDesk) leadAnew() {
 	d.lead()
 	for _, id := range d.nodes {
 		d.m.leader.roster.nodes[id].stream.id = 1
 	}
-	return d
 }
 
 func (d alikeDesk) take(from int, batch protocol.Reports) {
@@ -98,11 +103,23 @@ func (d alikeDesk) describe() (lines []string) {
 	return append(lines, fmt.Sprintf("%+v", tr.tally))
 }
 
-// One leader has a placement group, and gets shelves among single reports. The other has a track for each queue, and gets only single reports.
+// addOthers declares queues that prefer another leader, and so are in another placement group.
+func (d alikeDesk) addOthers(queues int) alikeDesk {
+	for i := range queues {
+		name := meta.Name{VHost: "/", Name: fmt.Sprint("other-", i)}
+		d.apply(meta.DeclareQueue{VHost: "/", Name: name.Name, Durable: true, InitialMembers: []ident.Node{d.nodes[2], d.nodes[1], d.nodes[3]}})
+		d.ids = append(d.ids, d.m.state.Lookup(name).Group)
+	}
+	d.leadAnew()
+	return d
+}
+
+// One leader has one or two placement groups, and gets shelves among single reports. The other has a track for each queue, and gets only single reports.
 func TestAShelfsReportMeansWhatItWouldForEachSeat(t *testing.T) {
 	const queues = 12
-	for seed := range uint64(40) {
-		r, rows, tracks := rand.New(rand.NewPCG(seed, 0)), newAlikeDesk(t, queues, true), newAlikeDesk(t, queues, false)
+	for seed := range uint64(80) {
+		r, others := rand.New(rand.NewPCG(seed, 0)), int(seed/40*queues/2)
+		rows, tracks := newAlikeDesk(t, queues-others, true).addOthers(others), newAlikeDesk(t, queues-others, false).addOthers(others)
 		isPlaced, mostRows := false, 0
 		for step := range 150 {
 			from, hasMoved := 1+r.IntN(4), isPlaced && r.IntN(4) < step/40
@@ -141,7 +158,11 @@ func TestAShelfsReportMeansWhatItWouldForEachSeat(t *testing.T) {
 					t.Fatalf("seed %d, step %d, line %d, after %+v:\n got %v\nwant %v", seed, step, i, report, got, want[i])
 				}
 			}
-			mostRows = max(mostRows, rows.m.leader.tracker.groups.Values()[0].rows.Len())
+			count := 0
+			for _, g := range rows.m.leader.tracker.groups.Values() {
+				count += g.rows.Len()
+			}
+			mostRows = max(mostRows, count)
 		}
 		if mostRows < queues {
 			t.Errorf("seed %d: at most %d queues had rows", seed, mostRows)
@@ -169,6 +190,26 @@ func TestAGroupDoesNotSettleOnTheWordOfAShelfThatAQueueHasLeft(t *testing.T) {
 	}
 	if d.singly(1, moved, woken); len(l.proposer.settling) != 1 {
 		t.Errorf("all have moved, and these have settled: %v", l.proposer.settling)
+	}
+}
+
+func TestARowDoesNotSwallowAReportThatCallsForACommand(t *testing.T) {
+	for name, change := range map[string]func(*meta.Report){
+		"nothing":    func(*meta.Report) {},
+		"closed":     func(r *meta.Report) { r.Closed = true },
+		"sealed":     func(r *meta.Report) { r.Sealed = true },
+		"ahead":      func(r *meta.Report) { r.Config.Generation = 7 },
+		"unattended": func(r *meta.Report) { r.Unattended = true },
+	} {
+		d := newAlikeDesk(t, 2, true)
+		report := meta.Report{Replica: 1, Leading: true, Term: 1, Config: d.config(false), Settled: true}
+		d.shelf(1, report, 0, 1)
+		report.Group, report.Revision = d.ids[0], 1
+		change(&report)
+		l := d.m.leader
+		if isTaken := l.tracker.absorb(l.roster.nodes[d.nodes[1]], &report); isTaken != (name == "nothing") {
+			t.Errorf("%s: a row has taken it: %v", name, isTaken)
+		}
 	}
 }
 

@@ -40,7 +40,7 @@ The last row is the price: whoever reads every queue now decodes every row and n
 
 - **The controller knows the shelves.** It could settle a shelf in one step, without a row for each seat. But the fact of which queue is on which shelf would have two owners, and a queue that woke between two reports
   would be settled by a shelf that it had left. The report that names its seats has no such state, and costs 0.3 µs for each queue that moves. A differential test feeds the same random reports to rows and to tracks, and compares
-  every view. It found one real error, in the removal of old copies.
+  every view. It found one real error, in the removal of old copies. Of five errors that we then planted, the tests of rows missed three. Two now have tests; that a row passes on the report of a deposed leader has none.
 - **A snapshot made of the flat chunks.** It would restore at the speed of a copy, but would tie the stored format to the layout in memory, and be a second format to keep. We first made the existing packed format restore
   straight into chunks, and stopped there. Adding to the index by name and to the groups in sorted batches halved it again, from 2.0 s on the development machine. So **0.96 s is under a second, but not well under.**
 - **Records stored with their placement group.** A drain would then read them in order. But every other access is by ID or name, and would pay one more miss.

@@ -46,3 +46,21 @@ Those four were not timed singly.
 With shelves, the silence itself held up queues whose leader lived for 108 ms at most, on those four cores. The return cost 588 ms.
 The leaders of all queues that were not idle heard of it at once, and twice, since the node was still suspended the first time. Each sent testaments, and a heartbeat every 100 ms until the node answered, which made it slower still.
 Now a suspended node's return is no news, and a leader that commits without the node is told in turn, with at most 128 awaiting its answer. That gave 324 ms. The rest is the returning gateway's six seconds of publishes, which wake 2,000 queues.
+
+## On a quiet machine
+
+Three runs of each scenario at `b36e4295`, on 32 cores, with imported queues and 12 s of warm-up. v0.5.0 was not run beside them. In the first run of each, the host withheld 323 s of CPU in all, against 12 and 14 s in the others.
+
+| scenario | figure | aim | runs |
+|---|---|---|---|
+| `dense-power-cut` | until all queues in use confirm | 3 s | 2.24, 1.98, 2.23 s |
+| `dense-lose-node` | longest stall of a queue whose leader lives | 200 ms | **296**, 88, 85 ms |
+| `restart-in-mid-drain` | p99 of the worst 5 s, on the staying nodes | far below 450 ms | 22, 14.5, 22 ms, against 6.9, 5.5, 9.7 ms before the drain |
+| `million-power-cut` | until all queues in use confirm | 5 s | not measured: its set-up outlasted the time allowed |
+
+What is left of the 5.3 s with 300,000 copies: about 2 s until the processes have replayed their logs, then the members of all groups, which come through the metadata's one leader, and an election's timer after each shelf has rejoined.
+
+## Tied elections
+
+With five voters, two candidates could keep their votes split, and so delay the metadata's new leader. A candidate that loses a tie now gives up.
+`TestAFrameworkRedeclaresThroughAChangeOfTheMetadatasLeader` in `test/sim` failed for one of 100 seeds before, and for none after.

@@ -18,3 +18,5 @@ The scenes also showed that a queue which had never had an entry did not board.
 A seat answers a roll without waking. One roll for a whole shelf would send fewer messages, but would have to name seats, which only `multiraft` knows how to do. It was not built.
 
 Browsing, `explain` and `recover` still wake the one queue that they are asked about. It boards again.
+
+**Several cells.** Those scenes are simulated, with one cell. `TestTheToolsFindTheSeatsOfEveryCell` in `interop` runs the listing, backup, restore, `inspect --salvage` and `republish` against real nodes with four cells.

@@ -31,7 +31,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | K17 | A short outage counts towards `x-expires` | fixed | [short-outage-counts-towards-expiry](bugs/short-outage-counts-towards-expiry.md). Shown only in simulated time. |
 | K18 | A backup lacks job and result | fixed | [backup-lacks-a-job-and-its-result](bugs/backup-lacks-a-job-and-its-result.md) |
 | K19 | Retries stall on full disks | partly fixed | [retries-stall-on-full-disks](bugs/retries-stall-on-full-disks.md), [half-taken-parcels-stall-a-full-disk](bugs/half-taken-parcels-stall-a-full-disk.md). Open: [retries-outrun-their-audit-on-full-disks](bugs/retries-outrun-their-audit-on-full-disks.md), [records-of-deaths-stall-a-full-disk](bugs/records-of-deaths-stall-a-full-disk.md), [large-held-jobs-stall-full-disks](bugs/large-held-jobs-stall-full-disks.md) |
-| K20 | Dense nodes recover slowly | open | [dense-nodes-recover-slowly](bugs/dense-nodes-recover-slowly.md) |
+| K20 | Dense nodes recover slowly | partly fixed | [dense-nodes-recover-slowly](bugs/dense-nodes-recover-slowly.md) |
 | K21 | A dead reply queue holds acks | fixed | [non-durable-queues-lose-confirms](bugs/non-durable-queues-lose-confirms.md). An exclusive one still costs its lease. |
 | K22 | A lone founder waits | partly fixed | [founder-waits-for-the-newcomer-it-refused](bugs/founder-waits-for-the-newcomer-it-refused.md). Open, since its cure let a second history begin: [founder-waits-for-a-restarted-newcomer](bugs/founder-waits-for-a-restarted-newcomer.md) |
 | K23 | A stopped import closes channels | open | [stopped-import-refuses-unroutable-results](bugs/stopped-import-refuses-unroutable-results.md). A cure lost messages, and was taken back. |

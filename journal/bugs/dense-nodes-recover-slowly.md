@@ -6,7 +6,7 @@ Status: open
 
 The project's own [runs on dense nodes](../a-million-on-real-processes.md#a-power-cut-of-dense-nodes) found it. With 62,500 copies on each node, queues took 30 to 50 s to confirm after a blackout.
 
-`scenarios/dense-power-cut.yaml` still shows it. These runs had three shared cores for three nodes and the load, and none lost a confirmed message.
+`scenarios/dense-power-cut.yaml` showed it. These runs had three shared cores for three nodes and the load, and none lost a confirmed message.
 
 | | every queue confirms, s | nacks |
 |---|---|---|
@@ -22,9 +22,12 @@ Every copy asks the others how far they are, and every queue holds an election. 
 
 ## Fix
 
-None yet. Starting 32 copies in a turn, and not 1,000, took 40% off, and was not merged. A cure needs questions and elections in bulk, which changes the protocol of rejoining.
+In part. Copies [start when they are needed](../lazy-starts.md), and idle ones rejoin by the shelf. In that scenario all queues in use now confirm after 2.0 to 2.2 s, on 32 cores.
+The other copies still start at once for as long as the loop does not lag, and the time with a million queues has not been measured.
 
 ## Test
 
-`core`: `TestAfterABlackoutAQueueInUseDoesNotWaitForTheUnusedOnes`, which is expected to fail. It counts work and not time: all 3,000 unused copies of a node rejoin before the first confirm.
-A cure that only made rejoining cheaper would need another count.
+`core`: `TestAfterABlackoutAQueueInUseDoesNotWaitForIdleOnes` passes. Its loops lag, as those of dense nodes do.
+
+`TestAfterABlackoutAQueueInUseDoesNotWaitForTheUnusedOnes` is unchanged, and still expected to fail: 2,688 of 3,000 unused copies rejoin before the first confirm, where it allows half.
+Its turns take no time, so nothing slows the starts. It cannot tell whether the queue in use waited for them.

@@ -26,3 +26,10 @@ Reading the rules against `rejoin` showed three gaps. The first two are now rule
 
 **What the model does not show.** The counter-example for eras is a definition: a seat's state cannot change, so its machine misses the era's notice. Offsets of index and term, suspensions, testaments, filling and
 what one seat's commit index means for another are not modelled.
+
+## Two differences that had stayed in the code
+
+A second reading found that two of the first reading's findings had not been mended. Each now has a test in `multiraft/shelf_test.go`, which failed before its fix.
+
+- **An offer to merge committed an entry of the old shelf for all of its seats**, also those that it did not name. Such a seat may have woken elsewhere and lost that entry. Those seats now wake first.
+- **A seat woke as sound although the disk had a doubt of its own against it.** Nothing then ended the doubt, so its node never counted as settled. It now begins as after a restart.

@@ -263,6 +263,9 @@ func (ss *Shelves) matches(o *offered, st *seat.Seat) bool {
 		r.process()
 	}
 	if r.Status() == rejoin.Active && r.lead == nil && r.hard.Term == last.Term && r.hard.Commit < last.Index && r.holds(last) {
+		if old != nil {
+			old.wake(old.aboard.Minus(o.seatsAt(old, last))) // The offer says nothing of the others' entry.
+		}
 		r.node.Follow(ident.Replica(r.soft.Lead), last.Term, last.Index) // The offer says that it is committed.
 		r.process()
 	}
@@ -275,6 +278,20 @@ func (ss *Shelves) matches(o *offered, st *seat.Seat) bool {
 	}
 	now, _ := old.current(i)
 	return now.Hash == st.Hash && bytes.Equal(now.Blocks, st.Blocks)
+}
+
+// seatsAt returns those seats of an earlier shelf that the offer names, and that begin at one entry of that shelf.
+func (o *offered) seatsAt(old *Shelf, last rejoin.EntryID) (seats seat.Set) {
+	table := o.state.(shelfState).table
+	for i := range old.aboard.All() {
+		if at, found := table.Find(old.table.Group(i)); found && o.seats.Has(at) {
+			index, term, _ := table.Head(at)
+			if off := old.offset(i); index == off.index(last.Index) && term == off.term(last.Term) {
+				seats.Add(i)
+			}
+		}
+	}
+	return seats
 }
 
 // create makes a shelf from an offer. Its seats are all new copies, or else all take the place of copies that the node has.

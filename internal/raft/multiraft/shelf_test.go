@@ -155,6 +155,31 @@ func TestOnlyACopyThatIsWhereItsSeatBeginsBoards(t *testing.T) {
 	}
 }
 
+// The seat that the offer lacks may have woken at the leader before the entry was committed, and have lost it since.
+func TestAnOfferToMergeCommitsOnlyForTheSeatsThatItNames(t *testing.T) {
+	h := newShelvedHerd(t, 1, 3, 2)
+	b, named, other := h.nodes[1], h.groups[0], h.groups[1]
+	h.cut[b.addr] = true
+	old, i := b.shelves.Seat(named)
+	r := old.replica
+	entry := raftpb.Entry{Index: r.applied + 1, Term: r.hard.Term}
+	r.step(raftpb.Message{Type: raftpb.MsgApp, From: 1, To: 2, Term: entry.Term, Index: r.applied, LogTerm: r.appliedTerm, Commit: r.applied, Entries: []raftpb.Entry{entry}})
+	r.process()
+	if h.RunFor(20 * time.Millisecond); r.LastIndex() != entry.Index || r.hard.Commit == entry.Index {
+		t.Fatal("the scene is not set: the shelf has no uncommitted entry")
+	}
+	st, _ := shelfState{table: old.table, history: append(slices.Clone(old.history), entry)}.current(i)
+	table, err := seat.Decode(seat.Encode(seat.Tag{}, []seat.Seat{st}))
+	h.must(err)
+	o := &offered{envelope: envelope{to: r.replica}, seats: table.All(), decoded: decoded{state: shelfState{table: table}}}
+	if !b.shelves.matches(o, &st) {
+		t.Error("the named seat may not board")
+	}
+	if g := b.Wake(other); g.hard.Commit == g.LastIndex() {
+		t.Error("the other seat has committed the entry")
+	}
+}
+
 func TestACopyInDoubtTakesNoSeat(t *testing.T) {
 	h := newHerd(t, 1, 4, 3)
 	b := h.nodes[1]
@@ -185,6 +210,20 @@ func TestASeatWakesWithItsShelfsDoubt(t *testing.T) {
 	h.run(10 * time.Second)
 	h.requireSeats(6) // The others have rejoined together.
 	h.agreeAll()
+}
+
+// A crash brings a doubt back if its end had not been written when the copy boarded.
+func TestASeatThatWakesWithADoubtOfItsOwnSettles(t *testing.T) {
+	for i := range 3 {
+		h := newShelvedHerd(t, 1, 3, 2)
+		n := h.nodes[i]
+		n.evidence.disk.Add(testGroup, trust.Doubt{Level: trust.Doubted})
+		n.Wake(testGroup)
+		if h.run(5 * time.Second); !n.evidence.Settled() {
+			t.Errorf("%s keeps the doubt", n.addr)
+		}
+		h.agreeAll()
+	}
 }
 
 func TestALeaderThatWakesCommitsWithoutAnElection(t *testing.T) {

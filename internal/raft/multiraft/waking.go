@@ -182,7 +182,7 @@ func (c *woken) start(s *Shelf, log recentLog) {
 		b.Term, b.Last = c.offset.term(b.Term), rejoin.EntryID{Index: c.offset.index(b.Last.Index), Term: c.offset.term(b.Last.Term)}
 		r.rejoin.keep(b)
 	}
-	if shelf.Status() != rejoin.Active {
+	if shelf.Status() != rejoin.Active || h.evidence.disk.Of(r.id).Level != trust.Sound {
 		self, _ := r.Config().Find(r.replica)
 		h.evidence.applyWaivers(r, self.AddedIn)
 		return // It begins as after a restart, which is always safe. The rest is only for speed.

@@ -43,7 +43,8 @@ func (h *Host) affordsOffer(o *offered) bool {
 	fits := func() bool {
 		return room.Accepts(o.InstallBytes()+o.bodyBytes) && h.keepsUp(o.InstallBytes()+o.bodyBytes)
 	}
-	if o.group == ident.MetaGroup || fits() {
+	bodiesOutgrow := room.Outgrows(o.InstallBytes() + o.bodyBytes) // They can be fetched a few at a time.
+	if o.group == ident.MetaGroup || !bodiesOutgrow && fits() {
 		return true
 	}
 	self, _ := o.image.config.Find(o.to)

@@ -92,6 +92,11 @@ func (r Room) KeepsUp(aheadBytes, bytes int) bool {
 	return r.Accepts(aheadBytes + bytes)
 }
 
+// Outgrows reports whether a record would need free space that another program may have taken already, since no spare file holds it.
+func (r Room) Outgrows(bytes int) bool {
+	return r.crowded && int64(bytes)+framingBytes > r.segmentBytes
+}
+
 // leaves reports whether a record could be written, and leave room for so many bytes more.
 func (r Room) leaves(bytes int, left int64) bool {
 	cost := int64(bytes) + framingBytes + r.expectedBytes

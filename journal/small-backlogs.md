@@ -16,6 +16,8 @@ Each figure is one run on that machine, under load.
 
 I expected the larger snapshot to gain 2.4 times, as it had in a prototype without load. Under load it gained a fifth. The bodies still passed through the leader's loop and the receiver's log, clients felt that, and the pace held the moves back.
 
+The larger snapshot could also exceed a small log's spare file. If another program had just taken the free space, that log then stood still for good. So a crowded disk takes no such bodies, and fetches them.
+
 Shelves then took the steps of a move away, but only for bodies in the log. Those travel with the leader's offer, 2 MiB at a time, at a fixed pace for each leader.
 
 | option for bodies on a shelf | why not, or why |

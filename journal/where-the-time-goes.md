@@ -69,3 +69,37 @@ Receiving went on after the drain, since the zone was being levelled and copies 
 
 A run at a fifth of the rate was spoilt by my script, which sent the start time after it had passed. So the clients had gone, and the three silent nodes had been repaired, when the drain began.
 What it does show is the bulk alone: **429,000 copies left six live nodes in 5.9 s,** as verified on every node. That is up to 115,000 a second. The leaders used 0.8 of their 8 cores, and waited for the scheduler for 31% of the time.
+
+## After the work on the tail
+
+These are two runs of `cc1f1c2d`, on fresh machines. It [no longer wakes whole shelves beside a slow member](shelves.md). The hosts were kinder too, so not all of the gain is ours.
+
+| | 500,000 a second | 100,000 a second | the limit |
+|---|---|---|---|
+| CPU withheld: the median node; the worst | 8%; 44% | 14%; 31% | |
+| the rack is retired | **27.2 s**, by `drover drain` | **11.7 s**, verified on every node | about 1.5 s |
+| all but two of 499,000 copies have moved | 12.4 s | | |
+| a confirm before the drain: typical; slowest 1% | 172 ms; 75 s | 35 ms; 143 ms | 15 ms; 110 ms |
+| the worst 5 s of p99, before the drain and in it, through staying nodes | 80 s; 58 s | 168 ms; 561 ms, elections included | |
+| confirmed; lost, reordered or overtaken | 40 million; none | 7.8 million; none | |
+
+| rate | phase | nodes | half | 90% | last | up to the 90%: cores of 8 | syncs under way | MB/s sent | moves waited for the scheduler | for their steps | no move to lead |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 500,000 | receive | 12 | 2.7 s | 3.2 | 44 | 2.2 | 3.8 | 39 | 20% | 10% | 69% |
+| | fetch 280 MB | 11 | 7.2 | 13.8 | 37 | 2.1 | 3.8 | 42 | 10% | 12% | 79% |
+| | erase | 6 | 7.9 | 27 | 27 | 1.1 | 0.9 | 9 | 14% | 6% | 79% |
+| 100,000 | lead 2.7 million changes | 53 | 3.3 | 7.7 | 9.1 | 1.6 | 3.3 | 14 | 45% | 2% | 52% |
+| | receive | 15 | 2.4 | 3.4 | 3.4 | 1.9 | 4.4 | 12 | 30% | 5% | 65% |
+| | erase | 6 | 9.1 | 9.5 | 9.5 | 0.9 | 1.2 | 4 | 27% | 1% | 71% |
+
+At the full rate, copies went on leaving starved nodes after the drain. That is the late receiving and fetching, and it again spoilt the lab's check of the end.
+
+## What stands in the way
+
+1. **The scheduler, for the bulk.** Every copy had arrived after 3.4 s. The other 8 s were the remaining steps, while leaders had moves waiting for their scheduler, and used a fifth of their cores. The rate rose all the time, from 4,000 copies a second to 65,000.
+   The hung newcomer's share was also planned twice. The first thing to try is a pace that starts from what a shelf's step costs.
+2. **One queue, for the tail.** At the full rate the last 15 s went to a single copy. The busiest queues were a minute behind their publishers then. It was not traced.
+3. **Packets, for the latency.** A node writes to its peers 9,200 times a second at a fifth of the rate, and 11,200 times at the full rate. The kernel and the tunnel take 27 to 31% of a machine at either, and Drover's own code half of that or less.
+   A loop waits 0.4 to 0.8 ms at the median, and a round trip takes 8 to 27 ms. So the cost follows the number of links, which is about 900, and not the messages. Links that a machine's cells share would need about a ninth of the writes, by computation.
+4. **The busiest queues do not get their rate.** At the full rate 445,000 a second were confirmed. The rest waited in the publishers' sockets, and that is the p99 of 75 s. A bounded window over a round trip of 27 ms is the likely cause, but that was not measured.
+5. **The metadata, when all clients connect at once.** In three of the runs a node closed some hundreds of connections because the metadata had not answered. At a fifth of the rate that was 204 on one node, and 2,034 publishes were nacked, before the timed load began. It was not traced. Declaring took 130 s.

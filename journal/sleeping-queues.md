@@ -52,9 +52,12 @@ The simulator's `TestSleepers` and five of `queuehost`'s tests fail if a shelf d
 
 - We let a seat wake when another copy asked for its time. A follower that applies its last entry only as it boards asks just then, so queues with a TTL woke at once. The shelf now answers for the seat.
 - We forgot that a copy counts against its vhost's floor on a full disk. A vhost could have filled the disk through queues that had gone to sleep. A shelf now counts its seats by size.
+- We thought that a queue whose copies had all moved needed no entry. But after a blackout only a machine that its last stamp names can vouch for the time since, and a move on a shelf stamps nothing.
+  An independent check saw a TTL of 108 s end 107 s late. Such a seat now wakes once, and a leader with a deadline renews a stamp that names no majority of the members.
+  A stamp of the shelf's own would save those wakes, but is a new kind of entry.
 
 ## What is left
 
 - A queue with remembered IDs, priorities in use, busy keys or paused retries counts against the node's memory, and stays awake.
 - A passive declare or an empty `basic.get` wakes the queue's leader.
-- If every copy of a sleeping queue moves, and then all of those machines lose power, the time since its last entry is not counted. Its messages expire late, never early. An idle queue that is awake has the same gap.
+- If all of a sleeping queue's machines lose power within about 20 s after its last original copy has moved, or the only original one does not come back, the time since it boarded is not counted. Its messages expire late, never early.

@@ -61,3 +61,4 @@ The simulator's `TestSleepers` and five of `queuehost`'s tests fail if a shelf d
 - A queue with remembered IDs, priorities in use, busy keys or paused retries counts against the node's memory, and stays awake.
 - A passive declare or an empty `basic.get` wakes the queue's leader.
 - If all of a sleeping queue's machines lose power within about 20 s after its last original copy has moved, or the only original one does not come back, the time since it boarded is not counted. Its messages expire late, never early.
+- The same check saw a few late TTLs in v0.6.0 too, with three cells and a blackout in mid-move. That was not traced. Its script found none in two runs since the stamps are renewed, but it had shown them only in about every other run.

@@ -6,14 +6,33 @@ An earlier study found a p99 of 190 to 400 ms, and 390 µs and 24 KB of garbage 
 
 ## Where it stands
 
-| `cell.yaml`, on a 32-core machine with under 1% of its CPU withheld | median and p99, ms | worst 5 s | µs | KB |
-|---|---|---|---|---|
-| on disk, before buffers were lent | 5.4 and 21.1 | 25.7 | 313 | 15.5 |
-| the same in memory | 4.7 and 16.5 | 18.7 | 283 | 15.4 |
-| `cell-dense.yaml` on disk, with lent buffers; 6% withheld, and **only two collections** | 6.5 and 21.8 | 27.4 | 331 | 10.4 |
-| the target | a p99 of 10 | 15 | 190 | 6 |
+**Most targets are missed.** These are single runs on a 32-core machine, on disk, with all of this release's changes, shelves included. The host withheld under 3% of the CPU, but 4% in `saturate-1000-queues`.
+In the first two rows, two clusters ran side by side on 16 cores each, and shared the disk.
 
-Each is one run, from before shelves. **The targets are missed.**
+| | v0.5.0 | now | target |
+|---|---|---|---|
+| `cell-dense`, with 10 and 7 collections: p99; in the worst 5 s; of deliveries, ms | 123; 133; 121 | 93; **181**; 94 | 10; 15; 30 |
+| the same: µs; KB; MiB resident | 451; 26.7; 1,577 | 383; 10.7; 1,359 | memory below v0.5.0's |
+| `cell`, with 4 collections: p99; worst 5 s; µs; KB | not run | 35; 51; 356; 11.5 | 10; 15; 190; 6 |
+| `saturate-1000-queues`: thousands a second; µs | 338; 59.1 | 382; 52.8 | 1.3 and 0.7 times; it is 1.13 and 0.89 |
+| `saturate-1-queue`: thousands a second; µs | 236; 23.2 | 246; 22.4 | no worse |
+| a lone client's median, ms | 0.87 | **0.93** | no worse |
+| `replace-busy`: p99 before and in the move, ms | 67 and 167 | 56 and **243** | 15 and 30 |
+| `drain-rack`: p99 before and in the move, ms; seconds | 14.0 and 23.9; 3.41 | 12.0 and 28.8; 2.34 | |
+
+It was better **before shelves were switched on**, and before the other changes of that hour:
+
+| | median and p99, ms | worst 5 s | µs | KB |
+|---|---|---|---|---|
+| `cell` alone on the machine, before buffers were lent | 5.4 and 21.1 | 25.7 | 313 | 15.5 |
+| the same in memory | 4.7 and 16.5 | 18.7 | 283 | 15.4 |
+| `cell` beside another cluster | 6.7 and 27.3 | 31.7 | 312 | 11.2 |
+| `cell-dense` alone, with **only two collections** | 6.5 and 21.8 | 27.4 | 331 | 10.4 |
+
+So a message has since become about 45 µs dearer, on a loop that had little to spare. The likely cause is that a queue boards after 5 s, while thousands of these queues get a message every 5 to 60 s.
+A profile has 5% of the CPU in waking and boarding, and `shelver.continuePass` is the only chore left among the commonest long turns. **No run has compared the two with only shelves switched.** To try a longer wait before boarding is the next step.
+
+Of the confirms over 10 ms in one such run, 25% overlapped a collection on some node, a further 13% a sync over 3 ms, and 4% the joining of a huge page. Nearly all of the rest overlapped only turns over 1.5 ms, most of which had many small events.
 
 ## What each change gained by itself
 
@@ -29,7 +48,8 @@ A difference under 5% of the CPU, or under a third of the p99, means nothing.
 | Busy groups stay on Raft's fast path | 16.1 and 15.4 KB; 284 and 283 µs | kept, since followers now rest between entries and pin no frames |
 | Huge pages | 326 and 319 µs, but the second also lacked the yield | kept; **the gain is within the noise** |
 | Yielding during a collection | a p99 of 98 ms without it, beside 87 with it and without huge pages, on a starved host | kept; **not shown by itself** |
-| No spacing of syncs or frames at all, and larger writes on the loop | a p99 of 21.1 ms with them, and 14.8 without | see below |
+| No spacing of syncs or frames at all, and larger writes on the loop | a p99 of 21.1 ms with them, and 14.8 without | kept, since 48 nodes on one disk need them |
+| [No spacing of syncs under 0.8 ms](cost-of-a-message-quick-syncs.patch) | a p99 of 35 and 47 ms; in `drain-rack`'s move, 29 and 37 | dropped |
 | Writes to sockets leave the loop | 312 and 382 µs; a p99 of 27 and 31 ms | dropped |
 | Rounds of 0.25 ms | 329 and 333 µs; a median of 11.5 and 10.4 ms, on a starved host | not taken |
 

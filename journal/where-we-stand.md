@@ -1,11 +1,14 @@
 # Where we stand
 
-As of 2027-01-10. `427c2488` (v0.6.0) is the latest release, with cluster version 5. It passed `make upgrade-test` and `release/check.sh`, and has not been tagged or published. The tree has version 6, which brings nothing yet, and serves only beside a finalized v0.6.0.
+As of 2027-01-10. `427c2488` (v0.6.0) is the latest release, with cluster version 5. It passed `make upgrade-test` and `release/check.sh`, and has not been tagged or published. The tree has version 6, and serves only beside a finalized v0.6.0.
 [The index](bugs/README.md) lists every bug, and the README's [known issues](../README.md#known-issues) the open ones. [The figures](../docs/performance.md) list the targets for speed that are missed.
 [The record of v0.5.0](standing-at-v0.5.0.md) has older leads, and the fixes that were taken back.
 
 v0.6.0 replaced mechanisms where earlier releases had added rules: [closed queues](closed-queues.md), [a limit that never drops](a-delivery-limit-never-drops.md), [marks in place of predictions](tools-mark-what-they-bring.md) and [one verdict on health](one-verdict-on-health.md).
-It [cost no speed](cost-of-the-fixes.md#v060) that we could measure. **It did not make the product smaller:** that has 151,000 lines, against 147,500 in v0.5.0. Health, slow copies, grants, loads and the API's new paths brought more than the deletions took.
+
+Since then came [shelves](shelves.md), [lazy starts](lazy-starts.md), [a flat catalog](flat-catalog.md), [bytes off the confirm path](bytes-off-the-confirm-path.md), [a door against overload](the-door.md) and [cheap users](half-a-million-users.md).
+[At the target's full size](where-the-time-goes.md) a rack's replacement fell from 119 s to 27, and takes 11.7 s at a fifth of the traffic. **The target is 5 s, and no target for the p99 holds.**
+**The product grew again,** to about 163,000 lines. v0.6.0 had 151,000, and v0.5.0 147,500.
 
 ## What can still be lost or wrong
 
@@ -18,25 +21,32 @@ It [cost no speed](cost-of-the-fixes.md#v060) that we could measure. **It did no
 | An exclusive queue that is given up with its node loses everything | It has one copy. |
 | A plain delete drops letters that have no route at that moment | Otherwise it could free no disk. |
 | A job whose publish met its queue's end can be committed twice | A nack would make the same copy. |
+| A consumer that walks away from a starved node can overtake its own messages, if its close has not arrived there | No node can tell. Five did so in one full-size run, and none in the next two. |
 | A move from RabbitMQ 4 strips AMQP 1.0, and a limit that is set at RabbitMQ in mid-move drops for about a second | Both happen at RabbitMQ. |
 
 ## Next, worst first
 
-1. **Drains beside a node whose syncs take over 2 s.** It counts as down for a part of each, and as live for the rest. That one fact is behind [the slow new voter](bugs/slow-new-voter-stops-a-drain.md), a target that never catches up, and [queues without a leader](bugs/very-slow-copy-counts-as-down.md). Status can then advise `drover recover`.
-2. A leaver whose reads hang never erases its files, so its drain ends only when it is stopped. That was seen only on FUSE, and has no test. One with slow syncs takes up to 20 s more.
-3. A quota of over an eighth of a core is not named. Leaders are elected anew when all disks stall together.
-4. The act `metadata-recovery` now [judges the wait](test-changes/waits-after-a-blackout.md) that P31 and P94 allow. Somebody else must check that change.
-5. The README's stalls, which had no work.
+1. **The p99 on dense nodes.** `cell-dense` had 93 ms in [its last run](cost-of-a-message.md), and 22 ms before shelves were switched on. Boarding lukewarm queues after 5 s is the suspect. Try 60 s first.
+2. **[What stands in the way at full size](where-the-time-goes.md#what-stands-in-the-way):** the scheduler's pace for shelves, one busy queue in the tail, and packets between cells.
+3. A dead leaver beside a needed member whose round trips take 10 s has not drained after a minute. A member that was away while shelves formed wakes all of their queues.
+4. A million queues take 111 s to import, and 130 s to declare. They are not born as seats. Their blackout has not been timed.
+5. After a blackout, 4,000 clients with a password each need about a minute. [Ten seconds would weaken a stolen disk](logins-after-a-move.md).
+6. A quota of over an eighth of a core is not named. Leaders are elected anew when all disks stall together. Drains beside a sick node took up to 20 s more in v0.6.0, and have not been timed since.
+7. The README's stalls, which had no work.
 
 ## Not checked by anybody else
 
-- The deletion of what served version 4, and its [changed tests](test-changes/older-versions.md#when-version-4-stopped-serving).
-- The restaged act `migrate-exact`, `TestRabbitMQ4MoveOutlivesTheNodeOfItsConsumerAndItsLock`, and [the tests of health](test-changes/health.md) but one.
+- The act `metadata-recovery`, which now [judges the wait](test-changes/waits-after-a-blackout.md) that P31 and P94 allow.
 - The last two fixes of `migrate`, and closed queues over AMQP 1.0.
-- The promise check with three cells, or with named anchors. Dense nodes under faults. A quota on a real file system.
+- The whole promise check with three cells, or with named anchors. A quota on a real file system.
+- Shelves in the console. The model lacks seats with cold files.
 
 ## Leads
 
+- `TestKeys` can draw three keys with long pauses, and then needs about its whole limit. It failed so once.
+- `TestAFirstCellThatKeepsItsClientsShares…` and `TestNoTurnGrowsWithTheNumberOfQueues` each failed once on a crowded machine. Neither was traced.
+- In a cluster that still levels after a drain, the lab's check of the end compares listings of different moments, and fails.
+- `drover moves limit` does not count single queues of under 32 KiB.
 - The thresholds of the verdict on health were tuned on one noisy machine.
 - `TestAConsumerOfLargeMessagesKeepsUpWithTheirPublishers` misses its limit with three of ten other seeds, as it did before.
 - `TestCopiesThatWait` failed once under load. A survey's lost question is now asked again, but that cause is inferred.
@@ -51,3 +61,6 @@ It [cost no speed](cost-of-the-fixes.md#v060) that we could measure. **It did no
 | commit | seconds | result |
 |---|---|---|
 | `528387ed` | 2,361 | failed, under a load of up to 200: two scenes and a mover's test that their changes had outdated, a runbook's commands without a scene, and a planted bug's pattern |
+| `2f892bc1` | 1,789 | passed |
+| `c9d9ed9e` | 1,147 | passed |
+| `d77d74e8` | 1,798 | failed, under a load of 100: seven tests of simulated clusters. Five led to fixes of the product, and two tests were changed |

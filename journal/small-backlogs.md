@@ -28,6 +28,7 @@ Shelves then took the steps of a move away, but only for bodies in the log. Thos
 
 That leaves the queues under 128 KiB, whose bodies were in the log. To fetch entries for seats would be a second path, through both loops and the receiver's log. Instead **a queue at rest spills from 32 KiB on.**
 The log then need not copy those bodies forward, or read them at a start. The price is a file on each copy for such a queue, and a second write of its bytes. It applies only after 4 s without a publish, so a trickle pays nothing.
+It does not apply while a copy's disk is full. There it took the last room: `TestHoardersBorrowOnlyOnce` failed at 17 of 40 seeds, and now at none. It had failed at one of them before.
 
 The seats of one shelf are ranked together, by what the whole shelf lacks. If each went by its own size, every shelf would wait for its largest seat until the end of the drain, and a restart would lose all that was fetched.
 

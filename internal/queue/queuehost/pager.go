@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/raft/cold"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 // The state machine knows how to spill and to load (queue/line.go). When to is up to
@@ -159,6 +160,12 @@ func (pg *paging) cullIfDue() {
 	})
 }
 
+// hasFullMember reports whether a copy is on a disk with an alarm. So small a spill frees no segment there, and takes the last of its room.
+func (pg *paging) hasFullMember() bool {
+	l := pg.leader
+	return slices.ContainsFunc(l.group.Config().Members, func(m member.Member) bool { return l.host.mesh.Full(m.Node) })
+}
+
 func (pg *paging) spillIfDue(id queue.LineID, line *queue.LineStats) {
 	l := pg.leader
 	p, o := pg.of(id), &l.host.options
@@ -170,7 +177,7 @@ func (pg *paging) spillIfDue(id queue.LineID, line *queue.LineStats) {
 	bytes := count * messageBytes
 	isFew := bytes < o.SpillBytes && count < spillMessages
 	wastesRoom := bytes < min(int64(line.Middle.Len())/paddedShare, paddedBytes) && count < paddedMessages
-	maySpillAtRest := bytes >= o.SpillBytes/restingShare && o.Version() >= version.Sixth
+	maySpillAtRest := isFew && bytes >= o.SpillBytes/restingShare && o.Version() >= version.Sixth && !pg.hasFullMember()
 	if isFew && !maySpillAtRest || wastesRoom {
 		return
 	}

@@ -54,7 +54,7 @@ func TestStatusNamesTheNodeWhoseLackOfRoomKeepsAQueueOnTwoRacks(t *testing.T) {
 		free, _, _ := n.disk.Space()
 		s.addOtherFile(n.disk, "set-aside-old/log", free-smallDisk*6/100)
 		undo := s.occupy(n, 0)
-		s.await("its copy has left", time.Minute, func() bool { return n.Raft.Replica(s.group) == nil })
+		s.await("its copy has left", time.Minute, func() bool { return !n.Raft.Has(s.group) })
 		undo()
 		s.await("its alarm ends", time.Minute, func() bool { return !n.DiskFull() })
 		s.pass(10 * time.Second)

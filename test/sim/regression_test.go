@@ -141,7 +141,7 @@ func TestALateMessageForARemovedReplica(t *testing.T) {
 		s.drain(late)
 		s.await("the removal", 6*time.Second, func() bool { return s.config().Removed(removed) })
 		s.pass(10 * time.Second)
-		s.expect(late.Raft.Replica(s.group) == nil, "the removed replica is still there, or is back")
+		s.expect(!late.Raft.Has(s.group), "the removed replica is still there, or is back")
 
 		s.order(meta.Undrain{Selection: named(late)})
 		s.await("the undrain", time.Second, func() bool { return !s.departing(late) })

@@ -224,7 +224,7 @@ func TestAnOldDiskDoesNotFoundAQueueThatIsMovingBackToIt(t *testing.T) {
 			reached++
 		}
 		s.pass(5 * time.Second)
-		s.expect(first.Raft.Replica(record().Group) == nil, "%s has a copy, and cannot reach the queue", first.name)
+		s.expect(!first.Raft.Has(record().Group), "%s has a copy, and cannot reach the queue", first.name)
 		mend()
 		s.expectKept()
 	})

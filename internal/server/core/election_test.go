@@ -53,11 +53,15 @@ func watchBursts(nodes ...*machine) (most *uint64) {
 
 func TestDenseNodesTakeAReturnAndABlackoutInTheirStride(t *testing.T) {
 	t.Parallel()
+	withAndWithoutShelves(t, denseNodesTakeAReturnAndABlackout)
+}
+
+func denseNodesTakeAReturnAndABlackout(t *testing.T, flag func(*Config)) {
 	queues := 4000
 	if testing.Short() {
 		queues = 1200
 	}
-	r := newCostRig(t, 3, 3, queues)
+	r := newCostRig(t, 3, 3, queues, flag)
 	away, others := r.nodes[2], r.nodes[:2]
 	away.cut = true
 	r.RunFor(20 * time.Second)
@@ -88,8 +92,12 @@ func TestDenseNodesTakeAReturnAndABlackoutInTheirStride(t *testing.T) {
 // On a slow node, answers and the steward's timer share a turn, so the steward sees answers that have yet to be counted.
 func TestASlowNodeCallsNoDiskOldAfterABlackout(t *testing.T) {
 	t.Parallel()
+	withAndWithoutShelves(t, aSlowNodeCallsNoDiskOld)
+}
+
+func aSlowNodeCallsNoDiskOld(t *testing.T, flag func(*Config)) {
 	const queues = 1500
-	r := newCostRig(t, 3, 3, queues)
+	r := newCostRig(t, 3, 3, queues, flag)
 	r.crash(r.nodes...)
 	r.start(r.nodes...)
 	slow := r.nodes[1]
@@ -107,4 +115,9 @@ func TestASlowNodeCallsNoDiskOldAfterABlackout(t *testing.T) {
 			}
 		}
 	}
+}
+
+func withAndWithoutShelves(t *testing.T, scene func(*testing.T, func(*Config))) {
+	t.Run("with shelves", func(t *testing.T) { scene(t, func(*Config) {}) })
+	t.Run("without", func(t *testing.T) { scene(t, withoutShelves) })
 }

@@ -78,9 +78,9 @@ func TestADrainOfGroupsOutlastsTheMetadataLeader(t *testing.T) {
 	withGroups(t, func(r *rig, via *machine) {
 		_, others := r.holders(ident.MetaGroup)
 		leaver, leader := others[1], r.leaderOfMetadata()
-		copies := len(leaver.Raft.Replicas())
+		copies := leaver.Raft.Copies()
 		r.do(via, meta.Drain{Selection: meta.Selection{Nodes: []string{leaver.name}}})
-		r.RunUntil(time.Minute, func() bool { return len(leaver.Raft.Replicas()) < copies })
+		r.RunUntil(time.Minute, func() bool { return leaver.Raft.Copies() < copies })
 		r.crash(leader)
 		r.RunFor(3 * time.Second)
 		r.drain(via, leaver, leader)

@@ -320,7 +320,7 @@ func TestRecreatingAQueueTwiceKeepsWhatItConfirmedMeanwhile(t *testing.T) {
 		}
 		r.client(via, q).publish("a")
 		r.do(via, meta.Drain{Selection: meta.Selection{Nodes: []string{founders[0].name}}})
-		r.await("the copy leaves", func() bool { return founders[0].Raft.Replica(q.Group) == nil })
+		r.await("the copy leaves", func() bool { return !founders[0].Raft.Has(q.Group) })
 
 		if err := recreate(second); err == nil || !strings.Contains(err.Error(), "meanwhile") {
 			r.Errorf("the second order ended with %v", err)
@@ -446,7 +446,7 @@ func TestAWaiverCoversTheCopiesThatAreCreatedAfterIt(t *testing.T) {
 		restore()
 		r.start(r.nodes[1:]...)
 		r.RunFor(5 * time.Second)
-		if r.nodes[1].Raft.Replica(q.Group) != nil {
+		if r.nodes[1].Raft.Has(q.Group) {
 			r.Fatal("the copy exists before the waiver")
 		}
 		r.proceedWithout(r.nodes[3], r.nodes[:3]...)

@@ -85,7 +85,7 @@ func TestAMergedTombstoneStillKeepsADeletedQueueFromReturning(t *testing.T) {
 		t.Errorf("%d nodes hold the deleted queue", len(with))
 	}
 	r.island = nil
-	r.await("the last copy is erased", func() bool { return stale.Raft.Replica(q.Group) == nil })
+	r.await("the last copy is erased", func() bool { return !stale.Raft.Has(q.Group) })
 }
 
 // All but one node return from backups. That one has a merged tombstone over a queue that lives again.

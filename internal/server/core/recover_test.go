@@ -208,7 +208,7 @@ func TestMetadataThatWentBackInTimeHarmsNoQueue(t *testing.T) {
 		r.do(via, meta.PutUser{User: meta.User{Name: "undone"}})
 		holders, _ := r.holders(moved.Group)
 		r.do(via, meta.Drain{Selection: meta.Selection{Nodes: []string{holders[0].name}}})
-		r.await("the move", func() bool { return holders[0].Raft.Replica(moved.Group) == nil })
+		r.await("the move", func() bool { return !holders[0].Raft.Has(moved.Group) })
 		r.RunFor(2 * time.Second)
 		r.crash(lost...)
 		survivor.cut = false

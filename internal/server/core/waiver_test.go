@@ -92,7 +92,7 @@ func TestWhatAWaiverGaveUpIsSetAsideEvenIfTheQueueWasDeletedSince(t *testing.T) 
 		r.do(via, meta.DeleteQueue{Group: q.Group})
 
 		givenUp.cut = false
-		r.await("the old copy has gone", func() bool { return givenUp.Raft.Replica(q.Group) == nil })
+		r.await("the old copy has gone", func() bool { return !givenUp.Raft.Has(q.Group) })
 		if len(wal.ListAside(givenUp.disk)) == 0 {
 			r.Error("the copy was erased")
 		}

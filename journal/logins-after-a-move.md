@@ -80,7 +80,12 @@ A voucher counts only under a secret that the node accepts now. A reload forgets
 And only a node's own bcrypt is ever vouched for under a new key, so a forged voucher is not carried over.
 The price is that after a rotation, each user costs one more hash unless the node that first checked it is still running.
 
-To bcrypt, `a\0a` is the same password as `a`. A password with a zero byte gets no voucher, and is hashed each time as before.
+To bcrypt, `a\0a` is the same password as `a`. So a password with a zero byte is refused.
+
+## The independent check
+
+It found no fault in the vouchers, and three beside them. Zero bytes let some wrong passwords in, which is fixed. [A thawed node](bugs/thawed-node-admits-a-revoked-user.md) and [a crash just after a deletion](bugs/deleted-user-returns-after-a-crash.md) are open.
+It did not run `--store-logins`, a rotation of the secret, backups, partitions or mixed versions.
 
 ## Figures
 

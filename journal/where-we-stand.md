@@ -26,17 +26,19 @@ Since then came [shelves](shelves.md), [lazy starts](lazy-starts.md), [a flat ca
 
 ## Next, worst first
 
-1. **The p99 on dense nodes.** `cell-dense` had 93 ms in [its last run](cost-of-a-message.md), and 22 ms before shelves were switched on. Boarding lukewarm queues after 5 s is the suspect. Try 60 s first.
-2. **[What stands in the way at full size](where-the-time-goes.md#what-stands-in-the-way):** the scheduler's pace for shelves, one busy queue in the tail, and packets between cells.
-3. A dead leaver beside a needed member whose round trips take 10 s has not drained after a minute. A member that was away while shelves formed wakes all of their queues.
-4. A million queues take 111 s to import, and 130 s to declare. They are not born as seats. Their blackout has not been timed.
-5. After a blackout, 4,000 clients with a password each need about a minute. [Ten seconds would weaken a stolen disk](logins-after-a-move.md).
-6. A quota of over an eighth of a core is not named. Leaders are elected anew when all disks stall together. Drains beside a sick node took up to 20 s more in v0.6.0, and have not been timed since.
-7. The README's stalls, which had no work.
+1. **Revoked users:** [at a thawed node](bugs/thawed-node-admits-a-revoked-user.md), and [after a crash](bugs/deleted-user-returns-after-a-crash.md). A TTL can still end late if a blackout follows its queue's move within 20 s. One run of v0.6.0 had late TTLs too, untraced. Neither has a test.
+2. **The p99 on dense nodes.** `cell-dense` had 93 ms in [its last run](cost-of-a-message.md), and 22 ms before shelves were switched on. Boarding lukewarm queues after 5 s is the suspect. Try 60 s first.
+3. **[What stands in the way at full size](where-the-time-goes.md#what-stands-in-the-way):** the scheduler's pace for shelves, one busy queue in the tail, and packets between cells.
+4. A dead leaver beside a needed member whose round trips take 10 s has not drained after a minute. A member that was away while shelves formed wakes all of their queues.
+5. A million queues take 111 s to import, and 130 s to declare. They are not born as seats. Their blackout has not been timed.
+6. After a blackout, 4,000 clients with a password each need about a minute. [Ten seconds would weaken a stolen disk](logins-after-a-move.md).
+7. A quota of over an eighth of a core is not named. Leaders are elected anew when all disks stall together. Drains beside a sick node took up to 20 s more in v0.6.0, and have not been timed since.
+8. The README's stalls, which had no work.
 
 ## Not checked by anybody else
 
 - The act `metadata-recovery`, which now [judges the wait](test-changes/waits-after-a-blackout.md) that P31 and P94 allow.
+- The new judge of "drained" in the act `idle`, and the changed tests of [backlogs](test-changes/backlogs.md) that landed last. Seven of the ten [tests that got weaker](test-changes/review-after-shelves.md) are not mended.
 - The last two fixes of `migrate`, and closed queues over AMQP 1.0.
 - The whole promise check with three cells, or with named anchors. A quota on a real file system.
 - Shelves in the console. The model lacks seats with cold files.
@@ -55,6 +57,27 @@ Since then came [shelves](shelves.md), [lazy starts](lazy-starts.md), [a flat ca
 - An imported queue whose route never works keeps its letters without a warning. A retry loop whose headers hold only one record of death can fill the quarantine with a brought message.
 - A repaired node that stayed empty could not be reproduced. One cause was fixed, and the first sighting may have had another.
 - Many new tests were not seen to fail without their change, among them those of the console, of the evidence for an operator, and of the envelope.
+
+## The last checks
+
+- An independent check played 81 drains of 3,000 to 40,000 queues, with dead, paused, slow and returning nodes, old disks and blackouts, and a roll from v0.6.0. It saw no lost or reordered message, and no stuck drain. It found late TTLs, and a limit on moves that was passed.
+- The whole promise check ran at `377a6afb`, under a load of 160, and before the fixes of merging, of TTLs and of resting spills. 221 promises held, and two broke. Two consumers with a prefetch of 1 fell behind (P99), and a stuttering node was not named in 30 s (P240).
+  Run alone on a calmer machine, both acts held with the same seed. That points to the load, and does not prove it.
+
+## In turn with v0.5.0
+
+These are three runs each on one 32-core machine, of `89700a8e`, with the same lab. The host withheld 2,309, 351 and 17 s of CPU from v0.5.0's runs, and 540, 37 and 133 s from ours, of about 1,500.
+
+| | v0.5.0 | now | target |
+|---|---|---|---|
+| `100k-drain-rack`, s | 16.5, 6.6, 7.4 | 4.3, 2.7, 2.8 | 1.5 |
+| its worst 5 s of p99, ms | no result, 200, 73 | 485, 106, 137 | 1.5 times steady |
+| its steady p99, ms | no result, 44, 17 | 65, 17, 16 | |
+| its resident bytes for a copy, 20 s after the declares | 14,000 to 14,500 | 15,500 to 16,900 | 1,000 |
+| `drain-rack-dead`, for queues with a majority, s | 14.4, 5.4, 2.8 | 3.4, 2.2, 4.0 | 1.5 |
+| its worst 5 s of p99, ms | 6,914, 33, 18 | 328, 24, 31 | 1.3 times steady |
+
+So 100,000 queues move over twice as fast, and clients feel it no less. With 12,000 the ranges overlap. The memory is worse, probably because what the declares took had not been given back yet.
 
 ## CI
 

@@ -34,11 +34,16 @@ var rabbitDigests = map[string]func() hash.Hash{
 
 // HashPassword returns the string to store for a new password.
 func HashPassword(password string) (string, error) {
-	if password == "" || len(password) > passwordBytesMax {
-		return "", fmt.Errorf("a password must have 1 to %d bytes", passwordBytesMax)
+	if !suitsBcrypt(password) {
+		return "", fmt.Errorf("a password must have 1 to %d bytes, none of them zero", passwordBytesMax)
 	}
 	stored, err := bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
 	return string(stored), err
+}
+
+// suitsBcrypt reports whether bcrypt tells a password from all others. It repeats one with a zero byte between, so "a\x00a" is "a" to it.
+func suitsBcrypt(password string) bool {
+	return password != "" && len(password) <= passwordBytesMax && !strings.Contains(password, "\x00")
 }
 
 // ImportHash returns the string to store for the hashing_algorithm and
@@ -94,7 +99,7 @@ func costly(stored string) bool { return stored != "" && !strings.Contains(store
 
 func matches(stored, password string) bool {
 	if costly(stored) {
-		return len(password) <= passwordBytesMax && bcrypt.CompareHashAndPassword([]byte(stored), []byte(password)) == nil
+		return suitsBcrypt(password) && bcrypt.CompareHashAndPassword([]byte(stored), []byte(password)) == nil
 	}
 	algorithm, encoded, _ := strings.Cut(stored, ":")
 	return password != "" && matchesRabbit(algorithm, encoded, password)

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 )
@@ -119,14 +118,12 @@ func (v *Verifier) SetKeys(keys ...[]byte) {
 func (v *Verifier) NotePassword(user, stored, password string) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.noteRight(fingerprint(user, stored), fingerprint(user, stored, password), password)
+	v.noteRight(fingerprint(user, stored), fingerprint(user, stored, password))
 }
 
-func (v *Verifier) noteRight(account, login Fingerprint, password string) {
-	if !strings.Contains(password, "\x00") { // To bcrypt "a\x00a" is "a", and must not take its place.
-		remember(v.right, account, rightLogin{login: login})
-		v.vouch(login)
-	}
+func (v *Verifier) noteRight(account, login Fingerprint) {
+	remember(v.right, account, rightLogin{login: login})
+	v.vouch(login)
 }
 
 func (v *Verifier) vouch(login Fingerprint) {
@@ -275,7 +272,7 @@ func (v *Verifier) hash(a *attempt, stored, password string) (right bool) {
 	right = v.matches(stored, password)
 	v.mu.Lock()
 	if right {
-		v.noteRight(a.account, a.login, password)
+		v.noteRight(a.account, a.login)
 		v.suspect(a, -1)
 	} else {
 		remember(v.wrong, a.login, struct{}{})

@@ -166,7 +166,7 @@ func TestAnEquivalentPasswordDoesNotShutOutTheRealOne(t *testing.T) {
 	stored, _ := HashPassword("pw")
 	v := NewVerifier()
 	for _, password := range []string{"pw\x00pw", "pw"} {
-		if err := v.Verify(t.Context(), "here", "u", password, is(stored)); err != nil {
+		if err := v.Verify(t.Context(), "here", "u", password, is(stored)); (err == nil) != (password == "pw") {
 			t.Errorf("%q: %v", password, err)
 		}
 	}

@@ -62,7 +62,7 @@ Since then came [shelves](shelves.md), [lazy starts](lazy-starts.md), [a flat ca
 
 - An independent check played 81 drains of 3,000 to 40,000 queues, with dead, paused, slow and returning nodes, old disks and blackouts, and a roll from v0.6.0. It saw no lost or reordered message, and no stuck drain. It found late TTLs, and a limit on moves that was passed.
 - The whole promise check ran at `377a6afb`, under a load of 160, and before the fixes of merging, of TTLs and of resting spills. 221 promises held, and two broke. Two consumers with a prefetch of 1 fell behind (P99), and a stuttering node was not named in 30 s (P240).
-  Run alone on a calmer machine, both acts held with the same seed. That points to the load, and does not prove it.
+  Run alone on a calmer machine, both acts held with the same seed. That points to the load, and does not prove it. The acts `idle` and `access` held at `eb1db2ac`, with three cells.
 
 ## In turn with v0.5.0
 
@@ -87,3 +87,4 @@ So 100,000 queues move over twice as fast, and clients feel it no less. With 12,
 | `2f892bc1` | 1,789 | passed |
 | `c9d9ed9e` | 1,147 | passed |
 | `d77d74e8` | 1,798 | failed, under a load of 100: seven tests of simulated clusters. Five led to fixes of the product, and two tests were changed |
+| `89700a8e` | 1,412 | passed. That is near the 25 minutes that we allow ourselves |

@@ -8,7 +8,7 @@ v0.6.0 replaced mechanisms where earlier releases had added rules: [closed queue
 
 Since then came [shelves](shelves.md), [lazy starts](lazy-starts.md), [a flat catalog](flat-catalog.md), [bytes off the confirm path](bytes-off-the-confirm-path.md), [a door against overload](the-door.md) and [cheap users](half-a-million-users.md).
 [At the target's full size](where-the-time-goes.md) a rack's replacement fell from 119 s to 27, and takes 11.7 s at a fifth of the traffic. **The target is 5 s, and no target for the p99 holds.**
-**The product grew again,** to about 163,000 lines. v0.6.0 had 151,000, and v0.5.0 147,500.
+**The product grew again,** to about 164,000 lines. v0.6.0 had 151,000, and v0.5.0 147,500.
 
 ## What can still be lost or wrong
 

@@ -1,6 +1,6 @@
 # Checking from outside, in the first round
 
-Why the lab is as it is, and what it and the black box found, up to `9fb2dea`. [docs/lab.md](../docs/lab.md) and
+Why the lab is as it is, and what it and the black box found, up to `9fb2dea`. [docs/lab.md](../docs/internals/lab.md) and
 [test/blackbox](../test/blackbox/README.md) say how to use them. The bugs themselves are in [bugs.md](bugs.md).
 
 **The clean bill at the end of this page was overturned.** Every scene brought a current disk back within the 30 s for which the others would

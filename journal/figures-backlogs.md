@@ -3,7 +3,7 @@
 **This is history.** Each figure belongs to the commit that is named with it. The present ones are in [performance.md](../docs/performance.md).
 
 A backlog costs a node no memory and no time at a restart, and between separate machines one deep queue moves as fast as a plain copy. **Where all nodes share one disk, moves miss their
-targets,** and so does the tail beside a backlog that is consumed at full speed. [storage.md](../docs/storage.md#backlogs-and-cold-files) says how it works, and [lab.md](../docs/lab.md) defines the figures.
+targets,** and so does the tail beside a backlog that is consumed at full speed. [storage.md](../docs/internals/storage.md#backlogs-and-cold-files) says how it works, and [lab.md](../docs/internals/lab.md) defines the figures.
 
 All runs are of `7aaf26a`, or of a commit at most half an hour later, and none had a violation. Every run that finished is listed, so some rows have only one or two.
 "Raw" is plain synced TCP copies of the same bytes, in the same run. "Steady" is the same run's worst 5 s of confirm p99 before the event. The figures of `97d89e8` are earlier ones, from other machines.

@@ -10,7 +10,7 @@ The targets for p99 are mostly missed, and so is half the CPU for a message.**
 
 Every queue has three copies, every message is synced before it is confirmed, and the lab checks each one. Loads are open loops with uneven traffic. No run below had a violation, and
 every run that gave a verdict is listed. "p99" is confirm latency in the worst 5 s, on connections to staying nodes and for queues with a leader. "Steady" is the same figure before the event.
-[lab.md](../docs/lab.md) defines the rest.
+[lab.md](../docs/internals/lab.md) defines the rest.
 
 The figures are from four commits of one day, in this order: `2a438c3`, `874fd54`, `54b7357` and `eee0fda`. Between them lie fixes for priorities, delays and defences, a cheaper encoding of records,
 and, before the last, a change to how spills read. A few small fixes for faults followed, and were not timed.
@@ -170,7 +170,7 @@ That was [measured at earlier commits](#beside-rabbitmq-and-nats-jetstream), and
         cd $tree && bin/drover-lab run scenarios/drain-rack.yaml --set steady=5s --set settle=0s
     ) done; done
 
-The other scenarios are run in the same way. For separate machines, see [the lab](../docs/lab.md#from-several-machines) and [the commands for each machine](figures-many-machines.md#to-repeat-it).
+The other scenarios are run in the same way. For separate machines, see [the lab](../docs/internals/lab.md#from-several-machines) and [the commands for each machine](figures-many-machines.md#to-repeat-it).
 
 ## Beside RabbitMQ and NATS JetStream
 

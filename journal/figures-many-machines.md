@@ -285,4 +285,4 @@ naming a file, and write `{"sync_delay_ms": 5}` to it as the load starts.
 
 The other rows are the same with `scenarios/100k-drain-rack.yaml`, `100k-restart.yaml` or `1000-drain.yaml`, and costs come from
 `drover-lab cost --urls $HTTP`. For throughput, use `--set window=128`, or `--set zipf=0` and a rate. For the partition, drop
-the machines' packets: the lab's own `cut` goes through a proxy, which hides TCP's backoff. For power loss, use `--set varied=true` and the machines' power switches. [lab.md](../docs/lab.md) has the details.
+the machines' packets: the lab's own `cut` goes through a proxy, which hides TCP's backoff. For power loss, use `--set varied=true` and the machines' power switches. [lab.md](../docs/internals/lab.md) has the details.

@@ -7,7 +7,7 @@ and so is half the CPU for a message.**
 See also [deep backlogs](figures-backlogs.md), whose figures replace those for backlogs here, [real machines, up to 1,000 nodes](figures-many-machines.md), and [RabbitMQ and NATS JetStream](figures-before-the-release.md#beside-rabbitmq-and-nats-jetstream).
 
 Unless a row says otherwise: 48 processes in 6 racks, 12,000 queues, 12,000 msg/s (Zipf 1.1, open loop) and probes, 1 KiB bodies,
-three copies, sync before confirm, TLS between nodes. [lab.md](../docs/lab.md) defines the figures.
+three copies, sync before confirm, TLS between nodes. [lab.md](../docs/internals/lab.md) defines the figures.
 
 Cells are the **median (worst) of three runs**. A target is met if the median meets it.
 
@@ -44,7 +44,7 @@ old commit's rounds than in the new one's. So the ratios flatter the new commit.
 
 ### The headline, on 48 virtual machines of 2 cores
 
-`scenarios/headline.yaml` with a prefetch of 4,096, played as in [lab.md](../docs/lab.md#from-several-machines) by one lab for both. Latency is that of queues with a leader, on connections to staying nodes.
+`scenarios/headline.yaml` with a prefetch of 4,096, played as in [lab.md](../docs/internals/lab.md#from-several-machines) by one lab for both. Latency is that of queues with a leader, on connections to staying nodes.
 
 | in turn | rack retired, s | p99 of the worst 5 s before, and in the drain, ms | delivery p99 in the drain, ms | converged after the thaw, s | cores of a machine before |
 |---|---|---|---|---|---|

@@ -4,7 +4,7 @@
 
 The [new rules for rejoining](rejoining.md) were argued in comments, as the 30 s timer had been. The simulator had passed that timer for as long as it existed.
 What goes wrong here takes one old disk and about ten messages in one particular order, which random faults seldom produce. So someone who had not designed the rules
-set out to break them, with a checker that visits every state. [docs/raft.md](../docs/raft.md) has the rules as they are now.
+set out to break them, with a checker that visits every state. [docs/raft.md](../docs/internals/raft.md) has the rules as they are now.
 
 ## Go, and the real packages
 

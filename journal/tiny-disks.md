@@ -25,7 +25,7 @@ A follower now tells its leader which entry it has no room for.
 | that entry is | the leader |
 |---|---|
 | committed | sends a snapshot in its place. It used to do so only for a follower past its alarm |
-| uncommitted, of the leader's own term, and no majority can take it | steps down and [withdraws it](../docs/raft.md#a-leader-withdraws-entries-that-no-majority-has-room-for) |
+| uncommitted, of the leader's own term, and no majority can take it | steps down and [withdraws it](../docs/internals/raft.md#a-leader-withdraws-entries-that-no-majority-has-room-for) |
 | uncommitted, of an earlier term, and a majority refuses it | steps down, and does not stand for 4 s. The others elect one of their own, whose log replaces the entry |
 
 The third row takes a restart or an election before the leader has withdrawn the entry.

@@ -167,7 +167,7 @@ C5, C23 and C44 were settled from the code. The rest were settled by comparing t
 | C11 | Which queues wait after a blackout | open | See K2. The table of sizes is right, and the README understated it. |
 | C12 | A queue resumes unaided | open | See K2 and K10. The promise stands, and is broken. |
 | C13 | A queue goes on at any size | open | The sentence now refers to the table. The waits in that table are K10, and what is left of K3. |
-| C14 | One server at a time | sentence mended | A move passes the vote by joint consensus, which departs from the single-server steps that were asked for. [One section](../docs/raft.md#reserves-bothreserves) says what it does, why, and why that is safe. |
+| C14 | One server at a time | sentence mended | A move passes the vote by joint consensus, which departs from the single-server steps that were asked for. [One section](../docs/internals/raft.md#reserves-bothreserves) says what it does, why, and why that is safe. |
 | C15 | A redeclare with another type | sentence mended | It gets 406 (run). |
 | C16 | A declare's count of consumers | sentence mended | It leaves out those whose node is out of reach. |
 | C17 | `group-prefetch` in a policy | sentence mended | It is honoured (run). |

@@ -1,5 +1,5 @@
 # Retire a rack of 48 machines that hold 300 GB of uneven backlog, with two of its nodes dead.
-# It is meant for separate machines with 32 GB of disk each: see "From several machines" in docs/lab.md.
+# It is meant for separate machines with 32 GB of disk each: see "From several machines" in docs/internals/lab.md.
 nodes: 48
 racks: 6
 queues: 12000

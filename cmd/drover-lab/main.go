@@ -1,5 +1,5 @@
 // Command drover-lab loads, harms and checks a Drover cluster from outside,
-// through AMQP and the operator's commands alone. See docs/lab.md.
+// through AMQP and the operator's commands alone. See docs/internals/lab.md.
 package main
 
 import (

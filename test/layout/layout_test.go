@@ -50,7 +50,7 @@ func rowOf(rows []string, path string) int {
 func TestPackagesDependAsDrawn(t *testing.T) {
 	var rows, forbidden []string
 	row := regexp.MustCompile("(?m)^\\| `([\\w/]+)` \\|.*\\|(.*)\\|$")
-	for _, m := range row.FindAllStringSubmatch(read(t, root+"/docs/architecture.md"), -1) {
+	for _, m := range row.FindAllStringSubmatch(read(t, root+"/docs/internals/architecture.md"), -1) {
 		rows, forbidden = append(rows, m[1]), append(forbidden, m[2])
 	}
 	for _, line := range list(t, importsFormat, "./internal/...") {

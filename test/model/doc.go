@@ -6,7 +6,7 @@
 // loses nothing, has one leader in a term, and can always recover, also while a shelf stands for it.
 //
 // Each rule has a counter-example here, which shows that the model can see what the rule
-// prevents. docs/raft.md, and rejoin.md and filling.md in docs/internals, explain the rules.
+// prevents. docs/internals/raft.md, and rejoin.md and filling.md in docs/internals, explain the rules.
 //
 //	make model
 //	go test ./test/model -v -all -run 'Group/reserves'

@@ -32,7 +32,7 @@ const (
 	wronged    = "without cause"
 )
 
-// ruleBugs each take out one rule of docs/raft.md or docs/internals/rejoin.md.
+// ruleBugs each take out one rule of docs/internals/raft.md or docs/internals/rejoin.md.
 var ruleBugs = []bug{
 	{
 		name: "the timer", file: multiraftDir + "rejoiner.go",

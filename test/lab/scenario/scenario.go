@@ -3,7 +3,7 @@
 // A run forms the cluster, declares the queues, measures it idle, fills the
 // backlog, and runs the load: first undisturbed, then through the script of
 // events until their work is done. Then it consumes what is left, and checks
-// every message and every drained disk. docs/lab.md describes the file format.
+// every message and every drained disk. docs/internals/lab.md describes the file format.
 package scenario
 
 import (

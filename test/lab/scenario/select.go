@@ -13,7 +13,7 @@ import (
 
 const backlogRack = "backlog-rack"
 
-// selectNodes resolves selectors, in the order given; docs/lab.md lists them.
+// selectNodes resolves selectors, in the order given; docs/internals/lab.md lists them.
 func (r *run) selectNodes(ctx context.Context, selectors []string) ([]*cluster.Node, error) {
 	var selected []*cluster.Node
 	for _, selector := range selectors {

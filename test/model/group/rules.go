@@ -1,7 +1,7 @@
 package group
 
 // Rule is a set of the rules that Drover adds to Raft. A scene takes one out to show
-// that it is needed. docs/raft.md, or a page that it leads to, explains each.
+// that it is needed. docs/internals/raft.md, or a page that it leads to, explains each.
 type Rule uint64
 
 const (

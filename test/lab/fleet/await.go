@@ -103,14 +103,7 @@ func (g Goal) verify(ctx context.Context, status observe.Status, r *report.Repor
 	for _, n := range status.Nodes {
 		inv.Zones[n.Name], inv.Racks[n.Name] = n.Zone, path.Join(n.Zone, n.Rack)
 	}
-	var err error
-	if inv.Queues, err = g.Nodes[0].Queues(ctx); err == nil {
-		reachable := slices.DeleteFunc(slices.Clone(g.Nodes), func(n Node) bool { return g.Down[n.Name] })
-		inv.Replicas, err = askAll(ctx, reachable, Node.Replicas)
-	}
-	if err != nil {
-		return []history.Violation{history.Violationf(history.NotConverged, "cluster", "%v", err)}
-	}
+	found := inv.CheckEnd(ctx, lister(g), status.Converged)
 	most := 0
 	for _, held := range inv.Replicas {
 		most = max(most, len(held))
@@ -118,7 +111,19 @@ func (g Goal) verify(ctx context.Context, status observe.Status, r *report.Repor
 	if r.Figures["queues"] = float64(len(inv.Queues)); most > 0 {
 		r.Figures["balance"] = float64(most*(len(g.Nodes)-len(g.Gone))) / float64(copies*len(inv.Queues))
 	}
-	return inv.Check()
+	return found
+}
+
+// lister implements history.Lister.
+type lister Goal
+
+func (l lister) Queues(ctx context.Context) ([]history.Placement, error) {
+	return l.Nodes[0].Queues(ctx)
+}
+
+func (l lister) Replicas(ctx context.Context) (map[string][]history.Replica, error) {
+	reachable := slices.DeleteFunc(slices.Clone(l.Nodes), func(n Node) bool { return l.Down[n.Name] })
+	return askAll(ctx, reachable, Node.Replicas)
 }
 
 func (g Goal) majorityMoved(ctx context.Context, r *report.Report) bool {

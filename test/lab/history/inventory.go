@@ -42,6 +42,8 @@ type Inventory struct {
 	Replicas map[string][]Replica // by node, for the reachable ones only
 }
 
+type copyOn struct{ queue, node string }
+
 // Check compares metadata with what is wanted, and each node's own account with metadata.
 func (inv *Inventory) Check() []Violation {
 	var found []Violation
@@ -56,7 +58,6 @@ func (inv *Inventory) Check() []Violation {
 			found = append(found, Violationf(Lost, name, "the queue was declared, and metadata does not list it"))
 		}
 	}
-	type copyOn struct{ queue, node string }
 	held := map[copyOn]bool{}
 	for _, node := range slices.Sorted(maps.Keys(inv.Replicas)) {
 		for _, r := range inv.Replicas[node] {
@@ -92,6 +93,14 @@ func (inv *Inventory) inUse(byNode map[string]string) int {
 }
 
 func (inv *Inventory) checkPlacement(q Placement, racksInUse, zonesInUse int) []Violation {
+	found := inv.checkVoters(q, racksInUse, zonesInUse)
+	if len(found) == 0 && !q.Settled(cmp.Or(q.Copies, inv.Copies)) {
+		return []Violation{Violationf(NotConverged, q.Name, "voters %v and learners %v, desired %v", q.Voters, q.Learners, q.Desired)}
+	}
+	return found
+}
+
+func (inv *Inventory) checkVoters(q Placement, racksInUse, zonesInUse int) []Violation {
 	zones := map[string]bool{}
 	var racks []string
 	for _, node := range q.Voters {
@@ -107,8 +116,6 @@ func (inv *Inventory) checkPlacement(q Placement, racksInUse, zonesInUse int) []
 	switch {
 	case len(q.Voters) < copies:
 		return []Violation{Violationf(ShortOfCopies, q.Name, "voters %v, want %d", q.Voters, copies)}
-	case !q.Settled(copies):
-		return []Violation{Violationf(NotConverged, q.Name, "voters %v and learners %v, desired %v", q.Voters, q.Learners, q.Desired)}
 	case len(racks) < min(copies, racksInUse):
 		return []Violation{Violationf(NotConverged, q.Name, "voters %v share racks %v", q.Voters, racks)}
 	case len(zones) < min(copies, zonesInUse):

@@ -54,11 +54,10 @@ The simulator's `TestSleepers` and five of `queuehost`'s tests fail if a shelf d
 - We forgot that a copy counts against its vhost's floor on a full disk. A vhost could have filled the disk through queues that had gone to sleep. A shelf now counts its seats by size.
 - We thought that a queue whose copies had all moved needed no entry. But after a blackout only a machine that its last stamp names can vouch for the time since, and a move on a shelf stamps nothing.
   An independent check saw a TTL of 108 s end 107 s late. Such a seat now wakes once, and a leader with a deadline renews a stamp that names no majority of the members.
-  A stamp of the shelf's own would save those wakes, but is a new kind of entry.
+  That left a window of 20 s, and [marks have replaced it](bugs/blackout-after-a-move-makes-a-ttl-late.md).
 
 ## What is left
 
 - A queue with remembered IDs, priorities in use, busy keys or paused retries counts against the node's memory, and stays awake.
 - A passive declare or an empty `basic.get` wakes the queue's leader.
-- If all of a sleeping queue's machines lose power within about 20 s after its last original copy has moved, or the only original one does not come back, the time since it boarded is not counted. Its messages expire late, never early.
-- The same check saw a few late TTLs in v0.6.0 too, with three cells and a blackout in mid-move. That was not traced. Its script found none in two runs since the stamps are renewed, but it had shown them only in about every other run.
+- The same check saw a few late TTLs in v0.6.0 too, with three cells and a blackout in mid-move. That was not traced, but v0.6.0 has the same cause: a move makes no entry that names the new machines. Its script found none in two runs since the stamps are renewed, but it had shown them only in about every other run.

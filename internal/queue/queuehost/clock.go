@@ -45,7 +45,7 @@ type clock struct {
 	*site
 	owner clockOwner
 	// offset is the queue's time less the loop's. With accuracy Guessed it is only a
-	// lower bound, from the entries applied.
+	// lower bound, from the entries applied and from the mark of its checkpoint.
 	offset   time.Duration
 	accuracy protocol.Accuracy
 	// asOfMillis is the latest of the queue's times at which the reading is known not to have been ahead.
@@ -310,15 +310,15 @@ func (c *clock) beginTakeover() takeover {
 	return t
 }
 
-// hear keeps the most accurate reading, and of those the least behind.
+// hear prefers an exact reading, and keeps the least behind. The others are all lower bounds.
 func (t *takeover) hear(from ident.Node, r protocol.Time) {
 	t.awaited = slices.DeleteFunc(t.awaited, func(n ident.Node) bool { return n == from })
 	switch offset := t.clock.offsetBy(r); {
-	case r.Term < t.clock.term || r.Accuracy < t.accuracy:
-	case r.Accuracy > t.accuracy:
+	case r.Term < t.clock.term, r.Accuracy != protocol.Exact && t.accuracy == protocol.Exact:
+	case r.Accuracy == protocol.Exact && t.accuracy != protocol.Exact:
 		t.offset, t.accuracy = offset, r.Accuracy
 	default:
-		t.offset = max(t.offset, offset)
+		t.offset, t.accuracy = max(t.offset, offset), max(t.accuracy, r.Accuracy)
 	}
 }
 

@@ -27,6 +27,8 @@ type ShelfReplica interface {
 	SeatTerm(seat int) uint64
 	// FetchSeat is Replica.Fetch for the entries that a seat's state refers to.
 	FetchSeat(seat int, indexes []uint64, maxBytes int, done func(data [][]byte, err error))
+	// StoredMark is the mark that the copy was made or opened with.
+	StoredMark() []byte
 	// WakeSeat gives the queue a Machine again, before it returns.
 	WakeSeat(seat int)
 }
@@ -58,9 +60,6 @@ type shelfLeader struct {
 	// hasUnused says that some seat waits for its expiry, and owesReopen that an outage has put that off.
 	hasUnused, owesReopen bool
 	majority              majorityWatch
-	// unvouched is what findUnvouched found, with the version of the members that it looked at.
-	unvouched        protocol.Seats
-	unvouchedVersion uint64
 	// waits is the line of the host's waker in which it is, if any.
 	waits urgency
 
@@ -79,6 +78,7 @@ func (h *Host) Shelf(r ShelfReplica) *Shelf {
 	}
 	s.clock = clock{site: &s.site, owner: s, asOfMillis: s.formedMillis, started: true}
 	s.clock.offset, s.outages.wasOnDisk = s.clock.offsetOf(s.formedMillis), !h.hasStarted
+	s.clock.resume(r.StoredMark())
 	if s.owesRest {
 		s.clock.offset, s.clock.accuracy, s.outages.metLeader = 0, protocol.Exact, true
 	}
@@ -183,13 +183,10 @@ func (s *Shelf) review() {
 	dueMillis, most := int64(queue.Never), staysAboard
 	l.hasUnused = false
 	isClockSet := l.takeover.finish(s.seats.Term())
-	if l.tellAt != 0 && now >= l.tellAt { // Not at an election, since those come in crowds.
-		s.findUnvouched()
-	}
 	for seat := range s.seats.Aboard() {
 		n := readNote(s.seats.SeatNote(seat))
 		aboard.Add(seat)
-		most, l.hasUnused = max(most, s.urgencyOf(seat, &n)), l.hasUnused || n.flags&isUnused != 0
+		most, l.hasUnused = max(most, s.urgencyOf(&n)), l.hasUnused || n.flags&isUnused != 0
 		if n.dueMillis > s.horizonMillis() {
 			dueMillis = min(dueMillis, n.dueMillis)
 		}
@@ -218,21 +215,6 @@ func (s *Shelf) review() {
 	}
 	l.timer.Stop()
 	l.timer = s.host.loop.After(at-now, s.reviewSoon)
-}
-
-// findUnvouched finds the seats with a deadline that have left every machine which their last stamp names.
-// An outage would set their clocks back to when they boarded, so they wake once, for renewStamp.
-func (s *Shelf) findUnvouched() {
-	l, config := s.lead, s.seats.Config()
-	if l.unvouchedVersion == config.Version {
-		return
-	}
-	l.unvouchedVersion = config.Version
-	for seat := range s.seats.Aboard() {
-		if readNote(s.seats.SeatNote(seat)).dueMillis != queue.Never && countNamed(s.stateOf(seat).Clock(), config.Members) == 0 {
-			l.unvouched.Add(seat)
-		}
-	}
 }
 
 func (s *Shelf) watch(gateways []ident.Node) {
@@ -273,7 +255,7 @@ func (s *Shelf) hasGivenUp(n *note, session seatedSession) bool {
 func (s *Shelf) horizonMillis() int64 { return s.clock.nowMillis() + wakeAhead.Milliseconds() }
 
 // urgencyOf says how soon a seat must wake.
-func (s *Shelf) urgencyOf(seat int, n *note) urgency {
+func (s *Shelf) urgencyOf(n *note) urgency {
 	if s.lead.takeover.done && n.dueMillis <= s.horizonMillis() {
 		return wakesAtOnce
 	}
@@ -291,7 +273,7 @@ func (s *Shelf) urgencyOf(seat int, n *note) urgency {
 	switch {
 	case u != staysAboard && n.flags&feelsAFence != 0:
 		return wakesAtOnce
-	case s.lead.owesReopen && n.flags&isUnused != 0, s.lead.unvouched.Has(uint64(seat)):
+	case s.lead.owesReopen && n.flags&isUnused != 0:
 		return wakesAtLeisure
 	}
 	return u
@@ -302,7 +284,7 @@ func (s *Shelf) wakeSome(least urgency, count int) int {
 	var due []int
 	for seat := range s.seats.Aboard() {
 		n := readNote(s.seats.SeatNote(seat))
-		if len(due) < count && s.urgencyOf(seat, &n) >= least {
+		if len(due) < count && s.urgencyOf(&n) >= least {
 			due = append(due, seat)
 		}
 	}

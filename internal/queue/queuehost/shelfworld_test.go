@@ -126,6 +126,8 @@ func (s *shelfCopy) FetchSeat(_ int, indexes []uint64, maxBytes int, done func([
 	s.node.Fetch(indexes, maxBytes, done)
 }
 
+func (s *shelfCopy) StoredMark() []byte { return nil }
+
 func (s *shelfCopy) SeatVHost(int) string { return "/" }
 func (s *shelfCopy) SeatState(int) []byte { return s.state }
 func (s *shelfCopy) SeatTerm(int) uint64  { return s.term }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/queue"
-	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 // newStamp returns what the log should say of this leader's clock, without the readings, and whether that is news.
@@ -40,24 +39,4 @@ func (l *leader) correctStamp() {
 	if _, isNews := l.newStamp(); isNews && l.stamped.Term == l.term {
 		l.log.urgent = true
 	}
-}
-
-// renewStamp makes an entry if a queue with a deadline has left most of the machines that its last stamp names, as it does on a shelf.
-// Only those could vouch for the time since then, after an outage.
-func (l *leader) renewStamp() {
-	if l.state().Deadline() == queue.Never {
-		return
-	}
-	if members := l.members.Config().Members; 2*countNamed(l.state().Clock(), members) <= len(members) {
-		l.log.urgent = true
-	}
-}
-
-func countNamed(stamp queue.Clock, members []member.Member) (named int) {
-	for _, m := range members {
-		if _, isNamed := readingOf(&stamp, m.Node); isNamed {
-			named++
-		}
-	}
-	return named
 }

@@ -24,6 +24,17 @@ type Keeper interface {
 	MayMerge() bool
 	// SeatNote returns the note that a seat's machine would leave now, for a seat that passes to a new shelf without waking.
 	SeatNote(seat int) []byte
+	// Mark is as in Timekeeper. SeatMark is that of a seat that wakes.
+	Mark() []byte
+	SeatMark(seat int) []byte
 	// Close says that the shelf has no seat left on this node.
 	Close()
+}
+
+// Timekeeper is a Machine that has a clock. A mark ties that clock to its machine's own, and so is not part of the replicated state.
+type Timekeeper interface {
+	// Mark returns the one to store with a checkpoint, or to send with a snapshot. It may be nil.
+	Mark() []byte
+	// Resume follows Restore, if the checkpoint or the snapshot had one. That of another node has been through Options.AdoptMark.
+	Resume(mark []byte)
 }

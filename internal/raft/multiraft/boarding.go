@@ -127,7 +127,7 @@ func (ss *Shelves) Form(tag seat.Tag, shelves []*Shelf, copies []*Replica, figur
 		panic(err)
 	}
 	h, pilot, state := ss.host, f.pilot, shelfState{table: table}
-	im := image{label: Label{Name: "a set of idle queues", VHost: f.seats[0].VHost}, prior: pilot.members.prior, config: pilot.Config(), state: state.encode()}
+	im := image{label: Label{Name: "a set of idle queues", VHost: f.seats[0].VHost}, prior: pilot.members.prior, config: pilot.Config(), mark: h.opts.NewShelfMark(), state: state.encode()}
 	id := ident.FirstShelf | ident.Group(h.loop.Rand().Uint64())
 	o := &offered{
 		envelope: envelope{kindSnapshot, id, pilot.replica, pilot.replica, shelfTerm, h.mesh.Self()}, seats: table.All(),

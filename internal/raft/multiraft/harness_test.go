@@ -42,6 +42,8 @@ type idleKeeper struct{}
 func (idleKeeper) LeaderChanged()      {}
 func (idleKeeper) MayMerge() bool      { return true }
 func (idleKeeper) SeatNote(int) []byte { return nil }
+func (idleKeeper) Mark() []byte        { return nil }
+func (idleKeeper) SeatMark(int) []byte { return nil }
 func (idleKeeper) Close()              {}
 
 // purgeAll begins an entry that consumes all before it.
@@ -202,7 +204,8 @@ func (c *testCluster) start(n *testNode) {
 	n.port = port
 	h := New(n.loop, mesh, log, Options{
 		NewMachine: func(*Replica) Machine { return &keeper{} }, Decode: decodeKeeper,
-		NewKeeper: func(*Shelf) Keeper { return idleKeeper{} }, OnWake: func(ident.Group) {}, OnSeat: func(_, _ ident.Group) {},
+		NewShelfMark: func() []byte { return nil },
+		NewKeeper:    func(*Shelf) Keeper { return idleKeeper{} }, OnWake: func(ident.Group) {}, OnSeat: func(_, _ ident.Group) {},
 		OnChange: func(ident.Group) {}, OnCommit: func(time.Duration) {}, OnHoles: n.holesFound,
 		AddsMessages:    func(entry []byte) bool { return !bytes.HasPrefix(entry, []byte(purgeAll)) },
 		Disk:            disk,

@@ -31,8 +31,9 @@ const shelfIndex, shelfTerm = 2, 2
 type Shelf struct {
 	replica *Replica
 	shelfState
-	keeper Keeper
-	slot   uint32 // in Shelves.slots
+	keeper     Keeper
+	slot       uint32 // in Shelves.slots
+	storedMark []byte
 
 	// aboard are the seats that are taken on this node. Invariant: it never gains one.
 	aboard                seat.Set
@@ -87,6 +88,8 @@ func (shelfMachine) Apply(uint64, []byte) {}
 func (shelfMachine) LiveBytes() int64     { return 0 }
 func (m shelfMachine) Restore(state any)  { m.shelfState = state.(shelfState) }
 func (m shelfMachine) LeaderChanged()     { m.keeper.LeaderChanged() }
+func (m shelfMachine) Mark() []byte       { return m.keeper.Mark() }
+func (m shelfMachine) Resume(mark []byte) { m.storedMark = slices.Clone(mark) }
 func (m shelfMachine) Close()             { m.keeper.Close() }
 
 func (m shelfMachine) Snapshot() (int, func() ([]byte, []uint64, cold.Set)) {
@@ -123,6 +126,9 @@ func (s *Shelf) Poke() { s.replica.Poke() }
 
 // Hasten is as in Replica.
 func (s *Shelf) Hasten(clientWaits bool) { s.replica.Hasten(clientWaits) }
+
+// StoredMark is that of the last checkpoint that was restored. See Timekeeper.
+func (s *Shelf) StoredMark() []byte { return s.storedMark }
 
 // Tag is what the shelf was formed with.
 func (s *Shelf) Tag() seat.Tag { return s.table.Tag }
@@ -217,7 +223,7 @@ func (st shelfState) current(i int) (now seat.Seat, terms wal.Terms) {
 // snapshotOf returns the copy that a seat stands for, as of the last entry that the shelf has applied. Its state is not yet decoded.
 func (s *Shelf) snapshotOf(i int) decoded {
 	r := s.replica
-	return s.snapshotWith(i, image{prior: r.members.prior, config: r.members.config, filling: r.fill != nil, manifest: s.manifestOf(i)})
+	return s.snapshotWith(i, image{prior: r.members.prior, config: r.members.config, filling: r.fill != nil, mark: s.keeper.SeatMark(i), manifest: s.manifestOf(i)})
 }
 
 // snapshotWith completes an image that has what the table and the history do not say.

@@ -52,11 +52,13 @@ type image struct {
 	lineage       lineage
 	filling       bool   // see filling.go
 	respilledAt   uint64 // see checkpoints
+	mark          []byte // see Timekeeper
 	manifest      cold.Manifest
 	state         []byte // the machine's
 }
 
-const imageVersion = 6
+// An image has markedImageVersion only if it has a mark, which needs version.Sixth.
+const imageVersion, markedImageVersion = 6, 7
 
 func (im image) encode() []byte {
 	return append(im.manifest.Append(im.head()), im.state...)
@@ -64,17 +66,24 @@ func (im image) encode() []byte {
 
 // head encodes all that comes before the manifest.
 func (im image) head() []byte {
-	b := make([]byte, 0, 128)
-	b = wire.Bytes(wire.Bytes(wire.Bytes(append(b, imageVersion), im.label.VHost), im.label.Name), im.label.Declaration)
+	b := append(make([]byte, 0, 128), imageVersion)
+	if len(im.mark) > 0 {
+		b = wire.Bytes(append(b[:0], markedImageVersion), im.mark)
+	}
+	b = wire.Bytes(wire.Bytes(wire.Bytes(b, im.label.VHost), im.label.Name), im.label.Declaration)
 	return wire.Uint(wire.Bool(im.lineage.append(im.config.Append(im.prior.AppendOptional(b))), im.filling), im.respilledAt)
 }
 
 func decodeImage(b []byte) (image, error) {
 	in := wire.NewReader(b)
-	if v := in.Byte(); v > imageVersion {
+	var mark []byte
+	switch v := in.Byte(); {
+	case v > markedImageVersion:
 		return image{}, fmt.Errorf("snapshot version %d: %w", v, wal.ErrNewerFormat)
+	case v == markedImageVersion:
+		mark = in.Bytes()
 	}
-	im := image{label: Label{in.Text(), in.Text(), in.Text()}, prior: member.ReadOptionalConfig(in), config: member.ReadConfig(in), lineage: readLineage(in)}
+	im := image{mark: mark, label: Label{in.Text(), in.Text(), in.Text()}, prior: member.ReadOptionalConfig(in), config: member.ReadConfig(in), lineage: readLineage(in)}
 	im.filling, im.respilledAt, im.manifest = in.Bool(), in.Uint(), cold.ReadManifest(in)
 	im.state = in.Take(in.Len())
 	return im, in.Err()
@@ -112,7 +121,11 @@ func (r *Replica) freeze() *frozen {
 	if r.fill != nil && r.fill.ending {
 		f.ends = r.fill
 	}
-	f.head = image{label: r.label, prior: r.members.prior, config: r.Config(), lineage: r.lineage, filling: r.fill != f.ends, respilledAt: r.checkpoints.respilledAt}.head()
+	im := image{label: r.label, prior: r.members.prior, config: r.Config(), lineage: r.lineage, filling: r.fill != f.ends, respilledAt: r.checkpoints.respilledAt}
+	if t, hasClock := r.machine.(Timekeeper); hasClock {
+		im.mark = t.Mark()
+	}
+	f.head = im.head()
 	f.roughBytes, f.encodeState = r.machine.Snapshot()
 	f.manifest = r.cold.Manifest()
 	f.roughBytes += f.manifest.RoughBytes()
@@ -168,6 +181,9 @@ func (h *Host) decode(id ident.Group, s wal.Snapshot) decoded {
 // that it has, and the rest are holes. If mayFill is false they count as damage: see filling.go.
 func (r *Replica) install(d decoded, hard raftpb.HardState, mayFill bool) {
 	d.image.manifest = r.cold.Localize(d.image.manifest)
+	if len(d.image.mark) > 0 {
+		d.image.mark = r.host.opts.AdoptMark(d.image.mark)
+	}
 	r.checkpoints.keepReplaced(&d)
 	lacks := len(d.image.manifest.Missing) > 0 || r.stream.WouldLack(d.Snapshot)
 	d.image.filling = r.fill != nil || mayFill && lacks
@@ -187,6 +203,9 @@ func (r *Replica) restore(d decoded) {
 	}
 	r.label = d.image.label // The machine asks for it.
 	r.machine.Restore(d.state)
+	if t, hasClock := r.machine.(Timekeeper); hasClock && len(d.image.mark) > 0 {
+		t.Resume(d.image.mark)
+	}
 	r.checkpoints.liveBytes = r.machine.LiveBytes()
 	r.checkpoints.peakBytes = r.checkpoints.liveBytes // The log that follows may free it all in one step.
 	r.cold.Open(coldOwner{r}, d.image.manifest)

@@ -80,11 +80,15 @@ A voucher counts only under a secret that the node accepts now. A reload forgets
 And only a node's own bcrypt is ever vouched for under a new key, so a forged voucher is not carried over.
 The price is that after a rotation, each user costs one more hash unless the node that first checked it is still running.
 
+We meant to take this back, since v0.6.0 said that a false answer from another node "can neither let anybody in nor keep anybody out". On a second look we kept it.
+The roofline above leaves no way to have a drained node's clients back in a second but to believe some node. And whoever has the secret could always speak Raft, and so change any user, unaudited.
+So the sentence described the hints, and kept out nobody who was not out already. What is new is that the break-in takes less skill. To undo it, stop calling `Verifier.SetKeys`: 4,000 clients of a dead node then need about a minute.
+
 To bcrypt, `a\0a` is the same password as `a`. So a password with a zero byte is refused.
 
 ## The independent check
 
-It found no fault in the vouchers, and three beside them. Zero bytes let some wrong passwords in, which is fixed. [A thawed node](bugs/thawed-node-admits-a-revoked-user.md) and [a crash just after a deletion](bugs/deleted-user-returns-after-a-crash.md) are open.
+It found no fault in the vouchers, and three beside them. Zero bytes let some wrong passwords in, which is fixed. [A thawed node](bugs/thawed-node-admits-a-revoked-user.md) and [a crash just after a deletion](bugs/deleted-user-returns-after-a-crash.md) are fixed too.
 It did not run `--store-logins`, a rotation of the secret, backups, partitions or mixed versions.
 
 ## Figures

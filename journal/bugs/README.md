@@ -4,8 +4,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
-| [thawed-node-admits-a-revoked-user](thawed-node-admits-a-revoked-user.md) | A node that has just thawed admits a user who was revoked meanwhile |
-| [deleted-user-returns-after-a-crash](deleted-user-returns-after-a-crash.md) | An administrator who was deleted just before every node crashed can log in at a node that starts alone |
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
 | [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |
 | [only-sound-copy-needs-an-operator](only-sound-copy-needs-an-operator.md) | A queue can need an operator although each of its messages has a sound copy |
@@ -44,6 +42,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [thawed-node-admits-a-revoked-user](thawed-node-admits-a-revoked-user.md) | A node that has just thawed admits a user who was revoked meanwhile |
+| [deleted-user-returns-after-a-crash](deleted-user-returns-after-a-crash.md) | An administrator who was deleted just before every node crashed can log in at a node that starts alone |
 | [erased-copy-returns-beside-its-seat](erased-copy-returns-beside-its-seat.md) | After damage to the log, a node had an erased copy of a queue beside the seat of that queue |
 | [busy-node-vouches-for-a-client-that-left](busy-node-vouches-for-a-client-that-left.md) | A consumer that left a starved node overtook the messages that it had held there |
 | [very-slow-copy-counts-as-down](very-slow-copy-counts-as-down.md) | A queue that needs a copy whose syncs take over 2 s is not served |

@@ -1,6 +1,6 @@
 # An administrator who was deleted just before every node crashed can log in at a node that starts alone
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -8,12 +8,14 @@ An independent check of logins deleted an administrator, killed all three nodes 
 
 ## Cause
 
-By reading: a node saves its operators a second after they change, and goes by those until it reaches the metadata.
+A node saved its operators a second after they change, and went by those until it reached the metadata.
 
-## What to try
+## Fix
 
-Save a revocation at once, and before the node answers for it.
+A revocation that changes the operators is saved at once, and the node reports that it has it only after the sync. Other revocations, such as those of devices, cost no sync.
+
+A node that was down at the time, or whose disk had stalled, cannot have saved it. The manual says that such a node's administrators can still use it.
 
 ## Test
 
-`core`: `TestADeletedUserStaysDeletedThroughACrashOfEveryNode` is expected to fail.
+`core`: `TestADeletedUserStaysDeletedThroughACrashOfEveryNode` cuts the power at the instant of the answer, also beside a slow sync. It fails without either half of the fix.

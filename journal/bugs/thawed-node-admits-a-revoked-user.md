@@ -1,6 +1,6 @@
 # A node that has just thawed admits a user who was revoked meanwhile
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -11,10 +11,18 @@ The AMQP connection stayed open, as any does after a change of password. A delet
 
 A revocation does not wait for a node that is down. On thawing, that node takes the logins in its sockets before it has heard the feed.
 
-## What to try
+## Fix
 
-After a standstill, hold logins until the feed has caught up. That wait needs a limit, since clients may log in during an outage of the metadata.
+The feed notes five times a second until when it is current, and that time passes by itself in a standstill. A login that finds it passed first asks the metadata, as one that is about to be refused always did.
+The node is current again once a question from after the standstill has been answered. It goes on asking for as long as it hears a leader.
+
+If it hears none for 3 s, it admits by what it knows, since clients may log in during an outage of the metadata. It is then a node that is cut off, and lets its clients go as those do.
+
+Two options lost. To ask before every login would put the metadata on the path of 200,000 connections. To trust the link to the leader is wrong, since that is back before the feed is.
+
+A standstill of 0.6 s now costs each cell one question, and its next logins one round trip. Connections that were open already go on until the feed arrives.
 
 ## Test
 
-`core`: `TestAThawedNodeAdmitsNoUserWhoWasDeletedMeanwhile` is expected to fail.
+`core`: `TestAThawedNodeAdmitsNoUserWhoWasDeletedMeanwhile` freezes a follower and the leader, also a second time while the question is out. `gateway` and `web` have `TestANodeThatMayLackARevocationAsksBeforeItAcceptsALogin`.
+Each fails without its change. The act `access` leaves logins in the sockets of a frozen process.

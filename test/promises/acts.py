@@ -7,6 +7,7 @@ import json
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pika
 
@@ -892,6 +893,14 @@ def access(s):
         put(f"users/{user}-gone", None, "DELETE")
         if fault == "old":
             inflict(s, fault, node)
+        if fault == "pause":  # These logins wait in the frozen node's sockets.
+            with ThreadPoolExecutor() as pool:
+                early = [(pool.submit(amqp, node, name), pool.submit(web, node, name, "GET", "/v1/replicas")) for name in (user, user + "-gone")]
+                time.sleep(1)
+                s.resume(node)
+                for by_amqp, by_http in early:
+                    s.expect("revoked", "AMQP with an old password, as the node thaws", by_amqp.result(), "refused", 403)
+                    s.expect("revoked", "HTTP with an old password, as the node thaws", by_http.result(), 401)
         s.rest()
         time.sleep(3)
         for name in user, user + "-gone":

@@ -119,7 +119,7 @@ func (c *Client) takeRights(source rightsSource, u *meta.RightsUpdate, term uint
 func (c *Client) pursueRights() {
 	if next := *c.Cluster(); c.setRights(&next) {
 		c.cluster.Store(&next)
-		c.save()
+		c.saver.note(&next)
 		c.announce(&next)
 		c.reportSoon()
 	}

@@ -41,3 +41,16 @@ func TestALoginIsJudgedByWhatTheMetadataKnows(t *testing.T) {
 	same(t, next[*amqp.ConnectionClose](c).Code, uint16(amqp.AccessRefused))
 	same(t, asked.Load(), int32(1))
 }
+
+func TestANodeThatMayLackARevocationAsksBeforeItAcceptsALogin(t *testing.T) {
+	var r *rig
+	r = newRig(t, Options{
+		MayLackRevocation: func() bool { return true },
+		CatchUp: func(context.Context) {
+			r.users.Store(&meta.Cluster{Access: meta.ListedAccess{Users: []meta.User{{Name: "bob"}}}.Access()})
+		},
+	})
+	c := r.socket(r.addr).greet()
+	c.send(0, plain("ann", "secret"))
+	same(t, next[*amqp.ConnectionClose](c).Code, uint16(amqp.AccessRefused))
+}

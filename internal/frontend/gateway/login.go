@@ -42,6 +42,11 @@ func (c *conn) logIn(mechanism, response string) error {
 	if err != nil {
 		return err
 	}
+	if opts := &c.server.opts; opts.MayLackRevocation != nil && opts.MayLackRevocation() {
+		if opts.CatchUp(c.ctx); c.ctx.Err() != nil {
+			return c.ctx.Err()
+		}
+	}
 	verifier, from := c.server.opts.Verifier, strangers.Origin(c.info.PeerAddr)
 	if verifier.IsToken(who.password) {
 		return c.logInWithToken(mechanism, who.password)

@@ -42,6 +42,8 @@ type Options struct {
 	Cluster func() *meta.Cluster
 	// CatchUp, unless it is nil, returns once Cluster is current. It is called before a login is refused.
 	CatchUp func(context.Context)
+	// MayLackRevocation, unless it is nil, says that CatchUp must be called before a login is accepted, too.
+	MayLackRevocation func() bool
 	// Verifier may be shared with the HTTP API, so that both keep within one bound on hashing.
 	Verifier *auth.Verifier
 	// CertificateName, unless it is nil, lets a client whose certificate the listener

@@ -188,6 +188,9 @@ func (s *Store) PutCounted(key string, value []byte) {
 	s.Synced++
 }
 
+// Sync implements feed.Store.
+func (s *Store) Sync(done func()) { done() }
+
 // Position implements trust.Store.
 func (s *Store) Position() uint64 { return s.Synced }
 

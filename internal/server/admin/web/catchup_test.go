@@ -43,3 +43,25 @@ func TestALoginIsJudgedByWhatTheMetadataKnows(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatMayLackARevocationAsksBeforeItAcceptsALogin(t *testing.T) {
+	hash, err := auth.HashPassword("secret")
+	if err != nil {
+		t.Fatal(err)
+	}
+	known := meta.User{Name: "ann", PasswordHash: hash, Tags: []string{"administrator"}}
+	gate := Gate{
+		Cluster: func() *meta.Cluster {
+			return &meta.Cluster{Access: meta.ListedAccess{Users: []meta.User{known}}.Access()}
+		},
+		MayLackRevocation: func() bool { return true },
+		CatchUp:           func(context.Context) { known = meta.User{Name: "bob"} },
+		Verifier:          auth.NewVerifier(), Turns: NewTurns(4),
+	}
+	request, response := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+	request.SetBasicAuth("ann", "secret")
+	gate.Require(auth.Administrator, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})).ServeHTTP(response, request)
+	if response.Code != http.StatusUnauthorized {
+		t.Errorf("the deleted user got %d", response.Code)
+	}
+}

@@ -38,9 +38,11 @@ func NotJoined(remembered *meta.Cluster) *Error {
 type Gate struct {
 	Cluster func() *meta.Cluster
 	// CatchUp, unless it is nil, returns once Cluster is current.
-	CatchUp  func(context.Context)
-	Verifier *auth.Verifier
-	Turns    *Turns
+	CatchUp func(context.Context)
+	// MayLackRevocation, unless it is nil, says that CatchUp must be called before a login is accepted.
+	MayLackRevocation func() bool
+	Verifier          *auth.Verifier
+	Turns             *Turns
 }
 
 type userKey struct{}
@@ -131,6 +133,11 @@ func (g Gate) checkRights(user Caller) error {
 
 // loginByCurrentUsers asks the metadata before it refuses a user. It tries again only if that user has changed, so nobody gets a second guess.
 func (g Gate) loginByCurrentUsers(r *http.Request, role auth.Role) (Caller, *Error) {
+	if g.MayLackRevocation != nil && g.MayLackRevocation() {
+		if g.CatchUp(r.Context()); r.Context().Err() != nil {
+			return Caller{}, AsError(r.Context().Err())
+		}
+	}
 	before := g.Cluster()
 	user, err := g.login(r, role)
 	name, _, isNamed := r.BasicAuth()

@@ -1,0 +1,105 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/control/meta"
+)
+
+// withClerk returns three nodes that have all saved the administrator "clerk".
+func withClerk(t *testing.T) *rig {
+	r := newRig(t, 1, 3)
+	stored, err := auth.HashPassword("secret")
+	r.must(err)
+	for _, name := range []string{"chief", "clerk"} {
+		r.do(r.nodes[0], meta.PutUser{User: meta.User{Name: name, PasswordHash: stored, Tags: []string{"administrator"}}})
+	}
+	r.do(r.nodes[0], meta.PutPermission{Permission: meta.Permission{User: "clerk", VHost: "/"}})
+	r.converge(r.nodes[0])
+	r.RunFor(5 * time.Second)
+	return r
+}
+
+// logIn does for the clerk what a gateway does. The result is set once it has been judged.
+func logIn(n *machine) (isJudged, isAdmitted *bool) {
+	isJudged, isAdmitted = new(bool), new(bool)
+	judge := func() {
+		_, refusal := n.Broker.Connect("clerk", "/", func(*amqp.Error) {})
+		*isJudged, *isAdmitted = true, refusal == nil
+	}
+	if n.Feed.MayLackRevocation() {
+		n.loop.Post(func() { n.Feed.CatchUp(judge) })
+	} else {
+		n.loop.Post(judge)
+	}
+	return isJudged, isAdmitted
+}
+
+func TestAThawedNodeAdmitsNoUserWhoWasDeletedMeanwhile(t *testing.T) {
+	for _, frozenFor := range []time.Duration{0, 3 * time.Second, 20 * time.Second} {
+		for _, freezesAgain := range []bool{false, true} {
+			for _, isLeader := range []bool{false, true} {
+				r := withClerk(t)
+				n := r.metadataLeader()
+				if !isLeader {
+					n = except(r.nodes, n)[0]
+				}
+				n.loop.Pause()
+				r.RunFor(frozenFor)
+				via := except(r.nodes, n)[0]
+				r.do(via, meta.DeleteUser{Name: "clerk"})
+				isJudged, isAdmitted := logIn(n)
+				n.loop.Resume()
+				if freezesAgain { // For longer than its question waits.
+					r.RunFor(time.Microsecond)
+					n.loop.Pause()
+					r.RunFor(5 * time.Second)
+					n.loop.Resume()
+				}
+				r.RunFor(2 * time.Second)
+				if !*isJudged || *isAdmitted || n.Feed.MayLackRevocation() {
+					t.Errorf("frozen for %v, again %v, as leader %v: judged %v, admitted %v, still behind %v",
+						frozenFor, freezesAgain, isLeader, *isJudged, *isAdmitted, n.Feed.MayLackRevocation())
+				}
+			}
+		}
+	}
+}
+
+func TestAThawedNodeTakesLoginsWhileTheMetadataIsDown(t *testing.T) {
+	r := withClerk(t)
+	n := r.nodes[0]
+	if n.Feed.MayLackRevocation() {
+		t.Error("a node that has always run makes logins wait")
+	}
+	n.loop.Pause()
+	r.crash(r.nodes[1:]...)
+	r.RunFor(3 * time.Second)
+	_, isAdmitted := logIn(n)
+	n.loop.Resume()
+	r.RunFor(4 * time.Second)
+	if !*isAdmitted || n.Feed.MayLackRevocation() {
+		t.Errorf("admitted %v, still behind %v", *isAdmitted, n.Feed.MayLackRevocation())
+	}
+}
+
+func TestADeletedUserStaysDeletedThroughACrashOfEveryNode(t *testing.T) {
+	for _, stall := range []time.Duration{0, 800 * ms} {
+		for alone := range 3 {
+			r := withClerk(t)
+			r.stallDisk(r.nodes[alone], stall)
+			r.do(r.nodes[0], meta.DeleteUser{Name: "clerk"})
+			r.crash(r.nodes...)
+			r.start(r.nodes[alone])
+			r.RunFor(5 * time.Second)
+			known := r.nodes[alone].Feed.Cluster().Remembered
+			if len(known) == 0 || slices.ContainsFunc(known, func(u meta.User) bool { return u.Name == "clerk" }) {
+				t.Errorf("node %d, whose disk stalled for %v, knows %v", alone, stall, known)
+			}
+		}
+	}
+}

@@ -16,6 +16,8 @@ const (
 	widthBonus = 8 * entryCost
 	// busyLag is the lag of the loop or the links below which the door does not narrow, since a long time inside is not due to the load.
 	busyLag = 4 * time.Millisecond
+	// ownLags is how many lags of its own loop a message takes at most, if the other nodes are as busy.
+	ownLags = 8
 	// narrowAfter is how long most messages must have taken twice the target before the door narrows. A collection takes less.
 	narrowAfter = 400 * time.Millisecond
 	// openAfter is how long nobody must have waited before it opens again.
@@ -48,9 +50,9 @@ func (w *width) adjust(now, loopLag, linkLag time.Duration) {
 	in, hadWaiters := &w.inside, w.hasWaiters
 	w.hasWaiters = false
 	in.endPeriod(now)
-	w.baseline.note(in.taken, in.held <= 2*widthMin, w.isNarrow)
-	target := max(insideTarget, w.baseline.taken*3/2)
-	in.slowAfter = 2 * target
+	w.loopLag += (loopLag - w.loopLag) / 4
+	w.baseline.note(in.taken, w.loopLag, in.held <= 2*widthMin, w.isNarrow)
+	in.slowAfter = 2 * max(insideTarget, w.baseline.target())
 
 	isOverloaded := max(loopLag, linkLag) >= busyLag && in.isSlow && in.held > widthMin
 	switch {
@@ -60,18 +62,18 @@ func (w *width) adjust(now, loopLag, linkLag time.Duration) {
 		w.isNarrow, w.steadyAt = !w.isNarrow, now
 	}
 	// A message also waits for this node's loop, before the door and after its confirm. That leaves less for the inside.
-	w.loopLag += (loopLag - w.loopLag) / 4
-	if w.baseline.taken == 0 {
-		target = max(target-w.loopLag/2, target/2)
-	}
+	target := max(insideTarget-w.loopLag/2, insideTarget/2, w.baseline.target())
 	w.limit = max(int64(in.perSecond*target.Seconds())+widthBonus, w.limit/2, widthMin)
 }
 
 // A baseline is the time inside that this node's own messages do not cause: that of slow disks, of distance, or of machines
 // that others keep busy. A narrow door cannot shorten that, and would only leave the cluster idle.
 type baseline struct {
-	// taken is zero unless that is over twice insideTarget.
+	// taken is zero while it is not known.
 	taken time.Duration
+	// isGuess says that it was found behind a narrow door, and so may be other nodes' load. It is then given up
+	// before those nodes find a baseline of their own in this one's load, and all outbid each other.
+	isGuess bool
 	// These describe the present round of baselinePeriods.
 	least             time.Duration
 	periods, unloaded int
@@ -79,8 +81,11 @@ type baseline struct {
 
 const baselinePeriods = int(time.Second / doorPeriod)
 
+// target leaves room to grow. A door that aimed at less than the baseline would narrow until it let in next to nothing.
+func (b *baseline) target() time.Duration { return b.taken * 3 / 2 }
+
 // note takes the time inside of one period. isUnloaded says that little was inside.
-func (b *baseline) note(taken time.Duration, isUnloaded, isNarrow bool) {
+func (b *baseline) note(taken, loopLag time.Duration, isUnloaded, isNarrow bool) {
 	if b.periods == 0 || taken < b.least {
 		b.least = taken
 	}
@@ -92,10 +97,16 @@ func (b *baseline) note(taken time.Duration, isUnloaded, isNarrow bool) {
 	if b.periods < baselinePeriods {
 		return
 	}
+	isShort := b.least <= 2*insideTarget
+	isOwn := isShort && b.least < ownLags*loopLag
+	// The cause may be over, which a door that is kept full would never show.
+	isDoubtful := isOwn || isNarrow && b.least > b.taken*5/4
 	switch {
-	case 4*b.unloaded >= 3*b.periods && b.least > 2*insideTarget:
-		b.taken = b.least
-	case isNarrow: // Its cause may be over, which a door that is kept full would never show.
+	case !isOwn && (4*b.unloaded >= 3*b.periods || isShort && !isNarrow):
+		b.taken, b.isGuess = b.least, isNarrow
+	case isDoubtful && b.isGuess:
+		b.taken /= 2
+	case isDoubtful:
 		b.taken -= b.taken / 10
 	}
 	b.periods, b.unloaded = 0, 0

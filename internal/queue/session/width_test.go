@@ -74,6 +74,54 @@ func TestADelayThatTheLoadDoesNotCauseKeepsNobodyWaitingForLong(t *testing.T) {
 	}
 }
 
+// The delay is longer than the door's target, and too short to narrow it. A spell of longer ones does that.
+func TestTheDoorOpensAgainOnADistantCluster(t *testing.T) {
+	for _, knewTheDelay := range []bool{true, false} {
+		for delay := 40 * time.Millisecond; delay <= 100*time.Millisecond; delay += 10 * time.Millisecond {
+			p := newPipe(20_000, 5000, 5*time.Millisecond, 5*time.Millisecond)
+			recovery := 15 * time.Second
+			if knewTheDelay {
+				p.delay, recovery = delay, 5*time.Second
+			}
+			p.run(5 * time.Second)
+			p.delay = 400 * time.Millisecond
+			if p.run(1500 * time.Millisecond); !p.width.isNarrow {
+				t.Fatalf("at %v the spell did not narrow the door", delay)
+			}
+			p.delay = delay
+			if p.run(recovery); p.waiting > 0 || p.width.isNarrow {
+				t.Errorf("at %v, known beforehand: %v, %d messages wait", delay, knewTheDelay, p.waiting)
+			}
+		}
+	}
+}
+
+// A node with a longer target pushes the others aside. If they take that for a baseline, all targets grow without end.
+func TestNodesThatShareAFullClusterDoNotOutbidEachOther(t *testing.T) {
+	var busyUntil time.Duration
+	pipes := make([]*pipe, 4)
+	for i := range pipes {
+		pipes[i] = newPipe(40_000, 30_000, 5*time.Millisecond, 5*time.Millisecond)
+	}
+	run := func(length time.Duration) (slowest time.Duration) {
+		for i := range int(length / time.Millisecond) {
+			for j := range pipes {
+				p := pipes[(i+j)%len(pipes)]
+				p.busyUntil = busyUntil
+				p.run(time.Millisecond)
+				busyUntil, slowest = p.busyUntil, max(slowest, p.slowest)
+			}
+		}
+		return slowest
+	}
+	run(10 * time.Second)
+	pipes[0].width.baseline.taken = 60 * time.Millisecond
+	run(time.Minute)
+	if slowest := run(20 * time.Second); slowest > 2*insideTarget {
+		t.Errorf("the slowest took %v", slowest)
+	}
+}
+
 func TestWhatWaitsForADeadLeaderStopsCounting(t *testing.T) {
 	in := newInside()
 	stuck := in.enter(100 * widthMin)

@@ -21,7 +21,9 @@ func TestABusyQueueGetsItsRateOverLongRoundTrips(t *testing.T) {
 	r.converge(via)
 	busy := channels[0]
 	offer := func(length, roundTrip time.Duration) {
-		r.net.Delay = func(_, _ string) time.Duration { return roundTrip/4 + time.Duration(r.Rand().Int64N(int64(roundTrip/2))) }
+		r.net.Delay = func(_, _ string) time.Duration {
+			return roundTrip/4 + time.Duration(r.Rand().Int64N(int64(roundTrip/2)))
+		}
 		for range length / time.Millisecond {
 			for range 18 {
 				busy.send(256)

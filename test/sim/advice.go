@@ -114,7 +114,7 @@ func (c *cluster) areGone(names []string) bool {
 // isFailedMajority reports whether the named disks include a majority of some group's voters, all of
 // which have failed. No promise covers that group.
 func (c *cluster) isFailedMajority(names []string) bool {
-	return slices.ContainsFunc(c.metadata.Records(), func(q *meta.Queue) bool {
+	return slices.ContainsFunc(c.metadata.Queues.Records(), func(q *meta.Queue) bool {
 		config, _ := c.membership(q)
 		return config.Majority(func(m member.Member) bool {
 			d := c.disks[m.Node]

@@ -182,14 +182,14 @@ func TestATargetThatRestartsKeepsTheBacklogsThatItIsFetching(t *testing.T) {
 		m.begin()
 		planned := map[scene][]ident.Node{}
 		for _, q := range m.deep {
-			planned[q] = s.metadata.Record(q.group).Desired
+			planned[q] = s.metadata.Queues.Record(q.group).Desired
 		}
 		s.pass(600 * time.Millisecond) // It records what it has twice a second.
 		s.cutPower(m.target)
 		s.mendAfter(8*time.Second, func() { s.start(m.target) })
 		s.await("the drain", time.Minute, func() bool {
 			for q, desired := range planned {
-				s.expect(slices.Equal(s.metadata.Record(q.group).Desired, desired), "%s has been placed again", q.queue.Name)
+				s.expect(slices.Equal(s.metadata.Queues.Record(q.group).Desired, desired), "%s has been placed again", q.queue.Name)
 			}
 			return s.metadata.Vacated(m.leaver.identity.id)
 		})

@@ -50,7 +50,7 @@ func TestQueuesComeAndGoBesideAFullDiskThatHasTheCatalog(t *testing.T) {
 		for i := range 300 {
 			name := fmt.Sprint("reply", i)
 			owner.declare(name, nil, false)
-			s.expect(s.metadata.Lookup(meta.Name{VHost: "/", Name: name}) != nil, "%s is refused", name)
+			s.expect(s.metadata.Queues.Lookup(meta.Name{VHost: "/", Name: name}) != nil, "%s is refused", name)
 			remove(name)
 		}
 

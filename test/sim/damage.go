@@ -27,7 +27,7 @@ func (c *cluster) expendable(n *node) bool {
 func (c *cluster) bearsLossOf(n *node) bool {
 	isHere := func(id ident.Node) bool { return c.disks[id].failsWith(n.identity) }
 	otherFailed := func(id ident.Node) bool { return !isHere(id) && c.disks[id].failed }
-	for _, q := range c.metadata.Records() {
+	for _, q := range c.metadata.Queues.Records() {
 		config, holders := c.membership(q)
 		if !slices.ContainsFunc(config.Members, func(m member.Member) bool { return isHere(m.Node) }) {
 			continue // A place that is only planned is no copy.
@@ -101,7 +101,7 @@ func (c *cluster) caughtUp(n *node) bool {
 	if !n.Raft.Evidence().Settled() || n.Log.Stats().PendingBytes > 0 || !n.repaired() || n.Fill.Work().VoterBytes > 0 {
 		return false
 	}
-	for _, q := range c.metadata.Records() {
+	for _, q := range c.metadata.Queues.Records() {
 		config, _ := c.membership(q)
 		for _, m := range config.Members {
 			if r := heldBy(n.process, q.Group); m.Node == n.identity.id && (r == nil || r.ID() != m.Replica) {
@@ -274,7 +274,7 @@ func (c *cluster) blackoutAndOldDisk() bool { return c.blackoutAndOldDiskThen(fu
 
 // blackoutAndOldDiskThen calls then with the leader, once it has stopped.
 func (c *cluster) blackoutAndOldDiskThen(then func(late *node)) bool {
-	id := pick(c, c.metadata.Records()...).Group
+	id := pick(c, c.metadata.Queues.Records()...).Group
 	leader := c.leader(id)
 	followers := slices.DeleteFunc(c.voters(id), func(n *node) bool { return n == leader || !n.running() })
 	if leader == nil || len(followers) < 2 {

@@ -22,7 +22,7 @@ type strandedSession struct {
 }
 
 func (c *cluster) takeTally(name string) (s tally) {
-	record := c.metadata.Lookup(meta.Name{VHost: "/", Name: name})
+	record := c.metadata.Queues.Lookup(meta.Name{VHost: "/", Name: name})
 	if record == nil || c.groups[record.Group] == nil || record.Temporary() {
 		return s
 	}

@@ -143,7 +143,7 @@ func (c *cluster) acknowledge(k *connection, d broker.Delivery) {
 
 // consumeForEver comes back whenever it has lost its connection, and some time after it has lost its queue.
 func (c *cluster) consumeForEver(name string, take func(*connection, broker.Delivery)) {
-	exists := func() bool { return c.metadata.Lookup(meta.Name{VHost: "/", Name: name}) != nil }
+	exists := func() bool { return c.metadata.Queues.Lookup(meta.Name{VHost: "/", Name: name}) != nil }
 	c.connect(nil, func(k *connection) {
 		k.toleratesNotFound = true
 		k.onEnd = func() {
@@ -162,5 +162,5 @@ func (c *cluster) consumeForEver(name string, take func(*connection, broker.Deli
 
 // recordsOnceNamed returns the closed queues that have had a name.
 func (c *cluster) recordsOnceNamed(name string) []*meta.Queue {
-	return slices.DeleteFunc(c.metadata.ClosedQueues(), func(q *meta.Queue) bool { return q.FirstName() != name })
+	return slices.DeleteFunc(c.metadata.Queues.ClosedQueues(), func(q *meta.Queue) bool { return q.FirstName() != name })
 }

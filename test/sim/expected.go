@@ -41,7 +41,7 @@ type tray struct {
 
 // check precedes each entry. One that follows the seal stores nothing.
 func (t *tray) check(entry []byte) {
-	if t.c.metadata.Lookup(meta.Name{VHost: "/", Name: trayName}) == nil || t.c.stateOf(trayName).Sealed() {
+	if t.c.metadata.Queues.Lookup(meta.Name{VHost: "/", Name: trayName}) == nil || t.c.stateOf(trayName).Sealed() {
 		return
 	}
 	if ready := t.c.stateOf(trayName).Stats().Ready; ready > trayLength {
@@ -110,7 +110,7 @@ func (t *tray) unfinished(b *billing) string {
 			return fmt.Sprintf("%s was committed, and neither stored in %s nor returned", a.result, trayName)
 		}
 	}
-	if t.c.metadata.Lookup(meta.Name{VHost: "/", Name: trayName}) != nil && t.c.stateOf(trayName).Inbox().ExpectsResults() {
+	if t.c.metadata.Queues.Lookup(meta.Name{VHost: "/", Name: trayName}) != nil && t.c.stateOf(trayName).Inbox().ExpectsResults() {
 		return trayName + " still expects results"
 	}
 	return ""

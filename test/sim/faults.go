@@ -211,7 +211,7 @@ func (c *cluster) metadataMajority() []*node {
 // mover picks a holder of some group whose placement is not carried out.
 func (c *cluster) mover() []*node {
 	var holders []ident.Node
-	for _, q := range c.metadata.Records() {
+	for _, q := range c.metadata.Queues.Records() {
 		if q.Settled != q.Generation {
 			holders = append(holders, q.Holders()...)
 		}
@@ -272,7 +272,7 @@ func (c *cluster) crashInWrite() bool {
 func (c *cluster) crashInMove() bool {
 	steps := c.rand.IntN(12)
 	c.onEvent = func(g ident.Group, _ string) {
-		q := c.metadata.Record(g)
+		q := c.metadata.Queues.Record(g)
 		if q == nil || q.Settled == q.Generation {
 			return
 		}

@@ -188,7 +188,7 @@ func TestQueuesAreNotFoundedOnNodesThatHaveJustDied(t *testing.T) {
 		}
 		for _, name := range names {
 			s.await(name.Name+" has a leader", 10*time.Second, func() bool {
-				record := s.metadata.Lookup(name)
+				record := s.metadata.Queues.Lookup(name)
 				return record != nil && s.leader(record.Group) != nil
 			})
 		}
@@ -210,7 +210,7 @@ func TestImportedQueuesAreNotFoundedOnNodesThatHaveJustDied(t *testing.T) {
 		for _, q := range d.Queues {
 			name := meta.Name{VHost: q.VHost, Name: q.Name}
 			s.await(q.Name+" has a leader", 10*time.Second, func() bool {
-				record := s.metadata.Lookup(name)
+				record := s.metadata.Queues.Lookup(name)
 				return record != nil && s.leader(record.Group) != nil
 			})
 		}

@@ -65,7 +65,7 @@ func (c *cluster) watchImport(source string, target *queue) {
 	strikes := c.oneIn(2)
 	c.onMetadata = func() {
 		record := c.recordOf(target)
-		if strikes && c.metadata.PoliciesAfterImport("/").Get(source, false) != nil {
+		if strikes && c.metadata.VHosts.PoliciesAfterImport("/").Get(source, false) != nil {
 			strikes = false
 			c.After(0, func() {
 				if voters := c.voters(record.Group); !c.calm && len(voters) > 1 {
@@ -73,8 +73,8 @@ func (c *cluster) watchImport(source string, target *queue) {
 				}
 			})
 		}
-		isBound := slices.ContainsFunc(c.metadata.BindingsInForce(meta.Name{VHost: "/", Name: "amq.direct"}), func(b *meta.Binding) bool { return b.Group == record.Group })
-		if !isBound && !c.metadata.Lookup(meta.Name{VHost: "/", Name: source}).Settings.MaxLength.Set {
+		isBound := slices.ContainsFunc(c.metadata.VHosts.BindingsInForce(meta.Name{VHost: "/", Name: "amq.direct"}), func(b *meta.Binding) bool { return b.Group == record.Group })
+		if !isBound && !c.metadata.Queues.Lookup(meta.Name{VHost: "/", Name: source}).Settings.MaxLength.Set {
 			return
 		}
 		if settings, _, _ := c.groups[record.Group].state.Settings(); settings.MaxLength.N == 0 {

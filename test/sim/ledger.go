@@ -443,7 +443,7 @@ func (w *watcher) noteDeclarations() {
 // knownLost reports whether a disk is destroyed, and the metadata has it as down. To
 // found a queue there is the system's own choice, which must not shield the other initial members.
 func (c *cluster) knownLost(id ident.Node) bool {
-	n, _ := c.metadata.Node(id)
+	n, _ := c.metadata.Nodes.Get(id)
 	return n.Down && c.disks[id].failed
 }
 

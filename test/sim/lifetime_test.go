@@ -99,7 +99,7 @@ func TestAnAutoDeleteQueueEndsSoonAfterItsConsumersNodeIsReplaced(t *testing.T) 
 		s.await("a consumer", 5*time.Second, func() bool { return subscribed })
 		s.emptyDiskOf(home)
 		s.start(home)
-		s.await("the queue's end", 2*time.Minute, func() bool { return s.metadata.Lookup(meta.Name{VHost: "/", Name: "auto"}) == nil })
+		s.await("the queue's end", 2*time.Minute, func() bool { return s.metadata.Queues.Lookup(meta.Name{VHost: "/", Name: "auto"}) == nil })
 	})
 }
 

@@ -95,7 +95,7 @@ func (s scene) survives(config member.Config, failed []*node) bool {
 func TestAnyStepServesThroughEveryFailureThatItsEndsDo(t *testing.T) {
 	strikeInMidStep(t, func(s scene, dying, others []*node) {
 		before := s.groups[s.group].configs[0]
-		after := member.Initial(s.metadata.Record(s.group).Desired)
+		after := member.Initial(s.metadata.Queues.Record(s.group).Desired)
 		for _, n := range dying {
 			s.kill(n)
 		}
@@ -157,7 +157,7 @@ func (s scene) forgiveWhatOnlyOthersHad(survivors []*node) {
 // followAdvice returns once every queue has a leader, and the scene's has confirmed a message.
 func (s scene) followAdvice(through *node) {
 	isDown := func(q *meta.Queue) bool { return s.leader(q.Group) == nil }
-	for deadline := s.Now() + 2*time.Minute; slices.ContainsFunc(s.metadata.Records(), isDown); s.pass(2 * time.Second) {
+	for deadline := s.Now() + 2*time.Minute; slices.ContainsFunc(s.metadata.Queues.Records(), isDown); s.pass(2 * time.Second) {
 		s.expect(s.Now() < deadline, "the advice has not helped")
 		if s.readStatus(); through.Feed.Connected() {
 			s.recoverBlocked(through)

@@ -35,19 +35,19 @@ func named(nodes ...*node) (s meta.Selection) {
 func (c *cluster) record(n *node) (meta.Node, bool) {
 	if !n.isFirst() {
 		if n.isSpare() && n.identity != nil { // It may have given up its number, and still run for its set-aside files.
-			return c.metadata.Node(n.identity.id)
+			return c.metadata.Nodes.Get(n.identity.id)
 		}
 		first, _ := c.record(n.first())
-		return c.metadata.Incumbent(meta.Node{ID: first.ID, Cell: n.cell})
+		return c.metadata.Nodes.Incumbent(meta.Node{ID: first.ID, Cell: n.cell})
 	}
-	if holder, held := c.metadata.Holder(n.claim); held {
+	if holder, held := c.metadata.Nodes.Holder(n.claim); held {
 		return holder, true // A removed disk may have had the name before.
 	}
-	i := slices.IndexFunc(c.metadata.Nodes(), func(m meta.Node) bool { return m.Name == n.claim && m.IsFirst() && !m.Superseded })
+	i := slices.IndexFunc(c.metadata.Nodes.All(), func(m meta.Node) bool { return m.Name == n.claim && m.IsFirst() && !m.Superseded })
 	if i < 0 {
 		return meta.Node{}, false
 	}
-	return c.metadata.Nodes()[i], true
+	return c.metadata.Nodes.All()[i], true
 }
 
 func (c *cluster) departing(n *node) bool {

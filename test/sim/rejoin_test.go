@@ -226,7 +226,7 @@ func TestWhatIsLostByProceedingIsKeptForSalvage(t *testing.T) {
 					s.expectService(backWithin)
 					s.expect(member.Era(s.config().Version) > 0, "the queue has not begun an era")
 					s.pass(away)
-					s.expect(slices.ContainsFunc(s.metadata.Audit(), func(e meta.AuditEntry) bool { return slices.Contains(e.Nodes, intact.name) }), "it was not audited")
+					s.expect(slices.ContainsFunc(s.metadata.Audit.All(), func(e meta.AuditEntry) bool { return slices.Contains(e.Nodes, intact.name) }), "it was not audited")
 					s.start(intact)
 					s.await("its copy is set aside", time.Minute, func() bool { return len(wal.ListAside(intact.disk)) > 0 })
 					s.newConsumer(s.queue).start()

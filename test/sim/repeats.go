@@ -122,5 +122,5 @@ func (t *recipient) unfinished() string {
 
 // stateOf returns the state of a queue that has applied every committed entry.
 func (c *cluster) stateOf(name string) *machine.Queue {
-	return c.groups[c.metadata.Lookup(meta.Name{VHost: "/", Name: name}).Group].state
+	return c.groups[c.metadata.Queues.Lookup(meta.Name{VHost: "/", Name: name}).Group].state
 }

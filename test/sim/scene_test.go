@@ -67,7 +67,7 @@ func (s scene) bystander() *node {
 
 // target returns the node that a move of one copy leads to, once that is planned.
 func (s scene) target() *node {
-	q := s.metadata.Record(s.group)
+	q := s.metadata.Queues.Record(s.group)
 	for _, id := range q.Desired {
 		if !slices.Contains(q.InitialMembers, id) {
 			return s.disks[id].node

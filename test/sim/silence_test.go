@@ -17,7 +17,7 @@ func TestAQueueIsNotClosedForAnHeirThatHasFallenSilent(t *testing.T) {
 	stage(t, 5, 7, 7, func(s scene) {
 		s.traffic()
 		leader, _ := s.copies()
-		transferee := s.disks[s.metadata.Record(s.group).Desired[1]].node
+		transferee := s.disks[s.metadata.Queues.Record(s.group).Desired[1]].node
 		s.confirm(s.queue, leader, 1, time.Second)
 		s.isolate(transferee)
 		s.pass(100 * time.Millisecond)
@@ -94,7 +94,7 @@ func TestAQueueIsNotClosedForAnHeirThatFellSilentDuringTheMove(t *testing.T) {
 		s.confirm(s.queue, leader, 1, time.Second) // A node's first publish asks the metadata's leader for the queue, and that may be the heir.
 		s.drain(leader)
 		s.at("a learner", func(event string) bool { return event == "changed" }, func() {
-			s.isolate(s.disks[s.metadata.Record(s.group).Desired[0]].node)
+			s.isolate(s.disks[s.metadata.Queues.Record(s.group).Desired[0]].node)
 		})
 		for range 100 {
 			s.confirm(s.queue, leader, 1, 100*time.Millisecond)

@@ -138,7 +138,7 @@ func (r replacement) replace() (moved, drained time.Duration) {
 	r.await("every queue has left "+r.leaver.name, settleLimit, func() bool { return r.metadata.Vacated(r.leaver.identity.id) })
 	moved = r.Now() - start
 	r.awaitDrained(r.leaver, settleLimit)
-	for _, q := range r.metadata.Records() {
+	for _, q := range r.metadata.Queues.Records() {
 		config := r.groups[q.Group].config()
 		isLeaver := func(m member.Member) bool { return m.Node == r.leaver.identity.id }
 		r.expect(config.Electors() >= 3 && !slices.ContainsFunc(config.Members, isLeaver), "group %d has %s", q.Group, r.describe(config))
@@ -203,7 +203,7 @@ func eachFault(t *testing.T, faults []halfDeath, script func(scene, halfDeath), 
 
 // expectFewPlans fails if some queue has been placed more often than a drain, one target that is given up, and a balance explain.
 func (r replacement) expectFewPlans(most uint64) {
-	for _, q := range r.metadata.Records()[1:] {
+	for _, q := range r.metadata.Queues.Records()[1:] {
 		r.expect(q.Generation <= most, "%s has been placed %d times", q.Name, q.Generation)
 	}
 }
@@ -217,7 +217,7 @@ func TestADrainEndsIfOnlyASlowNodeCanTakeTheCopies(t *testing.T) {
 			s.kill(r.leaver)
 		}
 		r.replace()
-		for _, q := range s.metadata.Records()[1:] {
+		for _, q := range s.metadata.Queues.Records()[1:] {
 			s.expect(slices.Contains(s.voters(q.Group), r.targets[0]), "%s is on %s", q.Name, namesOf(s.voters(q.Group)))
 		}
 		r.expectFewPlans(4)
@@ -259,14 +259,14 @@ func TestASoundTargetIsKeptWhileItLoadsSlowly(t *testing.T) {
 		s.drain(r.leaver)
 		s.pass(2 * time.Second)
 		planned := map[string]uint64{}
-		for _, q := range s.metadata.Records() {
+		for _, q := range s.metadata.Queues.Records() {
 			planned[q.Name] = q.Generation
 		}
 		s.pauseMoves(false)
 		start := s.Now()
 		s.await("the drain", 5*time.Minute, func() bool {
 			isDone := s.metadata.Vacated(r.leaver.identity.id)
-			for _, q := range s.metadata.Records() {
+			for _, q := range s.metadata.Queues.Records() {
 				s.expect(isDone || q.Generation == planned[q.Name], "%s has been placed again", q.Name)
 			}
 			return isDone

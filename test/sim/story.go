@@ -22,10 +22,10 @@ func (c *cluster) tellState() {
 	if c.story == nil || c.metadata == nil {
 		return
 	}
-	for _, n := range c.metadata.Nodes() {
+	for _, n := range c.metadata.Nodes.All() {
 		c.tell("  node %s: %v, down %t, lost %t, superseded %t, full %t", c.name(n.ID), n.State, n.Down, n.Lost, n.Superseded, n.Full)
 	}
-	for _, q := range c.metadata.Records() {
+	for _, q := range c.metadata.Queues.Records() {
 		c.tell("  group %d %q: generation %d, settled %d, desired %s, leaving %s",
 			q.Group, q.Name, q.Generation, q.Settled, c.names(q.Desired), c.names(q.Leaving))
 	}

@@ -50,7 +50,7 @@ func (s scene) transientQueue(args amqp.Table) (host *node, client *talker) {
 }
 
 func (s scene) recordOfTransient() *meta.Queue {
-	return s.metadata.Lookup(meta.Name{VHost: "/", Name: "transient"})
+	return s.metadata.Queues.Lookup(meta.Name{VHost: "/", Name: "transient"})
 }
 
 // ownerlessQueue makes an exclusive queue with one message, whose owner no fault can end. It returns the queue's node.
@@ -198,7 +198,7 @@ func TestAnOldDiskDoesNotFoundAQueueThatIsMovingBackToIt(t *testing.T) {
 			backups[n] = s.snapshotOf(n)
 		}
 		first := s.ownerlessQueue(func(*node) {})
-		record := func() *meta.Queue { return s.metadata.Lookup(meta.Name{VHost: "/", Name: "transient"}) }
+		record := func() *meta.Queue { return s.metadata.Queues.Lookup(meta.Name{VHost: "/", Name: "transient"}) }
 		s.drain(first)
 		s.awaitDrained(first, time.Minute)
 		second := s.leader(record().Group)
@@ -216,7 +216,7 @@ func TestAnOldDiskDoesNotFoundAQueueThatIsMovingBackToIt(t *testing.T) {
 		s.pass(3 * time.Second)
 		rejoin()
 		s.await("the second node is back", 10*time.Second, func() bool {
-			n, _ := s.metadata.Node(second.Mesh.Self())
+			n, _ := s.metadata.Nodes.Get(second.Mesh.Self())
 			return !n.Down
 		})
 		s.order(meta.Drain{Selection: named(second)})
@@ -235,7 +235,7 @@ func TestAnOldDiskDoesNotFoundAQueueThatIsMovingBackToIt(t *testing.T) {
 
 // unreportedMove moves a transient queue off its node, while the target cannot tell the metadata. It returns nil if the metadata has heard.
 func (s scene) unreportedMove(first *node) (second *node, mend func()) {
-	record := func() *meta.Queue { return s.metadata.Lookup(meta.Name{VHost: "/", Name: "transient"}) }
+	record := func() *meta.Queue { return s.metadata.Queues.Lookup(meta.Name{VHost: "/", Name: "transient"}) }
 	s.drain(first)
 	for start := s.Now(); s.Now() < start+time.Minute; s.pass(100 * time.Microsecond) {
 		if n := s.leader(record().Group); n != nil && n != first && len(n.Raft.Replica(record().Group).Config().Members) == 1 {
@@ -274,7 +274,7 @@ func TestAnOldDiskAwaitsTheTargetOfAMoveWhoseEndWasNotReported(t *testing.T) {
 				}
 				s.start(first)
 				s.pass(4 * time.Second)
-				g := first.Raft.Replica(s.metadata.Lookup(meta.Name{VHost: "/", Name: "transient"}).Group)
+				g := first.Raft.Replica(s.metadata.Queues.Lookup(meta.Name{VHost: "/", Name: "transient"}).Group)
 				s.expect(g == nil || !g.Leading(), "%s leads, and cannot reach the messages", first.name)
 				mend()
 			}
@@ -291,7 +291,7 @@ func TestATransientQueueGoesOnOnceTheTargetThatItAwaitsIsGivenUp(t *testing.T) {
 	stage(t, 10, 7, 1, func(s scene) {
 		first := s.ownerlessQueue(func(*node) {})
 		s.pass(time.Second)
-		record := func() *meta.Queue { return s.metadata.Lookup(meta.Name{VHost: "/", Name: "transient"}) }
+		record := func() *meta.Queue { return s.metadata.Queues.Lookup(meta.Name{VHost: "/", Name: "transient"}) }
 		voters := s.voters(ident.MetaGroup)
 		second := s.any(func(n *node) bool { return n != first && !slices.Contains(voters, n) })
 		s.order(meta.SetMaintenance{Selection: named(s.where(func(n *node) bool { return n != first && n != second })...), On: true})

@@ -301,7 +301,7 @@ func (c *cluster) when(done func() bool, then func()) {
 }
 
 func (c *cluster) recordOf(q *queue) *meta.Queue {
-	return c.metadata.Lookup(meta.Name{VHost: "/", Name: q.Name})
+	return c.metadata.Queues.Lookup(meta.Name{VHost: "/", Name: q.Name})
 }
 
 // outstanding returns a confirmed message that no consumer has kept, or -1.

@@ -49,7 +49,7 @@ func (s scene) loseLeadingZone() (lost []*node) {
 
 func (s scene) awaitThreeRunningZones(limit time.Duration) {
 	s.await("every group has all its voters running, in three zones", limit, func() bool {
-		return !slices.ContainsFunc(s.metadata.Records(), func(q *meta.Queue) bool {
+		return !slices.ContainsFunc(s.metadata.Queues.Records(), func(q *meta.Queue) bool {
 			zones := map[string]bool{}
 			for _, n := range s.voters(q.Group) {
 				if zones[s.zoneOfRack[n.rack]] = true; !n.running() || n.paused {
@@ -82,7 +82,7 @@ func TestALostZoneIsReplacedWithoutAnOperator(t *testing.T) {
 			// It hangs as soon as it has joined, or at the very moment of the plan.
 			due := s.RunUntil(2*time.Minute, func() bool {
 				m, joined := s.record(hung)
-				desired, _ := s.metadata.Load(m.ID)
+				desired, _ := s.metadata.Queues.Load(m.ID)
 				return hangsEarly && joined || desired > 1
 			})
 			s.expect(due, "no replacement was given copies")

@@ -89,7 +89,7 @@ func (a *absorber) find(id ident.Group) (r flat.Item[row], q *meta.Queue, found 
 			return r, nil, true
 		}
 	}
-	if q = a.tr.state.Like(id); !q.IsGrouped() {
+	if q = a.tr.state.Queues.Like(id); !q.IsGrouped() {
 		return r, nil, false
 	}
 	if a.g == nil || a.g.record.Group != q.Shared.Group {
@@ -189,7 +189,7 @@ func (a *absorber) needsAttention(old row, seat meta.ListedSeat, offset uint64) 
 	if isOrdinary := !r.Closed && member.Era(term) == 0 && member.Era(r.Config.Version) == 0; isOrdinary {
 		return false
 	}
-	q := a.tr.state.Like(seat.Group)
+	q := a.tr.state.Queues.Like(seat.Group)
 	return r.Closed && !q.Closed || beginsEra(q, term, r.Config.Version) != nil
 }
 

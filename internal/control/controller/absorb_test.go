@@ -30,7 +30,7 @@ func newAlikeDesk(t *testing.T, queues int, grouped bool) alikeDesk {
 	}
 	for i := range queues {
 		d.apply(meta.DeclareQueue{VHost: "/", Name: fmt.Sprint(i), Durable: true, InitialMembers: d.nodes[1:4]})
-		d.ids = append(d.ids, d.m.state.Lookup(meta.Name{VHost: "/", Name: fmt.Sprint(i)}).Group)
+		d.ids = append(d.ids, d.m.state.Queues.Lookup(meta.Name{VHost: "/", Name: fmt.Sprint(i)}).Group)
 	}
 	d.leadAnew()
 	return d
@@ -72,7 +72,7 @@ func (d alikeDesk) singly(from int, r meta.Report, queues ...int) {
 func (d alikeDesk) place() {
 	var cmd meta.Place
 	for _, id := range d.ids {
-		cmd.Placements = append(cmd.Placements, meta.Placement{Group: d.m.state.Record(id).PlacedAs(), Generation: 1, Desired: []ident.Node{d.nodes[1], d.nodes[2], d.nodes[4]}})
+		cmd.Placements = append(cmd.Placements, meta.Placement{Group: d.m.state.Queues.Record(id).PlacedAs(), Generation: 1, Desired: []ident.Node{d.nodes[1], d.nodes[2], d.nodes[4]}})
 	}
 	d.apply(cmd)
 }
@@ -108,7 +108,7 @@ func (d alikeDesk) addOthers(queues int) alikeDesk {
 	for i := range queues {
 		name := meta.Name{VHost: "/", Name: fmt.Sprint("other-", i)}
 		d.apply(meta.DeclareQueue{VHost: "/", Name: name.Name, Durable: true, InitialMembers: []ident.Node{d.nodes[2], d.nodes[1], d.nodes[3]}})
-		d.ids = append(d.ids, d.m.state.Lookup(name).Group)
+		d.ids = append(d.ids, d.m.state.Queues.Lookup(name).Group)
 	}
 	d.leadAnew()
 	return d

@@ -48,7 +48,7 @@ func (r *roster) noteStall(id ident.Node) {
 // reviewAvoided has a plan made when a node begins or ceases to be avoided, and reports whether any has.
 func (p *planner) reviewAvoided() (changed bool) {
 	now := p.loop.Now()
-	for _, record := range p.state.Nodes() {
+	for _, record := range p.state.Nodes.All() {
 		n := p.roster.nodes[record.ID]
 		if n.vitals.FetchIsStuck && !n.Down {
 			p.roster.noteStall(n.ID)
@@ -81,7 +81,7 @@ const silentShare = 8
 // that has it as a target, or as a member beside a leaver, waits for that plan. If the node is back by then, only small queues have moved in vain.
 func (p *planner) noticeSilence() {
 	var silent []*node
-	for _, record := range p.state.Nodes() {
+	for _, record := range p.state.Nodes.All() {
 		n := p.roster.nodes[record.ID]
 		if !n.Down && !n.Unwanted() && !p.mesh.Alive(n.ID) && !p.mesh.Refuses(n.ID) && !p.tracker.atRest() {
 			silent = append(silent, n)
@@ -89,7 +89,7 @@ func (p *planner) noticeSilence() {
 			n.isPassedOver = false
 		}
 	}
-	isRare := len(silent) <= max(len(p.state.Nodes())/silentShare, 1)
+	isRare := len(silent) <= max(len(p.state.Nodes.All())/silentShare, 1)
 	for _, n := range silent {
 		p.wanted = p.wanted || isRare && !n.isPassedOver
 		n.isPassedOver = isRare

@@ -16,7 +16,7 @@ func (a *answerer) whenDelaysFollow(cmd meta.Command, out meta.Outcome, done fun
 		done(nil)
 		return
 	}
-	isGone := func(g ident.Group) bool { return a.state.Record(g) == nil }
+	isGone := func(g ident.Group) bool { return a.state.Queues.Record(g) == nil }
 	conclude := func(lags *meta.Error) {
 		if _, unbinds := cmd.(meta.Unbind); unbinds || lags == nil && !slices.ContainsFunc(groups, isGone) {
 			done(nil)
@@ -28,7 +28,7 @@ func (a *answerer) whenDelaysFollow(cmd meta.Command, out meta.Outcome, done fun
 		var records []*meta.Queue
 		for _, g := range groups {
 			if !isGone(g) {
-				records = append(records, a.state.Record(g))
+				records = append(records, a.state.Queues.Record(g))
 			}
 		}
 		a.awaitQueues(records, a.loop.Now()+policyPatience, a.loop.Now()+policyPatience, conclude)
@@ -47,10 +47,10 @@ func (a *answerer) endingDelays(cmd meta.Command, out meta.Outcome) (groups []id
 	}
 	imported, _ := cmd.(meta.Import)
 	for _, x := range imported.Definitions.Exchanges {
-		add(a.state.Exchange(meta.Name{VHost: x.VHost, Name: x.Name}))
+		add(a.state.VHosts.Exchange(meta.Name{VHost: x.VHost, Name: x.Name}))
 	}
 	for _, b := range imported.Definitions.Bindings {
-		add(a.state.Exchange(meta.Name{VHost: b.VHost, Name: b.Source}))
+		add(a.state.VHosts.Exchange(meta.Name{VHost: b.VHost, Name: b.Source}))
 	}
 	return groups
 }

@@ -124,7 +124,7 @@ func (d *desk) declare(count int) {
 			cmds = cmds[:0]
 		}
 	}
-	if got := d.m.state.QueueCount(); got != count {
+	if got := d.m.state.Queues.Len(); got != count {
 		d.t.Fatalf("%d of %d queues were declared", got, count)
 	}
 }
@@ -142,16 +142,16 @@ func (d *desk) finishParts() {
 
 // held returns the current records of a node's copies, and the summaries of its placement groups.
 func (d *desk) held(id ident.Node) (records []*meta.Queue, summaries []protocol.GroupSummary) {
-	for _, placed := range d.m.state.Held(id) {
-		g := d.m.state.PlacementGroup(placed)
+	for _, placed := range d.m.state.Queues.Held(id) {
+		g := d.m.state.Queues.PlacementGroup(placed)
 		if g == nil {
-			records = append(records, d.m.state.Record(placed))
+			records = append(records, d.m.state.Queues.Record(placed))
 			continue
 		}
 		summaries = append(summaries, protocol.Summarize(placed, g))
 		for _, member := range g.MemberIDs() {
 			if g.Record.Desired[0] == id {
-				records = append(records, d.m.state.Record(member))
+				records = append(records, d.m.state.Queues.Record(member))
 			}
 		}
 	}

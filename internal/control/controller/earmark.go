@@ -135,10 +135,10 @@ func (p *publisher) setEarmarks(next earmarks) {
 
 // holdersOf takes a queue or a placement group.
 func (p *publisher) holdersOf(id ident.Group) []ident.Node {
-	if g := p.state.PlacementGroup(id); g != nil {
+	if g := p.state.Queues.PlacementGroup(id); g != nil {
 		return g.Record.Holders()
 	}
-	if q := p.state.Record(id); q != nil {
+	if q := p.state.Queues.Record(id); q != nil {
 		return q.Holders()
 	}
 	return nil

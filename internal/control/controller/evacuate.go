@@ -19,14 +19,14 @@ const evacuateAgain = 500 * time.Millisecond
 // noticeStops asks for a plan while a node that is stopping has such queues.
 func (p *planner) noticeStops() {
 	var stopping []ident.Node
-	for _, n := range p.state.Nodes() {
+	for _, n := range p.state.Nodes.All() {
 		if !p.roster.isStopping(n) {
 			continue
 		}
 		stopping = append(stopping, n.ID)
-		mustMove := func(g ident.Group) bool { q := p.state.Record(g); return q != nil && q.MovesFromStopping(n.ID) }
+		mustMove := func(g ident.Group) bool { q := p.state.Queues.Record(g); return q != nil && q.MovesFromStopping(n.ID) }
 		isDue := !slices.Contains(p.stopping, n.ID) || p.loop.Now()-p.plannedAt >= evacuateAgain
-		if isDue && slices.ContainsFunc(p.state.Held(n.ID), mustMove) {
+		if isDue && slices.ContainsFunc(p.state.Queues.Held(n.ID), mustMove) {
 			p.wanted = true
 		}
 	}

@@ -79,7 +79,7 @@ func (f *fence) pass(s *meta.State, cmd meta.Command) {
 // yieldToLeaver is for a deletion without a moment. If it could take along an exchange that has lately been declared,
 // the node of the queue's last client goes first, since only that can tell whether the client had left by then.
 func (t *term) yieldToLeaver(c meta.DeleteQueue, next func(meta.DeleteQueue)) {
-	q, lately := t.state.Record(c.Group), protocol.Moment{Term: t.number, At: t.loop.Now() - unnoticedDelayMax}
+	q, lately := t.state.Queues.Record(c.Group), protocol.Moment{Term: t.number, At: t.loop.Now() - unnoticedDelayMax}
 	if q == nil || !q.EndsWithItsClients() || !t.fence.touchedSince(lately, t.state.Endangers(c)) {
 		next(c)
 		return

@@ -61,7 +61,7 @@ func TestAFloodOfLookupsIsAnsweredOverManyTurns(t *testing.T) {
 	d := newDesk(t)
 	d.declare(1)
 	d.lead()
-	l, q := d.m.leader, d.m.state.Records()[1]
+	l, q := d.m.leader, d.m.state.Queues.Records()[1]
 	for _, op := range []protocol.Op{protocol.Locate, protocol.LookupFresh} {
 		for id := range uint64(asked) {
 			l.answerer.onRequest(l.roster.nodes[d.nodes[1]], &protocol.Request{ID: id, Op: op, Group: q.Group, Name: nameOf(q)})

@@ -26,7 +26,7 @@ type frozenGroup struct {
 }
 
 func (tr *tracker) freezeViews() frozenViews {
-	f := frozenViews{tr.views.Freeze(), make([]*frozenGroup, 0, tr.groups.Len()), tr.state.FreezeRecords()}
+	f := frozenViews{tr.views.Freeze(), make([]*frozenGroup, 0, tr.groups.Len()), tr.state.Queues.FreezeRecords()}
 	for g := range tr.groups.All() {
 		f.groups = append(f.groups, g.freeze())
 	}

@@ -11,7 +11,7 @@ import (
 // noteCatalogSize follows an entry. Only one with requests says whether the catalog was bounded.
 // Every voter does this, so a change of leader does not let the catalog grow again.
 func (m *Machine) noteCatalogSize(e *meta.Entry) {
-	size := m.state.CatalogBytes()
+	size := m.state.VHosts.CatalogBytes()
 	if isUnbounded := len(e.Requests) > 0 && e.FullDisk.Node == 0; isUnbounded || size < m.catalogBytesBefore {
 		m.catalogBytesBefore = size
 	}
@@ -20,7 +20,7 @@ func (m *Machine) noteCatalogSize(e *meta.Entry) {
 // fullDisk keeps the catalog within what full disks can afford. There is no bound while the metadata can do without
 // them, so that one full disk in a larger cluster stops no declaration.
 func (pr *proposer) fullDisk() (least meta.FullDisk) {
-	config, nodes := pr.group.Config(), pr.state.Nodes()
+	config, nodes := pr.group.Config(), pr.state.Nodes.All()
 	if !slices.ContainsFunc(config.Members, func(m member.Member) bool { return pr.isFull(m.Node) }) {
 		return least
 	}
@@ -29,7 +29,7 @@ func (pr *proposer) fullDisk() (least meta.FullDisk) {
 		if pr.hasMachinesToSpare(nodes) {
 			return least
 		}
-		heldBytes, savedBytes = pr.c.machine.catalogBytesBefore, pr.state.BytesSavedByPacking()
+		heldBytes, savedBytes = pr.c.machine.catalogBytesBefore, pr.state.VHosts.BytesSavedByPacking()
 	}
 	for _, n := range nodes {
 		if !pr.isFull(n.ID) {

@@ -37,8 +37,8 @@ const (
 // groupsWanted is the least number of placement groups that the queues should be divided among.
 func (t *term) groupsWanted() int {
 	nodes := 0
-	for i := range t.state.Nodes() {
-		if !t.state.Nodes()[i].Departing() {
+	for i := range t.state.Nodes.All() {
+		if !t.state.Nodes.All()[i].Departing() {
 			nodes++
 		}
 	}
@@ -50,7 +50,7 @@ func (t *term) groupSizeMax() int {
 	if t.state.Upgrade.Active < version.Third {
 		return 0
 	}
-	return min(t.state.QueueCount()/t.groupsWanted(), groupSizeCap)
+	return min(t.state.Queues.Len()/t.groupsWanted(), groupSizeCap)
 }
 
 // cannotMove reports whether a queue could not carry out a new placement at present.

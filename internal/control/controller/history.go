@@ -86,7 +86,7 @@ func (tr *tracker) retainStrays() {
 // checkRemoval covers the time in which a running node's strays and forgotten queues have yet to reopen its drain.
 func (r *roster) checkRemoval(sel meta.Selection) *meta.Error {
 	speakers := r.mesh.Speakers(speaksWithin)
-	for _, record := range r.state.Nodes() {
+	for _, record := range r.state.Nodes.All() {
 		n := r.nodes[record.ID]
 		runs := r.mesh.Alive(n.ID) && (!n.Down || slices.Contains(speakers, n.ID)) // A peer that nobody watches counts as alive.
 		selected := sel.Has(n.Name, n.Site())
@@ -117,7 +117,7 @@ func (r *roster) inviteForgotten() {
 
 // checkRecovery refuses to recover a queue that lost entries may have moved to a running node which was not asked.
 func (tr *tracker) checkRecovery(c meta.ReserveEra) *meta.Error {
-	q := tr.state.Record(c.Group)
+	q := tr.state.Queues.Record(c.Group)
 	if q == nil || !tr.state.MayHaveStrayed(q) {
 		return nil
 	}
@@ -141,7 +141,7 @@ func (tr *tracker) checkRecovery(c meta.ReserveEra) *meta.Error {
 // A declaration would take the name from such a queue, and a publish to it would be dropped as unroutable.
 func (tr *tracker) whenNameIsKnown(name meta.Name, next func()) {
 	unheard := tr.state.EraStart > 0 && !tr.roster.isInformed()
-	if !unheard && !tr.isReadmitting() || tr.state.Lookup(name) != nil {
+	if !unheard && !tr.isReadmitting() || tr.state.Queues.Lookup(name) != nil {
 		next()
 		return
 	}
@@ -223,8 +223,8 @@ func (tr *tracker) withSeal(c meta.DeleteQueue, deadline time.Duration, next fun
 	if t := tr.tracks.Get(c.Group); t != nil {
 		c.ClosedIn, c.SealedIn, c.Late = t.closedIn, t.sealedIn, c.Late || t.endedLate
 	}
-	q, endedIn := tr.state.Record(c.Group), max(c.ClosedIn, c.SealedIn)
-	mayBeLate := q != nil && q.AutoDelete && !q.Temporary() && !c.Late && endedIn == 0 && tr.state.HasAutoDeleteSource(q)
+	q, endedIn := tr.state.Queues.Record(c.Group), max(c.ClosedIn, c.SealedIn)
+	mayBeLate := q != nil && q.AutoDelete && !q.Temporary() && !c.Late && endedIn == 0 && tr.state.VHosts.HasAutoDeleteSource(q)
 	if q == nil || q.Closed || q.AcceptsSeal(endedIn) && !mayBeLate || tr.loop.Now() >= deadline {
 		c.Late = c.Late || mayBeLate
 		next(c)

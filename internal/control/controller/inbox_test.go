@@ -73,7 +73,7 @@ func TestReadersThatAskTogetherShareOneSort(t *testing.T) {
 	for range readers {
 		read(meta.QueueQuery{Part: true, Brief: true}, 0)
 	}
-	d.apply(meta.DeleteQueue{Group: d.m.state.Records()[1].Group})
+	d.apply(meta.DeleteQueue{Group: d.m.state.Queues.Records()[1].Group})
 	read(meta.QueueQuery{Part: true, Brief: true}, in.listings.begun) // It must see the deletion.
 	for _, q := range next {
 		read(q, in.listings.begun)

@@ -29,7 +29,7 @@ func TestAQueueThatIsDeclaredWhileAPolicyIsSetHasItOnceBothAreAnswered(t *testin
 		exempt := lengthPolicy("exempt", "^jobs$", 1000)
 		exempt.Priority = 1
 		answered := func(_ meta.Result, err error) {
-			q := r.latest().Lookup(meta.Name{VHost: "/", Name: "jobs"})
+			q := r.latest().Queues.Lookup(meta.Name{VHost: "/", Name: "jobs"})
 			if answers++; err != nil || answers == 2 && q.Policy != "exempt" {
 				t.Errorf("step %d: answered with %v while the queue has %+v", step, err, q.Match)
 			}
@@ -50,7 +50,7 @@ func TestADeletedPolicyHasLeftItsQueuesAlthoughItsSuccessorIsEdited(t *testing.T
 		asker.do(meta.PutPolicy{Policy: tight})
 		asker.do(meta.PutPolicy{Policy: lengthPolicy("loose", "^q", 1000)})
 		asker.feed.Do(meta.DeletePolicy{VHost: "/", Name: "tight"}, func(_ meta.Result, err error) {
-			q := r.latest().Lookup(meta.Name{VHost: "/", Name: "q0"})
+			q := r.latest().Queues.Lookup(meta.Name{VHost: "/", Name: "q0"})
 			if answers++; err != nil || q.Policy != "loose" {
 				t.Errorf("step %d: answered with %v while the queue has %+v", step, err, q.Match)
 			}
@@ -131,9 +131,9 @@ func TestAnAbandonedCommandUndoesNoLaterOne(t *testing.T) {
 		gaveUp, r.net.Delay = meta.ErrWithdrawn, usual
 		r.metaLeader().feed.Do(c.later, func(meta.Result, error) {})
 		r.world.RunFor(100 * time.Millisecond)
-		before := r.latest().Audit()
+		before := r.latest().Audit.All()
 		r.world.RunFor(5 * time.Second)
-		if after := r.latest().Audit(); len(after) != len(before) {
+		if after := r.latest().Audit.All(); len(after) != len(before) {
 			t.Errorf("%T was applied after %T: %+v", c.abandoned, c.later, after)
 		}
 	}

@@ -41,7 +41,7 @@ func (ls *lessor) expect(id ident.Node) { ls.mayHoldUntil[id] = ls.loop.Now() + 
 
 // onLeases takes a node's list of its leases.
 func (ls *lessor) onLeases(from ident.Node, report *protocol.Leases) {
-	if n, _ := ls.state.Node(from); report.Term != ls.number || report.Boot != n.Boot {
+	if n, _ := ls.state.Nodes.Get(from); report.Term != ls.number || report.Boot != n.Boot {
 		return
 	}
 	if report.Final {
@@ -60,9 +60,9 @@ func (ls *lessor) onLeases(from ident.Node, report *protocol.Leases) {
 func (ls *lessor) takeOver(holder ident.Node, held []protocol.RouteAck) {
 	var missed []meta.RouteChange
 	for _, h := range held {
-		_, current := ls.state.Exchange(h.Exchange)
+		_, current := ls.state.VHosts.Exchange(h.Exchange)
 		if current == 0 {
-			current = ls.state.Routes // That is past its deletion.
+			current = ls.state.VHosts.Routes // That is past its deletion.
 		}
 		l := ls.leaseOn(h.Exchange, current)
 		if t := l.holders[holder]; t == nil {
@@ -85,7 +85,7 @@ func (ls *lessor) note() *meta.LeaseNote {
 		return nil
 	}
 	now := ls.loop.Now()
-	return ls.state.NoteLeases(ls.knownToAll(), func(id ident.Node) bool { return ls.mayHoldUntil[id] > now })
+	return ls.state.Nodes.NoteLeases(ls.knownToAll(), func(id ident.Node) bool { return ls.mayHoldUntil[id] > now })
 }
 
 // annotate gives an entry its note. It adds what is left of the leases that a successor is likely to wait for.
@@ -128,7 +128,7 @@ func (ls *lessor) knownToAll() (known uint64) {
 			return r.version - 1
 		}
 	}
-	return ls.state.Routes
+	return ls.state.VHosts.Routes
 }
 
 // holdersHave reports whether the holders that this leader knows of have all of an exchange's changes up to a version.

@@ -69,7 +69,7 @@ func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit 
 	if n != nil && n.watched && !r.mesh.Alive(from) {
 		return // it can talk but not listen, or its disk has stalled
 	}
-	if r.state.DeniesRun(from, msg.Registered) {
+	if r.state.Registry.DeniesRun(from, msg.Registered) {
 		r.deny(from, msg.Registered)
 		return
 	}
@@ -95,7 +95,7 @@ func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit 
 // deny tells a node that this history lacks one of its runs. A leader that was deposed may only be behind, so it first shows that it is not.
 func (r *roster) deny(id ident.Node, run ident.Boot) {
 	r.proposer.barrier(func() {
-		if r.state.DeniesRun(id, run) {
+		if r.state.Registry.DeniesRun(id, run) {
 			r.c.send(id, protocol.ToFeed{Denied: run})
 		}
 	})
@@ -109,7 +109,7 @@ func (r *roster) appliesHere(d protocol.Disproof) bool {
 
 // noteDispute keeps the claimant's disproved disk from being replaced by automatic repair.
 func (r *roster) noteDispute(claim meta.Node) {
-	holder, held := r.state.Holder(claim.Name)
+	holder, held := r.state.Nodes.Holder(claim.Name)
 	if !held {
 		return
 	}
@@ -122,7 +122,7 @@ func (r *roster) noteDispute(claim meta.Node) {
 
 // wouldGrowFromOne reports whether a node would be the cluster's second. The founder's own cells are no growth.
 func (r *roster) wouldGrowFromOne(claim meta.Node) bool {
-	return r.nodes[claim.ID] == nil && claim.IsFirst() && len(meta.Machines(r.state.Nodes(), meta.Node.IsFirst)) <= 1
+	return r.nodes[claim.ID] == nil && claim.IsFirst() && len(meta.Machines(r.state.Nodes.All(), meta.Node.IsFirst)) <= 1
 }
 
 // refusalToGrow says why a new machine cannot join, if it cannot.
@@ -142,7 +142,7 @@ func (r *roster) refusalToGrow(claim meta.Node) string {
 // The network may deliver the claim of a dead process after its successor has joined.
 func (r *roster) joinIfRunning(c meta.Join, claimedAt time.Duration, admit func(*node)) {
 	id := c.Node.ID
-	switch holder, held := r.state.Incumbent(c.Node); {
+	switch holder, held := r.state.Nodes.Incumbent(c.Node); {
 	case r.joining[id] != c.Node:
 	case !held || holder.ID == id || r.mesh.AnsweredSince(id, claimedAt):
 		r.join(c, admit)
@@ -162,7 +162,7 @@ func (r *roster) join(c meta.Join, admit func(*node)) {
 		}
 		delete(r.joining, from)
 		if out.Err != nil {
-			if holder, held := r.state.Holder(claim.Name); held && holder.Down && first && claim.IsFirst() && !c.Stray {
+			if holder, held := r.state.Nodes.Holder(claim.Name); held && holder.Down && first && claim.IsFirst() && !c.Stray {
 				r.nodes[holder.ID].awaitedUntil = r.loop.Now() + disputeLasts
 			}
 			r.c.send(from, protocol.ToFeed{Refusal: out.Err.Text})
@@ -186,8 +186,8 @@ func claimOf(n meta.Node) meta.Node {
 // answered a question that was asked after the claim was first made. That it is not
 // yet Down would prove nothing: a replacement can start within a second.
 func (r *roster) runningNamesake(claim meta.Node) (holder meta.Node, running bool) {
-	holder, held := r.state.Holder(claim.Name)
-	known, _ := r.state.Node(claim.ID)
+	holder, held := r.state.Nodes.Holder(claim.Name)
+	known, _ := r.state.Nodes.Get(claim.ID)
 	if !held || !claim.IsFirst() || holder.ID == claim.ID || holder.Addr == claim.Addr || known.State == meta.Removed {
 		return holder, false
 	}

@@ -181,7 +181,7 @@ func (a *answerer) outranked(cmd meta.Command) *meta.Error {
 	case meta.DeletePolicy:
 		vhost, name = c.VHost, c.Name
 	}
-	if strings.HasPrefix(name, meta.InterimPrefix) || !a.state.IsOutranked(vhost) {
+	if strings.HasPrefix(name, meta.InterimPrefix) || !a.state.VHosts.IsOutranked(vhost) {
 		return nil
 	}
 	return meta.Errorf(meta.Incomplete, "the change is saved, but some queues or exchanges do not follow it, since they are under the interim policies "+

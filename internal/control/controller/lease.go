@@ -70,7 +70,7 @@ type leaseWaiter struct {
 // It must run behind a barrier, which proves that we still led after the asker
 // started its clock. So a later leader that waits for one lease period outlasts this lease.
 func (ls *lessor) grant(to ident.Node, name meta.Name, has uint64) protocol.Reply {
-	exchange, version := ls.state.Exchange(name)
+	exchange, version := ls.state.VHosts.Exchange(name)
 	if version == 0 {
 		return protocol.Reply{Err: meta.NoExchange(name)}
 	}
@@ -95,7 +95,7 @@ func (ls *lessor) grant(to ident.Node, name meta.Name, has uint64) protocol.Repl
 	if ls.state.Upgrade.Active >= clusterversion.Sixth {
 		g.Page, g.Next = frozen.Page(0)
 	} else {
-		g.Bindings = ls.state.BindingsInForce(name)
+		g.Bindings = ls.state.VHosts.BindingsInForce(name)
 	}
 	body := meta.Encode(g)
 	if g.Next == 0 {
@@ -301,7 +301,7 @@ func (ls *lessor) check() {
 // sweep forgets the holders that no longer keep an exchange's bindings, and reports whether none is left.
 func (ls *lessor) sweep(name meta.Name, l *lease) bool {
 	kept := protocol.RouteKept
-	if _, version := ls.state.Exchange(name); version == 0 {
+	if _, version := ls.state.VHosts.Exchange(name); version == 0 {
 		kept = 0 // They have been told that it is gone.
 	}
 	maps.DeleteFunc(l.holders, func(_ ident.Node, t *tenancy) bool { return t.expires+kept <= ls.loop.Now() })

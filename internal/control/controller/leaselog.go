@@ -42,13 +42,13 @@ func routeOf(b *meta.Binding) route {
 
 // restore starts from a snapshot, which has the last note but not the changes.
 func (g *leaseLog) restore(s *meta.State, now time.Duration) {
-	*g = leaseLog{unlisted: s.Routes}
+	*g = leaseLog{unlisted: s.VHosts.Routes}
 	g.readNote(s, &meta.Entry{Leases: s.Leases, Stage: s.Stage}, now)
 }
 
 // readNote must come before the entry is applied.
 func (g *leaseLog) readNote(s *meta.State, e *meta.Entry, now time.Duration) {
-	holders, ok := s.Leaseholders(g.holders[:0], e.Leases)
+	holders, ok := s.Nodes.Leaseholders(g.holders[:0], e.Leases)
 	if !ok {
 		g.note = nil
 		return
@@ -70,7 +70,7 @@ func (g *leaseLog) readNote(s *meta.State, e *meta.Entry, now time.Duration) {
 // addChanges must come after the entry is applied.
 func (g *leaseLog) addChanges(s *meta.State, outcomes []meta.Outcome) {
 	if g.note == nil {
-		*g = leaseLog{unlisted: s.Routes}
+		*g = leaseLog{unlisted: s.VHosts.Routes}
 		return
 	}
 	for _, out := range outcomes {

@@ -25,14 +25,14 @@ const cellsWait = 2 * time.Second
 
 // awaitsCells reports whether some cells are about to join. A plan would give their share to their siblings.
 func (r *roster) awaitsCells() bool {
-	return r.loop.Now()-r.joinedAt < cellsWait && slices.ContainsFunc(r.state.Nodes(), func(n meta.Node) bool {
-		return n.LastCell > 0 && n.Open() && len(r.state.CellsOf(n)) <= int(n.LastCell)
+	return r.loop.Now()-r.joinedAt < cellsWait && slices.ContainsFunc(r.state.Nodes.All(), func(n meta.Node) bool {
+		return n.LastCell > 0 && n.Open() && len(r.state.Nodes.CellsOf(n)) <= int(n.LastCell)
 	})
 }
 
 // retireCells lets a machine do without the cells that it no longer wants, once no record names them.
 func (r *roster) retireCells() {
-	for _, record := range r.state.Nodes() {
+	for _, record := range r.state.Nodes.All() {
 		if n := r.nodes[record.ID]; !n.busy && r.state.MayRetire(record) {
 			r.proposeFor(n, meta.FinishDrain{Node: n.ID})
 		}

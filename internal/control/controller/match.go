@@ -119,7 +119,7 @@ func (m *matcher) withMatch(cmd meta.Command, dropped func(), next func(meta.Com
 		m.withMatches(c, dropped, next)
 		return
 	}
-	if vhosts := birthplaces(cmd); len(vhosts) > 0 && m.state.Policies(vhosts[0]).Len() > 0 {
+	if vhosts := birthplaces(cmd); len(vhosts) > 0 && m.state.VHosts.Policies(vhosts[0]).Len() > 0 {
 		m.enlist(vhosts[0], declaration{cmd: cmd, dropped: dropped, next: next})
 	} else {
 		next(cmd)
@@ -147,7 +147,7 @@ func (m *matcher) withMatches(c meta.Import, dropped func(), next func(meta.Comm
 		}
 	}
 	for i, q := range c.Definitions.Queues {
-		if q == nil || m.state.PoliciesAfterImport(q.VHost).Len() == 0 {
+		if q == nil || m.state.VHosts.PoliciesAfterImport(q.VHost).Len() == 0 {
 			continue
 		}
 		if left++; c.Matches == nil {
@@ -283,8 +283,8 @@ func (m *matcher) round(w *matching) {
 		delete(m.vhosts, w.vhost)
 		return
 	}
-	policies, declarations, sweep, matchesMax := m.state.Policies(w.vhost), w.declarations, w.sweep, m.proposer.groupsPerEntry()
-	afterImport, active := m.state.PoliciesAfterImport(w.vhost), m.state.Upgrade.Active
+	policies, declarations, sweep, matchesMax := m.state.VHosts.Policies(w.vhost), w.declarations, w.sweep, m.proposer.groupsPerEntry()
+	afterImport, active := m.state.VHosts.PoliciesAfterImport(w.vhost), m.state.Upgrade.Active
 	var found []meta.Matched
 	matched := 0
 	m.offLoop(func() {
@@ -305,7 +305,7 @@ func (m *matcher) round(w *matching) {
 		}
 		m.proposer.propose(meta.ApplyPolicies{VHost: w.vhost, Matches: found}, func(meta.Outcome) {
 			// A match is ignored if its policy has been replaced meanwhile. Its name then keeps its old settings until the next sweep.
-			mayBeIgnored := func(f meta.Matched) bool { return !policies.Shares(m.state.Policies(w.vhost), f.Match) }
+			mayBeIgnored := func(f meta.Matched) bool { return !policies.Shares(m.state.VHosts.Policies(w.vhost), f.Match) }
 			if slices.ContainsFunc(found, mayBeIgnored) {
 				w.answers, w.waiting = nil, append(w.answers, w.waiting...)
 			}

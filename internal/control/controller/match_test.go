@@ -136,7 +136,7 @@ func TestAnEditedPolicyNeverLimitsAQueueThatOnlyItsOldPatternMatched(t *testing.
 		ask(meta.PutPolicy{Policy: lengthPolicy("p", "^other", 1)})
 		r.until("the answers", 20*time.Second, func() bool { return answers == asked })
 		r.replay(func(s *meta.State) {
-			if slices.ContainsFunc(s.Records(), func(q *meta.Queue) bool { return q.Settings.MaxLength.Set }) {
+			if slices.ContainsFunc(s.Queues.Records(), func(q *meta.Queue) bool { return q.Settings.MaxLength.Set }) {
 				t.Fatalf("step %d: a queue was limited", step)
 			}
 		})

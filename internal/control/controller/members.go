@@ -23,7 +23,7 @@ const (
 // onSummaries takes some of a node's summaries, or all that it has.
 func (tr *tracker) onSummaries(n *node, summaries []protocol.GroupSummary, all bool) {
 	for _, s := range summaries {
-		if s != protocol.Summarize(s.Group, tr.state.PlacementGroup(s.Group)) {
+		if s != protocol.Summarize(s.Group, tr.state.Queues.PlacementGroup(s.Group)) {
 			tr.oweMembers(n, s.Group)
 		}
 		if all {
@@ -86,8 +86,8 @@ func (tr *tracker) sendMembers(n *node, id ident.Group) int {
 	const messageCost = 16
 	g, leads := new(meta.PlacementGroup), false
 	if known := tr.groups.Get(id); known != nil {
-		g, leads = tr.state.PlacementGroup(id), known.isLedBy(n.ID)
+		g, leads = tr.state.Queues.PlacementGroup(id), known.isLedBy(n.ID)
 	}
-	tr.publisher.sendMembers(n, &protocol.GroupMembers{Group: id, Record: g.Record, Packed: tr.state.PackMembers(id), Leads: leads})
+	tr.publisher.sendMembers(n, &protocol.GroupMembers{Group: id, Record: g.Record, Packed: tr.state.Queues.PackMembers(id), Leads: leads})
 	return messageCost + g.Len()
 }

@@ -115,7 +115,7 @@ func BenchmarkMillionQueues(b *testing.B) {
 		})
 		phase("drain-members", func() {
 			for _, c := range changes {
-				d.timed(func() { l.state.PackMembers(c.Group) })
+				d.timed(func() { l.state.Queues.PackMembers(c.Group) })
 			}
 		})
 		phase("drain-reports", d.reportMoves)
@@ -144,8 +144,8 @@ func (d *desk) nodeBytesPerQueue() float64 {
 	var all []*meta.Members
 	var groupOf flat.Map[ident.Group, ident.Group]
 	before := heapBytes()
-	for _, group := range d.m.state.Held(d.nodes[3]) {
-		members, _ := meta.UnpackMembers(d.m.state.PackMembers(group))
+	for _, group := range d.m.state.Queues.Held(d.nodes[3]) {
+		members, _ := meta.UnpackMembers(d.m.state.Queues.PackMembers(group))
 		for _, id := range members.IDs() {
 			members.Like(id)
 			groupOf.Put(id, group, nil)

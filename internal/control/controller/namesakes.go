@@ -105,7 +105,7 @@ func (a *answerer) checkNamesake(c meta.DeclareQueue) *meta.Error {
 	}
 	name := meta.Name{VHost: c.VHost, Name: c.Name}
 	former := a.unsealed.byName[name]
-	if displaced := a.state.Lookup(name); displaced != nil {
+	if displaced := a.state.Queues.Lookup(name); displaced != nil {
 		a.tracker.delete(a.tracker.trackOf(displaced))
 		return meta.StillExclusive(name)
 	}

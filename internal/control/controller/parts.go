@@ -25,14 +25,14 @@ func (l *leaderState) loadPart() {
 		return
 	}
 	left := partGroups
-	for g, q := range l.state.PlacementsFrom(l.nextToLoad) {
+	for g, q := range l.state.Queues.PlacementsFrom(l.nextToLoad) {
 		if left--; left < 0 {
 			l.nextToLoad = g
 			l.after(partPause, l.loadPart)
 			return
 		}
 		if q.IsPlacementGroup() {
-			l.tracker.addGroup(q, l.state.PlacementGroup(g).Len())
+			l.tracker.addGroup(q, l.state.Queues.PlacementGroup(g).Len())
 			l.tracker.unheard = append(l.tracker.unheard, g)
 		} else {
 			l.tracker.addQueue(view{record: q})
@@ -82,7 +82,7 @@ func (tr *tracker) whenAllAreKnown(next func()) {
 func (tr *tracker) reassess(nodes []ident.Node) {
 	var groups []ident.Group
 	for _, id := range nodes {
-		groups = append(append(groups, tr.state.Held(id)...), tr.state.Owned(id)...)
+		groups = append(append(groups, tr.state.Queues.Held(id)...), tr.state.Queues.Owned(id)...)
 	}
 	if len(groups) == 0 {
 		return

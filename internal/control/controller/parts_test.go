@@ -28,7 +28,7 @@ func TestAnEntryThatComesBetweenThePartsFindsEveryTrack(t *testing.T) {
 	d.declare(queues)
 	d.leading = true
 	d.m.LeaderChanged()
-	d.apply(meta.DeleteQueue{Group: d.m.state.Records()[queues].Group})
+	d.apply(meta.DeleteQueue{Group: d.m.state.Queues.Records()[queues].Group})
 	d.world.RunFor(10 * partPause)
 	if tr := d.m.leader.tracker; tr.tracks.Len() != queues || tr.unconfirmed != queues {
 		t.Errorf("there are %d tracks, and %d are counted", tr.tracks.Len(), tr.unconfirmed)
@@ -41,7 +41,7 @@ func TestAPlanWaitsUntilTheQueuesOfAChangedNodeAreAssessed(t *testing.T) {
 	d.lead()
 	d.reportAll()
 	l, node := d.m.leader, d.nodes[7]
-	held := l.state.Held(node)
+	held := l.state.Queues.Held(node)
 	l.roster.informed = true
 	d.apply(meta.SetHealth{Node: node, Down: true})
 	if l.tracker.degraded != partGroups || l.planner.running || l.planner.planned() {

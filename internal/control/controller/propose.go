@@ -81,7 +81,7 @@ func (pr *proposer) scheduleEntry() {
 // groupsPerEntry bounds the placements or settlements in an entry. This loop also
 // serves queues, whose confirms wait while it applies one. But an entry costs a
 // message to each node concerned, so a larger cluster needs larger ones.
-func (pr *proposer) groupsPerEntry() int { return max(150, 2*len(pr.state.Nodes())) }
+func (pr *proposer) groupsPerEntry() int { return max(150, 2*len(pr.state.Nodes.All())) }
 
 func (pr *proposer) settle(s meta.Settlement) {
 	pr.settling = append(pr.settling, s)

@@ -25,11 +25,11 @@ func (in *inspector) listQueues(q meta.QueueQuery, begunBefore uint32) (func() a
 	s := in.scene()
 	if q.VHost == "" || q.Name == "" {
 		candidates = in.tracker.freezeViews()
-	} else if record := in.state.Lookup(meta.Name{VHost: q.VHost, Name: q.Name}); record != nil {
+	} else if record := in.state.Queues.Lookup(meta.Name{VHost: q.VHost, Name: q.Name}); record != nil {
 		v := in.tracker.viewOf(record.Group)
 		candidates.tracked.Put(record.Group, v)
 	}
-	s.policies = in.state.PolicySets()
+	s.policies = in.state.VHosts.PolicySets()
 	if q.Part && !q.Sums {
 		l := in.listings.begin(in.number, s, q, s.matching(candidates, &q))
 		return func() any { return l.part(&q) }, nil

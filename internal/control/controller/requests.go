@@ -80,7 +80,7 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 		a.tracker.whenNameIsKnown(request.Name, func() { a.proposer.barrier(read) })
 	case protocol.Queues, protocol.SafeToStop:
 		// A refresh has every queue report, which takes the loop of each node, and above all this one's.
-		if request.Op == protocol.SafeToStop || !request.Query.Sums && a.state.QueueCount() < freshQueuesMax {
+		if request.Op == protocol.SafeToStop || !request.Query.Sums && a.state.Queues.Len() < freshQueuesMax {
 			a.tracker.refresh()
 		}
 		a.after(max(0, a.tracker.refreshed+refreshWait-a.loop.Now()), func() { a.proposer.barrier(func() { a.read(q) }) })
@@ -97,7 +97,7 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 func (a *answerer) read(q asked) {
 	switch request := q.request; request.Op {
 	case protocol.LookupFresh:
-		if record := a.state.Lookup(request.Name); record != nil && !record.Delays() {
+		if record := a.state.Queues.Lookup(request.Name); record != nil && !record.Delays() {
 			a.answer(q, record)
 		} else {
 			a.refuse(q, meta.NoQueue(request.Name))
@@ -106,7 +106,7 @@ func (a *answerer) read(q asked) {
 		a.publisher.flushCluster()
 		a.answer(q, true)
 	case protocol.CheckSeal:
-		record := a.state.Record(request.Group)
+		record := a.state.Queues.Record(request.Group)
 		a.answer(q, record == nil || record.AcceptsSeal(request.Version))
 	case protocol.Lease:
 		a.reply(q, a.lessor.grant(q.from.ID, request.Name, request.Version))
@@ -137,7 +137,7 @@ func (a *answerer) read(q asked) {
 	case protocol.Deleted:
 		a.answer(q, a.state.DeletedSpans(request.Groups))
 	case protocol.Audit:
-		entries := a.state.Audit()
+		entries := a.state.Audit.All()
 		a.answerOffLoop(q, func() any { return entries })
 	default:
 		a.refuse(q, meta.Errorf(meta.Invalid, "the metadata leader does not know request %d: it runs an older Drover", request.Op))
@@ -170,7 +170,7 @@ func (a *answerer) do(q asked) {
 	switch c := cmd.(type) {
 	case meta.DeleteQueue:
 		c.Late = c.Late || !a.tracker.roster.isInformed() // It may have waited for this leader.
-		if q := a.state.Record(c.Group); q != nil && q.AutoDelete {
+		if q := a.state.Queues.Record(c.Group); q != nil && q.AutoDelete {
 			c.Late = c.Late || a.tracker.roster.clientsAreMoving()
 		}
 		withSeal := func(c meta.DeleteQueue) {

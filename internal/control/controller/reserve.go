@@ -23,7 +23,7 @@ func (a *answerer) whenReserved(cmd meta.Command, answer func()) {
 		v := &a.tracker.roster.nodes[n.ID].vitals
 		return n.Open() && v.DiskBytes > 0 && v.DiskFreeBytes < min(tightBytes, v.DiskBytes/2)
 	}
-	if _, drains := cmd.(meta.Drain); !drains || !slices.ContainsFunc(a.state.Nodes(), isTight) {
+	if _, drains := cmd.(meta.Drain); !drains || !slices.ContainsFunc(a.state.Nodes.All(), isTight) {
 		answer()
 		return
 	}

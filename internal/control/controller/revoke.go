@@ -56,7 +56,7 @@ func (rv *revoker) whenKnown(cmd meta.Command, out meta.Outcome, done func(*meta
 // tellStalled sends the rights to the nodes that have missed a revocation because a stalled disk keeps them off the feed.
 func (rv *revoker) tellStalled() {
 	access, now := rv.state.Access(), rv.loop.Now()
-	for _, record := range rv.state.Nodes() {
+	for _, record := range rv.state.Nodes.All() {
 		n := rv.roster.nodes[record.ID]
 		isDue := n.toldRightsAt == 0 || now-n.toldRightsAt >= invitePeriod
 		if n.accessVersion < access.Revoked && isDue && !n.subscribed() && rv.mesh.Stalls(n.ID) {
@@ -101,9 +101,9 @@ func (rv *revoker) conclude(r revocation) bool {
 
 // nodesWhere leaves out the nodes that are silent, and whose copies have all been replaced.
 func (rv *revoker) nodesWhere(match func(*node) bool) (nodes []*node) {
-	for _, record := range rv.state.Nodes() {
+	for _, record := range rv.state.Nodes.All() {
 		n := rv.roster.nodes[record.ID]
-		desired, leaving := rv.state.Load(n.ID)
+		desired, leaving := rv.state.Queues.Load(n.ID)
 		if vacated := n.Down && n.Unwanted() && desired+leaving == 0 && !rv.mesh.Stalls(n.ID); match(n) && !vacated {
 			nodes = append(nodes, n)
 		}
@@ -117,7 +117,7 @@ func (rv *revoker) nodesWhere(match func(*node) bool) (nodes []*node) {
 func (rv *revoker) willStopServing(nodes []*node) bool {
 	answers := func(n *node) bool { return !n.Down || rv.mesh.Alive(n.ID) || rv.mesh.Stalls(n.ID) }
 	most := strandedMax
-	if len(rv.state.Nodes()) > largeAbove {
+	if len(rv.state.Nodes.All()) > largeAbove {
 		most = strandedMaxIfLarge
 	}
 	apart := ident.Machines{}
@@ -132,7 +132,7 @@ func (rv *revoker) willStopServing(nodes []*node) bool {
 	}
 	heldOn := map[ident.Group]ident.Machine{}
 	for _, n := range nodes {
-		for _, g := range rv.state.Held(n.ID) {
+		for _, g := range rv.state.Queues.Held(n.ID) {
 			if on, held := heldOn[g]; held && on != n.ID.Machine() && g != ident.MetaGroup {
 				return false
 			}
@@ -144,7 +144,7 @@ func (rv *revoker) willStopServing(nodes []*node) bool {
 
 // others counts the machines that are meant to be there, apart from some.
 func (rv *revoker) others(apart ident.Machines) int {
-	return len(meta.Machines(rv.state.Nodes(), func(n meta.Node) bool { return !n.Unwanted() && !apart[n.ID.Machine()] }))
+	return len(meta.Machines(rv.state.Nodes.All(), func(n meta.Node) bool { return !n.Unwanted() && !apart[n.ID.Machine()] }))
 }
 
 func unreached(nodes []*node) *meta.Error {

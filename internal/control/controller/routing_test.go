@@ -424,15 +424,15 @@ func TestNoEntryRemovesMoreThanItsShareOfBindings(t *testing.T) {
 		state, _ := meta.Restore(r.founding)
 		for _, data := range r.log {
 			var entry meta.Entry
-			before := state.ExchangeCount()
+			before := state.VHosts.ExchangeCount()
 			if err := meta.Decode(data, &entry); err != nil {
 				t.Fatal(err)
 			}
-			if _, err := state.Apply(entry); err != nil || before-state.ExchangeCount() > meta.RemovalsPerEntry+500 {
-				t.Errorf("with %d chains, one entry deleted %d exchanges: %v", chains, before-state.ExchangeCount(), err)
+			if _, err := state.Apply(entry); err != nil || before-state.VHosts.ExchangeCount() > meta.RemovalsPerEntry+500 {
+				t.Errorf("with %d chains, one entry deleted %d exchanges: %v", chains, before-state.VHosts.ExchangeCount(), err)
 			}
 		}
-		if left := state.ExchangeCount() - standard; left != 0 {
+		if left := state.VHosts.ExchangeCount() - standard; left != 0 {
 			t.Errorf("of %d chains, %d exchanges are left", chains, left)
 		}
 	}

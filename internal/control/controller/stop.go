@@ -17,7 +17,7 @@ func (in *inspector) safeToStop(nodes []meta.Node) (func() any, *meta.Error) {
 	}
 	stopping, names := selected(nodes)
 	stop, views, s := in.foresee(stopping), in.tracker.freezeViews(), in.scene()
-	_, leaseholders := selected(slices.DeleteFunc(slices.Clone(in.state.Nodes()), func(n meta.Node) bool { return n.StopLease == 0 || n.Down || stopping[n.ID] }))
+	_, leaseholders := selected(slices.DeleteFunc(slices.Clone(in.state.Nodes.All()), func(n meta.Node) bool { return n.StopLease == 0 || n.Down || stopping[n.ID] }))
 	own := *views.tracked.Get(ident.MetaGroup)
 	own.config = in.group.Config()
 	return func() any {
@@ -54,7 +54,7 @@ type stop struct {
 func (in *inspector) foresee(stopping map[ident.Node]bool) *stop {
 	s := &stop{in.loop.Now(), map[ident.Node]bool{}, map[ident.Node]bool{}, map[[2]ident.Node]bool{}}
 	mayStop := func(id ident.Node) bool { n := in.roster.nodes[id]; return stopping[id] || n != nil && n.StopLease > 0 }
-	for _, record := range in.state.Nodes() {
+	for _, record := range in.state.Nodes.All() {
 		id, n := record.ID, in.roster.nodes[record.ID]
 		alive := in.mesh.Alive(id)
 		s.ending[id] = stopping[id] && (alive || !n.Down)

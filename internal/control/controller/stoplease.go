@@ -25,7 +25,7 @@ type stopLeases struct {
 
 func newStopLeases(t *term, p *proposer) *stopLeases {
 	l := &stopLeases{term: t, proposer: p, ends: map[ident.Node]time.Duration{}}
-	for _, n := range t.state.Nodes() {
+	for _, n := range t.state.Nodes.All() {
 		if n.StopLease > 0 {
 			l.ends[n.ID] = t.began + n.StopLease
 		}
@@ -56,7 +56,7 @@ func (l *stopLeases) set(c meta.SetStopLease, asOf int, done func()) bool {
 // outlasting returns how long a new lease must last, if it is not to cut short one that these nodes have.
 func (l *stopLeases) outlasting(asked time.Duration, nodes []ident.Node) time.Duration {
 	for _, id := range nodes {
-		if n, _ := l.state.Node(id); n.StopLease > 0 {
+		if n, _ := l.state.Nodes.Get(id); n.StopLease > 0 {
 			asked = max(asked, l.ends[id]-l.loop.Now())
 		}
 	}
@@ -66,7 +66,7 @@ func (l *stopLeases) outlasting(asked time.Duration, nodes []ident.Node) time.Du
 // expire ends the leases of nodes that have not stopped in time.
 func (l *stopLeases) expire() {
 	var over []ident.Node
-	for _, n := range l.state.Nodes() {
+	for _, n := range l.state.Nodes.All() {
 		if n.StopLease > 0 && l.loop.Now() >= l.ends[n.ID] {
 			over = append(over, n.ID)
 		}
@@ -81,7 +81,7 @@ func (a *answerer) answerStop(q asked) {
 	var asOf int
 	var change meta.SetStopLease
 	judge := func() (func() any, *meta.Error) {
-		nodes, err := a.state.Select(q.request.Selection)
+		nodes, err := a.state.Nodes.Select(q.request.Selection)
 		if err != nil {
 			return nil, err
 		}

@@ -40,7 +40,7 @@ func (s *succession) review() {
 // heir returns the voter with the least client load, if that is far less than this node's.
 func (s *succession) heir() (heir member.Member, found bool) {
 	self := s.roster.nodes[s.mesh.Self()]
-	if self == nil || (&meta.Cluster{Nodes: s.state.Nodes(), Leader: self.ID}).Spared() == 0 {
+	if self == nil || (&meta.Cluster{Nodes: s.state.Nodes.All(), Leader: self.ID}).Spared() == 0 {
 		return heir, false
 	}
 	least := self.vitals.ClientLoad

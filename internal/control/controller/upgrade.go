@@ -36,7 +36,7 @@ func (r *roster) leaveOutdatedVersion() {
 
 // namesNotUpgraded lists the nodes that are down, or whose release is older than this one.
 func (r *roster) namesNotUpgraded() (names []string) {
-	for _, n := range r.state.Nodes() {
+	for _, n := range r.state.Nodes.All() {
 		if n.CountsForUpgrade() && (n.Down || !n.Versions.Has(version.Supported.Newest)) {
 			names = append(names, n.Name)
 		}
@@ -47,7 +47,7 @@ func (r *roster) namesNotUpgraded() (names []string) {
 // pins returns the nodes that have said that they are pinned to the target, and the names of those that must yet.
 func (r *roster) pins() (pinned []ident.Node, awaited []string) {
 	target := r.state.Upgrade.Target
-	for _, record := range r.state.Nodes() {
+	for _, record := range r.state.Nodes.All() {
 		switch n := r.nodes[record.ID]; {
 		case !n.CountsForUpgrade():
 		case n.vitals.Pinned >= target && n.Versions.Has(target):
@@ -62,7 +62,7 @@ func (r *roster) pins() (pinned []ident.Node, awaited []string) {
 // upgradeWaitsFor says in words what keeps an upgrade from being finalized, if one is under way.
 func (r *roster) upgradeWaitsFor() string {
 	upgrade := r.state.Upgrade
-	if upgrade.Target.IsOutdated() && r.state.NewestVersion() == version.Supported.Newest {
+	if upgrade.Target.IsOutdated() && r.state.Nodes.NewestVersion() == version.Supported.Newest {
 		return "no client is served until these nodes run this release too: " + firstFew(r.namesNotUpgraded())
 	}
 	if upgrade.Active == upgrade.Target {

@@ -46,7 +46,7 @@ func hasSeveralZones(nodes []meta.Node) bool {
 }
 
 func (in *inspector) warnOfSharedZones() {
-	in.warnings.Set(health.SharedZones, in.tracker.sharingZones > 0 && hasSeveralZones(in.state.Nodes()),
+	in.warnings.Set(health.SharedZones, in.tracker.sharingZones > 0 && hasSeveralZones(in.state.Nodes.All()),
 		"%s", in.describeSharing("zone", in.tracker.sharingZones, in.tracker.viewOf(ident.MetaGroup).exposed.zone))
 }
 

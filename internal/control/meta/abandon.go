@@ -18,16 +18,16 @@ type Abandon struct {
 }
 
 func (c Abandon) apply(s *State) (Result, *Error) {
-	old := s.records.Get(c.Group)
+	old := s.Queues.records.Get(c.Group)
 	if old == nil || !old.Exclusive() || old.Owner != c.Owner || old.HasEnded() {
 		return Result{}, nil
 	}
 	if s.Upgrade.Active >= version.Fifth {
-		return Result{Changed: s.closeRecord(*old, c.Late || s.endsLate(old))}, nil
+		return Result{Changed: s.closeRecord(*old, c.Late || s.Nodes.endsLate(old))}, nil
 	}
 	q := *old
 	q.Abandoned = true
-	s.unbindAll(s.vhosts[q.VHost], destination{name: q.Name}, c.Late || s.endsLate(old))
+	s.unbindAll(s.VHosts.vhosts[q.VHost], destination{name: q.Name}, c.Late || s.Nodes.endsLate(old))
 	s.putQueue(q)
 	return Result{Changed: true}, nil
 }
@@ -43,7 +43,7 @@ func (s *State) takeOver(v *vhost, c DeclareQueue, q Queue) (Result, *Error) {
 	if err := c.Declaration().Check(s.Upgrade.Active); err != nil {
 		return Result{}, invalid(err)
 	}
-	if err := s.checkMatch(c.VHost, c.Match, c.Digest); err != nil {
+	if err := s.VHosts.checkMatch(c.VHost, c.Match, c.Digest); err != nil {
 		return Result{}, err
 	}
 	if err := s.checkNewQueue(v, c); err != nil {
@@ -54,7 +54,7 @@ func (s *State) takeOver(v *vhost, c DeclareQueue, q Queue) (Result, *Error) {
 	q.IsSpared = s.newRecord(c).IsSpared
 	q.takeUp(s.Resolve(c))
 	// An exclusive queue belongs on its owner's node, so that it fails only together with its connection.
-	if home := []ident.Node{c.Owner.Node}; slices.Equal(c.InitialMembers, home) && !slices.Equal(q.Desired, home) && s.canTake(home, nil) {
+	if home := []ident.Node{c.Owner.Node}; slices.Equal(c.InitialMembers, home) && !slices.Equal(q.Desired, home) && s.Nodes.canTake(home, nil) {
 		q.place(home)
 	}
 	s.noteNewName(v, c.VHost, c.Name)
@@ -63,7 +63,7 @@ func (s *State) takeOver(v *vhost, c DeclareQueue, q Queue) (Result, *Error) {
 
 // closeAbandoned follows the raise to version.Fifth.
 func (s *State) closeAbandoned() {
-	for _, q := range s.Records() {
+	for _, q := range s.Queues.Records() {
 		if q.Abandoned {
 			s.closeRecord(*q, true)
 		}

@@ -24,8 +24,8 @@ type AuditEntry struct {
 	OfReadmission bool `json:"-" cbor:"readmission,omitempty"`
 }
 
-// auditLog is the part of the State that has those entries, oldest first.
-type auditLog struct {
+// AuditLog is the part of the State that has those entries, oldest first.
+type AuditLog struct {
 	step          *step
 	audit, logins []AuditEntry
 }
@@ -36,22 +36,22 @@ type NoteLogins struct{ Entries []AuditEntry }
 func (c NoteLogins) apply(s *State) (Result, *Error) {
 	for _, e := range c.Entries {
 		e.Time = s.now
-		s.logins = append(s.logins[max(0, len(s.logins)+1-loginsMax):], e)
+		s.Audit.logins = append(s.Audit.logins[max(0, len(s.Audit.logins)+1-loginsMax):], e)
 	}
 	return Result{Changed: true}, nil
 }
 
-func (l *auditLog) note(by, action string, nodes []string) {
+func (l *AuditLog) note(by, action string, nodes []string) {
 	l.record(AuditEntry{Time: l.step.now, By: by, Action: action, Nodes: nodes})
 }
 
-func (l *auditLog) record(e AuditEntry) {
+func (l *AuditLog) record(e AuditEntry) {
 	l.audit = append(l.audit[max(0, len(l.audit)+1-auditMax):], e)
 	l.step.changes.Audit = append(l.step.changes.Audit, e)
 }
 
-// Audit returns the latest operators' commands and failed logins, oldest first.
-func (l *auditLog) Audit() []AuditEntry {
+// All returns the latest operators' commands and failed logins, oldest first.
+func (l *AuditLog) All() []AuditEntry {
 	all := slices.Concat(l.audit, l.logins)
 	if len(l.logins) > 0 {
 		slices.SortStableFunc(all, func(a, b AuditEntry) int { return a.Time.Compare(b.Time) })
@@ -60,7 +60,7 @@ func (l *auditLog) Audit() []AuditEntry {
 }
 
 // ReadmittedSince counts the queues that were taken back after a time, as far as the audit list remembers.
-func (l *auditLog) ReadmittedSince(t time.Time) (count int) {
+func (l *AuditLog) ReadmittedSince(t time.Time) (count int) {
 	for _, e := range slices.Backward(l.audit) {
 		if e.Time.Before(t) {
 			break

@@ -20,7 +20,7 @@ type BindingPage []byte
 
 // FreezeBindings takes the name of an exchange that exists. It copies no binding.
 func FreezeBindings(s *State, name Name) *FrozenBindings {
-	x := s.exchange(name)
+	x := s.VHosts.exchange(name)
 	return &FrozenBindings{x.bindings.Freeze(), x.Stage}
 }
 

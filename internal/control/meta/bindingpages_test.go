@@ -23,7 +23,7 @@ func TestALargeExchangeIsPagedAsItWasAndLeavesNothingBehind(t *testing.T) {
 	f, source := newFixture(t, 1), Name{"/", "many"}
 	bindMany(f, 100, 2)
 	bindMany(f, 2, scanAbove/2)
-	want, frozen := f.Bindings(source), FreezeBindings(f.State, source)
+	want, frozen := f.VHosts.Bindings(source), FreezeBindings(f.State, source)
 	f.ok(DeleteExchange{VHost: "/", Name: "many"})
 
 	var got []*Binding
@@ -38,11 +38,11 @@ func TestALargeExchangeIsPagedAsItWasAndLeavesNothingBehind(t *testing.T) {
 	if pages < 2 || !reflect.DeepEqual(got, want) {
 		t.Errorf("%d pages have %d bindings, and not the %d that were frozen", pages, len(got), len(want))
 	}
-	if restored := must(Restore(f.Snapshot())); restored.weight != f.weight {
-		t.Errorf("the catalog weighs %+v; want %+v", f.weight, restored.weight)
+	if restored := must(Restore(f.Snapshot())); restored.VHosts.weight != f.VHosts.weight {
+		t.Errorf("the catalog weighs %+v; want %+v", f.VHosts.weight, restored.VHosts.weight)
 	}
 	for _, name := range []string{"q100-7", "q2-1"} {
-		if left := f.vhosts["/"].inbound.count(destination{name: name}); left != 1 {
+		if left := f.VHosts.vhosts["/"].inbound.count(destination{name: name}); left != 1 {
 			t.Errorf("%d bindings lead to %s", left, name)
 		}
 	}

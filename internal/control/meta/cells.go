@@ -22,12 +22,12 @@ func (s *State) MayRetire(n Node) bool {
 	if !n.Surplus || n.Superseded {
 		return false
 	}
-	desired, leaving := s.Load(n.ID)
+	desired, leaving := s.Queues.Load(n.ID)
 	return desired+leaving == 0
 }
 
-func (t *nodeTable) isFurtherCell(id ident.Node) bool {
-	n, _ := t.Node(id)
+func (t *NodeTable) isFurtherCell(id ident.Node) bool {
+	n, _ := t.Get(id)
 	return !n.IsFirst()
 }
 
@@ -43,7 +43,7 @@ func Machines(nodes []Node, match func(Node) bool) ident.Machines {
 }
 
 // firstCell returns the record that speaks for n's machine. There are several if that cell has been replaced.
-func (t *nodeTable) firstCell(n Node) (first Node, found bool) {
+func (t *NodeTable) firstCell(n Node) (first Node, found bool) {
 	for _, o := range t.nodes {
 		if !o.IsFirst() || o.ID.Machine() != n.ID.Machine() || o.Name != n.Name {
 			continue
@@ -56,7 +56,7 @@ func (t *nodeTable) firstCell(n Node) (first Node, found bool) {
 }
 
 // Incumbent returns the disk that a claim would take the place of: the holder of its name or, for a further cell, of its number.
-func (t *nodeTable) Incumbent(claim Node) (Node, bool) {
+func (t *NodeTable) Incumbent(claim Node) (Node, bool) {
 	if claim.IsFirst() {
 		return t.Holder(claim.Name)
 	}
@@ -70,7 +70,7 @@ func (t *nodeTable) Incumbent(claim Node) (Node, bool) {
 }
 
 // joinFurtherCell finishes the Join of a cell that is not the first. n is its record, with what it has claimed.
-func (t *nodeTable) joinFurtherCell(n Node) (Result, *Error) {
+func (t *NodeTable) joinFurtherCell(n Node) (Result, *Error) {
 	first, found := t.firstCell(n)
 	switch {
 	case t.step.upgrade.Active < version.Third:
@@ -98,7 +98,7 @@ func (n Node) following(first Node) Node {
 }
 
 // alignCells brings the further cells of the machines that have or had a name into line with their first cells.
-func (t *nodeTable) alignCells(name string) {
+func (t *NodeTable) alignCells(name string) {
 	for _, n := range t.nodesWhere(func(n Node) bool { return n.Name == name && !n.IsFirst() }) {
 		first, _ := t.firstCell(n)
 		if first.Superseded && !n.Superseded {
@@ -113,7 +113,7 @@ func (t *nodeTable) alignCells(name string) {
 func (n Node) MayRunBesideFirst() bool { return !n.IsFirst() && (!n.Superseded || !n.Down) }
 
 // CellsOf returns a first cell and those that may run beside it, in order of ID.
-func (t *nodeTable) CellsOf(first Node) []Node {
+func (t *NodeTable) CellsOf(first Node) []Node {
 	return t.nodesWhere(func(n Node) bool {
 		return n.ID == first.ID || n.MayRunBesideFirst() && n.ID.IsSibling(first.ID) && n.Name == first.Name
 	})

@@ -103,7 +103,7 @@ func TestFewerCellsRetireTheRestAndMoreTakeThemBack(t *testing.T) {
 	for _, cell := range cells {
 		f.ok(FinishDrain{cell.ID})
 	}
-	if selected, _ := f.Select(named("n2")); len(selected) != 3 || f.node(cells[2].ID).Replaced {
+	if selected, _ := f.Nodes.Select(named("n2")); len(selected) != 3 || f.node(cells[2].ID).Replaced {
 		t.Errorf("a stop of the machine would be judged without a cell that still votes: %+v", selected)
 	}
 	f.ok(DeleteQueue{Group: q.Group})

@@ -34,7 +34,7 @@ func (s *State) closeRecord(q Queue, late bool) bool {
 	if q.Closed {
 		return false
 	}
-	v := s.vhosts[q.VHost]
+	v := s.VHosts.vhosts[q.VHost]
 	s.endFills(&q)
 	s.unbindAll(v, destination{name: q.Name}, late)
 	q.Name, q.Closed, q.Abandoned, q.Settings.Still = ClosedName(q.Group, q.Name), true, false, false

@@ -9,12 +9,12 @@ type RenewDeclarer struct {
 }
 
 func (c RenewDeclarer) apply(s *State) (Result, *Error) {
-	old := s.Record(c.Group)
+	old := s.Queues.Record(c.Group)
 	if old == nil || old.Declarer != c.Former {
 		return Result{Queue: old}, nil
 	}
 	if len(c.Declarer) > len(c.Former) {
-		if err := s.checkRoom(s.vhosts[old.VHost], old.VHost); err != nil {
+		if err := s.checkRoom(s.VHosts.vhosts[old.VHost], old.VHost); err != nil {
 			return Result{}, err
 		}
 	}

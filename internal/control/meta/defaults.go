@@ -24,17 +24,17 @@ func (s *State) enact(v *vhost, old, next VHostLabel, by string) {
 	if !next.Defaults.Equal(old.Defaults) {
 		v.policies, s.HadPolicies = v.policies.WithDefaults(next.Defaults), true
 		s.changes.Policies = append(s.changes.Policies, PolicyChange{VHost: next.Name, All: true})
-		s.note(by, fmt.Sprintf("give vhost %q, by default, %v", next.Name, next.Defaults), nil)
+		s.Audit.note(by, fmt.Sprintf("give vhost %q, by default, %v", next.Name, next.Defaults), nil)
 	}
 	if next.DefaultQueueType != old.DefaultQueueType && s.Upgrade.Active >= version.Third {
-		s.note(by, fmt.Sprintf("set the default queue type of vhost %q to %s", next.Name, next.DefaultQueueType), nil)
+		s.Audit.note(by, fmt.Sprintf("set the default queue type of vhost %q to %s", next.Name, next.DefaultQueueType), nil)
 	}
 	switch {
 	case next.IsProtected() == old.IsProtected():
 	case next.IsProtected():
-		s.note(by, fmt.Sprintf("protect vhost %q from deletion", next.Name), nil)
+		s.Audit.note(by, fmt.Sprintf("protect vhost %q from deletion", next.Name), nil)
 	default:
-		s.note(by, fmt.Sprintf("end the protection of vhost %q from deletion", next.Name), nil)
+		s.Audit.note(by, fmt.Sprintf("end the protection of vhost %q from deletion", next.Name), nil)
 	}
 }
 

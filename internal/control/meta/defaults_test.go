@@ -28,7 +28,7 @@ func TestVersionTwoStoresNothingOfAVHostsNewSettings(t *testing.T) {
 	older.ok(LabelVHost{Label: VHostLabel{Name: "/", DefaultQueueType: "classic"}})
 	newer.ok(newer.Typed(untyped("q")))
 	older.ok(untyped("q"))
-	if !bytes.Equal(newer.Snapshot(), older.Snapshot()) || len(newer.Audit()) > 0 {
+	if !bytes.Equal(newer.Snapshot(), older.Snapshot()) || len(newer.Audit.All()) > 0 {
 		t.Error("the state is not what the older release would have")
 	}
 }
@@ -41,7 +41,7 @@ func TestAnUpgradeLeavesUntypedQueuesTheirPolicies(t *testing.T) {
 	c.Match.Policy = "p"
 	old := f.ok(c).Queue
 	f.raise()
-	if found := f.SweepVHost("/").Next(f.Policies("/"), 10, 1<<30); len(found) > 0 {
+	if found := f.SweepVHost("/").Next(f.VHosts.Policies("/"), 10, 1<<30); len(found) > 0 {
 		t.Errorf("the upgrade has changed %+v", found)
 	}
 	if again := f.Typed(untyped("old")); f.ok(again).Queue != old || again.Declaration().Equivalent(declaration(old), version.Third) != nil {
@@ -71,7 +71,7 @@ func TestAVHostsSettingsOutliveASnapshotAndANewDescription(t *testing.T) {
 		t.Errorf("the delivery limit is %v", q.Settings.DeliveryLimit)
 	}
 	f.refused(DeleteVHost{Name: "/", QueuesFirst: true}, Precondition, "protected from deletion")
-	if len(f.Access().Listed().Permissions) == 0 || f.Record(q.Group).Deleters > 0 {
+	if len(f.Access().Listed().Permissions) == 0 || f.Queues.Record(q.Group).Deleters > 0 {
 		t.Error("the refused deletion has begun")
 	}
 	f.ok(LabelVHost{Label: VHostLabel{Name: "/", Protected: new(false)}})
@@ -89,7 +89,7 @@ func TestWhatAnUpgradeMeansForConsumers(t *testing.T) {
 		c.Args = args
 		f.ok(c)
 	}
-	record := func(name string) *Queue { return f.Lookup(Name{"/", name}) }
+	record := func(name string) *Queue { return f.Queues.Lookup(Name{"/", name}) }
 	declare("ledger", map[string]any{"x-queue-type": "quorum", "x-single-active-consumer": true})
 	declare("old", map[string]any{"x-single-active-consumer": true})
 	if record("ledger").Settings.ActiveYields {
@@ -118,7 +118,7 @@ func TestAQueueThatWasForgottenComesBackWithWhatItsTypeMeant(t *testing.T) {
 	for _, q := range forgotten {
 		f.ok(Readmit{Queue: q})
 	}
-	if f.Lookup(Name{"/", "plain"}).ShowsAttempts(false) || !f.Lookup(Name{"/", "ledger"}).Settings.ActiveYields {
+	if f.Queues.Lookup(Name{"/", "plain"}).ShowsAttempts(false) || !f.Queues.Lookup(Name{"/", "ledger"}).Settings.ActiveYields {
 		t.Error("the untyped queue must still hide attempts, and the quorum queue's consumer must still yield")
 	}
 }

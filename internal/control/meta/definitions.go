@@ -183,8 +183,8 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 			continue
 		}
 		try(in("exchange", x.Name, x.VHost), DeclareExchange{Exchange: x})
-		if made := s.exchange(Name{x.VHost, x.Name}); made != nil && made.Unfinished && made.Held == (c.Ticket != 0) {
-			s.mark(made, false, made.Held)
+		if made := s.VHosts.exchange(Name{x.VHost, x.Name}); made != nil && made.Unfinished && made.Held == (c.Ticket != 0) {
+			s.VHosts.mark(made, false, made.Held)
 			total.Changed = true
 		}
 	}
@@ -264,7 +264,7 @@ func (s *State) freezeDefinitions(whole, packed bool) func() *Definitions {
 		c.VHostIDs = maps.Clone(s.VHostIDs)
 		return c.complete
 	}
-	c, records := s.catalog(), s.records.Freeze()
+	c, records := s.catalog(), s.Queues.records.Freeze()
 	c.ImportsAsOf, c.Restores = s.Imports, cloneRestores(s.Restores)
 	for _, vhost := range s.HeldVHosts() {
 		c.Held = append(c.Held, s.Holds[vhost].Claim)
@@ -300,9 +300,9 @@ func (s *State) administered() *catalog {
 // catalog leaves out the queues.
 func (s *State) catalog() *catalog {
 	c := s.administered()
-	c.policies = s.PolicySets()
+	c.policies = s.VHosts.PolicySets()
 	for _, name := range c.VHosts {
-		v := s.vhosts[name]
+		v := s.VHosts.vhosts[name]
 		for _, name := range sortedKeys(v.exchanges) {
 			x := v.exchanges[name]
 			c.Exchanges = append(c.Exchanges, x.Exchange)

@@ -44,17 +44,17 @@ func (s *State) addDelayQueue(v *vhost, e *Exchange) *Error {
 	if e.DelayQueue, e.InitialMembers, e.BindingsDueMillis = 0, nil, 0; c == nil {
 		return nil
 	}
-	q := s.Lookup(Name{c.VHost, c.Name})
+	q := s.Queues.Lookup(Name{c.VHost, c.Name})
 	switch {
 	case q != nil && !q.Delays():
 		return Errorf(Precondition, "exchange '%s' needs the name of queue '%s' in vhost '%s'", e.Name, c.Name, c.VHost)
-	case q == nil && !s.canTake(c.InitialMembers, nil):
+	case q == nil && !s.Nodes.canTake(c.InitialMembers, nil):
 		return Errorf(Unavailable, "no node can take the messages of exchange '%s': see `drover status` for nodes that are down, full or drained", e.Name)
 	case q == nil:
 		if err := s.checkNewQueue(v, *c); err != nil {
 			return err
 		}
-		if (s.EraStart != 0 || s.RestoreCount != 0) && s.hasRenamedDelays(v, e.Name) {
+		if (s.EraStart != 0 || s.RestoreCount != 0) && s.Queues.hasRenamedDelays(v, e.Name) {
 			e.BindingsDueMillis = s.now.Add(RebindWait).UnixMilli()
 		}
 		q = s.addQueue(v, *c, queue.Order{Delays: true})
@@ -68,14 +68,14 @@ func (s *State) addDelayQueue(v *vhost, e *Exchange) *Error {
 // addPartedQueue makes a delayed exchange's queue without the exchange, as a Readmit does.
 func (s *State) addPartedQueue(v *vhost, c DeclareQueue) *Queue {
 	q := s.addQueue(v, c, queue.Order{Delays: true})
-	s.awaitBindings(q)
+	s.VHosts.awaitBindings(q)
 	return q
 }
 
 // hasRenamedDelays reports whether an exchange's former queue was taken back under another name.
-func (s *State) hasRenamedDelays(v *vhost, exchange string) bool {
+func (t *QueueTable) hasRenamedDelays(v *vhost, exchange string) bool {
 	for id := range v.queues.All() {
-		if _, q := s.records.Brief(id); q.Renamed && q.Delays() && q.Settings.DeadLetterExchange == exchange {
+		if _, q := t.records.Brief(id); q.Renamed && q.Delays() && q.Settings.DeadLetterExchange == exchange {
 			return true
 		}
 	}
@@ -83,22 +83,22 @@ func (s *State) hasRenamedDelays(v *vhost, exchange string) bool {
 }
 
 // awaitBindings begins a RebindWait for a queue that is taken back after its exchange has been declared again.
-func (s *State) awaitBindings(q *Queue) {
-	if x := s.exchange(Name{q.VHost, q.Settings.DeadLetterExchange}); x != nil && q.Delays() {
-		x.BindingsDueMillis = s.now.Add(RebindWait).UnixMilli()
-		s.rerouted(x, nil, false)
+func (t *VHostTable) awaitBindings(q *Queue) {
+	if x := t.exchange(Name{q.VHost, q.Settings.DeadLetterExchange}); x != nil && q.Delays() {
+		x.BindingsDueMillis = t.step.now.Add(RebindWait).UnixMilli()
+		t.rerouted(x, nil, false)
 	}
 }
 
 // endsWithItsQueue reports whether an exchange is auto-delete, and must outlast its last binding while messages wait in it.
 // Only its queue knows when none does. So that is told to seal itself then, and takes the exchange along.
-func (s *State) endsWithItsQueue(x *exchange) bool {
-	return x != nil && x.AutoDelete && x.DelayQueue != 0 && s.Upgrade.Active >= version.Fourth
+func (t *VHostTable) endsWithItsQueue(x *exchange) bool {
+	return x != nil && x.AutoDelete && x.DelayQueue != 0 && t.step.upgrade.Active >= version.Fourth
 }
 
 // ifEndsWithItsQueue returns the record of such an exchange, or else nil.
-func (s *State) ifEndsWithItsQueue(x *exchange) *Exchange {
-	if !s.endsWithItsQueue(x) {
+func (t *VHostTable) ifEndsWithItsQueue(x *exchange) *Exchange {
+	if !t.endsWithItsQueue(x) {
 		return nil
 	}
 	return new(x.Exchange)
@@ -106,10 +106,10 @@ func (s *State) ifEndsWithItsQueue(x *exchange) *Exchange {
 
 // setEnding tells the queue of such an exchange whether to seal itself once it is empty.
 func (s *State) setEnding(x *exchange, isEnding bool) {
-	if !s.endsWithItsQueue(x) {
+	if !s.VHosts.endsWithItsQueue(x) {
 		return
 	}
-	if q := *s.Record(x.DelayQueue); q.Settings.AutoDelete != isEnding {
+	if q := *s.Queues.Record(x.DelayQueue); q.Settings.AutoDelete != isEnding {
 		q.Settings.AutoDelete = isEnding
 		s.putQueue(q)
 	}

@@ -62,7 +62,7 @@ type RouteChange struct {
 	Removed  bool     `cbor:"5,keyasint,omitempty"`
 }
 
-func (t *vhostTable) exchange(name Name) *exchange {
+func (t *VHostTable) exchange(name Name) *exchange {
 	if v := t.vhosts[name.VHost]; v != nil {
 		return v.exchanges[name.Name]
 	}
@@ -70,7 +70,7 @@ func (t *vhostTable) exchange(name Name) *exchange {
 }
 
 // Exchange returns an exchange and its version, which is 0 if there is none.
-func (t *vhostTable) Exchange(name Name) (Exchange, uint64) {
+func (t *VHostTable) Exchange(name Name) (Exchange, uint64) {
 	if x := t.exchange(name); x != nil {
 		return x.Exchange, x.version
 	}
@@ -78,7 +78,7 @@ func (t *vhostTable) Exchange(name Name) (Exchange, uint64) {
 }
 
 // Bindings returns the bindings that start at an exchange, oldest first.
-func (t *vhostTable) Bindings(name Name) []*Binding {
+func (t *VHostTable) Bindings(name Name) []*Binding {
 	if x := t.exchange(name); x != nil {
 		return x.bindings.Values()
 	}
@@ -86,14 +86,14 @@ func (t *vhostTable) Bindings(name Name) []*Binding {
 }
 
 // ExchangeCount counts the exchanges of all virtual hosts.
-func (t *vhostTable) ExchangeCount() (n int) {
+func (t *VHostTable) ExchangeCount() (n int) {
 	for _, v := range t.vhosts {
 		n += len(v.exchanges)
 	}
 	return n
 }
 
-func (t *vhostTable) rerouted(x *exchange, b *Binding, removed bool) {
+func (t *VHostTable) rerouted(x *exchange, b *Binding, removed bool) {
 	if b != nil && x.stages(b) { // No holder of a lease has it.
 		return
 	}
@@ -102,7 +102,7 @@ func (t *vhostTable) rerouted(x *exchange, b *Binding, removed bool) {
 	x.version = t.Routes
 }
 
-func (t *vhostTable) addExchange(v *vhost, e Exchange) *exchange {
+func (t *VHostTable) addExchange(v *vhost, e Exchange) *exchange {
 	t.Routes++
 	x := newExchange(e, t.Routes)
 	v.exchanges[e.Name] = x
@@ -113,7 +113,7 @@ func (t *vhostTable) addExchange(v *vhost, e Exchange) *exchange {
 
 func (c DeclareExchange) apply(s *State) (r Result, _ *Error) {
 	e := c.Exchange
-	v, err := s.vhost(e.VHost)
+	v, err := s.VHosts.vhost(e.VHost)
 	if err != nil {
 		return r, err
 	}
@@ -125,7 +125,7 @@ func (c DeclareExchange) apply(s *State) (r Result, _ *Error) {
 		if err := e.declaration().Check(s.Upgrade.Active); err != nil {
 			return r, invalid(err)
 		}
-		if err := s.checkMatch(e.VHost, c.Match, c.Digest); err != nil {
+		if err := s.VHosts.checkMatch(e.VHost, c.Match, c.Digest); err != nil {
 			return r, err
 		}
 		if err := s.checkRoom(v, e.VHost); err != nil {
@@ -135,19 +135,19 @@ func (c DeclareExchange) apply(s *State) (r Result, _ *Error) {
 			return r, err
 		}
 		e.Alternate, e.HasAlternate = v.policies.Alternate(e.Args, c.Match)
-		x, r.Changed = s.addExchange(v, e), true
+		x, r.Changed = s.VHosts.addExchange(v, e), true
 		s.noteNewName(v, e.VHost, e.Name)
 	}
-	s.Routes++
-	x.AskedForAt, x.Redeclared = s.Routes, x.AutoDelete && x.bindings.Len() > 0
-	s.setDoomed(x, false)
+	s.VHosts.Routes++
+	x.AskedForAt, x.Redeclared = s.VHosts.Routes, x.AutoDelete && x.bindings.Len() > 0
+	s.VHosts.setDoomed(x, false)
 	s.setEnding(x, false)
 	r.Exchange = new(x.Exchange)
 	return r, nil
 }
 
 func (c DeleteExchange) apply(s *State) (Result, *Error) {
-	x := s.exchange(Name{c.VHost, c.Name})
+	x := s.VHosts.exchange(Name{c.VHost, c.Name})
 	switch {
 	case x == nil:
 		return Result{}, nil
@@ -156,10 +156,10 @@ func (c DeleteExchange) apply(s *State) (Result, *Error) {
 	case c.IfUnused && x.bindings.Len() > 0:
 		return Result{}, Errorf(Precondition, "exchange '%s' in vhost '%s' in use", c.Name, c.VHost)
 	case overtaken(c.AsOf, x.AskedForAt):
-		s.setDoomed(x, true)
-		return Result{OvertakenAt: s.Routes}, nil
+		s.VHosts.setDoomed(x, true)
+		return Result{OvertakenAt: s.VHosts.Routes}, nil
 	}
-	s.deleteExchange(s.vhosts[c.VHost], x)
+	s.deleteExchange(s.VHosts.vhosts[c.VHost], x)
 	return Result{Changed: true}, nil
 }
 
@@ -173,29 +173,29 @@ func (s *State) dropExchange(v *vhost, x *exchange) {
 	delete(v.exchanges, x.Name)
 	v.countIfClosed(x, -1)
 	s.deleteQueue(x.DelayQueue, false)
-	s.weigh(v, x.weight(), -1)
-	s.weigh(v, x.bindingsWeight, -1)
+	s.VHosts.weigh(v, x.weight(), -1)
+	s.VHosts.weigh(v, x.bindingsWeight, -1)
 	v.inbound.removeAll(&x.bindings)
-	s.rerouted(x, nil, true)
+	s.VHosts.rerouted(x, nil, true)
 }
 
 func (c Bind) apply(s *State) (Result, *Error) {
 	r, err := s.bind(c.Binding, false)
-	r.Exchange = s.ifEndsWithItsQueue(s.exchange(Name{c.Binding.VHost, c.Binding.Source}))
+	r.Exchange = s.VHosts.ifEndsWithItsQueue(s.VHosts.exchange(Name{c.Binding.VHost, c.Binding.Source}))
 	return r, err
 }
 
 // bind stages a new binding if it is imported. Anyone else who asks for a staged binding puts it in force.
 func (s *State) bind(b Binding, isImported bool) (Result, *Error) {
 	b.Stage = 0
-	v, err := s.vhost(b.VHost)
+	v, err := s.VHosts.vhost(b.VHost)
 	if err != nil {
 		return Result{}, err
 	}
-	if err := v.resolveEnds(&b, &s.queueTable); err != nil {
+	if err := v.resolveEnds(&b, &s.Queues); err != nil {
 		return Result{}, err
 	}
-	if b.Group != 0 && s.Like(b.Group).Delays() {
+	if b.Group != 0 && s.Queues.Like(b.Group).Delays() {
 		return Result{}, NoQueue(Name{b.VHost, b.Destination})
 	}
 	if err := amqp.CheckArguments(b.Args); err != nil {
@@ -215,11 +215,11 @@ func (s *State) bind(b Binding, isImported bool) (Result, *Error) {
 	if serial := v.inbound.serial(b.id()); serial != 0 {
 		old := x.bindings.Get(serial)
 		b.Args = old.Args // Routing tables know it by those bytes.
-		s.askFor(v, &b)
+		s.VHosts.askFor(v, &b)
 		if x.stages(old) && isImported {
 			b.Stage = old.Stage
 		} else if x.stages(old) {
-			s.rerouted(x, &b, false)
+			s.VHosts.rerouted(x, &b, false)
 		}
 		x.bindings.Put(serial, &b)
 		return Result{}, nil
@@ -230,19 +230,19 @@ func (s *State) bind(b Binding, isImported bool) (Result, *Error) {
 	if isImported {
 		b.Stage = s.stageOf(x)
 	}
-	s.askFor(v, &b)
-	s.link(v, x, &b)
+	s.VHosts.askFor(v, &b)
+	s.VHosts.link(v, x, &b)
 	x.Redeclared = false
 	s.setEnding(x, false)
-	s.rerouted(x, &b, false)
-	if s.isUnattended(b.Group) {
-		s.noteAttendance(x)
+	s.VHosts.rerouted(x, &b, false)
+	if s.Queues.isUnattended(b.Group) {
+		s.VHosts.noteAttendance(x)
 	}
 	return Result{Changed: true}, nil
 }
 
 // resolveEnds checks that both ends of a binding exist, and fills in its Group.
-func (v *vhost) resolveEnds(b *Binding, queues *queueTable) *Error {
+func (v *vhost) resolveEnds(b *Binding, queues *QueueTable) *Error {
 	if v.exchanges[b.Source] == nil {
 		return NoExchange(Name{b.VHost, b.Source})
 	}
@@ -265,7 +265,7 @@ func NoExchange(n Name) *Error {
 }
 
 // link stores a new binding.
-func (t *vhostTable) link(v *vhost, x *exchange, b *Binding) {
+func (t *VHostTable) link(v *vhost, x *exchange, b *Binding) {
 	w := b.weight(x)
 	t.weigh(v, w, +1)
 	x.bindingsWeight.add(w, +1)
@@ -275,19 +275,19 @@ func (t *vhostTable) link(v *vhost, x *exchange, b *Binding) {
 }
 
 func (c Unbind) apply(s *State) (Result, *Error) {
-	v, id := s.vhosts[c.Binding.VHost], c.Binding.id()
-	x := s.exchange(Name{c.Binding.VHost, id.source})
+	v, id := s.VHosts.vhosts[c.Binding.VHost], c.Binding.id()
+	x := s.VHosts.exchange(Name{c.Binding.VHost, id.source})
 	if x == nil || v.inbound.serial(id) == 0 {
 		return Result{}, nil
 	}
 	if overtaken(c.AsOf, x.bindings.Get(v.inbound.serial(id)).AskedForAt) {
-		return Result{OvertakenAt: s.Routes}, nil
+		return Result{OvertakenAt: s.VHosts.Routes}, nil
 	}
-	s.rerouted(x, s.unlink(v, x, id), true)
+	s.VHosts.rerouted(x, s.VHosts.unlink(v, x, id), true)
 	if s.dropIfDeserted(v, x) {
 		s.unbindAll(v, destination{x.Name, true}, false)
 	}
-	return Result{Changed: true, Exchange: s.ifEndsWithItsQueue(x)}, nil
+	return Result{Changed: true, Exchange: s.VHosts.ifEndsWithItsQueue(x)}, nil
 }
 
 // RemovalsPerEntry is about the most bindings that one entry removes, unless one command names more. An entry is applied
@@ -298,12 +298,12 @@ const RemovalsPerEntry = 5000
 func (s *State) Removals(cmd Command) int {
 	switch c := cmd.(type) {
 	case DeleteQueue:
-		if q := s.Record(c.Group); q != nil && s.vhosts[q.VHost] != nil {
-			return s.vhosts[q.VHost].inbound.count(destination{name: q.Name})
+		if q := s.Queues.Record(c.Group); q != nil && s.VHosts.vhosts[q.VHost] != nil {
+			return s.VHosts.vhosts[q.VHost].inbound.count(destination{name: q.Name})
 		}
 	case DeleteExchange:
-		if x := s.exchange(Name{c.VHost, c.Name}); x != nil {
-			return x.bindings.Len() + s.vhosts[c.VHost].inbound.count(destination{c.Name, true})
+		if x := s.VHosts.exchange(Name{c.VHost, c.Name}); x != nil {
+			return x.bindings.Len() + s.VHosts.vhosts[c.VHost].inbound.count(destination{c.Name, true})
 		}
 	}
 	return 0
@@ -315,14 +315,14 @@ func (s *State) dropIfDeserted(v *vhost, x *exchange) bool {
 	if !x.AutoDelete || x.bindings.Len() > 0 {
 		return false
 	}
-	if s.endsWithItsQueue(x) {
+	if s.VHosts.endsWithItsQueue(x) {
 		s.setEnding(x, true)
-		s.setDoomed(x, true)
+		s.VHosts.setDoomed(x, true)
 		return false
 	}
 	inbound := v.inbound.count(destination{x.Name, true})
 	if s.cascaded+inbound > RemovalsPerEntry {
-		x.DesertedAt = s.Routes
+		x.DesertedAt = s.VHosts.Routes
 		s.changes.Deserted = append(s.changes.Deserted, x.desertion())
 		return false
 	}
@@ -336,7 +336,7 @@ func (x *exchange) desertion() DeleteExchange {
 }
 
 // Deserted returns what is still to be done of all Changes.Deserted, for a new leader.
-func (t *vhostTable) Deserted() (due []DeleteExchange) {
+func (t *VHostTable) Deserted() (due []DeleteExchange) {
 	for _, v := range t.vhosts {
 		for _, x := range v.exchanges {
 			if x.DesertedAt != 0 && !overtaken(x.DesertedAt, x.AskedForAt) {
@@ -351,7 +351,7 @@ func (t *vhostTable) Deserted() (due []DeleteExchange) {
 }
 
 // unlink undoes link, and returns the binding.
-func (t *vhostTable) unlink(v *vhost, x *exchange, id bindingID) *Binding {
+func (t *VHostTable) unlink(v *vhost, x *exchange, id bindingID) *Binding {
 	serial := v.inbound.serial(id)
 	b := x.bindings.Get(serial)
 	w := b.weight(x)
@@ -373,7 +373,7 @@ func (s *State) unbindAll(v *vhost, to destination, late bool) {
 		}
 		for _, source := range sortedKeys(bySource) {
 			x := v.exchanges[source]
-			s.unlinkAll(v, x, bySource[source])
+			s.VHosts.unlinkAll(v, x, bySource[source])
 			if spared := late && x.Redeclared; !spared && s.dropIfDeserted(v, x) {
 				gone = append(gone, destination{x.Name, true})
 			}
@@ -386,7 +386,7 @@ func (s *State) unbindAll(v *vhost, to destination, late bool) {
 const removalsMax = 1000
 
 // unlinkAll removes bindings from one exchange to one destination. They may come in any order.
-func (t *vhostTable) unlinkAll(v *vhost, x *exchange, ids []bindingID) {
+func (t *VHostTable) unlinkAll(v *vhost, x *exchange, ids []bindingID) {
 	if len(ids) > removalsMax {
 		for _, id := range ids {
 			t.unlink(v, x, id)

@@ -102,11 +102,11 @@ type SeenQueue struct {
 // Seen returns the condition that holds for as long as the queue has its name and its owner.
 func (q *Queue) Seen() SeenQueue { return SeenQueue{q.Group, q.Owner} }
 
-func (s *State) checkSeen(seen SeenQueue, name Name) *Error {
+func (t *QueueTable) checkSeen(seen SeenQueue, name Name) *Error {
 	if seen.Group == 0 {
 		return nil
 	}
-	if q := s.Lookup(name); q == nil || q.HasEnded() || q.Seen() != seen {
+	if q := t.Lookup(name); q == nil || q.HasEnded() || q.Seen() != seen {
 		return Errorf(Unexpected, "queue '%s' in vhost '%s' has changed since it was read", name.Name, name.VHost)
 	}
 	return nil
@@ -119,20 +119,20 @@ func (s *State) checkCondition(cmd Command) *Error {
 	}
 	switch c := cmd.(type) {
 	case Bind:
-		return s.checkSeen(c.If, Name{c.Binding.VHost, c.Binding.Destination})
+		return s.Queues.checkSeen(c.If, Name{c.Binding.VHost, c.Binding.Destination})
 	case DeleteExchange:
-		if x := s.exchange(Name{c.VHost, c.Name}); x != nil && s.Upgrade.Active >= version.Fourth {
+		if x := s.VHosts.exchange(Name{c.VHost, c.Name}); x != nil && s.Upgrade.Active >= version.Fourth {
 			return c.If.check("exchange '"+c.Name+"'", true, x.Fingerprint)
 		}
 	case PutPolicy:
-		return s.checkPolicy(c.If, c.Policy.VHost, c.Policy.Name, c.Policy.Operator)
+		return s.VHosts.checkPolicy(c.If, c.Policy.VHost, c.Policy.Name, c.Policy.Operator)
 	case DeletePolicy:
-		return s.checkPolicy(c.If, c.VHost, c.Name, c.Operator)
+		return s.VHosts.checkPolicy(c.If, c.VHost, c.Name, c.Operator)
 	}
 	return s.rights.checkCondition(cmd)
 }
 
-func (t *vhostTable) checkPolicy(e Expected, vhost, name string, operator bool) *Error {
+func (t *VHostTable) checkPolicy(e Expected, vhost, name string, operator bool) *Error {
 	if p := t.Policies(vhost).Get(name, operator); p != nil {
 		return e.CheckPolicy(policyRecord(vhost, p), true)
 	}

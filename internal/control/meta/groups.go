@@ -137,19 +137,19 @@ func (s *State) putPlacement(q Queue) {
 		return
 	}
 	q.Revision++
-	s.changeGroup(s.groups[q.Group], &q)
+	s.changeGroup(s.Queues.groups[q.Group], &q)
 }
 
 // changeGroup replaces a group's record. Nil deletes the group.
 func (s *State) changeGroup(g *PlacementGroup, next *Queue) {
 	s.changes.Queues = append(s.changes.Queues, QueueChange{g.Record, next})
-	s.indexGroup(g, next)
+	s.Queues.indexGroup(g, next)
 }
 
 // dropEmptyGroup deletes the group of a record that has been replaced, if it was the last member.
 func (s *State) dropEmptyGroup(old *Queue) {
-	if old.IsGrouped() && s.groups[old.Shared.Group].Len() == 0 {
-		s.changeGroup(s.groups[old.Shared.Group], nil)
+	if old.IsGrouped() && s.Queues.groups[old.Shared.Group].Len() == 0 {
+		s.changeGroup(s.Queues.groups[old.Shared.Group], nil)
 	}
 }
 
@@ -183,7 +183,7 @@ func (s *State) joinGroup(q *Queue) bool {
 	if s.groupSizeMax < 2 || s.Upgrade.Active < version.Third || !q.MayJoinGroup() {
 		return false
 	}
-	best := s.smallestAlike(q, s.groupSizeMax)
+	best := s.Queues.smallestAlike(q, s.groupSizeMax)
 	if best == nil {
 		id, first := s.Groups.issue(s.leap), member.EraStart(q.Generation)+1
 		best = new(PlacementGroup)
@@ -215,7 +215,7 @@ func (c UngroupQueues) apply(s *State) (Result, *Error) {
 // editQueues publishes those of some records that edit says it has changed.
 func (s *State) editQueues(ids []ident.Group, edit func(*Queue) bool) (r Result) {
 	for _, id := range ids {
-		if old := s.Record(id); old != nil {
+		if old := s.Queues.Record(id); old != nil {
 			if q := *old; edit(&q) {
 				s.putQueue(q)
 				r.Changed = true

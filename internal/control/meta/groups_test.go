@@ -30,7 +30,7 @@ func TestAGroupsPlacementMeansWhatItWouldForEachMember(t *testing.T) {
 		for step := range 1000 {
 			name := Name{"/", fmt.Sprint("q", r.IntN(30))}
 			nodes := []ident.Node{ident.Node(1 + r.IntN(2)), 3, ident.Node(4 + r.IntN(2))}
-			q := grouped.Lookup(name)
+			q := grouped.Queues.Lookup(name)
 			if q == nil {
 				apply(declarationOn(name.Name, nodes...))
 				single.declare(name.Name, nodes...)
@@ -48,9 +48,9 @@ func TestAGroupsPlacementMeansWhatItWouldForEachMember(t *testing.T) {
 			}
 			switch kind := r.IntN(8); {
 			case kind < 3 && q.IsGrouped():
-				g, command := grouped.PlacementGroup(q.Shared.Group), commands[kind]
+				g, command := grouped.Queues.PlacementGroup(q.Shared.Group), commands[kind]
 				for _, id := range g.MemberIDs() {
-					single.ok(command(single.Lookup(Name{"/", grouped.Record(id).Name})))
+					single.ok(command(single.Queues.Lookup(Name{"/", grouped.Queues.Record(id).Name})))
 				}
 				sharedMoves += min(g.Len()-1, 1)
 				apply(command(g.Record))
@@ -61,9 +61,9 @@ func TestAGroupsPlacementMeansWhatItWouldForEachMember(t *testing.T) {
 			default:
 				command := commands[r.IntN(len(commands))]
 				apply(command(q))
-				single.ok(command(single.Lookup(name)))
+				single.ok(command(single.Queues.Lookup(name)))
 			}
-			if now := grouped.Lookup(name); now != nil && now.Generation != q.Generation && now.Revision <= q.Revision {
+			if now := grouped.Queues.Lookup(name); now != nil && now.Generation != q.Generation && now.Revision <= q.Revision {
 				t.Fatalf("seed %d, step %d: the placement has changed, and the revision has not grown", seed, step)
 			}
 			if got, want := placementsOf(grouped.State), placementsOf(single.State); !slices.Equal(got, want) || !slices.Equal(placementsOf(restored.State), want) {
@@ -81,12 +81,12 @@ func TestAGroupsPlacementMeansWhatItWouldForEachMember(t *testing.T) {
 }
 
 func placementsOf(s *State) (lines []string) {
-	for _, q := range s.Records() {
+	for _, q := range s.Queues.Records() {
 		lines = append(lines, fmt.Sprint(q.Name, " ", q.Generation, q.Settled, q.Desired, q.Leaving, q.Deleters))
 	}
-	for _, n := range s.Nodes() {
-		desired, leaving := s.Load(n.ID)
-		lines = append(lines, fmt.Sprint(n.Name, " ", desired, leaving, len(s.Held(n.ID)) > 0))
+	for _, n := range s.Nodes.All() {
+		desired, leaving := s.Queues.Load(n.ID)
+		lines = append(lines, fmt.Sprint(n.Name, " ", desired, leaving, len(s.Queues.Held(n.ID)) > 0))
 	}
 	return lines
 }
@@ -118,12 +118,12 @@ func TestAGroupEndsWithItsLastMember(t *testing.T) {
 	for i := range 5 {
 		f.grouping(declarationOn(fmt.Sprint("q", i), 1, 2, 3))
 	}
-	if f.Placements() != 3 {
-		t.Fatalf("five queues and the metadata have %d placements", f.Placements())
+	if f.Queues.Placements() != 3 {
+		t.Fatalf("five queues and the metadata have %d placements", f.Queues.Placements())
 	}
-	f.ok(DeleteQueue{Group: f.Lookup(Name{"/", "q4"}).Group})
-	if len(f.groups) != 1 {
-		t.Fatalf("%d groups are left", len(f.groups))
+	f.ok(DeleteQueue{Group: f.Queues.Lookup(Name{"/", "q4"}).Group})
+	if len(f.Queues.groups) != 1 {
+		t.Fatalf("%d groups are left", len(f.Queues.groups))
 	}
 }
 
@@ -131,7 +131,7 @@ func TestAGroupEndsWithItsLastMember(t *testing.T) {
 func TestARewindTakesEachMemberToTheEraThatItWouldReachAlone(t *testing.T) {
 	r, grouped, single := rand.New(rand.NewPCG(1, 0)), newFixture(t, 3), newFixture(t, 3)
 	eras := func(s *State) (lines []string) {
-		for _, q := range s.Records() {
+		for _, q := range s.Queues.Records() {
 			lines = append(lines, fmt.Sprint(q.Name, " ", member.Era(q.Generation), member.Era(q.Revision), member.Era(q.Settled), s.MayHaveStrayed(q)))
 		}
 		return lines
@@ -143,17 +143,17 @@ func TestARewindTakesEachMemberToTheEraThatItWouldReachAlone(t *testing.T) {
 		}
 		ahead := Name{"/", fmt.Sprint("q", r.IntN(round+1), r.IntN(8))}
 		for _, f := range []fixture{grouped, single} {
-			f.ok(Overtake{f.Lookup(ahead).Group, member.NextEra(f.EraStart, 0) - 1})
-			for _, q := range f.placements.Values() {
+			f.ok(Overtake{f.Queues.Lookup(ahead).Group, member.NextEra(f.EraStart, 0) - 1})
+			for _, q := range f.Queues.placements.Values() {
 				f.ok(Settle{[]Settlement{{Group: q.Group, Generation: q.Generation}}})
 			}
 		}
-		grouped.grouping(GroupQueues{grouped.records.IDs()})
+		grouped.grouping(GroupQueues{grouped.Queues.records.IDs()})
 
-		rewind, placements := Rewind{EraStart: member.NextEra(single.EraStart, r.Uint64N(3))}, grouped.Placements()
+		rewind, placements := Rewind{EraStart: member.NextEra(single.EraStart, r.Uint64N(3))}, grouped.Queues.Placements()
 		single.ok(rewind)
-		if changes := len(grouped.grouping(rewind).Changes.Queues); changes != placements || placements > grouped.QueueCount()*3/4 {
-			t.Fatalf("round %d: a rewind of %d queues with %d placements has changed %d records", round, grouped.QueueCount(), placements, changes)
+		if changes := len(grouped.grouping(rewind).Changes.Queues); changes != placements || placements > grouped.Queues.Len()*3/4 {
+			t.Fatalf("round %d: a rewind of %d queues with %d placements has changed %d records", round, grouped.Queues.Len(), placements, changes)
 		}
 		if got, want := eras(grouped.State), eras(single.State); !slices.Equal(got, want) {
 			t.Fatalf("round %d:\n got %q\nwant %q", round, got, want)

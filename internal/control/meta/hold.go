@@ -163,12 +163,12 @@ func CheckHolds(active version.Number) *Error {
 }
 
 func (c BeginImport) apply(s *State) (Result, *Error) {
-	claims := without(c.Claims, func(claim Claim) bool { return s.vhosts[claim.VHost] == nil })
+	claims := without(c.Claims, func(claim Claim) bool { return s.VHosts.vhosts[claim.VHost] == nil })
 	isBusy := false
 	for _, claim := range claims {
 		h := s.Holds[claim.VHost]
 		isOthers := h.Active() && h.File != claim.File
-		if isOthers && h.Stalled(s.now) || s.hasOtherInterims(claim) {
+		if isOthers && h.Stalled(s.now) || s.VHosts.hasOtherInterims(claim) {
 			return Result{}, Errorf(Precondition, "the import of another file into vhost '%s' has not finished. %s", claim.VHost, HoldAdvice)
 		}
 		isBusy = isBusy || isOthers
@@ -191,14 +191,14 @@ func (c BeginImport) apply(s *State) (Result, *Error) {
 			s.enter(h, Building)
 		}
 	}
-	hasClosed := func(claim Claim) bool { return s.vhosts[claim.VHost].closed > 0 }
+	hasClosed := func(claim Claim) bool { return s.VHosts.vhosts[claim.VHost].closed > 0 }
 	return Result{Changed: true, Ticket: ticket, MeetsAbandoned: slices.ContainsFunc(claims, hasClosed)}, nil
 }
 
 // checkTicket refuses a command for a vhost whose hold has been released since the ticket was given. It notes a sign of life otherwise.
 func (s *State) checkTicket(ticket uint64, vhosts []string) *Error {
 	for _, vhost := range vhosts {
-		if h, exists := s.Holds[vhost]; s.vhosts[vhost] != nil && (!exists || h.Since > ticket) {
+		if h, exists := s.Holds[vhost]; s.VHosts.vhosts[vhost] != nil && (!exists || h.Since > ticket) {
 			return Errorf(Precondition, "the import no longer holds vhost '%s': an operator has released it, or another import has begun", vhost)
 		}
 	}
@@ -231,7 +231,7 @@ func (c CommitImport) apply(s *State) (Result, *Error) {
 		isLeftOut[p] = true
 	}
 	for _, vhost := range c.VHosts {
-		if label := s.labels.LabelOf(vhost); s.vhosts[vhost] != nil && !c.Defaults[vhost].Or(label.Defaults).Equal(label.Defaults) {
+		if label := s.labels.LabelOf(vhost); s.VHosts.vhosts[vhost] != nil && !c.Defaults[vhost].Or(label.Defaults).Equal(label.Defaults) {
 			s.reopen(vhost)
 			label.Defaults = c.Defaults[vhost]
 			_, _ = LabelVHost{label, c.By}.apply(s) // The importer sends only valid ones here.
@@ -240,8 +240,8 @@ func (c CommitImport) apply(s *State) (Result, *Error) {
 		if h.Phase != Building {
 			continue
 		}
-		v := s.vhosts[vhost]
-		for p := range s.unstage(v).All {
+		v := s.VHosts.vhosts[vhost]
+		for p := range s.VHosts.unstage(v).All {
 			if !isLeftOut[PolicyName{vhost, p.Name, p.Operator}] {
 				s.setPolicy(v, vhost, p, c.By)
 			}
@@ -260,7 +260,7 @@ func (c AdvanceHold) apply(s *State) (Result, *Error) {
 		return Result{}, nil
 	case h.Phase == Loosening:
 		s.enter(h, Rerouting)
-	case h.Phase == Rerouting && s.openRoutes(s.vhosts[c.VHost]):
+	case h.Phase == Rerouting && s.VHosts.openRoutes(s.VHosts.vhosts[c.VHost]):
 		s.enter(h, Opening)
 	case (h.Phase == Rerouting || h.Phase == Opening) && h.SetsPolicies():
 		s.enter(h, Diverting)
@@ -271,7 +271,7 @@ func (c AdvanceHold) apply(s *State) (Result, *Error) {
 }
 
 // openRoutes puts the import's exchanges and bindings in force, and reports whether it had any.
-func (t *vhostTable) openRoutes(v *vhost) bool {
+func (t *VHostTable) openRoutes(v *vhost) bool {
 	before := t.Routes
 	t.openExchanges(v, func(x *exchange) bool { return x.Held })
 	t.endStages(v, func(*exchange) bool { return true })
@@ -280,18 +280,18 @@ func (t *vhostTable) openRoutes(v *vhost) bool {
 
 func (c ReleaseHold) apply(s *State) (r Result, _ *Error) {
 	for _, vhost := range c.VHosts {
-		v, h := s.vhosts[vhost], s.Holds[vhost]
+		v, h := s.VHosts.vhosts[vhost], s.Holds[vhost]
 		isUnused := h.Phase == Building && h.Since <= c.Ticket && !h.Built
 		if v == nil || c.Ticket != 0 && !isUnused || !s.ImportIsUnfinished(vhost) {
 			continue
 		}
 		if c.Ticket == 0 {
-			s.note(c.By, fmt.Sprintf("release vhost %q from an import that had not finished", vhost), nil)
+			s.Audit.note(c.By, fmt.Sprintf("release vhost %q from an import that had not finished", vhost), nil)
 			s.deleteInterims(vhost, InterimPrefix, c.By)
-			s.endStages(v, func(x *exchange) bool { return h.Phase != Building || x.Closed() })
-			r.Opened = append(r.Opened, s.openExchanges(v, func(*exchange) bool { return true })...)
+			s.VHosts.endStages(v, func(x *exchange) bool { return h.Phase != Building || x.Closed() })
+			r.Opened = append(r.Opened, s.VHosts.openExchanges(v, func(*exchange) bool { return true })...)
 		}
-		s.unstage(v)
+		s.VHosts.unstage(v)
 		h.VHost = vhost
 		s.enter(h, Unheld)
 		delete(s.Holds, vhost)
@@ -302,8 +302,8 @@ func (c ReleaseHold) apply(s *State) (r Result, _ *Error) {
 
 // ImportIsUnfinished reports whether a vhost is held, or has what an import under version.Second has left.
 func (s *State) ImportIsUnfinished(vhost string) bool {
-	v := s.vhosts[vhost]
-	return v != nil && (s.Holds[vhost].Active() || v.closed > 0 || len(s.interims(vhost)) > 0)
+	v := s.VHosts.vhosts[vhost]
+	return v != nil && (s.Holds[vhost].Active() || v.closed > 0 || len(s.VHosts.interims(vhost)) > 0)
 }
 
 // Closed reports whether an import keeps publishers from the exchange.
@@ -316,7 +316,7 @@ func (v *vhost) countIfClosed(x *exchange, change int) {
 }
 
 // mark sets what an import has yet to do for an exchange.
-func (t *vhostTable) mark(x *exchange, unfinished, held bool) {
+func (t *VHostTable) mark(x *exchange, unfinished, held bool) {
 	v := t.vhosts[x.VHost]
 	v.countIfClosed(x, -1)
 	x.Unfinished, x.Held = unfinished, held
@@ -328,7 +328,7 @@ func (t *vhostTable) mark(x *exchange, unfinished, held bool) {
 const openedMax = 100
 
 // openExchanges opens the chosen exchanges. It returns the names of the first of those that lack bindings.
-func (t *vhostTable) openExchanges(v *vhost, isChosen func(*exchange) bool) (unfinished []string) {
+func (t *VHostTable) openExchanges(v *vhost, isChosen func(*exchange) bool) (unfinished []string) {
 	if v.closed == 0 {
 		return nil
 	}

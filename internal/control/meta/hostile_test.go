@@ -15,7 +15,7 @@ import (
 func TestAChainOfAutoDeleteExchangesGoesWithoutRecursion(t *testing.T) {
 	defer debug.SetMaxStack(debug.SetMaxStack(1 << 20))
 	f := newFixture(t, 3)
-	before := f.ExchangeCount()
+	before := f.VHosts.ExchangeCount()
 	for i := range 5000 {
 		f.ok(DeclareExchange{Exchange: Exchange{VHost: "/", Name: fmt.Sprint(i), Type: "fanout", AutoDelete: true}})
 		if i > 0 {
@@ -23,7 +23,7 @@ func TestAChainOfAutoDeleteExchangesGoesWithoutRecursion(t *testing.T) {
 		}
 	}
 	f.ok(DeleteExchange{VHost: "/", Name: "0"})
-	if left := f.ExchangeCount() - before; left != 0 {
+	if left := f.VHosts.ExchangeCount() - before; left != 0 {
 		t.Errorf("%d are left", left)
 	}
 }
@@ -36,11 +36,11 @@ func TestPoliciesCountInTheCatalog(t *testing.T) {
 	f := newFixture(t, 3)
 	f.refused(policyOf(strings.Repeat("p", 256), ""), Invalid, "255 bytes")
 	f.ok(PutVHost{Name: "v"})
-	before := f.weight
+	before := f.VHosts.weight
 	f.ok(PutVHost{Name: "gone"})
 	f.ok(PutPolicy{Policy: Policy{VHost: "gone", Name: "p", Definition: amqp.Table{"max-length": 1}}})
-	if f.ok(DeleteVHost{Name: "gone"}); f.weight != before {
-		t.Errorf("the catalog weighs %v, and weighed %v", f.weight, before)
+	if f.ok(DeleteVHost{Name: "gone"}); f.VHosts.weight != before {
+		t.Errorf("the catalog weighs %v, and weighed %v", f.VHosts.weight, before)
 	}
 	put := func(name, pattern string) *Error {
 		return must(f.Apply(Entry{CatalogBytesMax: 1 << 20, Requests: []Request{{Command: must(EncodeCommand(policyOf(name, pattern)))}}}))[0].Err
@@ -64,9 +64,9 @@ func TestBindingsOfADelayedTopicExchangeWeighAsMuchAsAnyOthers(t *testing.T) {
 		f := newFixture(t, 3)
 		x.VHost, x.Name, x.InitialMembers = "/", "x", []ident.Node{1}
 		f.ok(DeclareExchange{Exchange: x})
-		before := f.weight.recordBytes
+		before := f.VHosts.weight.recordBytes
 		f.ok(Bind{Binding: Binding{VHost: "/", Source: "x", Destination: "amq.fanout", ToExchange: true, Key: strings.Repeat("a.", 127)}})
-		return f.weight.recordBytes - before
+		return f.VHosts.weight.recordBytes - before
 	}
 	delayed := Exchange{Type: routing.Delayed, Args: amqp.Table{routing.DelayedType: "topic"}}
 	if got, want := weightOfBinding(delayed), weightOfBinding(Exchange{Type: "topic"}); got != want {
@@ -83,7 +83,7 @@ func TestAnImportStopsAtAPolicyForWhichThereIsNoRoom(t *testing.T) {
 	}
 	batch := Import{Definitions: Definitions{Policies: append(policies, policyOf("wide", "^o").Policy)}}
 	err := must(f.Apply(Entry{CatalogBytesMax: 1 << 20, Requests: []Request{{Command: must(EncodeCommand(batch))}}}))[0].Err
-	if wide := f.Policies("/").Get("wide", false); err == nil || !strings.Contains(err.Text, "no memory") || wide.Pattern == "^o" {
+	if wide := f.VHosts.Policies("/").Get("wide", false); err == nil || !strings.Contains(err.Text, "no memory") || wide.Pattern == "^o" {
 		t.Errorf("the answer is %v, and the last policy has the pattern %s", err, wide.Pattern)
 	}
 }

@@ -81,7 +81,7 @@ func (is *issuer) disown(g ident.Group) {
 
 // Deleted reports whether this history has both declared a group and committed its deletion.
 // Nothing else is a reason to erase all of a queue's copies.
-func (s *State) Deleted(g ident.Group) bool { return s.Groups.hasIssued(g) && !s.records.Has(g) }
+func (s *State) Deleted(g ident.Group) bool { return s.Groups.hasIssued(g) && !s.Queues.records.Has(g) }
 
 // DeletedSpans returns the widest spans of Deleted groups that include any of some groups, which are in order.
 func (s *State) DeletedSpans(groups []ident.Group) (spans []ident.GroupSpan) {
@@ -92,7 +92,7 @@ func (s *State) DeletedSpans(groups []ident.Group) (spans []ident.GroupSpan) {
 		}
 		i, _ := s.Groups.search(g)
 		issued := s.Groups.Issued[i]
-		below, above := s.records.slots.Neighbours(g)
+		below, above := s.Queues.records.slots.Neighbours(g)
 		spans = append(spans, ident.GroupSpan{From: max(issued.From, below+1), To: min(issued.To, above)})
 	}
 	return spans

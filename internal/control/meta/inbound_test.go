@@ -30,7 +30,7 @@ func TestOneQueuesBindingsAreFoundWithoutTheOthers(t *testing.T) {
 func TestBindingsAreFoundHoweverManyADestinationHas(t *testing.T) {
 	r, f := rand.New(rand.NewPCG(1, 0)), newFixture(t, 3)
 	f.declare("q", 1)
-	empty, bound := f.weight, map[string]bool{}
+	empty, bound := f.VHosts.weight, map[string]bool{}
 	for step := range 4000 {
 		b := Binding{VHost: "/", Source: []string{"amq.topic", "amq.headers"}[r.IntN(2)], Destination: "q", Key: fmt.Sprint("a.", r.IntN(fewBindings/2))}
 		if b.Args = (amqp.Table{"n": r.Int64N(2)}); r.IntN(4) == 0 {
@@ -47,8 +47,8 @@ func TestBindingsAreFoundHoweverManyADestinationHas(t *testing.T) {
 		if !binds {
 			delete(bound, name)
 		}
-		if in := &f.vhosts["/"].inbound; in.count(destination{name: "q"})+in.count(destination{"amq.fanout", true}) != len(bound) || len(bound) == 0 && f.weight != empty {
-			t.Fatalf("step %d: there should be %d bindings, and the catalog weighs %+v", step, len(bound), f.weight)
+		if in := &f.VHosts.vhosts["/"].inbound; in.count(destination{name: "q"})+in.count(destination{"amq.fanout", true}) != len(bound) || len(bound) == 0 && f.VHosts.weight != empty {
+			t.Fatalf("step %d: there should be %d bindings, and the catalog weighs %+v", step, len(bound), f.VHosts.weight)
 		}
 	}
 }

@@ -21,7 +21,7 @@ func TestAnOlderQueueUnderASkippedPolicyKeepsItsLettersOnceTheFifthVersionBegins
 		for _, change := range f.from(Origin{}, Raise{to, nodes}).Changes.Policies {
 			f.ok(sweep(f.State, change.VHost))
 		}
-		if got := f.Record(q.Group).Settings; f.Upgrade.Active != to || got.KeepUnroutable != (to == version.Fifth) {
+		if got := f.Queues.Record(q.Group).Settings; f.Upgrade.Active != to || got.KeepUnroutable != (to == version.Fifth) {
 			t.Errorf("under version %d it has %+v", f.Upgrade.Active, got)
 		}
 	}

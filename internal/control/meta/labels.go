@@ -86,7 +86,7 @@ func (c LabelVHost) apply(s *State) (Result, *Error) {
 	if s.Upgrade.Active < version.Third {
 		l = l.WithoutThird()
 	}
-	v, err := s.vhost(l.Name)
+	v, err := s.VHosts.vhost(l.Name)
 	if err = cmp.Or(err, l.Check()); err != nil {
 		return Result{}, err
 	}
@@ -106,14 +106,14 @@ func (c SetGlobalParameter) apply(s *State) (Result, *Error) {
 		return Result{}, Errorf(NotFound, "no global parameter '%s'", p.Name)
 	case p.Value == "":
 		s.labels.GlobalParameters = without(all, func(o GlobalParameter) bool { return o == old })
-		s.note(c.By, fmt.Sprintf("delete global parameter %q", p.Name), nil)
+		s.Audit.note(c.By, fmt.Sprintf("delete global parameter %q", p.Name), nil)
 	case p == old:
 		return Result{}, nil
 	case len(p.Name)+len(p.Value) > labelBytesMax || !existed && len(all) >= globalParametersMax:
 		return Result{}, Errorf(Invalid, "there may be %d global parameters, of %d bytes each (%w)", globalParametersMax, labelBytesMax, health.LabelBytes)
 	default:
 		s.labels.GlobalParameters = with(all, p, compareGlobalParameters)
-		s.note(c.By, fmt.Sprintf("set global parameter %.255q", p.Name), nil)
+		s.Audit.note(c.By, fmt.Sprintf("set global parameter %.255q", p.Name), nil)
 	}
 	return Result{Changed: true}, nil
 }

@@ -25,7 +25,7 @@ type savedFence struct {
 func (c SaveFences) apply(s *State) (r Result, _ *Error) {
 	known := s.FencesOf(c.Group)
 	for _, f := range c.Fences {
-		if !s.hasOutlived(f) && !slices.Contains(known, f) {
+		if !s.Nodes.hasOutlived(f) && !slices.Contains(known, f) {
 			s.LastFences, r.Changed = append(s.LastFences, savedFence{Group: c.Group, Fence: f}), true
 		}
 	}
@@ -45,12 +45,12 @@ func (s *State) forgetFences(count int) {
 			forgotten[i] = f
 		}
 	}
-	s.LastFences, s.ForgottenFences = s.LastFences[count:], slices.DeleteFunc(forgotten, s.hasOutlived)
+	s.LastFences, s.ForgottenFences = s.LastFences[count:], slices.DeleteFunc(forgotten, s.Nodes.hasOutlived)
 }
 
 // hasOutlived reports whether a fence's node has restarted since.
-func (t *nodeTable) hasOutlived(f queue.LastFence) bool {
-	gateway, _ := t.Node(f.Gateway)
+func (t *NodeTable) hasOutlived(f queue.LastFence) bool {
+	gateway, _ := t.Get(f.Gateway)
 	return gateway.Boot > f.Epoch.Boot
 }
 

@@ -9,7 +9,7 @@ import (
 
 func TestTheLatestFencesAreKeptOnceAndOutlastASnapshot(t *testing.T) {
 	s := NewState()
-	s.nodes = []Node{{ID: 1, Boot: 2}}
+	s.Nodes.nodes = []Node{{ID: 1, Boot: 2}}
 	live := queue.LastFence{Gateway: 1, Epoch: queue.Epoch{Boot: 2, Counter: 5}, Through: 9}
 	restarted := queue.LastFence{Gateway: 1, Epoch: queue.Epoch{Boot: 1}, Through: 3}
 	forgotten := []queue.LastFence{{Gateway: 1, Epoch: live.Epoch}}

@@ -15,7 +15,7 @@ type LeaseNote struct {
 }
 
 // NoteLeases returns the note for the next entry.
-func (t *nodeTable) NoteLeases(known uint64, mayHold func(ident.Node) bool) *LeaseNote {
+func (t *NodeTable) NoteLeases(known uint64, mayHold func(ident.Node) bool) *LeaseNote {
 	note := &LeaseNote{Known: known, Nodes: len(t.nodes), Holders: make([]byte, (len(t.nodes)+7)/8)}
 	for i := range t.nodes {
 		if mayHold(t.nodes[i].ID) {
@@ -27,7 +27,7 @@ func (t *nodeTable) NoteLeases(known uint64, mayHold func(ident.Node) bool) *Lea
 
 // Leaseholders appends the holders in the note of an entry that is about to be applied. It fails if
 // there is no note, or if nodes have been added since it was written.
-func (t *nodeTable) Leaseholders(holders []ident.Node, note *LeaseNote) (_ []ident.Node, ok bool) {
+func (t *NodeTable) Leaseholders(holders []ident.Node, note *LeaseNote) (_ []ident.Node, ok bool) {
 	if note == nil || note.Nodes != len(t.nodes) || 8*len(note.Holders) < note.Nodes {
 		return holders, false
 	}

@@ -322,7 +322,7 @@ func policyWeight(p *policy.Compiled) weight {
 }
 
 // weigh adds something to the catalog's weight, or with a sign of -1 takes it out.
-func (t *vhostTable) weigh(v *vhost, w weight, sign int64) {
+func (t *VHostTable) weigh(v *vhost, w weight, sign int64) {
 	w.encodedBytes += w.subjects * v.imprints.largest
 	t.weight.add(w, sign)
 	v.weight.add(w, sign)
@@ -356,7 +356,7 @@ type imprints struct {
 }
 
 // weighPolicy is weigh for a policy.
-func (t *vhostTable) weighPolicy(v *vhost, p *policy.Compiled, sign int) {
+func (t *VHostTable) weighPolicy(v *vhost, p *policy.Compiled, sign int) {
 	t.weigh(v, policyWeight(p), int64(sign))
 	im, bytes := &v.imprints, imprintBytes(p)
 	before := im.largest
@@ -370,8 +370,8 @@ func (t *vhostTable) weighPolicy(v *vhost, p *policy.Compiled, sign int) {
 }
 
 // snapshotWeight is what some of the catalog takes in a snapshot under the active version.
-func (s *State) snapshotWeight(w weight) int64 {
-	if s.Upgrade.packs() {
+func (t *VHostTable) snapshotWeight(w weight) int64 {
+	if t.step.upgrade.packs() {
 		return w.encodedBytes - w.savedBytes
 	}
 	return w.encodedBytes
@@ -384,14 +384,14 @@ func (s *State) checkRoom(v *vhost, name string) *Error {
 
 // checkRoomFor is checkRoom for a change that adds much at once, to this vhost and to others.
 func (s *State) checkRoomFor(v *vhost, name string, added, others weight) *Error {
-	total, own := s.weight.encodedBytes, v.weight.encodedBytes
+	total, own := s.VHosts.weight.encodedBytes, v.weight.encodedBytes
 	fits := func(limit int64) bool {
-		return s.mayGrow(total+added.encodedBytes+others.encodedBytes, own+added.encodedBytes, limit)
+		return s.VHosts.mayGrow(total+added.encodedBytes+others.encodedBytes, own+added.encodedBytes, limit)
 	}
 	if full := s.fullDisk; full.Node != 0 && !fits(full.CatalogBytesMax) {
-		return s.lowOnDisk(full)
+		return s.Nodes.lowOnDisk(full)
 	}
-	if total, own = s.snapshotWeight(s.weight), s.snapshotWeight(v.weight); !fits(snapshotBytesMax) {
+	if total, own = s.VHosts.snapshotWeight(s.VHosts.weight), s.VHosts.snapshotWeight(v.weight); !fits(snapshotBytesMax) {
 		return Errorf(Precondition, "the cluster has no room for more queues, exchanges, bindings or policies: with their arguments they take %d MiB "+
 			"of the metadata, %d MiB of it for vhost '%s'. Delete some (%w)", total>>20, own>>20, name, health.CatalogMemory)
 	}
@@ -402,7 +402,7 @@ func (s *State) checkRoomFor(v *vhost, name string, added, others weight) *Error
 //
 // Beyond the limit there is a margin of a quarter. The more a vhost holds, the more of that margin it must leave
 // free, so the largest is refused first, and none can use it up. Half of it is kept for those with less than an equal share.
-func (t *vhostTable) mayGrow(total, own, limit int64) bool {
+func (t *VHostTable) mayGrow(total, own, limit int64) bool {
 	const parts = 8 // Each half of the margin is one part of the limit.
 	leftForAll, leftForSmall := limit+limit/parts-total, limit+2*limit/parts-total
 	return own < parts*leftForAll || own < min(limit/int64(max(len(t.vhosts), 1)), leftForSmall)
@@ -411,17 +411,17 @@ func (t *vhostTable) mayGrow(total, own, limit int64) bool {
 // checkMemory applies the bound that came with the entry.
 func (s *State) checkMemory(v *vhost, name string, addedBytes, othersBytes int64) *Error {
 	limit := s.catalogBytesMax
-	if limit == 0 || s.weight.bytes(1, s.Upgrade.Active)+addedBytes+othersBytes < limit {
+	if limit == 0 || s.VHosts.weight.bytes(1, s.Upgrade.Active)+addedBytes+othersBytes < limit {
 		return nil
 	}
 	nodes := 0
-	for _, n := range s.nodes {
+	for _, n := range s.Nodes.nodes {
 		if n.IsFirst() && !n.Unwanted() {
 			nodes++
 		}
 	}
-	total, own := s.weight.bytes(nodes, s.Upgrade.Active), v.weight.bytes(nodes, s.Upgrade.Active)
-	if s.mayGrow(total+addedBytes+othersBytes, own+addedBytes, limit) {
+	total, own := s.VHosts.weight.bytes(nodes, s.Upgrade.Active), v.weight.bytes(nodes, s.Upgrade.Active)
+	if s.VHosts.mayGrow(total+addedBytes+othersBytes, own+addedBytes, limit) {
 		return nil
 	}
 	return Errorf(Precondition, "the cluster has no memory for more queues, exchanges, bindings or policies: they take %d MiB on a node, "+
@@ -433,10 +433,10 @@ func (s *State) checkNewQueue(v *vhost, c DeclareQueue) *Error {
 		return nil
 	}
 	limit, bounded := s.Access().Limit(Tenant{VHost: c.VHost}, MaxQueues)
-	if bounded && s.named(c.VHost, c.Name) == 0 && v.countedQueues(limit) >= limit {
+	if bounded && s.Queues.named(c.VHost, c.Name) == 0 && v.countedQueues(limit) >= limit {
 		return Errorf(Precondition, "cannot declare queue '%s': queue limit in vhost '%s' (%d) is reached (%w)", c.Name, c.VHost, limit, health.MaxQueues)
 	}
-	if all := s.QueueCount(); s.Upgrade.Active >= version.Third && !s.mayGrow(int64(all), int64(v.queues.Len()), queuesMax) {
+	if all := s.Queues.Len(); s.Upgrade.Active >= version.Third && !s.VHosts.mayGrow(int64(all), int64(v.queues.Len()), queuesMax) {
 		return Errorf(Precondition, "cannot declare queue '%s': the cluster has %d queues, %d of them in vhost '%s', and is limited to %d. Delete some (%w)",
 			c.Name, all, v.queues.Len(), c.VHost, queuesMax, health.CatalogMemory)
 	}

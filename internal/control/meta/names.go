@@ -11,11 +11,11 @@ import (
 // drain, maintenance, removal) passes to whichever disk comes up under it.
 
 // namesakes returns the disks that have or had a name, unless it was removed.
-func (t *nodeTable) namesakes(name string) []Node {
+func (t *NodeTable) namesakes(name string) []Node {
 	return t.nodesWhere(func(n Node) bool { return n.Name == name && n.State != Removed })
 }
 
-func (t *nodeTable) nodesWhere(match func(Node) bool) []Node {
+func (t *NodeTable) nodesWhere(match func(Node) bool) []Node {
 	var found []Node
 	for _, n := range t.nodes {
 		if match(n) {
@@ -26,7 +26,7 @@ func (t *nodeTable) nodesWhere(match func(Node) bool) []Node {
 }
 
 // Holder returns the first cell of the machine that has a name now. A removed name has none.
-func (t *nodeTable) Holder(name string) (Node, bool) {
+func (t *NodeTable) Holder(name string) (Node, bool) {
 	i := slices.IndexFunc(t.nodes, func(n Node) bool { return n.Name == name && n.IsFirst() && !n.Hidden() })
 	if i < 0 {
 		return Node{}, false
@@ -39,7 +39,7 @@ func (c Join) apply(s *State) (Result, *Error) {
 	if claim.ID == 0 || claim.Name == "" {
 		return Result{}, Errorf(Invalid, "a node needs a name")
 	}
-	n, known := s.Node(claim.ID)
+	n, known := s.Nodes.Get(claim.ID)
 	if claim.Boot < n.Boot {
 		return Result{}, Errorf(Refused, "a later run of node %q has joined: this one is on an old copy of its disk", n.Name)
 	}
@@ -56,48 +56,48 @@ func (c Join) apply(s *State) (Result, *Error) {
 	n.Down, n.Lost, n.Superseded, n.Cell = false, false, false, claim.Cell
 	n.Relieved = false
 	if !n.IsFirst() {
-		return s.joinFurtherCell(n)
+		return s.Nodes.joinFurtherCell(n)
 	}
 	if s.Upgrade.Active >= version.Third {
 		n.LastCell = claim.LastCell
 	} else {
 		claim.Zone = ""
 	}
-	defer s.alignCells(n.Name)
+	defer s.Nodes.alignCells(n.Name)
 
-	holder, held := s.Holder(n.Name)
+	holder, held := s.Nodes.Holder(n.Name)
 	switch {
 	case held && (holder.ID == n.ID || n.State == Removed):
 		// The holder itself, or a removed disk whose name has since been given to another.
 	case held && c.mayReplace(holder) == nil:
-		s.succeed(&n, holder, claim.Site())
+		s.Nodes.succeed(&n, holder, claim.Site())
 	case held && known:
 		n.Superseded = true
-		return Result{Changed: s.putNode(n)}, nil
+		return Result{Changed: s.Nodes.putNode(n)}, nil
 	case held:
 		return Result{}, c.mayReplace(holder)
-	case s.vacant(n.Name):
+	case s.Nodes.vacant(n.Name):
 		n.State, n.Maintenance = Active, false
 		n.moveTo(claim.Site())
-	case known || s.onlyRemoved(func(old Node) bool { return old.Name == n.Name }):
+	case known || s.Nodes.onlyRemoved(func(old Node) bool { return old.Name == n.Name }):
 		// It joins all the same, to be told that it may erase its files.
 		n.State = Removed
 	}
 	if n.State != Removed {
-		s.setVacant(n.Name, false)
+		s.Nodes.setVacant(n.Name, false)
 	}
 	if !known && !held && n.State == Active {
-		s.relieveOne()
+		s.Nodes.relieveOne()
 	}
-	s.displace(n)
+	s.Nodes.displace(n)
 	n.Vacant = n.Vacant && n.State == Removed
 	n.claim(claim.Site())
-	return Result{Changed: s.putNode(n)}, nil
+	return Result{Changed: s.Nodes.putNode(n)}, nil
 }
 
 // displace notes that no other removed disk of n's name runs at n's address. The metadata leader
 // takes seconds to notice that, and an admission meanwhile must know which disk is meant.
-func (t *nodeTable) displace(n Node) {
+func (t *NodeTable) displace(n Node) {
 	for _, old := range t.nodesWhere(func(o Node) bool { return o.Name == n.Name && o.Addr == n.Addr && o.ID != n.ID && o.State == Removed }) {
 		old.Superseded, old.Down = true, true
 		t.putNode(old)
@@ -105,7 +105,7 @@ func (t *nodeTable) displace(n Node) {
 }
 
 // succeed passes a name, and what an operator has said of it, from its holder to n.
-func (t *nodeTable) succeed(n *Node, holder Node, claimed Site) {
+func (t *NodeTable) succeed(n *Node, holder Node, claimed Site) {
 	n.State, n.Maintenance, n.Superseded = holder.State, holder.Maintenance, false
 	n.moveTo(holder.Site())
 	if holder.Addr != n.Addr {
@@ -138,11 +138,11 @@ func NameInUse(holder Node) *Error {
 		"or stop that one and run `drover admit %[1]s`", holder.Name, holder.Addr)
 }
 
-func (t *nodeTable) vacant(name string) bool {
+func (t *NodeTable) vacant(name string) bool {
 	return slices.ContainsFunc(t.nodes, func(n Node) bool { return n.Name == name && n.Vacant })
 }
 
-func (t *nodeTable) setVacant(name string, vacant bool) (changed bool) {
+func (t *NodeTable) setVacant(name string, vacant bool) (changed bool) {
 	for _, n := range t.nodesWhere(func(n Node) bool { return n.Name == name && n.IsFirst() }) {
 		n.Vacant = vacant
 		changed = t.putNode(n) || changed
@@ -155,35 +155,35 @@ func (c Admit) apply(s *State) (Result, *Error) {
 		return Result{}, Errorf(Invalid, "name each node that is to be admitted")
 	}
 	for _, name := range c.Nodes {
-		if s.onlyRemoved(func(n Node) bool { return n.Name == name }) {
-			if running := s.running(name); len(running) > 1 {
+		if s.Nodes.onlyRemoved(func(n Node) bool { return n.Name == name }) {
+			if running := s.Nodes.running(name); len(running) > 1 {
 				return Result{}, Errorf(Refused, "the removed name %q is in use at %s and at %s: stop the node that is not meant, and try again in a few seconds",
 					name, running[0].Addr, running[1].Addr)
 			}
 			continue
 		}
-		if _, err := s.Select(Selection{Nodes: []string{name}}); err != nil {
+		if _, err := s.Nodes.Select(Selection{Nodes: []string{name}}); err != nil {
 			return Result{}, err
 		}
 	}
 	r := Result{Nodes: c.Nodes}
 	for _, name := range c.Nodes {
-		r.Changed = s.admit(name) || r.Changed
-		s.alignCells(name)
+		r.Changed = s.Nodes.admit(name) || r.Changed
+		s.Nodes.alignCells(name)
 	}
 	if r.Changed {
-		s.note(c.By, "admit", c.Nodes)
+		s.Audit.note(c.By, "admit", c.Nodes)
 	}
 	return r, nil
 }
 
-func (t *nodeTable) running(name string) []Node {
+func (t *NodeTable) running(name string) []Node {
 	return t.nodesWhere(func(n Node) bool { return n.Name == name && n.IsFirst() && !n.Down })
 }
 
 // admit accepts the node that runs under a name as it is. If none does, it accepts
 // the next that comes.
-func (t *nodeTable) admit(name string) (changed bool) {
+func (t *NodeTable) admit(name string) (changed bool) {
 	running := t.running(name)
 	holder, held := t.Holder(name)
 	switch {

@@ -28,7 +28,7 @@ func TestARemovedNodeIsAdmittedBeforeItsOldDiskIsMissed(t *testing.T) {
 	f.ok(SetHealth{Node: 2})
 	f.ok(Admit{Selection: named("n2")})
 	if !f.node(20).Open() || f.node(2).State != Removed {
-		t.Fatalf("%+v", f.Nodes())
+		t.Fatalf("%+v", f.Nodes.All())
 	}
 	f.refused(otherDisk(21, "elsewhere"), Refused, "running node at a2")
 }
@@ -40,7 +40,7 @@ func TestAnAdmissionDoesNotChooseBetweenTwoMachines(t *testing.T) {
 	f.refused(Admit{Selection: named("n2")}, Refused, "at a2 and at elsewhere")
 	f.ok(SetHealth{Node: 2, Down: true})
 	if f.ok(Admit{Selection: named("n2")}); !f.node(20).Open() {
-		t.Fatalf("%+v", f.Nodes())
+		t.Fatalf("%+v", f.Nodes.All())
 	}
 }
 

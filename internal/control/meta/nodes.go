@@ -10,22 +10,22 @@ import (
 	"github.com/drover-mq/drover/internal/base/version"
 )
 
-// nodeTable is the part of the State that has the nodes, and knows which disk holds each name.
-type nodeTable struct {
+// NodeTable is the part of the State that has the nodes, and knows which disk holds each name.
+type NodeTable struct {
 	step  *step
 	nodes []Node // in order of ID
 	// BalanceAsked counts the reasons there have been to even out the copies.
 	BalanceAsked uint64
 }
 
-// Nodes returns every node in order of ID. The next Apply may alter the slice.
-func (t *nodeTable) Nodes() []Node { return t.nodes }
+// All returns every node in order of ID. The next Apply may alter the slice.
+func (t *NodeTable) All() []Node { return t.nodes }
 
-// Node returns the node with the given ID.
-func (t *nodeTable) Node(id ident.Node) (Node, bool) { return (&Cluster{Nodes: t.nodes}).Node(id) }
+// Get returns the node with the given ID.
+func (t *NodeTable) Get(id ident.Node) (Node, bool) { return (&Cluster{Nodes: t.nodes}).Node(id) }
 
 // putNode adds or replaces a node, and reports whether that changed anything.
-func (t *nodeTable) putNode(n Node) bool {
+func (t *NodeTable) putNode(n Node) bool {
 	i, found := slices.BinarySearchFunc(t.nodes, n.ID, compareNodeID)
 	if !found {
 		t.nodes = slices.Insert(t.nodes, i, Node{})
@@ -46,16 +46,16 @@ func (t *nodeTable) putNode(n Node) bool {
 }
 
 func (c SetHealth) apply(s *State) (Result, *Error) {
-	n, ok := s.Node(c.Node)
+	n, ok := s.Nodes.Get(c.Node)
 	if !ok || n.Superseded && n.Down {
 		return Result{}, nil
 	}
 	n.Down, n.Full, n.Sick = c.Down, c.Full, c.Sick
 	n.Lost = c.Down && (n.Lost || c.Lost && !n.Maintenance)
 	n.Relieved = n.Relieved && (c.Down || s.Upgrade.Active < version.Fourth)
-	changed := s.putNode(n)
+	changed := s.Nodes.putNode(n)
 	if n.IsFirst() && !n.Down && !n.Hidden() {
-		s.setVacant(n.Name, false) // The holder is back, so nobody is to replace it.
+		s.Nodes.setVacant(n.Name, false) // The holder is back, so nobody is to replace it.
 	}
 	return Result{Changed: changed}, nil
 }
@@ -64,7 +64,7 @@ func (c SetHealth) apply(s *State) (Result, *Error) {
 func (sel Selection) Empty() bool { return len(sel.Nodes)+len(sel.Racks)+len(sel.Zones) == 0 }
 
 // Select returns every cell of the machines that a selection names, in order of name.
-func (t *nodeTable) Select(sel Selection) ([]Node, *Error) {
+func (t *NodeTable) Select(sel Selection) ([]Node, *Error) {
 	if sel.Empty() {
 		return nil, Errorf(Invalid, "name at least one node, or a rack")
 	}
@@ -110,12 +110,12 @@ const copiesToBearOne = 3
 // CheckDrain returns the nodes that a drain would retire, or why it is refused. It is not refused for the sake of
 // copies that queues ask for and cannot have anyway. The planner then drops those for which no machine is left.
 func (s *State) CheckDrain(sel Selection) ([]Node, *Error) {
-	nodes, err := s.Select(sel)
+	nodes, err := s.Nodes.Select(sel)
 	if err != nil || !slices.ContainsFunc(nodes, func(n Node) bool { return n.State == Active }) {
 		return nodes, err
 	}
 	staying, runningLeavers, areReplaced := 0, 0, true
-	for _, n := range s.nodes {
+	for _, n := range s.Nodes.nodes {
 		switch {
 		case !n.IsFirst() || n.Departing():
 		case slices.Contains(nodes, n):
@@ -134,8 +134,8 @@ func (s *State) CheckDrain(sel Selection) ([]Node, *Error) {
 	if mayShrink && areReplaced {
 		return nodes, nil
 	}
-	for _, copies := range slices.Backward(sortedKeys(s.queuesWith)) {
-		count := s.queuesWith[copies]
+	for _, copies := range slices.Backward(sortedKeys(s.VHosts.queuesWith)) {
+		count := s.VHosts.queuesWith[copies]
 		if mayShrink && copies > staying+runningLeavers {
 			copies = min(copies, copiesToBearOne) // These queues bear no more than one failure as it is.
 		}
@@ -155,7 +155,7 @@ func (c Drain) apply(s *State) (Result, *Error) {
 	r := s.editNodes(nodes, c.By, "drain", c.Mark)
 	for _, n := range nodes {
 		if n.IsFirst() && n.State == Active && !n.Relieved {
-			s.spendRelief()
+			s.Nodes.spendRelief()
 		}
 	}
 	return r, nil
@@ -168,7 +168,7 @@ func (c Drain) Mark(n *Node) {
 }
 
 func (c Undrain) apply(s *State) (Result, *Error) {
-	nodes, err := s.Select(c.Selection)
+	nodes, err := s.Nodes.Select(c.Selection)
 	if err != nil {
 		return Result{}, err
 	}
@@ -178,9 +178,9 @@ func (c Undrain) apply(s *State) (Result, *Error) {
 func (c Remove) apply(s *State) (Result, *Error) {
 	// Removing again what was removed is a success.
 	sel := Selection{
-		Nodes: without(c.Nodes, func(name string) bool { return s.onlyRemoved(func(n Node) bool { return n.Name == name }) }),
-		Racks: without(c.Racks, func(rack string) bool { return s.wereRemoved(Selection{Racks: []string{rack}, Zones: c.Zones}) }),
-		Zones: without(c.Zones, func(zone string) bool { return s.wereRemoved(Selection{Racks: c.Racks, Zones: []string{zone}}) }),
+		Nodes: without(c.Nodes, func(name string) bool { return s.Nodes.onlyRemoved(func(n Node) bool { return n.Name == name }) }),
+		Racks: without(c.Racks, func(rack string) bool { return s.Nodes.wereRemoved(Selection{Racks: []string{rack}, Zones: c.Zones}) }),
+		Zones: without(c.Zones, func(zone string) bool { return s.Nodes.wereRemoved(Selection{Racks: c.Racks, Zones: []string{zone}}) }),
 	}
 	if len(c.Racks) > 0 && len(c.Zones) > 0 && (len(sel.Racks) == 0) != (len(sel.Zones) == 0) {
 		sel.Racks, sel.Zones = c.Racks, c.Zones // One of them names nothing. Alone, it would name more than was asked for.
@@ -188,7 +188,7 @@ func (c Remove) apply(s *State) (Result, *Error) {
 	if sel.Empty() && !c.Empty() {
 		return Result{}, nil
 	}
-	nodes, err := s.Select(sel)
+	nodes, err := s.Nodes.Select(sel)
 	if err != nil {
 		return Result{}, err
 	}
@@ -198,23 +198,23 @@ func (c Remove) apply(s *State) (Result, *Error) {
 		}
 	}
 	for _, n := range nodes {
-		s.setVacant(n.Name, false)
+		s.Nodes.setVacant(n.Name, false)
 	}
 	return s.editNodes(nodes, c.By, "remove", func(n *Node) { n.State = Removed }), nil
 }
 
-func (t *nodeTable) wereRemoved(sel Selection) bool {
+func (t *NodeTable) wereRemoved(sel Selection) bool {
 	return t.onlyRemoved(func(n Node) bool { return sel.Has(n.Name, n.Site()) })
 }
 
 // onlyRemoved reports whether some nodes match, and all of them were removed.
-func (t *nodeTable) onlyRemoved(match func(Node) bool) bool {
+func (t *NodeTable) onlyRemoved(match func(Node) bool) bool {
 	return slices.ContainsFunc(t.nodes, match) &&
 		!slices.ContainsFunc(t.nodes, func(n Node) bool { return match(n) && n.State != Removed })
 }
 
 func (c SetMaintenance) apply(s *State) (Result, *Error) {
-	nodes, err := s.Select(c.Selection)
+	nodes, err := s.Nodes.Select(c.Selection)
 	if err != nil {
 		return Result{}, err
 	}
@@ -232,13 +232,13 @@ func (s *State) editNodes(nodes []Node, by, action string, edit func(*Node)) (r 
 			continue // It is among the namesakes of its first cell.
 		}
 		r.Nodes = append(r.Nodes, current.Name)
-		for _, n := range s.namesakes(current.Name) {
+		for _, n := range s.Nodes.namesakes(current.Name) {
 			edit(&n)
-			r.Changed = s.putNode(n) || r.Changed
+			r.Changed = s.Nodes.putNode(n) || r.Changed
 		}
 	}
 	if r.Changed {
-		s.note(by, action, r.Nodes)
+		s.Audit.note(by, action, r.Nodes)
 	}
 	return r
 }
@@ -255,12 +255,12 @@ func (c SetMoves) apply(s *State) (Result, *Error) {
 		return Result{}, Errorf(Refused, "moves are paused, so nothing would be rebalanced: run `drover moves resume` first")
 	}
 	if c.Rebalance {
-		s.BalanceAsked++
-		s.note(c.By, "rebalance the queues", nil)
+		s.Nodes.BalanceAsked++
+		s.Audit.note(c.By, "rebalance the queues", nil)
 	}
 	if c.Pace != nil && *c.Pace != old.MovePace {
 		s.Moves.MovePace = *c.Pace
-		s.note(c.By, "set the pace of moves to "+c.Pace.String(), nil)
+		s.Audit.note(c.By, "set the pace of moves to "+c.Pace.String(), nil)
 	}
 	if c.BytesPerSecond != nil && *c.BytesPerSecond != old.MoveBytesPerSecond {
 		s.Moves.MoveBytesPerSecond = *c.BytesPerSecond
@@ -268,11 +268,11 @@ func (c SetMoves) apply(s *State) (Result, *Error) {
 		if *c.BytesPerSecond > 0 {
 			action = fmt.Sprintf("limit moves to %d bytes/s", *c.BytesPerSecond)
 		}
-		s.note(c.By, action, nil)
+		s.Audit.note(c.By, action, nil)
 	}
 	if c.Paused != nil && *c.Paused != old.MovesPaused {
 		s.Moves.MovesPaused = *c.Paused
-		s.note(c.By, map[bool]string{true: "pause moves", false: "resume moves"}[*c.Paused], nil)
+		s.Audit.note(c.By, map[bool]string{true: "pause moves", false: "resume moves"}[*c.Paused], nil)
 	}
 	s.changes.Cluster = s.Moves != old || c.Rebalance
 	return Result{Changed: s.changes.Cluster}, nil
@@ -281,25 +281,25 @@ func (c SetMoves) apply(s *State) (Result, *Error) {
 // Vacated reports whether no record names a node, or a former disk of its name.
 func (s *State) Vacated(id ident.Node) bool {
 	holds := func(n Node) bool {
-		desired, leaving := s.Load(n.ID)
+		desired, leaving := s.Queues.Load(n.ID)
 		return desired+leaving > 0
 	}
-	n, _ := s.Node(id)
-	return !holds(n) && !slices.ContainsFunc(s.namesakes(n.Name), holds)
+	n, _ := s.Nodes.Get(id)
+	return !holds(n) && !slices.ContainsFunc(s.Nodes.namesakes(n.Name), holds)
 }
 
 func (c FinishDrain) apply(s *State) (Result, *Error) {
-	n, _ := s.Node(c.Node)
+	n, _ := s.Nodes.Get(c.Node)
 	if s.MayRetire(n) {
 		n.Replaced, n.Superseded = true, true
-		return Result{Changed: s.putNode(n)}, nil
+		return Result{Changed: s.Nodes.putNode(n)}, nil
 	}
 	if !n.IsFirst() || n.State != Draining || !s.Vacated(n.ID) {
 		return Result{}, nil
 	}
-	for _, n := range s.namesakes(n.Name) {
+	for _, n := range s.Nodes.namesakes(n.Name) {
 		n.State = Drained
-		s.putNode(n)
+		s.Nodes.putNode(n)
 	}
 	return Result{Changed: true}, nil
 }

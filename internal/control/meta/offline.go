@@ -26,7 +26,7 @@ func (s *State) Perform(e Entry, cmd Command) (Result, error) {
 	}
 	for _, vhost := range sortedKeys(isDue) {
 		for s.Holds[vhost].Phase != Building {
-			s.run(ApplyPolicies{VHost: vhost, Matches: s.SweepVHost(vhost).Next(s.Policies(vhost), math.MaxInt, math.MaxInt)})
+			s.run(ApplyPolicies{VHost: vhost, Matches: s.SweepVHost(vhost).Next(s.VHosts.Policies(vhost), math.MaxInt, math.MaxInt)})
 			if !s.Holds[vhost].Active() {
 				break
 			}

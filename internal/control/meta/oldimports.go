@@ -20,7 +20,7 @@ const (
 )
 
 // interims returns a vhost's interim policies.
-func (t *vhostTable) interims(vhost string) (found []Policy) {
+func (t *VHostTable) interims(vhost string) (found []Policy) {
 	for p := range t.Policies(vhost).After(InterimPrefix, false) {
 		if !strings.HasPrefix(p.Name, InterimPrefix) {
 			break
@@ -31,18 +31,18 @@ func (t *vhostTable) interims(vhost string) (found []Policy) {
 }
 
 // IsOutranked reports whether interim policies govern anything in a vhost.
-func (t *vhostTable) IsOutranked(vhost string) bool {
+func (t *VHostTable) IsOutranked(vhost string) bool {
 	return slices.ContainsFunc(t.interims(vhost), func(p Policy) bool { return p.Pattern != markerPattern })
 }
 
 // hasOtherInterims reports whether a file's policies would meet interim ones that stand for those of another file.
-func (t *vhostTable) hasOtherInterims(c Claim) bool {
+func (t *VHostTable) hasOtherInterims(c Claim) bool {
 	isOthers := func(p Policy) bool { return p.Pattern != markerPattern && !strings.HasPrefix(p.Name, c.Interims) }
 	return slices.ContainsFunc(t.interims(c.VHost), isOthers)
 }
 
 func (s *State) deleteInterims(vhost, prefix, by string) {
-	for _, p := range s.interims(vhost) {
+	for _, p := range s.VHosts.interims(vhost) {
 		if strings.HasPrefix(p.Name, prefix) {
 			_, _ = DeletePolicy{VHost: vhost, Name: p.Name, Operator: p.Operator, By: by}.apply(s) // It exists.
 		}
@@ -53,7 +53,7 @@ func (s *State) deleteInterims(vhost, prefix, by string) {
 type admittedPolicy struct{ PutPolicy }
 
 func (c admittedPolicy) apply(s *State) (Result, *Error) {
-	v, compiled, err := s.compile(c.Policy)
+	v, compiled, err := s.VHosts.compile(c.Policy)
 	if err != nil {
 		return Result{}, err
 	}
@@ -71,7 +71,7 @@ type Need struct {
 func (s *State) checkNeeds(needs []Need) *Error {
 	var others weight
 	for _, n := range needs {
-		v := cmp.Or(s.vhosts[n.VHost], new(vhost))
+		v := cmp.Or(s.VHosts.vhosts[n.VHost], new(vhost))
 		own := weight{recordBytes: n.RecordBytes, encodedBytes: n.EncodedBytes + v.weight.subjects*max(n.ImprintBytes-v.imprints.largest, 0)}
 		if err := s.checkRoomFor(v, n.VHost, own, others); err != nil {
 			return Errorf(Precondition, "nothing was imported. The file's policies, with the interim ones that keep each queue from a wrong limit meanwhile, "+
@@ -141,7 +141,7 @@ func (s *State) checkOtherImports(c Import) *Error {
 
 func (s *State) noteImport(c Import) {
 	for vhost := range c.plannedVHosts {
-		if s.vhosts[vhost] == nil {
+		if s.VHosts.vhosts[vhost] == nil {
 			continue
 		}
 		if s.LastImports == nil {

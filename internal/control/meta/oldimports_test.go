@@ -28,7 +28,7 @@ func TestTheFirstReleasesImportsAreRefusedAsItRefusesThem(t *testing.T) {
 		p := Policy{VHost: "/", Name: step.plan.Policies, Pattern: "q", Definition: amqp.Table{"max-length": 1}}
 		cmd := Import{Definitions: Definitions{Policies: []Policy{p}}, Plan: &step.plan, Admitted: true, Needs: []Need{{VHost: "/", RecordBytes: step.needBytes}}}
 		_, err := s.Perform(Entry{Time: began.Add(step.at), CatalogBytesMax: 1 << 20}, cmd)
-		if isSet := s.Policies("/").Get(p.Name, false) != nil; (err != nil) != step.isRefused || isSet == step.isRefused {
+		if isSet := s.VHosts.Policies("/").Get(p.Name, false) != nil; (err != nil) != step.isRefused || isSet == step.isRefused {
 			t.Errorf("step %d ends with %v, and its policy is set: %v", i, err, isSet)
 		}
 	}

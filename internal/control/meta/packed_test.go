@@ -91,7 +91,7 @@ func TestSnapshotsAndCatalogsArePackedOnlyFromTheThirdVersionOn(t *testing.T) {
 	for _, active := range []version.Number{version.Second, version.Third} {
 		f.Upgrade.Active = active
 		snapshot := f.Snapshot()
-		if inFull := must(f.Record(ident.MetaGroup).MarshalBinary()); bytes.Contains(snapshot, inFull) != (active == version.Second) {
+		if inFull := must(f.Queues.Record(ident.MetaGroup).MarshalBinary()); bytes.Contains(snapshot, inFull) != (active == version.Second) {
 			t.Errorf("under version %d, the snapshot has the wrong format", active)
 		}
 		f.State = must(Restore(snapshot))
@@ -135,37 +135,37 @@ func (f fixture) declareBound(count int) {
 func TestAMillionBoundQueuesFitInTheCatalog(t *testing.T) {
 	const sample = 1000
 	f := newFixture(t, 3)
-	empty := f.weight
+	empty := f.VHosts.weight
 	f.declareBound(sample)
-	if bytes := (f.snapshotWeight(f.weight) - f.snapshotWeight(empty)) * 1_000_000 / sample; bytes > snapshotBytesMax {
+	if bytes := (f.VHosts.snapshotWeight(f.VHosts.weight) - f.VHosts.snapshotWeight(empty)) * 1_000_000 / sample; bytes > snapshotBytesMax {
 		t.Errorf("a million would weigh %d MiB", bytes>>20)
 	}
 	const catalogBytesMax = 32 << 30 / 4 // on the smallest cluster of machines with 32 GiB
-	if bytes := (f.weight.bytes(3, version.Sixth) - empty.bytes(3, version.Sixth)) * 1_000_000 / sample; bytes > catalogBytesMax {
+	if bytes := (f.VHosts.weight.bytes(3, version.Sixth) - empty.bytes(3, version.Sixth)) * 1_000_000 / sample; bytes > catalogBytesMax {
 		t.Errorf("a million would be charged %d MiB of memory", bytes>>20)
 	}
-	if restored := must(Restore(f.Snapshot())); restored.weight != f.weight {
-		t.Errorf("the catalog weighs %+v, and %+v after a snapshot", f.weight, restored.weight)
+	if restored := must(Restore(f.Snapshot())); restored.VHosts.weight != f.VHosts.weight {
+		t.Errorf("the catalog weighs %+v, and %+v after a snapshot", f.VHosts.weight, restored.VHosts.weight)
 	}
-	for _, q := range f.Records()[1:] {
+	for _, q := range f.Queues.Records()[1:] {
 		f.ok(DeleteQueue{Group: q.Group})
 	}
-	if f.weight != empty || len(f.vhosts["/"].arguments) > 0 {
-		t.Errorf("the catalog weighs %+v without its queues, and weighed %+v", f.weight, empty)
+	if f.VHosts.weight != empty || len(f.VHosts.vhosts["/"].arguments) > 0 {
+		t.Errorf("the catalog weighs %+v without its queues, and weighed %+v", f.VHosts.weight, empty)
 	}
 }
 
 func TestADeclarePastTheLimitOnQueuesIsRefused(t *testing.T) {
 	f := newFixture(t, 3)
 	f.ok(PutVHost{Name: "other"})
-	v, declare := f.vhosts["/"], func(vhost, name string) Command {
+	v, declare := f.VHosts.vhosts["/"], func(vhost, name string) Command {
 		return DeclareQueue{VHost: vhost, Name: name, Durable: true, InitialMembers: []ident.Node{1, 2, 3}}
 	}
 	counted := new(Queue)
 	for i := range ident.Group(queuesMax - 1) { // These are only counted.
 		v.queues.Add(1<<50 + i)
-		f.records.slots.Add(1<<50 + i)
-		f.records.whole.Put(1<<50+i, counted)
+		f.Queues.records.slots.Add(1<<50 + i)
+		f.Queues.records.whole.Put(1<<50+i, counted)
 	}
 	f.ok(declare("/", "last"))
 	f.refused(declare("/", "one more"), Precondition, "the cluster has 1200000 queues, 1200000 of them in vhost '/', and is limited to 1200000")

@@ -47,9 +47,9 @@ func (s *State) Routing(q RoutingQuery) RoutingPart {
 		switch {
 		case p.Next != nil, vhost < q.After.VHost, !listed && len(q.VHosts) > 0:
 		case q.Policies:
-			p.takePolicies(vhost, s.vhosts[vhost].policies)
+			p.takePolicies(vhost, s.VHosts.vhosts[vhost].policies)
 		default:
-			for _, x := range s.exchangesFor(&q, vhost) {
+			for _, x := range s.VHosts.exchangesFor(&q, vhost) {
 				if p.take(x); p.Next != nil {
 					break
 				}
@@ -119,7 +119,7 @@ func (p *partBuilder) count(exchange Name, serial uint64, args amqp.Table) {
 }
 
 // exchangesFor returns those of a vhost that a query selects, from its After on.
-func (t *vhostTable) exchangesFor(q *RoutingQuery, vhost string) (found []*exchange) {
+func (t *VHostTable) exchangesFor(q *RoutingQuery, vhost string) (found []*exchange) {
 	all, names := t.vhosts[vhost].exchanges, []string{q.Exchange}
 	// A queue with more bindings than fit in one part would be gathered again for each.
 	if to := (destination{name: q.Queue}); q.Bindings && q.Queue != "" && t.vhosts[vhost].inbound.count(to) < PartItems {

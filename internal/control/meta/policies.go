@@ -45,7 +45,7 @@ func outgrows(p, old *policy.Compiled) bool {
 }
 
 func (c PutPolicy) apply(s *State) (Result, *Error) {
-	v, compiled, err := s.compile(c.Policy)
+	v, compiled, err := s.VHosts.compile(c.Policy)
 	if err == nil {
 		err = s.checkRoomForPolicy(v, c.Policy.VHost, compiled)
 	}
@@ -55,7 +55,7 @@ func (c PutPolicy) apply(s *State) (Result, *Error) {
 	return s.setPolicy(v, c.Policy.VHost, compiled, c.By), nil
 }
 
-func (t *vhostTable) compile(p Policy) (*vhost, *policy.Compiled, *Error) {
+func (t *VHostTable) compile(p Policy) (*vhost, *policy.Compiled, *Error) {
 	v, err := t.vhost(p.VHost)
 	if err != nil {
 		return nil, nil, err
@@ -80,19 +80,19 @@ func (s *State) checkRoomForPolicy(v *vhost, vhost string, p *policy.Compiled) *
 func (s *State) setPolicy(v *vhost, vhost string, p *policy.Compiled, by string) Result {
 	old := v.policies.Get(p.Name, p.Operator)
 	if old != nil {
-		s.removePolicy(v, old)
+		s.VHosts.removePolicy(v, old)
 		s.notePattern(vhost, old.Matcher)
 	}
-	s.addPolicy(v, p)
+	s.VHosts.addPolicy(v, p)
 	s.notePattern(vhost, p.Matcher)
 	s.HadPolicies = true
-	s.note(by, fmt.Sprintf("set %s %.255q in vhost %q: pattern %.200q, priority %d, %v",
+	s.Audit.note(by, fmt.Sprintf("set %s %.255q in vhost %q: pattern %.200q, priority %d, %v",
 		kindOfPolicy(p.Operator), p.Name, vhost, p.Pattern, p.Priority, p.Definition), nil)
 	return Result{Changed: true, Replaced: old != nil}
 }
 
 func (c DeletePolicy) apply(s *State) (Result, *Error) {
-	v, err := s.vhost(c.VHost)
+	v, err := s.VHosts.vhost(c.VHost)
 	if err != nil {
 		return Result{}, err
 	}
@@ -100,18 +100,18 @@ func (c DeletePolicy) apply(s *State) (Result, *Error) {
 	if old == nil {
 		return Result{}, Errorf(NotFound, "no %s '%s' in vhost '%s'", kindOfPolicy(c.Operator), c.Name, c.VHost)
 	}
-	s.removePolicy(v, old)
+	s.VHosts.removePolicy(v, old)
 	s.notePattern(c.VHost, old.Matcher)
-	s.note(c.By, fmt.Sprintf("delete %s %.255q in vhost %q", kindOfPolicy(c.Operator), c.Name, c.VHost), nil)
+	s.Audit.note(c.By, fmt.Sprintf("delete %s %.255q in vhost %q", kindOfPolicy(c.Operator), c.Name, c.VHost), nil)
 	return Result{Changed: true}, nil
 }
 
-func (t *vhostTable) addPolicy(v *vhost, p *policy.Compiled) {
+func (t *VHostTable) addPolicy(v *vhost, p *policy.Compiled) {
 	v.policies = v.policies.With(p)
 	t.weighPolicy(v, p, +1)
 }
 
-func (t *vhostTable) removePolicy(v *vhost, p *policy.Compiled) {
+func (t *VHostTable) removePolicy(v *vhost, p *policy.Compiled) {
 	v.policies = v.policies.Without(p.Name, p.Operator)
 	t.weighPolicy(v, p, -1)
 }
@@ -134,7 +134,7 @@ func (s *State) noteNewName(v *vhost, vhost, name string) {
 
 // checkMatch refuses a match whose policies have been replaced or deleted since it was made, since a new
 // definition must never govern what only an old pattern matched. A declaration is then sent, and matched, again.
-func (t *vhostTable) checkMatch(vhost string, m policy.Match, digest policy.Digest) *Error {
+func (t *VHostTable) checkMatch(vhost string, m policy.Match, digest policy.Digest) *Error {
 	if digest != 0 && digest != t.Policies(vhost).Digest(m) {
 		return Errorf(Unavailable, "a policy of vhost '%s' changed meanwhile: try again", vhost)
 	}
@@ -142,17 +142,17 @@ func (t *vhostTable) checkMatch(vhost string, m policy.Match, digest policy.Dige
 }
 
 func (c ApplyPolicies) apply(s *State) (r Result, _ *Error) {
-	v, err := s.vhost(c.VHost)
+	v, err := s.VHosts.vhost(c.VHost)
 	if err != nil {
 		return r, err
 	}
 	phase := s.Holds[c.VHost].Phase
 	for _, m := range c.Matches {
-		if s.checkMatch(c.VHost, m.Match, m.Digest) != nil {
+		if s.VHosts.checkMatch(c.VHost, m.Match, m.Digest) != nil {
 			continue // That change has another sweep go over the names of its old pattern.
 		}
 		if v.queues.Has(m.Group) {
-			old := s.records.Get(m.Group)
+			old := s.Queues.records.Get(m.Group)
 			q := *old
 			if changed, _ := q.follow(v.policies.Resolve(declaration(old), m.Match).Under(s.Upgrade.Active), phase); changed {
 				s.putQueue(q)
@@ -160,7 +160,7 @@ func (c ApplyPolicies) apply(s *State) (r Result, _ *Error) {
 			}
 		} else if x := v.exchanges[m.Exchange]; x != nil {
 			if changed, _ := x.follow(v.policies, m.Match, phase); changed {
-				s.rerouted(x, nil, false)
+				s.VHosts.rerouted(x, nil, false)
 				r.Changed = true
 			}
 		}
@@ -203,7 +203,7 @@ func (e *Exchange) takeUp(policies *policy.Set, m policy.Match) (changed bool) {
 }
 
 // Policies returns a vhost's policies as they are now. Any goroutine may use them.
-func (t *vhostTable) Policies(vhost string) *policy.Set {
+func (t *VHostTable) Policies(vhost string) *policy.Set {
 	if v := t.vhosts[vhost]; v != nil {
 		return v.policies
 	}
@@ -214,7 +214,7 @@ func (t *vhostTable) Policies(vhost string) *policy.Set {
 type PolicySets map[string]*policy.Set
 
 // PolicySets returns the policies as they are now.
-func (t *vhostTable) PolicySets() PolicySets {
+func (t *VHostTable) PolicySets() PolicySets {
 	sets := PolicySets{}
 	for name, v := range t.vhosts {
 		if v.policies.Len() > 0 {
@@ -251,10 +251,10 @@ type Sweep struct {
 func (s *State) SweepNames(vhost string, names []string) *Sweep {
 	w := &Sweep{phase: s.Holds[vhost].Phase, active: s.Upgrade.Active}
 	for _, name := range names {
-		if q := s.Lookup(Name{vhost, name}); q != nil {
+		if q := s.Queues.Lookup(Name{vhost, name}); q != nil {
 			w.queues = append(w.queues, q)
 		}
-		if x := s.exchange(Name{vhost, name}); x != nil {
+		if x := s.VHosts.exchange(Name{vhost, name}); x != nil {
 			w.exchanges = append(w.exchanges, x.Exchange)
 		}
 	}
@@ -264,8 +264,8 @@ func (s *State) SweepNames(vhost string, names []string) *Sweep {
 // SweepVHost returns a Sweep over the names that any of the patterns matches or, without patterns, over all.
 func (s *State) SweepVHost(vhost string, patterns ...*pattern.Pattern) *Sweep {
 	w := &Sweep{filters: patterns, phase: s.Holds[vhost].Phase, active: s.Upgrade.Active}
-	if v := s.vhosts[vhost]; v != nil {
-		w.later, w.records, w.exchanges = v.queues.Freeze(), s.records.Freeze(), make([]Exchange, 0, len(v.exchanges))
+	if v := s.VHosts.vhosts[vhost]; v != nil {
+		w.later, w.records, w.exchanges = v.queues.Freeze(), s.Queues.records.Freeze(), make([]Exchange, 0, len(v.exchanges))
 		w.decodeSome()
 		for _, x := range v.exchanges {
 			w.exchanges = append(w.exchanges, x.Exchange)

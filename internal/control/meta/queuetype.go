@@ -28,11 +28,11 @@ func (q *Queue) mayYield() bool { return q.Settings.SingleActiveConsumer && q.Is
 
 // raiseQueuesToThird follows the raise to version.Third. It is for the queues that exist then.
 func (s *State) raiseQueuesToThird() {
-	for _, old := range s.Records() {
+	for _, old := range s.Queues.Records() {
 		if old.mayYield() || declaration(old).IgnoredBeforeThird() != "" {
 			q := *old
 			q.Settings.ActiveYields = old.mayYield()
-			q.Settings.Work = s.Policies(q.VHost).Resolve(declaration(old), q.Match).Settings.Work
+			q.Settings.Work = s.VHosts.Policies(q.VHost).Resolve(declaration(old), q.Match).Settings.Work
 			s.putQueue(q)
 		}
 	}
@@ -41,21 +41,21 @@ func (s *State) raiseQueuesToThird() {
 // raiseQueuesToFourth has the queues that are not durable sync their logs, and asks for their other copies. The planner adds those.
 // It also has all queues matched again, for the policies that theirs have displaced.
 func (s *State) raiseQueuesToFourth() {
-	s.rematchAll()
-	for _, old := range s.Records() {
+	s.VHosts.rematchAll()
+	for _, old := range s.Queues.Records() {
 		if old.GoesWithItsNode() {
 			q := *old
 			q.Replicated, q.Settings.Transient = true, false
-			q.Copies = s.Policies(q.VHost).Resolve(declaration(&q), q.Match).Copies
+			q.Copies = s.VHosts.Policies(q.VHost).Resolve(declaration(&q), q.Match).Copies
 			s.putQueue(q)
 		}
 	}
 }
 
 // rematchAll has the leader apply their policies to all queues again.
-func (s *State) rematchAll() {
-	for _, vhost := range sortedKeys(s.PolicySets()) {
-		s.changes.Policies = append(s.changes.Policies, PolicyChange{VHost: vhost, All: true})
+func (t *VHostTable) rematchAll() {
+	for _, vhost := range sortedKeys(t.PolicySets()) {
+		t.step.changes.Policies = append(t.step.changes.Policies, PolicyChange{VHost: vhost, All: true})
 	}
 }
 

@@ -56,7 +56,7 @@ func TestRecordsGiveBackWhatWasPutAndFreeItsParts(t *testing.T) {
 func TestARestoredCatalogOfGroupsIsIndexedAndFreedAlike(t *testing.T) {
 	f := newFixture(t, 5)
 	f.ok(PutVHost{Name: "other"})
-	empty := f.weight
+	empty := f.VHosts.weight
 	for i := range 300 {
 		c := declarationOn(fmt.Sprint("q", i/2), ident.Node(1+i%3), 4, 5)
 		c.VHost, c.Args = []string{"/", "other"}[i%2], amqp.Table{"x-message-ttl": int64(i % 7), "x-dead-letter-exchange": fmt.Sprint(i % 40)}
@@ -65,23 +65,23 @@ func TestARestoredCatalogOfGroupsIsIndexedAndFreedAlike(t *testing.T) {
 		}
 	}
 	restored := fixture{must(Restore(f.Snapshot())), t}
-	if restored.weight != f.weight || !reflect.DeepEqual(placementsOf(restored.State), placementsOf(f.State)) {
-		t.Errorf("the catalog weighs %+v, and %+v after a snapshot", f.weight, restored.weight)
+	if restored.VHosts.weight != f.VHosts.weight || !reflect.DeepEqual(placementsOf(restored.State), placementsOf(f.State)) {
+		t.Errorf("the catalog weighs %+v, and %+v after a snapshot", f.VHosts.weight, restored.VHosts.weight)
 	}
-	for id, g := range f.groups {
-		members := must(UnpackMembers(restored.PackMembers(id)))
-		if restored.groups[id].Checksum() != g.Checksum() || members.Checksum() != g.Checksum() || !reflect.DeepEqual(members.IDs(), g.MemberIDs()) {
+	for id, g := range f.Queues.groups {
+		members := must(UnpackMembers(restored.Queues.PackMembers(id)))
+		if restored.Queues.groups[id].Checksum() != g.Checksum() || members.Checksum() != g.Checksum() || !reflect.DeepEqual(members.IDs(), g.MemberIDs()) {
 			t.Errorf("group %d has changed", id)
 		}
 	}
-	for _, q := range f.Records()[1:] {
-		if found := restored.Lookup(Name{q.VHost, q.Name}); !reflect.DeepEqual(found, q) {
+	for _, q := range f.Queues.Records()[1:] {
+		if found := restored.Queues.Lookup(Name{q.VHost, q.Name}); !reflect.DeepEqual(found, q) {
 			t.Fatalf("%+v has become %+v", q, found)
 		}
 		restored.ok(DeleteQueue{Group: q.Group})
 	}
-	if left := restored.records.profiles.users.Len() + restored.records.placings.users.Len() + len(restored.groups); left > 0 || restored.weight != empty {
-		t.Errorf("%d items are left, which weigh %+v", left, restored.weight)
+	if left := restored.Queues.records.profiles.users.Len() + restored.Queues.records.placings.users.Len() + len(restored.Queues.groups); left > 0 || restored.VHosts.weight != empty {
+		t.Errorf("%d items are left, which weigh %+v", left, restored.VHosts.weight)
 	}
 }
 
@@ -92,7 +92,7 @@ func TestNamesWithTheSameHashAreToldApart(t *testing.T) {
 	f.ok(PutVHost{Name: "other"})
 	for step := range 1000 {
 		name := Name{[]string{"/", "other"}[r.IntN(2)], fmt.Sprint(r.IntN(15))}
-		if got := f.named(name.VHost, name.Name); got != want[name] {
+		if got := f.Queues.named(name.VHost, name.Name); got != want[name] {
 			t.Fatalf("step %d: %v is queue %d, and should be %d", step, name, got, want[name])
 		}
 		if want[name] != 0 {

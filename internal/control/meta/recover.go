@@ -97,19 +97,19 @@ type Retain struct {
 }
 
 func (c Note) apply(s *State) (Result, *Error) {
-	s.note(c.By, c.Action, c.Nodes)
+	s.Audit.note(c.By, c.Action, c.Nodes)
 	s.dismiss(c.Dismiss)
 	return Result{Changed: true}, nil
 }
 
 func (c ReserveEra) apply(s *State) (Result, *Error) {
-	old := s.Record(c.Group)
+	old := s.Queues.Record(c.Group)
 	switch {
 	case old == nil:
 		return Result{}, Errorf(NotFound, "the queue has been deleted")
 	case old.Generation != c.Generation || old.Recovery.Reserved != c.Reserved:
 		return Result{}, Errorf(Refused, "the queue was recovered or placed anew meanwhile: run the command again if it is still blocked")
-	case !s.canTake([]ident.Node{c.Node}, old.Holders()):
+	case !s.Nodes.canTake([]ident.Node{c.Node}, old.Holders()):
 		return Result{}, Errorf(Refused, "the node that was to carry on is drained: run `drover undrain` on it first")
 	}
 	q := *old
@@ -125,7 +125,7 @@ func (c ReserveEra) apply(s *State) (Result, *Error) {
 }
 
 func (c BeginEra) apply(s *State) (Result, *Error) {
-	old := s.Record(c.Group)
+	old := s.Queues.Record(c.Group)
 	if old == nil || old.Recovery.Begun >= c.Start || c.Waiver && old.Recovery.Waived >= c.Start {
 		return Result{}, nil
 	}
@@ -140,7 +140,7 @@ func (c BeginEra) apply(s *State) (Result, *Error) {
 }
 
 func (c Overtake) apply(s *State) (Result, *Error) {
-	old := s.Record(c.Group)
+	old := s.Queues.Record(c.Group)
 	if old == nil || old.Generation >= c.Counter {
 		return Result{}, nil
 	}
@@ -162,8 +162,8 @@ func (q *Queue) UnsettledSince(eraStart uint64) bool {
 }
 
 func (c Retain) apply(s *State) (Result, *Error) {
-	old := s.Record(c.Group)
-	if n, _ := s.Node(c.Node); old == nil || !s.MayHaveStrayed(old) || n.State < Draining || slices.Contains(old.Holders(), c.Node) {
+	old := s.Queues.Record(c.Group)
+	if n, _ := s.Nodes.Get(c.Node); old == nil || !s.MayHaveStrayed(old) || n.State < Draining || slices.Contains(old.Holders(), c.Node) {
 		return Result{}, nil
 	}
 	s.reopenDrain(c.Node)
@@ -177,20 +177,20 @@ func (c Retain) apply(s *State) (Result, *Error) {
 // reopenDrain takes back the claim that a node which is drained or removed holds nothing. It is then
 // asked and waited for like any other, and is drained once more when its copies have moved.
 func (s *State) reopenDrain(id ident.Node) {
-	n, _ := s.Node(id)
+	n, _ := s.Nodes.Get(id)
 	if n.State < Drained {
 		return
 	}
 	if !n.IsFirst() {
-		n, _ = s.firstCell(n)
+		n, _ = s.Nodes.firstCell(n)
 	}
-	defer s.alignCells(n.Name)
+	defer s.Nodes.alignCells(n.Name)
 	if n.State == Removed {
-		holder, held := s.Holder(n.Name)
+		holder, held := s.Nodes.Holder(n.Name)
 		if n.State, n.Superseded = Drained, held; held {
 			n.State = holder.State // Another disk has its name, and keeps it.
 		}
-		s.putNode(n)
+		s.Nodes.putNode(n)
 	}
 	s.editNodes([]Node{n}, "drover", "drain again, for copies that the metadata had forgotten", func(n *Node) { n.State = min(n.State, Draining) })
 }
@@ -212,16 +212,16 @@ func (c Rewind) apply(s *State) (Result, *Error) {
 	if c.EraStart <= s.EraStart {
 		return Result{}, nil // An earlier leader of the same era proposed it too.
 	}
-	s.EraStart, s.Routes, s.Leased = c.EraStart, c.EraStart, true
+	s.EraStart, s.VHosts.Routes, s.Leased = c.EraStart, c.EraStart, true
 	s.rights.rewind(c.EraStart)
-	for _, name := range sortedKeys(s.vhosts) {
-		exchanges := s.vhosts[name].exchanges
+	for _, name := range sortedKeys(s.VHosts.vhosts) {
+		exchanges := s.VHosts.vhosts[name].exchanges
 		for _, name := range sortedKeys(exchanges) {
-			s.rerouted(exchanges[name], nil, false)
+			s.VHosts.rerouted(exchanges[name], nil, false)
 		}
 	}
 	// A group that acted on a forgotten placement would refuse any older one.
-	for _, old := range s.placements.Values() {
+	for _, old := range s.Queues.placements.Values() {
 		q := *old
 		q.leapPast(c.EraStart - 1)
 		if q.IsPlacementGroup() {
@@ -231,9 +231,9 @@ func (c Rewind) apply(s *State) (Result, *Error) {
 		}
 		s.putPlacement(q)
 	}
-	s.rewindRegistrations()
-	if survivor, recovered := s.Node(c.Survivor); recovered {
-		s.note(c.By, "recover the metadata from one copy", []string{survivor.Name})
+	s.Registry.rewindRegistrations()
+	if survivor, recovered := s.Nodes.Get(c.Survivor); recovered {
+		s.Audit.note(c.By, "recover the metadata from one copy", []string{survivor.Name})
 		s.awaitRoutes()
 	}
 	return Result{Changed: true}, nil
@@ -251,7 +251,7 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	if c.Queue == nil || !s.Forgot(c.Queue.Group) {
 		return Result{}, nil
 	}
-	if err := s.checkMatch(c.Queue.VHost, c.Queue.Match, c.Digest); err != nil {
+	if err := s.VHosts.checkMatch(c.Queue.VHost, c.Queue.Match, c.Digest); err != nil {
 		return Result{}, err
 	}
 	declared := c.Queue.Declaration()
@@ -264,21 +264,21 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	if strings.HasPrefix(q.Name, DelayQueuePrefix) {
 		q.Settings = q.delaySettings()
 	}
-	q.Desired = without(c.Queue.Desired, func(id ident.Node) bool { _, known := s.Node(id); return !known })
-	if !s.canTake(q.Desired, q.Desired) {
+	q.Desired = without(c.Queue.Desired, func(id ident.Node) bool { _, known := s.Nodes.Get(id); return !known })
+	if !s.Nodes.canTake(q.Desired, q.Desired) {
 		return Result{}, Errorf(Unavailable, "no node that holds queue '%s' has joined yet", q.Name)
 	}
 	for _, id := range q.Desired {
 		s.reopenDrain(id)
 	}
-	if q.VHostID = c.Queue.VHostID; s.vhosts[q.VHost] != nil && s.VHostIDs[q.VHost] != q.VHostID {
+	if q.VHostID = c.Queue.VHostID; s.VHosts.vhosts[q.VHost] != nil && s.VHostIDs[q.VHost] != q.VHostID {
 		q.VHost = fmt.Sprintf("%.200s.recovered-%d", q.VHost, q.VHostID)
 		declared.VHost = q.VHost
 	}
-	if s.vhosts[q.VHost] == nil {
+	if s.VHosts.vhosts[q.VHost] == nil {
 		s.addVHost(q.VHost, q.VHostID)
 	}
-	if s.Lookup(Name{q.VHost, q.Name}) != nil {
+	if s.Queues.Lookup(Name{q.VHost, q.Name}) != nil {
 		q.Name = fmt.Sprintf("%.200s.recovered-%d", q.Name, q.Group)
 	}
 	q.Renamed = c.Queue.Renamed || q.VHost != c.Queue.VHost || q.Name != c.Queue.Name
@@ -287,17 +287,17 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 	if s.Upgrade.Active >= version.Fourth { // The copies of a queue that an earlier release made have not kept this.
 		q.Settings.ActiveYields = q.mayYield()
 	}
-	s.noteNewName(s.vhosts[q.VHost], q.VHost, q.Name)
+	s.noteNewName(s.VHosts.vhosts[q.VHost], q.VHost, q.Name)
 	q.leapPast(max(s.EraStart, c.Queue.Generation, c.Queue.Revision))
 	s.Groups.adopt(q.Group)
-	s.awaitBindings(&q)
+	s.VHosts.awaitBindings(&q)
 	if q.Settings.DeadLetter && !q.Delays() {
 		s.awaitRoutes()
 	}
 	action := fmt.Sprintf("take back queue %q of vhost %q, without its bindings", q.Name, q.VHost)
-	s.record(AuditEntry{Time: s.now, By: "drover", Action: action, OfReadmission: true})
+	s.Audit.record(AuditEntry{Time: s.now, By: "drover", Action: action, OfReadmission: true})
 	if s.putQueue(q); c.Queue.HasEnded() && s.Upgrade.Active >= version.Fifth {
-		s.closeRecord(*s.Record(q.Group), true)
+		s.closeRecord(*s.Queues.Record(q.Group), true)
 	}
-	return Result{Changed: true, Queue: s.Record(q.Group)}, nil
+	return Result{Changed: true, Queue: s.Queues.Record(q.Group)}, nil
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/drover-mq/drover/internal/base/version"
 )
 
-// registry is the part of the State that has each node's latest run.
-type registry struct {
+// Registry is the part of the State that has each node's latest run.
+type Registry struct {
 	registrations map[ident.Node]trust.Registration
 }
 
@@ -25,10 +25,10 @@ type Register struct {
 }
 
 func (c Register) apply(s *State) (Result, *Error) {
-	if _, known := s.Node(c.Node); !known {
+	if _, known := s.Nodes.Get(c.Node); !known {
 		return Result{}, Errorf(NotFound, "node %v has not joined", c.Node)
 	}
-	current, has := s.registrations[c.Node]
+	current, has := s.Registry.registrations[c.Node]
 	if !has {
 		current.Rewound = s.Stage > 0 || s.EraStart > 0 // The lost entries may have held all of the node's registrations.
 	}
@@ -37,23 +37,23 @@ func (c Register) apply(s *State) (Result, *Error) {
 		c.Registration = c.Registration.Following(current)
 	}
 	if changed {
-		current, s.registrations[c.Node] = c.Registration, c.Registration
+		current, s.Registry.registrations[c.Node] = c.Registration, c.Registration
 	}
 	current.Earlier = nil // Outcomes are stored, and the node has no use for it.
 	result := Result{Changed: changed, Registration: &current}
 	if onlyReads := c.Registration.Boot == 0; onlyReads {
-		result.Standing = s.suspensionsOf(c.Node)
+		result.Standing = s.Registry.suspensionsOf(c.Node)
 	}
 	return result, nil
 }
 
 // DeniesRun is trust.Registration.Denies.
-func (reg *registry) DeniesRun(n ident.Node, run ident.Boot) bool {
+func (reg *Registry) DeniesRun(n ident.Node, run ident.Boot) bool {
 	return reg.registrations[n].Denies(run)
 }
 
 // suspensionsOf returns, in order of node, those that are known to be in force. A rewound one may have been lifted.
-func (reg *registry) suspensionsOf(n ident.Node) (standing []trust.Standing) {
+func (reg *Registry) suspensionsOf(n ident.Node) (standing []trust.Standing) {
 	for by, r := range reg.registrations {
 		for _, suspension := range r.Suspensions {
 			if suspension.Node == n && !r.Rewound {
@@ -67,7 +67,7 @@ func (reg *registry) suspensionsOf(n ident.Node) (standing []trust.Standing) {
 
 // rewindRegistrations follows a Rewind or a new stage. Entries may then have been lost that registered later
 // runs, and lifted any suspension.
-func (reg *registry) rewindRegistrations() {
+func (reg *Registry) rewindRegistrations() {
 	for n, r := range reg.registrations {
 		r.Rewound = true
 		reg.registrations[n] = r

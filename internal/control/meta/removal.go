@@ -18,16 +18,16 @@ import (
 // would be new exchanges, which stay until they have had a binding. So a late end spares an exchange that is Redeclared.
 
 // endsLate reports whether a queue is temporary, and its node has failed or is sending its clients away.
-func (t *nodeTable) endsLate(q *Queue) bool {
+func (t *NodeTable) endsLate(q *Queue) bool {
 	isAway := func(id ident.Node) bool {
-		n, _ := t.Node(id)
+		n, _ := t.Get(id)
 		return n.Down || n.Maintenance || n.Departing()
 	}
 	return q != nil && q.Temporary() && (isAway(q.Owner.Node) || slices.ContainsFunc(q.Holders(), isAway))
 }
 
 // HasAutoDeleteSource reports whether a queue is bound to an auto-delete exchange.
-func (t *vhostTable) HasAutoDeleteSource(q *Queue) bool {
+func (t *VHostTable) HasAutoDeleteSource(q *Queue) bool {
 	v := t.vhosts[q.VHost]
 	if v == nil {
 		return false
@@ -118,7 +118,7 @@ func DoWhile(do func(Command, func(Result, error)), cmd Command, wanted func() b
 func overtaken(asOf, askedForAt uint64) bool { return asOf != 0 && asOf < askedForAt }
 
 // askFor notes that a client counts on both ends of a binding, and on the binding itself.
-func (t *vhostTable) askFor(v *vhost, b *Binding) {
+func (t *VHostTable) askFor(v *vhost, b *Binding) {
 	t.Routes++
 	b.AskedForAt, v.exchanges[b.Source].AskedForAt = t.Routes, t.Routes
 	if b.ToExchange {
@@ -127,7 +127,7 @@ func (t *vhostTable) askFor(v *vhost, b *Binding) {
 }
 
 // setDoomed has the holders of leases on an exchange fetch it again. The command is answered once they know.
-func (t *vhostTable) setDoomed(x *exchange, doomed bool) {
+func (t *VHostTable) setDoomed(x *exchange, doomed bool) {
 	if x.Doomed != doomed {
 		x.Doomed = doomed
 		t.rerouted(x, nil, false)

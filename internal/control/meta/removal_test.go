@@ -44,7 +44,7 @@ func TestOnlyALateEndSparesAnExchangeAndOnlyOneThatWasDeclaredSince(t *testing.T
 				f.State = must(Restore(f.Snapshot()))
 				f.ok(c)
 			}
-			if left := f.ExchangeCount() - len(standardExchanges); left != scene.left {
+			if left := f.VHosts.ExchangeCount() - len(standardExchanges); left != scene.left {
 				t.Errorf("%d exchanges are left", left)
 			}
 		})

@@ -256,7 +256,7 @@ func (c NoteFills) apply(s *State) (Result, *Error) {
 		}
 	}
 	for _, g := range sortedKeys(c.Fills) {
-		if q := s.Record(g); q != nil && g != ident.MetaGroup && run.covers(q.VHost, q.Name) {
+		if q := s.Queues.Record(g); q != nil && g != ident.MetaGroup && run.covers(q.VHost, q.Name) {
 			for _, r := range alike {
 				delete(r.Fills, g)
 			}
@@ -286,7 +286,7 @@ func (c EndRestore) apply(s *State) (Result, *Error) {
 		return Result{}, err
 	}
 	if c.GivesUp && !run.GivenUp {
-		s.note(c.By, fmt.Sprintf("backup: give up the restore of %v", run.RestoreScope), nil)
+		s.Audit.note(c.By, fmt.Sprintf("backup: give up the restore of %v", run.RestoreScope), nil)
 	}
 	held := run.held()
 	for _, g := range held[:min(len(held), releasesPerEntry)] {
@@ -297,7 +297,7 @@ func (c EndRestore) apply(s *State) (Result, *Error) {
 		if run.Fills[g] = f; f.Saved == 0 {
 			delete(run.Fills, g)
 		}
-		s.setStill(s.Record(g), false)
+		s.setStill(s.Queues.Record(g), false)
 	}
 	if run.GivenUp, run.Open = c.GivesUp, len(held) > releasesPerEntry; !run.Open {
 		s.forgetOldRestores(run)
@@ -355,7 +355,7 @@ func (s *State) heldFromBirth(restorer *RestoreRun, q *Queue) *Queue {
 		return q
 	}
 	s.enterFill(restorer, q, Fill{}, true)
-	return s.Record(q.Group)
+	return s.Queues.Record(q.Group)
 }
 
 // endFills precedes the deletion of a queue's record.

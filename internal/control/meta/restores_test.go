@@ -10,7 +10,7 @@ import (
 )
 
 func (f fixture) stillQueues() (count int) {
-	for _, q := range f.Records() {
+	for _, q := range f.Queues.Records() {
 		if q.Settings.Still {
 			count++
 		}
@@ -30,7 +30,7 @@ func TestARestoreHoldsItsQueuesThroughPoliciesAndSnapshotsUntilItEnds(t *testing
 		{VHost: "/", Name: "expiring", Durable: true, Args: amqp.Table{"x-expires": int64(10)}, InitialMembers: []ident.Node{1}},
 		{VHost: "/", Name: "lasting", Durable: true, InitialMembers: []ident.Node{1}},
 	}}})
-	f.ok(ApplyPolicies{VHost: "/", Matches: []Matched{{Group: f.Lookup(Name{"/", "0"}).Group}}})
+	f.ok(ApplyPolicies{VHost: "/", Matches: []Matched{{Group: f.Queues.Lookup(Name{"/", "0"}).Group}}})
 	f.State = must(Restore(f.Snapshot()))
 	if f.stillQueues() != releasesPerEntry+1 || f.ok(begin).Ticket != number {
 		t.Fatalf("%d queues are still, under the restores %v", f.stillQueues(), f.OpenRestores())
@@ -63,7 +63,7 @@ func TestARestoreKeepsWhatARecoveryWasKeeping(t *testing.T) {
 	f.ok(Import{Definitions: Definitions{Queues: []*Queue{
 		{VHost: "/", Name: "q.recovered-7", Durable: true, Args: amqp.Table{"x-expires": int64(10)}, InitialMembers: []ident.Node{1}},
 	}}})
-	if s := f.Lookup(Name{"/", "q.recovered-7"}).Settings; s.Expires != 0 || f.RoutesDueMillis != f.now.Add(RerouteWait).UnixMilli() {
+	if s := f.Queues.Lookup(Name{"/", "q.recovered-7"}).Settings; s.Expires != 0 || f.RoutesDueMillis != f.now.Add(RerouteWait).UnixMilli() {
 		t.Errorf("the queue expires after %v, and routes are due at %d", s.Expires, f.RoutesDueMillis)
 	}
 }
@@ -78,7 +78,7 @@ func TestAQueueThatIsRestoredWithoutItsDelayedExchangeWaitsForTheBindings(t *tes
 			t.Errorf("%s has %+v, or was made twice", name, q.Settings)
 		}
 		f.ok(DeclareExchange{Exchange: Exchange{VHost: "/", Name: "later", Type: routing.Delayed, Args: amqp.Table{routing.DelayedType: "fanout"}, InitialMembers: []ident.Node{1}}})
-		if x := f.exchange(Name{"/", "later"}); x.BindingsDueMillis == 0 || (x.DelayQueue == q.Group) == q.Renamed {
+		if x := f.VHosts.exchange(Name{"/", "later"}); x.BindingsDueMillis == 0 || (x.DelayQueue == q.Group) == q.Renamed {
 			t.Errorf("beside %s the exchange is %+v", name, x.Exchange)
 		}
 	}

@@ -30,36 +30,36 @@ func MayRevoke(cmd Command) bool {
 }
 
 func (c PutUser) apply(s *State) (Result, *Error) {
-	return s.audited(c.By, true)(s.rights.putUser(c, s.Upgrade.Active))
+	return s.Audit.audited(c.By, true)(s.rights.putUser(c, s.Upgrade.Active))
 }
 
 func (c DeleteUser) apply(s *State) (Result, *Error) {
-	return s.audited(c.By, true)(s.rights.deleteUser(c.Name, s.Upgrade.Active))
+	return s.Audit.audited(c.By, true)(s.rights.deleteUser(c.Name, s.Upgrade.Active))
 }
 
 func (c PutPermission) apply(s *State) (Result, *Error) {
-	return s.audited(c.By, true)(s.rights.putPermission(c.Permission, s.Upgrade.Active))
+	return s.Audit.audited(c.By, true)(s.rights.putPermission(c.Permission, s.Upgrade.Active))
 }
 
 func (c DeletePermission) apply(s *State) (Result, *Error) {
-	return s.audited(c.By, true)(s.rights.deletePermission(c.User, c.VHost))
+	return s.Audit.audited(c.By, true)(s.rights.deletePermission(c.User, c.VHost))
 }
 
 func (c PutTopicPermission) apply(s *State) (Result, *Error) {
-	return s.audited(c.By, true)(s.rights.putTopicPermission(c.Permission, s.Upgrade.Active))
+	return s.Audit.audited(c.By, true)(s.rights.putTopicPermission(c.Permission, s.Upgrade.Active))
 }
 
 func (c DeleteTopicPermissions) apply(s *State) (Result, *Error) {
-	return s.audited(c.By, true)(s.rights.deleteTopicPermissions(c))
+	return s.Audit.audited(c.By, true)(s.rights.deleteTopicPermissions(c))
 }
 
 // apply keeps a user's limits for administrators, as the API does.
 func (c SetLimit) apply(s *State) (Result, *Error) {
-	return s.audited(c.By, c.Limit.Tenant.User != "")(s.rights.setLimit(c))
+	return s.Audit.audited(c.By, c.Limit.Tenant.User != "")(s.rights.setLimit(c))
 }
 
 // audited returns a function that turns the outcome of a method of rights into that of its command.
-func (l *auditLog) audited(by string, ofAccess bool) func(action string, err *Error) (Result, *Error) {
+func (l *AuditLog) audited(by string, ofAccess bool) func(action string, err *Error) (Result, *Error) {
 	return func(action string, err *Error) (Result, *Error) {
 		if action != "" {
 			l.record(AuditEntry{Time: l.step.now, By: by, Action: action, OfAccess: ofAccess})

@@ -28,11 +28,11 @@ type NoteRival struct {
 }
 
 func (c NoteRival) apply(s *State) (Result, *Error) {
-	if _, known := s.Node(c.Rival.ID); known || c.Era < member.EraOfStage(s.Stage) || s.Rivals.Has(c.Rival.ID) {
+	if _, known := s.Nodes.Get(c.Rival.ID); known || c.Era < member.EraOfStage(s.Stage) || s.Rivals.Has(c.Rival.ID) {
 		return Result{}, nil
 	}
 	s.Rivals, s.changes.Cluster = append(slices.Clip(s.Rivals), Rival{ID: c.Rival.ID, Name: c.Rival.Name, Addr: c.Rival.Addr}), true
-	s.note("drover", "block publishers, on meeting a node from another history of the metadata", []string{c.Rival.ID.String()})
+	s.Audit.note("drover", "block publishers, on meeting a node from another history of the metadata", []string{c.Rival.ID.String()})
 	return Result{Changed: true}, nil
 }
 

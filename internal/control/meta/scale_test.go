@@ -29,7 +29,7 @@ func BenchmarkLongestTurns(b *testing.B) {
 		var w *Sweep
 		measure("put-policy-ms", func() { f.ok(policyOf("all", "")) })
 		measure("begin-sweep-ms", func() { w = f.SweepVHost("/") })
-		found := w.Next(f.Policies("/"), 150, queues*1000)
+		found := w.Next(f.VHosts.Policies("/"), 150, queues*1000)
 		measure("apply-150-ms", func() { f.ok(ApplyPolicies{"/", found}) })
 		measure("freeze-ms", func() { f.Freeze() })
 		measure("delete-bound-queue-ms", func() { f.ok(DeleteQueue{Group: ident.MetaGroup + 1}) })

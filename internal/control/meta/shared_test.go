@@ -18,10 +18,10 @@ func TestQueuesWithEqualArgumentsShareThem(t *testing.T) {
 		f.ok(DeclareQueue{VHost: "/", Name: fmt.Sprint(i), Durable: true, Args: argsOf(i), InitialMembers: []ident.Node{1, 2, 3}})
 	}
 	var sent []*Queue
-	if err := Decode(Encode(f.Records()), &sent); err != nil {
+	if err := Decode(Encode(f.Queues.Records()), &sent); err != nil {
 		t.Fatal(err)
 	}
-	for where, records := range map[string][]*Queue{"declared": f.Records(), "restored": must(Restore(f.Snapshot())).Records(), "sent": sent} {
+	for where, records := range map[string][]*Queue{"declared": f.Queues.Records(), "restored": must(Restore(f.Snapshot())).Queues.Records(), "sent": sent} {
 		tables := map[uintptr]bool{}
 		for i, q := range records[1:] {
 			if tables[identity(q.Args)] = true; !reflect.DeepEqual(q.Args, argsOf(i)) || q.Settings.MessageTTLMillis.N != argsOf(i)["x-message-ttl"] {

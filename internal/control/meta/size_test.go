@@ -51,12 +51,12 @@ func TestTheCatalogsWeightBoundsItsSnapshot(t *testing.T) {
 			if kind == "queues that share nothing" && !f.Upgrade.packs() {
 				continue // The first release weighs these a quarter too low, which the room in a frame covers.
 			}
-			bytes, weight := len(f.Snapshot()), f.snapshotWeight(f.weight)
+			bytes, weight := len(f.Snapshot()), f.VHosts.snapshotWeight(f.VHosts.weight)
 			for i := range 100 {
 				f.ok(command(fmt.Sprint(long, i)))
 			}
-			f.audit = nil // It has a bound of its own.
-			if grown, weighed := int64(len(f.Snapshot())-bytes), f.snapshotWeight(f.weight)-weight; grown > weighed {
+			f.Audit.audit = nil // It has a bound of its own.
+			if grown, weighed := int64(len(f.Snapshot())-bytes), f.VHosts.snapshotWeight(f.VHosts.weight)-weight; grown > weighed {
 				t.Errorf("under version %d, %s take %d bytes, and weigh %d", f.Upgrade.Active, kind, grown, weighed)
 			}
 		}
@@ -77,7 +77,7 @@ func TestASnapshotWithALargeMapCanBeRead(t *testing.T) {
 // fillCatalog declares exchanges in a vhost until it has made so many, or one is refused. It returns how many it made.
 func (f *fixture) fillCatalog(vhost string, most int) (made int) {
 	for ; made < most; made++ {
-		declare := DeclareExchange{Exchange: Exchange{VHost: vhost, Name: fmt.Sprint(f.ExchangeCount()), Type: "direct"}}
+		declare := DeclareExchange{Exchange: Exchange{VHost: vhost, Name: fmt.Sprint(f.VHosts.ExchangeCount()), Type: "direct"}}
 		if must(f.Apply(Entry{CatalogBytesMax: 4 << 20, Requests: []Request{{Command: must(EncodeCommand(declare))}}}))[0].Err != nil {
 			break
 		}
@@ -107,7 +107,7 @@ func TestTwoVHostsThatFillTheCatalogDoNotStopAThird(t *testing.T) {
 	if made := f.fillCatalog("/", math.MaxInt); made < 100 {
 		t.Errorf("the third vhost could declare only %d exchanges", made)
 	}
-	if bytes := f.weight.bytes(3, f.Upgrade.Active); bytes > 5<<20 {
+	if bytes := f.VHosts.weight.bytes(3, f.Upgrade.Active); bytes > 5<<20 {
 		t.Errorf("the catalog takes %d bytes, under a limit of 4 MiB", bytes)
 	}
 }
@@ -121,7 +121,7 @@ func TestTheCatalogsWeightCoversWhatAPolicyAddsToRecords(t *testing.T) {
 func weighWhatAPolicyAdds(t *testing.T, f fixture) {
 	const count = 100
 	long := strings.Repeat("n", 255)
-	bytes, before := len(f.Snapshot()), f.weight
+	bytes, before := len(f.Snapshot()), f.VHosts.weight
 	apply := ApplyPolicies{VHost: "/"}
 	for i := range count {
 		q := f.ok(DeclareQueue{VHost: "/", Name: fmt.Sprint(i), Durable: true, InitialMembers: []ident.Node{1, 2, 3}}).Queue
@@ -130,16 +130,16 @@ func weighWhatAPolicyAdds(t *testing.T, f fixture) {
 		apply.Matches = append(apply.Matches, Matched{Group: q.Group, Match: match}, Matched{Exchange: fmt.Sprint(i), Match: match})
 	}
 	put := PutPolicy{Policy: Policy{VHost: "/", Name: long, Definition: amqp.Table{"dead-letter-exchange": long, "dead-letter-routing-key": long, "alternate-exchange": long}}}
-	without := f.weight
+	without := f.VHosts.weight
 	f.ok(put)
 	f.ok(apply)
-	f.audit = nil
-	if grown, weighed := int64(len(f.Snapshot())-bytes), f.snapshotWeight(f.weight)-f.snapshotWeight(before); grown > weighed {
+	f.Audit.audit = nil
+	if grown, weighed := int64(len(f.Snapshot())-bytes), f.VHosts.snapshotWeight(f.VHosts.weight)-f.VHosts.snapshotWeight(before); grown > weighed {
 		t.Errorf("the records take %d bytes, and weigh %d", grown, weighed)
 	}
-	if f.ok(DeletePolicy{VHost: "/", Name: long}); f.weight != without {
-		t.Errorf("the catalog weighs %v, and weighed %v", f.weight, without)
+	if f.ok(DeletePolicy{VHost: "/", Name: long}); f.VHosts.weight != without {
+		t.Errorf("the catalog weighs %v, and weighed %v", f.VHosts.weight, without)
 	}
-	f.weigh(f.vhosts["/"], weight{encodedBytes: snapshotBytesMax - f.weight.encodedBytes - count*int64(len(long))}, +1)
+	f.VHosts.weigh(f.VHosts.vhosts["/"], weight{encodedBytes: snapshotBytesMax - f.VHosts.weight.encodedBytes - count*int64(len(long))}, +1)
 	f.refused(put, Precondition, "no room")
 }

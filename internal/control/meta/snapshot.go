@@ -54,8 +54,8 @@ type Frozen struct {
 func (s *State) Freeze() *Frozen {
 	catalog, access := s.catalog(), s.Access()
 	head := snapshotHead{
-		storedCounters{s.counters, s.Routes, s.BalanceAsked}, slices.Clone(s.nodes), access.Version, Definitions{}, nil, maps.Clone(s.askers),
-		slices.Clone(s.audit), slices.Clone(s.logins), maps.Clone(s.registrations), access.Revoked, s.stagedPolicies(), s.groupRecords(),
+		storedCounters{s.counters, s.VHosts.Routes, s.Nodes.BalanceAsked}, slices.Clone(s.Nodes.nodes), access.Version, Definitions{}, nil, maps.Clone(s.askers),
+		slices.Clone(s.Audit.audit), slices.Clone(s.Audit.logins), maps.Clone(s.Registry.registrations), access.Revoked, s.stagedPolicies(), s.Queues.groupRecords(),
 		access.Closing, "",
 	}
 	head.Counters.Groups.Issued = slices.Clone(s.Groups.Issued)
@@ -67,9 +67,9 @@ func (s *State) Freeze() *Frozen {
 		head.Askers[id] = &asker{a.Boot, a.Floor, maps.Clone(a.Outcomes)}
 	}
 	for _, e := range catalog.Exchanges {
-		head.Versions = append(head.Versions, s.exchange(Name{e.VHost, e.Name}).version)
+		head.Versions = append(head.Versions, s.VHosts.exchange(Name{e.VHost, e.Name}).version)
 	}
-	return &Frozen{head, catalog, s.records.Freeze()}
+	return &Frozen{head, catalog, s.Queues.records.Freeze()}
 }
 
 // RoughBytes guesses the size of the snapshot.
@@ -112,21 +112,25 @@ func Restore(snapshot []byte) (*State, error) {
 	if err := Decode(r.Bytes(), &head); err != nil {
 		return nil, fmt.Errorf("metadata snapshot: %w", err)
 	}
-	if !s.restoreHead(&head) || !s.restoreRest(r, &head) {
+	if l := (loader{s}); !l.restoreHead(&head) || !l.restoreRest(r, &head) {
 		return nil, fmt.Errorf("metadata snapshot: %w", wire.ErrMalformed)
 	}
 	return s, nil
 }
 
-func (s *State) restoreHead(head *snapshotHead) bool {
+// loader fills a new State from a snapshot.
+type loader struct{ state *State }
+
+func (l loader) restoreHead(head *snapshotHead) bool {
+	s := l.state
 	d := &head.Catalog
-	s.counters, s.nodes, s.audit, s.logins = head.Counters.counters, head.Nodes, head.Audit, head.Logins
-	s.Routes, s.BalanceAsked = head.Counters.Routes, head.Counters.BalanceAsked
+	s.counters, s.Nodes.nodes, s.Audit.audit, s.Audit.logins = head.Counters.counters, head.Nodes, head.Audit, head.Logins
+	s.VHosts.Routes, s.Nodes.BalanceAsked = head.Counters.Routes, head.Counters.BalanceAsked
 	if !s.rights.restore(head) {
 		return false
 	}
 	s.labels = d.Labels
-	maps.Copy(s.registrations, head.Registrations)
+	maps.Copy(s.Registry.registrations, head.Registrations)
 	for id, a := range head.Askers {
 		if a == nil || a.Outcomes == nil {
 			return false
@@ -134,31 +138,32 @@ func (s *State) restoreHead(head *snapshotHead) bool {
 		s.askers[id] = a
 	}
 	for _, name := range d.VHosts {
-		s.vhosts[name] = newVHost(name, &s.queueTable)
-		s.vhosts[name].policies = s.vhosts[name].policies.WithDefaults(d.LabelOf(name).Defaults)
+		s.VHosts.vhosts[name] = newVHost(name, &s.Queues)
+		s.VHosts.vhosts[name].policies = s.VHosts.vhosts[name].policies.WithDefaults(d.LabelOf(name).Defaults)
 	}
-	if !s.restorePolicies(d.Policies, s.addPolicy) || !s.restorePolicies(head.Staged, s.addStaged) {
+	if !l.restorePolicies(d.Policies, s.VHosts.addPolicy) || !l.restorePolicies(head.Staged, s.VHosts.addStaged) {
 		return false
 	}
 	for name := range s.Holds {
-		if s.vhosts[name] == nil {
+		if s.VHosts.vhosts[name] == nil {
 			return false
 		}
 	}
 	for i, e := range d.Exchanges {
-		if s.vhosts[e.VHost] == nil || i >= len(head.Versions) {
+		if s.VHosts.vhosts[e.VHost] == nil || i >= len(head.Versions) {
 			return false
 		}
-		s.vhosts[e.VHost].exchanges[e.Name] = newExchange(e, head.Versions[i])
-		s.vhosts[e.VHost].countIfClosed(s.vhosts[e.VHost].exchanges[e.Name], 1)
-		s.weigh(s.vhosts[e.VHost], e.weight(), +1)
+		s.VHosts.vhosts[e.VHost].exchanges[e.Name] = newExchange(e, head.Versions[i])
+		s.VHosts.vhosts[e.VHost].countIfClosed(s.VHosts.vhosts[e.VHost].exchanges[e.Name], 1)
+		s.VHosts.weigh(s.VHosts.vhosts[e.VHost], e.weight(), +1)
 	}
-	return s.Groups.NextGroup > ident.MetaGroup && s.restoreGroups(head.PlacementGroups)
+	return s.Groups.NextGroup > ident.MetaGroup && s.Queues.restoreGroups(head.PlacementGroups)
 }
 
-func (s *State) restorePolicies(policies []Policy, add func(*vhost, *policy.Compiled)) bool {
+func (l loader) restorePolicies(policies []Policy, add func(*vhost, *policy.Compiled)) bool {
+	s := l.state
 	for _, p := range policies {
-		v, compiled, err := s.compile(p)
+		v, compiled, err := s.VHosts.compile(p)
 		if err != nil {
 			return false
 		}
@@ -167,31 +172,33 @@ func (s *State) restorePolicies(policies []Policy, add func(*vhost, *policy.Comp
 	return true
 }
 
-func (s *State) restoreRest(r *wire.Reader, head *snapshotHead) bool {
+func (l loader) restoreRest(r *wire.Reader, head *snapshotHead) bool {
+	s := l.state
 	if head.Counters.Upgrade.packs() {
-		u := newUnpacker(r, &s.records)
-		s.restorePacked(u)
-		s.restorePackedBindings(u, head.Catalog.Exchanges)
+		u := newUnpacker(r, &s.Queues.records)
+		l.restorePacked(u)
+		l.restorePackedBindings(u, head.Catalog.Exchanges)
 		return r.Err() == nil
 	}
 	for r.Len() > 0 {
 		q := new(Queue)
 		q.read(r)
-		s.restoreRecord(r, q)
+		l.restoreRecord(r, q)
 	}
 	for _, b := range head.Catalog.Bindings {
-		x := s.exchange(Name{b.VHost, b.Source})
+		x := s.VHosts.exchange(Name{b.VHost, b.Source})
 		if x == nil {
 			return false
 		}
-		s.link(s.vhosts[b.VHost], x, &b)
+		s.VHosts.link(s.VHosts.vhosts[b.VHost], x, &b)
 	}
 	return r.Err() == nil
 }
 
-func (s *State) restoreRecord(r *wire.Reader, q *Queue) {
-	hasGroup, hasVHost := q.Shared.Group == 0 || s.groups[q.Shared.Group] != nil, q.Group == ident.MetaGroup || s.vhosts[q.VHost] != nil
-	if r.Err() != nil || q.Group == 0 || s.Forgot(q.Group) || s.records.Has(q.Group) || s.groups[q.Group] != nil || !hasGroup || !hasVHost {
+func (l loader) restoreRecord(r *wire.Reader, q *Queue) {
+	s := l.state
+	hasGroup, hasVHost := q.Shared.Group == 0 || s.Queues.groups[q.Shared.Group] != nil, q.Group == ident.MetaGroup || s.VHosts.vhosts[q.VHost] != nil
+	if r.Err() != nil || q.Group == 0 || s.Forgot(q.Group) || s.Queues.records.Has(q.Group) || s.Queues.groups[q.Group] != nil || !hasGroup || !hasVHost {
 		r.Fail()
 		return
 	}
@@ -200,11 +207,12 @@ func (s *State) restoreRecord(r *wire.Reader, q *Queue) {
 
 // restorePacked does for the plain members of placement groups what index would. It fills one index after
 // another, and counts all that are alike at once, since anything else would wait for memory at each member.
-func (s *State) restorePacked(u *unpacker) {
+func (l loader) restorePacked(u *unpacker) {
+	s := l.state
 	var names nameBatch
 	u.readRecords(func(id ident.Group, name []byte, p *sharedProfile) {
 		if p.vhost == nil {
-			p.vhost = s.vhosts[p.VHost]
+			p.vhost = s.VHosts.vhosts[p.VHost]
 		}
 		if p.vhost == nil || id == ident.MetaGroup || s.Forgot(id) {
 			u.Fail()
@@ -212,20 +220,21 @@ func (s *State) restorePacked(u *unpacker) {
 		}
 		names.add(p.VHost, name, id)
 		p.vhost.queues.Add(id)
-	}, func(q *Queue) { s.restoreRecord(u.Reader, q) })
-	if u.Err() != nil || !s.restoreMembers(u.placingList) {
+	}, func(q *Queue) { l.restoreRecord(u.Reader, q) })
+	if u.Err() != nil || !s.Queues.restoreMembers(u.placingList) {
 		u.Fail()
 		return
 	}
-	s.names.addAll(&s.records, &names)
+	s.Queues.names.addAll(&s.Queues.records, &names)
 	for _, p := range u.profileList {
-		s.weighQueues(&p.Queue, p.members)
-		s.weigh(p.vhost, weightOfNames(p.nameBytes), +1)
+		s.VHosts.weighQueues(&p.Queue, p.members)
+		s.VHosts.weigh(p.vhost, weightOfNames(p.nameBytes), +1)
 	}
 }
 
 // restorePackedBindings does what link would. It indexes the bindings in the order of their queues, which moves nothing.
-func (s *State) restorePackedBindings(u *unpacker, exchanges []Exchange) {
+func (l loader) restorePackedBindings(u *unpacker, exchanges []Exchange) {
+	s := l.state
 	type unindexed struct {
 		group  ident.Group
 		serial uint64
@@ -233,19 +242,19 @@ func (s *State) restorePackedBindings(u *unpacker, exchanges []Exchange) {
 	}
 	sources, vhosts := make([]*exchange, len(exchanges)), make([]*vhost, len(exchanges))
 	for i, e := range exchanges {
-		sources[i], vhosts[i] = s.exchange(Name{e.VHost, e.Name}), s.vhosts[e.VHost]
+		sources[i], vhosts[i] = s.VHosts.exchange(Name{e.VHost, e.Name}), s.VHosts.vhosts[e.VHost]
 	}
-	all, isTopic := make([]unindexed, 0, s.records.Len()), make([]bool, len(exchanges))
+	all, isTopic := make([]unindexed, 0, s.Queues.records.Len()), make([]bool, len(exchanges))
 	for i, x := range sources {
 		isTopic[i] = x.isTopic()
 	}
 	u.readBindings(len(exchanges), func(source int, b *storedBinding) {
-		s.nextBinding++
-		sources[source].bindings.putStored(s.nextBinding, b)
+		s.VHosts.nextBinding++
+		sources[source].bindings.putStored(s.VHosts.nextBinding, b)
 		w := b.weight(sources[source].bindings.source, isTopic[source])
-		s.weigh(vhosts[source], w, +1)
+		s.VHosts.weigh(vhosts[source], w, +1)
 		sources[source].bindingsWeight.add(w, +1)
-		all = append(all, unindexed{b.group, s.nextBinding, source})
+		all = append(all, unindexed{b.group, s.VHosts.nextBinding, source})
 	})
 	slices.SortFunc(all, func(a, b unindexed) int { return cmp.Compare(a.group, b.group) })
 	var list []byte

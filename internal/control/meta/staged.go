@@ -17,7 +17,7 @@ type staging struct {
 
 // stage checks a policy as PutPolicy does, and keeps it for the commit. It takes its room in the catalog at once.
 func (s *State) stage(p Policy) *Error {
-	v, compiled, err := s.compile(p)
+	v, compiled, err := s.VHosts.compile(p)
 	if err != nil {
 		return err
 	}
@@ -29,10 +29,10 @@ func (s *State) stage(p Policy) *Error {
 		return err
 	}
 	if staged != nil { // The file has two of one name.
-		s.weighPolicy(v, staged, -1)
+		s.VHosts.weighPolicy(v, staged, -1)
 	}
 	s.reopen(p.VHost)
-	s.addStaged(v, compiled)
+	s.VHosts.addStaged(v, compiled)
 	s.HadPolicies = true
 	return nil
 }
@@ -41,13 +41,13 @@ func isSamePolicy(p, other *policy.Compiled) bool {
 	return other != nil && p.Pattern == other.Pattern && p.ApplyTo == other.ApplyTo && p.Priority == other.Priority && p.Definition.Equal(other.Definition)
 }
 
-func (t *vhostTable) addStaged(v *vhost, p *policy.Compiled) {
+func (t *VHostTable) addStaged(v *vhost, p *policy.Compiled) {
 	v.staged = staging{policies: v.staged.policies.With(p)}
 	t.weighPolicy(v, p, +1)
 }
 
 // unstage takes out the staged policies, and returns them.
-func (t *vhostTable) unstage(v *vhost) *policy.Set {
+func (t *VHostTable) unstage(v *vhost) *policy.Set {
 	staged := v.staged.policies
 	for p := range staged.All {
 		t.weighPolicy(v, p, -1)
@@ -59,7 +59,7 @@ func (t *vhostTable) unstage(v *vhost) *policy.Set {
 // stagedPolicies lists those of all vhosts.
 func (s *State) stagedPolicies() (all []Policy) {
 	for _, vhost := range s.HeldVHosts() {
-		for p := range s.vhosts[vhost].staged.policies.All {
+		for p := range s.VHosts.vhosts[vhost].staged.policies.All {
 			all = append(all, policyRecord(vhost, p))
 		}
 	}
@@ -67,7 +67,7 @@ func (s *State) stagedPolicies() (all []Policy) {
 }
 
 // PoliciesAfterImport is Policies with the staged ones in place of their namesakes.
-func (t *vhostTable) PoliciesAfterImport(vhost string) *policy.Set {
+func (t *VHostTable) PoliciesAfterImport(vhost string) *policy.Set {
 	v := t.vhosts[vhost]
 	if v == nil || v.staged.policies.Len() == 0 {
 		return t.Policies(vhost)
@@ -91,9 +91,9 @@ func (c stagedPolicy) apply(s *State) (Result, *Error) { return Result{}, s.stag
 type heldQueue struct{ DeclareQueue }
 
 func (c heldQueue) apply(s *State) (Result, *Error) {
-	if v := s.vhosts[c.VHost]; v != nil {
+	if v := s.VHosts.vhosts[c.VHost]; v != nil {
 		defer func(own *policy.Set) { v.policies = own }(v.policies)
-		v.policies = s.PoliciesAfterImport(c.VHost)
+		v.policies = s.VHosts.PoliciesAfterImport(c.VHost)
 	}
 	return c.DeclareQueue.apply(s)
 }
@@ -104,9 +104,9 @@ type heldExchange struct{ DeclareExchange }
 func (c heldExchange) apply(s *State) (Result, *Error) {
 	r, err := c.DeclareExchange.apply(s)
 	if r.Changed {
-		x := s.exchange(Name{c.Exchange.VHost, c.Exchange.Name})
+		x := s.VHosts.exchange(Name{c.Exchange.VHost, c.Exchange.Name})
 		s.reopen(x.VHost)
-		s.mark(x, x.Unfinished, true)
+		s.VHosts.mark(x, x.Unfinished, true)
 	}
 	return r, err
 }
@@ -154,9 +154,9 @@ func (c Import) admit(s *State) *Error {
 		return err
 	}
 	for _, name := range c.Adopts {
-		if x := s.exchange(name); x != nil && x.isAbandoned() {
+		if x := s.VHosts.exchange(name); x != nil && x.isAbandoned() {
 			s.reopen(x.VHost)
-			s.mark(x, true, true)
+			s.VHosts.mark(x, true, true)
 			built = append(built, x.VHost)
 		}
 	}

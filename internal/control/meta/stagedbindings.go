@@ -14,7 +14,7 @@ func (e *Exchange) stages(b *Binding) bool { return e.Stage != 0 && b.Stage == e
 func (e *Exchange) AwaitsImport() bool { return e.Closed() || e.Stage != 0 }
 
 // BindingsInForce is Bindings without those that are staged.
-func (t *vhostTable) BindingsInForce(name Name) []*Binding {
+func (t *VHostTable) BindingsInForce(name Name) []*Binding {
 	x := t.exchange(name)
 	if x == nil || x.Stage == 0 {
 		return t.Bindings(name)
@@ -26,13 +26,13 @@ func (t *vhostTable) BindingsInForce(name Name) []*Binding {
 func (s *State) stageOf(x *exchange) uint64 {
 	if s.reopen(x.VHost); x.Stage == 0 {
 		x.Stage = s.Holds[x.VHost].Step
-		s.rerouted(x, nil, false)
+		s.VHosts.rerouted(x, nil, false)
 	}
 	return x.Stage
 }
 
 // endStages puts the staged bindings of the chosen exchanges in force, and removes those of the others.
-func (t *vhostTable) endStages(v *vhost, keeps func(*exchange) bool) {
+func (t *VHostTable) endStages(v *vhost, keeps func(*exchange) bool) {
 	staging := maps.Clone(v.exchanges)
 	maps.DeleteFunc(staging, func(_ string, x *exchange) bool { return x.Stage == 0 })
 	for _, name := range sortedKeys(staging) {

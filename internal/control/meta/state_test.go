@@ -71,7 +71,7 @@ func (f fixture) declare(name string, on ...ident.Node) *Queue {
 	return f.ok(DeclareQueue{VHost: "/", Name: name, Durable: true, InitialMembers: on}).Queue
 }
 
-func (f fixture) node(id ident.Node) Node { n, _ := f.Node(id); return n }
+func (f fixture) node(id ident.Node) Node { n, _ := f.Nodes.Get(id); return n }
 
 func named(names ...string) Selection { return Selection{Nodes: names} }
 
@@ -82,7 +82,7 @@ func TestRetirement(t *testing.T) {
 	f.refused(Drain{Selection: Selection{Racks: []string{"r7"}}}, NotFound, "r0, r1, r2")
 	f.refused(Drain{Selection: named("n2", "n3", "n4")}, Unsafe, "add 1 more")
 	f.refused(Remove{Selection: named("n2")}, Unsafe, "drover drain n2")
-	if !f.ok(Drain{Selection: named("n2")}).Changed || f.ok(Drain{Selection: named("n2")}).Changed || len(f.Audit()) != 1 {
+	if !f.ok(Drain{Selection: named("n2")}).Changed || f.ok(Drain{Selection: named("n2")}).Changed || len(f.Audit.All()) != 1 {
 		t.Error("a repeated drain must succeed and change nothing")
 	}
 
@@ -90,7 +90,7 @@ func TestRetirement(t *testing.T) {
 	f.ok(Place{Placements: []Placement{{Group: q.Group, Generation: 1, Desired: []ident.Node{2, 3, 4}}}}) // stale
 	f.ok(Place{Placements: []Placement{{Group: q.Group, Generation: 2, Desired: []ident.Node{1, 3, 4}}}})
 	f.ok(Settle{[]Settlement{{Group: q.Group, Generation: 2}}}) // stale
-	if got := f.Record(q.Group); got.Generation != 3 || !slices.Equal(got.Leaving, []ident.Node{2, 5}) || f.ok(FinishDrain{2}).Changed {
+	if got := f.Queues.Record(q.Group); got.Generation != 3 || !slices.Equal(got.Leaving, []ident.Node{2, 5}) || f.ok(FinishDrain{2}).Changed {
 		t.Fatalf("%+v", got)
 	}
 	f.ok(Settle{[]Settlement{{Group: q.Group, Generation: 3}}})
@@ -105,7 +105,7 @@ func TestRetirement(t *testing.T) {
 	f.ok(Join{Node: disk})
 	f.ok(Join{Node: nodeOf(2)})
 	if f.node(20).State != Removed || f.node(2).State != Removed {
-		t.Errorf("a removed name must stay removed, on any disk: %+v", f.Nodes())
+		t.Errorf("a removed name must stay removed, on any disk: %+v", f.Nodes.All())
 	}
 }
 
@@ -121,14 +121,14 @@ func TestNameOutlivesItsDisk(t *testing.T) {
 	f.refused(Join{Node: disk, Stray: true}, Refused, "drover admit n2")
 	f.ok(Join{Node: disk})
 	if !f.node(2).Superseded || f.node(20).State != Draining {
-		t.Fatalf("%+v", f.Nodes())
+		t.Fatalf("%+v", f.Nodes.All())
 	}
 	f.ok(Undrain{Selection: named("n2")})
 	f.ok(SetHealth{Node: 20, Down: true})
 	f.ok(Admit{Selection: named("n2")})
 	f.ok(Join{Node: nodeOf(2)})
 	if !f.node(2).Open() || !f.node(20).Superseded {
-		t.Fatalf("%+v", f.Nodes())
+		t.Fatalf("%+v", f.Nodes.All())
 	}
 }
 
@@ -160,18 +160,18 @@ func TestQueueTakesItsBindingsAlong(t *testing.T) {
 	f.refused(Bind{Binding: Binding{VHost: "/", Source: "inner", Destination: "none"}}, NotFound, "no queue")
 	f.refused(DeleteExchange{VHost: "/", Name: "inner", IfUnused: true}, Precondition, "in use")
 	f.refused(DeleteExchange{VHost: "/", Name: "amq.topic"}, Refused, "system")
-	if f.Bindings(Name{"/", "inner"})[0].Group != q.Group || f.declare("q", 1) != q {
+	if f.VHosts.Bindings(Name{"/", "inner"})[0].Group != q.Group || f.declare("q", 1) != q {
 		t.Error("the name must lead to the one declaration")
 	}
 	f.ok(DeleteQueue{Group: q.Group})
-	if f.ExchangeCount() != len(standardExchanges) || !f.Deleted(q.Group) || f.Deleted(q.Group+1) || f.declare("q", 1).Group == q.Group {
+	if f.VHosts.ExchangeCount() != len(standardExchanges) || !f.Deleted(q.Group) || f.Deleted(q.Group+1) || f.declare("q", 1).Group == q.Group {
 		t.Errorf("%+v", f.Definitions(true))
 	}
 }
 
 // sweep is what the controller proposes after a change of policies.
 func sweep(s *State, vhost string) ApplyPolicies {
-	return ApplyPolicies{vhost, s.SweepVHost(vhost).Next(s.Policies(vhost), math.MaxInt, math.MaxInt)}
+	return ApplyPolicies{vhost, s.SweepVHost(vhost).Next(s.VHosts.Policies(vhost), math.MaxInt, math.MaxInt)}
 }
 
 func TestPolicyReachesExistingQueues(t *testing.T) {
@@ -179,12 +179,12 @@ func TestPolicyReachesExistingQueues(t *testing.T) {
 	a, b := f.declare("a", 1, 2, 3), f.declare("b", 1, 2, 3)
 	f.ok(PutPolicy{Policy: Policy{VHost: "/", Name: "short", Pattern: "^a", Definition: amqp.Table{"max-length": int64(5)}}})
 	f.ok(sweep(f.State, "/"))
-	if got := f.Record(a.Group); got.Settings.MaxLength.N != 5 || got.Revision <= a.Revision || f.Record(b.Group) != b {
+	if got := f.Queues.Record(a.Group); got.Settings.MaxLength.N != 5 || got.Revision <= a.Revision || f.Queues.Record(b.Group) != b {
 		t.Errorf("%+v", got)
 	}
 	f.refused(PutPolicy{Policy: Policy{VHost: "/", Name: "bad", Pattern: "(", Definition: amqp.Table{"max-length": int64(5)}}}, Invalid, "")
 	f.ok(DeletePolicy{VHost: "/", Name: "short"})
-	if f.ok(sweep(f.State, "/")); f.Record(a.Group).Settings != a.Settings {
+	if f.ok(sweep(f.State, "/")); f.Queues.Record(a.Group).Settings != a.Settings {
 		t.Error("the settings outlived their policy")
 	}
 }
@@ -217,7 +217,7 @@ func randomCommand(r *rand.Rand, s *State) Command {
 	vhost := []string{"/", "/", "/", "v"}[r.IntN(4)]
 	id := func() ident.Node { return ident.Node(1 + r.IntN(9)) }
 	sel := named(fmt.Sprint("n", 1+r.IntN(6)))
-	q := s.Records()[r.IntN(s.records.Len())]
+	q := s.Queues.Records()[r.IntN(s.Queues.records.Len())]
 	b := Binding{VHost: vhost, Source: name(), Destination: name(), ToExchange: r.IntN(3) == 0, Key: "\xff" + name()}
 	if r.IntN(2) == 0 {
 		b.Key, b.Args = "", amqp.Table{"n": int8(1)}
@@ -262,7 +262,7 @@ func TestAFrozenStateStaysAsItWas(t *testing.T) {
 			case 200:
 				c = Rewind{EraStart: 1 << 40}
 			case 210:
-				c = Readmit{Queue: &Queue{Group: 1<<40 - 1, VHost: "/", Name: "back", Desired: f.Record(ident.MetaGroup).Desired}}
+				c = Readmit{Queue: &Queue{Group: 1<<40 - 1, VHost: "/", Name: "back", Desired: f.Queues.Record(ident.MetaGroup).Desired}}
 			}
 			f.from(Origin{Node: 1, Boot: 1, Seq: i + 3, Floor: i}, c)
 		}
@@ -379,7 +379,7 @@ func TestABindingIsTheSameWhateverTypesRoutingIgnores(t *testing.T) {
 	}
 	for _, pair := range [][2]any{{int64(2), 2.0}, {int64(7), time.Unix(7, 0)}, {"abc", []byte("abc")}, {[]byte{0xff}, "\xff"}} {
 		f.ok(Bind{Binding: binding(pair[0])})
-		if f.ok(Unbind{Binding: binding(pair[1])}); len(f.Bindings(Name{"/", "amq.headers"})) > 0 {
+		if f.ok(Unbind{Binding: binding(pair[1])}); len(f.VHosts.Bindings(Name{"/", "amq.headers"})) > 0 {
 			t.Fatalf("an unbind with %#v leaves the binding with %#v", pair[1], pair[0])
 		}
 	}
@@ -399,7 +399,7 @@ func TestABindingIsTheSameWhateverTheWidthOfItsNumbers(t *testing.T) {
 	}
 	// Routing tables tell bindings apart by their bytes.
 	routes := f.from(Origin{}, Unbind{Binding: binding(int8(5), 0.5)}).Changes.Routes
-	if len(routes) != 1 || !reflect.DeepEqual(routes[0].Binding.Args, imported.Args) || len(f.Bindings(Name{"/", "amq.headers"})) > 0 {
+	if len(routes) != 1 || !reflect.DeepEqual(routes[0].Binding.Args, imported.Args) || len(f.VHosts.Bindings(Name{"/", "amq.headers"})) > 0 {
 		t.Errorf("the unbind changes %+v", routes)
 	}
 }

@@ -26,9 +26,9 @@ type SetStopLease struct {
 
 func (c SetStopLease) apply(s *State) (r Result, _ *Error) {
 	for _, id := range c.Nodes {
-		if n, known := s.Node(id); known {
+		if n, known := s.Nodes.Get(id); known {
 			n.StopLease = c.Lasts
-			r.Changed = s.putNode(n) || r.Changed
+			r.Changed = s.Nodes.putNode(n) || r.Changed
 		}
 	}
 	return r, nil

@@ -97,17 +97,17 @@ type DeleteSetAside struct {
 }
 
 func (c DeleteSetAside) apply(s *State) (Result, *Error) {
-	nodes := s.nodesWhere(func(n Node) bool { return n.Name == c.Node }) // Removed ones too.
+	nodes := s.Nodes.nodesWhere(func(n Node) bool { return n.Name == c.Node }) // Removed ones too.
 	if len(nodes) == 0 {
 		return Result{}, Errorf(NotFound, "there is no node %q", c.Node)
 	}
 	r, names := Result{Nodes: []string{c.Node}}, strings.Join(c.Names, " ")
 	for _, n := range nodes {
 		n.DeleteSetAside = names
-		r.Changed = s.putNode(n) || r.Changed
+		r.Changed = s.Nodes.putNode(n) || r.Changed
 	}
 	if r.Changed {
-		s.note(c.By, fmt.Sprintf("delete set-aside files (%s)", names), r.Nodes)
+		s.Audit.note(c.By, fmt.Sprintf("delete set-aside files (%s)", names), r.Nodes)
 	}
 	return r, nil
 }

@@ -136,7 +136,7 @@ func Adds(cmd Command) []Subject {
 func (s *State) Supersedes(cmd Command) []Subject {
 	switch c := cmd.(type) {
 	case ExpectSeal: // The record may have gone by the time of the client's DeleteQueue.
-		if q := s.Record(c.Group); q != nil {
+		if q := s.Queues.Record(c.Group); q != nil {
 			return []Subject{{aQueue, q.VHost, q.Name}}
 		}
 	case Forestall:
@@ -146,10 +146,10 @@ func (s *State) Supersedes(cmd Command) []Subject {
 	case Abandon:
 		return s.aboveQueue(anExchangesEnd, c.Group)
 	case DeleteExchange:
-		return append(s.above(anExchangesEnd, c.VHost, destination{c.Name, true}, chainMax+s.Removals(c)), Subject{anExchange, c.VHost, c.Name})
+		return append(s.VHosts.above(anExchangesEnd, c.VHost, destination{c.Name, true}, chainMax+s.Removals(c)), Subject{anExchange, c.VHost, c.Name})
 	case Unbind:
 		b := c.Binding
-		return append(s.above(anExchangesEnd, b.VHost, destination{b.Source, true}, chainMax), b.subject(), Subject{anExchangesEnd, b.VHost, b.Source})
+		return append(s.VHosts.above(anExchangesEnd, b.VHost, destination{b.Source, true}, chainMax), b.subject(), Subject{anExchangesEnd, b.VHost, b.Source})
 	case DeclareExchange:
 		if c.Exchange.AutoDelete {
 			return []Subject{{anExchangesLife, c.Exchange.VHost, c.Exchange.Name}}
@@ -163,7 +163,7 @@ func (s *State) Endangers(cmd Command) []Subject {
 	switch c := cmd.(type) {
 	case Bind: // A source that was declared since would end with the binding.
 		b := c.Binding
-		if q := s.Lookup(Name{b.VHost, b.Destination}); b.ToExchange || q == nil || q.EndsWithItsClients() {
+		if q := s.Queues.Lookup(Name{b.VHost, b.Destination}); b.ToExchange || q == nil || q.EndsWithItsClients() {
 			return []Subject{{anExchangesLife, b.VHost, b.Source}}
 		}
 	case DeclareExchange:
@@ -184,15 +184,15 @@ func (s *State) Endangers(cmd Command) []Subject {
 const chainMax = 1000
 
 func (s *State) aboveQueue(kind subjectKind, g ident.Group) []Subject {
-	q := s.Record(g)
+	q := s.Queues.Record(g)
 	if q == nil {
 		return nil
 	}
-	return s.above(kind, q.VHost, destination{name: q.Name}, chainMax+s.Removals(DeleteQueue{Group: g}))
+	return s.VHosts.above(kind, q.VHost, destination{name: q.Name}, chainMax+s.Removals(DeleteQueue{Group: g}))
 }
 
 // above returns, in no fixed order, the auto-delete exchanges that could end with a destination.
-func (t *vhostTable) above(kind subjectKind, vhost string, start destination, bindingsMax int) (subjects []Subject) {
+func (t *VHostTable) above(kind subjectKind, vhost string, start destination, bindingsMax int) (subjects []Subject) {
 	v, seen := t.vhosts[vhost], map[string]bool{}
 	for level := []destination{start}; v != nil && len(level) > 0; {
 		for _, to := range level {

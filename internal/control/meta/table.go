@@ -7,9 +7,9 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 )
 
-// queueTable is the part of the State that has the records of the queues and of the placement groups, and finds them by
+// QueueTable is the part of the State that has the records of the queues and of the placement groups, and finds them by
 // ID, name and node. It decides nothing.
-type queueTable struct {
+type QueueTable struct {
 	records Records // MetaGroup included
 	groups  map[ident.Group]*PlacementGroup
 
@@ -20,15 +20,15 @@ type queueTable struct {
 	closed     Ordered[ident.Group, Queue]
 }
 
-func newQueueTable() queueTable {
-	return queueTable{groups: map[ident.Group]*PlacementGroup{}, alike: map[placementKey][]*PlacementGroup{}, holdings: map[ident.Node]*holding{}}
+func newQueueTable() QueueTable {
+	return QueueTable{groups: map[ident.Group]*PlacementGroup{}, alike: map[placementKey][]*PlacementGroup{}, holdings: map[ident.Node]*holding{}}
 }
 
 // Record returns the record of a queue or of the metadata group, or nil.
-func (t *queueTable) Record(g ident.Group) *Queue { return t.placed(t.records.Get(g)) }
+func (t *QueueTable) Record(g ident.Group) *Queue { return t.placed(t.records.Get(g)) }
 
 // Records returns every such record in order of group, the metadata group's first. It decodes them all.
-func (t *queueTable) Records() []*Queue {
+func (t *QueueTable) Records() []*Queue {
 	records := make([]*Queue, 0, t.records.Len())
 	for q := range t.records.All() {
 		records = append(records, t.placed(q))
@@ -37,24 +37,24 @@ func (t *queueTable) Records() []*Queue {
 }
 
 // Lookup returns the record of the queue with the given name, or nil.
-func (t *queueTable) Lookup(name Name) *Queue { return t.Record(t.named(name.VHost, name.Name)) }
+func (t *QueueTable) Lookup(name Name) *Queue { return t.Record(t.named(name.VHost, name.Name)) }
 
 // named returns the ID of the queue with the given name, or zero.
-func (t *queueTable) named(vhost, name string) ident.Group {
+func (t *QueueTable) named(vhost, name string) ident.Group {
 	return t.names.find(&t.records, Name{vhost, name})
 }
 
 // Like is as in Records. A member's record may be behind its group's: see Follow.
-func (t *queueTable) Like(id ident.Group) *Queue { return t.records.Like(id) }
+func (t *QueueTable) Like(id ident.Group) *Queue { return t.records.Like(id) }
 
 // FreezeRecords returns the records for other goroutines to read. Those of members may be behind their groups'.
-func (t *queueTable) FreezeRecords() *Records { return t.records.Freeze() }
+func (t *QueueTable) FreezeRecords() *Records { return t.records.Freeze() }
 
-// QueueCount counts the queues.
-func (t *queueTable) QueueCount() int { return max(t.records.Len()-1, 0) }
+// Len counts the queues.
+func (t *QueueTable) Len() int { return max(t.records.Len()-1, 0) }
 
 // replace puts one record of a queue in the place of another. Either may be nil. The cost follows what has changed.
-func (t *queueTable) replace(old, q *Queue) {
+func (t *QueueTable) replace(old, q *Queue) {
 	t.indexPlacement(unlessGrouped(old), unlessGrouped(q), 1)
 	isRenamed := old == nil || q == nil || old.Name != q.Name
 	if old != nil {
@@ -80,7 +80,7 @@ func (t *queueTable) replace(old, q *Queue) {
 	}
 }
 
-func (t *queueTable) unindex(old, next *Queue, isRenamed bool) {
+func (t *QueueTable) unindex(old, next *Queue, isRenamed bool) {
 	if isRenamed {
 		t.names.remove(old)
 	}
@@ -100,7 +100,7 @@ func (t *queueTable) unindex(old, next *Queue, isRenamed bool) {
 }
 
 // smallestAlike returns the smallest settled group that is placed as q is, and has fewer than sizeMax members, or nil.
-func (t *queueTable) smallestAlike(q *Queue, sizeMax int) (best *PlacementGroup) {
+func (t *QueueTable) smallestAlike(q *Queue, sizeMax int) (best *PlacementGroup) {
 	for _, g := range t.alike[placementKeyOf(q)] {
 		isSmaller := best == nil || g.Len() < best.Len() || g.Len() == best.Len() && g.Record.Group < best.Record.Group
 		if isSmaller && g.Len() < sizeMax && g.Record.Settled == g.Record.Generation {
@@ -117,7 +117,7 @@ type holding struct {
 	desired, leaving int
 }
 
-func (t *queueTable) holding(n ident.Node) *holding {
+func (t *QueueTable) holding(n ident.Node) *holding {
 	h := t.holdings[n]
 	if h == nil {
 		h = new(holding)
@@ -127,24 +127,24 @@ func (t *queueTable) holding(n ident.Node) *holding {
 }
 
 // Held returns, in order, the IDs of the records that have a node in Desired or Leaving. A placement group stands for its members.
-func (t *queueTable) Held(n ident.Node) []ident.Group { return t.holding(n).groups.IDs() }
+func (t *QueueTable) Held(n ident.Node) []ident.Group { return t.holding(n).groups.IDs() }
 
 // FreezeHeld returns those records, as a copy that the caller may change.
-func (t *queueTable) FreezeHeld(n ident.Node) *Ordered[ident.Group, Queue] {
+func (t *QueueTable) FreezeHeld(n ident.Node) *Ordered[ident.Group, Queue] {
 	return t.holding(n).groups.Freeze()
 }
 
 // Owned returns, in order, the exclusive queues of a node's connections.
-func (t *queueTable) Owned(n ident.Node) []ident.Group { return t.holding(n).owned.IDs() }
+func (t *QueueTable) Owned(n ident.Node) []ident.Group { return t.holding(n).owned.IDs() }
 
 // Load counts the records that have a node in Desired, and in Leaving.
-func (t *queueTable) Load(n ident.Node) (desired, leaving int) {
+func (t *QueueTable) Load(n ident.Node) (desired, leaving int) {
 	h := t.holding(n)
 	return h.desired, h.leaving
 }
 
 // indexPlacement replaces the record of a placement that so many queues have. Either may be nil.
-func (t *queueTable) indexPlacement(old, q *Queue, queues int) {
+func (t *QueueTable) indexPlacement(old, q *Queue, queues int) {
 	if old != nil {
 		t.countHolders(old, -queues)
 		for _, n := range old.Holders() {
@@ -165,7 +165,7 @@ func (t *queueTable) indexPlacement(old, q *Queue, queues int) {
 	}
 }
 
-func (t *queueTable) countHolders(q *Queue, sign int) {
+func (t *QueueTable) countHolders(q *Queue, sign int) {
 	for _, n := range q.Desired {
 		t.holding(n).desired += sign
 	}
@@ -183,18 +183,18 @@ func unlessGrouped(q *Queue) *Queue {
 }
 
 // PlacementGroup returns the placement group with an ID, or nil. The next Apply may alter it.
-func (t *queueTable) PlacementGroup(id ident.Group) *PlacementGroup { return t.groups[id] }
+func (t *QueueTable) PlacementGroup(id ident.Group) *PlacementGroup { return t.groups[id] }
 
 // PlacementsFrom yields, in order from an ID on, the records of the placement groups and of the queues that are in none.
-func (t *queueTable) PlacementsFrom(id ident.Group) iter.Seq2[ident.Group, *Queue] {
+func (t *QueueTable) PlacementsFrom(id ident.Group) iter.Seq2[ident.Group, *Queue] {
 	return t.placements.From(id)
 }
 
 // Placements counts those records.
-func (t *queueTable) Placements() int { return t.placements.Len() }
+func (t *QueueTable) Placements() int { return t.placements.Len() }
 
 // placed returns the current form of a stored record, or nil for nil.
-func (t *queueTable) placed(q *Queue) *Queue {
+func (t *QueueTable) placed(q *Queue) *Queue {
 	if !q.IsGrouped() {
 		return q
 	}
@@ -202,14 +202,14 @@ func (t *queueTable) placed(q *Queue) *Queue {
 }
 
 // placement returns the record of a queue or of a placement group, or nil.
-func (t *queueTable) placement(id ident.Group) *Queue {
+func (t *QueueTable) placement(id ident.Group) *Queue {
 	if g := t.groups[id]; g != nil {
 		return g.Record
 	}
 	return t.Record(id)
 }
 
-func (t *queueTable) indexGroup(g *PlacementGroup, next *Queue) {
+func (t *QueueTable) indexGroup(g *PlacementGroup, next *Queue) {
 	t.indexPlacement(g.Record, next, g.Len())
 	if old := g.Record; old != nil {
 		key := placementKeyOf(old)
@@ -227,14 +227,14 @@ func (t *queueTable) indexGroup(g *PlacementGroup, next *Queue) {
 }
 
 // groupRecords returns the records of all placement groups, in order.
-func (t *queueTable) groupRecords() (records []*Queue) {
+func (t *QueueTable) groupRecords() (records []*Queue) {
 	for _, id := range sortedKeys(t.groups) {
 		records = append(records, t.groups[id].Record)
 	}
 	return records
 }
 
-func (t *queueTable) restoreGroups(records []*Queue) bool {
+func (t *QueueTable) restoreGroups(records []*Queue) bool {
 	for _, q := range records {
 		if q == nil || !q.IsPlacementGroup() || t.groups[q.Group] != nil {
 			return false
@@ -245,10 +245,10 @@ func (t *queueTable) restoreGroups(records []*Queue) bool {
 }
 
 // ClosedQueues returns the records that are Closed, oldest first.
-func (t *queueTable) ClosedQueues() []*Queue { return t.closed.Values() }
+func (t *QueueTable) ClosedQueues() []*Queue { return t.closed.Values() }
 
 // restoreMembers adds records to their groups. It reports whether all of those exist, and none has the ID of a queue.
-func (t *queueTable) restoreMembers(placings []*sharedPlacing) bool {
+func (t *QueueTable) restoreMembers(placings []*sharedPlacing) bool {
 	for _, p := range placings {
 		g := t.groups[p.shared.Group]
 		if g == nil {

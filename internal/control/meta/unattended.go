@@ -12,15 +12,15 @@ type SetUnattended struct {
 }
 
 func (c SetUnattended) apply(s *State) (Result, *Error) {
-	old := s.Record(c.Group)
-	if old == nil || old.Unattended == c.Unattended || s.vhosts[old.VHost] == nil {
+	old := s.Queues.Record(c.Group)
+	if old == nil || old.Unattended == c.Unattended || s.VHosts.vhosts[old.VHost] == nil {
 		return Result{}, nil
 	}
-	q, v := *old, s.vhosts[old.VHost]
+	q, v := *old, s.VHosts.vhosts[old.VHost]
 	q.Unattended = c.Unattended
 	s.putQueue(q)
 	for _, source := range sortedKeys(v.inbound.sourcesOf(destination{name: q.Name})) {
-		s.noteAttendance(v.exchanges[source])
+		s.VHosts.noteAttendance(v.exchanges[source])
 	}
 	return Result{Changed: true}, nil
 }
@@ -31,7 +31,7 @@ func (x *exchange) mindsAttendance() bool {
 }
 
 // noteAttendance has the holders of x fetch its unattended queues again.
-func (t *vhostTable) noteAttendance(x *exchange) {
+func (t *VHostTable) noteAttendance(x *exchange) {
 	if x.mindsAttendance() {
 		t.rerouted(x, nil, false)
 	}
@@ -39,19 +39,19 @@ func (t *vhostTable) noteAttendance(x *exchange) {
 
 // UnattendedBehind returns the unattended queues that are bound to an exchange, if its routing depends on that.
 func (s *State) UnattendedBehind(name Name) (groups []ident.Group) {
-	x := s.exchange(name)
-	if x == nil || s.vhosts[name.VHost].unattended == 0 || !x.mindsAttendance() {
+	x := s.VHosts.exchange(name)
+	if x == nil || s.VHosts.vhosts[name.VHost].unattended == 0 || !x.mindsAttendance() {
 		return nil
 	}
 	for b := range x.bindings.allStored {
-		if s.isUnattended(b.group) {
+		if s.Queues.isUnattended(b.group) {
 			groups = append(groups, b.group)
 		}
 	}
 	return groups
 }
 
-func (s *State) isUnattended(g ident.Group) bool {
-	q := s.Like(g)
+func (t *QueueTable) isUnattended(g ident.Group) bool {
+	q := t.Like(g)
 	return q != nil && q.Unattended
 }

@@ -37,7 +37,7 @@ type Raise struct {
 func (n Node) CountsForUpgrade() bool { return !n.Hidden() || !n.Down }
 
 // NewestVersion is the newest that any node knows.
-func (t *nodeTable) NewestVersion() version.Number {
+func (t *NodeTable) NewestVersion() version.Number {
 	newest := t.step.upgrade.Target
 	for _, n := range t.nodes {
 		if n.CountsForUpgrade() {
@@ -48,22 +48,22 @@ func (t *nodeTable) NewestVersion() version.Number {
 }
 
 func (c Finalize) apply(s *State) (Result, *Error) {
-	target := s.NewestVersion()
+	target := s.Nodes.NewestVersion()
 	if target == s.Upgrade.Target {
 		return Result{}, nil
 	}
-	if down := s.namesForUpgrade(func(n Node) bool { return n.Down }); down != "" {
+	if down := s.Nodes.namesForUpgrade(func(n Node) bool { return n.Down }); down != "" {
 		return Result{}, Errorf(Refused, "these nodes are down, and might come back with an older release: %s. Start them, or drain and remove them", down)
 	}
-	if old := s.namesForUpgrade(func(n Node) bool { return !n.Versions.Has(target) }); old != "" {
+	if old := s.Nodes.namesForUpgrade(func(n Node) bool { return !n.Versions.Has(target) }); old != "" {
 		return Result{}, Errorf(Refused, "these nodes run a release that does not know cluster version %d: %s. Upgrade them first, or stop any that has been removed", target, old)
 	}
 	s.Upgrade.Target, s.changes.Cluster = target, true
-	s.note(c.By, fmt.Sprint("finalize the upgrade to cluster version ", target), nil)
+	s.Audit.note(c.By, fmt.Sprint("finalize the upgrade to cluster version ", target), nil)
 	return Result{Changed: true}, nil
 }
 
-func (t *nodeTable) namesForUpgrade(match func(Node) bool) string {
+func (t *NodeTable) namesForUpgrade(match func(Node) bool) string {
 	const namesMax = 10
 	var names []string
 	for _, n := range t.nodesWhere(func(n Node) bool { return n.CountsForUpgrade() && match(n) }) {
@@ -80,7 +80,7 @@ func (c Raise) apply(s *State) (Result, *Error) {
 	isUnready := func(n Node) bool {
 		return n.CountsForUpgrade() && !(n.Versions.Has(c.To) && slices.Contains(c.Pinned, n.ID))
 	}
-	if c.To != s.Upgrade.Target || c.To == s.Upgrade.Active || slices.ContainsFunc(s.nodes, isUnready) {
+	if c.To != s.Upgrade.Target || c.To == s.Upgrade.Active || slices.ContainsFunc(s.Nodes.nodes, isUnready) {
 		return Result{}, nil
 	}
 	if s.Upgrade.Active < version.Third && c.To >= version.Third {
@@ -91,7 +91,7 @@ func (c Raise) apply(s *State) (Result, *Error) {
 	}
 	if s.Upgrade.Active < version.Fifth && c.To >= version.Fifth {
 		s.closeAbandoned()
-		s.rematchAll() // Older queues keep the letters that a skipped policy would send astray.
+		s.VHosts.rematchAll() // Older queues keep the letters that a skipped policy would send astray.
 	}
 	s.Upgrade.Active, s.changes.Cluster = c.To, true
 	return Result{Changed: true}, nil

@@ -47,7 +47,7 @@ func TestFinalizeNeedsEveryNodeUpAndUpgraded(t *testing.T) {
 	f.ok(SetHealth{Node: 3, Down: true})
 	f.refused(Finalize{}, Refused, "older release: n3.")
 	f.ok(SetHealth{Node: 3})
-	if !f.ok(Finalize{By: "ann"}).Changed || f.ok(Finalize{By: "ann"}).Changed || len(f.Audit()) != 1 {
+	if !f.ok(Finalize{By: "ann"}).Changed || f.ok(Finalize{By: "ann"}).Changed || len(f.Audit.All()) != 1 {
 		t.Error("a repeated finalize must succeed and change nothing")
 	}
 	f.wantVersion(version.Second, version.Supported.Newest)

@@ -94,7 +94,7 @@ func NoZones(zone string) *Error {
 func (n NodeStatus) Site() Site { return Site{n.Zone, n.Rack} }
 
 // relieveOne counts a new machine against one that is down, if there is any. That lets a repair go ahead that was held back.
-func (t *nodeTable) relieveOne() {
+func (t *NodeTable) relieveOne() {
 	i := slices.IndexFunc(t.nodes, func(n Node) bool { return n.IsFirst() && n.Down && !n.Unwanted() && !n.Maintenance && !n.Relieved })
 	if i >= 0 && t.step.upgrade.Active >= version.Third {
 		n := t.nodes[i]
@@ -104,7 +104,7 @@ func (t *nodeTable) relieveOne() {
 }
 
 // spendRelief undoes relieveOne when some other machine is drained. A new machine cannot take the place of both.
-func (t *nodeTable) spendRelief() {
+func (t *NodeTable) spendRelief() {
 	i := slices.IndexFunc(t.nodes, func(n Node) bool { return n.Relieved && !n.Departing() })
 	if i >= 0 && t.step.upgrade.Active >= version.Fourth {
 		n := t.nodes[i]

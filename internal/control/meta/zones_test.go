@@ -29,7 +29,7 @@ func TestSelectingZones(t *testing.T) {
 		{"b", "r2", "", `there is no rack "r2" in zone b; the racks there are r1`},
 		{"c", "", "", `there is no zone "c"; the zones are a, b`},
 	} {
-		found, err := s.Select(Selection{Zones: strings.Fields(c.zones), Racks: strings.Fields(c.racks), Nodes: strings.Fields(c.nodes)})
+		found, err := s.Nodes.Select(Selection{Zones: strings.Fields(c.zones), Racks: strings.Fields(c.racks), Nodes: strings.Fields(c.nodes)})
 		got := ""
 		for _, n := range found {
 			got += n.Name + " "
@@ -41,7 +41,7 @@ func TestSelectingZones(t *testing.T) {
 			t.Errorf("%+v: got %q", c, got)
 		}
 	}
-	if _, err := s.Select(Selection{Zones: []string{""}}); err == nil {
+	if _, err := s.Nodes.Select(Selection{Zones: []string{""}}); err == nil {
 		t.Error("an empty name selects the nodes that have no zone")
 	}
 
@@ -70,7 +70,7 @@ func TestANodeTakesItsFirstZoneAndKeepsItUntilAdmitted(t *testing.T) {
 	} {
 		s.Upgrade.Active = step.active
 		s.run(step.cmd)
-		if n, _ := s.Node(1); n.Zone != step.zone || n.ClaimedZone != step.disputed {
+		if n, _ := s.Nodes.Get(1); n.Zone != step.zone || n.ClaimedZone != step.disputed {
 			t.Fatalf("after %+v the node is %+v", step, n)
 		}
 	}

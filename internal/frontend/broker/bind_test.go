@@ -39,7 +39,7 @@ func TestABindDoesNotGoByAStaleRecord(t *testing.T) {
 	if err := bind("new", func() { other.durable("new", nil) }); err != nil {
 		t.Errorf("binding a queue that was declared again gave %v", err)
 	}
-	if all := r.state.Bindings(meta.Name{VHost: "/", Name: "amq.direct"}); len(all) != 1 || all[0].Group != r.record("new").Group {
+	if all := r.state.VHosts.Bindings(meta.Name{VHost: "/", Name: "amq.direct"}); len(all) != 1 || all[0].Group != r.record("new").Group {
 		t.Errorf("the bindings are %v", all)
 	}
 }

@@ -190,7 +190,7 @@ func TestAWornOutJobTakesItsDeadLetterRoute(t *testing.T) {
 	a.fill("in", amqp.Table{"x-delivery-limit": 0, "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "dead"}, "1")
 	r.crashOn(func(*app) {})
 	r.wantQueue("dead", "1")
-	if r.state.Lookup(meta.Name{VHost: "/", Name: meta.QuarantineQueue}) != nil {
+	if r.state.Queues.Lookup(meta.Name{VHost: "/", Name: meta.QuarantineQueue}) != nil {
 		t.Error("the quarantine was declared")
 	}
 }

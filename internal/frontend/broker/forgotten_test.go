@@ -26,7 +26,7 @@ func TestADeclareDeletesNoQueueThatHasMerelyLostItsName(t *testing.T) {
 			}
 		}
 		a.mustDeclare(QueueDeclare{Name: "q", Durable: true, Passive: passive})
-		if r.settle(); r.state.Record(forgotten.Group) == nil {
+		if r.settle(); r.state.Queues.Record(forgotten.Group) == nil {
 			t.Errorf("the queue was deleted by a declare (passive: %v)", passive)
 		}
 	}

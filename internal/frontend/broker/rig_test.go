@@ -78,7 +78,7 @@ func newRig(t testing.TB) *rig {
 	r.host = queuehost.New(first.loop, first.mesh, queuehost.Options{SpillBytes: 1 << 40, SpillAfter: 1000 * time.Hour,
 		Courier: func(g ident.Group) deadletter.Courier {
 			group := r.groups[g]
-			return first.broker.Courier(func() *meta.Queue { return cmp.Or(r.state.Record(g), group.record) })
+			return first.broker.Courier(func() *meta.Queue { return cmp.Or(r.state.Queues.Record(g), group.record) })
 		},
 		Version: func() version.Number { return r.state.Upgrade.Active },
 		Changed: func(ident.Group) {}, // so records outlive their queues, as after a crash
@@ -122,7 +122,7 @@ func (r *rig) apply(cmd meta.Command) (meta.Result, error) {
 }
 
 func (r *rig) record(name string) *meta.Queue {
-	return r.state.Lookup(meta.Name{VHost: "/", Name: name})
+	return r.state.Queues.Lookup(meta.Name{VHost: "/", Name: name})
 }
 
 func (r *rig) place(q *meta.Queue) {
@@ -324,12 +324,12 @@ func (n *node) Lease(vhost, name string, done func(*feed.Route, error)) {
 	}
 	key := meta.Name{VHost: vhost, Name: name}
 	ask(n, func() (*feed.Route, error) {
-		x, version := n.r.state.Exchange(key)
+		x, version := n.r.state.VHosts.Exchange(key)
 		if version == 0 {
 			return nil, meta.NoExchange(key)
 		}
 		route := &feed.Route{Exchange: x, Router: n.newRouter(x)}
-		for _, b := range n.r.state.BindingsInForce(key) {
+		for _, b := range n.r.state.VHosts.BindingsInForce(key) {
 			route.Router.Add(*b)
 		}
 		n.routes[name] = route

@@ -72,7 +72,7 @@ func (c *cluster) declare(name string, s queue.Settings) *machine {
 	if s.Expires > 0 {
 		declare.Args = amqp.Table{"x-expires": s.Expires.Milliseconds()}
 	}
-	if old := c.metadata.Lookup(meta.Name{VHost: "/", Name: name}); old != nil {
+	if old := c.metadata.Queues.Lookup(meta.Name{VHost: "/", Name: name}); old != nil {
 		c.order(meta.DeleteQueue{Group: old.Group})
 	}
 	m := &machine{name: name, frozen: map[uint64][]byte{}, standIn: c.order(declare).Result.Queue.Group}
@@ -260,7 +260,7 @@ func (c *cluster) Record(_ context.Context, cmd meta.Command) (meta.Result, erro
 	}
 	for _, m := range c.queues {
 		settings, revision, _ := m.state.Settings()
-		if record := c.metadata.Record(m.standIn); record != nil && record.Settings.Still != settings.Still {
+		if record := c.metadata.Queues.Record(m.standIn); record != nil && record.Settings.Still != settings.Still {
 			settings.Still = record.Settings.Still
 			m.apply(queue.Op{Kind: queue.Configure, Revision: revision + 1, Settings: &settings})
 		}

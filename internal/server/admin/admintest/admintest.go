@@ -182,7 +182,7 @@ func (c *Cluster) SetVersion(v version.Number) {
 func (c *Cluster) SetDown(down bool, names ...string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	nodes, _ := c.state.Select(meta.Selection{Nodes: names})
+	nodes, _ := c.state.Nodes.Select(meta.Selection{Nodes: names})
 	for _, n := range nodes {
 		c.must(meta.SetHealth{Node: n.ID, Down: down})
 	}
@@ -192,13 +192,13 @@ func (c *Cluster) SetDown(down bool, names ...string) {
 func (c *Cluster) Step(n int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, q := range c.state.Records() {
+	for _, q := range c.state.Queues.Records() {
 		if n > 0 && q.Settled != q.Generation && c.hasMajority(q, nil) && !c.state.Moves.MovesPaused {
 			c.must(meta.Settle{Groups: []meta.Settlement{{Group: q.Group, Generation: q.Generation}}})
 			n, c.moved = n-1, c.moved+1
 		}
 	}
-	for _, node := range slices.Clone(c.state.Nodes()) {
+	for _, node := range slices.Clone(c.state.Nodes.All()) {
 		c.must(meta.FinishDrain{Node: node.ID})
 	}
 }
@@ -218,8 +218,8 @@ func (c *Cluster) plan(leaving []meta.Node) (placements []meta.Placement) {
 	gone := func(id ident.Node) bool {
 		return slices.ContainsFunc(leaving, func(n meta.Node) bool { return n.ID == id })
 	}
-	nodes, turn := c.state.Nodes(), 0
-	for _, q := range c.state.Records() {
+	nodes, turn := c.state.Nodes.All(), 0
+	for _, q := range c.state.Queues.Records() {
 		desired := slices.Clone(q.Desired)
 		for i := range desired {
 			for tries := len(nodes); gone(desired[i]) && tries > 0; tries-- {
@@ -249,7 +249,7 @@ func (l local) StateHashes(context.Context) ([]admin.StateHash, error) { return 
 func (l local) Inventory(context.Context) (copies []steward.Copy, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, q := range l.state.Records()[1:] {
+	for _, q := range l.state.Queues.Records()[1:] {
 		if voters := voters(q); slices.Contains(voters, 1) {
 			copies = append(copies, steward.Copy{Group: q.Group, VHost: q.VHost, Queue: q.Name, Role: "follower", Voters: voters, Applied: 7})
 		}
@@ -262,7 +262,7 @@ func (l local) Explain(_ context.Context, _ ident.Group, nodes []ident.Node) (ad
 	defer l.mu.Unlock()
 	e := admin.Explanation{Leader: nodes[0], Next: "nothing to do", Recent: []admin.ExplainedEvent{{Time: time.Now(), Text: "elected a leader"}}}
 	for i, id := range nodes {
-		n, _ := l.state.Node(id)
+		n, _ := l.state.Nodes.Get(id)
 		e.Copies = append(e.Copies, admin.CopyState{Node: id, Replica: ident.Replica(i + 1), Voter: true, Answered: !n.Down, Term: 2, LastIndex: 7})
 	}
 	return e, nil
@@ -273,7 +273,7 @@ func (l local) ProceedWithout(context.Context, []ident.Node, string) (registrar.
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	survey := registrar.Survey{Waits: map[ident.Node]registrar.Wait{}, Names: map[ident.Node]string{}}
-	for _, n := range l.state.Nodes() {
+	for _, n := range l.state.Nodes.All() {
 		if n.Down {
 			survey.Names[n.ID] = n.Name
 			survey.Waits[n.ID], survey.Silent = registrar.Wait{Queues: 1, Silent: true}, append(survey.Silent, n.ID)
@@ -291,7 +291,7 @@ func (l local) Recover(_ context.Context, q *meta.Queue, nodes []ident.Node, con
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, id := range nodes {
-		if n, _ := l.state.Node(id); n.Down {
+		if n, _ := l.state.Nodes.Get(id); n.Down {
 			r.Missing = append(r.Missing, n.Name)
 		} else {
 			r.Survivor, r.ArrivedAsOf = n.Name, time.Date(2030, 1, 2, 12, 0, 0, 0, time.UTC)

@@ -36,7 +36,7 @@ func (c *Cluster) Cluster() *meta.Cluster {
 	if c.faults.Restarted {
 		return &meta.Cluster{ID: 1, Access: new(meta.Access)}
 	}
-	return &meta.Cluster{ID: cmp.Or(c.faults.Cluster, 1), Nodes: slices.Clone(c.state.Nodes()), Leader: 1, Access: c.state.Access(), Moves: c.state.Moves, Upgrade: c.state.Upgrade, Rivals: c.faults.Rivals}
+	return &meta.Cluster{ID: cmp.Or(c.faults.Cluster, 1), Nodes: slices.Clone(c.state.Nodes.All()), Leader: 1, Access: c.state.Access(), Moves: c.state.Moves, Upgrade: c.state.Upgrade, Rivals: c.faults.Rivals}
 }
 
 func (c *Cluster) DoIf(cmd meta.Command, _ func() error, done func(meta.Result, error)) {
@@ -69,7 +69,7 @@ func (c *Cluster) Do(cmd meta.Command, done func(meta.Result, error)) {
 			}
 		}
 		result, err := c.apply(cmd)
-		departing := slices.DeleteFunc(slices.Clone(c.state.Nodes()), func(n meta.Node) bool { return !n.Departing() })
+		departing := slices.DeleteFunc(slices.Clone(c.state.Nodes.All()), func(n meta.Node) bool { return !n.Departing() })
 		c.must(meta.Place{Placements: c.plan(departing)})
 		if _, commits := cmd.(meta.CommitImport); commits && c.faults.Lagging {
 			return meta.Result{}, meta.Errorf(meta.Incomplete, "the change is saved")
@@ -88,7 +88,7 @@ func voters(q *meta.Queue) []ident.Node {
 
 func (c *Cluster) names(ids []ident.Node) (names []string) {
 	for _, id := range ids {
-		n, _ := c.state.Node(id)
+		n, _ := c.state.Nodes.Get(id)
 		names = append(names, n.Name)
 	}
 	return names
@@ -97,7 +97,7 @@ func (c *Cluster) names(ids []ident.Node) (names []string) {
 // absent returns a queue's voters that are down, or would be with those stopped.
 func (c *Cluster) absent(q *meta.Queue, stopped []meta.Node) []ident.Node {
 	return slices.DeleteFunc(slices.Clone(voters(q)), func(id ident.Node) bool {
-		n, _ := c.state.Node(id)
+		n, _ := c.state.Nodes.Get(id)
 		return !n.Down && !slices.Contains(stopped, n)
 	})
 }
@@ -107,7 +107,7 @@ func (c *Cluster) hasMajority(q *meta.Queue, stopped []meta.Node) bool {
 }
 
 func (c *Cluster) blocked(stopped []meta.Node) (blocked []meta.Blocked) {
-	for _, q := range c.state.Records()[1:] {
+	for _, q := range c.state.Queues.Records()[1:] {
 		if !c.hasMajority(q, stopped) {
 			blocked = append(blocked, meta.Blocked{VHost: q.VHost, Queue: q.Name, Nodes: c.names(c.absent(q, stopped)),
 				Reason: "a majority of the copies is unreachable", Remedy: "Bring back a node that holds a copy."})
@@ -120,7 +120,7 @@ func (c *Cluster) Status(done func(*meta.Status, error)) {
 	answer(c, done, func() (*meta.Status, error) {
 		s := &meta.Status{Converged: true, MetadataLeader: "n1", ClusterName: c.state.ClusterName(), Blocked: c.blocked(nil), ConfirmP99Millis: 3 + float64(c.moved%7)/4}
 		copies := map[ident.Node]int{}
-		for _, q := range c.state.Records()[1:] {
+		for _, q := range c.state.Queues.Records()[1:] {
 			for _, id := range voters(q) {
 				copies[id]++
 			}
@@ -135,8 +135,8 @@ func (c *Cluster) Status(done func(*meta.Status, error)) {
 		s.Moves.Total, s.Moves.BytesLeft = s.Moves.Pending+c.moved, int64(s.Moves.Pending)*QueueBytes
 		s.Moves.Paused, s.Moves.BytesPerSecond = c.state.Moves.MovesPaused, c.state.Moves.MoveBytesPerSecond
 		s.Moves.Pace = c.state.Moves.MovePace.String()
-		for _, n := range c.state.Nodes() {
-			if desired, leaving := c.state.Load(n.ID); !n.Hidden() {
+		for _, n := range c.state.Nodes.All() {
+			if desired, leaving := c.state.Queues.Load(n.ID); !n.Hidden() {
 				s.Nodes = append(s.Nodes, meta.NodeStatus{Name: n.Name, Zone: n.Zone, Rack: n.Rack, Live: !n.Down, State: n.State.String(),
 					MetadataVoter: n.ID == 1, Maintenance: n.Maintenance, Desired: desired, Leaving: leaving,
 					Copies: copies[n.ID], Leaders: copies[n.ID] / 3, Bytes: int64(copies[n.ID]) * QueueBytes})
@@ -150,7 +150,7 @@ func (c *Cluster) Status(done func(*meta.Status, error)) {
 func (c *Cluster) describe(q *meta.Queue) meta.QueueStatus {
 	s := meta.QueueStatus{VHost: q.VHost, Name: q.Name, Desired: c.names(q.Desired), Voters: c.names(voters(q)), State: "settled",
 		Bytes: QueueBytes, PublishRate: 2.5, Stats: queue.Stats{Ready: 5, Unacked: 2, Consumers: 1}, Record: q, Members: q.Holders(),
-		Policies: c.state.PolicySets().Apply(q)}
+		Policies: c.state.VHosts.PolicySets().Apply(q)}
 	lists, isRecovered := c.unheard[q.Group]
 	switch s.Leader = s.Voters[0]; {
 	case !c.hasMajority(q, nil) && (!isRecovered || lists > 0):
@@ -178,7 +178,7 @@ func (c *Cluster) Queues(query meta.QueueQuery, done func(*meta.QueueList, error
 			c.unheard[g]--
 		}
 		list := new(meta.QueueList)
-		for _, q := range c.state.Records()[1:] {
+		for _, q := range c.state.Queues.Records()[1:] {
 			if query.VHost != "" && q.VHost != query.VHost || !strings.Contains(q.Name, query.Search) ||
 				query.Troubled && c.describe(q).State == "settled" || query.PassesOn && !q.Settings.DeadLetter {
 				continue
@@ -198,7 +198,7 @@ func (c *Cluster) Queues(query meta.QueueQuery, done func(*meta.QueueList, error
 
 func (c *Cluster) Queue(vhost, name string, done func(*meta.QueueStatus, error)) {
 	answer(c, done, func() (*meta.QueueStatus, error) {
-		if q := c.state.Lookup(meta.Name{VHost: vhost, Name: name}); q != nil {
+		if q := c.state.Queues.Lookup(meta.Name{VHost: vhost, Name: name}); q != nil {
 			return new(c.describe(q)), nil
 		}
 		return nil, meta.NoQueue(meta.Name{VHost: vhost, Name: name})
@@ -215,7 +215,7 @@ func (c *Cluster) PreviewDrain(d meta.Drain, done func(*meta.Preview, error)) {
 		p.Fits, p.MissingBytes, p.SharedRacksTotal = c.faults.MissingBytes == 0, c.faults.MissingBytes, c.faults.SharingRacks
 		p.Begun = !slices.ContainsFunc(leaving, func(n meta.Node) bool { return n.State == meta.Active })
 		for _, placed := range c.plan(leaving) {
-			for i, old := range c.state.Record(placed.Group).Desired {
+			for i, old := range c.state.Queues.Record(placed.Group).Desired {
 				if old != placed.Desired[i] {
 					change[old]--
 					change[placed.Desired[i]]++
@@ -224,8 +224,8 @@ func (c *Cluster) PreviewDrain(d meta.Drain, done func(*meta.Preview, error)) {
 			}
 			p.Queues++
 		}
-		for _, n := range c.state.Nodes() {
-			before, _ := c.state.Load(n.ID)
+		for _, n := range c.state.Nodes.All() {
+			before, _ := c.state.Queues.Load(n.ID)
 			p.Nodes = append(p.Nodes, meta.NodePreview{Name: n.Name, Zone: n.Zone, Rack: n.Rack, Before: before, After: before + change[n.ID]})
 		}
 		for _, n := range leaving {
@@ -238,7 +238,7 @@ func (c *Cluster) PreviewDrain(d meta.Drain, done func(*meta.Preview, error)) {
 func (c *Cluster) SafeToStop(q meta.StopQuestion, done func(*meta.StopVerdict, error)) {
 	sel := q.Selection
 	answer(c, done, func() (*meta.StopVerdict, error) {
-		stopped, err := c.state.Select(sel)
+		stopped, err := c.state.Nodes.Select(sel)
 		if err != nil {
 			return nil, err
 		}
@@ -258,6 +258,6 @@ func (c *Cluster) Routing(q meta.RoutingQuery, done func(*meta.RoutingPart, erro
 func (c *Cluster) Audit(done func([]meta.AuditEntry, error)) {
 	answer(c, done, func() ([]meta.AuditEntry, error) {
 		bySetup := func(e meta.AuditEntry) bool { return e.By == "" }
-		return slices.DeleteFunc(c.state.Audit(), bySetup), nil
+		return slices.DeleteFunc(c.state.Audit.All(), bySetup), nil
 	})
 }

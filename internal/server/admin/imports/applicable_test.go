@@ -22,7 +22,7 @@ func TestAnImportedPolicyDropsNothingFromALaterQueueThatRabbitMQWouldSpare(t *te
 		r := newRig(t, "")
 		r.mustLoad(fmt.Sprintf(`%s, 'policies': [{'name': 'p', 'pattern': '', 'definition': {'max-length': 1, %s}}]`, scene.origin, scene.keys))
 		for kind, want := range map[string]bool{"classic": scene.takesClassic, "quorum": scene.takesQuorum} {
-			m, _ := r.Policies("/").MatchQueue(policy.Queue{VHost: "/", Name: "later", Durable: true, Args: amqp.Table{"x-queue-type": kind}})
+			m, _ := r.VHosts.Policies("/").MatchQueue(policy.Queue{VHost: "/", Name: "later", Durable: true, Args: amqp.Table{"x-queue-type": kind}})
 			if (m.Policy == "p") != want {
 				t.Errorf("%+v: a %s queue has the policy %q", scene, kind, m.Policy)
 			}

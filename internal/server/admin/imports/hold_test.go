@@ -94,7 +94,7 @@ func TestImportsOfDifferentPoliciesDoNotActOnEachOthersLeftovers(t *testing.T) {
 			return nil
 		})
 		overlapped = commands > turn
-		if err := cmp.Or(err, r.load(first, -1)); err != nil || r.Policies("/").Get("a", false).Pattern != "^other$" {
+		if err := cmp.Or(err, r.load(first, -1)); err != nil || r.VHosts.Policies("/").Get("a", false).Pattern != "^other$" {
 			t.Errorf("before command %d: %v", turn, err)
 		}
 	}
@@ -174,7 +174,7 @@ func TestAnImportWhosePoliciesDoNotFitChangesNothing(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, numbered(10))
 	r.fill()
-	r.mustDo(meta.DeleteQueue{Group: r.Lookup(meta.Name{VHost: "/", Name: "app.0"}).Group})
+	r.mustDo(meta.DeleteQueue{Group: r.Queues.Lookup(meta.Name{VHost: "/", Name: "app.0"}).Group})
 	r.mustRefuse(policyList(forQueues("app", "^app", 9, `'max-length': 1`), fillers(1)), "no memory")
 	if err := r.declare("app.0"); err != nil {
 		t.Error(err)

@@ -221,7 +221,7 @@ func revision(r *rand.Rand) (old, file string) {
 
 // meant is what a queue's settings would be if every policy of a file could be set.
 func (r *rig) meant(file, name string) queue.Settings {
-	policies := r.Policies("/")
+	policies := r.VHosts.Policies("/")
 	for _, p := range r.read(file).Policies {
 		delete(p.Definition, refusedKey)
 		compiled, err := p.Compile()

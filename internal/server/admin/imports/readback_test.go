@@ -11,7 +11,7 @@ func TestAnImportListsWhatIsGoneAtItsEnd(t *testing.T) {
 	for arguments, want := range map[string]string{``: "queue 'q'", `'x-expires': 5`: ""} {
 		r := newRig(t)
 		skipped, err := r.run(`'queues': [{'name': 'q', 'arguments': {`+arguments+`}}]`, func() error {
-			if q := r.Lookup(meta.Name{VHost: "/", Name: "q"}); q != nil {
+			if q := r.Queues.Lookup(meta.Name{VHost: "/", Name: "q"}); q != nil {
 				r.mustDo(meta.DeleteQueue{Group: q.Group})
 			}
 			return nil

@@ -88,7 +88,7 @@ func (r *rig) apply(cmd meta.Command) (meta.Result, error) {
 
 func (r *rig) do(cmd meta.Command) (meta.Result, error) {
 	if c, ok := cmd.(meta.Import); ok {
-		policies := r.PoliciesAfterImport("/")
+		policies := r.VHosts.PoliciesAfterImport("/")
 		for _, q := range c.Definitions.Queues {
 			m, _ := policies.MatchQueue(q.Declaration().Declaration())
 			q.InitialMembers, c.Matches = []ident.Node{1}, append(c.Matches, meta.Matched{Match: m, Digest: policies.Digest(m)})
@@ -113,7 +113,7 @@ func (r *rig) mustDo(cmd meta.Command) meta.Result {
 func (r *rig) settle() {
 	for {
 		sweep := r.unheldSweep()
-		found := sweep.Next(r.Policies("/"), math.MaxInt, math.MaxInt)
+		found := sweep.Next(r.VHosts.Policies("/"), math.MaxInt, math.MaxInt)
 		r.rand.Shuffle(len(found), func(i, j int) { found[i], found[j] = found[j], found[i] })
 		for _, m := range found {
 			_, _ = r.apply(meta.ApplyPolicies{VHost: "/", Matches: []meta.Matched{m}})
@@ -190,17 +190,17 @@ func (r *rig) stopBeforeCommit(file string) {
 
 func (r *rig) declare(name string) error {
 	c := meta.DeclareQueue{VHost: "/", Name: name, Durable: true, InitialMembers: []ident.Node{1}}
-	c.Match, _ = r.Policies("/").MatchQueue(c.Declaration())
+	c.Match, _ = r.VHosts.Policies("/").MatchQueue(c.Declaration())
 	_, err := r.do(c)
 	return err
 }
 
 func (r *rig) settings(name string) queue.Settings {
-	return r.Lookup(meta.Name{VHost: "/", Name: name}).Settings
+	return r.Queues.Lookup(meta.Name{VHost: "/", Name: name}).Settings
 }
 
 func (r *rig) exchange(name string) meta.Exchange {
-	x, _ := r.Exchange(meta.Name{VHost: "/", Name: name})
+	x, _ := r.VHosts.Exchange(meta.Name{VHost: "/", Name: name})
 	return x
 }
 

@@ -16,7 +16,7 @@ func deadLimit(length string) string {
 }
 
 func (r *rig) inForce(exchange string) int {
-	return len(r.BindingsInForce(meta.Name{VHost: "/", Name: exchange}))
+	return len(r.VHosts.BindingsInForce(meta.Name{VHost: "/", Name: exchange}))
 }
 
 // The queue may be full. Before the import it gets no more messages, and after it there is room for them.

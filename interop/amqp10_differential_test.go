@@ -15,7 +15,7 @@ const (
 	unauthorized = "session ended: amqp:unauthorized-access"
 )
 
-// deliberateIn10 has, by scene, Drover's result for each step in which it differs on purpose. docs/amqp-1-0.md lists them.
+// deliberateIn10 has, by scene, Drover's result for each step in which it differs on purpose. docs/amqp-1-0.md and its page of exact rules list them.
 var deliberateIn10 = map[string]map[string]string{
 	"addresses": {
 		"target /exchanges/inner": unauthorized, "to /exchanges/inner": unauthorized, "source /queues/": badAddress,

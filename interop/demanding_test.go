@@ -32,7 +32,7 @@ type tenant struct {
 	vhost, url string
 }
 
-// TestDemandingApplications has, for the limits in docs/limits.md, the most demanding ordinary
+// TestDemandingApplications has, for the limits in docs/internals/bounds.md, the most demanding ordinary
 // application that comes near each. It uses nothing that RabbitMQ lacks, so that it can run against both.
 func TestDemandingApplications(t *testing.T) {
 	t.Parallel()

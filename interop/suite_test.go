@@ -19,7 +19,7 @@ import (
 
 const clientModule = "github.com/rabbitmq/amqp091-go"
 
-// The exceptions, as docs/compatibility.md lists them.
+// The exceptions, as docs/internals/amqp-rules.md lists them.
 const (
 	// needsRabbitmqctl skips itself.
 	needsRabbitmqctl = "TestConnection_Close_WhenMemoryAlarmIsActive"

@@ -73,7 +73,7 @@ Replay still follows the right-hand columns, where they concern entries.
 | Returned messages and busy keys go to disk, or are confined | They stay in memory, and a get or a purge of a crowded queue can hang. |
 | The metadata remembers which deliveries a deleted queue had taken back | If a queue is deleted while a worker's node is cut off, one of its jobs can leave two results. |
 | A small transaction to very many queues is atomic | It is carried out one queue at a time if its messages exceed [the limit](../docs/limits.md), counting the name and 12 bytes for each queue of each. |
-| Any commit with [a deleted source](../docs/effectively-once.md#when-a-source-is-deleted) may exceed a length limit, up to a bound | There is no bound. A full target refuses an atomic commit whose oldest delivery is from another queue. |
+| Any commit with [a deleted source](../docs/internals/work-queues.md#when-a-source-is-deleted) may exceed a length limit, up to a bound | There is no bound. A full target refuses an atomic commit whose oldest delivery is from another queue. |
 | A full queue takes a commit's repeats, and an oversized letter does not block its target | The commit is refused, and the letter waits. |
 | A consume that was never answered does not count as a consumer | It can end an auto-delete queue. |
 | A drain over AMQP 1.0 waits for a single active consumer's handover | It can end empty. |

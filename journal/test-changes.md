@@ -113,7 +113,7 @@ Judged against git at fe871f8 by a second independent check, which changed no co
 | change | verdict |
 |---|---|
 | The model's `checkOverwrite` excuses a deposed leader, and a partial holder after a waiver (a292a97) | Sound. The first needs a commit from a later term than the leader's, so that leader can commit nothing, and `recordCommit` still fails if it does. The second needs a waiver. A replica that applied the entry, or holds the whole branch and does not set it aside, still fails. |
-| The model's `beyondRepair` (a292a97, widened in c64e6f2) | **An easing, still there.** It excuses no loss, but one wait is the product's: in mid-move, one old disk and a wiped copy that has just left need an operator, though only one present member has failed. [The guarantees](../docs/guarantees.md#when-copies-wait) say so, which does not make it promise 5. It is also wider than its traces: a disk counts as failed after it has caught up, and after a waiver every erased replica counts, whichever branch erased it. |
+| The model's `beyondRepair` (a292a97, widened in c64e6f2) | **An easing, still there.** It excuses no loss, but one wait is the product's: in mid-move, one old disk and a wiped copy that has just left need an operator, though only one present member has failed. [The guarantees](../docs/internals/promises.md#when-copies-wait) say so, which does not make it promise 5. It is also wider than its traces: a disk counts as failed after it has caught up, and after a waiver every erased replica counts, whichever branch erased it. |
 | `TestEveryState`: two unnoticed old disks of five are judged, and `mustNotWait` lets those five wait (ba7de07) | Stricter about safety, and the wait is justified by promise 6. With the old rule put back, the test fails on five voters. One absent beside three sound ones must still cost no wait, and smaller groups are judged as before. |
 | `TestTheWholeClusterRestarts` and the black box expect a wait after a reboot of all with a metadata voter missing (ba7de07, 9bb89dd) | Justified by promise 6: the old expectation lost messages in `rack-goes-back`. **It gives up an aim,** that a planned reboot of the whole cluster needs no wait, and the guarantees say so. The black box asks only that the voter is named, and for service once it is back; `sim` also asks that no metadata leader is elected for a minute. |
 | `TestCramped`'s hoard that is declared after the heal gets a consumer, and its publisher winds down (1e71ad6, 4c07bd0) | Sound; the scene was wrong. Every other hoard gets both at the end, and without them no product could empty the queue. It must still confirm and deliver. No limit or seed changed. |

@@ -1,7 +1,7 @@
 # Where we stand
 
 As of 2027-01-10. `427c2488` (v0.6.0) is the latest release, with cluster version 5. It passed `make upgrade-test` and `release/check.sh`, and has not been tagged or published. The tree has version 6, and serves only beside a finalized v0.6.0.
-[The index](bugs/README.md) lists every bug, and the README's [known issues](../README.md#known-issues) the open ones. [The figures](../docs/performance.md) list the targets for speed that are missed.
+[The index](bugs/README.md) lists every bug, and the [known issues](../docs/known-issues.md) the open ones. [The figures](../docs/performance.md) list the targets for speed that are missed.
 [The record of v0.5.0](standing-at-v0.5.0.md) has older leads, and the fixes that were taken back.
 
 v0.6.0 replaced mechanisms where earlier releases had added rules: [closed queues](closed-queues.md), [a limit that never drops](a-delivery-limit-never-drops.md), [marks in place of predictions](tools-mark-what-they-bring.md) and [one verdict on health](one-verdict-on-health.md).
@@ -33,7 +33,7 @@ Since then came [shelves](shelves.md), [lazy starts](lazy-starts.md), [a flat ca
 5. A million queues take 111 s to import, and 130 s to declare. They are not born as seats. Their blackout has not been timed.
 6. After a blackout, 4,000 clients with a password each need about a minute. [Ten seconds would weaken a stolen disk](logins-after-a-move.md).
 7. A quota of over an eighth of a core is not named. Leaders are elected anew when all disks stall together. Drains beside a sick node took up to 20 s more in v0.6.0, and have not been timed since.
-8. The README's stalls, which had no work.
+8. The stalls among the known issues, which had no work.
 
 ## Not checked by anybody else
 

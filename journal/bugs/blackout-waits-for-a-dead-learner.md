@@ -40,7 +40,7 @@ A copy whose committed configuration has the record's generation now takes as ho
 That is all that the model assumes: its holders are the members of the last committed configuration, so it has checked this rule from the start. Nothing is stored or sent, and no anchor is needed.
 
 A leader removes a dead learner without waiting for a turn, even while moves are paused. A queue whose move had not begun has no learner to remove, and acts on its new placement only in its turn.
-Until then a blackout still makes it wait for the dead target, as [the guarantees](../../docs/guarantees.md#when-copies-wait) say. One entry would end that, but it would wake all those queues at once whenever a target dies.
+Until then a blackout still makes it wait for the dead target, as [the guarantees](../../docs/internals/promises.md#when-copies-wait) say. One entry would end that, but it would wake all those queues at once whenever a target dies.
 
 ## Tests
 

@@ -5,7 +5,7 @@ Status: open
 ## How it showed
 
 An independent check found it. Of three nodes one is dead, and another loses power and returns. Every queue waits for the dead one, or for `drover proceed-without`. Nothing is lost.
-[The guarantees](../../docs/guarantees.md#when-copies-wait) list the like cases in larger clusters, and that of a witness which dies before the dead voter returns.
+[The guarantees](../../docs/internals/promises.md#when-copies-wait) list the like cases in larger clusters, and that of a witness which dies before the dead voter returns.
 
 ## Cause
 

@@ -2,6 +2,8 @@
 package layout_test
 
 import (
+	"cmp"
+	"fmt"
 	"os"
 	"os/exec"
 	"path"
@@ -97,8 +99,7 @@ func TestEveryBugIsIndexedAndEveryOpenOneIsShown(t *testing.T) {
 		}
 	}
 	index := read(t, root+"/journal/bugs/README.md")
-	_, known, _ := strings.Cut(read(t, root+"/README.md"), "## Known issues")
-	known, _, _ = strings.Cut(known, "\n###")
+	known, _, _ := strings.Cut(read(t, root+"/docs/known-issues.md"), "\n## ")
 	entries, _ := filepath.Glob(root + "/journal/bugs/[^R]*.md")
 	for _, entry := range entries {
 		file := filepath.Base(entry)
@@ -108,7 +109,7 @@ func TestEveryBugIsIndexedAndEveryOpenOneIsShown(t *testing.T) {
 			t.Errorf("the journal's index lacks %s", file)
 		}
 		if listed := strings.Contains(known, "bugs/"+file); listed != open {
-			t.Errorf("%s is open: %v; the README lists it: %v", file, open, listed)
+			t.Errorf("%s is open: %v; docs/known-issues.md lists it: %v", file, open, listed)
 		}
 		if marked := strings.Contains(tests.String(), `known.Bug(t, "`+name+`"`); marked != open {
 			t.Errorf("%s is open: %v; a test is expected to fail for it: %v", file, open, marked)
@@ -116,14 +117,34 @@ func TestEveryBugIsIndexedAndEveryOpenOneIsShown(t *testing.T) {
 	}
 }
 
+var (
+	heading    = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	notInASlug = regexp.MustCompile(`[^\w -]`)
+)
+
+// anchors returns those that GitHub gives a page's headings.
+func anchors(t *testing.T, page string) []string {
+	var all []string
+	seen := map[string]int{}
+	for _, m := range heading.FindAllStringSubmatch(read(t, page), -1) {
+		slug := strings.ReplaceAll(notInASlug.ReplaceAllString(strings.ToLower(m[1]), ""), " ", "-")
+		all = append(all, strings.TrimSuffix(fmt.Sprint(slug, "-", seen[slug]), "-0"))
+		seen[slug]++
+	}
+	return all
+}
+
 func TestLinksLeadSomewhere(t *testing.T) {
-	link := regexp.MustCompile(`\]\(([^):#]+)[#)]`)
+	link := regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`)
 	for _, pattern := range []string{"*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/*/*.md", "deploy/*.md"} {
 		pages, _ := filepath.Glob(filepath.Join(root, pattern))
 		for _, page := range pages {
 			for _, m := range link.FindAllStringSubmatch(read(t, page), -1) {
-				if _, err := os.Stat(filepath.Join(filepath.Dir(page), m[1])); err != nil {
+				target, anchor := filepath.Join(filepath.Dir(page), cmp.Or(m[1], filepath.Base(page))), m[2]
+				if _, err := os.Stat(target); err != nil {
 					t.Errorf("%s links to %s", page, m[1])
+				} else if anchor != "" && filepath.Ext(target) == ".md" && !slices.Contains(anchors(t, target), anchor) {
+					t.Errorf("%s links to %s, which has no heading #%s", page, target, anchor)
 				}
 			}
 		}

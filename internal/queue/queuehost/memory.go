@@ -6,7 +6,7 @@ import (
 	"github.com/drover-mq/drover/internal/queue"
 )
 
-// A queue's copies all hold the same state, so its leader judges by its own node's accounts. See docs/limits.md.
+// A queue's copies all hold the same state, so its leader judges by its own node's accounts. See docs/internals/bounds.md.
 
 // accounts are a host's, and parts are one copy's.
 type (

@@ -9,7 +9,7 @@ import (
 // MemoryPlan divides a node's memory limit among the things that clients can make it hold.
 // Each part is the limit of a fair.Account, which one tenant can take to twice that. No
 // workload fills them all, but the rest must be left for the collector, the log's cache,
-// and the copies that a message passes through. docs/limits.md has the whole list.
+// and the copies that a message passes through. docs/internals/bounds.md has the whole list.
 type MemoryPlan struct {
 	// Incoming is what clients have sent, or begun to, and have not had answered.
 	Incoming int64

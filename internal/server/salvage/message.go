@@ -1,5 +1,5 @@
 // Package salvage reads the messages out of a stopped node's files, however damaged,
-// and publishes them again. docs/runbooks/sick-disk.md describes the file between the two.
+// and publishes them again. docs/internals/operating-rules.md describes the file between the two.
 package salvage
 
 import (

@@ -56,7 +56,7 @@ type Config struct {
 // Act is one attack.
 type Act struct {
 	Name string
-	// Play returns an error if the broker did not answer as docs/limits.md says.
+	// Play returns an error if the broker did not answer as docs/internals/bounds.md says.
 	Play func(ctx context.Context, a *Attacker) error
 }
 

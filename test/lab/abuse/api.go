@@ -65,7 +65,7 @@ func costlyToMatch(ctx context.Context, a *Attacker) error {
 	}
 	began := time.Now()
 	err = a.putPolicy(ctx, "wide", "", `{"alternate-exchange": "spare"}`) // It ranks last.
-	// The matching takes seconds of a processor. If that is 15 s on this machine, docs/limits.md calls for this answer, and the work must go on.
+	// The matching takes seconds of a processor. If that is 15 s on this machine, docs/internals/bounds.md calls for this answer, and the work must go on.
 	isUnfinished := err != nil && strings.Contains(err.Error(), "has not reached all queues yet") && time.Since(began) >= 15*time.Second
 	if err != nil && !isUnfinished {
 		return err

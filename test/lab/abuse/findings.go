@@ -292,7 +292,7 @@ func broadcast(ctx context.Context, a *Attacker, queues, count, bodyBytes int) e
 	if err := consumers.Wait(); err != nil || flagged.Load() == 0 {
 		return err
 	}
-	// A busy machine can keep these clients from reading for a second, and docs/guarantees.md then calls for the flag. Nothing else excuses one.
+	// A busy machine can keep these clients from reading for a second, and docs/internals/promises.md then calls for the flag. Nothing else excuses one.
 	after, err := a.flaggedSlow(ctx)
 	if err == nil && flagged.Load() != after-before {
 		err = fmt.Errorf("%d first deliveries were flagged, and %d because their client was slow", flagged.Load(), after-before)

@@ -45,6 +45,9 @@ func (q *Queue) Stats() Stats {
 	}
 }
 
+// Passages counts the messages that were published and those that were delivered.
+func (q *Queue) Passages() uint64 { return q.store.ready.published + q.store.ready.delivered }
+
 // Length counts the ready messages without the excess over MaxLength. What exceeds MaxBytes cannot be counted before its Load.
 func (q *Queue) Length() int {
 	if limit := q.settings.MaxLength; limit.Set && q.HasExcess() && !q.settings.Order.Delays {

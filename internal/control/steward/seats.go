@@ -176,7 +176,6 @@ func (s *Steward) checkSeats(w *group, shelf *multiraft.Shelf) {
 // Woken follows a seat's becoming a copy again.
 func (s *Steward) Woken(id ident.Group) {
 	w := s.group(id)
-	w.hasWoken = true
 	w.reported = summary{sent: true} // A follower has nothing to add to what its shelf has said.
 	s.pullRecord(w)
 }

@@ -14,10 +14,8 @@ import (
 )
 
 const (
-	// DefaultBoardAfter is how long a queue must be idle to board a shelf.
+	// DefaultBoardAfter is how long a queue must be idle to board a shelf. One in regular use waits until its silence is unusual.
 	DefaultBoardAfter = 5 * time.Second
-	// One that has woken waits longer. To board and to wake cost as much as three messages, which a queue in regular use would pay for each.
-	defaultReboardAfter = 30 * time.Second
 	// For a move it need only be idle for this part of that, since the shelf saves it far more than it costs.
 	moveShare = 5
 	// After it has failed to board, as when its state is too large, a queue waits so many times as long.
@@ -33,15 +31,17 @@ const (
 
 // shelver decides which of the queues that this node leads board a shelf, and which shelves merge.
 type shelver struct {
-	steward                  *Steward
-	boardAfter, reboardAfter time.Duration
+	steward    *Steward
+	boardAfter time.Duration
+	// followsRhythm is false if the wait was set, as tests do to have queues board and wake all the time.
+	followsRhythm bool
 	// awake has, by placement group, the queues that this node leads and that are on no shelf. It also has some that no longer are.
 	awake map[ident.Group][]*group
 	line  []ident.Group // the placement groups that the present pass has yet to visit
 }
 
 func newShelver(s *Steward, boardAfter time.Duration) *shelver {
-	sh := &shelver{steward: s, boardAfter: cmp.Or(boardAfter, DefaultBoardAfter), reboardAfter: cmp.Or(boardAfter, defaultReboardAfter), awake: map[ident.Group][]*group{}}
+	sh := &shelver{steward: s, boardAfter: cmp.Or(boardAfter, DefaultBoardAfter), followsRhythm: boardAfter == 0, awake: map[ident.Group][]*group{}}
 	if sh.boardAfter > 0 {
 		loop.Every(s.loop, sh.boardAfter/2, sh.beginPass)
 	}
@@ -142,7 +142,10 @@ func (sh *shelver) candidates(placement ident.Group, passes func(*group, *multir
 // isDue is a pass's test. A queue that stays idle and cannot board is asked ever more rarely, since the question has a price.
 func (sh *shelver) isDue(w *group, g *multiraft.Replica) bool {
 	now, idleFor := sh.steward.loop.Now(), multiraft.IdleFor(g)
-	if !sh.isOn() || idleFor < sh.boardAfter || w.hasWoken && idleFor < sh.reboardAfter || now < w.boardsAt {
+	if !sh.isOn() || idleFor < sh.boardAfter || now < w.boardsAt {
+		return false
+	}
+	if sh.followsRhythm && idleFor < sh.steward.queues.UsualSilence(w.id) {
 		return false
 	}
 	may := sh.mayBoard(w, g)

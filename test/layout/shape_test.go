@@ -18,7 +18,6 @@ const methodsMax = 120
 
 // largeTypes have yet to be split. Their counts may only fall, and none may join them.
 var largeTypes = map[string]int{
-	"control/feed.Client":     137,
 	"control/steward.Steward": 121,
 	"net/peer.Mesh":           158,
 	"raft/multiraft.Replica":  126,

@@ -89,7 +89,7 @@ func (u *catchingUp) ask(done func()) {
 	}
 	askedAt := c.loop.Now()
 	ask(c, protocol.Request{Op: protocol.CatchUp}, catchUpTimeout, func(_ *bool, err error) { // A refusal follows the feed's updates as an answer does.
-		c.awaitRights(c.rights.announced, catchUpTimeout, func(hasThem bool) {
+		c.rights.awaitRights(c.rights.announced, catchUpTimeout, func(hasThem bool) {
 			u.noteRunning()
 			isAnswered, stoodStillSince := hasThem && err == nil, u.thawedAt > askedAt
 			if u.isBehind && !isAnswered && (stoodStillSince || c.hasLeaderInReach()) {

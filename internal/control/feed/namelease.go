@@ -15,6 +15,7 @@ const renewNamesAfter = 10 * time.Second
 
 // nameLease is the node's right to serve its temporary queues under their names. See protocol.NameLeasePeriod.
 type nameLease struct {
+	client *Client
 	// groups says of each queue whether it is meta.Queue.NeedsNameLease.
 	groups map[ident.Group]bool
 	ends   time.Duration
@@ -24,21 +25,22 @@ type nameLease struct {
 }
 
 // NameHasLapsed reports whether a temporary queue must stand still, because another queue may have its name by now.
-// One that needs no lease does so only if its node may have been removed unawares: in a standstill, or by voters that are silent.
-func (c *Client) NameHasLapsed(g ident.Group) bool {
-	l := &c.names
+func (c *Client) NameHasLapsed(g ident.Group) bool { return c.names.hasLapsed(g) }
+
+// hasLapsed holds for a queue that needs no lease only if its node may have been removed unawares: in a standstill, or by voters that are silent.
+func (l *nameLease) hasLapsed(g ident.Group) bool {
 	needsLease, isNamed := l.groups[g]
-	if !isNamed || c.loop.Now() < l.ends {
+	if !isNamed || l.client.loop.Now() < l.ends {
 		return false
 	}
-	return needsLease || c.mostVotersAreSilent() || l.hasMissedTicks(c.loop.Now()) || l.resumedAt > max(l.ends-protocol.NameLeasePeriod, 0)
+	return needsLease || l.mostVotersAreSilent() || l.hasMissedTicks(l.client.loop.Now()) || l.resumedAt > max(l.ends-protocol.NameLeasePeriod, 0)
 }
 
 // mostVotersAreSilent reports whether the metadata may be at work beyond a cut. A voter that refuses connections is taken for stopped.
-func (c *Client) mostVotersAreSilent() bool {
-	voters, silent := c.Cluster().Voters, 0
+func (l *nameLease) mostVotersAreSilent() bool {
+	voters, silent := l.client.Cluster().Voters, 0
 	for _, n := range voters {
-		if !c.mesh.Heard(n) && !c.mesh.Refuses(n) {
+		if !l.client.mesh.Heard(n) && !l.client.mesh.Refuses(n) {
 			silent++
 		}
 	}
@@ -49,33 +51,32 @@ func (l *nameLease) hasMissedTicks(now time.Duration) bool {
 	return l.tickedAt != 0 && now-l.tickedAt > renewNamesAfter
 }
 
-// leaseName takes a record that the leader has just sent.
-func (c *Client) leaseName(q *meta.Queue) {
-	l := &c.names
-	if !q.MayGetNamesake() || !q.IsHeldBy(c.mesh.Self()) {
+// take is given a record that the leader has just sent.
+func (l *nameLease) take(q *meta.Queue) {
+	if !q.MayGetNamesake() || !q.IsHeldBy(l.client.mesh.Self()) {
 		delete(l.groups, q.Group)
 		return
 	}
 	// The queue existed when the record was sent, which was after the start of any round trip that has ended.
-	if since := c.loop.Now() - renewNamesAfter/2; len(l.groups) == 0 && c.mesh.HeardSince(c.leader, since) {
+	if since := l.client.loop.Now() - renewNamesAfter/2; len(l.groups) == 0 && l.client.mesh.HeardSince(l.client.leader, since) {
 		l.ends = since + protocol.NameLeasePeriod
 	}
 	l.groups[q.Group] = q.NeedsNameLease()
 }
 
-// tickNames renews the lease, by asking which of its queues were deleted.
-func (c *Client) tickNames() {
-	l, asked := &c.names, c.loop.Now()
+// tick renews the lease, by asking which of its queues were deleted.
+func (l *nameLease) tick() {
+	asked := l.client.loop.Now()
 	if l.hasMissedTicks(asked) {
 		l.resumedAt = asked
 	}
 	l.tickedAt = asked
-	if len(l.groups) == 0 || l.asking || !c.subscribed() || l.ends-asked > protocol.NameLeasePeriod-renewNamesAfter {
+	if len(l.groups) == 0 || l.asking || !l.client.subscribed() || l.ends-asked > protocol.NameLeasePeriod-renewNamesAfter {
 		return
 	}
 	l.asking = true
 	groups := slices.Sorted(maps.Keys(l.groups))
-	c.DeletedSpans(groups, func(deleted []ident.GroupSpan, err error) {
+	l.client.DeletedSpans(groups, func(deleted []ident.GroupSpan, err error) {
 		if l.asking = false; err != nil {
 			return
 		}
@@ -83,7 +84,7 @@ func (c *Client) tickNames() {
 			first, _ := slices.BinarySearch(groups, span.From)
 			for i := first; i < len(groups) && groups[i] < span.To; i++ {
 				if _, isLeased := l.groups[groups[i]]; isLeased {
-					c.takeDeletion(protocol.Deletion{Group: groups[i]})
+					l.client.takeDeletion(protocol.Deletion{Group: groups[i]})
 				}
 			}
 		}

@@ -91,7 +91,7 @@ func (c *Client) Definitions(whole bool, done func(*meta.Definitions, error)) {
 		case d.AccessVersion == 0:
 			c.completeDefinitions(d, whole, done)
 		default:
-			c.awaitRights(d.AccessVersion, callTimeout, func(hasThem bool) {
+			c.rights.awaitRights(d.AccessVersion, callTimeout, func(hasThem bool) {
 				if !hasThem {
 					done(nil, meta.Errorf(meta.Unavailable, "this node has not yet had all users from the metadata"))
 					return

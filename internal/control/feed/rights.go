@@ -30,6 +30,7 @@ const (
 
 // rightsFetch is how the client gets the rights that an update has named but not brought.
 type rightsFetch struct {
+	client    *Client
 	announced uint64 // the highest version that was named
 	source    rightsSource
 	// seen is the machine's query as it has been since seenAt.
@@ -46,9 +47,10 @@ type rightsSource struct {
 }
 
 // tickRights asks one node whether it knows of a revocation that this one has missed.
-func (c *Client) tickRights() {
+func (f *rightsFetch) tickRights() {
+	c := f.client
 	if c.synced {
-		c.pursueRights() // Another cell may have heard more.
+		f.pursueRights() // Another cell may have heard more.
 	}
 	if c.Connected() || !c.synced {
 		c.unfedTicks = 0
@@ -60,11 +62,12 @@ func (c *Client) tickRights() {
 	cl := c.Cluster()
 	company := slices.DeleteFunc(slices.Clone(cl.Nodes), func(n meta.Node) bool { return n.ID == c.mesh.Self() || !c.mesh.Reaches(n.ID) })
 	if len(company) > 0 {
-		c.askForRights(rightsSource{node: company[c.unfedTicks%len(company)].ID})
+		f.askForRights(rightsSource{node: company[c.unfedTicks%len(company)].ID})
 	}
 }
 
-func (c *Client) askForRights(source rightsSource) {
+func (f *rightsFetch) askForRights(source rightsSource) {
+	c := f.client
 	q, _ := c.opts.Rights.Query()
 	if source.isLeader {
 		c.send(source.node, protocol.ToController{Rights: &q})
@@ -74,22 +77,24 @@ func (c *Client) askForRights(source rightsSource) {
 }
 
 // onRights answers such a question, or takes an answer. Versions grow across a recovery of the metadata too.
-func (c *Client) onRights(from ident.Node, theirs *protocol.Rights) {
+func (f *rightsFetch) onRights(from ident.Node, theirs *protocol.Rights) {
+	c := f.client
 	update := cmp.Or(theirs.Update, updateOf(theirs.Access))
 	switch {
 	case !c.synced:
 	case update == nil:
-		c.answerRights(from, meta.RightsQuery{Version: theirs.Version, Next: theirs.Next})
+		f.answerRights(from, meta.RightsQuery{Version: theirs.Version, Next: theirs.Next})
 	case theirs.FromLeader || !c.Connected():
-		c.takeRights(rightsSource{from, theirs.FromLeader}, update, theirs.Term)
-		c.pursueRights()
+		f.takeRights(rightsSource{from, theirs.FromLeader}, update, theirs.Term)
+		f.pursueRights()
 		if theirs.FromLeader {
 			c.send(from, protocol.ToController{Enforces: c.Cluster().Version})
 		}
 	}
 }
 
-func (c *Client) answerRights(to ident.Node, q meta.RightsQuery) {
+func (f *rightsFetch) answerRights(to ident.Node, q meta.RightsQuery) {
+	c := f.client
 	cl := c.Cluster()
 	if isOfUse := q.Version < cl.Revoked || q.Next != "" && q.Version <= cl.Version; !isOfUse {
 		return
@@ -104,8 +109,8 @@ func (c *Client) answerRights(to ident.Node, q meta.RightsQuery) {
 }
 
 // takeRights gives an update to the machine's copy. A call of pursueRights must follow.
-func (c *Client) takeRights(source rightsSource, u *meta.RightsUpdate, term uint64) {
-	f := &c.rights
+func (f *rightsFetch) takeRights(source rightsSource, u *meta.RightsUpdate, term uint64) {
+	c := f.client
 	wasUsed := c.opts.Rights.Take(u, term)
 	q, isFetching := c.opts.Rights.Query()
 	if wasUsed && u.Anew { // It may be of another history.
@@ -116,14 +121,15 @@ func (c *Client) takeRights(source rightsSource, u *meta.RightsUpdate, term uint
 }
 
 // pursueRights publishes the machine's copy if it has changed, and asks for what that lacks.
-func (c *Client) pursueRights() {
-	if next := *c.Cluster(); c.setRights(&next) {
+func (f *rightsFetch) pursueRights() {
+	c := f.client
+	if next := *c.Cluster(); f.setRights(&next) {
 		c.cluster.Store(&next)
 		c.saver.note(&next)
 		c.announce(&next)
-		c.reportSoon()
+		c.reports.reportSoon()
 	}
-	f, now := &c.rights, c.loop.Now()
+	now := c.loop.Now()
 	q, isFetching := c.opts.Rights.Query()
 	if q != f.seen {
 		f.seen, f.seenAt = q, now
@@ -133,15 +139,16 @@ func (c *Client) pursueRights() {
 	}
 	if f.isDue || now-f.seenAt >= rightsPatience {
 		f.isDue, f.seenAt = false, now
-		c.askForRights(f.source)
+		f.askForRights(f.source)
 	}
 	if !f.timer.Pending() {
-		f.timer = c.loop.After(rightsPoll, c.pursueRights)
+		f.timer = c.loop.After(rightsPoll, f.pursueRights)
 	}
 }
 
 // setRights puts the machine's copy into a Cluster, and reports whether that changes anything.
-func (c *Client) setRights(next *meta.Cluster) (changed bool) {
+func (f *rightsFetch) setRights(next *meta.Cluster) (changed bool) {
+	c := f.client
 	access, isOutdated := c.opts.Rights.Access()
 	changed = access != next.Access || isOutdated != next.LacksRevocation
 	if next.Access, next.LacksRevocation = access, isOutdated; access.HasUsers() {
@@ -151,10 +158,11 @@ func (c *Client) setRights(next *meta.Cluster) (changed bool) {
 }
 
 // awaitRights calls done once Cluster has a version of the rights, or patience has run out.
-func (c *Client) awaitRights(version uint64, patience time.Duration, done func(hasThem bool)) {
+func (f *rightsFetch) awaitRights(version uint64, patience time.Duration, done func(hasThem bool)) {
+	c := f.client
 	if hasThem := c.Cluster().Version >= version; hasThem || patience <= 0 {
 		done(hasThem)
 		return
 	}
-	c.loop.After(rightsPoll, func() { c.awaitRights(version, patience-rightsPoll, done) })
+	c.loop.After(rightsPoll, func() { f.awaitRights(version, patience-rightsPoll, done) })
 }

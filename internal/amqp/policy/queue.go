@@ -71,6 +71,9 @@ func (q Queue) Check(v version.Number) *amqp.Error {
 	if err := cmp.Or(checkName(q.Name), amqp.CheckArguments(q.Args)); err != nil {
 		return err
 	}
+	if q.Args[argQueueType] == "stream" { // Its other arguments would be refused too, and hide the reason.
+		return invalidArgument(argQueueType, q, "must be one of quorum, classic. Drover has no streams")
+	}
 	if _, has := q.Args[argMaxPriority]; has && q.Args[argQueueType] == quorum {
 		return invalidArgument(argMaxPriority, q, errUnsupported)
 	}

@@ -223,6 +223,9 @@ func (c *Client) unavailable(k *call) *meta.Error {
 	if k.request.Op == protocol.Do && c.hasLeaderInReach() && c.knowsOfADownNode() {
 		return meta.Errorf(meta.Unavailable, "the metadata has a leader, but the change did not finish in time. Some nodes are down, and a new queue waits until most of its nodes answer: see `drover status`")
 	}
+	if c.hasLeaderInReach() {
+		return meta.Errorf(meta.Unavailable, "the metadata has a leader, but it did not answer in time. It may only be busy, so try again")
+	}
 	var names []string
 	if cl := c.Cluster(); cl != nil {
 		for _, n := range cl.Voters {

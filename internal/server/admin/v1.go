@@ -92,7 +92,8 @@ func (s *server) status(r *http.Request) (any, error) {
 func (s *server) noStatus(err error) error {
 	refusal := *web.AsError(err)
 	message := s.name + ": " + refusal.Reason + ". " + meta.NoLeaderRemedy
-	if hearsMostVoters := strings.HasSuffix(s.health.Message(health.NoMetadata, ""), meta.NoLeaderRemedy); !hearsMostVoters {
+	// A leader that is only busy raises no warning, and needs no recovery.
+	if missesMostVoters := strings.HasSuffix(s.health.Message(health.NoMetadata, ""), meta.NoLeaderLastResort); missesMostVoters {
 		message += meta.NoLeaderLastResort
 	}
 	silence := health.Warning{Code: health.NoMetadata, Severity: health.Critical, Message: message, Nodes: []string{s.name}}

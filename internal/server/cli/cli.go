@@ -130,6 +130,7 @@ Exit codes: 0 done (also when repeated), 1 error, 2 usage,
 		},
 	})
 	refuseRepeats(root)
+	explainTypedOnly(root)
 	return root
 }
 

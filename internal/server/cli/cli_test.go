@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"net"
 	"net/http"
@@ -98,6 +99,25 @@ func TestLooking(t *testing.T) {
 			t.Errorf("%s --json differs from %s: %v %s", command, path, err, diff)
 		}
 	}
+}
+
+func TestStatusSaysWhyItHasNotConverged(t *testing.T) {
+	for moves, want := range map[string]string{
+		`{}`:             "Not converged. No copy is moving, but the cluster waits for:\n",
+		`{"pending": 7}`: "Not converged. Queues that are moving: 0, with 0 B left. Queues yet to be moved or checked: 7.\n",
+	} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, `{"moves": %s, "waiting": ["queues that their leaders have not reported settled: 7"]}`, moves)
+		}))
+		t.Cleanup(node.Close)
+		newShell(t, "http://u:p@"+node.Listener.Addr().String()).run("status").expect(0, want+"  queues whose copies are not yet known to be in place and up to date: 7\n")
+	}
+}
+
+func TestHelpNamesEachFlagThatIsNotTakenFromTheEnvironment(t *testing.T) {
+	sh := newShell(t, "")
+	sh.run("limit set --help").expect(0, "the VHOST that it applies to (command line only)\n")
+	sh.run("recover --help").expect(0, "(command line only)\n")
 }
 
 func TestCountsThatAreNotKnownAreNotShownAsZero(t *testing.T) {

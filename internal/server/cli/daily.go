@@ -43,7 +43,7 @@ func consumers() *cobra.Command {
 
 func connections() *cobra.Command {
 	closeCmd := &cobra.Command{Use: "close CONNECTION | --user USER", Short: "Close a connection, or all of a user's", Args: cobra.MaximumNArgs(1)}
-	user := closeCmd.Flags().String("user", "", "close every connection of this `USER` (only ever typed)")
+	user := closeCmd.Flags().String("user", "", "close every connection of this `USER`")
 	reason := closeCmd.Flags().String("reason", "closed by an operator", "the `TEXT` that the client is told")
 	_ = closeCmd.Flags().SetAnnotation("user", typedOnly, nil)
 	heading := []string{"CONNECTION", "NODE", "USER", "VHOST", "CLIENT", "STATE", "CHANNELS", "SINCE"}

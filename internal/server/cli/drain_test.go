@@ -111,6 +111,10 @@ func TestStatusLeadsWithHealthEvenWithoutTheMetadata(t *testing.T) {
 	}
 	c.SetFaults(admintest.Faults{Leaderless: true})
 	sh.run("status").expect(exitError, "Health: CRITICAL\n  [no_metadata] n1: ")
+	if r := sh.run("status"); strings.Contains(r.stdout+r.stderr, "drover recover") {
+		t.Errorf("the node has not lost its voters, and says: %s", r.stdout)
+	}
+	c.Health.Set(health.NoMetadata, true, "cannot reach a metadata leader. %s", meta.NoLeaderRemedy+meta.NoLeaderLastResort)
 	sh.run("status").expect(exitError, "see `drover recover --metadata --help`.\n")
 	sh.run("status --json").expect(exitError, `"health": "critical"`)
 }

@@ -37,6 +37,18 @@ func refuseRepeats(cmd *cobra.Command) {
 	}
 }
 
+// explainTypedOnly has the help name each flag, in cmd and below it, that only the command line can set.
+func explainTypedOnly(cmd *cobra.Command) {
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		if _, typed := f.Annotations[typedOnly]; typed {
+			f.Usage += " (command line only)"
+		}
+	})
+	for _, child := range cmd.Commands() {
+		explainTypedOnly(child)
+	}
+}
+
 type singleValue struct {
 	pflag.Value
 	given *string

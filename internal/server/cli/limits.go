@@ -24,8 +24,8 @@ A user can have max-connections and max-channels.`,
 	remove := &cobra.Command{Use: "clear LIMIT (--vhost VHOST | --user USER)", Short: "Remove a limit", Args: exactly("LIMIT")}
 	var tenant meta.Tenant
 	for _, cmd := range []*cobra.Command{set, remove} {
-		cmd.Flags().StringVar(&tenant.VHost, "vhost", "", "the `VHOST` that it applies to (only ever typed)")
-		cmd.Flags().StringVar(&tenant.User, "user", "", "the `USER` that it applies to (only ever typed)")
+		cmd.Flags().StringVar(&tenant.VHost, "vhost", "", "the `VHOST` that it applies to")
+		cmd.Flags().StringVar(&tenant.User, "user", "", "the `USER` that it applies to")
 		_ = cmd.Flags().SetAnnotation("vhost", typedOnly, nil)
 		_ = cmd.Flags().SetAnnotation("user", typedOnly, nil)
 	}

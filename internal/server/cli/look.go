@@ -87,18 +87,32 @@ func (o *operator) printStatus(s admin.Status) {
 	if s.Totals.Uncounted > 0 {
 		o.printf("That leaves out the messages of %s, whose number is not known.\n", count(s.Totals.Uncounted, "queue", "queues"))
 	}
-	if s.Converged {
+	switch {
+	case s.Converged:
 		o.printf("Converged: every copy is where it is wanted.\n")
-	} else {
-		o.printf("Not converged. Moves: %s running, %s pending, %s left.\n", number(s.Moves.Running), number(s.Moves.Pending), size(s.Moves.BytesLeft))
+	case s.Moves.Running+s.Moves.Pending == 0:
+		o.printf("Not converged. No copy is moving, but the cluster waits for:\n")
+	default: // After a restart, queues are pending until their leaders have reported, although none has to move.
+		o.printf("Not converged. Queues that are moving: %s, with %s left. Queues yet to be moved or checked: %s.\n",
+			number(s.Moves.Running), size(s.Moves.BytesLeft), number(s.Moves.Pending))
 	}
-	for _, line := range slices.Concat(s.Waiting, holdUps(&s)) {
+	for _, line := range slices.Concat(reworded(s.Waiting), holdUps(&s)) {
 		o.printf("  %s\n", line)
 	}
 	if v := s.Version; v.Newest > v.Target {
 		o.printf("The cluster has version %d, so any node can go back. `drover upgrade finalize` raises it to %d.\n", v.Active, v.Newest)
 	}
 	printBlockers(o.out, "Blocked:", s.Blockers)
+}
+
+// reworded gives the lines of a status' Waiting as a person should read them. To a user of AMQP, "settled"
+// means acknowledged, but the API keeps that word because the previous release's `drover roll` looks for it.
+func reworded(waiting []string) []string {
+	lines := make([]string, len(waiting))
+	for i, line := range waiting {
+		lines[i] = strings.Replace(line, meta.WaitingForQueues, "queues whose copies are not yet known to be in place and up to date", 1)
+	}
+	return lines
 }
 
 // stored is unknown for a node that has been down since the metadata's leader took over.

@@ -143,7 +143,7 @@ func (p *progress) notes() (lines []string) {
 	}
 	// A drain must never hang without a word, even when no queue is to blame.
 	if copyRate, byteRate := p.rates(); len(lines) == 0 && copyRate == 0 && byteRate == 0 && p.watched() >= rateWindow {
-		for _, why := range p.status.Waiting[:min(len(p.status.Waiting), causesShownMax)] {
+		for _, why := range reworded(p.status.Waiting[:min(len(p.status.Waiting), causesShownMax)]) {
 			lines = append(lines, "Waiting: "+why)
 		}
 	}

@@ -113,7 +113,7 @@ func (w *rollWatch) unsettled(s *admin.Status) string {
 }
 
 func notConverged(s *admin.Status) string {
-	return "the cluster has not converged (" + strings.Join(slices.Concat(s.Waiting, blockerLines(s.Blockers, 1)), "; ") + ")"
+	return "the cluster has not converged (" + strings.Join(slices.Concat(reworded(s.Waiting), blockerLines(s.Blockers, 1)), "; ") + ")"
 }
 
 func waitsFor(s *admin.Status, what string) bool {

@@ -88,7 +88,7 @@ func deleteQueue() *cobra.Command {
 	vhost := vhostFlag(cmd)
 	// This saves emptying a queue and stopping its consumers first. It is off because the messages are destroyed. Turn it on if nobody needs
 	// them. The gain was not measured. See journal/operator-surface.md.
-	force := cmd.Flags().Bool("force", false, "go ahead although it has messages or consumers (only ever typed)")
+	force := cmd.Flags().Bool("force", false, "go ahead although it has messages or consumers")
 	_ = cmd.Flags().SetAnnotation("force", typedOnly, nil)
 	return operate(cmd, func(o *operator, args []string) error {
 		path := apiPath("queues", *vhost, args[0]) + fmt.Sprintf("?if-empty=%t&if-unused=%[1]t", !*force)
@@ -109,7 +109,7 @@ func exchanges() *cobra.Command {
 	argumentsFlag(declare, &x.Arguments)
 	// This lets a delayed exchange be deleted. It is off because the messages that wait in it are destroyed. Turn it on if nobody needs
 	// them. See journal/bugs/delayed-exchange-deleted-unasked.md.
-	force := remove.Flags().Bool("force", false, "go ahead although it is a delayed exchange, and destroy the messages that wait in it (only ever typed)")
+	force := remove.Flags().Bool("force", false, "go ahead although it is a delayed exchange, and destroy the messages that wait in it")
 	_ = remove.Flags().SetAnnotation("force", typedOnly, nil)
 	return parent("exchange", "List, declare or delete exchanges",
 		lister("exchanges", []string{"VHOST", "EXCHANGE", "TYPE", "ARGUMENTS"}, func(x rabbit.Exchange) []any {

@@ -26,10 +26,10 @@ func users() *cobra.Command {
 
 func userCommand(use, short string, save func(*operator, rabbit.User) error) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: exactly("USER")}
-	passwordFile := cmd.Flags().String("password-file", "", "a `FILE` with the password, or - for standard input (only ever typed)")
+	passwordFile := cmd.Flags().String("password-file", "", "a `FILE` with the password, or - for standard input")
 	// This leaves no password to guess or leak. It is off because the user then needs a node with --cert-login or --anonymous-user. Turn it
 	// on for such users. The gain was not measured. See journal/clients-own-suites.md.
-	noPassword := cmd.Flags().Bool("no-password", false, "give it no password, so that it logs in only by certificate or as the anonymous user (only ever typed)")
+	noPassword := cmd.Flags().Bool("no-password", false, "give it no password, so that it logs in only by certificate or as the anonymous user")
 	_ = cmd.Flags().SetAnnotation("no-password", typedOnly, nil)
 	role := cmd.Flags().String("role", "", "its `ROLE` over HTTP: administrator, monitoring (read only), management or policymaker (its own vhosts), or none, which a new user has")
 	// DROVER_PASSWORD_FILE is the first administrator's, for `drover init`.

@@ -119,7 +119,7 @@ func deleteVHost() *cobra.Command {
 	remove := &cobra.Command{Use: "delete VHOST", Short: "Delete a virtual host, with its queues and their messages", Args: exactly("VHOST")}
 	// This saves deleting a vhost's queues one by one. It is off because their messages are destroyed. Turn it on if nobody needs them. The
 	// gain was not measured. See journal/operator-surface.md.
-	sure := remove.Flags().Bool("delete-queues", false, "go ahead although it has queues (only ever typed)")
+	sure := remove.Flags().Bool("delete-queues", false, "go ahead although it has queues")
 	_ = remove.Flags().SetAnnotation("delete-queues", typedOnly, nil)
 	return operate(remove, func(o *operator, args []string) error {
 		var queues struct{ Total int }

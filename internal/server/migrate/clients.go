@@ -32,7 +32,7 @@ func (c connection) problem(hasPassword map[string]bool) string {
 	case c.Protocol == "":
 		return "" // It has yet to log in.
 	case strings.HasPrefix(c.Protocol, "Direct"):
-		return "These clients run inside RabbitMQ, as shovels and federation links do, and Drover has no such plugins"
+		return "These clients run inside RabbitMQ, as shovels and federation links do, and Drover has no such plugins (docs/shovels.md)"
 	case !c.speaksAMQP():
 		return fmt.Sprintf("These clients speak %s, and cannot connect to Drover", c.Protocol)
 	case c.Mechanism == "EXTERNAL", c.Mechanism == "ANONYMOUS":

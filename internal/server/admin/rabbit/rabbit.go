@@ -71,9 +71,9 @@ func (a *API) Routes() []web.Route {
 func leftOut(name string) string {
 	switch name {
 	case "shovel", "shovels":
-		return "Drover has no shovels. `drover migrate` moves messages between brokers, and `drover move-back` returns dead letters"
+		return "Drover has no shovels. A RabbitMQ can run one to or from Drover: see docs/shovels.md. To return dead letters to their queues, use `drover move-back`"
 	case "federation-links", "federation-upstream", "federation-upstream-set":
-		return "Drover has no federation"
+		return "Drover has no federation, but can be a RabbitMQ's upstream: see docs/shovels.md"
 	case "stream":
 		return "Drover has no streams"
 	case "mqtt", "stomp":

@@ -88,6 +88,8 @@ func TestProvisioning(t *testing.T) {
 		step{"PUT /api/queues/%2F/q%201", `{"arguments": {"x-queue-type": "quorum"}}`, 204, ""},
 		step{"PUT /api/queues/%2F/q%201", `{"arguments": {"x-queue-type": "quorum", "x-message-ttl": 1}}`, 400, "x-message-ttl"},
 		step{"PUT /api/queues/%2F/s", `{"type": "stream"}`, 400, "x-queue-type"},
+		step{"PUT /api/queues/%2F/s", `{"type": "stream", "arguments": {"x-max-age": "1D"}}`, 400, "Drover has no streams"},
+		step{"PUT /api/parameters/shovel/%2F/s", `{"value": {}}`, 400, "docs/shovels.md"},
 		step{"PUT /api/queues/%2F/amq.q", ``, 400, "reserved"},
 		step{"PUT /api/queues/%2F/" + strings.Repeat("q", 256), ``, 400, "255"},
 		step{"GET /api/queues/%2F/q%201", "", 200, `"policy":"p"`},

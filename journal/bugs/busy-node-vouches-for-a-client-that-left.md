@@ -16,9 +16,27 @@ The run does not show whether each close had reached its node, whose link was sl
 
 ## Fix
 
-Before it answers a probe, or starts a consumer of its own, a session asks the kernel whether its consumers' sockets show a hang-up. If one does, it waits until that consumer has been released.
-That is one system call for each consumer, and at most 16 for a probe. A client that holds messages only from a `basic.get` or a cancelled consumer is not looked at.
+Before it answers a probe, or starts a consumer or a get of its own, a session asks the kernel whether its clients' sockets show a hang-up (`session/deserters.go`). If one does, it waits until that client's messages have gone back.
 
-## Test
+The first fix looked only at running consumers. Four more ways to the same wrong order were closed later:
 
-`queuehost`: `TestAGatewayDoesNotVouchForAClientWhoseSocketShowsAHangUp`. Without the fix both of its cases get `[2 0* 1*]`.
+| the client | now |
+|---|---|
+| holds messages from `basic.get`, or from a consumer that it has cancelled | The session keeps one record for each such channel, however many gets it holds, and looks at those too. |
+| sent a cancel and then hung up, and the node has read only the cancel | The wait passes from the consumer to that record. Before, it ended with the cancel. |
+| has closed, but the close waits in its own kernel behind data that the node's full socket does not take | With 32 KiB unread, the node first sends a heartbeat, which a closed socket answers with a reset. That costs a live client's competitor about 25 ms and a round trip. |
+| sent a get or a consume, gave up and hung up, and the node reads the request first | The request counts as late, so it takes nothing until the client has been heard. |
+
+## What remains
+
+In each of these the node's kernel shows an open connection that answers, or cannot be asked, so the old and the new consumer compete:
+
+- The client has not closed its socket, or the close is still on the network or in a proxy.
+- The client sent `connection.close` or `channel.close`, and went elsewhere before the answer, with its socket open. To wait until a node has read all that has arrived would stop new consumers beside any blocked publisher.
+- Over 16 consumers, or over 16 other channels, of one node hold the queue's messages. They compete anyway, and the system calls must have a bound.
+- The heartbeat goes unanswered for a second, and its reset comes later still.
+
+## Tests
+
+`queuehost`: `TestAGatewayDoesNotVouchForAClientWhoseSocketShowsAHangUp`, `TestNobodyOvertakesWhatAClientThatHungUpStillHolds` and `TestARequestThatIsReadAfterItsClientsHangUpTakesNothing`.
+`gateway`: `TestAHangUpBehindAFullSocketIsUncovered`, on real sockets.

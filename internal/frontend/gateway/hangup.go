@@ -50,6 +50,16 @@ func (e *event) isAwaitedChange() bool {
 // HasGone implements broker.Sink.
 func (ch *channel) HasGone() bool { return ch.conn.hasHungUp() }
 
+// Uncover implements broker.Sink.
+func (ch *channel) Uncover(done func()) bool {
+	c := ch.conn
+	mayHide := socket.UnreadBytes(c.sock) >= crowdedBytes && !c.hasHungUp()
+	if mayHide {
+		c.sendProbe(done)
+	}
+	return mayHide
+}
+
 // IsNoWait implements broker.Sink.
 func (ch *channel) IsNoWait() bool { return ch.isNoWait }
 
@@ -58,7 +68,9 @@ func (c *conn) hasHungUp() bool { return c.ctx.Err() != nil || socket.HasHungUp(
 // A probe makes a hang-up show that waits behind what the client has yet to send: a closed socket answers data with a reset.
 // It belongs to the loop.
 type probe struct {
-	isOnItsWay bool
+	onTheirWay int
+	// resumes says that one of those is for the channels' own requests.
+	resumes bool
 	// The last one covers the requests up to coveredBytes, for staleAfter from endedAt.
 	coveredBytes int64
 	endedAt      time.Duration
@@ -79,16 +91,25 @@ func (ch *channel) needsProbe(e *event) bool {
 // arrivedBytes counts all that has come from the client since the handshake, read or not.
 func (c *conn) arrivedBytes() int64 { return socket.UnreadBytes(c.sock) + c.readBytes.Load() }
 
-// resumeAfterProbe does not wait long for a client that reads nothing. A socket with unread bytes resets itself when it is closed.
 func (c *conn) resumeAfterProbe() {
-	if c.probe.isOnItsWay {
+	p := &c.probe
+	if p.resumes {
 		return
 	}
-	c.probe.isOnItsWay = true
+	p.resumes = true
 	coveredBytes := c.arrivedBytes()
-	end := func() {
-		c.probe = probe{coveredBytes: coveredBytes, endedAt: c.loop.Now()}
+	c.sendProbe(func() {
+		p.resumes, p.coveredBytes, p.endedAt = false, coveredBytes, c.loop.Now()
 		c.eachChannel((*channel).resume)
+	})
+}
+
+// sendProbe does not wait long for a client that reads nothing. A socket with unread bytes resets itself when it is closed.
+func (c *conn) sendProbe(done func()) {
+	c.probe.onTheirWay++
+	end := func() {
+		c.probe.onTheirWay--
+		done()
 	}
 	timer := c.loop.After(blindPing, end)
 	c.pinger.ping(func() {

@@ -129,3 +129,25 @@ func TestARequestWithLittleBehindItNeedsNoProbe(t *testing.T) {
 	next[*amqp.QueuePurgeOk](c)
 	same(t, c.heartbeats, 0)
 }
+
+func TestAHangUpBehindAFullSocketIsUncovered(t *testing.T) {
+	for _, stays := range []bool{false, true} {
+		r := newRig(t, Options{})
+		c, tcp := r.openOver(false, false)
+		for err := error(nil); err == nil; {
+			check(t, tcp.SetWriteDeadline(time.Now().Add(100*time.Millisecond)))
+			_, err = c.Write(publish(1, "slow", 8<<10))
+		}
+		hasGone := make(chan bool, 1)
+		r.onLoop(func() {
+			ch := r.all()[0].channels[2]
+			if !stays {
+				_ = tcp.Close()
+			}
+			if !ch.Uncover(func() { hasGone <- ch.HasGone() }) {
+				hasGone <- ch.HasGone()
+			}
+		})
+		same(t, <-hasGone, !stays)
+	}
+}

@@ -50,7 +50,7 @@ func (p *pinger) send() {
 	c := p.conn
 	*p = pinger{conn: c, asking: p.next, sentAt: c.loop.Now()}
 	p.before, _ = socket.ProgressOf(c.sock)
-	if c.terms.heartbeat > 0 || c.probe.isOnItsWay { // A closed socket that has more to send would answer a keepalive: see provokeReset.
+	if c.terms.heartbeat > 0 || c.probe.onTheirWay > 0 { // A closed socket that has more to send would answer a keepalive: see provokeReset.
 		c.push(output{kind: outHeartbeat})
 	} else {
 		p.stopProbing = socket.HastenKeepAlive(c.sock)

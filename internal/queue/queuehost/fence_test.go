@@ -282,9 +282,20 @@ func TestAGatewayThatHearsButCannotAnswerWritesNothingUnflaggedAfterARepeat(t *t
 }
 
 // socket is a client's, as its kernel sees it.
-type socket struct{ hasHungUp bool }
+type socket struct {
+	hasHungUp bool
+	// uncover, unless it is nil, sends a probe.
+	uncover func(done func())
+}
 
 func (s *socket) HasGone() bool { return s.hasHungUp }
+
+func (s *socket) Uncover(done func()) bool {
+	if s.uncover != nil {
+		s.uncover(done)
+	}
+	return s.uncover != nil
+}
 
 // The old node is so busy that it reads the hang-up seconds after its kernel had it.
 func TestAGatewayDoesNotVouchForAClientWhoseSocketShowsAHangUp(t *testing.T) {
@@ -301,7 +312,7 @@ func TestAGatewayDoesNotVouchForAClientWhoseSocketShowsAHangUp(t *testing.T) {
 			old.hasHungUp = true
 			var c *consumer
 			w.nodes[next].loop.Post(func() {
-				w.nodes[next].client.AfterDecisions(group, func() { c = w.nodes[next].consume(session.ConsumeOptions{}, true) })
+				w.nodes[next].client.AfterDecisions(group, nil, func() { c = w.nodes[next].consume(session.ConsumeOptions{}, true) })
 			})
 			busy.loop.After(3*time.Second, func() { left.Release(queue.Return) })
 			w.RunFor(6 * time.Second)

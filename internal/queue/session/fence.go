@@ -33,10 +33,11 @@ func (q *Queue) Late(by time.Duration) *Queue {
 	return q
 }
 
-// isLate also holds for a request that came just after a standstill, since it may have lain unread through that.
+// isLate also holds for a request that came just after a standstill, since it may have lain unread through that,
+// and for one whose client has hung up since.
 func (q *Queue) isLate() bool {
 	now := q.client.loop.Now()
-	return q.lateBy >= retryAfter || q.client.thaw.wokeAfter(now-q.lateBy-retryAfter, now)
+	return q.lateBy >= retryAfter || q.client.thaw.wokeAfter(now-q.lateBy-retryAfter, now) || q.worker.hasSocket() && q.worker.Client.HasGone()
 }
 
 // fenced takes word that the queue has ended the consumers, and taken back the deliveries through some number.

@@ -35,7 +35,9 @@ func (c *Consumer) Withhold(first Delivery) {
 			chargedBytes += int64(charge)
 		}
 	}
-	c.refund(chargedBytes)
+	if c.refund(chargedBytes); len(c.unsettled) == 0 {
+		c.endHolding()
+	}
 	c.options.Prefetch = queue.Paused
 	c.recall(first.number - 1)
 	c.reviewWriting()

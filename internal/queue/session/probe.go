@@ -17,28 +17,27 @@ import (
 
 // answerProbe tells the leader that the gateway lives, behind all that its clients have given back.
 func (s *session) answerProbe(probe uint64) {
-	l := s.client.loop
-	s.awaitDeserters()
-	left := s.client.thaw.note(l.Now())
-	if left == 0 && s.undecidedCount() == 0 {
-		s.oweAnswer(probe)
-		return
-	}
 	leader, term := s.leader, s.term
-	l.After(left, func() {
-		s.afterDecisions(func() {
-			if s.leader == leader && s.term == term {
-				s.oweAnswer(max(probe, s.owed.answer))
-			}
-		})
+	answer := func() {
+		if s.leader == leader && s.term == term {
+			s.oweAnswer(max(probe, s.owed.answer))
+		}
+	}
+	s.afterDeserters(nil, func() {
+		l := s.client.loop
+		if left := s.client.thaw.note(l.Now()); left > 0 {
+			l.After(left, func() { s.afterDecisions(answer) })
+		} else {
+			s.afterDecisions(answer)
+		}
 	})
 }
 
 // A decision is awaited for deliveries whose client has gone, and which may yet go back.
 type decision struct {
 	waiting []func()
-	// deserter is set if the node has yet to read that. The decision then lasts until that consumer stops.
-	deserter *Consumer
+	// deserter is set if the node has yet to read that. It is the mark of the consumer or holder that the decision waits for.
+	deserter *bool
 }
 
 // Undecided keeps new consumers of other nodes from the delivery's queue, since one may be its client's.
@@ -59,47 +58,10 @@ func (s *session) endDecision(d *decision) (waiting []func()) {
 	return d.waiting
 }
 
-// socketLooksMax bounds the system calls of awaitDeserters. Among more consumers that hold messages, there is no order to keep.
-const socketLooksMax = 16
-
-// awaitDeserters makes a decision of each consumer whose socket shows a hang-up. A busy node may take seconds to read that far.
-func (s *session) awaitDeserters() {
-	looks := 0
-	for c := range s.consumers.All {
-		w := c.options.worker
-		mayHold := len(c.unsettled) > 0 || s.consumers.Len() <= socketLooksMax
-		if c.hasDeserted || w == nil || w.Client == nil || !mayHold {
-			continue
-		}
-		if looks++; looks > socketLooksMax {
-			return
-		}
-		if w.Client.HasGone() {
-			c.hasDeserted, s.errands().undecided = true, append(s.errands().undecided, &decision{deserter: c})
-			s.rouse()
-			s.owed.rewind = true // A new leader delivers to the other consumers only once it has had some request.
-			s.flushSoon()
-		}
-	}
-}
-
-// endDesertion follows the stop of a consumer that was awaited. What it held may have become Undecided by the end of the turn.
-func (c *Consumer) endDesertion() {
-	s := c.session
-	s.client.loop.Defer(func() {
-		undecided := s.errands().undecided
-		waiting := s.endDecision(undecided[slices.IndexFunc(undecided, func(d *decision) bool { return d.deserter == c })])
-		for _, f := range waiting {
-			s.afterDecisions(f)
-		}
-	})
-}
-
-// AfterDecisions does the same for this node's new consumers. It calls then, perhaps at once, when all that is Undecided now has been decided.
-func (c *Client) AfterDecisions(g ident.Group, then func()) {
+// AfterDecisions does the same for a worker's new consumer or get on this node. It calls then, perhaps at once, when all that is Undecided now has been decided.
+func (c *Client) AfterDecisions(g ident.Group, asker *Worker, then func()) {
 	if s := c.sessions[g]; s != nil {
-		s.awaitDeserters()
-		s.afterDecisions(then)
+		s.afterDeserters(asker, func() { s.afterDecisions(then) })
 	} else {
 		then()
 	}

@@ -7,9 +7,10 @@ package session
 // Worker stands for one client's channel. The zero value is ready for use.
 type Worker struct {
 	// Client, unless it is nil, can tell that the channel's client has hung up before the channel has read that.
-	Client interface{ HasGone() bool }
+	Client Socket
 
 	isolations map[*session]*isolation
+	holders    map[*session]*holder
 }
 
 // An isolation lasts while a worker holds a suspect.

@@ -27,6 +27,9 @@ The first fix looked only at running consumers. Four more ways to the same wrong
 | has closed, but the close waits in its own kernel behind data that the node's full socket does not take | With 32 KiB unread, the node first sends a heartbeat, which a closed socket answers with a reset. That costs a live client's competitor about 25 ms and a round trip. |
 | sent a get or a consume, gave up and hung up, and the node reads the request first | The request counts as late, so it takes nothing until the client has been heard. |
 
+The look itself had a race, which failed `TestAChangeThatArrivesWithItsHangUpIsCarriedOutOnlyWithNoWait` once on a crowded machine. It asked the connection's context and then the socket.
+If the reader ended both in between, neither showed the hang-up. They are now asked in the other order. That cause is inferred from the code: 3,000 further runs did not meet it.
+
 ## What remains
 
 In each of these the node's kernel shows an open connection that answers, or cannot be asked, so the old and the new consumer compete:

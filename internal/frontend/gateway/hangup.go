@@ -63,7 +63,8 @@ func (ch *channel) Uncover(done func()) bool {
 // IsNoWait implements broker.Sink.
 func (ch *channel) IsNoWait() bool { return ch.isNoWait }
 
-func (c *conn) hasHungUp() bool { return c.ctx.Err() != nil || socket.HasHungUp(c.sock) }
+// hasHungUp asks the socket first. Its reader may close it at any moment, and it then shows nothing, but the context has ended before that.
+func (c *conn) hasHungUp() bool { return socket.HasHungUp(c.sock) || c.ctx.Err() != nil }
 
 // A probe makes a hang-up show that waits behind what the client has yet to send: a closed socket answers data with a reset.
 // It belongs to the loop.

@@ -8,6 +8,8 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/net/peer/memnet"
+	"github.com/drover-mq/drover/internal/net/trunk"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/wal"
 	"github.com/drover-mq/drover/internal/server/core"
@@ -23,6 +25,9 @@ type host struct {
 	// lastCell is the highest that its command line asks for.
 	lastCell ident.Cell
 	siblings core.Siblings
+	// hub and hubPort are its process's end of the trunks, if it can have further cells.
+	hub     *trunk.Hub
+	hubPort *memnet.Port
 	// lives counts the data directories that it has begun from nothing.
 	lives int
 	// scrapped says that it is gone for good, and shelved that it cannot start for now.
@@ -101,6 +106,33 @@ func (n *node) sharesHost(other *node) bool { return n.host == other.host }
 
 func (h *host) runningCells() []*node {
 	return slices.DeleteFunc(slices.Clone(h.cells), func(n *node) bool { return !n.running() })
+}
+
+// hasProcess reports whether any cell has begun a run, and not ended it.
+func (h *host) hasProcess() bool {
+	return slices.ContainsFunc(h.cells, func(n *node) bool { return n.process != nil && !n.halted })
+}
+
+// openTrunks precedes the start of a cell. An older binary has none.
+func (c *cluster) openTrunks(n *node) {
+	if !c.hasCells() || n.hasProcess() {
+		return
+	}
+	if n.hub, n.hubPort = c.net.ListenForTrunks(c.NewLoop(), n.first().addr); n.older {
+		n.hub = nil
+		n.hubPort.Close()
+	}
+}
+
+// trunksFrom has half of the clusters use trunks from the start, a quarter once they have grown by a machine, and the rest if they are large.
+func (c *cluster) trunksFrom() int { return [...]int{1, 1, c.shape.nodes + 1, 0}[c.seed%4] }
+
+// ownerOf returns the machine's address for that of its trunks, and any other as it is.
+func ownerOf(addr string) string {
+	if machine, cell := ident.SplitAddress(addr); cell == trunk.Endpoint {
+		return machine
+	}
+	return addr
 }
 
 func (h *host) setFull(full bool) {

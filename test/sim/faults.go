@@ -44,7 +44,7 @@ type ailments struct {
 }
 
 func (c *cluster) frameLost(from, to string) bool {
-	if c.Now() < c.deafUntil[to] {
+	if c.Now() < c.deafUntil[ownerOf(to)] {
 		return true
 	}
 	if c.hasCells() {
@@ -58,6 +58,7 @@ func (c *cluster) frameLost(from, to string) bool {
 }
 
 func (c *cluster) frameDelay(from, to string) time.Duration {
+	from, to = ownerOf(from), ownerOf(to)
 	d := c.between(c.shape.netDelay/4, c.shape.netDelay) + c.zoneDelay(from, to) + c.linkDelay(from, to)
 	if c.jitter > 0 && c.oneIn(10) {
 		d += c.between(0, c.jitter)

@@ -35,7 +35,7 @@ func (c *cluster) linkRate(from, to string) int {
 	if len(c.badLinks) == 0 {
 		return 0
 	}
-	return cmp.Or(c.badLinks[from].bytesPerSecond, c.badLinks[to].bytesPerSecond)
+	return cmp.Or(c.badLinks[ownerOf(from)].bytesPerSecond, c.badLinks[ownerOf(to)].bytesPerSecond)
 }
 
 // spoilLink gives a machine a bad link for a while.

@@ -131,6 +131,7 @@ func (c *cluster) startCell(n *node) {
 		n.disk.Share(n.first().disk, n.cellDisks)
 	}
 	n.disk.SetFlaky(func(op memdisk.Op) error { return c.diskError(n, op) })
+	c.openTrunks(n)
 	p := &process{owner: n, loop: c.NewLoop(), ranOlder: n.older}
 	uptime := c.startClocks(n, p.loop)
 	n.process, p.port = p, c.net.Listen(p.loop, n.addr)
@@ -173,6 +174,9 @@ func (c *cluster) configOf(n *node) core.Config {
 	}
 	lastCell := n.lastCell
 	config.Cell, config.Machine, config.Siblings, config.LastCell = n.cell, n.machineOnDisk(), &n.siblings, func() ident.Cell { return lastCell }
+	if !n.isFirst() {
+		config.Trunks, config.TrunksFrom = n.hub, c.trunksFrom()
+	}
 	if !n.isFirst() && n.identity == nil {
 		n.namedFor = config.Machine
 	}
@@ -305,6 +309,9 @@ func (c *cluster) kill(n *node) {
 func (c *cluster) killCell(n *node) {
 	c.halt(n)
 	n.port.Close()
+	if n.hubPort != nil && !n.hasProcess() {
+		n.hubPort.Close()
+	}
 }
 
 // cutPower makes a machine vanish without a word.

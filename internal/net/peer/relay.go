@@ -4,6 +4,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/transport"
+	"github.com/drover-mq/drover/internal/net/trunk"
 )
 
 // The first byte of what the network carries says what follows it.
@@ -43,11 +44,11 @@ func readEnvelope(kind uint8, r *wire.Reader) envelope {
 }
 
 // sendVia sends a plain frame to k through relay, or directly if that is zero.
-func (m *Mesh) sendVia(relay ident.Node, k *link, lane transport.Lane, frame []byte, splices []wire.Splice) {
+func (m *Mesh) sendVia(relay ident.Node, k *link, lane transport.Lane, frame []byte, splices []wire.Splice, w trunk.Wait) {
 	switch {
 	case k.addr == "" || m.silenced:
 	case relay == 0:
-		m.net.Send(k.addr, lane, frame, splices)
+		m.outlet.send(k.addr, lane, frame, splices, w)
 	default:
 		m.sendWrapped(m.AddrOf(relay), envelope{frameToRelay, lane, relay, k.node, []byte(k.addr)}, frame, splices)
 	}
@@ -56,7 +57,7 @@ func (m *Mesh) sendVia(relay ident.Node, k *link, lane transport.Lane, frame []b
 func (m *Mesh) sendWrapped(addr string, e envelope, frame []byte, splices []wire.Splice) {
 	if addr != "" {
 		buf := append(e.append(m.buffer()[:0]), frame...)
-		m.net.Send(addr, e.lane, buf, shift(splices, len(buf)-len(frame)))
+		m.outlet.send(addr, e.lane, buf, shift(splices, len(buf)-len(frame)), trunk.Wait{})
 		m.recycle(buf)
 	}
 }

@@ -46,6 +46,7 @@ type siblings struct {
 	serving     [CellsMax]atomic.Pointer[node]
 	lowOnMemory atomic.Bool
 	division    division
+	trunks      trunks
 
 	mu sync.Mutex
 	// awaited has every further cell that is being run, and says whether the machine's clients wait for it.

@@ -172,7 +172,7 @@ func (n local) measure(ctx context.Context) ([]admin.Measurement, error) {
 		c := n.core
 		groups, moves, log, sessions := c.Raft.Stats(), c.Steward.Stats(), c.Log.Stats(), c.Sessions.Stats()
 		transfers, files := c.Fill.Stats(), c.Cold.Stats()
-		clients, peers := n.gateway.Load().Stats(), n.peers.Stats()
+		clients, peers := n.gateway.Load().Stats(), n.linkStats()
 
 		add("connections", "AMQP connections to this node.", float64(clients.Connections))
 		add("channels", "AMQP channels on this node.", float64(clients.Channels))

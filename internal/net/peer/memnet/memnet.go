@@ -15,6 +15,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/net/transport"
+	"github.com/drover-mq/drover/internal/net/trunk"
 )
 
 // Net joins the ports of one world.
@@ -30,7 +31,7 @@ type Net struct {
 	// Rate, if set, gives the bytes a second that one connection carries, or zero for any number.
 	// A frame that would wait for backlogMax is lost, as one is that does not fit a real link's queue.
 	Rate func(from, to string) int
-	// NoRelays loses every relayed frame, so that a cut between two nodes parts them.
+	// NoRelays loses every relayed frame, so that a cut between two nodes parts them. It does not look inside bundles.
 	NoRelays bool
 
 	world    *virtual.World
@@ -62,6 +63,7 @@ type Port struct {
 	addr   string
 	loop   loop.Loop
 	closed bool
+	hub    *trunk.Hub // if the port is a machine's end of its trunks
 	// sentBy is when all that the port was given will have left it.
 	sentBy time.Duration
 }
@@ -81,6 +83,18 @@ func (n *Net) Listen(l loop.Loop, addr string) *Port {
 	return p
 }
 
+// ListenForTrunks takes over the address at which a machine gets its bundles. The loop stands for the thread that reads them.
+func (n *Net) ListenForTrunks(l loop.Loop, machine string) (*trunk.Hub, *Port) {
+	p := n.Listen(l, trunk.Endpoint.Address(machine))
+	p.hub = trunk.NewHub(l.Now, p)
+	p.Receiver = hubReceiver{p.hub}
+	return p.hub, p
+}
+
+type hubReceiver struct{ *trunk.Hub }
+
+func (hubReceiver) ReceivePooled(_, _ []byte) { panic("memnet: blocks on a trunk") }
+
 // Close makes the address refuse frames, as that of a killed process does.
 func (p *Port) Close() { p.closed = true }
 
@@ -91,7 +105,7 @@ func (p *Port) Drop(string) {}
 // since a real network may read it that late.
 func (p *Port) Send(addr string, lane transport.Lane, frame []byte, splices []wire.Splice) {
 	n := p.net
-	if p.closed || n.NoRelays && peer.IsRelayed(frame) || n.Lose != nil && n.Lose(p.addr, addr) {
+	if p.closed || n.NoRelays && p.hub == nil && peer.IsRelayed(frame) || n.Lose != nil && n.Lose(p.addr, addr) {
 		return
 	}
 	frame = wire.AppendSpliced(wire.FrameBuffer(len(frame)+wire.SplicedBytes(splices)), frame, splices)

@@ -35,7 +35,7 @@ func (pr *proposer) fullDisk() (least meta.FullDisk) {
 		if !pr.isFull(n.ID) {
 			continue
 		}
-		bytes := pr.mesh.Room(n.ID).CatalogBytes(pr.c.opts.SegmentBytes, heldBytes, savedBytes)
+		bytes := pr.mesh.Windows.Room(n.ID).CatalogBytes(pr.c.opts.SegmentBytes, heldBytes, savedBytes)
 		if least.Node == 0 || bytes < least.CatalogBytesMax {
 			least = meta.FullDisk{Node: n.ID, CatalogBytesMax: bytes}
 		}
@@ -43,8 +43,8 @@ func (pr *proposer) fullDisk() (least meta.FullDisk) {
 	return least
 }
 
-func (pr *proposer) isFull(n ident.Node) bool  { return pr.mesh.Alive(n) && pr.mesh.Full(n) }
-func (pr *proposer) hasRoom(n ident.Node) bool { return pr.mesh.Alive(n) && !pr.mesh.Full(n) }
+func (pr *proposer) isFull(n ident.Node) bool  { return pr.mesh.Alive(n) && pr.mesh.Windows.Full(n) }
+func (pr *proposer) hasRoom(n ident.Node) bool { return pr.mesh.Alive(n) && !pr.mesh.Windows.Full(n) }
 
 // hasMachinesToSpare reports whether the machines that have room could bear one more failure, if they were the metadata's voters.
 func (pr *proposer) hasMachinesToSpare(nodes []meta.Node) bool {

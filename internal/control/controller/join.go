@@ -78,7 +78,7 @@ func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit 
 		return
 	}
 	if n != nil {
-		r.mesh.LearnBoot(from, n.Boot) // Shown a later run than its own, an old disk knows what it is.
+		r.mesh.Marks.LearnBoot(from, n.Boot) // Shown a later run than its own, an old disk knows what it is.
 	}
 	if r.joining[from] == claim {
 		return

@@ -58,5 +58,5 @@ func (r *roster) hasUnreportedSlowLinks(n *node) bool {
 	since, now := r.mesh.SickSince(n.ID), r.loop.Now()
 	stillSpeaks := now-r.mesh.HeardAt(n.ID) < sickFlagLasts && !r.mesh.Refuses(n.ID)
 	isReported := n.sickPart() == verdict.Links && !n.Down
-	return since != 0 && !isReported && stillSpeaks && !r.mesh.NetworkIsSlow() && now-max(since, r.began) >= sickFlagSettles
+	return since != 0 && !isReported && stillSpeaks && !r.mesh.Sickness.NetworkIsSlow() && now-max(since, r.began) >= sickFlagSettles
 }

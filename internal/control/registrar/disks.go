@@ -144,11 +144,11 @@ func (w *Waits) ownEvidence() *DiskEvidence {
 	machines, racks, running := ident.Machines{}, map[meta.Site]bool{}, map[meta.Site]bool{}
 	var heard ident.Mark
 	for _, n := range w.records() {
-		if n.ID.Machine() == e.Node.Machine() || !w.mesh.Vouched(n.ID) {
+		if n.ID.Machine() == e.Node.Machine() || !w.mesh.Marks.Vouched(n.ID) {
 			continue
 		}
 		running[n.Site()] = true
-		if mark := w.mesh.ShownBy(n.ID); mark.Since == ended.Since && mark.Position != 0 {
+		if mark := w.mesh.Marks.ShownBy(n.ID); mark.Since == ended.Since && mark.Position != 0 {
 			machines.Add(n.ID)
 			racks[n.Site()] = true
 			heard = ident.Mark{Since: mark.Since, Position: max(heard.Position, mark.Position)}

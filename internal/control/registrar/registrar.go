@@ -167,7 +167,7 @@ func (r *Registrar) judge() {
 	r.busy = true
 	r.feed.Do(meta.Register{Node: r.mesh.Self()}, func(result meta.Result, err error) {
 		r.busy = false
-		if err != nil || !r.mesh.CheckRun(r.feed.Cluster().Leader, result.Registration.Boot) {
+		if err != nil || !r.mesh.Marks.CheckRun(r.feed.Cluster().Leader, result.Registration.Boot) {
 			return
 		}
 		doubt := r.evidence.Judge(*result.Registration)
@@ -225,7 +225,7 @@ func (r *Registrar) propose(wanted []ident.Node) {
 		registration.Suspensions = append(registration.Suspensions, r.suspended[n])
 	}
 	r.feed.Do(meta.Register{Node: r.mesh.Self(), Registration: registration}, func(result meta.Result, err error) {
-		if err != nil || !r.mesh.CheckRun(r.feed.Cluster().Leader, result.Registration.Boot) {
+		if err != nil || !r.mesh.Marks.CheckRun(r.feed.Cluster().Leader, result.Registration.Boot) {
 			r.busy = false
 			return
 		}

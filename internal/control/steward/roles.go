@@ -103,7 +103,7 @@ func (s *Steward) mayLead(n ident.Node) bool {
 	// when this one is stopping, since an election would make it the leader anyway.
 	since, self := s.mesh.Since(n), s.mesh.Self()
 	// A disk at the edge of its alarm would be handed leaders, and hand them back, at each flip.
-	wasFull := s.mesh.WasFullWithin(n, probation)
+	wasFull := s.mesh.Windows.WasFullWithin(n, probation)
 	isProven := (since >= probation || since >= s.mesh.Since(self)) && !wasFull || s.mesh.Resting(self)
-	return !s.mesh.Resting(n) && !s.mesh.Full(n) && isProven
+	return !s.mesh.Resting(n) && !s.mesh.Windows.Full(n) && isProven
 }

@@ -28,7 +28,7 @@ func (s *Steward) Charge(id ident.Group, config member.Config, bytes int64) {
 }
 
 func (s *Steward) charge(id ident.Group, n ident.Node, bytes int64) {
-	s.mesh.Charge(n, bytes)
+	s.mesh.Windows.Charge(n, bytes)
 	if s.isMissed(n) {
 		s.reserved.missedBytes[n] += bytes
 		s.reserved.missedParts[copyKey{id, n}] += bytes
@@ -60,7 +60,7 @@ func (s *Steward) outgrows(n ident.Node, r room.Request) bool {
 	if !s.isMissed(n) {
 		return false
 	}
-	offer := s.mesh.Room(n)
+	offer := s.mesh.Windows.Room(n)
 	if spare, known := s.earmarks.spareBytes[n.Machine()]; known { // This run may never have heard from n.
 		offer.LargestBytes = min(offer.LargestBytes, spare/2)
 	}
@@ -73,7 +73,7 @@ func (s *Steward) targetRefuses(n ident.Node, r room.Request) bool {
 	if outgrows := s.outgrows(n, r); outgrows || !s.mesh.Alive(n) {
 		return outgrows
 	}
-	offer := s.mesh.Room(n)
+	offer := s.mesh.Windows.Room(n)
 	if offer.Level == room.Full && s.earmarks.needed[n.Machine()] {
 		offer.Level = room.Reserved
 	}
@@ -99,7 +99,7 @@ func (s *Steward) LacksRoom(id ident.Group, config member.Config, r room.Request
 		case s.outgrows(m.Node, r):
 			return m.Node
 		case !m.MayVote() || !s.mesh.Alive(m.Node):
-		case s.mesh.Room(m.Node).Admits(r):
+		case s.mesh.Windows.Room(m.Node).Admits(r):
 			withRoom = append(withRoom, m.Replica)
 		case s.mayLeaveBehind(id, m.Node):
 			leftBehind = m.Node
@@ -117,12 +117,12 @@ func (s *Steward) LacksRoom(id ident.Group, config member.Config, r room.Request
 func (s *Steward) mayLeaveBehind(id ident.Group, n ident.Node) bool {
 	w := s.groups[id]
 	replaced := w != nil && w.record != nil && !slices.Contains(w.record.Desired, n) && !w.reason.Blocked()
-	return replaced && n != s.mesh.Self() && s.mesh.Full(n)
+	return replaced && n != s.mesh.Self() && s.mesh.Windows.Full(n)
 }
 
 func (s *Steward) fullVoters(config member.Config) (count int) {
 	for _, m := range config.Members {
-		if m.Voter && s.mesh.Alive(m.Node) && s.mesh.Full(m.Node) {
+		if m.Voter && s.mesh.Alive(m.Node) && s.mesh.Windows.Full(m.Node) {
 			count++
 		}
 	}

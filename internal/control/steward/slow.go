@@ -74,7 +74,7 @@ func (s *Steward) reviewHoldUp(w *group, g *multiraft.Replica, v reconcile.View,
 		case h.CaughtUp && m.Replica == w.holdUp.replica && isSettled && !w.isMoving():
 			w.holdUp = holdUp{}
 		case h.CaughtUp || !v.Health[i].Live || h.Lost || !slices.Contains(v.Desired, m.Node):
-		case w.queued || s.mesh.Full(m.Node) || (h.Filling || h.Offered) && !isSickVoter:
+		case w.queued || s.mesh.Windows.Full(m.Node) || (h.Filling || h.Offered) && !isSickVoter:
 			w.holdUp.replica = 0
 		case isSettled && !w.isMoving():
 			if s.node(m.Node).Sick { // It keeps the cluster from converging. One that is sound is only catching up.

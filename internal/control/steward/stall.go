@@ -75,7 +75,7 @@ func (s *Steward) checkStall(w *group, g *multiraft.Replica) {
 		case !h.Live || h.Lost || h.CaughtUp:
 		case h.NoRoom: // It fetches nothing. If it lacks less, that is only because consumers took some.
 			why, node = reconcile.NoRoom, m.Node
-		case s.mesh.Full(m.Node):
+		case s.mesh.Windows.Full(m.Node):
 			at.missingBytes, why, node = at.missingBytes+h.Bytes, reconcile.NoRoom, m.Node
 		case h.Filling:
 			at.missingBytes, why, node = at.missingBytes+h.Bytes, reconcile.NoSource, m.Node

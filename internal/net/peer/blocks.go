@@ -15,7 +15,7 @@ func (m *Mesh) SendBlocks(to ident.Node, kind Kind, body []byte, parts ...[]byte
 	}
 	k := m.link(to)
 	m.use(k)
-	buf := appendStart(m.buffer(), kind, parts, len(body))
+	buf := appendStart(m.outlet.buffer(), kind, parts, len(body))
 	m.transmit(0, k, transport.Blocks, m.header(k), buf, []wire.Splice{{At: len(buf), Data: body}})
 }
 

@@ -30,6 +30,13 @@ type Disk interface {
 	WentBackAfter(ident.Mark) bool
 }
 
+// Marks exchanges them with the peers, and stores theirs.
+type Marks struct {
+	mesh           *Mesh
+	newMemberUntil time.Duration // until then, each peer's first mark is saved at once
+	hasChanged     bool
+}
+
 // marks are what a link remembers of its peer's disk.
 type marks struct {
 	highest ident.Mark
@@ -56,117 +63,117 @@ func readMark(r *wire.Reader) ident.Mark {
 }
 
 // Vouched reports whether n, in this run, has had its chance to expose this disk.
-func (m *Mesh) Vouched(n ident.Node) bool {
-	k := m.links[n]
-	return n == m.Self() || k != nil && k.vouched
+func (b *Marks) Vouched(n ident.Node) bool {
+	k := b.mesh.links[n]
+	return n == b.mesh.Self() || k != nil && k.vouched
 }
 
 // ShownBy returns the latest mark that n has shown of this disk, from before the disk last started without evidence.
-func (m *Mesh) ShownBy(n ident.Node) ident.Mark {
-	if k := m.links[n]; k != nil {
+func (b *Marks) ShownBy(n ident.Node) ident.Mark {
+	if k := b.mesh.links[n]; k != nil {
 		return k.shown
 	}
 	return ident.Mark{}
 }
 
 // LearnBoot takes word of a run of n. An earlier one that speaks is then shown it.
-func (m *Mesh) LearnBoot(n ident.Node, boot ident.Boot) {
-	if k := m.link(n); boot > k.boot && n != m.Self() {
+func (b *Marks) LearnBoot(n ident.Node, boot ident.Boot) {
+	if k := b.mesh.link(n); boot > k.boot && n != b.mesh.Self() {
 		k.beginRun(boot)
 	}
 }
 
 // NoteBootAtJoin takes the latest run of n that had registered when this node joined.
-func (m *Mesh) NoteBootAtJoin(n ident.Node, boot ident.Boot) {
-	if n != m.Self() {
-		m.link(n).bootAtJoin = boot
+func (b *Marks) NoteBootAtJoin(n ident.Node, boot ident.Boot) {
+	if n != b.mesh.Self() {
+		b.mesh.link(n).bootAtJoin = boot
 	}
 }
 
 // CheckRun takes word from n of one of this disk's runs, and reports whether this run may
 // go on. If not, the node falls silent and Options.OnOldDisk follows.
-func (m *Mesh) CheckRun(n ident.Node, boot ident.Boot) bool { return m.check(n, boot, ident.Mark{}) }
+func (b *Marks) CheckRun(n ident.Node, boot ident.Boot) bool { return b.check(n, boot, ident.Mark{}) }
 
-func (m *Mesh) check(from ident.Node, boot ident.Boot, mark ident.Mark) bool {
-	if !m.silenced && !m.opts.Disk.Shown(boot, mark) {
-		m.silenced = true
-		m.opts.OnOldDisk(from)
+func (b *Marks) check(from ident.Node, boot ident.Boot, mark ident.Mark) bool {
+	if !b.mesh.silenced && !b.mesh.opts.Disk.Shown(boot, mark) {
+		b.mesh.silenced = true
+		b.mesh.opts.OnOldDisk(from)
 	}
-	return !m.silenced
+	return !b.mesh.silenced
 }
 
-// exchangeMarks checks the sender's marks of this disk, and updates ours of its disk.
-func (m *Mesh) exchangeMarks(k *link, h *header) bool {
-	if !m.check(k.node, h.echoBoot, h.echoMarks.highest) || !m.check(k.node, 0, h.echoMarks.earlier) {
+// exchange checks the sender's marks of this disk, and updates ours of its disk.
+func (b *Marks) exchange(k *link, h *header) bool {
+	if !b.check(k.node, h.echoBoot, h.echoMarks.highest) || !b.check(k.node, 0, h.echoMarks.earlier) {
 		return false
 	}
 	for _, mark := range [...]ident.Mark{h.echoMarks.highest, h.echoMarks.earlier} {
-		if mark.Since < m.opts.Disk.Mark().Since && k.shown.Before(mark) {
+		if mark.Since < b.mesh.opts.Disk.Mark().Since && k.shown.Before(mark) {
 			k.shown = mark
 		}
 	}
 	// A node that had not joined when it took a mark may have joined just now, and this one may not have heard of it.
 	lost := func(mark ident.Mark) bool {
-		return h.cluster != 0 && mark.Position != 0 && m.opts.Disk.WentBackAfter(mark)
+		return h.cluster != 0 && mark.Position != 0 && b.mesh.opts.Disk.WentBackAfter(mark)
 	}
 	k.knewLostRun = k.knewLostRun || lost(h.echoMarks.highest) || lost(h.echoMarks.earlier) || lost(h.echoMarks.first)
 	if h.boot < k.bootAtJoin {
-		h.mark.Position = 0 // It was sent before this node joined: see blurMarks.
+		h.mark.Position = 0 // It was sent before this node joined: see blur.
 	}
 	if k.marks.highest.Before(h.mark) {
 		if k.marks.highest.Since != h.mark.Since && k.marks.earlier.Since == 0 {
 			k.marks.earlier = k.marks.highest
 		}
 		isFirst := k.marks.highest.Position == 0
-		if k.marks.highest, m.marksChanged = h.mark, true; isFirst {
+		if k.marks.highest, b.hasChanged = h.mark, true; isFirst {
 			k.marks.first = h.mark
 		}
-		if isFirst && m.loop.Now() < m.newMemberUntil {
-			m.SaveMarks() // Until now, a crash would have left it no proof that it has joined.
+		if isFirst && b.mesh.loop.Now() < b.newMemberUntil {
+			b.Save() // Until now, a crash would have left it no proof that it has joined.
 		}
 	}
 	if h.flags&flagVouched != 0 {
 		k.marks.earlier = ident.Mark{}
 	}
 	if h.flags&flagVouched == 0 || !k.vouched {
-		m.greet(k)
+		b.mesh.greet(k)
 	}
 	if !k.vouched {
 		k.vouched = true
-		m.emit(k, Vouched)
+		b.mesh.emit(k, Vouched)
 	}
 	return true
 }
 
-// blurMarks takes the positions out of the marks that a node took before it joined, so that
+// blur takes the positions out of the marks that a node took before it joined, so that
 // no peer mistakes them for a member's. They still expose a disk that has lost the whole run.
-func (m *Mesh) blurMarks() {
-	m.newMemberUntil = m.loop.Now() + markPeriod
-	for _, k := range m.links {
-		m.marksChanged = m.marksChanged || k.marks.highest.Position != 0
+func (b *Marks) blur() {
+	b.newMemberUntil = b.mesh.loop.Now() + markPeriod
+	for _, k := range b.mesh.links {
+		b.hasChanged = b.hasChanged || k.marks.highest.Position != 0
 		k.marks.highest.Position, k.marks.earlier.Position, k.marks.first = 0, 0, ident.Mark{}
 	}
-	m.SaveMarks()
+	b.Save()
 }
 
-func (m *Mesh) loadMarks() {
-	for r := wire.NewReader(m.store.Get(marksKey)); r.Len() > 0; {
-		k := m.link(ident.Node(r.Fixed()))
+func (b *Marks) load() {
+	for r := wire.NewReader(b.mesh.store.Get(marksKey)); r.Len() > 0; {
+		k := b.mesh.link(ident.Node(r.Fixed()))
 		k.marks.highest, k.marks.first, k.boot = readMark(r), readMark(r), ident.Boot(r.Uint())
 	}
 }
 
-// SaveMarks stores the peers' marks and latest runs, if they have changed.
-func (m *Mesh) SaveMarks() {
-	if !m.marksChanged {
+// Save stores the peers' marks and latest runs, if they have changed.
+func (b *Marks) Save() {
+	if !b.hasChanged {
 		return
 	}
-	m.marksChanged = false
-	var b []byte
-	for _, n := range slices.Sorted(maps.Keys(m.links)) {
-		if k := m.links[n]; k.marks.highest.Since != 0 {
-			b = wire.Uint(appendMark(appendMark(wire.Fixed(b, n), k.marks.highest), k.marks.first), k.boot)
+	b.hasChanged = false
+	var saved []byte
+	for _, n := range slices.Sorted(maps.Keys(b.mesh.links)) {
+		if k := b.mesh.links[n]; k.marks.highest.Since != 0 {
+			saved = wire.Uint(appendMark(appendMark(wire.Fixed(saved, n), k.marks.highest), k.marks.first), k.boot)
 		}
 	}
-	m.store.Put(marksKey, b)
+	b.mesh.store.Put(marksKey, saved)
 }

@@ -1,9 +1,19 @@
 package peer
 
 import (
+	"time"
+
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/transport"
 	"github.com/drover-mq/drover/internal/net/trunk"
+)
+
+const (
+	// spareBytesMax is the largest buffer that is kept for another frame.
+	spareBytesMax = 2 << 20
+	// sparePeriod is how often the spare buffers are let go. Otherwise each would in
+	// time meet a large frame, and keep that size for good.
+	sparePeriod = time.Second
 )
 
 // outlet gives each frame to a connection of this node's own, or to one that it shares with its siblings.
@@ -11,6 +21,7 @@ type outlet struct {
 	net        Network
 	port       *trunk.Port // nil unless there are Options.Trunks
 	usesTrunks bool
+	spare      [][]byte // buffers for frames
 }
 
 // trunkTo returns nil unless the main lane to addr is a trunk.
@@ -43,6 +54,21 @@ func (o *outlet) redial(addr string) {
 	if r := o.trunkTo(addr); r != nil {
 		r.Redial()
 	}
+}
+
+func (o *outlet) recycle(buf []byte) {
+	if cap(buf) <= spareBytesMax && len(o.spare) < 64 {
+		o.spare = append(o.spare, buf)
+	}
+}
+
+func (o *outlet) buffer() []byte {
+	if n := len(o.spare) - 1; n >= 0 {
+		b := o.spare[n]
+		o.spare = o.spare[:n]
+		return b[:headerBytesMax]
+	}
+	return make([]byte, headerBytesMax, 2048)
 }
 
 // UseTrunks says whether to send through Options.Trunks, which needs version.Sixth. A frame that overtakes another

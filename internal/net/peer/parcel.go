@@ -62,8 +62,9 @@ type arrivedParcel struct {
 	contents []byte
 }
 
-// parcelLine is the parcels from all nodes that have arrived, and have not been answered.
+// parcelLine sends and takes parcels. Those from all nodes that have arrived wait in it for their answers.
 type parcelLine struct {
+	mesh    *Mesh
 	answers []func()
 	// openAt is the earliest time for the next answer.
 	openAt time.Duration
@@ -80,8 +81,8 @@ func groupOf(kind Kind, parts [][]byte) (group uint64, ok bool) {
 	return r.Uint(), true
 }
 
-// takenAsParcel takes over a message if it is very large, or must wait behind one that is.
-func (m *Mesh) takenAsParcel(k *link, kind Kind, body []byte, parts [][]byte) bool {
+// takes keeps a message if it is very large, or must wait behind one that is.
+func (line *parcelLine) takes(k *link, kind Kind, body []byte, parts [][]byte) bool {
 	p, large := &k.parcels, len(body) >= parcelBytes
 	if !large && len(p.outgoing) == 0 {
 		return false
@@ -96,29 +97,29 @@ func (m *Mesh) takenAsParcel(k *link, kind Kind, body []byte, parts [][]byte) bo
 	for _, ahead := range slices.Backward(p.outgoing) {
 		if ahead.group == group {
 			ahead.messages = append(ahead.messages, waitingMessage{kind, slices.Concat(parts...), body})
-			m.shipParcel(k)
+			line.ship(k)
 			return true
 		}
 	}
 	return false
 }
 
-// shipParcel sends the first parcel on its way, unless it is already.
-func (m *Mesh) shipParcel(k *link) {
+// ship sends the first parcel on its way, unless it is already.
+func (line *parcelLine) ship(k *link) {
 	p := &k.parcels
 	if len(p.outgoing) == 0 || p.timer.Pending() {
 		return
 	}
 	p.number++
-	p.timer = m.loop.After(parcelPatience, func() { m.giveUpParcels(k) })
+	p.timer = line.mesh.loop.After(parcelPatience, func() { line.giveUp(k) })
 	first := p.outgoing[0].messages[0]
 	parts := [][]byte{wire.Uint(wire.Uint([]byte{parcelContents}, p.number), first.kind), first.head}
-	if k == &m.self {
+	if k == &line.mesh.self {
 		var msg []byte
-		m.loop.Go(func() { msg = joinInSteps(slices.Concat(parts...), first.body) }, func() { m.receiveParcelStep(m.Self(), msg) })
+		line.mesh.loop.Go(func() { msg = joinInSteps(slices.Concat(parts...), first.body) }, func() { line.receiveStep(line.mesh.Self(), msg) })
 		return
 	}
-	m.transmitBulk(k, parcelStep, first.body, parts)
+	line.mesh.transmitBulk(k, parcelStep, first.body, parts)
 }
 
 // joinInSteps copies a little at a time. One copy cannot be interrupted, and the collector would stop the loop to wait for it.
@@ -131,58 +132,58 @@ func joinInSteps(head, body []byte) []byte {
 	return msg
 }
 
-// giveUpParcels sends all that waits in the ordinary way.
-func (m *Mesh) giveUpParcels(k *link) {
+// giveUp sends all that waits in the ordinary way.
+func (line *parcelLine) giveUp(k *link) {
 	k.parcels.timer.Stop()
 	for _, p := range k.parcels.outgoing {
-		m.enqueueAll(k, p.messages)
+		line.enqueueAll(k, p.messages)
 	}
 	k.parcels.outgoing = nil
 }
 
-func (m *Mesh) enqueueAll(k *link, messages []waitingMessage) {
+func (line *parcelLine) enqueueAll(k *link, messages []waitingMessage) {
 	for _, w := range messages {
-		m.enqueue(k, w.kind, w.body, w.head)
+		line.mesh.enqueue(k, w.kind, w.body, w.head)
 	}
 }
 
-func (m *Mesh) receiveParcelStep(from ident.Node, msg []byte) {
-	k, r := m.linkOrSelf(from), wire.NewReader(msg)
+func (line *parcelLine) receiveStep(from ident.Node, msg []byte) {
+	k, r := line.mesh.linkOrSelf(from), wire.NewReader(msg)
 	p, step, number := &k.parcels, r.Byte(), r.Uint()
 	slot := &p.arrived[number%2]
 	switch {
 	case r.Err() != nil:
 	case step == parcelContents && r.Len() > 0 && number > slot.number:
 		*slot = arrivedParcel{number, r.Take(r.Len())}
-		m.parcelLine.answers = append(m.parcelLine.answers, func() { m.enqueue(k, parcelStep, nil, wire.Uint([]byte{parcelArrived}, number)) })
-		m.answerParcel()
-		m.loop.After(parcelPatience, func() { slot.take(number) }) // The sender may have given up.
+		line.answers = append(line.answers, func() { line.mesh.enqueue(k, parcelStep, nil, wire.Uint([]byte{parcelArrived}, number)) })
+		line.answerFirst()
+		line.mesh.loop.After(parcelPatience, func() { slot.take(number) }) // The sender may have given up.
 	case step == parcelArrived && number == p.number && len(p.outgoing) > 0:
 		p.timer.Stop()
-		m.enqueue(k, parcelStep, nil, wire.Uint([]byte{parcelRelease}, number))
-		m.enqueueAll(k, p.outgoing[0].messages[1:])
+		line.mesh.enqueue(k, parcelStep, nil, wire.Uint([]byte{parcelRelease}, number))
+		line.enqueueAll(k, p.outgoing[0].messages[1:])
 		p.outgoing = slices.Delete(p.outgoing, 0, 1)
-		m.shipParcel(k)
+		line.ship(k)
 	case step == parcelRelease:
-		m.parcelLine.openAt = m.loop.Now() + loop.Grain // By then the log has been given the message.
+		line.openAt = line.mesh.loop.Now() + loop.Grain // By then the log has been given the message.
 		if contents := slot.take(number); contents != nil && Kind(contents[0]) < parcelStep {
-			m.deliver(from, Kind(contents[0]), contents[1:])
+			line.mesh.deliver(from, Kind(contents[0]), contents[1:])
 		} else {
-			m.reportGap(k)
+			line.mesh.reportGap(k)
 		}
 	}
 }
 
-// answerParcel answers the first parcel in line, if the node is ready for it.
-func (m *Mesh) answerParcel() {
-	line, now := &m.parcelLine, m.loop.Now()
-	logIsBusy := m.opts.UnsyncedBytes != nil && m.opts.UnsyncedBytes() >= parcelBytes
+// answerFirst answers the first parcel in line, if the node is ready for it.
+func (line *parcelLine) answerFirst() {
+	now := line.mesh.loop.Now()
+	logIsBusy := line.mesh.opts.UnsyncedBytes != nil && line.mesh.opts.UnsyncedBytes() >= parcelBytes
 	if now >= line.openAt && !logIsBusy {
 		line.answers[0]()
 		line.answers, line.openAt = slices.Delete(line.answers, 0, 1), now+releasePatience
 	}
 	if line.timer.Stop(); len(line.answers) > 0 {
-		line.timer = m.loop.After(loop.Grain, m.answerParcel)
+		line.timer = line.mesh.loop.After(loop.Grain, line.answerFirst)
 	}
 }
 

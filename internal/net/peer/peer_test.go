@@ -138,8 +138,8 @@ func TestOldDisksAreToldFromCrashes(t *testing.T) {
 		b.Watch(a.Self())
 		w.RunFor(time.Second)
 		old := b.oldDisk || b.disk.Of(ident.MetaGroup).Level == trust.Old
-		if old != test.old || b.oldDisk != test.ends || b.Vouched(a.Self()) == test.ends || a.oldDisk {
-			t.Errorf("%s: found old %v, vouched for %v, ended %v", name, old, b.Vouched(a.Self()), b.oldDisk)
+		if old != test.old || b.oldDisk != test.ends || b.Marks.Vouched(a.Self()) == test.ends || a.oldDisk {
+			t.Errorf("%s: found old %v, vouched for %v, ended %v", name, old, b.Marks.Vouched(a.Self()), b.oldDisk)
 		}
 	}
 }

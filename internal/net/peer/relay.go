@@ -56,9 +56,9 @@ func (m *Mesh) sendVia(relay ident.Node, k *link, lane transport.Lane, frame []b
 
 func (m *Mesh) sendWrapped(addr string, e envelope, frame []byte, splices []wire.Splice) {
 	if addr != "" {
-		buf := append(e.append(m.buffer()[:0]), frame...)
+		buf := append(e.append(m.outlet.buffer()[:0]), frame...)
 		m.outlet.send(addr, e.lane, buf, shift(splices, len(buf)-len(frame)), trunk.Wait{})
-		m.recycle(buf)
+		m.outlet.recycle(buf)
 	}
 }
 
@@ -86,7 +86,7 @@ func (m *Mesh) RelayedBytes() uint64 { return m.relayedBytes }
 func (m *Mesh) probe(relay ident.Node, k *link, flags uint8) {
 	h := m.header(k)
 	h.flags = h.flags&^flagAsking | flags
-	m.transmit(relay, k, transport.Main, h, m.buffer(), nil)
+	m.transmit(relay, k, transport.Main, h, m.outlet.buffer(), nil)
 }
 
 // answerRelayed sees to it that a peer which is trying a relay learns that it works,
@@ -105,6 +105,6 @@ func (m *Mesh) answerRelayed(k *link, h *header, e envelope) {
 	m.Doubt(k.node)
 	// The peer has not heard this node for a while, and that relay may work only one way.
 	if now := m.loop.Now(); now-k.echo > askAfter+2*m.step(k, now) {
-		m.searchRoute(k, now)
+		m.searcher.searchRoute(k, now)
 	}
 }

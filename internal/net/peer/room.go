@@ -49,42 +49,48 @@ type window struct {
 	fullAt time.Duration
 }
 
+// Windows keeps count of the room on the disks of a node and its peers.
+type Windows struct {
+	mesh *Mesh
+	own  window
+}
+
 // ownFigures are this node's offer to each peer, and to itself.
-func (m *Mesh) ownFigures() (window, largest figure) {
-	if m.opts.Room == nil {
+func (ws *Windows) ownFigures() (window, largest figure) {
+	if ws.mesh.opts.Room == nil {
 		return 0, 0
 	}
-	o := m.opts.Room(len(m.active) + 1)
+	o := ws.mesh.opts.Room(len(ws.mesh.active) + 1)
 	open := max(1+figure((o.WindowBytes+roomUnit-1)/roomUnit), reservedFigure+1)
 	return [...]figure{room.Open: open, room.Reserved: reservedFigure, room.Full: fullFigure}[o.Level], 1 + figure(o.LargestBytes/roomUnit)
 }
 
 // window returns n's, without the charges that have arrived by now, or that never will.
-func (m *Mesh) window(n ident.Node) *window {
-	w, now := &m.ownWindow, m.loop.Now()
-	if n == m.Self() {
-		w.room, w.largest = m.ownFigures()
+func (ws *Windows) window(n ident.Node) *window {
+	w, now := &ws.own, ws.mesh.loop.Now()
+	if n == ws.mesh.Self() {
+		w.room, w.largest = ws.ownFigures()
 	} else {
-		w = &m.link(n).window
+		w = &ws.mesh.link(n).window
 	}
-	if now-w.olderUntil >= chargePeriod && (m.HeardSince(n, w.olderUntil) || !m.Alive(n)) {
+	if now-w.olderUntil >= chargePeriod && (ws.mesh.HeardSince(n, w.olderUntil) || !ws.mesh.Alive(n)) {
 		w.older, w.newer, w.olderUntil, w.asked = w.newer, 0, now, false
 	}
 	return w
 }
 
 // Full reports whether n last said that its disk's alarm is on.
-func (m *Mesh) Full(n ident.Node) bool { return m.window(n).room == fullFigure }
+func (ws *Windows) Full(n ident.Node) bool { return ws.window(n).room == fullFigure }
 
 // WasFullWithin reports whether n's alarm is on or, if n is a peer, was on less than so long ago.
-func (m *Mesh) WasFullWithin(n ident.Node, d time.Duration) bool {
-	w := m.window(n)
-	return w.room == fullFigure || w.fullAt != 0 && m.loop.Now()-w.fullAt < d
+func (ws *Windows) WasFullWithin(n ident.Node, d time.Duration) bool {
+	w := ws.window(n)
+	return w.room == fullFigure || w.fullAt != 0 && ws.mesh.loop.Now()-w.fullAt < d
 }
 
 // Room returns n's last offer, less what has been charged to it.
-func (m *Mesh) Room(n ident.Node) room.Offer {
-	w := m.window(n)
+func (ws *Windows) Room(n ident.Node) room.Offer {
+	w := ws.window(n)
 	charged := w.older + w.newer
 	o := room.Offer{LargestBytes: max(w.largest.bytes()-charged, 0)}
 	switch w.room {
@@ -97,10 +103,10 @@ func (m *Mesh) Room(n ident.Node) room.Offer {
 	}
 	if charged > 0 && o.WindowBytes == 0 && !w.asked {
 		w.asked = true
-		m.AnsweredSince(n, w.olderUntil) // An idle link would keep the charges until its next heartbeat.
+		ws.mesh.AnsweredSince(n, w.olderUntil) // An idle link would keep the charges until its next heartbeat.
 	}
 	return o
 }
 
 // Charge counts bytes that are about to be sent towards n's disk.
-func (m *Mesh) Charge(n ident.Node, bytes int64) { m.window(n).newer += bytes }
+func (ws *Windows) Charge(n ident.Node, bytes int64) { ws.window(n).newer += bytes }

@@ -15,7 +15,7 @@ func TestAPeerSaysHowLargeAWriteItCanTake(t *testing.T) {
 	a.Learn(b.Self(), "c")
 	a.Watch(b.Self())
 	w.RunFor(time.Second)
-	if o := a.Room(b.Self()); !o.Admits(room.Request{Bytes: 1 << 20}) || o.Admits(room.Request{Bytes: 1<<20 + 1}) {
+	if o := a.Windows.Room(b.Self()); !o.Admits(room.Request{Bytes: 1 << 20}) || o.Admits(room.Request{Bytes: 1<<20 + 1}) {
 		t.Fatal("exactly 1 MiB should fit")
 	}
 }
@@ -26,15 +26,15 @@ func TestAPeersRoomIsAWindowThatRoundTripsReopen(t *testing.T) {
 	b, _ := w.net.Mesh(w.NewLoop(), memnet.NewStore(), 1, peer.Options{Addr: "c", Room: func(int) room.Offer { return offer }})
 	a.Learn(b.Self(), "c")
 	a.Watch(b.Self())
-	hasRoom := func() bool { return a.Room(b.Self()).Admits(room.Request{}) }
+	hasRoom := func() bool { return a.Windows.Room(b.Self()).Admits(room.Request{}) }
 	w.RunFor(time.Second)
 
-	a.Charge(b.Self(), 1<<19)
+	a.Windows.Charge(b.Self(), 1<<19)
 	if !hasRoom() {
 		t.Fatal("half of its share closed the window")
 	}
-	a.Charge(b.Self(), 1<<19)
-	if hasRoom() || a.Full(b.Self()) {
+	a.Windows.Charge(b.Self(), 1<<19)
+	if hasRoom() || a.Windows.Full(b.Self()) {
 		t.Fatal("the whole of its share should close the window, and no more than that")
 	}
 	if !w.RunUntil(2*time.Second, hasRoom) {
@@ -43,13 +43,13 @@ func TestAPeersRoomIsAWindowThatRoundTripsReopen(t *testing.T) {
 
 	offer.Level, offer.WindowBytes = room.Reserved, 0
 	w.RunFor(time.Second)
-	if hasRoom() || a.Full(b.Self()) || a.Room(b.Self()).Level != room.Reserved {
+	if hasRoom() || a.Windows.Full(b.Self()) || a.Windows.Room(b.Self()).Level != room.Reserved {
 		t.Fatal("a reservation should close the window, and raise no alarm")
 	}
 
 	offer.Level = room.Full
 	w.RunFor(time.Second)
-	if hasRoom() || !a.Full(b.Self()) || !b.Full(b.Self()) {
+	if hasRoom() || !a.Windows.Full(b.Self()) || !b.Windows.Full(b.Self()) {
 		t.Fatal("a full disk went unnoticed")
 	}
 }

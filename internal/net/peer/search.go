@@ -44,6 +44,7 @@ type search struct {
 
 // searcher is what all of a node's searches share.
 type searcher struct {
+	mesh           *Mesh
 	probes, scouts backoff.Budget
 	// favourite is the relay that worked last. One bridge often serves many links.
 	favourite *link
@@ -54,94 +55,94 @@ type searcher struct {
 	listedAt time.Duration
 }
 
-func newSearcher() searcher {
+func newSearcher(m *Mesh) searcher {
 	return searcher{
+		mesh:   m,
 		probes: backoff.Budget{PerSecond: probesPerSecond, Burst: probeBurst},
 		scouts: backoff.Budget{PerSecond: scoutsPerSecond, Burst: scoutBurst},
 	}
 }
 
 // searchRoute takes the next step for a link that has not answered a question.
-func (m *Mesh) searchRoute(k *link, now time.Duration) {
-	s, favourite := &k.search, m.searcher.favourite
-	untried := favourite != s.tried && favourite != k && !favourite.down
-	if untried && m.searcher.probes.Take(now, int(m.rarity(k)), 0, m.strain) {
-		s.tried = favourite
-		m.probe(favourite.node, k, flagAsking)
+func (s *searcher) searchRoute(k *link, now time.Duration) {
+	own, favourite := &k.search, s.favourite
+	untried := favourite != own.tried && favourite != k && !favourite.down
+	if untried && s.probes.Take(now, int(s.mesh.rarity(k)), 0, s.mesh.strain) {
+		own.tried = favourite
+		s.mesh.probe(favourite.node, k, flagAsking)
 	}
-	if now < s.nextAt {
+	if now < own.nextAt {
 		return
 	}
-	if s.rounds == 0 {
-		s.cursor = m.loop.Rand().IntN(1 << 16)
+	if own.rounds == 0 {
+		own.cursor = s.mesh.loop.Rand().IntN(1 << 16)
 	}
-	width, reserve, gap := m.nextRound(k, now)
-	relays := m.listRelays(now)
+	width, reserve, gap := s.nextRound(k, now)
+	relays := s.listRelays(now)
 	for range min(width, len(relays)) {
-		s.cursor++
-		relay := relays[s.cursor%len(relays)]
-		if relay != k && m.searcher.probes.Take(now, int(m.rarity(k)), reserve, m.strain) {
-			m.probe(relay.node, k, flagAsking)
+		own.cursor++
+		relay := relays[own.cursor%len(relays)]
+		if relay != k && s.probes.Take(now, int(s.mesh.rarity(k)), reserve, s.mesh.strain) {
+			s.mesh.probe(relay.node, k, flagAsking)
 		}
 	}
 	if !k.down {
-		m.ask(k)
+		s.mesh.ask(k)
 	}
 	if k.route.relay != 0 {
-		m.probe(0, k, flagAsking)
+		s.mesh.probe(0, k, flagAsking)
 	}
-	s.rounds++
-	s.nextAt = now + gap
+	own.rounds++
+	own.nextAt = now + gap
 }
 
 // tryKnownDetour asks k, whose link has been idle, through a relay that another link needs now.
 // A client may need several such links in turn, and should not wait for each to fall quiet.
 // If the direct link answers too, it stays the route.
-func (m *Mesh) tryKnownDetour(k *link) {
-	i := slices.IndexFunc(m.active, func(o *link) bool { return o.bypassed() && !o.down && o.route.relay != k.node })
-	if i >= 0 && m.searcher.probes.Take(m.loop.Now(), int(m.rarity(k)), 0, m.strain) {
-		m.probe(m.active[i].route.relay, k, flagAsking)
+func (s *searcher) tryKnownDetour(k *link) {
+	i := slices.IndexFunc(s.mesh.active, func(o *link) bool { return o.bypassed() && !o.down && o.route.relay != k.node })
+	if i >= 0 && s.probes.Take(s.mesh.loop.Now(), int(s.mesh.rarity(k)), 0, s.mesh.strain) {
+		s.mesh.probe(s.mesh.active[i].route.relay, k, flagAsking)
 	}
 }
 
 // nextRound returns how many relays k's search tries now, how much of the budget it
 // must leave to others, and how long it then waits.
-func (m *Mesh) nextRound(k *link, now time.Duration) (width, reserve int, gap time.Duration) {
-	rounds, step := k.search.rounds, m.step(k, now)
+func (s *searcher) nextRound(k *link, now time.Duration) (width, reserve int, gap time.Duration) {
+	rounds, step := k.search.rounds, s.mesh.step(k, now)
 	switch {
-	case m.rarity(k) > 1:
-		return 2, 0, backoff.Policy{First: step, Most: m.rarity(k).Stretch(roundGapMax)}.Pause(rounds)
+	case s.mesh.rarity(k) > 1:
+		return 2, 0, backoff.Policy{First: step, Most: s.mesh.rarity(k).Stretch(roundGapMax)}.Pause(rounds)
 	case rounds == 0:
 		return 2, 0, step
 	case rounds < wideRounds:
 		return 2 << rounds, probeBurst / 2, step
-	case m.inCrowd(k):
-		return 2, probeBurst / 2, max(roundGapMax, 4*m.crowdPeriod())
+	case s.mesh.inCrowd(k):
+		return 2, probeBurst / 2, max(roundGapMax, 4*s.mesh.crowdPeriod())
 	}
 	return 2, probeBurst / 2, backoff.Policy{First: 2 * step, Most: roundGapMax}.Pause(rounds - wideRounds)
 }
 
 // listRelays returns the peers that answer directly, and looks for more if they are few.
 // It does its work once in a tick.
-func (m *Mesh) listRelays(now time.Duration) []*link {
-	s := &m.searcher
+func (s *searcher) listRelays(now time.Duration) []*link {
 	if s.listedAt == now {
 		return s.relays
 	}
 	s.listedAt, s.relays = now, s.relays[:0]
-	for _, k := range m.known {
-		if k.mayRelay(now) && !k.node.IsSibling(m.Self()) { // A sibling has the same routes as this node.
+	for _, k := range s.mesh.known {
+		if k.mayRelay(now) && !k.node.IsSibling(s.mesh.Self()) { // A sibling has the same routes as this node.
 			s.relays = append(s.relays, k)
 		}
 	}
 	if len(s.relays) >= relaysMin {
 		return s.relays
 	}
-	m.scout(now)
+	s.scout(now)
 	// A peer that has not answered may still hear this node, which is all that a relay needs. They take turns.
-	for left := len(m.known); left > 0 && len(s.relays) < relaysMin; left-- {
-		s.unheard = (s.unheard + 1) % len(m.known)
-		if k := m.known[s.unheard]; k.unanswered(now) && !k.down && k.route.relay == 0 {
+	for left := len(s.mesh.known); left > 0 && len(s.relays) < relaysMin; left-- {
+		s.unheard = (s.unheard + 1) % len(s.mesh.known)
+		if k := s.mesh.known[s.unheard]; k.unanswered(now) && !k.down && k.route.relay == 0 {
 			s.relays = append(s.relays, k)
 		}
 	}
@@ -164,16 +165,16 @@ func (k *link) mayRelay(now time.Duration) bool {
 
 // scout asks some nodes that this one has no link with. One that answers becomes the favourite.
 // Those that have answered lately come first, since they need no new connection.
-func (m *Mesh) scout(now time.Duration) {
-	s, calls := &m.searcher, 0
+func (s *searcher) scout(now time.Duration) {
+	calls := 0
 	isIdle := func(k *link) bool {
-		return !k.active && k.addr != "" && !k.mayRelay(now) && !k.scoutedLately(now) && !k.node.IsSibling(m.Self())
+		return !k.active && k.addr != "" && !k.mayRelay(now) && !k.scoutedLately(now) && !k.node.IsSibling(s.mesh.Self())
 	}
 	call := func(k *link) {
 		calls, k.scoutedAt = calls+1, now
-		m.probe(0, k, flagAsking)
+		s.mesh.probe(0, k, flagAsking)
 	}
-	for _, k := range m.known {
+	for _, k := range s.mesh.known {
 		if isConnected := k.progressAt > k.scoutedAt && now-k.progressAt < downMemory; isConnected && isIdle(k) && calls < relaysMin {
 			call(k)
 		}
@@ -182,12 +183,12 @@ func (m *Mesh) scout(now time.Duration) {
 		return
 	}
 	if s.scouted == 0 {
-		s.scouted = int(m.Self() % ident.Node(len(m.known))) // Or else all nodes would call on the same few.
+		s.scouted = int(s.mesh.Self() % ident.Node(len(s.mesh.known))) // Or else all nodes would call on the same few.
 	}
-	for range m.known {
+	for range s.mesh.known {
 		s.scouted++
-		if k := m.known[s.scouted%len(m.known)]; isIdle(k) {
-			if calls >= scoutsPerTick || !s.scouts.Take(now, int(m.SizeStrain()), 0, m.strain) {
+		if k := s.mesh.known[s.scouted%len(s.mesh.known)]; isIdle(k) {
+			if calls >= scoutsPerTick || !s.scouts.Take(now, int(s.mesh.SizeStrain()), 0, s.mesh.strain) {
 				return
 			}
 			call(k)

@@ -34,25 +34,25 @@ func (t tally) without(part tally) tally { return tally{t.all - part.all, t.slow
 func (t tally) isMostlySlow() bool { return 2*t.slow > t.all }
 
 // seemsSlow needs less evidence than a verdict does, since a notice has yet to cross the slow network.
-func (m *Mesh) seemsSlow(k *link, now time.Duration) bool {
+func (s *Sickness) seemsSlow(k *link, now time.Duration) bool {
 	wait := k.pace.excess
 	if k.asked {
-		wait = max(wait, now-k.quietSince-m.spread(k))
+		wait = max(wait, now-k.quietSince-s.mesh.spread(k))
 	}
-	return k.slowTrips.isRecent(now) || !k.down && !k.idle && !m.inCrowd(k) && m.isUnexplained(k, wait, now)
+	return k.slowTrips.isRecent(now) || !k.down && !k.idle && !s.mesh.inCrowd(k) && s.isUnexplained(k, wait, now)
 }
 
 // reportSlowdown runs at each tick.
-func (m *Mesh) reportSlowdown(now time.Duration) {
-	seemsSlow := func(k *link) bool { return m.seemsSlow(k, now) }
-	if !slices.ContainsFunc(m.active, seemsSlow) {
+func (s *Sickness) reportSlowdown(now time.Duration) {
+	seemsSlow := func(k *link) bool { return s.seemsSlow(k, now) }
+	if !slices.ContainsFunc(s.mesh.active, seemsSlow) {
 		return
 	}
 	var total tally
 	var witnesses []*link
 	byMachine := map[ident.Machine]tally{}
-	for _, k := range m.active {
-		if isSlow, machine := seemsSlow(k), k.node.Machine(); m.isWitness(k, isSlow) {
+	for _, k := range s.mesh.active {
+		if isSlow, machine := seemsSlow(k), k.node.Machine(); s.isWitness(k, isSlow) {
 			total, byMachine[machine] = total.with(isSlow), byMachine[machine].with(isSlow)
 			witnesses = append(witnesses, k)
 		}
@@ -60,28 +60,28 @@ func (m *Mesh) reportSlowdown(now time.Duration) {
 	for _, k := range witnesses {
 		if now >= k.notices.nextAt && total.without(byMachine[k.node.Machine()]).isMostlySlow() {
 			k.notices.nextAt = now + beatPeriod
-			m.enqueue(k, slowdown, nil)
+			s.mesh.enqueue(k, slowdown, nil)
 		}
 	}
 }
 
-func (m *Mesh) receiveSlowdown(from ident.Node, _ []byte) {
-	m.link(from).notices.holdsUntil = m.loop.Now() + silenceLimit
+func (s *Sickness) receiveSlowdown(from ident.Node, _ []byte) {
+	s.mesh.link(from).notices.holdsUntil = s.mesh.loop.Now() + silenceLimit
 }
 
 // reviewNetwork runs at each tick. The notices show only the start of a slowdown, since they end once the peers' lag explains the waits.
-func (m *Mesh) reviewNetwork(now time.Duration) {
+func (s *Sickness) reviewNetwork(now time.Duration) {
 	var peers tally
-	wasSlow := m.NetworkIsSlow()
-	for _, k := range m.active {
-		if m.isWitness(k, m.seemsSlow(k, now)) {
+	wasSlow := s.NetworkIsSlow()
+	for _, k := range s.mesh.active {
+		if s.isWitness(k, s.seemsSlow(k, now)) {
 			peers = peers.with(k.notices.holds(now) || wasSlow && k.theirLag >= slowTripMin)
 		}
 	}
 	if peers.isMostlySlow() {
-		m.sickness.networkSlowUntil = now + slowTripMemory
+		s.networkSlowUntil = now + slowTripMemory
 	}
 }
 
 // NetworkIsSlow reports whether most peers have lately given notice, or have lagged ever since they did.
-func (m *Mesh) NetworkIsSlow() bool { return m.loop.Now() < m.sickness.networkSlowUntil }
+func (s *Sickness) NetworkIsSlow() bool { return s.mesh.loop.Now() < s.networkSlowUntil }

@@ -50,7 +50,7 @@ func TestTheCellsOfOneSlowMachineAreNotTakenForASlowNetwork(t *testing.T) {
 	}
 	run(3 * time.Second)
 	for _, m := range meshes {
-		if m.Addr()[0] == 'a' && (!m.HasWorstLinks() || m.NetworkIsSlow()) {
+		if m.Addr()[0] == 'a' && (!m.Sickness.HasWorstLinks() || m.Sickness.NetworkIsSlow()) {
 			t.Errorf("%s has not found its link slow", m.Addr())
 		}
 	}

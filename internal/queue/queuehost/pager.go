@@ -163,7 +163,7 @@ func (pg *paging) cullIfDue() {
 // hasFullMember reports whether a copy is on a disk with an alarm. So small a spill frees no segment there, and takes the last of its room.
 func (pg *paging) hasFullMember() bool {
 	l := pg.leader
-	return slices.ContainsFunc(l.group.Config().Members, func(m member.Member) bool { return l.host.mesh.Full(m.Node) })
+	return slices.ContainsFunc(l.group.Config().Members, func(m member.Member) bool { return l.host.mesh.Windows.Full(m.Node) })
 }
 
 func (pg *paging) spillIfDue(id queue.LineID, line *queue.LineStats) {

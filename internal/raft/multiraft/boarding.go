@@ -50,11 +50,11 @@ func isAtRest(r *Replica) bool {
 // leadsAtRest also requires that all members vote, and that each has the whole log or is out of reach.
 func leadsAtRest(r *Replica) bool {
 	mesh := r.host.mesh
-	if !r.leading || !isAtRest(r) || r.lead.changing || r.Config().Voters() < len(r.Config().Members) || mesh.Full(mesh.Self()) {
+	if !r.leading || !isAtRest(r) || r.lead.changing || r.Config().Voters() < len(r.Config().Members) || mesh.Windows.Full(mesh.Self()) {
 		return false
 	}
 	return !slices.ContainsFunc(r.members.remotes, func(f *remote) bool {
-		hasAll := r.members.present(f) && f.caughtUp() && f.match == r.applied && f.offer == nil && !f.missing && !mesh.Full(f.Node)
+		hasAll := r.members.present(f) && f.caughtUp() && f.match == r.applied && f.offer == nil && !f.missing && !mesh.Windows.Full(f.Node)
 		return f.lost || r.members.reachable(f) && !hasAll
 	})
 }

@@ -114,7 +114,7 @@ func (ev *Evidence) hasVerdict(r *Replica) bool {
 	if r.id != ident.MetaGroup {
 		return ev.confirmed
 	}
-	vouched := func(m member.Member) bool { return ev.host.mesh.Vouched(m.Node) }
+	vouched := func(m member.Member) bool { return ev.host.mesh.Marks.Vouched(m.Node) }
 	// The voters that its own log names may be gone. Later ones count too, as the metadata's
 	// leader has named them or, if there is none, as another member has.
 	return ev.disk.Of(r.id).Level != trust.Sound || ev.disk.IsNew() ||
@@ -126,7 +126,7 @@ func (ev *Evidence) levelOf(r *Replica) trust.Level {
 	level := ev.disk.Of(r.id).Level
 	// A later run on another machine need only have asked the witness, so no other voter can vouch for the mark.
 	witness := ev.witnessOf(r.id).Node
-	if !r.Status().TakesPart() && !ev.hasVerdict(r) || witness != 0 && !ev.host.mesh.Vouched(witness) {
+	if !r.Status().TakesPart() && !ev.hasVerdict(r) || witness != 0 && !ev.host.mesh.Marks.Vouched(witness) {
 		return max(level, trust.Doubted)
 	}
 	return level

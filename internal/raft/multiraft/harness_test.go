@@ -228,7 +228,7 @@ func (c *testCluster) start(n *testNode) {
 			n.mesh.Learn(o.id(), o.addr)
 		}
 	}
-	if !mesh.CheckRun(0, c.registered[n.id()].Boot) {
+	if !mesh.Marks.CheckRun(0, c.registered[n.id()].Boot) {
 		return
 	}
 	h.evidence.Judge(c.registered[n.id()])

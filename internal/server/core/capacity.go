@@ -32,10 +32,10 @@ func (d disks) Refusal(g ident.Group, config member.Config, r room.Request) stri
 		return ""
 	}
 	refusal := fmt.Sprintf("low on disk (node %s)", cmp.Or(d.Feed.Cluster(), new(meta.Cluster)).NodeName(n))
-	if d.Mesh.Room(n).Level == room.Reserved {
+	if d.Mesh.Windows.Room(n).Level == room.Reserved {
 		refusal += ": the rest is reserved for a drain"
 	}
-	if r.Through == room.Full && r.Bytes > d.Mesh.Room(n).LargestBytes && !d.Mesh.Full(n) {
+	if r.Through == room.Full && r.Bytes > d.Mesh.Windows.Room(n).LargestBytes && !d.Mesh.Windows.Full(n) {
 		d.oversized.note(d.loop.Now(), g, r.Bytes, refusal)
 	}
 	return refusal

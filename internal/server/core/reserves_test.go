@@ -33,7 +33,7 @@ func TestAMessageWaitsForAReserveThatHasNoRoom(t *testing.T) {
 	}
 
 	full.disk.SetCapacity(1)
-	r.await("the news", func() bool { return leader.Mesh.Full(full.Mesh.Self()) })
+	r.await("the news", func() bool { return leader.Mesh.Windows.Full(full.Mesh.Self()) })
 	if lacking(config) != 0 {
 		t.Error("a message waits for a learner")
 	}

@@ -65,7 +65,7 @@ func (c *Core) examine() {
 	judge, now := &c.examiner.judge, c.loop.Now()
 	judge.Observe(now, c.signs(now))
 	if judge.HasQuestion(now) {
-		witnesses := c.Mesh.Witnesses(witnessesMax)
+		witnesses := c.Mesh.Sickness.Witnesses(witnessesMax)
 		question := wire.Uint(wire.Bool(nil, false), judge.Ask(now, len(witnesses)))
 		for _, n := range witnesses {
 			c.Mesh.Send(n, peer.Health, question)
@@ -83,7 +83,7 @@ func (c *Core) signs(now time.Duration) verdict.Signs {
 		s.CPU = c.config.CPUTime()
 	}
 	s.Failing, _ = c.Disk.Failing()
-	s.LinksAreWorst, s.NetworkIsSlow = c.Mesh.HasWorstLinks(), c.Mesh.NetworkIsSlow()
+	s.LinksAreWorst, s.NetworkIsSlow = c.Mesh.Sickness.HasWorstLinks(), c.Mesh.Sickness.NetworkIsSlow()
 	return s
 }
 
@@ -122,7 +122,7 @@ func (c *Core) followVerdict() {
 		c.config.Log.Info("this node was slower than its peers, so they take over its busy queues for a while", "part", v.Part.String())
 	}
 	c.examiner.verdict = v
-	c.Mesh.SetSick(v.Part != verdict.None)
+	c.Mesh.Sickness.SetSick(v.Part != verdict.None)
 
 	c.warnOfVerdict()
 	c.Feed.VitalsChanged()

@@ -160,7 +160,8 @@ func (f *rightsFetch) setRights(next *meta.Cluster) (changed bool) {
 // awaitRights calls done once Cluster has a version of the rights, or patience has run out.
 func (f *rightsFetch) awaitRights(version uint64, patience time.Duration, done func(hasThem bool)) {
 	c := f.client
-	if hasThem := c.Cluster().Version >= version; hasThem || patience <= 0 {
+	cluster := c.Cluster() // A node that has never been fed has none.
+	if hasThem := version == 0 || cluster != nil && cluster.Access != nil && cluster.Version >= version; hasThem || patience <= 0 {
 		done(hasThem)
 		return
 	}

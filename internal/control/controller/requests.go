@@ -134,6 +134,10 @@ func (a *answerer) read(q asked) {
 			part := a.state.Routing(request.Routing)
 			return func() any { return part }, nil
 		})
+	case protocol.RollCall:
+		a.answer(q, request.Roll.Answer(a.state))
+	case protocol.Retained:
+		a.lookups.add(func() { a.answer(q, request.Retained.Answer(a.state)) })
 	case protocol.Deleted:
 		a.answer(q, a.state.DeletedSpans(request.Groups))
 	case protocol.Audit:
@@ -183,6 +187,8 @@ func (a *answerer) do(q asked) {
 		}
 	case meta.DeclareQueue:
 		a.tracker.whenNameIsKnown(meta.Name{VHost: c.VHost, Name: c.Name}, func() { a.complete(q, a.state.Typed(c)) })
+	case meta.AttachDevice:
+		a.tracker.whenNameIsKnown(meta.Name{VHost: c.Client.VHost, Name: c.SessionQueue}, complete)
 	case meta.ReserveEra:
 		if err := a.tracker.checkRecovery(c); err != nil {
 			a.refuse(q, err)

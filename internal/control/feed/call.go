@@ -324,6 +324,12 @@ func onBehalfOf(cmd meta.Command) (vhost string) {
 		return c.Binding.VHost
 	case meta.DeleteQueue, meta.ExpectSeal, meta.Forestall:
 		return "\x00deletions" // It names no vhost, and must not hold up operators.
+	case meta.AttachDevice:
+		return c.Client.VHost
+	case meta.PutRetained:
+		return c.VHost
+	case meta.DetachDevice, meta.ClaimWill:
+		return "\x00devices"
 	case meta.RenewDeclarer:
 		return "\x00declarers"
 	}

@@ -152,6 +152,16 @@ func (c *Client) Claim(claim meta.RoomClaim, done func(*meta.Grant, error)) {
 	ask(c, protocol.Request{Op: protocol.Claim, Claim: claim}, censusTimeout, done)
 }
 
+// RollCall says what this node has to do for MQTT's connections.
+func (c *Client) RollCall(q meta.RollQuery, done func(*meta.RollCall, error)) {
+	ask(c, protocol.Request{Op: protocol.RollCall, Roll: q}, callTimeout, done)
+}
+
+// Retained returns one page of MQTT's retained messages.
+func (c *Client) Retained(q meta.RetainedQuery, done func(*meta.RetainedPage, error)) {
+	askFor(c, q.VHost, protocol.Request{Op: protocol.Retained, Retained: q}, callTimeout, nil, done)
+}
+
 // groupsAskedMax keeps the leader's turns short.
 const groupsAskedMax = 4096
 

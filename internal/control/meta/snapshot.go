@@ -31,7 +31,8 @@ type snapshotHead struct {
 	PlacementGroups []*Queue `cbor:",omitempty"`
 	ClosingVHosts   []string `cbor:",omitempty"`
 	// AccessRows has all that belongs to users, in place of Catalog's lists. It needs version.Sixth.
-	AccessRows rows.Batch `cbor:",omitempty"`
+	AccessRows rows.Batch     `cbor:",omitempty"`
+	Devices    *storedDevices `cbor:",omitempty"`
 }
 
 // storedCounters adds those that other parts own. It is encoded as one flat map.
@@ -48,6 +49,7 @@ type Frozen struct {
 	head    snapshotHead // without its Catalog
 	catalog *catalog
 	records *Records
+	devices frozenDevices
 }
 
 // Freeze shares the queues and bindings, and copies the rest.
@@ -56,7 +58,7 @@ func (s *State) Freeze() *Frozen {
 	head := snapshotHead{
 		storedCounters{s.counters, s.VHosts.Routes, s.Nodes.BalanceAsked}, slices.Clone(s.Nodes.nodes), access.Version, Definitions{}, nil, maps.Clone(s.askers),
 		slices.Clone(s.Audit.audit), slices.Clone(s.Audit.logins), maps.Clone(s.Registry.registrations), access.Revoked, s.stagedPolicies(), s.Queues.groupRecords(),
-		access.Closing, "",
+		access.Closing, "", nil,
 	}
 	head.Counters.Groups.Issued = slices.Clone(s.Groups.Issued)
 	head.Counters.LastEras, head.Counters.VHostIDs = maps.Clone(s.LastEras), maps.Clone(s.VHostIDs)
@@ -69,7 +71,7 @@ func (s *State) Freeze() *Frozen {
 	for _, e := range catalog.Exchanges {
 		head.Versions = append(head.Versions, s.VHosts.exchange(Name{e.VHost, e.Name}).version)
 	}
-	return &Frozen{head, catalog, s.Queues.records.Freeze()}
+	return &Frozen{head, catalog, s.Queues.records.Freeze(), freezeDevices(s)}
 }
 
 // RoughBytes guesses the size of the snapshot.
@@ -78,12 +80,13 @@ func (f *Frozen) RoughBytes() int {
 	for _, policies := range f.catalog.policies {
 		items += policies.Len()
 	}
-	return typicalRecordBytes*items + f.catalog.Access.table.Bytes()
+	return typicalRecordBytes*items + f.catalog.Access.table.Bytes() + f.devices.roughBytes
 }
 
 // Encode returns the snapshot. Equal states give equal bytes.
 func (f *Frozen) Encode() []byte {
 	head := f.head
+	head.Devices = f.devices.stored()
 	if head.Counters.Upgrade.packs() {
 		head.Catalog = *f.catalog.withoutBindings()
 		f.catalog.Access.store(&head)
@@ -112,7 +115,7 @@ func Restore(snapshot []byte) (*State, error) {
 	if err := Decode(r.Bytes(), &head); err != nil {
 		return nil, fmt.Errorf("metadata snapshot: %w", err)
 	}
-	if l := (loader{s}); !l.restoreHead(&head) || !l.restoreRest(r, &head) {
+	if l := (loader{s}); !l.restoreHead(&head) || !l.restoreRest(r, &head) || !head.Devices.restore(s) {
 		return nil, fmt.Errorf("metadata snapshot: %w", wire.ErrMalformed)
 	}
 	return s, nil

@@ -20,6 +20,7 @@ type Conn struct {
 	b            *Broker
 	owner        meta.Owner
 	user, vhost  string
+	clientID     string // empty but over MQTT
 	userSerial   uint64 // see meta.User
 	bearer       bearer // zero for a local user
 	trusted      bool

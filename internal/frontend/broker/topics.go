@@ -22,30 +22,56 @@ func (c *Conn) takeUpUser() {
 	if token := c.bearer.token; token != nil {
 		user.Tags, c.topics = token.Tags, map[string]*auth.Permission{} // topicPermission fills it.
 	} else {
-		c.topics = c.b.topicPermissions(c.user, c.vhost)
+		c.topics = c.b.topicPermissionsOf(c.user, c.vhost, c.clientID)
 	}
 	c.administers, c.impersonates = auth.RoleOf(user.Tags) == auth.Administrator, auth.MayImpersonate(user.Tags)
 }
 
 // topicPermissions returns a user's, by exchange, or nil if it has none. Its connections share them.
 func (b *Broker) topicPermissions(user, vhost string) map[string]*auth.Permission {
-	topics, known := b.topics[meta.Name{VHost: vhost, Name: user}]
-	if known {
+	return b.topicPermissionsOf(user, vhost, "")
+}
+
+const clientIDVariable = "{client_id}"
+
+// topicPermissionsOf is that for a client of MQTT. It has its own if they name its client ID.
+func (b *Broker) topicPermissionsOf(user, vhost, clientID string) map[string]*auth.Permission {
+	name := meta.Name{VHost: vhost, Name: user}
+	topics, known := b.topics[name]
+	if known && clientID == "" {
 		return topics
 	}
 	permissions := slices.Collect(b.access.TopicPermissions(user, vhost))
-	if len(permissions) == 0 {
-		return nil
+	isOwn := clientID != "" && slices.ContainsFunc(permissions, func(p meta.TopicPermission) bool { return strings.Contains(p.Read+p.Write, clientIDVariable) })
+	if len(permissions) == 0 || known && !isOwn {
+		return topics
 	}
-	topics = make(map[string]*auth.Permission)
-	variables := strings.NewReplacer("{username}", regexp.QuoteMeta(user), "{vhost}", regexp.QuoteMeta(vhost))
+	values := []string{"{username}", user, "{vhost}", vhost}
+	if isOwn {
+		values = append(values, clientIDVariable, clientID)
+	}
+	topics = b.compileTopics(permissions, values)
+	if !isOwn {
+		b.topics[name] = topics
+	}
+	return topics
+}
+
+// compileTopics takes variables, each followed by its value. A value with a wildcard would let a binding reach the keys of others.
+func (b *Broker) compileTopics(permissions []meta.TopicPermission, values []string) map[string]*auth.Permission {
+	topics, quoted := make(map[string]*auth.Permission), slices.Clone(values)
+	for i := 1; i < len(values); i += 2 {
+		quoted[i] = regexp.QuoteMeta(values[i])
+	}
+	variables := strings.NewReplacer(quoted...)
 	for _, p := range permissions {
-		if strings.Contains(p.Read, "{username}") && auth.HasTopicWildcard(user) || strings.Contains(p.Read, "{vhost}") && auth.HasTopicWildcard(vhost) {
-			p.Read = ""
+		for pair := range slices.Chunk(values, 2) {
+			if strings.Contains(p.Read, pair[0]) && auth.HasTopicWildcard(pair[1]) {
+				p.Read = ""
+			}
 		}
-		topics[p.Exchange] = b.compile(meta.Permission{User: user, VHost: vhost, Write: variables.Replace(p.Write), Read: variables.Replace(p.Read)})
+		topics[p.Exchange] = b.compile(meta.Permission{User: p.User, VHost: p.VHost, Write: variables.Replace(p.Write), Read: variables.Replace(p.Read)})
 	}
-	b.topics[meta.Name{VHost: vhost, Name: user}] = topics
 	return topics
 }
 

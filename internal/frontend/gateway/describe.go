@@ -19,7 +19,7 @@ type Connection struct {
 	TLS                     bool
 	ConnectedUnixMillis     int64
 	Mechanism               string
-	// Protocol is ProtocolV1, or empty for AMQP 0-9-1.
+	// Protocol is ProtocolV1, ProtocolMQTT, ProtocolWebMQTT, or empty for AMQP 0-9-1.
 	Protocol string `cbor:",omitempty"`
 	// Client holds what the client has said of itself: see shownProperties.
 	Client map[string]string
@@ -114,6 +114,9 @@ func (c *conn) describe(q Query) Connection {
 	info := c.info
 	info.Node, info.Channels = c.server.opts.Node, len(c.channels)
 	info.Heartbeat, info.ChannelsMax, info.FrameBytesMax = c.terms.heartbeat, int(c.terms.channelsMax), c.terms.frameBytesMax
+	if c.device != nil {
+		info.Heartbeat = c.terms.silenceMax / 3 * 2
+	}
 	if reason := c.blockedReason(); reason != nil && c.toldBlocked {
 		info.Blocked = *reason
 	}

@@ -21,6 +21,8 @@
 // closing and eviction are the same code for both, as are the budget and the writer. A session's
 // window counts frames, so the loop itself cuts up a message that may need more than one.
 //
+// The files whose names start with mqtt add MQTT 3.1.1, on ports of its own. Package device carries out its packets.
+//
 // # Order
 //
 // A channel runs one method at a time. While the broker works on one, the

@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/amqp1"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/mqtt"
 )
 
 // encoding is outputs as bytes. They can wait long for a slow client, so it remembers
@@ -19,7 +20,7 @@ type encoding struct {
 	// starts has all its deliveries. The first begun of them have gone to the socket, at least in part.
 	starts []start
 	begun  int
-	isV1   bool // its flags are those of AMQP 1.0
+	kind   outputKind // of its deliveries, which says what their flags are
 	// These are where the parts of a transfer are put together.
 	head        []byte
 	deliveryTag [4]byte
@@ -62,6 +63,11 @@ func (e *encoding) add(o *output, t *terms) {
 		e.bytes = t.appendHeartbeat(e.bytes)
 	case outFrames:
 		e.bytes = append(e.bytes, o.message...)
+	case outPacket:
+		e.addPacket(o.message, t)
+	case outPublish:
+		payload := e.addPublishHead(o, t)
+		e.bytes = append(e.bytes, payload...)
 	case outWhole:
 		m := amqp1.Export(e.head[:0], o.message, o.redelivered, o.transfer.attempts)
 		e.bytes = o.transfer.appendStart(e.bytes, o.channel, &e.deliveryTag, len(m.Head)+len(m.Body)+len(m.Tail), false)
@@ -81,6 +87,9 @@ func (e *encoding) add(o *output, t *terms) {
 }
 
 func (t *terms) appendHeartbeat(b []byte) []byte {
+	if t.dialect != AMQP { // It has none, and clients ignore this.
+		return append(t.appendFrameHeader(b, len(mqtt.PingResp)), mqtt.PingResp...)
+	}
 	if t.isV1 {
 		return append(b, amqp1.Heartbeat...)
 	}
@@ -103,7 +112,7 @@ func (e *encoding) addMethod(o *output) {
 
 // noteFlag remembers where the flag of a delivery is.
 func (e *encoding) noteFlag(o *output, flagAt int) {
-	e.isV1 = o.kind == outWhole || o.kind == outTransfer
+	e.kind = o.kind
 	e.starts = append(e.starts, start{flagAt, passed{channel: o.passTo, tag: o.tag}})
 	if mayBeRepeated := o.lease.Holder != nil; mayBeRepeated && !o.redelivered {
 		e.unflagged = append(e.unflagged, unflagged{flagAt, o.lease})
@@ -129,9 +138,13 @@ func (e *encoding) flagEnded(now time.Duration) {
 func (e *encoding) flag(choose func(broker.Lease) bool) {
 	e.unflagged = slices.DeleteFunc(e.unflagged, func(u unflagged) bool {
 		chosen := choose(u.lease)
-		if chosen && e.isV1 {
+		switch {
+		case !chosen:
+		case e.kind == outWhole || e.kind == outTransfer:
 			amqp1.Flag(e.bytes[u.flagAt:])
-		} else if chosen {
+		case e.kind == outPublish:
+			e.bytes[u.flagAt] |= mqtt.DupBit
+		default:
 			e.bytes[u.flagAt] = 1
 		}
 		return chosen

@@ -30,6 +30,7 @@ var (
 
 // terms are what the handshake agreed on.
 type terms struct {
+	dialect       Dialect
 	isV1          bool // AMQP 1.0
 	channelsMax   uint16
 	frameBytesMax int
@@ -95,7 +96,7 @@ func (c *conn) handshake(in *input, stepAside func()) error {
 	} else if h.parting == nil && !errors.Is(err, errLogin) {
 		return err
 	}
-	c.server.logLimited(slog.LevelWarn, "refused an AMQP client", "peer", c.info.PeerAddr, "reason", err)
+	c.server.logLimited(slog.LevelWarn, "refused an "+c.terms.dialect.String()+" client", "peer", c.info.PeerAddr, "reason", err)
 	if h.parting == nil {
 		return err
 	}
@@ -113,6 +114,9 @@ func (c *conn) handshake(in *input, stepAside func()) error {
 
 // greet reads the protocol header, and goes on in that protocol.
 func (c *conn) greet(h *handshake) error {
+	if c.terms.dialect != AMQP {
+		return c.negotiateMQTT(h)
+	}
 	greeting, err := h.in.greeting()
 	switch {
 	case err != nil:

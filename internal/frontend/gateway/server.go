@@ -23,6 +23,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/frontend/device"
 	"github.com/drover-mq/drover/internal/net/socket"
 	"github.com/drover-mq/drover/internal/net/strangers"
 )
@@ -38,6 +39,8 @@ const (
 type Options struct {
 	Loop   loop.Loop
 	Broker *broker.Broker
+	// Devices is needed for clients of MQTT.
+	Devices *device.Hub
 	// Cluster returns the users, or nil while they are unknown. It is called on any goroutine.
 	Cluster func() *meta.Cluster
 	// CatchUp, unless it is nil, returns once Cluster is current. It is called before a login is refused.
@@ -206,7 +209,10 @@ func (s *Server) shed() {
 
 // Serve accepts clients from l, which may be a TLS listener, and closes it.
 // It returns nil after Close.
-func (s *Server) Serve(l net.Listener) error {
+func (s *Server) Serve(l net.Listener) error { return s.ServeAs(AMQP, l) }
+
+// ServeAs is Serve for clients of any dialect.
+func (s *Server) ServeAs(d Dialect, l net.Listener) error {
 	defer l.Close()
 	s.mu.Lock()
 	closed := s.closed
@@ -216,13 +222,13 @@ func (s *Server) Serve(l net.Listener) error {
 		sock, err := l.Accept()
 		switch {
 		case err == nil:
-			s.Admit(sock)
+			s.Admit(d, sock)
 			continue
 		case errors.Is(err, net.ErrClosed):
 			return s.unlessClosed(err)
 		}
 		// Most likely there is no file descriptor left, and there will be again.
-		s.opts.Log.Warn("cannot accept an AMQP client", "error", err)
+		s.opts.Log.Warn("cannot accept an "+d.String()+" client", "error", err)
 		time.Sleep(100 * time.Millisecond)
 		closed = s.unlessClosed(err) == nil
 	}
@@ -251,7 +257,7 @@ const (
 
 // Admit starts a connection, or hangs up without a word. A client may take a refusal
 // during the handshake for a wrong password, and then never try again.
-func (s *Server) Admit(sock net.Conn) {
+func (s *Server) Admit(d Dialect, sock net.Conn) {
 	cluster := s.opts.Cluster()
 	ready := !s.refusing.Load() && cluster.CanCheckLogins()
 	s.mu.Lock()
@@ -261,6 +267,7 @@ func (s *Server) Admit(sock net.Conn) {
 		return
 	}
 	c := newConn(s, sock)
+	c.terms.dialect = d
 	s.conns[c] = struct{}{}
 	s.allSockets.Add(1)
 	uncount := sync.OnceFunc(func() { s.allSockets.Add(-1) })

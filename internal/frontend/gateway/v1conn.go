@@ -32,7 +32,9 @@ func (s *said) advance(to said) bool {
 }
 
 func (c *conn) sayOpen() {
-	if !c.terms.isV1 {
+	if c.device != nil {
+		c.device.start()
+	} else if !c.terms.isV1 {
 		c.send(0, &amqp.ConnectionOpenOk{})
 	} else if c.said.advance(saidFirst) {
 		c.sendFrame(0, c.server.openFrame())
@@ -42,6 +44,8 @@ func (c *conn) sayOpen() {
 // sayClose closes the connection with an error or, given nil, answers the client's close.
 func (c *conn) sayClose(err *amqp.Error, cause amqp.MethodID) {
 	switch {
+	case c.device != nil:
+		c.device.sayClose(err)
 	case c.terms.isV1:
 		if c.sayOpen(); c.said.advance(saidLast) {
 			c.sendFrame(0, &amqp1.Close{Error: conditionOf(err)})

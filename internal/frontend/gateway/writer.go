@@ -40,6 +40,8 @@ const (
 	outFrames   // message holds frames of AMQP 1.0
 	outWhole    // message in one transfer, which is described by transfer
 	outTransfer // frame, with message as its part of the body
+	outPacket   // message is a packet of MQTT
+	outPublish  // message in a PUBLISH, whose identifier is channel, and which is retained if multiple
 	outHeartbeat
 	outMark // nothing, but written is called
 	outEnd  // close the socket
@@ -64,7 +66,7 @@ type output struct {
 }
 
 func (o *output) costBytes() int64 {
-	if o.kind == outDelivery || o.kind == outWhole || o.kind == outTransfer && o.passTo != nil {
+	if o.kind == outDelivery || o.kind == outWhole || (o.kind == outTransfer || o.kind == outPublish) && o.passTo != nil {
 		return 0
 	}
 	return itemBytes + int64(len(o.message))
@@ -285,6 +287,9 @@ func (c *conn) writeSome(outputs []output, e *encoding) (n int, open bool) {
 
 // writeLarge writes a message a frame at a time, so that it is not held twice.
 func (c *conn) writeLarge(o *output, e *encoding) (open bool) {
+	if o.kind == outPublish {
+		return c.writeLargePublish(o, e)
+	}
 	_, _, header, body := o.message.Parts()
 	e.addMethod(o)
 	e.bytes = amqp.AppendContentHeader(e.bytes, o.channel, header.WithoutSections(), len(body))

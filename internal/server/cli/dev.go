@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -36,6 +37,7 @@ type devCluster struct {
 	nodes, racks, zones          int
 	dir                          string
 	amqpPort, httpPort, peerPort int
+	mqttPort                     int // zero is none
 
 	running sync.WaitGroup
 	exits   chan devExit // has room for every node
@@ -54,7 +56,14 @@ func (p Program) dev() *cobra.Command {
 		Long: `Run a local cluster, one process a node, on loopback only, with the login guest/guest.
 Kill a node to see what happens: the others go on. They all stop with this command.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return d.run(cmd.Context()) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			// Another MQTT broker on this machine must not stop a cluster of which nobody has asked for MQTT.
+			if err := d.checkPortsFrom("--mqtt-port", d.mqttPort); err != nil && !cmd.Flags().Changed("mqtt-port") {
+				fmt.Fprintf(d.Stderr, "MQTT is off: %v\n", err)
+				d.mqttPort = 0
+			}
+			return d.run(cmd.Context())
+		},
 	}
 	f := cmd.Flags()
 	f.SortFlags = false
@@ -65,6 +74,7 @@ Kill a node to see what happens: the others go on. They all stop with this comma
 	f.IntVar(&d.amqpPort, "amqp-port", 5672, "the first node's AMQP port; the others count up from it")
 	f.IntVar(&d.httpPort, "http-port", 15672, "likewise for HTTP")
 	f.IntVar(&d.peerPort, "peer-port", 7672, "likewise for peers")
+	f.IntVar(&d.mqttPort, "mqtt-port", 1883, "likewise for MQTT; 0 turns it off")
 	return cmd
 }
 
@@ -115,19 +125,27 @@ func (d *devCluster) logPath(i int) string { return filepath.Join(d.dir, d.name(
 func (d *devCluster) secretPath() string   { return filepath.Join(d.dir, "secret") }
 
 func (d *devCluster) checkPorts() error {
-	for _, first := range []struct {
-		flag string
-		port int
-	}{{"--amqp-port", d.amqpPort}, {"--http-port", d.httpPort}, {"--peer-port", d.peerPort}} {
-		for i := range d.nodes {
-			l, err := net.Listen("tcp", loopbackAddr(first.port+i))
-			if err != nil {
-				return fmt.Errorf("%w. Is another broker running? Stop it, or choose another %s", err, first.flag)
-			}
-			l.Close()
+	return cmp.Or(d.checkPortsFrom("--amqp-port", d.amqpPort), d.checkPortsFrom("--http-port", d.httpPort),
+		d.checkPortsFrom("--peer-port", d.peerPort), d.checkPortsFrom("--mqtt-port", d.mqttPort))
+}
+
+func (d *devCluster) checkPortsFrom(flag string, first int) error {
+	for i := 0; i < d.nodes && first != 0; i++ {
+		l, err := net.Listen("tcp", loopbackAddr(first+i))
+		if err != nil {
+			return fmt.Errorf("%w. Is another broker running? Stop it, or choose another %s", err, flag)
 		}
+		l.Close()
 	}
 	return nil
+}
+
+// mqttAddr is empty if MQTT is off.
+func (d *devCluster) mqttAddr(i int) string {
+	if d.mqttPort == 0 {
+		return ""
+	}
+	return loopbackAddr(d.mqttPort + i)
 }
 
 // secret returns the directory's secret, which its first use makes.
@@ -161,7 +179,7 @@ func (d *devCluster) start(ctx context.Context, i int) (int, error) {
 	child := exec.CommandContext(ctx, self, "serve", "--stop-with-stdin", "--mark-dir", d.markDir, "--anchor-dir", filepath.Join(d.dir, "anchors"),
 		"--name", d.name(i), "--zone", d.site(i).Zone, "--rack", d.site(i).Rack, "--data", filepath.Join(d.dir, d.name(i)),
 		"--secret-file", d.secretPath(), "--join", strings.Join(seeds, ","), "--anonymous-user", "guest",
-		"--amqp", loopbackAddr(d.amqpPort+i), "--http", loopbackAddr(d.httpPort+i),
+		"--amqp", loopbackAddr(d.amqpPort+i), "--http", loopbackAddr(d.httpPort+i), "--mqtt", d.mqttAddr(i),
 		"--peer", loopbackAddr(d.peerPort+i), "--advertise", loopbackAddr(d.peerPort+i))
 	// Settings meant for a real node could open a port beyond loopback.
 	child.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "DROVER_") })
@@ -262,6 +280,9 @@ The cluster is %s. Its data and logs are in %s. Ctrl-C stops it.
   console    http://%s/
   commands   export DROVER_URL=http://guest:guest@%[4]s; drover status
 `, state, d.dir, loopbackAddr(d.amqpPort), loopbackAddr(d.httpPort))
+	if d.mqttPort != 0 {
+		fmt.Fprintf(d.Stdout, "  devices    mqtt://guest:guest@%s\n", d.mqttAddr(0))
+	}
 }
 
 func (d *devCluster) watch(ctx context.Context) error {

@@ -18,7 +18,7 @@ func envName(flag string) string {
 }
 
 // offWhenEmpty are the flags that open a way in, and for which an empty variable closes it. For any other it counts as unset.
-var offWhenEmpty = []string{"amqp", "amqp-tls", "amqp-proxies", "http-proxies", "cert-login", "anonymous-user", "oauth-settings", "configure", "write", "read"}
+var offWhenEmpty = []string{"amqp", "amqp-tls", "amqp-proxies", "mqtt", "mqtt-tls", "mqtt-ws", "mqtt-wss", "mqtt-proxies", "http-proxies", "cert-login", "anonymous-user", "oauth-settings", "configure", "write", "read"}
 
 // targetFlags say what a command acts on, and take one value.
 var targetFlags = []string{"vhost", "only-vhost", "node", "search", "role", "configure", "write", "read", "at", "user", "exchange", "key", "queue", "into", "id"}

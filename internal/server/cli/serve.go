@@ -18,6 +18,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/amqp/auth/oauth"
 	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/frontend/device"
 	"github.com/drover-mq/drover/internal/net/proxy"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 	"github.com/drover-mq/drover/internal/server/node"
@@ -29,7 +30,7 @@ func (p Program) serve() *cobra.Command {
 		cfg                                                       node.Config
 		secretFile, logLevel, logFormat, memoryLimit, messageSize string
 		certLogin, oauthSettings                                  string
-		amqpProxies, httpProxies                                  []string
+		amqpProxies, httpProxies, mqttProxies                     []string
 		stopWithStdin                                             bool
 	)
 	cmd := &cobra.Command{
@@ -77,6 +78,9 @@ On SIGHUP it reads its certificates and its secret again.`,
 			if cfg.HTTPProxies, err = proxy.ParseTrusted(httpProxies); err != nil {
 				return exitf(exitUsage, "--http-proxies: %v", err)
 			}
+			if cfg.MQTT.Proxies, err = proxy.ParseTrusted(mqttProxies); err != nil {
+				return exitf(exitUsage, "--mqtt-proxies: %v", err)
+			}
 			cfg.ReadSecrets = func() (node.Secrets, error) { return readSecrets(secretFile) }
 			if _, err := cfg.ReadSecrets(); err != nil {
 				return err
@@ -108,20 +112,27 @@ On SIGHUP it reads its certificates and its secret again.`,
 	// Turn it on, with --tls-cert for HTTP, wherever the network is not trusted. Its cost in throughput was not measured. See
 	// journal/hostile-check.md.
 	f.StringVar(&cfg.AMQPTLS, "amqp-tls", "", "an `ADDRESS` for AMQP over TLS, such as :5671")
-	f.StringVar(&cfg.TLSCert, "tls-cert", "", "a PEM certificate `FILE` for --amqp-tls and --http")
+	// These let devices and browsers connect. They are off so that an upgrade opens no port. Turn one on if you have such clients. A node
+	// with any of them asks the metadata one question a second, and has no other cost. See journal/mqtt.md.
+	f.StringVar(&cfg.MQTT.TCP, "mqtt", "", "an `ADDRESS` for MQTT clients, such as :1883")
+	f.StringVar(&cfg.MQTT.TLS, "mqtt-tls", "", "an `ADDRESS` for MQTT over TLS, such as :8883")
+	f.StringVar(&cfg.MQTT.WebSocket, "mqtt-ws", "", "an `ADDRESS` for MQTT over WebSocket, such as :15675")
+	f.StringVar(&cfg.MQTT.SecureWebSocket, "mqtt-wss", "", "an `ADDRESS` for MQTT over WebSocket with TLS, such as :15676")
+	f.DurationVar(&cfg.MQTT.SessionExpiry, "mqtt-session-expiry", device.DefaultSessionExpiry, "how long a new persistent MQTT session and its messages outlast its last connection (0 is for ever)")
+	f.StringVar(&cfg.TLSCert, "tls-cert", "", "a PEM certificate `FILE` for --amqp-tls, --mqtt-tls, --mqtt-wss and --http")
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "the PEM `FILE` with its key")
 	// With authorities, clients' certificates are verified. It is off because only the operator knows whom to trust. Turn it on for either of
 	// the next two flags. There is no measured gain. See journal/clients-own-suites.md.
-	f.StringVar(&cfg.ClientCA, "tls-client-ca", "", "a PEM `FILE` of the authorities that may sign the certificates of --amqp-tls clients")
+	f.StringVar(&cfg.ClientCA, "tls-client-ca", "", "a PEM `FILE` of the authorities that may sign the certificates of AMQP and MQTT clients")
 	// This keeps strangers from reaching the login over TLS. It is off because most clients have no certificate. Turn it on once all have
 	// one. The gain was not measured. See journal/clients-own-suites.md.
-	f.BoolVar(&cfg.RequireClientCert, "tls-require-client-cert", false, "refuse --amqp-tls clients that show no certificate")
+	f.BoolVar(&cfg.RequireClientCert, "tls-require-client-cert", false, "refuse AMQP and MQTT clients over TLS that show no certificate")
 	// This spares clients a password. It is off because an authority that was meant only to admit connections could then sign for the
 	// administrator. Turn it on if the authorities may speak for every user. The gain was not measured. See journal/clients-own-suites.md.
 	f.StringVar(&certLogin, "cert-login", "", "let clients log in by certificate (SASL EXTERNAL), as the user named in this `FIELD`: dn, cn, san-dns, san-email or san-uri")
 	// This admits clients that send no credentials. It is off because whoever reaches the port gets that user's rights. Turn it on only on a
 	// trusted network, for a user with few rights. The gain was not measured. See journal/clients-own-suites.md.
-	f.StringVar(&cfg.AnonymousUser, "anonymous-user", "", "let AMQP clients log in without credentials (SASL ANONYMOUS), as this `USER`")
+	f.StringVar(&cfg.AnonymousUser, "anonymous-user", "", "let AMQP and MQTT clients log in without credentials (SASL ANONYMOUS), as this `USER`")
 	// This lets applications and people log in with a provider's tokens, so that they need no password here. It is off because only the
 	// operator can name a provider. Turn it on if there is one. See journal/single-sign-on.md.
 	f.StringVar(&oauthSettings, "oauth-settings", "", "accept OAuth 2 tokens, by the auth_oauth2 settings in this `FILE`, which has the format of rabbitmq.conf")
@@ -129,6 +140,7 @@ On SIGHUP it reads its certificates and its secret again.`,
 	// that user take 1 s, and up to 21 s behind a thousand guessers. They are empty because a listed address can claim to be anybody, and is
 	// refused without the header. List the balancers that send one. See journal/logins.md and journal/bugs/passwords-guessed-quickly.md.
 	f.StringSliceVar(&amqpProxies, "amqp-proxies", nil, "load balancers, as `IP[/BITS],...`, whose AMQP connections begin with a PROXY header")
+	f.StringSliceVar(&mqttProxies, "mqtt-proxies", nil, "load balancers, as `IP[/BITS],...`, whose MQTT connections begin with a PROXY header")
 	f.StringSliceVar(&httpProxies, "http-proxies", nil, "load balancers, as `IP[/BITS],...`, whose HTTP connections begin with a PROXY header")
 	f.StringVar(&cfg.Product, "product-name", "Drover", "the `NAME` that AMQP clients are told; some behave differently for RabbitMQ")
 	f.StringVar(&memoryLimit, "memory-limit", "", "the most memory that the node may use, as a `SIZE` such as 4GiB (default: the cgroup's, else the machine's)")
@@ -172,6 +184,9 @@ func parseCertLogin(field, clientCA string) (auth.NameSource, error) {
 	}
 	return source, nil
 }
+
+// sessionExpiryMax is ten years, the most that a queue takes for x-expires.
+const sessionExpiryMax = 10 * 365 * 24 * time.Hour
 
 // memoryBytesMin is room for the log's cache and a few of the largest messages on their way.
 const memoryBytesMin = 256 << 20
@@ -223,6 +238,7 @@ func checkNodeConfig(cfg node.Config) error {
 	}
 	for _, a := range []struct{ flag, addr, port string }{
 		{"--amqp", cfg.AMQP, "5672"}, {"--amqp-tls", cfg.AMQPTLS, "5671"}, {"--http", cfg.HTTP, "15672"},
+		{"--mqtt", cfg.MQTT.TCP, "1883"}, {"--mqtt-tls", cfg.MQTT.TLS, "8883"}, {"--mqtt-ws", cfg.MQTT.WebSocket, "15675"}, {"--mqtt-wss", cfg.MQTT.SecureWebSocket, "15676"},
 		{"--peer", cfg.Peer, "7672"}, {"--advertise", cfg.Advertise, "7672"},
 	} {
 		if err := checkAddress(a.flag, a.addr, a.port); a.addr != "" && err != nil {
@@ -234,8 +250,12 @@ func checkNodeConfig(cfg node.Config) error {
 		return exitf(exitUsage, "give both --tls-cert and --tls-key, or neither")
 	case cfg.AMQPTLS != "" && cfg.TLSCert == "":
 		return exitf(exitUsage, "--amqp-tls needs --tls-cert and --tls-key")
-	case cfg.ClientCA != "" && cfg.AMQPTLS == "":
-		return exitf(exitUsage, "--tls-client-ca needs --amqp-tls")
+	case cfg.MQTT.TLS+cfg.MQTT.SecureWebSocket != "" && cfg.TLSCert == "":
+		return exitf(exitUsage, "--mqtt-tls and --mqtt-wss need --tls-cert and --tls-key")
+	case cfg.ClientCA != "" && cfg.AMQPTLS+cfg.MQTT.TLS+cfg.MQTT.SecureWebSocket == "":
+		return exitf(exitUsage, "--tls-client-ca needs --amqp-tls, --mqtt-tls or --mqtt-wss")
+	case cfg.MQTT.SessionExpiry != 0 && (cfg.MQTT.SessionExpiry < time.Second || cfg.MQTT.SessionExpiry > sessionExpiryMax):
+		return exitf(exitUsage, "--mqtt-session-expiry must be from 1s to %v, or 0 for never", sessionExpiryMax)
 	case cfg.RequireClientCert && cfg.ClientCA == "":
 		return exitf(exitUsage, "--tls-require-client-cert needs --tls-client-ca")
 	case cfg.RepairAfter <= 0:

@@ -69,6 +69,8 @@ func (n local) Listeners() []rabbit.Listener {
 	}
 	all := []rabbit.Listener{
 		{Protocol: "amqp", Addr: cfg.AMQP}, {Protocol: "amqp/ssl", Addr: cfg.AMQPTLS, Expires: expires},
+		{Protocol: "mqtt", Addr: cfg.MQTT.TCP}, {Protocol: "mqtt/ssl", Addr: cfg.MQTT.TLS, Expires: expires},
+		{Protocol: "http/web-mqtt", Addr: cfg.MQTT.WebSocket}, {Protocol: "https/web-mqtt", Addr: cfg.MQTT.SecureWebSocket, Expires: expires},
 		{Protocol: http, Addr: cfg.HTTP, Expires: expires}, {Protocol: "clustering", Addr: cfg.Peer},
 	}
 	return slices.DeleteFunc(all, func(l rabbit.Listener) bool { return l.Addr == "" })

@@ -6,13 +6,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/net/strangers"
 )
 
-// dealer is the first cell's AMQP listener. It passes each connection to the cell that has fewest, and returns only the first cell's own.
+// dealer is one of the first cell's listeners for clients. It passes each connection to the cell that has fewest, and returns only the first cell's own.
 type dealer struct {
 	net.Listener
-	first *node
+	first   *node
+	dialect gateway.Dialect
 	// patientUntil bounds the wait for cells that are starting. A connection stays on its cell, so the quickest must not get them all.
 	patientUntil time.Time
 }
@@ -32,7 +34,7 @@ func (d *dealer) Accept() (net.Conn, error) {
 		if to == d.first {
 			return conn, nil
 		}
-		to.gateway.Load().Admit(conn)
+		to.gateway.Load().Admit(d.dialect, conn)
 	}
 }
 

@@ -39,6 +39,11 @@ func planDescriptors(cfg Config) (descriptorPlan, error) {
 			parts += proxiedParts
 		}
 	}
+	for _, addr := range cfg.MQTT.addresses() {
+		if addr != "" && len(cfg.MQTT.Proxies) > 0 {
+			parts += proxiedParts
+		}
+	}
 	part := max(limit/4/parts, 1)
 	return descriptorPlan{
 		amqpConnections: min(limit/2, amqpConnectionsMax),

@@ -139,7 +139,7 @@ func (a *API) overview(r *http.Request) (any, error) {
 			host, port := splitAddr(l.Addr)
 			return object{"node": a.Node, "protocol": l.Protocol, "ip_address": cmp.Or(host, "::"), "port": port}
 		}),
-		"contexts": each(where(a.Local.Listeners(), func(l Listener) bool { return strings.HasPrefix(l.Protocol, "http") }), func(l Listener) object {
+		"contexts": each(where(a.Local.Listeners(), func(l Listener) bool { return l.Protocol == "http" || l.Protocol == "https" }), func(l Listener) object {
 			_, port := splitAddr(l.Addr)
 			return object{"node": a.Node, "description": "Drover's HTTP API", "path": "/", "port": strconv.Itoa(port)}
 		}),

@@ -1,0 +1,391 @@
+package meta
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/flat"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/base/wire"
+	"github.com/drover-mq/drover/internal/mqtt"
+)
+
+// The metadata knows which connection holds each MQTT client ID, and keeps its will. A will goes through these states:
+//
+//	armed     its connection holds the client ID
+//	due       that has ended; one run of a node is its sender, at first the connection's own
+//	claimed   its sender has it, and it has been retained if it asked for that
+//
+// DetachDevice removes it in any of them. Package device drives this, and journal/mqtt.md has the alternatives.
+
+// Run is one run of a node.
+type Run struct {
+	_    struct{} `cbor:",toarray"`
+	Node ident.Node
+	Boot ident.Boot
+}
+
+// Run returns the run that has the connection.
+func (o Owner) Run() Run { return Run{Node: o.Node, Boot: o.Boot} }
+
+func (r Run) owner(connection uint64) Owner {
+	return Owner{Node: r.Node, Boot: r.Boot, Connection: connection}
+}
+
+func compareRuns(a, b Run) int {
+	return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Boot, b.Boot))
+}
+
+func compareOwners(a, b Owner) int {
+	return cmp.Or(compareRuns(a.Run(), b.Run()), cmp.Compare(a.Connection, b.Connection))
+}
+
+// Presence is an MQTT connection. The Name of its Client is the client ID.
+type Presence struct {
+	Client      Name
+	Will        amqp.Message `cbor:",omitempty"`
+	RetainsWill bool         `cbor:",omitempty"`
+}
+
+// AttachDevice gives a client ID to a connection, and so ends the one that had it. Its Result has the record of the queue
+// SessionQueue, if there is one, and an Attachment. Like all commands for devices it needs version.Sixth.
+type AttachDevice struct {
+	Owner Owner
+	Presence
+	SessionQueue string
+}
+
+// Attachment is what a new connection finds.
+type Attachment struct {
+	// Earlier are the connections with its client ID that may still be open, or whose wills have yet to be sent.
+	Earlier       []Predecessor  `cbor:"1,keyasint,omitempty"`
+	Subscriptions []Subscription `cbor:"2,keyasint,omitempty"`
+}
+
+// Predecessor is an earlier connection, and the run that has to finish it.
+type Predecessor struct {
+	_       struct{} `cbor:",toarray"`
+	Owner   Owner
+	Sender  Run
+	HasWill bool
+}
+
+// Subscription is a binding of a session's queue.
+type Subscription struct {
+	_   struct{} `cbor:",toarray"`
+	Key string
+	QoS byte
+}
+
+// DetachDevice forgets a connection and its will, which has been sent or is not wanted.
+type DetachDevice struct{ Owner Owner }
+
+// ClaimWill ends a connection, and answers with its will if Sender is to send that. Only with Seizes is it taken from another sender.
+type ClaimWill struct {
+	Owner  Owner
+	Sender Run
+	Seizes bool `cbor:",omitempty"`
+}
+
+// AdoptDevices ends some connections of a run that is still out of reach, and makes Sender the sender of some of its wills.
+type AdoptDevices struct{ Of, Sender Run }
+
+const (
+	// SubscriptionsMax bounds those of one session.
+	SubscriptionsMax = 1000
+	// adoptedMax bounds the work of one AdoptDevices.
+	adoptedMax = 1024
+	// smallWillBytes are taken even by a full catalog, which must not lock a fleet out. The number of connections bounds them.
+	smallWillBytes = 1 << 10
+	// presenceBytes is the memory of a Presence beside its names and its will.
+	presenceBytes = 160
+)
+
+// deviceTable is the part of the State that has MQTT's connections.
+type deviceTable struct {
+	runs    map[Run]*deviceRun
+	holders map[Name]Owner
+	due     map[Owner]dueWill
+	dueBy   map[Name][]Owner // in order
+	// rolls is the last deviceRun.roll.
+	rolls uint64
+}
+
+// deviceRun has the connections of one run that hold their client IDs. It has at least one.
+type deviceRun struct {
+	presences flat.Set[uint64]
+	// roll changes whenever another run ends one of them.
+	roll uint64
+}
+
+type dueWill struct {
+	Presence
+	Owner  Owner
+	Sender Run
+}
+
+func newDeviceTable() deviceTable {
+	return deviceTable{runs: map[Run]*deviceRun{}, holders: map[Name]Owner{}, due: map[Owner]dueWill{}, dueBy: map[Name][]Owner{}}
+}
+
+func (p *Presence) encode() []byte {
+	return append(wire.Bool(wire.Bytes(wire.Bytes(nil, p.Client.VHost), p.Client.Name), p.RetainsWill), p.Will...)
+}
+
+func decodePresence(b []byte) (p Presence) {
+	r := wire.NewReader(b)
+	p.Client, p.RetainsWill = Name{string(r.Bytes()), string(r.Bytes())}, r.Bool()
+	if r.Len() > 0 {
+		p.Will = slices.Clone(r.Take(r.Len()))
+	}
+	return p
+}
+
+func (p *Presence) weight() weight {
+	bytes := int64(len(p.Client.VHost) + len(p.Client.Name) + len(p.Will))
+	return weight{recordBytes: presenceBytes + bytes, encodedBytes: encodedItemBytes + bytes}
+}
+
+func (t *deviceTable) hold(o Owner, p Presence) {
+	run := t.runs[o.Run()]
+	if run == nil {
+		t.rolls++
+		run = &deviceRun{roll: t.rolls}
+		t.runs[o.Run()] = run
+	}
+	run.presences.Put(o.Connection, struct{}{}, p.encode())
+	t.holders[p.Client] = o
+}
+
+func (t *deviceTable) holds(o Owner) bool {
+	run := t.runs[o.Run()]
+	return run != nil && run.presences.Has(o.Connection)
+}
+
+// release takes a connection's client ID from it, if it holds that. isUnaware says that its run may not know.
+func (t *deviceTable) release(o Owner, isUnaware bool) (_ Presence, wasHolder bool) {
+	if !t.holds(o) {
+		return Presence{}, false
+	}
+	run := t.runs[o.Run()]
+	item, _ := run.presences.Get(o.Connection)
+	p := decodePresence(item.Bytes)
+	run.presences.Delete(o.Connection)
+	delete(t.holders, p.Client)
+	if run.presences.Len() == 0 {
+		delete(t.runs, o.Run())
+	} else if isUnaware {
+		t.rolls++
+		run.roll = t.rolls
+	}
+	return p, true
+}
+
+func (t *deviceTable) addDue(w dueWill) {
+	owners := t.dueBy[w.Client]
+	i, _ := slices.BinarySearchFunc(owners, w.Owner, compareOwners)
+	t.due[w.Owner], t.dueBy[w.Client] = w, slices.Insert(owners, i, w.Owner)
+}
+
+func (t *deviceTable) removeDue(o Owner) (_ Presence, wasDue bool) {
+	w, isDue := t.due[o]
+	if !isDue {
+		return Presence{}, false
+	}
+	delete(t.due, o)
+	t.dueBy[w.Client] = slices.DeleteFunc(t.dueBy[w.Client], func(other Owner) bool { return other == o })
+	if len(t.dueBy[w.Client]) == 0 {
+		delete(t.dueBy, w.Client)
+	}
+	return w.Presence, true
+}
+
+// dueFrom returns, in order, the connections whose wills a run has to send.
+func (t *deviceTable) dueFrom(sender Run) (owners []Owner) {
+	for o, w := range t.due {
+		if w.Sender == sender {
+			owners = append(owners, o)
+		}
+	}
+	slices.SortFunc(owners, compareOwners)
+	return owners
+}
+
+// forgetVHost leaves the weights to the vhost's deletion. Its connections are closed for want of a permission.
+func (t *deviceTable) forgetVHost(vhost string) {
+	for client, o := range t.holders {
+		if client.VHost == vhost {
+			t.release(o, false)
+		}
+	}
+	for o, w := range t.due {
+		if w.Client.VHost == vhost {
+			t.removeDue(o)
+		}
+	}
+}
+
+// endDevice makes the will of a connection due, if that holds its client ID.
+func endDevice(s *State, o Owner, sender Run, isUnaware bool) {
+	switch p, wasHolder := s.devices.release(o, isUnaware); {
+	case !wasHolder:
+	case p.Will == nil:
+		s.VHosts.weigh(s.VHosts.vhosts[p.Client.VHost], p.weight(), -1)
+	default:
+		s.devices.addDue(dueWill{p, o, sender})
+	}
+}
+
+// CheckDevices refuses MQTT under a version that has nowhere to keep its connections.
+func CheckDevices(active version.Number) *Error {
+	if active < version.Sixth {
+		return Errorf(Precondition, "MQTT needs cluster version %d: finalize the upgrade first", version.Sixth)
+	}
+	return nil
+}
+
+func (c AttachDevice) apply(s *State) (Result, *Error) {
+	v, err := s.VHosts.vhost(c.Client.VHost)
+	if err = cmp.Or(CheckDevices(s.Upgrade.Active), err); err == nil && len(c.Will) > smallWillBytes {
+		err = s.checkRoom(v, c.Client.VHost)
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	t, found := &s.devices, new(Attachment)
+	if holder, isHeld := t.holders[c.Client]; isHeld {
+		endDevice(s, holder, holder.Run(), true)
+		if _, hasWill := t.due[holder]; !hasWill {
+			found.Earlier = append(found.Earlier, Predecessor{Owner: holder, Sender: holder.Run()})
+		}
+	}
+	for _, o := range t.dueBy[c.Client] {
+		found.Earlier = append(found.Earlier, Predecessor{Owner: o, Sender: t.due[o].Sender, HasWill: true})
+	}
+	t.hold(c.Owner, c.Presence)
+	s.VHosts.weigh(v, c.weight(), +1)
+	r := Result{Changed: true, Attachment: found}
+	if q := s.Queues.Lookup(Name{c.Client.VHost, c.SessionQueue}); q != nil && !q.HasEnded() {
+		r.Queue, found.Subscriptions = q, v.subscriptionsOf(c.SessionQueue)
+	}
+	return r, nil
+}
+
+func (v *vhost) subscriptionsOf(queue string) (list []Subscription) {
+	for id, serial := range v.inbound.all(destination{name: queue}) {
+		if id.source == mqtt.Exchange {
+			list = append(list, Subscription{Key: id.key, QoS: mqtt.QoSOfBinding(v.exchanges[id.source].bindings.Get(serial).Args)})
+		}
+	}
+	slices.SortFunc(list, func(a, b Subscription) int { return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(a.QoS, b.QoS)) })
+	return list[:min(len(list), 2*SubscriptionsMax)] // A change of QoS binds before it unbinds. An operator may have bound any number.
+}
+
+func (c DetachDevice) apply(s *State) (Result, *Error) {
+	p, isFound := s.devices.release(c.Owner, false)
+	if !isFound {
+		p, isFound = s.devices.removeDue(c.Owner)
+	}
+	if isFound {
+		s.VHosts.weigh(s.VHosts.vhosts[p.Client.VHost], p.weight(), -1)
+	}
+	return Result{Changed: isFound}, nil
+}
+
+func (c ClaimWill) apply(s *State) (Result, *Error) {
+	endDevice(s, c.Owner, c.Owner.Run(), c.Sender != c.Owner.Run())
+	w, isDue := s.devices.due[c.Owner]
+	if !isDue || w.Sender != c.Sender && !c.Seizes {
+		return Result{}, nil
+	}
+	if w.RetainsWill { // Only once, lest it replace what its client has retained since. Its room was counted with the will.
+		retain(s, s.VHosts.vhosts[w.Client.VHost], w.Will)
+	}
+	w.Sender, w.RetainsWill = c.Sender, false
+	s.devices.due[c.Owner] = w
+	return Result{Changed: true, Will: &w.Presence}, nil
+}
+
+func (c AdoptDevices) apply(s *State) (Result, *Error) {
+	t := &s.devices
+	if o := orphanOf(s, c.Of); o == nil {
+		return Result{}, nil
+	}
+	owners := t.dueFrom(c.Of)
+	if run := t.runs[c.Of]; run != nil {
+		for connection := range run.presences.All() {
+			if len(owners) >= adoptedMax {
+				break
+			}
+			owners = append(owners, c.Of.owner(connection))
+		}
+	}
+	for _, o := range owners[:min(len(owners), adoptedMax)] {
+		endDevice(s, o, c.Sender, true)
+		if w, isDue := t.due[o]; isDue {
+			w.Sender = c.Sender
+			t.due[o] = w
+		}
+	}
+	return Result{Changed: len(owners) > 0}, nil
+}
+
+// RollQuery asks what a run has to do for MQTT's connections. Roll is that of the last answer which it has acted on.
+type RollQuery struct {
+	Run  Run
+	Roll uint64
+}
+
+// RollCall answers a RollQuery.
+type RollCall struct {
+	// Holders are the run's connections that hold their client IDs, in order. They are left out if IsSame says
+	// that no other run has ended any since the last answer.
+	Roll    uint64   `cbor:",omitempty"`
+	IsSame  bool     `cbor:",omitempty"`
+	Holders []uint64 `cbor:",omitempty"`
+	// Due are the connections whose wills it has to send.
+	Due     []Owner  `cbor:",omitempty"`
+	Orphans []Orphan `cbor:",omitempty"`
+}
+
+// Orphan is a run that is out of reach, and has connections or wills. IsOver says that it will not be back.
+type Orphan struct {
+	Run    Run
+	IsOver bool
+}
+
+func orphanOf(s *State, r Run) *Orphan {
+	n, isKnown := s.Nodes.Get(r.Node)
+	if isOver := !isKnown || n.Boot > r.Boot; isOver || n.Down {
+		return &Orphan{r, isOver}
+	}
+	return nil
+}
+
+// Answer reads the state.
+func (q RollQuery) Answer(s *State) RollCall {
+	t := &s.devices
+	call := RollCall{Due: t.dueFrom(q.Run)}
+	if run := t.runs[q.Run]; run != nil {
+		call.Roll = s.EraStart + run.roll // A recovery may count the same rolls again.
+		if call.IsSame = call.Roll == q.Roll; !call.IsSame {
+			call.Holders = run.presences.Keys()
+		}
+	}
+	runs := map[Run]bool{}
+	for r := range t.runs {
+		runs[r] = true
+	}
+	for _, w := range t.due {
+		runs[w.Sender] = true
+	}
+	for _, r := range slices.SortedFunc(maps.Keys(runs), compareRuns) {
+		if o := orphanOf(s, r); o != nil && r != q.Run {
+			call.Orphans = append(call.Orphans, *o)
+		}
+	}
+	return call
+}

@@ -1,0 +1,79 @@
+package meta
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/mqtt"
+)
+
+func stateForDevices(newest version.Number) *State {
+	return Bootstrap(1, Node{ID: 1, Name: "a", Versions: version.Range{Oldest: version.Second, Newest: newest}}, User{Name: "admin"})
+}
+
+func deviceMessage(topic string, bodyBytes int) amqp.Message {
+	return must(mqtt.NewMessage(topic, 1, make([]byte, bodyBytes)))
+}
+
+func TestACopyFromASnapshotTreatsDevicesAlike(t *testing.T) {
+	random, s := rand.New(rand.NewPCG(1, 2)), stateForDevices(version.Sixth)
+	s.run(PutVHost{Name: "v"})
+	emptyWeight := s.VHosts.weight
+	var owners []Owner
+	for step := range uint64(2000) {
+		run := Run{Node: ident.Node(1 + random.IntN(3))}
+		m := deviceMessage(fmt.Sprint("t/", random.IntN(5)), random.IntN(3))
+		owners = append(owners, run.owner(step+1))
+		some := owners[max(0, len(owners)-1-random.IntN(20))]
+		attach := AttachDevice{Owner: run.owner(step + 1), Presence: Presence{Client: Name{"v", fmt.Sprint(random.IntN(8))}}}
+		withWill := attach
+		withWill.Will, withWill.RetainsWill = m, random.IntN(2) == 0
+		cmds := []Command{
+			attach, withWill, withWill, DetachDevice{some}, ClaimWill{some, run, random.IntN(2) == 0},
+			AdoptDevices{some.Run(), run}, PutRetained{VHost: "v", Messages: []amqp.Message{m}},
+		}
+		cmd, other := cmds[random.IntN(len(cmds))], must(Restore(s.Snapshot()))
+		if !bytes.Equal(Encode(s.run(cmd)), Encode(other.run(cmd))) || !bytes.Equal(s.Snapshot(), other.Snapshot()) || s.VHosts.weight != other.VHosts.weight {
+			t.Fatalf("the copies differ after step %d: %+v", step, cmd)
+		}
+	}
+	s.run(DeleteVHost{Name: "v"})
+	s.run(PutVHost{Name: "v"})
+	if d := s.devices; len(d.runs)+len(d.holders)+len(d.due)+len(d.dueBy) > 0 || s.VHosts.weight != emptyWeight {
+		t.Errorf("a deleted vhost has left %+v, and a weight of %+v", d, s.VHosts.weight)
+	}
+}
+
+func TestDevicesWaitForTheirVersion(t *testing.T) {
+	s := stateForDevices(version.Fifth)
+	before := s.Snapshot()
+	for _, cmd := range []Command{
+		AttachDevice{Owner: Owner{Node: 1}, Presence: Presence{Client: Name{"/", "a"}}}, PutRetained{VHost: "/", Messages: []amqp.Message{deviceMessage("t", 1)}},
+	} {
+		if out := s.run(cmd); out.Err == nil || !bytes.Equal(s.Snapshot(), before) {
+			t.Errorf("%T was applied", cmd)
+		}
+	}
+}
+
+func TestAVHostsRetainedMessagesAreBounded(t *testing.T) {
+	s := stateForDevices(version.Sixth)
+	put := func(topic string, bodyBytes int) *Error {
+		return s.run(PutRetained{VHost: "/", Messages: []amqp.Message{deviceMessage(topic, bodyBytes)}}).Err
+	}
+	if put("large", retainedPayloadBytesMax+1) == nil {
+		t.Error("a message that is too large was retained")
+	}
+	count := 0
+	for count < 2000 && put(fmt.Sprint(count), retainedPayloadBytesMax) == nil {
+		count++
+	}
+	if count < 1000 || count > 1024 || put("0", retainedPayloadBytesMax) != nil || put("1", 0) != nil || put("new", 1) != nil {
+		t.Errorf("after %d messages there is no room to replace one, or none after clearing one", count)
+	}
+}

@@ -1,0 +1,155 @@
+package meta
+
+import (
+	"cmp"
+
+	iradix "github.com/hashicorp/go-immutable-radix/v2"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/mqtt"
+)
+
+const (
+	// retainedPayloadBytesMax bounds one retained message, so that it fits an ordinary entry.
+	retainedPayloadBytesMax = 128 << 10
+	// retainedBytesMax bounds the memory of a vhost's retained messages, so that they leave most of the catalog to its queues.
+	retainedBytesMax = 128 << 20
+	// retainedItemBytes is the memory of one beside the message and its key.
+	retainedItemBytes = 400
+	// A page ends with the message that takes it to one of these. The last bounds the keys that it looks at.
+	retainedPageItems = 128
+	retainedPageBytes = 128 << 10
+	retainedPageSteps = 4096
+)
+
+// retained has a vhost's retained messages of MQTT, by routing key.
+type retained struct {
+	messages *iradix.Tree[amqp.Message]
+	bytes    int64
+}
+
+func newRetained() retained { return retained{messages: iradix.New[amqp.Message]()} }
+
+func retainedWeight(m amqp.Message) weight {
+	if len(m.Body()) == 0 {
+		return weight{}
+	}
+	return weight{recordBytes: retainedItemBytes + int64(len(m)+len(m.RoutingKey())), encodedBytes: encodedItemBytes + int64(len(m))}
+}
+
+// retain replaces the message of m's key. An empty body only removes that.
+func retain(s *State, v *vhost, m amqp.Message) {
+	var old amqp.Message
+	r, key := &v.retained, []byte(string(m.RoutingKey())) // The tree keeps parts of keys for longer than their messages.
+	if len(m.Body()) == 0 {
+		r.messages, old, _ = r.messages.Delete(key)
+	} else {
+		r.messages, old, _ = r.messages.Insert(key, m)
+	}
+	change := retainedWeight(m)
+	change.add(retainedWeight(old), -1)
+	r.bytes += change.recordBytes
+	s.VHosts.weigh(v, change, +1)
+}
+
+// PutRetained makes each message the retained one of its routing key, or with an empty body removes that.
+// It stops at the first that has no room. It needs version.Sixth.
+type PutRetained struct {
+	VHost    string
+	Messages []amqp.Message
+	// Holder, unless it is zero, is a connection that must still hold its client ID. Its will, or its successor, comes later.
+	Holder Owner `cbor:",omitzero"`
+	// KeepsExisting passes over each key that has a message.
+	KeepsExisting bool `cbor:",omitempty"`
+}
+
+func (c PutRetained) apply(s *State) (Result, *Error) {
+	v, err := s.VHosts.vhost(c.VHost)
+	if err = cmp.Or(CheckDevices(s.Upgrade.Active), err); err != nil {
+		return Result{}, err
+	}
+	if c.Holder != (Owner{}) && !s.devices.holds(c.Holder) {
+		return Result{}, Errorf(Precondition, "the connection no longer holds its client ID")
+	}
+	for _, m := range c.Messages {
+		old, exists := v.retained.messages.Get(m.RoutingKey())
+		if exists && c.KeepsExisting {
+			continue
+		}
+		if len(m.Body()) > len(old.Body()) {
+			if err := checkRoomToRetain(s, v, c.VHost, m); err != nil {
+				return Result{}, err
+			}
+		}
+		retain(s, v, m)
+	}
+	return Result{Changed: true}, nil
+}
+
+// CheckRetainedSize refuses a message that is too large to be retained.
+func CheckRetainedSize(m amqp.Message) *Error {
+	if len(m.Body()) > retainedPayloadBytesMax {
+		return Errorf(Precondition, "a retained message has %d bytes, and may have %d (%w)", len(m.Body()), retainedPayloadBytesMax, health.MessageBytes)
+	}
+	return nil
+}
+
+func checkRoomToRetain(s *State, v *vhost, vhost string, m amqp.Message) *Error {
+	if v.retained.bytes >= retainedBytesMax {
+		return Errorf(Precondition, "the retained messages of vhost '%s' take %d MiB, which is all that they may. Clear some (%w)", vhost, v.retained.bytes>>20, health.CatalogMemory)
+	}
+	return cmp.Or(CheckRetainedSize(m), s.checkRoom(v, vhost))
+}
+
+// RetainedQuery asks for the next page of the retained messages that match some filters, one filter after another.
+type RetainedQuery struct {
+	VHost   string
+	Filters []Subscription
+	// From is the first key to look at for the first filter.
+	From string `cbor:",omitempty"`
+	// ShowsAll takes every key for a match, for a backup.
+	ShowsAll bool `cbor:",omitempty"`
+}
+
+// RetainedPage answers a RetainedQuery. Next is nil in the last page.
+type RetainedPage struct {
+	Matches []RetainedMatch `cbor:",omitempty"`
+	Next    *RetainedQuery  `cbor:",omitempty"`
+}
+
+// RetainedMatch is a message, and the QoS of the filter that it matches.
+type RetainedMatch struct {
+	_       struct{} `cbor:",toarray"`
+	Message amqp.Message
+	QoS     byte
+}
+
+// Answer reads the state.
+func (q RetainedQuery) Answer(s *State) (page RetainedPage) {
+	v, steps, bytes := s.VHosts.vhosts[q.VHost], 0, 0
+	for ; v != nil && len(q.Filters) > 0; q.Filters, q.From = q.Filters[1:], "" {
+		filter := q.Filters[0]
+		prefix, isExact := mqtt.LiteralPrefix(filter.Key)
+		messages := v.retained.messages.Root().Iterator()
+		messages.SeekLowerBound([]byte(max(prefix, q.From)))
+		for key, m, ok := messages.Next(); ok && mayMatch(key, prefix, isExact); key, m, ok = messages.Next() {
+			if steps++; steps > retainedPageSteps || bytes >= retainedPageBytes || len(page.Matches) >= retainedPageItems {
+				q.From = string(key)
+				page.Next = &q
+				return page
+			}
+			if q.ShowsAll || mqtt.Matches(filter.Key, string(key)) {
+				page.Matches, bytes = append(page.Matches, RetainedMatch{Message: m, QoS: filter.QoS}), bytes+len(m)
+			}
+		}
+	}
+	return page
+}
+
+func mayMatch(key []byte, prefix string, isExact bool) bool {
+	if !isExact && len(key) > len(prefix) {
+		key = key[:len(prefix)]
+	}
+	return string(key) == prefix
+}

@@ -1,0 +1,199 @@
+package device
+
+import (
+	"math"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/frontend/form"
+	"github.com/drover-mq/drover/internal/mqtt"
+)
+
+// queueIDs is how many packet identifiers are for the messages of the session's queue. The rest are for retained ones.
+const queueIDs = 60_000
+
+func isRetainedID(id uint16) bool { return id > queueIDs }
+
+// deliveries are the messages on their way to a client.
+type deliveries struct {
+	// unacked has the delivery tag of each packet identifier that is in use. That of a retained message is zero.
+	unacked map[uint16]uint64
+	// held wait for the CONNACK, or for the retained messages of some subscriptions, which holds counts.
+	// A retained message could otherwise follow the one that has replaced it.
+	held  []broker.Delivery
+	holds int
+
+	lastRetainedID uint16
+	// A page of retained messages is the only one until it has been written and acknowledged. pageAwaits counts both.
+	pageAwaits int
+	afterPage  func()
+	// readings wait for the retained messages of earlier subscriptions.
+	readings  []func()
+	isReading bool
+}
+
+// Deliver implements broker.Sink.
+func (c *Conn) Deliver(d broker.Delivery) {
+	switch ds := &c.deliveries; {
+	case !c.isServing(): // It goes back when the channel closes.
+	case c.state == connecting || ds.holds > 0 || len(ds.held) > 0:
+		ds.held = append(ds.held, d)
+	default:
+		c.send(d)
+	}
+}
+
+func (c *Conn) releaseHeld() {
+	ds := &c.deliveries
+	if c.state != open || ds.holds > 0 {
+		return
+	}
+	held := ds.held
+	ds.held = nil
+	for _, d := range held {
+		c.send(d)
+	}
+}
+
+// send gives QoS 1 to a message that no subscription matches. It was sent to the queue by name, or before an UNSUBSCRIBE.
+func (c *Conn) send(d broker.Delivery) {
+	exchange, key, _, _ := d.Message.Parts()
+	qos, isMatched := c.session.qosFor(form.View(key))
+	isHidden := !isMatched && mqtt.IsHidden(form.View(key)) && string(exchange) == mqtt.Exchange // A binding's wildcard has no such rule.
+	if !isHidden && (qos == 1 || !isMatched) && mqtt.QoSOf(d.Message) == 1 {
+		c.SendMessage(d, mqtt.Label{ID: c.deliveries.takeID(d)})
+		return
+	}
+	if isHidden || d.Redelivered { // QoS 0 cannot flag a repeat, and promises none.
+		c.Skip(d.Tag)
+	} else {
+		c.SendMessage(d, mqtt.Label{})
+	}
+	tag := d.Tag
+	c.hub.loop.Defer(func() { c.channel.Settle(tag, false, broker.Ack) })
+}
+
+// takeID goes by the message's number in its queue. So it has the same identifier on the next connection, as MQTT
+// demands, and an ack that a client has kept from the last one cannot remove another message.
+func (ds *deliveries) takeID(d broker.Delivery) uint16 {
+	id := uint16(d.Serial%queueIDs) + 1
+	for ds.unacked[id] != 0 {
+		id = id%queueIDs + 1
+	}
+	ds.noteUnacked(id, d.Tag)
+	return id
+}
+
+func (ds *deliveries) noteUnacked(id uint16, tag uint64) {
+	if ds.unacked == nil {
+		ds.unacked = map[uint16]uint64{}
+	}
+	ds.unacked[id] = tag
+}
+
+// acknowledge ignores an identifier that is not in use. It may be from an earlier connection.
+func (c *Conn) acknowledge(id uint16) {
+	ds := &c.deliveries
+	tag, isUnacked := ds.unacked[id]
+	if delete(ds.unacked, id); len(ds.unacked) == 0 {
+		ds.unacked = nil
+	}
+	switch {
+	case !isUnacked:
+	case isRetainedID(id):
+		ds.pageAdvanced()
+	default:
+		c.channel.Settle(tag, false, broker.Ack)
+	}
+}
+
+// sendRetained ends a SUBSCRIBE. The SUBACK waits for the first page, so that it covers nothing that its client publishes next.
+// done does not wait for the others, nor for the client, whose acks may be behind packets that wait for done.
+func (c *Conn) sendRetained(filters []meta.Subscription, subAck []byte, done func()) {
+	ds, query := &c.deliveries, meta.RetainedQuery{VHost: c.client.VHost, Filters: filters}
+	answer := func() {
+		c.answer(subAck)
+		done()
+	}
+	switch {
+	case len(filters) == 0:
+		answer()
+		ds.holds--
+		c.releaseHeld()
+	case !ds.isReading:
+		ds.isReading = true
+		c.readRetained(query, answer)
+	case len(ds.readings) < readingsMax:
+		ds.readings = append(ds.readings, func() { c.readRetained(query, func() {}) })
+		answer()
+	default:
+		c.fail(errUnread)
+		done()
+	}
+}
+
+// readingsMax bounds the SUBSCRIBE packets whose retained messages wait for a client to take earlier ones.
+const readingsMax = meta.SubscriptionsMax
+
+var errUnread = amqp.Errorf(amqp.PreconditionFailed, "the client goes on subscribing, and does not acknowledge the retained messages that it has been sent").AsMistake()
+
+func (c *Conn) readRetained(q meta.RetainedQuery, first func()) {
+	ds := &c.deliveries
+	c.hub.metadata.Retained(q, func(page *meta.RetainedPage, err error) {
+		if err != nil {
+			c.fail(fromMetadata(err))
+		}
+		if first(); c.state != open {
+			return
+		}
+		ds.afterPage = c.readNextRetained
+		if next := page.Next; next != nil {
+			ds.afterPage = func() { c.readRetained(*next, func() {}) }
+		}
+		c.sendPage(page.Matches)
+		if page.Next == nil {
+			ds.holds--
+			c.releaseHeld()
+		}
+	})
+}
+
+func (c *Conn) readNextRetained() {
+	ds := &c.deliveries
+	if len(ds.readings) == 0 {
+		ds.readings, ds.isReading = nil, false
+		return
+	}
+	next := ds.readings[0]
+	ds.readings = ds.readings[1:]
+	next()
+}
+
+func (c *Conn) sendPage(matches []meta.RetainedMatch) {
+	ds := &c.deliveries
+	ds.pageAwaits = 1
+	if len(matches) == 0 {
+		ds.pageAdvanced()
+		return
+	}
+	for _, m := range matches {
+		label := mqtt.Label{IsRetained: true}
+		if min(m.QoS, mqtt.QoSOf(m.Message)) == 1 {
+			ds.lastRetainedID = ds.lastRetainedID%(math.MaxUint16-queueIDs) + 1
+			label.ID = queueIDs + ds.lastRetainedID
+			ds.noteUnacked(label.ID, 0)
+			ds.pageAwaits++
+		}
+		c.SendMessage(broker.Delivery{Message: m.Message}, label)
+	}
+	c.AfterSending(ds.pageAdvanced)
+}
+
+func (ds *deliveries) pageAdvanced() {
+	if ds.pageAwaits--; ds.pageAwaits == 0 {
+		then := ds.afterPage
+		ds.afterPage = nil
+		then()
+	}
+}

@@ -1,0 +1,216 @@
+// Package device is what MQTT's packets mean, without the sockets. It runs on the loop, over package broker.
+//
+//	a session        a queue: durable with an expiry, or exclusive if the session is clean
+//	a subscription   a binding from amq.topic
+//	PUBACK           a confirm, and from the client an ack
+//	DUP              the redelivered flag
+//
+// The metadata has the rest: which connection holds each client ID, its will, and the retained messages.
+// A [Conn] is one connection. The [Hub] finishes connections for their successors, and sends the wills of its own
+// node and of those that have failed. docs/mqtt.md has the promises, and journal/mqtt.md the alternatives.
+package device
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/net/inquiry"
+	"github.com/drover-mq/drover/internal/net/peer"
+)
+
+// DefaultSessionExpiry is how long a persistent session outlasts its last connection.
+const DefaultSessionExpiry = 7 * 24 * time.Hour
+
+const (
+	// rollPeriod is how often a node asks what it has missed: connections that others have ended, and wills to send.
+	rollPeriod = time.Second
+	// orphanGrace is how long a node must have been down before its clients are given up.
+	orphanGrace = 5 * time.Second
+	// takeoverPatience is how long a new connection waits for the node of an earlier one.
+	takeoverPatience = 2 * time.Second
+	// errandsMax is how many wills a node sends at once before it stops adopting more.
+	errandsMax = 4096
+)
+
+// Metadata is what devices need of *feed.Client.
+type Metadata interface {
+	Cluster() *meta.Cluster
+	DoIf(cmd meta.Command, wanted func() error, done func(meta.Result, error))
+	RollCall(q meta.RollQuery, done func(*meta.RollCall, error))
+	Retained(q meta.RetainedQuery, done func(*meta.RetainedPage, error))
+}
+
+// Hub is what the MQTT connections of one node share.
+type Hub struct {
+	loop     loop.Loop
+	broker   *broker.Broker
+	metadata Metadata
+	mesh     *peer.Mesh
+	self     meta.Run
+	log      *slog.Logger
+	// desk asks a node to finish a connection. It answers whether it has.
+	desk *inquiry.Desk[meta.Predecessor, bool]
+
+	sessionExpiry time.Duration
+	// A connection of this run is in conns until it has closed, and then in errands until the metadata has forgotten it.
+	conns   map[uint64]*Conn
+	errands map[meta.Owner]*errand
+	// roll is that of the last roll call which has covered every connection.
+	roll uint64
+	// downSince has the runs that roll calls have lately named as orphans.
+	downSince map[meta.Run]time.Duration
+	stats     Stats
+}
+
+// Stats are a hub's gauges and counters.
+type Stats struct {
+	Connections int
+	// Unfinished counts the connections that have closed, and that the metadata still knows.
+	Unfinished       int
+	Takeovers, Wills uint64
+}
+
+// NewHub returns a hub that does nothing until Start.
+func NewHub(l loop.Loop, b *broker.Broker, metadata Metadata, mesh *peer.Mesh, self meta.Run, log *slog.Logger) *Hub {
+	h := &Hub{loop: l, broker: b, metadata: metadata, mesh: mesh, self: self, log: log, conns: map[uint64]*Conn{}, errands: map[meta.Owner]*errand{}}
+	h.downSince = map[meta.Run]time.Duration{}
+	h.desk = inquiry.New(l, mesh, peer.Devices, func(p meta.Predecessor, reply func(bool)) {
+		if p.Sender != self {
+			reply(false)
+			return
+		}
+		h.finish(p.Owner, func() { reply(true) })
+	})
+	return h
+}
+
+// Start is for a node that takes MQTT's clients. It then also sends the wills of nodes that have failed.
+func (h *Hub) Start(sessionExpiry time.Duration) {
+	h.sessionExpiry = sessionExpiry
+	h.loop.Within(rollPeriod, h.callRoll)
+}
+
+// Stats describes the hub.
+func (h *Hub) Stats() Stats {
+	s := h.stats
+	s.Connections, s.Unfinished = len(h.conns), len(h.errands)
+	return s
+}
+
+func (h *Hub) checkVersion() *meta.Error {
+	cluster := h.metadata.Cluster()
+	if cluster == nil {
+		return meta.Errorf(meta.Unavailable, "this node has not yet heard from its cluster")
+	}
+	return meta.CheckDevices(cluster.Upgrade.Active)
+}
+
+// finish ends a connection whose client ID is no longer its own, and sends its will. done may be nil.
+func (h *Hub) finish(o meta.Owner, done func()) {
+	if c := h.conns[o.Connection]; c != nil && c.owner == o {
+		c.oust(done)
+	} else {
+		h.errandFor(o).await(done).claim(false)
+	}
+}
+
+// succeed waits until an earlier connection has ended and its will has been retained, so that neither can undo what
+// the new one does. If its node does not answer, that learns of the end from a roll call.
+func (h *Hub) succeed(p meta.Predecessor, done func()) {
+	seize := func() {
+		if p.HasWill {
+			h.errandFor(p.Owner).await(done).claim(true)
+		} else {
+			done()
+		}
+	}
+	switch n, _ := h.metadata.Cluster().Node(p.Sender.Node); {
+	case p.Sender == h.self:
+		h.finish(p.Owner, done)
+	case n.Down || n.Boot > p.Sender.Boot || !h.mesh.Alive(p.Sender.Node):
+		seize()
+	default:
+		h.desk.Ask(p.Sender.Node, p, takeoverPatience, func(isFinished, _ bool) {
+			if isFinished {
+				done()
+			} else {
+				seize()
+			}
+		})
+	}
+}
+
+func (h *Hub) callRoll() {
+	if h.checkVersion() != nil {
+		h.loop.Within(rollPeriod, h.callRoll)
+		return
+	}
+	askedAt := h.loop.Now()
+	h.metadata.RollCall(meta.RollQuery{Run: h.self, Roll: h.roll}, func(call *meta.RollCall, err error) {
+		if err != nil {
+			h.loop.Within(rollPeriod, h.callRoll)
+			return
+		}
+		if !call.IsSame {
+			h.checkHolders(call, askedAt)
+		}
+		loop.InParts(h.loop, call.Due, func(part []meta.Owner, isLast bool) {
+			for _, o := range part {
+				h.finish(o, nil)
+			}
+			if isLast {
+				h.adopt(call.Orphans)
+			}
+		})
+	})
+}
+
+// checkHolders ends the connections that the metadata no longer knows, and has it forget those that this node does not.
+func (h *Hub) checkHolders(call *meta.RollCall, askedAt time.Duration) {
+	h.roll = call.Roll
+	var strays []uint64
+	for number, c := range h.conns {
+		switch _, isHolder := slices.BinarySearch(call.Holders, number); {
+		case isHolder:
+		case c.attachedAt != 0 && c.attachedAt < askedAt:
+			strays = append(strays, number)
+		default: // The answer may be older than its claim to the client ID, or not.
+			h.roll = 0
+		}
+	}
+	slices.Sort(strays)
+	for _, number := range call.Holders {
+		if h.conns[number] == nil {
+			strays = append(strays, number)
+		}
+	}
+	loop.InParts(h.loop, strays, func(part []uint64, _ bool) {
+		for _, number := range part {
+			h.finish(meta.Owner{Node: h.self.Node, Boot: h.self.Boot, Connection: number}, nil)
+		}
+	})
+}
+
+// adopt takes over some connections of a run that has failed, and then goes on to the next roll call.
+func (h *Hub) adopt(orphans []meta.Orphan) {
+	now := h.loop.Now()
+	maps.DeleteFunc(h.downSince, func(r meta.Run, _ time.Duration) bool {
+		return !slices.ContainsFunc(orphans, func(o meta.Orphan) bool { return o.Run == r })
+	})
+	for _, o := range orphans {
+		if h.downSince[o.Run] == 0 {
+			h.downSince[o.Run] = now
+		}
+	}
+	i := slices.IndexFunc(orphans, func(o meta.Orphan) bool { return o.IsOver || now-h.downSince[o.Run] >= orphanGrace })
+	if i < 0 || len(h.errands) >= errandsMax {
+		h.loop.Within(rollPeriod, h.callRoll)
+		return
+	}
+	h.metadata.DoIf(meta.AdoptDevices{Of: orphans[i].Run, Sender: h.self}, nil, func(meta.Result, error) { h.loop.After(loop.Grain, h.callRoll) })
+}

@@ -1,0 +1,140 @@
+package device
+
+import (
+	"cmp"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/mqtt"
+)
+
+// One command has at most so many retained messages, and ends with the one that takes it to so many bytes.
+const (
+	retainedBatchMax   = 256
+	retainedBatchBytes = 32 << 10
+)
+
+var errNotSaved = amqp.Errorf(amqp.InternalError, "a message is not known to be saved: a subscriber's queue is full, or has no majority")
+
+// publishes are those that the broker has been given. MQTT answers them in order.
+type publishes struct {
+	// unanswered begins with the one whose tag follows answeredTag.
+	unanswered  []publish
+	answeredTag uint64
+	// unreleased has the identifiers of those with QoS 2, until their PUBREL.
+	unreleased map[uint16]bool
+	// refusal is the reason for the answer that comes next, if it has one.
+	refusal *amqp.Error
+	// hasLostOne says that one which asked for an answer will get none, and so neither will any later.
+	hasLostOne bool
+}
+
+type publish struct {
+	costBytes int64
+	id        uint16
+	qos       byte
+	isSettled bool
+}
+
+func (c *Conn) publish(r request) {
+	p := &c.publishes
+	p.unanswered = append(p.unanswered, publish{costBytes: r.costBytes, id: r.ID, qos: r.QoS})
+	tag := p.answeredTag + uint64(len(p.unanswered))
+	c.Working(1)
+	if r.QoS == 2 && p.unreleased[r.ID] { // It is a repeat, and needs only its answer.
+		c.Published(tag, 0, true)
+		return
+	}
+	if r.QoS == 2 {
+		if p.unreleased == nil {
+			p.unreleased = map[uint16]bool{}
+		}
+		p.unreleased[r.ID] = true
+	}
+	c.channel.Publish(r.Message, false, tag)
+}
+
+// Refused implements broker.Sink.
+func (c *Conn) Refused(err *amqp.Error) { c.publishes.refusal = err }
+
+// GaveUp implements broker.Sink.
+func (*Conn) GaveUp() {}
+
+// Published implements broker.Sink.
+func (c *Conn) Published(tag uint64, _ int, isSaved bool) {
+	p := &c.publishes
+	this, refusal := &p.unanswered[tag-p.answeredTag-1], p.refusal
+	this.isSettled, p.refusal = true, nil
+	c.Free(this.costBytes)
+	c.Working(-1)
+	if !isSaved && this.qos > 0 {
+		p.hasLostOne = true
+		c.fail(cmp.Or(refusal, errNotSaved))
+	}
+	for len(p.unanswered) > 0 && p.unanswered[0].isSettled {
+		switch first := p.unanswered[0]; first.qos {
+		case 1:
+			c.answer(mqtt.Answer(mqtt.PubAck, first.id))
+		case 2:
+			c.answer(mqtt.Answer(mqtt.PubRec, first.id))
+		}
+		p.unanswered, p.answeredTag = p.unanswered[1:], p.answeredTag+1
+	}
+	if len(p.unanswered) == 0 {
+		p.unanswered = nil
+	}
+}
+
+// retainNext gives the metadata the retained publishes that the backlog begins with. They are routed only
+// afterwards, so a subscription that is made meanwhile gets each in one way or the other.
+func (c *Conn) retainNext() {
+	cmd, bytes := meta.PutRetained{VHost: c.client.VHost}, 0
+	for _, r := range c.backlog[:min(len(c.backlog), retainedBatchMax)] {
+		if !r.Retains || bytes >= retainedBatchBytes {
+			break
+		}
+		err := cmp.Or(c.broker.MayPublish(r.Message), checkRetainedSize(r.Message))
+		if err != nil && len(cmd.Messages) == 0 {
+			c.fail(err)
+			return
+		} else if err != nil {
+			break
+		}
+		cmd.Messages, bytes = append(cmd.Messages, r.Message), bytes+len(r.Message)
+	}
+	wanted := func() error {
+		if c.state >= aborted {
+			return meta.ErrWithdrawn
+		}
+		return nil
+	}
+	cmd.Holder, c.isBusy = c.holder(), true
+	c.Working(1)
+	c.hub.metadata.DoIf(cmd, wanted, func(_ meta.Result, err error) {
+		c.Working(-1)
+		if err != nil {
+			c.fail(fromMetadata(err))
+		}
+		for i := range min(len(c.backlog), len(cmd.Messages)) {
+			c.backlog[i].isRetained = true
+		}
+		c.isBusy = false
+		c.Resume()
+	})
+}
+
+// holder is what the metadata checks a retained message against. A client that has left with a DISCONNECT may
+// be back already, and its successor waits for this connection.
+func (c *Conn) holder() meta.Owner {
+	if c.hasDisconnected || c.attachedAt == 0 {
+		return meta.Owner{}
+	}
+	return c.owner
+}
+
+func checkRetainedSize(m amqp.Message) *amqp.Error {
+	if err := meta.CheckRetainedSize(m); err != nil {
+		return amqp.Errorf(amqp.PreconditionFailed, "%w", err).AsMistake()
+	}
+	return nil
+}

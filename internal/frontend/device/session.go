@@ -1,0 +1,271 @@
+package device
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/backoff"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/mqtt"
+)
+
+const (
+	queuePrefix = "mqtt-subscription-"
+	// prefetch bounds the messages that a client has been sent and has not acknowledged.
+	prefetch = 128
+	// resumePatience is how long a CONNACK waits for the session's queue. After that the client can publish meanwhile.
+	resumePatience = time.Second
+	// consumePatience is how long a connection tries to become the consumer of that queue.
+	consumePatience = time.Minute
+)
+
+var consumePauses = backoff.Policy{First: 20 * time.Millisecond, Most: 500 * time.Millisecond}
+
+// durableQueue is named as in RabbitMQ, so that its permissions, policies and exported sessions fit.
+func durableQueue(clientID string) string { return queuePrefix + clientID + "qos1" }
+
+func (h *Hub) randomText() string { return fmt.Sprintf("%08x", h.loop.Rand().Uint32()) }
+
+// session is a client's queue and its bindings. The queue is made by the first subscription.
+type session struct {
+	conn    *Conn
+	isClean bool
+	queue   string // empty while there is none
+	// bindings are in order. A key has two while its QoS is being changed.
+	bindings []meta.Subscription
+	retry    *loop.Timer
+}
+
+func compareBindings(a, b meta.Subscription) int {
+	return cmp.Or(strings.Compare(a.Key, b.Key), cmp.Compare(a.QoS, b.QoS))
+}
+
+// begin resumes or deletes the persistent session that the metadata has found, if it has.
+func (s *session) begin(exists bool, bindings []meta.Subscription, done func(isPresent bool)) {
+	c, name := s.conn, durableQueue(s.conn.client.Name)
+	switch {
+	case !exists:
+		done(false)
+	case s.isClean:
+		c.channel.DeleteQueue(name, false, false, func(_ int, err *amqp.Error) {
+			if err != nil {
+				c.fail(err)
+				return
+			}
+			done(false)
+		})
+	default:
+		s.queue, s.bindings = name, bindings
+		s.resume(done)
+	}
+}
+
+func (s *session) resume(done func(isPresent bool)) {
+	c := s.conn
+	if err := c.broker.MayUseQueue(auth.Read, s.queue); err != nil {
+		c.fail(err)
+		return
+	}
+	patience := c.hub.loop.After(resumePatience, func() { done(true) })
+	s.consume(func(err *amqp.Error) {
+		hasExpired, isAwaited := err != nil && err.Code == amqp.NotFound, patience.Pending()
+		patience.Stop()
+		switch {
+		case hasExpired && isAwaited:
+			s.queue, s.bindings = "", nil
+			done(false)
+		case err != nil:
+			c.fail(err)
+		case isAwaited:
+			done(true)
+		}
+	})
+}
+
+// consume asks to be the queue's only consumer, which keeps the order through a takeover. The queue refuses that
+// until the earlier connection has given back what it held, or its node has been fenced.
+func (s *session) consume(done func(*amqp.Error)) {
+	c := s.conn
+	giveUpAt, attempts := c.hub.loop.Now()+consumePatience, 0
+	var attempt func()
+	attempt = func() {
+		c.channel.ConsumeAside(broker.Consume{Queue: s.queue, Tag: "mqtt", Exclusive: true}, func(err *amqp.Error) {
+			isInUse := err != nil && err.Code == amqp.AccessRefused && c.broker.MayUseQueue(auth.Read, s.queue) == nil
+			if isInUse && c.isServing() && c.hub.loop.Now() < giveUpAt {
+				s.retry = c.hub.loop.After(consumePauses.Pause(attempts), attempt)
+				attempts++
+				return
+			}
+			done(err)
+		})
+	}
+	c.channel.Qos(prefetch, 0, false, func(*amqp.Error) {}) // It fails only if the next step does.
+	attempt()
+}
+
+// change carries out a SUBSCRIBE or an UNSUBSCRIBE, one filter after another.
+func (s *session) change(p *mqtt.Packet, done func()) {
+	if p.Type == mqtt.Subscribe {
+		s.conn.deliveries.holds++
+	}
+	(&change{session: s, packet: p, done: done}).next()
+}
+
+type change struct {
+	*session
+	packet *mqtt.Packet
+	// granted has a code for each filter so far, and made has those that were not refused.
+	granted []byte
+	made    []meta.Subscription
+	done    func()
+}
+
+func (ch *change) next() {
+	c, p, i := ch.conn, ch.packet, len(ch.granted)
+	switch subscribes := p.Type == mqtt.Subscribe; {
+	case c.state >= aborted, subscribes && !c.isServing():
+		ch.done()
+	case i < len(p.Filters) && subscribes:
+		ch.subscribe(p.Filters[i], min(p.QoSs[i], 1))
+	case i < len(p.Filters):
+		key, _ := mqtt.BindingKey(p.Filters[i]) // An invalid filter has no binding.
+		ch.unbind(key, []byte{0, 1}, func(err *amqp.Error) { ch.note(0, err) })
+	case subscribes:
+		c.sendRetained(ch.made, mqtt.SubAck(p.ID, ch.granted), ch.done)
+	default:
+		c.answer(mqtt.Answer(mqtt.UnsubAck, p.ID))
+		ch.done()
+	}
+}
+
+// note takes the outcome for one filter. Only a verdict can be told to the client. Otherwise the binding may exist or not.
+func (ch *change) note(qos byte, err *amqp.Error) {
+	c := ch.conn
+	switch isVerdict := err != nil && (err.Code == amqp.AccessRefused || err.Code == amqp.PreconditionFailed); {
+	case isVerdict && ch.packet.Type == mqtt.Subscribe:
+		c.Note("refused an MQTT subscription", err)
+		qos = mqtt.Refused
+	case err != nil:
+		c.fail(err)
+	}
+	ch.granted = append(ch.granted, qos)
+	c.hub.loop.Post(ch.next)
+}
+
+func (ch *change) subscribe(filter string, qos byte) {
+	key, invalid := mqtt.BindingKey(filter)
+	if invalid != nil {
+		ch.note(0, amqp.Errorf(amqp.PreconditionFailed, "%v", invalid))
+		return
+	}
+	wanted := meta.Subscription{Key: key, QoS: qos}
+	if len(ch.bindings) >= meta.SubscriptionsMax && !ch.has(key, 0) && !ch.has(key, 1) {
+		ch.note(0, amqp.Errorf(amqp.PreconditionFailed, "a session may have %d subscriptions", meta.SubscriptionsMax))
+		return
+	}
+	replaced := func(err *amqp.Error) {
+		if err == nil {
+			ch.made = append(ch.made, wanted)
+		}
+		ch.note(qos, err)
+	}
+	ch.declare(func(err *amqp.Error) {
+		if err != nil {
+			replaced(err)
+			return
+		}
+		ch.bind(wanted, func(err *amqp.Error) {
+			if err != nil {
+				replaced(err)
+				return
+			}
+			ch.unbind(key, []byte{1 - qos}, replaced)
+		})
+	})
+}
+
+// declare makes the queue, unless there is one.
+func (s *session) declare(done func(*amqp.Error)) {
+	c := s.conn
+	if s.queue != "" {
+		done(nil)
+		return
+	}
+	d := broker.QueueDeclare{Name: durableQueue(c.client.Name), Durable: true, IgnoresCounts: true}
+	if s.isClean { // Its name is new, so that it need not wait for the end of its predecessor's.
+		d.Name, d.Durable, d.Exclusive = queuePrefix+c.client.Name+"qos0-"+c.hub.randomText(), false, true
+	} else if expiry := c.hub.sessionExpiry; expiry > 0 {
+		d.Args = amqp.Table{"x-expires": expiry.Milliseconds()}
+	}
+	if err := cmp.Or(c.broker.MayUseQueue(auth.Read, d.Name), c.broker.MayUseQueue(auth.Write, d.Name)); err != nil {
+		done(err)
+		return
+	}
+	c.channel.DeclareQueue(d, func(_ broker.QueueInfo, err *amqp.Error) {
+		if err == nil {
+			s.queue = d.Name
+			s.consume(func(err *amqp.Error) {
+				if err != nil {
+					c.fail(err)
+				}
+			})
+		}
+		done(err)
+	})
+}
+
+func (s *session) has(key string, qos byte) bool {
+	_, isFound := slices.BinarySearchFunc(s.bindings, meta.Subscription{Key: key, QoS: qos}, compareBindings)
+	return isFound
+}
+
+func (s *session) binding(b meta.Subscription) broker.Binding {
+	return broker.Binding{Source: mqtt.Exchange, Destination: s.queue, Key: b.Key, Args: mqtt.BindingArguments(b.QoS)}
+}
+
+// bind asks even for a binding that it has. That checks the permission, and waits until every node routes by it.
+func (s *session) bind(b meta.Subscription, done func(*amqp.Error)) {
+	s.conn.channel.Bind(s.binding(b), func(err *amqp.Error) {
+		if i, isFound := slices.BinarySearchFunc(s.bindings, b, compareBindings); err == nil && !isFound {
+			s.bindings = slices.Insert(s.bindings, i, b)
+		}
+		done(err)
+	})
+}
+
+// unbind removes the bindings that a key has with each QoS.
+func (s *session) unbind(key string, qoss []byte, done func(*amqp.Error)) {
+	i := slices.IndexFunc(qoss, func(qos byte) bool { return s.has(key, qos) })
+	if i < 0 {
+		done(nil)
+		return
+	}
+	b := meta.Subscription{Key: key, QoS: qoss[i]}
+	s.conn.channel.Unbind(s.binding(b), func(err *amqp.Error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		s.bindings = slices.DeleteFunc(s.bindings, func(other meta.Subscription) bool { return other == b })
+		s.unbind(key, qoss[i+1:], done)
+	})
+}
+
+// qosFor returns the greatest QoS of the subscriptions that match a routing key.
+func (s *session) qosFor(key string) (qos byte, isMatched bool) {
+	for _, b := range s.bindings {
+		if mqtt.Matches(b.Key, key) {
+			if qos, isMatched = b.QoS, true; qos == 1 {
+				break
+			}
+		}
+	}
+	return qos, isMatched
+}

@@ -64,6 +64,13 @@ type PutRetained struct {
 	KeepsExisting bool `cbor:",omitempty"`
 }
 
+func (c PutRetained) subjects() (subjects []Subject) {
+	for _, m := range c.Messages {
+		subjects = append(subjects, Subject{aRetainedMessage, c.VHost, string(m.RoutingKey())})
+	}
+	return subjects
+}
+
 func (c PutRetained) apply(s *State) (Result, *Error) {
 	v, err := s.VHosts.vhost(c.VHost)
 	if err = cmp.Or(CheckDevices(s.Upgrade.Active), err); err != nil {

@@ -33,6 +33,9 @@ const (
 	anExchangesLife
 	anExchangesEnd
 	aBinding
+	// These are MQTT's.
+	aClientID
+	aRetainedMessage
 )
 
 // Subjects returns what a command sets or deletes by name. Removals of exchanges and bindings have a fence of their own: see removal.go.
@@ -42,6 +45,10 @@ func Subjects(cmd Command) []Subject {
 		return []Subject{{kind: theNodes}}
 	case BeginRestore, EndRestore:
 		return []Subject{{kind: theRestores}}
+	case AttachDevice:
+		return []Subject{{aClientID, c.Client.VHost, c.Client.Name}}
+	case PutRetained:
+		return c.subjects()
 	case PutVHost:
 		return inVHosts(aVHost, c.Name)
 	case DeleteVHost:

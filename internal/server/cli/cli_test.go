@@ -246,7 +246,7 @@ func TestServeTakesFlagsThenEnvironmentThenFile(t *testing.T) {
 		"DROVER_CONFIG": file(t, "name: file\nrack: file\ndata: /file\njoin: [a:1, b:2]\nrepair_after: 5s\nurl: http://for-other-commands\n")}
 	sh.run("serve --name flag").expect(0)
 	want := node.Config{Name: "flag", Product: "Drover", Rack: "env", DataDir: "/file", Join: []string{"a:1", "b:2"},
-		AMQP: ":5672", HTTP: ":15672", Peer: ":7672", RepairAfter: 5 * time.Second, MovesMax: 256, MessageBytes: 16 << 20}
+		AMQP: ":5672", HTTP: ":15672", Peer: ":7672", RepairAfter: 5 * time.Second, MovesMax: 256, MessageBytes: 16 << 20, MQTT: node.MQTTConfig{SessionExpiry: 168 * time.Hour}}
 	if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(node.Config{}, "DroppedLines", "Log", "ReadSecrets")); diff != "" {
 		t.Error(diff)
 	}

@@ -226,6 +226,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [helm-chart](helm-chart.md) | how pods log in, scale and are probed |
 | [operator-surface](operator-surface.md) | the commands, the API and the console |
 | [daily-work](daily-work.md) | peeking, moving back and metrics for each queue; what a list of queues cost; the console at 100,000 queues |
+| [mqtt](mqtt.md) | MQTT over queues and bindings; why client IDs, wills and retained messages are in the metadata; QoS 2 |
 | [the-manual](the-manual.md) | the pages for users, cut to a third: what moved to the internals, and what went |
 
 ## Bugs

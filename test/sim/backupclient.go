@@ -108,6 +108,10 @@ func (k *backupClient) Record(ctx context.Context, cmd meta.Command) (meta.Resul
 	return insistOn(ctx, k, func(n *node, done func(meta.Result, error)) { n.Feed.Do(cmd, done) }), nil
 }
 
+func (k *backupClient) Retained(ctx context.Context, q meta.RetainedQuery) (meta.RetainedPage, error) {
+	return *insistOn(ctx, k, func(n *node, done func(*meta.RetainedPage, error)) { n.Feed.Retained(q, done) }), nil
+}
+
 // Export has only the queue that is restored. The storm Imports covers definitions.
 func (*backupClient) Export(context.Context) (json.RawMessage, error) {
 	const rules = `"policy_rules":{"cluster_version":5},`

@@ -19,10 +19,11 @@ import (
 
 // The paths that `drover backup` and `drover restore` post to. Their bodies and answers are CBOR.
 const (
-	BackupQueuesPath  = "/v1/backup/queues"
-	BackupReadPath    = "/v1/backup/read"
-	RestorePath       = "/v1/backup/restore"
-	RestoreRecordPath = "/v1/backup/record"
+	BackupQueuesPath   = "/v1/backup/queues"
+	BackupReadPath     = "/v1/backup/read"
+	BackupRetainedPath = "/v1/backup/retained"
+	RestorePath        = "/v1/backup/restore"
+	RestoreRecordPath  = "/v1/backup/record"
 )
 
 const (
@@ -108,6 +109,10 @@ func (s *server) backupRead(r *http.Request, q *backup.Question) (BackupRead, er
 	return BackupRead{answer, n.Name == s.name}, err
 }
 
+func (s *server) backupRetained(r *http.Request, q *meta.RetainedQuery) (*meta.RetainedPage, error) {
+	return s.metadata.Retained(r.Context(), *q)
+}
+
 func (s *server) restore(r *http.Request, batch *courier.Restoration) (none courier.Restored, _ error) {
 	if len(batch.Messages) > backup.BatchMessages || !backup.IsSource(batch.Stamp.Source) {
 		return none, web.Errorf(http.StatusBadRequest, "a restore sends at most %d messages at once, under a source of its own", backup.BatchMessages)
@@ -137,6 +142,10 @@ func (s *server) restoreRecord(r *http.Request, encoded *[]byte) (answer Restore
 	cmd, _ := meta.DecodeCommand(*encoded) // What cannot be decoded is none of these.
 	switch c := cmd.(type) {
 	case meta.BeginRestore, meta.NoteFills:
+	case meta.PutRetained:
+		if err := meta.CheckDevices(s.metadata.Cluster().Upgrade.Active); err != nil {
+			return answer, err
+		}
 	case meta.EndRestore:
 		c.By = requester(r)
 		cmd = c

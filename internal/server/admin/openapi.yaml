@@ -213,6 +213,15 @@ paths:
       responses:
         "200": {description: The answer., content: {application/cbor: {}}}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/backup/retained:
+    post:
+      operationId: backupRetained
+      summary: Read a page of MQTT's retained messages
+      description: Only for `drover backup` of the same release. The body and the answer may change.
+      requestBody: {required: true, content: {application/cbor: {}}}
+      responses:
+        "200": {description: The answer., content: {application/cbor: {}}}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/backup/restore:
     post:
       operationId: restore

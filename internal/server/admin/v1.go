@@ -58,6 +58,7 @@ func (s *server) v1() []web.Route {
 		web.Admin("POST /v1/salvage", s.salvage),
 		web.Admin("POST "+BackupQueuesPath, cborHandler(s, web.BodyBytesMax, s.backupQueues)),
 		web.Admin("POST "+BackupReadPath, cborHandler(s, web.BodyBytesMax, s.backupRead)),
+		web.Admin("POST "+BackupRetainedPath, cborHandler(s, web.BodyBytesMax, s.backupRetained)),
 		web.Admin("POST "+RestorePath, cborHandler(s, restorationBytesMax, s.restore)),
 		web.Admin("POST "+RestoreRecordPath, cborHandler(s, recordBytesMax, s.restoreRecord)),
 	}

@@ -25,9 +25,11 @@ type Cluster interface {
 	Queues(context.Context, Query) (Catalog, error)
 	Ask(context.Context, Question) (queuehost.BackupAnswer, error)
 	Restore(context.Context, *courier.Restoration) (courier.Restored, error)
-	// Records returns those of restores, and Record changes one.
+	// Records returns those of restores, and Record changes one, or restores retained messages.
 	Records(context.Context) ([]*meta.RestoreRun, error)
 	Record(context.Context, meta.Command) (meta.Result, error)
+	// Retained returns a page of MQTT's retained messages. It needs version.Sixth.
+	Retained(context.Context, meta.RetainedQuery) (meta.RetainedPage, error)
 	Export(context.Context) (json.RawMessage, error)
 	Import(ctx context.Context, file json.RawMessage) (skipped []string, err error)
 	Now() time.Time

@@ -185,6 +185,7 @@ type index struct {
 	Arrivals map[ident.Group]*arrivals
 	// These are as in Catalog.
 	AwaitsRoutes, MayLackRoutes bool
+	Retained                    retainedMessages `cbor:",omitempty"`
 }
 
 func (r *Repository) readIndex(ctx context.Context, s *Summary) (*index, error) {

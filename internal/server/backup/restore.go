@@ -54,6 +54,8 @@ type RestoreReport struct {
 	Queues   int   `json:"queues"`
 	Messages int64 `json:"messages"`
 	Earlier  int64 `json:"earlier"`
+	// Retained counts MQTT's retained messages.
+	Retained int `json:"retained,omitempty"`
 	// Occupied counts the queues that were skipped for having messages.
 	Occupied int   `json:"occupied"`
 	Gaps     []Gap `json:"gaps,omitempty"`
@@ -75,6 +77,8 @@ type restoring struct {
 	defined                     *definitions
 	allSaved                    []*savedQueue
 	awaitsRoutes, mayLackRoutes bool
+	// retained are those of the selection.
+	retained retainedMessages
 	// origin is the cluster that the backup was made of.
 	origin        string
 	isSameCluster bool
@@ -130,7 +134,7 @@ func (j *Job) Restore(ctx context.Context, s *Summary, o RestoreOptions) (*Resto
 	if err != nil {
 		return nil, err
 	}
-	if active := policy.RulesIn(existing.rest).Version; active < version.Fifth {
+	if active := policy.RulesIn(existing.rest).Version; active < version.Fifth || active < version.Sixth && r.report.Retained > 0 {
 		return nil, fmt.Errorf("%w: the cluster has version %d, and could drop restored messages. Upgrade it, and run `drover upgrade finalize` first", ErrRefused, active)
 	}
 	if err := r.survey(ctx); err != nil {
@@ -186,6 +190,7 @@ func (r *restoring) open(ctx context.Context, s *Summary) (*definitions, error) 
 	if err != nil {
 		return nil, fmt.Errorf("in backup %s, %w", s.ID, err)
 	}
+	r.retained, r.report.Retained = x.Retained.selected(r.Selection)
 	r.gaps.gaps = where(x.Gaps, func(g Gap) bool { return r.has(g.VHost, g.Queue) })
 	const advice = "See `drover backup verify`. Choose another with --id, or add --accept-loss to restore what it has"
 	switch {
@@ -322,7 +327,7 @@ func (r *restoring) run(ctx context.Context, wanted *definitions) error {
 		return nil
 	}
 	// The queues that exist are held before the import gives their letters a route.
-	for _, step := range []func(context.Context) error{r.begin, r.hold, define, r.hold, r.noteDefined, r.fillAll, r.end, overwriteLogin} {
+	for _, step := range []func(context.Context) error{r.begin, r.hold, define, r.hold, r.noteDefined, r.fillAll, r.restoreRetained, r.end, overwriteLogin} {
 		if err := step(ctx); err != nil {
 			return err
 		}

@@ -47,6 +47,7 @@ type cluster struct {
 	awaitsRoutes  bool
 	view          meta.Cluster
 	imported      json.RawMessage
+	isSixth       bool
 }
 
 type machine struct {
@@ -283,7 +284,8 @@ func (c *cluster) Export(ctx context.Context) (json.RawMessage, error) {
 	for _, q := range catalog.Queues {
 		items = append(items, string(q.Definition))
 	}
-	return json.RawMessage(`{"policy_rules":{"cluster_version":5},` + c.routing + `"vhosts":[{"name":"/"}],"queues":[` + strings.Join(items, ",") + `]}`), err
+	rules := map[bool]string{false: "5", true: "6"}[c.isSixth]
+	return json.RawMessage(`{"policy_rules":{"cluster_version":` + rules + `},` + c.routing + `"vhosts":[{"name":"/"}],"queues":[` + strings.Join(items, ",") + `]}`), err
 }
 
 func (c *cluster) Import(_ context.Context, file json.RawMessage) ([]string, error) {

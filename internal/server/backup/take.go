@@ -130,6 +130,9 @@ func (t *taking) run(ctx context.Context) ([]Gap, error) {
 		return nil, err
 	}
 	x, s := &index{Definitions: t.defined.encode(), Gaps: gaps, Spells: map[ident.Group]spell{}, AwaitsRoutes: t.awaitsRoutes, MayLackRoutes: t.mayLackRoutes}, t.summary
+	if x.Retained, err = t.readRetained(ctx); err != nil {
+		return nil, err
+	}
 	if len(gaps) == 0 {
 		if x.Arrivals, err = t.arrivalsOf(filled); err != nil {
 			return nil, err

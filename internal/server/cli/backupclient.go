@@ -198,6 +198,10 @@ func (c *backupClient) Record(ctx context.Context, cmd meta.Command) (meta.Resul
 	return answer.Result, err
 }
 
+func (c *backupClient) Retained(ctx context.Context, q meta.RetainedQuery) (meta.RetainedPage, error) {
+	return post[meta.RetainedPage](ctx, c, callPatience, admin.BackupRetainedPath, q)
+}
+
 func (c *backupClient) Export(ctx context.Context) (doc json.RawMessage, _ error) {
 	err := c.insist(ctx, 0, catalogPatience, func(ctx context.Context, n *backupNode) error {
 		return n.get(ctx, apiPath("definitions")+"?server_named=true", &doc)

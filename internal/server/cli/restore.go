@@ -36,7 +36,7 @@ If it is interrupted, repeat it: it goes on where it stopped, and restores no me
 	// changes, or give an incomplete result. Turn one on when a restore has named it, and you agree. See journal/restore.md.
 	cmd.Flags().BoolVar(&options.Again, "again", false, "restore queues once more that have had this backup already")
 	// See the comment above, and journal/restore.md.
-	cmd.Flags().BoolVar(&options.OverwriteDefinitions, "overwrite-definitions", false, "replace users, permissions, policies and limits that differ from the backup's")
+	cmd.Flags().BoolVar(&options.OverwriteDefinitions, "overwrite-definitions", false, "replace users, permissions, policies, limits and retained messages that differ from the backup's")
 	// See the comment above, and journal/restore.md.
 	cmd.Flags().BoolVar(&options.AcceptLoss, "accept-loss", false, "restore what can be read of a partial or damaged backup")
 	for _, name := range []string{"again", "overwrite-definitions", "accept-loss"} {
@@ -140,6 +140,9 @@ func (o *operator) printRestore(r *backup.RestoreReport, dryRun bool) {
 		verb = "That would restore"
 	}
 	o.printf("%s %s to %s, from backup %s.\n", verb, count(int(r.Messages), "message", "messages"), count(r.Queues, "queue", "queues"), r.ID)
+	if r.Retained > 0 {
+		o.printf("The backup also has %s of MQTT. A topic keeps its present one, unless definitions are overwritten.\n", count(r.Retained, "retained message", "retained messages"))
+	}
 	if r.Earlier > 0 {
 		o.printf("An earlier run had restored %s. --again would repeat them.\n", count(int(r.Earlier), "message", "messages"))
 	}

@@ -174,8 +174,12 @@ func (n local) measure(ctx context.Context) ([]admin.Measurement, error) {
 		transfers, files := c.Fill.Stats(), c.Cold.Stats()
 		clients, peers := n.gateway.Load().Stats(), n.linkStats()
 
-		add("connections", "AMQP connections to this node.", float64(clients.Connections))
+		add("connections", "Clients' connections to this node.", float64(clients.Connections))
 		add("channels", "AMQP channels on this node.", float64(clients.Channels))
+		devices := c.Devices.Stats()
+		add("mqtt_connections", "Those of the connections that speak MQTT.", float64(devices.Connections))
+		add("mqtt_takeovers_total", "MQTT connections closed because another had their client ID.", float64(devices.Takeovers))
+		add("mqtt_wills_total", "MQTT wills that this node has sent.", float64(devices.Wills))
 		add("messages_published_total", "Messages read from clients.", float64(clients.Published))
 		add("messages_delivered_total", "Messages written to clients.", float64(clients.Delivered))
 		add("slow_deliveries_flagged_total", "First deliveries flagged because their client was slow while memory was short.", float64(clients.FlaggedSlow))

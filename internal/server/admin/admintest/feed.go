@@ -255,6 +255,10 @@ func (c *Cluster) Routing(q meta.RoutingQuery, done func(*meta.RoutingPart, erro
 	answer(c, done, func() (*meta.RoutingPart, error) { return new(c.state.Routing(q)), nil })
 }
 
+func (c *Cluster) Retained(q meta.RetainedQuery, done func(*meta.RetainedPage, error)) {
+	answer(c, done, func() (*meta.RetainedPage, error) { return new(q.Answer(c.state)), nil })
+}
+
 func (c *Cluster) Audit(done func([]meta.AuditEntry, error)) {
 	answer(c, done, func() ([]meta.AuditEntry, error) {
 		bySetup := func(e meta.AuditEntry) bool { return e.By == "" }

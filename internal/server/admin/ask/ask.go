@@ -24,6 +24,7 @@ type Feed interface {
 	SafeToStop(meta.StopQuestion, func(*meta.StopVerdict, error))
 	Routing(meta.RoutingQuery, func(*meta.RoutingPart, error))
 	Definitions(whole bool, done func(*meta.Definitions, error))
+	Retained(meta.RetainedQuery, func(*meta.RetainedPage, error))
 	Audit(func([]meta.AuditEntry, error))
 }
 
@@ -102,6 +103,11 @@ func (m Metadata) SafeToStop(ctx context.Context, q meta.StopQuestion) (*meta.St
 // Definitions returns the catalog: whole, or without queues, exchanges, bindings and policies.
 func (m Metadata) Definitions(ctx context.Context, whole bool) (*meta.Definitions, error) {
 	return query(ctx, m.Loop, func(done func(*meta.Definitions, error)) { m.Feed.Definitions(whole, done) })
+}
+
+// Retained returns a page of MQTT's retained messages.
+func (m Metadata) Retained(ctx context.Context, q meta.RetainedQuery) (*meta.RetainedPage, error) {
+	return query(ctx, m.Loop, func(done func(*meta.RetainedPage, error)) { m.Feed.Retained(q, done) })
 }
 
 // Audit returns the record of operators' commands.

@@ -1,0 +1,62 @@
+# MQTT
+
+## The problem
+
+A trial by an independent user found that those who have a million queues mostly run devices over MQTT, and could not connect.
+RabbitMQ advises replicated sessions for only hundreds of clients. The aim was MQTT 3.1.1 as a thin front end, with Drover's promises, and no new kind of queue.
+
+## What is reused
+
+A session is a queue, a subscription a binding, PUBACK a confirm, and DUP the redelivered flag. Expiry is `x-expires`. None of that needed a line in a queue.
+The session's consumer is **exclusive**, which makes the queue the lock that keeps the order through a takeover: the successor gets nothing until its predecessor
+has given back what it held, or has been fenced. So order rests on the existing fences and leases, and not on any message between two front ends.
+
+The sockets are a third dialect of `gateway`, and not a server of their own. That brings the lobby, the logins, the budget, the eviction, and above all the writer,
+which flags a delivery whose lease ends while it waits for a slow client. WebSocket frames are cut in the input and added in the encoding, for the same reason:
+a wrapped `net.Conn` would hide the client's TCP window. That ruled out `coder/websocket` and `gorilla/websocket`, whose reads also cannot outlast a deadline, and left `gobwas/ws`.
+Paho's `packets` decodes. `mochi-mqtt`'s codec was the alternative, and has no maintained release in reach. The header of an outgoing PUBLISH is ours, since Paho's copies the payload twice.
+
+One queue serves both QoS, and the binding's argument says which a subscription has. RabbitMQ has a queue for each, which doubles the queues and loses the order between them.
+
+## Client IDs and wills
+
+These options were weighed on paper. Only the last was built.
+
+| option | why not |
+|---|---|
+| A consumer that displaces the queue's other one | A client that only publishes has no queue. It also needs a new rule in the queue, beside the leases. |
+| A will as a message with a TTL in a queue of its own, which the connection holds unacknowledged, and which is dead-lettered when it comes back | It needs no new state, and fires after a fence. But it doubles the queues. A fence also happens to a node that is only slow, whose client then stays connected. And nothing orders the dead letter before the next connection, so a retained "offline" could replace the "online" that followed it, for good. |
+| Asking every node at each CONNECT, as RabbitMQ's process groups do | A node that is cut off never hears, and a dead node's wills are lost. |
+| **A table in the metadata** | Each connection costs two commands, or three with a will that is sent, and cannot be made while the metadata has no majority. A publish through `amq.topic` cannot either. |
+
+The table has the holder of each client ID, with its will. A new connection's command ends the old one's claim, and returns the session's record and bindings, so a resumed session needs one round trip.
+The new node then asks the old one to finish that connection, and waits for 2 s. The old node first reads what its client has sent: a DISCONNECT that it had yet to see must still cancel the will.
+If it does not answer, the new node seizes the will. Claiming a will also retains it, in the same entry and only once, so the order against the successor's "online" is that of the metadata's log.
+
+A message between two nodes can be lost, so nothing rests on it. Each node asks the metadata once a second for a *roll call*: its connections that still hold their IDs (only if another node has ended one),
+the wills that it owes, and the nodes that are down. That one question covers a takeover that it missed, an answer that was lost, and the wills of a dead node, which any node adopts after 5 s.
+
+## Retained messages
+
+| option | for | against |
+|---|---|---|
+| A queue of length one for each topic | backups, moves and limits for free; any size | A queue has no read that takes nothing, so 10,000 subscribers of one topic would take turns. A wildcard needs an ordered index of names, and wakes every queue that it matches. A status topic for each device doubles the queues. |
+| Arguments of bindings | every node has them under its lease | A change is an unbind and a bind, with a gap between. Every node holds all payloads. |
+| **An ordered tree in the metadata** | one read for a SUBSCRIBE; atomic with wills | bounded: 128 KiB each, and 128 MiB for a vhost. Each retained publish is an entry of the metadata. |
+
+A publish is retained first and routed afterwards, and a subscription binds first and reads afterwards. So one of the two always sees the other.
+Deliveries are held while the retained messages are read, or a stale one could follow its replacement.
+
+## QoS 2
+
+RabbitMQ answers a QoS 2 publish with PUBACK, which the standard does not allow, and which leaves strict clients waiting. Closing the connection would make them loop for ever.
+Drover completes the exchange and grants no subscription more than QoS 1. By the standard a subscriber gets the lesser of the two, so nobody has been promised more than they get.
+Packet identifiers are remembered for one connection only.
+
+## Smaller decisions
+
+- **Packet identifiers come from the message's number in its queue.** With a counter for each connection, a client that sends an ack from its last connection would remove a message that it has not seen.
+- **A flagged QoS 0 message is dropped,** since the packet cannot say that it is a repeat.
+- **Dots and slashes change places.** RabbitMQ turns a dot into a level, so `spBv1.0/#` or an IP address in a topic does not survive. The price is that such a routing key differs from RabbitMQ's.
+- **A message from AMQP has QoS 1 whatever its delivery mode,** since it has been confirmed as saved.
+- **Sessions expire after seven days,** and not RabbitMQ's one: a vehicle that stands over a weekend must not lose its commands.

@@ -32,6 +32,7 @@ const (
 type holdUp struct {
 	replica ident.Replica
 	since   time.Duration
+	lacked  uint64 // entries, at that time
 	// named says that the wait has been too long, and accepted that the move goes on all the same, until it next changes.
 	named, accepted bool
 }
@@ -78,7 +79,7 @@ func (s *Steward) reviewHoldUp(w *group, g *multiraft.Replica, v reconcile.View,
 			w.holdUp.replica = 0
 		case isSettled && !w.isMoving():
 			if s.node(m.Node).Sick { // It keeps the cluster from converging. One that is sound is only catching up.
-				w.holdUp.named = s.waitedFor(w, m) >= holdUpMax
+				w.holdUp.named = s.waitedFor(w, g, m) >= holdUpMax
 				return
 			}
 		case !v.Health[i].Ready:
@@ -89,21 +90,28 @@ func (s *Steward) reviewHoldUp(w *group, g *multiraft.Replica, v reconcile.View,
 }
 
 // waitedFor returns how long a group has waited for a member, and has the group looked at again.
-func (s *Steward) waitedFor(w *group, m member.Member) time.Duration {
+func (s *Steward) waitedFor(w *group, g *multiraft.Replica, m member.Member) time.Duration {
 	if w.holdUp.replica != m.Replica {
-		w.holdUp.replica, w.holdUp.since = m.Replica, s.loop.Now()
+		w.holdUp.replica, w.holdUp.since, w.holdUp.lacked = m.Replica, s.loop.Now(), lackedBy(g, m)
 	}
 	s.trouble(w)
 	return s.loop.Now() - w.holdUp.since
 }
 
+func lackedBy(g *multiraft.Replica, m member.Member) uint64 {
+	return g.LastIndex() - g.Health(m.Replica).Match
+}
+
 func (s *Steward) waitFor(w *group, g *multiraft.Replica, m member.Member, isSettled bool) {
-	up, waited := &w.holdUp, s.waitedFor(w, m)
+	up, waited := &w.holdUp, s.waitedFor(w, g, m)
 	if isSettled {
 		up.accepted = up.accepted || waited >= holdUpMax || s.node(m.Node).Sick
 		return
 	}
-	patience := holdUpMax + time.Duration(g.Bytes()/reloadBytesPerSecond)*time.Second
+	patience := holdUpMax
+	if isLosingGround := lackedBy(g, m) > up.lacked; !isLosingGround { // One that is will never be ready, whatever it has fetched.
+		patience += time.Duration(g.Bytes()/reloadBytesPerSecond) * time.Second
+	}
 	isSlowest := waited >= patience+slowerFactor*quickestLag(g, m)
 	up.named = isSlowest && !s.mesh.Sick(s.mesh.Self()) // From a sick node, every other may seem slow.
 	up.accepted = up.accepted || waited >= patience+replanWait

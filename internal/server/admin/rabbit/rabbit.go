@@ -76,8 +76,8 @@ func leftOut(name string) string {
 		return "Drover has no federation, but can be a RabbitMQ's upstream: see docs/shovels.md"
 	case "stream":
 		return "Drover has no streams"
-	case "mqtt", "stomp":
-		return "Drover speaks only AMQP 0-9-1 and 1.0"
+	case "stomp":
+		return "Drover does not speak STOMP"
 	case "traces", "trace-files":
 		return "Drover does not trace messages"
 	}

@@ -15,33 +15,37 @@ var (
 
 // decoder reads big-endian fields. After the first error it yields zeros, so
 // callers check once, at the end.
+// It advances an index, for the reason that wire.Reader does.
 type decoder struct {
-	rest []byte
+	data []byte
+	at   int
 	err  error
 }
+
+func (d *decoder) rest() []byte { return d.data[d.at:] }
+func (d *decoder) left() int    { return len(d.data) - d.at }
 
 func (d *decoder) fail(err error) {
 	if d.err == nil {
 		d.err = err
 	}
-	d.rest = nil
+	d.data, d.at = nil, 0
 }
 
 func (d *decoder) finish() error {
-	if len(d.rest) > 0 {
+	if d.left() > 0 {
 		d.fail(errTrailing)
 	}
 	return d.err
 }
 
 func (d *decoder) take(n uint32) []byte {
-	if uint64(n) > uint64(len(d.rest)) {
+	if uint64(n) > uint64(d.left()) {
 		d.fail(errShort)
 		return nil
 	}
-	b := d.rest[:n:n]
-	d.rest = d.rest[n:]
-	return b
+	d.at += int(n)
+	return d.data[d.at-int(n) : d.at : d.at]
 }
 
 func (d *decoder) u8() uint8 {

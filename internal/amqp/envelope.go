@@ -13,7 +13,7 @@ func (m Message) CutEnvelope() (address []byte, _ Message) {
 	if len(m) == 0 || m[0] != envelopedVersion {
 		return nil, m
 	}
-	d := decoder{rest: m[1:]}
+	d := decoder{data: m[1:]}
 	address = d.long()
-	return address, d.rest
+	return address, d.rest()
 }

@@ -7,8 +7,8 @@ import "strconv"
 //
 // Queues call it as they apply entries from before version.Fourth, so its result must not change.
 func (h Header) FieldText(key string) []byte {
-	for d := (decoder{rest: h.get(propHeaders)}); len(d.rest) > 0; d.value(0, false) {
-		if string(d.short()) == key && len(d.rest) > 0 {
+	for d := (decoder{data: h.get(propHeaders)}); d.left() > 0; d.value(0, false) {
+		if string(d.short()) == key && d.left() > 0 {
 			return d.valueText()
 		}
 	}
@@ -16,7 +16,7 @@ func (h Header) FieldText(key string) []byte {
 }
 
 func (d *decoder) valueText() []byte {
-	start := d.rest
+	start := d.rest()
 	switch start[0] {
 	case 'V':
 		return nil
@@ -28,5 +28,5 @@ func (d *decoder) valueText() []byte {
 	if n, ok := Int(d.value(0, isScalar)); ok {
 		return strconv.AppendInt(nil, n, 10)
 	}
-	return start[:len(start)-len(d.rest)]
+	return start[:len(start)-d.left()]
 }

@@ -69,15 +69,15 @@ func endFrame(b []byte, start int) []byte { return append(setLength(b, start), f
 
 // ParseContentHeader splits the payload of a header frame, and checks the properties.
 func ParseContentHeader(payload []byte) (bodyBytes uint64, h Header, err *Error) {
-	d := decoder{rest: payload}
+	d := decoder{data: payload}
 	class, _, bodyBytes := d.u16(), d.u16(), d.u64()
 	if d.err == nil && class != classBasic {
 		return 0, nil, Errorf(UnexpectedFrame, "expected content header for class %d, got one for class %d", classBasic, class)
 	}
-	if err := Header(d.rest).Check(); err != nil {
+	if err := Header(d.rest()).Check(); err != nil {
 		return 0, nil, Errorf(FrameError, "cannot decode content header: %w", err)
 	}
-	return bodyBytes, d.rest, nil
+	return bodyBytes, d.rest(), nil
 }
 
 // AppendContent appends the frames that follow a method which carries a message.

@@ -11,7 +11,7 @@ type Publish struct {
 
 // ParsePublish decodes the payload of a basic.publish.
 func ParsePublish(payload []byte) (Publish, *Error) {
-	d := decoder{rest: payload}
+	d := decoder{data: payload}
 	d.take(4 + 2) // the method's number, and a reserved field
 	exchange, key, flags := d.short(), d.short(), d.u8()
 	return Publish{exchange, key, flags&1 != 0, flags&2 != 0}, d.verdict(IDPublish)
@@ -25,7 +25,7 @@ type Settle struct {
 
 // ParseSettle decodes the payload of a basic.ack, basic.nack or basic.reject.
 func ParseSettle(payload []byte) (Settle, *Error) {
-	d := decoder{rest: payload}
+	d := decoder{data: payload}
 	id, tag, flags := MethodID(d.u32()), d.u64(), d.u8()
 	s := Settle{DeliveryTag: tag}
 	switch id {

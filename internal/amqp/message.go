@@ -45,7 +45,7 @@ func StartMessage(exchange, routingKey []byte, header Header, bodyBytes int) Mes
 
 // Parts returns all parts of the message at the price of one.
 func (m Message) Parts() (exchange, routingKey []byte, header Header, body []byte) {
-	d := decoder{rest: m}
+	d := decoder{data: m}
 	version := d.u8()
 	if version == envelopedVersion {
 		d.long()
@@ -56,7 +56,7 @@ func (m Message) Parts() (exchange, routingKey []byte, header Header, body []byt
 		version = d.u8()
 	}
 	if version == packedVersion {
-		head, body := unpack(d.rest)
+		head, body := unpack(d.rest())
 		exchange, routingKey, header, _ = head.Parts()
 		return exchange, routingKey, header, body
 	}
@@ -64,7 +64,7 @@ func (m Message) Parts() (exchange, routingKey []byte, header Header, body []byt
 		return nil, nil, nil, nil
 	}
 	exchange, routingKey, header = d.short(), d.short(), d.long()
-	return exchange, routingKey, header, d.rest
+	return exchange, routingKey, header, d.rest()
 }
 
 // Quarantined returns a copy of the message that names the queue in which it died.
@@ -78,9 +78,9 @@ func (m Message) CutQuarantine() (from []byte, _ Message) {
 	if len(m) == 0 || m[0] != quarantinedVersion {
 		return nil, m
 	}
-	d := decoder{rest: m[1:]}
+	d := decoder{data: m[1:]}
 	from = d.short()
-	return from, d.rest
+	return from, d.rest()
 }
 
 // Exchange returns the name of the exchange that the message was published to.

@@ -23,7 +23,7 @@ func IDOf(m Method) MethodID { return m.layout().id }
 
 // PeekID returns the number of the method in a frame's payload, or 0.
 func PeekID(payload []byte) MethodID {
-	d := decoder{rest: payload}
+	d := decoder{data: payload}
 	return MethodID(d.u32())
 }
 
@@ -46,7 +46,7 @@ var methodsByID = func() map[MethodID]func() Method {
 
 // ParseMethod decodes the payload of a method frame. The result shares no memory with it.
 func ParseMethod(payload []byte) (Method, *Error) {
-	d := decoder{rest: payload}
+	d := decoder{data: payload}
 	id := MethodID(d.u32())
 	if d.err != nil {
 		return nil, d.verdict(id)

@@ -70,10 +70,10 @@ func envelopeHeader(bytes int) Header {
 
 // Unwrap undoes Wrap, and reports whether the envelope is well formed. The header and the body are not copied.
 func Unwrap(h Header, body []byte) (m Moved, ok bool) {
-	d := decoder{rest: body}
+	d := decoder{data: body}
 	m.Flags, m.TTLSecondsLeft = MoveFlags(d.u8()), d.u32()
 	m.DiedIn, m.Exchange, m.Key = string(d.short()), string(d.short()), string(d.short())
-	m.Header, m.Body = d.long(), d.rest
+	m.Header, m.Body = d.long(), d.rest()
 	ok = d.err == nil && m.Flags&^allMoveFlags == 0 && h.EnvelopeBytes() == len(body)-len(m.Body)
 	return m, ok && m.Header.Check() == nil
 }
@@ -94,11 +94,11 @@ func (h Header) HasTable() bool { return len(h) >= 2 && be.Uint16(h)&propFlag(pr
 // WithoutEmptyTable returns the header without its table, if that has no field.
 func (h Header) WithoutEmptyTable() Header {
 	d, present := h.seek(propHeaders)
-	before := h[:len(h)-len(d.rest)]
+	before := h[:len(h)-d.left()]
 	if !present || len(d.long()) > 0 || d.err != nil {
 		return h
 	}
-	b := append(append(make([]byte, 0, len(h)), before...), d.rest...)
+	b := append(append(make([]byte, 0, len(h)), before...), d.rest()...)
 	be.PutUint16(b, be.Uint16(b)&^propFlag(propHeaders))
 	return b
 }

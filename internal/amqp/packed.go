@@ -76,13 +76,13 @@ func (m Message) SavedBytes() int {
 	if !m.IsPacked() {
 		return 0
 	}
-	d := decoder{rest: m[1:]}
+	d := decoder{data: m[1:]}
 	return max(int(d.u16())-packedPrefixBytes-int(d.u16()), 0)
 }
 
 // unpack takes what follows packedVersion. It returns nothing if that is malformed.
 func unpack(packed []byte) (head, body Message) {
-	d := decoder{rest: packed}
+	d := decoder{data: packed}
 	headBytes, deflated := int(d.u16()), d.take(uint32(d.u16()))
 	if headBytes == 0 || headBytes > packedHeadBytesMax {
 		return nil, nil
@@ -94,11 +94,11 @@ func unpack(packed []byte) (head, body Message) {
 	if _, err := io.ReadFull(r, head); err != nil || head[0] != messageVersion {
 		return nil, nil
 	}
-	start := decoder{rest: head[1:]}
+	start := decoder{data: head[1:]}
 	namesBytes := len(start.short()) + len(start.short())
 	restBytes := MessageBytes(namesBytes, nil, 0) + int(start.u32()) - headBytes
-	if restBytes < 0 || restBytes > len(d.rest) {
+	if restBytes < 0 || restBytes > d.left() {
 		return nil, nil
 	}
-	return append(head, d.rest[:restBytes]...), d.rest[restBytes:]
+	return append(head, d.rest()[:restBytes]...), d.rest()[restBytes:]
 }

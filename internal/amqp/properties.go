@@ -50,7 +50,7 @@ func (d *decoder) property(prop int) []byte {
 
 // seek returns a decoder that stands where a property is or would be.
 func (h Header) seek(prop int) (d decoder, present bool) {
-	d = decoder{rest: h}
+	d = decoder{data: h}
 	flags := d.u16()
 	for p := range prop {
 		if flags&propFlag(p) != 0 {
@@ -79,7 +79,7 @@ func (h Header) Check() error {
 	if be.Uint16(h)&(propFlag(propCount-1)-1) != 0 {
 		return errFlags
 	}
-	d = decoder{rest: h.get(propHeaders)}
+	d = decoder{data: h.get(propHeaders)}
 	d.fields(0, false)
 	return d.err
 }
@@ -147,7 +147,7 @@ func (h Header) Origin() (exchange, routingKey string, ok bool) {
 
 // Field returns one value from the headers table.
 func (h Header) Field(key string) (any, bool) {
-	for d := (decoder{rest: h.get(propHeaders)}); len(d.rest) > 0; {
+	for d := (decoder{data: h.get(propHeaders)}); d.left() > 0; {
 		found := string(d.short()) == key
 		if v := d.value(0, found); found {
 			return v, d.err == nil
@@ -158,7 +158,7 @@ func (h Header) Field(key string) (any, bool) {
 
 // HasField reports whether the headers table has a key. It decodes no value.
 func (h Header) HasField(key string) bool {
-	for d := (decoder{rest: h.get(propHeaders)}); len(d.rest) > 0; d.value(0, false) {
+	for d := (decoder{data: h.get(propHeaders)}); d.left() > 0; d.value(0, false) {
 		if string(d.short()) == key {
 			return true
 		}
@@ -177,10 +177,10 @@ func (h Header) WithoutField(key string) Header { return h.replaceField(key, nil
 
 func (h Header) replaceField(key string, field []byte) Header {
 	d, present := h.seek(propHeaders)
-	before := h[:len(h)-len(d.rest)]
+	before := h[:len(h)-d.left()]
 	var old decoder
 	if present {
-		old.rest = d.long()
+		old = decoder{data: d.long()}
 	}
 	if d.err != nil {
 		return h
@@ -188,14 +188,14 @@ func (h Header) replaceField(key string, field []byte) Header {
 	b := append(make([]byte, 0, len(h)+4+len(field)), before...)
 	be.PutUint16(b, be.Uint16(b)|propFlag(propHeaders))
 	b = append(b, 0, 0, 0, 0)
-	for len(old.rest) > 0 {
-		from := old.rest
+	for old.left() > 0 {
+		from := old.rest()
 		keep := string(old.short()) != key
 		if old.value(0, false); keep {
-			b = append(b, from[:len(from)-len(old.rest)]...)
+			b = append(b, from[:len(from)-old.left()]...)
 		}
 	}
-	return append(setLength(append(b, field...), len(before)+4), d.rest...)
+	return append(setLength(append(b, field...), len(before)+4), d.rest()...)
 }
 
 // Properties is a parsed Header. A zero value stands for an absent property.
@@ -221,7 +221,7 @@ func (p *Properties) fields() [propCount]any {
 // ParseProperties decodes a header.
 func ParseProperties(h Header) (Properties, error) {
 	var p Properties
-	d := decoder{rest: h}
+	d := decoder{data: h}
 	flags := d.u16()
 	for prop, field := range p.fields() {
 		if flags&propFlag(prop) != 0 {

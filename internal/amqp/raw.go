@@ -35,7 +35,7 @@ type RawProperties struct {
 // Raw splits the header into its properties, which are parts of it.
 func (h Header) Raw() RawProperties {
 	var v [propClusterID][]byte
-	d := decoder{rest: h}
+	d := decoder{data: h}
 	flags := d.u16()
 	for prop := range v {
 		if flags&propFlag(prop) != 0 {
@@ -73,7 +73,7 @@ func (p *RawProperties) Append(b []byte) Header {
 // It stops at a field that is malformed.
 func RawFields(fields []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		for d := (decoder{rest: fields}); len(d.rest) > 0; {
+		for d := (decoder{data: fields}); d.left() > 0; {
 			if key, value := d.short(), d.rawValue(); d.err != nil || !yield(key, value) {
 				return
 			}
@@ -82,14 +82,14 @@ func RawFields(fields []byte) iter.Seq2[[]byte, []byte] {
 }
 
 func (d *decoder) rawValue() []byte {
-	from := d.rest
+	from := d.rest()
 	d.value(0, false)
-	return from[:len(from)-len(d.rest)]
+	return from[:len(from)-d.left()]
 }
 
 // DecodeValue decodes a value that RawFields has yielded.
 func DecodeValue(value []byte) any {
-	d := decoder{rest: value}
+	d := decoder{data: value}
 	return d.value(0, true)
 }
 

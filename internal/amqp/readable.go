@@ -60,9 +60,9 @@ func (h Header) Readable(q Quirks) Header {
 		return h
 	}
 	d, _ := h.seek(propHeaders)
-	b := append(make([]byte, 0, len(h)), h[:len(h)-len(d.rest)]...)
+	b := append(make([]byte, 0, len(h)), h[:len(h)-d.left()]...)
 	b = q.appendItems(b, 'F', d.long(), 0)
-	return append(b, d.rest...)
+	return append(b, d.rest()...)
 }
 
 // withTextProperties moves each property that is not UTF-8 into the headers.
@@ -73,7 +73,7 @@ func (h Header) withTextProperties() Header {
 		}
 		if value := h.get(prop); !utf8.Valid(value) {
 			d, _ := h.seek(prop)
-			without := slices.Concat(h[:len(h)-len(d.rest)], d.rest[1+len(value):])
+			without := slices.Concat(h[:len(h)-d.left()], d.rest()[1+len(value):])
 			be.PutUint16(without, be.Uint16(h)&^propFlag(prop))
 			h = without.WithField(field, value)
 		}
@@ -86,13 +86,13 @@ func (d *decoder) item(container byte) (key, value []byte) {
 	if container == 'F' {
 		key = d.short()
 	}
-	from := d.rest
+	from := d.rest()
 	if len(from) == 0 || !isContainer(from) {
 		return key, d.rawValue()
 	}
 	d.u8()
 	d.long()
-	return key, from[:len(from)-len(d.rest)]
+	return key, from[:len(from)-d.left()]
 }
 
 func isContainer(value []byte) bool   { return value[0] == 'A' || value[0] == 'F' }
@@ -101,7 +101,7 @@ func itemsOf(container []byte) []byte { return container[5:] }
 // reads reports whether the library decodes a table or an array, and all that is in it.
 func (q Quirks) reads(container byte, items []byte, depth int) bool {
 	count := 0
-	for d := (decoder{rest: items}); len(d.rest) > 0; count++ {
+	for d := (decoder{data: items}); d.left() > 0; count++ {
 		_, v := d.item(container)
 		if d.err == nil && (q.substitute(v) != nil || isContainer(v) && !q.reads(v[0], itemsOf(v), depth+1)) {
 			return false
@@ -143,9 +143,9 @@ func (q Quirks) substitute(v []byte) any {
 func (q Quirks) appendItems(b []byte, container byte, items []byte, depth int) []byte {
 	b = append(b, 0, 0, 0, 0)
 	start, isCrowded := len(b), !q.holds(depth, countItems(container, items))
-	for d, count := (decoder{rest: items}), 1; len(d.rest) > 0; count++ {
+	for d, count := (decoder{data: items}), 1; d.left() > 0; count++ {
 		if isCrowded && count == readableItemsMax { // Only the headers themselves get here.
-			b = AppendValue(appendShort(b, MoreHeadersField), d.rest)
+			b = AppendValue(appendShort(b, MoreHeadersField), d.rest())
 			break
 		}
 		key, v := d.item(container)
@@ -169,7 +169,7 @@ func (q Quirks) appendItems(b []byte, container byte, items []byte, depth int) [
 }
 
 func countItems(container byte, items []byte) (count int) {
-	for d := (decoder{rest: items}); len(d.rest) > 0; count++ {
+	for d := (decoder{data: items}); d.left() > 0; count++ {
 		d.item(container)
 	}
 	return count

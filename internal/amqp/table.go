@@ -130,7 +130,7 @@ func (t Table) MarshalBinary() ([]byte, error) { return appendFields(make([]byte
 
 // UnmarshalBinary reverses MarshalBinary. An empty table becomes nil.
 func (t *Table) UnmarshalBinary(b []byte) error {
-	d := decoder{rest: b}
+	d := decoder{data: b}
 	*t = nil
 	if len(b) > 0 {
 		*t = d.fields(0, true)
@@ -246,7 +246,7 @@ func (d *decoder) fields(depth int, keep bool) (t Table) {
 	if keep {
 		t = Table{}
 	}
-	for len(d.rest) > 0 {
+	for d.left() > 0 {
 		key := d.short()
 		v := d.value(depth, keep)
 		if _, repeated := t[string(key)]; keep && !repeated {
@@ -290,8 +290,8 @@ func (d *decoder) nested(tag byte, depth int, keep bool) any {
 		d.fail(errDeep)
 		return nil
 	}
-	after := d.rest
-	d.rest = raw
+	after := d.rest()
+	d.data, d.at = raw, 0
 	var v any
 	if tag == 'F' {
 		v = d.fields(depth, keep)
@@ -299,14 +299,14 @@ func (d *decoder) nested(tag byte, depth int, keep bool) any {
 		v = items
 	}
 	if d.err == nil {
-		d.rest = after
+		d.data, d.at = after, 0
 	}
 	return v
 }
 
 func (d *decoder) items(depth int, keep bool) []any {
 	items := []any{}
-	for len(d.rest) > 0 {
+	for d.left() > 0 {
 		if v := d.value(depth, keep); keep {
 			items = append(items, v)
 		}

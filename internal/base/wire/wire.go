@@ -50,31 +50,34 @@ func Ascending(b []byte, list []uint64) []byte {
 }
 
 // Reader decodes what the functions of this package appended.
+//
+// It advances an index and not a slice, since each write of a pointer costs a miss of the cache while the collector runs.
 type Reader struct {
-	rest []byte
+	data []byte
+	at   int
 	err  error
 }
 
 // NewReader reads b, and returns slices of it.
-func NewReader(b []byte) *Reader { return &Reader{rest: b} }
+func NewReader(b []byte) *Reader { return &Reader{data: b} }
 
 // Err returns the first error.
 func (r *Reader) Err() error { return r.err }
 
 // Len is the number of bytes not yet read.
-func (r *Reader) Len() int { return len(r.rest) }
+func (r *Reader) Len() int { return len(r.data) - r.at }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.rest, r.err = nil, ErrMalformed }
+func (r *Reader) Fail() { *r = Reader{err: ErrMalformed} }
 
 // Uint reads what Uint wrote.
 func (r *Reader) Uint() uint64 {
-	v, n := binary.Uvarint(r.rest)
+	v, n := binary.Uvarint(r.data[r.at:])
 	if n <= 0 {
 		r.Fail()
 		return 0
 	}
-	r.rest = r.rest[n:]
+	r.at += n
 	return v
 }
 
@@ -106,7 +109,7 @@ func (r *Reader) Bool() bool { return r.Byte() != 0 }
 // Count reads the length of a list whose items take at least a byte each.
 func (r *Reader) Count() int {
 	n := r.Uint()
-	if n > uint64(len(r.rest)) {
+	if n > uint64(r.Len()) {
 		r.Fail()
 		return 0
 	}
@@ -142,13 +145,12 @@ func (r *Reader) Text() string { return string(r.Bytes()) }
 
 // Take returns the next n bytes, without copying.
 func (r *Reader) Take(n int) []byte {
-	if n < 0 || n > len(r.rest) {
+	if n < 0 || n > r.Len() {
 		r.Fail()
 		return nil
 	}
-	b := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return b
+	r.at += n
+	return r.data[r.at-n : r.at : r.at]
 }
 
 // List appends a count, and then each value as Fixed does.

@@ -123,3 +123,12 @@ func TestARequestThatIsReadAfterItsClientsHangUpTakesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestARoutineProbeSendsNoClientAHeartbeat(t *testing.T) {
+	d := newDeserter(t)
+	c, _ := d.consumeTwo()
+	d.socket.uncover = func(func()) { t.Error("the client was probed, though no consumer was joining") }
+	d.elect(d.nodes[1]) // A new leader greets with a probe.
+	d.RunFor(3 * time.Second)
+	want(t, c, "[0 1]")
+}

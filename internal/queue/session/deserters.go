@@ -86,7 +86,8 @@ func (s *session) eachSocket(asker *Worker, visit func(socket Socket, hasDeserte
 }
 
 // afterDeserters calls then, perhaps at once, when each client that has hung up by now has become a decision.
-func (s *session) afterDeserters(asker *Worker, then func()) {
+// To uncover a hang-up takes time, in which a busy consumer's queue may be waiting to send more. So a routine probe goes without.
+func (s *session) afterDeserters(asker *Worker, uncovers bool, then func()) {
 	left := 1
 	uncovered := func() {
 		if left--; left == 0 {
@@ -95,7 +96,7 @@ func (s *session) afterDeserters(asker *Worker, then func()) {
 		}
 	}
 	s.eachSocket(asker, func(socket Socket, _ *bool) {
-		if socket.Uncover(uncovered) {
+		if uncovers && socket.Uncover(uncovered) {
 			left++
 		}
 	})

@@ -16,14 +16,14 @@ import (
 // settled everything sends no Release, so its acks are marked as parting.
 
 // answerProbe tells the leader that the gateway lives, behind all that its clients have given back.
-func (s *session) answerProbe(probe uint64) {
+func (s *session) answerProbe(probe uint64, isRoutine bool) {
 	leader, term := s.leader, s.term
 	answer := func() {
 		if s.leader == leader && s.term == term {
 			s.oweAnswer(max(probe, s.owed.answer))
 		}
 	}
-	s.afterDeserters(nil, func() {
+	s.afterDeserters(nil, !isRoutine, func() {
 		l := s.client.loop
 		if left := s.client.thaw.note(l.Now()); left > 0 {
 			l.After(left, func() { s.afterDecisions(answer) })
@@ -61,7 +61,7 @@ func (s *session) endDecision(d *decision) (waiting []func()) {
 // AfterDecisions does the same for a worker's new consumer or get on this node. It calls then, perhaps at once, when all that is Undecided now has been decided.
 func (c *Client) AfterDecisions(g ident.Group, asker *Worker, then func()) {
 	if s := c.sessions[g]; s != nil {
-		s.afterDeserters(asker, func() { s.afterDecisions(then) })
+		s.afterDeserters(asker, true, func() { s.afterDecisions(then) })
 	} else {
 		then()
 	}

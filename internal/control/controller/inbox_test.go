@@ -41,7 +41,7 @@ func TestALongListIsSortedOnceAndSurvivesTheLossOfItsCursor(t *testing.T) {
 		q, listed, before := meta.QueueQuery{Part: true, Brief: true}, 0, in.listings.begun
 		for listed < queues {
 			pass, _ := in.listQueues(q, in.listings.begun)
-			part := pass().(meta.QueueList)
+			part := decodePart(t, pass)
 			if part.Total != queues-listed || part.Queues[0].Name <= q.After.Name {
 				t.Fatalf("after %d queues, a part begins with %s and says that %d are left", listed, part.Queues[0].Name, part.Total)
 			}
@@ -65,7 +65,7 @@ func TestReadersThatAskTogetherShareOneSort(t *testing.T) {
 	var next []meta.QueueQuery
 	read := func(q meta.QueueQuery, begunBefore uint32) {
 		pass, _ := in.listQueues(q, begunBefore)
-		part := pass().(meta.QueueList)
+		part := decodePart(t, pass)
 		if listed += len(part.Queues); part.Next(q) != nil {
 			next = append(next, *part.Next(q))
 		}
@@ -96,5 +96,38 @@ func TestANodesFirstBatchGoesAheadOfOtherNodesReportsButNotOfItsOwn(t *testing.T
 	})
 	if world.RunFor(time.Second); !slices.Equal(taken, []uint64{0, 9, 1, 2, 3}) {
 		t.Errorf("the batches were taken in the order %v", taken)
+	}
+}
+
+func decodePart(t *testing.T, pass func() any) (part meta.QueueList) {
+	if err := meta.Decode(pass().(encodedBody), &part); err != nil {
+		t.Fatal(err)
+	}
+	return part
+}
+
+func TestReadersOfOneListShareItsParts(t *testing.T) {
+	d := newDesk(t)
+	d.declare(2*meta.PartItems + 10)
+	d.lead()
+	in, made := d.m.leader.inspector, map[*byte]bool{}
+	var begun []func() any
+	for range 5 {
+		pass, _ := in.listQueues(meta.QueueQuery{Part: true}, 0)
+		begun = append(begun, pass)
+	}
+	for _, pass := range begun {
+		for q := (meta.QueueQuery{Part: true}); ; {
+			made[&pass().(encodedBody)[0]] = true
+			part := decodePart(t, pass)
+			if len(part.Queues) == part.Total {
+				break
+			}
+			q = *part.Next(q)
+			pass, _ = in.listQueues(q, 0)
+		}
+	}
+	if len(made) != 3 {
+		t.Errorf("%d parts were made", len(made))
 	}
 }

@@ -31,6 +31,38 @@ type listing struct {
 	queues    func() []listed
 	// readers have yet to fetch its last part.
 	readers atomic.Int32
+	// recent are the parts that were last asked for, oldest first. Only the loop uses the list.
+	recent []*sharedPart
+}
+
+// sharedPartsMax is how far a reader may be behind another, and still get the parts that were made for that one.
+const sharedPartsMax = 8
+
+// A sharedPart is described and encoded once. Readers of one list keep together, since only the first has to wait for that.
+type sharedPart struct {
+	after   meta.Name
+	isBrief bool
+	make    func() (encoded encodedBody, isLast bool)
+}
+
+// partAfter returns a function that gives the encoded meta.QueueList which follows q.After, on any goroutine.
+func (l *listing) partAfter(q meta.QueueQuery) func() any {
+	i := slices.IndexFunc(l.recent, func(p *sharedPart) bool { return p.after == q.After && p.isBrief == q.Brief })
+	if i < 0 {
+		l.recent = append(slices.Delete(l.recent, 0, max(len(l.recent)+1-sharedPartsMax, 0)), &sharedPart{q.After, q.Brief, sync.OnceValues(func() (encodedBody, bool) {
+			list := l.part(&q)
+			return meta.Encode(list), len(list.Queues) == list.Total
+		})})
+		i = len(l.recent) - 1
+	}
+	p := l.recent[i]
+	return func() any {
+		encoded, isLast := p.make()
+		if isLast {
+			l.readers.Add(-1)
+		}
+		return encoded
+	}
 }
 
 func selectionOf(q meta.QueueQuery) meta.QueueQuery {
@@ -77,7 +109,7 @@ func (ls *listings) resume(q meta.QueueQuery, begunBefore uint32, now time.Durat
 }
 
 func (ls *listings) expire(now time.Duration) {
-	ls.open = slices.DeleteFunc(ls.open, func(l *listing) bool { return l.readers.Load() <= 0 || now-l.usedAt > jobPatience })
+	ls.open = slices.DeleteFunc(ls.open, func(l *listing) bool { return l.readers.Load() <= 0 || now-l.usedAt > partPatience })
 }
 
 // part returns the part that follows q.After.
@@ -85,9 +117,5 @@ func (l *listing) part(q *meta.QueueQuery) meta.QueueList {
 	all := l.queues()
 	rest := all[sort.Search(len(all), func(i int) bool { return compareQueueNames(all[i].name, q.After) > 0 }):]
 	next := rest[:min(len(rest), meta.PartItems)]
-	list := meta.QueueList{Queues: l.scene.describeAll(next, q.Brief, meta.PartBytes), Total: len(rest), Cursor: l.cursor}
-	if len(list.Queues) == list.Total {
-		l.readers.Add(-1)
-	}
-	return list
+	return meta.QueueList{Queues: l.scene.describeAll(next, q.Brief, meta.PartBytes), Total: len(rest), Cursor: l.cursor}
 }

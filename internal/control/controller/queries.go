@@ -18,7 +18,7 @@ import (
 func (in *inspector) listQueues(q meta.QueueQuery, begunBefore uint32) (func() any, *meta.Error) {
 	if q.Part && !q.Sums {
 		if l := in.listings.resume(q, begunBefore, in.loop.Now()); l != nil {
-			return func() any { return l.part(&q) }, nil
+			return l.partAfter(q), nil
 		}
 	}
 	candidates := frozenViews{tracked: new(meta.Ordered[ident.Group, view])}
@@ -32,7 +32,7 @@ func (in *inspector) listQueues(q meta.QueueQuery, begunBefore uint32) (func() a
 	s.policies = in.state.VHosts.PolicySets()
 	if q.Part && !q.Sums {
 		l := in.listings.begin(in.number, s, q, s.matching(candidates, &q))
-		return func() any { return l.part(&q) }, nil
+		return l.partAfter(q), nil
 	}
 	return func() any {
 		if q.Sums {

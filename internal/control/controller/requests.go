@@ -19,8 +19,9 @@ const (
 	refreshWait = 100 * time.Millisecond
 	// jobsMax bounds the queries that pass over all views at once.
 	jobsMax = 2
-	// jobPatience is how long a feed waits for an answer, and so a query for its turn.
-	jobPatience = 10 * time.Second
+	// jobPatience is how long a feed waits for an answer, and so a query for its turn. partPatience is the same for a part of a list.
+	jobPatience  = 10 * time.Second
+	partPatience = 25 * time.Second
 )
 
 // answerer serves the nodes' requests.
@@ -325,12 +326,20 @@ func (t *term) sendAnySize(to ident.Node, msg []byte) {
 	}
 }
 
+// encodedBody is an answer that meta.Encode has given.
+type encodedBody []byte
+
 // answerOffLoop answers with what build gives, which must read only immutable things.
 func (a *answerer) answerOffLoop(q asked, build func() any, then ...func()) {
 	var msg []byte
 	raised := a.state.Upgrade.Active
 	a.offLoop(func() {
-		msg = meta.Encode(protocol.ToFeed{Reply: &protocol.Reply{ID: q.request.ID, Body: meta.Encode(build())}, Raised: raised})
+		built := build()
+		body, isEncoded := built.(encodedBody)
+		if !isEncoded {
+			body = meta.Encode(built)
+		}
+		msg = meta.Encode(protocol.ToFeed{Reply: &protocol.Reply{ID: q.request.ID, Body: body}, Raised: raised})
 	}, func() {
 		a.sendReply(q, msg)
 		for _, f := range then {
@@ -348,6 +357,9 @@ func (a *answerer) job(q asked, prepare func() (func() any, *meta.Error)) {
 // startJob waits for a job's turn, prepares it, and hands its pass to run, which calls done when that has ended.
 func (a *answerer) startJob(q asked, prepare func() (func() any, *meta.Error), run func(build func() any, done func())) {
 	deadline := a.loop.Now() + jobPatience
+	if q.request.Op == protocol.Queues && q.request.Query.Part {
+		deadline = a.loop.Now() + partPatience
+	}
 	a.awaitingJob = append(a.awaitingJob, func() {
 		if a.loop.Now() > deadline { // the asker has given up
 			delete(a.open, q.key())

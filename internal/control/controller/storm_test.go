@@ -3,6 +3,7 @@ package controller_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -113,6 +114,87 @@ func TestStormsThatSwampTheLeaderDoNotUnseatIt(t *testing.T) {
 	r.world.RunFor(time.Minute) // Nobody remembers that the leader was slow.
 	if s := r.lookupStorm(2*clients, queues); s.refused > 0 || s.givenUp > 0 {
 		t.Errorf("lookups: %+v", s)
+	}
+}
+
+// slowLeadersProcessor has the metadata's leader take so many messages a second, in order. It returns their count.
+func (r *rig) slowLeadersProcessor(perSecond int) (taken *int) {
+	h, freeAt, taken := r.metaLeader(), time.Duration(0), new(int)
+	h.mesh.Handle(peer.ToController, func(from ident.Node, msg []byte) {
+		*taken, freeAt = *taken+1, max(freeAt, h.loop.Now())+time.Second/time.Duration(perSecond)
+		h.loop.After(freeAt-h.loop.Now(), func() { h.control.Receive(from, msg) })
+	})
+	return taken
+}
+
+// Each client needs a lookup, and all of those take the leader 12 s.
+func TestACrowdThatConnectsAtOnceIsAnsweredAndAsksOnlyOnce(t *testing.T) {
+	const clients, perSecond = 60_000, 5000
+	r := newRig(t, 1, 60, 6)
+	r.declare(1)
+	r.converge(5 * time.Second)
+	taken, refused, answered := r.slowLeadersProcessor(perSecond), 0, 0
+	for i := range clients {
+		h := r.hosts[i%len(r.hosts)]
+		h.loop.After(time.Duration(i)*time.Microsecond, func() {
+			h.feed.LookupFresh("/", fmt.Sprint("absent", i), func(_ *meta.Queue, err error) {
+				if answered++; meta.KindOf(err) != meta.NotFound {
+					refused++
+				}
+			})
+		})
+	}
+	r.until("the answers", time.Minute, func() bool { return answered == clients })
+	if refused > 0 || *taken > clients*12/10 {
+		t.Errorf("%d lookups failed, and the leader got %d messages", refused, *taken)
+	}
+}
+
+func TestLookupsOfOneNameThatWaitForTheirTurnShareARequest(t *testing.T) {
+	const clients, names = 20_000, 10
+	r := newRig(t, 1, 3, 3)
+	r.declare(1)
+	r.converge(5 * time.Second)
+	h, taken, answered := r.bystander(), r.slowLeadersProcessor(1_000_000), 0
+	h.loop.Post(func() {
+		for i := range clients {
+			name := fmt.Sprint("absent", i%names)
+			h.feed.LookupFresh("/", name, func(_ *meta.Queue, err error) {
+				if answered++; meta.KindOf(err) != meta.NotFound || !strings.Contains(err.Error(), name) {
+					t.Errorf("%s: %v", name, err)
+				}
+			})
+		}
+	})
+	r.until("the answers", time.Minute, func() bool { return answered == clients })
+	if *taken > clients/10 {
+		t.Errorf("the leader got %d messages", *taken)
+	}
+}
+
+func TestManyReadersGetAListThatTakesLongToSort(t *testing.T) {
+	r := newRig(t, 1, 9, 3)
+	r.declare(10)
+	r.converge(5 * time.Second)
+	slowJobs, listed, answered := 3, 0, 0
+	r.metaLeader().loop.WorkDelay = func() time.Duration {
+		if slowJobs--; slowJobs >= 0 {
+			return 11 * time.Second
+		}
+		return time.Millisecond
+	}
+	for i := range 41 {
+		h := r.hosts[i%len(r.hosts)]
+		h.loop.After(time.Duration(i)*10*time.Millisecond, func() {
+			h.feed.Queues(meta.QueueQuery{}, func(list *meta.QueueList, err error) {
+				if answered++; err == nil {
+					listed += list.Total
+				}
+			})
+		})
+	}
+	if r.until("the lists", time.Minute, func() bool { return answered == 41 }); listed != 41*10 {
+		t.Errorf("%d of 41 readers got the list", listed/10)
 	}
 }
 

@@ -20,19 +20,22 @@ import (
 const (
 	// callTimeout spans an election, and the lease that a new leader waits out.
 	callTimeout = 10 * time.Second
-	// A command waits up to overtimeMax longer while the metadata is slow and not gone:
+	// A command, a lookup or a list waits up to overtimeMax longer while the metadata is slow and not gone:
 	// that is, unless it has had no leader for leaderlessMax. The API gives up after 30 s.
 	overtimeMax   = 15 * time.Second
 	leaderlessMax = 5 * time.Second
 
 	resendPeriod = 2 * time.Second
+	crowdedPause = 6 * time.Second
 	sweepPeriod  = 250 * time.Millisecond
 	// censusTimeout is short because a client may be waiting to connect.
 	censusTimeout = time.Second
-	// At most about sentMax requests are with the leader at once, shared fairly among
-	// vhosts. Others wait here, or fail if there are callsMax in all.
-	sentMax  = 1024
-	callsMax = 1 << 17
+	// At most about sentMax requests are with the leader at once, shared fairly among vhosts. Others wait here, or fail if there are
+	// callsMax in all. A large cluster divides clusterSentMax, which the leader answers in about a second, down to sentMin for each node.
+	sentMax        = 1024
+	sentMin        = 64
+	clusterSentMax = 1 << 15
+	callsMax       = 1 << 17
 	// Beyond promptCallsMax unanswered requests, the next wait for a reply and leave together,
 	// as in Nagle's algorithm. So a node's clients cost the leader few packets, however many they are.
 	promptCallsMax = 4
@@ -49,9 +52,16 @@ type calls struct {
 	sweepTimer *loop.Timer
 	// hopeUntil is leaderlessMax after a sweep last found a leader in reach.
 	hopeUntil time.Duration
+	// lookedUpAt is when a lookup was last answered. While that goes on, the others are only waiting in line.
+	lookedUpAt time.Duration
 	// moment is the last that a leader has named. It had passed by momentHeardAt.
 	moment        protocol.Moment
 	momentHeardAt time.Duration
+}
+
+// fitWindow follows a change of the cluster's size.
+func (cs *calls) fitWindow(nodes int) {
+	cs.sent.SetLimit(int64(min(max(clusterSentMax/max(nodes, 1), sentMin), sentMax) / 2)) // One vhost may take twice the limit.
 }
 
 type call struct {
@@ -72,14 +82,14 @@ func ask[T any](c *Client, r protocol.Request, timeout time.Duration, done func(
 	askFor(c, r.Name.VHost, r, timeout, nil, done)
 }
 
-// askFor is ask on behalf of a vhost, or of none for "".
-func askFor[T any](c *Client, vhost string, r protocol.Request, timeout time.Duration, wanted func() error, done func(*T, error)) {
+// askFor is ask on behalf of a vhost, or of none for "". It returns nil if it has refused the request.
+func askFor[T any](c *Client, vhost string, r protocol.Request, timeout time.Duration, wanted func() error, done func(*T, error)) *call {
 	began := c.loop.Now()
 	k := &call{request: r, deadline: began + timeout, turn: c.sent.Holder(vhost), wanted: wanted}
 	if !k.turn.Take(1) {
 		if c.pending.Len() >= callsMax {
 			done(nil, meta.Errorf(meta.Unavailable, "too many requests are waiting for the metadata (%w)", health.MetadataRequests))
-			return
+			return nil
 		}
 		k.turn.Wait(1, func() { c.sendCall(k) })
 	}
@@ -96,6 +106,7 @@ func askFor[T any](c *Client, vhost string, r protocol.Request, timeout time.Dur
 	}
 	c.enlist(k)
 	c.sendCall(k)
+	return k
 }
 
 func decodeReply[T any](l loop.Loop, body []byte, done func(*T, error)) {
@@ -146,7 +157,9 @@ func (c *Client) sendCall(k *call) {
 	for c.floor < k.request.ID && c.pending.Get(c.floor) == nil {
 		c.floor++
 	}
-	k.request.Floor, k.resendAt = c.floor, dueAt
+	if k.request.Floor, k.resendAt = c.floor, dueAt; k.request.Op == protocol.LookupFresh && c.pending.Len() > promptCallsMax {
+		k.resendAt += crowdedPause // It is far likelier to wait in a crowd than to be lost, and repeats would slow the leader further.
+	}
 	msg := protocol.ToController{Request: &k.request}
 	if c.pending.Len() <= promptCallsMax {
 		c.send(c.leader, msg)
@@ -202,10 +215,11 @@ func (c *Client) knowsOfADownNode() bool {
 	return cl != nil && slices.ContainsFunc(cl.Nodes, func(n meta.Node) bool { return n.Down && !n.Departing() })
 }
 
-// expired is more patient with a command than with a question, since an error
-// leaves its sender in doubt, and costs an AMQP client its connection.
+// expired is more patient where an error would leave its sender in doubt, cost an AMQP client its connection, or waste the parts of a list.
 func (c *Client) expired(k *call, now time.Duration) bool {
-	if k.request.Op == protocol.Do && k.refusal == nil && now < c.hopeUntil {
+	op := k.request.Op
+	isPatient := op == protocol.Do || op == protocol.Queues && k.request.Query.Part || op == protocol.LookupFresh && now-c.lookedUpAt < callTimeout
+	if isPatient && k.refusal == nil && now < c.hopeUntil {
 		return now >= k.deadline+overtimeMax
 	}
 	return now >= k.deadline
@@ -249,7 +263,9 @@ func (c *Client) onReply(from ident.Node, r *protocol.Reply) {
 		c.sendCall(k)
 		return
 	}
-	c.pending.Delete(r.ID)
+	if c.pending.Delete(r.ID); k.request.Op == protocol.LookupFresh {
+		c.lookedUpAt = c.loop.Now()
+	}
 	if r.Err != nil && r.Err.Kind == meta.Unavailable {
 		// The refusal is remembered under the old ID, so the next try needs a new one.
 		k.refusal, k.resendAt = r.Err, 0

@@ -123,7 +123,8 @@ func (c *Client) Lease(vhost, name string, done func(*Route, error)) {
 func (c *Client) askLease(key meta.Name, l *lease, deadline time.Duration) {
 	asked, asking := c.loop.Now(), len(l.waiters)
 	l.asking, c.mayHoldUntil = true, asked+protocol.LeasePeriod
-	ask(c, protocol.Request{Op: protocol.Lease, Name: key, Version: l.version}, deadline-asked, func(g *protocol.Grant, err error) {
+	// It has a share of its own, or a vhost's lookups could make all of its routes lapse.
+	askFor(c, key.VHost+"\x00leases", protocol.Request{Op: protocol.Lease, Name: key, Version: l.version}, deadline-asked, nil, func(g *protocol.Grant, err error) {
 		finish := func(served int) {
 			l.asking, l.early = false, nil
 			c.serveWaiters(key, l, served, err, deadline)

@@ -119,7 +119,8 @@ func (s *session) redirected(from ident.Node, d *protocol.Redirect) {
 		s.members = d.Members
 	}
 	heard := rumour{d.Leader, d.Term}
-	if d.Leader == 0 || heard == s.rumour || d.Term < max(s.term, s.rumour.term) ||
+	isRepeated := heard == s.rumour && from != d.Leader // A shelf's leader may have been asked a moment before it led.
+	if d.Leader == 0 || isRepeated || d.Term < max(s.term, s.rumour.term) ||
 		s.found && d.Leader == s.leader || !s.needsLeader() || !s.client.mesh.Alive(d.Leader) {
 		return
 	}

@@ -2,7 +2,7 @@
 
 An independent reader, who wrote none of these changes, read how the fault tests changed between c9d9ed9e and 8bf3d766.
 The reader found no raised time limit and no dropped seed. The worst losses are in tests that nobody edited, whose scenes changed when idle queues began to board.
-The trials below were made on a private copy. The first three rows have been mended since, as their last column says. **The others have not.**
+The trials below were made on a private copy. Rows 1 to 3 have been mended since, as their last column says, and so have [rows 4, 5, 9 and 10](births.md).
 
 ## Weaker
 

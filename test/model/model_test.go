@@ -71,7 +71,7 @@ func TestRandomWalks(t *testing.T) {
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
-	for _, c := range slices.Concat(CounterExamples, fillingExamples, witnessExamples) {
+	for _, c := range slices.Concat(CounterExamples, fillingExamples, witnessExamples, birthExamples) {
 		t.Run(c.Name, func(t *testing.T) {
 			if _, err := c.Scene.Play(mustParse(t, c.Trace)); !errors.Is(err, c.Err) {
 				t.Errorf("without the rule its trace ends in %v, not %v", err, c.Err)
@@ -100,7 +100,7 @@ func TestFindingsAreHarmless(t *testing.T) {
 
 func TestEachRuleHasACounterExample(t *testing.T) {
 	var shown Rule
-	for _, c := range slices.Concat(CounterExamples, fillingExamples, witnessExamples) {
+	for _, c := range slices.Concat(CounterExamples, fillingExamples, witnessExamples, birthExamples) {
 		shown |= c.Scene.Without
 	}
 	if shown != AllRules {

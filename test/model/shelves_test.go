@@ -112,6 +112,13 @@ var shelfScenes = []struct {
 	scene ShelfScene
 }{
 	{"forming beside a dead member", small, ShelfScene{Scene: within(three, Budget{Proposals: 1, Campaigns: 1}), ShelfBudget: ShelfBudget{Forms: 1}}},
+	{"born aboard", small, ShelfScene{Scene: unborn(Budget{Proposals: 1, Campaigns: 1, Crashes: 1}), Begin: "bootstrap A 1, sync A, s: form A"}},
+	{"a member that is behind returns", small, ShelfScene{
+		Scene: within(threeQuick, Budget{Proposals: 1, Campaigns: 1, PowerCuts: 1}), Begin: "propose A, campaign B, request-vote B C, append B C 1, s: form B, s: append B C 1",
+	}},
+	{"a member returns on an old disk", large, ShelfScene{
+		Scene: within(threeQuick, Budget{Proposals: 1, Campaigns: 1, Late: 1}), Begin: "copy-disk C, propose A, append A C 1, s: form A, restore C",
+	}},
 	{"a crash in mid-wake", small, ShelfScene{Scene: within(three, Budget{Proposals: 1, Campaigns: 1, Crashes: 1}), Begin: aboard}},
 	{"an old disk", large, ShelfScene{Scene: within(threeQuick, Budget{Proposals: 1, Campaigns: 1, OldDisks: 1}), Begin: besideC}},
 	{"a disk from before the shelf", small, ShelfScene{Scene: within(threeQuick, Budget{Proposals: 1, Campaigns: 1}), Begin: "copy-disk B, " + aboard}},

@@ -1,9 +1,13 @@
 package planted
 
-const multiraft = "internal/raft/multiraft"
+const (
+	multiraft = "internal/raft/multiraft"
+	unsafe    = `(is not on a majority|is both|has stopped|differs from its leader|out of bound|created beside)`
+)
 
 var (
-	interrupting = []catcher{{multiraft, "TestAShelfIsSafeToInterruptAnywhere", `is not on a majority|is both|has stopped|differs from its leader|out of bound|created beside`}}
+	interrupting = []catcher{{multiraft, "TestAShelfIsSafeToInterruptAnywhere", unsafe}}
+	replacing    = []catcher{{multiraft, "TestOnlyACopyThatIsBehindItsSeatIsReplaced", `misjudged`}}
 	seating      = []catcher{{multiraft, "TestOnlyACopyThatIsWhereItsSeatBeginsBoards", `misjudged`}}
 )
 
@@ -17,8 +21,9 @@ var shelfBugs = []bug{
 		file: multiraft + "/boarding.go", old: " || r.Status() != rejoin.Active {", new: " {",
 	},
 	{
-		name: "a shelf acts on a message for seats that it does not name", caughtBy: interrupting,
-		file: multiraft + "/shelves.go", old: "leaving := s.aboard.Minus(named)", new: "leaving := seat.Set{}",
+		name:     "a shelf acts on a message for seats that it does not name",
+		caughtBy: append([]catcher{{multiraft, "TestAnyStepsOfShelvesAreSafe", unsafe}}, interrupting...),
+		file:     multiraft + "/shelves.go", old: "leaving := s.aboard.Minus(named)", new: "leaving := seat.Set{}",
 	},
 	{
 		name: "a seat wakes without its shelf's doubt", caughtBy: []catcher{{multiraft, "TestASeatWakesWithItsShelfsDoubt", `without its shelf's doubt`}},
@@ -39,5 +44,21 @@ var shelfBugs = []bug{
 	{
 		name: "a seat is erased without a tombstone", caughtBy: []catcher{{multiraft, "TestTheProofOfRemovalErasesOnlyTheSeatsThatItNames", `tombstones`}},
 		file: multiraft + "/shelf.go", old: "h.log.EraseReplica(s.table.Group(i), s.replica.replica)", new: "_ = i",
+	},
+	{
+		name: "any run of the first member leads in the first term", caughtBy: []catcher{{multiraft, "TestOnlyTheRunThatIsNamedLeadsInTheFirstTerm", `misjudged`}},
+		file: multiraft + "/birth.go", old: " && first.AddedIn == h.evidence.disk.Boot()", new: "",
+	},
+	{
+		name: "a seat replaces a copy with a longer log", caughtBy: replacing,
+		file: multiraft + "/boarding.go", old: " || r.LastIndex() > end.Index || r.LastTerm() > end.Term {\n\t\treturn false\n\t}\n\tif r.applied < end.Index {", new: " {\n\t\treturn false\n\t}\n\tif r.applied != end.Index {",
+	},
+	{
+		name: "a seat replaces a copy with a higher term", caughtBy: replacing,
+		file: multiraft + "/boarding.go", old: "r.hard.Term > term || ", new: "",
+	},
+	{
+		name: "copies board without their doubt", caughtBy: []catcher{{multiraft, "TestAShelfTakesTheDoubtOfTheCopiesThatItReplaces", `without their doubt`}},
+		file: multiraft + "/boarding.go", old: "h.evidence.disk.AddToAll([]ident.Group{o.group}, b.doubt)", new: "_ = b",
 	},
 }

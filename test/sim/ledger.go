@@ -110,16 +110,22 @@ type watcher struct {
 	advanced, dropped bool
 }
 
-func (c *cluster) watch(n *node, g *multiraft.Replica, m multiraft.Machine) multiraft.Machine {
-	a := c.groups[g.GroupID()]
+// accountOf returns a group's, which it opens for the first copy.
+func (c *cluster) accountOf(id ident.Group) *account {
+	a := c.groups[id]
 	if a == nil {
 		a = &account{
 			leaders: map[uint64]ident.Replica{}, entries: map[uint64]uint32{}, states: map[uint64]uint32{},
 			reached: map[ident.Replica]uint64{}, addedAt: map[ident.Replica]uint64{}, replicas: map[ident.Replica]*replicaView{}, shelved: map[uint64]bool{},
 			informed: map[ident.Replica]bool{}, state: new(machine.Queue),
 		}
-		c.groups[g.GroupID()] = a
+		c.groups[id] = a
 	}
+	return a
+}
+
+func (c *cluster) watch(n *node, g *multiraft.Replica, m multiraft.Machine) multiraft.Machine {
+	a := c.accountOf(g.GroupID())
 	for _, old := range n.copies {
 		isItsSeat := old.group.shelf != nil && !old.erased && old.group.ID() == g.ID()
 		if old.group.GroupID() == g.GroupID() && old.group.ID() >= g.ID() && !old.replaced && !isItsSeat {

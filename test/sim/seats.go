@@ -97,7 +97,7 @@ func (c *cluster) reviewSeats(p *process) {
 
 func (c *cluster) watchSeat(p *process, seat *replicaView) {
 	c.tell("  group %d: %s has replica %d on shelf %x", seat.group, p.owner.name, seat.ID(), seat.shelf.GroupID())
-	a := c.groups[seat.group]
+	a := c.accountOf(seat.group)
 	w := &watcher{c: c, node: p.owner, group: seat, account: a, dropped: true, checked: seat.index(0)}
 	for _, old := range p.copies {
 		if old.group.group == seat.group && old.group.ID() >= seat.ID() && !old.replaced {
@@ -119,9 +119,7 @@ func (w *watcher) leaveSeat(isStillHeld bool) {
 		return
 	}
 	w.c.counts["shelves: seats erased"]++
-	if !w.node.identity.damaged { // A damaged shelf may be dropped, and its seats made again.
-		w.noteErasure()
-	}
+	w.noteErasure()
 }
 
 // checkSeat requires that each entry which a shelf applies is one that the group has, and that carries no command.
@@ -185,3 +183,14 @@ func (c *cluster) disturb(w *watcher) {
 		p.loop.Post(func() { p.Raft.Wake(w.group.group) })
 	}
 }
+
+// Mark implements multiraft.Timekeeper.
+func (w *watcher) Mark() []byte {
+	if m, hasClock := w.Machine.(multiraft.Timekeeper); hasClock {
+		return m.Mark()
+	}
+	return nil
+}
+
+// Resume implements multiraft.Timekeeper.
+func (w *watcher) Resume(mark []byte) { w.Machine.(multiraft.Timekeeper).Resume(mark) }

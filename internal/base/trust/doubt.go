@@ -27,6 +27,11 @@ type Doubt struct {
 	Excused []ident.Node
 }
 
+// Equal reports whether two doubts are the same.
+func (d Doubt) Equal(other Doubt) bool {
+	return d.Level == other.Level && slices.Equal(d.Excused, other.Excused)
+}
+
 // Merge returns the doubt that covers both d and other.
 func (d Doubt) Merge(other Doubt) Doubt {
 	switch {

@@ -36,7 +36,7 @@ func (p *Placer) offer(desired []ident.Node, copies, queues int) *joinable {
 func (p *Placer) PlaceInGroup(copies, sizeMax, runMax int) []ident.Node {
 	c, j := p.c, p.last
 	if p.run++; j == nil || p.run > runMax || !j.takes(copies, sizeMax) {
-		j, p.run = p.bestJoinable(copies, sizeMax), 1
+		j, p.run = p.bestJoinable(copies, sizeMax, min(runMax, sizeMax/runsPerGroup)), 1
 	}
 	if p.last = j; j == nil {
 		desired := p.Place(copies, 0)
@@ -52,14 +52,18 @@ func (p *Placer) PlaceInGroup(copies, sizeMax, runMax int) []ident.Node {
 	return j.desired
 }
 
-// bestJoinable returns nil if the next leader has no placement with room for one more queue.
-func (p *Placer) bestJoinable(copies, sizeMax int) (best *joinable) {
+// A run begins only where all of it fits, or this part of a full placement. The size limit grows with the queues,
+// so otherwise each placement would have room for one at a time, and no queues would be born together.
+const runsPerGroup = 4
+
+// bestJoinable returns nil if the next leader has no placement with room for a run of some length.
+func (p *Placer) bestJoinable(copies, sizeMax, run int) (best *joinable) {
 	if sizeMax < 2 || len(p.c.open) == 0 {
 		return nil
 	}
 	candidates, least := p.joinable[p.c.survey()], math.Inf(1)
 	for _, j := range candidates {
-		if !j.takes(copies, sizeMax) {
+		if !j.takes(copies, sizeMax) || j.queues+run > sizeMax {
 			continue
 		}
 		cost := float64(j.queues) / float64(sizeMax)

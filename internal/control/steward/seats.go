@@ -193,6 +193,7 @@ func (s *Steward) SeatChanged(shelf, id ident.Group) {
 		s.touch(w)
 	}
 	if s.IsAboard(id) {
+		delete(s.Nursery.waiting, id)
 		return
 	}
 	// The cluster has not converged until it hears that the copies are gone. They go in a report of their own, under a new name.

@@ -176,6 +176,13 @@ func (m *Machine) SeatNote() []byte {
 	return n.append(nil)
 }
 
+// NewbornNote is the note of a queue that is born aboard a shelf which this node forms now. Its time begins at zero.
+func (h *Host) NewbornNote() []byte {
+	nowMillis := h.loop.Now().Milliseconds()
+	n := note{founder: h.run(), boardedMillis: nowMillis, aheadMillis: -nowMillis, dueMillis: queue.Never}
+	return n.append(nil)
+}
+
 // Board takes the place of Close. It is the shelf that tells the gateways.
 func (m *Machine) Board(ident.Group, int) {
 	m.stepDown()
@@ -225,13 +232,15 @@ func (c *clock) inherit(shelf *clock, n *note, term uint64) {
 	}
 }
 
-// awake returns the local copy of a queue, if there is one, and wakes it if it is aboard.
+// awake returns the local copy of a queue, if there is one, and wakes it if it is aboard or unborn.
 func (h *Host) awake(g ident.Group) *Machine {
 	if m := h.machines[g]; m != nil {
 		return m
 	}
 	if s, seat := h.shelves.find(g); s != nil {
 		s.seats.WakeSeat(seat)
+	} else if h.options.Summon != nil {
+		h.options.Summon(g)
 	}
 	return h.machines[g]
 }

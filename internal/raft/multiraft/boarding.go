@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -16,7 +15,6 @@ import (
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/member"
-	"github.com/drover-mq/drover/internal/raft/multiraft/rawnode"
 	"github.com/drover-mq/drover/internal/raft/multiraft/seat"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
 	"github.com/drover-mq/drover/internal/raft/wal"
@@ -122,19 +120,28 @@ func (ss *Shelves) Form(tag seat.Tag, shelves []*Shelf, copies []*Replica, figur
 		return nil
 	}
 	slices.SortFunc(f.seats, func(a, b seat.Seat) int { return cmp.Compare(a.Group, b.Group) })
-	table, err := seat.Decode(seat.Encode(tag, f.seats))
+	return ss.found(tag, f.seats, f.pilot.replica, f.pilot.members.prior, f.pilot.Config(), false)
+}
+
+// found makes a shelf that this node leads, as it does or may lead each of the seats.
+func (ss *Shelves) found(tag seat.Tag, seats []seat.Seat, self ident.Replica, prior, config member.Config, areNew bool) *Shelf {
+	table, err := seat.Decode(seat.Encode(tag, seats))
 	if err != nil {
 		panic(err)
 	}
-	h, pilot, state := ss.host, f.pilot, shelfState{table: table}
-	im := image{label: Label{Name: "a set of idle queues", VHost: f.seats[0].VHost}, prior: pilot.members.prior, config: pilot.Config(), mark: h.opts.NewShelfMark(), state: state.encode()}
+	h, state := ss.host, shelfState{table: table}
+	im := image{label: Label{Name: "a set of idle queues", VHost: seats[0].VHost}, prior: prior, config: config, mark: h.opts.NewShelfMark(), state: state.encode()}
 	id := ident.FirstShelf | ident.Group(h.loop.Rand().Uint64())
 	o := &offered{
-		envelope: envelope{kindSnapshot, id, pilot.replica, pilot.replica, shelfTerm, h.mesh.Self()}, seats: table.All(),
+		envelope: envelope{kindSnapshot, id, self, self, shelfTerm, h.mesh.Self()}, seats: table.All(),
 		decoded: decoded{Snapshot: wal.Snapshot{Checkpoint: wal.Checkpoint{Index: shelfIndex, Term: shelfTerm}}, image: im, state: state},
 	}
-	s := ss.create(o, o.seats, false)
-	s.beginLeading()
+	b := boarders{held: o.seats}
+	if areNew {
+		b = boarders{fresh: o.seats}
+	}
+	s := ss.create(o, b)
+	beginLeading(s.replica, true)
 	return s
 }
 
@@ -192,56 +199,102 @@ func (f *forming) addCopy(r *Replica, figures func(*Replica) []byte) {
 	}
 }
 
-// beginLeading has a new shelf lead as its seats did. The members in reach have each seat's log, and so the shelf's.
-func (s *Shelf) beginLeading() {
-	r, now := s.replica, s.replica.host.loop.Now()
-	r.soft = raft.SoftState{Lead: uint64(r.replica), RaftState: raft.StateLeader}
-	r.lead = &leaderState{r: r}
-	rest := rawnode.Rest{HardState: r.hard, SoftState: r.soft, Electorate: r.Config()}
-	for _, f := range r.members.remotes {
-		if f.progress = (progress{missing: true, target: shelfIndex, targetSet: now}); r.members.reachable(f) {
-			f.match, f.told, f.advanced, f.pace = shelfIndex, shelfIndex, now, CaughtUp
-		} else {
-			rest.Behind = append(rest.Behind, f.Replica)
-		}
-	}
-	r.node.Resume(rest, func() {})
-	r.lead.watch()
-	r.process()
-	for _, f := range r.members.remotes {
-		if r.members.reachable(f) {
-			r.out.makeOffer(f, offerPatience)
-		}
-	}
-}
-
 // considerOffer makes this node's copy of a shelf, with the seats that may board here. It returns nil if none may.
 //
-// A copy that the node has boards only if it is exactly what its seat was when the shelf was formed. To it, the offer is a
-// snapshot from a leader. Any other seat boards only as a new copy would be made.
+// To a copy that the node has, the offer is a snapshot from a leader. Any other seat boards only as a new copy would be made.
+// The seats share one doubt from then on, so they must have the same.
 func (ss *Shelves) considerOffer(o *offered) *Replica {
 	h, table := ss.host, o.state.(shelfState).table
-	var held, fresh seat.Set
+	var b boarders
 	for i := range o.seats.Minus(o.seats.Minus(table.All())).All() {
-		id := table.Group(i)
-		switch st := table.Seat(i); {
-		case h.Has(id):
-			if ss.matches(o, &st) {
-				held.Add(i)
+		switch id := table.Group(i); {
+		case !h.Has(id):
+			if o.to > h.log.Erased(id) && h.decoding[id] == nil && h.evidence.disk.Of(id).Level == trust.Sound && o.bringsBodies(i) {
+				b.fresh.Add(i)
 			}
-		case o.to > h.log.Erased(id) && h.decoding[id] == nil && h.evidence.disk.Of(id).Level == trust.Sound && len(o.bodies[i]) == len(st.Live()):
-			fresh.Add(i)
+		case b.doubt.Level == trust.Sound && ss.isAtStartOf(o, i):
+			b.held.Add(i)
+		case ss.isBehind(o, i) && (b.held.IsEmpty() || b.doubt.Equal(h.evidence.disk.Of(id))):
+			b.held.Add(i)
+			b.doubt = h.evidence.disk.Of(id)
 		}
 	}
-	switch {
-	case !held.IsEmpty(): // New copies may be in doubt, which these must not share.
-		return ss.create(o, held, false).replica
-	case !fresh.IsEmpty():
-		return ss.create(o, fresh, true).replica
+	self, _ := o.image.config.Find(o.to)
+	switch onCreation := h.evidence.disk.OnCreation(self.AddedIn); {
+	case b.held.IsEmpty():
+		b.doubt = onCreation
+	case b.doubt.Equal(onCreation):
+		b.fresh = b.fresh.Minus(table.Filed()) // Those would have the shelf filling.
+	default:
+		b.fresh = seat.Set{}
+	}
+	if !b.all().IsEmpty() {
+		return ss.create(o, b).replica
 	}
 	gone := o.reply(kindGone, o.term)
 	h.send(gone, h.begin(gone))
 	return nil
+}
+
+// boarders are the seats of a new shelf on one node. Those that are held take the place of copies that it has.
+type boarders struct {
+	held, fresh seat.Set
+	doubt       trust.Doubt
+}
+
+func (b *boarders) all() seat.Set { return b.held.Plus(b.fresh) }
+
+func (o *offered) bringsBodies(i int) bool {
+	st := o.state.(shelfState).table.Seat(i)
+	return len(o.bodies[i]) == len(st.Live())
+}
+
+// isAtStartOf is matches for a seat of the offer. It starts no copy that can do without.
+func (ss *Shelves) isAtStartOf(o *offered, i int) bool {
+	st := o.state.(shelfState).table.Seat(i)
+	if r := ss.host.groups[st.Group]; r != nil && r.unstarted && ss.isBehind(o, i) {
+		return false
+	}
+	return ss.matches(o, &st)
+}
+
+// isBehind reports whether a seat may replace this node's copy, as a snapshot would. The copy's log ends no later than the seat's, its term
+// is no higher, and the offer has all the bodies. That is how a member that was away catches up without waking anything.
+func (ss *Shelves) isBehind(o *offered, i int) bool {
+	h, state := ss.host, o.state.(shelfState)
+	index, term, _ := state.table.Head(i)
+	id, off := state.table.Group(i), offset{Index: index, Term: term}
+	end, term := rejoin.EntryID{Index: off.index(o.Index), Term: off.term(o.Term)}, off.term(o.term)
+	if filed := state.table.Filed(); filed.Has(i) || !o.bringsBodies(i) {
+		return false
+	}
+	if old, j := ss.Seat(id); old != nil && old.SeatIndex(j, old.replica.LastIndex()) < index {
+		old.WakeSeat(j) // It has left that shelf on the other members.
+	}
+	r := h.groups[id]
+	if r == nil || r.replica != o.to || r.stopped() {
+		return false
+	}
+	if r.lead != nil && r.hard.Term < term {
+		r.raft().RaiseTerm(term)
+		r.touch()
+	}
+	if r.dirty {
+		r.process()
+	}
+	_, isBoarder := r.machine.(Boarder)
+	isBusy := h.groups[id] != r || r.stopped() || r.lead != nil || r.loader.loads != nil || r.history.settingAside || h.decoding[id] != nil
+	if !isBoarder || isBusy || h.evidence.disk.Diverged(id) || r.history.mayBeOfOther() || r.Salvages() > 0 {
+		return false
+	}
+	if r.hard.Term > term || r.LastIndex() > end.Index || r.LastTerm() > end.Term {
+		return false
+	}
+	if r.applied < end.Index {
+		return true
+	}
+	now, _ := state.current(i)
+	return r.lineage.hash == now.Hash
 }
 
 // matches reports whether this node's copy of a group, which may be a seat of another shelf, is at rest where a seat begins.
@@ -294,22 +347,22 @@ func (o *offered) seatsAt(old *Shelf, last rejoin.EntryID) (seats seat.Set) {
 	return seats
 }
 
-// create makes a shelf from an offer. Its seats are all new copies, or else all take the place of copies that the node has.
-func (ss *Shelves) create(o *offered, seats seat.Set, areNew bool) *Shelf {
-	h := ss.host
+// create makes a shelf from an offer.
+func (ss *Shelves) create(o *offered, b boarders) *Shelf {
+	h, seats := ss.host, b.all()
 	self, _ := o.image.config.Find(o.to)
 	hard := raftpb.HardState{Term: o.term, Commit: o.Index}
-	if !areNew {
+	if !b.held.IsEmpty() || o.from == o.to {
 		hard.Vote = uint64(o.from) // It has won that term, so no other vote in it matters.
 	}
 	var s *Shelf
 	var vacated []*Shelf
 	h.log.Atomically(2*len(o.image.state)+o.bodyBytes+seats.Len()*wal.SeatBytes, func() {
-		if areNew {
-			h.evidence.disk.Created(o.group, self.AddedIn)
+		if b.doubt.Level != trust.Sound {
+			h.evidence.disk.AddToAll([]ident.Group{o.group}, b.doubt)
 		}
 		r := newReplica(h, h.log.Create(o.group, o.to))
-		if filed := o.state.(shelfState).table.Filed(); areNew && seats.Minus(filed) != seats {
+		if filed := o.state.(shelfState).table.Filed(); b.fresh.Minus(filed) != b.fresh {
 			r.fill = &filling{}
 		}
 		r.install(o.decoded, hard, false)
@@ -323,7 +376,7 @@ func (ss *Shelves) create(o *offered, seats seat.Set, areNew bool) *Shelf {
 	for i, id := range s.Aboard() {
 		if old := h.groups[id]; old != nil {
 			s.replace(old, i)
-		} else if areNew {
+		} else if b.fresh.Has(i) {
 			h.opts.OnSeat(r.id, id)
 		}
 	}
@@ -374,8 +427,9 @@ func (s *Shelf) storeSeat(i int, bodies [][]byte) {
 	log, snapshot := s.replica.host.log, s.snapshotOf(i).Snapshot
 	stream := log.Stream(s.table.Group(i))
 	if stream == nil {
-		stream, snapshot.Bodies = log.Create(s.table.Group(i), s.replica.replica), bodies
+		stream = log.Create(s.table.Group(i), s.replica.replica)
 	}
+	snapshot.Bodies = bodies
 	stream.Install(snapshot, raftpb.HardState{Term: s.SeatTerm(i), Vote: s.replica.stream.HardState().Vote, Commit: snapshot.Index})
 }
 
@@ -391,6 +445,10 @@ func (s *Shelf) replace(r *Replica, i int) {
 		r.cold.Erase()
 	}
 	h.remove(r)
+	delete(h.replays, r)
+	if h.evidence.disk.Of(r.id).Level != trust.Sound && h.evidence.disk.Of(r.id).Equal(h.evidence.disk.Of(s.replica.id)) {
+		h.evidence.clear(r.id) // The shelf has that doubt now.
+	}
 	r.members.set(member.Config{}, member.Config{})
 	h.stats.Boardings++
 }

@@ -262,7 +262,8 @@ func (h *herd) describe() (lines []string) {
 	for _, n := range h.nodes {
 		for _, id := range h.groups {
 			if g := n.Wake(id); g != nil {
-				lines = append(lines, fmt.Sprintln(n.addr, id, g.hard, g.lastEntry(), g.lastApplied(), g.lineage.hash, g.members.prior, g.Config(), g.leader, g.machine, g.node.Status()))
+				g.saveCommit() // A single copy writes its commit index only with the next entry.
+				lines = append(lines, fmt.Sprintln(n.addr, id, g.hard, g.stream.HardState(), g.lastEntry(), g.lastApplied(), g.lineage.hash, g.members.prior, g.Config(), g.leader, g.machine, g.node.Status()))
 			}
 		}
 	}

@@ -248,14 +248,42 @@ func (s *Shelf) turnAway(e envelope) bool {
 func (ss *Shelves) admitForSeat(e envelope, rest wire.Reader) bool {
 	s, i := ss.Seat(e.group)
 	switch {
-	case s == nil, e.kind == kindRemoved:
+	case e.kind == kindRemoved:
+		return true
+	case s == nil:
+		ss.host.summon(e.group)
 		return true
 	case s.turnAway(e), e.kind == kindNotice, e.kind == kindRaft && e.term <= s.SeatTerm(i) && isAcknowledgement(rest):
 		return false // Those two were on their way when the copy boarded, or tell it nothing that a later message would not.
+	case (e.term <= s.SeatTerm(i) || e.kind == kindRaft && isPreVote(rest)) && s.putsOff(e):
+		return false
 	}
 	s.WakeSeat(i)
 	return true
 }
+
+// returnWindow is how long after its return a member may take to board the shelves that were formed without it.
+const returnWindow = 30 * time.Second
+
+// putsOff reports whether a message comes from the copy of a member that has just returned, and is about to be offered the shelf.
+// That copy then boards, or else the answer to the offer wakes its seat. Meanwhile the shelf's leader serves the queue.
+func (s *Shelf) putsOff(e envelope) bool {
+	r := s.replica
+	f := r.members.remote(e.from)
+	switch {
+	case f == nil || r.leader == 0 || r.leader == e.node || r.host.mesh.Since(e.node) >= returnWindow:
+		return false
+	case r.lead == nil:
+		r.Poke() // The leader answers if some seats have left.
+		return true
+	case f.missing:
+		r.out.makeOffer(f, offerTravel)
+		return true
+	}
+	return f.match == 0
+}
+
+func isPreVote(in wire.Reader) bool { return raftpb.MessageType(in.Byte()) == raftpb.MsgPreVote }
 
 func isAcknowledgement(in wire.Reader) bool {
 	t, flags := raftpb.MessageType(in.Byte()), in.Byte()

@@ -23,8 +23,16 @@ const keptEntries = 6
 func (h *Host) Wake(id ident.Group) *Replica {
 	if s, i := h.shelves.Seat(id); s != nil {
 		s.WakeSeat(i)
+	} else {
+		h.summon(id)
 	}
 	return h.groups[id]
+}
+
+func (h *Host) summon(id ident.Group) {
+	if h.groups[id] == nil && h.opts.Summon != nil {
+		h.opts.Summon(id)
+	}
 }
 
 // WakeSeat makes an ordinary copy of a seat, if it is still taken. If the shelf leads and is at rest, the copy leads when that returns.

@@ -189,3 +189,34 @@ func TestANodeSpreadsTheRecordsOfAPlanOverTime(t *testing.T) {
 	}
 	r.await("the node is empty", func() bool { return len(leaver.Raft.Replicas()) == 0 })
 }
+
+// With shelves a node derives no record for a seat. It passes over them, which is far quicker and is spread too.
+func TestANodeSpreadsTheShelvesOfAPlanOverTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it has many queues")
+	}
+	t.Parallel()
+	r := newCostRig(t, 4, 4, 24_000)
+	leaver := r.nodes[3]
+	wakesBefore := leaver.Raft.Stats().Wakes
+	seats, shelves := leaver.Raft.Shelves().Seats(), slices.Collect(leaver.Raft.Shelves().All())
+	placed := func() (count int) {
+		for _, s := range shelves {
+			if q := leaver.Steward.Record(s.GroupID()); q != nil && len(q.Leaving) > 0 {
+				count += s.Len()
+			}
+		}
+		return count
+	}
+	r.do(r.nodes[0], meta.Drain{Selection: meta.Selection{Nodes: []string{leaver.name}}})
+	// The feed passes over 32 seats in 30 µs, and over 2,048 in its first turn. So 5 ms hold 7,400 at most.
+	for before, began := 0, r.Now(); before < seats*2/3; before = placed() {
+		if r.RunFor(5 * time.Millisecond); placed()-before > 7500 || r.Now()-began > time.Second {
+			t.Fatalf("after %v, 5 ms took the seats with a new placement from %d to %d of %d", r.Now()-began, before, placed(), seats)
+		}
+	}
+	r.await("the node is empty", func() bool { return leaver.Raft.Copies() == 0 })
+	if wakes := leaver.Raft.Stats().Wakes - wakesBefore; seats < 17_000 || wakes > 0 {
+		t.Errorf("%d of %d seats woke", wakes, seats)
+	}
+}

@@ -121,3 +121,42 @@ func withAndWithoutShelves(t *testing.T, scene func(*testing.T, func(*Config))) 
 	t.Run("with shelves", func(t *testing.T) { scene(t, func(*Config) {}) })
 	t.Run("without", func(t *testing.T) { scene(t, withoutShelves) })
 }
+
+// The same with the default, where the queues are seats. Small placement groups keep the elections many.
+func TestASeatThatAClientWaitsForGetsItsLeaderFirst(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 3, func(c *Config) { c.PlacementGroups = 2400 })
+	others := except(r.nodes, r.metadataLeader())
+	dying, gateway, survivors := others[0], others[1], except(r.nodes, others[0])
+	var queues []*meta.Queue
+	for i := range 7200 {
+		queues = append(queues, r.declare(gateway, fmt.Sprint("q", i)))
+	}
+	r.converge(gateway)
+	isOrphan := func(q *meta.Queue) bool {
+		shelf, _ := dying.Raft.Shelves().Seat(q.Group)
+		return shelf != nil && shelf.Leading()
+	}
+	r.RunFor(20 * time.Second)
+	var wanted *client
+	for _, q := range queues {
+		if isOrphan(q) {
+			wanted = r.client(gateway, q)
+			wanted.consume()
+		}
+	}
+	r.RunFor(time.Minute)
+	orphans, leaders := dying.Raft.Leading(), func() int { return survivors[0].Raft.Leading() + survivors[1].Raft.Leading() }
+	before := leaders()
+	if dying.Raft.Shelves().Seats() < len(queues)*2/3 {
+		t.Fatalf("the scene is not set: %d queues are aboard", dying.Raft.Shelves().Seats())
+	}
+
+	r.crash(dying)
+	r.await("the first election", func() bool { return leaders() > before })
+	wanted.publish("1")
+	if elected := leaders() - before; orphans < 1800 || elected > orphans*2/3 {
+		t.Errorf("the confirm came after %d of %d queues had a leader", elected, orphans)
+	}
+	r.await("the other elections", func() bool { return leaders() == before+orphans })
+}

@@ -73,3 +73,50 @@ func (r *rig) expectNoWakes() {
 		r.Errorf("%d copies woke on %s", r.nodes[i].Raft.Stats().Wakes, r.nodes[i].name)
 	}
 }
+
+// Its copies have missed elections and messages, and are in doubt after a power cut.
+func TestAMemberThatWasAwayWhileShelvesFormedWakesNoQueue(t *testing.T) {
+	for name, leave := range map[string]func(*shelved, *machine) (comeBack func()){
+		"cut off":   func(s *shelved, n *machine) func() { s.partition(n); return func() { s.partition() } },
+		"stopped":   func(s *shelved, n *machine) func() { s.stop(n); return func() { s.start(n) } },
+		"power cut": func(s *shelved, n *machine) func() { s.crash(n); return func() { s.start(n) } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withNursery(t, func(s *shelved) {
+				s.bear(60, nil)
+				s.RunFor(time.Second)
+				for _, q := range s.queues[:40] { // These are awake when it leaves, and the others aboard.
+					for _, n := range s.seatsOf(q) {
+						call(s.rig, n, func(done func(bool, error)) { done(n.Raft.Wake(q.Group) != nil, nil) })
+					}
+				}
+				away := s.byID(s.queues[0].InitialMembers[0])
+				comeBack := leave(s, away)
+				s.RunFor(2 * time.Second)
+				s.publishToEach()
+				s.RunFor(2 * time.Minute)
+				wakesElsewhere := func() uint64 { return s.wakes() - away.Raft.Stats().Wakes }
+				before := wakesElsewhere()
+				aboard := slices.DeleteFunc(slices.Clone(s.queues), func(q *meta.Queue) bool { return len(s.seatsOf(q)) < 2 })
+				if len(aboard) < 50 {
+					s.Fatalf("the scene is not set: %d queues are aboard", len(aboard))
+				}
+
+				comeBack()
+				s.RunFor(4 * time.Second)
+				if woken := wakesElsewhere() - before; woken > 0 {
+					s.Errorf("%d copies woke", woken)
+				}
+				for _, q := range aboard {
+					if len(s.seatsOf(q)) != 3 {
+						s.Fatalf("%s has %d seats", q.Name, len(s.seatsOf(q)))
+					}
+				}
+				s.converge(s.via)
+				s.crash(s.byID(s.queues[0].InitialMembers[1])) // So that what it was sent counts.
+				s.RunFor(3 * time.Second)
+				s.expectEach(s.queues)
+			})
+		})
+	}
+}

@@ -53,7 +53,7 @@ func (m *Model) restart(n Node, verdict trust.Level, excused set) bool {
 		}
 	}
 	r := &m.replicas[n]
-	*r = replica{store: r.disk, known: r.disk.commit}
+	*r = replica{store: r.disk, known: r.disk.commit, mayBegin: r.mayBegin && !m.keeps(FirstTermOnce)}
 	r.filling = r.filling && m.keeps(FillingStays)
 	if !m.keeps(DoubtStays) {
 		r.level, r.excused = trust.Sound, 0

@@ -76,7 +76,7 @@ func (s store) hash() uint64 {
 func (m *Model) addReplica(g *graph, s *State, n Node) {
 	r := &s.replicas[n]
 	d := &m.rejoiner.state(r.rejoin).digest
-	small := uint64(s.boots[n])<<40 | uint64(r.known)<<32 | uint64(r.role)<<24 | when(s.left.Campaigns > 0, uint64(s.reached[n])<<16) | when(r.caretaker, uint64(1<<8)) | bitsOf(n, s.damaged, s.away)
+	small := uint64(s.boots[n])<<40 | uint64(r.known)<<32 | uint64(r.role)<<24 | when(s.left.Campaigns > 0, uint64(s.reached[n])<<16) | when(r.caretaker, uint64(1<<8)) | when(r.mayBegin, uint64(1<<9)) | bitsOf(n, s.damaged, s.away)
 	h := r.store.hash()
 	if r.disk != r.store {
 		h = mix(h, r.disk.hash())

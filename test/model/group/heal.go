@@ -77,7 +77,7 @@ func (m *Model) beyondRepair() bool {
 
 func (m *Model) healRound() (recovered bool) {
 	for n := range m.nodes {
-		m.bootstrap(n)
+		m.bootstrap(n, false)
 		for peer := range m.nodes {
 			m.fetch(n, peer)
 		}

@@ -113,7 +113,11 @@ func (m *Model) begin() error {
 			m.install(n, store{term: 1, vote: only(A)})
 		}
 	}
-	m.replicas[A].role, m.led[0] = leader, 1<<1
+	if a := &m.replicas[A]; a.presence == present {
+		a.role, m.led[0] = leader, 1<<1
+	} else {
+		a.mayBegin = true
+	}
 	for _, item := range m.left.items() {
 		*item = math.MaxUint8
 	}
@@ -183,6 +187,8 @@ func (m *Model) variants(op Op, from Node) uint8 {
 	switch op {
 	case Change:
 		return uint8(len(m.scene.Changes))
+	case Bootstrap:
+		return 1 + when(m.replicas[from].mayBegin, uint8(1))
 	case Append:
 		return when(m.replicas[from].role == leader, m.replicas[from].log.length+1)
 	case Deliver:
@@ -219,7 +225,7 @@ func (m *Model) act(s Step) bool {
 	case StepDown:
 		return spend(&left.StepDowns, func() bool { return m.stepDown(n) })
 	case Bootstrap:
-		return m.bootstrap(n)
+		return m.bootstrap(n, s.Arg == 1)
 	case Hurry:
 		return m.advance(n, false)
 	case SecondRound:

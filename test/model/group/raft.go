@@ -407,12 +407,20 @@ func (m *Model) create(msg *message) message {
 }
 
 // bootstrap makes one of the group's first replicas, as its node does on hearing of the group.
-func (m *Model) bootstrap(n Node) bool {
-	possible := m.replicas[n].presence == missing && m.configs[firstConfig].members.has(n)
-	if possible {
-		m.install(n, store{term: 1})
+// One that leads does so without an election, and before it has synced.
+func (m *Model) bootstrap(n Node, leads bool) bool {
+	r := &m.replicas[n]
+	if r.presence != missing || !m.configs[firstConfig].members.has(n) || leads && (!r.mayBegin || r.level != trust.Sound) {
+		return false
 	}
-	return possible
+	before := r.disk
+	if m.install(n, store{term: 1, vote: when(leads, only(n))}); leads {
+		if m.led[0]&(1<<1) != 0 {
+			m.fail(ErrTwoLeaders)
+		}
+		r.role, r.disk, m.led[0] = leader, before, m.led[0]|1<<1
+	}
+	return true
 }
 
 // install starts a new replica, under any doubt that its node has stored for it.
@@ -420,6 +428,7 @@ func (m *Model) install(n Node, s store) {
 	r := &m.replicas[n]
 	s.presence, s.level = present, r.level
 	r.store, r.known = s, s.commit
+	r.mayBegin = r.mayBegin && !m.keeps(FirstTermOnce)
 	m.sync(n)
 	m.start(n)
 }

@@ -79,6 +79,8 @@ const (
 	WitnessResigns
 	// LiftsLast: the record that a suspension was lifted does not go back in time with the disk.
 	LiftsLast
+	// FirstTermOnce: only the run that the first configuration names may lead in the first term.
+	FirstTermOnce
 
 	// The remaining rules prevent dead ends.
 

@@ -21,7 +21,7 @@ import (
 type Scene struct {
 	// Voters, and then Learners, are the first nodes. One more may be added by a change.
 	Voters, Learners int
-	// Unborn are those of them whose replica has yet to be created.
+	// Unborn are those of them whose replica has yet to be created. If A is one, nobody leads, and the step "bootstrap A 1" has it begin to.
 	Unborn   []Node
 	Siblings Siblings
 	// Changes are those that a leader may propose, in any order that member.Config allows.

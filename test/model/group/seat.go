@@ -10,11 +10,11 @@ import (
 type ShelfRule uint32
 
 const (
-	// BoardSameLog: a copy boards only if its log is the seat's.
+	// BoardSameLog: a copy boards only if its log ends no later than the offer's snapshot, by index and by term.
 	BoardSameLog ShelfRule = 1 << iota
-	// BoardSameTerm: and its term.
+	// BoardSameTerm: and if its term is not above the offer's.
 	BoardSameTerm
-	// BoardSound: and if it is in no doubt. A node without a copy keeps its doubt on creating one.
+	// BoardSound: the shelf takes the doubt on the copy, or on a node that has none.
 	BoardSound
 	// BoardUnerased: a node without a copy has no tombstone either.
 	BoardUnerased
@@ -89,23 +89,23 @@ func (m *ShelfModel) form(k uint8, n Node) bool {
 }
 
 // mayBoard reports whether n takes the seat that an offer names. It may have the queue on another shelf.
-// It need not know that its log is committed, since the offer says so.
-func (m *ShelfModel) mayBoard(k uint8, n Node) bool {
-	r, b := &m.queue.replicas[n], &m.bases[k]
+// To its copy the offer is a snapshot, and the copy need not know how much of its own log is committed.
+func (m *ShelfModel) mayBoard(offer *message) bool {
+	r, end := &m.queue.replicas[offer.to], offer.log.at(offer.commit)
 	switch r.presence {
 	case missing:
 		return true
 	case erased:
 		return !m.keeps(BoardUnerased)
 	}
-	return (r.store == r.disk && r.log == b.log || !m.keeps(BoardSameLog)) && (r.term == b.term || !m.keeps(BoardSameTerm)) &&
-		(m.queue.rejoinOf(n).Status() == rejoin.Active || !m.keeps(BoardSound))
+	isAhead := r.log.length > end.index || r.log.last().term > end.term
+	return !r.diverged && (!isAhead || !m.keeps(BoardSameLog)) && (r.term <= offer.term || !m.keeps(BoardSameTerm))
 }
 
 // create makes n's replica of a shelf from an offer. The offer may be old, and n may have had the shelf before.
 func (m *ShelfModel) create(k uint8, offer *message) (reply message) {
 	n, g := offer.to, m.groups[k]
-	if (offer.namesSeat || !m.keeps(NameSeats)) && m.mayBoard(k, n) {
+	if (offer.namesSeat || !m.keeps(NameSeats)) && m.mayBoard(offer) {
 		m.seats[n], g.replicas[n].level = k, when(m.keeps(BoardSound), m.queue.replicas[n].level)
 	}
 	m.on(k, n, func(g *Model) bool { reply = g.receive(offer); return true })
@@ -134,7 +134,7 @@ func (m *ShelfModel) receive(k uint8, msg message) (reply message) {
 	case k != 0 && msg.kind == kindAppend && g.replicas[n].presence == missing:
 		reply = m.create(k, &msg)
 	default:
-		if returns := msg.namesSeat && m.seats[n] == 0 && g.replicas[n].presence == present && !m.keeps(NoReturn); returns && m.mayBoard(k, n) {
+		if returns := msg.namesSeat && m.seats[n] == 0 && g.replicas[n].presence == present && !m.keeps(NoReturn); returns && m.isWhereItBoarded(k, n) {
 			m.seats[n], m.synced[n] = k, k
 		}
 		m.on(k, n, func(g *Model) bool { reply = g.receive(&msg); return true })
@@ -213,4 +213,10 @@ func (m *ShelfModel) lose(k uint8, n Node) bool {
 	q.replicas[n].disk = store{level: when(m.keeps(DoubtLostSeats), trust.Old)}
 	q.damaged |= only(n)
 	return m.restart(n, trust.Sound)
+}
+
+// isWhereItBoarded reports whether n's replica of the queue is what it was when a shelf was formed.
+func (m *ShelfModel) isWhereItBoarded(k uint8, n Node) bool {
+	r, b := &m.queue.replicas[n], &m.bases[k]
+	return r.presence == present && r.store == r.disk && r.log == b.log && r.term == b.term && m.queue.rejoinOf(n).Status() == rejoin.Active
 }

@@ -177,6 +177,7 @@ type replica struct {
 	known     uint8 // the commit index, which is written only along with something else
 	role      role
 	caretaker bool
+	mayBegin  bool // it is the run of the first member that the first configuration names, and has yet to make its replica
 	votes     set
 	match     [nodesMax]uint8
 	suspended set

@@ -30,7 +30,7 @@ const (
 	BeginEra              // the same for member.BeginEra
 	Sync                  // completes the node's writes
 	StepDown              // has a leader give up
-	Bootstrap             // creates one of the first replicas late
+	Bootstrap             // creates one of the first replicas late, which leads if Arg is 1
 	Hurry                 // ends the patience that puts off a fence
 	SecondRound           // calls AskAgain
 	GiveUp                // is the timer that NoTimer forbids

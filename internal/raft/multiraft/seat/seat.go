@@ -41,6 +41,14 @@ func (s Set) Minus(o Set) Set {
 	return s
 }
 
+// Plus returns the seats that are in either.
+func (s Set) Plus(o Set) Set {
+	for i := range s {
+		s[i] |= o[i]
+	}
+	return s
+}
+
 // IsEmpty reports whether the set has no seat.
 func (s Set) IsEmpty() bool { return s == Set{} }
 

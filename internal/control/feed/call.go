@@ -189,7 +189,7 @@ func (c *Client) resendAll() {
 
 func (c *Client) sweep() {
 	now := c.loop.Now()
-	if c.hasLeaderInReach() {
+	if c.hasLeaderInReach() && c.leader != c.mesh.Self() { // A leader that is cut off can reach itself.
 		c.hopeUntil = now + leaderlessMax
 	}
 	for _, k := range c.pending.Values() {
@@ -237,7 +237,7 @@ func (c *Client) unavailable(k *call) *meta.Error {
 	if k.request.Op == protocol.Do && c.hasLeaderInReach() && c.knowsOfADownNode() {
 		return meta.Errorf(meta.Unavailable, "the metadata has a leader, but the change did not finish in time. Some nodes are down, and a new queue waits until most of its nodes answer: see `drover status`")
 	}
-	if c.hasLeaderInReach() {
+	if c.hasLeaderInReach() && c.leader != c.mesh.Self() { // A leader that is cut off can reach itself.
 		return meta.Errorf(meta.Unavailable, "the metadata has a leader, but it did not answer in time. It may only be busy, so try again")
 	}
 	var names []string

@@ -16,7 +16,7 @@ The door was meant to learn such a baseline, but took none under 100 ms. So with
 
 The full-size runs did not record whether their doors were narrow, so that this was their cause is inferred.
 
-**The change.** An open door now learns the baseline from traffic that the cluster keeps up with, so it is known before it is needed. A narrow one learns it at any length, unless the node's own loop explains it.
+**The first change.** An open door now learns the baseline from traffic that the cluster keeps up with, so it is known before it is needed. A narrow one learns it at any length, unless the node's own loop explains it.
 A baseline is not worn down while the answers confirm it.
 
 | in the model of `width_test.go` | before | no threshold, and nothing else | that, and guesses are halved each second | **only guesses are halved** |
@@ -30,5 +30,26 @@ In the third column every baseline counted as a guess.
 **A wrong guess.** I took the threshold for an oversight. It was what kept nodes from outbidding each other: one that is pushed aside finds its neighbours' load to be its baseline, and aims half as high again.
 So a baseline that was found behind a narrow door is now given up within a second or two, once it is in doubt.
 
-**What is left.** Nodes whose loops have time to spare can go on bidding at up to twice the target, for as long as the cluster is full. A cluster that is both distant and full is used to little over half of its capacity.
+## On a starved machine the busy queue got nothing
+
+Twelve real machines then ran that change. On those whose hosts withheld most, the door narrowed, and the busiest queue fell 30 to 47 s behind while all others were confirmed in 70 ms.
+There were two causes. I had kept a node from learning a baseline that its own loop explains, so those nodes learnt none. And light channels may fill twice the width, while the line moves only below the width itself. So the line never moved.
+
+`TestABusyQueueGetsItsRateThroughAStarvedNode` has a loop that lags by 20 ms, and stands still for a part of each 0.4 s. This is how far the busy queue is behind after 16 s, with each change added to those before it. They are single seeds.
+
+| round trip; standing still | before | the line gets as much room as those who pass it | any baseline is learnt | the door opens once the line empties in every period; medians |
+|---|---|---|---|---|
+| 20 ms; never | 16 s | 50 ms | 60 ms | 50 ms |
+| 20 ms; 15% | 16 s | 50 ms | 40 ms | 50 ms |
+| 30 ms; never | 16 s | 16 s | 100 ms | 70 ms |
+| 30 ms; 15% | 16 s | 16 s | 90 ms | 90 ms |
+| 45 ms; 15% | 11 s | 120 ms | 120 ms | 100 ms |
+| 20, 30 and 45 ms; 35% | 16, 16, 16 s | 1.4, 12, 7 s | 0.05, 16, 1.5 s | 0.05, **7**, 0.1 s, and up to 5.5 s on the way |
+
+The third change is what opens the door again: before it, the door stayed narrow in seven of the nine scenes, and after it in three. A baseline is now the median of a second, and no longer its least, which stalls made useless.
+
+The first change had also broken `TestQuietChannelsAreServedAtOnceBesideAFlood`, for two seeds of eight. With a wider door the throttle held the flood back, so nobody waited at the door, and it opened. It now stays narrow while the sending account is spent.
+**The price is that quiet clients wait up to half as long again under real overload,** where a pass through the least width takes over 33 ms. One of twelve seeds of that scene takes 251 ms, against its limit of 250.
+
+**What is left.** A loop that stands still for a third of the time can still leave its busiest queue seconds behind. Nodes can go on bidding at up to twice the target, for as long as the cluster is full. A cluster that is both distant and full is used to little over half of its capacity.
 A consumer's prefetch still bounds its own rate: 256 messages in 80 ms are 3,200 a second.

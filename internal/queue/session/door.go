@@ -44,6 +44,8 @@ type door struct {
 	byName  map[string]*doorTenant
 	// isAdmitting says that admit is deferred or under way.
 	isAdmitting bool
+	// hasCaughtUp says that the line has been empty since reviewDoor last ran.
+	hasCaughtUp bool
 	// isWatched says that reviewDoor will run.
 	isWatched bool
 }
@@ -93,8 +95,7 @@ func (d *door) isOwed(from *Sender) bool {
 
 // letsPass reports whether a request that begins with some message need not wait.
 func (d *door) letsPass(p *pending, from *Sender) bool {
-	held, limit := d.width.inside.held, d.width.limit
-	return held < limit && d.tenants.Len()+from.door.tenant.senders.Len() == 0 || p.isExpress && held < 2*limit
+	return d.width.hasRoom() && d.tenants.Len()+from.door.tenant.senders.Len() == 0 || p.isExpress && d.width.hasExpressRoom()
 }
 
 // expressPlace gives a new publish a place ahead of other senders' that wait, if its sender has had less than its share.
@@ -156,7 +157,6 @@ func (d *door) ask(s *session, p *pending) pass {
 		return fullPass
 	}
 	s.waitsAtDoor, from.door.line = from, append(from.door.line, s)
-	d.width.hasWaiters = true
 	d.lineUp(from)
 	s.client.admitSoon()
 	return noPass
@@ -178,7 +178,7 @@ func (d *door) enter(s *session, p *pending) {
 		c.loop.Within(doorPeriod, c.reviewDoorNow)
 	}
 	message, entry := p.doorCost()
-	p.sentIn = d.width.inside.enter(message + entry)
+	p.sentIn = d.width.inside.enter(message+entry, p.isExpress)
 	if d.width.isNarrow && !p.isExpress {
 		d.charge(d.enrol(p.from, s.tenant), entry+message/batchDiscount)
 	}
@@ -192,7 +192,7 @@ func (c *Client) admitSoon() {
 }
 
 func (d *door) hasRoomForAWaiter() bool {
-	return d.tenants.Len() > 0 && d.width.inside.held < d.width.limit
+	return d.tenants.Len() > 0 && d.width.hasRoom()
 }
 
 // admit gives the sessions whose turn it is one request each.
@@ -210,16 +210,19 @@ func (c *Client) admit() {
 		}
 		d.lineUp(from)
 	}
-	d.isAdmitting = false
+	d.isAdmitting, d.hasCaughtUp = false, d.hasCaughtUp || d.tenants.Len() == 0
 }
 
 // reviewDoor runs every doorPeriod, while something is inside or the door is narrow.
 func (c *Client) reviewDoor() {
 	d, now, lag := &c.door, c.loop.Now(), c.loop.Lag()
-	d.width.hasWaiters = d.width.hasWaiters || d.tenants.Len() > 0
-	d.width.adjust(now, lag, c.mesh.Lag())
+	// Only a narrow door lets quiet senders pass the sending account.
+	isBehind := d.tenants.Len() > 0 && !d.hasCaughtUp || c.sending.Spent()
+	d.hasCaughtUp = d.tenants.Len() == 0
+	d.width.adjust(now, lag, c.mesh.Lag(), isBehind)
 	d.isNarrow.Store(d.width.isNarrow)
 	if !d.width.isNarrow {
+		c.admit()
 		d.tenants, d.byName = fair.Turns[*doorTenant]{}, nil
 	}
 	c.admitSoon()

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/loop"
@@ -16,11 +17,9 @@ const (
 	widthBonus = 8 * entryCost
 	// busyLag is the lag of the loop or the links below which the door does not narrow, since a long time inside is not due to the load.
 	busyLag = 4 * time.Millisecond
-	// ownLags is how many lags of its own loop a message takes at most, if the other nodes are as busy.
-	ownLags = 8
 	// narrowAfter is how long most messages must have taken twice the target before the door narrows. A collection takes less.
 	narrowAfter = 400 * time.Millisecond
-	// openAfter is how long nobody must have waited before it opens again.
+	// openAfter is how long the door must have kept up before it opens again.
 	openAfter = time.Second
 	// averagedOver is about how far back the rate of answers and the time inside are averaged.
 	averagedOver = 250 * time.Millisecond
@@ -32,31 +31,36 @@ type width struct {
 	// limit holds while isNarrow.
 	limit    int64
 	isNarrow bool
-	// hasWaiters says that a message has had to wait since the last adjust.
-	hasWaiters bool
-	baseline   baseline
-	loopLag    time.Duration // averaged
+	baseline baseline
+	loopLag  time.Duration // averaged
 	// steadyAt is the last time at which there was no reason to narrow an open door, or to open a narrow one.
 	steadyAt time.Duration
 }
+
+// hasRoom reports whether a message that is not express may pass. Those always get as much room as the express
+// ones take, which could otherwise keep the door full, and starve a busy sender whose messages cost little.
+func (w *width) hasRoom() bool {
+	return !w.isNarrow || w.inside.held < max(w.limit, 2*w.inside.express.held)
+}
+
+func (w *width) hasExpressRoom() bool { return w.inside.express.held < 2*w.limit }
 
 // resume follows a time in which nothing was inside, and adjust was not called.
 func (w *width) resume(now time.Duration) {
 	w.inside.endedAt, w.inside.isSlow, w.steadyAt = now, false, now
 }
 
-// adjust runs every doorPeriod.
-func (w *width) adjust(now, loopLag, linkLag time.Duration) {
-	in, hadWaiters := &w.inside, w.hasWaiters
-	w.hasWaiters = false
+// adjust runs every doorPeriod. isBehind says that messages have waited for all of it.
+func (w *width) adjust(now, loopLag, linkLag time.Duration, isBehind bool) {
+	in := &w.inside
 	in.endPeriod(now)
 	w.loopLag += (loopLag - w.loopLag) / 4
-	w.baseline.note(in.taken, w.loopLag, in.held <= 2*widthMin, w.isNarrow)
+	w.baseline.note(in.lastTaken, in.held-in.express.held <= 2*widthMin, w.isNarrow)
 	in.slowAfter = 2 * max(insideTarget, w.baseline.target())
 
 	isOverloaded := max(loopLag, linkLag) >= busyLag && in.isSlow && in.held > widthMin
 	switch {
-	case !w.isNarrow && !isOverloaded, w.isNarrow && hadWaiters:
+	case !w.isNarrow && !isOverloaded, w.isNarrow && isBehind:
 		w.steadyAt = now
 	case !w.isNarrow && now-w.steadyAt >= narrowAfter, w.isNarrow && now-w.steadyAt >= openAfter:
 		w.isNarrow, w.steadyAt = !w.isNarrow, now
@@ -75,7 +79,7 @@ type baseline struct {
 	// before those nodes find a baseline of their own in this one's load, and all outbid each other.
 	isGuess bool
 	// These describe the present round of baselinePeriods.
-	least             time.Duration
+	times             [baselinePeriods]time.Duration
 	periods, unloaded int
 }
 
@@ -85,25 +89,25 @@ const baselinePeriods = int(time.Second / doorPeriod)
 func (b *baseline) target() time.Duration { return b.taken * 3 / 2 }
 
 // note takes the time inside of one period. isUnloaded says that little was inside.
-func (b *baseline) note(taken, loopLag time.Duration, isUnloaded, isNarrow bool) {
-	if b.periods == 0 || taken < b.least {
-		b.least = taken
-	}
+func (b *baseline) note(taken time.Duration, isUnloaded, isNarrow bool) {
+	b.times[b.periods] = taken
 	b.periods++
 	if isUnloaded {
 		b.unloaded++
 	}
-	b.taken = min(b.taken, taken)
 	if b.periods < baselinePeriods {
 		return
 	}
-	isShort := b.least <= 2*insideTarget
-	isOwn := isShort && b.least < ownLags*loopLag
+	slices.Sort(b.times[:])
+	median := b.times[baselinePeriods/2]
+	b.taken = min(b.taken, median)
 	// The cause may be over, which a door that is kept full would never show.
-	isDoubtful := isOwn || isNarrow && b.least > b.taken*5/4
+	isDoubtful := isNarrow && median > b.taken*5/4
 	switch {
-	case !isOwn && (4*b.unloaded >= 3*b.periods || isShort && !isNarrow):
-		b.taken, b.isGuess = b.least, isNarrow
+	case 4*b.unloaded >= 3*b.periods:
+		b.taken, b.isGuess = median, isNarrow
+	case !isNarrow: // The cluster has kept up. But a load that rises slowly must not take the target with it.
+		b.taken, b.isGuess = max(b.taken, min(median, 2*insideTarget)), false
 	case isDoubtful && b.isGuess:
 		b.taken /= 2
 	case isDoubtful:
@@ -118,12 +122,30 @@ type period uint32
 // periodsKept bounds how long a message counts as inside.
 const periodsKept = 64
 
-// inside counts what has passed the door, and has yet to be answered.
-type inside struct {
+// A tally is the cost of some messages that have yet to be answered.
+type tally struct {
 	held int64
 	// byPeriod has held by when it was sent. What takes far longer than the rest stops counting:
 	// it waits for an election or a dead node, and is in nobody's way.
-	byPeriod    [periodsKept]int64
+	byPeriod [periodsKept]int64
+}
+
+func (t *tally) add(cost int64, sentIn period) {
+	t.byPeriod[sentIn%periodsKept] += cost
+	t.held += cost
+}
+
+func (t *tally) drop(cost int64, sentIn period) {
+	slot := &t.byPeriod[sentIn%periodsKept]
+	cost = min(cost, *slot)
+	*slot, t.held = *slot-cost, t.held-cost
+}
+
+// inside counts what has passed the door, and has yet to be answered.
+type inside struct {
+	tally
+	// express is the part of it that has passed the line.
+	express     tally
 	now, oldest period
 	endedAt     time.Duration
 
@@ -135,33 +157,33 @@ type inside struct {
 	perSecond float64
 	taken     time.Duration
 	isSlow    bool
+	// lastTaken is the mean time of the last period alone.
+	lastTaken time.Duration
 }
 
 func newInside() inside { return inside{now: 1, oldest: 1, slowAfter: 2 * insideTarget} }
 
 // enter returns the period to give to leave.
-func (in *inside) enter(cost int64) period {
-	in.byPeriod[in.now%periodsKept] += cost
-	in.held += cost
+func (in *inside) enter(cost int64, isExpress bool) period {
+	if in.add(cost, in.now); isExpress {
+		in.express.add(cost, in.now)
+	}
 	return in.now
 }
 
 // leave follows an answer.
-func (in *inside) leave(cost int64, sentIn period) {
+func (in *inside) leave(cost int64, sentIn period, isExpress bool) {
 	age := min(in.now-sentIn, periodsKept)
 	in.answered, in.waited = in.answered+cost, in.waited+cost*int64(age)
 	if time.Duration(age)*doorPeriod > in.slowAfter {
 		in.slow += cost
 	}
-	if in.now-sentIn <= in.now-in.oldest {
-		in.drop(cost, sentIn)
+	if in.now-sentIn > in.now-in.oldest {
+		return
 	}
-}
-
-func (in *inside) drop(cost int64, sentIn period) {
-	slot := &in.byPeriod[sentIn%periodsKept]
-	cost = min(cost, *slot)
-	*slot, in.held = *slot-cost, in.held-cost
+	if in.drop(cost, sentIn); isExpress {
+		in.express.drop(cost, sentIn)
+	}
 }
 
 // endPeriod takes the averages, and forgets what has been inside for too long.
@@ -170,13 +192,14 @@ func (in *inside) endPeriod(now time.Duration) {
 	weight := min(elapsed.Seconds()/averagedOver.Seconds(), 1)
 	in.perSecond += weight * (float64(in.answered)/elapsed.Seconds() - in.perSecond)
 	if in.answered > 0 {
-		taken := float64(doorPeriod) * float64(in.waited) / float64(in.answered)
-		in.taken += time.Duration(weight * (taken - float64(in.taken)))
+		in.lastTaken = time.Duration(float64(doorPeriod) * float64(in.waited) / float64(in.answered))
+		in.taken += time.Duration(weight * float64(in.lastTaken-in.taken))
 		in.isSlow = 2*in.slow > in.answered
 	}
 	in.answered, in.slow, in.waited, in.endedAt = 0, 0, 0, now
 	in.now += period(min(max((elapsed+doorPeriod/2)/doorPeriod, 1), periodsKept))
 	for patience := min(period(2*in.taken/doorPeriod)+4, periodsKept-1); in.now-in.oldest > patience; in.oldest++ {
 		in.drop(in.held, in.oldest)
+		in.express.drop(in.express.held, in.oldest)
 	}
 }

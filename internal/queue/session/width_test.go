@@ -12,6 +12,7 @@ type pipe struct {
 	perSecond, demand int
 	delay, lag        time.Duration
 	waiting           int
+	hasCaughtUp       bool
 	inside            []passing
 	answered          int
 	slowest           time.Duration
@@ -32,15 +33,16 @@ func (p *pipe) run(length time.Duration) float64 {
 	w := &p.width
 	for end := p.now + length; p.now < end; p.now += time.Millisecond {
 		for ; len(p.inside) > 0 && p.inside[0].due <= p.now; p.inside = p.inside[1:] {
-			w.inside.leave(entryCost, p.inside[0].sentIn)
+			w.inside.leave(entryCost, p.inside[0].sentIn, false)
 			p.answered, p.slowest = p.answered+1, max(p.slowest, p.now-p.inside[0].sentAt)
 		}
 		for p.waiting += p.demand / 1000; p.waiting > 0 && (!w.isNarrow || w.inside.held < w.limit); p.waiting-- {
 			p.busyUntil = max(p.busyUntil, p.now) + time.Second/time.Duration(p.perSecond)
-			p.inside = append(p.inside, passing{p.now, p.busyUntil + p.delay, w.inside.enter(entryCost)})
+			p.inside = append(p.inside, passing{p.now, p.busyUntil + p.delay, w.inside.enter(entryCost, false)})
 		}
-		if w.hasWaiters = w.hasWaiters || p.waiting > 0; p.now%doorPeriod == 0 {
-			w.adjust(p.now, p.lag, 0)
+		if p.hasCaughtUp = p.hasCaughtUp || p.waiting == 0; p.now%doorPeriod == 0 {
+			w.adjust(p.now, p.lag, 0, !p.hasCaughtUp)
+			p.hasCaughtUp = false
 		}
 	}
 	return float64(p.answered) / length.Seconds() / float64(p.demand)
@@ -124,12 +126,12 @@ func TestNodesThatShareAFullClusterDoNotOutbidEachOther(t *testing.T) {
 
 func TestWhatWaitsForADeadLeaderStopsCounting(t *testing.T) {
 	in := newInside()
-	stuck := in.enter(100 * widthMin)
+	stuck := in.enter(100*widthMin, false)
 	for now := doorPeriod; now <= 300*time.Millisecond; now += doorPeriod {
 		in.endPeriod(now)
 	}
-	in.enter(entryCost)
-	if in.leave(100*widthMin, stuck); in.held != entryCost {
+	in.enter(entryCost, false)
+	if in.leave(100*widthMin, stuck, false); in.held != entryCost {
 		t.Errorf("%d is held", in.held)
 	}
 }

@@ -6,40 +6,82 @@ import (
 	"time"
 )
 
-// A node's clients send 18,000 messages a second to one queue, and 2,000 to many others. The network has room for all of them,
-// but its round trips are long and uneven, and for a second they are four times as long.
+// uneven is a node whose clients send many messages to one queue, and 2,000 a second through 200 other channels. The cluster has room for all of them.
+type uneven struct {
+	*rig
+	via      *machine
+	busy     *channel
+	light    []*channel
+	perMilli int // to the busy queue
+}
+
+func newUneven(t *testing.T, perSecond int) *uneven {
+	u := &uneven{rig: newRig(t, 1, 6, func(c *Config) { c.SegmentBytes = 16 << 20 }), perMilli: perSecond / 1000}
+	u.via = u.nodes[0]
+	for i := 0; len(u.light) <= 200; i++ {
+		if q := u.declare(u.nodes[1+i%5], fmt.Sprint("q", i)); q.Desired[0] != u.via.Mesh.Self() {
+			u.light = append(u.light, &channel{client: u.client(u.via, q)})
+		}
+	}
+	u.busy, u.light = u.light[0], u.light[1:]
+	u.converge(u.via)
+	return u
+}
+
+// offer has round trips vary by half of their mean.
+func (u *uneven) offer(length, roundTrip time.Duration) {
+	u.net.Delay = func(_, _ string) time.Duration {
+		return roundTrip/4 + time.Duration(u.Rand().Int64N(int64(roundTrip/2)))
+	}
+	for range length / time.Millisecond {
+		for range u.perMilli {
+			u.busy.send(256)
+		}
+		for range 2 {
+			u.light[u.Rand().IntN(len(u.light))].send(256)
+		}
+		u.RunFor(time.Millisecond)
+	}
+}
+
+// behind is for how long the busy queue's oldest message has waited.
+func (u *uneven) behind() time.Duration {
+	return time.Duration(len(u.busy.sentAt)-len(u.busy.fates)) * time.Millisecond / time.Duration(u.perMilli)
+}
+
 func TestABusyQueueGetsItsRateOverLongRoundTrips(t *testing.T) {
 	const roundTrip = 27 * time.Millisecond
-	r := newRig(t, 1, 6, func(c *Config) { c.SegmentBytes = 16 << 20 })
-	via := r.nodes[0]
-	var channels []*channel
-	for i := 0; len(channels) < 200; i++ {
-		if q := r.declare(r.nodes[1+i%5], fmt.Sprint("q", i)); q.Desired[0] != via.Mesh.Self() {
-			channels = append(channels, &channel{client: r.client(via, q)})
-		}
-	}
-	r.converge(via)
-	busy := channels[0]
-	offer := func(length, roundTrip time.Duration) {
-		r.net.Delay = func(_, _ string) time.Duration {
-			return roundTrip/4 + time.Duration(r.Rand().Int64N(int64(roundTrip/2)))
-		}
-		for range length / time.Millisecond {
-			for range 18 {
-				busy.send(256)
-			}
-			for range 2 {
-				channels[1+r.Rand().IntN(len(channels)-1)].send(256)
-			}
-			r.RunFor(time.Millisecond)
-		}
-	}
-	offer(2*time.Second, roundTrip)
-	if offer(time.Second, 4*roundTrip); !via.Sessions.IsOverloaded() {
+	u := newUneven(t, 18_000)
+	u.offer(2*time.Second, roundTrip)
+	if u.offer(time.Second, 4*roundTrip); !u.via.Sessions.IsOverloaded() {
 		t.Fatal("the slow second did not narrow the door")
 	}
-	offer(3*time.Second, roundTrip)
-	if behind := len(busy.sentAt) - len(busy.fates); behind > 18*150 || via.Sessions.IsOverloaded() {
-		t.Errorf("the busy queue is %d messages behind", behind)
+	if u.offer(3*time.Second, roundTrip); u.behind() > 150*time.Millisecond || u.via.Sessions.IsOverloaded() {
+		t.Errorf("the busy queue is %v behind", u.behind())
+	}
+}
+
+// The node's loop lags, and stands still for a seventh of the time, as on a host that withholds its processors.
+// The light channels alone then have more on their way than the door aims at.
+func TestABusyQueueGetsItsRateThroughAStarvedNode(t *testing.T) {
+	for _, roundTrip := range []time.Duration{20 * time.Millisecond, 30 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			t.Parallel()
+			u := newUneven(t, 18_000)
+			u.via.loop.FeignedLag = 20 * time.Millisecond
+			if u.offer(time.Second, 6*roundTrip); !u.via.Sessions.IsOverloaded() {
+				t.Fatal("the slow second did not narrow the door")
+			}
+			for range 12 {
+				stall := time.Duration(u.Rand().IntN(120)) * time.Millisecond
+				u.via.loop.Pause()
+				u.offer(stall, roundTrip)
+				u.via.loop.Resume()
+				u.offer(400*time.Millisecond-stall, roundTrip)
+			}
+			if u.behind() > 200*time.Millisecond || u.via.Sessions.IsOverloaded() {
+				t.Errorf("the busy queue is %v behind, and the door is narrow: %v", u.behind(), u.via.Sessions.IsOverloaded())
+			}
+		})
 	}
 }

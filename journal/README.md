@@ -48,6 +48,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [flat-catalog](flat-catalog.md) | records, bindings and the leader's rows without an object for each queue; why a shelf's report names its seats; what bounds imports and declares |
 | earlier figures: [one machine](figures-one-machine.md), [backlogs](figures-backlogs.md), [many machines](figures-many-machines.md), [around the first release](figures-before-the-release.md) | what each earlier commit measured, with its failed runs |
 | [separate machines](separate-machines.md) | the headline, a lost zone and a power cut on real machines, after the release |
+| [twelve machines](twelve-machines.md) | the p99 at the target's load for a node on real machines, with a drain, a lost zone and a power cut |
 | [where the time goes](where-the-time-goes.md) | the main job at full size: its limit, its phases and its tail |
 | [baseline](baseline.md) | the first whole version, and its figures |
 

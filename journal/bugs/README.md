@@ -42,6 +42,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [repaired-disk-stays-old](repaired-disk-stays-old.md) | A disk that had caught up long ago was still called old |
 | [thawed-node-admits-a-revoked-user](thawed-node-admits-a-revoked-user.md) | A node that has just thawed admits a user who was revoked meanwhile |
 | [deleted-user-returns-after-a-crash](deleted-user-returns-after-a-crash.md) | An administrator who was deleted just before every node crashed can log in at a node that starts alone |
 | [erased-copy-returns-beside-its-seat](erased-copy-returns-beside-its-seat.md) | After damage to the log, a node had an erased copy of a queue beside the seat of that queue |

@@ -135,7 +135,9 @@ func (t *timeline) unheard(heard, ended ident.Mark) time.Duration {
 
 // ownEvidence returns nil unless this node's disk is in doubt.
 func (w *Waits) ownEvidence() *DiskEvidence {
-	level, ended := w.opts.Disk.Worst(), w.opts.Disk.Ended()
+	cluster := w.feed.Cluster()
+	isVoter := cluster == nil || slices.Contains(cluster.Voters, w.mesh.Self())
+	level, ended := w.opts.Disk.Worst(isVoter), w.opts.Disk.Ended()
 	if level == trust.Sound {
 		return nil
 	}

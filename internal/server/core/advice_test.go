@@ -136,6 +136,24 @@ func TestTheEvidenceAfterABlackoutBesideADeadNode(t *testing.T) {
 			expect(r, suspect, doubts, "known to be old")
 		}, onDevice(1))
 	})
+	t.Run("a disk that was put back, and has caught up since", func(t *testing.T) {
+		eachSeed(t, 7, func(r *rig) {
+			for _, n := range r.nodes {
+				if r.converge(r.metadataLeader()); slices.Contains(n.Feed.Cluster().Voters, n.Mesh.Self()) {
+					continue
+				}
+				restore := backUp(n)
+				r.declare(n, "since the backup of "+n.name)
+				r.RunFor(3 * time.Second)
+				r.crash(n)
+				restore()
+				r.start(n)
+				r.RunFor(10 * time.Second)
+			}
+			suspect, doubts := r.blackOutBesideADeadNode(nothing, nothing)
+			expect(r, suspect, doubts, "")
+		}, onDevice(1))
+	})
 	t.Run("a disk that was copied", func(t *testing.T) {
 		eachSeed(t, 5, func(r *rig) {
 			suspect, doubts := r.blackOutBesideADeadNode(nothing, func(n *machine) { n.flags = onDevice(2) })

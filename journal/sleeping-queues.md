@@ -58,6 +58,5 @@ The simulator's `TestSleepers` and five of `queuehost`'s tests fail if a shelf d
 
 ## What is left
 
-- A queue with remembered IDs, priorities in use, busy keys or paused retries counts against the node's memory, and stays awake.
 - A passive declare or an empty `basic.get` wakes the queue's leader.
 - The same check saw a few late TTLs in v0.6.0 too, with three cells and a blackout in mid-move. That was not traced, but v0.6.0 has the same cause: a move makes no entry that names the new machines. Its script found none in two runs since the stamps are renewed, but it had shown them only in about every other run.

@@ -103,7 +103,7 @@ func (n *note) eachSession() iter.Seq[seatedSession] {
 // MayBoard reports whether this copy leads a queue that owes nobody anything, and waits for nothing that a shelf could not wait for.
 func (m *Machine) MayBoard() bool {
 	l := m.leader
-	if l == nil || !l.isIdle() || l.isTakingOver() || m.memory != (parts{}) || m.isHeldUp || !m.hasItsSettings() {
+	if l == nil || !l.isIdle() || l.isTakingOver() || m.isHeldUp || !m.hasItsSettings() {
 		return false
 	}
 	q := m.state()

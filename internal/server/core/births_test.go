@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/form"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 )
 
@@ -134,4 +135,54 @@ func TestADrainTakesQueuesThatAreStillUnborn(t *testing.T) {
 		s.publishToEach()
 		s.expectEach(s.queues)
 	})
+}
+
+func TestQueuesWithPrioritiesIDsOrKeysSleepAndKeepTheirRules(t *testing.T) {
+	message := func(body string, priority uint8, headers amqp.Table) string {
+		return string(amqp.NewMessage("", "", amqp.Properties{Priority: &priority, Headers: headers}.Encode(), []byte(body)))
+	}
+	publishAll := func(k *client, messages []string) {
+		for _, m := range messages {
+			k.terms = form.TermsOf(amqp.Message(m).Header())
+			k.publish(m)
+		}
+	}
+	id, key := amqp.Table{"x-deduplication-header": "1"}, amqp.Table{"parcel": "k"}
+	for name, c := range map[string]struct {
+		args          amqp.Table
+		before, after []string
+		want          []int // among those, of what a consumer gets that settles nothing
+	}{
+		"priorities": {amqp.Table{"x-max-priority": 9}, []string{message("a", 1, nil), message("b", 9, nil), message("c", 5, nil)}, []string{message("d", 7, nil)}, []int{1, 3, 2, 0}},
+		"IDs":        {amqp.Table{"x-message-deduplication": true}, []string{message("a", 0, id)}, []string{message("b", 0, id), message("c", 0, nil)}, []int{0, 2}},
+		"keys":       {amqp.Table{"x-queue-type": "quorum", "x-group-header": "parcel"}, []string{message("a", 0, key), message("b", 0, key)}, []string{message("c", 0, nil)}, []int{0, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withNursery(t, func(s *shelved) {
+				s.bear(60, c.args)
+				for _, q := range s.queues {
+					publishAll(s.client(s.via, q), c.before)
+				}
+				s.RunFor(30 * time.Second)
+				s.drain(s.via, s.byID(s.queues[0].InitialMembers[0]))
+				if aboard := slices.DeleteFunc(slices.Clone(s.queues), func(q *meta.Queue) bool { return len(s.seatsOf(q)) < 3 }); len(aboard) < 55 {
+					s.Fatalf("%d queues are aboard", len(aboard))
+				}
+				all := slices.Concat(c.before, c.after)
+				for _, q := range s.queues[:5] {
+					k := s.client(s.via, q)
+					publishAll(k, c.after)
+					k.consume()
+					s.RunFor(time.Second)
+					var got []int
+					for _, d := range k.got {
+						got = append(got, slices.Index(all, string(d.Payload)))
+					}
+					if !slices.Equal(got, c.want) {
+						s.Errorf("%s delivers messages %v", q.Name, got)
+					}
+				}
+			})
+		})
+	}
 }

@@ -205,6 +205,7 @@ func (r *rig) holders(g ident.Group) (with, without []*machine) {
 
 // client uses one queue through one node.
 type client struct {
+	terms  queue.Terms // of the messages that it sends
 	r      *rig
 	node   *machine
 	queue  *session.Queue
@@ -232,7 +233,8 @@ func (c *client) Deliver(d session.Delivery) {
 func (c *client) send(body string) (tag uint64) {
 	c.sent++
 	tag = uint64(c.sent)
-	c.node.loop.Post(func() { c.queue.Publish([]byte(body), len(body), queue.Terms{}, c, tag) })
+	terms := c.terms
+	c.node.loop.Post(func() { c.queue.Publish([]byte(body), len(body), terms, c, tag) })
 	return tag
 }
 

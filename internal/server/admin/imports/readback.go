@@ -69,7 +69,9 @@ func missingSettings(wanted, made *meta.Definitions) []string {
 
 // missingRoutes passes over the queues and exchanges that end by themselves, and over their bindings.
 func (in *importer) missingRoutes(wanted, made *meta.Definitions) (names []string) {
-	sets, has, mayEnd := setsOf(Origin{}, made.Policies), map[stop]bool{}, map[stop]bool{}
+	sets, has, mayEnd := setsOf(Origin{}, made.Policies), make(map[stop]bool, len(made.Queues)), map[stop]bool{}
+	lacked := make(chan []meta.Binding, 1)
+	go func() { lacked <- made.Lacks(wanted.Bindings) }()
 	for _, q := range made.Queues {
 		has[stopOfQueue(q)] = true
 	}
@@ -91,7 +93,7 @@ func (in *importer) missingRoutes(wanted, made *meta.Definitions) (names []strin
 			note("exchange", s, x.AutoDelete)
 		}
 	}
-	for _, b := range made.Lacks(wanted.Bindings) {
+	for _, b := range <-lacked {
 		if !mayEnd[sourceOf(b)] && !mayEnd[destinationOf(b)] {
 			names = append(names, inVHost("binding from '"+b.Source+"' to", b.Destination, b.VHost))
 		}

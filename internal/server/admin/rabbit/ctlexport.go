@@ -42,9 +42,9 @@ func isRabbitMQsOwn(exchange string) bool { return strings.HasPrefix(exchange, "
 
 // isExclusiveQueues matches a binding to a queue that ends with its connection. rabbitmqctl exports the binding without the queue.
 // Only a generated name tells that from a misspelt one.
-func (in *importer) isExclusiveQueues(b meta.Binding, queues map[meta.Name]bool) bool {
+func (in *importer) isExclusiveQueues(b meta.Binding, queues func() map[meta.Name]bool) bool {
 	isGenerated := strings.HasPrefix(b.Destination, "amq.gen-") || strings.HasPrefix(b.Destination, "spring.gen-")
-	return in.file.isFromCtl && isGenerated && !b.ToExchange && !queues[meta.Name{VHost: b.VHost, Name: b.Destination}]
+	return in.file.isFromCtl && isGenerated && !b.ToExchange && !queues()[meta.Name{VHost: b.VHost, Name: b.Destination}]
 }
 
 // noteOrigin says what the file's items do not show.
@@ -80,7 +80,7 @@ func (in *importer) noteMissingEnds(d meta.Definitions) {
 }
 
 func queueNames(d meta.Definitions) map[meta.Name]bool {
-	names := map[meta.Name]bool{}
+	names := make(map[meta.Name]bool, len(d.Queues))
 	for _, q := range d.Queues {
 		names[meta.Name{VHost: q.VHost, Name: q.Name}] = true
 	}

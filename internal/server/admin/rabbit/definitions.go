@@ -96,8 +96,8 @@ func (a *API) importFile(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	var sections map[string]json.RawMessage
-	if err := web.Read(r, cmp.Or(a.ImportBytesMax, DefinitionsBytesMax), &sections); err != nil {
+	sections, err := web.ReadMembers(r, cmp.Or(a.ImportBytesMax, DefinitionsBytesMax))
+	if err != nil {
 		if refusal, ok := errors.AsType[*web.Error](err); ok && refusal.Status == http.StatusRequestEntityTooLarge {
 			refusal.Reason += fmt.Sprintf(". Import it through a node whose --memory-limit is at least %d times its size", ImportShare)
 		}
@@ -348,7 +348,7 @@ func (in *importer) definitions() (d meta.Definitions) {
 	for _, x := range d.Exchanges {
 		ignoresArguments[meta.Name{VHost: x.VHost, Name: x.Name}] = x.Type == "direct" || x.Type == "topic" || x.Type == "fanout"
 	}
-	queues := queueNames(d)
+	queues := sync.OnceValue(func() map[meta.Name]bool { return queueNames(d) })
 	section(in, "bindings", func(b exportedBinding) error {
 		if err := in.place(&b.VHost); err != nil {
 			return err

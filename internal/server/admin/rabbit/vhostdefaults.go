@@ -161,6 +161,9 @@ func (in *importer) labelsFor(d, existing *meta.Definitions) map[string]meta.VHo
 
 // sharedVHosts finds those that have lasting queues which the file lacks.
 func sharedVHosts(d, existing *meta.Definitions) map[string]bool {
+	if len(existing.Queues) == 0 {
+		return nil
+	}
 	inFile, shared := queueNames(*d), map[string]bool{}
 	for _, q := range existing.Queues {
 		isDrovers := q.Delays() || q.Name == meta.QuarantineQueue

@@ -244,6 +244,23 @@ func Read(r *http.Request, bytesMax int64, doc any) error {
 	return bodyRefusal(err)
 }
 
+// ReadMembers is Read for a large object, whose values it leaves encoded. That saves two passes over the text, and a copy.
+func ReadMembers(r *http.Request, bytesMax int64) (map[string]json.RawMessage, error) {
+	var members map[string]json.RawMessage
+	body, err := readJSON(r, bytesMax)
+	switch {
+	case err != nil || len(body) == 0:
+	case body[0] != '{':
+		err = json.Unmarshal(body, &members)
+	default:
+		members = map[string]json.RawMessage{}
+		for key, value := range amqp.JSONMembers(body) {
+			members[string(key)] = value
+		}
+	}
+	return members, bodyRefusal(err)
+}
+
 // ReadStrict is Read for requests in which a mistyped key could do harm, as
 // "dryrun" would in a drain.
 func ReadStrict(r *http.Request, doc any) error {

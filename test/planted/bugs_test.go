@@ -154,7 +154,7 @@ var bugs = []bug{
 	{
 		name: "a snapshot makes no copy a filling one",
 		file: "internal/raft/multiraft/snapshot.go",
-		old:  "d.image.filling = r.fill != nil || mayFill && lacks",
+		old:  "d.image.filling = r.fill.spell != nil || mayFill && lacks",
 		new:  "d.image.filling = false",
 		caughtBy: []catcher{
 			{"internal/raft/fill", "TestACopyThatAdoptsACheckpointBeyondItsLogHelpsToCommitNothingUntilItIsWhole", `committed with a copy that lacks bodies`},
@@ -172,7 +172,7 @@ var bugs = []bug{
 	{
 		name: "no old-disk check",
 		file: "internal/net/peer/marks.go",
-		old:  "if !m.check(k.node, h.echoBoot, h.echoMarks.highest) || !m.check(k.node, 0, h.echoMarks.earlier) {",
+		old:  "if !b.check(k.node, h.echoBoot, h.echoMarks.highest) || !b.check(k.node, 0, h.echoMarks.earlier) {",
 		new:  "if false {",
 		caughtBy: []catcher{
 			{"internal/net/peer", "TestOldDisksAreToldFromCrashes", `found old false, vouched for true`},

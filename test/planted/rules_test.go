@@ -51,7 +51,7 @@ var ruleBugs = []bug{
 	},
 	{
 		name: "a campaign below the floor", file: multiraftDir + "filling.go",
-		old: " && r.rejoin.Supports(r.lastEntry())", new: "",
+		old: " && fl.r.rejoin.Supports(fl.r.lastEntry())", new: "",
 		caughtBy: []catcher{replayed("FloorForStanding", lost)},
 	},
 	{
@@ -351,17 +351,17 @@ var ruleBugs = []bug{
 	},
 	{
 		name: "a restart ends filling", file: multiraftDir + "host.go",
-		old: "r.restore(d)", new: "r.restore(d); r.fill = nil",
+		old: "r.restore(d)", new: "r.restore(d); r.fill.spell = nil",
 		caughtBy: []catcher{played("TestAFillingVoterHelpsToCommitNothing", "after its restart")},
 	},
 	{
 		name: "a filling copy stands", file: multiraftDir + "filling.go",
-		old: "return r.fill == nil && ", new: "return ",
+		old: "return fl.spell == nil && ", new: "return ",
 		caughtBy: []catcher{played("TestAFillingVoterWithTheLongestLogVotesAndDoesNotStand", "lacks bodies leads")},
 	},
 	{
 		name: "a filling copy answers with all of its log", file: multiraftDir + "rejoiner.go",
-		old: "Last: r.countedEnd()", new: "Last: r.lastEntry()",
+		old: "Last: r.fill.countedEnd()", new: "Last: r.lastEntry()",
 		caughtBy: []catcher{played("TestWholeVotersRejoinWithoutAnEntryThatOnlyAFillingOneHas", "a leader among the whole copies")},
 	},
 	{

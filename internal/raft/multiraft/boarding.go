@@ -40,7 +40,7 @@ func isAtRest(r *Replica) bool {
 	if r.dirty || owesAnswers || r.loader.loads != nil || r.history.settingAside || r.id == ident.MetaGroup || r.Status() != rejoin.Active {
 		return false
 	}
-	isWhole := r.fill == nil && !r.stream.HasHoles() && hasSettledFiles(r)
+	isWhole := r.fill.spell == nil && !r.stream.HasHoles() && hasSettledFiles(r)
 	isApplied := r.applied == r.LastIndex() && r.appliedTerm == r.hard.Term && r.lineage.expected.applied.Index <= r.applied
 	return isWhole && isApplied && member.Era(r.hard.Term) == 0 && !r.node.Caretaking()
 }
@@ -363,7 +363,7 @@ func (ss *Shelves) create(o *offered, b boarders) *Shelf {
 		}
 		r := newReplica(h, h.log.Create(o.group, o.to))
 		if filed := o.state.(shelfState).table.Filed(); b.fresh.Minus(filed) != b.fresh {
-			r.fill = &filling{}
+			r.fill.spell = &filling{}
 		}
 		r.install(o.decoded, hard, false)
 		h.add(r)

@@ -35,5 +35,5 @@ func (el *election) challenges() bool {
 		return false
 	}
 	isBusy := r.id == ident.MetaGroup || r.LastIndex() > r.applied || r.appliedAt != 0 && el.now()-r.appliedAt < busyWindow
-	return isBusy && r.members.isVoter() && r.mayStand() && !r.host.mesh.Sick(r.host.mesh.Self())
+	return isBusy && r.members.isVoter() && r.fill.mayStand() && !r.host.mesh.Sick(r.host.mesh.Self())
 }

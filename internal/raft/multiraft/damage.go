@@ -21,8 +21,9 @@ import (
 // replica then halts until the entry is repaired, and resumes with a new Raft, as if its
 // node had restarted. Its machine keeps what it has applied.
 
-// readEntries gives Raft what is in memory, and has the rest loaded.
-func (r *Replica) readEntries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
+// Entries gives Raft what is in memory, and has the rest loaded.
+func (s storage) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
+	r := s.g
 	entries, err := r.stream.Entries(lo, hi, maxBytes)
 	switch {
 	case err == nil:
@@ -30,24 +31,26 @@ func (r *Replica) readEntries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
 		r.loader.load(lo, hi, maxBytes)
 		return nil, rawnode.ErrNotLoaded
 	case errors.Is(err, wal.ErrCorrupt):
-		return nil, r.cannotRead(lo)
+		return nil, s.cannotRead(lo)
 	}
 	return entries, err
 }
 
 // cannotRead acts on a damaged entry, and returns the error for Raft.
-func (r *Replica) cannotRead(index uint64) error {
+func (s storage) cannotRead(index uint64) error {
+	r := s.g
 	if index <= r.applied {
 		return raft.ErrCompacted
 	}
 	if !r.stopped() {
-		r.haltForRepair()
+		s.haltForRepair()
 	}
 	return wal.ErrCorrupt
 }
 
 // haltForRepair is called from within Raft, and perhaps from within the machine.
-func (r *Replica) haltForRepair() {
+func (s storage) haltForRepair() {
+	r := s.g
 	// The log may lack entries that Raft had yet to hand over, so of Raft's commit index
 	// only what was applied is kept.
 	commit := max(r.stream.HardState().Commit, r.applied)

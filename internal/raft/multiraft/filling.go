@@ -27,6 +27,13 @@ import (
 // Damage is another matter. A replica that has had a body, and lost it, goes on counting.
 // Its disk has failed, and a group that stopped for that could not even purge the message.
 
+// filler is the part of a replica that knows whether it lacks bodies, and how much of its log counts meanwhile.
+type filler struct {
+	r      *Replica
+	spell  *filling // nil unless the replica is filling
+	noRoom bool     // see NoteRoom
+}
+
 // filling is one spell in which a replica lacks bodies, from a snapshot until it has them all.
 // The checkpoint records that a replica is in one.
 type filling struct {
@@ -52,8 +59,9 @@ func readBacklog(in *wire.Reader) Backlog {
 // backlog also speaks for a learner or a reserve whose spell a new era has ended. Whole copies
 // may well be left, and it must not take the place of one until it has the bodies. Nor should
 // a voter that has no room for them lead.
-func (r *Replica) backlog() Backlog {
-	if r.fill != nil || r.LacksRoom() {
+func (fl *filler) backlog() Backlog {
+	r := fl.r
+	if fl.spell != nil || r.LacksRoom() {
 		return Backlog{true, r.LacksRoom(), r.MissingBytes()}
 	}
 	if self, _ := r.Config().Find(r.replica); !self.Voter && (r.stream.HasHoles() || missingBlockBytes(r) > 0) {
@@ -63,7 +71,7 @@ func (r *Replica) backlog() Backlog {
 }
 
 // Filling reports whether the copy has yet to fetch some of the bodies that its state refers to.
-func (r *Replica) Filling() bool { return r.fill != nil }
+func (r *Replica) Filling() bool { return r.fill.spell != nil }
 
 // MissingBytes is roughly the room that the bodies which the copy lacks will take.
 func (r *Replica) MissingBytes() int64 {
@@ -83,14 +91,14 @@ func missingBlockBytes(r *Replica) int64 {
 
 // NoteRoom records whether the missing bodies would fit on the disk, for the leader to be told.
 func (r *Replica) NoteRoom(fits bool) {
-	if r.noRoom == fits {
-		r.noRoom = !fits
+	if r.fill.noRoom == fits {
+		r.fill.noRoom = !fits
 		r.changed()
 	}
 }
 
 // LacksRoom reports whether the copy lacks bodies that would not fit on its disk.
-func (r *Replica) LacksRoom() bool { return r.noRoom && r.MissingBytes() > 0 }
+func (r *Replica) LacksRoom() bool { return r.fill.noRoom && r.MissingBytes() > 0 }
 
 // Fill writes an entry that the copy lacks, and reports whether it did lack it. See wal.Stream.Fill.
 func (r *Replica) Fill(e raftpb.Entry) bool {
@@ -125,8 +133,9 @@ func (r *Replica) SpareVoters() int {
 }
 
 // countedEnd is the end of the log, as far as the group may rely on it.
-func (r *Replica) countedEnd() rejoin.EntryID {
-	if r.fill == nil {
+func (fl *filler) countedEnd() rejoin.EntryID {
+	r := fl.r
+	if fl.spell == nil {
 		return r.lastEntry()
 	}
 	index := min(r.hard.Commit, r.LastIndex())
@@ -137,9 +146,10 @@ func (r *Replica) countedEnd() rejoin.EntryID {
 // limitAcknowledgements lowers a filling replica's acknowledgements to its commit index. It must
 // be called when they are made, and not when they leave. By then the replica may be whole, and
 // have voted meanwhile as if it lacked those entries.
-func (r *Replica) limitAcknowledgements(responses []raftpb.Message) {
+func (fl *filler) limitAcknowledgements(responses []raftpb.Message) {
+	r := fl.r
 	for i := range responses {
-		if m := &responses[i]; r.fill != nil && m.Type == raftpb.MsgAppResp && !m.Reject {
+		if m := &responses[i]; fl.spell != nil && m.Type == raftpb.MsgAppResp && !m.Reject {
 			m.Index = min(m.Index, r.hard.Commit)
 		}
 	}
@@ -155,16 +165,17 @@ func (l *leaderState) awaitsOwnCommit() bool {
 }
 
 // mayStand reports whether the replica's own log is fit to lead with.
-func (r *Replica) mayStand() bool { return r.fill == nil && r.rejoin.Supports(r.lastEntry()) }
+func (fl *filler) mayStand() bool { return fl.spell == nil && fl.r.rejoin.Supports(fl.r.lastEntry()) }
 
-// reviewFilling asks for the checkpoint that ends a spell, once nothing is missing.
-func (r *Replica) reviewFilling() {
-	if r.fill == nil || r.fill.ending {
+// review asks for the checkpoint that ends a spell, once nothing is missing.
+func (fl *filler) review() {
+	r := fl.r
+	if fl.spell == nil || fl.spell.ending {
 		return
 	}
 	whole := !r.stream.HasHoles() && missingBlockBytes(r) == 0
 	if whole {
-		r.fill.ending, r.checkpoints.checkpointSoon = true, true
+		fl.spell.ending, r.checkpoints.checkpointSoon = true, true
 	}
 }
 
@@ -172,18 +183,19 @@ func (r *Replica) reviewFilling() {
 // group has yet to commit anything in a new era. An operator may have given up the only whole copies,
 // so what is still missing counts as damage. No group waits for a learner, so that must fill.
 func (r *Replica) NoteStalled() {
-	if r.fill != nil && !r.fill.ending && member.Era(r.hard.Term) > r.Era() && r.Votes() {
-		r.fill.ending, r.checkpoints.checkpointSoon = true, true
+	if r.fill.spell != nil && !r.fill.spell.ending && member.Era(r.hard.Term) > r.Era() && r.Votes() {
+		r.fill.spell.ending, r.checkpoints.checkpointSoon = true, true
 		r.touch()
 	}
 }
 
-// endFilling follows the sync of that checkpoint.
-func (r *Replica) endFilling(spell *filling) {
-	if r.fill != spell {
+// end follows the sync of that checkpoint.
+func (fl *filler) end(spell *filling) {
+	r := fl.r
+	if fl.spell != spell {
 		return // Another snapshot has come meanwhile.
 	}
-	r.fill = nil
+	fl.spell = nil
 	r.changed()
 	r.election.restart()
 	if r.takesPart() && r.liveLeader() != 0 {

@@ -127,7 +127,9 @@ func TestAnAcknowledgementThatWasMadeWhileFillingNeverCounts(t *testing.T) {
 		f.loop.WorkDelay = func() time.Duration { return 50 * time.Millisecond }
 		c.feed(f)
 		g := f.group()
-		c.await("the last checkpoint", 5*time.Second, func() bool { return g.fill.ending && !g.checkpoints.checkpointSoon && g.checkpoints.saving == nil })
+		c.await("the last checkpoint", 5*time.Second, func() bool {
+			return g.fill.spell.ending && !g.checkpoints.checkpointSoon && g.checkpoints.saving == nil
+		})
 		index := c.proposeTo(a, f)
 		c.standUnasked(b, f)
 		c.await("the vote", time.Second, func() bool { return g.hard.Vote == uint64(b.group().ID()) })
@@ -180,7 +182,7 @@ func TestAReserveWhoseFillingEndedWithHolesIsNotCaughtUp(t *testing.T) {
 	p := c.pairWithReserves()
 	c.leaveFilling(p.d)
 	g := p.d.group()
-	g.fill.ending, g.checkpoints.checkpointSoon = true, true // As in a new era.
+	g.fill.spell.ending, g.checkpoints.checkpointSoon = true, true // As in a new era.
 	c.commit(1, 10)
 	if c.RunFor(time.Second); g.Filling() || !g.Votes() {
 		c.Fatal("the scene is not set")

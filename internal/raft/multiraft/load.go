@@ -121,7 +121,7 @@ func (ld *loader) takeOverOnceLoaded(m raftpb.Message) {
 	r := ld.r
 	toldAt := r.host.loop.Now()
 	ld.postpone(stepTakeOver, 0, func() {
-		if r.takesPart() && r.mayStand() && !r.isOverdue(r.host.loop.Now()-toldAt, handoverLimit) {
+		if r.takesPart() && r.fill.mayStand() && !r.isOverdue(r.host.loop.Now()-toldAt, handoverLimit) {
 			r.step(m)
 		}
 	})

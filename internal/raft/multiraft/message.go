@@ -183,7 +183,7 @@ func (ob *outbox) transmit(e envelope, m *raftpb.Message) {
 	if r.raft().Caretaking() && (m.Type == raftpb.MsgPreVote || m.Type == raftpb.MsgVote || m.Type == raftpb.MsgApp) {
 		flags |= flagFromCaretaker
 	}
-	backlog := r.backlog()
+	backlog := r.fill.backlog()
 	if backlog.Filling {
 		flags |= flagFilling
 	}

@@ -81,9 +81,9 @@ func manifestAtStart(st seat.Seat, isFilling bool) cold.Manifest {
 func (s *Shelf) openFiles() {
 	r, filed := s.replica, s.withFiles(s.aboard)
 	for i := range filed.All() {
-		s.SeatCold(i).Open(seatOwner{r.host, s.table.Group(i)}, manifestAtStart(s.table.Seat(i), r.fill != nil))
+		s.SeatCold(i).Open(seatOwner{r.host, s.table.Group(i)}, manifestAtStart(s.table.Seat(i), r.fill.spell != nil))
 	}
-	if r.fill != nil {
+	if r.fill.spell != nil {
 		s.unfilled, s.unfilledBytes = filed, s.blockBytesOf(filed)
 		r.holed()
 	}

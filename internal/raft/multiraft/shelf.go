@@ -223,7 +223,7 @@ func (st shelfState) current(i int) (now seat.Seat, terms wal.Terms) {
 // snapshotOf returns the copy that a seat stands for, as of the last entry that the shelf has applied. Its state is not yet decoded.
 func (s *Shelf) snapshotOf(i int) decoded {
 	r := s.replica
-	return s.snapshotWith(i, image{prior: r.members.prior, config: r.members.config, filling: r.fill != nil, mark: s.keeper.SeatMark(i), manifest: s.manifestOf(i)})
+	return s.snapshotWith(i, image{prior: r.members.prior, config: r.members.config, filling: r.fill.spell != nil, mark: s.keeper.SeatMark(i), manifest: s.manifestOf(i)})
 }
 
 // snapshotWith completes an image that has what the table and the history do not say.

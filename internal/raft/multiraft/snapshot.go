@@ -118,10 +118,10 @@ type frozen struct {
 
 func (r *Replica) freeze() *frozen {
 	f := &frozen{index: r.applied, term: r.appliedTerm}
-	if r.fill != nil && r.fill.ending {
-		f.ends = r.fill
+	if r.fill.spell != nil && r.fill.spell.ending {
+		f.ends = r.fill.spell
 	}
-	im := image{label: r.label, prior: r.members.prior, config: r.Config(), lineage: r.lineage, filling: r.fill != f.ends, respilledAt: r.checkpoints.respilledAt}
+	im := image{label: r.label, prior: r.members.prior, config: r.Config(), lineage: r.lineage, filling: r.fill.spell != f.ends, respilledAt: r.checkpoints.respilledAt}
 	if t, hasClock := r.machine.(Timekeeper); hasClock {
 		im.mark = t.Mark()
 	}
@@ -186,7 +186,7 @@ func (r *Replica) install(d decoded, hard raftpb.HardState, mayFill bool) {
 	}
 	r.checkpoints.keepReplaced(&d)
 	lacks := len(d.image.manifest.Missing) > 0 || r.stream.WouldLack(d.Snapshot)
-	d.image.filling = r.fill != nil || mayFill && lacks
+	d.image.filling = r.fill.spell != nil || mayFill && lacks
 	d.State = d.image.encode()
 	r.stream.Install(d.Snapshot, hard)
 	r.restore(d)
@@ -198,8 +198,8 @@ func (r *Replica) install(d decoded, hard raftpb.HardState, mayFill bool) {
 func (r *Replica) holed() { r.host.loop.Defer(func() { r.host.opts.OnHoles(r.id) }) }
 
 func (r *Replica) restore(d decoded) {
-	if r.fill = nil; d.image.filling {
-		r.fill = &filling{}
+	if r.fill.spell = nil; d.image.filling {
+		r.fill.spell = &filling{}
 	}
 	r.label = d.image.label // The machine asks for it.
 	r.machine.Restore(d.state)

@@ -13,10 +13,6 @@ import (
 // storage shows a group's stream to Raft.
 type storage struct{ g *Replica }
 
-func (s storage) Entries(lo, hi, maxBytes uint64) ([]raftpb.Entry, error) {
-	return s.g.readEntries(lo, hi, maxBytes)
-}
-
 func (s storage) Peek(index uint64) (raftpb.Entry, bool) { return s.g.stream.Peek(index) }
 
 func (s storage) Term(i uint64) (uint64, error) { return s.g.stream.Term(i) }

@@ -33,7 +33,7 @@ func (w *writer) persist(m *raftpb.Message, promised bool) {
 		}
 	}
 	w.unhurried = w.unhurried && !promised
-	r.limitAcknowledgements(m.Responses)
+	r.fill.limitAcknowledgements(m.Responses)
 	if !promised && m.Snapshot == nil && w.commitEarly(m) {
 		return
 	}

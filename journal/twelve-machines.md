@@ -21,9 +21,9 @@ Traffic passes through a tunnel in user space, on the machines' own cores. The s
 | `95136589`, with the publishers on half of the nodes | 82 ms | **9,100** | 16 to 20; 49 to 94 (two links) | 29 | 113,000 | 1 to 32% |
 | the same, with even publishers | 69 | **21,800** | 6 to 23; 12 to 55 | 29 | 121,000 | 0 to 34% |
 | the same, at half the rate | 47 | 266 | 3 to 19; 8 to 51 | 25 | 125,000 | 0 to 34% |
-| the same, with a door that never narrows | 68 | 251 | 9 to 26; 17 to 72 | 31 | 122,000 | 1 to 14% or more |
-| v0.5.0 | 99 | 489 | 6 to 18; 14 to 81 | 36 | 79,000 | 1 to 18% or more |
-| no door, 3 cells | 93 | 578 | 7 to 23; 24 to 79 | 26 | 74,000 | 1 to 27% or more |
+| the same, with a door that never narrows | 68 | 251 | 9 to 26; 17 to 72 | 31 | 122,000 | 0 to 15% |
+| v0.5.0 | 99 | 489 | 6 to 18; 14 to 81 | 36 | 79,000 | 0 to 20% |
+| no door, 3 cells | 93 | 578 | 7 to 23; 24 to 79 | 26 | 74,000 | 1 to 36% |
 | no door, `34c88e18`, which shares links among cells | 57 | 1,073 | 6 to 22; 13 to 172 | 31 | 63,000 | 1 to 36% |
 | the same, with 7 cells | 44 | 162 | 7 to 14; 14 to 31 | 36 | 64,000 | 0 to 17% |
 

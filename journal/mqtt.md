@@ -35,6 +35,7 @@ If it does not answer, the new node seizes the will. Claiming a will also retain
 
 A message between two nodes can be lost, so nothing rests on it. Each node asks the metadata once a second for a *roll call*: its connections that still hold their IDs (only if another node has ended one),
 the wills that it owes, and the nodes that are down. That one question covers a takeover that it missed, an answer that was lost, and the wills of a dead node, which any node adopts after 5 s.
+At first each roll call was a linearizable read, and so an entry of the metadata: the simulator found that such a cluster never came to rest. Now only an answer that lists connections is.
 
 ## Retained messages
 

@@ -17,7 +17,7 @@ const (
 	Exchange = "amq.topic"
 	// TopicBytesMax is the length of a routing key.
 	TopicBytesMax = amqp.ShortStringMax
-	// qosHeader is RabbitMQ's.
+	// qosHeader has the name that RabbitMQ 3 gave it.
 	qosHeader = "x-mqtt-publish-qos"
 	// qosArgument marks the binding of a subscription with QoS 0. One without it has QoS 1, as those of RabbitMQ's persistent sessions do.
 	qosArgument = "x-mqtt-qos"

@@ -73,7 +73,7 @@ var widths = []struct {
 	// These run several clusters at once, or attack one.
 	{regexp.MustCompile(`^test/(blackbox TestQuickScenes|lab/chaos |lab/abuse |deploy TestA(Pod|Rolling)|runbooks TestUpgrade)`), 4},
 	// These have a build tag, but use less than one core.
-	{regexp.MustCompile(`^interop Test(ClientsOwnSuite|ApplicationsOfCelery55|RabbitMQ(Has|Keeps|IsGiven|Admin)|HowFast|Salvaged|Provisioning)`), oneLane},
+	{regexp.MustCompile(`^interop Test(ClientsOwnSuite|MQTTSuiteOfPaho|ApplicationsOfCelery55|RabbitMQ(Has|Keeps|IsGiven|Admin)|HowFast|Salvaged|Provisioning)`), oneLane},
 }
 
 // width returns the cores for a test in a suite.

@@ -34,6 +34,7 @@
 //	go test ./test/sim -run Sleepers -seeds=0:10000  consumers, deliveries and timers of queues that sleep (sleepers.go)
 //	go test ./test/sim -run Upgrade -seeds=0:10000   two releases in one storm, and then priorities and delays (upgrade.go)
 //	go test ./test/sim -run TestUsers -seeds=0:10000 users that are imported and revoked, too many for one message (users.go)
+//	go test ./test/sim -run TestDevices -seeds=0:10000  clients of MQTT that move between nodes, with wills and retained state (devices.go)
 //	go test ./test/sim -run TestZones -seeds=0:10000 three zones some way apart, which fail as a whole too (zones.go)
 //	go test ./test/sim -run WrongClocks -seeds=0:10000  delays, while wall clocks jump and all copies restart (clocks.go)
 //	go test ./test/sim -run Stock -seeds=0:10000     many of those storms, with drifting clocks and the default flags (stock.go)

@@ -85,6 +85,12 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 			a.tracker.refresh()
 		}
 		a.after(max(0, a.tracker.refreshed+refreshWait-a.loop.Now()), func() { a.proposer.barrier(func() { a.read(q) }) })
+	case protocol.RollCall:
+		if request.Roll.IsSame(a.state) { // A barrier is an entry, and an idle cluster must write none.
+			a.read(q)
+		} else {
+			a.proposer.barrier(func() { a.read(q) })
+		}
 	case protocol.Lease:
 		a.proposer.leasing = true
 		a.lessor.expect(n.ID)

@@ -335,8 +335,9 @@ func (c AdoptDevices) apply(s *State) (Result, *Error) {
 
 // RollQuery asks what a run has to do for MQTT's connections. Roll is that of the last answer which it has acted on.
 type RollQuery struct {
-	Run  Run
-	Roll uint64
+	Run          Run
+	Roll         uint64
+	WantsHolders bool `cbor:",omitempty"`
 }
 
 // RollCall answers a RollQuery.
@@ -365,15 +366,22 @@ func orphanOf(s *State, r Run) *Orphan {
 	return nil
 }
 
+func rollOf(s *State, r Run) uint64 {
+	if run := s.devices.runs[r]; run != nil {
+		return s.EraStart + run.roll // A recovery may count the same rolls again.
+	}
+	return 0
+}
+
+// IsSame reports whether the answer leaves out the holders. The rest of it does no harm if it is out of date.
+func (q RollQuery) IsSame(s *State) bool { return !q.WantsHolders && rollOf(s, q.Run) == q.Roll }
+
 // Answer reads the state.
 func (q RollQuery) Answer(s *State) RollCall {
 	t := &s.devices
-	call := RollCall{Due: t.dueFrom(q.Run)}
-	if run := t.runs[q.Run]; run != nil {
-		call.Roll = s.EraStart + run.roll // A recovery may count the same rolls again.
-		if call.IsSame = call.Roll == q.Roll; !call.IsSame {
-			call.Holders = run.presences.Keys()
-		}
+	call := RollCall{Roll: rollOf(s, q.Run), IsSame: q.IsSame(s), Due: t.dueFrom(q.Run)}
+	if run := t.runs[q.Run]; run != nil && !call.IsSame {
+		call.Holders = run.presences.Keys()
 	}
 	runs := map[Run]bool{}
 	for r := range t.runs {

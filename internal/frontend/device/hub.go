@@ -60,7 +60,7 @@ type Hub struct {
 	// A connection of this run is in conns until it has closed, and then in errands until the metadata has forgotten it.
 	conns   map[uint64]*Conn
 	errands map[meta.Owner]*errand
-	// roll is that of the last roll call which has covered every connection.
+	// roll is that of the last roll call which has covered every connection, or zero.
 	roll uint64
 	// downSince has the runs that roll calls have lately named as orphans.
 	downSince map[meta.Run]time.Duration
@@ -151,7 +151,7 @@ func (h *Hub) callRoll() {
 		return
 	}
 	askedAt := h.loop.Now()
-	h.metadata.RollCall(meta.RollQuery{Run: h.self, Roll: h.roll}, func(call *meta.RollCall, err error) {
+	h.metadata.RollCall(meta.RollQuery{Run: h.self, Roll: h.roll, WantsHolders: h.roll == 0 && len(h.conns) > 0}, func(call *meta.RollCall, err error) {
 		if err != nil {
 			h.loop.Within(rollPeriod, h.callRoll)
 			return

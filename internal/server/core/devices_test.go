@@ -397,3 +397,19 @@ func TestTopicPermissionsKnowTheClientID(t *testing.T) {
 		f.connect(1, "centre").subscribe("#", 1).expect()
 	})
 }
+
+func TestRollCallsWriteNothing(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		f.connect(0, "truck", withWill("state", "gone"))
+		proposals := func() (sum uint64) {
+			f.RunFor(time.Minute)
+			for _, n := range f.nodes {
+				sum += n.Raft.Stats().Proposals
+			}
+			return sum
+		}
+		if before, after := proposals(), proposals(); after != before {
+			f.Fatalf("an idle minute took %d entries", after-before)
+		}
+	})
+}

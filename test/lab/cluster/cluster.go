@@ -48,6 +48,8 @@ type Config struct {
 	Procs       int           `yaml:"gomaxprocs"`   // 0 gives each node twice its share of the cores
 	Args        []string      `yaml:"args"`         // added to `drover serve`
 	Env         []string      `yaml:"env"`
+	// MQTT gives each node ports for that, without TLS.
+	MQTT bool `yaml:"mqtt"`
 	// Zones is how many zones the racks are dealt to. ZoneRoundTrip is added between those, by Proxies.
 	Zones         int           `yaml:"zones"`
 	ZoneRoundTrip time.Duration `yaml:"zone_round_trip"`

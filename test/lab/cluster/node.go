@@ -18,11 +18,13 @@ import (
 
 // The ports lie below the range that the kernel hands to outgoing connections.
 const (
-	amqpPort  = 21672
-	httpPort  = 22672
-	peerPort  = 23672
-	proxyPort = 24672
-	claimPort = 20672
+	amqpPort    = 21672
+	httpPort    = 22672
+	peerPort    = 23672
+	proxyPort   = 24672
+	claimPort   = 20672
+	mqttPort    = 21883
+	webMQTTPort = 21884
 )
 
 // Node is one name and one data directory, and the process that now serves them.
@@ -52,6 +54,14 @@ func (n *Node) address(port int) string { return fmt.Sprint(n.ip, ":", port) }
 func (n *Node) AMQPAddress() string { return n.address(amqpPort) }
 func (n *Node) HTTPAddress() string { return n.address(httpPort) }
 func (n *Node) PeerAddress() string { return n.address(peerPort) }
+
+// MQTTURL and WebMQTTURL are where devices connect, if the cluster has MQTT.
+func (n *Node) MQTTURL() string {
+	return fmt.Sprintf("mqtt://%s:%s@%s", user, n.cluster.password, n.address(mqttPort))
+}
+func (n *Node) WebMQTTURL() string {
+	return fmt.Sprintf("ws://%s:%s@%s/ws", user, n.cluster.password, n.address(webMQTTPort))
+}
 
 // AMQPURL is where clients connect.
 func (n *Node) AMQPURL() string {
@@ -92,6 +102,9 @@ func (n *Node) Start() error {
 	}
 	if c.RepairAfter > 0 {
 		args = append(args, "--repair-after", c.RepairAfter.String())
+	}
+	if c.MQTT {
+		args = append(args, "--mqtt", n.address(mqttPort), "--mqtt-ws", n.address(webMQTTPort))
 	}
 	if c.TLS {
 		args[slices.Index(args, "--amqp")] = "--amqp-tls"

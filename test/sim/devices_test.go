@@ -1,0 +1,5 @@
+package sim
+
+import "testing"
+
+func TestDevices(t *testing.T) { runChosenSeeds(t, Devices) }

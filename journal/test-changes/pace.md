@@ -3,3 +3,6 @@
 | test | change | why |
 |---|---|---|
 | `drover-lab await`, the check of the end | It lists the queues before and after the nodes' copies (`history.CheckEnd`). A queue that stood still gets the old check. One that moved must at once be clear of departed nodes, have three voters in distinct racks, and be held by the voters that stay. It gets the old check in a later round, and the end does not count until then. | The old check compared listings of different moments, so it failed while nodes were evened out after a drain. |
+| `sched`: the model of a cluster in `share_test.go` | Its clients are slowed 2.5 times as much for each move. Fetches keep the old slope. | "Bearable" is the rate at which the pace's tolerance is reached, and for the mean that is now 2.5 times as much. The bounds are unchanged. |
+| `sched`: `TestMovesGoOnWhenSomethingElseSlowsClients` | It no longer requires the rate to fall to a tenth within three seconds. It still requires a fifth after one second, and the same time for the rest. | The scheduler now learns a delay that moves did not cause in one second, and so never gets that low. |
+| `steward`: `TestShelvesStartAtTheirOwnPaceWhateverTheSchedulerAllows` | It is replaced by `TestShelvesPayTheirCostAndStartOneAtATime`. | Shelves have no pace of their own any more. |

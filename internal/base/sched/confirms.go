@@ -1,9 +1,6 @@
 package sched
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	// usualPeriods is the number of rest periods of which the usual time is the median.
@@ -18,12 +15,15 @@ type confirms struct {
 	total, tallied, learnt Delays
 	means                  []time.Duration // of the last rest periods that moves did not disturb
 	usual                  time.Duration   // zero until it is known
+	// atRest is what usual was when nothing last moved.
+	atRest time.Duration
+	tail   tail
 }
 
 // Confirmed takes the time that a client of this node has waited for a confirm.
 func (s *Scheduler) Confirmed(took time.Duration) {
 	c := &s.share.confirms
-	if c.usual > 0 {
+	if c.tail.add(took, s.pace.terms().tolerance); c.usual > 0 {
 		took = min(took, c.usual+time.Duration((excessMax+s.pace.terms().tolerance)*c.scale()))
 	}
 	c.total.Sum += took
@@ -43,8 +43,9 @@ func (c *confirms) since(mark *Delays) (mean time.Duration, count uint64) {
 // learn takes the rest period that has ended as a usual one.
 func (c *confirms) learn() {
 	if mean, count := c.since(&c.learnt); count > 0 {
-		c.means = append(c.means[max(len(c.means)+1-usualPeriods, 0):], mean)
-		c.usual = slices.Sorted(slices.Values(c.means))[len(c.means)/2]
+		c.usual = medianWith(&c.means, mean)
+		c.tail.learn()
+		c.tail.micros.Reset()
 	}
 }
 
@@ -54,13 +55,24 @@ func (c *confirms) skip() {
 		c.learn()
 	}
 	c.learnt = c.total
+	c.tail.micros.Reset()
+}
+
+// relearn takes it as the only usual one. Its mean is too low if most confirms were clipped.
+func (c *confirms) relearn() {
+	median := c.tail.quantile(50)
+	c.means, c.tail.p99s = nil, nil
+	if c.learn(); median > c.usual {
+		c.means, c.usual = []time.Duration{median}, median
+	}
 }
 
 // tally describes the confirms since it was last called.
 func (c *confirms) tally() Tally {
 	mean, count := c.since(&c.tallied)
-	if count == 0 || c.usual == 0 {
+	late := c.tail.late
+	if c.tail.late = 0; count == 0 || c.usual == 0 {
 		return Tally{}
 	}
-	return Tally{Confirms: count, Excess: float64(count) * float64(mean-c.usual) / c.scale()}
+	return Tally{Confirms: count, Late: late, Excess: float64(count) * float64(mean-c.usual) / c.scale()}
 }

@@ -26,11 +26,16 @@ const (
 	// A whole cluster begins at the first level of startNodes nodes, but each node at startPartMin of that level at least.
 	startNodes   = 4
 	startPartMin = 0.2
+	// Moves add a fixed time to a confirm, and the tolerance is a part of the usual time. So they begin faster
+	// where that is long, up to the whole first level for each node at slowConfirm.
+	slowConfirm = 40 * time.Millisecond
 	// A cluster keeps keptPart of its mean rate over about the last keptPeriods, and probePart of its first rate.
 	// Clients have borne that mean, so if much less does not relieve them, the cause is likely to be a stall that passes.
 	keptPart    = 0.5
 	keptPeriods = 20
 	probePart   = 0.5
+	// balanceWeight is how much a move that only evens out counts in a node's share, so that a drain need not wait for those.
+	balanceWeight = 1.0 / 8
 	// priorConfirms is how many confirms of the usual speed are added to those that were timed, so that one slow confirm proves little.
 	priorConfirms = 8
 )
@@ -51,6 +56,8 @@ type Tally struct {
 	// Excess is the sum, over so many Confirms, of the part of its usual time by which each was slower.
 	Confirms uint64  `cbor:"4,keyasint,omitempty"`
 	Excess   float64 `cbor:"5,keyasint,omitempty"`
+	// Late counts those that were far slower than the usual tail. It needs version.Sixth.
+	Late uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // Claim counts the nodes whose work of one kind waits only for its rate. Rate and Backlog are theirs.
@@ -65,7 +72,7 @@ func (t Tally) Plus(o Tally) Tally {
 	for k, c := range t.Claims {
 		t.Claims[k] = Claim{c.Nodes + o.Claims[k].Nodes, c.Rate + o.Claims[k].Rate, c.Backlog + o.Claims[k].Backlog}
 	}
-	return Tally{t.Claims, t.Members + o.Members, t.Serving + o.Serving, t.Confirms + o.Confirms, t.Excess + o.Excess}
+	return Tally{t.Claims, t.Members + o.Members, t.Serving + o.Serving, t.Confirms + o.Confirms, t.Excess + o.Excess, t.Late + o.Late}
 }
 
 // slowdown is the part of its usual time by which a confirm is slower.
@@ -117,7 +124,7 @@ type flow struct {
 }
 
 func (sh *share) init(s *Scheduler) {
-	sh.scheduler, sh.pool = s, alone{}
+	sh.scheduler, sh.pool, sh.confirms.tail = s, alone{}, newTail()
 	for k := range sh.flows {
 		sh.flows[k].share = sh
 	}
@@ -170,9 +177,9 @@ func (sh *share) learn() {
 	switch {
 	case active == 0:
 		sh.confirms.learn()
+		sh.confirms.atRest = sh.confirms.usual
 	case slowed == active:
-		sh.confirms.means = nil
-		sh.confirms.learn()
+		sh.confirms.relearn()
 	default:
 		sh.confirms.skip()
 	}
@@ -211,7 +218,7 @@ func (sh *share) review() {
 			// A node that only serves others must not learn as usual what their work does to its clients.
 			if f := &sh.flows[k]; backlogs[k] > 0 || sum.Claims[k].Nodes > 0 {
 				f.activate()
-				f.follow(own.Claims[k], sum.Claims[k], sum.slowdown())
+				f.follow(own.Claims[k], sum.Claims[k], sum)
 			}
 		}
 		level := &sh.scheduler.level
@@ -227,6 +234,9 @@ func (f *flow) backlog() (sum Cost, repairs bool) {
 	}
 	byClass := f.lane.source.Backlog()
 	for c, cost := range byClass {
+		if f.startsMoves() && Class(c) == Balance {
+			cost *= balanceWeight
+		}
 		if f.lane.isPooled(Class(c)) {
 			sum += cost
 		}
@@ -234,14 +244,19 @@ func (f *flow) backlog() (sum Cost, repairs bool) {
 	return sum, byClass[Repair] > 0
 }
 
+func (f *flow) startsMoves() bool { return f == &f.share.flows[moves] }
+
 // terms do not let a gentle pace slow repairs. Their start is this node's part of the cluster's.
 func (f *flow) terms() terms {
 	pace := f.share.scheduler.pace
 	if _, repairs := f.backlog(); repairs && pace == Gentle {
 		pace = Balanced
 	}
-	t := pace.terms()
-	t.start *= min(max(startNodes/Cost(f.share.pool.Nodes()), startPartMin), 1)
+	t, part := pace.terms(), max(startNodes/Cost(f.share.pool.Nodes()), startPartMin)
+	if f.startsMoves() {
+		part = max(part, Cost(f.share.confirms.atRest)/Cost(slowConfirm))
+	}
+	t.start *= min(part, 1)
 	return t
 }
 
@@ -297,8 +312,11 @@ func (f *flow) claim(backlog Cost, elapsed time.Duration) (c Claim) {
 }
 
 // follow sets the rate by what the pool has said.
-func (f *flow) follow(own, sum Claim, slowdown float64) {
-	t := f.terms()
+func (f *flow) follow(own, sum Claim, clients Tally) {
+	t, slowdown := f.terms(), clients.slowdown()
+	if f.startsMoves() {
+		slowdown = clients.harm(t.tolerance)
+	}
 	factor, least := Cost(max(math.Pow(riseMax, 1-slowdown/t.tolerance), fallMax)), max(f.borne*keptPart, t.start*probePart)
 	all, allLeast := sum.Rate*factor, least*Cost(sum.Nodes)
 	if own.Nodes == 0 || sum.Backlog < own.Backlog {

@@ -16,6 +16,10 @@ type fleet struct {
 	tallies []Tally
 	// bearable is the moves a second that slow clients by as much as the balanced pace tolerates.
 	bearable float64
+	// tolerated is the part of their time by which that is.
+	tolerated float64
+	// stalling, if set, is the moves a second that make as many confirms late as that pace tolerates.
+	stalling float64
 	// base is a confirm's time while nothing moves.
 	base time.Duration
 	// rate is the recent moves a second, and peak the highest that it has been.
@@ -41,7 +45,7 @@ func (m member) Exchange(own Tally, _ time.Duration, done func(Tally)) {
 // newFleet gives clients to every other node.
 func newFleet(p Pace, nodes int, bearable float64) *fleet {
 	const tick, lag = 10 * time.Millisecond, 60 * time.Millisecond
-	f := &fleet{World: virtual.NewWorld(1), tallies: make([]Tally, nodes), bearable: bearable, base: usualDelay}
+	f := &fleet{World: virtual.NewWorld(1), tallies: make([]Tally, nodes), bearable: bearable, tolerated: meanFactor * Balanced.terms().tolerance, base: usualDelay}
 	for i := range nodes {
 		n := &node{World: f.World, Scheduler: New(f.NewLoop(), func() Delays { return Delays{} })}
 		n.SetPace(p)
@@ -62,7 +66,11 @@ func newFleet(p Pace, nodes int, bearable float64) *fleet {
 		f.rate += (float64(started)/tick.Seconds() - f.rate) * float64(tick) / float64(lag)
 		f.peak = max(f.peak, f.rate)
 		for i := range 5 * len(f.moves) / 2 {
-			f.moves[2*i%len(f.moves)].n.Confirmed(time.Duration(float64(f.base) * (1 + Balanced.terms().tolerance*f.rate/f.bearable)))
+			base := f.base
+			if f.stalling > 0 && f.Rand().Float64() < lateShare*f.rate/f.stalling {
+				base *= 10
+			}
+			f.moves[2*i%len(f.moves)].n.Confirmed(time.Duration(float64(base) * (1 + f.tolerated*f.rate/f.bearable)))
 		}
 		l.After(tick, confirm)
 	}
@@ -122,11 +130,42 @@ func TestMovesGoOnWhenSomethingElseSlowsClients(t *testing.T) {
 		t.Errorf("%.0f moves a second start although clients suffer", f.rate)
 	}
 	began := f.Now()
-	if !f.RunUntil(2*time.Second, func() bool { return f.rate <= f.bearable/10 }) {
-		t.Errorf("%.0f moves a second still start", f.rate)
-	}
 	if f.finish(); (f.Now() - began).Seconds() > ideal+2 {
 		t.Errorf("the rest took %v, and all of it could have been done in %.1f s", f.Now()-began, ideal)
+	}
+}
+
+func TestMovesKeepTheTailOfTheConfirmsAlthoughTheMeanHardlyRises(t *testing.T) {
+	f := newFleet(Balanced, 48, 1e6)
+	f.stalling = 5000
+	ideal := f.order(Drain, 300) / f.stalling
+	if _, last := f.finish(); last.Seconds() > 1.2*ideal+0.5 || f.peak > 1.6*f.stalling {
+		t.Errorf("the moves took %v, against an ideal of %.1f s, and the rate reached %.0f", last, ideal, f.peak)
+	}
+}
+
+func TestMovesKeepAUsefulRateWhereConfirmsWereSlowBefore(t *testing.T) {
+	f := newFleet(Balanced, 48, 100_000)
+	f.base = 70 * time.Millisecond
+	f.RunFor(20 * time.Second)
+	f.order(Drain, 200)
+	f.base *= 3
+	if _, last := f.finish(); last > 3500*time.Millisecond {
+		t.Errorf("the moves took %v", last)
+	}
+}
+
+func TestADrainDoesNotWaitForMovesThatOnlyEvenOut(t *testing.T) {
+	f := newFleet(Balanced, 48, 4000)
+	f.order(Balance, 200)
+	drained := 0
+	for _, w := range f.moves[:24] {
+		w.class, drained = Drain, drained+w.left
+	}
+	began := f.Now()
+	f.RunUntil(time.Minute, func() bool { return !slices.ContainsFunc(f.moves[:24], func(w *work) bool { return w.left > 0 }) })
+	if took, ideal := f.Now()-began, float64(drained)/f.bearable; took.Seconds() > 1.3*ideal+0.5 {
+		t.Errorf("the drain took %v, and would take %.1f s by itself", took, ideal)
 	}
 }
 

@@ -76,7 +76,11 @@ func (p *Pool) Exchange(own sched.Tally, period time.Duration, done func(sum sch
 		done(own)
 		return
 	}
-	p.desk.Ask(c.Leader, statement{From: p.self, Tally: own, Period: period}, period, func(sum sched.Tally, answered bool) {
+	said := statement{From: p.self, Tally: own, Period: period}
+	if c.Upgrade.Active < version.Sixth {
+		said.Tally.Late = 0
+	}
+	p.desk.Ask(c.Leader, said, period, func(sum sched.Tally, answered bool) {
 		if !answered {
 			sum = own
 		}

@@ -29,34 +29,38 @@ func newDoorway(t *testing.T, movesMax int) *doorway {
 
 func (d *doorway) start(g *group) { d.started = append(d.started, g.id) }
 
-// gather takes the groups with even IDs for shelves.
-func (d *doorway) gather(g *group) (*group, time.Duration) {
+// isIdle is true from group 100 on.
+func (d *doorway) isIdle(g *group) bool { return g.id >= 100 }
+
+// gather finds a shelf for those with even IDs.
+func (d *doorway) gather(g *group) (*group, sched.Cost, time.Duration) {
 	if g.id%2 == 1 {
-		return nil, 0
+		return nil, 0, 0
 	}
-	return g, 10 * time.Millisecond
+	return g, sched.Steps(5), 10 * time.Millisecond
 }
 
 func (d *doorway) countWaiting() int { return len(slices.Collect(d.eachWaiting)) }
 
-func TestShelvesStartAtTheirOwnPaceWhateverTheSchedulerAllows(t *testing.T) {
+func TestShelvesPayTheirCostAndStartOneAtATime(t *testing.T) {
 	d := newDoorway(t, 100)
-	d.lane.Limit(sched.Steps(1) / 1000)
-	for id := range ident.Group(21) {
-		d.enqueue(sched.Drain, applicant{&group{id: id}, 3, 0, 6, 0}, true)
+	for id := range ident.Group(4) {
+		d.enqueue(sched.Drain, applicant{&group{id: 100 + id}, 3, 0, 6, 0}, sched.Steps(2))
 	}
-	if d.RunFor(45 * time.Millisecond); !slices.Equal(d.started, []ident.Group{0, 1, 2, 4, 6, 8}) { // The limit lets one single move pass.
-		t.Errorf("the moves started as %v", d.started)
+	if cost, _ := d.Start(sched.Drain); cost != sched.Steps(5) || d.Backlog()[sched.Drain] != sched.Steps(6) {
+		t.Errorf("a shelf cost %v, and left a backlog of %v", cost, d.Backlog())
 	}
-	d.lane.Limit(0)
-	if d.RunFor(time.Second); len(d.started) != 21 {
-		t.Errorf("of those that found no shelf, not all went singly: %v", d.started)
+	if _, started := d.Start(sched.Drain); started {
+		t.Error("another started in the same turn")
+	}
+	if d.expect(100, 101, 102, 103); d.Backlog() != (sched.Backlog{}) {
+		t.Errorf("a backlog of %v is left", d.Backlog())
 	}
 }
 
 func (d *doorway) apply(id ident.Group, c sched.Class, liveCopies int, bytes int64, target ident.Node) *group {
 	g := &group{id: id}
-	d.enqueue(c, applicant{g, liveCopies, bytes, target, 0}, false)
+	d.enqueue(c, applicant{g, liveCopies, bytes, target, 0}, sched.Steps(1))
 	return g
 }
 
@@ -91,8 +95,8 @@ func TestAQueueThatLosesACopyOvertakesThoseThatWait(t *testing.T) {
 	d.apply(2, sched.Drain, 3, 0, 6)
 	late := d.apply(3, sched.Drain, 3, 0, 6)
 	d.RunFor(time.Second)
-	d.enqueue(sched.Repair, applicant{late, 2, 0, 6, 0}, false)
-	d.enqueue(sched.Balance, applicant{late, 2, 0, 6, 0}, false)
+	d.enqueue(sched.Repair, applicant{late, 2, 0, 6, 0}, sched.Steps(1))
+	d.enqueue(sched.Balance, applicant{late, 2, 0, 6, 0}, sched.Steps(1))
 	d.expect(1, 3, 2)
 }
 
@@ -101,7 +105,7 @@ func TestAMoveThatIsWithdrawnDoesNotStart(t *testing.T) {
 	d.release(d.apply(1, sched.Drain, 3, 0, 6))
 	again := d.apply(2, sched.Drain, 3, 0, 6)
 	d.release(again)
-	d.enqueue(sched.Drain, applicant{again, 3, 0, 6, 0}, false)
+	d.enqueue(sched.Drain, applicant{again, 3, 0, 6, 0}, sched.Steps(1))
 	d.expect(2)
 }
 
@@ -109,7 +113,7 @@ func TestAMoveThatWaitsAgainHasOnlyItsNewClass(t *testing.T) {
 	d := newDoorway(t, 1)
 	repaired := d.apply(2, sched.Repair, 2, 0, 6)
 	d.release(repaired)
-	d.enqueue(sched.Balance, applicant{repaired, 3, 0, 6, 0}, false)
+	d.enqueue(sched.Balance, applicant{repaired, 3, 0, 6, 0}, sched.Steps(1))
 	d.apply(1, sched.Drain, 3, 0, 6)
 	d.expect(1, 2)
 }
@@ -128,7 +132,7 @@ func TestNoMoreMovesRunThanAreAllowed(t *testing.T) {
 func TestLightMovesWithOneRouteStartTogether(t *testing.T) {
 	d := newDoorway(t, 100)
 	for id, route := range []ident.Node{7, 0, 8, 7, 0, 8, 7} {
-		d.enqueue(sched.Drain, applicant{&group{id: ident.Group(id)}, 3, 0, 6, route}, false)
+		d.enqueue(sched.Drain, applicant{&group{id: ident.Group(id)}, 3, 0, 6, route}, sched.Steps(1))
 	}
 	for _, together := range [][]ident.Group{{1}, {4}, {0, 3, 6}, {2, 5}} {
 		d.started = nil
@@ -141,7 +145,7 @@ func TestLightMovesWithOneRouteStartTogether(t *testing.T) {
 func TestMovesThatStartTogetherCarryOnlySoManyBodies(t *testing.T) {
 	d := newDoorway(t, 100)
 	for id := range ident.Group(10) {
-		d.enqueue(sched.Drain, applicant{&group{id: id}, 3, togetherBytesMax / 5, 6, 1}, false)
+		d.enqueue(sched.Drain, applicant{&group{id: id}, 3, togetherBytesMax / 5, 6, 1}, sched.Steps(1))
 	}
 	if d.Start(sched.Drain); len(d.started) != 6 {
 		t.Errorf("%d moves started together", len(d.started))

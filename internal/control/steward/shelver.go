@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/sched"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 	"github.com/drover-mq/drover/internal/raft/multiraft/seat"
@@ -247,6 +248,18 @@ func (sh *shelver) merging(k kind, load multiraft.Load) (merging []*multiraft.Sh
 // mayBoardToMove reports whether a queue that is to move could board a shelf for that.
 func (sh *shelver) mayBoardToMove(w *group, g *multiraft.Replica) bool {
 	return sh.isOn() && !w.isTooLarge && multiraft.IdleFor(g) >= sh.boardAfter/moveShare && sh.mayBoard(w, g)
+}
+
+// costOf estimates what a group's move will cost.
+func (sh *shelver) costOf(w *group, g *multiraft.Replica) sched.Cost {
+	if shelf := sh.steward.shelves.Get(w.id); shelf != nil {
+		return sched.Shelf(shelf.Len(), 0) + sched.Bytes(shelf.Load().BodyBytes)
+	}
+	if !sh.mayBoardToMove(w, g) {
+		return sched.Steps(1)
+	}
+	neighbours := max(len(sh.awake[w.awakeIn]), 1)
+	return min(sched.Shelf(neighbours, neighbours)/sched.Cost(neighbours), sched.Steps(1))
 }
 
 // gather is for an idle group whose move is about to begin. It returns the shelf that is to move for it, which is a

@@ -17,7 +17,7 @@ import (
 
 var costDelay = flag.Duration("costdelay", 8*time.Millisecond, "the mean time of a frame between two nodes, in TestTimeOfAReplacement")
 
-// racks are six, in three zones. The last nodes are newcomers in maintenance, one for each node of the last rack.
+// racks are six, in three zones. A node of the last rack leads the metadata. The last nodes are newcomers in maintenance, one for each node of the last rack.
 type racks struct {
 	*rig
 	leavers, newcomers []*machine
@@ -33,7 +33,7 @@ type wait struct {
 
 func newRacks(t *testing.T, seed uint64, nodes, queues int) *racks {
 	f := &racks{rig: newWorld(t, seed)}
-	f.seeds = []string{"n0", "n1"}
+	f.seeds = []string{"n5", "n1"}
 	for i := range nodes + nodes/6 {
 		rack := i % 6
 		if i >= nodes {
@@ -49,8 +49,8 @@ func newRacks(t *testing.T, seed uint64, nodes, queues int) *racks {
 		}
 		f.start(n)
 	}
-	first := f.nodes[0]
-	call(f.rig, first, func(done func(bool, error)) { first.Init(meta.User{Name: "admin"}, done) })
+	first, founder := f.nodes[0], f.leavers[0]
+	call(f.rig, founder, func(done func(bool, error)) { founder.Init(meta.User{Name: "admin"}, done) })
 	f.await("all join", func() bool { return !slices.ContainsFunc(f.nodes, func(n *machine) bool { return !n.Joined() }) })
 	f.do(first, meta.SetMaintenance{Selection: selectionOf(f.newcomers), On: true})
 	f.converge(first)

@@ -18,7 +18,6 @@ const methodsMax = 120
 
 // largeTypes have yet to be split. Their counts may only fall, and none may join them.
 var largeTypes = map[string]int{
-	"control/steward.Steward": 121,
 	"raft/wal.Log":            142,
 	"server/admin/rabbit.API": 126,
 }

@@ -40,7 +40,7 @@ func (s *Steward) takeEarmarks(all []meta.Earmark) {
 	s.reviewEarmarked()
 	for _, e := range slices.Concat(before, all) {
 		if w := s.groups[e.Group]; w != nil {
-			s.touch(w)
+			s.agenda.touch(w)
 		}
 	}
 	for _, id := range s.reserved.groups() { // The members of a placement group are not named.

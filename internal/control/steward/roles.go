@@ -48,7 +48,7 @@ func (s *Steward) fitnessViewed(n ident.Node) fitness {
 // shedIfBusy has a queue looked at again, if its meter now shows that it should not be led from here.
 func (s *Steward) shedIfBusy(w *group) {
 	if s.cluster != nil && s.cluster.Transfers.Has(s.mesh.Self()) && w.meter.isBusy() {
-		s.touch(w)
+		s.agenda.touch(w)
 	}
 }
 
@@ -69,7 +69,7 @@ func changedTransfers(before, after *meta.Cluster) (nodes []ident.Node) {
 func (s *Steward) isSlowViewed(n ident.Node) bool {
 	for i, m := range s.viewed.copy.Config().Members {
 		if h := s.viewed.members[i]; m.Node == n && (h.Trailing || h.Lag > promptLagMax) && isSlower(s.viewed.copy, m, h) {
-			s.trouble(s.viewed.group) // Only time may show that it is well.
+			s.agenda.trouble(s.viewed.group) // Only time may show that it is well.
 			return true
 		}
 	}

@@ -100,7 +100,7 @@ func (s *Steward) GroupPlaced(q *meta.Queue) {
 	for _, shelf := range s.shelves.Of(q.Group) {
 		w := s.group(shelf.GroupID())
 		w.hasCheckedSeats = false
-		s.touch(w)
+		s.agenda.touch(w)
 	}
 }
 
@@ -123,7 +123,7 @@ func (s *Steward) keepsSeat(q *meta.Queue) bool {
 		return false
 	}
 	if w := s.groups[shelf.GroupID()]; w != nil && !w.hasCheckedSeats {
-		s.trouble(w)
+		s.agenda.trouble(w)
 	}
 	return true
 }
@@ -137,7 +137,7 @@ func (s *Steward) checkSeats(w *group, shelf *multiraft.Shelf) {
 	waited, hasMembers := now-w.uncheckedSince, s.feed.Placement(shelf.Tag().Placement) != nil
 	hasHadRecord := w.changedAt != 0
 	if w.awaitsMembers = !hasMembers && !hasHadRecord && waited < membersAfter; w.awaitsMembers {
-		s.trouble(w)
+		s.agenda.trouble(w)
 		return
 	}
 	var leaving []int
@@ -161,9 +161,9 @@ func (s *Steward) checkSeats(w *group, shelf *multiraft.Shelf) {
 	switch {
 	case fitting == 0 || fitting < shelf.Len():
 		if w.record = nil; len(leaving) > misfitsPerTurn {
-			s.awaitTurn(w)
+			s.agenda.awaitTurn(w)
 		}
-		s.trouble(w)
+		s.agenda.trouble(w)
 	default:
 		w.hasCheckedSeats, w.uncheckedSince = true, 0
 		record := *s.feed.Like(pilot)
@@ -190,7 +190,7 @@ func (s *Steward) pullRecord(w *group) {
 // SeatChanged follows the arrival or the erasure of a seat.
 func (s *Steward) SeatChanged(shelf, id ident.Group) {
 	if w := s.groups[id]; w != nil {
-		s.touch(w)
+		s.agenda.touch(w)
 	}
 	if s.IsAboard(id) {
 		delete(s.Nursery.waiting, id)

@@ -262,9 +262,9 @@ func (sh *shelver) costOf(w *group, g *multiraft.Replica) sched.Cost {
 	return min(sched.Shelf(neighbours, neighbours)/sched.Cost(neighbours), sched.Steps(1))
 }
 
-// gather is for an idle group whose move is about to begin. It returns the shelf that is to move for it, which is a
+// shelfFor is for an idle group whose move is about to begin. It returns the shelf that is to move for it, which is a
 // new one if other idle queues can go with it, and how many queues have boarded. It returns nil if the group is on none.
-func (sh *shelver) gather(w *group) (*multiraft.Shelf, int) {
+func (sh *shelver) shelfFor(w *group) (*multiraft.Shelf, int) {
 	s := sh.steward
 	g, f := s.host.Replica(w.id), formed{}
 	if g == nil || !w.record.IsGrouped() {
@@ -286,3 +286,34 @@ func (sh *shelver) gather(w *group) (*multiraft.Shelf, int) {
 	}
 	return f.shelf, f.boarded
 }
+
+const (
+	// shelfPause follows the start of a shelf's move, for each step that it costs, so that no turn starts two. It grows while the loop lags.
+	shelfPause = 300 * time.Microsecond
+	// limitedPauseMax is how long a limit can hold up the next shelf, even after it is lifted.
+	limitedPauseMax = 3 * time.Second
+)
+
+// isIdle implements mover.
+func (sh *shelver) isIdle(w *group) bool {
+	g := sh.steward.host.Replica(w.id)
+	return g != nil && (w.id.IsShelf() || sh.mayBoardToMove(w, g))
+}
+
+// gather implements mover.
+func (sh *shelver) gather(w *group) (*group, sched.Cost, time.Duration) {
+	s := sh.steward
+	shelf, boarded := sh.shelfFor(w)
+	if shelf == nil {
+		return nil, 0, 0
+	}
+	cost, bytes := sched.Shelf(shelf.Len(), boarded), shelf.Load().BodyBytes
+	pause := loop.Yielding(s.loop, time.Duration(cost/sched.Steps(1)*sched.Cost(shelfPause)))
+	if limit := s.throttle().MoveBytesPerSecond; limit > 0 { // No receiver fetches these bodies, so their sender keeps to the operator's limit.
+		pause = max(pause, min(time.Duration(bytes)*time.Second/time.Duration(limit), limitedPauseMax))
+	}
+	return s.group(shelf.GroupID()), cost + sched.Bytes(bytes), pause
+}
+
+// start implements mover.
+func (sh *shelver) start(w *group) { sh.steward.agenda.touch(w) }

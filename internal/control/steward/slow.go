@@ -94,7 +94,7 @@ func (s *Steward) waitedFor(w *group, g *multiraft.Replica, m member.Member) tim
 	if w.holdUp.replica != m.Replica {
 		w.holdUp.replica, w.holdUp.since, w.holdUp.lacked = m.Replica, s.loop.Now(), lackedBy(g, m)
 	}
-	s.trouble(w)
+	s.agenda.trouble(w)
 	return s.loop.Now() - w.holdUp.since
 }
 

@@ -93,7 +93,7 @@ func (s *Steward) checkStall(w *group, g *multiraft.Replica) {
 	}
 	if why != p.stalled || node != p.stalledNode {
 		p.stalled, p.stalledNode = why, node
-		s.touch(w)
+		s.agenda.touch(w)
 	}
 }
 

@@ -120,6 +120,8 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [sharing-a-disk](sharing-a-disk.md) | how bulk writes, reads and freeing can share a disk with the log: slices win, and direct I/O and reused files add nothing |
 | [one-rate-for-bytes](one-rate-for-bytes.md) | a drain's bytes are paced for the whole cluster, and not at all when it is idle |
 | [bytes-off-the-confirm-path](bytes-off-the-confirm-path.md) | blocks travel as they lie, from the leaver, and neither end of a transfer leads; the raw copy gets a fair twin |
+| [pace-of-backlogs](pace-of-backlogs.md) | bulk work yields its core, and the rate rises from its floor; what bounds a backlog's move |
+| [what-the-system-knows](what-the-system-knows.md) | quotas and stops are asked of the system; shared stalls, hung loads, and drains beside slow disks |
 | [small-backlogs](small-backlogs.md) | seats keep their own cold files, and a queue at rest spills sooner |
 | [sync-spacing](sync-spacing.md) | syncing less often, to confirm sooner |
 | [crash-recovery](crash-recovery.md) | telling a tear from corruption; setting the whole disk aside is overturned by [repair-by-the-record](repair-by-the-record.md) |

@@ -71,6 +71,5 @@ I did not time real nodes, a dense node's restart, or a follower that is hundred
 
 ## What is left
 
-- A follower whose load hangs still counts as caught up. It acknowledges, but cannot lead until the read ends.
-- If 64 loads hang, the node's other loads wait for them.
+- A follower whose load hung still counted as caught up, and 64 such loads held up a node's others. [Both are mended.](what-the-system-knows.md#loads-that-hang)
 - The cache keeps the entry that a leader is about to apply only while it has room. Past that, a confirm waits for a load, where the whole loop used to wait for the read.

@@ -138,8 +138,7 @@ With the final rules, none was in one run of `drain-rack` with 48 nodes on those
 - A publisher with a route to an exclusive queue of a hung node waits until that queue is deleted, 10 s after the node went down, as for a dead node.
 - A node whose syncs take over 2 s is down for a part of each. So a queue that needs its answer, because another copy is dead, is not served, and a move to it does not end.
 - An exclusive queue lives on its client's node, and goes at that disk's pace. With syncs of 1.5 s its declare takes 6 to 10 s, and publishers of large messages to it wait.
-- A quota of just over an eighth of a core is taken for a busy process. At 15%, others' p99 was 72 to 113 ms, against 14 to 23.
-- When all disks stall together for over 2 s, each node counts the others as down, so leaders are elected anew after each stall, as in v0.5.0.
+- A quota of just over an eighth of a core was taken for a busy process: at 15%, others' p99 was 72 to 113 ms, against 14 to 23. And leaders were elected anew when all disks stalled together. [Both are mended.](what-the-system-knows.md)
 - A bind waits for the lease of a node that is paused.
 - `--repair-after` does not apply to a node that is only sick. It keeps its copies until an operator drains it.
 

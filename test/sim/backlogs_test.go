@@ -204,3 +204,55 @@ func TestATargetThatStaysDeadIsGivenUp(t *testing.T) {
 		s.awaitDrained(m.leaver, 20*time.Second+2*deepMoveTakes)
 	}, largeSegments, namesTransfers)
 }
+
+func TestTheStayingNodesShareTheServingOfADeadLeaversBacklogs(t *testing.T) {
+	stage(t, 3, 3, 3, func(s scene) {
+		m := s.prepareDeepMove(1)
+		s.kill(m.leaver)
+		s.order(meta.SetMoves{BytesPerSecond: new(int64(0))})
+		m.begin()
+		s.awaitDrained(m.leaver, deepMoveTakes)
+		for _, n := range s.nodes[1:3] {
+			s.expect(sent(n) > deepQueues*deepBytes/5, "%s sent only %d bytes of %d", n.name, sent(n), received(m.target))
+		}
+	}, largeSegments, namesTransfers)
+}
+
+// Its disk has room for the backlogs, but not for those again that it has fetched already.
+func TestANewcomerThatCrashesOnACrowdedDiskKeepsWhatItHasFetched(t *testing.T) {
+	const allBytes, awayFor = deepQueues * deepBytes, 8 * time.Second
+	stage(t, 2, 3, 3, func(s scene) {
+		m := s.prepareDeepMove(1)
+		crowded := m.targets[0].disk
+		crowded.SetCapacity(allBytes * 7 / 4)
+		s.pass(5 * time.Second)
+		s.expect(!m.targets[0].Log.Room().Allows(allBytes*5/3), "it has plenty of room, so the scene shows nothing")
+		m.begin()
+		s.await("most of the backlogs", time.Minute, func() bool { return received(m.target) > allBytes*2/3 })
+		s.cutPower(m.target)
+		s.mendAfter(awayFor, func() { s.start(m.target) })
+		s.awaitDrained(m.leaver, awayFor+deepMoveTakes+2*time.Second)
+		s.expect(received(m.target) < allBytes*2/3, "it fetched %d bytes of %d after its restart", received(m.target), allBytes)
+		crowded.SetCapacity(0)
+	}, namesTransfers)
+}
+
+// Queues that are in use board no shelf, and these hold so little that it could travel with their snapshots.
+func TestTheLimitOnMovesCountsSingleQueuesWithFewBytes(t *testing.T) {
+	const queues, eachBytes, takes = 20, 12 << 10, 10 * time.Second
+	stage(t, 2, 3, 3, func(s scene) {
+		for i := range queues {
+			q := s.declareNow(fmt.Sprint("q", i), nil)
+			own := scene{s.cluster, q, s.recordOf(q).Group}
+			s.awaitRest(time.Minute)
+			own.publishBytes(eachBytes)
+			s.atHeal = append(s.atHeal, own.consumeAll)
+		}
+		s.pauseMoves(true)
+		s.order(meta.SetMoves{BytesPerSecond: new(int64(queues * eachBytes / takes.Seconds()))})
+		s.start(s.newMachine("n3", "n3", "n3", s.nodes[0].rack))
+		s.pass(5 * time.Second)
+		moved, _ := replacement{scene: s, leaver: s.nodes[0]}.replace()
+		s.expect(takes/2 < moved && moved < 3*takes, "the copies moved in %v", moved)
+	}, largeSegments, func(c *cluster) { c.boardAfter = -1 })
+}

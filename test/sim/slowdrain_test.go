@@ -19,7 +19,7 @@ const (
 	// halfDeadCost is the most that one half-dead node may add to a drain, which otherwise takes a tenth of a second here.
 	halfDeadCost = 10 * time.Second
 	// syncsToErase bounds the syncs in a row with which a leaver erases its files. A drain is not done before that.
-	syncsToErase = 13
+	syncsToErase = 7
 )
 
 // halfDeath is a fault that lasts until the heal.
@@ -78,7 +78,7 @@ func linkOf(l badLink) halfDeath {
 
 var halfDeaths = []halfDeath{
 	syncsOf(300 * time.Millisecond), syncsOf(700 * time.Millisecond), syncsOf(1200 * time.Millisecond), syncsOf(1800 * time.Millisecond),
-	syncsOf(4 * time.Second),
+	syncsOf(2200 * time.Millisecond), syncsOf(3 * time.Second), syncsOf(4 * time.Second), syncsOf(4800 * time.Millisecond),
 	stallsOf(1500*time.Millisecond, 5500*time.Millisecond), stallsOf(3*time.Second, 10*time.Second),
 	stallsOf(1800*time.Millisecond, 2*time.Second), stallsOf(6*time.Second, 7*time.Second),
 	stutterOf(550*time.Millisecond, 850*time.Millisecond), stutterOf(97*time.Millisecond, 100*time.Millisecond),
@@ -161,6 +161,17 @@ var halfDeadRoles = []struct {
 	{"a target", func(r replacement) []*node { return r.targets[:1] }},
 	{"a bystander", func(r replacement) []*node { return []*node{r.bystander} }},
 	{"the leaver", func(r replacement) []*node { return []*node{r.leaver} }},
+}
+
+// The metadata has five voters here, and is left with three. The slow one stays, and its every answer takes two of its syncs.
+func TestAVerySlowBystanderHardlyHoldsUpTheMetadatasMove(t *testing.T) {
+	stage(t, max(*drainSweep, 1), 3, 3, func(s scene) {
+		r := s.prepareReplacement(2)
+		syncsOf(4*time.Second).strike(s.cluster, r.bystander)
+		s.pass(6 * time.Second)
+		_, drained := r.replace()
+		s.expect(drained <= halfDeadCost, "the drain took %v", drained)
+	}, largeSegments)
 }
 
 func TestAHalfDeadNodeStopsNoDrain(t *testing.T) {

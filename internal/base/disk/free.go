@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/drover-mq/drover/internal/base/thread"
 )
 
 // Some file systems tell the device of each range that is freed, and a sync waits until the device has dealt
@@ -45,6 +47,8 @@ func (d osFS) Remove(name string) error {
 	return nil
 }
 
+func (d osFS) Unlink(name string) error { return os.Remove(d.path(name)) }
+
 // hungAfter is far longer than a slow device takes to free a slice.
 const hungAfter = 2 * time.Second
 
@@ -72,6 +76,7 @@ const statBlockBytes = 512
 func freeInSlices(offset, length int64, free func(offset, length int64) error) (err error) {
 	for end := offset + length; offset < end && err == nil; {
 		next := min(offset-offset%freeSliceBytes+freeSliceBytes, end)
+		thread.Yield()
 		freeing.Lock()
 		err = free(offset, next-offset)
 		freeing.Unlock()

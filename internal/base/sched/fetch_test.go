@@ -152,3 +152,14 @@ func TestANodeWithoutClientsFetchesAtThePoolsRateWithinHalfASecond(t *testing.T)
 		t.Errorf("it fetches at %v", rate)
 	}
 }
+
+func TestALargeFetchRisesFromItsFloor(t *testing.T) {
+	f := newFetchingFleet(Balanced, 20, 100_000)
+	w := f.moves[1]
+	w.n.delay, w.class, w.left = steady(0), Drain, endless
+	w.Wake()
+	f.RunFor(400 * time.Millisecond)
+	if rate := w.rateOver(100 * time.Millisecond); rate < 2*Balanced.floor(Drain).most {
+		t.Errorf("it fetches at %v", rate)
+	}
+}

@@ -37,8 +37,9 @@ type level struct {
 
 	// shared is the part by which the whole cluster's clients are slowed, while this node fetches. The pool
 	// answers for that, and the level only for what this node's clients meet beyond it.
-	shared     float64
-	isFetching bool
+	shared float64
+	// isWatched says that the pool's clients would show what this node's work does to them.
+	isWatched bool
 
 	seen     Delays
 	usual    time.Duration // zero until known
@@ -69,7 +70,7 @@ func (l *level) review(t terms, total Delays, elapsed time.Duration) {
 		l.reset(t)
 	case mean > expected+margin:
 		l.rate = max(l.rate*0.75, levelMin)
-	case mean == 0 && wanted && l.isFetching:
+	case mean == 0 && wanted && l.isWatched:
 		l.rate = t.most // It leads no queue that is in use, so only the pool can tell what clients bear.
 	case mean <= expected+margin/2 && wanted:
 		l.rate = min(l.rate*1.25, t.most)

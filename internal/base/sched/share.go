@@ -65,12 +65,14 @@ type Claim struct {
 	Nodes   int  `cbor:"1,keyasint,omitempty"`
 	Rate    Cost `cbor:"2,keyasint,omitempty"`
 	Backlog Cost `cbor:"3,keyasint,omitempty"`
+	// Floor is the part of Rate that they get whatever clients feel.
+	Floor Cost `cbor:"4,keyasint,omitempty"`
 }
 
 // Plus returns the sum of two tallies.
 func (t Tally) Plus(o Tally) Tally {
 	for k, c := range t.Claims {
-		t.Claims[k] = Claim{c.Nodes + o.Claims[k].Nodes, c.Rate + o.Claims[k].Rate, c.Backlog + o.Claims[k].Backlog}
+		t.Claims[k] = Claim{c.Nodes + o.Claims[k].Nodes, c.Rate + o.Claims[k].Rate, c.Backlog + o.Claims[k].Backlog, c.Floor + o.Claims[k].Floor}
 	}
 	return Tally{t.Claims, t.Members + o.Members, t.Serving + o.Serving, t.Confirms + o.Confirms, t.Excess + o.Excess, t.Late + o.Late}
 }
@@ -111,6 +113,8 @@ type flow struct {
 	lane  *Lane
 	// borne is the mean rate that the pool has lately had, for each of its nodes, and best is the highest that it has been.
 	borne, best Cost
+	// floor is the mean of the floors that the pool has last stated.
+	floor Cost
 	// In this rest period a run of work has or has not begun, and the pool has stated so many rates, with that sum.
 	began   bool
 	rates   int
@@ -169,7 +173,7 @@ func (sh *share) learn() {
 	active, slowed := 0, 0
 	for k := range sh.flows {
 		if f := &sh.flows[k]; f.began || f.rates > 0 {
-			if active++; !f.began && f.rateSum/Cost(f.rates) < max(f.best*keptPart, f.terms().start*probePart*riseMax) {
+			if active++; !f.began && f.rateSum/Cost(f.rates) < max(f.best*keptPart, max(f.terms().start*probePart, f.floor)*riseMax) {
 				slowed++
 			}
 		}
@@ -222,8 +226,10 @@ func (sh *share) review() {
 			}
 		}
 		level := &sh.scheduler.level
-		if level.shared, level.isFetching = 0, backlogs[fetches] > 0; level.isFetching {
+		if level.shared, level.isWatched = 0, backlogs[fetches] > 0; level.isWatched {
 			level.shared = sum.slowdown()
+		} else if sh.scheduler.total[Drain] > 0 { // A leaver frees its files.
+			level.isWatched = sum.Confirms > 0 && sum.slowdown() < sh.scheduler.pace.terms().tolerance
 		}
 	})
 }
@@ -298,9 +304,9 @@ func (f *flow) activate() (restarted bool) {
 // claim ends a period.
 func (f *flow) claim(backlog Cost, elapsed time.Duration) (c Claim) {
 	if backlog > 0 && f.wanted {
-		c = Claim{1, f.rate, backlog - min(f.credit, 0)}
-		if f.lane.isLeveled() { // The others then keep in step with a node that its own clients hold back.
-			c.Rate = min(c.Rate, max(f.share.scheduler.level.rate, f.floors()))
+		c = Claim{1, f.rate, backlog - min(f.credit, 0), f.floors()}
+		if f.lane.isLeveled() { // It states the rate that it really has. The others then keep in step with a node that its own clients hold back.
+			c.Rate = max(min(c.Rate, f.share.scheduler.level.rate), c.Floor)
 		}
 	} else { // A rate that is not used has not been shown to be harmless.
 		f.rate = min(f.rate, max(2*f.used/Cost(elapsed.Seconds()), f.terms().start))
@@ -325,6 +331,7 @@ func (f *flow) follow(own, sum Claim, clients Tally) {
 		f.rate = min(max(max(all, allLeast)*own.Backlog/sum.Backlog, floorMin), t.most)
 	}
 	if sum.Nodes > 0 {
+		f.floor = sum.Floor / Cost(sum.Nodes)
 		f.borne += (sum.Rate/Cost(sum.Nodes) - f.borne) / keptPeriods
 		f.best, f.rates, f.rateSum = max(f.best, f.borne), f.rates+1, f.rateSum+sum.Rate/Cost(sum.Nodes)
 	}

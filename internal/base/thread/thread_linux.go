@@ -60,3 +60,5 @@ func (s *Signal) Wait() {
 		}
 	}
 }
+
+func yieldCore() { _, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0) }

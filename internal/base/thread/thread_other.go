@@ -2,6 +2,8 @@
 
 package thread
 
+import "time"
+
 // Signal is a channel with room for one empty value.
 type Signal struct{ sent chan struct{} }
 
@@ -18,3 +20,20 @@ func (s *Signal) Send() {
 
 // Wait returns once Send has been called since it last returned.
 func (s *Signal) Wait() { <-s.sent }
+
+func yieldCore() {}
+
+// Sleeper cannot tell here whether its process has been stopped.
+type Sleeper struct{}
+
+// NewSleeper returns one.
+func NewSleeper() *Sleeper { return new(Sleeper) }
+
+// Close does nothing.
+func (*Sleeper) Close() {}
+
+// Sleep returns zero.
+func (*Sleeper) Sleep(d time.Duration) (stopped time.Duration) {
+	time.Sleep(d)
+	return 0
+}

@@ -1,6 +1,7 @@
 package verdict
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -21,6 +22,8 @@ const (
 	// Sums of lateness differ more widely still.
 	sumFactor    = 24
 	latenessSpan = 3 * time.Second
+	// A stop that only the peers' lateness has excused counts for stopMax at most. With hiccupMax that is under sickAt.
+	stopMax = 200 * time.Millisecond
 	// peakMemory is how long a node takes to forget a long wait. It covers peers that stall alike, but not at the same moment.
 	peakMemory = 20 * time.Second
 	// A question is repeated after askAgain if too few answer it, or if their answers have excused every wait.
@@ -34,6 +37,9 @@ type Reading struct {
 	Disk, Loop time.Duration
 	// LatePerSecond is what its loop's lateness adds up to, on average over latenessSpan.
 	LatePerSecond time.Duration
+	// These are as in Restraint, but Stopped is for one stop. Cores is zero if the node cannot tell either.
+	Stopped time.Duration
+	Cores   float64
 }
 
 // sample is a wait that was seen in a tick of some length.
@@ -42,18 +48,18 @@ type sample struct {
 	part          Part
 	wait, length  time.Duration
 	latePerSecond time.Duration // only if the process was starved
+	restraint     Restraint     // in this tick; a sample that has any has no wait
 }
 
 // lost returns how much of the tick was lost, given the reading of most peers.
 func (s sample) lost(peers Reading) time.Duration {
+	if s.restraint != (Restraint{}) {
+		return s.restraint.lost(peers)
+	}
 	var excess time.Duration
 	switch s.part {
 	case Process:
-		limit := max(waitMin, peerFactor*peers.Loop)
-		if peers.LatePerSecond >= crowdedLate {
-			limit = max(waitMin, crowdedFactor*peers.Loop)
-		}
-		excess = max(s.wait-limit, s.latePerSecond-max(lateMin, sumFactor*peers.LatePerSecond))
+		excess = max(s.wait-peers.standstillMax(), s.latePerSecond-max(lateMin, sumFactor*peers.LatePerSecond))
 	case Reads:
 		excess = s.wait - max(readMin, peerFactor*peers.Disk)
 	default:
@@ -64,6 +70,27 @@ func (s sample) lost(peers Reading) time.Duration {
 		return min(lost, hiccupMax)
 	}
 	return lost
+}
+
+// standstillMax is the longest standstill that the reading of most peers excuses.
+func (peers Reading) standstillMax() time.Duration {
+	if peers.LatePerSecond >= crowdedLate {
+		return max(waitMin, crowdedFactor*peers.Loop)
+	}
+	return max(waitMin, peerFactor*peers.Loop)
+}
+
+// lost is for what lateness cannot prove. A quota looks like a busy process, and counts if most peers may use far more cores.
+// A stop looks like a crowded machine, and counts as far as the peers' lateness has excused it, unless they were stopped too.
+func (r Restraint) lost(peers Reading) (lost time.Duration) {
+	if peers.Cores == 0 {
+		return 0
+	}
+	if peerFactor*r.Cores <= peers.Cores {
+		lost = min(r.Throttled, hiccupMax)
+	}
+	stop := min(r.Stopped, peers.standstillMax()) - max(waitMin, peerFactor*peers.Stopped)
+	return max(lost, min(stop, stopMax))
 }
 
 // peak is a longest wait, which falls to zero in a straight line.
@@ -81,8 +108,8 @@ func (p *peak) note(now, wait time.Duration) {
 
 // comparison holds the samples that wait for the peers' readings.
 type comparison struct {
-	disk, loop peak
-	samples    []sample
+	disk, loop, stop peak
+	samples          []sample
 
 	question        uint64 // the latest
 	askedAt, nextAt time.Duration
@@ -93,11 +120,12 @@ type comparison struct {
 func (c *comparison) noteOwn(now time.Duration, r Reading) {
 	c.disk.note(now, r.Disk)
 	c.loop.note(now, r.Loop)
+	c.stop.note(now, r.Stopped)
 	c.samples = slices.DeleteFunc(c.samples, func(s sample) bool { return now-s.at > sampleLife })
 }
 
 func (c *comparison) add(s sample) {
-	if s.lost(Reading{}) > 0 {
+	if s.lost(Reading{}) > 0 || s.restraint.Throttled > 0 || s.restraint.Stopped > waitMin {
 		c.samples = append(c.samples, s)
 	}
 }
@@ -106,7 +134,11 @@ func (c *comparison) add(s sample) {
 func (j *Judge) Reading(now, sync time.Duration) Reading {
 	c, late := &j.comparison, j.work.lateness(now)
 	usually, _ := j.work.latePerSecond(now, latenessSpan)
-	return Reading{Disk: max(c.disk.value(now), sync), Loop: max(c.loop.value(now), late), LatePerSecond: usually}
+	return Reading{
+		Disk: max(c.disk.value(now), sync), Loop: max(c.loop.value(now), late), LatePerSecond: usually,
+		// Nodes that were stopped together ask each other before they have measured that.
+		Stopped: max(c.stop.value(now), j.work.unmeasured(now)), Cores: j.work.totals.Restraint.Cores,
+	}
 }
 
 // HasQuestion reports whether the node should ask its peers for their readings now.
@@ -118,7 +150,7 @@ func (j *Judge) HasQuestion(now time.Duration) bool {
 func (j *Judge) Ask(now time.Duration, peers int) uint64 {
 	c := &j.comparison
 	c.question++
-	c.askedAt, c.nextAt, c.missing, c.worst = now, now+askAgain, peers/2+1, Reading{}
+	c.askedAt, c.nextAt, c.missing, c.worst = now, now+askAgain, peers/2+1, Reading{Cores: math.Inf(1)}
 	return c.question
 }
 
@@ -128,7 +160,10 @@ func (j *Judge) Answer(now time.Duration, question uint64, r Reading) {
 	if question != c.question || c.missing == 0 {
 		return
 	}
-	c.worst = Reading{max(c.worst.Disk, r.Disk), max(c.worst.Loop, r.Loop), max(c.worst.LatePerSecond, r.LatePerSecond)}
+	c.worst = Reading{
+		max(c.worst.Disk, r.Disk), max(c.worst.Loop, r.Loop), max(c.worst.LatePerSecond, r.LatePerSecond),
+		max(c.worst.Stopped, r.Stopped), min(c.worst.Cores, r.Cores),
+	}
 	if c.missing--; c.missing > 0 {
 		return
 	}

@@ -83,10 +83,22 @@ type Signs struct {
 	// CPU is the processor time that the process has used, and DiskBytes what the machine has read and written. Both only grow.
 	CPU       time.Duration
 	DiskBytes uint64
+	Restraint Restraint
 	// Failing says that the disk's faults are too many.
 	Failing bool
 	// LinksAreWorst says that most links are slow, and NetworkIsSlow that most peers say the same of their other links.
 	LinksAreWorst, NetworkIsSlow bool
+}
+
+// RestraintPeriod is how often a Restraint must be measured.
+const RestraintPeriod = 2 * Period
+
+// Restraint is what the system says of the time in which it has kept the process from running. The zero value says nothing.
+type Restraint struct {
+	// For so long the process has been stopped altogether, and held back by a quota. Both only grow, and leave out waits for a free core.
+	Stopped, Throttled time.Duration
+	// Cores is how many it may use.
+	Cores float64
 }
 
 // Judge holds one node's evidence. The zero value is ready.
@@ -102,12 +114,13 @@ func (j *Judge) Observe(now time.Duration, s Signs) {
 	t := j.work.note(now, s)
 	j.failing = s.Failing
 	late, isStarved := j.work.latePerSecond(now, time.Second)
-	j.comparison.noteOwn(now, Reading{Disk: max(s.Sync, s.Read), Loop: t.late})
+	j.comparison.noteOwn(now, Reading{Disk: max(s.Sync, s.Read), Loop: t.late, Stopped: t.stopped})
 	process := sample{at: now, part: Process, wait: t.standstill(), length: t.late}
 	if isStarved {
 		process.latePerSecond = late
 	}
 	j.comparison.add(process)
+	j.comparison.add(sample{at: now, part: Process, restraint: Restraint{t.stopped, j.work.throttling(now), s.Restraint.Cores}})
 	j.comparison.add(sample{at: now, part: Syncs, wait: j.work.unexplained(now, s.Sync), length: t.length})
 	j.comparison.add(sample{at: now, part: Reads, wait: j.work.unexplained(now, s.Read), length: t.length})
 	j.judgeLinks(now, s)

@@ -23,12 +23,15 @@ func newMachine() *machine {
 	return m
 }
 
-// run passes some time in ticks of one length. The signs' CPU and DiskBytes are for each tick.
+// run passes some time in ticks of one length. The signs' CPU, DiskBytes and Restraint are for each tick.
 func (m *machine) run(length, tick time.Duration, s Signs) Verdict {
 	for end := m.now + length; m.now < end; {
 		m.now += tick
 		m.totals.CPU, m.totals.DiskBytes = m.totals.CPU+s.CPU, m.totals.DiskBytes+s.DiskBytes
+		r := &m.totals.Restraint
+		*r = Restraint{r.Stopped + s.Restraint.Stopped, r.Throttled + s.Restraint.Throttled, s.Restraint.Cores}
 		shown := s
+		shown.Restraint = *r
 		shown.CPU, shown.DiskBytes = m.totals.CPU, m.totals.DiskBytes
 		if m.Observe(m.now, shown); m.HasQuestion(m.now) {
 			question := m.Ask(m.now, 5)
@@ -95,6 +98,39 @@ func TestTheLatestOfManyLateLoopsIsNotSick(t *testing.T) {
 	m.peers = Reading{Loop: 60 * ms, LatePerSecond: 120 * ms}
 	if v := m.run(time.Minute, 400*ms, Signs{CPU: 10 * ms}); v != (Verdict{}) {
 		t.Errorf("the verdict is %+v", v)
+	}
+}
+
+func TestAQuotaIsNamedIfPeersMayUseFarMoreCores(t *testing.T) {
+	for _, c := range []struct {
+		cores, peersCores float64
+		throttled         time.Duration // in each tick
+		isSick            bool
+	}{{0.15, 4, 42 * ms, true}, {0.5, 2, 25 * ms, true}, {2, 8, 200 * ms, true}, {0.5, 8, 5 * ms, false}, {0.5, 1, 25 * ms, false}, {0.15, 0, 42 * ms, false}} {
+		m := newMachine()
+		m.peers.Cores = c.peersCores
+		signs := Signs{CPU: time.Duration(c.cores * float64(Period)), Restraint: Restraint{Throttled: c.throttled, Cores: c.cores}}
+		if v := m.run(3*time.Second, Period, signs); v.Sick != c.isSick || (v.Part == Process) != c.isSick {
+			t.Errorf("%+v: the verdict is %+v", c, v)
+		}
+	}
+}
+
+func TestAProcessThatIsStoppedIsNamedOnACrowdedMachine(t *testing.T) {
+	for _, c := range []struct {
+		stops                int
+		length, peersStopped time.Duration
+		isSick               bool
+	}{{5, 300 * ms, 0, true}, {5, 700 * ms, 20 * ms, true}, {50, 300 * ms, 300 * ms, false}, {1, 1900 * ms, 0, false}} {
+		m := newMachine()
+		m.peers = Reading{Loop: 100 * ms, LatePerSecond: 200 * ms, Stopped: c.peersStopped, Cores: 4}
+		for range c.stops {
+			m.run(c.length, c.length, Signs{Restraint: Restraint{Stopped: c.length - Period, Cores: 4}})
+			m.run(300*ms, Period, Signs{Restraint: Restraint{Cores: 4}})
+		}
+		if v := m.run(time.Second, Period, Signs{}); v.Sick != c.isSick {
+			t.Errorf("%+v: the verdict is %+v", c, v)
+		}
 	}
 }
 

@@ -19,8 +19,9 @@ type tick struct {
 	end, length time.Duration
 	late        time.Duration
 	// cpu is what the process used in it, and lateCPU the part of that which fell to its lateness.
-	cpu, lateCPU time.Duration
-	bytes        uint64
+	cpu, lateCPU       time.Duration
+	bytes              uint64
+	stopped, throttled time.Duration
 }
 
 // standstill is the lateness that the process's own work does not explain.
@@ -48,6 +49,8 @@ func (w *workload) note(now time.Duration, s Signs) tick {
 	if last.end != 0 {
 		t.length, t.late = max(now-last.end, time.Microsecond), w.lateness(now)
 		t.cpu, t.bytes = s.CPU-w.totals.CPU, s.DiskBytes-w.totals.DiskBytes
+		t.stopped = s.Restraint.Stopped - w.totals.Restraint.Stopped
+		t.throttled = min(s.Restraint.Throttled-w.totals.Restraint.Throttled, max(t.length, RestraintPeriod)) // Each core counts it again.
 		usual := time.Duration(float64(last.cpu) * float64(Period) / float64(last.length))
 		t.lateCPU = max(t.cpu-usual, 0)
 	}
@@ -65,6 +68,31 @@ func (w *workload) latePerSecond(now, span time.Duration) (late time.Duration, i
 		}
 	}
 	return time.Duration(float64(late) / max(length, span).Seconds()), starvedFactor*cpu < length
+}
+
+// unmeasured is the lateness that has yet to show in a Restraint, if it was a stop.
+func (w *workload) unmeasured(now time.Duration) time.Duration {
+	if last := w.last(); last.stopped == 0 {
+		return max(w.lateness(now), last.late)
+	}
+	return w.lateness(now)
+}
+
+// throttling is how long a quota has held the process back in the latest tick, if it has done so for over lateMin in the last second.
+func (w *workload) throttling(now time.Duration) time.Duration {
+	if w.last().throttled == 0 {
+		return 0
+	}
+	var sum time.Duration
+	for i := range w.ticks {
+		if t := &w.ticks[i]; t.end > now-time.Second {
+			sum += t.throttled
+		}
+	}
+	if sum <= lateMin {
+		return 0
+	}
+	return w.last().throttled
 }
 
 // unexplained returns the part of a wait for the disk that is due neither to its traffic nor to a late loop.

@@ -48,6 +48,24 @@ func (w *group) isReady(g *multiraft.Replica, m member.Member, h multiraft.Healt
 	return m.MayVote() || w.holdUp.accepted || !isSlower(g, m, h)
 }
 
+// overlookSickVoter lets a voter that stays on a sick node count as ready in the latest view, if the other desired nodes are
+// a ready majority without it. No commit will need that voter, so to wait for its syncs would show only how slow they are.
+func (s *Steward) overlookSickVoter(v reconcile.View) {
+	sound, sick := 0, -1
+	for i, m := range v.Config.Members {
+		switch h := s.viewed.members[i]; {
+		case !m.Voter || !slices.Contains(v.Desired, m.Node):
+		case !s.node(m.Node).Sick && v.Health[i].Ready:
+			sound++
+		case s.node(m.Node).Sick && v.Health[i].Live && !h.Lost && !h.Filling && !h.Offered:
+			sick = i
+		}
+	}
+	if sick >= 0 && 2*sound > len(v.Desired) {
+		v.Health[sick].Ready = true
+	}
+}
+
 func isSlower(g *multiraft.Replica, m member.Member, h multiraft.Health) bool {
 	return h.Lag > slowerFactor*quickestLag(g, m)
 }

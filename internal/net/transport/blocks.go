@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"io"
 
+	"github.com/drover-mq/drover/internal/base/thread"
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
@@ -79,6 +80,7 @@ func readPooled(r io.Reader) (frame, buffer []byte, err error) {
 	}
 	buffer = wire.Borrow((size + pageBytes - 1) / pageBytes * pageBytes)
 	body := buffer[len(buffer)-size:]
+	thread.Yield()
 	if _, err := io.ReadFull(r, body); err == io.EOF {
 		return nil, nil, io.ErrUnexpectedEOF
 	} else if err != nil {

@@ -203,6 +203,7 @@ func (w *fileWriter) writeSealed(address uint64, sealed []byte) error {
 	if err != nil {
 		return err
 	}
+	disk.Yield(file)
 	if _, err := file.WriteAt(sealed, w.offset(address)); err != nil {
 		return err
 	}
@@ -317,6 +318,7 @@ func (f *files) readFile(n Name, address uint64, buffer []byte, o origin, r *rea
 	}
 	if len(buffer) >= bulkReadBytes {
 		disk.SkipReadAhead(file)
+		disk.Yield(file)
 	}
 	offset := f.offset(address)
 	read, err := file.ReadAt(buffer, offset)

@@ -18,7 +18,7 @@ import (
 // Raft is then made to ask again. Meanwhile the replica goes on writing, acknowledging and voting. If it has yet to apply
 // those entries, they may change its members. So it does not stand, rejoin or describe itself until it has.
 
-// loadPatience is how long a leader's own read may hold up its group.
+// loadPatience is how long a leader's own read may hold up its group, and how long a follower that waits for one counts as caught up.
 const loadPatience = 2 * time.Second
 
 // loader reads a replica's entries back for Raft, and holds up the steps that must wait for them.
@@ -31,6 +31,7 @@ type loader struct {
 type loads struct {
 	from      []uint64 // the first entry of each
 	postponed []postponedStep
+	overdue   uint64 // the first entry of one that was to be applied, and has outlasted loadPatience
 }
 
 // postponedStep waits until all that is committed can be applied. It replaces an earlier one of the same kind for the same member.
@@ -73,6 +74,7 @@ func (ld *loader) load(lo, hi, maxBytes uint64) {
 	watch = func() {
 		timer = r.host.loop.After(loadPatience, func() {
 			ld.yieldIfHeldUp()
+			ld.reportIfHeldUp(lo)
 			watch()
 		})
 	}
@@ -133,6 +135,20 @@ func (ld *loader) yieldIfHeldUp() {
 	standsStill := r.applied < r.LastIndex() && r.host.loop.Now()-r.appliedAt >= loadPatience
 	if r.lead != nil && standsStill && r.SpareVoters() >= 0 {
 		r.lead.abstain()
+	}
+}
+
+// isHeldUp reports whether the replica has long been unable to apply anything. It says so with each answer to its leader.
+func (ld *loader) isHeldUp() bool { return ld.loads != nil && ld.loads.overdue == ld.r.applied+1 }
+
+// reportIfHeldUp follows a load that is overdue. The leader of an idle group would not ask.
+func (ld *loader) reportIfHeldUp(lo uint64) {
+	r := ld.r
+	if lo != r.applied+1 {
+		return
+	}
+	if ld.loads.overdue = lo; r.takesPart() && r.lead == nil && r.liveLeader() != 0 {
+		r.out.sendRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, To: r.soft.Lead, Term: r.hard.Term})
 	}
 }
 

@@ -64,6 +64,23 @@ func TestAHungReadStopsOnlyTheCopyThatNeedsIt(t *testing.T) {
 	})
 }
 
+func TestAFollowerWhoseLoadHangsIsNotCaughtUp(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		sick := c.nodes[1]
+		health := func() Health { return c.leader().group().Health(sick.group().ID()) }
+		c.stallFollower(sick, 20*time.Second)
+		c.RunFor(loadPatience + 100*time.Millisecond)
+		for range 10 {
+			if h := health(); h.CaughtUp || !h.Trailing {
+				c.Fatalf("its leader says %+v", h)
+			}
+			c.commit(1, 1)
+			c.RunFor(time.Second)
+		}
+		c.await("the end of its load", 15*time.Second, func() bool { return health().CaughtUp })
+	})
+}
+
 func TestALeaderWhoseReadHangsIsReplaced(t *testing.T) {
 	seeds(t, 3, func(c *testCluster) {
 		sick := c.leader()

@@ -149,8 +149,9 @@ type raftMessage struct {
 	fromCaretaker bool
 	// unhurried says that no client waits for an append, so that its sync and its answer may ride on others.
 	unhurried bool
-	// backlog comes with the answer to an append or a heartbeat.
-	backlog Backlog
+	// backlog comes with the answer to an append or a heartbeat. So does isHeldUp: see loader.isHeldUp.
+	backlog  Backlog
+	isHeldUp bool
 }
 
 // The bits of a raftMessage's flags.
@@ -159,6 +160,7 @@ const (
 	flagFromCaretaker
 	flagFilling
 	flagUnhurried
+	flagHeldUp // v0.6.0 ignores it
 )
 
 // sendRaft sends what Raft has asked to.
@@ -186,6 +188,9 @@ func (ob *outbox) transmit(e envelope, m *raftpb.Message) {
 	backlog := r.fill.backlog()
 	if backlog.Filling {
 		flags |= flagFilling
+	}
+	if r.loader.isHeldUp() {
+		flags |= flagHeldUp
 	}
 	if m.Type == raftpb.MsgApp && r.writer.isMove(m.Entries) || m.Type == raftpb.MsgAppResp && r.writer.unhurried {
 		flags |= flagUnhurried
@@ -222,7 +227,7 @@ func readRaft(e envelope, in *wire.Reader) (m raftMessage) {
 		From: uint64(e.from), To: uint64(e.to), Type: t, Reject: flags&flagReject != 0,
 		Term: in.Uint(), Index: in.Uint(), LogTerm: in.Uint(), Commit: in.Uint(), RejectHint: in.Uint(),
 	}
-	m.fromCaretaker, m.unhurried = flags&flagFromCaretaker != 0, flags&flagUnhurried != 0
+	m.fromCaretaker, m.unhurried, m.isHeldUp = flags&flagFromCaretaker != 0, flags&flagUnhurried != 0, flags&flagHeldUp != 0
 	switch {
 	case isVoting(t):
 		m.applied = rejoin.ReadEntryID(in)

@@ -2,6 +2,8 @@ package wal
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -19,9 +21,27 @@ const (
 	loadBytesMax = 32 << 20
 )
 
+// A load that takes loadHangsAfter gives up its turn, and further loads from its files wait for it. So a bad
+// stretch of the disk holds up no other. Each still holds a thread, so hungFactor times the limits above bound all loads together.
+const (
+	loadHangsAfter = 2 * time.Second
+	hungFactor     = 4
+)
+
+// burden counts some loads, and what they hold.
+type burden struct{ loads, bytes int }
+
+func (b *burden) add(sign, bytes int) { b.loads, b.bytes = b.loads+sign, b.bytes+sign*bytes }
+
+func (b burden) isUnder(factor int) bool {
+	return b.loads < factor*loadsMax && b.bytes < factor*loadBytesMax
+}
+
 type loader struct {
-	waiting        []load
-	running, bytes int
+	// waiting loads need a turn, and parked ones the end of one that hangs.
+	waiting, parked []load
+	// prompt are those of the running ones that do not hang.
+	running, prompt burden
 	// inUse is what the load whose callback is running has read. Its indexes are consecutive.
 	inUse []wanted
 }
@@ -126,18 +146,48 @@ func (l *Log) enqueue(next load) {
 
 func (l *Log) startLoads() {
 	ld := &l.loader
-	for len(ld.waiting) > 0 && ld.running < loadsMax && ld.bytes < loadBytesMax {
+	for len(ld.waiting) > 0 && ld.prompt.isUnder(1) && ld.running.isUnder(hungFactor) {
 		next := ld.waiting[0]
 		ld.waiting[0], ld.waiting = load{}, ld.waiting[1:]
-		list := next.list()
-		bytes := bytesOf(list)
-		ld.running, ld.bytes = ld.running+1, ld.bytes+bytes
-		l.readOffLoop(list, func() { next.stream.read(list) }, func() {
-			next.stream.noteDamage(list)
-			ld.inUse = list
-			next.use()
-			ld.inUse, ld.running, ld.bytes = nil, ld.running-1, ld.bytes-bytes
-			l.startLoads()
-		})
+		if list := next.list(); slices.ContainsFunc(list, wanted.wouldHang) {
+			ld.parked = append(ld.parked, next)
+		} else {
+			l.startLoad(next, list)
+		}
 	}
+}
+
+func (w wanted) wouldHang() bool { return w.segment != nil && w.segment.hungReads > 0 }
+
+func countHungReads(list []wanted, change int) {
+	for _, w := range list {
+		if w.segment != nil {
+			w.segment.hungReads += change
+		}
+	}
+}
+
+func (l *Log) startLoad(next load, list []wanted) {
+	ld, bytes := &l.loader, bytesOf(list)
+	ld.running.add(1, bytes)
+	ld.prompt.add(1, bytes)
+	patience := l.loop.After(loadHangsAfter, func() {
+		ld.prompt.add(-1, bytes)
+		countHungReads(list, 1)
+		l.startLoads()
+	})
+	l.readOffLoop(list, func() { next.stream.read(list) }, func() {
+		next.stream.noteDamage(list)
+		ld.inUse = list
+		next.use()
+		ld.inUse = nil
+		if ld.running.add(-1, bytes); patience.Pending() {
+			patience.Stop()
+			ld.prompt.add(-1, bytes)
+		} else {
+			countHungReads(list, -1)
+			ld.waiting, ld.parked = append(ld.parked, ld.waiting...), nil
+		}
+		l.startLoads()
+	})
 }

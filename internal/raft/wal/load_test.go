@@ -3,6 +3,8 @@ package wal
 import (
 	"errors"
 	"math"
+	"path"
+	"slices"
 	"testing"
 	"time"
 
@@ -114,5 +116,54 @@ func TestLoadsAreBoundedTimedAndAllServed(t *testing.T) {
 		if r.world.RunFor(time.Second); most != wantRunning || used != 2*wantRunning {
 			t.Errorf("entries of %d bytes: %d loads ran at once, and %d were used", size, most, used)
 		}
+	}
+}
+
+func TestLoadsThatHangHoldUpOnlyThoseOfTheSameFile(t *testing.T) {
+	const size = 40 << 10
+	r := newRig(t, 0, Options{SegmentBytes: 64 << 10})
+	s := r.restartWith(make([]byte, size), make([]byte, size))
+	hung, isHung, reads, used := r.log.segment(s.entries[2-s.first].segment), false, 0, map[uint64]int{}
+	r.disk.Watch(func(op memdisk.Op, name string) {
+		isHung = isHung || op == memdisk.OpRead && path.Base(name) == path.Base(hung.name)
+	})
+	endsAt := r.world.Now() + time.Minute
+	r.loop.DoneDelay = func(work func()) time.Duration {
+		isHung = false
+		if work(); !isHung {
+			return 0
+		}
+		reads++
+		return max(endsAt-r.world.Now(), 0)
+	}
+	load := func(index uint64) {
+		s.Load(index, index+1, 0, func() { used[index] += len(must(s.Entries(index, index+1, 0))) })
+	}
+	for range 10 * loadsMax {
+		load(2)
+	}
+	load(3)
+	if r.world.RunFor(2 * loadHangsAfter); used[3] != 1 || used[2] != 0 || reads != loadsMax {
+		t.Errorf("while %d reads hang, the loads that were used are %v", reads, used)
+	}
+	if r.world.RunFor(2 * time.Minute); used[2] != 10*loadsMax {
+		t.Errorf("afterwards they are %v", used)
+	}
+}
+
+func TestOnlySoManyLoadsMayHang(t *testing.T) {
+	running := 0
+	r := newRig(t, 0, Options{SegmentBytes: 64 << 10, OnRead: func(int) func() {
+		running++
+		return func() { running-- }
+	}})
+	const files = 2 * hungFactor
+	s := r.restartWith(slices.Repeat([][]byte{make([]byte, 40<<10)}, files)...)
+	r.loop.DoneDelay = func(work func()) time.Duration { work(); return time.Hour }
+	for i := range uint64(files * loadsMax) {
+		s.Load(2+i/loadsMax, 3+i/loadsMax, 0, func() {})
+	}
+	if r.world.RunFor(time.Minute); running != hungFactor*loadsMax {
+		t.Errorf("%d reads hang", running)
 	}
 }

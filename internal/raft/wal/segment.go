@@ -52,6 +52,8 @@ type segment struct {
 
 	// The rest belongs to the loop.
 
+	// hungReads counts the records of this file that loads have long been reading.
+	hungReads int
 	// wasKept says that an earlier run kept this file, or the one of which it is a copy.
 	wasKept bool
 
@@ -259,7 +261,7 @@ func (s *segment) mayHaveCatalog() bool { return s.number != 0 && path.Ext(s.nam
 
 // deleteTogether is dispose for several segments of one log that are all to be deleted.
 // It closes only the unread ones. The collector closes the others, if their reads ever end.
-func deleteTogether(batch, unread []*segment) error {
+func deleteTogether(batch, unread []*segment, remove func(string) error) error {
 	for _, s := range unread {
 		_ = s.setFile(nil) // Nothing in it is wanted.
 	}
@@ -272,10 +274,10 @@ func deleteTogether(batch, unread []*segment) error {
 			files = append(files, s.name)
 		}
 	}
-	if err := batch[0].removeDurably(catalogs...); err != nil {
+	if err := batch[0].removeWith(remove, catalogs); err != nil {
 		return err
 	}
-	return batch[0].removeDurably(files...)
+	return batch[0].removeWith(remove, files)
 }
 
 func (s *segment) wipe() error {
@@ -299,9 +301,11 @@ func (s *segment) remove() error {
 	return err
 }
 
-func (s *segment) removeDurably(names ...string) error {
+func (s *segment) removeDurably(names ...string) error { return s.removeWith(s.fs.Remove, names) }
+
+func (s *segment) removeWith(remove func(string) error, names []string) error {
 	for _, name := range names {
-		if err := s.fs.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

@@ -42,6 +42,10 @@ func (c *Core) setPace(cluster *meta.Cluster) {
 	}
 }
 
+func (c *Core) hasMoveLimit() bool {
+	return c.Feed != nil && c.Feed.Cluster() != nil && c.Feed.Cluster().MoveBytesPerSecond > 0
+}
+
 // classOfChores says how urgent it is to write spills and to free files.
 func (c *Core) classOfChores(pendingBytes, hurriedBytes int64) sched.Class {
 	switch {

@@ -135,3 +135,37 @@ func TestADiskThatStaysHungAfterASharedStallLetsItsClientsGo(t *testing.T) {
 		r.expectCutOff(2*time.Minute, n)
 	})
 }
+
+func TestLeadersStayWhenAllDisksStallTogether(t *testing.T) {
+	for _, h := range []rhythm{{2010 * ms, 70 * time.Second}, {3 * time.Second, 10 * time.Second}, {8 * time.Second, 9 * time.Second}, {20 * time.Second, 45 * time.Second}} {
+		for _, size := range []int{3, 7} {
+			t.Run(fmt.Sprint(h, " on ", size), func(t *testing.T) {
+				t.Parallel()
+				r := newRig(t, 1, size)
+				r.newStopwatch(r.nodes)
+				before := r.campaigns()
+				r.every(h.period, func() {
+					for _, n := range r.nodes {
+						r.stallDisk(n, h.length+r.upTo(200*ms)())
+					}
+				})
+				if r.RunFor(100 * time.Second); r.campaigns() > before {
+					t.Errorf("there were %d campaigns", r.campaigns()-before)
+				}
+			})
+		}
+	}
+}
+
+func TestALeaderWhoseDiskStaysHungIsReplacedBesideAVoterWhoseSyncsAreSlow(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		hung := r.metadataLeader()
+		slow, sound := except(r.nodes, hung)[0], except(r.nodes, hung)[1]
+		slowDisk(r, slow, rhythm{length: 1500 * ms})
+		r.every(100*ms, func() { slow.loop.Post(func() { slow.Log.Put("test", []byte{1}) }) })
+		r.stallDisk(hung, time.Hour)
+		if r.RunFor(25 * time.Second); slow.Mesh.Alive(hung.Mesh.Self()) || sound.Leaders()+slow.Leaders() == 0 {
+			r.Fatal("the others still wait for it")
+		}
+	})
+}

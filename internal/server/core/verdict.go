@@ -82,6 +82,9 @@ func (c *Core) signs(now time.Duration) verdict.Signs {
 	if c.config.CPUTime != nil {
 		s.CPU = c.config.CPUTime()
 	}
+	if c.config.Restraint != nil {
+		s.Restraint = c.config.Restraint()
+	}
 	s.Failing, _ = c.Disk.Failing()
 	s.LinksAreWorst, s.NetworkIsSlow = c.Mesh.Sickness.HasWorstLinks(), c.Mesh.Sickness.NetworkIsSlow()
 	return s
@@ -92,8 +95,7 @@ func (c *Core) receiveHealth(from ident.Node, msg []byte) {
 	judge, in, now := &c.examiner.judge, wire.NewReader(msg), c.loop.Now()
 	isAnswer, question := in.Bool(), in.Uint()
 	if isAnswer {
-		r := verdict.Reading{Disk: time.Duration(in.Int()), Loop: time.Duration(in.Int()), LatePerSecond: time.Duration(in.Int())}
-		if in.Err() == nil {
+		if r := readReading(in); in.Err() == nil {
 			judge.Answer(now, question, r)
 			c.followVerdict()
 		}
@@ -108,8 +110,21 @@ func (c *Core) receiveHealth(from ident.Node, msg []byte) {
 	c.Log.Sync(func() {
 		r := judge.Reading(c.loop.Now(), c.loop.Now()-now)
 		head := wire.Uint(wire.Bool(nil, true), question)
-		c.Mesh.Send(from, peer.Health, wire.Int(wire.Int(wire.Int(head, r.Disk), r.Loop), r.LatePerSecond))
+		c.Mesh.Send(from, peer.Health, appendReading(head, r))
 	})
+}
+
+func appendReading(b []byte, r verdict.Reading) []byte {
+	b = wire.Int(wire.Int(wire.Int(b, r.Disk), r.Loop), r.LatePerSecond)
+	return wire.Int(wire.Int(b, r.Stopped), int64(1000*r.Cores)) // v0.6.0 ignores these, and does not send them.
+}
+
+func readReading(in *wire.Reader) verdict.Reading {
+	r := verdict.Reading{Disk: time.Duration(in.Int()), Loop: time.Duration(in.Int()), LatePerSecond: time.Duration(in.Int())}
+	if in.Len() > 0 {
+		r.Stopped, r.Cores = time.Duration(in.Int()), float64(in.Int())/1000
+	}
+	return r
 }
 
 // followVerdict tells the peers, the metadata leader and the operator of a change.
@@ -145,7 +160,7 @@ func (c *Core) warnOfVerdict() {
 
 // sickWarnings lacks verdict.Faults, whose warning quotes the last fault: see reviewStorage.
 var sickWarnings = map[verdict.Part]health.Warning{
-	verdict.Process: {Code: health.NodeFrozen, Message: "its process keeps standing still, so it hands over its leaders. It may lack processor time, or be swapping"},
+	verdict.Process: {Code: health.NodeFrozen, Message: "its process keeps standing still, so it hands over its leaders. It may have a small CPU quota, lack processor time, or be swapping"},
 	verdict.Syncs:   {Code: health.DiskSlow, Message: "its disk syncs far more slowly than the others', so it hands over its leaders"},
 	verdict.Reads:   {Code: health.DiskSlow, Message: "reads of its disk hang or are slow, so it hands over its leaders"},
 	verdict.Links:   {Code: health.LinksSlow, Message: "its network link is far slower than the others', so it hands over its leaders. The link may be lossy, capped or full"},

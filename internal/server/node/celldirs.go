@@ -110,6 +110,7 @@ func (cellFS) path(name string) string {
 func (d cellFS) Create(name string) (disk.File, error)   { return d.FS.Create(d.path(name)) }
 func (d cellFS) Open(name string) (disk.File, error)     { return d.FS.Open(d.path(name)) }
 func (d cellFS) OpenRead(name string) (disk.File, error) { return d.FS.OpenRead(d.path(name)) }
+func (d cellFS) Unlink(name string) error                { return d.FS.Unlink(d.path(name)) }
 func (d cellFS) Remove(name string) error                { return d.FS.Remove(d.path(name)) }
 func (d cellFS) Rename(from, to string) error            { return d.FS.Rename(d.path(from), d.path(to)) }
 func (d cellFS) Link(from, to string) error              { return d.FS.Link(d.path(from), d.path(to)) }

@@ -207,6 +207,9 @@ func (d *Disk) Remove(name string) error {
 	})
 }
 
+// Unlink implements disk.FS.
+func (d *Disk) Unlink(name string) error { return d.Remove(name) }
+
 // Rename implements disk.FS.
 func (d *Disk) Rename(from, to string) error {
 	return d.do(OpRename, from, func() error {

@@ -23,7 +23,7 @@ and for 200 ms at most. Otherwise one pause would be charged twice, and make a n
 
 The thread wakes ten times a second. Both figures are appended to a peer's answer, which v0.6.0 ignores. Beside such peers nothing has changed.
 
-On three real nodes, in one run each, a quota of 15% was named after 2.0 s, and before that not in 20 s.
+On three real nodes, in one run each, a quota of 15% was named after 2.0 s, and before that not in 20 s. Beside 60 busy processes on three cores, stops of 0.3 s were named after 2.6 s, and before that after 17.5.
 
 ## All disks stall together
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/reconcile"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
@@ -50,14 +51,14 @@ func (w *group) isReady(g *multiraft.Replica, m member.Member, h multiraft.Healt
 
 // overlookSickVoter lets a voter that stays on a sick node count as ready in the latest view, if the other desired nodes are
 // a ready majority without it. No commit will need that voter, so to wait for its syncs would show only how slow they are.
-func (s *Steward) overlookSickVoter(v reconcile.View) {
+func (seen *viewed) overlookSickVoter(v reconcile.View, node func(ident.Node) *meta.Node) {
 	sound, sick := 0, -1
 	for i, m := range v.Config.Members {
-		switch h := s.viewed.members[i]; {
+		switch h := seen.members[i]; {
 		case !m.Voter || !slices.Contains(v.Desired, m.Node):
-		case !s.node(m.Node).Sick && v.Health[i].Ready:
+		case !node(m.Node).Sick && v.Health[i].Ready:
 			sound++
-		case s.node(m.Node).Sick && v.Health[i].Live && !h.Lost && !h.Filling && !h.Offered:
+		case node(m.Node).Sick && v.Health[i].Live && !h.Lost && !h.Filling && !h.Offered:
 			sick = i
 		}
 	}

@@ -106,11 +106,11 @@ func (s *Stream) IsLoaded(lo uint64) bool {
 // Load reads what is left of those entries, off the loop. Then it calls use, in which Entries has them,
 // unless they have been written again meanwhile. use never runs before Load returns.
 func (s *Stream) Load(lo, hi, maxBytes uint64, use func()) {
-	s.log.enqueue(load{s, func() []wanted {
+	s.enqueue(func() []wanted {
 		lo := max(lo, s.first)
 		hi, _ := s.limit(lo, min(hi, s.LastIndex()+1), maxBytes)
 		return s.wantRange(lo, hi)
-	}, use})
+	}, use)
 }
 
 // LoadedCheckpoint is ReadCheckpoint for the loop. It fails with ErrNotLoaded if the checkpoint is not in memory.
@@ -130,17 +130,18 @@ func (s *Stream) LoadedCheckpoint() (Checkpoint, error) {
 
 // LoadCheckpoint is Load for LoadedCheckpoint.
 func (s *Stream) LoadCheckpoint(use func()) {
-	s.log.enqueue(load{s, func() []wanted {
+	s.enqueue(func() []wanted {
 		if !s.hasCheckpoint() {
 			return nil
 		}
 		return []wanted{s.log.want(s.checkpointIndex, s.checkpointAt)}
-	}, use})
+	}, use)
 }
 
-func (l *Log) enqueue(next load) {
+func (s *Stream) enqueue(list func() []wanted, use func()) {
+	l := s.log
 	l.stats.Loads++
-	l.loader.waiting = append(l.loader.waiting, next)
+	l.loader.waiting = append(l.loader.waiting, load{s, list, use})
 	l.startLoads()
 }
 
@@ -152,7 +153,7 @@ func (l *Log) startLoads() {
 		if list := next.list(); slices.ContainsFunc(list, wanted.wouldHang) {
 			ld.parked = append(ld.parked, next)
 		} else {
-			l.startLoad(next, list)
+			next.start(list)
 		}
 	}
 }
@@ -167,7 +168,8 @@ func countHungReads(list []wanted, change int) {
 	}
 }
 
-func (l *Log) startLoad(next load, list []wanted) {
+func (next load) start(list []wanted) {
+	l := next.stream.log
 	ld, bytes := &l.loader, bytesOf(list)
 	ld.running.add(1, bytes)
 	ld.prompt.add(1, bytes)

@@ -20,7 +20,7 @@ release: ## binaries, Debian packages, an OCI image and their checksums, in out/
 .PHONY: roll upgrade-test
 upgrade-test: ## roll from the previous release, or the commit FROM, back, forward again, and finalize, with faults and without
 	release/previous.sh $(FROM)
-	$(GO) test ./test/runbooks -count=1 -v -timeout 30m -run '^TestUpgradeFromThePreviousRelease' -upgrade.from=$(CURDIR)/bin/drover-previous \
+	$(GO) test ./test/runbooks -count=1 -v -timeout 30m -run '^TestUpgradeFromThePreviousRelease' -upgrade.from=$(CURDIR)/bin/drover-previous -roll.args='$(ARGS)' \
 		-roll.nodes=$(or $(NODES),6) -roll.queues=$(or $(QUEUES),600) -roll.rate=$(or $(RATE),2000) -roll.stall=$(or $(STALL),500ms) -roll.limit=$(or $(LIMIT),60s)
 	$(GO) test ./test/release -count=1 -run DataDirector
 

@@ -1,12 +1,17 @@
 package runbooks
 
 import (
+	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/test/lab/cluster"
+	"github.com/drover-mq/drover/test/lab/load"
 )
 
 func furtherCells(n *cluster.Node) []string {
@@ -61,5 +66,51 @@ func TestMachinesChangeTheirCellsUnderLoad(t *testing.T) {
 		}
 	}
 	settled()
+	s.finish()
+}
+
+// links returns the number of a node's connections to others.
+func (s *scene) links(n *cluster.Node) (links int) {
+	answer, err := http.Get("http://" + n.HTTPAddress() + "/metrics")
+	must(s.t, err)
+	defer answer.Body.Close()
+	metrics, err := io.ReadAll(answer.Body)
+	must(s.t, err)
+	_, rest, _ := strings.Cut(string(metrics), "\ndrover_peer_links ")
+	_, err = fmt.Sscan(rest, &links)
+	must(s.t, err)
+	return links
+}
+
+func TestTheCellsOfManyMachinesShareLinksThroughANewSecretAndAKill(t *testing.T) {
+	const machines, cells = 8, 4
+	config := cluster.Config{Nodes: machines, Racks: 4, RepairAfter: time.Hour, Args: []string{fmt.Sprint("--cells=", cells)}}
+	s := stageWith(t, nil, config, func(spec *load.Spec) { spec.Queues, spec.Connections = 120, 3*machines*cells })
+	s.begin()
+	s.setUp("umask 077; head -c 32 /dev/urandom | base64 > new")
+	for _, step := range []string{"cp -p new secret.other", "cp -p secret secret.other && cp -p new secret", "rm secret.other"} {
+		s.setUp(step)
+		for _, n := range s.Nodes() {
+			const reloaded = "reloaded the certificate and the secret"
+			before := strings.Count(s.logOf(n), reloaded)
+			n.Reload()
+			s.awaitLog(n, reloaded, before+1)
+		}
+		s.serves()
+	}
+	s.undisturbed()
+
+	n := s.Nodes()[machines-1]
+	n.Kill()
+	s.serves()
+	must(t, n.Start())
+	s.awaitWhole(machines)
+	s.serves()
+	if links, unshared := s.links(n), 2*(machines-1)*cells*cells; links > unshared*3/4 {
+		t.Errorf("%s has %d links, of the %d that its cells could have by themselves", n.Name, links, unshared)
+	}
+	if strings.Contains(s.logOf(n), "different cluster secret") {
+		t.Error("a link still used the old secret")
+	}
 	s.finish()
 }

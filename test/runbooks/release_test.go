@@ -42,7 +42,7 @@ func beginUpgrade(t *testing.T, nodes int, amend func(*load.Spec)) *upgrading {
 		t.Skipf("the previous release was not built, which needs the repository's history: %v", err)
 	}
 	newer := release(t, nextRelease)
-	s := stageWith(t, nil, cluster.Config{Nodes: nodes, Racks: max(3, nodes/8), RepairAfter: time.Hour, Binary: older}, func(spec *load.Spec) {
+	s := stageWith(t, nil, cluster.Config{Nodes: nodes, Racks: max(3, nodes/8), RepairAfter: time.Hour, Binary: older, Args: strings.Fields(*rollArgs)}, func(spec *load.Spec) {
 		spec.Queues, spec.Delays, spec.Mixed = 30, 3, true
 		amend(spec)
 	})

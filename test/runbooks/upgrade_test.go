@@ -21,6 +21,7 @@ import (
 var (
 	rollStall  = flag.Duration("roll.stall", patience, "the longest wait allowed to a client of a node that is not restarting")
 	rollNodes  = flag.Int("roll.nodes", 6, "the nodes of the cluster that is upgraded")
+	rollArgs   = flag.String("roll.args", "", "more arguments for the nodes that are upgraded from the previous release")
 	rollQueues = flag.Int("roll.queues", 10, "its queues")
 	rollRate   = flag.Float64("roll.rate", 200, "its messages a second")
 )

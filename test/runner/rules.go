@@ -71,7 +71,7 @@ var widths = []struct {
 	// These judge latency.
 	{regexp.MustCompile(`^interop Test(EverydayRequestsWaitForNoDisk|AStalePasswordBehindABalancer)`), wholeMachine},
 	// These run several clusters at once, or attack one.
-	{regexp.MustCompile(`^test/(blackbox TestQuickScenes|lab/chaos |lab/abuse |deploy TestA(Pod|Rolling)|runbooks TestUpgrade)`), 4},
+	{regexp.MustCompile(`^test/(blackbox TestQuickScenes|lab/chaos |lab/abuse |deploy TestA(Pod|Rolling)|runbooks Test(Upgrade|TheCellsOfMany))`), 4},
 	// These have a build tag, but use less than one core.
 	{regexp.MustCompile(`^interop Test(ClientsOwnSuite|MQTTSuiteOfPaho|ApplicationsOfCelery55|RabbitMQ(Has|Keeps|IsGiven|Admin)|HowFast|Salvaged|Provisioning)`), oneLane},
 }

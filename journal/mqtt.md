@@ -61,3 +61,20 @@ Packet identifiers are remembered for one connection only.
 - **Dots and slashes change places.** RabbitMQ turns a dot into a level, so `spBv1.0/#` or an IP address in a topic does not survive. The price is that such a routing key differs from RabbitMQ's.
 - **A message from AMQP has QoS 1 whatever its delivery mode,** since it has been confirmed as saved.
 - **Sessions expire after seven days,** and not RabbitMQ's one: a vehicle that stands over a weekend must not lose its commands.
+
+## What the first independent check found
+
+It failed the listener, with two losses. Each has a test in `server/core/devices_test.go`.
+
+| find | cause | now |
+|---|---|---|
+| An UNSUBSCRIBE from a node that had been cut off removed the binding that the successor had just made. | The claim to a client ID guarded only retained messages. I had trusted the fence for abandoned commands, but this one was still *wanted*: its connection did not know that it had been replaced. | Every declare, bind, unbind and retained message names its connection, and the metadata applies it only if that holds the client ID. |
+| Its relative: a clean connection that had been replaced could still delete the session that its successor had resumed. | The seal goes to the queue, where no claim is known. | The clean connection's claim marks that queue as discarded. Whoever finds the mark deletes that very queue, and resumes nothing. |
+| Another relative: a CONNECT that had waited in a cut ousted the connection that its client had made since. | The client's close was lost in the same cut. | A client is pinged while its claim is slow, and one that has been unheard for 3 s claims nothing. |
+| Messages that had been sent with QoS 1 were dropped if only a QoS 0 subscription matched them later. | The QoS was worked out again for a repeat. | A repeat of a QoS 1 message has QoS 1. To remember each delivery's QoS would need a new field in the queue, to spare a QoS 0 subscriber an ack after a failure. |
+| A will came again every 30 s while one subscriber's queue had no majority, also after "online". | It was a confirmed publish that was retried, and a retry goes to all queues. | It is a publish without confirms, which waits for each queue. The successor's publishes to that topic wait for it. |
+| A clean session quarantined what a dead node's client had held. | An ordinary delete keeps held jobs. | The queue is erased, unless it may owe dead letters. |
+| A device at a limit of one connection could not replace its own. | Admission came before the claim. | After that refusal it claims the ID if somebody holds it, and asks again. |
+| CONNECT, PUBLISH and a close in one write published nothing. | A client that has hung up must not oust its successor, and the refusal dropped its packets too. | It claims nothing, and its publishes go ahead. |
+
+The simulator's storm had missed all of them, since its devices never changed their subscriptions, and nothing checked the order of a will and the next state.

@@ -39,7 +39,7 @@ func TestFiltersMatchAsTheStandardSays(t *testing.T) {
 
 func TestMalformedPacketsAreRefused(t *testing.T) {
 	for name, packet := range map[string]string{
-		"QoS 3": "\x36\x05\x00\x01a\x00\x01", "no identifier": "\x32\x05\x00\x01a\x00\x00", "no topic": "\x30\x02\x00\x00", "not UTF-8": "\x30\x03\x00\x01\xff",
+		"QoS 3": "\x36\x05\x00\x01a\x00\x01", "DUP with QoS 0": "\x38\x03\x00\x01a", "no identifier": "\x32\x05\x00\x01a\x00\x00", "no topic": "\x30\x02\x00\x00", "not UTF-8": "\x30\x03\x00\x01\xff",
 		"a topic past the end": "\x30\x03\x00\x09a", "wrong flags": "\x80\x06\x00\x01\x00\x01a\x00", "no filter": "\x82\x02\x00\x01",
 		"a filter with QoS 3": "\x82\x06\x00\x01\x00\x01a\x03", "a long ack": "\x40\x03\x00\x01\x00", "a CONNACK": "\x20\x02\x00\x00", "type 15": "\xf0\x00",
 	} {

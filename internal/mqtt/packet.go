@@ -121,6 +121,9 @@ func checkFlags(t Type, flags byte) error {
 	var want byte
 	switch t {
 	case Publish:
+		if flags&^1 == DupBit {
+			return errors.New("it has DUP, and QoS 0")
+		}
 		return nil
 	case PubRel, Subscribe, Unsubscribe:
 		want = 2

@@ -118,9 +118,11 @@ func IsHidden(key string) bool { return strings.HasPrefix(key, "$") }
 
 // Matches reports whether a filter, given as its binding key, matches a topic, given as its routing key.
 func Matches(bindingKey, key string) bool {
-	if IsHidden(key) && !IsHidden(bindingKey) {
-		return false
-	}
+	return (!IsHidden(key) || IsHidden(bindingKey)) && Routes(bindingKey, key)
+}
+
+// Routes is Matches as an exchange has it, for which no key is hidden.
+func Routes(bindingKey, key string) bool {
 	hasWord := true
 	for wanted := range strings.SplitSeq(bindingKey, ".") {
 		if wanted == "#" {

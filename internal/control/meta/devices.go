@@ -56,6 +56,10 @@ type AttachDevice struct {
 	Owner Owner
 	Presence
 	SessionQueue string
+	// Discards dooms that queue, so that no later connection resumes it even if this one fails to delete it.
+	Discards bool `cbor:",omitempty"`
+	// OnlyReplaces has it do nothing unless some connection holds the client ID.
+	OnlyReplaces bool `cbor:",omitempty"`
 }
 
 // Attachment is what a new connection finds.
@@ -63,14 +67,17 @@ type Attachment struct {
 	// Earlier are the connections with its client ID that may still be open, or whose wills have yet to be sent.
 	Earlier       []Predecessor  `cbor:"1,keyasint,omitempty"`
 	Subscriptions []Subscription `cbor:"2,keyasint,omitempty"`
+	// IsDiscarded says that the session's queue must be deleted.
+	IsDiscarded bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Predecessor is an earlier connection, and the run that has to finish it.
 type Predecessor struct {
-	_       struct{} `cbor:",toarray"`
-	Owner   Owner
-	Sender  Run
-	HasWill bool
+	_      struct{} `cbor:",toarray"`
+	Owner  Owner
+	Sender Run
+	// WillKey is the routing key of its will, or empty if it has none.
+	WillKey string
 }
 
 // Subscription is a binding of a session's queue.
@@ -110,6 +117,8 @@ type deviceTable struct {
 	holders map[Name]Owner
 	due     map[Owner]dueWill
 	dueBy   map[Name][]Owner // in order
+	// discarded has the queues of persistent sessions that a clean one has replaced, until they are deleted.
+	discarded map[ident.Group]bool
 	// rolls is the last deviceRun.roll.
 	rolls uint64
 }
@@ -128,7 +137,7 @@ type dueWill struct {
 }
 
 func newDeviceTable() deviceTable {
-	return deviceTable{runs: map[Run]*deviceRun{}, holders: map[Name]Owner{}, due: map[Owner]dueWill{}, dueBy: map[Name][]Owner{}}
+	return deviceTable{runs: map[Run]*deviceRun{}, holders: map[Name]Owner{}, due: map[Owner]dueWill{}, dueBy: map[Name][]Owner{}, discarded: map[ident.Group]bool{}}
 }
 
 func (p *Presence) encode() []byte {
@@ -163,6 +172,41 @@ func (t *deviceTable) hold(o Owner, p Presence) {
 func (t *deviceTable) holds(o Owner) bool {
 	run := t.runs[o.Run()]
 	return run != nil && run.presences.Has(o.Connection)
+}
+
+// AsHolder returns a command that changes a session only while the connection o holds its client ID.
+func AsHolder(cmd Command, o Owner) Command {
+	switch c := cmd.(type) {
+	case DeclareQueue:
+		c.Holder = o
+		return c
+	case Bind:
+		c.Holder = o
+		return c
+	case Unbind:
+		c.Holder = o
+		return c
+	}
+	return cmd
+}
+
+// checkHolder refuses the command of a connection that has been taken over. It would undo what its successor has done.
+func (t *deviceTable) checkHolder(cmd Command) *Error {
+	var o Owner
+	switch c := cmd.(type) {
+	case DeclareQueue:
+		o = c.Holder
+	case Bind:
+		o = c.Holder
+	case Unbind:
+		o = c.Holder
+	case PutRetained:
+		o = c.Holder
+	}
+	if o != (Owner{}) && !t.holds(o) {
+		return Errorf(Unexpected, "another connection has its client ID, or its node was given up for dead")
+	}
+	return nil
 }
 
 // release takes a connection's client ID from it, if it holds that. isUnaware says that its run may not know.
@@ -256,20 +300,27 @@ func (c AttachDevice) apply(s *State) (Result, *Error) {
 		return Result{}, err
 	}
 	t, found := &s.devices, new(Attachment)
-	if holder, isHeld := t.holders[c.Client]; isHeld {
+	if holder, isHeld := t.holders[c.Client]; !isHeld && c.OnlyReplaces {
+		return Result{}, nil
+	} else if isHeld {
 		endDevice(s, holder, holder.Run(), true)
 		if _, hasWill := t.due[holder]; !hasWill {
 			found.Earlier = append(found.Earlier, Predecessor{Owner: holder, Sender: holder.Run()})
 		}
 	}
 	for _, o := range t.dueBy[c.Client] {
-		found.Earlier = append(found.Earlier, Predecessor{Owner: o, Sender: t.due[o].Sender, HasWill: true})
+		found.Earlier = append(found.Earlier, Predecessor{Owner: o, Sender: t.due[o].Sender, WillKey: string(t.due[o].Will.RoutingKey())})
 	}
 	t.hold(c.Owner, c.Presence)
 	s.VHosts.weigh(v, c.weight(), +1)
 	r := Result{Changed: true, Attachment: found}
 	if q := s.Queues.Lookup(Name{c.Client.VHost, c.SessionQueue}); q != nil && !q.HasEnded() {
-		r.Queue, found.Subscriptions = q, v.subscriptionsOf(c.SessionQueue)
+		if c.Discards {
+			t.discarded[q.Group] = true
+		}
+		if r.Queue, found.IsDiscarded = q, t.discarded[q.Group]; !found.IsDiscarded {
+			found.Subscriptions = v.subscriptionsOf(c.SessionQueue)
+		}
 	}
 	return r, nil
 }

@@ -7,14 +7,16 @@ import (
 	iradix "github.com/hashicorp/go-immutable-radix/v2"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
 )
 
 // storedDevices is what a snapshot has of MQTT. It is nil until there has been a connection or a retained message, and so needs version.Sixth.
 type storedDevices struct {
-	Rolls    uint64
-	Runs     []storedRun
-	Due      []dueWill
-	Retained map[string][]amqp.Message
+	Rolls     uint64
+	Runs      []storedRun
+	Due       []dueWill
+	Retained  map[string][]amqp.Message
+	Discarded map[ident.Group]bool
 }
 
 type storedRun struct {
@@ -26,17 +28,18 @@ type storedRun struct {
 
 // frozenDevices shares with a State only what is never changed.
 type frozenDevices struct {
-	rolls    uint64
-	runs     map[Run]*deviceRun
-	due      map[Owner]dueWill
-	retained map[string]*iradix.Tree[amqp.Message]
+	rolls     uint64
+	runs      map[Run]*deviceRun
+	due       map[Owner]dueWill
+	retained  map[string]*iradix.Tree[amqp.Message]
+	discarded map[ident.Group]bool
 	// roughBytes guesses its part of the snapshot.
 	roughBytes int
 }
 
 func freezeDevices(s *State) frozenDevices {
 	t := &s.devices
-	f := frozenDevices{t.rolls, map[Run]*deviceRun{}, maps.Clone(t.due), map[string]*iradix.Tree[amqp.Message]{}, typicalRecordBytes * len(t.holders)}
+	f := frozenDevices{t.rolls, map[Run]*deviceRun{}, maps.Clone(t.due), map[string]*iradix.Tree[amqp.Message]{}, maps.Clone(t.discarded), typicalRecordBytes * len(t.holders)}
 	for r, run := range t.runs {
 		f.runs[r] = &deviceRun{run.presences.Freeze(), run.roll}
 	}
@@ -53,7 +56,7 @@ func (f *frozenDevices) stored() *storedDevices {
 	if f.rolls == 0 && len(f.retained) == 0 {
 		return nil
 	}
-	d := &storedDevices{Rolls: f.rolls, Retained: map[string][]amqp.Message{}}
+	d := &storedDevices{Rolls: f.rolls, Retained: map[string][]amqp.Message{}, Discarded: f.discarded}
 	for _, r := range slices.SortedFunc(maps.Keys(f.runs), compareRuns) {
 		run := storedRun{Run: r, Roll: f.runs[r].roll}
 		for connection, item := range f.runs[r].presences.All() {
@@ -99,6 +102,7 @@ func (d *storedDevices) restore(s *State) (isSound bool) {
 		s.devices.runs[run.Run].roll = run.Roll
 	}
 	s.devices.rolls = d.Rolls
+	maps.Copy(s.devices.discarded, d.Discarded)
 	for _, w := range d.Due {
 		if !weigh(w.Presence) {
 			return false

@@ -117,6 +117,9 @@ func (s *State) checkCondition(cmd Command) *Error {
 	if s.Upgrade.Active < version.Third {
 		return nil
 	}
+	if err := s.devices.checkHolder(cmd); err != nil {
+		return err
+	}
 	switch c := cmd.(type) {
 	case Bind:
 		return s.Queues.checkSeen(c.If, Name{c.Binding.VHost, c.Binding.Destination})

@@ -58,7 +58,7 @@ func retain(s *State, v *vhost, m amqp.Message) {
 type PutRetained struct {
 	VHost    string
 	Messages []amqp.Message
-	// Holder, unless it is zero, is a connection that must still hold its client ID. Its will, or its successor, comes later.
+	// Holder is as in DeclareQueue.
 	Holder Owner `cbor:",omitzero"`
 	// KeepsExisting passes over each key that has a message.
 	KeepsExisting bool `cbor:",omitempty"`
@@ -75,9 +75,6 @@ func (c PutRetained) apply(s *State) (Result, *Error) {
 	v, err := s.VHosts.vhost(c.VHost)
 	if err = cmp.Or(CheckDevices(s.Upgrade.Active), err); err != nil {
 		return Result{}, err
-	}
-	if c.Holder != (Owner{}) && !s.devices.holds(c.Holder) {
-		return Result{}, Errorf(Precondition, "the connection no longer holds its client ID")
 	}
 	for _, m := range c.Messages {
 		old, exists := v.retained.messages.Get(m.RoutingKey())

@@ -47,6 +47,14 @@ func (c *Conn) Admit(done func(*amqp.Error)) {
 		done(err)
 		return
 	}
+	c.AdmitToTenants(done)
+}
+
+// IsTenantsLimit reports whether Admit has refused a connection only for the number of its user's or its vhost's.
+func IsTenantsLimit(err *amqp.Error) bool { return err != nil && err.Limit == health.MaxConnections }
+
+// AdmitToTenants tries again after such a refusal.
+func (c *Conn) AdmitToTenants(done func(*amqp.Error)) {
 	c.b.tenants.Admit(c.tenants, meta.MaxConnections, func(err *amqp.Error) {
 		c.admitted = err == nil
 		if c.closed.begun {

@@ -41,6 +41,9 @@ func (t *topology) isAwaited() bool {
 
 // doWhile applies a command for the running operation.
 func (t *topology) doWhile(cmd meta.Command, wanted func() bool, done func(meta.Result, error)) {
+	if t.conn.clientID != "" {
+		cmd = meta.AsHolder(cmd, t.conn.owner)
+	}
 	if !t.status.isNoWait || len(meta.Adds(cmd)) == 0 {
 		t.b.doWhile(cmd, t.status.askedAt, wanted, done)
 		return

@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/form"
+	"github.com/drover-mq/drover/internal/queue/session"
 )
 
 // A connection of MQTT has one session, as in links.go, since a refused subscription does not end it. This file has what else it needs.
@@ -14,7 +15,8 @@ import (
 // Owner names the connection, uniquely in the cluster.
 func (c *Conn) Owner() meta.Owner { return c.owner }
 
-// SetClientID says what {client_id} stands for in the user's topic permissions.
+// SetClientID says what {client_id} stands for in the user's topic permissions. From then on
+// the connection declares, binds and unbinds only while the metadata has it as the holder of that ID.
 func (c *Conn) SetClientID(id string) {
 	c.clientID = id
 	c.takeUpUser()
@@ -32,4 +34,15 @@ func (c *Conn) MayUseQueue(a auth.Access, name string) *amqp.Error { return c.ma
 // ConsumeAside is Consume, but the channel's later steps do not wait for the queue's answer.
 func (ch *Channel) ConsumeAside(c Consume, done func(*amqp.Error)) {
 	ch.consumeAside(c, false, func(_ string, err *amqp.Error) { done(err) })
+}
+
+// DiscardQueue deletes q, and no later queue of its name, with the messages that its consumers hold. Those would otherwise
+// be quarantined if a consumer's node has failed. A queue with a dead-letter exchange may owe letters, and so ends as usual.
+func (ch *Channel) DiscardQueue(q *meta.Queue, done func(*amqp.Error)) {
+	o := session.SealOptions{Letters: session.DropLetters}
+	if q.Settings.DeadLetter {
+		o.Letters = session.AwaitLetters
+	}
+	isMeant := func(found *meta.Queue) bool { return found.Group == q.Group && !found.Closed }
+	ch.deleteQueue(q.Name, isMeant, o, func(_ int, err *amqp.Error) { done(err) })
 }

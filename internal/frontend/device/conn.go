@@ -1,7 +1,6 @@
 package device
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -82,8 +81,11 @@ type Conn struct {
 	// hasEnded says that End has been called, and isClosed that the broker's connection has closed too.
 	hasEnded, isEvicted, isClosed bool
 	isOusted                      bool
-	successors                    []func()
+	successors                    []func(isSent bool)
 	timer                         *loop.Timer // bounds its lingering or its closing
+
+	// unsentWills has the routing keys of its predecessors' wills that some queue has yet to save. Its publishes must not overtake those.
+	unsentWills []string
 
 	// backlog has the packets that wait for their turn, which comes while the connection is not busy.
 	backlog           []request
@@ -102,7 +104,7 @@ type request struct {
 	isRetained bool
 }
 
-// Connect takes over a connection that the broker has admitted, and opens its channel. The wire must then call Start.
+// Connect takes over a connection of the broker's, and opens its channel. The wire must then call Start.
 func (h *Hub) Connect(w Wire, b *broker.Conn, hello *mqtt.Connect) *Conn {
 	c := &Conn{Wire: w, hub: h, broker: b, owner: b.Owner(), client: meta.Name{VHost: hello.VHost, Name: hello.ClientID}}
 	if c.client.Name == "" {
@@ -164,7 +166,7 @@ func (c *Conn) Resume() {
 	c.isPumping = true
 	for (c.state == open || c.state == lingering) && !c.isBusy && len(c.backlog) > 0 {
 		next := &c.backlog[0]
-		if next.Type == mqtt.Publish && !next.isRetained && c.HoldsPublishes() {
+		if next.Type == mqtt.Publish && !next.isRetained && (c.HoldsPublishes() || c.followsAWill(next.Message)) {
 			break
 		}
 		if next.Retains && !next.isRetained {
@@ -290,7 +292,7 @@ func (c *Conn) closeBroker() {
 var errOusted = amqp.Errorf(amqp.ConnectionForced, "another connection has its client ID, or its node was given up for dead")
 
 // oust ends a connection that no longer holds its client ID. It first reads what its client has sent, which may end with a DISCONNECT.
-func (c *Conn) oust(done func()) {
+func (c *Conn) oust(done func(isSent bool)) {
 	if done != nil {
 		c.successors = append(c.successors, done)
 	}
@@ -332,67 +334,4 @@ func (*Conn) IsNoWait() bool { return false }
 func (c *Conn) AfterWriting(done func(written bool)) bool {
 	c.hub.loop.Defer(func() { done(!c.publishes.hasLostOne) })
 	return true
-}
-
-// Start claims the client ID, and answers the CONNECT.
-func (c *Conn) Start(hello *mqtt.Connect) {
-	if err := c.hub.checkVersion(); err != nil {
-		c.fail(fromMetadata(err))
-		return
-	}
-	if hello.Will != nil {
-		if err := c.broker.MayPublish(hello.Will); err != nil {
-			c.fail(err)
-			return
-		}
-	}
-	c.channel.Admit(func(err *amqp.Error) {
-		if err != nil {
-			c.fail(err)
-		} else if c.state == connecting {
-			c.attach(meta.Presence{Client: c.client, Will: hello.Will, RetainsWill: hello.RetainsWill})
-		}
-	})
-}
-
-func (c *Conn) attach(p meta.Presence) {
-	wanted := func() error {
-		if c.state != connecting || c.HasGone() { // Its client may be elsewhere by now, and must not be ousted there.
-			return meta.ErrWithdrawn
-		}
-		return nil
-	}
-	c.isAttaching = true
-	c.hub.metadata.DoIf(meta.AttachDevice{Owner: c.owner, Presence: p, SessionQueue: durableQueue(c.client.Name)}, wanted, func(r meta.Result, err error) {
-		c.isAttaching = false
-		defer c.advanceEnd()
-		if err != nil {
-			c.fail(fromMetadata(err))
-			return
-		}
-		c.attachedAt = c.hub.loop.Now()
-		found := cmp.Or(r.Attachment, new(meta.Attachment))
-		awaited := 1 + len(found.Earlier)
-		succeeded := func() {
-			if awaited--; awaited == 0 && c.state == connecting {
-				c.session.begin(r.Queue != nil, found.Subscriptions, func(isPresent bool) { c.accept(isPresent, p.Will != nil) })
-			}
-		}
-		for _, earlier := range found.Earlier {
-			c.hub.succeed(earlier, succeeded)
-		}
-		succeeded()
-	})
-}
-
-func (c *Conn) accept(isSessionPresent, hasWill bool) {
-	if c.state != connecting {
-		return
-	}
-	c.state, c.sendsWill = open, hasWill && !c.hasDisconnected
-	c.Accept(isSessionPresent)
-	c.hub.loop.Defer(func() {
-		c.releaseHeld()
-		c.Resume()
-	})
 }

@@ -56,12 +56,12 @@ func (c *Conn) releaseHeld() {
 	}
 }
 
-// send gives QoS 1 to a message that no subscription matches. It was sent to the queue by name, or before an UNSUBSCRIBE.
+// send repeats a message with QoS 1 whatever its subscription has now, since it may have had that the first time.
 func (c *Conn) send(d broker.Delivery) {
 	exchange, key, _, _ := d.Message.Parts()
-	qos, isMatched := c.session.qosFor(form.View(key))
-	isHidden := !isMatched && mqtt.IsHidden(form.View(key)) && string(exchange) == mqtt.Exchange // A binding's wildcard has no such rule.
-	if !isHidden && (qos == 1 || !isMatched) && mqtt.QoSOf(d.Message) == 1 {
+	qos, isHidden := c.session.qosFor(form.View(key))
+	isHidden = isHidden && string(exchange) == mqtt.Exchange
+	if !isHidden && (qos == 1 || d.Redelivered) && mqtt.QoSOf(d.Message) == 1 {
 		c.SendMessage(d, mqtt.Label{ID: c.deliveries.takeID(d)})
 		return
 	}

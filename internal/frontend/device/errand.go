@@ -24,7 +24,8 @@ type errand struct {
 	hasBegun, seizes bool
 	// isOverdue says that nobody waits for it any longer.
 	isOverdue bool
-	waiting   []func()
+	isSent    bool
+	waiting   []func(isSent bool)
 
 	will    *meta.Presence
 	sender  *broker.Conn
@@ -39,12 +40,12 @@ func (h *Hub) errandFor(o meta.Owner) *errand {
 }
 
 // await has done, which may be nil, called once the will can no longer replace a retained message, and has been sent or has had its time.
-func (e *errand) await(done ...func()) *errand {
+func (e *errand) await(done ...func(isSent bool)) *errand {
 	for _, f := range done {
 		switch {
 		case f == nil:
 		case e.isOverdue:
-			e.hub.loop.Defer(f)
+			e.hub.loop.Defer(func() { f(e.isSent) })
 		default:
 			e.waiting = append(e.waiting, f)
 		}
@@ -56,12 +57,13 @@ func (e *errand) release() {
 	waiting := e.waiting
 	e.waiting, e.isOverdue = nil, true
 	for _, done := range waiting {
-		done()
+		done(e.isSent)
 	}
 }
 
 func (e *errand) end() {
 	delete(e.hub.errands, e.owner)
+	e.isSent = true
 	e.release()
 }
 
@@ -105,9 +107,10 @@ func (e *errand) claim(seizes bool) {
 }
 
 // send needs no permission. That was checked when the will's client connected.
+// The publish waits for a queue through an outage of any length. Another attempt would repeat it for all other queues.
 func (e *errand) send() {
 	e.sender, e.hasLost = e.hub.broker.ConnectTrusted(e.will.Client.VHost), false
-	e.sender.OpenSession(e).Publish(e.will.Will, false, 1)
+	e.sender.OpenSession(e).PublishUnconfirmed(e.will.Will, false)
 }
 
 // GaveUp implements broker.Sink.
@@ -127,6 +130,7 @@ func (e *errand) Published(_ uint64, _ int, isSaved bool) {
 			return
 		}
 		e.hub.stats.Wills++
+		e.isSent = true
 		e.release()
 		e.forget()
 	})

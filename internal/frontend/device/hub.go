@@ -53,8 +53,8 @@ type Hub struct {
 	mesh     *peer.Mesh
 	self     meta.Run
 	log      *slog.Logger
-	// desk asks a node to finish a connection. It answers whether it has.
-	desk *inquiry.Desk[meta.Predecessor, bool]
+	// desk asks a node to finish a connection.
+	desk *inquiry.Desk[meta.Predecessor, progress]
 
 	sessionExpiry time.Duration
 	// A connection of this run is in conns until it has closed, and then in errands until the metadata has forgotten it.
@@ -66,6 +66,9 @@ type Hub struct {
 	downSince map[meta.Run]time.Duration
 	stats     Stats
 }
+
+// progress says whether a connection has ended, and whether its will has been sent too, if it has one.
+type progress struct{ HasEnded, IsSent bool }
 
 // Stats are a hub's gauges and counters.
 type Stats struct {
@@ -79,12 +82,12 @@ type Stats struct {
 func NewHub(l loop.Loop, b *broker.Broker, metadata Metadata, mesh *peer.Mesh, self meta.Run, log *slog.Logger) *Hub {
 	h := &Hub{loop: l, broker: b, metadata: metadata, mesh: mesh, self: self, log: log, conns: map[uint64]*Conn{}, errands: map[meta.Owner]*errand{}}
 	h.downSince = map[meta.Run]time.Duration{}
-	h.desk = inquiry.New(l, mesh, peer.Devices, func(p meta.Predecessor, reply func(bool)) {
+	h.desk = inquiry.New(l, mesh, peer.Devices, func(p meta.Predecessor, reply func(progress)) {
 		if p.Sender != self {
-			reply(false)
+			reply(progress{})
 			return
 		}
-		h.finish(p.Owner, func() { reply(true) })
+		h.finish(p.Owner, func(isSent bool) { reply(progress{HasEnded: true, IsSent: isSent}) })
 	})
 	return h
 }
@@ -111,7 +114,7 @@ func (h *Hub) checkVersion() *meta.Error {
 }
 
 // finish ends a connection whose client ID is no longer its own, and sends its will. done may be nil.
-func (h *Hub) finish(o meta.Owner, done func()) {
+func (h *Hub) finish(o meta.Owner, done func(isSent bool)) {
 	if c := h.conns[o.Connection]; c != nil && c.owner == o {
 		c.oust(done)
 	} else {
@@ -121,23 +124,23 @@ func (h *Hub) finish(o meta.Owner, done func()) {
 
 // succeed waits until an earlier connection has ended and its will has been retained, so that neither can undo what
 // the new one does. If its node does not answer, that learns of the end from a roll call.
-func (h *Hub) succeed(p meta.Predecessor, done func()) {
+func (h *Hub) succeed(p meta.Predecessor, done func(isSent bool)) {
 	seize := func() {
-		if p.HasWill {
+		if p.WillKey != "" {
 			h.errandFor(p.Owner).await(done).claim(true)
 		} else {
-			done()
+			done(true)
 		}
 	}
 	switch n, _ := h.metadata.Cluster().Node(p.Sender.Node); {
-	case p.Sender == h.self:
+	case p.Sender == h.self, h.errands[p.Owner] != nil && h.errands[p.Owner].will != nil:
 		h.finish(p.Owner, done)
 	case n.Down || n.Boot > p.Sender.Boot || !h.mesh.Alive(p.Sender.Node):
 		seize()
 	default:
-		h.desk.Ask(p.Sender.Node, p, takeoverPatience, func(isFinished, _ bool) {
-			if isFinished {
-				done()
+		h.desk.Ask(p.Sender.Node, p, takeoverPatience, func(answer progress, _ bool) {
+			if answer.HasEnded {
+				done(answer.IsSent)
 			} else {
 				seize()
 			}

@@ -90,7 +90,7 @@ func (c *Conn) Published(tag uint64, _ int, isSaved bool) {
 func (c *Conn) retainNext() {
 	cmd, bytes := meta.PutRetained{VHost: c.client.VHost}, 0
 	for _, r := range c.backlog[:min(len(c.backlog), retainedBatchMax)] {
-		if !r.Retains || bytes >= retainedBatchBytes {
+		if !r.Retains || bytes >= retainedBatchBytes || c.followsAWill(r.Message) {
 			break
 		}
 		err := cmp.Or(c.broker.MayPublish(r.Message), checkRetainedSize(r.Message))
@@ -108,7 +108,10 @@ func (c *Conn) retainNext() {
 		}
 		return nil
 	}
-	cmd.Holder, c.isBusy = c.holder(), true
+	if c.attachedAt != 0 { // Otherwise its client has left without waiting for the CONNACK.
+		cmd.Holder = c.owner
+	}
+	c.isBusy = true
 	c.Working(1)
 	c.hub.metadata.DoIf(cmd, wanted, func(_ meta.Result, err error) {
 		c.Working(-1)
@@ -121,15 +124,6 @@ func (c *Conn) retainNext() {
 		c.isBusy = false
 		c.Resume()
 	})
-}
-
-// holder is what the metadata checks a retained message against. A client that has left with a DISCONNECT may
-// be back already, and its successor waits for this connection.
-func (c *Conn) holder() meta.Owner {
-	if c.hasDisconnected || c.attachedAt == 0 {
-		return meta.Owner{}
-	}
-	return c.owner
 }
 
 func checkRetainedSize(m amqp.Message) *amqp.Error {

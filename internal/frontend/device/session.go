@@ -48,13 +48,12 @@ func compareBindings(a, b meta.Subscription) int {
 }
 
 // begin resumes or deletes the persistent session that the metadata has found, if it has.
-func (s *session) begin(exists bool, bindings []meta.Subscription, done func(isPresent bool)) {
-	c, name := s.conn, durableQueue(s.conn.client.Name)
-	switch {
-	case !exists:
+func (s *session) begin(q *meta.Queue, found *meta.Attachment, done func(isPresent bool)) {
+	switch c := s.conn; {
+	case q == nil:
 		done(false)
-	case s.isClean:
-		c.channel.DeleteQueue(name, false, false, func(_ int, err *amqp.Error) {
+	case s.isClean || found.IsDiscarded:
+		c.channel.DiscardQueue(q, func(err *amqp.Error) {
 			if err != nil {
 				c.fail(err)
 				return
@@ -62,7 +61,7 @@ func (s *session) begin(exists bool, bindings []meta.Subscription, done func(isP
 			done(false)
 		})
 	default:
-		s.queue, s.bindings = name, bindings
+		s.queue, s.bindings = q.Name, found.Subscriptions
 		s.resume(done)
 	}
 }
@@ -258,14 +257,23 @@ func (s *session) unbind(key string, qoss []byte, done func(*amqp.Error)) {
 	})
 }
 
-// qosFor returns the greatest QoS of the subscriptions that match a routing key.
-func (s *session) qosFor(key string) (qos byte, isMatched bool) {
+// qosFor returns the greatest QoS of the subscriptions that match a routing key. It is 1 if there is none: the message was sent
+// to the queue by name, or before an UNSUBSCRIBE. isHidden says that only a wildcard has routed it, which does not match it in MQTT.
+func (s *session) qosFor(key string) (qos byte, isHidden bool) {
+	isMatched := false
 	for _, b := range s.bindings {
-		if mqtt.Matches(b.Key, key) {
-			if qos, isMatched = b.QoS, true; qos == 1 {
-				break
-			}
+		switch {
+		case !mqtt.Routes(b.Key, key):
+		case !mqtt.Matches(b.Key, key):
+			isHidden = true
+		case b.QoS == 1:
+			return 1, false
+		default:
+			isMatched = true
 		}
 	}
-	return qos, isMatched
+	if isMatched {
+		return 0, false
+	}
+	return 1, isHidden
 }

@@ -151,7 +151,11 @@ func (c *conn) awaitLogin(h *handshake, mechanism, response string) error {
 	h.deadline.Stop()
 	defer h.deadline.Reset(c.server.opts.HandshakeTimeout)
 	// A client that hangs up meanwhile must give up its place, or its origin's newcomers would push out those who still wait.
-	stopWatching := h.in.watch(c.abort)
+	stopWatching := h.in.watch(func() {
+		if hasSentMore := c.terms.dialect != AMQP && len(h.in.unread) > 0; !hasSentMore { // MQTT lets a client publish and leave without waiting.
+			c.abort()
+		}
+	})
 	defer stopWatching()
 	return c.logIn(mechanism, response)
 }

@@ -39,7 +39,7 @@ func (d Dialect) String() string {
 type deviceWire struct {
 	*channel
 	hello  *mqtt.Connect // until the device has it
-	device *device.Conn  // nil until the broker has admitted the connection
+	device *device.Conn  // nil until the broker has the connection
 	// isOlder is as in mqtt.Connect.
 	isOlder bool
 }
@@ -53,7 +53,7 @@ type deviceBroker struct {
 func (b deviceBroker) Close(func()) { b.device.End(false) }
 func (b deviceBroker) Evict(func()) { b.device.End(true) }
 
-// start follows the broker's admission of the connection.
+// start follows the broker's Connect.
 func (w *deviceWire) start() {
 	c, hello := w.conn, w.hello
 	w.hello, w.device = nil, c.server.opts.Devices.Connect(w, c.broker.(realConn).Conn, hello)

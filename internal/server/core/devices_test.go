@@ -413,3 +413,124 @@ func TestRollCallsWriteNothing(t *testing.T) {
 		}
 	})
 }
+
+// cutAt has a node do something, and cuts it off some way into that. It returns what heals the cut.
+func (f fleet) cutAt(n *machine, step int, begin func()) (heal func()) {
+	begin()
+	f.RunFor(time.Duration(step) * 250 * time.Microsecond)
+	n.cut = true
+	return func() {
+		n.cut = false
+		f.RunFor(10 * time.Second)
+	}
+}
+
+func TestAConnectionThatWasTakenOverChangesNoSubscription(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		for step := range 24 {
+			id := fmt.Sprint("truck", step)
+			unsubscribe := func(g gadget) uint16 { return g.Ask(&mqtt.Packet{Type: mqtt.Unsubscribe, Filters: []string{id}}) }
+			old, node, wasEnding := f.connect(1+step%4, id).subscribe(id, 1), f.nodes[1+step%4], step%2 == 0
+			heal := f.cutAt(node, step/2, func() {
+				if wasEnding {
+					unsubscribe(old)
+				} else {
+					old.Subscribe(id, 1)
+				}
+			})
+			next, want := f.resume(0, id).subscribe(id, 1), []string{"a"}
+			if !wasEnding {
+				next.answer(unsubscribe(next))
+				want = nil
+			}
+			heal()
+			next.publish(id, "a")
+			next.expect(want...)
+		}
+	})
+}
+
+func TestACleanConnectionThatWasTakenOverDeletesNoLaterSession(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		n := f.nodes[4]
+		for step := range 40 {
+			id := fmt.Sprint("truck", step)
+			f.connect(0, id).subscribe(id, 1).leave()
+			heal := f.cutAt(n, step, func() {
+				devicetest.Dial(n.loop, n.Broker, n.Devices, mqtt.Connect{ClientID: id, VHost: "/", User: "admin", IsClean: true}).IsOutOfReach = true
+			})
+			f.RunFor(4 * time.Second) // The client gives up, and its close is lost in the cut.
+			next := f.connect(2, id).subscribe(id, 1)
+			heal()
+			next.publish(id, "a")
+			next.expect("a")
+		}
+	})
+}
+
+func TestWhatWasSentWithQoS1IsRepeatedWhateverTheSubscriptionsAreNow(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		old := f.connect(0, "truck").subscribe("cmd", 1).subscribe("$cmd", 1)
+		old.Acks = false
+		old.publish("cmd", "a")
+		old.publish("$cmd", "b")
+		old.expect("a", "b")
+		old.subscribe("cmd", 0).answer(old.Ask(&mqtt.Packet{Type: mqtt.Unsubscribe, Filters: []string{"$cmd"}}))
+		f.resume(1, "truck").expect("a*", "b*")
+	})
+}
+
+func TestACleanSessionQuarantinesNothingOfADeadNodesClient(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		old := f.connect(4, "truck").subscribe("cmd", 1)
+		old.Acks = false
+		old.publish("cmd", "a")
+		old.expect("a")
+		f.nodes[4].loop.Pause()
+		f.connect(1, "truck", clean)
+		f.RunFor(time.Minute)
+		n := f.nodes[1]
+		if left := call(f.rig, n, func(done func(*meta.QueueList, error)) { n.Feed.Queues(meta.QueueQuery{WithClosed: true}, done) }); left.Total > 0 {
+			f.Fatalf("the queue %s is left", left.Queues[0].Record.Name)
+		}
+	})
+}
+
+func TestAWillThatWaitsForAQueueComesOnceAndBeforeItsClientsNextState(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		var watchers []gadget
+		for i := range 20 {
+			watchers = append(watchers, f.connect(0, fmt.Sprint("watcher", i)).subscribe("state", 1))
+		}
+		truck := f.connect(1, "truck", withWill("state", "offline"))
+		f.crash(f.nodes[3:]...)
+		f.RunFor(10 * time.Second)
+		truck.Drop()
+		f.RunFor(65 * time.Second)
+		truck = f.connect(2, "truck")
+		online := truck.Publish("state", 1, true, "online")
+		f.RunFor(10 * time.Second)
+		f.start(f.nodes[3:]...)
+		truck.answer(online)
+		f.RunFor(40 * time.Second)
+		for _, w := range watchers {
+			w.expect("offline", "online")
+		}
+	})
+}
+
+func TestADeviceAtItsLimitCanReplaceItsOwnConnection(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		f.do(f.nodes[0], meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{User: "admin"}, Kind: meta.MaxConnections, Value: 1}})
+		f.RunFor(time.Second)
+		first := f.connect(0, "truck")
+		f.dial(1, "other").expectClosed("connection limit")
+		second := f.connect(1, "truck")
+		third := f.connect(1, "truck")
+		first.expectClosed("another connection")
+		second.expectClosed("another connection")
+		if f.dial(2, "other").expectClosed("connection limit"); third.IsClosed {
+			f.Fatal(third.Err)
+		}
+	})
+}

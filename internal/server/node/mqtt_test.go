@@ -15,6 +15,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -170,6 +171,17 @@ func TestMQTTOverRealSockets(t *testing.T) {
 		}))
 		if m := next(t, got); string(m.Payload()) != "silent" || time.Since(began) < 1500*time.Millisecond {
 			t.Errorf("%q came after %v", m.Payload(), time.Since(began))
+		}
+	})
+	t.Run("a client that waits for nothing", func(t *testing.T) {
+		_, got := n.subscriber(t, "tcp", "once")
+		for range 20 {
+			sock, err := net.Dial("tcp", n.MQTT.TCP)
+			must(t, err)
+			_, err = io.WriteString(sock, strings.TrimSuffix(connectPacket(func(*packets.ConnectPacket) {}), afterConnAck)+"\x30\x07\x00\x04oncex"+"\xe0\x00")
+			must(t, err)
+			sock.Close()
+			next(t, got)
 		}
 	})
 	t.Run("a retained publish just before a DISCONNECT", func(t *testing.T) {

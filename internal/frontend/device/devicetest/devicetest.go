@@ -21,9 +21,11 @@ type Message struct {
 // Client is one connection. Its methods may be called from outside the loop.
 type Client struct {
 	// Acks has it acknowledge each message at once. OnMessage and OnAnswer may be nil.
-	Acks      bool
-	OnMessage func(Message)
-	OnAnswer  func(id uint16)
+	Acks bool
+	// IsOutOfReach has it answer no ping.
+	IsOutOfReach bool
+	OnMessage    func(Message)
+	OnAnswer     func(id uint16)
 
 	IsAccepted, IsSessionPresent, IsClosed bool
 	// Err is why the node has closed the connection, if it has.
@@ -130,6 +132,12 @@ func (w wire) Free(costBytes int64)     { w.c.HeldBytes -= costBytes }
 func (w wire) Note(string, *amqp.Error) {}
 func (w wire) Cut(err *amqp.Error)      { w.Fail(err) }
 func (w wire) HangUp()                  { w.c.end(false) }
+
+func (w wire) Ping(answered func()) {
+	if !w.c.IsOutOfReach {
+		answered()
+	}
+}
 
 func (w wire) Fail(err *amqp.Error) {
 	if !w.c.IsClosed {

@@ -45,6 +45,7 @@ race: ## the quick tests under the race detector, which needs a C compiler
 
 interop: ## other people's clients; needs Python, Node, Java, Maven, micromamba, Debian's rabbitmq-server and chromium
 	interop/install.sh
+	interop/install-mqtt.sh
 	test/deploy/chart/install.sh
 	$(RUNNER) -suites tagged $(PKGS)
 

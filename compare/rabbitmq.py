@@ -14,8 +14,8 @@ def erlang_name(node):
 
 
 class Cluster:
-    def __init__(self, prefix, data, nodes, schedulers):
-        self.data = data
+    def __init__(self, prefix, data, nodes, schedulers, has_mqtt=False):
+        self.data, self.has_mqtt = data, has_mqtt
         self.environment = {
             "HOME": str(data), "PATH": f"{prefix}/lib/rabbitmq/sbin:{prefix}/bin:/usr/bin:/bin",
             "LANG": "C.UTF-8", "ERL_EPMD_ADDRESS": "127.0.0.1",
@@ -39,7 +39,13 @@ class Cluster:
     def spawn(self, *command, stdout=subprocess.DEVNULL, **environment):
         return subprocess.Popen(command, env=self.environment | environment, stdout=stdout, text=True)
 
+    def mqtt_port(self, node):
+        return self.ports[node] + 1000
+
     def start(self, node, schedulers):
+        mqtt = [f"mqtt.listeners.tcp.1 = 127.0.0.1:{self.mqtt_port(node)}", "mqtt.durable_queue_type = quorum", "mqtt.prefetch = 128"]
+        if self.has_mqtt:
+            (self.data / f"{node}.plugins").write_text("[rabbitmq_mqtt].")
         (self.data / f"{node}.conf").write_text("\n".join([
             f"listeners.tcp.1 = 127.0.0.1:{self.ports[node]}",
             "cluster_formation.peer_discovery_backend = classic_config",
@@ -48,6 +54,7 @@ class Cluster:
             "queue_leader_locator = balanced",
             f"vm_memory_high_watermark.relative = {0.7 / len(self.ports):.3f}",
             "log.file.level = warning",
+            *(mqtt if self.has_mqtt else []),
             "",
         ]))
         self.spawn(

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs cases against Drover and its peers, and prints a line of figures for each.
 
-    compare/run.py drover-saturate rabbitmq-saturate nats-saturate drover-drain rabbitmq-drain
+    compare/run.py drover-saturate rabbitmq-saturate nats-saturate drover-drain rabbitmq-drain drover-mqtt rabbitmq-mqtt
 
 Run compare/install.sh first. Each case gets namespaces of its own, so it can
 reach no network, and its brokers end with it. That needs root.
@@ -145,6 +145,20 @@ def nats_saturate():
             process.wait()
 
 
+def show_mqtt(name, *flags):
+    command = lab("mqtt", "--sessions=1000", "--connected=1000", "--publishers=16", "--rate=0", f"--steady={STEADY_S}s", *flags)
+    print(name, "mqtt", output(command).strip()[-400:], flush=True)
+
+
+def drover_mqtt():
+    show_mqtt("drover", "--nodes=3", "--racks=3", "--dir", DATA)
+
+
+def rabbitmq_mqtt():
+    cluster = rabbitmq.Cluster(RABBIT_PREFIX, DATA, nodes=3, schedulers=max(2, os.cpu_count() // 4), has_mqtt=True)
+    show_mqtt("rabbitmq", "--urls", ",".join(f"mqtt://guest:guest@127.0.0.1:{cluster.mqtt_port(node)}" for node in cluster.ports))
+
+
 def sync_ms():
     """Returns the median time of a 4 KiB append and sync."""
     times = []
@@ -158,7 +172,7 @@ def sync_ms():
 
 
 CASES = {f.__name__.replace("_", "-"): f
-         for f in (drover_saturate, rabbitmq_saturate, nats_saturate, drover_drain, rabbitmq_drain)}
+         for f in (drover_saturate, rabbitmq_saturate, nats_saturate, drover_drain, rabbitmq_drain, drover_mqtt, rabbitmq_mqtt)}
 
 
 def main(names):

@@ -39,6 +39,15 @@ tls:
   # Turn it on while clients change over. See journal/helm-chart.md.
   keepPlainAMQP: false
 
+mqtt:
+  # These let devices connect on port 1883, and browsers on 15675. With TLS the ports are 8883 and 15676.
+  # They are off so that an upgrade opens no port. Turn one on if you have such clients. See journal/mqtt.md.
+  enabled: false
+  webSocket: false
+  # This keeps the plain ports open beside those with TLS. It is off because passwords cross them unencrypted.
+  # Turn it on while devices change over.
+  keepPlain: false
+
 service:
   type: ClusterIP
   annotations: {}

@@ -32,7 +32,7 @@ func main() {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(runCommand(), demoCommand(), chaosCommand(), abuseCommand(), bystanderCommand(), loadCommand(), reportCommand(), awaitCommand(), costCommand(), rawCommand(), devicesCommand())
+	root.AddCommand(runCommand(), demoCommand(), chaosCommand(), abuseCommand(), bystanderCommand(), loadCommand(), reportCommand(), awaitCommand(), costCommand(), rawCommand(), devicesCommand(), mqttCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	context.AfterFunc(ctx, stop) // a second signal kills
 	if err := root.ExecuteContext(ctx); err != nil {

@@ -11,3 +11,9 @@ join: [n1.example.net:7672, n2.example.net:7672, n3.example.net:7672]
 # tls-key: /etc/drover/tls.key
 # amqp-tls: ":5671"
 # amqp: ""
+
+# MQTT has no port until you name one.
+# mqtt: ":1883"
+# mqtt-tls: ":8883"
+# mqtt-ws: ":15675"
+# mqtt-wss: ":15676"

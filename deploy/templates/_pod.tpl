@@ -28,3 +28,17 @@ securityContext:
 volumeMounts:
   - {name: secret, mountPath: /etc/drover, readOnly: true}
 {{- end }}
+
+{{/* The ports for MQTT, as JSON. Each has the name of its flag. */}}
+{{- define "drover.mqttPorts" -}}
+{{- $ports := dict }}
+{{- $tls := .Values.tls.secretName }}
+{{- /* An upgrade with --reuse-values has none. */}}
+{{- $mqtt := .Values.mqtt | default dict }}
+{{- $plain := or (not $tls) $mqtt.keepPlain }}
+{{- if and $mqtt.enabled $plain }}{{ $_ := set $ports "mqtt" "1883" }}{{ end }}
+{{- if and $mqtt.enabled $tls }}{{ $_ := set $ports "mqtt-tls" "8883" }}{{ end }}
+{{- if and $mqtt.webSocket $plain }}{{ $_ := set $ports "mqtt-ws" "15675" }}{{ end }}
+{{- if and $mqtt.webSocket $tls }}{{ $_ := set $ports "mqtt-wss" "15676" }}{{ end }}
+{{- toJson $ports }}
+{{- end }}

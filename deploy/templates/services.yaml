@@ -30,6 +30,9 @@ spec:
     # By name, so that a pod which has yet to restart with TLS gets no connections.
     - {name: amqps, port: 5671, targetPort: amqps}
     {{- end }}
+    {{- range $name, $port := include "drover.mqttPorts" . | fromJson }}
+    - {name: {{ $name }}, port: {{ $port }}, targetPort: {{ $name }}}
+    {{- end }}
     - {name: http, port: 15672}
 ---
 # This leads `drover scale` to any node that is ready.

@@ -85,6 +85,9 @@ spec:
             - {name: DROVER_AMQP, value: ""}
             {{- end }}
             {{- end }}
+            {{- range $name, $port := include "drover.mqttPorts" . | fromJson }}
+            - {name: DROVER_{{ $name | upper | replace "-" "_" }}, value: ":{{ $port }}"}
+            {{- end }}
             {{- range .Values.extraEnv }}
             - {{ toJson . }}
             {{- end }}
@@ -97,6 +100,9 @@ spec:
             - {name: amqp, containerPort: 5672}
             {{- if .Values.tls.secretName }}
             - {name: amqps, containerPort: 5671}
+            {{- end }}
+            {{- range $name, $port := include "drover.mqttPorts" . | fromJson }}
+            - {name: {{ $name }}, containerPort: {{ $port }}}
             {{- end }}
             - {name: peer, containerPort: 7672}
             - {name: http, containerPort: 15672}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -190,6 +191,22 @@ func TestWrongValuesAreRefusedWithAReason(t *testing.T) {
 		args := append([]string{"template", chart, "--set", "image=drover", "--kube-version", "1.35.0"}, strings.Fields(flags)...)
 		if out, err := exec.Command(programs+"helm", args...).CombinedOutput(); err == nil || !strings.Contains(string(out), reason) {
 			t.Errorf("%s gave %v: %.300s", flags, err, out)
+		}
+	}
+}
+
+func TestMQTTHasOnlyThePortsThatAreAskedFor(t *testing.T) {
+	if _, err := os.Stat(programs); err != nil {
+		t.Skip("this takes what install.sh fetches")
+	}
+	for values, want := range map[string]string{
+		"mqtt=null":                            "",
+		"mqtt.enabled=true":                    `mqtt, port: 1883; DROVER_MQTT, value: ":1883"; mqtt, containerPort: 1883`,
+		"mqtt.webSocket=true,tls.secretName=s": `mqtt-wss, port: 15676; DROVER_MQTT_WSS, value: ":15676"; mqtt-wss, containerPort: 15676`,
+	} {
+		out, err := exec.Command(programs+"helm", "template", chart, "--set", "image=drover,"+values, "--kube-version", "1.35.0").CombinedOutput()
+		if got := strings.Join(regexp.MustCompile(`(?i)(DROVER_)?mqtt[-\w]*, \w+: [^,}]+`).FindAllString(string(out), -1), "; "); err != nil || got != want {
+			t.Errorf("%s gave %v, and %q", values, err, got)
 		}
 	}
 }

@@ -195,7 +195,7 @@ var bugs = []bug{
 		new:  "m.Redelivered = m.Redelivered || o == Requeue",
 		caughtBy: []catcher{
 			{"internal/queue/queuehost", "TestOrderUnderFaults", `came again without a flag`},
-			{"test/sim", "TestSeeds", `unflagged-repeat`},
+			{"test/sim", "TestSeeds", `(unflagged, after it was delivered elsewhere|could still be written unflagged)`},
 			{"test/lab/chaos", "TestShortSet/seed1", `unflagged-repeat`},
 		},
 	},

@@ -189,7 +189,7 @@ func (c *Client) resendAll() {
 
 func (c *Client) sweep() {
 	now := c.loop.Now()
-	if c.hasLeaderInReach() && c.leader != c.mesh.Self() { // A leader that is cut off can reach itself.
+	if c.hasLeaderInReach() {
 		c.hopeUntil = now + leaderlessMax
 	}
 	for _, k := range c.pending.Values() {

@@ -1,10 +1,13 @@
 package admin
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	_ "embed"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"slices"
@@ -116,11 +119,15 @@ func (s *server) queues(r *http.Request) (any, error) {
 	if sort != "" && sort != "name" && !slices.Contains(meta.QueueSorts(), sort) {
 		return nil, web.Errorf(http.StatusBadRequest, "sort must be name, or one of %s", strings.Join(meta.QueueSorts(), ", "))
 	}
-	list, err := s.listQueues(r, meta.QueueQuery{
+	selection := meta.QueueQuery{
 		VHost: query.Get("vhost"), Search: query.Get("search"), Node: query.Get("node"),
 		Troubled: web.Flag(r, "troubled"), Sort: sort, Reverse: web.Flag(r, "reverse"), Offset: offset, Limit: limit,
 		Brief: true,
-	})
+	}
+	if isInOrder := (sort == "" || sort == "name") && !selection.Reverse; isInOrder && offset == 0 && limit == 0 {
+		return s.allQueues(r, selection)
+	}
+	list, err := s.listQueues(r, selection)
 	if err != nil {
 		return nil, err
 	}
@@ -129,6 +136,35 @@ func (s *server) queues(r *http.Request) (any, error) {
 		doc.Queues[i] = newQueue(q)
 	}
 	return doc, nil
+}
+
+// allQueues encodes a list as its parts come, and keeps it in small pieces. As one slice, a million queues take gigabytes.
+func (s *server) allQueues(r *http.Request, query meta.QueueQuery) (any, error) {
+	const pieceBytes = 256 << 10
+	var pieces [][]byte
+	piece, total := []byte(`{"queues":[`), 0
+	for q, err := range s.api.EachQueue(r, query) {
+		if err != nil {
+			return nil, err
+		}
+		text, err := json.Marshal(newQueue(q))
+		if err != nil {
+			return nil, err
+		}
+		if len(piece)+len(text) >= pieceBytes {
+			pieces, piece = append(pieces, piece), make([]byte, 0, pieceBytes)
+		}
+		if total++; total > 1 {
+			piece = append(piece, ',')
+		}
+		piece = append(piece, text...)
+	}
+	pieces = append(pieces, fmt.Appendf(piece, "],\"total\":%d}\n", total))
+	return web.Pieces(func(out *bufio.Writer) {
+		for _, piece := range pieces {
+			_, _ = out.Write(piece) // It fails only if the client has gone.
+		}
+	}), nil
 }
 
 // pageMax is the most queues that one brief question to the metadata asks for.

@@ -275,12 +275,8 @@ func readItems[T any](items []json.RawMessage) iter.Seq2[int, *itemRead[T]] {
 			var readers sync.WaitGroup
 			for first := 0; first < len(read); first += itemsPerCore {
 				readers.Go(func() {
-					for i := first; i < min(first+itemsPerCore, len(read)); i++ {
-						r := &read[i]
-						if r.err = readItem(items[done+i], &r.item); r.err == nil {
-							r.unused = unusedKeys(items[done+i], &r.item, nil)
-						}
-					}
+					end := min(first+itemsPerCore, len(read))
+					readRun(items[done+first:done+end], read[first:end])
 				})
 			}
 			readers.Wait()
@@ -289,6 +285,22 @@ func readItems[T any](items []json.RawMessage) iter.Seq2[int, *itemRead[T]] {
 					return
 				}
 			}
+		}
+	}
+}
+
+func readRun[T any](items []json.RawMessage, read []itemRead[T]) {
+	var last mould[T]
+	for i, raw := range items {
+		r := &read[i]
+		if isAlike := last.fill(&r.item, raw); isAlike {
+			continue
+		}
+		if r.err = readItem(raw, &r.item); r.err == nil {
+			r.unused = unusedKeys(raw, &r.item, nil)
+		}
+		if r.err == nil && len(r.unused) == 0 {
+			last = mouldOf(raw, &r.item)
 		}
 	}
 }

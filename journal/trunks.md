@@ -65,3 +65,5 @@ On twelve virtual machines of 8 cores, at 120,000 messages a second. These are *
 
 **The kernel and the tunnel still took 29 to 33% of a machine.** I had expected that to follow the writes. The clients' own packets are about 40,000 a second for each machine, and the round trip hardly fell.
 So my model of the network, in which all delay is due to our writes, flatters trunks. What they do give is that further cells no longer cost packets.
+
+So a node with trunks takes a cell for each 2 cores, and not each 2.5: five on eight cores, which is also the most that 48 machines may have. That rests on the single runs above, of four and of seven cells. Five were not run.

@@ -11,12 +11,15 @@ import (
 // busy enough to fill their packets, and save each frame the step from the trunks' thread to its loop.
 const trunksFrom = 8
 
-func (c *Core) chooseLinks(cluster *meta.Cluster) {
+func (c *Core) chooseLinks(cluster *meta.Cluster) { c.Mesh.UseTrunks(c.UsesTrunks(cluster)) }
+
+// UsesTrunks reports whether the further cells of a cluster share their links.
+func (c *Core) UsesTrunks(cluster *meta.Cluster) bool {
 	machines := 0
 	for _, n := range cluster.Nodes {
 		if n.IsFirst() {
 			machines++
 		}
 	}
-	c.Mesh.UseTrunks(cluster.Upgrade.Active >= version.Sixth && machines >= cmp.Or(c.config.TrunksFrom, trunksFrom))
+	return cluster.Upgrade.Active >= version.Sixth && machines >= cmp.Or(c.config.TrunksFrom, trunksFrom)
 }

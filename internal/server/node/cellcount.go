@@ -21,8 +21,10 @@ const CellsMax = 64
 // The rule for the number of cells. They count the cells for queues, without the metadata's. journal/cells.md has the measurements.
 const (
 	// coresPerCell is what a saturated loop keeps busy, with the threads that read, encrypt and write for it.
-	coresPerCell  = 2.5
-	queueCellsMax = 8
+	coresPerCell = 2.5
+	// Cells that share trunks cost no further packets, so a node takes more, and each loop has more time to spare: see journal/trunks.md.
+	coresPerSharingCell = 2
+	queueCellsMax       = 8
 	// Each cell has a log of its own, and its part of every account of memory.
 	memoryBytesPerCell = 2 << 30
 	diskBytesPerCell   = 4 << 30
@@ -58,6 +60,7 @@ type means struct {
 	// hasWork says that the cluster has enough to do for several cells.
 	// isEmptyVoter says that the node votes in the metadata, and would have next to nothing to move to a second cell.
 	hasWork, isEmptyVoter bool
+	usesTrunks            bool
 }
 
 // cells returns the default of --cells.
@@ -67,11 +70,11 @@ func (m means) cells() int {
 		least = 2
 	}
 	// Work and neighbours come and go, and each change of the number moves copies. So neither takes a cell from a node that has it.
-	kept := max(min(m.cellsOnDisk, m.cellsFor(m.cores, CellsMax)), least)
+	kept := max(min(m.cellsOnDisk, m.cellsFor(m.cores, CellsMax, true)), least)
 	if !m.hasWork || kept > 2 && m.sharers > 1 {
 		return kept
 	}
-	return max(kept, m.cellsFor(m.cores/m.sharers, clusterCellsMax/max(m.machines, 1)))
+	return max(kept, m.cellsFor(m.cores/m.sharers, clusterCellsMax/max(m.machines, 1), m.usesTrunks))
 }
 
 // affordable is how many cells for queues the memory and the disk allow.
@@ -79,8 +82,13 @@ func (m means) affordable() int {
 	return int(min(queueCellsMax, m.memoryBytes/max(memoryBytesPerCell, core.MemoryBytesFor(m.messageBytes)), m.diskBytes/diskBytesPerCell))
 }
 
-func (m means) cellsFor(cores, bound int) int {
-	if forQueues := min(int(math.Round(float64(min(cores, m.processors))/coresPerCell)), m.affordable(), bound-1); forQueues > 1 {
+func (m means) cellsFor(cores, bound int, usesTrunks bool) int {
+	cores = min(cores, m.processors)
+	forQueues := int(math.Round(float64(cores) / coresPerCell))
+	if usesTrunks {
+		forQueues = cores / coresPerSharingCell
+	}
+	if forQueues = min(forQueues, m.affordable(), bound-1); forQueues > 1 {
 		return 1 + forQueues
 	}
 	return 1
@@ -117,6 +125,7 @@ func (n *node) lastCell() ident.Cell {
 	m, cluster := n.claim.means, n.core.Feed.Cluster()
 	if m.hasWork = cluster == nil; cluster != nil {
 		m.machines = len(meta.Machines(cluster.Nodes, func(o meta.Node) bool { return !o.Departing() }))
+		m.usesTrunks = n.core.UsesTrunks(cluster)
 	}
 	if n.core.Feed.Synced() {
 		isCalm := !slices.ContainsFunc(cluster.Nodes, func(o meta.Node) bool { return o.Down || o.Departing() })
@@ -125,7 +134,7 @@ func (n *node) lastCell() ident.Cell {
 		m.hasWork = n.claim.hasWork || m.isEmptyVoter && m.machines >= manyMachines ||
 			slices.ContainsFunc(cluster.Nodes, func(o meta.Node) bool { return o.LastCell > 1 && o.ID != n.core.Mesh.Self() && runsCells(cluster, o) })
 	}
-	if m.sharers = 1; m.hasWork && m.cellsFor(m.cores, CellsMax) > 1 {
+	if m.sharers = 1; m.hasWork && m.cellsFor(m.cores, CellsMax, m.usesTrunks) > 1 {
 		if n.claim.sharers == 0 {
 			n.claim.sharers = n.claim.countSharers()
 		}
@@ -146,7 +155,7 @@ func (n *node) isCrowded() bool {
 // awaitWork has the node ask for more cells once it has enough to do. It must be called on the loop.
 func (n *node) awaitWork(busy int) {
 	switch m := n.claim.means; {
-	case n.claim.settled > 0 || m.cellsFor(m.cores, CellsMax) == 1:
+	case n.claim.settled > 0 || m.cellsFor(m.cores, CellsMax, false) == 1:
 	case busy >= busyChecks || n.isCrowded():
 		n.claim.hasWork, n.claim.sharers = true, 0
 		n.core.Feed.ReviewClaim()

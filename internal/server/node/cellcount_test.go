@@ -9,6 +9,9 @@ func TestTheDefaultNumberOfCells(t *testing.T) {
 	}{
 		"a large machine":              {func(*means) {}, 9},
 		"eight cores":                  {func(m *means) { m.processors = 8 }, 4},
+		"eight cores and trunks":       {func(m *means) { m.processors, m.machines, m.usesTrunks = 8, 48, true }, 5},
+		"that node, before it knows":   {func(m *means) { m.processors, m.machines, m.cellsOnDisk = 8, 0, 5 }, 5},
+		"three cores and trunks":       {func(m *means) { m.processors, m.usesTrunks = 3, true }, 1},
 		"four cores":                   {func(m *means) { m.processors = 4 }, 3},
 		"three cores":                  {func(m *means) { m.processors = 3 }, 1},
 		"little work":                  {func(m *means) { m.hasWork = false }, 1},

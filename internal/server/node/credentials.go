@@ -118,7 +118,6 @@ func (n *node) reload() {
 		for _, cell := range n.cells() {
 			err = errors.Join(err, cell.peers.SetSecrets(secrets))
 		}
-		err = errors.Join(err, n.siblings.trunks.setSecrets(secrets))
 		n.verifier.SetKeys(n.peers.DeriveKeys(voucherKeyPurpose)...)
 	}
 	err = errors.Join(err, n.loadCertificate(), n.loadClientCAs())

@@ -38,15 +38,6 @@ func (n *node) trunkHub() (_ *trunk.Hub, err error) {
 	return t.hub, nil
 }
 
-func (t *trunks) setSecrets(s transport.Secrets) error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.peers == nil {
-		return nil
-	}
-	return t.peers.SetSecrets(s)
-}
-
 // close follows the end of the last further cell.
 func (t *trunks) close() {
 	t.mu.Lock()

@@ -376,11 +376,12 @@ func (h *host) Deleted(id ident.Group, _ uint64) {
 	delete(h.records, id)
 }
 
-func (h *host) Forgotten(ident.Group)                                  {}
-func (h *host) IsAboard(ident.Group) bool                              { return false }
-func (h *host) Wants(ident.Group, *meta.Queue) bool                    { return true }
-func (h *host) GroupPlaced(*meta.Queue)                                {}
-func (h *host) SeatsRemoved(ident.Group, []ident.Group, member.Config) {}
+func (h *host) Forgotten(ident.Group)                                      {}
+func (h *host) AppendAboard(to []ident.Group, _ ident.Group) []ident.Group { return to }
+func (h *host) IsAboard(ident.Group) bool                                  { return false }
+func (h *host) Wants(ident.Group, *meta.Queue) bool                        { return true }
+func (h *host) GroupPlaced(*meta.Queue)                                    {}
+func (h *host) SeatsRemoved(ident.Group, []ident.Group, member.Config)     {}
 
 func (h *host) Removed(id ident.Group, c member.Config) {
 	if !c.Removed(h.copies[id]) && !c.Disowns(h.copies[id], h.id()) {

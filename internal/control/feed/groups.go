@@ -21,9 +21,10 @@ const (
 	// followMembers is about how many records one turn derives. A plan reaches all nodes at once,
 	// so each record is followed by followPause, which is some ten times what it takes.
 	followMembers = 64
-	followPause   = 30 * time.Microsecond
-	// To pass over so many members takes as long as to derive one record.
-	passedPerRecord = 32
+	followPause   = 80 * time.Microsecond
+	// To pass over so many members takes as long as to derive one record. It takes longer if the node has to be asked about them.
+	passedPerRecord   = 32
+	unwantedPerRecord = 4
 )
 
 // placementGroups has the placement groups that name this node.
@@ -31,6 +32,7 @@ type placementGroups struct {
 	groups  meta.Ordered[ident.Group, heldGroup]
 	groupOf flat.Map[ident.Group, ident.Group] // by member
 	like    meta.Queue                         // scratch space
+	aboard  []ident.Group                      // likewise
 	// ahead are the groups whose members have yet to be given their new placement.
 	ahead       []following
 	followTimer *loop.Timer
@@ -201,16 +203,24 @@ func (c *Client) followPart() {
 func (c *Client) followGroup(g *heldGroup, from ident.Group, workMax int) (next ident.Group, work int) {
 	ids := g.members.IDs()
 	first, _ := slices.BinarySearch(ids, from)
-	for i, id := range ids[first:] {
+	// To look each seat up would miss the cache, and most members are seats.
+	c.aboard = c.local.AppendAboard(c.aboard[:0], g.record.Group)
+	slices.Sort(c.aboard)
+	passed := 0
+	for _, id := range ids[first:] {
 		if work >= workMax {
 			return id, work
 		}
-		if c.local.Wants(id, g.members.Like(id).FollowInto(&c.like, g.record)) {
+		switch _, isAboard := slices.BinarySearch(c.aboard, id); {
+		case isAboard:
+			passed++
+		case c.local.Wants(id, g.members.Like(id).FollowInto(&c.like, g.record)):
 			c.place(g.members.Get(id).Follow(g.record))
 			work++
-		} else if i%passedPerRecord == 0 {
-			work++
+		default:
+			passed += passedPerRecord / unwantedPerRecord
 		}
+		work, passed = work+passed/passedPerRecord, passed%passedPerRecord
 	}
 	c.local.GroupPlaced(g.record)
 	if g.record.IsHeldBy(c.mesh.Self()) {

@@ -19,11 +19,12 @@ type records struct {
 	latest map[ident.Group]*meta.Queue
 }
 
-func (r records) Placed(q *meta.Queue)                 { r.latest[q.Group] = q }
-func (records) Wants(ident.Group, *meta.Queue) bool    { return true }
-func (records) IsAboard(ident.Group) bool              { return false }
-func (records) GroupPlaced(*meta.Queue)                {}
-func (records) Report(ident.Group) (meta.Report, bool) { return meta.Report{}, false }
+func (r records) Placed(q *meta.Queue)                                     { r.latest[q.Group] = q }
+func (records) Wants(ident.Group, *meta.Queue) bool                        { return true }
+func (records) AppendAboard(to []ident.Group, _ ident.Group) []ident.Group { return to }
+func (records) IsAboard(ident.Group) bool                                  { return false }
+func (records) GroupPlaced(*meta.Queue)                                    {}
+func (records) Report(ident.Group) (meta.Report, bool)                     { return meta.Report{}, false }
 
 func TestNoPlacementIsDerivedForAQueueThatMayHaveLeftItsGroup(t *testing.T) {
 	const groupID, stayer, leaver = 10, 11, 12

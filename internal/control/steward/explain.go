@@ -92,6 +92,7 @@ func (s *Steward) testify(id ident.Group) *Testimony {
 		return &Testimony{At: s.loop.Now()}
 	}
 	w := s.group(id)
+	s.deferrals.catchUp(w)
 	t := &Testimony{
 		Replica: g.ID(), Leading: g.Leading(), Config: g.Config(),
 		Term: g.Term(), LastIndex: g.LastIndex(), History: w.history, At: s.loop.Now(),

@@ -84,12 +84,25 @@ func (s *Steward) IsAboard(id ident.Group) bool {
 	return shelf != nil
 }
 
+// AppendAboard implements feed.Local.
+func (s *Steward) AppendAboard(to []ident.Group, placement ident.Group) []ident.Group {
+	for _, shelf := range s.shelves.Of(placement) {
+		for _, id := range shelf.Aboard() {
+			to = append(to, id)
+		}
+	}
+	return to
+}
+
 // Wants implements feed.Local. A copy that comes or wakes later asks for its record then.
 func (s *Steward) Wants(id ident.Group, like *meta.Queue) bool {
 	if s.IsAboard(id) {
 		return false
 	}
-	return s.groups[id] != nil || s.host.Replica(id) != nil || slices.Contains(like.InitialMembers, s.mesh.Self()) && !s.host.HasErased(id)
+	if w := s.groups[id]; w != nil {
+		return !s.deferrals.putsOff(w, like)
+	}
+	return s.host.Replica(id) != nil || slices.Contains(like.InitialMembers, s.mesh.Self()) && !s.host.HasErased(id)
 }
 
 // GroupPlaced implements feed.Local.

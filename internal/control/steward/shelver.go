@@ -247,13 +247,20 @@ func (sh *shelver) merging(k kind, load multiraft.Load) (merging []*multiraft.Sh
 
 // mayBoardToMove reports whether a queue that is to move could board a shelf for that.
 func (sh *shelver) mayBoardToMove(w *group, g *multiraft.Replica) bool {
-	return sh.isOn() && !w.isTooLarge && multiraft.IdleFor(g) >= sh.boardAfter/moveShare && sh.mayBoard(w, g)
+	return !w.isTooLarge && sh.isIdleForMove(g) && sh.mayBoard(w, g)
+}
+
+func (sh *shelver) isIdleForMove(g *multiraft.Replica) bool {
+	return sh.isOn() && multiraft.IdleFor(g) >= sh.boardAfter/moveShare
 }
 
 // costOf estimates what a group's move will cost.
 func (sh *shelver) costOf(w *group, g *multiraft.Replica) sched.Cost {
 	if shelf := sh.steward.shelves.Get(w.id); shelf != nil {
 		return sched.Shelf(shelf.Len(), 0) + sched.Bytes(shelf.Load().BodyBytes)
+	}
+	if queues := 1 + len(w.passengers); queues > 1 {
+		return sched.Shelf(queues, queues)
 	}
 	if !sh.mayBoardToMove(w, g) {
 		return sched.Steps(1)

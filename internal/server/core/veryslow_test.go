@@ -67,3 +67,39 @@ func TestStatusAlwaysNamesANodeWhoseSyncsTakeSeconds(t *testing.T) {
 		}
 	}
 }
+
+// A node whose round trips alone have jumped to seconds counts as down. Beside a dead leaver that leaves no majority, which status must say.
+func TestADrainOfADeadNodeBesideAVerySlowMemberEndsOrNamesIt(t *testing.T) {
+	for _, trip := range []time.Duration{time.Second, 2 * time.Second, 10 * time.Second} {
+		r := newRig(t, 0, 8, func(c *Config) { c.AbsentAfter = time.Hour })
+		voters, others := r.holders(ident.MetaGroup)
+		via, slow, dead := voters[0], others[0], others[1]
+		for i := range 100 {
+			r.declare(via, fmt.Sprint("q", i))
+		}
+		r.converge(via)
+		usual := r.net.Delay
+		r.net.Delay = func(from, to string) time.Duration {
+			if from == slow.name || to == slow.name {
+				return trip / 2
+			}
+			return usual(from, to)
+		}
+		r.RunFor(20 * time.Second)
+		dead.loop.Pause()
+		r.do(via, meta.Drain{Selection: selectionOf([]*machine{dead})})
+		began := r.Now()
+		isDrained := func() bool { n, _ := via.Feed.Cluster().Node(dead.Mesh.Self()); return n.State == meta.Drained }
+		for !isDrained() && r.Now()-began < 40*time.Second {
+			r.RunFor(100 * ms)
+		}
+		namesIt := func(b meta.Blocked) bool { return slices.Contains(b.Nodes, slow.name) }
+		if !isDrained() && (trip <= time.Second || !slices.ContainsFunc(call(r, via, via.Feed.Status).Blocked, namesIt)) {
+			t.Errorf("with round trips of %v the drain has not ended, and should have, or status does not name the member", trip)
+		}
+		r.net.Delay, began = usual, r.Now()
+		if r.await("the drain ends", isDrained); r.Now()-began > trip+2*time.Second {
+			t.Errorf("after round trips of %v the drain took %v more", trip, r.Now()-began)
+		}
+	}
+}

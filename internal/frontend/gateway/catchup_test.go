@@ -43,13 +43,14 @@ func TestALoginIsJudgedByWhatTheMetadataKnows(t *testing.T) {
 }
 
 func TestANodeThatMayLackARevocationAsksBeforeItAcceptsALogin(t *testing.T) {
-	var r *rig
-	r = newRig(t, Options{
+	var started atomic.Pointer[rig]
+	r := newRig(t, Options{
 		MayLackRevocation: func() bool { return true },
 		CatchUp: func(context.Context) {
-			r.users.Store(&meta.Cluster{Access: meta.ListedAccess{Users: []meta.User{{Name: "bob"}}}.Access()})
+			started.Load().users.Store(&meta.Cluster{Access: meta.ListedAccess{Users: []meta.User{{Name: "bob"}}}.Access()})
 		},
 	})
+	started.Store(r)
 	c := r.socket(r.addr).greet()
 	c.send(0, plain("ann", "secret"))
 	same(t, next[*amqp.ConnectionClose](c).Code, uint16(amqp.AccessRefused))

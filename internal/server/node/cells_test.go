@@ -49,7 +49,7 @@ func TestAFirstCellThatKeepsItsClientsSharesTheMemoryWithItsNewSiblings(t *testi
 			must(t, err)
 			closed := channel.NotifyClose(make(chan *amqp.Error, 1))
 			must(t, channel.Tx())
-			for range 9 {
+			for range 8 { // With their overhead they pass the limit. A ninth could find the memory shrunk under those, and wait.
 				_ = channel.Publish("amq.fanout", "", false, false, amqp.Publishing{Body: make([]byte, 1<<20)}) // It fails once the channel has.
 			}
 			_ = channel.TxRollback()

@@ -41,3 +41,18 @@ func TestABusyHeapFollowsTheMemoryLimitAndTheCostOfCollecting(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyNodeCollectsLongBeforeGoWouldMakeItsLoopMark(t *testing.T) {
+	const liveMiB = 200
+	for _, c := range []struct{ limitMiB, allocatedMiB, earlyMiB, goMiB uint64 }{
+		{128 << 10, 1, 0, 80},       // An idle node leaves it to Go.
+		{128 << 10, 20, 155, 760},   // The slack is three times what is live,
+		{1 << 10, 20, 155, 288},     // and at most an eighth of the limit.
+		{128 << 10, 2000, 100, 800}, // No rate has it collect more than twice as often.
+	} {
+		got := newCollector(int64(c.limitMiB<<20)).plan(liveMiB<<20, c.allocatedMiB<<20)
+		if got != (plan{c.earlyMiB << 20, c.goMiB << 20}) {
+			t.Errorf("%+v: got %d and %d MiB", c, got.earlyBytes>>20, got.goBytes>>20)
+		}
+	}
+}

@@ -151,6 +151,13 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 	return r, true
 }
 
+// Reach counts the queues that a Walk would name. It reports false if that would be abandoned, or take more than some steps.
+func (w *Walker) Reach(stepsMax int, exchange string, keys []string, h amqp.Header, f Finder) (queues int, ok bool) {
+	w.message.steps = StepsMax - stepsMax
+	r, ok := w.Walk(exchange, keys, h, f)
+	return len(r.Queues), ok
+}
+
 // noteDisplacing follows the visit of x. A chooser takes an unattended queue only if it has no other.
 func (w *Walker) noteDisplacing(x *Exchange, matched, choosesOne bool) {
 	if !matched || !choosesOne && !x.HasAlternate {

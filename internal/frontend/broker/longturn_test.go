@@ -10,17 +10,29 @@ import (
 	"github.com/drover-mq/drover/test/known"
 )
 
+func (a *app) bindTenQueues() {
+	for _, name := range strings.Split("0123456789", "") {
+		a.durable(name, nil)
+		a.ok(a.bind(Binding{Source: "amq.fanout", Destination: name}))
+	}
+}
+
 func TestALongLineOfPublishesTakesManyTurns(t *testing.T) {
 	const letters = 12_000
 	r := newRig(t)
 	a := r.connect(1)
 	a.durable("q", nil)
+	a.bindTenQueues()
 	a.send("", "q", "")
 	r.world.RunFor(time.Second)
 	hog := a.b.node.Brakes.Work.Holder(a.conn.vhost)
 	hog.Force(3 * uplink.WorkStepsMax)
+	a.send("amq.fanout", "", "") // It is not free, so the rest wait behind it.
 	for range letters {
 		a.send("", "q", "")
+	}
+	if waiting := peek(&a.publisher, "line").Len(); waiting != 1+letters {
+		t.Fatalf("%d are in line", waiting)
 	}
 	hog.Reset()
 	for range 100 {
@@ -31,7 +43,31 @@ func TestALongLineOfPublishesTakesManyTurns(t *testing.T) {
 		}
 	}
 	r.world.RunFor(time.Second)
-	a.wantConfirms(strings.Repeat("+", 1+letters))
+	a.wantConfirms(strings.Repeat("+", 2+letters))
+}
+
+// A broadcast to 50,000 queues leaves its vhost in debt for half a second.
+func TestACheapPublishDoesNotWaitForTheWorkOfABroadcast(t *testing.T) {
+	r := newRig(t)
+	cheap, wide := r.connect(1), r.connect(1)
+	cheap.durable("q", nil)
+	cheap.ok(cheap.bind(Binding{Source: "amq.topic", Destination: "q", Key: "orders.*"}))
+	wide.bindTenQueues()
+	sendAll := func() {
+		cheap.send("", "q", "")
+		cheap.send("amq.topic", "orders.new", "")
+		wide.send("amq.fanout", "", "")
+		r.world.RunFor(200 * time.Millisecond)
+	}
+	sendAll()
+	broadcast := wide.b.node.Brakes.Work.Holder(wide.conn.vhost)
+	broadcast.Force(50_000 * uplink.LegSteps)
+	sendAll()
+	cheap.wantConfirms("++++")
+	wide.wantConfirms("+?")
+	broadcast.Reset()
+	r.settle()
+	wide.wantConfirms("++")
 }
 
 // Or each wait would end with a single letter, which then makes an entry of its own in every queue.

@@ -93,7 +93,7 @@ func (s *routeBatch) keepsStrayLetters() bool {
 }
 
 func (s *routeBatch) try() {
-	mayWalk := s.router.MayWalk()
+	mayWalk := s.router.MayWalk(nil)
 	if !mayWalk {
 		return
 	}

@@ -297,7 +297,7 @@ func (pb *Publisher) dispatch(p *flight) bool {
 	if isBlocked {
 		return false
 	}
-	mayWalk := pb.router.MayWalk()
+	mayWalk := pb.router.MayWalk(func() bool { return pb.isFree(p) })
 	if !mayWalk {
 		return false
 	}
@@ -352,6 +352,15 @@ func (pb *Publisher) dispatch(p *flight) bool {
 	}
 	pb.charge(p, p.legs-1) // One leg is dispatch's own.
 	return true
+}
+
+// isFree is false for a message that has waited in line, since its caller paid for it in an earlier turn.
+func (pb *Publisher) isFree(p *flight) bool {
+	if len(pb.line) > 0 || p.KeysIn != nil || p.Committing || pb.client.LimitsKeys() {
+		return false
+	}
+	exchange, key, header, _ := p.Payload.Parts()
+	return pb.router.IsFree(form.View(exchange), form.View(key), header)
 }
 
 // Route fills in a zero route, unless the router then wants a lease, and charges its brake for the work.

@@ -189,12 +189,25 @@ func (r *Router) Find(name string) (routing.Exchange, bool) {
 }
 
 // MayWalk reports whether the router is ready. If not, Resume follows. It forgets what the last walk wanted, unless it is leasing that.
-func (r *Router) MayWalk() bool {
+// isFree is as in Brake.AllowsOr.
+func (r *Router) MayWalk(isFree func() bool) bool {
 	if r.isLeasing {
 		return false
 	}
 	r.wanted = ""
-	return r.Brake.Allows()
+	return r.Brake.AllowsOr(isFree)
+}
+
+// IsFree reports whether a publish with one key is certain to cost no more than its caller's own charge covers.
+func (r *Router) IsFree(exchange, key string, h amqp.Header) bool {
+	if exchange == "" {
+		return true
+	}
+	r.keys, r.notesTopics = append(r.keys[:0], key), false
+	queues, ok := r.b.Walker.Reach(uplink.FreeSteps, exchange, r.keys, h, r.finder)
+	clear(r.keys)
+	r.Trail = Trail{}
+	return ok && (queues-1)*uplink.LegSteps <= uplink.FreeSteps
 }
 
 // WantsLease reports whether the last walk has stopped short. AwaitLease should then follow.

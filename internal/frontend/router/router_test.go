@@ -38,12 +38,12 @@ func (s *scene) wantsLease(seq uint64) bool {
 
 func TestAnExchangeIsMissingOnlyForMessagesThatCameBeforeTheQuestion(t *testing.T) {
 	s, _ := newScene()
-	if !s.wantsLease(1) || !s.router.AwaitLease(Forever, 0) || s.router.MayWalk() {
+	if !s.wantsLease(1) || !s.router.AwaitLease(Forever, 0) || s.router.MayWalk(nil) {
 		t.Fatal("the router does not wait for the lease")
 	}
 	s.lastSeq = 2
 	s.answer(nil, meta.Errorf(meta.NotFound, "no such exchange"))
-	if len(s.resumes) != 1 || !s.resumes[0] || !s.router.MayWalk() || s.wantsLease(1) || !s.wantsLease(2) {
+	if len(s.resumes) != 1 || !s.resumes[0] || !s.router.MayWalk(nil) || s.wantsLease(1) || !s.wantsLease(2) {
 		t.Errorf("it has resumed with %v, and takes %v as missing", s.resumes, s.router.missingThrough)
 	}
 }

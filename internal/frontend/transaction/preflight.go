@@ -67,7 +67,7 @@ func (r *preflight) try(msg *publisher.Message) (passes bool) {
 		r.size.add(msg, &router.Route{Route: routing.Route{ByName: true}, Key: form.View(msg.Payload.RoutingKey())})
 		return true
 	}
-	mayWalk := r.router.MayWalk()
+	mayWalk := r.router.MayWalk(nil)
 	if !mayWalk {
 		return false
 	}

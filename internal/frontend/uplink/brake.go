@@ -79,7 +79,10 @@ func (b *Node) NewBrake(vhost string, resume func()) Brake {
 }
 
 // Allows reports whether a message may be routed now. If not, resume is called later.
-func (k *Brake) Allows() bool {
+func (k *Brake) Allows() bool { return k.AllowsOr(nil) }
+
+// AllowsOr asks isFree, unless that is nil, if past work is in the way. A message that adds none need not wait for that.
+func (k *Brake) AllowsOr(isFree func() bool) bool {
 	if k.passes || k.engaged {
 		passes := k.passes
 		k.passes = false
@@ -91,7 +94,7 @@ func (k *Brake) Allows() bool {
 		k.Memory.Wait(memoryDeposit, func() { k.b.Loop.Defer(func() { k.awaitWork(memoryDeposit) }) })
 		return false
 	}
-	hasTime := k.prepaidSteps > 0 || k.work.Take(0)
+	hasTime := k.prepaidSteps > 0 || k.work.Take(0) || isFree != nil && isFree()
 	if !hasTime {
 		k.engaged = true
 		k.awaitWork(0)

@@ -11,6 +11,9 @@ const (
 	wakesMax = 128
 	// wakePatience is how long queues that do not answer can hold up a sender's others.
 	wakePatience = 20 * time.Millisecond
+	// patienceLags of the loop's lag are waited if that is longer. Answers are then late for lack of CPU, and more wakes would delay everybody.
+	patienceLags = 24
+	patienceMax  = 250 * time.Millisecond
 )
 
 // Sender stands for one client's channel. The zero value is ready for use.
@@ -83,7 +86,7 @@ func (from *Sender) admit() {
 
 func (from *Sender) bePatient(l loop.Loop) {
 	if len(from.line) > 0 && !from.timer.Pending() {
-		from.timer = l.After(wakePatience, func() {
+		from.timer = l.After(min(max(wakePatience, patienceLags*l.Lag()), patienceMax), func() {
 			from.count, from.waking = from.count+1, 0
 			from.admit()
 			from.bePatient(l)

@@ -1,0 +1,8 @@
+# Tests that changed with the work on a message's tail
+
+Nobody else has checked these yet.
+
+| test | change | why |
+|---|---|---|
+| `broker`: `TestALongLineOfPublishesTakesManyTurns` | Its line now begins with a publish to ten queues, and the test asserts that all 12,001 wait. | A publish that costs no routing no longer waits for others' work, so no line would have formed. Its bound is the same. |
+| `queuehost`: `TestAGatewayDoesNotVouchForAClientWhoseSocketShowsAHangUp` | Its socket has one more method, and a call has one more argument. | The scene is the same. |

@@ -2,7 +2,7 @@
 
 An independent reader, who wrote none of these changes, read how the fault tests changed between c9d9ed9e and 8bf3d766.
 The reader found no raised time limit and no dropped seed. The worst losses are in tests that nobody edited, whose scenes changed when idle queues began to board.
-The trials below were made on a private copy. Rows 1 to 3 have been mended since, as their last column says, and so have [rows 4, 5, 9 and 10](births.md).
+The trials below were made on a private copy. Rows 1 to 3, 7 and 8 have been mended since, as their last column says, and so have [rows 4, 5, 9 and 10](births.md).
 
 ## Weaker
 
@@ -16,8 +16,8 @@ The notes in this folder do not mention the first, second, third and seventh.
 | 4 | The simulator's ledger | A seat may be erased without proof on any node whose disk was **ever** damaged, for the rest of the storm, even after it is mended. A running copy has no such excuse, and these queues were held to the rule before they could board. | Remove the exception, or confine it to the shelf that was damaged. The ten default seeds of `TestShelves` pass without it. No others were tried. |
 | 5 | `core`: `TestAnIdleQueueThatAClientWaitsForGetsItsLeaderFirst`, `TestANodeSpreadsTheRecordsOfAPlanOverTime`, `TestIdleCopiesRestartAndElectWithoutWaking` | They are as strict for single copies, but no longer test the default. With shelves the first two cannot run as written, since they take a replica for a queue, and the third passes. The new tests of seats cover blackouts. The reader saw none that bounds a waiting client's confirm after one of three dense nodes dies, or the records that seats derive in 5 ms. | Keep them, and add those two scenes with shelves. |
 | 6 | The act `metadata-recovery`, with the default flags | It required every queue to confirm within 60 s, and now lets 27 of 31 wait. It judges the reworded P31 and P94 faithfully, and is stricter about reports, waivers and losses. But the promise gave way, and the system did not change. | Fix [the bug](../bugs/blackout-beside-a-dead-node.md). Until then, keep the old demand with `--name-anchors`, and the known failure in `sim/waits_test.go`. |
-| 7 | `core`'s sinks `broadcastSink`, `sentMessage`, `mandatoryAnswers` and `requester` | They embedded a nil `Sink`, so an unexpected `Failed`, `Deliver` or `Cancelled` crashed the test. `BaseSink` ignores them. The note names the change, but not this effect. | Embed a sink that fails the test on those calls. |
-| 8 | `rawnode`: `TestTheFastPathDoesExactlyWhatTheLibraryDoes` | Only one in 64 of the large proposals can now approach the tape's bound on bytes. The new test of busy groups fills the tape by entries, and not by bytes. | Draw from the whole range on some seeds. |
+| 7 | `core`'s sinks `broadcastSink`, `sentMessage`, `mandatoryAnswers` and `requester` | They embedded a nil `Sink`, so an unexpected `Failed`, `Deliver` or `Cancelled` crashed the test. `BaseSink` ignores them. The note names the change, but not this effect. | Embed a sink that fails the test on those calls. They now embed `waryBase`, which also fails on an unexpected return. |
+| 8 | `rawnode`: `TestTheFastPathDoesExactlyWhatTheLibraryDoes` | Only one in 64 of the large proposals can now approach the tape's bound on bytes. The new test of busy groups fills the tape by entries, and not by bytes. | Draw from the whole range on some seeds. Every seventh now does. |
 | 9 | `TestAShelfStandsForExactlyWhatSingleStepsDo` | It compares the term, vote and commit index in memory, where its forerunner compared those that were stored. The checksum in place of the entries is sound. | Compare `stream.HardState()` too, once the woken copies have written it. |
 | 10 | The planted bugs of shelves | None is caught by `TestAnyStepsOfShelvesAreSafe`, so nothing shows that this storm can still fail. Its forerunner had one. | Name it as a catcher of one. |
 

@@ -22,7 +22,7 @@ func (r *rig) broadcaster(n *machine) *broadcaster {
 }
 
 type broadcastSink struct {
-	broker.BaseSink
+	waryBase
 	b *broadcaster
 }
 

@@ -18,7 +18,7 @@ import (
 
 // sentMessage is one publish through a node's broker.
 type sentMessage struct {
-	broker.BaseSink
+	waryBase
 	confirmed bool
 	blocked   string
 }

@@ -107,6 +107,14 @@ func TestADeclareDeletesNoQueueOfANodeThatIsMerelySilent(t *testing.T) {
 	}
 }
 
+// waryBase is embedded by a sink that expects no failure, delivery or cancel. Such a call ends the test, with its stack.
+type waryBase struct{ broker.BaseSink }
+
+func (waryBase) Failed(err *amqp.Error)  { panic("the channel has failed: " + err.Text) }
+func (waryBase) Deliver(broker.Delivery) { panic("a delivery has come without a consumer") }
+func (waryBase) Cancelled(tag string)    { panic("an unknown consumer is cancelled: " + tag) }
+func (waryBase) Returned(amqp.Message)   { panic("a message is returned") }
+
 // A lateSink hands what a channel says to a Sink that is chosen after the channel has opened.
 type lateSink struct {
 	broker.BaseSink

@@ -208,7 +208,7 @@ func TestADeepBacklogIsKeptWhileMoreArrives(t *testing.T) {
 
 // mandatoryAnswers counts a returned message as saved too.
 type mandatoryAnswers struct {
-	broker.BaseSink
+	waryBase
 	saved, returned int
 }
 

@@ -33,7 +33,7 @@ func TestADeclareIsNotSentOnceItsClientHasGone(t *testing.T) {
 
 // requester is a client whose socket may show a hang-up before its channel is closed.
 type requester struct {
-	broker.BaseSink
+	waryBase
 	hasHungUp, isNoWait bool
 }
 

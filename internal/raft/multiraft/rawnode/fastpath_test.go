@@ -287,7 +287,11 @@ func (g *twins) govern(w *twin) {
 			}
 		})
 	case 4, 5:
-		data := fmt.Appendf(make([]byte, g.random.IntN(2)*g.random.IntN(entryBytesMax>>(8*min(g.random.IntN(64), 1)))), "%d", g.random.Int())
+		bytesMax := entryBytesMax
+		if drawsAnySize := g.random.IntN(64) == 0 || g.seed%7 == 0; !drawsAnySize {
+			bytesMax >>= 8
+		}
+		data := fmt.Appendf(make([]byte, g.random.IntN(2)*g.random.IntN(bytesMax)), "%d", g.random.Int())
 		g.propose(w, func(n *Node) error { return n.Propose(data) })
 	default:
 		last, _ := w.log.LastIndex()

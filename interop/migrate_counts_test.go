@@ -34,3 +34,29 @@ func TestRabbitMQAsksAClassicQueueItselfForItsTotals(t *testing.T) {
 		}
 	}
 }
+
+// The operator would stop RabbitMQ, and the retry would be lost with it.
+func TestTheMoverIsNotDoneWhileASkippedQueueCanDeadLetterIntoAMovedOne(t *testing.T) {
+	t.Parallel()
+	from, to := startRabbitMQ4(t, 1).withoutDeliveryLimit(t).side, startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	old.queue("work", nil)
+	old.queue("retry", table{"x-message-ttl": 3_600_000, "x-dead-letter-exchange": "", "x-dead-letter-routing-key": "work"})
+	old.queue("reports", nil)
+	old.send("", "retry", "a")
+	old.send("", "reports", "b")
+	report := startMover(t, from, to, "--skip", "^/re").finish(t, 3)
+	wantEqual(t, "the messages in the retry queue", report.of("retry").Held, 1)
+
+	must(t, old.take("retry").Reject(false))
+	wantEqual(t, "the moved messages", startMover(t, from, to, "--skip", "^/re").finish(t, 0).of("work").Moved, 1)
+}
+
+// Its consumers keep up, so it has no message now. It will have some once they have moved.
+func TestADryRunRefusesAnEmptyQueueThatTheMoveWouldRefuse(t *testing.T) {
+	t.Parallel()
+	from, to := startRabbitMQ4(t, 1).side, startLoneDrover(t)
+	dial(t, from.urls[0]).queue("q", table{"x-queue-type": "quorum", "x-delivery-limit": 5})
+	startMover(t, from, to, "--dry-run").finish(t, 3).of("q").wantError(t, "delivery limit of 5")
+	startMover(t, from, to, "--dry-run", "--allow-last-attempts").finish(t, 0)
+}

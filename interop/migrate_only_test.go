@@ -162,5 +162,6 @@ func TestAMoveIsNotDoneWhileAClosedQueueOwesLetters(t *testing.T) {
 	if last := accounts[len(accounts)-1]; !hasWords(last.Name, []string{"amq.ended.", "gone"}) || last.Held != 2 {
 		t.Errorf("the report has %+v", accounts)
 	}
-	startMover(t, from, to, "--skip", "^/gone$").finish(t, 0)
+	startMover(t, from, to, "--skip", "^/gone$").finish(t, 3) // Its letters are for a queue that is moved.
+	startMover(t, from, to, "--skip", "^/(gone|full)$").finish(t, 0)
 }

@@ -116,8 +116,8 @@ func TestRabbitMQ4DefaultsAreCarriedOver(t *testing.T) {
 		var consumers []any
 		return from.api.try(t, "GET /api/consumers", "", &consumers) == 200 && len(consumers) == 1
 	})
-	for _, args := range [][]string{{"--dry-run"}, {"--skip", "busy"}} {
-		a := startMover(t, from.otherNodes(), to, args...).finish(t, 0)
+	plan := startMover(t, from.otherNodes(), to, "--dry-run").finish(t, 3) // A queue with that limit cannot move once it has a message.
+	for _, a := range []account{plan, startMover(t, from.otherNodes(), to, "--skip", "busy").finish(t, 0)} {
 		a.wantNote(t, "'/'", "delivery limit of 20", "7200000 ms")
 		a.wantNote(t, "'shop'", "protected from deletion")
 		a.wantNote(t, "strictly by priority", "/jobs")
@@ -371,12 +371,14 @@ func TestRabbitMQ4QueueWithADeliveryLimitIsNotWornOut(t *testing.T) {
 		old.send("", name, "c")
 	}
 	old.queue("empty", nil)
-	for _, a := range []account{startMover(t, from.side, to, "--dry-run").finish(t, 3), startMover(t, from.side, to).finish(t, 1)} {
+	plan, run := startMover(t, from.side, to, "--dry-run").finish(t, 3), startMover(t, from.side, to).finish(t, 1)
+	for _, a := range []account{plan, run} {
 		a.of("default").wantError(t, "limit of 20", "set_operator_policy")
 		a.of("argument").wantError(t, "limit of 1", riskLast)
 		a.wantNote(t, "/empty", "limit of 20")
-		wantEqual(t, "the empty queue's error", a.of("empty").Error, "")
 	}
+	plan.of("empty").wantError(t, "limit of 20")
+	wantEqual(t, "the empty queue's error", run.of("empty").Error, "")
 
 	// RabbitMQ lists the test's own client of AMQP 1.0 sooner or later, and the mover then takes nothing without consent.
 	a := startMover(t, from.withoutDeliveryLimit(t).side, to, "--allow-conversion").finish(t, 1)

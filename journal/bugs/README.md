@@ -42,6 +42,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [migrate-strands-a-skipped-queues-letters](migrate-strands-a-skipped-queues-letters.md) | `migrate` exited with 0 while a skipped retry queue still fed a moved one |
+| [dry-run-passes-an-empty-queue](dry-run-passes-an-empty-queue.md) | `migrate --dry-run` exited with 0 for an empty queue that the move would refuse |
 | [repaired-disk-stays-old](repaired-disk-stays-old.md) | A disk that had caught up long ago was still called old |
 | [thawed-node-admits-a-revoked-user](thawed-node-admits-a-revoked-user.md) | A node that has just thawed admits a user who was revoked meanwhile |
 | [deleted-user-returns-after-a-crash](deleted-user-returns-after-a-crash.md) | An administrator who was deleted just before every node crashed can log in at a node that starts alone |

@@ -40,6 +40,9 @@ const (
 
 // client calls one node's HTTP API. None of its errors shows the password.
 type client struct {
+	// whenSilent replaces the advice for a node that does not answer, if that may be no Drover.
+	whenSilent string
+
 	base  string // without the login
 	host  string
 	login *url.Userinfo
@@ -196,8 +199,8 @@ func (c *client) unreachable(err error) error {
 	if _, bySecret := c.http.Transport.(node.Tunnel); bySecret {
 		return &transient{fmt.Errorf("%w. Check that --at is a running node's --peer address, and that both have the same --secret-file", err), true}
 	}
-	return &transient{fmt.Errorf("no answer from %s (%w). Check that the node is running and that this is its --http port, "+
-		"or ask another node: any will do", c.host, err), true}
+	advice := cmp.Or(c.whenSilent, "Check that the node is running and that this is its --http port, or ask another node: any will do")
+	return &transient{fmt.Errorf("no answer from %s (%w). %s", c.host, err, advice), true}
 }
 
 func (c *client) refusal(resp *http.Response, body []byte) error {

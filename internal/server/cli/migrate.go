@@ -38,7 +38,13 @@ queues that were moving; but a classic queue repeats more if RabbitMQ crashes. R
 header ` + migrate.RepeatHeader + `.
 
 It exits with 3 if a definition was refused or has changed at the source meanwhile, or if the source
-still has messages or consumers.
+still has messages or consumers. That includes messages in a skipped queue that can dead-letter into
+a moved one. A dry run exits with 3 if a queue cannot be moved, even one that is empty now.
+
+The report's columns count each queue's messages. FOUND were at the source when the run began, and LEFT
+are there now. MAY REPEAT are those of the MOVED that have that header. EXPIRED OR CONSUMED left the
+source in another way. AT TARGET are in the target's queue now.
+
 docs/runbooks/move-from-rabbitmq.md says when to move the clients.`,
 		Example: "  drover migrate --from amqp://admin:PASSWORD@rabbit --from-http http://rabbit:15672 --dry-run",
 		Args:    cobra.NoArgs,
@@ -82,7 +88,7 @@ docs/runbooks/move-from-rabbitmq.md says when to move the clients.`,
 		}
 		defer job.Close()
 		if m.dryRun {
-			return o.concludeDryRun(job.Report())
+			return o.concludeDryRun(job.Forecast())
 		}
 		began := time.Now()
 		err = o.watchMigration(job, began)
@@ -118,6 +124,7 @@ func (m *migrateFlags) configure(o *operator) error {
 	}
 	for _, source := range sources {
 		source.login, source.form = cmp.Or(source.login, from[0].User), "--from-http, or else in --from"
+		source.whenSilent = "Check that the source runs, with its management plugin if it is RabbitMQ, and that --from-http names its API"
 	}
 	m.From, m.To, m.Only, m.Skip = brokerOf("source", from, sources...), brokerOf("target", to, o.client), only, skip
 	return nil
@@ -149,7 +156,7 @@ func pattern(flag, text string) (*regexp.Regexp, error) {
 // migrationTotals sums the accounts of the queues that are not skipped.
 type migrationTotals struct {
 	queues, pending, consumed, failed int
-	moved, repeats, left              int
+	moved, repeats, left, feeding     int
 	bytes                             int64
 	// kept tells of the queues that the mover cannot leave yet, and of definitions that the target lacks.
 	kept string
@@ -168,6 +175,9 @@ func totalsOf(r migrate.Report) (t migrationTotals) {
 	}
 	for _, a := range r.Queues {
 		if a.Skipped != "" {
+			if a.Pending() {
+				t.feeding++
+			}
 			continue
 		}
 		t.queues, t.moved, t.repeats, t.left, t.bytes = t.queues+1, t.moved+a.Moved, t.repeats+a.Repeats, t.left+a.Left, t.bytes+a.MovedBytes
@@ -202,7 +212,7 @@ func (o *operator) watchMigration(job *migrate.Job, began time.Time) error {
 			if t == last && now.Sub(lastAt) < 10*time.Second {
 				continue
 			}
-			line := fmt.Sprintf("%6.1f s  %s moved (%s, %s/s); %s left; %s of %s done", now.Sub(began).Seconds(),
+			line := fmt.Sprintf("%6.1f s  %s moved (%s, %s/s); %s left; %s of %s empty for now", now.Sub(began).Seconds(),
 				count(t.moved, "message", "messages"), size(t.bytes), size(int64(float64(t.bytes-last.bytes)/now.Sub(lastAt).Seconds())),
 				number(t.left), number(t.queues-t.pending), count(t.queues, "queue", "queues"))
 			if t.consumed > 0 {
@@ -256,7 +266,10 @@ func (o *operator) concludeMigration(r migrate.Report, took time.Duration, failu
 	case len(r.Changes) > 0:
 		return exitf(exitRefused, "the source's definitions have changed during this run. Run this again before you move any more clients")
 	case t.pending > 0:
-		return exitf(exitRefused, "the source still has messages or consumers in %s. Move its clients, and run this again", count(t.pending, "queue", "queues"))
+		return exitf(exitRefused, "the source still has messages or consumers in %s, as it will until its clients have moved. Move them, and run this again", count(t.pending, "queue", "queues"))
+	case t.feeding > 0:
+		return exitf(exitRefused, "the source still has messages in %s that can pass them on to a moved queue. Run this again once they have left, or move them too",
+			count(t.feeding, "skipped queue", "skipped queues"))
 	case len(r.Refused) > 0:
 		return exitf(exitRefused, "%s could not be taken over; the rest was", count(len(r.Refused), "definition", "definitions"))
 	}
@@ -292,6 +305,10 @@ func remark(a migrate.Account) string {
 	switch {
 	case a.Error != "":
 		return "FAILED: " + a.Error
+	case a.Feeds && a.Uncounted:
+		return "skipped: " + a.Skipped + ". It can pass messages on to a moved queue, and the source's API does not count them"
+	case a.Feeds:
+		return "skipped: " + a.Skipped + ". It can pass messages on to a moved queue, so the move is not done until it is empty"
 	case a.Skipped != "":
 		return "skipped: " + a.Skipped
 	case a.Consumers > 0:

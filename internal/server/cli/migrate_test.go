@@ -22,7 +22,7 @@ func TestMigrateExplainsItsFlagsAndHidesPasswords(t *testing.T) {
 	sh.run("migrate --to amqp://a:"+admintest.Password+"@n1"+source).expect(exitUsage, "--to should look like amqp://HOST")
 	sh.run("migrate --skip ("+source).expect(exitUsage, "--skip")
 	sh.run("migrate --window 0"+source).expect(exitUsage, "--window")
-	sh.run("migrate"+source).expect(exitError, "the source's API", "no answer from 127.0.0.1:1")
+	sh.run("migrate"+source).expect(exitError, "the source's API", "no answer from 127.0.0.1:1", "management plugin")
 }
 
 func TestTheMoverPassesOverASilentNodeButWaitsForASlowAnswer(t *testing.T) {

@@ -165,7 +165,7 @@ func (j *Job) onlyAtTarget() (names []string) {
 // noteLeftovers cannot tell what was deleted at the source from what was made at the target, so it fails nothing.
 func (j *Job) noteLeftovers(context.Context) error {
 	if names := j.onlyAtTarget(); len(names) > 0 {
-		j.note("Only the target has these. Delete those that were deleted at the source, since they stay in force, and queues go on filling: %s.", strings.Join(names, "; "))
+		j.note("Only the target has these: %s. Keep those that you made there. If you deleted one at the source, delete it at the target too, where it stays in force or goes on filling.", strings.Join(names, "; "))
 	}
 	return nil
 }

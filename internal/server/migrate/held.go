@@ -35,10 +35,20 @@ type figures struct {
 	Ready       int  `json:"messages_ready"`
 	Unacked     int  `json:"messages_unacknowledged"`
 	Letters     int  `json:"messages_dlx"`
+	Arguments   map[string]any
+	Policy      any `json:"effective_policy_definition"`
 }
 
-// countHeld follows the last count, if by that the source is empty.
-func (j *Job) countHeld(ctx context.Context) error {
+// countHeld follows the last count, if by that the source is empty. Figures differ in age, so a message that passes
+// from a feeder to the next queue may be in neither's. So each queue must be empty after the one before it was.
+func (j *Job) countHeld(ctx context.Context) (err error) {
+	for round := 0; round <= j.routes.depth && err == nil; round++ {
+		err = j.countHeldOnce(ctx)
+	}
+	return err
+}
+
+func (j *Job) countHeldOnce(ctx context.Context) error {
 	accounts := j.Report().Queues
 	if slices.ContainsFunc(accounts, Account.Pending) || j.holdsNothingNow(ctx) {
 		return nil
@@ -124,10 +134,10 @@ func figuresByName(all []figures) map[[2]string]figures {
 	return byName
 }
 
-// holdsNothingNow spares the wait for statistics, if every chosen queue says itself that it is empty, and none is new.
+// holdsNothingNow spares the wait for statistics, if every chosen queue says itself that it is empty, none is new, and none has a feeder.
 // See journal/migrate-cut-over.md.
 func (j *Job) holdsNothingNow(ctx context.Context) bool {
-	if !j.fromProduct.atLeast(3, 10) || slices.ContainsFunc(j.chosen(), func(q *queue) bool { return !q.countsTruly }) {
+	if !j.fromProduct.atLeast(3, 10) || j.routes.depth > 0 || slices.ContainsFunc(j.chosen(), func(q *queue) bool { return !q.countsTruly }) {
 		return false
 	}
 	var all []figures
@@ -139,7 +149,7 @@ func (j *Job) holdsNothingNow(ctx context.Context) bool {
 		awaited[q.key()] = true
 	}
 	for _, f := range all {
-		if f.Exclusive || j.reasonToSkip(f.listed()) != "" {
+		if l := f.listed(); j.reasonToSkip(l) != "" && !j.routes.leadsOn(l) {
 			continue
 		}
 		if !awaited[[2]string{f.VHost, f.Name}] || f.Type != "classic" || f.Messages == nil || f.held() > 0 {
@@ -162,15 +172,24 @@ func (j *Job) noteHeld(all []figures) {
 		for _, q := range j.queues {
 			f, exists := byName[q.key()]
 			delete(byName, q.key())
-			q.Held, q.Uncounted = 0, exists && f.Messages == nil && q.Skipped == ""
-			if f.Messages != nil && q.Skipped == "" {
+			q.Held, q.Uncounted = 0, exists && f.Messages == nil && q.counts()
+			if f.Messages != nil && q.counts() {
 				q.Held = f.held()
 			}
+			if q.Feeds {
+				q.Left = q.Held
+			}
 		}
+		var late []figures
+		var settings []listed
 		for _, f := range all {
 			if _, isLate := byName[[2]string{f.VHost, f.Name}]; isLate {
-				j.noteLate(f)
+				late, settings = append(late, f), append(settings, f.listed())
 			}
+		}
+		inferPolicies(j.source, settings)
+		for i, f := range late {
+			j.noteLate(f, settings[i])
 		}
 	})
 }
@@ -180,19 +199,19 @@ func (f figures) listed() listed {
 	if f.isClosed() {
 		_, f.Name, _ = strings.Cut(strings.TrimPrefix(f.Name, rabbit.ClosedPrefix), ".")
 	}
-	return listed{VHost: f.VHost, Name: f.Name, Type: f.Type, AutoDelete: f.AutoDelete}
+	return listed{VHost: f.VHost, Name: f.Name, Type: f.Type, Exclusive: f.Exclusive, AutoDelete: f.AutoDelete, Arguments: f.Arguments, Policy: f.Policy}
 }
 
 func (f figures) held() int { return max(*f.Messages, f.Ready+f.Unacked+f.Letters) }
 
-// noteLate gives an account to a queue that is closed, or was declared during the run, if the next run has something to do there.
-func (j *Job) noteLate(f figures) {
-	a := Account{VHost: f.VHost, Name: f.Name, Consumers: f.Consumers, Uncounted: f.Messages == nil,
-		Skipped: j.reasonToSkip(f.listed())}
+// noteLate gives an account to a queue that is closed, is exclusive, or was declared during the run, if the next run has something to do there.
+func (j *Job) noteLate(f figures, l listed) {
+	a := Account{VHost: f.VHost, Name: f.Name, Consumers: f.Consumers, Uncounted: f.Messages == nil, Skipped: j.reasonToSkip(l)}
+	a.Feeds = a.Skipped != "" && j.routes.leadsOn(l)
 	if !a.Uncounted {
 		a.Held = f.held()
 	}
-	if a.Pending() && !f.Exclusive {
+	if a.Pending() {
 		j.queues = append(j.queues, &queue{Account: a, isLate: true})
 	}
 }

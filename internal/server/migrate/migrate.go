@@ -93,12 +93,20 @@ type Account struct {
 	// Skipped says why the queue is left alone on purpose, and Error why it could not be moved.
 	Skipped string `json:"skipped,omitempty"`
 	Error   string `json:"error,omitempty"`
+	// Feeds says that it is skipped, and can pass messages on to a queue that is not. Held then counts all of its messages.
+	Feeds bool `json:"feeds,omitempty"`
 }
 
 // Pending reports whether the source may still hold messages that should move.
 func (a Account) Pending() bool {
-	return a.Skipped == "" && (a.Left > 0 || a.Consumers > 0 || a.Held > 0 || a.Uncounted || a.Error != "")
+	if a.Skipped != "" {
+		return a.Feeds && (a.Held > 0 || a.Uncounted)
+	}
+	return a.Left > 0 || a.Consumers > 0 || a.Held > 0 || a.Uncounted || a.Error != ""
 }
+
+// counts reports whether the queue's messages decide if the move is done.
+func (a Account) counts() bool { return a.Skipped == "" || a.Feeds }
 
 // queue is one of the source's. Only the worker that has it writes its account, under Job.mu.
 type queue struct {
@@ -151,6 +159,8 @@ type queue struct {
 	mayConvert bool
 	// isLate says that it was declared during the run, and is only reported.
 	isLate bool
+	// foreseen is the error with which the survey expects it to fail once it has a message.
+	foreseen error
 	// mayRecover says that its error may have passed by its next turn, and that to try costs no delivery attempt.
 	mayRecover bool
 }
@@ -185,6 +195,7 @@ type Job struct {
 	// existing is what the target had exported before the run.
 	existing definitions
 	listed   []listed
+	routes   routes
 	// targetHas has the vhosts of the target after the copy.
 	targetHas map[string]bool
 	// foreignReaders has the queues that a client of another protocol than AMQP consumes, with that protocol.
@@ -307,6 +318,17 @@ func (j *Job) Report() Report {
 		a := q.Account
 		a.Gone = max(0, a.Found-a.Moved-a.Left)
 		r.Queues = append(r.Queues, a)
+	}
+	return r
+}
+
+// Forecast is the report of a dry run. It also fails the queues that are empty now, and could not be moved with a message.
+func (j *Job) Forecast() Report {
+	r := j.Report()
+	for i, q := range j.queues {
+		if q.foreseen != nil && q.Error == "" {
+			r.Queues[i].Error = q.foreseen.Error()
+		}
 	}
 	return r
 }

@@ -144,16 +144,11 @@ func (j *Job) losingLetters() (losing []resource, _ error) {
 }
 
 // argument returns nil if the item has none of that name.
-func (i item) argument(name string) json.RawMessage {
-	var arguments item
-	_ = json.Unmarshal(i["arguments"], &arguments) // Anything but an object has none.
-	return arguments[name]
-}
+func (i item) argument(name string) json.RawMessage { return i.object("arguments")[name] }
 
 // setArgument is for an item that has some.
 func (i item) setArgument(name string, value json.RawMessage) {
-	var arguments item
-	_ = json.Unmarshal(i["arguments"], &arguments)
+	arguments := i.object("arguments")
 	arguments[name] = value
 	i["arguments"], _ = json.Marshal(arguments) // It was JSON before.
 }

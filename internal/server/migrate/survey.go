@@ -34,6 +34,12 @@ func (i item) text(key string) (s string) {
 	return s
 }
 
+// object returns a value that is an object. Anything else has no keys.
+func (i item) object(key string) (o item) {
+	_ = json.Unmarshal(i[key], &o)
+	return o
+}
+
 // items returns a section. One that is no list has none, and is the target's to refuse.
 func (d definitions) items(section string) (items []item) {
 	_ = json.Unmarshal(d[section], &items)
@@ -246,6 +252,7 @@ func (l listed) killsRefused() bool {
 }
 
 func (j *Job) listQueues(context.Context) error {
+	j.routes = routesTo(j.source, j.listed, func(l listed) bool { return j.reasonToSkip(l) == "" })
 	// An exclusive queue ends with its connection, and no other may even count it.
 	j.listed = slices.DeleteFunc(j.listed, func(l listed) bool { return l.Exclusive })
 	all := j.listed
@@ -258,6 +265,7 @@ func (j *Job) listQueues(context.Context) error {
 	}
 	for _, l := range all {
 		q := &queue{Account: Account{VHost: l.VHost, Name: l.Name, Left: l.Messages, Skipped: j.reasonToSkip(l)}, window: l.window(j.Window)}
+		q.Feeds = q.Skipped != "" && j.routes.leadsOn(l)
 		q.killsRefused, q.expiry = l.killsRefused(), l.expiry(0)
 		q.sourceRanking, q.isKeyed = j.fromProduct.ranking(l), l.Waiting.OrderedByKey
 		q.isCopied = copied[resource{"queue", l.VHost, l.Name}] != nil
@@ -294,7 +302,7 @@ func (j *Job) listQueues(context.Context) error {
 		}
 	}
 	j.noteQueues(expiring, "The TTL of a moved message starts again")
-	j.noteQueues(delaying, "The TTL of a moved message starts again. If it serves as a delay, use --skip to let it run out at the source")
+	j.noteQueues(delaying, "The TTL of a moved message starts again. If it serves as a delay, use --skip to let it run out at the source, and keep --follow running until it has")
 	j.noteQueues(fleeting, "Once the mover has ended, a queue that nobody uses expires at the target, with its bindings. Keep --follow running until its consumers are at the target")
 	if len(unkept) > 0 {
 		j.obstacles = append(j.obstacles, "The mover cannot keep these quorum queues from expiring at this RabbitMQ once their consumers have left. "+
@@ -352,8 +360,12 @@ func (q *queue) key() [2]string { return [2]string{q.VHost, q.Name} }
 
 func (j *Job) reasonToSkip(l listed) string {
 	switch {
-	case j.Only != nil && !j.Only.MatchString(l.path()), j.Skip != nil && j.Skip.MatchString(l.path()):
-		return "it was not chosen"
+	case l.Exclusive:
+		return "it is exclusive"
+	case j.Only != nil && !j.Only.MatchString(l.path()):
+		return "--only does not name it"
+	case j.Skip != nil && j.Skip.MatchString(l.path()):
+		return "--skip names it"
 	case l.Type == "stream":
 		return "it is a stream"
 	case strings.HasPrefix(l.Name, rabbit.DelayQueuePrefix):

@@ -62,7 +62,7 @@ func (j *Job) rehearse(context.Context) error {
 		case err != nil && q.Left > 0:
 			q.fail(err)
 		case err != nil:
-			waiting[err.Error()] = append(waiting[err.Error()], q.path())
+			q.foreseen, waiting[err.Error()] = err, append(waiting[err.Error()], q.path())
 		}
 	}
 	for _, reason := range slices.Sorted(maps.Keys(waiting)) {

@@ -51,7 +51,63 @@ The ways to lose a message used to be spread over the limits of seven promises, 
 - We followed the move from RabbitMQ 4.2.5 by hand. That showed a new sentence to be wrong: the mover does not replace the login that it uses itself.
 - A test now runs the commands of the recipe for shovels, and kills each node that they name. It fails if the recipe names only one.
 
-None of this shows that every sentence of prose survived. Nor has anybody else read the pages yet.
+None of this showed that every sentence of prose had survived, so two more checks followed.
+
+## A reader who knew only RabbitMQ
+
+An independent check moved an application of 43 queues under load by the manual alone, and then retired racks and replaced nodes. None of 63,039 confirmed messages was lost. It found:
+
+- Two faults of the mover: [a skipped retry queue](bugs/migrate-strands-a-skipped-queues-letters.md) and [the dry run](bugs/dry-run-passes-an-empty-queue.md).
+- That "only the first three groups concern you" was false. It left out logins, and the one limit that loses confirmed messages. The known issues now have one table for every cluster and one for single features.
+- That the five rules did not suffice as written. They lacked manual acks, what to do with a return, dead letters' routes, and any action for the fifth. The README and the known issues now state them too.
+- About fifteen riddles and unexplained columns, and five messages of the program that misled.
+
+### Can "Converged" mislead after a start?
+
+The reader saw it, with `ok`, while nodes that were running had not joined. We polled the status every 10 ms, in one run on a busy machine.
+
+| after | the status said |
+|---|---|
+| `drover init`, with three nodes running | converged with one node until 0.3 s, not converged until 1.3 s, and then converged with three |
+| two more nodes were started, beside 200 queues | not converged from the first answer that listed them, until each node had its 120 copies |
+
+So it is never true while a node that the cluster knows lacks its share. It cannot cover a node that has not yet called, and no timer would make that sure.
+The status now says how many nodes the word covers, `drover init` says to wait for the others, and the pages tell a script to check both.
+The moment after `init` matters most, since a queue that is declared then starts with one copy. We did not make `init` wait for its `--join`, because that names only some of the nodes.
+
+## The old pages against the new
+
+We read the old guarantees, limitations, operations and runbooks (`git show 3ab8743b:docs/...`) beside the new pages and the exact rules, sentence by sentence, and likewise the pages on transactions and retries.
+For compatibility, limits, vhosts, capacity, AMQP 1.0, the console and single sign-on, we read only the old sentences of which under half of the runs of three words occur anywhere in today's pages.
+That finds a fact that is nowhere, but not a caveat that survives only in the exact rules. The page on performance was not compared.
+
+**Caveats that had been dropped,** so that a page promised more than the product does. Most had survived in the exact rules, where a user would not look.
+
+| the new page said | but |
+|---|---|
+| A revocation is answered once every node has it. | It does not wait for a few silent nodes. An independent check found this one first. |
+| A failed copy's repair begins after 60 s. | It waits for a pause, for maintenance, and while over a quarter of the nodes are down. |
+| Settings that drop messages are off by default. | A move brings RabbitMQ's delivery limit and consumer timeout. |
+| There are no gaps. | A nacked or unanswered publish can leave one. |
+| A publish is nacked after 30 s. | It waits if it has no confirms, or if a disk is full. |
+| The cluster converges in five minutes. | It may wait for room, or for an operator. |
+| Damage is repaired. | That needs a sound copy. |
+| An ack never outruns a publish. | That holds on one channel. |
+| A transaction that acks and publishes is atomic. | A very large one is not, and an exclusive source can lose it. |
+| Only one consumer holds a key. | One that was taken for dead may still be working. |
+| A backup has a job or its result. | The worker must publish first, and the backup may have both. It also holds acks for a moment. |
+| Other nodes' clients get no nack in a roll. | They do if an exclusive queue cannot be handed over. |
+| New troubled queues do not matter after maintenance. | The status must wait for nothing else. |
+| Exit code 3 means refused. | An import or a move may have done the rest. |
+| `--allow-eviction` moves into a queue that drops its head. | That is only for `max-length`. |
+| `drover admit` ends a new machine's wait. | The old one must count as down first. |
+| Any one machine may restart beside a lost zone. | The next must wait until the queues serve again. |
+
+**Facts that were nowhere,** and are back: that a balancer must pass TLS through for logins by certificate; that a whole restore needs one secret; what to do about a node that cannot be upgraded before a finalize;
+that a roll pauses with the node in its URL; that a restart does not end `two_histories`; what a salvage does with an absent copy's older files; the least version of TLS; which hashes can be imported;
+that a rotation of the secret costs the passwords' hashes; and about fifteen smaller ones on tokens, the console, restores and vhosts.
+
+The lesson is that a shortened promise loses its conditions first, since they are the longest part of it. A comparison of code spans and commands cannot see that.
 
 ## The messages
 

@@ -99,7 +99,7 @@ func TestEveryBugIsIndexedAndEveryOpenOneIsShown(t *testing.T) {
 		}
 	}
 	index := read(t, root+"/journal/bugs/README.md")
-	known, _, _ := strings.Cut(read(t, root+"/docs/known-issues.md"), "\n## ")
+	known, _, _ := strings.Cut(read(t, root+"/docs/known-issues.md"), "\n## Limits of the design")
 	entries, _ := filepath.Glob(root + "/journal/bugs/[^R]*.md")
 	for _, entry := range entries {
 		file := filepath.Base(entry)

@@ -308,7 +308,8 @@ func (r *restoring) admit() error {
 		r.targets, r.report.Occupied = slices.DeleteFunc(r.targets, isOccupied), len(occupied)
 	case r.Occupied != Append && len(occupied) > 0:
 		return fmt.Errorf("%w: %d of the queues have messages already, such as %v. Nothing was changed. "+
-			"Add --if-not-empty=append to put the backup's behind them, or --if-not-empty=skip to leave those queues alone", ErrRefused, len(occupied), occupied[0].subject())
+			"Add --if-not-empty=append to put the backup's behind them, or --if-not-empty=skip to leave those queues alone. "+
+			"A single queue can also go --into another, which you declare first", ErrRefused, len(occupied), occupied[0].subject())
 	}
 	return nil
 }

@@ -117,7 +117,7 @@ func (o *operator) awaitDrain(p *progress, timeout time.Duration) error {
 		err = errors.Join(err, printJSON(o.out, p.status))
 	}
 	if err == nil {
-		fmt.Fprintf(w, "Drained %s in %.2f s. Switch off when you like; `drover remove` forgets drained nodes.\n",
+		fmt.Fprintf(w, "Drained %s in %.2f s. Their clients leave within 10 s. Then run `drover remove` for them, and switch them off.\n",
 			list(p.nodes), time.Since(p.began).Seconds())
 		if down := p.nodesDown(); len(down) > 0 {
 			fmt.Fprintf(w, "Not erased: %s. A node that is down, or whose disk has stalled, may still have messages on that disk.\n", list(down))
@@ -219,7 +219,7 @@ func (o *operator) printPreview(doc admin.Preview) {
 		count(doc.Queues, "queue", "queues"), size(doc.Bytes), time.Duration(math.Ceil(doc.Seconds))*time.Second)
 	o.printBalance(doc.Nodes)
 	if doc.Fits {
-		o.printf("\nIt fits.%s\n", fullestAfter(doc))
+		o.printf("\nIt fits on the disks that remain.%s\n", fullestAfter(doc))
 	} else {
 		o.printf("\nIt does not fit: no node has room for %s of the copies.\n", size(doc.MissingBytes))
 	}

@@ -89,7 +89,7 @@ func (o *operator) printStatus(s admin.Status) {
 	}
 	switch {
 	case s.Converged:
-		o.printf("Converged: every copy is where it is wanted.\n")
+		o.printf("Converged: every copy is where it is wanted, on the %s above. A node that is starting counts only once it is listed.\n", count(len(s.Nodes), "node", "nodes"))
 	case s.Moves.Running+s.Moves.Pending == 0:
 		o.printf("Not converged. No copy is moving, but the cluster waits for:\n")
 	default: // After a restart, queues are pending until their leaders have reported, although none has to move.

@@ -79,7 +79,7 @@ The moment after `init` matters most, since a queue that is declared then starts
 
 We read the old guarantees, limitations, operations and runbooks (`git show 3ab8743b:docs/...`) beside the new pages and the exact rules, sentence by sentence, and likewise the pages on transactions and retries.
 For compatibility, limits, vhosts, capacity, AMQP 1.0, the console and single sign-on, we read only the old sentences of which under half of the runs of three words occur anywhere in today's pages.
-That finds a fact that is nowhere, but not a caveat that survives only in the exact rules. The page on performance was not compared.
+That finds a fact that is nowhere, but not a caveat that survives only in the exact rules. The page on performance we read whole.
 
 **Caveats that had been dropped,** so that a page promised more than the product does. Most had survived in the exact rules, where a user would not look.
 
@@ -101,6 +101,7 @@ That finds a fact that is nowhere, but not a caveat that survives only in the ex
 | Exit code 3 means refused. | An import or a move may have done the rest. |
 | `--allow-eviction` moves into a queue that drops its head. | That is only for `max-length`. |
 | `drover admit` ends a new machine's wait. | The old one must count as down first. |
+| A backup takes 4.4 s, a zone's loss stalls queues for 1.4 s, and "p99" is that of all confirms. | The backup was timed without pacing, clients that reconnected caused a further stall, and the p99 leaves out leavers' clients and queues without a leader. |
 | Any one machine may restart beside a lost zone. | The next must wait until the queues serve again. |
 
 **Facts that were nowhere,** and are back: that a balancer must pass TLS through for logins by certificate; that a whole restore needs one secret; what to do about a node that cannot be upgraded before a finalize;

@@ -77,4 +77,4 @@ It failed the listener, with two losses. Each has a test in `server/core/devices
 | A device at a limit of one connection could not replace its own. | Admission came before the claim. | After that refusal it claims the ID if somebody holds it, and asks again. |
 | CONNECT, PUBLISH and a close in one write published nothing. | A client that has hung up must not oust its successor, and the refusal dropped its packets too. | It claims nothing, and its publishes go ahead. |
 
-The simulator's storm had missed all of them, since its devices never changed their subscriptions, and nothing checked the order of a will and the next state.
+The simulator's storm had missed all of them, since its devices never changed their subscriptions, and nothing checked the order of a will and the next state. They now change one just before they move.

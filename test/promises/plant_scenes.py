@@ -7,5 +7,5 @@ for place in [("commit-late", "edges"), ("commit-waits", "waiting-workers"), ("p
               ("whole-ids", "links-1.0"), ("recovery-settings", "forgotten-policy"), ("recovery-waits", "forgotten-node"),
               ("refusal-charges", "refusals"), ("unawaited-result", "long-outage-1.0"), ("empty-in-transit", "leftovers"), ("restore-into", "restored-routes"),
               ("migrate-converts", "conversion"), ("wide-commit", "kept-jobs"), ("unattended-share", "dead-worker"), ("letters-bounded", "growing-letters"),
-              ("restore-full", "restored-limits"), ("migrate-no-ttl", "older-than-ttl"), ("closed-letters", "endings")]:
+              ("restore-full", "restored-limits"), ("migrate-no-ttl", "older-than-ttl"), ("closed-letters", "endings"), ("mqtt-saved", "mqtt")]:
     plant_answer(*place)

@@ -57,8 +57,12 @@ type deviceLink struct {
 	began   time.Duration
 	// isOnline says that its retained state has been acknowledged.
 	hasGreeted, isOnline, isLeft, owesWill bool
+	wish                                   *wish
 	answers                                map[uint16]func()
 }
+
+// A wish is a link's latest request about its gadget's second subscription.
+type wish struct{ isForIt, isAnswered bool }
 
 type command struct {
 	to               *gadget
@@ -151,8 +155,18 @@ func (g *gadget) greet(l *deviceLink) {
 	}
 	if g != g.centre {
 		l.owesWill = true
+		g.changeItsMind(l)
 		l.answers[l.Publish("state/"+g.id, 1, true, "online "+l.name)] = func() { l.isOnline = true }
 	}
+}
+
+func (g *gadget) changeItsMind(l *deviceLink) {
+	w, request := &wish{isForIt: g.c.oneIn(2)}, &mqtt.Packet{Type: mqtt.Unsubscribe, Filters: []string{"news/" + g.id}, QoSs: []byte{pick[byte](g.c, 0, 1)}}
+	if w.isForIt {
+		request.Type = mqtt.Subscribe
+	}
+	l.wish = w
+	l.answers[l.Ask(request)] = func() { w.isAnswered = true }
 }
 
 // move leaves the connection in good order, by closing it, or without its node's knowing.
@@ -161,6 +175,7 @@ func (g *gadget) move() {
 	if l == nil || !l.hasGreeted {
 		return
 	}
+	g.changeItsMind(l)
 	l.isLeft = true
 	switch how := pick(g.c, "disconnects", "drops", "vanishes", "vanishes"); how {
 	case "disconnects":
@@ -231,13 +246,17 @@ func (f *fleet) unfinished() string {
 
 func (g *gadget) unfinished() string {
 	last := g.current()
-	if last == nil || !last.isOnline {
+	if last == nil || !last.isOnline || !last.wish.isAnswered {
 		return fmt.Sprintf("device %s is not online", g.id)
 	}
 	for _, l := range g.links[:len(g.links)-1] {
 		if l.isOpen() || l.owesWill && !g.wills["offline "+l.name] {
 			return fmt.Sprintf("the connection %s is still open, or its will has not come", l.name)
 		}
+	}
+	bound := g.c.metadata.Routing(meta.RoutingQuery{Exchange: mqtt.Exchange, Bindings: true}).Bindings
+	if has := slices.ContainsFunc(bound, func(b meta.Binding) bool { return b.Key == "news."+g.id }); has != last.wish.isForIt {
+		g.c.failf("device %s has its second subscription: %t, against its last wish", last.name, has)
 	}
 	page := meta.RetainedQuery{VHost: "/", Filters: []meta.Subscription{{Key: "state." + g.id}}}.Answer(g.c.metadata)
 	if want := "online " + last.name; !slices.ContainsFunc(page.Matches, func(m meta.RetainedMatch) bool { return string(m.Message.Body()) == want }) {

@@ -75,6 +75,8 @@ func (o *output) costBytes() int64 {
 // outbox carries outputs from the loop to the writer.
 type outbox struct {
 	wake chan struct{}
+	// startWriter may be repeated.
+	startWriter func()
 
 	mu           sync.Mutex
 	waiting      *batch[output]
@@ -154,6 +156,7 @@ func (o *outbox) put(b *batch[output]) bool {
 		return false
 	case o.waiting == nil:
 		o.waiting, o.waitingSince = b, time.Now()
+		o.startWriter()
 		signal(o.wake)
 	default:
 		if time.Since(o.waitingSince) > stuckAfter {
